@@ -60,7 +60,7 @@ func (h *Hardware) NodePeak() Watts {
 
 // Cost returns the watts that cover a sum of limits, overshoot included.
 func (h *Hardware) Cost(limits Watts) Watts {
-	return limits + Watts(math.Ceil(float64(limits)*h.Overshoot-1e-9))
+	return limits + Watts(math.Ceil(float64(float64(limits)*h.Overshoot)-1e-9)) // the conversion makes arm64 round as amd64 does
 }
 
 // Afford returns the largest sum of limits that watts cover.

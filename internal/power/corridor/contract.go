@@ -40,8 +40,8 @@ func (l Limit) SameMeasure(other Limit) bool {
 func (l Limit) Bins() (first, last int) {
 	const rounding = 1e-9
 	seconds := l.Window.Seconds()
-	first = max(int(math.Ceil(l.FromHz*seconds-rounding)), 1)
-	last = min(int(l.ToHz*seconds+rounding), int(HighestHz*seconds+rounding)-1)
+	first = max(int(math.Ceil(float64(l.FromHz*seconds)-rounding)), 1)
+	last = min(int(float64(l.ToHz*seconds)+rounding), int(float64(HighestHz*seconds)+rounding)-1)
 	return first, last
 }
 
