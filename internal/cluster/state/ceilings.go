@@ -174,10 +174,16 @@ func (s *State) followFloors() {
 // regrouped says that the tree is a new one.
 func (s *State) divide(regrouped bool) {
 	d, tree, book := &s.head.Division, s.wired.Tree, &s.head.Book
-	lowered := map[int]site.Watts{}
+	lowered := map[int]wiring.Lowering{}
 	for _, order := range d.Lowered {
 		i, _ := tree.Find(order.Name)
-		lowered[i] = min(cmp.Or(lowered[i], tree.Elements[i].Hard), order.Watts)
+		lowering := lowered[i]
+		if order.Cause == ByCurtailment {
+			lowering.Most = order.Watts
+		} else {
+			lowering.Cap = order.Watts
+		}
+		lowered[i] = lowering
 	}
 	excess := map[int]site.Watts{}
 	for _, m := range d.Metered {

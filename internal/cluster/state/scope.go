@@ -84,10 +84,10 @@ func (s *State) Beneath(scope curtail.Scope) (b Beneath) {
 	if scope.OnFeeder && int(scope.Feeder) < len(book.Feeders) {
 		b.Top = min(b.Top, cmp.Or(book.Feeders[scope.Feeder].Ordered(), NoCap))
 	}
+	b.Top = min(b.Top, b.Floors+b.Span)
 	if scope.Limit != "" {
 		s.beneathLimit(scope.Limit, &b)
 	}
-	b.Top = min(b.Top, b.Floors+b.Span)
 	return b
 }
 
@@ -100,7 +100,11 @@ func (s *State) beneathLimit(name string, b *Beneath) {
 	element, _ := s.wired.Find(name)
 	metered := s.OtherLoad(element) - s.wired.Other(element)
 	b.Floors += s.wired.Load(element, func(i int) site.Watts { return s.wired.Elements[i].Other }) + metered
-	b.Top, b.Rated, b.Least, b.Surging = limit.Hard, site.Surge{}, max(limit.Floors, b.Floors), cmp.Or(limit.InForce, NoCap)
+	b.Top, b.Rated, b.Least, b.Surging = min(limit.Hard, b.Floors+b.Span), site.Surge{}, max(limit.Floors, b.Floors), cmp.Or(limit.InForce, NoCap)
+	// An order bounds what the limit would carry after a loss. A ramp that began at its present load would halve a pair's in one step.
+	if s.wired.Redundant(element) {
+		b.Top = max(b.Top, s.wired.Heaviest(element))
+	}
 	if b.Surging >= limit.Hard {
 		b.Surging = site.Watts(float64(b.Surging) * max(s.wired.Elements[element].Surge.Ratio, 1))
 	}

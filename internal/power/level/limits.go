@@ -144,7 +144,7 @@ func (t *lids) confined(m *member, offer *Offer) (*member, *Offer) {
 	t.member, t.offer = *m, m.lid.lower(*offer)
 	for i := range claims {
 		c := &claims[i]
-		c.Need = min(c.Need, max(site.Watts((m.lid.level+c.bonus())*float64(m.hw.Peak)), m.hw.Floor))
+		c.Need = min(c.Need, max(site.Watts(c.partAt(float32(m.lid.level))*float64(m.hw.Peak)), m.hw.Floor))
 	}
 	t.member.demand.Claims = claims
 	return &t.member, &t.offer
@@ -341,7 +341,7 @@ func (t *lids) weigh(now mono.Time, m *member, offer *Offer) {
 		b := bid{Claim: &d.Claims[i], hw: hw, bonus: d.Claims[i].bonus()}
 		idle -= b.Accelerators
 		resting, _ := b.Claim.resting(b.ComputeLimit(offer, hw), offer, hw)
-		slope := float64(b.Accelerators) * (1 + hw.Overshoot) * float64(1+b.Skew) * float64(hw.Peak)
+		slope := float64(b.Accelerators) * (1 + hw.Overshoot) * float64(1+b.Skew) * float64(hw.Peak) * b.gain()
 		rest, top := b.level(min(max(b.Rest, resting), b.top())), b.level(b.top())
 		if b.Hold.part(ahead) > 0 || b.Raised && age < lease.Renewal && b.Hold.Until > age {
 			t.computing = append(t.computing, segment{slope, b.level(0), top})

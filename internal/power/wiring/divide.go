@@ -2,6 +2,7 @@ package wiring
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -110,22 +111,46 @@ func (s *scale) highest(limit int, least Part, fits func(burden) bool) Part {
 	return least + Part(sort.Search(int(Whole-least), func(above int) bool { return !fits(s.weigh(limit, least+Part(above)+1)) }))
 }
 
-// Divide returns each element's Share. lowered has the caps that are under their hard figures, by element,
-// and excess by how much a meter has shown the other load to be over what is stated.
-func (t *Tree) Divide(lowered, excess map[int]site.Watts, fixed Fixed) []Share {
+// Lowering is what has been ordered of a limit. A figure that is 0 orders nothing.
+type Lowering struct {
+	// Cap stands for the hard figure, so the overload is a multiple of it.
+	Cap site.Watts
+	// Most is never to be passed, even in the overload after a loss.
+	Most site.Watts
+}
+
+// Divide returns each element's Share. lowered is by element, and so is
+// excess, which is by how much a meter has shown the other load to be over what is stated.
+func (t *Tree) Divide(lowered map[int]Lowering, excess map[int]site.Watts, fixed Fixed) []Share {
 	s, shares := t.scale(fixed), make([]Share, len(t.Elements))
 	for i := range shares {
 		e, share := &t.Elements[i], &shares[i]
-		share.Cap, share.Least = cmp.Or(lowered[i], e.Hard), s.weigh(i, 0).worst+excess[i]
+		most := cmp.Or(lowered[i].Most, math.MaxInt64)
+		share.Cap, share.Least = min(cmp.Or(lowered[i].Cap, e.Hard), e.Hard, most), s.weigh(i, 0).worst+excess[i]
 		share.Firm = s.highest(i, 0, func(b burden) bool { return b.worst+excess[i] <= share.Cap })
 		share.Sound = share.Firm
 		if len(t.Down) == 0 && e.Overload.Rated() {
 			// A loss may come during a surge.
-			overload := site.Watts(float64(float64(share.Cap)*e.Overload.Ratio)/max(e.Surge.Ratio, 1)) - excess[i]
+			overload := site.Watts(min(float64(float64(share.Cap)*e.Overload.Ratio), float64(most))/max(e.Surge.Ratio, 1)) - excess[i]
 			share.Sound = s.highest(i, share.Firm, func(b burden) bool { return b.sound+excess[i] <= share.Cap && b.worst <= overload })
 		}
 	}
 	return shares
+}
+
+// Heaviest returns the most that a limit may have to carry, with nothing lowered and after any stated loss.
+func (t *Tree) Heaviest(limit int) site.Watts {
+	e := &t.Elements[limit]
+	overload := site.Watts(float64(e.Hard) * max(e.Overload.Ratio, 1))
+	return min(t.scale(make(Fixed, len(t.Elements))).weigh(limit, Whole).worst, overload)
+}
+
+// Redundant reports whether some stated loss moves load onto a limit.
+func (t *Tree) Redundant(limit int) bool {
+	return slices.ContainsFunc(t.places[limit].own, func(at int) bool {
+		pool := &t.Pools[at]
+		return slices.ContainsFunc(pool.after, func(s shift) bool { return s.weight > pool.sound })
+	})
 }
 
 // Shortfall is a limit that cannot carry its nodes' floors and its other load.
