@@ -208,6 +208,9 @@ func await(ctx context.Context, bed *testbed.Site, progress func(time.Duration),
 
 // checkEvents refuses what cannot be done to one of a process's many agents.
 func checkEvents(config *testbed.Config) error {
+	if err := config.Scenario.CheckAllocators(config.Allocators); err != nil {
+		return fmt.Errorf("%w: %w", testbed.ErrRefused, err)
+	}
 	for i, e := range config.Scenario.Events {
 		switch e.Do {
 		case scenario.Kill, scenario.Pause, scenario.Wipe, scenario.Rollback, scenario.PowerOff:

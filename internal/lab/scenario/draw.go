@@ -108,8 +108,11 @@ func (s *Scenario) TargetNodes(event int) []int {
 }
 
 // TargetControllers returns the controllers that an event hits, given the latest
-// leader. Controllers count from 1.
+// leader. Controllers count from 1, and the allocators follow them.
 func (s *Scenario) TargetControllers(event int, leader site.ControllerID) []site.ControllerID {
+	if s.Events[event].Target.Kind == Allocator {
+		return []site.ControllerID{site.ControllerID(s.Site.Controllers + 1)}
+	}
 	all := []site.ControllerID{leader}
 	for _, i := range s.Rand("target", event).Perm(s.Site.Controllers) {
 		if id := site.ControllerID(i + 1); id != leader {

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 )
@@ -71,6 +72,7 @@ type TargetKind string
 const (
 	Leader      TargetKind = "leader"
 	Follower    TargetKind = "follower"
+	Allocator   TargetKind = "allocator" // the first, of a run that has any
 	Controllers TargetKind = "controllers"
 	Nodes       TargetKind = "nodes"
 	Feeder      TargetKind = "feeder"
@@ -85,16 +87,24 @@ type Target struct {
 // HitsNodes reports whether the target is made of nodes.
 func (t Target) HitsNodes() bool { return t.Kind == Nodes || t.Kind == Feeder }
 
-// ControllerCount returns how many controllers the target hits.
+// ControllerCount returns how many controllers or allocators the target hits.
 func (t Target) ControllerCount() int {
 	switch t.Kind {
-	case Leader, Follower:
+	case Leader, Follower, Allocator:
 		return 1
 	case Controllers:
 		return t.N
 	default:
 		return 0
 	}
+}
+
+// CheckAllocators refuses a run with no allocators if an event is to hit one.
+func (s *Scenario) CheckAllocators(allocators int) error {
+	if allocators == 0 && slices.ContainsFunc(s.Events, func(e Event) bool { return e.Target.Kind == Allocator }) {
+		return errors.New("an event hits an allocator, but the run has none: give --allocators")
+	}
+	return nil
 }
 
 // Ordered returns when the event is set off. That is its time, less the notice of a curtailment.

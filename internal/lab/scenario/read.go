@@ -156,12 +156,12 @@ func (t *Target) UnmarshalText(text []byte) error {
 	word, number, numbered := strings.Cut(string(text), ":")
 	n, err := strconv.Atoi(strings.TrimSpace(number))
 	switch kind := TargetKind(word); {
-	case (kind == Leader || kind == Follower) && !numbered:
+	case (kind == Leader || kind == Follower || kind == Allocator) && !numbered:
 		*t = Target{Kind: kind}
 	case (kind == Controllers || kind == Nodes || kind == Feeder) && err == nil:
 		*t = Target{kind, n}
 	default:
-		return fmt.Errorf(`want "leader", "follower", "controllers:K", "nodes:K" or "feeder:I", not %.40q`, text)
+		return fmt.Errorf(`want "leader", "follower", "allocator", "controllers:K", "nodes:K" or "feeder:I", not %.40q`, text)
 	}
 	return nil
 }
@@ -170,7 +170,7 @@ func (t *Target) UnmarshalText(text []byte) error {
 func (t Target) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
 
 func (t Target) String() string {
-	if t.Kind == Leader || t.Kind == Follower {
+	if t.Kind == Leader || t.Kind == Follower || t.Kind == Allocator {
 		return string(t.Kind)
 	}
 	return fmt.Sprintf("%s:%d", t.Kind, t.N)

@@ -20,6 +20,9 @@ func nodeName(node int) string { return fmt.Sprint("node-", node) }
 // found starts the controllers of a new cluster, and returns its first state.
 func (w *World) found() (*state.State, error) {
 	s := w.scenario
+	if err := s.CheckAllocators(w.options.Allocators); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrRefused, err)
+	}
 	plan := genesis.Site{
 		At: epoch.Add(w.now), Cap: site.Watts(s.Site.CapW), FeederCap: site.Watts(s.Site.FeederCapW),
 		Surge: s.Rating(), Swing: s.FoundingSwingPolicy(),

@@ -1,0 +1,91 @@
+// Gigawatt prints the scenario of a gigawatt site as it is really built, or of a part of one. Its nodes have 4 rough
+// accelerators, and stand in racks of 18 under five levels of limits. One job takes a quarter of them.
+//
+// The giant job starts, and then loses a node and starts again. After that the site loses its leader,
+// an allocator, and the majority of its controllers for 10 s. Run it with allocators.
+package main
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+)
+
+const (
+	fullNodes, giantNodes = 125_000, 32_768
+	perNode, perFeeder    = 4, 864
+	// capW is one node's part of the site's cap, and peakW is the most that it can draw.
+	capW, peakW = 8000, 10_400
+)
+
+type object = map[string]any
+
+func main() {
+	nodes := flag.Int("nodes", fullNodes, "nodes; all else is in proportion")
+	faults := flag.Bool("faults", true, "have nodes and servers fail")
+	apart := flag.Float64("apart", 30, "the seconds from the giant's submission to the first fault, and between the faults")
+	flag.Parse()
+
+	const settle = 25
+	events, seconds := []object{}, settle+*apart
+	if *faults {
+		events = []object{
+			{"do": "power_off", "target": "nodes:12", "for_s": 1}, // of so many at random, the giant has about three
+			{"do": "kill", "target": "leader", "for_s": 3},
+			{"do": "kill", "target": "allocator", "for_s": 3},
+			{"do": "kill", "target": "controllers:3", "for_s": 10},
+		}
+		for _, event := range events {
+			event["at_s"] = seconds
+			seconds += *apart
+		}
+		seconds += 10
+	}
+	err := json.NewEncoder(os.Stdout).Encode(object{
+		"name": fmt.Sprint("gigawatt-", *nodes), "duration_s": seconds, "settle_s": settle,
+		"site": building(*nodes), "jobs": jobs(*nodes, settle), "events": events,
+		"accelerator": object{"peak_w": 2000, "floor_w": 654, "idle_w": 200, "actuation_ms": 230, "overshoot": 0.05, "sensor_lag_ms": 100, "sensor_noise": 0.02},
+		"actual": object{
+			"overshoot": 0.02, "sensor_lag_ms": 50, "sensor_hold_ms": 100, "sensor_bias": 0.03, "flag_late_ms": 100, "flag_missed": 0.2,
+			"flag_false": 0.01, "write_ms": []int{2, 10}, "actuation_ms": []int{20, 90}, "settle_ms": 60, "raise_extra_ms": 100, "card_spread": 0.05,
+		},
+	})
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+// building returns the site. The grid allows a sixth of the cap in a minute, and a tenth in 5 s.
+func building(nodes int) object {
+	var wiring []object
+	for _, level := range []struct {
+		name           string
+		nodes, percent int // of their peaks
+	}{{"hall", perFeeder, 84}, {"ups", 432, 86}, {"row", 108, 88}, {"busway", 36, 92}, {"rack", 18, 95}} {
+		wiring = append(wiring, object{"name": level.name, "nodes": level.nodes, "hard_w": level.nodes * peakW * level.percent / 100})
+	}
+	return object{
+		"cap_w": capW * nodes, "nodes": nodes, "accelerators_per_node": perNode, "node_base_w": 2400,
+		"controllers": 5, "feeders": (nodes + perFeeder - 1) / perFeeder, "wiring": wiring,
+		"swing_w": capW * nodes / 6, "grid": []object{{"window_s": 5, "swing_w": capW * nodes / 10}},
+	}
+}
+
+// jobs returns the giant, and jobs of five sizes that fill 70% of the nodes from the start.
+func jobs(nodes int, submitted float64) []object {
+	all := []object{{
+		"name": "giant", "count": 1, "accelerators": perNode * (giantNodes * nodes / fullNodes), "even": true,
+		"period_s": 4, "duty": 0.75, "jitter": 0.03, "exchange_w": 500, "submit_s": submitted,
+	}}
+	for _, width := range []int{1, 4, 16, 64, 256} {
+		if count := nodes * 14 / 100 / width; count > 0 {
+			all = append(all, object{
+				"name": fmt.Sprint("nodes-", width), "count": count, "accelerators": perNode * width, "even": true,
+				"period_s": []int{2, 10}, "jitter": 0.03, "exchange_w": 500,
+			})
+		}
+	}
+	return all
+}
