@@ -44,12 +44,13 @@ type Pong struct {
 	Ping    Ping   `wire:"1"`
 	Boot    uint64 `wire:"2"`
 	Version uint64 `wire:"3"`
-	// Book is the sender's, if it is later than the Ping's.
+	// Book is the sender's, if it is later than the Ping's and no Revision stands for it.
 	Book *Book `wire:"4"`
 	// Voteless marks an allocator's answer, which shows only that it is up.
 	Voteless bool `wire:"5"`
 	// Adrift says that the sender does not hear a majority of the controllers.
-	Adrift bool `wire:"6"`
+	Adrift   bool      `wire:"6"`
+	Revision *Revision `wire:"7"`
 }
 
 // Voucher decides how long this controller may extend leases. It keeps the
@@ -60,6 +61,7 @@ type Voucher struct {
 	self               Incarnation
 	ready              bool
 	book               *Book
+	adopted, named     books // the latest that it has had, and that its pings have named
 	voteless           bool
 	voters, allocators []peer              // as in book
 	ids                []site.ControllerID // of both
@@ -112,6 +114,7 @@ func (v *Voucher) Adopt(book *Book) {
 		v.ids = slices.Concat(book.Voters, allocators)
 	}
 	v.book = book
+	v.adopted.remember(book)
 	if self := find(v.voters, v.self.ID); self != nil && !v.voteless {
 		self.version = book.Version
 	}
@@ -162,6 +165,7 @@ func (v *Voucher) Ping(now mono.Time) Ping {
 		v.call(&v.allocators[i], rest)
 	}
 	v.judgeCrowding()
+	v.named.remember(v.book)
 	return Ping{Boot: v.self.Boot, Sent: now, Version: v.book.Version, Covers: true}
 }
 
@@ -190,7 +194,7 @@ func (v *Voucher) Mind(id site.ControllerID) {
 func (v *Voucher) Answer(ping Ping) (Pong, bool) {
 	pong := Pong{Ping: ping, Boot: v.self.Boot, Version: v.book.Version, Voteless: v.voteless, Adrift: v.adrift()}
 	if ping.Version < v.book.Version && !v.voteless {
-		pong.Book = v.book
+		v.tellBook(&pong)
 	}
 	return pong, v.ready && (ping.Covers || !v.book.Allotting)
 }
@@ -211,9 +215,7 @@ func (v *Voucher) Receive(now mono.Time, from site.ControllerID, pong *Pong) boo
 	if pong.Ping.Boot != v.self.Boot || pong.Ping.Sent > now {
 		return false
 	}
-	if pong.Book != nil && pong.Book.Version > v.book.Version {
-		v.Adopt(pong.Book.Clone())
-	}
+	v.takeBook(pong)
 	peer := find(v.voters, from)
 	if pong.Voteless {
 		peer = find(v.allocators, from)
