@@ -69,6 +69,7 @@ func serve(keys []datagram.Key) error {
 	}
 
 	reader, sender, answered := socket.NewReader(), socket.NewSender(), 0
+	var opener datagram.Opener
 	var packets [datagram.BatchSize]bytes.Buffer
 	before := processorTime()
 	for taken := 0; watch.Wait(taken) == nil; answered += taken {
@@ -76,9 +77,14 @@ func serve(keys []datagram.Key) error {
 		for full := true; full; {
 			batch := reader.Read()
 			for i, arrival := range batch {
-				if header, _ := datagram.Peek(arrival.Packet); int(header.From) < len(keys) && keys[header.From].Open(arrival.Packet, &struct{}{}) == nil {
+				header, _ := datagram.Peek(arrival.Packet)
+				if int(header.From) >= len(keys) {
+					continue
+				}
+				node, err := opener.Open(keys[header.From:][:1], arrival.Packet, &struct{}{})
+				if err == nil {
 					datagram.Plain(&packets[i], header, &reply)
-					sender.Queue(keys[header.From].Seal(packets[i].Bytes()), arrival.From)
+					node.Key.Seal(packets[i].Bytes(), func(packet []byte) { sender.Queue(packet, arrival.From) })
 					taken++
 				}
 			}
@@ -120,7 +126,7 @@ func ask(keys []datagram.Key) error {
 		for ; float64(sent) < time.Since(began).Seconds()*float64(*rate); sent++ {
 			node := sent % len(keys)
 			datagram.Plain(&packet, datagram.Header{From: uint32(node)}, &request)
-			_, _ = conns[node].Write(keys[node].Seal(packet.Bytes())) // one that cannot be sent is one that was lost
+			keys[node].Seal(packet.Bytes(), func(sealed []byte) { _, _ = conns[node].Write(sealed) }) // one that cannot be sent is one that was lost
 		}
 	}
 	return nil

@@ -12,7 +12,7 @@ type Resources struct {
 	MemoryBytes int64 `cbor:"2,keyasint,omitempty" since:"3,optional"`
 }
 
-// MaxResources is the most that a node may have, or a job request. A task for each of the processors still fits one datagram.
+// MaxResources is the most that a node may have, or a job request. A task for each of the processors still fits one message.
 var MaxResources = Resources{MilliCPUs: 1024 * 1000, MemoryBytes: 1 << 50}
 
 // Plus returns r with another added, or with sign -1 taken away.

@@ -68,8 +68,9 @@ func (n *node) sendHail(body datagram.HailBody, era uint64, to netip.AddrPort) {
 	}
 	body.OutOfService = n.health.out()
 	n.stamp.Seq++
-	datagram.Plain(&n.packet, datagram.Header{Kind: datagram.Hail, From: uint32(n.config.Node), Stamp: n.stamp}, &body)
-	n.conn.SendTo(datagram.WithEra((*n.keys())[0].Seal(n.packet.Bytes()), era), to)
+	header := datagram.Header{Kind: datagram.Hail, From: uint32(n.config.Node), Stamp: n.stamp, Released: n.dialect.doubts(n.clock.Now())}
+	datagram.Plain(&n.packet, header, &body)
+	(*n.keys())[0].Seal(n.packet.Bytes(), func(packet []byte) { n.conn.SendTo(datagram.WithEra(packet, era), to) })
 }
 
 // disowned takes the answer to a hail. One that comes while some cluster serves the node is late.

@@ -85,6 +85,7 @@ type node struct {
 	answered  map[site.ControllerID]*datagram.Window
 	stamp     datagram.Stamp
 	packet    bytes.Buffer
+	dialect   dialect
 	answers   answers
 	rival     rival
 	counted   mono.Time // when counts last had the running tasks' meters
@@ -178,15 +179,17 @@ func (n *node) Send(to site.ControllerID, request *wire.Request) {
 	if request.Lease.Echo == 0 {
 		body.Version = release
 	}
-	datagram.Plain(&n.packet, header, &body)
 	n.answers.sent(now)
 	n.counts.update(request.Meters)
-	n.conn.SendTo((*n.keys())[0].Seal(n.packet.Bytes()), address)
+	n.dialect.write(now, &n.packet, header, &body, func() {
+		(*n.keys())[0].Seal(n.packet.Bytes(), func(packet []byte) { n.conn.SendTo(packet, address) })
+	})
 }
 
 // listen opens replies until the socket is closed.
 func (n *node) listen() {
 	buffer := make([]byte, datagram.MaxSize)
+	var opener datagram.Opener
 	for {
 		size, err := n.conn.Read(buffer)
 		if errors.Is(err, net.ErrClosed) {
@@ -196,12 +199,12 @@ func (n *node) listen() {
 		case err != nil || header.Boot != n.config.Boot:
 		case header.Kind == datagram.Reply:
 			var body datagram.ReplyBody
-			if _, err := n.keys().Open(buffer[:size], &body); err == nil {
+			if _, err := opener.Open(*n.keys(), buffer[:size], &body); err == nil {
 				n.inbox.Offer(func(now mono.Time) { n.receive(now, header, &body) })
 			}
 		case header.Kind == datagram.Disowning:
 			var by datagram.Roster
-			if _, err := n.keys().Open(buffer[:size], &by); err == nil {
+			if _, err := opener.Open(*n.keys(), buffer[:size], &by); err == nil {
 				n.inbox.Offer(func(mono.Time) { n.disowned(&by) })
 			}
 		}
@@ -216,6 +219,7 @@ func (n *node) receive(now mono.Time, header datagram.Header, body *datagram.Rep
 	if !n.answered[from].Accept(header.Stamp) {
 		return
 	}
+	n.dialect.heard(now, header)
 	n.answers.got(body)
 	if n.rival.gone(now, body) {
 		n.outlived()

@@ -2,6 +2,7 @@ package codec
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"reflect"
 	"unsafe"
@@ -18,6 +19,14 @@ func (r *reader) check(sound bool) {
 	if !sound {
 		r.next, r.damaged = r.end, true
 	}
+}
+
+// finish returns the verdict on a message that has been read.
+func (r *reader) finish() error {
+	if r.damaged || r.next < r.end {
+		return ErrDamaged
+	}
+	return nil
 }
 
 // number reads a varint. One of up to eight bytes is read as a word, since a loop
@@ -45,6 +54,27 @@ func (r *reader) count() int {
 	count := r.number()
 	r.check(count <= uint64(r.end-r.next))
 	return int(min(count, uint64(r.end-r.next)))
+}
+
+// enter reads a length, and confines the reader to so many bytes. It returns the end that leave restores.
+func (r *reader) enter() (outer int) {
+	size := r.count()
+	outer, r.end = r.end, r.next+size
+	return outer
+}
+
+func (r *reader) leave(outer int) { r.next, r.end = r.end, outer }
+
+var zeros [8]byte
+
+// fixed reads the bytes of a float.
+func (r *reader) fixed(size int) []byte {
+	if r.next+size > r.end {
+		r.check(false)
+		return zeros[:]
+	}
+	r.next += size
+	return r.data[r.next-size:]
 }
 
 func unzigzag(number uint64) int64 { return int64(number>>1) ^ -int64(number&1) }
@@ -82,51 +112,83 @@ func (r *reader) get(s *shape, at unsafe.Pointer) {
 		getUnsigned(r, (*uint32)(at))
 	case reflect.Uint64:
 		getUnsigned(r, (*uint64)(at))
+	case reflect.Float32:
+		*(*uint32)(at) = binary.LittleEndian.Uint32(r.fixed(4))
+	case reflect.Float64:
+		*(*uint64)(at) = binary.LittleEndian.Uint64(r.fixed(8))
 	case reflect.String:
 		size := r.count()
 		*(*string)(at), r.next = string(r.data[r.next:r.next+size]), r.next+size
-	case reflect.Pointer:
-		r.getPointer(s, (*unsafe.Pointer)(at))
+	case reflect.Pointer: // an item of a list, which has no key
+		if r.number() == 0 {
+			s.reset(at)
+		} else {
+			r.get(s.item, s.target(at))
+		}
 	case reflect.Slice, reflect.Array:
-		r.getItems(s, at)
+		outer := r.enter()
+		first, count := r.makeItems(s, at)
+		for i := range uintptr(count) {
+			r.get(s.item, unsafe.Add(first, i*s.item.size))
+		}
+		r.leave(outer)
 	case reflect.Map:
+		outer := r.enter()
 		r.getMap(s, s.value(at))
+		r.leave(outer)
 	case reflect.Struct:
-		r.getStruct(s, at)
+		outer := r.enter()
+		r.getFields(s.fields, at)
+		r.leave(outer)
 	default:
 		panic("codec: a " + s.of.String() + " cannot be received")
 	}
 }
 
-func (r *reader) getPointer(s *shape, pointer *unsafe.Pointer) {
-	if r.number() == 0 {
-		*pointer = nil
-		return
+// reset zeroes what is at an address, except that a slice keeps its room.
+func (s *shape) reset(at unsafe.Pointer) {
+	switch {
+	case s.flat:
+		clear(unsafe.Slice((*byte)(at), s.size))
+	case s.kind == reflect.Pointer:
+		*(*unsafe.Pointer)(at) = nil
+	case s.kind == reflect.Slice:
+		slice := (*[]struct{})(at)
+		*slice = (*slice)[:0]
+	case s.kind == reflect.String:
+		*(*string)(at) = ""
+	default:
+		s.value(at).SetZero()
 	}
+}
+
+// target returns what the pointer at an address refers to, which it first makes if the pointer is nil.
+func (s *shape) target(at unsafe.Pointer) unsafe.Pointer {
+	pointer := (*unsafe.Pointer)(at)
 	if *pointer == nil {
 		*pointer = reflect.New(s.item.of).UnsafePointer()
 	}
-	r.get(s.item, *pointer)
+	return *pointer
 }
 
-func (r *reader) getItems(s *shape, at unsafe.Pointer) {
-	first, count := s.items(at)
-	if s.kind == reflect.Slice {
-		had := count
-		if count = r.count(); count == 0 && had == 0 {
-			return
-		}
-		// The items are cleared, so that a copy which was made of one shares nothing with the next.
-		slice := s.value(at)
-		slice.SetLen(0)
-		slice.Grow(count)
-		slice.SetLen(count)
-		slice.Clear()
-		first = slice.UnsafePointer()
+// makeItems reads a count, and gives the slice at an address that length. It returns the items that are to be read.
+func (r *reader) makeItems(s *shape, at unsafe.Pointer) (first unsafe.Pointer, count int) {
+	count = r.count()
+	if s.kind == reflect.Array {
+		r.check(count == s.of.Len())
+		return s.items(at)
 	}
-	for i := range uintptr(count) {
-		r.get(s.item, unsafe.Add(first, i*s.item.size))
+	if room := (*[]struct{})(at); count == 0 || s.item.flat && count <= cap(*room) {
+		*room = (*room)[:count]
+		return s.items(at)
 	}
+	// The items are cleared, so that a copy which was made of one shares nothing with the next.
+	slice := s.value(at)
+	slice.SetLen(0)
+	slice.Grow(count)
+	slice.SetLen(count)
+	slice.Clear()
+	return s.items(at)
 }
 
 func (r *reader) getMap(s *shape, v reflect.Value) {
@@ -142,21 +204,67 @@ func (r *reader) getMap(s *shape, v reflect.Value) {
 	}
 }
 
-func (r *reader) getStruct(s *shape, at unsafe.Pointer) {
-	size, outer := r.count(), r.end
-	r.end = r.next + size
-	for i := range s.fields {
-		f := &s.fields[i]
-		switch at := unsafe.Add(at, f.offset); {
-		case r.next == r.end:
-			f.value(at).SetZero() // The writer lacked it.
-		case f.kind == reflect.Int64: // The commonest kinds are spared a call.
+// label reads a field's key. At the struct's end it returns one that is higher than any field's.
+func (r *reader) label() uint64 {
+	if r.next == r.end {
+		return math.MaxUint64
+	}
+	return r.number()
+}
+
+// getFields reads a struct's fields to its end. The keys rise as the fields do, so one pass matches them.
+func (r *reader) getFields(fields []field, base unsafe.Pointer) {
+	label := r.label()
+	for i := range fields {
+		f := &fields[i]
+		at := unsafe.Add(base, f.offset)
+		for label/forms < f.label/forms {
+			r.skip(label % forms)
+			label = r.label()
+		}
+		if label != f.label {
+			r.check(label/forms > f.label/forms)
+			switch {
+			case f.flat && f.size == 8: // The commonest sizes and kinds are spared a call.
+				*(*[8]byte)(at) = [8]byte{}
+			case f.flat && f.size == 4:
+				*(*[4]byte)(at) = [4]byte{}
+			default:
+				f.reset(at)
+			}
+			continue
+		}
+		switch f.kind {
+		case reflect.Int64:
 			*(*int64)(at) = unzigzag(r.number())
-		case f.kind == reflect.Uint64:
+		case reflect.Uint64:
 			*(*uint64)(at) = r.number()
+		case reflect.Float32:
+			*(*uint32)(at) = binary.LittleEndian.Uint32(r.fixed(4))
+		case reflect.Pointer:
+			r.get(f.item, f.target(at))
 		default:
 			r.get(&f.shape, at)
 		}
+		if r.next < r.end && r.data[r.next] < 0x80 { // as most keys are
+			label = uint64(r.data[r.next])
+			r.next++
+		} else {
+			label = r.label()
+		}
 	}
-	r.next, r.end = r.end, outer
+}
+
+// skip passes over the value of a field that this program lacks.
+func (r *reader) skip(form uint64) {
+	switch form {
+	case varint:
+		r.number()
+	case fourBytes:
+		r.fixed(4)
+	case eightBytes:
+		r.fixed(8)
+	default:
+		r.leave(r.enter())
+	}
 }

@@ -1,11 +1,9 @@
 package codec_test
 
 import (
-	"flag"
 	"fmt"
 	"os"
 	"reflect"
-	"slices"
 	"strings"
 	"testing"
 
@@ -14,42 +12,49 @@ import (
 	"splay/internal/power/wire"
 )
 
-var update = flag.Bool("update", false, "rewrite testdata/layout.txt")
+var betweenMachines = []reflect.Type{
+	reflect.TypeFor[datagram.RequestBody](), reflect.TypeFor[datagram.ReplyBody](), reflect.TypeFor[datagram.HailBody](),
+	reflect.TypeFor[wire.Telemetry](), reflect.TypeFor[allocator.Message](),
+}
 
-// layout adds a line for each field that a type holds, however deep.
-func layout(lines []string, t reflect.Type) []string {
-	switch t.Kind() {
+// layout adds the name and type of each field that a type holds, however deep, by its struct and its number.
+func layout(t *testing.T, fields map[string]string, kind reflect.Type) {
+	switch kind.Kind() {
 	case reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map:
-		return layout(lines, t.Elem())
+		layout(t, fields, kind.Elem())
 	case reflect.Struct:
-		for field := range t.Fields() {
-			lines = layout(append(lines, fmt.Sprintf("%v %02d %s %v", t, field.Index[0], field.Name, field.Type)), field.Type)
+		for field := range kind.Fields() {
+			if field.Tag.Get("wire") == "" {
+				t.Errorf("%v.%s is sent between machines, so it needs a tag `wire:\"N\"` with a number that its struct has never used", kind, field.Name)
+			}
+			fields[fmt.Sprint(kind, " ", field.Tag.Get("wire"))] = fmt.Sprint(field.Name, " ", field.Type)
+			layout(t, fields, field.Type)
 		}
 	default:
 	}
-	return lines
 }
 
-// Machines that run different releases would silently misread a field that has moved.
+// Machines that run different releases would silently misread a number that has a new meaning.
+// The file has every number that a release has used. At each release, add what this test logs under -v.
 func TestNoFieldBetweenMachinesHasMoved(t *testing.T) {
-	const path = "testdata/layout.txt"
-	var lines []string
-	for _, message := range []any{datagram.RequestBody{}, datagram.ReplyBody{}, wire.Telemetry{}, allocator.Message{}} {
-		lines = layout(lines, reflect.TypeOf(message))
+	fields := map[string]string{}
+	for _, kind := range betweenMachines {
+		layout(t, fields, kind)
 	}
-	lines = slices.Compact(slices.Sorted(slices.Values(lines)))
-	if *update {
-		if err := os.WriteFile(path, []byte(strings.Join(lines, "\n")+"\n"), 0o644); err != nil {
-			t.Fatal(err)
-		}
-	}
-	released, err := os.ReadFile(path)
+	released, err := os.ReadFile("testdata/layout.txt")
 	if err != nil {
 		t.Fatal(err)
 	}
 	for line := range strings.Lines(string(released)) {
-		if line = strings.TrimSpace(line); !slices.Contains(lines, line) {
-			t.Errorf("%q has changed: add fields at the end, or raise the datagram's version and run this test with -update", line)
+		number, was, _ := strings.Cut(strings.TrimSpace(line), ": ")
+		if is := fields[number]; is != "" && is != was {
+			t.Errorf("%s was released as %s, and is now %s: take a new number", number, was, is)
+		}
+		delete(fields, number)
+	}
+	for number, is := range fields {
+		if testing.Verbose() {
+			t.Logf("%s: %s", number, is)
 		}
 	}
 }

@@ -43,7 +43,7 @@ func (l *leasePlane) answerHails(ctx context.Context, server *api.Server) {
 			continue
 		}
 		var body datagram.HailBody
-		key, err := l.keys.Load().ofNode(who.Node, era).Open(sealed, &body)
+		node, err := l.fromNodes.Open(l.keys.Load().ofNode(who.Node, era), sealed, &body)
 		if err != nil {
 			l.reject(arrival.From, header, err)
 			continue
@@ -57,7 +57,7 @@ func (l *leasePlane) answerHails(ctx context.Context, server *api.Server) {
 		}
 		server.Hailed(ctx, who, state.NodeSpec{Name: body.Name, Feeder: body.Feeder, Mode: body.Mode, Hardware: body.Hardware, OutOfService: body.OutOfService}, body.SettledIn)
 		var packet bytes.Buffer
-		datagram.Plain(&packet, datagram.Header{Kind: datagram.Disowning, From: uint32(l.config.ID), To: header.From, Stamp: header.Stamp}, l.roster.Load())
-		sender.SendTo(key.Seal(packet.Bytes()), arrival.From)
+		datagram.Plain(&packet, datagram.Header{Kind: datagram.Disowning, From: uint32(l.config.ID), To: header.From, Stamp: header.Stamp, Released: node.Released}, l.roster.Load())
+		node.Key.Seal(packet.Bytes(), func(sealed []byte) { sender.SendTo(sealed, arrival.From) })
 	}
 }

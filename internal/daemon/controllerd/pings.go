@@ -2,6 +2,7 @@ package controllerd
 
 import (
 	"bytes"
+	"errors"
 	"net/netip"
 	"slices"
 
@@ -18,55 +19,54 @@ func (l *leasePlane) ping(arrival *datagram.Arrival) {
 		return // Its Book may be a second cluster's, which no other Host must adopt.
 	}
 	header, err := datagram.Peek(arrival.Packet)
-	if err == nil && header.To == uint32(l.config.ID) {
-		if take := l.openPing(header, arrival.Packet, arrival.From); take != nil {
-			l.arrive(site.ControllerID(header.From), take)
-			return
-		}
+	body, take := l.expect(header, arrival.From)
+	if err != nil || body == nil {
+		l.rejected.Add(1)
+		return
 	}
-	l.rejected.Add(1)
+	from := site.ControllerID(header.From)
+	sender, err := l.fromPeers.Open(l.keys.Load().peer, arrival.Packet, body)
+	switch {
+	case errors.Is(err, datagram.ErrPartial):
+	case err != nil:
+		l.rejected.Add(1)
+	default:
+		l.others.hear(from, header.Seq)
+		l.arrive(from, func() {
+			l.mu.Lock()
+			l.released[from] = sender.Released
+			l.mu.Unlock()
+			take()
+		})
+	}
 }
 
-// openPing returns what acts on a datagram, or nil if it is not genuine. These need no
-// window: a Host dates what it hears from when it asked, so a repeat tells it nothing.
-func (l *leasePlane) openPing(header datagram.Header, packet []byte, address netip.AddrPort) (take func()) {
+// expect returns what to decode a datagram into and what then acts on that, or nil if this process takes none with that header.
+// These need no window: a Host dates what it hears from when it asked, so a repeat tells it nothing.
+func (l *leasePlane) expect(header datagram.Header, address netip.AddrPort) (body any, take func()) {
 	switch {
+	case header.To != uint32(l.config.ID):
 	case header.Kind == datagram.Ping && header.Boot == l.roster.Load().Edition.Founding:
-		var message allocator.Message
-		if l.opens(header, packet, &message) {
-			return func() {
-				now := l.lock()
-				defer l.unlock()
-				l.host.Receive(now, site.ControllerID(header.From), &message)
-			}
+		message := new(allocator.Message)
+		return message, func() {
+			now := l.lock()
+			defer l.unlock()
+			l.host.Receive(now, site.ControllerID(header.From), message)
 		}
 	case header.Kind == datagram.Enquiry && l.control != nil:
-		var edition datagram.Edition
-		if l.opens(header, packet, &edition) {
-			return func() {
-				now := l.lock()
-				defer l.unlock()
-				if later := l.rosterAfter(now, edition); later != nil {
-					l.post(datagram.Header{Kind: datagram.Listing, To: header.From, Stamp: header.Stamp}, later, address)
-				}
+		edition := new(datagram.Edition)
+		return edition, func() {
+			now := l.lock()
+			defer l.unlock()
+			if later := l.rosterAfter(now, *edition); later != nil {
+				l.post(datagram.Header{Kind: datagram.Listing, To: header.From, Stamp: header.Stamp}, later, address)
 			}
 		}
 	case header.Kind == datagram.Listing && header.Boot == l.boot && l.takeRoster != nil:
-		var listed datagram.Roster
-		if l.opens(header, packet, &listed) {
-			return func() { l.inbox.Urgent(func(now mono.Time) { l.takeRoster(now, &listed) }) }
-		}
+		listed := new(datagram.Roster)
+		return listed, func() { l.inbox.Urgent(func(now mono.Time) { l.takeRoster(now, listed) }) }
 	}
-	return nil
-}
-
-// opens reports whether a datagram is genuine, and then notes which keys its sender holds.
-func (l *leasePlane) opens(header datagram.Header, packet []byte, body any) bool {
-	_, err := l.keys.Load().peer.Open(packet, body)
-	if err == nil {
-		l.others.hear(site.ControllerID(header.From), header.Seq)
-	}
-	return err == nil
+	return nil, nil
 }
 
 // Send implements [allocator.Ports]. In the place of a boot, the header names the cluster's founding.
@@ -97,6 +97,7 @@ func (l *leasePlane) post(header datagram.Header, body any, to netip.AddrPort) {
 	o.datagrams = slices.Grow(o.datagrams, 1)[:last+1]
 	header.From, o.datagrams[last].to = uint32(l.config.ID), to
 	header.Seq = l.keys.Load().held // these datagrams need no number
+	header.Released = !l.host.Upgraded() || l.released[site.ControllerID(header.To)]
 	datagram.Plain(&o.datagrams[last].plain, header, body)
 }
 
@@ -104,7 +105,7 @@ func (l *leasePlane) post(header datagram.Header, body any, to netip.AddrPort) {
 func (o *outbox) send(key datagram.Key) {
 	for i := range o.datagrams {
 		out := &o.datagrams[i]
-		o.sender.Queue(key.Seal(out.plain.Bytes()), out.to)
+		key.Seal(out.plain.Bytes(), func(packet []byte) { o.sender.Queue(packet, out.to) })
 	}
 	o.sender.Flush()
 	o.datagrams = o.datagrams[:0]

@@ -43,11 +43,11 @@ type session struct {
 type exchange struct {
 	arrival datagram.Arrival
 	header  datagram.Header
-	era     uint64       // the node's, as the Host knows it
-	unknown bool         // the Host has no record of the node, and so may lack its era
-	ready   bool         // the Host has caught up since it started
-	session *session     // nil if the node has none yet
-	key     datagram.Key // that opened the request
+	era     uint64   // the node's, as the Host knows it
+	unknown bool     // the Host has no record of the node, and so may lack its era
+	ready   bool     // the Host has caught up since it started
+	session *session // nil if the node has none yet
+	sender  datagram.Sender
 	request datagram.RequestBody
 	reply   datagram.ReplyBody
 	packet  bytes.Buffer // the reply, not yet sealed
@@ -116,9 +116,10 @@ func (l *leasePlane) open(x *exchange) bool {
 		x.session = &session{keys: held.ofNode(x.node(), era), from: held, era: era}
 	}
 	var err error
-	x.key, err = x.session.keys.Open(x.arrival.Packet, &x.request)
+	x.sender, err = l.fromNodes.Open(x.session.keys, x.arrival.Packet, &x.request)
 	if err != nil || x.request.Request == nil || x.request.Request.Node != x.node() {
 		switch {
+		case errors.Is(err, datagram.ErrPartial):
 		case !x.ready: // its key may be one that the Host has yet to learn of
 		case x.unknown:
 			l.reject(x.arrival.From, x.header, errUnknownNode)
@@ -199,19 +200,23 @@ func (l *leasePlane) serve(now mono.Time, x *exchange) bool {
 	if *reply == (datagram.ReplyBody{}) {
 		return false
 	}
-	datagram.Plain(&x.packet, datagram.Header{Kind: datagram.Reply, From: x.header.To, To: x.header.From, Stamp: x.header.Stamp}, reply)
+	// The node will write to every server as it is answered, so the numbered encoding waits until none of release 064e19d can serve it.
+	released := x.sender.Released || !l.host.Allotting()
+	datagram.Plain(&x.packet, datagram.Header{Kind: datagram.Reply, From: x.header.To, To: x.header.From, Stamp: x.header.Stamp, Released: released}, reply)
 	return true
 }
 
 // queue seals the reply, for sender to send.
 func (l *leasePlane) queue(x *exchange, sender *quiet.Sender) {
-	packet, to := x.key.Seal(x.packet.Bytes()), x.arrival.From
+	to := x.arrival.From
 	switch delay, arrives := l.cross(l.self(), Party{Node: x.node()}); {
 	case !arrives:
 	case delay == 0:
-		sender.Queue(packet, to)
+		x.sender.Key.Seal(x.packet.Bytes(), func(packet []byte) { sender.Queue(packet, to) })
 	default:
-		own := bytes.Clone(packet)
-		time.AfterFunc(delay, func() { l.leases.NewSender().SendTo(own, to) })
+		x.sender.Key.Seal(x.packet.Bytes(), func(packet []byte) {
+			own := bytes.Clone(packet)
+			time.AfterFunc(delay, func() { l.leases.NewSender().SendTo(own, to) })
+		})
 	}
 }

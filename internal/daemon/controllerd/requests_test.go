@@ -25,7 +25,8 @@ func TestARequestIsNotCalledForgedBeforeTheControllerHasCaughtUp(t *testing.T) {
 	send := func() {
 		var packet bytes.Buffer
 		datagram.Plain(&packet, datagram.Header{Kind: datagram.Request, From: 5, To: 1}, &datagram.RequestBody{Request: &wire.Request{Node: 5}})
-		x, arrival := new(exchange), datagram.Arrival{Packet: datagram.NewKey(cluster.NodeKey(5, 7)).Seal(packet.Bytes())}
+		x, arrival := new(exchange), datagram.Arrival{}
+		datagram.NewKey(cluster.NodeKey(5, 7)).Seal(packet.Bytes(), func(sealed []byte) { arrival.Packet = sealed })
 		if !l.peek(x, &arrival) || !l.admit(now, x) || l.open(x) {
 			t.Fatal("the request was not tried, or it opened")
 		}

@@ -1,42 +1,41 @@
 // Package datagram seals splay's messages for UDP: the leases between agents and
 // controllers, and the pings among controllers. It knows nothing of what they say.
 //
-// A datagram is a header, which is authenticated, and a body from package codec,
-// which is also encrypted, with XChaCha20-Poly1305:
+// A datagram is a header, which is authenticated, and a body, which is also encrypted, with XChaCha20-Poly1305:
 //
-//	version 1 | kind 1 | from 4 | to 4 | boot 8 | seq 8 | random 8 | body | tag 16
+//	version 1 | kind 1 | from 4 | to 4 | boot 8 | seq 8 | random 16 | body | tag 16
 //
-// The last 24 bytes of the header are the nonce. Its random part keeps it unique
-// even if a restored disk repeats a boot, or a request is answered twice.
+// The last 24 bytes of the header are the nonce. Its random part keeps it unique even if a restored disk repeats
+// a boot, or a request is answered twice. The servers share one key and number nothing, so theirs rest on that part alone.
 //
-// A body that would not fit, as the Book of a site with hundreds of feeders may not, is deflated, and the version says so.
+// The version says whether the body is a message from package codec, or one of the parts that package parts has cut a
+// long message into. So whatever a message holds, no datagram is over [MaxSent] bytes, and IP never fragments one.
+// Only the datagrams of release 064e19d, which are sent until an upgrade from it has ended, may be longer: see released.go.
 package datagram
 
 import (
 	"bytes"
-	"compress/flate"
 	"crypto/cipher"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 
 	"golang.org/x/crypto/chacha20poly1305"
 
 	"splay/internal/daemon/codec"
+	"splay/internal/daemon/parts"
 )
 
 const (
-	version     = 2
-	deflated    = 3 // version 2 with a deflated body
-	maxInflated = 1 << 20
-	nonceStart  = 10
-	randomStart = 26
-	headerSize  = nonceStart + chacha20poly1305.NonceSizeX
+	wholeVersion = 3
+	partVersion  = 4
 
-	// MaxSize is the largest datagram that UDP carries.
-	MaxSize = 65507
+	randomStart = 26
+	headerSize  = randomStart + 16
+
+	// MaxSent is the size of the largest datagram. With the 48 bytes of IPv6 and UDP, its packet is under 1,400.
+	MaxSent = headerSize + parts.MaxSize + chacha20poly1305.Overhead
 )
 
 // Kind says what a datagram's body is.
@@ -53,7 +52,7 @@ const (
 	Disowning                 // the answer of a restored cluster that has forgotten or revoked the node; its body is the Roster
 )
 
-// Stamp names one datagram of one start of its sender. A reply carries the
+// Stamp names one message of one start of its sender. A reply carries the
 // stamp of the request that it answers.
 type Stamp struct{ Boot, Seq uint64 }
 
@@ -62,6 +61,8 @@ type Header struct {
 	Kind     Kind
 	From, To uint32
 	Stamp
+	// Released says that the datagram is as release 064e19d writes and reads them.
+	Released bool
 }
 
 // ErrForged reports a datagram that was not sealed, as it stands, with the key.
@@ -69,16 +70,16 @@ var ErrForged = errors.New("datagram: wrong key, or changed on the way")
 
 // Peek returns a datagram's header, which is only a claim until Open succeeds.
 func Peek(packet []byte) (Header, error) {
-	if len(packet) < headerSize+chacha20poly1305.Overhead {
+	if len(packet) == 0 || len(packet) < headerSizeOf(packet[0])+chacha20poly1305.Overhead {
 		return Header{}, fmt.Errorf("datagram: %d bytes are too few", len(packet))
 	}
-	if packet[0] != version && packet[0] != deflated {
-		return Header{}, fmt.Errorf("datagram: version %d, but this program speaks %d", packet[0], version)
+	if packet[0] < releasedVersion || packet[0] > partVersion {
+		return Header{}, fmt.Errorf("datagram: version %d, but this program speaks %d to %d", packet[0], releasedVersion, partVersion)
 	}
 	be := binary.BigEndian
 	return Header{
 		Kind: Kind(packet[1]), From: be.Uint32(packet[2:]), To: be.Uint32(packet[6:]),
-		Stamp: Stamp{Boot: be.Uint64(packet[10:]), Seq: be.Uint64(packet[18:])},
+		Stamp: Stamp{Boot: be.Uint64(packet[10:]), Seq: be.Uint64(packet[18:])}, Released: packet[0] == releasedVersion,
 	}, nil
 }
 
@@ -97,66 +98,52 @@ func NewKey(secret [chacha20poly1305.KeySize]byte) Key {
 // Plain replaces the contents of packet with header and message, not yet sealed.
 // It is the part of sending that must be done before the message changes.
 func Plain(packet *bytes.Buffer, header Header, message any) {
+	version, encode := byte(wholeVersion), codec.Append
+	if header.Released {
+		version, encode = releasedVersion, codec.AppendReleased
+	}
 	packet.Reset()
 	packet.Grow(headerSize)
 	be := binary.BigEndian
 	head := append(packet.AvailableBuffer(), version, byte(header.Kind))
 	head = be.AppendUint32(be.AppendUint32(head, header.From), header.To)
 	head = be.AppendUint64(be.AppendUint64(head, header.Boot), header.Seq)
-	packet.Write(head[:headerSize])
-	codec.Append(packet, message)
-	if packet.Len()+chacha20poly1305.Overhead > MaxSize {
-		deflate(packet)
-	}
+	packet.Write(head[:headerSizeOf(version)])
+	encode(packet, message)
 	packet.Grow(chacha20poly1305.Overhead)
 }
 
-// deflate compresses the body of a packet. Writes to a buffer do not fail.
-func deflate(packet *bytes.Buffer) {
-	body := bytes.Clone(packet.Bytes()[headerSize:])
-	packet.Truncate(headerSize)
-	packet.Bytes()[0] = deflated
-	writer, _ := flate.NewWriter(packet, flate.BestSpeed)
-	_, _ = writer.Write(body)
-	_ = writer.Close()
+// Seal encrypts what Plain wrote, and gives send each of the datagrams that carry it. A message
+// that fits one is sealed in place, so the datagrams are valid until plain is used again.
+func (k Key) Seal(plain []byte, send func(packet []byte)) {
+	if plain[0] == releasedVersion || Fits(plain) {
+		send(k.seal(plain))
+		return
+	}
+	var id [8]byte
+	_, _ = rand.Read(id[:])
+	for _, part := range parts.Split(binary.BigEndian.Uint64(id[:]), plain[headerSize:]) {
+		packet := append(make([]byte, 0, MaxSent), plain[:headerSize]...)
+		packet[0] = partVersion
+		send(k.seal(append(packet, part...)))
+	}
 }
 
-// Seal encrypts, in place, what Plain wrote, and returns the datagram.
-func (k Key) Seal(plain []byte) []byte {
-	head := plain[:headerSize]
+// Fits reports whether what Plain wrote makes one datagram of at most MaxSent bytes.
+func Fits(plain []byte) bool { return len(plain)+chacha20poly1305.Overhead <= MaxSent }
+
+func (k Key) seal(plain []byte) []byte {
+	head := plain[:headerSizeOf(plain[0])]
 	_, _ = rand.Read(head[randomStart:]) // documented never to fail
-	return k.aead.Seal(head, head[nonceStart:], plain[headerSize:], head)
+	return k.aead.Seal(head, nonce(head), plain[len(head):], head)
 }
 
-// Open checks a datagram and decodes its body into message. It overwrites packet.
-func (k Key) Open(packet []byte, message any) error {
-	if _, err := Peek(packet); err != nil {
-		return err
-	}
-	head, sealed := packet[:headerSize], packet[headerSize:]
-	body, err := k.aead.Open(sealed[:0], head[nonceStart:], sealed, head)
-	if err != nil {
-		return ErrForged
-	}
-	if head[0] == deflated {
-		body, err = io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(body)), maxInflated))
-		if err != nil {
-			return codec.ErrDamaged
-		}
-	}
-	return codec.Decode(body, message)
+// unseal decrypts a datagram's body in place.
+func (k Key) unseal(packet []byte) (body []byte, genuine bool) {
+	head := packet[:headerSizeOf(packet[0])]
+	sealed := packet[len(head):]
+	body, err := k.aead.Open(sealed[:0], nonce(head), sealed, head)
+	return body, err == nil
 }
 
-// Keys are those that a peer may be using: one, or two while the cluster's key is rotated. The first seals.
-type Keys []Key
-
-// Open is [Key.Open] with whichever key fits, which it returns.
-func (keys Keys) Open(packet []byte, message any) (Key, error) {
-	last := len(keys) - 1
-	for _, key := range keys[:last] {
-		if err := key.Open(bytes.Clone(packet), message); !errors.Is(err, ErrForged) {
-			return key, err
-		}
-	}
-	return keys[last], keys[last].Open(packet, message)
-}
+func nonce(head []byte) []byte { return head[len(head)-chacha20poly1305.NonceSizeX:] }

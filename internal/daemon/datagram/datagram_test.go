@@ -24,7 +24,12 @@ func sample() *wire.Request {
 func seal(message any) []byte {
 	var buffer bytes.Buffer
 	Plain(&buffer, testHeader, message)
-	return testKey.Seal(buffer.Bytes())
+	return testKey.seal(buffer.Bytes())
+}
+
+func open(key Key, packet []byte, message any) error {
+	_, err := new(Opener).Open(Keys{key}, packet, message)
+	return err
 }
 
 func TestRoundTrip(t *testing.T) {
@@ -36,7 +41,7 @@ func TestRoundTrip(t *testing.T) {
 		t.Error("the body is readable")
 	}
 	var got wire.Request
-	if err := testKey.Open(packet, &got); err != nil {
+	if err := open(testKey, packet, &got); err != nil {
 		t.Fatal(err)
 	}
 	if diff := cmp.Diff(sample(), &got); diff != "" {
@@ -48,11 +53,11 @@ func TestEveryByteIsAuthenticated(t *testing.T) {
 	for i := range seal(sample()) {
 		packet := seal(sample())
 		packet[i] ^= 1
-		if testKey.Open(packet, new(wire.Request)) == nil {
+		if open(testKey, packet, new(wire.Request)) == nil {
 			t.Errorf("a change of byte %d went unnoticed", i)
 		}
 	}
-	if err := NewKey([32]byte{2}).Open(seal(sample()), new(wire.Request)); !errors.Is(err, ErrForged) {
+	if err := open(NewKey([32]byte{2}), seal(sample()), new(wire.Request)); !errors.Is(err, ErrForged) {
 		t.Errorf("another node's key: %v", err)
 	}
 }
@@ -94,12 +99,12 @@ func FuzzOpen(f *testing.F) {
 	f.Add(codec.Encode(&wire.Reply{Assignment: &wire.Assignment{Tasks: []wire.Task{{Job: 1}}}}))
 	stranger := NewKey([32]byte{2})
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if stranger.Open(bytes.Clone(data), new(wire.Request)) == nil {
+		if open(stranger, bytes.Clone(data), new(wire.Request)) == nil {
 			t.Fatal("opened without the key")
 		}
 		for _, message := range []any{new(wire.Request), new(wire.Reply)} {
-			packet := testKey.Seal(append(seal(sample())[:headerSize], data...))
-			if err := testKey.Open(packet, message); errors.Is(err, ErrForged) {
+			packet := testKey.seal(append(seal(sample())[:headerSize], data...))
+			if err := open(testKey, packet, message); errors.Is(err, ErrForged) {
 				t.Fatal("a sealed datagram did not open")
 			}
 		}
@@ -112,7 +117,7 @@ func BenchmarkSealAndOpen(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		Plain(&buffer, testHeader, request)
-		if err := testKey.Open(testKey.Seal(buffer.Bytes()), new(wire.Request)); err != nil {
+		if err := open(testKey, testKey.seal(buffer.Bytes()), new(wire.Request)); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -12,14 +12,14 @@ import (
 // So the era follows the sealed datagram in the clear. A wrong one gives a key that opens nothing.
 type HailBody struct {
 	// The node as it was enrolled.
-	Name     string
-	Feeder   site.FeederID
-	Mode     site.Mode
-	Hardware site.Hardware
+	Name     string        `wire:"1"`
+	Feeder   site.FeederID `wire:"2"`
+	Mode     site.Mode     `wire:"3"`
+	Hardware site.Hardware `wire:"4"`
 	// SettledIn is the founding of the cluster that has disowned the node, once no task has a process, and otherwise 0.
-	SettledIn uint64
+	SettledIn uint64 `wire:"5"`
 	// OutOfService are its accelerators that are out of service now, and so may be above their floors.
-	OutOfService site.Slots
+	OutOfService site.Slots `wire:"6"`
 }
 
 const eraSize = 8

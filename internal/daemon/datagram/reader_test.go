@@ -2,16 +2,11 @@ package datagram_test
 
 import (
 	"bytes"
-	"math"
 	"net/netip"
-	"reflect"
 	"testing"
 	"time"
 
-	"splay/internal/base/site"
 	"splay/internal/daemon/datagram"
-	"splay/internal/power/allocator"
-	"splay/internal/power/lease"
 )
 
 func listen(t *testing.T, address string) *datagram.Socket {
@@ -86,33 +81,5 @@ func TestADatagramThatCannotBeSentHoldsUpNoOther(t *testing.T) {
 	}
 	if string(got) != "ab" {
 		t.Errorf("got %q", got)
-	}
-}
-
-// A pong that could not be sent would end every lease of the one who asked.
-func TestTheLargestBookFitsADatagram(t *testing.T) {
-	const gigawatts = 8e9
-	surge := site.Surge{Ratio: 1.1, Duration: site.MaxSurgeDuration}
-	rating := lease.Rating{Surge: surge, Steps: 160}
-	book := &lease.Book{Allocators: make([]site.ControllerID, lease.MaxAllocators)}
-	status := &allocator.Status{}
-	for i := range lease.MaxFeeders {
-		const each = gigawatts / lease.MaxFeeders
-		book.Feeders = append(book.Feeders, lease.Feeder{
-			Cap: each, InForce: each, Floors: each, Reserved: each, Share: each, Charge: each, Epoch: 1 << 34, Oldest: 1 << 34, Minted: 1 << 34,
-			Primary: lease.Incarnation{ID: 1000, Boot: math.MaxUint64}, Surge: surge, Rating: rating, Loosest: rating, Failed: each, Unheard: each,
-			Part: lease.Whole, Highest: lease.Whole, Basis: each + site.Watts(i), Away: each - site.Watts(i),
-		})
-		status.Covers = append(status.Covers, allocator.Cover{Feeder: site.FeederID(i), Epoch: 1 << 34, For: lease.Cover - time.Duration(i)})
-	}
-	var packet bytes.Buffer
-	datagram.Plain(&packet, datagram.Header{}, &allocator.Message{Pong: &lease.Pong{Book: book}, Status: status})
-	if packet.Len() > datagram.MaxSize-1000 {
-		t.Errorf("it takes %d bytes", packet.Len())
-	}
-	var got allocator.Message
-	key := datagram.NewKey([32]byte{})
-	if err := key.Open(key.Seal(packet.Bytes()), &got); err != nil || !reflect.DeepEqual(got.Pong.Book.Feeders, book.Feeders) {
-		t.Errorf("it does not arrive whole: %v", err)
 	}
 }

@@ -225,6 +225,12 @@ func (l *life) later(delay time.Duration, act func(*life)) { l.after(delay, func
 func (m *machine) transmit(to site.ControllerID, least time.Duration, take func(*life)) time.Duration {
 	trip, fate := m.world.route(&m.sender, ControllerProcess(to))
 	trip = max(trip, least)
+	m.deliver(to, trip, fate, take)
+	return trip
+}
+
+// deliver has another controller take something after a trip, as often as its fate says.
+func (m *machine) deliver(to site.ControllerID, trip time.Duration, fate Fate, take func(*life)) {
 	arrive := func() { m.world.control.machine(to).receive(take) }
 	if !fate.Drop {
 		m.after(trip+fate.Delay, arrive)
@@ -232,7 +238,6 @@ func (m *machine) transmit(to site.ControllerID, least time.Duration, take func(
 			m.after(trip+fate.Delay+fate.Repeat, arrive)
 		}
 	}
-	return trip
 }
 
 // Send implements consensus.Ports. Raft's messages travel on streams, so jitter
@@ -281,7 +286,8 @@ func (l *life) Halt(err error) { l.world.err = fmt.Errorf("controller %d halted:
 // Send implements allocator.Ports.
 func (h hostPorts) Send(to site.ControllerID, message *allocator.Message) {
 	message = message.Clone()
-	h.transmit(to, 0, func(to *life) { to.host.Receive(to.local(), h.id, message) })
+	trip, fate := h.world.routeMessage(&h.sender, ControllerProcess(to), message)
+	h.deliver(to, trip, fate, func(to *life) { to.host.Receive(to.local(), h.id, message) })
 }
 
 // Telemetry implements allocator.Ports.

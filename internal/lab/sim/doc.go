@@ -10,6 +10,7 @@
 //
 //   - Each packet has the scenario's delay, jitter and loss. Jitter reorders datagrams, but not
 //     Raft's streams. Telemetry reaches the leader late even from its own allocator.
+//   - A message that is too long for one datagram is cut into parts, which are lost one by one.
 //   - Each machine's clock starts up to 100 days from the others', and keeps one rate.
 //   - A write is durable after 1 to 3 ms, and a crash drops those that are not.
 //   - A paused process's timers stop, and a bounded number of messages wait for it.
@@ -18,7 +19,7 @@
 //   - At time 0 the controllers are up and the running jobs are placed, with every limit at its floor.
 //     At the end all faults are undone, and a linearizable read finds which jobs are still known.
 //
-// Nothing is encoded, signed or encrypted on the way, and computation takes no time unless a
+// Nothing is signed or encrypted on the way, and computation takes no time unless a
 // test gives it a cost. Full socket buffers and late wake-ups show only in package bench.
 //
 // # From a test

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"time"
 
@@ -59,6 +60,7 @@ type sender struct {
 	process Process
 	random  *rand.Rand
 	sent    uint64
+	encoded bytes.Buffer // its latest message, on a network that may lose some of its parts
 }
 
 // order returns a tie-breaker that keeps one sender's deliveries in order.
@@ -118,7 +120,11 @@ func (p *packet) setReply(r *wire.Reply) {
 
 // post sends a packet from its node to its controller or back, by adding it to out. It reports whether that will arrive.
 func (w *World) post(out *[]delivery, now time.Duration, from *sender, to Process, p *packet) bool {
-	trip, fate := w.route(from, to)
+	var message any = &p.request
+	if to == p.node.process {
+		message = &p.reply
+	}
+	trip, fate := w.routeMessage(from, to, message)
 	if fate.Drop {
 		return false
 	}

@@ -125,6 +125,12 @@ func New(now mono.Time, config Config, ports Ports) *Host {
 // Ready reports whether the Host answers nodes.
 func (h *Host) Ready() bool { return h.voucher.Ready() }
 
+// Upgraded reports whether the cluster's format is known to have risen past that of release 064e19d.
+func (h *Host) Upgraded() bool { return h.allots || h.Allotting() }
+
+// Allotting reports whether there have been allocations. From then on no server of release 064e19d can serve a node.
+func (h *Host) Allotting() bool { return h.voucher.Book().Allotting }
+
 // Next returns when Tick is due.
 func (h *Host) Next() mono.Time { return h.next }
 
@@ -273,6 +279,22 @@ func (h *Host) handle(now mono.Time, from site.ControllerID, m *Message) {
 	}
 }
 
+// sendSteering passes the leader's advice to every Host. Only one that could be the next leader is sent the Minute.
+func (h *Host) sendSteering(now mono.Time, whole *wire.Steering) {
+	brief := *whole
+	brief.Minute = nil
+	for _, id := range h.voucher.Peers() {
+		switch {
+		case id == h.self.ID:
+		case slices.Contains(h.voucher.Book().Voters, id):
+			h.send(now, id, Message{Steering: whole})
+		default:
+			h.send(now, id, Message{Steering: &brief})
+		}
+	}
+	h.send(now, h.self.ID, Message{Steering: whole})
+}
+
 // takeSteering takes the leader's advice, and passes on what this controller would need as the next leader.
 func (h *Host) takeSteering(now mono.Time, s *wire.Steering) {
 	h.takeContract(s.Contract)
@@ -327,8 +349,7 @@ func (h *Host) Update(now mono.Time, update Update) {
 		h.takeSoundness(*update.Soundness)
 	}
 	if update.Steering != nil {
-		h.broadcast(now, Message{Steering: update.Steering})
-		h.send(now, h.self.ID, Message{Steering: update.Steering})
+		h.sendSteering(now, update.Steering)
 	}
 	for _, read := range update.Reads {
 		h.beginRead(now, read)

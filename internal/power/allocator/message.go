@@ -11,11 +11,11 @@ import (
 	"splay/internal/power/wire"
 )
 
-// perMessage is the most items of a long list that go in one datagram.
+// perMessage is the most items of a long list that go in one Message.
 const perMessage = 128
 
-// Message is a datagram between Hosts. It may be lost, repeated or late. All of
-// its fields are exported and optional, and it encodes to well under 60 kB.
+// Message is what one Host sends another, in as many datagrams as it takes. It arrives whole or not at all,
+// and may be repeated or late. All of its fields are exported and optional.
 type Message struct {
 	Boot uint64    `wire:"1"` // the sender's
 	Sent mono.Time `wire:"2"` // on its clock
@@ -41,16 +41,6 @@ type Message struct {
 	Page  *Page  `wire:"15"`
 
 	Memory *Memory `wire:"16"` // to all, twice a second for each feeder
-
-	// Faults keeps its place for the last release, which sends it. Nothing reads it.
-	Faults []Fault `wire:"17"`
-}
-
-// Fault is the last release's.
-type Fault struct {
-	Node site.NodeID `wire:"1"`
-	Bad  site.Slots  `wire:"2"`
-	Most site.Watts  `wire:"3"`
 }
 
 // Memory is what the Host that serves a feeder leaves to the next.
@@ -138,5 +128,5 @@ func (m *Message) Clone() *Message {
 	return &c
 }
 
-// chunks yields a list in pieces that fit a datagram.
+// chunks yields a list in pieces that fit a Message.
 func chunks[T any](list []T) func(yield func([]T) bool) { return slices.Chunk(list, perMessage) }

@@ -133,7 +133,7 @@ func (h *Host) sendRoll(now mono.Time) {
 	}
 }
 
-// roll yields the nodes that are to be marked, in pieces that fit a datagram.
+// roll yields the nodes that are to be marked, in pieces that fit a Message.
 func (h *Host) roll(marked func(*node) bool) iter.Seq[*Heard] {
 	return func(yield func(*Heard) bool) {
 		const span = perMessage * 64

@@ -239,7 +239,7 @@ func (h *Host) give(now mono.Time, n *node, ask *lease.Ask, demand *level.Demand
 	var watts site.Watts
 	watts, reply.Offer = n.feeder.level.Serve(now, n.ID, &n.Hardware, demand, books)
 	if n.feeder.slowed && n.feeder.loans.Resting {
-		reply.Offer = level.Offer{Fills: true} // The leveller hears of too few nodes to judge.
+		reply.Offer = level.Offer{} // The leveller hears of too few nodes to judge.
 	}
 	watts = h.giveSealed(now, n, &books, reply, watts)
 	if reply.Lease.For > 0 && affordsIdleBallast(&reply.Offer) && n.Hardware.Burns() {

@@ -33,14 +33,10 @@ type Demand struct {
 	Writing time.Duration `wire:"12"`
 	// Ballast is the part of the node's measured draw that does no work.
 	Ballast site.Watts `wire:"13"`
-	// Burn is Ballast again, for allocators of the last release.
-	Burn site.Watts `wire:"14"`
 	// IdleLimit is the limit that accelerators with no job need for their ballast.
 	IdleLimit site.Watts `wire:"15"`
 	// Fill is that of the node's latest offer, like Line.
 	Fill float32 `wire:"16"`
-	// Fills is always set, or an allocator of 064e19d would take the node for a still earlier one.
-	Fills bool `wire:"17"`
 	// Kept counts the accelerators with no job that burn more than Offer.Least, because they stand in
 	// for a large job that has just ended. KeptDraw is the sum of their least draws.
 	Kept     int        `wire:"18"`
@@ -84,10 +80,6 @@ type Offer struct {
 
 	// Least is the least draw of every accelerator that has no job, as a part of its peak.
 	Least float32 `wire:"14"`
-	// These three are unused, and hold their places in the datagram.
-	StandIn bool    `wire:"15"`
-	Stalled bool    `wire:"16"`
-	Resume  float32 `wire:"17"`
 	// Deepest, if not 0, is the most by which the draw may fall when one job rests or ends.
 	Deepest site.Watts `wire:"18"`
 	// Fill is the part of its swing that every job burns while it rests.
@@ -99,8 +91,6 @@ type Offer struct {
 	Cushion float32 `wire:"21"`
 	// Bridge says that the fall from jobs that end counts against the budget.
 	Bridge bool `wire:"22"`
-	// Fills is always set, or a node of 064e19d would take the allocator for a still earlier one.
-	Fills bool `wire:"23"`
 	// Deferred is the part of the jobs that must wait before they serve a delay: see Claim.HasTurn.
 	Deferred float32 `wire:"24"`
 	// Room is how far the site's mean draw may fall before ballast has to hold it. It is 0 only if it is not known.
@@ -232,10 +222,6 @@ type Steering struct {
 	// Rise is how many watts a second the draw may rise outside the swing budget,
 	// while jobs fill nodes that lost their power.
 	Rise site.Watts `wire:"2"`
-	// Nothing reads these three. They keep the later fields in their places on the wire.
-	Burst site.Watts `wire:"3"`
-	Entry float64    `wire:"4"`
-	Spare site.Watts `wire:"5"`
 	// Cap is the site's.
 	Cap site.Watts `wire:"6"`
 	// Level is the mean of the feeders' levels over some seconds; 0 if unknown.
@@ -259,9 +245,6 @@ type Steering struct {
 	SinceStart  time.Duration `wire:"16"`
 	// Ballast says that watts may be burnt to hold the draw up.
 	Ballast bool `wire:"17"`
-	// Nothing reads these two either.
-	Under site.Watts `wire:"18"`
-	Over  site.Watts `wire:"19"`
 	// Apart is the part of the feeders' wobbles that cancels in their sum.
 	Apart float64 `wire:"20"`
 	// Ready says that any amount of ballast may be burnt to be ready for a stall.

@@ -87,7 +87,7 @@ func (f *Feeder) carry(now mono.Time) {
 		}
 	}
 	if m := &f.inherited; m.fresh(now) {
-		o.Least, o.Readiness, o.Cushion, o.Deferred, o.Fills = m.Least, m.Readiness, m.Cushion, m.Deferred, true
+		o.Least, o.Readiness, o.Cushion, o.Deferred = m.Least, m.Readiness, m.Cushion, m.Deferred
 	}
 	o.Mean, f.target.level, f.envelope = o.Level, float64(o.Level), envelope{float64(o.Level), float64(o.Fill)}
 }

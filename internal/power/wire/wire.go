@@ -4,8 +4,8 @@
 // A message belongs to its sender: a receiver copies what it keeps, and a
 // driver copies or encodes a message before its Send returns.
 //
-// Fields are sent by position. Add one only at the end of its struct, here and in
-// the types that these hold, or raise the version in package datagram.
+// Each field, here and in the types that these hold, is sent under the number in its tag. Give a new
+// one a number that its struct has never used. A message that is too long for a datagram is sent in parts.
 package wire
 
 import (
