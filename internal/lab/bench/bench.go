@@ -62,8 +62,8 @@ type meter struct {
 // Run runs the scenario in real time. It leaves no process behind.
 func Run(ctx context.Context, options Options) (result *Result, err error) {
 	s := options.Scenario
-	if err := checkEvents(&options.Config); err != nil {
-		return nil, err
+	if err := s.CheckAllocators(options.Allocators); err != nil {
+		return nil, fmt.Errorf("%w: %w", testbed.ErrRefused, err)
 	}
 	records := record.NewMeter(s, options.Grants)
 	floors := crossings{floors{}, floors{}}
@@ -201,23 +201,6 @@ func await(ctx context.Context, bed *testbed.Site, progress func(time.Duration),
 		}
 		if progress != nil {
 			progress(bed.Now())
-		}
-	}
-	return nil
-}
-
-// checkEvents refuses what cannot be done to one of a process's many agents.
-func checkEvents(config *testbed.Config) error {
-	if err := config.Scenario.CheckAllocators(config.Allocators); err != nil {
-		return fmt.Errorf("%w: %w", testbed.ErrRefused, err)
-	}
-	for i, e := range config.Scenario.Events {
-		switch e.Do {
-		case scenario.Kill, scenario.Pause, scenario.Wipe, scenario.Rollback, scenario.PowerOff:
-			if e.Target.HitsNodes() && config.AgentsPerProcess > 1 {
-				return fmt.Errorf("%w: events[%d]: %s of nodes needs one agent to a process", testbed.ErrRefused, i, e.Do)
-			}
-		default:
 		}
 	}
 	return nil

@@ -60,7 +60,7 @@ func (e *events) Stall(group string, until time.Duration) {
 func (e *events) Strike(fault scenario.Fault) (undo func()) {
 	key, h := len(e.struck), hit{Event: fault.Event, at: e.bed.Now()}
 	for _, id := range fault.Controllers {
-		h.names = append(h.names, testbed.ControllerName(id))
+		h.names = append(h.names, e.bed.ServerName(id))
 	}
 	for _, node := range fault.Nodes {
 		h.names = append(h.names, testbed.Name{Role: testbed.Agent, N: node})
@@ -173,7 +173,7 @@ func (e *events) impose() error {
 	for _, h := range e.active {
 		cut := harness.Cut{OneWay: h.OneWay}
 		for _, name := range h.names {
-			if name.Role == testbed.Controller {
+			if name.Role == testbed.Controller || name.Role == testbed.Allocator {
 				cut.Controllers = append(cut.Controllers, site.ControllerID(name.N))
 			} else {
 				cut.Nodes = append(cut.Nodes, scenario.NodeID(name.N))

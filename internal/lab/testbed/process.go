@@ -56,6 +56,14 @@ func seatedName(id site.ControllerID) Name {
 	return ControllerName(id)
 }
 
+// ServerName names a controller or an allocator by its id in a scenario, where the allocators follow the controllers.
+func (s *Site) ServerName(id site.ControllerID) Name {
+	if beyond := int(id) - s.config.Scenario.Site.Controllers; beyond > 0 {
+		return Name{Allocator, firstAllocator + beyond - 1}
+	}
+	return ControllerName(id)
+}
+
 // seated reports whether the process has an address, as controllers and allocators do.
 func (n Name) seated() bool { return n.Role == Controller || n.Role == Allocator }
 
@@ -254,6 +262,9 @@ type Reset struct {
 
 // Reset empties a process's disk, and may found a cluster on it.
 func (m *Machine) Reset(reset Reset, _ *None) error {
+	if reset.Name.Role == Allocator {
+		return nil // it has no disk
+	}
 	if reset.Name.Role != Controller {
 		return agentd.Forget(m.dir(reset.Name))
 	}

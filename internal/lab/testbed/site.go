@@ -45,7 +45,7 @@ type Config struct {
 	// ControllerMachines, and allocators on AllocatorMachines, or else on the same ones.
 	Machines, ControllerMachines, AllocatorMachines []string
 	Allocators                                      int
-	// AgentsPerProcess is 1 if zero. With more, guards have no process of their own.
+	// AgentsPerProcess is 1 if zero. With more, guards have no process of their own, except on nodes whose agents an event strikes.
 	AgentsPerProcess int
 	// Port is the first controller's; each takes two, and so do the allocators, from
 	// AllocatorPorts above it. If it is zero, free ones are found.
@@ -78,6 +78,7 @@ type Site struct {
 	Failed chan error
 
 	config   Config
+	struck   map[int]bool // the nodes that share no process
 	cluster  *auth.Cluster
 	founding controllerd.Founding
 	machines []*remote
@@ -117,7 +118,7 @@ func Start(ctx context.Context, config Config) (_ *Site, err error) {
 	s := &Site{
 		config: config, Jobs: config.Scenario.Jobs(), Exits: make(chan ExitError, 64), Failed: make(chan error, 1),
 		seats: map[site.ControllerID]seat{}, standings: map[site.ControllerID]controllerd.Standing{},
-		imposed: Conditions{Network: config.Scenario.Network}, restarted: map[site.ControllerID]time.Time{},
+		imposed: Conditions{Network: config.Scenario.Network}, restarted: map[site.ControllerID]time.Time{}, struck: struckNodes(config.Scenario),
 	}
 	var watch context.Context
 	watch, s.stop = context.WithCancel(context.WithoutCancel(ctx))
@@ -379,11 +380,12 @@ func (s *Site) startAgents(nodes []int, hold bool) error {
 	return s.each(func(m *remote) error {
 		var starts []AgentStart
 		for _, first := range nodes {
-			if first < m.first || first >= m.first+m.count || (first-m.first)%s.config.AgentsPerProcess != 0 {
+			count := s.sharers(m, first)
+			if count == 0 {
 				continue
 			}
 			start := AgentStart{harness.Agents{First: first, Clock: s.clockOf(Name{Agent, first}), Commands: s.config.Demo, NodeMeter: sc.Site.NodeMeter}, hold}
-			for node := first; node < min(first+s.config.AgentsPerProcess, m.first+m.count); node++ {
+			for node := first; node < first+count; node++ {
 				credential, err := s.cluster.CertifiedNode(scenario.NodeID(node), 0, auth.CertifiedEra(0, api.Proof(s.secret(node))))
 				if err != nil {
 					return err
