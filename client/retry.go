@@ -45,7 +45,7 @@ func (p *pool) patience(procedure string, request any) (wait time.Duration, repe
 		return 3 * time.Second, true
 	case pb.SplayListGrantsProcedure, pb.SplayReadLogsProcedure, pb.SplayCreateTokenProcedure:
 		return 3 * p.hedge, true
-	case pb.SplayWaitJobProcedure:
+	case pb.SplayWaitJobProcedure, pb.SplayAwaitReleaseProcedure:
 		return waitOf(request) + 2*time.Second, true
 	}
 	return p.hedge, true
@@ -53,7 +53,10 @@ func (p *pool) patience(procedure string, request any) (wait time.Duration, repe
 
 // waitOf returns how long a request asks the controller to wait.
 func waitOf(request any) time.Duration {
-	wait, _ := request.(*pb.WaitJobRequest)
+	wait, waits := request.(interface{ GetTimeoutS() float64 })
+	if !waits {
+		return 0
+	}
 	return pb.Duration(wait.GetTimeoutS())
 }
 

@@ -49,6 +49,8 @@ const (
 	SplayListQuotasProcedure = "/splay.v1.Splay/ListQuotas"
 	// SplayGetTaskProcedure is the procedure name of the Splay's GetTask RPC.
 	SplayGetTaskProcedure = "/splay.v1.Splay/GetTask"
+	// SplayAwaitReleaseProcedure is the procedure name of the Splay's AwaitRelease RPC.
+	SplayAwaitReleaseProcedure = "/splay.v1.Splay/AwaitRelease"
 	// SplayAdoptProcedure is the procedure name of the Splay's Adopt RPC.
 	SplayAdoptProcedure = "/splay.v1.Splay/Adopt"
 	// SplayReserveProcedure is the procedure name of the Splay's Reserve RPC.
@@ -251,6 +253,14 @@ var (
 			Schema:           File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("GetTask"),
 			Procedure:        SplayGetTaskProcedure,
 			IdempotencyLevel: connect.IdempotencyIdempotent,
+		}
+	})
+	splayAwaitReleaseSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("AwaitRelease"),
+			Procedure:        SplayAwaitReleaseProcedure,
+			IdempotencyLevel: connect.IdempotencyNoSideEffects,
 		}
 	})
 	splayAdoptSpec = sync.OnceValue(func() connect.Spec {
@@ -662,6 +672,8 @@ type SplayClient interface {
 	ListQuotas(context.Context, *ListQuotasRequest) (*ListQuotasResponse, error)
 	// GetTask gives a node the command of a task that is assigned to it, and records the node's claim to start it.
 	GetTask(context.Context, *GetTaskRequest) (*GetTaskResponse, error)
+	// AwaitRelease tells a node as soon as the gang of one of its tasks has been released.
+	AwaitRelease(context.Context, *AwaitReleaseRequest) (*AwaitReleaseResponse, error)
 	// Adopt takes a node's word on the work that another scheduler has started there.
 	Adopt(context.Context, *AdoptRequest) (*AdoptResponse, error)
 	// Reserve keeps watts for the jobs that another scheduler is about to start, and says which it should stop for a cut.
@@ -820,6 +832,8 @@ type SplayHandler interface {
 	ListQuotas(context.Context, *ListQuotasRequest) (*ListQuotasResponse, error)
 	// GetTask gives a node the command of a task that is assigned to it, and records the node's claim to start it.
 	GetTask(context.Context, *GetTaskRequest) (*GetTaskResponse, error)
+	// AwaitRelease tells a node as soon as the gang of one of its tasks has been released.
+	AwaitRelease(context.Context, *AwaitReleaseRequest) (*AwaitReleaseResponse, error)
 	// Adopt takes a node's word on the work that another scheduler has started there.
 	Adopt(context.Context, *AdoptRequest) (*AdoptResponse, error)
 	// Reserve keeps watts for the jobs that another scheduler is about to start, and says which it should stop for a cut.
@@ -941,6 +955,7 @@ func RegisterSplayHandler(server *connect.Server, svc SplayHandler) {
 		connect.Method{Spec: splaySetQuotaSpec(), Handler: adapter.setQuota},
 		connect.Method{Spec: splayListQuotasSpec(), Handler: adapter.listQuotas},
 		connect.Method{Spec: splayGetTaskSpec(), Handler: adapter.getTask},
+		connect.Method{Spec: splayAwaitReleaseSpec(), Handler: adapter.awaitRelease},
 		connect.Method{Spec: splayAdoptSpec(), Handler: adapter.adopt},
 		connect.Method{Spec: splayReserveSpec(), Handler: adapter.reserve},
 		connect.Method{Spec: splayGetRoomSpec(), Handler: adapter.getRoom},
@@ -1063,6 +1078,10 @@ func (UnimplementedSplayHandler) ListQuotas(context.Context, *ListQuotasRequest)
 
 func (UnimplementedSplayHandler) GetTask(context.Context, *GetTaskRequest) (*GetTaskResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.GetTask is not implemented")
+}
+
+func (UnimplementedSplayHandler) AwaitRelease(context.Context, *AwaitReleaseRequest) (*AwaitReleaseResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.AwaitRelease is not implemented")
 }
 
 func (UnimplementedSplayHandler) Adopt(context.Context, *AdoptRequest) (*AdoptResponse, error) {
@@ -1372,6 +1391,14 @@ func (c *splayClient) ListQuotas(ctx context.Context, req *ListQuotasRequest) (*
 func (c *splayClient) GetTask(ctx context.Context, req *GetTaskRequest) (*GetTaskResponse, error) {
 	var res GetTaskResponse
 	if err := c.client.CallUnary(ctx, splayGetTaskSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) AwaitRelease(ctx context.Context, req *AwaitReleaseRequest) (*AwaitReleaseResponse, error) {
+	var res AwaitReleaseResponse
+	if err := c.client.CallUnary(ctx, splayAwaitReleaseSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1937,6 +1964,18 @@ func (h splayHandler) getTask(ctx context.Context, _ connect.Spec, stream connec
 		return err
 	}
 	res, err := h.svc.GetTask(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) awaitRelease(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req AwaitReleaseRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.AwaitRelease(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -166,6 +166,14 @@ GetTaskResponse = TypedDict("GetTaskResponse", {
     "barrier": "str",
     "start_window_s": "float",
 }, total=False)
+AwaitReleaseRequest = TypedDict("AwaitReleaseRequest", {
+    "job": "int",
+    "attempt": "int",
+    "timeout_s": "float",
+}, total=False)
+AwaitReleaseResponse = TypedDict("AwaitReleaseResponse", {
+    "released": "bool",
+}, total=False)
 AdoptRequest = TypedDict("AdoptRequest", {
     "work": "List[Work]",
     "overdue": "bool",
@@ -1440,6 +1448,15 @@ class Calls(abc.ABC):
         unfit: str | None = None,
     ) -> GetTaskResponse:
         return self._call("GetTask", GetTaskResponse, True, {"job": job, "attempt": attempt, "claim": claim, "running": running, "ran_s": ran_s, "held_s": held_s, "unready": unready, "overran": overran, "unfit": unfit})
+
+    def await_release(
+        self,
+        *,
+        job: int | None = None,
+        attempt: int | None = None,
+        timeout_s: float | None = None,
+    ) -> AwaitReleaseResponse:
+        return self._call("AwaitRelease", AwaitReleaseResponse, False, {"job": job, "attempt": attempt, "timeout_s": timeout_s})
 
     def adopt(
         self,

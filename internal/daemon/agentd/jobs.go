@@ -58,6 +58,10 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 	config.Ready = func(ctx context.Context, job site.JobID, attempt uint32, claim uint64) (runner.Spec, error) {
 		return ask(ctx, &pb.GetTaskRequest{Job: uint64(job), Attempt: attempt, Claim: claim})
 	}
+	config.AwaitRelease = func(ctx context.Context, job site.JobID, attempt uint32, within time.Duration) (bool, error) {
+		answer, err := api.AwaitRelease(ctx, &pb.AwaitReleaseRequest{Job: uint64(job), Attempt: attempt, TimeoutS: within.Seconds()})
+		return answer.GetReleased(), err
+	}
 	config.Overran = func(ctx context.Context, job site.JobID, attempt uint32) error {
 		_, err := api.GetTask(ctx, &pb.GetTaskRequest{Job: uint64(job), Attempt: attempt, Running: true, Overran: true})
 		return err

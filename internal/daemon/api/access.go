@@ -70,6 +70,7 @@ var allowed = map[string][]auth.Role{
 	pb.SplayReserveProcedure:         {auth.Scheduler, auth.Operator},
 	pb.SplayDeclareStoppedProcedure:  {auth.Node},
 	pb.SplayAdoptProcedure:           {auth.Node},
+	pb.SplayAwaitReleaseProcedure:    {auth.Node},
 	pb.SplayGetTaskProcedure:         {auth.Node},
 }
 

@@ -26,7 +26,7 @@ const (
 	submitting kind = iota // Submit, CancelJob and CancelJobs
 	managing               // every other change, and Backup
 	reading
-	waiting  // WaitJob, which is cheap and long
+	waiting  // WaitJob and AwaitRelease, which are cheap and long
 	scraping // /metrics
 	kinds
 )
@@ -61,7 +61,7 @@ func kindOf(spec connect.Spec) kind {
 	switch {
 	case spec.Procedure == pb.SplaySubmitProcedure || spec.Procedure == pb.SplayCancelJobProcedure || spec.Procedure == pb.SplayCancelJobsProcedure:
 		return submitting
-	case spec.Procedure == pb.SplayWaitJobProcedure:
+	case spec.Procedure == pb.SplayWaitJobProcedure || spec.Procedure == pb.SplayAwaitReleaseProcedure:
 		return waiting
 	case spec.IdempotencyLevel == connect.IdempotencyNoSideEffects || spec.Procedure == pb.SplayReserveProcedure:
 		return reading

@@ -15,6 +15,7 @@ declare namespace pb {
     SetQuota: [SetQuotaRequest, SetQuotaResponse];
     ListQuotas: [ListQuotasRequest, ListQuotasResponse];
     GetTask: [GetTaskRequest, GetTaskResponse];
+    AwaitRelease: [AwaitReleaseRequest, AwaitReleaseResponse];
     Adopt: [AdoptRequest, AdoptResponse];
     Reserve: [ReserveRequest, ReserveResponse];
     GetRoom: [GetRoomRequest, GetRoomResponse];
@@ -93,6 +94,8 @@ declare namespace pb {
   interface ListQuotasResponse { freshness?: Freshness; quotas: Array<Quota>; next_page_token: string; }
   interface GetTaskRequest { job: string; attempt: number; claim: string; running: boolean; ran_s: number; held_s: number; unready: boolean; overran: boolean; unfit: string; }
   interface GetTaskResponse { user: string; spec?: JobSpec; master_addr: string; array: string; array_index: number; abandoned: boolean; started_before: boolean; stop_after_s: number; master_port: number; counted_s: number; barrier: string; start_window_s: number; }
+  interface AwaitReleaseRequest { job: string; attempt: number; timeout_s: number; }
+  interface AwaitReleaseResponse { released: boolean; }
   interface AdoptRequest { work: Array<Work>; overdue: boolean; }
   interface AdoptResponse { tasks: Array<AdoptedTask>; }
   interface ReserveRequest { scheduler: string; claims: Array<Claim>; released: Array<string>; ended: Array<string>; sheddable: Array<string>; }

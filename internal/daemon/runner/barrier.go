@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"sync"
 	"time"
@@ -34,6 +35,8 @@ const (
 	firstPause   = 20 * time.Millisecond
 	lastPause    = 250 * time.Millisecond
 	pausePerNode = 250 * time.Microsecond
+	// The ranks that are told of the release ask over wakePerNode for each node, which is 20,000 times a second.
+	wakePerNode = 50 * time.Microsecond
 	// slowClaim is how long a rank waits for the answer to its claim before it asks beside it, and between such questions.
 	slowClaim = time.Second
 )
@@ -98,8 +101,29 @@ func (t *task) passBarrier(ctx context.Context, spec Spec) (Spec, mono.Time, err
 		case known.hear(spec.Barrier, spec.asked):
 			return spec, known.startBy(spec.Window), nil
 		}
-		wait.For(trying, pause+time.Duration(t.Nodes)*pausePerNode)
+		t.pauseAtBarrier(trying, pause)
 	}
+}
+
+// pauseAtBarrier waits until the next question is due. In a gang of 32,768 nodes that is 8 s, so a controller ends the
+// pause once it sees the release. Nothing rests on its word: if that is wrong, late or lost, the rank only asks sooner or later.
+func (t *task) pauseAtBarrier(ctx context.Context, least time.Duration) {
+	pause := least + time.Duration(t.Nodes)*pausePerNode
+	pausing, end := context.WithTimeout(ctx, pause)
+	defer end()
+	if await := t.runner.config.AwaitRelease; await != nil {
+		go func() {
+			// The call outlives the pause, so that it is answered and need not be broken off.
+			calling, cancel := context.WithTimeout(ctx, pause+slowClaim)
+			defer cancel()
+			released, err := await(calling, t.Job, t.Attempt, pause)
+			if err == nil && released {
+				wait.For(pausing, rand.N(1+time.Duration(t.Nodes)*wakePerNode))
+				end()
+			}
+		}()
+	}
+	<-pausing.Done()
 }
 
 // askBeside keeps what is known of the release fresh while a claim waits for its answer. The caller may not use known

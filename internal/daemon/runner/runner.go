@@ -65,6 +65,8 @@ type Config struct {
 	Fetch func(ctx context.Context, job site.JobID, attempt uint32, claim uint64) (Spec, error)
 	// Ready is a Fetch for a task with a barrier that has been readied. It is called until the gang is released.
 	Ready func(ctx context.Context, job site.JobID, attempt uint32, claim uint64) (Spec, error)
+	// AwaitRelease, which may be nil, is called between those. It returns once the gang seems released, or the time is up.
+	AwaitRelease func(ctx context.Context, job site.JobID, attempt uint32, within time.Duration) (released bool, err error)
 	// Overran, if set, says that a supervisor is stopping its task for the time limit. It is called until it succeeds.
 	Overran func(ctx context.Context, job site.JobID, attempt uint32) error
 	// Report, if set, is a Fetch for a running rank of a gang of format 2 with a time limit, which says how long its command has run.
