@@ -9,6 +9,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/genesis"
 	"splay/internal/cluster/state"
+	"splay/internal/daemon/store"
 )
 
 // oldCluster runs three controllers of an earlier release.
@@ -155,4 +156,13 @@ func TestAControllerThatHasJustStoppedToGoBackIsNotTakenForUpgraded(t *testing.T
 	back.cut = true
 	c.run(2 * time.Second)
 	c.requireVersion("while one was stopped", state.V2)
+}
+
+func TestAControllerWithAnEmptyDiskPassesOnNoCommand(t *testing.T) {
+	empty := oldCluster(t, state.V2).follower()
+	empty.cut, empty.disk = true, store.Memory{}
+	empty.install(state.Newest)
+	if command, err := empty.readable(&state.Command{Upgrade: state.Newest}); !errors.Is(err, ErrUnavailable) {
+		t.Errorf("it would send the old leader %+v, %v", command, err)
+	}
 }
