@@ -13,9 +13,9 @@ import (
 )
 
 // oldCluster runs three controllers of an earlier release.
-func oldCluster(t *testing.T, v state.Version) *cluster {
+func oldCluster(t *testing.T) *cluster {
 	g := testSite(2)
-	g.Behind = state.Newest - v
+	g.Behind = state.Newest - state.V2
 	return newCluster(t, 1, g)
 }
 
@@ -78,7 +78,7 @@ func (c *cluster) requireVersion(when string, want state.Version) {
 }
 
 func TestAControllerThatIsNotHeardIsNotTakenForUpgraded(t *testing.T) {
-	c := oldCluster(t, state.V2)
+	c := oldCluster(t)
 	one, two, three := c.members[0], c.members[1], c.members[2]
 	one.install(state.Newest)
 	for c.leader() != one {
@@ -116,7 +116,7 @@ func TestAControllerThatIsNotHeardIsNotTakenForUpgraded(t *testing.T) {
 }
 
 func TestAControllerMayGoBackUntilAllRunTheNewReleaseAtOnce(t *testing.T) {
-	c := oldCluster(t, state.V2)
+	c := oldCluster(t)
 	c.do(state.Command{SetSwing: &state.SetSwing{Budget: new(site.Watts(1000))}})
 	lead := c.leader()
 	first := c.follower()
@@ -142,7 +142,7 @@ func TestANewClusterIsAtTheNewestVersion(t *testing.T) {
 }
 
 func TestAControllerThatHasJustStoppedToGoBackIsNotTakenForUpgraded(t *testing.T) {
-	c := oldCluster(t, state.V2)
+	c := oldCluster(t)
 	for c.leader().behind > 0 {
 		c.leader().install(state.Newest)
 	}
@@ -159,7 +159,7 @@ func TestAControllerThatHasJustStoppedToGoBackIsNotTakenForUpgraded(t *testing.T
 }
 
 func TestAControllerWithAnEmptyDiskPassesOnNoCommand(t *testing.T) {
-	empty := oldCluster(t, state.V2).follower()
+	empty := oldCluster(t).follower()
 	empty.cut, empty.disk = true, store.Memory{}
 	empty.install(state.Newest)
 	if command, err := empty.readable(&state.Command{Upgrade: state.Newest}); !errors.Is(err, ErrUnavailable) {
