@@ -42,7 +42,7 @@ type planFlags struct {
 }
 
 func planCommand() *cobra.Command {
-	f := planFlags{slowdown: 0.05}
+	var f planFlags
 	cmd := &cobra.Command{
 		Use:   "plan SCENARIO | LOG... --cap POWER",
 		Short: "Find how many accelerators a cap can carry, and at what speed",
@@ -53,8 +53,28 @@ The site is a scenario, or else power logs of nvidia-smi, dcgmi dmon, Prometheus
 Logs do not show all that matters, so they give a range. A file of - is standard input.`,
 		Example: `  splay plan scenarios/rough.json --cap 60MW --plot plan.svg
   splay plan logs/*.csv --cap 12MW --base 3kW --limit 550W`,
-		RunE: f.run,
+		Args: cobra.ArbitraryArgs,
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			return f.run(cmd, func(q *plan.Question) ([]string, error) { return f.fromFiles(cmd, q, paths) })
+		},
 	}
+	f.add(cmd)
+	flags := cmd.Flags()
+	flags.StringVarP(&f.output, "output", "o", "text", "`format`: text or json")
+	var ofLogs cobra.Command
+	f.fit.add(&ofLogs)
+	ofLogs.Flags().StringVar(&f.trial, "trial", "", "logs of the same jobs under a fixed limit, as `LIMIT=FILES`: 500W='limited/*.csv'")
+	f.logs.add(&ofLogs)
+	f.ofLogs = ofLogs.Flags()
+	f.ofLogs.SortFlags = false
+	flags.AddFlagSet(f.ofLogs)
+	cmd.AddCommand(planShadowCommand())
+	return interruptible(cmd)[0]
+}
+
+// add gives cmd the flags that every plan has.
+func (f *planFlags) add(cmd *cobra.Command) {
+	f.slowdown = 0.05
 	flags := cmd.Flags()
 	flags.Var(&f.cap, "cap", "the site's cap; required with logs, and replaces a scenario's")
 	flags.Var(&f.slowdown, "slowdown", "how much of their speed the jobs may lose, on average")
@@ -64,24 +84,16 @@ Logs do not show all that matters, so they give a range. A file of - is standard
 	flags.StringVar(&f.save, "save", "", "write the site, with as many accelerators as splay fits, to this scenario `file`")
 	flags.IntVar(&f.sample, "sample", plan.DefaultSample, "how many `accelerators` splay is simulated on; more take longer")
 	flags.IntVar(&f.workers, "workers", runtime.GOMAXPROCS(0), "runs at a time")
-	flags.StringVarP(&f.output, "output", "o", "text", "`format`: text or json")
-	var ofLogs cobra.Command
-	f.fit.add(&ofLogs)
-	ofLogs.Flags().StringVar(&f.trial, "trial", "", "logs of the same jobs under a fixed limit, as `LIMIT=FILES`: 500W='limited/*.csv'")
-	f.logs.add(&ofLogs)
-	f.ofLogs = ofLogs.Flags()
-	f.ofLogs.SortFlags = false
-	flags.AddFlagSet(f.ofLogs)
 	flags.SortFlags = false
-	return interruptible(cmd)[0]
 }
 
-func (f *planFlags) run(cmd *cobra.Command, paths []string) error {
+// run makes a plan. describe gives the question its site, and returns what that assumes.
+func (f *planFlags) run(cmd *cobra.Command, describe func(*plan.Question) ([]string, error)) error {
 	q, err := f.question()
 	if err != nil {
 		return badInput(err)
 	}
-	assumed, err := f.fromFiles(cmd, q, paths)
+	assumed, err := describe(q)
 	if cmd.Context().Err() != nil {
 		return cmd.Context().Err()
 	} else if err != nil {
@@ -201,8 +213,14 @@ func (w *wattsFlag) Set(text string) error {
 // percentFlag is a flag such as 5%. The sign is required, since 0.5 could mean either.
 type percentFlag float64
 
-func (p *percentFlag) Type() string   { return "percent" }
-func (p *percentFlag) String() string { return fmt.Sprintf("%.4g%%", 100*float64(*p)) }
+func (p *percentFlag) Type() string { return "percent" }
+
+func (p *percentFlag) String() string {
+	if *p == 0 {
+		return "0" // which the help takes for no default
+	}
+	return fmt.Sprintf("%.4g%%", 100*float64(*p))
+}
 
 func (p *percentFlag) Set(text string) error {
 	number, signed := strings.CutSuffix(text, "%")

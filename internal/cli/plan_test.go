@@ -63,3 +63,11 @@ func TestPlanningFromFiles(t *testing.T) {
 		t.Error(text)
 	}
 }
+
+func TestPlanningARunningCluster(t *testing.T) {
+	sh, site := shellOnSite(t)
+	site.KeepHistory()
+	sh.expect("plan shadow", exitBadInput, "--cap: required")
+	sh.expect("plan shadow --cap 17kW --surge none --measured 1.5kW=95%", 0,
+		"nameplate 8 +0%", "that were seen (32)", "keeps 50.0% of them busy", "4 of the 4 nodes are not in the shadow")
+}

@@ -31,24 +31,26 @@ type fitFlags struct {
 }
 
 func (f *fitFlags) add(cmd *cobra.Command) {
-	f.overshoot = 0.05
 	flags := cmd.Flags()
-	flags.Var(&f.base, "base", "the most that a node draws beside its accelerators (default: half of their peaks)")
-	flags.Var(&f.peak, "peak", "an accelerator's highest limit (default: from the readings)")
+	flags.Var(&f.base, "base", "the most that a node draws beside its accelerators (default, with logs: half of their peaks)")
+	flags.Var(&f.peak, "peak", "an accelerator's highest limit (default, with logs: from the readings)")
 	flags.Var(&f.floor, "floor", "an accelerator's lowest limit (default: a third of its peak)")
-	flags.IntVar(&f.perNode, "per-node", 0, "a node's `accelerators` (default: as in the logs)")
-	flags.Var(&f.overshoot, "overshoot", "how far an accelerator may pass its limit")
-	flags.DurationVar(&f.actuation, "actuation", 150*time.Millisecond, "the longest `time` to lower a node's limits")
+	flags.IntVar(&f.perNode, "per-node", 0, "a node's `accelerators` (default: as seen)")
+	flags.Var(&f.overshoot, "overshoot", "how far an accelerator may pass its limit (default: as an agent has it)")
+	flags.DurationVar(&f.actuation, "actuation", 0, "the longest `time` to lower a node's limits (default: as an agent has it)")
 	flags.StringVar(&f.measured, "measured", "", "the jobs' mean speed under a fixed limit, as `LIMIT=SPEED`: 500W=95%")
 }
 
 func (f *fitFlags) facts(cmd *cobra.Command, capW wattsFlag) (fit.Facts, error) {
 	facts := fit.Facts{
 		CapW: float64(capW), PeakW: float64(f.peak), FloorW: float64(f.floor), PerNode: f.perNode,
-		Overshoot: float64(f.overshoot), ActuationMS: float64(f.actuation.Milliseconds()),
+		ActuationMS: float64(f.actuation.Milliseconds()),
 	}
 	if cmd.Flags().Changed("base") {
 		facts.BaseW = new(float64(f.base))
+	}
+	if cmd.Flags().Changed("overshoot") {
+		facts.Overshoot = new(float64(f.overshoot))
 	}
 	switch {
 	case capW == 0:

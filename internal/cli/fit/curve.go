@@ -14,7 +14,7 @@ var (
 )
 
 // At steepest, a job's speed is nearly in proportion to its watts.
-const flattest, steepest = -1, 1.6
+const flattest, steepest = -1.2, 1.6
 
 // curveAt returns the default curve at a steepness of 0, memoryBound at −1, computeBound at 1, and blends in between.
 func curveAt(steepness float64) scenario.Curve {
@@ -23,7 +23,7 @@ func curveAt(steepness float64) scenario.Curve {
 		toward, steepness = memoryBound, -steepness
 	}
 	for i, point := range curve {
-		curve[i][1] += steepness * (toward.Speed(point[0]) - point[1])
+		curve[i][1] = min(point[1]+steepness*(toward.Speed(point[0])-point[1]), 1)
 	}
 	return curve
 }

@@ -25,8 +25,9 @@ type Facts struct {
 	// BaseW is the most that a node draws beside its accelerators, or nil.
 	BaseW   *float64
 	PerNode int
-	// Overshoot and ActuationMS are as an agent would be told them.
-	Overshoot, ActuationMS float64
+	// Overshoot and ActuationMS are as an agent would be told them. By default they are the agent's defaults.
+	Overshoot   *float64
+	ActuationMS float64
 	// Trial, if not nil, narrows the speed curves.
 	Trial *Trial
 }

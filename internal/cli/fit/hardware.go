@@ -42,8 +42,9 @@ func (f *Facts) complete(w *analyze.Workload) (assumed []string) {
 		say("A node always draws %v beside its %d accelerators.", site.Watts(*f.BaseW), f.PerNode)
 	}
 	f.FloorW = cmp.Or(f.FloorW, math.Ceil(f.PeakW/3))
+	f.Overshoot, f.ActuationMS = cmp.Or(f.Overshoot, new(0.05)), cmp.Or(f.ActuationMS, 150)
 	say("A card takes limits down to %v within %g ms, and may pass one by %.4g%%. `splay calibrate` measures --floor, --actuation and --overshoot.",
-		site.Watts(f.FloorW), f.ActuationMS, 100*f.Overshoot)
+		site.Watts(f.FloorW), f.ActuationMS, *f.Overshoot*100)
 	return assumed
 }
 
@@ -67,12 +68,12 @@ func (f *Facts) scenario(e end, gpus int) *scenario.Scenario {
 	}
 	a := &s.Accelerator
 	a.PeakW, a.FloorW, a.IdleW = f.PeakW, f.FloorW, min(f.PeakW*idleShare*2/3, f.FloorW)
-	a.Overshoot, a.ActuationMS = f.Overshoot, f.ActuationMS
+	a.Overshoot, a.ActuationMS = *f.Overshoot, f.ActuationMS
 	if e.rough {
 		// These are the cards of scenarios/rough.json. They use less than half of the overshoot that is reserved for them.
 		a.SensorLagMS, a.SensorNoise = 100, 0.02
 		s.Actual = scenario.Actual{
-			Overshoot: new(0.4 * f.Overshoot), SensorLagMS: new(50.0), SensorHoldMS: 100, SensorBias: 0.03,
+			Overshoot: new(0.4 * a.Overshoot), SensorLagMS: new(50.0), SensorHoldMS: 100, SensorBias: 0.03,
 			FlagLateMS: 100, FlagMissed: 0.2, FlagFalse: 0.01, CardSpread: 0.05,
 		}
 	}

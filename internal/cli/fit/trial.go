@@ -23,16 +23,18 @@ type Trial struct {
 
 // The loss of speed in a trial is taken to be wrong by up to trialError + trialShare × the loss. The first
 // is for the timing. The second is for the jobs that were not timed, and for curves of another shape than [curveAt]'s.
-const trialError, trialShare = 0.003, 0.1
+// A steep curve is nearly straight, so its shape matters less, and the doubt ends at mostDoubt.
+const trialError, trialShare, mostDoubt = 0.005, 0.2, 0.018
 
-// trialLimit returns a limit that slows a site's jobs enough to measure: 70% of what they compute at.
+// trialLimit returns a limit that slows a site's jobs enough to measure: 70% of what they compute at. It is
+// higher for jobs that draw nearly that in their exchanges, whose rhythm it would otherwise flatten.
 func trialLimit(s *scenario.Scenario) site.Watts {
 	var watts, gpus float64
 	for _, g := range s.Groups {
-		watts += float64(g.Accelerators) * g.ComputeW
+		watts += float64(g.Accelerators) * min(max(0.7*g.ComputeW, 1.2*g.ExchangeW), 0.9*g.ComputeW)
 		gpus += float64(g.Accelerators)
 	}
-	return max(site.Watts(10*math.Round(0.7*watts/gpus/10)), s.Hardware().Floor)
+	return max(site.Watts(10*math.Round(watts/gpus/10)), s.Hardware().Floor)
 }
 
 // matchTrial gives each case the speed curve that accounts for the trial, and returns a sentence on that.
@@ -47,7 +49,7 @@ func (s *Site) matchTrial(ctx context.Context, facts *Facts) (string, error) {
 		timed := slices.DeleteFunc(slices.Clone(jobs), func(job analyze.Profile) bool { return job.Speed == 0 })
 		if 4*gpusOf(timed) <= gpusOf(jobs) {
 			return "", fmt.Errorf("only %d of the %d busy accelerators show one job's rhythm in both recordings, which is too few for a trial; "+
-				"log the same nodes twice within minutes, into files of the same names", gpusOf(timed), gpusOf(jobs))
+				"log the same nodes twice within minutes, into files of the same names, under a limit that is above what the jobs draw between their compute phases", gpusOf(timed), gpusOf(jobs))
 		}
 		for _, job := range timed {
 			t.Speed += job.Speed * float64(job.GPUs) / float64(gpusOf(timed))
@@ -55,7 +57,7 @@ func (s *Site) matchTrial(ctx context.Context, facts *Facts) (string, error) {
 		low, high = *facts.build(cautious, timed, gpusOf(timed), nil), *facts.build(hopeful, timed, gpusOf(timed), nil)
 		which = fmt.Sprintf("the jobs of %d of the %d busy accelerators", gpusOf(timed), gpusOf(jobs))
 	}
-	doubt := trialError + trialShare*max(1-t.Speed, 0)
+	doubt := min(trialError+trialShare*max(1-t.Speed, 0), mostDoubt)
 	if err := t.match(ctx, &low, -doubt); err != nil {
 		return "", err
 	}
@@ -85,7 +87,7 @@ func (t *Trial) match(ctx context.Context, s *scenario.Scenario, wrongBy float64
 		return fmt.Errorf("jobs that draw as these do would keep %.1f%% to %.1f%% of their speed under %v, and not %.1f%%; "+
 			"check that the trial was of the same jobs, and that its limit was in force", 100*slowest, 100*fastest, t.Limit, 100*t.Speed)
 	}
-	flat, steep := float64(flattest), steepest
+	flat, steep := flattest, steepest
 	for steep-flat > 0.005 {
 		middle := (flat + steep) / 2
 		speed, err := speedAt(middle)

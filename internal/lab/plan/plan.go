@@ -157,8 +157,10 @@ func Make(ctx context.Context, q *Question) (*Plan, error) {
 		}
 	}
 	extremes := make([]extreme, len(q.Extremes))
+	coarse := *q
+	coarse.Sample /= 3 // an extreme only shows how far off the range could be
 	for i, s := range q.Extremes {
-		st, err := newStudy(ctx, q, s)
+		st, err := newStudy(ctx, &coarse, s)
 		if err != nil {
 			return nil, err
 		}
