@@ -43,6 +43,16 @@ const (
 	SplayListOffsetsProcedure = "/splay.v1.Splay/ListOffsets"
 	// SplayListEnergyProcedure is the procedure name of the Splay's ListEnergy RPC.
 	SplayListEnergyProcedure = "/splay.v1.Splay/ListEnergy"
+	// SplayGetUsageProcedure is the procedure name of the Splay's GetUsage RPC.
+	SplayGetUsageProcedure = "/splay.v1.Splay/GetUsage"
+	// SplaySetProjectProcedure is the procedure name of the Splay's SetProject RPC.
+	SplaySetProjectProcedure = "/splay.v1.Splay/SetProject"
+	// SplaySetDefaultProjectProcedure is the procedure name of the Splay's SetDefaultProject RPC.
+	SplaySetDefaultProjectProcedure = "/splay.v1.Splay/SetDefaultProject"
+	// SplayListProjectsProcedure is the procedure name of the Splay's ListProjects RPC.
+	SplayListProjectsProcedure = "/splay.v1.Splay/ListProjects"
+	// SplayListEventsProcedure is the procedure name of the Splay's ListEvents RPC.
+	SplayListEventsProcedure = "/splay.v1.Splay/ListEvents"
 	// SplaySetQuotaProcedure is the procedure name of the Splay's SetQuota RPC.
 	SplaySetQuotaProcedure = "/splay.v1.Splay/SetQuota"
 	// SplayListQuotasProcedure is the procedure name of the Splay's ListQuotas RPC.
@@ -229,6 +239,44 @@ var (
 			StreamType:       connect.StreamTypeUnary,
 			Schema:           File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("ListEnergy"),
 			Procedure:        SplayListEnergyProcedure,
+			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+		}
+	})
+	splayGetUsageSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("GetUsage"),
+			Procedure:        SplayGetUsageProcedure,
+			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+		}
+	})
+	splaySetProjectSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("SetProject"),
+			Procedure:  SplaySetProjectProcedure,
+		}
+	})
+	splaySetDefaultProjectSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("SetDefaultProject"),
+			Procedure:  SplaySetDefaultProjectProcedure,
+		}
+	})
+	splayListProjectsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("ListProjects"),
+			Procedure:        SplayListProjectsProcedure,
+			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+		}
+	})
+	splayListEventsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("ListEvents"),
+			Procedure:        SplayListEventsProcedure,
 			IdempotencyLevel: connect.IdempotencyNoSideEffects,
 		}
 	})
@@ -666,6 +714,16 @@ type SplayClient interface {
 	ListOffsets(context.Context, *ListOffsetsRequest) (*ListOffsetsResponse, error)
 	// ListEnergy pages through the users' energy.
 	ListEnergy(context.Context, *ListEnergyRequest) (*ListEnergyResponse, error)
+	// GetUsage sums up what jobs have used, by month, user and project.
+	GetUsage(context.Context, *GetUsageRequest) (*GetUsageResponse, error)
+	// SetProject creates, changes or deletes a project.
+	SetProject(context.Context, *SetProjectRequest) (*SetProjectResponse, error)
+	// SetDefaultProject names the project of a user's jobs that name none.
+	SetDefaultProject(context.Context, *SetDefaultProjectRequest) (*SetDefaultProjectResponse, error)
+	// ListProjects pages through the projects.
+	ListProjects(context.Context, *ListProjectsRequest) (*ListProjectsResponse, error)
+	// ListEvents pages through what has happened, and who changed what.
+	ListEvents(context.Context, *ListEventsRequest) (*ListEventsResponse, error)
 	// SetQuota changes what a user, or every user, is allowed.
 	SetQuota(context.Context, *SetQuotaRequest) (*SetQuotaResponse, error)
 	// ListQuotas pages through the quotas.
@@ -826,6 +884,16 @@ type SplayHandler interface {
 	ListOffsets(context.Context, *ListOffsetsRequest) (*ListOffsetsResponse, error)
 	// ListEnergy pages through the users' energy.
 	ListEnergy(context.Context, *ListEnergyRequest) (*ListEnergyResponse, error)
+	// GetUsage sums up what jobs have used, by month, user and project.
+	GetUsage(context.Context, *GetUsageRequest) (*GetUsageResponse, error)
+	// SetProject creates, changes or deletes a project.
+	SetProject(context.Context, *SetProjectRequest) (*SetProjectResponse, error)
+	// SetDefaultProject names the project of a user's jobs that name none.
+	SetDefaultProject(context.Context, *SetDefaultProjectRequest) (*SetDefaultProjectResponse, error)
+	// ListProjects pages through the projects.
+	ListProjects(context.Context, *ListProjectsRequest) (*ListProjectsResponse, error)
+	// ListEvents pages through what has happened, and who changed what.
+	ListEvents(context.Context, *ListEventsRequest) (*ListEventsResponse, error)
 	// SetQuota changes what a user, or every user, is allowed.
 	SetQuota(context.Context, *SetQuotaRequest) (*SetQuotaResponse, error)
 	// ListQuotas pages through the quotas.
@@ -952,6 +1020,11 @@ func RegisterSplayHandler(server *connect.Server, svc SplayHandler) {
 		connect.Method{Spec: splayReadLogsSpec(), Handler: adapter.readLogs},
 		connect.Method{Spec: splayListOffsetsSpec(), Handler: adapter.listOffsets},
 		connect.Method{Spec: splayListEnergySpec(), Handler: adapter.listEnergy},
+		connect.Method{Spec: splayGetUsageSpec(), Handler: adapter.getUsage},
+		connect.Method{Spec: splaySetProjectSpec(), Handler: adapter.setProject},
+		connect.Method{Spec: splaySetDefaultProjectSpec(), Handler: adapter.setDefaultProject},
+		connect.Method{Spec: splayListProjectsSpec(), Handler: adapter.listProjects},
+		connect.Method{Spec: splayListEventsSpec(), Handler: adapter.listEvents},
 		connect.Method{Spec: splaySetQuotaSpec(), Handler: adapter.setQuota},
 		connect.Method{Spec: splayListQuotasSpec(), Handler: adapter.listQuotas},
 		connect.Method{Spec: splayGetTaskSpec(), Handler: adapter.getTask},
@@ -1066,6 +1139,26 @@ func (UnimplementedSplayHandler) ListOffsets(context.Context, *ListOffsetsReques
 
 func (UnimplementedSplayHandler) ListEnergy(context.Context, *ListEnergyRequest) (*ListEnergyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.ListEnergy is not implemented")
+}
+
+func (UnimplementedSplayHandler) GetUsage(context.Context, *GetUsageRequest) (*GetUsageResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.GetUsage is not implemented")
+}
+
+func (UnimplementedSplayHandler) SetProject(context.Context, *SetProjectRequest) (*SetProjectResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.SetProject is not implemented")
+}
+
+func (UnimplementedSplayHandler) SetDefaultProject(context.Context, *SetDefaultProjectRequest) (*SetDefaultProjectResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.SetDefaultProject is not implemented")
+}
+
+func (UnimplementedSplayHandler) ListProjects(context.Context, *ListProjectsRequest) (*ListProjectsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.ListProjects is not implemented")
+}
+
+func (UnimplementedSplayHandler) ListEvents(context.Context, *ListEventsRequest) (*ListEventsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.ListEvents is not implemented")
 }
 
 func (UnimplementedSplayHandler) SetQuota(context.Context, *SetQuotaRequest) (*SetQuotaResponse, error) {
@@ -1367,6 +1460,46 @@ func (c *splayClient) ListOffsets(ctx context.Context, req *ListOffsetsRequest) 
 func (c *splayClient) ListEnergy(ctx context.Context, req *ListEnergyRequest) (*ListEnergyResponse, error) {
 	var res ListEnergyResponse
 	if err := c.client.CallUnary(ctx, splayListEnergySpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) GetUsage(ctx context.Context, req *GetUsageRequest) (*GetUsageResponse, error) {
+	var res GetUsageResponse
+	if err := c.client.CallUnary(ctx, splayGetUsageSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) SetProject(ctx context.Context, req *SetProjectRequest) (*SetProjectResponse, error) {
+	var res SetProjectResponse
+	if err := c.client.CallUnary(ctx, splaySetProjectSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) SetDefaultProject(ctx context.Context, req *SetDefaultProjectRequest) (*SetDefaultProjectResponse, error) {
+	var res SetDefaultProjectResponse
+	if err := c.client.CallUnary(ctx, splaySetDefaultProjectSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) ListProjects(ctx context.Context, req *ListProjectsRequest) (*ListProjectsResponse, error) {
+	var res ListProjectsResponse
+	if err := c.client.CallUnary(ctx, splayListProjectsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) ListEvents(ctx context.Context, req *ListEventsRequest) (*ListEventsResponse, error) {
+	var res ListEventsResponse
+	if err := c.client.CallUnary(ctx, splayListEventsSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1928,6 +2061,66 @@ func (h splayHandler) listEnergy(ctx context.Context, _ connect.Spec, stream con
 		return err
 	}
 	res, err := h.svc.ListEnergy(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) getUsage(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req GetUsageRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetUsage(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) setProject(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req SetProjectRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.SetProject(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) setDefaultProject(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req SetDefaultProjectRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.SetDefaultProject(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) listProjects(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req ListProjectsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ListProjects(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) listEvents(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req ListEventsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ListEvents(ctx, &req)
 	if err != nil {
 		return err
 	}

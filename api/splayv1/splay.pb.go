@@ -24,7 +24,7 @@ var File_splay_v1_splay_proto protoreflect.FileDescriptor
 
 const file_splay_v1_splay_proto_rawDesc = "" +
 	"\n" +
-	"\x14splay/v1/splay.proto\x12\bsplay.v1\x1a\x14splay/v1/adopt.proto\x1a\x16splay/v1/barrier.proto\x1a\x16splay/v1/cluster.proto\x1a\x16splay/v1/curtail.proto\x1a\x16splay/v1/history.proto\x1a\x12splay/v1/job.proto\x1a\x12splay/v1/key.proto\x1a\x14splay/v1/least.proto\x1a\x13splay/v1/node.proto\x1a\x15splay/v1/outage.proto\x1a\x14splay/v1/quota.proto\x1a\x13splay/v1/site.proto\x1a\x15splay/v1/wiring.proto2\xfa%\n" +
+	"\x14splay/v1/splay.proto\x12\bsplay.v1\x1a\x14splay/v1/adopt.proto\x1a\x16splay/v1/barrier.proto\x1a\x16splay/v1/cluster.proto\x1a\x16splay/v1/curtail.proto\x1a\x15splay/v1/events.proto\x1a\x16splay/v1/history.proto\x1a\x12splay/v1/job.proto\x1a\x12splay/v1/key.proto\x1a\x14splay/v1/least.proto\x1a\x13splay/v1/node.proto\x1a\x15splay/v1/outage.proto\x1a\x14splay/v1/quota.proto\x1a\x13splay/v1/site.proto\x1a\x14splay/v1/usage.proto\x1a\x15splay/v1/wiring.proto2\x8b)\n" +
 	"\x05Splay\x12;\n" +
 	"\x06Submit\x12\x17.splay.v1.SubmitRequest\x1a\x18.splay.v1.SubmitResponse\x12F\n" +
 	"\bListJobs\x12\x19.splay.v1.ListJobsRequest\x1a\x1a.splay.v1.ListJobsResponse\"\x03\x90\x02\x01\x12@\n" +
@@ -37,7 +37,14 @@ const file_splay_v1_splay_proto_rawDesc = "" +
 	"\bReadLogs\x12\x19.splay.v1.ReadLogsRequest\x1a\x1a.splay.v1.ReadLogsResponse\"\x03\x90\x02\x01\x12O\n" +
 	"\vListOffsets\x12\x1c.splay.v1.ListOffsetsRequest\x1a\x1d.splay.v1.ListOffsetsResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\n" +
-	"ListEnergy\x12\x1b.splay.v1.ListEnergyRequest\x1a\x1c.splay.v1.ListEnergyResponse\"\x03\x90\x02\x01\x12A\n" +
+	"ListEnergy\x12\x1b.splay.v1.ListEnergyRequest\x1a\x1c.splay.v1.ListEnergyResponse\"\x03\x90\x02\x01\x12F\n" +
+	"\bGetUsage\x12\x19.splay.v1.GetUsageRequest\x1a\x1a.splay.v1.GetUsageResponse\"\x03\x90\x02\x01\x12G\n" +
+	"\n" +
+	"SetProject\x12\x1b.splay.v1.SetProjectRequest\x1a\x1c.splay.v1.SetProjectResponse\x12\\\n" +
+	"\x11SetDefaultProject\x12\".splay.v1.SetDefaultProjectRequest\x1a#.splay.v1.SetDefaultProjectResponse\x12R\n" +
+	"\fListProjects\x12\x1d.splay.v1.ListProjectsRequest\x1a\x1e.splay.v1.ListProjectsResponse\"\x03\x90\x02\x01\x12L\n" +
+	"\n" +
+	"ListEvents\x12\x1b.splay.v1.ListEventsRequest\x1a\x1c.splay.v1.ListEventsResponse\"\x03\x90\x02\x01\x12A\n" +
 	"\bSetQuota\x12\x19.splay.v1.SetQuotaRequest\x1a\x1a.splay.v1.SetQuotaResponse\x12L\n" +
 	"\n" +
 	"ListQuotas\x12\x1b.splay.v1.ListQuotasRequest\x1a\x1c.splay.v1.ListQuotasResponse\"\x03\x90\x02\x01\x12C\n" +
@@ -114,126 +121,136 @@ var file_splay_v1_splay_proto_goTypes = []any{
 	(*ReadLogsRequest)(nil),           // 7: splay.v1.ReadLogsRequest
 	(*ListOffsetsRequest)(nil),        // 8: splay.v1.ListOffsetsRequest
 	(*ListEnergyRequest)(nil),         // 9: splay.v1.ListEnergyRequest
-	(*SetQuotaRequest)(nil),           // 10: splay.v1.SetQuotaRequest
-	(*ListQuotasRequest)(nil),         // 11: splay.v1.ListQuotasRequest
-	(*GetTaskRequest)(nil),            // 12: splay.v1.GetTaskRequest
-	(*AwaitReleaseRequest)(nil),       // 13: splay.v1.AwaitReleaseRequest
-	(*AdoptRequest)(nil),              // 14: splay.v1.AdoptRequest
-	(*ReserveRequest)(nil),            // 15: splay.v1.ReserveRequest
-	(*GetRoomRequest)(nil),            // 16: splay.v1.GetRoomRequest
-	(*ListNodesRequest)(nil),          // 17: splay.v1.ListNodesRequest
-	(*GetNodeRequest)(nil),            // 18: splay.v1.GetNodeRequest
-	(*ListGrantsRequest)(nil),         // 19: splay.v1.ListGrantsRequest
-	(*EnrolRequest)(nil),              // 20: splay.v1.EnrolRequest
-	(*DrainNodeRequest)(nil),          // 21: splay.v1.DrainNodeRequest
-	(*RevokeNodeRequest)(nil),         // 22: splay.v1.RevokeNodeRequest
-	(*RemoveNodeRequest)(nil),         // 23: splay.v1.RemoveNodeRequest
-	(*DeclareOffRequest)(nil),         // 24: splay.v1.DeclareOffRequest
-	(*UnlockNodeRequest)(nil),         // 25: splay.v1.UnlockNodeRequest
-	(*DeclareStoppedRequest)(nil),     // 26: splay.v1.DeclareStoppedRequest
-	(*GetSiteRequest)(nil),            // 27: splay.v1.GetSiteRequest
-	(*GetHistoryRequest)(nil),         // 28: splay.v1.GetHistoryRequest
-	(*ListHistorySeriesRequest)(nil),  // 29: splay.v1.ListHistorySeriesRequest
-	(*GetGridReportRequest)(nil),      // 30: splay.v1.GetGridReportRequest
-	(*GetCoherenceRequest)(nil),       // 31: splay.v1.GetCoherenceRequest
-	(*SetCapRequest)(nil),             // 32: splay.v1.SetCapRequest
-	(*SetLeastLevelRequest)(nil),      // 33: splay.v1.SetLeastLevelRequest
-	(*SetOutageCapRequest)(nil),       // 34: splay.v1.SetOutageCapRequest
-	(*CurtailRequest)(nil),            // 35: splay.v1.CurtailRequest
-	(*EndCurtailmentRequest)(nil),     // 36: splay.v1.EndCurtailmentRequest
-	(*ListCurtailmentsRequest)(nil),   // 37: splay.v1.ListCurtailmentsRequest
-	(*GetFlexRequest)(nil),            // 38: splay.v1.GetFlexRequest
-	(*SetSwingRequest)(nil),           // 39: splay.v1.SetSwingRequest
-	(*SetWiringRequest)(nil),          // 40: splay.v1.SetWiringRequest
-	(*GetWiringRequest)(nil),          // 41: splay.v1.GetWiringRequest
-	(*SetLimitRequest)(nil),           // 42: splay.v1.SetLimitRequest
-	(*ReportSourcesRequest)(nil),      // 43: splay.v1.ReportSourcesRequest
-	(*ReportMetersRequest)(nil),       // 44: splay.v1.ReportMetersRequest
-	(*TryLossesRequest)(nil),          // 45: splay.v1.TryLossesRequest
-	(*ListCapChangesRequest)(nil),     // 46: splay.v1.ListCapChangesRequest
-	(*LockRequest)(nil),               // 47: splay.v1.LockRequest
-	(*StallRequest)(nil),              // 48: splay.v1.StallRequest
-	(*ListControllersRequest)(nil),    // 49: splay.v1.ListControllersRequest
-	(*AddControllerRequest)(nil),      // 50: splay.v1.AddControllerRequest
-	(*RemoveControllerRequest)(nil),   // 51: splay.v1.RemoveControllerRequest
-	(*ListAllocatorsRequest)(nil),     // 52: splay.v1.ListAllocatorsRequest
-	(*AddAllocatorRequest)(nil),       // 53: splay.v1.AddAllocatorRequest
-	(*RemoveAllocatorRequest)(nil),    // 54: splay.v1.RemoveAllocatorRequest
-	(*StepDownRequest)(nil),           // 55: splay.v1.StepDownRequest
-	(*TrustDiskRequest)(nil),          // 56: splay.v1.TrustDiskRequest
-	(*BackupRequest)(nil),             // 57: splay.v1.BackupRequest
-	(*ConfirmCapRequest)(nil),         // 58: splay.v1.ConfirmCapRequest
-	(*ReleaseQueueRequest)(nil),       // 59: splay.v1.ReleaseQueueRequest
-	(*CreateTokenRequest)(nil),        // 60: splay.v1.CreateTokenRequest
-	(*ListTokensRequest)(nil),         // 61: splay.v1.ListTokensRequest
-	(*RevokeTokenRequest)(nil),        // 62: splay.v1.RevokeTokenRequest
-	(*GetKeysRequest)(nil),            // 63: splay.v1.GetKeysRequest
-	(*WhoAmIRequest)(nil),             // 64: splay.v1.WhoAmIRequest
-	(*SubmitResponse)(nil),            // 65: splay.v1.SubmitResponse
-	(*ListJobsResponse)(nil),          // 66: splay.v1.ListJobsResponse
-	(*GetJobResponse)(nil),            // 67: splay.v1.GetJobResponse
-	(*CancelJobResponse)(nil),         // 68: splay.v1.CancelJobResponse
-	(*CancelJobsResponse)(nil),        // 69: splay.v1.CancelJobsResponse
-	(*HoldJobsResponse)(nil),          // 70: splay.v1.HoldJobsResponse
-	(*WaitJobResponse)(nil),           // 71: splay.v1.WaitJobResponse
-	(*ReadLogsResponse)(nil),          // 72: splay.v1.ReadLogsResponse
-	(*ListOffsetsResponse)(nil),       // 73: splay.v1.ListOffsetsResponse
-	(*ListEnergyResponse)(nil),        // 74: splay.v1.ListEnergyResponse
-	(*SetQuotaResponse)(nil),          // 75: splay.v1.SetQuotaResponse
-	(*ListQuotasResponse)(nil),        // 76: splay.v1.ListQuotasResponse
-	(*GetTaskResponse)(nil),           // 77: splay.v1.GetTaskResponse
-	(*AwaitReleaseResponse)(nil),      // 78: splay.v1.AwaitReleaseResponse
-	(*AdoptResponse)(nil),             // 79: splay.v1.AdoptResponse
-	(*ReserveResponse)(nil),           // 80: splay.v1.ReserveResponse
-	(*GetRoomResponse)(nil),           // 81: splay.v1.GetRoomResponse
-	(*ListNodesResponse)(nil),         // 82: splay.v1.ListNodesResponse
-	(*GetNodeResponse)(nil),           // 83: splay.v1.GetNodeResponse
-	(*ListGrantsResponse)(nil),        // 84: splay.v1.ListGrantsResponse
-	(*EnrolResponse)(nil),             // 85: splay.v1.EnrolResponse
-	(*DrainNodeResponse)(nil),         // 86: splay.v1.DrainNodeResponse
-	(*RevokeNodeResponse)(nil),        // 87: splay.v1.RevokeNodeResponse
-	(*RemoveNodeResponse)(nil),        // 88: splay.v1.RemoveNodeResponse
-	(*DeclareOffResponse)(nil),        // 89: splay.v1.DeclareOffResponse
-	(*UnlockNodeResponse)(nil),        // 90: splay.v1.UnlockNodeResponse
-	(*DeclareStoppedResponse)(nil),    // 91: splay.v1.DeclareStoppedResponse
-	(*GetSiteResponse)(nil),           // 92: splay.v1.GetSiteResponse
-	(*GetHistoryResponse)(nil),        // 93: splay.v1.GetHistoryResponse
-	(*ListHistorySeriesResponse)(nil), // 94: splay.v1.ListHistorySeriesResponse
-	(*GetGridReportResponse)(nil),     // 95: splay.v1.GetGridReportResponse
-	(*GetCoherenceResponse)(nil),      // 96: splay.v1.GetCoherenceResponse
-	(*SetCapResponse)(nil),            // 97: splay.v1.SetCapResponse
-	(*SetLeastLevelResponse)(nil),     // 98: splay.v1.SetLeastLevelResponse
-	(*SetOutageCapResponse)(nil),      // 99: splay.v1.SetOutageCapResponse
-	(*CurtailResponse)(nil),           // 100: splay.v1.CurtailResponse
-	(*EndCurtailmentResponse)(nil),    // 101: splay.v1.EndCurtailmentResponse
-	(*ListCurtailmentsResponse)(nil),  // 102: splay.v1.ListCurtailmentsResponse
-	(*GetFlexResponse)(nil),           // 103: splay.v1.GetFlexResponse
-	(*SetSwingResponse)(nil),          // 104: splay.v1.SetSwingResponse
-	(*SetWiringResponse)(nil),         // 105: splay.v1.SetWiringResponse
-	(*GetWiringResponse)(nil),         // 106: splay.v1.GetWiringResponse
-	(*SetLimitResponse)(nil),          // 107: splay.v1.SetLimitResponse
-	(*ReportSourcesResponse)(nil),     // 108: splay.v1.ReportSourcesResponse
-	(*ReportMetersResponse)(nil),      // 109: splay.v1.ReportMetersResponse
-	(*TryLossesResponse)(nil),         // 110: splay.v1.TryLossesResponse
-	(*ListCapChangesResponse)(nil),    // 111: splay.v1.ListCapChangesResponse
-	(*LockResponse)(nil),              // 112: splay.v1.LockResponse
-	(*StallResponse)(nil),             // 113: splay.v1.StallResponse
-	(*ListControllersResponse)(nil),   // 114: splay.v1.ListControllersResponse
-	(*AddControllerResponse)(nil),     // 115: splay.v1.AddControllerResponse
-	(*RemoveControllerResponse)(nil),  // 116: splay.v1.RemoveControllerResponse
-	(*ListAllocatorsResponse)(nil),    // 117: splay.v1.ListAllocatorsResponse
-	(*AddAllocatorResponse)(nil),      // 118: splay.v1.AddAllocatorResponse
-	(*RemoveAllocatorResponse)(nil),   // 119: splay.v1.RemoveAllocatorResponse
-	(*StepDownResponse)(nil),          // 120: splay.v1.StepDownResponse
-	(*TrustDiskResponse)(nil),         // 121: splay.v1.TrustDiskResponse
-	(*BackupResponse)(nil),            // 122: splay.v1.BackupResponse
-	(*ConfirmCapResponse)(nil),        // 123: splay.v1.ConfirmCapResponse
-	(*ReleaseQueueResponse)(nil),      // 124: splay.v1.ReleaseQueueResponse
-	(*CreateTokenResponse)(nil),       // 125: splay.v1.CreateTokenResponse
-	(*ListTokensResponse)(nil),        // 126: splay.v1.ListTokensResponse
-	(*RevokeTokenResponse)(nil),       // 127: splay.v1.RevokeTokenResponse
-	(*GetKeysResponse)(nil),           // 128: splay.v1.GetKeysResponse
-	(*WhoAmIResponse)(nil),            // 129: splay.v1.WhoAmIResponse
+	(*GetUsageRequest)(nil),           // 10: splay.v1.GetUsageRequest
+	(*SetProjectRequest)(nil),         // 11: splay.v1.SetProjectRequest
+	(*SetDefaultProjectRequest)(nil),  // 12: splay.v1.SetDefaultProjectRequest
+	(*ListProjectsRequest)(nil),       // 13: splay.v1.ListProjectsRequest
+	(*ListEventsRequest)(nil),         // 14: splay.v1.ListEventsRequest
+	(*SetQuotaRequest)(nil),           // 15: splay.v1.SetQuotaRequest
+	(*ListQuotasRequest)(nil),         // 16: splay.v1.ListQuotasRequest
+	(*GetTaskRequest)(nil),            // 17: splay.v1.GetTaskRequest
+	(*AwaitReleaseRequest)(nil),       // 18: splay.v1.AwaitReleaseRequest
+	(*AdoptRequest)(nil),              // 19: splay.v1.AdoptRequest
+	(*ReserveRequest)(nil),            // 20: splay.v1.ReserveRequest
+	(*GetRoomRequest)(nil),            // 21: splay.v1.GetRoomRequest
+	(*ListNodesRequest)(nil),          // 22: splay.v1.ListNodesRequest
+	(*GetNodeRequest)(nil),            // 23: splay.v1.GetNodeRequest
+	(*ListGrantsRequest)(nil),         // 24: splay.v1.ListGrantsRequest
+	(*EnrolRequest)(nil),              // 25: splay.v1.EnrolRequest
+	(*DrainNodeRequest)(nil),          // 26: splay.v1.DrainNodeRequest
+	(*RevokeNodeRequest)(nil),         // 27: splay.v1.RevokeNodeRequest
+	(*RemoveNodeRequest)(nil),         // 28: splay.v1.RemoveNodeRequest
+	(*DeclareOffRequest)(nil),         // 29: splay.v1.DeclareOffRequest
+	(*UnlockNodeRequest)(nil),         // 30: splay.v1.UnlockNodeRequest
+	(*DeclareStoppedRequest)(nil),     // 31: splay.v1.DeclareStoppedRequest
+	(*GetSiteRequest)(nil),            // 32: splay.v1.GetSiteRequest
+	(*GetHistoryRequest)(nil),         // 33: splay.v1.GetHistoryRequest
+	(*ListHistorySeriesRequest)(nil),  // 34: splay.v1.ListHistorySeriesRequest
+	(*GetGridReportRequest)(nil),      // 35: splay.v1.GetGridReportRequest
+	(*GetCoherenceRequest)(nil),       // 36: splay.v1.GetCoherenceRequest
+	(*SetCapRequest)(nil),             // 37: splay.v1.SetCapRequest
+	(*SetLeastLevelRequest)(nil),      // 38: splay.v1.SetLeastLevelRequest
+	(*SetOutageCapRequest)(nil),       // 39: splay.v1.SetOutageCapRequest
+	(*CurtailRequest)(nil),            // 40: splay.v1.CurtailRequest
+	(*EndCurtailmentRequest)(nil),     // 41: splay.v1.EndCurtailmentRequest
+	(*ListCurtailmentsRequest)(nil),   // 42: splay.v1.ListCurtailmentsRequest
+	(*GetFlexRequest)(nil),            // 43: splay.v1.GetFlexRequest
+	(*SetSwingRequest)(nil),           // 44: splay.v1.SetSwingRequest
+	(*SetWiringRequest)(nil),          // 45: splay.v1.SetWiringRequest
+	(*GetWiringRequest)(nil),          // 46: splay.v1.GetWiringRequest
+	(*SetLimitRequest)(nil),           // 47: splay.v1.SetLimitRequest
+	(*ReportSourcesRequest)(nil),      // 48: splay.v1.ReportSourcesRequest
+	(*ReportMetersRequest)(nil),       // 49: splay.v1.ReportMetersRequest
+	(*TryLossesRequest)(nil),          // 50: splay.v1.TryLossesRequest
+	(*ListCapChangesRequest)(nil),     // 51: splay.v1.ListCapChangesRequest
+	(*LockRequest)(nil),               // 52: splay.v1.LockRequest
+	(*StallRequest)(nil),              // 53: splay.v1.StallRequest
+	(*ListControllersRequest)(nil),    // 54: splay.v1.ListControllersRequest
+	(*AddControllerRequest)(nil),      // 55: splay.v1.AddControllerRequest
+	(*RemoveControllerRequest)(nil),   // 56: splay.v1.RemoveControllerRequest
+	(*ListAllocatorsRequest)(nil),     // 57: splay.v1.ListAllocatorsRequest
+	(*AddAllocatorRequest)(nil),       // 58: splay.v1.AddAllocatorRequest
+	(*RemoveAllocatorRequest)(nil),    // 59: splay.v1.RemoveAllocatorRequest
+	(*StepDownRequest)(nil),           // 60: splay.v1.StepDownRequest
+	(*TrustDiskRequest)(nil),          // 61: splay.v1.TrustDiskRequest
+	(*BackupRequest)(nil),             // 62: splay.v1.BackupRequest
+	(*ConfirmCapRequest)(nil),         // 63: splay.v1.ConfirmCapRequest
+	(*ReleaseQueueRequest)(nil),       // 64: splay.v1.ReleaseQueueRequest
+	(*CreateTokenRequest)(nil),        // 65: splay.v1.CreateTokenRequest
+	(*ListTokensRequest)(nil),         // 66: splay.v1.ListTokensRequest
+	(*RevokeTokenRequest)(nil),        // 67: splay.v1.RevokeTokenRequest
+	(*GetKeysRequest)(nil),            // 68: splay.v1.GetKeysRequest
+	(*WhoAmIRequest)(nil),             // 69: splay.v1.WhoAmIRequest
+	(*SubmitResponse)(nil),            // 70: splay.v1.SubmitResponse
+	(*ListJobsResponse)(nil),          // 71: splay.v1.ListJobsResponse
+	(*GetJobResponse)(nil),            // 72: splay.v1.GetJobResponse
+	(*CancelJobResponse)(nil),         // 73: splay.v1.CancelJobResponse
+	(*CancelJobsResponse)(nil),        // 74: splay.v1.CancelJobsResponse
+	(*HoldJobsResponse)(nil),          // 75: splay.v1.HoldJobsResponse
+	(*WaitJobResponse)(nil),           // 76: splay.v1.WaitJobResponse
+	(*ReadLogsResponse)(nil),          // 77: splay.v1.ReadLogsResponse
+	(*ListOffsetsResponse)(nil),       // 78: splay.v1.ListOffsetsResponse
+	(*ListEnergyResponse)(nil),        // 79: splay.v1.ListEnergyResponse
+	(*GetUsageResponse)(nil),          // 80: splay.v1.GetUsageResponse
+	(*SetProjectResponse)(nil),        // 81: splay.v1.SetProjectResponse
+	(*SetDefaultProjectResponse)(nil), // 82: splay.v1.SetDefaultProjectResponse
+	(*ListProjectsResponse)(nil),      // 83: splay.v1.ListProjectsResponse
+	(*ListEventsResponse)(nil),        // 84: splay.v1.ListEventsResponse
+	(*SetQuotaResponse)(nil),          // 85: splay.v1.SetQuotaResponse
+	(*ListQuotasResponse)(nil),        // 86: splay.v1.ListQuotasResponse
+	(*GetTaskResponse)(nil),           // 87: splay.v1.GetTaskResponse
+	(*AwaitReleaseResponse)(nil),      // 88: splay.v1.AwaitReleaseResponse
+	(*AdoptResponse)(nil),             // 89: splay.v1.AdoptResponse
+	(*ReserveResponse)(nil),           // 90: splay.v1.ReserveResponse
+	(*GetRoomResponse)(nil),           // 91: splay.v1.GetRoomResponse
+	(*ListNodesResponse)(nil),         // 92: splay.v1.ListNodesResponse
+	(*GetNodeResponse)(nil),           // 93: splay.v1.GetNodeResponse
+	(*ListGrantsResponse)(nil),        // 94: splay.v1.ListGrantsResponse
+	(*EnrolResponse)(nil),             // 95: splay.v1.EnrolResponse
+	(*DrainNodeResponse)(nil),         // 96: splay.v1.DrainNodeResponse
+	(*RevokeNodeResponse)(nil),        // 97: splay.v1.RevokeNodeResponse
+	(*RemoveNodeResponse)(nil),        // 98: splay.v1.RemoveNodeResponse
+	(*DeclareOffResponse)(nil),        // 99: splay.v1.DeclareOffResponse
+	(*UnlockNodeResponse)(nil),        // 100: splay.v1.UnlockNodeResponse
+	(*DeclareStoppedResponse)(nil),    // 101: splay.v1.DeclareStoppedResponse
+	(*GetSiteResponse)(nil),           // 102: splay.v1.GetSiteResponse
+	(*GetHistoryResponse)(nil),        // 103: splay.v1.GetHistoryResponse
+	(*ListHistorySeriesResponse)(nil), // 104: splay.v1.ListHistorySeriesResponse
+	(*GetGridReportResponse)(nil),     // 105: splay.v1.GetGridReportResponse
+	(*GetCoherenceResponse)(nil),      // 106: splay.v1.GetCoherenceResponse
+	(*SetCapResponse)(nil),            // 107: splay.v1.SetCapResponse
+	(*SetLeastLevelResponse)(nil),     // 108: splay.v1.SetLeastLevelResponse
+	(*SetOutageCapResponse)(nil),      // 109: splay.v1.SetOutageCapResponse
+	(*CurtailResponse)(nil),           // 110: splay.v1.CurtailResponse
+	(*EndCurtailmentResponse)(nil),    // 111: splay.v1.EndCurtailmentResponse
+	(*ListCurtailmentsResponse)(nil),  // 112: splay.v1.ListCurtailmentsResponse
+	(*GetFlexResponse)(nil),           // 113: splay.v1.GetFlexResponse
+	(*SetSwingResponse)(nil),          // 114: splay.v1.SetSwingResponse
+	(*SetWiringResponse)(nil),         // 115: splay.v1.SetWiringResponse
+	(*GetWiringResponse)(nil),         // 116: splay.v1.GetWiringResponse
+	(*SetLimitResponse)(nil),          // 117: splay.v1.SetLimitResponse
+	(*ReportSourcesResponse)(nil),     // 118: splay.v1.ReportSourcesResponse
+	(*ReportMetersResponse)(nil),      // 119: splay.v1.ReportMetersResponse
+	(*TryLossesResponse)(nil),         // 120: splay.v1.TryLossesResponse
+	(*ListCapChangesResponse)(nil),    // 121: splay.v1.ListCapChangesResponse
+	(*LockResponse)(nil),              // 122: splay.v1.LockResponse
+	(*StallResponse)(nil),             // 123: splay.v1.StallResponse
+	(*ListControllersResponse)(nil),   // 124: splay.v1.ListControllersResponse
+	(*AddControllerResponse)(nil),     // 125: splay.v1.AddControllerResponse
+	(*RemoveControllerResponse)(nil),  // 126: splay.v1.RemoveControllerResponse
+	(*ListAllocatorsResponse)(nil),    // 127: splay.v1.ListAllocatorsResponse
+	(*AddAllocatorResponse)(nil),      // 128: splay.v1.AddAllocatorResponse
+	(*RemoveAllocatorResponse)(nil),   // 129: splay.v1.RemoveAllocatorResponse
+	(*StepDownResponse)(nil),          // 130: splay.v1.StepDownResponse
+	(*TrustDiskResponse)(nil),         // 131: splay.v1.TrustDiskResponse
+	(*BackupResponse)(nil),            // 132: splay.v1.BackupResponse
+	(*ConfirmCapResponse)(nil),        // 133: splay.v1.ConfirmCapResponse
+	(*ReleaseQueueResponse)(nil),      // 134: splay.v1.ReleaseQueueResponse
+	(*CreateTokenResponse)(nil),       // 135: splay.v1.CreateTokenResponse
+	(*ListTokensResponse)(nil),        // 136: splay.v1.ListTokensResponse
+	(*RevokeTokenResponse)(nil),       // 137: splay.v1.RevokeTokenResponse
+	(*GetKeysResponse)(nil),           // 138: splay.v1.GetKeysResponse
+	(*WhoAmIResponse)(nil),            // 139: splay.v1.WhoAmIResponse
 }
 var file_splay_v1_splay_proto_depIdxs = []int32{
 	0,   // 0: splay.v1.Splay.Submit:input_type -> splay.v1.SubmitRequest
@@ -246,128 +263,138 @@ var file_splay_v1_splay_proto_depIdxs = []int32{
 	7,   // 7: splay.v1.Splay.ReadLogs:input_type -> splay.v1.ReadLogsRequest
 	8,   // 8: splay.v1.Splay.ListOffsets:input_type -> splay.v1.ListOffsetsRequest
 	9,   // 9: splay.v1.Splay.ListEnergy:input_type -> splay.v1.ListEnergyRequest
-	10,  // 10: splay.v1.Splay.SetQuota:input_type -> splay.v1.SetQuotaRequest
-	11,  // 11: splay.v1.Splay.ListQuotas:input_type -> splay.v1.ListQuotasRequest
-	12,  // 12: splay.v1.Splay.GetTask:input_type -> splay.v1.GetTaskRequest
-	13,  // 13: splay.v1.Splay.AwaitRelease:input_type -> splay.v1.AwaitReleaseRequest
-	14,  // 14: splay.v1.Splay.Adopt:input_type -> splay.v1.AdoptRequest
-	15,  // 15: splay.v1.Splay.Reserve:input_type -> splay.v1.ReserveRequest
-	16,  // 16: splay.v1.Splay.GetRoom:input_type -> splay.v1.GetRoomRequest
-	17,  // 17: splay.v1.Splay.ListNodes:input_type -> splay.v1.ListNodesRequest
-	18,  // 18: splay.v1.Splay.GetNode:input_type -> splay.v1.GetNodeRequest
-	19,  // 19: splay.v1.Splay.ListGrants:input_type -> splay.v1.ListGrantsRequest
-	20,  // 20: splay.v1.Splay.Enrol:input_type -> splay.v1.EnrolRequest
-	21,  // 21: splay.v1.Splay.DrainNode:input_type -> splay.v1.DrainNodeRequest
-	22,  // 22: splay.v1.Splay.RevokeNode:input_type -> splay.v1.RevokeNodeRequest
-	23,  // 23: splay.v1.Splay.RemoveNode:input_type -> splay.v1.RemoveNodeRequest
-	24,  // 24: splay.v1.Splay.DeclareOff:input_type -> splay.v1.DeclareOffRequest
-	25,  // 25: splay.v1.Splay.UnlockNode:input_type -> splay.v1.UnlockNodeRequest
-	26,  // 26: splay.v1.Splay.DeclareStopped:input_type -> splay.v1.DeclareStoppedRequest
-	27,  // 27: splay.v1.Splay.GetSite:input_type -> splay.v1.GetSiteRequest
-	28,  // 28: splay.v1.Splay.GetHistory:input_type -> splay.v1.GetHistoryRequest
-	29,  // 29: splay.v1.Splay.ListHistorySeries:input_type -> splay.v1.ListHistorySeriesRequest
-	30,  // 30: splay.v1.Splay.GetGridReport:input_type -> splay.v1.GetGridReportRequest
-	31,  // 31: splay.v1.Splay.GetCoherence:input_type -> splay.v1.GetCoherenceRequest
-	32,  // 32: splay.v1.Splay.SetCap:input_type -> splay.v1.SetCapRequest
-	33,  // 33: splay.v1.Splay.SetLeastLevel:input_type -> splay.v1.SetLeastLevelRequest
-	34,  // 34: splay.v1.Splay.SetOutageCap:input_type -> splay.v1.SetOutageCapRequest
-	35,  // 35: splay.v1.Splay.Curtail:input_type -> splay.v1.CurtailRequest
-	36,  // 36: splay.v1.Splay.EndCurtailment:input_type -> splay.v1.EndCurtailmentRequest
-	37,  // 37: splay.v1.Splay.ListCurtailments:input_type -> splay.v1.ListCurtailmentsRequest
-	38,  // 38: splay.v1.Splay.GetFlex:input_type -> splay.v1.GetFlexRequest
-	39,  // 39: splay.v1.Splay.SetSwing:input_type -> splay.v1.SetSwingRequest
-	40,  // 40: splay.v1.Splay.SetWiring:input_type -> splay.v1.SetWiringRequest
-	41,  // 41: splay.v1.Splay.GetWiring:input_type -> splay.v1.GetWiringRequest
-	42,  // 42: splay.v1.Splay.SetLimit:input_type -> splay.v1.SetLimitRequest
-	43,  // 43: splay.v1.Splay.ReportSources:input_type -> splay.v1.ReportSourcesRequest
-	44,  // 44: splay.v1.Splay.ReportMeters:input_type -> splay.v1.ReportMetersRequest
-	45,  // 45: splay.v1.Splay.TryLosses:input_type -> splay.v1.TryLossesRequest
-	46,  // 46: splay.v1.Splay.ListCapChanges:input_type -> splay.v1.ListCapChangesRequest
-	47,  // 47: splay.v1.Splay.Lock:input_type -> splay.v1.LockRequest
-	48,  // 48: splay.v1.Splay.Stall:input_type -> splay.v1.StallRequest
-	49,  // 49: splay.v1.Splay.ListControllers:input_type -> splay.v1.ListControllersRequest
-	50,  // 50: splay.v1.Splay.AddController:input_type -> splay.v1.AddControllerRequest
-	51,  // 51: splay.v1.Splay.RemoveController:input_type -> splay.v1.RemoveControllerRequest
-	52,  // 52: splay.v1.Splay.ListAllocators:input_type -> splay.v1.ListAllocatorsRequest
-	53,  // 53: splay.v1.Splay.AddAllocator:input_type -> splay.v1.AddAllocatorRequest
-	54,  // 54: splay.v1.Splay.RemoveAllocator:input_type -> splay.v1.RemoveAllocatorRequest
-	55,  // 55: splay.v1.Splay.StepDown:input_type -> splay.v1.StepDownRequest
-	56,  // 56: splay.v1.Splay.TrustDisk:input_type -> splay.v1.TrustDiskRequest
-	57,  // 57: splay.v1.Splay.Backup:input_type -> splay.v1.BackupRequest
-	58,  // 58: splay.v1.Splay.ConfirmCap:input_type -> splay.v1.ConfirmCapRequest
-	59,  // 59: splay.v1.Splay.ReleaseQueue:input_type -> splay.v1.ReleaseQueueRequest
-	60,  // 60: splay.v1.Splay.CreateToken:input_type -> splay.v1.CreateTokenRequest
-	61,  // 61: splay.v1.Splay.ListTokens:input_type -> splay.v1.ListTokensRequest
-	62,  // 62: splay.v1.Splay.RevokeToken:input_type -> splay.v1.RevokeTokenRequest
-	63,  // 63: splay.v1.Splay.GetKeys:input_type -> splay.v1.GetKeysRequest
-	64,  // 64: splay.v1.Splay.WhoAmI:input_type -> splay.v1.WhoAmIRequest
-	65,  // 65: splay.v1.Splay.Submit:output_type -> splay.v1.SubmitResponse
-	66,  // 66: splay.v1.Splay.ListJobs:output_type -> splay.v1.ListJobsResponse
-	67,  // 67: splay.v1.Splay.GetJob:output_type -> splay.v1.GetJobResponse
-	68,  // 68: splay.v1.Splay.CancelJob:output_type -> splay.v1.CancelJobResponse
-	69,  // 69: splay.v1.Splay.CancelJobs:output_type -> splay.v1.CancelJobsResponse
-	70,  // 70: splay.v1.Splay.HoldJobs:output_type -> splay.v1.HoldJobsResponse
-	71,  // 71: splay.v1.Splay.WaitJob:output_type -> splay.v1.WaitJobResponse
-	72,  // 72: splay.v1.Splay.ReadLogs:output_type -> splay.v1.ReadLogsResponse
-	73,  // 73: splay.v1.Splay.ListOffsets:output_type -> splay.v1.ListOffsetsResponse
-	74,  // 74: splay.v1.Splay.ListEnergy:output_type -> splay.v1.ListEnergyResponse
-	75,  // 75: splay.v1.Splay.SetQuota:output_type -> splay.v1.SetQuotaResponse
-	76,  // 76: splay.v1.Splay.ListQuotas:output_type -> splay.v1.ListQuotasResponse
-	77,  // 77: splay.v1.Splay.GetTask:output_type -> splay.v1.GetTaskResponse
-	78,  // 78: splay.v1.Splay.AwaitRelease:output_type -> splay.v1.AwaitReleaseResponse
-	79,  // 79: splay.v1.Splay.Adopt:output_type -> splay.v1.AdoptResponse
-	80,  // 80: splay.v1.Splay.Reserve:output_type -> splay.v1.ReserveResponse
-	81,  // 81: splay.v1.Splay.GetRoom:output_type -> splay.v1.GetRoomResponse
-	82,  // 82: splay.v1.Splay.ListNodes:output_type -> splay.v1.ListNodesResponse
-	83,  // 83: splay.v1.Splay.GetNode:output_type -> splay.v1.GetNodeResponse
-	84,  // 84: splay.v1.Splay.ListGrants:output_type -> splay.v1.ListGrantsResponse
-	85,  // 85: splay.v1.Splay.Enrol:output_type -> splay.v1.EnrolResponse
-	86,  // 86: splay.v1.Splay.DrainNode:output_type -> splay.v1.DrainNodeResponse
-	87,  // 87: splay.v1.Splay.RevokeNode:output_type -> splay.v1.RevokeNodeResponse
-	88,  // 88: splay.v1.Splay.RemoveNode:output_type -> splay.v1.RemoveNodeResponse
-	89,  // 89: splay.v1.Splay.DeclareOff:output_type -> splay.v1.DeclareOffResponse
-	90,  // 90: splay.v1.Splay.UnlockNode:output_type -> splay.v1.UnlockNodeResponse
-	91,  // 91: splay.v1.Splay.DeclareStopped:output_type -> splay.v1.DeclareStoppedResponse
-	92,  // 92: splay.v1.Splay.GetSite:output_type -> splay.v1.GetSiteResponse
-	93,  // 93: splay.v1.Splay.GetHistory:output_type -> splay.v1.GetHistoryResponse
-	94,  // 94: splay.v1.Splay.ListHistorySeries:output_type -> splay.v1.ListHistorySeriesResponse
-	95,  // 95: splay.v1.Splay.GetGridReport:output_type -> splay.v1.GetGridReportResponse
-	96,  // 96: splay.v1.Splay.GetCoherence:output_type -> splay.v1.GetCoherenceResponse
-	97,  // 97: splay.v1.Splay.SetCap:output_type -> splay.v1.SetCapResponse
-	98,  // 98: splay.v1.Splay.SetLeastLevel:output_type -> splay.v1.SetLeastLevelResponse
-	99,  // 99: splay.v1.Splay.SetOutageCap:output_type -> splay.v1.SetOutageCapResponse
-	100, // 100: splay.v1.Splay.Curtail:output_type -> splay.v1.CurtailResponse
-	101, // 101: splay.v1.Splay.EndCurtailment:output_type -> splay.v1.EndCurtailmentResponse
-	102, // 102: splay.v1.Splay.ListCurtailments:output_type -> splay.v1.ListCurtailmentsResponse
-	103, // 103: splay.v1.Splay.GetFlex:output_type -> splay.v1.GetFlexResponse
-	104, // 104: splay.v1.Splay.SetSwing:output_type -> splay.v1.SetSwingResponse
-	105, // 105: splay.v1.Splay.SetWiring:output_type -> splay.v1.SetWiringResponse
-	106, // 106: splay.v1.Splay.GetWiring:output_type -> splay.v1.GetWiringResponse
-	107, // 107: splay.v1.Splay.SetLimit:output_type -> splay.v1.SetLimitResponse
-	108, // 108: splay.v1.Splay.ReportSources:output_type -> splay.v1.ReportSourcesResponse
-	109, // 109: splay.v1.Splay.ReportMeters:output_type -> splay.v1.ReportMetersResponse
-	110, // 110: splay.v1.Splay.TryLosses:output_type -> splay.v1.TryLossesResponse
-	111, // 111: splay.v1.Splay.ListCapChanges:output_type -> splay.v1.ListCapChangesResponse
-	112, // 112: splay.v1.Splay.Lock:output_type -> splay.v1.LockResponse
-	113, // 113: splay.v1.Splay.Stall:output_type -> splay.v1.StallResponse
-	114, // 114: splay.v1.Splay.ListControllers:output_type -> splay.v1.ListControllersResponse
-	115, // 115: splay.v1.Splay.AddController:output_type -> splay.v1.AddControllerResponse
-	116, // 116: splay.v1.Splay.RemoveController:output_type -> splay.v1.RemoveControllerResponse
-	117, // 117: splay.v1.Splay.ListAllocators:output_type -> splay.v1.ListAllocatorsResponse
-	118, // 118: splay.v1.Splay.AddAllocator:output_type -> splay.v1.AddAllocatorResponse
-	119, // 119: splay.v1.Splay.RemoveAllocator:output_type -> splay.v1.RemoveAllocatorResponse
-	120, // 120: splay.v1.Splay.StepDown:output_type -> splay.v1.StepDownResponse
-	121, // 121: splay.v1.Splay.TrustDisk:output_type -> splay.v1.TrustDiskResponse
-	122, // 122: splay.v1.Splay.Backup:output_type -> splay.v1.BackupResponse
-	123, // 123: splay.v1.Splay.ConfirmCap:output_type -> splay.v1.ConfirmCapResponse
-	124, // 124: splay.v1.Splay.ReleaseQueue:output_type -> splay.v1.ReleaseQueueResponse
-	125, // 125: splay.v1.Splay.CreateToken:output_type -> splay.v1.CreateTokenResponse
-	126, // 126: splay.v1.Splay.ListTokens:output_type -> splay.v1.ListTokensResponse
-	127, // 127: splay.v1.Splay.RevokeToken:output_type -> splay.v1.RevokeTokenResponse
-	128, // 128: splay.v1.Splay.GetKeys:output_type -> splay.v1.GetKeysResponse
-	129, // 129: splay.v1.Splay.WhoAmI:output_type -> splay.v1.WhoAmIResponse
-	65,  // [65:130] is the sub-list for method output_type
-	0,   // [0:65] is the sub-list for method input_type
+	10,  // 10: splay.v1.Splay.GetUsage:input_type -> splay.v1.GetUsageRequest
+	11,  // 11: splay.v1.Splay.SetProject:input_type -> splay.v1.SetProjectRequest
+	12,  // 12: splay.v1.Splay.SetDefaultProject:input_type -> splay.v1.SetDefaultProjectRequest
+	13,  // 13: splay.v1.Splay.ListProjects:input_type -> splay.v1.ListProjectsRequest
+	14,  // 14: splay.v1.Splay.ListEvents:input_type -> splay.v1.ListEventsRequest
+	15,  // 15: splay.v1.Splay.SetQuota:input_type -> splay.v1.SetQuotaRequest
+	16,  // 16: splay.v1.Splay.ListQuotas:input_type -> splay.v1.ListQuotasRequest
+	17,  // 17: splay.v1.Splay.GetTask:input_type -> splay.v1.GetTaskRequest
+	18,  // 18: splay.v1.Splay.AwaitRelease:input_type -> splay.v1.AwaitReleaseRequest
+	19,  // 19: splay.v1.Splay.Adopt:input_type -> splay.v1.AdoptRequest
+	20,  // 20: splay.v1.Splay.Reserve:input_type -> splay.v1.ReserveRequest
+	21,  // 21: splay.v1.Splay.GetRoom:input_type -> splay.v1.GetRoomRequest
+	22,  // 22: splay.v1.Splay.ListNodes:input_type -> splay.v1.ListNodesRequest
+	23,  // 23: splay.v1.Splay.GetNode:input_type -> splay.v1.GetNodeRequest
+	24,  // 24: splay.v1.Splay.ListGrants:input_type -> splay.v1.ListGrantsRequest
+	25,  // 25: splay.v1.Splay.Enrol:input_type -> splay.v1.EnrolRequest
+	26,  // 26: splay.v1.Splay.DrainNode:input_type -> splay.v1.DrainNodeRequest
+	27,  // 27: splay.v1.Splay.RevokeNode:input_type -> splay.v1.RevokeNodeRequest
+	28,  // 28: splay.v1.Splay.RemoveNode:input_type -> splay.v1.RemoveNodeRequest
+	29,  // 29: splay.v1.Splay.DeclareOff:input_type -> splay.v1.DeclareOffRequest
+	30,  // 30: splay.v1.Splay.UnlockNode:input_type -> splay.v1.UnlockNodeRequest
+	31,  // 31: splay.v1.Splay.DeclareStopped:input_type -> splay.v1.DeclareStoppedRequest
+	32,  // 32: splay.v1.Splay.GetSite:input_type -> splay.v1.GetSiteRequest
+	33,  // 33: splay.v1.Splay.GetHistory:input_type -> splay.v1.GetHistoryRequest
+	34,  // 34: splay.v1.Splay.ListHistorySeries:input_type -> splay.v1.ListHistorySeriesRequest
+	35,  // 35: splay.v1.Splay.GetGridReport:input_type -> splay.v1.GetGridReportRequest
+	36,  // 36: splay.v1.Splay.GetCoherence:input_type -> splay.v1.GetCoherenceRequest
+	37,  // 37: splay.v1.Splay.SetCap:input_type -> splay.v1.SetCapRequest
+	38,  // 38: splay.v1.Splay.SetLeastLevel:input_type -> splay.v1.SetLeastLevelRequest
+	39,  // 39: splay.v1.Splay.SetOutageCap:input_type -> splay.v1.SetOutageCapRequest
+	40,  // 40: splay.v1.Splay.Curtail:input_type -> splay.v1.CurtailRequest
+	41,  // 41: splay.v1.Splay.EndCurtailment:input_type -> splay.v1.EndCurtailmentRequest
+	42,  // 42: splay.v1.Splay.ListCurtailments:input_type -> splay.v1.ListCurtailmentsRequest
+	43,  // 43: splay.v1.Splay.GetFlex:input_type -> splay.v1.GetFlexRequest
+	44,  // 44: splay.v1.Splay.SetSwing:input_type -> splay.v1.SetSwingRequest
+	45,  // 45: splay.v1.Splay.SetWiring:input_type -> splay.v1.SetWiringRequest
+	46,  // 46: splay.v1.Splay.GetWiring:input_type -> splay.v1.GetWiringRequest
+	47,  // 47: splay.v1.Splay.SetLimit:input_type -> splay.v1.SetLimitRequest
+	48,  // 48: splay.v1.Splay.ReportSources:input_type -> splay.v1.ReportSourcesRequest
+	49,  // 49: splay.v1.Splay.ReportMeters:input_type -> splay.v1.ReportMetersRequest
+	50,  // 50: splay.v1.Splay.TryLosses:input_type -> splay.v1.TryLossesRequest
+	51,  // 51: splay.v1.Splay.ListCapChanges:input_type -> splay.v1.ListCapChangesRequest
+	52,  // 52: splay.v1.Splay.Lock:input_type -> splay.v1.LockRequest
+	53,  // 53: splay.v1.Splay.Stall:input_type -> splay.v1.StallRequest
+	54,  // 54: splay.v1.Splay.ListControllers:input_type -> splay.v1.ListControllersRequest
+	55,  // 55: splay.v1.Splay.AddController:input_type -> splay.v1.AddControllerRequest
+	56,  // 56: splay.v1.Splay.RemoveController:input_type -> splay.v1.RemoveControllerRequest
+	57,  // 57: splay.v1.Splay.ListAllocators:input_type -> splay.v1.ListAllocatorsRequest
+	58,  // 58: splay.v1.Splay.AddAllocator:input_type -> splay.v1.AddAllocatorRequest
+	59,  // 59: splay.v1.Splay.RemoveAllocator:input_type -> splay.v1.RemoveAllocatorRequest
+	60,  // 60: splay.v1.Splay.StepDown:input_type -> splay.v1.StepDownRequest
+	61,  // 61: splay.v1.Splay.TrustDisk:input_type -> splay.v1.TrustDiskRequest
+	62,  // 62: splay.v1.Splay.Backup:input_type -> splay.v1.BackupRequest
+	63,  // 63: splay.v1.Splay.ConfirmCap:input_type -> splay.v1.ConfirmCapRequest
+	64,  // 64: splay.v1.Splay.ReleaseQueue:input_type -> splay.v1.ReleaseQueueRequest
+	65,  // 65: splay.v1.Splay.CreateToken:input_type -> splay.v1.CreateTokenRequest
+	66,  // 66: splay.v1.Splay.ListTokens:input_type -> splay.v1.ListTokensRequest
+	67,  // 67: splay.v1.Splay.RevokeToken:input_type -> splay.v1.RevokeTokenRequest
+	68,  // 68: splay.v1.Splay.GetKeys:input_type -> splay.v1.GetKeysRequest
+	69,  // 69: splay.v1.Splay.WhoAmI:input_type -> splay.v1.WhoAmIRequest
+	70,  // 70: splay.v1.Splay.Submit:output_type -> splay.v1.SubmitResponse
+	71,  // 71: splay.v1.Splay.ListJobs:output_type -> splay.v1.ListJobsResponse
+	72,  // 72: splay.v1.Splay.GetJob:output_type -> splay.v1.GetJobResponse
+	73,  // 73: splay.v1.Splay.CancelJob:output_type -> splay.v1.CancelJobResponse
+	74,  // 74: splay.v1.Splay.CancelJobs:output_type -> splay.v1.CancelJobsResponse
+	75,  // 75: splay.v1.Splay.HoldJobs:output_type -> splay.v1.HoldJobsResponse
+	76,  // 76: splay.v1.Splay.WaitJob:output_type -> splay.v1.WaitJobResponse
+	77,  // 77: splay.v1.Splay.ReadLogs:output_type -> splay.v1.ReadLogsResponse
+	78,  // 78: splay.v1.Splay.ListOffsets:output_type -> splay.v1.ListOffsetsResponse
+	79,  // 79: splay.v1.Splay.ListEnergy:output_type -> splay.v1.ListEnergyResponse
+	80,  // 80: splay.v1.Splay.GetUsage:output_type -> splay.v1.GetUsageResponse
+	81,  // 81: splay.v1.Splay.SetProject:output_type -> splay.v1.SetProjectResponse
+	82,  // 82: splay.v1.Splay.SetDefaultProject:output_type -> splay.v1.SetDefaultProjectResponse
+	83,  // 83: splay.v1.Splay.ListProjects:output_type -> splay.v1.ListProjectsResponse
+	84,  // 84: splay.v1.Splay.ListEvents:output_type -> splay.v1.ListEventsResponse
+	85,  // 85: splay.v1.Splay.SetQuota:output_type -> splay.v1.SetQuotaResponse
+	86,  // 86: splay.v1.Splay.ListQuotas:output_type -> splay.v1.ListQuotasResponse
+	87,  // 87: splay.v1.Splay.GetTask:output_type -> splay.v1.GetTaskResponse
+	88,  // 88: splay.v1.Splay.AwaitRelease:output_type -> splay.v1.AwaitReleaseResponse
+	89,  // 89: splay.v1.Splay.Adopt:output_type -> splay.v1.AdoptResponse
+	90,  // 90: splay.v1.Splay.Reserve:output_type -> splay.v1.ReserveResponse
+	91,  // 91: splay.v1.Splay.GetRoom:output_type -> splay.v1.GetRoomResponse
+	92,  // 92: splay.v1.Splay.ListNodes:output_type -> splay.v1.ListNodesResponse
+	93,  // 93: splay.v1.Splay.GetNode:output_type -> splay.v1.GetNodeResponse
+	94,  // 94: splay.v1.Splay.ListGrants:output_type -> splay.v1.ListGrantsResponse
+	95,  // 95: splay.v1.Splay.Enrol:output_type -> splay.v1.EnrolResponse
+	96,  // 96: splay.v1.Splay.DrainNode:output_type -> splay.v1.DrainNodeResponse
+	97,  // 97: splay.v1.Splay.RevokeNode:output_type -> splay.v1.RevokeNodeResponse
+	98,  // 98: splay.v1.Splay.RemoveNode:output_type -> splay.v1.RemoveNodeResponse
+	99,  // 99: splay.v1.Splay.DeclareOff:output_type -> splay.v1.DeclareOffResponse
+	100, // 100: splay.v1.Splay.UnlockNode:output_type -> splay.v1.UnlockNodeResponse
+	101, // 101: splay.v1.Splay.DeclareStopped:output_type -> splay.v1.DeclareStoppedResponse
+	102, // 102: splay.v1.Splay.GetSite:output_type -> splay.v1.GetSiteResponse
+	103, // 103: splay.v1.Splay.GetHistory:output_type -> splay.v1.GetHistoryResponse
+	104, // 104: splay.v1.Splay.ListHistorySeries:output_type -> splay.v1.ListHistorySeriesResponse
+	105, // 105: splay.v1.Splay.GetGridReport:output_type -> splay.v1.GetGridReportResponse
+	106, // 106: splay.v1.Splay.GetCoherence:output_type -> splay.v1.GetCoherenceResponse
+	107, // 107: splay.v1.Splay.SetCap:output_type -> splay.v1.SetCapResponse
+	108, // 108: splay.v1.Splay.SetLeastLevel:output_type -> splay.v1.SetLeastLevelResponse
+	109, // 109: splay.v1.Splay.SetOutageCap:output_type -> splay.v1.SetOutageCapResponse
+	110, // 110: splay.v1.Splay.Curtail:output_type -> splay.v1.CurtailResponse
+	111, // 111: splay.v1.Splay.EndCurtailment:output_type -> splay.v1.EndCurtailmentResponse
+	112, // 112: splay.v1.Splay.ListCurtailments:output_type -> splay.v1.ListCurtailmentsResponse
+	113, // 113: splay.v1.Splay.GetFlex:output_type -> splay.v1.GetFlexResponse
+	114, // 114: splay.v1.Splay.SetSwing:output_type -> splay.v1.SetSwingResponse
+	115, // 115: splay.v1.Splay.SetWiring:output_type -> splay.v1.SetWiringResponse
+	116, // 116: splay.v1.Splay.GetWiring:output_type -> splay.v1.GetWiringResponse
+	117, // 117: splay.v1.Splay.SetLimit:output_type -> splay.v1.SetLimitResponse
+	118, // 118: splay.v1.Splay.ReportSources:output_type -> splay.v1.ReportSourcesResponse
+	119, // 119: splay.v1.Splay.ReportMeters:output_type -> splay.v1.ReportMetersResponse
+	120, // 120: splay.v1.Splay.TryLosses:output_type -> splay.v1.TryLossesResponse
+	121, // 121: splay.v1.Splay.ListCapChanges:output_type -> splay.v1.ListCapChangesResponse
+	122, // 122: splay.v1.Splay.Lock:output_type -> splay.v1.LockResponse
+	123, // 123: splay.v1.Splay.Stall:output_type -> splay.v1.StallResponse
+	124, // 124: splay.v1.Splay.ListControllers:output_type -> splay.v1.ListControllersResponse
+	125, // 125: splay.v1.Splay.AddController:output_type -> splay.v1.AddControllerResponse
+	126, // 126: splay.v1.Splay.RemoveController:output_type -> splay.v1.RemoveControllerResponse
+	127, // 127: splay.v1.Splay.ListAllocators:output_type -> splay.v1.ListAllocatorsResponse
+	128, // 128: splay.v1.Splay.AddAllocator:output_type -> splay.v1.AddAllocatorResponse
+	129, // 129: splay.v1.Splay.RemoveAllocator:output_type -> splay.v1.RemoveAllocatorResponse
+	130, // 130: splay.v1.Splay.StepDown:output_type -> splay.v1.StepDownResponse
+	131, // 131: splay.v1.Splay.TrustDisk:output_type -> splay.v1.TrustDiskResponse
+	132, // 132: splay.v1.Splay.Backup:output_type -> splay.v1.BackupResponse
+	133, // 133: splay.v1.Splay.ConfirmCap:output_type -> splay.v1.ConfirmCapResponse
+	134, // 134: splay.v1.Splay.ReleaseQueue:output_type -> splay.v1.ReleaseQueueResponse
+	135, // 135: splay.v1.Splay.CreateToken:output_type -> splay.v1.CreateTokenResponse
+	136, // 136: splay.v1.Splay.ListTokens:output_type -> splay.v1.ListTokensResponse
+	137, // 137: splay.v1.Splay.RevokeToken:output_type -> splay.v1.RevokeTokenResponse
+	138, // 138: splay.v1.Splay.GetKeys:output_type -> splay.v1.GetKeysResponse
+	139, // 139: splay.v1.Splay.WhoAmI:output_type -> splay.v1.WhoAmIResponse
+	70,  // [70:140] is the sub-list for method output_type
+	0,   // [0:70] is the sub-list for method input_type
 	0,   // [0:0] is the sub-list for extension type_name
 	0,   // [0:0] is the sub-list for extension extendee
 	0,   // [0:0] is the sub-list for field type_name
@@ -382,6 +409,7 @@ func file_splay_v1_splay_proto_init() {
 	file_splay_v1_barrier_proto_init()
 	file_splay_v1_cluster_proto_init()
 	file_splay_v1_curtail_proto_init()
+	file_splay_v1_events_proto_init()
 	file_splay_v1_history_proto_init()
 	file_splay_v1_job_proto_init()
 	file_splay_v1_key_proto_init()
@@ -390,6 +418,7 @@ func file_splay_v1_splay_proto_init() {
 	file_splay_v1_outage_proto_init()
 	file_splay_v1_quota_proto_init()
 	file_splay_v1_site_proto_init()
+	file_splay_v1_usage_proto_init()
 	file_splay_v1_wiring_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

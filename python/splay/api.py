@@ -120,6 +120,71 @@ ListEnergyResponse = TypedDict("ListEnergyResponse", {
     "users": "List[UserEnergy]",
     "next_page_token": "str",
 }, total=False)
+GetUsageRequest = TypedDict("GetUsageRequest", {
+    "consistency": "str",
+    "page_size": "int",
+    "page_token": "str",
+    "first_month": "str",
+    "last_month": "str",
+    "all_months": "bool",
+    "by": "List[str]",
+    "user": "str",
+    "project": "str",
+}, total=False)
+GetUsageResponse = TypedDict("GetUsageResponse", {
+    "freshness": "Freshness",
+    "rows": "List[Usage]",
+    "next_page_token": "str",
+    "total": "Usage",
+    "gaps": "List[RecordGap]",
+}, total=False)
+SetProjectRequest = TypedDict("SetProjectRequest", {
+    "name": "str",
+    "add_users": "List[str]",
+    "remove_users": "List[str]",
+    "everyone": "bool",
+    "delete": "bool",
+}, total=False)
+SetProjectResponse = TypedDict("SetProjectResponse", {
+}, total=False)
+SetDefaultProjectRequest = TypedDict("SetDefaultProjectRequest", {
+    "user": "str",
+    "project": "str",
+}, total=False)
+SetDefaultProjectResponse = TypedDict("SetDefaultProjectResponse", {
+}, total=False)
+ListProjectsRequest = TypedDict("ListProjectsRequest", {
+    "consistency": "str",
+    "page_size": "int",
+    "page_token": "str",
+}, total=False)
+ListProjectsResponse = TypedDict("ListProjectsResponse", {
+    "freshness": "Freshness",
+    "projects": "List[Project]",
+    "next_page_token": "str",
+}, total=False)
+ListEventsRequest = TypedDict("ListEventsRequest", {
+    "consistency": "str",
+    "page_size": "int",
+    "page_token": "str",
+    "from": "str",
+    "to": "str",
+    "node": "str",
+    "job": "int",
+    "user": "str",
+    "kinds": "List[str]",
+    "site_wide": "bool",
+    "oldest_first": "bool",
+    "after_id": "int",
+    "all_nodes": "bool",
+}, total=False)
+ListEventsResponse = TypedDict("ListEventsResponse", {
+    "freshness": "Freshness",
+    "events": "List[ClusterEvent]",
+    "next_page_token": "str",
+    "gaps": "List[RecordGap]",
+    "last_id": "int",
+}, total=False)
 SetQuotaRequest = TypedDict("SetQuotaRequest", {
     "user": "str",
     "gpus": "int",
@@ -704,6 +769,7 @@ JobSpec = TypedDict("JobSpec", {
     "grace_s": "float",
     "requeue_after_s": "float",
     "protected": "bool",
+    "project": "str",
     "nodelist": "str",
     "exclude": "str",
     "within": "str",
@@ -782,6 +848,52 @@ UserEnergy = TypedDict("UserEnergy", {
     "running_jobs": "int",
     "gpus": "int",
     "unmeasured_gpu_s": "float",
+}, total=False)
+Usage = TypedDict("Usage", {
+    "month": "str",
+    "user": "str",
+    "project": "str",
+    "gpu_hours": "float",
+    "energy_j": "float",
+    "unmeasured_gpu_hours": "float",
+    "estimated_lost_gpu_hours": "float",
+    "estimated_lost_to_caps_gpu_hours": "float",
+}, total=False)
+RecordGap = TypedDict("RecordGap", {
+    "from": "str",
+    "to": "str",
+    "cause": "str",
+    "text": "str",
+}, total=False)
+Project = TypedDict("Project", {
+    "name": "str",
+    "users": "List[str]",
+    "everyone": "bool",
+    "default_for": "List[str]",
+}, total=False)
+ClusterEvent = TypedDict("ClusterEvent", {
+    "id": "int",
+    "time": "str",
+    "kind": "str",
+    "severity": "str",
+    "text": "str",
+    "by": "str",
+    "token_id": "str",
+    "user": "str",
+    "job": "int",
+    "last_job": "int",
+    "attempt": "int",
+    "nodes": "List[str]",
+    "node_count": "int",
+    "subject": "str",
+    "count": "int",
+    "cause": "str",
+    "exit_code": "int",
+    "gpus": "List[int]",
+    "since": "str",
+    "reason": "str",
+    "changes": "List[SettingChange]",
+    "omitted_changes": "int",
 }, total=False)
 Quota = TypedDict("Quota", {
     "user": "str",
@@ -1234,6 +1346,12 @@ Slowdown = TypedDict("Slowdown", {
     "outages_s": "float",
     "other_s": "float",
 }, total=False)
+SettingChange = TypedDict("SettingChange", {
+    "of": "str",
+    "field": "str",
+    "old": "str",
+    "new": "str",
+}, total=False)
 Pool = TypedDict("Pool", {
     "feeder": "int",
     "shadow": "bool",
@@ -1412,6 +1530,68 @@ class Calls(abc.ABC):
         page_token: str | None = None,
     ) -> ListEnergyResponse:
         return self._call("ListEnergy", ListEnergyResponse, False, {"consistency": consistency, "page_size": page_size, "page_token": page_token})
+
+    def get_usage(
+        self,
+        *,
+        consistency: str | None = None,
+        page_size: int | None = None,
+        page_token: str | None = None,
+        first_month: str | None = None,
+        last_month: str | None = None,
+        all_months: bool | None = None,
+        by: List[str] | None = None,
+        user: str | None = None,
+        project: str | None = None,
+    ) -> GetUsageResponse:
+        return self._call("GetUsage", GetUsageResponse, False, {"consistency": consistency, "page_size": page_size, "page_token": page_token, "first_month": first_month, "last_month": last_month, "all_months": all_months, "by": by, "user": user, "project": project})
+
+    def set_project(
+        self,
+        *,
+        name: str | None = None,
+        add_users: List[str] | None = None,
+        remove_users: List[str] | None = None,
+        everyone: bool | None = None,
+        delete: bool | None = None,
+    ) -> SetProjectResponse:
+        return self._call("SetProject", SetProjectResponse, True, {"name": name, "add_users": add_users, "remove_users": remove_users, "everyone": everyone, "delete": delete})
+
+    def set_default_project(
+        self,
+        *,
+        user: str | None = None,
+        project: str | None = None,
+    ) -> SetDefaultProjectResponse:
+        return self._call("SetDefaultProject", SetDefaultProjectResponse, True, {"user": user, "project": project})
+
+    def list_projects(
+        self,
+        *,
+        consistency: str | None = None,
+        page_size: int | None = None,
+        page_token: str | None = None,
+    ) -> ListProjectsResponse:
+        return self._call("ListProjects", ListProjectsResponse, False, {"consistency": consistency, "page_size": page_size, "page_token": page_token})
+
+    def list_events(
+        self,
+        *,
+        consistency: str | None = None,
+        page_size: int | None = None,
+        page_token: str | None = None,
+        from_: str | None = None,
+        to: str | None = None,
+        node: str | None = None,
+        job: int | None = None,
+        user: str | None = None,
+        kinds: List[str] | None = None,
+        site_wide: bool | None = None,
+        oldest_first: bool | None = None,
+        after_id: int | None = None,
+        all_nodes: bool | None = None,
+    ) -> ListEventsResponse:
+        return self._call("ListEvents", ListEventsResponse, False, {"consistency": consistency, "page_size": page_size, "page_token": page_token, "from": from_, "to": to, "node": node, "job": job, "user": user, "kinds": kinds, "site_wide": site_wide, "oldest_first": oldest_first, "after_id": after_id, "all_nodes": all_nodes})
 
     def set_quota(
         self,

@@ -36,6 +36,9 @@ finally:
 # A raise is refused without a ticket.
 cluster.set_cap(cap_w=60e3)
 assert cluster.get_site(consistency="CONSISTENCY_STRICT")["cap_w"] == 60e3
+changed = cluster.list_events(kinds=["cap"], consistency="CONSISTENCY_STRICT")["events"][0]
+assert changed["changes"][0]["new"] == "60000", changed
+assert cluster.get_usage(all_months=True, by=["user"])["rows"][0]["user"] == job["user"]
 listed = cluster.list_jobs(consistency="CONSISTENCY_STRICT")["jobs"]
 assert sorted(j["id"] for j in listed) == [job["id"], *ids], listed
 

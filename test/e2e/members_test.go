@@ -86,6 +86,7 @@ func TestOneCommandEndsTheWaitAfterAPowerCutThatLeavesOneDown(t *testing.T) {
 	f.eventually("the log names the command", func() bool { return strings.Contains(f.running[4].output(), command) })
 	f.shows("controllers trust-disk", "controllers [1 2 3 4] go on without [5]")
 	f.shows("status --strict", "40 kW")
+	f.shows("events", "admin vouched for the disk of controller")
 }
 
 func TestTrustIsGivenThroughTheOldMachineOfAMovedController(t *testing.T) {

@@ -24,6 +24,8 @@ func TestUpRunsJobsAndSurvivesARestart(t *testing.T) {
 	sh.shows("logs 3 --rank 1", "rank 1 of 2")
 	sh.run("lock")
 	sh.run("stall --for 1s")
+	sh.shows("events", "simulation.lock")
+	sh.shows("events", "simulation.stall")
 	sh.run("submit --gpus 1 -- sleep 600")
 	sh.eventually("the command runs", func() bool { return strings.Contains(strings.Join(sh.processes(), ""), "sleep 600") })
 	up.stop()

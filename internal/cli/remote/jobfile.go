@@ -52,6 +52,7 @@ type jobFile struct {
 
 	PowerPriority int32  `yaml:"power_priority"`
 	Preemptible   bool   `yaml:"preemptible"`
+	Project       string `yaml:"project"`
 	Protected     bool   `yaml:"protected"`
 	Grace         string `yaml:"grace"`
 	RequeueAfter  string `yaml:"requeue_after"`
@@ -199,6 +200,7 @@ func (j *jobFile) spec() (*pb.JobSpec, error) {
 	spec := &pb.JobSpec{
 		Name: j.Name, Priority: j.Priority, Command: j.Command, Env: j.Env, Log: j.Log, Retries: j.Retries, Labels: j.Labels,
 		Nodes: j.Nodes, Split: j.Split, Model: j.Model, Cpus: j.CPUs, PowerPriority: j.PowerPriority, Preemptible: j.Preemptible, Protected: j.Protected,
+		Project:  j.Project,
 		Nodelist: string(j.NodeList), Exclude: string(j.Exclude), Within: tiers[j.Within], Segment: j.Segment,
 	}
 	if j.GPUs == nil || *j.GPUs == 0 && len(j.Command) == 0 {

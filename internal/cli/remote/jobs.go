@@ -101,6 +101,7 @@ func describe(out io.Writer, d *pb.GetJobResponse) {
 	t.field("Array", when(job.GetArray() != 0, "index %d of array %d", job.GetArrayIndex(), job.GetArray()))
 	t.field("Priority", fmt.Sprint(spec.GetPriority()))
 	t.field("Power priority", when(spec.GetPowerPriority() != 0, "%d", spec.GetPowerPriority()))
+	t.field("Project", spec.GetProject())
 	t.field("Protected", when(spec.GetProtected(), "yes"))
 	t.field("Preemptible", when(spec.GetPreemptible(), "yes")+when(job.GetPreemptions() > 0, "; preemptions so far: %d", job.GetPreemptions()))
 	t.field("Command", commandLine(spec.GetCommand()))

@@ -33,14 +33,14 @@ var ErrJobFailed = errors.New("did not succeed")
 
 // JobCommands returns the commands for those who run jobs.
 func JobCommands() []*cobra.Command {
-	return []*cobra.Command{submitCommand(), jobsCommand(), describeCommand(), logsCommand(), waitCommand(), cancelCommand(), holdCommand(), quotaCommand()}
+	return []*cobra.Command{submitCommand(), jobsCommand(), describeCommand(), logsCommand(), waitCommand(), cancelCommand(), holdCommand(), quotaCommand(), projectsCommand(), usageCommand()}
 }
 
 // SiteCommands returns the commands that show and steer the site's power.
 func SiteCommands() []*cobra.Command {
 	return []*cobra.Command{
 		statusCommand(), dashboardCommand(), capCommand(), curtailCommand(), flexCommand(), swingCommand(), grantsCommand(), coherenceCommand(), offsetsCommand(), energyCommand(),
-		lockCommand(), stallCommand(), slurmHoldCommand(),
+		eventsCommand(), lockCommand(), stallCommand(), slurmHoldCommand(),
 	}
 }
 

@@ -26,23 +26,19 @@ type reading struct {
 
 // view makes cmd fetch a message and print it, once or as it changes.
 func view[M proto.Message](cmd *cobra.Command, fetch func(context.Context, reading) (M, error), text func(io.Writer, M)) *cobra.Command {
-	var watch, stale, strict bool
+	var watch bool
 	cmd.Flags().BoolVarP(&watch, "watch", "w", false, "keep showing it as it changes")
 	var zero M
+	chosen := func() (pb.Consistency, error) { return pb.Consistency_CONSISTENCY_UNSPECIFIED, nil }
 	if _, dated := any(zero).(interface{ GetFreshness() *pb.Freshness }); dated {
-		cmd.Flags().BoolVar(&stale, "stale", false, "accept whatever one controller has, at once")
-		cmd.Flags().BoolVar(&strict, "strict", false, "fail rather than show a stale answer")
+		chosen = consistencyFlags(cmd)
 	}
 	return action(cmd, func(ctx context.Context, s *session) error {
-		r := reading{session: s}
-		switch {
-		case stale && strict:
-			return wrong("--stale and --strict contradict each other")
-		case stale:
-			r.consistency = pb.Consistency_CONSISTENCY_STALE
-		case strict:
-			r.consistency = pb.Consistency_CONSISTENCY_STRICT
+		consistency, err := chosen()
+		if err != nil {
+			return err
 		}
+		r := reading{s, consistency}
 		draw := func(out, notes io.Writer) error {
 			message, err := fetch(ctx, r)
 			if err != nil {
@@ -62,6 +58,23 @@ func view[M proto.Message](cmd *cobra.Command, fetch func(context.Context, readi
 		}
 		return s.watch(ctx, draw)
 	})
+}
+
+// consistencyFlags adds --stale and --strict, and returns what reads them.
+func consistencyFlags(cmd *cobra.Command) func() (pb.Consistency, error) {
+	stale := cmd.Flags().Bool("stale", false, "accept whatever one controller has, at once")
+	strict := cmd.Flags().Bool("strict", false, "fail rather than show a stale answer")
+	return func() (pb.Consistency, error) {
+		switch {
+		case *stale && *strict:
+			return 0, wrong("--stale and --strict contradict each other")
+		case *stale:
+			return pb.Consistency_CONSISTENCY_STALE, nil
+		case *strict:
+			return pb.Consistency_CONSISTENCY_STRICT, nil
+		}
+		return pb.Consistency_CONSISTENCY_UNSPECIFIED, nil
+	}
 }
 
 // watch draws every second until it is interrupted, and outlasts an outage.
@@ -98,6 +111,11 @@ func (s *session) watch(ctx context.Context, draw func(out, notes io.Writer) err
 func annotate(notes io.Writer, message proto.Message) {
 	if f := pb.FreshnessOf(message); f.GetStale() {
 		fmt.Fprintf(notes, "stale (%s, from controller %d): %s\n", age(f.AgeS), f.GetController(), Plain(f.GetReason()))
+	}
+	if record, ok := message.(interface{ GetGaps() []*pb.RecordGap }); ok {
+		for _, gap := range record.GetGaps() {
+			fmt.Fprintln(notes, gapText(gap))
+		}
 	}
 	if page, ok := message.(paged); ok && page.GetNextPageToken() != "" {
 		fmt.Fprintln(notes, "there are more; --limit 0 shows all")

@@ -73,6 +73,7 @@ type Controller struct {
 	proposals proposals
 	reads     reads
 	reforms   []*reform
+	notes     notes
 
 	meters map[string]*limitMeter // by the name of their limit
 }
@@ -116,6 +117,7 @@ func (c *Controller) Tick(now mono.Time) {
 		c.tendProposals()
 		c.tendReads()
 		c.tendReforms()
+		c.tendNotes()
 		if c.lead != nil {
 			c.lead.tend()
 		} else if c.role.Leader != 0 {

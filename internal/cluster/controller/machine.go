@@ -115,6 +115,11 @@ func (m machine) Readable(ticket uint64) {
 func (m machine) Reconfigured(members consensus.Membership) {
 	m.members, m.frozen = members, nil
 	m.state.SetVoters(members.Voters())
+	addresses := map[site.ControllerID]string{}
+	for _, member := range members.Members {
+		addresses[member.ID] = member.Address
+	}
+	m.state.SetAddresses(addresses)
 	m.settleMembers()
 }
 
@@ -131,6 +136,7 @@ func (m machine) Led(id site.ControllerID, term uint64) {
 	m.abandonDuties()
 	if id == m.config.Consensus.Self {
 		m.lead = newLeader(m.Controller)
+		m.lead.recordElection()
 	}
 	m.resendProposals()
 	if m.lead != nil {

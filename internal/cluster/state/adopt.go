@@ -96,6 +96,7 @@ func (s *State) specOf(w *Work, accelerators int) Spec {
 	if project != "" {
 		spec.Labels = map[string]string{ProjectLabel: project}
 	}
+	spec.Project = cmp.Or(project, s.User(spec.User).Project) // its own scheduler says who may charge to what
 	return spec
 }
 

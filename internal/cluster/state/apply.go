@@ -26,7 +26,9 @@ type Changes struct {
 	Slices bool
 	Racks  []bool
 
-	releases []release
+	releases  []release
+	tenures   []tenure
+	nodeEdits []nodeEdit
 }
 
 // Loss is a task that a node has lost at the time Ended. Job is as it was until that was known.
@@ -46,6 +48,7 @@ type JobChange struct{ Old, New *Job }
 // same run. Its proposer can tell so from [State.Applied].
 func (s *State) Apply(c *Command) (Result, Changes) {
 	s.changes = Changes{At: c.At, Jobs: s.changes.Jobs[:0], Nodes: s.changes.Nodes[:0]}
+	was := s.version
 	if s.version < Newest {
 		s.raise(c.Needs())
 	}
@@ -62,7 +65,7 @@ func (s *State) Apply(c *Command) (Result, Changes) {
 	if c.Bearer != "" && s.Revoked(c.Bearer) {
 		return refused(Forbidden, "the token has been revoked"), s.changes
 	}
-	result := s.dispatchInTurn(c)
+	result := s.dispatchOnRecord(c)
 	s.ripen(c.At)
 	s.keepMetering(c)
 	for _, slowdown := range c.Slowdowns {
@@ -73,6 +76,7 @@ func (s *State) Apply(c *Command) (Result, Changes) {
 	s.followFloors()
 	s.followRating()
 	s.markBorrowers()
+	s.keepRecords(c, was)
 	s.retire()
 	return result, s.changes
 }
@@ -132,6 +136,10 @@ func (s *State) dispatch(c *Command) Result {
 // dispatchSetting carries out the changes of the site's policy, servers and credentials, or else a command's lists.
 func (s *State) dispatchSetting(c *Command) Result {
 	switch {
+	case c.SetProject != nil:
+		return s.setProject(c.SetProject)
+	case c.SetDefaultProject != nil:
+		return s.setDefaultProject(c.SetDefaultProject)
 	case c.SetLeast != nil:
 		return s.setLeast(c.SetLeast)
 	case c.SetAllocator != nil:
@@ -147,6 +155,7 @@ func (s *State) dispatchSetting(c *Command) Result {
 	case c.RevokeToken != nil:
 		return s.revokeToken(c.At, c.By, c.RevokeToken.ID)
 	}
+	s.takeSeen(c)
 	s.applyBatch(c)
 	return Result{}
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -20,7 +21,7 @@ func (s *State) submit(at site.Time, c *Submit) Result {
 			return Result{Job: known.ID, Duplicate: true}
 		}
 	}
-	if refusal := first(s.misnamed(&job.Spec), s.NeverFits(job.Demand()), s.overQuota(&job.Spec), s.queueFull(c)); refusal != nil {
+	if refusal := first(s.mayCharge(job.User, job.Project), s.misnamed(&job.Spec), s.NeverFits(job.Demand()), s.overQuota(&job.Spec), s.queueFull(c)); refusal != nil {
 		return Result{Refusal: refusal}
 	}
 	awaits, refusal := s.awaitsOf(c)
@@ -28,6 +29,7 @@ func (s *State) submit(at site.Time, c *Submit) Result {
 		return Result{Refusal: refusal}
 	}
 	job.Awaits = awaits
+	job.Project = cmp.Or(job.Project, s.User(job.User).Project)
 	if job.Hold {
 		job.Held = HeldByUser
 	}

@@ -73,6 +73,7 @@ func (s *State) Encode() []byte {
 	head := s.head
 	head.Marks, head.SpentKeys = s.marks.Len(), s.spent.byUser.Len()
 	head.Reservations = s.reservations.Len()
+	head.Projects, head.UsageRows, head.Shelves = s.projects.Len(), s.usage.Len(), len(s.events.Shelves())
 	put(contents{Head: head, Users: s.users.Len(), Tokens: s.tokens.Len(), Nodes: s.nodes.Len(), Jobs: s.jobs.Len()})
 	s.users.Scan(func(_ string, user User) bool { return put(user) })
 	s.tokens.Scan(func(_ string, token Token) bool { return put(token) })
@@ -81,6 +82,11 @@ func (s *State) Encode() []byte {
 	s.marks.Scan(func(_ string, m mark) bool { return put(m) })
 	s.spent.byUser.Scan(func(key *spentKey) bool { return put(key) })
 	s.reservations.Scan(func(_ string, r *Reservation) bool { return put(r) })
+	s.projects.Scan(func(_ string, project *Project) bool { return put(project) })
+	s.usage.Scan(func(row UsageRow) bool { return put(row) })
+	for _, shelf := range s.events.Shelves() {
+		put(shelf)
+	}
 	return binary.BigEndian.AppendUint32(out.Bytes(), crc32.ChecksumIEEE(out.Bytes()))
 }
 
@@ -115,6 +121,7 @@ func decode(data []byte) (*State, error) {
 	s := New(c.Head.Least)
 	s.head = c.Head
 	s.head.Marks, s.head.SpentKeys, s.head.Reservations = 0, 0, 0
+	s.head.Projects, s.head.UsageRows, s.head.Shelves = 0, 0, 0
 	if s.version = Version(data[0]); s.version == V1 {
 		s.version = V0 // until something shows otherwise
 	}
@@ -126,7 +133,10 @@ func decode(data []byte) (*State, error) {
 	rest, err = each(s, rest, err, c.Jobs, func(job *Job) { s.putJob(nil, job) })
 	rest, err = each(s, rest, err, c.Head.Marks, s.putMark)
 	rest, err = each(s, rest, err, c.Head.SpentKeys, s.spent.put)
-	_, err = each(s, rest, err, c.Head.Reservations, func(r *Reservation) { s.putReservation(nil, r) })
+	rest, err = each(s, rest, err, c.Head.Reservations, func(r *Reservation) { s.putReservation(nil, r) })
+	rest, err = each(s, rest, err, c.Head.Projects, s.putProject)
+	rest, err = each(s, rest, err, c.Head.UsageRows, func(row *UsageRow) { s.usage.Load(*row) })
+	_, err = each(s, rest, err, c.Head.Shelves, s.events.Load)
 	if err != nil {
 		return nil, err
 	}

@@ -79,6 +79,15 @@ type Command struct {
 	EndCurtailment *EndCurtailment `cbor:"261,keyasint,omitempty" since:"3"`
 	Curb           *Curb           `cbor:"262,keyasint,omitempty" since:"3"`
 
+	SetProject        *SetProject        `cbor:"350,keyasint,omitempty" since:"3"`
+	SetDefaultProject *SetDefaultProject `cbor:"351,keyasint,omitempty" since:"3"`
+
+	// These are only for the record of events.
+	Election *Election `cbor:"352,keyasint,omitempty" since:"3"`
+	Contact  *Contact  `cbor:"353,keyasint,omitempty" since:"3"`
+	Note     *Note     `cbor:"354,keyasint,omitempty" since:"3"`
+	Reform   *Reform   `cbor:"355,keyasint,omitempty" since:"3,optional"`
+
 	// These end the two holds that a restore begins with.
 	ConfirmCap   *ConfirmCap   `cbor:"38,keyasint,omitempty" since:"1"`
 	ReleaseQueue *ReleaseQueue `cbor:"39,keyasint,omitempty" since:"1"`

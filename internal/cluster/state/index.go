@@ -72,6 +72,9 @@ func (s *State) retire() {
 		job.Command, job.Env, job.Dir, job.Labels, job.Placement, job.Events = nil, nil, "", nil, nil, nil
 		job.Log, job.NodeList, job.Exclude = "", "", ""
 		job.After, job.Earlier, job.Lags, job.Trimmed = nil, nil, nil, true
+		if job.Metering.GapMS() == 0 { // no late bill can move a gap
+			job.Billing = Billing{}
+		}
 		s.jobs.Set(id, &job)
 	}
 	for s.finished.Len() > KeepRecords+KeepOutcomes && !s.Ripe() {
@@ -85,6 +88,7 @@ func (s *State) retire() {
 // putNode stores node in place of old, which is nil for a new one.
 func (s *State) putNode(old, node *Node) {
 	s.changes.Nodes = append(s.changes.Nodes, node)
+	s.noteNode(old, node)
 	s.followFloor(old, node)
 	if old == nil {
 		s.names.Set(node.Name, node.ID)

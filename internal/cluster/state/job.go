@@ -61,6 +61,8 @@ type Spec struct {
 	RequeueAfter time.Duration `cbor:"19,keyasint,omitempty" since:"1"`
 	// Protected has the job admitted at full power, and neither slowed nor delayed while any other can give way.
 	Protected bool `cbor:"260,keyasint,omitempty" since:"3"`
+	// Project is what the job is charged to. A job that names none takes its user's default as it is submitted.
+	Project string `cbor:"350,keyasint,omitempty" since:"3"`
 }
 
 // DefaultGrace is the time from the warning to the kill for a job that sets none.
@@ -134,6 +136,7 @@ type Job struct {
 	ClosedJoules int64    `cbor:"70,keyasint,omitempty" since:"2"`
 	Metering     Metering `cbor:"175,keyasint,omitzero" since:"3"`
 	Slowed       Slowed   `cbor:"181,keyasint,omitzero" since:"3"`
+	Billing      Billing  `cbor:"350,keyasint,omitzero" since:"3"`
 	// LostOn are the different nodes that Losses has counted.
 	LostOn []site.NodeID `cbor:"178,keyasint,omitempty" since:"3"`
 	// Nominated is set on a queued job that has preempted others.

@@ -67,6 +67,10 @@ func (c *Command) Check() *Refusal {
 		own = first(c.Submit.Spec.check(), c.Submit.Spec.checkDependencies(), c.Submit.checkArray(), checkText("key", c.Submit.Key, MaxNameBytes))
 	case c.Hold != nil:
 		own = c.Hold.check()
+	case c.SetProject != nil:
+		own = c.SetProject.check()
+	case c.SetDefaultProject != nil:
+		own = c.SetDefaultProject.check()
 	case c.SetQuota != nil:
 		own = c.SetQuota.check()
 	case c.Enrol != nil:
@@ -130,7 +134,7 @@ func (s *Spec) check() *Refusal {
 			return refuse(Invalid, "command: word %d must be UTF-8 without a NUL", i+1)
 		}
 	}
-	return first(checkText("name", s.Name, MaxNameBytes), checkName("user", s.User),
+	return first(checkText("name", s.Name, MaxNameBytes), checkName("user", s.User), checkText("project", s.Project, MaxNameBytes),
 		checkPairs("env", s.Env), checkPairs("labels", s.Labels), s.checkShape(), s.checkPolicy(), s.checkLists(), s.checkTopology())
 }
 

@@ -66,9 +66,6 @@ type release struct {
 func (s *State) noteEnd(at site.Time, node *Node, i int, status wire.TaskStatus) {
 	task := &node.Assignment.Tasks[i]
 	job := s.Job(task.Job)
-	if job.Metering.From == 0 {
-		return
-	}
 	ran := status.Lasted
 	switch {
 	case status.State == wire.TaskUnfit || status.State == wire.TaskUnstarted:
@@ -77,6 +74,10 @@ func (s *State) noteEnd(at site.Time, node *Node, i int, status wire.TaskStatus)
 		ran = status.Ran
 	case ran <= 0:
 		ran = max(node.endOf(at, job, status).Sub(job.RunningFrom()), 0)
+	}
+	s.noteTenure(job.ID, task.Slots, node.endOf(at, job, status), ran)
+	if job.Metering.From == 0 {
+		return
 	}
 	accelerators := int64(task.Slots.Count())
 	r := release{job: job.ID, attempt: task.Attempt, heldMS: accelerators * ran.Milliseconds()}
@@ -92,6 +93,7 @@ func (s *State) noteEnd(at site.Time, node *Node, i int, status wire.TaskStatus)
 // noteWithdrawal is noteEnd for a task of an adopted job whose members change. Its last count comes later.
 func (s *State) noteWithdrawal(node *Node, i int) {
 	task := &node.Assignment.Tasks[i]
+	s.noteTenure(task.Job, task.Slots, s.changes.At, s.changes.At.Sub(s.Job(task.Job).RunningFrom()))
 	ran := max(s.changes.At.Sub(s.Job(task.Job).RunningFrom())-meterSlack, 0)
 	s.changes.releases = append(s.changes.releases, release{job: task.Job, attempt: task.Attempt, heldMS: int64(task.Slots.Count()) * ran.Milliseconds()})
 }
@@ -126,6 +128,7 @@ func (s *State) noteAdoption(at site.Time, job *Job, pieces []Piece) {
 			continue
 		}
 		if waited := at.Sub(node.Unadopted[i].Since); waited > adoptionSlack {
+			s.noteTenure(job.ID, piece.Slots, at, waited)
 			s.changes.releases = append(s.changes.releases, release{job: job.ID, heldMS: int64(piece.Slots.Count()) * waited.Milliseconds()})
 		}
 		next := *node

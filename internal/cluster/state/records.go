@@ -68,6 +68,8 @@ type User struct {
 	Use Use `cbor:"4,keyasint,omitzero" since:"2"`
 	// UnmeasuredMS is the sum of [Metering.GapMS] over the user's jobs.
 	UnmeasuredMS int64 `cbor:"175,keyasint,omitempty" since:"3"`
+	// Project is the default for the user's jobs.
+	Project string `cbor:"350,keyasint,omitempty" since:"3"`
 	// Queued and Running count jobs, and Accelerators what the running ones hold.
 	Queued       int `cbor:"-"`
 	Running      int `cbor:"-"`

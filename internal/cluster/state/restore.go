@@ -56,6 +56,7 @@ const curtailmentsSkipped = 1_000_000
 // higher than any of that other restore's, so it follows the time: no cluster makes one a nanosecond.
 func (s *State) SkipAhead(now site.Time, luck uint64) {
 	s.raise(Newest)
+	s.recordRestore(now)
 	s.head.Era += luck % 1_000_000 // which counts only if the clock is behind
 	s.BeginEra(now)
 	first := s.head.LastJob + 1

@@ -15,6 +15,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"splay/internal/base/site"
+	"splay/internal/cluster/events"
 	"splay/internal/power/lease"
 	"splay/internal/power/wiring"
 )
@@ -36,6 +37,12 @@ type State struct {
 	spent  spentKeys
 
 	reservations *btree.Map[string, *Reservation] // by gang
+
+	projects *btree.Map[string, *Project]
+	usage    *btree.BTreeG[UsageRow]
+	events   events.Log
+	// addresses are the members', which Raft stores. The map is replaced, never changed.
+	addresses map[site.ControllerID]string
 
 	// The rest is derived from the above.
 	listed     *btree.BTreeG[listKey]
@@ -64,6 +71,7 @@ type State struct {
 	counts        [Cancelled + 1]int
 	activeBytes   int // of unfinished jobs' specs
 	recordBytes   int // of finished jobs' specs
+	memberships   int // the users of all projects
 
 	changes Changes
 }
@@ -127,6 +135,12 @@ type head struct {
 	SpentKeys int `cbor:"42,keyasint,omitempty" since:"2"`
 	// Reservations is the same for those that follow the spent keys.
 	Reservations int `cbor:"125,keyasint,omitempty" since:"3"`
+	// Projects, UsageRows and Shelves are the same for those that follow the reservations.
+	Projects  int `cbor:"351,keyasint,omitempty" since:"3"`
+	UsageRows int `cbor:"352,keyasint,omitempty" since:"3"`
+	Shelves   int `cbor:"353,keyasint,omitempty" since:"3"`
+
+	Recording Recording `cbor:"350,keyasint,omitzero" since:"3"`
 }
 
 // Spread counts, over every start so far, the nodes that the jobs took and the
@@ -160,6 +174,8 @@ func New(least float64) *State {
 		waiting:  btree.NewBTreeGOptions(waiter.less, btree.Options{NoLocks: true}),
 
 		reservations: new(btree.Map[string, *Reservation]),
+		projects:     new(btree.Map[string, *Project]),
+		usage:        newUsage(),
 	}
 }
 
@@ -175,6 +191,7 @@ func (s *State) Clone() *State {
 	c.reservations, c.waiting = s.reservations.Copy(), s.waiting.Copy()
 	c.lots, c.pools = slices.Clone(s.lots), slices.Clone(s.pools)
 	c.dependents, c.placedOfArray = s.dependents.clone(), s.placedOfArray.Copy()
+	c.projects, c.usage, c.events = s.projects.Copy(), s.usage.Copy(), s.events.Clone()
 	c.head.Book = *s.head.Book.Clone()
 	c.changes = Changes{}
 	return &c

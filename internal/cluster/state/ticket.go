@@ -96,6 +96,8 @@ func (s *State) subjects(c *Command) (own []string, other string) {
 	case c.SetQuota != nil:
 		q, all := c.SetQuota.Quota, c.SetQuota.Reset
 		return partsOf("quota "+c.SetQuota.User, all || q.Accelerators != nil, all || q.Priority != nil, all || q.PowerPriority != nil, q.Protected != nil), ""
+	case c.projectSubject() != "":
+		return one(c.projectSubject()), ""
 	case c.Hold != nil:
 		return one(s.holdSubject(c)), ""
 	case c.SetWiring != nil:

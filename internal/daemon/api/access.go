@@ -54,6 +54,9 @@ var allowed = map[string][]auth.Role{
 	pb.SplayGetHistoryProcedure:        viewers,
 	pb.SplayListHistorySeriesProcedure: viewers,
 	pb.SplayGetGridReportProcedure:     viewers,
+	pb.SplayListEventsProcedure:        viewers,
+	pb.SplayGetUsageProcedure:          viewers,
+	pb.SplayListProjectsProcedure:      viewers,
 
 	pb.SplayGetWiringProcedure:        viewers,
 	pb.SplayTryLossesProcedure:        viewers,

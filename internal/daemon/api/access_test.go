@@ -45,7 +45,7 @@ func TestEachRoleMayMakeOnlyItsOwnCalls(t *testing.T) {
 	s := start(t)
 	const (
 		anyone = "ListControllers WhoAmI"
-		seeing = anyone + " ListJobs GetJob WaitJob ListOffsets ListQuotas ListEnergy ListNodes GetNode ListGrants GetSite GetHistory ListHistorySeries GetGridReport GetRoom GetCoherence ListCapChanges ListAllocators GetWiring TryLosses ListCurtailments GetFlex"
+		seeing = anyone + " ListJobs GetJob WaitJob ListOffsets ListQuotas ListEnergy ListEvents GetUsage ListProjects ListNodes GetNode ListGrants GetSite GetHistory ListHistorySeries GetGridReport GetRoom GetCoherence ListCapChanges ListAllocators GetWiring TryLosses ListCurtailments GetFlex"
 	)
 	methods := pb.File_splay_v1_splay_proto.Services().Get(0).Methods()
 	for token, calls := range map[string]string{

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	pb "splay/api/splayv1"
+	"splay/internal/cluster/events"
 )
 
 const (
@@ -25,7 +26,7 @@ func (s *service) Lock(ctx context.Context, q *pb.LockRequest) (*pb.LockResponse
 	if err := s.Config.Lock(ctx, max(1, int(q.GetClusters()))); err != nil {
 		return nil, connect.NewError(connect.CodeUnknown, err.Error())
 	}
-	return &pb.LockResponse{}, nil
+	return &pb.LockResponse{}, s.note(ctx, events.FleetLocked, "")
 }
 
 func (s *service) Stall(ctx context.Context, q *pb.StallRequest) (*pb.StallResponse, error) {
@@ -38,5 +39,5 @@ func (s *service) Stall(ctx context.Context, q *pb.StallRequest) (*pb.StallRespo
 	if err := s.Config.Stall(ctx, time.Duration(cmp.Or(q.GetSeconds(), usualStallS)*float64(time.Second))); err != nil {
 		return nil, connect.NewError(connect.CodeUnknown, err.Error())
 	}
-	return &pb.StallResponse{}, nil
+	return &pb.StallResponse{}, s.note(ctx, events.FleetStalled, "")
 }

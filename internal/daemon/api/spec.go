@@ -51,7 +51,7 @@ func specOf(m *pb.JobSpec, user string) (state.Spec, error) {
 		return state.Spec{}, invalid("spec.within: %d is no tier", m.GetWithin())
 	}
 	spec := state.Spec{
-		Name: m.GetName(), User: user, Priority: m.GetPriority(), Accelerators: int(m.GetGpus()),
+		Name: m.GetName(), User: user, Project: m.GetProject(), Priority: m.GetPriority(), Accelerators: int(m.GetGpus()),
 		Command: m.GetCommand(), Env: m.GetEnv(), Dir: m.GetDir(), Log: m.GetLog(), Labels: m.GetLabels(),
 		TimeLimit: pb.Duration(m.GetTimeLimitS()), Retries: int(m.GetRetries()),
 		Shape: state.Even, Nodes: int(m.GetNodes()), Model: m.GetModel(),
@@ -106,7 +106,7 @@ func specOf(m *pb.JobSpec, user string) (state.Spec, error) {
 // publicSpec is what anyone may see of a job.
 func publicSpec(spec *state.Spec) *pb.JobSpec {
 	return &pb.JobSpec{
-		Name: spec.Name, Gpus: uint32(spec.Accelerators), Priority: spec.Priority,
+		Name: spec.Name, Project: spec.Project, Gpus: uint32(spec.Accelerators), Priority: spec.Priority,
 		TimeLimitS: spec.TimeLimit.Seconds(), Retries: uint32(spec.Retries),
 		Split: spec.Shape != state.Even, Nodes: uint32(spec.Nodes), Model: spec.Model,
 		Cpus: float64(spec.MilliCPUs) / 1000, MemoryBytes: uint64(spec.MemoryBytes), PowerPriority: spec.PriorityForWatts(),

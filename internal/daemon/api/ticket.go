@@ -14,7 +14,6 @@ import (
 
 	pb "splay/api/splayv1"
 	"splay/internal/base/mono"
-	"splay/internal/base/site"
 	"splay/internal/cluster/controller"
 	"splay/internal/cluster/state"
 )
@@ -196,8 +195,8 @@ func (t *turn) overtaken(command *state.Command, refusal *state.Refusal) error {
 }
 
 // changeMember is [change] for a controller's membership. It refuses a late copy.
-func changeMember[R any](ctx context.Context, s *service, id site.ControllerID, response R, begin func(mono.Time, *controller.Controller, func(error))) (R, error) {
-	command := state.Command{Member: id}
+func changeMember[R any](ctx context.Context, s *service, order state.Reform, response R, begin func(mono.Time, *controller.Controller, func(error))) (R, error) {
+	command := state.Command{Member: order.ID, Reform: &order}
 	ticket, err := s.ticket(ctx)
 	if ticket.Number != 0 && err == nil {
 		_, err = s.propose(ctx, command)

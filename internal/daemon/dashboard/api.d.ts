@@ -12,6 +12,11 @@ declare namespace pb {
     ReadLogs: [ReadLogsRequest, ReadLogsResponse];
     ListOffsets: [ListOffsetsRequest, ListOffsetsResponse];
     ListEnergy: [ListEnergyRequest, ListEnergyResponse];
+    GetUsage: [GetUsageRequest, GetUsageResponse];
+    SetProject: [SetProjectRequest, SetProjectResponse];
+    SetDefaultProject: [SetDefaultProjectRequest, SetDefaultProjectResponse];
+    ListProjects: [ListProjectsRequest, ListProjectsResponse];
+    ListEvents: [ListEventsRequest, ListEventsResponse];
     SetQuota: [SetQuotaRequest, SetQuotaResponse];
     ListQuotas: [ListQuotasRequest, ListQuotasResponse];
     GetTask: [GetTaskRequest, GetTaskResponse];
@@ -88,6 +93,16 @@ declare namespace pb {
   interface ListOffsetsResponse { freshness?: Freshness; offsets: Array<Offset>; next_page_token: string; }
   interface ListEnergyRequest { consistency: string; page_size: number; page_token: string; }
   interface ListEnergyResponse { freshness?: Freshness; users: Array<UserEnergy>; next_page_token: string; }
+  interface GetUsageRequest { consistency: string; page_size: number; page_token: string; first_month: string; last_month: string; all_months: boolean; by: Array<string>; user: string; project: string; }
+  interface GetUsageResponse { freshness?: Freshness; rows: Array<Usage>; next_page_token: string; total?: Usage; gaps: Array<RecordGap>; }
+  interface SetProjectRequest { name: string; add_users: Array<string>; remove_users: Array<string>; everyone?: boolean; delete: boolean; }
+  interface SetProjectResponse { }
+  interface SetDefaultProjectRequest { user: string; project: string; }
+  interface SetDefaultProjectResponse { }
+  interface ListProjectsRequest { consistency: string; page_size: number; page_token: string; }
+  interface ListProjectsResponse { freshness?: Freshness; projects: Array<Project>; next_page_token: string; }
+  interface ListEventsRequest { consistency: string; page_size: number; page_token: string; from?: string; to?: string; node: string; job: string; user: string; kinds: Array<string>; site_wide: boolean; oldest_first: boolean; after_id: string; all_nodes: boolean; }
+  interface ListEventsResponse { freshness?: Freshness; events: Array<ClusterEvent>; next_page_token: string; gaps: Array<RecordGap>; last_id: string; }
   interface SetQuotaRequest { user: string; gpus?: number; priority?: number; power_priority?: number; reset_others: boolean; protected?: boolean; }
   interface SetQuotaResponse { quota?: Quota; }
   interface ListQuotasRequest { consistency: string; page_size: number; page_token: string; }
@@ -198,7 +213,7 @@ declare namespace pb {
   interface GetKeysResponse { newest: string; generation: number; holders: Array<KeyHolder>; old_node_count: number; old_nodes: Array<string>; old_token_count: number; old_tokens: Array<Token>; }
   interface WhoAmIRequest { }
   interface WhoAmIResponse { token?: Token; version: string; }
-  interface JobSpec { name: string; gpus: number; priority: number; command: Array<string>; env: Record<string, string>; dir: string; log: string; after: Array<Dependency>; begin?: string; delay_s: number; array_limit: number; hold: boolean; time_limit_s: number; retries: number; simulated?: Simulated; labels: Record<string, string>; nodes: number; split: boolean; model: string; cpus: number; memory_bytes: string; power_priority: number; preemptible: boolean; grace_s: number; requeue_after_s: number; protected: boolean; nodelist: string; exclude: string; within: string; segment: number; }
+  interface JobSpec { name: string; gpus: number; priority: number; command: Array<string>; env: Record<string, string>; dir: string; log: string; after: Array<Dependency>; begin?: string; delay_s: number; array_limit: number; hold: boolean; time_limit_s: number; retries: number; simulated?: Simulated; labels: Record<string, string>; nodes: number; split: boolean; model: string; cpus: number; memory_bytes: string; power_priority: number; preemptible: boolean; grace_s: number; requeue_after_s: number; protected: boolean; project: string; nodelist: string; exclude: string; within: string; segment: number; }
   interface JobFilter { labels: Record<string, string>; array: string; from_id: string; to_id: string; }
   interface Freshness { stale: boolean; age_s?: number; reason: string; controller: number; cut_off: boolean; }
   interface Job { id: string; user: string; spec?: JobSpec; state: string; reason: string; submitted?: string; started?: string; ended?: string; attempt: number; exit_code: number; nodes: number; energy_j: number; unmeasured_gpu_s: number; slowdown?: Slowdown; end_unseen: boolean; array: string; array_index: number; preemptions: number; gang: string; requeued?: string; failed_rank: number; }
@@ -207,6 +222,10 @@ declare namespace pb {
   interface Rhythm { age_s: number; known: boolean; period_s: number; duty: number; phase: number; swing_w: number; draw_w: number; level: number; computing: Array<boolean>; step_s: number; speed: number; }
   interface Offset { job: string; seq: number; delay_s: number; from?: string; total_s: number; }
   interface UserEnergy { user: string; energy_j: number; queued_jobs: number; running_jobs: number; gpus: number; unmeasured_gpu_s: number; }
+  interface Usage { month: string; user: string; project: string; gpu_hours: number; energy_j: number; unmeasured_gpu_hours: number; estimated_lost_gpu_hours: number; estimated_lost_to_caps_gpu_hours: number; }
+  interface RecordGap { from?: string; to?: string; cause: string; text: string; }
+  interface Project { name: string; users: Array<string>; everyone: boolean; default_for: Array<string>; }
+  interface ClusterEvent { id: string; time?: string; kind: string; severity: string; text: string; by: string; token_id: string; user: string; job: string; last_job: string; attempt: number; nodes: Array<string>; node_count: number; subject: string; count: string; cause: string; exit_code: number; gpus: Array<number>; since?: string; reason: string; changes: Array<SettingChange>; omitted_changes: number; }
   interface Quota { user: string; gpus?: number; priority: number; power_priority: number; held_gpus: number; protected: boolean; }
   interface Work { gang: string; name: string; user: string; priority: number; gpu_mask: string; members: number; total: number; project: string; age_s: number; }
   interface AdoptedTask { job: string; gang: string; }
@@ -256,6 +275,7 @@ declare namespace pb {
   interface Dependency { id: string; to_id: string; on: string; }
   interface Simulated { period_s: number; duty: number; work_s: number; }
   interface Slowdown { total_s: number; caps_s: number; swing_s: number; offsets_s: number; outages_s: number; other_s: number; }
+  interface SettingChange { of: string; field: string; old: string; new: string; }
   interface Pool { feeder: number; shadow: boolean; }
   interface Supply { hard_w: number; other_w: number; surge?: Surge; overload?: Surge; from: string; cords: Array<Cord>; meter_s: number; other_least_w: number; }
   interface MeterStatus { standing: string; reading_w?: number; other_w: number; stated_w: number; }

@@ -1,0 +1,134 @@
+package controller
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+	"splay/internal/power/allocator"
+)
+
+// witness holds what the leader has seen, until the log of events has it.
+type witness struct {
+	// founded is when this leader began, if it is the cluster's first, and otherwise 0.
+	founded mono.Time
+	// met says that it has heard some node.
+	met bool
+
+	// changed are the nodes whose contact may differ from the record. It may name one many times.
+	changed []site.NodeID
+	telling bool // an entry about some of them awaits its outcome
+}
+
+// foundingWait is how long a cluster's first election waits for another entry to go with.
+const foundingWait = time.Second
+
+func newWitness(c *Controller) witness {
+	if r := c.state.Recording(); r.On && r.Term == 0 && r.Began == 0 && len(r.Restores) == 0 {
+		return witness{founded: c.now}
+	}
+	return witness{}
+}
+
+// hear takes the Host's news. Nodes that a site was founded with have not fallen silent while none has been started.
+func (w *witness) hear(news *allocator.News) {
+	w.met = w.met || len(news.Alive) > 0
+	if w.founded == 0 || w.met {
+		w.changed = append(append(w.changed, news.Alive...), news.Silent...)
+	}
+}
+
+// election returns this term's election, or nil if it is on record or cannot be.
+func (l *leader) election() *state.Election {
+	if l.state.Version() < state.V3 || l.state.Recording().Term == l.role.Term {
+		return nil
+	}
+	election := &state.Election{Leader: l.config.Consensus.Self, Term: l.role.Term}
+	if l.reads.ready {
+		election.Since = l.Time(l.reads.confirmed)
+	}
+	return election
+}
+
+// recordElection proposes this term's election, unless it is on record. It is a new leader's first
+// entry, so the state's latest time is still one at which its predecessor led.
+//
+// A cluster's first election ends no outage, and can wait to go with the first recount.
+// So a site in which nothing fails writes no entry only for the record.
+func (l *leader) recordElection() {
+	election, founded := l.election(), l.witness.founded
+	if election != nil && (founded == 0 || l.now.Sub(founded) >= foundingWait) {
+		l.post(&state.Command{Election: election})
+	}
+}
+
+// recordContact proposes, in one entry, all the nodes that have fallen silent or come back. It compares what
+// the leader hears with the record, so a new leader, which is told of every node, repeats nothing and misses no lasting change.
+func (l *leader) recordContact() {
+	w := &l.witness
+	slices.Sort(w.changed)
+	w.changed = slices.Compact(w.changed)
+	if w.telling || l.state.Version() < state.V3 {
+		return
+	}
+	var contact state.Contact
+	for _, id := range w.changed {
+		switch heard, silent := l.admitter.Alive(id), l.state.OnRecordAsSilent(id); {
+		case heard && silent:
+			contact.Heard = append(contact.Heard, id)
+		case !heard && !silent:
+			contact.Silent = append(contact.Silent, id)
+		}
+	}
+	w.changed = nil
+	if len(contact.Heard)+len(contact.Silent) == 0 {
+		return
+	}
+	w.telling = true
+	l.enqueue(&proposal{command: state.Command{Contact: &contact}, duty: true, deadline: l.now.Add(Timeout), done: func(_ state.Result, err error) {
+		w.telling = false
+		if err != nil {
+			w.changed = slices.Concat(w.changed, contact.Heard, contact.Silent)
+		}
+	}})
+}
+
+// maxNotes bounds the notes that wait for a majority.
+const maxNotes = 64
+
+// notes are the operators' calls that this controller has carried out, and that the log of events has yet to show.
+type notes struct {
+	made    uint64
+	waiting []func() // each proposes one again
+}
+
+// Note records a call whose effect is outside the state. It keeps trying until a majority has the note, and only
+// then calls done. So done may be late, and is never called if the controller stops first. Before format 3 there is
+// nowhere to keep it, and done is called at once.
+func (c *Controller) Note(now mono.Time, note state.Note, done func()) {
+	c.now = now
+	c.notes.made++
+	note.ID, note.At = c.config.Consensus.Boot+c.notes.made, c.Time(now)
+	c.proposeNote(&note, done)
+}
+
+func (c *Controller) proposeNote(note *state.Note, done func()) {
+	c.Propose(c.now, &state.Command{Note: note}, func(_ state.Result, err error) {
+		if err == nil || errors.Is(err, ErrOutdated) {
+			done()
+		} else if len(c.notes.waiting) < maxNotes {
+			c.notes.waiting = append(c.notes.waiting, func() { c.proposeNote(note, done) })
+		}
+	})
+}
+
+func (c *Controller) tendNotes() {
+	waiting := c.notes.waiting
+	c.notes.waiting = nil
+	for _, propose := range waiting {
+		propose()
+	}
+}

@@ -1,0 +1,173 @@
+package state
+
+import (
+	"iter"
+	"slices"
+)
+
+// Limits on projects. MaxMemberships bounds the users of all projects together.
+const (
+	MaxProjects     = 10_000
+	MaxProjectUsers = 10_000
+	MaxMemberships  = 500_000
+)
+
+// Project is something that jobs are charged to. It is never changed once the State shows it.
+type Project struct {
+	Name string `cbor:"1,keyasint,omitempty" since:"3"`
+	// Users, in order, may charge to it. With Everyone, so may all others.
+	Users    []string `cbor:"2,keyasint,omitempty" since:"3"`
+	Everyone bool     `cbor:"3,keyasint,omitempty" since:"3"`
+}
+
+// Admits reports whether the project exists, and a user may charge to it.
+func (p *Project) Admits(user string) bool {
+	if p == nil {
+		return false
+	}
+	_, listed := slices.BinarySearch(p.Users, user)
+	return listed || p.Everyone
+}
+
+// SetProject creates, changes or deletes a project. Jobs that have been submitted keep theirs.
+// A user who may no longer charge to it loses it as their default.
+type SetProject struct {
+	Name     string   `cbor:"1,keyasint"`
+	Add      []string `cbor:"2,keyasint,omitempty"`
+	Remove   []string `cbor:"3,keyasint,omitempty"`
+	Everyone *bool    `cbor:"4,keyasint,omitempty"`
+	Delete   bool     `cbor:"5,keyasint,omitempty"`
+}
+
+// SetDefaultProject names the project of a user's jobs that name none. An empty Project is none.
+type SetDefaultProject struct {
+	User    string `cbor:"1,keyasint"`
+	Project string `cbor:"2,keyasint,omitempty"`
+}
+
+// Project returns a project, or nil.
+func (s *State) Project(name string) *Project {
+	project, _ := s.projects.Get(name)
+	return project
+}
+
+// Projects yields the projects whose names follow after, in order.
+func (s *State) Projects(after string) iter.Seq[*Project] { return valuesAfter(s.projects, after) }
+
+func (c *SetProject) check() *Refusal {
+	if c.Delete && (len(c.Add)+len(c.Remove) > 0 || c.Everyone != nil) {
+		return refuse(Invalid, "delete: a project cannot be both deleted and changed")
+	}
+	removed := slices.Sorted(slices.Values(c.Remove))
+	for i, user := range slices.Concat(c.Add, c.Remove) {
+		if refusal := checkName("user", user); refusal != nil {
+			return refusal
+		}
+		if _, both := slices.BinarySearch(removed, user); both && i < len(c.Add) {
+			return refuse(Invalid, "user: %q is both added and removed", user)
+		}
+	}
+	return checkName("project", c.Name)
+}
+
+func (c *SetDefaultProject) check() *Refusal {
+	return first(checkName("user", c.User), checkText("project", c.Project, MaxNameBytes))
+}
+
+// projectSubject is that of the ticket of an order on a project or a default. It is empty for any other command.
+func (c *Command) projectSubject() string {
+	switch {
+	case c.SetProject != nil:
+		return "project " + c.SetProject.Name
+	case c.SetDefaultProject != nil:
+		return "default project " + c.SetDefaultProject.User
+	}
+	return ""
+}
+
+func (s *State) setProject(c *SetProject) Result {
+	old := s.Project(c.Name)
+	switch {
+	case old == nil && (c.Delete || len(c.Remove) > 0):
+		return Result{Refusal: noProject(c.Name)}
+	case old == nil && s.projects.Len() >= MaxProjects:
+		return refused(Conflict, "the site already has %d projects", MaxProjects)
+	case old == nil:
+		old = &Project{Name: c.Name}
+	case c.Delete:
+		s.projects.Delete(c.Name)
+		s.memberships -= len(old.Users)
+		s.dropDefaults(c.Name)
+		return Result{}
+	}
+	removed := Project{Users: slices.Sorted(slices.Values(c.Remove))}
+	next := *old
+	next.Users = slices.DeleteFunc(slices.Concat(old.Users, c.Add), removed.Admits)
+	slices.Sort(next.Users)
+	next.Users = slices.Compact(next.Users)
+	if c.Everyone != nil {
+		next.Everyone = *c.Everyone
+	}
+	if len(next.Users) > MaxProjectUsers || s.memberships+len(next.Users)-len(old.Users) > MaxMemberships {
+		return refused(Conflict, "a project may list %d users, and all together %d; open it to everyone instead", MaxProjectUsers, MaxMemberships)
+	}
+	s.putProject(&next)
+	if len(c.Remove) > 0 || old.Everyone && !next.Everyone {
+		s.dropDefaults(c.Name)
+	}
+	return Result{}
+}
+
+func (s *State) putProject(project *Project) {
+	old, replaced := s.projects.Set(project.Name, project)
+	if replaced {
+		s.memberships -= len(old.Users)
+	}
+	s.memberships += len(project.Users)
+}
+
+// dropDefaults takes a project from the users whose default it is, and who may no longer charge to it.
+func (s *State) dropDefaults(name string) {
+	var barred []User
+	for user := range s.Users("") {
+		if user.Project == name && !s.Project(name).Admits(user.Name) {
+			barred = append(barred, user)
+		}
+	}
+	for _, user := range barred {
+		user.Project = ""
+		s.users.Set(user.Name, user)
+	}
+}
+
+func (s *State) setDefaultProject(c *SetDefaultProject) Result {
+	if refusal := s.mayCharge(c.User, c.Project); refusal != nil {
+		return Result{Refusal: refusal}
+	}
+	user, known := s.users.Get(c.User)
+	switch {
+	case user.Project == c.Project:
+		return Result{Duplicate: true}
+	case !known && s.users.Len() >= MaxUsers:
+		return refused(Full, "the site already has %d users", MaxUsers)
+	}
+	user.Name, user.Project = c.User, c.Project
+	s.users.Set(c.User, user)
+	return Result{}
+}
+
+// mayCharge refuses a project that a user may not charge to. Anyone may charge to none.
+func (s *State) mayCharge(user, name string) *Refusal {
+	switch project := s.Project(name); {
+	case name == "":
+	case project == nil:
+		return noProject(name)
+	case !project.Admits(user):
+		return refuse(Forbidden, "project: user %q may not charge to %q; an operator can change that with `splay projects set`", user, name)
+	}
+	return nil
+}
+
+func noProject(name string) *Refusal {
+	return refuse(NotFound, "there is no project %q; see `splay projects`", name)
+}
