@@ -65,6 +65,7 @@ func TestEachAcknowledgedChangeHasOneEventThroughKillsAndALostDisk(t *testing.T)
 
 func TestAnOutageOfAllControllersIsRecordedWithWhatWasNotedInIt(t *testing.T) {
 	c := newCluster(t, 1, testSite(1))
+	c.until("the first election is on record", func() bool { return c.leader().State().Recording().Term != 0 })
 	for _, m := range c.members {
 		m.Controller = nil
 	}
