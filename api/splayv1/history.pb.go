@@ -350,7 +350,8 @@ type HistoryPoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The start of the step.
 	At *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
-	// These count only the nodes that were heard.
+	// These count only the nodes that were heard. The first two leave out the readings
+	// to which silent nodes could add over 2%, unless there are no others.
 	LowW  float64 `protobuf:"fixed64,2,opt,name=low_w,json=lowW,proto3" json:"low_w,omitempty"`
 	MeanW float64 `protobuf:"fixed64,3,opt,name=mean_w,json=meanW,proto3" json:"mean_w,omitempty"`
 	HighW float64 `protobuf:"fixed64,4,opt,name=high_w,json=highW,proto3" json:"high_w,omitempty"`

@@ -43,7 +43,7 @@ func (s *service) serveArchive(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	response, err := s.Archive.Answer(&request)
+	response, err := s.Archive.Answer(&request, task)
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return

@@ -39,8 +39,8 @@ type rangeRequest interface {
 // historyRead is a read of a range.
 type historyRead struct {
 	view
+	*history.Reader
 	from, to site.Time
-	yield    history.Yield
 }
 
 // readHistory begins one, whose range has some length unless the request says otherwise.
@@ -68,11 +68,7 @@ func (s *service) readHistory(ctx context.Context, q rangeRequest, length time.D
 	if s.Archive == nil || !s.Archive.CaughtUp() {
 		return nil, connect.Errorf(connect.CodeUnavailable, "controller %d is still catching up on the history", s.ID)
 	}
-	task := taskOf(ctx)
-	r.yield = func() error {
-		task.Yield()
-		return ctx.Err()
-	}
+	r.Reader = history.NewReader(ctx, s.Archive, v.At, taskOf(ctx))
 	return r, nil
 }
 
@@ -96,10 +92,10 @@ func (s *service) GetHistory(ctx context.Context, q *pb.GetHistoryRequest) (*pb.
 	if err != nil {
 		return nil, err
 	}
-	response, err := history.Read(s.Archive, history.Query{
-		Series: cmp.Or(q.GetSeries(), history.Site), From: r.from, To: r.to, Now: r.At,
+	response, err := r.Read(history.Query{
+		Series: cmp.Or(q.GetSeries(), history.Site), From: r.from, To: r.to,
 		Points: int(q.GetPoints()), Step: pb.Duration(q.GetStepS()).Round(time.Millisecond), Samples: q.GetSamples(),
-	}, r.yield)
+	})
 	if err != nil {
 		return nil, s.unread(err)
 	}
@@ -112,7 +108,7 @@ func (s *service) ListHistorySeries(ctx context.Context, q *pb.ListHistorySeries
 	if err != nil {
 		return nil, err
 	}
-	names, err := history.List(s.Archive, r.from, r.to, r.yield)
+	names, err := r.List(r.from, r.to)
 	if err != nil {
 		return nil, s.unread(err)
 	}
@@ -131,16 +127,16 @@ func (s *service) GetGridReport(ctx context.Context, q *pb.GetGridReportRequest)
 	if r.to.Sub(r.from) < time.Millisecond {
 		return nil, invalid("from: a report must begin over %v ago, and the site's clock says %s", history.Settling, history.Date(r.At))
 	}
-	report, err := history.Report(s.Archive, r.from, r.to, r.yield)
+	report, err := r.Report(r.from, r.to)
 	if err != nil {
 		return nil, s.unread(err)
 	}
 	response := &pb.GetGridReportResponse{Freshness: r.freshness}
 	switch q.GetFormat() {
 	case pb.ReportFormat_REPORT_FORMAT_CSV:
-		response.Document, err = history.CSV(report, r.yield)
+		response.Document, err = r.CSV(report)
 	case pb.ReportFormat_REPORT_FORMAT_HTML:
-		response.Document, err = history.HTML(s.Archive, report, r.yield)
+		response.Document, err = r.HTML(report)
 	default:
 		response.Report = report
 	}

@@ -24,6 +24,7 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/base/wait"
+	"splay/internal/daemon/cpushare"
 )
 
 const (
@@ -59,6 +60,7 @@ type Store struct {
 	config Config
 	// writing is held while the file is loaded or written. It comes before mu.
 	writing sync.Mutex
+	checked time.Time // when the whole file was last read
 
 	// mu is never held while the disk or the network is waited for.
 	mu       sync.Mutex
@@ -96,22 +98,23 @@ func (s *Store) Problem() error {
 type Range struct {
 	Stream   string
 	From, To site.Time
-	// Match picks among them, before they are read. It may be nil.
-	Match func(ID) bool
+	// Groups, if there are any, picks among them before they are read.
+	Groups []Group
 }
 
 func (r Range) holds(k Key) bool {
-	return k.Stream == r.Stream && r.From <= k.At && k.At < r.To && (r.Match == nil || r.Match(k.ID))
+	return k.Stream == r.Stream && r.From <= k.At && k.At < r.To && (len(r.Groups) == 0 || slices.Contains(r.Groups, Group(k.ID[:])))
 }
 
 // Scan yields records in order of time and id. An error is the last thing that it yields. The caller may take its time.
-func (s *Store) Scan(r Range) iter.Seq2[Record, error] {
+// Its task, which may be nil, is paused while the disk is waited for.
+func (s *Store) Scan(r Range, task *cpushare.Task) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		// A record leaves the memory only once it is in the file. So none is missed if the memory is read first.
 		s.mu.Lock()
 		waiting, f := s.pending.within(r), s.file
 		s.mu.Unlock()
-		for stored, err := range f.scan(r) {
+		for stored, err := range f.scan(r, task) {
 			if err != nil {
 				yield(Record{}, s.suspect(f, err))
 				return
@@ -190,13 +193,13 @@ func (s *Store) write(records []Record) error {
 		return err
 	}
 	var done []change
-	err := s.file.update(func(tx transaction) error {
-		tx.note = func(c change) {
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			s.index.apply(c)
-			done = append(done, c)
-		}
+	note := func(c change) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.index.apply(c)
+		done = append(done, c)
+	}
+	err := s.file.update(note, func(tx transaction) error {
 		for _, r := range records {
 			if s.index[r.Stream] == nil { // a later release's, which this one could not bound
 				continue
@@ -231,12 +234,12 @@ func (s *Store) trim(tx transaction) error {
 				return err
 			}
 			before := kept.bytes
-			if err := tx.drop(stream.Name, furthest); err != nil {
+			if err := tx.drop(stream.Name, furthest.At); err != nil {
 				return err
 			}
 			dropped += before - kept.bytes
 			s.mu.Lock()
-			kept.reach = furthest.Sub(now).Abs()
+			kept.reach = furthest.At.Sub(now).Abs()
 			s.mu.Unlock()
 		}
 	}
@@ -248,11 +251,6 @@ func (s *Store) Run(ctx context.Context, call Call) {
 	var loops sync.WaitGroup
 	loops.Go(func() { s.keepPushing(ctx, call) })
 	loops.Go(func() { s.keepRepairing(ctx, call) })
-	loops.Go(func() {
-		for wait.For(ctx, warmEvery) {
-			warm(ctx, s.config.Path)
-		}
-	})
 	for more := true; more; more = wait.For(ctx, commitEvery) {
 		_ = s.commit(ctx) // Problem has the error, and the records wait for the next try
 	}

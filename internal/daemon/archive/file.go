@@ -1,85 +1,131 @@
 package archive
 
 import (
-	"bytes"
+	"database/sql"
 	"errors"
 	"fmt"
 	"iter"
-	"os"
-	"runtime/debug"
+	"net/url"
+	"path/filepath"
+	"strings"
 	"time"
 
-	bolt "go.etcd.io/bbolt"
-	bolterrors "go.etcd.io/bbolt/errors"
 	"golang.org/x/sys/unix"
+	"modernc.org/sqlite"
+	codes "modernc.org/sqlite/lib"
 
 	"splay/internal/base/site"
+	"splay/internal/daemon/cpushare"
 )
 
-var errDamaged = errors.New("the file is damaged")
+var (
+	errDamaged = errors.New("the file is damaged")
+	errSlow    = errors.New("the disk is too slow")
+	errNotOpen = errors.New("the file is not open")
+)
 
-// bucket has all the records. A change of their layout must take another name.
-var bucket = []byte("records-1")
+const (
+	// A change of the table's layout must give it another name.
+	schema = `CREATE TABLE IF NOT EXISTS records (
+		stream TEXT NOT NULL, at INTEGER NOT NULL, id BLOB NOT NULL, version INTEGER NOT NULL, sum INTEGER NOT NULL, value BLOB,
+		UNIQUE (stream, at, id))`
+	selectRecords = `SELECT rowid, stream, at, id, version, sum, value FROM records `
 
-// mappedBytes is more than a file can come to, so that it is never mapped anew. That would hold up the whole process's page faults.
-const mappedBytes = 8 << 30
+	// readPatience is how long a reader waits for the file to be free.
+	readPatience = 2 * time.Second
+	// mostCost is about the processor time of the largest read. One that takes longer has waited for the disk.
+	mostCost = 5 * time.Millisecond
+)
 
-// file is a bbolt database, whose damage is an error and no panic. A nil file has no records.
+// settings are made in this order. With an exclusive lock SQLite maps no memory, and so waits for the disk only in system
+// calls. That matters: a goroutine that waits in a page fault cannot be preempted, so the next garbage collection would
+// stop the leases and Raft until the disk answered. Checkpoints are small, so that Raft's next sync waits for little.
+var settings = `PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
+	PRAGMA wal_autocheckpoint = 256; PRAGMA journal_size_limit = 4000000; PRAGMA cell_size_check = ON; PRAGMA temp_store = MEMORY`
+
+// file is an SQLite database with one connection. A nil file has no records.
 type file struct {
-	db     *bolt.DB
-	handle *os.File
+	path string
+	turn chan struct{} // has a value while the connection is in use
+	db   *sql.DB       // nil once it is closed
 }
 
-// guarded turns bbolt's panics, and faults on its mapping, into errDamaged.
-func guarded(use func() error) (err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%w: %v", errDamaged, cause)
+// openFile opens a database, and runs some statements.
+func openFile(path string, statements ...string) (*file, error) {
+	db, err := sql.Open("sqlite", "file:"+url.PathEscape(path))
+	if err != nil {
+		return nil, err
+	}
+	db.SetMaxOpenConns(1)
+	for _, statement := range statements {
+		if _, err := db.Exec(statement); err != nil {
+			return nil, errors.Join(diagnose(err), db.Close())
 		}
-	}()
-	return use()
+	}
+	return &file{path, make(chan struct{}, 1), db}, nil
 }
 
-func openFile(path string, readOnly bool) (*file, error) {
-	f := &file{}
-	options := &bolt.Options{Timeout: time.Second, ReadOnly: readOnly, InitialMmapSize: mappedBytes}
-	options.OpenFile = func(name string, flag int, mode os.FileMode) (handle *os.File, err error) {
-		f.handle, err = os.OpenFile(name, flag, mode)
-		return f.handle, err
-	}
-	err := guarded(func() (err error) {
-		f.db, err = bolt.Open(path, 0o600, options)
+// diagnose marks an error of the database as damage, unless it is one that a sound file can give.
+func diagnose(err error) error {
+	if err == nil || errors.Is(err, errDamaged) {
 		return err
-	})
-	if err == nil {
-		f.db.AllocSize = batchBytes
-		return f, nil
 	}
-	f.close()
-	// bbolt has no one error for what it finds in a file. Whatever is not the system's is that.
-	if _, system := errors.AsType[unix.Errno](err); !system && !errors.Is(err, bolterrors.ErrTimeout) {
-		err = errors.Join(errDamaged, err)
+	if cause, ok := errors.AsType[*sqlite.Error](err); ok {
+		unreadable := cause.Code() == codes.SQLITE_IOERR_CORRUPTFS || cause.Code() == codes.SQLITE_IOERR_SHORT_READ
+		switch cause.Code() & 0xff {
+		case codes.SQLITE_FULL, codes.SQLITE_IOERR, codes.SQLITE_BUSY, codes.SQLITE_CANTOPEN, codes.SQLITE_NOMEM, codes.SQLITE_PERM:
+			if !unreadable {
+				return err
+			}
+		}
 	}
-	return nil, err
+	return fmt.Errorf("%w: %w", errDamaged, err)
 }
 
-// close lets go of the file at once. After a panic bbolt may hold its own locks for ever, so nobody waits for it.
-func (f *file) close() {
-	if f == nil || f.handle == nil {
-		return
+// hold waits for the connection, for as long as that takes.
+func (f *file) hold(use func(*sql.DB) error) error {
+	f.turn <- struct{}{}
+	return f.useAndFree(use)
+}
+
+// read is hold for a reader, which has no turn on the processors while it may be waiting for the disk. The task may be nil.
+func (f *file) read(task *cpushare.Task, use func(*sql.DB) error) error {
+	if f == nil {
+		return nil
 	}
-	_ = unix.Flock(int(f.handle.Fd()), unix.LOCK_UN) // it fails only if bbolt has closed the file
+	defer task.Pause()()
+	select {
+	case f.turn <- struct{}{}:
+	case <-time.After(readPatience):
+		return errSlow
+	}
+	began := time.Now()
+	err := f.useAndFree(use)
+	task.Charge(min(time.Since(began), mostCost))
+	return err
+}
+
+func (f *file) useAndFree(use func(*sql.DB) error) error {
+	defer func() { <-f.turn }()
 	if f.db == nil {
-		_ = f.handle.Close()
+		return errNotOpen
+	}
+	return diagnose(use(f.db))
+}
+
+func (f *file) close() {
+	if f == nil {
 		return
 	}
-	go f.db.Close()
+	_ = f.hold(func(db *sql.DB) error { // each transaction has been synced
+		f.db = nil
+		return db.Close()
+	})
 }
 
 func (f *file) checkRoom(keepFree uint64) error {
 	var disk unix.Statfs_t
-	if err := unix.Fstatfs(int(f.handle.Fd()), &disk); err != nil {
+	if err := unix.Statfs(filepath.Dir(f.path), &disk); err != nil {
 		return err
 	}
 	if free := disk.Bavail * uint64(disk.Bsize); free < keepFree {
@@ -88,50 +134,75 @@ func (f *file) checkRoom(keepFree uint64) error {
 	return nil
 }
 
-func (f *file) view(read func(*bolt.Bucket) error) error {
-	if f == nil {
-		return nil
-	}
-	return guarded(func() error {
-		return f.db.View(func(tx *bolt.Tx) error {
-			if b := tx.Bucket(bucket); b != nil {
-				return read(b)
-			}
-			return nil
-		})
-	})
+// querier is a database or a transaction.
+type querier interface {
+	Query(query string, args ...any) (*sql.Rows, error)
 }
 
-// scan yields outside any transaction, since an open one keeps the writer from using pages again.
-func (f *file) scan(r Range) iter.Seq2[Record, error] {
+// row is a stored record. It is sound if it matches its sum.
+type row struct {
+	Record
+	number int64
+	sound  bool
+}
+
+// selectRows returns the rows that some clauses pick, up to any error.
+func selectRows(q querier, clauses string, args ...any) (found []row, err error) {
+	rows, err := q.Query(selectRecords+clauses, args...)
+	if err != nil {
+		return nil, err
+	}
+	defer rows.Close()
+	for rows.Next() {
+		var (
+			r            row
+			id           []byte
+			version, sum int64
+		)
+		err := rows.Scan(&r.number, &r.Stream, (*int64)(&r.At), &id, &version, &sum, &r.Value)
+		copy(r.ID[:], id)
+		r.Version = uint64(version)
+		r.sound = err == nil && r.entry().Sum == uint64(sum)
+		found = append(found, r)
+	}
+	return found, rows.Err()
+}
+
+// selectSound is selectRows, but fails unless all are sound.
+func selectSound(q querier, clauses string, args ...any) (records []Record, err error) {
+	rows, err := selectRows(q, clauses, args...)
+	for _, r := range rows {
+		if !r.sound {
+			return nil, fmt.Errorf("%w: a record does not match its sum", errDamaged)
+		}
+		records = append(records, r.Record)
+	}
+	return records, err
+}
+
+// scan yields only while the connection is free. Its batches grow, since many readers want just the first record.
+func (f *file) scan(r Range, task *cpushare.Task) iter.Seq2[Record, error] {
+	var groups strings.Builder
+	for _, group := range r.Groups {
+		fmt.Fprintf(&groups, "%X ", group[:])
+	}
+	const clauses = `WHERE stream = ?1 AND (at, id) > (?2, ?3) AND at < ?4 AND (?5 = '' OR instr(?5, hex(substr(id, 1, 2)))) ORDER BY at, id LIMIT ?6`
 	return func(yield func(Record, error) bool) {
-		next, end := Key{Stream: r.Stream, At: r.From}.encode(), Key{Stream: r.Stream, At: r.To}.encode()
-		for most := 4; next != nil; most = min(4*most, 256) {
+		after := Key{Stream: r.Stream, At: r.From - 1}
+		for i := range after.ID {
+			after.ID[i] = 0xff
+		}
+		for most, more := 2, true; more; most = min(8*most, 128) {
 			var batch []Record
-			from := next
-			next = nil
-			err := f.view(func(b *bolt.Bucket) error {
-				c, seen := b.Cursor(), 0
-				for key, value := c.Seek(from); key != nil && bytes.Compare(key, end) < 0; key, value = c.Next() {
-					if bytes.Compare(key, from) < 0 || len(key) < keyTail {
-						return fmt.Errorf("%w: its keys are out of order", errDamaged)
+			err := f.read(task, func(db *sql.DB) (err error) {
+				batch, err = selectSound(db, clauses, r.Stream, after.At, after.ID[:], r.To, groups.String(), most)
+				for _, record := range batch {
+					if record.compare(after) <= 0 || !r.holds(record.Key) {
+						return fmt.Errorf("%w: its index leads to the wrong records", errDamaged)
 					}
-					if seen == most {
-						next = bytes.Clone(key)
-						return nil
-					}
-					seen++
-					if r.Match != nil && !r.Match(ID(key[len(key)-len(ID{}):])) {
-						continue
-					}
-					record, err := decode(key, value)
-					if err != nil {
-						return err
-					}
-					record.Value = bytes.Clone(record.Value)
-					batch = append(batch, record)
+					after = record.Key
 				}
-				return nil
+				return err
 			})
 			if err != nil {
 				yield(Record{}, err)
@@ -142,50 +213,50 @@ func (f *file) scan(r Range) iter.Seq2[Record, error] {
 					return
 				}
 			}
+			more = len(batch) == most
 		}
 	}
 }
 
 // get returns the record of a key, or nil.
-func (f *file) get(key Key) (found *Record, err error) {
-	err = f.view(func(b *bolt.Bucket) error {
-		found, err = get(b, key)
+func (f *file) get(key Key, task *cpushare.Task) (found *Record, err error) {
+	err = f.read(task, func(db *sql.DB) error {
+		found, err = get(db, key)
 		return err
 	})
 	return found, err
 }
 
-func get(b *bolt.Bucket, key Key) (*Record, error) {
-	value := b.Get(key.encode())
-	if value == nil {
-		return nil, nil
+func get(q querier, key Key) (*Record, error) {
+	found, err := selectSound(q, `WHERE stream = ? AND at = ? AND id = ?`, key.Stream, key.At, key.ID[:])
+	if len(found) == 0 {
+		return nil, err
 	}
-	r, err := decode(key.encode(), value)
-	r.Value = bytes.Clone(r.Value)
-	return &r, err
+	return &found[0], err
 }
 
 // transaction changes a file, and tells note of each change.
 type transaction struct {
-	records *bolt.Bucket
-	note    func(change)
+	*sql.Tx
+	note func(change)
 }
 
-func (f *file) update(write func(transaction) error) error {
-	return guarded(func() error {
-		return f.db.Update(func(tx *bolt.Tx) error {
-			b, err := tx.CreateBucketIfNotExists(bucket)
-			if err != nil {
-				return errors.Join(errDamaged, err)
-			}
-			b.FillPercent = 1 // records come in order of time
-			return write(transaction{records: b})
-		})
+func (f *file) update(note func(change), write func(transaction) error) error {
+	return f.hold(func(db *sql.DB) error {
+		tx, err := db.Begin()
+		if err != nil {
+			return err
+		}
+		if err := write(transaction{tx, note}); err != nil {
+			_ = tx.Rollback() // SQLite may have done so already
+			return err
+		}
+		return tx.Commit()
 	})
 }
 
 func (tx transaction) put(r Record) error {
-	old, err := get(tx.records, r.Key)
+	old, err := get(tx, r.Key)
 	if err != nil || old != nil && !r.entry().newer(old.entry()) {
 		return err
 	}
@@ -193,39 +264,36 @@ func (tx transaction) put(r Record) error {
 		tx.note(added(*old).undone())
 	}
 	tx.note(added(r))
-	return tx.records.Put(r.encode(), r.encodeValue())
+	_, err = tx.Exec(`INSERT INTO records VALUES (?1, ?2, ?3, ?4, ?5, ?6) ON CONFLICT DO UPDATE SET version = ?4, sum = ?5, value = ?6`,
+		r.Stream, r.At, r.ID[:], int64(r.Version), int64(r.entry().Sum), r.Value)
+	return err
 }
 
-// leastWanted returns the time of the next record to go from a stream. That is the oldest, unless some lie further ahead
-// than that lies back. Either their clock or the present one is then wrong. Their oldest goes, which does least harm both ways.
-func (tx transaction) leastWanted(stream string, now site.Time) (site.Time, error) {
-	c := tx.records.Cursor()
-	oldest, err := decode(c.Seek(Key{Stream: stream}.encode()))
-	if err != nil || now == 0 {
-		return oldest.At, err
+// leastWanted returns the next record to go from a stream. That is the oldest, unless some lie further ahead than that
+// lies back. Either their clock or the present one is then wrong. Their oldest goes, which does the least harm both ways.
+func (tx transaction) leastWanted(stream string, now site.Time) (Record, error) {
+	const first = `WHERE stream = ? AND at >= ? ORDER BY at, id LIMIT 1`
+	oldest, err := selectSound(tx, first, stream, 0)
+	if len(oldest) == 0 {
+		return Record{}, errors.Join(err, errors.New("a record has gone"))
 	}
-	key, value := c.Seek(Key{Stream: stream, At: now.Add(max(now.Sub(oldest.At), time.Hour))}.encode())
-	if key == nil || bytes.Compare(key, Key{Stream: stream, At: End}.encode()) >= 0 {
-		return oldest.At, nil
+	ahead, err := selectSound(tx, first, stream, now.Add(max(now.Sub(oldest[0].At), time.Hour)))
+	if len(ahead) == 0 || now == 0 {
+		return oldest[0], err
 	}
-	ahead, err := decode(key, value)
-	return ahead.At, err
+	return ahead[0], err
 }
 
 // drop deletes the records of one instant, of which there must be some.
 func (tx transaction) drop(stream string, at site.Time) error {
-	c, from, end := tx.records.Cursor(), Key{Stream: stream, At: at}.encode(), Key{Stream: stream, At: at + 1}.encode()
-	missing := fmt.Errorf("%w: a record has gone", errDamaged)
-	for key, value := c.Seek(from); key != nil && bytes.Compare(key, end) < 0; key, value = c.Seek(from) {
-		r, err := decode(key, value)
-		if err != nil {
-			return err
-		}
-		tx.note(added(r).undone())
-		if err := c.Delete(); err != nil {
-			return err
-		}
-		missing = nil
+	const which = `WHERE stream = ? AND at = ?`
+	records, err := selectSound(tx, which, stream, at)
+	if err != nil || len(records) == 0 {
+		return errors.Join(err, errors.New("a record has gone"))
 	}
-	return missing
+	for _, r := range records {
+		tx.note(added(r).undone())
+	}
+	_, err = tx.Exec(`DELETE FROM records `+which, stream, at)
+	return err
 }

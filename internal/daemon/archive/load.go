@@ -1,16 +1,16 @@
 package archive
 
 import (
-	"bytes"
 	"context"
+	"database/sql"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"time"
-
-	bolt "go.etcd.io/bbolt"
 
 	"splay/internal/base/wait"
 )
@@ -19,33 +19,19 @@ const (
 	// A damaged file has the first suffix while its records are copied out of it, and the second from then on.
 	salvaging, salvaged = ".salvaging", ".damaged"
 
-	warmEvery = 10 * time.Minute
-	// warmPause follows each batchBytes, which makes about 130 MB/s.
-	warmPause = 8 * time.Millisecond
+	// checkEvery is how often the whole file is read, so that damage is mended while the peers still have the records.
+	checkEvery = 24 * time.Hour
+	// checkPause follows each batchBytes of that, which keeps it under 200 MB/s.
+	checkPause = 5 * time.Millisecond
 )
 
-// warm reads a file into the kernel's cache.
-//
-// bbolt reads through a mapping. A goroutine that waits for the disk in a page fault cannot be preempted, so the
-// next garbage collection would stop the leases and Raft until the disk answers. One that waits in read(2) holds up nobody.
-func warm(ctx context.Context, path string) {
-	f, err := os.Open(path)
-	if err != nil {
-		return // bbolt meets the same fault
-	}
-	defer f.Close()
-	for buffer := make([]byte, batchBytes); err == nil && wait.For(ctx, warmPause); {
-		_, err = f.Read(buffer)
-	}
-}
-
-// load opens the file and checks every record, unless it is open and sound. A damaged
-// one is set aside, and a new one gets all that can still be read. The caller holds writing.
+// load opens the file and checks it, unless that was done lately. A damaged one
+// is set aside, and a new one gets all that can still be read. The caller holds writing.
 func (s *Store) load(ctx context.Context) error {
 	s.mu.Lock()
 	open, damaged := s.file != nil, s.damaged
 	s.mu.Unlock()
-	if open && !damaged {
+	if open && !damaged && time.Since(s.checked) < checkEvery {
 		return nil
 	}
 	err, path := errDamaged, s.config.Path
@@ -53,12 +39,12 @@ func (s *Store) load(ctx context.Context) error {
 		err = s.open(ctx)
 	}
 	if errors.Is(err, errDamaged) {
-		slog.Error("the history is being rebuilt from what can be read, and from the other controllers", "kept_as", path+salvaged, "error", err)
 		s.detach()
-		err = os.Rename(path, path+salvaging)
-		if err == nil || errors.Is(err, fs.ErrNotExist) {
-			err = s.open(ctx)
+		if failure := move(path, path+salvaging); failure != nil {
+			return errors.Join(err, failure)
 		}
+		slog.Error("the history is being rebuilt from what can be read, and from the other controllers", "kept_as", path+salvaged, "error", err)
+		err = s.open(ctx)
 	}
 	if err != nil {
 		return err
@@ -70,80 +56,110 @@ func (s *Store) load(ctx context.Context) error {
 	return nil
 }
 
-func (s *Store) open(ctx context.Context) error {
-	warm(ctx, s.config.Path)
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	if err := os.MkdirAll(filepath.Dir(s.config.Path), 0o700); err != nil {
-		return err
-	}
-	f, err := openFile(s.config.Path, false)
-	if err != nil {
-		return err
-	}
-	found := newIndex(s.config.Streams)
-	err = f.view(func(b *bolt.Bucket) error {
-		return b.ForEach(func(key, value []byte) error {
-			r, err := decode(key, value)
-			found.apply(added(r))
+// move renames a database with its log, if it has one.
+func move(from, to string) error {
+	_ = os.Remove(to + "-wal") // there is seldom one, and the rename meets any other fault
+	for _, suffix := range []string{"", "-wal"} {
+		if err := os.Rename(from+suffix, to+suffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
-		})
-	})
+		}
+	}
+	return nil
+}
+
+// open opens the file unless it is open, and makes the index afresh.
+func (s *Store) open(ctx context.Context) (err error) {
+	f := s.file
+	if f == nil {
+		if err := os.MkdirAll(filepath.Dir(s.config.Path), 0o700); err != nil {
+			return err
+		}
+		f, err = openFile(s.config.Path, settings, schema)
+		if err != nil {
+			return err
+		}
+	}
+	found, err := f.check(ctx, s.config.Streams)
 	if err != nil {
-		f.close()
+		if f != s.file {
+			f.close()
+		}
 		return err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.file, s.index, s.damaged = f, found, false
+	s.file, s.index, s.damaged, s.checked = f, found, false, time.Now()
 	return nil
+}
+
+// check reads every record, and returns their index.
+func (f *file) check(ctx context.Context, streams []Stream) (index, error) {
+	found, read := newIndex(streams), int64(0)
+	for _, stream := range streams {
+		for r, err := range f.scan(Range{Stream: stream.Name, To: End}, nil) {
+			if err != nil {
+				return nil, err
+			}
+			found.apply(added(r))
+			read += r.size()
+			if read >= batchBytes && !wait.For(ctx, checkPause) {
+				return nil, ctx.Err()
+			}
+			read %= batchBytes
+		}
+	}
+	return found, f.hold(func(db *sql.DB) error {
+		var verdict string
+		err := db.QueryRow(`PRAGMA integrity_check(1)`).Scan(&verdict)
+		if err == nil && verdict != "ok" {
+			return fmt.Errorf("%w: %.200q", errDamaged, verdict)
+		}
+		return err
+	})
 }
 
 // salvage copies the sound records of a file that has been set aside, if there is one. After a crash it begins again.
 func (s *Store) salvage(ctx context.Context) error {
 	path := s.config.Path + salvaging
-	info, err := os.Stat(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		return nil
-	} else if err != nil {
+	}
+	// The second setting lets SQLite read a file that has been cut short. One that does not open even so has nothing to give.
+	old, _ := openFile(path, `PRAGMA locking_mode = EXCLUSIVE`, `PRAGMA writable_schema = ON`)
+	err := s.copyRows(ctx, old)
+	old.close()
+	if err != nil {
 		return err
 	}
-	old, _ := openFile(path, true) // one that does not open has nothing to give
-	defer old.close()
+	return move(path, s.config.Path+salvaged)
+}
 
-	batch := newQueue(pendingBytes)
-	err = old.view(func(b *bolt.Bucket) error {
-		// A cursor that has panicked at a page goes on with the next. The count ends a walk that goes round in circles.
-		c := b.Cursor()
-		step, ended := c.First, false
-		for left := info.Size() / valueHead; left > 0 && !ended && ctx.Err() == nil; left-- {
-			_ = guarded(func() error { // what is damaged is left out
-				key, value := step()
-				ended = key == nil
-				r, err := decode(key, value)
-				if err == nil {
-					r.Value = bytes.Clone(r.Value)
-					batch.add([]Record{r})
-				}
-				return err
-			})
-			step = c.Next
-			if batch.bytes >= batchBytes {
-				if err := s.write(batch.sorted()); err != nil {
-					return err
-				}
-				batch = newQueue(pendingBytes)
-				wait.For(ctx, fetchPause)
+// copyRows goes by the rows' numbers, which needs no index. Where it can read none, it skips twice as many each time.
+func (s *Store) copyRows(ctx context.Context, old *file) error {
+	for next, skip := int64(0), int64(1); skip < math.MaxInt32; {
+		var rows []row
+		_ = old.read(nil, func(db *sql.DB) (err error) { // what is damaged is left out
+			rows, err = selectRows(db, `WHERE rowid >= ? ORDER BY rowid LIMIT 256`, next)
+			return err
+		})
+		var batch []Record
+		from, size := next, int64(0)
+		for _, r := range rows {
+			if r.sound && r.number >= next && r.number < next+math.MaxInt32 {
+				batch, next, size = append(batch, r.Record), r.number+1, size+r.size()
 			}
 		}
-		return ctx.Err()
-	})
-	if err != nil && !errors.Is(err, errDamaged) {
-		return err
+		if next == from {
+			next, skip = next+skip, 2*skip
+			continue
+		}
+		skip = 1
+		if err := s.write(batch); err != nil {
+			return err
+		}
+		if !pace(ctx, size) {
+			return ctx.Err()
+		}
 	}
-	if err := s.write(batch.sorted()); err != nil {
-		return err
-	}
-	return os.Rename(path, s.config.Path+salvaged)
+	return nil
 }

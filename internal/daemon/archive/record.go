@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"fmt"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -20,6 +19,9 @@ type Key struct {
 
 // ID tells apart the records of one instant.
 type ID [16]byte
+
+// Group is how an ID begins.
+type Group [2]byte
 
 // Record is what a Store keeps. Of two with one Key it keeps that with the higher Version, so a record may grow.
 type Record struct {
@@ -40,43 +42,18 @@ func (e Entry) newer(than Entry) bool {
 	return cmp.Or(cmp.Compare(e.Version, than.Version), cmp.Compare(e.Sum, than.Sum)) > 0
 }
 
+// entry works out the record's sum, which is stored with it.
 func (r Record) entry() Entry {
 	sum := xxhash.New()
-	_, _ = sum.Write(binary.BigEndian.AppendUint64(r.encode(), r.Version)) // a hash takes every write
+	head := binary.BigEndian.AppendUint64(append([]byte(r.Stream), r.ID[:]...), uint64(r.At))
+	_, _ = sum.Write(binary.BigEndian.AppendUint64(head, r.Version)) // a hash takes every write
 	_, _ = sum.Write(r.Value)
 	return Entry{r.Key, r.Version, sum.Sum64()}
 }
 
-// size is what a record counts against a bound. The constant is for its key, its header and bbolt's.
-func (r Record) size() int64 { return int64(len(r.Value)) + 80 }
+// size is what a record counts against a bound. The constant is for its other columns, and its entry in SQLite's index.
+func (r Record) size() int64 { return int64(len(r.Value)) + 120 }
 
 func (k Key) compare(other Key) int {
 	return cmp.Or(cmp.Compare(k.At, other.At), bytes.Compare(k.ID[:], other.ID[:]), cmp.Compare(k.Stream, other.Stream))
-}
-
-// In the file, a key is the stream, a zero byte, the time and the id. A value is
-// the sum, the version and the record's value. Numbers have 8 bytes, the highest first.
-const keyTail, valueHead = 1 + 8 + len(ID{}), 16
-
-func (k Key) encode() []byte {
-	key := append([]byte(k.Stream), 0)
-	return append(binary.BigEndian.AppendUint64(key, uint64(max(k.At, 0))), k.ID[:]...)
-}
-
-func (r Record) encodeValue() []byte {
-	value := binary.BigEndian.AppendUint64(make([]byte, 0, valueHead+len(r.Value)), r.entry().Sum)
-	return append(binary.BigEndian.AppendUint64(value, r.Version), r.Value...)
-}
-
-// decode checks a stored record. Its Value is a part of value.
-func decode(key, value []byte) (Record, error) {
-	if len(key) < keyTail || len(key) > 256 || len(value) < valueHead {
-		return Record{}, fmt.Errorf("%w: a record has a wrong length", errDamaged)
-	}
-	stream, tail := key[:len(key)-keyTail], key[len(key)-keyTail:]
-	r := Record{Key{string(stream), site.Time(binary.BigEndian.Uint64(tail[1:])), ID(tail[9:])}, binary.BigEndian.Uint64(value[8:]), value[valueHead:]}
-	if tail[0] != 0 || r.entry().Sum != binary.BigEndian.Uint64(value) {
-		return Record{}, fmt.Errorf("%w: a record does not match its sum", errDamaged)
-	}
-	return r, nil
 }

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -11,6 +10,7 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/base/wait"
+	"splay/internal/daemon/cpushare"
 )
 
 const (
@@ -28,8 +28,6 @@ const (
 	// roundsToCatchUp is how often all the peers are tried before a Store that none answers serves what it has.
 	roundsToCatchUp = 3
 )
-
-var errNotOpen = errors.New("the history's file is not open")
 
 // Request is what one Store asks of another.
 type Request struct {
@@ -81,8 +79,8 @@ func (s *Store) CaughtUp() bool {
 	return s.caughtUp && !s.damaged
 }
 
-// Answer serves a peer.
-func (s *Store) Answer(request *Request) (*Response, error) {
+// Answer serves a peer. The task is as for Scan.
+func (s *Store) Answer(request *Request, task *cpushare.Task) (*Response, error) {
 	response := &Response{}
 	s.mu.Lock()
 	s.pending.add(request.Push)
@@ -101,7 +99,7 @@ func (s *Store) Answer(request *Request) (*Response, error) {
 		if cell.Level != leafLevel {
 			continue
 		}
-		for r, err := range f.scan(cell.span()) {
+		for r, err := range f.scan(cell.span(), task) {
 			if err != nil {
 				return nil, s.suspect(f, err)
 			}
@@ -109,7 +107,7 @@ func (s *Store) Answer(request *Request) (*Response, error) {
 		}
 	}
 	for size := int64(0); response.Fetched < len(request.Fetch) && size < batchBytes; response.Fetched++ {
-		r, err := f.get(request.Fetch[response.Fetched])
+		r, err := f.get(request.Fetch[response.Fetched], task)
 		if err != nil {
 			return nil, s.suspect(f, err)
 		}
@@ -252,7 +250,7 @@ func (s *Store) lacking(entries []Entry) (keys []Key, err error) {
 		if !reached || pending && !entry.newer(waiting.entry()) {
 			continue
 		}
-		stored, err := f.get(entry.Key)
+		stored, err := f.get(entry.Key, nil)
 		if err != nil {
 			return nil, s.suspect(f, err)
 		}
@@ -277,7 +275,14 @@ func (s *Store) fetch(ctx context.Context, call Call, address string, keys []Key
 		if err := s.commit(ctx); err != nil {
 			return err
 		}
-		wait.For(ctx, fetchPause*time.Duration(size)/batchBytes)
+		if !pace(ctx, size) {
+			return ctx.Err()
+		}
 	}
 	return nil
+}
+
+// pace waits after some bytes of old records have been written. It reports false if ctx ended first.
+func pace(ctx context.Context, bytes int64) bool {
+	return wait.For(ctx, fetchPause*time.Duration(bytes)/batchBytes)
 }

@@ -31,14 +31,14 @@ func Outcome(c pb.Compliance) string {
 // document is text that gives way to other work while it is written.
 type document struct {
 	text  strings.Builder
-	yield Yield
+	yield func() error
 }
 
 func (d *document) Write(part []byte) (int, error) {
 	const between = 16 << 10
 	before := d.text.Len()
 	d.text.Write(part)
-	if d.yield == nil || before/between == d.text.Len()/between {
+	if before/between == d.text.Len()/between {
 		return len(part), nil
 	}
 	return len(part), d.yield()
@@ -81,8 +81,8 @@ func stretchCells(record string, s *pb.Stretch) cells {
 }
 
 // CSV returns a report as one table, whose first column says what each row is. No cell begins with anybody's text, so a spreadsheet obeys none.
-func CSV(report *pb.GridReport, yield Yield) (string, error) {
-	out := &document{yield: yield}
+func (r *Reader) CSV(report *pb.GridReport) (string, error) {
+	out := &document{yield: r.yield}
 	table := csv.NewWriter(out)
 	_ = table.Write(csvColumns) // the table keeps its first error
 	write := func(row cells) {

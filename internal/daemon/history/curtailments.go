@@ -40,8 +40,8 @@ func (r *Recorder) takeOrders(now site.Time, orders []state.Curtailment) {
 }
 
 // curtailments returns those that held at some time in a period, in order of their beginnings.
-func (r *reader) curtailments(from, to millis) (orders []state.Curtailment, err error) {
-	for record, err := range r.store.Scan(archive.Range{Stream: curtailmentStream, To: archive.End}) {
+func (r *Reader) curtailments(from, to millis) (orders []state.Curtailment, err error) {
+	for record, err := range r.store.Scan(archive.Range{Stream: curtailmentStream, To: archive.End}, r.task) {
 		if err != nil {
 			return nil, err
 		}

@@ -51,11 +51,11 @@ type tallyRow struct {
 	lengths   [lists]int64
 }
 
-func (t *tallyRow) row() [17]*int64 {
+func (t *tallyRow) row() [18]*int64 {
 	return [...]*int64{
 		(*int64)(&t.low), (*int64)(&t.high), &t.roundMean, (*int64)(&t.worstAt), &t.underHigh, (*int64)(&t.worst.bound), (*int64)(&t.lowestLimit),
 		(*int64)(&t.unheard), &t.silent, (*int64)(&t.first), (*int64)(&t.last), (*int64)(&t.measured), (*int64)(&t.over), (*int64)(&t.unproven),
-		&t.lengths[excursions], &t.lengths[gaps], &t.lengths[partlyHeard],
+		(*int64)(&t.wellHeard), &t.lengths[excursions], &t.lengths[gaps], &t.lengths[partlyHeard],
 	}
 }
 

@@ -13,7 +13,6 @@ import (
 
 	pb "splay/api/splayv1"
 	"splay/internal/base/site"
-	"splay/internal/daemon/archive"
 )
 
 const (
@@ -81,12 +80,11 @@ func Summary(report *pb.GridReport) []string {
 }
 
 // HTML returns a report as one page, with plots from the store.
-func HTML(store *archive.Store, report *pb.GridReport, yield Yield) (string, error) {
+func (r *Reader) HTML(report *pb.GridReport) (string, error) {
 	page := struct {
 		*pb.GridReport
 		Plots []plot
 	}{GridReport: report}
-	r := newReader(store, yield)
 	for _, p := range plotted(report) {
 		series, err := r.series(Query{Series: p.GetSeries(), From: site.Time(p.Left.AsTime().UnixNano()), To: site.Time(p.Right.AsTime().UnixNano())})
 		if err != nil {
@@ -97,7 +95,7 @@ func HTML(store *archive.Store, report *pb.GridReport, yield Yield) (string, err
 			page.Plots = append(page.Plots, p)
 		}
 	}
-	out := &document{yield: yield}
+	out := &document{yield: r.yield}
 	err := pageTemplate().Execute(out, page)
 	return out.text.String(), err
 }

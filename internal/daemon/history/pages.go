@@ -11,8 +11,11 @@ import (
 
 const (
 	// storeEvery is how often a page that has grown is stored, times the pages that its class has for one interval. So the
-	// rate of writing does not grow with the site. A page is stored within storeEvery in any case once an excursion begins.
+	// rate of writing does not grow with the site.
 	storeEvery = second
+	// urgentEvery takes its place once an excursion begins, and for as long as the whole site has one, since
+	// the leader may be about to lose its power. No page then waits for longer than storeEvery.
+	urgentEvery = second / 10
 	// closeAfter is how long a page whose interval is over waits for late readings. One that is later still opens another.
 	closeAfter = 30 * second
 	// forgetAfter is how long a series is remembered after its last reading. It outlasts any meter's patience.
@@ -92,7 +95,7 @@ func (b *binder) seriesOf(name string) *series {
 
 // write adds a reading to its page in each tier.
 func (b *binder) write(s *series, r reading) {
-	begins := r.figure().over() && !s.latest.figure().over()
+	urgent := r.figure().over() && (s.class == siteClass || !s.latest.figure().over())
 	s.latest = r
 	for tier, length := range tierLengths {
 		if !s.class.keeps(tier) {
@@ -105,7 +108,7 @@ func (b *binder) write(s *series, r reading) {
 		}
 		p := e.page
 		p.first, p.last = min(p.first, r.at), max(p.last, r.at)
-		p.grown, p.urgent = true, p.urgent || begins
+		p.grown, p.urgent = true, p.urgent || urgent
 		if tier == readingTier {
 			e.readings = appendReading(e.readings, r, &e.latest)
 			continue
@@ -143,8 +146,12 @@ func (b *binder) due(all bool) (records []archive.Record) {
 	for where, p := range b.pages {
 		waited := max(b.now-p.stored, p.stored-b.now) // the clock may have been set back
 		over := b.now < p.start || b.now >= p.start+tierLengths[p.tier]
+		patience := storeEvery << b.shardBits(p.class)
+		if p.urgent {
+			patience = min(urgentEvery<<b.shardBits(p.class), storeEvery)
+		}
 		switch {
-		case p.grown && (all || waited >= storeEvery<<b.shardBits(p.class) || p.urgent && waited >= storeEvery):
+		case p.grown && (all || waited >= patience):
 			p.version++
 			p.stored, p.grown, p.urgent = b.now, false, false
 			key := archive.Key{Stream: p.class.stream(p.tier), At: p.start.time(), ID: p.id}

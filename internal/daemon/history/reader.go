@@ -2,12 +2,15 @@ package history
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "splay/api/splayv1"
+	"splay/internal/base/site"
 	"splay/internal/daemon/archive"
+	"splay/internal/daemon/cpushare"
 )
 
 const (
@@ -17,24 +20,26 @@ const (
 	mostRows = 10_000
 )
 
-// Yield is called often during a read, so that it can give way to other work. An error ends the read. It may be nil.
-type Yield func() error
-
-// reader makes one answer.
-type reader struct {
-	store  *archive.Store
-	yield  Yield
-	read   [classes]int      // bytes
-	oldest map[string]millis // by stream: the start of its first page
+// Reader makes one answer.
+type Reader struct {
+	store *archive.Store
+	task  *cpushare.Task
+	// yield gives way to other work. An error ends the read.
+	yield func() error
 	// settled is the time after which samples may be yet to come, so that their lack is no gap.
 	settled millis
+
+	read   [classes]int      // bytes
+	oldest map[string]millis // by stream: the start of its first page
 }
 
-func newReader(store *archive.Store, yield Yield) *reader {
-	if yield == nil {
-		yield = func() error { return nil }
+// NewReader returns one that gives up when ctx ends. It takes turns with other work if it has a task.
+func NewReader(ctx context.Context, store *archive.Store, now site.Time, task *cpushare.Task) *Reader {
+	yield := func() error {
+		task.Yield()
+		return ctx.Err()
 	}
-	return &reader{store: store, yield: yield, oldest: map[string]millis{}}
+	return &Reader{store: store, task: task, yield: yield, settled: millisOf(now.Add(-Settling)), oldest: map[string]millis{}}
 }
 
 // query is for the readings from one time up to another. With no series it is for all of its class.
@@ -51,11 +56,11 @@ type storedPage struct {
 }
 
 // intervals visits in order each interval of a tier that may have readings for a query, until visit returns false or an error.
-func (r *reader) intervals(q query, tier int, visit func(start millis, pages []storedPage) (bool, error)) error {
+func (r *Reader) intervals(q query, tier int, visit func(start millis, pages []storedPage) (bool, error)) error {
 	var start millis
 	var pages []storedPage
-	within := archive.Range{Stream: q.class.stream(tier), From: (q.from - q.from%tierLengths[tier]).time(), To: q.to.time(), Match: pagesOf(q.series)}
-	for record, err := range r.store.Scan(within) {
+	within := archive.Range{Stream: q.class.stream(tier), From: (q.from - q.from%tierLengths[tier]).time(), To: q.to.time(), Groups: pagesOf(q.series)}
+	for record, err := range r.store.Scan(within, r.task) {
 		if err := cmp.Or(err, r.yield()); err != nil {
 			return err
 		}
@@ -82,14 +87,14 @@ func (r *reader) intervals(q query, tier int, visit func(start millis, pages []s
 }
 
 // reaches reports whether a tier still goes back to some time.
-func (r *reader) reaches(c class, tier int, at millis) (bool, error) {
+func (r *Reader) reaches(c class, tier int, at millis) (bool, error) {
 	if !c.keeps(tier) {
 		return false, nil
 	}
 	stream := c.stream(tier)
 	if _, known := r.oldest[stream]; !known {
 		r.oldest[stream] = millisOf(archive.End)
-		for record, err := range r.store.Scan(archive.Range{Stream: stream, To: archive.End}) {
+		for record, err := range r.store.Scan(archive.Range{Stream: stream, To: archive.End}, r.task) {
 			if err != nil {
 				return false, err
 			}
@@ -102,7 +107,7 @@ func (r *reader) reaches(c class, tier int, at millis) (bool, error) {
 
 // cover visits tallies that between them have each reading of a query once. They are of a tier or of finer ones, and do not outlast a visit.
 // Where an interval sticks out of the query and no finer tier is kept, it is taken whole: that may show too much, and never too little.
-func (r *reader) cover(q query, tier int, visit func(name []byte, t *tally)) error {
+func (r *Reader) cover(q query, tier int, visit func(name []byte, t *tally)) error {
 	return r.intervals(q, tier, func(start millis, pages []storedPage) (bool, error) {
 		first, finer := q.to, false
 		for _, p := range pages {
@@ -142,7 +147,7 @@ func (p *storedPage) visit(q query, tier int, visit func(name []byte, t *tally))
 }
 
 // readings returns those of a series in order. It stops after the minute in which they come to more than most.
-func (r *reader) readings(series string, from, to millis, most int) (found []reading, err error) {
+func (r *Reader) readings(series string, from, to millis, most int) (found []reading, err error) {
 	err = r.intervals(query{classOf(series), series, from, to}, readingTier, func(_ millis, pages []storedPage) (bool, error) {
 		for _, p := range pages {
 			err := p.readings(series, func(_ []byte, r reading) {
@@ -161,7 +166,7 @@ func (r *reader) readings(series string, from, to millis, most int) (found []rea
 }
 
 // first returns the time of the first reading on the pages of a query, or 0 if there is none.
-func (r *reader) first(q query) (first millis, err error) {
+func (r *Reader) first(q query) (first millis, err error) {
 	err = r.intervals(q, dayTier, func(_ millis, pages []storedPage) (bool, error) {
 		first = slices.MinFunc(pages, func(a, b storedPage) int { return cmp.Compare(a.first, b.first) }).first
 		return false, nil

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"time"
@@ -176,7 +177,7 @@ func (r *Recorder) capped(name string, drawn reading, patience millis, bound Cap
 
 // inherit takes the last leader's samples and its use of the site's rating, so that an election hides neither a swing nor a debt.
 func (r *Recorder) inherit(now millis, surge site.Surge) {
-	reader := newReader(r.store, nil)
+	reader := NewReader(context.Background(), r.store, now.time(), nil)
 	// What cannot be read is a gap.
 	earlier, _ := reader.readings(Site, now-millisOf(corridor.LongestWindow), now+minute, MostPoints)
 	if n := len(earlier); n == 0 || earlier[n-1].at > now+slowPatience { // the clock has been set back, so those are not the last minutes

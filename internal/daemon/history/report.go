@@ -10,13 +10,12 @@ import (
 	pb "splay/api/splayv1"
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
-	"splay/internal/daemon/archive"
 	"splay/internal/power/curtail"
 )
 
 // Report says how the site kept its limits in a period that is over.
-func Report(store *archive.Store, begins, ends site.Time, yield Yield) (*pb.GridReport, error) {
-	r, from, to := newReader(store, yield), millisOf(begins), millisOf(ends)
+func (r *Reader) Report(begins, ends site.Time) (*pb.GridReport, error) {
+	from, to := millisOf(begins), millisOf(ends)
 	var covered coverage
 	totals := map[string]*tally{Site: {}}
 	for c := range classes {
@@ -67,7 +66,7 @@ func Report(store *archive.Store, begins, ends site.Time, yield Yield) (*pb.Grid
 
 // joinExcursions joins the parts of each excursion that lie on different pages. If there are
 // too many for one report, the series that have the most give up detail first.
-func (r *reader) joinExcursions(totals map[string]*tally) error {
+func (r *Reader) joinExcursions(totals map[string]*tally) error {
 	for most := mostRows; ; most = most * 3 / 4 {
 		rows := 0
 		for _, t := range totals {
@@ -136,7 +135,7 @@ func findingOf(series string, t *tally) *pb.Finding {
 }
 
 // outcome judges the part of a curtailment that lies in a period. It was kept only if all of that was measured.
-func (r *reader) outcome(order *state.Curtailment, from, to millis) (*pb.CurtailmentOutcome, error) {
+func (r *Reader) outcome(order *state.Curtailment, from, to millis) (*pb.CurtailmentOutcome, error) {
 	series, by, until := fmt.Sprint(curtailmentPrefix, order.ID), millisOf(order.Course.By), millisOf(order.Course.Until)
 	q := query{classOf(series), series, max(from, by), min(to, until+1)}
 	var total tally
@@ -157,6 +156,3 @@ func (r *reader) outcome(order *state.Curtailment, from, to millis) (*pb.Curtail
 	}
 	return outcome, err
 }
-
-// OfSite reports whether a series is of the whole site.
-func OfSite(series string) bool { return classOf(series) == siteClass }

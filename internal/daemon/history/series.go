@@ -36,16 +36,13 @@ var steps = []millis{
 type Query struct {
 	Series   string
 	From, To site.Time
-	Now      site.Time
 	Points   int
 	Step     time.Duration
 	Samples  bool
 }
 
 // Read returns a range of one series.
-func Read(store *archive.Store, q Query, yield Yield) (*pb.GetHistoryResponse, error) {
-	r := newReader(store, yield)
-	r.settled = millisOf(q.Now.Add(-Settling))
+func (r *Reader) Read(q Query) (*pb.GetHistoryResponse, error) {
 	response, err := r.series(q)
 	if err != nil {
 		return nil, err
@@ -64,7 +61,7 @@ func Read(store *archive.Store, q Query, yield Yield) (*pb.GetHistoryResponse, e
 	return response, err
 }
 
-func (r *reader) series(asked Query) (*pb.GetHistoryResponse, error) {
+func (r *Reader) series(asked Query) (*pb.GetHistoryResponse, error) {
 	q := query{classOf(asked.Series), asked.Series, millisOf(asked.From), millisOf(asked.To)}
 	finest, err := r.finestTier(q)
 	switch {
@@ -97,7 +94,7 @@ func roundStep(least millis) millis {
 }
 
 // finestTier returns the first that has all that was recorded for a query.
-func (r *reader) finestTier(q query) (int, error) {
+func (r *Reader) finestTier(q query) (int, error) {
 	first, err := r.first(q)
 	if err != nil {
 		return 0, err
@@ -110,27 +107,32 @@ func (r *reader) finestTier(q query) (int, error) {
 	return dayTier, nil
 }
 
-func (r *reader) points(q query, step millis) (*pb.GetHistoryResponse, error) {
+func (r *Reader) points(q query, step millis) (*pb.GetHistoryResponse, error) {
 	response := &pb.GetHistoryResponse{From: q.from.stamp(), To: q.to.stamp(), StepS: step.seconds()}
 	tier := dayTier
 	for tier > readingTier && step%tierLengths[tier] != 0 {
 		tier--
 	}
-	// Rounding the range outwards adds up to two points.
-	if end := q.from + (MostPoints+2)*step; end < q.to {
+	// Empty steps at the start do not count. Rounding the range outwards adds up to two points.
+	first, err := r.first(q)
+	if err != nil {
+		return nil, err
+	}
+	start := max(cmp.Or(first, q.to)/step*step, q.from)
+	if end := start + (MostPoints+2)*step; end < q.to {
 		q.to, response.Next = end, end.stamp()
 	}
 	var covered coverage
-	points := make([]tally, (q.to-q.from)/step)
-	err := r.cover(q, tier, func(_ []byte, t *tally) {
-		if q.from <= t.last && t.last < q.to {
-			points[(t.last-q.from)/step].mergeFigures(t)
+	points := make([]tally, (q.to-start)/step)
+	err = r.cover(q, tier, func(_ []byte, t *tally) {
+		if start <= t.last && t.last < q.to {
+			points[(t.last-start)/step].mergeFigures(t)
 			covered.add(t)
 		}
 	})
 	for i := range points {
 		if points[i].last != 0 {
-			response.Points = append(response.Points, pointOf(q.from+millis(i)*step, &points[i]))
+			response.Points = append(response.Points, pointOf(start+millis(i)*step, &points[i]))
 		}
 	}
 	if q.series == Site {
@@ -139,7 +141,7 @@ func (r *reader) points(q query, step millis) (*pb.GetHistoryResponse, error) {
 	return response, err
 }
 
-func (r *reader) samples(q query) (*pb.GetHistoryResponse, error) {
+func (r *Reader) samples(q query) (*pb.GetHistoryResponse, error) {
 	response := &pb.GetHistoryResponse{From: q.from.stamp(), To: q.to.stamp()}
 	readings, err := r.readings(q.series, q.from, q.to, MostPoints)
 	if len(readings) > MostPoints {
@@ -169,8 +171,7 @@ func pointOf(at millis, t *tally) *pb.HistoryPoint {
 }
 
 // List returns the names of the series that have readings on the days of a range, in order.
-func List(store *archive.Store, from, to site.Time, yield Yield) (names []string, err error) {
-	r := newReader(store, yield)
+func (r *Reader) List(from, to site.Time) (names []string, err error) {
 	for c := range classes {
 		found := map[string]bool{}
 		q := query{class: c, from: millisOf(from) / day * day, to: roundUp(millisOf(to), day)}

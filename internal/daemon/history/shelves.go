@@ -140,16 +140,21 @@ func Streams() []archive.Stream {
 // shard names the series whose hashes end in some bits. It is the first two bytes of a page's id, and the rest is random.
 type shard struct{ bits, ending uint8 }
 
+const mostShardBits = 8
+
 // shardBits returns how many bits of the hash it takes to spread some series over pages.
 func (c class) shardBits(series int) uint8 {
-	return uint8(min(bits.Len(uint(max(series-1, 0)/shelves[c].perPage)), 8))
+	return uint8(min(bits.Len(uint(max(series-1, 0)/shelves[c].perPage)), mostShardBits))
 }
 
 func shardOf(series string, bits uint8) shard {
 	return shard{bits, uint8(xxhash.Sum64String(series) & (1<<bits - 1))}
 }
 
-// pagesOf returns what picks the pages that may have a series. For no series it picks all.
-func pagesOf(series string) func(archive.ID) bool {
-	return func(id archive.ID) bool { return series == "" || shardOf(series, id[0]).ending == id[1] }
+// pagesOf returns the groups of the pages that may have a series. For no series it returns none, which picks all.
+func pagesOf(series string) (groups []archive.Group) {
+	for bits := uint8(0); series != "" && bits <= mostShardBits; bits++ {
+		groups = append(groups, archive.Group{bits, shardOf(series, bits).ending})
+	}
+	return groups
 }

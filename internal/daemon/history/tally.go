@@ -37,6 +37,9 @@ type reading struct {
 	nodes, silent int64
 }
 
+// wellHeard reports whether silent nodes could add no more than 2%. A large site always has some.
+func (r reading) wellHeard() bool { return 50*r.unheard <= r.value }
+
 // figure is a value, and the most that it was allowed to be, or 0.
 type figure struct{ value, bound site.Watts }
 
@@ -115,8 +118,12 @@ type tally struct {
 	// measured is how much of that they cover. In over they were over the limit, and in unproven only silent nodes could have made them so.
 	measured, over, unproven millis
 
-	low, high   site.Watts
-	mean        float64
+	// A node that falls silent has not stopped drawing. So low and mean are of the readings that are
+	// [reading.wellHeard], and wellHeard is their weight. Only if that is 0 are they of the others.
+	low, high site.Watts
+	mean      float64
+	wellHeard millis
+
 	worst       figure
 	worstAt     millis
 	lowestLimit site.Watts
@@ -131,6 +138,9 @@ func (t *tally) add(r reading, whole bool) {
 	one := tally{
 		first: r.at - r.span, last: r.at, measured: r.span, low: r.value, high: r.value, mean: float64(r.value),
 		worst: r.figure(), worstAt: r.at, lowestLimit: r.limit, unheard: r.unheard, silent: r.silent,
+	}
+	if r.wellHeard() {
+		one.wellHeard = max(r.span, 1)
 	}
 	during := stretch{one.first, one.last, r.span, one.worst, r.unheard, r.silent}
 	if one.worst.over() {
@@ -175,6 +185,8 @@ func (t *tally) merge(other *tally) {
 	}
 }
 
+func (t *tally) weight() float64 { return float64(cmp.Or(t.wellHeard, t.measured, 1)) }
+
 func (t *tally) mergeFigures(other *tally) {
 	if t.last == 0 {
 		own := t.stretches
@@ -182,13 +194,18 @@ func (t *tally) mergeFigures(other *tally) {
 		t.stretches = own
 		return
 	}
-	weight := float64(max(other.measured, 1))
-	t.mean += (other.mean - t.mean) * weight / (weight + float64(max(t.measured, 1)))
+	if (t.wellHeard > 0) == (other.wellHeard > 0) {
+		t.low = min(t.low, other.low)
+		t.mean += (other.mean - t.mean) * other.weight() / (other.weight() + t.weight())
+	} else if other.wellHeard > 0 {
+		t.low, t.mean = other.low, other.mean
+	}
+	t.wellHeard += other.wellHeard
 	t.first, t.last = min(t.first, other.first), max(t.last, other.last)
 	t.measured += other.measured
 	t.over += other.over
 	t.unproven += other.unproven
-	t.low, t.high = min(t.low, other.low), max(t.high, other.high)
+	t.high = max(t.high, other.high)
 	t.unheard, t.silent = max(t.unheard, other.unheard), max(t.silent, other.silent)
 	if other.lowestLimit != 0 && (t.lowestLimit == 0 || other.lowestLimit < t.lowestLimit) {
 		t.lowestLimit = other.lowestLimit
