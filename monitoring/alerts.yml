@@ -225,6 +225,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Jobs keep failing on some nodes, which are drained for a time. `splay nodes` names them.
+      - alert: SplayHistoryFailing
+        expr: splay_history_failing > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Controller {{ $labels.instance }} cannot write the history of the draw to its disk.
       - alert: SplayRefusingCalls
         expr: sum by (instance) (rate(splay_api_calls_total{code="resource_exhausted"}[2m])) > 1
         for: 5m

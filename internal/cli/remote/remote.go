@@ -40,7 +40,7 @@ func JobCommands() []*cobra.Command {
 func SiteCommands() []*cobra.Command {
 	return []*cobra.Command{
 		statusCommand(), dashboardCommand(), capCommand(), curtailCommand(), flexCommand(), swingCommand(), grantsCommand(), coherenceCommand(), offsetsCommand(), energyCommand(),
-		eventsCommand(), lockCommand(), stallCommand(), slurmHoldCommand(),
+		eventsCommand(), historyCommand(), reportCommand(), lockCommand(), stallCommand(), slurmHoldCommand(),
 	}
 }
 
