@@ -2,6 +2,7 @@ package remote
 
 import (
 	"context"
+	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/types/known/structpb"
@@ -18,7 +19,12 @@ func dashboardCommand() *cobra.Command {
 certificate and never sees your token, and the page outlives any one controller.`,
 	}
 	port := cmd.Flags().Uint16("port", 0, "`port` to listen on; any free one if 0")
+	at := cmd.Flags().String("at", "", "open the history of the ten minutes around this `time`, or around an age such as 2h")
 	return action(cmd, func(ctx context.Context, s *session) error {
+		middle, err := parseMoment("--at", *at, time.Now())
+		if err != nil {
+			return err
+		}
 		if _, err := s.GetSite(ctx, &pb.GetSiteRequest{}); err != nil {
 			return err
 		}
@@ -27,7 +33,11 @@ certificate and never sees your token, and the page outlives any one controller.
 			return wrong("--port: %w", err)
 		}
 		defer gateway.Close()
-		if err := s.report(&structpb.Struct{Fields: map[string]*structpb.Value{"link": structpb.NewStringValue(gateway.Link)}}, "%s", gateway.Link); err != nil {
+		link := gateway.Link
+		if middle != nil {
+			link = gateway.HistoryLink(middle.AsTime().Add(-5*time.Minute), middle.AsTime().Add(5*time.Minute))
+		}
+		if err := s.report(&structpb.Struct{Fields: map[string]*structpb.Value{"link": structpb.NewStringValue(link)}}, "%s", link); err != nil {
 			return err
 		}
 		<-ctx.Done()

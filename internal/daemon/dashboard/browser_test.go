@@ -23,6 +23,8 @@ type driver interface {
 	// evaluate returns the value of an expression that yields a string.
 	evaluate(ctx context.Context, expression string) (string, error)
 	typeKeys(ctx context.Context, keys string) error
+	// drag presses the mouse at one point of the window, and releases it at another of the same height.
+	drag(ctx context.Context, fromX, toX, y int) error
 	resize(ctx context.Context, width, height int) error
 	// another opens another tab of the same browser.
 	another(ctx context.Context) (driver, error)

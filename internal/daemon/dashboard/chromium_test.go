@@ -6,6 +6,7 @@ import (
 	"os"
 	"testing"
 
+	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/chromedp"
 )
 
@@ -56,6 +57,14 @@ func (c chromium) evaluate(ctx context.Context, expression string) (string, erro
 func (c chromium) typeKeys(ctx context.Context, keys string) error {
 	_, err := run(ctx, c, chromedp.KeyEvent(keys))
 	return err
+}
+
+func (c chromium) drag(ctx context.Context, fromX, toX, y int) error {
+	mouse := func(kind input.DispatchMouseEventType, x int) error {
+		_, err := run(ctx, c, chromedp.MouseEvent(kind, float64(x), float64(y), chromedp.ButtonLeft, chromedp.ClickCount(1)))
+		return err
+	}
+	return cmp.Or(mouse("mousePressed", fromX), mouse("mouseMoved", toX), mouse("mouseReleased", toX))
 }
 
 func (c chromium) resize(ctx context.Context, width, height int) error {

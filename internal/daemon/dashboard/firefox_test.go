@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp/kb"
 	"github.com/coder/websocket"
 	"github.com/coder/websocket/wsjson"
 )
@@ -122,13 +123,23 @@ func (f firefox) evaluate(ctx context.Context, expression string) (string, error
 }
 
 func (f firefox) typeKeys(ctx context.Context, keys string) error {
-	named := map[rune]string{'\t': "\uE004", '\r': "\uE007"} // WebDriver's codes for Tab and Enter
+	named := map[string]string{"\t": "\uE004", enter: "\uE007", kb.ArrowLeft: "\uE012", kb.ArrowRight: "\uE014"} // WebDriver's codes
 	actions := []object{}
 	for _, r := range keys {
-		key := cmp.Or(named[r], string(r))
+		key := cmp.Or(named[string(r)], string(r))
 		actions = append(actions, object{"type": "keyDown", "value": key}, object{"type": "keyUp", "value": key})
 	}
 	return f.call(ctx, "input.performActions", object{"context": f.id, "actions": []object{{"type": "key", "id": "keyboard", "actions": actions}}}, nil)
+}
+
+func (f firefox) drag(ctx context.Context, fromX, toX, y int) error {
+	actions := []object{
+		{"type": "pointerMove", "x": fromX, "y": y},
+		{"type": "pointerDown", "button": 0},
+		{"type": "pointerMove", "x": toX, "y": y},
+		{"type": "pointerUp", "button": 0},
+	}
+	return f.call(ctx, "input.performActions", object{"context": f.id, "actions": []object{{"type": "pointer", "id": "mouse", "actions": actions}}}, nil)
 }
 
 func (f firefox) resize(ctx context.Context, width, height int) error {

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -22,7 +23,9 @@ import (
 
 const (
 	// patience outlasts an election, and the fall back to a stale answer.
-	patience        = 2500 * time.Millisecond
+	patience = 2500 * time.Millisecond
+	// reportPatience is for the grid's report, which may cover a year.
+	reportPatience  = 30 * time.Second
 	maxRequestBytes = 4 << 10
 )
 
@@ -58,13 +61,25 @@ func Open(cluster pb.SplayClient, port int) (*Gateway, error) {
 		pb.SplayGetWiringProcedure:       relay(cluster.GetWiring),
 		pb.SplayListNodesProcedure:       relay(cluster.ListNodes),
 		pb.SplayGetNodeProcedure:         relay(cluster.GetNode),
+
+		pb.SplayGetHistoryProcedure:        relay(cluster.GetHistory),
+		pb.SplayListHistorySeriesProcedure: relay(cluster.ListHistorySeries),
+		pb.SplayListEventsProcedure:        relay(cluster.ListEvents),
+		pb.SplayGetUsageProcedure:          relay(cluster.GetUsage),
 	} {
-		mux.Handle("POST "+procedure, call.behind(key))
+		mux.Handle("POST "+procedure, call.behind(key, patience))
 	}
+	mux.Handle("POST "+pb.SplayGetGridReportProcedure, relay(cluster.GetGridReport).behind(key, reportPatience))
 	// The key is in the fragment, which a browser sends to nobody.
 	g := &Gateway{Link: "http://" + listener.Addr().String() + "/#key=" + key, server: &http.Server{Handler: mux, ReadTimeout: 10 * time.Second}}
 	go func() { _ = g.server.Serve(listener) }()
 	return g, nil
+}
+
+// HistoryLink is Link for the history of a range of time.
+func (g *Gateway) HistoryLink(from, to time.Time) string {
+	page := "#/history?from=" + from.UTC().Format(time.RFC3339) + "&to=" + to.UTC().Format(time.RFC3339)
+	return strings.Replace(g.Link, "#", page+"#", 1)
 }
 
 // Close stops the gateway, which ends its key.
@@ -91,8 +106,6 @@ func relay[Q, R proto.Message](call func(context.Context, Q) (R, error)) relayed
 		if err := protojson.Unmarshal(body, request); err != nil {
 			return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
 		}
-		ctx, cancel := context.WithTimeout(ctx, patience)
-		defer cancel()
 		response, err := call(ctx, request)
 		if err != nil {
 			return nil, err
@@ -102,7 +115,7 @@ func relay[Q, R proto.Message](call func(context.Context, Q) (R, error)) relayed
 }
 
 // behind serves the call to those who have the key.
-func (call relayed) behind(key string) http.HandlerFunc {
+func (call relayed) behind(key string, patience time.Duration) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
 		w.Header().Set("Cache-Control", "no-store")
@@ -115,7 +128,10 @@ func (call relayed) behind(key string) http.HandlerFunc {
 			refuse(w, http.StatusBadRequest, connect.CodeInvalidArgument, err.Error())
 			return
 		}
-		if body, err = call(r.Context(), body); err != nil {
+		ctx, cancel := context.WithTimeout(r.Context(), patience)
+		defer cancel()
+		body, err = call(ctx, body)
+		if err != nil {
 			code, message := pb.Status(err)
 			if failure, ok := errors.AsType[*client.Error](err); ok {
 				code = failure.Code

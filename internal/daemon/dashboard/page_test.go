@@ -287,18 +287,16 @@ func TestThePagesFitAPhone(t *testing.T) {
 	for range 10 {
 		submit(t, operator, "ada", &pb.JobSpec{Name: "llama-70b-finetune-seed-0123", Gpus: 32})
 	}
-	p.do(func(ctx context.Context) error { return p.resize(ctx, 390, 844) })
+	p.onPhone()
 	p.open(openGateway(t, operator).Link)
-	const fits = `document.documentElement.scrollWidth <= 390 &&
-		[...document.querySelectorAll("body *")].every((e) => parseFloat(getComputedStyle(e).fontSize) >= 11)`
 	p.see(".cohort", "jobs")
-	p.await(fits)
+	p.fitsPhone()
 	p.goTo("#/job/1")
 	p.see("#job-tiles", "Period")
-	p.await(fits)
+	p.fitsPhone()
 	p.goTo("#/jobs?state=queued")
 	p.count("#list tbody tr", 10)
-	p.await(fits)
+	p.fitsPhone()
 	p.await(`[...document.querySelectorAll("#list, #list bdi")].every((e) => e.scrollWidth <= e.clientWidth)`)
 	p.await(`document.querySelector("#list tbody tr:nth-child(6)").getBoundingClientRect().bottom < 844`)
 }

@@ -2,7 +2,9 @@
 
 import { token } from "./session.js";
 
-const patienceMs = 4000;
+const usualPatienceMs = 4000;
+/** A feed that has failed tries again after at most this many seconds. */
+const retryAfter = 2;
 
 /** Anything older than this many seconds is marked stale. */
 export const staleAfter = 5;
@@ -21,9 +23,10 @@ export class Failure extends Error {
  * @template {keyof pb.Calls} Name
  * @param {Name} name
  * @param {Partial<pb.Calls[Name][0]>} request
+ * @param {number} [patienceMs]
  * @returns {Promise<pb.Calls[Name][1]>}
  */
-export async function call(name, request) {
+export async function call(name, request, patienceMs = usualPatienceMs) {
   let response;
   let body;
   try {
@@ -73,7 +76,7 @@ export class Feed {
       if (!(error instanceof Failure)) throw error;
       this.failure = error;
     } finally {
-      this.#due = began + this.every;
+      this.#due = began + (this.failure ? Math.min(this.every, retryAfter) : this.every);
     }
     return true;
   }
@@ -81,6 +84,11 @@ export class Feed {
   /** Makes the next call due, unless one is under way. */
   hurry() {
     if (this.#due < Infinity) this.#due = 0;
+  }
+
+  /** The age from which value is stale. A feed that is seldom renewed has longer. */
+  get lasts() {
+    return this.every > retryAfter ? this.every + staleAfter : staleAfter;
   }
 
   /** Seconds since value came. */
@@ -94,6 +102,6 @@ export class Feed {
    */
   staleness(answer) {
     const age = this.age + (answer?.freshness?.age_s ?? answer?.age_s ?? 0);
-    return this.value && (age > staleAfter || this.failure || answer?.freshness?.stale) ? Math.max(1, age) : 0;
+    return this.value && (age > this.lasts || this.failure || answer?.freshness?.stale) ? Math.max(1, age) : 0;
   }
 }

@@ -39,3 +39,8 @@ export const between = (from, to) => (from ? span(((to ? Date.parse(to) : Date.n
 
 /** @type {(job: pb.Job) => string} */
 export const stateOf = (job) => job.state.replace("JOB_STATE_", "").toLowerCase();
+
+const clock = new Intl.DateTimeFormat("en", { dateStyle: "medium", timeStyle: "long", hourCycle: "h23" });
+
+/** A time in the reader's zone, which it names. @type {(time: number) => string} */
+export const moment = (time) => clock.format(time);

@@ -2,7 +2,7 @@
 
 import { call, Failure, Feed } from "./api.js";
 import { html, show } from "./dom.js";
-import { count, energy, percent, seconds, several, stateOf, watts } from "./format.js";
+import { count, energy, moment, percent, seconds, several, stateOf, watts } from "./format.js";
 import { duration, stateTag } from "./jobs.js";
 import { empty, markStale, meter, nodeLink, table, tile, usersText } from "./parts.js";
 import { Plot } from "./plot.js";
@@ -102,7 +102,7 @@ export function jobPage(id) {
     show(
       "events",
       table(events, [
-        ["When", (e) => new Date(e.at ?? 0).toLocaleString()],
+        ["When", (e) => e.at && moment(Date.parse(e.at))],
         ["What", (e) => e.text, "wide"],
       ]),
     );

@@ -1,9 +1,9 @@
 // The list of jobs, a page at a time.
 
 import { call, Feed } from "./api.js";
-import { html, input, show } from "./dom.js";
+import { input, show } from "./dom.js";
 import { between, count, energy, stateOf } from "./format.js";
-import { empty, jobLink, markStale, pager, table, tag, usersText } from "./parts.js";
+import { empty, jobLink, markStale, pager, table, tag, usersText, viewLink } from "./parts.js";
 
 const rows = 50;
 /** How many pages of users are searched for a name in another case. */
@@ -73,7 +73,7 @@ export function jobsPage(query) {
     const user = typedUser();
     show(
       "states",
-      [...views.keys()].map((state) => html("a", { href: listLink({ state, user }), "aria-current": state === view && "page" }, state)),
+      [...views.keys()].map((state) => viewLink(listLink({ state, user }), state === view, state)),
     );
     markStale("list", list.staleness(list.value));
     if (!list.value) return;

@@ -1,8 +1,9 @@
 // Signs in, picks the page from the address, keeps it fed, and says how fresh it is.
 
-import { call, Failure, Feed, staleAfter } from "./api.js";
+import { call, Failure, Feed } from "./api.js";
 import { byId, input, show } from "./dom.js";
 import { span } from "./format.js";
+import { historyPage } from "./history.js";
 import { jobPage } from "./job.js";
 import { jobsPage, listLink, typedUser } from "./jobs.js";
 import { nodePage } from "./node.js";
@@ -11,6 +12,7 @@ import { tag } from "./parts.js";
 import { leavePlace, restorePlace } from "./place.js";
 import { forget, keep, leave, share, token, viaGateway } from "./session.js";
 import { sitePage } from "./site.js";
+import { usagePage } from "./usage.js";
 
 /**
  * @typedef {object} Page
@@ -18,6 +20,7 @@ import { sitePage } from "./site.js";
  * @property {string} [section] the link of the header that it lies under
  * @property {string} title
  * @property {boolean} [hasControls] it is shown without an answer too, so that a request can be put right
+ * @property {boolean} [keepsScroll] it stays where it is scrolled to when only its parameters change
  * @property {Feed<{freshness?: pb.Freshness, demo?: boolean}>} main the feed without which it is empty
  * @property {Feed<unknown>[]} others
  * @property {() => void} draw
@@ -49,6 +52,8 @@ function pageAt(address) {
   if (path === "#/jobs") return jobsPage(new URLSearchParams(query));
   if (path.startsWith("#/node/")) return nodePage(path.slice("#/node/".length));
   if (path === "#/nodes") return nodesPage(new URLSearchParams(query));
+  if (path === "#/history") return historyPage(new URLSearchParams(query));
+  if (path === "#/usage") return usagePage(new URLSearchParams(query));
   if (path === "" || path === "#/") return sitePage();
   const missing = new Failure("not_found", `there is no page at ${path.slice(0, 40)}`);
   return { id: "", title: "No such page", main: new Feed(60, () => Promise.reject(missing)), others: [], draw() {} };
@@ -58,10 +63,11 @@ function route() {
   const key = keyIn(location.hash);
   if (key) {
     keep(key);
-    history.replaceState(null, "", "#/");
+    history.replaceState(null, "", location.hash.replace(/#key=\w+$/, "") || "#/");
   }
-  leavePlace();
+  const last = page;
   page = token() ? pageAt(location.hash) : undefined;
+  leavePlace(page?.keepsScroll === true && page.id === last?.id);
   reader = page && new Feed(10, () => call("WhoAmI", {}));
   if (page) complaint = "";
 
@@ -94,12 +100,12 @@ function poll() {
 }
 
 /** A word and a sentence on how far the page can be believed. @type {(main: Page["main"]) => [Element, string]} */
-function condition({ value, failure, age }) {
+function condition({ value, failure, age, lasts }) {
   if (failure?.code === "not_found" || failure?.code === "invalid_argument")
     return [tag("live", "good"), `Cannot show this: ${failure.message}.`];
   const left = value ? ` What is shown is ${span(age)} old.` : "";
   if (failure && refusals.includes(failure.code)) return [tag("refused", "bad"), `Refused: ${failure.message}.${left} Trying again.`];
-  if (failure || age > staleAfter) {
+  if (failure || age > lasts) {
     return [tag("no connection", "bad"), `No connection: ${failure?.message ?? "no answer yet"}.${left} Trying again.`];
   }
   if (!value?.freshness?.stale) return [value ? tag("live", "good") : tag("connecting"), ""];

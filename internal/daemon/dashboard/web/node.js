@@ -2,12 +2,15 @@
 
 import { call, Failure, Feed } from "./api.js";
 import { html, show } from "./dom.js";
-import { count, several, span, watts } from "./format.js";
+import { showEvents } from "./events.js";
+import { count, moment, several, span, watts } from "./format.js";
 import { nodeState, nodesLink, nodeTag, recentGrant, whyOf } from "./nodes.js";
 import { empty, jobLink, markStale, meter, table, tag, tile, usersText } from "./parts.js";
 import { limitsTable } from "./wiring.js";
 
 /** @import { Child } from "./dom.js" */
+
+const mostEvents = 30;
 
 /** @type {Record<string, string>} */
 const modes = {
@@ -109,7 +112,7 @@ function facts(node) {
     ["Besides GPUs", h && `at most ${watts(h.base_w)}`],
     ["Meter", node.meter !== "METER_STATE_UNSPECIFIED" && node.meter.replace("METER_STATE_", "").toLowerCase()],
     ["Free", has && `${free?.cpus ?? 0} of ${has.cpus} CPUs, ${gibibytes(free?.memory_bytes)} of ${gibibytes(has.memory_bytes)} GiB`],
-    ["Set aside until", node.aside_until && new Date(node.aside_until).toLocaleString()],
+    ["Set aside until", node.aside_until && moment(Date.parse(node.aside_until))],
     ["Address", node.address],
     ["Agent", node.version],
     ["Number", node.id],
@@ -126,8 +129,12 @@ export function nodePage(encoded) {
   const name = new URLSearchParams(`name=${encoded}`).get("name") ?? ""; // unlike decodeURIComponent, this never throws
   const feed = new Feed(1, async () => {
     if (name === "") throw new Failure("invalid_argument", "no node is named");
-    return call("GetNode", { node: name });
+    const answer = await call("GetNode", { node: name });
+    // Events know a node only by its name.
+    if (answer.node && answer.node.name !== name) location.replace(`#/node/${encodeURIComponent(answer.node.name)}`);
+    return answer;
   });
+  const events = new Feed(2, () => call("ListEvents", { node: name, page_size: mostEvents }));
 
   function draw() {
     const answer = feed.value;
@@ -147,7 +154,7 @@ export function nodePage(encoded) {
         title: "GPUs free",
         value: `${node.free_gpus} of ${cards.length}`,
         bar: meter(["draw", 1 - node.free_gpus / cards.length]),
-        note: usersText(node.model),
+        note: node.model && html("span", {}, "of the model ", usersText(node.model)),
         stale,
       }),
       tile({ title: "Jobs", value: count(jobs.length), note: `on ${several(jobs.flatMap((job) => job.gpus).length, "GPU")}`, stale }),
@@ -156,7 +163,8 @@ export function nodePage(encoded) {
     show("node-jobs", jobs.length > 0 ? jobsTable(jobs) : empty("It has no job"));
     show("node-limits", limits.length > 0 && limitsTable(limits), capsAbove(answer, node));
     show("node-facts", facts(node));
+    showEvents("node-events", events, "“splay events --node” lists the earlier ones.", new URLSearchParams({ events: "all" }));
     for (const part of ["node-head", "cards-panel", "node-jobs-panel", "node-limits-panel", "node-facts-panel"]) markStale(part, stale);
   }
-  return { id: "node", section: "#/nodes", title: `Node ${name}`, main: feed, others: [], draw };
+  return { id: "node", section: "#/nodes", title: `Node ${name}`, main: feed, others: [events], draw };
 }

@@ -3,7 +3,7 @@
 import { call, Failure, Feed, staleAfter } from "./api.js";
 import { html, input, show } from "./dom.js";
 import { count, several, span, watts } from "./format.js";
-import { empty, markStale, nodeLink, pager, pending, table, tag, usersText } from "./parts.js";
+import { empty, markStale, nodeLink, pager, pending, table, tag, usersText, viewLink } from "./parts.js";
 
 const rows = 50;
 const states = ["all", "ready", "draining", "down", "revoked"];
@@ -65,7 +65,7 @@ const nodesTable = (nodes) =>
       ["GPUs free", (node) => node.hardware && `${node.free_gpus} of ${node.hardware.gpus}`, "number labelled"],
       ["Jobs", (node) => node.jobs.length, "number labelled"],
       ["Draw", figure((grant) => grant.draw_w), "number labelled"],
-      ["Grant", figure((grant) => grant.watts), "number labelled"],
+      ["Lease", figure((grant) => grant.watts), "number labelled"],
       ["Why", (node) => whyOf(node) || undefined, "wide"],
     ],
     (node) => String(node.id),
@@ -96,12 +96,7 @@ export function nodesPage(query) {
     show(
       "node-states",
       states.map((state) =>
-        html(
-          "a",
-          { href: typedNodesLink(state), "aria-current": state === view && "page" },
-          state,
-          counts && html("small", {}, ` ${count(countOf(counts, state))}`),
-        ),
+        viewLink(typedNodesLink(state), state === view, state, counts && html("small", {}, ` ${count(countOf(counts, state))}`)),
       ),
     );
     markStale("node-list", list.staleness(list.value));

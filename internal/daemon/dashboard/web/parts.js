@@ -1,7 +1,7 @@
 // Pieces that several pages use.
 
 import { byId, html, svg } from "./dom.js";
-import { span } from "./format.js";
+import { moment, span } from "./format.js";
 
 /** @import { Child } from "./dom.js" */
 /** @typedef {"good" | "warn" | "bad" | ""} Tone */
@@ -97,4 +97,20 @@ export const pager = (summary, current, next, link) =>
     summary,
     html("a", { href: link(""), hidden: current === "" }, "First page"),
     next !== "" && html("a", { href: link(next), rel: "next" }, "Next page"),
+  );
+
+/** One of several links that choose a view. @type {(href: string, current: boolean, ...label: Child[]) => Element} */
+export const viewLink = (href, current, ...label) => html("a", { href, "aria-current": current && "page" }, label);
+
+/** Says what a record lacks. @type {(gaps: pb.RecordGap[]) => Element[]} */
+export const gapRemarks = (gaps) =>
+  gaps.map(({ from, to, text }) =>
+    html(
+      "p",
+      { class: "remark warn" },
+      "Incomplete",
+      from && ` from ${moment(Date.parse(from))}`,
+      to && ` until ${moment(Date.parse(to))}`,
+      `: ${text}.`,
+    ),
   );

@@ -7,11 +7,12 @@ let restored = false;
 
 history.scrollRestoration = "manual";
 
-/** Notes the place on the page that is being left. Call it whenever the address has changed. */
-export function leavePlace() {
+/** Notes the place on the page that is being left. Call it whenever the address has changed. @param {boolean} keepScroll on a new page */
+export function leavePlace(keepScroll) {
   if (restored) places.set(current, { scroll: scrollY, link: document.activeElement?.closest("main a")?.getAttribute("href") });
   if (!history.state) history.replaceState(`${performance.timeOrigin} ${performance.now()}`, "");
   current = history.state;
+  if (keepScroll && !places.has(current)) places.set(current, { scroll: scrollY });
   restored = false;
 }
 

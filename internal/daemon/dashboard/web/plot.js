@@ -32,14 +32,17 @@ export class Plot {
     this.marks.push(svg(tag, attributes, content));
   }
 
-  /** Draws an axis from 0 to at least most, and returns its scale. @param {number} most @param {(value: number) => string} label */
-  vertical(most, label) {
+  /**
+   * Draws an axis from least to at least most, and returns its scale.
+   * @param {number} most @param {(value: number) => string} label @param {number} [least]
+   */
+  vertical(most, label, least = 0) {
     const ceiling = Math.max(most, 1);
-    const rough = ceiling / Math.max(2, (this.bottom - this.top) / (2.6 * this.rem));
+    const rough = (ceiling - least) / Math.max(2, (this.bottom - this.top) / (2.6 * this.rem));
     const decade = 10 ** Math.floor(Math.log10(rough));
     const step = decade * ([1, 2, 5].find((n) => n * decade >= rough) ?? 10);
-    const y = linear(0, ceiling, this.bottom, this.top);
-    for (let value = 0; value <= ceiling; value += step) {
+    const y = linear(least, ceiling, this.bottom, this.top);
+    for (let value = step * Math.ceil(least / step); value <= ceiling; value += step) {
       this.rule("grid", y(value));
       this.add("text", { class: "end", x: this.left - this.rem / 2, y: y(value) }, value ? label(value) : "0");
     }
