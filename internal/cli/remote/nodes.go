@@ -19,9 +19,10 @@ func nodesCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "nodes", Aliases: []string{"node"}, Short: "List, revoke or remove nodes"}
 	node := cmd.Flags().String("node", "", "only this node, by name or number")
 	limit := limitFlag(cmd, 1000)
+	listNodes := nodeFilterFlags(cmd)
 	view(cmd, func(ctx context.Context, r reading) (*pb.ListNodesResponse, error) {
 		return pages(*limit, func(size uint32, token string) (*pb.ListNodesResponse, error) {
-			return r.ListNodes(ctx, &pb.ListNodesRequest{Consistency: r.consistency, Node: *node, PageSize: size, PageToken: token, Probe: true})
+			return listNodes(ctx, r.Client, &pb.ListNodesRequest{Consistency: r.consistency, Node: *node, PageSize: size, PageToken: token, Probe: true})
 		})
 	}, func(out io.Writer, list *pb.ListNodesResponse) {
 		t := newTable(out, "ID", "NAME", "FEEDER", "STATE", "MODE", "GPUS", "FREE", "JOBS", "FLOOR", "METER", "VERSION", "MODEL", "CPUS", "MEMORY", "CONTAINMENT", "REASON")
