@@ -34,10 +34,10 @@ func startWithPast(t *testing.T) *client.Client {
 			continue
 		}
 		at, load := site.Time(past.Add(since).UnixNano()), history.Load{Scope: curtail.OnFeeder(0), Draw: 40_000, Nodes: 4}
-		switch since {
-		case 15 * time.Minute:
+		switch since.Minutes() {
+		case 15:
 			load.Draw = 70_000
-		case 45 * time.Minute:
+		case 45:
 			load.Draw = 10_000
 		}
 		recorder.Lead(at, nil)

@@ -191,6 +191,7 @@ export function sitePage() {
     const stateAge = site.staleness(s);
     const heardAge = site.staleness(s.telemetry ?? s);
     const coherenceAge = coherence.staleness(coherence.value);
+    const troubled = [down.panel(), draining.panel()].filter(Boolean);
     show(
       "attention",
       holds(s, stateAge),
@@ -198,8 +199,7 @@ export function sitePage() {
       unready(s, heardAge),
       foreignWork(s, stateAge),
       badCards(s, badNodes.value, stateAge),
-      down.panel(),
-      draining.panel(),
+      troubled.length > 0 && html("div", { class: "abreast" }, troubled),
     );
     show(
       "tiles",
