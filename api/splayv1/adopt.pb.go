@@ -422,7 +422,9 @@ type GetRoomResponse struct {
 	// service at their peak. It is negative after a deep cut.
 	SpareW float64 `protobuf:"fixed64,6,opt,name=spare_w,json=spareW,proto3" json:"spare_w,omitempty"`
 	// The same for each feeder that has a cap.
-	FeederSpareW  map[uint32]float64 `protobuf:"bytes,7,rep,name=feeder_spare_w,json=feederSpareW,proto3" json:"feeder_spare_w,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	FeederSpareW map[uint32]float64 `protobuf:"bytes,7,rep,name=feeder_spare_w,json=feederSpareW,proto3" json:"feeder_spare_w,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// The same for each part of each named limit. A part is the nodes that share its watts, and is known by its place in this list.
+	LimitSpareW   []float64 `protobuf:"fixed64,8,rep,packed,name=limit_spare_w,json=limitSpareW,proto3" json:"limit_spare_w,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -506,6 +508,13 @@ func (x *GetRoomResponse) GetFeederSpareW() map[uint32]float64 {
 	return nil
 }
 
+func (x *GetRoomResponse) GetLimitSpareW() []float64 {
+	if x != nil {
+		return x.LimitSpareW
+	}
+	return nil
+}
+
 // NodeRoom is the use of one of another scheduler's nodes.
 type NodeRoom struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -519,7 +528,9 @@ type NodeRoom struct {
 	Feeder uint32            `protobuf:"varint,6,opt,name=feeder,proto3" json:"feeder,omitempty"`
 	Gpus   uint32            `protobuf:"varint,7,opt,name=gpus,proto3" json:"gpus,omitempty"`
 	// How many of the spare watts each of its accelerators takes once it is in use.
-	LeastW        float64 `protobuf:"fixed64,8,opt,name=least_w,json=leastW,proto3" json:"least_w,omitempty"`
+	LeastW float64 `protobuf:"fixed64,8,opt,name=least_w,json=leastW,proto3" json:"least_w,omitempty"`
+	// The parts of named limits that it is in, as places in limit_spare_w.
+	LimitParts    []uint32 `protobuf:"varint,9,rep,packed,name=limit_parts,json=limitParts,proto3" json:"limit_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -601,6 +612,13 @@ func (x *NodeRoom) GetLeastW() float64 {
 		return x.LeastW
 	}
 	return 0
+}
+
+func (x *NodeRoom) GetLimitParts() []uint32 {
+	if x != nil {
+		return x.LimitParts
+	}
+	return nil
 }
 
 // ReserveRequest is all that another scheduler has to say, and replaces its last. It repeats the call until its claims
@@ -949,7 +967,10 @@ type Judgement struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Verdict Verdict                `protobuf:"varint,1,opt,name=verdict,proto3,enum=splay.v1.Verdict" json:"verdict,omitempty"`
 	// The feeder whose cap is in the way, if it is not the site's.
-	Feeder        *uint32 `protobuf:"varint,2,opt,name=feeder,proto3,oneof" json:"feeder,omitempty"`
+	Feeder *uint32 `protobuf:"varint,2,opt,name=feeder,proto3,oneof" json:"feeder,omitempty"`
+	// The named limit that is in the way instead, and its part as in GetRoomResponse.
+	Limit         string `protobuf:"bytes,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	LimitPart     uint32 `protobuf:"varint,4,opt,name=limit_part,json=limitPart,proto3" json:"limit_part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -994,6 +1015,20 @@ func (x *Judgement) GetVerdict() Verdict {
 func (x *Judgement) GetFeeder() uint32 {
 	if x != nil && x.Feeder != nil {
 		return *x.Feeder
+	}
+	return 0
+}
+
+func (x *Judgement) GetLimit() string {
+	if x != nil {
+		return x.Limit
+	}
+	return ""
+}
+
+func (x *Judgement) GetLimitPart() uint32 {
+	if x != nil {
+		return x.LimitPart
 	}
 	return 0
 }
@@ -1085,7 +1120,7 @@ const file_splay_v1_adopt_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04gang\x18\x02 \x01(\tR\x04gang\"&\n" +
 	"\x0eGetRoomRequest\x12\x14\n" +
-	"\x05nodes\x18\x01 \x01(\bR\x05nodes\"\xf3\x02\n" +
+	"\x05nodes\x18\x01 \x01(\bR\x05nodes\"\x97\x03\n" +
 	"\x0fGetRoomResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12\x12\n" +
 	"\x04gpus\x18\x02 \x01(\rR\x04gpus\x12%\n" +
@@ -1093,10 +1128,11 @@ const file_splay_v1_adopt_proto_rawDesc = "" +
 	"\tused_gpus\x18\x04 \x01(\rR\busedGpus\x12(\n" +
 	"\x05nodes\x18\x05 \x03(\v2\x12.splay.v1.NodeRoomR\x05nodes\x12\x17\n" +
 	"\aspare_w\x18\x06 \x01(\x01R\x06spareW\x12Q\n" +
-	"\x0efeeder_spare_w\x18\a \x03(\v2+.splay.v1.GetRoomResponse.FeederSpareWEntryR\ffeederSpareW\x1a?\n" +
+	"\x0efeeder_spare_w\x18\a \x03(\v2+.splay.v1.GetRoomResponse.FeederSpareWEntryR\ffeederSpareW\x12\"\n" +
+	"\rlimit_spare_w\x18\b \x03(\x01R\vlimitSpareW\x1a?\n" +
 	"\x11FeederSpareWEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x88\x02\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xa9\x02\n" +
 	"\bNodeRoom\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06shadow\x18\x02 \x01(\bR\x06shadow\x12\x16\n" +
@@ -1104,7 +1140,9 @@ const file_splay_v1_adopt_proto_rawDesc = "" +
 	"\x05gangs\x18\x05 \x03(\v2\x1d.splay.v1.NodeRoom.GangsEntryR\x05gangs\x12\x16\n" +
 	"\x06feeder\x18\x06 \x01(\rR\x06feeder\x12\x12\n" +
 	"\x04gpus\x18\a \x01(\rR\x04gpus\x12\x17\n" +
-	"\aleast_w\x18\b \x01(\x01R\x06leastW\x1a8\n" +
+	"\aleast_w\x18\b \x01(\x01R\x06leastW\x12\x1f\n" +
+	"\vlimit_parts\x18\t \x03(\rR\n" +
+	"limitParts\x1a8\n" +
 	"\n" +
 	"GangsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -1144,10 +1182,13 @@ const file_splay_v1_adopt_proto_rawDesc = "" +
 	"unadmitted\x1aV\n" +
 	"\x11ReservationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12+\n" +
-	"\x05value\x18\x02 \x01(\v2\x15.splay.v1.ReservationR\x05value:\x028\x01\"`\n" +
+	"\x05value\x18\x02 \x01(\v2\x15.splay.v1.ReservationR\x05value:\x028\x01\"\x95\x01\n" +
 	"\tJudgement\x12+\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x11.splay.v1.VerdictR\averdict\x12\x1b\n" +
-	"\x06feeder\x18\x02 \x01(\rH\x00R\x06feeder\x88\x01\x01B\t\n" +
+	"\x06feeder\x18\x02 \x01(\rH\x00R\x06feeder\x88\x01\x01\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\tR\x05limit\x12\x1d\n" +
+	"\n" +
+	"limit_part\x18\x04 \x01(\rR\tlimitPartB\t\n" +
 	"\a_feeder\"h\n" +
 	"\vReservation\x12\x12\n" +
 	"\x04gpus\x18\x01 \x01(\rR\x04gpus\x12!\n" +

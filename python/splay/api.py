@@ -272,6 +272,7 @@ GetRoomResponse = TypedDict("GetRoomResponse", {
     "nodes": "List[NodeRoom]",
     "spare_w": "float",
     "feeder_spare_w": "Dict[int, float]",
+    "limit_spare_w": "List[float]",
 }, total=False)
 ListNodesRequest = TypedDict("ListNodesRequest", {
     "consistency": "str",
@@ -932,6 +933,8 @@ Claim = TypedDict("Claim", {
 Judgement = TypedDict("Judgement", {
     "verdict": "str",
     "feeder": "int",
+    "limit": "str",
+    "limit_part": "int",
 }, total=False)
 Reservation = TypedDict("Reservation", {
     "gpus": "int",
@@ -946,6 +949,7 @@ NodeRoom = TypedDict("NodeRoom", {
     "feeder": "int",
     "gpus": "int",
     "least_w": "float",
+    "limit_parts": "List[int]",
 }, total=False)
 Node = TypedDict("Node", {
     "id": "int",

@@ -33,6 +33,8 @@ type Admitter struct {
 	placed, ends *btree.BTreeG[timed]
 	victims      *btree.BTreeG[victim]
 	turnover     turnover
+	unreplaced   unreplaced
+	squares      int // the sum of the placed jobs' squared sizes
 	// running is how widely the running jobs are spread.
 	running state.Spread
 	covered uint64        // the lease book's, as last seen
@@ -56,6 +58,7 @@ type Admitter struct {
 	awake    bool
 	changed  bool // some job or node has, since jobs to preempt or backfill were last looked for
 
+	unheard  unheard
 	misfits  misfits
 	suspects suspects
 	losses   map[site.JobID][]loss // of the jobs that have not finished
@@ -105,6 +108,7 @@ func (a *Admitter) Follow(changes state.Changes) {
 	}
 	if changes.Wiring {
 		a.pool.rewire(a.state)
+		a.unheard = unheard{}
 	}
 	lostQuickly := map[site.JobID]bool{} // however late that is heard, which is no success of their nodes'
 	for _, lost := range changes.Losses {
@@ -157,6 +161,9 @@ func (a *Admitter) Follow(changes state.Changes) {
 
 func (a *Admitter) followNode(node *state.Node) {
 	a.pool.update(a.state, node)
+	if !a.Alive(node.ID) {
+		a.unheard = unheard{}
+	}
 	a.suspects.followNode(node)
 	if node.Drained && !node.Removed && node.Usable() != 0 {
 		a.drained.Insert(node.ID)
@@ -175,6 +182,8 @@ func (a *Admitter) followJob(job *state.Job, sign int, at site.Time) {
 		a.followQueued(e, job, sign)
 	case job.State.Placed():
 		a.account(e, job.Placement, sign, at)
+		a.unreplaced.add(at, -sign*e.size)
+		a.squares += sign * e.size * e.size
 		mark(a.placed, timed{job.Started, job.ID}, sign)
 		if end, sure := latestEnd(job); sure {
 			mark(a.ends, end, sign)
@@ -241,6 +250,7 @@ func (a *Admitter) TakeOver() {
 		}
 	}
 	a.front, a.steps, a.never, a.gate = front{}, nil, nil, nil
+	a.unheard = unheard{}
 	clear(a.waits)
 	clear(a.behind)
 	a.misfits.forget()
@@ -257,7 +267,7 @@ func (a *Admitter) Defer(now site.Time) { a.front.looked = now.Add(lookAgain - l
 func (a *Admitter) SetAlive(id site.NodeID, alive bool) {
 	if a.state.Node(id) != nil {
 		a.pool.edit(id, func(n *node) { n.alive = alive })
-		a.awake, a.changed, a.never = true, true, nil
+		a.awake, a.changed, a.never, a.unheard = true, true, nil, unheard{}
 	}
 }
 
@@ -294,7 +304,7 @@ func Fill(s *state.State, at site.Time) error {
 	for _, node := range slices.Backward(slices.Collect(s.Nodes(0))) {
 		a.SetAlive(node.ID, true)
 	}
-	a.pool.setHeadroom(s)
+	a.pool.setHeadroom(s, nil)
 	jobs := slices.Collect(s.Jobs(state.Queued))
 	slices.SortStableFunc(jobs, func(a, b *state.Job) int { return cmp.Compare(b.Accelerators, a.Accelerators) })
 	for _, job := range jobs {

@@ -166,14 +166,15 @@ func (r *round) keepFree(w want) (undo func()) {
 // not known which of the feeders that it could use will be asked for them, so all are.
 func (r *round) setAside(w want, pieces []state.Piece, part func(need, left site.Watts) site.Watts) (undo func()) {
 	taken := map[*site.Watts]site.Watts{}
-	if r.state.CapsBind() {
+	if w.protected || r.state.CapsBind() || r.state.Total().Protected > 0 {
 		for _, g := range w.groups() {
-			for _, left := range []*site.Watts{&r.pool.headroom, &r.pool.feeders[g.feeder].headroom} {
-				taken[left] = max(taken[left], part(site.Watts(w.size)*g.each, *left))
+			for _, limit := range [...]state.Cap{state.WholeSite, state.Cap(g.feeder)} {
+				left := r.pool.headroomUnder(limit)
+				taken[left] = max(taken[left], part(site.Watts(w.size)*g.need(w.protected)+r.unborrowable(w, limit), *left))
 			}
 		}
 	}
-	for left, need := range r.pool.limitsNeeded(w.size, pieces) {
+	for left, need := range r.pool.limitsNeeded(w, pieces) {
 		taken[left] = part(need, *left)
 	}
 	for left, watts := range taken {

@@ -30,7 +30,9 @@ func (r *round) vacate(sign int, jobs ...*state.Job) {
 			if r.Alive(piece.Node) && (job.Tasks == len(job.Placement) || r.holds(piece.Node, job)) {
 				r.pool.take(piece, -sign)
 				node := r.state.Node(piece.Node)
-				if saved := r.state.Saved(node, piece.Slots&^node.Unsound()); saved > 0 { // a measured job frees only what it needs
+				saved := r.state.Saved(node, piece.Slots&^node.Unsound())
+				r.vacateClaimable(sign, job, piece, saved)
+				if saved > 0 { // a measured job frees only what it needs
 					r.pool.spend(piece.Node, site.Watts(sign)*saved, unchanged)
 				}
 				r.protect(want{protected: job.Protected}, []state.Piece{piece}, site.Watts(-sign))

@@ -55,8 +55,12 @@ type turnover struct {
 	updated     site.Time
 }
 
+func remembered(age time.Duration) float64 {
+	return math.Exp(-age.Abs().Seconds() / turnoverSpan.Seconds())
+}
+
 func (t turnover) at(now site.Time) turnover {
-	left := math.Exp(-now.Sub(t.updated).Abs().Seconds() / turnoverSpan.Seconds())
+	left := remembered(now.Sub(t.updated))
 	return turnover{left * t.freed, left * t.held, now}
 }
 

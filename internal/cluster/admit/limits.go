@@ -23,6 +23,10 @@ type limit struct {
 type limits struct {
 	state *state.State
 	read  map[int]*limit
+	// silent is what is withheld for silent nodes, under any cap.
+	silent state.Load
+	// protecting says that this round has counted a protected job, which can fill a limit that the least level never could.
+	protecting bool
 }
 
 // above yields those above a node.
@@ -37,7 +41,7 @@ func (l *limits) above(id site.NodeID) func(func(*limit) bool) {
 			}
 			if l.read[pool] == nil {
 				room := l.state.PoolRoom(pool)
-				l.read[pool] = &limit{room.AboveFloors - room.Least, room.AboveFloors, room.Peaks}
+				l.read[pool] = &limit{room.AboveFloors - room.Least - l.silent[state.PoolCap(pool)], room.AboveFloors, room.Peaks}
 			}
 			if !yield(l.read[pool]) {
 				return
@@ -47,7 +51,7 @@ func (l *limits) above(id site.NodeID) func(func(*limit) bool) {
 }
 
 // bind reports whether some limit may be too low for all its accelerators to compute at the least level.
-func (l *limits) bind() bool { return l.state != nil && l.state.LimitsBind() }
+func (l *limits) bind() bool { return l.protecting || l.state != nil && l.state.LimitsBind() }
 
 // headroom returns the least above a node.
 func (l *limits) headroom(id site.NodeID) site.Watts {
@@ -121,8 +125,8 @@ func emptiestFirst(o option) (nodes []site.NodeID) {
 }
 
 // limitsCouldPower is [Admitter.couldPower] for the named limits.
-func (a *Admitter) limitsCouldPower(size int, o option, without []site.NodeID) bool {
-	return a.state.LimitsCouldPower(size, o.Layout, func(record *state.Node) int {
+func (a *Admitter) limitsCouldPower(d state.Demand, o option, without []site.NodeID) bool {
+	return a.state.LimitsCouldPower(d, o.Layout, func(record *state.Node) int {
 		if !a.pool.known(record.ID) {
 			return 0
 		}
@@ -138,13 +142,13 @@ func (a *Admitter) limitsCouldPower(size int, o option, without []site.NodeID) b
 }
 
 // limitsNeeded returns what the kept pieces of a job would need of each limit above them.
-func (p *pool) limitsNeeded(size int, pieces []state.Piece) map[*site.Watts]site.Watts {
+func (p *pool) limitsNeeded(w want, pieces []state.Piece) map[*site.Watts]site.Watts {
 	needs := map[*site.Watts]site.Watts{}
 	for i := 0; p.limits.bind() && i < len(pieces); i++ {
 		g := p.nodes[pieces[i].Node].group
-		watts := site.Watts(min(pieces[i].Slots.Count(), g.size)) * g.each
+		watts := site.Watts(min(pieces[i].Slots.Count(), g.size)) * g.need(w.protected)
 		for above := range p.limits.above(pieces[i].Node) {
-			needs[&above.headroom] = min(needs[&above.headroom]+watts, site.Watts(size)*g.each)
+			needs[&above.headroom] = min(needs[&above.headroom]+watts, site.Watts(w.size)*g.need(w.protected))
 		}
 	}
 	return needs

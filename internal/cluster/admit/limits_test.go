@@ -81,3 +81,17 @@ func TestAGangPrefersTheRackWithWattsToSpare(t *testing.T) {
 		t.Errorf("the gang is on %v", placed)
 	}
 }
+
+func TestASilentNodeCountsAtItsPeakInACrowdedRack(t *testing.T) {
+	r := newRig(t, 4, 8, 1)
+	r.wireRacks(12*400, 16*400)
+	r.SetAlive(2, false)
+	r.SetAlive(4, false)
+	first, second := r.submit("u", 0, 8, 0), r.submit("u", 0, 8, 0)
+	r.await(first, step, nil)
+	if r.started(second) || !strings.Contains(r.why(second), "silent nodes such as n1") {
+		t.Fatalf("the second job has started, or its reason is %q", r.why(second))
+	}
+	r.apply(state.Command{Down: &state.Down{Node: 2}})
+	r.await(second, step, nil)
+}

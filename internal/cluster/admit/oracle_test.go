@@ -230,7 +230,7 @@ func (c *trial) offer(spec *state.Spec, length time.Duration) *state.Job {
 
 // checkSearch compares the place that a queued job would get now with the oracle's.
 func (c *trial) checkSearch(job *state.Job) (found bool) {
-	c.pool.setHeadroom(c.state)
+	c.pool.setHeadroom(c.state, nil)
 	r, o := round{Admitter: c.Admitter, now: c.now}, oracleOf(c.state, false)
 	w := r.wantOf(c.entry(job))
 	if w.loose != nil {

@@ -47,7 +47,7 @@ func (a *Admitter) couldRun(d state.Demand, options []option, without []site.Nod
 
 // unpark queues again the parked jobs that have become possible.
 func (r *round) unpark() {
-	empty := r.state.WhenEmpty(nil)
+	empty := r.whenEmpty(nil)
 	now := outlook{r.pool.edition, append(empty.Feeders, empty.Site)}
 	if now.edition == r.outlook.edition && slices.Equal(now.watts, r.outlook.watts) {
 		return

@@ -197,7 +197,7 @@ func (p *pool) home(size int, o option, limit int) (best *group) {
 	for _, g := range o.groups {
 		f := &p.feeders[g.feeder]
 		n := p.nodesFor(&g.stock, size, o.Layout)
-		if site.Watts(size)*g.each > f.headroom || n > limit {
+		if site.Watts(size)*g.need(p.atPeak) > f.headroom || n > limit {
 			continue
 		}
 		room, load := g.tightest(o.Each), f.load(size)
@@ -285,8 +285,8 @@ func (p *pool) affordable(id site.NodeID, count int) int {
 	switch headroom := min(p.feeders[g.feeder].headroom, p.limits.headroom(id)); {
 	case headroom < 0:
 		return -1
-	case site.Watts(count)*g.each > headroom:
-		return int(headroom / g.each)
+	case site.Watts(count)*g.need(p.atPeak) > headroom:
+		return int(headroom / g.need(p.atPeak))
 	}
 	return count
 }

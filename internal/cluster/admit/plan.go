@@ -80,6 +80,8 @@ type round struct {
 	refused bool
 	// closure is that of the last placement.
 	closure closure
+	// claimable is the state's, once it is needed, and vacated is what [round.vacate] has added to it.
+	claimable, vacated state.Load
 }
 
 // Plan returns the next jobs to start or to preempt. It does not assume that they
@@ -89,7 +91,7 @@ func (a *Admitter) Plan(now site.Time, ramp Ramp) Plan {
 		return Plan{}
 	}
 	a.awake = false
-	a.pool.setHeadroom(a.state)
+	a.pool.setHeadroom(a.state, a.KeptForSilent())
 	if now.Sub(a.ranked).Abs() >= rankEvery {
 		a.ranked = now
 		a.queue.renew(now)

@@ -22,6 +22,8 @@ type pool struct {
 	headroom site.Watts
 	// lends says that the idle nodes' gaps count.
 	lends bool
+	// atPeak says that the job in hand is protected.
+	atPeak bool
 	// edition rises whenever the usable nodes change in any way but what is free on them.
 	edition uint64
 	survey  survey
@@ -75,6 +77,14 @@ type group struct {
 	roster roster
 	// search is the latest of the pool's searches that could use the group.
 	search uint64
+}
+
+// need returns what each accelerator of a job needs above its floor.
+func (g *group) need(protected bool) site.Watts {
+	if protected {
+		return g.peak
+	}
+	return g.each
 }
 
 type feeder struct {
@@ -173,16 +183,24 @@ func (p *pool) index(id site.NodeID, sign int) {
 // known reports whether the pool has ever seen a node.
 func (p *pool) known(id site.NodeID) bool { return int(id) < len(p.nodes) && p.nodes[id].group != nil }
 
-// setHeadroom reads the watts that are left. A silent node lends no gap, which the state cannot know.
-func (p *pool) setHeadroom(s *state.State) {
-	p.headroom, p.lends = s.Spare()-s.LentUnder(state.WholeSite), s.LendsGaps()
-	p.limits = limits{state: s}
+// setHeadroom reads the watts that are left, beside those for silent nodes. Such a node lends no gap either, which the state cannot know.
+func (p *pool) setHeadroom(s *state.State, silent state.Load) {
+	p.headroom, p.lends = s.Spare()-s.LentUnder(state.WholeSite)-silent[state.WholeSite], s.LendsGaps()
+	p.limits = limits{state: s, silent: silent}
 	for i := range p.feeders {
 		f, id := &p.feeders[i], site.FeederID(i)
-		f.headroom, f.least = s.FeederSpare(id)-s.LentUnder(id), s.Feeders()[id].Least
+		f.headroom, f.least = s.FeederSpare(id)-s.LentUnder(id)-silent[state.Cap(id)], s.Feeders()[id].Least
 		f.aboveFloors = f.headroom + f.least
 		p.countGaps(f, +1)
 	}
+}
+
+// headroomUnder returns the site's or a feeder's.
+func (p *pool) headroomUnder(limit state.Cap) *site.Watts {
+	if limit == state.WholeSite {
+		return &p.headroom
+	}
+	return &p.feeders[limit].headroom
 }
 
 // countGaps enters a feeder's idle gaps in the headroom, as [state.State.LentUnder] does, or with sign -1 takes them out.
@@ -208,8 +226,9 @@ func (p *pool) spend(id site.NodeID, watts site.Watts, change func(*node)) {
 func (p *pool) take(piece state.Piece, sign int) {
 	n := &p.nodes[piece.Node]
 	sound := piece.Slots &^ n.out // the others keep their watts, with a job or without
-	p.limits.take(piece.Node, site.Watts(sign*sound.Count())*n.group.each, site.Watts(sign*sound.Count())*n.group.peak)
-	p.spend(piece.Node, site.Watts(sign*sound.Count())*n.group.each, func(n *node) {
+	need := site.Watts(sign*sound.Count()) * n.group.need(p.atPeak)
+	p.limits.take(piece.Node, need, site.Watts(sign*sound.Count())*n.group.peak)
+	p.spend(piece.Node, need, func(n *node) {
 		n.free ^= sound
 		n.tasks += sign
 	})

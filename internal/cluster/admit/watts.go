@@ -8,14 +8,14 @@ import (
 )
 
 // lot returns a number of the group's nodes that each offer size accelerators.
-func (g *group) lot(size, nodes int) state.Lot {
-	return state.Lot{Feeder: g.feeder, Model: g.model, Size: size, Each: g.each, Nodes: nodes}
+func (g *group) lot(size, nodes int, protected bool) state.Lot {
+	return state.Lot{Feeder: g.feeder, Model: g.model, Size: size, Each: g.need(protected), Nodes: nodes}
 }
 
 // couldPower reports whether the caps would power a job on the nodes that are up, without some of them, if every other job ended.
 func (a *Admitter) couldPower(d state.Demand, options []option, without []site.NodeID) bool {
 	size := d.Accelerators
-	if size == 0 || !a.state.CapsBind() {
+	if size == 0 || !d.Protected && !a.state.CapsBind() {
 		return true
 	}
 	lost := map[*group]int{}
@@ -27,10 +27,10 @@ func (a *Admitter) couldPower(d state.Demand, options []option, without []site.N
 	return slices.ContainsFunc(options, func(o option) bool {
 		lots := make([]state.Lot, len(o.groups))
 		for i, g := range o.groups {
-			lots[i] = g.lot(g.size, g.usable-lost[g])
+			lots[i] = g.lot(g.size, g.usable-lost[g], d.Protected)
 		}
 		slices.SortFunc(lots, state.Cheaper)
-		return a.state.WhenEmpty(lots).Pack(size, o.Layout) != nil && a.limitsCouldPower(size, o, without)
+		return a.whenEmpty(lots).Pack(size, o.Layout) != nil && a.limitsCouldPower(d, o, without)
 	})
 }
 
@@ -44,7 +44,7 @@ func (p *pool) cheapest(size int, o option) (pieces []state.Piece) {
 	for _, g := range o.groups {
 		for free := max(o.Each, 1); free <= g.size; free++ {
 			if g.nodes[free] > 0 {
-				supply.Lots = append(supply.Lots, g.lot(free, g.nodes[free]))
+				supply.Lots = append(supply.Lots, g.lot(free, g.nodes[free], p.atPeak))
 			}
 		}
 	}
@@ -56,7 +56,7 @@ func (p *pool) cheapest(size int, o option) (pieces []state.Piece) {
 		lot.Nodes = 0
 		if _, listed := nodes[lot]; !listed {
 			for _, g := range o.groups {
-				if g.lot(lot.Size, 0) == lot {
+				if g.lot(lot.Size, 0, p.atPeak) == lot {
 					nodes[lot] = append(nodes[lot], g.byFree[lot.Size]...)
 				}
 			}

@@ -86,7 +86,7 @@ func (l *leader) drawShown(now site.Time, job *state.Job, report *wire.Report) s
 func (l *leader) giveWay() {
 	short := state.Load{state.WholeSite: -l.state.Spare()}
 	for id := range l.state.Feeders() {
-		short[site.FeederID(id)] = -l.state.FeederSpare(site.FeederID(id))
+		short[state.Cap(id)] = -l.state.FeederSpare(site.FeederID(id))
 	}
 	lacking := false
 	for limit := range short {

@@ -82,7 +82,7 @@ func (l *leader) reserve() bool {
 			l.unexpect(now, gang)
 		}
 	}
-	world := reserve.World{Alive: l.admitter.Alive, Ramp: l.expect}
+	world := reserve.World{Alive: l.admitter.Alive, Silent: l.admitter.KeptForSilent(), Ramp: l.expect}
 	world.Front, world.FrontWatts, world.FrontPaced = l.admitter.AwaitsPower()
 	plan := l.reserver.Plan(now, l.state, world)
 	if plan == nil {
@@ -143,7 +143,7 @@ func (l *leader) yielding() func(*state.Job, []state.Piece) bool {
 		for _, piece := range placement {
 			with = append(with, l.state.ShareOn(l.state.Node(piece.Node), piece.Slots.Count()))
 		}
-		if l.reserver.Yields(l.state, job, state.LoadOf(with)) {
+		if l.reserver.Yields(l.state, job, l.state.LoadOf(with)) {
 			l.yielded = job.ID
 			return true
 		}

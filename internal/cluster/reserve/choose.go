@@ -18,6 +18,8 @@ type choice struct {
 	like *state.Node
 	// later says that the way is not open now, for lack of watts or of free accelerators.
 	later bool
+	// crowded, unless it is 0, is one of the named limits that leave too few accelerators for a gang whose nodes are not chosen.
+	crowded state.Cap
 }
 
 // governed returns how many of the choice's accelerators are not in the shadow.
@@ -43,7 +45,7 @@ func placed(s *state.State, claim *Claim) (shares []state.Share) {
 		shares = append(shares, share)
 	}
 	slices.SortFunc(shares, func(a, b state.Share) int {
-		return cmp.Or(cmp.Compare(a.Feeder, b.Feeder), cmp.Compare(a.Each, b.Each), cmp.Compare(rank(a.Shadow), rank(b.Shadow)))
+		return cmp.Or(cmp.Compare(a.Feeder, b.Feeder), cmp.Compare(a.Each, b.Each), cmp.Compare(rank(a.Shadow), rank(b.Shadow)), cmp.Compare(a.Node, b.Node))
 	})
 	return shares
 }
@@ -72,17 +74,21 @@ func (r *round) choose(claim *Claim) (_ choice, possible bool) {
 	case held != nil && claim.Accelerators <= state.CountOf(held.Shares):
 		return r.exactly(claim, firstOf(held.Shares, claim.Accelerators)), true
 	}
-	return r.choosePool(claim)
+	c, possible := r.choosePool(claim)
+	if !possible || len(c.load) == 0 || !r.state.LimitsBind() {
+		return c, possible
+	}
+	return r.beneathLimits(claim, c)
 }
 
-func fits(c choice, room func(site.FeederID) site.Watts) bool {
+func fits(c choice, room func(state.Cap) site.Watts) bool {
 	_, short := shortOf(c.load, room)
 	return !short
 }
 
 // exactly returns the choice of these shares. What the gang has already, admitted or reserved, adds no load.
 func (r *round) exactly(claim *Claim, shares []state.Share) choice {
-	return choice{shares: shares, load: less(state.LoadOf(r.state.Pending(claim.Gang, shares)), r.state.Reserved(claim.Gang))}
+	return choice{shares: shares, load: less(r.state.LoadOf(r.state.Pending(claim.Gang, shares)), r.state.Reserved(claim.Gang))}
 }
 
 // firstOf returns the first count accelerators of some shares.

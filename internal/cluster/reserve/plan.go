@@ -15,6 +15,8 @@ import (
 type World struct {
 	// Alive reports whether a node is heard from.
 	Alive func(site.NodeID) bool
+	// Silent is what is kept for the nodes that are not, beyond what their tasks need.
+	Silent state.Load
 	// Ramp reports whether a gang of so many accelerators like this node's may start now, and if so counts it as started.
 	Ramp func(gang string, accelerators int, like *state.Node) bool
 	// Front is the job at the front of splay's own queue if it waits for watts, or for the ramp if FrontPaced is set.
@@ -54,6 +56,7 @@ type round struct {
 	spent, kept state.Load
 	paced       bool
 	pools       []pool // nil until a claim needs them
+	limits      limits
 }
 
 // Plan returns the next decisions, or nil if there are none. Apply it, or give it up, before planning again.
@@ -135,7 +138,7 @@ func (r *round) admitWaiting() {
 	slices.SortStableFunc(waiters, func(a, b waiter) int { return cmp.Compare(b.priority, a.priority) })
 	for _, w := range waiters {
 		need, reserved := r.state.Lacking(w.Tasks), r.state.Reserved(w.Gang)
-		room := func(limit site.FeederID) site.Watts {
+		room := func(limit state.Cap) site.Watts {
 			return r.state.RoomFor(limit, reserved[limit], need[limit]) - r.spent[limit] - r.kept[limit]
 		}
 		if _, short := shortOf(need, room); !short {
@@ -148,7 +151,7 @@ func (r *round) admitWaiting() {
 		if r.outgrown(w.Tasks) { // its scheduler has replaced what it had on silent nodes
 			r.disownSilent(w.Gang)
 		}
-		whole := state.LoadOf(r.state.Admitted(w.Gang))
+		whole := r.state.LoadOf(r.state.Admitted(w.Gang))
 		add(whole, need)
 		if _, never := shortOf(whole, r.whenEmpty); !never {
 			r.keep(keep{place: running, load: less(need, reserved)})
@@ -215,7 +218,12 @@ func (r *round) try(at place, claim *Claim) Judgement {
 	chosen, possible := r.choose(claim)
 	limit, short := shortOf(chosen.load, r.left)
 	free := len(chosen.load) == 0 // it is in the shadow, or has its watts already
+	if chosen.crowded != 0 && !short {
+		limit = chosen.crowded
+	}
 	switch {
+	case !possible && chosen.crowded != 0:
+		return Judgement{TooLarge, chosen.crowded}
 	case !possible && chosen.load[state.WholeSite] > r.whenEmpty(state.WholeSite):
 		return Judgement{TooLarge, state.WholeSite}
 	case !possible:
@@ -226,12 +234,18 @@ func (r *round) try(at place, claim *Claim) Judgement {
 	case r.state.QueueHeld() && !free:
 		return Judgement{Verdict: Restore}
 	case short || chosen.later:
-		r.contending += state.CountOf(chosen.shares)
 		judgement := Judgement{Watts, limit}
 		if r.kept[limit] > 0 {
 			judgement.Verdict = Turn
 		}
+		if !fits(chosen, func(limit state.Cap) site.Watts { return r.whenEmpty(limit) - r.Silent[limit] }) {
+			return judgement // no job's end would help it, so it keeps nothing
+		}
+		r.contending += state.CountOf(chosen.shares)
 		r.keep(keep{place: at, load: chosen.load})
+		if chosen.crowded != 0 { // so that smaller gangs do not take what comes free
+			r.limits.unplaced[chosen.shares[0].Feeder] += chosen.governed()
+		}
 		return judgement
 	}
 	// Once one must wait for the ramp, all behind it do.
@@ -247,13 +261,18 @@ func (r *round) try(at place, claim *Claim) Judgement {
 	return Judgement{}
 }
 
-// keep keeps watts for one who must wait. If one of its feeders is all kept for others already, it keeps only its feeders' watts.
-// Otherwise a long line on one spent feeder would keep the whole site's.
+// keep keeps watts for one who must wait. If one of its feeders is all kept for others already, it keeps none of the site's watts.
+// Otherwise a long line on one spent feeder would keep them all. If a named limit is so spent, it keeps watts only where they are spent too.
 func (r *round) keep(k keep) {
 	k.load = maps.Clone(k.load)
-	for limit := range k.load {
-		if limit != state.WholeSite && r.kept[limit] > 0 && r.left(limit) < 0 {
-			delete(k.load, state.WholeSite)
+	spent := func(limit state.Cap) bool { return r.kept[limit] > 0 && r.left(limit) < 0 }
+	for _, limit := range slices.Collect(maps.Keys(k.load)) {
+		if limit == state.WholeSite || !spent(limit) {
+			continue
+		}
+		delete(k.load, state.WholeSite)
+		if _, named := limit.Pool(); named {
+			maps.DeleteFunc(k.load, func(other state.Cap, _ site.Watts) bool { return !spent(other) })
 		}
 	}
 	add(r.kept, k.load)
@@ -261,12 +280,12 @@ func (r *round) keep(k keep) {
 }
 
 // left returns the watts under a cap that the next in the line may have.
-func (r *round) left(limit site.FeederID) site.Watts {
-	return r.state.SpareUnder(limit) - r.spent[limit] - r.kept[limit]
+func (r *round) left(limit state.Cap) site.Watts {
+	return r.state.SpareUnder(limit) - r.Silent[limit] - r.spent[limit] - r.kept[limit]
 }
 
 // whenEmpty returns the watts that a cap would have to spare if no job ran and none was reserved for.
-func (r *round) whenEmpty(limit site.FeederID) site.Watts {
+func (r *round) whenEmpty(limit state.Cap) site.Watts {
 	return r.state.SpareUnder(limit) + r.state.Under(limit).Least
 }
 
@@ -283,19 +302,23 @@ func (p *Planner) Yields(s *state.State, job *state.Job, load state.Load) bool {
 		}
 		add(kept, k.load)
 	}
-	_, short := shortOf(load, func(limit site.FeederID) site.Watts { return s.SpareUnder(limit) - kept[limit] })
+	_, short := shortOf(load, func(limit state.Cap) site.Watts { return s.SpareUnder(limit) - kept[limit] })
 	return short && len(kept) > 0
 }
 
 // Keeps reports whether the last plan kept anything for anybody.
 func (p *Planner) Keeps() bool { return len(p.keeps) > 0 }
 
-// shortOf returns a cap that has too little room for a load, if there is one. Feeders come before the site.
-func shortOf(load state.Load, room func(site.FeederID) site.Watts) (limit site.FeederID, short bool) {
+// shortOf returns a cap that has too little room for a load, if there is one. Feeders and named limits come before the site.
+func shortOf(load state.Load, room func(state.Cap) site.Watts) (limit state.Cap, short bool) {
 	limit = state.WholeSite
 	for under, watts := range load {
-		if watts > room(under) {
-			limit, short = min(limit, under), true
+		if watts <= room(under) {
+			continue
+		}
+		short = true
+		if limit == state.WholeSite || under != state.WholeSite && under < limit {
+			limit = under
 		}
 	}
 	return limit, short

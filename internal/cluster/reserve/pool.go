@@ -23,7 +23,7 @@ type pool struct {
 // outlook is the site as it is now, or as it would be with no job.
 type outlook struct {
 	empty bool
-	room  func(site.FeederID) site.Watts
+	room  func(state.Cap) site.Watts
 }
 
 // offers returns how many accelerators the pool has for a gang that takes them perNode at a time.
@@ -76,7 +76,7 @@ func (r *round) safeWays(claim *Claim, o outlook) (ways []choice) {
 		p := &r.pools[i]
 		most := min(claim.Accelerators+o.ahead(p), o.offers(p, 1))
 		if watts := site.Watts(most) * p.each; watts > 0 && adds > 0 && r.state.Book().Feeders[p.Feeder].Cap > 0 {
-			anywhere.load[p.Feeder] = watts
+			anywhere.load[state.Cap(p.Feeder)] = watts
 		}
 		if !slices.Contains(claim.Pools, p.Pool) || o.offers(p, claim.PerNode) < claim.Accelerators {
 			continue
@@ -87,7 +87,9 @@ func (r *round) safeWays(claim *Claim, o outlook) (ways []choice) {
 		}
 		ways = append(ways, c)
 	}
-	slices.SortStableFunc(ways, func(a, b choice) int { return cmp.Compare(o.room(b.shares[0].Feeder), o.room(a.shares[0].Feeder)) })
+	slices.SortStableFunc(ways, func(a, b choice) int {
+		return cmp.Compare(o.room(state.Cap(b.shares[0].Feeder)), o.room(state.Cap(a.shares[0].Feeder)))
+	})
 	return append([]choice{anywhere}, ways...)
 }
 
@@ -98,11 +100,11 @@ func (r *round) spread(claim *Claim, o outlook) []choice {
 		p := &r.pools[i]
 		count := min(lacks, o.offers(p, claim.PerNode))
 		if p.each > 0 {
-			count = min(count, int(max(o.room(p.Feeder), 0)/p.each))
+			count = min(count, int(max(o.room(state.Cap(p.Feeder)), 0)/p.each))
 		}
 		lacks -= count
 		if count > 0 && p.each > 0 {
-			c.load[p.Feeder] = site.Watts(count) * p.each
+			c.load[state.Cap(p.Feeder)] = site.Watts(count) * p.each
 		}
 	}
 	if lacks > 0 {
@@ -158,7 +160,7 @@ func (r *round) survey() {
 	if r.pools != nil {
 		return
 	}
-	r.pools = []pool{}
+	r.pools, r.limits = []pool{}, newLimits()
 	index := map[Pool]int{}
 	for node := range r.state.Nodes(0) {
 		if node.Mode == site.Schedule {
@@ -173,14 +175,9 @@ func (r *round) survey() {
 		if each := r.state.LeastWatts(&node.Hardware); each > p.each {
 			p.like, p.each = node, each
 		}
-		unusable := node.OutOfService
-		p.all[node.Hardware.Accelerators-unusable.Count()]++
-		for i := range node.Work {
-			unusable |= node.Work[i].Slots
-		}
-		if r.Alive(node.ID) {
-			p.free[node.Hardware.Accelerators-unusable.Count()]++
-		}
+		all, free := r.accelerators(node)
+		p.all[all]++
+		p.free[free]++
 	}
 	for held := range r.state.Reservations("") {
 		r.promise(held.Pending)
@@ -190,8 +187,22 @@ func (r *round) survey() {
 	}
 }
 
+// accelerators returns how many a node has in service, and how many of those a gang could have now.
+func (r *round) accelerators(node *state.Node) (all, free int) {
+	unusable := node.OutOfService
+	all = node.Hardware.Accelerators - unusable.Count()
+	if !r.Alive(node.ID) {
+		return all, 0
+	}
+	for i := range node.Work {
+		unusable |= node.Work[i].Slots
+	}
+	return all, node.Hardware.Accelerators - unusable.Count()
+}
+
 func (r *round) promise(shares []state.Share) {
 	for _, share := range shares {
+		r.limits.promise(share)
 		for i := range r.pools {
 			switch p := &r.pools[i]; {
 			case p.Shadow != share.Shadow:
@@ -206,7 +217,7 @@ func (r *round) promise(shares []state.Share) {
 
 // take counts a choice as made. A gang that may go anywhere spends the site's watts alone.
 func (r *round) take(c choice) {
-	reserved := state.LoadOf(c.shares)
+	reserved := r.state.LoadOf(c.shares)
 	for limit, watts := range c.load {
 		r.spent[limit] += min(watts, reserved[limit])
 	}

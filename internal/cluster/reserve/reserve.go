@@ -82,7 +82,7 @@ const (
 // Judgement is a verdict, and the cap that it is about if there is one.
 type Judgement struct {
 	Verdict Verdict
-	Limit   site.FeederID
+	Limit   state.Cap
 }
 
 // Planner holds what the schedulers last said. The zero value is ready.
@@ -156,7 +156,7 @@ func serves(s *state.State, r *state.Reservation, claim *Claim) bool {
 
 // funded reports whether the caps still have a reservation's watts. A cut or a restore may have taken them since.
 func funded(s *state.State, r *state.Reservation) bool {
-	for limit := range state.LoadOf(r.Pending) {
+	for limit := range s.LoadOf(r.Pending) {
 		if s.SpareUnder(limit) < 0 || s.QueueHeld() {
 			return false
 		}

@@ -56,7 +56,7 @@ func TestTheQueueAndAnotherSchedulerTakeTurnsByAge(t *testing.T) {
 	r.Front = nil
 	r.claim(on("large", 8, 2))
 	r.want(Watts)
-	load := state.LoadOf([]state.Share{{Each: each, Count: 1}})
+	load := r.LoadOf([]state.Share{{Each: each, Count: 1}})
 	newer := &state.Job{Submitted: r.now}
 	urgent := &state.Job{Submitted: r.now, Spec: state.Spec{Priority: 1}}
 	if r.Yields(r.State, older, load) || !r.Yields(r.State, newer, load) || r.Yields(r.State, urgent, load) {

@@ -66,11 +66,11 @@ func (r *rig) apply(c state.Command) state.Result {
 }
 
 // powers sets a cap so that it powers so many accelerators.
-func (r *rig) powers(limit site.FeederID, accelerators site.Watts) {
+func (r *rig) powers(limit state.Cap, accelerators site.Watts) {
 	r.Helper()
 	c := &state.SetCap{Watts: r.Under(limit).Floors + accelerators*each + 1}
 	if limit != state.WholeSite {
-		c.Feeder = &limit
+		c.Feeder = new(site.FeederID(limit))
 	}
 	r.apply(state.Command{SetCap: c})
 }

@@ -23,7 +23,9 @@ func uncapped(s *state.State) state.Load {
 			if task.Ceiling != 0 {
 				slots &^= task.Unadmitted
 			}
-			load.Add(node.Feeder, site.Watts(slots.Count())*s.LeastWatts(&node.Hardware))
+			for _, limit := range s.CapsOver(node) {
+				load[limit] += site.Watts(slots.Count()) * s.LeastWatts(&node.Hardware)
+			}
 		}
 	}
 	return load
@@ -33,9 +35,9 @@ func uncapped(s *state.State) state.Load {
 // raises what is admitted or reserved under a cap to more than that cap can power.
 func TestSearchForAnAdmissionOverBudget(t *testing.T) {
 	waited, held := 0, 0
-	for seed := range uint64(150) {
+	for seed := range uint64(300) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			w, h := search(t, rand.New(rand.NewPCG(seed, 1)))
+			w, h := search(t, rand.New(rand.NewPCG(seed, 1)), seed >= 150)
 			waited, held = waited+w, held+h
 		})
 	}
@@ -44,14 +46,19 @@ func TestSearchForAnAdmissionOverBudget(t *testing.T) {
 	}
 }
 
-func search(t *testing.T, random *rand.Rand) (waited, held int) {
+func search(t *testing.T, random *rand.Rand, wired bool) (waited, held int) {
 	pools := []Pool{first, first, second, second, shadow}
-	limits := []site.FeederID{whole, 0, 1}
+	limits := []state.Cap{whole, 0, 1}
 	r := newRig(t, pools...)
 	start := r.own()
+	checked := slices.Clone(limits)
+	if wired {
+		r.wire(site.Watts(random.IntN(16)), site.Watts(random.IntN(16)))
+		checked = slices.Concat(checked, r.CapsOver(r.Node(1)), r.CapsOver(r.Node(3)))
+	}
 	r.applied = func(before *state.State, c *state.Command) {
 		was, is := uncapped(before), uncapped(r.State)
-		for _, limit := range limits {
+		for _, limit := range checked {
 			tally := r.Under(limit)
 			if room := r.HeadroomUnder(limit) + tally.Least; is[limit] > was[limit] && is[limit] > room {
 				t.Fatalf("cap %d powers %v, and has gone from %v to %v admitted by %+v", limit, room, was[limit], is[limit], c)
@@ -104,14 +111,13 @@ func search(t *testing.T, random *rand.Rand) (waited, held int) {
 		}
 		held += len(slices.Collect(r.Reservations("")))
 	}
-	snapshot := r.Encode()
-	restored, err := state.Decode(snapshot)
-	if err != nil || restored.Total() != r.Total() || !slices.Equal(restored.Feeders(), r.Feeders()) || !bytes.Equal(restored.Encode(), snapshot) {
-		t.Fatalf("a snapshot gives another state (%v)", err)
-	}
+	r.checkSnapshot(checked)
 
 	// Once the faults are over and there are watts for all, nothing waits.
 	clear(r.silent)
+	if wired {
+		r.wire(1000, 1000)
+	}
 	for _, limit := range limits {
 		r.powers(limit, 1000)
 	}
@@ -121,4 +127,17 @@ func search(t *testing.T, random *rand.Rand) (waited, held int) {
 		t.Errorf("job %d still waits", job.ID)
 	}
 	return waited, held
+}
+
+func (r *rig) checkSnapshot(checked []state.Cap) {
+	snapshot := r.Encode()
+	restored, err := state.Decode(snapshot)
+	if err != nil || restored.Total() != r.Total() || !slices.Equal(restored.Feeders(), r.Feeders()) || !bytes.Equal(restored.Encode(), snapshot) {
+		r.Fatalf("a snapshot gives another state (%v)", err)
+	}
+	for _, limit := range checked {
+		if *restored.Under(limit) != *r.Under(limit) {
+			r.Fatalf("cap %d has %+v, and %+v in a snapshot", limit, r.Under(limit), restored.Under(limit))
+		}
+	}
 }

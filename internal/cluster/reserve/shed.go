@@ -13,14 +13,14 @@ import (
 // shortage returns by how much the jobs that run or are starting lack the least level under each cap that is too low for them.
 func shortage(s *state.State) state.Load {
 	lack := state.Load{}
-	note := func(limit site.FeederID) {
+	note := func(limit state.Cap) {
 		if watts := s.HeadroomUnder(limit); watts < 0 {
 			lack[limit] = -watts
 		}
 	}
 	note(state.WholeSite)
 	for id := range s.Feeders() {
-		note(site.FeederID(id))
+		note(state.Cap(id))
 	}
 	return lack
 }
@@ -36,7 +36,7 @@ func (p *Planner) followShortage(now site.Time, s *state.State) {
 
 // holding returns the watts that would come free if a gang ended. One that started just after the cut has only its reservation.
 func holding(s *state.State, gang string) state.Load {
-	load := state.LoadOf(s.Admitted(gang))
+	load := s.LoadOf(s.Admitted(gang))
 	add(load, s.Reserved(gang))
 	return load
 }

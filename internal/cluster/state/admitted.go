@@ -96,8 +96,9 @@ func (s *State) Lacking(tasks Tasks) Load {
 	load := Load{}
 	for _, id := range tasks.Nodes {
 		if node, task := s.GangTask(id, tasks.Gang); task != nil {
-			count := (task.Unadmitted & node.InUse(tasks.Gang)).Count()
-			load.Add(node.Feeder, site.Watts(count)*s.LeastWatts(&node.Hardware))
+			watts := site.Watts((task.Unadmitted & node.InUse(tasks.Gang)).Count()) * s.LeastWatts(&node.Hardware)
+			load.Add(node.Feeder, watts)
+			s.addBeneath(load, node, watts)
 		}
 	}
 	return load
@@ -131,7 +132,7 @@ func (s *State) Waits(id site.JobID) (waits bool) {
 
 // RoomFor returns what one cap has for a gang whose reservation keeps reserved there, and which needs need.
 // A gang that its reservation covers does not wait for the other reservations, which a cut may have left without watts.
-func (s *State) RoomFor(limit site.FeederID, reserved, need site.Watts) site.Watts {
+func (s *State) RoomFor(limit Cap, reserved, need site.Watts) site.Watts {
 	if reserved >= need {
 		return s.SpareUnder(limit) + s.Under(limit).Reserved
 	}
@@ -240,7 +241,7 @@ func (s *State) ceilingAt(node *Node, steps site.Watts) site.Watts {
 //	steps = ceilingSteps × (cap − floors − admitted peaks − reserved) ÷ what the waiting tasks need for the least level
 func (s *State) dueCeiling(node *Node) site.Watts {
 	steps := site.Watts(ceilingSteps)
-	for _, limit := range [...]site.FeederID{WholeSite, node.Feeder} {
+	for _, limit := range s.CapsOver(node) {
 		t := s.Under(limit)
 		left := s.SpareUnder(limit) + t.Least - t.Reserved - t.Peaks
 		steps = min(steps, ceilingSteps*max(left, 0)/max(t.Waiting, 1))
@@ -274,16 +275,26 @@ func (s *State) setCeilings() {
 	}
 }
 
+// WaitingWatts returns what a node's waiting tasks need for the least level.
+func (s *State) WaitingWatts(node *Node) (watts site.Watts) {
+	for i := range node.Assignment.Tasks {
+		if task := &node.Assignment.Tasks[i]; task.Ceiling != 0 {
+			watts += site.Watts(task.Unadmitted.Count()) * s.LeastWatts(&node.Hardware)
+		}
+	}
+	return watts
+}
+
 // countWaiting enters a node's waiting tasks, or with sign -1 takes them out.
 func (s *State) countWaiting(node *Node, sign int) {
+	watts := site.Watts(sign) * s.WaitingWatts(node)
+	s.total.Waiting += watts
+	s.feeders[node.Feeder].Waiting += watts
 	for i := range node.Assignment.Tasks {
 		task := &node.Assignment.Tasks[i]
 		if task.Ceiling == 0 {
 			continue
 		}
-		watts := site.Watts(sign*task.Unadmitted.Count()) * s.LeastWatts(&node.Hardware)
-		s.total.Waiting += watts
-		s.feeders[node.Feeder].Waiting += watts
 		if sign > 0 {
 			s.waiting.Set(waiter{task.Job, node.ID})
 		} else {

@@ -217,7 +217,7 @@ func (s *State) applyBatch(c *Command) {
 		s.applyAdmission(c.Admission)
 	}
 	for i := range c.Starts {
-		started := !s.head.QueueHeld && s.affords(c.Starts[i].Placement, s.protects(c.Starts[i].Job)) && s.limitsAfford(c.Starts[i].Placement) && s.Place(c.At, &c.Starts[i])
+		started := !s.head.QueueHeld && s.hasWattsFor(&c.Starts[i]) && s.Place(c.At, &c.Starts[i])
 		if started && c.Phased {
 			s.awaitClaims(c.Starts[i].Job)
 		}

@@ -15,7 +15,8 @@ type poolTally struct {
 	// nodePeaks is the sum of their racks' NodePeak, of which the pool has its limit's firm Part.
 	nodePeaks site.Watts
 	// The rest are as in [Tally], except that least counts measured jobs at the stated level: none gives way under a named limit.
-	floors, least, leastFull, peaks site.Watts
+	// And leastFull counts protected jobs at their peaks.
+	floors, least, leastFull, peaks, reserved, waiting site.Watts
 }
 
 // tallyPools sums up every pool afresh.
@@ -23,6 +24,25 @@ func (s *State) tallyPools() {
 	s.pools, s.tightPools = make([]poolTally, len(s.wired.Pools)), 0
 	for node := range s.Nodes(0) {
 		s.countInPools(node, +1)
+	}
+	for r := range s.Reservations("") {
+		s.reserveInPools(r, +1)
+	}
+}
+
+func (s *State) reserveInPools(r *Reservation, sign site.Watts) {
+	for limit, watts := range s.LoadOf(r.Pending) {
+		if pool, named := limit.Pool(); named {
+			s.pools[pool].least += sign * watts
+			s.pools[pool].reserved += sign * watts
+		}
+	}
+}
+
+// forgetSharesOn follows the removal of a node, after which no share that is reserved on it can be traced to its pools.
+func (s *State) forgetSharesOn(node *Node) {
+	if slices.ContainsFunc(s.PoolsOf(node), func(pool int) bool { return s.pools[pool].reserved > 0 }) {
+		s.tallyPools()
 	}
 }
 
@@ -33,19 +53,30 @@ func (s *State) countInPools(node *Node, sign int) {
 	}
 	var own Tally
 	s.addNode(&own, node, sign)
+	own.Waiting = site.Watts(sign) * s.WaitingWatts(node)
 	peak, floor := site.Watts(sign)*s.RackOf(node.Name).NodePeak, site.Watts(sign)*node.Reserved()
 	for _, at := range pools {
 		p := &s.pools[at]
 		s.countTight(at, -1)
-		*p = poolTally{p.nodePeaks + peak, p.floors + floor, p.least + own.Least + own.Saved, p.leastFull + own.LeastFull, p.peaks + own.Peaks}
+		p.nodePeaks += peak
+		p.floors += floor
+		p.least += own.Least + own.Saved
+		p.leastFull += own.LeastFull + own.Protected
+		p.peaks += own.Peaks
+		p.waiting += own.Waiting
 		s.countTight(at, +1)
 	}
 }
 
 func (s *State) countTight(pool, sign int) {
-	if s.PoolRoom(pool).AboveFloors < s.pools[pool].leastFull {
+	if s.PoolBinds(pool) {
 		s.tightPools += sign
 	}
+}
+
+// PoolBinds is [State.CapsBind] for one pool.
+func (s *State) PoolBinds(pool int) bool {
+	return s.PoolRoom(pool).AboveFloors < s.pools[pool].leastFull
 }
 
 // LimitsBind is [State.CapsBind] for the named limits alone.
@@ -75,16 +106,16 @@ func (s *State) PoolRoom(pool int) PoolRoom {
 }
 
 // limitsAfford is [State.affords] for the named limits.
-func (s *State) limitsAfford(pieces []Piece) bool {
+func (s *State) limitsAfford(pieces []Piece, protected bool) bool {
 	needs := map[int]site.Watts{}
-	for i := 0; s.LimitsBind() && i < len(pieces); i++ {
+	for i := 0; (protected || s.LimitsBind()) && i < len(pieces); i++ {
 		node := s.Node(pieces[i].Node)
 		if node == nil {
 			return false
 		}
 		for _, pool := range s.PoolsOf(node) {
-			needs[pool] += site.Watts(pieces[i].Slots.Count()) * s.LeastWatts(&node.Hardware)
-			if room := s.PoolRoom(pool); room.Least+needs[pool] > room.AboveFloors {
+			needs[pool] += site.Watts(pieces[i].Slots.Count()) * s.StartNeed(&node.Hardware, protected)
+			if room := s.PoolRoom(pool); pieces[i].Slots != 0 && room.Least+needs[pool] > room.AboveFloors {
 				return false
 			}
 		}
@@ -112,15 +143,20 @@ func (p *Parts) Take(offered int) int {
 	return count
 }
 
-// LimitsCouldPower reports whether the named limits would power a job at the least level if no other ran.
+// LimitsCouldPower reports whether the named limits would power a job if no other ran.
 // offers returns how many accelerators a node has for it.
-func (s *State) LimitsCouldPower(size int, layout Layout, offers func(*Node) int) bool {
-	return !s.LimitsBind() || size == 0 || s.limitsPower(1, Parts{size, layout.Nodes}, NoTier, offers)
+func (s *State) LimitsCouldPower(d Demand, layout Layout, offers func(*Node) int) bool {
+	return !s.limitsMayBind(d) || s.limitsPower(1, Parts{d.Accelerators, layout.Nodes}, NoTier, d.Protected, offers)
+}
+
+// limitsMayBind is [State.LimitsBind] for one job. A protected one can fill a limit that the least level never could.
+func (s *State) limitsMayBind(d Demand) bool {
+	return d.Accelerators > 0 && (s.LimitsBind() || d.Protected && len(s.pools) > 0)
 }
 
 // limitsPower reports whether the limits would power so many segments, each within one domain of a tier.
 // It takes no account of a limit that two domains share.
-func (s *State) limitsPower(segments int, segment Parts, tier Tier, offers func(*Node) int) bool {
+func (s *State) limitsPower(segments int, segment Parts, tier Tier, protected bool, offers func(*Node) int) bool {
 	type inDomain struct {
 		domain string
 		pool   int
@@ -128,7 +164,7 @@ func (s *State) limitsPower(segments int, segment Parts, tier Tier, offers func(
 	begun, spent := map[string]Parts{}, map[inDomain]site.Watts{}
 	for node := range s.Nodes(0) {
 		domain := s.Position(node)[tier]
-		count, each, pools := offers(node), s.LeastWatts(&node.Hardware), s.PoolsOf(node)
+		count, each, pools := offers(node), s.StartNeed(&node.Hardware, protected), s.PoolsOf(node)
 		for _, pool := range pools {
 			if left := s.PoolRoom(pool).AboveFloors - spent[inDomain{domain, pool}]; left < site.Watts(count)*each {
 				count = int(max(left, 0) / max(each, 1))
@@ -152,7 +188,7 @@ func (s *State) limitsPower(segments int, segment Parts, tier Tier, offers func(
 
 // BeyondLimits reports whether the named limits, as they are now, could not power a job even if no other ran.
 func (s *State) BeyondLimits(d Demand) bool {
-	if !s.LimitsBind() || d.Accelerators == 0 {
+	if !s.limitsMayBind(d) {
 		return false
 	}
 	layouts := []Layout{{}}
@@ -175,11 +211,11 @@ func (s *State) BeyondLimits(d Demand) bool {
 		}
 		if d.Within != NoTier && layout.Nodes > 0 {
 			nodes := d.SegmentOf(layout.Nodes)
-			if !s.limitsPower(layout.Nodes/nodes, Parts{nodes * layout.Each, nodes}, d.Within, offers) {
+			if !s.limitsPower(layout.Nodes/nodes, Parts{nodes * layout.Each, nodes}, d.Within, d.Protected, offers) {
 				return false
 			}
 		}
-		return s.LimitsCouldPower(d.Accelerators, layout, offers)
+		return s.LimitsCouldPower(d, layout, offers)
 	})
 }
 
@@ -189,7 +225,7 @@ func (s *State) overLimits(d Demand) *Refusal {
 	if len(division.Lowered)+len(division.Down)+len(division.Holdouts)+len(division.Metered)+s.total.Passing > 0 || !s.BeyondLimits(d) {
 		return nil
 	}
-	return refuse(NeverFits, "the job needs %d accelerators, and the wiring's limits cannot power them at %.0f%% of peak even with no other job", d.Accelerators, 100*s.head.Least)
+	return refuse(NeverFits, "the job needs %d accelerators, and the wiring's limits cannot power them at %.0f%% of peak even with no other job", d.Accelerators, 100*s.LevelFor(d))
 }
 
 // NamedLimit is how a limit or a rack stands.

@@ -109,6 +109,7 @@ func (s *State) putNode(old, node *Node) {
 	if node.Removed {
 		s.nodes.Delete(node.ID)
 		s.names.Delete(node.Name)
+		s.forgetSharesOn(node)
 		return
 	}
 	s.nodes.Set(node.ID, node)
@@ -165,7 +166,9 @@ func (s *State) addNode(t *Tally, node *Node, sign int) {
 	admitted := site.Watts(sign * (used - node.unadmitted().Count()))
 	saved := site.Watts(sign) * s.Saved(node, ^site.Slots(0))
 	t.Least += admitted*each - saved
-	t.Least += site.Watts(sign) * s.beyondLeast(node)
+	protected := site.Watts(sign) * s.beyondLeast(node)
+	t.Least += protected
+	t.Protected += protected
 	t.Saved += saved
 	t.Peaks += admitted * h.Cost(h.Peak-h.Floor)
 	t.LeastFull += site.Watts(sign*h.Accelerators) * each

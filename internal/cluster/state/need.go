@@ -82,6 +82,15 @@ func (s *State) TaskNeed(node *Node, task *wire.Task) site.Watts {
 	return s.Need(&node.Hardware, node.DrawOf(task.Job))
 }
 
+// NodeNeed returns what all of a node's admitted accelerators need above their floors.
+func (s *State) NodeNeed(node *Node) (watts site.Watts) {
+	for i := range node.Assignment.Tasks {
+		task := &node.Assignment.Tasks[i]
+		watts += site.Watts((task.Slots &^ task.Unadmitted).Count()) * s.TaskNeed(node, task)
+	}
+	return watts
+}
+
 // DrawOf returns what has been measured of one of the node's jobs, or nil.
 func (n *Node) DrawOf(job site.JobID) *Draw {
 	for i := range n.Draws {

@@ -162,6 +162,8 @@ type Tally struct {
 	Peaks site.Watts
 	// LeastFull is what Least would be with every accelerator used.
 	LeastFull site.Watts
+	// Protected is the part of Least that protected jobs need beyond the least level.
+	Protected site.Watts
 	// Gaps and IdleGaps are the sums of [Node.Gap] and [Node.IdleGap].
 	Gaps, IdleGaps site.Watts
 	// Weights and Failed are the sums of [Node.Weight] and [Node.FailedWatts].

@@ -46,17 +46,21 @@ func (s *State) affords(pieces []Piece, protected bool) bool {
 		woken[node.Feeder] += node.IdleGap()
 	}
 	bare := !slices.ContainsFunc(pieces, func(piece Piece) bool { return piece.Slots != 0 })
-	room := func(limit site.FeederID) site.Watts {
+	var claimable Load
+	if protected {
+		claimable = s.Claimable()
+	}
+	room := func(limit Cap) site.Watts {
 		if bare {
 			return max(s.HeadroomUnder(limit), 0)
 		}
-		return s.HeadroomUnder(limit)
+		return s.HeadroomUnder(limit) - max(claimable[limit], 0)
 	}
 	left := room(WholeSite)
 	for id, need := range needs {
 		lent, least := s.LentUnder(id), s.feeders[id].Least
 		lost := min(woken[id], lent)
-		if need+lost > room(id) {
+		if need+lost > room(Cap(id)) {
 			return false
 		}
 		left += min(lent-lost, least+need) - min(lent, least) - need

@@ -10,6 +10,14 @@ func (s *State) StartNeed(h *site.Hardware, protected bool) site.Watts {
 	return s.LeastWatts(h)
 }
 
+// LevelFor returns the part of peak at which a job is admitted.
+func (s *State) LevelFor(d Demand) float64 {
+	if d.Protected {
+		return 1
+	}
+	return s.head.Least
+}
+
 // beyondLeast returns what a node's protected tasks need above the least level.
 func (s *State) beyondLeast(node *Node) (watts site.Watts) {
 	for i := range node.Assignment.Tasks {
@@ -20,9 +28,10 @@ func (s *State) beyondLeast(node *Node) (watts site.Watts) {
 	return watts
 }
 
-func (s *State) protects(id site.JobID) bool {
-	job := s.Job(id)
-	return job != nil && job.Protected
+// hasWattsFor reports whether the caps and the named limits have room for a start.
+func (s *State) hasWattsFor(start *Start) bool {
+	job := s.Job(start.Job)
+	return job != nil && s.affords(start.Placement, job.Protected) && s.limitsAfford(start.Placement, job.Protected)
 }
 
 // unprotectable refuses a protected job that the caps could not power at its peak, even on the cheapest accelerators and with no other job.

@@ -8,23 +8,6 @@ import (
 	"splay/internal/base/site"
 )
 
-// WholeSite stands for the site's cap where a feeder's would be named.
-const WholeSite site.FeederID = MaxFeeders
-
-// A Load is what some accelerators need above their floors to compute at the least level, under each cap that is over them.
-type Load map[site.FeederID]site.Watts
-
-// Add enters watts under a feeder's cap and the site's, or only under the site's if the feeder is WholeSite.
-func (l Load) Add(feeder site.FeederID, watts site.Watts) {
-	if watts == 0 {
-		return
-	}
-	l[WholeSite] += watts
-	if feeder != WholeSite {
-		l[feeder] += watts
-	}
-}
-
 // A Share is a number of accelerators that are alike for the caps.
 type Share struct {
 	// Feeder is WholeSite if they may turn out to be on any.
@@ -39,14 +22,19 @@ type Share struct {
 
 // ShareOn returns count of a node's accelerators.
 func (s *State) ShareOn(node *Node, count int) Share {
-	return Share{Feeder: node.Feeder, Shadow: node.Mode == site.Shadow, Each: s.LeastWatts(&node.Hardware), Count: count}
+	share := Share{Feeder: node.Feeder, Shadow: node.Mode == site.Shadow, Each: s.LeastWatts(&node.Hardware), Count: count}
+	if len(s.PoolsOf(node)) > 0 {
+		share.Node = node.ID
+	}
+	return share
 }
 
 // LoadOf adds up shares.
-func LoadOf(shares []Share) Load {
+func (s *State) LoadOf(shares []Share) Load {
 	load := Load{}
 	for _, share := range shares {
 		load.Add(share.Feeder, site.Watts(share.Count)*share.Each)
+		s.addBeneath(load, s.Node(share.Node), site.Watts(share.Count)*share.Each)
 	}
 	return load
 }
@@ -115,33 +103,9 @@ func (s *State) Reservations(prefix string) iter.Seq[*Reservation] {
 // Reserved returns the watts that a gang's reservation still keeps.
 func (s *State) Reserved(gang string) Load {
 	if r := s.Reservation(gang); r != nil {
-		return LoadOf(r.Pending)
+		return s.LoadOf(r.Pending)
 	}
 	return nil
-}
-
-// Under returns the sums for one cap. The caller must not change them.
-func (s *State) Under(limit site.FeederID) *Tally {
-	if limit == WholeSite {
-		return &s.total
-	}
-	return &s.feeders[limit]
-}
-
-// HeadroomUnder is [State.Headroom] or [State.FeederHeadroom].
-func (s *State) HeadroomUnder(limit site.FeederID) site.Watts {
-	if limit == WholeSite {
-		return s.Headroom()
-	}
-	return s.FeederHeadroom(limit)
-}
-
-// SpareUnder is [State.Spare] or [State.FeederSpare].
-func (s *State) SpareUnder(limit site.FeederID) site.Watts {
-	if limit == WholeSite {
-		return s.Spare()
-	}
-	return s.FeederSpare(limit)
 }
 
 func (s *State) applyAdmission(c *Admission) {
@@ -170,7 +134,7 @@ func (s *State) grant(r Reservation) bool {
 		return false
 	}
 	r.Pending = s.Pending(r.Gang, r.Shares)
-	for limit, watts := range LoadOf(r.Pending) {
+	for limit, watts := range s.LoadOf(r.Pending) {
 		if more := watts - had[limit]; more > 0 && (s.head.QueueHeld || more > s.HeadroomUnder(limit)) {
 			return false
 		}
@@ -180,17 +144,30 @@ func (s *State) grant(r Reservation) bool {
 }
 
 // Pending returns what is left of shares once a gang's admitted accelerators are taken from them.
-// Those come first from the shares that are like them. The rest have gone elsewhere than was planned, and come from any,
+// Those come first from their own nodes' shares, and then from those that are like them.
+// The rest have gone elsewhere than was planned, and come from any,
 // except that one in the shadow never stands for a governed one on a given feeder.
 func (s *State) Pending(gang string, shares []Share) []Share {
 	left, admitted := slices.Clone(shares), s.Admitted(gang)
+	offset := func(from, taken *Share) {
+		count := min(from.Count, taken.Count)
+		from.Count -= count
+		taken.Count -= count
+	}
+	onNode := map[site.NodeID]*Share{}
+	for i := range left {
+		onNode[left[i].Node] = &left[i]
+	}
+	for i := range admitted {
+		if from := onNode[admitted[i].Node]; from != nil && from.Node != 0 {
+			offset(from, &admitted[i])
+		}
+	}
 	take := func(suits func(from, taken Share) bool) {
 		for i := range admitted {
-			for j := range left {
+			for j := 0; j < len(left) && admitted[i].Count > 0; j++ {
 				if suits(left[j], admitted[i]) {
-					count := min(left[j].Count, admitted[i].Count)
-					left[j].Count -= count
-					admitted[i].Count -= count
+					offset(&left[j], &admitted[i])
 				}
 			}
 		}
@@ -244,8 +221,12 @@ func (s *State) putReservation(old, next *Reservation) {
 }
 
 func (s *State) countReservation(r *Reservation, sign site.Watts) {
-	for limit, watts := range LoadOf(r.Pending) {
-		s.growFeeders(limit % WholeSite) // a snapshot may have no node of that feeder any more
+	s.reserveInPools(r, sign)
+	for limit, watts := range s.LoadOf(r.Pending) {
+		if _, named := limit.Pool(); named {
+			continue
+		}
+		s.growFeeders(site.FeederID(limit % WholeSite)) // a snapshot may have no node of that feeder any more
 		t := s.Under(limit)
 		t.Least += sign * watts
 		t.Reserved += sign * watts

@@ -64,6 +64,9 @@ func (s *service) GetRoom(ctx context.Context, q *pb.GetRoomRequest) (*pb.GetRoo
 	for feeder, spare := range room.FeederSpare {
 		response.FeederSpareW[uint32(feeder)] = float64(spare)
 	}
+	for pool := range v.State.Tree().Pools {
+		response.LimitSpareW = append(response.LimitSpareW, float64(v.State.SpareUnder(state.PoolCap(pool))))
+	}
 	if !v.State.QueueHeld() {
 		response.PowerableGpus = uint32(room.Powerable)
 	}
@@ -85,6 +88,7 @@ func (s *service) GetRoom(ctx context.Context, q *pb.GetRoomRequest) (*pb.GetRoo
 		response.Nodes = append(response.Nodes, &pb.NodeRoom{
 			Name: node.Name, Shadow: node.Mode == site.Shadow, Silent: silent[i], Gangs: gangs,
 			Feeder: uint32(node.Feeder), Gpus: uint32(node.Hardware.Accelerators), LeastW: float64(v.State.LeastWatts(&node.Hardware)),
+			LimitParts: each(v.State.PoolsOf(node), func(pool int) uint32 { return uint32(pool) }),
 		})
 	}
 	return response, nil

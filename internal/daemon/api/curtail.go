@@ -96,7 +96,10 @@ func (s *service) Curtail(ctx context.Context, q *pb.CurtailRequest) (*pb.Curtai
 		return nil, err
 	}
 	orderer := state.Orderer{Name: callerOf(ctx).Name, Operator: order.Operator}
-	ours := func(c *state.Curtailment) bool { return c.Digest == result.Order && c.Orderer == orderer }
+	ours := func(c *state.Curtailment) bool {
+		endedForOthers := orderer.Operator && len(order.Intervals) == 0
+		return c.Digest == result.Order && (c.Orderer == orderer || endedForOthers)
+	}
 	return &pb.CurtailResponse{Curtailments: s.awaitCurtailments(ctx, ours), Duplicate: result.Duplicate, ClockSkewS: order.Skew.Seconds()}, nil
 }
 

@@ -117,7 +117,11 @@ func reserveResponse(scheduler string, got *controller.Reserved) *pb.ReserveResp
 	response := &pb.ReserveResponse{Silent: got.Silent, Short: got.Short, Shed: got.Shed, Reservations: map[string]*pb.Reservation{}}
 	for _, j := range got.Judgements {
 		judgement := &pb.Judgement{Verdict: pb.Verdict(j.Verdict)}
-		if j.Limit != state.WholeSite && (j.Verdict == reserve.Watts || j.Verdict == reserve.Turn || j.Verdict == reserve.TooLarge) {
+		switch pool, named := j.Limit.Pool(); {
+		case j.Verdict != reserve.Watts && j.Verdict != reserve.Turn && j.Verdict != reserve.TooLarge:
+		case named:
+			judgement.Limit, judgement.LimitPart = got.State.LimitName(j.Limit), uint32(pool)
+		case j.Limit != state.WholeSite:
 			judgement.Feeder = new(uint32(j.Limit))
 		}
 		response.Judgements = append(response.Judgements, judgement)

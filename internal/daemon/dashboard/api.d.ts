@@ -116,7 +116,7 @@ declare namespace pb {
   interface ReserveRequest { scheduler: string; claims: Array<Claim>; released: Array<string>; ended: Array<string>; sheddable: Array<string>; }
   interface ReserveResponse { judgements: Array<Judgement>; reservations: Record<string, Reservation>; silent: Array<string>; short: boolean; shed: Array<string>; unadmitted: Array<string>; }
   interface GetRoomRequest { nodes: boolean; }
-  interface GetRoomResponse { freshness?: Freshness; gpus: number; powerable_gpus: number; used_gpus: number; nodes: Array<NodeRoom>; spare_w: number; feeder_spare_w: Record<string, number>; }
+  interface GetRoomResponse { freshness?: Freshness; gpus: number; powerable_gpus: number; used_gpus: number; nodes: Array<NodeRoom>; spare_w: number; feeder_spare_w: Record<string, number>; limit_spare_w: Array<number>; }
   interface ListNodesRequest { consistency: string; node: string; page_size: number; page_token: string; probe: boolean; out_of_service: boolean; search: string; states: Array<string>; feeder?: number; limit: string; count: boolean; }
   interface ListNodesResponse { freshness?: Freshness; nodes: Array<Node>; next_page_token: string; counts?: NodeCounts; }
   interface GetNodeRequest { consistency: string; node: string; }
@@ -230,9 +230,9 @@ declare namespace pb {
   interface Work { gang: string; name: string; user: string; priority: number; gpu_mask: string; members: number; total: number; project: string; age_s: number; }
   interface AdoptedTask { job: string; gang: string; }
   interface Claim { gang: string; project: string; priority: number; node_gpus: Record<string, number>; gpus: number; gpus_per_node: number; pools: Array<Pool>; started: boolean; probe: boolean; }
-  interface Judgement { verdict: string; feeder?: number; }
+  interface Judgement { verdict: string; feeder?: number; limit: string; limit_part: number; }
   interface Reservation { gpus: number; pending_gpus: number; pool?: Pool; }
-  interface NodeRoom { name: string; shadow: boolean; silent: boolean; gangs: Record<string, number>; feeder: number; gpus: number; least_w: number; }
+  interface NodeRoom { name: string; shadow: boolean; silent: boolean; gangs: Record<string, number>; feeder: number; gpus: number; least_w: number; limit_parts: Array<number>; }
   interface Node { id: number; name: string; address: string; feeder: number; hardware?: Hardware; state: string; reason: string; free_gpus: number; jobs: Array<string>; floor_w: number; out_of_service: Array<number>; model: string; aside_until?: string; mode: string; version: string; containment?: Containment; resources?: Resources; free_resources?: Resources; meter: string; unused_base_w: number; rack: string; grant?: Grant; }
   interface NodeCounts { ready: number; draining: number; down: number; revoked: number; unknown: number; }
   interface Card { job: string; out_of_service: boolean; doubtful: boolean; bad_sensor: boolean; bad_limit: boolean; imposed_limit_w: number; }

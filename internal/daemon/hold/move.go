@@ -29,6 +29,7 @@ const (
 type supply struct {
 	site    float64
 	feeders map[uint32]float64 // of those that have a cap
+	limits  []float64          // by the parts of the named limits
 	nodes   map[string]*pb.NodeRoom
 }
 
@@ -39,6 +40,9 @@ func (s *supply) powers(name string, count int) bool {
 	if !capped {
 		room = math.Inf(1)
 	}
+	for _, part := range node.GetLimitParts() {
+		room = min(room, s.limits[part])
+	}
 	return node == nil || !node.GetSilent() && float64(count)*node.GetLeastW() <= min(s.site, room)
 }
 
@@ -46,6 +50,9 @@ func (s *supply) spend(name string, count int) {
 	node := s.nodes[name]
 	watts := float64(count) * node.GetLeastW()
 	s.site -= watts
+	for _, part := range node.GetLimitParts() {
+		s.limits[part] -= watts
+	}
 	if _, capped := s.feeders[node.GetFeeder()]; capped {
 		s.feeders[node.GetFeeder()] -= watts
 	}
@@ -62,7 +69,7 @@ func (y *yielder) move(ctx context.Context, now time.Time, waiting []*start) err
 	if err != nil {
 		return err
 	}
-	left := supply{room.GetSpareW(), room.GetFeederSpareW(), map[string]*pb.NodeRoom{}}
+	left := supply{room.GetSpareW(), room.GetFeederSpareW(), room.GetLimitSpareW(), map[string]*pb.NodeRoom{}}
 	byName := map[string]*pb.NodeRoom{}
 	for _, node := range room.GetNodes() {
 		byName[node.GetName()] = node
@@ -103,9 +110,13 @@ func (y *yielder) move(ctx context.Context, now time.Time, waiting []*start) err
 
 // close takes away the watts of a cap under which they are kept for a job that waits.
 func (s *supply) close(waits *pb.Judgement) {
-	if waits.Feeder == nil {
+	_, capped := s.feeders[waits.GetFeeder()]
+	switch part := int(waits.GetLimitPart()); {
+	case waits.GetLimit() != "" && part < len(s.limits): // or the wiring has just changed
+		s.limits[part] = 0
+	case waits.Feeder == nil:
 		s.site = 0
-	} else if _, capped := s.feeders[waits.GetFeeder()]; capped {
+	case capped:
 		s.feeders[waits.GetFeeder()] = 0
 	}
 }
@@ -122,7 +133,7 @@ func (s *supply) elsewhere(cards map[string]int, partitions, excluded []string, 
 	slices.SortFunc(free, func(a, b string) int {
 		return cmp.Or(cmp.Compare(s.nodes[a].GetLeastW(), s.nodes[b].GetLeastW()), strings.Compare(a, b))
 	})
-	trial, chosen, size, moves := supply{s.site, maps.Clone(s.feeders), s.nodes}, map[string]bool{}, 0, false
+	trial, chosen, size, moves := supply{s.site, maps.Clone(s.feeders), slices.Clone(s.limits), s.nodes}, map[string]bool{}, 0, false
 	for _, own := range slices.SortedFunc(maps.Keys(cards), func(a, b string) int { return cmp.Or(cards[b]-cards[a], strings.Compare(a, b)) }) {
 		i := slices.IndexFunc(free, func(name string) bool {
 			return !chosen[name] && nodes[name].kind == nodes[own].kind && (nodes[name].idle() || cards[name] >= cards[own]) && trial.powers(name, cards[own])

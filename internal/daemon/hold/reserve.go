@@ -49,6 +49,9 @@ func Why(judgement *pb.Judgement) string {
 	if judgement != nil && judgement.Feeder != nil {
 		limit = fmt.Sprintf("the cap of feeder %d", judgement.GetFeeder())
 	}
+	if name := judgement.GetLimit(); name != "" {
+		limit = fmt.Sprintf("the limit %q", name)
+	}
 	switch judgement.GetVerdict() {
 	case pb.Verdict_VERDICT_WATTS:
 		return "waiting for power under " + limit

@@ -231,7 +231,7 @@ func date(field, text string) (site.Time, error) {
 	if text == "" || strings.HasPrefix(text, beginningOfTime) {
 		return 0, nil
 	}
-	at, err := time.Parse(time.RFC3339, text)
+	at, err := time.Parse(time.RFC3339, strings.ToUpper(strings.Replace(text, " ", "T", 1))) // RFC 3339 allows both, and Go does not
 	if err != nil || at.Year() < 1971 || at.Year() > 2200 {
 		return 0, fmt.Errorf("%s: %.40q is not a date with its zone, such as 2027-01-08T16:00:00Z", field, text)
 	}

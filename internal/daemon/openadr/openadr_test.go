@@ -30,6 +30,7 @@ func TestAnEventsIntervalsBecomeCurtailments(t *testing.T) {
 		"notified":      {[]byte(`{"objectType": "EVENT", "operation": "UPDATE", "object": ` + sample + `}`), plain},
 		"deleted":       {[]byte(`{"objectType": "EVENT", "operation": "DELETE", "object": ` + sample + `}`), nil},
 		"deleted by id": {[]byte(`{"operation": "DELETE", "object": {"id": "ev-881"}}`), nil},
+		"spaced date":   {edited("09T17", "09 17"), plain},
 		"cut short":     {edited(`"targets": null`, `"duration": "PT1H"`), []state.Interval{at(45e6, 0, 60)}},
 		"repeated":      {edited(`"targets": null`, `"duration": "PT4H"`), append(slices.Clone(plain), at(45e6, 195, 45))},
 		"with a gap":    {edited(`{"duration": "PT15M"}`, `{"start": "2027-01-09T22:00:00Z", "duration": "P9999Y"}`), append(plain[:2:2], at(1, 360, 0))},

@@ -70,6 +70,9 @@ func (h *Host) lead(now mono.Time) {
 	for _, f := range h.feeders {
 		load := lease.Load{Census: f.census(now), Want: f.want, Favour: f.standing.favour(), Reweighed: f.weighed >= max(f.ledger.Page().Epoch, 1)}
 		load.Least, load.Basis, load.Recorded = f.tally.Least, f.tally.Basis, max(f.tally.Recorded, f.failed(now))
+		if load.Least > 0 { // the share must hold those beside what the jobs need
+			load.Least += f.loans.Unused
+		}
 		load.Gaps = f.tally.Gaps
 		load.Silent, load.Stopped = min(f.loans.Silent, load.Basis), f.stopped
 		load.Pools = h.pools(f)

@@ -106,6 +106,8 @@ type Node struct {
 	Fenced bool `wire:"13"`
 	// Above are the limits that its load can reach, by their places in the wiring.
 	Above []int `wire:"14"`
+	// Need is what its tasks need above the floor for the least level.
+	Need site.Watts `wire:"300"`
 }
 
 // News is what a Host tells its controller. Every field is optional. Changes,

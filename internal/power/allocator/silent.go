@@ -18,6 +18,11 @@ import (
 // Those peaks come out of the loans, and never out of what the others need for an equal share. If a feeder's own loans do not
 // cover them, it rests: no node lends or borrows, and each has its whole allocation. The other feeders then withhold
 // what is still uncovered, and whatever they cannot is [Counters.Exposed].
+//
+// Where an equal share is under the least level, jobs are admitted on the idle accelerators' loans. The peaks do not come out of
+// what those jobs need either, and their feeder does not rest for them. The nodes that are heard still hold no more than the
+// share leaves beside the silent nodes' allocations, which is what they could draw if they rested. Accelerators that are
+// known to have failed on a silent node come before any job's need.
 
 const (
 	// A node is silent once it has had no answer from its primary for silentAfter, as far as its asks tell.
@@ -50,6 +55,8 @@ type Loans struct {
 	// Uncovered is the part of the silent nodes' peaks that the feeder cannot withhold. Spare is what it could withhold beyond them.
 	Uncovered site.Watts `wire:"3"`
 	Spare     site.Watts `wire:"4"`
+	// Unused is what the silent nodes' allocations come to beyond their jobs' needs.
+	Unused site.Watts `wire:"5"`
 }
 
 // roll sums up a feeder's nodes, as one Host hears them.
@@ -68,6 +75,25 @@ type roll struct {
 	// unheld is what they draw beyond the watts that their nodes hold.
 	uncharged, unheld site.Watts
 	tight             site.Watts // the weight of those that the network is too slow for
+	// least is what the ordinary jobs of the nodes that are heard need for the least level. busy is the weight of
+	// those jobs' accelerators, and idle that of the ones with no job.
+	least, busy, idle site.Watts
+	// onLoans says that those jobs have the least level only as long as the idle accelerators lend to them.
+	onLoans bool
+	// unused is as in Loans.
+	unused site.Watts
+}
+
+// countJobs enters the jobs of a node that is heard, of whose weight some is protected.
+func (r *roll) countJobs(n *node, weight, protected site.Watts) {
+	var slots site.Slots
+	for i := range n.Assignment.Tasks {
+		slots |= n.Assignment.Tasks[i].Slots
+	}
+	used := weight * site.Watts(slots.Count()) / site.Watts(n.Hardware.Accelerators)
+	r.least += max(n.Need-protected, 0)
+	r.busy += max(used-protected, 0)
+	r.idle += weight - used
 }
 
 // answers reports whether the node has lately shown that it hears this Host.
@@ -123,6 +149,9 @@ func (f *feeder) callNodes(now mono.Time, lag time.Duration) roll {
 		}
 		if !n.answers(now) {
 			r.frozen += f.ledger.Holds(&n.session)
+			if !n.Stopped {
+				r.unused += max(page.MostOf(weight, n.protected)-n.Need, 0)
+			}
 			continue
 		}
 		r.silent, r.held, r.room = r.silent-weight, r.held+f.ledger.Holds(&n.session)-n.gap, r.room-n.stuck
@@ -137,11 +166,18 @@ func (f *feeder) callNodes(now mono.Time, lag time.Duration) roll {
 		r.room += n.spare
 		protected := min(n.protected, weight)
 		r.room -= protected
+		r.countJobs(n, weight, protected)
 		needed += float64(weight-protected) * (1 - lendUse*(1-n.pledge.uses))
 	}
 	r.owed = r.lent + page.Part.Over(confirmed) + page.Highest.Over(max(unpledged, 0))
 	r.owed += max(gaps, 0) + boosts + page.Protection.Most(max(unpledged, 0))
-	r.silent, r.room = max(r.silent, 0), r.room-equal.Over(site.Watts(needed))
+	due := equal.Over(site.Watts(needed))
+	lendingHelps := float64(r.busy) < nearlyEqual*float64(r.busy+r.idle)
+	r.onLoans = r.least > equal.Over(r.busy) && lendingHelps && page.Failed <= r.failed
+	if r.onLoans {
+		due = max(due, r.least)
+	}
+	r.silent, r.room = max(r.silent, 0), r.room-due
 	return r
 }
 
@@ -154,7 +190,7 @@ func (f *feeder) judgeLoans(now mono.Time, r *roll) {
 	if change := r.silent - was.Silent; max(change, -change) > page.Basis/remeasure || was.Resting {
 		f.serving = 0
 	}
-	f.loans = Loans{Silent: r.silent}
+	f.loans = Loans{Silent: r.silent, Unused: r.unused}
 	if page.Basis == 0 {
 		return
 	}
@@ -173,7 +209,7 @@ func (f *feeder) judgeLoans(now mono.Time, r *roll) {
 		f.restsUntil = max(f.restsUntil, now.Add(slowRest))
 	}
 	equal := page.Equal(page.Share - page.Failed)
-	wanted := kept > 0 && float64(kept) > room || now < f.restsUntil
+	wanted := kept > 0 && float64(kept) > room && !r.onLoans || now < f.restsUntil
 	f.loans.Resting = wanted && page.Allots() && float64(page.Part) >= nearlyEqual*float64(equal)
 
 	covered := max(r.room, 0)

@@ -1,0 +1,30 @@
+# The watts that are really there for a new job
+
+Three kinds of start left jobs under the least level. Every figure is simulated, with a least level of 1,000 W.
+
+## A protected job that borrowed
+
+It started on watts that measured jobs were not drawing, and could not give them back. Admitting it against the headroom less all that is saved is safe, but on a dense site nearly every job is a borrower, and the site would have to drain first. Borrowers give way, so the rule chosen is that it fits beside the others at the stated level, and beside everybody at their present needs. The applier checks both.
+
+The search for its place used to count the least level, and retry up to eight times without the nodes that fell short. With named limits counted at the peak too, that left 2 of 40 seeds of `TestSearchForAProtectedJobThatBorrowsOrStarves` waiting, even with a first pass that withheld what the racks could not power. The pool now counts such a job at its peak as it searches, the retries are gone, and 600 seeds pass.
+
+## A job beside a silent node
+
+The leases withheld a silent node's peak, and a feeder that could not cover it rested. Admission counted the whole cap.
+
+| option | result |
+|---|---|
+| Admit against the cap less the silent peaks, or onto a node's own allocation. | Built first. 9 of 60 seeds still had jobs at 723 to 893 W: a resting feeder holds each card, and not each node, to its part, and shares do not grow for silent peaks. It also stopped an urgent job from starting beside one silent node of three, which two older tests require. |
+| Admit against the cap less the silent allocations, and never take the peaks out of the admitted needs. | Chosen. `TestSearchForAStartThatSilentNodesLeaveShort` checks it. |
+
+The heard nodes still hold no more than the sum of their allocations, which they could also draw while resting, so the bound on the grants and the worst case are unchanged. The likely case is worse: idle nodes used to leave their allocations undrawn. If a silent node's cards have failed unseen, the cap is now passed sooner on a site whose equal share is under the least level. The status reports all that is not withheld, and cards that are known to have failed still come first.
+
+Beneath a named limit the leases withhold the peaks as before, so admission counts the peaks there.
+
+One exception is kept on purpose. When Slurm gives up a job on a silent node, that job's watts go to others although the node keeps its allocation. Otherwise a job that filled the cap could not start again until an operator came.
+
+## Other schedulers beneath named limits
+
+A load is now keyed by any cap, the pools of the named limits included, so reservations, the admission of adopted jobs and the ceilings of waiting ones all follow with no rule of their own. A share records its node, since a new wiring numbers its pools afresh.
+
+Kueue names no nodes. Requiring every rack to power all that might land in it would be safe, but one spent rack with a free card would stop the site. So a gang waits until the limits could power it somewhere, and a pod that lands badly waits there and takes nothing from admitted jobs.
