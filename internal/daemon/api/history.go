@@ -18,6 +18,8 @@ import (
 // lastDate bounds the dates of a range. It leaves room in a [site.Time] to round one up.
 var lastDate = time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC)
 
+var errCatchingUp = errors.New("it is still catching up")
+
 // mountHistory adds what a Server with an archive serves beside the calls.
 func (s *Server) mountHistory() {
 	store := s.service.Archive
@@ -65,19 +67,27 @@ func (s *service) readHistory(ctx context.Context, q rangeRequest, length time.D
 	if r.to.Sub(r.from) < time.Millisecond {
 		return nil, invalid("from: %s is not before the end, %s", history.Date(r.from), history.Date(r.to))
 	}
-	if s.Archive == nil || !s.Archive.CaughtUp() {
-		return nil, connect.Errorf(connect.CodeUnavailable, "controller %d is still catching up on the history", s.ID)
+	if err := s.vouchForHistory(nil); err != nil {
+		return nil, err
 	}
 	r.Reader = history.NewReader(ctx, s.Archive, v.At, taskOf(ctx))
 	return r, nil
 }
 
-// unread gives a failed read its code. Another controller's copy may be sound.
-func (s *service) unread(err error) error {
-	if errors.Is(err, history.ErrNotKept) {
+// vouchForHistory gives a failed read its code. It also fails a read of a copy that lacks
+// something, or has come to since the read began, which would show gaps that are none. Another controller may then answer.
+func (s *service) vouchForHistory(err error) error {
+	switch {
+	case s.Archive == nil:
+		err = errCatchingUp
+	case !s.Archive.CaughtUp():
+		err = cmp.Or(s.Archive.Problem(), errCatchingUp)
+	case err == nil:
+		return nil
+	case errors.Is(err, history.ErrNotKept):
 		return connect.NewError(connect.CodeNotFound, err.Error())
 	}
-	return connect.Errorf(connect.CodeUnavailable, "controller %d cannot read the history: %v", s.ID, err)
+	return connect.Errorf(connect.CodeUnavailable, "controller %d cannot serve the history: %v", s.ID, err)
 }
 
 func (s *service) GetHistory(ctx context.Context, q *pb.GetHistoryRequest) (*pb.GetHistoryResponse, error) {
@@ -96,8 +106,8 @@ func (s *service) GetHistory(ctx context.Context, q *pb.GetHistoryRequest) (*pb.
 		Series: cmp.Or(q.GetSeries(), history.Site), From: r.from, To: r.to,
 		Points: int(q.GetPoints()), Step: pb.Duration(q.GetStepS()).Round(time.Millisecond), Samples: q.GetSamples(),
 	})
-	if err != nil {
-		return nil, s.unread(err)
+	if err := s.vouchForHistory(err); err != nil {
+		return nil, err
 	}
 	response.Freshness, response.Now = r.freshness, date(r.At)
 	return response, nil
@@ -109,8 +119,8 @@ func (s *service) ListHistorySeries(ctx context.Context, q *pb.ListHistorySeries
 		return nil, err
 	}
 	names, err := r.List(r.from, r.to)
-	if err != nil {
-		return nil, s.unread(err)
+	if err := s.vouchForHistory(err); err != nil {
+		return nil, err
 	}
 	return &pb.ListHistorySeriesResponse{Freshness: r.freshness, Series: names}, nil
 }
@@ -128,8 +138,8 @@ func (s *service) GetGridReport(ctx context.Context, q *pb.GetGridReportRequest)
 		return nil, invalid("from: a report must begin over %v ago, and the site's clock says %s", history.Settling, history.Date(r.At))
 	}
 	report, err := r.Report(r.from, r.to)
-	if err != nil {
-		return nil, s.unread(err)
+	if err := s.vouchForHistory(err); err != nil {
+		return nil, err
 	}
 	response := &pb.GetGridReportResponse{Freshness: r.freshness}
 	switch q.GetFormat() {
@@ -140,8 +150,8 @@ func (s *service) GetGridReport(ctx context.Context, q *pb.GetGridReportRequest)
 	default:
 		response.Report = report
 	}
-	if err != nil {
-		return nil, s.unread(err)
+	if err := s.vouchForHistory(err); err != nil {
+		return nil, err
 	}
 	return response, nil
 }

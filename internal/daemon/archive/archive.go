@@ -163,6 +163,9 @@ func (s *Store) commit(ctx context.Context) error {
 	s.mu.Lock()
 	was := s.problem
 	s.problem, s.damaged = err, s.damaged || errors.Is(err, errDamaged)
+	if was != nil && err == nil { // it may have had to drop records meanwhile
+		s.caughtUp = false
+	}
 	s.mu.Unlock()
 	if err != nil && was == nil && ctx.Err() == nil {
 		slog.Error("the history cannot be written to this controller's disk", "file", s.config.Path, "error", err)

@@ -74,3 +74,22 @@ func TestAStoreWhosePeersKeepNoHistoryServesItsOwn(t *testing.T) {
 	c.run("a", func(context.Context, string, *Request) (*Response, error) { return nil, errors.New("404 Not Found") })
 	c.await("it has caught up", c.stores["a"].CaughtUp)
 }
+
+func TestAStoreThatCannotWriteServesOnlyIfNoPeerCan(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, Stream{"x", 30, 1 << 30})
+	for _, name := range names {
+		c.stores[name].config.KeepFree = 1 << 62
+		c.stores[name].Put(Record{Key: Key{Stream: "x", At: epoch}})
+		_ = c.stores[name].Commit()
+		c.stores["a"].standBack(t.Context(), c.call, others("a"))
+		if serves := c.stores["a"].CaughtUp(); serves != (name == "c") {
+			t.Errorf("with the disks up to %s full, that it serves is %v", name, serves)
+		}
+	}
+	c.stores["a"].config.KeepFree = 0
+	c.check(c.stores["a"].Commit())
+	if c.stores["a"].CaughtUp() {
+		t.Error("once it has room, it does not first ask what it has missed")
+	}
+}

@@ -46,6 +46,8 @@ type Response struct {
 	// Records are those that were found of the first Fetched keys.
 	Records []Record `cbor:"3,keyasint,omitempty"`
 	Fetched int      `cbor:"4,keyasint,omitempty"`
+	// Failing says that the Store has a [Store.Problem].
+	Failing bool `cbor:"5,keyasint,omitempty"`
 }
 
 // Call has the Store at an address [Store.Answer] a request. It gives up by itself on one that does not.
@@ -81,8 +83,8 @@ func (s *Store) CaughtUp() bool {
 
 // Answer serves a peer. The task is as for Scan.
 func (s *Store) Answer(request *Request, task *cpushare.Task) (*Response, error) {
-	response := &Response{}
 	s.mu.Lock()
+	response := &Response{Failing: s.problem != nil}
 	s.pending.add(request.Push)
 	f := s.file
 	for _, cell := range request.Open {
@@ -170,10 +172,13 @@ func (s *Store) keepRepairing(ctx context.Context, call Call) {
 	for turn, last := 0, time.Now(); wait.For(ctx, pushEvery); {
 		s.mu.Lock()
 		addresses, caughtUp := slices.Sorted(maps.Keys(s.peers)), s.caughtUp
-		ready := s.peers != nil && (s.file != nil || s.problem != nil)
+		told, open, failing := s.peers != nil, s.file != nil, s.problem != nil
 		s.mu.Unlock()
 		switch {
-		case !ready:
+		case told && failing:
+			s.standBack(ctx, call, addresses)
+			wait.For(ctx, retryAfter)
+		case !told || !open:
 		case !caughtUp:
 			s.catchUp(ctx, call, addresses)
 		case len(addresses) > 0 && time.Since(last) >= repairEvery:
@@ -184,6 +189,17 @@ func (s *Store) keepRepairing(ctx context.Context, call Call) {
 			last = time.Now()
 		}
 	}
+}
+
+// standBack is for a Store that cannot write, and so cannot catch up. It serves only if no peer is better off.
+func (s *Store) standBack(ctx context.Context, call Call, addresses []string) {
+	another := slices.ContainsFunc(addresses, func(address string) bool {
+		response, err := call(ctx, address, &Request{})
+		return err == nil && !response.Failing
+	})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.caughtUp = !another && s.problem != nil
 }
 
 // catchUp repairs from every peer. One of the release before keeps no history, so in the end it does without any.
@@ -208,9 +224,6 @@ func (s *Store) catchUp(ctx context.Context, call Call, addresses []string) {
 // repair fetches whatever a peer has on its disk that is newer than what is here.
 // It walks down the cells whose digests differ, the latest first, since those are kept if there is no room for all.
 func (s *Store) repair(ctx context.Context, call Call, address string) error {
-	if err := s.Problem(); err != nil { // what it fetched would push the latest records out of the memory
-		return err
-	}
 	var cells []Cell
 	for _, stream := range s.config.Streams {
 		cells = append(cells, Cell{Stream: stream.Name})

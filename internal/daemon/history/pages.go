@@ -16,6 +16,8 @@ const (
 	// urgentEvery takes its place once an excursion begins, and for as long as the whole site has one, since
 	// the leader may be about to lose its power. No page then waits for longer than storeEvery.
 	urgentEvery = second / 10
+	// mostReadingBytes is five times what a minute of samples takes. A meter that sends more gets another page.
+	mostReadingBytes = 16 << 10
 	// closeAfter is how long a page whose interval is over waits for late readings. One that is later still opens another.
 	closeAfter = 30 * second
 	// forgetAfter is how long a series is remembered after its last reading. It outlasts any meter's patience.
@@ -31,6 +33,7 @@ type place struct {
 	tier  int
 	start millis
 	shard shard
+	full  archive.ID // its id, once it takes no more
 }
 
 // page is one that is being written.
@@ -111,6 +114,11 @@ func (b *binder) write(s *series, r reading) {
 		p.grown, p.urgent = true, p.urgent || urgent
 		if tier == readingTier {
 			e.readings = appendReading(e.readings, r, &e.latest)
+			if len(e.readings) > mostReadingBytes {
+				delete(b.pages, p.place)
+				p.full, p.closed = p.id, true
+				b.pages[p.place] = p
+			}
 			continue
 		}
 		e.add(r, s.name == Site)
@@ -123,7 +131,7 @@ func (b *binder) write(s *series, r reading) {
 }
 
 func (b *binder) entryOf(s *series, tier int, at millis) *entry {
-	where := place{s.class, tier, at - at%tierLengths[tier], shardOf(s.name, b.shardBits(s.class))}
+	where := place{class: s.class, tier: tier, start: at - at%tierLengths[tier], shard: shardOf(s.name, b.shardBits(s.class))}
 	p := b.pages[where]
 	if p == nil {
 		// The pages of an interval open together, and take turns to be stored.

@@ -53,15 +53,31 @@ func (r *Reader) Report(begins, ends site.Time) (*pb.GridReport, error) {
 	}
 	slices.SortStableFunc(report.Excursions, func(a, b *pb.Stretch) int { return a.GetFrom().AsTime().Compare(b.GetFrom().AsTime()) })
 
-	orders, err := r.curtailments(from, to)
-	for _, order := range orders {
-		outcome, err := r.outcome(&order, from, to)
-		if err != nil {
-			return nil, err
-		}
-		report.Curtailments = append(report.Curtailments, outcome)
-	}
+	outcomes, err := r.outcomes(totals, from, to)
+	report.Curtailments = outcomes
 	return report, err
+}
+
+// outcomes judges the curtailments of a period, given the totals of their series.
+func (r *Reader) outcomes(totals map[string]*tally, from, to millis) (outcomes []*pb.CurtailmentOutcome, err error) {
+	orders, err := r.curtailments(from, to)
+	namesakes := map[uint64]int{}
+	for _, order := range orders {
+		namesakes[order.ID]++
+	}
+	for _, order := range orders {
+		series := fmt.Sprint(curtailmentPrefix, order.ID)
+		total := cmp.Or(totals[series], &tally{})
+		if namesakes[order.ID] > 1 { // a restored cluster has given the id out again
+			total = &tally{}
+			q := query{classOf(series), series, max(from, millisOf(order.Course.By)), min(to, millisOf(order.Course.Until)+1)}
+			if err := r.cover(q, dayTier, func(_ []byte, t *tally) { total.mergeFigures(t) }); err != nil {
+				return nil, err
+			}
+		}
+		outcomes = append(outcomes, outcomeOf(&order, findingOf(series, total), from, to))
+	}
+	return outcomes, err
 }
 
 // joinExcursions joins the parts of each excursion that lie on different pages. If there are
@@ -134,25 +150,22 @@ func findingOf(series string, t *tally) *pb.Finding {
 	return finding
 }
 
-// outcome judges the part of a curtailment that lies in a period. It was kept only if all of that was measured.
-func (r *Reader) outcome(order *state.Curtailment, from, to millis) (*pb.CurtailmentOutcome, error) {
-	series, by, until := fmt.Sprint(curtailmentPrefix, order.ID), millisOf(order.Course.By), millisOf(order.Course.Until)
-	q := query{classOf(series), series, max(from, by), min(to, until+1)}
-	var total tally
-	err := r.cover(q, dayTier, func(_ []byte, t *tally) { total.mergeFigures(t) })
-	due, patience := min(to, until)-q.from, samplePatience
+// outcomeOf judges the part of a curtailment that lies in a period. It was kept only if all of that was measured.
+func outcomeOf(order *state.Curtailment, finding *pb.Finding, from, to millis) *pb.CurtailmentOutcome {
+	by, until := millisOf(order.Course.By), millisOf(order.Course.Until)
+	due, patience := min(to, until)-max(from, by), samplePatience
 	if order.Scope.Limit != "" {
 		patience = slowPatience
 	}
 	outcome := &pb.CurtailmentOutcome{
 		Id: order.ID, Scope: order.Scope.String(), TargetW: float64(order.Course.Watts), By: by.stamp(),
-		Reason: order.Reason, IdempotencyKey: order.Key, DueS: due.seconds(), Finding: findingOf(series, &total),
+		Reason: order.Reason, IdempotencyKey: order.Key, DueS: due.seconds(), Finding: finding,
 	}
 	if order.Course.Until != curtail.Forever {
 		outcome.Until = until.stamp()
 	}
-	if outcome.GetFinding().GetCompliance() == pb.Compliance_COMPLIANCE_KEPT && due-total.measured > patience {
-		outcome.Finding.Compliance = pb.Compliance_COMPLIANCE_UNPROVEN
+	if finding.GetCompliance() == pb.Compliance_COMPLIANCE_KEPT && finding.GetMeasuredS() < (due-patience).seconds() {
+		finding.Compliance = pb.Compliance_COMPLIANCE_UNPROVEN
 	}
-	return outcome, err
+	return outcome
 }

@@ -181,6 +181,20 @@ func TestTooManyExcursionsAreJoinedAndNoneIsDropped(t *testing.T) {
 	}
 }
 
+func TestAMeterThatFloodsMakesNoHugePage(t *testing.T) {
+	r := newRig(t)
+	r.draw(second, 900_000)
+	for i := range 100_000 {
+		r.Meter("feed", r.now.time(), site.Watts(i), Cap{InForce: 1e6}, time.Second)
+	}
+	r.expect(r.report(), "meter/feed", kept, 99_999)
+	for page, err := range r.store.Scan(archive.Range{Stream: "meters/readings", To: archive.End}, nil) {
+		if err != nil || len(page.Value) > 2*mostReadingBytes {
+			t.Errorf("a page has %d bytes: %v", len(page.Value), err)
+		}
+	}
+}
+
 func TestWhereSamplesHaveBeenDroppedTheirExtremesRemain(t *testing.T) {
 	streams := Streams()
 	streams[slices.IndexFunc(streams, func(s archive.Stream) bool { return s.Name == "site/readings" })].Bytes = 2000
