@@ -154,7 +154,7 @@ func fineInstant(t *timestamppb.Timestamp) string {
 }
 
 func silence(nodes uint32, unheardW float64) string {
-	return when(nodes > 0, "without up to %d silent nodes, which may add %s", nodes, watts(unheardW))
+	return when(nodes > 0, "silent nodes, at most %d, may add %s", nodes, watts(unheardW))
 }
 
 func writeHistory(out io.Writer, h *pb.GetHistoryResponse) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"html/template"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -17,7 +18,7 @@ import (
 
 const (
 	// plotsEach is how many curtailments are plotted, and as many meters, and as many feeders and named limits.
-	plotsEach = 6
+	plotsEach = 3
 	// shownRows is how many rows of a table are shown before the reader asks for the rest.
 	shownRows = 30
 )
@@ -27,13 +28,50 @@ var pageText string
 
 var pageTemplate = sync.OnceValue(func() *template.Template {
 	return template.Must(template.New("report").Funcs(template.FuncMap{
-		"watts":   func(w float64) string { return site.Watts(w).String() },
-		"span":    func(s float64) string { return pb.Duration(s).Round(100 * time.Millisecond).String() },
-		"date":    func(t *timestamppb.Timestamp) string { return t.AsTime().Format("2006-01-02 15:04:05.0") },
-		"outcome": Outcome, "title": Title, "order": Order, "summary": Summary,
+		"watts": watts, "span": span, "date": date, "outcome": Outcome, "order": Order, "summary": Summary,
+		"findingRow": findingRow, "stretchRow": stretchRow,
 		"findings": fold[*pb.Finding], "stretches": fold[*pb.Stretch],
 	}).Parse(pageText))
 })
+
+func watts(w float64) string               { return site.Watts(w).String() }
+func span(s float64) string                { return pb.Duration(s).Round(100 * time.Millisecond).String() }
+func date(t *timestamppb.Timestamp) string { return t.AsTime().Format("2006-01-02 15:04:05.0") }
+
+// tableRow returns a row, with a heading if it is given one. The template would take most of a page's time over 20,000 of them.
+func tableRow(heading, class string, cells ...string) template.HTML {
+	var row strings.Builder
+	row.WriteString(`<tr class="` + template.HTMLEscapeString(class) + `">`)
+	if heading != "" {
+		row.WriteString(`<th scope="row">` + template.HTMLEscapeString(heading))
+	}
+	for _, cell := range cells {
+		row.WriteString("<td>" + template.HTMLEscapeString(cell))
+	}
+	return template.HTML(row.String())
+}
+
+func findingRow(f *pb.Finding) template.HTML {
+	outcome, limit := Outcome(f.GetCompliance()), "none"
+	if f.GetWorstAt() == nil {
+		return tableRow(f.GetTitle(), outcome, outcome)
+	}
+	if f.GetLimitW() > 0 {
+		limit = watts(f.GetLimitW())
+	}
+	return tableRow(f.GetTitle(), outcome, outcome, watts(f.GetWorstW()), limit, date(f.GetWorstAt()), span(f.GetOverS()), span(f.GetUnprovenS()), span(f.GetMeasuredS()))
+}
+
+func stretchRow(s *pb.Stretch) template.HTML {
+	cells := []string{date(s.GetFrom()), date(s.GetTo()), span(s.GetLastedS())}
+	if s.GetLimitW() > 0 || s.GetSilentNodes() > 0 {
+		cells = append(cells, fmt.Sprint(s.GetSilentNodes()), watts(s.GetUnheardW()))
+	}
+	if s.GetLimitW() == 0 {
+		return tableRow("", "", cells...)
+	}
+	return tableRow(Title(s.GetSeries()), "", slices.Insert(cells, 0, watts(s.GetWorstW()), watts(s.GetLimitW()))...)
+}
 
 // folded is a table's rows.
 type folded[T any] struct{ Shown, Rest []T }
