@@ -128,6 +128,7 @@ func TestAnOperatorRotatesTheKey(t *testing.T) {
 	s.shows("key", "Wait before `splay key use`: controller 3 is silent, and allocator 102 is silent.")
 	s.run("key use splay --force")
 	handOut("c2", "a101", "c1")
+	s.shows("events --kind controller", "controller 1 took up a new key file: keys from 1 to 2")
 	s.shows("key", "Nodes with an old key (2): n1 n2\n")
 
 	// Those that come back two steps behind are left out until they get the file.

@@ -9,6 +9,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 	"splay/internal/power/allocator"
+	"splay/internal/power/lease"
 )
 
 // witness holds what the leader has seen, until the log of events has it.
@@ -21,16 +22,21 @@ type witness struct {
 	// changed are the nodes whose contact may differ from the record. It may name one many times.
 	changed []site.NodeID
 	telling bool // an entry about some of them awaits its outcome
+
+	// lapsed are the nodes whose lapses are yet to be proposed, and lapseHeard is when each node last spoke of one.
+	lapsed     []site.NodeID
+	lapseHeard map[site.NodeID]mono.Time
 }
 
 // foundingWait is how long a cluster's first election waits for another entry to go with.
 const foundingWait = time.Second
 
 func newWitness(c *Controller) witness {
+	w := witness{lapseHeard: map[site.NodeID]mono.Time{}}
 	if r := c.state.Recording(); r.On && r.Term == 0 && r.Began == 0 && len(r.Restores) == 0 {
-		return witness{founded: c.now}
+		w.founded = c.now
 	}
-	return witness{}
+	return w
 }
 
 // hear takes the Host's news. Nodes that a site was founded with have not fallen silent while none has been started.
@@ -65,26 +71,45 @@ func (l *leader) recordElection() {
 	}
 }
 
-// recordContact proposes, in one entry, all the nodes that have fallen silent or come back. It compares what
+// noteLapses takes nodes that say that their leases had lapsed. A node that goes on saying so has one event,
+// however often it lapses meanwhile. One that is on record as silent needs none.
+func (l *leader) noteLapses(nodes []site.NodeID) {
+	w := &l.witness
+	for _, id := range nodes {
+		last, heard := w.lapseHeard[id]
+		if (!heard || l.now.Sub(last) > lease.LapseTold) && !l.state.OnRecordAsSilent(id) {
+			w.lapsed = append(w.lapsed, id)
+		}
+		w.lapseHeard[id] = l.now
+	}
+}
+
+// recordContact proposes, in one entry, all the nodes that have lapsed, fallen silent or come back. It compares what
 // the leader hears with the record, so a new leader, which is told of every node, repeats nothing and misses no lasting change.
 func (l *leader) recordContact() {
 	w := &l.witness
 	slices.Sort(w.changed)
 	w.changed = slices.Compact(w.changed)
-	if w.telling || l.state.Version() < state.V3 {
+	if l.state.Version() < state.V3 {
+		w.lapsed = nil
 		return
 	}
-	var contact state.Contact
+	if w.telling {
+		return
+	}
+	slices.Sort(w.lapsed)
+	contact := state.Contact{Lapsed: slices.Compact(w.lapsed)}
 	for _, id := range w.changed {
 		switch heard, silent := l.admitter.Alive(id), l.state.OnRecordAsSilent(id); {
 		case heard && silent:
 			contact.Heard = append(contact.Heard, id)
+			w.lapseHeard[id] = l.now // it is about to tell of the lapse that its silence was
 		case !heard && !silent:
 			contact.Silent = append(contact.Silent, id)
 		}
 	}
-	w.changed = nil
-	if len(contact.Heard)+len(contact.Silent) == 0 {
+	w.changed, w.lapsed = nil, nil
+	if len(contact.Heard)+len(contact.Silent)+len(contact.Lapsed) == 0 {
 		return
 	}
 	w.telling = true

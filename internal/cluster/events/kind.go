@@ -63,6 +63,7 @@ const (
 	JobDone
 	JobFailed
 	JobEnded
+	KeysTaken
 )
 
 // Severity is how much attention an event deserves.
@@ -117,7 +118,7 @@ var kinds = [...]struct {
 	Restored:          {"cluster.restored", Warning, order | siteWide | impersonal, "the cluster was restored from a backup"},
 	Upgraded:          {"cluster.upgraded", Notice, order | siteWide | impersonal, "the cluster's upgrade ended"},
 	Elected:           {"election", Notice, siteWide | impersonal, "controller {subject} is the leader of term {count}"},
-	Leaderless:        {"outage.controllers", Warning, siteWide | impersonal, "no controller is known to have led for {span}"},
+	Leaderless:        {"outage.controllers", Warning, siteWide | impersonal, "there was no leader for up to {span}"},
 	NodesOut:          {"outage.nodes", Warning, siteWide | impersonal, "{count} nodes lost their leases together"},
 	NodeEnrolled:      {"node.enrolled", Info, impersonal, "{nodes} enrolled"},
 	NodeChanged:       {"node.changed", Info, impersonal, "{nodes} reported a change"},
@@ -148,6 +149,7 @@ var kinds = [...]struct {
 	JobDone:           {"job.done", Info, impersonal, "{job} succeeded"},
 	JobFailed:         {"job.failed", Notice, impersonal, "{job} failed"},
 	JobEnded:          {"job.ended", Info, impersonal, "{job} ended"},
+	KeysTaken:         {"controller.keys", Notice, order | private | impersonal, "controller {subject} took up a new key file"},
 }
 
 func (k Kind) has(t traits) bool { return kinds[k].traits&t != 0 }

@@ -48,6 +48,8 @@ type Note struct {
 	At    site.Time `cbor:"4,keyasint,omitempty"`
 	By    string    `cbor:"5,keyasint,omitempty"`
 	Token string    `cbor:"6,keyasint,omitempty"`
+
+	Changes []events.Change `cbor:"7,keyasint,omitempty"`
 }
 
 // Reform is an order that a controller is to have an address, or with none to be no member. It goes with [Command.Member].
@@ -73,7 +75,7 @@ func (s *State) takeSeen(c *Command) {
 	}
 	if n := c.Note; n != nil && n.Kind.Known() && !slices.Contains(r.Notes, n.ID) {
 		r.Notes = appendLatest(r.Notes, n.ID, keepNotes)
-		s.events.Add(&events.Event{At: n.At, Kind: n.Kind, By: n.By, Token: n.Token, Subject: n.Subject})
+		s.events.Add(&events.Event{At: n.At, Kind: n.Kind, By: n.By, Token: n.Token, Subject: n.Subject, Changes: n.Changes})
 	}
 	if c.Reform != nil {
 		reform := Reform{ID: c.Reform.ID, Address: c.Reform.Address, Old: s.addresses[c.Reform.ID], At: c.At, By: c.By, Token: c.Bearer}

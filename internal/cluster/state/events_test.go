@@ -226,7 +226,7 @@ func TestWhatControllersSeeIsRecordedOnce(t *testing.T) {
 	r.leaves(Command{Election: &Election{Leader: 1, Term: 2}}, "controller 1 is the leader of term 2")
 	r.now = r.now.Add(time.Minute)
 	late := Command{Election: &Election{Leader: 2, Term: 3, Since: r.now.Add(-9 * time.Second)}}
-	r.leaves(late, "no controller is known to have led for 10s", "controller 2 is the leader of term 3")
+	r.leaves(late, "there was no leader for up to 10s", "controller 2 is the leader of term 3")
 	r.leaves(late)
 	note := Command{Note: &Note{ID: 9, Kind: events.DiskTrusted, Subject: "2", By: "root"}}
 	r.leaves(note, "root vouched for the disk of controller 2")

@@ -127,9 +127,11 @@ func (p *process) run(ctx context.Context) (err error) {
 
 	handler := p.api(identity, leases)
 	server := p.server(running, handler)
+	noteKeys := p.keyNotary(control)
 	go p.followKeys(running, func(identity *auth.Identity) {
 		handler.SetIdentity(identity)
 		control.inbox.Must(control.followMembers)
+		noteKeys()
 	}, host)
 	leases.hails = make(chan datagram.Arrival, hailBacklog)
 	go leases.answerHails(running, handler)

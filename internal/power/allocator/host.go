@@ -94,6 +94,7 @@ type feeder struct {
 	nodes     []*node
 	reports   []wire.Report
 	meters    []wire.Meter
+	lapsed    []site.NodeID
 	visited   bool // a node has been served since the last survey
 
 	empty    bool          // no node is being served

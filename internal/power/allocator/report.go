@@ -112,12 +112,14 @@ func (h *Host) survey(now mono.Time, f *feeder) Load {
 		Nodes: total.Nodes, Draw: total.Draw, Granted: total.Granted, Level: summary, Corridor: kept,
 	}
 	reports, meters := f.reports, f.meters
-	for more := h.role.Leader != 0; more; more = len(reports)+len(meters) > 0 {
+	for more := h.role.Leader != 0; more; more = len(reports)+len(meters)+len(f.lapsed) > 0 {
 		r, m := min(len(reports), perMessage), min(len(meters), perMessage)
 		telemetry.Reports, reports = reports[:r], reports[r:]
 		telemetry.Meters, meters = meters[:m], meters[m:]
+		telemetry.Lapsed = f.takeLapsed()
 		h.ports.Telemetry(h.role.Leader, &telemetry)
 	}
+	telemetry.Lapsed, f.lapsed = nil, nil
 	h.sendLoads(now, f, &telemetry)
 	f.reports, f.meters = f.reports[:0], f.meters[:0]
 	return load

@@ -52,6 +52,8 @@ type node struct {
 
 	called mono.Time // when a request of its last came, whatever became of it
 
+	nextLapse mono.Time // when its word of a lapse may next be passed on
+
 	// Its last word to this Host as its server.
 	heard      mono.Time
 	epoch      lease.Epoch
@@ -199,6 +201,7 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 		fallthrough
 	case lease.Served:
 		h.listen(now, n, request)
+		n.noteLapse(now, &ask)
 		n.vetDemand(&h.demand, &request.Demand)
 		n.meter = h.demand.Meter
 		n.takeSpare(&ask, request)

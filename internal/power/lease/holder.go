@@ -59,6 +59,7 @@ type Holder struct {
 	leased   bool // as of the latest call
 	charged  site.Watts
 	imported imported
+	lapses   lapses
 
 	opened  uint64    // Seq of the session's first ask
 	served  uint64    // Seq of the newest ask that the server answered
@@ -188,6 +189,7 @@ func (h *Holder) Poll(now mono.Time) (Ask, []site.ControllerID) {
 	h.pledge(now)
 	h.ask.Imported = h.importedFrom(h.ask.Server)
 	h.ask.Lag = now.Sub(h.echoed)
+	h.ask.Lapsed = h.lapses.recent(now)
 	return h.ask, h.to
 }
 
@@ -286,6 +288,7 @@ func (h *Holder) Receive(now mono.Time, from site.ControllerID, grant *Grant) bo
 	// A lease that has ended is not begun again by one who does not know its epoch.
 	if h.epoch != 0 && h.epoch >= grant.Oldest && (now < h.expiry || h.epoch <= grant.Route.Epoch) {
 		h.expiry = max(h.expiry, grant.Sent.Add(min(grant.For, Term-Drift)))
+		h.lapses.follow(now, h.leased, now < h.expiry)
 		h.leased = now < h.expiry
 	}
 	// An answer from before the session knows nothing of it, but news of a later epoch is news.

@@ -83,6 +83,8 @@ type Ask struct {
 	Spare site.Watts `wire:"19"`
 	// Imported is what the node still has of the session's server's [Import].
 	Imported site.Watts `wire:"20"`
+	// Lapsed says that the lease came back from a lapse within the last [LapseTold]. It is only for the record of events.
+	Lapsed bool `wire:"350"`
 }
 
 // Earliest returns an instant on the server's clock that is no later than the

@@ -21,6 +21,8 @@ type Telemetry struct {
 	// Reports and Meters are those that arrived since the last Telemetry.
 	Reports []Report `wire:"8"`
 	Meters  []Meter  `wire:"9"`
+	// Lapsed are nodes that say that their leases have just lapsed. Each is named a few times for one lapse.
+	Lapsed []site.NodeID `wire:"350"`
 
 	// Corridor is nil unless this allocator keeps the feeder's.
 	Corridor *corridor.Status `wire:"10"`
