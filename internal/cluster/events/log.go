@@ -93,8 +93,8 @@ func (l *Log) Clone() Log {
 // Last returns the id of the latest event, or 0.
 func (l *Log) Last() uint64 { return l.last }
 
-// Skip passes over so many ids. It lasts through a snapshot only once another event has been added.
-func (l *Log) Skip(ids uint64) { l.last += ids }
+// SkipTo passes over the ids up to one. It lasts through a snapshot only once another event has been added.
+func (l *Log) SkipTo(id uint64) { l.last = max(l.last, id) }
 
 // Shelves returns what a snapshot stores. The caller must not change it.
 func (l *Log) Shelves() []Shelf { return l.shelves }

@@ -14,6 +14,9 @@ import "splay/internal/base/site"
 
 // RestoreWiring gives a state that [State.SkipAhead] has readied the site's present wiring.
 func (s *State) RestoreWiring(now site.Time, w *Wiring) *Refusal {
+	order := &Command{At: now, By: "restore", SetWiring: w}
+	e, read := s.settingsOf(order)
+	before := read()
 	// Every name is a new one, and no ceiling is known. What is lowered or down stays so until somebody says otherwise.
 	kept := Division{Lowered: s.head.Division.Lowered, Down: s.head.Division.Down}
 	s.head.Wiring = Wiring{}
@@ -21,7 +24,11 @@ func (s *State) RestoreWiring(now site.Time, w *Wiring) *Refusal {
 	if len(w.Racks) > 0 {
 		s.head.Division = kept
 	}
-	return s.setWiring(now, w).Refusal
+	refusal := s.setWiring(now, w).Refusal
+	if refusal == nil && e.Compare(before, read()) {
+		s.record(order, e)
+	}
+	return refusal
 }
 
 // listAbsent makes a record for each name that a checked wiring adds, unless it has one. A name that was

@@ -259,6 +259,15 @@ func TestAnUpgradeAndARestoreMarkWhatIsNotKnown(t *testing.T) {
 	if got := r.Recording(); got.Began != upgraded || !slices.Equal(got.Restores, []Period{{From: upgraded, To: r.now}}) || r.events.Last() <= seen {
 		t.Errorf("the record is %+v, up to event %d", got, r.events.Last())
 	}
+	again := &rig{TB: t, State: must(Decode(backup))}
+	again.SkipAhead(r.now.Add(time.Minute), 2)
+	if again.events.Last() <= r.events.Last() {
+		t.Error("a second restore uses the ids of the first")
+	}
+	again.tells(func() {
+		_ = again.RestoreWiring(r.now, &Wiring{Racks: []Rack{{Name: "r", Nodes: "n1", NodePeak: 16_000}}})
+	},
+		"restore changed the wiring: r nodes n1, feeder 0, node peak 16 kW")
 	r.leaves(Command{By: "root", ConfirmCap: &ConfirmCap{Watts: 20_000, Force: true}}, "root confirmed the caps after a restore: power held from true to false")
 	r.leaves(Command{By: "root", ReleaseQueue: &ReleaseQueue{}}, "root released the queue after a restore: queue held from true to false")
 }

@@ -2,6 +2,7 @@ package state
 
 import (
 	"slices"
+	"time"
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/events"
@@ -12,7 +13,7 @@ import (
 
 const (
 	keepRestores = 64
-	// eventsSkipped is what a restore adds to the last event's id, so that whoever follows them misses none.
+	// eventsSkipped is the least that a restore adds to the last event's id, so that whoever follows them misses none.
 	eventsSkipped = 1_000_000_000
 )
 
@@ -79,7 +80,8 @@ func (s *State) recordRestore(now site.Time) {
 	}
 	s.beginRecording(now)
 	r.Latest, r.Term, r.Reforms = now, 0, nil
-	s.events.Skip(eventsSkipped)
+	// The ids follow the time too, so that they pass those of an earlier restore from the same backup.
+	s.events.SkipTo(max(s.events.Last()+eventsSkipped, uint64(time.Duration(now).Milliseconds())))
 	s.events.Add(&events.Event{At: now, Kind: events.Restored})
 }
 
