@@ -26,11 +26,24 @@ func main() {
 	nodes := flag.Int("nodes", fullNodes, "nodes; all else is in proportion")
 	faults := flag.Bool("faults", true, "have nodes and servers fail")
 	apart := flag.Float64("apart", 30, "the seconds from the giant's submission to the first fault, and between the faults")
+	loss := flag.Float64("loss", 0, "the part of the packets that is lost")
+	live := flag.Bool("live", false, "add no delay to the network's own, as suits splay bench")
 	flag.Parse()
 
+	whole, network := describe(*nodes, *faults, *apart), object{"loss": *loss}
+	if *live {
+		network["delay_ms"], network["jitter_ms"], network["telemetry_lag_ms"] = 0, 0, 0
+	}
+	whole["network"] = network
+	if err := json.NewEncoder(os.Stdout).Encode(whole); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func describe(nodes int, faults bool, apart float64) object {
 	const settle = 25
-	events, seconds := []object{}, settle+*apart
-	if *faults {
+	events, seconds := []object{}, settle+apart
+	if faults {
 		events = []object{
 			{"do": "power_off", "target": "nodes:12", "for_s": 1}, // of so many at random, the giant has about three
 			{"do": "kill", "target": "leader", "for_s": 3},
@@ -39,21 +52,18 @@ func main() {
 		}
 		for _, event := range events {
 			event["at_s"] = seconds
-			seconds += *apart
+			seconds += apart
 		}
 		seconds += 10
 	}
-	err := json.NewEncoder(os.Stdout).Encode(object{
-		"name": fmt.Sprint("gigawatt-", *nodes), "duration_s": seconds, "settle_s": settle,
-		"site": building(*nodes), "jobs": jobs(*nodes, settle), "events": events,
+	return object{
+		"name": fmt.Sprint("gigawatt-", nodes), "duration_s": seconds, "settle_s": settle,
+		"site": building(nodes), "jobs": jobs(nodes, settle), "events": events,
 		"accelerator": object{"peak_w": 2000, "floor_w": 654, "idle_w": 200, "actuation_ms": 230, "overshoot": 0.05, "sensor_lag_ms": 100, "sensor_noise": 0.02},
 		"actual": object{
 			"overshoot": 0.02, "sensor_lag_ms": 50, "sensor_hold_ms": 100, "sensor_bias": 0.03, "flag_late_ms": 100, "flag_missed": 0.2,
 			"flag_false": 0.01, "write_ms": []int{2, 10}, "actuation_ms": []int{20, 90}, "settle_ms": 60, "raise_extra_ms": 100, "card_spread": 0.05,
 		},
-	})
-	if err != nil {
-		log.Fatal(err)
 	}
 }
 
