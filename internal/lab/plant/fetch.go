@@ -43,6 +43,7 @@ func (p *Plant) fetch(to time.Duration) {
 	}
 	for _, g := range gangs {
 		footprint.Fetch(g.ceilings)
+		footprint.Fetch(g.all)
 		footprint.Fetch(g.tasks)
 		footprint.FetchOne(g.outcome)
 		footprint.FetchOne(g.job)

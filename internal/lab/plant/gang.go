@@ -2,7 +2,6 @@ package plant
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"splay/internal/base/site"
@@ -31,6 +30,9 @@ type gang struct {
 	intruder bool    // one was put on an accelerator that was taken
 	over     bool
 
+	// all has the ceilings, and own only those of the members on this plant. It is nil if there is no other plant.
+	all, own tournament
+
 	// These are set while it runs.
 	job     *scenario.Job
 	outcome *Outcome
@@ -46,7 +48,10 @@ type gang struct {
 func (p *Plant) gang(key attempt, nodes uint32) *gang {
 	g := p.gangs[key]
 	if g == nil {
-		g = &gang{plant: p, key: key, ceilings: make([]float64, nodes)}
+		g = &gang{plant: p, key: key, ceilings: make([]float64, nodes), all: newTournament(nodes)}
+		if p.config.Forward != nil {
+			g.own = newTournament(nodes)
+		}
 		p.gangs[key] = g
 	}
 	return g
@@ -57,13 +62,13 @@ func (g *gang) join(rank uint32, t *task, ceiling float64) {
 	if g.ceilings[rank] != 0 {
 		return
 	}
-	g.ceilings[rank] = ceiling
+	g.setCeiling(rank, ceiling)
 	g.joined++
 	if t != nil {
 		g.tasks = append(g.tasks, t)
 		g.size += t.Slots.Count()
 		g.leads = g.leads || rank == 0
-		g.tell(News{Kind: joined, Rank: rank, Value: ceiling})
+		g.tellJoined(rank, ceiling)
 	}
 	if g.joined == len(g.ceilings) && g.size > 0 && !g.start() {
 		g.plant.unknown = append(g.plant.unknown, g)
@@ -84,6 +89,7 @@ func (g *gang) start() bool {
 	o.Overlapped = o.Overlapped || o.Ended < 0 || g.intruder
 	o.Doubled = o.Doubled || o.Overlapped || o.Done
 	o.Nodes, o.Attempt, o.Ended = len(g.ceilings), g.key.nth, -1
+	o.Stints = append(o.Stints, Stint{o.Attempt, o.WorkS})
 	clear(o.Cards[:])
 
 	if last := len(p.vacant) - 1; last >= 0 {
@@ -97,7 +103,7 @@ func (g *gang) start() bool {
 		o.Cards[t.node.model.kind] += int32(t.Slots.Count())
 	}
 	g.curve = p.config.Scenario.CurveOf(g.job.Group)
-	g.slowest = slices.Min(g.ceilings)
+	g.slowest = g.all.lowest()
 	phase := g.job.Phase
 	if p.now > 0 {
 		phase = 0
@@ -146,21 +152,19 @@ func (g *gang) runs() bool { return g.job != nil && !g.over }
 // limit takes a change in the limits of one of this plant's members.
 func (g *gang) limit(rank uint32, ceiling float64) {
 	if g.ceilings[rank] != ceiling && !g.over {
-		g.tell(News{Kind: limited, Rank: rank, Value: ceiling})
+		g.tellCeiling(rank, ceiling)
 		g.setCeiling(rank, ceiling)
 	}
 }
 
 func (g *gang) setCeiling(rank uint32, ceiling float64) {
-	was, slowest := g.ceilings[rank], g.slowest
-	if g.ceilings[rank] = ceiling; !g.runs() {
+	g.ceilings[rank] = ceiling
+	g.all.set(rank, ceiling)
+	if !g.runs() {
 		return
 	}
-	if ceiling < slowest {
-		g.slowest = ceiling
-	} else if was == slowest {
-		g.slowest = slices.Min(g.ceilings)
-	}
+	slowest := g.slowest
+	g.slowest = g.all.lowest()
 	// A limit that does not bind, before or after, changes nothing.
 	if g.slowest != slowest && min(slowest, g.slowest) < g.regime.natural {
 		g.settle()

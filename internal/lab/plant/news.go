@@ -1,6 +1,7 @@
 package plant
 
 import (
+	"math"
 	"time"
 
 	"splay/internal/base/site"
@@ -24,7 +25,7 @@ type News struct {
 // The kinds of News.
 const (
 	joined  uint8 = iota + 1 // Rank has begun, with the ceiling Value
-	limited                  // Rank now has the ceiling Value
+	limited                  // the lowest ceiling on Rank's plant is now Value
 	ended                    // in the wire.TaskState Value
 	held                     // it waits in its hook until the instant Phase
 	cycled                   // rank 0 began the cycle Phase at At
@@ -34,6 +35,32 @@ func (g *gang) tell(news News) {
 	if p := g.plant; p.config.Forward != nil && len(g.tasks) < len(g.ceilings) {
 		news.At, news.Job, news.Attempt, news.Nodes = p.now, g.key.job, g.key.nth, uint32(len(g.ceilings))
 		p.config.Forward(news)
+	}
+}
+
+// tellJoined tells the other plants of a member that has just been added to the tasks. They need only the lowest
+// ceiling here. So the first member stands for all of this plant's, and the others are said to have none.
+func (g *gang) tellJoined(rank uint32, ceiling float64) {
+	switch {
+	case g.own == nil:
+	case len(g.tasks) == 1:
+		g.own.set(rank, ceiling)
+		g.tell(News{Kind: joined, Rank: rank, Value: ceiling})
+	default:
+		g.tellCeiling(rank, ceiling)
+		g.tell(News{Kind: joined, Rank: rank, Value: math.Inf(1)})
+	}
+}
+
+// tellCeiling tells the other plants of a member's new ceiling, if that changes the lowest here.
+func (g *gang) tellCeiling(rank uint32, ceiling float64) {
+	if g.own == nil {
+		return
+	}
+	was := g.own.lowest()
+	g.own.set(rank, ceiling)
+	if lowest := g.own.lowest(); lowest != was {
+		g.tell(News{Kind: limited, Rank: g.tasks[0].Rank, Value: lowest})
 	}
 }
 

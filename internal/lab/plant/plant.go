@@ -195,6 +195,7 @@ type Outcome struct {
 	Doubled bool
 	// Overlapped is Doubled without the running again.
 	Overlapped bool
+	Stints     []Stint // in order
 }
 
 // Outcomes returns an Outcome for each job that has started, by scenario.Job.Index.

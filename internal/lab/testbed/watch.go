@@ -140,13 +140,14 @@ func (s *Site) Define(id site.JobID, index int) {
 
 // Outcomes returns what had become of each job that ran, by its index, at the scenario's end. Call it after that.
 func (s *Site) Outcomes() (map[int]plant.Outcome, error) {
-	all := map[int]plant.Outcome{}
+	all, parts := map[int]plant.Outcome{}, map[int][]plant.Outcome{}
 	return all, s.each(func(m *remote) error {
 		var outcomes map[int]plant.Outcome
 		err := m.call("Outcomes", None(true), &outcomes)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		for index, o := range outcomes {
+			parts[index] = append(parts[index], o)
 			if other, shared := all[index]; shared {
 				if other.Attempt > o.Attempt {
 					o.Nodes, o.Attempt, o.Cards = other.Nodes, other.Attempt, other.Cards
@@ -155,7 +156,7 @@ func (s *Site) Outcomes() (map[int]plant.Outcome, error) {
 						o.Cards[kind] += cards
 					}
 				}
-				o.Started, o.WorkS = min(o.Started, other.Started), max(o.WorkS, other.WorkS)
+				o.Started, o.WorkS = min(o.Started, other.Started), plant.TotalWork(parts[index])
 				o.Done, o.Doubled = o.Done || other.Done, o.Doubled || other.Doubled
 				if o.Ended >= 0 && (other.Ended < 0 || other.Ended > o.Ended) {
 					o.Ended = other.Ended
