@@ -69,3 +69,11 @@ A controller that was frozen answered a ping with the time at which it woke, and
 ## Tests
 
 `TestBarrierSearch` starts 5,000 gangs in virtual time, and has passed 1,000,000 with `-gangs`. It runs the real applier and the rank's real rule, with a model of the API between them. It catches seven planted bugs. `TestAGangBeginsTogetherAndKeepsItsWholeLimit` runs real processes.
+
+## Waking the ranks of a giant
+
+At 32,768 nodes a rank asks once in 8.4 s, so the ranks began over that long. The aim is 5 s.
+
+To ask three times as often would have cost 12,000 linearizable reads a second for the whole of a ramp. So the call that waits came back, without the fault for which it was turned down above. It is a call of its own, in the pool of 16,384 waits, and cannot shut out a claim. It only ends a rank's pause. The rank still asks before it begins, so the invariant rests on nothing new, and a wait that is refused or lost costs only the old pause.
+
+Ranks that are woken ask at 20,000 a second, which takes 1.6 s for 32,768. With 2,048 clients on TLS connections of their own and no such spreading, all were woken and answered 0.27 to 0.34 s after the last claim, in three runs on 8 cores. That took 0.6 to 0.8 ms of processor time for each rank, with the clients and the simulated site included. No gang of 32,768 real commands has been run.
