@@ -1,6 +1,6 @@
 # The watts that are really there for a new job
 
-Three kinds of start left jobs under the least level. Every figure is simulated, with a least level of 1,000 W.
+Four kinds of start left jobs under the least level. Every figure is simulated, with a least level of 1,000 W.
 
 ## A protected job that borrowed
 
@@ -15,7 +15,7 @@ The leases withheld a silent node's peak, and a feeder that could not cover it r
 | option | result |
 |---|---|
 | Admit against the cap less the silent peaks, or onto a node's own allocation. | Built first. 9 of 60 seeds still had jobs at 723 to 893 W: a resting feeder holds each card, and not each node, to its part, and shares do not grow for silent peaks. It also stopped an urgent job from starting beside one silent node of three, which two older tests require. |
-| Admit against the cap less the silent allocations, and never take the peaks out of the admitted needs. | Chosen. `TestSearchForAStartThatSilentNodesLeaveShort` checks it. |
+| Admit against the cap less the silent allocations, and never take the peaks out of the admitted needs. | Chosen. `TestSearchForAStartThatSilentNodesLeaveShort` passes 600 seeds. |
 
 The heard nodes still hold no more than the sum of their allocations, which they could also draw while resting, so the bound on the grants and the worst case are unchanged. The likely case is worse: idle nodes used to leave their allocations undrawn. If a silent node's cards have failed unseen, the cap is now passed sooner on a site whose equal share is under the least level. The status reports all that is not withheld, and cards that are known to have failed still come first.
 
@@ -28,3 +28,7 @@ One exception is kept on purpose. When Slurm gives up a job on a silent node, th
 A load is now keyed by any cap, the pools of the named limits included, so reservations, the admission of adopted jobs and the ceilings of waiting ones all follow with no rule of their own. A share records its node, since a new wiring numbers its pools afresh.
 
 Kueue names no nodes. Requiring every rack to power all that might land in it would be safe, but one spent rack with a free card would stop the site. So a gang waits until the limits could power it somewhere, and a pod that lands badly waits there and takes nothing from admitted jobs.
+
+## A job that was held at its floor
+
+A seed of the sealed search admitted 57 W too much. Jobs that could use their peaks sat at floors of 900 W, and sensors that were 30% low, as stated, read 617 W. They passed for jobs that need nothing. A reading that leaves room under the floor only by the stated error now counts as no measurement. The same test against every limit would measure no job at all, since a light job's limit follows its own draw. Four plain simulated sites did not show the fault, and the seed's course has since changed, so only a test of the leader with those readings covers it.

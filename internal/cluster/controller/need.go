@@ -20,6 +20,8 @@ const (
 	needSteps = 16
 	// The first node speaks for a gang unless the others draw unevenBy times what its cycle explains.
 	unevenBy = 1.15
+	// A draw of under roomyUnder of a limit seems to be the job's own, and one of filledFrom may be all that the limit allows.
+	roomyUnder, filledFrom = 0.9, 0.95
 )
 
 // measurer is the leader's part in counting jobs at what they draw, which package state describes.
@@ -48,6 +50,9 @@ func (l *leader) measure(now site.Time) {
 		report, _ := l.site.Report(id)
 		draw := l.drawShown(now, job, &report)
 		h := &first.Hardware
+		if mayFillItsFloor(h, draw.High) {
+			draw = state.Draw{Job: id, Attempt: job.AttemptNumber}
+		}
 		stated, was, is := l.state.LeastWatts(h), l.state.Need(h, first.DrawOf(id)), l.state.Need(h, &draw)
 		if max(is-was, was-is)*needSteps > stated || is == stated && was < stated {
 			draws = append(draws, draw)
@@ -56,6 +61,14 @@ func (l *leader) measure(now site.Time) {
 	for batch := range slices.Chunk(draws, maxBatch) {
 		l.post(&state.Command{Draws: batch})
 	}
+}
+
+// mayFillItsFloor reports whether a job's highest reading seems to leave room under its floor only by the sensors' stated error.
+// Its node takes it to need no more and keeps it there, so nothing would ever show that it is wrong. On a floor of 900 W,
+// sensors that are 30% low read 630 W of a job that could use its peak.
+func mayFillItsFloor(h *site.Hardware, high site.Watts) bool {
+	floor := float64(h.Floor)
+	return float64(high) < roomyUnder*floor && float64(high)/(1-h.SensorError) >= filledFrom*floor
 }
 
 // drawShown returns what a report shows of a job's draw. The Limit is 0 if the job is to count at the stated level.

@@ -65,3 +65,20 @@ func TestAQuietFirstNodeDoesNotSpeakForABusyGang(t *testing.T) {
 		}
 	}
 }
+
+func TestAJobThatMayBeHeldAtItsFloorIsNotMeasured(t *testing.T) {
+	for high, want := range map[site.Watts]site.Watts{300: 8 * 400, 412: 0} { // 412 W is 589 W, read 30% low
+		g := testSite(3)
+		g.Cap = 3*g.Nodes[0].Hardware.NodeFloor() + 16*400
+		for i := range g.Nodes {
+			g.Nodes[i].Hardware.SensorError = 0.3
+		}
+		c := newCluster(t, 1, g)
+		id := c.do(submit("job", 8)).Job
+		c.await(id, state.Running)
+		c.reportNeed(id, high, 0, 40)
+		if saved := c.leader().State().Total().Saved; saved != want {
+			t.Errorf("with readings of %v, %v are saved", high, saved)
+		}
+	}
+}
