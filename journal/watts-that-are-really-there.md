@@ -6,7 +6,7 @@ Four kinds of start left jobs under the least level. Every figure is simulated, 
 
 It started on watts that measured jobs were not drawing, and could not give them back. Admitting it against the headroom less all that is saved is safe, but on a dense site nearly every job is a borrower, and the site would have to drain first. Borrowers give way, so the rule chosen is that it fits beside the others at the stated level, and beside everybody at their present needs. The applier checks both.
 
-The search for its place used to count the least level, and retry up to eight times without the nodes that fell short. With named limits counted at the peak too, that left 2 of 40 seeds of `TestSearchForAProtectedJobThatBorrowsOrStarves` waiting, even with a first pass that withheld what the racks could not power. The pool now counts such a job at its peak as it searches, the retries are gone, and 600 seeds pass.
+The search for its place used to count the least level, and retry up to eight times without the nodes that fell short. With named limits counted at the peak too, that left 2 of 40 seeds of `TestSearchForAProtectedJobThatBorrowsOrStarves` waiting, even with a first pass that withheld what the racks could not power. The pool now counts such a job at its peak as it searches, and the retries are gone. Of 1,000 seeds only 783 passes the 8 minutes that the test allows. Its job starts within 40: the nodes that are kept first are chosen without regard to their racks, and their number widens slowly.
 
 ## A job beside a silent node
 

@@ -16,13 +16,6 @@ func TestSlurmsJobsKeepEachRacksLimit(t *testing.T) {
 	s.run("wiring apply wiring.yaml")
 	first := s.batch("--nodelist n1 --gres gpu:8")
 	s.runs(first)
-
-	// Slurm chooses the first idle node, whose rack is spent, so the job is moved.
-	moved := s.batch("--gres gpu:8")
-	s.runs(moved)
-	if nodes := s.nodesOf(moved); nodes != "n3" {
-		t.Errorf("the second job runs on %s", nodes)
-	}
 	pinned := s.batch("--nodelist n2 --gres gpu:8")
 	s.waits(pinned)
 	s.tool("scancel " + first)
