@@ -75,6 +75,9 @@ func (r *Reader) series(asked Query) (*pb.GetHistoryResponse, error) {
 	step := millisOf(asked.Step)
 	if step == 0 {
 		step = roundStep((q.to - q.from) / millis(cmp.Or(asked.Points, DefaultPoints)))
+		if q.to-q.from > day { // a finer step reads every sample, which takes about 0.3 s for each day
+			step = max(step, minute)
+		}
 	}
 	// A step of a minute or more is made of whole minutes, or a long range would be read sample by sample.
 	if finest != readingTier || step > minute {

@@ -112,8 +112,8 @@ var shelves = [classes]struct {
 	perPage   int
 	megabytes [tiers]int64 // 0 for a tier that is not kept
 }{
-	siteClass:  {"site", 256, [tiers]int64{500, 50, 10, 10, 5}},
-	meterClass: {"meters", 16, [tiers]int64{500, 100, 50, 50, 5}},
+	siteClass:  {"site", 256, [tiers]int64{750, 50, 10, 10, 5}},
+	meterClass: {"meters", 16, [tiers]int64{250, 100, 50, 50, 5}},
 	limitClass: {"limits", 256, [tiers]int64{0, 200, 200, 250, 60}},
 }
 

@@ -1,0 +1,42 @@
+# The grid's report is judged as it is recorded, and says what it does not know
+
+A month has 26 million samples of the site, and 31 billion readings of 12,000 limits. A spectrum for each second of it cannot be made in the 2 s that a report may take. So the leader judges each reading against the limit then in force, and adds it to tallies of a minute, ten minutes, an hour and a day. That costs it 29 ms a second with 512 feeders, 12,000 limits and the longest windows. A report reads about a hundred intervals, and single samples only at its ends.
+
+**Invariant.** Whichever tiers an answer is made from, it is what the samples themselves give. `TestSearch` in `internal/daemon/history` compares random periods and steps with a plain sum, through spikes, silences, stalls and elections. It passed 150 seeds, and catches five planted bugs.
+
+## Silent nodes
+
+| option | why not |
+|---|---|
+| Keep the leader's own samples | They take nodes within half a percent for all, and let a dead allocator's last word stand. |
+| Call any sample with a silent node a gap | A site of 50,000 nodes would have no history. |
+| Add the silent nodes' allocations | That is a guess passed off as a measurement. |
+
+So each reading is an interval: what was heard, and what the silent nodes could add at their peaks. A limit is exceeded if the lower end is over it, kept if the upper end is not, and otherwise unproven. Swings and amplitudes have such intervals too.
+
+The first live run showed a lowest draw of 27.8 kW on a site that never fell under 54 kW. That was one sample after the election, with half of the nodes. It was marked, but a utility would read the figure. Lows and means now leave out samples that could lack over 2%.
+
+## A gap is what nobody wrote
+
+A leader that dies cannot record that it did. So a sample covers the time since the one before, if that is within half a second, and all else is a gap. Lost disks and outages then need no code.
+
+A killed leader left a gap of 1.7 s. Its last second had not been passed on, and that is just the second in which an excursion might trip its breaker. Pages are now passed on ten times a second during one. A new leader reads the last ten minutes back, so an election hides no swing.
+
+## No allowances
+
+The live swing's allowances and its default budget, which follows the jobs, mean nothing to a grid. Without a budget the swing is reported with no limit.
+
+Judging only by the cap in force would hide a cut that never came into force. Judging only by the ordered cap would mix the half second of each cut with real breaches. They are two series.
+
+Sensors' noise is not allowed for either. On 8 nodes held 50 W under their cap, the report lists excursions of up to 80 W that the plant's meter does not have. A tolerance would be an excuse, so the manual says to use a meter as the evidence.
+
+## Wrong guesses
+
+- Resetting every card's limit was meant to plant an excursion of seconds. The guards undid it in 0.15 s, and the report read 133 kW for 143 kW, since nodes sample at moments of their own. The test now keeps resetting, and the manual states that limit.
+- The swing then seemed 3 to 11% too high. The report was right: its windows of a minute reached back to the site's start, and the test's did not.
+- The page of a month took 1.3 to 2.0 s, where its figures took 0.6 s. The template spent 0.4 s on 22,000 rows, and each plot of a named limit took 0.08 s. Rows are now written directly, and three limits are plotted and not six. Together those made it 0.9 to 1.4 s.
+- Six days in 20,000 points took up to 2.0 s, since steps of 30 s are made from samples. A range of over a day now has steps of a minute or more, unless a step is asked for.
+
+## What is left
+
+Racks report once a second, so a named limit can miss a shorter excursion; they would have to send their extremes. A sealed feeder's telemetry is already corrected to its corridor, within the sensors' error, and the uncorrected sum does not reach the leader.

@@ -1,0 +1,47 @@
+# The history is a set of growing pages in SQLite, which the controllers merge
+
+splay kept five minutes of the draw, in the leader's memory. A prospective customer (a model) could neither look at yesterday's incident nor prove last week's ramp, and guessed that 30 days at 10 Hz would take 100 MB.
+
+**Invariant.** Whatever a store serves was put in some store, and a record that two have on disk outlives the loss of either. `TestSearch` in `internal/daemon/archive` drives three stores on real files through lost messages, full disks, crashes, and empty, old, truncated and scribbled files. It passed 2,000 seeds, and catches six planted bugs. It missed one of those at first, because it had every store rebuild its digests before comparing them.
+
+## How it is replicated
+
+These were weighed by reasoning, and only the last was built.
+
+| option | why not |
+|---|---|
+| Raft's log, or a second group | A gigabyte in every snapshot, and nothing could be stored just when the majority is lost. |
+| Each controller records for itself | Only the leader gets telemetry. Copies would differ, and an empty disk would still need repair. |
+| A feed of changes, with a cursor for each peer | An old disk gives out its sequence numbers again, and a damaged one has holes behind its cursors. Each needs a case of its own. |
+| Push, and compare trees of digests | Chosen. The digests are made from the records at each start, so empty, old and damaged disks are one case. |
+
+A record for each second would be 2.6 million rows for each tier. So a page covers a minute or more, and is stored again each second under a higher version. Its id is random, so two leaders that overlap, or a restored cluster whose terms begin again, never overwrite each other.
+
+Events need to be atomic with their changes, and went into the replicated state. So this is the only store outside the log.
+
+## The library
+
+| library | a small program | more processor time to build | modules | reads by |
+|---|---|---|---|---|
+| bbolt 1.5 | 5.6 MB | none | 2 | a mapping |
+| modernc.org/sqlite 1.64 | 11.5 MB | 30 s, and 68 s for the race detector | 8 | system calls |
+| ncruces/go-sqlite3 0.39 | 14.8 MB | 32 s | 4 | system calls |
+| Pebble 2.1 | 24.4 MB | 35 s | 31 | system calls |
+
+Only the first two were run with data. Prometheus's TSDB was not tried: its samples cannot be replaced, and a tally is no sample.
+
+**bbolt was the wrong guess**, and 96e9f6af has it. It was already a dependency, and catching its panics seemed enough. The search passed 40 seeds. Of 1,000, six were still running after about two minutes. Three of them were caught in the freelist's `Free`: bbolt has no sums on pages, so a damaged header has it free up to four billion of them, with an entry in memory for each. No `recover` helps with that, and the controller would have died of its history.
+
+The mapping is a second fault, by reasoning alone. A goroutine that waits for a slow disk in a page fault cannot be preempted, so the next collection stops the leases too. Raft's small file is always in the cache, and a gigabyte of history is not. SQLite with an exclusive lock maps nothing of the file, and reports damage as an error. Each record has a sum as well, since SQLite does not check contents.
+
+It costs about twenty times as much under the race detector, where the package's tests took 104 s. Those with one goroutine are now left out there.
+
+## Bounds and clocks
+
+Dropping what is over 30 days old would let a controller that starts in 2099 erase everything. So age alone drops nothing. A stream has a bound on its bytes and on the number of dates that it covers, and loses what is furthest from the present. The first version then lost the *newest* day to a clock that was set back by years. Of records that lie far ahead, the oldest now goes.
+
+A controller whose disk was full at first counted as caught up, and so showed gaps that its peers could fill. It now answers only if none of them can write either.
+
+## What is left
+
+A controller reads its whole file before it answers, which took 14 s for 1.15 GB. Catching up is paced, and ran at 6 MB/s. Even so, with three controllers on one busy disk, the slowest change meanwhile took 0.17 s in one run and 0.36 s in the other, against 0.03 s at rest. That is why there is a `history_dir`. A disk that hangs was tested only by holding the store's connection, and a full one only through the bound on free space.
