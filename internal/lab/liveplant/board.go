@@ -2,6 +2,7 @@ package liveplant
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"sync/atomic"
 	"time"
@@ -109,5 +110,6 @@ func (b *Board) Device(node int) *Device {
 		spec: block[:specWords], readings: cards[:accelerators], limits: cards[accelerators : 2*accelerators],
 		counters: cards[2*accelerators : 3*accelerators],
 		writes:   ring{block[specWords+3*accelerators : holds], writeWidth}, holds: ring{block[holds:], holdWidth},
+		reporter: rand.Int64(),
 	}
 }

@@ -29,6 +29,8 @@ type Device struct {
 
 	pushing       sync.Mutex
 	writes, holds ring
+	// reporter tells the grants that are reported through this Device from those of the node's earlier agents.
+	reporter int64
 }
 
 // The bits of a reading.
@@ -89,7 +91,7 @@ func (d *Device) Blocks(accelerator int, write bool) bool {
 
 // Holding tells the meter what the node may draw from now on, by the machine's clock. It reports whether there was room.
 func (d *Device) Holding(e lease.Entitlement) bool {
-	return d.holds.push(int64(e.Watts), int64(e.Until), int64(e.Expiry), int64(e.Kept), int64(e.Allocation), int64(e.From))
+	return d.holds.push(int64(e.Watts), int64(e.Until), int64(e.Expiry), int64(e.Kept), int64(e.Allocation), int64(e.From), d.reporter)
 }
 
 // entitlementOf undoes what Holding has pushed.

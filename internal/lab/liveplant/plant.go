@@ -41,6 +41,8 @@ type Hold struct {
 	Node int
 	// The instants of Entitlement count from the run's start too.
 	lease.Entitlement
+	// NewAgent says that it is an agent's first. The lease of the last one stays in force until it expires.
+	NewAgent bool
 }
 
 // Floor says that by At a node's limits had all come to their floor, or had left it.
@@ -80,6 +82,9 @@ type node struct {
 	// allocation is the sum of the limits above their floors that this affords.
 	allocation float64
 	hardware   site.Hardware
+	// reporter is as in the Device of its latest agent. That one's lease ends at expiry, and those of earlier ones by orphanExpiry.
+	reporter             int64
+	expiry, orphanExpiry mono.Time
 }
 
 // New returns the plant of count nodes from first, at time 0.
@@ -238,9 +243,15 @@ func (p *Plant) takeWrites(through mono.Time) {
 		})
 		n.device.holds.drain(through, func(at mono.Time, numbers [holdWidth]int64) {
 			e := entitlementOf(numbers).On(func(t mono.Time) mono.Time { return t - p.zero })
-			n.Leased(since(at), time.Duration(e.Expiry), e.Allocation)
+			reporter := numbers[holdWidth-1]
+			newAgent := reporter != n.reporter
+			if newAgent {
+				n.orphanExpiry = max(n.orphanExpiry, n.expiry)
+			}
+			n.reporter, n.expiry = reporter, e.Expiry
+			n.Leased(since(at), time.Duration(max(e.Expiry, n.orphanExpiry)), e.Allocation)
 			n.allocation = float64(e.Allocation) / (1 + n.hardware.Overshoot)
-			p.readout.Holds = append(p.readout.Holds, Hold{since(at), p.first + i, e})
+			p.readout.Holds = append(p.readout.Holds, Hold{since(at), p.first + i, e, newAgent})
 		})
 	}
 	slices.SortStableFunc(p.readout.Holds[holds:], func(a, b Hold) int { return cmp.Compare(a.At, b.At) })
@@ -254,6 +265,6 @@ func (p *Plant) SetPower(index int, on bool) {
 	p.nodes[index-p.first].SetPower(on)
 	if !on {
 		p.nodes[index-p.first].Leased(p.now, 0, 0)
-		p.readout.Holds = append(p.readout.Holds, Hold{p.now, index, record.Unpowered(p.scenario.HardwareOf(index))})
+		p.readout.Holds = append(p.readout.Holds, Hold{p.now, index, record.Unpowered(p.scenario.HardwareOf(index)), false})
 	}
 }

@@ -79,6 +79,18 @@ func TestMergerForgivesOnlyTheClocksError(t *testing.T) {
 	}
 }
 
+func TestADeadAgentsLeaseStaysInTheRecordUntilItExpires(t *testing.T) {
+	m, s := newMetering(t, `{"duration_s": 0.5, "site": {"cap_w": 9000, "nodes": 1, "accelerators_per_node": 1}, "jobs": []}`, 1, false)
+	m.take(0, &liveplant.Readout{Through: 500 * ms, Holds: []liveplant.Hold{
+		{Entitlement: record.Lease(1000, 300*ms), NewAgent: true},
+		{At: 50 * ms, Entitlement: record.Lease(200, 500*ms), NewAgent: true},
+	}}, Correction{})
+	rows := finish(t, m.records).Power
+	if before, after := rows[2].GrantedW-s.Floors(), rows[4].GrantedW-s.Floors(); before != 1000 || after != 200 {
+		t.Errorf("the node held %v before the first lease expired, and %v after", before, after)
+	}
+}
+
 // Three nodes, each on its own machine, hold the whole cap between them, and the first two all of their
 // feeder's. Halfway through, the first hands 500 W to the second. Each fault is the least that there can be.
 func TestTheSmallestFaultAcrossMachinesBreaksAPromise(t *testing.T) {

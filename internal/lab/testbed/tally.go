@@ -117,7 +117,12 @@ func (t *tally) sum(readout *liveplant.Readout, clock Correction) Readings {
 		readings.Floors = append(readings.Floors, floor)
 	}
 	t.through = max(t.through, (readout.Through + clock.Shift - clock.Doubt).Truncate(time.Millisecond))
-	t.holds.take(t.through, func(hold *liveplant.Hold) { t.leases.Hold(hold.At, hold.Node, hold.Entitlement) })
+	t.holds.take(t.through, func(hold *liveplant.Hold) {
+		if hold.NewAgent {
+			t.leases.Orphan(hold.Node)
+		}
+		t.leases.Hold(hold.At, hold.Node, hold.Entitlement)
+	})
 	t.leases.Follow(t.through)
 
 	readings.Through, readings.Flows, readings.Steps, readings.Grants = t.through, t.flows.cut(), t.steps.cut(), bytes.Clone(t.grants.Bytes())
