@@ -212,6 +212,10 @@ func (t *trial) catchUp() {
 	if before.State != nil && t.newest.Index > before.Index {
 		t.checkAdmissions(before.State, t.newest.State)
 		t.checkVersion()
+		// A server is sent only what has changed since the Version that it has.
+		if was, is := before.State.Book(), t.newest.State.Book(); was.Version == is.Version && fmt.Sprint(*was) != fmt.Sprint(*is) {
+			t.failf("two Books have one Version:\n%+v\n%+v", *was, *is)
+		}
 	}
 	if t.newest.Members.Version > before.Members.Version {
 		t.say("members %v", t.newest.Members)

@@ -32,6 +32,15 @@ func TestANodeThatLacksItsFloorBurnsNothingForATaskThatNeverStarts(t *testing.T)
 	}
 }
 
+// One task waits for the node's floor, a later one is taken because it is to stop, and the agent restarts.
+func TestANewAgentHoldsBackWhatTheLastOneDid(t *testing.T) {
+	trial := newTrial(31000142)
+	trial.vacant = true
+	if err := trial.run(); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // vacateSite leaves about half of the nodes without a steady job, and states what they then draw.
 func (t *trial) vacateSite() string {
 	s := t.scenario

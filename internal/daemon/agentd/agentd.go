@@ -261,6 +261,8 @@ func (m *machine) serveJobs(ctx context.Context, config jobsConfig) error {
 	edge := Edge(m.edge)
 	if m.tasks = commands; m.work != nil {
 		m.tasks, edge = m.work.WithCommands(ctx, commands, api, edge)
+	} else { // The runner knows nothing of the tasks that a simulated plant plays.
+		m.given = commands.Given
 	}
 	if late, ok := m.tasks.(Laggard); ok {
 		m.strays = func() bool { return late.Behind() || commands.Strays() }

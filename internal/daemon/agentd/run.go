@@ -44,8 +44,9 @@ type machine struct {
 	// ungoverned is the highest limit that a card gets back from splay, or 0 unless that is above the node's peak.
 	ungoverned site.Watts
 	tasks      Tasks
-	work       Work   // nil on real accelerators
-	since      uint64 // as in agent.Config
+	work       Work                          // nil on real accelerators
+	since      uint64                        // as in agent.Config
+	given      func(site.JobID, uint32) bool // likewise
 	meter      func(lease.Entitlement)
 	timed      func(time.Duration)
 	// guard says how to start the guard's process. If its Dir is empty, the guard
@@ -116,6 +117,7 @@ func (m *machine) runAgent(ctx context.Context) error {
 	defer counts.keep(r.countsPath())()
 	config := agent.Config{Node: credential.Node, Hardware: m.ceilings.bound(r.Hardware), Boot: r.Boot, Since: m.since, Meters: counts.now().Meters, Seed: rand.Uint64()}
 	config.Marks, config.Counters, config.Waiting, config.Runs = counts.now().Marks, m.counters, m.waiting, m.runs
+	config.Given = m.given
 	config.ReadsIdle, config.LastStop = m.polled != nil, r.LastStop
 	config.NodeMeter = m.nodeMeter
 	if m.current.Load() == nil { // an agent that starts afresh, as after a restore, must not take up the old cluster's tasks

@@ -316,6 +316,13 @@ func (r *Runner) Strays() bool {
 	return false
 }
 
+// Given is for [splay/internal/power/agent.Config].
+func (r *Runner) Given(job site.JobID, attempt uint32) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.tasks[key{job, attempt}] != nil
+}
+
 // Since is for [splay/internal/power/agent.Config].
 func (r *Runner) Since() (since uint64) {
 	r.mu.Lock()

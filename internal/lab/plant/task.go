@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"splay/internal/base/site"
 	"splay/internal/lab/agenda"
 	"splay/internal/lab/scenario"
 	"splay/internal/power/wire"
@@ -56,6 +57,9 @@ func (n *Node) stop(t *task) {
 		n.order(order{at: n.now(), do: stopTask, task: t})
 	}
 }
+
+// Given is for agent.Config.
+func (n *Node) Given(job site.JobID, number uint32) bool { return n.known[attempt{job, number}] != nil }
 
 // Since is for agent.Config.
 func (n *Node) Since() (since uint64) {

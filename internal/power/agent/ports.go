@@ -40,6 +40,9 @@ type Config struct {
 	Waiting func(job site.JobID, attempt uint32) bool
 	// Runs likewise reports whether a task is known to be running. If it is nil, any is that has not ended.
 	Runs func(job site.JobID, attempt uint32) bool
+	// Given likewise reports whether a task has been given to Ports.Run, by this agent or an earlier one. Tasks can start
+	// out of order, so Since cannot tell. If it is nil, all those up to Since are taken to have been.
+	Given func(job site.JobID, attempt uint32) bool
 	// Busy says that an earlier agent's tasks may be running. Occupied reports whether the node has any work that is not
 	// assigned to it. It may be nil, and must not block. Either keeps the node from lending any of its floor.
 	Busy     bool

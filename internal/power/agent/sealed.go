@@ -77,8 +77,8 @@ func (a *Agent) mayStart(task wire.Task) bool {
 		return true
 	}
 	// A task that is to stop starts nothing. To hold back one that an earlier agent was given would end it.
-	given := task.Since <= a.since || a.runs != nil && a.runs(task.Job, task.Attempt)
-	return a.seal.adopts || task.Stop || given
+	given := task.Since <= a.since && (a.given == nil || a.given(task.Job, task.Attempt))
+	return a.seal.adopts || task.Stop || given || a.runs != nil && a.runs(task.Job, task.Attempt)
 }
 
 // admitted returns the assigned tasks, less those that must wait for the corridor.
