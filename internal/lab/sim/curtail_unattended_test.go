@@ -1,22 +1,29 @@
 package sim
 
 import (
-	"slices"
+	"fmt"
+	"math/rand/v2"
 	"testing"
-
-	"splay/test/openbug"
 )
 
-// The floors are 28.8 kW, so limits alone could meet the curtailment. The agents hear of it 20 s before they die.
+// The floors are 28.8 kW, so limits alone could meet the curtailment. The agents hear of it at 5 s, and some or all of them die later.
 func TestACurtailmentAboveTheFloorsIsMetWithNoAgents(t *testing.T) {
-	t.Parallel()
-	got := judged(t, `{"seed": 101, "duration_s": 65, "settle_s": 64,
-		"site": {"cap_w": 72000, "nodes": 12, "accelerators_per_node": 4, "feeders": 2, "swing_w": 40000, "swing_seal": "on"},
-		"jobs": [{"name": "serving", "count": 2, "accelerators": 2, "protected": true, "jitter": 0.5},
-			{"name": "kept", "count": 2, "accelerators": 5}, {"name": "spot", "count": 4, "accelerators": 6, "preemptible": true},
-			{"name": "brief", "count": 12, "accelerators": 2, "preemptible": true, "priority": -1, "submit_s": [1, 50], "work_s": [3, 20]},
-			{"name": "late", "count": 3, "accelerators": 2, "protected": true, "submit_s": [1, 50], "work_s": [5, 30]}],
-		"events": [{"at_s": 39, "do": "curtail", "cap_w": 33000, "notice_s": 34, "for_s": 13}, {"at_s": 25, "do": "kill", "target": "nodes:12"}]}`)
-	keeps(t, got, "cap")
-	openbug.Expect(t, "dead agents leave limits that count on shedding", slices.Contains(got.Broken(), "curtail"), "the draw passed the curtailment")
+	try := func(seed uint64, seal string, watts, diesAt, dead int) {
+		t.Run(fmt.Sprintf("seed %d, sealing %s, %d W, %d die at %d s", seed, seal, watts, dead, diesAt), func(t *testing.T) {
+			t.Parallel()
+			keeps(t, judged(t, `{"seed": %d, "duration_s": 65, "settle_s": 64,
+				"site": {"cap_w": 72000, "nodes": 12, "accelerators_per_node": 4, "feeders": 2, "swing_w": 40000, "swing_seal": %q},
+				"jobs": [{"name": "serving", "count": 2, "accelerators": 2, "protected": true, "jitter": 0.5},
+					{"name": "kept", "count": 2, "accelerators": 5}, {"name": "spot", "count": 4, "accelerators": 6, "preemptible": true},
+					{"name": "brief", "count": 12, "accelerators": 2, "preemptible": true, "priority": -1, "submit_s": [1, 50], "work_s": [3, 20]},
+					{"name": "late", "count": 3, "accelerators": 2, "protected": true, "submit_s": [1, 50], "work_s": [5, 30]}],
+				"events": [{"at_s": 39, "do": "curtail", "cap_w": %d, "notice_s": 34, "for_s": 13}, {"at_s": %d, "do": "kill", "target": "nodes:%d"}]}`,
+				seed, seal, watts, diesAt, dead), "cap", "curtail")
+		})
+	}
+	try(101, "on", 33000, 25, 12)
+	for seed := range uint64(12) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		try(seed, []string{"on", "off"}[seed%2], 29000+random.IntN(15000), 8+random.IntN(38), min(4+random.IntN(16), 12))
+	}
 }

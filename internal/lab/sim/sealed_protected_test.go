@@ -1,25 +1,65 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"splay/test/openbug"
 )
 
+// The site starts at its floors, and its corridor first rises at 60 s. The job needs 5.6 kW more, which is two such steps.
 func TestAProtectedJobKeepsItsSpeedOnASealedSite(t *testing.T) {
 	t.Parallel()
-	speed := func(seal string) float64 {
-		w := watch(t, `{"duration_s": 150, "site": {"cap_w": 40000, "nodes": 8, "accelerators_per_node": 4, "swing_w": 4000, "swing_seal": %q},
-			"jobs": [{"name": "serving", "count": 1, "accelerators": 4, "protected": true}, {"name": "other", "count": 7, "accelerators": 4}]}`, seal)
-		w.RunUntil(90 * time.Second)
-		before := w.Plant.Outcomes()[0].WorkS
-		w.RunUntil(150 * time.Second)
-		return (w.Plant.Outcomes()[0].WorkS - before) / 60
+	w := watch(t, `{"duration_s": 190, "site": {"cap_w": 40000, "nodes": 8, "accelerators_per_node": 4, "swing_w": 4000, "swing_seal": "on"},
+		"jobs": [{"name": "serving", "count": 1, "accelerators": 4, "protected": true}, {"name": "other", "count": 7, "accelerators": 4}]}`)
+	if speed := w.speedOfFirst(90*time.Second, 150*time.Second); speed < 0.975 {
+		t.Errorf("it climbs at %.3f, and so has not had all of the first step", speed)
 	}
-	unsealed, sealed := speed("off"), speed("on")
-	if unsealed < 0.985 {
-		t.Fatalf("even under feedback it runs at %.3f", unsealed)
+	if speed := w.speedOfFirst(150*time.Second, 190*time.Second); speed < 0.985 {
+		t.Errorf("it runs at %.3f", speed)
 	}
-	openbug.Expect(t, "a sealed site slows a protected job", sealed < 0.985, "it runs at %.3f", sealed)
+}
+
+// sealedServing has a site's other fields, the protected jobs', the others' and the events to fill in.
+const sealedServing = `{"duration_s": 210, "settle_s": 70, "site": {"cap_w": 40000, "nodes": 8, "accelerators_per_node": 4, "swing_w": 4000, "swing_seal": "on" %s},
+	"jobs": [{"name": "serving", "protected": true, %s}, {"name": "other", %s}], "events": [%s]}`
+
+func TestASealedSiteSlowsProtectedJobsLast(t *testing.T) {
+	const (
+		whole, wholeOthers   = `"count": 1, "accelerators": 4`, `"count": 7, "accelerators": 4`
+		shared, sharedOthers = `"count": 4, "accelerators": 1`, `"count": 8, "accelerators": 3`
+		outage, cut          = `{"at_s": 170, "do": "kill", "target": "controllers:3"}`, `{"at_s": 170, "do": "set_cap", "cap_w": 30000}`
+	)
+	for name, fields := range map[string][]any{
+		"on shared nodes":                    {"", shared, sharedOthers, ""},
+		"on shared nodes, through an outage": {"", shared, sharedOthers, outage},
+		"on shared nodes, through a cut":     {"", shared, sharedOthers, cut},
+		"on two feeders, through a cut":      {`, "feeders": 2`, whole, wholeOthers, cut},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := begin(t, 0, sealedServing, fields...)
+			if speed := w.speedOfFirst(165*time.Second, 209*time.Second); speed < 0.985 {
+				t.Errorf("it runs at %.3f", speed)
+			}
+			keeps(t, finish(t, w).Judge(), "cap", "lease", "jobs", "swing")
+		})
+	}
+}
+
+func TestAProtectedJobStartsAndEndsWithinASealedSitesBudget(t *testing.T) {
+	t.Parallel()
+	got := finish(t, begin(t, 0, sealedServing, "", `"count": 1, "accelerators": 4, "submit_s": 80, "work_s": 90`, `"count": 7, "accelerators": 4`, "")).Judge()
+	keeps(t, got, "cap", "lease", "jobs")
+	openbug.Expect(t, "a protected job moves the allocations under a corridor", slices.Contains(got.Broken(), "swing"), "the swing passed the budget")
+}
+
+func TestAProtectedJobGetsTheRoomInItsRackOnASealedSite(t *testing.T) {
+	t.Parallel()
+	w := begin(t, 0, `{"duration_s": 40, "settle_s": 39,
+		"site": {"cap_w": 64000, "nodes": 2, "accelerators_per_node": 8, "swing_w": 64000, "swing_seal": "on", "wiring": [{"name": "rack", "nodes": 2, "hard_w": 22000}]},
+		"jobs": [{"name": "serving", "count": 1, "accelerators": 8, "protected": true}]}`)
+	speed := w.speedOfFirst(20*time.Second, 40*time.Second)
+	openbug.Expect(t, "a sealed node keeps to its own slice", speed < 0.985, "it runs at %.3f", speed)
 }

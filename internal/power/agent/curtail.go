@@ -184,10 +184,33 @@ func (a *Agent) highestBallast(least site.Watts) site.Watts {
 	return least
 }
 
+// curtailSealedStanding has a sealed node leave its corridor if the agent dies before a curtailment. Its limits otherwise stay as they are.
+func (a *Agent) curtailSealedStanding() {
+	if len(a.curtailing.coming) == 0 {
+		return
+	}
+	for slot := range a.hw.Accelerators {
+		limit := max(a.seal.node.Standing(slot).Limit, a.hw.Floor)
+		if a.burner.cards[slot].idle {
+			limit = min(limit, a.highestLimit(a.curtailing.coming, &wire.Task{}))
+		}
+		a.order.Standing = append(a.order.Standing, limit)
+	}
+	a.curtailStanding()
+}
+
+// awaitsShedding reports whether the limit of some coming ceiling for protected tasks may count on jobs that have yet to be shed.
+// Only their own agents can stop those, and whatever kills this one may kill them too.
+func (c *curtailing) awaitsShedding() bool {
+	return slices.ContainsFunc(c.coming, func(ceiling curtail.Ceiling) bool { return ceiling.NoBallast && c.clock.Site < ceiling.Course.By })
+}
+
 // curtailStanding lowers the limits that the guard is to take if the agent dies.
 func (a *Agent) curtailStanding() {
 	for i := 0; len(a.curtailing.coming) > 0 && i < len(a.tasks); i++ {
-		limit := a.highestLimit(a.curtailing.coming, &a.tasks[i].Task)
+		task := a.tasks[i].Task
+		task.Protected = task.Protected && !a.curtailing.awaitsShedding()
+		limit := a.highestLimit(a.curtailing.coming, &task)
 		for slot := range a.tasks[i].Slots.All {
 			a.order.Standing[slot] = min(a.order.Standing[slot], limit)
 		}

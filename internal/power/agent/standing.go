@@ -114,11 +114,12 @@ func (a *Agent) wantAllocation() {
 
 // orderStanding tells the guard which limits to take if the agent dies.
 func (a *Agent) orderStanding() {
-	if a.order.Sealed {
-		return
-	}
 	a.order.Standing = a.order.Standing[:0]
 	if a.order.Fallback.Allocation == 0 {
+		return
+	}
+	if a.order.Sealed {
+		a.curtailSealedStanding()
 		return
 	}
 	even := a.evenLimit()

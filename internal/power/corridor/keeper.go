@@ -287,12 +287,12 @@ func (k *Keeper) newGrant(orders []Order) *Grant {
 
 // order enters and returns as much of the proposal as fits: all of it, or its widenings on one side, or none of those.
 func (k *Keeper) order(now mono.Time, m *member) (orders []Order) {
-	report := m.report
+	report, firm := m.report, m.report.firm(m.Hardware)
 	proposed := make([]Setting, len(report.Groups))
 	for i := range report.Groups {
 		proposed[i] = k.proposer.propose(m, &report.Groups[i])
 		// A higher one would count for nothing, and would make the draw of a node with no task change as its lease does.
-		proposed[i].Least = min(proposed[i].Least, report.Firm)
+		proposed[i].Least = min(proposed[i].Least, firm.of(report.Groups[i].Protected))
 	}
 	for _, may := range [...]struct{ rise, fall bool }{{true, true}, {true, false}, {false, true}, {false, false}} {
 		var counted Range
@@ -302,7 +302,7 @@ func (k *Keeper) order(now mono.Time, m *member) (orders []Order) {
 			if next == (Setting{}) {
 				next = group.Setting
 			}
-			span := next.span(report.Firm, m.Hardware)
+			span := next.span(firm.of(group.Protected), m.Hardware)
 			if !may.rise && span.Most > group.Holds.Most || !may.fall && span.Least < group.Holds.Least {
 				next, span = group.Setting, group.Holds
 			}

@@ -78,7 +78,7 @@ type Report struct {
 	// Ticket is that of the latest grant that the node has taken.
 	Ticket uint64  `wire:"1"`
 	Groups []Group `wire:"2"`
-	// Firm is the limit that every accelerator is sure to keep with no lease.
+	// Firm is the limit that every accelerator is sure to keep with no lease, on average: see divideFirm.
 	Firm site.Watts `wire:"3"`
 	// The node has stayed within Was for the last Covers, which is 0 until its first orders hold.
 	Was    Range         `wire:"4"`

@@ -39,6 +39,7 @@ type card struct {
 	granted Setting
 	fresh   bool
 	use     Use
+	firm    site.Watts // its part of the node's, as of the last Step
 	// wanted is granted's limit under the node's loan.
 	wanted site.Watts
 	// written is granted with that loan, under the ceiling that the node's watts allow. least is its least draw without the loan.
@@ -150,10 +151,16 @@ func (n *Node) Step(now mono.Time, limits, firm site.Watts, lost site.Slots) (ch
 		n.strayed = now
 	}
 	n.firm, n.strays = firm, false
+	divided := n.divideFirm(firm)
 	for i := range n.cards {
 		c := &n.cards[i]
+		own := divided.of(c.use.Protected)
+		if own < c.firm {
+			n.strayed = now
+		}
+		c.firm = own
 		next := c.granted
-		next.Limit = c.under(ceiling, spares)
+		next.Limit = c.under(ceiling, spares, n.hw)
 		next.Least = min(next.Least, next.Limit, c.granted.Limit)
 		loaned := n.loaned(now, i, next)
 		if loaned.Limit != c.written.Limit || loaned.Least != c.written.Least {
@@ -162,7 +169,7 @@ func (n *Node) Step(now mono.Time, limits, firm site.Watts, lost site.Slots) (ch
 		c.written, c.least = loaned, next.Least
 
 		// The limit may rise to the granted one at any time, as watts come.
-		span := Range{next.span(firm, n.hw).Least, c.granted.span(firm, n.hw).Most}
+		span := Range{next.span(own, n.hw).Least, c.granted.span(own, n.hw).Most}
 		span = n.keepPromise(c, span)
 		switch {
 		case lost&(1<<i) != 0:
@@ -187,17 +194,23 @@ func (n *Node) ceiling(limits site.Watts) (ceiling site.Watts, spares bool) {
 	fits := func(ceiling site.Watts) bool {
 		var sum site.Watts
 		for i := range n.cards {
-			sum += n.cards[i].under(ceiling, spares)
+			sum += n.cards[i].under(ceiling, spares, n.hw)
 		}
 		return sum <= limits
 	}
+	lowest := n.hw.Floor - (n.hw.Peak - n.hw.Floor)
 	spares = true
-	spares = fits(n.hw.Floor)
-	return highest(n.hw.Floor, n.hw.Peak, fits), spares
+	spares = fits(lowest)
+	return highest(lowest, n.hw.Peak, fits), spares
 }
 
 // under returns the accelerator's limit under a ceiling, which may spare its least draw.
-func (c *card) under(ceiling site.Watts, spares bool) site.Watts {
+// A protected one is lowered only by a ceiling that is under the floor.
+func (c *card) under(ceiling site.Watts, spares bool, hw *site.Hardware) site.Watts {
+	if c.use.Protected {
+		ceiling += hw.Peak - hw.Floor
+	}
+	ceiling = max(ceiling, hw.Floor)
 	if spares {
 		ceiling = max(ceiling, min(c.granted.Least, c.least), min(c.bound, c.written.Least))
 	}

@@ -40,7 +40,7 @@ const gathering = time.Second
 
 // planner is the proposer. Every job's limit is what it needs, under
 // one level that the share allows. The least draws lie one depth below the limits, which uses up the width.
-// What the ledger has room for goes first to the lowest limits, and to the highest least draws.
+// What the ledger has room for goes first to the protected jobs, then to the lowest limits, and to the highest least draws.
 type planner struct {
 	items []item
 	jobs  map[site.JobID]*job
@@ -55,6 +55,8 @@ type planner struct {
 	protected level
 	// No accelerator's draw may newly pass upTo, nor newly fall under downTo.
 	upTo, downTo level
+	// protectedUpTo stands for upTo in the protected jobs, which have the room first.
+	protectedUpTo level
 	// step is the least widening that is worth a write.
 	step          level
 	rests, opened bool
@@ -98,7 +100,7 @@ type item struct {
 }
 
 func (p *planner) item(m *member, group *Group) item {
-	it := item{Group: group, count: site.Watts(group.Slots.Count()), hw: m.Hardware, firm: m.report.Firm, open: group.Job != 0 || m.report.Adopts}
+	it := item{Group: group, count: site.Watts(group.Slots.Count()), hw: m.Hardware, firm: m.report.firm(m.Hardware).of(group.Protected), open: group.Job != 0 || m.report.Adopts}
 	if j := p.jobs[group.Job]; j != nil {
 		it.job, it.witness = j, group.First && j.witness == m
 	} else {
@@ -160,6 +162,7 @@ func (p *planner) plan(now mono.Time, k *Keeper) {
 	if _, known := k.drawn.middle(now); known && !k.opened {
 		width = min(width, k.narrowest()/2)
 	}
+	p.giveWay(k)
 	p.enter(now, k)
 	p.spend(k, width, max(rise, 0))
 	p.tally(now, k, share)
@@ -262,6 +265,7 @@ func (k *Keeper) width(way site.Watts) site.Watts {
 // spend shares out the ledger's room, and sets the depth.
 func (p *planner) spend(k *Keeper, width, toRise site.Watts) {
 	down, up := k.ledger.room()
+	p.protectedUpTo = 0
 	rise := func(l level) site.Watts {
 		p.upTo = l
 		return p.sum(func(it *item) site.Watts { return max(p.raised(it).span(it.firm, it.hw).Most-it.from().Most, 0) })
@@ -283,10 +287,16 @@ func (p *planner) spend(k *Keeper, width, toRise site.Watts) {
 		})
 	}
 	up = max(up-part(startReserve, k.narrowest()), rise(0))
+	if slices.ContainsFunc(p.items, func(it item) bool { return it.Protected }) {
+		p.protectedUpTo = highest(0, 2*fullLevel, func(l level) bool {
+			p.protectedUpTo = l
+			return rise(0) <= up
+		})
+	}
 	up = rise(highest(0, 2*fullLevel, func(l level) bool { return rise(l) <= up }))
 
 	if !k.opened {
-		p.upTo = 0
+		p.upTo, p.protectedUpTo = 0, 0
 	}
 
 	p.depth = highest(0, level(turns)*fullLevel, func(depth level) bool {
@@ -348,6 +358,9 @@ func heldBack(need, limit site.Watts) bool { return need >= limit+limit/10 }
 func (p *planner) raised(it *item) Setting {
 	hw, next := it.hw, it.Setting
 	goal, upTo := min(p.goal(it, p.ceiling), max(it.job.need, hw.Floor)), p.upTo.of(hw)
+	if it.Protected {
+		upTo = p.protectedUpTo.of(hw)
+	}
 	next.Least = it.held()
 	switch {
 	case !it.open:

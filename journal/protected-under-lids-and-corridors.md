@@ -1,0 +1,29 @@
+# Three mechanisms that did not know of protected jobs
+
+An independent tester (a model) found protected jobs slowed beneath a rack, and on a sealed site. All figures are simulated.
+
+## Beneath a named limit
+
+A protected job's limit rises five times as fast with the level as another's. The lids priced it at the ordinary slope, so it seemed to need a fifth of its watts, and its neighbours lent it nothing. The manual had described that as a design. With the right slope it keeps 0.985 of its speed or more on twelve seeded sites whose racks, rows or caps bind.
+
+## On a sealed site
+
+The first guess was that the corridor held the job down. It did not: the room went to the lowest limits, so all 32 accelerators climbed together, by 86 W a minute.
+
+| change | effect |
+|---|---|
+| Protected jobs have the corridor's room first, and the others give way to them inside it. | The job's speed from 90 to 150 s goes from 0.56 to 0.979, and is 1.00 afterwards. The two were not measured apart. |
+| A node's allocation goes to its protected accelerators first. | On a node that they share, they reach their peaks. Before, all of them together had 15% of the budget above an even limit. |
+| A node that is short of watts lowers the others first. | They keep their speed through an outage or a cut. |
+
+The site of that test starts at its floors, with its first minute's budget spent, and the job needs 5.6 kW under a budget of 4 kW. So it is at its peak only from the second step, at 120 s.
+
+## What is left
+
+A protected job's start lowers the other nodes' allocations in one recount, and its end lowers its own. Least draws rest on those, so the corridor's bottom falls with no order. The untried design lets a node go on counting a least draw over its allocation while it has a lease and no cap is being cut, and has the keeper bring that down within the budget. With several feeders, the recounts that move their shares must then wait for it.
+
+Sealed nodes lend no slices of a named limit. A protected job there would need uneven ceilings, which would also protect it through an outage. Each of its starts would then change the slices, which takes about two seconds.
+
+## Curtailments, with dead agents
+
+A sealed agent left its guard no limits for a coming curtailment, and any agent left protected jobs a limit that counted on others being shed. Now a sealed one leaves them too. Until the curtailment is due, a protected limit that rests on idle or shed accelerators is not left behind. A stored figure for what the floors alone leave would slow such a job less, and only while its agent is dead. 100 seeded sites met their curtailments, with 4 to all 12 of their agents killed.
