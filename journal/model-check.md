@@ -48,9 +48,11 @@ The model has 21 planted bugs, each of which drops one rule, and each breaks the
 
 With `GAP=1` the lender's watt is the gap under its floor, and a recount may mint more gaps than exist. It holds with a restart and a move (120,913 states) and with a recount (301,362). Its two planted bugs are caught. No instance has a gap and an allocation together, or a gap and a failover.
 
-## Two smaller models
+## Four smaller models
 
 Imports between feeders and a stopped agent's last word each have a model of their own, which takes what the first shows as given. `imports.pml` holds in all 2,411,756 states, and `stopped.pml` in 7,868. Their eight planted bugs are caught. Neither found a flaw.
+
+`ceilings.pml` has the loans beneath one named limit, and holds in all 22,909 states. It leaves out a move to a second lending server, a change of the slices, and the reserve. `protected.pml` has protected jobs that start and end through four recounts, and holds in all 476,155. It leaves out a Part beside the Boost. Their eleven planted bugs are caught, and neither found a flaw. A twelfth, in which a server forgets an answer that is on its way, cannot show where no answer is overtaken, and was dropped.
 
 ## What the first model leaves out
 
