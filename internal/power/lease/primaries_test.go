@@ -1,0 +1,32 @@
+package lease
+
+import (
+	"testing"
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+)
+
+// Server 1 has two feeders of four, and is overloaded. Server 2 has none, but its own overload has only just ended.
+func TestAFeederIsNotMovedToAServerThatHasOnlyJustRecovered(t *testing.T) {
+	now, servers := mono.Time(time.Hour), []site.ControllerID{1, 2, 3, 4, 5}
+	book := &Book{Version: 1, Cap: 8000, InForce: 8000, Voters: servers}
+	for _, id := range []site.ControllerID{1, 1, 4, 5} {
+		book.Feeders = append(book.Feeders, Feeder{Floors: 1000, Reserved: 1000, Share: 1000, Charge: 1000, Epoch: 1, Oldest: 1, Minted: 1, Primary: Incarnation{id, 1}})
+	}
+	voucher := NewVoucher(Incarnation{5, 1})
+	voucher.Adopt(book)
+	voucher.SetReady()
+	ping := voucher.Ping(now)
+	for _, id := range servers[:4] {
+		voucher.Receive(now, id, &Pong{Ping: ping, Boot: 1, Version: 1})
+	}
+	voucher.Paced(1)
+	voucher.Paced(2)
+
+	changes := NewSteward(voucher).Plan(now, make([]Load, 4), &Health{Fit: servers, Overloaded: servers[:1]})
+	if len(changes) == 0 || changes[0].Reason != PrimarySlow || changes[0].Primary.ID != 3 {
+		t.Errorf("the first feeder should go to server 3: %+v", changes)
+	}
+}
