@@ -18,9 +18,18 @@ The first guess was that the corridor held the job down. It did not: the room we
 
 The site of that test starts at its floors, with its first minute's budget spent, and the job needs 5.6 kW under a budget of 4 kW. So it is at its peak only from the second step, at 120 s.
 
-## What is left
+## Starts and ends on a sealed site
 
-A protected job's start lowers the other nodes' allocations in one recount, and its end lowers its own. Least draws rest on those, so the corridor's bottom falls with no order. The untried design lets a node go on counting a least draw over its allocation while it has a lease and no cap is being cut, and has the keeper bring that down within the budget. With several feeders, the recounts that move their shares must then wait for it.
+A protected job's start lowers the other nodes' allocations in one recount, and its end lowers its own. Least draws rest on those, so the corridor's bottom fell with no order: a job of four accelerators swung the site by 5.46 kW under a budget of 4 kW.
+
+| option | verdict |
+|---|---|
+| The leader changes the allocations in small steps. | Not built. A still corridor has 1.5% of the budget free, so that job would take 90 recounts. Its end would also need the state to remember it. |
+| **A node goes on counting a least draw over its allocation while it has a lease and nothing waits for the watts.** | Built. 36 seeded sites keep their budgets, and the job is at its peak within 10 s of its start, where it took over a minute. An outage before the least draws are down can still pass the budget, and the status says that the corridor is unproven until then. |
+
+That was not enough at first. A node whose protected job had just started or ended counted for no weight until the next epoch, while the feeder's Basis still had it. So it was taken to be silent, on any site, and the feeder could rest for a second. The silent weight is now also bounded by the weights of the nodes that are heard.
+
+## What is left
 
 Sealed nodes lend no slices of a named limit. A protected job there would need uneven ceilings, which would also protect it through an outage. Each of its starts would then change the slices, which takes about two seconds.
 

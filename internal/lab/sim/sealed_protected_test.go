@@ -1,7 +1,9 @@
 package sim
 
 import (
-	"slices"
+	"flag"
+	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -48,11 +50,23 @@ func TestASealedSiteSlowsProtectedJobsLast(t *testing.T) {
 	}
 }
 
+var easingSeeds = flag.Uint64("easing-seeds", 4, "how many sealed sites to start and end protected jobs on")
+
 func TestAProtectedJobStartsAndEndsWithinASealedSitesBudget(t *testing.T) {
-	t.Parallel()
-	got := finish(t, begin(t, 0, sealedServing, "", `"count": 1, "accelerators": 4, "submit_s": 80, "work_s": 90`, `"count": 7, "accelerators": 4`, "")).Judge()
-	keeps(t, got, "cap", "lease", "jobs")
-	openbug.Expect(t, "a protected job moves the allocations under a corridor", slices.Contains(got.Broken(), "swing"), "the swing passed the budget")
+	for seed := range *easingSeeds {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 0))
+			size := 4 >> (seed % 3)
+			others := map[int]string{4: `"count": 7, "accelerators": 4`, 2: `"count": 1, "accelerators": 28`, 1: `"count": 8, "accelerators": 3`}[size]
+			serving := fmt.Sprintf(`"count": %d, "accelerators": %d, "submit_s": [80, %d], "work_s": %d`, 4/size, size, 80+random.IntN(10), 30+random.IntN(60))
+			w := begin(t, 0, sealedServing, fmt.Sprintf(`, "feeders": %d`, 1+random.IntN(2)), serving, others, "")
+			if speed := w.speedOfFirst(100*time.Second, 108*time.Second); speed < 0.9 {
+				t.Errorf("soon after its start it runs at %.3f", speed)
+			}
+			keeps(t, finish(t, w).Judge(), "cap", "lease", "jobs", "swing")
+		})
+	}
 }
 
 func TestAProtectedJobGetsTheRoomInItsRackOnASealedSite(t *testing.T) {

@@ -146,6 +146,9 @@ func (a *Agent) splitSealed(now mono.Time, held site.Watts, expiry mono.Time) {
 	if s.shed {
 		usable = min(held, a.allocation())
 	}
+	if a.leased == 0 {
+		s.node.Lapsed()
+	}
 	curtailed := a.curtailedLimits()
 	firm = min(firm, curtailed/site.Watts(hw.Accelerators))
 	s.unsent = s.node.Step(now, min(limits(usable-a.excess()), curtailed), firm, a.lost(now)) || s.unsent

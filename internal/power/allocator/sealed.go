@@ -24,6 +24,8 @@ type sealing struct {
 	drawn  corridor.Drawn
 	terms  corridor.Terms
 	sealed mono.Time // when the site last was; 0 if never
+	// failures says that some feeder has failed accelerators.
+	failures bool
 }
 
 // takeContract takes the leader's contract, which is nil from a leader whose cluster has yet to finish its upgrade.
@@ -80,6 +82,7 @@ func (h *Host) giveSealed(now mono.Time, n *node, books *level.Books, reply *wir
 	// Only a Host that a majority vouches for is sure that no successor has begun.
 	if keeper := h.keeper(now, n.feeder); keeper != nil && reply.Lease.For > 0 {
 		if grant := keeper.Serve(now, n.spoke, n.ID, report, h.demand.Excess); grant != nil {
+			grant.Eases = h.eases(n.feeder)
 			reply.Corridor = grant
 		}
 	}
@@ -98,6 +101,13 @@ func (h *Host) giveSealed(now mono.Time, n *node, books *level.Books, reply *wir
 		return proposed
 	}
 	return max(corridor.Cost(report, reply.Corridor, &n.Hardware)+h.demand.Excess-books.Held, 0)
+}
+
+// eases returns [corridor.Grant.Eases]. A cut, a newcomer's floor and failed accelerators all need their watts at once.
+func (h *Host) eases(f *feeder) bool {
+	book, page := h.voucher.Book(), f.ledger.Page()
+	cutting := book.Cap < book.InForce || page.Cap != page.InForce || h.outageCapped()
+	return !cutting && !book.Held && book.Covered == book.Enrolled && !f.loans.Resting && !f.sealing.failures
 }
 
 // fade returns [corridor.Grant.Fade]. All the accelerators together fall by half of the narrowest bound in a minute. With none, they take a minute.
@@ -131,6 +141,7 @@ func (h *Host) tendCorridor(now mono.Time, f *feeder, draw, granted site.Watts, 
 		return nil
 	}
 	s.terms.Contract, s.terms.Part = *h.contract, float64(f.ledger.Page().Floors)/float64(max(h.voucher.Book().Floors(), 1))
+	s.failures = slices.ContainsFunc(h.feeders, func(other *feeder) bool { return other.ledger.Page().Failed > 0 })
 	keeper.Tend(now, s.terms, members)
 	status := keeper.Status(now)
 	summary.Level, summary.Offered, summary.Line = status.Level, status.Level, status.Corridor.Most

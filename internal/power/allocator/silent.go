@@ -137,6 +137,8 @@ func (f *feeder) callNodes(now mono.Time, lag time.Duration) roll {
 	unpledged, confirmed, needed := page.Basis, site.Watts(0), 0.0
 	var boosts site.Watts // of the confirmed
 	gaps := page.MostGaps // that are not pledged
+	// A protected job's start or end has its node counted for nothing until the next epoch, though the Basis still has its weight.
+	unheard := max(basis, f.tally.Basis)
 	for _, n := range f.nodes {
 		weight := n.counted()
 		if n.pledged(now) {
@@ -155,6 +157,7 @@ func (f *feeder) callNodes(now mono.Time, lag time.Duration) roll {
 			continue
 		}
 		r.silent, r.held, r.room = r.silent-weight, r.held+f.ledger.Holds(&n.session)-n.gap, r.room-n.stuck
+		unheard -= n.Weight
 		r.failed, r.taken = r.failed+n.failed, r.taken || n.pledge.taken > 0
 		if n.pledge.epoch != page.Epoch {
 			r.uncharged += n.stuck
@@ -169,6 +172,7 @@ func (f *feeder) callNodes(now mono.Time, lag time.Duration) roll {
 		r.countJobs(n, weight, protected)
 		needed += float64(weight-protected) * (1 - lendUse*(1-n.pledge.uses))
 	}
+	r.silent = min(r.silent, unheard)
 	r.owed = r.lent + page.Part.Over(confirmed) + page.Highest.Over(max(unpledged, 0))
 	r.owed += max(gaps, 0) + boosts + page.Protection.Most(max(unpledged, 0))
 	due := equal.Over(site.Watts(needed))

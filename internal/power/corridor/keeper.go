@@ -292,7 +292,7 @@ func (k *Keeper) order(now mono.Time, m *member) (orders []Order) {
 	for i := range report.Groups {
 		proposed[i] = k.proposer.propose(m, &report.Groups[i])
 		// A higher one would count for nothing, and would make the draw of a node with no task change as its lease does.
-		proposed[i].Least = min(proposed[i].Least, firm.of(report.Groups[i].Protected))
+		proposed[i].Least = min(proposed[i].Least, report.Groups[i].eased(firm.of(report.Groups[i].Protected), m.Hardware))
 	}
 	for _, may := range [...]struct{ rise, fall bool }{{true, true}, {true, false}, {false, true}, {false, false}} {
 		var counted Range
@@ -302,7 +302,7 @@ func (k *Keeper) order(now mono.Time, m *member) (orders []Order) {
 			if next == (Setting{}) {
 				next = group.Setting
 			}
-			span := next.span(firm.of(group.Protected), m.Hardware)
+			span := next.span(group.eased(firm.of(group.Protected), m.Hardware), m.Hardware)
 			if !may.rise && span.Most > group.Holds.Most || !may.fall && span.Least < group.Holds.Least {
 				next, span = group.Setting, group.Holds
 			}
@@ -377,7 +377,10 @@ func (k *Keeper) Status(now mono.Time) *Status {
 			continue
 		}
 		doubt(SoftBallast, m.report.Soft)
+		firm := m.report.firm(m.Hardware)
 		for _, group := range m.report.Groups {
+			own := firm.of(group.Protected)
+			doubt(Unproven, group.eased(own, m.Hardware) > own)
 			switch count := group.Slots.Count(); {
 			case group.Job == 0:
 			case !group.Open:

@@ -137,6 +137,8 @@ type Grant struct {
 	Widest site.Watts `wire:"9"`
 	// Loan is nil if the node is to have none.
 	Loan *Loan `wire:"10"`
+	// Eases says that nothing waits for the watts of a lower allocation: see easing.go.
+	Eases bool `wire:"310"`
 }
 
 // Doubt is a reason why a sealed site's limits are not guaranteed.

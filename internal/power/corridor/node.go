@@ -18,6 +18,7 @@ type Node struct {
 	cards  []card
 	ticket uint64
 	firm   site.Watts
+	eases  bool       // as in the latest Grant
 	widest site.Watts // as in Report
 
 	past   history
@@ -39,7 +40,7 @@ type card struct {
 	granted Setting
 	fresh   bool
 	use     Use
-	firm    site.Watts // its part of the node's, as of the last Step
+	firm    site.Watts // up to where its least draw counts, as of the last Step
 	// wanted is granted's limit under the node's loan.
 	wanted site.Watts
 	// written is granted with that loan, under the ceiling that the node's watts allow. least is its least draw without the loan.
@@ -84,6 +85,7 @@ func (n *Node) Take(now mono.Time, grant *Grant) {
 		n.known = max(n.known, now.Add(-n.memory))
 	}
 	n.memory, n.widest = grant.Memory, cmp.Or(grant.Widest, n.widest)
+	n.eases = grant.Eases
 	if grant.Past != nil {
 		n.told = new(*grant.Past)
 	}
@@ -147,7 +149,7 @@ func (n *Node) Step(now mono.Time, limits, firm site.Watts, lost site.Slots) (ch
 	}
 	ceiling, spares := n.ceiling(limits)
 	settled := true
-	if n.strays || lost != 0 || firm < n.firm || !spares {
+	if n.strays || lost != 0 || !spares {
 		n.strayed = now
 	}
 	n.firm, n.strays = firm, false
@@ -155,6 +157,9 @@ func (n *Node) Step(now mono.Time, limits, firm site.Watts, lost site.Slots) (ch
 	for i := range n.cards {
 		c := &n.cards[i]
 		own := divided.of(c.use.Protected)
+		if n.eases && spares {
+			own = c.eased(own)
+		}
 		if own < c.firm {
 			n.strayed = now
 		}

@@ -92,7 +92,8 @@ type item struct {
 	*Group
 	count site.Watts
 	hw    *site.Hardware
-	firm  site.Watts
+	// firm is the limit that it keeps with no lease. Its least draw counts up to eased, which is no lower.
+	firm, eased site.Watts
 	// open says that work runs or may run on it.
 	open    bool
 	job     *job
@@ -101,6 +102,7 @@ type item struct {
 
 func (p *planner) item(m *member, group *Group) item {
 	it := item{Group: group, count: site.Watts(group.Slots.Count()), hw: m.Hardware, firm: m.report.firm(m.Hardware).of(group.Protected), open: group.Job != 0 || m.report.Adopts}
+	it.eased = group.eased(it.firm, it.hw)
 	if j := p.jobs[group.Job]; j != nil {
 		it.job, it.witness = j, group.First && j.witness == m
 	} else {
@@ -155,7 +157,7 @@ func (p *planner) plan(now mono.Time, k *Keeper) {
 	p.ceiling = highest(0, p.ceiling, func(l level) bool {
 		return p.sum(func(it *item) site.Watts { return max(p.goal(it, l)-it.firm, 0) }) <= max(width, 0)
 	})
-	rise := p.sum(func(it *item) site.Watts { return it.shut(p.goal(it, p.ceiling)).Most - it.span(it.firm, it.hw).Most })
+	rise := p.sum(func(it *item) site.Watts { return it.shut(p.goal(it, p.ceiling)).Most - it.span(it.eased, it.hw).Most })
 	width = min(width, k.width(max(rise, 0))-frozen)
 
 	// No ledger checks the first orders, so they stay near the draw.
@@ -178,7 +180,7 @@ func (p *planner) enter(now mono.Time, k *Keeper) {
 	}
 	p.entry = highest(0, p.ceiling, func(l level) bool {
 		return p.sum(func(it *item) site.Watts {
-			switch span := it.span(it.firm, it.hw); {
+			switch span := it.span(it.eased, it.hw); {
 			case it.Fresh && it.Open:
 				return p.goal(it, l) - it.hw.Idle
 			case k.opened:
@@ -232,7 +234,7 @@ func (p *planner) survey(now mono.Time, k *Keeper) (share, frozen site.Watts) {
 			it := p.item(m, &m.report.Groups[i])
 			p.add(it)
 			if k.opened && !it.Fresh && it.Holds == anything(it.hw) { // no order narrows a failed accelerator
-				frozen += it.count * (it.Holds.Width() - it.span(it.firm, it.hw).Width())
+				frozen += it.count * (it.Holds.Width() - it.span(it.eased, it.hw).Width())
 			}
 		}
 	}
@@ -247,8 +249,8 @@ func (p *planner) way() site.Watts {
 			return 0
 		}
 		now := it.Setting
-		now.Limit = min(now.Limit, it.firm)
-		return it.shut(min(p.goal(it, p.ceiling), it.firm)).Most - now.span(it.firm, it.hw).Most
+		now.Limit = min(now.Limit, it.eased)
+		return it.shut(min(p.goal(it, p.ceiling), it.firm)).Most - now.span(it.eased, it.hw).Most
 	})
 	return max(far, -far)
 }
@@ -268,7 +270,7 @@ func (p *planner) spend(k *Keeper, width, toRise site.Watts) {
 	p.protectedUpTo = 0
 	rise := func(l level) site.Watts {
 		p.upTo = l
-		return p.sum(func(it *item) site.Watts { return max(p.raised(it).span(it.firm, it.hw).Most-it.from().Most, 0) })
+		return p.sum(func(it *item) site.Watts { return max(p.raised(it).span(it.eased, it.hw).Most-it.from().Most, 0) })
 	}
 	// Starts come first, the oldest first. The oldest job that does not fit has the rest of the room to warm its accelerators.
 	var warming *job
@@ -303,7 +305,7 @@ func (p *planner) spend(k *Keeper, width, toRise site.Watts) {
 		return p.sum(func(it *item) site.Watts {
 			next := p.raised(it)
 			next.Least = it.least(next, depth)
-			return next.span(it.firm, it.hw).Width()
+			return next.span(it.eased, it.hw).Width()
 		}) <= width
 	})
 	if !k.opened {
@@ -315,7 +317,7 @@ func (p *planner) spend(k *Keeper, width, toRise site.Watts) {
 	down = max(min(down-kept, k.narrowest()-k.ledger.sums.Width()-up), 0)
 	p.downTo = fullLevel - highest(0, fullLevel, func(l level) bool {
 		p.downTo = fullLevel - l
-		return p.sum(func(it *item) site.Watts { return max(it.from().Least-p.next(it).span(it.firm, it.hw).Least, 0) }) <= down
+		return p.sum(func(it *item) site.Watts { return max(it.from().Least-p.next(it).span(it.eased, it.hw).Least, 0) }) <= down
 	})
 }
 
@@ -405,20 +407,20 @@ func (p *planner) next(it *item) Setting {
 // as the ledger is concerned, but its draw would move all the same.
 func (it *item) from() Range {
 	if it.Holds == anything(it.hw) && !it.Fresh {
-		return it.span(it.firm, it.hw)
+		return it.span(it.eased, it.hw)
 	}
 	return it.Holds
 }
 
 // held returns the part of the item's least draw that counts. No limit may go under it.
-func (it *item) held() site.Watts { return min(it.Least, it.firm) }
+func (it *item) held() site.Watts { return min(it.Least, it.eased) }
 
 // shut returns the item's range with a limit, and the highest least draw that it should have under that.
 func (it *item) shut(limit site.Watts) Range {
 	if !it.open {
 		return Range{}
 	}
-	return Setting{limit, limit, true}.span(it.firm, it.hw)
+	return Setting{limit, limit, true}.span(it.eased, it.hw)
 }
 
 // least returns the least draw that the item should come to, with the upper side of a setting and at a depth.
