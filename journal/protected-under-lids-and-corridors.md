@@ -35,4 +35,4 @@ Sealed nodes lend no slices of a named limit. A protected job there would need u
 
 ## Curtailments, with dead agents
 
-A sealed agent left its guard no limits for a coming curtailment, and any agent left protected jobs a limit that counted on others being shed. Now a sealed one leaves them too. Until the curtailment is due, a protected limit that rests on idle or shed accelerators is not left behind. A stored figure for what the floors alone leave would slow such a job less, and only while its agent is dead. 100 seeded sites met their curtailments, with 4 to all 12 of their agents killed.
+A sealed agent left its guard no limits for a coming curtailment, and any agent left protected jobs a limit that counted on others being shed. Now a sealed one leaves them too. Until the curtailment is due, a protected limit that rests on idle or shed accelerators is not left behind. Leaving the floor in its place was tried first. A restart of the agents in an outage then took protected jobs to 0.93 of their speed, or to just under 0.985 once the new agent took up their tasks at once. So each cut also stores what the floors alone leave them. 100 seeded sites met their curtailments, with 4 to all 12 of their agents killed.

@@ -153,6 +153,7 @@ func (p *Plan) cut(o *Outlook) curtail.Cut {
 	spare := o.Course.Watts - o.Floors
 	cut.Others = steps(spare-cut.Kept, o.Span-cut.Kept)
 	cut.Protected = steps(spare+o.Idle+o.Freed, cut.Kept)
+	cut.Unaided = steps(spare, cut.Kept)
 	cut.NoBallast = spare < cut.Kept
 	return cut
 }

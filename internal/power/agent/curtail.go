@@ -104,11 +104,13 @@ func (a *Agent) followSchedule(now mono.Time) {
 	a.shed(latest)
 }
 
-// needsTasks reports whether a new agent must take up the last one's tasks with no lease: a ceiling applies, or one of them is about to be shed.
-// Until then it wakes only once a second.
+// needsTasks reports whether a new agent must take up the last one's tasks with no lease: a ceiling applies, one of them is about to be shed,
+// or a protected one has been left slowed. Until then it wakes only once a second.
 func (c *curtailing) needsTasks(latest site.Time) bool {
 	soon := latest.Add(2 * time.Second)
-	return len(c.ceilings) > 0 || slices.ContainsFunc(c.inherited.Tasks, func(t wire.Task) bool { return t.ShedAt != 0 && t.ShedAt <= soon })
+	return len(c.ceilings) > 0 || slices.ContainsFunc(c.inherited.Tasks, func(t wire.Task) bool {
+		return t.ShedAt != 0 && t.ShedAt <= soon || t.Protected && len(c.unaided()) > 0
+	})
 }
 
 // shed stops the tasks whose time may have come.
@@ -199,18 +201,26 @@ func (a *Agent) curtailSealedStanding() {
 	a.curtailStanding()
 }
 
-// awaitsShedding reports whether the limit of some coming ceiling for protected tasks may count on jobs that have yet to be shed.
-// Only their own agents can stop those, and whatever kills this one may kill them too.
-func (c *curtailing) awaitsShedding() bool {
-	return slices.ContainsFunc(c.coming, func(ceiling curtail.Ceiling) bool { return ceiling.NoBallast && c.clock.Site < ceiling.Course.By })
+// unaided returns the coming ceilings whose limits for protected tasks may count on jobs that have yet to be shed, with
+// limits that do not. Only their own agents can stop those jobs, and whatever kills this one may kill them too.
+func (c *curtailing) unaided() (ceilings []curtail.Ceiling) {
+	for _, ceiling := range c.coming {
+		if ceiling.Unaided < ceiling.Protected && c.clock.Site < ceiling.Course.By {
+			cut := *ceiling.Cut
+			cut.Protected = cut.Unaided
+			ceilings = append(ceilings, curtail.Ceiling{Cut: &cut, Weight: ceiling.Weight})
+		}
+	}
+	return ceilings
 }
 
 // curtailStanding lowers the limits that the guard is to take if the agent dies.
 func (a *Agent) curtailStanding() {
 	for i := 0; len(a.curtailing.coming) > 0 && i < len(a.tasks); i++ {
-		task := a.tasks[i].Task
-		task.Protected = task.Protected && !a.curtailing.awaitsShedding()
-		limit := a.highestLimit(a.curtailing.coming, &task)
+		limit := a.highestLimit(a.curtailing.coming, &a.tasks[i].Task)
+		if a.tasks[i].Protected {
+			limit = min(limit, a.highestLimit(a.curtailing.unaided(), &a.tasks[i].Task))
+		}
 		for slot := range a.tasks[i].Slots.All {
 			a.order.Standing[slot] = min(a.order.Standing[slot], limit)
 		}

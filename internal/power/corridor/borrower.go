@@ -34,9 +34,8 @@ func (d *dated) permit(now mono.Time, slot int) site.Watts {
 type loans struct {
 	// loan is in force, and offered is the keeper's latest.
 	loan, offered dated
-	// promised is until when the accelerators must keep their bounds, and promisedFirm is the Firm that a borrower's promise counts from.
-	promised     mono.Time
-	promisedFirm site.Watts
+	// promised is until when the accelerators must keep their bounds.
+	promised mono.Time
 	// The guard lowers no limit by itself before lowers, and raises none before raises.
 	lowers, raises mono.Time
 	// lent is when the node last lent, and asks is when it should next ask its server, or 0.
@@ -113,7 +112,7 @@ func (n *Node) keepPromise(c *card, span Range) Range {
 	}
 	span.Most = max(span.Most, c.holds.Most)
 	if !n.loan.Lends {
-		span.Least = min(span.Least, n.promisedFirm-n.hw.Idle)
+		span.Least = min(span.Least, c.promisedFirm-n.hw.Idle)
 	}
 	return span
 }
@@ -132,12 +131,12 @@ func (n *Node) promise(now mono.Time) Promise {
 	if until <= now {
 		return Promise{}
 	}
-	if now >= n.promised {
-		n.promisedFirm = n.firm
-	}
 	promise := Promise{Lends: n.loan.Lends, For: until.Sub(now)}
 	for i := range n.cards {
 		c := &n.cards[i]
+		if now >= n.promised {
+			c.promisedFirm = c.firm
+		}
 		if bound := n.bindable(now, i); bound != 0 {
 			c.bound = bound
 		}
@@ -171,7 +170,7 @@ func (n *Node) inside(c *card, bound site.Watts) site.Watts {
 	case n.loan.Lends:
 		return max(c.holds.Most+n.hw.Idle-n.hw.Cost(bound), 0)
 	}
-	return max(bound-n.promisedFirm, 0)
+	return max(bound-c.promisedFirm, 0)
 }
 
 // hurry has the node ask at once if it has more to promise, and soon if it is short of watts that it has lent.

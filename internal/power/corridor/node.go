@@ -48,6 +48,8 @@ type card struct {
 	least   site.Watts
 	// bound, unless it is 0, is promised: a lender's limit stays under it, and a borrower's least draw above it.
 	bound site.Watts
+	// promisedFirm is the firm that a borrower's promise counts from.
+	promisedFirm site.Watts
 	// settles is when written is sure to have acted, or Never while the guard has yet to write it.
 	settles mono.Time
 	holds   Range

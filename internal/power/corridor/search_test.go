@@ -118,6 +118,8 @@ type world struct {
 	hw      site.Hardware
 	writing time.Duration // the longest that a guard takes to write
 	firm    site.Watts
+	// eases has each allocation fall far under firm every few seconds, while the node keeps those watts.
+	eases bool
 	// loaned counts the ticks in which any accelerator was outside its range on each side.
 	loaned   [sides]int
 	machines []*machine
@@ -173,7 +175,7 @@ func (w *world) deliver(p packet) {
 	case p.report != nil && w.keeper != nil && p.keeper == w.keeper && p.serial > m.taken[p.keeper]:
 		m.taken[p.keeper] = p.serial
 		if p.grant = p.keeper.Serve(w.now, p.asked, m.id, p.report.Vetted(&w.hw), 0); p.grant != nil {
-			p.report = nil
+			p.report, p.grant.Eases = nil, w.eases
 			w.send(p)
 		}
 	case p.report == nil && p.keeper == m.server && p.serial > m.answered && w.now >= m.frozen && w.now.Sub(p.asked) < term:
@@ -251,7 +253,7 @@ func (w *world) run(m *machine) {
 	if w.now >= m.lapses {
 		limits = 2 * w.firm
 	}
-	if m.node.Step(w.now, limits, w.firm, 0) || m.overruled && m.node.Ordered() {
+	if m.node.Step(w.now, limits, w.allotted(m), 0) || m.overruled && m.node.Ordered() {
 		w.write(m, m.node.Setting)
 		m.overruled = false
 	}
@@ -269,6 +271,14 @@ func (w *world) run(m *machine) {
 		m.asked++
 		w.send(packet{asked: w.now, machine: m, keeper: m.server, serial: m.asked, report: m.node.Report(w.now)})
 	}
+}
+
+// allotted returns the limit that a machine's allocation now affords.
+func (w *world) allotted(m *machine) site.Watts {
+	if w.eases && !w.quiet && (int(w.now/mono.Time(3*time.Second))+int(m.id))%3 == 0 {
+		return w.hw.Floor + 50
+	}
+	return w.firm
 }
 
 // guard ends a permit that the agent does not.
@@ -401,5 +411,16 @@ func TestNoProposerOrFaultCanPassABound(t *testing.T) {
 	// A ledger that refused everything, or never gave its word, would pass too.
 	if near < *seeds/2 || sure < *seeds/2 || loaned < *seeds/4 {
 		t.Errorf("of %d seeds, %d came within a tenth of a bound, %d were ever guaranteed, and %d had loans on both sides", *seeds, near, sure, loaned)
+	}
+}
+
+func TestNoAllocationThatIsEasedDownCanPassABound(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(*seeds / 3) {
+		w := newWorld(seed)
+		w.eases = true
+		if _, _, err := w.search(); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
 	}
 }

@@ -31,6 +31,8 @@ type Cut struct {
 	// Element is a named limit's place in the wiring, and Surging is as in its [Entry]. The Book has neither.
 	Element int        `cbor:"9,keyasint,omitempty" wire:"9"`
 	Surging site.Watts `cbor:"10,keyasint,omitempty" wire:"10"`
+	// Unaided is what Protected would be if no job were shed and no accelerator stayed idle.
+	Unaided uint16 `cbor:"310,keyasint,omitempty" since:"3" wire:"310"`
 }
 
 // Entry is a Cut, and how far the caps have followed it.
