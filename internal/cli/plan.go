@@ -169,7 +169,7 @@ func (f *planFlags) fromScenario(cmd *cobra.Command, q *plan.Question, path stri
 func (f *planFlags) answer(cmd *cobra.Command, q *plan.Question, assumed []string) error {
 	hardware := q.Cases[0].Hardware()
 	if cmd.Flags().Changed("limit") && (q.Limit < hardware.Floor || q.Limit > hardware.Peak) {
-		return badInput(fmt.Errorf("--limit: the accelerators take from %v to %v, not %v", hardware.Floor, hardware.Peak, q.Limit))
+		return badInput(fmt.Errorf("--limit: the accelerators take from %v to %v, not %v; with logs, --floor and --peak set those", hardware.Floor, hardware.Peak, q.Limit))
 	}
 	line := newProgressLine(cmd)
 	q.Progress = func(done float64) { line.show("%.0f%% simulated", 100*done) }

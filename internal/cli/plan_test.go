@@ -49,6 +49,7 @@ func TestPlanningFromFiles(t *testing.T) {
 	}
 
 	sh.expect("plan site.json --limit 1.5kW --plot plan.svg --save built.json", 0, "nameplate 12 +0%", "your limit (1.5 kW)", "yes, within the rating")
+	sh.expect("plan site.json --slowdown 50% --surge none", 0, "least-level")
 	sh.expect("sim built.json --out run", 0, "goodput 0.9")
 	if svg, _ := os.ReadFile("plan.svg"); !strings.Contains(string(svg), "splay, rated") {
 		t.Errorf("the plot is %q", svg)

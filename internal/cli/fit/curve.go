@@ -39,7 +39,8 @@ func (s *Site) setCurves(ctx context.Context, facts *Facts) (string, error) {
 	worst.About, worst.Accelerator.SpeedCurve = "Outside the range: if every job were compute-bound", computeBound
 	best.About, best.Accelerator.SpeedCurve = "Outside the range: if every job were memory-bound", memoryBound
 	s.Extremes = []*scenario.Scenario{&worst, &best}
+	limit, err := trialLimit(ctx, s.Cautious)
 	return fmt.Sprintf("The draw does not show speed curves. The range is for a mix of jobs that compute at %.0f%% to %.0f%% of their speed on 80%% of their watts. "+
 		"To measure yours, log some nodes with and without a limit of about %v, and give --trial; or time the jobs under it, and give --measured.",
-		100*low.Speed(0.8), 100*high.Speed(0.8), trialLimit(s.Cautious)), nil
+		100*low.Speed(0.8), 100*high.Speed(0.8), limit), err
 }

@@ -26,15 +26,19 @@ type Trial struct {
 // A steep curve is nearly straight, so its shape matters less, and the doubt ends at mostDoubt.
 const trialError, trialShare, mostDoubt = 0.005, 0.2, 0.018
 
-// trialLimit returns a limit that slows a site's jobs enough to measure: 70% of what they compute at. It is
-// higher for jobs that draw nearly that in their exchanges, whose rhythm it would otherwise flatten.
-func trialLimit(s *scenario.Scenario) site.Watts {
+// A trial should cost the cautious case trialLoss of its speed. A smaller loss is hard to time. One over deepLoss may be past a knee
+// of the curves, where it says little of the limits that the planned site would run under.
+const trialLoss, deepLoss = 0.07, 0.12
+
+// trialLimit returns the limit to suggest for a trial. It stays above what the jobs draw in their exchanges, or it would flatten their rhythms.
+func trialLimit(ctx context.Context, s *scenario.Scenario) (site.Watts, error) {
 	var watts, gpus float64
 	for _, g := range s.Groups {
-		watts += float64(g.Accelerators) * min(max(0.7*g.ComputeW, 1.2*g.ExchangeW), 0.9*g.ComputeW)
+		watts += float64(g.Accelerators) * min(1.2*g.ExchangeW, 0.9*g.ComputeW)
 		gpus += float64(g.Accelerators)
 	}
-	return max(site.Watts(10*math.Round(watts/gpus/10)), s.Hardware().Floor)
+	limit, err := plan.LimitFor(ctx, s, trialLoss)
+	return max(limit, site.Watts(watts/gpus)), err
 }
 
 // matchTrial gives each case the speed curve that accounts for the trial, and returns a sentence on that.
@@ -65,8 +69,12 @@ func (s *Site) matchTrial(ctx context.Context, facts *Facts) (string, error) {
 		return "", err
 	}
 	s.Cautious.Accelerator.SpeedCurve, s.Hopeful.Accelerator.SpeedCurve = low.Accelerator.SpeedCurve, high.Accelerator.SpeedCurve
-	return fmt.Sprintf("Under %v, %s ran at %.1f%% of their speed. The speed curves are those that give that, to within %.1f points.",
-		t.Limit, which, 100*t.Speed, 100*doubt), nil
+	said := fmt.Sprintf("Under %v, %s ran at %.1f%% of their speed. The speed curves are those that give that, to within %.1f points.",
+		t.Limit, which, 100*t.Speed, 100*doubt)
+	if t.Speed < 1-deepLoss {
+		said += " So deep a cut says little of a gentle one: if you plan for a smaller slowdown, repeat the trial under a higher limit."
+	}
+	return said, nil
 }
 
 // match gives a scenario the curve at which its jobs have the trial's speed, plus an error.

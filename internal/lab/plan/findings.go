@@ -6,6 +6,9 @@ import (
 	"slices"
 	"strings"
 
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+	"splay/internal/lab/policy"
 	"splay/internal/lab/scenario"
 )
 
@@ -20,7 +23,7 @@ func (p *Plan) findings(q *Question, extremes []extreme) []string {
 	if q.Rating.Rated() {
 		found = append(found, p.verdict(p.Option(SplayRated), fmt.Sprintf("If the feed is rated %v", q.Rating)))
 	}
-	found = append(found, p.ownLimit(), p.tunedLimit(), p.workPeak(), p.brokenPromises())
+	found = append(found, p.ownLimit(), p.tunedLimit(), p.workPeak(), p.leastLevel(), p.brokenPromises())
 	for i, e := range extremes {
 		found = append(found, fmt.Sprintf("%s, splay would fit %s with no rating, and an equal cap %s.",
 			q.Extremes[i].About, count(float64(e.splay.Accelerators)), count(float64(e.equal.Accelerators))))
@@ -93,6 +96,17 @@ func (p *Plan) workPeak() string {
 	return fmt.Sprintf("Warning: under splay with no rating, total work peaks near %s accelerators. More than that do less work in all.", between(fewest, most, count))
 }
 
+// leastLevel warns of a site whose jobs run only because a simulation starts them whatever the watts.
+func (p *Plan) leastLevel() string {
+	s := p.Scenario
+	least := policy.Cost(s, site.Watts(state.DefaultLeast*s.Accelerator.PeakW))
+	needed := float64(s.Floors()) + float64(least-s.Floors())*float64(busy(s))/float64(s.Accelerators())
+	if needed <= s.Site.CapW {
+		return ""
+	}
+	return fmt.Sprintf("At that size the cap does not cover %.0f%% of every busy accelerator's peak, so some jobs may wait until you lower `splay cap least-level`.", 100*state.DefaultLeast)
+}
+
 func (p *Plan) brokenPromises() string {
 	var broken []string
 	for _, option := range p.Options {
@@ -123,6 +137,9 @@ func (st *study) assumed(from *scenario.Scenario) []string {
 	}
 	if from.Site.FeederCapW > 0 || len(from.Site.Wiring) > 0 || from.Site.Sources != nil {
 		all = append(all, "Only the site's cap binds. The limits of feeders, wiring and sources are left out, so check that they can carry the new nodes.")
+	}
+	if slices.ContainsFunc(from.Groups, func(g scenario.Group) bool { return g.Protected || g.Priority != from.Groups[0].Priority }) {
+		all = append(all, "splay alone spares the jobs that are protected or have a higher priority, and its mean speed pays for that.")
 	}
 	if limitsSwing(from) {
 		all = append(all, "splay alone keeps the limits on the swing, which are taken to grow with U, and its speed pays for that. The other options ignore them.")

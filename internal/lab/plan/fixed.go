@@ -19,15 +19,23 @@ func (t task) nameplate(ctx context.Context) (Outcome, error) {
 	return o, nil
 }
 
-// tuned finds the lowest limit that keeps the speed. A job's speed under a fixed limit does not depend on the site's size.
 func (t task) tuned(ctx context.Context) (Outcome, error) {
+	limit, err := t.lowestLimit(ctx)
+	if err != nil {
+		return Outcome{}, err
+	}
+	return t.fixed(ctx, limit)
+}
+
+// lowestLimit finds the lowest limit that keeps the speed. A job's speed under a fixed limit does not depend on the site's size.
+func (t task) lowestLimit(ctx context.Context) (site.Watts, error) {
 	hardware := t.site.Hardware()
 	slow, fast := hardware.Floor-1, hardware.Peak
 	for fast-slow > 1 {
 		limit := (slow + fast) / 2
 		r, err := t.run(ctx, roomy(t.sample), setting{limit: limit})
 		if err != nil {
-			return Outcome{}, err
+			return 0, err
 		}
 		speed, _ := t.speed(r)
 		if speed >= 1-t.Slowdown {
@@ -36,7 +44,7 @@ func (t task) tuned(ctx context.Context) (Outcome, error) {
 			slow = limit
 		}
 	}
-	return t.fixed(ctx, fast)
+	return fast, nil
 }
 
 // fixed finds how many nodes keep the cap under one limit. The sample gives a first figure, which is
@@ -84,4 +92,14 @@ func SpeedUnder(ctx context.Context, s *scenario.Scenario, limit site.Watts) (fl
 	}
 	speed, _ := st.speed(r)
 	return speed, nil
+}
+
+// LimitFor returns the lowest fixed limit under which a site's jobs lose no more than slowdown.
+func LimitFor(ctx context.Context, s *scenario.Scenario, slowdown float64) (site.Watts, error) {
+	q := &Question{Sample: DefaultSample, Slowdown: slowdown, Workers: 1}
+	st, err := newStudy(ctx, q, s)
+	if err != nil {
+		return 0, err
+	}
+	return task{study: st, account: newPool(q).open(Tuned)}.lowestLimit(ctx)
 }

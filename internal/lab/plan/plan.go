@@ -177,8 +177,8 @@ func Make(ctx context.Context, q *Question) (*Plan, error) {
 		fewest, most := option.span(func(o *Outcome) float64 { return float64(o.Accelerators) })
 		option.Fewest, option.Most = int(fewest), int(most)
 	}
-	p.Findings = p.findings(q, extremes)
 	p.Scenario = tasks[0].built(p.Option(Splay).Outcomes[0].Accelerators)
+	p.Findings = p.findings(q, extremes)
 	return p, nil
 }
 

@@ -21,6 +21,9 @@ func (p *Plan) SVG() []byte {
 	for _, option := range p.Options {
 		for i, o := range option.Outcomes {
 			speeds := chart.Series{Colour: colours[option.Kind], Style: chart.Marked}
+			if i > 0 && len(o.Curve) > 1 {
+				speeds.Style = chart.Dashed
+			}
 			works := speeds
 			if i == 0 {
 				speeds.Name = option.Name
@@ -39,8 +42,8 @@ func (p *Plan) SVG() []byte {
 		Name: "wanted", Colour: "#222222", Style: chart.Dashed, Points: []chart.Point{{X: fewest, Y: wanted}, {X: most, Y: wanted}},
 	})
 	title := fmt.Sprintf("What fits under %s (simulated)", watts(p.CapW))
-	if len(p.Options[0].Outcomes) > 1 {
-		title += ", with a line for each end of the range"
+	if cases := p.Options[0].Outcomes; len(cases) > 1 {
+		title += fmt.Sprintf("; the %s case is dashed", cases[1].Case)
 	}
 	return chart.SVG(title, 340, speed, work)
 }
