@@ -160,6 +160,9 @@ func (l *leader) whyLimited(job *state.Job, report *wire.Report) string {
 			binding := w.bindings[pool.ID].fresh(l.now)
 			// A job that draws well under the lid is not the one that it holds back.
 			reaches := float32(report.Rhythm.High) >= 0.9*binding.Level*float32(node.Hardware.Peak)
+			if job.Protected {
+				reaches = level.SlowsProtected(binding.Level)
+			}
 			if binding.Part >= mostlyBinds && binding.Level < lowest && reaches {
 				lowest = binding.Level
 				why = fmt.Sprintf("slowed by %s, which is full at %v; see `splay wiring`", w.tree.Elements[pool.Limit].Title(), l.state.Division().Shares[pool.Limit].Cap)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -48,6 +49,9 @@ func TestAProtectedJobIsSlowedLastBeneathAnyLimits(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			if speed := w.speedOfFirst(20*time.Second, 39*time.Second); speed < 0.985 {
 				t.Errorf("a job of %d accelerators runs at %.3f", size, speed)
+			}
+			if why := w.Controller(w.Leader()).JobNews(w.JobID(0)).Why; strings.Contains(why, "slowed by") {
+				t.Errorf("it says %q", why)
 			}
 			keeps(t, finish(t, w).Judge(), "cap", "lease", "jobs")
 		})

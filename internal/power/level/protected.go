@@ -25,3 +25,6 @@ func (c *Claim) gain() float64 {
 	}
 	return 1
 }
+
+// SlowsProtected reports whether a level holds even protected jobs under their peaks.
+func SlowsProtected(level float32) bool { return (&Claim{Protected: true}).partAt(level) < 1 }
