@@ -155,28 +155,31 @@ func TestTheLastMinutesHaveTheirEventsAndUsageOnAPhone(t *testing.T) {
 	p.see("#usage-list", "No use was recorded")
 }
 
-// slowHistory is a cluster whose history waits to be let through, and can be refused.
-type slowHistory struct {
+// busyHistory is a cluster with thousands of series, whose history can be refused.
+type busyHistory struct {
 	pb.SplayClient
-	letThrough chan struct{}
 	refuse     atomic.Bool
 	reported   atomic.Pointer[pb.GetGridReportRequest]
 }
 
 var errTooBusy = connect.NewError(connect.CodeResourceExhausted, "too many reads")
 
-func (s *slowHistory) GetHistory(ctx context.Context, q *pb.GetHistoryRequest) (*pb.GetHistoryResponse, error) {
-	select {
-	case <-s.letThrough:
-	case <-ctx.Done():
-	}
+func (s *busyHistory) GetHistory(ctx context.Context, q *pb.GetHistoryRequest) (*pb.GetHistoryResponse, error) {
 	if s.refuse.Load() {
 		return nil, errTooBusy
 	}
 	return s.SplayClient.GetHistory(ctx, q)
 }
 
-func (s *slowHistory) GetGridReport(ctx context.Context, q *pb.GetGridReportRequest) (*pb.GetGridReportResponse, error) {
+func (s *busyHistory) ListHistorySeries(ctx context.Context, q *pb.ListHistorySeriesRequest) (*pb.ListHistorySeriesResponse, error) {
+	list, err := s.SplayClient.ListHistorySeries(ctx, q)
+	for i := 0; err == nil && i < 5000; i++ {
+		list.Series = append(list.Series, fmt.Sprintf("limit/pdu%04d", i))
+	}
+	return list, err
+}
+
+func (s *busyHistory) GetGridReport(ctx context.Context, q *pb.GetGridReportRequest) (*pb.GetGridReportResponse, error) {
 	if s.refuse.Load() {
 		return nil, errTooBusy
 	}
@@ -187,12 +190,19 @@ func (s *slowHistory) GetGridReport(ctx context.Context, q *pb.GetGridReportRequ
 func TestTheHistorySaysWhatItWaitsForAndReportsItsOwnRange(t *testing.T) {
 	t.Parallel()
 	p := newTab(t)
-	cluster := &slowHistory{SplayClient: startWithPast(t), letThrough: make(chan struct{})}
+	cluster := &busyHistory{SplayClient: startWithPast(t)}
 	gateway := openGateway(t, cluster)
-	p.open(gateway.HistoryLink(past, past.Add(20*time.Minute)))
+	p.open(gateway.Link)
+	p.see("#link", "live")
+	value[bool](p, `((fetchNow, held) => window.fetch = (...call) => held.then(() => fetchNow(...call)))(fetch, new Promise((go) => window.letThrough = go)), true`)
+	p.goTo("#/history?from=2026-12-31T22:00Z&to=2026-12-31T22:20Z")
 	p.see("#past-draw", "Loading")
-	close(cluster.letThrough)
+	value[bool](p, "letThrough(), true")
 	p.see("#past-tiles", "Highest70 kW")
+
+	p.see("#series", "search for the other 4,9")
+	p.press("#series-search", "PDU4321")
+	p.await(`document.querySelector("#series").textContent === "sitelimit/pdu4321"`)
 
 	// The file is read here, so that the browser saves none.
 	value[bool](p, `URL.createObjectURL = (blob) => (blob.text().then((text) => window.saved = text), ""), HTMLAnchorElement.prototype.click = () => {}, true`)

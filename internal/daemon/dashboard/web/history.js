@@ -3,7 +3,7 @@
 import { call, Failure, Feed } from "./api.js";
 import { byId, html, input, show } from "./dom.js";
 import { showEvents } from "./events.js";
-import { moment, percent, seconds, several, span, watts } from "./format.js";
+import { count, moment, percent, seconds, several, span, watts } from "./format.js";
 import { markStale, pending, tile, viewLink } from "./parts.js";
 import { asTyped, historyLink, iso, rangeIn, scaled, setSiteNow, shifted } from "./range.js";
 import { Timeline } from "./timeline.js";
@@ -13,6 +13,8 @@ import { Timeline } from "./timeline.js";
 
 const presets = { "10m": "10 min", "1h": "1 hour", "24h": "24 hours", "7d": "7 days", "30d": "30 days" };
 const mostEvents = 200;
+/** A selector of thousands of series takes a second to lay out, and nobody can find one in it. */
+const mostChoices = 100;
 const reportPatienceMs = 35_000;
 
 const currentQuery = () => new URLSearchParams(location.hash.split("?")[1]);
@@ -117,6 +119,37 @@ function showControls(query) {
   );
 }
 
+/** A site may have thousands of series. They are listed by whole days, so the list outlasts a zoom. @type {{days: string, feed: Feed<pb.ListHistorySeriesResponse>} | undefined} */
+let listing;
+/** The latest names that came. @type {string[]} */
+let listed = [];
+
+/** @type {(range: Range | Failure) => Feed<pb.ListHistorySeriesResponse>} */
+function seriesNames(range) {
+  const request = range instanceof Failure ? {} : asSent(range);
+  const days = String(Object.values(request).map((time) => time.slice(0, 10)));
+  if (listing?.days !== days) listing = { days, feed: new Feed(300, () => call("ListHistorySeries", request)) };
+  return listing.feed;
+}
+
+/**
+ * Offers the first series that match the search. Until the names have come the last ones stay, so that the arrow keys can go on through them.
+ * @type {(names: string[] | undefined, chosen: string) => void}
+ */
+function showSeries(names, chosen) {
+  listed = names ?? listed;
+  const search = input("series-search");
+  search.hidden = listed.length <= mostChoices && search.value === "";
+  const text = search.value.trim().toLowerCase();
+  const found = listed.filter((name) => name.toLowerCase().includes(text));
+  show(
+    "series",
+    [...new Set(["site", ...found.slice(0, mostChoices), chosen])].map((name) => html("option", { value: name }, name)),
+    found.length > mostChoices && html("option", { disabled: true }, `search for the other ${count(found.length - mostChoices)}`),
+  );
+  if (input("series").value !== chosen) input("series").value = chosen;
+}
+
 const charts = [new Timeline("past-draw", goTo), new Timeline("past-swing", goTo)];
 
 byId("range-form").addEventListener("submit", (event) => {
@@ -124,6 +157,7 @@ byId("range-form").addEventListener("submit", (event) => {
   goTo({ from: Date.parse(input("from").value), to: Date.parse(input("to").value) });
 });
 byId("series").addEventListener("change", () => location.assign(linkWith("series", input("series").value)));
+byId("series-search").addEventListener("input", () => showSeries(undefined, input("series").value));
 byId("report-html").addEventListener("click", () => saveReport("html"));
 byId("report-csv").addEventListener("click", () => saveReport("csv"));
 
@@ -134,7 +168,7 @@ export function historyPage(query) {
   // Only a short range changes enough to be worth asking for often.
   const every = first instanceof Failure || first.to - first.from > 3600_000 ? 30 : 2;
   const feeds = [series, "swing/60s"].map((name) => new Feed(every, () => readHistory(query, name)));
-  const names = new Feed(60, async () => call("ListHistorySeries", asSent(requireRange(query))));
+  const names = seriesNames(first);
   const events = new Feed(every, async () =>
     call("ListEvents", { ...asSent(requireRange(query)), site_wide: query.get("events") !== "all", page_size: mostEvents }),
   );
@@ -144,24 +178,9 @@ export function historyPage(query) {
   }
   show("report-note");
 
-  /** A site may have thousands of series, so they are listed again only when they change. @type {unknown} */
-  let listed = null;
-  function showSeries() {
-    if (listed === names.value) return;
-    listed = names.value;
-    const choices = new Set(["site", ...(names.value?.series ?? []), series]);
-    // Until the list comes the last one stays, so that the arrow keys can go on through it.
-    if (names.value || input("series").value !== series)
-      show(
-        "series",
-        [...choices].map((name) => html("option", { value: name }, name)),
-      );
-    input("series").value = series;
-  }
-
   function draw() {
     showControls(query);
-    showSeries();
+    showSeries(names.value?.series, series);
     const [{ value: history }] = feeds;
     show("past-tiles", history && summaryTiles(history, feeds[0].staleness(history)));
     show("past-step", history && ` in each ${history.step_s < 1 ? seconds(history.step_s) : span(history.step_s)}`);

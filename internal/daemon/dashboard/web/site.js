@@ -1,6 +1,6 @@
 // The site's page.
 
-import { call, Feed } from "./api.js";
+import { call, Failure, Feed } from "./api.js";
 import { showCoherence, strongest } from "./coherence.js";
 import { curtailmentsPanel } from "./curtailments.js";
 import { html, show } from "./dom.js";
@@ -154,10 +154,14 @@ function badCards({ gpus_out_of_service: bad }, list, stale) {
 
 /**
  * Names the first few nodes that are in one state.
- * @type {(state: "down" | "draining") => {feed: Feed<unknown>, panel: () => Element | false}}
+ * @type {(state: "down" | "draining", site: Feed<pb.GetSiteResponse>) => {feed: Feed<unknown>, panel: () => Element | false}}
  */
-function nodesThatAre(state) {
-  const feed = new Feed(2, () => call("ListNodes", { states: [`NODE_STATE_${state.toUpperCase()}`], page_size: namedNodes }));
+function nodesThatAre(state, site) {
+  const feed = new Feed(2, async () => {
+    // With no leader the call would wait in vain, on one of the few connections that the page has.
+    if (state === "down" && site.value?.freshness?.stale) throw new Failure("unavailable", "there is no leader");
+    return call("ListNodes", { states: [`NODE_STATE_${state.toUpperCase()}`], page_size: namedNodes });
+  });
   function panel() {
     const total = feed.value?.counts?.[state] ?? 0;
     const named = (feed.value?.nodes ?? []).map(({ id, name, reason }) =>
@@ -181,7 +185,7 @@ export function sitePage() {
     site.value?.gpus_out_of_service ? call("ListNodes", { out_of_service: true, page_size: badNodeRows }) : undefined,
   );
 
-  const [down, draining] = [nodesThatAre("down"), nodesThatAre("draining")];
+  const [down, draining] = [nodesThatAre("down", site), nodesThatAre("draining", site)];
   const wiring = wiringPanel(site);
   const [powerChanged, coherenceChanged] = [changes(), changes()];
 

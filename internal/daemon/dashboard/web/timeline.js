@@ -12,8 +12,8 @@ import { around, scaled, ticks } from "./range.js";
 
 /** The latest readings may not have been stored yet, which is no gap. */
 const storingMs = 5000;
-/** A shorter drag is a click, and events that are closer share a marker. */
-const nearPx = 16;
+/** The width of an event's marker, in rem. Events that are closer share one, and a drag of under half of it is a click. */
+const markerRem = 1.25;
 const eventsRead = 3;
 
 /** @type {(time: string | undefined) => number} */
@@ -63,6 +63,8 @@ export class Timeline {
   /** @type {number | undefined} */
   #anchor;
   #timeAt = linear(0, 1, 0, 1);
+  /** How much time a marker covers. */
+  #near = 0;
 
   /** @param {string} id of the chart, and with "-reading" of the text beneath it @param {(range: Range) => void} goTo */
   constructor(id, goTo) {
@@ -97,11 +99,6 @@ export class Timeline {
     this.#content = undefined;
     show(this.id, why);
     show(`${this.id}-reading`);
-  }
-
-  /** How much time counts as one place on the screen. */
-  get #near() {
-    return this.#timeAt(nearPx) - this.#timeAt(0);
   }
 
   /** @param {number} time */
@@ -159,6 +156,7 @@ export class Timeline {
     const unclipped = linear(range.from, range.to, plot.left, plot.right);
     const x = (/** @type {number} */ time) => Math.min(Math.max(unclipped(time), plot.left), plot.right);
     this.#timeAt = linear(plot.left, plot.right, range.from, range.to);
+    this.#near = this.#timeAt(markerRem * plot.rem + 1) - this.#timeAt(0);
 
     const gaps = gapsOf(this.#content, intervals);
     plot.horizontal(x, ...ticks(range, Math.max(2, (plot.right - plot.left) / (5 * plot.rem))));
@@ -228,7 +226,7 @@ function drawIntervals(plot, x, intervals) {
 
 /** Events that would overlap share a marker, which has their number and the colour of the worst. @type {(plot: Plot, x: import("./plot.js").Scale, events: pb.ClusterEvent[]) => void} */
 function drawEvents(plot, x, events) {
-  const radius = 0.62 * plot.rem;
+  const radius = (markerRem * plot.rem) / 2;
   const placed = events.map((event) => ({ at: x(parse(event.time)), tone: toneOf(event) })).sort((a, b) => a.at - b.at);
   /** @type {(typeof placed)[]} */
   const groups = [];

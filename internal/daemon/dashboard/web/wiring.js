@@ -56,6 +56,7 @@ function note({ reserve_w: reserve, reserve_for_s: left, holdouts, omitted }) {
 export function wiringPanel(site) {
   const feed = new Feed(1, async () => (site.value?.wiring ? call("GetWiring", { most: rows }) : undefined));
   function draw() {
+    if (site.value?.wiring && !feed.value && !feed.failure) feed.hurry();
     byId("wiring-panel").hidden = !site.value?.wiring;
     show("wiring-note", feed.value && note(feed.value));
     show("wiring", feed.value ? limitsTable(feed.value.limits) : empty(feed.failure?.message ?? ""));
