@@ -158,8 +158,8 @@ func TestTheLastMinutesHaveTheirEventsAndUsageOnAPhone(t *testing.T) {
 // busyHistory is a cluster with thousands of series, whose history can be refused.
 type busyHistory struct {
 	pb.SplayClient
-	refuse     atomic.Bool
-	reported   atomic.Pointer[pb.GetGridReportRequest]
+	refuse   atomic.Bool
+	reported atomic.Pointer[pb.GetGridReportRequest]
 }
 
 var errTooBusy = connect.NewError(connect.CodeResourceExhausted, "too many reads")
