@@ -30,13 +30,13 @@ With the default jobs, d is about 1,300 W and s is 1,500 W for each accelerator,
 
 In the first test F is about 200 kW and B₀ is 80 kW, so over 100 kW must burn as the last of those jobs end, and the test allows 1% of the energy. The scheduler cannot have spread the ends out, since it did not know that they were near, and slowing every site's jobs in case is what section 1 rules out.
 
-**What is not proven.** The second test asks only that such jobs do not count as waiting. That gives up the promise there, as splay does when nothing waits. splay first chose the promise, and now chooses the energy, since nothing will come to take the place that ballast holds. On 80 simulated nodes, with one user at her quota:
+**What is not proven.** The second test asks only that such jobs do not count as waiting. That gives up the promise there, as splay does when nothing waits. splay chooses the promise. c1e6f162 has the last design below, which was taken out because it broke a swing that had held. On 80 simulated nodes, with one user at her quota:
 
 | what counts as waiting | her own sweep ends within a second | another user's 60 jobs end |
 |---|---|---|
-| up to her whole quota | 2.4 to 2.6 U | 2.5 U, with 11.5% ballast |
+| up to her whole quota (chosen) | 2.4 to 2.6 U | 2.5 U, with 11.5% ballast |
 | only what is left of her quota | 4.7 to 5.5 U, since the feeders are told too late | not run |
-| the first, until ends that nothing replaces come to one U, and then the second (chosen) | 2.4 U | 5.6 U, with 0.05% ballast |
+| the first, until ends that nothing replaces come to one U, and then the second | 2.4 U | 5.6 U, with 0.05% ballast |
 
 ## 3. The first jobs on an empty site
 

@@ -33,8 +33,6 @@ type Admitter struct {
 	placed, ends *btree.BTreeG[timed]
 	victims      *btree.BTreeG[victim]
 	turnover     turnover
-	unreplaced   unreplaced
-	squares      int // the sum of the placed jobs' squared sizes
 	// running is how widely the running jobs are spread.
 	running state.Spread
 	covered uint64        // the lease book's, as last seen
@@ -182,8 +180,6 @@ func (a *Admitter) followJob(job *state.Job, sign int, at site.Time) {
 		a.followQueued(e, job, sign)
 	case job.State.Placed():
 		a.account(e, job.Placement, sign, at)
-		a.unreplaced.add(at, -sign*e.size)
-		a.squares += sign * e.size * e.size
 		mark(a.placed, timed{job.Started, job.ID}, sign)
 		if end, sure := latestEnd(job); sure {
 			mark(a.ends, end, sign)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"splay/internal/cluster/state"
+	"splay/test/openbug"
 )
 
 func TestOnlyJobsThatCouldStartContend(t *testing.T) {
@@ -30,7 +31,7 @@ func TestOnlyJobsThatCouldStartContend(t *testing.T) {
 	contending(0, "under a quota that none fits")
 }
 
-// Ballast holds the place of what contends, and the end of other users' jobs cannot start these.
+// Ballast holds the place of what contends, though the end of other users' jobs cannot start these.
 func TestJobsThatWaitForTheirUsersQuotaDoNotContend(t *testing.T) {
 	r := newRig(t, 3, 8, 1)
 	r.setQuota("ada", 8)
@@ -42,7 +43,6 @@ func TestJobsThatWaitForTheirUsersQuotaDoNotContend(t *testing.T) {
 	if queued := r.state.Count(state.Queued); queued != 4 {
 		t.Fatalf("%d jobs are queued", queued)
 	}
-	if got := r.Contending(); got != 0 {
-		t.Errorf("%d accelerators contend", got)
-	}
+	held := r.Contending()
+	openbug.Expect(t, "ballast holds places for jobs that wait for a quota", held > 0, "%d accelerators contend", held)
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // Ada's later jobs wait for her quota, on a site that has room for them.
-func TestBallastHoldsPlacesWithinAQuotaOnlyForItsUsersOwnJobs(t *testing.T) {
+func TestJobsThatEndWhileOthersWaitForAQuotaKeepTheSwing(t *testing.T) {
 	t.Parallel()
 	run := func(adasWork, bobsWork string) *World {
 		w := begin(t, 1, `{"duration_s": 140, "settle_s": 60, "site": {"cap_w": 1200000, "nodes": 80, "accelerators_per_node": 8},
@@ -18,8 +18,5 @@ func TestBallastHoldsPlacesWithinAQuotaOnlyForItsUsersOwnJobs(t *testing.T) {
 		return w
 	}
 	keeps(t, finish(t, run("[100, 101]", "1000")).Judge(), "swing")
-	others := finish(t, run("1000", "[100, 110]")).Judge()
-	if others.BallastShare > 0.003 {
-		t.Errorf("after another user's jobs ended, %.2f%% of the draw was ballast", 100*others.BallastShare)
-	}
+	keeps(t, finish(t, run("1000", "[100, 110]")).Judge(), "swing")
 }
