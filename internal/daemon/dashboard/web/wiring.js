@@ -36,8 +36,8 @@ export const limitsTable = (limits) =>
     [
       ["Limit", branch],
       ["Load", load, "wide"],
-      ["Draw", (limit) => (limit.draw_w === undefined ? "–" : watts(limit.draw_w)), "number"],
-      ["Cap", (limit) => (limit.cap_w > 0 ? watts(limit.cap_w) : "–"), "number"],
+      ["Draw", (limit) => (limit.draw_w === undefined ? "–" : watts(limit.draw_w)), "number labelled"],
+      ["Cap", (limit) => (limit.cap_w > 0 ? watts(limit.cap_w) : "–"), "number labelled"],
       ["State", condition],
     ],
     (limit) => limit.name,
