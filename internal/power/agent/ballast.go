@@ -135,6 +135,7 @@ func (a *Agent) burnIn(now mono.Time, t *task, claim *level.Claim) (changed bool
 			least = was
 		}
 		changed = a.burner.set(now, slot, min(least, a.hw.Peak), &a.hw) || changed
+		a.burner.cards[slot].follow(now, t)
 		fill = others
 	}
 	return changed

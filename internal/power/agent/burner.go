@@ -8,6 +8,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/power/guard"
 	"splay/internal/power/lease"
+	"splay/internal/power/sense"
 )
 
 // A burner keeps the accelerators' least draws.
@@ -16,8 +17,10 @@ type burner struct {
 	// shown is, by accelerator, the highest least draw that a reading may still show.
 	shown []float64
 	// likely is the result of Agent.likelyLeasts.
-	likely [][]float64
-	cards  []burning
+	likely [][]sense.Likely
+	// unlit is for how long after its order a higher least draw has lately been seen not to show.
+	unlit time.Duration
+	cards []burning
 	// active is until when any reading may show ballast.
 	active   mono.Time
 	leftover leftover
@@ -60,10 +63,12 @@ type burning struct {
 	fades mono.Time
 	// replaced are its last least draws, the newest first.
 	replaced [6]replacedLeast
+	// stoodIn is since when it has stood in for its job, or 0.
+	stoodIn mono.Time
 }
 
 func newBurner(accelerators int) burner {
-	return burner{least: make([]site.Watts, accelerators), shown: make([]float64, accelerators), likely: make([][]float64, accelerators), cards: make([]burning, accelerators)}
+	return burner{least: make([]site.Watts, accelerators), shown: make([]float64, accelerators), likely: make([][]sense.Likely, accelerators), cards: make([]burning, accelerators)}
 }
 
 // inheritBallast takes over the least draws that a sealed node's guard has kept since the last agent.
@@ -81,7 +86,7 @@ func (b *burner) set(now mono.Time, accelerator int, least site.Watts, hw *site.
 	shows := now.Add(hw.Actuation + hw.SensorLag + hw.SensorAverage + 2*lease.Renewal)
 	if least != was {
 		copy(c.replaced[1:], c.replaced[:])
-		c.replaced[0] = replacedLeast{was, now}
+		c.replaced[0] = replacedLeast{watts: was, at: now}
 	}
 	if least < was {
 		c.fades = shows

@@ -84,6 +84,7 @@ func (a *Agent) read(now mono.Time, t *task) {
 	}
 	before, wasBlind := t.drawn(), t.blind()
 	sample, fresh := t.cards.Read(now, s.cards, a.ports, t.Slots, limits)
+	a.timeLeasts(now, t)
 	if !wasBlind && !t.blind() {
 		a.backdate(before, t.drawn(), t.Slots.Count(), now.Sub(t.read))
 	}

@@ -1,6 +1,9 @@
 package sense
 
-import "splay/internal/base/site"
+import (
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+)
 
 // usualGain is the part by which a card's sensor is taken to read too high, at the most.
 const usualGain = 0.04
@@ -10,9 +13,21 @@ type Ballast struct {
 	// Least is, by slot, the highest least draw that a reading may show. It is nil if there is none.
 	Least []float64
 	// Likely has, by slot, the least draws that a reading is likely to show while they are changing, and none otherwise.
-	Likely [][]float64
+	Likely [][]Likely
 	// Rest and Computing are what one of the task's cards draws in each phase.
 	Rest, Computing float64
+}
+
+// Likely is a least draw that a reading is likely to show, if it was taken no sooner than From.
+type Likely struct {
+	Watts float64
+	From  mono.Time
+}
+
+// Under reports whether a card has just given a new reading that is too low for a least draw of watts to be in force.
+func (n *Node) Under(now mono.Time, slot int, watts float64) bool {
+	c := &n.cards[slot]
+	return c.taken == now && Distinct(c.watts, n.hw) < watts
 }
 
 // Distinct returns the lowest reading that a least draw of watts cannot explain.
@@ -37,17 +52,18 @@ func (b *Ballast) own(slot int, c *card, witness float64, hw *site.Hardware) (wa
 	return b.Rest, true
 }
 
-// likelyOwn returns the best guess at what the job itself draws on a card that reads watts under a limit, given
+// likelyOwn returns the best guess at what the job itself draws on a card under a limit, given
 // that it draws at least own. A rhythm must learn nothing from ballast, so [Ballast.own] doubts every reading under
 // a least draw that may still show. For a quick job that is much of each compute phase, which is too much doubt for
 // a status or a bill. Ballast holds a card at its least draw, so a reading that is near no likely one is the job's.
-func (b *Ballast) likelyOwn(slot int, watts, own, limit float64, hw *site.Hardware) float64 {
+func (b *Ballast) likelyOwn(slot int, c *card, own, limit float64, hw *site.Hardware) float64 {
+	watts := c.watts
 	if own >= watts || b.Likely == nil || len(b.Likely[slot]) == 0 {
 		return min(own, watts)
 	}
 	margin := usualGain + hw.SensorNoise
 	for _, least := range b.Likely[slot] {
-		if watts > min(least, limit)*(1-margin) && watts < least*(1+margin) {
+		if c.taken >= least.From && watts > min(least.Watts, limit)*(1-margin) && watts < least.Watts*(1+margin) {
 			return own
 		}
 	}

@@ -133,11 +133,6 @@ func (t *Task) poll(now mono.Time, gap time.Duration, n *Node, sensors device.Se
 		}
 		own, tells := limits.Ballast.own(m.slot, c, witness, hw)
 		believed, measured, t.Burnt = believed+1, measured+own, t.Burnt+c.watts-own
-		likely := limits.Ballast.likelyOwn(m.slot, c.watts, max(own, likelyWitness), float64(limits.Cards[m.slot]), hw)
-		t.Mistaken += likely - own
-		if i == 0 {
-			witness, likelyWitness = own, likely
-		}
 		if changed {
 			changes++
 		}
@@ -147,6 +142,11 @@ func (t *Task) poll(now mono.Time, gap time.Duration, n *Node, sensors device.Se
 			}
 			c.take(reading.Limited, &n.flag)
 			n.judge(now, c)
+		}
+		likely := limits.Ballast.likelyOwn(m.slot, c, max(own, likelyWitness), float64(limits.Cards[m.slot]), hw)
+		t.Mistaken += likely - own
+		if i == 0 {
+			witness, likelyWitness = own, likely
 		}
 		n.blame(now, m.slot)
 		throttled = throttled || c.throttled()
