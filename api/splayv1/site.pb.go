@@ -714,6 +714,8 @@ type Telemetry struct {
 	SwingAllowedReturnedW float64 `protobuf:"fixed64,37,opt,name=swing_allowed_returned_w,json=swingAllowedReturnedW,proto3" json:"swing_allowed_returned_w,omitempty"`
 	// Some nodes were not heard throughout the last 60 s. swing_w is then the least that the swing can have been.
 	SwingPartlyHeard bool `protobuf:"varint,38,opt,name=swing_partly_heard,json=swingPartlyHeard,proto3" json:"swing_partly_heard,omitempty"`
+	// swing_w takes so many nodes to draw a steady amount beside their accelerators, because no meter of their own shows it.
+	SwingUnmeteredNodes uint32 `protobuf:"varint,320,opt,name=swing_unmetered_nodes,json=swingUnmeteredNodes,proto3" json:"swing_unmetered_nodes,omitempty"`
 	// Estimates of how much more work the running jobs would do, as parts of what they do now: under a rating
 	// of 1.1 for 10 s if the site has none, and with no swing budget. Both are 0 on a sealed site.
 	RatingGain    float64 `protobuf:"fixed64,220,opt,name=rating_gain,json=ratingGain,proto3" json:"rating_gain,omitempty"`
@@ -1016,6 +1018,13 @@ func (x *Telemetry) GetSwingPartlyHeard() bool {
 		return x.SwingPartlyHeard
 	}
 	return false
+}
+
+func (x *Telemetry) GetSwingUnmeteredNodes() uint32 {
+	if x != nil {
+		return x.SwingUnmeteredNodes
+	}
+	return 0
 }
 
 func (x *Telemetry) GetRatingGain() float64 {
@@ -2847,7 +2856,7 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\x05nodes\x18\x01 \x01(\rR\x05nodes\x12\x19\n" +
 	"\blowest_w\x18\x02 \x01(\x01R\alowestW\x12\x1f\n" +
 	"\vlowest_node\x18\x03 \x01(\tR\n" +
-	"lowestNode\"\xf4\v\n" +
+	"lowestNode\"\xa9\f\n" +
 	"\tTelemetry\x12\x13\n" +
 	"\x05age_s\x18\x01 \x01(\x01R\x04ageS\x12\x15\n" +
 	"\x06draw_w\x18\x02 \x01(\x01R\x05drawW\x12\x1b\n" +
@@ -2891,7 +2900,8 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\x13swing_allowed_cap_w\x18# \x01(\x01R\x10swingAllowedCapW\x123\n" +
 	"\x16swing_allowed_unseen_w\x18$ \x01(\x01R\x13swingAllowedUnseenW\x127\n" +
 	"\x18swing_allowed_returned_w\x18% \x01(\x01R\x15swingAllowedReturnedW\x12,\n" +
-	"\x12swing_partly_heard\x18& \x01(\bR\x10swingPartlyHeard\x12 \n" +
+	"\x12swing_partly_heard\x18& \x01(\bR\x10swingPartlyHeard\x123\n" +
+	"\x15swing_unmetered_nodes\x18\xc0\x02 \x01(\rR\x13swingUnmeteredNodes\x12 \n" +
 	"\vrating_gain\x18\xdc\x01 \x01(\x01R\n" +
 	"ratingGain\x12\x1e\n" +
 	"\n" +

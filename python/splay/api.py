@@ -1092,6 +1092,7 @@ Telemetry = TypedDict("Telemetry", {
     "swing_allowed_unseen_w": "float",
     "swing_allowed_returned_w": "float",
     "swing_partly_heard": "bool",
+    "swing_unmetered_nodes": "int",
     "rating_gain": "float",
     "swing_cost": "float",
 }, total=False)

@@ -29,6 +29,9 @@ func swingFields(t table, site *pb.GetSiteResponse) {
 	if m != nil {
 		t.field("Swing", measuredSwing(m, site.GetSwingBudgetW() == 0))
 	}
+	if nodes := m.GetSwingUnmeteredNodes(); nodes > 0 {
+		t.field("Not in the swing", fmt.Sprintf("what nodes with no working meter draw beside their accelerators (%d of them)", nodes))
+	}
 	contractFields(t, site.GetContract())
 	if stall := m.GetStallSwingW(); stall > 0 {
 		t.field("If every job stalled", fmt.Sprintf("the draw could swing by about %s, where the budget is %s; ", watts(stall), watts(m.GetSwingBudgetW()))+

@@ -119,6 +119,9 @@ func siteOf(replicated *state.State, n news, historyS float64) *pb.GetSiteRespon
 	telemetry.SwingAllowedEndedW, telemetry.SwingAllowedCapW = float64(n.Allowed.Ended), float64(n.Allowed.Cap)
 	telemetry.SwingAllowedUnseenW, telemetry.AgeS = float64(n.Allowed.Unseen), n.unheard()
 	telemetry.SwingAllowedReturnedW, telemetry.SwingPartlyHeard = float64(n.Allowed.Returned), n.PartlyHeard
+	for i := range n.Feeders {
+		telemetry.SwingUnmeteredNodes += uint32(n.Feeders[i].Unmetered)
+	}
 	silent := silentNodes(replicated, n.Feeders)
 	for id, page := range book.Feeders {
 		feeder := &pb.Feeder{

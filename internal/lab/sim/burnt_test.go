@@ -4,8 +4,6 @@ import (
 	"math"
 	"testing"
 	"time"
-
-	"splay/test/openbug"
 )
 
 // misreported runs a site of quick jobs. It returns by how much the status overstates
@@ -38,15 +36,16 @@ func misreported(t *testing.T, cards, rhythm string) (ballast, draws float64) {
 
 const slowRaises = `"actuation_ms": [20, 85], "sensor_lag_ms": 100, "sensor_hold_ms": 100, "raise_extra_ms": 150`
 
-// Nodes stand in for such jobs before every start, so a least draw is coming or going for much of each cycle.
-func TestBallastIsToldFromTheDrawOfQuickJobs(t *testing.T) {
+// tellsBallast checks the ballast and the draws that are reported of jobs with a rhythm, on three kinds of card.
+func tellsBallast(t *testing.T, rhythm string) {
+	t.Helper()
 	for name, cards := range map[string]string{
 		"as configured": "",
 		"quick cards":   `"actuation_ms": [15, 60], "sensor_lag_ms": 40, "sensor_hold_ms": 20`,
 		"slow raises":   slowRaises,
 	} {
 		t.Run(name, func(t *testing.T) {
-			ballast, draws := misreported(t, cards, `"period_s": [0.6, 1.1], "duty": 0.75, "jitter": 0.005`)
+			ballast, draws := misreported(t, cards, rhythm)
 			if math.Abs(ballast) > 0.008 || math.Abs(draws) > 0.008 {
 				t.Errorf("ballast is overstated by %.2f%% of the energy, and the jobs' draws are understated by %.2f%%", 100*ballast, 100*draws)
 			}
@@ -54,9 +53,12 @@ func TestBallastIsToldFromTheDrawOfQuickJobs(t *testing.T) {
 	}
 }
 
+// Nodes stand in for such jobs before every start, so a least draw is coming or going for much of each cycle.
+func TestBallastIsToldFromTheDrawOfQuickJobs(t *testing.T) {
+	tellsBallast(t, `"period_s": [0.6, 1.1], "duty": 0.75, "jitter": 0.005`)
+}
+
 // The dips between micro-batches draw just what a stand-in would.
 func TestBallastIsToldFromTheDipsOfVeryQuickJobs(t *testing.T) {
-	ballast, _ := misreported(t, slowRaises,
-		`"period_s": [0.5, 0.6], "duty": 0.65, "jitter": 0.035, "shape": [[0.125, 0.8], [0.375, 1], [0.125, 0.8], [0.375, 1]]`)
-	openbug.Expect(t, "the status takes a job's own draw for ballast", ballast > 0.008, "ballast is overstated by %.2f%% of the energy", 100*ballast)
+	tellsBallast(t, `"period_s": [0.5, 0.6], "duty": 0.65, "jitter": 0.035, "shape": [[0.125, 0.8], [0.375, 1], [0.125, 0.8], [0.375, 1]]`)
 }

@@ -4,8 +4,6 @@ import (
 	"math"
 	"testing"
 	"time"
-
-	"splay/test/openbug"
 )
 
 // dense has 40 nodes whose nameplate is 344 kW, and which draw about 550 W less than their stated base.
@@ -51,18 +49,4 @@ func TestWhatTheStatusSaysIsForgoneIsNearTheTruth(t *testing.T) {
 			t.Fail()
 		}
 	}
-}
-
-// Ballast replaces what the ended jobs' accelerators drew, but nothing tells splay in time that their nodes' bases have fallen too.
-func TestASwingBudgetAllowsForTheBaseThatGoesWithAJob(t *testing.T) {
-	t.Parallel()
-	const ending = `{"duration_s": 150, "settle_s": 70,
-		"site": {"cap_w": 200e3, "nodes": 20, "accelerators_per_node": 8, "node_base_w": 3000, "swing_w": 15e3, "swing_seal": "off"},
-		"accelerator": {"peak_w": 700, "floor_w": 200, "idle_w": 70}, "actual": {"base_w": %s},
-		"jobs": [{"name": "stays", "count": 16, "accelerators": 2, "exchange_w": 175}, {"name": "ends", "count": 64, "accelerators": 2, "exchange_w": 175, "work_s": [85, 115]}]}`
-	if steady := judged(t, ending, "2160"); !steady.Held() {
-		t.Fatalf("with a steady base it broke %v", steady.Broken())
-	}
-	got := judged(t, ending, "[1260, 2160]")
-	openbug.Expect(t, "the swing leaves out changes of the nodes' bases", !got.Held(), "the draw swung by %.0f W", got.SwingW)
 }

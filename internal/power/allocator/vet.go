@@ -56,6 +56,7 @@ func (n *node) vetDemand(into, said *level.Demand) {
 	confine(&into.Cover.Credit, 0, n.span)
 	confine(&into.Meter.Unused, 0, hw.Base)
 	confine(&into.Meter.Doubt, 0, into.Meter.Unused)
+	confine(&into.Meter.Base, 0, hw.NodePeak())
 	confine(&into.Linger, 0, hw.Actuation)
 	confine(&into.Writing, 0, time.Second)
 	for _, part := range [...]*float32{&into.Level, &into.Wide, &into.Rest} {

@@ -36,6 +36,8 @@ type band struct {
 	holding         float64
 	top, bottom     float64
 	lowest, highest float64
+	// unseenRise is how much of the room under the top may have gone to the nodes' bases.
+	unseenRise float64
 
 	// admitted is the summed peak of the jobs that have started since the last move. The
 	// leader has paced them, so the top makes room at once.
@@ -64,6 +66,15 @@ type second struct {
 	// running is the highest summed peak of the running accelerators since then,
 	// and ended is its deepest fall from there that no queued job would replace. They drew a part of that peak.
 	running, ended, part float64
+	// unseen is the most by which the nodes' bases may have moved since then, with no meter to show it.
+	unseen float64
+}
+
+// allows returns the range of draws that are within the band's part of the budget of this second's. A start's
+// budget is for the rise alone. A low that came after it would be in later minutes too, which have none.
+func (h *second) allows(r *round) (low, high float64) {
+	use := r.use * cmp.Or(r.Part, 1)
+	return h.high - use*h.budget - h.part*h.ended, h.low + use*max(h.budget, h.startBudget)
 }
 
 // begin starts the history as if the feeder had always drawn what it does now. Nobody has watched the
@@ -237,7 +248,7 @@ func (b *band) excuse(r *round, w *wobble, a *anchor) {
 func (b *band) moveEdges(r *round, highest float64) (middle float64) {
 	lift := b.lift(r)
 	bottom := b.bottom
-	top := b.review(r, lift)
+	top := b.allowForBases(r, b.review(r, lift))
 
 	// The history would let a steep fall down by a whole budget at once, and then hold it for a minute.
 	if b.fall.steep {
@@ -287,9 +298,9 @@ func (b *band) review(r *round, lift float64) (top float64) {
 		h.low += lift
 		h.budget, h.running = max(h.budget, r.budget), max(h.running, r.running)
 		h.ended = max(h.ended, h.running-r.running-float64(r.Waiting))
-		// A start's budget is for the rise alone. A low that came after it would be in later minutes too, which have none.
 		width := part * max(h.budget, h.startBudget)
-		top, b.bottom = min(top, h.low+r.use*width), max(b.bottom, h.high-r.use*part*h.budget-h.part*h.ended)
+		low, high := h.allows(r)
+		top, b.bottom = min(top, high), max(b.bottom, low)
 		b.lowest, b.highest, b.widest = min(b.lowest, h.low), max(b.highest, h.high), max(b.widest, width)
 	}
 	return top

@@ -62,6 +62,7 @@ type Second struct {
 	Running     float32 `wire:"5"`
 	Ended       float32 `wire:"6"`
 	Part        float32 `wire:"7"`
+	Unseen      float32 `wire:"8"`
 }
 
 // inheritance is the latest Memory of a feeder, and when it was made.
@@ -95,7 +96,7 @@ func (f *Feeder) Memory(now mono.Time) *Memory {
 	for ago := range m.Seconds {
 		s := b.back(ago)
 		m.Seconds[ago] = Second{
-			float32(s.low), float32(s.high), float32(s.budget), float32(s.startBudget), float32(s.running), float32(s.ended), float32(s.part),
+			float32(s.low), float32(s.high), float32(s.budget), float32(s.startBudget), float32(s.running), float32(s.ended), float32(s.part), float32(s.unseen),
 		}
 	}
 	return m
@@ -140,7 +141,7 @@ func (b *band) resume(m *Memory, ago time.Duration, part float64) {
 		s := m.Seconds[min(max(back-int(ago/time.Second), 0), len(m.Seconds)-1)]
 		*b.back(back) = second{
 			low: float64(s.Low), high: float64(s.High), budget: float64(s.Budget), startBudget: float64(s.StartBudget),
-			running: part * float64(s.Running), ended: float64(s.Ended), part: float64(s.Part),
+			running: part * float64(s.Running), ended: float64(s.Ended), part: float64(s.Part), unseen: float64(s.Unseen),
 		}
 	}
 	b.join((part - 1) * m.Draw)

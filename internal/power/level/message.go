@@ -158,6 +158,7 @@ type Summary struct {
 	Fixed site.Watts `wire:"12"`
 
 	// Lowest and Highest are the extremes of the last minute's draw, or 0 if it is not known yet.
+	// Under an operator's budget, Lowest is less by what the nodes' bases may have risen unseen since.
 	Lowest  site.Watts `wire:"13"`
 	Highest site.Watts `wire:"14"`
 	// Ballast is the part of the draw that is being burnt.
@@ -190,6 +191,10 @@ type Summary struct {
 	// Unused is how much of their stated bases the nodes' own meters show them not to draw. The other figures include it.
 	Unused  site.Watts `wire:"29"`
 	Forgone Forgone    `wire:"30"`
+	// BaseMoved is the sum of the changes that the nodes' own meters have shown in their bases. Only its changes mean anything.
+	BaseMoved site.Watts `wire:"31"`
+	// Unmetered counts the nodes that have a base, and no meter that follows it.
+	Unmetered int `wire:"32"`
 }
 
 // Bound names what holds a feeder's level down.

@@ -43,6 +43,7 @@ func (f *Feeder) plan(now mono.Time, books Books) {
 	}
 	f.planned = now
 
+	f.bases.enter(&f.band)
 	s := &f.survey
 	*s = survey{}
 	f.lids.confine(now, f.nodes, &f.offer)
@@ -288,12 +289,12 @@ func (f *Feeder) summarize(elapsed float64, d decision) {
 		Squares:   s.squares, Spans: s.spans, StartSquares: s.startSquares(f.steering.Shown),
 		Jobs: s.jobs, ShownJobs: s.shownJobs,
 		Lag:    s.mean(s.lead) + lease.Renewal/2,
-		Lowest: site.Watts(f.band.lowest), Highest: site.Watts(f.band.highest),
+		Lowest: site.Watts(f.band.lowest - f.band.unseenRise), Highest: site.Watts(f.band.highest),
 		Ballast:   site.Watts(s.ballast),
 		Offered:   float64(f.offer.Mean),
 		Relief:    site.Watts(float64(1-f.offer.Spare) * s.hold.relief),
 		Deviation: site.Watts(f.wobble.deviation()), Reach: site.Watts(f.wobble.reach), Apart: f.steering.Apart,
-		Unused: site.Watts(s.unused), Forgone: f.forgone.Forgone,
+		Unused: site.Watts(s.unused), Forgone: f.forgone.Forgone, BaseMoved: site.Watts(f.bases.metered), Unmetered: s.unmetered,
 		Bound: d.bound, Burning: d.burning, Unready: site.Watts(d.unready), Dip: site.Watts(f.alone.dip),
 	}
 }

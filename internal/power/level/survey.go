@@ -21,15 +21,16 @@ type survey struct {
 
 // fleet is the size of the feeder and of its jobs, in watts unless a field says otherwise.
 type fleet struct {
-	nodes    int
-	measured float64 // the draw, ballast included
-	ballast  float64 // the part of measured that does no work
-	unleased float64 // the draw of the nodes with no lease
-	fixed    float64 // the draw that no level changes: the nodes' base, and idle accelerators
-	unsure   float64 // by how much the sensors may all be reading low
-	unused   float64 // as in Summary
-	refunded float64 // the part of unused that a rating lets the nodes spend
-	floors   float64 // the sum of the nodes' floors
+	nodes     int
+	measured  float64 // the draw, ballast included
+	ballast   float64 // the part of measured that does no work
+	unleased  float64 // the draw of the nodes with no lease
+	fixed     float64 // the draw that no level changes: the nodes' base, and idle accelerators
+	unsure    float64 // by how much the sensors may all be reading low
+	unused    float64 // as in Summary
+	refunded  float64 // the part of unused that a rating lets the nodes spend
+	unmetered int     // as in Summary
+	floors    float64 // the sum of the nodes' floors
 
 	installed  capacity // of all accelerators
 	idle       capacity // of those that have no job and can burn ballast
@@ -102,6 +103,9 @@ func (s *survey) addNode(m *member, now mono.Time, offer *Offer) {
 	s.floors += float64(hw.NodeFloor())
 	s.installed.add(float64(hw.Accelerators), hw)
 	s.unused += float64(d.Meter.Unused)
+	if m.unmetered() {
+		s.unmetered++
+	}
 	if d.Leased == 0 {
 		s.unleased += m.draw
 		return

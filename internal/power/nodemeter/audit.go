@@ -21,6 +21,8 @@ const (
 	// memory is the time over which the rate of refunds and the unused base are averaged, if that is at least fewestWindows.
 	memory        = 20 * time.Second
 	fewestWindows = 8
+	// baseMemory is the time over which Report.Base is averaged. It follows the base once fewestWindows have counted.
+	baseMemory = 2 * time.Second
 	// longestBreak is how many windows may be missing from a run. After more, a new run is cheaper.
 	longestBreak = 4
 )
@@ -49,6 +51,9 @@ type Audit struct {
 
 	// unusedW and meanW are the means of the stated draw less the reading, and of the reading.
 	unusedW, meanW float64
+	// baseW is Report.Base, and readings is how many have gone into it since the meter was last late or wrong.
+	baseW    float64
+	readings int
 }
 
 type period struct{ from, until mono.Time }
@@ -67,8 +72,16 @@ func (a *Audit) Use(now mono.Time, used Energy) {
 	a.history.add(now, used, now.Add(-a.meter.Lag-(longestBreak+4)*a.meter.Every))
 	kept := math.Exp(-elapsed.Seconds() / a.memoryS())
 	a.refunds.age(elapsed, kept)
-	if a.state(now) != Sound {
+	state := a.state(now)
+	if state != Sound {
 		a.unusedW, a.meanW = kept*a.unusedW, kept*a.meanW
+	}
+	// An idle node may be too steady for its reading to change. That is still the base from which its next job rises.
+	if state == Frozen && a.readings < fewestWindows {
+		a.followBase(a.history.in(a.meter.Every, now))
+	}
+	if state != Sound && state != Frozen {
+		a.readings = 0
 	}
 }
 
@@ -174,6 +187,7 @@ func (a *Audit) count(possible period, breakJ, roomJ float64) {
 	used, weight := a.history.in(a.meter.Every, a.end), windowS/a.memoryS()
 	a.unusedW += (used.Stated/windowS - a.last.Watts - a.unusedW) * weight
 	a.meanW += (a.last.Watts - a.meanW) * weight
+	a.followBase(used)
 	if begin < a.refunds.since {
 		return
 	}
@@ -182,6 +196,14 @@ func (a *Audit) count(possible period, breakJ, roomJ float64) {
 	a.refunds.withheldJ = possible.until.Sub(possible.from).Seconds() * a.rangeW()
 	a.refunds.prove(-breakJ, roomJ)
 	a.refunds.prove(overchargedJ, roomJ-a.history.deepestDebt(begin))
+}
+
+// followBase takes what the node used in the latest reading's window.
+func (a *Audit) followBase(used Energy) {
+	watts := a.last.Watts - used.Stated/a.meter.Every.Seconds() + float64(a.hw.Base)
+	a.readings++
+	weight := max(a.meter.Every.Seconds()/(a.meter.Every+baseMemory).Seconds(), 1/float64(a.readings))
+	a.baseW += (watts - a.baseW) * weight
 }
 
 // most returns the highest true draw behind a reading.
@@ -204,5 +226,8 @@ func (a *Audit) state(now mono.Time) State {
 // Report returns what the node says of its meter.
 func (a *Audit) Report(now mono.Time) Report {
 	unused := min(max(site.Watts(a.unusedW), 0), a.hw.Base)
-	return Report{a.state(now), unused, min(site.Watts(a.most(a.meanW)-a.meanW), unused)}
+	return Report{
+		State: a.state(now), Unused: unused, Doubt: min(site.Watts(a.most(a.meanW)-a.meanW), unused),
+		Base: site.Watts(a.baseW), Follows: a.readings >= fewestWindows,
+	}
 }

@@ -23,4 +23,8 @@ type Report struct {
 	// Doubt is the part of that which the meter's error could explain.
 	Unused site.Watts `wire:"2"`
 	Doubt  site.Watts `wire:"3"`
+	// Base is what the node has drawn beside its cards in the last few seconds, if Follows is set.
+	// It has all of the meter's error in it, so it serves only to show changes.
+	Base    site.Watts `wire:"4"`
+	Follows bool       `wire:"5"`
 }

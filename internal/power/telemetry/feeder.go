@@ -37,6 +37,9 @@ type Feeder struct {
 	// Unused is the part of Draw and Line that the nodes' own meters show them not to draw.
 	Unused  site.Watts
 	forgone level.Forgone
+	// Unmetered is as in level.Summary.
+	Unmetered int
+	baseMoved site.Watts // as in feeder
 }
 
 // feeder is what has been heard of one feeder.
@@ -45,6 +48,8 @@ type feeder struct {
 	moved  site.Time // when one of them last gained or lost nodes, or planned for nodes that had all gone
 	lowest lowest
 	causes causes
+	// baseMoved is how far the nodes' own meters have shown their bases to move since the feeder was first heard.
+	baseMoved site.Watts
 }
 
 type word struct {
@@ -69,6 +74,7 @@ func (f *feeder) record(t *wire.Telemetry) (joules float64, turnover site.Watts)
 		// An allocator with no nodes says nothing of its count, and one that was long silent may have begun it again.
 		if last.plan.Line > 0 && t.Level.Line > 0 && t.At.Sub(last.at) < longestBridge {
 			turnover = site.Watts(t.Level.Turnover - last.plan.Turnover)
+			f.baseMoved += t.Level.BaseMoved - last.plan.BaseMoved
 		}
 	}
 	if !alike(t.Nodes, last.nodes) || t.Nodes == 0 && t.Level.Running > 0 {
@@ -105,7 +111,7 @@ func (f *feeder) sum() Feeder {
 		return Feeder{}
 	}
 	main := f.main()
-	sum := Feeder{At: main.at, Level: main.plan.Level, Lag: main.plan.Lag, causes: f.causes, forgone: main.plan.Forgone}
+	sum := Feeder{At: main.at, Level: main.plan.Level, Lag: main.plan.Lag, causes: f.causes, forgone: main.plan.Forgone, baseMoved: f.baseMoved}
 	for i := range f.words {
 		w := &f.words[i]
 		sum.Nodes += w.nodes
@@ -119,6 +125,7 @@ func (f *feeder) sum() Feeder {
 		sum.Expected += w.plan.Expected
 		sum.Returning += w.plan.Returning
 		sum.Ballast += w.plan.Ballast
+		sum.Unmetered += w.plan.Unmetered
 		sum.Unused += w.plan.Unused
 		sum.Relief += w.plan.Relief
 		sum.load = sum.load.plus(load{w.plan.Running, w.plan.Undrawn, w.plan.Squares, w.plan.Spans, w.plan.StartSquares})

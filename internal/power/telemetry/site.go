@@ -49,8 +49,9 @@ type Sample struct {
 	Line          site.Watts // the sum of the feeders' lines
 	Ballast       site.Watts // the part of Draw that does no work
 	// Unused is the part of Draw and Line that the nodes' own meters show them not to draw. It is known
-	// only as a mean over many seconds, so the swing leaves it in.
-	Unused site.Watts
+	// only as a mean over many seconds, so the swing goes by baseMoved instead, which is the sum of the feeders'.
+	Unused    site.Watts
+	baseMoved site.Watts
 	// Returning reports that power is coming back, after a start or an outage or under a raised cap.
 	Returning bool
 	// Cap is the one in force; 0 if none is.
@@ -164,6 +165,7 @@ func (s *Site) Sample(feeders []site.FeederID, alive int, limits Limits) (Sample
 		sample.Nodes += f.Nodes
 		sample.Draw += f.Draw
 		sample.Granted += f.Granted
+		sample.baseMoved += f.baseMoved
 		sample.Unused += f.Unused
 		sample.Line += f.Line
 		sample.Ballast += f.Ballast

@@ -185,6 +185,7 @@ func measure(history []Sample, limit site.Watts, split bool) (swing, budget site
 		if allowed.Cap += s.capsMoved; age > SwingWindow {
 			continue
 		}
+		s.Draw = s.drawBeside(&last)
 		at := slices.IndexFunc(groups, func(e extremes) bool { return alike(s.Nodes, e.nodes) })
 		if at < 0 {
 			at, groups = len(groups), append(groups, extremes{s.Nodes, s.Draw, s.Draw, s.load.peak + s.replaced})
@@ -225,6 +226,10 @@ func measure(history []Sample, limit site.Watts, split bool) (swing, budget site
 	return swing, budget, allowed
 }
 
+// drawBeside returns the sample's draw as it compares with a later one's. Both count the nodes' whole
+// stated bases, so it is less by what their meters have shown the true ones to rise since.
+func (s *Sample) drawBeside(later *Sample) site.Watts { return s.Draw + s.baseMoved - later.baseMoved }
+
 // window returns the samples from which the swing is taken, with an earlier leader's before this one's.
 func (s *Site) window() []Sample {
 	if n := len(s.earlier); n > 0 && len(s.history) > 0 && s.history[len(s.history)-1].At.Sub(s.earlier[n-1].At) > SwingWindow+capTakes {
@@ -245,20 +250,20 @@ func (s *Site) Minute() (minute []wire.Second) {
 		if samples[len(samples)-1].At.Sub(sample.At) > SwingWindow+capTakes {
 			continue
 		}
-		n := len(minute)
+		n, draw := len(minute), sample.drawBeside(&samples[len(samples)-1])
 		begins := n == 0 || sample.At.Sub(minute[n-1].At) >= time.Second
 		if !begins && !alike(sample.Nodes, minute[n-1].Nodes) && splits < mostSplits {
 			begins, splits = true, splits+1
 		}
 		if begins {
-			minute = append(minute, wire.Second{At: sample.At, Nodes: sample.Nodes, Low: sample.Draw})
+			minute = append(minute, wire.Second{At: sample.At, Nodes: sample.Nodes, Low: draw})
 		}
 		m := &minute[len(minute)-1]
 		var lost, gained site.Watts
 		if !alike(sample.Nodes, m.Nodes) {
 			lost, gained = peakOf(m.Nodes-sample.Nodes, sample.nodePeak), peakOf(sample.Nodes-m.Nodes, sample.nodePeak)
 		}
-		m.Low, m.High = min(m.Low, sample.Draw+lost), max(m.High, sample.Draw-gained)
+		m.Low, m.High = min(m.Low, draw+lost), max(m.High, draw-gained)
 		if sample.load.peak >= m.Peak {
 			m.Peak, m.Undrawn = sample.load.peak, sample.load.undrawn
 		}
