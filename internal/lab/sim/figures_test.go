@@ -38,15 +38,19 @@ func TestARaisedCapIsReachedByAnOperatorsBudget(t *testing.T) {
 
 func TestStallsAreNotTakenForARhythm(t *testing.T) {
 	t.Parallel()
-	for name, starts := range map[string][]int{"two": {70, 140}, "three": {50, 110, 170}} {
+	for name, c := range map[string]struct {
+		seed   int
+		starts []int
+	}{"two": {1, []int{70, 140}}, "two that catch some jobs at one instant": {12, []int{70, 140}}, "three": {1, []int{50, 110, 170}}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			starts := c.starts
 			events := `{"at_s": 1, "do": "set_telemetry_lag", "lag_ms": 100}`
 			for _, at := range starts {
 				events += fmt.Sprintf(`, {"at_s": %d, "do": "stall", "for_s": 20}`, at)
 			}
-			w := watch(t, `{"duration_s": 280, "site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8},
-				"jobs": [{"name": "j", "count": 48, "accelerators": 2, "duty": 0.7, "period_s": 3}], "events": [%s]}`, events)
+			w := watch(t, `{"seed": %d, "duration_s": 280, "site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8},
+				"jobs": [{"name": "j", "count": 48, "accelerators": 2, "duty": 0.7, "period_s": 3}], "events": [%s]}`, c.seed, events)
 			last := time.Duration(starts[len(starts)-1]) * time.Second
 			w.RunUntil(last)
 			before := w.site().Coherence.Delayed

@@ -35,6 +35,8 @@ type Planner struct {
 	// budget is the operator's for the swing, or 0, and breached is when the draw was last seen past the one in force.
 	budget   site.Watts
 	breached site.Time
+	// released is when the latest stall ended.
+	released site.Time
 
 	newest            site.Time     // the latest of any job's reports
 	age               time.Duration // of the typical job's report, at the last Plan
@@ -152,7 +154,7 @@ func (p *Planner) Plan(now site.Time) []Order {
 		p.breached = now
 	}
 	cohorts := p.grouper.group(p.waves)
-	if dropStalls(cohorts) {
+	if p.dropStalls(cohorts) {
 		view = p.survey(now)
 		cohorts = p.grouper.group(p.waves)
 	}

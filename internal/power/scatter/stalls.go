@@ -41,9 +41,16 @@ func (j *job) notePause(next *rhythm.Model) {
 func (j *job) dropPauses() { j.model.Every, j.model.Pause, j.model.Step, j.model.Watched = 0, 0, 0, 0 }
 
 // dropStalls takes the pattern of pauses from the jobs of each cohort that has only stalled, and reports whether there was one.
-func dropStalls(cohorts []*cohort) (dropped bool) {
+func (p *Planner) dropStalls(cohorts []*cohort) (dropped bool) {
 	for _, c := range cohorts {
-		if c.waves[0].job.model.Every == 0 || !c.waves[0].rare && c.waves[0].pulses == 1 || !c.stalled() {
+		if c.waves[0].job.model.Every == 0 || !c.waves[0].rare && c.waves[0].pulses == 1 {
+			continue
+		}
+		// A cohort is of the jobs that counted as many cycles between the two stalls, so it may hold only some that were
+		// caught at nearly one instant. Its own times then show nothing, but it was released with all the others.
+		if c.stalled() {
+			p.released = max(p.released, c.resumed())
+		} else if c.resumed().Sub(p.released).Abs().Seconds() > leastStagger*c.waves[0].job.cycle().Seconds() {
 			continue
 		}
 		for _, w := range c.waves {
@@ -66,6 +73,16 @@ func (c *cohort) stalled() bool {
 		return false
 	}
 	return 2*interquartile(ends) < stagger
+}
+
+// resumed returns when the last long pause of the cohort's median job ended.
+func (c *cohort) resumed() site.Time {
+	var ends []site.Time
+	for _, w := range c.waves {
+		ends = append(ends, w.job.resumed)
+	}
+	slices.Sort(ends)
+	return ends[len(ends)/2]
 }
 
 func interquartile(times []site.Time) time.Duration {
