@@ -30,6 +30,22 @@ The first rule looked best until it met the last site, which is a test's. A node
 | 66 sites of quick jobs that stall: mean goodput, swing and ballast, and sites that broke | 0.9038, 2.41 U, 0.96%, 4 | 0.9038, 2.42 U, 0.97%, 7 |
 | six of those seven, on four new seeds each | 0.9221, 3.11 U, 2.31%, 14 | 0.9219, 2.99 U, 2.32%, 11 |
 
-**What is left.** A stand-in is set just under the draw with which a compute phase opens, and the dips between micro-batches come back to that draw. With cycles of about half a second, the status still gives up to four times the ballast. The next thing to try is to count nothing as burnt once the start is known to have come.
+## Dips that draw what a stand-in would
 
-**Tests.** `TestBallastIsToldFromTheDrawOfQuickJobs` in `internal/lab/sim`. `TestBallastIsToldFromTheDipsOfVeryQuickJobs` is expected to fail.
+A stand-in is set just under the draw with which a compute phase opens, and the dips between micro-batches come back to that draw. With cycles of half a second, the status still gave four times the ballast. One job's readings showed two mistakes.
+
+- A dip after the start was taken for the stand-in that had just been cleared. A stand-in now stops being likely once its job is seen to start.
+- The opening dip was taken for a stand-in that had yet to act. A reading that is near a least draw cannot time it, but one that is well under it proves that it has not acted. Each node now keeps the longest such time, and takes no reading for ballast within three quarters of that.
+
+| jobs | cards | burnt | said |
+|---|---|---|---|
+| 0.5 to 0.6 s, with dips | slow to raise | 0.91% | 0.93%, where it was about 3 points over |
+| | as configured | 1.09% | 0.73% |
+| | quicker than configured | 2.99% | 4.85% |
+| 0.6 to 1.1 s | slow to raise | 0.39% | 0.59% |
+| | as configured | 0.13% | 0.34% |
+| | quicker than configured | 2.48% | 2.41% |
+
+**What is left.** In the third row the stand-in truly is in force before the job starts. It hides the opening dip, so no reading tells when that began. In the second row the jobs' reported draws are 1.3% too high, of which the ballast explains only 0.4. The rest was not traced.
+
+**Tests.** Those named `TestBallastIsToldFrom...` in `internal/lab/sim`. The one of the third row is expected to fail.

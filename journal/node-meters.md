@@ -56,7 +56,7 @@ The fixed limit draws 101% of the cap, since a run of 240 s lets it spend the ra
 
 - **Late or repeating meters, and small ratings, gain little**, because the withheld energy is the worst over all lags. One account for each possible lag, paying the least of them, might need almost none. Not tried.
 - **A mixed site leaves 3.5% more of its cap unused** than a full one. A node of light jobs draws less than its floor, and cannot lend the rest, since it must have its floor the moment that its lease ends.
-- **The swing leaves the base out.** When 64 of 80 jobs ended over 30 s under a budget of 15 kW, the draw swung by 27 kW, and by under 15 kW with a steady base. The meter is too slow to steer by. The leveller could take the base to follow the busy cards, between `node_idle_w` and `base_w`. `TestASwingBudgetAllowsForTheBaseThatGoesWithAJob` is expected to fail.
+- **The swing left the base out** at first, and [now allows for it](the-base-in-the-swing.md).
 
 ## Reading it
 

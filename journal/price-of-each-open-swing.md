@@ -29,7 +29,7 @@ Filling to a quarter under the top was not kept, since larger sites pay for it a
 | 8 | 0.847, 0.91, 8.1%, 0.81 | 0.880, 0.92, 11.5%, 0.84 |
 | 40 | 0.873, 0.96, 6.2%, 0.83 | 0.873, 0.85, 10.9%, 0.83 |
 
-A fill that goes by the dips that are seen is the next thing to try. The smallest site also passes its budget, which is less than one job's swing. [The corridor](../docs/concepts/corridor.md) is meant for such sites.
+[A fill that goes by the dips that are seen](narrowing-by-the-undershoot.md) came later. The smallest site also passes its budget, which is less than one job's swing. [The corridor](../docs/concepts/corridor.md) is meant for such sites.
 
 ## One card's limit does not show a newcomer's swing
 
@@ -47,5 +47,4 @@ A real card may instead finish its work at full power and then wait, which would
 | A sweep ends in one instant. | Only a least draw that is already in force can help. It would burn through every exchange, or cost every card of every site two more writes a cycle. |
 | The first jobs swing little. | Taking new jobs to be gentle [cost ordinary sites 0.09 of their goodput, and left 6.0 U](swings-that-stay-open.md). |
 | Jobs dip while they compute. | The draw cannot tell a dip from an exchange. Going by the shallowest step would make healthy sites burn, so it needs another source of readings. |
-| Large jobs dip briefly. | The dips are over before a write can act. A narrower band [took 0.1 U off such kinds for 0.1% of the energy](swings-that-stay-open.md), and the mean site burns 0.155% already (seeds 820001 to 820300). |
 | Very quick jobs take a checkpoint. | Readiness for the deepest rest [mended one seed, and made eight worse](swings-that-stay-open.md). |

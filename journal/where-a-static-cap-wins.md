@@ -1,6 +1,6 @@
 # Where a static cap still wins
 
-**The problem.** Of generated sites 820001 to 820300, a static cap keeps its promises on 245, if every job counts as swinging from floor to peak in a minute with a start. splay is over 0.01 of goodput under it on 6, and has a job that is 0.05 slower on 11. All figures are simulated single runs. **No change below is in the product.**
+**The problem.** Of generated sites 820001 to 820300, a static cap keeps its promises on 245, if every job counts as swinging from floor to peak in a minute with a start. splay is over 0.01 of goodput under it on 6, and has a job that is 0.05 slower on 11. All figures are simulated single runs. **Of the changes below, only the bound on what a job gives up is in the product.**
 
 | cause | seeds (820...) | miss |
 |---|---|---|
@@ -24,7 +24,7 @@ On 027, 058, 060 and 208 the static cap swings by 3.3 to 6.2 times the jobs' tru
 | 0.03, and `caution` 0 | 0.9270, 0.9266, 0.9272 | not run |
 | 0.03, `priceDoubt` 0.3, `shiftDoubt` 0.02 and `caution` 0.3 | 0.9274, 0.9268, 0.9269 | 0.046 (133 alone) |
 
-In every row `rough` swings by 1.1 to 1.4 U with no ballast, and its slowest job runs at 0.79 to 0.83. The fifth row is the commit "Bound the speed that a job gives up to the others". It was taken out because `TestARampKeepsTheSwingBudgetThroughAChangeOfLeader` swung by 60.4 kW with it, where 60 are allowed. That test's margin must be understood first.
+In every row `rough` swings by 1.1 to 1.4 U with no ballast, and its slowest job runs at 0.79 to 0.83. The fifth row is the commit "Bound the speed that a job gives up to the others". It was taken out because `TestARampKeepsTheSwingBudgetThroughAChangeOfLeader` swung by 60.4 kW with it, where 60 are allowed. It came back once feeders [left more margin under an operator's budget](narrowing-by-the-undershoot.md), with which that test passes.
 
 ## Arriving sweeps
 

@@ -5,6 +5,8 @@ import (
 	"math"
 	"testing"
 	"time"
+
+	"splay/test/openbug"
 )
 
 const (
@@ -65,5 +67,18 @@ func TestTheSwingThatIsShownHasTheBasesOrSaysThatItLacksThem(t *testing.T) {
 		if unmetered == 0 && math.Abs(float64(news.Swing)-truth) > 0.05*truth {
 			t.Error("the meters' part of the swing is not shown")
 		}
+	}
+}
+
+func TestASwingBudgetAllowsForAnyFallOfTheBases(t *testing.T) {
+	t.Parallel()
+	for name, scenario := range map[string]string{
+		"with no meters":          sweepOnBases(tightBudget, "[900, 2400]", sweepEnds, ""),
+		"quicker than the meters": sweepOnBases(tightBudget+nodeMeters, "[900, 2400]", `"work_s": [85, 88]`, ""),
+	} {
+		t.Run(name, func(t *testing.T) {
+			got := keepsAllButTheSwing(t, scenario)
+			openbug.Expect(t, "the bases fall by more than the band can allow for", !got.Held(), "the draw swung by %.0f W", got.SwingW)
+		})
 	}
 }

@@ -13,6 +13,11 @@ import (
 func keepsAllButTheSwing(t *testing.T, scenario string) *record.Summary {
 	t.Helper()
 	t.Parallel()
+	return judgedButForTheSwing(t, scenario)
+}
+
+func judgedButForTheSwing(t *testing.T, scenario string) *record.Summary {
+	t.Helper()
 	got := judged(t, "%s", scenario)
 	if slices.ContainsFunc(got.Broken(), func(promise string) bool { return promise != "swing" }) {
 		t.Fatal(got.Promises)
@@ -25,6 +30,22 @@ func stillSwings(t *testing.T, bug, scenario string) {
 	t.Helper()
 	got := keepsAllButTheSwing(t, scenario)
 	openbug.Expect(t, bug, got.RawSwingUnits >= 3, "the draw swung by %.2f U", got.RawSwingUnits)
+}
+
+// stillBreaksOnSomeSeed runs a scenario that is known to pass its budget on some seeds, until one does.
+func stillBreaksOnSomeSeed(t *testing.T, bug string, scenario func(seed int) string) {
+	t.Helper()
+	t.Parallel()
+	var got *record.Summary
+	for seed := 1; seed <= 30 && (got == nil || got.Held()); seed++ {
+		got = judgedButForTheSwing(t, scenario(seed))
+	}
+	openbug.Expect(t, bug, !got.Held(), "the draw swung by %.0f W, or %.2f U", got.SwingW, got.RawSwingUnits)
+}
+
+// seeded returns a scenario that has no seed of its own as a function of one.
+func seeded(scenario string) func(int) string {
+	return func(seed int) string { return fmt.Sprintf(`{"seed": %d, %s`, seed, scenario[1:]) }
 }
 
 const twentyNodes = `"site": {"cap_w": 320000, "nodes": 20, "accelerators_per_node": 8}`
@@ -56,16 +77,16 @@ func TestPowerReturnsWithinTheSwing(t *testing.T) {
 }
 
 func TestAStallOfVeryQuickJobsKeepsTheSwing(t *testing.T) {
-	stillSwings(t, "a stall's onset is quicker than ballast", `{"duration_s": 105, "settle_s": 42, `+twentyNodes+`,
+	stillBreaksOnSomeSeed(t, "a stall's onset is quicker than ballast", seeded(`{"duration_s": 105, "settle_s": 42, `+twentyNodes+`,
 		"accelerator": {"actuation_ms": 150, "sensor_lag_ms": 100},
-		"jobs": [{"name": "a", "count": 160, "accelerators": 1, "period_s": [0.4, 0.6]}], "events": [{"at_s": 70, "do": "stall", "for_s": 6}]}`)
+		"jobs": [{"name": "a", "count": 160, "accelerators": 1, "period_s": [0.4, 0.6]}], "events": [{"at_s": 70, "do": "stall", "for_s": 6}]}`))
 }
 
 func TestACheckpointOfVeryQuickJobsKeepsTheSwing(t *testing.T) {
-	stillSwings(t, "a shared pause's onset is quicker than ballast", `{"duration_s": 105, "settle_s": 42, `+twentyNodes+`,
+	stillBreaksOnSomeSeed(t, "a shared pause's onset is quicker than ballast", seeded(`{"duration_s": 105, "settle_s": 42, `+twentyNodes+`,
 		"accelerator": {"actuation_ms": 150, "sensor_lag_ms": 100}, "actual": {"sensor_lag_ms": 130, "sensor_hold_ms": 100, "raise_extra_ms": 150},
-		"jobs": [{"name": "a", "count": 160, "accelerators": 1, "period_s": 0.45, "jitter": 0.02, "exchange_w": 1100, "start": "locked",
-			"long_pause": {"every": 160, "seconds": 2.2, "draw_w": 400}}]}`)
+		"jobs": [{"name": "a", "count": 160, "accelerators": 1, "period_s": 0.45, "jitter": 0.02, "exchange_w": 1500, "start": "locked",
+			"long_pause": {"every": 160, "seconds": 2.2, "draw_w": 400}}]}`))
 }
 
 // U goes by the exchanges, and the nodes take a deeper dip within the compute phase for one.
@@ -84,18 +105,8 @@ func TestOneSmallJobDoesNotSlowALargeOneThatSwingsWidely(t *testing.T) {
 	openbug.Expect(t, "one small job slows a large newcomer", beside < 0.9*alone, "the goodput is %.2f, and %.2f with the large job alone", beside, alone)
 }
 
-// The nodes do not overestimate U here. The large jobs' dips last about 0.1 s, and some fall together by chance.
-func TestBriefDipsOfLargeJobsKeepTheSwing(t *testing.T) {
-	const dips = `"shape": [[0.125, 0.6], [0.375, 1], [0.125, 0.6], [0.375, 1]]`
-	stillSwings(t, "dips that U does not count are quicker than ballast", `{"seed": 14, "duration_s": 150, "settle_s": 60,
-		"site": {"cap_w": 480000, "nodes": 30, "accelerators_per_node": 8, "feeders": 2}, "accelerator": {"actuation_ms": 150, "sensor_lag_ms": 100},
-		"jobs": [{"name": "quick", "count": 3, "accelerators": 32, "period_s": [0.6, 1.2], "duty": 0.85, "jitter": 0.04, "exchange_w": 1560, `+dips+`},
-			{"name": "sweep", "count": 12, "accelerators": 12, "period_s": 8, "duty": 0.7, "jitter": 0.045, "exchange_w": 900, "start": "locked", `+dips+`}]}`)
-}
-
 func TestTheDipOfAnEndKeepsAnOperatorsBudget(t *testing.T) {
-	got := keepsAllButTheSwing(t, twoLargeEnds(58))
-	openbug.Expect(t, "a job's end is quicker than ballast", !got.Held(), "the draw swung by %.0f W", got.SwingW)
+	stillBreaksOnSomeSeed(t, "a job's end is quicker than ballast", twoLargeEnds)
 }
 
 // These keep the budget of the jobs that ended, which the tests of the fall check.
@@ -114,17 +125,7 @@ func TestBallastThatHoldsAFallKeepsTheThreeUThatIsLeft(t *testing.T) {
 	}
 }
 
-func TestALockedSweepWithLongCyclesKeepsTheSwingInItsSecondMinute(t *testing.T) {
-	stillSwings(t, "a sweep with long cycles swings in its second minute", `{"duration_s": 125, "settle_s": 60,
-		"site": {"cap_w": 337000, "nodes": 51, "accelerators_per_node": 8, "node_base_w": 2400, "surge": {"ratio": 1.25, "seconds": 60}},
-		"accelerator": {"peak_w": 700, "floor_w": 229, "idle_w": 70, "actuation_ms": 98, "overshoot": 0.05, "sensor_lag_ms": 100, "sensor_noise": 0.02},
-		"jobs": [{"name": "a", "count": 51, "accelerators": 8, "period_s": 22.34, "duty": 0.73, "jitter": 0.006,
-			"compute_w": 492, "exchange_w": 139, "hook": true, "start": "locked"}]}`)
-}
-
-// The swing is judged only from the instant at which the network recovers.
-func TestTheEndOfASlowNetworkKeepsTheSwing(t *testing.T) {
-	stillSwings(t, "the draw swings after a slow network has recovered", `{"seed": 2, "duration_s": 186, "settle_s": 125,
-		"site": {"cap_w": 720000, "nodes": 24, "accelerators_per_node": 20}, "jobs": [{"name": "a", "count": 480, "accelerators": 1}],
-		"events": [{"at_s": 35, "do": "set_network", "delay_ms": 100, "jitter_ms": 0.2, "for_s": 90}]}`)
+// The level falls by a third within two seconds, and the ballast that should make up for it is written too slowly.
+func TestVeryQuickJobsThatFallIntoStepKeepTheSwing(t *testing.T) {
+	stillBreaksOnSomeSeed(t, "the level collapses under a quick lock", func(seed int) string { return quickLockOnRoughCards(3 + seed) })
 }

@@ -226,12 +226,14 @@ func TestBriefLapsesOfAFewNodesExcuseNoStall(t *testing.T) {
 	}
 }
 
-func TestDelaysOfVeryQuickJobsKeepTheSwing(t *testing.T) {
-	keepsThreeU(t, map[string]string{"on rough accelerators": `{"seed": 3, "duration_s": 125, "settle_s": 60,
+var quickLockOnRoughCards = seeded(`{"duration_s": 125, "settle_s": 60,
 		"site": {"cap_w": 520000, "nodes": 40, "accelerators_per_node": 8}, "accelerator": {"actuation_ms": 250, "sensor_lag_ms": 100},
 		"actual": {"sensor_lag_ms": 140, "sensor_hold_ms": 100, "flag_missed": 0.35, "flag_false": 0.05,
 			"write_ms": [4, 15], "actuation_ms": [25, 100], "raise_extra_ms": 150},
-		"jobs": [{"name": "a", "count": 160, "accelerators": 2, "period_s": 0.5, "jitter": 0.03, "start": "locked"}]}`})
+		"jobs": [{"name": "a", "count": 160, "accelerators": 2, "period_s": 0.5, "jitter": 0.03, "start": "locked"}]}`)
+
+func TestDelaysOfVeryQuickJobsKeepTheSwing(t *testing.T) {
+	keepsThreeU(t, map[string]string{"on rough accelerators": quickLockOnRoughCards(3)})
 }
 
 func TestAnUrgentSweepPreemptsWithinTheSwing(t *testing.T) {

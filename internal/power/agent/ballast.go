@@ -115,7 +115,7 @@ func (a *Agent) burnIn(now mono.Time, t *task, claim *level.Claim) (changed bool
 		witness, others = first+(1-first)*witness, each+(1-each)*others
 	}
 	// A least draw does nothing while its job computes, and can wait until the end is near.
-	waits := t.started && t.predicted && t.ownLeast == 0 && t.compute.until.Sub(now) > a.hw.Actuation+3*lease.Renewal
+	waits := t.started && t.predicted && t.ownLeast == 0 && t.compute.until.Sub(now) > a.hw.Actuation+3*lease.Renewal+scaled(t.cycle, earliestEnd)
 	fill := witness
 	for slot := range t.Slots.All {
 		least, was := site.Watts(0), a.burner.least[slot]

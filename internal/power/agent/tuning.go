@@ -44,7 +44,7 @@ const (
 )
 
 // clip is the part of peak that a job may draw under sensors that average.
-const clip = 0.97
+const clip = 0.96
 
 // highestNoise is by how many deviations of a reading the highest draw that was seen is taken to be too high.
 const highestNoise = 1.5
@@ -92,7 +92,7 @@ const (
 	valueEvery = time.Second
 	valueSpan  = 0.04
 	// caution is how far a job that knows nothing of its speed curve allows for its being straight.
-	caution = 0.6
+	caution = 0.2
 	// A job's duty is taken to be usualDuty under a limit of faintFrom times its exchange's draw, and what
 	// it is seen to be from faintSpan more. With no known rhythm it is at least leastUnknownDuty.
 	usualDuty, leastUnknownDuty = 0.75, 0.6
@@ -118,6 +118,9 @@ const (
 	// A job is late once its start is missed by lateAfter standard deviations. A least draw
 	// that is written ahead acts standAfter of them after the start, at the soonest.
 	lateAfter, standAfter = 3, 1
+	// earliestEnd is the part of its cycle by which a compute phase may end sooner than foreseen. A long
+	// cycle is known from few repeats, and a sweep in step is wrong by the same time in every job.
+	earliestEnd = 0.05
 	// standFor is how long a node stands in after the allocator's answer should have acted.
 	standFor = 100 * time.Millisecond
 	// standWrites is the part of its time that a node may spend on writing least draws ahead.

@@ -48,8 +48,11 @@ type band struct {
 	gathering  float64
 	sinceStart float64 // seconds
 
-	fall fall
-	dips dips
+	fall       fall
+	dips       dips
+	undershoot undershoot
+	// climbing says that the top is holding the jobs under their mean draw, and has to rise.
+	climbing bool
 
 	// limit is the feeder's floors and share, and steered is what that was when the last advice came.
 	limit, steered float64
@@ -183,7 +186,7 @@ func (b *band) move(r *round, w *wobble, a *anchor, apart, fill, alarm float64) 
 	if !b.begun {
 		b.begin(r)
 	}
-	highest := a.unlimited + mix(anchorReach, burningReach, min(fill/burningFill, 1))*r.width
+	highest := a.unlimited + (mix(anchorReach, burningReach, min(fill/burningFill, 1))-narrowedReach*r.narrowed)*r.width
 	b.noteLost(r, w.draw-apart, highest)
 	b.noteRelease(r, w, a, apart, fill, alarm)
 	if b.releasedFor <= 0 {
@@ -203,8 +206,11 @@ func (b *band) move(r *round, w *wobble, a *anchor, apart, fill, alarm float64) 
 
 // reachFloors lifts the history until the top is at what the jobs have drawn under their floors, which no limit
 // can lower. A band under that would never be filled, and so would hold them at their floors for ever.
+// That draw may have the cards' overshoot and their sensors' error in it.
 func (b *band) reachFloors(r *round, draw float64) {
-	drawn := min(draw-r.ballast, r.fixed+r.running*r.installed.floor/max(r.installed.peak, 1))
+	peak := max(r.installed.peak, 1)
+	floors := r.running * r.installed.floor / peak
+	drawn := min(draw-r.ballast, r.fixed+floors*r.installed.costliest/peak+r.unsure)
 	if drawn <= b.top {
 		return
 	}
@@ -269,7 +275,9 @@ func (b *band) window(r *round, a *anchor, middle, apart float64) window {
 		return window{b.bottom, math.Inf(1), middle}
 	}
 	// A band can rise only as its lows do, so one that holds the jobs down has those filled.
-	climbing := min(a.afforded-anchorDepth*r.width, b.top-climbFrom*r.width)
+	enough, underTop := a.afforded-anchorDepth*r.width, b.top-climbFrom*r.width
+	climbing := min(enough, underTop+b.undershoot.watts)
+	b.climbing = underTop < enough
 	// Jobs that are held down stay at the top in every feeder, so nothing cancels there.
 	if b.holding > 0 || b.sinceStart < Window.Seconds() {
 		b.holding = clamp(2*(a.afforded-b.top)/max(apart, 1), 0, 1)

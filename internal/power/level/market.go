@@ -32,6 +32,8 @@ type bidder struct {
 	accelerators, shift, gain, cost, trust, speed, need, floor float64
 	steeper, sure                                              float64
 	kind                                                       kind
+	// static is its speed under a static cap, and least is the speed from which it gives up no more watts.
+	static, least float64
 }
 
 // due reports whether it is time to hold the market again.
@@ -49,7 +51,8 @@ func (m *market) hold(now mono.Time, nodes iter.Seq[*member], offer *Offer) {
 		j := &m.jobs[i]
 		n := j.accelerators
 		j.shift, j.speed, j.floor, j.gain = j.shift/n, j.speed/n, j.floor/n, j.gain/j.cost
-		if level := mean + j.shift; level > j.floor && level < j.need && (j.speed > fair || level > float64(offer.Static)+0.01) {
+		j.least = max(fair, j.static/n-mostYielded)
+		if level := mean + j.shift; level > j.floor && level < j.need && (j.speed > j.least || level > float64(offer.Static)+0.01) {
 			say := j.trust + 0.02*n
 			price, traded = price+say*j.gain, traded+say
 		}
@@ -65,8 +68,9 @@ func (m *market) hold(now mono.Time, nodes iter.Seq[*member], offer *Offer) {
 		elsewhere := max(1-j.accelerators/float64(j.kind.size), 0)
 		doubt := (shiftDoubt + priceDoubt*price) * (1 + splitDoubt*elsewhere)
 		level, pull := mean+j.shift, max(j.trust/j.accelerators*(j.gain-price)-doubt*j.shift, -1)
-		// No job goes under the static limit unless it stays faster than the mean job would be there.
-		pull = min(max(pull, 10*min(fair-j.speed, float64(offer.Static)-level)), 1)
+		// No job goes under the static limit unless it stays faster than the mean job would be there,
+		// and within mostYielded of its own speed there.
+		pull = min(max(pull, 10*min(j.least-j.speed, float64(offer.Static)-level)), 1)
 		// A job that is well past its range has nothing more to gain or give.
 		if level > j.need+0.1 {
 			pull = min(pull, 0)
@@ -119,6 +123,7 @@ func (m *market) gather(nodes iter.Seq[*member], mean float32) (fair float64) {
 			j.steeper += n * float64(cmp.Or(c.Worth.Steeper, 1))
 			j.sure += n * float64(c.Worth.Sure)
 			j.speed += n * float64(c.Worth.Speed)
+			j.static += n * float64(c.Worth.Static)
 			j.need = max(j.need, need)
 			j.floor += n * float64(hw.Floor) / float64(hw.Peak)
 			fair, all = fair+n*float64(c.Worth.Static), all+n
@@ -127,13 +132,22 @@ func (m *market) gather(nodes iter.Seq[*member], mean float32) (fair float64) {
 	return fair / max(all, 1)
 }
 
-// shift gives each claim its job's shift, and appends those to into.
-func (m *market) shift(into []Shift, claims []Claim) []Shift {
+// shift gives each claim its job's shift, and appends those that have changed to into.
+//
+// A node that rests on its allocation gives all its jobs one limit, so their shifts are then 0. With nothing to answer
+// them they would drift to their bounds, and the draw would jump by all of that when the nodes could borrow again.
+func (m *market) shift(into []Shift, claims []Claim, resting bool) []Shift {
 	for i := range claims {
-		if at, known := m.index[claims[i].Job]; known {
-			if by := float32(m.jobs[at].shift); by != claims[i].Shift {
-				claims[i].Shift, into = by, append(into, Shift{claims[i].Job, by})
-			}
+		c := &claims[i]
+		by := c.Shift
+		switch at, known := m.index[c.Job]; {
+		case resting:
+			by = 0
+		case known:
+			by = float32(m.jobs[at].shift)
+		}
+		if by != c.Shift {
+			c.Shift, into = by, append(into, Shift{c.Job, by})
 		}
 	}
 	return into

@@ -13,9 +13,16 @@ func curved(k, x float64) Worth {
 	return Worth{Gain: float32(2 * k * (1 - x)), Draw: 1, Hold: 1, Speed: speed(x), Static: speed(0.7), Trust: 1}
 }
 
+// unprotected is curved for a job that would do nothing under a static cap, so that the price alone sets its limit.
+func unprotected(k, x float64) Worth {
+	w := curved(k, x)
+	w.Static = 0
+	return w
+}
+
 func TestWattsGoWhereTheyBuyTheMostWork(t *testing.T) {
 	b := newBench(t, 1400, computing(), computing())
-	b.worth = func(node int, x float64) Worth { return curved([]float64{1, 4}[node%2], x) }
+	b.worth = func(node int, x float64) Worth { return unprotected([]float64{1, 4}[node%2], x) }
 	b.run(2 * time.Minute)
 	b.within = 25
 	b.expect(1082, 1718) // 2(1 − x) − 8(1 − y) = doubt × (x − y), with a mean of 0.7 and a doubt of 0.66
@@ -38,7 +45,7 @@ func TestAGangHasOneShiftWhateverItsMembersBelieve(t *testing.T) {
 	for i := range b.nodes {
 		b.nodes[i].claim.Job = site.JobID(1 + i/3*2 + i%3/2)
 	}
-	b.worth = func(node int, x float64) Worth { return curved([]float64{0.5, 1.5, 3}[node%3], x) }
+	b.worth = func(node int, x float64) Worth { return unprotected([]float64{0.5, 1.5, 3}[node%3], x) }
 	b.run(time.Minute)
 	if a, c := b.nodes[0].limit, b.nodes[1].limit; a != c || a > 1300 {
 		t.Errorf("the members have limits of %v and %v", a, c)
@@ -104,5 +111,16 @@ func TestAJobOnSeveralFeedersStaysNearTheLevel(t *testing.T) {
 	b.run(2 * time.Minute)
 	if whole, half := b.nodes[0].claim.Shift, b.nodes[1].claim.Shift; half <= 0 || half > 0.75*whole {
 		t.Errorf("the whole job has a shift of %.3f, and the half of one %.3f", whole, half)
+	}
+}
+
+func TestAFastJobGivesUpLittleOfItsSpeedUnderAStaticCap(t *testing.T) {
+	b := newBench(t, 1400, computing(), computing())
+	b.worth = func(node int, x float64) Worth { return curved([]float64{1, 4}[node%2], x) }
+	b.run(2 * time.Minute)
+	fast := curved(1, float64(b.nodes[0].limit)/2000)
+	lost := fast.Static - fast.Speed
+	if lost < 0.02 || lost > 0.04 {
+		t.Errorf("at %v, the fast job has lost %.3f of its speed", b.nodes[0].limit, lost)
 	}
 }

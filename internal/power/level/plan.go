@@ -27,6 +27,8 @@ type round struct {
 	idleBallast float64
 	// use is the part of that which the band takes.
 	use float64
+	// narrowed is the part that it would take as well, but for the undershoot.
+	narrowed float64
 
 	// writes is the seconds that count of a node's time to write every accelerator once. The
 	// costlier that is, the smaller are follow and rise: the parts of the way that the level
@@ -112,6 +114,12 @@ func (f *Feeder) newRound(elapsed float64, books Books) round {
 	}
 	r.width = cmp.Or(steering.Part, 1) * r.budget
 	r.use = bandUse - quickMargin*s.draw.quickness() - averageMargin*min(s.mean(s.averaging).Seconds(), 1)
+	// A band moves by its width in a minute, so one that is climbing or putting ballast out keeps all of it.
+	// An operator's budget may be less than one job's swing, and narrowing would then hold the jobs down for good.
+	if steering.Limit == 0 && !f.band.climbing && r.idleBallast == 0 {
+		r.narrowed = f.band.undershoot.narrowing(&r)
+		r.use -= r.narrowed
+	}
 	r.follow = weight(elapsed, min(targetSmoothing*r.writes, mostSmoothingS))
 	r.rise = weight(elapsed, min(riseSmoothing*r.writes, mostSmoothingS))
 	// A job must rise within the minute that its start is in. Where there are few, its
@@ -174,6 +182,7 @@ func (f *Feeder) decide(r *round) (d decision) {
 	f.anchor.move(r, &o, afforded, f.observer.bias)
 	w := f.window(r)
 	burn := f.prepare(r, &o, &w)
+	f.band.undershoot.follow(r, w.bottom, f.stall.alarm)
 	target := f.target.aim(r, &o, f.envelope, w, covered, afforded)
 
 	level, bound := o.least(bounds{Unbound: highest, ByGrants: afforded, ByTarget: f.target.level, ByBand: max(o.levelFor(w, burn.standing), f.onsetLevel(r))})

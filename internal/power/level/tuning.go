@@ -232,6 +232,8 @@ const (
 	priceDoubt = 0.6
 	// That grows by splitDoubt times the part of the job that is on other feeders.
 	splitDoubt = 8
+	// mostYielded is the most speed that a job gives up to the others, against its own under a static cap.
+	mostYielded = 0.03
 	// Jobs are of one kind if the logarithms of their exchanges' draws fall in one step of kindWidth.
 	// They are taken to be alike by that part, and kindDoubt is how sure they must be together to count by half.
 	kindWidth = 0.25

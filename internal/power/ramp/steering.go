@@ -14,6 +14,8 @@ const (
 	// apartFor is the age up to which telemetry shows that the feeders' wobbles cancel. They may
 	// have fallen into step since any that is older, so each must then keep to its own part.
 	apartFor = 4 * time.Second
+	// An operator's budget has slack while the swing is under slackUnder of it, and none from tightFrom.
+	slackUnder, tightFrom = 0.7, 0.85
 )
 
 // Steering returns the advice for each of the site's feeders, or none while a new leader waits to hear from them.
@@ -48,6 +50,10 @@ func (g *Governor) Steering(now site.Time, feeders int, siteCap site.Watts) []le
 	if now.Sub(g.feeders.total().At) > apartFor {
 		all.Apart, all.Steady = 0, 0
 	}
+	if g.policy.Budget > 0 {
+		slack := g.slack(now)
+		all.Apart, all.Steady = slack*all.Apart, min(slack, all.Steady)
+	}
 	parts := g.parts(standIns)
 	g.keepAccounts(now)
 	steering := make([]level.Steering, feeders)
@@ -59,6 +65,14 @@ func (g *Governor) Steering(now site.Time, feeders int, siteCap site.Watts) []le
 		steering[feeder] = s
 	}
 	return steering
+}
+
+// slack goes from 1 to 0 as the site's swing in the last minute comes near the operator's budget. Feeders let the draw
+// leave their bands where chance should cancel it in the sum. 3 U always has room for what chance leaves of that.
+// An operator's budget may be smaller, and a curtailment's ramp uses up much of it, so each must then keep to its own band.
+func (g *Governor) slack(now site.Time) float64 {
+	used := float64(g.feeders.draws.swing(now)) / float64(g.policy.Budget)
+	return min(max((tightFrom-used)/(tightFrom-slackUnder), 0), 1)
 }
 
 // parts shares the budget among the feeders by their running jobs. While ballast replaces jobs that have

@@ -1,0 +1,31 @@
+# The base that goes with a job
+
+**The problem.** splay took every node to draw its stated base at all times. When 64 of 80 jobs ended over 30 s under a budget of 15 kW, the site swung by 27 kW, and `splay swing` showed under 15. All figures are simulated single runs, and the true bases are our assumption.
+
+**The options.**
+
+| design | verdict |
+|---|---|
+| Take the base to follow the busy cards, from `node_idle_w` to `base_w`. | Both are only upper bounds. A guess is as wrong on a steady base as none is on a moving one. Not built. |
+| Count the mean that the meters already report. | It is 20 s late, and fades when a meter fails, which would show as a swing. Not built. |
+| Count the changes of a quick mean, while the meter is sound. | Chosen. A meter that comes or goes adds nothing. |
+| Where no meter has shown it, keep the band right for any change between none and half of the stated base. | Chosen, under an operator's budget. |
+
+Twenty nodes have a stated base of 3 kW. A cell gives the swing in budgets, the goodput, the ballast and the slowest job.
+
+| 64 jobs | true base, idle to busy | before | no meters | meters |
+|---|---|---|---|---|
+| end over 30 s | steady | 0.85, 0.411, 31%, 0.94 | 0.83, 0.410, 37%, 0.94 | 0.85, 0.411, 31%, 0.94 |
+| | 1.26 to 2.16 kW | 1.81, 0.411, 33%, 0.94 | 0.92, 0.410, 40%, 0.94 | 0.90, 0.411, 39%, 0.94 |
+| | 0.9 to 2.4 kW | 2.45, 0.411, 34%, 0.94 | **1.56**, 0.410, 41%, 0.94 | 0.97, 0.411, 43%, 0.94 |
+| start | steady | 0.86, 0.768, 0, 0.82 | 0.81, **0.573**, 0, 0.76 | 0.84, 0.754, 0, 0.85 |
+| | 1.26 to 2.16 kW | 1.43, 0.768, 0, 0.82 | 0.81, 0.573, 0, 0.76 | 0.86, 0.638, 0, 0.79 |
+| | 0.9 to 2.4 kW | 1.81, 0.768, 0, 0.82 | 0.86, 0.573, 0, 0.76 | 0.87, 0.568, 0, 0.75 |
+
+So the doubt costs a site with no meters a quarter of its work while it fills. That is why the default budget makes no room for it.
+
+**A wrong guess.** At first meters hardly helped the ramp: 0.588 on steady bases. An idle node's reading does not change, so its meter passed for frozen just when its base was needed. Such a reading now counts as the level from which the next job rises.
+
+**What no design can do with no meter.** Take two sites whose cards and jobs are alike. On one the bases are steady, and on the other they fall by F within a minute. splay sees the same on both, so the cards' draw changes by the same c. The sites then move by c and c − F, and one of those is at least F ÷ 2. So a budget under half of the bases' fall cannot be kept on both. This design holds to an F of about one budget, since the wobble takes the rest.
+
+**What is left.** With meters, ends within 3 s swung by 1.09 and 1.33 budgets on the two moving bases. A node could remember how far its base fell after its last job. The corridor's ledger still takes bases to be constant. Neither was tried.
