@@ -74,12 +74,16 @@ func (l Limit) Measure() string {
 // Gain returns the most that the limit's measure can be, for each watt that the draw moves within a window.
 //
 // A draw that stays within W is worst as a square wave, whose amplitude is 2/π × W. Sampling raises that to at most
-// 0.65 W while a cycle has ten samples. In the first bin, into which the mean leaks, and above 1 Hz, it is under W.
+// 0.64 W while a cycle has twenty samples, and 0.65 W while it has ten. In the first bin, into which the mean leaks,
+// and above 1 Hz, it is under W.
 func (l Limit) Gain() float64 {
-	if first, _ := l.Bins(); l.Banded() && first > 1 && l.ToHz <= 1 {
+	switch first, _ := l.Bins(); {
+	case !l.Banded() || first <= 1 || l.ToHz > 1:
+		return 1
+	case l.ToHz > 0.5:
 		return 0.65
 	}
-	return 1
+	return 0.64
 }
 
 // Bound returns the bound that keeps the limit.
