@@ -26,6 +26,8 @@ So the doubt costs a site with no meters a quarter of its work while it fills. T
 
 **A wrong guess.** At first meters hardly helped the ramp: 0.588 on steady bases. An idle node's reading does not change, so its meter passed for frozen just when its base was needed. Such a reading now counts as the level from which the next job rises.
 
+**Noise.** Each edge of a job shows in a quick mean of the base, and on a feeder of two nodes that is much of the band. The fault search met more slow climbs, so the band now ignores changes within 3% of the busy cards' peak, over the root of the number of nodes. The table was measured before that. `TestMeteredSearch` still climbs too slowly on seed 31040036.
+
 **What no design can do with no meter.** Take two sites whose cards and jobs are alike. On one the bases are steady, and on the other they fall by F within a minute. splay sees the same on both, so the cards' draw changes by the same c. The sites then move by c and c − F, and one of those is at least F ÷ 2. So a budget under half of the bases' fall cannot be kept on both. This design holds to an F of about one budget, since the wobble takes the rest.
 
 **What is left.** With meters, ends within 3 s swung by 1.09 and 1.33 budgets on the two moving bases. A node could remember how far its base fell after its last job. The corridor's ledger still takes bases to be constant. Neither was tried.

@@ -40,7 +40,17 @@ The band fills to 0.81 of the budget, but starts may take only 0.7. Each cell is
 
 My first guess was that the band climbed too slowly. A higher draw only left less room for starts.
 
-The commit "Let running jobs yield the band to queued ones" gains as much as the last row. It was taken out because `TestGentleJobsGoOnFillingAnEmptySiteWithinThePromise` swung by 4.26 U. The next thing to try is to yield only where the jobs' swings are known to be wide.
+The commit "Let running jobs yield the band to queued ones" gains as much as the last row. It was taken out because `TestGentleJobsGoOnFillingAnEmptySiteWithinThePromise` swung by 4.26 U. That was no chance. An empty site was filled with 30 jobs that compute at 2 kW, and burnt almost nothing:
+
+| exchange | without yielding: goodput, swing | with it |
+|---|---|---|
+| 1,400 W, three seeds | 0.684, 2.56 to 2.62 U | 0.724, 4.17 to 4.42 U |
+| 1,200 W, two seeds | 0.719, 2.53 to 2.55 U | 0.738, 3.07 to 3.53 U |
+| 900 W | 0.745, 2.47 U | 0.748, 2.44 U |
+
+The slowest job ran at 0.97 to 0.99. The likely cause is that yielding takes limits under gentle jobs' exchanges, which hides their swings, so that starts get the budget of jobs that swing from floor to peak. So it gains most just where it breaks the promise.
+
+Both commits were also run on 31 of the sites from seed 840001 that had missed. All 17 that were over 0.01 under the static cap stayed at 0.010 or more, and 19 still had a job that was over 0.05 slower. Jobs waited for more than 0.005 of the site's time on only one of the 28 that were examined. Most of the 17 have a sweep arrive, which a static cap takes in one step: before the swing is judged, or by more than the true 3 U. What splay loses there is the ramp itself, so yielding was left out.
 
 ## Fresh seeds
 

@@ -1,6 +1,7 @@
 package level
 
 import (
+	"math"
 	"time"
 
 	"splay/internal/base/site"
@@ -31,13 +32,15 @@ const (
 	baseWithJob = 0.5
 	// baseShowsS is the time constant with which a meter's report follows the base.
 	baseShowsS = 4
+	// baseNoise is the error of that report, as a part of the peak of the node's busy accelerators.
+	baseNoise = 0.03
 	// narrowestBand is the part of the feeder's budget that doubt about the bases always leaves the band.
 	narrowestBand = 0.15
 )
 
 // bases is how far a feeder's bases have moved, in watts.
 type bases struct {
-	// metered is the sum of the changes that the meters have shown, and counted is what that was in the last round.
+	// metered is the sum of the changes that the meters have shown, and counted is the part of it that the band has taken.
 	metered, counted float64
 	// unseen is the most that starts and ends since the last round may have added to that. It is negative for a fall.
 	unseen float64
@@ -66,14 +69,17 @@ func (m *member) unmetered() bool {
 	return m.hw.Base > 0 && (!meter.Follows || meter.State != nodemeter.Sound && m.running > 0)
 }
 
-// enter tells the band how the bases have moved since the last round.
-func (b *bases) enter(band *band) {
+// enter tells the band how the bases have moved since the last round. A meter's window and the cards' never quite
+// agree, so each edge of a job shows in the base. That noise would take up a narrow band's room to climb, and is left out.
+func (b *bases) enter(band *band, f *fleet) {
+	noise := baseNoise * f.running / math.Sqrt(float64(max(f.nodes, 1)))
 	moved := b.metered - b.counted
+	moved -= clamp(moved, -noise, noise)
 	band.shift(-moved, -moved, 0)
 	for i := range band.seconds {
 		band.seconds[i].unseen += b.unseen
 	}
-	b.counted, b.unseen = b.metered, 0
+	b.counted, b.unseen = b.counted+moved, 0
 }
 
 // allowForBases narrows the band by what the bases may have moved unseen, and returns its top.

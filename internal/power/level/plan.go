@@ -45,7 +45,7 @@ func (f *Feeder) plan(now mono.Time, books Books) {
 	}
 	f.planned = now
 
-	f.bases.enter(&f.band)
+	f.bases.enter(&f.band, &f.survey.fleet)
 	s := &f.survey
 	*s = survey{}
 	f.lids.confine(now, f.nodes, &f.offer)
