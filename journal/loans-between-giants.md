@@ -69,3 +69,7 @@ A lender's permit must fit in what is left of a borrower's lease, less two actua
 A loan is at most the corridor's width, so `grid-code` gains least, and **misses its 13% by about a tenth of a point**. On two seeds in ten it burnt 13.7%, and the borrowers gained little speed. The last nodes to ask had found no room, and a gang is as slow as its slowest. The first guess was rounding, but holding back a twenty-fifth gave only 13.6%. In truth a least draw hid from some nodes that their job was held back, so the borrowers were undercounted. Counting whole gangs gave 13.0%.
 
 The search with reckless proposers found one bug: a borrower's raised limit let a least draw count above the limit that the ledger knew.
+
+## A wider corridor for slow bands
+
+An amplitude counted as 0.65 of the corridor's width. Up to 0.5 Hz the worst draw gives only 0.64, so `grid-code`'s corridor is now 1.6% wider. On ten seeds it burns a mean of 12.93% where it burnt 13.05%, with a goodput of 0.950, a swing of 0.27 of its budget and a slowest job of 0.93. Two seeds still burn 13.02 and 13.04%. Raising `calmWidth` from 0.97 to 0.98 was not tried.

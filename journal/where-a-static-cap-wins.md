@@ -55,3 +55,5 @@ Both commits were also run on 31 of the sites from seed 840001 that had missed. 
 ## Fresh seeds
 
 With both commits, seeds 830001 to 830061 had no miss of goodput and one slow job (830053, by 0.107) among the 43 on which the static cap held. But 830004 swung by 6.23 U, 830027 broke splay's own verdict, and the mean ballast was 0.33%. None of those was traced.
+
+With the bound alone and [the narrowing band](narrowing-by-the-undershoot.md), none of 70 sites from seed 860001 broke a promise. Their mean goodput was 0.947, and their mean ballast 0.18%. The static cap held on 61. One of those missed in goodput (860059, by 0.046), and five had a job that was 0.056 to 0.067 slower (860014, 026, 051, 067 and 068). **So this small sample shows no gain from the bound.** None of those was traced. Cut to one feeder, `halvard` went from 0.9716 to 0.9714 (0.59 U, no ballast, slowest job 0.96), and `rough` from 0.9274 to 0.9271 (1.22 U, none, 0.82).
