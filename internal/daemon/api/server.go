@@ -68,22 +68,20 @@ type Server struct {
 // service implements the calls.
 type service struct {
 	Config
-	recent    recent
-	watchers  watchers
-	gate      gate
-	shares    shares
-	hails     hails
-	calls     callMetrics
-	keys      atomic.Pointer[keys]
-	began     time.Time
-	witnessed atomic.Bool
-	recorder  *history.Recorder
+	recent   recent
+	watchers watchers
+	gate     gate
+	shares   shares
+	hails    hails
+	calls    callMetrics
+	keys     atomic.Pointer[keys]
+	recorder *history.Recorder
 }
 
 // New returns a Server. It starts no goroutine.
 func New(config Config) *Server {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
-	s := &service{Config: config, began: time.Now(), calls: newCallMetrics(), shares: newShares()}
+	s := &service{Config: config, calls: newCallMetrics(), shares: newShares()}
 	rpc := connect.NewServer(s.measure, s.admit)
 	pb.RegisterSplayHandler(rpc, s)
 
