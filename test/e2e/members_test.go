@@ -194,7 +194,7 @@ func TestARevocationThatOnlySilentControllersHoldStopsTrust(t *testing.T) {
 	f.boot(2)
 	f.shows("controllers --stale --controllers "+f.addresses[0], "has an empty disk, and waits to hear from a leader or from controllers [3]")
 	output, code := f.try("controllers trust-disk 1 --controllers " + f.addresses[0])
-	openbug.Expect(t, "a revoked operator.token trusts a disk that missed its revocation", code == 0, "%s", output)
+	openbug.ExpectAtTimes(t, "a revoked operator.token trusts a disk that missed its revocation", code == 0, "%s", output)
 }
 
 func TestTrustIsGivenThroughAControllerWithAnEmptyDisk(t *testing.T) {

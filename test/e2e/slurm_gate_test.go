@@ -361,7 +361,7 @@ func TestSlurmsInteractiveJobOutlastsALongWait(t *testing.T) {
 	if err != nil && !gaveUp {
 		t.Fatalf("srun: %v: %s", err, &complaint)
 	}
-	openbug.Expect(t, "srun gives up", gaveUp, "%s", &complaint)
+	openbug.ExpectAtTimes(t, "srun gives up", gaveUp, "%s", &complaint)
 }
 
 func TestSlurmsLostJobsHoldNoWatts(t *testing.T) {

@@ -200,5 +200,5 @@ func TestStandInCardsAreFlooredWhenAllOfANodesProcessesDieTogether(t *testing.T)
 	s.shows("nodes", "down")
 	raised := !s.limits(0, 229, 229)
 	s.startAgent()
-	openbug.Expect(t, "cards keep their limits when nothing on the node can lower them", raised, "the node is down, and its cards are above their floor")
+	openbug.ExpectAtTimes(t, "cards keep their limits when nothing on the node can lower them", raised, "the node is down, and its cards are above their floor")
 }

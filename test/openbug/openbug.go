@@ -18,18 +18,28 @@ type Test interface {
 	Fatalf(format string, args ...any)
 }
 
-// Expect is the last call of a test of an open bug. wrong says whether the bug's own wrong result was
-// seen, and the rest describes that result. If it was seen, the test ends as skipped. If not, the test
-// passes, since a bug may show only now and then. Any other failure of the test stands.
+// Expect is the last call of a deterministic test of an open bug. wrong says whether the bug's own wrong
+// result was seen, and the rest describes that result. If it was seen, the test ends as skipped. If not,
+// it fails, so that a mended bug cannot stay on the list. Any other failure of the test stands.
 func Expect(t Test, bug string, wrong bool, format string, args ...any) {
 	t.Helper()
 	result := fmt.Sprintf(format, args...)
 	switch {
 	case !wrong:
-		t.Logf("the open bug %q did not show in this run", bug)
+		t.Fatalf("the open bug %q no longer shows; if it is mended, make this an ordinary test and delete its known issue: %s", bug, result)
 	case os.Getenv(strict) != "":
 		t.Fatalf("the open bug %q showed: %s", bug, result)
 	default:
 		t.Skipf("expected to fail: the open bug %q showed: %s", bug, result)
 	}
+}
+
+// ExpectAtTimes is [Expect] for a test that runs in real time. It passes if the bug does not show.
+func ExpectAtTimes(t Test, bug string, wrong bool, format string, args ...any) {
+	t.Helper()
+	if !wrong {
+		t.Logf("the open bug %q did not show in this run", bug)
+		return
+	}
+	Expect(t, bug, wrong, format, args...)
 }

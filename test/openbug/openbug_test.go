@@ -12,14 +12,16 @@ func (e *ending) Fatalf(string, ...any) { *e = "failed" }
 
 func TestOnlyTheWrongResultIsExpected(t *testing.T) {
 	for _, c := range []struct {
-		wrong  bool
-		strict string
-		want   ending
-	}{{true, "", "skipped"}, {false, "", "passed"}, {true, "1", "failed"}, {false, "1", "passed"}} {
+		wrong           bool
+		strict          string
+		always, atTimes ending
+	}{{true, "", "skipped", "skipped"}, {false, "", "failed", "passed"}, {true, "1", "failed", "failed"}, {false, "1", "failed", "passed"}} {
 		t.Setenv(strict, c.strict)
-		var got ending
-		if Expect(&got, "a bug", c.wrong, "a result"); got != c.want {
-			t.Errorf("with a wrong result %t and %s=%q the test %s, want %s", c.wrong, strict, c.strict, got, c.want)
+		var always, atTimes ending
+		Expect(&always, "a bug", c.wrong, "a result")
+		ExpectAtTimes(&atTimes, "a bug", c.wrong, "a result")
+		if always != c.always || atTimes != c.atTimes {
+			t.Errorf("the tests %s and %s, in the case %+v", always, atTimes, c)
 		}
 	}
 }

@@ -56,7 +56,7 @@ func TestNoProcessOutlivesItsSupervisorWardenAndAgent(t *testing.T) {
 	must(t, syscall.Kill(supervisor, syscall.SIGKILL))
 	defer r.open()
 	r.await("the command's end", func() bool { return !running(pids[0]) })
-	openbug.Expect(t, "workers outlive their warden", running(pids[1]), "a worker runs on with nothing to keep its deadline")
+	openbug.ExpectAtTimes(t, "workers outlive their warden", running(pids[1]), "a worker runs on with nothing to keep its deadline")
 }
 
 func TestATaskThatWaitsForItsAccountCanBeStopped(t *testing.T) {

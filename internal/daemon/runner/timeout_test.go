@@ -74,7 +74,7 @@ func TestAFrozenTaskWritesNothingAfterItsDeadline(t *testing.T) {
 	r.touch("overdue")
 	time.Sleep(time.Second)
 	_, err := os.Stat(filepath.Join(r.scratch, "late"))
-	openbug.Expect(t, "a frozen machine resumes beside the next attempt", err == nil, "the task wrote a file after its deadline")
+	openbug.ExpectAtTimes(t, "a frozen machine resumes beside the next attempt", err == nil, "the task wrote a file after its deadline")
 }
 
 func TestAnAbandonedTaskNeverStarts(t *testing.T) {
