@@ -1,6 +1,6 @@
 # Other schedulers' jobs are admitted at their real placement
 
-This replaces the design of `telling-slurm.md`, `holds-that-cannot-choose.md` and the entries on licences, loans and openings.
+This replaces the design of `telling-slurm.md`, `bugs/holds-that-cannot-choose.md` and the entries on licences, loans and openings.
 
 ## The problem
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-One promise was made with and without cgroups, so the weaker path set the design, and five bugs stayed open. Three had cures that [earlier](no-process-ids.md) [entries](jobs-starved-the-guard.md) set aside because the build machine could not test them: its `cpu` and `pids` controllers are bound to version 1, and it has no systemd.
+One promise was made with and without cgroups, so the weaker path set the design, and five bugs stayed open. Three had cures that [earlier](bugs/no-process-ids.md) [entries](bugs/jobs-starved-the-guard.md) set aside because the build machine could not test them: its `cpu` and `pids` controllers are bound to version 1, and it has no systemd.
 
 They were now tested in a virtual machine: qemu under software emulation, 4 processors, Debian 12 from debootstrap, Linux 6.1 and systemd 252. It boots in 20 s, and runs the package's static test binary from a shared folder. CI does not do that. There the tests of the two controllers skip, and a script stands in for `systemd-run`.
 

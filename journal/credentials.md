@@ -1,6 +1,6 @@
 # The operator names the nodes, the founding makes the first token, and a raise needs a ticket
 
-Four open bugs had one history: an earlier entry named the cure, and rejected it because a site's scripts would have to change. See [made-up nodes](made-up-nodes.md), [a restore overlooked a node](restore-forgot-a-node.md), [credentials across foundings](credentials-across-foundings.md) and [plain calls](plain-call-held-up-on-the-way.md). In each, the controllers were guessing at a fact that only the operator has. They now store it.
+Four open bugs had one history: an earlier entry named the cure, and rejected it because a site's scripts would have to change. See [made-up nodes](bugs/made-up-nodes.md), [a restore overlooked a node](bugs/restore-forgot-a-node.md), [credentials across foundings](bugs/credentials-across-foundings.md) and [plain calls](bugs/plain-call-held-up-on-the-way.md). In each, the controllers were guessing at a fact that only the operator has. They now store it.
 
 ## The wiring lists the nodes
 

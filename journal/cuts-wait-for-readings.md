@@ -2,7 +2,7 @@
 
 **Problem.** A node handed watts back once its cards had had time to obey, and found a deaf card out about 0.4 s later, or 1.4 s with a sensor that averages over a second. A recount could end in between, and `splay cap set` then said that a cap was in force which the draw passed.
 
-**Wrong guess.** [An earlier entry](cut-with-no-room-for-failed-cards.md) took it that waiting for the readings would delay every cut. A recount already waits half a second for old leases to end, and most sensors have shown the new limit by then.
+**Wrong guess.** [An earlier entry](bugs/cut-with-no-room-for-failed-cards.md) took it that waiting for the readings would delay every cut. A recount already waits half a second for old leases to end, and most sensors have shown the new limit by then.
 
 **Options.** Each was built, and simulated on 180 nodes of eight 700 W cards whose jobs have periods of 1 to 10 s. There were six cuts, of 5 to 34%. The figures are the seconds until the quickest and the slowest was in force. The promise is 2 s.
 

@@ -5,8 +5,8 @@
 Ranks could begin any time apart, and three clocks counted a time limit: the leader's site clock from the oldest claim, each supervisor's own, and an "onset" that the ranks reported. Nine stored fields worked out afterwards when a gang had begun. That left these faults, found by independent testers (models):
 
 - A node's disk took 0.7 s over each sync and its TCP stalled. A job with `--time 6s` was stopped 1.1 s after its command began, since the leader counted from the last claim that it had heard. It first showed in 1 of 324 jobs that timed out in a fault run.
-- A late rank ran past the limit if the first rank was unheard across a restart of the controllers ([the old proof](late-rank-regains-time.md)).
-- A failure after a slow start was taken for the limit ([the old proof](slow-gangs-failure-taken-for-limit.md)).
+- A late rank ran past the limit if the first rank was unheard across a restart of the controllers ([the old proof](bugs/late-rank-regains-time.md)).
+- A failure after a slow start was taken for the limit ([the old proof](bugs/slow-gangs-failure-taken-for-limit.md)).
 - Each repeated claim and each report of a held start walked the whole placement.
 
 Both proofs assume that a rank can begin arbitrarily late. The redesign makes that false.
@@ -56,7 +56,7 @@ The new figures are from `go test ./internal/cluster/controller -bench AWideGang
 
 A gang's start takes one more round trip, and up to a quarter of a second of polling. If the controllers are out of reach for over 3 s just as a gang with a limit is released, the attempt is lost and queued again. A failure in the last window before the limit is taken for the limit if its node reboots before it is heard, or the site clock steps.
 
-**Since then.** [The window was widened](the-start-window-was-too-narrow.md).
+**Since then.** [The window was widened](bugs/the-start-window-was-too-narrow.md).
 
 ## What stays for one release
 

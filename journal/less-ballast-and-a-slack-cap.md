@@ -21,7 +21,7 @@ On 140 of the hard sites, the chosen pair took the ballast from 0.682% to 0.644%
 
 Standing in costs the most, and is what keeps a stall's onset inside the budget, so it stays. I guessed that it burnt because jobs are late, and was wrong. It burns in the dips between a quick job's first micro-batches, before the node has seen the start.
 
-**An open question.** While a node stands in, it cannot tell its job's draw from the least draw, and reports all of it over the exchange's as ballast. On three of these sites the feeders reported 2 to 2.5% where 0.4 to 0.7% burnt. The records and the results use the plant's own figure. The status and its metrics use the nodes', and so overstate ballast on such sites. [Most of that was mended later.](ballast-was-overstated.md)
+**An open question.** While a node stands in, it cannot tell its job's draw from the least draw, and reports all of it over the exchange's as ballast. On three of these sites the feeders reported 2 to 2.5% where 0.4 to 0.7% burnt. The records and the results use the plant's own figure. The status and its metrics use the nodes', and so overstate ballast on such sites. [Most of that was mended later.](bugs/ballast-was-overstated.md)
 
 ## What failed: a slower fall of the level at a stall's onset
 

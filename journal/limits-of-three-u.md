@@ -86,7 +86,7 @@ The test's own job has a visible third level, and a rule that took the shallowes
 
 **Proof.** By section 2, G = F − 2 B₀ of ballast still burns when the windows cease to hold the ended jobs, and it can then fall by B in a minute. That takes G ÷ B minutes, and the job that is left may swing as little as we like. So any bound on the time is passed on some site. ∎
 
-That covers the cancelled queue and the emptied feeder. The other triggers are the dip as the last large job ends. The window that begins an instant after that end has the budget B, and the dip and its return lie in it. Whatever the job drew above its least draw is gone before any write can act. But the draw need not return, so I have **no proof** for those: a scheduler that let the dip stand would keep the promise if the dip fitted the earlier budget. [An attempt at that](stand-ins-were-burnt-twice.md) mended one site and broke two.
+That covers the cancelled queue and the emptied feeder. The other triggers are the dip as the last large job ends. The window that begins an instant after that end has the budget B, and the dip and its return lie in it. Whatever the job drew above its least draw is gone before any write can act. But the draw need not return, so I have **no proof** for those: a scheduler that let the dip stand would keep the promise if the dip fitted the earlier budget. [An attempt at that](bugs/stand-ins-were-burnt-twice.md) mended one site and broke two.
 
 ## Not proven
 

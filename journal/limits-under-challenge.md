@@ -21,9 +21,9 @@ The three proofs assume that only the controllers' disks can bear witness. The n
 
 | row | a design that would mend it | its cost |
 |---|---|---|
-| [Removed controllers come back from images](second-clusters-and-lost-history.md) | A removal is complete only once most nodes have stored the new membership. Controllers that all start cold serve nothing until most nodes have said that they know of no later one. The two majorities meet. | A cold start waits for half of the nodes, or for the operator. |
-| [A revoked token runs `trust-disk`](revoked-first-token-trusted-a-disk.md) | While any controller is silent, `trust-disk` takes only a token from `splay recover-token`, which needs the key. The proof rests on the manual's procedure, which can change. | The operator needs the key at hand. |
-| [One of three is dead and another restarts](one-dead-and-one-restarted.md) | The nodes store which controllers hold every committed entry, and a leader commits without one of those only after most nodes have struck it off. The survivor then learns from the nodes that its own log is whole. A counter in a TPM would also tell a restart from an image. | A round to the nodes whenever a controller falls behind. |
+| [Removed controllers come back from images](bugs/second-clusters-and-lost-history.md) | A removal is complete only once most nodes have stored the new membership. Controllers that all start cold serve nothing until most nodes have said that they know of no later one. The two majorities meet. | A cold start waits for half of the nodes, or for the operator. |
+| [A revoked token runs `trust-disk`](bugs/revoked-first-token-trusted-a-disk.md) | While any controller is silent, `trust-disk` takes only a token from `splay recover-token`, which needs the key. The proof rests on the manual's procedure, which can change. | The operator needs the key at hand. |
+| [One of three is dead and another restarts](bugs/one-dead-and-one-restarted.md) | The nodes store which controllers hold every committed entry, and a leader commits without one of those only after most nodes have struck it off. The survivor then learns from the nodes that its own log is whole. A counter in a TPM would also tell a restart from an image. | A round to the nodes whenever a controller falls behind. |
 
 ## Silent nodes and failed accelerators
 
@@ -33,8 +33,8 @@ These proofs are in [the entry on silent nodes](silent-nodes.md#what-i-thought-n
 |---|---|---|
 | A cut is said to be in force before a card is seen to ignore it. | The answer waits until each card has been seen held at its new limit, and a resting card is loaded with ballast to show it. A card that has shown nothing counts at its peak. The proof only shows that the answer cannot come before the reading. | Every cut is confirmed a second or a cycle later. |
 | The agent, guard and backstop die together, and no unit runs `splay floor`. | The agent arms a transient unit itself, as it does for a task's reaper. A node with no service manager borrows nothing, so the limits that it keeps are within its allocation. | Such a node runs at the speed of an equal cap. |
-| A card that has just failed counts as sound. | The proof covers one message's delay, and the row says a second. [A trial](start-beside-failed-cards.md) reached 0.4 s and passed the row's test. Report a doubtful card at once, and let that hold starts but cause no preemption. For what is left, requeue the newest job when the news comes. | Starts pause for passing errors. |
-| A restart forgets that failed cards are at their floors. | The guard outlives the agent, keeps the devices open, and hands its record to the next one. [The proof](floored-cards-forgotten-at-restart.md) grants that a running guard sees a reset. | A hand-over between releases. A reboot or a dead guard still loses the record. |
+| A card that has just failed counts as sound. | The proof covers one message's delay, and the row says a second. [A trial](bugs/start-beside-failed-cards.md) reached 0.4 s and passed the row's test. Report a doubtful card at once, and let that hold starts but cause no preemption. For what is left, requeue the newest job when the news comes. | Starts pause for passing errors. |
+| A restart forgets that failed cards are at their floors. | The guard outlives the agent, keeps the devices open, and hands its record to the next one. [The proof](bugs/floored-cards-forgotten-at-restart.md) grants that a running guard sees a reset. | A hand-over between releases. A reboot or a dead guard still loses the record. |
 
 ## Credentials and restores
 
@@ -45,7 +45,7 @@ The first three proofs are in [the entry on credentials](credentials.md#the-limi
 | A restore with no wiring misses a silent node. | `splay cap confirm` refuses until it is given a wiring, or a bound on the watts of nodes that are newer than the backup. The proof shows that a word from outside is needed, and splay can insist on one. | One more step in a restore. |
 | An `enrol` token can pose as a listed node. | The machine makes a key of its own. The wiring lists its fingerprint, or the operator approves it before the node gets watts or jobs. The proof assumes that the token is the machine's only secret. | The fingerprints must be gathered. |
 | A plain call is held up on the way. | Take no change without a ticket, a deadline or the version that it expects. The proof itself says that this is a choice. | Scripts that use `curl` must change. |
-| [Nodes of two clusters with no era pass for each other.](credentials-across-foundings.md) | An upgraded agent enrols at every start. Give it a certificate with a random name that its record stores, and ask for that name. The proof assumes that only the era can part them. | A stored field, and a node's logs wait for its first enrolment. |
+| [Nodes of two clusters with no era pass for each other.](bugs/credentials-across-foundings.md) | An upgraded agent enrols at every start. Give it a certificate with a random name that its record stores, and ask for that name. The proof assumes that only the era can part them. | A stored field, and a node's logs wait for its first enrolment. |
 
 ## Containing tasks
 

@@ -10,9 +10,9 @@ A developer (a model) went through the known issues of the swing, and tried a fi
 
 **A sweep that ends in one instant** (`TestJobsThatEndInOneInstantKeepTheSwing`). The ends cannot be foreseen, and the draw is down by 67 kW within 0.2 s. A standing least draw just under the exchange's would be free, but would leave N times a job's swing to fall, against a budget of 3 √N times it. Only burning through every exchange would do.
 
-**The first shared pauses with no ballast** are explained in [their own entry](swing-without-ballast.md).
+**The first shared pauses with no ballast** are explained in [their own entry](bugs/swing-without-ballast.md).
 
-**Ballast that outlasts its queue, and ballast for a job that waits for the whole site,** are two sides of [one choice](ballast-for-a-waiting-job.md). In `TestNothingIsBurntForAJobThatWaitsForTheWholeSite`, 76 of 80 jobs end and nothing can start, so only ballast can keep the swing that the test also demands.
+**Ballast that outlasts its queue, and ballast for a job that waits for the whole site,** are two sides of [one choice](bugs/ballast-for-a-waiting-job.md). In `TestNothingIsBurntForAJobThatWaitsForTheWholeSite`, 76 of 80 jobs end and nothing can start, so only ballast can keep the swing that the test also demands.
 
 ## A controller could prevent these, at a price that was not paid
 
@@ -26,7 +26,7 @@ A developer (a model) went through the known issues of the swing, and tried a fi
 
 ## Generated sites
 
-Of the 1,000 fresh sites from seed 700001 to 701000, seven broke the swing promise. The first 317 ran before [the turns at delays](delays-took-the-floor-away.md) and the fix for feeders that empty. Seeds 700112, 700155 and 700869 broke with and without those turns. The last column is after [the fixes for the end of a large job](end-of-the-largest-job.md).
+Of the 1,000 fresh sites from seed 700001 to 701000, seven broke the swing promise. The first 317 ran before [the turns at delays](bugs/delays-took-the-floor-away.md) and the fix for feeders that empty. Seeds 700112, 700155 and 700869 broke with and without those turns. The last column is after [the fixes for the end of a large job](bugs/end-of-the-largest-job.md).
 
 | seed | swing | kind | after |
 |---|---|---|---|
@@ -36,25 +36,25 @@ Of the 1,000 fresh sites from seed 700001 to 701000, seven broke the swing promi
 | 700592 | 3.13 U | A job of 128 accelerators starts, and shows no swing for 7 s or more. | 3.22 U |
 | 700681 | 3.36 U | The largest job ends, and its accelerators burn 33 kW in a minute whose U no longer counts it. | 2.43 U |
 | 700696 | 3.33 U | The draw dips as jobs of about 0.5 s serve 4 s of delays in all. | 3.11 U |
-| 700869 | 3.11 U | Its largest jobs [dip under their exchanges while they compute](gaps-that-fixes-left.md). | 3.11 U |
+| 700869 | 3.11 U | Its largest jobs [dip under their exchanges while they compute](bugs/gaps-that-fixes-left.md). | 3.11 U |
 
 An outside referee passed 700155, 700572 and 700592. In any minute in which a job starts, it takes every job to swing from floor to peak. splay's promise makes no such exception, so its own verdict is the right one.
 
-The other four were fixed later: [700112](onset-of-unseen-rests.md), [700592](large-job-beside-small-ones.md), [700696](delays-of-quick-jobs.md) and [700869](dips-outlived-their-mistake.md).
+The other four were fixed later: [700112](bugs/onset-of-unseen-rests.md), [700592](bugs/large-job-beside-small-ones.md), [700696](bugs/delays-of-quick-jobs.md) and [700869](bugs/dips-outlived-their-mistake.md).
 
-Of the next sample, seeds 702001 to 703000, two broke the promise. Seed 702316 was [fixed](stand-ins-were-burnt-twice.md). Seed 702455 swings by 3.08 U, and is the onset of very quick jobs again. A sweep with a cycle of 0.53 s takes a checkpoint together, and the draw falls by 24 kW in 0.4 s, before any least draw acts. Without the checkpoints the site swings by 1.83 U. Readiness goes by the fall to an exchange's draw, and the checkpoint is nearly twice as deep. Going by the deepest rest seen took that run to 2.89 U, but eight other seeds of the site swung by 2.4 to 3.0 U where they swing by 2.1 to 2.7, so it was not kept. `TestACheckpointOfVeryQuickJobsKeepsTheSwing` is expected to fail.
+Of the next sample, seeds 702001 to 703000, two broke the promise. Seed 702316 was [fixed](bugs/stand-ins-were-burnt-twice.md). Seed 702455 swings by 3.08 U, and is the onset of very quick jobs again. A sweep with a cycle of 0.53 s takes a checkpoint together, and the draw falls by 24 kW in 0.4 s, before any least draw acts. Without the checkpoints the site swings by 1.83 U. Readiness goes by the fall to an exchange's draw, and the checkpoint is nearly twice as deep. Going by the deepest rest seen took that run to 2.89 U, but eight other seeds of the site swung by 2.4 to 3.0 U where they swing by 2.1 to 2.7, so it was not kept. `TestACheckpointOfVeryQuickJobsKeepsTheSwing` is expected to fail.
 
 Of seeds 704001 to 705000, three broke the promise, and each broke it by as much at commit 41a0d24.
 
 | seed | swing | kind |
 |---|---|---|
-| 704323 | 4.21 U | A sweep with a cycle of 0.62 s stalls. Its onset is the open bug above, and [ballast then falls short](stall-of-quick-jobs-is-underfilled.md). The referee passed it, since jobs start in that minute. |
-| 704351 | 3.05 U | [Brief dips of large jobs](brief-dips-pass-the-band.md) fall together. |
+| 704323 | 4.21 U | A sweep with a cycle of 0.62 s stalls. Its onset is the open bug above, and [ballast then falls short](bugs/stall-of-quick-jobs-is-underfilled.md). The referee passed it, since jobs start in that minute. |
+| 704351 | 3.05 U | [Brief dips of large jobs](bugs/brief-dips-pass-the-band.md) fall together. |
 | 704881 | 3.87 U | Its largest jobs dip to 384 W for 0.6 to 1.4 s and exchange at 488 W, so the nodes give U as 29 to 37 kW where it is 23.5. That is the open bug of dips in the compute phase. |
 
 ## What the later fixes cost
 
-These are the four together, with [the fix for large jobs that end](largest-jobs-end-together.md). Each cell gives the goodput, the swing after allowances and the ballast. The runs were made while every delay counted half a second more, which [now holds only for quick jobs](delays-of-quick-jobs.md), so they are likely to overstate the cost to the locks.
+These are the four together, with [the fix for large jobs that end](bugs/largest-jobs-end-together.md). Each cell gives the goodput, the swing after allowances and the ballast. The runs were made while every delay counted half a second more, which [now holds only for quick jobs](bugs/delays-of-quick-jobs.md), so they are likely to overstate the cost to the locks.
 
 | scenario | before | after |
 |---|---|---|

@@ -16,7 +16,7 @@ No fix is possible for a node whose agent is still of an earlier release: its ce
 
 ## A second founding revives `operator.token`
 
-The last option below was [later taken](credentials.md). A thief's copy is the same bytes as the operator's, and a founding begins with the key and an empty directory, so it cannot tell that it is the second.
+The last option below was [later taken](../credentials.md). A thief's copy is the same bytes as the operator's, and a founding begins with the key and an empty directory, so it cannot tell that it is the second.
 
 | option | why not |
 |---|---|

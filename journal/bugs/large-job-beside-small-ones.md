@@ -28,6 +28,6 @@ Neither was kept, since each buys speed with a broken promise. No other can do b
 
 **What failed.** Mending the first two causes alone left 3.3 U.
 
-**What is left.** A job whose rise from idle to its floor is over the budget by itself cannot be helped, and a large sweep beside a few jobs still makes the site pass for an empty one. Both are [the first gentle jobs](swings-that-stay-open.md).
+**What is left.** A job whose rise from idle to its floor is over the budget by itself cannot be helped, and a large sweep beside a few jobs still makes the site pass for an empty one. Both are [the first gentle jobs](../swings-that-stay-open.md).
 
 **Tests.** `TestALargeJobThatStartsBesideSmallOnesKeepsTheSwing` and `TestALargeGentleJobReachesFullSpeedBesideSmallOnes` in `internal/lab/sim`.

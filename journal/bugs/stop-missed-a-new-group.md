@@ -12,4 +12,4 @@
 
 **Tests.** `TestAHandlerThatMakesAGroupGetsNoSecondSIGTERM`, and `TestAStopReachesAGroupThatIsMadeAtThatInstant`, which is expected to fail now and then.
 
-**Since then.** [Containment by cgroups](containment-by-cgroups.md) ended what is open here, on nodes that have them.
+**Since then.** [Containment by cgroups](../containment-by-cgroups.md) ended what is open here, on nodes that have them.

@@ -6,6 +6,6 @@
 
 **Cause.** The claims understate such jobs' draw, and each feeder's forecast makes up for that with a bias of 13 kW. The bias outlives the draw that caused it: five seconds into the stall it is still 7 kW. The feeder therefore believes that it is within its band, and asks for no more ballast.
 
-**What failed.** Filling the whole of the missing draw [was tried earlier](swings-that-stay-open.md). It mended this, and made the onset worse. Nothing further was tried.
+**What failed.** Filling the whole of the missing draw [was tried earlier](../swings-that-stay-open.md). It mended this, and made the onset worse. Nothing further was tried.
 
 **Test.** `TestBallastFillsAllOfAStallOfVeryQuickJobs` in `internal/lab/sim` is expected to fail.

@@ -1,6 +1,6 @@
 # A window of 3 s lost sound gangs
 
-**The problem.** Every gang with a time limit had to begin within 3 s of [its release](gangs-start-at-a-barrier.md). An independent tester (a model) ran a gang of two nodes with `--time 1h` on real processes:
+**The problem.** Every gang with a time limit had to begin within 3 s of [its release](../gangs-start-at-a-barrier.md). An independent tester (a model) ran a gang of two nodes with `--time 1h` on real processes:
 
 | fault | with 3 s | now |
 |---|---|---|

@@ -1,6 +1,6 @@
 # The swing broke as the largest job ended
 
-A developer (a model) found this by tracing three [generated sites](swings-that-stay-open.md#generated-sites) that broke the swing promise. All figures are simulated.
+A developer (a model) found this by tracing three [generated sites](../swings-that-stay-open.md#generated-sites) that broke the swing promise. All figures are simulated.
 
 ## How it showed
 

@@ -20,4 +20,4 @@ An independent checker of changed tests (a model) noticed that the mended test h
 
 **Still open.** If a node reboots before it is heard, its task's end does not say when it began. A rank that began at once and whose repeated claim was held up then leaves the same record as one that began after the repeat. The peer's failure is past the limit in the one history and before it in the other, so no rule on that record is right in both, and the limit is preferred since it runs nothing twice. The ends in `TestAGangsFailureStandsAfterASlowStartThatNoRankReports` say no such thing, and it is expected to fail.
 
-**Since then.** What is open here was ended by [the barrier](gangs-start-at-a-barrier.md).
+**Since then.** What is open here was ended by [the barrier](../gangs-start-at-a-barrier.md).

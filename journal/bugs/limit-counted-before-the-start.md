@@ -16,4 +16,4 @@ No full fix is possible before format 2. A controller of c5e4e74 may lead at any
 
 `TestATimeLimitCountsFromTheLastRepeatOfAClaim`, `TestACommandThatIsHeldUpPastItsStopNeverBegins` and `TestACommandThatBeginsLateRepeatsItsClaimUntilItIsHeard` show it.
 
-**Since then.** What is open here was ended by [the barrier](gangs-start-at-a-barrier.md).
+**Since then.** What is open here was ended by [the barrier](../gangs-start-at-a-barrier.md).

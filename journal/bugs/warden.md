@@ -16,4 +16,4 @@ Killing the warden, the supervisor and the agent together still leaves the worke
 
 `TestNoProcessOutlivesAKilledSupervisorThoughThereIsNoAgent` shows the fix, and `TestNoProcessOutlivesItsSupervisorWardenAndAgent`, which is marked as expected to fail, shows what is left.
 
-**Since then.** [Containment by cgroups](containment-by-cgroups.md) ended what is open here, on nodes that have them.
+**Since then.** [Containment by cgroups](../containment-by-cgroups.md) ended what is open here, on nodes that have them.

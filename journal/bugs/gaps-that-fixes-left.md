@@ -19,4 +19,4 @@ Both have causes that the known issues list. The figures are simulated.
 
 ## A later sample
 
-At dd84d55, 2 of 1,000 fresh sites broke the swing by splay's own verdict: seed 702455 at 3.08 U, which has a sweep in step with cycles of half a second, and seed 702316 at 3.19 U, which the referee passes at 2.26 U. Both were [traced later](swings-that-stay-open.md#generated-sites). The figures are simulated.
+At dd84d55, 2 of 1,000 fresh sites broke the swing by splay's own verdict: seed 702455 at 3.08 U, which has a sweep in step with cycles of half a second, and seed 702316 at 3.19 U, which the referee passes at 2.26 U. Both were [traced later](../swings-that-stay-open.md#generated-sites). The figures are simulated.

@@ -12,6 +12,6 @@
 
 **What failed.** That site's dips of 0.1 s are quicker than any answer, and it still swings by 2.5 to 2.98 U on its own seed and five others. Lowering the band's top by 0.3 of the usual surprise took about 0.15 U off that, but burnt more, and made stalls of quick jobs worse.
 
-**What is left.** Dips that are long enough to look better than the exchange, which [no node can tell from one](swings-that-stay-open.md).
+**What is left.** Dips that are long enough to look better than the exchange, which [no node can tell from one](../swings-that-stay-open.md).
 
 **Test.** `TestDipsThatWereFirstTakenForTheExchangeDoNotWidenTheSwing` in `internal/power/rhythm`.

@@ -19,4 +19,4 @@
 
 **Tests.** `TestFlooringSlowStandInCardsTakesNoNewThread` in `test/e2e`, and `TestARunningTasksKeepersTakeNoNewThread` and `TestATaskCannotTakeEveryProcessID` in `runner`. Each fails without its part. They count threads, so that no test uses up a machine's ids.
 
-**Since then.** [Containment by cgroups](containment-by-cgroups.md) ended what is open here, on nodes that have them.
+**Since then.** [Containment by cgroups](../containment-by-cgroups.md) ended what is open here, on nodes that have them.

@@ -6,6 +6,6 @@
 
 **Why it is open.** A request that is held up before any controller sees it has the same bytes, and arrives at the same moment, as one that was made just then. A controller must carry out the second, so it carries out the first. The only way round is to refuse every change without a ticket, which would break each program that follows the last release's manual. [Late plain calls](late-plain-calls.md) covers those that are held up inside a controller.
 
-[A raise of a cap now needs a ticket](credentials.md), so such a call undoes no cut.
+[A raise of a cap now needs a ticket](../credentials.md), so such a call undoes no cut.
 
 **Test.** `TestACallWithNoTicketThatIsHeldUpOnTheWayUndoesNothing` in `api`, which is marked as expected to fail. Both pages now state the same limit.

@@ -1,6 +1,6 @@
 # A few lapsed leases put out a whole feeder's ballast
 
-**Found by** a developer (a model), in the simulator, while looking for the cause of [one run on real processes](swings-that-stay-open.md#what-the-later-fixes-cost). All figures are simulated.
+**Found by** a developer (a model), in the simulator, while looking for the cause of [one run on real processes](../swings-that-stay-open.md#what-the-later-fixes-cost). All figures are simulated.
 
 **How it showed.** A sweep was cancelled under a budget of 90 kW, and ballast held the draw. As the last jobs stopped, the controllers froze for 0.36 s, and 9 of 24 leases lapsed for a moment. All 190 kW of ballast went out for good, and the site swung by 248 kW.
 

@@ -12,4 +12,4 @@
 
 **What a fix needs.** The bound must be of the ended jobs' own draw, less that of the jobs that took their places. No sum that the leader has tells that from a running job's change.
 
-**Tests.** [A later change](the-whole-swing.md#two-rows-on-the-allowances) mended it, and `TestJobsThatEndAsOthersStartAreAllowedTheirDraw` in `internal/power/telemetry` passes. `TestReplacedJobsExcuseNoSwingOfAnother` beside it keeps the second tester's case.
+**Tests.** [A later change](../the-whole-swing.md#two-rows-on-the-allowances) mended it, and `TestJobsThatEndAsOthersStartAreAllowedTheirDraw` in `internal/power/telemetry` passes. `TestReplacedJobsExcuseNoSwingOfAnother` beside it keeps the second tester's case.

@@ -20,7 +20,7 @@
 
 **Cards that the cut itself finds out.** The notes mended three of the first tester's four cases. In the fourth the cards were at 700 W under a cap that did not bind, so nothing had shown that they were deaf. The cut was in force after 0.85 s, and the agent named the cards a moment later. The API now reports the higher of the cap in force and the floors with the failed watts, so `splay cap` and a repeated `splay cap set` take the answer back. The metrics keep the grants' figure, or the alert on the draw would fall silent. The dashboard shows such a site as coming down to its cap, as it does for any cut that waits.
 
-The first answer was still wrong. [A cut now waits for the readings](cuts-wait-for-readings.md), which leaves only a deaf card whose job is resting.
+The first answer was still wrong. [A cut now waits for the readings](../cuts-wait-for-readings.md), which leaves only a deaf card whose job is resting.
 
 **Still open during an upgrade.** Controllers of c5e4e74 apply the same log and answer the same questions, and they put a cap in force by the charges alone. So the notes must wait for format 2. `TestUntilAnUpgradeEndsACutWaitsForRoomForFailedAccelerators` is expected to fail.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The pace counts half a second more for each delay of a job whose cycle is under a second, and nothing more from 1.5 s. With that alone, eight seeds of the test's site swung by 1.6 to 2.5 U where they swung by 2.0 to 3.3. They burnt 1.5% where they burnt 2.5%, and their goodput rose by 0.006. With the other fixes, three of the worst swing by 1.7 to 1.9 U.
 
-**Cost.** A lock of quick jobs takes longer to spread. [The figures](swings-that-stay-open.md#what-the-later-fixes-cost) are with those of the other fixes.
+**Cost.** A lock of quick jobs takes longer to spread. [The figures](../swings-that-stay-open.md#what-the-later-fixes-cost) are with those of the other fixes.
 
 **What failed.** Half a second more for every delay spread ordinary locks too slowly. `TestTheWholeStackBreaksALock` then swung by 1.54 U where it swings by 0.42, and its limit is 1.5. Adding only what the cycle lacks of a second left one of the eight seeds at 3.0 U.
 

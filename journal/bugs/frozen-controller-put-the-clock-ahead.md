@@ -6,4 +6,4 @@
 
 **Open.** There was no time to try a fix. The likeliest is to take no first reading from a long round trip. `TestAFrozenControllersAnswerDoesNotPutTheSiteClockAhead` is marked as expected to fail.
 
-**Since then.** What is open here was ended by [the barrier](gangs-start-at-a-barrier.md).
+**Since then.** What is open here was ended by [the barrier](../gangs-start-at-a-barrier.md).

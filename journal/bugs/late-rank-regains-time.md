@@ -20,4 +20,4 @@ A report shows that a command has begun, which a claim does not. That mends two 
 
 **Tests.** `TestALateRankKeepsItsGangsLimitAcrossARestart` and `TestAWrongClockTakesNoTimeFromALateRank` in `state`, `TestARankKeepsItsTimeInAnOutageIfTheFirstWasHeldUp` in `api`, and `TestALateRankThatGetsNoAnswerKeepsItsGangsLimit`, `TestALateRankThatKeepsGettingAnswersIsStopped` and `TestANewAgentSaysHowLongARankHasRun` in `runner`.
 
-**Since then.** What is open here was ended by [the barrier](gangs-start-at-a-barrier.md).
+**Since then.** What is open here was ended by [the barrier](../gangs-start-at-a-barrier.md).

@@ -16,6 +16,6 @@
 
 **Mended later, with a second list.** The trial failed only because one list did two things. A card is now *doubtful* from its first fault, and the agent's reporter is woken for that instead of polling. All cards are doubtful until a new agent's guard has looked at them. A doubtful card counts at its peak and gets no job, but it drains no node in Slurm and raises no alert, and while any card is doubtful a preemption waits up to 3 s. A doubt lasts for a second after the last fault, so a card that flickers costs about one report a second.
 
-**Not built: requeueing the newest job when the news comes.** [The checker's design](limits-under-challenge.md) had that for the one call that is still in flight. A job that starts during that call is in the same place as one that started a moment before the card failed, which is only slowed. To stop it would run a command twice that never agreed to be preempted. The promise now says from when a card counts.
+**Not built: requeueing the newest job when the news comes.** [The checker's design](../limits-under-challenge.md) had that for the one call that is still in flight. A job that starts during that call is in the same place as one that started a moment before the card failed, which is only slowed. To stop it would run a command twice that never agreed to be preempted. The promise now says from when a card counts.
 
 **Tests.** `TestNoJobStartsOnTheWattsOfFailedAccelerators` and `TestJobsThatEachFitBesideFailedAcceleratorsDoNotAllStart` in `admit`, and `TestTheRoomLeavesOutTheWattsOfFailedAccelerators` in `state`.

@@ -22,6 +22,6 @@ A second founding disowns nobody, since it has no job that could run twice and m
 
 **The tests** are `TestARestoreWaitsForANodeThatIsNewerThanItsBackup`, `TestANodeThatARestoreForgotStopsItsTasks` and `TestANodeOfAnotherClusterHoldsUpNoRestore`.
 
-**Without [a wiring](credentials.md)** no fix is possible for a node that is silent during the restore: the cluster holds exactly what it would if the node had never existed. That node stops its tasks once it is heard, and the controllers' logs name it. `TestARestoreWithNoWiringKnowsOfASilentNewerNode` shows it. Agents of earlier releases do not hail.
+**Without [a wiring](../credentials.md)** no fix is possible for a node that is silent during the restore: the cluster holds exactly what it would if the node had never existed. That node stops its tasks once it is heard, and the controllers' logs name it. `TestARestoreWithNoWiringKnowsOfASilentNewerNode` shows it. Agents of earlier releases do not hail.
 
 **A node with many dead addresses was missed.** An independent tester (a model) had 6 of 48 confirmations accepted, because a node hailed one address a second and the controller listens for 2.5 s. An unserved node now hails every address each second, which costs a datagram for each. `TestAnUnservedNodeHailsEveryAddressAtOnce` shows it.

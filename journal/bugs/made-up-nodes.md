@@ -1,6 +1,6 @@
 # An `enrol` token can make up nodes
 
-An independent tester (a model) saw in the source that the token which lies on every new node can enrol nodes that do not exist. Such a node can reserve all the watts above the others' floors, is given jobs with their environments, and names the host that a fencing command is told of. [The wiring](credentials.md) now ends it for every name that is not listed; this entry has the options that came before.
+An independent tester (a model) saw in the source that the token which lies on every new node can enrol nodes that do not exist. Such a node can reserve all the watts above the others' floors, is given jobs with their environments, and names the host that a fencing command is told of. [The wiring](../credentials.md) now ends it for every name that is not listed; this entry has the options that came before.
 
 The controllers know nothing of a new node but its token and its own word, so they have nothing to tell a real one by. These ways were considered, and none was built:
 

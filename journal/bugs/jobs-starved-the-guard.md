@@ -32,4 +32,4 @@ A log reader could also take the agent out of real time at will, and it used 13%
 
 **Still open.** Busy jobs can starve the agent, as before. It would have to start tasks and serve logs from another process to run in real time safely. `TestTheAgentOfStandInCardsIsAheadOfBusyJobs` is expected to fail, and the test of the fix is now `TestTheGuardOfStandInCardsRunsInRealTimeAndJobsDoNot`.
 
-**Since then.** [Containment by cgroups](containment-by-cgroups.md) ended what is open here, on nodes that have them.
+**Since then.** [Containment by cgroups](../containment-by-cgroups.md) ended what is open here, on nodes that have them.

@@ -1,0 +1,192 @@
+# The journal
+
+Each entry records one design decision: the problem, every option that was tried with its figures, and the guesses that were wrong. An entry is as of its day, and [the manual](../docs/README.md) describes the product as it is now. The last column says whether the decision still holds.
+
+[`bugs/`](bugs) has the accounts of single bugs, each named for its symptom. Many concern mechanisms that have since been replaced, such as Slurm's licences. Only [the known issues](../docs/reference/known-issues.md) say which bugs are open.
+
+## Leases and allocations
+
+| decision | holds |
+|---|---|
+| [Allocations that are lent under a pledge](allocations.md) | Yes. |
+| [Watts return only on proof](silent-nodes.md) | Yes. |
+| [Resting feeders](resting-feeders.md) | Yes. |
+| [Power returns from an outage by the budget](returning-power.md) | Yes. |
+| [Idle nodes lend their floors](idle-floors.md) | Yes. |
+| [Small feeders pool their watts](pooling-small-feeders.md) | Yes. |
+| [Grants that bound the draw](draw-leases.md) | Yes. |
+| [How a surge rating reaches the nodes](rating-by-epoch.md) | Yes. |
+| [A cut waits until computing cards read within their limits](cuts-wait-for-readings.md) | Yes. |
+| [How hard does a node fight for its lease?](lease-failover-pace.md) | Yes. |
+| [What does a pong say?](lease-book-in-pongs.md) | Yes. |
+| [A server that is slow, but not dead](slow-servers.md) | Yes. |
+| [An overload that ends when its cause does](overload.md) | No. [A later one](resting-feeders.md) replaced it. |
+
+## Goodput and density
+
+| decision | holds |
+|---|---|
+| [How much goodput a site can have at all](roofline.md) | Yes. |
+| [Goodput against the roofline](goodput-against-the-roofline.md) | Yes. |
+| [Dividing a feeder's watts](levelling.md) | Yes. |
+| [A node's own meter earns refunds](node-meters.md) | Yes. |
+| [Admission goes by what jobs draw](admission-by-draw.md) | Yes. |
+| [Learning on cards that behave like real ones](rough-cards.md) | Yes. |
+| [How much better edges can gain on rough cards](edges-on-rough-cards.md) | Yes. |
+| [Where a static cap still wins](where-a-static-cap-wins.md) | Yes. |
+| [The status says what a rating would gain, and what the swing budget costs](what-status-says-is-forgone.md) | Yes. |
+| [Making the rivals fair](comparison-policies.md) | Yes. |
+| [Scenarios that the tuning never saw](held-out.md) | Yes. |
+
+## The swing
+
+| decision | holds |
+|---|---|
+| [The swing: an anchor, an envelope, and standing in](anchor-and-envelope.md) | Yes. |
+| [Ballast that holds a fall](ballast-that-holds-a-fall.md) | Yes. |
+| [Less ballast on generated sites, and a narrower swing under a slack cap](less-ballast-and-a-slack-cap.md) | Yes. |
+| [Every figure called the swing is the whole swing](the-whole-swing.md) | Yes. |
+| [Keeping the swing by construction](corridor.md) | Yes. |
+| [Loans between giants](loans-between-giants.md) | Yes. |
+| [What follows from the formula of the swing](limits-of-three-u.md) | In part. [A later one](limits-under-challenge.md) changed it. |
+| [What it would cost to mend each open bug of the swing](price-of-each-open-swing.md) | Yes. |
+| [Why the other bugs of the swing are open](swings-that-stay-open.md) | No. [A later one](price-of-each-open-swing.md) replaced it. |
+| [The swing as a band, with ballast](band-and-ballast.md) | No. [A later one](anchor-and-envelope.md) replaced it. |
+| [The line and the ramp](line-and-ramp.md) | No. [A later one](band-and-ballast.md) replaced it. |
+| [A band that narrows where its margin is too small](narrowing-by-the-undershoot.md) | Yes. |
+| [The base that goes with a job](the-base-in-the-swing.md) | Yes. |
+
+## Rhythms and scattering
+
+| decision | holds |
+|---|---|
+| [Predicting edges from a power sensor](rhythm-estimator.md) | Yes. |
+| [Breaking a lock with the least delay](offsets.md) | Yes. |
+| [Finding rhythms in a recorded log](log-rhythms.md) | Yes. |
+
+## Wiring and curtailments
+
+| decision | holds |
+|---|---|
+| [Named limits](named-limits.md) | Yes. |
+| [Using a redundant supply's reserve](redundant-supply.md) | Yes. |
+| [A meter on a limit](meter-on-a-limit.md) | Yes. |
+| [Curtailments, shedding and protected jobs](curtailment.md) | Yes. |
+| [A curtailment of a source holds through the loss of another](a-curtailed-source.md) | Yes. |
+| [Jobs that a curtailment holds](jobs-that-a-curtailment-holds.md) | Yes. |
+| [Three mechanisms that did not know of protected jobs](protected-under-lids-and-corridors.md) | Yes. |
+
+## The queue and placement
+
+| decision | holds |
+|---|---|
+| [Large jobs must start, and nobody knows when the small ones end](keeping-room.md) | Yes. |
+| [The room that a preemption was for is stored](nominated-room.md) | Yes. |
+| [Few nodes a job, on a site that stays full](placement-under-churn.md) | Yes. |
+| [A job of 16 accelerators was spread over three empty racks](packing-into-racks.md) | Yes. |
+| [`--cpus 4000 --mem 900T` was accepted and placed](demands-of-a-job.md) | Yes. |
+| [A dependency is split into jobs and arrays, and its outcome is passed on in bounded steps](dependencies.md) | Yes. |
+| [Bad nodes eat the queue, and dead ones hold it](bad-and-dead-nodes.md) | Yes. |
+| [The watts that are really there for a new job](watts-that-are-really-there.md) | Yes. |
+
+## Running tasks
+
+| decision | holds |
+|---|---|
+| [Who owns a job's processes?](task-supervisors.md) | Yes. |
+| [A gang starts at a barrier, and its supervisors count the limit](gangs-start-at-a-barrier.md) | Yes. |
+| [Tasks are contained by cgroups, and a node says what it lacks](containment-by-cgroups.md) | Yes. |
+| [Holding a task's processes, and keeping users apart](task-containment.md) | In part. [A later one](containment-by-cgroups.md) changed it. |
+| [Health checks hold a task's end back, and a job gets a home, its program and its logs](prolog-home-and-logs.md) | Yes. |
+
+## Accelerators
+
+| decision | holds |
+|---|---|
+| [When is a lowered limit known to be down?](guard-read-back.md) | Yes. |
+| [A guard whose calls block, and cards that go bad](guard-blocking-calls.md) | Yes. |
+| [Writing limits side by side](writes-side-by-side.md) | Yes. |
+| [A card's health comes from the driver](health-from-the-driver.md) | Yes. |
+| [An idle card's draw was assumed, and could be over its floor](idle-cards.md) | Yes. |
+| [The filler has a process of its own, and a context only while it burns](filler-in-its-own-process.md) | Yes. |
+| [Power smoothing delayed a floor, and took over the site's own](power-smoothing.md) | Yes. |
+
+## Beside Slurm and Kubernetes
+
+| decision | holds |
+|---|---|
+| [Other schedulers' jobs are admitted at their real placement](admitting-a-real-placement.md) | Yes. |
+| [Governing jobs that another scheduler starts](adopting.md) | In part. [A later one](admitting-a-real-placement.md) changed it. |
+| [Telling Slurm what splay knows](telling-slurm.md) | In part. [A later one](admitting-a-real-placement.md) changed it. |
+
+## The log, restores and upgrades
+
+| decision | holds |
+|---|---|
+| [A state that can be read and saved without stopping Raft](replicated-state.md) | Yes. |
+| [What waits for the disk](raft-disk.md) | Yes. |
+| [Nothing long on Raft's loop](raft-loop.md) | Yes. |
+| [Rejoining with a disk that may be empty or old](rejoining.md) | Yes. |
+| [A restart follows the state](restart-follows-the-state.md) | Yes. |
+| [Restores, second foundings and second clusters](restores-and-second-clusters.md) | Yes. |
+| [The cluster's version](cluster-version.md) | Yes. |
+
+## Credentials
+
+| decision | holds |
+|---|---|
+| [The operator names the nodes, the founding makes the first token, and a raise needs a ticket](credentials.md) | In part. [A later one](limits-under-challenge.md) changed it. |
+| [Rotating the cluster's key](key-rotation.md) | Yes. |
+
+## The API and its clients
+
+| decision | holds |
+|---|---|
+| [What a client can know after a failure](api-and-client.md) | Yes. |
+| [A late copy of a change undid a later one](late-copies.md) | Yes. |
+| [One caller must not stop the rest](one-caller.md) | Yes. |
+| [Readers take turns](readers-take-turns.md) | Yes. |
+| [Reads that keep up](reads-at-scale.md) | Yes. |
+| [The Python client speaks JSON with the standard library](python-client.md) | Yes. |
+| [The dashboard: signing in, and what a job's page draws](dashboard.md) | Yes. |
+| [The dashboard's nodes and history](dashboard-nodes-and-history.md) | Yes. |
+
+## Plans, history and bills
+
+| decision | holds |
+|---|---|
+| [A bill is measured joules and the time that was not measured](bills-say-what-was-not-measured.md) | Yes. |
+| [A job says what it lost, but nobody has seen it run at full speed](what-the-cap-cost.md) | Yes. |
+| [Planning a site: how many accelerators fit](planning.md) | Yes. |
+| [The history is a set of growing pages in SQLite, which the controllers merge](history-store.md) | Yes. |
+| [The grid's report is judged as it is recorded, and says what it does not know](grid-report.md) | Yes. |
+| [Events](events.md) | Yes. |
+| [Usage by month](usage.md) | Yes. |
+
+## Scale
+
+| decision | holds |
+|---|---|
+| [From 2,000 nodes to 50,000](scale.md) | Yes. |
+| [Fewer messages, or a tier of allocators](allocator-tier.md) | Yes. |
+| [Sockets read on a beat, or a wake-up for each datagram](lease-beat.md) | Yes. |
+| [How does a long message cross an ordinary network?](datagrams-under-1400-bytes.md) | Yes. |
+| [Fitting an agent and its guard into 2% of a core](agent-cpu.md) | Yes. |
+| [What goes on the wire, and who watches the guard](live-transport.md) | In part. [A later one](datagrams-under-1400-bytes.md) changed it. |
+
+## Testing and shipping
+
+| decision | holds |
+|---|---|
+| [The fault search](fault-search.md) | Yes. |
+| [A model check of the allocations](model-check.md) | Yes. |
+| [The independent check](independent-check.md) | Yes. |
+| [Four proofs stood, and eighteen did not](limits-under-challenge.md) | Yes. |
+| [Tests that fail by chance](flaky-tests.md) | Yes. |
+| [Running 2,000 agents faster than real time, and the same way twice](virtual-time.md) | Yes. |
+| [A plant with cards like real ones](rough-plant.md) | Yes. |
+| [How do real agents reach a simulated plant?](live-plant.md) | Yes. |
+| [A meter that keeps up](summing-meter.md) | Yes. |
+| [Keeping the simulation out of the daemons](layers.md) | Yes. |
+| [The baseline: v0.1.0](baseline.md) | Yes. |
+| [Packages for Debian, and a release for arm64](packages.md) | Yes. |
