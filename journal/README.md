@@ -168,6 +168,7 @@ Each entry records one design decision: the problem, every option that was tried
 | decision | holds |
 |---|---|
 | [From 2,000 nodes to 50,000](scale.md) | Yes. |
+| [Does a gigawatt site work as it is really built?](a-gigawatt-site.md) | Yes. |
 | [Fewer messages, or a tier of allocators](allocator-tier.md) | Yes. |
 | [Sockets read on a beat, or a wake-up for each datagram](lease-beat.md) | Yes. |
 | [How does a long message cross an ordinary network?](datagrams-under-1400-bytes.md) | Yes. |

@@ -7,11 +7,9 @@ import (
 	"slices"
 	"strings"
 
-	"connectrpc.com/connect/v2"
 	"github.com/spf13/cobra"
 
 	pb "splay/api/splayv1"
-	"splay/client"
 )
 
 func trustDiskCommand() *cobra.Command {
@@ -48,10 +46,15 @@ Make sure first that nothing runs at the old address: both would count as that c
 	})
 }
 
+// stillWaits reports whether a controller may be waiting after this answer to TrustDisk.
+func stillWaits(answer error) bool {
+	return answer != nil && !strings.Contains(answer.Error(), "not waiting")
+}
+
 // trustOneDisk also ends the wait of the empty disks that can copy this one, since it may need their votes.
 func (s *session) trustOneDisk(ctx context.Context, id uint32, carried bool) error {
 	_, refusal := s.TrustDisk(ctx, &pb.TrustDiskRequest{Id: id, Carried: carried})
-	if refusal != nil && !strings.Contains(refusal.Error(), "not waiting") {
+	if stillWaits(refusal) {
 		return refusal
 	}
 	list, err := s.ListControllers(ctx, &pb.ListControllersRequest{Consistency: pb.Consistency_CONSISTENCY_STALE, Probe: true})
@@ -61,7 +64,7 @@ func (s *session) trustOneDisk(ctx context.Context, id uint32, carried bool) err
 	empty := waitingEmpty(list.GetControllers(), id)
 	for _, other := range empty {
 		_, err := s.TrustDisk(ctx, &pb.TrustDiskRequest{Id: other})
-		if err != nil && client.Code(err) != connect.CodeFailedPrecondition { // a leader may have let it in meanwhile
+		if stillWaits(err) { // a leader may have let it in meanwhile
 			return unfinished(err, "controller %d trusts its disk, but controller %d may still wait", id, other)
 		}
 	}
@@ -105,7 +108,7 @@ func (s *session) trustWaitingDisks(ctx context.Context) error {
 	for i, id := range waiting {
 		_, err := s.TrustDisk(ctx, &pb.TrustDiskRequest{Id: id})
 		// Once a majority are trusted, their leader lets the rest in, which then refuse.
-		if err != nil && (client.Code(err) != connect.CodeFailedPrecondition || strings.Contains(err.Error(), "out of date")) {
+		if stillWaits(err) {
 			if i > 0 {
 				return unfinished(err, "controllers %v are trusted, but perhaps not %d", waiting[:i], id)
 			}

@@ -1,11 +1,17 @@
 package remote
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect/v2"
+	"github.com/spf13/cobra"
+
 	pb "splay/api/splayv1"
+	"splay/client"
 )
 
 func TestWhichDisksOneCommandTrusts(t *testing.T) {
@@ -41,6 +47,36 @@ func TestWhichDisksOneCommandTrusts(t *testing.T) {
 		waiting, silent, err := disksToTrust(controllers)
 		if got := fmt.Sprint(waiting, silent, err); !strings.Contains(got, want) {
 			t.Errorf("%s: got %s, want %s", site, got, want)
+		}
+	}
+}
+
+// refusesTrust has two controllers that wait for a third, of which the second refuses to be trusted.
+type refusesTrust struct {
+	pb.SplayClient
+	why string
+}
+
+func (refusesTrust) ListControllers(context.Context, *pb.ListControllersRequest) (*pb.ListControllersResponse, error) {
+	waiting := func(id uint32) *pb.Controller {
+		return &pb.Controller{Id: id, Voter: true, Reachable: true, Applied: 1, NeedsTrust: true, WaitsFor: []uint32{3}}
+	}
+	return &pb.ListControllersResponse{Controllers: []*pb.Controller{waiting(1), waiting(2), {Id: 3, Voter: true}}}, nil
+}
+
+func (r refusesTrust) TrustDisk(_ context.Context, q *pb.TrustDiskRequest) (*pb.TrustDiskResponse, error) {
+	if q.GetId() == 2 {
+		return nil, &client.Error{Code: connect.CodeFailedPrecondition, Message: r.why}
+	}
+	return &pb.TrustDiskResponse{}, nil
+}
+
+func TestTrustThatIsRefusedIsNotReportedAsGiven(t *testing.T) {
+	for why, goesOn := range map[string]bool{"this controller is not waiting for anyone": true, "this controller has moved to another address": false} {
+		s := &session{Client: &client.Client{SplayClient: refusesTrust{why: why}}, cmd: &cobra.Command{}}
+		s.cmd.SetOut(io.Discard)
+		if err := s.trustWaitingDisks(t.Context()); (err == nil) != goesOn {
+			t.Errorf("after %q, the command ends with %v", why, err)
 		}
 	}
 }

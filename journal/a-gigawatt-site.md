@@ -2,7 +2,7 @@
 
 ## The problem
 
-The runs at 50,000 and 125,000 nodes had ideal cards, two levels of limits and small jobs. `tools/gigawatt` has rough cards, five levels, a grid's limits and one job on a quarter of the nodes. [The results](../../docs/results/scale.md#a-gigawatt-site) have the figures.
+The runs at 50,000 and 125,000 nodes had ideal cards, two levels of limits and small jobs. `tools/gigawatt` has rough cards, five levels, a grid's limits and one job on a quarter of the nodes. [The results](../docs/results/scale.md#a-gigawatt-site) have the figures.
 
 ## What stood in its way
 
@@ -14,7 +14,7 @@ I expected the product to refuse the site, or to be quadratic somewhere. It did 
 | `splay bench` refused to strike a node among packed agents. | Such a node gets a process of its own. |
 | Each change of a member's limit went to every machine, and could scan all 32,768 members there. This was found by reading. | A plant tells only of its lowest limit, which a tournament tree keeps. |
 | A job that started again on another machine was credited with only the larger of the two machines' work: 45 s, beside others' 66 to 68. | Each attempt is counted once. |
-| The giant's ranks would have begun over 8 s. | [They are woken](../gangs-start-at-a-barrier.md#waking-the-ranks-of-a-giant). |
+| The giant's ranks would have begun over 8 s. | [They are woken](gangs-start-at-a-barrier.md#waking-the-ranks-of-a-giant). |
 
 The simulator takes 27 s for each second of this site at best. All its servers run on one goroutine, which is 45% of the work, so more than three cores gain nothing.
 
