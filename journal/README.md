@@ -54,6 +54,7 @@ Each entry records one design decision: the problem, every option that was tried
 | [The swing as a band, with ballast](band-and-ballast.md) | No. [A later one](anchor-and-envelope.md) replaced it. |
 | [The line and the ramp](line-and-ramp.md) | No. [A later one](band-and-ballast.md) replaced it. |
 | [A band that narrows where its margin is too small](narrowing-by-the-undershoot.md) | Yes. |
+| [A band for jobs that each swing by most of it](coarse-feeders.md) | Yes. |
 | [The base that goes with a job](the-base-in-the-swing.md) | Yes. |
 
 ## Rhythms and scattering

@@ -45,3 +45,5 @@ These sites have their caps doubled under an operator's budget. A cell gives the
 | and up to 0.3 under the anchor | 0.954, 13.8% | 0.951, 12.9% | 0.935, 11.5% |
 
 The row's test asks for 0.97. Its site comes to only 0.95 after twenty minutes, since each job swings by more than the budget. In those twenty minutes it also passed the budget by up to 2.3 times, before the feeders' trust in each other was bounded. [Sealing](../docs/concepts/corridor.md) is the default for such a site.
+
+[A later change](coarse-feeders.md) found the causes, and the test passes.

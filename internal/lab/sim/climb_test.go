@@ -1,15 +1,30 @@
 package sim
 
-import (
-	"testing"
+import "testing"
 
-	"splay/test/openbug"
-)
+// Each of these jobs swings by about the whole budget. They lack under three budgets of draw when the cap is raised, and have four minutes to climb.
+const fewJobsUnderARaisedCap = `{"seed": %d, "duration_s": 420, "settle_s": 60, "accelerator": {"actuation_ms": 100},
+	"site": {"cap_w": 8000, "nodes": 4, "accelerators_per_node": 2, "feeders": 2, "swing_w": 2300, "swing_seal": "off"},
+	"jobs": [{"name": "a", "count": 4, "accelerators": 2, "period_s": [1, 2]}], "events": [{"at_s": 60, "do": "set_cap", "cap_w": 16000}]}`
 
-// The jobs lack under three budgets of draw when the cap is raised, and have four minutes to climb.
+// Their cycles differ, so some come to owe delays, any one of which would break the budget.
 func TestAFewJobsClimbAsFastAsAnOperatorsBudgetAllows(t *testing.T) {
-	got := keepsAllButTheSwing(t, `{"duration_s": 420, "settle_s": 60, "accelerator": {"actuation_ms": 100},
-		"site": {"cap_w": 8000, "nodes": 4, "accelerators_per_node": 2, "feeders": 2, "swing_w": 2300, "swing_seal": "off"},
-		"jobs": [{"name": "a", "count": 4, "accelerators": 2, "period_s": [1, 2]}], "events": [{"at_s": 60, "do": "set_cap", "cap_w": 16000}]}`)
-	openbug.Expect(t, "a narrow band climbs slowly", got.LateGoodput < 0.97, "the goodput came to %.3f", got.LateGoodput)
+	t.Parallel()
+	for seed := range 4 {
+		got := judged(t, fewJobsUnderARaisedCap, seed)
+		if got.LateGoodput < 0.97 || len(got.Broken()) > 0 {
+			t.Errorf("seed %d: the goodput came to %.3f, with a swing of %.0f W, and broke %v", seed, got.LateGoodput, got.SwingW, got.Broken())
+		}
+	}
+}
+
+// A band around this job's mean draw would keep it slow for good.
+func TestAJobThatSwingsByMoreThanTheBudgetReachesFullSpeed(t *testing.T) {
+	t.Parallel()
+	got := judged(t, `{"duration_s": 600, "settle_s": 60,
+		"site": {"cap_w": 4000, "nodes": 1, "accelerators_per_node": 4, "swing_w": 1000, "swing_seal": "off"},
+		"jobs": [{"name": "a", "count": 1, "accelerators": 4, "period_s": 2, "duty": 0.6}], "events": [{"at_s": 60, "do": "set_cap", "cap_w": 8000}]}`)
+	if got.LateGoodput < 0.97 || len(got.Broken()) > 0 {
+		t.Errorf("the goodput came to %.3f, with a swing of %.0f W, and broke %v", got.LateGoodput, got.SwingW, got.Broken())
+	}
 }

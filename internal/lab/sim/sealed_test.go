@@ -125,8 +125,12 @@ func TestASealedSiteKeepsAGridsLimits(t *testing.T) {
 	if got := judged(t, scenario, twoGiants, giantSite, "auto"); !got.Held() || len(got.GridShares) != 2 || got.Goodput < 0.88 {
 		t.Error(got.Promises)
 	}
-	if got := judged(t, scenario, twoGiants, giantSite, "off"); got.Held() || got.GridShares[0] <= 1 || got.GridShares[1] <= 1 {
+	if got := judged(t, scenario, twoGiants, giantSite, "off"); got.Held() || got.GridShares[0] <= 1 {
 		t.Errorf("with feedback alone the verdict finds no breach: %v", got.GridShares)
+	}
+	noBallast := `{"accelerator": {"ballast": false}, ` + scenario[1:]
+	if got := judged(t, noBallast, twoGiants, giantSite, "off"); got.Held() || got.GridShares[0] <= 1 || got.GridShares[1] <= 1 {
+		t.Errorf("with no ballast either the verdict does not find both breaches: %v", got.GridShares)
 	}
 }
 

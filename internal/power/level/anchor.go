@@ -1,13 +1,14 @@
 package level
 
 // An anchor is what the running jobs would draw if they were scattered, with no ballast.
-// It comes from their claims, so no ballast and no lock can move it.
+// It comes from their claims, so no ballast and no lock can move it. On a coarse feeder it is higher: see coarse.go.
 type anchor struct {
 	// unlimited is that draw with no limits, and afforded is what the grants allow of it.
 	unlimited, afforded float64
 
 	missed    float64 // the mean of what the jobs really drew, less what their claims say
 	permitted float64 // the mean draw at the highest level that the grants allow
+	crest     float64 // the same if every job computed all the time
 	running   float64 // as in fleet, at the last move
 }
 
@@ -21,5 +22,8 @@ func (a *anchor) move(r *round, o *outlook, afforded, bias float64) {
 	a.permitted += max(r.running-a.running, 0) * d.scattered / max(r.running, 1)
 	a.running = r.running
 	a.permitted += (min(o.draw(envelope{level: afforded}, 0), r.limit) - a.permitted) * gain
-	a.afforded = min(a.unlimited, a.permitted, r.limit)
+	a.crest += (min(o.draw(envelope{afforded, 1}, 0), r.limit) - a.crest) * gain
+	mean := min(a.unlimited, a.permitted, r.limit)
+	a.unlimited = r.withRoomForAnEdge(a.unlimited, o.draw(envelope{highest, 1}, 0))
+	a.afforded = min(r.withRoomForAnEdge(mean, a.crest), a.unlimited, r.limit)
 }

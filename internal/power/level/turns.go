@@ -27,7 +27,11 @@ func (t *turns) add(b *bid) {
 }
 
 // deferred returns Offer.Deferred. The first job always has its turn, so that every delay is served in the end.
+// But none has where one delay would break an operator's budget. Ballast then keeps that, whatever the jobs' phases are.
 func (f *Feeder) deferred(r *round, o *outlook, bottom float64) float64 {
+	if o.burnable > 0 && r.edge() > largestDelayed*r.budget {
+		return 1
+	}
 	t := &r.draw.turns
 	// Where nothing holds the bottom, or the minute is lost already, the lock is best broken at once.
 	if t.lead == 0 || math.IsInf(bottom, -1) || o.burnable == 0 || f.band.lostFor > 0 {

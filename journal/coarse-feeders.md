@@ -1,0 +1,35 @@
+# A band for jobs that each swing by most of it
+
+**Problem.** Under an operator's budget that feedback keeps, a feeder of few jobs stayed slow for minutes after a fault or a raise of the cap, and some stayed so for good.
+The rated, curtailed and metered fault searches failed one to three seeds in 1,000 on it. [Two earlier tries](narrowing-by-the-undershoot.md#a-narrow-band-still-climbs-slowly) had taken it for a matter of pace alone.
+
+Traces of the band showed three causes. All figures are simulated.
+
+1. **The climb stopped too soon.** It ended with the band around the jobs' mean draw. One job that swings by five times the band computes far above its mean, so the top held it at 0.47 of its peak where the grants afforded 0.6. The anchor now leaves room for one more job's edge, up to what all the jobs draw when they compute together.
+2. **The climb was slow.** A band rises only as its lows do, and it was filled to half a budget under its top. One feeder rose by 140 W a minute under a budget of 620 W. A higher fill had been turned down because large sites paid for it and gained nothing. It now goes by the size of an edge, so they do not.
+3. **A delay broke the budget.** A job that serves one drops to its floor, where no ballast fits, and the first job always had its turn. This was an old fault, which had been put down to the jobs' size. Faster jobs fall further, so the first two changes made it worse, up to 1.83 budgets. No delay is now served where an edge is over half of the site's budget. Jobs there may stay in step, and ballast pays for that.
+
+Each site has its cap doubled, and one job of two accelerators a node. A cell gives the goodput of the last two minutes, the worst swing in budgets, the ballast and the slowest job, over eight seeds.
+
+| | 4 nodes | 8 nodes |
+|---|---|---|
+| before | 0.916, 1.29, 10.8%, 0.82 | 0.941, 0.86, 10.6%, 0.84 |
+| no delays, as in all the rows below but the last | 0.926, 0.85, 11.0%, 0.82 | 0.945, 0.84, 10.4%, 0.85 |
+| a fill 0.2 under the top | 0.946, 0.85, 13.0%, 0.86 | 0.956, 0.83, 12.0%, 0.87 |
+| that, and room for half an edge | 0.967, 0.90, 14.6%, 0.86 | 0.967, 0.85, 12.9%, 0.87 |
+| that, and the climb ends higher by the undershoot, as below | 0.971, 0.91, 15.0%, 0.87 | 0.969, 0.85, 13.2%, 0.87 |
+| 0.2 under, and a whole edge | 0.975, 0.88, 15.7%, 0.87 | 0.980, 0.88, 14.4%, 0.88 |
+| 0.1 under, and half an edge | 0.978, 0.88, 15.5%, 0.88 | 0.971, 0.87, 13.5%, 0.88 |
+| **chosen:** 0.1 under, and a whole edge | 0.988, 0.86, 16.4%, 0.88 | 0.985, 0.86, 14.9%, 0.88 |
+| 0.1 under and half an edge, with delays | 0.974, 1.43, 15.4%, 0.87 | 0.968, 1.09, 13.9%, 0.87 |
+
+So the speed costs 4 to 6 points of ballast. On three seeds, room for half an edge gained nothing by itself, since the band had not got that far in the time. The same site with 40 nodes hardly changed: from 0.976, 0.82, 6.0%, 0.89 to 0.975, 0.82, 6.1%, 0.89. Nothing changes under the default budget.
+
+## The search's deadline was wrong too
+
+The search gave a feeder two minutes to lease three quarters of its share, whatever the budget. The storm's lowest draw uses up the first, so that leaves room for one rise by the budget.
+In curtailed seed 1198 a feeder had to lease 1.7 kW and to start a job, with 1.1 kW a minute. It climbed by the whole width of its band, and failed.
+Most seeds had passed by chance, since the highest lease of any instant counts.
+
+A feeder that is still starved then must now have raised its true draw by half of its part of the budget in each minute but the first, and must go on doing so.
+Lending it the parts of the other feeders was not tried. It would not help where all of them climb.
