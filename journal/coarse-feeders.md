@@ -31,5 +31,6 @@ The search gave a feeder two minutes to lease three quarters of its share, whate
 In curtailed seed 1198 a feeder had to lease 1.7 kW and to start a job, with 1.1 kW a minute. It climbed by the whole width of its band, and failed.
 Most seeds had passed by chance, since the highest lease of any instant counts.
 
-A feeder that is still starved then must now have raised its true draw by half of its part of the budget in each minute but the first, and must go on doing so.
+A feeder that is still starved then must now have raised its true draw by a third of its part of the budget in each minute but the first, and must go on doing so.
+The first draft asked for half, and one curtailed seed in 3,000 came to 0.46. Its dips, at edges that nothing foresaw, were real, and the budget counts from them.
 Lending it the parts of the other feeders was not tried. It would not help where all of them climb.

@@ -12,15 +12,10 @@ import (
 	"splay/internal/lab/record"
 	"splay/internal/power/guard"
 	"splay/internal/power/lease"
-	"splay/internal/power/level"
-	"splay/internal/power/telemetry"
 )
 
 // meter follows what each node holds, by the node's own word.
 type meter struct {
-	// paced says that the swing budget was what held the jobs down, when their power should otherwise have been back.
-	paced bool
-
 	held []grant
 	// orphaned is what a node's last agent was entitled to when it died. The guard may use it
 	// until the next agent's first order has acted.
@@ -302,22 +297,3 @@ func (t *trial) wanted(feeder int) site.Watts {
 }
 
 func (t *trial) starves(feeder int) bool { return t.meter.most[feeder] < t.wanted(feeder)*3/4 }
-
-// climbsByTheBudget reports whether the starved feeders may have more time. An operator's budget makes no exception for power
-// that returns, and the storm's lowest draw bounds the highest for a whole minute. The leader must name that as the cause.
-func (t *trial) climbsByTheBudget() bool {
-	if t.scenario.Site.SwingW == 0 || t.Leader() == 0 || t.Now() > stormUntil+level.Window+t.climbTime() {
-		return false
-	}
-	if t.meter.paced {
-		return true
-	}
-	news, _ := t.Controller(t.Leader()).SiteNews()
-	for id := range t.meter.book.Feeders {
-		if t.starves(id) && (id >= len(news.Feeders) || news.Feeders[id].Bound(&t.meter.book.Feeders[id]) != telemetry.BySwing) {
-			return false
-		}
-	}
-	t.meter.paced = true
-	return true
-}

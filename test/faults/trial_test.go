@@ -67,6 +67,7 @@ type trial struct {
 	newest      controller.View     // the furthest that any of them has applied
 	meter       meter
 	draws       draws
+	climb       climb
 	storm       storm
 	clients     clients
 	curtailing  bool // some jobs are protected, and half of the cuts are curtailments
@@ -250,21 +251,21 @@ func (t *trial) awaitRecovery() {
 	for _, stage := range []struct {
 		within  time.Duration
 		missing func() string
-		paced   bool // by the swing budget
 	}{
-		{10 * time.Second, t.unwell, false},
-		{20 * time.Second, t.unpowered, false},
-		{20 * time.Second, t.unfitted, false},
-		{t.climbTime(), t.starved, true},
+		{10 * time.Second, t.unwell},
+		{20 * time.Second, t.unpowered},
+		{20 * time.Second, t.unfitted},
 	} {
 		for missing := stage.missing(); missing != ""; missing = stage.missing() {
-			if t.Now() > stormUntil+stage.within && (!stage.paced || !t.climbsByTheBudget()) {
+			if t.Now() > stormUntil+stage.within {
 				t.failf("%v after healing, %s", stage.within, missing)
 			}
 			t.RunUntil(t.Now() + 100*ms)
 		}
 	}
+	t.awaitClimb()
 	t.awaitJobs()
+	t.finishClimb()
 	t.readAll()
 }
 
