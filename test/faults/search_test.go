@@ -62,25 +62,33 @@ func searchSome(t *testing.T, count int64, mustHappen []string, prepare func(*tr
 		adding         sync.Mutex
 		total          = tally{}
 	)
+	try := func(seed int64) {
+		trial := newTrial(seed)
+		trial.lingers = *linger
+		prepare(trial)
+		if err := trial.run(); err != nil {
+			failures.Add(1)
+			t.Errorf("seed %d: %v", seed, err)
+		}
+		adding.Lock()
+		defer adding.Unlock()
+		for name, count := range trial.tally {
+			total[name] += count
+		}
+	}
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for n := next.Add(1) - 1; n < count && failures.Load() < *enough; n = next.Add(1) - 1 {
-				trial := newTrial(*firstSeed + n)
-				trial.lingers = *linger
-				prepare(trial)
-				if err := trial.run(); err != nil {
-					failures.Add(1)
-					t.Errorf("seed %d: %v", *firstSeed+n, err)
-				}
-				adding.Lock()
-				for name, count := range trial.tally {
-					total[name] += count
-				}
-				adding.Unlock()
+				try(*firstSeed + n)
 			}
 		})
 	}
 	workers.Wait()
+	// Some of what must happen does so in about one trial of 25, so a short search goes on until it has.
+	lacks := func(name string) bool { return *seeds >= 100 && total[name] == 0 }
+	for n := count; n < *seeds && !t.Failed() && slices.ContainsFunc(mustHappen, lacks); n++ {
+		try(*firstSeed + n)
+	}
 	if t.Failed() {
 		t.Fatalf("%d of %d failed; replay one with: go test ./test/faults -run %s -seeds 1 -seed SEED -story", failures.Load(), total["trials"], t.Name())
 	}
@@ -88,7 +96,7 @@ func searchSome(t *testing.T, count int64, mustHappen []string, prepare func(*tr
 		t.Logf("%12d %s", total[name], name)
 	}
 	for _, name := range mustHappen {
-		if *seeds >= 100 && total[name] == 0 {
+		if lacks(name) {
 			t.Errorf("no %s", name)
 		}
 	}
