@@ -80,7 +80,8 @@ func TestSeriesThatAreNotEachCardsDrawAreRefused(t *testing.T) {
 		answerOf(seriesOf("DCGM_FI_DEV_GPU_UTIL", `"gpu":"0"`, "99")): "not known to be a GPU's power",
 		answerOf(seriesOf(dcgmPower, `"gpu":"0"`, "6x5")):             "not a number of watts",
 		whole[:len(whole)-9]: "not one whole answer",
-		whole + whole:        "not one whole answer",
+		answerOf(strings.Repeat(seriesOf(dcgmPower, `"gpu":"0"`, "650")+",", 2000)): "not one whole answer",
+		whole + whole: "not one whole answer",
 		`{"status":"error","errorType":"bad_data","error":"exceeded maximum resolution"}`:    "exceeded maximum resolution",
 		`{"status":"success","data":{"resultType":"vector","result":[]}}`:                    "query_range",
 		"Time,n1 - GPU 0,n2 - GPU 0\n2025-03-15 00:00:00,56 °C,57 °C\n":                      "not a number of watts",
@@ -88,7 +89,7 @@ func TestSeriesThatAreNotEachCardsDrawAreRefused(t *testing.T) {
 		"Time,GPU 0 temp,GPU 0 util\n2025-03-15 00:00:00,56,99\n2025-03-15 00:00:01,56,99\n": "no column known",
 	} {
 		if _, err := Read(strings.NewReader(text), Options{}); err == nil || !strings.Contains(err.Error(), want) {
-			t.Errorf("%s: got %v, want %q", text, err, want)
+			t.Errorf("%.200s: got %v, want %q", text, err, want)
 		}
 	}
 }

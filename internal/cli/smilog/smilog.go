@@ -87,6 +87,7 @@ func Read(from io.Reader, options Options) (*Log, error) {
 	limited := &io.LimitedReader{R: from, N: MaxBytes + 1}
 	text := bufio.NewReaderSize(transform.NewReader(limited, unicode.BOMOverride(transform.Nop)), 1<<16)
 	start, _ := text.Peek(text.Size()) // an error comes again from the first read
+	start = bytes.Clone(start)         // reading on overwrites the buffer
 	if bytes.HasPrefix(start, []byte("\x1f\x8b")) || bytes.HasPrefix(start, []byte("PK\x03\x04")) {
 		return nil, errors.New("compressed, or a workbook; unpack it, or save it as CSV")
 	}
