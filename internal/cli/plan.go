@@ -34,9 +34,9 @@ type planFlags struct {
 	plot, save, output string
 	sample, workers    int
 
-	fit   fitFlags
-	logs  logFlags
-	trial string
+	fit    fitFlags
+	logs   logFlags
+	trials []string
 	// ofLogs are the flags of those three.
 	ofLogs *pflag.FlagSet
 }
@@ -63,7 +63,7 @@ Logs do not show all that matters, so they give a range. A file of - is standard
 	flags.StringVarP(&f.output, "output", "o", "text", "`format`: text or json")
 	var ofLogs cobra.Command
 	f.fit.add(&ofLogs)
-	ofLogs.Flags().StringVar(&f.trial, "trial", "", "logs of the same jobs under a fixed limit, as `LIMIT=FILES`: 500W='limited/*.csv'")
+	ofLogs.Flags().StringArrayVar(&f.trials, "trial", nil, "logs of the same jobs under a fixed limit, as `LIMIT=FILES`: 500W='limited/*.csv'; may be repeated")
 	f.logs.add(&ofLogs)
 	f.ofLogs = ofLogs.Flags()
 	f.ofLogs.SortFlags = false
@@ -180,7 +180,7 @@ func (f *planFlags) answer(cmd *cobra.Command, q *plan.Question, assumed []strin
 	} else if err != nil {
 		return err
 	}
-	p.Assumed = append(assumed, p.Assumed...)
+	p.Assume(assumed)
 	if f.output == "json" {
 		err = printJSON(cmd, p)
 	} else {

@@ -56,7 +56,7 @@ func TestPlanningFromFiles(t *testing.T) {
 	}
 
 	var p plan.Plan
-	text := sh.expect("plan panel.csv --cap 9kW --surge none -o json", 0, "give --base", "no rhythm and no swing", "rated 700 W")
+	text := sh.expect("plan panel.csv --cap 9kW --surge none -o json", 0, "give --base", "only a guess", "no rhythm and no swing", "rated 700 W")
 	if err := json.Unmarshal([]byte(text), &p); err != nil {
 		t.Fatal(err)
 	}

@@ -27,7 +27,7 @@ type fitFlags struct {
 	perNode           int
 	overshoot         percentFlag
 	actuation         time.Duration
-	measured          string
+	measured          []string
 }
 
 func (f *fitFlags) add(cmd *cobra.Command) {
@@ -38,7 +38,7 @@ func (f *fitFlags) add(cmd *cobra.Command) {
 	flags.IntVar(&f.perNode, "per-node", 0, "a node's `accelerators` (default: as seen)")
 	flags.Var(&f.overshoot, "overshoot", "how far an accelerator may pass its limit (default: as an agent has it)")
 	flags.DurationVar(&f.actuation, "actuation", 0, "the longest `time` to lower a node's limits (default: as an agent has it)")
-	flags.StringVar(&f.measured, "measured", "", "the jobs' mean speed under a fixed limit, as `LIMIT=SPEED`: 500W=95%")
+	flags.StringArrayVar(&f.measured, "measured", nil, "the jobs' mean speed under a fixed limit, as `LIMIT=SPEED`: 500W=95%; may be repeated")
 }
 
 func (f *fitFlags) facts(cmd *cobra.Command, capW wattsFlag) (fit.Facts, error) {
@@ -59,16 +59,16 @@ func (f *fitFlags) facts(cmd *cobra.Command, capW wattsFlag) (fit.Facts, error) 
 		return facts, fmt.Errorf("--per-node: must be from 1 to %d, not %d", site.MaxAccelerators, f.perNode)
 	case f.actuation < 0 || f.actuation > guard.MaxActuation:
 		return facts, fmt.Errorf("--actuation: a lease has room for 0 to %v, not %v", guard.MaxActuation, f.actuation)
-	case f.measured == "":
-		return facts, nil
 	}
-	var limit wattsFlag
-	var speed percentFlag
-	watts, percent, _ := strings.Cut(f.measured, "=")
-	if errors.Join(limit.Set(watts), speed.Set(percent)) != nil {
-		return facts, fmt.Errorf("--measured: %q is not a limit and a speed, as in 500W=95%%", f.measured)
+	for _, text := range f.measured {
+		var limit wattsFlag
+		var speed percentFlag
+		watts, percent, _ := strings.Cut(text, "=")
+		if errors.Join(limit.Set(watts), speed.Set(percent)) != nil {
+			return facts, fmt.Errorf("--measured: %q is not a limit and a speed, as in 500W=95%%", text)
+		}
+		facts.Trials = append(facts.Trials, &fit.Trial{Limit: site.Watts(limit), Speed: float64(speed)})
 	}
-	facts.Trial = &fit.Trial{Limit: site.Watts(limit), Speed: float64(speed)}
 	return facts, nil
 }
 
@@ -78,7 +78,7 @@ func (f *planFlags) fromLogs(cmd *cobra.Command, q *plan.Question, read func() (
 	if err != nil {
 		return nil, err
 	}
-	if f.trial != "" && facts.Trial != nil {
+	if len(f.trials) > 0 && len(facts.Trials) > 0 {
 		return nil, errors.New("give --trial or --measured, and not both")
 	}
 	sources, err := read()
@@ -89,21 +89,22 @@ func (f *planFlags) fromLogs(cmd *cobra.Command, q *plan.Question, read func() (
 	if err != nil {
 		return nil, err
 	}
-	if f.trial != "" {
-		facts.Trial, err = f.readTrial(cmd, quick)
+	for _, text := range f.trials {
+		trial, err := f.readTrial(cmd, text, quick)
 		if err != nil {
 			return nil, fmt.Errorf("--trial: %w", err)
 		}
+		facts.Trials = append(facts.Trials, trial)
 	}
 	return fromWorkloads(cmd, q, quick, slow, facts)
 }
 
 // readTrial reads the logs that were taken under a limit, and from them gives the jobs of free their speeds.
-func (f *planFlags) readTrial(cmd *cobra.Command, free *analyze.Workload) (*fit.Trial, error) {
+func (f *planFlags) readTrial(cmd *cobra.Command, text string, free *analyze.Workload) (*fit.Trial, error) {
 	var limit wattsFlag
-	watts, pattern, _ := strings.Cut(f.trial, "=")
+	watts, pattern, _ := strings.Cut(text, "=")
 	if limit.Set(watts) != nil || pattern == "" {
-		return nil, fmt.Errorf("%q is not a limit and its logs, as in 500W='limited/*.csv'", f.trial)
+		return nil, fmt.Errorf("%q is not a limit and its logs, as in 500W='limited/*.csv'", text)
 	}
 	paths, _ := filepath.Glob(pattern)
 	if len(paths) == 0 {
@@ -122,11 +123,12 @@ func (f *planFlags) readTrial(cmd *cobra.Command, free *analyze.Workload) (*fit.
 }
 
 func fromWorkloads(cmd *cobra.Command, q *plan.Question, quick, slow *analyze.Workload, facts fit.Facts) (assumed []string, err error) {
+	facts.Slowdown = q.Slowdown
 	fitted, err := fit.Fit(cmd.Context(), quick, slow, facts)
 	if err != nil {
 		return nil, err
 	}
-	q.Cases, q.Extremes, q.NoSwing = []*scenario.Scenario{fitted.Cautious, fitted.Hopeful}, fitted.Extremes, fitted.NoSwing
+	q.Cases, q.Guess, q.NoSwing = []*scenario.Scenario{fitted.Cautious, fitted.Hopeful}, fitted.Guess, fitted.NoSwing
 	for _, sentence := range fitted.Assumed {
 		assumed = append(assumed, remote.Plain(sentence))
 	}

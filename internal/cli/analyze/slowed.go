@@ -17,25 +17,26 @@ func identity(source string, gpu *smilog.GPU) string {
 	return cmp.Or(gpu.UUID, cmp.Or(gpu.Node, filepath.Base(source))+"/"+gpu.Name)
 }
 
-// MeasureSpeeds sets the Speed of each job that shows its rhythm both here and in a recording of the same GPUs under a limit.
-func (w *Workload) MeasureSpeeds(limited *Workload) {
+// Speeds takes this for a recording under a limit. It returns a function that gives the speed here
+// of a job that was recorded with no limit, or 0 unless the job shows its rhythm in both.
+func (w *Workload) Speeds() func(free *Profile) float64 {
 	periods := map[string]float64{}
-	for _, job := range limited.Jobs {
+	for _, job := range w.Jobs {
 		for _, gpu := range job.identities {
 			periods[gpu] = job.period
 		}
 	}
-	for i := range w.Jobs {
-		job := &w.Jobs[i]
+	return func(free *Profile) float64 {
 		var speeds []float64
-		for _, gpu := range job.identities {
-			speed := job.period / periods[gpu] // out of bounds, or not a number, if either is unknown
+		for _, gpu := range free.identities {
+			speed := free.period / periods[gpu] // out of bounds, or not a number, if either is unknown
 			if speed >= leastSpeed && speed <= mostSpeed {
 				speeds = append(speeds, speed)
 			}
 		}
-		if 2*len(speeds) > job.GPUs {
-			job.Speed = median(slices.Sorted(slices.Values(speeds)))
+		if 2*len(speeds) <= free.GPUs {
+			return 0
 		}
+		return median(slices.Sorted(slices.Values(speeds)))
 	}
 }

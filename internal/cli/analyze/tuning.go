@@ -64,9 +64,11 @@ var thresholds = []float64{0.5, 0.75, 0.25, 0.9}
 const (
 	// Readings up to quickGap apart follow any rhythm. In those over SlowGap apart, a [Workload] looks for none.
 	quickGap, SlowGap = 300 * time.Millisecond, 2500 * time.Millisecond
-	// A workload is of the busiest busyWindow of the logs, or of busyReadings if those take longer.
+	// A workload is of the busiest busyWindow of the logs, or of busyReadings if those take longer, up to longestBusy.
+	// Over a longer time, the hours in which a GPU has no job would pass for its job's pauses.
 	busyWindow   = 5 * time.Minute
 	busyReadings = 60
+	longestBusy  = 30 * time.Minute
 	// A GPU with fewer than leastLevelReadings in that time is left out.
 	leastLevelReadings = 4
 	// A job's draw is told in levelCount levels, and its compute phase in shapeParts parts.

@@ -27,8 +27,6 @@ type Profile struct {
 	Levels []float64
 	// Rhythm is nil unless one that accounts for Levels was seen.
 	Rhythm *Rhythm
-	// Speed is what [Workload.MeasureSpeeds] found, or 0.
-	Speed float64
 
 	identities []string // of its GPUs
 	period     float64  // its own, even if that is not all that it does; 0 if it has none
@@ -74,14 +72,18 @@ func describe(sources []Source) (*Workload, error) {
 	for _, s := range sources {
 		w.Gap = max(w.Gap, s.gap())
 	}
-	window := max(busyWindow, busyReadings*min(w.Gap, MaxSpan))
+	gap := min(w.Gap, MaxSpan)
+	window := max(busyWindow, min(busyReadings*gap, longestBusy), (leastLevelReadings+1)*gap)
+	if window > longestBusy {
+		w.Notes = append(w.Notes, fmt.Sprintf("Warning: readings %v apart show the site only over its busiest %v. If it was busier for part of that time, the plan is too hopeful; ask for a step of 30s", w.Gap, window))
+	}
 	from := busiest(sources, window)
 	all, absent := nodesWithin(sources, from, from+window)
 	if len(all) == 0 {
 		return nil, fmt.Errorf("%s: no GPU has the %d readings that it takes to tell its levels; record for longer", sources[0].Name, leastLevelReadings)
 	}
 	if absent > 0 {
-		w.Notes = append(w.Notes, fmt.Sprintf("%d GPUs have next to no readings in the busiest %v of the logs, and are left out", absent, window))
+		w.Notes = append(w.Notes, fmt.Sprintf("Warning: %d GPUs have next to no readings in the busiest %v of the logs, and are left out; record all nodes at once, in one time zone", absent, window))
 	}
 	nodes := spread(all, mostProfiled)
 	if len(nodes) < len(all) {
@@ -97,7 +99,11 @@ func describe(sources []Source) (*Workload, error) {
 	if longest < time.Minute {
 		w.Notes = append(w.Notes, fmt.Sprintf("Warning: the logs cover only %.0f s, which says little of a site; record two minutes or more", longest.Seconds()))
 	}
-	w.PerNode = median(slices.Sorted(slices.Values(sizes)))
+	slices.Sort(sizes)
+	w.PerNode = median(sizes)
+	if sizes[0] < slices.Max(sizes) {
+		w.Notes = append(w.Notes, fmt.Sprintf("Warning: the logged nodes have from %d to %d GPUs, but the plan takes all nodes to be alike; plan each kind from its own logs", sizes[0], slices.Max(sizes)))
+	}
 
 	// Nodes are scraped at different instants, so slow logs cannot show which of them run one job.
 	var cohorts []Cohort

@@ -26,6 +26,21 @@ func TestAMonthIsDescribedByItsBusiestHours(t *testing.T) {
 	}
 }
 
+func TestIdleNightsAreNotTakenForAJobsPauses(t *testing.T) {
+	var gpu smilog.GPU
+	for hour := range 7 * 24 {
+		watts := 70.0
+		if hour%24 < 8 {
+			watts = 600
+		}
+		gpu.Samples = append(gpu.Samples, smilog.Sample{At: time.Duration(hour) * time.Hour, Watts: watts})
+	}
+	_, slow, err := Describe([]Source{{Name: "week", Log: &smilog.Log{GPUs: []smilog.GPU{gpu}}}})
+	if err != nil || slow.Jobs[0].Levels[0] != 600 || len(slow.Notes) != 1 {
+		t.Errorf("%+v, %v", slow, err)
+	}
+}
+
 func TestLevelsShareOutTheReadings(t *testing.T) {
 	if got := levels([]float64{30, 60, 90}, 2); !slices.Equal(got, []float64{40, 80}) {
 		t.Error(got)

@@ -1,8 +1,7 @@
 package fit
 
 import (
-	"context"
-	"fmt"
+	"math"
 
 	"splay/internal/lab/scenario"
 )
@@ -11,36 +10,52 @@ import (
 var (
 	memoryBound  = scenario.Curve{{0, 0}, {0.3, 0.6}, {0.5, 0.92}, {0.6, 0.97}, {0.7, 0.99}, {1, 1}}
 	computeBound = scenario.Curve{{0, 0}, {0.3, 0.25}, {0.5, 0.58}, {0.6, 0.69}, {0.7, 0.78}, {0.8, 0.86}, {1, 1}}
+	defaultCurve = scenario.Defaults().Accelerator.SpeedCurve
 )
 
-// At steepest, a job's speed is nearly in proportion to its watts.
+// A job that no trial has timed may have any steepness between these. At flattest it loses
+// nothing on 70% of its watts, and at steepest its speed is nearly in proportion to them.
 const flattest, steepest = -1.2, 1.6
 
-// curveAt returns the default curve at a steepness of 0, memoryBound at −1, computeBound at 1, and blends in between.
-func curveAt(steepness float64) scenario.Curve {
-	curve, toward := scenario.Defaults().Accelerator.SpeedCurve, computeBound
+// speedAt returns a job's speed on a ratio of its watts. That follows the default curve
+// at a steepness of 0, memoryBound at −1 and computeBound at 1, and is linear in the steepness on each side.
+func speedAt(steepness, ratio float64) float64 {
+	toward := computeBound
 	if steepness < 0 {
-		toward, steepness = memoryBound, -steepness
+		toward = memoryBound
 	}
-	for i, point := range curve {
-		curve[i][1] = min(point[1]+steepness*(toward.Speed(point[0])-point[1]), 1)
-	}
-	return curve
+	speed := defaultCurve.Speed(ratio)
+	return min(speed+math.Abs(steepness)*(toward.Speed(ratio)-speed), 1)
 }
 
-// setCurves gives each case its speed curve, and returns what that assumes.
-func (s *Site) setCurves(ctx context.Context, facts *Facts) (string, error) {
-	if facts.Trial != nil {
-		return s.matchTrial(ctx, facts)
+// timing is what one trial shows of a job: on this ratio of its watts, its steepness is from flat to steep.
+type timing struct{ ratio, flat, steep float64 }
+
+// drift is how fast the steepness may change with the ratio, since a true curve has a shape of its own.
+const drift = 1.5
+
+// bounds returns the steepnesses that a job's timings leave possible at a ratio.
+//
+// Each timing allows its own span, widened by drift × the distance from its ratio, and the job is within all of them.
+// So a trial says most about limits near its own. Timings that contradict each other leave all that lies between them.
+func bounds(timings []timing, ratio float64) (flat, steep float64) {
+	flat, steep = flattest, steepest
+	for _, t := range timings {
+		doubt := drift * math.Abs(ratio-t.ratio)
+		flat, steep = max(flat, t.flat-doubt), min(steep, t.steep+doubt)
 	}
-	low, high := curveAt(cautious.steepness), curveAt(hopeful.steepness)
-	s.Cautious.Accelerator.SpeedCurve, s.Hopeful.Accelerator.SpeedCurve = low, high
-	worst, best := *s.Cautious, *s.Hopeful
-	worst.About, worst.Accelerator.SpeedCurve = "Outside the range: if every job were compute-bound", computeBound
-	best.About, best.Accelerator.SpeedCurve = "Outside the range: if every job were memory-bound", memoryBound
-	s.Extremes = []*scenario.Scenario{&worst, &best}
-	limit, err := trialLimit(ctx, s.Cautious)
-	return fmt.Sprintf("The draw does not show speed curves. The range is for a mix of jobs that compute at %.0f%% to %.0f%% of their speed on 80%% of their watts. "+
-		"To measure yours, log some nodes with and without a limit of about %v, and give --trial; or time the jobs under it, and give --measured.",
-		100*low.Speed(0.8), 100*high.Speed(0.8), limit), err
+	return min(flat, steep), max(flat, steep)
+}
+
+// curve returns this end's choice among the curves that a job's timings allow.
+func (e end) curve(timings []timing) scenario.Curve {
+	const steps = 20
+	curve := scenario.Curve{{0, 0}}
+	for step := 1; step <= steps; step++ {
+		ratio := float64(step) / steps
+		flat, steep := bounds(timings, ratio)
+		speed := speedAt(flat+e.steepness*(steep-flat), ratio)
+		curve = append(curve, [2]float64{ratio, max(speed, curve[step-1][1])})
+	}
+	return curve
 }

@@ -1,6 +1,7 @@
 package fit
 
 import (
+	"math"
 	"slices"
 
 	"gonum.org/v1/gonum/stat"
@@ -12,10 +13,15 @@ import (
 // end is what one end of the range takes for all that logs do not show.
 type end struct {
 	name string
-	// steepness picks the speed curve: see [curveAt].
+	// steepness picks among the speed curves that are possible, from the flattest at 0 to the steepest at 1.
 	steepness float64
-	// rough cards differ from each other, and have poor sensors.
+	// rough cards have poor sensors, and are slow to take a higher limit.
 	rough bool
+	// Cards differ by spread in the watts that they need, which slows every job. But a trial has fixed the speed under
+	// one limit for all. splay then gains by a spread, since it gives each card its own, so triedSpread is the other way round.
+	spread, triedSpread float64
+	// giant takes most of a site that moves in step for one job, which splay cannot pull apart.
+	giant bool
 	// These stand in for a rhythm that was not seen.
 	periodS scenario.Range
 	jitter  float64
@@ -23,8 +29,10 @@ type end struct {
 
 // journal/planning.md has the sites that these were chosen on, and those that they were then judged on.
 var (
-	cautious = end{name: "cautious", steepness: 0.35, rough: true, periodS: scenario.Range{Low: 0.5, High: 2}, jitter: 0.3}
-	hopeful  = end{name: "hopeful", steepness: -0.05, periodS: scenario.Range{Low: 5, High: 10}, jitter: 0.02}
+	cautious = end{name: "cautious", steepness: 1, rough: true, spread: 0.05, giant: true, periodS: scenario.Range{Low: 0.5, High: 2}, jitter: 0.3}
+	hopeful  = end{name: "hopeful", steepness: 0, triedSpread: 0.03, periodS: scenario.Range{Low: 5, High: 10}, jitter: 0.02}
+	// usual is no end, but the best guess between them.
+	usual = end{name: "usual", steepness: 0.45, spread: 0.03, periodS: scenario.Range{Low: 2, High: 6}, jitter: 0.03}
 )
 
 // alike is how close two levels must be to count as one. It is three times a sensor's noise.
@@ -51,6 +59,65 @@ func (e end) group(job *analyze.Profile, peakW float64) scenario.Group {
 	g.Duty, g.ExchangeW = scenario.Range{Low: r.Duty, High: r.Duty}, min(r.Exchange, peakW)
 	g.ComputeW, g.Shape = shapeOf(r.Compute, peakW)
 	return g
+}
+
+// inStep returns the first of the groups that are in step at one period, and their accelerators, if those are most of the busy ones.
+// Logs cannot tell such jobs from the nodes of one.
+func inStep(groups []scenario.Group) (first *scenario.Group, accelerators int) {
+	busy, byPeriod := 0, map[scenario.Range]int{}
+	for _, g := range groups {
+		busy += g.Accelerators
+		if g.Start == 1 {
+			byPeriod[g.PeriodS] += g.Accelerators
+		}
+	}
+	for _, g := range groups {
+		if g.Start == 1 && 2*byPeriod[g.PeriodS] > busy {
+			return &g, byPeriod[g.PeriodS]
+		}
+	}
+	return nil, 0
+}
+
+// joinInStep makes one job of those that [inStep] finds. It is like the middle one of them.
+func joinInStep(groups []scenario.Group) []scenario.Group {
+	first, accelerators := inStep(groups)
+	if first == nil {
+		return groups
+	}
+	var parts, others []scenario.Group
+	for _, g := range groups {
+		if g.Start == 1 && g.PeriodS == first.PeriodS {
+			parts = append(parts, g)
+		} else {
+			others = append(others, g)
+		}
+	}
+	giant := parts[len(parts)/2]
+	giant.Accelerators = accelerators
+	return append(others, giant)
+}
+
+// splitTwins makes a job of each node of the jobs that have several twins. While a sweep drifts
+// out of step, those of its jobs that are still together look like one large job, which is harder to cap.
+func splitTwins(s *scenario.Scenario) {
+	const leastTwins = 4
+	perNode := s.Site.AcceleratorsPerNode
+	for i := range s.Groups {
+		g := &s.Groups[i]
+		if g.Accelerators <= perNode || g.Accelerators%perNode != 0 {
+			continue
+		}
+		twins := 0
+		for _, other := range s.Groups {
+			if math.Abs(other.PeriodS.Low/g.PeriodS.Low-1) < 0.005 && math.Abs(other.Duty.Low-g.Duty.Low) < 0.02 {
+				twins++
+			}
+		}
+		if twins >= leastTwins {
+			g.Count, g.Accelerators = g.Count*g.Accelerators/perNode, perNode
+		}
+	}
 }
 
 // about returns a range round a period, so that the many jobs which one stands for are not twins.

@@ -28,15 +28,18 @@ type Facts struct {
 	// Overshoot and ActuationMS are as an agent would be told them. By default they are the agent's defaults.
 	Overshoot   *float64
 	ActuationMS float64
-	// Trial, if not nil, narrows the speed curves.
-	Trial *Trial
+	// Trials narrow the speed curves. The next one is suggested for the Slowdown that the plan allows.
+	Trials   []*Trial
+	Slowdown float64
+
+	idleW float64 // what the accelerators with no job were seen to draw, or 0
 }
 
 // Site is the scenarios that the logs allow.
 type Site struct {
 	Cautious, Hopeful *scenario.Scenario
-	// Extremes have only compute-bound jobs, and only memory-bound ones. There are none after a trial.
-	Extremes []*scenario.Scenario
+	// Guess lies between them, and has usual jobs. It is nil after a trial.
+	Guess *scenario.Scenario
 	// NoSwing says that most of the swing comes from stand-ins for rhythms that were not seen.
 	NoSwing bool
 	// Assumed are sentences.
@@ -48,14 +51,22 @@ const idleShare = 0.2
 
 // Fit makes the scenarios from the workloads of quick logs, of slow ones, or of both. With both, the
 // levels are those of the slow logs, which usually cover more, and the quick ones only lend their periods.
+// A logged trial times the jobs of the quick logs, so it cannot be combined with slow ones.
 func Fit(ctx context.Context, quick, slow *analyze.Workload, facts Facts) (*Site, error) {
+	if slow != nil && slices.ContainsFunc(facts.Trials, func(t *Trial) bool { return t.Logged != nil }) {
+		return nil, errors.New("a trial cannot time the jobs of slow logs; plan from the quick logs alone, and then give the speed that it prints with --measured")
+	}
 	w := cmp.Or(slow, quick)
 	fitted := &Site{}
-	ofHardware := facts.complete(w)
+	ofHardware, err := facts.complete(w)
+	if err != nil {
+		return nil, err
+	}
 	jobs, gpus := working(w, facts.PeakW), gpusOf(w.Jobs)
 	if len(jobs) == 0 {
 		return nil, fmt.Errorf("no accelerator draws over %.0f%% of its peak of %v, so there is no load to plan for", 100*idleShare, site.Watts(facts.PeakW))
 	}
+	facts.idleW = (wattsOf(w.Jobs) - wattsOf(jobs)) / float64(max(gpus-gpusOf(jobs), 1))
 	var periods []float64
 	if slow != nil && quick != nil {
 		periods = periodsOf(quick)
@@ -64,12 +75,25 @@ func Fit(ctx context.Context, quick, slow *analyze.Workload, facts Facts) (*Site
 	if err := errors.Join(check(fitted.Cautious), check(fitted.Hopeful)); err != nil {
 		return nil, err
 	}
-	ofCurves, err := fitted.setCurves(ctx, &facts)
+	for _, trial := range facts.Trials {
+		ofTrial, err := trial.describe(fitted.Hopeful, jobs)
+		if err != nil {
+			return nil, err
+		}
+		fitted.Assumed = append(fitted.Assumed, ofTrial)
+	}
+	guess := facts.build(usual, jobs, gpus, periods)
+	if len(facts.Trials) == 0 {
+		guess.About = fmt.Sprintf("If the jobs are usual ones, which compute at %.0f%% of their speed on 80%% of their watts", 100*guess.Accelerator.SpeedCurve.Speed(0.8))
+		fitted.Guess = guess
+	}
+	next, err := facts.nextTrial(ctx, guess)
 	if err != nil {
 		return nil, err
 	}
 	ofJobs := fitted.describeJobs(w, jobs, gpus, len(periods) > 0)
-	fitted.Assumed = slices.Concat([]string{ofCurves}, ofHardware, ofJobs)
+	splitTwins(fitted.Hopeful)
+	fitted.Assumed = slices.Concat(fitted.Assumed, []string{describeCurves(facts.Trials, next)}, ofHardware, ofJobs)
 	return fitted, nil
 }
 
@@ -83,6 +107,11 @@ func (f *Facts) build(e end, jobs []analyze.Profile, gpus int, periods []float64
 		}
 		g.Name, g.Count = fmt.Sprint("job-", i+1), s.Accelerators()/gpus
 		s.Groups = append(s.Groups, g)
+	}
+	loggedW := float64(gpus) * (f.PeakW + *f.BaseW/float64(f.PerNode)) // by nameplate
+	e.setCurves(s, jobs, f.Trials, max(1-loggedW/f.CapW, 0))
+	if e.giant {
+		s.Groups = joinInStep(s.Groups)
 	}
 	return s
 }
@@ -114,12 +143,23 @@ func gpusOf(jobs []analyze.Profile) (gpus int) {
 	return gpus
 }
 
+// wattsOf returns the jobs' mean draw in all.
+func wattsOf(jobs []analyze.Profile) (watts float64) {
+	for _, job := range jobs {
+		watts += float64(job.GPUs) * stat.Mean(job.Levels, nil)
+	}
+	return watts
+}
+
+// swings reports whether a job's levels differ by more than noise.
+func swings(job analyze.Profile) bool { return job.Levels[0] < (1-2*alike)*slices.Max(job.Levels) }
+
 // periodsOf returns the period of each job that swings, or 0 for one that has none.
 func periodsOf(w *analyze.Workload) (periods []float64) {
 	for _, job := range w.Jobs {
 		if job.Rhythm != nil {
 			periods = append(periods, job.Rhythm.Period)
-		} else if job.Levels[0] < (1-2*alike)*slices.Max(job.Levels) {
+		} else if swings(job) {
 			periods = append(periods, 0)
 		}
 	}
@@ -137,9 +177,13 @@ func (s *Site) describeJobs(w *analyze.Workload, jobs []analyze.Profile, gpus in
 			unseen += watts
 		}
 	}
-	s.NoSwing = unseen > swing/2
+	s.NoSwing = unseen >= swing/2
 	said := []string{fmt.Sprintf("The accelerators that were seen (%d) stand for the site at its busiest, and no job has more than %d. Larger jobs would swing more, and suit a fixed limit less.",
 		gpus, largest)}
+	if first, together := inStep(s.Hopeful.Groups); first != nil {
+		said[0] = fmt.Sprintf("Warning: %d of the %d accelerators that were seen move in step. The range runs from their being one job to their being many, which splay would pull apart. "+
+			"If that job reaches beyond the logged nodes, the site swings more than is shown, and a fixed limit fits fewer.", together, gpus)
+	}
 	const spanned = "The range runs from jobs whose changes splay cannot foresee to jobs with a slow and steady rhythm."
 	switch {
 	case borrowed:

@@ -17,17 +17,19 @@ var usualPeaks = []float64{70, 150, 250, 300, 350, 400, 450, 500, 600, 700, 1000
 // overRead is how far above its limit a card may be seen, by its sensor's error and its overshoot together.
 const overRead = 1.1
 
+// mostClipped is the part of all the energy that may be seen above a limit that is in force, since those errors mostly average out.
+const mostClipped = 0.03
+
 // complete fills in the facts that the user left out, and returns a sentence on each.
-func (f *Facts) complete(w *analyze.Workload) (assumed []string) {
+func (f *Facts) complete(w *analyze.Workload) (assumed []string, err error) {
 	say := func(format string, args ...any) { assumed = append(assumed, fmt.Sprintf(format, args...)) }
 	f.PerNode = cmp.Or(f.PerNode, min(w.PerNode, site.MaxAccelerators))
 	top := topLevel(w)
 	switch {
 	case f.PeakW == 0:
-		f.PeakW = math.Ceil(top)
-		at, _ := slices.BinarySearch(usualPeaks, top/overRead)
-		if at < len(usualPeaks) {
-			f.PeakW = usualPeaks[at]
+		f.PeakW, err = guessPeak(w)
+		if err != nil {
+			return nil, err
 		}
 		say("The accelerators are rated %v, going by their highest readings, and had no lower limit when they were logged. Give --peak if that is wrong.", site.Watts(f.PeakW))
 	case top > overRead*f.PeakW:
@@ -45,7 +47,32 @@ func (f *Facts) complete(w *analyze.Workload) (assumed []string) {
 	f.Overshoot, f.ActuationMS = cmp.Or(f.Overshoot, new(0.05)), cmp.Or(f.ActuationMS, 150)
 	say("A card takes limits down to %v within %g ms, and may pass one by %.4g%%. `splay calibrate` measures --floor, --actuation and --overshoot.",
 		site.Watts(f.FloorW), f.ActuationMS, *f.Overshoot*100)
-	return assumed
+	say("All nodes have one kind of accelerator, so one that draws less has a lighter job. If yours differ, plan each kind from its own logs.")
+	return assumed, nil
+}
+
+// guessPeak returns the lowest common rating that accounts for the readings.
+func guessPeak(w *analyze.Workload) (float64, error) {
+	top := topLevel(w)
+	at := slices.IndexFunc(usualPeaks, func(peak float64) bool { return top <= overRead*peak && clipped(w, peak) <= mostClipped })
+	switch {
+	case at < 0:
+		return 0, fmt.Errorf("readings of %v are more than a common accelerator draws; give each GPU's own series and not a sum, or else give --peak", site.Watts(top))
+	case !slices.ContainsFunc(w.Jobs, swings):
+		return 0, fmt.Errorf("every accelerator's draw is steady, at up to %v, so they may all be idle; record at a busy time and with no averaging, or else give --peak", site.Watts(top))
+	}
+	return usualPeaks[at], nil
+}
+
+// clipped returns the part of a workload's energy that was read above a limit.
+func clipped(w *analyze.Workload, limit float64) float64 {
+	above := 0.0
+	for _, job := range w.Jobs {
+		for _, watts := range job.Levels {
+			above += float64(job.GPUs) * max(watts-limit, 0) / float64(len(job.Levels))
+		}
+	}
+	return above / wattsOf(w.Jobs)
 }
 
 // topLevel returns the highest level of any job, but for those of the top hundredth of the GPUs.
@@ -67,15 +94,20 @@ func (f *Facts) scenario(e end, gpus int) *scenario.Scenario {
 		s.Site.Nodes /= f.PerNode
 	}
 	a := &s.Accelerator
-	a.PeakW, a.FloorW, a.IdleW = f.PeakW, f.FloorW, min(f.PeakW*idleShare*2/3, f.FloorW)
+	a.PeakW, a.FloorW, a.IdleW = f.PeakW, f.FloorW, min(cmp.Or(math.Round(f.idleW), f.PeakW*idleShare*2/3), f.FloorW)
 	a.Overshoot, a.ActuationMS = *f.Overshoot, f.ActuationMS
+	s.Actual.Overshoot = f.Overshoot
 	if e.rough {
-		// These are the cards of scenarios/rough.json. They use less than half of the overshoot that is reserved for them.
-		a.SensorLagMS, a.SensorNoise = 100, 0.02
+		// These are much like the cards of scenarios/rough.json. They use less than half of the overshoot that is reserved for them.
+		a.SensorLagMS, a.SensorAverageMS, a.SensorNoise = 100, 100, 0.02
 		s.Actual = scenario.Actual{
-			Overshoot: new(0.4 * a.Overshoot), SensorLagMS: new(50.0), SensorHoldMS: 100, SensorBias: 0.03,
-			FlagLateMS: 100, FlagMissed: 0.2, FlagFalse: 0.01, CardSpread: 0.05,
+			Overshoot: new(0.4 * a.Overshoot), SensorHoldMS: 100, SensorBias: 0.03,
+			FlagLateMS: 100, FlagMissed: 0.2, FlagFalse: 0.01, RaiseExtraMS: 100,
 		}
+	}
+	s.Actual.CardSpread = e.spread
+	if len(f.Trials) > 0 {
+		s.Actual.CardSpread = e.triedSpread
 	}
 	return s
 }

@@ -23,30 +23,36 @@ func Surveyed(survey *remote.Survey, facts *Facts) (*analyze.Workload, error) {
 		return nil, errors.New("the cluster has no nodes")
 	}
 	c := takeCensus(survey.Nodes)
-	usual := c.usual
-	facts.PeakW, facts.FloorW = cmp.Or(facts.PeakW, usual.GetPeakW()), cmp.Or(facts.FloorW, c.floorW)
-	facts.BaseW = cmp.Or(facts.BaseW, new(usual.GetBaseW()))
-	facts.Overshoot, facts.ActuationMS = cmp.Or(facts.Overshoot, new(usual.GetOvershoot())), cmp.Or(facts.ActuationMS, usual.GetActuationMs())
+	hardware := c.usual
+	facts.PeakW, facts.FloorW = cmp.Or(facts.PeakW, hardware.GetPeakW()), cmp.Or(facts.FloorW, c.floorW)
+	facts.BaseW = cmp.Or(facts.BaseW, new(hardware.GetBaseW()))
+	facts.Overshoot, facts.ActuationMS = cmp.Or(facts.Overshoot, new(hardware.GetOvershoot())), cmp.Or(facts.ActuationMS, hardware.GetActuationMs())
 
-	w := &analyze.Workload{PerNode: int(usual.GetGpus()), Notes: c.notes(len(survey.Nodes))}
+	w := &analyze.Workload{PerNode: int(hardware.GetGpus()), Notes: c.notes(len(survey.Nodes))}
 	var seen []running
-	var seenGPUs, seenW float64
+	var seenGPUs, seenW, unlearnt float64
 	for _, job := range survey.Jobs {
 		if job.GetRhythm().GetDrawW() > 0 && len(job.GetPlacement()) > 0 {
 			r := c.running(job)
 			seen, seenGPUs, seenW = append(seen, r), seenGPUs+float64(r.gpus), seenW+float64(r.gpus)*r.meanW
+			if !r.GetKnown() {
+				unlearnt += float64(r.gpus)
+			}
 		}
 	}
 	if seenGPUs == 0 {
 		return nil, errors.New("no running job has reported its draw, so there is no mix of jobs to plan for; try again while the site is at work")
 	}
+	if unlearnt > seenGPUs/2 {
+		w.Notes = append(w.Notes, "Warning: most jobs have shown no rhythm. If they or the agents have only just started, plan again in a few minutes")
+	}
 	busiest, extraW := beyondPresent(survey)
 	eachW, busy := seenW/seenGPUs, max(float64(survey.BusyGPUs), seenGPUs)
-	added := min(extraW/max(eachW-usual.GetIdleW(), 1), max(float64(c.gpus)-busy, 0))
+	added := min(extraW/max(eachW-hardware.GetIdleW(), 1), max(float64(c.gpus)-busy, 0))
 	busy += added
-	heavier := 1 + (extraW-added*(eachW-usual.GetIdleW()))/(busy*eachW)
+	heavier := 1 + (extraW-added*(eachW-hardware.GetIdleW()))/(busy*eachW)
 	for _, r := range seen {
-		w.Jobs = append(w.Jobs, r.profile(heavier, usual.GetPeakW()))
+		w.Jobs = append(w.Jobs, r.profile(heavier, hardware.GetPeakW()))
 	}
 	if idle := int(math.Round(seenGPUs * (float64(c.gpus)/busy - 1))); idle > 0 {
 		w.Jobs = append(w.Jobs, analyze.Profile{GPUs: idle, Levels: []float64{0}})

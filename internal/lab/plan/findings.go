@@ -15,18 +15,18 @@ import (
 // worthwhile is the least gain in accelerators that counts as one. A plan is good to about half of it.
 const worthwhile = 0.02
 
-// extreme is how the two guaranteed options do in one of [Question.Extremes].
-type extreme struct{ equal, splay Outcome }
+// guessed is how the two guaranteed options do in [Question.Guess].
+type guessed struct{ equal, splay Outcome }
 
-func (p *Plan) findings(q *Question, extremes []extreme) []string {
+func (p *Plan) findings(q *Question, guess *guessed) []string {
 	found := []string{p.verdict(p.Option(Splay), "With no rating")}
 	if q.Rating.Rated() {
 		found = append(found, p.verdict(p.Option(SplayRated), fmt.Sprintf("If the feed is rated %v", q.Rating)))
 	}
-	found = append(found, p.ownLimit(), p.tunedLimit(), p.workPeak(), p.leastLevel(), p.brokenPromises())
-	for i, e := range extremes {
-		found = append(found, fmt.Sprintf("%s, splay would fit %s with no rating, and an equal cap %s.",
-			q.Extremes[i].About, count(float64(e.splay.Accelerators)), count(float64(e.equal.Accelerators))))
+	found = append(found, p.steadier(), p.ownLimit(), p.tunedLimit(), p.workPeak(), p.leastLevel(), p.brokenPromises())
+	if q.Guess != nil {
+		found = append(found, fmt.Sprintf("%s, splay fits about %s with no rating, and an equal cap %s. That is only a guess.",
+			q.Guess.About, count(float64(guess.splay.Accelerators)), count(float64(guess.equal.Accelerators))))
 	}
 	return slices.DeleteFunc(found, func(sentence string) bool { return sentence == "" })
 }
@@ -59,6 +59,22 @@ func (p *Plan) verdict(splay *Option, condition string) string {
 	}
 }
 
+// steadier says so if splay halves the swing, which may be worth having even where it fits no more.
+func (p *Plan) steadier() string {
+	var own, rival float64
+	for i, o := range p.Option(Splay).Outcomes {
+		equal := p.Option(Equal).Outcomes[i]
+		if o.SwingW == nil || equal.SwingW == nil {
+			return ""
+		}
+		own, rival = max(own, *o.SwingW), max(rival, *equal.SwingW)
+	}
+	if 2*own >= rival {
+		return ""
+	}
+	return fmt.Sprintf("That counts only accelerators. splay also holds the swing to %s, against %s under an equal cap.", watts(significant(own)), watts(significant(rival)))
+}
+
 func (p *Plan) ownLimit() string {
 	own := p.Option(Own)
 	if own == nil {
@@ -78,7 +94,7 @@ func (p *Plan) tunedLimit() string {
 	if most < 0 || splay.Fewest == 0 {
 		return ""
 	}
-	return fmt.Sprintf("If you need no guarantee, a tuned limit may serve as well as splay (%s). "+
+	return fmt.Sprintf("If you need no guarantee, a tuned limit may fit more than splay (%s). "+
 		"It is tuned to these very jobs with no margin, so heavier ones, or jobs that fall into step, take it over the cap.", between(least, most, signedPercent))
 }
 
@@ -131,6 +147,9 @@ func (st *study) assumed(from *scenario.Scenario) []string {
 	}
 	if churns(from) {
 		all = append(all, "The jobs of the scenario's busiest instant run for ever, so the cost of starting jobs is left out.")
+	}
+	if slices.ContainsFunc(from.Groups, func(g scenario.Group) bool { return g.Start != 0 }) {
+		all = append(all, "Jobs that begin in step each lose up to a cycle while splay pulls them apart. That happens once, and is left out.")
 	}
 	if len(from.Events) > 0 {
 		all = append(all, "The scenario's events are left out.")

@@ -2,9 +2,13 @@ package plan
 
 import (
 	"context"
+	"sort"
+
+	"gonum.org/v1/gonum/stat"
 
 	"splay/internal/base/site"
 	"splay/internal/lab/policy"
+	"splay/internal/lab/record"
 	"splay/internal/lab/scenario"
 )
 
@@ -71,13 +75,25 @@ func (t task) fixed(ctx context.Context, limit site.Watts) (Outcome, error) {
 }
 
 // fitting returns how many nodes that draw as in a run keep the cap. With a rating the peaks may pass the cap
-// by its ratio, but the mean may not, since any lasting excess uses up the rating in the end.
+// by its ratio and for its duration, but the mean may not, since any lasting excess uses up the rating in the end.
 func (t task) fitting(r *result) int {
-	watts := r.peakW
-	if t.kind == TunedRated {
-		watts = max(r.peakW/t.Rating.Ratio, r.meanW)
+	capW := t.site.Site.CapW
+	if t.kind != TunedRated {
+		return int(capW / max(r.peakW, 1))
 	}
-	return int(t.site.Site.CapW / max(watts, 1))
+	most := int(capW / max(r.peakW/t.Rating.Ratio, stat.Mean(r.drawW, nil), 1))
+	allowedJ := (t.Rating.Ratio - 1) * capW * t.Rating.Duration.Seconds()
+	return sort.Search(most, func(nodes int) bool { return r.deepestDebt(nodes+1, capW) > allowedJ })
+}
+
+// deepestDebt returns the most joules that so many nodes would have drawn over a cap, and not yet made up for beneath it.
+func (r *result) deepestDebt(nodes int, capW float64) (deepest float64) {
+	debt := 0.0
+	for _, watts := range r.drawW {
+		debt = max(debt+(float64(nodes)*watts-capW)*record.Interval.Seconds(), 0)
+		deepest = max(deepest, debt)
+	}
+	return deepest
 }
 
 // SpeedUnder returns the mean speed of a site's jobs under a fixed limit, as a plan would give it.

@@ -16,6 +16,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -30,8 +32,8 @@ var ErrUnplannable = errors.New("no plan can be made")
 type Question struct {
 	// Cases are the site as it is, or the ends of what it may be. They have one cap, and nodes of one rating.
 	Cases []*scenario.Scenario
-	// Extremes are the site as it would be if the assumptions behind Cases failed. The About of each says how.
-	Extremes []*scenario.Scenario
+	// Guess, if not nil, is the likeliest site between the Cases. Its About says what it supposes.
+	Guess *scenario.Scenario
 	// Slowdown is the part of their speed that the jobs may lose, on average.
 	Slowdown float64
 	// Limit is the user's own fixed limit, or 0.
@@ -119,6 +121,17 @@ func (p *Plan) Option(kind Kind) *Option {
 	return nil
 }
 
+// Assume adds what the cases rest on. A sentence that begins with "Warning:" goes first among the findings, where it will be read.
+func (p *Plan) Assume(sentences []string) {
+	for _, sentence := range slices.Backward(sentences) {
+		if strings.HasPrefix(sentence, "Warning:") {
+			p.Findings = slices.Insert(p.Findings, 0, sentence)
+		} else {
+			p.Assumed = slices.Insert(p.Assumed, 0, sentence)
+		}
+	}
+}
+
 // options lists those that the question calls for, with room for their outcomes.
 func (q *Question) options() []*Option {
 	var options []*Option
@@ -156,15 +169,15 @@ func Make(ctx context.Context, q *Question) (*Plan, error) {
 			tasks = append(tasks, task{st, pool.open(option.Kind), option.Kind, &option.Outcomes[i]})
 		}
 	}
-	extremes := make([]extreme, len(q.Extremes))
-	coarse := *q
-	coarse.Sample /= 3 // an extreme only shows how far off the range could be
-	for i, s := range q.Extremes {
-		st, err := newStudy(ctx, &coarse, s)
+	var guess guessed
+	if q.Guess != nil {
+		coarse := *q
+		coarse.Sample /= 3
+		st, err := newStudy(ctx, &coarse, q.Guess)
 		if err != nil {
 			return nil, err
 		}
-		tasks = append(tasks, task{st, pool.open(Equal), Equal, &extremes[i].equal}, task{st, pool.open(Splay), Splay, &extremes[i].splay})
+		tasks = append(tasks, task{st, pool.open(Equal), Equal, &guess.equal}, task{st, pool.open(Splay), Splay, &guess.splay})
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, t := range tasks {
@@ -178,7 +191,7 @@ func Make(ctx context.Context, q *Question) (*Plan, error) {
 		option.Fewest, option.Most = int(fewest), int(most)
 	}
 	p.Scenario = tasks[0].built(p.Option(Splay).Outcomes[0].Accelerators)
-	p.Findings = p.findings(q, extremes)
+	p.Findings = p.findings(q, &guess)
 	return p, nil
 }
 
@@ -192,6 +205,9 @@ func (o *Option) span(measure func(*Outcome) float64) (low, high float64) {
 	}
 	return low, high
 }
+
+// roundingShare of the cap is what a draw may gain by being scaled from one size of site to another.
+const roundingShare = 0.0005
 
 // task is the work on one option in one case.
 type task struct {
@@ -216,6 +232,11 @@ func (t task) do(ctx context.Context) (err error) {
 	t.outcome.Case = t.site.Name
 	if t.NoSwing {
 		t.outcome.SwingW = nil
+		t.outcome.Broken = slices.DeleteFunc(t.outcome.Broken, func(promise string) bool { return promise == "swing" })
+	}
+	// A guarantee is worked out from the stated hardware, and a scenario's true cards may be worse.
+	if t.kind != SplayRated && t.outcome.HighestDraw > 1+roundingShare {
+		t.outcome.Guaranteed = false
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", t.kind, err)

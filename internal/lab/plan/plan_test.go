@@ -8,7 +8,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"splay/internal/base/site"
 	"splay/internal/lab/policy"
 	"splay/internal/lab/rig"
 	"splay/internal/lab/scenario"
@@ -96,6 +98,34 @@ func TestAFixedLimitIsJudgedAtTheTrueSize(t *testing.T) {
 	}
 	if highest := run.Judge().HighestDrawShare; math.Abs(highest-1) > 0.025 || own.Guaranteed {
 		t.Errorf("the highest draw is %.3f of the cap at %+v", highest, own)
+	}
+}
+
+func TestARatedLimitKeepsTheRatingsDuration(t *testing.T) {
+	t.Parallel()
+	s := siteOf(t, 12, `"period_s": 20, "duty": 0.5, "jitter": 0, "start": "locked"`)
+	s.Site.CapW = 1e6
+	p := answer(t, &Question{Cases: []*scenario.Scenario{s}, Rating: site.Surge{Ratio: 1.5, Duration: time.Second}})
+	// Half of the cap for 1 s is 4.5% of it for a compute phase of 11 s.
+	if highest := p.Option(TunedRated).Outcomes[0].HighestDraw; math.Abs(highest-1.045) > 0.01 {
+		t.Errorf("the highest draw is %.3f of the cap", highest)
+	}
+	if o := p.Option(Splay).Outcomes[0]; o.SlowestJob < 0.9 {
+		t.Errorf("pulling the jobs apart was taken for a lasting loss: %+v", o)
+	}
+	if text := strings.Join(p.Findings, "\n"); !strings.Contains(text, "also holds the swing") {
+		t.Error(text)
+	}
+}
+
+func TestNothingIsGuaranteedOnCardsThatAreWorseThanStated(t *testing.T) {
+	t.Parallel()
+	s := siteOf(t, 12, `"exchange_w": 2000`)
+	s.Site.CapW, s.Actual.Overshoot = 1e6, new(0.1)
+	for _, option := range answer(t, &Question{Cases: []*scenario.Scenario{s}}).Options {
+		if o := option.Outcomes[0]; o.Guaranteed && o.HighestDraw > 1.001 || option.Kind == Equal && o.HighestDraw < 1.01 {
+			t.Errorf("%s: %+v", option.Name, o)
+		}
 	}
 }
 

@@ -70,6 +70,8 @@ func (t task) tryAll(ctx context.Context, sizes []int) ([]*result, error) {
 		s, set := t.standIn(t.sample, nodes), setting{policy: "splay"}
 		if t.kind == Equal {
 			set.policy = "static"
+		} else {
+			s = pulledApart(s)
 		}
 		if t.kind == SplayRated {
 			s.Site.Surge = &scenario.Surge{Ratio: t.Rating.Ratio, Seconds: t.Rating.Duration.Seconds()}

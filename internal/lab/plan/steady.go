@@ -39,9 +39,7 @@ func steady(ctx context.Context, from *scenario.Scenario) (*scenario.Scenario, e
 		}
 		s.Groups = append(s.Groups, g)
 		periodS = max(periodS, g.PeriodS.High)
-		if g.LongPause != nil {
-			cycleS = max(cycleS, float64(g.LongPause.Every)*g.PeriodS.High+g.LongPause.Seconds)
-		}
+		cycleS = max(cycleS, longestCycleS(&g))
 	}
 	if len(s.Groups) == 0 {
 		return nil, fmt.Errorf("%w: no job runs, so there is no load to plan for", ErrUnplannable)
@@ -53,6 +51,32 @@ func steady(ctx context.Context, from *scenario.Scenario) (*scenario.Scenario, e
 	}
 	s.DurationS = s.SettleS + math.Ceil(min(max(3*periodS, cycleS, shortestS), longestS))
 	return &s, nil
+}
+
+// longestCycleS returns the most seconds after which a group's draw repeats.
+func longestCycleS(g *scenario.Group) float64 {
+	if g.LongPause == nil {
+		return g.PeriodS.High
+	}
+	return float64(g.LongPause.Every)*g.PeriodS.High + g.LongPause.Seconds
+}
+
+// quickCycleS is the longest cycle of jobs that splay has pulled out of step by the time a run has settled.
+const quickCycleS = 10
+
+// pulledApart returns a site as it is once splay has scattered its slow jobs.
+//
+// splay does that by holding each job back once, for up to a cycle. A sweep that checkpoints together every 48 s
+// is learnt after 110 s, and then loses 19 s a job over two minutes. A short run would take that for a lasting loss.
+func pulledApart(from *scenario.Scenario) *scenario.Scenario {
+	s := *from
+	s.Groups = slices.Clone(s.Groups)
+	for i := range s.Groups {
+		if longestCycleS(&s.Groups[i]) > quickCycleS {
+			s.Groups[i].Start = 0
+		}
+	}
+	return &s
 }
 
 func limitsSwing(s *scenario.Scenario) bool { return s.Site.SwingW > 0 || len(s.Site.Grid) > 0 }

@@ -107,10 +107,12 @@ type setting struct {
 
 // result is what one run showed after it had settled.
 type result struct {
-	scenario     *scenario.Scenario
-	summary      *record.Summary
-	speeds       []float64 // by job
-	peakW, meanW float64   // the site's draw, divided by its nodes
+	scenario *scenario.Scenario
+	summary  *record.Summary
+	speeds   []float64 // by job
+	// These are the site's draw divided by its nodes: at its highest instant, and in each row.
+	peakW float64
+	drawW []float64
 }
 
 func simulate(ctx context.Context, s *scenario.Scenario, set setting, progress func(time.Duration)) (*result, error) {
@@ -139,7 +141,7 @@ func simulate(ctx context.Context, s *scenario.Scenario, set setting, progress f
 	rows, nodes := run.Settled(), float64(s.Site.Nodes)
 	for _, row := range rows {
 		r.peakW = max(r.peakW, row.PeakW/nodes)
-		r.meanW += row.DrawW / nodes / float64(len(rows))
+		r.drawW = append(r.drawW, row.DrawW/nodes)
 	}
 	return r, nil
 }
