@@ -36,6 +36,7 @@ lane() { steps=$1 running=(); }
 
 # finish waits for the steps, and prints the output of those that passed.
 finish() {
+	local log
 	wait
 	for log in "${running[@]}"; do
 		[ ! -e "$log.passed" ] || cat "$log.passed"
