@@ -72,6 +72,7 @@ type Store struct {
 	damaged  bool // a reader has found it so
 	peers    map[string]*peer
 	caughtUp bool
+	returns  int // how often a peer has come back while the Store was out of touch
 }
 
 // New returns a Store. It opens its file at the first Commit.
@@ -178,7 +179,7 @@ func (s *Store) writePending() error {
 	records := s.pending.sorted()
 	s.mu.Unlock()
 	for len(records) > 0 {
-		batch := firstBatch(records)
+		batch := firstBytes(records, batchBytes)
 		if err := s.write(batch); err != nil {
 			return err
 		}
@@ -251,6 +252,7 @@ func (s *Store) trim(tx transaction) error {
 
 // Run writes to the disk and keeps up with the peers until ctx ends. Then it closes the Store.
 func (s *Store) Run(ctx context.Context, call Call) {
+	call = s.keepingTouch(call)
 	var loops sync.WaitGroup
 	loops.Go(func() { s.keepPushing(ctx, call) })
 	loops.Go(func() { s.keepRepairing(ctx, call) })

@@ -11,10 +11,10 @@ import (
 	"splay/internal/daemon/cpushare"
 )
 
-// run starts a store's own goroutines.
-func (c *cluster) run(name string, call Call) {
+// run starts the first store's own goroutines.
+func (c *cluster) run(call Call) {
 	var running sync.WaitGroup
-	running.Go(func() { c.stores[name].Run(c.t.Context(), call) })
+	running.Go(func() { c.stores["a"].Run(c.t.Context(), call) })
 	c.t.Cleanup(running.Wait)
 }
 
@@ -32,7 +32,7 @@ func TestAHungDiskHoldsUpNoWriterPeerOrOtherReader(t *testing.T) {
 	c := newCluster(t, Stream{"x", 30, 1 << 30})
 	c.stores["a"].file.turn <- struct{}{}
 	defer func() { <-c.stores["a"].file.turn }()
-	c.run("a", func(_ context.Context, address string, request *Request) (*Response, error) {
+	c.run(func(_ context.Context, address string, request *Request) (*Response, error) {
 		return c.stores[address].Answer(request, nil)
 	})
 	c.stores["a"].Put(Record{Key: Key{Stream: "x", At: epoch}})
@@ -61,7 +61,9 @@ func TestAnEmptyDiskIsCaughtUpOnlyOnceItHasEverything(t *testing.T) {
 	c := newCluster(t, Stream{"x", 30, 1 << 30})
 	c.write("b", 50*time.Hour, time.Hour, 30_000)
 	c.write("c", 50*time.Hour, time.Hour, 30_000)
-	c.run("a", c.call)
+	c.run(func(_ context.Context, address string, request *Request) (*Response, error) {
+		return c.stores[address].Answer(request, nil)
+	})
 	c.await("it has caught up", c.stores["a"].CaughtUp)
 	if has := c.count("a", 0, End); has != 100 {
 		t.Errorf("it has %d of 100 records", has)
@@ -71,7 +73,7 @@ func TestAnEmptyDiskIsCaughtUpOnlyOnceItHasEverything(t *testing.T) {
 func TestAStoreWhosePeersKeepNoHistoryServesItsOwn(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, Stream{"x", 30, 1 << 30})
-	c.run("a", func(context.Context, string, *Request) (*Response, error) { return nil, errors.New("404 Not Found") })
+	c.run(func(context.Context, string, *Request) (*Response, error) { return nil, errors.New("404 Not Found") })
 	c.await("it has caught up", c.stores["a"].CaughtUp)
 }
 

@@ -41,7 +41,7 @@ const (
 // calls. That matters: a goroutine that waits in a page fault cannot be preempted, so the next garbage collection would
 // stop the leases and Raft until the disk answered. Checkpoints are small, so that Raft's next sync waits for little.
 var settings = `PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
-	PRAGMA wal_autocheckpoint = 256; PRAGMA journal_size_limit = 4000000; PRAGMA cell_size_check = ON; PRAGMA temp_store = MEMORY`
+	PRAGMA wal_autocheckpoint = 64; PRAGMA journal_size_limit = 4000000; PRAGMA cell_size_check = ON; PRAGMA temp_store = MEMORY`
 
 // file is an SQLite database with one connection. A nil file has no records.
 type file struct {

@@ -154,10 +154,11 @@ func (s *Store) copyRows(ctx context.Context, old *file) error {
 			continue
 		}
 		skip = 1
+		began := time.Now()
 		if err := s.write(batch); err != nil {
 			return err
 		}
-		if !pace(ctx, size) {
+		if !pace(ctx, size, time.Since(began)) {
 			return ctx.Err()
 		}
 	}

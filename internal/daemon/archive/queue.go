@@ -55,12 +55,12 @@ func (q *queue) within(r Range) (records []Record) {
 	return records
 }
 
-// firstBatch returns the records up to the one that reaches batchBytes.
-func firstBatch(records []Record) []Record {
+// firstBytes returns the records up to the one that reaches some size.
+func firstBytes(records []Record, enough int64) []Record {
 	var size int64
 	for i, r := range records {
 		size += r.size()
-		if size >= batchBytes {
+		if size >= enough {
 			return records[:i+1]
 		}
 	}

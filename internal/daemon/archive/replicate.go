@@ -23,10 +23,16 @@ const (
 	repairEvery = 10 * time.Second
 	// fetchPause follows each full batch that is fetched. So catching up takes under 20 MB/s of a disk that Raft may share.
 	fetchPause = 50 * time.Millisecond
+	// pieceBytes is how much of that is synced at once, and so about the most that a sync of Raft's can be queued behind.
+	pieceBytes = 128 << 10
+	// restPerWrite is for how many times as long as a piece took the disk is then left alone.
+	restPerWrite = 3
 	// cellsAtOnce bounds the cells that one request opens.
 	cellsAtOnce = 64
-	// roundsToCatchUp is how often all the peers are tried before a Store that none answers serves what it has.
+	// roundsToCatchUp is how often all the peers are tried again before a Store that none answers serves what it has.
 	roundsToCatchUp = 3
+	// roundsToAwait is the same for a peer that answers but cannot be compared. It is about a minute, or four times what the largest file takes to read.
+	roundsToAwait = 60
 )
 
 // Request is what one Store asks of another.
@@ -48,6 +54,8 @@ type Response struct {
 	Fetched int      `cbor:"4,keyasint,omitempty"`
 	// Failing says that the Store has a [Store.Problem].
 	Failing bool `cbor:"5,keyasint,omitempty"`
+	// Closed says that its file is not open, so that it has only taken the Push.
+	Closed bool `cbor:"6,keyasint,omitempty"`
 }
 
 // Call has the Store at an address [Store.Answer] a request. It gives up by itself on one that does not.
@@ -56,6 +64,10 @@ type Call func(ctx context.Context, address string, request *Request) (*Response
 type peer struct {
 	outbox  queue
 	pushing bool
+	// answered is when it last did, and failing is what it then said.
+	answered time.Time
+	failing  bool
+	compared bool // since it was last away
 }
 
 // Tell gives the time, and the addresses of the other stores. A Store neither catches up nor pushes until it has been told.
@@ -84,7 +96,7 @@ func (s *Store) CaughtUp() bool {
 // Answer serves a peer. The task is as for Scan.
 func (s *Store) Answer(request *Request, task *cpushare.Task) (*Response, error) {
 	s.mu.Lock()
-	response := &Response{Failing: s.problem != nil}
+	response := &Response{Failing: s.problem != nil, Closed: s.file == nil}
 	s.pending.add(request.Push)
 	f := s.file
 	for _, cell := range request.Open {
@@ -93,8 +105,8 @@ func (s *Store) Answer(request *Request, task *cpushare.Task) (*Response, error)
 		}
 	}
 	s.mu.Unlock()
-	if f == nil && len(request.Push) == 0 {
-		return nil, errNotOpen
+	if f == nil {
+		return response, nil
 	}
 
 	for _, cell := range request.Open {
@@ -125,7 +137,7 @@ func (s *Store) keepPushing(ctx context.Context, call Call) {
 	for wait.For(ctx, pushEvery) {
 		s.mu.Lock()
 		for address, p := range s.peers {
-			if p.pushing || p.outbox.bytes == 0 {
+			if p.pushing || p.outbox.bytes == 0 && time.Since(p.answered) < greetEvery {
 				continue
 			}
 			p.pushing = true
@@ -157,7 +169,7 @@ func (s *Store) keepPushing(ctx context.Context, call Call) {
 // push sends a peer the first batch of its outbox.
 func (s *Store) push(ctx context.Context, call Call, address string, p *peer) error {
 	s.mu.Lock()
-	batch := firstBatch(p.outbox.sorted())
+	batch := firstBytes(p.outbox.sorted(), batchBytes)
 	s.mu.Unlock()
 	if _, err := call(ctx, address, &Request{Push: batch}); err != nil {
 		return err
@@ -172,6 +184,10 @@ func (s *Store) keepRepairing(ctx context.Context, call Call) {
 	for turn, last := 0, time.Now(); wait.For(ctx, pushEvery); {
 		s.mu.Lock()
 		addresses, caughtUp := slices.Sorted(maps.Keys(s.peers)), s.caughtUp
+		returned := slices.IndexFunc(addresses, func(address string) bool {
+			p := s.peers[address]
+			return p.inTouch() && !p.compared && !p.failing
+		})
 		told, open, failing := s.peers != nil, s.file != nil, s.problem != nil
 		s.mu.Unlock()
 		switch {
@@ -187,6 +203,10 @@ func (s *Store) keepRepairing(ctx context.Context, call Call) {
 				slog.Debug("cannot compare the history with another controller's", "error", err)
 			}
 			last = time.Now()
+		case returned >= 0:
+			if s.repair(ctx, call, addresses[returned]) != nil {
+				wait.For(ctx, retryAfter)
+			}
 		}
 	}
 }
@@ -194,7 +214,7 @@ func (s *Store) keepRepairing(ctx context.Context, call Call) {
 // standBack is for a Store that cannot write, and so cannot catch up. It serves only if no peer is better off.
 func (s *Store) standBack(ctx context.Context, call Call, addresses []string) {
 	another := slices.ContainsFunc(addresses, func(address string) bool {
-		response, err := call(ctx, address, &Request{})
+		response, err := ask(ctx, call, address, &Request{})
 		return err == nil && !response.Failing
 	})
 	s.mu.Lock()
@@ -202,23 +222,36 @@ func (s *Store) standBack(ctx context.Context, call Call, addresses []string) {
 	s.caughtUp = !another && s.problem != nil
 }
 
-// catchUp repairs from every peer. One of the release before keeps no history, so in the end it does without any.
+// catchUp repairs from every peer that answers, since any one of them may have the only copy. It waits for those that
+// are busy, or are still reading their files. One of the release before keeps no history, so in the end it does without any.
 func (s *Store) catchUp(ctx context.Context, call Call, addresses []string) {
 	s.writing.Lock() // a salvage may be under way
-	f := s.file
-	s.writing.Unlock()
-	answered := len(addresses) == 0
-	for round := 0; round < roundsToCatchUp && !answered; round++ {
-		wait.For(ctx, time.Duration(round)*retryAfter/2)
-		for _, address := range addresses {
-			if s.repair(ctx, call, address) == nil {
-				answered = true
-			}
-		}
-	}
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.caughtUp = s.file == f
+	f, returns := s.file, s.returns
+	s.mu.Unlock()
+	s.writing.Unlock()
+	all := len(addresses)
+	for round, done := 0, false; !done && wait.For(ctx, min(time.Duration(round)*pushEvery*2, retryAfter)); round++ {
+		addresses = slices.DeleteFunc(addresses, func(address string) bool { return s.repair(ctx, call, address) == nil })
+		s.mu.Lock()
+		awaited := slices.ContainsFunc(addresses, func(address string) bool { return s.peers[address].inTouch() && !s.peers[address].failing })
+		if awaited {
+			done = round >= roundsToAwait || s.problem != nil
+		} else {
+			done = len(addresses) < all || all == 0 || round >= roundsToCatchUp
+		}
+		s.caughtUp = done && s.file == f && s.returns == returns && s.problem == nil
+		s.mu.Unlock()
+	}
+}
+
+// ask is call for a request that needs the peer's file.
+func ask(ctx context.Context, call Call, address string, request *Request) (*Response, error) {
+	response, err := call(ctx, address, request)
+	if err == nil && response.Closed {
+		return nil, errNotOpen
+	}
+	return response, err
 }
 
 // repair fetches whatever a peer has on its disk that is newer than what is here.
@@ -230,7 +263,7 @@ func (s *Store) repair(ctx context.Context, call Call, address string) error {
 	}
 	for len(cells) > 0 {
 		rest := max(len(cells)-cellsAtOnce, 0)
-		response, err := call(ctx, address, &Request{Open: cells[rest:]})
+		response, err := ask(ctx, call, address, &Request{Open: cells[rest:]})
 		if err != nil {
 			return err
 		}
@@ -249,6 +282,11 @@ func (s *Store) repair(ctx context.Context, call Call, address string) error {
 		if err := s.fetch(ctx, call, address, wanted); err != nil {
 			return err
 		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if p := s.peers[address]; p != nil {
+		p.compared = true
 	}
 	return nil
 }
@@ -276,26 +314,35 @@ func (s *Store) lacking(entries []Entry) (keys []Key, err error) {
 
 func (s *Store) fetch(ctx context.Context, call Call, address string, keys []Key) error {
 	for len(keys) > 0 {
-		response, err := call(ctx, address, &Request{Fetch: keys})
+		s.mu.Lock()
+		s.caughtUp = false // it is known to lack these
+		s.mu.Unlock()
+		response, err := ask(ctx, call, address, &Request{Fetch: keys})
 		if err != nil {
 			return err
 		}
 		keys = keys[min(max(response.Fetched, 1), len(keys)):]
-		s.mu.Lock()
-		s.pending.add(response.Records)
-		size := min(s.pending.bytes, batchBytes)
-		s.mu.Unlock()
-		if err := s.commit(ctx); err != nil {
-			return err
-		}
-		if !pace(ctx, size) {
-			return ctx.Err()
+		for records := response.Records; len(records) > 0; {
+			piece := firstBytes(records, pieceBytes)
+			records = records[len(piece):]
+			s.mu.Lock()
+			s.pending.add(piece)
+			size := min(s.pending.bytes, batchBytes)
+			s.mu.Unlock()
+			began := time.Now()
+			if err := s.commit(ctx); err != nil {
+				return err
+			}
+			if !pace(ctx, size, time.Since(began)) {
+				return ctx.Err()
+			}
 		}
 	}
 	return nil
 }
 
-// pace waits after some bytes of old records have been written. It reports false if ctx ended first.
-func pace(ctx context.Context, bytes int64) bool {
-	return wait.For(ctx, fetchPause*time.Duration(bytes)/batchBytes)
+// pace waits after some bytes of old records took some time to write. The slower the
+// disk, the longer it is left to Raft. It reports false if ctx ended first.
+func pace(ctx context.Context, bytes int64, took time.Duration) bool {
+	return wait.For(ctx, max(fetchPause*time.Duration(bytes)/batchBytes, min(restPerWrite*took, retryAfter)))
 }
