@@ -37,6 +37,23 @@ Sensors' noise is not allowed for either. On 8 nodes held 50 W under their cap, 
 - The page of a month took 1.3 to 2.0 s, where its figures took 0.6 s. The template spent 0.4 s on 22,000 rows, and each plot of a named limit took 0.08 s. Rows are now written directly, and three limits are plotted and not six. Together those made it 0.9 to 1.4 s.
 - Six days in 20,000 points took up to 2.0 s, since steps of 30 s are made from samples. A range of over a day now has steps of a minute or more, unless a step is asked for.
 
-## What is left
+## What an independent tester found
 
-Racks report once a second, so a named limit can miss a shorter excursion; they would have to send their extremes. A sealed feeder's telemetry is already corrected to its corridor, within the sensors' error, and the uncorrected sum does not reach the leader.
+An independent tester (a model) ran real processes on mock cards, whose true draw is known. The tallies were right. Nearly every fault was in what they were given: a figure that is good enough to steer by had been taken for a measurement.
+
+| trigger | the truth | the report said | now |
+|---|---|---|---|
+| A node's sensors fail. | 13.6 kW, under a cap of 12 kW | kept, at the last 11.7 kW | The agent says what it assumed, and those cards count as silent. |
+| A rack falls silent. | 9.7 kW, curtailed to 7.9 kW | kept, by a word 2 s old | A sample stands for 0.25 s. |
+| A rack spikes three times for 0.3 s. | three excursions | two, of 1 s each | Racks are sampled ten times a second. |
+| A limit with a rating is lowered. | 7.7 kW, under 6 kW | kept, under 9 kW | A lowered limit has no rating. |
+| A metered limit is curtailed. | 17 kW on the meter, for 16 kW | kept, at 15.7 kW | The meter can fail a curtailment. |
+| That meter falls silent. | 13.9 kW, under 15 kW | exceeded, at 17.9 kW | The kept other load is a bound, and in no figure. |
+| Nodes have meters. | 6.2 kW, under 7 kW | the rack's rating exceeded for 39 s | Racks take off the unused base, as the site does. |
+| Their base load then rises. | 7.7 kW, under 7 kW | kept, at 6.5 kW | Only the whole base proves a limit kept. |
+| A reading 2 s old follows a cut. | 33 kW, under 40 kW | exceeded, under 25 kW | The leader remembers its limits. |
+| A sealed site is held at its cap. | the sensors' sum has noise | exactly the cap | The correction is sent, and taken off. |
+
+The plan had been for racks to send their extremes. But racks peak at different moments, so the sum of their highs would show a UPS as over when it never was. They send their ten samples, and the leader adds them up instant by instant, 1.2 s late. That is why a killed leader loses more of them than of the site's.
+
+A sealed site that is held at its cap now shows its sensors' noise as excursions, as any other does. That is the price of having no allowances.

@@ -811,11 +811,15 @@ type GridReport struct {
 	Excursions []*Stretch `protobuf:"bytes,4,rep,name=excursions,proto3" json:"excursions,omitempty"`
 	// The times with no sample of the site's draw.
 	Gaps []*Stretch `protobuf:"bytes,5,rep,name=gaps,proto3" json:"gaps,omitempty"`
-	// The times at which some nodes were silent.
+	// The times at which some nodes were silent, or had accelerators that could not be read.
 	PartlyHeard []*Stretch `protobuf:"bytes,6,rep,name=partly_heard,json=partlyHeard,proto3" json:"partly_heard,omitempty"`
 	// The times that two leaders both recorded, as after the site's clock was set back. Both records count.
-	Overlaps      []*Stretch            `protobuf:"bytes,7,rep,name=overlaps,proto3" json:"overlaps,omitempty"`
-	Curtailments  []*CurtailmentOutcome `protobuf:"bytes,8,rep,name=curtailments,proto3" json:"curtailments,omitempty"`
+	Overlaps     []*Stretch            `protobuf:"bytes,7,rep,name=overlaps,proto3" json:"overlaps,omitempty"`
+	Curtailments []*CurtailmentOutcome `protobuf:"bytes,8,rep,name=curtailments,proto3" json:"curtailments,omitempty"`
+	// The times that no reading covers, of each meter that has some in the period.
+	MeterGaps []*Stretch `protobuf:"bytes,420,rep,name=meter_gaps,json=meterGaps,proto3" json:"meter_gaps,omitempty"`
+	// Why the controller that made the report may lack some of the records, if it may.
+	StaleReason   string `protobuf:"bytes,421,opt,name=stale_reason,json=staleReason,proto3" json:"stale_reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -904,6 +908,20 @@ func (x *GridReport) GetCurtailments() []*CurtailmentOutcome {
 		return x.Curtailments
 	}
 	return nil
+}
+
+func (x *GridReport) GetMeterGaps() []*Stretch {
+	if x != nil {
+		return x.MeterGaps
+	}
+	return nil
+}
+
+func (x *GridReport) GetStaleReason() string {
+	if x != nil {
+		return x.StaleReason
+	}
+	return ""
 }
 
 // Finding is how one limit was kept.
@@ -1092,7 +1110,7 @@ type CurtailmentOutcome struct {
 	IdempotencyKey string                 `protobuf:"bytes,7,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// For how much of the report's period it held.
 	DueS float64 `protobuf:"fixed64,8,opt,name=due_s,json=dueS,proto3" json:"due_s,omitempty"`
-	// The draw in that time.
+	// The draw in that time, or what the meter on its limit read if that was over the target.
 	Finding       *Finding `protobuf:"bytes,9,opt,name=finding,proto3" json:"finding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1248,7 +1266,7 @@ const file_splay_v1_history_proto_rawDesc = "" +
 	"\x15GetGridReportResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12,\n" +
 	"\x06report\x18\x02 \x01(\v2\x14.splay.v1.GridReportR\x06report\x12\x1a\n" +
-	"\bdocument\x18\x03 \x01(\tR\bdocument\"\x98\x03\n" +
+	"\bdocument\x18\x03 \x01(\tR\bdocument\"\xef\x03\n" +
 	"\n" +
 	"GridReport\x12.\n" +
 	"\x04from\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
@@ -1260,7 +1278,10 @@ const file_splay_v1_history_proto_rawDesc = "" +
 	"\x04gaps\x18\x05 \x03(\v2\x11.splay.v1.StretchR\x04gaps\x124\n" +
 	"\fpartly_heard\x18\x06 \x03(\v2\x11.splay.v1.StretchR\vpartlyHeard\x12-\n" +
 	"\boverlaps\x18\a \x03(\v2\x11.splay.v1.StretchR\boverlaps\x12@\n" +
-	"\fcurtailments\x18\b \x03(\v2\x1c.splay.v1.CurtailmentOutcomeR\fcurtailments\"\x8a\x04\n" +
+	"\fcurtailments\x18\b \x03(\v2\x1c.splay.v1.CurtailmentOutcomeR\fcurtailments\x121\n" +
+	"\n" +
+	"meter_gaps\x18\xa4\x03 \x03(\v2\x11.splay.v1.StretchR\tmeterGaps\x12\"\n" +
+	"\fstale_reason\x18\xa5\x03 \x01(\tR\vstaleReason\"\x8a\x04\n" +
 	"\aFinding\x12\x16\n" +
 	"\x06series\x18\x01 \x01(\tR\x06series\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x124\n" +
@@ -1371,18 +1392,19 @@ var file_splay_v1_history_proto_depIdxs = []int32{
 	7,  // 29: splay.v1.GridReport.partly_heard:type_name -> splay.v1.Stretch
 	7,  // 30: splay.v1.GridReport.overlaps:type_name -> splay.v1.Stretch
 	12, // 31: splay.v1.GridReport.curtailments:type_name -> splay.v1.CurtailmentOutcome
-	1,  // 32: splay.v1.Finding.compliance:type_name -> splay.v1.Compliance
-	14, // 33: splay.v1.Finding.worst_at:type_name -> google.protobuf.Timestamp
-	14, // 34: splay.v1.Finding.from:type_name -> google.protobuf.Timestamp
-	14, // 35: splay.v1.Finding.to:type_name -> google.protobuf.Timestamp
-	14, // 36: splay.v1.CurtailmentOutcome.by:type_name -> google.protobuf.Timestamp
-	14, // 37: splay.v1.CurtailmentOutcome.until:type_name -> google.protobuf.Timestamp
-	11, // 38: splay.v1.CurtailmentOutcome.finding:type_name -> splay.v1.Finding
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	7,  // 32: splay.v1.GridReport.meter_gaps:type_name -> splay.v1.Stretch
+	1,  // 33: splay.v1.Finding.compliance:type_name -> splay.v1.Compliance
+	14, // 34: splay.v1.Finding.worst_at:type_name -> google.protobuf.Timestamp
+	14, // 35: splay.v1.Finding.from:type_name -> google.protobuf.Timestamp
+	14, // 36: splay.v1.Finding.to:type_name -> google.protobuf.Timestamp
+	14, // 37: splay.v1.CurtailmentOutcome.by:type_name -> google.protobuf.Timestamp
+	14, // 38: splay.v1.CurtailmentOutcome.until:type_name -> google.protobuf.Timestamp
+	11, // 39: splay.v1.CurtailmentOutcome.finding:type_name -> splay.v1.Finding
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_history_proto_init() }

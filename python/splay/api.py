@@ -1208,6 +1208,8 @@ GridReport = TypedDict("GridReport", {
     "partly_heard": "List[Stretch]",
     "overlaps": "List[Stretch]",
     "curtailments": "List[CurtailmentOutcome]",
+    "meter_gaps": "List[Stretch]",
+    "stale_reason": "str",
 }, total=False)
 Cohort = TypedDict("Cohort", {
     "period_s": "float",

@@ -66,7 +66,7 @@ func makeUpDay(store *archive.Store, begins site.Time, day int) error {
 		if i%10 == 0 {
 			r.Meter("utility", sample.At, draw+40e6, history.Cap{InForce: 560e6}, 3*time.Second)
 		}
-		if i%limitsEvery == 100 || i%limitsEvery == 110 {
+		if i%limitsEvery == 100 || i%limitsEvery == 101 {
 			for k := range loads {
 				loads[k].Draw = site.Watts(100_000 + 7000*random.NormFloat64())
 			}

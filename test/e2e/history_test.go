@@ -136,7 +136,7 @@ func TestTheReportAgreesWithThePlantsMeterThroughAnExcursionAndALostLeader(t *te
 	time.Sleep(history.Settling)
 
 	reportOf := func(id site.ControllerID) *pb.GridReport {
-		report := must(s.clientOf(id).GetGridReport(t.Context(), &pb.GetGridReportRequest{From: stamp(from), To: stamp(to)})).GetReport()
+		report := must(s.clientOf(id).GetGridReport(t.Context(), &pb.GetGridReportRequest{Consistency: pb.Consistency_CONSISTENCY_STRICT, From: stamp(from), To: stamp(to)})).GetReport()
 		// The feeders' minute has not ended.
 		report.Findings = slices.DeleteFunc(report.GetFindings(), func(f *pb.Finding) bool { return strings.HasPrefix(f.GetSeries(), "feeder/") })
 		return report

@@ -56,10 +56,10 @@ func writeReport(out io.Writer, report *pb.GridReport) {
 	for _, line := range history.Summary(report) {
 		fmt.Fprintln(out, line)
 	}
-	reportTable(out, report.GetFindings(), []any{"SERIES", "OUTCOME", "WORST", "LIMIT THEN", "WHEN", "OVER FOR", "MEASURED FOR"}, func(f *pb.Finding) []any {
+	reportTable(out, report.GetFindings(), []any{"SERIES", "OUTCOME", "WORST", "LIMIT THEN", "WHEN", "HIGHEST", "OVER FOR", "MEASURED FOR"}, func(f *pb.Finding) []any {
 		return []any{
 			f.GetSeries(), history.Outcome(f.GetCompliance()), when(f.GetWorstAt() != nil, "%s", watts(f.GetWorstW())), when(f.GetLimitW() > 0, "%s", watts(f.GetLimitW())),
-			fineInstant(f.GetWorstAt()), seconds(f.GetOverS()), seconds(f.GetMeasuredS()),
+			fineInstant(f.GetWorstAt()), when(f.GetWorstAt() != nil, "%s", watts(f.GetHighW())), seconds(f.GetOverS()), seconds(f.GetMeasuredS()),
 		}
 	})
 	reportTable(out, report.GetCurtailments(), []any{"CURTAILMENT", "ON", "OUTCOME", "TARGET", "HIGHEST", "FROM", "DUE FOR", "MEASURED FOR"}, func(c *pb.CurtailmentOutcome) []any {
@@ -76,6 +76,7 @@ func writeReport(out io.Writer, report *pb.GridReport) {
 		return []any{fineInstant(s.GetFrom()), fineInstant(s.GetTo()), seconds(s.GetLastedS()), silence(s.GetSilentNodes(), s.GetUnheardW())}
 	}
 	reportTable(out, report.GetGaps(), []any{"GAP FROM", "TO", "LASTED", ""}, times)
+	reportTable(out, report.GetMeterGaps(), []any{"GAP OF", "FROM", "TO", "LASTED", ""}, func(s *pb.Stretch) []any { return append([]any{s.GetSeries()}, times(s)...) })
 	reportTable(out, report.GetPartlyHeard(), []any{"PARTLY HEARD FROM", "TO", "LASTED", ""}, times)
 	reportTable(out, report.GetOverlaps(), []any{"RECORDED TWICE FROM", "TO", "LASTED", ""}, times)
 }

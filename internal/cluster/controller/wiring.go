@@ -56,20 +56,22 @@ type wiringWatch struct {
 	racks    []dated[wire.RackLoad]
 	bindings map[wiring.PoolID]dated[level.Binding]
 	summary  dated[Binding]
+	reports  []dated[RackReport] // that have yet to be taken, in order
 }
 
 // watchedWiring returns the telemetry, which begins afresh with each tree.
 func (l *leader) watchedWiring() *wiringWatch {
 	if tree := l.state.Tree(); l.wiring.tree != tree {
-		l.wiring = wiringWatch{tree: tree, racks: make([]dated[wire.RackLoad], len(tree.Elements)), bindings: map[wiring.PoolID]dated[level.Binding]{}}
+		l.wiring = wiringWatch{tree: tree, racks: make([]dated[wire.RackLoad], len(tree.Elements)), bindings: map[wiring.PoolID]dated[level.Binding]{}, reports: l.wiring.reports}
 	}
 	return &l.wiring
 }
 
 func (l *leader) observeWiring(t *wire.Telemetry) {
 	w := l.watchedWiring()
+	w.keepReport(l.now, t)
 	for _, load := range t.Racks {
-		if node := l.state.Node(load.Node); node != nil && l.state.RackOf(node.Name) != nil {
+		if node := l.state.Node(load.Node); load.Nodes > 0 && node != nil && l.state.RackOf(node.Name) != nil {
 			_, rack := l.state.Outlet(node)
 			w.racks[rack] = dated[wire.RackLoad]{load, l.now}
 		}

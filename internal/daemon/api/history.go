@@ -18,7 +18,10 @@ import (
 // lastDate bounds the dates of a range. It leaves room in a [site.Time] to round one up.
 var lastDate = time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC)
 
-var errCatchingUp = errors.New("it is still catching up")
+var (
+	errCatchingUp = errors.New("it is still catching up")
+	errOutOfTouch = errors.New("this copy of the history is not in touch with a majority of the others")
+)
 
 // mountHistory adds what a Server with an archive serves beside the calls.
 func (s *Server) mountHistory() {
@@ -69,6 +72,12 @@ func (s *service) readHistory(ctx context.Context, q rangeRequest, length time.D
 	}
 	if err := s.vouchForHistory(nil); err != nil {
 		return nil, err
+	}
+	if !v.freshness.GetStale() && !s.Archive.InTouch() {
+		if q.GetConsistency() == pb.Consistency_CONSISTENCY_STRICT {
+			return nil, s.vouchForHistory(errOutOfTouch)
+		}
+		r.freshness.Stale, r.freshness.CutOff, r.freshness.Reason = true, true, errOutOfTouch.Error()
 	}
 	r.Reader = history.NewReader(ctx, s.Archive, v.At, taskOf(ctx))
 	return r, nil
@@ -141,6 +150,7 @@ func (s *service) GetGridReport(ctx context.Context, q *pb.GetGridReportRequest)
 	if err := s.vouchForHistory(err); err != nil {
 		return nil, err
 	}
+	report.StaleReason = r.freshness.GetReason()
 	response := &pb.GetGridReportResponse{Freshness: r.freshness}
 	switch q.GetFormat() {
 	case pb.ReportFormat_REPORT_FORMAT_CSV:

@@ -42,9 +42,9 @@ func TestAFollowerReportsOnLimitsMetersAndCurtailments(t *testing.T) {
 	if meter := finding("meter/feed"); meter.GetCompliance() != pb.Compliance_COMPLIANCE_EXCEEDED || meter.GetWorstW() != 71_000 {
 		t.Errorf("it found %v", meter)
 	}
-	// Each rack speaks once a second, at a moment of its own.
+	// The limit has a meter, so its other load is in no figure of its own.
 	feed, first, second := finding("limit/feed"), finding("feeder/0"), finding("feeder/1")
-	if feed.GetLowW() < 5000+32*300*0.98 || feed.GetHighW() > 5000+16*2300*1.02 || feed.GetLimitW() == 0 || first.GetHighW() == 0 || second.GetHighW() == 0 {
+	if feed.GetLowW() < 32*300*0.98 || feed.GetHighW() > 16*2300*1.02 || feed.GetLimitW() == 0 || first.GetHighW() == 0 || second.GetHighW() == 0 {
 		t.Errorf("it found %v, above %v and %v", feed, first, second)
 	}
 	page := must(operator.GetGridReport(ctx, &pb.GetGridReportRequest{Format: pb.ReportFormat_REPORT_FORMAT_HTML})).GetDocument()

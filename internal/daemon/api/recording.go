@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -13,10 +12,8 @@ import (
 	"splay/internal/cluster/controller"
 	"splay/internal/cluster/state"
 	"splay/internal/daemon/history"
-	"splay/internal/power/corridor"
 	"splay/internal/power/curtail"
 	"splay/internal/power/telemetry"
-	"splay/internal/power/wiring"
 )
 
 // This file feeds the history. The controller's goroutine only copies the latest telemetry, and all else is done beside it.
@@ -52,8 +49,7 @@ func every(ctx context.Context, period time.Duration, do func(context.Context)) 
 type recording struct {
 	*service
 	census atomic.Pointer[census]
-	// tree is the one that this leader had a second ago. Each rack has spoken since.
-	tree *wiring.Tree
+	racks  rackSamples
 }
 
 // census counts the nodes that should be heard. It is taken once a second, and whenever there are more or fewer.
@@ -76,9 +72,14 @@ func (e *expected) add(node *state.Node) {
 	e.peak = max(e.peak, node.Hardware.NodePeak())
 }
 
-func (e expected) silent(heard int) int { return max(e.nodes-heard, 0) }
-
-func (e expected) unheard(heard int) site.Watts { return site.Watts(e.silent(heard)) * e.peak }
+// load parts what was heard of the nodes into what their sensors gave, and what is not known.
+func (e expected) load(heard telemetry.Heard) history.Load {
+	silent := max(e.nodes-heard.Nodes, 0)
+	return history.Load{
+		Draw: heard.Draw - heard.Unread.Assumed, Unused: heard.Unused, Nodes: heard.Nodes,
+		Silent: silent + heard.Unread.Nodes, Unheard: site.Watts(silent)*e.peak + heard.Unread.Peak,
+	}
+}
 
 func takeCensus(replicated *state.State) *census {
 	c := &census{replicated.Total().Nodes, make([]expected, state.MaxFeeders), make([]expected, len(replicated.Tree().Elements))}
@@ -118,8 +119,10 @@ func (r *recording) sample(ctx context.Context) {
 	if !v.Ready { // it does not lead, or its caps may be old ones
 		r.recorder.Follow()
 		r.census.Store(nil)
+		r.bounds.forget()
 		return
 	}
+	r.bounds.note(v.At, v.State)
 	r.recorder.Lead(v.At, v.State.Curtailments())
 	if instant.At == 0 {
 		return
@@ -129,15 +132,11 @@ func (r *recording) sample(ctx context.Context) {
 		counted = takeCensus(v.State)
 		r.census.Store(counted)
 	}
-	r.recorder.Sample(sampleOf(v.State, counted, instant))
+	r.recorder.Sample(sampleOf(v.State, r.bounds.at(instant.At), counted, instant))
 }
 
-func sampleOf(replicated *state.State, counted *census, instant telemetry.Instant) *history.Sample {
-	book := replicated.Book()
-	sample := &history.Sample{
-		At: instant.At, Limits: replicated.Limits(), Alerts: alertLevels(replicated),
-		Cap: history.Cap{InForce: book.InForce % state.NoCap, Ordered: book.Ordered() % state.NoCap, Surge: book.SurgeInForce()},
-	}
+func sampleOf(replicated *state.State, then *limitsThen, counted *census, instant telemetry.Instant) *history.Sample {
+	sample := &history.Sample{At: instant.At, Limits: then.grid, Alerts: then.alerts, Cap: then.site}
 	for id, tally := range replicated.Feeders() {
 		if tally.Nodes == 0 {
 			continue
@@ -146,94 +145,41 @@ func sampleOf(replicated *state.State, counted *census, instant telemetry.Instan
 		if id < len(instant.Feeders) && instant.Feeders[id].Nodes <= tally.Nodes { // or else some are counted twice
 			heard = instant.Feeders[id]
 		}
-		page, nodes := &book.Feeders[id], counted.feeders[id]
-		sample.NodePeak = max(sample.NodePeak, nodes.peak)
-		sample.Feeders = append(sample.Feeders, history.Load{
-			Scope: curtail.OnFeeder(site.FeederID(id)), Cap: history.Cap{InForce: page.InForce, Ordered: page.Ordered(), Surge: page.SurgeInForce()},
-			Draw: heard.Draw, Unused: heard.Unused, Nodes: heard.Nodes, Silent: nodes.silent(heard.Nodes), Unheard: nodes.unheard(heard.Nodes),
-		})
+		load := counted.feeders[id].load(heard)
+		load.Scope, load.Cap = curtail.OnFeeder(site.FeederID(id)), capAt(then.feeders, id)
+		sample.NodePeak = max(sample.NodePeak, counted.feeders[id].peak)
+		sample.Feeders = append(sample.Feeders, load)
 	}
 	return sample
 }
 
-// alertLevels returns the levels of `splay swing alert` as limits.
-func alertLevels(replicated *state.State) (levels []corridor.Limit) {
-	swing := replicated.Swing()
-	for _, level := range []corridor.Limit{
-		{Window: time.Second, Watts: swing.Second},
-		{Window: telemetry.SwingWindow, FromHz: swing.Band.LowHz, ToHz: swing.Band.HighHz, Watts: swing.Band.Limit},
-	} {
-		if level.Watts > 0 && level.Check() == nil {
-			levels = append(levels, level)
-		}
-	}
-	return levels
-}
-
 func (r *recording) limits(ctx context.Context) {
 	var (
-		v    controller.View
-		news controller.WiringNews
+		v       controller.View
+		reports []controller.RackReport
+		heard   site.Time
 	)
 	err := r.Backend.Do(ctx, func(now mono.Time, c *controller.Controller) {
 		if c.Leading() {
-			v, news = c.Stale(now), c.WiringNews()
+			v, reports, heard = c.Stale(now), c.TakeRackReports(), c.Instant(now).At
 		}
 	})
-	settled := news.Tree == r.tree
-	r.tree = news.Tree
 	if err != nil || !v.Ready {
+		r.racks = rackSamples{}
 		return
 	}
 	counted := takeCensus(v.State)
 	r.census.Store(counted)
-	if settled && len(v.State.Division().Shares) > 0 {
-		r.recorder.Limits(v.At, loadsOf(v.State, counted, news))
-	}
-}
-
-// loadsOf returns what each named limit carries. That is as `splay wiring` shows it, except that silent nodes are kept apart.
-func loadsOf(replicated *state.State, counted *census, news controller.WiringNews) (loads []history.Load) {
-	t := &loadedTree{Tree: news.Tree, division: replicated.Division(), news: news}
-	drawn, _ := t.carried(t.Down, func(i int) site.Watts { return t.Elements[i].Other + t.drawn(i) })
-	unheard, _ := t.Carried(t.Down, func(i int) site.Watts { return counted.racks[i].unheard(news.Racks[i].Nodes) })
-	silent := make([]int, len(t.Elements))
-	for i, rack := range counted.racks {
-		for _, above := range t.Above(i) {
-			silent[above] += rack.silent(news.Racks[i].Nodes)
-		}
-	}
-	caps := limitCaps(replicated)
-	for i := range t.Elements {
-		if e := &t.Elements[i]; e.Hard > 0 {
-			loads = append(loads, history.Load{Scope: curtail.Scope{Limit: e.Name}, Cap: caps(i), Draw: drawn[i], Unheard: unheard[i], Silent: silent[i]})
-		}
-	}
-	return loads
-}
-
-// limitCaps returns what gives the cap of each element of the tree.
-func limitCaps(replicated *state.State) func(int) history.Cap {
-	underFloors := map[string]site.Watts{}
-	for _, order := range replicated.CapsUnderFloors() {
-		underFloors[order.Scope.Limit] = order.Course.Watts
-	}
-	tree, division := replicated.Tree(), replicated.Division()
-	return func(i int) history.Cap {
-		if i >= len(division.Shares) {
-			return history.Cap{}
-		}
-		e := &tree.Elements[i]
-		return history.Cap{InForce: division.InForce[i], Ordered: cmp.Or(underFloors[e.Name], division.Shares[i].Cap), Surge: e.Surge}
-	}
+	r.racks.take(v.At, v.State, reports)
+	r.racks.addUp(heard.Add(-racksWithin), &r.bounds, counted, r.recorder.Limits)
 }
 
 // recordMeters keeps readings that have been checked against a view.
 func (s *service) recordMeters(v view, readings []*pb.MeterReading) {
-	caps := limitCaps(v.State)
+	s.bounds.note(v.At, v.State)
 	for _, reading := range readings {
 		i, _ := v.State.Tree().Find(reading.GetLimit())
 		at, patience := v.At.Add(-pb.Duration(reading.GetAgeS())), v.State.Tree().Elements[i].Meter*3/2
-		s.recorder.Meter(reading.GetLimit(), at, site.Watts(reading.GetWatts()), caps(i), patience)
+		s.recorder.Meter(reading.GetLimit(), at, site.Watts(reading.GetWatts()), s.bounds.at(at).limit(reading.GetLimit()), patience)
 	}
 }

@@ -76,6 +76,7 @@ type service struct {
 	calls    callMetrics
 	keys     atomic.Pointer[keys]
 	recorder *history.Recorder
+	bounds   timeline // what the recorder judges by
 }
 
 // New returns a Server. It starts no goroutine.

@@ -254,7 +254,7 @@ declare namespace pb {
   interface ImposedLimits { nodes: number; lowest_w: number; lowest_node: string; }
   interface HistoryPoint { at?: string; low_w: number; mean_w: number; high_w: number; limit_w: number; silent_nodes: number; unheard_w: number; measured_s: number; }
   interface Stretch { series: string; from?: string; to?: string; lasted_s: number; worst_w: number; limit_w: number; silent_nodes: number; unheard_w: number; }
-  interface GridReport { from?: string; to?: string; findings: Array<Finding>; excursions: Array<Stretch>; gaps: Array<Stretch>; partly_heard: Array<Stretch>; overlaps: Array<Stretch>; curtailments: Array<CurtailmentOutcome>; }
+  interface GridReport { from?: string; to?: string; findings: Array<Finding>; excursions: Array<Stretch>; gaps: Array<Stretch>; partly_heard: Array<Stretch>; overlaps: Array<Stretch>; curtailments: Array<CurtailmentOutcome>; meter_gaps: Array<Stretch>; stale_reason: string; }
   interface Cohort { period_s: number; cycles: number; jobs: number; swing_w: number; ripple_w: number; order: Array<number>; chance: number; locked: boolean; scattering: boolean; wheel: Array<number>; }
   interface Spectrum { step_hz: number; amplitude_w: Array<number>; chance_w: Array<number>; lines: Array<Line>; }
   interface Loop { name: string; lag_s: number; period_s: number; attractive_s: Array<number>; compensated: boolean; backed_off: boolean; lag_source: string; corrected: number; }

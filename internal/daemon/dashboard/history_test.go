@@ -42,9 +42,7 @@ func startWithPast(t *testing.T) *client.Client {
 		}
 		recorder.Lead(at, nil)
 		recorder.Sample(&history.Sample{At: at, Cap: history.Cap{InForce: 64_000}, Feeders: []history.Load{load}})
-		if since%time.Second == 0 {
-			recorder.Limits(at, []history.Load{{Scope: curtail.Scope{Limit: markup}, Draw: 5000}})
-		}
+		recorder.Limits(at, []history.Load{{Scope: curtail.Scope{Limit: markup}, Draw: 5000}})
 	}
 	recorder.Follow()
 	s.KeepHistory()

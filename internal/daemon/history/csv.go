@@ -92,7 +92,7 @@ func (r *Reader) CSV(report *pb.GridReport) (string, error) {
 		}
 		_ = table.Write(record) // likewise
 	}
-	write(cells{"record": "period", "from": Stamp(report.GetFrom()), "to": Stamp(report.GetTo()), "lasted_s": decimal(lengthOf(report).Seconds())})
+	write(cells{"record": "period", "from": Stamp(report.GetFrom()), "to": Stamp(report.GetTo()), "lasted_s": decimal(lengthOf(report).Seconds()), "note": staleness(report)})
 	for _, finding := range report.GetFindings() {
 		write(findingCells(finding))
 	}
@@ -105,7 +105,7 @@ func (r *Reader) CSV(report *pb.GridReport) (string, error) {
 	for _, list := range []struct {
 		record    string
 		stretches []*pb.Stretch
-	}{{"excursion", report.GetExcursions()}, {"gap", report.GetGaps()}, {"partly_heard", report.GetPartlyHeard()}, {"overlap", report.GetOverlaps()}} {
+	}{{"excursion", report.GetExcursions()}, {"gap", report.GetGaps()}, {"meter_gap", report.GetMeterGaps()}, {"partly_heard", report.GetPartlyHeard()}, {"overlap", report.GetOverlaps()}} {
 		for _, s := range list.stretches {
 			write(stretchCells(list.record, s))
 		}

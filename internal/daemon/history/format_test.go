@@ -43,7 +43,7 @@ func eventful(r *rig) {
 		}
 		r.step(tenth, draw)
 		if i%10 == 0 {
-			r.Limits(r.now.time(), loads)
+			r.limits(loads)
 			r.Meter("utility", r.now.time(), draw+50_000, Cap{InForce: 1_200_000}, 3*time.Second)
 		}
 	}

@@ -94,7 +94,8 @@ func (r *Recorder) writeGrid() {
 // The two are the same while every node is heard.
 //
 // A node that falls silent has not stopped drawing. So for the least, each sample is brought to the nodes that the latest covers: those that
-// only one of the two has may have drawn anything up to their peak. For the most, every silent node draws nothing or its peak, whichever is worse.
+// only one of the two has may have drawn anything up to their peak, and so may accelerators that only one could read.
+// For the most, every silent node draws nothing or its peak, whichever is worse.
 func (w *window) swing(limit corridor.Limit, nodePeak site.Watts) (least, most site.Watts) {
 	latest := &w.samples[len(w.samples)-1]
 	var surelyReached, mayReach site.Watts
@@ -102,8 +103,8 @@ func (w *window) swing(limit corridor.Limit, nodePeak site.Watts) (least, most s
 	samples := w.after(latest.at - millisOf(limit.Window-corridor.Interval/2))
 	for i := range samples {
 		s := &samples[i]
-		draw, others := s.value+s.unused, site.Watts(s.nodes-latest.nodes)*nodePeak
-		surelyReached, surelyFell = max(surelyReached, draw-max(others, 0)), min(surelyFell, draw+max(-others, 0))
+		draw, others, unread := s.value+s.unused, site.Watts(s.nodes-latest.nodes)*nodePeak, latest.unheard-s.unheard
+		surelyReached, surelyFell = max(surelyReached, draw-max(others, unread, 0)), min(surelyFell, draw+max(-others, -unread, 0))
 		mayReach, mayFall = max(mayReach, draw+s.unheard), min(mayFall, draw)
 	}
 	return surelyReached - surelyFell, mayReach - mayFall
@@ -116,6 +117,7 @@ func (w *window) amplitude(limit corridor.Limit, nodePeak site.Watts) (least, mo
 	within := w.after(latest.at - millisOf(limit.Window) - samplePatience)
 	samples := make([]corridor.Sample, 0, len(within))
 	fewest, mostNodes, unheard := latest.nodes, latest.nodes, site.Watts(0)
+	leastUnheard := latest.unheard
 	for i := range within {
 		s := &within[i]
 		if s.span == 0 {
@@ -123,12 +125,14 @@ func (w *window) amplitude(limit corridor.Limit, nodePeak site.Watts) (least, mo
 		}
 		samples = append(samples, corridor.Sample{At: s.at.time(), Draw: s.value + s.unused})
 		fewest, mostNodes, unheard = min(fewest, s.nodes), max(mostNodes, s.nodes), max(unheard, s.unheard)
+		leastUnheard = min(leastUnheard, s.unheard)
 	}
 	draws := corridor.Resample(samples)
 	if len(draws) < limit.Samples() {
 		return 0, 0, false
 	}
 	heard := limit.Measures(draws[len(draws)-limit.Samples():])[0]
-	least = site.Watts(max(heard-limit.Gain()*float64(site.Watts(mostNodes-fewest)*nodePeak), 0))
+	cameOrWent := max(site.Watts(mostNodes-fewest)*nodePeak, unheard-leastUnheard)
+	least = site.Watts(max(heard-limit.Gain()*float64(cameOrWent), 0))
 	return least, site.Watts(heard + limit.Gain()*float64(unheard)), true
 }

@@ -59,7 +59,7 @@ func findingRow(f *pb.Finding) template.HTML {
 	if f.GetLimitW() > 0 {
 		limit = watts(f.GetLimitW())
 	}
-	return tableRow(f.GetTitle(), outcome, outcome, watts(f.GetWorstW()), limit, date(f.GetWorstAt()), span(f.GetOverS()), span(f.GetUnprovenS()), span(f.GetMeasuredS()))
+	return tableRow(f.GetTitle(), outcome, outcome, watts(f.GetWorstW()), limit, date(f.GetWorstAt()), watts(f.GetHighW()), span(f.GetOverS()), span(f.GetUnprovenS()), span(f.GetMeasuredS()))
 }
 
 func stretchRow(s *pb.Stretch) template.HTML {
@@ -67,8 +67,10 @@ func stretchRow(s *pb.Stretch) template.HTML {
 	if s.GetLimitW() > 0 || s.GetSilentNodes() > 0 {
 		cells = append(cells, fmt.Sprint(s.GetSilentNodes()), watts(s.GetUnheardW()))
 	}
-	if s.GetLimitW() == 0 {
+	if s.GetLimitW() == 0 && s.GetSeries() == Site {
 		return tableRow("", "", cells...)
+	} else if s.GetLimitW() == 0 {
+		return tableRow(Title(s.GetSeries()), "", cells...)
 	}
 	return tableRow(Title(s.GetSeries()), "", slices.Insert(cells, 0, watts(s.GetWorstW()), watts(s.GetLimitW()))...)
 }
@@ -109,12 +111,36 @@ func Summary(report *pb.GridReport) []string {
 		lines = append(lines, "The site's draw was recorded throughout.")
 	}
 	if len(report.GetPartlyHeard()) > 0 {
-		lines = append(lines, fmt.Sprintf("Some nodes were silent for %v, and their draw is in no figure.", lasted(report.GetPartlyHeard())))
+		lines = append(lines, fmt.Sprintf("Some nodes or accelerators were silent for %v, and their draw is in no figure.", lasted(report.GetPartlyHeard())))
 	}
 	if len(report.GetOverlaps()) > 0 {
 		lines = append(lines, fmt.Sprintf("%v was recorded twice, so the site's clock may have been set back.", lasted(report.GetOverlaps())))
 	}
+	if len(report.GetMeterGaps()) > 0 {
+		lines = append(lines, fmt.Sprintf("The meters have gaps of %v in all.", lasted(report.GetMeterGaps())))
+	}
+	if slices.ContainsFunc(report.GetFindings(), func(f *pb.Finding) bool { return reachesOutside(f, report) }) {
+		lines = append(lines, "Some limits are kept only by whole minutes or longer, so their figures and excursions may be from just outside the period.")
+	}
+	if stale := staleness(report); stale != "" {
+		lines = slices.Insert(lines, 0, stale)
+	}
 	return lines
+}
+
+// reachesOutside reports whether a finding has readings from outside the period. A meter's first may stand for a long time before it.
+func reachesOutside(f *pb.Finding, report *pb.GridReport) bool {
+	from, to := report.GetFrom().AsTime(), report.GetTo().AsTime()
+	early := classOf(f.GetSeries()) != meterClass && from.Sub(f.GetFrom().AsTime()) > slowPatience.duration()
+	return f.GetWorstAt() != nil && (early || f.GetWorstAt().AsTime().Before(from) || f.GetTo().AsTime().After(to))
+}
+
+// staleness returns the warning of a stale report. It is a part of the report, since that is passed on.
+func staleness(report *pb.GridReport) string {
+	if report.GetStaleReason() == "" {
+		return ""
+	}
+	return "This report is stale, and may lack excursions that were recorded: " + report.GetStaleReason() + "."
 }
 
 // HTML returns a report as one page, with plots from the store.

@@ -65,6 +65,9 @@ type series struct {
 	entries [tiers]*entry // that the latest went to
 	// joules is the [telemetry.Debt] of the nodes that are heard. mostJoules has the others at their peaks.
 	joules, mostJoules float64
+	// gathered has readings of one minute that are on no page yet. They are urgent if an excursion began in them.
+	gathered tally
+	urgent   bool
 }
 
 // since returns the span of a reading at some time.
@@ -77,9 +80,10 @@ func (s *series) since(at, patience millis) millis {
 
 // binder has the pages that one leader is writing.
 type binder struct {
-	now    millis
-	pages  map[place]*page
-	series [classes]map[string]*series
+	now       millis
+	pages     map[place]*page
+	series    [classes]map[string]*series
+	gathering []*series // those with gathered readings
 }
 
 func newBinder() *binder {
@@ -96,36 +100,71 @@ func (b *binder) seriesOf(name string) *series {
 	return s
 }
 
-// write adds a reading to its page in each tier.
+// write adds a reading to its page in each tier. Those of feeders and named limits are so many that they are first gathered, until fileGathered.
 func (b *binder) write(s *series, r reading) {
 	urgent := r.figure().over() && (s.class == siteClass || !s.latest.figure().over())
 	s.latest = r
-	for tier, length := range tierLengths {
-		if !s.class.keeps(tier) {
-			continue
+	if !s.class.keeps(readingTier) {
+		if s.gathered.last != 0 && s.gathered.last/minute != r.at/minute {
+			b.fileGathered()
 		}
-		e := s.entries[tier]
-		if e == nil || e.page.closed || r.at < e.page.start || r.at >= e.page.start+length {
-			e = b.entryOf(s, tier, r.at)
-			s.entries[tier] = e
+		if s.gathered.last == 0 {
+			b.gathering = append(b.gathering, s)
 		}
-		p := e.page
-		p.first, p.last = min(p.first, r.at), max(p.last, r.at)
-		p.grown, p.urgent = true, p.urgent || urgent
-		if tier == readingTier {
-			e.readings = appendReading(e.readings, r, &e.latest)
-			if len(e.readings) > mostReadingBytes {
-				delete(b.pages, p.place)
-				p.full, p.closed = p.id, true
-				b.pages[p.place] = p
+		s.gathered.add(r, false)
+		s.urgent = s.urgent || urgent
+		return
+	}
+	e := b.grow(s, readingTier, r.at, urgent)
+	e.readings = appendReading(e.readings, r, &e.latest)
+	if p := e.page; len(e.readings) > mostReadingBytes {
+		delete(b.pages, p.place)
+		p.full, p.closed = p.id, true
+		b.pages[p.place] = p
+	}
+	for tier := readingTier + 1; tier < tiers; tier++ {
+		e := b.grow(s, tier, r.at, urgent)
+		e.add(r, listsGaps(s.name))
+		e.thin()
+	}
+}
+
+// fileGathered adds what write has gathered to the pages.
+func (b *binder) fileGathered() {
+	for _, s := range b.gathering {
+		t := &s.gathered
+		for tier := readingTier + 1; tier < tiers; tier++ {
+			e := b.grow(s, tier, t.last, s.urgent)
+			e.page.first = min(e.page.first, max(t.first, t.last-t.last%minute))
+			e.mergeFigures(t)
+			for _, excursion := range t.stretches[excursions] {
+				e.note(excursions, excursion)
 			}
-			continue
+			e.thin()
 		}
-		e.add(r, s.name == Site)
-		for list, stretches := range e.stretches {
-			if most := mostStretches[s.class]; len(stretches) > most {
-				e.stretches[list], p.thinned = thinned(stretches, most), 1
-			}
+		t.clear()
+		s.urgent = false
+	}
+	b.gathering = b.gathering[:0]
+}
+
+// grow returns the entry that is about to take a reading.
+func (b *binder) grow(s *series, tier int, at millis, urgent bool) *entry {
+	e := s.entries[tier]
+	if e == nil || e.page.closed || at < e.page.start || at >= e.page.start+tierLengths[tier] {
+		e = b.entryOf(s, tier, at)
+		s.entries[tier] = e
+	}
+	p := e.page
+	p.first, p.last = min(p.first, at), max(p.last, at)
+	p.grown, p.urgent = true, p.urgent || urgent
+	return e
+}
+
+func (e *entry) thin() {
+	for list, stretches := range e.stretches {
+		if most := mostStretches[e.page.class]; len(stretches) > most {
+			e.stretches[list], e.page.thinned = thinned(stretches, most), 1
 		}
 	}
 }

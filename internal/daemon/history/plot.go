@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -55,8 +56,14 @@ func (p *plot) draw(report *pb.GridReport, series *pb.GetHistoryResponse) {
 			fmt.Fprintf(&limit, "M%.1f %.1fH%.1f", left, y(point.GetLimitW()), right)
 		}
 	}
-	for _, gap := range report.GetGaps() {
-		box(&gaps, x(gap.GetFrom()), x(gap.GetTo()), 0, plotHeight)
+	lacking := Site
+	if listsGaps(p.GetSeries()) {
+		lacking = p.GetSeries()
+	}
+	for _, gap := range slices.Concat(report.GetGaps(), report.GetMeterGaps()) {
+		if gap.GetSeries() == lacking {
+			box(&gaps, x(gap.GetFrom()), x(gap.GetTo()), 0, plotHeight)
+		}
 	}
 	for _, excursion := range report.GetExcursions() {
 		if excursion.GetSeries() == p.GetSeries() {

@@ -140,7 +140,7 @@ func (p *storedPage) visit(q query, tier int, visit func(name []byte, t *tally))
 	return p.readings(q.series, func(name []byte, r reading) {
 		if q.from <= r.at && r.at < q.to {
 			one.clear()
-			one.add(r, string(name) == Site)
+			one.add(r, listsGaps(string(name)))
 			visit(name, &one)
 		}
 	})
@@ -174,7 +174,7 @@ func (r *Reader) first(q query) (first millis, err error) {
 	return first, err
 }
 
-// coverage has the times that samples of the site's draw cover, each as often as it was recorded.
+// coverage has the times that the readings of a series cover, each as often as it was recorded.
 type coverage []stretch
 
 func (c *coverage) add(t *tally) {

@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,12 +22,15 @@ const (
 	slowPatience = 5 * second / 2
 	// leastApart is the least time between two samples. One that comes sooner is mostly of the same telemetry.
 	leastApart = second * 3 / 40
+	// legacyPatience is how long a new leader's first sample waits for the disk.
+	legacyPatience = 300 * time.Millisecond
 )
 
 // Cap is what bounds a draw. Each figure is 0 if there is none.
 type Cap struct {
 	InForce, Ordered site.Watts
-	Surge            site.Surge
+	// Surge is the rating in force, and Rated is the one that was ordered.
+	Surge, Rated site.Surge
 }
 
 // Load is the draw of a feeder or a named limit.
@@ -34,8 +38,11 @@ type Load struct {
 	Scope curtail.Scope
 	Cap   Cap
 	// Draw is that of the Nodes that are heard, and Unused is as in [telemetry.Sample]. The Silent ones may draw up to Unheard.
+	// An accelerator that cannot be read is in Unheard and not in Draw, and its node counts as Silent too.
 	Draw, Unused, Unheard site.Watts
 	Nodes, Silent         int
+	// Other is what a limit with a meter keeps for load that is no node's. It is a bound, and is not in Draw.
+	Other site.Watts
 }
 
 // Sample is the site at one instant.
@@ -51,19 +58,24 @@ type Sample struct {
 
 // Recorder writes the history while its controller leads. It is safe for concurrent use.
 type Recorder struct {
-	store *archive.Store
+	store        *archive.Store
+	diskPatience time.Duration
 
 	mu sync.Mutex
 	// These are of one term in the lead. There is none while binder is nil, and nothing is then recorded.
 	binder *binder
 	window window
-	orders []state.Curtailment
+	// inherited is where the last leader's records are to come from, until they have.
+	inherited chan legacy
+	orders    []state.Curtailment
 	// holding has those of the orders that hold at about this time.
 	holding []state.Curtailment
 }
 
 // NewRecorder returns a Recorder that does not lead.
-func NewRecorder(store *archive.Store) *Recorder { return &Recorder{store: store} }
+func NewRecorder(store *archive.Store) *Recorder {
+	return &Recorder{store: store, diskPatience: legacyPatience}
+}
 
 // Lead says that the controller leads, and gives the time and the state's curtailments. It stores what is due.
 // Call it at least as often as Sample.
@@ -71,7 +83,7 @@ func (r *Recorder) Lead(now site.Time, orders []state.Curtailment) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.binder == nil {
-		r.binder, r.window, r.orders = newBinder(), window{}, nil
+		r.binder, r.window, r.orders, r.inherited = newBinder(), window{}, nil, nil
 	}
 	r.binder.setTime(millisOf(now))
 	r.takeOrders(now, orders)
@@ -102,25 +114,36 @@ func (r *Recorder) Sample(sample *Sample) {
 	} else if at < latest+leastApart && at > latest-slowPatience { // further back, the clock has been set
 		return
 	}
+	select {
+	case left := <-r.inherited:
+		r.takeLegacy(left)
+	default:
+	}
 	whole := Load{Cap: sample.Cap}
 	for _, feeder := range sample.Feeders {
-		r.load(at, samplePatience, feeder)
+		r.load(at, feeder)
 		whole.Draw += feeder.Draw
 		whole.Unused += feeder.Unused
 		whole.Unheard += feeder.Unheard
 		whole.Nodes += feeder.Nodes
 		whole.Silent += feeder.Silent
 	}
-	r.window.add(r.load(at, samplePatience, whole))
+	r.binder.fileGathered()
+	r.window.add(r.load(at, whole))
 	r.judgeGrid(sample)
 }
 
-// Limits records the draws of the named limits. Call it once a second.
-func (r *Recorder) Limits(at site.Time, loads []Load) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for i := 0; r.binder != nil && i < len(loads); i++ {
-		r.load(millisOf(at), slowPatience, loads[i])
+// Limits records the draws of the named limits at some instants, which are a [telemetry.Interval] apart. Each has the same limits.
+func (r *Recorder) Limits(last site.Time, instants ...[]Load) {
+	for i := 0; len(instants) > 0 && i < len(instants[0]); i++ {
+		r.mu.Lock() // for one limit at a time, so that the site's samples do not wait
+		if r.binder != nil {
+			for k, loads := range instants {
+				r.load(millisOf(last.Add(time.Duration(k+1-len(instants))*telemetry.Interval)), loads[i])
+			}
+			r.binder.fileGathered()
+		}
+		r.mu.Unlock()
 	}
 }
 
@@ -129,38 +152,46 @@ func (r *Recorder) Meter(limit string, at site.Time, watts site.Watts, bound Cap
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.binder != nil {
-		r.capped(meterPrefix+limit, reading{at: millisOf(at), value: watts}, millisOf(patience), bound)
+		read := r.capped(meterPrefix+limit, reading{at: millisOf(at), value: watts}, millisOf(patience), bound)
+		r.curtailed(r.orders, curtail.Scope{Limit: limit}, read, byMeter)
 	}
 }
 
 // load records a draw against its cap and its curtailments.
-func (r *Recorder) load(at, patience millis, l Load) reading {
-	drawn := reading{at: at, value: l.Draw - l.Unused, unused: l.Unused, unheard: l.Unheard, nodes: int64(l.Nodes), silent: int64(l.Silent)}
-	drawn = r.capped(scopeSeries(l.Scope), drawn, patience, l.Cap)
-	for i := range r.holding {
-		if order := &r.holding[i]; order.Scope == l.Scope && order.Course.Holds(at.time()) {
+func (r *Recorder) load(at millis, l Load) reading {
+	drawn := reading{at: at, value: l.Draw - l.Unused, unused: l.Unused + l.Other, other: l.Other, unheard: l.Unheard, nodes: int64(l.Nodes), silent: int64(l.Silent)}
+	drawn = r.capped(scopeSeries(l.Scope), drawn, samplePatience, l.Cap)
+	r.curtailed(r.holding, l.Scope, drawn, "")
+	return drawn
+}
+
+// curtailed records a reading against those of some orders that bound it.
+func (r *Recorder) curtailed(orders []state.Curtailment, scope curtail.Scope, drawn reading, suffix string) {
+	for i := range orders {
+		if order := &orders[i]; order.Scope == scope && order.Course.Holds(drawn.at.time()) {
 			curtailed := drawn
-			curtailed.span = min(drawn.span, at-millisOf(order.Course.By))
+			curtailed.span = min(drawn.span, drawn.at-millisOf(order.Course.By))
 			curtailed.limit, curtailed.surge = order.Course.Watts, 0
-			r.binder.write(r.binder.seriesOf(fmt.Sprint(curtailmentPrefix, order.ID)), curtailed)
+			r.binder.write(r.binder.seriesOf(fmt.Sprint(curtailmentPrefix, order.ID, suffix)), curtailed)
 		}
 	}
-	return drawn
 }
 
 // capped completes a reading with its span and its cap, and records it. A rating allows (ratio − 1) × cap above the cap:
 // at any instant, and as a mean over its duration of the energy that has yet to be paid back. The latter is a series of its own.
 func (r *Recorder) capped(name string, drawn reading, patience millis, bound Cap) reading {
-	above := func(limit site.Watts) site.Watts { return site.Watts(max(bound.Surge.Ratio-1, 0)*float64(limit) + 0.5) }
+	above := func(limit site.Watts, surge site.Surge) site.Watts {
+		return site.Watts(max(surge.Ratio-1, 0)*float64(limit) + 0.5)
+	}
 	s := r.binder.seriesOf(name)
 	elapsed := drawn.at - s.latest.at
 	drawn.span = s.since(drawn.at, patience)
-	drawn.limit, drawn.surge = bound.InForce, above(bound.InForce)
+	drawn.limit, drawn.surge = bound.InForce, above(bound.InForce, bound.Surge)
 	r.binder.write(s, drawn)
 
 	if drawn.surge > 0 {
 		s.joules = telemetry.Debt(s.joules, drawn.value-drawn.limit, elapsed.duration(), drawn.span.duration())
-		s.mostJoules = telemetry.Debt(s.mostJoules, drawn.value+drawn.unheard-drawn.limit, elapsed.duration(), drawn.span.duration())
+		s.mostJoules = telemetry.Debt(s.mostJoules, drawn.value+drawn.unheard+drawn.other-drawn.limit, elapsed.duration(), drawn.span.duration())
 		owed, seconds := reading{at: drawn.at, span: drawn.span, limit: drawn.surge, silent: drawn.silent}, bound.Surge.Duration.Seconds()
 		owed.value, owed.unheard = site.Watts(s.joules/seconds), site.Watts((s.mostJoules-s.joules)/seconds)
 		r.binder.write(r.binder.seriesOf(ratingPrefix+name), owed)
@@ -169,29 +200,54 @@ func (r *Recorder) capped(name string, drawn reading, patience millis, bound Cap
 	}
 	if bound.Ordered > 0 && (bound.Ordered < bound.InForce || bound.InForce == 0) {
 		ordered := drawn
-		ordered.limit, ordered.surge = bound.Ordered, above(bound.Ordered)
+		ordered.limit, ordered.surge = bound.Ordered, above(bound.Ordered, bound.Rated)
 		r.binder.write(r.binder.seriesOf(orderedPrefix+name), ordered)
 	}
 	return drawn
 }
 
-// inherit takes the last leader's samples and its use of the site's rating, so that an election hides neither a swing nor a debt.
+// legacy is what a leader takes from the last one's records.
+type legacy struct {
+	samples []reading
+	// These are as in the site's series, at owedAt.
+	joules, mostJoules float64
+	owedAt             millis
+}
+
+// inherit takes the last leader's samples and its use of the site's rating, so that an election
+// hides neither a swing nor a debt. If the disk is slow, the recording goes on and takes them when they come.
 func (r *Recorder) inherit(now millis, surge site.Surge) {
-	reader := NewReader(context.Background(), r.store, now.time(), nil)
+	coming := make(chan legacy, 1)
+	go func() { coming <- readLegacy(r.store, now, surge) }()
+	select {
+	case left := <-coming:
+		r.takeLegacy(left)
+	case <-time.After(r.diskPatience):
+		r.inherited = coming
+	}
+}
+
+func readLegacy(store *archive.Store, now millis, surge site.Surge) (left legacy) {
+	reader := NewReader(context.Background(), store, now.time(), nil)
 	// What cannot be read is a gap.
 	earlier, _ := reader.readings(Site, now-millisOf(corridor.LongestWindow), now+minute, MostPoints)
 	if n := len(earlier); n == 0 || earlier[n-1].at > now+slowPatience { // the clock has been set back, so those are not the last minutes
-		return
+		return left
 	}
-	for _, sample := range earlier {
-		if sample.at < now {
-			r.window.add(sample)
-		}
-	}
+	left.samples = slices.DeleteFunc(earlier, func(sample reading) bool { return sample.at >= now })
 	owed, _ := reader.readings(ratingPrefix+Site, now-minute, now, MostPoints)
 	if n := len(owed); n > 0 {
-		s, last := r.binder.seriesOf(Site), owed[n-1]
-		s.latest.at = last.at
-		s.joules, s.mostJoules = float64(last.value)*surge.Duration.Seconds(), float64(last.value+last.unheard)*surge.Duration.Seconds()
+		last := owed[n-1]
+		left.owedAt = last.at
+		left.joules, left.mostJoules = float64(last.value)*surge.Duration.Seconds(), float64(last.value+last.unheard)*surge.Duration.Seconds()
 	}
+	return left
+}
+
+func (r *Recorder) takeLegacy(left legacy) {
+	r.window.samples = append(left.samples, r.window.samples...)
+	s := r.binder.seriesOf(Site)
+	s.latest.at = max(s.latest.at, left.owedAt)
+	s.joules += left.joules
+	s.mostJoules += left.mostJoules
 }

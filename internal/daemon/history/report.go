@@ -16,7 +16,7 @@ import (
 // Report says how the site kept its limits in a period that is over.
 func (r *Reader) Report(begins, ends site.Time) (*pb.GridReport, error) {
 	from, to := millisOf(begins), millisOf(ends)
-	var covered coverage
+	coverages := map[string]*coverage{Site: {}}
 	totals := map[string]*tally{Site: {}}
 	for c := range classes {
 		err := r.cover(query{class: c, from: from, to: to}, dayTier, func(name []byte, t *tally) {
@@ -24,9 +24,12 @@ func (r *Reader) Report(begins, ends site.Time) (*pb.GridReport, error) {
 			if total == nil {
 				total = &tally{}
 				totals[string(name)] = total
+				if listsGaps(string(name)) {
+					coverages[string(name)] = &coverage{}
+				}
 			}
 			total.merge(t)
-			if string(name) == Site {
+			if covered := coverages[string(name)]; covered != nil {
 				covered.add(t)
 			}
 		})
@@ -35,6 +38,7 @@ func (r *Reader) Report(begins, ends site.Time) (*pb.GridReport, error) {
 		}
 	}
 
+	covered := coverages[Site]
 	report := &pb.GridReport{
 		From: from.stamp(), To: to.stamp(), Gaps: stretchMessages(Site, covered.gaps(from, to)), Overlaps: stretchMessages(Site, covered.overlaps()),
 		PartlyHeard: stretchMessages(Site, joined(totals[Site].stretches[partlyHeard], apart[partlyHeard])),
@@ -47,7 +51,11 @@ func (r *Reader) Report(begins, ends site.Time) (*pb.GridReport, error) {
 		if !strings.HasPrefix(name, curtailmentPrefix) {
 			report.Findings = append(report.Findings, findingOf(name, totals[name]))
 		}
-		if err := r.yield(); err != nil {
+		var err error
+		if name != Site && listsGaps(name) {
+			err = r.addMeterGaps(report, query{meterClass, name, from, to}, coverages[name], max(mostRows/len(coverages), 1))
+		}
+		if err := cmp.Or(err, r.yield()); err != nil {
 			return nil, err
 		}
 	}
@@ -58,6 +66,17 @@ func (r *Reader) Report(begins, ends site.Time) (*pb.GridReport, error) {
 	return report, err
 }
 
+// addMeterGaps adds at most so many rows of a meter's gaps, given what its readings in a period cover.
+func (r *Reader) addMeterGaps(report *pb.GridReport, q query, covered *coverage, most int) error {
+	// The end of the period is covered by the first reading after it.
+	next, err := r.readings(q.series, q.to, q.to+forgetAfter, 0)
+	if len(next) > 0 {
+		*covered = append(*covered, between(next[0].at-next[0].span, next[0].at))
+	}
+	report.MeterGaps = append(report.MeterGaps, stretchMessages(q.series, thinned(covered.gaps(q.from, q.to), most))...)
+	return err
+}
+
 // outcomes judges the curtailments of a period, given the totals of their series.
 func (r *Reader) outcomes(totals map[string]*tally, from, to millis) (outcomes []*pb.CurtailmentOutcome, err error) {
 	orders, err := r.curtailments(from, to)
@@ -66,16 +85,24 @@ func (r *Reader) outcomes(totals map[string]*tally, from, to millis) (outcomes [
 		namesakes[order.ID]++
 	}
 	for _, order := range orders {
-		series := fmt.Sprint(curtailmentPrefix, order.ID)
-		total := cmp.Or(totals[series], &tally{})
-		if namesakes[order.ID] > 1 { // a restored cluster has given the id out again
-			total = &tally{}
-			q := query{classOf(series), series, max(from, millisOf(order.Course.By)), min(to, millisOf(order.Course.Until)+1)}
-			if err := r.cover(q, dayTier, func(_ []byte, t *tally) { total.mergeFigures(t) }); err != nil {
-				return nil, err
+		var findings [2]*pb.Finding
+		for i, suffix := range []string{"", byMeter} {
+			series := fmt.Sprint(curtailmentPrefix, order.ID, suffix)
+			total := cmp.Or(totals[series], &tally{})
+			if namesakes[order.ID] > 1 { // a restored cluster has given the id out again
+				total = &tally{}
+				q := query{classOf(series), series, max(from, millisOf(order.Course.By)), min(to, millisOf(order.Course.Until)+1)}
+				if err := r.cover(q, dayTier, func(_ []byte, t *tally) { total.mergeFigures(t) }); err != nil {
+					return nil, err
+				}
 			}
+			findings[i] = findingOf(series, total)
 		}
-		outcomes = append(outcomes, outcomeOf(&order, findingOf(series, total), from, to))
+		outcome := outcomeOf(&order, findings[0], from, to)
+		if metered := findings[1]; metered.GetCompliance() == pb.Compliance_COMPLIANCE_EXCEEDED {
+			outcome.Finding = metered
+		}
+		outcomes = append(outcomes, outcome)
 	}
 	return outcomes, err
 }
@@ -153,10 +180,7 @@ func findingOf(series string, t *tally) *pb.Finding {
 // outcomeOf judges the part of a curtailment that lies in a period. It was kept only if all of that was measured.
 func outcomeOf(order *state.Curtailment, finding *pb.Finding, from, to millis) *pb.CurtailmentOutcome {
 	by, until := millisOf(order.Course.By), millisOf(order.Course.Until)
-	due, patience := min(to, until)-max(from, by), samplePatience
-	if order.Scope.Limit != "" {
-		patience = slowPatience
-	}
+	due := min(to, until) - max(from, by)
 	outcome := &pb.CurtailmentOutcome{
 		Id: order.ID, Scope: order.Scope.String(), TargetW: float64(order.Course.Watts), By: by.stamp(),
 		Reason: order.Reason, IdempotencyKey: order.Key, DueS: due.seconds(), Finding: finding,
@@ -164,7 +188,7 @@ func outcomeOf(order *state.Curtailment, finding *pb.Finding, from, to millis) *
 	if order.Course.Until != curtail.Forever {
 		outcome.Until = until.stamp()
 	}
-	if finding.GetCompliance() == pb.Compliance_COMPLIANCE_KEPT && finding.GetMeasuredS() < (due-patience).seconds() {
+	if finding.GetCompliance() == pb.Compliance_COMPLIANCE_KEPT && finding.GetMeasuredS() < (due-samplePatience).seconds() {
 		finding.Compliance = pb.Compliance_COMPLIANCE_UNPROVEN
 	}
 	return outcome

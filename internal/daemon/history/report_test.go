@@ -149,7 +149,7 @@ func TestOneSecondOverOneOfTheMostLimitsOutlivesItsLeader(t *testing.T) {
 			loads[7777].Draw = 50_001
 		}
 		r.draw(second, 900_000)
-		r.Limits(r.now.time(), loads)
+		r.limits(loads)
 	}
 	r.kill(2 * day)
 	report := r.report()
@@ -170,7 +170,7 @@ func TestTooManyExcursionsAreJoinedAndNoneIsDropped(t *testing.T) {
 			loads[k].Draw = site.Watts(49_999 + i%3)
 		}
 		r.draw(second, 900_000)
-		r.Limits(r.now.time(), loads)
+		r.limits(loads)
 	}
 	rows, lasted := r.report().GetExcursions(), 0.0
 	for _, row := range rows {
@@ -230,6 +230,6 @@ func BenchmarkASecondOfTheLargestSite(b *testing.B) {
 			r.Lead(r.sample.At, nil)
 			r.Sample(&r.sample)
 		}
-		r.Limits(r.sample.At, loads)
+		r.limits(loads)
 	}
 }

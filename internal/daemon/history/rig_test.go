@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -48,7 +49,7 @@ func newRig(t testing.TB) *rig { return rigOn(t, filepath.Join(t.TempDir(), "his
 func rigOn(t testing.TB, path string, streams []archive.Stream) *rig {
 	store := archive.New(archive.Config{Path: path, Streams: streams})
 	t.Cleanup(store.Close)
-	return &rig{TB: t, Recorder: NewRecorder(store), now: midnight, sample: Sample{Cap: Cap{InForce: 1e6}, NodePeak: 12_000}}
+	return &rig{TB: t, Recorder: patientRecorder(store), now: midnight, sample: Sample{Cap: Cap{InForce: 1e6}, NodePeak: 12_000}}
 }
 
 // draw records a steady draw for some time.
@@ -66,9 +67,17 @@ func (r *rig) step(after millis, watts site.Watts) {
 	r.Sample(&r.sample)
 }
 
+// limits records the second that has just ended, in which some named limits were steady.
+func (r *rig) limits(loads []Load) { r.Limits(r.now.time(), slices.Repeat([][]Load{loads}, 10)...) }
+
+// patientRecorder is one whose results do not depend on how busy the machine is.
+func patientRecorder(store *archive.Store) *Recorder {
+	return &Recorder{store: store, diskPatience: time.Hour}
+}
+
 // kill replaces the leader, which stores nothing more.
 func (r *rig) kill(outage millis) {
-	r.Recorder = NewRecorder(r.store)
+	r.Recorder = patientRecorder(r.store)
 	r.now += outage
 }
 

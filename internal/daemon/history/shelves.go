@@ -30,6 +30,12 @@ const (
 	alertPrefix       = "alert/"
 )
 
+// byMeter follows the name of a curtailment's series, in that of what the meter on its limit read meanwhile.
+const byMeter = "/meter"
+
+// listsGaps reports whether a series' gaps are listed, and not only left out of the time that it measured.
+func listsGaps(series string) bool { return series == Site || strings.HasPrefix(series, meterPrefix) }
+
 func scopeSeries(scope curtail.Scope) string {
 	switch {
 	case scope.OnFeeder:
@@ -52,7 +58,9 @@ func Title(series string) string {
 	kind, rest, _ := strings.Cut(series, "/")
 	spaced := strings.NewReplacer("-", " to ", "Hz/", " Hz in ", "s", " s").Replace
 	switch kind + "/" {
-	case feederPrefix, limitPrefix, curtailmentPrefix:
+	case curtailmentPrefix:
+		return kind + " " + strings.Replace(rest, byMeter, ", by the meter", 1)
+	case feederPrefix, limitPrefix:
 		return kind + " " + rest
 	case meterPrefix:
 		return "the meter on " + rest

@@ -24,7 +24,7 @@ func (m millis) time() site.Time         { return site.Time(m.duration()) }
 func (m millis) duration() time.Duration { return time.Duration(m) * time.Millisecond }
 func (m millis) seconds() float64        { return float64(m) / float64(second) }
 
-// reading is one figure of a series. The truth lies between value and value + unheard.
+// reading is one figure of a series. The truth lies between value and value + unused + unheard.
 type reading struct {
 	at   millis
 	span millis // the time before at that it stands for; 0 after a gap
@@ -32,8 +32,9 @@ type reading struct {
 	value, unheard site.Watts
 	// limit is 0 if there is none. surge is what a cap's rating allows above it.
 	limit, surge site.Watts
-	// unused is as in [telemetry.Sample], and has been taken off value.
-	unused        site.Watts
+	// unused is what is stated and lately not drawn, which may yet be drawn at any instant: as in [telemetry.Sample], and [Load.Other].
+	// other is the latter part, and is not stored.
+	unused, other site.Watts
 	nodes, silent int64
 }
 
@@ -115,7 +116,7 @@ var apart = [lists]millis{excursions: second, gaps: -1, partlyHeard: second}
 // tally sums up some readings of one series. The zero tally has none.
 type tally struct {
 	first, last millis // of the time that they cover
-	// measured is how much of that they cover. In over they were over the limit, and in unproven only silent nodes could have made them so.
+	// measured is how much of that they cover. In over they were over the limit, and in unproven only what was not measured could have made them so.
 	measured, over, unproven millis
 
 	// A node that falls silent has not stopped drawing. So low and mean are of the readings that are
@@ -146,7 +147,7 @@ func (t *tally) add(r reading, whole bool) {
 	if one.worst.over() {
 		one.over = r.span
 		t.note(excursions, during)
-	} else if (figure{r.value + r.unheard, one.worst.bound}).over() {
+	} else if (figure{r.value + r.unused + r.unheard, one.worst.bound}).over() {
 		one.unproven = r.span
 	}
 	if whole && r.silent > 0 {

@@ -18,16 +18,12 @@ func (a *Agent) measureIdle(now mono.Time) site.Watts {
 		if !c.idle {
 			continue
 		}
-		assumed := a.hw.Idle
-		if now < a.burner.active {
-			assumed = max(assumed, a.burner.least[slot])
-		}
 		limit := a.order.Limits[slot]
 		if a.order.Expiry == 0 && a.standing.inherits { // The last agent's limits stand, and its jobs may be running.
 			limit = a.hw.Peak
 		}
 		if watts, believed := s.cards.ReadIdle(now, a.ports, slot, limit); believed {
-			surplus += watts - float64(assumed)
+			surplus += watts - float64(a.assumedIdle(now, slot))
 		}
 	}
 	s.disobedient, s.excess = s.cards.Disobedient, s.cards.Excess

@@ -6,10 +6,9 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
-	"splay/internal/power/wire"
 )
 
-// This file tells the leader which nodes fit their ceilings, and what the named limits carry.
+// This file tells the leader which nodes fit their ceilings.
 
 // fitWithin is how long the leader waits for every node to confirm a change of the slices. Asks confirm from about 1.5 s on.
 const fitWithin = 2200 * time.Millisecond
@@ -67,34 +66,4 @@ func (h *Host) callFits() {
 		fit.Missing = append(fit.Missing, n.ID)
 	}
 	h.news.Fit = &fit
-}
-
-// sendLoads sends the leader what a feeder's racks draw, and which of its pools hold jobs back. Each feeder has one turn a second.
-func (h *Host) sendLoads(now mono.Time, f *feeder, telemetry *wire.Telemetry) {
-	const turns = roundsPerSecond / roundsPerReport
-	if h.voucher.Book().Wiring.Changed == 0 || h.role.Leader == 0 || !f.ledger.Primary() || (h.round/roundsPerReport+uint64(f.id))%turns != 0 {
-		return
-	}
-	var racks []wire.RackLoad
-	places := map[uint32]int{}
-	for _, n := range f.nodes {
-		if !n.served(now) {
-			continue
-		}
-		if _, known := places[n.Rack]; !known {
-			places[n.Rack], racks = len(racks), append(racks, wire.RackLoad{Node: n.ID})
-		}
-		rack := &racks[places[n.Rack]]
-		rack.Nodes++
-		rack.Draw += n.draw
-		rack.Granted += n.floor + max(n.held(), n.pledge.taken)
-	}
-	telemetry.Reports, telemetry.Meters = nil, nil
-	for telemetry.Racks = range slices.Chunk(racks, perMessage) {
-		h.ports.Telemetry(h.role.Leader, telemetry)
-	}
-	telemetry.Racks = nil
-	for telemetry.Bindings = range slices.Chunk(f.level.Bindings(), perMessage) {
-		h.ports.Telemetry(h.role.Leader, telemetry)
-	}
 }

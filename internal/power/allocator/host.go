@@ -95,6 +95,7 @@ type feeder struct {
 	reports   []wire.Report
 	meters    []wire.Meter
 	lapsed    []site.NodeID
+	racks     rackLoads
 	visited   bool // a node has been served since the last survey
 
 	empty    bool          // no node is being served

@@ -80,11 +80,13 @@ func (h *Host) survey(now mono.Time, f *feeder) Load {
 	page := f.ledger.Page()
 	load := Load{Feeder: f.id, Epoch: page.Epoch, Total: FeederTotal{Pool: f.ledger.Pools()}, Want: -1}
 	total, accounted := &load.Total, load.Total.Pool
+	var unread wire.Unread
 	for _, n := range f.nodes {
 		if n.served(now) {
 			total.Nodes++
 			total.Granted += n.floor + max(n.held(), n.pledge.taken)
 			total.Draw += n.draw
+			unread = unread.Plus(n.unread)
 			load.Stuck += n.stuck
 			load.Failed += n.failed
 			total.Age = max(total.Age, now.Sub(n.heard))
@@ -93,6 +95,7 @@ func (h *Host) survey(now mono.Time, f *feeder) Load {
 	}
 	summary := f.level.Summary(now)
 	kept := h.tendCorridor(now, f, total.Draw, total.Granted, &summary)
+	measured := total.Draw
 	total.Draw = f.sealing.correct(now, total.Draw)
 	if f.ledger.Primary() && !page.Counting() {
 		load.Frozen = max(page.Mint()-accounted, 0)
@@ -110,6 +113,7 @@ func (h *Host) survey(now mono.Time, f *feeder) Load {
 	telemetry := wire.Telemetry{
 		From: h.self.ID, Feeder: f.id, At: h.clock.Site(now),
 		Nodes: total.Nodes, Draw: total.Draw, Granted: total.Granted, Level: summary, Corridor: kept,
+		Correction: total.Draw - measured, Unread: unread,
 	}
 	reports, meters := f.reports, f.meters
 	for more := h.role.Leader != 0; more; more = len(reports)+len(meters)+len(f.lapsed) > 0 {

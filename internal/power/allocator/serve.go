@@ -59,6 +59,8 @@ type node struct {
 	epoch      lease.Epoch
 	draw       site.Watts
 	roundTrip  time.Duration
+	unused     site.Watts // of draw, as in level.Summary
+	unread     wire.Unread
 	badSensors site.Slots
 	meter      nodemeter.Report
 	badLimits  site.Slots
@@ -271,6 +273,7 @@ func (h *Host) listen(now mono.Time, n *node, request *wire.Request) {
 	}
 	n.draw, n.roundTrip = request.Draw, request.RoundTrip
 	confine(&n.draw, 0, n.mostDraw())
+	n.takeDoubts(request)
 	n.feeder.visited = true
 	n.corridor = request.Corridor.Vetted(&n.Hardware)
 	n.badSensors, n.badLimits = request.BadSensors, request.BadLimits

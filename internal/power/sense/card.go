@@ -15,6 +15,7 @@ type card struct {
 	judged  mono.Time     // when it was last held to its limit
 	repeats time.Duration // the longest that it has lately gone unchanged
 	doubt   int
+	blank   bool // its latest reading was no possible draw
 
 	throttle
 	obedience
@@ -24,6 +25,7 @@ type card struct {
 // Quantised sensors repeat themselves, so only a run that is long for this one is frozen.
 func (c *card) screen(now mono.Time, watts float64, watched bool, hw *site.Hardware) (changed bool) {
 	sound := watts > 0 && watts < mostDraw*float64(hw.Peak)
+	c.blank = !sound
 	switch unchanged := now.Sub(c.changed); {
 	case !watched && sound:
 		c.watts, c.changed, changed = watts, now, true

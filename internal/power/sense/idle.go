@@ -35,3 +35,6 @@ func (n *Node) ReadIdle(now mono.Time, sensors device.Sensors, slot int, limit s
 	n.blame(now, slot)
 	return c.watts, c.believed()
 }
+
+// Blank reports whether a card has stopped giving readings. One that only repeats itself has not.
+func (n *Node) Blank(slot int) bool { return n.cards[slot].blank && !n.cards[slot].believed() }

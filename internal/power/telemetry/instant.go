@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"splay/internal/base/site"
+	"splay/internal/power/wire"
 )
 
 // together is how far a feeder's word may be behind the latest, and still count as of the same instant.
@@ -16,10 +17,11 @@ type Instant struct {
 	Feeders []Heard
 }
 
-// Heard is the draw of those of a feeder's nodes that are heard. Unused is as in Sample.
+// Heard is the draw of those of a feeder's nodes that are heard, as they gave it. Unused is as in Sample.
 type Heard struct {
 	Nodes        int
 	Draw, Unused site.Watts
+	Unread       wire.Unread
 }
 
 // Instant returns the latest. Unlike Sample it makes do with any part of the site, and lets no old word stand
@@ -36,7 +38,12 @@ func (s *Site) Instant() Instant {
 		if f.Draw == 0 || latest.Sub(f.At) > together || s.feeders[id].mayCountTwice() {
 			continue
 		}
-		instant.Feeders[id] = Heard{f.Nodes, f.Draw, f.Unused}
+		said := Heard{Nodes: f.Nodes, Draw: f.Draw, Unused: f.Unused}
+		for i := range s.feeders[id].words {
+			w := &s.feeders[id].words[i]
+			said.Draw, said.Unread = said.Draw-w.correction, said.Unread.Plus(w.unread)
+		}
+		instant.Feeders[id] = said
 		behind += latest.Sub(f.At)
 		heard++
 	}

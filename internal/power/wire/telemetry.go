@@ -30,6 +30,24 @@ type Telemetry struct {
 	// Racks and Bindings come once a second, in as many datagrams as they take.
 	Racks    []RackLoad      `wire:"11"`
 	Bindings []level.Binding `wire:"12"`
+	// Surveyed has the times of the Racks' samples.
+	Surveyed []site.Time `wire:"420"`
+
+	// Correction is what has been added to Draw to bring it within the corridor.
+	Correction site.Watts `wire:"421"`
+	Unread     Unread     `wire:"422"`
+}
+
+// Unread is the part of a sum of draws that no sensor gave, as in [Request.Unread].
+type Unread struct {
+	Nodes   int        `wire:"1"` // that have such accelerators
+	Assumed site.Watts `wire:"2"` // what the sum counts for those
+	Peak    site.Watts `wire:"3"` // the most that they can draw
+}
+
+// Plus returns the sum of two.
+func (u Unread) Plus(other Unread) Unread {
+	return Unread{u.Nodes + other.Nodes, u.Assumed + other.Assumed, u.Peak + other.Peak}
 }
 
 // Steering is the leader's slow advice to every allocator, once a second.

@@ -53,6 +53,9 @@ type Request struct {
 	LastStop uint64 `wire:"15"`
 	// Scheduled is the Digest of the schedule of curtailments that the agent has.
 	Scheduled uint64 `wire:"16"`
+	// Unread counts the accelerators that have no reading to be believed, and Assumed is what Draw has in their place.
+	Unread  int        `wire:"420"`
+	Assumed site.Watts `wire:"421"`
 }
 
 // Reply answers one Request.

@@ -9,4 +9,14 @@ type RackLoad struct {
 	Nodes   int         `wire:"2"`
 	Draw    site.Watts  `wire:"3"`
 	Granted site.Watts  `wire:"4"`
+	// Samples has one for each of [Telemetry.Surveyed]. The figures above are of the last.
+	Samples []RackSample `wire:"420"`
+}
+
+// RackSample is a rack at one instant. Unused is as in level.Summary.
+type RackSample struct {
+	Nodes  int        `wire:"1"`
+	Draw   site.Watts `wire:"2"`
+	Unused site.Watts `wire:"3"`
+	Unread Unread     `wire:"4"`
 }

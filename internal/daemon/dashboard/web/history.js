@@ -85,11 +85,12 @@ function summaryTiles({ points, gaps, from = "", to = "", now = "", oldest, step
   const highest = points.reduce((a, b) => (b.high_w > a.high_w ? b : a));
   const lowest = points.reduce((a, b) => (b.low_w < a.low_w ? b : a));
   const mean = points.reduce((sum, point) => sum + point.mean_w * point.measured_s, 0) / measured;
+  const lacks = points.some((point) => point.silent_nodes > 0) ? ", which leaves out silent nodes" : "";
   const when = (/** @type {pb.HistoryPoint} */ { at = "", silent_nodes: silent }) =>
     `${step > 1 ? `in the ${span(step)} from` : "at"} ${moment(Date.parse(at))}${silent > 0 ? ", with some nodes silent" : ""}`;
   return [
     tile({ title: "Highest", value: watts(highest.high_w), note: when(highest), stale }),
-    tile({ title: "Mean", value: measured > 0 ? watts(mean) : "–", note: "of what was recorded", stale }),
+    tile({ title: "Mean", value: measured > 0 ? watts(mean) : "–", note: `of what was recorded${lacks}`, stale }),
     tile({ title: "Lowest", value: watts(lowest.low_w), note: when(lowest), stale }),
     recorded,
   ];

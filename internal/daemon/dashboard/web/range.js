@@ -9,6 +9,7 @@ const second = 1000;
 const units = { s: second, m: 60 * second, h: 3600 * second, d: 86400 * second };
 const narrowest = 2 * second;
 const widest = 366 * units.d;
+const lastDate = Date.UTC(2100, 0);
 
 /** How far the site's clock is ahead of this browser's. */
 let skew = 0;
@@ -33,7 +34,8 @@ export function rangeIn(query) {
   }
   const from = Date.parse(query.get("from") ?? "");
   const to = query.has("to") ? Date.parse(query.get("to") ?? "") : siteNow();
-  if (Number.isNaN(from) || Number.isNaN(to)) return wrong("“from” and “to” must be times such as 2027-01-08T14:05:00Z");
+  if (![from, to].every((time) => time >= 0 && time <= lastDate))
+    return wrong("“from” and “to” must be times from 1970 to 2100, such as 2027-01-08T14:05:00Z");
   return from < to ? { from, to } : wrong("the range must end after it begins");
 }
 

@@ -1,0 +1,79 @@
+package allocator
+
+import (
+	"slices"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/power/wire"
+)
+
+// This file tells the leader what the racks draw. It sends every sample, and not each rack's extremes:
+// racks peak at different moments, so the sum of their highs would show a limit above them as over when it never was.
+
+// rackLoads has a feeder's samples since they were last sent.
+type rackLoads struct {
+	surveyed []site.Time
+	loads    []wire.RackLoad
+	places   map[uint32]int // in loads, by rack
+}
+
+// takeDoubts keeps, within bounds, the parts of a node's draw that it may not be drawing.
+func (n *node) takeDoubts(request *wire.Request) {
+	hw := &n.Hardware
+	n.unused, n.unread = request.Demand.Meter.Unused, wire.Unread{}
+	confine(&n.unused, 0, hw.Base)
+	if cards := min(request.Unread, hw.Accelerators); cards > 0 {
+		n.unread = wire.Unread{Nodes: 1, Assumed: request.Assumed, Peak: site.Watts(cards) * hw.Cost(hw.Peak)}
+		confine(&n.unread.Assumed, 0, n.draw)
+	}
+}
+
+// sample adds one to each rack that has had a node served.
+func (r *rackLoads) sample(now mono.Time, at site.Time, nodes []*node) {
+	r.surveyed = append(r.surveyed, at)
+	for i, load := range r.loads {
+		r.loads[i] = wire.RackLoad{Node: load.Node, Samples: append(load.Samples, wire.RackSample{})}
+	}
+	if r.places == nil {
+		r.places = map[uint32]int{}
+	}
+	for _, n := range nodes {
+		if !n.served(now) {
+			continue
+		}
+		place, known := r.places[n.Rack]
+		if !known {
+			place = len(r.loads)
+			r.places[n.Rack] = place
+			r.loads = append(r.loads, wire.RackLoad{Node: n.ID, Samples: make([]wire.RackSample, len(r.surveyed))})
+		}
+		rack := &r.loads[place]
+		rack.Nodes++
+		rack.Draw += n.draw
+		rack.Granted += n.floor + max(n.held(), n.pledge.taken)
+		last := &rack.Samples[len(rack.Samples)-1]
+		*last = wire.RackSample{Nodes: rack.Nodes, Draw: rack.Draw, Unused: last.Unused + n.unused, Unread: last.Unread.Plus(n.unread)}
+	}
+}
+
+// sendLoads samples a feeder's racks. In the feeder's turn, which comes once a second, it sends the leader those samples, and which of its pools hold jobs back.
+func (h *Host) sendLoads(now mono.Time, f *feeder, telemetry *wire.Telemetry) {
+	const turns = roundsPerSecond / roundsPerReport
+	if h.voucher.Book().Wiring.Changed == 0 || h.role.Leader == 0 || !f.ledger.Primary() {
+		f.racks = rackLoads{}
+		return
+	}
+	f.racks.sample(now, telemetry.At, f.nodes)
+	if (h.round/roundsPerReport+uint64(f.id))%turns != 0 {
+		return
+	}
+	telemetry.Reports, telemetry.Meters, telemetry.Surveyed = nil, nil, f.racks.surveyed
+	for telemetry.Racks = range slices.Chunk(f.racks.loads, perMessage) {
+		h.ports.Telemetry(h.role.Leader, telemetry)
+	}
+	telemetry.Racks, telemetry.Surveyed, f.racks = nil, nil, rackLoads{}
+	for telemetry.Bindings = range slices.Chunk(f.level.Bindings(), perMessage) {
+		h.ports.Telemetry(h.role.Leader, telemetry)
+	}
+}
