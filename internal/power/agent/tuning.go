@@ -44,7 +44,7 @@ const (
 )
 
 // clip is the part of peak that a job may draw under sensors that average.
-const clip = 0.96
+const clip = 0.97
 
 // highestNoise is by how many deviations of a reading the highest draw that was seen is taken to be too high.
 const highestNoise = 1.5
