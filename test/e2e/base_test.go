@@ -57,7 +57,10 @@ func TestTheMeterAndTheBMCsLimitOfANodeOfStandInCardsAreShown(t *testing.T) {
 	s.Cards[3].BMCW.Store(210)
 	s.startAgent()
 	s.shows("nodes", "base 2.")
+	const unmetered = "no working meter draw beside their accelerators (1 of them)"
+	s.eventually("the swing counts the node's base", func() bool { return !strings.Contains(s.run("swing"), unmetered) })
 	watts.Store(9000)
 	s.shows("nodes", "its meter has read more than base_w and the accelerators explain")
+	s.shows("swing", unmetered)
 	s.shows("status", "holds accelerators of n1 to 210 W")
 }
