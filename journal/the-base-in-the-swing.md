@@ -24,10 +24,21 @@ Twenty nodes have a stated base of 3 kW. A cell gives the swing in budgets, the 
 
 So the doubt costs a site with no meters a quarter of its work while it fills. That is why the default budget makes no room for it.
 
+It costs little once the site is full. An independent tester (a model) ran these nodes with steady bases and no meters, under 15 kW on one feeder and 30 kW on one and on four. A cell gives the means of those three runs.
+
+| work | fa28a8c2 | with this design and the narrowing band |
+|---|---|---|
+| No job starts or ends. | 0.73, 0.9985, 0.1%, 0.98 | 0.76, 0.9984, 0.1%, 0.98 |
+| A queue replaces the jobs that end. | 0.81, 0.9935, 0.4%, 0.93 | 0.79, 0.9929, 0.5%, 0.93 |
+| Some queued jobs need two nodes. | 0.83, 0.9632, 2.4%, 0.92 | 0.80, 0.9652, 2.5%, 0.92 |
+| Jobs come and go at random, with room to spare. | 0.88, 0.7548, 0.8%, 0.94 | 0.81, 0.7534, 1.4%, 0.94 |
+
 **A wrong guess.** At first meters hardly helped the ramp: 0.588 on steady bases. An idle node's reading does not change, so its meter passed for frozen just when its base was needed. Such a reading now counts as the level from which the next job rises.
 
 **Noise.** Each edge of a job shows in a quick mean of the base, and on a feeder of two nodes that is much of the band. The fault search met more slow climbs, so the band now ignores changes within 3% of the busy cards' peak, over the root of the number of nodes. The table was measured before that. `TestMeteredSearch` still climbs too slowly on seed 31040036.
 
 **What no design can do with no meter.** Take two sites whose cards and jobs are alike. On one the bases are steady, and on the other they fall by F within a minute. splay sees the same on both, so the cards' draw changes by the same c. The sites then move by c and c − F, and one of those is at least F ÷ 2. So a budget under half of the bases' fall cannot be kept on both. This design holds to an F of about one budget, since the wobble takes the rest.
+
+The tester found that argument sound, but narrower than the known issue. It covers only an F of over two budgets, and only ends that splay cannot put off. It also takes splay to know nothing of F, which an operator could measure once and state. So the issue stays a bug.
 
 **What is left.** With meters, ends within 3 s swung by 1.09 and 1.33 budgets on the two moving bases. A node could remember how far its base fell after its last job. The corridor's ledger still takes bases to be constant. Neither was tried.
