@@ -75,3 +75,8 @@ func TestBallastIsToldFromDipsOnCardsThatAreQuickerThanConfigured(t *testing.T) 
 	ballast, _ := misreported(t, quickCards, veryQuickDips)
 	openbug.Expect(t, "the status takes a job's own draw for ballast", ballast > 0.008, "ballast is overstated by %.2f%% of the energy", 100*ballast)
 }
+
+func TestTheDrawsOfVeryQuickJobsThatDipAreShownAsTheyAre(t *testing.T) {
+	_, draws := misreported(t, "", veryQuickDips)
+	openbug.Expect(t, "the draws of very quick jobs are overstated", draws < -0.008, "they are too high by %.2f%% of the energy", -100*draws)
+}

@@ -85,7 +85,7 @@ func TestAStallOfVeryQuickJobsKeepsTheSwing(t *testing.T) {
 func TestACheckpointOfVeryQuickJobsKeepsTheSwing(t *testing.T) {
 	stillBreaksOnSomeSeed(t, "a shared pause's onset is quicker than ballast", seeded(`{"duration_s": 105, "settle_s": 42, `+twentyNodes+`,
 		"accelerator": {"actuation_ms": 150, "sensor_lag_ms": 100}, "actual": {"sensor_lag_ms": 130, "sensor_hold_ms": 100, "raise_extra_ms": 150},
-		"jobs": [{"name": "a", "count": 160, "accelerators": 1, "period_s": 0.45, "jitter": 0.02, "exchange_w": 1500, "start": "locked",
+		"jobs": [{"name": "a", "count": 160, "accelerators": 1, "period_s": 0.45, "jitter": 0.02, "exchange_w": 1100, "start": "locked",
 			"long_pause": {"every": 160, "seconds": 2.2, "draw_w": 400}}]}`))
 }
 
@@ -125,7 +125,9 @@ func TestBallastThatHoldsAFallKeepsTheThreeUThatIsLeft(t *testing.T) {
 	}
 }
 
-// The level falls by a third within two seconds, and the ballast that should make up for it is written too slowly.
+// A write takes about as long as one of these jobs' cycles.
 func TestVeryQuickJobsThatFallIntoStepKeepTheSwing(t *testing.T) {
-	stillBreaksOnSomeSeed(t, "the level collapses under a quick lock", func(seed int) string { return quickLockOnRoughCards(3 + seed) })
+	stillBreaksOnSomeSeed(t, "no write can follow quick jobs that are in step", seeded(`{"duration_s": 125, "settle_s": 60,
+		"site": {"cap_w": 580000, "nodes": 40, "accelerators_per_node": 8, "feeders": 2, "surge": {"ratio": 1.25, "seconds": 10}}, `+slowRoughCards+`,
+		"jobs": [{"name": "a", "count": 40, "accelerators": 8, "period_s": 0.4, "jitter": 0.03, "exchange_w": 1100}]}`))
 }

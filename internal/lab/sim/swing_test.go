@@ -226,14 +226,32 @@ func TestBriefLapsesOfAFewNodesExcuseNoStall(t *testing.T) {
 	}
 }
 
-var quickLockOnRoughCards = seeded(`{"duration_s": 125, "settle_s": 60,
-		"site": {"cap_w": 520000, "nodes": 40, "accelerators_per_node": 8}, "accelerator": {"actuation_ms": 250, "sensor_lag_ms": 100},
+const slowRoughCards = `"accelerator": {"actuation_ms": 250, "sensor_lag_ms": 100},
 		"actual": {"sensor_lag_ms": 140, "sensor_hold_ms": 100, "flag_missed": 0.35, "flag_false": 0.05,
-			"write_ms": [4, 15], "actuation_ms": [25, 100], "raise_extra_ms": 150},
+			"write_ms": [4, 15], "actuation_ms": [25, 100], "raise_extra_ms": 150}`
+
+var quickLockOnRoughCards = seeded(`{"duration_s": 125, "settle_s": 60,
+		"site": {"cap_w": 520000, "nodes": 40, "accelerators_per_node": 8}, ` + slowRoughCards + `,
 		"jobs": [{"name": "a", "count": 160, "accelerators": 2, "period_s": 0.5, "jitter": 0.03, "start": "locked"}]}`)
 
 func TestDelaysOfVeryQuickJobsKeepTheSwing(t *testing.T) {
 	keepsThreeU(t, map[string]string{"on rough accelerators": quickLockOnRoughCards(3)})
+}
+
+// A level that chases these jobs' peaks swings by 3.09 U on two of the seeds, and has a mean goodput of 0.932.
+func TestTheLevelOfVeryQuickJobsDoesNotCollapse(t *testing.T) {
+	t.Parallel()
+	seeds, goodput := []int{4, 15, 18}, 0.0
+	for _, seed := range seeds {
+		got := judged(t, "%s", quickLockOnRoughCards(seed))
+		if !got.Held() {
+			t.Errorf("seed %d broke %v", seed, got.Broken())
+		}
+		goodput += got.Goodput / float64(len(seeds))
+	}
+	if goodput < 0.945 {
+		t.Errorf("the mean goodput is %.3f", goodput)
+	}
 }
 
 func TestAnUrgentSweepPreemptsWithinTheSwing(t *testing.T) {

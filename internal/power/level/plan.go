@@ -185,7 +185,7 @@ func (f *Feeder) decide(r *round) (d decision) {
 	f.band.undershoot.follow(r, w.bottom, f.stall.alarm)
 	target := f.target.aim(r, &o, f.envelope, w, covered, afforded)
 
-	level, bound := o.least(bounds{Unbound: highest, ByGrants: afforded, ByTarget: f.target.level, ByBand: max(o.levelFor(w, burn.standing), f.onsetLevel(r))})
+	level, bound := o.least(bounds{Unbound: highest, ByGrants: afforded, ByTarget: f.target.level, ByBand: max(o.levelFor(w, burn.standing), f.onsetLevel(r), f.quickLevel(r))})
 	level = min(level, max(mix(f.envelope.level, level, f.rise(r)), o.fillable(w.bottom)))
 	f.envelope = envelope{level, max(o.fillFor(level, w.bottom), burn.standing)}
 
