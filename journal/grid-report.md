@@ -54,6 +54,6 @@ An independent tester (a model) ran real processes on mock cards, whose true dra
 | A reading 2 s old follows a cut. | 33 kW, under 40 kW | exceeded, under 25 kW | The leader remembers its limits. |
 | A sealed site is held at its cap. | the sensors' sum has noise | exactly the cap | The correction is sent, and taken off. |
 
-The plan had been for racks to send their extremes. But racks peak at different moments, so the sum of their highs would show a UPS as over when it never was. They send their ten samples, and the leader adds them up instant by instant, 1.2 s late. That is why a killed leader loses more of them than of the site's.
+The plan had been for racks to send their extremes. But racks peak at different moments, so the sum of their highs would show a UPS as over when it never was. They send their ten samples, and the leader adds them up instant by instant, 1.2 s late. That is why a killed leader loses more of them than of the site's. At 12,000 limits, on an overloaded machine, the tallies now take 85 ms a second and the adding 189 ms. Neither is on the loop of the leases or of Raft.
 
 A sealed site that is held at its cap now shows its sensors' noise as excursions, as any other does. That is the price of having no allowances.

@@ -42,6 +42,27 @@ Dropping what is over 30 days old would let a controller that starts in 2099 era
 
 A controller whose disk was full at first counted as caught up, and so showed gaps that its peers could fill. It now answers only if none of them can write either.
 
+## When a copy may answer
+
+An independent tester (a model) got wrong reports that were not marked stale, in two ways. After a restore, the two empty controllers caught up from each other while the third read its file, and gave 20 days as a gap in 9 reads of 9. And a leader that had been cut off was whole again by Raft before its pushes had timed out, so it called a limit kept that had been exceeded by 23%.
+
+| option | why not |
+|---|---|
+| Have the leader answer every read | It can be the one that lacks the records. |
+| Compare with the peers at each read | A dead peer would delay every read. |
+| Greet the peers twice a second | Chosen. A store that lost touch with a majority catches up again, and does so from every peer that answers. |
+
+## Pacing was not the cure
+
+The slow changes below were put down to catching up. So pieces are now 128 KiB and not 1 MiB, and after each the disk is left alone for three times as long as it took. That bounds its part of a slow disk, by reasoning. On a fast one it showed no gain. These are the slowest changes in three alternate runs, with 100 MB to fetch:
+
+| pacing | at rest | while two catch up | which took |
+|---|---|---|---|
+| before | 250, 31 and 25 ms | 17, 32 and 26 ms | 22 to 28 s |
+| after | 20, 26 and 37 ms | 21, 26 and 39 ms | 21 to 30 s |
+
+The worst came at rest, so the machine's other work is the likelier cause.
+
 ## What is left
 
 A controller reads its whole file before it answers, which took 14 s for 1.15 GB. Catching up is paced, and ran at 6 MB/s. Even so, with three controllers on one busy disk, the slowest change meanwhile took 0.17 s in one run and 0.36 s in the other, against 0.03 s at rest. That is why there is a `history_dir`. A disk that hangs was tested only by holding the store's connection, and a full one only through the bound on free space.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -78,5 +79,33 @@ func TestTheSitesSampleHasNeitherACorrectionNorAnAssumedDraw(t *testing.T) {
 	heard.Record(atTenth(1), &wire.Telemetry{At: atTenth(1), Nodes: 2, Draw: 10_000, Correction: -300, Unread: wire.Unread{Nodes: 1, Assumed: 1000, Peak: 2000}})
 	if got := sampleOf(s, boundsOf(s), takeCensus(s), heard.Instant()).Feeders[0]; got.Draw != 9300 || got.Unheard != 2000 || got.Silent != 1 {
 		t.Errorf("it records %+v", got)
+	}
+}
+
+// BenchmarkAddingUpASecondOfRacks is what the leader spends on 12,000 racks beneath 100 limits, before it tallies them.
+func BenchmarkAddingUpASecondOfRacks(b *testing.B) {
+	s, wired := state.New(state.DefaultLeast), &state.Wiring{}
+	for i := range 100 {
+		wired.Limits = append(wired.Limits, wiring.Limit{Name: fmt.Sprint("ups", i), Supply: wiring.Supply{Hard: 5e6}})
+	}
+	for i := range 12_000 {
+		wired.Racks = append(wired.Racks, state.Rack{
+			Name: fmt.Sprint("r", i), Nodes: fmt.Sprint("n", i), NodePeak: 50_000, Supply: wiring.Supply{Hard: 40_000, From: fmt.Sprint("ups", i%100)},
+		})
+	}
+	if result, _ := s.Apply(&state.Command{SetWiring: wired}); result.Refusal != nil {
+		b.Fatal(result.Refusal)
+	}
+	var past timeline
+	var racks rackSamples
+	past.note(atTenth(0), s)
+	racks.take(atTenth(0), s, nil)
+	for i := range 20 * len(wired.Racks) {
+		racks.waiting[i/20] = append(racks.waiting[i/20], rackSample{atTenth(i % 20), telemetry.Heard{Nodes: 1, Draw: 30_000}})
+	}
+	counted := takeCensus(s)
+	for b.Loop() {
+		racks.added = atTenth(0)
+		racks.addUp(atTenth(10), &past, counted, func(site.Time, ...[]history.Load) {})
 	}
 }
