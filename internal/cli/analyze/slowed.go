@@ -17,15 +17,41 @@ func identity(source string, gpu *smilog.GPU) string {
 	return cmp.Or(gpu.UUID, cmp.Or(gpu.Node, filepath.Base(source))+"/"+gpu.Name)
 }
 
-// Speeds takes this for a recording under a limit. It returns a function that gives the speed here
-// of a job that was recorded with no limit, or 0 unless the job shows its rhythm in both.
-func (w *Workload) Speeds() func(free *Profile) float64 {
+// periods returns the period of each GPU that has one.
+func (w *Workload) periods() map[string]float64 {
 	periods := map[string]float64{}
 	for _, job := range w.Jobs {
 		for _, gpu := range job.identities {
-			periods[gpu] = job.period
+			if job.period > 0 {
+				periods[gpu] = job.period
+			}
 		}
 	}
+	return periods
+}
+
+// Replaced estimates what part of the GPUs that [Workload.Speeds] would time have another job than they had with no limit.
+//
+// One such GPU cannot be told from a slowed one. But no limit makes a job faster, and a new job is as likely
+// to be quicker than the old one as slower. So about as many seem slowed as seem to have gained by the same factors.
+func (w *Workload) Replaced(free *Workload) float64 {
+	periods := w.periods()
+	var timed, quicker float64
+	for gpu, period := range free.periods() {
+		speed := period / periods[gpu]
+		if speed > mostSpeed && speed <= 1/leastSpeed {
+			quicker++
+		} else if speed >= leastSpeed && speed <= mostSpeed {
+			timed++
+		}
+	}
+	return min(quicker/max(timed, 1), 1)
+}
+
+// Speeds takes this for a recording under a limit. It returns a function that gives the speed here
+// of a job that was recorded with no limit, or 0 unless the job shows its rhythm in both.
+func (w *Workload) Speeds() func(free *Profile) float64 {
+	periods := w.periods()
 	return func(free *Profile) float64 {
 		var speeds []float64
 		for _, gpu := range free.identities {

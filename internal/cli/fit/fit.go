@@ -46,7 +46,7 @@ type Site struct {
 	Assumed []string
 }
 
-// idleShare of its peak is more than an accelerator draws with no job.
+// idleShare of its peak is more than an accelerator draws with no job. One that draws less has a job only if it shows a rhythm.
 const idleShare = 0.2
 
 // Fit makes the scenarios from the workloads of quick logs, of slow ones, or of both. With both, the
@@ -126,7 +126,7 @@ func check(from *scenario.Scenario) error {
 // working returns the jobs that are not idle. They are in order of their draw, so that an evenly spread few are a fair sample.
 func working(w *analyze.Workload, peakW float64) (jobs []analyze.Profile) {
 	for _, job := range w.Jobs {
-		if slices.Max(job.Levels) > idleShare*peakW {
+		if slices.Max(job.Levels) > idleShare*peakW || job.Rhythm != nil && swings(job) {
 			jobs = append(jobs, job)
 		}
 	}

@@ -186,6 +186,16 @@ func TestATrialSaysNothingOfJobsThatItsLimitNeverReached(t *testing.T) {
 	}
 }
 
+func TestATrialOfOtherJobsIsRefused(t *testing.T) {
+	truth := trueSite(t, memoryBound)
+	free, _ := logged(t, truth, 100*time.Millisecond, 700)
+	truth.Seed++
+	limited, _ := logged(t, truth, 100*time.Millisecond, 500)
+	if _, err := NewTrial(500, free, limited); err == nil || !strings.Contains(err.Error(), "changed jobs") {
+		t.Errorf("got %v", err)
+	}
+}
+
 // drawing returns a workload with a node for each list of levels.
 func drawing(nodes ...[]float64) *analyze.Workload {
 	w := &analyze.Workload{PerNode: 4}
@@ -212,6 +222,14 @@ func TestALargeJobWithTwinsMayBeManySmallOnes(t *testing.T) {
 	s := fitted(t, w, nil)
 	if cautious, hopeful := len(s.Cautious.Jobs()), len(s.Hopeful.Jobs()); cautious != 5 || hopeful != 41 {
 		t.Errorf("there are %d jobs in the cautious case, and %d in the hopeful one", cautious, hopeful)
+	}
+}
+
+func TestALightJobWithARhythmIsNotIdle(t *testing.T) {
+	w := drawing([]float64{70, 130}, []float64{70, 130})
+	w.Jobs[0].Rhythm = &analyze.Rhythm{Period: 3}
+	if jobs := working(w, 700); len(jobs) != 1 {
+		t.Errorf("%+v", jobs)
 	}
 }
 

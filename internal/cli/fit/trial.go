@@ -46,6 +46,9 @@ func (f *Facts) nextTrial(ctx context.Context, guess *scenario.Scenario) (site.W
 	return max(limit, site.Watts(lowest[len(lowest)*9/10])), nil
 }
 
+// A new job that is taken for the old one seems to lose about a fifth of its speed, so mostReplaced of them cost the mean 0.6 points.
+const mostReplaced = 0.03
+
 // NewTrial times the jobs of a workload by a recording of the same GPUs under a limit.
 func NewTrial(limit site.Watts, free, limited *analyze.Workload) (*Trial, error) {
 	if free == nil || limited == nil {
@@ -54,6 +57,10 @@ func NewTrial(limit site.Watts, free, limited *analyze.Workload) (*Trial, error)
 	// Jobs that were never limited would seem to lose nothing by a limit.
 	if top := topLevel(limited); top > overRead*overRead*float64(limit) || clipped(limited, float64(limit)) > mostClipped {
 		return nil, fmt.Errorf("the accelerators were seen at %v, so the limit of %v was not in force on all of them throughout", site.Watts(top), limit)
+	}
+	if replaced := limited.Replaced(free); replaced > mostReplaced {
+		return nil, fmt.Errorf("about %.0f%% of the accelerators changed jobs between the recordings, which would pass for a loss of speed; "+
+			"record for less time and with no wait between, or on nodes whose jobs last, or else give --measured", 100*replaced)
 	}
 	return &Trial{Limit: limit, Logged: limited.Speeds()}, nil
 }

@@ -19,9 +19,9 @@ const worthwhile = 0.02
 type guessed struct{ equal, splay Outcome }
 
 func (p *Plan) findings(q *Question, guess *guessed) []string {
-	found := []string{p.verdict(p.Option(Splay), "With no rating")}
+	found := []string{p.verdict(p.Option(Splay), guess, "With no rating")}
 	if q.Rating.Rated() {
-		found = append(found, p.verdict(p.Option(SplayRated), fmt.Sprintf("If the feed is rated %v", q.Rating)))
+		found = append(found, p.verdict(p.Option(SplayRated), guess, fmt.Sprintf("If the feed is rated %v", q.Rating)))
 	}
 	found = append(found, p.steadier(), p.ownLimit(), p.tunedLimit(), p.workPeak(), p.leastLevel(), p.brokenPromises())
 	if q.Guess != nil {
@@ -42,9 +42,13 @@ func gain(o, over *Option) (least, most float64) {
 }
 
 // verdict sets splay beside the only rival that guarantees the cap.
-func (p *Plan) verdict(splay *Option, condition string) string {
+func (p *Plan) verdict(splay *Option, guess *guessed, condition string) string {
 	equal := p.Option(Equal)
 	least, most := gain(splay, equal)
+	// splay may gain most between the ends: the flattest jobs hardly mind an equal cap, and the steepest can spare nothing.
+	if guess.equal.Accelerators > 0 {
+		most = max(most, float64(guess.splay.Accelerators)/float64(guess.equal.Accelerators)-1)
+	}
 	figures := fmt.Sprintf("%s accelerators, against %s under an equal cap", splay.accelerators(), equal.accelerators())
 	if equal.Fewest > 0 {
 		figures += " (" + between(least, most, signedPercent) + ")"

@@ -129,6 +129,16 @@ func TestNothingIsGuaranteedOnCardsThatAreWorseThanStated(t *testing.T) {
 	}
 }
 
+func TestTheVerdictHeedsTheGuessBetweenTheEnds(t *testing.T) {
+	t.Parallel()
+	level, pausing := siteOf(t, 12, `"exchange_w": 2000`), siteOf(t, 12, `"duty": 0.5`)
+	p := answer(t, &Question{Cases: []*scenario.Scenario{level}, Guess: pausing})
+	p.Assume([]string{"Nothing.", "Warning: something."})
+	if p.Findings[0] != "Warning: something." || !strings.Contains(p.Findings[1], "splay may not help") || p.Assumed[0] != "Nothing." {
+		t.Errorf("%q, %q", p.Findings, p.Assumed)
+	}
+}
+
 func TestResizingKeepsTheMix(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 500 {
