@@ -2,7 +2,7 @@
 
 **The problem.** A study (by a model) played a buyer. To learn what splay was worth it scaled a scenario by script, ran `compare` ten times and interpolated, and one run at the true size took 14 minutes. It could not use its own logs at all. It found 77,000 accelerators under 60 MW, 84,000 with a rating, and a peak of total work near 88,000. `splay plan` now gives 77,592, 85,312 and 87,928 in 27 s. At the first of those the swing is 0.71 MW, there is no ballast, and the slowest job runs at 0.82. Every figure here is simulated.
 
-**The target was missed.** From the logs of five fresh sites, the range was to hold the true figure and be at most 10% wide. It held on three, and did both on two. [The results](../docs/results/planning.md) have each site.
+**The target was missed.** From the logs of five fresh sites, the range was to hold the true figure and be at most 10% wide. The first design held on three, and did both on two. [The second](#the-second-design-a-range-that-holds) held on all of five new sites, and did both on one. [The results](../docs/results/planning.md) have those. The sections before it describe the first design.
 
 ## Making it quick
 
@@ -18,7 +18,7 @@ splay costs about 33 µs for each second of each accelerator, so one run of 80,0
 
 From its floors, splay's work in successive tens of seconds was 0.70, 0.96, 0.97, 0.98, 0.99, 0.99, 0.996 and 0.999 of its final rate. So a run settles for 70 s, or up to 120 s for slow rhythms. The slowest job is measured after that too, since the first ten seconds would cost it two points in so short a run.
 
-The fifth site, `uneven/checkpoints`, shows what short runs cost. Its work in successive half minutes at the planned size is 0.84, 0.96, 0.95, 0.97, 0.96, **0.92, 0.93, 0.90, 0.94**, and then 0.96 to 0.97 until the ninth minute. Our guess, not checked, is that splay is pulling its locked sweep apart in that spell. The "true" figure was taken from 120 s to 240 s, and so is itself too low: over seven minutes the planned site has 0.954, with a swing of 2.3 U, 0.3% of ballast and a slowest job of 0.87. It is still counted as a miss, since the method was fixed beforehand.
+The fifth site, `uneven/checkpoints`, shows what short runs cost. Its work in successive half minutes at the planned size is 0.84, 0.96, 0.95, 0.97, 0.96, **0.92, 0.93, 0.90, 0.94**, and then 0.96 to 0.97 until the ninth minute. splay is pulling its locked sweep apart in that spell, as [is traced below](#the-dip-on-checkpoints). The "true" figure was taken from 120 s to 240 s, and so is itself too low: over seven minutes the planned site has 0.954, with a swing of 2.3 U, 0.3% of ballast and a slowest job of 0.87. It is still counted as a miss, since the method was fixed beforehand.
 
 ## What logs cannot show
 
@@ -64,3 +64,58 @@ The last two came after the judging, so they are tuned on that site. Two more si
 - **Formats** were checked against Prometheus's API page, dcgm-exporter's template and dashboard, and Grafana's `toCSV`. Grafana ends its last row with no newline, which the reader took for a row cut short. A card gets a new series with each pod, and one for each MIG instance.
 - **Real logs.** Three public logs of a 6 s load step, on an A100, an RTX 3090 and an RTX 4090, are read and planned. Each says that splay may not help, and that 16 s says little of a site. The A100 was taken for a card of 250 W and both others for 400 W, which shows how weak a guess the peak is.
 - **A pilot** has a history of only the whole draw, so its present jobs are scaled to its busiest minute. That ran on real processes over a stand-in for NVML, and gave back 695 and 145 W for a true 700 and 150 W. Its range has not been judged against a true figure.
+
+## The first judgement
+
+These are splay's figures with no rating, and a range in bold misses. The truth was taken from 120 s to 240 s, and the logs were of two minutes. The ranges for a tuned limit missed by up to 2%.
+
+| site | true | from its scenario | from logs at 100 ms | with a trial | from logs at 30 s |
+|---|---|---|---|---|---|
+| `uneven/hopper` | 4,000 | 4,032 | 3,808 to 4,112 (8%) | 3,976 to 4,248 (7%) | 3,488 to 4,144 (19%) |
+| Measured A40 curves | 1,272 | 1,264 | 1,248 to 1,328 (6%) | **1,180 to 1,220** (3%) | 1,224 to 1,328 (8%) |
+| `rough-twins`, on 250 nodes | 2,000 | 1,976 | 1,912 to 2,120 (11%) | 1,936 to 2,104 (9%) | 1,776 to 2,248 (27%) |
+| Random jobs with flat curves | 1,512 | 1,504 | **1,248 to 1,384** (11%) | 1,392 to 1,560 (12%) | **1,232 to 1,392** (13%) |
+| `uneven/checkpoints` | 2,880 | 3,192 | **2,952 to 3,416** (16%) | refused | **2,936 to 3,496** (19%) |
+
+## The dip on checkpoints
+
+An independent tester (a model) traced it, and it is no bug. The sweep's 120 jobs checkpoint together every 48 s. splay has learnt that after 110 s, and then [puts them in shifts](../docs/concepts/scatter.md). The leader's count of delays rises from 0 to 2,264 s between 110 s and 210 s, and never again. That is 19 s for each job, or 6.3 s of the whole site's work. The dip adds up to 5.3 s, and afterwards the goodput is about a point higher than before.
+
+So the cost comes once, and the "true" figure was wrong. The plan could make the same mistake: with a small sample it found that splay fits none at all there. Its runs of splay now start jobs with cycles over 10 s already scattered, and the truth is taken from 240 s to 480 s.
+
+## The second design: a range that holds
+
+A range that misses is a wrong answer, so the one for a usual mix went. The range spans every curve, and the usual mix is a single guess beneath it. Each job has its own curve. A trial pins that near its own limit, the doubt grows with the distance from it, and several trials may be given.
+
+These are splay's ends in percent from the truth, after the suggested trials unless marked †, which had only the first. For speed, the later columns were interpolated between two runs on a sample of 800. Each column changed several things, so their separate gains were not measured.
+
+| site | a curve for each job | the cards' spread reversed, less doubt, a deeper trial | sampling error, a gentler first trial, quick hopeful cards | twins split, and no quick cards |
+|---|---|---|---|---|
+| `hopper` | −0.6, +8.2 † | −2.5, +5.2 | −2.8, +5.8 | |
+| `rough-twins` † | −10.0, 0.0 | **−8.9, −0.4** | **−8.9, −2.9** | −7.4, +5.5 |
+| flat curves | −9.0, +5.3 † | −14.9, +6.2 | −7.6, +4.2 | |
+| `rough` | | −1.0, +8.8 | −1.9, +9.8 | −1.9, +10.0 |
+| random 2 | | −8.8, +2.2 | −9.1, +2.6 | |
+| A40 | | −1.7, +2.0 | | |
+| V100 | | −1.0, +1.5 | | |
+
+- **Uneven cards are not always the cautious case.** On `hopper`, splay's goodput beat an equal cap's by 3.1 points on ideal cards, by 3.0 with poor sensors, by 2.2 with slower sensors and slow raises too, and by 3.7 with poor sensors and a spread of 5%. A trial fixes the equal cap's speed, so after one the spread belongs to the hopeful end.
+- **Untimed jobs are not like the timed ones.** On the site with flat curves, the timed jobs kept 96.9% under 445 W and 98.6% under 410 W, because the lower limit flattened the rhythms of those that it hurt. So an untimed job keeps the widest range. That is why `checkpoints`, with under half timed, is 41% wide.
+- **Twins were missed for a reason that we first guessed wrongly.** Quicker cards in the hopeful case made it worse. A sweep that drifts out of step had been read as jobs of up to 208 accelerators, where each had 16.
+- **A second trial gains little**, from 0.3 to 3 points of width in the third column.
+
+After the judging, two faults were mended, so their figures are tuned on the judged sites. Jobs under a fifth of the peak were taken for idle: with them, the P100's equal cap is 1,012 to 1,024 for a true 1,015. And on `production-mix` about 19% of the timed accelerators had another job in the trial, which passed for a loss of speed. The first trial on `two-kinds` was rightly refused, since `sitelogs` scales a limit to each kind's peak. Its logs were then put together from a run for each kind.
+
+The next step is to time jobs that show no rhythm. A limit lengthens only compute, so the part of the time that a job rests falls in proportion to its speed. Slow logs show that too.
+
+## What else the tester found
+
+| input | what the plan said | now |
+|---|---|---|
+| A week of Prometheus at a step of an hour, with idle nights | A tuned limit fits 2,392 to 2,520, where the busy hours alone gave 1,448 to 1,560. The nights passed for pauses. | It takes at most half an hour, or five readings, and warns. |
+| A slow sweep under a rating of 1.5x1s | A tuned limit was held only to the ratio, and peaked at 110% of the cap. | It is held to the duration too. |
+| One job on every logged node | splay scatters it, and the swing falls from 389 to 32 kW. | The cautious case is one job. |
+| Idle cards, or a panel of the total | It planned cards of 70 W, or of 5.4 kW. | It asks for `--peak`. |
+| Cards that compute at 480 W | They are rated 450 W. | A rating may clip only 3% of the energy. |
+| Three giants under a grid's limits | "splay would not help", though it alone kept those limits. | It also says when splay halves the swing. |
+| Prometheus's answer for 4,800 GPUs | There is text before the JSON. | It names the limit of 4,096. |
