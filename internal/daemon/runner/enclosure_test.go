@@ -35,12 +35,10 @@ func inEachEnclosure(t *testing.T, test func(t *testing.T, kind func(*Config))) 
 func TestATaskIsLostWithItsSupervisor(t *testing.T) {
 	inEachEnclosure(t, func(t *testing.T, kind func(*Config)) {
 		// The last process has left its parent, its session and its environment.
-		r := newRig(t, shell(family+`(env -i setsid sh -c 'echo $$; exec sleep 600' &); wait`), kind)
-		pids := r.pids(4)
-		r.Close()
-		supervisor := parentOf(pids[0])
-		must(t, syscall.Kill(parentOf(supervisor), syscall.SIGKILL)) // or else the warden would clear up
-		must(t, syscall.Kill(supervisor, syscall.SIGKILL))
+		r := newRig(t, shell(family+strays), kind)
+		pids := r.pids(3)
+		pids = append(pids, r.strayUnseen(parentOf(pids[0])))
+		r.killKeepers(parentOf(pids[0]))
 		r.open()
 		r.assign()
 		r.expectEnd(wire.TaskLost, 0)

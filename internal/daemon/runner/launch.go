@@ -40,6 +40,8 @@ type launch struct {
 	LogBytes  int64
 	// EndPatience is how long the result of a task with no process left waits for the disk.
 	EndPatience time.Duration
+	// HasReaper says that systemd kills the task if its supervisor and its warden die.
+	HasReaper bool
 	// Enter is set in the copy that a supervisor hands to its child.
 	Enter bool
 }

@@ -271,6 +271,9 @@ func (l *launch) start(told orders, ready *os.File) (int, *os.File, error) {
 	if err != nil {
 		return 0, nil, err
 	}
+	if !l.HasReaper {
+		armSwitches(process.Pid)
+	}
 	// Nothing that can wait for a disk lies between this look and the supervisor's watch on the deadline.
 	if told.overdue() {
 		killDescendants()

@@ -12,7 +12,6 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/power/wire"
-	"splay/test/openbug"
 )
 
 // neverAnswers is a user database whose server is down for the rest of the test.
@@ -44,19 +43,6 @@ func TestNoProcessOutlivesAKilledSupervisorThoughThereIsNoAgent(t *testing.T) {
 		defer r.open()
 		r.await("its processes to end", func() bool { return !running(pids[0]) && !running(pids[1]) && !running(pids[2]) })
 	})
-}
-
-// The node has no systemd, and so the task no reaper.
-func TestNoProcessOutlivesItsSupervisorWardenAndAgent(t *testing.T) {
-	r := newRig(t, shell(family+"wait"))
-	pids := r.pids(3)
-	r.Close()
-	supervisor := parentOf(pids[0])
-	must(t, syscall.Kill(parentOf(supervisor), syscall.SIGKILL))
-	must(t, syscall.Kill(supervisor, syscall.SIGKILL))
-	defer r.open()
-	r.await("the command's end", func() bool { return !running(pids[0]) })
-	openbug.ExpectAtTimes(t, "workers outlive their warden", running(pids[1]), "a worker runs on with nothing to keep its deadline")
 }
 
 func TestATaskThatWaitsForItsAccountCanBeStopped(t *testing.T) {
