@@ -366,7 +366,7 @@ func TestSlurmsInteractiveJobOutlastsALongWait(t *testing.T) {
 
 func TestSlurmsLostJobsHoldNoWatts(t *testing.T) {
 	nvmltest.Install(t)
-	s := newSlurmSite(t, 3, capFor(3, 17), "GresTypes", "ReturnToService=2\nGresTypes")
+	s := newSlurmSite(t, 4, capFor(4, 17), "GresTypes", "ReturnToService=2\nGresTypes")
 	// The job ends while slurmd is down, so no epilog removes its note.
 	stale := s.batch("--no-requeue --nodelist n1 --gres gpu:8")
 	s.runs(stale)
@@ -383,7 +383,7 @@ func TestSlurmsLostJobsHoldNoWatts(t *testing.T) {
 		_ = s.program(t.Context(), "scontrol update NodeName=n1 State=RESUME").Run() // it may have returned by itself
 		return s.tool("sinfo --noheader --nodes n1 --partition batch --format %T") == "idle\n"
 	})
-	job := s.batch("--requeue --nodes 2 --exclude n1 --gres gpu:8")
+	job := s.batch("--requeue --nodes 2 --exclude n1,n4 --gres gpu:8")
 	s.runs(job)
 	s.running(1)
 	_ = s.slurmds["n3"].end(syscall.SIGKILL)
@@ -392,6 +392,10 @@ func TestSlurmsLostJobsHoldNoWatts(t *testing.T) {
 	s.tool("scontrol update NodeName=n3 State=DOWN Reason=lost")
 	s.state(job, "PENDING:BeginTime")
 	s.tool("scontrol update JobId=" + job + " StartTime=now+2 ExcNodeList=")
+	// The dead node keeps a quarter of the watts. That leaves 12 of 17 accelerators, and 17 of 23.
+	// If its eight were still counted as in use, 23 would be too few.
+	s.waits(job)
+	s.powers(23)
 	s.runs(job)
 	s.admitted(2)
 }

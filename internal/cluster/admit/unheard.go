@@ -43,8 +43,7 @@ func (a *Admitter) silent() *unheard {
 		if node == nil || !a.state.Covered(node) {
 			continue
 		}
-		// The watts of a task that another scheduler has given up go to its next attempt, which would otherwise wait for an operator.
-		need := a.state.NodeNeed(node) + a.state.WaitingWatts(node)
+		need := a.state.NodeNeed(node)
 		for _, limit := range a.state.CapsOver(node) {
 			kept := a.keptFor(node, limit)
 			u.kept[limit] += kept

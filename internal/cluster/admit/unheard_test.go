@@ -5,7 +5,6 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
-	"splay/test/openbug"
 )
 
 func TestWattsAreKeptForASilentNodeWhoseJobIsGivenUp(t *testing.T) {
@@ -18,5 +17,7 @@ func TestWattsAreKeptForASilentNodeWhoseJobIsGivenUp(t *testing.T) {
 	r.apply(state.Command{Adopt: &state.Adopt{Node: id, Work: []state.Work{{Gang: "s/1", User: "ada", Slots: 0xff, Members: 1}}, Overdue: true, Checked: true}})
 	r.apply(state.Command{Admission: &state.Admission{Disowns: []state.Tasks{r.state.TasksOf("s/1")}}})
 	kept := r.KeptForSilent()[state.WholeSite] + r.state.Total().Least
-	openbug.Expect(t, "a silent node's allocation is given to the next job", kept < 1120, "%v is kept for it", kept)
+	if kept != 1120 {
+		t.Errorf("%v is kept for it once its job has been given up", kept)
+	}
 }

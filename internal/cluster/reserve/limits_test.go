@@ -81,3 +81,14 @@ func TestAClaimWaitsForWattsThatAreKeptForASilentNode(t *testing.T) {
 	r.Silent = nil
 	r.want(Held, Held)
 }
+
+func TestAJobThatStartedUnaskedGetsNoWattsThatAreKeptForASilentNode(t *testing.T) {
+	r := newRig(t, first, first, first, first)
+	r.powers(whole, 10)
+	r.Silent = state.Load{whole: 3 * each}
+	r.deferred = r.CapsBind()
+	r.run("unasked", 1, 0xff)
+	r.wantCeiling("unasked", 1, hardware.Floor+7*each/8)
+	r.Silent = nil
+	r.wantCeiling("unasked", 1, 0)
+}

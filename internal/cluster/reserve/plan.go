@@ -69,7 +69,10 @@ func (p *Planner) Plan(now site.Time, s *state.State, world World) *state.Admiss
 	r.admitWaiting()
 	r.reserve(now)
 	plan := &r.plan
-	if len(plan.Releases)+len(plan.Disowns)+len(plan.Admits)+len(plan.Reserves) == 0 && !s.CeilingsStale() {
+	if s.Total().Waiting > 0 {
+		plan.Silent = maps.Clone(world.Silent)
+	}
+	if len(plan.Releases)+len(plan.Disowns)+len(plan.Admits)+len(plan.Reserves) == 0 && !s.CeilingsStale(plan.Silent) {
 		return nil
 	}
 	return plan
@@ -139,7 +142,11 @@ func (r *round) admitWaiting() {
 	for _, w := range waiters {
 		need, reserved := r.state.Lacking(w.Tasks), r.state.Reserved(w.Gang)
 		room := func(limit state.Cap) site.Watts {
-			return r.state.RoomFor(limit, reserved[limit], need[limit]) - r.spent[limit] - r.kept[limit]
+			watts := r.state.RoomFor(limit, reserved[limit], need[limit]) - r.spent[limit] - r.kept[limit]
+			if need[limit] > reserved[limit] {
+				watts -= r.Silent[limit]
+			}
+			return watts
 		}
 		if _, short := shortOf(need, room); !short {
 			add(r.spent, less(need, reserved))

@@ -25,6 +25,8 @@ type rig struct {
 	now     site.Time
 	silent  map[site.NodeID]bool
 	request Request
+	// deferred is as in [state.Adopt].
+	deferred bool
 	// applied, if set, is called after each command with the state before it.
 	applied func(before *state.State, c *state.Command)
 }
@@ -131,7 +133,7 @@ func (r *rig) run(name string, id site.NodeID, slots site.Slots) {
 	if slots != 0 {
 		work = append(work, state.Work{Gang: gang, User: "ada", Slots: slots, Members: 1})
 	}
-	r.apply(state.Command{Adopt: &state.Adopt{Node: id, Work: work, Overdue: true, Checked: true}})
+	r.apply(state.Command{Adopt: &state.Adopt{Node: id, Work: work, Overdue: true, Checked: true, Deferred: r.deferred}})
 	if _, task := r.GangTask(id, gang); task != nil && slots == 0 {
 		r.apply(state.Command{Ends: []state.End{{Node: id, Status: wire.TaskStatus{Job: task.Job, Attempt: task.Attempt, State: wire.TaskDone}}}})
 	}

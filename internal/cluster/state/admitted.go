@@ -205,11 +205,25 @@ func (s *State) adoptChecked(at site.Time, c *Adopt) Result {
 	}
 	// Without a reservation, a gang must not pass those that wait already. The leader takes them all in turn.
 	for _, tasks := range changed {
+		if c.Deferred && !s.reservedFor(tasks) {
+			continue
+		}
 		if before.waiting.Len() == 0 || s.Reservation(tasks.Gang) != nil || len(s.Lacking(tasks)) == 0 {
 			s.admit(tasks)
 		}
 	}
 	return result
+}
+
+// reservedFor reports whether a gang's reservation covers all that some of its tasks lack.
+func (s *State) reservedFor(tasks Tasks) bool {
+	reserved := s.Reserved(tasks.Gang)
+	for limit, need := range s.Lacking(tasks) {
+		if need > reserved[limit] {
+			return false
+		}
+	}
+	return true
 }
 
 // stillAdmitted returns as many of the accelerators that a gang uses on a node as it had admitted there before.
@@ -238,39 +252,41 @@ func (s *State) ceilingAt(node *Node, steps site.Watts) site.Watts {
 
 // dueCeiling returns the ceiling of a node's waiting tasks. Under each cap they share what would be left with every admitted job at its peak:
 //
-//	steps = ceilingSteps × (cap − floors − admitted peaks − reserved) ÷ what the waiting tasks need for the least level
-func (s *State) dueCeiling(node *Node) site.Watts {
+//	steps = ceilingSteps × (cap − floors − admitted peaks − reserved − silent) ÷ what the waiting tasks need for the least level
+func (s *State) dueCeiling(node *Node, silent Load) site.Watts {
 	steps := site.Watts(ceilingSteps)
 	for _, limit := range s.CapsOver(node) {
 		t := s.Under(limit)
-		left := s.SpareUnder(limit) + t.Least - t.Reserved - t.Peaks
+		left := s.SpareUnder(limit) + t.Least - t.Reserved - t.Peaks - silent[limit]
 		steps = min(steps, ceilingSteps*max(left, 0)/max(t.Waiting, 1))
 	}
 	return s.ceilingAt(node, steps)
 }
 
 // staleCeilings yields the waiting tasks whose ceilings are not the due ones, as they should be.
-func (s *State) staleCeilings(yield func(*Node, wire.Task) bool) {
-	for _, w := range s.waiting.Items() {
-		node, task := s.GangTask(w.node, s.Job(w.job).Gang)
-		next := *task
-		next.Ceiling = s.dueCeiling(node)
-		if next != *task && !yield(node, next) {
-			return
+func (s *State) staleCeilings(silent Load) iter.Seq2[*Node, wire.Task] {
+	return func(yield func(*Node, wire.Task) bool) {
+		for _, w := range s.waiting.Items() {
+			node, task := s.GangTask(w.node, s.Job(w.job).Gang)
+			next := *task
+			next.Ceiling = s.dueCeiling(node, silent)
+			if next != *task && !yield(node, next) {
+				return
+			}
 		}
 	}
 }
 
-// CeilingsStale reports whether any [Admission], even an empty one, would change a ceiling.
-func (s *State) CeilingsStale() bool {
-	for range s.staleCeilings {
+// CeilingsStale reports whether an [Admission] with nothing but this Silent would change a ceiling.
+func (s *State) CeilingsStale(silent Load) bool {
+	for range s.staleCeilings(silent) {
 		return true
 	}
 	return false
 }
 
-func (s *State) setCeilings() {
-	for node, task := range s.staleCeilings {
+func (s *State) setCeilings(silent Load) {
+	for node, task := range s.staleCeilings(silent) {
 		s.replaceTask(node, task)
 	}
 }

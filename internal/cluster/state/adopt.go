@@ -23,6 +23,8 @@ type Adopt struct {
 	Overdue bool `cbor:"3,keyasint,omitempty"`
 	// Checked admits only the work that the caps have room for: see [State.Waiting].
 	Checked bool `cbor:"125,keyasint,omitempty" since:"3,optional"`
+	// Deferred leaves work that no reservation covers to the leader, which alone knows what is kept for silent nodes.
+	Deferred bool `cbor:"440,keyasint,omitempty" since:"3,optional"`
 	// Ages says for each Work how long it has run.
 	Ages []time.Duration `cbor:"175,keyasint,omitempty" since:"3,optional"`
 }

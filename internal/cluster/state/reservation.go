@@ -74,6 +74,8 @@ type Admission struct {
 	Admits []Tasks `cbor:"3,keyasint,omitempty"`
 	// Reserves are made in order, as far as the first that does not fit. Each replaces any other of its gang.
 	Reserves []Reservation `cbor:"4,keyasint,omitempty"`
+	// Silent is what is kept for silent nodes. The tasks that still wait get none of it.
+	Silent Load `cbor:"440,keyasint,omitempty" since:"3"`
 }
 
 // MaxReservations is how many there may be at once.
@@ -123,7 +125,7 @@ func (s *State) applyAdmission(c *Admission) {
 			break
 		}
 	}
-	s.setCeilings()
+	s.setCeilings(c.Silent)
 }
 
 // grant stores a reservation if the caps have room for what it adds, and reports whether it did.

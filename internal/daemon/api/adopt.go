@@ -25,6 +25,7 @@ func (s *service) Adopt(ctx context.Context, q *pb.AdoptRequest) (*pb.AdoptRespo
 	v, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT)
 	// A node also calls only to learn what its tasks are, which needs no entry in the log.
 	if err == nil && !v.State.Settled(command) {
+		command.Deferred = v.State.CapsBind() // or else every node's own part is enough for its jobs, whoever is silent
 		if _, err = s.propose(ctx, state.Command{Adopt: command}); err == nil {
 			if v, err = s.read(ctx, pb.Consistency_CONSISTENCY_STRICT); err != nil { // a refusal would say that nothing has changed
 				_, cause := pb.Status(err)
