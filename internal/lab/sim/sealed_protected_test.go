@@ -74,6 +74,57 @@ func TestAProtectedJobGetsTheRoomInItsRackOnASealedSite(t *testing.T) {
 	w := begin(t, 0, `{"duration_s": 40, "settle_s": 39,
 		"site": {"cap_w": 64000, "nodes": 2, "accelerators_per_node": 8, "swing_w": 64000, "swing_seal": "on", "wiring": [{"name": "rack", "nodes": 2, "hard_w": 22000}]},
 		"jobs": [{"name": "serving", "count": 1, "accelerators": 8, "protected": true}]}`)
-	speed := w.speedOfFirst(20*time.Second, 40*time.Second)
-	openbug.Expect(t, "a sealed node keeps to its own slice", speed < 0.985, "it runs at %.3f", speed)
+	if speed := w.speedOfFirst(20*time.Second, 40*time.Second); speed < 0.985 {
+		t.Errorf("it runs at %.3f", speed)
+	}
+}
+
+var rackSeeds = flag.Uint64("sealed-rack-seeds", 7, "how many sealed sites to lend racks' slices to a protected job on")
+
+// lendingRacks returns a site whose racks bind. Neighbours of its protected job start and end, and a fault comes at 100 s.
+func lendingRacks(seed uint64, budget int, seal string) string {
+	random := rand.New(rand.NewPCG(seed, 2))
+	faults := []string{
+		`"do": "stall", "for_s": 5`, `"do": "kill", "target": "leader", "for_s": 10`, `"do": "kill", "target": "controllers:2", "for_s": 10`,
+		`"do": "pause", "target": "controllers:3", "for_s": 10`, `"do": "set_network", "loss": 1, "for_s": 5`,
+		`"do": "pause", "target": "nodes:2", "for_s": 5`, `"do": "kill", "target": "nodes:8", "for_s": 3`,
+	}
+	return fmt.Sprintf(`{"seed": %d, "duration_s": 240, "settle_s": 70,
+		"site": {"cap_w": 64000, "nodes": 8, "accelerators_per_node": 4, "controllers": 5, "feeders": %d, "swing_w": %d, "swing_seal": %q,
+			"wiring": [{"name": "rack", "nodes": 4, "hard_w": %d}]},
+		"jobs": [{"name": "serving", "count": 1, "accelerators": 4, "protected": true},
+			{"name": "other", "count": %d, "accelerators": %d, "submit_s": [1, 90], "work_s": [60, 400]}],
+		"events": [{"at_s": 100, %s}]}`,
+		seed+1, 1+random.IntN(2), budget+random.IntN(budget/5), seal, 22000+random.IntN(4000), 5+random.IntN(9), 2+2*random.IntN(2), faults[seed%uint64(len(faults))])
+}
+
+func TestSearchOfSealedRacksThatLendToAProtectedJob(t *testing.T) {
+	for seed := range *rackSeeds {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			w := begin(t, 0, "%s", lendingRacks(seed, 36000, "on"))
+			if speed := w.speedOfFirst(200*time.Second, 239*time.Second); speed < 0.985 {
+				t.Errorf("it runs at %.3f", speed)
+			}
+			keeps(t, finish(t, w).Judge(), "cap", "lease", "jobs", "swing")
+		})
+	}
+}
+
+// A node that took its allocation in the outage, and needs less than that, must lend again afterwards.
+func TestNodesLendTheirSlicesAgainAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	w := begin(t, 0, "%s", lendingRacks(10, 36000, "off"))
+	if speed := w.speedOfFirst(200*time.Second, 239*time.Second); speed < 0.985 {
+		t.Errorf("the protected job runs at %.3f", speed)
+	}
+}
+
+func TestAProtectedJobGetsTheRoomInItsRackInANarrowCorridor(t *testing.T) {
+	t.Parallel()
+	w := begin(t, 0, `{"duration_s": 300, "site": {"cap_w": 32000, "nodes": 4, "accelerators_per_node": 4, "swing_w": 4000, "swing_seal": "on",
+		"wiring": [{"name": "rack", "nodes": 4, "hard_w": 21000}]},
+		"jobs": [{"name": "serving", "count": 1, "accelerators": 4, "protected": true}, {"name": "other", "count": 3, "accelerators": 4}]}`)
+	speed := w.speedOfFirst(270*time.Second, 300*time.Second)
+	openbug.Expect(t, "a narrow corridor has no width for a protected job's loan", speed < 0.985, "it runs at %.3f", speed)
 }

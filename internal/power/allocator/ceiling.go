@@ -149,13 +149,20 @@ func (h *Host) giveWithin(now mono.Time, n *node, ask *lease.Ask, grant *lease.G
 	if !ask.Lends {
 		room = min(room, n.outlet.Ceiling())
 	}
+	promises := n.outlet.Limited() && grant.Lend && (!h.sealed() || n.portion.pooled)
+	if promises && grant.For > 0 && n.pledge.taken > 0 { // A node that has taken its allocation counts at that until it has held as much on a lease.
+		watts = max(watts, min(n.pledge.taken-n.held(), f.ledger.Pool(&n.session)))
+	}
 	f.ledger.Give(&n.session, min(watts, room-n.held()))
 	if !n.outlet.Limited() {
 		return
 	}
 	told.Keep = min(f.level.Keep(n.ID), f.limits.Own(&n.outlet), room)
+	if h.sealed() && n.portion.pooled {
+		told.Keep = 0 // The portions leave it what it needs.
+	}
 	told.Loan = f.limits.Gave(&n.outlet, max(n.held(), 0), told.Keep, room)
-	told.Promise = grant.Lend && !h.sealed() // A sealed node's limits move only as the corridor orders.
+	told.Promise = promises
 }
 
 // restrain ends the lease of an agent of the last release that holds more than its ceiling, of which it knows nothing.

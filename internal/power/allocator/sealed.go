@@ -97,10 +97,19 @@ func (h *Host) giveSealed(now mono.Time, n *node, books *level.Books, reply *wir
 			return max(min(corridor.Cost(report, nil, &n.Hardware), max(reply.Lease.Allocation, grant.Equal))-books.Held, 0)
 		}
 	}
+	n.excess = h.demand.Excess
+	if h.sealed() && n.portion.limits != 0 {
+		grant := *reply.Corridor
+		grant.Limits, reply.Corridor = n.portion.limits, &grant
+	}
 	if report.Fresh() && (reply.Corridor == nil || reply.Corridor.Orders == nil) {
 		return proposed
 	}
-	return max(corridor.Cost(report, reply.Corridor, &n.Hardware)+h.demand.Excess-books.Held, 0)
+	cost := corridor.Cost(report, reply.Corridor, &n.Hardware)
+	if n.portion.limits != 0 {
+		cost = min(cost, n.costOf(n.portion.limits))
+	}
+	return max(cost+h.demand.Excess-books.Held, 0)
 }
 
 // eases returns [corridor.Grant.Eases]. A cut, a newcomer's floor and failed accelerators all need their watts at once.
@@ -124,6 +133,7 @@ func (h *Host) tendCorridor(now mono.Time, f *feeder, draw, granted site.Watts, 
 	keeper := h.keeper(now, f)
 	if h.sealed() {
 		s.sealed = now
+		f.apportion(now)
 	} else if s.sealed == 0 || now.Sub(s.sealed) > levellerLearns {
 		return nil
 	}
