@@ -36,7 +36,7 @@ The invariant: on a node whose containment is `full`, nothing that one task does
 
 ## Two limits, with their proofs
 
-[Under challenge](limits-under-challenge.md), the first proof stood and the second fell.
+[Under challenge](limits-under-challenge.md), the first proof stood and the second fell. [A pipe for each process group](dead-mans-switch.md) then ended most of the second.
 
 **A frozen machine's task runs beside the next attempt** (`TestAFrozenTaskWritesNothingAfterItsDeadline`). Take one run in which a machine has died, and another in which it is frozen for longer than any wait. The controllers get the same messages in both, and `--requeue-after` obliges them to start the next attempt in the first, so they do in the second. When the machine resumes, a write that the task had already issued may be in the queue of its network card or of a switch, where no software of the node's can recall it. A cgroup does not help, since something would have to freeze it before the machine froze, with no notice. Only the storage can refuse that write, by `SPLAY_ATTEMPT`, or a fence can cut the power. A job without `--requeue-after` waits for one of those.
 

@@ -72,10 +72,11 @@ The designs for silent nodes and failed accelerators were built or measured. One
 
 The row on two clusters with no era ended more cheaply than its design. A node's record already has the hash of the secret that it enrolled with, so its certificate names a number that follows from that, and nothing new is stored.
 
-The other designs for old disks, credentials and containing tasks are not built, and their rows stay open.
+[Three designs for containing tasks](dead-mans-switch.md) were built. The one that costs jobs nothing was kept, and narrows its row to the newest process groups.
+
+The other designs for old disks and credentials are not built, and their rows stay open.
 
 - Three would each break a procedure that the last release documents, in the emergency that it is for: `splay cap confirm` after a restore, `trust-disk` with `operator.token`, and a cut with `curl`. Each of those bugs needs a second fault or a thief, and every such site would meet the break.
 - A key or an approval for each machine ends its row only if every site must use it, and then no documented installation works.
 - The commit "Try taking no job until most nodes have been heard since a start" has the half of the first design that keeps a second cluster from taking jobs, in 40 lines. It broke none of 28 tests of restarts and restores on real processes. But it cannot tell that cluster from a true one whose controller restarts while most agents are down, as in any maintenance, and the last release takes jobs then. That is far commoner than removed controllers that return together from images, so it was taken out.
 - Nodes that witness which disks are whole would be a second protocol of consensus. That row is a wait and no wrong answer, and five controllers avoid it, so nobody has built it.
-- A PID namespace is the only design found that ends the row on containment. A pipe whose closing has the kernel kill one process group would narrow it, if the supervisor made one for each group that it found. That would be a fifth way of containing a task, and would still miss the newest groups.

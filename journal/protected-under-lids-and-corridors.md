@@ -29,9 +29,25 @@ A protected job's start lowers the other nodes' allocations in one recount, and 
 
 That was not enough at first. A node whose protected job had just started or ended counted for no weight until the next epoch, while the feeder's Basis still had it. So it was taken to be silent, on any site, and the feeder could rest for a second. The silent weight is now also bounded by the weights of the nodes that are heard.
 
-## What is left
+## Beneath a named limit, on a sealed site
 
-Sealed nodes lend no slices of a named limit. A protected job there would need uneven ceilings, which would also protect it through an outage. Each of its starts would then change the slices, which takes about two seconds.
+Sealed nodes lent no slices, and we took it that a protected job there would need uneven ceilings. But the corridor's ledger counts an accelerator from its least draw to its granted limit whether or not it has the watts. So a neighbour can lend all that lies above its least draws, by the promises that other sites use.
+
+These are means of 21 seeded sites of two racks, where jobs come and go and one of seven faults strikes. No run broke a promise. Goodput counts idle accelerators too.
+
+| budget | loans | the protected job's speed, and the least | goodput | slowest job | widest swing, in budgets | ballast |
+|---|---|---|---|---|---|---|
+| 40 kW | no | 0.950, 0.930 | 0.706 | 0.87 | 0.73 | 1.7% |
+| | **yes** | 1.000, 1.000 | 0.706 | 0.86 | 0.75 | 1.9% |
+| 8 kW | no | 0.950, 0.930 | 0.569 | 0.61 | 0.91 | 12.0% |
+| | **yes** | 0.979, 0.956 | 0.582 | 0.61 | 0.99 | 12.1% |
+
+Two things went wrong on the way.
+
+- Only the nodes that had to come down were given a bound. The others then borrowed too, and a new job beside them stayed at its floor: 0.44 where it had had 0.86.
+- After an outage the job never got its loan back. A node counts at the allocation that it has taken until it has held as much on a lease, and an idle one never did. Sites that are not sealed had the same fault, on two seeds of four. The server now gives such a node its allocation once, and the node hands it back.
+
+A loan ends in an outage, so no least draw can rest on it, and it takes up the corridor's width. Protected jobs may have 15% of the budget for that, which a narrow corridor makes too little. That row stays open.
 
 ## Curtailments, with dead agents
 

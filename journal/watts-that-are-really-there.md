@@ -21,7 +21,9 @@ The heard nodes still hold no more than the sum of their allocations, which they
 
 Beneath a named limit the leases withhold the peaks as before, so admission counts the peaks there.
 
-One exception is kept on purpose. When Slurm gives up a job on a silent node, that job's watts go to others although the node keeps its allocation. Otherwise a job that filled the cap could not start again until an operator came.
+One exception was kept at first. When Slurm gave up a job on a silent node, all its watts went to others, so that a job which filled the cap could start again with no operator. `TestSlurmsLostJobsHoldNoWatts` required that: a job of 16 accelerators restarted on two nodes of three, under a cap that powers 17. But the dead node keeps a third, so the job had the watts of 11. The test is there to show that a dead node's accelerators stop counting as in use. It shows that as well with four nodes and a cap that powers 23, where the job fits beside the dead node's quarter and not beside its eight accelerators. So the exception is gone, and the test also checks that the job waits under the cap of 17. The price is that such a job waits for the node or for `splay nodes down`, as one of splay's own queue does.
+
+A job that started without asking had the same fault, since the applier admitted it and cannot know who is silent. Where the caps bind, the leader now admits it at its next tick, and says what is kept for the silent nodes so that the ceilings of waiting jobs leave that out too.
 
 ## Other schedulers beneath named limits
 
