@@ -10,7 +10,6 @@ import (
 	"io/fs"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"syscall"
 	"time"
@@ -264,13 +263,6 @@ func (l *launch) start(told orders, ready *os.File) (int, *os.File, error) {
 		if err := sink.Chown(l.Account.UID, l.Account.GID); err != nil {
 			return 0, nil, err
 		}
-	}
-	if !l.HasReaper {
-		runtime.GOMAXPROCS(2) // the fork keeps one until the child's own setsid has been answered
-		debug.SetGCPercent(-1)
-		defer debug.SetGCPercent(100)
-		held := switches{armed: map[int][2]int{}}
-		_ = holdNewGroups(held.arm) // without it, groups are armed as they are found
 	}
 	process, err := os.StartProcess("/proc/self/exe", os.Args, &os.ProcAttr{
 		Files: []*os.File{input, sink, sink, readyDescriptor: ready},
