@@ -44,10 +44,6 @@ func Supervise(ctx context.Context) error {
 	if l.Enter {
 		os.Exit(l.enter(ctx))
 	}
-	// The supervisor is the first process of a PID namespace, so the kernel kills the task when it dies.
-	if err := unix.Mount("proc", "/proc", "proc", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, ""); err != nil {
-		return fmt.Errorf("mount the task's /proc: %w", err)
-	}
 	_ = os.WriteFile("/proc/self/comm", []byte("splay"), 0) // for top, which would show "exe"
 	threads.Reserve(supervisorThreads)
 	told := takeOrders(os.NewFile(lineDescriptor, lineFile), l.Deadline)
@@ -275,7 +271,7 @@ func (l *launch) start(told orders, ready *os.File) (int, *os.File, error) {
 	if err != nil {
 		return 0, nil, err
 	}
-	if !l.HasReaper && os.Getpid() != 1 {
+	if !l.HasReaper {
 		armSwitches(process.Pid)
 	}
 	// Nothing that can wait for a disk lies between this look and the supervisor's watch on the deadline.

@@ -29,7 +29,7 @@ func Ward() error {
 	defer line.Close()
 	supervisor, err := os.StartProcess("/proc/self/exe", []string{"splay", "supervise"}, &os.ProcAttr{
 		Files: []*os.File{os.Stdin, os.Stderr, os.Stderr, lineDescriptor: line},
-		Sys:   &syscall.SysProcAttr{Setsid: true, Cloneflags: syscall.CLONE_NEWPID, Unshareflags: syscall.CLONE_NEWNS},
+		Sys:   &syscall.SysProcAttr{Setsid: true},
 	})
 	if err != nil {
 		return fmt.Errorf("start a supervisor: %w", err)
