@@ -26,7 +26,7 @@ func (a *Agent) unobeyed() site.Watts {
 	if !a.cutting || a.leased == 0 || a.hw.SensorLag+a.hw.SensorAverage > oldestWitness {
 		return 0
 	}
-	watts := a.unseen()
+	var watts site.Watts
 	for slot, limit := range a.order.Limits {
 		if a.sensors.readsIdle || !a.burner.cards[slot].idle {
 			watts += a.sensors.cards.Over(slot, limit)

@@ -70,7 +70,6 @@ func (a *Agent) split(now mono.Time, held site.Watts, expiry mono.Time) {
 		changed = a.limit(now, i) || changed
 	}
 	changed = a.burn(now) || changed
-	changed = a.probe(now) || changed
 	if changed || budget > a.order.Budget && a.orderedCost+a.falling(now)+a.status.Stuck > a.order.Budget || a.orderIsOld(budget, expiry) {
 		a.sendOrder(now, budget, expiry)
 	}
