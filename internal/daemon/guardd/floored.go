@@ -42,9 +42,6 @@ func (c *Config) newFlooredRecord() *flooredRecord {
 func (r *flooredRecord) set(slots site.Slots) {
 	changed := slots ^ r.slots
 	r.slots = slots
-	if changed != 0 {
-		r.store()
-	}
 	for slot := range changed.All {
 		lock := r.config.flooredByte(slot, unix.F_UNLCK)
 		if slots&(1<<slot) != 0 {

@@ -156,7 +156,7 @@ func (k *Keeper) end() {
 
 // Run keeps a guard running until ctx ends, and then has it leave the node at its floor or its allocation, and stop.
 func (k *Keeper) Run(ctx context.Context) error {
-	k.config.Legacy.Floored = k.config.flooredCards() | k.config.storedCards()
+	k.config.Legacy.Floored = k.config.flooredCards()
 	for ; ctx.Err() == nil; k.config.Legacy = (guard.Legacy{}) {
 		// A guard that is stuck in the driver dies only when its call returns. It starts
 		// no other, so the floor need not wait for that.
