@@ -14,7 +14,17 @@
 | sensors that average over 1 s | 1.0 | 1.0 to 1.3 | 1.0 to 1.5 |
 | sensors that are said to lag by 0.5 s, on four feeders | 1.0 | 1.0 | 1.2 to over 8 |
 
-The second is chosen. It moves goodput by 0.0014 at most. The third breaks the promise on a healthy site, and a checkpoint or a stall would hold every cut up for as long as it lasted. Loading a resting card with ballast would shorten that, but ballast is off on most nodes, and it would raise the draw just when the operator needs it down. That was not built.
+The second is chosen. It moves goodput by 0.0014 at most. The third breaks the promise on a healthy site, and a checkpoint or a stall would hold every cut up for as long as it lasted.
+
+**Loading resting cards.** The commit "Try loading resting accelerators to confirm a cut" gives each a least draw above its limit, and counts it at its peak until it reads as held there. It was simulated on 12 nodes, with two cuts among working jobs and a third during a stall of 8 s. The figures are the seconds until the slower of the two, and the third, was in force.
+
+| cards | as kept | two of a node's at once | all eight |
+|---|---|---|---|
+| ideal | 0.95, 0.95 | 1.0, 1.3 | 0.95, 0.95 |
+| one of each node's goes deaf before the stall | 0.95, 0.95 | 1.0, 7.6 | 0.95, 7.65 |
+| sensors that average over 1 s, which take no ballast | 0.95, 1.45 | 1.75, 9 | 1.75, 9 |
+
+So it waits for deaf cards, as it should. On ideal cards it took those 56 s from a goodput of 0.691 to 0.683, and their ballast from 0.1% to 0.5%, with about the same swing. But sound nodes that take no ballast broke the promise of the cap. It could be confined to the others, but a real card would still show nothing: the load must aim above the limit, and neither the filler nor a power floor goes over nine tenths of it. It would mend only simulated cards, and was taken out.
 
 **How.** While a lower cap waits, each reply says so. The node then counts what any card reads over its ordered limit as overdrawn, which the recount already waits for. The leveller treats those watts as still falling, so the other cards make room for them.
 

@@ -10,6 +10,8 @@
 
 The second history was run on real processes with stand-in cards. Today's count keeps the limits under a cap of 6,600 W. Counting the four cards at their floors would free about 2 kW that they may draw.
 
+The commit "Try storing which accelerators failed at their floors" has such a record, which names the boot and the load of the driver. After a plain stop and start the job ran, so it ends the row. After four cards were reset with no reload, the base and the limits came to 7,016 W under the cap of 6,600 W. It would trade a wait for a breach of the cap, and was taken out.
+
 **Fix.** The living guard hands its knowledge to the next agent. It holds a lock on one byte of `floored.lock` for each card that has failed at its floor. The kernel drops those locks with the process, so the record cannot outlast the watch that makes it true, and there is no format to keep.
 
 | option | verdict |

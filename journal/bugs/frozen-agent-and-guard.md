@@ -25,4 +25,4 @@ The others have no fix in software on the node, since a limit stays in the card 
 | mixed work, 225 nodes, rated 1.25 for 10 s | borrowing | 0.813 | 0.86 | 1.5 U | 0 |
 | | not borrowing | 0.716 | 0.62 | 0.6 U | 0.13% |
 
-So every site that runs its agents in containers would lose 3 to 12% of its work all the time. The fault costs the cap nothing until so many nodes die in this way at once that the loans cannot cover their peaks. The design was dropped, and the row stays. A transient unit that the agent arms itself was not built: it helps only where systemd is present and the packaged unit is not used.
+So every site that runs its agents in containers would lose 3 to 12% of its work all the time. The fault costs the cap nothing until so many nodes die in this way at once that the loans cannot cover their peaks. The design was dropped, and the row stays. The commit "Try a transient unit that floors a node whose processes all die" has the agent arm one itself. With a script in place of `systemd-run`, eight stand-in cards were at their floors 21 to 31 ms after the kill, in three runs. It was taken out, since it needs systemd, where the packaged unit already does the same. It does nothing for an agent in a container. We did not run it under systemd.
