@@ -198,7 +198,7 @@ func TestStandInCardsAreFlooredWhenAllOfANodesProcessesDieTogether(t *testing.T)
 	}
 	_ = s.agent.cmd.Wait()
 	s.shows("nodes", "down")
-	raised := !s.limits(0, 0, 229)
+	raised := !s.limits(0, 229, 229)
 	s.startAgent()
 	openbug.ExpectAtTimes(t, "cards keep their limits when nothing on the node can lower them", raised, "the node is down, and its cards are above their floor")
 }

@@ -156,11 +156,6 @@ func (k *Keeper) end() {
 
 // Run keeps a guard running until ctx ends, and then has it leave the node at its floor or its allocation, and stop.
 func (k *Keeper) Run(ctx context.Context) error {
-	lock, err := k.config.armFloor(ctx)
-	if err != nil {
-		slog.Warn("nothing will floor this node if its agent, guard and backstop all die", "error", err)
-	}
-	defer func() { _ = lock.Close() }()
 	k.config.Legacy.Floored = k.config.flooredCards()
 	for ; ctx.Err() == nil; k.config.Legacy = (guard.Legacy{}) {
 		// A guard that is stuck in the driver dies only when its call returns. It starts
