@@ -71,23 +71,7 @@ func (s *State) Outlet(node *Node) (_ wiring.Outlet, rack int) {
 	if !listed || !s.wired.limited {
 		return wiring.Outlet{}, 0
 	}
-	outlet := s.outlets[rack]
-	if claim := s.firstClaim(node); claim > node.Reserved() && !s.head.Book.Wiring.Fitting() {
-		outlet.Slices = slices.Clone(outlet.Slices)
-		for i := range outlet.Slices {
-			slice := &outlet.Slices[i]
-			slice.Firm, slice.Sound = max(slice.Firm, claim), max(slice.Sound, claim)
-		}
-	}
-	return outlet, rack
-}
-
-// firstClaim returns what a node has of the named limits before they are divided. On a sealed site that covers its protected jobs.
-func (s *State) firstClaim(node *Node) site.Watts {
-	if !s.head.Contract.Sealed {
-		return node.Reserved()
-	}
-	return node.Reserved() + node.ProtectedWatts()
+	return s.outlets[rack], rack
 }
 
 // Ceiling returns the most that the named limits let a node draw on its own slices, floor included. It is NoCap if none binds.
@@ -120,7 +104,7 @@ func (s *State) fixed(w *wired, holdouts []Holdout, except string) wiring.Fixed 
 	fixed := make(wiring.Fixed, len(w.Elements))
 	for node := range s.Nodes(0) {
 		if rack, listed := w.element(node.Name); listed && node.Name != except {
-			fixed.Add(rack, max(s.firstClaim(node), heldBy(holdouts, node.ID)))
+			fixed.Add(rack, max(node.Reserved(), heldBy(holdouts, node.ID)))
 		}
 	}
 	return fixed
@@ -171,19 +155,10 @@ func (s *State) followFloor(old, node *Node) {
 	}
 	var before, after site.Watts
 	if old != nil {
-		before = s.firstClaim(old)
+		before = old.Reserved()
 	}
 	if !node.Removed {
-		after = s.firstClaim(node)
-	}
-	if after < before && before > old.Reserved() && before > s.Ceiling(node.Name) {
-		// It counts at its old ceiling until it has confirmed the new one.
-		d, book := &s.head.Division, &s.head.Book
-		held := Holdout{node.ID, max(before, heldBy(d.Holdouts, node.ID))}
-		d.Holdouts = append(slices.DeleteFunc(slices.Clone(d.Holdouts), func(h Holdout) bool { return h.Node == node.ID }), held)
-		slices.SortFunc(d.Holdouts, func(a, b Holdout) int { return cmp.Compare(a.Node, b.Node) })
-		book.Rewire(book.Wiring.Sources, book.Wiring.ReportLasts)
-		s.changes.Slices, s.changes.Racks = true, nil
+		after = node.Reserved()
 	}
 	s.redivide = s.redivide || before != after && max(before, after) > s.Ceiling(node.Name)
 }
@@ -348,7 +323,6 @@ func (s *State) fit(c *Fit) {
 	}
 	if !shrunk {
 		s.head.Book.Fit()
-		s.changes.Slices, s.changes.Racks = true, nil
 	}
 }
 
