@@ -49,6 +49,15 @@ Two things went wrong on the way.
 
 A loan ends in an outage, so no least draw can rest on it, and it takes up the corridor's width. Protected jobs may have 15% of the budget for that, which a narrow corridor makes too little. That row stays open.
 
+**Uneven ceilings would end it, and are unfinished.** The commit "Try uneven ceilings for protected jobs on sealed sites" sets a protected job's peak aside before a limit is divided, in 30 lines. These are six full sites with budgets of 4 and 8 kW, on which such a job starts and ends.
+
+| design | the protected job's speed | goodput | slowest job | widest swing, in budgets | ballast |
+|---|---|---|---|---|---|
+| loans alone | 0.909 to 0.951 | 0.855 | 0.89 | 0.99 | 17% |
+| with uneven ceilings | 0.999 to 1.000 | 0.846 | 0.86 | 0.99 | 16% |
+
+At first every run broke the promise of the cap. That ended once a node whose protected job had ended counted as a holdout until it confirmed its lower ceiling. But when a rack of 21 kW was lowered to 13 kW, which is under the floors and that peak, it was granted only its floors of 9.6 kW. So it was taken out. The claims must shrink to what each limit has, sealing and unsealing must divide afresh and make holdouts, and the fault search must then pass with them.
+
 ## Curtailments, with dead agents
 
 A sealed agent left its guard no limits for a coming curtailment, and any agent left protected jobs a limit that counted on others being shed. Now a sealed one leaves them too. Until the curtailment is due, a protected limit that rests on idle or shed accelerators is not left behind. Leaving the floor in its place was tried first. A restart of the agents in an outage then took protected jobs to 0.93 of their speed, or to just under 0.985 once the new agent took up their tasks at once. So each cut also stores what the floors alone leave them. 100 seeded sites met their curtailments, with 4 to all 12 of their agents killed.
