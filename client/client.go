@@ -33,6 +33,8 @@ type Config struct {
 	// Timeout is how long each call keeps trying. Zero is DefaultTimeout. A change
 	// waits up to 1.5 s more for its last try; only its context cuts that short.
 	Timeout time.Duration
+
+	source *source // nil unless [Profile.Config] made this
 }
 
 // Client has a method for each call of the API. It is safe for concurrent use.
@@ -49,6 +51,7 @@ type pool struct {
 	endpoints atomic.Pointer[[]endpoint]
 	preferred atomic.Int64
 	changed   atomic.Bool
+	follower  follower
 	// hedge is [hedgeAfter], unless a test has lengthened it.
 	hedge time.Duration
 }
@@ -88,6 +91,7 @@ func New(config Config) (*Client, error) {
 	if err := c.SetCredentials(config.CA, config.Token); err != nil {
 		return nil, err
 	}
+	p.follower.start(config)
 	c.SetControllers(config.Controllers)
 	p.preferred.Store(mathrand.Int64N(int64(len(config.Controllers))))
 	return c, nil
@@ -95,11 +99,15 @@ func New(config Config) (*Client, error) {
 
 // SetCredentials replaces the CA and the token, for the calls that follow.
 func (c *Client) SetCredentials(ca []byte, token string) error {
+	return c.pool.setCredentials(ca, token)
+}
+
+func (p *pool) setCredentials(ca []byte, token string) error {
 	secure, err := auth.Client(ca)
 	if err != nil {
 		return fmt.Errorf("ca: %w", err)
 	}
-	if old := c.pool.trust.Swap(&trust{token, &http.Client{Transport: Transport(secure)}}); old != nil {
+	if old := p.trust.Swap(&trust{token, &http.Client{Transport: Transport(secure)}}); old != nil {
 		old.http.CloseIdleConnections()
 	}
 	return nil

@@ -67,7 +67,7 @@ func (p Profile) Over(base Profile) Profile {
 	return p
 }
 
-// Config reads the files that the profile names.
+// Config reads the files that the profile names. A client that is made from it takes up later changes of those files.
 func (p Profile) Config() (Config, error) {
 	config := Config{Controllers: p.Controllers, Token: p.Token}
 	var err error
@@ -85,6 +85,7 @@ func (p Profile) Config() (Config, error) {
 	if config.Token == "" || strings.ContainsFunc(config.Token, func(r rune) bool { return r <= ' ' || r > '~' }) {
 		return config, errors.New("token: must be one word of ASCII, as `splay tokens create` printed it")
 	}
+	config.source = &source{profile: p, ca: config.CA, token: config.Token}
 	return config, nil
 }
 

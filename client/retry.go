@@ -184,6 +184,7 @@ func (p *pool) try(ctx context.Context, to endpoint, spec connect.Spec, request 
 }
 
 func (p *pool) authorize(ctx context.Context) (context.Context, *connect.CallInfo) {
+	p.follower.follow(p)
 	ctx, info := connect.NewClientContext(ctx)
 	info.RequestHeader().Set("Authorization", "Bearer "+p.trust.Load().token)
 	return ctx, info

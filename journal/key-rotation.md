@@ -58,3 +58,13 @@ Lapses are counted in the grant logs of the 22 nodes that stay up, leaving out a
 | 3 | 31 | 16,341 | 0 | 226 | 0 |
 
 Not measured: more than 24 nodes. The pace of 500 renewals a second is a guess.
+
+## What an independent tester (a model) found
+
+Two rotations in a row under load, three with a leader and an agent killed at each step, and restores in and after one lost no job. Three things were wrong.
+
+| what happened | the mend |
+|---|---|
+| `splay slurm-hold` kept its old token though its file had the new one, so Slurm started no job until it was restarted. The dashboard and `--follow` failed likewise. | The Go client reads its files again. |
+| `splay agent renew` enrolled the node with none of its facts. A failed card counted as sound, and the node lost its model. | It only fetches a credential. |
+| A stale file that was copied over the new one brought the dropped key back, and no node had a lease. | A running process refuses it. One that starts cannot know better, and is left out like any that is two steps behind. |

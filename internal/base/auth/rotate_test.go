@@ -138,3 +138,18 @@ func TestARotationKeepsTheFirstTokensEra(t *testing.T) {
 		t.Errorf("the renewed token claims %+v, %v", claims, err)
 	}
 }
+
+func TestAKeyFileThatIsOutOfDateReplacesNoLaterOne(t *testing.T) {
+	all := stages(t)
+	for i, held := range all {
+		for j, file := range all {
+			undoesOneStep := j == i-1 && held.Stage() != Single
+			if err := file.MayReplace(held); (err == nil) != (j >= i || undoesOneStep) {
+				t.Errorf("the file of step %d, after that of step %d: %v", j, i, err)
+			}
+		}
+	}
+	if must(all[0].Add()).MayReplace(all[2]) == nil {
+		t.Error("the file of another rotation is taken")
+	}
+}

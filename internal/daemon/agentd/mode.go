@@ -110,7 +110,9 @@ func (m *machine) changePeak(ctx context.Context, config *Config) {
 func (m *machine) enrolInMode(ctx context.Context, mode site.Mode, hardware site.Hardware, seeds []string, address string) (Identity, error) {
 	next := m.record.Identity
 	next.Mode, next.Hardware = mode, hardware
-	return next, m.enrolAs(ctx, next.enrolment(address), seeds)
+	request := next.enrolment(address)
+	request.OutOfService = m.health.outOfService()
+	return next, m.enrolAs(ctx, request, seeds)
 }
 
 func (m *machine) enrolAs(ctx context.Context, request *pb.EnrolRequest, seeds []string) error {

@@ -126,7 +126,9 @@ func Renew(ctx context.Context, config *Config) error {
 		return err
 	}
 	defer api.Close()
-	enrolled, err := api.Enrol(ctx, r.enrolment(config.Advertise))
+	request := r.enrolment(config.Advertise)
+	request.ByCommand = true
+	enrolled, err := api.Enrol(ctx, request)
 	if err != nil {
 		return err
 	}

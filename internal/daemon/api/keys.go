@@ -88,3 +88,26 @@ func (s *service) GetKeys(ctx context.Context, q *pb.GetKeysRequest) (*pb.GetKey
 	}
 	return response, nil
 }
+
+// renewCredential answers `splay agent renew`. That command knows nothing of the node's accelerators, so
+// the node's record stays as it is. It shows the new key once the node has called with it.
+func (s *service) renewCredential(ctx context.Context, name, proof string) (*pb.EnrolResponse, error) {
+	v, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT)
+	if err != nil {
+		return nil, err
+	}
+	node := v.State.NodeByName(name)
+	if node == nil || node.Proof != proof || node.Revoked {
+		return nil, connect.Errorf(connect.CodeFailedPrecondition,
+			"this machine is not enrolled as %.64q, or has been revoked; to enrol it anew, remove any node of that name and delete its node.json", name)
+	}
+	credential, err := s.keys.Load().CertifiedNode(node.ID, node.Era, auth.CertifiedEra(node.Era, proof))
+	if err != nil {
+		return nil, err
+	}
+	return credentialOf(credential), nil
+}
+
+func credentialOf(c auth.NodeCredential) *pb.EnrolResponse {
+	return &pb.EnrolResponse{Node: uint32(c.Node), Token: c.Token, DatagramKey: c.Key, Certificate: c.Certificate, Ca: c.CA}
+}

@@ -65,3 +65,21 @@ func TestATokenOfADroppedKeyIsNotValidAndHoldsUpNoLaterRotation(t *testing.T) {
 		}
 	}
 }
+
+func TestARenewalByCommandChangesNothingButTheCredential(t *testing.T) {
+	s := start(t)
+	ctx, operator := t.Context(), s.Client(auth.Founder)
+	hardware := &pb.Hardware{Gpus: 2, PeakW: 700, FloorW: 200, IdleW: 70}
+	first := must(operator.Enrol(ctx, &pb.EnrolRequest{Name: "new", Secret: "0123456789abcdef", Hardware: hardware, Model: "H100", OutOfService: []uint32{1}}))
+	renewal := &pb.EnrolRequest{Name: "new", Secret: "0123456789abcdef", Hardware: hardware, ByCommand: true}
+	if renewed := translate.Credential(must(operator.Enrol(ctx, renewal))); renewed.Token != translate.Credential(first).Token {
+		t.Errorf("it is given the %v", renewed)
+	}
+	if changes := must(operator.ListEvents(ctx, &pb.ListEventsRequest{Kinds: []string{"node.changed", "card.recovered"}})).GetEvents(); len(changes) > 0 {
+		t.Errorf("the renewal has brought about %v", changes)
+	}
+	renewal.Secret = "another machine's secret"
+	refused(t, errOf(operator.Enrol(ctx, renewal)), connect.CodeFailedPrecondition, "not enrolled")
+	renewal.Name = "removed"
+	refused(t, errOf(operator.Enrol(ctx, renewal)), connect.CodeFailedPrecondition, "not enrolled")
+}

@@ -227,6 +227,8 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 		known, proof, held = node, node.Proof, who.key
 	case len(q.GetSecret()) < minSecret:
 		return nil, invalid("secret: must be at least %d random characters", minSecret)
+	case q.GetByCommand():
+		return s.renewCredential(ctx, q.GetName(), proof)
 	}
 	var out, floored site.Slots
 	for _, accelerator := range q.GetOutOfService() {
@@ -288,13 +290,11 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 		return state.Node{}
 	})
 	spec.Certified, spec.Containment, spec.Resources = stored.Certified, stored.Containment, stored.Resources
-	return &pb.EnrolResponse{
-		Node: uint32(credential.Node), Token: credential.Token, DatagramKey: credential.Key, Certificate: credential.Certificate, Ca: credential.CA,
-		Model: stored.Model, Partial: stored.NodeSpec != spec, Unsettled: stored.Unsettled, Certified: stored.Certified,
-		Containment:   containmentOf(stored.Containment),
-		Resources:     translate.ResourcesMessage(stored.Resources),
-		ImposedLimitW: uint32(stored.Imposed), LastStop: stored.LastStop,
-	}, nil
+	response := credentialOf(credential)
+	response.Model, response.Partial, response.Unsettled, response.Certified = stored.Model, stored.NodeSpec != spec, stored.Unsettled, stored.Certified
+	response.Containment, response.Resources = containmentOf(stored.Containment), translate.ResourcesMessage(stored.Resources)
+	response.ImposedLimitW, response.LastStop = uint32(stored.Imposed), stored.LastStop
+	return response, nil
 }
 
 // keepFacts completes an enrolment with what only the node's agent knows.

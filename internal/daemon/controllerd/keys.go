@@ -76,6 +76,8 @@ func (p *process) followKeys(ctx context.Context, changed func(*auth.Identity), 
 		case err != nil:
 		case cluster.ID() != old.ID():
 			err = fmt.Errorf("it is the key of %v, and this is %v", cluster, old.Cluster)
+		case cluster.MayReplace(old.Cluster) != nil:
+			err = cluster.MayReplace(old.Cluster)
 		case cluster.Held() != old.Held():
 			if err = p.takeKeys(cluster, hosts...); err == nil {
 				identity := p.keys.Load().identity
