@@ -33,3 +33,17 @@ A shelf is pages of plain CBOR. They cost the garbage collector nothing, and a s
 - The first search decoded a page of every shelf before it merged them, and so decoded two lists of 50,000 nodes for each page of an answer. All of a month's million events took 8.8 s. A page is now read only when its ids are next, and that gained nothing that a busy machine could show: two runs took 10.1 and 12.5 s. A profile then found the time spread over decoding (32%), sentences (23%), nodes' names (16%) and protobuf.
 - An entry for the first election seemed harmless. It moved the simulator's random stream, and two tests failed. Over 12 seeds, the scenario "a faint swing and slow sensors" gave 2.02 to 2.80 U without the entry and 1.98 to 2.75 U with it, against a limit of 2.2. Two stalls were taken for a rhythm in 1 of those 24 runs. So the entry cost nothing, and both tests pass by the luck of their seed. They were left alone, and the first election goes with the first recount, which keeps the figures of every run without faults.
 - A simulated site's controllers start 5 s before its nodes, and its first event was an outage of all of them.
+
+## What an independent tester (a model) found
+
+On real processes, each of 977 acknowledged changes of the cap had exactly one event, through killed leaders, a wiped disk and 18 outages. These were wrong, and are mended.
+
+| what happened | runs | cause, and the mend |
+|---|---|---|
+| Disks of an early build of format 3 gave each controller other events and GPU-hours. | 2 of 2, once a controller had been added | The record began at the first entry that each replayed from its own snapshot. It now waits for an upgrade or an election. |
+| An outage of frozen controllers had no event. | 8 of 8 | Only an election recorded one, and the leader kept its term. A leader now also watches the gaps between its confirmed reads. |
+| An outage of killed controllers had no event. | 1 of 6 | Raft can apply a forwarded command or answer a read before it names the leader, and either then passed for the last sign of the old one. Neither counts now. |
+| Nodes that lapsed together were no outage. | 11 of 18 | Only the nodes of one command were counted, and the leader sends two a second. Those of the last 2 s now count. |
+| A backup with 128 MiB of events cost the leader its term. | 5 of 16, on three cores of a busy machine | Go cannot interrupt a copy, so the growth of one buffer held other goroutines up for as much as 0.4 s. A snapshot is now written in pieces of 1 MiB. The longest of 9 waits is then 10 ms, and none of 6 backups cost a term. |
+| A controller that was killed as its key file came had no `controller.keys`. | 8 of 9 | It now compares its keys with the record as it starts. |
+| `controller.trusted` was lost in a restart. | 1 of 1 | It now waits in a file. Only the loss of that very disk loses it, and then there is nothing left that was trusted. |

@@ -26,3 +26,9 @@ A gap in the measurements is known only when its task ends. Spread evenly, Janua
 ## A wrong guess
 
 The first version entered a task's time where its metering is noted, which returns early for attempts that began before format 3. The search found at its first seed that jobs which ran through an upgrade lost their hours as they ended.
+
+## What an independent tester (a model) found
+
+A gang that never passed its barrier was charged for its silent node until that was removed, though no command had begun. An attempt that was never released now counts for nothing.
+
+A job's other nodes go on being billed while one is silent, so the energy that it later brought all went to that minute. In a scripted case, half of January's energy went to February. What a month has no held time for now goes back to the months that lack it.

@@ -82,3 +82,22 @@ func TestEventsAndUsageOutlastTheLeaderAndItsDisk(t *testing.T) {
 		t.Errorf("a job of %v s has the usage %v, and the energy %v", ran, &usage, &energy)
 	}
 }
+
+func TestEventsThatWaitForAMajorityOutlastARestart(t *testing.T) {
+	f := newFive(t, 3)
+	f.awaitVoters(3)
+	for id := 1; id <= 3; id++ {
+		f.kill(id)
+	}
+	f.run("key add splay --force")
+	f.boot(1)
+	f.shows("controllers trust-disk 1", "trusts its disk")
+	f.kill(1)
+	for id := 1; id <= 3; id++ {
+		f.boot(id)
+	}
+	f.eventually("each event is there once", func() bool {
+		told, _ := f.try("events --kind controller")
+		return strings.Count(told, "vouched for the disk of controller 1") == 1 && strings.Count(told, "took up a new key file") == 3
+	})
+}

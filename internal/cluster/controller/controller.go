@@ -63,6 +63,7 @@ type Controller struct {
 	members    consensus.Membership
 	role       allocator.Role
 	leaderless mono.Time // since when, if role names none
+	lastLead   lastLead
 	// Every controller keeps these up, so that taking the lead stalls nothing.
 	admitter *admit.Admitter
 	ramp     *ramp.Governor

@@ -35,6 +35,7 @@ func (m machine) Restore(index uint64, snapshot []byte) {
 	m.admitter, m.ramp = admit.New(restored), ramp.New()
 	m.setPolicy()
 	m.led.logged = restored.LastLed()
+	m.noteLogged()
 	for job := range restored.Jobs(state.Running, state.Stopping) {
 		if whole(job) {
 			m.ramp.Started(job.Started, m.rampJob(job, job.Placement))
@@ -62,6 +63,7 @@ func (m machine) Apply(index uint64, data []byte) {
 	m.frozen, m.applied = nil, index
 	m.weigh(index, len(data), changes, format)
 	m.led.read(command)
+	m.noteLogged()
 	m.admitter.Follow(changes)
 	m.setPolicy()
 	if changes.Slices {

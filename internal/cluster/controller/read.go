@@ -71,6 +71,7 @@ func (c *Controller) answerReads(ticket uint64) {
 			c.reads.ready, c.host.update.Ready = true, true
 		}
 		c.reads.confirmed = r.began
+		c.noteConfirmed(r.began)
 		if r.done != nil {
 			view := c.Stale(c.now)
 			view.Stale, view.Age = false, 0

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -16,6 +17,11 @@ import (
 type witness struct {
 	// founded is when this leader began, if it is the cluster's first, and otherwise 0.
 	founded mono.Time
+	// leaderless is when a leader was last known before this one, and confirmed is when a majority last followed this one.
+	leaderless site.Time
+	confirmed  mono.Time
+	// heldUp is when an outage began that no election ended, until that is proposed.
+	heldUp mono.Time
 	// met says that it has heard some node.
 	met bool
 
@@ -32,11 +38,44 @@ type witness struct {
 const foundingWait = time.Second
 
 func newWitness(c *Controller) witness {
-	w := witness{lapseHeard: map[site.NodeID]mono.Time{}}
+	w := witness{lapseHeard: map[site.NodeID]mono.Time{}, leaderless: c.lastLead.logged, confirmed: c.now}
+	if c.lastLead.confirmed != 0 {
+		w.leaderless = max(w.leaderless, c.Time(c.lastLead.confirmed))
+	}
 	if r := c.state.Recording(); r.On && r.Term == 0 && r.Began == 0 && len(r.Restores) == 0 {
 		w.founded = c.now
 	}
 	return w
+}
+
+// lastLead is a controller's latest evidence that somebody led. Raft may apply a forwarded command, or answer
+// a read, just before it names a new leader. Neither counts, since it would hide the outage that has just ended.
+type lastLead struct {
+	logged    site.Time // the time of a command
+	confirmed mono.Time // the start of a read
+}
+
+// noteLogged follows each change of the state.
+func (c *Controller) noteLogged() {
+	latest := c.state.Recording().Latest
+	if c.role.Leader != 0 || latest < c.Time(c.leaderless) {
+		c.lastLead.logged = latest
+	}
+}
+
+// noteConfirmed takes the start of a read that a majority has answered. Those come every probeEvery while there is a leader.
+func (c *Controller) noteConfirmed(began mono.Time) {
+	if c.role.Leader != 0 {
+		c.lastLead.confirmed = began
+	}
+	if c.lead == nil {
+		return
+	}
+	w := &c.lead.witness
+	if began.Sub(w.confirmed) > state.LongElection+probeEvery {
+		w.heldUp = cmp.Or(w.heldUp, w.confirmed)
+	}
+	w.confirmed = max(w.confirmed, began)
 }
 
 // hear takes the Host's news. Nodes that a site was founded with have not fallen silent while none has been started.
@@ -52,15 +91,10 @@ func (l *leader) election() *state.Election {
 	if l.state.Version() < state.V3 || l.state.Recording().Term == l.role.Term {
 		return nil
 	}
-	election := &state.Election{Leader: l.config.Consensus.Self, Term: l.role.Term}
-	if l.reads.ready {
-		election.Since = l.Time(l.reads.confirmed)
-	}
-	return election
+	return &state.Election{Leader: l.config.Consensus.Self, Term: l.role.Term, Since: l.witness.leaderless}
 }
 
-// recordElection proposes this term's election, unless it is on record. It is a new leader's first
-// entry, so the state's latest time is still one at which its predecessor led.
+// recordElection proposes this term's election, unless it is on record, and any outage within the term.
 //
 // A cluster's first election ends no outage, and can wait to go with the first recount.
 // So a site in which nothing fails writes no entry only for the record.
@@ -69,6 +103,10 @@ func (l *leader) recordElection() {
 	if election != nil && (founded == 0 || l.now.Sub(founded) >= foundingWait) {
 		l.post(&state.Command{Election: election})
 	}
+	if l.witness.heldUp != 0 && l.state.Version() >= state.V3 {
+		l.post(&state.Command{Election: &state.Election{Leader: l.config.Consensus.Self, Since: l.Time(l.witness.heldUp)}})
+	}
+	l.witness.heldUp = 0
 }
 
 // noteLapses takes nodes that say that their leases had lapsed. A node that goes on saying so has one event,
@@ -132,11 +170,11 @@ type notes struct {
 
 // Note records a call whose effect is outside the state. It keeps trying until a majority has the note, and only
 // then calls done. So done may be late, and is never called if the controller stops first. Before format 3 there is
-// nowhere to keep it, and done is called at once.
+// nowhere to keep it, and done is called at once. A note that may be given again after a restart must bring its own ID and time.
 func (c *Controller) Note(now mono.Time, note state.Note, done func()) {
 	c.now = now
 	c.notes.made++
-	note.ID, note.At = c.config.Consensus.Boot+c.notes.made, c.Time(now)
+	note.ID, note.At = cmp.Or(note.ID, c.config.Consensus.Boot+c.notes.made), cmp.Or(note.At, c.Time(now))
 	c.proposeNote(&note, done)
 }
 

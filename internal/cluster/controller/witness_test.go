@@ -87,3 +87,39 @@ func TestAnOutageOfAllControllersIsRecordedWithWhatWasNotedInIt(t *testing.T) {
 		t.Errorf("the events are %v", got)
 	}
 }
+
+func (c *cluster) outages() (spans []time.Duration) {
+	for e := range c.leader().State().Events().Find(events.Query{Kinds: []events.Kind{events.Leaderless}}) {
+		spans = append(spans, e.At.Sub(e.Since))
+	}
+	return spans
+}
+
+func TestAnOutageThatNoElectionEndsIsRecorded(t *testing.T) {
+	c := newCluster(t, 1, testSite(1))
+	c.run(10 * time.Second)
+	c.until("no message is on its way", func() bool { return len(c.events) == 0 })
+	term := c.leader().role.Term
+	c.now = c.now.Add(5 * time.Second) // every controller is frozen
+	c.run(5 * time.Second)
+	if got := c.outages(); len(got) != 1 || got[0] < 5*time.Second || got[0] > 7*time.Second || c.leader().role.Term != term {
+		t.Errorf("from term %d to %d, the outages are %v", term, c.leader().role.Term, got)
+	}
+}
+
+func TestACommandThatOvertakesAnElectionHidesNoOutage(t *testing.T) {
+	c := newCluster(t, 1, testSite(1))
+	c.run(2 * time.Second)
+	m := c.leader()
+	raft := machine{m.Controller}
+	raft.Led(0, m.role.Term)
+	m.now = m.now.Add(time.Minute)
+	forwarded := state.Command{At: m.Time(m.now), DrawTicket: true}
+	raft.Apply(m.applied+1, forwarded.Encode())
+	m.reads.pending = []read{{ticket: 1, began: m.now}}
+	raft.Readable(1)
+	raft.Led(m.id, m.role.Term+1)
+	if span := m.Time(m.now).Sub(m.lead.election().Since); span < time.Minute || span > time.Minute+time.Second {
+		t.Errorf("the outage is taken to have lasted %v", span)
+	}
+}

@@ -29,6 +29,8 @@ const (
 	// A shelf of up to smallShelf bytes keeps even its old events, since dropping them would gain little.
 	smallShelf = 1 << 20
 	pageBytes  = 16 << 10
+	// partPages is the most full pages in one record of a snapshot.
+	partPages = 8
 	// An event about more than fewNodes is shelved apart, so that whole sites' outages do not push out single nodes'.
 	fewNodes = 64
 )
@@ -60,7 +62,7 @@ func (p *Page) cover(later *Page) {
 	p.Events += later.Events
 }
 
-// Shelf holds the events of one Label, the oldest first. It is one record of a snapshot.
+// Shelf holds the events of one Label, the oldest first.
 type Shelf struct {
 	Label Label `cbor:"1,keyasint,omitzero" since:"3"`
 	// Dropped has the bounds of all the events that are gone, and no data.
@@ -96,8 +98,19 @@ func (l *Log) Last() uint64 { return l.last }
 // SkipTo passes over the ids up to one. It lasts through a snapshot only once another event has been added.
 func (l *Log) SkipTo(id uint64) { l.last = max(l.last, id) }
 
-// Shelves returns what a snapshot stores. The caller must not change it.
-func (l *Log) Shelves() []Shelf { return l.shelves }
+// Shelves returns what a snapshot stores. The caller must not change it. A long shelf
+// comes in parts, so that no record is large. All but the first have only full pages.
+func (l *Log) Shelves() (parts []Shelf) {
+	for _, shelf := range l.shelves {
+		first := shelf
+		first.Full = shelf.Full[:min(len(shelf.Full), partPages)]
+		parts = append(parts, first)
+		for pages := range slices.Chunk(shelf.Full[len(first.Full):], partPages) {
+			parts = append(parts, Shelf{Label: shelf.Label, Full: pages})
+		}
+	}
+	return parts
+}
 
 // Load takes the next of a snapshot's shelves.
 func (l *Log) Load(shelf *Shelf) {
@@ -106,7 +119,12 @@ func (l *Log) Load(shelf *Shelf) {
 		shelf.bytes += len(page.Data)
 	}
 	l.last = max(l.last, shelf.Open.LastID)
-	l.shelves = append(l.shelves, *shelf)
+	whole := l.shelf(shelf.Label)
+	if whole.bytes == 0 {
+		*whole = *shelf
+		return
+	}
+	whole.Full, whole.bytes = append(whole.Full, shelf.Full...), whole.bytes+shelf.bytes
 }
 
 // Add numbers an event and stores it. It keeps no part of it.

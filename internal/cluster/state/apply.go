@@ -29,6 +29,8 @@ type Changes struct {
 	releases  []release
 	tenures   []tenure
 	nodeEdits []nodeEdit
+	// lostDefaults are the users, as they were, whose default project has ended with their right to it.
+	lostDefaults []User
 }
 
 // Loss is a task that a node has lost at the time Ended. Job is as it was until that was known.

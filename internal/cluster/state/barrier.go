@@ -106,11 +106,14 @@ func (j *Job) dateStart(began site.Time) {
 	}
 }
 
+// awaitsRelease reports whether the attempt's commands have yet to be let begin. A simulated job has none, and is never released.
+func (j *Job) awaitsRelease() bool { return j.Phase == Readying && len(j.Command) > 0 }
+
 // assumeReleased is for a restore. The cluster that the backup was taken from may have released the attempt
 // since, and a running task claims no more. A rank that does still wait learns nothing of when the release
 // came, so it begins only if the job has no time limit, or if it saw the barrier closed within the window.
 func (j *Job) assumeReleased() {
-	if j.Phase == Readying && len(j.Command) > 0 {
+	if j.awaitsRelease() {
 		j.Phase = Released
 	}
 }

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -67,13 +66,13 @@ type contents struct {
 // Encode returns a snapshot, which is also a backup. It is slow on a large site:
 // call it on a clone.
 func (s *State) Encode() []byte {
-	out := bytes.NewBuffer([]byte{s.version.Format()})
+	out := &pieces{open: []byte{s.version.Format()}}
 	encoder := encoding.NewEncoder(out)
 	put := func(record any) bool { return must(true, encoder.Encode(record)) }
-	head := s.head
+	head, shelves := s.head, s.events.Shelves()
 	head.Marks, head.SpentKeys = s.marks.Len(), s.spent.byUser.Len()
 	head.Reservations = s.reservations.Len()
-	head.Projects, head.UsageRows, head.Shelves = s.projects.Len(), s.usage.Len(), len(s.events.Shelves())
+	head.Projects, head.UsageRows, head.Shelves = s.projects.Len(), s.usage.Len(), len(shelves)
 	put(contents{Head: head, Users: s.users.Len(), Tokens: s.tokens.Len(), Nodes: s.nodes.Len(), Jobs: s.jobs.Len()})
 	s.users.Scan(func(_ string, user User) bool { return put(user) })
 	s.tokens.Scan(func(_ string, token Token) bool { return put(token) })
@@ -84,10 +83,10 @@ func (s *State) Encode() []byte {
 	s.reservations.Scan(func(_ string, r *Reservation) bool { return put(r) })
 	s.projects.Scan(func(_ string, project *Project) bool { return put(project) })
 	s.usage.Scan(func(row UsageRow) bool { return put(row) })
-	for _, shelf := range s.events.Shelves() {
+	for _, shelf := range shelves {
 		put(shelf)
 	}
-	return binary.BigEndian.AppendUint32(out.Bytes(), crc32.ChecksumIEEE(out.Bytes()))
+	return out.joinWithChecksum()
 }
 
 // Decode undoes [State.Encode].

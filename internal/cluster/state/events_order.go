@@ -18,7 +18,9 @@ import (
 
 // dispatchOnRecord carries out a command, and records what it has changed if it is an order.
 func (s *State) dispatchOnRecord(c *Command) Result {
-	s.beginRecording(c.At)
+	if s.beginsRecording(c) {
+		s.beginRecording(c.At)
+	}
 	if !s.head.Recording.On {
 		return s.dispatchInTurn(c)
 	}
@@ -238,7 +240,11 @@ func (s *State) quotaSettings(user string) (all events.Settings) {
 	if user != "" {
 		quota = s.User(user).Quota
 	}
-	all.Add("", "gpus", quota.Accelerators)
+	if quota.Accelerators != nil && *quota.Accelerators == NoQuota {
+		all.Add("", "gpus", "any")
+	} else {
+		all.Add("", "gpus", quota.Accelerators)
+	}
 	all.Add("", "priority", quota.Priority)
 	all.Add("", "power_priority", quota.PowerPriority)
 	all.Add("", "protected", quota.Protected)

@@ -14,19 +14,22 @@ import (
 // Each such command may be sent again, by the same controller or its successor, and is recorded once.
 
 const (
-	// longElection is the longest time without a leader that is no outage.
-	longElection = 2 * time.Second
+	// LongElection is the longest time without a leader that is no outage.
+	LongElection = 2 * time.Second
+	// together is how far apart the leader may learn of nodes that lost their leases in one outage.
+	together = 2 * time.Second
 	// Nodes that lose their leases together are an outage if they are a tenth of the site and more than one, or outageNodes.
 	outageNodes = 100
 	keepNotes   = 256
 	keepReforms = 16
 )
 
-// Election is a new leader's word that it leads.
+// Election is a new leader's word that it leads. With no Term, it is a leader's word that it leads again, after
+// it or its majority was held up and nobody was elected meanwhile. Nothing tells a repeat of that, so it is sent once.
 type Election struct {
 	Leader site.ControllerID `cbor:"1,keyasint"`
 	Term   uint64            `cbor:"2,keyasint"`
-	// Since is when it last knew of a leader, or 0 if it has known none since it started.
+	// Since is when a leader is last known to have led. If it is 0, that is taken from the last command.
 	Since site.Time `cbor:"3,keyasint,omitempty"`
 }
 
@@ -87,10 +90,12 @@ func (s *State) takeSeen(c *Command) {
 
 func (s *State) recordElection(at site.Time, c *Election) {
 	r := &s.head.Recording
-	// The last command shows that there was a leader then, even if this one was not in touch with it.
-	since := max(c.Since, r.Latest)
-	if r.Term != 0 && at.Sub(since) > longElection {
+	since := cmp.Or(c.Since, r.Latest)
+	if r.Term != 0 && at.Sub(since) > LongElection {
 		s.events.Add(&events.Event{At: at, Kind: events.Leaderless, Since: since})
+	}
+	if c.Term == 0 {
+		return
 	}
 	r.Term = c.Term
 	s.events.Add(&events.Event{At: at, Kind: events.Elected, Subject: fmt.Sprint(c.Leader), Count: c.Term})
@@ -108,14 +113,31 @@ func (s *State) recordContact(at site.Time, c *Contact) {
 	if len(fallen)+len(back) > 0 {
 		s.head.Recording.Silent = merged(s.head.Recording.Silent, fallen, back)
 	}
-	if out := len(fallen) + len(c.Lapsed); out >= min(outageNodes, max(2, s.total.Nodes/10)) {
-		s.events.Add(&events.Event{At: at, Kind: events.NodesOut, Count: uint64(out)})
+	if len(fallen)+len(c.Lapsed) > 0 {
+		s.recordOutage(at, slices.Concat(fallen, c.Lapsed))
 	}
 	for _, e := range []events.Event{{Kind: events.LeaseLapsed, Nodes: c.Lapsed}, {Kind: events.NodeSilent, Nodes: fallen}, {Kind: events.NodeHeard, Nodes: back}} {
 		if len(e.Nodes) > 0 {
 			e.At = at
 			s.events.Add(&e)
 		}
+	}
+}
+
+// recordOutage adds an outage if some nodes, with those that lost their leases just before and are in no outage yet, are
+// enough for one. The leader speaks twice a second, so its word on one outage often comes in several commands.
+func (s *State) recordOutage(at site.Time, out []site.NodeID) {
+	lately := events.Query{From: at.Add(-together), Kinds: []events.Kind{events.NodesOut}}
+	for outage := range s.events.Find(lately) {
+		lately.From = max(lately.From, outage.At+1)
+	}
+	lately.Kinds = []events.Kind{events.LeaseLapsed, events.NodeSilent}
+	for e := range s.events.Find(lately) {
+		out = append(out, e.Nodes...)
+	}
+	slices.Sort(out)
+	if count := len(slices.Compact(out)); count >= min(outageNodes, max(2, s.total.Nodes/10)) {
+		s.events.Add(&events.Event{At: at, Kind: events.NodesOut, Count: uint64(count)})
 	}
 }
 

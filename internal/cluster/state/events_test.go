@@ -272,6 +272,69 @@ func TestAnUpgradeAndARestoreMarkWhatIsNotKnown(t *testing.T) {
 	r.leaves(Command{By: "root", ReleaseQueue: &ReleaseQueue{}}, "root released the queue after a restore: queue held from true to false")
 }
 
+func TestNodesThatAreReportedOneByOneAreStillAnOutage(t *testing.T) {
+	r := newRig(t, 4)
+	lapse := func(id site.NodeID) Command { return Command{Contact: &Contact{Lapsed: []site.NodeID{id}}} }
+	r.leaves(lapse(1), "the lease of node n1 lapsed")
+	r.leaves(lapse(2), "2 nodes lost their leases together", "the lease of node n2 lapsed")
+	r.leaves(lapse(3), "the lease of node n3 lapsed")
+	r.leaves(Command{Contact: &Contact{Silent: []site.NodeID{3}}}, "node n3 fell silent")
+	r.now = r.now.Add(together)
+	r.leaves(lapse(4), "the lease of node n4 lapsed")
+}
+
+func TestADefaultThatEndsWithItsProjectAndAQuotaOfAnyAreTold(t *testing.T) {
+	r := newRig(t, 1)
+	r.ok(Command{SetProject: &SetProject{Name: "llm", Add: []string{"ada"}}})
+	r.ok(Command{SetDefaultProject: &SetDefaultProject{User: "ada", Project: "llm"}})
+	r.leaves(Command{By: "root", SetProject: &SetProject{Name: "llm", Remove: []string{"ada"}}},
+		"root changed project llm: ada may charge from true to none", "root changed the default project of ada: project from llm to none")
+	r.leaves(Command{By: "root", SetQuota: &SetQuota{User: "ada", Quota: Quota{Accelerators: new(NoQuota)}}}, "root changed the quota of ada: gpus any")
+}
+
+// Early builds of format 3 kept no record, and their controllers took snapshots at different entries.
+func TestALogWithNoRecordReplaysAlikeFromEverySnapshot(t *testing.T) {
+	r := newRig(t, 1)
+	snapshots := map[int][]byte{}
+	for range 3 {
+		early := r.Clone()
+		early.head.Recording, early.events = Recording{}, events.Log{}
+		snapshots[len(r.log)] = early.Encode()
+		r.ok(submission(8))
+	}
+	r.ok(Command{Election: &Election{Leader: 1, Term: 2}})
+	states := map[string]bool{}
+	for applied, snapshot := range snapshots {
+		s := must(Decode(snapshot))
+		for _, entry := range r.log[applied:] {
+			s.Apply(must(DecodeCommand(entry)))
+		}
+		if s.Recording().Began != r.now {
+			t.Errorf("from entry %d, the record is %+v", applied, s.Recording())
+		}
+		states[string(s.Encode())] = true
+	}
+	if len(states) != 1 {
+		t.Errorf("the controllers come to %d states", len(states))
+	}
+}
+
+func TestALargeSnapshotIsWrittenInPiecesAndReadWhole(t *testing.T) {
+	r := newRig(t, 1)
+	for i := range 3000 {
+		r.events.Add(&events.Event{At: r.now, Kind: events.CapSet + events.Kind(i%2), Reason: strings.Repeat("x", 1000)})
+	}
+	for _, part := range r.events.Shelves() {
+		if size := len(must(encoding.Marshal(part))); size > pieceBytes {
+			t.Errorf("one record takes %d bytes", size)
+		}
+	}
+	loaded := must(Decode(r.Encode()))
+	if kept := slices.Collect(loaded.events.Find(events.Query{})); uint64(len(kept)) != r.events.Last() || !bytes.Equal(loaded.Encode(), r.Encode()) {
+		t.Errorf("it is read as another state, with %d of %d events", len(kept), r.events.Last())
+	}
+}
+
 // BenchmarkFloodsOfEvents times what the largest commands cost the state's loop, and what a full log costs a snapshot.
 func BenchmarkFloodsOfEvents(b *testing.B) {
 	r := newRig(b, 125_000)

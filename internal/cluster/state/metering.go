@@ -72,6 +72,8 @@ func (s *State) noteEnd(at site.Time, node *Node, i int, status wire.TaskStatus)
 		ran = 0
 	case ran <= 0 && status.Ran > 0:
 		ran = status.Ran
+	case ran <= 0 && job.awaitsRelease(): // no command has begun, however long its node was silent
+		ran = 0
 	case ran <= 0:
 		ran = max(node.endOf(at, job, status).Sub(job.RunningFrom()), 0)
 	}

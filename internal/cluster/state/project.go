@@ -134,6 +134,7 @@ func (s *State) dropDefaults(name string) {
 			barred = append(barred, user)
 		}
 	}
+	s.changes.lostDefaults = barred
 	for _, user := range barred {
 		user.Project = ""
 		s.users.Set(user.Name, user)

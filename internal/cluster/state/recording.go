@@ -50,6 +50,18 @@ func (s *State) Recording() *Recording { return &s.head.Recording }
 // Events returns the log of events. The caller must not change it.
 func (s *State) Events() *events.Log { return &s.events }
 
+// beginsRecording reports whether the record may begin with a command. Early builds of format 3 kept none, and each
+// controller replays their log from a snapshot of its own. So it cannot begin with just any command, or each
+// controller would have other events and bills. It waits for an election, which those builds did not log.
+func (s *State) beginsRecording(c *Command) bool {
+	return c.Upgrade != 0 || c.Election != nil || s.blank()
+}
+
+// blank reports whether nothing has happened yet that the record could lack.
+func (s *State) blank() bool {
+	return s.head.LastJob == 0 && s.head.LastNode == 0 && len(s.head.CapChanges) == 0
+}
+
 // beginRecording starts the events and the usage, if the format has them and they have not started.
 // The caps' changes that an earlier format kept become the first events.
 func (s *State) beginRecording(at site.Time) {
@@ -57,7 +69,7 @@ func (s *State) beginRecording(at site.Time) {
 		return
 	}
 	s.head.Recording.On = true
-	if s.head.LastJob == 0 && s.head.LastNode == 0 && len(s.head.CapChanges) == 0 {
+	if s.blank() {
 		return
 	}
 	s.head.Recording.Began, s.head.Recording.LastJob = at, s.head.LastJob
@@ -103,6 +115,11 @@ func (s *State) keepRecords(c *Command, was Version) {
 	}
 	for _, edit := range s.changes.nodeEdits {
 		s.recordNode(c, edit.old, edit.node)
+	}
+	for _, user := range s.changes.lostDefaults {
+		e := events.Event{Kind: events.DefaultProjectSet, User: user.Name}
+		e.Compare(setting("project", user.Project), nil)
+		s.record(c, e)
 	}
 	s.recordJobs(c)
 	s.keepUsage(c)

@@ -101,10 +101,12 @@ type account struct {
 	job *Job
 	Billing
 	enter func(UsageKey, Amount)
+	// freshJoules and freshMS are what this command's bill has entered for the last month that it covers.
+	freshJoules, freshMS int64
 }
 
 func newAccount(job *Job, enter func(UsageKey, Amount)) *account {
-	return &account{job, Billing{job.Billing.Until, slices.Clone(job.Billing.Months)}, enter}
+	return &account{job: job, Billing: Billing{job.Billing.Until, slices.Clone(job.Billing.Months)}, enter: enter}
 }
 
 func (a *account) add(month Month, amount Amount) {
@@ -186,6 +188,9 @@ func (s *State) keepUsage(c *Command) {
 		with(energy.Job, func(a *account, billed Period) {
 			for month, joules := range billed.split(energy.Joules) {
 				a.add(month, Amount{Joules: joules})
+				if month == monthAt(billed.To) {
+					a.freshJoules += joules
+				}
 			}
 			a.Until = billed.To
 		})
@@ -194,6 +199,9 @@ func (s *State) keepUsage(c *Command) {
 		with(measured.Job, func(a *account, billed Period) {
 			for month, ms := range billed.split(measured.MS) {
 				a.month(month).MeasuredMS += ms
+				if month == monthAt(billed.To) {
+					a.freshMS += ms
+				}
 			}
 		})
 	}
@@ -209,12 +217,44 @@ func (s *State) keepUsage(c *Command) {
 		})
 	}
 	accounts.Scan(func(id site.JobID, a *account) bool {
+		s.carryBack(a, c.At)
 		a.placeGap(a.job.Metering.GapMS(), c.At)
 		next := *a.job
 		next.Billing = a.Billing
 		s.jobs.Set(id, &next)
 		return true
 	})
+}
+
+// carryBack moves the part of a bill that its month has no held time for to the earlier months that lack it, the latest first.
+//
+// Take a job on two nodes, of which one is silent from 20:00 on 31 January until 02:00. The other's bills go on, so the
+// bill of 02:00 seems to cover a minute, and brings 6 hours of one node. February has room for 2, and January gets 4.
+func (s *State) carryBack(a *account, now site.Time) {
+	last := monthAt(a.job.HeldUntil(now))
+	if a.freshMS == 0 || a.Months[0].Month == last {
+		return
+	}
+	all := &account{job: a.job, Billing: Billing{Months: slices.Clone(a.Months)}, enter: func(UsageKey, Amount) {}}
+	if a.job.State.Placed() {
+		s.holdRunning(all, now)
+	}
+	excess := min(all.month(last).MeasuredMS-all.month(last).HeldMS, a.freshMS)
+	if excess <= int64(a.job.Accelerators)*meterSlack.Milliseconds() { // which is no reason to change a closed month
+		return
+	}
+	for _, m := range slices.Backward(all.Months) {
+		ms := min(excess, m.HeldMS-m.MeasuredMS)
+		if m.Month >= last || ms <= 0 {
+			continue
+		}
+		joules := proportion(a.freshJoules, ms, a.freshMS)
+		a.add(last, Amount{Joules: -joules})
+		a.add(m.Month, Amount{Joules: joules})
+		a.month(last).MeasuredMS -= ms
+		a.month(m.Month).MeasuredMS += ms
+		excess -= ms
+	}
 }
 
 func (s *State) addUsage(key UsageKey, amount Amount) {

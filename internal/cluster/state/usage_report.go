@@ -74,7 +74,7 @@ func (s *State) Usage(q UsageQuery) []UsageRow {
 	if s.head.Recording.On {
 		for job := range s.Jobs(Running, Stopping) {
 			a := newAccount(job, r.add)
-			a.hold(s.stillHeld(job), s.recorded(job, Period{From: job.RunningFrom(), To: q.Now}))
+			s.holdRunning(a, q.Now)
 			a.placeGap(job.UnmeasuredMS(q.Now), q.Now)
 		}
 	}
@@ -91,10 +91,15 @@ func (s *State) Usage(q UsageQuery) []UsageRow {
 	return rows
 }
 
+// holdRunning enters the time so far of a placed job's tasks that still run.
+func (s *State) holdRunning(a *account, now site.Time) {
+	a.hold(s.stillHeld(a.job), s.recorded(a.job, Period{From: a.job.RunningFrom(), To: now}))
+}
+
 // stillHeld counts the accelerators of a placed job's tasks that have been let begin, and have not ended.
 func (s *State) stillHeld(job *Job) (accelerators int) {
 	switch {
-	case job.Phase == Readying && len(job.Command) > 0: // a simulated job is never released
+	case job.awaitsRelease():
 		return 0
 	case job.Tasks == len(job.Placement):
 		return job.Accelerators

@@ -22,6 +22,7 @@ import (
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/cluster/controller"
+	"splay/internal/cluster/state"
 	"splay/internal/daemon/archive"
 	"splay/internal/daemon/dashboard"
 	"splay/internal/daemon/history"
@@ -51,6 +52,8 @@ type Config struct {
 	Log *slog.Logger
 	// Resolved finds the other controllers while their names cannot be looked up. It may be nil.
 	Resolved peer.Resolved
+	// KeepNote has a note recorded whenever there is a majority, even after a restart. It may be nil.
+	KeepNote func(state.Note) error
 	// Archive has the history, once [Server.KeepHistory] runs. It may be nil.
 	Archive *archive.Store
 }

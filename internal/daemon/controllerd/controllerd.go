@@ -127,11 +127,16 @@ func (p *process) run(ctx context.Context) (err error) {
 
 	handler := p.api(identity, leases)
 	server := p.server(running, handler)
-	noteKeys := p.keyNotary(control)
+	keysChanged := make(chan struct{}, 1)
+	go p.recordKeys(running, keysChanged)
+	go p.resumeNotes()
 	go p.followKeys(running, func(identity *auth.Identity) {
 		handler.SetIdentity(identity)
 		control.inbox.Must(control.followMembers)
-		noteKeys()
+		select {
+		case keysChanged <- struct{}{}:
+		default:
+		}
 	}, host)
 	leases.hails = make(chan datagram.Arrival, hailBacklog)
 	go leases.answerHails(running, handler)
@@ -163,7 +168,7 @@ func (p *process) run(ctx context.Context) (err error) {
 func (p *process) api(identity *auth.Identity, leases *leasePlane) *api.Server {
 	handler := api.New(api.Config{
 		ID: p.config.ID, Identity: identity, HeldKeys: p.others.held, Backend: p.control, Lock: p.outside.Lock, Stall: p.outside.Stall, Log: slog.Default(),
-		Resolved: p.directory.host, Archive: p.archive(),
+		Resolved: p.directory.host, Archive: p.archive(), KeepNote: p.keepNote,
 	})
 	counter := func(name, help string, value *atomic.Uint64) {
 		handler.Registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(value.Load()) }))
