@@ -8,7 +8,7 @@ An independent tester (a model) curtailed one of a pair of sources, and reported
 
 Let the nodes draw D, half of it on each source, and let the order be W. When one source is lost the other carries D at that instant, before any software can act. So an order that holds through the loss needs D ≤ W, and the source then carries at most W ÷ 2 while both are sound. A source that carries 0.9 W while both are sound carries 1.8 W after the loss. splay sets the accelerators' limits, and has no say in how a power supply divides its load.
 
-Nobody else has yet tried to refute this.
+An independent tester (a model) tried to refute this, and could not. A run with no loss is the same as one with a loss up to that instant, so no report or meter can tell them apart. Spending the source's overload passes the order, which has no surge rating. Moving work to nodes that lack a cord to the source helps a site of three sources or more, but puts no more on the curtailed one. Only the other meaning of an order, below, escapes it.
 
 ## The choice
 

@@ -6,7 +6,7 @@ Four kinds of start left jobs under the least level. Every figure is simulated, 
 
 It started on watts that measured jobs were not drawing, and could not give them back. Admitting it against the headroom less all that is saved is safe, but on a dense site nearly every job is a borrower, and the site would have to drain first. Borrowers give way, so the rule chosen is that it fits beside the others at the stated level, and beside everybody at their present needs. The applier checks both.
 
-The search for its place used to count the least level, and retry up to eight times without the nodes that fell short. With named limits counted at the peak too, that left 2 of 40 seeds of `TestSearchForAProtectedJobThatBorrowsOrStarves` waiting, even with a first pass that withheld what the racks could not power. The pool now counts such a job at its peak as it searches, and the retries are gone. Of 1,000 seeds only 783 passes the 8 minutes that the test allows. Its job starts within 40: the nodes that are kept first are chosen without regard to their racks, and their number widens slowly.
+The search for its place used to count the least level, and retry up to eight times without the nodes that fell short. With named limits counted at the peak too, that left 2 of 40 seeds of `TestSearchForAProtectedJobThatBorrowsOrStarves` waiting, even with a first pass that withheld what the racks could not power. The pool now counts such a job at its peak as it searches, and the retries are gone. Of 1,000 seeds only 783 passes the 8 minutes that the test allows. Its job starts within 40: the nodes that are kept first are chosen without regard to their racks, and their number widens slowly. They are now widened at once until their racks could power the job.
 
 ## A job beside a silent node
 
@@ -15,7 +15,7 @@ The leases withheld a silent node's peak, and a feeder that could not cover it r
 | option | result |
 |---|---|
 | Admit against the cap less the silent peaks, or onto a node's own allocation. | Built first. 9 of 60 seeds still had jobs at 723 to 893 W: a resting feeder holds each card, and not each node, to its part, and shares do not grow for silent peaks. It also stopped an urgent job from starting beside one silent node of three, which two older tests require. |
-| Admit against the cap less the silent allocations, and never take the peaks out of the admitted needs. | Chosen. `TestSearchForAStartThatSilentNodesLeaveShort` passes 600 seeds. |
+| Admit against the cap less the silent allocations, and never take the peaks out of the admitted needs. | Chosen, and later [undone](the-cap-comes-before-the-least-level.md) for what it cost the cap. `TestSearchForAStartThatSilentNodesLeaveShort` passes 600 seeds. |
 
 The heard nodes still hold no more than the sum of their allocations, which they could also draw while resting, so the bound on the grants and the worst case are unchanged. The likely case is worse: idle nodes used to leave their allocations undrawn. If a silent node's cards have failed unseen, the cap is now passed sooner on a site whose equal share is under the least level. The status reports all that is not withheld, and cards that are known to have failed still come first.
 

@@ -176,6 +176,26 @@ func (r *round) holdAhead() (held bool) {
 	return held
 }
 
+// wantBesideCurtailments is [round.wantOf] for a job behind the front one that room is to be kept for. That room
+// is kept out of the curtailed parts of the site. If no other would do, the job is held.
+func (r *round) wantBesideCurtailments(e entry) want {
+	w := r.wantOf(e)
+	meets, known := r.meetsCurtailment(e)
+	if !known {
+		undo := r.vacateAll()
+		meets, _ = r.meetsCurtailment(e)
+		undo()
+	}
+	if meets && !r.hold(e) {
+		w.keepOff(r.closure)
+	}
+	return w
+}
+
+func (w *want) keepOff(closed closure) {
+	w.closed, w.avoided = closed, append(w.avoided, wholeNodes(closed.nodes)...)
+}
+
 // reviewHeld queues again the jobs that would no longer be held. One job speaks for its kind.
 func (r *round) reviewHeld() {
 	if r.held.Len() == 0 || r.gate != nil && r.now.Sub(r.reviewed).Abs() < lookEvery {

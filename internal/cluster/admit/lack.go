@@ -28,8 +28,8 @@ func (r *round) describeLack(e entry, w want) lack {
 	if w.excluded > 0 {
 		l.text += ", apart from the nodes that it excludes"
 	}
-	if closed := &r.front.closed; e == r.front.entry && closed.nodes != nil {
-		l.text += ", apart from the nodes that " + closed.by.Cause() + " keeps it off"
+	if w.closed.nodes != nil {
+		l.text += ", apart from the nodes that " + w.closed.by.Cause() + " keeps it off"
 	} else if failed := w.avoided[w.excluded:]; len(failed) > 0 {
 		if node := r.state.Node(failed[0].Node); node != nil {
 			l.text += fmt.Sprintf(", apart from %d of the nodes, such as %s, where jobs have just failed", len(failed), node.Name)

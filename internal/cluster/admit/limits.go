@@ -36,18 +36,22 @@ func (l *limits) above(id site.NodeID) func(func(*limit) bool) {
 			return
 		}
 		for _, pool := range l.state.PoolsOf(l.state.Node(id)) {
-			if l.read == nil {
-				l.read = map[int]*limit{}
-			}
-			if l.read[pool] == nil {
-				room := l.state.PoolRoom(pool)
-				l.read[pool] = &limit{room.AboveFloors - room.Least - l.silent[state.PoolCap(pool)], room.AboveFloors, room.Peaks}
-			}
-			if !yield(l.read[pool]) {
+			if !yield(l.of(pool)) {
 				return
 			}
 		}
 	}
+}
+
+func (l *limits) of(pool int) *limit {
+	if l.read == nil {
+		l.read = map[int]*limit{}
+	}
+	if l.read[pool] == nil {
+		room := l.state.PoolRoom(pool)
+		l.read[pool] = &limit{room.AboveFloors - room.Least - l.silent[state.PoolCap(pool)], room.AboveFloors, room.Peaks}
+	}
+	return l.read[pool]
 }
 
 // bind reports whether some limit may be too low for all its accelerators to compute at the least level.
@@ -126,7 +130,7 @@ func emptiestFirst(o option) (nodes []site.NodeID) {
 
 // limitsCouldPower is [Admitter.couldPower] for the named limits.
 func (a *Admitter) limitsCouldPower(d state.Demand, o option, without []site.NodeID) bool {
-	return a.state.LimitsCouldPower(d, o.Layout, func(record *state.Node) int {
+	return a.state.LimitsCouldPower(d, o.Layout, a.keptFrom(d.Protected), func(record *state.Node) int {
 		if !a.pool.known(record.ID) {
 			return 0
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
@@ -94,4 +95,25 @@ func TestASilentNodeCountsAtItsPeakInACrowdedRack(t *testing.T) {
 	}
 	r.apply(state.Command{Down: &state.Down{Node: 2}})
 	r.await(second, step, nil)
+}
+
+func TestAJobThatLacksOnlyASilentNodesWattsInARackKeepsNoOtherWaiting(t *testing.T) {
+	r := newRig(t, 4, 8, 1)
+	r.wireRacks(12*400, 16*400)
+	r.SetAlive(2, false)
+	large := r.add(state.Spec{User: "u", Accelerators: 19, Shape: state.Split}, 0)
+	r.await(r.submit("u", 0, 1, 0), 5*time.Second, nil)
+	r.apply(state.Command{Down: &state.Down{Node: 2}})
+	r.await(large, time.Minute, nil)
+}
+
+// Only the second rack can power the gang. Small jobs prefer it too, so the emptiest nodes are in the others.
+func TestRoomIsKeptWhereTheLimitsCouldPowerTheJob(t *testing.T) {
+	r := newRig(t, 6, 8, 1)
+	r.wireRacks(8800, 10400, 4000)
+	stream := func() { r.topUp(3, "stream", of(2), 20*time.Second) }
+	r.run(10*time.Second, stream)
+	gang := r.add(state.Spec{Accelerators: 13, Shape: state.Even, Protected: true}, 0)
+	r.packing[gang] = r.now.Add(-packPatience)
+	r.await(gang, 3*time.Minute, stream)
 }

@@ -164,3 +164,22 @@ func TestAGangGathersRoomOutsideACurtailedFeeder(t *testing.T) {
 	}
 	r.await(r.submit("large", 0, 16, 0), 3*time.Minute, stream)
 }
+
+// The front job waits for one node, so room is kept for the gang behind it too.
+func TestNoRoomIsKeptBehindTheFrontWhereACurtailmentWouldHoldTheJob(t *testing.T) {
+	for name, size := range map[string]int{"it can wait for the other feeder": 16, "it fits nowhere else": 32} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 4, 8, 2)
+			r.shape = state.Even
+			r.curtailTo(curtail.OnFeeder(0), 0)
+			first := r.submit("u", 0, 8, 0)
+			r.await(r.submit("u", 0, 8, 0), time.Second, r.replan)
+			r.add(state.Spec{User: "u", Accelerators: 8, NodeList: r.state.Node(r.nodeOf(first)).Name}, 0)
+			gang := r.submit("u", 0, size, 0)
+			r.await(r.add(state.Spec{User: "u", Accelerators: 8, Preemptible: true}, 0), 10*time.Second, r.replan)
+			if why := r.why(gang); !strings.Contains(why, "curtailment 1") {
+				t.Errorf("the gang's reason is %q", why)
+			}
+		})
+	}
+}

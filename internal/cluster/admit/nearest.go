@@ -38,7 +38,7 @@ func (r *round) roomFor(w want, times int) (pieces []state.Piece) {
 		if o.Nodes == 0 {
 			return r.pool.allFree(o)
 		}
-		nodes := r.pool.newPacking(w.size, o).nearest(times)
+		nodes := r.nearestPowered(w, o, times)
 		if len(nodes) < o.Nodes {
 			continue
 		}
@@ -55,6 +55,30 @@ func (r *round) roomFor(w want, times int) (pieces []state.Piece) {
 		}
 	}
 	return pieces
+}
+
+// nearestPowered is [packing.nearest], widened until the named limits could power the gang on those nodes.
+// The emptiest nodes are often empty just because their racks have few watts.
+func (r *round) nearestPowered(w want, o option, times int) []prospect {
+	nodes := r.pool.newPacking(w.size, o).nearest(times)
+	for !r.limitsCouldPowerOn(w, o, nodes) {
+		times *= 2
+		more := r.pool.newPacking(w.size, o).nearest(times)
+		if len(more) <= len(nodes) {
+			break
+		}
+		nodes = more
+	}
+	return nodes
+}
+
+func (r *round) limitsCouldPowerOn(w want, o option, nodes []prospect) bool {
+	offers := make(map[site.NodeID]int, len(nodes))
+	for _, n := range nodes {
+		offers[n.id] = r.pool.nodes[n.id].group.size
+	}
+	demand := state.Demand{Accelerators: w.size, Protected: w.protected}
+	return r.state.LimitsCouldPower(demand, o.Layout, r.keptFrom(w.protected), func(node *state.Node) int { return offers[node.ID] })
 }
 
 // allFree returns every free accelerator that a job which may be split could use.

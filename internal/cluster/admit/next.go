@@ -42,7 +42,10 @@ func (r *round) keepForNext(front want, line []turn, lend func([]turn)) (undo fu
 		if !r.queue.has(t.entry) {
 			continue
 		}
-		w := r.wantOf(t.entry)
+		w := r.wantBesideCurtailments(t.entry)
+		if !r.queue.has(t.entry) {
+			continue
+		}
 		if !r.narrow(front) && !r.heldUpByBorrowers(w) || r.stalledBehind(t.entry, w) {
 			continue
 		}

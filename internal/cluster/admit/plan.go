@@ -290,6 +290,8 @@ type want struct {
 	// avoided are whole nodes. The first so many are those that it excludes.
 	avoided  []state.Piece
 	excluded int
+	// closed has those of them that a curtailment keeps it off.
+	closed closure
 	// loose, if set, are the options that it will have once it stops waiting for a block.
 	loose []option
 }
@@ -315,7 +317,7 @@ func (r *round) wantOf(e entry) want {
 	w.avoided = wholeNodes(avoided)
 	r.keepTogether(e, &w, avoided)
 	if e == r.front.entry {
-		w.avoided = append(w.avoided, wholeNodes(r.front.closed.nodes)...)
+		w.keepOff(r.front.closed)
 	}
 	return w
 }

@@ -18,7 +18,7 @@ func (r *round) protect(w want, pieces []state.Piece, sign site.Watts) {
 }
 
 // unborrowable returns how much of the headroom under the site's or a feeder's cap is not there for a job.
-// For a protected one that is what is [state.State.Claimable].
+// For a protected one that is what is [state.State.Claimable], and the rest of the silent nodes' peaks.
 func (r *round) unborrowable(w want, limit state.Cap) site.Watts {
 	if !w.protected {
 		return 0
@@ -26,7 +26,7 @@ func (r *round) unborrowable(w want, limit state.Cap) site.Watts {
 	if r.claimable == nil {
 		r.claimable = r.state.Claimable()
 	}
-	return min(max(r.claimable[limit]+r.vacated[limit], 0), r.state.Under(limit).Saved)
+	return min(max(r.claimable[limit]+r.vacated[limit], 0), r.state.Under(limit).Saved) + r.silent().uncounted[limit]
 }
 
 // vacateClaimable enters the end of a job's piece in what is claimable, or with sign -1 undoes that. The piece has saved some watts.
@@ -47,6 +47,11 @@ func (r *round) placeProtected(w want, mostNodes int) ([]state.Piece, obstacle) 
 		r.pool.headroom -= sign * r.unborrowable(w, state.WholeSite)
 		for id := range r.pool.feeders {
 			r.pool.feeders[id].headroom -= sign * r.unborrowable(w, state.Cap(id))
+		}
+		for limit, watts := range r.silent().uncounted {
+			if pool, named := limit.Pool(); named {
+				r.pool.limits.of(pool).headroom -= sign * watts
+			}
 		}
 	}
 	setAside(+1)

@@ -8,71 +8,126 @@ import (
 	"splay/internal/cluster/state"
 )
 
-// A silent node keeps its allocation, with a job or without. So the jobs on the nodes that are heard have
+// The leases withhold a silent node's peak, with a job or without, and leave the others no less than an equal share. So where an
+// equal share is under the least level, the jobs on the nodes that are heard have
 //
-//	cap − floors − the silent nodes' allocations
+//	cap − floors − the silent nodes' peaks
 //
-// and a job starts only if all their needs fit that. Package allocator takes the rest of the silent nodes' peaks out of the
-// loans, but never out of those needs. A named limit does withhold the peaks, and so they count where its slices alone are too small.
-// With four nodes that each need 3.2 kW, under a cap of 8 kW above their floors:
+// and a job starts only if all their needs fit that. A protected job always needs more than an equal share, so it counts the peaks
+// on any site. Otherwise only the silent nodes' allocations count. With twelve nodes that each need 3.2 kW and have peaks of 11.2 kW,
+// under a cap of 24 kW, all above their floors:
 //
-//	all are heard                    two jobs run
-//	an idle node is silent           it keeps 2 kW, so the second job waits
-//	it is declared to be off         the second job starts
+//	all are heard                    seven jobs run
+//	an idle node is silent           no more than four start
+//	it is declared to be off         the other three start
+//
+// If the peaks leave the site's or a feeder's cap too little for one full node, waiting would stop the queue. Ordinary jobs
+// then start beside the allocations, and get only an equal share, which is a known issue.
 //
 // The state cannot know who is silent, so the applier does not check this again.
 
 // unheard sums up the silent nodes under each cap that is over them.
 type unheard struct {
 	// kept is what is kept for them above their floors, and beyondNeeds that less what their tasks need.
-	// Both are nil once they are out of date, as they also are with another version of the lease book.
+	// Both are nil once they are out of date, as they also are with another version of the lease book or another least level.
 	kept, beyondNeeds state.Load
-	version           uint64
-	first             string // a node's name
+	// uncounted is the part of their peaks that is in neither their tasks' needs nor beyondNeeds.
+	peaks, uncounted state.Load
+	version          uint64
+	least            float64
+	first            string // a node's name
+}
+
+// silence is what some silent nodes come to above their floors.
+type silence struct {
+	// unneeded is what each one's allocation has beyond its tasks' needs, and leastFull what they would need if they were full.
+	peaks, allocations, needs, unneeded, leastFull site.Watts
+	first                                          string
+}
+
+func (s silence) plus(t silence) silence {
+	return silence{s.peaks + t.peaks, s.allocations + t.allocations, s.needs + t.needs, s.unneeded + t.unneeded, s.leastFull + t.leastFull, cmp.Or(s.first, t.first)}
+}
+
+// silences returns that under each cap.
+func (a *Admitter) silences() map[state.Cap]silence {
+	under, book := map[state.Cap]silence{}, a.state.Book()
+	for _, id := range a.Down() {
+		node := a.state.Node(id)
+		if node == nil || !a.state.Covered(node) || node.Weight() == 0 {
+			continue
+		}
+		own := silence{peaks: node.Weight(), first: node.Name}
+		own.leastFull = site.Watts(node.Hardware.Accelerators) * a.state.LeastWatts(&node.Hardware)
+		own.needs = min(a.state.NodeNeed(node), own.peaks)
+		if !node.Stopped {
+			own.allocations = book.Feeders[node.Feeder].MostOf(node.Weight(), node.ProtectedWatts())
+		}
+		own.unneeded = max(own.allocations-own.needs, 0)
+		for _, limit := range a.state.CapsOver(node) {
+			under[limit] = under[limit].plus(own)
+		}
+	}
+	// The lease book cannot tell which nodes the protected jobs' allocations went to, so it keeps those for the silent ones too.
+	for id := range book.Feeders {
+		s := under[state.Cap(id)]
+		boosts := book.Feeders[id].Protection.Most(s.peaks - s.allocations)
+		if boosts == 0 {
+			continue
+		}
+		for _, limit := range [...]state.Cap{state.WholeSite, state.Cap(id)} {
+			under[limit] = under[limit].plus(silence{allocations: boosts, unneeded: boosts})
+		}
+	}
+	return under
 }
 
 // silent returns the sums, which it renews if need be.
 func (a *Admitter) silent() *unheard {
-	u, book := &a.unheard, a.state.Book()
-	if u.kept != nil && u.version == book.Version {
+	u, version := &a.unheard, a.state.Book().Version
+	if u.kept != nil && u.version == version && u.least == a.state.Least() {
 		return u
 	}
-	*u = unheard{kept: state.Load{}, beyondNeeds: state.Load{}, version: book.Version}
-	for _, id := range a.Down() {
-		node := a.state.Node(id)
-		if node == nil || !a.state.Covered(node) {
-			continue
+	*u = unheard{kept: state.Load{}, beyondNeeds: state.Load{}, peaks: state.Load{}, uncounted: state.Load{}, version: version, least: a.state.Least()}
+	under := a.silences()
+	for limit, s := range under {
+		switch _, named := limit.Pool(); {
+		case a.countsPeaks(limit, s):
+			u.kept[limit], u.beyondNeeds[limit] = s.peaks, s.peaks-s.needs
+		case !named:
+			u.kept[limit], u.beyondNeeds[limit] = s.allocations, s.unneeded
 		}
-		need := a.state.NodeNeed(node)
-		for _, limit := range a.state.CapsOver(node) {
-			kept := a.keptFor(node, limit)
-			u.kept[limit] += kept
-			if kept > need {
-				u.beyondNeeds[limit] += kept - need
-				u.first = cmp.Or(u.first, node.Name)
-			}
-		}
+		u.peaks[limit], u.uncounted[limit] = s.peaks, max(s.peaks-s.needs-u.beyondNeeds[limit], 0)
 	}
+	u.first = under[state.WholeSite].first
 	return u
 }
 
 // KeptForSilent returns what each cap keeps for silent nodes, beyond what the state counts for their tasks.
 func (a *Admitter) KeptForSilent() state.Load { return a.silent().beyondNeeds }
 
-// keptFor returns what one cap keeps for a silent node above its floor.
-func (a *Admitter) keptFor(node *state.Node, limit state.Cap) site.Watts {
-	switch pool, named := limit.Pool(); {
-	case named && a.state.PoolBinds(pool):
-		return node.Weight()
-	case named || node.Stopped:
-		return 0
+// countsPeaks reports whether ordinary jobs must fit a cap beside the peaks of its silent nodes.
+func (a *Admitter) countsPeaks(limit state.Cap, s silence) bool {
+	if pool, named := limit.Pool(); named {
+		return a.state.PoolBinds(pool)
 	}
-	return a.state.Book().Feeders[node.Feeder].MostOf(node.Weight(), node.ProtectedWatts())
+	tally := a.state.Under(limit)
+	forJobs := a.state.SpareUnder(limit) + tally.Least - a.state.LentUnder(site.FeederID(limit))
+	equalIsShort := forJobs-s.allocations < tally.LeastFull-s.leastFull+tally.Protected
+	return equalIsShort && s.peaks+tally.LeastFull/site.Watts(tally.Nodes) <= forJobs
+}
+
+// keptFrom returns what each cap would keep from a job if no other ran.
+func (a *Admitter) keptFrom(protected bool) state.Load {
+	if protected {
+		return a.silent().peaks
+	}
+	return a.silent().kept
 }
 
 // whenEmpty is [state.State.WhenEmpty] beside the silent nodes.
-func (a *Admitter) whenEmpty(lots []state.Lot) state.Supply {
-	supply, withheld := a.state.WhenEmpty(lots), a.silent().kept
+func (a *Admitter) whenEmpty(lots []state.Lot, protected bool) state.Supply {
+	supply, withheld := a.state.WhenEmpty(lots), a.keptFrom(protected)
 	supply.Site -= withheld[state.WholeSite]
 	for id := range supply.Feeders {
 		supply.Feeders[id] -= withheld[state.Cap(id)]

@@ -30,7 +30,7 @@ func (a *Admitter) couldPower(d state.Demand, options []option, without []site.N
 			lots[i] = g.lot(g.size, g.usable-lost[g], d.Protected)
 		}
 		slices.SortFunc(lots, state.Cheaper)
-		return a.whenEmpty(lots).Pack(size, o.Layout) != nil && a.limitsCouldPower(d, o, without)
+		return a.whenEmpty(lots, d.Protected).Pack(size, o.Layout) != nil && a.limitsCouldPower(d, o, without)
 	})
 }
 

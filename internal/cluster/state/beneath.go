@@ -143,10 +143,10 @@ func (p *Parts) Take(offered int) int {
 	return count
 }
 
-// LimitsCouldPower reports whether the named limits would power a job if no other ran.
+// LimitsCouldPower reports whether the named limits would power a job if no other ran, beside some watts that are kept.
 // offers returns how many accelerators a node has for it.
-func (s *State) LimitsCouldPower(d Demand, layout Layout, offers func(*Node) int) bool {
-	return !s.limitsMayBind(d) || s.limitsPower(1, Parts{d.Accelerators, layout.Nodes}, NoTier, d.Protected, offers)
+func (s *State) LimitsCouldPower(d Demand, layout Layout, kept Load, offers func(*Node) int) bool {
+	return !s.limitsMayBind(d) || s.limitsPower(1, Parts{d.Accelerators, layout.Nodes}, NoTier, d.Protected, kept, offers)
 }
 
 // limitsMayBind is [State.LimitsBind] for one job. A protected one can fill a limit that the least level never could.
@@ -156,7 +156,7 @@ func (s *State) limitsMayBind(d Demand) bool {
 
 // limitsPower reports whether the limits would power so many segments, each within one domain of a tier.
 // It takes no account of a limit that two domains share.
-func (s *State) limitsPower(segments int, segment Parts, tier Tier, protected bool, offers func(*Node) int) bool {
+func (s *State) limitsPower(segments int, segment Parts, tier Tier, protected bool, kept Load, offers func(*Node) int) bool {
 	type inDomain struct {
 		domain string
 		pool   int
@@ -166,7 +166,7 @@ func (s *State) limitsPower(segments int, segment Parts, tier Tier, protected bo
 		domain := s.Position(node)[tier]
 		count, each, pools := offers(node), s.StartNeed(&node.Hardware, protected), s.PoolsOf(node)
 		for _, pool := range pools {
-			if left := s.PoolRoom(pool).AboveFloors - spent[inDomain{domain, pool}]; left < site.Watts(count)*each {
+			if left := s.PoolRoom(pool).AboveFloors - kept[PoolCap(pool)] - spent[inDomain{domain, pool}]; left < site.Watts(count)*each {
 				count = int(max(left, 0) / max(each, 1))
 			}
 		}
@@ -211,11 +211,11 @@ func (s *State) BeyondLimits(d Demand) bool {
 		}
 		if d.Within != NoTier && layout.Nodes > 0 {
 			nodes := d.SegmentOf(layout.Nodes)
-			if !s.limitsPower(layout.Nodes/nodes, Parts{nodes * layout.Each, nodes}, d.Within, d.Protected, offers) {
+			if !s.limitsPower(layout.Nodes/nodes, Parts{nodes * layout.Each, nodes}, d.Within, d.Protected, nil, offers) {
 				return false
 			}
 		}
-		return s.LimitsCouldPower(d, layout, offers)
+		return s.LimitsCouldPower(d, layout, nil, offers)
 	})
 }
 

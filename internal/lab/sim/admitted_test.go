@@ -47,12 +47,15 @@ func TestSearchForAStartThatSilentNodesLeaveShort(t *testing.T) {
 	for seed := 1; seed <= *silentSeeds; seed++ {
 		random := rand.New(rand.NewPCG(uint64(seed), 39))
 		nodes := oneOf(random, 4, 8, 12, 18)
+		aboveFloor, feeders, count := oneOf(random, 1000, 2000, 2600), oneOf(random, 1, 1, 2, 3), oneOf(random, 1, 3, 30)
+		size, silent := oneOf(random, 2, 4, 8, 16), 1+random.IntN(2)
+		nodes = max(nodes, nodesToCover(silent, aboveFloor))
 		text := fmt.Sprintf(`{"seed": %d, "duration_s": 70,
 			"site": {"cap_w": %d, "swing_w": 1000000, "swing_seal": "off", "nodes": %d, "feeders": %d, "accelerators_per_node": 8},
 			"jobs": [{"name": "a", "count": %d, "accelerators": %d, "submit_s": [10, 20], "duty": 0.99, "exchange_w": 1500}],
 			"events": [{"at_s": 5, "do": "kill", "target": "nodes:%d"}]}`,
-			seed, nodes*(4800+oneOf(random, 1000, 2000, 2600)), nodes, oneOf(random, 1, 1, 2, 3), oneOf(random, 1, 3, 30), oneOf(random, 2, 4, 8, 16), 1+random.IntN(2))
-		limits := begin(t, 50, "%s", text).meanLimits(10 * time.Second)
+			seed, nodes*(4800+aboveFloor), nodes, feeders, count, size, silent)
+		limits := begin(t, 50, "%s", text).meanLimits()
 		started += len(limits)
 		for id, limit := range limits {
 			if limit < 900 {
@@ -66,9 +69,12 @@ func TestSearchForAStartThatSilentNodesLeaveShort(t *testing.T) {
 	}
 }
 
-// meanLimits runs on for some time, and returns the mean limit of each running job's first accelerator.
-func (w *World) meanLimits(over time.Duration) map[site.JobID]float64 {
-	const looks = 100
+// nodesToCover returns the fewest nodes whose cap has room for one full node beside the peaks of some silent ones.
+func nodesToCover(silent, aboveFloor int) int { return (silent*11200+3200)/aboveFloor + 1 }
+
+// meanLimits runs on for 10 s, and returns the mean limit of each running job's first accelerator.
+func (w *World) meanLimits() map[site.JobID]float64 {
+	const looks, over = 100, 10 * time.Second
 	limits := map[site.JobID]float64{}
 	jobs := w.Controller(w.Leader()).State().Clone().Jobs(state.Running)
 	for range looks {

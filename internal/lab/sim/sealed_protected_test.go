@@ -13,8 +13,12 @@ import (
 // The site starts at its floors, and its corridor first rises at 60 s. The job needs 5.6 kW more, which is two such steps.
 func TestAProtectedJobKeepsItsSpeedOnASealedSite(t *testing.T) {
 	t.Parallel()
-	w := watch(t, `{"duration_s": 190, "site": {"cap_w": 40000, "nodes": 8, "accelerators_per_node": 4, "swing_w": 4000, "swing_seal": "on"},
-		"jobs": [{"name": "serving", "count": 1, "accelerators": 4, "protected": true}, {"name": "other", "count": 7, "accelerators": 4}]}`)
+	const text = `{"duration_s": 190, "site": {"cap_w": 40000, "nodes": 8, "accelerators_per_node": 4, "swing_w": 4000, "swing_seal": %q},
+		"jobs": [{"name": "serving", "count": 1, "accelerators": 4, "protected": true}, {"name": "other", "count": 7, "accelerators": 4}]}`
+	if speed := watch(t, text, "off").speedOfFirst(90*time.Second, 150*time.Second); speed < 0.985 {
+		t.Errorf("even under feedback it runs at %.3f", speed)
+	}
+	w := watch(t, text, "on")
 	if speed := w.speedOfFirst(90*time.Second, 150*time.Second); speed < 0.975 {
 		t.Errorf("it climbs at %.3f, and so has not had all of the first step", speed)
 	}

@@ -132,7 +132,7 @@ func (h *Host) cover(now mono.Time) {
 	if !h.voucher.Ready() {
 		return
 	}
-	pressure, toSlow := h.pressure(), h.gate.slowed
+	pressure, lendable, toSlow := h.pressure(), h.besideSilent(), h.gate.slowed
 	for _, f := range h.feeders {
 		slowed := f.ledger.Primary() && toSlow > 0
 		if slowed {
@@ -147,7 +147,7 @@ func (h *Host) cover(now mono.Time) {
 			f.withheld, f.spared, f.stands = 0, 0, false
 			continue
 		}
-		roll := f.callNodes(now, h.voucher.Lag())
+		roll := f.callNodes(now, h.voucher.Lag(), lendable)
 		if f.ledger.Primary() {
 			f.judgeLoans(now, &roll)
 		}

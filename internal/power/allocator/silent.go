@@ -19,10 +19,12 @@ import (
 // cover them, it rests: no node lends or borrows, and each has its whole allocation. The other feeders then withhold
 // what is still uncovered, and whatever they cannot is [Counters.Exposed].
 //
-// Where an equal share is under the least level, jobs are admitted on the idle accelerators' loans. The peaks do not come out of
-// what those jobs need either, and their feeder does not rest for them. The nodes that are heard still hold no more than the
-// share leaves beside the silent nodes' allocations, which is what they could draw if they rested. Accelerators that are
-// known to have failed on a silent node come before any job's need.
+// Where an equal share is under the least level, jobs are admitted on the idle accelerators' loans. Their feeder does not rest while
+// that leaves them more, and those loans are the last to be withheld. But the cap comes before the least level, so the peaks take, in order:
+//
+//	Spare    the loans that no job needs
+//	Slack    what is otherwise left to idle accelerators, so that jobs can start there at once
+//	Needed   what lifts jobs from an equal share to the least level
 
 const (
 	// A node is silent once it has had no answer from its primary for silentAfter, as far as its asks tell.
@@ -57,6 +59,9 @@ type Loans struct {
 	Spare     site.Watts `wire:"4"`
 	// Unused is what the silent nodes' allocations come to beyond their jobs' needs.
 	Unused site.Watts `wire:"5"`
+	// Slack and Needed are what it could withhold beyond Spare. A resting feeder's Slack stays with its idle accelerators.
+	Slack  site.Watts `wire:"410"`
+	Needed site.Watts `wire:"411"`
 }
 
 // roll sums up a feeder's nodes, as one Host hears them.
@@ -80,8 +85,8 @@ type roll struct {
 	least, busy, idle site.Watts
 	// onLoans says that those jobs have the least level only as long as the idle accelerators lend to them.
 	onLoans bool
-	// unused is as in Loans.
-	unused site.Watts
+	// unused, slack and needed are as in Loans.
+	unused, slack, needed site.Watts
 }
 
 // countJobs enters the jobs of a node that is heard, of whose weight some is protected.
@@ -125,9 +130,23 @@ func uses(d *level.Demand, hw *site.Hardware, part lease.Part) float64 {
 	return used / float64(hw.Accelerators)
 }
 
+// besideSilent returns the most that the site's jobs could have by loans, with every silent node at its peak.
+// A sealed site's idle nodes keep their watts for their least draws, so its jobs can count on none.
+func (h *Host) besideSilent() site.Watts {
+	if h.sealed() {
+		return 0
+	}
+	book := h.voucher.Book()
+	watts := book.Cap - book.Floors()
+	for _, f := range h.feeders {
+		watts += f.tally.Gaps - f.loans.Silent
+	}
+	return watts
+}
+
 // callNodes sums up the nodes. Those that this Host does not know of, such as revoked ones, are silent and have not pledged.
-// lag is the [lease.Voucher.Lag].
-func (f *feeder) callNodes(now mono.Time, lag time.Duration) roll {
+// lag is the [lease.Voucher.Lag], and lendable is [Host.besideSilent].
+func (f *feeder) callNodes(now mono.Time, lag time.Duration, lendable site.Watts) roll {
 	page := f.ledger.Page()
 	basis, equal := page.Basis, page.Equal(page.Share-page.Failed)
 	if basis == 0 {
@@ -137,6 +156,9 @@ func (f *feeder) callNodes(now mono.Time, lag time.Duration) roll {
 	unpledged, confirmed, needed := page.Basis, site.Watts(0), 0.0
 	var boosts site.Watts // of the confirmed
 	gaps := page.MostGaps // that are not pledged
+	// Ever has a term for each node, which is at least what the latest epoch counts as protected there. So the others' boosts rest on
+	// the remainder. To count a boost twice would ask for more than the share, and the feeder would save up for that for ever.
+	others := page.Protection
 	// A protected job's start or end has its node counted for nothing until the next epoch, though the Basis still has its weight.
 	unheard := max(basis, f.tally.Basis)
 	for _, n := range f.nodes {
@@ -144,10 +166,12 @@ func (f *feeder) callNodes(now mono.Time, lag time.Duration) roll {
 		if n.pledged(now) {
 			r.lent, r.oldest, unpledged = r.lent+n.lacks(), min(r.oldest, n.pledge.epoch), unpledged-weight
 			gaps -= n.pledgedGap()
+			others.Ever -= min(n.protected, weight)
 			r.spared += min(n.spare, n.pledgedGap())
 		} else if n.confirmed() {
 			unpledged, confirmed = unpledged-weight, confirmed+weight
 			boosts += page.Protection.Boost.Over(min(n.protected, weight))
+			others.Ever -= min(n.protected, weight)
 		}
 		if !n.answers(now) {
 			r.frozen += f.ledger.Holds(&n.session)
@@ -174,13 +198,18 @@ func (f *feeder) callNodes(now mono.Time, lag time.Duration) roll {
 	}
 	r.silent = min(r.silent, unheard)
 	r.owed = r.lent + page.Part.Over(confirmed) + page.Highest.Over(max(unpledged, 0))
-	r.owed += max(gaps, 0) + boosts + page.Protection.Most(max(unpledged, 0))
+	others.Ever = max(others.Ever, 0)
+	r.owed += max(gaps, 0) + boosts + others.Most(max(unpledged, 0))
 	due := equal.Over(site.Watts(needed))
-	lendingHelps := float64(r.busy) < nearlyEqual*float64(r.busy+r.idle)
+	lendingHelps := float64(r.busy) < nearlyEqual*float64(r.busy+r.idle) && lendable > equal.Over(r.busy)
 	r.onLoans = r.least > equal.Over(r.busy) && lendingHelps && page.Failed <= r.failed
+	forEqual := min(due, equal.Over(r.busy))
+	forLeast := forEqual
 	if r.onLoans {
-		due = max(due, r.least)
+		due, forLeast = max(due, r.least), r.least
 	}
+	r.slack = max(min(due, r.room)-forLeast, 0)
+	r.needed = max(min(forLeast, r.room)-forEqual, 0)
 	r.silent, r.room = max(r.silent, 0), r.room-due
 	return r
 }
@@ -217,7 +246,9 @@ func (f *feeder) judgeLoans(now mono.Time, r *roll) {
 	f.loans.Resting = wanted && page.Allots() && float64(page.Part) >= nearlyEqual*float64(equal)
 
 	covered := max(r.room, 0)
+	f.loans.Slack, f.loans.Needed = r.slack, r.needed
 	if f.loans.Resting {
+		f.loans.Slack, f.loans.Needed = page.Part.Of(r.idle), 0
 		covered = max(page.Share-page.Part.Over(page.Basis-r.silent)-page.Protection.Most(page.Basis), 0)
 	}
 	f.loans.Uncovered, f.loans.Spare = max(r.silent-covered, 0), max(covered-r.silent, 0)
@@ -267,30 +298,69 @@ func (h *Host) shortfall() (uncovered, spare site.Watts) {
 	return uncovered, spare
 }
 
-// pressure returns the part of its spare loans that each feeder withholds for the others.
-func (h *Host) pressure() float64 {
+// pressure has the parts of its Spare, Slack and Needed that each feeder withholds.
+type pressure struct{ spare, slack, needed float64 }
+
+// pressureFor returns the pressure that covers some watts, as far as the loans can.
+func pressureFor(uncovered site.Watts, loans Loans) pressure {
+	take := func(watts site.Watts) float64 {
+		part := min(float64(uncovered)/float64(max(watts, 1)), 1)
+		uncovered = max(uncovered-watts, 0)
+		return part
+	}
+	if loans.Needed == 0 {
+		return pressure{spare: take(loans.Spare)}
+	}
+	return pressure{take(loans.Spare), take(loans.Slack), take(loans.Needed)}
+}
+
+// pressure returns that of the site's cap.
+func (h *Host) pressure() pressure {
 	uncovered, spare := h.shortfall()
-	return min(float64(uncovered)/float64(max(spare, 1)), 1)
+	all := Loans{Spare: spare}
+	for _, f := range h.feeders {
+		all.Slack, all.Needed = all.Slack+f.loans.Slack, all.Needed+f.loans.Needed
+	}
+	return pressureFor(uncovered, all)
+}
+
+// underOwnCap returns what is uncovered under the feeder's own cap.
+func (f *feeder) underOwnCap() site.Watts {
+	page := f.ledger.Page()
+	if page.Cap == 0 {
+		return 0
+	}
+	return max(f.loans.Uncovered-max(page.Cap-page.Floors-page.Charge, 0), 0)
+}
+
+// beyondSpare returns what the feeder withholds of its Slack and Needed, for the site's cap or its own.
+func (f *feeder) beyondSpare(p pressure) site.Watts {
+	if f.loans.Resting {
+		return 0
+	}
+	own := pressureFor(f.underOwnCap(), f.loans)
+	return site.Watts(math.Ceil(max(p.slack, own.slack)*float64(f.loans.Slack) + max(p.needed, own.needed)*float64(f.loans.Needed)))
 }
 
 // exposed returns [Counters.Exposed].
 func (h *Host) exposed() site.Watts {
 	var underOwnCaps site.Watts
-	for _, f := range h.feeders {
-		if page := f.ledger.Page(); page.Cap != 0 {
-			underOwnCaps += max(f.loans.Uncovered-max(page.Cap-page.Floors-page.Charge, 0), 0)
-		}
-	}
 	uncovered, spare := h.shortfall()
+	pressure := h.pressure()
+	for _, f := range h.feeders {
+		more := f.beyondSpare(pressure)
+		uncovered -= more
+		underOwnCaps += max(f.underOwnCap()-more, 0)
+	}
 	return max(uncovered-spare, underOwnCaps)
 }
 
 // withhold keeps the nodes that are heard from holding more than the share leaves beside the silent ones' peaks.
-func (f *feeder) withhold(r *roll, pressure float64) {
+func (f *feeder) withhold(r *roll, p pressure) {
 	page := f.ledger.Page()
 	f.withheld, f.stands = 0, f.loans.Resting && r.taken
 	if page.Basis > 0 && !f.loans.Resting {
-		f.withheld = f.loans.Silent - f.loans.Uncovered + site.Watts(math.Ceil(pressure*float64(f.loans.Spare)))
+		f.withheld = f.loans.Silent - f.loans.Uncovered + site.Watts(math.Ceil(p.spare*float64(f.loans.Spare))) + f.beyondSpare(p)
 		// The silent nodes keep their allocations whatever the others need.
 		f.withheld = max(f.withheld, page.Most(f.loans.Silent))
 	}

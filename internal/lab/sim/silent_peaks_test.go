@@ -1,0 +1,108 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"splay/test/openbug"
+)
+
+// Fourteen jobs have the least level only with what ten idle nodes lend. One's node falls silent, and then its limits go to their peaks unseen.
+func TestASilentNodesPeakComesOutOfTheLoansThatJobsWereAdmittedOn(t *testing.T) {
+	t.Parallel()
+	const capW = 24 * (4800 + 1900)
+	for _, feeders := range []int{1, 2} { // With more, the full feeders' jobs live on their own allocations, which leaves too few loans.
+		w := begin(t, 15, `{"duration_s": 30, "settle_s": 29, "accelerator": {"idle_w": 590},
+			"site": {"cap_w": %d, "swing_w": 1000000, "swing_seal": "off", "nodes": 24, "feeders": %d, "accelerators_per_node": 8},
+			"jobs": [{"name": "a", "count": 14, "accelerators": 8, "even": true, "duty": 0.99, "exchange_w": 1500}]}`, capW, feeders)
+		node := int(w.Controller(w.Leader()).State().Job(1).Placement[0].Node) - 1
+		w.Isolate(false, NodeProcess(node))
+		for at := 20 * time.Second; at < 30*time.Second; at += 10 * time.Millisecond {
+			w.RunUntil(at)
+			w.Plant.Node(node).ResetLimits()
+		}
+		draw := 0.0
+		for _, row := range finish(t, w).Power[200:] {
+			draw = max(draw, row.DrawW)
+		}
+		if draw > capW {
+			t.Errorf("with %d feeders the site draws %.0f W, under a cap of %d W", feeders, draw, capW)
+		}
+	}
+}
+
+// Some nodes fall silent on an empty site, and then protected and ordinary jobs come. Each that starts has what it was admitted at.
+func TestSearchForAProtectedStartThatSilentNodesLeaveShort(t *testing.T) {
+	t.Parallel()
+	protected := 0
+	for seed := 1; seed <= *silentSeeds; seed++ {
+		random := rand.New(rand.NewPCG(uint64(seed), 40))
+		aboveFloor, silent := oneOf(random, 2600, 3500, 5000, 8000), 1+random.IntN(2)
+		nodes := max(oneOf(random, 6, 8, 12), nodesToCover(silent, aboveFloor))
+		text := fmt.Sprintf(`{"seed": %d, "duration_s": 70,
+			"site": {"cap_w": %d, "swing_w": 1000000, "swing_seal": "off", "nodes": %d, "feeders": %d, "accelerators_per_node": 8},
+			"jobs": [{"name": "a", "count": %d, "accelerators": %d, "submit_s": [10, 20], "duty": 0.99, "exchange_w": 1500},
+				{"name": "serving", "protected": true, "count": %d, "accelerators": %d, "submit_s": [9, 14], "duty": 0.99, "exchange_w": 1500}],
+			"events": [{"at_s": 5, "do": "kill", "target": "nodes:%d"}]}`,
+			seed, nodes*(4800+aboveFloor), nodes, oneOf(random, 1, 1, 2),
+			oneOf(random, 2, 5, 30), oneOf(random, 1, 2, 4, 8), oneOf(random, 1, 2, 4), oneOf(random, 1, 2, 4), silent)
+		w := begin(t, 50, "%s", text)
+		for id, limit := range w.meanLimits() {
+			least := 900.0
+			if w.Controller(w.Leader()).State().Job(id).Protected {
+				least = 1800
+				protected++
+			}
+			if limit < least {
+				t.Errorf("job %d has a mean limit of %.0f W, and not %.0f W, on %s", id, limit, least, text)
+				break
+			}
+		}
+	}
+	if protected < *silentSeeds/2 {
+		t.Errorf("only %d protected jobs started", protected)
+	}
+}
+
+// The cap has 21 kW for jobs. The silent node's peak takes 11.2 kW, the protected jobs 5.6 kW and the others 3.2 kW.
+func TestASilentNodeBesideProtectedJobsLeavesTheOthersTheirWatts(t *testing.T) {
+	t.Parallel()
+	limits := begin(t, 30, `{"duration_s": 50, "site": {"cap_w": 49800, "swing_w": 1000000, "swing_seal": "off", "nodes": 6, "accelerators_per_node": 8},
+		"jobs": [{"name": "serving", "protected": true, "count": 1, "accelerators": 4, "submit_s": 10, "duty": 0.99, "exchange_w": 1500},
+			{"name": "a", "count": 2, "accelerators": 4, "submit_s": 17, "duty": 0.99, "exchange_w": 1500}],
+		"events": [{"at_s": 5, "do": "kill", "target": "nodes:1"}]}`).meanLimits()
+	if limits[1] < 1800 || min(limits[2], limits[3]) < 900 {
+		t.Errorf("the jobs' mean limits are %v", limits)
+	}
+}
+
+// The silent node's peak of 11.2 kW is more than the cap has for jobs.
+func TestAJobHasTheLeastLevelBesidePeaksThatNoLoansCover(t *testing.T) {
+	t.Parallel()
+	limits := begin(t, 30, `{"duration_s": 50, "site": {"cap_w": 27200, "swing_w": 1000000, "swing_seal": "off", "nodes": 4, "accelerators_per_node": 8},
+		"jobs": [{"name": "a", "count": 1, "accelerators": 8, "submit_s": 10, "duty": 0.99, "exchange_w": 1500}],
+		"events": [{"at_s": 5, "do": "kill", "target": "nodes:1"}]}`).meanLimits()
+	limit, started := limits[1]
+	openbug.Expect(t, "a job starts on a silent node's peak", started && limit < 900, "its mean limit is %.0f W", limit)
+}
+
+// The rack has 8 kW for jobs, and each node a slice of 4 kW. The two jobs need 7.2 kW, and are put on one node.
+func TestAJobHasTheLeastLevelWhereNodesLendNoSlices(t *testing.T) {
+	t.Parallel()
+	limits := begin(t, 30, `{"duration_s": 50,
+		"site": {"cap_w": 64000, "nodes": 2, "accelerators_per_node": 8, "swing_w": 64000, "swing_seal": "on", "wiring": [{"name": "rack", "nodes": 2, "hard_w": 17600}]},
+		"jobs": [{"name": "a", "count": 1, "accelerators": 4, "submit_s": 5, "duty": 0.99, "exchange_w": 1500},
+			{"name": "serving", "count": 1, "accelerators": 4, "protected": true, "submit_s": 10}]}`).meanLimits()
+	openbug.Expect(t, "jobs are admitted on slices that nobody lends", limits[1] < 900, "the ordinary job's mean limit is %.0f W", limits[1])
+}
+
+// The cap has 6 kW for jobs, of which the protected one needs 5.6 kW.
+func TestTheVerdictLetsAJobWaitForAProtectedJobsWatts(t *testing.T) {
+	t.Parallel()
+	got := judged(t, `{"duration_s": 140, "settle_s": 139, "site": {"cap_w": 25200, "swing_w": 1000000, "swing_seal": "off", "nodes": 4, "accelerators_per_node": 8},
+		"jobs": [{"name": "serving", "count": 1, "accelerators": 4, "protected": true}, {"name": "a", "count": 1, "accelerators": 4, "submit_s": 5}]}`)
+	openbug.Expect(t, "the verdict counts a protected job at the least level", slices.Contains(got.Broken(), "jobs"), "it says that the site is idle")
+}
