@@ -153,7 +153,7 @@ func TestAFeedbackPolicySpendsTheBaseThatTheNodesMetersShowUnused(t *testing.T) 
 	const aim, unused = 0.96 * 230e3, 40 * 500
 	for meter, want := range map[*scenario.NodeMeter]float64{nil: aim - unused, {EveryMS: 1000, LagMS: 500, Error: 0.01}: aim} {
 		s.Site.NodeMeter = meter
-		if got := run(t, "averaged", s).Column("draw_w")[1490]; math.Abs(got-want) > 1000 {
+		if got := run(t, "averaged", s).Power[1490].DrawW; math.Abs(got-want) > 1000 {
 			t.Errorf("with the meter %+v the site draws %.0f W, want %.0f", meter, got, want)
 		}
 	}
