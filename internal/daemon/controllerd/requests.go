@@ -105,7 +105,7 @@ func (l *leasePlane) admit(now mono.Time, x *exchange) bool {
 	return true
 }
 
-// open reports whether a request is genuine.
+// open reports whether a request is genuine and whole.
 func (l *leasePlane) open(x *exchange) bool {
 	// A node enrolled since a restore has a key that its id alone does not give.
 	if held := l.keys.Load(); x.session == nil || x.era != 0 && x.era != x.session.era || x.session.from != held {
@@ -128,7 +128,7 @@ func (l *leasePlane) open(x *exchange) bool {
 		}
 		return false
 	}
-	return true
+	return !x.request.Probe
 }
 
 // arrived reports whether a request has crossed the [Network] already. One that

@@ -39,3 +39,22 @@ func TestARequestIsNotCalledForgedBeforeTheControllerHasCaughtUp(t *testing.T) {
 		t.Error("once the controller has caught up, an unknown node's request is not counted as refused")
 	}
 }
+
+// A probe has the stamp of the whole request, which would be taken for a repeat if the probe were served.
+func TestAProbeIsNeitherServedNorRefused(t *testing.T) {
+	cluster, err := auth.New()
+	if err != nil {
+		t.Fatal(err)
+	}
+	l := newLeasePlane(founded())
+	l.keys.Store(&keys{Cluster: cluster})
+	for _, probe := range []bool{true, false} {
+		x := &exchange{header: datagram.Header{Kind: datagram.Request, From: 5, To: 1, Released: true}, ready: true}
+		var packet bytes.Buffer
+		datagram.Plain(&packet, x.header, &datagram.RequestBody{Request: &wire.Request{Node: 5}, Probe: probe})
+		datagram.NewKey(cluster.NodeKey(5, 0)).Seal(packet.Bytes(), func(sealed []byte) { x.arrival.Packet = sealed })
+		if l.open(x) == probe || l.rejected.Load() != 0 {
+			t.Errorf("with Probe %v, it is served as the other should be, or is counted as refused", probe)
+		}
+	}
+}
