@@ -54,6 +54,7 @@ type node struct {
 	called mono.Time // when a request of its last came, whatever became of it
 
 	nextLapse mono.Time // when its word of a lapse may next be passed on
+	ends      passedEnds
 
 	// Its last word to this Host as its server.
 	heard      mono.Time
@@ -285,9 +286,5 @@ func (h *Host) listen(now mono.Time, n *node, request *wire.Request) {
 	if f := n.feeder; len(f.meters) < maxReports {
 		f.meters = n.vetMeters(f.meters, request.Meters)
 	}
-	for _, status := range request.Tasks[:min(len(request.Tasks), site.MaxAccelerators)] {
-		if len(h.ended) < maxEnded {
-			h.ended = append(h.ended, Ended{n.ID, status, n.finalMeter(request.Meters, status), request.Made})
-		}
-	}
+	h.passEnds(now, n, request)
 }
