@@ -12,8 +12,9 @@ import (
 const (
 	// Small is for files that people write, for keys and tokens, and for a process's own records.
 	Small = 1 << 20
-	// Snapshot is for the whole replicated state: a backup, or a message between controllers.
-	Snapshot = 1 << 30
+	// Snapshot is for the whole replicated state: a backup, or a message between controllers. The specs and the events may take
+	// 0.7 GiB, and the records of a million jobs and 250,000 nodes about 1 GiB more if every name is at its longest.
+	Snapshot = 3 << 30
 )
 
 // ReadFile returns what the file at path holds, unless that is over limit bytes.

@@ -17,7 +17,7 @@ import (
 )
 
 // maxFileBytes has room for the largest wiring, written out field by field.
-const maxFileBytes = 8 << 20
+const maxFileBytes = 16 << 20
 
 type document struct {
 	Racks   *[]rack `yaml:"racks"`

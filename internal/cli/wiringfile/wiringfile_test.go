@@ -38,9 +38,9 @@ func TestAWrongFileIsRefusedWithItsLine(t *testing.T) {
 		first + "{name: b, nodes: 'm{1..4}', node_peak: 9kW}":                                       "neither a name nor a range",
 		first + "{name: b, nodes: 'm[1-4', node_peak: 9kW}":                                         "neither a name nor a range",
 		first + "{name: b, nodes: '[1-4]', node_peak: 9kW}":                                         "more than digits",
-		first + "{name: b, nodes: 'r[0-999]n[0-99999]', node_peak: 9kW}":                            "limit of 200000 nodes",
+		first + "{name: b, nodes: 'r[0-999]n[0-99999]', node_peak: 9kW}":                            "limit of 250000 nodes",
 		first + "{name: b, nodes: 'n[0-99999]" + strings.Repeat("[1]", 9999) + "', node_peak: 9kW}": "limit of 128 bytes",
-		first + "{name: b, nodes: '" + strings.Repeat("node,", 700_000) + "', node_peak: 9kW}":      "limit of 3072 KiB",
+		first + "{name: b, nodes: '" + strings.Repeat("node,", 1_400_000) + "', node_peak: 9kW}":    "limit of 6144 KiB",
 	} {
 		if _, err := parse([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%.120q: got %v, want %q", text, err, want)

@@ -60,13 +60,13 @@ func Build(g Site) (*state.State, error) {
 	// The caps come last, so that they refuse none of the jobs.
 	since := g.At.Add(-seniority)
 	for i := range g.Nodes {
-		apply(g.At, state.Command{Enrol: &g.Nodes[i]})
+		apply(g.At, state.Command{Enrol: &g.Nodes[i], Roomy: true})
 	}
 	for i := range g.Allocators {
 		apply(g.At, state.Command{SetAllocator: &g.Allocators[i]})
 	}
 	for _, spec := range g.Jobs {
-		apply(since, state.Command{Submit: &state.Submit{Spec: spec}})
+		apply(since, state.Command{Submit: &state.Submit{Spec: spec}, Roomy: true})
 	}
 	if refusal != nil {
 		return nil, refusal

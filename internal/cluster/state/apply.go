@@ -31,6 +31,8 @@ type Changes struct {
 	nodeEdits []nodeEdit
 	// lostDefaults are the users, as they were, whose default project has ended with their right to it.
 	lostDefaults []User
+
+	extent extent // that the command may fill
 }
 
 // Loss is a task that a node has lost at the time Ended. Job is as it was until that was known.
@@ -49,7 +51,7 @@ type JobChange struct{ Old, New *Job }
 // A command with an Origin is skipped unless it is later than the last from the
 // same run. Its proposer can tell so from [State.Applied].
 func (s *State) Apply(c *Command) (Result, Changes) {
-	s.changes = Changes{At: c.At, Jobs: s.changes.Jobs[:0], Nodes: s.changes.Nodes[:0]}
+	s.changes = Changes{At: c.At, Jobs: s.changes.Jobs[:0], Nodes: s.changes.Nodes[:0], extent: extentOf(c.Roomy)}
 	was := s.version
 	if s.version < Newest {
 		s.raise(c.Needs())

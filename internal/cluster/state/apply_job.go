@@ -21,7 +21,7 @@ func (s *State) submit(at site.Time, c *Submit) Result {
 			return Result{Job: known.ID, Duplicate: true}
 		}
 	}
-	if refusal := first(s.mayCharge(job.User, job.Project), s.misnamed(&job.Spec), s.NeverFits(job.Demand()), s.overQuota(&job.Spec), s.queueFull(c)); refusal != nil {
+	if refusal := first(s.mayCharge(job.User, job.Project), s.misnamed(&job.Spec), s.NeverFits(job.Demand()), s.overQuota(&job.Spec), s.queueFull(c, s.changes.extent)); refusal != nil {
 		return Result{Refusal: refusal}
 	}
 	awaits, refusal := s.awaitsOf(c)
@@ -64,14 +64,14 @@ func (c *Submit) repeats(known *Job) bool {
 	return c.digest() == known.Digest || known.Shape == Unstated && earlier.digest() == known.Digest
 }
 
-func (s *State) queueFull(c *Submit) *Refusal {
+func (s *State) queueFull(c *Submit, most extent) *Refusal {
 	user, known := s.users.Get(c.Spec.User)
 	switch {
-	case s.counts[Queued]+c.count() > MaxQueued:
+	case s.counts[Queued]+c.count() > most.queued:
 		return refuse(Full, "the queue is full: %d jobs are waiting", s.counts[Queued])
-	case user.Queued+c.count() > MaxUserQueued:
+	case user.Queued+c.count() > most.userQueued:
 		return refuse(Full, "user %q already has %d jobs waiting", c.Spec.User, user.Queued)
-	case s.activeBytes+c.Bytes() > MaxActiveBytes:
+	case s.activeBytes+c.Bytes() > most.activeBytes:
 		return refuse(Full, "the queue is full: its jobs' commands, env and labels take %d MiB", s.activeBytes>>20)
 	case !known && s.users.Len() >= MaxUsers:
 		return refuse(Full, "the site already has %d users", MaxUsers)

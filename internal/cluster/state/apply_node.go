@@ -23,8 +23,8 @@ func (s *State) enrolNew(at site.Time, spec *NodeSpec, margin site.Watts) Result
 	if absent := s.NodeByName(spec.Name); absent != nil {
 		return s.replaceAbsent(at, absent, spec, margin)
 	}
-	if s.total.Nodes >= MaxNodes {
-		return refused(Full, "the site already has %d nodes", MaxNodes)
+	if s.total.Nodes >= s.changes.extent.nodes {
+		return refused(Full, "the site already has %d nodes", s.changes.extent.nodes)
 	}
 	node := &Node{NodeSpec: *spec, Enrolled: at, Era: s.head.Era, Margin: margin}
 	node.Unsettled = s.head.QueueHeld && s.version >= V2 // it may be a forgotten node, with its tasks still ending

@@ -25,6 +25,8 @@ type Command struct {
 	DrawTicket bool   `cbor:"7,keyasint,omitempty" since:"2"`
 	// Member only uses the Ticket, for a change to this controller's membership that Raft is then to make.
 	Member site.ControllerID `cbor:"8,keyasint,omitempty" since:"2"`
+	// Roomy gives Submit and Enrol the limits of format 3. The proposing controller sets it.
+	Roomy bool `cbor:"450,keyasint,omitempty" since:"3,optional"`
 
 	Submit *Submit `cbor:"10,keyasint,omitempty"`
 	Cancel *Cancel `cbor:"11,keyasint,omitempty"`

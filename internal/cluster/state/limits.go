@@ -11,7 +11,7 @@ import (
 )
 
 // Stated limits. The applier enforces them, so changing one changes how a log
-// replays: it needs a new format version.
+// replays: it needs a new field, such as [Command.Roomy].
 const (
 	MaxNameBytes = 128      // names, users, keys and ids
 	MaxTextBytes = 1024     // reasons and addresses
@@ -33,10 +33,10 @@ const (
 	MinMilliCPUs   = 10
 	MinMemoryBytes = 1 << 20
 
-	MaxQueued     = 500_000
-	MaxUserQueued = 400_000
+	MaxQueued     = 1_000_000
+	MaxUserQueued = 800_000
 	// MaxActiveBytes bounds the specs of the queued and running jobs together.
-	MaxActiveBytes = 256 << 20
+	MaxActiveBytes = 512 << 20
 
 	// The latest KeepRecords finished jobs are kept whole, as far as their specs
 	// fit KeepRecordBytes. The KeepOutcomes before them are Trimmed; older ones
@@ -46,7 +46,7 @@ const (
 	KeepOutcomes    = 200_000
 	KeepJobKeys     = 250_000
 
-	MaxNodes       = 200_000
+	MaxNodes       = 250_000
 	MaxFeeders     = lease.MaxFeeders
 	MaxUsers       = 100_000
 	MaxTokens      = 100_000

@@ -26,7 +26,7 @@ func (s *State) unfair(c *Submit) *Refusal {
 	if c.From == 0 {
 		return nil
 	}
-	return s.OverShare(c, c.From == FromOperator)
+	return s.overShare(c, c.From == FromOperator, s.changes.extent)
 }
 
 // OverShare refuses a submission that would leave too little of the queue for others,
@@ -35,6 +35,10 @@ func (s *State) unfair(c *Submit) *Refusal {
 // Asking before the command is proposed keeps a flood out of the log. The applier asks again
 // from V2 on. Until then the caller must bound what it has proposed and not yet seen applied.
 func (s *State) OverShare(c *Submit, byOperator bool) *Refusal {
+	return s.overShare(c, byOperator, extentOf(s.version >= V3))
+}
+
+func (s *State) overShare(c *Submit, byOperator bool, most extent) *Refusal {
 	if c.Key != "" && s.submittedAs(c.Spec.User, c.Key) != nil {
 		return nil // a repeat takes no room
 	}
@@ -42,16 +46,16 @@ func (s *State) OverShare(c *Submit, byOperator bool) *Refusal {
 		return refusal
 	}
 	user, size := s.User(c.Spec.User), c.Bytes()
-	freeJobs, freeBytes := MaxQueued-s.counts[Queued]-c.count(), MaxActiveBytes-s.activeBytes-size
+	freeJobs, freeBytes := most.queued-s.counts[Queued]-c.count(), most.activeBytes-s.activeBytes-size
 	switch {
 	case freeJobs < 0 || freeBytes < 0:
-		return s.queueFull(c)
+		return s.queueFull(c, most)
 	case user.Queued+c.count() > shareRatio*freeJobs:
 		return refuse(Full, "user %q has their share of the queue: %d jobs are waiting, and the room left is for others", user.Name, user.Queued)
 	case user.ActiveBytes+size > shareRatio*freeBytes:
 		return refuse(Full, "user %q has their share of the queue: their jobs' commands, env and labels take %d KiB, and the room left is for others",
 			user.Name, user.ActiveBytes>>10)
-	case !byOperator && (freeJobs < MaxQueued/reserveParts || freeBytes < MaxActiveBytes/reserveParts):
+	case !byOperator && (freeJobs < most.queued/reserveParts || freeBytes < most.activeBytes/reserveParts):
 		return refuse(Full, "the queue is full, but for the part that is kept for operators")
 	}
 	return nil

@@ -9,7 +9,7 @@ import (
 // offer submits a user's jobs until one is over the share, and returns how many were taken.
 func (r *rig) offer(spec Spec, byOperator bool) (taken int) {
 	for job := (&Submit{Spec: spec}); r.OverShare(job, byOperator) == nil; taken++ {
-		if result, _ := r.Apply(&Command{Submit: job}); result.Refusal != nil {
+		if result, _ := r.Apply(&Command{Submit: job, Roomy: r.Version() >= V3}); result.Refusal != nil {
 			r.Fatalf("the applier refused what the share allows: %v", result.Refusal)
 		}
 	}
@@ -18,6 +18,7 @@ func (r *rig) offer(spec Spec, byOperator bool) (taken int) {
 
 func TestUsersShareTheQueuesBytesAndLeaveSomeForOperators(t *testing.T) {
 	r := newRig(t, 1)
+	r.SetVersion(V2) // whose queue is the quicker to fill
 	spec := Spec{Accelerators: 1, Dir: strings.Repeat("x", MaxSpecBytes)}
 	var taken []int
 	for i := range 4 {
@@ -36,11 +37,12 @@ func TestUsersShareTheQueuesBytesAndLeaveSomeForOperators(t *testing.T) {
 
 func TestUsersShareTheQueuesPlacesAndARepeatTakesNone(t *testing.T) {
 	r := newRig(t, 1)
+	r.SetVersion(V2) // whose queue is the quicker to fill
 	keyed := submission(1)
 	keyed.Submit.Key = "first"
 	r.ok(keyed)
 	ada, bob := 1+r.offer(keyed.Submit.Spec, false), r.offer(Spec{User: "bob", Accelerators: 1}, false)
-	if ada != MaxUserQueued || bob != 80_000 || r.OverShare(&Submit{Spec: Spec{User: "eve", Accelerators: 1}}, false) != nil {
+	if ada != 400_000 || bob != 80_000 || r.OverShare(&Submit{Spec: Spec{User: "eve", Accelerators: 1}}, false) != nil {
 		t.Errorf("ada got %d and bob %d, or eve none", ada, bob)
 	}
 	if refusal := r.OverShare(keyed.Submit, false); refusal != nil {

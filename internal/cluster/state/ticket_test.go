@@ -111,7 +111,7 @@ func TestAChangeIsJudgedByTheQuotasAndTokensThatStandWhenItIsApplied(t *testing.
 
 	r.counts[Queued] = MaxQueued - MaxQueued/reserveParts
 	plain := submission(1)
-	plain.Submit.From = FromUser
+	plain.Submit.From, plain.Roomy = FromUser, true
 	r.refuses(plain, Full, "kept for operators")
 }
 

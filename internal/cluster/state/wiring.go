@@ -20,7 +20,7 @@ import (
 // Limits on a wiring.
 const (
 	// MaxWiringBytes bounds all its names and lists, with rackBytes more for each rack or limit, and itemBytes for each cord or loss.
-	MaxWiringBytes = 3 << 20
+	MaxWiringBytes = 6 << 20
 	rackBytes      = 64
 	itemBytes      = 8
 	// MaxNodePeak is the most that the wiring may state for one node.

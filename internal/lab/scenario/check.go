@@ -14,7 +14,7 @@ import (
 
 // Limits on a scenario.
 const (
-	MaxNodes       = 200_000
+	MaxNodes       = 250_000
 	MaxJobs        = 1_000_000
 	MaxEvents      = 1_000
 	MaxControllers = 9

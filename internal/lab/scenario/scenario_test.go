@@ -89,7 +89,7 @@ func TestErrorsNameTheFieldAndTheCause(t *testing.T) {
 		edited(`60,`, `60, "duration_s": 9,`):  "duplicate",
 		edited(`"nodes"`, `"Nodes"`):           "site.Nodes: unknown field",
 		edited(`8,`, `8.5,`):                   "site.nodes: want a whole number, not 8.5",
-		edited(`8,`, `1e9,`):                   "site.nodes: must be from 1 to 200000",
+		edited(`8,`, `1e9,`):                   "site.nodes: must be from 1 to 250000",
 		edited(`100000`, `1000`):               "site.cap_w: 1000 is under the sum of the nodes' floors, 38400",
 		edited(`3}`, `3, "feeder_cap_w": 9}`):  "site.feeder_cap_w: 9 is under",
 		edited(`"count": 4`, `"count": 40`):    "need 80 accelerators and the site has 64",
