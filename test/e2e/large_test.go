@@ -76,8 +76,12 @@ func (l *largeSite) must(err error) {
 
 // startLargeSite starts each controller through a command such as taskset, if one is given.
 func startLargeSite(b *testing.B, controllers site.ControllerID, through ...string) *largeSite {
+	return startSiteOf(b, largeState, controllers, through...)
+}
+
+func startSiteOf(b *testing.B, build func() ([]byte, error), controllers site.ControllerID, through ...string) *largeSite {
 	l := &largeSite{B: b, dir: b.TempDir(), controllers: map[site.ControllerID]*exec.Cmd{}}
-	first, err := largeState()
+	first, err := build()
 	l.must(err)
 	cluster, err := auth.LoadOrCreate(l.dir)
 	l.must(err)
@@ -93,26 +97,36 @@ func startLargeSite(b *testing.B, controllers site.ControllerID, through ...stri
 	l.must(profile.Write(filepath.Join(l.dir, client.ProfileFile)))
 	founding := controllerd.NewFounding(first)
 	for id, address := range peers {
-		data := filepath.Join(l.dir, fmt.Sprint(id))
+		data := l.data(id)
 		l.must(controllerd.Found(&controllerd.Config{ID: id, Peers: peers, DataDir: data}, founding))
 		l.must(os.WriteFile(data+".yaml", fmt.Appendf(nil, "{id: %d, peers: {%s}, listen: %q, data_dir: %q, credentials: %q}", id, listed, address, data, l.dir), 0o600))
-		log, err := os.Create(data + ".log")
-		l.must(err)
-		cmd := l.command(through, "controller", "--config", data+".yaml")
-		cmd.Stderr, l.controllers[id] = log, cmd
-		l.must(cmd.Start())
-		b.Cleanup(func() { _, _, _ = cmd.Process.Kill(), cmd.Wait(), log.Close() })
+		l.start(id, through...)
 	}
 	for id := range peers {
-		for deadline := time.Now().Add(3 * patience); !strings.Contains(l.log(id), "ready=true"); time.Sleep(100 * time.Millisecond) {
-			if time.Now().After(deadline) {
-				b.Fatalf("controller %d is not ready:\n%s", id, l.log(id))
-			}
-		}
+		l.awaitReady(id)
 	}
 	time.Sleep(5 * time.Second)
 	b.ReportMetric(0, "ns/op")
 	return l
+}
+
+func (l *largeSite) data(id site.ControllerID) string { return filepath.Join(l.dir, fmt.Sprint(id)) }
+
+func (l *largeSite) start(id site.ControllerID, through ...string) {
+	log, err := os.Create(l.data(id) + ".log")
+	l.must(err)
+	cmd := l.command(through, "controller", "--config", l.data(id)+".yaml")
+	cmd.Stderr, l.controllers[id] = log, cmd
+	l.must(cmd.Start())
+	l.Cleanup(func() { _, _, _ = cmd.Process.Kill(), cmd.Wait(), log.Close() })
+}
+
+func (l *largeSite) awaitReady(id site.ControllerID) {
+	for deadline := time.Now().Add(3 * patience); !strings.Contains(l.log(id), "ready=true"); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			l.Fatalf("controller %d is not ready:\n%s", id, l.log(id))
+		}
+	}
 }
 
 func (l *largeSite) command(through []string, args ...string) *exec.Cmd {
