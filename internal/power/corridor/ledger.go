@@ -76,9 +76,15 @@ func (l *ledger) fits(sums Range) bool {
 }
 
 // room returns how far the lower sum may fall, or else the upper one rise.
-func (l *ledger) room() (down, up site.Watts) {
+func (l *ledger) room() (down, up site.Watts) { return l.roomOver(0) }
+
+// roomOver is room in the windows that are longer than some time.
+func (l *ledger) roomOver(length time.Duration) (down, up site.Watts) {
 	down, up = math.MaxInt64, math.MaxInt64
 	for _, w := range l.windows {
+		if w.Window <= length {
+			continue
+		}
 		down = min(down, l.sums.Least-(w.hull.Most-w.Watts))
 		up = min(up, w.hull.Least+w.Watts-l.sums.Most)
 	}

@@ -60,6 +60,8 @@ type planner struct {
 	// step is the least widening that is worth a write.
 	step          level
 	rests, opened bool
+	// yields says that the running jobs are coming down for one that waits.
+	yields bool
 
 	lending
 }
@@ -165,6 +167,7 @@ func (p *planner) plan(now mono.Time, k *Keeper) {
 		width = min(width, k.narrowest()/2)
 	}
 	p.giveWay(k)
+	p.yieldToStarts(k)
 	p.enter(now, k)
 	p.spend(k, width, max(rise, 0))
 	p.tally(now, k, share)
@@ -314,6 +317,9 @@ func (p *planner) spend(k *Keeper, width, toRise site.Watts) {
 	}
 	// A fall that took all the room would leave none for a window, for starts or for the way up.
 	kept := part(startReserve, k.narrowest()) + min(toRise, part(calmWidth-busyWidth, k.narrowest()))
+	if p.yields { // the job that waits takes up what the others let fall
+		kept = 0
+	}
 	down = max(min(down-kept, k.narrowest()-k.ledger.sums.Width()-up), 0)
 	p.downTo = fullLevel - highest(0, fullLevel, func(l level) bool {
 		p.downTo = fullLevel - l
@@ -391,6 +397,9 @@ func (p *planner) next(it *item) Setting {
 	// Once the ledger is open, a new agent's accelerators may have had any least draw. Only the highest is sure to be no fall.
 	if it.Fresh && it.Open && p.opened {
 		least = it.least(next, 0)
+	}
+	if p.yields && it.Open && !it.Fresh {
+		least = min(max(least, next.Least), p.goal(it, p.ceiling)) // just so far that its limit can follow
 	}
 	if lower := max(least, p.downTo.of(it.hw)); least >= next.Least || it.Fresh && it.Open {
 		next.Least = least
