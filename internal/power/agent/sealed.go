@@ -277,7 +277,9 @@ func (t *task) use(now mono.Time, hw *site.Hardware) corridor.Use {
 		ap.taken = t.read
 		own, reading := t.cards.Watts/(1-hw.SensorError), site.Watts(t.drawn()/float64(t.Slots.Count()))
 		need := site.Watts(headroom * own)
-		if own >= heldBack*float64(t.limit) {
+		// Where a least draw is near the limit, all of a reading may be taken for ballast. Only the flags then tell a job
+		// that is held back from one that rests. Without them its limit would sink to the floor, and stay hidden there.
+		if own >= heldBack*float64(t.limit) || t.cards.Throttled && float64(reading) >= heldBack*float64(t.limit) {
 			need = site.Watts(triedWith * float64(t.limit))
 		}
 		if now.Sub(ap.began) >= appetiteStep || ap.began == 0 {

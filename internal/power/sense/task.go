@@ -21,6 +21,8 @@ type Task struct {
 	Burnt float64
 	// Mistaken is the part of Burnt that is more likely the job's own draw.
 	Mistaken float64
+	// Throttled is as in the latest [Sample].
+	Throttled bool
 	// Believed counts the cards whose readings are believed.
 	Believed int
 	// Blind is set while no card is believed.
@@ -86,7 +88,7 @@ func (t *Task) Read(now mono.Time, n *Node, sensors device.Sensors, slots site.S
 	gap := now.Sub(t.read)
 	t.read = now
 	t.watch.order(&limits, n)
-	throttled := t.poll(now, gap, n, sensors, &limits)
+	t.Throttled = t.poll(now, gap, n, sensors, &limits)
 	if len(t.fresh) == 0 {
 		return Sample{}, false
 	}
@@ -95,7 +97,7 @@ func (t *Task) Read(now mono.Time, n *Node, sensors device.Sensors, slots site.S
 	watts, agreed := t.pool(n.hw.SensorNoise)
 	s := Sample{
 		Watts: watts, Noise: n.hw.SensorNoise / math.Sqrt(float64(agreed)), Age: n.Lag() + held,
-		Throttled: throttled, CleanFlag: n.flag.clean(),
+		Throttled: t.Throttled, CleanFlag: n.flag.clean(),
 	}
 	if least := limits.Ballast.Least; least != nil {
 		s.Least = least[t.members[0].slot]
