@@ -39,4 +39,38 @@ The same faults ran on four `splay plant` processes of one busy machine, with fr
 | first | 0.599; 11% | 0.607; 9% | 35 other nodes lapsed briefly while the struck nodes' processes started. The machine was short of processor. |
 | second | 0.469; 15% | 0.598; 10% | The giant did not run again in the 69 s after its nodes came back. |
 
-The cause of the second was not found. The draw stood flat under much ballast, as in the waits above, and the later faults may each have prolonged such a wait. Shorter runs, with only the loss of the nodes, did not repeat it.
+The cause of the second was found later, and is below. The draw stood flat under much ballast, as in the waits above, and the later faults may each have prolonged such a wait. Shorter runs, with only the loss of the nodes, did not repeat it.
+
+## Why the giant waited
+
+An independent tester (a model) printed each feeder's ledger once a second, in the simulator. The giant's first start uses up the minute's budget. When its attempt ends, its ballast falls, and the other jobs' limits rise into that room. The next attempt finds too little, and nothing ever took watts from a running job for a start. So it waited until the first ramp left the window. A new primary counts the whole past as if it had held until then, so each failover began that minute again. The live run of 69 s left no ledger, but its draw has this shape.
+
+Running jobs now come down for one that waits, if that lets it start. The table has the waits of four seeds each, on 216 nodes with 3 feeders and on 432 with 6.
+
+| option | to start | to start again | mean goodput; ballast |
+|---|---|---|---|
+| as it was | 6 to 9 s | 31 s and 12 s in two runs, and at most 2 s in the rest | 0.618; 11.5% |
+| lower only the ceiling | 5 to 7 s | up to 31 s, since the least draws held the limits up | 0.619; 11.7% |
+| lower the least draws too, for any window | up to 27 s | the first wait often ran into the second | 0.592; 12.0% |
+| the same, only for windows of over 10 s, and only as far as needed (kept) | 6 to 11 s | at most 3 s | 0.620; 11.4% |
+
+The third failed because each fall of the least draws used up the 5 s window again. In the run of 31 s, the slowest job went from 0.45 to 0.63, and the swing from 170 to 175 kW of 288. Two live runs of 1,728 nodes then gave 0.596 and 0.590, with slowest jobs of 0.55 and 0.59, 10 and 11% ballast, and swings of 8% of the cap. A feeder whose ledger is past a limit still starts nothing for a window.
+
+## Why the goodput was 0.59
+
+Most of it is no bug. The run measures the minute in which the giant is submitted, and the jobs ask for only 96% of the accelerators. The giant has 26% of them, and ran for 9 s of that minute. All the while it burnt ballast on the feeders that were ready for it.
+
+A steady site showed a bug, though. These are of 216 simulated nodes, as full, from 400 to 600 s and with no fault.
+
+| limits | goodput | slowest job | swing | ballast |
+|---|---|---|---|---|
+| none but the cap and the wiring | 0.879 | 0.86 | 407 kW | 0% |
+| and 288 kW in a minute, by feedback | 0.866 | 0.85 | 215 kW | 7.0% |
+| and the grid's, which seals the site | 0.835 | **0.46** | 84 kW | 9.3% |
+| the same, mended | 0.872 | 0.89 | 105 kW | 8.8% |
+
+A corridor is narrow while it rises, so least draws are near their limits. An agent takes a reading that ballast could explain for the job's resting draw. The job then seemed to need only that, its limit sank to the floor, and it stayed hidden there for good. A fifth of the jobs did so. The agent now counts a job as held back when its throttle flags say so, since ballast sets none. The first guess had been the spread among a gang's cards, and a site with no giant refuted it. Accelerators with no such flags still sink, which is a known issue.
+
+## A giant's end
+
+Each node repeats a task's end in every request, and each repeat went to the leader: 430,000 a second for 32,768 nodes, by calculation. A message of 128 is 8 packets and took 28 µs to open, so that is a tenth of a core and delays no pong by itself. But it would fill the socket of the pings in a pause of under 0.2 s, and the leader proposes every repeat until the first is applied. Repeats now go once a second while there are many, which makes at most 46,000 a second. Neither was run live at that size.

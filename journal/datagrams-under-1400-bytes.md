@@ -65,7 +65,9 @@ A bitmap of the fields that are present would be smaller, but a reader could not
 
 Release 064e19d skips whatever follows the last field that it knows in a struct. So the frozen encoding puts the newer fields there, by number. Two new programs then say the same in either encoding, and the choice of encoding can never change a decision. To leave those fields out would have been unsafe: a request with no pledge is taken for that of a node which has no allocation.
 
-Servers change over when the format rises, except toward a peer that is still old. A node is answered by number once there are allocations, and writes as it was last answered. It stores nothing of this. So an agent that starts writes the old way until its first answer, and sends a long request both ways meanwhile. One that has had no answer for 5 s tries the old way once a second, since the site may have been restored with the old release.
+Servers change over when the format rises, except toward a peer that is still old. A node is answered by number once there are allocations, and writes as it was last answered. It stores nothing of this. So an agent that starts writes the old way until its first answer. One that has had no answer for 5 s tries the old way once a second, since the site may have been restored with the old release.
+
+At first it tried that only with a request that fitted a packet. An independent tester (a model) restored a site with the old release, and a node with 32 jobs got no lease in the 20 s that it waited. A starting agent could also send a long request in fragments, though no live run showed one. In both cases a long request now goes in parts, beside a copy without its lists that only the old release answers. The copy asks for the lease as the whole does, so the books are the same.
 
 ## The nonce
 
