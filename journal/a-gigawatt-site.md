@@ -54,7 +54,7 @@ Running jobs now come down for one that waits, if that lets it start. The table 
 | lower the least draws too, for any window | up to 27 s | the first wait often ran into the second | 0.592; 12.0% |
 | the same, only for windows of over 10 s, and only as far as needed (kept) | 6 to 11 s | at most 3 s | 0.620; 11.4% |
 
-The third failed because each fall of the least draws used up the 5 s window again. In the run of 31 s, the slowest job went from 0.45 to 0.63, and the swing from 170 to 175 kW of 288. Two live runs of 1,728 nodes then gave 0.596 and 0.590, with slowest jobs of 0.55 and 0.59, 10 and 11% ballast, and swings of 8% of the cap. A feeder whose ledger is past a limit still starts nothing for a window.
+The third failed because each fall of the least draws used up the 5 s window again. To begin only once the warming had used all the room gained nothing, and made restarts take up to 8 s. On 1,080 nodes where the giant had not waited, the kept one changed the goodput by −0.026 and +0.004. In the run of 31 s, the slowest job went from 0.45 to 0.63, and the swing from 170 to 175 kW of 288. Two live runs of 1,728 nodes then gave 0.596 and 0.590, with slowest jobs of 0.55 and 0.59, 10 and 11% ballast, and swings of 8% of the cap. A feeder whose ledger is past a limit still starts nothing for a window.
 
 ## Why the goodput was 0.59
 

@@ -141,7 +141,8 @@ func (l *largeSite) refusesMore() {
 		request.Header.Set("Authorization", "Bearer "+l.config.Token)
 		request.Header.Set("Content-Type", "application/json")
 		began := time.Now()
-		response := must(over.Do(request))
+		response, err := over.Do(request)
+		l.must(err)
 		text := string(must(io.ReadAll(response.Body)))
 		l.must(response.Body.Close())
 		if !strings.Contains(text, call.want) {
