@@ -25,6 +25,24 @@ Each site has its cap doubled, and one job of two accelerators a node. A cell gi
 
 So the speed costs 4 to 6 points of ballast. On three seeds, room for half an edge gained nothing by itself, since the band had not got that far in the time. The same site with 40 nodes hardly changed: from 0.976, 0.82, 6.0%, 0.89 to 0.975, 0.82, 6.1%, 0.89. Nothing changes under the default budget.
 
+## What fresh seeds then showed
+
+The check of the climb alone was run on 12,750 fresh seeds, and the slowest were traced.
+
+- Sensors that read 5% high took the band to the feeder's limit before the draw got there. The anchor now allows for their bias.
+- A full fill hid the surprises that had called for it, so it was let down just before an unforeseen edge. A coarse feeder stays ready for one while it climbs.
+- Dips held a band short of its anchor, and did not count as undershoot, since a few jobs that rest together pass for a stall. They count now, and the fill also rises by twice what the top lacks.
+- **The test of a single job had kept its budget by the luck of one seed.** The level rose during a rest that ballast had filled, and the job's start then passed the top. A climbing feeder now keeps room for that start, in proportion to its fill.
+
+| one job, under a budget of a sixth of its swing, with the first two mends | the swing in budgets, over six seeds |
+|---|---|
+| neither of the below | 0.99 to 1.14 |
+| the fill rises by what the top lacks | 0.89 to 1.06 |
+| room for the start | 0.84 to 1.01 |
+| **chosen:** both | 0.84 to 0.96 |
+
+Each comes to a goodput of 0.996 or more, with about a quarter of the energy burnt. With all of this, the sites of 4 and 8 nodes have 0.990, 0.87, 16.8%, 0.88 and 0.987, 0.90, 15.4%, 0.88.
+
 ## The search's deadline was wrong too
 
 The search gave a feeder two minutes to lease three quarters of its share, whatever the budget. The storm's lowest draw uses up the first, so that leaves room for one rise by the budget.

@@ -112,3 +112,10 @@ A seed now costs about 58 ms of one core, a rated one 360 ms, an upgrade 88 ms a
 Twelve successive builds had 52,000 plain seeds, 13,000 rated ones, 24,000 upgrades and 1,200 sealed ones between them. No one build has had 100,000.
 
 Three planted bugs of the lease protocol no longer compiled. Three more, all of overload, were missed by the tests that they name, probably because a node that gets no answer now keeps its speed. Two of those have a test again. `first-to-recover-takes-all` is still missed.
+
+## The last rare failures
+
+- **Most were slow climbs**, which have [an entry of their own](coarse-feeders.md).
+- **Sealed seed 31032104 admitted a job 57 W over budget, at fa28a8c2.** Sensors that read 30% low made three jobs at their floors seem to need no more. `mayFillItsFloor` has since mended that, and the old build passes the seed with that change alone.
+- **Curtailed seeds 31021258 and 31030313 held a start for over a minute, at fa28a8c2.** The reason blamed the ramp, which was never asked. Both had leaders whose clocks had been stepped, and curtailments that were dated far ahead. That fits what 8236c2a9 mended, though it was not tried on the old build.
+- **Still open: sealed seed 60000069 leases 436 W of a feeder's 592 W, at e1ba8570.** The sums fit a gang that is held down on another feeder, since a sealed site's shares do not follow its jobs. A scripted test shows that, but the seed's placement was not read.

@@ -10,7 +10,7 @@ import (
 // An operator's budget makes no exception for power that returns. The storm's lowest draw bounds the highest for a whole
 // minute, and each later minute allows one more budget. A feeder may lack several, so no fixed time is right for all of them.
 // One that is still starved after the second minute must have climbed by leastClimb of its part of the budget in each minute
-// but the first, by its true draw, and must go on doing so until it is starved no longer. It never has more than drainTime.
+// but the first, by its true draw, and must go on doing so until it is starved no longer. Unless the site is sealed, it never has more than drainTime.
 
 const (
 	// A band takes about 0.8 of the budget, and rises from its deepest dip, which an unforeseen edge can put 0.4 under its top.
@@ -86,6 +86,9 @@ func (t *trial) followClimb() {
 		t.climb.over = true
 		return
 	}
+	if t.Now() > stormUntil+max(drainTime, t.climbTime()+level.Window) {
+		t.failf("%v after healing, %s", t.Now()-stormUntil, missing)
+	}
 	t.after(drawOver, t.followClimb)
 	t.measureClimb()
 	if t.Now() < stormUntil+t.climbTime()+level.Window {
@@ -94,7 +97,7 @@ func (t *trial) followClimb() {
 	for id, f := range t.climb.feeders {
 		minutes := (t.Now() - f.since - stormUntil) / level.Window
 		dueW := leastClimb * f.part * t.scenario.Site.SwingW * float64(minutes)
-		if f.toW-f.fromW < dueW || t.Now() > stormUntil+drainTime {
+		if f.toW-f.fromW < dueW {
 			t.failf("%v after healing, %s; feeder %d has climbed by %.0f W, where %.0f W are due", t.Now()-stormUntil, missing, id, f.toW-f.fromW, dueW)
 		}
 	}

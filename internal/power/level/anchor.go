@@ -22,8 +22,9 @@ func (a *anchor) move(r *round, o *outlook, afforded, bias float64) {
 	a.permitted += max(r.running-a.running, 0) * d.scattered / max(r.running, 1)
 	a.running = r.running
 	a.permitted += (min(o.draw(envelope{level: afforded}, 0), r.limit) - a.permitted) * gain
-	a.crest += (min(o.draw(envelope{afforded, 1}, 0), r.limit) - a.crest) * gain
+	// The band is of readings, which pass the limit before the draw does if the sensors err high.
+	a.crest += (min(o.draw(envelope{afforded, 1}, 0), r.limit+clamp(bias, 0, r.unsure)) - a.crest) * gain
 	mean := min(a.unlimited, a.permitted, r.limit)
 	a.unlimited = r.withRoomForAnEdge(a.unlimited, o.draw(envelope{highest, 1}, 0))
-	a.afforded = min(r.withRoomForAnEdge(mean, a.crest), a.unlimited, r.limit)
+	a.afforded = min(r.withRoomForAnEdge(mean, a.crest), a.unlimited)
 }

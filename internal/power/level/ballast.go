@@ -80,6 +80,13 @@ func (f *Feeder) prepare(r *round, o *outlook, w *window) (b ballast) {
 		o.below = max(o.below, f.stall.bunched)
 	}
 
+	// A full fill hides the surprises that called for it, and one dip costs a climb a minute. So a coarse feeder stays ready for an unforeseen edge.
+	// Ballast also hides a start, so a level that rose during a filled rest would come down too late.
+	if f.band.shortfall(r, &f.anchor) > 0 {
+		o.above = max(o.above, r.coarseness()*f.envelope.fill)
+		o.below = max(o.below, r.coarseness()*r.draw.part(min(r.edge(), r.draw.unforeseen)))
+	}
+
 	o.unburnt = max(-f.observer.surprise*r.draw.all-o.busy.watts(f.envelope.level), 0) * (1 - f.envelope.fill)
 
 	b.standing = f.envelope.fill * (1 - weight(r.elapsed, releaseS+min(releaseSmoothing*r.writes, mostSmoothingS)))

@@ -277,7 +277,8 @@ func (b *band) window(r *round, a *anchor, middle, apart float64) window {
 	// A band can rise only as its lows do, so one that holds the jobs down has those filled.
 	coarse := r.coarseness()
 	enough, underTop := a.afforded-anchorDepth*r.width, b.top-mix(climbFrom, coarseClimbFrom, coarse)*r.width
-	climbing := min(enough+coarse*b.undershoot.watts, underTop+b.undershoot.watts, b.top)
+	forDips := coarse * (b.undershoot.watts + shortfallGain*b.shortfall(r, a))
+	climbing := min(enough+forDips, underTop+b.undershoot.watts, b.top)
 	b.climbing = underTop < enough
 	// Jobs that are held down stay at the top in every feeder, so nothing cancels there.
 	if b.holding > 0 || b.sinceStart < Window.Seconds() {

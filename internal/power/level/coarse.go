@@ -21,6 +21,8 @@ const (
 	// A feeder becomes coarse as an edge goes from fineEdge to coarseEdge of its budget, and climbFrom then becomes coarseClimbFrom.
 	fineEdge, coarseEdge = 0.25, 0.75
 	coarseClimbFrom      = 0.1
+	// Dips can hold a coarse band short of its anchor, so it is filled higher by shortfallGain times what it lacks.
+	shortfallGain = 2
 	// largestDelayed is the largest edge, as a part of the site's budget, with which delays are served.
 	largestDelayed = 0.5
 )
@@ -42,4 +44,9 @@ func (r *round) coarseness() float64 {
 // withRoomForAnEdge returns the anchor of jobs that have a mean draw, and that draw crest when they all compute.
 func (r *round) withRoomForAnEdge(mean, crest float64) float64 {
 	return max(mean, min(mean+r.edge(), crest)-topOverAnchor*r.width)
+}
+
+// shortfall returns how far the top has yet to climb.
+func (b *band) shortfall(r *round, a *anchor) float64 {
+	return max(a.afforded+topOverAnchor*r.width-b.top, 0)
 }

@@ -31,10 +31,11 @@ const (
 	narrowedReach = 2
 )
 
-// follow takes the bottom of this round's window. The onset of a stall is left to the readiness.
+// follow takes the bottom of this round's window. The onset of a stall is left to the readiness,
+// except on a coarse feeder, where a few jobs that rest together raise the alarm in most cycles.
 func (u *undershoot) follow(r *round, bottom, alarm float64) {
 	u.watts *= 1 - weight(r.elapsed, Window.Seconds())
-	if alarm < troubled {
+	if alarm < troubled || r.coarseness() == 1 {
 		under := min(u.asked, bottom) - r.measured
 		u.watts = max(u.watts, min(under, deepestUndershoot*r.width))
 	}
