@@ -20,7 +20,7 @@ import (
 // trueSite has 24 jobs, of which two in three span two nodes, and a sixth of its nodes are idle.
 func trueSite(t *testing.T, curve scenario.Curve) *scenario.Scenario {
 	t.Helper()
-	s, err := scenario.Parse([]byte(`{"duration_s": 120, "site": {"cap_w": 2.1e5, "nodes": 48, "accelerators_per_node": 4, "node_base_w": 1400},
+	s, err := scenario.Parse([]byte(`{"duration_s": 120, "site": {"cap_w": 1e6, "nodes": 48, "accelerators_per_node": 4, "node_base_w": 1400},
 		"accelerator": {"peak_w": 700, "floor_w": 234, "idle_w": 70},
 		"jobs": [{"name": "heavy", "count": 16, "accelerators": 8, "period_s": [3, 6], "exchange_w": 175, "shape": [[0.25, 0.8], [0.75, 1]]},
 			{"name": "light", "count": 8, "accelerators": 4, "period_s": [3, 6], "compute_w": 400, "exchange_w": 200}]}`))
@@ -56,7 +56,7 @@ func logged(t *testing.T, from *scenario.Scenario, every time.Duration, limit si
 
 func fitted(t *testing.T, quick, slow *analyze.Workload, trials ...*Trial) *Site {
 	t.Helper()
-	s, err := Fit(t.Context(), quick, slow, Facts{CapW: 2.1e5, ActuationMS: 50, Slowdown: 0.05, Trials: trials})
+	s, err := Fit(t.Context(), quick, slow, Facts{CapW: 1e6, ActuationMS: 50, Slowdown: 0.05, Trials: trials})
 	if err != nil {
 		t.Fatal(err)
 	}
