@@ -272,7 +272,7 @@ func (t *trial) awaitRecovery() {
 // climbTime is how long the power may take to return. A corridor rises by about two thirds of the budget in a minute, and may have to do so for each job in turn.
 func (t *trial) climbTime() time.Duration {
 	if t.sealed {
-		return 40 * time.Minute
+		return 15 * time.Minute
 	}
 	return time.Minute
 }
