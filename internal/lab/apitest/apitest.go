@@ -84,6 +84,7 @@ func start(t testing.TB, description string, options sim.Options) *Site {
 	s := &Site{t: t, Dir: t.TempDir()}
 	parsed, err := scenario.Parse([]byte(description))
 	s.check(err)
+	options.AsidePatience = 200 * time.Millisecond
 	s.world, err = sim.New(parsed, options)
 	s.check(err)
 	s.Short = s.world.Jobs[len(s.world.Jobs)-1].Name

@@ -278,7 +278,32 @@ func (l *life) Update(update allocator.Update) {
 func (l *life) Raft(use func(*consensus.Node)) { use(l.raft) }
 
 // Aside implements controller.Ports.
-func (l *life) Aside(work, done func()) { l.later(asideTime, func(*life) { work(); done() }) }
+func (l *life) Aside(work, done func()) {
+	l.later(asideTime, func(*life) {
+		patience := l.world.options.AsidePatience
+		if patience == 0 {
+			work()
+			done()
+			return
+		}
+		finished := make(chan struct{})
+		go func() {
+			work()
+			close(finished)
+		}()
+		l.awaitAside(finished, patience, done)
+	})
+}
+
+// awaitAside calls done if the work finishes within some real time, and otherwise looks again later.
+func (l *life) awaitAside(finished <-chan struct{}, patience time.Duration, done func()) {
+	select {
+	case <-finished:
+		done()
+	case <-time.After(patience):
+		l.later(asideTime, func(*life) { l.awaitAside(finished, 0, done) })
+	}
+}
 
 // Halt implements controller.Ports.
 func (l *life) Halt(err error) { l.world.err = fmt.Errorf("controller %d halted: %w", l.id, err) }

@@ -37,6 +37,9 @@ type Options struct {
 	Behind state.Version
 	// Wiring, if it is not nil, replaces the scenario's.
 	Wiring *state.Wiring
+	// AsidePatience, unless it is 0, is the most real time for which a controller's side work, such as encoding a
+	// snapshot, holds the World up. It is for a World that serves real clients, and such a run no longer replays.
+	AsidePatience time.Duration
 }
 
 // World is a site in virtual time. Its methods are for use between runs, and in
