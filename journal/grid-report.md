@@ -57,3 +57,25 @@ An independent tester (a model) ran real processes on mock cards, whose true dra
 The plan had been for racks to send their extremes. But racks peak at different moments, so the sum of their highs would show a UPS as over when it never was. They send their ten samples, and the leader adds them up instant by instant, 1.2 s late. That is why a killed leader loses more of them than of the site's. At 12,000 limits, on an overloaded machine, the tallies now take 85 ms a second and the adding 189 ms. Neither is on the loop of the leases or of Raft.
 
 A sealed site that is held at its cap now shows its sensors' noise as excursions, as any other does. That is the price of having no allowances.
+
+## A period that cuts a minute
+
+Feeders and named limits are kept by the minute, and a minute that stuck out of the period was taken whole. So a report from 14:00:10 called a limit exceeded for an excursion that had ended at 14:00:05. Any series had the same fault once only its hours were left.
+
+| option | verdict |
+|---|---|
+| Keep the limits' readings | That is 31 billion a month, or about 150 GB. |
+| Keep only the readings that are over | Their space must be bounded too, so the question would come back. |
+| Widen the whole report to round minutes | It answers a question that nobody asked, and an old period would grow by hours. |
+| Call every such limit unproven | It withholds verdicts that the records prove. |
+| **Judge by the times of the tally's excursions** | Chosen. It stores nothing new, so it mends old records too. |
+
+The price is that the period's own worst figure is unknown when the minute's lies outside it. The report then says "at most", and gives no time. A search of random periods finds no false verdict. At first it left 77 of 800 unproven, half of its histories having dozens of excursions a minute. Keeping more than 8 apart would settle those, but 12,000 flickering limits would then send about 9 MB a second to the other controllers, by our estimate.
+
+## A rating's debt across an election
+
+Only the site's debt was carried on, from its last stored reading. A feeder or a limit has no stored readings, and with 12,000 limits its tallies are stored only once a minute. So each term now has one small record of the debts that are not 0, stored ten times a second while they are few. The site's debt moved there too.
+
+- A paid debt stays in the record as 0 for a while, or an older term's record would bring it back.
+- A legacy that came late was added to the count, which overstated it if the draw had been under the cap meanwhile. The count that would have been is the greater of the new count, and the legacy plus all excesses since. That can be applied twice, so a leader whose store was behind reads the legacy again when it has caught up.
+- Named limits lack about three seconds around an election, which is a third of a usual rating. If a debt was open when a gap began, its upper bound now grows as if the rating had been used in full. So 5 s, a gap of 2 s and 5 s more at a rating of 10 s is unproven, where it was kept.

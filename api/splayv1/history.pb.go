@@ -933,7 +933,8 @@ type Finding struct {
 	Title      string     `protobuf:"bytes,2,opt,name=title,proto3" json:"title,omitempty"`
 	Compliance Compliance `protobuf:"varint,3,opt,name=compliance,proto3,enum=splay.v1.Compliance" json:"compliance,omitempty"`
 	// The figure that was the largest part of its limit, or the highest if there was never a limit.
-	WorstW  float64                `protobuf:"fixed64,4,opt,name=worst_w,json=worstW,proto3" json:"worst_w,omitempty"`
+	WorstW float64 `protobuf:"fixed64,4,opt,name=worst_w,json=worstW,proto3" json:"worst_w,omitempty"`
+	// It is absent if worst_w and high_w are only upper bounds, because the period takes a part of an interval whose worst lies outside it.
 	WorstAt *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=worst_at,json=worstAt,proto3" json:"worst_at,omitempty"`
 	// The limit at that instant, with what a cap's surge rating adds; 0 if there was none.
 	LimitW float64 `protobuf:"fixed64,6,opt,name=limit_w,json=limitW,proto3" json:"limit_w,omitempty"`

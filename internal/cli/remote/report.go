@@ -58,14 +58,14 @@ func writeReport(out io.Writer, report *pb.GridReport) {
 	}
 	reportTable(out, report.GetFindings(), []any{"SERIES", "OUTCOME", "WORST", "LIMIT THEN", "WHEN", "HIGHEST", "OVER FOR", "MEASURED FOR"}, func(f *pb.Finding) []any {
 		return []any{
-			f.GetSeries(), history.Outcome(f.GetCompliance()), when(f.GetWorstAt() != nil, "%s", watts(f.GetWorstW())), when(f.GetLimitW() > 0, "%s", watts(f.GetLimitW())),
-			fineInstant(f.GetWorstAt()), when(f.GetWorstAt() != nil, "%s", watts(f.GetHighW())), seconds(f.GetOverS()), seconds(f.GetMeasuredS()),
+			f.GetSeries(), history.Outcome(f.GetCompliance()), history.Extreme(f, f.GetWorstW()), when(f.GetLimitW() > 0, "%s", watts(f.GetLimitW())),
+			fineInstant(f.GetWorstAt()), history.Extreme(f, f.GetHighW()), seconds(f.GetOverS()), seconds(f.GetMeasuredS()),
 		}
 	})
 	reportTable(out, report.GetCurtailments(), []any{"CURTAILMENT", "ON", "OUTCOME", "TARGET", "HIGHEST", "FROM", "DUE FOR", "MEASURED FOR"}, func(c *pb.CurtailmentOutcome) []any {
 		f := c.GetFinding()
 		return []any{
-			c.GetId(), c.GetScope(), history.Outcome(f.GetCompliance()), watts(c.GetTargetW()), when(f.GetWorstAt() != nil, "%s", watts(f.GetHighW())),
+			c.GetId(), c.GetScope(), history.Outcome(f.GetCompliance()), watts(c.GetTargetW()), history.Extreme(f, f.GetHighW()),
 			instant(c.GetBy()), seconds(c.GetDueS()), seconds(f.GetMeasuredS()),
 		}
 	})

@@ -56,8 +56,11 @@ func decimal(value float64) string { return strconv.FormatFloat(value, 'f', -1, 
 
 func findingCells(f *pb.Finding) cells {
 	row := cells{"record": "limit", "series": f.GetSeries(), "outcome": Outcome(f.GetCompliance()), "measured_s": decimal(f.GetMeasuredS()), "note": f.GetTitle()}
-	if f.GetWorstAt() == nil {
+	if f.GetTo() == nil {
 		return row
+	}
+	if f.GetWorstAt() == nil {
+		row["note"] += "; worst_w and high_w are upper bounds"
 	}
 	row["from"], row["to"], row["worst_at"] = Stamp(f.GetFrom()), Stamp(f.GetTo()), Stamp(f.GetWorstAt())
 	row["worst_w"], row["low_w"], row["mean_w"], row["high_w"] = decimal(f.GetWorstW()), decimal(f.GetLowW()), decimal(f.GetMeanW()), decimal(f.GetHighW())

@@ -29,7 +29,7 @@ var pageText string
 var pageTemplate = sync.OnceValue(func() *template.Template {
 	return template.Must(template.New("report").Funcs(template.FuncMap{
 		"watts": watts, "span": span, "date": date, "outcome": Outcome, "order": Order, "summary": Summary,
-		"findingRow": findingRow, "stretchRow": stretchRow,
+		"extreme": Extreme, "findingRow": findingRow, "stretchRow": stretchRow,
 		"findings": fold[*pb.Finding], "stretches": fold[*pb.Stretch],
 	}).Parse(pageText))
 })
@@ -51,15 +51,30 @@ func tableRow(heading, class string, cells ...string) template.HTML {
 	return template.HTML(row.String())
 }
 
+// Extreme says in words a finding's worst or highest watts, which may be only a bound.
+func Extreme(f *pb.Finding, w float64) string {
+	switch {
+	case f.GetTo() == nil:
+		return ""
+	case f.GetWorstAt() == nil:
+		return "at most " + watts(w)
+	}
+	return watts(w)
+}
+
 func findingRow(f *pb.Finding) template.HTML {
 	outcome, limit := Outcome(f.GetCompliance()), "none"
-	if f.GetWorstAt() == nil {
+	if f.GetTo() == nil {
 		return tableRow(f.GetTitle(), outcome, outcome)
+	}
+	when := ""
+	if f.GetWorstAt() != nil {
+		when = date(f.GetWorstAt())
 	}
 	if f.GetLimitW() > 0 {
 		limit = watts(f.GetLimitW())
 	}
-	return tableRow(f.GetTitle(), outcome, outcome, watts(f.GetWorstW()), limit, date(f.GetWorstAt()), watts(f.GetHighW()), span(f.GetOverS()), span(f.GetUnprovenS()), span(f.GetMeasuredS()))
+	return tableRow(f.GetTitle(), outcome, outcome, Extreme(f, f.GetWorstW()), limit, when, Extreme(f, f.GetHighW()), span(f.GetOverS()), span(f.GetUnprovenS()), span(f.GetMeasuredS()))
 }
 
 func stretchRow(s *pb.Stretch) template.HTML {
@@ -120,7 +135,7 @@ func Summary(report *pb.GridReport) []string {
 		lines = append(lines, fmt.Sprintf("The meters have gaps of %v in all.", lasted(report.GetMeterGaps())))
 	}
 	if slices.ContainsFunc(report.GetFindings(), func(f *pb.Finding) bool { return reachesOutside(f, report) }) {
-		lines = append(lines, "Some limits are kept only by whole minutes or longer, so their figures and excursions may be from just outside the period.")
+		lines = append(lines, "Some limits are kept only by whole minutes or longer, so their lows, means and highs may be from just outside the period. Their outcomes are of the period alone.")
 	}
 	if stale := staleness(report); stale != "" {
 		lines = slices.Insert(lines, 0, stale)
@@ -132,7 +147,7 @@ func Summary(report *pb.GridReport) []string {
 func reachesOutside(f *pb.Finding, report *pb.GridReport) bool {
 	from, to := report.GetFrom().AsTime(), report.GetTo().AsTime()
 	early := classOf(f.GetSeries()) != meterClass && from.Sub(f.GetFrom().AsTime()) > slowPatience.duration()
-	return f.GetWorstAt() != nil && (early || f.GetWorstAt().AsTime().Before(from) || f.GetTo().AsTime().After(to))
+	return f.GetTo() != nil && (early || f.GetWorstAt() == nil || f.GetTo().AsTime().After(to))
 }
 
 // staleness returns the warning of a stale report. It is a part of the report, since that is passed on.

@@ -63,16 +63,16 @@ type series struct {
 	class   class
 	latest  reading
 	entries [tiers]*entry // that the latest went to
-	// joules is the [telemetry.Debt] of the nodes that are heard. mostJoules has the others at their peaks.
-	joules, mostJoules float64
 	// gathered has readings of one minute that are on no page yet. They are urgent if an excursion began in them.
 	gathered tally
 	urgent   bool
 }
 
 // since returns the span of a reading at some time.
-func (s *series) since(at, patience millis) millis {
-	if span := at - s.latest.at; 0 < span && span <= patience {
+func (s *series) since(at, patience millis) millis { return spanBetween(s.latest.at, at, patience) }
+
+func spanBetween(before, at, patience millis) millis {
+	if span := at - before; 0 < span && span <= patience {
 		return span
 	}
 	return 0

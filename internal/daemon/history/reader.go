@@ -106,7 +106,7 @@ func (r *Reader) reaches(c class, tier int, at millis) (bool, error) {
 }
 
 // cover visits tallies that between them have each reading of a query once. They are of a tier or of finer ones, and do not outlast a visit.
-// Where an interval sticks out of the query and no finer tier is kept, it is taken whole: that may show too much, and never too little.
+// Where an interval sticks out of the query and no finer tier is kept, its tallies are cut down by [tally.within].
 func (r *Reader) cover(q query, tier int, visit func(name []byte, t *tally)) error {
 	return r.intervals(q, tier, func(start millis, pages []storedPage) (bool, error) {
 		first, finer := q.to, false
@@ -133,10 +133,18 @@ func (r *Reader) cover(q query, tier int, visit func(name []byte, t *tally)) err
 
 // visit gives the page's tallies, or one for each of its readings that a query is for.
 func (p *storedPage) visit(q query, tier int, visit func(name []byte, t *tally)) error {
-	if tier != readingTier {
+	if tier != readingTier && q.from <= p.first && p.last < q.to {
 		return p.tallies(q.series, visit)
 	}
 	var one tally
+	if tier != readingTier {
+		return p.tallies(q.series, func(name []byte, t *tally) {
+			one = t.within(q.from, q.to, p.thinned != 0)
+			if one.last != 0 {
+				visit(name, &one)
+			}
+		})
+	}
 	return p.readings(q.series, func(name []byte, r reading) {
 		if q.from <= r.at && r.at < q.to {
 			one.clear()

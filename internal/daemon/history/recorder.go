@@ -64,8 +64,12 @@ type Recorder struct {
 	mu sync.Mutex
 	// These are of one term in the lead. There is none while binder is nil, and nothing is then recorded.
 	binder *binder
+	ledger *ledger
 	window window
-	// inherited is where the last leader's records are to come from, until they have.
+	// began is the time of the first sample. behind says that the store then lacked some of the others' records.
+	began  millis
+	behind bool
+	// inherited is where the last leader's records are to come from.
 	inherited chan legacy
 	orders    []state.Curtailment
 	// holding has those of the orders that hold at about this time.
@@ -83,11 +87,12 @@ func (r *Recorder) Lead(now site.Time, orders []state.Curtailment) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.binder == nil {
-		r.binder, r.window, r.orders, r.inherited = newBinder(), window{}, nil, nil
+		r.binder, r.ledger, r.window, r.orders, r.inherited = newBinder(), newLedger(millisOf(now)), window{}, nil, nil
 	}
 	r.binder.setTime(millisOf(now))
 	r.takeOrders(now, orders)
 	r.store.Put(r.binder.due(false)...)
+	r.store.Put(r.ledger.due(r.binder.now, false)...)
 }
 
 // Follow says that the controller does not lead. It stores all that is left of a term.
@@ -97,6 +102,7 @@ func (r *Recorder) Follow() {
 	if r.binder != nil {
 		r.writeGrid()
 		r.store.Put(r.binder.due(true)...)
+		r.store.Put(r.ledger.due(r.binder.now, true)...)
 		r.binder = nil
 	}
 }
@@ -110,9 +116,12 @@ func (r *Recorder) Sample(sample *Sample) {
 	}
 	at, latest := millisOf(sample.At), r.binder.seriesOf(Site).latest.at
 	if latest == 0 {
-		r.inherit(at, sample.Cap.Surge)
+		r.inherit(at)
 	} else if at < latest+leastApart && at > latest-slowPatience { // further back, the clock has been set
 		return
+	}
+	if r.behind && r.store.CaughtUp() {
+		r.askForLegacy(at)
 	}
 	select {
 	case left := <-r.inherited:
@@ -184,19 +193,15 @@ func (r *Recorder) capped(name string, drawn reading, patience millis, bound Cap
 		return site.Watts(max(surge.Ratio-1, 0)*float64(limit) + 0.5)
 	}
 	s := r.binder.seriesOf(name)
-	elapsed := drawn.at - s.latest.at
 	drawn.span = s.since(drawn.at, patience)
 	drawn.limit, drawn.surge = bound.InForce, above(bound.InForce, bound.Surge)
 	r.binder.write(s, drawn)
 
+	joules := r.ledger.count(name, drawn, patience)
 	if drawn.surge > 0 {
-		s.joules = telemetry.Debt(s.joules, drawn.value-drawn.limit, elapsed.duration(), drawn.span.duration())
-		s.mostJoules = telemetry.Debt(s.mostJoules, drawn.value+drawn.unheard+drawn.other-drawn.limit, elapsed.duration(), drawn.span.duration())
 		owed, seconds := reading{at: drawn.at, span: drawn.span, limit: drawn.surge, silent: drawn.silent}, bound.Surge.Duration.Seconds()
-		owed.value, owed.unheard = site.Watts(s.joules/seconds), site.Watts((s.mostJoules-s.joules)/seconds)
+		owed.value, owed.unheard = site.Watts(joules.least/seconds), site.Watts((joules.most-joules.least)/seconds)
 		r.binder.write(r.binder.seriesOf(ratingPrefix+name), owed)
-	} else {
-		s.joules, s.mostJoules = 0, 0
 	}
 	if bound.Ordered > 0 && (bound.Ordered < bound.InForce || bound.InForce == 0) {
 		ordered := drawn
@@ -208,46 +213,42 @@ func (r *Recorder) capped(name string, drawn reading, patience millis, bound Cap
 
 // legacy is what a leader takes from the last one's records.
 type legacy struct {
-	samples []reading
-	// These are as in the site's series, at owedAt.
-	joules, mostJoules float64
-	owedAt             millis
+	samples  []reading
+	balances map[string]balance
 }
 
-// inherit takes the last leader's samples and its use of the site's rating, so that an election
-// hides neither a swing nor a debt. If the disk is slow, the recording goes on and takes them when they come.
-func (r *Recorder) inherit(now millis, surge site.Surge) {
-	coming := make(chan legacy, 1)
-	go func() { coming <- readLegacy(r.store, now, surge) }()
+// inherit takes the last leader's samples and its use of every rating, so that an election hides neither a swing nor a debt.
+// If the disk is slow, or the store has yet to catch up, the recording goes on and takes them when they come.
+func (r *Recorder) inherit(now millis) {
+	r.began = now
+	r.askForLegacy(now)
 	select {
-	case left := <-coming:
+	case left := <-r.inherited:
 		r.takeLegacy(left)
 	case <-time.After(r.diskPatience):
-		r.inherited = coming
 	}
 }
 
-func readLegacy(store *archive.Store, now millis, surge site.Surge) (left legacy) {
+func (r *Recorder) askForLegacy(now millis) {
+	coming, began, own := make(chan legacy, 1), r.began, r.ledger.record.ID
+	r.inherited, r.behind = coming, !r.store.CaughtUp()
+	go func() { coming <- legacy{readSamples(r.store, began, now), readBalances(r.store, began, own)} }()
+}
+
+// readSamples returns the site's that are in the longest window, and from before a term began.
+func readSamples(store *archive.Store, began, now millis) []reading {
 	reader := NewReader(context.Background(), store, now.time(), nil)
 	// What cannot be read is a gap.
 	earlier, _ := reader.readings(Site, now-millisOf(corridor.LongestWindow), now+minute, MostPoints)
 	if n := len(earlier); n == 0 || earlier[n-1].at > now+slowPatience { // the clock has been set back, so those are not the last minutes
-		return left
+		return nil
 	}
-	left.samples = slices.DeleteFunc(earlier, func(sample reading) bool { return sample.at >= now })
-	owed, _ := reader.readings(ratingPrefix+Site, now-minute, now, MostPoints)
-	if n := len(owed); n > 0 {
-		last := owed[n-1]
-		left.owedAt = last.at
-		left.joules, left.mostJoules = float64(last.value)*surge.Duration.Seconds(), float64(last.value+last.unheard)*surge.Duration.Seconds()
-	}
-	return left
+	return slices.DeleteFunc(earlier, func(sample reading) bool { return sample.at >= began })
 }
 
 func (r *Recorder) takeLegacy(left legacy) {
-	r.window.samples = append(left.samples, r.window.samples...)
-	s := r.binder.seriesOf(Site)
-	s.latest.at = max(s.latest.at, left.owedAt)
-	s.joules += left.joules
-	s.mostJoules += left.mostJoules
+	if len(left.samples) > 0 {
+		r.window.samples = append(left.samples, r.window.after(r.began-1)...)
+	}
+	r.ledger.inherit(left.balances)
 }

@@ -159,13 +159,16 @@ func findingOf(series string, t *tally) *pb.Finding {
 	}
 	whole := t.last - t.first // two leaders may have measured the same time
 	finding := &pb.Finding{
-		Series: series, Title: Title(series), WorstW: float64(t.worst.value), WorstAt: t.worstAt.stamp(), LimitW: float64(t.worst.bound),
+		Series: series, Title: Title(series), WorstW: float64(t.worst.value), LimitW: float64(t.worst.bound),
 		LowW: float64(t.low), MeanW: math.Round(t.mean), HighW: float64(t.high), From: t.first.stamp(), To: t.last.stamp(),
 		MeasuredS: min(t.measured, whole).seconds(), OverS: min(t.over, whole).seconds(), UnprovenS: min(t.unproven, whole).seconds(),
 		SilentNodes: uint32(t.silent), UnheardW: float64(t.unheard),
 	}
+	if t.worstAt != 0 {
+		finding.WorstAt = t.worstAt.stamp()
+	}
 	switch {
-	case t.worst.over():
+	case t.over > 0 || len(t.stretches[excursions]) > 0 || t.worst.over() && t.worstAt != 0: // a mere bound proves nothing
 		finding.Compliance = pb.Compliance_COMPLIANCE_EXCEEDED
 	case t.worst.bound == 0:
 		finding.Compliance = pb.Compliance_COMPLIANCE_NO_LIMIT

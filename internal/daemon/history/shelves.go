@@ -121,12 +121,15 @@ var shelves = [classes]struct {
 	megabytes [tiers]int64 // 0 for a tier that is not kept
 }{
 	siteClass:  {"site", 256, [tiers]int64{750, 50, 10, 10, 5}},
-	meterClass: {"meters", 16, [tiers]int64{250, 100, 50, 50, 5}},
+	meterClass: {"meters", 16, [tiers]int64{245, 100, 50, 50, 5}},
 	limitClass: {"limits", 256, [tiers]int64{0, 200, 200, 250, 60}},
 }
 
 // curtailmentStream has the orders themselves, since one may fall wholly in a gap.
 const curtailmentStream = "curtailments"
+
+// debtStream has a [ledger] for each term. Only the last few are of any use.
+const debtStream = "debts"
 
 func (c class) keeps(tier int) bool { return tier >= 0 && shelves[c].megabytes[tier] > 0 }
 
@@ -134,7 +137,7 @@ func (c class) stream(tier int) string { return shelves[c].name + "/" + tierName
 
 // Streams returns those that the history needs of its store. They add up to 2 GB.
 func Streams() []archive.Stream {
-	streams := []archive.Stream{{Name: curtailmentStream, Days: tierDays[dayTier], Bytes: 10e6}}
+	streams := []archive.Stream{{Name: curtailmentStream, Days: tierDays[dayTier], Bytes: 10e6}, {Name: debtStream, Days: tierDays[readingTier], Bytes: 5e6}}
 	for c := range classes {
 		for tier, megabytes := range shelves[c].megabytes {
 			if c.keeps(tier) {
