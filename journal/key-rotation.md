@@ -67,4 +67,22 @@ Two rotations in a row under load, three with a leader and an agent killed at ea
 |---|---|
 | `splay slurm-hold` kept its old token though its file had the new one, so Slurm started no job until it was restarted. The dashboard and `--follow` failed likewise. | The Go client reads its files again. |
 | `splay agent renew` enrolled the node with none of its facts. A failed card counted as sound, and the node lost its model. | It only fetches a credential. |
-| A stale file that was copied over the new one brought the dropped key back, and no node had a lease. | A running process refuses it. One that starts cannot know better, and is left out like any that is two steps behind. |
+| A stale file that was copied over the new one brought the dropped key back, and no node had a lease. | A running process refuses it. |
+
+## A holder never goes back
+
+**Invariant.** A controller accepts every key that is in use, and none that it has dropped. `TestRotationSearch` takes steps, with and without `--force`, copies new and old files, renews nodes and restarts controllers in a random order. It drives the real checks of the command and of the holders, but no sockets. It catches five planted bugs, of which the first two below were the product's.
+
+| what was wrong | the mend |
+|---|---|
+| A controller that restarted took a stale file. Being left out was not the whole harm: it accepted the dropped key, beside a disk with all that came after the drop. | It notes in its data directory how far it has come, and refuses to start with an older file. |
+| A file was judged by the keys in use. So the files of `use`, of `add` and of before, in that order, were each taken, and the last lacked the key that had renewed the nodes. | The note has the newest key that has ever signed. |
+| `drop` takes the old authority out of `ca.pem`, but a controller shows the old certificate until its copy arrives. The Python client failed meanwhile. | It asks for its authority's certificate by name, as the Go client does. `curl` and browsers cannot, and the manual says when they may take the new file. |
+
+| other ways to survive a restart | why not |
+|---|---|
+| Keep a copy of the keys in the data directory, and start with that | The controller would stay up, but every image of its disk would hold the key. |
+| Store the generation in the replicated state | A controller drops a key when its own file arrives, which needs no majority. |
+| Take new keys only once the note is written | A full disk would keep a leaked key in use. The write is repeated every second instead. |
+
+An allocator has no disk, and a wiped controller has no note. Either can start with an old file, but it holds nothing, and the others tell it nothing.

@@ -51,12 +51,26 @@ class Failure(Error):
         return not self.temporary or self.ticket == OVERTAKEN
 
 
+def controller_name(trust: ssl.SSLContext) -> str:
+    """Return the name to ask a controller for.
+
+    While the cluster's key is rotated, a controller shows the old key's certificate. So a client that
+    trusts only the new authority asks for that one's by name, as the Go client does.
+    """
+    subjects: list[Any] = [authority["subject"] for authority in trust.get_ca_certs()]
+    names = [dict(part[0] for part in subject) for subject in subjects]
+    ours = [name for name in names if name.get("commonName", "").startswith("splay cluster ")]
+    generation = ours[0].get("serialNumber") if len(ours) == 1 else None
+    return f"key-{generation}.{_CONTROLLER_NAME}" if generation else _CONTROLLER_NAME
+
+
 class Attempt:
     """A try has a connection of its own, so that it is known whether its request was sent."""
 
-    def __init__(self, address: str, trust: ssl.SSLContext, token: str) -> None:
+    def __init__(self, address: str, trust: ssl.SSLContext, name: str, token: str) -> None:
         self.address = address
         self._trust = trust
+        self._name = name
         self._token = token
         self._lock = threading.Lock()
         self._socket: socket.socket | None = None  # from just before the request is sent
@@ -67,7 +81,7 @@ class Attempt:
         host, _, port = self.address.rpartition(":")
         try:
             plain = socket.create_connection((host.strip("[]"), int(port)), _CONNECT_S)
-            with plain, self._trust.wrap_socket(plain.dup(), server_hostname=_CONTROLLER_NAME) as secure:
+            with plain, self._trust.wrap_socket(plain.dup(), server_hostname=self._name) as secure:
                 with self._lock:
                     if self._abandoned:
                         return self._lost("no answer in time")

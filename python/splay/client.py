@@ -22,7 +22,7 @@ from collections.abc import Sequence
 from typing import Any, TypeVar
 
 from splay import _profile, api
-from splay._attempt import Attempt, Failure, Request
+from splay._attempt import Attempt, Failure, Request, controller_name
 from splay._failover import Pool
 from splay.errors import Error, OutcomeUnknown
 
@@ -57,7 +57,8 @@ class Client(api.Calls):
             trust.load_verify_locations(profile.ca_file)
         except OSError as error:
             raise ValueError(f"ca_file: {profile.ca_file}: {error}") from error
-        attempt = functools.partial(Attempt, trust=trust, token=profile.read_token())
+        name = controller_name(trust)
+        attempt = functools.partial(Attempt, trust=trust, name=name, token=profile.read_token())
         self._pool = Pool(profile.controllers, attempt)
         self._timeout_s = timeout
 

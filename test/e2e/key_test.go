@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -87,6 +88,18 @@ func (s *rotatingSite) refuses(line, why string) {
 	}
 }
 
+// callFromPython requires that the Python client is served with the operator's files as they are now, if Python is installed.
+func (s *rotatingSite) callFromPython() {
+	s.Helper()
+	script := exec.CommandContext(s.Context(), "python3", "-B", "-c", "import splay; splay.Client(timeout=60).get_site()")
+	script.Dir = s.dir
+	script.Env = append(os.Environ(), "PYTHONPATH="+must(filepath.Abs("../../python")), "SPLAY_CONTROLLERS="+s.third,
+		"SPLAY_CA_FILE=splay/ca.pem", "SPLAY_TOKEN_FILE=splay/operator.token")
+	if output, err := script.CombinedOutput(); err != nil && !errors.Is(err, exec.ErrNotFound) {
+		s.Errorf("the Python client: %v\n%s", err, output)
+	}
+}
+
 // TestAnOperatorRotatesTheKey follows docs/tasks/rotate-key.md, with a controller, an allocator and two nodes down for some of it.
 // With -hitless it has more nodes and a load, takes each step slowly, and requires that no lease lapses.
 func TestAnOperatorRotatesTheKey(t *testing.T) {
@@ -143,9 +156,12 @@ func TestAnOperatorRotatesTheKey(t *testing.T) {
 	s.issue("ada.new", "ada")
 	s.shows("key", "`splay key drop`: the old key still serves 1 of the nodes, and it signed 2 of the valid tokens.")
 	stream := s.streamOfFirstKey()
+	s.callFromPython()
 	s.run("key drop splay --force")
+	s.callFromPython() // which now trusts only the new authority, while the controllers still hold both keys
 	handOut("a101", "c3", "c1", "a102", "c2")
 	s.shows("key", "No other is accepted.")
+	s.callFromPython()
 
 	s.run("submit --gpus 1 --wait --token-file ada.new -- true")
 	s.refuses("whoami --token-file ada.token", "older than the cluster's key")
@@ -179,13 +195,16 @@ func TestAnOperatorRotatesTheKey(t *testing.T) {
 
 	// A backup from before the rotation is restored with the new key, and a later one not with the old.
 	s.run("backup after")
+	s.write("first.yaml", strings.Replace(s.read("c1.yaml"), "c1.keys", "first.keys", 1))
+	s.running["c1"].stop()
+	s.refuses("controller --config first.yaml", "it has a key that has been dropped") // nor does a restart bring the old one back
+	s.boot("c1")
 	for _, name := range keyHolders[:3] {
 		_ = s.running[name].end(syscall.SIGKILL)
 		if err := os.RemoveAll(filepath.Join(s.dir, name)); err != nil {
 			t.Fatal(err)
 		}
 	}
-	s.write("first.yaml", strings.Replace(s.read("c1.yaml"), "c1.keys", "first.keys", 1))
 	s.refuses("controller restore after --config first.yaml", "has been rotated")
 	s.run("controller restore before --config c1.yaml")
 	for _, name := range keyHolders[:3] {

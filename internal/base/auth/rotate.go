@@ -134,19 +134,6 @@ func (c *Cluster) Drop() (*Cluster, error) {
 	return c.alone(), nil
 }
 
-// MayReplace returns why a process that holds some keys must not take these instead, if it must not. A file may be any
-// number of steps ahead. It may undo a step only if nothing that has been signed since is lost, and no dropped key returns.
-func (c *Cluster) MayReplace(held *Cluster) error {
-	keepsSigner := slices.ContainsFunc(c.Keys(), func(key *Cluster) bool { return key.Fingerprint() == held.Fingerprint() })
-	switch {
-	case c.oldest() < held.oldest():
-		return errors.New("it is out of date: it has a key that has been dropped")
-	case !keepsSigner && c.oldest() <= held.Generation():
-		return errors.New("it is out of date, or of another rotation: it lacks the key that signs now")
-	}
-	return nil
-}
-
 func (c *Cluster) oldest() Generation {
 	if c.Stage() == InUse {
 		return c.other.Generation()

@@ -141,15 +141,35 @@ func TestARotationKeepsTheFirstTokensEra(t *testing.T) {
 
 func TestAKeyFileThatIsOutOfDateReplacesNoLaterOne(t *testing.T) {
 	all := stages(t)
+	replace := func(held, file *Cluster) error {
+		var memory Memory
+		return errors.Join(memory.Admit(held), memory.Admit(file))
+	}
 	for i, held := range all {
 		for j, file := range all {
 			undoesOneStep := j == i-1 && held.Stage() != Single
-			if err := file.MayReplace(held); (err == nil) != (j >= i || undoesOneStep) {
+			if err := replace(held, file); (err == nil) != (j >= i || undoesOneStep) {
 				t.Errorf("the file of step %d, after that of step %d: %v", j, i, err)
 			}
 		}
 	}
-	if must(all[0].Add()).MayReplace(all[2]) == nil {
+	if replace(all[2], must(all[0].Add())) == nil {
 		t.Error("the file of another rotation is taken")
+	}
+}
+
+func TestADamagedMemoryIsNamedAndAnotherClustersIsIgnored(t *testing.T) {
+	dir := t.TempDir()
+	memory := must(ReadMemory(dir))
+	if err := errors.Join(memory.Admit(rotated(must(New()))), memory.Store()); err != nil {
+		t.Fatal(err)
+	}
+	memory = must(ReadMemory(dir))
+	if err := memory.Admit(must(New())); err != nil {
+		t.Errorf("a new cluster's first key: %v", err)
+	}
+	_, err := ReadMemory(must(dir, os.Truncate(filepath.Join(dir, MemoryFile), 20)))
+	if err == nil || !strings.Contains(err.Error(), MemoryFile+" is damaged") {
+		t.Errorf("half a file: %v", err)
 	}
 }

@@ -48,6 +48,7 @@ type process struct {
 	outside Surroundings
 
 	keys       atomic.Pointer[keys]
+	rotations  auth.Memory // used only by the one goroutine that reads the key file
 	others     keyring
 	directory  *directory
 	roster     atomic.Pointer[datagram.Roster]
@@ -74,11 +75,6 @@ func (p *process) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	host, _, _ := splitAddress(config.Peers[config.ID])
-	if err := p.takeKeys(cluster, host); err != nil {
-		return err
-	}
-	identity := p.keys.Load().identity
 	disk, stored, err := store.Open(config.DataDir)
 	if err != nil {
 		return err
@@ -89,6 +85,15 @@ func (p *process) run(ctx context.Context) (err error) {
 			return fmt.Errorf("%w: data directory %s: %w", ErrCredentials, config.DataDir, err)
 		}
 	}
+	p.rotations, err = auth.ReadMemory(config.DataDir)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrCredentials, err)
+	}
+	host, _, _ := splitAddress(config.Peers[config.ID])
+	if err := p.takeKeys(cluster, host); err != nil {
+		return err
+	}
+	identity := p.keys.Load().identity
 	listener, err := net.Listen("tcp", config.Listen)
 	if err != nil {
 		return err

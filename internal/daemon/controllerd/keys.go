@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -36,11 +37,17 @@ type keys struct {
 	retire  context.CancelFunc
 }
 
-// takeKeys makes a cluster's keys the process's. Clients such as curl may reach it at hosts.
+// takeKeys makes a cluster's keys the process's, unless they are out of date. Clients such as curl may reach it at hosts.
 func (p *process) takeKeys(cluster *auth.Cluster, hosts ...string) error {
+	if err := p.rotations.Admit(cluster); err != nil {
+		return fmt.Errorf("%w: %s: %w; copy the latest there", ErrCredentials, filepath.Join(p.config.Credentials, auth.KeyFile), err)
+	}
 	identity, err := cluster.Controller(p.config.ID, hosts...)
 	if err != nil {
 		return err
+	}
+	if err := p.rotations.Store(); err != nil { // a full disk must not keep a leaked key in use
+		slog.Error("cannot note the keys in the data directory, and keeps trying", "error", err)
 	}
 	held := cluster.Held()
 	next := &keys{Cluster: cluster, identity: identity, held: uint64(held.Signs)<<32 | uint64(held.Other)}
@@ -71,13 +78,12 @@ func datagramKeys(cluster *auth.Cluster, derive func(*auth.Cluster) auth.Key) (a
 func (p *process) followKeys(ctx context.Context, changed func(*auth.Identity), hosts ...string) {
 	var complaint string
 	for wait.For(ctx, rereadEvery) {
+		_ = p.rotations.Store() // takeKeys has logged the failure that this makes up for
 		cluster, err := p.config.Key()
 		switch old := p.keys.Load(); {
 		case err != nil:
 		case cluster.ID() != old.ID():
 			err = fmt.Errorf("it is the key of %v, and this is %v", cluster, old.Cluster)
-		case cluster.MayReplace(old.Cluster) != nil:
-			err = cluster.MayReplace(old.Cluster)
 		case cluster.Held() != old.Held():
 			if err = p.takeKeys(cluster, hosts...); err == nil {
 				identity := p.keys.Load().identity

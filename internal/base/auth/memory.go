@@ -1,0 +1,92 @@
+package auth
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"splay/internal/base/bounded"
+	"splay/internal/base/durable"
+)
+
+// MemoryFile, in a controller's data directory, holds its [Memory]. There is none until a second key has signed.
+const MemoryFile = "rotation.json"
+
+// Memory is how far a holder of the KeyFile has seen rotations come. It keeps the holder from going back:
+//
+//   - a key that the holder has dropped is never accepted again;
+//   - the newest key that it has signed with is accepted until a later rotation drops that one.
+//
+// So a file may be any number of steps ahead, and may undo a step if that loses nothing which was signed.
+// The keys in use would not be enough to judge by. If the files of Use, of Add and of before the rotation
+// arrive in that order, each has the key that signed just before it, yet the last lacks the key that renewed the nodes.
+//
+// The zero value has seen nothing, and is stored nowhere.
+type Memory struct {
+	path         string
+	seen, stored progress
+}
+
+// progress holds no secret. It is zero while only a cluster's first key has signed.
+type progress struct {
+	Cluster uint64 `json:"cluster,string"`
+	// Oldest is the first generation that has not been dropped.
+	Oldest Generation `json:"oldest"`
+	// Signer is the newest generation that has signed, and Fingerprint is that key's.
+	Signer      Generation  `json:"signer"`
+	Fingerprint Fingerprint `json:"fingerprint"`
+}
+
+// ReadMemory returns the memory that is kept in a data directory.
+func ReadMemory(dir string) (Memory, error) {
+	m := Memory{path: filepath.Join(dir, MemoryFile)}
+	text, err := bounded.ReadFile(m.path, bounded.Small)
+	if errors.Is(err, fs.ErrNotExist) {
+		return m, nil
+	}
+	if err != nil {
+		return m, err
+	}
+	if err := json.Unmarshal(text, &m.stored); err != nil {
+		return m, fmt.Errorf("%s is damaged (%w); check that %s is the latest, and then delete the damaged file", m.path, err, KeyFile)
+	}
+	m.seen = m.stored
+	return m, nil
+}
+
+// Admit notes that the holder takes up a file's keys, or returns why it must not.
+func (m *Memory) Admit(file *Cluster) error {
+	seen := m.seen
+	if seen.Cluster != file.ID() { // whether a holder may change clusters is for its log to say
+		seen = progress{}
+	}
+	keepsSigner := slices.ContainsFunc(file.Keys(), func(key *Cluster) bool { return key.Fingerprint() == seen.Fingerprint })
+	switch {
+	case file.oldest() < seen.Oldest:
+		return errors.New("it is out of date: it has a key that has been dropped")
+	case seen.Signer > 0 && !keepsSigner && file.oldest() <= seen.Signer:
+		return errors.New("it is out of date, or of another rotation: it lacks the newest key that has signed")
+	}
+	if file.Generation() > seen.Signer {
+		seen = progress{Cluster: file.ID(), Signer: file.Generation(), Fingerprint: file.Fingerprint()}
+	}
+	seen.Oldest = file.oldest()
+	m.seen = seen
+	return nil
+}
+
+// Store writes the memory to its directory, if it has one and has changed.
+func (m *Memory) Store() error {
+	if m.path == "" || m.seen == m.stored {
+		return nil
+	}
+	text, _ := json.Marshal(m.seen) // numbers always encode
+	if err := durable.WriteFile(m.path, append(text, '\n'), 0o644); err != nil {
+		return err
+	}
+	m.stored = m.seen
+	return nil
+}
