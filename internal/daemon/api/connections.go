@@ -132,22 +132,49 @@ func (c *connection) Close() error {
 
 type (
 	connectionKey struct{}
-	acceptedKey   struct{}
+	openingKey    struct{}
 )
+
+// opening is when a connection was accepted, and how many requests it has carried.
+type opening struct {
+	accepted time.Time
+	requests atomic.Uint64
+}
 
 // WithConnection is the ConnContext of a server whose listener has a [Limit].
 func WithConnection(ctx context.Context, conn net.Conn) context.Context {
 	if secure, ok := conn.(*tls.Conn); ok {
 		conn = secure.NetConn()
 	}
-	return context.WithValue(context.WithValue(ctx, connectionKey{}, conn), acceptedKey{}, time.Now())
+	return context.WithValue(context.WithValue(ctx, connectionKey{}, conn), openingKey{}, &opening{accepted: time.Now()})
 }
 
 // justConnected reports whether a call's connection was accepted less than [promptly] ago. The TLS
 // handshake came after that and needed an answer from here, so the call was sent later still.
 func justConnected(ctx context.Context) bool {
-	accepted, _ := ctx.Value(acceptedKey{}).(time.Time)
-	return time.Since(accepted) < promptly
+	o, known := ctx.Value(openingKey{}).(*opening)
+	return known && time.Since(o.accepted) < promptly
+}
+
+func countRequest(ctx context.Context) {
+	if o, known := ctx.Value(openingKey{}).(*opening); known {
+		o.requests.Add(1)
+	}
+}
+
+// overdue returns for how long a connection's first request may have been given up, or 0 for any other request.
+// Its caller was there for the handshake, and is taken to have waited for [promptly] more:
+//
+//	accepted     +promptly                            now
+//	|--waiting---|--the network may have held it up---|
+//
+// A later request may just as well have been made late, so the connection's age says nothing of it.
+func overdue(ctx context.Context) time.Duration {
+	o, known := ctx.Value(openingKey{}).(*opening)
+	if !known || o.requests.Load() > 1 {
+		return 0
+	}
+	return max(0, time.Since(o.accepted)-promptly)
 }
 
 // Exempt takes another controller's stream out of the [Limit]'s count.

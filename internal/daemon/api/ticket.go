@@ -40,7 +40,7 @@ type turn struct {
 	call   [sha256.Size]byte
 	// bare says that the caller knows nothing of tickets, so this controller draws one for it.
 	bare bool
-	// Of a call that came with no ticket: the tickets and jobs that there were when it arrived,
+	// Of a call that came with no ticket: the tickets and jobs that there were when it arrived or became [overdue],
 	// and whether it may have lain in this controller's sockets for long.
 	before  state.Ticket
 	delayed bool
@@ -56,13 +56,22 @@ func (s *service) arrive(ctx context.Context, info *connect.CallInfo) (*turn, er
 	switch text := info.RequestHeader().Get(pb.TicketHeader); text {
 	case pb.NewTicket, "":
 		fresh := time.Now().Add(promptly)
-		if err := s.Backend.Do(ctx, func(now mono.Time, c *controller.Controller) { t.before, t.delayed = c.Arrival(now) }); err != nil {
+		before, err := strconv.ParseUint(info.RequestHeader().Get(arrivedHeader), 10, 64)
+		passedOn, late := err == nil, overdue(ctx)
+		err = s.Backend.Do(ctx, func(now mono.Time, c *controller.Controller) {
+			t.before, t.delayed = c.Arrival(now)
+			if late > 0 && !passedOn {
+				sent := c.PlaceAt(now.Add(-late))
+				t.before.Number, t.before.LastJob = min(t.before.Number, sent.Number), min(t.before.LastJob, sent.LastJob)
+			}
+		})
+		if err != nil {
 			return nil, errNotServing.WithCause(err)
 		}
 		t.bare, t.newlySent = text == "", justConnected(ctx)
-		if before, err := strconv.ParseUint(info.RequestHeader().Get(arrivedHeader), 10, 64); err == nil {
+		if passedOn {
 			t.before.Number = min(t.before.Number, before)
-		} else if t.bare && !t.delayed {
+		} else if t.bare && !t.delayed && late == 0 {
 			t.fresh = fresh
 		}
 	default:

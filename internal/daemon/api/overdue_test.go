@@ -1,0 +1,56 @@
+package api_test
+
+import (
+	"bufio"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	pb "splay/api/splayv1"
+	"splay/internal/base/auth"
+	"splay/internal/base/mono"
+	"splay/internal/cluster/controller"
+)
+
+// The caller connects as curl does, and the network holds its request up while the cap is raised.
+func TestAPlainCallThatTheNetworkHoldsUpUndoesNothing(t *testing.T) {
+	s := start(t)
+	address, c := serveHindered(t, s, time.Minute, func(now mono.Time, c *controller.Controller, do step) error {
+		do(now, c)
+		return nil
+	})
+	dial := func() net.Conn {
+		conn := must(tls.Dial("tcp", address, s.TLS()))
+		t.Cleanup(func() { _ = conn.Close() })
+		return conn
+	}
+	call := func(conn net.Conn, procedure, body string) (made, overtaken bool) {
+		request := must(http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+address+procedure, strings.NewReader(body)))
+		request.Header = http.Header{"Authorization": {"Bearer " + s.Cluster.Sign(auth.Founder)}, "Content-Type": {"application/json"}}
+		response, err := http.ReadResponse(bufio.NewReader(must(conn, request.Write(conn))), request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer response.Body.Close()
+		return response.StatusCode == http.StatusOK, response.Header.Get(pb.TicketHeader) == pb.Overtaken
+	}
+	const cut = `{"cap_w": 50000}`
+	heldUp, unrelated := dial(), dial()
+	time.Sleep(time.Second)
+	must(c.SetCap(t.Context(), &pb.SetCapRequest{CapW: 90_000}))
+
+	_, overtaken := call(heldUp, pb.SplaySetCapProcedure, cut)
+	if watts := must(c.GetSite(t.Context(), &pb.GetSiteRequest{Consistency: strict})).GetCapW(); !overtaken || watts != 90_000 {
+		t.Errorf("after a raise to 90 kW the cap is %v W, and the late cut was said to be overtaken: %t", watts, overtaken)
+	}
+	if made, _ := call(unrelated, pb.SplayCreateTokenProcedure, `{"name": "ada", "role": "user"}`); !made {
+		t.Error("a late call that undoes nothing was refused")
+	}
+	eventually(t, "the cut is made when it is repeated", func() bool {
+		made, _ := call(dial(), pb.SplaySetCapProcedure, cut)
+		return made
+	})
+}
