@@ -15,12 +15,15 @@ import (
 // The kernel keeps the group itself and not its number, so a switch cannot reach a later group of that number.
 // A group has no switch until the supervisor has found it. journal/dead-mans-switch.md has what it would cost to close that gap.
 
-const (
-	// armEvery is how often a supervisor looks for new process groups.
-	armEvery = 250 * time.Millisecond
-	// mostSwitches leaves the supervisor half of the usual limit on descriptors, however many groups a job makes.
-	mostSwitches = 256
-)
+// armEvery is how often a supervisor looks for new process groups.
+const armEvery = 250 * time.Millisecond
+
+// mostSwitches leaves the supervisor half of its descriptors, however many groups a job makes.
+func mostSwitches() int {
+	var limit unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // it cannot fail
+	return int(limit.Cur / 4)
+}
 
 // switches are a supervisor's dead man's switches.
 type switches struct {
@@ -44,10 +47,12 @@ func armSwitches(command int) {
 // arm makes a group's switch. If it cannot, the next look tries again.
 func (s *switches) arm(group int) {
 	var pipe [2]int
-	if len(s.armed) >= mostSwitches || unix.Pipe2(pipe[:], unix.O_CLOEXEC) != nil {
+	if len(s.armed) >= mostSwitches() || unix.Pipe2(pipe[:], unix.O_CLOEXEC) != nil {
 		return
 	}
 	s.armed[group] = pipe
+	// Even an empty pipe's size counts against its user, who may be the job's too.
+	_, _ = unix.FcntlInt(uintptr(pipe[0]), unix.F_SETPIPE_SZ, os.Getpagesize())
 	for _, end := range pipe {
 		// These fail only if the group has just ended.
 		_, _ = unix.FcntlInt(uintptr(end), unix.F_SETSIG, int(unix.SIGKILL))

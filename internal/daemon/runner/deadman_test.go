@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"splay/internal/power/wire"
 	"splay/test/openbug"
 )
@@ -71,14 +73,20 @@ func TestANewProcessGroupDoesNotOutliveItsSupervisorWardenAndAgent(t *testing.T)
 }
 
 func TestSwitchesAreBoundedAndGoWithTheirGroups(t *testing.T) {
-	r := newRig(t, shell(fmt.Sprintf(`echo $PPID; for i in $(seq %d); do setsid sleep 600 & all="$all $!"; done
+	const groups = 276
+	r := newRig(t, shell(fmt.Sprintf(`echo $PPID; until [ -e begin ]; do sleep 0.02; done
+		for i in $(seq %d); do setsid sleep 600 & all="$all $!"; done
 		until [ -e thin ]; do sleep 0.02; done; kill $all
 		for pid in $all; do wait $pid; [ $? = 143 ] || exit 1; done 2>/dev/null
-		until [ -e end ]; do sleep 0.02; done`, mostSwitches+20)))
+		until [ -e end ]; do sleep 0.02; done`, groups)))
 	supervisor := r.pids(1)[0]
-	r.awaitSwitches(supervisor, mostSwitches)
+	must(t, unix.Prlimit(supervisor, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 1024, Max: 2048}, nil))
+	r.touch("begin")
+	r.awaitSwitches(supervisor, 256)
 	time.Sleep(2 * armEvery)
-	r.awaitSwitches(supervisor, mostSwitches)
+	r.awaitSwitches(supervisor, 256)
+	must(t, unix.Prlimit(supervisor, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 2048, Max: 2048}, nil))
+	r.awaitSwitches(supervisor, groups+1)
 	r.touch("thin")
 	r.awaitSwitches(supervisor, 1)
 	r.touch("end")
