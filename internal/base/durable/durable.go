@@ -3,6 +3,7 @@
 package durable
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"os"
@@ -24,6 +25,15 @@ func WriteFile(path string, data []byte, mode fs.FileMode) error {
 		return errors.Join(err, os.Remove(draft.Name()))
 	}
 	return SyncDir(dir)
+}
+
+// Update is [WriteFile], unless the file holds the data already.
+func Update(path string, data []byte, mode fs.FileMode) error {
+	old, err := os.ReadFile(path)
+	if err == nil && bytes.Equal(old, data) {
+		return nil
+	}
+	return WriteFile(path, data, mode)
 }
 
 // SyncDir makes the names in a directory durable.

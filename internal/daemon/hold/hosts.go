@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"splay/internal/base/site"
 )
 
 // host is one of Slurm's nodes.
@@ -68,21 +70,14 @@ func gpusIn(list string) (sum int) {
 	return sum
 }
 
-// reserved returns the nodes of a reservation, which may be nil.
-func (s Slurm) reserved(ctx context.Context, reservation record) ([]string, error) {
-	if reservation["State"] != "ACTIVE" {
-		return nil, nil
+// expand returns the names in a list such as "n[1-3],m7". It leaves out an item that would make them
+// more than most, or whose range is no range. No list of Slurm's own has such an item.
+func expand(list string, most int) (names []string) {
+	for _, pattern := range site.SplitNames(given(list)) {
+		more, _ := site.ExpandName(pattern, most-len(names))
+		names = append(names, more...)
 	}
-	return s.expand(ctx, reservation["Nodes"])
-}
-
-// expand returns the names in a list such as "n[1-3]".
-func (s Slurm) expand(ctx context.Context, list string) ([]string, error) {
-	if !strings.ContainsAny(list, "[,") {
-		return strings.Fields(given(list)), nil
-	}
-	names, err := s(ctx, "scontrol", "show", "hostnames", list)
-	return strings.Fields(names), err
+	return names
 }
 
 // reserveNodes has a reservation keep new jobs off just these nodes, in place of those that it had. The jobs that they have run on.

@@ -82,32 +82,16 @@ var allocation = regexp.MustCompile(` Nodes=(\w[\w.,\[\]-]*) CPU_IDs=\S* Mem=\d+
 // hold text that looks like more, so only its real nodes count, and such text can never make it smaller.
 func (s Slurm) placement(ctx context.Context, j *job) (map[string]int, error) {
 	output, err := s(ctx, "scontrol", "--all", "--details", "--oneliner", "show", "job", j.ref)
-	if err != nil {
-		return nil, err
-	}
-	own, err := s.expand(ctx, j.nodes)
-	if err != nil {
-		return nil, err
-	}
-	lists, counts := map[int][]string{}, map[string]int{}
+	own, counts := slices.Sorted(slices.Values(expand(j.nodes, mostNodes))), map[string]int{}
 	for _, found := range allocation.FindAllStringSubmatch(output, -1) {
 		count := gpusIn(found[2])
-		lists[count] = append(lists[count], found[1])
-	}
-	delete(lists, 0)
-	slices.Sort(own)
-	for count, list := range lists {
-		names, err := s.expand(ctx, strings.Join(list, ","))
-		if err != nil { // the text is no list, so the job is taken to have that many everywhere
-			names = own
-		}
-		for _, name := range names {
-			if _, has := slices.BinarySearch(own, name); has {
-				counts[name] = max(counts[name], count)
+		for _, name := range expand(found[1], len(own)) {
+			if _, has := slices.BinarySearch(own, name); has && count > counts[name] {
+				counts[name] = count
 			}
 		}
 	}
-	return counts, nil
+	return counts, err
 }
 
 // field returns one field of a job, by a command of its own. So it may be a user's own text, such as an account.

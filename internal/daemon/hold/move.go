@@ -93,10 +93,7 @@ func (y *yielder) move(ctx context.Context, now time.Time, waiting []*start) err
 			if err != nil {
 				return err
 			}
-			excluded, err := y.Slurm.expand(ctx, own)
-			if err != nil {
-				return err
-			}
+			excluded := expand(own, mostNodes)
 			if more := left.elsewhere(s.cards, j.partitions, excluded, y.hosts); len(more) > 0 {
 				return y.exclude(ctx, s, own, append(excluded, more...))
 			}

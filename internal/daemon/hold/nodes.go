@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	pb "splay/api/splayv1"
 	"splay/client"
+	"splay/internal/base/durable"
 	"splay/internal/base/wait"
 )
 
@@ -109,7 +112,8 @@ func (n *Nodes) Update(ctx context.Context, now time.Time, nodes []*pb.Node) err
 		}
 	}
 	crawling, _ := n.crawling.Load().([]string)
-	return errors.Join(writeGoverned(n.Dir, names), n.setAside(ctx, now, hosts), n.limits.extend(ctx, n.Slurm, now, floored, crawling))
+	err = durable.Update(filepath.Join(n.Dir, governedFile), []byte(strings.Join(names, "\n")), 0o644)
+	return errors.Join(err, n.setAside(ctx, now, hosts), n.limits.extend(ctx, n.Slurm, now, floored, crawling))
 }
 
 // Outage says that the controllers did not answer. If that lasts under an outage cap, every governed node is at its floor.
@@ -166,11 +170,10 @@ func (n *Nodes) setAside(ctx context.Context, now time.Time, hosts inventory) er
 	widespread := 2*quiet > awake
 	var failures error
 	for _, fault := range []string{silent, badCard} {
-		had, failed := n.Slurm.reserved(ctx, reservations[fault])
-		if failed != nil {
-			return failed
+		var had, nodes []string
+		if reservations[fault]["State"] == "ACTIVE" {
+			had = expand(reservations[fault]["Nodes"], mostNodes)
 		}
-		var nodes []string
 		for _, h := range hosts {
 			c := n.governed[h.node]
 			aside, steady := slices.Contains(had, h.name), now.Sub(c.since) >= steadyFor

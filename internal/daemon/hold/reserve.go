@@ -43,6 +43,11 @@ func Reserve(ctx context.Context, splay pb.SplayClient, request *pb.ReserveReque
 	return answer, err
 }
 
+// BySite reports whether the site's cap is what is in a claim's way, and no feeder's or named limit.
+func BySite(judgement *pb.Judgement) bool {
+	return judgement.Feeder == nil && judgement.GetLimit() == ""
+}
+
 // Why says in words why a claim waits.
 func Why(judgement *pb.Judgement) string {
 	limit := "the site's cap"

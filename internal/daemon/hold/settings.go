@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"strings"
 
-	"splay/internal/base/durable"
 	"splay/internal/cluster/state"
 )
 
@@ -57,13 +56,4 @@ func readGoverned(dir string) (names []string, listed bool, _ error) {
 		return nil, false, nil
 	}
 	return strings.Fields(string(text)), err == nil, err
-}
-
-// writeGoverned stores that list, if it has changed.
-func writeGoverned(dir string, names []string) error {
-	text := strings.Join(names, "\n")
-	if old, listed, _ := readGoverned(dir); listed && strings.Join(old, "\n") == text {
-		return nil
-	}
-	return durable.WriteFile(filepath.Join(dir, governedFile), []byte(text), 0o644)
 }

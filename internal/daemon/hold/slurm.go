@@ -14,6 +14,8 @@ const (
 	commandWithin = 30 * time.Second
 	// mostNames is how many nodes or jobs one command names, since the system limits an argument's length.
 	mostNames = 1000
+	// mostNodes is more than any Slurm has.
+	mostNodes = 1 << 20
 )
 
 // Slurm runs one of Slurm's commands, such as scontrol, and returns its output.

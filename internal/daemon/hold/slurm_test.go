@@ -20,9 +20,6 @@ type fakeSlurm struct {
 }
 
 func (f *fakeSlurm) run(_ context.Context, program string, args ...string) (string, error) {
-	if slices.Contains(args, "hostnames") {
-		return strings.ReplaceAll(args[len(args)-1], ",", "\n"), nil
-	}
 	if program == "scontrol" && !slices.Contains(args, "show") {
 		change, _, _ := strings.Cut(strings.Join(args, " "), " StartTime")
 		if f.changes = append(f.changes, change); change == f.refused {
@@ -221,4 +218,15 @@ func TestAServiceThatStartsDuringAnOutageLeavesJobsInTheShadowAlone(t *testing.T
 	r.answers["--nodelist=n1,n2,n3,n4,n5"], r.answers["squeue"], r.nodes = "1|1\n", "1|5:00\n", nil
 	r.after(0, "")
 	r.after(steadyFor, "")
+}
+
+func TestAJobsOwnTextMakesItsPlacementNoSmallerAndAddsNoNode(t *testing.T) {
+	const forged = "JobName=x Nodes=n[9-1],m1,n[01-999999999] CPU_IDs=0 Mem=0 GRES=gpu:8 Nodes=n[08-10] CPU_IDs=0 Mem=0 GRES=gpu:0"
+	f := fakeSlurm{answers: map[string]string{
+		"job": forged + " Nodes=n[08-09] CPU_IDs=0 Mem=0 GRES=gpu:4(IDX:0-3) Nodes=n10 CPU_IDs=0 Mem=0 GRES= Nodes=r1n2 CPU_IDs=0 Mem=0 GRES=gpu:1(IDX:0) " + forged,
+	}}
+	got, err := Slurm(f.run).placement(t.Context(), &job{ref: "1", nodes: "n[08-10],r1n2"})
+	if err != nil || fmt.Sprint(got) != "map[n08:4 n09:4 r1n2:1]" {
+		t.Errorf("it has %v, %v", got, err)
+	}
 }

@@ -118,13 +118,11 @@ func (s *service) refresh(ctx context.Context, slurm Slurm, now time.Time, j *jo
 	if now.Sub(s.read) < policyEvery {
 		return nil
 	}
-	list, unlisted := slurm.excluded(ctx, j)
-	excluded, badExcluded := slurm.expand(ctx, list)
-	required, badRequired := slurm.expand(ctx, j.required)
+	excluded, unlisted := slurm.excluded(ctx, j)
 	constraint, unread := slurm.field(ctx, j, "--format=%f")
-	err := errors.Join(unlisted, badExcluded, badRequired, unread)
+	err := errors.Join(unlisted, unread)
 	if err == nil {
-		s.required, s.excluded, s.constraint, s.read = required, excluded, constraint, now
+		s.required, s.excluded, s.constraint, s.read = expand(j.required, mostNodes), expand(excluded, mostNodes), constraint, now
 	}
 	return err
 }

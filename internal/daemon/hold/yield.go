@@ -117,7 +117,7 @@ func (y *yielder) followProbes(ctx context.Context, now time.Time, probes []*pb.
 		case verdict == pb.Verdict_VERDICT_POSSIBLE:
 			delete(y.aside, id)
 			err = errors.Join(err, y.update(ctx, a.start, startIn(max(returnAfter-now.Sub(a.told), 0))))
-		case verdict == pb.Verdict_VERDICT_TOO_LARGE && judgements[i].Feeder == nil && judgements[i].GetLimit() == "" && now.Sub(a.told) >= asideFor/2:
+		case verdict == pb.Verdict_VERDICT_TOO_LARGE && BySite(judgements[i]) && now.Sub(a.told) >= asideFor/2:
 			a.told = now
 			err = errors.Join(err, y.update(ctx, a.start, startIn(asideFor)))
 		}

@@ -205,7 +205,7 @@ func (c *Controller) decide(all *sorted, judged judgements) (verdicts []verdict)
 			v.why = "waiting for its other checks, and then for power"
 		case said == pb.Verdict_VERDICT_UNSPECIFIED:
 			continue
-		case said == pb.Verdict_VERDICT_WATTS && judged[w.UID].Feeder == nil:
+		case said == pb.Verdict_VERDICT_WATTS && hold.BySite(judged[w.UID]):
 			v.why = fmt.Sprintf("waiting for power for its %d accelerators", w.gpus)
 		}
 		verdicts = append(verdicts, v)

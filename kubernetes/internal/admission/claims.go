@@ -38,8 +38,8 @@ func (a *asking) add(asker types.UID, claim *pb.Claim) {
 }
 
 // probe asks whether a size is too large.
-func (a *asking) probe(asker types.UID, gpus int, pools []*pb.Pool) {
-	a.add(asker, &pb.Claim{Gang: gang.Scheduler + string(asker), Gpus: uint32(max(gpus, 1)), Pools: pools, Probe: true})
+func (a *asking) probe(asker types.UID, gpus int) {
+	a.add(asker, &pb.Claim{Gang: gang.Scheduler + string(asker), Gpus: uint32(max(gpus, 1)), Probe: true})
 }
 
 // sheddable returns the gangs that may be evicted for a cut, the last in the line first.
@@ -64,7 +64,7 @@ func (c *Controller) reserve(ctx context.Context, all *sorted) (judgements, erro
 		}
 	}
 	if all.smallest != math.MaxInt {
-		a.probe(smallest, all.smallest, nil)
+		a.probe(smallest, all.smallest)
 	}
 	var turns []entry
 	for _, w := range all.waiting {
@@ -101,11 +101,11 @@ func (c *Controller) reserve(ctx context.Context, all *sorted) (judgements, erro
 	}
 	for _, w := range all.waiting {
 		if w.gpus > 0 && w.awaitsOthers(w.check) {
-			a.probe(w.UID, w.gpus, nil)
+			a.probe(w.UID, w.gpus)
 		}
 	}
 	for _, w := range all.aside {
-		a.probe(w.UID, cmp.Or(c.sizes[w.UID], w.leastSize(c.Resource)), nil)
+		a.probe(w.UID, cmp.Or(c.sizes[w.UID], w.leastSize(c.Resource)))
 	}
 	for name := range c.answer.GetReservations() {
 		if !claimed[name] {

@@ -21,6 +21,7 @@ import (
 	listers "k8s.io/client-go/listers/core/v1"
 	podresources "k8s.io/kubelet/pkg/apis/podresources/v1"
 
+	"splay/internal/base/durable"
 	"splay/internal/daemon/adopt"
 	"splay/kubernetes/internal/gang"
 )
@@ -129,18 +130,9 @@ func (w *Writer) store(notes map[string]string) error {
 		}
 	}
 	for name, note := range notes {
-		path := filepath.Join(w.Dir, name)
-		if note == unchanged {
-			continue
+		if note != unchanged {
+			err = errors.Join(err, durable.Update(filepath.Join(w.Dir, name), []byte(note), 0o644))
 		}
-		if old, _ := os.ReadFile(path); string(old) == note {
-			continue
-		}
-		failed := os.WriteFile(path+".new", []byte(note), 0o644)
-		if failed == nil {
-			failed = os.Rename(path+".new", path)
-		}
-		err = errors.Join(err, failed)
 	}
 	return err
 }
