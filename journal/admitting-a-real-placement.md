@@ -68,6 +68,40 @@ Only Slurm knows whether an urgent job can use a waiting job's nodes. With nothi
 | Work out Slurm's whole choice: memory, licences, reservations | That is the prediction which this design replaced. |
 | Rule nodes out by partitions, lists and features, and count the tries for each waiting job | Chosen. A ruled-out node costs no requeue, and any other three. The count begins again when Slurm's reason for the urgent job changes, or its idle nodes do. |
 
+## Interactive jobs on Slurm 22.05
+
+Its `srun` and `salloc` wait for five times the sum of `SuspendTimeout` and `ResumeTimeout`. Each way round that was tried once on 22.05.8, with `ResumeTimeout=1` and a wait of 15 s or more.
+
+| way | `srun` | `salloc` |
+|---|---|---|
+| `SuspendTimeout=0`, with which `srun` skips that wait | waited, and ran | gave up |
+| Suspend the job at the gate, and resume it when it has watts | lost its processors to another job, and had not ended a minute after it was resumed | ran at once, with no watts |
+| **`SuspendTimeout=65533`** | waited, and ran | waited, and ran |
+
+The last is now one of the gate's lines in the manual, and by the formula gives 3.8 days. It also works while splay is down. The manual had advised `ResumeTimeout`, but that also bounds a reboot.
+
+## Named limits beside a real Kueue
+
+The check kept a rack's limit, but its message left out the limit's name, which no unit test had seen. A workload is passed if some free accelerators could be powered, and Kubernetes may choose others. That is now a known issue. None of these was built:
+
+| design | its fault |
+|---|---|
+| Pass only if every placement could be powered | One spent rack with free accelerators would stop the whole site. |
+| A selector for one rack, as for feeders | Every node needs another label, and a workload that is larger than a rack gets none. |
+| A webhook on each pod's binding, which sees the real placement | It would mend the row. But every pod of the cluster would wait for splay, and the scheduler may offer a refused node again. |
+
+## The connectors are still larger
+
+These are lines without tests, comments or blanks, in `internal/daemon/hold`, `internal/cli/remote/slurm.go`, `packaging/slurm` and `kubernetes/` without its stand-in kubelet.
+
+| | Slurm | Kubernetes | both | bytes |
+|---|---|---|---|---|
+| 064e19d | 1,454 | 856 | 2,310 | 81,706 |
+| 31155559 | 1,582 | 946 | 2,528 | |
+| with one expansion of ranges and one way to update a file | 1,555 | 938 | 2,493 | 83,503 |
+
+A reading of every line found nothing else dead, and little else written twice. Making way, putting aside, moving and choosing a feeder take 537 lines, and each is behaviour that a test requires. Kueue's own Go types would save about 60 lines, but bring in `controller-runtime` and a newer client. So the connectors could be smaller only by losing a feature.
+
 ## What is left
 
 - A node selector names one feeder. A workload that no one feeder can power goes anywhere, and a pod that lands on a spent feeder waits there.

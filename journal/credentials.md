@@ -48,7 +48,7 @@ The harm of a late call was a cut undone. So the applier refuses an order with n
 
 To refuse plain cuts too would have been simpler to state. But a site's curtailment script that uses `curl` would then fail after the upgrade, at the one moment when it matters, and the site would pass the utility's cap. As it is, such a script's raise fails, which is the safe side. A setting for new sites only was the other option, and would have left every existing site as it was.
 
-Not built: a plain call could be dated by its connection's TLS handshake, which its caller must have been alive for. That needs no change in `curl`, and covers a stalled network. It covers no proxy, and would refuse a program with a lasting connection whenever another had made a change since it connected.
+Not built: a plain call could be dated by its connection's TLS handshake, which its caller must have been alive for. That needs no change in `curl`, and covers a stalled network. It covers no proxy, and would refuse a program with a lasting connection whenever another had made a change since it connected. [It was later built](limits-of-compatibility.md#two-rows-were-narrowed) for a connection's first call alone.
 
 ## What an independent tester found
 

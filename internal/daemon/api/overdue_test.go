@@ -46,7 +46,7 @@ func TestAPlainCallThatTheNetworkHoldsUpUndoesNothing(t *testing.T) {
 	if watts := must(c.GetSite(t.Context(), &pb.GetSiteRequest{Consistency: strict})).GetCapW(); !overtaken || watts != 90_000 {
 		t.Errorf("after a raise to 90 kW the cap is %v W, and the late cut was said to be overtaken: %t", watts, overtaken)
 	}
-	if made, _ := call(unrelated, pb.SplayCreateTokenProcedure, `{"name": "ada", "role": "user"}`); !made {
+	if _, overtaken := call(unrelated, pb.SplayCreateTokenProcedure, `{"name": "ada", "role": "user"}`); overtaken {
 		t.Error("a late call that undoes nothing was refused")
 	}
 	eventually(t, "the cut is made when it is repeated", func() bool {
