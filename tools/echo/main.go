@@ -12,18 +12,28 @@ import (
 	"net"
 	"os"
 	"os/exec"
-	"strings"
 	"syscall"
 	"time"
 
 	"splay/internal/daemon/datagram"
 )
 
-// A node with one job sends and gets bodies of about these sizes.
-var (
-	request = struct{ Text string }{strings.Repeat("?", 200)}
-	reply   = struct{ Text string }{strings.Repeat("!", 140)}
-)
+// A node with one job sends and gets datagrams of about these sizes.
+var request, reply = bodyFor(343), bodyFor(220)
+
+type body struct{ Text string }
+
+// bodyFor returns a body whose sealed datagram has a size.
+func bodyFor(size int) (b body) {
+	var plain bytes.Buffer
+	key := datagram.NewKey([32]byte{})
+	for sealed := 0; sealed < size; {
+		b.Text += "x"
+		datagram.Plain(&plain, datagram.Header{}, &b)
+		key.Seal(plain.Bytes(), func(packet []byte) { sealed = len(packet) })
+	}
+	return b
+}
 
 var (
 	nodes  = flag.Int("nodes", 1640, "nodes, each with its own key and socket")

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"slices"
 )
 
 const (
@@ -89,10 +90,16 @@ func jobs(nodes int, submitted float64) []object {
 		"name": "giant", "count": 1, "accelerators": perNode * (giantNodes * nodes / fullNodes), "even": true,
 		"period_s": 4, "duty": 0.75, "jitter": 0.03, "exchange_w": 500, "submit_s": submitted,
 	}}
-	for _, width := range []int{1, 4, 16, 64, 256} {
-		if count := nodes * 14 / 100 / width; count > 0 {
+	// What a size leaves of its part goes to the next smaller, so that a small site is as full as a large one.
+	widths, counts, left := []int{1, 4, 16, 64, 256}, map[int]int{}, 0
+	for _, width := range slices.Backward(widths) {
+		left += nodes * 14 / 100
+		counts[width], left = left/width, left%width
+	}
+	for _, width := range widths {
+		if counts[width] > 0 {
 			all = append(all, object{
-				"name": fmt.Sprint("nodes-", width), "count": count, "accelerators": perNode * width, "even": true,
+				"name": fmt.Sprint("nodes-", width), "count": counts[width], "accelerators": perNode * width, "even": true,
 				"period_s": []int{2, 10}, "jitter": 0.03, "exchange_w": 500,
 			})
 		}

@@ -23,6 +23,7 @@ import (
 
 var (
 	nodes = flag.Int("nodes", 1480, "nodes, a multiple of 4, of which one core can serve a ninth more")
+	dense = flag.Bool("dense", false, "give each node 64 jobs of one accelerator; a core can serve about 50 such nodes")
 	out   = flag.String("out", "run", "the directory for the run's records and logs")
 )
 
@@ -30,13 +31,24 @@ var (
 const seconds = 125
 
 const scenario = `{"name": "overload", "duration_s": %d, "settle_s": 10,
-	"site": {"cap_w": %d, "nodes": %d, "accelerators_per_node": 8, "controllers": 3, "feeders": 3},
+	"site": {"cap_w": %d, "nodes": %d, "accelerators_per_node": %d, "controllers": 3, "feeders": 3},
 	"network": {"delay_ms": 0, "jitter_ms": 0, "telemetry_lag_ms": 0},
-	"jobs": [{"name": "a", "accelerators": 8, "count": %d}, {"name": "b", "accelerators": 16, "count": %d}]}`
+	"jobs": [%s]}`
+
+// describe fills in the scenario.
+func describe() []byte {
+	cards := 8
+	jobs := fmt.Sprintf(`{"name": "a", "accelerators": 8, "count": %d}, {"name": "b", "accelerators": 16, "count": %d}`, *nodes/2, *nodes/4)
+	if *dense {
+		cards = 64
+		jobs = fmt.Sprintf(`{"name": "a", "accelerators": 1, "count": %d}`, cards**nodes)
+	}
+	return fmt.Appendf(nil, scenario, seconds, 1500*cards**nodes, *nodes, cards, jobs)
+}
 
 func main() {
 	if flag.Parse(); flag.NArg() != 1 {
-		log.Fatal("usage: overload [-nodes N] [-out DIR] SPLAY")
+		log.Fatal("usage: overload [-nodes N] [-dense] [-out DIR] SPLAY")
 	}
 	if err := run(flag.Arg(0)); err != nil {
 		log.Fatal(err)
@@ -49,7 +61,7 @@ func run(splay string) error {
 		return err
 	}
 	site := filepath.Join(dir, "site.json")
-	if err := os.WriteFile(site, fmt.Appendf(nil, scenario, seconds, 12_000**nodes, *nodes, *nodes/2, *nodes/4), 0o600); err != nil {
+	if err := os.WriteFile(site, describe(), 0o600); err != nil {
 		return err
 	}
 	core, others, err := takeCore()

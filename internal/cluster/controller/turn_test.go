@@ -33,10 +33,17 @@ func (s *stopwatch) time(loop int, turn func()) {
 	s.longest[loop], s.total[loop] = max(s.longest[loop], took), s.total[loop]+took
 }
 
-// BenchmarkLongestTurn runs three controllers with 125,000 nodes, 75,000 running and 250,000 queued jobs, through the
+// BenchmarkLongestTurn runs three controllers with a full site and a long queue, through the
 // loss of the leader. Each job reports once a second, 1,000 are submitted and 100 end. Use -benchtime 1x.
 func BenchmarkLongestTurn(b *testing.B) {
-	const nodes, running, feeders = 125_000, 75_000, 128
+	// The larger queue leaves room for just the jobs that are submitted meanwhile.
+	for _, size := range []struct{ nodes, queued int }{{125_000, 250_000}, {state.MaxNodes, state.MaxQueued - 10_000}} {
+		b.Run(fmt.Sprint("nodes=", size.nodes), func(b *testing.B) { longestTurn(b, size.nodes, size.queued) })
+	}
+}
+
+func longestTurn(b *testing.B, nodes, queued int) {
+	running, feeders := nodes*3/5, 128*nodes/125_000
 	g := testSite(nodes)
 	for i := range g.Nodes {
 		g.Nodes[i].Feeder = site.FeederID(i * feeders / nodes)
@@ -48,7 +55,7 @@ func BenchmarkLongestTurn(b *testing.B) {
 		g.Jobs = append(g.Jobs, spec(i))
 	}
 	c := newCluster(b, 1, g)
-	for i := range 250 {
+	for i := range queued / 1000 {
 		array := make([]uint32, 1000)
 		for index := range array {
 			array[index] = uint32(index)
