@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -10,8 +12,24 @@ import (
 	"syscall"
 	"testing"
 
+	"splay/internal/base/auth"
 	"splay/internal/base/version"
 )
+
+// scrape returns a controller's metrics.
+func (sh shell) scrape(address string) []byte {
+	token := must(os.ReadFile(filepath.Join(sh.dir, "splay", auth.TokenFile)))
+	secure := must(auth.Client(must(os.ReadFile(filepath.Join(sh.dir, "splay", auth.CAFile)))))
+	web := &http.Client{Transport: &http.Transport{TLSClientConfig: secure, DisableKeepAlives: true}}
+	request := must(http.NewRequestWithContext(sh.Context(), http.MethodGet, "https://"+address+"/metrics", nil))
+	request.Header.Set("Authorization", "Bearer "+strings.TrimSpace(string(token)))
+	response, err := web.Do(request)
+	if err != nil {
+		sh.Fatal(err)
+	}
+	defer response.Body.Close()
+	return must(io.ReadAll(response.Body))
+}
 
 // TestAnOperatorAddsAllocatorsAndARating follows docs/tasks/operating.md and caps.md on one machine.
 func TestAnOperatorAddsAllocatorsAndARating(t *testing.T) {
@@ -55,6 +73,10 @@ listen: "127.0.0.1:%d", hook: "@%s", same_user: true, simulate: true, hardware: 
 		return id
 	}
 	first := served("")
+	sh.eventually("the leader's metrics have that allocator's time for a request", func() bool {
+		counted := regexp.MustCompile(`splay_allocator_request_duration_seconds_bucket\{allocator="` + first + `",le="0.1"\} [1-9]`)
+		return slices.ContainsFunc(addresses, func(address string) bool { return counted.Match(sh.scrape(address)) })
+	})
 	sh.run("submit --gpus 4 --wait -- true")
 	_ = allocators[first].end(syscall.SIGKILL)
 	second := served(first)

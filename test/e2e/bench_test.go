@@ -108,7 +108,7 @@ func TestBenchOutlivesAControllersMachine(t *testing.T) {
 	if err := bench.cmd.Wait(); err != nil {
 		t.Fatal(err)
 	}
-	for _, finding := range []string{"machine lost +that of controller-1", "allocator +[0-9.]+% of a core", "rejoin +p50", "round trip +p50", "telemetry age +p50", "20 in all"} {
+	for _, finding := range []string{"machine lost +that of controller-1", "allocator +[0-9.]+% of a core", "rejoin +p50", "round trip +p50", "in the server +p50", "telemetry age +p50", "20 in all"} {
 		if !regexp.MustCompile(finding).MatchString(bench.output()) {
 			t.Errorf("no %q", finding)
 		}

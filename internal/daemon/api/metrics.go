@@ -194,6 +194,7 @@ func (m series) controller(now snapshot, leading bool) {
 	m.counter("lease_recounts", "Recounts finished as a feeder's primary.", float64(counters.Recounts))
 	m.counter("lease_shed", "Requests dropped unopened, because of an overload.", float64(counters.Shed))
 	m.gauge("lease_pace_seconds", "The least time between a node's requests that this controller asks for; 0 unless it is overloaded.", counters.Pace.Seconds())
+	requestTimeMetrics(m, &counters, leading)
 	var down, overloaded float64
 	for _, a := range counters.Allocators {
 		if !a.Up {

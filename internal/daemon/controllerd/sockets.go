@@ -5,6 +5,7 @@ import (
 	"errors"
 	"runtime"
 	"sync"
+	"time"
 
 	"splay/internal/daemon/datagram"
 	"splay/internal/daemon/quiet"
@@ -99,7 +100,9 @@ func (w *worker) assist(ctx context.Context) {
 func (w *worker) work() int {
 	batch := w.requests.Read()
 	if len(batch) > 0 {
+		read := time.Now()
 		w.answer(batch)
+		w.countTimes(batch, time.Since(read))
 	}
 	if w.full++; len(batch) < datagram.BatchSize {
 		w.full = 0
@@ -112,4 +115,17 @@ func (w *worker) work() int {
 		w.yielder.Yield()
 	}
 	return len(batch)
+}
+
+// countTimes counts how long each datagram of a batch was inside this server. The batch took so long once it was read.
+func (l *leasePlane) countTimes(batch []datagram.Arrival, took time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for i := range batch {
+		inside := batch[i].Waited + took
+		l.host.CountRequestTime(inside)
+		if l.outside.CountRequestTime != nil {
+			l.outside.CountRequestTime(inside)
+		}
+	}
 }

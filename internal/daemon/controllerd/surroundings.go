@@ -18,6 +18,8 @@ type Surroundings struct {
 	Disk func(store Disk) Disk
 	// Report is told each change of the process's standing.
 	Report func(Standing)
+	// CountRequestTime is told how long each of the nodes' datagrams was inside the process. It must not block.
+	CountRequestTime func(time.Duration)
 	// Lock and Stall are as in [api.Config].
 	Lock  func(ctx context.Context, clusters int) error
 	Stall func(ctx context.Context, length time.Duration) error

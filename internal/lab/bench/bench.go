@@ -43,6 +43,8 @@ type Result struct {
 
 	// These are from the settle time on, too.
 	RoundTrips *histogram.Counts
+	// RequestTimes are the part of those that was spent inside a server.
+	RequestTimes *histogram.Counts
 	Readings
 
 	Machines []testbed.History
@@ -139,7 +141,8 @@ func Run(ctx context.Context, options Options) (result *Result, err error) {
 	final.roundTrips.Merge(settled.roundTrips, -1)
 	result = &Result{
 		Run: run, Quality: bed.Quality(), Usage: testbed.Since(settled.usage, final.usage), Trials: floors.trials(events.struck, s.Duration()),
-		RoundTrips: final.roundTrips, Machines: machines, Readings: readings, Overloads: users.overloads.Load(), clients: options.Clients,
+		RoundTrips: final.roundTrips, RequestTimes: final.requestTimes,
+		Machines: machines, Readings: readings, Overloads: users.overloads.Load(), clients: options.Clients,
 	}
 	result.Outages, result.Rejoins = bed.Recoveries()
 	return result, nil
@@ -147,14 +150,16 @@ func Run(ctx context.Context, options Options) (result *Result, err error) {
 
 // costs are a site's running totals.
 type costs struct {
-	usage      []testbed.Usage
-	roundTrips *histogram.Counts
+	usage        []testbed.Usage
+	roundTrips   *histogram.Counts
+	requestTimes *histogram.Counts // only since the last costs were read
 }
 
 func costsOf(bed *testbed.Site) (costs, error) {
 	usage, usageErr := bed.Usage()
 	roundTrips, err := bed.RoundTrips()
-	return costs{usage, roundTrips}, cmp.Or(usageErr, err)
+	requestTimes, timesErr := bed.TakeRequestTimes()
+	return costs{usage, roundTrips, requestTimes}, cmp.Or(usageErr, err, timesErr)
 }
 
 // withAgentsSpared returns the scenario by which to judge a run that hit guards.

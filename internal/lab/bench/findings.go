@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"splay/internal/base/histogram"
 	"splay/internal/lab/record"
 	"splay/internal/lab/testbed"
 )
@@ -32,10 +33,9 @@ func (r *Result) Findings() string {
 		}
 		line(fault, "at the floor in %s at worst, %.0f ms at the median; %d trials", worst, millis(times[len(times)/2]), len(times))
 	}
-	if trips := r.RoundTrips; trips.Total() > 0 {
-		line("round trip", "p50 %.2f ms, p99 %.2f ms, p99.9 %.2f ms, worst %.0f ms; %.0f replies a second", millis(trips.Quantile(0.5)), millis(trips.Quantile(0.99)),
-			millis(trips.Quantile(0.999)), millis(trips.Quantile(1)), float64(trips.Total())/(r.Scenario.DurationS-r.Scenario.SettleS))
-	}
+	measured := r.Scenario.DurationS - r.Scenario.SettleS
+	line.quantiles("round trip", r.RoundTrips, measured, "replies")
+	line.quantiles("in the server", r.RequestTimes, measured, "datagrams")
 	for _, outage := range r.Outages {
 		role, end := "", "the end"
 		if outage.Leader {
@@ -57,6 +57,14 @@ func (r *Result) Findings() string {
 
 // printer adds a line to the findings.
 type printer func(label, format string, args ...any)
+
+// quantiles describes the times of things that were counted for so many seconds.
+func (line printer) quantiles(label string, times *histogram.Counts, seconds float64, things string) {
+	if times.Total() > 0 {
+		line(label, "p50 %.2f ms, p99 %.2f ms, p99.9 %.2f ms, worst %.0f ms; %.0f %s a second", millis(times.Quantile(0.5)), millis(times.Quantile(0.99)),
+			millis(times.Quantile(0.999)), millis(times.Quantile(1)), float64(times.Total())/seconds, things)
+	}
+}
 
 func (line printer) spread(label string, times []time.Duration) {
 	if len(times) > 0 {

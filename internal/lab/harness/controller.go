@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"time"
 
+	"splay/internal/base/histogram"
 	"splay/internal/daemon/child"
 	"splay/internal/daemon/clock"
 	"splay/internal/daemon/controllerd"
+	"splay/internal/daemon/priority"
 )
 
 // Controller is what `splay bench` and `splay up` send to a controller that they start.
@@ -31,6 +33,8 @@ type News struct {
 	Lock int
 	// Stall asks for them to be stopped for this long.
 	Stall time.Duration
+	// RequestTimes are those since it last sent any.
+	RequestTimes *histogram.Counts
 }
 
 // RunController is the whole of a controller's or an allocator's process that a plant has started.
@@ -57,6 +61,9 @@ func RunController(ctx context.Context) error {
 		Lock:   func(_ context.Context, clusters int) error { return ask(&News{Lock: max(clusters, 1)}) },
 		Stall:  func(_ context.Context, length time.Duration) error { return ask(&News{Stall: length}) },
 	}
+	times := new(requestTimes)
+	outside.CountRequestTime = times.count
+	go times.report(ctx, link)
 	f := new(faults)
 	if f.Store(c.Conditions); c.Conditions != nil {
 		outside.Network = f
@@ -64,6 +71,7 @@ func RunController(ctx context.Context) error {
 	}
 	go child.Each(link, f.Store)
 	if c.Allocator {
+		priority.Raise(priority.Allocator)
 		config := controllerd.AllocatorConfig{ID: c.Config.ID, Controllers: c.Config.Peers, Listen: c.Config.Listen, Credentials: c.Config.Credentials}
 		return outside.RunAllocator(ctx, &config)
 	}

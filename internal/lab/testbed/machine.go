@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"splay/internal/base/histogram"
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/daemon/child"
@@ -46,6 +47,7 @@ type Machine struct {
 	// guardsKilled counts the kills that each guard has been sent.
 	guardsKilled map[Name]int
 	report       Report
+	requestTimes histogram.Counts // of its controllers and allocators
 }
 
 // None is the argument or result of a procedure that has none.

@@ -230,6 +230,9 @@ func (m *Machine) StartController(rig harness.Controller, _ *None) error {
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		m.report.Lock, m.report.StallFor = max(m.report.Lock, news.Lock), max(m.report.StallFor, news.Stall)
+		if news.RequestTimes != nil {
+			m.requestTimes.Merge(news.RequestTimes, 1)
+		}
 		if news.Standing != nil {
 			if m.report.Standings == nil {
 				m.report.Standings = map[site.ControllerID]controllerd.Standing{}

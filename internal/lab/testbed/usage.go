@@ -83,11 +83,26 @@ func (m *Machine) RoundTrips(_ None, counts *histogram.Counts) error {
 }
 
 // RoundTrips returns how long the site's nodes have waited for replies.
-func (s *Site) RoundTrips() (*histogram.Counts, error) {
+func (s *Site) RoundTrips() (*histogram.Counts, error) { return s.sumCounts("RoundTrips") }
+
+// TakeRequestTimes is the machine's part of [Site.TakeRequestTimes].
+func (m *Machine) TakeRequestTimes(_ None, counts *histogram.Counts) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	*counts = m.requestTimes
+	m.requestTimes = histogram.Counts{}
+	return nil
+}
+
+// TakeRequestTimes returns how long nodes' datagrams have been inside the site's controllers and allocators, since the last call.
+func (s *Site) TakeRequestTimes() (*histogram.Counts, error) { return s.sumCounts("TakeRequestTimes") }
+
+// sumCounts adds up what a procedure of each machine returns.
+func (s *Site) sumCounts(procedure string) (*histogram.Counts, error) {
 	all := new(histogram.Counts)
 	return all, s.each(func(m *remote) error {
 		var counts histogram.Counts
-		err := m.call("RoundTrips", None(true), &counts)
+		err := m.call(procedure, None(true), &counts)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		all.Merge(&counts, 1)

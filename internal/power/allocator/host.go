@@ -185,6 +185,7 @@ func (h *Host) Tick(now mono.Time) {
 	}
 	if h.round%roundsPerSecond == 0 {
 		h.news.Counters = h.count(now)
+		h.sendRequestTimes(now)
 	}
 	h.round++
 	h.tell()
@@ -275,6 +276,9 @@ func (h *Host) handle(now mono.Time, from site.ControllerID, m *Message) {
 	}
 	if m.Query != nil && h.voucher.Ready() {
 		h.answerQuery(now, from, m.Query)
+	}
+	if m.RequestTimes != nil {
+		h.peer(from).times.take(m)
 	}
 	if m.Rows != nil {
 		h.takeRows(now, sender, m.Sent, m.Rows)

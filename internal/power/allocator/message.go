@@ -41,6 +41,8 @@ type Message struct {
 	Page  *Page  `wire:"15"`
 
 	Memory *Memory `wire:"16"` // to all, twice a second for each feeder
+
+	RequestTimes *RequestTimes `wire:"510"` // from an allocator to the controllers, once a second
 }
 
 // Memory is what the Host that serves a feeder leaves to the next.

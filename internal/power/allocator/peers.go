@@ -16,6 +16,7 @@ type peer struct {
 	pace    time.Duration
 	version string
 	old     bool // it is of the last release, and has been heard
+	times   heardTimes
 
 	// The latest steering that it sent.
 	boot    uint64

@@ -220,6 +220,8 @@ type Counters struct {
 	Sessions   uint64 // opened
 	Recounts   uint64 // finished as primary
 
+	RequestTimes RequestTimes
+
 	Nodes      int           // being served
 	Primaries  int           // feeders that this Host is the primary of
 	Frozen     site.Watts    // of those feeders' shares, neither in the pool nor with a served node
@@ -240,4 +242,6 @@ type Allocator struct {
 	Nodes   int // being served
 	Pace    time.Duration
 	Version string
+
+	RequestTimes RequestTimes
 }

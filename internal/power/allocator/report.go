@@ -249,7 +249,7 @@ func (h *Host) count(now mono.Time) *Counters {
 	}
 	for _, id := range h.voucher.Book().Allocators {
 		who, up := h.voucher.Hears(id)
-		a := Allocator{ID: id, Up: up, Pace: h.peer(id).pace, Version: h.peer(id).version}
+		a := Allocator{ID: id, Up: up, Pace: h.peer(id).pace, Version: h.peer(id).version, RequestTimes: h.peer(id).times.RequestTimes}
 		for _, f := range h.feeders {
 			a.Nodes += f.load(who, now).Total.Nodes
 		}
