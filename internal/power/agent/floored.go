@@ -8,8 +8,17 @@ import (
 // Floored notes that the floor was set with no order: by the driver for a guard that is late or gone, or as a lease ends.
 // The dip would otherwise be taken for an exchange, and the jobs for ones that swing and are at rest.
 func (a *Agent) Floored(now mono.Time) {
-	a.floored = true
+	a.floored, a.fellBack = true, false
 	a.noteLimits(now.Add(a.usual.Down))
+}
+
+// fellBackInRange reports whether a sealed node whose agent was late has stayed in its part of the corridor. Its guard has then kept
+// the least draws, and limits that spare them, just as for an agent that stays silent. To count the node from idle to peak
+// would take the ledger past its bounds for nothing, and no job could start on the feeder for a whole window.
+func (a *Agent) fellBackInRange() bool {
+	hw, fallback := &a.hw, a.order.Fallback
+	keepsLeast := a.fellBack && a.order.Sealed && fallback.Allocation > 0 && a.status.Bad == 0
+	return keepsLeast && hw.Base+hw.Cost(a.seal.node.FallbackNeed())-hw.NodeFloor() <= fallback.Kept
 }
 
 // cut returns when the guard begins to floor the node, unless another order comes.

@@ -213,7 +213,7 @@ func (a *Agent) keepLeftover(now mono.Time) {
 
 // lost returns the accelerators that may not have what was ordered.
 func (a *Agent) lost(now mono.Time) site.Slots {
-	if a.floored || a.status.Absent || a.unheeded != 0 && now.Sub(a.unheeded) >= unguardedAfter {
+	if a.floored && !a.fellBackInRange() || a.status.Absent || a.unheeded != 0 && now.Sub(a.unheeded) >= unguardedAfter {
 		return ^site.Slots(0)
 	}
 	return a.status.Bad | a.sensors.disobedient
