@@ -26,12 +26,13 @@ type object = map[string]any
 func main() {
 	nodes := flag.Int("nodes", fullNodes, "nodes; all else is in proportion")
 	faults := flag.Bool("faults", true, "have nodes and servers fail")
-	apart := flag.Float64("apart", 30, "the seconds from the giant's submission to the first fault, and between the faults")
+	ramp := flag.Float64("ramp", 0, "the seconds after the giant's submission that are not measured; the draw rises for about 150")
+	apart := flag.Float64("apart", 30, "the seconds from then to the first fault, and between the faults")
 	loss := flag.Float64("loss", 0, "the part of the packets that is lost")
 	live := flag.Bool("live", false, "add no delay to the network's own, as suits splay bench")
 	flag.Parse()
 
-	whole, network := describe(*nodes, *faults, *apart), object{"loss": *loss}
+	whole, network := describe(*nodes, *faults, *ramp, *apart), object{"loss": *loss}
 	if *live {
 		network["delay_ms"], network["jitter_ms"], network["telemetry_lag_ms"] = 0, 0, 0
 	}
@@ -41,8 +42,9 @@ func main() {
 	}
 }
 
-func describe(nodes int, faults bool, apart float64) object {
-	const settle = 25
+func describe(nodes int, faults bool, ramp, apart float64) object {
+	const submitted = 25
+	settle := submitted + ramp
 	events, seconds := []object{}, settle+apart
 	if faults {
 		events = []object{
@@ -59,7 +61,7 @@ func describe(nodes int, faults bool, apart float64) object {
 	}
 	return object{
 		"name": fmt.Sprint("gigawatt-", nodes), "duration_s": seconds, "settle_s": settle,
-		"site": building(nodes), "jobs": jobs(nodes, settle), "events": events,
+		"site": building(nodes), "jobs": jobs(nodes, submitted), "events": events,
 		"accelerator": object{"peak_w": 2000, "floor_w": 654, "idle_w": 200, "actuation_ms": 230, "overshoot": 0.05, "sensor_lag_ms": 100, "sensor_noise": 0.02},
 		"actual": object{
 			"overshoot": 0.02, "sensor_lag_ms": 50, "sensor_hold_ms": 100, "sensor_bias": 0.03, "flag_late_ms": 100, "flag_missed": 0.2,

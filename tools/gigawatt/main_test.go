@@ -10,7 +10,7 @@ import (
 )
 
 func TestTheGiantOfASmallPartStartsAgainAndNoPromiseBreaks(t *testing.T) {
-	text, err := json.Marshal(describe(216, true, 15))
+	text, err := json.Marshal(describe(216, true, 0, 15))
 	if err != nil {
 		t.Fatal(err)
 	}
