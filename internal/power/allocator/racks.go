@@ -5,7 +5,9 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/internal/power/level"
 	"splay/internal/power/wire"
+	"splay/internal/power/wiring"
 )
 
 // This file tells the leader what the racks draw. It sends every sample, and not each rack's extremes:
@@ -73,7 +75,25 @@ func (h *Host) sendLoads(now mono.Time, f *feeder, telemetry *wire.Telemetry) {
 		h.ports.Telemetry(h.role.Leader, telemetry)
 	}
 	telemetry.Racks, telemetry.Surveyed, f.racks = nil, nil, rackLoads{}
-	for telemetry.Bindings = range slices.Chunk(f.level.Bindings(), perMessage) {
+	for telemetry.Bindings = range slices.Chunk(h.bindings(now, f), perMessage) {
 		h.ports.Telemetry(h.role.Leader, telemetry)
 	}
+}
+
+// bindings returns the feeder's pools that hold jobs back. The leveller names those that could not carry its offers, which
+// no sealed node follows. A corridor may keep the jobs far under them, so there a pool counts only if a node has nearly all of its slice.
+func (h *Host) bindings(now mono.Time, f *feeder) []level.Binding {
+	bindings := f.level.Bindings()
+	if !h.sealed() {
+		return bindings
+	}
+	reached := map[wiring.PoolID]bool{}
+	for _, n := range f.nodes {
+		for _, slice := range n.outlet.Slices {
+			if n.served(now) && n.floor+n.held() >= slice.Firm-slice.Firm/20 {
+				reached[slice.Pool] = true
+			}
+		}
+	}
+	return slices.DeleteFunc(bindings, func(b level.Binding) bool { return !reached[b.Pool] })
 }
