@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"splay/internal/base/site"
-	"splay/internal/cluster/state"
 	"splay/internal/lab/scenario"
 )
 
@@ -22,19 +21,25 @@ const (
 
 // vacancy is what is sure to be free. The records do not say which jobs share a node, so there may be more empty nodes.
 // The caps are sure to have the watts for powered of the accelerators.
-type vacancy struct{ accelerators, emptyNodes, powered int }
+type vacancy struct {
+	accelerators, emptyNodes, powered int
+
+	at      time.Duration
+	running []*Job
+	// hasWatts holds the answers of [Run.hasWatts], which is slow on a large site.
+	hasWatts map[*scenario.Group]bool
+}
 
 func (r *Run) emptySite(at time.Duration) vacancy {
-	return vacancy{r.Scenario.Accelerators(), r.Scenario.Site.Nodes, r.powerable(at)}
+	return vacancy{r.Scenario.Accelerators(), r.Scenario.Site.Nodes, r.powerable(at), at, nil, map[*scenario.Group]bool{}}
 }
 
 // powerable returns how many accelerators the caps are sure to power at the least level, even if all are of the costliest kind.
 func (r *Run) powerable(at time.Duration) int {
-	sc, rules := r.Scenario, state.New(state.DefaultLeast)
-	each, floors, nodes := site.Watts(1), map[site.FeederID]site.Watts{}, map[site.FeederID]int{}
+	sc := r.Scenario
+	each, floors, nodes := r.needOf(false), map[site.FeederID]site.Watts{}, map[site.FeederID]int{}
 	for node := range sc.Site.Nodes {
 		hardware := sc.HardwareOf(node)
-		each = max(each, rules.LeastWatts(&hardware))
 		floors[sc.Feeder(node)] += hardware.NodeFloor()
 		nodes[sc.Feeder(node)]++
 	}
@@ -45,27 +50,48 @@ func (r *Run) powerable(at time.Duration) int {
 		}
 		count += n * sc.Site.AcceleratorsPerNode
 	}
-	// An order takes a moment, and may pass a submission on the way.
-	_, before := sc.Conditions(at - orderTakes)
-	_, after := sc.Conditions(at + orderTakes)
-	return min(count, int((site.Watts(min(before, after))-sc.Floors())/each))
+	return min(count, int((r.capAround(at)-sc.Floors())/each))
+}
+
+// capAround returns the site's lowest cap about an instant. An order takes a moment, and may pass a submission on the way.
+func (r *Run) capAround(at time.Duration) site.Watts {
+	_, before := r.Scenario.Conditions(at - orderTakes)
+	_, after := r.Scenario.Conditions(at + orderTakes)
+	return site.Watts(min(before, after))
 }
 
 func (v *vacancy) take(job *Job) {
 	v.accelerators -= job.Group.Accelerators
 	v.powered -= job.Group.Accelerators
 	v.emptyNodes -= job.Nodes
+	v.running = append(v.running, job)
 }
 
-// fits reports whether a job is sure to fit. An even gang takes up to 1.5 times the fewest nodes, all of one kind.
-func (r *Run) fits(g *scenario.Group, v vacancy) bool {
+// powers reports whether a job is sure to have its watts.
+func (r *Run) powers(g *scenario.Group, v vacancy) bool {
 	if g.Accelerators > v.powered {
+		return false
+	}
+	if _, known := v.hasWatts[g]; !known {
+		v.hasWatts[g] = r.hasWatts(g, v.running, v.at)
+	}
+	return v.hasWatts[g]
+}
+
+// fits reports whether a job is sure to fit.
+func (r *Run) fits(g *scenario.Group, v vacancy) bool {
+	if !r.powers(g, v) {
 		return false
 	}
 	if !g.Even || g.Accelerators == 1 {
 		return g.Accelerators <= v.accelerators
 	}
-	return int(r.mostNodes(g))*(1+len(r.Scenario.Kinds)) <= v.emptyNodes
+	return r.evenNodes(g) <= v.emptyNodes
+}
+
+// evenNodes returns how many nodes are sure to hold an even gang, which takes up to 1.5 times the fewest, all of one kind.
+func (r *Run) evenNodes(g *scenario.Group) int {
+	return int(r.mostNodes(g)) * (1 + len(r.Scenario.Kinds))
 }
 
 // fewest returns the fewest nodes that hold a job.
@@ -86,7 +112,7 @@ func (r *Run) mostNodes(g *scenario.Group) float64 {
 func (r *Run) fitsSite(job *Job) bool {
 	empty := r.emptySite(job.Submitted)
 	if len(r.Scenario.Kinds) == 0 {
-		return job.Group.Accelerators <= empty.powered
+		return r.powers(job.Group, empty)
 	}
 	return r.fits(job.Group, empty)
 }

@@ -3,7 +3,6 @@ package sim
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -97,12 +96,4 @@ func TestAJobHasTheLeastLevelWhereNodesLendNoSlices(t *testing.T) {
 		"jobs": [{"name": "a", "count": 1, "accelerators": 4, "submit_s": 5, "duty": 0.99, "exchange_w": 1500},
 			{"name": "serving", "count": 1, "accelerators": 4, "protected": true, "submit_s": 10}]}`).meanLimits()
 	openbug.Expect(t, "jobs are admitted on slices that nobody lends", limits[1] < 900, "the ordinary job's mean limit is %.0f W", limits[1])
-}
-
-// The cap has 6 kW for jobs, of which the protected one needs 5.6 kW.
-func TestTheVerdictLetsAJobWaitForAProtectedJobsWatts(t *testing.T) {
-	t.Parallel()
-	got := judged(t, `{"duration_s": 140, "settle_s": 139, "site": {"cap_w": 25200, "swing_w": 1000000, "swing_seal": "off", "nodes": 4, "accelerators_per_node": 8},
-		"jobs": [{"name": "serving", "count": 1, "accelerators": 4, "protected": true}, {"name": "a", "count": 1, "accelerators": 4, "submit_s": 5}]}`)
-	openbug.Expect(t, "the verdict counts a protected job at the least level", slices.Contains(got.Broken(), "jobs"), "it says that the site is idle")
 }
