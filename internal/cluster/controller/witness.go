@@ -22,8 +22,9 @@ type witness struct {
 	confirmed  mono.Time
 	// heldUp is when an outage began that no election ended, until that is proposed.
 	heldUp mono.Time
-	// met says that it has heard some node.
-	met bool
+	// met has the nodes that it has heard, and floorless when it last saw each of the others wait for its floor.
+	met       map[site.NodeID]bool
+	floorless map[site.NodeID]site.Time
 
 	// changed are the nodes whose contact may differ from the record. It may name one many times.
 	changed []site.NodeID
@@ -39,6 +40,7 @@ const foundingWait = time.Second
 
 func newWitness(c *Controller) witness {
 	w := witness{lapseHeard: map[site.NodeID]mono.Time{}, leaderless: c.lastLead.logged, confirmed: c.now}
+	w.met, w.floorless = map[site.NodeID]bool{}, map[site.NodeID]site.Time{}
 	if c.lastLead.confirmed != 0 {
 		w.leaderless = max(w.leaderless, c.Time(c.lastLead.confirmed))
 	}
@@ -80,8 +82,10 @@ func (c *Controller) noteConfirmed(began mono.Time) {
 
 // hear takes the Host's news. Nodes that a site was founded with have not fallen silent while none has been started.
 func (w *witness) hear(news *allocator.News) {
-	w.met = w.met || len(news.Alive) > 0
-	if w.founded == 0 || w.met {
+	for _, id := range news.Alive {
+		w.met[id] = true
+	}
+	if w.founded == 0 || len(w.met) > 0 {
 		w.changed = append(append(w.changed, news.Alive...), news.Silent...)
 	}
 }
@@ -137,16 +141,20 @@ func (l *leader) recordContact() {
 	}
 	slices.Sort(w.lapsed)
 	contact := state.Contact{Lapsed: slices.Compact(w.lapsed)}
+	l.noteFloorless()
+	var awaited []site.NodeID
 	for _, id := range w.changed {
 		switch heard, silent := l.admitter.Alive(id), l.state.OnRecordAsSilent(id); {
 		case heard && silent:
 			contact.Heard = append(contact.Heard, id)
 			w.lapseHeard[id] = l.now // it is about to tell of the lapse that its silence was
+		case !heard && !silent && l.enrolling(id):
+			awaited = append(awaited, id)
 		case !heard && !silent:
 			contact.Silent = append(contact.Silent, id)
 		}
 	}
-	w.changed, w.lapsed = nil, nil
+	w.changed, w.lapsed = awaited, nil
 	if len(contact.Heard)+len(contact.Silent)+len(contact.Lapsed) == 0 {
 		return
 	}
