@@ -1,6 +1,6 @@
 # A restart forgets that failed cards are at their floors
 
-**Found by** an independent tester (a model), on real processes. It is mended for a crash and a restart, and open where the guard ends too.
+**Found by** an independent tester (a model), on real processes. It is mended for a restart and for a crash of the agent or the guard, and open where both end.
 
 **How it showed.** Idle cards fell off the bus at their floors under a tight cap. After the agent restarted, a job for the sound cards stayed queued.
 
@@ -19,5 +19,9 @@ The commit "Try storing which accelerators failed at their floors" has such a re
 | A file that names the guard's process | It needs a write to a disk that may be stalled, just when a reset must strike a card off. |
 | The guard stays for 10 s after every stop | Built first. It would have broken the manual's own cure, which stops the agent and at once resets the card: the driver refuses that while the guard has the card open. |
 | The unit sends SIGHUP for a restart, and only then does the guard stay | Chosen. An older agent dies of that signal, which it survives like any crash. We have not run this under systemd. |
+
+**A guard that dies.** Its agent has its last status, and starts the next guard within milliseconds, so it now passes the cards on. On real processes, a job for the four sound cards was still queued 60 s after the guard was killed, and now runs at once. A guard that never answers passes nothing on, since nobody watches while its successors fail.
+
+**Why no design mends the rest.** What is left is a stretch, of any length, in which none of splay's processes runs on the node. The two histories above then end in the same disk, the same boot id and the same answers from the card, so every design does the same in both. If it starts the job, the cap has no room for a card that may draw 700 W in the second. If it does not, the job waits in the first. A process that outlives every stop can itself be killed, and keeps the operator from resetting the card. The kernel's log could tell of some resets, but it can wrap, and an agent in a container cannot read it. A node's meter shows what the card draws now, and not what it may draw. An operator's word would do, but then the job waits for that, as it now waits for a reset. Nobody else has yet tried to refute this.
 
 **Tests.** `TestStandInCardsThatFailedAtTheirFloorsCountSoAfterARestart`, on real processes. `TestACardThatFailedAtItsFloorIsReportedSoAfterItsGuardHasGone` is expected to fail, by the argument above.

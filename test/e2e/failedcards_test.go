@@ -3,8 +3,13 @@
 package e2e
 
 import (
+	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
+	"time"
+
+	"splay/internal/daemon/guardd"
 )
 
 func TestACutWaitsUntilComputingStandInCardsAreSeenToObeyIt(t *testing.T) {
@@ -40,11 +45,17 @@ func TestStandInCardsThatFailedAtTheirFloorsCountSoAfterARestart(t *testing.T) {
 		s.startAgent()
 		s.run("submit --wait --gpus 4 -- true")
 	}
+	guard := must(guardd.PID(filepath.Join(s.dir, "n1")))
+	check(syscall.Kill(guard, syscall.SIGKILL))
+	s.eventually("another guard is up", func() bool { return !slices.Contains([]int{0, guard}, must(guardd.PID(filepath.Join(s.dir, "n1")))) })
+	time.Sleep(1500 * time.Millisecond) // in which the controller would learn that the cards are no longer known to be floored
+	s.run("submit --gpus 4 -- true")
+	s.shows("describe 3", "done")
 
 	// A stop leaves the cards free to be reset, so they may have failed again at their full limits.
 	s.agent.stop()
 	s.startAgent()
 	s.logs("accelerator fails")
 	s.run("submit --gpus 4 -- true")
-	s.shows("describe 3", "kept for accelerators that are out of service")
+	s.shows("describe 4", "kept for accelerators that are out of service")
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // A card that has failed cannot be asked for its limit, so only a guard that has watched it ever since knows that it
-// failed at its floor. That knowledge ends with the guard, since a reset puts the limit back to the default,
+// failed at its floor. That knowledge ends with a guard that no other follows at once, since a reset puts the limit back to the default,
 // and only a process that holds the device open prevents a reset or sees it.
 //
 // So the guard's record is no file's content, which would outlast it. It is a lock on one byte of an empty file for

@@ -64,8 +64,8 @@ type Keeper struct {
 
 	// flooring marks the cards that are in a call from the keeper.
 	flooring []atomic.Bool
-	// recorded says that the guard's flooredRecord names some card.
-	recorded atomic.Bool
+	// recorded has the cards that the guard's flooredRecord names.
+	recorded atomic.Uint64
 }
 
 // NewKeeper returns a Keeper that calls status on inbox. It writes to limits only
@@ -157,7 +157,7 @@ func (k *Keeper) end() {
 // Run keeps a guard running until ctx ends, and then has it leave the node at its floor or its allocation, and stop.
 func (k *Keeper) Run(ctx context.Context) error {
 	k.config.Legacy.Floored = k.config.flooredCards()
-	for ; ctx.Err() == nil; k.config.Legacy = (guard.Legacy{}) {
+	for ; ctx.Err() == nil; k.config.Legacy = k.afterDeath() {
 		// A guard that is stuck in the driver dies only when its call returns. It starts
 		// no other, so the floor need not wait for that.
 		err := End(k.config.Dir, func() {
@@ -185,6 +185,12 @@ func (k *Keeper) Run(ctx context.Context) error {
 	return nil
 }
 
+// afterDeath returns what a guard that has died leaves to the next: no allocation, but the cards that had failed at their floors.
+// That one starts at once, before any could be reset and fail again. A guard that never answers passes nothing on.
+func (k *Keeper) afterDeath() guard.Legacy {
+	return guard.Legacy{Floored: site.Slots(k.recorded.Swap(0))}
+}
+
 // runGuard starts a guard, and returns when it has exited and the node is floored.
 func (k *Keeper) runGuard(ctx context.Context) (answered bool, err error) {
 	options := child.Options{Args: []string{"guard"}, Output: os.Stderr}
@@ -192,7 +198,7 @@ func (k *Keeper) runGuard(ctx context.Context) (answered bool, err error) {
 		options.Stdin = os.Stdin
 	}
 	// A guard whose record the next agent needs is left running, as if this one had died.
-	handsOver := sync.OnceValue(func() bool { return k.Restarts() && k.recorded.Load() })
+	handsOver := sync.OnceValue(func() bool { return k.Restarts() && k.recorded.Load() != 0 })
 	process, err := child.Start(options)
 	if err != nil {
 		return false, err
@@ -212,7 +218,7 @@ func (k *Keeper) runGuard(ctx context.Context) (answered bool, err error) {
 		first := !answered
 		answered = true
 		tooSlow.Stop()
-		k.recorded.Store(status.Floored != 0)
+		k.recorded.Store(uint64(status.Floored))
 		k.inbox.Must(func(now mono.Time) {
 			// No order goes to a guard before it is watched.
 			if first {
