@@ -5,10 +5,13 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"splay/internal/daemon/guardd"
 )
 
 // stays fails the test unless every card's limit is in a range for a while.
@@ -32,12 +35,18 @@ func TestStandInCardsKeepTheirAllocationThroughAnOutageAndRestartsOfTheAgent(t *
 	check(s.controller.cmd.Process.Signal(syscall.SIGSTOP))
 	defer func() { _ = s.controller.cmd.Process.Signal(syscall.SIGCONT) }()
 	s.eventually("the node is on its allocation", func() bool { return s.limits(0, 480, 500) })
+	guard := func() int { return must(guardd.PID(filepath.Join(s.dir, "n1"))) }
 	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
 		_ = s.agent.end(signal)
 		s.stays("with no agent", 480, 500)
 		s.run("floor --unless-allocated --config agent.yaml")
+		last := guard()
 		s.agent = s.start("agent --config agent.yaml")
-		s.stays("under a new agent", 480, 500)
+		// An agent that is killed before it has a guard leaves no allocation, however slowly it has started.
+		s.eventually("the new agent has a guard", func() bool {
+			s.stays("under a new agent", 480, 500)
+			return !slices.Contains([]int{0, last}, guard())
+		})
 	}
 
 	check(s.controller.cmd.Process.Signal(syscall.SIGCONT))
