@@ -29,3 +29,11 @@ So it waits for deaf cards, as it should. On ideal cards it took those 56 s from
 **How.** While a lower cap waits, each reply says so. The node then counts what any card reads over its ordered limit as overdrawn, which the recount already waits for. The leveller treats those watts as still falling, so the other cards make room for them.
 
 **Left open.** A deaf card whose job rests for the whole of the cut. `TestACutWaitsUntilAcceleratorsAreSeenToObeyIt` is expected to fail. `TestACutWaitsUntilComputingStandInCardsAreSeenToObeyIt` shows the fix on real processes.
+
+**Why no design mends that.** Take a site with no ballast, because its cards take none or the operator forbids it. Its jobs stall, and a cut is ordered to less than their cards' peaks. In one history every card is sound. In the other some have gone deaf during the stall: they store any limit and read it back, but do not keep to it. A resting card draws less than its lowest limit, so no limit that can be written binds, and every reading, flag and meter is the same in both. Only a load could tell them apart. The job's own load comes when the stall ends, which splay cannot hasten, and any other load is ballast. So until then every design gives both histories one answer.
+
+- If it says that the cut is in force, it is wrong in the second.
+- If it waits, a sound site's cut waits for as long as any stall lasts, or for ever beside a job that has hung. The promise is 2 s.
+- If it stops or freezes the resting jobs, a cut no longer leaves jobs running, which is what the operator asked of it.
+
+Freezing a job only once its card is seen to overdraw comes after the draw has passed the cap. Testing the cards before a job starts misses those that go deaf later. So the answer must rest on the cards' obeying, as promise 1 says that it does. The proof does not cover sites with ballast, where the trial above is the last word. Nobody else has yet tried to refute it.

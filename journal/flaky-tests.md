@@ -48,6 +48,16 @@ The first repair switched hedging off in every case that is not about a frozen c
 
 Every case now runs with the default hedging, and all but the frozen ones also run without. In the hedged case of a final refusal, the second controller fails the test if it is asked before the hedge is due. If it is asked later, it has no majority, so the first one's refusal must still be the outcome. A slow machine can only make it later.
 
+## An allocation that was not kept
+
+`TestStandInCardsKeepTheirAllocationThroughAnOutageAndRestartsOfTheAgent` failed once on a loaded machine, and not in 93 more runs. Its output was not kept, so these three causes come from reading, and none is known to be the one.
+
+- The test killed the second agent 2 s after starting it. An agent takes the inherited allocation off the disk before it starts its guard, so one that is killed in between leaves none, and the cards are rightly floored. That was the test's race, and it now waits for the guard while it goes on checking the limits.
+- An agent that is stopped gives its guard 220 ms to write the allocation down, and then floors the node. A stalled disk can miss that.
+- An agent floors the node while its guard is 220 ms late to answer.
+
+The last two are the product failing safe, and the test still fails if they happen.
+
 ## The order of CI
 
 Compilers, linters, simulations and tests in real time now run one after another, and at most one live test for every eight cores is started at once. Starting all the tests under the race detector together had once left a virtual machine with half of a second's processor time, and leases lapsed as they must. CI ends by the README's own command, which takes one package at a time.
