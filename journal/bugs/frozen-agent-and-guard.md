@@ -26,3 +26,5 @@ The others have no fix in software on the node, since a limit stays in the card 
 | | not borrowing | 0.716 | 0.62 | 0.6 U | 0.13% |
 
 So every site that runs its agents in containers would lose 3 to 12% of its work all the time. The fault costs the cap nothing until so many nodes die in this way at once that the loans cannot cover their peaks. The design was dropped, and the row stays. The commit "Try a transient unit that floors a node whose processes all die" has the agent arm one itself. With a script in place of `systemd-run`, eight stand-in cards were at their floors 21 to 31 ms after the kill, in three runs. It was taken out, since it needs systemd, where the packaged unit already does the same. It does nothing for an agent in a container. We did not run it under systemd.
+
+**A lead that is not built.** A task's supervisor outlives those three processes, and could run `splay floor` when they have all gone. If it died too, its job would end and draw nothing. That would mend the test, which kills just the three. But the faults that really kill all three, such as the end of a container, take the supervisors as well. The jobs that then go on drawing are another scheduler's, which have no supervisor.
