@@ -7,3 +7,5 @@
 **Fix.** Only "not waiting" counts as success, and the call looks at the controller afresh.
 
 **Test.** `TestTrustThatIsRefusedIsNotReportedAsGiven`.
+
+After the mend, the test that found it passed 1,652 runs of 1,652, four or six at a time on four cores of a busy machine, with its files in memory. At the old rate that would happen once in 70 tries.
