@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"testing"
 
@@ -131,13 +130,4 @@ func TestVeryQuickJobsThatFallIntoStepKeepTheSwing(t *testing.T) {
 	stillBreaksOnSomeSeed(t, "no write can follow quick jobs that are in step", seeded(`{"duration_s": 125, "settle_s": 60,
 		"site": {"cap_w": 580000, "nodes": 40, "accelerators_per_node": 8, "feeders": 2, "surge": {"ratio": 1.25, "seconds": 10}}, `+slowRoughCards+`,
 		"jobs": [{"name": "a", "count": 40, "accelerators": 8, "period_s": 0.4, "jitter": 0.03, "exchange_w": 1100}]}`))
-}
-
-// The site's nameplate is 1.79 times its cap, and its floors fill the cap at 1.83.
-func TestASiteWhoseFloorsNearlyFillItsCapKeepsTheSwing(t *testing.T) {
-	site, err := os.ReadFile("testdata/nearly-all-floors.json")
-	if err != nil {
-		t.Fatal(err)
-	}
-	stillSwings(t, "a site whose floors nearly fill its cap swings", string(site))
 }

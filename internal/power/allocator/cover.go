@@ -47,6 +47,8 @@ type lending struct {
 	withheld site.Watts
 	// spared is how much of their floors the pledged nodes can do without.
 	spared site.Watts
+	// recalled is what the leveller must leave in the pool for the nodes that are taking their floors back.
+	recalled site.Watts
 	// stands says that the feeder rests, and that its nodes have begun to take their allocations.
 	stands bool
 	// restsUntil is when the feeder may lend again, if it has lately been slowed or its gangs have had silent nodes.
@@ -144,7 +146,7 @@ func (h *Host) cover(now mono.Time) {
 		if !f.ledger.Primary() && (f.route.Up || f.route.Standby != h.self) {
 			f.ledger.Save(now, 0)
 			f.ledger.Withhold(0, 0)
-			f.withheld, f.spared, f.stands = 0, 0, false
+			f.withheld, f.spared, f.recalled, f.stands = 0, 0, 0, false
 			continue
 		}
 		roll := f.callNodes(now, h.voucher.Lag(), lendable)
@@ -152,7 +154,7 @@ func (h *Host) cover(now mono.Time) {
 			f.judgeLoans(now, &roll)
 		}
 		f.withhold(&roll, pressure)
-		f.spared = roll.spared
+		f.spared, f.recalled = roll.spared, roll.recalled
 		page := f.ledger.Page()
 		needless := !page.Allots() && page.MostGaps == 0 || page.Part == lease.Whole && f.weighed < page.Epoch
 		if needless || f.loans.Resting || !h.weighs() {
@@ -176,8 +178,9 @@ func (f *feeder) renewCover(now mono.Time, r *roll) {
 	}
 	// When many nodes have not pledged, they are on their way here or have all been cut off. To save up for
 	// them would take the others far under their allocations, so those keep their watts while the last cover runs.
+	// Any less is saved, even out of what jobs need for the least level, since they lose every loan if the cover runs out.
 	own, _ := f.ledger.Covered()
-	if r.owed-r.lent > r.room && now < max(own, f.heardCover()) {
+	if r.owed-r.lent > max(r.overEqual, 0) && now < max(own, f.heardCover()) {
 		f.ledger.Save(now, 0)
 		return
 	}

@@ -37,6 +37,25 @@ func (n *node) giveFloor(but site.Watts) {
 	}
 }
 
+// recallSteps is in how many asks a node whose bucket is emptying is expected to take its whole gap back.
+const recallSteps = 10
+
+// recalls returns how much more of its floor the node may need at its next ask, if it was short of that at its last.
+//
+// A node whose bucket is emptying spares a little less at every ask, and renews its pledge only if the answer makes that up.
+// A cover repays what the last ask lacked, which is always one ask late. So the pool must have the next watts ready:
+//
+//	0       it spares 130 W and has lent 141. The pool is empty, and the pledge is not renewed
+//	25 ms   a cover repays 11 W
+//	0.1 s   it spares 116 W. If the pool is empty again, so it goes on
+//	0.4 s   the pledge is too short for a cover, which now needs the node's whole gap
+func (n *node) recalls() site.Watts {
+	if n.spare == n.gap || n.pledge.taken != -n.spare {
+		return 0
+	}
+	return min(n.spare, n.gap/recallSteps)
+}
+
 // affordsIdleBallast reports whether an idle node is to have its floor so that it can burn. That
 // costs far more than it burns, so while the jobs could use those watts it would lower the draw.
 func affordsIdleBallast(offer *level.Offer) bool {

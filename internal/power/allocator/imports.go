@@ -68,10 +68,10 @@ func (n *node) addPool(now mono.Time, books *level.Books, ask *lease.Ask, leased
 func (n *node) recall(watts site.Watts, books *level.Books) site.Watts {
 	f := n.feeder
 	if books.Common == nil {
-		return min(watts, books.Pool)
+		return min(watts, max(books.Pool-f.recalled, 0))
 	}
 	f.pool.exchange.Recall(f.ledger, watts-books.Pool)
-	return min(watts, f.ledger.Pool(&n.session))
+	return min(watts, max(f.ledger.Pool(&n.session)-f.recalled, 0))
 }
 
 // giveImport extends the node's import, and adds up to some watts to it. One that lives on its allocation,

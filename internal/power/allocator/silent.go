@@ -70,12 +70,14 @@ type roll struct {
 	owed, lent site.Watts
 	oldest     lease.Epoch
 	spared     site.Watts // by the pledged nodes, from under their floors
+	recalled   site.Watts // as in lending
 	taken      bool       // some node that is heard lives on its allocation
 	// silent is the weight of the nodes that are not heard, and frozen is what they hold from this Host.
 	silent, frozen site.Watts
-	// held is what the others hold, and room is what the share has beyond their need at an equal level.
-	held, room site.Watts
-	failed     site.Watts // what their failed accelerators may cost
+	// held is what the others hold. overEqual is what the share has beyond their need at an
+	// equal level, and room is what is left of that once their jobs have the least level.
+	held, overEqual, room site.Watts
+	failed                site.Watts // what their failed accelerators may cost
 	// uncharged is what their bad accelerators draw on nodes that have yet to come into the latest epoch, where nothing counts it.
 	// unheld is what they draw beyond the watts that their nodes hold.
 	uncharged, unheld site.Watts
@@ -191,6 +193,7 @@ func (f *feeder) callNodes(now mono.Time, lag time.Duration, lendable site.Watts
 			r.tight += weight
 		}
 		r.room += n.spare
+		r.recalled += n.recalls()
 		protected := min(n.protected, weight)
 		r.room -= protected
 		r.countJobs(n, weight, protected)
@@ -205,6 +208,7 @@ func (f *feeder) callNodes(now mono.Time, lag time.Duration, lendable site.Watts
 	r.onLoans = r.least > equal.Over(r.busy) && lendingHelps && page.Failed <= r.failed
 	forEqual := min(due, equal.Over(r.busy))
 	forLeast := forEqual
+	r.overEqual = r.room - due
 	if r.onLoans {
 		due, forLeast = max(due, r.least), r.least
 	}
