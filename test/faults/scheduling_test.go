@@ -30,6 +30,9 @@ func (t *trial) drawSpec(group *scenario.Group) state.Spec {
 	case 2:
 		spec.Protected = t.curtailing && spec.Accelerators <= 2
 	}
+	if t.raising && !spec.Preemptible && spec.Accelerators <= 2 {
+		spec.Protected, group.WorkS = true, &scenario.Range{Low: 1, High: 5}
+	}
 	if spec.Accelerators == 1 { // the jobs that never end might leave no room for a larger one
 		spec.Shape = state.Even
 	}

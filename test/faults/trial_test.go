@@ -51,6 +51,8 @@ type trial struct {
 	metered bool
 	// sealed trials are rated ones whose swing a corridor keeps. Power then returns only by the budget in a minute.
 	sealed bool
+	// raising trials are sealed and wired, and have protected jobs that need more than their nodes' slices.
+	raising bool
 	// vacant trials have nodes with no job, which lend part of their floors.
 	vacant bool
 	lately ratioAt // the highest
@@ -156,6 +158,9 @@ func (t *trial) run() (err error) {
 	if t.metered {
 		text += t.meterSite()
 	}
+	if t.raising {
+		text += t.raiseSite()
+	}
 	if t.vacant {
 		text += t.vacateSite()
 	}
@@ -195,6 +200,7 @@ func (t *trial) look() {
 	t.checkDraw()
 	if t.wired != nil {
 		t.lookAtWiring()
+		t.lookAtRaises()
 	}
 	t.checkFloors()
 	if *story && t.Now()%time.Second < lookEvery && t.Now() < 3*stormUntil {

@@ -25,6 +25,7 @@ type hostLink struct {
 	advice    []level.Steering // the same
 	advised   site.Time        // when that came
 	counters  allocator.Counters
+	resting   []site.FeederID
 	unheard   int // counters in a row by which it was deaf while Raft was in touch
 }
 
@@ -50,6 +51,7 @@ func (c *Controller) News(now mono.Time, news allocator.News) {
 	}
 	if news.Counters != nil {
 		c.takeCounters(*news.Counters)
+		c.host.resting = news.Resting
 	}
 	if news.Witnessed > c.host.witnessed {
 		c.host.witnessed = news.Witnessed

@@ -169,7 +169,7 @@ func (l *leader) tendSeal() *corridor.Contract {
 	if l.state.Version() < state.V3 {
 		return nil
 	}
-	return &corridor.Contract{Bounds: l.bounds(), Sealed: contract.Sealed, Adopting: l.state.Total().Adopting > 0}
+	return &corridor.Contract{Bounds: l.bounds(), Sealed: contract.Sealed, Adopting: l.state.Total().Adopting > 0, Clearance: l.reslicer.clearance}
 }
 
 // sealed reports whether the nodes keep to a corridor.

@@ -213,6 +213,9 @@ func (s *State) applyBatch(c *Command) {
 	if c.Fit != nil {
 		s.fit(c.Fit)
 	}
+	if c.SetRaises != nil {
+		s.setRaises(c.SetRaises)
+	}
 	if c.Curb != nil {
 		s.curb(c.At, c.Curb)
 	}

@@ -102,7 +102,7 @@ type PoolRoom struct{ AboveFloors, Least, Peaks site.Watts }
 func (s *State) PoolRoom(pool int) PoolRoom {
 	p, share := &s.pools[pool], &s.head.Division.Shares[s.wired.Pools[pool].Limit]
 	// The Part was rounded down, and a limit that is exactly enough must not be a watt short.
-	return PoolRoom{(share.Firm + 1).Of(p.nodePeaks) - p.floors, p.least, p.peaks}
+	return PoolRoom{(share.Firm + share.Aside + 1).Of(p.nodePeaks) - p.floors, p.least, p.peaks}
 }
 
 // limitsAfford is [State.affords] for the named limits.

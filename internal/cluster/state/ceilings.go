@@ -26,6 +26,8 @@ type Division struct {
 	// Down names the limits that were last reported to carry nothing, in order.
 	Down    []string  `cbor:"6,keyasint,omitempty" since:"3"`
 	Metered []Metered `cbor:"7,keyasint,omitempty" since:"3"`
+	// Raises are in the order of their nodes: see raises.go.
+	Raises []Raise `cbor:"475,keyasint,omitempty" since:"3"`
 }
 
 // Holdout is a node that has missed a lower ceiling, and may still draw so much with no lease.
@@ -71,10 +73,10 @@ func (s *State) Outlet(node *Node) (_ wiring.Outlet, rack int) {
 	if !listed || !s.wired.limited {
 		return wiring.Outlet{}, 0
 	}
-	return s.outlets[rack], rack
+	return s.outlets[rack].Raised(raiseOf(s.head.Division.Raises, node.ID).Ceiling), rack
 }
 
-// Ceiling returns the most that the named limits let a node draw on its own slices, floor included. It is NoCap if none binds.
+// Ceiling returns the most that the named limits let a node draw on its own slices with no raise, floor included. It is NoCap if none binds.
 func (s *State) Ceiling(name string) site.Watts {
 	ceiling := site.Watts(NoCap)
 	if rack, listed := s.wired.element(name); listed && s.wired.limited {
@@ -101,10 +103,15 @@ func (s *State) Fixed() wiring.Fixed { return s.fixed(s.wired, s.head.Division.H
 
 // fixed is [State.Fixed] under any wiring, with one node left out.
 func (s *State) fixed(w *wired, holdouts []Holdout, except string) wiring.Fixed {
+	return s.fixedAt(w, except, func(id site.NodeID) site.Watts { return heldBy(holdouts, id) })
+}
+
+// fixedAt counts each node but one at its floor, or at some watts if those are more.
+func (s *State) fixedAt(w *wired, except string, watts func(site.NodeID) site.Watts) wiring.Fixed {
 	fixed := make(wiring.Fixed, len(w.Elements))
 	for node := range s.Nodes(0) {
 		if rack, listed := w.element(node.Name); listed && node.Name != except {
-			fixed.Add(rack, max(node.Reserved(), heldBy(holdouts, node.ID)))
+			fixed.Add(rack, max(node.Reserved(), watts(node.ID)))
 		}
 	}
 	return fixed
@@ -170,10 +177,9 @@ func (s *State) followFloors() {
 	}
 }
 
-// divide works out the slices afresh. A higher cap is in force at once, and a lower one when the nodes have confirmed.
-// regrouped says that the tree is a new one.
-func (s *State) divide(regrouped bool) {
-	d, tree, book := &s.head.Division, s.wired.Tree, &s.head.Book
+// limitOrders returns the arguments of [wiring.Tree.Divide] that say what each limit may carry.
+func (s *State) limitOrders() (map[int]wiring.Lowering, map[int]site.Watts) {
+	d, tree := &s.head.Division, s.wired.Tree
 	lowered := map[int]wiring.Lowering{}
 	for _, order := range d.Lowered {
 		i, _ := tree.Find(order.Name)
@@ -190,8 +196,29 @@ func (s *State) divide(regrouped bool) {
 		i, _ := tree.Find(m.Name)
 		excess[i] = m.Excess
 	}
-	shares := tree.Divide(lowered, excess, s.Fixed())
-	moved := regrouped || !slices.EqualFunc(shares, d.Shares, func(a, b wiring.Share) bool { return a.Firm == b.Firm && a.Sound == b.Sound && a.Cap == b.Cap })
+	return lowered, excess
+}
+
+// divide works out the slices afresh. A higher cap is in force at once, and a lower one when the nodes have confirmed.
+// regrouped says that the tree is a new one.
+func (s *State) divide(regrouped bool) { s.divideWith(s.head.Division.Raises, regrouped) }
+
+// divideWith is [State.divide] with other raises.
+func (s *State) divideWith(raises []Raise, regrouped bool) {
+	d, tree, book := &s.head.Division, s.wired.Tree, &s.head.Book
+	lowered, excess := s.limitOrders()
+	shares, had := tree.Divide(lowered, excess, s.Fixed()), d.Raises
+	d.Raises = nil
+	if len(raises) > 0 {
+		d.Raises = s.shrinkRaises(raises)
+		for i, beside := range tree.Divide(lowered, excess, s.FixedWithRaises()) {
+			share := &shares[i]
+			share.Aside, share.Firm, share.Sound = share.Firm-beside.Firm, beside.Firm, beside.Sound
+			share.Over = beside.Least > max(share.Cap, share.Least)
+		}
+	}
+	raised := !slices.Equal(had, d.Raises)
+	moved := regrouped || raised || !slices.EqualFunc(shares, d.Shares, func(a, b wiring.Share) bool { return a.Firm == b.Firm && a.Sound == b.Sound && a.Cap == b.Cap })
 	d.Shares, d.InForce, d.Highest, s.redivide = shares, slices.Clone(d.InForce), slices.Clone(d.Highest), false
 	for i, share := range shares {
 		if d.InForce[i] != 0 {
@@ -204,7 +231,7 @@ func (s *State) divide(regrouped bool) {
 		return
 	}
 	book.Rewire(tree.Digest(tree.Sources()), tree.ReportLasts(shares))
-	before, all := s.outlets, regrouped || s.changes.Slices
+	before, all := s.outlets, regrouped || raised || s.changes.Slices
 	s.findOutlets()
 	s.tightPools = 0
 	for pool := range s.pools {
@@ -254,14 +281,33 @@ func (s *State) rewire(next *wired) {
 		}
 		d.Highest[rack] = max(d.Highest[rack], highest)
 	}
-	s.divide(true)
+	s.divideWith(was.Raises, true)
+	joined := s.joined(old, next)
 	for i := range next.Elements {
 		from, known := old.Find(next.Elements[i].Name)
 		// With a Part that has fallen under the same cap, the limit has more to carry than was known.
-		if known && old.limited && was.InForce[from] != 0 && (d.Shares[i].Firm >= was.Shares[from].Firm || d.Shares[i].Cap < was.Shares[from].Cap) {
+		if known && old.limited && was.InForce[from] != 0 && !joined[i] && (d.Shares[i].Firm >= was.Shares[from].Firm && !d.Shares[i].Over || d.Shares[i].Cap < was.Shares[from].Cap) {
 			d.InForce[i] = max(was.InForce[from], d.Shares[i].Cap, d.Shares[i].Least)
 		}
 	}
+}
+
+// joined marks the limits of the next wiring that have a node beneath them which they had not before. It brings a ceiling that they never allowed for.
+func (s *State) joined(old, next *wired) map[int]bool {
+	joined, seen := map[int]bool{}, map[[2]int]bool{}
+	for node := range s.Nodes(0) {
+		from, was := old.element(node.Name)
+		rack, is := next.element(node.Name)
+		if !was || !is || !old.limited || seen[[2]int{from, rack}] {
+			continue
+		}
+		seen[[2]int{from, rack}] = true
+		before := old.Names(old.Above(from))
+		for _, limit := range next.Above(rack) {
+			joined[limit] = joined[limit] || !slices.Contains(before, next.Elements[limit].Name)
+		}
+	}
+	return joined
 }
 
 // holdouts returns those that there are if some nodes have not confirmed the latest slices. A revoked node never does.
@@ -286,8 +332,8 @@ func (s *State) holdouts(missing []site.NodeID) (holdouts []Holdout) {
 			continue
 		}
 		_, rack := s.Outlet(node)
-		watts := min(max(d.Highest[rack], heldBy(d.Holdouts, id)), node.Hardware.NodePeak())
-		if watts > max(s.Ceiling(node.Name), node.Hardware.NodeFloor()) {
+		watts := min(max(d.Highest[rack], heldBy(d.Holdouts, id), raiseOf(d.Raises, id).Highest), node.Hardware.NodePeak())
+		if watts > max(s.RaisedCeiling(node), node.Hardware.NodeFloor()) {
 			holdouts = append(holdouts, Holdout{id, watts})
 		}
 	}
@@ -312,16 +358,17 @@ func (s *State) fit(c *Fit) {
 	for i := range d.Highest {
 		d.Highest[i], _ = s.wired.Ceiling(i, confirmed)
 	}
-	s.divide(false)
-	shrunk := false
+	s.divideWith(s.confirmedRaises(), false)
+	shrunk := slices.ContainsFunc(d.Raises, Raise.falls)
 	for i, share := range d.Shares {
-		if share.Firm < confirmed[i].Firm || share.Sound < confirmed[i].Sound {
+		if share.Firm < confirmed[i].Firm || share.Sound < confirmed[i].Sound || share.Over {
 			shrunk = true
 		} else {
 			d.InForce[i] = max(share.Cap, share.Least)
 		}
 	}
 	if !shrunk {
+		s.grantRaises()
 		s.head.Book.Fit()
 	}
 }

@@ -75,6 +75,7 @@ type Command struct {
 	Sources     *Sources   `cbor:"241,keyasint,omitempty" since:"3"`
 	Fit         *Fit       `cbor:"242,keyasint,omitempty" since:"3"`
 	Metered     []Metered  `cbor:"243,keyasint,omitempty" since:"3"`
+	SetRaises   *SetRaises `cbor:"475,keyasint,omitempty" since:"3"`
 
 	// Curb is the leader's, and may go with the slices.
 	Curtail        *Curtail        `cbor:"260,keyasint,omitempty" since:"3"`

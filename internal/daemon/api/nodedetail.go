@@ -35,7 +35,7 @@ func (s *service) GetNode(ctx context.Context, q *pb.GetNodeRequest) (*pb.GetNod
 	if int(node.Feeder) < len(book.Feeders) {
 		response.FeederCapW = float64(book.Feeders[node.Feeder].Ordered())
 	}
-	if ceiling := v.State.Ceiling(node.Name); ceiling < state.NoCap {
+	if ceiling := v.State.RaisedCeiling(node); ceiling < state.NoCap {
 		response.CeilingW = float64(ceiling)
 	}
 	response.Limits, err = s.limitsAbove(ctx, v, node)

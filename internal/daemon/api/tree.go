@@ -242,10 +242,10 @@ func (s *service) TryLosses(ctx context.Context, q *pb.TryLossesRequest) (*pb.Tr
 	case len(losses) > lossesShown:
 		return nil, invalid("the wiring states %d losses, and at most %d can be tried at once; name one", len(losses), lossesShown)
 	}
-	response, floors := &pb.TryLossesResponse{Freshness: t.freshness}, t.State.Fixed()
-	before, _ := t.carried(t.Down, t.atCeilings(floors, false))
+	response, floors, raised := &pb.TryLossesResponse{Freshness: t.freshness}, t.State.Fixed(), t.State.FixedWithRaises()
+	before, _ := t.carried(t.Down, t.atCeilings(raised, false))
 	for _, lost := range losses {
-		response.Outcomes = append(response.Outcomes, t.outcome(lost, floors, before))
+		response.Outcomes = append(response.Outcomes, t.outcome(lost, floors, raised, before))
 	}
 	return response, nil
 }
@@ -262,14 +262,14 @@ func (t *loadedTree) atCeilings(floors wiring.Fixed, reserve bool) func(int) sit
 }
 
 // outcome tries one loss, on top of what is down. before is what each element now carries at the nodes' ceilings.
-func (t *loadedTree) outcome(lost []int, floors wiring.Fixed, before []site.Watts) *pb.LossOutcome {
+func (t *loadedTree) outcome(lost []int, floors, raised wiring.Fixed, before []site.Watts) *pb.LossOutcome {
 	outcome := &pb.LossOutcome{Loss: &pb.Loss{Limits: t.Names(lost)}}
 	if len(t.Down) > 0 {
 		lost = slices.Compact(slices.Sorted(slices.Values(slices.Concat(lost, t.Down))))
 	}
 	outcome.Stated = slices.ContainsFunc(t.Losses, func(stated []int) bool { return slices.Equal(stated, lost) })
-	settled, dark := t.carried(lost, t.atCeilings(floors, false))
-	atOnce, _ := t.carried(lost, t.atCeilings(floors, true))
+	settled, dark := t.carried(lost, t.atCeilings(raised, false))
+	atOnce, _ := t.carried(lost, t.atCeilings(raised, true))
 	least, _ := t.carried(lost, func(i int) site.Watts { return t.Own(i, 0, floors) })
 	var drawn []site.Watts
 	if t.news.Tree != nil {

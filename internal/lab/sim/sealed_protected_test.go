@@ -6,8 +6,6 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
-
-	"splay/test/openbug"
 )
 
 // The site starts at its floors, and its corridor first rises at 60 s. The job needs 5.6 kW more, which is two such steps.
@@ -129,6 +127,7 @@ func TestAProtectedJobGetsTheRoomInItsRackInANarrowCorridor(t *testing.T) {
 	w := begin(t, 0, `{"duration_s": 300, "site": {"cap_w": 32000, "nodes": 4, "accelerators_per_node": 4, "swing_w": 4000, "swing_seal": "on",
 		"wiring": [{"name": "rack", "nodes": 4, "hard_w": 21000}]},
 		"jobs": [{"name": "serving", "count": 1, "accelerators": 4, "protected": true}, {"name": "other", "count": 3, "accelerators": 4}]}`)
-	speed := w.speedOfFirst(270*time.Second, 300*time.Second)
-	openbug.Expect(t, "a narrow corridor has no width for a protected job's loan", speed < 0.985, "it runs at %.3f", speed)
+	if speed := w.speedOfFirst(270*time.Second, 300*time.Second); speed < 0.985 {
+		t.Errorf("it runs at %.3f", speed)
+	}
 }

@@ -95,5 +95,7 @@ func TestAJobHasTheLeastLevelWhereNodesLendNoSlices(t *testing.T) {
 		"site": {"cap_w": 64000, "nodes": 2, "accelerators_per_node": 8, "swing_w": 64000, "swing_seal": "on", "wiring": [{"name": "rack", "nodes": 2, "hard_w": 17600}]},
 		"jobs": [{"name": "a", "count": 1, "accelerators": 4, "submit_s": 5, "duty": 0.99, "exchange_w": 1500},
 			{"name": "serving", "count": 1, "accelerators": 4, "protected": true, "submit_s": 10}]}`).meanLimits()
-	openbug.Expect(t, "jobs are admitted on slices that nobody lends", limits[1] < 900, "the ordinary job's mean limit is %.0f W", limits[1])
+	if limits[1] < 900 {
+		t.Errorf("the ordinary job's mean limit is %.0f W", limits[1])
+	}
 }

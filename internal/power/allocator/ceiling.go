@@ -149,7 +149,7 @@ func (h *Host) giveWithin(now mono.Time, n *node, ask *lease.Ask, grant *lease.G
 	if !ask.Lends {
 		room = min(room, n.outlet.Ceiling())
 	}
-	promises := n.outlet.Limited() && grant.Lend && (!h.sealed() || n.portion.pooled)
+	promises := n.outlet.Limited() && grant.Lend && !h.sealed()
 	if promises && grant.For > 0 && n.pledge.taken > 0 { // A node that has taken its allocation counts at that until it has held as much on a lease.
 		watts = max(watts, min(n.pledge.taken-n.held(), f.ledger.Pool(&n.session)))
 	}
@@ -158,11 +158,18 @@ func (h *Host) giveWithin(now mono.Time, n *node, ask *lease.Ask, grant *lease.G
 		return
 	}
 	told.Keep = min(f.level.Keep(n.ID), f.limits.Own(&n.outlet), room)
-	if h.sealed() && n.portion.pooled {
-		told.Keep = 0 // The portions leave it what it needs.
-	}
 	told.Loan = f.limits.Gave(&n.outlet, max(n.held(), 0), told.Keep, room)
 	told.Promise = promises
+}
+
+// resting returns [News.Resting].
+func (h *Host) resting() (feeders []site.FeederID) {
+	for _, f := range h.feeders {
+		if f.loans.Resting {
+			feeders = append(feeders, f.id)
+		}
+	}
+	return feeders
 }
 
 // restrain ends the lease of an agent of the last release that holds more than its ceiling, of which it knows nothing.

@@ -34,7 +34,7 @@ func (h *Host) takeContract(contract *corridor.Contract) {
 		return
 	}
 	was := h.sealed()
-	h.contract = &corridor.Contract{Bounds: slices.Clone(contract.Bounds), Sealed: contract.Sealed, Adopting: contract.Adopting}
+	h.contract = &corridor.Contract{Bounds: slices.Clone(contract.Bounds), Sealed: contract.Sealed, Adopting: contract.Adopting, Clearance: contract.Clearance}
 	// No node has followed the levellers' offers, so theirs have drifted. New ones start from what the nodes have.
 	for i := 0; was && !h.sealed() && i < len(h.feeders); i++ {
 		h.feeders[i].level = h.newLeveller()
@@ -97,18 +97,10 @@ func (h *Host) giveSealed(now mono.Time, n *node, books *level.Books, reply *wir
 			return max(min(corridor.Cost(report, nil, &n.Hardware), max(reply.Lease.Allocation, grant.Equal))-books.Held, 0)
 		}
 	}
-	n.excess = h.demand.Excess
-	if h.sealed() && n.portion.limits != 0 {
-		grant := *reply.Corridor
-		grant.Limits, reply.Corridor = n.portion.limits, &grant
-	}
 	if report.Fresh() && (reply.Corridor == nil || reply.Corridor.Orders == nil) {
 		return proposed
 	}
 	cost := corridor.Cost(report, reply.Corridor, &n.Hardware)
-	if n.portion.limits != 0 {
-		cost = min(cost, n.costOf(n.portion.limits))
-	}
 	return max(cost+h.demand.Excess-books.Held, 0)
 }
 
@@ -133,7 +125,6 @@ func (h *Host) tendCorridor(now mono.Time, f *feeder, draw, granted site.Watts, 
 	keeper := h.keeper(now, f)
 	if h.sealed() {
 		s.sealed = now
-		f.apportion(now)
 	} else if s.sealed == 0 || now.Sub(s.sealed) > levellerLearns {
 		return nil
 	}
@@ -142,7 +133,7 @@ func (h *Host) tendCorridor(now mono.Time, f *feeder, draw, granted site.Watts, 
 	summary.Forgone = level.Forgone{}
 	members := make([]corridor.Member, len(f.nodes))
 	for i, n := range f.nodes {
-		members[i] = corridor.Member{ID: n.ID, Hardware: &n.Hardware, Busy: len(n.Assignment.Tasks) > 0}
+		members[i] = corridor.Member{ID: n.ID, Hardware: &n.Hardware, Busy: len(n.Assignment.Tasks) > 0, Cleared: n.cleared(h.contract.Clearance)}
 		if n.answers(now) {
 			summary.Want += n.span
 		}
@@ -168,6 +159,16 @@ func (h *Host) tendCorridor(now mono.Time, f *feeder, draw, granted site.Watts, 
 		status.Doubt = max(status.Doubt, corridor.OutageCap)
 	}
 	return status
+}
+
+// cleared returns [corridor.Member.Cleared].
+func (n *node) cleared(clearance float64) site.Watts {
+	if clearance == 0 || !n.outlet.Limited() {
+		return 0
+	}
+	hw := &n.Hardware
+	above := max(n.outlet.Ceiling()-site.Watts(clearance*float64(hw.NodePeak())), 0)
+	return max(hw.Afford(n.floor-hw.Base+above)/site.Watts(hw.Accelerators), hw.Floor)
 }
 
 // outageCapped reports whether the operator has ordered the site to draw less with no leases than with them.

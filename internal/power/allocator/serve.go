@@ -37,7 +37,6 @@ type node struct {
 	session lease.Session
 	pledge  pledge
 	outlet  lease.Outlet
-	portion portion
 	fitted  uint64 // the latest [lease.Wiring.Changed] that it is known to have confirmed
 	feeder  *feeder
 	floor   site.Watts
@@ -67,7 +66,6 @@ type node struct {
 	meter      nodemeter.Report
 	badLimits  site.Slots
 	corridor   *corridor.Report
-	excess     site.Watts // as in its demand, while the site is sealed
 	stuck      site.Watts // its excess, if it has bad accelerators
 	failed     site.Watts // that, or what they may cost if it is more
 

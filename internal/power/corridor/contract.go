@@ -103,6 +103,8 @@ type Contract struct {
 	Sealed bool `wire:"2"`
 	// Adopting says that some nodes run work which splay does not start, so that a silent one may have begun some.
 	Adopting bool `wire:"3"`
+	// Clearance is the part of its peak by which any node's ceiling is about to fall: see clearance.go.
+	Clearance float64 `wire:"475"`
 }
 
 // Giant reports whether a job can move the draw by a quarter of a swing budget.

@@ -58,7 +58,8 @@ func (p *planner) tally(now mono.Time, k *Keeper, share site.Watts) {
 		}
 	}
 	cost := p.sum(func(it *item) site.Watts { return it.hw.Cost(it.Limit) - it.hw.Cost(it.hw.Floor) })
-	if p.rests || now < p.wary || cost > share+share/100 {
+	// A borrower could not keep its promise under a ceiling that falls.
+	if p.rests || k.terms.Clearance > 0 || now < p.wary || cost > share+share/100 {
 		return
 	}
 	for _, j := range p.jobs {

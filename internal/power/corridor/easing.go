@@ -11,7 +11,7 @@ import "splay/internal/base/site"
 // Such a least draw rests on a lease, and an outage would end it. The status calls the corridor unproven meanwhile.
 
 // Lapsed records that the node has no lease.
-func (n *Node) Lapsed() { n.eases, n.limits = false, 0 }
+func (n *Node) Lapsed() { n.eases = false }
 
 // eased returns up to where the accelerator's least draw counts, if it may be eased down to firm.
 func (c *card) eased(firm site.Watts) site.Watts { return max(firm, min(c.firm, c.granted.Least)) }

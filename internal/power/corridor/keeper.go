@@ -24,6 +24,8 @@ type Member struct {
 	Hardware *site.Hardware
 	// Busy says that it has been assigned a task.
 	Busy bool
+	// Cleared, unless it is 0, is the highest [Report.Firm] that it could have if its ceiling fell by the contract's Clearance.
+	Cleared site.Watts
 }
 
 // Terms are what a keeper works under.
@@ -359,7 +361,7 @@ func (k *Keeper) narrowest() site.Watts {
 // Status returns the keeper's account of its feeder.
 func (k *Keeper) Status(now mono.Time) *Status {
 	rest := k.rest()
-	status := &Status{Corridor: k.ledger.sums.plus(Range{rest, rest})}
+	status := &Status{Corridor: k.ledger.sums.plus(Range{rest, rest}), Cleared: k.cleared(now)}
 	doubt := func(doubt Doubt, holds bool) {
 		if holds {
 			status.Doubt = max(status.Doubt, doubt)

@@ -111,7 +111,7 @@ func BenchmarkTend(b *testing.B) {
 			k.terms.Bounds[0].Watts, k.terms.Share = 5e5, 1.8e6
 			var members []Member
 			for id := range site.NodeID(1000) {
-				members = append(members, Member{id, &testHardware, true})
+				members = append(members, Member{ID: id, Hardware: &testHardware, Busy: true})
 			}
 			k.Tend(k.now, k.terms, members)
 			setting := Setting{1500, 1250, true}

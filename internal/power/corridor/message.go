@@ -139,9 +139,6 @@ type Grant struct {
 	Loan *Loan `wire:"10"`
 	// Eases says that nothing waits for the watts of a lower allocation: see easing.go.
 	Eases bool `wire:"310"`
-	// Limits, unless it is 0, is the most that the node's limits are to add up to while it has a lease, so that a named
-	// limit has room for protected jobs. It lowers no least draw.
-	Limits site.Watts `wire:"440"`
 }
 
 // Doubt is a reason why a sealed site's limits are not guaranteed.
@@ -170,4 +167,6 @@ type Status struct {
 	// Level is the mean limit of those that run one, as a part of their peak. Short says that some could use more.
 	Level float64 `wire:"5"`
 	Short bool    `wire:"6"`
+	// Cleared is the [Contract.Clearance] that the least draws of all the nodes that are heard keep.
+	Cleared float64 `wire:"475"`
 }

@@ -19,7 +19,6 @@ type Node struct {
 	ticket uint64
 	firm   site.Watts
 	eases  bool       // as in the latest Grant
-	limits site.Watts // likewise
 	widest site.Watts // as in Report
 
 	past   history
@@ -89,7 +88,6 @@ func (n *Node) Take(now mono.Time, grant *Grant) {
 	}
 	n.memory, n.widest = grant.Memory, cmp.Or(grant.Widest, n.widest)
 	n.eases = grant.Eases
-	n.limits = grant.Limits
 	if grant.Past != nil {
 		n.told = new(*grant.Past)
 	}
@@ -210,7 +208,6 @@ func (n *Node) ceiling(limits site.Watts) (ceiling site.Watts, spares bool) {
 	lowest := n.hw.Floor - (n.hw.Peak - n.hw.Floor)
 	spares = true
 	spares = fits(lowest)
-	limits = min(limits, cmp.Or(n.limits, limits))
 	return highest(lowest, n.hw.Peak, fits), spares
 }
 

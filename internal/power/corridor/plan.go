@@ -94,7 +94,7 @@ type item struct {
 	*Group
 	count site.Watts
 	hw    *site.Hardware
-	// firm is the limit that it keeps with no lease. Its least draw counts up to eased, which is no lower.
+	// firm is the limit that it is to keep with no lease. Its least draw counts up to eased, which is no lower.
 	firm, eased site.Watts
 	// open says that work runs or may run on it.
 	open    bool
@@ -103,8 +103,8 @@ type item struct {
 }
 
 func (p *planner) item(m *member, group *Group) item {
-	it := item{Group: group, count: site.Watts(group.Slots.Count()), hw: m.Hardware, firm: m.report.firm(m.Hardware).of(group.Protected), open: group.Job != 0 || m.report.Adopts}
-	it.eased = group.eased(it.firm, it.hw)
+	it := item{Group: group, count: site.Watts(group.Slots.Count()), hw: m.Hardware, firm: m.clear().of(group.Protected), open: group.Job != 0 || m.report.Adopts}
+	it.eased = group.eased(m.report.firm(m.Hardware).of(group.Protected), it.hw)
 	if j := p.jobs[group.Job]; j != nil {
 		it.job, it.witness = j, group.First && j.witness == m
 	} else {
@@ -119,7 +119,7 @@ func (p *planner) add(it item) {
 	for i := max(len(p.items)-lookBack, 0); i < len(p.items); i++ {
 		other := &p.items[i]
 		if other.Job == it.Job && other.Setting == it.Setting && other.Holds == it.Holds && other.Fresh == it.Fresh &&
-			other.firm == it.firm && other.open == it.open && other.witness == it.witness && *other.hw == *it.hw {
+			other.firm == it.firm && other.eased == it.eased && other.open == it.open && other.witness == it.witness && *other.hw == *it.hw {
 			other.count += it.count
 			return
 		}
@@ -403,7 +403,7 @@ func (p *planner) next(it *item) Setting {
 	}
 	if lower := max(least, p.downTo.of(it.hw)); least >= next.Least || it.Fresh && it.Open {
 		next.Least = least
-	} else if lower < next.Least-p.step.of(it.hw) || lower <= it.hw.Idle {
+	} else if lower < next.Least-p.step.of(it.hw) || lower <= it.hw.Idle || lower <= it.firm && it.firm < next.Least {
 		next.Least = lower
 	}
 	if next.Least <= it.hw.Idle {

@@ -87,16 +87,3 @@ func (n *Node) divideFirm(even site.Watts) firmLimits {
 	}
 	return divideFirm(even, protected, n.hw)
 }
-
-// Limits returns the sum of the node's granted limits, and how much of that its protected jobs and its least draws need.
-func (r *Report) Limits(hw *site.Hardware) (granted, essential site.Watts) {
-	for i := range r.Groups {
-		group := &r.Groups[i]
-		count, needs := site.Watts(group.Slots.Count()), max(group.Least, hw.Floor)
-		if group.Protected || group.Fresh {
-			needs = group.Limit
-		}
-		granted, essential = granted+count*group.Limit, essential+count*needs
-	}
-	return granted, essential
-}

@@ -198,7 +198,7 @@ func (w *world) step() {
 	if w.keeper != nil && w.now%mono.Time(5*tick) == 0 {
 		var members []Member
 		for _, m := range w.machines {
-			members = append(members, Member{m.id, &w.hw, slices.ContainsFunc(m.cards, func(c hardware) bool { return c.job != 0 })})
+			members = append(members, Member{ID: m.id, Hardware: &w.hw, Busy: slices.ContainsFunc(m.cards, func(c hardware) bool { return c.job != 0 })})
 		}
 		w.keeper.Tend(w.now, w.terms, members)
 	}

@@ -28,6 +28,9 @@ type Share struct {
 	Sound Part `cbor:"3,keyasint,omitempty" since:"3"`
 	// Least is the most that it may have to carry with no slices at all. The limit holds only if Cap has room for it.
 	Least site.Watts `cbor:"4,keyasint,omitempty" since:"3"`
+	// Aside is how much higher Firm would be if no node had a raised ceiling. Over says that such nodes may still take it past Cap.
+	Aside Part `cbor:"475,keyasint,omitempty" since:"3"`
+	Over  bool `cbor:"476,keyasint,omitempty" since:"3"`
 }
 
 // Fixed has, by element, what its nodes may draw whatever their slices are.
@@ -119,6 +122,31 @@ type Lowering struct {
 	Most site.Watts
 }
 
+// under returns the cap of a limit that has a hard figure.
+func (l Lowering) under(hard site.Watts) site.Watts {
+	return min(cmp.Or(l.Cap, hard), cmp.Or(l.Most, hard), hard)
+}
+
+// Afford returns, by element, how much of the way from some draws to higher ones every limit above it has room for.
+// A burden is convex in the draws, so it is within the cap wherever the straight line between its ends is.
+func (t *Tree) Afford(lowered map[int]Lowering, excess map[int]site.Watts, from, to Fixed) []Part {
+	low, high := t.scale(from), t.scale(to)
+	own := slices.Repeat([]Part{Whole}, len(t.Elements))
+	parts := slices.Clone(own)
+	for i := range own {
+		room := lowered[i].under(t.Elements[i].Hard) - excess[i]
+		if least, most := low.weigh(i, 0).worst, high.weigh(i, 0).worst; most > max(room, least) {
+			own[i] = Part(max(room-least, 0) * site.Watts(Whole) / (most - least))
+		}
+	}
+	for i := range parts {
+		for _, at := range t.Joined(i) {
+			parts[i] = min(parts[i], own[t.Pools[at].Limit])
+		}
+	}
+	return parts
+}
+
 // Divide returns each element's Share. lowered is by element, and so is
 // excess, which is by how much a meter has shown the other load to be over what is stated.
 func (t *Tree) Divide(lowered map[int]Lowering, excess map[int]site.Watts, fixed Fixed) []Share {
@@ -126,7 +154,7 @@ func (t *Tree) Divide(lowered map[int]Lowering, excess map[int]site.Watts, fixed
 	for i := range shares {
 		e, share := &t.Elements[i], &shares[i]
 		most := cmp.Or(lowered[i].Most, math.MaxInt64)
-		share.Cap, share.Least = min(cmp.Or(lowered[i].Cap, e.Hard), e.Hard, most), s.weigh(i, 0).worst+excess[i]
+		share.Cap, share.Least = lowered[i].under(e.Hard), s.weigh(i, 0).worst+excess[i]
 		share.Firm = s.highest(i, 0, func(b burden) bool { return b.worst+excess[i] <= share.Cap })
 		share.Sound = share.Firm
 		if len(t.Down) == 0 && e.Overload.Rated() {
@@ -209,6 +237,29 @@ func (t *Tree) Outlet(rack int, shares []Share) (o Outlet) {
 		o.Slices, o.Surge = append(o.Slices, Slice{pool.ID, share.Firm.Of(peak), share.Sound.Of(peak)}), surge
 	}
 	return o
+}
+
+// Raised returns the Outlet with no slice under a ceiling.
+func (o Outlet) Raised(ceiling site.Watts) Outlet {
+	if ceiling == 0 {
+		return o
+	}
+	o.Slices = slices.Clone(o.Slices)
+	for i := range o.Slices {
+		slice := &o.Slices[i]
+		slice.Firm, slice.Sound = max(slice.Firm, ceiling), max(slice.Sound, ceiling)
+	}
+	return o
+}
+
+// EvenCeiling returns the firm ceiling that a rack would have if no node's were raised.
+func (t *Tree) EvenCeiling(rack int, shares []Share) site.Watts {
+	least := Whole
+	for _, at := range t.Joined(rack) {
+		share := &shares[t.Pools[at].Limit]
+		least = min(least, share.Firm+share.Aside)
+	}
+	return least.Of(t.Elements[rack].NodePeak)
 }
 
 // Ceiling returns the least of a rack's firm slices, and the least of its sound ones. Neither is over its NodePeak.

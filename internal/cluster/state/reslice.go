@@ -1,0 +1,163 @@
+package state
+
+import (
+	"slices"
+	"sort"
+
+	"splay/internal/base/site"
+	"splay/internal/power/wiring"
+)
+
+// This file works out the raises that the leader proposes. It changes nothing, and no applier calls it.
+
+// resliceSteps is how finely a step toward the wanted raises is measured.
+const resliceSteps = 1 << 14
+
+// Needs has what each node's jobs were admitted on beneath the named limits, floor included. It lists only nodes that have jobs.
+type Needs map[site.NodeID]site.Watts
+
+// Needs returns the present ones, and whether any that counts is over its node's even slice.
+func (s *State) Needs(counts func(*Node) bool) (needs Needs, uneven bool) {
+	if !s.wired.limited {
+		return nil, false
+	}
+	needs = Needs{}
+	for node := range s.Nodes(0) {
+		rack, listed := s.wired.element(node.Name)
+		if !listed || len(node.Assignment.Tasks) == 0 || len(s.outlets[rack].Slices) == 0 {
+			continue
+		}
+		need := min(node.Reserved()+s.NodeNeed(node)+s.Saved(node, ^site.Slots(0)), node.Hardware.NodePeak())
+		needs[node.ID] = need
+		uneven = uneven || counts(node) && need > max(s.wired.EvenCeiling(rack, s.head.Division.Shares)+1, node.Reserved())
+	}
+	return needs, uneven
+}
+
+// Reslicing is the way from the present raises to those that meet some needs.
+type Reslicing struct {
+	state *State
+	nodes []resliced
+	index map[site.NodeID]int
+}
+
+// resliced is one node's part of a Reslicing. All its watts include the floor.
+type resliced struct {
+	Raise
+	rack int
+	// It has has at present, and may draw fixed whatever it is told. It is to have at least goal.
+	peak, has, fixed, goal site.Watts
+	// wanted is the raise that it is to come to, or 0.
+	wanted site.Watts
+	silent bool
+}
+
+// Reslice returns the way to some needs, or nil if the raises are as they should be. A limit that has no room for all of them
+// serves the protected jobs first. A silent node could confirm nothing, so it keeps what it has.
+func (s *State) Reslice(needs Needs, silent func(site.NodeID) bool) *Reslicing {
+	d := &s.head.Division
+	if len(needs)+len(d.Raises) == 0 {
+		return nil
+	}
+	r := &Reslicing{state: s, index: map[site.NodeID]int{}}
+	for node := range s.Nodes(0) {
+		rack, listed := s.wired.element(node.Name)
+		if !listed {
+			continue
+		}
+		n := resliced{Raise: raiseOf(d.Raises, node.ID), rack: rack, peak: node.Hardware.NodePeak()}
+		n.has, n.fixed = min(max(s.RaisedCeiling(node), node.Reserved()), n.peak), max(node.Reserved(), heldBy(d.Holdouts, node.ID))
+		n.silent = silent(node.ID) && node.Weight() > 0 && !node.Stopped
+		if n.silent {
+			n.fixed = max(n.fixed, n.has)
+		}
+		n.goal = n.fixed
+		r.index[node.ID], r.nodes = len(r.nodes), append(r.nodes, n)
+	}
+	r.aim(func(node *Node) site.Watts { return min(node.Reserved()+node.ProtectedWatts(), needs[node.ID]) })
+	r.aim(func(node *Node) site.Watts { return needs[node.ID] })
+
+	ceilings := r.ceilings(func(n *resliced) site.Watts { return n.goal })
+	for i := range r.nodes {
+		if n := &r.nodes[i]; n.silent {
+			n.wanted = n.Ceiling
+		} else if need := min(needs[n.Node], n.goal); need > max(ceilings[n.rack], s.Node(n.Node).Reserved()) {
+			n.wanted = need
+		}
+	}
+	if !slices.ContainsFunc(r.nodes, func(n resliced) bool { return n.wanted != n.Watts }) {
+		return nil
+	}
+	return r
+}
+
+func (r *Reslicing) fixed(watts func(*resliced) site.Watts) wiring.Fixed {
+	return r.state.fixedWith(func(id site.NodeID) site.Watts { return watts(&r.nodes[r.index[id]]) })
+}
+
+// ceilings returns each rack's, if each node has at least some watts.
+func (r *Reslicing) ceilings(watts func(*resliced) site.Watts) []site.Watts {
+	lowered, excess := r.state.limitOrders()
+	shares := r.state.wired.Divide(lowered, excess, r.fixed(watts))
+	ceilings := make([]site.Watts, len(shares))
+	for i := range ceilings {
+		ceilings[i], _ = r.state.wired.Ceiling(i, shares)
+	}
+	return ceilings
+}
+
+// afford returns how far each node can come from some watts toward higher ones.
+func (r *Reslicing) afford(from, toward func(*resliced) site.Watts) func(*resliced) site.Watts {
+	to := func(n *resliced) site.Watts { return max(from(n), toward(n)) }
+	lowered, excess := r.state.limitOrders()
+	parts := r.state.wired.Afford(lowered, excess, r.fixed(from), r.fixed(to))
+	return func(n *resliced) site.Watts { return from(n) + parts[n.rack].Of(to(n)-from(n)) }
+}
+
+// aim lifts the goals of the nodes that are heard toward some needs.
+func (r *Reslicing) aim(need func(*Node) site.Watts) {
+	goal := r.afford(func(n *resliced) site.Watts { return n.goal }, func(n *resliced) site.Watts {
+		if n.silent {
+			return 0
+		}
+		return need(r.state.Node(n.Node))
+	})
+	for i := range r.nodes {
+		r.nodes[i].goal = goal(&r.nodes[i])
+	}
+}
+
+// Step returns the longest step of the way by which no node's ceiling falls by more than a part of its peak.
+func (r *Reslicing) Step(fall float64) *SetRaises {
+	lowest := func(n *resliced) site.Watts { return n.has - site.Watts(fall*float64(n.peak)) }
+	present := r.ceilings(func(n *resliced) site.Watts { return max(n.fixed, n.Watts) })
+	// start takes no watts from any other node.
+	start := func(n *resliced) site.Watts {
+		if n.Ceiling > n.wanted && lowest(n) > max(present[n.rack], n.fixed) {
+			return max(n.wanted, min(lowest(n), n.Ceiling))
+		}
+		return min(n.wanted, n.has)
+	}
+	taken := func(n *resliced) site.Watts { return max(n.fixed, n.Highest, start(n)) }
+	end := r.afford(taken, func(n *resliced) site.Watts { return n.wanted })
+	at := func(n *resliced, steps int) site.Watts {
+		return start(n) + max(min(end(n), n.wanted)-start(n), 0)*site.Watts(steps)/resliceSteps
+	}
+	steps := sort.Search(resliceSteps, func(steps int) bool {
+		ceilings := r.ceilings(func(n *resliced) site.Watts { return max(taken(n), at(n, steps+1)) })
+		return slices.ContainsFunc(r.nodes, func(n resliced) bool { return max(ceilings[n.rack], taken(&n)) < lowest(&n) })
+	})
+	step := &SetRaises{Changed: r.state.head.Book.Wiring.Changed}
+	ceilings := r.ceilings(func(n *resliced) site.Watts { return max(taken(n), at(n, steps)) })
+	for i := range r.nodes {
+		n := &r.nodes[i]
+		watts := at(n, steps)
+		if max(watts, ceilings[n.rack], n.fixed) < lowest(n) { // its raise cannot end while its rack's ceiling falls
+			watts = lowest(n)
+		}
+		if watts > 0 {
+			step.Raises = append(step.Raises, Raise{Node: n.Node, Watts: watts})
+		}
+	}
+	return step
+}
