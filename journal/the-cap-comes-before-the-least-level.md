@@ -32,4 +32,4 @@ A node that is heard keeps its allocation, and a full feeder's allocations follo
 
 Random sites showed ordinary jobs at their floors there, on both builds, and protected ones at 0.69 of their speed. The guess was that admission counted too little. That was half of it: a protected job now counts the silent peaks on any site.
 
-The other half was in the cover. It kept every boost for the silent nodes, while the protected jobs' own nodes held them too. It then needed more than the share, and the feeder saved up for ever. The silent nodes' boosts are now bounded by what the known nodes leave of `Ever`. Of 100 seeds of `TestSearchForAProtectedStartThatSilentNodesLeaveShort`, only 45 still leaves a job short, at 723 W, with 16 protected accelerators on two feeders. It is not traced.
+The other half was in the cover. It kept every boost for the silent nodes, while the protected jobs' own nodes held them too. It then needed more than the share, and the feeder saved up for ever. The silent nodes' boosts are now bounded by what the known nodes leave of `Ever`. Of 100 seeds of `TestSearchForAProtectedStartThatSilentNodesLeaveShort`, only 45 still leaves a job short, at 723 W, with 16 protected accelerators on two feeders. That was [the same count in another place](review-of-the-covers-boosts.md#the-same-count-in-what-is-withheld).

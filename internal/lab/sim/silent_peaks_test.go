@@ -78,6 +78,16 @@ func TestASilentNodeBesideProtectedJobsLeavesTheOthersTheirWatts(t *testing.T) {
 	}
 }
 
+// The jobs and the silent node's peak fill the cap exactly. That node's feeder has a protected job, whose boost it cannot also have.
+func TestASilentNodeIsNotKeptTheBoostsOfNodesThatAreHeard(t *testing.T) {
+	t.Parallel()
+	begin(t, 50, `{"seed": 45, "duration_s": 70,
+		"site": {"cap_w": 78400, "swing_w": 1000000, "swing_seal": "off", "nodes": 8, "feeders": 2, "accelerators_per_node": 8},
+		"jobs": [{"name": "a", "count": 2, "accelerators": 8, "submit_s": [10, 20], "duty": 0.99, "exchange_w": 1500},
+			{"name": "serving", "protected": true, "count": 4, "accelerators": 4, "submit_s": [9, 14], "duty": 0.99, "exchange_w": 1500}],
+		"events": [{"at_s": 5, "do": "kill", "target": "nodes:1"}]}`).haveTheirNeeds(t, 6)
+}
+
 // The silent node's peak of 11.2 kW is more than the cap has for jobs.
 func TestAJobHasTheLeastLevelBesidePeaksThatNoLoansCover(t *testing.T) {
 	t.Parallel()

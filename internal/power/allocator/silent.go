@@ -87,8 +87,17 @@ type roll struct {
 	least, busy, idle site.Watts
 	// onLoans says that those jobs have the least level only as long as the idle accelerators lend to them.
 	onLoans bool
+	// protected is the weight that the protected jobs of the nodes that are heard have.
+	protected site.Watts
 	// unused, slack and needed are as in Loans.
 	unused, slack, needed site.Watts
+}
+
+// mostOfSilent returns the most that the allocations of silent nodes of some weight can come to. The others' boosts are not theirs.
+func (r *roll) mostOfSilent(page *lease.Feeder, weight site.Watts) site.Watts {
+	silent := *page
+	silent.Protection.Ever = max(page.Protection.Ever-r.protected, 0)
+	return silent.Most(weight)
 }
 
 // countJobs enters the jobs of a node that is heard, of whose weight some is protected.
@@ -195,7 +204,7 @@ func (f *feeder) callNodes(now mono.Time, lag time.Duration, lendable site.Watts
 		r.room += n.spare
 		r.recalled += n.recalls()
 		protected := min(n.protected, weight)
-		r.room -= protected
+		r.room, r.protected = r.room-protected, r.protected+protected
 		r.countJobs(n, weight, protected)
 		needed += float64(weight-protected) * (1 - lendUse*(1-n.pledge.uses))
 	}
@@ -234,7 +243,7 @@ func (f *feeder) judgeLoans(now mono.Time, r *roll) {
 	// Until a recount thaws the watts that the silent nodes hold, a cover needs their allocations beside those.
 	kept, room := r.silent, float64(r.room)
 	if r.silent > 0 {
-		kept = max(kept, r.frozen+page.Most(r.silent))
+		kept = max(kept, r.frozen+r.mostOfSilent(page, r.silent))
 	}
 	if was.Resting {
 		room *= resumeAt
@@ -366,7 +375,7 @@ func (f *feeder) withhold(r *roll, p pressure) {
 	if page.Basis > 0 && !f.loans.Resting {
 		f.withheld = f.loans.Silent - f.loans.Uncovered + site.Watts(math.Ceil(p.spare*float64(f.loans.Spare))) + f.beyondSpare(p)
 		// The silent nodes keep their allocations whatever the others need.
-		f.withheld = max(f.withheld, page.Most(f.loans.Silent))
+		f.withheld = max(f.withheld, r.mostOfSilent(page, f.loans.Silent))
 	}
 	var pooled site.Watts
 	if f.withheld+r.unheld > 0 {
