@@ -75,7 +75,9 @@ Each entry records one design decision: the problem, every option that was tried
 | [Curtailments, shedding and protected jobs](curtailment.md) | Yes. |
 | [A curtailment of a source holds through the loss of another](a-curtailed-source.md) | Yes. |
 | [Jobs that a curtailment holds](jobs-that-a-curtailment-holds.md) | Yes. |
-| [Three mechanisms that did not know of protected jobs](protected-under-lids-and-corridors.md) | Yes. |
+| [Three mechanisms that did not know of protected jobs](protected-under-lids-and-corridors.md) | Yes, but for the loans of sealed nodes, which the next entry replaces. |
+| [Moving ceilings and shares on a sealed site](moving-watts-on-a-sealed-site.md) | Yes. |
+| [A review of the boosts in a cover](review-of-the-covers-boosts.md) | Yes. |
 
 ## The queue and placement
 

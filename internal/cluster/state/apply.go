@@ -216,6 +216,9 @@ func (s *State) applyBatch(c *Command) {
 	if c.SetRaises != nil {
 		s.setRaises(c.SetRaises)
 	}
+	if c.SetShareWeights != nil {
+		s.head.ShareWeights = c.SetShareWeights.Weights
+	}
 	if c.Curb != nil {
 		s.curb(c.At, c.Curb)
 	}

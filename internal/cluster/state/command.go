@@ -77,6 +77,8 @@ type Command struct {
 	Metered     []Metered  `cbor:"243,keyasint,omitempty" since:"3"`
 	SetRaises   *SetRaises `cbor:"475,keyasint,omitempty" since:"3"`
 
+	SetShareWeights *SetShareWeights `cbor:"476,keyasint,omitempty" since:"3"`
+
 	// Curb is the leader's, and may go with the slices.
 	Curtail        *Curtail        `cbor:"260,keyasint,omitempty" since:"3"`
 	EndCurtailment *EndCurtailment `cbor:"261,keyasint,omitempty" since:"3"`

@@ -125,6 +125,7 @@ type head struct {
 	Wiring     Wiring `cbor:"161,keyasint,omitzero" since:"3"`
 
 	Division        Division      `cbor:"240,keyasint,omitzero" since:"3"`
+	ShareWeights    []lease.Part  `cbor:"475,keyasint,omitempty" since:"3"`
 	Curtailments    []Curtailment `cbor:"260,keyasint,omitempty" since:"3"`
 	LastCurtailment uint64        `cbor:"261,keyasint,omitempty" since:"3"`
 

@@ -2,8 +2,6 @@ package sim
 
 import (
 	"testing"
-
-	"splay/test/openbug"
 )
 
 // Each of these jobs swings by about the whole budget. They lack under three budgets of draw when the cap is raised, and have four minutes to climb.
@@ -41,5 +39,7 @@ func TestASealedSitesSharesFollowAGangsAccelerators(t *testing.T) {
 	const scenario = `{"duration_s": 300, "settle_s": 60, "jobs": [{"name": "a", "count": 1, "accelerators": 6, "period_s": 1.3}],
 		"site": {"cap_w": 8000, "nodes": 2, "accelerators_per_node": 4, "feeders": %d, "swing_w": 3000, "swing_seal": "on"}}`
 	one, two := judged(t, scenario, 1).LateGoodput, judged(t, scenario, 2).LateGoodput
-	openbug.Expect(t, "a sealed feeder keeps watts that it cannot use", two < one-0.02, "the goodput is %.3f on two feeders, and %.3f on one", two, one)
+	if two < one-0.02 {
+		t.Errorf("the goodput is %.3f on two feeders, and %.3f on one", two, one)
+	}
 }

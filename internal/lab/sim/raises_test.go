@@ -56,7 +56,12 @@ func TestTheSwingStaysGuaranteedWhileCeilingsMove(t *testing.T) {
 		"site": {"cap_w": 64000, "nodes": 6, "accelerators_per_node": 4, "swing_w": 3000, "swing_seal": "on", "wiring": [{"name": "rack", "nodes": 6, "hard_w": 32400}]},
 		"jobs": [{"name": "serving", "count": 1, "accelerators": 8, "protected": true, "submit_s": 420, "work_s": 150}, {"name": "other", "count": 4, "accelerators": 4}]}`)
 	keeps(t, run.Judge(), "cap", "lease", "jobs", "swing")
-	for second := 415; second < 800; second++ {
+	staysGuaranteed(t, guaranteed, 415, 800)
+}
+
+func staysGuaranteed(t *testing.T, guaranteed map[int]bool, from, until int) {
+	t.Helper()
+	for second := from; second < until; second++ {
 		if !guaranteed[second] {
 			t.Fatalf("the swing is not guaranteed at %d s", second)
 		}

@@ -4,8 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
 	"splay/internal/lab/record"
-	"splay/test/openbug"
 )
 
 // The first jobs use up the minute's budget, as they climb. A new primary then counts that climb for a whole minute more.
@@ -49,5 +50,20 @@ func TestAJobThatItsLeastDrawHidesKeepsItsLimit(t *testing.T) {
 func TestAJobThatItsLeastDrawHidesKeepsItsLimitWithNoThrottleFlags(t *testing.T) {
 	t.Parallel()
 	speed := slowestBesideAGiant(t, 1)
-	openbug.Expect(t, "a hidden job is taken to rest", speed < 0.8, "a job runs at %.3f", speed)
+	if speed < 0.8 {
+		t.Errorf("a job runs at %.3f", speed)
+	}
+}
+
+// The corridor is so narrow that it hides every job, and they all stall for good.
+func TestAHiddenJobThatHasStoppedIsNotBurntForWithNoThrottleFlags(t *testing.T) {
+	t.Parallel()
+	w := begin(t, 60, `{"duration_s": 1300, "settle_s": 70, "actual": {"flag_missed": 1},
+		"site": {"cap_w": 24000, "nodes": 4, "accelerators_per_node": 4, "swing_w": 24000, "swing_seal": "on"},
+		"jobs": [{"name": "a", "count": 16, "accelerators": 1, "exchange_w": 500}], "events": [{"at_s": 200, "do": "stall", "for_s": 1100}]}`)
+	w.Propose(state.Command{SetSwing: &state.SetSwing{Budget: new(site.Watts(800))}}, func(state.Result) {})
+	power := finish(t, w).Power
+	if before, after := power[1900].DrawW, power[len(power)-1].DrawW; after > 0.9*before {
+		t.Errorf("the site drew %.0f W before the stall, and still draws %.0f W", before, after)
+	}
 }

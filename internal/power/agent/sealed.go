@@ -31,6 +31,7 @@ type seal struct {
 	waiting []wire.Task
 	// unsent says that the guard has yet to be told of the latest settings.
 	unsent bool
+	flags  flagRecord
 }
 
 // sealed reports whether the corridor, and not the leveller's offer, sets the limits.
@@ -109,8 +110,9 @@ func (a *Agent) noteUses(now mono.Time) {
 	}
 	for i := range a.tasks {
 		if t := &a.tasks[i]; !t.ended {
-			use := t.use(now, &a.hw)
+			use := t.use(now, &a.hw, &a.seal.flags)
 			use.First, use.Protected = t.Size >= leastFollowed, t.Protected
+			use.Shows = t.shows(now, a.clock.Site(now), &a.hw)
 			for slot := range t.Slots.All {
 				uses[slot] = use
 				if use.First {
@@ -265,10 +267,12 @@ type appetite struct {
 	steps        [appetiteSteps]corridor.Range // of the lowest reading and the highest need in each, the latest first
 	first, began mono.Time                     // of the first step and of the latest
 	taken        mono.Time
+	// shown is when the job was last seen to use its limit, and hidden when it was last taken to be hidden: see hidden.go.
+	shown, hidden mono.Time
 }
 
 // use takes the task's latest reading, and returns what the corridor's proposer is told of it.
-func (t *task) use(now mono.Time, hw *site.Hardware) corridor.Use {
+func (t *task) use(now mono.Time, hw *site.Hardware, flags *flagRecord) corridor.Use {
 	ap := &t.appetite
 	if ap.first == 0 {
 		ap.first = now
@@ -277,10 +281,17 @@ func (t *task) use(now mono.Time, hw *site.Hardware) corridor.Use {
 		ap.taken = t.read
 		own, reading := t.cards.Watts/(1-hw.SensorError), site.Watts(t.drawn()/float64(t.Slots.Count()))
 		need := site.Watts(headroom * own)
-		// Where a least draw is near the limit, all of a reading may be taken for ballast. Only the flags then tell a job
-		// that is held back from one that rests. Without them its limit would sink to the floor, and stay hidden there.
-		if own >= heldBack*float64(t.limit) || t.cards.Throttled && float64(reading) >= heldBack*float64(t.limit) {
+		atLimit, held := float64(reading) >= heldBack*float64(t.limit), own >= heldBack*float64(t.limit)
+		if held || t.cards.Throttled && atLimit { // ballast sets no flag
 			need = site.Watts(triedWith * float64(t.limit))
+		}
+		if atLimit {
+			flags.note(t.cards.Throttled)
+		}
+		if float64(need) >= heldBack*float64(t.limit) {
+			ap.shown = now
+		} else if atLimit && flags.missing() && (ap.shown == 0 || now.Sub(ap.shown) > hiddenAfter) {
+			ap.hidden, need = now, max(need, ap.remembered(t.limit))
 		}
 		if now.Sub(ap.began) >= appetiteStep || ap.began == 0 {
 			copy(ap.steps[1:], ap.steps[:])

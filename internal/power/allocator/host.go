@@ -37,7 +37,8 @@ type Host struct {
 	feeders []*feeder
 	peers   []*peer
 
-	contract *corridor.Contract // the leader's latest; nil until one has come
+	contract     *corridor.Contract // the leader's latest; nil until one has come
+	shareWeights []lease.Part
 
 	changes changes // of a controller's nodes
 	listed  uint64  // the Book.Version that nodes are as new as
@@ -324,6 +325,7 @@ func (h *Host) Update(now mono.Time, update Update) {
 	}
 	if update.Applied != 0 {
 		h.allots = update.Allots
+		h.takeShareWeights(update.ShareWeights)
 	}
 	if update.Ready {
 		h.vocabulary = max(h.vocabulary, update.Vocabulary)

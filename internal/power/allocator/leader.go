@@ -82,8 +82,8 @@ func (h *Host) lead(now mono.Time) {
 		if primary.Epoch == page.Epoch {
 			load.Frozen = primary.Frozen
 		}
-		if h.sealed() { // the least draws rest on the allocations, so no job may move the shares
-			load.Least, load.Favour = 0, 0
+		if h.sealed() { // the least draws rest on the allocations, so only the weights may move the shares
+			load.Least, load.Favour, load.Want = 0, 0, h.weighedWant(f)
 		}
 		l.loads = append(l.loads, load)
 	}

@@ -63,6 +63,8 @@ type Update struct {
 	Removed []site.NodeID
 	// Tallies are by feeder, and come with every change of a node.
 	Tallies []Tally
+	// ShareWeights are a sealed site's, as [lease.WeightOf] reads them. They come with Applied.
+	ShareWeights []lease.Part
 	// Allots comes with Applied, and says that the log's format has allocations.
 	Allots bool
 	// Steering is given to the leader's Host, which passes it to the others.

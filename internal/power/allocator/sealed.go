@@ -161,13 +161,32 @@ func (h *Host) tendCorridor(now mono.Time, f *feeder, draw, granted site.Watts, 
 	return status
 }
 
+func (h *Host) takeShareWeights(weights []lease.Part) {
+	if h.leader != nil && !slices.Equal(weights, h.shareWeights) {
+		h.leader.steward.Reshare()
+	}
+	h.shareWeights = weights
+}
+
+// weighedWant returns a sealed feeder's [lease.Load.Want].
+func (h *Host) weighedWant(f *feeder) site.Watts {
+	if len(h.shareWeights) == 0 {
+		return f.want
+	}
+	// Wants that pass any cap get it in proportion, with nothing kept for idle feeders. Protected jobs are served first.
+	const ample = 1000
+	protected := f.ledger.Page().Protection.Now
+	return protected + lease.WeightOf(h.shareWeights, f.id).Of(ample*max(f.tally.Basis-protected, 0))
+}
+
 // cleared returns [corridor.Member.Cleared].
 func (n *node) cleared(clearance float64) site.Watts {
-	if clearance == 0 || !n.outlet.Limited() {
+	if clearance == 0 {
 		return 0
 	}
-	hw := &n.Hardware
-	above := max(n.outlet.Ceiling()-site.Watts(clearance*float64(hw.NodePeak())), 0)
+	hw, page := &n.Hardware, n.feeder.ledger.Page()
+	equal := n.protected + page.Equal(page.Share-page.Failed).Of(n.span-n.protected)
+	above := max(min(equal, n.outlet.Ceiling())-site.Watts(clearance*float64(hw.NodePeak())), 0)
 	return max(hw.Afford(n.floor-hw.Base+above)/site.Watts(hw.Accelerators), hw.Floor)
 }
 

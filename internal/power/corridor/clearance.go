@@ -15,7 +15,7 @@ import (
 //	0.5 s  the leader lowers ceilings by no more than that, and the keepers clear the new ones
 //	2.5 s  the nodes have confirmed, others get the watts, and the leader takes the next step
 //
-// The corridor stays proven throughout, and holds through an outage at any point.
+// A feeder's share is lowered in the same way. The corridor stays proven throughout, and holds through an outage at any point.
 
 // clearanceWidth is the part of the narrowest bound that the clearances of all the site's nodes come to. It must fit in busyWidth.
 const clearanceWidth = busyWidth / 2

@@ -103,7 +103,7 @@ type Contract struct {
 	Sealed bool `wire:"2"`
 	// Adopting says that some nodes run work which splay does not start, so that a silent one may have begun some.
 	Adopting bool `wire:"3"`
-	// Clearance is the part of its peak by which any node's ceiling is about to fall: see clearance.go.
+	// Clearance is the part of its peak by which any node's allocation is about to fall: see clearance.go.
 	Clearance float64 `wire:"475"`
 }
 

@@ -24,7 +24,7 @@ type Member struct {
 	Hardware *site.Hardware
 	// Busy says that it has been assigned a task.
 	Busy bool
-	// Cleared, unless it is 0, is the highest [Report.Firm] that it could have if its ceiling fell by the contract's Clearance.
+	// Cleared, unless it is 0, is the highest [Report.Firm] that it could have if its ceiling or its part of the share fell by the contract's Clearance.
 	Cleared site.Watts
 }
 

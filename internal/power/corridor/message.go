@@ -54,6 +54,8 @@ type Use struct {
 	Rest Rest `wire:"6"`
 	// Protected says that the job is to have at least what the node is sure to keep.
 	Protected bool `wire:"7"`
+	// Shows, unless it is 0, is the highest least draw that lets the job's own draw be seen, which is now due.
+	Shows site.Watts `wire:"475"`
 }
 
 // Rest is a stretch in which a job is all but sure to rest, counted from the report. Limit is the lowest that does not slow it then.

@@ -118,7 +118,7 @@ func (p *planner) add(it item) {
 	const lookBack = 4
 	for i := max(len(p.items)-lookBack, 0); i < len(p.items); i++ {
 		other := &p.items[i]
-		if other.Job == it.Job && other.Setting == it.Setting && other.Holds == it.Holds && other.Fresh == it.Fresh &&
+		if other.Job == it.Job && other.Setting == it.Setting && other.Holds == it.Holds && other.Fresh == it.Fresh && other.Shows == it.Shows &&
 			other.firm == it.firm && other.eased == it.eased && other.open == it.open && other.witness == it.witness && *other.hw == *it.hw {
 			other.count += it.count
 			return
@@ -440,7 +440,7 @@ func (it *item) least(s Setting, depth level) site.Watts {
 	case !s.Open:
 		return s.Least
 	}
-	return min(max(s.Limit-depthOf(it.job.turn, depth).of(it.hw), it.job.low, 0), s.Limit, it.firm)
+	return min(max(s.Limit-depthOf(it.job.turn, depth).of(it.hw), it.job.low, 0), s.Limit, it.firm, cmp.Or(it.Shows, it.firm))
 }
 
 func part(part float64, watts site.Watts) site.Watts { return site.Watts(part * float64(watts)) }

@@ -14,6 +14,14 @@ const leastClaim = 0.1
 // leastPart is the part of an even share that no feeder goes under for its jobs' low priorities.
 const leastPart = 0.25
 
+// WeightOf returns a feeder's among weights that are by feeder. One that is not listed counts whole.
+func WeightOf(weights []Part, id site.FeederID) Part {
+	if int(id) >= len(weights) {
+		return Whole
+	}
+	return weights[id]
+}
+
 // claim is one feeder's case for a share.
 type claim struct {
 	want   float64 // negative if unknown

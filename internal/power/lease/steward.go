@@ -76,13 +76,14 @@ type Health struct {
 // recount. It only proposes, and the Book refuses whatever would break the cap,
 // so a new leader starts with a new Steward and two at once do no harm.
 type Steward struct {
-	voucher *Voucher
-	watches []watch
-	freed   []freed
-	notes   []notes
-	firsts  []site.FeederID // of each feeder's group
-	allots  bool
-	deposed map[site.ControllerID]mono.Time // when each last lost a feeder for serving it badly
+	voucher  *Voucher
+	watches  []watch
+	freed    []freed
+	notes    []notes
+	firsts   []site.FeederID // of each feeder's group
+	allots   bool
+	reshares bool                            // as Reshare asked
+	deposed  map[site.ControllerID]mono.Time // when each last lost a feeder for serving it badly
 
 	goals              []site.Watts // the shares being worked toward
 	version            uint64       // of the Book that goals were last checked against
@@ -139,6 +140,9 @@ func NewSteward(voucher *Voucher) *Steward {
 
 // Allot says whether every server and the log's format know of allocations. Once one epoch has had them, all later ones do.
 func (s *Steward) Allot(known bool) { s.allots = known }
+
+// Reshare has the shares follow the next loads, however little those have changed.
+func (s *Steward) Reshare() { s.reshares = true }
 
 // Plan returns the notes to make and the recounts to open now. loads is by feeder.
 func (s *Steward) Plan(now mono.Time, loads []Load, health *Health) []Change {
@@ -221,8 +225,8 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 		short = short || s.goals[i] < min(share, max(loads[i].firm(&book.Feeders[i]), book.Feeders[i].Most(loads[i].away()))) || s.goals[i] < admitted && admitted <= share
 	}
 	drifted := (short || float64(off)*float64(len(shares)) > deadband*float64(total)) && now >= s.reshareAt
-	if over || aimed > spare || drifted || total > aimed && (s.settled(now) || aimed == 0) {
-		s.goals, s.reshareAt = shares, now.Add(reshareEvery)
+	if over || s.reshares || aimed > spare || drifted || total > aimed && (s.settled(now) || aimed == 0) {
+		s.goals, s.reshareAt, s.reshares = shares, now.Add(reshareEvery), false
 	}
 }
 

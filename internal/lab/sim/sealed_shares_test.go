@@ -1,0 +1,51 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"splay/test/openbug"
+)
+
+var shareSeeds = flag.Uint64("sealed-share-seeds", 6, "how many sealed sites to start jobs on that need more than their feeder's even share")
+
+// An equal share is under the least level, and the jobs are not spread evenly over the feeders.
+func TestSearchForAJobThatASealedSitesSharesLeaveShort(t *testing.T) {
+	for seed := range *shareSeeds {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 4))
+			w := begin(t, 70, `{"seed": %d, "duration_s": 81, "settle_s": 30,
+				"site": {"cap_w": %d, "nodes": 6, "accelerators_per_node": 4, "feeders": %d, "swing_w": %d, "swing_seal": "on"},
+				"jobs": [{"name": "a", "count": %d, "accelerators": %d, "submit_s": [3, 10], "duty": 0.99, "exchange_w": 1500},
+					{"name": "b", "protected": %t, "count": 1, "accelerators": 1, "submit_s": [3, 10], "duty": 0.99, "exchange_w": 1500}],
+				"events": [{"at_s": %d, "do": "kill", "target": "leader", "for_s": 3}]}`,
+				seed+1, 18_000+random.IntN(5000), oneOf(random, 2, 3), oneOf(random, 40_000, 1_000_000),
+				oneOf(random, 1, 2, 5), oneOf(random, 3, 4, 8), seed%2 == 0, 5+random.IntN(20))
+			w.haveTheirNeeds(t, 1)
+			keeps(t, finish(t, w).Judge(), "cap", "lease")
+		})
+	}
+}
+
+// The jobs of one feeder end, and its share passes to the other. Then new ones start there, and it comes back.
+func TestTheSwingStaysGuaranteedWhileSharesMove(t *testing.T) {
+	t.Parallel()
+	run, guaranteed := runSealed(t, `{"duration_s": 700, "settle_s": 70,
+		"site": {"cap_w": 18000, "nodes": 4, "accelerators_per_node": 4, "feeders": 2, "swing_w": 3000, "swing_seal": "on"},
+		"jobs": [{"name": "stays", "count": 1, "accelerators": 8}, {"name": "ends", "count": 1, "accelerators": 8, "work_s": 60},
+			{"name": "comes", "count": 2, "accelerators": 4, "submit_s": 480}]}`)
+	keeps(t, run.Judge(), "cap", "lease", "jobs", "swing")
+	staysGuaranteed(t, guaranteed, 125, 700)
+}
+
+// The job needs 2.2 kW of limits above its node's allocation, which no least draw can follow.
+func TestAJobHasTheLeastLevelInACorridorThatIsNarrowerThanItsLoans(t *testing.T) {
+	t.Parallel()
+	limits := begin(t, 500, `{"duration_s": 520, "site": {"cap_w": 23200, "nodes": 4, "accelerators_per_node": 8, "swing_w": 1500, "swing_seal": "on"},
+		"jobs": [{"name": "a", "count": 1, "accelerators": 8, "submit_s": 5, "duty": 0.99, "exchange_w": 1500}]}`).meanLimits()
+	limit, started := limits[1]
+	openbug.Expect(t, "a job starts on loans that the corridor has no width for", started && limit < 950, "its mean limit is %.0f W", limit)
+}

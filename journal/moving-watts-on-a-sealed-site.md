@@ -1,0 +1,52 @@
+# Moving ceilings and shares on a sealed site
+
+Every figure is simulated.
+
+## The problem
+
+Jobs are admitted on all the watts of a rack, and of the site. A sealed site gave each node an even slice and each feeder an even share, since its least draws rest on those. Three known issues came of that, and the first two broke promise 3.
+
+| case | before | now |
+|---|---|---|
+| A job shares a node with a protected one, and the two need more than a slice. | at its floor | 1,000 W, the least level |
+| A job of 8 accelerators runs on one of two feeders, where an equal share is 725 W. | 850 W | 1,100 W |
+| A gang has four accelerators on one feeder and two on the other. One feeder gives it 0.630. | under 0.610 | 0.622, at 0.30 U with 3.2% ballast |
+| A protected job fills a node of a full rack, in a narrow corridor. | 0.909 to 0.951 | 1.000 |
+
+## The options
+
+| option | verdict |
+|---|---|
+| Admit only on a node's own slice. | Not built. A protected job that fills a node could then never start beneath a limit that binds. |
+| Lend slices to ordinary jobs too, as was [done for protected ones](protected-under-lids-and-corridors.md). | Not built. A loan takes up the corridor's width, and a resting feeder makes none. It would have mended one test and not its kind. |
+| Derive uneven ceilings from the protected jobs, in the applier. | Tried in 5c2a6c08. It failed under a lowered limit, and it moved the ceilings in one step. |
+| **The leader proposes raised ceilings and weights for the shares, and moves both in steps.** | Built. The loans of sealed nodes are deleted. |
+
+The reverted trial's swings had stayed within the budget, which misled us. A ceiling that falls under a least draw lowers the corridor's bottom with no order, so the guarantee is gone even where the draw happens to fit. The keepers therefore first clear 15% of the budget under the allocations, and the leader moves no more than that in a step. Loans between giants pause meanwhile.
+
+On the six full sites of the earlier entry, with budgets of 4 and 8 kW:
+
+| design | the protected job's speed | goodput | slowest job | widest swing, in budgets | ballast |
+|---|---|---|---|---|---|
+| loans | 0.909 to 0.951 | 0.855 | 0.89 | 0.99 | 17% |
+| ceilings in one step | 0.999 to 1.000 | 0.846 | 0.86 | 0.99 | 16% |
+| **ceilings in steps** | 1.000 | 0.844 | 0.86 | 0.99 | 17% |
+
+The rack of 21 kW that is lowered to 13 kW is now granted 12.996 kW, where the trial left it at its floors of 9.6 kW.
+
+Shares in proportion to the busy accelerators were rejected on paper. A feeder with one busy node in ten would have allocations near its floors, and its job would need more width than the corridor has. So a feeder gives up only what 30% of its part of the budget can make good.
+
+## What the searches found
+
+- `TestSearchForRaisesThatPassALimit` found an older fault at once. A limit stayed in force when a new wiring moved a node beneath it, though that node still had its old rack's higher ceiling. It now waits for the node to confirm.
+- A draft of `TestRaisedSearch` left a protected job queued on two seeds of eight. That was right: every free accelerator but one was beneath a limit with under 1,100 W to spare, and the other jobs never ended. All the jobs of the search now end.
+
+## What is left
+
+Within one feeder every accelerator has the same allocation. Where that is under the least level, the rest takes up width, and a narrow corridor leaves the job short: 905 W under a budget of 1.5 kW. That is a known issue. Two fixes are untried. Admission could count the width, and make such a job wait. Or a boost could cover every node's need, as it does a protected job's.
+
+## Jobs that their least draws hide
+
+On accelerators with no throttle flags, a hidden job was taken to rest, and sank to its floor. It now keeps the need that it was last seen to have, and the slowest job of that test runs at 0.858. A job that had really stopped would then burn for ever. So for 40 s in every five minutes its least draws come down about a fifth, which shows it. A node whose flags work is treated as before.
+
+At first any one hidden reading counted. That added 0.14 points of ballast to `two-giants`, since the relay hides most jobs in each rest. Judging the flags by node and not by task did not help. A job now counts as hidden only after 20 s in which it was never seen to use its limit.
