@@ -36,6 +36,10 @@ The rack of 21 kW that is lowered to 13 kW is now granted 12.996 kW, where the t
 
 Shares in proportion to the busy accelerators were rejected on paper. A feeder with one busy node in ten would have allocations near its floors, and its job would need more width than the corridor has. So a feeder gives up only what 30% of its part of the budget can make good.
 
+`two-giants`, `three-giants` and `dominant` keep their goodput, slowest job and ballast to the last digit, on one seed each.
+
+A step is costly on the largest sites. With 50,000 nodes, 10,510 limits and 5,000 raises, it took about 1 s to work out, and 0.2 s each to apply and to confirm, on a busy machine. That is on the state's loop, so no lease waits for it.
+
 ## What the searches found
 
 - `TestSearchForRaisesThatPassALimit` found an older fault at once. A limit stayed in force when a new wiring moved a node beneath it, though that node still had its old rack's higher ceiling. It now waits for the node to confirm.

@@ -56,7 +56,7 @@ A loan ends in an outage, so no least draw can rest on it, and it takes up the c
 | loans alone | 0.909 to 0.951 | 0.855 | 0.89 | 0.99 | 17% |
 | with uneven ceilings | 0.999 to 1.000 | 0.846 | 0.86 | 0.99 | 16% |
 
-At first every run broke the promise of the cap. That ended once a node whose protected job had ended counted as a holdout until it confirmed its lower ceiling. But when a rack of 21 kW was lowered to 13 kW, which is under the floors and that peak, it was granted only its floors of 9.6 kW. So it was taken out. The claims must shrink to what each limit has, sealing and unsealing must divide afresh and make holdouts, and the fault search must then pass with them.
+At first every run broke the promise of the cap. That ended once a node whose protected job had ended counted as a holdout until it confirmed its lower ceiling. But when a rack of 21 kW was lowered to 13 kW, which is under the floors and that peak, it was granted only its floors of 9.6 kW. So it was taken out. The claims must shrink to what each limit has, sealing and unsealing must divide afresh and make holdouts, and the fault search must then pass with them. [A later design](moving-watts-on-a-sealed-site.md) does all that, and replaced these loans.
 
 ## Curtailments, with dead agents
 

@@ -5,6 +5,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
 )
 
 var raiseSeeds = flag.Uint64("raise-seeds", 8, "how many sites to start jobs on that need more than their nodes' slices")
@@ -65,5 +69,28 @@ func staysGuaranteed(t *testing.T, guaranteed map[int]bool, from, until int) {
 		if !guaranteed[second] {
 			t.Fatalf("the swing is not guaranteed at %d s", second)
 		}
+	}
+}
+
+// Whatever a limit has left, the ceilings and the shares come to rest. Until they do, the keepers make no loans.
+func TestSearchForCeilingsOrSharesThatNeverSettle(t *testing.T) {
+	for seed := range *raiseSeeds {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 5))
+			w := begin(t, 25, `{"seed": %d, "duration_s": 110,
+				"site": {"cap_w": %d, "nodes": 8, "accelerators_per_node": 4, "feeders": 2, "swing_w": 50000, "swing_seal": "on",
+					"wiring": [{"name": "rack", "nodes": 4, "hard_w": %d}]},
+				"jobs": [{"name": "serving", "protected": true, "count": 2, "accelerators": %d, "submit_s": [2, 4]},
+					{"name": "a", "count": %d, "accelerators": 3, "submit_s": [4, 9]}],
+				"events": [{"at_s": %d, "do": "kill", "target": "nodes:%d"}]}`,
+				seed+1, 32_000+random.IntN(20_000), 16_000+random.IntN(5000), 1+random.IntN(4), 1+random.IntN(7), 3+random.IntN(40), 1+random.IntN(2))
+			rack := w.Controller(w.Leader()).State().Wiring().Limits[0].Name
+			w.Propose(state.Command{LowerLimits: []state.LimitCap{{Name: rack, Watts: site.Watts(9000 + random.IntN(7000))}}}, func(state.Result) {})
+			w.RunUntil(100 * time.Second)
+			if news, _ := w.Controller(w.Leader()).SiteNews(); news.Corridor.Cleared > 0 {
+				t.Errorf("the leader still wants to move watts, with %+v", w.Controller(w.Leader()).State().Division())
+			}
+		})
 	}
 }

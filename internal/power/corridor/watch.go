@@ -103,6 +103,7 @@ func (w *Watch) View(now site.Time, feeders []site.FeederID) *View {
 		}
 		status := w.statuses[id]
 		view.Corridor, view.Waiting, view.Doubt = view.Corridor.plus(status.Corridor), view.Waiting+status.Waiting, max(view.Doubt, status.Doubt)
+		view.Cleared = max(view.Cleared, status.Cleared)
 		if i == 0 {
 			view.Moved = slices.Clone(status.Moved)
 			continue
