@@ -43,6 +43,7 @@ A step is costly on the largest sites. With 50,000 nodes, 10,510 limits and 5,00
 ## What the searches found
 
 - `TestSearchForRaisesThatPassALimit` found an older fault at once. A limit stayed in force when a new wiring moved a node beneath it, though that node still had its old rack's higher ceiling. It now waits for the node to confirm.
+- `TestRaisedSearch` found another on one seed of 250. A new primary began to keep its corridor only while no recount was open. Rebooted nodes confirm no allocation before their first orders, so one recount followed another, and an allocator never saw a gap. The feeder stayed at its floors. A keeper now begins once any recount of its own is done.
 - A draft of `TestRaisedSearch` left a protected job queued on two seeds of eight. That was right: every free accelerator but one was beneath a limit with under 1,100 W to spare, and the other jobs never ended. All the jobs of the search now end.
 
 ## What is left

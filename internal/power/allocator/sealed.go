@@ -21,6 +21,8 @@ const levellerLearns = time.Minute
 type sealing struct {
 	keeper *corridor.Keeper // nil unless this Host keeps the corridor
 	epoch  lease.Epoch      // the latest that it has seen
+	// since, unless it is 0, is the first of the epochs in a row in which it has been the primary of a sealed site.
+	since  lease.Epoch
 	drawn  corridor.Drawn
 	terms  corridor.Terms
 	sealed mono.Time // when the site last was; 0 if never
@@ -51,10 +53,14 @@ func (h *Host) keeper(now mono.Time, f *feeder) *corridor.Keeper {
 	s, page := &f.sealing, f.ledger.Page()
 	keeps := h.sealed() && f.ledger.Primary()
 	if !keeps || page.Epoch > s.epoch+1 {
-		s.keeper = nil
+		s.keeper, s.since = nil, 0
 	}
 	s.epoch = page.Epoch
-	if keeps && s.keeper == nil && !page.Counting() {
+	if keeps && s.since == 0 {
+		s.since = page.Epoch
+	}
+	// One recount of its own is enough. A new agent confirms no allocation until it has had orders, so more may follow with no gap.
+	if keeps && s.keeper == nil && page.Minted >= s.since {
 		const scatter = 0x9E3779B97F4A7C15
 		s.keeper = corridor.NewKeeper(now, (h.self.Boot+uint64(now))*scatter, &s.drawn)
 	}
