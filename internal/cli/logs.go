@@ -1,15 +1,19 @@
 package cli
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"splay/internal/cli/analyze"
 	"splay/internal/cli/smilog"
@@ -46,16 +50,25 @@ func (f *logFlags) sources(cmd *cobra.Command, paths []string) ([]analyze.Source
 	sources := make([]analyze.Source, len(paths))
 	line := newProgressLine(cmd)
 	defer line.clear()
+	errs := make([]error, len(paths))
+	readers, failed := errgroup.WithContext(context.Background())
+	readers.SetLimit(runtime.GOMAXPROCS(0))
 	for i, path := range paths {
-		line.show("%d of %d logs read", i, len(paths))
-		log, err := f.read(cmd, path)
-		if err != nil {
-			return nil, err
+		if failed.Err() != nil {
+			break
 		}
-		sources[i] = analyze.Source{Name: path, Log: log, Node: nodes[filepath.Clean(path)]}
+		line.show("%d of %d logs read", i, len(paths))
+		sources[i] = analyze.Source{Name: path, Node: nodes[filepath.Clean(path)]}
 		if f.separate && sources[i].Node == "" {
 			sources[i].Node = "=" + path // which no --node can be called
 		}
+		readers.Go(func() error {
+			sources[i].Log, errs[i] = f.read(cmd, path)
+			return errs[i]
+		})
+	}
+	if readers.Wait() != nil {
+		return nil, cmp.Or(errs...) // the first file's, whichever failed first
 	}
 	return sources, nil
 }
@@ -92,6 +105,9 @@ func (f *logFlags) withNodes(paths []string) (all []string, nodes map[string]str
 func distinct(paths []string) error {
 	files := make([]os.FileInfo, len(paths))
 	for i, path := range paths {
+		if path == "-" && slices.Contains(paths[:i], path) {
+			return errors.New("- is given twice, and standard input can be read only once")
+		}
 		files[i], _ = os.Stat(path) // reading it reports the fault
 		if j := slices.IndexFunc(files[:i], func(other os.FileInfo) bool { return os.SameFile(files[i], other) }); j >= 0 {
 			return fmt.Errorf("%s and %s are the same log; give each once", paths[j], path)

@@ -31,19 +31,21 @@ func TestPlanningFromFiles(t *testing.T) {
 	}
 	sh := newShell(t)
 	for line, text := range map[string]string{
-		"":                                "name a scenario",
-		"bad.json":                        "duration: unknown field",
-		"none.json --cap 1MW":             "found no series",
-		"site.json --cap 1kW":             "under the nameplate of one node",
-		"site.json --slowdown 5":          "with the sign",
-		"site.json --limit 100W":          "take from 600 W to 2 kW",
-		"site.json --base 1kW":            "only for logs",
-		"panel.csv":                       "--cap: required",
-		"panel.csv --cap 9kW --peak 9kW":  "no load to plan for",
-		"panel.csv --cap 9kW --floor 900": "floor_w",
-		"panel.csv --cap 9kW --measured 650W=50%":  "and not 50.0%",
-		"panel.csv --cap 9kW --trial 500W=nothing": "no file matches",
-		"panel.csv --cap 9kW --trial 500W=p*.csv":  "quick enough",
+		"":                               "name a scenario",
+		"bad.json":                       "duration: unknown field",
+		"none.json --cap 1MW":            "found no series",
+		"site.json --cap 1kW":            "under the nameplate of one node",
+		"site.json --slowdown 5":         "with the sign",
+		"site.json --limit 100W":         "take from 600 W to 2 kW",
+		"site.json --base 1kW":           "only for logs",
+		"panel.csv":                      "--cap: required",
+		"panel.csv --cap 9kW --peak 9kW": "no load to plan for",
+		"- - --cap 9kW":                  "given twice",
+		"panel.csv --cap 9kW --peak 9kW --peak 700W": "its peak of 9 kW",
+		"panel.csv --cap 9kW --floor 900":            "floor_w",
+		"panel.csv --cap 9kW --measured 650W=50%":    "and not 50.0%",
+		"panel.csv --cap 9kW --trial 500W=nothing":   "no file matches",
+		"panel.csv --cap 9kW --trial 500W=p*.csv":    "quick enough",
 	} {
 		sh.expect("plan "+line, exitBadInput, text)
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -23,17 +24,23 @@ import (
 
 // fitFlags say what logs do not show of a site.
 type fitFlags struct {
-	base, peak, floor wattsFlag
-	perNode           int
-	overshoot         percentFlag
-	actuation         time.Duration
-	measured          []string
+	base, floor wattsFlag
+	peaks       []float64
+	perNode     int
+	overshoot   percentFlag
+	actuation   time.Duration
+	measured    []string
 }
 
 func (f *fitFlags) add(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.Var(&f.base, "base", "the most that a node draws beside its accelerators (default, with logs: half of their peaks)")
-	flags.Var(&f.peak, "peak", "an accelerator's highest limit (default, with logs: from the readings)")
+	flags.Func("peak", "an accelerator's highest `power` limit; repeat it for each kind (default, with logs: from the readings)", func(text string) error {
+		var peak wattsFlag
+		err := peak.Set(text)
+		f.peaks = append(f.peaks, float64(peak))
+		return err
+	})
 	flags.Var(&f.floor, "floor", "an accelerator's lowest limit (default: a third of its peak)")
 	flags.IntVar(&f.perNode, "per-node", 0, "a node's `accelerators` (default: as seen)")
 	flags.Var(&f.overshoot, "overshoot", "how far an accelerator may pass its limit (default: as an agent has it)")
@@ -43,8 +50,12 @@ func (f *fitFlags) add(cmd *cobra.Command) {
 
 func (f *fitFlags) facts(cmd *cobra.Command, capW wattsFlag) (fit.Facts, error) {
 	facts := fit.Facts{
-		CapW: float64(capW), PeakW: float64(f.peak), FloorW: float64(f.floor), PerNode: f.perNode,
+		CapW: float64(capW), FloorW: float64(f.floor), PerNode: f.perNode,
 		ActuationMS: float64(f.actuation.Milliseconds()),
+	}
+	peaks := slices.Compact(slices.Sorted(slices.Values(f.peaks)))
+	if n := len(peaks); n > 0 {
+		facts.PeakW, facts.LowerPeaksW = peaks[n-1], peaks[:n-1]
 	}
 	if cmd.Flags().Changed("base") {
 		facts.BaseW = new(float64(f.base))
@@ -129,6 +140,7 @@ func fromWorkloads(cmd *cobra.Command, q *plan.Question, quick, slow *analyze.Wo
 		return nil, err
 	}
 	q.Cases, q.Guess, q.NoSwing = []*scenario.Scenario{fitted.Cautious, fitted.Hopeful}, fitted.Guess, fitted.NoSwing
+	q.Rivals = fitted.Rivals
 	for _, sentence := range fitted.Assumed {
 		assumed = append(assumed, remote.Plain(sentence))
 	}

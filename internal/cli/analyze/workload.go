@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"runtime"
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"gonum.org/v1/gonum/stat"
 )
 
@@ -89,11 +91,11 @@ func describe(sources []Source) (*Workload, error) {
 	if len(nodes) < len(all) {
 		w.Notes = append(w.Notes, fmt.Sprintf("%d of the %d logged nodes stand for them all", len(nodes), len(all)))
 	}
-	var rows []Job
+	rows := slices.Concat(inParallel(nodes, credibleJobs)...)
 	var sizes []int
 	var longest time.Duration
 	for _, node := range nodes {
-		rows, sizes = append(rows, credibleJobs(node)...), append(sizes, len(node.GPUs))
+		sizes = append(sizes, len(node.GPUs))
 		longest = max(longest, span(node.GPUs[0].Samples))
 	}
 	if longest < time.Minute {
@@ -115,10 +117,23 @@ func describe(sources []Source) (*Workload, error) {
 			cohorts = together.Cohorts
 		}
 	}
-	for i := range rows {
-		w.Jobs = append(w.Jobs, rows[i].profile(cohorts))
-	}
+	w.Jobs = inParallel(rows, func(job Job) Profile { return job.profile(cohorts) })
 	return w, nil
+}
+
+// inParallel returns the result for each of some items, in their order.
+func inParallel[T, R any](items []T, resultOf func(T) R) []R {
+	results := make([]R, len(items))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i, item := range items {
+		group.Go(func() error {
+			results[i] = resultOf(item)
+			return nil
+		})
+	}
+	_ = group.Wait() // none fails
+	return results
 }
 
 // firstNotes returns the first few of the sources' notes, and each only once.
@@ -160,7 +175,7 @@ func credibleJobs(node Source) (jobs []Job) {
 }
 
 func (j *Job) profile(cohorts []Cohort) Profile {
-	p := Profile{GPUs: len(j.tracks), Levels: make([]float64, levelCount), period: j.Period}
+	p := Profile{GPUs: len(j.tracks), Levels: make([]float64, levelCount), period: j.timedPeriod()}
 	var best *track
 	for _, t := range j.tracks {
 		for i, watts := range levels(sortedWatts(t.all), levelCount) {

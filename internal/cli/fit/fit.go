@@ -22,6 +22,8 @@ import (
 // Facts are what the user says of the site. Watts and counts that are 0 are assumed.
 type Facts struct {
 	CapW, PeakW, FloorW float64
+	// LowerPeaksW are the ratings of any other kinds of accelerator in the logs.
+	LowerPeaksW []float64
 	// BaseW is the most that a node draws beside its accelerators, or nil.
 	BaseW   *float64
 	PerNode int
@@ -38,6 +40,8 @@ type Facts struct {
 // Site is the scenarios that the logs allow.
 type Site struct {
 	Cautious, Hopeful *scenario.Scenario
+	// Rivals may suit an equal cap better than Hopeful does.
+	Rivals []*scenario.Scenario
 	// Guess lies between them, and has usual jobs. It is nil after a trial.
 	Guess *scenario.Scenario
 	// NoSwing says that most of the swing comes from stand-ins for rhythms that were not seen.
@@ -82,6 +86,7 @@ func Fit(ctx context.Context, quick, slow *analyze.Workload, facts Facts) (*Site
 		}
 		fitted.Assumed = append(fitted.Assumed, ofTrial)
 	}
+	fitted.Rivals = facts.rivals(jobs, gpus, periods)
 	guess := facts.build(usual, jobs, gpus, periods)
 	if len(facts.Trials) == 0 {
 		guess.About = fmt.Sprintf("If the jobs are usual ones, which compute at %.0f%% of their speed on 80%% of their watts", 100*guess.Accelerator.SpeedCurve.Speed(0.8))

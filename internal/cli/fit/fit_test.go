@@ -255,3 +255,12 @@ func TestJobsThatWereInStepStaySo(t *testing.T) {
 		t.Error("they should be one job in the cautious case alone")
 	}
 }
+
+func TestATrialTimesCyclesThatAreTooShortToTellApart(t *testing.T) {
+	truth := trueSite(t, bent(2))
+	truth.Groups[0].PeriodS = scenario.Range{Low: 0.42, High: 0.55}
+	free, _ := logged(t, truth, 100*time.Millisecond, 700)
+	if holds(t, fitted(t, free, nil), truth, 520, 0.1) || !holds(t, fitted(t, free, nil, tried(t, truth, free, 500)), truth, 520, 0.04) {
+		t.Error("the range should be wide without the trial, and with it narrow and true")
+	}
+}

@@ -47,7 +47,11 @@ func (f *Facts) complete(w *analyze.Workload) (assumed []string, err error) {
 	f.Overshoot, f.ActuationMS = cmp.Or(f.Overshoot, new(0.05)), cmp.Or(f.ActuationMS, 150)
 	say("A card takes limits down to %v within %g ms, and may pass one by %.4g%%. `splay calibrate` measures --floor, --actuation and --overshoot.",
 		site.Watts(f.FloorW), f.ActuationMS, *f.Overshoot*100)
-	say("All nodes have one kind of accelerator, so one that draws less has a lighter job. If yours differ, plan each kind from its own logs.")
+	if len(f.LowerPeaksW) == 0 {
+		say("All nodes have one kind of accelerator, so one that draws less has a lighter job. If yours differ, an equal cap fits more than is shown: give --peak for each kind.")
+	} else {
+		say("At best, an equal cap gives each kind of accelerator the same part of its peak. In all else, the nameplate included, they count as the largest kind.")
+	}
 	return assumed, nil
 }
 

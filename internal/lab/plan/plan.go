@@ -32,6 +32,8 @@ var ErrUnplannable = errors.New("no plan can be made")
 type Question struct {
 	// Cases are the site as it is, or the ends of what it may be. They have one cap, and nodes of one rating.
 	Cases []*scenario.Scenario
+	// Rivals are other sites that it may be. An equal cap takes the best of them and of the last case as its outcome in that case.
+	Rivals []*scenario.Scenario
 	// Guess, if not nil, is the likeliest site between the Cases. Its About says what it supposes.
 	Guess *scenario.Scenario
 	// Slowdown is the part of their speed that the jobs may lose, on average.
@@ -169,6 +171,14 @@ func Make(ctx context.Context, q *Question) (*Plan, error) {
 			tasks = append(tasks, task{st, pool.open(option.Kind), option.Kind, &option.Outcomes[i]})
 		}
 	}
+	rivals := make([]Outcome, len(q.Rivals))
+	for i, s := range q.Rivals {
+		st, err := newStudy(ctx, q, s)
+		if err != nil {
+			return nil, err
+		}
+		tasks = append(tasks, task{st, pool.open(Equal), Equal, &rivals[i]})
+	}
 	var guess guessed
 	if q.Guess != nil {
 		coarse := *q
@@ -185,6 +195,12 @@ func Make(ctx context.Context, q *Question) (*Plan, error) {
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
+	}
+	best := &p.Option(Equal).Outcomes[len(q.Cases)-1]
+	for _, rival := range rivals {
+		if rival.Accelerators > best.Accelerators {
+			*best = rival
+		}
 	}
 	for _, option := range p.Options {
 		fewest, most := option.span(func(o *Outcome) float64 { return float64(o.Accelerators) })

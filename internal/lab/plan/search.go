@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// gridPoints sizes are tried at once, and then up to refinements more, one after another.
+	// gridPoints sizes are tried at once, and then for splay up to refinements more, one after another.
 	gridPoints, refinements = 6, 3
 	// The search ends when the best size that was run is within closeEnough of where the curve crosses.
 	closeEnough = 0.004
@@ -24,7 +24,7 @@ func (t task) search(ctx context.Context) (Outcome, error) {
 	var curve Curve
 	results := map[int]*result{}
 	sizes := t.grid()
-	for range 1 + refinements {
+	for refined := 0; ; refined++ {
 		ran, err := t.tryAll(ctx, sizes)
 		if err != nil {
 			return Outcome{}, err
@@ -33,10 +33,8 @@ func (t task) search(ctx context.Context) (Outcome, error) {
 			speed, _ := t.speed(ran[i])
 			results[nodes], curve = ran[i], curve.with(Point{nodes * perNode, speed})
 		}
-		fits, crossing := curve.crossing(wanted)
-		// It aims a little short, since a size that is just too slow is no answer.
-		next := int(crossing*(1-closeEnough/2)) / perNode
-		if float64(fits) >= crossing*(1-closeEnough) || results[next] != nil {
+		next := t.nextSize(curve, refined) / perNode
+		if next == 0 || results[next] != nil {
 			break
 		}
 		sizes = []int{next}
@@ -48,6 +46,26 @@ func (t task) search(ctx context.Context) (Outcome, error) {
 	o, err := t.describe(ctx, fits/perNode, results[fits/perNode])
 	o.Curve, o.MostWorkAt = curve, curve.mostWork()/perNode*perNode
 	return o, err
+}
+
+// nextSize returns the accelerators to try after so many refinements, or 0.
+//
+// The curve between its points is only an estimate, which can end the search early. That is the price of splay's slow runs.
+// An equal cap is quick to run, and must not be understated, so its search goes on until a size just above the answer has failed.
+func (t task) nextSize(curve Curve, refined int) int {
+	fits, crossing := curve.crossing(1 - t.Slowdown)
+	if t.kind == Equal {
+		failed := slices.IndexFunc(curve, func(p Point) bool { return p.Accelerators > fits })
+		if failed <= 0 || float64(fits) >= float64(curve[failed].Accelerators)*(1-closeEnough/4) {
+			return 0
+		}
+		return (fits + curve[failed].Accelerators) / 2
+	}
+	if refined == refinements || float64(fits) >= crossing*(1-closeEnough) {
+		return 0
+	}
+	// It aims a little short, since a size that is just too slow is no answer.
+	return int(crossing * (1 - closeEnough/2))
 }
 
 // grid returns numbers of nodes from the most that need no limits to the most whose floors fit. They

@@ -1,0 +1,76 @@
+package fit
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/lab/plan"
+	"splay/internal/lab/policy"
+	"splay/internal/lab/scenario"
+)
+
+// neededW returns the least cap under which an equal cap keeps 95% of a site's speed.
+func neededW(t *testing.T, s *scenario.Scenario) float64 {
+	t.Helper()
+	limit, err := plan.LimitFor(t.Context(), s, 0.05)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return float64(policy.Cost(s, limit))
+}
+
+func smallSite(t *testing.T, fields string, curve scenario.Curve) *scenario.Scenario {
+	t.Helper()
+	s, err := scenario.Parse([]byte(`{"duration_s": 120, "site": {"cap_w": 40000, "nodes": 16, "accelerators_per_node": 4},
+		"accelerator": {"peak_w": 700, "floor_w": 234, "idle_w": 70}, ` + fields + `}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.Accelerator.SpeedCurve = curve
+	return s
+}
+
+// expectARivalToReach checks that the range for an equal cap reaches the truth, and that the hopeful case alone would not.
+func expectARivalToReach(t *testing.T, truth *scenario.Scenario, facts Facts, trials ...site.Watts) {
+	t.Helper()
+	facts.CapW, facts.BaseW, facts.FloorW, facts.Overshoot, facts.Slowdown = truth.Site.CapW, new(0.0), 234, new(0.0), 0.05
+	free, _ := logged(t, truth, 100*time.Millisecond, 700)
+	for _, limit := range trials {
+		facts.Trials = append(facts.Trials, tried(t, truth, free, limit))
+	}
+	s, err := Fit(t.Context(), free, nil, facts)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if alone, want, got := neededW(t, s.Hopeful), neededW(t, truth), neededW(t, s.Rivals[0]); alone < 1.01*want || got > 1.003*want || got < 0.95*want {
+		t.Errorf("an equal cap needs %v W, and the plan says %v W, or %v W in the hopeful case alone", want, got, alone)
+	}
+}
+
+func TestAnEqualCapIsNotChargedForUnevenCardsThatWereNeverSeen(t *testing.T) {
+	// The large jobs keep no rhythm, so the trial does not time them.
+	truth := smallSite(t, `"jobs": [{"name": "timed", "count": 1, "accelerators": 4, "exchange_w": 175},
+		{"name": "large", "count": 3, "accelerators": 20, "jitter": 0.5, "exchange_w": 175}]`, hopeful.curve(nil))
+	expectARivalToReach(t, truth, Facts{}, 400)
+}
+
+func TestAnEqualCapGivesEachKindItsOwnPart(t *testing.T) {
+	truth := smallSite(t, `"kinds": [{"name": "newer", "nodes": 4, "accelerator": {"peak_w": 1200}}],
+		"jobs": [{"name": "a", "count": 16, "accelerators": 4, "exchange_w": 175}]`, hopeful.curve(nil))
+	expectARivalToReach(t, truth, Facts{PeakW: 1200, LowerPeaksW: []float64{700}})
+}
+
+// This is why no range from logs alone can be narrow and true.
+func TestSitesThatNeedVeryDifferentCapsWriteTheSameLogs(t *testing.T) {
+	const jobs = `"jobs": [{"name": "a", "count": 16, "accelerators": 4, "exchange_w": 175}]`
+	flat, steep := smallSite(t, jobs, memoryBound), smallSite(t, jobs, computeBound)
+	ratio := neededW(t, steep) / neededW(t, flat)
+	flat.Accelerator.FloorW, steep.Accelerator.FloorW = 700, 700 // a simulated card begins at its floor
+	ofFlat, _ := logged(t, flat, 100*time.Millisecond, 700)
+	ofSteep, _ := logged(t, steep, 100*time.Millisecond, 700)
+	if ratio < 1.5 || !reflect.DeepEqual(ofFlat, ofSteep) {
+		t.Errorf("their logs differ, or their caps by only %v", ratio)
+	}
+}
