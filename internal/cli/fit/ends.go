@@ -100,12 +100,15 @@ func joinInStep(groups []scenario.Group) []scenario.Group {
 
 // splitTwins makes a job of each node of the jobs that have several twins. While a sweep drifts
 // out of step, those of its jobs that are still together look like one large job, which is harder to cap.
-func splitTwins(s *scenario.Scenario) {
-	const leastTwins = 4
+//
+// A sweep that has not drifted at all has no twins. So a job is also split if it is large, and its cycles vary by under mostJitter,
+// which is about the least that logs can show. Jobs that vary by more would have parted while they were logged.
+func splitTwins(s *scenario.Scenario, jobs []analyze.Profile) {
+	const leastTwins, leastNodes, mostJitter = 4, 4, 0.02
 	perNode := s.Site.AcceleratorsPerNode
 	for i := range s.Groups {
 		g := &s.Groups[i]
-		if g.Accelerators <= perNode || g.Accelerators%perNode != 0 {
+		if g.Accelerators <= perNode {
 			continue
 		}
 		twins := 0
@@ -114,9 +117,16 @@ func splitTwins(s *scenario.Scenario) {
 				twins++
 			}
 		}
-		if twins >= leastTwins {
-			g.Count, g.Accelerators = g.Count*g.Accelerators/perNode, perNode
+		r := jobs[i].Rhythm
+		steady := r != nil && r.Jitter < mostJitter && g.Accelerators >= leastNodes*perNode
+		if twins < leastTwins && !steady {
+			continue
 		}
+		size := perNode
+		for g.Accelerators%size != 0 {
+			size--
+		}
+		g.Count, g.Accelerators = g.Count*g.Accelerators/size, size
 	}
 }
 

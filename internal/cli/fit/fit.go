@@ -40,7 +40,7 @@ type Facts struct {
 // Site is the scenarios that the logs allow.
 type Site struct {
 	Cautious, Hopeful *scenario.Scenario
-	// Rivals may suit an equal cap better than Hopeful does.
+	// Rivals may suit a fixed limit better than Hopeful does.
 	Rivals []*scenario.Scenario
 	// Guess lies between them, and has usual jobs. It is nil after a trial.
 	Guess *scenario.Scenario
@@ -97,7 +97,7 @@ func Fit(ctx context.Context, quick, slow *analyze.Workload, facts Facts) (*Site
 		return nil, err
 	}
 	ofJobs := fitted.describeJobs(w, jobs, gpus, len(periods) > 0)
-	splitTwins(fitted.Hopeful)
+	splitTwins(fitted.Hopeful, jobs)
 	fitted.Assumed = slices.Concat(fitted.Assumed, []string{describeCurves(facts.Trials, next)}, ofHardware, ofJobs)
 	return fitted, nil
 }

@@ -216,12 +216,16 @@ func TestThePeakIsGuessedOnlyFromBusyCards(t *testing.T) {
 func TestALargeJobWithTwinsMayBeManySmallOnes(t *testing.T) {
 	w := &analyze.Workload{PerNode: 4}
 	for _, period := range []float64{3, 3.001, 3.002, 3.003, 4} {
-		rhythm := &analyze.Rhythm{Period: period, Duty: 0.5, Compute: []float64{700}, Exchange: 170}
+		rhythm := &analyze.Rhythm{Period: period, Duty: 0.5, Jitter: 0.03, Compute: []float64{700}, Exchange: 170}
 		w.Jobs = append(w.Jobs, analyze.Profile{GPUs: 40, Levels: []float64{170, 700}, Rhythm: rhythm})
 	}
 	s := fitted(t, w, nil)
 	if cautious, hopeful := len(s.Cautious.Jobs()), len(s.Hopeful.Jobs()); cautious != 5 || hopeful != 41 {
 		t.Errorf("there are %d jobs in the cautious case, and %d in the hopeful one", cautious, hopeful)
+	}
+	w.Jobs[4].Rhythm.Jitter = 0.003
+	if hopeful := len(fitted(t, w, nil).Hopeful.Jobs()); hopeful != 50 {
+		t.Errorf("beside a job that is too steady to drift, there are %d in the hopeful case", hopeful)
 	}
 }
 

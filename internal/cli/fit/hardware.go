@@ -50,7 +50,7 @@ func (f *Facts) complete(w *analyze.Workload) (assumed []string, err error) {
 	if len(f.LowerPeaksW) == 0 {
 		say("All nodes have one kind of accelerator, so one that draws less has a lighter job. If yours differ, an equal cap fits more than is shown: give --peak for each kind.")
 	} else {
-		say("At best, an equal cap gives each kind of accelerator the same part of its peak. In all else, the nameplate included, they count as the largest kind.")
+		say("At best, an equal cap or a tuned limit gives each kind of accelerator the same part of its peak. In all else, the nameplate included, they count as the largest kind.")
 	}
 	return assumed, nil
 }

@@ -8,7 +8,7 @@ import (
 	"splay/internal/lab/scenario"
 )
 
-// rivals returns the sites that the logs allow, and that may suit an equal cap better than the hopeful one. That
+// rivals returns the sites that the logs allow, and that may suit a fixed limit better than the hopeful one. That
 // is hopeful for splay, so by itself it would understate the rival.
 //
 // A trial shows a loss of speed, and not how much of it is the cards' doing. Even cards that use all of their overshoot leave

@@ -32,7 +32,7 @@ var ErrUnplannable = errors.New("no plan can be made")
 type Question struct {
 	// Cases are the site as it is, or the ends of what it may be. They have one cap, and nodes of one rating.
 	Cases []*scenario.Scenario
-	// Rivals are other sites that it may be. An equal cap takes the best of them and of the last case as its outcome in that case.
+	// Rivals are other sites that it may be. An equal cap or a tuned limit takes the best of them and of the last case as its outcome in that case.
 	Rivals []*scenario.Scenario
 	// Guess, if not nil, is the likeliest site between the Cases. Its About says what it supposes.
 	Guess *scenario.Scenario
@@ -171,13 +171,17 @@ func Make(ctx context.Context, q *Question) (*Plan, error) {
 			tasks = append(tasks, task{st, pool.open(option.Kind), option.Kind, &option.Outcomes[i]})
 		}
 	}
-	rivals := make([]Outcome, len(q.Rivals))
-	for i, s := range q.Rivals {
+	var rivals []task
+	for _, s := range q.Rivals {
 		st, err := newStudy(ctx, q, s)
 		if err != nil {
 			return nil, err
 		}
-		tasks = append(tasks, task{st, pool.open(Equal), Equal, &rivals[i]})
+		for _, kind := range []Kind{Equal, Tuned, TunedRated} {
+			if p.Option(kind) != nil {
+				rivals = append(rivals, task{st, pool.open(kind), kind, &Outcome{}})
+			}
+		}
 	}
 	var guess guessed
 	if q.Guess != nil {
@@ -190,16 +194,16 @@ func Make(ctx context.Context, q *Question) (*Plan, error) {
 		tasks = append(tasks, task{st, pool.open(Equal), Equal, &guess.equal}, task{st, pool.open(Splay), Splay, &guess.splay})
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	for _, t := range tasks {
+	for _, t := range slices.Concat(tasks, rivals) {
 		group.Go(func() error { return t.do(ctx) })
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	best := &p.Option(Equal).Outcomes[len(q.Cases)-1]
 	for _, rival := range rivals {
-		if rival.Accelerators > best.Accelerators {
-			*best = rival
+		best := &p.Option(rival.kind).Outcomes[len(q.Cases)-1]
+		if rival.outcome.Accelerators > best.Accelerators {
+			*best = *rival.outcome
 		}
 	}
 	for _, option := range p.Options {

@@ -36,13 +36,13 @@ func TestAnEqualCapFitsNoMoreThanIsPlanned(t *testing.T) {
 	}
 }
 
-func TestOnlyAnEqualCapTakesItsBestRival(t *testing.T) {
+func TestOnlyFixedLimitsTakeTheirBestRival(t *testing.T) {
 	t.Parallel()
 	usual, light, heavy := siteOf(t, 2, `"duty": 0.7`), siteOf(t, 2, `"compute_w": 1000`), siteOf(t, 2, `"duty": 0.9`)
 	light.Name = "light"
 	usual.Site.CapW, light.Site.CapW, heavy.Site.CapW = 2e4, 2e4, 2e4
 	p := answer(t, &Question{Cases: []*scenario.Scenario{usual}, Rivals: []*scenario.Scenario{light, heavy}})
-	if equal := p.Option(Equal); equal.Outcomes[0].Case != "light" || equal.Most <= p.Option(Splay).Most {
+	if equal := p.Option(Equal); equal.Outcomes[0].Case != "light" || p.Option(Tuned).Outcomes[0].Case != "light" || equal.Most <= p.Option(Splay).Most {
 		t.Errorf("an equal cap fits %+v, and splay %d", equal, p.Option(Splay).Most)
 	}
 }
