@@ -79,3 +79,4 @@ Only the site's debt was carried on, from its last stored reading. A feeder or a
 - A paid debt stays in the record as 0 for a while, or an older term's record would bring it back.
 - A legacy that came late was added to the count, which overstated it if the draw had been under the cap meanwhile. The count that would have been is the greater of the new count, and the legacy plus all excesses since. That can be applied twice, so a leader whose store was behind reads the legacy again when it has caught up.
 - Named limits lack about three seconds around an election, which is a third of a usual rating. If a debt was open when a gap began, its upper bound now grows as if the rating had been used in full. So 5 s, a gap of 2 s and 5 s more at a rating of 10 s is unproven, where it was kept.
+- No gap used to pay anything back, so 8 s at the rating on each side of an outage of 30 s was called exceeded. The strict lower bound has nothing drawn in a gap. But a usual rating is only 2.5 s of the cap, so every election would then wipe the debt. The first 5 s therefore count as drawn at the cap, and only the rest as nothing.

@@ -15,6 +15,9 @@ import (
 // debtsPerStore is how many debts can be stored every urgentEvery. More are stored less often, but at least every storeEvery.
 const debtsPerStore = 256
 
+// electionGap is more than an election keeps from the record. The leases go on meanwhile, so the draw has no reason to fall.
+const electionGap = 5 * second
+
 // balance is a [telemetry.Debt] at some time, in joules. least is that of the nodes that are heard, and most has all that was not measured.
 type balance struct {
 	at          millis
@@ -26,14 +29,17 @@ func (r reading) excess() (least, most site.Watts) {
 	return r.value - r.limit, r.value + r.unheard + r.other - r.limit
 }
 
-// after returns the balance once a reading has been counted. A gap before it pays nothing back.
-// If the rating was in use when the gap began, it may have been used in full throughout.
+// after returns the balance once a reading has been counted.
+//
+// For the least, the first electionGap of any gap before it counts as drawn at the cap, and the rest as if nothing was drawn.
+// For the most, a rating that was in use when the gap began is used in full throughout.
 func (b balance) after(r reading) balance {
 	elapsed, span := (r.at - b.at).duration(), r.span.duration()
 	least, most := r.excess()
 	next := balance{r.at, telemetry.Debt(b.least, least, elapsed, span), telemetry.Debt(b.most, most, elapsed, span)}
 	if span == 0 && b.most > 0 {
 		next.most = telemetry.Debt(b.most, r.surge, elapsed, telemetry.SwingWindow)
+		next.least = max(next.least-float64(r.limit)*max(r.at-b.at-electionGap, 0).seconds(), 0)
 	}
 	return next
 }

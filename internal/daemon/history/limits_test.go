@@ -137,6 +137,14 @@ func TestAnElectionHidesNoUseOfANamedLimitsRating(t *testing.T) {
 	}
 }
 
+func TestALongOutageMayHavePaidADebt(t *testing.T) {
+	r := newRig(t)
+	r.rated(8, 60_000)
+	r.kill(30 * second)
+	r.rated(8, 60_000)
+	r.expectOfRatings(unproven)
+}
+
 func TestADebtThatIsInheritedLateCountsAsIfItHadComeAtOnce(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 200 {
