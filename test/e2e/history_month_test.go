@@ -167,13 +167,16 @@ func BenchmarkAMonthOfHistory(b *testing.B) {
 	timed := func(what string, call func() proto.Message) {
 		var took []time.Duration
 		var answer proto.Message
+		before := must(s.Usage())
 		for range 3 {
 			began := time.Now()
 			answer = call()
 			took = append(took, time.Since(began).Round(time.Millisecond))
 		}
 		slowest = max(slowest, slices.Max(took))
-		fmt.Printf("%s: %v, %d kB\n", what, took, proto.Size(answer)/1000)
+		used := testbed.Since(before, must(s.Usage()))
+		ofLeader := used[slices.IndexFunc(used, func(u testbed.Usage) bool { return u.Name == testbed.ControllerName(s.Leader()) })]
+		fmt.Printf("%s: %v, each with %v of the leader's processor time, %d kB\n", what, took, (ofLeader.CPU / 3).Round(time.Millisecond), proto.Size(answer)/1000)
 	}
 	s.during("while the leader is read", func() {
 		for format := range pb.ReportFormat(len(pb.ReportFormat_name)) {

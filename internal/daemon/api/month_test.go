@@ -108,6 +108,13 @@ func BenchmarkAMonth(b *testing.B) {
 			return page, len(page.GetEvents()), page.GetNextPageToken(), err
 		})
 	}
+	// The dashboard asks only for the latest 200 of its range.
+	for name, ago := range map[string]time.Duration{"the month": 0, "its first day": 29 * 24 * time.Hour} {
+		read("dashboard/"+name, func(string) (proto.Message, int, string, error) {
+			page, err := listEvents(ctx, v, &pb.ListEventsRequest{To: instant(v.At.Add(-ago)), PageSize: 200})
+			return page, len(page.GetEvents()), "", err
+		})
+	}
 	read("usage", func(token string) (proto.Message, int, string, error) {
 		page, err := reportUsage(ctx, v, &pb.GetUsageRequest{PageToken: token})
 		return page, len(page.GetRows()), page.GetNextPageToken(), err
