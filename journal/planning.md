@@ -2,7 +2,7 @@
 
 **The problem.** A study (by a model) played a buyer. To learn what splay was worth it scaled a scenario by script, ran `compare` ten times and interpolated, and one run at the true size took 14 minutes. It could not use its own logs at all. It found 77,000 accelerators under 60 MW, 84,000 with a rating, and a peak of total work near 88,000. `splay plan` now gives 77,592, 85,312 and 87,928 in 27 s. At the first of those the swing is 0.71 MW, there is no ballast, and the slowest job runs at 0.82. Every figure here is simulated.
 
-**The target was missed.** From the logs of five fresh sites, the range was to hold the true figure and be at most 10% wide. The first design held on three, and did both on two. [The second](#the-second-design-a-range-that-holds) held on all of five new sites, and did both on one. [The results](../docs/results/planning.md) have those. The sections before it describe the first design.
+**The target was missed.** From the logs of five fresh sites, the range was to hold the true figure and be at most 10% wide. The first design held on three, and did both on two. [The second](#the-second-design-a-range-that-holds) held on all of five new sites, and did both on one. The sections before it describe the first design. [No design can do both from logs alone](#why-logs-alone-cannot-give-a-narrow-range), and [the results](../docs/results/planning.md) have a third set of five sites.
 
 ## Making it quick
 
@@ -104,9 +104,17 @@ These are splay's ends in percent from the truth, after the suggested trials unl
 - **Twins were missed for a reason that we first guessed wrongly.** Quicker cards in the hopeful case made it worse. A sweep that drifts out of step had been read as jobs of up to 208 accelerators, where each had 16.
 - **A second trial gains little**, from 0.3 to 3 points of width in the third column.
 
-After the judging, two faults were mended, so their figures are tuned on the judged sites. Jobs under a fifth of the peak were taken for idle: with them, the P100's equal cap is 1,012 to 1,024 for a true 1,015. And on `production-mix` about 19% of the timed accelerators had another job in the trial, which passed for a loss of speed. The first trial on `two-kinds` was rightly refused, since `sitelogs` scales a limit to each kind's peak. Its logs were then put together from a run for each kind.
+These are the second judgement's figures for splay. With trials, its range for an equal cap was 2% too low on the first three sites, and 7% on the fourth.
 
-The next step is to time jobs that show no rhythm. A limit lengthens only compute, so the part of the time that a job rests falls in proportion to its speed. Slow logs show that too.
+| site | true | from its scenario | from logs at 100 ms | their guess | with trials | from logs at 30 s |
+|---|---|---|---|---|---|---|
+| Measured P100 curves | 1,080 | 1,080 | 1,020 to 1,192 (17%) | 1,088 | 1,052 to 1,080 (3%) | 1,008 to 1,192 (18%) |
+| `uneven/long-and-short`, with steep curves | 1,120 | 1,120 | 992 to 1,840 (85%) | 1,200 | 1,024 to 1,152 (13%) | 864 to 1,856 (115%) |
+| `uneven/two-kinds` | 1,600 | 1,600 | 1,344 to 2,096 (56%) | 1,584 | 1,440 to 1,624 (13%) | 1,264 to 2,120 (68%) |
+| `uneven/production-mix`, with flat curves | 1,440 | 1,456 | 1,000 to 1,864 (86%) | 1,248 | 1,200 to 1,520 (27%) | 864 to 2,240 (159%) |
+| Random jobs with checkpoints, on rough cards | 920 | 880 | 672 to 1,032 (54%) | 808 | 752 to 960 (28%) | 688 to 1,056 (53%) |
+
+After the judging, two faults were mended, so their figures are tuned on the judged sites. Jobs under a fifth of the peak were taken for idle: with them, the P100's equal cap is 1,012 to 1,024 for a true 1,015. And on `production-mix` about 19% of the timed accelerators had another job in the trial, which passed for a loss of speed. The first trial on `two-kinds` was rightly refused, since `sitelogs` scales a limit to each kind's peak. Its logs were then put together from a run for each kind.
 
 ## What else the tester found
 
@@ -119,3 +127,63 @@ The next step is to time jobs that show no rhythm. A limit lengthens only comput
 | Cards that compute at 480 W | They are rated 450 W. | A rating may clip only 3% of the energy. |
 | Three giants under a grid's limits | "splay would not help", though it alone kept those limits. | It also says when splay halves the swing. |
 | Prometheus's answer for 4,800 GPUs | There is text before the JSON. | It names the limit of 4,096. |
+
+## An equal cap that was too low
+
+With trials, the range for an equal cap ended 2% under the truth on `long-and-short` and on `two-kinds`. We guessed at one cause, and found four. The first was in the judging.
+
+| cause | evidence | what was done |
+|---|---|---|
+| The "true" 958 of `long-and-short` was 59.9 nodes. | 960 accelerators run at 94.9%, so the plan's 944 was right. | The truth is now in whole nodes. |
+| The search stopped where a spline said that the speed was lost, and never ran the next size. | On a curve with a knee, the plan's size ran at 95.3%, and a node more at 95.1%. It made no difference on the two sites. | An equal cap is quick to run, so it is bisected to 0.1%. |
+| The hopeful case has the cards that are hopeful for splay. | On `two-kinds` the range ended at 1,480, and with even cards at 1,496, for a true 1,504. | Fixed limits take the best of even cards and needy ones. |
+| The true rival gives each kind the same part of its own peak, and the plan gave all cards the same watts. | That alone left the end at 1,496, and so did needy cards alone. Together they give 1,656. | `--peak` may be repeated. |
+
+The trial of `two-kinds` held the small cards at 91% of their watts. If they are even and overshoot by 5%, that is really 96%, so their small loss passes for a steep curve, which is then carried down to 76%. That is why the last two causes hid each other.
+
+Kinds are not guessed from the readings. Common ratings are 11 to 20% apart, so many sites of one kind have jobs that happen to draw one, and would be told that splay may not help. Logs can carry each card's name or default limit, and reading those is still untried.
+
+## What makes the width
+
+Each unknown was moved by itself from the hopeful end to the cautious one, on a sample of 640. The figures are the percent of splay's accelerators that were lost.
+
+| site | logs | all | speed curves | sensors and slow raises | the cards' spread | unseen rhythms | one job or many |
+|---|---|---|---|---|---|---|---|
+| `long-and-short` | alone | 46 | 44 | 3.5 | 0.9 | 0.9 | 0 |
+| `two-kinds` | alone | 36 | 31 | 2.7 | 1.2 | 0 | 0 |
+| random | alone | 34 | 29 | 1.6 | 0.8 | 0 | 0 |
+| `long-and-short` | with trials | 11 | 6.9 | 4.2 | 1.4 | 2.8 | 0 |
+| `two-kinds` | with trials | 12 | 8.4 | 0 | 4.4 | 0 | 0 |
+| random | with trials | 23 | 17 | 1.7 | 0 | 2.5 | 0 |
+
+| what might narrow it | verdict |
+|---|---|
+| Utilization | It says only that some kernel ran. |
+| Clocks, throttle flags and limits | With no limit biting they are constant. Cards that their default limit holds show their clocks at one limit, but not what the job would do at another. |
+| DCGM's activity of the memory and of the tensor cores | It may well hint at the curve. But we have no measurements that have it beside speeds under limits, and the plant has no such counter. We would have had to invent the relation, and then judge it by our own invention. |
+| Nodes' meters | They show the base, which `--base` states, and which is in neither end. |
+| How much the cards of one job differ | In the plant that bounds the spread. But real cards that are held at their default limit should all read alike, whatever they need. It would gain 1 to 4% by dropping a true doubt. |
+| The part of its time that a job rests | Not built. In 3,000 readings, a fifth is known to 3.6% of itself, where a speed is needed to 0.5%. |
+| **The line in a job's spectrum** | Built, for trials. It times cycles of four to seven readings, and rippled ones. On `long-and-short` the timed accelerators rose from 1,020 to 1,101 of 1,110, and the width fell from 12.5 to 9.2%. On the random site they rose from 519 to 658 of 920, and it fell only from 28 to 26%. |
+
+## Why logs alone cannot give a narrow range
+
+Take two sites that differ only in their jobs' speed curves. While no limit bites, no job is ever on any part of its curve but the end, so both write the same logs, and any planner gives them the same range. `TestSitesThatNeedVeryDifferentCapsWriteTheSameLogs` has such a pair, of which one needs 1.7 times the other's watts for its cards under an equal cap. Under splay, `small.json` fits 296 or 184. A range that is 10% wide misses one of each pair.
+
+The proof assumes that nothing else in the logs depends on the curve. That is so in the plant. On real cards, a counter of the memory's activity might, and measurements of that would be the way to refute it.
+
+## The third judgement
+
+Five new sites were chosen, and their truths found, before any plan of them was made. One generated site was replaced at that stage, since its jobs come and go, and its goodput did not rise steadily with the cap.
+
+| site | true | from logs alone | with trials | an equal cap: true | with trials |
+|---|---|---|---|---|---|
+| random, on ideal cards | 1,152 | 912 to 1,688 | 1,080 to 1,192 | 1,072 | 1,048 to 1,088 |
+| random, on rough cards | 624 | 464 to 672 | 560 to 640 | 608 | 544 to 624 |
+| the same, with random curves | 752 | 592 to 896 | 704 to 800 | 704 | 672 to 752 |
+| `dense-mixed` | 976 | 864 to 1,176 | 920 to 1,008 | 864 | 832 to 888 |
+| `related-sweeps` | 1,100 | 700 to 1,400 | **920 to 1,080** | 880 | 860 to 900 |
+
+The miss was by one node. Those sweeps have a jitter of 0.3%, so they had not drifted apart in five minutes, and were read as jobs of up to 220 accelerators at both ends. The hopeful case now splits any large job that is that steady, which gives 1,140. That figure is tuned on this site.
+
+The ranges for a tuned limit were then set beside the plans from the scenarios. On `dense-mixed` it was 952 to 1,008, for 1,112, which flattered splay. Those nodes draw about 2.3 kW of their stated base of 3 kW, and a limit with no guarantee gets the rest. The hopeful case now draws half of the base, unless `--usual-base` says otherwise. The half is our assumption, since we have measured no real node.

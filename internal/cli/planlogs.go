@@ -24,17 +24,18 @@ import (
 
 // fitFlags say what logs do not show of a site.
 type fitFlags struct {
-	base, floor wattsFlag
-	peaks       []float64
-	perNode     int
-	overshoot   percentFlag
-	actuation   time.Duration
-	measured    []string
+	base, usualBase, floor wattsFlag
+	peaks                  []float64
+	perNode                int
+	overshoot              percentFlag
+	actuation              time.Duration
+	measured               []string
 }
 
 func (f *fitFlags) add(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.Var(&f.base, "base", "the most that a node draws beside its accelerators (default, with logs: half of their peaks)")
+	flags.Var(&f.usualBase, "usual-base", "what a busy node really draws beside its accelerators (default: from half of the base to all of it)")
 	flags.Func("peak", "an accelerator's highest `power` limit; repeat it for each kind (default, with logs: from the readings)", func(text string) error {
 		var peak wattsFlag
 		err := peak.Set(text)
@@ -59,6 +60,9 @@ func (f *fitFlags) facts(cmd *cobra.Command, capW wattsFlag) (fit.Facts, error) 
 	}
 	if cmd.Flags().Changed("base") {
 		facts.BaseW = new(float64(f.base))
+	}
+	if cmd.Flags().Changed("usual-base") {
+		facts.UsualBaseW = new(float64(f.usualBase))
 	}
 	if cmd.Flags().Changed("overshoot") {
 		facts.Overshoot = new(float64(f.overshoot))

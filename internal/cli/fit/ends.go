@@ -20,6 +20,8 @@ type end struct {
 	// Cards differ by spread in the watts that they need, which slows every job. But a trial has fixed the speed under
 	// one limit for all. splay then gains by a spread, since it gives each card its own, so triedSpread is the other way round.
 	spread, triedSpread float64
+	// unusedBase is the part of its stated base that a node does not really draw. Only a limit with no guarantee can use that.
+	unusedBase float64
 	// giant takes most of a site that moves in step for one job, which splay cannot pull apart.
 	giant bool
 	// These stand in for a rhythm that was not seen.
@@ -30,7 +32,7 @@ type end struct {
 // journal/planning.md has the sites that these were chosen on, and those that they were then judged on.
 var (
 	cautious = end{name: "cautious", steepness: 1, rough: true, spread: 0.05, giant: true, periodS: scenario.Range{Low: 0.5, High: 2}, jitter: 0.3}
-	hopeful  = end{name: "hopeful", steepness: 0, triedSpread: 0.03, periodS: scenario.Range{Low: 5, High: 10}, jitter: 0.02}
+	hopeful  = end{name: "hopeful", steepness: 0, triedSpread: 0.03, unusedBase: 0.5, periodS: scenario.Range{Low: 5, High: 10}, jitter: 0.02}
 	// usual is no end, but the best guess between them.
 	usual = end{name: "usual", steepness: 0.45, spread: 0.03, periodS: scenario.Range{Low: 2, High: 6}, jitter: 0.03}
 )

@@ -25,8 +25,10 @@ type Facts struct {
 	// LowerPeaksW are the ratings of any other kinds of accelerator in the logs.
 	LowerPeaksW []float64
 	// BaseW is the most that a node draws beside its accelerators, or nil.
-	BaseW   *float64
-	PerNode int
+	BaseW *float64
+	// UsualBaseW is what a busy node really draws beside them, or nil.
+	UsualBaseW *float64
+	PerNode    int
 	// Overshoot and ActuationMS are as an agent would be told them. By default they are the agent's defaults.
 	Overshoot   *float64
 	ActuationMS float64

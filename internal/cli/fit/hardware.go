@@ -41,7 +41,12 @@ func (f *Facts) complete(w *analyze.Workload) (assumed []string, err error) {
 		f.BaseW = new(math.Round(float64(f.PerNode) * f.PeakW / 2))
 		say("A node draws up to %v beside its %d accelerators. That is only a guess, and can move the answer by more than the range: give --base.", site.Watts(*f.BaseW), f.PerNode)
 	} else {
-		say("A node always draws %v beside its %d accelerators.", site.Watts(*f.BaseW), f.PerNode)
+		say("A node draws up to %v beside its %d accelerators.", site.Watts(*f.BaseW), f.PerNode)
+	}
+	if f.UsualBaseW == nil && *f.BaseW > 0 {
+		say("It may really draw only half of that, which leaves room for more nodes under a limit with no guarantee. Give --usual-base if you have measured it.")
+	} else if f.UsualBaseW != nil && *f.UsualBaseW > *f.BaseW {
+		return nil, fmt.Errorf("--usual-base: %v is more than the base of %v; give --base too", site.Watts(*f.UsualBaseW), site.Watts(*f.BaseW))
 	}
 	f.FloorW = cmp.Or(f.FloorW, math.Ceil(f.PeakW/3))
 	f.Overshoot, f.ActuationMS = cmp.Or(f.Overshoot, new(0.05)), cmp.Or(f.ActuationMS, 150)
@@ -108,6 +113,10 @@ func (f *Facts) scenario(e end, gpus int) *scenario.Scenario {
 			Overshoot: new(0.4 * a.Overshoot), SensorHoldMS: 100, SensorBias: 0.03,
 			FlagLateMS: 100, FlagMissed: 0.2, FlagFalse: 0.01, RaiseExtraMS: 100,
 		}
+	}
+	drawnW := *cmp.Or(f.UsualBaseW, new((1-e.unusedBase)*s.Site.NodeBaseW))
+	if drawnW < s.Site.NodeBaseW {
+		s.Actual.BaseW = &scenario.Range{Low: drawnW, High: drawnW}
 	}
 	s.Actual.CardSpread = e.spread
 	if len(f.Trials) > 0 {

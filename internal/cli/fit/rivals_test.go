@@ -21,6 +21,11 @@ func neededW(t *testing.T, s *scenario.Scenario) float64 {
 	return float64(policy.Cost(s, limit))
 }
 
+const (
+	plainJobs = `"jobs": [{"name": "a", "count": 16, "accelerators": 4, "exchange_w": 175}]`
+	twoKinds  = `"kinds": [{"name": "newer", "nodes": 4, "accelerator": {"peak_w": 1200}}],`
+)
+
 func smallSite(t *testing.T, fields string, curve scenario.Curve) *scenario.Scenario {
 	t.Helper()
 	s, err := scenario.Parse([]byte(`{"duration_s": 120, "site": {"cap_w": 40000, "nodes": 16, "accelerators_per_node": 4},
@@ -57,20 +62,37 @@ func TestAnEqualCapIsNotChargedForUnevenCardsThatWereNeverSeen(t *testing.T) {
 }
 
 func TestAnEqualCapGivesEachKindItsOwnPart(t *testing.T) {
-	truth := smallSite(t, `"kinds": [{"name": "newer", "nodes": 4, "accelerator": {"peak_w": 1200}}],
-		"jobs": [{"name": "a", "count": 16, "accelerators": 4, "exchange_w": 175}]`, hopeful.curve(nil))
+	truth := smallSite(t, twoKinds+plainJobs, hopeful.curve(nil))
 	expectARivalToReach(t, truth, Facts{PeakW: 1200, LowerPeaksW: []float64{700}})
 }
 
 // This is why no range from logs alone can be narrow and true.
 func TestSitesThatNeedVeryDifferentCapsWriteTheSameLogs(t *testing.T) {
-	const jobs = `"jobs": [{"name": "a", "count": 16, "accelerators": 4, "exchange_w": 175}]`
-	flat, steep := smallSite(t, jobs, memoryBound), smallSite(t, jobs, computeBound)
+	flat, steep := smallSite(t, plainJobs, memoryBound), smallSite(t, plainJobs, computeBound)
 	ratio := neededW(t, steep) / neededW(t, flat)
 	flat.Accelerator.FloorW, steep.Accelerator.FloorW = 700, 700 // a simulated card begins at its floor
 	ofFlat, _ := logged(t, flat, 100*time.Millisecond, 700)
 	ofSteep, _ := logged(t, steep, 100*time.Millisecond, 700)
 	if ratio < 1.5 || !reflect.DeepEqual(ofFlat, ofSteep) {
 		t.Errorf("their logs differ, or their caps by only %v", ratio)
+	}
+}
+
+func TestATunedLimitMayUseTheBaseThatNodesDoNotDraw(t *testing.T) {
+	tuned := func(usualW *float64) *plan.Option {
+		facts := Facts{CapW: 30_000, BaseW: new(4000.0), UsualBaseW: usualW, Slowdown: 0.05}
+		s, err := Fit(t.Context(), nil, drawing([]float64{170, 700}), facts)
+		if err != nil {
+			t.Fatal(err)
+		}
+		p, err := plan.Make(t.Context(), &plan.Question{Cases: []*scenario.Scenario{s.Cautious, s.Hopeful}, Slowdown: 0.05, Sample: 4, Workers: 2})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return p.Option(plan.Tuned)
+	}
+	unknown, whole, part := tuned(nil), tuned(new(4000.0)), tuned(new(2500.0))
+	if part.Most <= whole.Most || unknown.Most < part.Most || unknown.Fewest > whole.Fewest {
+		t.Errorf("it fits %d to %d, but %d to %d with the whole base, and up to %d with a part", unknown.Fewest, unknown.Most, whole.Fewest, whole.Most, part.Most)
 	}
 }
