@@ -39,7 +39,7 @@ The same faults ran on four `splay plant` processes of one busy machine, with fr
 | first | 0.599; 11% | 0.607; 9% | 35 other nodes lapsed briefly while the struck nodes' processes started. The machine was short of processor. |
 | second | 0.469; 15% | 0.598; 10% | The giant did not run again in the 69 s after its nodes came back. |
 
-The cause of the second was found later, and is below. The draw stood flat under much ballast, as in the waits above, and the later faults may each have prolonged such a wait. Shorter runs, with only the loss of the nodes, did not repeat it.
+The second had two causes, which are below. The draw stood flat under much ballast, as in the waits above, and the later faults may each have prolonged such a wait. Shorter runs, with only the loss of the nodes, did not repeat it.
 
 ## Why the giant waited
 
@@ -56,6 +56,27 @@ Running jobs now come down for one that waits, if that lets it start. The table 
 
 The third failed because each fall of the least draws used up the 5 s window again. To begin only once the warming had used all the room gained nothing, and made restarts take up to 8 s. On 1,080 nodes where the giant had not waited, the kept one changed the goodput by −0.026 and +0.004. In the run of 31 s, the slowest job went from 0.45 to 0.63, and the swing from 170 to 175 kW of 288. Two live runs of 1,728 nodes then gave 0.596 and 0.590, with slowest jobs of 0.55 and 0.59, 10 and 11% ballast, and swings of 8% of the cap. A feeder whose ledger is past a limit still starts nothing for a window.
 
+## Why it still waited
+
+That mend was not the whole. The next live run scored 0.445, with a slowest job of 0.03 and 17% ballast, and the giant again did not run for 69 s. Three shorter ones did not show it. A live run that printed its ledgers caught a small case. As the lost nodes' processes started, one feeder's lower sum fell by 280 kW and its upper sum rose by 260 kW, with no order. Its six lost nodes could explain 46 kW.
+
+The processes that started had made other agents late. An agent that missed its order's expiry took its node for floored, and reported every accelerator as anywhere from idle to peak. No lease need lapse for that. The ledger was then past its bounds, nothing could start for a window, and a failover carried the excursion over into another. A pause of 0.25 s on 50 of 216 simulated agents gave the same ledger.
+
+But the guard had not floored the node. It had fallen back to the allocation and kept the least draws, which is just what the ledger already assumes of an agent that stays silent. So an agent now keeps its range if its guard had taken the order, no accelerator is bad, and the watts that the guard keeps spare every least draw. A node that its driver floors, for a late or dead guard, counts for anything as before.
+
+| that simulated pause | goodput | slowest job | ballast |
+|---|---|---|---|
+| as it was | 0.449 | 0.75 | 11.2% |
+| mended | 0.488 | 0.83 | 8.3% |
+
+The giant then started again in all three whole live runs, and in two shorter ones. My first guess had been that running jobs could not yield enough for it. Another option was to let an overdrawn ledger widen within the hull that it already has. I did not build that, since the hull's top is only a doubt, and a real rise to it would break the limit.
+
+## Why live runs differ from simulated ones
+
+In the first ramp they differ by 0.011 to 0.016. But so do two simulated runs of one seed, with and without 1% loss: 0.621 and 0.611, on a site that was 79% full. The giant's start needs 436 kW on each feeder, beside a corridor of about 260, and the 5 s window allows 691. So it starts after 3 s if it just fits, and otherwise after 7 to 9. The level at which the site happens to be sealed also varies, by 200 kW, and is kept for a minute.
+
+After the ramp, with the same four faults, the live run scored 0.8610 and the simulated one 0.8622. So `-ramp` now leaves the ramp out.
+
 ## Why the goodput was 0.59
 
 Most of it is no bug. The run measures the minute in which the giant is submitted, and the jobs ask for only 96% of the accelerators. The giant has 26% of them, and ran for 9 s of that minute. All the while it burnt ballast on the feeders that were ready for it.
@@ -71,6 +92,17 @@ A steady site showed a bug, though. These are of 216 simulated nodes, as full, f
 
 A corridor is narrow while it rises, so least draws are near their limits. An agent takes a reading that ballast could explain for the job's resting draw. The job then seemed to need only that, its limit sank to the floor, and it stayed hidden there for good. A fifth of the jobs did so. The agent now counts a job as held back when its throttle flags say so, since ballast sets none. The first guess had been the spread among a gang's cards, and a site with no giant refuted it. Accelerators with no such flags still sink, which is a known issue.
 
+On 1,728 nodes the draw is steady from 95 s on, at a goodput of 0.869. That is what an equal cap scores, with a swing that breaks both limits. A slowest job of 0.85, beside the equal cap's 0.89, looked like another bug. It is only that a job's speed counts from its start: on a site that was 79% full, the giant ran at 0.91 after the ramp. Until then, parts of this size had been that empty, since their largest jobs were rounded away.
+
+[Loans](loans-between-giants.md) gain nothing on this site, whose cards are slow and whose small jobs are many. Each row is of steady, simulated runs.
+
+| | goodput; ballast; writes a second with loans | without |
+|---|---|---|
+| 216 nodes, two seeds | 0.871; 8.7%; 4.4 | 0.872; 8.4%; 1.2 |
+| 1,728 nodes, one seed | 0.869; 10.1%; 6.1 | 0.876; 9.2%; 1.8 |
+
 ## A giant's end
 
-Each node repeats a task's end in every request, and each repeat went to the leader: 430,000 a second for 32,768 nodes, by calculation. A message of 128 is 8 packets and took 28 µs to open, so that is a tenth of a core and delays no pong by itself. But it would fill the socket of the pings in a pause of under 0.2 s, and the leader proposes every repeat until the first is applied. Repeats now go once a second while there are many, which makes at most 46,000 a second. Neither was run live at that size.
+Each node repeats a task's end in every request, and each repeat went to the leader: 430,000 a second for 32,768 nodes, by calculation. A message of 128 is 8 packets and took 28 µs to open, so that is a tenth of a core and delays no pong by itself. But it would fill the socket of the pings in a pause of under 0.2 s, and the leader proposes every repeat until the first is applied. Repeats now go once a second while there are many, which makes at most 46,000 a second.
+
+To try that live, a trial build sent each message of ends 72 times, so that a giant of 452 nodes stood for 32,768. All five disks stalled for 2 s as it ended. The leader was sent up to 48,000 ends a second, and 226,000 with every repeat passed on. Neither cost a lease or an election, in one run each. The leader's memory reached 138 and 178 MB, where it is otherwise 90. Copies are cheaper to apply than 32,768 different ends, which take about a second.
