@@ -106,3 +106,7 @@ On 1,728 nodes the draw is steady from 95 s on, at a goodput of 0.869. That is w
 Each node repeats a task's end in every request, and each repeat went to the leader: 430,000 a second for 32,768 nodes, by calculation. A message of 128 is 8 packets and took 28 µs to open, so that is a tenth of a core and delays no pong by itself. But it would fill the socket of the pings in a pause of under 0.2 s, and the leader proposes every repeat until the first is applied. Repeats now go once a second while there are many, which makes at most 46,000 a second.
 
 To try that live, a trial build sent each message of ends 72 times, so that a giant of 452 nodes stood for 32,768. All five disks stalled for 2 s as it ended. The leader was sent up to 48,000 ends a second, and 226,000 with every repeat passed on. Neither cost a lease or an election, in one run each. The leader's memory reached 138 and 178 MB, where it is otherwise 90. Copies are cheaper to apply than 32,768 different ends, which take about a second.
+
+## The question that one machine leaves
+
+Do 64 allocators keep every lease at 1.75 million requests a second, through the loss of the leader and of one of their own, while the giant's 32,768 ends pass through the log? One allocator [was at its limit](what-leases-cost-at-scale.md) with three of the 145 feeders, and 17 of the 64 would have three. One machine cannot even hold the talk between so many servers. The run would take about 640 cores, of which 480 are for the simulated nodes.
