@@ -33,3 +33,34 @@ A node that is heard keeps its allocation, and a full feeder's allocations follo
 Random sites showed ordinary jobs at their floors there, on both builds, and protected ones at 0.69 of their speed. The guess was that admission counted too little. That was half of it: a protected job now counts the silent peaks on any site.
 
 The other half was in the cover. It kept every boost for the silent nodes, while the protected jobs' own nodes held them too. It then needed more than the share, and the feeder saved up for ever. The silent nodes' boosts are now bounded by what the known nodes leave of `Ever`. Of 100 seeds of `TestSearchForAProtectedStartThatSilentNodesLeaveShort`, only 45 still leaves a job short, at 723 W, with 16 protected accelerators on two feeders. That was [the same count in another place](review-of-the-covers-boosts.md#the-same-count-in-what-is-withheld).
+
+## Peaks that nothing can cover
+
+That left jobs starting on an equal share wherever the peaks left less than one node's need. The measure is 80 seeded sites of 4 to 18 nodes with one or two silent, each run plain, under feeders' caps and sealed. The figures count the sites where a job that started had under nine tenths of the least level.
+
+| option | plain | feeders' caps | sealed |
+|---|---|---|---|
+| As it was. | 25 | 29 | 32 |
+| Jobs wait wherever one accelerator fits beside the peaks. Elsewhere they start, and keep their loans. A sealed site lends too. | 0 | 0 | 10 |
+| **The same, and a corridor is not planned on the idle nodes' withheld watts.** | 0 | 0 | 0 |
+
+I first had every job wait, which promise 3 always allows. But one dead node of four then stops the whole queue until an operator comes, and `TestEveryJobThatIsTakenStartsOnAnEmptySite` and `TestAJobThatStartsBesideASilentNodeHasTheLeastLevel` fail. Nor does the wait prove the cap, which those peaks would pass with no job running at all.
+
+So the line is drawn where withholding stops being a proof. On one side of it the cap gains, since jobs that used to start there now wait. On the other, this differs from c1e6f162 in that nothing changes until a job is admitted on the feeder. Jobs that were running when the node fell silent still go to an equal share, so an outage alone exposes no more than it did.
+
+**The price.** A job that starts there draws the least level and not an equal share. On four nodes under 27.2 kW, a silent node whose cards all failed at their peaks would take the draw to 28.8 kW and not 27.6 kW, by arithmetic. The heard nodes' needs are still within their allocations, which they could also draw while resting. No design has all three: that the job starts, that it has the least level, and that it draws no more than an equal share.
+
+It is odd that one silent node can hold a job back where two do not. But a wait protects the cap only in the first case.
+
+**Sealed jobs at their floors.** The guess had been that idle nodes kept their watts for their least draws. But the planner took every heard node's allocation for granted, though the leases withheld the idle ones'. It ordered limits that only the first nodes to ask got the watts for, and the last stayed at their floors.
+
+These are 24 nodes on one feeder with a queue, under a swing budget of 30 kW, with some nodes silent for two minutes of five. Each cell has goodput, slowest job, swing and ballast.
+
+| site | before | after |
+|---|---|---|
+| 1 or 4 silent | 0.308 or 0.141 | the same |
+| 8 silent | 0.248, 0.59, 26.9 kW, 1.2% | 0.277, 0.60, 26.7 kW, 1.2% |
+| sealed, 1 silent | 0.375, 0.48, 26.2 kW, 5.2% | 0.370, 0.48, 26.2 kW, 4.4% |
+| sealed, 8 silent | 0.286, 0.48, 26.2 kW, 6.9% | 0.308, 0.48, 26.2 kW, 6.3% |
+
+**Left open.** A feeder also rests for a slow network or an overloaded server, and a job that starts then gets an equal share: 849 W of 1,000 W in `TestAJobThatStartsOnASlowNetworkHasTheLeastLevel`. No loan can reach it in time. To wait would stop the queue for good on a network that is always slow, against promise 2. The mend is an allocation that covers each node's needs, as a protected job's does. It is not built.

@@ -21,8 +21,8 @@ import (
 //	an idle node is silent           no more than four start
 //	it is declared to be off         the other three start
 //
-// If the peaks leave the site's or a feeder's cap too little for one full node, waiting would stop the queue. Ordinary jobs
-// then start beside the allocations, and get only an equal share, which is a known issue.
+// If the peaks leave the site's or a feeder's cap too little for even one accelerator, only a site with no job at all could cover them.
+// Ordinary jobs then start beside the silent nodes' allocations, and the leases leave them their needs: see allocator/uncoverable.go.
 //
 // The state cannot know who is silent, so the applier does not check this again.
 
@@ -114,7 +114,8 @@ func (a *Admitter) countsPeaks(limit state.Cap, s silence) bool {
 	tally := a.state.Under(limit)
 	forJobs := a.state.SpareUnder(limit) + tally.Least - a.state.LentUnder(site.FeederID(limit))
 	equalIsShort := forJobs-s.allocations < tally.LeastFull-s.leastFull+tally.Protected
-	return equalIsShort && s.peaks+tally.LeastFull/site.Watts(tally.Nodes) <= forJobs
+	oneAccelerator := tally.LeastFull / site.Watts(tally.Accelerators)
+	return equalIsShort && s.peaks+oneAccelerator <= forJobs+tally.Gaps
 }
 
 // keptFrom returns what each cap would keep from a job if no other ran.

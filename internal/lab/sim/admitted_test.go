@@ -49,20 +49,29 @@ func TestSearchForAStartThatSilentNodesLeaveShort(t *testing.T) {
 		nodes := oneOf(random, 4, 8, 12, 18)
 		aboveFloor, feeders, count := oneOf(random, 1000, 2000, 2600), oneOf(random, 1, 1, 2, 3), oneOf(random, 1, 3, 30)
 		size, silent := oneOf(random, 2, 4, 8, 16), 1+random.IntN(2)
-		nodes = max(nodes, nodesToCover(silent, aboveFloor))
-		text := fmt.Sprintf(`{"seed": %d, "duration_s": 70,
-			"site": {"cap_w": %d, "swing_w": 1000000, "swing_seal": "off", "nodes": %d, "feeders": %d, "accelerators_per_node": 8},
-			"jobs": [{"name": "a", "count": %d, "accelerators": %d, "submit_s": [10, 20], "duty": 0.99, "exchange_w": 1500}],
-			"events": [{"at_s": 5, "do": "kill", "target": "nodes:%d"}]}`,
-			seed, nodes*(4800+aboveFloor), nodes, feeders, count, size, silent)
-		limits := begin(t, 50, "%s", text).meanLimits()
-		started += len(limits)
-		for id, limit := range limits {
-			if limit < 900 {
-				t.Errorf("job %d has a mean limit of %.0f W on %s", id, limit, text)
-				break
+		check := func(nodes int, caps, seal string) {
+			text := fmt.Sprintf(`{"seed": %d, "duration_s": 70,
+				"site": {%s, "swing_w": 1000000, "swing_seal": %q, "nodes": %d, "feeders": %d, "accelerators_per_node": 8},
+				"jobs": [{"name": "a", "count": %d, "accelerators": %d, "submit_s": [10, 20], "duty": 0.99, "exchange_w": 1500}],
+				"events": [{"at_s": 5, "do": "kill", "target": "nodes:%d"}]}`,
+				seed, caps, seal, nodes, feeders, count, size, silent)
+			limits := begin(t, 50, "%s", text).meanLimits()
+			started += len(limits)
+			for id, limit := range limits {
+				if limit < 900 {
+					t.Errorf("job %d has a mean limit of %.0f W on %s", id, limit, text)
+					break
+				}
 			}
 		}
+		// The site is tried grown so that its loans cover the peaks, and then as it is: plain, sealed or under its feeders' caps.
+		grown, each := max(nodes, nodesToCover(silent, aboveFloor)), 4800+aboveFloor
+		check(grown, fmt.Sprintf(`"cap_w": %d`, grown*each), "off")
+		caps := fmt.Sprintf(`"cap_w": %d`, nodes*each)
+		if random.IntN(3) == 0 {
+			caps = fmt.Sprintf(`"cap_w": %d, "feeder_cap_w": %d`, nodes*16000, (nodes+feeders-1)/feeders*each)
+		}
+		check(nodes, caps, oneOf(random, "off", "on"))
 	}
 	if started < *silentSeeds {
 		t.Errorf("only %d jobs started", started)

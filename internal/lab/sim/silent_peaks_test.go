@@ -5,8 +5,6 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
-
-	"splay/test/openbug"
 )
 
 // Fourteen jobs have the least level only with what ten idle nodes lend. One's node falls silent, and then its limits go to their peaks unseen.
@@ -94,8 +92,39 @@ func TestAJobHasTheLeastLevelBesidePeaksThatNoLoansCover(t *testing.T) {
 	limits := begin(t, 30, `{"duration_s": 50, "site": {"cap_w": 27200, "swing_w": 1000000, "swing_seal": "off", "nodes": 4, "accelerators_per_node": 8},
 		"jobs": [{"name": "a", "count": 1, "accelerators": 8, "submit_s": 10, "duty": 0.99, "exchange_w": 1500}],
 		"events": [{"at_s": 5, "do": "kill", "target": "nodes:1"}]}`).meanLimits()
-	limit, started := limits[1]
-	openbug.Expect(t, "a job starts on a silent node's peak", started && limit < 900, "its mean limit is %.0f W", limit)
+	if limits[1] < 900 {
+		t.Errorf("its mean limit is %.0f W", limits[1])
+	}
+}
+
+// The cap has 13 kW for jobs, so 1.8 kW beside the silent node's peak. That is too little for a full node, and enough for half of one.
+func TestAJobWaitsRatherThanUncoverASilentNodesPeak(t *testing.T) {
+	t.Parallel()
+	limits := begin(t, 40, `{"duration_s": 60, "site": {"cap_w": 41800, "swing_w": 1000000, "swing_seal": "off", "nodes": 6, "accelerators_per_node": 8},
+		"jobs": [{"name": "full", "count": 1, "accelerators": 8, "submit_s": 10}, {"name": "half", "count": 2, "accelerators": 4, "submit_s": 11, "duty": 0.99, "exchange_w": 1500}],
+		"events": [{"at_s": 5, "do": "kill", "target": "nodes:1"}]}`).meanLimits()
+	if len(limits) != 1 || limits[2] < 900 {
+		t.Errorf("the running jobs' mean limits are %v", limits)
+	}
+}
+
+// A job starts beside a peak that nothing can cover. That node comes back, and then falls silent again.
+func TestAPeakComesBeforeTheLeastLevelOfAJobThatStartedEarlier(t *testing.T) {
+	t.Parallel()
+	w := begin(t, 5, `{"duration_s": 90, "site": {"cap_w": 27200, "swing_w": 1000000, "swing_seal": "off", "nodes": 4, "accelerators_per_node": 8},
+		"jobs": [{"name": "a", "count": 1, "accelerators": 8, "submit_s": 10, "duty": 0.99, "exchange_w": 1500}],
+		"events": [{"at_s": 20, "do": "kill", "target": "leader"}]}`)
+	w.At(45*time.Second, w.Isolate(false, NodeProcess(0)))
+	w.RunUntil(30 * time.Second)
+	if limit := w.meanLimits()[1]; limit < 900 || limit > 1050 {
+		t.Errorf("under a new leader its mean limit is %.0f W, and not the least level", limit)
+	}
+	w.RunUntil(60 * time.Second)
+	w.Isolate(false, NodeProcess(0))
+	w.RunUntil(70 * time.Second)
+	if limit := w.meanLimits()[1]; limit < 800 || limit > 860 {
+		t.Errorf("in the second silence its mean limit is %.0f W, and not an equal share of 850 W", limit)
+	}
 }
 
 // The rack has 8 kW for jobs, and each node a slice of 4 kW. The two jobs need 7.2 kW, and are put on one node.

@@ -55,6 +55,7 @@ type lending struct {
 	restsUntil mono.Time
 	// slowed says that this Host is overloaded, and has the feeder's nodes ask at [lease.RestingPace].
 	slowed bool
+	exempt exemption
 }
 
 // counted returns the node's weight if the feeder's Basis has it, and otherwise 0.
@@ -134,6 +135,7 @@ func (h *Host) cover(now mono.Time) {
 	if !h.voucher.Ready() {
 		return
 	}
+	h.judgeExemptions()
 	pressure, lendable, toSlow := h.pressure(), h.besideSilent(), h.gate.slowed
 	for _, f := range h.feeders {
 		slowed := f.ledger.Primary() && toSlow > 0

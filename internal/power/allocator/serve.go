@@ -122,6 +122,7 @@ func (h *Host) setNode(told *Node) {
 	}
 	n.feeder.standing.add(&n.Node, -1)
 	n.keepFormer(told.Assignment.Tasks)
+	n.noteAdmission(told)
 	n.feeder.stopped += told.stoppedWeight() - n.stoppedWeight()
 	n.Node = *told
 	n.feeder.standing.add(&n.Node, +1)

@@ -24,7 +24,7 @@ import (
 //
 //	Spare    the loans that no job needs
 //	Slack    what is otherwise left to idle accelerators, so that jobs can start there at once
-//	Needed   what lifts jobs from an equal share to the least level
+//	Needed   what lifts jobs from an equal share to the least level, but see uncoverable.go
 
 const (
 	// A node is silent once it has had no answer from its primary for silentAfter, as far as its asks tell.
@@ -142,11 +142,7 @@ func uses(d *level.Demand, hw *site.Hardware, part lease.Part) float64 {
 }
 
 // besideSilent returns the most that the site's jobs could have by loans, with every silent node at its peak.
-// A sealed site's idle nodes keep their watts for their least draws, so its jobs can count on none.
 func (h *Host) besideSilent() site.Watts {
-	if h.sealed() {
-		return 0
-	}
 	book := h.voucher.Book()
 	watts := book.Cap - book.Floors()
 	for _, f := range h.feeders {
@@ -213,7 +209,7 @@ func (f *feeder) callNodes(now mono.Time, lag time.Duration, lendable site.Watts
 	others.Ever = max(others.Ever, 0)
 	r.owed += max(gaps, 0) + boosts + others.Most(max(unpledged, 0))
 	due := equal.Over(site.Watts(needed))
-	lendingHelps := float64(r.busy) < nearlyEqual*float64(r.busy+r.idle) && lendable > equal.Over(r.busy)
+	lendingHelps := float64(r.busy) < nearlyEqual*float64(r.busy+r.idle) && (lendable > equal.Over(r.busy) || f.exempt.site)
 	r.onLoans = r.least > equal.Over(r.busy) && lendingHelps && page.Failed <= r.failed
 	forEqual := min(due, equal.Over(r.busy))
 	forLeast := forEqual
@@ -352,6 +348,12 @@ func (f *feeder) beyondSpare(p pressure) site.Watts {
 		return 0
 	}
 	own := pressureFor(f.underOwnCap(), f.loans)
+	if f.exempt.site {
+		p.needed = 0
+	}
+	if f.exempt.own {
+		own.needed = 0
+	}
 	return site.Watts(math.Ceil(max(p.slack, own.slack)*float64(f.loans.Slack) + max(p.needed, own.needed)*float64(f.loans.Needed)))
 }
 

@@ -134,6 +134,16 @@ func (p *planner) sum(of func(*item) site.Watts) (watts site.Watts) {
 	return watts
 }
 
+// assured returns how much of an item's allocation a plan can count on, above its floor. What an idle accelerator does not burn is a loan,
+// which may be withheld. To plan on that would order limits that only the first nodes to ask get the watts for.
+func (it *item) assured() site.Watts {
+	limit := it.firm
+	if !it.open {
+		limit = min(max(it.held(), it.hw.Floor), it.firm)
+	}
+	return it.hw.Cost(limit) - it.hw.Cost(it.hw.Floor)
+}
+
 func (p *planner) plan(now mono.Time, k *Keeper) {
 	if now < p.due {
 		return
@@ -142,7 +152,7 @@ func (p *planner) plan(now mono.Time, k *Keeper) {
 	share, frozen := p.survey(now, k)
 	narrowest := k.narrowest()
 	// Whatever is withheld from the loans, a node that is heard keeps its allocation.
-	share = max(share, p.sum(func(it *item) site.Watts { return it.hw.Cost(it.firm) - it.hw.Cost(it.hw.Floor) }))
+	share = max(share, p.sum((*item).assured))
 	p.rests, p.opened = k.terms.Rests, k.opened
 	peaks := max(p.sum(func(it *item) site.Watts { return it.hw.Peak }), 1)
 	p.step = level(min(coarsestStep, stepsWidth*float64(narrowest)/float64(peaks)) * float64(fullLevel))
