@@ -54,6 +54,8 @@ It is odd that one silent node can hold a job back where two do not. But a wait 
 
 **Sealed jobs at their floors.** The guess had been that idle nodes kept their watts for their least draws. But the planner took every heard node's allocation for granted, though the leases withheld the idle ones'. It ordered limits that only the first nodes to ask got the watts for, and the last stayed at their floors.
 
+Once a sealed site's shares followed its jobs, 3 of the 80 were short again. A feeder's share was lowered to what its jobs need, though a silent node's allocation could not come down with it. The weights now count that.
+
 These are 24 nodes on one feeder with a queue, under a swing budget of 30 kW, with some nodes silent for two minutes of five. Each cell has goodput, slowest job, swing and ballast.
 
 | site | before | after |

@@ -33,6 +33,7 @@ type unheard struct {
 	kept, beyondNeeds state.Load
 	// uncounted is the part of their peaks that is in neither their tasks' needs nor beyondNeeds.
 	peaks, uncounted state.Load
+	unneeded         state.Load // as in silence
 	version          uint64
 	least            float64
 	first            string // a node's name
@@ -89,8 +90,10 @@ func (a *Admitter) silent() *unheard {
 		return u
 	}
 	*u = unheard{kept: state.Load{}, beyondNeeds: state.Load{}, peaks: state.Load{}, uncounted: state.Load{}, version: version, least: a.state.Least()}
+	u.unneeded = state.Load{}
 	under := a.silences()
 	for limit, s := range under {
+		u.unneeded[limit] = s.unneeded
 		switch _, named := limit.Pool(); {
 		case a.countsPeaks(limit, s):
 			u.kept[limit], u.beyondNeeds[limit] = s.peaks, s.peaks-s.needs
@@ -105,6 +108,9 @@ func (a *Admitter) silent() *unheard {
 
 // KeptForSilent returns what each cap keeps for silent nodes, beyond what the state counts for their tasks.
 func (a *Admitter) KeptForSilent() state.Load { return a.silent().beyondNeeds }
+
+// UnusedBySilent returns what silent nodes' allocations hold under each cap, beyond their tasks' needs.
+func (a *Admitter) UnusedBySilent() state.Load { return a.silent().unneeded }
 
 // countsPeaks reports whether ordinary jobs must fit a cap beside the peaks of its silent nodes.
 func (a *Admitter) countsPeaks(limit state.Cap, s silence) bool {

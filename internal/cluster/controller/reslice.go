@@ -132,6 +132,7 @@ func (l *leader) nextWeights(fall float64) *state.SetShareWeights {
 			Range: float64(max(tally.Weights-protected, 0)), Busy: float64(max(tally.Peaks-protected, 0)), Least: float64(tally.Least - protected),
 			Most:  float64(max(cmp.Or(page.Cap, book.Cap)-page.Floors-protected, 0)),
 			Bound: bound * float64(page.Floors), Weight: float64(lease.WeightOf(present, site.FeederID(id))) / float64(lease.Whole),
+			Unused: float64(l.admitter.UnusedBySilent()[state.Cap(id)]),
 		}
 	}
 	var next []lease.Part

@@ -138,3 +138,15 @@ func TestAJobHasTheLeastLevelWhereNodesLendNoSlices(t *testing.T) {
 		t.Errorf("the ordinary job's mean limit is %.0f W", limits[1])
 	}
 }
+
+// The feeder with one job also has the silent node, whose allocation of 2 kW stays in its share.
+func TestASealedSitesSharesLeaveTheLeastLevelBesideASilentNode(t *testing.T) {
+	t.Parallel()
+	limits := begin(t, 50, `{"seed": 78, "duration_s": 70,
+		"site": {"cap_w": 27200, "swing_w": 1000000, "swing_seal": "on", "nodes": 4, "feeders": 2, "accelerators_per_node": 8},
+		"jobs": [{"name": "a", "count": 30, "accelerators": 4, "submit_s": [10, 20], "duty": 0.99, "exchange_w": 1500}],
+		"events": [{"at_s": 5, "do": "kill", "target": "nodes:1"}]}`).meanLimits()
+	if min(limits[1], limits[2], limits[3]) < 900 {
+		t.Errorf("the jobs' mean limits are %v", limits)
+	}
+}

@@ -28,6 +28,8 @@ type FeederUse struct {
 	Range, Busy, Most float64
 	// Least is what its jobs were admitted on, and Bound is its part of the narrowest bound.
 	Least, Bound float64
+	// Unused is what its silent nodes' allocations hold beyond their jobs' needs. The share must have that beside Least.
+	Unused float64
 	// Weight is its present one, from 0 to 1.
 	Weight float64
 }
@@ -38,6 +40,7 @@ func (f *FeederUse) partAt(height float64) float64 {
 	level, part := min(height, 1), height-1
 	if f.Busy > 0 {
 		part = max(part, level*f.Busy/max(f.Range, f.Busy), level-busyWidth*f.Bound/f.Busy)
+		part = max(part, (min(level*f.Busy, f.Least)+f.Unused)/max(f.Range, f.Busy))
 	}
 	return max(part, 0)
 }
@@ -72,7 +75,7 @@ func Reweigh(feeders []FeederUse, watts, clearance float64, moving bool) []float
 	way, due := 1.0, false
 	for i, f := range feeders {
 		gain := (goal[i] - has[i]) * f.Range
-		urged := moving || has[i]*f.Range < f.Least
+		urged := moving || has[i]*f.Range < f.Least+f.Unused
 		due = due || gain > worthMoving*goal[i]*f.Range || urged && gain > arrived*goal[i]*f.Range
 		if has[i]-goal[i] > clearance && f.Range > 0 {
 			way = min(way, (has[i]-min(has[i], 1)+clearance)/(has[i]-goal[i]))
