@@ -60,8 +60,10 @@ func (a *Agent) predict(now mono.Time, t *task, claim *level.Claim, f *rhythm.Fo
 		// Sensors that hold their readings hide how wrong the guesses are.
 		risk += heldRisk * max(a.sensors.cards.Refresh()-harmlessHold, 0)
 	}
-	switch {
-	case next.from.Sub(t.hold.until) < risk+a.demand.Linger || steps == 0:
+	switch freed := next.from.Sub(t.hold.until) - a.demand.Linger; {
+	case !steep && claim.Raised && a.worthless(freed, risk):
+		t.hold, claim.Stairs = stretch{min(t.hold.from, now), mono.Never}, level.Stairs{}
+	case freed < risk || steps == 0:
 		t.hold.until, claim.Stairs = mono.Never, level.Stairs{}
 	case now >= t.hold.until:
 		t.hold = next
@@ -74,6 +76,17 @@ func (a *Agent) predict(now mono.Time, t *task, claim *level.Claim, f *rhythm.Fo
 		t.hold.from = now
 	}
 	t.climb(now, claim, a.usual.Down)
+}
+
+// worthless reports whether watts are so cheap that a limit is to stay up through a whole rest, which would free them
+// for some time. A wrong guess at an edge costs the job the same at any price, but the others' gain falls with the price:
+//
+//	freed × price < risk × lowPrice
+//
+// It matters most to jobs whose cycle is a few times their sensors' refresh, since their edges are now and then far out.
+func (a *Agent) worthless(freed, risk time.Duration) bool {
+	price := max(cmp.Or(float64(a.offer.Price), usualPrice), lowestPrice)
+	return price < lowPrice && scaled(freed, price) < scaled(risk, lowPrice)
 }
 
 // swing returns how far the whole job's limits move at an edge.

@@ -6,6 +6,8 @@ import "time"
 const (
 	// usualPrice is the speed that a unit of level is taken to buy until the feeder says.
 	usualPrice = 0.25
+	// Under lowPrice a rest must be longer to be worth its watts, and longest from lowestPrice.
+	lowPrice, lowestPrice = 0.15, 0.015
 	// laterBy is how many standard deviations longer a limit stays after an end than it
 	// comes before a start. An end that a lowered limit puts off only gets later.
 	laterBy = 0.2
