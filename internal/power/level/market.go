@@ -46,11 +46,12 @@ func (m *market) hold(now mono.Time, nodes iter.Seq[*member], offer *Offer) {
 	mean := float64(offer.Mean)
 
 	m.pool()
-	var price, traded float64
+	var price, traded, speeds, all float64
 	for i := range m.jobs {
 		j := &m.jobs[i]
 		n := j.accelerators
 		j.shift, j.speed, j.floor, j.gain = j.shift/n, j.speed/n, j.floor/n, j.gain/j.cost
+		speeds, all = speeds+n*j.speed, all+n
 		j.least = max(fair, j.static/n-mostYielded)
 		if level := mean + j.shift; level > j.floor && level < j.need && (j.speed > j.least || level > float64(offer.Static)+0.01) {
 			say := j.trust + 0.02*n
@@ -70,7 +71,11 @@ func (m *market) hold(now mono.Time, nodes iter.Seq[*member], offer *Offer) {
 		level, pull := mean+j.shift, max(j.trust/j.accelerators*(j.gain-price)-doubt*j.shift, -1)
 		// No job goes under the static limit unless it stays faster than the mean job would be there,
 		// and within mostYielded of its own speed there.
-		pull = min(max(pull, 10*min(j.least-j.speed, float64(offer.Static)-level)), 1)
+		underStatic := min(j.least-j.speed, float64(offer.Static)-level)
+		// On a dense site that limit is near the floor, and protects nobody. A job whose gain is judged too low would
+		// sink until its limit hid its edges, and so never learn better. So one that lags far keeps the feeder's level.
+		lagging := min(speeds/all-mostLag-j.speed, -j.shift)
+		pull = min(max(pull, 10*underStatic, 10*lagging), 1)
 		// A job that is well past its range has nothing more to gain or give.
 		if level > j.need+0.1 {
 			pull = min(pull, 0)

@@ -234,6 +234,8 @@ const (
 	splitDoubt = 8
 	// mostYielded is the most speed that a job gives up to the others, against its own under a static cap.
 	mostYielded = 0.03
+	// mostLag is how much slower than the feeder's mean job one may be, and still give up watts.
+	mostLag = 0.06
 	// Jobs are of one kind if the logarithms of their exchanges' draws fall in one step of kindWidth.
 	// They are taken to be alike by that part, and kindDoubt is how sure they must be together to count by half.
 	kindWidth = 0.25
