@@ -49,6 +49,8 @@ type lending struct {
 	spared site.Watts
 	// recalled is what the leveller must leave in the pool for the nodes that are taking their floors back.
 	recalled site.Watts
+	// deficit is what it must free for the next cover: see [feeder.saveBesideFloors].
+	deficit site.Watts
 	// stands says that the feeder rests, and that its nodes have begun to take their allocations.
 	stands bool
 	// restsUntil is when the feeder may lend again, if it has lately been slowed or its gangs have had silent nodes.
@@ -144,7 +146,7 @@ func (h *Host) cover(now mono.Time) {
 		} else if f.slowed && f.loans.Resting { // The nodes have followed none of its offers, so what it has learnt is wrong.
 			f.level = h.newLeveller()
 		}
-		f.slowed = slowed
+		f.slowed, f.deficit = slowed, 0
 		if !f.ledger.Primary() && (f.route.Up || f.route.Standby != h.self) {
 			f.ledger.Save(now, 0)
 			f.ledger.Withhold(0, 0)
@@ -182,11 +184,15 @@ func (f *feeder) renewCover(now mono.Time, r *roll) {
 	// them would take the others far under their allocations, so those keep their watts while the last cover runs.
 	// Any less is saved, even out of what jobs need for the least level, since they lose every loan if the cover runs out.
 	own, _ := f.ledger.Covered()
-	if r.owed-r.lent > max(r.overEqual, 0) && now < max(own, f.heardCover()) {
+	running := now < max(own, f.heardCover())
+	switch {
+	case running && r.owed-r.lent > max(r.overEqual, 0):
 		f.ledger.Save(now, 0)
-		return
+	case running && r.spared > 0:
+		f.saveBesideFloors(now, r.owed)
+	default:
+		f.ledger.Save(now, r.owed)
 	}
-	f.ledger.Save(now, r.owed)
 }
 
 // pledged reports whether the node's pledge outlasts a cover that is made now, and rests on watts that are not to be minted again.

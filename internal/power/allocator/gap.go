@@ -1,6 +1,7 @@
 package allocator
 
 import (
+	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/power/lease"
 	"splay/internal/power/level"
@@ -56,8 +57,20 @@ func (n *node) recalls() site.Watts {
 	return min(n.spare, n.gap/recallSteps)
 }
 
+// saveBesideFloors saves up for a cover on a feeder whose nodes lend their floors, while the last cover still runs.
+//
+// Each missing pledge costs a whole gap there, which is more than the jobs' own edges hand back in time. So the leveller is told to
+// lower their limits for it. The recalled watts are not saved, and go only to floors. Without them more nodes would
+// stop pledging, each of which adds its gap to what is owed, and the savings would never catch up.
+func (f *feeder) saveBesideFloors(now mono.Time, owed site.Watts) {
+	pools := f.ledger.Pools()
+	f.ledger.Save(now, min(owed, pools-f.recalled))
+	f.deficit = max(owed-pools, 0)
+	f.recalled += f.deficit
+}
+
 // affordsIdleBallast reports whether an idle node is to have its floor so that it can burn. That
 // costs far more than it burns, so while the jobs could use those watts it would lower the draw.
 func affordsIdleBallast(offer *level.Offer) bool {
-	return offer.Least > 0 && offer.Rest >= min(offer.Level, 1)-offer.Step
+	return offer.Least > 0 && offer.Slack()
 }

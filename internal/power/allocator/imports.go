@@ -58,7 +58,7 @@ func (n *node) addPool(now mono.Time, books *level.Books, ask *lease.Ask, leased
 		f.floorless = now
 	}
 	books.Held += n.importer.Watts()
-	books.Imported = f.ledger.NetImports()
+	books.Imported, books.Deficit = f.ledger.NetImports(), f.deficit
 	if leased && f.ledger.Trades() {
 		books.Common, books.MostImports, books.Importable = &f.pool.common, f.ledger.MostImports(), f.pool.exchange.Spare(f.ledger)
 	}

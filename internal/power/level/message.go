@@ -113,6 +113,8 @@ type Books struct {
 	// Share is the most that the feeder's nodes should hold together above their floors.
 	// It falls as soon as a lower share is ordered, before the ledger enforces that.
 	Share site.Watts
+	// Deficit is how much less than at present they must hold, since a cover lacks that much.
+	Deficit site.Watts
 	// Spared is the part of Share that nodes lend from under their floors, and that so adds nothing to what the feeder may draw.
 	Spared site.Watts
 	// Spare is the part of Spared that is this node's.

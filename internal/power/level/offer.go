@@ -33,6 +33,9 @@ func (f *Feeder) publish(r *round, o *outlook, hold *curve, burn *ballast) {
 	}
 }
 
+// Slack reports whether watts are left over once every job has its limit, even while it rests.
+func (o *Offer) Slack() bool { return o.Rest >= min(o.Level, 1)-o.Step }
+
 // levels are those of the local and the striped jobs, and what their limits then cost.
 type levels struct{ local, striped, held float64 }
 

@@ -99,7 +99,7 @@ func (f *Feeder) newRound(elapsed float64, books Books) round {
 	s, steering := &f.survey, &f.steering
 	r := round{
 		survey: s, Steering: steering, age: f.age, elapsed: elapsed,
-		share: float64(min(f.held-books.Imported+books.Pool, books.Share)) - s.hold.excess, limit: s.floors + float64(books.Share-books.Spared) + s.refunded,
+		share: float64(min(f.held-books.Imported+books.Pool-books.Deficit, books.Share)) - s.hold.excess, limit: s.floors + float64(books.Share-books.Spared) + s.refunded,
 		// Jobs that a limit holds down in both phases show no swing, and still need some room.
 		budget: max(Budget(steering.Limit, s.squares+steering.Squares), float64(steering.Steepest)),
 		writes: max(s.mean(s.writing).Seconds()-freeWriting, 0),
