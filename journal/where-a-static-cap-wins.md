@@ -1,6 +1,6 @@
 # Where a static cap still wins
 
-**The problem.** Of generated sites 820001 to 820300, a static cap keeps its promises on 245, if every job counts as swinging from floor to peak in a minute with a start. splay is over 0.01 of goodput under it on 6, and has a job that is 0.05 slower on 11. All figures are simulated single runs. **Of the changes below, only the bound on what a job gives up is in the product.**
+**The problem.** Of generated sites 820001 to 820300, a static cap keeps its promises on 245, if every job counts as swinging from floor to peak in a minute with a start. splay is over 0.01 of goodput under it on 6, and has a job that is 0.05 slower on 11. All figures are simulated single runs. **Of the changes below, the product has the bound on what a job gives up, and one change from each of the last two sections.**
 
 | cause | seeds (820...) | miss |
 |---|---|---|
@@ -57,3 +57,50 @@ Both commits were also run on 31 of the sites from seed 840001 that had missed. 
 With both commits, seeds 830001 to 830061 had no miss of goodput and one slow job (830053, by 0.107) among the 43 on which the static cap held. But 830004 swung by 6.23 U, 830027 broke splay's own verdict, and the mean ballast was 0.33%. None of those was traced.
 
 With the bound alone and [the narrowing band](narrowing-by-the-undershoot.md), none of 70 sites from seed 860001 broke a promise. Their mean goodput was 0.947, and their mean ballast 0.18%. The static cap held on 61. One of those missed in goodput (860059, by 0.046), and five had a job that was 0.056 to 0.067 slower (860014, 026, 051, 067 and 068). **So this small sample shows no gain from the bound.** None of those was traced. Cut to one feeder, `halvard` went from 0.9716 to 0.9714 (0.59 U, no ballast, slowest job 0.96), and `rough` from 0.9274 to 0.9271 (1.22 U, none, 0.82).
+
+## Each loss of 150 more sites
+
+Of sites 880001 to 880150 the static cap held on 121, by the rule at the top. Six lost over 0.01 of goodput, and eight had a job that was 0.05 slower. After the two changes below, six and seven did. No promise broke, the mean goodput went from 0.9384 to 0.9385, and the ballast from 0.22% to 0.20%.
+
+| cause | seeds (880...) | miss |
+|---|---|---|
+| A sweep arrives. With its arrival judged, the static cap swings by 4.7 to 8.2 times the true U, or 3.04 on 137. splay climbs by about half to two thirds of a budget a minute. | 013, 041, 059, 071, 137 | goodput, and a job on two |
+| A large job waits for two minutes and then runs. Under the static cap it never starts. | 147 | goodput |
+| The run begins with every node at its floor, which costs a job about 3 s. | 038 | a job |
+| A job ends just before a stall under the static cap, and just fails to under splay. | 089, 116 | a job |
+| A sweep with a cycle of 17 or 29 s begins in step, and is scattered though its swing fits the budget. | 091, 141 | a job |
+| Quick jobs hand back watts that nobody needs. This is mended. | 027 | a job |
+
+## Rests that are not worth their watts
+
+On 880027, jobs with cycles of about 0.7 s lost 0.053, while the price of a watt was 0.02. Their sensors refresh every 0.1 s, and their edges were often misjudged. I first blamed the market, but their shifts were positive. Then a trial that seemed to forbid all lowering changed nothing. It had only kept the limit up until the end was seen.
+
+| change | slowest job on 880027 | an eighth of `rough`, three seeds |
+|---|---|---|
+| none | 0.945 | 0.9114, 0.9092, 0.9122 |
+| Raises come 40 ms sooner. | 0.940 | not run |
+| The limit stays up through every rest that is too short. | not run | 0.9109, 0.9082, 0.9119 |
+| It does so only under a price of 0.15, and for longer rests as the price falls. **This is in the product.** | 0.975 | the price is never so low |
+
+On 880027 goodput went from 0.9148 to 0.9158, and the swing from 2.46 to 2.20 U, with 0.05% of ballast.
+
+## The slowest job of a dense site
+
+Six paired runs suggested that the bound above had slowed the slowest job of dense sites. Thirteen more pairs did not: it was slower in five. Without the bound it is no faster. The slowest jobs have two other causes.
+
+- A gentle job's limit hides its exchange, so it and its kind seem to gain little. It sinks by 0.2 of peak, and can no longer learn. The static limit is near the floor there, and protects nobody.
+- A job learns too flat a curve, and is sure of it. One took its speed to be 0.93 when it was 0.80. **This is not mended.**
+
+Each cell is goodput and slowest job. No run burnt 0.01%, or swung by over 1.8 U.
+
+| change | mixed at 1.79, seeds 1 and 3 | mixed at 1.52, no rating | an eighth of `rough`, mean goodput of three |
+|---|---|---|---|
+| none | 0.8054, 0.78; 0.8048, 0.78 | 0.8086, 0.83 | 0.9109 |
+| `caution` is 0.6 again. | 0.8063, 0.81; 0.8041, 0.70 | 0.8102, 0.86 | not run |
+| Unsure jobs count for less in their kind's curve. | 0.8077, 0.84; 0.8037, 0.81 | 0.8093, 0.82 | not run |
+| A job that is 0.05 slower than the mean keeps the feeder's level. | 0.8081, 0.85; 0.8057, 0.82 | 0.8105, 0.85 | 0.9112 |
+| That, and `caution` 0.6 | 0.8081, 0.83; 0.8062, 0.83 | 0.8099, 0.88 | 0.9107 |
+
+The product has the fourth row, at 0.06, with which the market's test of two kinds of job keeps its optimum. Against fa28a8c2, the slowest job gains 0.04 on average over 12 runs of mixed sites. Over 8 runs of sites where every card trains it is 0.01 lower, and goodput is 0.0003 lower. The whole of `rough` is unchanged on two seeds.
+
+The rule holds a job at the feeder's level, and not at the jobs' mean limit. So it does little if a quarter of the jobs misjudge their gain, since the others' shifts then lower that level. Holding it at the mean was not tried.

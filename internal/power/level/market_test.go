@@ -124,3 +124,20 @@ func TestAFastJobGivesUpLittleOfItsSpeedUnderAStaticCap(t *testing.T) {
 		t.Errorf("at %v, the fast job has lost %.3f of its speed", b.nodes[0].limit, lost)
 	}
 }
+
+// As on a dense site, a static cap would leave no job any speed. One job gains ten times what it believes.
+func TestAJobThatLagsFarGivesUpNoWatts(t *testing.T) {
+	b := newBench(t, 1400, computing(), computing())
+	b.worth = func(node int, x float64) Worth {
+		w := unprotected(2, x)
+		if node == 0 {
+			w.Gain /= 10
+		}
+		return w
+	}
+	b.run(2 * time.Minute)
+	speed := func(node int) float32 { return curved(2, float64(b.nodes[node].limit)/2000).Speed }
+	if lag := speed(1) - speed(0); lag < 0.03 || lag > 0.1 {
+		t.Errorf("the job that misjudges its gain is %.3f slower than the others", lag)
+	}
+}
