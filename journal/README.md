@@ -13,6 +13,7 @@ Each entry records one design decision: the problem, every option that was tried
 | [Resting feeders](resting-feeders.md) | Yes. |
 | [Power returns from an outage by the budget](returning-power.md) | Yes. |
 | [Idle nodes lend their floors](idle-floors.md) | Yes. |
+| [Keeping a cover where nodes lend their floors](covers-beside-lent-floors.md) | Yes. |
 | [Small feeders pool their watts](pooling-small-feeders.md) | Yes. |
 | [Grants that bound the draw](draw-leases.md) | Yes. |
 | [How a surge rating reaches the nodes](rating-by-epoch.md) | Yes. |
