@@ -71,6 +71,8 @@ But the guard had not floored the node. It had fallen back to the allocation and
 
 The giant then started again in all three whole live runs, and in two shorter ones. My first guess had been that running jobs could not yield enough for it. Another option was to let an overdrawn ledger widen within the hull that it already has. I did not build that, since the hull's top is only a doubt, and a real rise to it would break the limit.
 
+To check that mend, 24 small sealed sites each had their agents paused 24 times. The 8 with protected jobs broke a limit of 24 kW in 5 s, by swings of 52 to 112 kW, and the two that were rerun without the mend did so too. While nearly all of a feeder's nodes were silent, a recount gave the ordinary jobs no allocation at all. The search for the highest that fits had assumed that a lower one never needs more, which is false beside silent nodes. It now keeps the present allocation if that still fits. The 8 then swung by 10 to 22 kW.
+
 ## Why live runs differ from simulated ones
 
 In the first ramp they differ by 0.011 to 0.016. But so do two simulated runs of one seed, with and without 1% loss: 0.621 and 0.611, on a site that was 79% full. The giant's start needs 436 kW on each feeder, beside a corridor of about 260, and the 5 s window allows 691. So it starts after 3 s if it just fits, and otherwise after 7 to 9. The level at which the site happens to be sealed also varies, by 200 kW, and is kept for a minute.

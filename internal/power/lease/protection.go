@@ -115,7 +115,7 @@ func (l *Load) favourProtected(page *Feeder, open *Change, ceiling Part) {
 		part = Part(max(height-int(Whole), 0))
 		return part, min(Part(height), Whole-part)
 	}
-	tooHigh := sort.Search(int(Whole+open.Part)+1, func(height int) bool {
+	tooHigh := func(height int) bool {
 		part, boost := at(height)
 		away := l.away()
 		if part > 0 && part < page.Highest {
@@ -123,8 +123,15 @@ func (l *Load) favourProtected(page *Feeder, open *Change, ceiling Part) {
 		}
 		next.Protection = page.Protection.opened(boost)
 		return next.needs(part, away) > room
-	})
-	open.Part, open.Boost = at(max(tooHigh-1, 0))
+	}
+	height := max(sort.Search(int(Whole+open.Part)+1, tooHigh)-1, 0)
+	// Silent nodes count at the highest Part and the highest Boost together. So beside many, a lower Part with its higher Boost
+	// needs more than the present ones do, and the search can end at no Part at all although nothing need change.
+	present := int(Whole + min(page.Part, open.Part))
+	if height < present && !tooHigh(present) {
+		height = present
+	}
+	open.Part, open.Boost = at(height)
 	open.Boost = page.Protection.opened(open.Boost).Boost
 }
 
