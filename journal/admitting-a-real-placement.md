@@ -100,6 +100,8 @@ These are lines without tests, comments or blanks, in `internal/daemon/hold`, `i
 | 31155559 | 1,582 | 946 | 2,528 | |
 | with one expansion of ranges and one way to update a file | 1,555 | 938 | 2,493 | 83,503 |
 
+The shared expansion at first read only nine digits, where `scontrol` reads 64 bits. So a job on `gpu[010020003004-010020003005]` seemed to have no accelerators, and to need no watts. An independent tester (a model) found it by comparing the two on 309 lists, most of them random: 160 differed. Now they agree on all 307 that Slurm 22.05 takes.
+
 A reading of every line found nothing else dead, and little else written twice. Making way, putting aside, moving and choosing a feeder take 537 lines, and each is behaviour that a test requires. Kueue's own Go types would save about 60 lines, but bring in `controller-runtime` and a newer client. So the connectors could be smaller only by losing a feature.
 
 ## What is left

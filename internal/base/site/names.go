@@ -15,7 +15,7 @@ import (
 var ErrTooMany = errors.New("names too many")
 
 var (
-	rangeForm = regexp.MustCompile(`^(\d{1,9})(?:-(\d{1,9})(?::(\d{1,9}))?)?$`)
+	rangeForm = regexp.MustCompile(`^(\d{1,64})(?:-(\d{1,64})(?::(\d{1,9}))?)?$`)
 	// bracketed is the ranges within a name.
 	bracketed = regexp.MustCompile(`\[([\d,: -]+)\]`)
 	// listItem is a run of text up to a comma or a space that is outside any brackets.
@@ -24,24 +24,29 @@ var (
 
 // EachIndex reads ranges as Slurm writes them, such as 0-99, 1,3,5 or 0-90:10. It gives take each
 // index, and the number of digits that its range begins with. It refuses more than most indexes.
-func EachIndex(ranges string, most int, take func(index, digits int)) error {
+// An index has 64 bits, as in Slurm's lists of hosts, whose names may end in an address or a serial number.
+func EachIndex(ranges string, most int, take func(index uint64, digits int)) error {
 	for part := range strings.SplitSeq(ranges, ",") {
 		parts := rangeForm.FindStringSubmatch(strings.TrimSpace(part))
 		if parts == nil {
 			return fmt.Errorf("%.40q is not a number or a range: write 0-99, 1,3,5 or 0-90:10", part)
 		}
-		first, _ := strconv.Atoi(parts[1])
-		last, _ := strconv.Atoi(cmp.Or(parts[2], parts[1]))
-		step, _ := strconv.Atoi(cmp.Or(parts[3], "1"))
+		first, firstErr := strconv.ParseUint(parts[1], 10, 64)
+		last, lastErr := strconv.ParseUint(cmp.Or(parts[2], parts[1]), 10, 64)
+		if firstErr != nil || lastErr != nil {
+			return fmt.Errorf("%.40q has a number that is too large", part)
+		}
+		step, _ := strconv.ParseUint(cmp.Or(parts[3], "1"), 10, 64)
 		if last < first || step == 0 {
 			return fmt.Errorf("%q must rise, by a step of at least 1", part)
 		}
-		most -= (last-first)/step + 1
-		if most < 0 {
+		steps := (last - first) / step
+		if steps >= uint64(max(most, 0)) {
 			return fmt.Errorf("%.40q %w", ranges, ErrTooMany)
 		}
-		for index := first; index <= last; index += step {
-			take(index, len(parts[1]))
+		most -= int(steps) + 1
+		for i := range steps + 1 {
+			take(first+i*step, len(parts[1]))
 		}
 	}
 	return nil
@@ -56,7 +61,7 @@ func ExpandName(pattern string, most int) ([]string, error) {
 		rest = ""
 		if at := bracketed.FindStringSubmatchIndex(plain); at != nil {
 			numbers = nil
-			err := EachIndex(plain[at[2]:at[3]], most/len(names), func(index, digits int) {
+			err := EachIndex(plain[at[2]:at[3]], most/len(names), func(index uint64, digits int) {
 				numbers = append(numbers, fmt.Sprintf("%0*d", digits, index))
 			})
 			if err != nil {

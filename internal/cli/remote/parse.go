@@ -90,13 +90,23 @@ func parseJobs(args []string) ([]idRange, error) {
 	return ids, nil
 }
 
+// maxArrayIndex is the highest index that an array can be given.
+const maxArrayIndex = 999_999_999
+
 // parseArray returns an array's indexes in rising order, or none for no text.
 func parseArray(text string) (indexes []uint32, err error) {
 	if text == "" {
 		return nil, nil
 	}
 	text, _, _ = strings.Cut(text, "%") // which begins its limit
-	err = site.EachIndex(text, state.MaxArray, func(index, _ int) { indexes = append(indexes, uint32(index)) })
+	var highest uint64
+	err = site.EachIndex(text, state.MaxArray, func(index uint64, _ int) {
+		indexes = append(indexes, uint32(index))
+		highest = max(highest, index)
+	})
+	if highest > maxArrayIndex {
+		return nil, fmt.Errorf("the index %d is too large; the limit is %d", highest, maxArrayIndex)
+	}
 	if errors.Is(err, site.ErrTooMany) {
 		err = fmt.Errorf("%w jobs; the limit is %d", err, state.MaxArray)
 	}

@@ -98,3 +98,11 @@ func TestABadJobFileNamesTheField(t *testing.T) {
 		}
 	}
 }
+
+func TestAnArraysIndexNeverWrapsRound(t *testing.T) {
+	for _, text := range []string{"1000000000", "4294967296", "1,4294967297-4294967298", "0-18446744073709551615", "18446744073709551616"} {
+		if indexes, err := parseArray(text); err == nil {
+			t.Errorf("%s is taken for %v", text, indexes)
+		}
+	}
+}

@@ -230,3 +230,18 @@ func TestAJobsOwnTextMakesItsPlacementNoSmallerAndAddsNoNode(t *testing.T) {
 		t.Errorf("it has %v, %v", got, err)
 	}
 }
+
+// The names are those that `scontrol show hostnames` gives.
+func TestAJobIsPlacedOnNodesWhoseNamesEndInLongNumbers(t *testing.T) {
+	for list, want := range map[string]string{
+		"gpu[010020003004-010020003005]":               "map[gpu010020003004:8 gpu010020003005:8]",
+		"n[7,9999999999-10000000000]":                  "map[n10000000000:8 n7:8 n9999999999:8]",
+		"n[18446744073709551612-18446744073709551613]": "map[n18446744073709551612:8 n18446744073709551613:8]",
+	} {
+		f := fakeSlurm{answers: map[string]string{"job": "JobName=x Nodes=" + list + " CPU_IDs=0 Mem=0 GRES=gpu:8(IDX:0-7)"}}
+		got, err := Slurm(f.run).placement(t.Context(), &job{ref: "1", nodes: list})
+		if err != nil || fmt.Sprint(got) != want {
+			t.Errorf("on %s it has %v, %v", list, got, err)
+		}
+	}
+}
