@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"time"
 
+	"connectrpc.com/connect/v2"
+
 	"github.com/tidwall/btree"
 
 	"splay/internal/daemon/cpushare"
@@ -169,9 +171,10 @@ func countRequest(ctx context.Context) {
 //	|--waiting---|--the network may have held it up---|
 //
 // A later request may just as well have been made late, so the connection's age says nothing of it.
-func overdue(ctx context.Context) time.Duration {
+// Nor does it of a call by gRPC, whose clients connect when they start, and call when they need to.
+func overdue(ctx context.Context, protocol string) time.Duration {
 	o, known := ctx.Value(openingKey{}).(*opening)
-	if !known || o.requests.Load() > 1 {
+	if !known || o.requests.Load() > 1 || protocol == connect.ProtocolNameGRPC {
 		return 0
 	}
 	return max(0, time.Since(o.accepted)-promptly)

@@ -9,7 +9,11 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+
 	pb "splay/api/splayv1"
+	"splay/client"
 	"splay/internal/base/auth"
 	"splay/internal/base/mono"
 	"splay/internal/cluster/controller"
@@ -52,5 +56,26 @@ func TestAPlainCallThatTheNetworkHoldsUpUndoesNothing(t *testing.T) {
 	eventually(t, "the cut is made when it is repeated", func() bool {
 		made, _ := call(dial(), pb.SplaySetCapProcedure, cut)
 		return made
+	})
+}
+
+// The client connects as grpc.Dial does, long before it has anything to ask.
+func TestAGRPCClientMayConnectLongBeforeItsFirstCall(t *testing.T) {
+	s := start(t)
+	address, c := serveHindered(t, s, time.Minute, func(now mono.Time, c *controller.Controller, do step) error {
+		do(now, c)
+		return nil
+	})
+	eventually(t, "a connection's first call cuts a cap that was raised after it was opened", func() bool {
+		conn := must(client.Transport(s.TLS()).NewClientConn(t.Context(), "https", address))
+		defer conn.Close()
+		time.Sleep(400 * time.Millisecond)
+		must(c.SetCap(t.Context(), &pb.SetCapRequest{CapW: 90_000}))
+
+		grpc := connecthttp.NewTransport(&http.Client{Transport: conn}, "https://"+address, connecthttp.WithGRPC())
+		ctx, info := connect.NewClientContext(t.Context())
+		info.RequestHeader().Set("Authorization", "Bearer "+s.Cluster.Sign(auth.Founder))
+		_, err := pb.NewSplayClient(connect.NewClient(grpc)).SetCap(ctx, &pb.SetCapRequest{CapW: 50_000})
+		return err == nil // a controller that has just been held up may refuse any plain call
 	})
 }

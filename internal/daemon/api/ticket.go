@@ -57,7 +57,7 @@ func (s *service) arrive(ctx context.Context, info *connect.CallInfo) (*turn, er
 	case pb.NewTicket, "":
 		fresh := time.Now().Add(promptly)
 		before, err := strconv.ParseUint(info.RequestHeader().Get(arrivedHeader), 10, 64)
-		passedOn, late := err == nil, overdue(ctx)
+		passedOn, late := err == nil, overdue(ctx, info.Protocol)
 		err = s.Backend.Do(ctx, func(now mono.Time, c *controller.Controller) {
 			t.before, t.delayed = c.Arrival(now)
 			if late > 0 && !passedOn {
