@@ -25,7 +25,7 @@ The pipes alone are kept. They need no privilege, and a task that has a reaper d
 
 - The kernel closes a dead process's descriptors in no promised order, and an end that is closing sends nothing. So both ends are armed.
 - Closing a pipe kills its group. So one is closed only when the kernel says that the group is empty, and never because a look has missed it.
-- A job can make any number of groups, and the supervisor needs descriptors for its log and its result. So only 256 groups at a time have pipes.
+- A job can make any number of groups, and the supervisor needs descriptors for its log and its result. So the pipes may take only half of its limit.
 
 ## What is left
 

@@ -86,3 +86,15 @@ Two rotations in a row under load, three with a leader and an agent killed at ea
 | Take new keys only once the note is written | A full disk would keep a leaked key in use. The write is repeated every second instead. |
 
 An allocator has no disk, and a wiped controller has no note. Either can start with an old file, but it holds nothing, and the others tell it nothing.
+
+## What a second tester (a model) found
+
+A rotation was given up after `use` had reached one controller. That controller then refused to start with the earlier file, and with that of a fresh rotation, and its error only advised copying the latest file. So did one that was restored with an old key beside its old note. The error now names the note, and the manual has the steps.
+
+`curl`, browsers and the command line of 064e19d cannot use the `ca.pem` that `drop` writes until the controller has its key file. The manual replaces their copies only after that, so this meets only a program that reads the operator's own file. It stays [a known issue](../docs/reference/known-issues.md#credentials-and-restores). These mends were weighed, and none was built.
+
+| mend | why not |
+|---|---|
+| `drop` leaves `ca.pem` alone, and a fourth step trims it | An operator who forgets that step sees no error, and goes on handing out the leaked authority. |
+| A controller shows the new certificate from `use` on | Every `curl` with the first `ca.pem` fails from then, which is more of them and for longer. |
+| `drop` tells the controllers to show the new certificate | It would mend the row for those that answer. It needs a new call and a stored fact, and the key file would no longer be the one truth. |

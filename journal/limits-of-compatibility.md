@@ -2,7 +2,7 @@
 
 [An independent checker (a model)](limits-under-challenge.md) refuted the proofs for old disks, credentials and containment, and counted a broken script as a cost and no impossibility. The project's rule is stricter: a program that follows the manual of 064e19d keeps working, unless its users gain by the break. This entry takes those rows again under that rule.
 
-Each proof below shows that **any** mend of the whole row must refuse something that works in 064e19d, on sites where nothing is wrong. None claims more than that. Whether the break would be worth it is a judgement, which is given apart. Nobody else has yet tried to refute these proofs, so the rows stay open.
+Each proof below shows that **any** mend of the whole row must refuse something that works in 064e19d, on sites where nothing is wrong. None claims more than that. Whether the break would be worth it is a judgement, which is given apart. [An independent checker (a model) found none of the six to be a limit](limits-under-challenge.md#six-proofs-from-compatibility), since a design that breaks the manual mends each. So the rows stay open.
 
 ## Two rows were narrowed
 
@@ -14,6 +14,8 @@ Each proof below shows that **any** mend of the whole row must refuse something 
 | now, through the leader or a follower | 90 kW |
 
 The cost falls on a client that connects, waits, and only then makes its first call. If somebody changed the same thing in between, it gets `unavailable` once, which 064e19d already tells it to repeat. A later request could be dated by the one before it. That was not done, because a program that keeps its connection would be refused after every change by anybody else.
+
+Calls by gRPC were at first dated too. An independent tester (a model) opened a channel to each of three controllers with `grpc.Dial`, raised the cap from the command line, and then cut it by gRPC. All three refused the cut, with no fault anywhere, and 064e19d made it. To connect early is how gRPC's clients work, so their calls are no longer dated. A client of plain HTTP that does so is still refused once on each connection.
 
 **A task's dead man's switches are bounded by its supervisor's files**, at one for every four, in place of 256. That is 131,072 groups under a hard limit of 524,288. Each pipe is shrunk to one page, since the kernel charges its size to a user who may be the job's too.
 

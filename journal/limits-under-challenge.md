@@ -80,3 +80,18 @@ The other designs for old disks and credentials are not built, and their rows st
 - A key or an approval for each machine ends its row only if every site must use it, and then no documented installation works.
 - The commit "Try taking no job until most nodes have been heard since a start" has the half of the first design that keeps a second cluster from taking jobs, in 40 lines. It broke none of 28 tests of restarts and restores on real processes. But it cannot tell that cluster from a true one whose controller restarts while most agents are down, as in any maintenance, and the last release takes jobs then. That is far commoner than removed controllers that return together from images, so it was taken out.
 - Nodes that witness which disks are whole would be a second protocol of consensus. That row is a wait and no wrong answer, and five controllers avoid it, so nobody has built it.
+
+## Six proofs from compatibility
+
+[A later entry](limits-of-compatibility.md) argues that six rows cannot be mended unless something that works in 064e19d is refused. Another independent checker (a model) tried those proofs, by reasoning alone. **None of the six rows is a limit**: each proof itself names a design that mends its row, and sets it aside for its cost. The narrower claim, that some break is needed, mostly stood.
+
+| row | a design that mends it, with a break | what was tried without a break | the narrower claim |
+|---|---|---|---|
+| A restore misses a silent newer node. | The confirmation requires a wiring, or a bound on the newer nodes. | Older nodes could store the latest enrolments, but all of them may be silent. A wait has no length that is enough. A backup could carry an allowance of new nodes, but enrolments beyond it must be refused. | It stands. |
+| A plain call is held up. | Every change needs a ticket. | A redirect that carries a ticket fails, since the manual's `curl` follows none. A proxy answers a ping itself. | It stands for the proxy alone. The proof is silent on the row's other half, a connection that was used before. There the controller could send a ping of HTTP/2, or an interim answer of HTTP/1.1, and wait until that is acknowledged. A caller's reset would arrive first. That costs a round trip. |
+| A stolen `enrol` token poses as a node. | Each machine has a key that the wiring lists, or is approved. | The name need not resolve to the machine, so its address proves nothing. A token that serves once would still serve the thief first. A card's attestation shows that it is real, and not that it is the site's. | It stands. But a key that the machine makes never travels, so it could not be stolen with the token. |
+| A revoked token runs `trust-disk`. | It takes only a token from `splay recover-token`. | A revocation that waits for every controller fails while one is down. Nodes could witness it, but none may be running. | It stands. |
+| Removed controllers return from images. | Controllers serve only while most nodes know of no later membership. | A removed controller could erase itself, but not its image. A membership that expires would stop a true cluster after a long power cut. | It stands. |
+| A new process group outlives its keepers. | seccomp, or `PTRACE_O_EXITKILL`. | More keepers can be killed together as well. A filter that fails `setsid` breaks torchrun. A limit on processor time that the supervisor keeps raising would miss a sleeping process, and would kill healthy ones when the supervisor stalls. | It stands for the newest groups, as far as its list is complete. The proof is silent on groups past the bound, whose pipes further processes could hold. |
+
+The designs for those two halves are not built. Witnesses on the nodes would also narrow the first, fourth and fifth rows to sites where no such node answers, and would break nothing if their silence were ignored.

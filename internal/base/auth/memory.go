@@ -66,9 +66,9 @@ func (m *Memory) Admit(file *Cluster) error {
 	keepsSigner := slices.ContainsFunc(file.Keys(), func(key *Cluster) bool { return key.Fingerprint() == seen.Fingerprint })
 	switch {
 	case file.oldest() < seen.Oldest:
-		return errors.New("it is out of date: it has a key that has been dropped")
+		return m.refusal("it is out of date: it has a key that has been dropped")
 	case seen.Signer > 0 && !keepsSigner && file.oldest() <= seen.Signer:
-		return errors.New("it is out of date, or of another rotation: it lacks the newest key that has signed")
+		return m.refusal("it is out of date, or of another rotation: it lacks the newest key that has signed")
 	}
 	if file.Generation() > seen.Signer {
 		seen = progress{Cluster: file.ID(), Signer: file.Generation(), Fingerprint: file.Fingerprint()}
@@ -76,6 +76,14 @@ func (m *Memory) Admit(file *Cluster) error {
 	seen.Oldest = file.oldest()
 	m.seen = seen
 	return nil
+}
+
+// refusal adds what to do about a file that is not admitted.
+func (m *Memory) refusal(why string) error {
+	if m.path == "" {
+		return fmt.Errorf("%s; copy the latest there", why)
+	}
+	return fmt.Errorf("%s; copy the latest there or, to give up a rotation on purpose, stop the controller and delete %s", why, m.path)
 }
 
 // Store writes the memory to its directory, if it has one and has changed.

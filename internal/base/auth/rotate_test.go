@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"splay/test/openbug"
 )
 
 // stages returns a cluster before two rotations and after each step, as read back from its file.
@@ -172,4 +174,38 @@ func TestADamagedMemoryIsNamedAndAnotherClustersIsIgnored(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), MemoryFile+" is damaged") {
 		t.Errorf("half a file: %v", err)
 	}
+}
+
+func TestARefusalSaysHowToGiveUpARotation(t *testing.T) {
+	all, dir := stages(t), t.TempDir()
+	memory, path := must(ReadMemory(dir)), filepath.Join(dir, MemoryFile)
+	if err := errors.Join(memory.Admit(all[2]), memory.Store()); err != nil {
+		t.Fatal(err)
+	}
+	if err := memory.Admit(all[0]); err == nil || !strings.Contains(err.Error(), "delete "+path) {
+		t.Errorf("the file from before the rotation: %v", err)
+	}
+	memory = must(ReadMemory(must(dir, os.Remove(path))))
+	if err := memory.Admit(all[0]); err != nil {
+		t.Errorf("once the note is deleted: %v", err)
+	}
+}
+
+// curl asks for a controller by its host, where splay's own clients name the authority that they trust.
+func TestCurlCanUseEachStepsCAFileAtOnce(t *testing.T) {
+	before := must(New("c1.example"))
+	added := must(before.Add())
+	used := must(added.Use())
+	dropped := must(used.Drop())
+	curl := func(operators, controllers *Cluster) error {
+		dir, roots := t.TempDir(), x509.NewCertPool()
+		roots.AppendCertsFromPEM(must(os.ReadFile(must(filepath.Join(dir, CAFile), operators.Save(dir)))))
+		_, err := handshake(t, must(controllers.Controller(1, "c1.example")).APIServer(), &tls.Config{RootCAs: roots, ServerName: "c1.example"})
+		return err
+	}
+	if err := errors.Join(curl(added, before), curl(used, added), curl(used, used), curl(used, dropped), curl(dropped, dropped)); err != nil {
+		t.Fatal(err)
+	}
+	err := curl(dropped, used)
+	openbug.Expect(t, "the last step's CA file does not vouch for a controller that has yet to get its key file", err != nil, "%v", err)
 }

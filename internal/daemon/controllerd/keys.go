@@ -40,7 +40,7 @@ type keys struct {
 // takeKeys makes a cluster's keys the process's, unless they are out of date. Clients such as curl may reach it at hosts.
 func (p *process) takeKeys(cluster *auth.Cluster, hosts ...string) error {
 	if err := p.rotations.Admit(cluster); err != nil {
-		return fmt.Errorf("%w: %s: %w; copy the latest there", ErrCredentials, filepath.Join(p.config.Credentials, auth.KeyFile), err)
+		return fmt.Errorf("%w: %s: %w", ErrCredentials, filepath.Join(p.config.Credentials, auth.KeyFile), err)
 	}
 	identity, err := cluster.Controller(p.config.ID, hosts...)
 	if err != nil {
