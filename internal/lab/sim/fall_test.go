@@ -58,6 +58,15 @@ func TestLargeJobsThatEndKeepAnOperatorsBudget(t *testing.T) {
 	keepsItsBudget(t, twoLargeEnds(43))
 }
 
+func TestTheDipOfAnEndKeepsAnOperatorsBudget(t *testing.T) {
+	t.Parallel()
+	for seed := 1; seed <= 8; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			keepsItsBudget(t, twoLargeEnds(seed))
+		})
+	}
+}
+
 func TestACutUnderTheDrawTakesOnlyTheBallastThatIsOverIt(t *testing.T) {
 	t.Parallel()
 	run, err := Run(t.Context(), parse(t, `{"duration_s": 100, "settle_s": 45,

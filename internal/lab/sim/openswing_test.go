@@ -105,8 +105,12 @@ func TestOneSmallJobDoesNotSlowALargeOneThatSwingsWidely(t *testing.T) {
 	openbug.Expect(t, "one small job slows a large newcomer", beside < 0.9*alone, "the goodput is %.2f, and %.2f with the large job alone", beside, alone)
 }
 
-func TestTheDipOfAnEndKeepsAnOperatorsBudget(t *testing.T) {
-	stillBreaksOnSomeSeed(t, "a job's end is quicker than ballast", twoLargeEnds)
+func TestLargeJobsThatEndTogetherOnSlowCardsKeepAnOperatorsBudget(t *testing.T) {
+	stillBreaksOnSomeSeed(t, "several ends are quicker than ballast", seeded(`{"duration_s": 110, "settle_s": 45,
+		"site": {"cap_w": 78000, "nodes": 6, "accelerators_per_node": 8, "swing_w": 9500, "swing_seal": "off"},
+		"accelerator": {"actuation_ms": 150, "sensor_lag_ms": 100, "sensor_noise": 0.02},
+		"actual": {"write_ms": [1, 4], "actuation_ms": [20, 80], "settle_ms": 30, "raise_extra_ms": 50},
+		"jobs": [{"name": "big", "count": 4, "accelerators": 8, "exchange_w": 1600, "work_s": [60, 62]}, {"name": "a", "count": 8, "accelerators": 2}]}`))
 }
 
 // These keep the budget of the jobs that ended, which the tests of the fall check.

@@ -31,6 +31,10 @@ func (a *Agent) restrain(now mono.Time, t *task, claim *level.Claim, limit site.
 	least := site.Watts(0)
 	// No card draws twice its peak, so for most jobs the mean draw need not be worked out.
 	if deepest := a.offer.Deepest; deepest > 0 && a.hw.Burns() && deepest < 2*a.hw.Peak*site.Watts(t.Size) {
+		// The job may end while the draw is low in the band. To be ready for that is free if its rests are foreseen.
+		if claim.Foreseen && a.offer.Room > 0 {
+			deepest = min(deepest, a.offer.Room)
+		}
 		least = site.Watts(t.rhythm.MeanDraw(limit)) - deepest/site.Watts(t.Size)
 	} else if a.offer.Bridge && a.endsLarge(claim) && a.hw.Burns() && claim.Foreseen && !claim.Paused {
 		// Under the exchange's draw it burns nothing, and the job's end then leaves no dip while ballast is written.
@@ -152,12 +156,40 @@ func (a *Agent) standInForEnd(now mono.Time, t *task, claim *level.Claim) {
 	if a.offer.Bridge {
 		mean = site.Watts(t.rhythm.MeanDraw(claim.ComputeLimit(&a.offer, &a.hw))) - claim.EndFall(&a.offer)
 	}
+	fades := keptFades
+	if a.offer.Deepest > 0 {
+		fades = keptFadesSlowly
+		// An operator's budget may have no room for the step up from an exchange.
+		if claim.Foreseen && !t.started {
+			mean = min(mean, t.naturalRest)
+		}
+	}
+	if !a.endsLarge(claim) {
+		fades = 0
+	}
 	for slot := range t.Slots.All {
 		c := &a.burner.cards[slot]
-		c.large = a.endsLarge(claim)
+		c.keptFades = fades
 		c.last, c.kept = min(max(mean, a.burner.least[slot]), a.hw.Peak), now.Add(a.sensing()+a.usual.Up+2*lease.Renewal)
 	}
 	a.burner.active = max(a.burner.active, now.Add(lease.Renewal))
+}
+
+// standInLimit returns the limit that too few watts afford the accelerators with no job, once the jobs have all that they want.
+// It is 0 unless one of them has just lost its job. If that one's limit fell to the floor until all of its ballast was
+// granted, that would put out the least draw that was there for the job's end.
+func (a *Agent) standInLimit(now mono.Time, usable site.Watts) site.Watts {
+	idle, standsIn := site.Watts(0), false
+	for _, c := range a.burner.cards {
+		if c.idle {
+			idle, standsIn = idle+1, standsIn || now < c.kept
+		}
+	}
+	if !standsIn {
+		return 0
+	}
+	short := a.cost(wanted) - usable
+	return max(a.demand.IdleLimit-short/idle-1, 0)
 }
 
 // idleLeast returns the least draw that an accelerator with no job should have.
@@ -178,11 +210,12 @@ func (a *Agent) keptLeast(now mono.Time, slot int) site.Watts {
 	if over < 0 {
 		return c.last
 	}
-	if !c.large || over >= keptFades {
+	if over >= c.keptFades {
 		c.last = 0
+		return 0
 	}
 	step := 2 * leastStep * float64(a.hw.Peak) // or every renewal would cost a write
-	return c.last - site.Watts(step*math.Round(float64(c.last)*over.Seconds()/keptFades.Seconds()/step))
+	return c.last - site.Watts(step*math.Round(float64(c.last)*over.Seconds()/c.keptFades.Seconds()/step))
 }
 
 // kept returns level.Demand.Kept and KeptDraw. A small job's stand-in does not count: as a sweep ends, it
@@ -193,7 +226,7 @@ func (a *Agent) kept(now mono.Time) (count int, draw site.Watts) {
 	}
 	asked := max(level.IdleLeast(a.request.Node, &a.offer, &a.hw), a.hw.Idle)
 	for slot, c := range a.burner.cards {
-		if least := a.keptLeast(now, slot); c.idle && c.large && least > asked {
+		if least := a.keptLeast(now, slot); c.idle && c.keptFades > 0 && least > asked {
 			count, draw = count+1, draw+least
 		}
 	}

@@ -57,8 +57,8 @@ type burning struct {
 	// last is the draw of a job that has ended, which it burns in full until kept.
 	last site.Watts
 	kept mono.Time
-	// large says that the job was much of U.
-	large bool
+	// keptFades is how long that then takes to go. It is 0 unless the job was large.
+	keptFades time.Duration
 	// fades is when a reading can no longer show a higher least draw than the present one.
 	fades mono.Time
 	// replaced are its last least draws, the newest first.

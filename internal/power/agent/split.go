@@ -51,7 +51,8 @@ func (a *Agent) split(now mono.Time, held site.Watts, expiry mono.Time) {
 	budget := max(a.demand.Cover.Limits(held, hw.NodeFloor()), 0)
 	if usable := max(budget-a.excess(), 0); a.cost(wanted) > usable {
 		// Ballast on idle accelerators waits for watts that no job is using.
-		if a.demand.IdleLimit = min(idle, a.idleLimit); a.cost(floor) > usable {
+		a.demand.IdleLimit = max(min(idle, a.idleLimit), a.standInLimit(now, usable))
+		if a.cost(floor) > usable {
 			a.demand.IdleLimit = 0
 		}
 		a.ration(now, usable)

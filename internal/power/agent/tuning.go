@@ -110,7 +110,8 @@ const (
 	// Under an operator's budget, a job's end is large if its draw is over largeEnd of Offer.Deepest.
 	largeEnd = 0.3
 	// keptFades is how long a large job's accelerators take to hand its draw over to the other idle ones.
-	keptFades = 3 * time.Second
+	// An operator's budget does not shrink meanwhile, so there it is keptFadesSlowly, and a late node makes a smaller dip.
+	keptFades, keptFadesSlowly = 3 * time.Second, 9 * time.Second
 	// freeLeast is the part of an exchange's draw up to which a least draw burns nothing, noise included.
 	freeLeast = 0.9
 	// pauseStep is the part of peak by which a paused job's least draw is let down at a time.

@@ -52,6 +52,13 @@ func (f *Feeder) prepare(r *round, o *outlook, w *window) (b ballast) {
 	if missing > 0 && f.band.sinceStart < firstRestS {
 		missing += firstRestMargin * f.band.widest
 	}
+	if r.handingOver() > 0 {
+		missing += handOverMargin * r.width
+	}
+	// The band remembers all of this ballast, so margins that took it over the top would lift it again and again.
+	if r.Limit > 0 {
+		missing = min(missing, max(f.band.top, f.band.bottom)-f.anchor.unlimited)
+	}
 	if missing > 0 && r.idle.peak > 0 {
 		b.idle = min((r.idle.idle+missing)/r.idle.peak, r.idle.afforded(r.limit-r.floors-r.refunded)-coarsestStep, 1)
 		b.idleDraw = max(b.idle*r.idle.peak-r.idle.idle, 0)

@@ -187,6 +187,7 @@ func (b *band) move(r *round, w *wobble, a *anchor, apart, fill, alarm float64) 
 		b.begin(r)
 	}
 	highest := a.unlimited + (mix(anchorReach, burningReach, min(fill/burningFill, 1))-narrowedReach*r.narrowed)*r.width
+	highest += r.handingOver() // or the running jobs would be cut to make room for it
 	b.noteLost(r, w.draw-apart, highest)
 	b.noteRelease(r, w, a, apart, fill, alarm)
 	if b.releasedFor <= 0 {
@@ -325,7 +326,7 @@ func (b *band) record(r *round, w *wobble, apart float64) {
 	// down, or burning watts, for the minutes that it takes to come back would not mend that.
 	margin := outsideUse * r.width
 	// But nodes that stand in for ended jobs may burn more than the top asks, and the draw must come down from there.
-	if r.Limit > 0 || r.keptDraw == 0 && (r.idleBallast == 0 || b.back(1).running <= r.running) {
+	if r.keptDraw == 0 && (r.idleBallast == 0 || r.Limit == 0 && b.back(1).running <= r.running) {
 		high = min(high, b.top+margin)
 	}
 	if b.dips.recur() {

@@ -1,0 +1,44 @@
+# Handing over the draw of a job that has ended
+
+**The problem.** Under an operator's budget that feedback keeps, a job that drew more than the budget broke it as it ended. [An earlier entry](ballast-that-holds-a-fall.md) put that down to the dip before any write can act, and gave it as a tenth of the budget. Traces showed six causes, and on slow accelerators the swing reached 2.1 budgets. All figures are simulated.
+
+## The causes
+
+1. The job's least draw let it fall by 0.7 budgets wherever the draw stood. After an earlier end, the draw stood at the band's bottom. It may now fall by the room that is left, or by half of that if another job is as large.
+2. The top fell to the band's middle as the job ended, since the anchor did. The stand-in was then over the top, so the other job was cut to under its exchange's draw. It then drew that for two seconds in which it was expected to compute. The top now has room for the stand-in.
+3. The feeder aimed the hand-over at the bottom itself, so every late node took the draw under it. It now aims a quarter of the budget higher.
+4. A job that ended in its exchange was replaced by its compute draw, which made a spike.
+5. If the stand-in needed a watt more than the node held, its limit went to the floor until the next grant. That put out the very least draw that was there for the end. It now gets what the node can afford.
+6. A fade of 3 s moved 45 kW a second between nodes, and under a tight cap those watts had to be handed back before they were granted again. It now takes 9 s.
+
+## Each change
+
+These are 24 seeds of two jobs that each draw 1.35 times a budget of 20 kW. Goodput is 0.210, ballast 36.7% and the slowest job 0.94 in each row.
+
+| change | seeds over the budget | worst |
+|---|---|---|
+| none | 10 | 23.4 kW |
+| 1 alone | 3 or 4 | 23.4 kW |
+| 2 alone | 6 | 21.2 kW |
+| 1 and 2 | 2 | 20.8 kW |
+
+With 3 as well, two of 40 seeds broke it, by 0.3 kW. With all six, none of 30 did, and the worst was 18.5 kW, at a goodput of 0.209 and 37.3% ballast.
+
+These are random sites of one to four such jobs, some with small ones or two feeders. The ballast is high since nothing replaces the jobs.
+
+| sites | changes | broke | worst, in budgets | goodput | ballast | slowest job |
+|---|---|---|---|---|---|---|
+| quick accelerators | none | 12 of 24 | 1.47 | 0.348 | 34.4% | 0.93 |
+| | 1 to 5 | 2 of 24 | 1.32 | 0.348 | 34.7% | 0.93 |
+| | all | 0 of 40 | 0.98 | 0.330 | 36.9% | 0.93 |
+| limits act in 150 ms | none | 15 of 20 | 2.09 | 0.409 | 36.4% | 0.93 |
+| | all, before the two mends below | 1 of 20 | 1.09 | 0.409 | 36.8% | 0.93 |
+| quick, and no job ends | none | 0 of 24 | 0.85 | 0.677 | 4.1% | 0.95 |
+| | 1 to 5 | 0 of 24 | 0.85 | 0.676 | 4.1% | 0.95 |
+
+## What failed
+
+- The band did not remember ballast that was over its top, and so came down from it too soon. Once it did, the margins lifted one site's draw again and again, to 1.24 budgets. They now stop at the top.
+- **Under the default budget only change 5 is used.** That budget shrinks as the job ends. Twelve sites whose last large job ends swung by a mean of 3.21 U. With change 6 that was 3.05 U, but the worst went from 3.9 to 4.1 U. With 2 as well it was 3.52 U, and with 6 and a least draw through the compute phase 4.33 U.
+
+**What is left.** On slow accelerators the least draw follows a job's start by about 0.3 s. Several ends within seconds can still pass the budget by a tenth. A narrower band on such sites is not tried. They are sealed by default.
