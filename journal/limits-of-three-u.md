@@ -91,3 +91,48 @@ That covers the cancelled queue and the emptied feeder. The other triggers are t
 ## Not proven
 
 Four rows are of changes that are quicker than feedback: ends in one instant, brief dips, and the stall or the checkpoint of very quick jobs. Until a reading and a write have passed, only least draws that are already in force can help. But for a job whose edges are foreseen, a least draw that follows its compute phase burns almost nothing, so I have no proof that these must cost energy. They are not the formula's limits, and stay open.
+
+## Second proofs
+
+These answer the designs of [the challenge](limits-under-challenge.md). Nobody has tried to refute them yet.
+
+### The last jobs end
+
+`TestJobsThatEndWithNoneQueuedKeepTheSwing`, `TestBallastThatHoldsAFallKeepsTheThreeUThatIsLeft`
+
+The challenge to both was to hold the fall, and to come down by whatever 3 U is left, since no promise bounds the energy or the time.
+
+**Claim.** That design does not keep the promise either.
+
+**Proof.** Let a job of large swing s end at an instant t that nothing foretells, and leave jobs whose 3 U is B. The window that begins just after t has the budget B. No write acts for some time after t, so in that time the job's accelerators draw the least draws that they had at t. The draw must then stay within B of that level. That level must in turn be within the old budget of the minute's highest. So far a scheduler can comply, by letting the first fall stand and then holding still. But to hold still is to keep ballast steady to within B, and to come down is to move it by less than B. Ballast is set in whole watts, and a card follows it only roughly. B can be smaller than either, since the job that is left may swing as little as we like, and with no job left B is 0. No swing is *under* 0. ∎
+
+Even on perfect cards, an emptied site would have to draw what its last jobs drew for ever. That is the choice between burning and breaking that [stood](limits-under-challenge.md#the-proofs-that-stood) for a large job that waits, and here the burning has no end.
+
+**What this does not cover.** Where many jobs are left, ballast can hold the fall. splay does that if jobs wait or the operator has set a budget, and otherwise saves the energy, which was a fifth of a quarter of an hour's on the test's site. Three of the second test's five cases are dips of 3.3 to 3.9 U at the last large job's end, with a B of several kilowatts. Those are no limit, and [four changes](handing-over-an-ended-job.md#what-failed) did not mend them.
+
+### Jobs wait for a quota
+
+`TestJobsThatWaitForTheirUsersQuotaDoNotContend`
+
+The challenge was to run those jobs over the quota, in place of the ballast.
+
+**Claim.** A scheduler that keeps quotas must burn here, or break the promise.
+
+**Proof.** Let one user hold their whole quota with a long job, and have more queued. Let the other users' jobs end, with a fall of over 3 U, and have none queued. The long job is at full speed, so it can draw no more. The only other work is that user's, and a user never holds more than the quota. So nothing but ballast can add to the draw. ∎
+
+To pass the quota takes away what the operator asked for, which the challenge's own rule does not count as a design. Nor would it be enough. The queued jobs may not be preemptible, so the quota would stay broken for as long as they ran, or they may each need more accelerators than are free. The ballast cannot be less either: the feeder burns only what lifts the draw to the band's bottom, whatever the number of places that the leader counts. Counting fewer places lets the rest of the fall through, which is the 5.6 U of section 2.
+
+### A job that nobody has seen run
+
+`TestTheFirstGentleJobsOnAnEmptySiteKeepTheSwing`, `TestOneSmallJobDoesNotSlowALargeOneThatSwingsWidely`
+
+The challenge had four designs.
+
+- **A standing draw on the empty site.** It must be lit at some time. A new site has never run a job, so its U has always been 0, and lighting it breaks the promise. The first job that swings by under a third of its rise to the floor therefore breaks it under any scheduler.
+- **Raise one card's limit.** A gang moves at its slowest card's speed, so [that shows no swing](price-of-each-open-swing.md#one-cards-limit-does-not-show-a-newcomers-swing).
+- **Remember the swing.** Every job has a first run, and the same command can swing otherwise on other data.
+- **Have the job state its swing.** Before its first run its owner does not know that. A figure that is too high shows as such only once the limit has passed the exchange, when the rise has happened. So the twins of section 4 may both state the wide swing, and the scheduler is where it was.
+
+So for such a job the twins stand, and a scheduler is either slow for the wide one or breaks the promise for the gentle one. On any one site it must have one of these two rows. splay is slow where other jobs have shown a swing, and quick on an empty site.
+
+**What this does not cover.** The first test's jobs swing by 200 W, and a ramp of one job and 300 W a minute would keep the promise for them. That would turn the first row into the second for every site's first jobs, and leave the first for jobs under 100 W.

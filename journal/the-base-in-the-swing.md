@@ -42,3 +42,18 @@ It costs little once the site is full. An independent tester (a model) ran these
 The tester found that argument sound, but narrower than the known issue. It covers only an F of over two budgets, and only ends that splay cannot put off. It also takes splay to know nothing of F, which an operator could measure once and state. So the issue stays a bug.
 
 **What is left.** With meters, ends within 3 s swung by 1.09 and 1.33 budgets on the two moving bases. A node could remember how far its base fell after its last job. The corridor's ledger still takes bases to be constant. Neither was tried.
+
+## Is all of the slower fill needed?
+
+Yes, for as long as a base may move by half of what is stated. These are the same 64 starts with no meters, on two seeds, measured over the first 80 s. No run burnt any ballast.
+
+| part of the stated base that is allowed for | goodput | slowest job | swing in budgets: steady bases | 1.26 to 2.16 kW | 0.9 to 2.4 kW |
+|---|---|---|---|---|---|
+| 0.5 (kept) | 0.321 | 0.71 | 0.74 | 0.81 | 0.86 |
+| 0.4 | 0.335 | 0.68 | 0.74 | 0.82 | 0.97 |
+| 0.3 | 0.357 | 0.68 | 0.76 | 0.86 | **1.10** |
+| none | 0.452 | 0.65 | 0.86 | **1.43** | **1.81** |
+
+On the widest base the site uses 0.86 of its budget, which is just what a steady base uses with no allowance. Meters do no better there: 0.568 against 0.573 in the first table. So 0.4 would gain 4% only by spending the band's margin, which is there for the sensors. What is lost is the difference between the true base and the widest one, and only a meter can tell that.
+
+**Not tried.** Ballast for the processors, such as a loop at the lowest priority, would keep most of a base from falling at all. So the argument above is no proof for a scheduler that has that.
