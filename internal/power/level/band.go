@@ -48,9 +48,6 @@ type band struct {
 	gathering  float64
 	sinceStart float64 // seconds
 
-	// burnt is the part of the draw that has lately been ballast.
-	burnt float64
-
 	fall       fall
 	dips       dips
 	undershoot undershoot
@@ -189,8 +186,7 @@ func (b *band) move(r *round, w *wobble, a *anchor, apart, fill, alarm float64) 
 	if !b.begun {
 		b.begin(r)
 	}
-	b.noteBurnt(r, alarm)
-	highest := a.unlimited + b.reach(r, fill)*r.width
+	highest := a.unlimited + (mix(anchorReach, burningReach, min(fill/burningFill, 1))-narrowedReach*r.narrowed)*r.width
 	highest += r.handingOver() // or the running jobs would be cut to make room for it
 	b.noteLost(r, w.draw-apart, highest)
 	b.noteRelease(r, w, a, apart, fill, alarm)
