@@ -73,3 +73,5 @@ The search with reckless proposers found one bug: a borrower's raised limit let 
 ## A wider corridor for slow bands
 
 An amplitude counted as 0.65 of the corridor's width. Up to 0.5 Hz the worst draw gives only 0.64, so `grid-code`'s corridor is now 1.6% wider. On ten seeds it burns a mean of 12.93% where it burnt 13.05%, with a goodput of 0.950, a swing of 0.27 of its budget and a slowest job of 0.93. Two seeds still burn 13.02 and 13.04%. Raising `calmWidth` from 0.97 to 0.98 was not tried.
+
+Later, a `calmWidth` of 0.98 saved only 0.02 points. Giving a foreseen rest the width 260 ms ahead, and not 400, gave a mean of 12.86% on ten seeds and 13.00% at worst, with a goodput of 0.951 and a slowest job of 0.935. It was not kept, since a job that its rack held down was then no longer told so. That was not traced.
