@@ -50,3 +50,22 @@ A band that begins where it should also reaches its top sooner. On the 480 jobs 
 At full size, the outage of 60 s now moves the draw by 4.3 MW in 5 s. Goodput is 0.970 for 0.918, the slowest job is at 0.948 for 0.714, and ballast is 1.7% for 2.0%.
 
 **Open: the end of a rest.** On the brief's site, after two minutes of a 200 ms round trip, the draw swung by 3.16 U. The nodes had kept their leases, so this is no rejoining. Each puts out its landing's ballast in one step as it may borrow again, the draw dips by 1.3 MW, and the band then rises as if it had not. Letting that ballast fade is the thing to try. Sites of 30 and 250 nodes did not show it, and I did not establish whether it is older than this change. An independent checker (a model) later got 4.28 U after the same fault on 24 simulated nodes with jobs of one accelerator each, without tracing the cause. That is `TestTheEndOfASlowNetworkKeepsTheSwing`.
+
+## From the floors
+
+An outage cap a watt over the floors brought power back by the budget, and one at the floors did not. A node now says that it has lost an earlier lease, and then rejoins as one on its allocation does. Until an upgrade ends every lapse is to the floor, so the quick return stays until then.
+
+These are 48 jobs under an outage cap at the floors, after the network or all five controllers were out for 12 s. Each row has four runs, and gives the widest minute of the return.
+
+| budget | swing, in budgets |
+|---|---|
+| 3 U | 0.78 to 0.91 |
+| 3 U, on two feeders | 0.77 to 0.81 |
+| 30 kW | 0.73 to 0.98 |
+| 70 kW | 0.78 to 0.88 |
+
+Under 3 U such a site works at 0.80 to 0.88 of its speed for the first minute, and at 0.95 or more after it. Its goodput over 200 s with the outage is 0.91 to 0.94, and it burns under 0.04%.
+
+**Nodes that lost their power** were refilled in 12 s under an operator's budget too. They now go by that budget. I first guessed that a rise of 170 kW in a second after a loss of 5 s was the lost tasks' stand-ins, and two changes to those did nothing. It does not happen after a loss of 20 s, so it seems to be the band from before the loss, which an allocator keeps for 10 s, and which ballast then fills.
+
+**What is left.** An agent's first lease keeps the quick return, since every scenario begins so, and [pacing that](price-of-each-open-swing.md) took `halvard` from 0.972 to 0.894. The harness could tell its agents that the site was running already, and the product would then need no exception. That is not tried. Under the default budget the refill stays quick, as a raised cap does, and `TestNodesThatLostPowerAreFilledAgainWithinHalfAMinute` demands that.
