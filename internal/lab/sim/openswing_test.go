@@ -72,7 +72,7 @@ func TestJobsThatEndWithNoneQueuedKeepTheSwing(t *testing.T) {
 }
 
 func TestPowerReturnsWithinTheSwing(t *testing.T) {
-	stillSwings(t, "agents' first leases bring power back faster than the budget", `{"duration_s": 70, "settle_s": 1, `+twentyNodes+`,
+	stillSwings(t, "power returns faster than the budget", `{"duration_s": 70, "settle_s": 1, `+twentyNodes+`,
 		"jobs": [{"name": "a", "count": 80, "accelerators": 2}]}`)
 }
 

@@ -232,7 +232,7 @@ func (h *Host) give(now mono.Time, n *node, ask *lease.Ask, demand *level.Demand
 	if reply.Lease.For > 0 {
 		n.giveFloor(n.spare)
 	}
-	books := level.Books{Held: max(n.held(), 0), Share: n.feeder.lendable(), Draw: n.draw, Ceiling: n.ceiling(), Limits: h.limitsOf(now, n), Upgraded: h.allots}
+	books := level.Books{Held: max(n.held(), 0), Share: n.feeder.lendable(), Draw: n.draw, Ceiling: n.ceiling(), Limits: h.limitsOf(now, n)}
 	books.Share, books.Spared, books.Spare = books.Share+n.feeder.spared, n.feeder.spared, n.spare
 	if ledger.Overdue() {
 		// Limits are rounded, and nodes put off slight changes. Aimed at the share

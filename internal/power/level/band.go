@@ -133,7 +133,7 @@ func (b *band) steer(old, next *Steering, need, natural float64) {
 			will = min(will, max(own, was))
 		}
 		change := min(will, need) - min(was, need)
-		b.credit, b.lapses = max(b.credit+change, 0), b.age+Recovery.Seconds()
+		b.credit, b.lapses = max(b.credit+change, 0), b.age+recovery.Seconds()
 		// Where ballast holds the draw above jobs that fit under the new cap, the history stands. The
 		// bottom never passes the limit, so the cut takes only what is over it.
 		cut := min(change, 0)

@@ -185,7 +185,7 @@ func TestALowerShareActsAtOnceAndARaisedOneWithinTheRecovery(t *testing.T) {
 	b.feeder.Steer(b.now, Steering{Limit: 1000, Cap: b.share + 20*hardware.NodeFloor()})
 	b.share = share
 	b.feeder.Steer(b.now, Steering{Limit: 1000, Cap: b.share + 20*hardware.NodeFloor()})
-	b.run(Recovery)
+	b.run(recovery)
 	b.expect(1800)
 }
 

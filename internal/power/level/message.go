@@ -45,8 +45,6 @@ type Demand struct {
 	FromAllocation bool `wire:"20"`
 	// Meter is the word of the node's own meter. Every other figure of its draw counts the whole stated base.
 	Meter nodemeter.Report `wire:"21"`
-	// Lapsed says that the node's agent has lost a lease that had lasted for Recovery.
-	Lapsed bool `wire:"465"`
 }
 
 // Offer tells a node how to split its grant among its jobs.
@@ -127,8 +125,6 @@ type Books struct {
 	// Every accelerator may then have that limit whatever its node holds, and none may have more.
 	Ceiling float64
 	Limits  Limits
-	// Upgraded says that the cluster's format has allocations. Until then, every lapse takes a node to its floor.
-	Upgraded bool
 
 	// Common is nil unless the feeder pools its watts with others. Imported is what its nodes hold of theirs, less what
 	// those hold of its own. Importable is what more the node could get, and MostImports is all that its cap has room for.

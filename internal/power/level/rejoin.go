@@ -16,13 +16,6 @@ import "splay/internal/base/site"
 //
 //	every low ≥ Σ mean draw − unwatchedDip × width
 
-// returnsByBudget reports whether what a node gains with its lease counts against the swing budget, like any other rise. It does after
-// an outage, whether the node spent that on its allocation or at its floor. It does not under an agent's first lease, which only gives
-// running jobs back what the agent's own start took from them.
-func returnsByBudget(d *Demand, books *Books) bool {
-	return d.FromAllocation || d.Lapsed && books.Upgraded
-}
-
 // rejoining reports whether most of the feeder has just come back from its allocations, and much of it may not follow the offers yet.
 func (f *fleet) rejoining() bool { return f.rejoined > f.running/2 && f.unsettled > f.running/10 }
 

@@ -212,9 +212,9 @@ const (
 )
 
 const (
-	// Recovery is how long a node's power takes to return after it had no lease,
+	// recovery is how long a node's power takes to return after it had no lease,
 	// and how long a raised cap takes to be used.
-	Recovery = 26 * time.Second
+	recovery = 26 * time.Second
 	// recoveryRate is how fast the draw rises then, in parts of peak a second.
 	recoveryRate = 0.031
 )
