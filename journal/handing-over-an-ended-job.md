@@ -42,3 +42,21 @@ These are random sites of one to four such jobs, some with small ones or two fee
 - **Under the default budget only change 5 is used.** That budget shrinks as the job ends. Twelve sites whose last large job ends swung by a mean of 3.21 U. With change 6 that was 3.05 U, but the worst went from 3.9 to 4.1 U. With 2 as well it was 3.52 U, and with 6 and a least draw through the compute phase 4.33 U.
 
 **What is left.** On slow accelerators the least draw follows a job's start by about 0.3 s. Several ends within seconds can still pass the budget by a tenth. A narrower band on such sites is not tried. They are sealed by default.
+
+## A sweep that ends in one instant
+
+[An earlier entry](swings-that-stay-open.md) reasoned that a standing least draw under the exchange's could not help, and did not build it. It helps a great deal, since the sweeps that break the promise are the gentle ones, and most of their fall is from the exchange's draw down to idle. Their ends are also spread over about half a second. These are single runs, in U.
+
+| jobs, and their exchange's draw | as it was | a least draw of 0.9 of the exchange's | and of 0.9 of the compute draw while it computes |
+|---|---|---|---|
+| 80 at 500 W | 2.2 | 2.2 | 2.3 |
+| 80 at 1,400 W | 6.9 | 2.6 | 2.6 |
+| 80 at 1,700 W | 16.8 | 2.9 | 6.2 |
+| 80 at 900 W, on slow accelerators | 3.7 | 2.5 | 2.4 |
+| 80 at 1,400 W, on slow accelerators | 10.6 | 3.2 | 3.2 |
+| 320 at 1,400 W | 14.5 | 3.4 | 2.8 |
+| 12 large ones at 1,400 W | 2.8 | 3.1 | 2.8 |
+
+The middle one is in the product, but only under `splay swing ready on`. It is free in the simulator, and not on real cards: it would keep every smoothing circuit running down its life, or a filler's context in every job's memory, on any site with a queue. The last costs two more writes a cycle, and is no better.
+
+No least draw that burns nothing can mend the whole kind. At the instant of the ends the draw falls to the sum of the least draws, so each job's must always be within 3 s ÷ √N of its draw. For 3,000 jobs that is a twentieth of the swing, and the doubt about a job's edges alone leaves more. [Sealing](corridor.md) does it by burning.
