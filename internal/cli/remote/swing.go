@@ -126,8 +126,7 @@ func swingCommand() *cobra.Command {
 			Long: "Where jobs stop faster than accelerators can answer, a stall of every job keeps to the swing\n" +
 				"budget only if some ballast burns all the time. With `ready off`, the default, the site burns\n" +
 				"up to about 0.5% of its draw for that, and nothing if that would not be enough. With `ready on`\n" +
-				"it burns as much as it takes, and is also ready for many jobs to end in one instant.\n" +
-				"`splay swing` says when a site is not ready for a stall.",
+				"it burns as much as it takes. `splay swing` says when a site is not ready.",
 			Args: cobra.ExactArgs(1),
 		}, setReady),
 		action(&cobra.Command{

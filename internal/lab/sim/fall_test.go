@@ -67,18 +67,6 @@ func TestTheDipOfAnEndKeepsAnOperatorsBudget(t *testing.T) {
 	}
 }
 
-// sweepEndsAtOnce is a site whose gentle jobs all end within half a second, while as many wait.
-func sweepEndsAtOnce(ready bool) string {
-	return fmt.Sprintf(`{"duration_s": 105, "settle_s": 42,
-		"site": {"cap_w": 320000, "nodes": 20, "accelerators_per_node": 8, "swing_ready": %t},
-		"jobs": [{"name": "first", "count": 80, "accelerators": 2, "period_s": 3, "duty": 0.7, "jitter": 0.002, "exchange_w": 1400, "work_s": 57},
-			{"name": "second", "count": 80, "accelerators": 2, "exchange_w": 1400, "submit_s": 25}]}`, ready)
-}
-
-func TestJobsThatEndInOneInstantKeepTheSwingOfASiteThatIsReady(t *testing.T) {
-	keepsItsBudget(t, sweepEndsAtOnce(true))
-}
-
 func TestACutUnderTheDrawTakesOnlyTheBallastThatIsOverIt(t *testing.T) {
 	t.Parallel()
 	run, err := Run(t.Context(), parse(t, `{"duration_s": 100, "settle_s": 45,

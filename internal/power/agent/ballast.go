@@ -14,9 +14,7 @@ import (
 // of its own. Under an operator's budget, it claims that as what the job rests at.
 func (a *Agent) restrain(now mono.Time, t *task, claim *level.Claim, limit site.Watts) {
 	// Ballast that was taken for the job's own draw would teach it a higher rest, and then get none.
-	// A least draw under that rest hides nothing, and a braced job has one all the time.
-	hidden := now < a.burner.active && (!a.offer.Braced || a.burner.showsOver(t.Slots, t.naturalRest))
-	if hidden && t.naturalRest > 0 {
+	if now < a.burner.active && t.naturalRest > 0 {
 		claim.RestDraw = min(claim.RestDraw, t.naturalRest)
 	}
 	// A pause may draw less than an exchange.
@@ -41,9 +39,6 @@ func (a *Agent) restrain(now mono.Time, t *task, claim *level.Claim, limit site.
 	} else if a.offer.Bridge && a.endsLarge(claim) && a.hw.Burns() && claim.Foreseen && !claim.Paused {
 		// Under the exchange's draw it burns nothing, and the job's end then leaves no dip while ballast is written.
 		least = min(site.Watts(t.rhythm.MeanDraw(limit))-claim.EndFall(&a.offer), site.Watts(freeLeast*float64(t.naturalRest)))
-	}
-	if a.offer.Braced && a.hw.Burns() && claim.Foreseen && !claim.Paused {
-		least = max(least, site.Watts(freeLeast*float64(t.naturalRest)))
 	}
 	if least <= a.hw.Idle {
 		t.ownLeast = 0

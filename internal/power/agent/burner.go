@@ -101,12 +101,9 @@ func (b *burner) set(now mono.Time, accelerator int, least site.Watts, hw *site.
 }
 
 // shows reports whether a reading of any of the accelerators may show ballast.
-func (b *burner) shows(slots site.Slots) bool { return b.showsOver(slots, 0) }
-
-// showsOver is the same for least draws of over some watts.
-func (b *burner) showsOver(slots site.Slots, watts site.Watts) bool {
+func (b *burner) shows(slots site.Slots) bool {
 	for slot := range slots.All {
-		if b.shown[slot] > float64(watts) {
+		if b.shown[slot] > 0 {
 			return true
 		}
 	}

@@ -24,10 +24,6 @@ func (f *Feeder) publish(r *round, o *outlook, hold *curve, burn *ballast) {
 		Price:  float32(f.trader().price),
 		Least:  float32(burn.idle), Deepest: site.Watts(burn.deepest), Readiness: float32(burn.standIn), Cushion: float32(burn.cushion),
 		Bridge: burn.bridge,
-		// This takes a sweep that ends in one instant from as much as 17 U to about 3 U, and burns almost nothing. It is off by
-		// default because a real card keeps a least draw with a circuit that wears out, or with a filler that takes some of
-		// the job's memory. Turn it on where many jobs can fail together. See journal/handing-over-an-ended-job.md.
-		Braced: burn.bridge && r.Ready,
 	}
 	if r.Ballast && !r.Free {
 		last.Glide = float32(glideUse * r.width / max(r.running, 1) / Window.Seconds())
