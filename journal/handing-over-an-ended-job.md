@@ -45,6 +45,8 @@ These are random sites of one to four such jobs, some with small ones or two fee
 
 ## A sweep that ends in one instant
 
+**This design is not in the product.** It works in simulation, and has had no independent tester. The commit "Be ready for a sweep's end where the operator asks for readiness" has it, and this section describes that commit.
+
 [An earlier entry](swings-that-stay-open.md) reasoned that a standing least draw under the exchange's could not help, and did not build it. It helps a great deal, since the sweeps that break the promise are the gentle ones, and most of their fall is from the exchange's draw down to idle. Their ends are also spread over about half a second. These are single runs, in U.
 
 | jobs, and their exchange's draw | as it was | a least draw of 0.9 of the exchange's | and of 0.9 of the compute draw while it computes |
@@ -57,6 +59,6 @@ These are random sites of one to four such jobs, some with small ones or two fee
 | 320 at 1,400 W | 14.5 | 3.4 | 2.8 |
 | 12 large ones at 1,400 W | 2.8 | 3.1 | 2.8 |
 
-The middle one is in the product, but only under `splay swing ready on`. It is free in the simulator, and not on real cards: it would keep every smoothing circuit running down its life, or a filler's context in every job's memory, on any site with a queue. The last costs two more writes a cycle, and is no better.
+That commit uses the middle one, but only under `splay swing ready on`. It is free in the simulator, and not on real cards: it would keep every smoothing circuit running down its life, or a filler's context in every job's memory, on any site with a queue. The last costs two more writes a cycle, and is no better.
 
 No least draw that burns nothing can mend the whole kind. At the instant of the ends the draw falls to the sum of the least draws, so each job's must always be within 3 s ÷ √N of its draw. For 3,000 jobs that is a twentieth of the swing, and the doubt about a job's edges alone leaves more. [Sealing](corridor.md) does it by burning.
