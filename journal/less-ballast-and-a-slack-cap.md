@@ -41,6 +41,6 @@ Shaving a wide wobble [costs goodput under a cap that binds](goodput-against-the
 
 ## What failed: a lower top where ballast has burnt
 
-Each peak lifts the band's bottom for a minute. So a feeder that had lately burnt 0.2% of its draw let its top reach 0.15 budgets over the anchor, and not 0.55. On twelve sites that were chosen for burning, such a rule saved over a tenth of the ballast. On seeds 881001 to 881060 it saved far less: 0.237% for 0.242%, with a goodput of 0.9317 for 0.9319, a mean swing of 1.76 U for 1.78, and a slowest job of 0.948 both ways. It also took a site with brief dips from 2.54 to 3.17 U, so it was taken out. The commit "Lower the top of a band that has lately burnt ballast" has it.
+Each peak lifts the band's bottom for a minute. So a feeder that had lately burnt 0.2% of its draw let its top reach 0.15 budgets over the anchor, and not 0.55. On twelve sites that were chosen for burning, such a rule saved over a tenth of the ballast. On seeds 881001 to 881060 it saved far less: 0.237% for 0.242%, with a goodput of 0.9317 for 0.9319, a mean swing of 1.76 U for 1.78, and a slowest job of 0.948 both ways. It also took a site with brief dips from 2.54 to 3.17 U, so it was taken out. Commit 4ffdb5a2 has it.
 
 On the twelve sites, letting the fill down three times as fast gave 0.643% for 0.659%, and filling less of a chance dip gave 0.663%. Both are within the noise.
