@@ -36,4 +36,4 @@ So it waits for deaf cards, as it should. On ideal cards it took those 56 s from
 - If it waits, a sound site's cut waits for as long as any stall lasts, or for ever beside a job that has hung. The promise is 2 s.
 - If it stops or freezes the resting jobs, a cut no longer leaves jobs running, which is what the operator asked of it.
 
-Freezing a job only once its card is seen to overdraw comes after the draw has passed the cap. Testing the cards before a job starts misses those that go deaf later. So the answer must rest on the cards' obeying, as promise 1 says that it does. The proof does not cover sites with ballast, where the trial above is the last word. Nobody else has yet tried to refute it.
+Freezing a job only once its card is seen to overdraw comes after the draw has passed the cap. Testing the cards before a job starts misses those that go deaf later. So the answer must rest on the cards' obeying, as promise 1 says that it does. The proof does not cover sites with ballast, where the trial above is the last word. An independent tester (a model) [found a design for those sites](limits-under-challenge.md#three-later-proofs), so the row stays open.

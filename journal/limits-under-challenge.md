@@ -66,6 +66,28 @@ The numbers are those of [the proofs' sections](limits-of-three-u.md).
 | 5. Jobs dip while they compute. | Tell the exchange by the interconnect's counters, by the hook, or by a stated swing. The proof assumes that only the draw is seen. | Another source of readings. |
 | 7. A fall that ballast holds passes the 3 U that is left. | Come down by that 3 U. The proof adds a bound on the time, which no promise asks for, and it has no argument for the dips. | Hours of ballast. |
 
+## Three later proofs
+
+Another independent tester (a model) tried three more, by the same standard and by reasoning alone. One stood.
+
+**[A plan from logs alone cannot be within 10%](planning.md#why-logs-alone-cannot-give-a-narrow-range). This stands.**
+
+| attempt | why it fails |
+|---|---|
+| Guess the curve from how much a job draws, or from its rhythm. | The proof's two sites have the same draws and rhythms. A guess narrows the range by being wrong for one of them. |
+| Count on many jobs' curves averaging out. | All of a site's jobs can be of one kind, as in a sweep. |
+| Use the moments when a card met its own limit, or grew hot. | Logs need have none, and a card at its peak shows only the top of its curve. |
+| Count on the nodes' base to dilute the difference. | With its base, `small.json` still fits 296 or 184. |
+| Read the memory's activity. | It might help with logs that have it. But the logs were written before splay came, and to refuse those with power alone takes away what was asked for. The row now names such logs. |
+| Set a limit for a moment, or ask for the curve. | Those are `--trial` and `--measured`. |
+
+The other two prove less than their rows say, so those stay open.
+
+| row | a design that would mend it | its cost |
+|---|---|---|
+| [A cut is said to be in force beside resting cards that ignore it.](cuts-wait-for-readings.md) | The proof holds where no load may be run. But ballast is allowed by default, and the filler's ceiling of nine tenths of the limit is splay's own choice. A probe could set a resting card to its floor, and load it to a little over that, within its grant. | A second way to run the filler. Sites with no ballast would keep the row. |
+| [Failed cards count at their peaks once the agent and the guard have ended.](bugs/floored-cards-forgotten-at-restart.md) | The proof holds once every process has died, but the row includes a plain stop and start. A third process, in a unit of its own, could hold only the failed cards open. The proof sets that aside because it hinders a reset. | The operator stops one more unit before a reset. |
+
 ## What became of the designs
 
 The designs for silent nodes and failed accelerators were built or measured. One ended its row, two narrowed theirs, and one cost more than its bug. [The swing's](price-of-each-open-swing.md) have an entry of their own.

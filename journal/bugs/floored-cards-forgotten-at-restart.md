@@ -22,6 +22,6 @@ The commit "Try storing which accelerators failed at their floors" has such a re
 
 **A guard that dies.** Its agent has its last status, and starts the next guard within milliseconds, so it now passes the cards on. On real processes, a job for the four sound cards was still queued 60 s after the guard was killed, and now runs at once. A guard that never answers passes nothing on, since nobody watches while its successors fail.
 
-**Why no design mends the rest.** What is left is a stretch, of any length, in which none of splay's processes runs on the node. The two histories above then end in the same disk, the same boot id and the same answers from the card, so every design does the same in both. If it starts the job, the cap has no room for a card that may draw 700 W in the second. If it does not, the job waits in the first. A process that outlives every stop can itself be killed, and keeps the operator from resetting the card. The kernel's log could tell of some resets, but it can wrap, and an agent in a container cannot read it. A node's meter shows what the card draws now, and not what it may draw. An operator's word would do, but then the job waits for that, as it now waits for a reset. Nobody else has yet tried to refute this.
+**Why no design mends the rest.** What is left is a stretch, of any length, in which none of splay's processes runs on the node. The two histories above then end in the same disk, the same boot id and the same answers from the card, so every design does the same in both. If it starts the job, the cap has no room for a card that may draw 700 W in the second. If it does not, the job waits in the first. A process that outlives every stop can itself be killed, and keeps the operator from resetting the card. The kernel's log could tell of some resets, but it can wrap, and an agent in a container cannot read it. A node's meter shows what the card draws now, and not what it may draw. An operator's word would do, but then the job waits for that, as it now waits for a reset. An independent tester (a model) [found that this proves less than the row says](../limits-under-challenge.md#three-later-proofs).
 
 **Tests.** `TestStandInCardsThatFailedAtTheirFloorsCountSoAfterARestart`, on real processes. `TestACardThatFailedAtItsFloorIsReportedSoAfterItsGuardHasGone` is expected to fail, by the argument above.
