@@ -112,3 +112,31 @@ To try that live, a trial build sent each message of ends 72 times, so that a gi
 ## The question that one machine leaves
 
 Do 64 allocators keep every lease at 1.75 million requests a second, through the loss of the leader and of one of their own, while the giant's 32,768 ends pass through the log? One allocator [was at its limit](what-leases-cost-at-scale.md) with three of the 145 feeders, and 17 of the 64 would have three. One machine cannot even hold the talk between so many servers. The run would take about 640 cores, of which 480 are for the simulated nodes.
+
+## The full site, live
+
+The answer was no. [The results](../docs/results/scale.md#the-full-site-live) have the figures of the run, which took 154 core-hours. Its logs keep only their beginnings and ends. They and the records show this much:
+
+- The first recounts were stuck as the site started, and the grants stayed within 3% of the floors for 25 s. On 1,728 nodes they rise after 4 s.
+- Leases began to lapse by the thousand 9 s after the giant was submitted, and went on in waves.
+- With the majority gone, every node takes its whole allocation. The grants then came to the cap on 1,728 nodes, but here to 80% of it. So about half of the allocations had never been taken. The shares in the logs never moved.
+- A round trip took up to 28 s, while no datagram was in a server for over 0.2 s. So there was a long queue somewhere else, in the virtual network or at the packed agents. It was not found.
+
+The first guess was that any overload collapses a sealed site. That is not so. Two live runs of 864 nodes, whose three allocators had a third and a fifth of a core, lost no lease, since the controllers took feeders over. These are of 120 simulated nodes with slow cards, all of whose servers were starved, on one seed.
+
+| load, and from when | the giant's wait | goodput in the end | most nodes without a lease, by then |
+|---|---|---|---|
+| a giant on 27% of the nodes, and no overload | 3 s | 0.90 | 0 |
+| 250%, from 1 s; from 40 s | 16 s; 8 s | 0.86; 0.88 | 24 |
+| 400%, from 1 s; from 40 s | 66 s; 27 s | 0.84; 0.89 | 67; 65 |
+| a giant on 42%, with feeders that are idle until then, and no overload | 59 s | 0.86 | 0 |
+| 250%, from 2 s after the sealing | 10 s | 0.85 | 25 |
+| 400%, from then | **never started** | **0.37** | 73 |
+
+Only the last looks like the full site. Its nodes reported 912 unordered widenings, and 866 were from idle to peak. Each of the seven that I read was of a node with no allocation, which a lapse had floored. So the ledgers of those feeders were always past their bounds. That is a known issue. The full site also lacked allocations, but I have not shown that this is what stalled it.
+
+None of these was tried:
+
+- A node that its own guard has floored could widen only downward.
+- A sealed feeder's demand could be its weight, and not a measure that an overload keeps from settling.
+- An allocator raises no allocation and ends no recount while its copy of the nodes is behind. It fetches one page at a time, and a giant's placement changes 32,768 nodes. That is my guess at why the full site lacked them.
