@@ -39,6 +39,10 @@ type settledSlices struct {
 }
 
 func (l *leader) reslice() {
+	if pins := l.state.Pins(l.borrowsNoSlices); pins != nil {
+		l.post(&state.Command{SetRaises: pins})
+		return
+	}
 	r, fall := &l.reslicer, 1.0
 	if l.sealed() {
 		fall = corridor.Clearance(l.bounds(), l.state.Total().Floors+l.state.Total().Weights)
@@ -96,11 +100,15 @@ func (l *leader) unlentNeeds() state.Needs {
 	if !l.sealed() && len(l.host.resting) == 0 {
 		return nil
 	}
-	needs, uneven := l.state.Needs(func(node *state.Node) bool { return l.sealed() || slices.Contains(l.host.resting, node.Feeder) })
+	needs, uneven := l.state.Needs(l.borrowsNoSlices)
 	if !uneven {
 		return nil
 	}
 	return needs
+}
+
+func (l *leader) borrowsNoSlices(node *state.Node) bool {
+	return l.sealed() || slices.Contains(l.host.resting, node.Feeder)
 }
 
 // sharesHaveFollowed reports whether the recounts for the present weights are over.

@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"splay/internal/base/site"
+	"splay/internal/power/curtail"
 	"splay/internal/power/wiring"
 )
 
@@ -16,7 +17,7 @@ const resliceSteps = 1 << 14
 // Needs has what each node's jobs were admitted on beneath the named limits, floor included. It lists only nodes that have jobs.
 type Needs map[site.NodeID]site.Watts
 
-// Needs returns the present ones, and whether any that counts is over its node's even slice.
+// Needs returns the present ones, and whether any that counts is pinned or over its node's even slice.
 func (s *State) Needs(counts func(*Node) bool) (needs Needs, uneven bool) {
 	if !s.wired.limited {
 		return nil, false
@@ -24,14 +25,58 @@ func (s *State) Needs(counts func(*Node) bool) (needs Needs, uneven bool) {
 	needs = Needs{}
 	for node := range s.Nodes(0) {
 		rack, listed := s.wired.element(node.Name)
-		if !listed || len(node.Assignment.Tasks) == 0 || len(s.outlets[rack].Slices) == 0 {
+		pinned := s.pinned(node) > 0
+		if !listed || len(node.Assignment.Tasks) == 0 || len(s.outlets[rack].Slices) == 0 && !pinned {
 			continue
 		}
 		need := min(node.Reserved()+s.NodeNeed(node)+s.Saved(node, ^site.Slots(0)), node.Hardware.NodePeak())
 		needs[node.ID] = need
-		uneven = uneven || counts(node) && need > max(s.wired.EvenCeiling(rack, s.head.Division.Shares)+1, node.Reserved())
+		uneven = uneven || counts(node) && (pinned || need > max(s.wired.EvenCeiling(rack, s.head.Division.Shares)+1, node.Reserved()))
 	}
 	return needs, uneven
+}
+
+// pinned returns the raise that a node keeps for its protected jobs while a limit above it has a curtailment, or 0.
+func (s *State) pinned(node *Node) site.Watts {
+	if !s.curtailsALimit() || node.ProtectedWatts() == 0 {
+		return 0
+	}
+	rack, listed := s.wired.element(node.Name)
+	for _, cut := range s.head.Book.Cuts {
+		limit, known := s.wired.Find(cut.Scope.Limit)
+		if listed && known && slices.Contains(s.wired.Above(rack), limit) {
+			return min(node.Reserved()+node.ProtectedWatts(), node.Hardware.NodePeak())
+		}
+	}
+	return 0
+}
+
+func (s *State) curtailsALimit() bool {
+	return s.wired.limited && slices.ContainsFunc(s.head.Book.Cuts, func(cut curtail.Cut) bool { return cut.Scope.Limit != "" })
+}
+
+// Pins returns the raises by which the protected jobs of the nodes that count keep what they have, or nil if those are set.
+//
+// A curtailment's ramp changes the slices faster than nodes can confirm them, so no ceiling can rise until it is over.
+// A raise to no more than the present ceiling needs no Fit and no clearance, and the ramp then falls on the other nodes first.
+func (s *State) Pins(counts func(*Node) bool) *SetRaises {
+	if !s.curtailsALimit() {
+		return nil
+	}
+	pins, due := &SetRaises{Changed: s.head.Book.Wiring.Changed}, false
+	for node := range s.Nodes(0) {
+		watts := raiseOf(s.head.Division.Raises, node.ID).Watts
+		if pinned := s.pinned(node); pinned > watts && counts(node) && s.RaisedCeiling(node) > max(watts, node.Reserved()) {
+			watts, due = min(pinned, s.RaisedCeiling(node)), true
+		}
+		if watts > 0 {
+			pins.Raises = append(pins.Raises, Raise{Node: node.ID, Watts: watts})
+		}
+	}
+	if !due {
+		return nil
+	}
+	return pins
 }
 
 // Reslicing is the way from the present raises to those that meet some needs.
@@ -83,6 +128,8 @@ func (s *State) Reslice(needs Needs, silent func(site.NodeID) bool) *Reslicing {
 			n.wanted = n.Ceiling
 		} else if need := min(needs[n.Node], n.goal); need > max(ceilings[n.rack], s.Node(n.Node).Reserved()) {
 			n.wanted = need
+		} else {
+			n.wanted = min(s.pinned(s.Node(n.Node)), need)
 		}
 	}
 	if !slices.ContainsFunc(r.nodes, func(n resliced) bool { return n.wanted != n.Watts }) {

@@ -9,6 +9,7 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
+	"splay/internal/power/curtail"
 )
 
 var raiseSeeds = flag.Uint64("raise-seeds", 8, "how many sites to start jobs on that need more than their nodes' slices")
@@ -90,6 +91,32 @@ func TestSearchForCeilingsOrSharesThatNeverSettle(t *testing.T) {
 			w.RunUntil(100 * time.Second)
 			if news, _ := w.Controller(w.Leader()).SiteNews(); news.Corridor.Cleared > 0 {
 				t.Errorf("the leader still wants to move watts, with %+v", w.Controller(w.Leader()).State().Division())
+			}
+		})
+	}
+}
+
+// No node can confirm a slice while the ramp lasts. The rack's limit binds before it or not, and the ramp begins at once or later.
+func TestAProtectedJobKeepsItsPeakWhileASealedRackIsCurtailed(t *testing.T) {
+	for _, c := range []struct{ hardW, noticeS int }{{32_000, 0}, {32_000, 20}, {28_000, 0}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			w := begin(t, 70, `{"duration_s": 200,
+				"site": {"cap_w": 32000, "nodes": 4, "accelerators_per_node": 4, "swing_w": 30000, "swing_seal": "on", "wiring": [{"name": "rack", "nodes": 4, "hard_w": %d}]},
+				"jobs": [{"name": "serving", "count": 1, "accelerators": 3, "protected": true, "duty": 0.99, "exchange_w": 1500},
+					{"name": "other", "count": 3, "accelerators": 4, "duty": 0.99, "exchange_w": 1500}]}`, c.hardW)
+			const cut, ramp = 19_000, 50 * time.Second
+			rack := w.Controller(w.Leader()).State().Wiring().Limits[0].Name
+			interval := state.Interval{Watts: cut, In: ramp + time.Duration(c.noticeS)*time.Second, For: time.Hour}
+			w.Propose(state.Command{Curtail: &state.Curtail{Scope: curtail.Scope{Limit: rack}, Ramp: ramp, Intervals: []state.Interval{interval}}}, func(state.Result) {})
+			for range 11 {
+				if limit := w.meanLimits()[1]; limit < 1950 {
+					t.Errorf("at %v its limit is %.0f W", w.Now(), limit)
+				}
+			}
+			s := w.Controller(w.Leader()).State()
+			if limit, _ := s.Limit(rack); limit.InForce != cut || s.Book().Wiring.Fitting() {
+				t.Errorf("the rack is at %+v, with %+v", limit, s.Division())
 			}
 		})
 	}
