@@ -46,6 +46,16 @@ A step is costly on the largest sites. With 50,000 nodes, 10,510 limits and 5,00
 - `TestRaisedSearch` found another on one seed of 250. A new primary began to keep its corridor only while no recount was open. Rebooted nodes confirm no allocation before their first orders, so one recount followed another, and an allocator never saw a gap. The feeder stayed at its floors. A keeper now begins once any recount of its own is done.
 - A draft of `TestRaisedSearch` left a protected job queued on two seeds of eight. That was right: every free accelerator but one was beneath a limit with under 1,100 W to spare, and the other jobs never ended. All the jobs of the search now end.
 
+## What an independent tester (a model) found
+
+Neither fault needed a failure, and both are mended.
+
+**A protected job sank with its neighbours while a rack was curtailed.** A ramp changes the slices every second, and nodes take about two to confirm them. So no raise was proposed or granted until the ramp was over. The job's limit fell from 2,000 W to 1,187 W, where an unsealed site kept it. Now a protected job beneath a curtailed limit is pinned: it gets a raise to no more than the ceiling that it has, which needs no confirmation. Its limit stays over 1,950 W. A job that starts during the ramp still gets no more than its node's ceiling until the ramp ends.
+
+**A protected job that ended during a step moved the draw by 7.3 kW, under a budget of 6 kW.** The first guess was that its feeder's share fell with no clearance, and a trace showed that to be wrong. Until the next epoch, a cover counts such a node twice. That epoch usually opens at once, but it waited for the step's recount. The cover ran short, and the eased least draws fell with the loans. On a sealed site that recount now starts over, once, and the swing is 4.9 kW. To count the node once would be the deeper mend, but it changes the proved protocol and was not tried. The coincidence is rare: 80 other runs with such an end did not show it.
+
+Three of 60 random sites passed their budget of 6 kW, by 6%, 16% and 83%, in an outage that began about 20 s after a protected job's submission. That fits the manual's exception for least draws that rest on leases, but they were not traced.
+
 ## What is left
 
 Within one feeder every accelerator has the same allocation. Where that is under the least level, the rest takes up width, and a narrow corridor leaves the job short: 905 W under a budget of 1.5 kW. That is a known issue. Two fixes are untried. Admission could count the width, and make such a job wait. Or a boost could cover every node's need, as it does a protected job's.

@@ -83,7 +83,7 @@ func (h *Host) lead(now mono.Time) {
 			load.Frozen = primary.Frozen
 		}
 		if h.sealed() { // the least draws rest on the allocations, so only the weights may move the shares
-			load.Least, load.Favour, load.Want = 0, 0, h.weighedWant(f)
+			load.Least, load.Favour, load.Want, load.Sealed = 0, 0, h.weighedWant(f), true
 		}
 		l.loads = append(l.loads, load)
 	}

@@ -60,6 +60,8 @@ type Load struct {
 	Gaps site.Watts
 	// Reweighed says that some node's weight has changed since its epoch opened.
 	Reweighed bool
+	// Sealed says that least draws may rest on its loans, which must then not lapse.
+	Sealed bool
 	// Pools says that it is small enough to gain by pooling its watts with others.
 	Pools bool
 	// Reached is how many nodes the primary is serving.
@@ -284,6 +286,10 @@ func (s *Steward) inPlace(now mono.Time, book *Book, id site.FeederID, load *Loa
 			return ShareRises
 		case !page.Rating.Surge.Within(book.surge(page)):
 			return RatingChanges
+		case load.Sealed && load.Reweighed && page.Epoch == page.Minted+1 && !book.cutWaits(page) && book.Covered == book.Enrolled:
+			// A node whose protected job has ended counts twice in a cover until the next epoch, and the loans would not
+			// outlast this recount. It starts over only once, so that no stream of such jobs can keep it from ending.
+			return NodesChange
 		case lasted(now, w.opened, stuck):
 			return Stuck
 		}
