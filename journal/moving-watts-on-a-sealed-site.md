@@ -1,6 +1,6 @@
 # Moving ceilings and shares on a sealed site
 
-Every figure is simulated.
+Every figure is simulated, unless it says otherwise.
 
 ## The problem
 
@@ -50,7 +50,7 @@ A step is costly on the largest sites. With 50,000 nodes, 10,510 limits and 5,00
 
 Neither fault needed a failure, and both are mended.
 
-**A protected job sank with its neighbours while a rack was curtailed.** A ramp changes the slices every second, and nodes take about two to confirm them. So no raise was proposed or granted until the ramp was over. The job's limit fell from 2,000 W to 1,187 W, where an unsealed site kept it. Now a protected job beneath a curtailed limit is pinned: it gets a raise to no more than the ceiling that it has, which needs no confirmation. Its limit stays over 1,950 W. A job that starts during the ramp still gets no more than its node's ceiling until the ramp ends.
+**A protected job sank with its neighbours while a rack was curtailed.** A ramp changes the slices every second, and nodes take about two to confirm them. So no raise was proposed or granted until the ramp was over. The job's limit fell from 2,000 W to 1,187 W, where an unsealed site kept it. Now a protected job beneath a curtailed limit is pinned: it gets a raise to no more than the ceiling that it has, which needs no confirmation. Its limit stays over 1,950 W. On real processes, under a ramp of 30 s that began at once, its node kept 15.4 kW of 16, where it had sunk to 12.0. A job that starts during the ramp still gets no more than its node's ceiling until the ramp ends.
 
 **A protected job that ended during a step moved the draw by 7.3 kW, under a budget of 6 kW.** The first guess was that its feeder's share fell with no clearance, and a trace showed that to be wrong. Until the next epoch, a cover counts such a node twice. That epoch usually opens at once, but it waited for the step's recount. The cover ran short, and the eased least draws fell with the loans. On a sealed site that recount now starts over, once, and the swing is 4.9 kW. To count the node once would be the deeper mend, but it changes the proved protocol and was not tried. The coincidence is rare: 80 other runs with such an end did not show it.
 
