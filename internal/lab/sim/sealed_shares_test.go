@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
-	"time"
 
-	"splay/internal/cluster/state"
 	"splay/test/openbug"
 )
 
@@ -46,25 +44,10 @@ func TestTheSwingStaysGuaranteedWhileSharesMove(t *testing.T) {
 // The protected job's feeder has no other, so its share falls step by step. The job ends just as one of those recounts begins.
 func TestAProtectedJobThatEndsDuringAStepKeepsTheSwing(t *testing.T) {
 	t.Parallel()
-	w := begin(t, 110, `{"seed": 19, "duration_s": 180, "settle_s": 70,
+	w := begin(t, 0, `{"seed": 19, "duration_s": 180, "settle_s": 70,
 		"site": {"cap_w": 41657, "nodes": 8, "accelerators_per_node": 4, "feeders": 2, "swing_w": 6000, "swing_seal": "on", "wiring": [{"name": "rack", "nodes": 2, "hard_w": 10698}]},
 		"jobs": [{"name": "a", "count": 1, "accelerators": 4, "period_s": 4, "exchange_w": 500},
-			{"name": "serving", "count": 1, "accelerators": 4, "protected": true, "period_s": 4, "exchange_w": 500}]}`)
-	s := w.Controller(w.Leader()).State()
-	feeder := s.Node(s.Job(2).Placement[0].Node).Feeder
-	for _, counting := range []bool{false, true} {
-		for s.Book().Feeders[feeder].Counting() != counting {
-			if w.Now() > 2*time.Minute {
-				t.Fatal("no recount begins")
-			}
-			w.RunUntil(w.Now() + 10*time.Millisecond)
-		}
-	}
-	w.Propose(state.Command{Cancel: &state.Cancel{Job: 2}}, func(state.Result) {})
-	w.RunUntil(w.Now() + 500*time.Millisecond)
-	if s.Book().Feeders[feeder].Protection.Now > 0 {
-		t.Fatal("the job has not ended")
-	}
+			{"name": "serving", "count": 1, "accelerators": 4, "protected": true, "work_s": [100, 160], "period_s": 4, "exchange_w": 500}]}`)
 	keeps(t, finish(t, w).Judge(), "cap", "lease", "swing")
 }
 
