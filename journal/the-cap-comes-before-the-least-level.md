@@ -52,7 +52,7 @@ So the line is drawn where withholding stops being a proof. On one side of it th
 
 It is odd that one silent node can hold a job back where two do not. But a wait protects the cap only in the first case.
 
-**That wait has a price too.** An independent tester (a model) killed one of four idle nodes on real processes, each with a floor of 1.8 kW and a peak of 9 kW, and submitted a job for one node. Under 16.2 kW the job waited, where 064e19d ran it. Under 13.2 kW it ran, 11.9 kW was granted, and the status and the metric showed 4.4 kW as not covered, which is right to the watt. `TestOneDeadNodeDoesNotKeepAJobOffAnIdleSite` is expected to fail. Drawing the line at one node's need, in `countsPeaks` and in `exemption.widest`, should start such a job and leave the peak uncovered. A gang would still wait. It is not tried.
+**That wait has a price too.** An independent tester (a model) killed one of four idle nodes on real processes, each with a floor of 1.8 kW and a peak of 9 kW, and submitted a job for one node. Under 16.2 kW the job waited, where 064e19d ran it. Under 13.2 kW it ran, 11.9 kW was granted, and the status and the metric showed 4.4 kW as not covered, which is right to the watt. `TestOneDeadNodeDoesNotKeepAJobOffAnIdleSite` is expected to fail. Drawing the line at one node's need, in `countsPeaks` and in `exemption.widest`, was simulated. The job then starts, but the peak is left uncovered, and `TestAJobWaitsRatherThanUncoverASilentNodesPeak` and `TestAPeakComesBeforeTheLeastLevelOfAJobThatStartedEarlier` fail. It was not kept.
 
 **Sealed jobs at their floors.** The guess had been that idle nodes kept their watts for their least draws. But the planner took every heard node's allocation for granted, though the leases withheld the idle ones'. It ordered limits that only the first nodes to ask got the watts for, and the last stayed at their floors.
 
