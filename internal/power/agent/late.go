@@ -17,7 +17,13 @@ type lateness struct {
 	doubt    time.Duration // the standard deviation of that
 	latest   mono.Time     // the furthest that it may move
 	standing bool          // its accelerators are set to burn in its place
+	overdue  bool          // as [level.Claim.Paused]
+	// worksUntil is until when the readings are sure to be of the present compute phase.
+	worksUntil mono.Time
 }
+
+// quickCycle is the cycle under which a least draw is coming or going for much of each compute phase.
+const quickCycle = 1900 * time.Millisecond
 
 // sensing returns the usual time from a change in the draw until a reading shows it.
 func (a *Agent) sensing() time.Duration {
@@ -54,7 +60,12 @@ func (a *Agent) watch(now mono.Time, t *task, claim *level.Claim, f *rhythm.Fore
 	acts := a.usual.Up - max(a.usual.Up-a.usual.Down, 0)/4 // on the mean card, since Up is of the last
 	from := t.expected.Add(answered - scaled(answered-soonest, float64(a.offer.Readiness)) - acts)
 	until := t.expected.Add(answered + standFor)
-	if claim.Paused = t.expected != 0 && now >= t.expected.Add(late); claim.Paused {
+	if f.Started && period < quickCycle {
+		t.worksUntil = f.End.Add(a.sensors.cards.Lag() - 2*f.EndError)
+	}
+	t.overdue = t.expected != 0 && now >= t.expected.Add(late)
+	claim.Paused = t.overdue
+	if claim.Paused {
 		t.compute, t.again = never, 0
 	}
 	asked := t.expected != 0 && now < until && (t.standing || a.offer.Readiness > 0 && covered > 0)

@@ -38,10 +38,10 @@ func newMeter(now mono.Time, slots site.Slots) meter {
 	return meter{accelerators: float64(slots.Count()), until: now, watched: now, whole: now, sent: now}
 }
 
-// countEnergy takes the latest draw of a task's accelerators, once its command has begun.
+// countEnergy takes the mean draw of a task's accelerators since it last counted, once its command has begun.
 // One reading covers a lease term at most: what the agent did not see is not billed, and does not count as measured.
-func (a *Agent) countEnergy(now mono.Time, t *task) {
-	m, watts, billed := &t.meter, t.cards.Measured, float64(t.cards.Believed)
+func (a *Agent) countEnergy(now mono.Time, t *task, watts float64) {
+	m, billed := &t.meter, float64(t.cards.Believed)
 	if a.waiting != nil && a.waiting(t.Job, t.Attempt) {
 		m.until = now
 	}
@@ -124,7 +124,7 @@ func (a *Agent) closeMeters(now mono.Time) {
 	for i := range a.tasks {
 		t := &a.tasks[i]
 		if !t.meter.stopped && !slices.ContainsFunc(a.assigned.Tasks, func(next wire.Task) bool { return next.Job == t.Job && next.Attempt == t.Attempt }) {
-			a.countEnergy(now, t)
+			a.countEnergy(now, t, t.cards.Measured)
 			a.closed = append(a.closed, closedMeter{Meter: a.count(t)})
 		}
 	}

@@ -80,9 +80,9 @@ func (a *Agent) read(now mono.Time, t *task) {
 	// t.written must be when t.limit was ordered: a.usual is timed from it.
 	limits := sense.Limits{Job: t.limit, Ordered: t.written, Cards: a.order.Limits, Replaced: t.replaced, Quiet: t.rhythm.Quiet()}
 	if now < a.burner.active {
-		limits.Ballast = sense.Ballast{Least: a.burner.shown, Likely: a.likelyLeasts(now), Rest: float64(t.naturalRest), Computing: t.computingDraw}
+		limits.Ballast = sense.Ballast{Least: a.burner.shown, Likely: a.likelyLeasts(now), Rest: float64(t.naturalRest), Computing: t.computingDraw, Awaiting: t.standing && !t.overdue, Working: now < t.worksUntil}
 	}
-	before, wasBlind := t.drawn(), t.blind()
+	before, wasBlind, measured := t.drawn(), t.blind(), t.cards.Measured
 	sample, fresh := t.cards.Read(now, s.cards, a.ports, t.Slots, limits)
 	a.timeLeasts(now, t)
 	if !wasBlind && !t.blind() {
@@ -104,9 +104,15 @@ func (a *Agent) read(now mono.Time, t *task) {
 	elapsed := min(now.Sub(t.read), lease.Term).Seconds()
 	t.read, t.next, t.watts = now, t.cards.NextRead(t.rhythm.Next(), s.cards), t.cards.Watts
 	t.recent.add(now, site.Watts(t.drawn()/float64(max(t.Slots.Count(), 1))))
-	a.countEnergy(now, t)
+	// An edge lies anywhere between two readings. They are closer at some edges than at others,
+	// so counting the whole interval at the later one would lengthen one phase at the other's cost.
+	mean := t.cards.Measured
+	if measured > 0 && !wasBlind {
+		mean = (measured + mean) / 2
+	}
+	a.countEnergy(now, t, mean)
 	if !t.blind() {
-		t.energy, t.seconds = t.energy+t.cards.Measured*elapsed, t.seconds+elapsed
+		t.energy, t.seconds = t.energy+mean*elapsed, t.seconds+elapsed
 		t.limits, t.computing = t.limits+t.busy*float64(t.limit)*elapsed, t.computing+t.busy*elapsed
 	}
 }

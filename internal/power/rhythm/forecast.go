@@ -69,7 +69,7 @@ func (e *Estimator) Model(clock *site.Clock) Model {
 		m.Low = m.Rest
 		// Dips that are deeper than the exchange may have been taken for it first.
 		if c == e.draw.cycle {
-			m.Low = max(m.Low, site.Watts(min(e.levels.likeliest, high)))
+			m.Low = max(m.Low, site.Watts(min(e.levels.likeliest, high)), site.Watts(e.marks.shallowExchange(e)))
 		}
 	}
 	if unfilled := e.levels.unfilled; unfilled > 0 {
@@ -148,5 +148,16 @@ func (e *Estimator) readingGap(t float64) float64 {
 	}
 	deviation := math.Sqrt(edge.variance)
 	step := min(max(deviation/2.5, denseGap, e.average/50), sparseGap)
-	return min(max(edge.at-2.2*deviation-c.sure, step), sparseGap, max(c.rests.exchange.mean/2, searchGap))
+	return min(max(edge.at-2.2*deviation-c.sure, step), sparse(t, c.length), max(c.rests.exchange.mean/2, searchGap))
+}
+
+// sparse returns the longest gap after a reading at t, in a compute phase of some length. Readings at fixed times after
+// each start would meet the same few points of a short phase in every cycle, and always miss its dips, or always find them.
+// So they are closer there, and their gaps vary with t.
+func sparse(t, length float64) float64 {
+	if length > fewestReadings*sparseGap {
+		return sparseGap
+	}
+	_, chance := math.Modf(t * 1000 * math.Phi)
+	return min(max(length/fewestReadings, searchGap)*(0.5+chance), sparseGap)
 }

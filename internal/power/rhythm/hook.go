@@ -77,3 +77,18 @@ func (h *hookEdges) restDraw(e *Estimator) float64 {
 	}
 	return e.levels.rest
 }
+
+// shallowExchange returns the draw between the marks of an exchange, if the sensors bear that out as a phase of its own, and else 0.
+// A job that goes through 1,200, 2,000 and 1,650 W draws the same whichever of its two lows is the exchange. The draw alone
+// takes the deeper, which can more than double the job's swing. Marks that are in the wrong place have the compute phase's draw
+// between them, or only a moment of a step on the way down.
+func (h *hookEdges) shallowExchange(e *Estimator) float64 {
+	if e.slow() || !h.credible(e) {
+		return 0
+	}
+	draw := h.restDraw(e)
+	if draw > e.levels.high()*(1-e.levels.hysteresis()) || draw < e.levels.distinct(e.levels.rest) {
+		return 0
+	}
+	return draw
+}

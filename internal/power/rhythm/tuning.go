@@ -47,6 +47,8 @@ const (
 	longestGap = 2
 	// Gaps between readings: near an edge, while none can be predicted, and otherwise.
 	denseGap, searchGap, sparseGap = 0.007, 0.045, 0.1
+	// fewestReadings is how many a compute phase gets, if that leaves them searchGap apart.
+	fewestReadings = 6
 )
 
 // Lengths of phases. Deviations are relative.

@@ -16,6 +16,10 @@ type Ballast struct {
 	Likely [][]Likely
 	// Rest and Computing are what one of the task's cards draws in each phase.
 	Rest, Computing float64
+	// Awaiting says that the least draws stand in for a start that is not yet overdue.
+	Awaiting bool
+	// Working says that the reading is of a time before the compute phase can have ended, so that a low one is a dip.
+	Working bool
 }
 
 // Likely is a least draw that a reading is likely to show, if it was taken no sooner than From.
@@ -58,6 +62,9 @@ func (b *Ballast) own(slot int, c *card, witness float64, hw *site.Hardware) (wa
 // a status or a bill. Ballast holds a card at its least draw, so a reading that is near no likely one is the job's.
 func (b *Ballast) likelyOwn(slot int, c *card, own, limit float64, hw *site.Hardware) float64 {
 	watts := c.watts
+	if b.Working {
+		return watts
+	}
 	if own >= watts || b.Likely == nil || len(b.Likely[slot]) == 0 {
 		return min(own, watts)
 	}
@@ -68,4 +75,23 @@ func (b *Ballast) likelyOwn(slot int, c *card, own, limit float64, hw *site.Hard
 		}
 	}
 	return watts
+}
+
+// opened is the draw at which a job has been seen at work while its start is awaited, or 0. A compute phase can open with a dip
+// that draws what its stand-in does. The job is no less at work once the stand-in has reached a card, and hides that:
+//
+//	1,000 W and 1,000 W  two cards rest. Least draws of 1,630 and 1,790 W are on their way
+//	1,580 W and 1,620 W  the second is near no least draw, so the job has begun
+//	1,620 W and 1,810 W  both are near theirs, and only 190 W is ballast
+type opened float64
+
+// follow takes a card's reading and the part of it that is likely the job's own by itself, and returns that part.
+func (o *opened) follow(b *Ballast, watts, own float64, changed bool, hw *site.Hardware) float64 {
+	if !b.Awaiting || changed && Distinct(watts, hw) < float64(*o) {
+		*o = 0
+	}
+	if b.Awaiting && changed && own == watts && watts > Distinct(b.Rest, hw) {
+		*o = opened(watts)
+	}
+	return max(own, min(watts, float64(*o)))
 }

@@ -31,6 +31,7 @@ type Task struct {
 	members []member
 	fresh   []float64 // scratch
 	read    mono.Time
+	opened  opened
 	watch   stopwatch
 	balance balance
 }
@@ -146,6 +147,7 @@ func (t *Task) poll(now mono.Time, gap time.Duration, n *Node, sensors device.Se
 			n.judge(now, c)
 		}
 		likely := limits.Ballast.likelyOwn(m.slot, c, max(own, likelyWitness), float64(limits.Cards[m.slot]), hw)
+		likely = t.opened.follow(&limits.Ballast, c.watts, likely, changed, hw)
 		t.Mistaken += likely - own
 		if i == 0 {
 			witness, likelyWitness = own, likely
