@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 
@@ -134,4 +135,20 @@ func TestVeryQuickJobsThatFallIntoStepKeepTheSwing(t *testing.T) {
 	stillBreaksOnSomeSeed(t, "no write can follow quick jobs that are in step", seeded(`{"duration_s": 125, "settle_s": 60,
 		"site": {"cap_w": 580000, "nodes": 40, "accelerators_per_node": 8, "feeders": 2, "surge": {"ratio": 1.25, "seconds": 10}}, `+slowRoughCards+`,
 		"jobs": [{"name": "a", "count": 40, "accelerators": 8, "period_s": 0.4, "jitter": 0.03, "exchange_w": 1100}]}`))
+}
+
+// These jobs' starts are dated too roughly for stand-ins to cover them.
+func TestAStallOnCardsThatAreSlowToRaiseKeepsTheSwing(t *testing.T) {
+	stillBreaksOnSomeSeed(t, "a stall's onset is quicker than ballast", seeded(`{"duration_s": 105, "settle_s": 42, `+twentyNodes+`,
+		"accelerator": {"actuation_ms": 150, "sensor_lag_ms": 100, "sensor_noise": 0.02}, "actual": {`+slowRaises+`},
+		"jobs": [{"name": "a", "count": 160, "accelerators": 1, "period_s": [1, 1.8], "jitter": 0.03, "shape": [[0.25, 0.7], [0.75, 1]]}],
+		"events": [{"at_s": 70, "do": "stall", "for_s": 6}]}`))
+}
+
+func TestASweepThatResumesBesideQuickJobsKeepsTheSwing(t *testing.T) {
+	site, err := os.ReadFile("testdata/resuming-sweep.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	stillBreaksOnSomeSeed(t, "a sweep that resumes in step passes the band", seeded(string(site)))
 }
