@@ -94,7 +94,7 @@ Four rows are of changes that are quicker than feedback: ends in one instant, br
 
 ## Second proofs
 
-These answer the designs of [the challenge](limits-under-challenge.md). Nobody has tried to refute them yet.
+These answer the designs of [the challenge](limits-under-challenge.md). Only the one on quotas [stood](limits-under-challenge.md#three-second-proofs-of-the-swing).
 
 ### The last jobs end
 

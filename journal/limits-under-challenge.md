@@ -117,3 +117,18 @@ The other designs for old disks and credentials are not built, and their rows st
 | A new process group outlives its keepers. | seccomp, or `PTRACE_O_EXITKILL`. | More keepers can be killed together as well. A filter that fails `setsid` breaks torchrun. A limit on processor time that the supervisor keeps raising would miss a sleeping process, and would kill healthy ones when the supervisor stalls. | It stands for the newest groups, as far as its list is complete. The proof is silent on groups past the bound, whose pipes further processes could hold. |
 
 The designs for those two halves are not built. Witnesses on the nodes would also narrow the first, fourth and fifth rows to sites where no such node answers, and would break nothing if their silence were ignored.
+
+## Three second proofs of the swing
+
+Another independent checker (a model) tried [these](limits-of-three-u.md#second-proofs), by reasoning alone.
+
+**Ballast for jobs that wait for a quota stands.** Work over the quota takes away what the operator asked for. That user's queued jobs could take turns with the running one, but need draw no more than it does. Nothing foretells the others' ends, so to spread them is to slow every site. To let the fall through breaks the promise. The proof shows that some ballast must burn, and not that splay burns the least.
+
+The other two prove less than their four rows say, so those stay open.
+
+| row | what the proof leaves out |
+|---|---|
+| Work ends with nothing queued. | It holds where almost no job is left. The row's test leaves 20 jobs, and ballast could hold that fall. |
+| A fall that ballast holds passes the 3 U that is left. | The proof grants that three of the test's five cases are no limit. |
+| The first jobs swing little. | It holds for swings under 100 W. A slow ramp would serve the test's 200 W. |
+| A large newcomer is slow beside a few small jobs. | The twins show that a site must have this row or the last, and not that it must have this one. A job could also state a swing that an earlier run has shown, and then only first runs would be slow. |
