@@ -1,0 +1,43 @@
+package allocator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/power/lease"
+	"splay/internal/power/wire"
+	"splay/test/openbug"
+)
+
+// recountSticksBehind reports whether the recount for a new node sticks, when so many pages of another feeder's nodes have just changed.
+func recountSticksBehind(t *testing.T, pages int) bool {
+	s := plain()
+	s.allocators, s.delay = 3, 5*ms
+	w := newWorld(t, s)
+	w.until(30*time.Second, "allocators serve the feeders", func() bool { return int(w.primaries()[0]) > s.controllers })
+	w.settle()
+
+	var others []Node // each of which fills a page
+	for i := range site.NodeID(pages) {
+		tasks := make([]wire.Task, perPage)
+		others = append(others, Node{ID: 1000 + i, Feeder: site.FeederID(s.feeders), Hardware: hardware, Assignment: wire.Assignment{Tasks: tasks}})
+	}
+	w.index++
+	for _, p := range w.hosts[1:] {
+		p.update(Update{Nodes: others, Applied: w.index, Allots: true})
+	}
+	w.reasons = nil
+	w.must(w.enrol(0))
+	w.run(7 * time.Second)
+	return slices.Contains(w.reasons, lease.Stuck)
+}
+
+func TestARecountDoesNotWaitForOtherFeedersNodesToBeFetched(t *testing.T) {
+	if recountSticksBehind(t, 10) {
+		t.Fatal("a recount is stuck behind only 10 pages")
+	}
+	const pages = 830 // of 125,000 nodes
+	openbug.Expect(t, "an allocator's recounts wait for its copy of the whole site", recountSticksBehind(t, pages), "behind %d pages", pages)
+}
