@@ -139,4 +139,48 @@ None of these was tried:
 
 - A node that its own guard has floored could widen only downward.
 - A sealed feeder's demand could be its weight, and not a measure that an overload keeps from settling.
-- An allocator raises no allocation and ends no recount while its copy of the nodes is behind. It fetches one page at a time, and a giant's placement changes 32,768 nodes. That is my guess at why the full site lacked them.
+
+## Why its recounts stuck
+
+The guess was that allocators fall behind in fetching the nodes. That is true, but it is only one of two causes. Both show on one machine, which should have been tried before the large run. Neither is mended, and neither is shown to cause the lapses.
+
+A trial build of `splay bench` ran the full site's five real controllers and some real allocators on 10 cores of a busy machine. It started no agents, and its leader took every node for alive. It logged each pass over the nodes, and the stack of any long tick. Each row is one run, of 40 s but for the last.
+
+| run | a pass over the nodes | the leader's longest tick | elections with no fault |
+|---|---|---|---|
+| 8 allocators | 2.3 to 4.1 s | not logged | not counted |
+| 5 allocators | 2.9 to 4.1 s | 4.5 s | 2 |
+| 5 allocators, sharing the cores with the next run | 4.2 and 6.5 s | 10.7 s | 4 |
+| 8 allocators and a round trip of 10 ms, the large run's median | 13 and 14 s | not logged | 3 in 48 s |
+
+### The leader stands still
+
+`leader.reslice` runs on the loop that also drives Raft. `State.Reslice` calls `fixedAt` 5 times, and `Reslicing.Step` about 18 times, 14 of them in its search. Each call walks every node, with a lookup by name and another by id. The stacks of the tick of 4.5 s were in those functions. Every controller then takes 1 to 1.7 s over the `SetRaises`, and as long again over the `Fit` that follows it.
+
+Nothing commits meanwhile, so the steward takes every open recount for stuck, and proposes it again every 150 ms. The others elect a new leader, which begins the same work. On the crowded cores four leaders in a row were replaced, and no `SetRaises` committed. By the code, `Reslice` is also repeated every 500 ms for as long as the clearance is awaited.
+
+The large run's logs have the same mark. Its first leader logged one feeder's proposal 3, 4 and then 8 times within a second, and was replaced in that last second. Its 1,222 lines about stuck recounts are of only about 380 different ones. That this caused its two elections is an inference.
+
+### Every allocator fetches the whole site
+
+A change of any raise sets `Changes.Racks` to nil, so every node is marked as changed. By the code, so it is at a controller that restarts. Each allocator then fetches 830 pages, one after another. With no agent and no fault, each did that four times in the first 20 s. The pages come from the lease plane, so the bound on the API's reads has no part in it.
+
+`Host.weighs` is false from an open that counts a new weight until the end of a pass that began after it. That can be two whole passes. Until then the allocator ends no recount, raises no allocation and renews no cover, on any feeder. The steward starts a recount over after 4 s. An allocator also counts as lagging during a long pass, so its feeders are moved. `TestARecountDoesNotWaitForOtherFeedersNodesToBeFetched` shows the stuck recount with a leader that never stalls.
+
+In the large run the first pass ended 8 to 16 s after the controllers were ready. A second one would account for most of the 25 s in which the grants stayed at the floors. That is an inference too. A giant's placement changes no weight unless it is protected, so that part of the guess was wrong.
+
+### The fixes, none of which was tried
+
+1. Have `Reslicing.fixed` sum over `r.nodes`, which already has each node's rack, with its reserved watts and holdout kept beside it. That takes the lookups out of some 23 walks, and should change no result. If a tick is then still long, work on one feeder's limits in each.
+2. In `divideWith` and `grantRaises`, mark only the racks whose outlets differ and the nodes whose raises do. That shortens both the controllers' ticks and the passes.
+3. Keep several fetches under way, for separate ranges of ids, and fetch an allocator's own feeders first. `weighs` could then be judged by feeder, but that needs the cap's proof again.
+
+### What is still unexplained
+
+These causes do not explain the waves of lapses from 30 s on, nor why half of the allocations were still not taken at 230 s.
+
+The round trip is a true one. Each reply echoes the time of its own request, and not of the first unanswered one. It ends when the agent's loop takes the reply, and is counted only from 165 s on, so it includes the faults. The server's time includes the wait in its socket. So the seconds were spent in the virtual network or in an agent's process. The eight worst bouts were each on one machine of agents, which never stood still for over 35 ms. One place to look is the lab's `Holding`, which blocks an agent's loop while the plant has no room for its news.
+
+Other work of an allocator's grows with the whole site. It scans every node for its roll twice a second, routes every feeder in each round, pings its peers, and sends its loads and memories to all of them. Its ticks took 6 to 9% of a core, as one of 8 allocators with no requests.
+
+A second large run of this code would only repeat the two known faults. Once the trial above has no long tick and no stuck recount, one question is left for it: do the late replies wait in the network, or in the agents? The kernel's stamp of each reply's arrival would tell the two apart, and the servers' logs should be kept whole.
