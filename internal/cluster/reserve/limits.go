@@ -1,6 +1,8 @@
 package reserve
 
 import (
+	"slices"
+
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 )
@@ -89,7 +91,7 @@ func (r *round) reach(in area) reach {
 		}
 		count, free := r.accelerators(node)
 		if !in.empty {
-			count = max(free-r.limits.onNode[node.ID], 0)
+			count = max(free-r.limits.onNode[node.ID], 0) + r.arriving(node)
 		}
 		each := r.state.LeastWatts(&node.Hardware)
 		for _, pool := range r.state.PoolsOf(node) {
@@ -104,4 +106,22 @@ func (r *round) reach(in area) reach {
 	}
 	r.limits.reaches[in] = found
 	return found
+}
+
+// arriving counts a node's accelerators on which a gang that was reserved for with no nodes has begun, but is not yet admitted.
+// No named limit counts them yet, and [limits.ahead] still does, so a reach must include them as it did while they were free.
+func (r *round) arriving(node *state.Node) (count int) {
+	unplaced := func(share state.Share) bool { return share.Node == 0 }
+	for _, work := range node.Work {
+		held := r.state.Reservation(work.Gang)
+		if held == nil || !slices.ContainsFunc(held.Pending, unplaced) {
+			continue
+		}
+		var admitted site.Slots
+		if _, task := r.state.GangTask(node.ID, work.Gang); task != nil {
+			admitted = task.Slots &^ task.Unadmitted
+		}
+		count += (work.Slots &^ admitted).Count()
+	}
+	return count
 }

@@ -92,3 +92,16 @@ func TestAJobThatStartedUnaskedGetsNoWattsThatAreKeptForASilentNode(t *testing.T
 	r.Silent = nil
 	r.wantCeiling("unasked", 1, 0)
 }
+
+func TestAGangThatHasArrivedAndIsNotYetAdoptedKeepsItsRacksWatts(t *testing.T) {
+	r := newRig(t, first, first)
+	r.wire(12)
+	r.claim(sized("a", 8))
+	// The node has seen one of its two members, so it is no job yet.
+	work := []state.Work{{Gang: "s/a", User: "ada", Slots: 0xff, Members: 2}}
+	r.apply(state.Command{Adopt: &state.Adopt{Node: 1, Work: work, Checked: true}})
+	r.claim(sized("a", 8), sized("b", 8))
+	r.want(Held, Watts)
+	r.claim(sized("a", 8), sized("c", 4))
+	r.want(Held, Held)
+}
