@@ -50,11 +50,29 @@ func ReadMemory(dir string) (Memory, error) {
 	if err != nil {
 		return m, err
 	}
-	if err := json.Unmarshal(text, &m.stored); err != nil {
+	m.stored, err = parseProgress(text)
+	if err != nil {
 		return m, fmt.Errorf("%s is damaged (%w); check that %s is the latest, and then delete the damaged file", m.path, err, KeyFile)
 	}
 	m.seen = m.stored
 	return m, nil
+}
+
+// parseProgress requires every field, since one that was taken to be zero would admit older keys.
+func parseProgress(text []byte) (progress, error) {
+	var fields map[string]any
+	err := json.Unmarshal(text, &fields)
+	if err != nil {
+		return progress{}, err
+	}
+	for _, name := range []string{"cluster", "oldest", "signer", "fingerprint"} {
+		if fields[name] == nil {
+			return progress{}, fmt.Errorf("it has no value for %q", name)
+		}
+	}
+	var parsed progress
+	err = json.Unmarshal(text, &parsed)
+	return parsed, err
 }
 
 // Admit notes that the holder takes up a file's keys, or returns why it must not.

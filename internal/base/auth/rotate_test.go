@@ -176,6 +176,23 @@ func TestADamagedMemoryIsNamedAndAnotherClustersIsIgnored(t *testing.T) {
 	}
 }
 
+func TestAMemoryThatLacksAValueIsDamaged(t *testing.T) {
+	for text, lacked := range map[string]string{
+		`{}`:   "cluster",
+		`null`: "cluster",
+		`{"cluster":null,"oldest":1,"signer":1,"fingerprint":9}`:   "cluster",
+		`{"cluster":"7","oldest":null,"signer":1,"fingerprint":9}`: "oldest",
+		`{"cluster":"7","oldest":1,"fingerprint":9}`:               "signer",
+		`{"cluster":"7","oldest":1,"signer":1,"fingerprint":null}`: "fingerprint",
+	} {
+		dir := t.TempDir()
+		_, err := ReadMemory(must(dir, os.WriteFile(filepath.Join(dir, MemoryFile), []byte(text), 0o600)))
+		if err == nil || !strings.Contains(err.Error(), MemoryFile+` is damaged (it has no value for "`+lacked) {
+			t.Errorf("%s: %v", text, err)
+		}
+	}
+}
+
 func TestARefusalSaysHowToGiveUpARotation(t *testing.T) {
 	all, dir := stages(t), t.TempDir()
 	memory, path := must(ReadMemory(dir)), filepath.Join(dir, MemoryFile)
