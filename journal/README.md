@@ -191,6 +191,7 @@ Each entry records one design decision: the problem, every option that was tried
 | [The fault search](fault-search.md) | Yes. |
 | [A model check of the allocations](model-check.md) | Yes. |
 | [The independent check](independent-check.md) | Yes. |
+| [The last check](the-last-check.md) | Yes. |
 | [Four proofs stood, and eighteen did not](limits-under-challenge.md) | Yes. |
 | [What cannot be mended while the last release's manual holds](limits-of-compatibility.md) | In part. [A later one](limits-under-challenge.md#six-proofs-from-compatibility) changed it. |
 | [Tests that fail by chance](flaky-tests.md) | Yes. |
