@@ -52,3 +52,7 @@ Most seeds had passed by chance, since the highest lease of any instant counts.
 A feeder that is still starved then must now have raised its true draw by a third of its part of the budget in each minute but the first, and must go on doing so.
 The first draft asked for half, and one curtailed seed in 3,000 came to 0.46. Its dips, at edges that nothing foresaw, were real, and the budget counts from them.
 Lending it the parts of the other feeders was not tried. It would not help where all of them climb.
+
+## A band that still stops climbing
+
+At commit d4c8ad8a, seed 1198 of the curtailed search left a feeder at 1.58 kW of a possible 2.30 kW, five minutes after healing. Its part of the budget was 1,095 W, and one job's edge about 1,115 W. The band climbed until it met its anchor, which had fallen from 8.9 to 7.7 kW meanwhile. It then still bound the jobs 98% of the time, while its shortfall was at most 250 W, so it took the climb for done. Our guess is that `withRoomForAnEdge` leaves too little room when several jobs compute together. More room, growing with the root of the number of jobs, is untried. The seed passes on later commits, though none of them was meant to mend it, so we count the bug as open.
