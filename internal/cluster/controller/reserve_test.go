@@ -70,7 +70,7 @@ func TestAnotherSchedulersStartsArePacedAsTheQueuesAre(t *testing.T) {
 
 func TestNothingIsReservedUntilAnUpgradeEnds(t *testing.T) {
 	g := testSite(1)
-	g.Behind = 1
+	g.Behind = state.Newest - state.V2
 	c := newCluster(t, 1, g)
 	if _, err := c.leader().Reserve(c.now, reserve.Request{Scheduler: "s/"}); !errors.Is(err, ErrOutdated) {
 		t.Error(err)

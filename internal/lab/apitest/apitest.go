@@ -76,7 +76,7 @@ func StartScenario(t testing.TB, description string, workers int) *Site {
 // StartUnupgraded is Start for a site that is still in the last release's format.
 func StartUnupgraded(t testing.TB) *Site {
 	t.Helper()
-	return start(t, description, sim.Options{Workers: 1, Behind: 1})
+	return start(t, description, sim.Options{Workers: 1, Behind: 2})
 }
 
 func start(t testing.TB, description string, options sim.Options) *Site {
