@@ -14,6 +14,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"splay/internal/daemon/threads"
 )
 
 // The exit codes of a task that never ran are a shell's.
@@ -22,11 +24,15 @@ const (
 	notFound    = 127
 )
 
-// readyDescriptor is where a supervisor's child inherits a pipe, to which it writes just before it becomes the command.
+// readyDescriptor is where a supervisor's child inherits a pipe. It writes to that just before it takes the job's account,
+// and closes it as it becomes the command.
 const readyDescriptor = 3
 
-// abortedUnready reports whether a supervisor's child, which has exited with this code, was aborted by Go's runtime
-// before it became the command, as it is when it can get no thread. Any other early end may be the job's own doing.
+// enteringThreads is one for a supervisor's child to wait for a file server on, and the rest for the runtime.
+const enteringThreads = 3
+
+// abortedUnready reports whether a supervisor's child, which has exited with this code, was aborted by Go's runtime, as it is
+// when it can get no thread. Only an end before it took the job's account counts, since the job's user can signal it from then on.
 func abortedUnready(code int32, ready io.Reader) bool {
 	const fatalError = 2
 	if code != fatalError && code != 128+int32(unix.SIGABRT) {
@@ -58,6 +64,7 @@ func (l *launch) enter(ctx context.Context) int {
 	if signal.Reset(); ctx.Err() != nil {
 		return 128 + int(unix.SIGTERM)
 	}
+	threads.Reserve(enteringThreads)
 	if err := l.confine(); err != nil {
 		return fail(cannotStart, "cannot start: %v", err)
 	}
@@ -88,9 +95,6 @@ func (l *launch) enter(ctx context.Context) int {
 		return fail(cannotStart, "cannot start: %v", err)
 	}
 	unix.CloseOnExec(readyDescriptor)
-	if _, err := unix.Write(readyDescriptor, []byte{1}); err != nil {
-		return fail(cannotStart, "cannot start: %v", err)
-	}
 	err := unix.Exec(program, l.Command, env)
 	if errors.Is(err, unix.ENOEXEC) { // a script with no "#!" line
 		err = unix.Exec("/bin/sh", append([]string{"sh", "--", program}, l.Command[1:]...), env)
@@ -109,11 +113,18 @@ func (l *launch) confine() error {
 	if err := l.Enclosure.join(); err != nil {
 		return err
 	}
+	if err := disinherit(); err != nil {
+		return err
+	}
+	if _, err := unix.Write(readyDescriptor, []byte{1}); err != nil {
+		return err
+	}
 	if id := l.Account; id != nil {
 		if err := errors.Join(syscall.Setgroups(id.Groups), syscall.Setgid(id.GID), syscall.Setuid(id.UID)); err != nil {
 			return fmt.Errorf("become user %d: %w", id.UID, err)
 		}
 	}
+	ownKeyring()
 	// A change of account clears the signal.
 	if err := unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0); err != nil {
 		return err

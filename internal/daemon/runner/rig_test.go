@@ -22,7 +22,7 @@ import (
 func TestMain(m *testing.M) {
 	roles := map[string]func(context.Context) error{
 		"ward": func(context.Context) error { return Ward() }, "supervise": Supervise, "errand": SuperviseErrand, "call-errand": callErrand,
-		"finish": finishWhenTold,
+		"finish": finishWhenTold, "ward-in-keyring": wardInKeyring, "use-keyring": useKeyring,
 	}
 	if len(os.Args) > 1 && roles[os.Args[1]] != nil {
 		abortIfAsked()
