@@ -79,7 +79,7 @@ func TestACancellationEndsNoJobThatCameAfterItBegan(t *testing.T) {
 		}
 		return len(data), nil
 	})
-	if code := Run(t.Context(), []string{"cancel", "1-2", first + "-999"}, nil, afterEachRange, io.Discard); code != 0 {
+	if code := Run(t.Context(), []string{"cancel", "1000-1001", first + "-999"}, nil, afterEachRange, io.Discard); code != 0 {
 		t.Errorf("it exits with %d", code)
 	}
 	sh.expect("describe -o json "+first, 0, "JOB_STATE_CANCELLED")

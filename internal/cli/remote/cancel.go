@@ -99,17 +99,45 @@ func cancelCommand() *cobra.Command {
 				return err
 			}
 		}
-		return tryEach(ctx, ids, func(r idRange) error {
+		return cancelNewestFirst(ctx, ids, func(r idRange) (func() error, error) {
 			if r.first != r.last || picked.names() || len(picked.states) > 0 {
 				return s.cancelAll(ctx, picked, r, *now, newest)
 			}
-			response, err := s.CancelJob(ctx, &pb.CancelJobRequest{Id: r.first, Now: *now})
-			if err != nil {
-				return err
-			}
-			return s.report(response, "job %d is %s", r.first, word(response.GetState()))
+			return s.cancelOne(ctx, r.first, *now)
 		})
 	})
+}
+
+// cancelNewestFirst cancels a job before any that it waits for, whose end would let it start. It reports in the order given.
+func cancelNewestFirst(ctx context.Context, ids []idRange, cancel func(idRange) (report func() error, _ error)) error {
+	falling := slices.SortedFunc(slices.Values(ids), func(a, b idRange) int {
+		return cmp.Or(cmp.Compare(b.last, a.last), cmp.Compare(a.first, b.first))
+	})
+	reports := map[idRange]func() error{} // nil for a range that has failed
+	var unprinted error
+	printWhile := func(due func(idRange) bool) {
+		for ; len(ids) > 0 && due(ids[0]); ids = ids[1:] {
+			if report := reports[ids[0]]; report != nil {
+				unprinted = cmp.Or(unprinted, report())
+			}
+		}
+	}
+	err := tryEach(ctx, slices.Compact(falling), func(r idRange) (err error) {
+		reports[r], err = cancel(r)
+		printWhile(func(next idRange) bool { _, tried := reports[next]; return tried })
+		return err
+	})
+	printWhile(func(idRange) bool { return true })
+	return errors.Join(err, unprinted)
+}
+
+// cancelOne returns a function that prints the outcome.
+func (s *session) cancelOne(ctx context.Context, id uint64, now bool) (report func() error, _ error) {
+	response, err := s.CancelJob(ctx, &pb.CancelJobRequest{Id: id, Now: now})
+	if err != nil {
+		return nil, err
+	}
+	return func() error { return s.report(response, "job %d is %s", id, word(response.GetState())) }, nil
 }
 
 // names reports whether the flags are enough to say which jobs are meant.
@@ -125,14 +153,14 @@ func (s *session) newestJob(ctx context.Context) (uint64, error) {
 }
 
 // cancelAll takes as many calls as it needs. Each is a change of its own, so newest keeps out the jobs that come meanwhile.
-func (s *session) cancelAll(ctx context.Context, picked *selector, ids idRange, now bool, newest func() (uint64, error)) error {
+func (s *session) cancelAll(ctx context.Context, picked *selector, ids idRange, now bool, newest func() (uint64, error)) (report func() error, _ error) {
 	states, filter, err := picked.parse(ids)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	last, err := newest()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	filter.ToId = min(cmp.Or(ids.last, last), last)
 	all := &pb.CancelJobsResponse{More: last >= max(1, ids.first)}
@@ -142,12 +170,15 @@ func (s *session) cancelAll(ctx context.Context, picked *selector, ids idRange, 
 			if len(all.GetIds()) > 0 {
 				s.note("%d jobs were cancelled before this failure", len(all.GetIds()))
 			}
-			return err
+			return nil, err
 		}
 		all.Ids, all.More = append(all.Ids, some.GetIds()...), some.GetMore()
 	}
-	if slices.Sort(all.GetIds()); len(all.GetIds()) == 0 {
-		return s.report(all, "no such job is left to cancel")
-	}
-	return s.report(all, "cancelled job%s %s", when(len(all.GetIds()) > 1, "s"), ranges(all.GetIds()))
+	slices.Sort(all.GetIds())
+	return func() error {
+		if len(all.GetIds()) == 0 {
+			return s.report(all, "no such job is left to cancel")
+		}
+		return s.report(all, "cancelled job%s %s", when(len(all.GetIds()) > 1, "s"), ranges(all.GetIds()))
+	}, nil
 }

@@ -1,0 +1,30 @@
+package remote
+
+import (
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestTheNewestOfTheNamedJobsAreCancelledFirst(t *testing.T) {
+	var cancelled, reported []idRange
+	named := []idRange{{1, 1}, {5, 9}, {2, 2}, {1, 1}, {7, 12}}
+	err := cancelNewestFirst(t.Context(), named, func(r idRange) (func() error, error) {
+		cancelled = append(cancelled, r)
+		return func() error { reported = append(reported, r); return nil }, nil
+	})
+	if want := []idRange{{7, 12}, {5, 9}, {2, 2}, {1, 1}}; err != nil || !slices.Equal(cancelled, want) || !slices.Equal(reported, named) {
+		t.Errorf("it cancels %v and reports %v, with the error %v", cancelled, reported, err)
+	}
+}
+
+func TestAJobFileWithAnEmptyFieldIsRefused(t *testing.T) {
+	for _, field := range []string{"after", "time", "project", "begin", "hold", "nodelist"} {
+		for _, nothing := range []string{"", " ~", " null"} {
+			_, err := readJobFile("-", strings.NewReader("gpus: 1\n"+field+":"+nothing+"\n"))
+			if err == nil || !strings.Contains(err.Error(), field+": has no value") {
+				t.Errorf("%s:%s gives %v", field, nothing, err)
+			}
+		}
+	}
+}
