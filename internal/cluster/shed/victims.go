@@ -184,7 +184,11 @@ func (p *Plan) sheds() (sheds []state.Shed) {
 		}
 	}
 	for job := range p.state.Jobs(state.Stopping) {
-		if mark := p.marks[job.ID]; mark.KillAt != 0 && mark.KillAt != job.Shedding.KillAt && len(sheds) < mostSheds {
+		mark, marked := p.marks[job.ID]
+		if !marked { // no curtailment needs its watts any more, so it has its whole grace period
+			mark = state.Shedding{At: job.Shedding.At, For: job.Shedding.For}
+		}
+		if mark.KillAt != job.Shedding.KillAt && len(sheds) < mostSheds {
 			mark.At = min(mark.At, cmp.Or(job.Shedding.At, p.now))
 			sheds = append(sheds, state.Shed{Job: job.ID, Attempt: job.AttemptNumber, Shedding: mark})
 		}
