@@ -61,8 +61,10 @@ type Gate struct {
 	answer  *pb.ReserveResponse
 	asked   time.Time
 	shed    map[string]bool // gangs that the controllers have yet to be told were requeued
+	lent    map[string]bool // the jobs that have yet to get their --no-requeue back
+	settled time.Time       // when that was last tried
 	yield   yielder
-	slipped []*start // those that something else has just let through
+	slipped []*start // those whose gates Slurm has just killed
 }
 
 // start is a gang that Slurm has placed.
@@ -85,6 +87,7 @@ type start struct {
 func (g *Gate) begin() {
 	g.starts, g.shed = map[string]*start{}, map[string]bool{}
 	g.yield = yielder{Gate: g, aside: map[string]*setAside{}, served: map[string]*service{}}
+	g.readLoans()
 }
 
 // Run serves the gate until ctx ends, or the controllers refuse the token.
@@ -100,6 +103,10 @@ func (g *Gate) Run(ctx context.Context) error {
 }
 
 func (g *Gate) round(ctx context.Context, now time.Time) error {
+	if now.Sub(g.settled) >= listBusy {
+		g.settled = now
+		g.settleLoans(ctx)
+	}
 	g.hosts = g.Nodes.inventory()
 	if g.hosts == nil {
 		return nil
@@ -107,9 +114,11 @@ func (g *Gate) round(ctx context.Context, now time.Time) error {
 	if err := g.list(ctx, now); err != nil {
 		return err
 	}
-	if err := g.requeueSlipped(ctx, now); err != nil {
-		return err
-	}
+	return errors.Join(g.requeueSlipped(ctx, now), g.ask(ctx, now))
+}
+
+// ask makes the claims, and acts on the controllers' answer.
+func (g *Gate) ask(ctx context.Context, now time.Time) error {
 	waiting, claims := g.claims(ctx)
 	if len(claims) == 0 && now.Sub(g.asked) < listBusy {
 		return nil
@@ -160,7 +169,7 @@ func (g *Gate) list(ctx context.Context, now time.Time) error {
 		}
 		g.policy, g.read = policy, now
 	}
-	jobs, err := g.Slurm.jobs(ctx)
+	jobs, err := g.readJobs(ctx)
 	if err != nil {
 		return err
 	}
@@ -190,7 +199,7 @@ func (g *Gate) follow(now time.Time) {
 	parts, held := map[string][]*job{}, map[string]bool{}
 	g.live, g.line = map[string]bool{}, nil
 	for _, j := range g.jobs {
-		if j.nodes != "" && j.state != pending && j.state != "COMPLETING" {
+		if j.placed() {
 			gang := g.policy.gang(j)
 			g.live[gang], parts[gang] = true, append(parts[gang], j)
 		}
@@ -198,8 +207,9 @@ func (g *Gate) follow(now time.Time) {
 	}
 	for gang, jobs := range parts {
 		waits := slices.ContainsFunc(jobs, func(j *job) bool { return j.state == configuring })
-		killed := !waits && jobs[0].inProlog() && slices.ContainsFunc(jobs, g.leftPipe)
 		s := g.starts[gang]
+		// One that this process has not seen waiting may have run for long, unless it is still in its prolog.
+		killed := !waits && (s != nil || jobs[0].inProlog()) && slices.ContainsFunc(jobs, g.leftPipe)
 		if s == nil && (waits || killed || g.answer.GetReservations()[gang] != nil) {
 			s = &start{gang: gang, since: now, starting: now, opened: !waits && !killed}
 			g.starts[gang] = s
@@ -220,8 +230,10 @@ func (g *Gate) follow(now time.Time) {
 			g.open(s)
 		case waits:
 			g.line = append(g.line, s)
-		default:
+		case killed:
 			s.opened, g.slipped = true, append(g.slipped, s)
+		default: // the operator has let it through, or the service on another host
+			s.opened = true
 		}
 	}
 	var crawling []string
@@ -350,36 +362,53 @@ func (g *Gate) judge(s *start, judgement *pb.Judgement) {
 func (g *Gate) requeueSlipped(ctx context.Context, now time.Time) (err error) {
 	slipped := g.slipped
 	g.slipped = nil
-	_, closed := os.Stat(filepath.Join(g.Settings.Gate, "open"))
 	for _, s := range slipped {
-		first, needsWatts := s.parts[0], len(g.claim(s).GetNodeGpus()) > 0
-		switch {
-		case !first.batch || s.recalled || !g.live[s.gang]:
-		case closed != nil && s.gated && needsWatts && first.requeue && now.Sub(s.starting) < slipsWithin:
-			err = errors.Join(err, g.yield.recall(ctx, s, returnAfter, "Slurm has started it without its watts"))
-		case s.killed.IsZero() || !first.inProlog():
-		case g.listed.Sub(s.killed) >= strandedAfter:
-			err = errors.Join(err, g.yield.recall(ctx, s, returnAfter, "Slurm has killed its gate, and has not launched it"))
-		default:
+		if !s.parts[0].batch || s.recalled || !g.live[s.gang] {
+			continue
+		}
+		failed := g.takeBack(ctx, now, s)
+		if !s.recalled && (failed != nil || s.parts[0].inProlog()) {
 			g.slipped = append(g.slipped, s)
 		}
+		err = errors.Join(err, failed)
 	}
 	return err
 }
 
+// takeBack is [Gate.requeueSlipped] for one job.
+func (g *Gate) takeBack(ctx context.Context, now time.Time, s *start) error {
+	mayRepeat := func(parts []*job) bool { return parts[0].requeue && !g.isOpen() }
+	if mayRepeat(s.parts) && now.Sub(s.starting) < slipsWithin {
+		if err := g.describe(ctx, s); err != nil {
+			return err
+		}
+		if len(g.claim(s).GetNodeGpus()) > 0 {
+			return g.yield.recall(ctx, s, mayRepeat, returnAfter, "Slurm has started it without its watts")
+		}
+	}
+	stranded := func(parts []*job) bool { return parts[0].inProlog() }
+	if stranded(s.parts) && g.listed.Sub(s.killed) >= strandedAfter {
+		return g.yield.recall(ctx, s, stranded, returnAfter, "Slurm has killed its gate, and has not launched it")
+	}
+	return nil
+}
+
 // requeueShed requeues the jobs that the controllers have chosen for a cut.
 func (g *Gate) requeueShed(ctx context.Context) (err error) {
+	allowed := func(parts []*job) bool {
+		return !slices.ContainsFunc(parts, func(j *job) bool { return !g.policy.sheddable(j) })
+	}
 	for _, gang := range g.answer.GetShed() {
 		i := slices.IndexFunc(g.jobs, func(j *job) bool { return j.state == running && g.policy.gang(j) == gang })
 		if i < 0 {
 			continue
 		}
-		slog.Warn("requeueing a job, because a cut has left too few watts for all that run", "job", g.jobs[i].ref)
-		if failed := g.Slurm.change(ctx, "requeue", whole(g.jobs[i].ref)); failed != nil {
-			err = errors.Join(err, failed)
-			continue
+		done, failed := g.requeue(ctx, g.jobs[i], allowed)
+		if done {
+			slog.Warn("requeueing a job, because a cut has left too few watts for all that run", "job", g.jobs[i].ref)
+			g.shed[gang] = true
 		}
-		g.shed[gang] = true
+		err = errors.Join(err, failed)
 	}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -90,6 +91,17 @@ func (r *gateRig) leaves(name, text string) {
 	}
 }
 
+// gates has a job's gate read its pipe, until the result is closed.
+func (r *gateRig) gates(id string) *os.File {
+	_ = syscall.Mkfifo(r.gate.pipe(id), 0o600) // it may be there already
+	pipe, err := os.OpenFile(r.gate.pipe(id), os.O_RDWR, 0)
+	if err != nil {
+		r.Fatal(err)
+	}
+	r.Cleanup(func() { _ = pipe.Close() })
+	return pipe
+}
+
 // Slurm 25.11 and 26.05 kill the gates when slurmctld stops or is reconfigured, and never launch those jobs.
 func TestAJobThatSlurmNeverLaunchesIsRequeued(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -102,7 +114,7 @@ func TestAJobThatSlurmNeverLaunchesIsRequeued(t *testing.T) {
 	} {
 		testGate(t, func(r *gateRig) {
 			if c.killed {
-				r.leaves("1.pipe", "")
+				r.gates("1")
 			}
 			if c.seen {
 				r.lists(time.Minute, row("1", "1", configuring, "batch", "None"))
@@ -113,7 +125,7 @@ func TestAJobThatSlurmNeverLaunchesIsRequeued(t *testing.T) {
 				reason = "None"
 			}
 			did += r.lists(time.Minute, row("1", "1", running, "batch", reason))
-			if requeued := strings.Count(did, "requeue 1") == 1; requeued != c.want {
+			if requeued := strings.Count(did, "requeue Incomplete 1") == 1; requeued != c.want {
 				r.Errorf("%s: did %q", name, did)
 			}
 		})
@@ -123,9 +135,9 @@ func TestAJobThatSlurmNeverLaunchesIsRequeued(t *testing.T) {
 func TestTasksThatTheirArraysRowHidesAreNotForgotten(t *testing.T) {
 	testGate(t, func(r *gateRig) {
 		r.splay.claims, r.splay.probes = pb.Verdict_VERDICT_TOO_LARGE, pb.Verdict_VERDICT_TOO_LARGE
-		r.leaves("2.pipe", "")
+		r.gates("2")
 		did := r.lists(2*time.Second, row("2", "1_1", configuring, "batch", "None"), row("1", "1_[2-9]", pending, "batch", "Resources"))
-		if !strings.Contains(did, "requeue 1_1") {
+		if !strings.Contains(did, "requeue Incomplete 1_1") {
 			r.Fatalf("the task was not put aside: did %q", did)
 		}
 		merged := row("1", "1_[1-9]", pending, "batch", "Resources")
@@ -147,8 +159,8 @@ func TestTasksThatTheirArraysRowHidesAreNotForgotten(t *testing.T) {
 func (r *gateRig) futileRequeues(reason string) (count int) {
 	urgent := row("2", "2", pending, "urgent", reason)
 	for end := time.Now().Add(time.Hour); time.Now().Before(end); {
-		r.leaves("1.pipe", "")
-		if strings.Contains(r.lists(2*time.Second, row("1", "1", configuring, "batch", "None"), urgent), "requeue 1") {
+		r.gates("1")
+		if strings.Contains(r.lists(2*time.Second, row("1", "1", configuring, "batch", "None"), urgent), "requeue Incomplete 1") {
 			count++
 			r.lists(returnAfter, row("1", "1", pending, "batch", "BeginTime"), urgent)
 		}
@@ -184,9 +196,9 @@ func TestNoWayIsMadeOnANodeThatTheUrgentJobRulesOut(t *testing.T) {
 	} {
 		testGate(t, func(r *gateRig) {
 			r.answers["--format="+c.format] = c.value + "\n"
-			r.leaves("1.pipe", "")
+			r.gates("1")
 			did := r.lists(time.Minute, row("1", "1", configuring, "batch", "None"), row("2", "2", pending, "urgent", "Resources"))
-			if strings.Contains(did, "requeue 1") != c.want {
+			if strings.Contains(did, "requeue Incomplete 1") != c.want {
 				r.Errorf("for a job whose %s is %s: did %q", c.format, c.value, did)
 			}
 		})

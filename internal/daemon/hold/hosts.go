@@ -37,8 +37,6 @@ func (h host) in(partitions []string) bool {
 	return slices.ContainsFunc(h.partitions, func(name string) bool { return slices.Contains(partitions, name) })
 }
 
-var bracketed = regexp.MustCompile(`\([^)]*\)`)
-
 // hosts returns Slurm's nodes. One is among splay's if its name or its host's is the same there, with or without a domain.
 func (s Slurm) hosts(ctx context.Context, governed map[string]condition) (inventory, error) {
 	rows, err := s.table(ctx, "sinfo", []string{"NodeList", "NodeHost", "StateCompact", "PartitionName", "Gres", "SocketCoreThread", "Memory", "Features"}, "--Node")
@@ -59,15 +57,35 @@ func (s Slurm) hosts(ctx context.Context, governed map[string]condition) (invent
 	return hosts, err
 }
 
-// gpusIn adds up the accelerators in a list such as "gpu:a100:2(IDX:0,3),nic:1".
+// gres matches one item of a list such as "gpu:a100:2(IDX:0,3),nic:1": its name, its type and count, and what is in brackets.
+var gres = regexp.MustCompile(`([^,:(]+)([^,(]*)(?:\(([^)]*)\))?`)
+
+// gpusIn counts the accelerators that such a list has, in whole or in part. An item that does not say counts as all that a node could have.
 func gpusIn(list string) (sum int) {
-	for item := range strings.SplitSeq(bracketed.ReplaceAllString(list, ""), ",") {
-		if strings.HasPrefix(item, "gpu:") {
-			count, _ := strconv.Atoi(item[strings.LastIndex(item, ":")+1:])
-			sum += count
+	for _, item := range gres.FindAllStringSubmatch(list, -1) {
+		name, rest, detail := item[1], item[2], item[3]
+		count, uncounted := strconv.ParseUint(rest[strings.LastIndex(rest, ":")+1:], 10, 16)
+		switch {
+		case name == "gpu" && uncounted == nil:
+			sum += int(count)
+		case name == "gpu" || name == "shard" || name == "mps":
+			sum += cmp.Or(devicesIn(detail), site.MaxAccelerators)
 		}
 	}
 	return sum
+}
+
+// devicesIn counts the devices in "IDX:0,3-4", or those of which "0/4,2/4" takes a part. It returns 0 for any other text.
+func devicesIn(detail string) (count int) {
+	if indexes, listed := strings.CutPrefix(detail, "IDX:"); listed {
+		return len(expand("n["+indexes+"]", site.MaxAccelerators))
+	}
+	for part := range strings.SplitSeq(detail, ",") {
+		if strings.Contains(part, "/") && number(part) > 0 {
+			count++
+		}
+	}
+	return count
 }
 
 // expand returns the names in a list such as "n[1-3],m7". It leaves out an item that would make them

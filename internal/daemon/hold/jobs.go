@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -30,7 +31,7 @@ type job struct {
 }
 
 // The states of a job that matter here. One that waits at the gate is configuring.
-const pending, configuring, running = "PENDING", "CONFIGURING", "RUNNING"
+const pending, configuring, running, completing = "PENDING", "CONFIGURING", "RUNNING", "COMPLETING"
 
 // jobs lists the jobs that have not finished. It asks for no field that is a user's own text, which could forge a row.
 // While an array has tasks that never started, all its pending tasks share one row, unless a filter picks one out.
@@ -39,6 +40,9 @@ func (s Slurm) jobs(ctx context.Context, filters ...string) ([]*job, error) {
 		"JobID", "JobArrayID", "State", "RestartCnt", "Partition", "QOS", "PriorityLong", "StartTime",
 		"NumNodes", "NodeList", "ReqNodes", "BatchFlag", "Requeue", "Reservation", "Reason",
 	}, filters...)
+	if err != nil && strings.Contains(err.Error(), "Invalid job id") { // a filter names one that Slurm has forgotten
+		return nil, nil
+	}
 	jobs := make([]*job, len(rows))
 	for i, row := range rows {
 		jobs[i] = &job{
@@ -51,6 +55,20 @@ func (s Slurm) jobs(ctx context.Context, filters ...string) ([]*job, error) {
 		}
 	}
 	return jobs, err
+}
+
+// job returns the job that has a number, or nil if it has finished.
+func (s Slurm) job(ctx context.Context, id string) (*job, error) {
+	jobs, err := s.jobs(ctx, "--jobs="+id)
+	return numbered(jobs, id), err
+}
+
+// numbered returns the one of some jobs that has a number, or nil.
+func numbered(jobs []*job, id string) *job {
+	if i := slices.IndexFunc(jobs, func(j *job) bool { return j.id == id }); i >= 0 {
+		return jobs[i]
+	}
+	return nil
 }
 
 // number reads the number that a text begins with, such as the least of a range.
@@ -72,6 +90,9 @@ func (j *job) wantsNodes() bool {
 	return j.state == pending && (j.reason == "Resources" || j.reason == "Priority" || strings.HasPrefix(j.reason, "Nodes required"))
 }
 
+// placed reports whether a job has nodes, and is not giving them up.
+func (j *job) placed() bool { return j.nodes != "" && j.state != pending && j.state != completing }
+
 // inProlog reports whether a job that has its nodes still waits for their prologs.
 func (j *job) inProlog() bool { return j.reason == "Prolog" }
 
@@ -82,16 +103,23 @@ var allocation = regexp.MustCompile(` Nodes=(\w[\w.,\[\]-]*) CPU_IDs=\S* Mem=\d+
 // hold text that looks like more, so only its real nodes count, and such text can never make it smaller.
 func (s Slurm) placement(ctx context.Context, j *job) (map[string]int, error) {
 	output, err := s(ctx, "scontrol", "--all", "--details", "--oneliner", "show", "job", j.ref)
+	if err != nil {
+		return nil, err
+	}
 	own, counts := slices.Sorted(slices.Values(expand(j.nodes, mostNodes))), map[string]int{}
 	for _, found := range allocation.FindAllStringSubmatch(output, -1) {
 		count := gpusIn(found[2])
 		for _, name := range expand(found[1], len(own)) {
-			if _, has := slices.BinarySearch(own, name); has && count > counts[name] {
-				counts[name] = count
+			if _, has := slices.BinarySearch(own, name); has {
+				counts[name] = max(counts[name], count)
 			}
 		}
 	}
-	return counts, err
+	if len(counts) < max(len(own), 1) {
+		return nil, fmt.Errorf("scontrol does not say what it has on each of %.200s", j.nodes)
+	}
+	maps.DeleteFunc(counts, func(_ string, count int) bool { return count == 0 })
+	return counts, nil
 }
 
 // field returns one field of a job, by a command of its own. So it may be a user's own text, such as an account.

@@ -158,19 +158,15 @@ func (y *yielder) exclude(ctx context.Context, s *start, own string, nodes []str
 		return err
 	}
 	slices.Sort(nodes)
-	return y.recall(ctx, s, returnAfter, "other nodes have watts for it", "ExcNodeList="+strings.Join(nodes, ","))
+	return y.recall(ctx, s, y.waits, returnAfter, "other nodes have watts for it", "ExcNodeList="+strings.Join(nodes, ","))
 }
 
 // find returns the job that has a number, or nil if it has finished. A task that the listing hides in its array's row is asked for.
-func (y *yielder) find(ctx context.Context, id string) *job {
-	jobs, has := y.jobs, func(j *job) bool { return j.id == id }
-	if !slices.ContainsFunc(jobs, has) {
-		jobs, _ = y.Slurm.jobs(ctx, "--jobs="+id) // it fails for a job that Slurm has forgotten
+func (y *yielder) find(ctx context.Context, id string) (*job, error) {
+	if j := numbered(y.jobs, id); j != nil {
+		return j, nil
 	}
-	if i := slices.IndexFunc(jobs, has); i >= 0 {
-		return jobs[i]
-	}
-	return nil
+	return y.Slurm.job(ctx, id)
 }
 
 // undoMoves gives moved jobs their own lists back. Slurm changes only that of a pending job.
@@ -183,7 +179,7 @@ func (y *yielder) undoMoves(ctx context.Context, now time.Time) error {
 			continue
 		}
 		attempt, own, _ := strings.Cut(string(text), " ")
-		j := y.find(ctx, strings.TrimSuffix(filepath.Base(file), movedSuffix))
+		j, failed := y.find(ctx, strings.TrimSuffix(filepath.Base(file), movedSuffix))
 		if j != nil {
 			if j.state != pending || j.restarts == number(attempt) && now.Sub(info.ModTime()) < movedFor {
 				continue

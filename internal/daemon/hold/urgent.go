@@ -105,7 +105,7 @@ func (y *yielder) serve(ctx context.Context, now time.Time, urgent *job, waiting
 	}
 	known.at, known.pause = now, min(max(2*known.pause, servesIn), asideFor)
 	for _, s := range victims {
-		err = errors.Join(err, y.recall(ctx, s, returnAfter, "job "+urgent.ref+" is more urgent"))
+		err = errors.Join(err, y.recall(ctx, s, y.waits, returnAfter, "job "+urgent.ref+" is more urgent"))
 		if s.recalled {
 			known.tries[occasionOf(s)]++
 		}

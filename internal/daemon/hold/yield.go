@@ -71,7 +71,7 @@ func (y *yielder) putAside(ctx context.Context, now time.Time, waiting []*start,
 		if s.recalled || s.judgement.GetVerdict() != pb.Verdict_VERDICT_TOO_LARGE || !inTheWay {
 			continue
 		}
-		err = errors.Join(err, y.recall(ctx, s, asideFor, Why(s.judgement)))
+		err = errors.Join(err, y.recall(ctx, s, y.waits, asideFor, Why(s.judgement)))
 		if s.recalled {
 			y.aside[s.parts[0].id] = &setAside{s, now}
 		}
@@ -135,24 +135,12 @@ func (y *yielder) update(ctx context.Context, s *start, changes ...string) (err 
 	return err
 }
 
-// recall requeues a job that waits at the gate, and then changes it. One that may not be requeued is, too:
-// that setting guards against running a job twice, and this one has not run.
-func (y *yielder) recall(ctx context.Context, s *start, delay time.Duration, why string, changes ...string) error {
-	first := s.parts[0]
-	slog.Info("requeueing a job that was waiting", "job", first.ref, "why", why)
-	var err error
-	if !first.requeue {
-		err = y.update(ctx, s, "Requeue=1")
+// recall requeues a start if the grounds still hold, and then changes it.
+func (y *yielder) recall(ctx context.Context, s *start, still grounds, delay time.Duration, why string, changes ...string) (err error) {
+	s.recalled, err = y.requeue(ctx, s.parts[0], still)
+	if !s.recalled {
+		return err
 	}
-	if err == nil {
-		err = y.Slurm.change(ctx, "requeue", whole(first.ref))
-	}
-	if err == nil {
-		s.recalled = true
-		err = y.update(ctx, s, append(changes, startIn(delay))...)
-	}
-	if !first.requeue {
-		err = errors.Join(err, y.update(ctx, s, "Requeue=0"))
-	}
-	return err
+	slog.Info("requeueing a job that was waiting", "job", s.parts[0].ref, "why", why)
+	return y.update(context.WithoutCancel(ctx), s, append(changes, startIn(delay))...)
 }
