@@ -41,6 +41,10 @@ const (
 	Verdict_VERDICT_RESTORE Verdict = 6
 	// It is a probe, and is not too large.
 	Verdict_VERDICT_POSSIBLE Verdict = 7
+	// A curtailment could not be met with it running.
+	Verdict_VERDICT_CURTAILED Verdict = 8
+	// The claim is wrong. The others are judged without it.
+	Verdict_VERDICT_INVALID Verdict = 9
 )
 
 // Enum value maps for Verdict.
@@ -54,6 +58,8 @@ var (
 		5: "VERDICT_TOO_LARGE",
 		6: "VERDICT_RESTORE",
 		7: "VERDICT_POSSIBLE",
+		8: "VERDICT_CURTAILED",
+		9: "VERDICT_INVALID",
 	}
 	Verdict_value = map[string]int32{
 		"VERDICT_UNSPECIFIED": 0,
@@ -64,6 +70,8 @@ var (
 		"VERDICT_TOO_LARGE":   5,
 		"VERDICT_RESTORE":     6,
 		"VERDICT_POSSIBLE":    7,
+		"VERDICT_CURTAILED":   8,
+		"VERDICT_INVALID":     9,
 	}
 )
 
@@ -530,7 +538,10 @@ type NodeRoom struct {
 	// How many of the spare watts each of its accelerators takes once it is in use.
 	LeastW float64 `protobuf:"fixed64,8,opt,name=least_w,json=leastW,proto3" json:"least_w,omitempty"`
 	// The parts of named limits that it is in, as places in limit_spare_w.
-	LimitParts    []uint32 `protobuf:"varint,9,rep,packed,name=limit_parts,json=limitParts,proto3" json:"limit_parts,omitempty"`
+	LimitParts []uint32 `protobuf:"varint,9,rep,packed,name=limit_parts,json=limitParts,proto3" json:"limit_parts,omitempty"`
+	Id         uint32   `protobuf:"varint,10,opt,name=id,proto3" json:"id,omitempty"`
+	// The wiring's rack that lists it, if any does.
+	Rack          string `protobuf:"bytes,11,opt,name=rack,proto3" json:"rack,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -621,6 +632,20 @@ func (x *NodeRoom) GetLimitParts() []uint32 {
 	return nil
 }
 
+func (x *NodeRoom) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *NodeRoom) GetRack() string {
+	if x != nil {
+		return x.Rack
+	}
+	return ""
+}
+
 // ReserveRequest is all that another scheduler has to say, and replaces its last. It repeats the call until its claims
 // are held, and at least every few seconds while it has any reservation. A minute of silence releases them all.
 type ReserveRequest struct {
@@ -632,8 +657,10 @@ type ReserveRequest struct {
 	// Gangs that need no reservation any more. It lists each until the answer no longer shows one.
 	Released []string `protobuf:"bytes,3,rep,name=released,proto3" json:"released,omitempty"`
 	// Gangs that it has stopped or given up. That releases them too, and frees their watts on silent nodes.
+	// It lists each for as long as that is stopping, or a new leader would have another shed in its place.
 	Ended []string `protobuf:"bytes,4,rep,name=ended,proto3" json:"ended,omitempty"`
-	// Running gangs that it would stop for a cut, the first to go first. They are needed only after an answer with short set.
+	// Running gangs that it would stop for a cut, the first to go first.
+	// It lists them in every call, since a curtailment is planned ahead on them.
 	Sheddable     []string `protobuf:"bytes,5,rep,name=sheddable,proto3" json:"sheddable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -721,7 +748,19 @@ type Claim struct {
 	// The scheduler has let it start already, and the claim restores or resizes its reservation.
 	Started bool `protobuf:"varint,8,opt,name=started,proto3" json:"started,omitempty"`
 	// Only asks whether it is too large.
-	Probe         bool `protobuf:"varint,9,opt,name=probe,proto3" json:"probe,omitempty"`
+	Probe bool `protobuf:"varint,9,opt,name=probe,proto3" json:"probe,omitempty"`
+	// How many of its accelerators the scheduler has yet to let start. What runs under the gang's name beyond the rest is
+	// left from an earlier start, and pays for none of them. With 0, all that runs counts, unless the gang was listed as ended.
+	StartingGpus uint32 `protobuf:"varint,10,opt,name=starting_gpus,json=startingGpus,proto3" json:"starting_gpus,omitempty"`
+	// The nodes that a gang which is claimed by its size may get, or empty for all: bit id % 8 of byte id / 8 stands for a node.
+	AllowedNodes []byte `protobuf:"bytes,11,opt,name=allowed_nodes,json=allowedNodes,proto3" json:"allowed_nodes,omitempty"`
+	// Such a gang takes a node's accelerators only gpus_per_node at a time.
+	Even bool `protobuf:"varint,12,opt,name=even,proto3" json:"even,omitempty"`
+	// The scheduler could keep such a gang to any one rack within its pools.
+	Racks bool `protobuf:"varint,13,opt,name=racks,proto3" json:"racks,omitempty"`
+	// It will be listed as sheddable, and the longest that it may run, or 0. Either lets it start ahead of a curtailment that it would not fit.
+	Sheddable     bool   `protobuf:"varint,14,opt,name=sheddable,proto3" json:"sheddable,omitempty"`
+	TimeLimitS    uint32 `protobuf:"varint,15,opt,name=time_limit_s,json=timeLimitS,proto3" json:"time_limit_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -819,6 +858,48 @@ func (x *Claim) GetProbe() bool {
 	return false
 }
 
+func (x *Claim) GetStartingGpus() uint32 {
+	if x != nil {
+		return x.StartingGpus
+	}
+	return 0
+}
+
+func (x *Claim) GetAllowedNodes() []byte {
+	if x != nil {
+		return x.AllowedNodes
+	}
+	return nil
+}
+
+func (x *Claim) GetEven() bool {
+	if x != nil {
+		return x.Even
+	}
+	return false
+}
+
+func (x *Claim) GetRacks() bool {
+	if x != nil {
+		return x.Racks
+	}
+	return false
+}
+
+func (x *Claim) GetSheddable() bool {
+	if x != nil {
+		return x.Sheddable
+	}
+	return false
+}
+
+func (x *Claim) GetTimeLimitS() uint32 {
+	if x != nil {
+		return x.TimeLimitS
+	}
+	return 0
+}
+
 // Pool is the nodes of one feeder that are in mode shadow, or those in mode adopt.
 type Pool struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -881,12 +962,14 @@ type ReserveResponse struct {
 	Reservations map[string]*Reservation `protobuf:"bytes,2,rep,name=reservations,proto3" json:"reservations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Its gangs that hold watts on silent nodes. It should list those that it has given up as ended.
 	Silent []string `protobuf:"bytes,3,rep,name=silent,proto3" json:"silent,omitempty"`
-	// A cut has left the running jobs under the least level.
+	// A cut has left the jobs under the least level, or a curtailment has been ordered.
 	Short bool `protobuf:"varint,4,opt,name=short,proto3" json:"short,omitempty"`
 	// The gangs that it should stop for that, and then list as ended.
 	Shed []string `protobuf:"bytes,5,rep,name=shed,proto3" json:"shed,omitempty"`
 	// Its gangs that run without having been admitted, and so crawl.
-	Unadmitted    []string `protobuf:"bytes,6,rep,name=unadmitted,proto3" json:"unadmitted,omitempty"`
+	Unadmitted []string `protobuf:"bytes,6,rep,name=unadmitted,proto3" json:"unadmitted,omitempty"`
+	// The gangs that it has listed as ended, and that still hold watts.
+	Stopping      []string `protobuf:"bytes,7,rep,name=stopping,proto3" json:"stopping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -963,14 +1046,23 @@ func (x *ReserveResponse) GetUnadmitted() []string {
 	return nil
 }
 
+func (x *ReserveResponse) GetStopping() []string {
+	if x != nil {
+		return x.Stopping
+	}
+	return nil
+}
+
 type Judgement struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Verdict Verdict                `protobuf:"varint,1,opt,name=verdict,proto3,enum=splay.v1.Verdict" json:"verdict,omitempty"`
 	// The feeder whose cap is in the way, if it is not the site's.
 	Feeder *uint32 `protobuf:"varint,2,opt,name=feeder,proto3,oneof" json:"feeder,omitempty"`
 	// The named limit that is in the way instead, and its part as in GetRoomResponse.
-	Limit         string `protobuf:"bytes,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	LimitPart     uint32 `protobuf:"varint,4,opt,name=limit_part,json=limitPart,proto3" json:"limit_part,omitempty"`
+	Limit     string `protobuf:"bytes,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	LimitPart uint32 `protobuf:"varint,4,opt,name=limit_part,json=limitPart,proto3" json:"limit_part,omitempty"`
+	// What is wrong with a claim that is invalid.
+	Reason        string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1033,6 +1125,13 @@ func (x *Judgement) GetLimitPart() uint32 {
 	return 0
 }
 
+func (x *Judgement) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 // Reservation keeps a gang's watts. Those of its accelerators that run take the place of the reserved ones.
 type Reservation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1040,7 +1139,9 @@ type Reservation struct {
 	// How many of them do not run.
 	PendingGpus uint32 `protobuf:"varint,2,opt,name=pending_gpus,json=pendingGpus,proto3" json:"pending_gpus,omitempty"`
 	// The pool that they are all in, if there is one. A gang that was claimed by its size must be kept to it.
-	Pool          *Pool `protobuf:"bytes,3,opt,name=pool,proto3" json:"pool,omitempty"`
+	Pool *Pool `protobuf:"bytes,3,opt,name=pool,proto3" json:"pool,omitempty"`
+	// The same for a rack.
+	Rack          string `protobuf:"bytes,4,opt,name=rack,proto3" json:"rack,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1096,6 +1197,13 @@ func (x *Reservation) GetPool() *Pool {
 	return nil
 }
 
+func (x *Reservation) GetRack() string {
+	if x != nil {
+		return x.Rack
+	}
+	return ""
+}
+
 var File_splay_v1_adopt_proto protoreflect.FileDescriptor
 
 const file_splay_v1_adopt_proto_rawDesc = "" +
@@ -1132,7 +1240,7 @@ const file_splay_v1_adopt_proto_rawDesc = "" +
 	"\rlimit_spare_w\x18\b \x03(\x01R\vlimitSpareW\x1a?\n" +
 	"\x11FeederSpareWEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xa9\x02\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xcd\x02\n" +
 	"\bNodeRoom\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06shadow\x18\x02 \x01(\bR\x06shadow\x12\x16\n" +
@@ -1142,7 +1250,10 @@ const file_splay_v1_adopt_proto_rawDesc = "" +
 	"\x04gpus\x18\a \x01(\rR\x04gpus\x12\x17\n" +
 	"\aleast_w\x18\b \x01(\x01R\x06leastW\x12\x1f\n" +
 	"\vlimit_parts\x18\t \x03(\rR\n" +
-	"limitParts\x1a8\n" +
+	"limitParts\x12\x0e\n" +
+	"\x02id\x18\n" +
+	" \x01(\rR\x02id\x12\x12\n" +
+	"\x04rack\x18\v \x01(\tR\x04rack\x1a8\n" +
 	"\n" +
 	"GangsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -1152,7 +1263,7 @@ const file_splay_v1_adopt_proto_rawDesc = "" +
 	"\x06claims\x18\x02 \x03(\v2\x0f.splay.v1.ClaimR\x06claims\x12\x1a\n" +
 	"\breleased\x18\x03 \x03(\tR\breleased\x12\x14\n" +
 	"\x05ended\x18\x04 \x03(\tR\x05ended\x12\x1c\n" +
-	"\tsheddable\x18\x05 \x03(\tR\tsheddable\"\xd8\x02\n" +
+	"\tsheddable\x18\x05 \x03(\tR\tsheddable\"\x8c\x04\n" +
 	"\x05Claim\x12\x12\n" +
 	"\x04gang\x18\x01 \x01(\tR\x04gang\x12\x18\n" +
 	"\aproject\x18\x02 \x01(\tR\aproject\x12\x1a\n" +
@@ -1162,13 +1273,21 @@ const file_splay_v1_adopt_proto_rawDesc = "" +
 	"\rgpus_per_node\x18\x06 \x01(\rR\vgpusPerNode\x12$\n" +
 	"\x05pools\x18\a \x03(\v2\x0e.splay.v1.PoolR\x05pools\x12\x18\n" +
 	"\astarted\x18\b \x01(\bR\astarted\x12\x14\n" +
-	"\x05probe\x18\t \x01(\bR\x05probe\x1a;\n" +
+	"\x05probe\x18\t \x01(\bR\x05probe\x12#\n" +
+	"\rstarting_gpus\x18\n" +
+	" \x01(\rR\fstartingGpus\x12#\n" +
+	"\rallowed_nodes\x18\v \x01(\fR\fallowedNodes\x12\x12\n" +
+	"\x04even\x18\f \x01(\bR\x04even\x12\x14\n" +
+	"\x05racks\x18\r \x01(\bR\x05racks\x12\x1c\n" +
+	"\tsheddable\x18\x0e \x01(\bR\tsheddable\x12 \n" +
+	"\ftime_limit_s\x18\x0f \x01(\rR\n" +
+	"timeLimitS\x1a;\n" +
 	"\rNodeGpusEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"6\n" +
 	"\x04Pool\x12\x16\n" +
 	"\x06feeder\x18\x01 \x01(\rR\x06feeder\x12\x16\n" +
-	"\x06shadow\x18\x02 \x01(\bR\x06shadow\"\xd1\x02\n" +
+	"\x06shadow\x18\x02 \x01(\bR\x06shadow\"\xed\x02\n" +
 	"\x0fReserveResponse\x123\n" +
 	"\n" +
 	"judgements\x18\x01 \x03(\v2\x13.splay.v1.JudgementR\n" +
@@ -1179,21 +1298,24 @@ const file_splay_v1_adopt_proto_rawDesc = "" +
 	"\x04shed\x18\x05 \x03(\tR\x04shed\x12\x1e\n" +
 	"\n" +
 	"unadmitted\x18\x06 \x03(\tR\n" +
-	"unadmitted\x1aV\n" +
+	"unadmitted\x12\x1a\n" +
+	"\bstopping\x18\a \x03(\tR\bstopping\x1aV\n" +
 	"\x11ReservationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12+\n" +
-	"\x05value\x18\x02 \x01(\v2\x15.splay.v1.ReservationR\x05value:\x028\x01\"\x95\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x15.splay.v1.ReservationR\x05value:\x028\x01\"\xad\x01\n" +
 	"\tJudgement\x12+\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x11.splay.v1.VerdictR\averdict\x12\x1b\n" +
 	"\x06feeder\x18\x02 \x01(\rH\x00R\x06feeder\x88\x01\x01\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\tR\x05limit\x12\x1d\n" +
 	"\n" +
-	"limit_part\x18\x04 \x01(\rR\tlimitPartB\t\n" +
-	"\a_feeder\"h\n" +
+	"limit_part\x18\x04 \x01(\rR\tlimitPart\x12\x16\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reasonB\t\n" +
+	"\a_feeder\"|\n" +
 	"\vReservation\x12\x12\n" +
 	"\x04gpus\x18\x01 \x01(\rR\x04gpus\x12!\n" +
 	"\fpending_gpus\x18\x02 \x01(\rR\vpendingGpus\x12\"\n" +
-	"\x04pool\x18\x03 \x01(\v2\x0e.splay.v1.PoolR\x04pool*\xad\x01\n" +
+	"\x04pool\x18\x03 \x01(\v2\x0e.splay.v1.PoolR\x04pool\x12\x12\n" +
+	"\x04rack\x18\x04 \x01(\tR\x04rack*\xd9\x01\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fVERDICT_HELD\x10\x01\x12\x11\n" +
@@ -1202,7 +1324,9 @@ const file_splay_v1_adopt_proto_rawDesc = "" +
 	"\fVERDICT_RAMP\x10\x04\x12\x15\n" +
 	"\x11VERDICT_TOO_LARGE\x10\x05\x12\x13\n" +
 	"\x0fVERDICT_RESTORE\x10\x06\x12\x14\n" +
-	"\x10VERDICT_POSSIBLE\x10\aB\x13Z\x11splay/api/splayv1b\x06proto3"
+	"\x10VERDICT_POSSIBLE\x10\a\x12\x15\n" +
+	"\x11VERDICT_CURTAILED\x10\b\x12\x13\n" +
+	"\x0fVERDICT_INVALID\x10\tB\x13Z\x11splay/api/splayv1b\x06proto3"
 
 var (
 	file_splay_v1_adopt_proto_rawDescOnce sync.Once

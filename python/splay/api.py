@@ -260,6 +260,7 @@ ReserveResponse = TypedDict("ReserveResponse", {
     "short": "bool",
     "shed": "List[str]",
     "unadmitted": "List[str]",
+    "stopping": "List[str]",
 }, total=False)
 GetRoomRequest = TypedDict("GetRoomRequest", {
     "nodes": "bool",
@@ -929,17 +930,25 @@ Claim = TypedDict("Claim", {
     "pools": "List[Pool]",
     "started": "bool",
     "probe": "bool",
+    "starting_gpus": "int",
+    "allowed_nodes": "bytes",
+    "even": "bool",
+    "racks": "bool",
+    "sheddable": "bool",
+    "time_limit_s": "int",
 }, total=False)
 Judgement = TypedDict("Judgement", {
     "verdict": "str",
     "feeder": "int",
     "limit": "str",
     "limit_part": "int",
+    "reason": "str",
 }, total=False)
 Reservation = TypedDict("Reservation", {
     "gpus": "int",
     "pending_gpus": "int",
     "pool": "Pool",
+    "rack": "str",
 }, total=False)
 NodeRoom = TypedDict("NodeRoom", {
     "name": "str",
@@ -950,6 +959,8 @@ NodeRoom = TypedDict("NodeRoom", {
     "gpus": "int",
     "least_w": "float",
     "limit_parts": "List[int]",
+    "id": "int",
+    "rack": "str",
 }, total=False)
 Node = TypedDict("Node", {
     "id": "int",

@@ -114,7 +114,7 @@ declare namespace pb {
   interface AdoptRequest { work: Array<Work>; overdue: boolean; }
   interface AdoptResponse { tasks: Array<AdoptedTask>; }
   interface ReserveRequest { scheduler: string; claims: Array<Claim>; released: Array<string>; ended: Array<string>; sheddable: Array<string>; }
-  interface ReserveResponse { judgements: Array<Judgement>; reservations: Record<string, Reservation>; silent: Array<string>; short: boolean; shed: Array<string>; unadmitted: Array<string>; }
+  interface ReserveResponse { judgements: Array<Judgement>; reservations: Record<string, Reservation>; silent: Array<string>; short: boolean; shed: Array<string>; unadmitted: Array<string>; stopping: Array<string>; }
   interface GetRoomRequest { nodes: boolean; }
   interface GetRoomResponse { freshness?: Freshness; gpus: number; powerable_gpus: number; used_gpus: number; nodes: Array<NodeRoom>; spare_w: number; feeder_spare_w: Record<string, number>; limit_spare_w: Array<number>; }
   interface ListNodesRequest { consistency: string; node: string; page_size: number; page_token: string; probe: boolean; out_of_service: boolean; search: string; states: Array<string>; feeder?: number; limit: string; count: boolean; }
@@ -229,10 +229,10 @@ declare namespace pb {
   interface Quota { user: string; gpus?: number; priority: number; power_priority: number; held_gpus: number; protected: boolean; }
   interface Work { gang: string; name: string; user: string; priority: number; gpu_mask: string; members: number; total: number; project: string; age_s: number; }
   interface AdoptedTask { job: string; gang: string; }
-  interface Claim { gang: string; project: string; priority: number; node_gpus: Record<string, number>; gpus: number; gpus_per_node: number; pools: Array<Pool>; started: boolean; probe: boolean; }
-  interface Judgement { verdict: string; feeder?: number; limit: string; limit_part: number; }
-  interface Reservation { gpus: number; pending_gpus: number; pool?: Pool; }
-  interface NodeRoom { name: string; shadow: boolean; silent: boolean; gangs: Record<string, number>; feeder: number; gpus: number; least_w: number; limit_parts: Array<number>; }
+  interface Claim { gang: string; project: string; priority: number; node_gpus: Record<string, number>; gpus: number; gpus_per_node: number; pools: Array<Pool>; started: boolean; probe: boolean; starting_gpus: number; allowed_nodes: string; even: boolean; racks: boolean; sheddable: boolean; time_limit_s: number; }
+  interface Judgement { verdict: string; feeder?: number; limit: string; limit_part: number; reason: string; }
+  interface Reservation { gpus: number; pending_gpus: number; pool?: Pool; rack: string; }
+  interface NodeRoom { name: string; shadow: boolean; silent: boolean; gangs: Record<string, number>; feeder: number; gpus: number; least_w: number; limit_parts: Array<number>; id: number; rack: string; }
   interface Node { id: number; name: string; address: string; feeder: number; hardware?: Hardware; state: string; reason: string; free_gpus: number; jobs: Array<string>; floor_w: number; out_of_service: Array<number>; model: string; aside_until?: string; mode: string; version: string; containment?: Containment; resources?: Resources; free_resources?: Resources; meter: string; unused_base_w: number; rack: string; grant?: Grant; }
   interface NodeCounts { ready: number; draining: number; down: number; revoked: number; unknown: number; }
   interface Card { job: string; out_of_service: boolean; doubtful: boolean; bad_sensor: boolean; bad_limit: boolean; imposed_limit_w: number; }
