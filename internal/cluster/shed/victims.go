@@ -215,7 +215,7 @@ func Reaches(s *state.State, world World, scope curtail.Scope, times ...time.Dur
 		for node := range s.Nodes(0) {
 			_, silent := slices.BinarySearch(world.Silent, node.ID)
 			if silent && !node.Off && !node.Stopped || node.Hardware.Actuation+orderTakes > within {
-				r.Lowest += s.Borne(node, scope, node.Weight()+node.Undrawn())
+				r.Lowest += s.Borne(node, scope, node.Weight()+node.Exposure().Undrawn)
 				protected -= s.Borne(node, scope, node.ProtectedWatts())
 			}
 		}

@@ -12,11 +12,31 @@ import (
 
 // poolTally sums up the enrolled nodes of one pool.
 type poolTally struct {
+	Exposure
 	// nodePeaks is the sum of their racks' NodePeak, of which the pool has its limit's firm Part.
 	nodePeaks site.Watts
 	// The rest are as in [Tally], except that least counts measured jobs at the stated level: none gives way under a named limit.
 	// And leastFull counts protected jobs at their peaks.
-	floors, least, leastFull, peaks, reserved, waiting site.Watts
+	least, leastFull, peaks, reserved, waiting site.Watts
+	// unsound are its nodes that have suspect accelerators, in order. The slice is replaced, never changed.
+	unsound []unsoundNode
+}
+
+// unsoundNode is a node for which the named limits keep more than its floor.
+type unsoundNode struct {
+	id site.NodeID
+	// rackPeak is its rack's NodePeak, fixed is its [State.fixedOf], and need its [State.suspectNeed].
+	rackPeak, floor, fixed, need site.Watts
+}
+
+// countUnsound enters a node in a pool's list, or with sign -1 takes it out.
+func (p *poolTally) countUnsound(node unsoundNode, sign int) {
+	i, _ := slices.BinarySearchFunc(p.unsound, node, func(a, b unsoundNode) int { return cmp.Compare(a.id, b.id) })
+	if sign > 0 {
+		p.unsound = slices.Concat(p.unsound[:i], []unsoundNode{node}, p.unsound[i:])
+	} else {
+		p.unsound = slices.Concat(p.unsound[:i], p.unsound[i+1:])
+	}
 }
 
 // tallyPools sums up every pool afresh.
@@ -54,12 +74,15 @@ func (s *State) countInPools(node *Node, sign int) {
 	var own Tally
 	s.addNode(&own, node, sign)
 	own.Waiting = site.Watts(sign) * s.WaitingWatts(node)
-	peak, floor := site.Watts(sign)*s.RackOf(node.Name).NodePeak, site.Watts(sign)*node.Reserved()
+	peak, fixed := s.RackOf(node.Name).NodePeak, s.fixedOf(node)
 	for _, at := range pools {
 		p := &s.pools[at]
 		s.countTight(at, -1)
-		p.nodePeaks += peak
-		p.floors += floor
+		p.nodePeaks += site.Watts(sign) * peak
+		p.Exposure = p.plus(own.Exposure, +1)
+		if fixed > node.Reserved() {
+			p.countUnsound(unsoundNode{node.ID, peak, node.Reserved(), fixed, s.suspectNeed(node)}, sign)
+		}
 		p.least += own.Least + own.Saved
 		p.leastFull += own.LeastFull + own.Protected
 		p.peaks += own.Peaks
@@ -95,14 +118,20 @@ func (s *State) PoolsOf(node *Node) []int {
 }
 
 // PoolRoom is what one pool of a named limit has above its nodes' floors, and what their jobs need at the least level
-// and could use at their peaks. It leaves out the reserve, on which no job is admitted.
+// and could use at their peaks. It leaves out the reserve and the watts of suspect accelerators, on which no job is admitted.
 type PoolRoom struct{ AboveFloors, Least, Peaks site.Watts }
 
 // PoolRoom returns that of one of the [State.Tree]'s pools.
 func (s *State) PoolRoom(pool int) PoolRoom {
 	p, share := &s.pools[pool], &s.head.Division.Shares[s.wired.Pools[pool].Limit]
 	// The Part was rounded down, and a limit that is exactly enough must not be a watt short.
-	return PoolRoom{(share.Firm + share.Aside + 1).Of(p.nodePeaks) - p.floors, p.least, p.peaks}
+	part := share.Firm + share.Aside + 1
+	room := PoolRoom{part.Of(p.nodePeaks) - p.Floors, p.least, p.peaks}
+	for _, node := range p.unsound { // What one may draw beyond its own slice is out of the Part already.
+		room.AboveFloors -= max(min(node.fixed, part.Of(node.rackPeak))-node.floor, 0)
+		room.Least -= node.need
+	}
+	return room
 }
 
 // limitsAfford is [State.affords] for the named limits.
@@ -223,6 +252,9 @@ func (s *State) BeyondLimits(d Demand) bool {
 func (s *State) overLimits(d Demand) *Refusal {
 	division := &s.head.Division
 	if len(division.Lowered)+len(division.Down)+len(division.Holdouts)+len(division.Metered)+s.total.Passing > 0 || !s.BeyondLimits(d) {
+		return nil
+	}
+	if slices.ContainsFunc(s.pools, func(p poolTally) bool { return len(p.unsound) > 0 }) {
 		return nil
 	}
 	return refuse(NeverFits, "the job needs %d accelerators, and the wiring's limits cannot power them at %.0f%% of peak even with no other job", d.Accelerators, 100*s.LevelFor(d))

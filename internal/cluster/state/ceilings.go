@@ -12,7 +12,7 @@ import (
 // The named limits are kept by the nodes' ceilings: see lease/ceiling.go. This file keeps the slices that those come from.
 //
 // Invariant: while the Book is not fitting, every enrolled node that has power either has no ceiling over its least
-// firm slice, or is a Holdout. The slices leave room for the holdouts and for floors that are over their slices.
+// firm slice, or is a Holdout. The slices leave room for the holdouts, and for floors and suspect accelerators that are over their slices.
 
 // Division is how the named limits are divided among the nodes. Its slices are by element of the [State.Tree].
 type Division struct {
@@ -73,7 +73,9 @@ func (s *State) Outlet(node *Node) (_ wiring.Outlet, rack int) {
 	if !listed || !s.wired.limited {
 		return wiring.Outlet{}, 0
 	}
-	return s.outlets[rack].Raised(raiseOf(s.head.Division.Raises, node.ID).Ceiling), rack
+	outlet := s.outlets[rack].Raised(raiseOf(s.head.Division.Raises, node.ID).Ceiling)
+	outlet.Suspect = s.fixedOf(node) - node.Reserved()
+	return outlet, rack
 }
 
 // Ceiling returns the most that the named limits let a node draw on its own slices with no raise, floor included. It is NoCap if none binds.
@@ -98,20 +100,22 @@ func (s *State) FloorFits(node *Node) bool {
 	})
 }
 
-// Fixed returns what the nodes may draw whatever their slices are: their floors, or what they have as holdouts.
-func (s *State) Fixed() wiring.Fixed { return s.fixed(s.wired, s.head.Division.Holdouts, "") }
-
-// fixed is [State.Fixed] under any wiring, with one node left out.
-func (s *State) fixed(w *wired, holdouts []Holdout, except string) wiring.Fixed {
-	return s.fixedAt(w, except, func(id site.NodeID) site.Watts { return heldBy(holdouts, id) })
+// Fixed returns what the nodes may draw whatever their slices are: their floors and suspect accelerators, or what they have as holdouts.
+func (s *State) Fixed() wiring.Fixed {
+	return s.fixedWith(func(site.NodeID) site.Watts { return 0 })
 }
 
-// fixedAt counts each node but one at its floor, or at some watts if those are more.
-func (s *State) fixedAt(w *wired, except string, watts func(site.NodeID) site.Watts) wiring.Fixed {
+// held returns one node's part of [State.Fixed].
+func (s *State) held(node *Node) site.Watts {
+	return max(s.fixedOf(node), heldBy(s.head.Division.Holdouts, node.ID))
+}
+
+// fixedAt counts each node that a wiring lists at some watts.
+func (s *State) fixedAt(w *wired, watts func(*Node) site.Watts) wiring.Fixed {
 	fixed := make(wiring.Fixed, len(w.Elements))
 	for node := range s.Nodes(0) {
-		if rack, listed := w.element(node.Name); listed && node.Name != except {
-			fixed.Add(rack, max(node.Reserved(), watts(node.ID)))
+		if rack, listed := w.element(node.Name); listed {
+			fixed.Add(rack, watts(node))
 		}
 	}
 	return fixed
@@ -146,7 +150,12 @@ func (s *State) crowds(spec *NodeSpec) *Refusal {
 		return nil
 	}
 	rack, _ := s.wired.element(spec.Name)
-	floors := s.fixed(s.wired, nil, spec.Name)
+	floors := s.fixedAt(s.wired, func(node *Node) site.Watts {
+		if node == known {
+			return 0
+		}
+		return node.Reserved()
+	})
 	floors.Add(rack, floor)
 	refusal := s.wired.overloaded(floors)
 	if refusal == nil {
@@ -162,10 +171,10 @@ func (s *State) followFloor(old, node *Node) {
 	}
 	var before, after site.Watts
 	if old != nil {
-		before = old.Reserved()
+		before = s.fixedOf(old)
 	}
 	if !node.Removed {
-		after = node.Reserved()
+		after = s.fixedOf(node)
 	}
 	s.redivide = s.redivide || before != after && max(before, after) > s.Ceiling(node.Name)
 }
@@ -218,7 +227,7 @@ func (s *State) divideWith(raises []Raise, regrouped bool) {
 		}
 	}
 	raised := !slices.Equal(had, d.Raises)
-	moved := regrouped || raised || !slices.EqualFunc(shares, d.Shares, func(a, b wiring.Share) bool { return a.Firm == b.Firm && a.Sound == b.Sound && a.Cap == b.Cap })
+	moved := regrouped || raised || !slices.EqualFunc(shares, d.Shares, s.sameShare)
 	d.Shares, d.InForce, d.Highest, s.redivide = shares, slices.Clone(d.InForce), slices.Clone(d.Highest), false
 	for i, share := range shares {
 		if d.InForce[i] != 0 {
@@ -241,6 +250,12 @@ func (s *State) divideWith(raises []Raise, regrouped bool) {
 	for i := 0; !all && i < len(before); i++ {
 		s.changes.Racks = append(s.changes.Racks, before[i].Surge != s.outlets[i].Surge || !slices.Equal(before[i].Slices, s.outlets[i].Slices))
 	}
+}
+
+// sameShare reports whether a limit needs no new Fit. One that is over its cap does whenever its least load changes, since that is what is in force.
+func (s *State) sameShare(a, b wiring.Share) bool {
+	sameBound := max(a.Cap, a.Least) == max(b.Cap, b.Least) || s.version < V4
+	return a.Firm == b.Firm && a.Sound == b.Sound && a.Cap == b.Cap && sameBound
 }
 
 func (s *State) findOutlets() {
@@ -331,13 +346,22 @@ func (s *State) holdouts(missing []site.NodeID) (holdouts []Holdout) {
 		if node == nil || node.Off || node.Absent || node.Stopped {
 			continue
 		}
-		_, rack := s.Outlet(node)
-		watts := min(max(d.Highest[rack], heldBy(d.Holdouts, id), raiseOf(d.Raises, id).Highest), node.Hardware.NodePeak())
+		watts := s.highestCeiling(node)
 		if watts > max(s.RaisedCeiling(node), node.Hardware.NodeFloor()) {
 			holdouts = append(holdouts, Holdout{id, watts})
 		}
 	}
 	return holdouts
+}
+
+// highestCeiling returns the highest that a node may still have, floor included.
+func (s *State) highestCeiling(node *Node) site.Watts {
+	if !s.wired.limited {
+		return node.Hardware.NodePeak()
+	}
+	d, id := &s.head.Division, node.ID
+	rack, _ := s.wired.element(node.Name)
+	return min(max(d.Highest[rack], heldBy(d.Holdouts, id), raiseOf(d.Raises, id).Highest), node.Hardware.NodePeak())
 }
 
 // Fits reports whether a Fit would change anything.

@@ -119,7 +119,7 @@ func (s *State) putNode(old, node *Node) {
 // growFeeders makes sure that a feeder has its sums.
 func (s *State) growFeeders(id site.FeederID) {
 	for len(s.feeders) <= int(id) {
-		s.feeders, s.feedersFailed = append(s.feeders, Tally{}), append(s.feedersFailed, failed{})
+		s.feeders = append(s.feeders, Tally{})
 	}
 }
 
@@ -128,7 +128,6 @@ func (s *State) tally(node *Node, sign int) {
 	s.sizes[node.Hardware.Accelerators] += int32(sign)
 	s.indexWork(node, sign)
 	s.countWaiting(node, sign)
-	s.countFailed(node, sign)
 	s.countInPools(node, sign)
 	s.addNode(&s.total, node, sign)
 	s.addNode(&s.feeders[node.Feeder], node, sign)
@@ -138,11 +137,11 @@ func (s *State) addNode(t *Tally, node *Node, sign int) {
 	h := &node.Hardware
 	used, each := h.Accelerators-node.Free().Count(), s.LeastWatts(h)
 	t.Nodes += sign
-	t.Floors += site.Watts(sign) * node.Reserved()
+	t.Exposure = t.plus(node.Exposure(), site.Watts(sign))
 	t.Weights += site.Watts(sign) * node.Weight()
 	t.Gaps += site.Watts(sign) * node.Gap()
 	t.IdleGaps += site.Watts(sign) * node.IdleGap()
-	t.Failed += site.Watts(sign) * node.FailedWatts()
+	t.SuspectLeast += site.Watts(sign) * (s.suspectNeed(node) - s.Saved(node, node.suspects()))
 	if node.Unsettled {
 		t.Unsettled += sign
 	}

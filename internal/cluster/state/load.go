@@ -62,7 +62,7 @@ func (s *State) Under(limit Cap) *Tally {
 	switch pool, named := limit.Pool(); {
 	case named:
 		p := &s.pools[pool]
-		return &Tally{Floors: p.floors, Least: p.least, LeastFull: p.leastFull, Peaks: p.peaks, Reserved: p.reserved, Waiting: p.waiting}
+		return &Tally{Exposure: p.Exposure, Least: p.least, LeastFull: p.leastFull, Peaks: p.peaks, Reserved: p.reserved, Waiting: p.waiting}
 	case limit == WholeSite:
 		return &s.total
 	}
@@ -83,11 +83,9 @@ func (s *State) HeadroomUnder(limit Cap) site.Watts {
 
 // SpareUnder is [State.Spare] for any cap.
 func (s *State) SpareUnder(limit Cap) site.Watts {
-	switch _, named := limit.Pool(); {
-	case named:
+	if _, named := limit.Pool(); named { // a PoolRoom leaves those watts out already
 		return s.HeadroomUnder(limit)
-	case limit == WholeSite:
-		return s.Spare()
 	}
-	return s.FeederSpare(site.FeederID(limit))
+	sums := s.Under(limit)
+	return s.HeadroomUnder(limit) + sums.SuspectLeast - sums.Suspect
 }

@@ -60,7 +60,7 @@ func (s *State) CrowdedMargins() *Refusal {
 	feeders := make([]load, len(s.head.Book.Feeders))
 	for node := range s.Nodes(0) {
 		for _, l := range [...]*load{&total, &feeders[node.Feeder]} {
-			l.margins, l.failed = l.margins+node.Margin, l.failed+node.FailedWatts()
+			l.margins, l.failed = l.margins+node.Margin, l.failed+node.Exposure().Failed
 		}
 	}
 	judge := func(l load, spare site.Watts) *Refusal {

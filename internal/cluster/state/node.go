@@ -136,6 +136,7 @@ func (n *Node) ProtectedWatts() site.Watts { return n.Assignment.ProtectedWatts(
 
 // Tally sums up the nodes of a feeder or of the site.
 type Tally struct {
+	Exposure
 	Nodes, Accelerators int
 	// Unsettled counts the nodes that have yet to check in after a restore.
 	Unsettled int
@@ -151,9 +152,9 @@ type Tally struct {
 	WithoutBallast int
 	// Adopting counts those of the nodes that take no job from the queue.
 	Adopting int
-	// Floors is the sum of the nodes' floors and margins. Least is what the admitted and the reserved
-	// accelerators need above that to compute at the least level all at once.
-	Floors, Least site.Watts
+	// Least is what the admitted and the reserved accelerators need above the floors to compute at the least
+	// level all at once. SuspectLeast is the part of it that [Exposure.Suspect] covers too.
+	Least, SuspectLeast site.Watts
 	// Reserved is the part of Least that is for the reserved ones, and Waiting what the waiting tasks would add to it.
 	Reserved, Waiting site.Watts
 	// Saved is what Least would have on top if no job had been measured.
@@ -166,6 +167,6 @@ type Tally struct {
 	Protected site.Watts
 	// Gaps and IdleGaps are the sums of [Node.Gap] and [Node.IdleGap].
 	Gaps, IdleGaps site.Watts
-	// Weights and Failed are the sums of [Node.Weight] and [Node.FailedWatts].
-	Weights, Failed site.Watts
+	// Weights is the sum of [Node.Weight].
+	Weights site.Watts
 }

@@ -65,7 +65,7 @@ func (s *State) FixedWithRaises() wiring.Fixed {
 
 // fixedWith is [State.Fixed] if each node may also draw some watts.
 func (s *State) fixedWith(watts func(site.NodeID) site.Watts) wiring.Fixed {
-	return s.fixedAt(s.wired, "", func(id site.NodeID) site.Watts { return max(heldBy(s.head.Division.Holdouts, id), watts(id)) })
+	return s.fixedAt(s.wired, func(node *Node) site.Watts { return max(s.held(node), watts(node.ID)) })
 }
 
 func (s *State) setRaises(c *SetRaises) {
@@ -96,7 +96,7 @@ func (s *State) shrinkRaises(raises []Raise) []Raise {
 			continue
 		}
 		if rack, listed := s.wired.element(node.Name); listed {
-			has := min(max(node.Reserved(), heldBy(s.head.Division.Holdouts, node.ID)), raise.Watts)
+			has := min(s.held(node), raise.Watts)
 			raise.Watts = has + parts[rack].Of(raise.Watts-has)
 			raise.Ceiling = min(raise.Ceiling, raise.Watts)
 		}

@@ -29,9 +29,10 @@ func (s *State) Needs(counts func(*Node) bool) (needs Needs, uneven bool) {
 		if !listed || len(node.Assignment.Tasks) == 0 || len(s.outlets[rack].Slices) == 0 && !pinned {
 			continue
 		}
-		need := min(node.Reserved()+s.NodeNeed(node)+s.Saved(node, ^site.Slots(0)), node.Hardware.NodePeak())
+		least := max(s.fixedOf(node)-s.suspectNeed(node), node.Reserved())
+		need := min(least+s.NodeNeed(node)+s.Saved(node, ^site.Slots(0)), node.Hardware.NodePeak())
 		needs[node.ID] = need
-		uneven = uneven || counts(node) && (pinned || need > max(s.wired.EvenCeiling(rack, s.head.Division.Shares)+1, node.Reserved()))
+		uneven = uneven || counts(node) && (pinned || need > max(s.wired.EvenCeiling(rack, s.head.Division.Shares)+1, s.fixedOf(node)))
 	}
 	return needs, uneven
 }
@@ -111,7 +112,7 @@ func (s *State) Reslice(needs Needs, silent func(site.NodeID) bool) *Reslicing {
 			continue
 		}
 		n := resliced{Raise: raiseOf(d.Raises, node.ID), rack: rack, peak: node.Hardware.NodePeak()}
-		n.has, n.fixed = min(max(s.RaisedCeiling(node), node.Reserved()), n.peak), max(node.Reserved(), heldBy(d.Holdouts, node.ID))
+		n.has, n.fixed = min(max(s.RaisedCeiling(node), s.fixedOf(node)), n.peak), s.held(node)
 		n.silent = silent(node.ID) && node.Weight() > 0 && !node.Stopped
 		if n.silent {
 			n.fixed = max(n.fixed, n.has)
@@ -126,7 +127,7 @@ func (s *State) Reslice(needs Needs, silent func(site.NodeID) bool) *Reslicing {
 	for i := range r.nodes {
 		if n := &r.nodes[i]; n.silent {
 			n.wanted = n.Ceiling
-		} else if need := min(needs[n.Node], n.goal); need > max(ceilings[n.rack], s.Node(n.Node).Reserved()) {
+		} else if need := min(needs[n.Node], n.goal); need > max(ceilings[n.rack], s.fixedOf(s.Node(n.Node))) {
 			n.wanted = need
 		} else {
 			n.wanted = min(s.pinned(s.Node(n.Node)), need)

@@ -68,10 +68,10 @@ func (s *State) Beneath(scope curtail.Scope) (b Beneath) {
 		if !s.IsBeneath(node, scope) {
 			continue
 		}
-		b.Floors += s.Borne(node, scope, node.Reserved()+node.FailedWatts())
+		b.Floors += s.Borne(node, scope, node.Exposure().Always())
 		b.Span += s.Borne(node, scope, max(node.Hardware.NodePeak()-node.Reserved(), 0))
 		b.Protected += s.Borne(node, scope, node.ProtectedWatts())
-		b.Idle += s.Borne(node, scope, node.Undrawn())
+		b.Idle += s.Borne(node, scope, node.Exposure().Undrawn)
 		for i := range node.Assignment.Tasks {
 			if task := &node.Assignment.Tasks[i]; task.Protected {
 				b.LatestProtected = max(b.LatestProtected, task.Since)

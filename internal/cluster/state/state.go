@@ -62,8 +62,6 @@ type State struct {
 	feeders       []Tally
 	total         Tally
 	rating        site.Surge // by which the sums count the measured tasks
-	failed        failed
-	feedersFailed []failed
 	sizes         [site.MaxAccelerators + 1]int32 // how many nodes have each number of accelerators
 	kinds         []nodeKind
 	census        *census
@@ -187,7 +185,6 @@ func (s *State) Clone() *State {
 	c.jobs, c.nodes, c.users, c.tokens = s.jobs.Copy(), s.nodes.Copy(), s.users.Copy(), s.tokens.Copy()
 	c.listed, c.keys, c.finished, c.names = s.listed.Copy(), s.keys.Copy(), s.finished.Copy(), s.names.Copy()
 	c.declared, c.feeders, c.kinds = s.declared.Copy(), slices.Clone(s.feeders), slices.Clone(s.kinds)
-	c.feedersFailed = slices.Clone(s.feedersFailed)
 	c.marks, c.spent = s.marks.Copy(), s.spent.clone()
 	c.reservations, c.waiting = s.reservations.Copy(), s.waiting.Copy()
 	c.lots, c.pools = slices.Clone(s.lots), slices.Clone(s.pools)

@@ -270,7 +270,7 @@ func (s *State) setWiring(at site.Time, w *Wiring) Result {
 	if s.head.Book.Held {
 		refusal = s.listAbsent(at, w)
 	} else {
-		refusal = first(s.uncovered(next), next.overloaded(s.fixed(next, nil, "")), s.dropsOrders(at, next))
+		refusal = first(s.uncovered(next), next.overloaded(s.fixedAt(next, (*Node).Reserved)), s.dropsOrders(at, next))
 	}
 	if refusal != nil {
 		return Result{Refusal: refusal}

@@ -140,6 +140,7 @@ func (h *Host) limitsOf(now mono.Time, n *node) level.Limits {
 // giveWithin gives as much of some watts as the limits above the node have room for, and says what is on loan.
 func (h *Host) giveWithin(now mono.Time, n *node, ask *lease.Ask, grant *lease.Grant, watts site.Watts) {
 	f, told, room := n.feeder, &grant.Ceiling, n.span
+	f.limits.NoteFailed(&n.outlet, n.onBadCards())
 	if told.Kind == lease.CeilingUnknown {
 		room = ask.Bounds.Ceiling
 	}
@@ -160,6 +161,15 @@ func (h *Host) giveWithin(now mono.Time, n *node, ask *lease.Ask, grant *lease.G
 	told.Keep = min(f.level.Keep(n.ID), f.limits.Own(&n.outlet), room)
 	told.Loan = f.limits.Gave(&n.outlet, max(n.held(), 0), told.Keep, room)
 	told.Promise = promises
+}
+
+// onBadCards returns about what the node's bad accelerators cost above their floors: their part of what is ordered, and what they are stuck at beyond that.
+func (n *node) onBadCards() site.Watts {
+	if n.stuck == 0 {
+		return 0
+	}
+	ordered := max(n.held()-n.stuck, 0)
+	return n.stuck + ordered*site.Watts(n.badLimits.Count())/site.Watts(n.Hardware.Accelerators)
 }
 
 // resting returns [News.Resting].

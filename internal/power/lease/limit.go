@@ -81,6 +81,8 @@ type Outlet struct {
 	floor, span site.Watts
 	// Off says that the node can draw nothing above its floor, so that its silence costs nothing.
 	Off bool
+	// failed is what its bad accelerators cost, as far as the limits keep watts for them.
+	failed site.Watts
 
 	// Until promised, the node holds, takes and overdraws no more than count. What that is over a slice counts until owed.
 	promised, owed   mono.Time
@@ -147,12 +149,24 @@ func (o *Outlet) Rating(feeder Rating) Rating {
 	return Rating{surge, uint32(min(site.Watts(feeder.Steps), steps))}
 }
 
-// Slice returns a node's slice of its ith pool, above its floor.
+// Slice returns a node's slice of its ith pool, above its floor. It is at least what the node's bad accelerators
+// cost, since the neighbours' slices have shrunk for that, and they must not pay for it a second time.
 func (l *Limits) Slice(o *Outlet, i int) site.Watts {
 	if l.sound {
-		return max(o.Slices[i].Sound-o.floor, 0)
+		return max(o.Slices[i].Sound-o.floor, o.failed)
 	}
-	return max(o.Slices[i].Firm-o.floor, 0)
+	return max(o.Slices[i].Firm-o.floor, o.failed)
+}
+
+// NoteFailed records what a node's bad accelerators cost.
+func (l *Limits) NoteFailed(o *Outlet, watts site.Watts) {
+	watts = max(min(watts, o.Suspect), 0)
+	if watts == o.failed {
+		return
+	}
+	l.enter(o, -1)
+	o.failed = watts
+	l.enter(o, +1)
 }
 
 // Own returns what the node may hold with no promise of another's.
@@ -201,6 +215,7 @@ func (l *Limits) set(o *Outlet, standing standing, count site.Watts) {
 
 // Connect gives a node its slices, or with none takes it out.
 func (l *Limits) Connect(o *Outlet, next wiring.Outlet, floor, span site.Watts) {
+	l.NoteFailed(o, min(o.failed, next.Suspect))
 	if floor == o.floor && span == o.span && slices.Equal(next.Slices, o.Slices) {
 		o.Outlet = next
 		return

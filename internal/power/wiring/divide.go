@@ -216,6 +216,8 @@ type Outlet struct {
 	Slices []Slice `wire:"1"`
 	// Surge is the lowest of those limits' ratings. One that has been lowered has none.
 	Surge site.Surge `wire:"2"`
+	// Suspect is what every one of those limits keeps for the node's bad accelerators, above its floor, however small its slice is.
+	Suspect site.Watts `wire:"3"`
 }
 
 // Outlet returns a rack's.

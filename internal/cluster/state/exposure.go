@@ -1,0 +1,118 @@
+package state
+
+import "splay/internal/base/site"
+
+// This file says what a node may draw, in whatever state it is. Every sum beneath a cap, a named limit, a curtailment
+// or the outage cap is one of Exposures, so a new state of a node is allowed for here and nowhere else.
+
+// Exposure is what a node may draw, or the sum of that over some nodes.
+type Exposure struct {
+	// Floors is what is reserved whatever is granted. Undrawn is the part of it
+	// that is sure not to be drawn, as long as the free accelerators burn no ballast.
+	Floors, Undrawn site.Watts
+	// Failed is what the accelerators that are out of service may draw on top, whatever they are told.
+	Failed site.Watts
+	// Suspect is what no other job may count on. Beside Failed, it has the accelerators that are
+	// doubtful, and those out of service that are at their floors now but that a task may raise.
+	Suspect site.Watts
+	// Shielded is what protected jobs need above the floors.
+	Shielded site.Watts
+	// Most is the draw with every accelerator at its peak. A node that is only switched off has it too, since it may be started.
+	Most site.Watts
+}
+
+// Exposure returns the node's.
+func (n *Node) Exposure() Exposure {
+	if n.LockedOut {
+		return Exposure{}
+	}
+	e := Exposure{Floors: n.Reserved(), Undrawn: n.Raises(n.Free()), Suspect: n.toPeaks(n.suspects()), Shielded: n.ProtectedWatts()}
+	e.Most = max(n.Hardware.NodePeak(), e.Floors)
+	if len(n.Assignment.Tasks) == 0 {
+		e.Undrawn += n.Wakes()
+	}
+	if n.Margin == 0 && !n.Off { // a margin covers the whole node at its peak
+		e.Failed = n.toPeaks(n.OutOfService &^ n.Floored)
+	}
+	return e
+}
+
+// Always returns what no grant and no order to the accelerators can lower.
+func (e Exposure) Always() site.Watts { return e.Floors + e.Failed }
+
+// plus returns a sum with a node's Exposure, or with sign -1 without it.
+func (e Exposure) plus(node Exposure, sign site.Watts) Exposure {
+	e.Floors += sign * node.Floors
+	e.Undrawn += sign * node.Undrawn
+	e.Failed += sign * node.Failed
+	e.Suspect += sign * node.Suspect
+	e.Shielded += sign * node.Shielded
+	e.Most += sign * node.Most
+	return e
+}
+
+// fixedOf returns what the named limits keep for a node whatever its slices are. Before format 4 that was only its floor.
+// A node makes up for its bad accelerators with its others, so it draws no more than the higher of this and its ceiling.
+func (s *State) fixedOf(node *Node) site.Watts {
+	if s.version < V4 || node.Unsound() == 0 {
+		return node.Reserved()
+	}
+	e := node.Exposure()
+	return min(e.Floors+e.Suspect, e.Most)
+}
+
+// Unleased returns the most that a node may draw while it is not heard, if the accelerators that were sound still obey.
+func (s *State) Unleased(node *Node) site.Watts {
+	least := max(node.Exposure().Always(), s.fixedOf(node))
+	if node.Stopped {
+		return least
+	}
+	allotted := node.Reserved() + s.head.Book.Feeders[node.Feeder].MostOf(node.Weight(), node.ProtectedWatts())
+	return max(least, min(allotted, s.highestCeiling(node)))
+}
+
+// Unsound returns the accelerators that are out of service or doubtful.
+func (n *Node) Unsound() site.Slots { return n.OutOfService | n.Doubtful }
+
+// suspects returns the accelerators that [Exposure.Suspect] counts at their peaks.
+func (n *Node) suspects() site.Slots {
+	switch {
+	case n.Off || n.Unsound() == 0:
+		return 0
+	case n.Margin > 0: // the whole node is reserved at its peak
+		return n.Unsound() &^ n.Free()
+	}
+	return n.Unsound() &^ (n.Floored & n.Free())
+}
+
+// toPeaks returns what some of the node's accelerators need above their floors to be at their peaks.
+func (n *Node) toPeaks(slots site.Slots) site.Watts {
+	return site.Watts(slots.Count()) * n.Hardware.Cost(n.Hardware.Peak-n.Hardware.Floor)
+}
+
+// unaccounted reports whether anything may be running on the node, whatever its tasks are.
+// Another scheduler goes on starting work on a node whose agent has stopped.
+func (n *Node) unaccounted() bool {
+	return n.Mode == site.Shadow || n.Margin > 0 || n.Foreign > 0 || n.Absent || n.Revoked || n.Mode != site.Schedule && n.Stopped && !n.Off
+}
+
+// Raises returns by how much a job on some of the node's accelerators raises their lowest draw.
+func (n *Node) Raises(slots site.Slots) site.Watts {
+	if n.unaccounted() {
+		return 0
+	}
+	return site.Watts((slots &^ n.Unsound()).Count()) * n.idleToFloor()
+}
+
+func (n *Node) idleToFloor() site.Watts {
+	h := &n.Hardware
+	return max(h.Cost(h.Floor)-h.Cost(h.Idle), 0)
+}
+
+// Wakes returns by how much more the node's first task raises its lowest draw, even one with no accelerator.
+func (n *Node) Wakes() site.Watts {
+	if n.unaccounted() || n.Mode != site.Schedule || n.Unsound() != 0 {
+		return 0
+	}
+	return max(n.Hardware.Gap()-site.Watts(n.Hardware.Accelerators)*n.idleToFloor(), 0)
+}

@@ -1,0 +1,79 @@
+package state
+
+import (
+	"testing"
+
+	"splay/internal/base/site"
+)
+
+// failing is n1's word on its four accelerators, each of which may draw 1.5 kW above its floor.
+func failing(edit func(*NodeSpec)) Command {
+	spec := wiredNode("n1", 2000)
+	edit(spec)
+	return Command{Enrol: spec}
+}
+
+func allFailed(spec *NodeSpec) { spec.OutOfService = 0b1111 }
+
+func TestTheNeighboursSlicesLeaveRoomForFailedAccelerators(t *testing.T) {
+	for name, c := range map[string]struct {
+		edit    func(*NodeSpec)
+		ceiling site.Watts
+	}{
+		"out of service":       {allFailed, 4000},
+		"doubtful":             {func(n *NodeSpec) { n.Doubtful = 0b1111 }, 4000},
+		"idle at their floors": {func(n *NodeSpec) { n.OutOfService, n.Floored = 0b1111, 0b1111 }, 5000},
+		"within its own slice": {func(n *NodeSpec) { n.OutOfService = 0b1 }, 5000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newWiredSite(t, 20_000)
+			s.must(failing(c.edit))
+			s.has(c.ceiling, 20_000)
+			s.must(failing(func(*NodeSpec) {}))
+			s.has(5000, 20_000)
+		})
+	}
+}
+
+func TestACutIsNotInForceWhileFailedAcceleratorsMayPassIt(t *testing.T) {
+	s := newWiredSite(t, 20_000)
+	s.must(failing(allFailed))
+	s.must(lower(6000))
+	s.confirm()
+	s.has(0, 12_000)
+	s.must(failing(func(n *NodeSpec) { n.OutOfService = 0b1 }))
+	s.confirm()
+	s.has(0, 7500)
+	s.must(Command{Down: &Down{Node: 1}})
+	s.confirm()
+	s.has(0, 6000)
+}
+
+func TestARackAndACapOfOneFigureLeaveJobsTheSameWatts(t *testing.T) {
+	for _, out := range []site.Slots{0, 0b1, 0b111, 0b1111} {
+		s := newWiredSite(t, 20_000)
+		s.must(Command{SetCap: &SetCap{Watts: 20_000}})
+		s.must(Command{Enrol: wiredNode("n4", 2000)})
+		s.must(submission(2))
+		s.must(Command{Starts: []Start{{Job: 1, Attempt: 1, Placement: []Piece{{Node: 1, Slots: 0b11}}}}})
+		s.must(failing(func(n *NodeSpec) { n.OutOfService = out }))
+		if rack, whole := s.SpareUnder(PoolCap(0)), s.Spare(); rack < whole || rack > whole+4 { // each slice is rounded
+			t.Errorf("with %04b out of service the rack has %v to spare, and the site %v", out, rack, whole)
+		}
+	}
+}
+
+func TestAJobIsNotRefusedForTheWattsOfFailedAcceleratorsInItsRack(t *testing.T) {
+	s := newWiredSite(t, 16_384)
+	s.must(failing(allFailed))
+	s.must(submission(12))
+}
+
+func TestAnUpgradeMakesRoomForAcceleratorsThatFailedBeforeIt(t *testing.T) {
+	s := newWiredSite(t, 20_000)
+	s.SetVersion(V3)
+	s.must(failing(allFailed))
+	s.has(5000, 20_000)
+	s.must(Command{Upgrade: V4})
+	s.has(4000, 20_000)
+}
