@@ -33,8 +33,11 @@ func (c *Client) Changed() bool { return c.pool.changed.Load() }
 
 func (p *pool) change(ctx context.Context, spec connect.Spec, request any, response proto.Message) error {
 	deadline := time.Now().Add(p.config.Timeout)
+	var began time.Time // when the ticket was asked for, since it may be answered late
 	for ticket := pb.NewTicket; ; {
-		began := time.Now()
+		if ticket == pb.NewTicket {
+			began = time.Now()
+		}
 		err := p.call(ctx, spec, request, response, ticket, time.Until(deadline))
 		switch failure, failed := errors.AsType[*Error](err); {
 		case !failed || failure.Unknown:

@@ -11,10 +11,16 @@ import (
 	pb "splay/api/splayv1"
 )
 
-func (f *fake) DrainNode(ctx context.Context, _ *pb.DrainNodeRequest) (*pb.DrainNodeResponse, error) {
+// slowTicket is the reason of a drain whose ticket is answered late.
+const slowTicket = "slow"
+
+func (f *fake) DrainNode(ctx context.Context, q *pb.DrainNodeRequest) (*pb.DrainNodeResponse, error) {
 	info, _ := connect.CallInfoForServerContext(ctx)
 	ticket := info.RequestHeader().Get(pb.TicketHeader)
 	if ticket == pb.NewTicket {
+		if q.GetReason() == slowTicket {
+			time.Sleep(racing)
+		}
 		return nil, withTicket("1-2-3")(ctx)
 	}
 	return &pb.DrainNodeResponse{}, f.take(ctx, ticket)
@@ -49,6 +55,16 @@ func TestAnOvertakenChangeIsNotBegunAgainIfItWasSlowOrInDoubt(t *testing.T) {
 		if Code(err) != connect.CodeFailedPrecondition || Unknown(err) != unknown {
 			t.Errorf("got %v", err)
 		}
+	}
+}
+
+func TestAChangeWhoseTicketCameLateHasNotJustLostARace(t *testing.T) {
+	f := &fake{}
+	f.behave = func(ctx context.Context) error {
+		return []func(context.Context) error{withTicket(pb.Overtaken), works}[min(1, len(f.seen())-1)](ctx)
+	}
+	if _, err := dial(t, time.Minute, f.start(t, cluster)).DrainNode(t.Context(), &pb.DrainNodeRequest{Reason: slowTicket}); Code(err) != connect.CodeFailedPrecondition {
+		t.Errorf("got %v", err)
 	}
 }
 

@@ -43,8 +43,8 @@ class Pool:
         """Make a call. A change goes under a ticket if the controllers ask for one."""
         deadline = time.monotonic() + timeout_s + request.wait_s
         ticket = NEW_TICKET if request.changes else ""
+        began = time.monotonic()  # when the ticket was asked for, since it may be answered late
         while True:
-            began = time.monotonic()
             outcome = _Call(self, dataclasses.replace(request, ticket=ticket), deadline).run()
             if not isinstance(outcome, Failure) or outcome.doubtful:
                 return outcome
@@ -52,6 +52,7 @@ class Pool:
                 ticket = outcome.ticket
             elif outcome.ticket == OVERTAKEN and time.monotonic() < min(began + _RACING_S, deadline):
                 ticket = NEW_TICKET
+                began = time.monotonic()
             else:
                 return outcome
 

@@ -75,6 +75,18 @@ class Failover(unittest.TestCase):
         outcome, asked = call(CHANGE, a=[*tickets, {}])
         self.assertEqual((outcome, [ticket for _, ticket in asked]), ({}, ["new", "7", "new", "9"]))
 
+    def test_a_change_whose_ticket_came_late_has_not_just_lost_a_race(self):
+        outcomes = [refusal("failed_precondition", ticket) for ticket in ("7", "overtaken")]
+        clock = [0.0]
+
+        def run(_):
+            clock[0] = 5.0  # by when the first call is answered
+            return outcomes.pop(0) if outcomes else {}
+
+        with mock.patch("splay._failover._Call.run", run), mock.patch("time.monotonic", lambda: clock[0]):
+            outcome, _ = call(CHANGE, 30, a=[{}])
+        self.assertEqual(outcome.ticket, "overtaken")
+
     def test_an_overtaken_change_that_may_have_been_made_is_not_made_again(self):
         outcome, asked = call(
             CHANGE,

@@ -40,10 +40,9 @@ var (
 // again is always safe, and one that a later one has overtaken is known to be
 // lost for good and can be given a new number.
 type proposals struct {
-	pending     []*proposal // by rising Seq
-	seq         uint64
-	sent        mono.Time // when the oldest was last sent or the one before it answered
-	wakefulness wakefulness
+	pending []*proposal // by rising Seq
+	seq     uint64
+	sent    mono.Time // when the oldest was last sent or the one before it answered
 }
 
 type proposal struct {
@@ -150,7 +149,6 @@ func (c *Controller) answerProposal(seq uint64, result state.Result) {
 }
 
 func (c *Controller) tendProposals() {
-	c.proposals.wakefulness.beat(c.now, c.state.Latest())
 	c.giveUp(func(p *proposal) bool { return c.now >= p.deadline || c.stranded() })
 	// A leader's own log loses nothing; what a follower forwards can be lost.
 	if c.lead == nil && c.now.Sub(c.proposals.sent) >= resendAfter {

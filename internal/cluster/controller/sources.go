@@ -23,6 +23,8 @@ type Stamp struct {
 	At   mono.Time
 	// Changed is the [lease.Wiring.Changed] of that instant.
 	Changed uint64
+	// Tickets is how many had been drawn, or 0 before format 4.
+	Tickets uint64
 }
 
 // promptReport is how long before its stamp a source may have been seen to be sound, for that to undo a report that it is down.
@@ -30,13 +32,27 @@ const promptReport = time.Second
 
 // Stamp returns one for the present.
 func (c *Controller) Stamp(now mono.Time) Stamp {
-	return Stamp{c.config.Consensus.Boot, now, c.state.Book().Wiring.Changed}
+	stamp := Stamp{Boot: c.config.Consensus.Boot, At: now, Changed: c.state.Book().Wiring.Changed}
+	if c.state.Version() >= state.V4 {
+		stamp.Tickets = c.state.Tickets()
+	}
+	return stamp
+}
+
+// Gave reports whether a stamp is from this run of this controller.
+func (c *Controller) Gave(now mono.Time, stamp Stamp) bool {
+	return stamp.Boot == c.config.Consensus.Boot && stamp.At <= now
+}
+
+// GaveInThisLead reports whether this controller leads, and has done since it gave a stamp.
+func (c *Controller) GaveInThisLead(now mono.Time, stamp Stamp) bool {
+	return c.lead != nil && c.Gave(now, stamp) && stamp.At >= c.lead.elected
 }
 
 // NoteSound reports whether this controller can date a report. If that has every source sound, it tells the Host.
 func (c *Controller) NoteSound(now mono.Time, report *state.Sources, stamp Stamp, age time.Duration) bool {
 	c.now = now
-	if stamp.Boot != c.config.Consensus.Boot || stamp.At > now {
+	if !c.Gave(now, stamp) {
 		return false
 	}
 	tree := c.state.Tree()
@@ -53,17 +69,23 @@ func (c *Controller) NoteSound(now mono.Time, report *state.Sources, stamp Stamp
 	return true
 }
 
-// SourceNews returns the part of a report that is to be stored, or nil if it changes nothing. A source
-// stays down unless it was seen to be sound after the slices last changed, as they did when it went down.
-func SourceNews(s *state.State, report *state.Sources, stamp Stamp, age time.Duration) (*state.Sources, *state.Refusal) {
-	if refusal := s.CheckSources(report); refusal != nil {
-		return nil, refusal
+// Believed returns the part of a report that is to be stored. A source stays down unless it was seen to be sound
+// after the last report that had it down, and after the slices last changed.
+func Believed(s *state.State, report *state.Sources, stamp Stamp, age time.Duration) *state.Sources {
+	prompt := stamp.Changed == s.Book().Wiring.Changed && age <= promptReport
+	staysDown := func(name string) bool {
+		if !slices.Contains(s.Division().Down, name) {
+			return false
+		}
+		return !prompt || s.MayUndo(&state.Command{Sources: &state.Sources{Sound: []string{name}}}, stamp.Tickets)
 	}
-	if stamp.Changed != s.Book().Wiring.Changed || age > promptReport {
-		report = &state.Sources{Down: report.Down}
+	if stamp == (Stamp{}) {
+		return &state.Sources{Down: report.Down}
 	}
-	if slices.Equal(s.DownAfter(report), s.Division().Down) {
-		return nil, nil
-	}
-	return report, nil
+	return &state.Sources{Down: report.Down, Sound: slices.DeleteFunc(slices.Clone(report.Sound), staysDown)}
+}
+
+// IsNews reports whether a report would change what is down.
+func IsNews(s *state.State, report *state.Sources) bool {
+	return !slices.Equal(s.DownAfter(report), s.Division().Down)
 }

@@ -23,6 +23,9 @@ type Command struct {
 	// Ticket is the same in every copy of a change. DrawTicket asks for one, and does nothing else.
 	Ticket     Ticket `cbor:"6,keyasint,omitzero" since:"2"`
 	DrawTicket bool   `cbor:"7,keyasint,omitempty" since:"2"`
+	// SentAfter goes with a Ticket that a controller drew for a caller who sent none. The call is known only to be
+	// later than this many tickets: see [State.MayUndo].
+	SentAfter *uint64 `cbor:"610,keyasint,omitempty" since:"4,optional"`
 	// Member only uses the Ticket, for a change to this controller's membership that Raft is then to make.
 	Member site.ControllerID `cbor:"8,keyasint,omitempty" since:"2"`
 	// Roomy gives Submit and Enrol the limits of format 3. The proposing controller sets it.

@@ -28,6 +28,8 @@ type mark struct {
 	Ticket  uint64 `cbor:"2,keyasint,omitempty" since:"2"`
 	// Jobs are those that a list of cancellations ended, to answer a repeat with.
 	Jobs []site.JobID `cbor:"3,keyasint,omitempty" since:"2"`
+	// Covered is how many jobs a [Hold] covered, for the same purpose.
+	Covered site.JobID `cbor:"4,keyasint,omitempty" since:"4"`
 }
 
 // The subjects of a node are one of these and its name. They go when the node does,
@@ -58,23 +60,13 @@ func (s *State) Era() uint64 { return s.head.Era }
 // Tickets returns the number of the latest ticket.
 func (s *State) Tickets() uint64 { return s.head.Tickets }
 
-// Latest returns the latest ticket, with the latest job. It only dates a call, and no command may carry it.
-func (s *State) Latest() Ticket {
+func (s *State) drawTicket() Ticket {
+	s.head.Tickets++
 	return Ticket{Era: s.head.Era, Number: s.head.Tickets, LastJob: s.head.LastJob}
 }
 
-func (s *State) drawTicket() Ticket {
-	s.head.Tickets++
-	return s.Latest()
-}
-
-// NeedsTicket reports whether a late copy of the command could undo a later change.
-func (c *Command) NeedsTicket() bool {
-	return c.Submit == nil && c.Cancel == nil && c.Claim == nil && c.Progress == nil && c.Stop == nil && c.Sources == nil && c.RevokeToken == nil && c.Curtail == nil && c.EndCurtailment == nil
-}
-
 // subjects returns what a command changes, and another subject whose later change rules it out. Either may be empty.
-// Commands that cannot undo each other must share none.
+// These are the rules of format 3: see [State.reachOf].
 func (s *State) subjects(c *Command) (own []string, other string) {
 	one := func(parts ...any) []string { return []string{fmt.Sprint(parts...)} }
 	switch {
@@ -171,8 +163,8 @@ func (s *State) nodeSubject(kind string, id site.NodeID) string {
 
 // Overtaken refuses a command if a change that rules it out has been made with a ticket after this number.
 func (s *State) Overtaken(c *Command, number uint64) *Refusal {
-	own, other := s.subjects(c)
-	if slices.ContainsFunc(append(own, other), func(subject string) bool { return s.markOf(subject).Ticket > number }) {
+	r := s.reachOf(c)
+	if slices.ContainsFunc(slices.Concat(r.own, r.heeded), func(subject string) bool { return s.markOf(subject).Ticket > number }) {
 		return refuse(Overtaken, "a later change overtook this one while it was on its way; check that it is still wanted")
 	}
 	return nil
@@ -198,15 +190,31 @@ func (s *State) dispatchInTurn(c *Command) Result {
 	if c.Ticket.Era != s.head.Era || number > s.head.Tickets {
 		return refused(Overtaken, "the change was begun before the cluster was restored; check that it is still wanted")
 	}
+	if c.SentAfter != nil && s.MayUndo(c, *c.SentAfter) {
+		return refused(Overtaken, "the call has no ticket, and could undo a later change")
+	}
+	if s.version >= V4 {
+		narrowed, refusal := c.sparingLaterJobs()
+		if refusal != nil {
+			return Result{Refusal: refusal}
+		}
+		c = narrowed
+	}
 	if refusal := s.Overtaken(c, number); refusal != nil {
 		return Result{Refusal: refusal}
 	}
-	own, other := s.subjects(c)
-	for _, subject := range own {
+	r := s.reachOf(c)
+	for _, subject := range r.own {
 		if last := s.markOf(subject); last.Ticket == number && c.Enrol == nil { // an enrolment answers its own repeat
-			return Result{Duplicate: true, made: &last}
+			return Result{Duplicate: true, Job: last.Covered, made: &last}
 		}
 	}
+	return s.dispatchAndMark(c, r)
+}
+
+// dispatchAndMark carries out a command whose turn it is, and leaves its marks.
+func (s *State) dispatchAndMark(c *Command, r reach) Result {
+	number := c.Ticket.Number
 	var leaving *Node
 	if c.RemoveNode != nil {
 		leaving = s.Node(c.RemoveNode.Node)
@@ -222,12 +230,17 @@ func (s *State) dispatchInTurn(c *Command) Result {
 		}
 		result.made = &made
 	}
-	for _, made.Subject = range own {
+	if c.Hold != nil && s.version >= V4 {
+		made.Covered = result.Job
+	}
+	for _, made.Subject = range slices.Concat(r.own, r.marked) {
 		s.putMark(&made)
 	}
 	switch {
-	case other == cancelling+c.By:
+	case slices.Contains(r.heeded, cancelling+c.By):
 		s.forgetLists(c.By)
+	case c.Curtail != nil:
+		s.forgetEnds()
 	case c.Enrol != nil && !result.Duplicate:
 		s.putMark(&mark{Subject: joining + c.Enrol.Name, Ticket: number})
 	case leaving != nil:

@@ -52,6 +52,9 @@ func TestALateCopyNeverUndoesALaterChange(t *testing.T) {
 			if r.refuses(late, Overtaken, "later change"); !bytes.Equal(r.Encode(), before) {
 				t.Error("the late copy has changed the state")
 			}
+			plain := r.ticketed(changes[0])
+			plain.SentAfter = new(uint64(0))
+			r.refuses(*must(DecodeCommand(plain.Encode())), Overtaken, "no ticket")
 		})
 	}
 }

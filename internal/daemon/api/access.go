@@ -140,8 +140,8 @@ func (s *service) admit(next connect.ServerFunc) connect.ServerFunc {
 			ctx = withTask(ctx, task)
 		}
 
-		if kind == managing || spec.Procedure == pb.SplayCancelJobsProcedure {
-			if who.turn, err = s.arrive(ctx, info); err != nil {
+		if kind == managing || spec.Procedure == pb.SplayCancelJobsProcedure || spec.Procedure == pb.SplayReserveProcedure {
+			if who.turn, err = arrive(info); err != nil {
 				return err
 			}
 		}

@@ -71,7 +71,11 @@ func (s *service) propose(ctx context.Context, command state.Command) (state.Res
 	if refusal := command.Check(); refusal != nil {
 		return state.Result{}, answer(refusal)
 	}
-	if command.NeedsTicket() {
+	ordered, err := s.needsTicket(ctx, &command)
+	if err != nil {
+		return state.Result{}, err
+	}
+	if ordered {
 		return outcome(s.commitInTurn(ctx, command))
 	}
 	return outcome(s.commit(ctx, command))

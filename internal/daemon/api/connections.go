@@ -10,9 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
-
-	"connectrpc.com/connect/v2"
 
 	"github.com/tidwall/btree"
 
@@ -132,52 +129,14 @@ func (c *connection) Close() error {
 	return c.Conn.Close()
 }
 
-type (
-	connectionKey struct{}
-	openingKey    struct{}
-)
-
-// opening is when a connection was accepted, and how many requests it has carried.
-type opening struct {
-	accepted time.Time
-	requests atomic.Uint64
-}
+type connectionKey struct{}
 
 // WithConnection is the ConnContext of a server whose listener has a [Limit].
 func WithConnection(ctx context.Context, conn net.Conn) context.Context {
 	if secure, ok := conn.(*tls.Conn); ok {
 		conn = secure.NetConn()
 	}
-	return context.WithValue(context.WithValue(ctx, connectionKey{}, conn), openingKey{}, &opening{accepted: time.Now()})
-}
-
-// justConnected reports whether a call's connection was accepted less than [promptly] ago. The TLS
-// handshake came after that and needed an answer from here, so the call was sent later still.
-func justConnected(ctx context.Context) bool {
-	o, known := ctx.Value(openingKey{}).(*opening)
-	return known && time.Since(o.accepted) < promptly
-}
-
-func countRequest(ctx context.Context) {
-	if o, known := ctx.Value(openingKey{}).(*opening); known {
-		o.requests.Add(1)
-	}
-}
-
-// overdue returns for how long a connection's first request may have been given up, or 0 for any other request.
-// Its caller was there for the handshake, and is taken to have waited for [promptly] more:
-//
-//	accepted     +promptly                            now
-//	|--waiting---|--the network may have held it up---|
-//
-// A later request may just as well have been made late, so the connection's age says nothing of it.
-// Nor does it of a call by gRPC, whose clients connect when they start, and call when they need to.
-func overdue(ctx context.Context, protocol string) time.Duration {
-	o, known := ctx.Value(openingKey{}).(*opening)
-	if !known || o.requests.Load() > 1 || protocol == connect.ProtocolNameGRPC {
-		return 0
-	}
-	return max(0, time.Since(o.accepted)-promptly)
+	return context.WithValue(ctx, connectionKey{}, conn)
 }
 
 // Exempt takes another controller's stream out of the [Limit]'s count.

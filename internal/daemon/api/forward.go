@@ -1,26 +1,21 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
 
 	pb "splay/api/splayv1"
-	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/cluster/consensus"
-	"splay/internal/cluster/controller"
 )
 
 // forwardedHeader marks a call that a controller passed on, so that it goes no further.
 const forwardedHeader = "Splay-Forwarded"
-
-// arrivedHeader passes on the place of a call without a ticket: the number of tickets that came before it.
-const arrivedHeader = "Splay-Arrived"
 
 // overtakenError is another controller's refusal of a call that came late.
 type overtakenError struct{ error }
@@ -39,11 +34,8 @@ func forward[Q, R any](ctx context.Context, s *service, to consensus.Member, cal
 	info.RequestHeader().Set("Authorization", callerOf(ctx).authorization)
 	info.RequestHeader().Set(forwardedHeader, "1")
 	if t := callerOf(ctx).turn; t != nil {
-		if t.bare {
-			info.RequestHeader().Set(arrivedHeader, fmt.Sprint(s.placeOf(ctx, t)))
-		} else {
-			info.RequestHeader().Set(pb.TicketHeader, t.info.RequestHeader().Get(pb.TicketHeader))
-		}
+		// A call with no ticket is asked for one, which a controller of the last release would not do.
+		info.RequestHeader().Set(pb.TicketHeader, cmp.Or(t.info.RequestHeader().Get(pb.TicketHeader), pb.NewTicket))
 		defer func() {
 			text := info.ResponseHeader().Get(pb.TicketHeader)
 			if text != "" {
@@ -56,15 +48,6 @@ func forward[Q, R any](ctx context.Context, s *service, to consensus.Member, cal
 	}
 	transport := connecthttp.NewTransport(s.keys.Load().peers, "https://"+to.Address, connecthttp.WithCompressors())
 	return call(pb.NewSplayClient(connect.NewClient(transport)), ctx, request)
-}
-
-// placeOf returns how many tickets came before a bare call. If its caller still waits, all so far may count.
-func (s *service) placeOf(ctx context.Context, t *turn) uint64 {
-	tickets, err := look(ctx, s, func(_ mono.Time, c *controller.Controller) uint64 { return c.State().Tickets() })
-	if err != nil || t.mayBeAbandoned() {
-		return t.before.Number
-	}
-	return tickets
 }
 
 // leaderElsewhere returns the leader, if it is known and the call should go to it.

@@ -70,7 +70,7 @@ func TestAStarvedControllerTakesSomeCallForANewOne(t *testing.T) {
 	must(c.WhoAmI(t.Context(), &pb.WhoAmIRequest{}))
 	time.Sleep(300 * time.Millisecond) // after which a call on either connection may be an old one
 
-	if answer := plain(pb.SplayTrustDiskProcedure, `{"id": 1}`); !strings.Contains(answer, "has just been held up") {
+	if answer := plain(pb.SplayTrustDiskProcedure, `{"id": 1}`); !strings.Contains(answer, "no ticket") {
 		t.Errorf("a call that may be old was answered %s", answer)
 	}
 	refused(t, errOf(c.TrustDisk(t.Context(), &pb.TrustDiskRequest{Id: 1})), connect.CodeFailedPrecondition, "not waiting for anyone")

@@ -36,7 +36,7 @@ func expectOvertaken(t *testing.T, s *apitest.Site, to site.ControllerID, proced
 		t.Fatal(err)
 	}
 	defer response.Body.Close()
-	if answer := must(io.ReadAll(response.Body)); response.StatusCode != http.StatusServiceUnavailable || response.Header.Get(pb.TicketHeader) != pb.Overtaken {
+	if answer := must(io.ReadAll(response.Body)); response.StatusCode != http.StatusBadRequest || response.Header.Get(pb.TicketHeader) == "" {
 		t.Errorf("the late call was answered %s: %s", response.Status, answer)
 	}
 }

@@ -31,30 +31,30 @@ func TestAPlainCallThatTheNetworkHoldsUpUndoesNothing(t *testing.T) {
 		t.Cleanup(func() { _ = conn.Close() })
 		return conn
 	}
-	call := func(conn net.Conn, procedure, body string) (made, overtaken bool) {
+	call := func(conn net.Conn, procedure, body, ticket string) (made bool, header string) {
 		request := must(http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+address+procedure, strings.NewReader(body)))
-		request.Header = http.Header{"Authorization": {"Bearer " + s.Cluster.Sign(auth.Founder)}, "Content-Type": {"application/json"}}
+		request.Header = http.Header{"Authorization": {"Bearer " + s.Cluster.Sign(auth.Founder)}, "Content-Type": {"application/json"}, pb.TicketHeader: {ticket}}
 		response, err := http.ReadResponse(bufio.NewReader(must(conn, request.Write(conn))), request)
 		if err != nil {
 			t.Fatal(err)
 		}
 		defer response.Body.Close()
-		return response.StatusCode == http.StatusOK, response.Header.Get(pb.TicketHeader) == pb.Overtaken
+		return response.StatusCode == http.StatusOK, response.Header.Get(pb.TicketHeader)
 	}
 	const cut = `{"cap_w": 50000}`
 	heldUp, unrelated := dial(), dial()
 	time.Sleep(time.Second)
 	must(c.SetCap(t.Context(), &pb.SetCapRequest{CapW: 90_000}))
 
-	_, overtaken := call(heldUp, pb.SplaySetCapProcedure, cut)
-	if watts := must(c.GetSite(t.Context(), &pb.GetSiteRequest{Consistency: strict})).GetCapW(); !overtaken || watts != 90_000 {
-		t.Errorf("after a raise to 90 kW the cap is %v W, and the late cut was said to be overtaken: %t", watts, overtaken)
+	made, ticket := call(heldUp, pb.SplaySetCapProcedure, cut, "")
+	if watts := must(c.GetSite(t.Context(), &pb.GetSiteRequest{Consistency: strict})).GetCapW(); made || watts != 90_000 {
+		t.Errorf("after a raise to 90 kW the cap is %v W, and the late cut was said to be made: %t", watts, made)
 	}
-	if _, overtaken := call(unrelated, pb.SplayCreateTokenProcedure, `{"name": "ada", "role": "user"}`); overtaken {
+	if _, header := call(unrelated, pb.SplayCreateTokenProcedure, `{"name": "ada", "role": "user"}`, ""); header != "" {
 		t.Error("a late call that undoes nothing was refused")
 	}
-	eventually(t, "the cut is made when it is repeated", func() bool {
-		made, _ := call(dial(), pb.SplaySetCapProcedure, cut)
+	eventually(t, "the cut is made when it is repeated with the ticket of its refusal", func() bool {
+		made, _ := call(dial(), pb.SplaySetCapProcedure, cut, ticket)
 		return made
 	})
 }
@@ -73,9 +73,7 @@ func TestAGRPCClientMayConnectLongBeforeItsFirstCall(t *testing.T) {
 		must(c.SetCap(t.Context(), &pb.SetCapRequest{CapW: 90_000}))
 
 		grpc := connecthttp.NewTransport(&http.Client{Transport: conn}, "https://"+address, connecthttp.WithGRPC())
-		ctx, info := connect.NewClientContext(t.Context())
-		info.RequestHeader().Set("Authorization", "Bearer "+s.Cluster.Sign(auth.Founder))
-		_, err := pb.NewSplayClient(connect.NewClient(grpc)).SetCap(ctx, &pb.SetCapRequest{CapW: 50_000})
-		return err == nil // a controller that has just been held up may refuse any plain call
+		_, err := copies(t, s, pb.NewSplayClient(connect.NewClient(grpc)).SetCap, &pb.SetCapRequest{CapW: 50_000})()
+		return err == nil
 	})
 }

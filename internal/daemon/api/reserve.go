@@ -18,7 +18,7 @@ import (
 // maxClaims is how many claims one request may have.
 const maxClaims = 1024
 
-// Reserve changes only what the leader remembers of a scheduler, and the next call replaces that. So it needs no ticket.
+// Reserve changes only what the leader remembers of a scheduler, so its ticket is a stamp of the leader's.
 func (s *service) Reserve(ctx context.Context, q *pb.ReserveRequest) (*pb.ReserveResponse, error) {
 	request, err := reserveRequest(q)
 	if err != nil {
@@ -28,6 +28,9 @@ func (s *service) Reserve(ctx context.Context, q *pb.ReserveRequest) (*pb.Reserv
 		ctx, cancel := context.WithTimeout(ctx, forwardPatience)
 		defer cancel()
 		response, err := forward(ctx, s, leader, pb.SplayClient.Reserve, q)
+		if callerOf(ctx).turn.info.ResponseHeader().Has(pb.TicketHeader) {
+			return relay(response, err)
+		}
 		if err != nil {
 			_, cause := pb.Status(err)
 			return nil, connect.Errorf(connect.CodeUnavailable, "the leader did not take the call: %s", cause)
@@ -35,14 +38,25 @@ func (s *service) Reserve(ctx context.Context, q *pb.ReserveRequest) (*pb.Reserv
 		return response, nil
 	}
 	// A leader that has been replaced would not know of a cut.
-	if _, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT); err != nil {
+	v, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT)
+	if err != nil {
 		return nil, err
+	}
+	var stamp controller.Stamp
+	ordered := v.State.Version() >= state.V4 // an earlier controller does not pass the header on
+	if ordered {
+		if stamp, err = s.stamp(ctx); err != nil {
+			return nil, err
+		}
 	}
 	type outcome struct {
 		controller.Reserved
 		err error
 	}
 	got, err := lookAfterRollCall(ctx, s, func(now mono.Time, c *controller.Controller) outcome {
+		if ordered && !c.TakeTurn(now, request.Scheduler, stamp) {
+			return outcome{err: errStampOutdated}
+		}
 		reserved, err := c.Reserve(now, request)
 		return outcome{reserved, err}
 	})
@@ -50,7 +64,7 @@ func (s *service) Reserve(ctx context.Context, q *pb.ReserveRequest) (*pb.Reserv
 		return nil, err
 	}
 	if got.err != nil {
-		return nil, answer(got.err)
+		return nil, callerOf(ctx).turn.explain(answer(got.err))
 	}
 	return reserveResponse(request.Scheduler, &got.Reserved), nil
 }

@@ -110,7 +110,6 @@ func New(config Config) *Server {
 
 // ServeHTTP serves the API and the added routes.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	countRequest(r.Context())
 	w.Header().Set(pb.ControllerHeader, strconv.Itoa(int(s.service.ID)))
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("Cache-Control", "no-store")

@@ -6,8 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"strconv"
-	"time"
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
@@ -17,10 +15,6 @@ import (
 	"splay/internal/cluster/controller"
 	"splay/internal/cluster/state"
 )
-
-// promptly is how long the caller of a change without a ticket is taken to be still waiting. After
-// that it may have given up, or had its answer elsewhere, and its hanging up may have been lost.
-const promptly = 250 * time.Millisecond
 
 // ticketFormat is a [state.Ticket] and its seal.
 const ticketFormat = "%d-%d-%d-%x"
@@ -38,61 +32,30 @@ type turn struct {
 	// sealed is the seal that the ticket came with, and call a digest of who asks for what.
 	sealed uint64
 	call   [sha256.Size]byte
-	// bare says that the caller knows nothing of tickets, so this controller draws one for it.
-	bare bool
-	// Of a call that came with no ticket: the tickets and jobs that there were when it arrived or became [overdue],
-	// and whether it may have lain in this controller's sockets for long.
-	before  state.Ticket
-	delayed bool
-	// newlySent says that its connection shows it not to have lain there, though before still dates from the delay.
-	newlySent bool
-	// fresh is until when the caller of a bare call is surely waiting.
-	fresh time.Time
+	// bare says that the caller sent no header. Nothing then shows how old the call is, so it counts as sent before every
+	// ticket, or every one after sentAfter. It is carried out only if it would undo nothing even so.
+	bare      bool
+	sentAfter uint64
 }
 
-// arrive notes the place of a change that has just come.
-func (s *service) arrive(ctx context.Context, info *connect.CallInfo) (*turn, error) {
-	t := &turn{info: info}
-	switch text := info.RequestHeader().Get(pb.TicketHeader); text {
-	case pb.NewTicket, "":
-		fresh := time.Now().Add(promptly)
-		before, err := strconv.ParseUint(info.RequestHeader().Get(arrivedHeader), 10, 64)
-		passedOn, late := err == nil, overdue(ctx, info.Protocol)
-		err = s.Backend.Do(ctx, func(now mono.Time, c *controller.Controller) {
-			t.before, t.delayed = c.Arrival(now)
-			if late > 0 && !passedOn {
-				sent := c.PlaceAt(now.Add(-late))
-				t.before.Number, t.before.LastJob = min(t.before.Number, sent.Number), min(t.before.LastJob, sent.LastJob)
-			}
-		})
-		if err != nil {
-			return nil, errNotServing.WithCause(err)
-		}
-		t.bare, t.newlySent = text == "", justConnected(ctx)
-		if passedOn {
-			t.before.Number = min(t.before.Number, before)
-		} else if t.bare && !t.delayed && late == 0 {
-			t.fresh = fresh
-		}
-	default:
-		if _, err := fmt.Sscanf(text+"\n", ticketFormat+"\n", &t.ticket.Era, &t.ticket.Number, &t.ticket.LastJob, &t.sealed); err != nil || t.ticket.Number == 0 {
-			return nil, invalid("%s: %.64q is neither %q nor a ticket from an earlier answer", pb.TicketHeader, text, pb.NewTicket)
-		}
+// arrive reads the ticket of a change that has just come.
+func arrive(info *connect.CallInfo) (*turn, error) {
+	text := info.RequestHeader().Get(pb.TicketHeader)
+	t := &turn{info: info, bare: text == ""}
+	if t.bare || text == pb.NewTicket {
+		return t, nil
+	}
+	if _, err := fmt.Sscanf(text+"\n", ticketFormat+"\n", &t.ticket.Era, &t.ticket.Number, &t.ticket.LastJob, &t.sealed); err != nil || t.ticket.Number == 0 {
+		return nil, invalid("%s: %.64q is neither %q nor a ticket from an earlier answer", pb.TicketHeader, text, pb.NewTicket)
 	}
 	return t, nil
 }
 
-// mayBeAbandoned reports whether the call is bare, and its caller may have given it up by now.
-func (t *turn) mayBeAbandoned() bool { return t.bare && !time.Now().Before(t.fresh) }
-
-// refuseIfDelayed is for a change that has no place in the log, so that nothing shows what has overtaken it.
-// The refusal ends the connection, so that a caller who still waits shows it by connecting again.
-func (t *turn) refuseIfDelayed() error {
-	if t.delayed && !t.newlySent {
-		t.info.ResponseHeader().Set("Connection", "close")
-		return connect.NewError(connect.CodeUnavailable, "this controller has just been held up, so the call may be an old one; check that it is still wanted")
-	}
-	return nil
+// sendBack gives the caller the ticket that has been drawn, to call again with.
+func (t *turn) sendBack() error {
+	t.info.ResponseHeader().Set(pb.TicketHeader, fmt.Sprintf(ticketFormat, t.ticket.Era, t.ticket.Number, t.ticket.LastJob, t.seal()))
+	return connect.Errorf(connect.CodeFailedPrecondition,
+		"nothing has changed yet, since a call with no ticket could undo a later change; send it again, with the %s header of this answer", pb.TicketHeader)
 }
 
 // seal ties a ticket to the call that drew it. The applier takes any second use of a
@@ -111,7 +74,7 @@ type inTurn struct {
 
 func (s inTurn) Receive(request any) error {
 	t := s.who.turn
-	if err := s.ServerStream.Receive(request); err != nil || t.bare {
+	if err := s.ServerStream.Receive(request); err != nil {
 		return err
 	}
 	call, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(fmt.Appendf(nil, "%s %q", s.procedure, s.who.Name), request.(proto.Message))
@@ -124,8 +87,15 @@ func (s inTurn) Receive(request any) error {
 	return nil
 }
 
-// ticket returns the call's ticket, which is none until every controller has been upgraded.
-// A caller that asks for one gets it with an error, and calls again.
+// needsTicket asks for the cluster's format only where that decides.
+func (s *service) needsTicket(ctx context.Context, command *state.Command) (bool, error) {
+	if needs := command.NeedsTicket(state.Newest); needs == command.NeedsTicket(state.Oldest) {
+		return needs, nil
+	}
+	return look(ctx, s, func(_ mono.Time, c *controller.Controller) bool { return command.NeedsTicket(c.State().Version()) })
+}
+
+// ticket returns the call's ticket. A caller that asks for one gets it with an error, and calls again.
 func (s *service) ticket(ctx context.Context) (state.Ticket, error) {
 	t := callerOf(ctx).turn
 	if t.ticket.Number != 0 {
@@ -139,8 +109,34 @@ func (s *service) ticket(ctx context.Context) (state.Ticket, error) {
 	if t.ticket = drawn.Ticket; err != nil || t.bare {
 		return t.ticket, answer(err)
 	}
-	t.info.ResponseHeader().Set(pb.TicketHeader, fmt.Sprintf(ticketFormat, t.ticket.Era, t.ticket.Number, t.ticket.LastJob, t.seal()))
-	return state.Ticket{}, connect.Errorf(connect.CodeFailedPrecondition, "send the call again, with the %s header of this answer", pb.TicketHeader)
+	return state.Ticket{}, t.sendBack()
+}
+
+// stamp is the ticket of a change that has no place in the log, since it needs no majority or alters only what one controller
+// remembers. That controller draws it from its own clock. It must check that the stamp is its own as it makes the change.
+func (s *service) stamp(ctx context.Context) (controller.Stamp, error) {
+	t := callerOf(ctx).turn
+	if t.ticket.Number != 0 {
+		return controller.Stamp{Boot: t.ticket.Era, At: mono.Time(t.ticket.Number)}, nil
+	}
+	stamp, err := look(ctx, s, func(now mono.Time, c *controller.Controller) controller.Stamp { return c.Stamp(now) })
+	if err != nil {
+		return stamp, err
+	}
+	t.ticket = state.Ticket{Era: stamp.Boot, Number: uint64(stamp.At)}
+	return stamp, t.sendBack()
+}
+
+// errStampOutdated is the refusal of a change whose stamp is out of date. [turn.explain] gives it its header.
+var errStampOutdated = connect.NewError(connect.CodeFailedPrecondition,
+	"a restart, an election or a later call overtook this one while it was on its way; check that it is still wanted")
+
+// explain answers errStampOutdated as any other overtaken change is answered.
+func (t *turn) explain(err error) error {
+	if errors.Is(err, errStampOutdated) {
+		t.info.ResponseHeader().Set(pb.TicketHeader, pb.Overtaken)
+	}
+	return err
 }
 
 // takeTicket is for a change that waits before it is proposed. A caller that is sent back for its ticket would otherwise wait twice.
@@ -167,37 +163,30 @@ func (s *service) commitInTurn(ctx context.Context, command state.Command) (resu
 	if command.Member != 0 {
 		commit = s.prepare
 	}
-	for {
-		if command.Ticket, err = s.ticket(ctx); err != nil {
+	if command.Ticket, err = s.ticket(ctx); err != nil {
+		return result, err
+	}
+	if t.bare {
+		// The applier asks the same, but only from format 4.
+		mayUndo, err := look(ctx, s, func(_ mono.Time, c *controller.Controller) bool { return c.State().MayUndo(&command, t.sentAfter) })
+		if err != nil {
 			return result, err
 		}
-		if result.Refusal, err = s.cameLate(ctx, t, &command); err == nil && result.Refusal == nil {
-			result, err = commit(ctx, command)
+		if mayUndo {
+			return result, t.sendBack()
 		}
-		if err != nil || result.Refusal == nil || result.Refusal.Code != state.Overtaken {
-			return result, err
-		}
-		if !time.Now().Before(t.fresh) {
-			return result, t.overtaken(&command, result.Refusal)
-		}
-		t.ticket = state.Ticket{} // it only lost a race
+		command.SentAfter = new(t.sentAfter)
 	}
-}
-
-// cameLate refuses a bare call that was overtaken while it waited for its ticket.
-func (s *service) cameLate(ctx context.Context, t *turn, command *state.Command) (*state.Refusal, error) {
-	if !t.mayBeAbandoned() {
-		return nil, nil
+	result, err = commit(ctx, command)
+	if err != nil || result.Refusal == nil || result.Refusal.Code != state.Overtaken {
+		return result, err
 	}
-	return look(ctx, s, func(_ mono.Time, c *controller.Controller) *state.Refusal {
-		return c.State().Overtaken(command, t.before.Number)
-	})
+	return result, t.overtaken(&command, result.Refusal)
 }
 
 func (t *turn) overtaken(command *state.Command, refusal *state.Refusal) error {
 	t.info.ResponseHeader().Set(pb.TicketHeader, pb.Overtaken)
-	// A bare call may only seem late, and a node just says again what is so now. If they still wait, both should repeat.
-	if t.bare || command.Enrol != nil || command.Adopt != nil {
+	if command.Enrol != nil || command.Adopt != nil { // a node just says again what is so now
 		return connect.NewError(connect.CodeUnavailable, refusal.Reason)
 	}
 	return connect.NewError(connect.CodeFailedPrecondition, refusal.Reason)

@@ -17,7 +17,6 @@ import (
 	"splay/client"
 	"splay/internal/base/auth"
 	"splay/internal/lab/apitest"
-	"splay/test/openbug"
 )
 
 // plain returns the founder's client of the leader, which neither retries nor follows a ticket.
@@ -44,6 +43,15 @@ func copies[Q, R any](t *testing.T, s *apitest.Site, call func(context.Context, 
 		t.Fatalf("no ticket was drawn: %v", err)
 	}
 	return func() (R, error) { got := untilAnswered(t, send); return got.response, got.err }
+}
+
+// plainCall makes a call with no ticket.
+func plainCall[Q, R any](t *testing.T, s *apitest.Site, call func(context.Context, Q) (R, error), request Q) answered[R] {
+	return untilAnswered(t, func() (R, error) {
+		ctx, info := connect.NewClientContext(t.Context())
+		info.RequestHeader().Set("Authorization", "Bearer "+s.Cluster.Sign(auth.Founder))
+		return call(ctx, request)
+	})
 }
 
 type answered[R any] struct {
@@ -120,7 +128,7 @@ func TestACallWithNoTicketIsRefusedIfALaterOneOvertakesIt(t *testing.T) {
 	}
 	defer response.Body.Close()
 	text, quotas := must(io.ReadAll(response.Body)), must(c.ListQuotas(t.Context(), &pb.ListQuotasRequest{Consistency: strict})).GetQuotas()
-	if response.StatusCode != http.StatusServiceUnavailable || quotas[1].GetGpus() != 8 {
+	if response.StatusCode != http.StatusBadRequest || quotas[1].GetGpus() != 8 {
 		t.Errorf("got %s, and the quotas %v", text, quotas)
 	}
 }
@@ -131,11 +139,7 @@ func heldUpCap(t *testing.T, laterW, heldUpW float64) (float64, error) {
 	s := start(t)
 	c, direct := s.Client(auth.Founder), plain(t, s)
 	must(c.SetCap(t.Context(), &pb.SetCapRequest{CapW: laterW}))
-	got := untilAnswered(t, func() (*pb.SetCapResponse, error) {
-		ctx, info := connect.NewClientContext(t.Context())
-		info.RequestHeader().Set("Authorization", "Bearer "+s.Cluster.Sign(auth.Founder))
-		return direct.SetCap(ctx, &pb.SetCapRequest{CapW: heldUpW})
-	})
+	got := plainCall(t, s, direct.SetCap, &pb.SetCapRequest{CapW: heldUpW})
 	return must(c.GetSite(t.Context(), &pb.GetSiteRequest{Consistency: strict})).GetCapW(), got.err
 }
 
@@ -148,8 +152,7 @@ func TestACallWithNoTicketThatIsHeldUpOnTheWayUndoesNoCut(t *testing.T) {
 
 func TestACallWithNoTicketThatIsHeldUpOnTheWayUndoesNothing(t *testing.T) {
 	watts, err := heldUpCap(t, 90_000, 50_000)
-	if err != nil {
-		t.Fatalf("a plain cut is refused: %v", err)
+	if watts != 90_000 || connect.CodeOf(err) != connect.CodeFailedPrecondition {
+		t.Errorf("after a raise to 90 kW the cap is %v W, and the answer %v", watts, err)
 	}
-	openbug.Expect(t, "a late call with no ticket undoes a later change", watts != 90_000, "after a raise to 90 kW the cap is %v W", watts)
 }

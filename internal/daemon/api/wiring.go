@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	pb "splay/api/splayv1"
@@ -24,9 +23,6 @@ func requestLimit(procedure string) int {
 	}
 	return MaxRequestBytes
 }
-
-// stampFormat is a [controller.Stamp].
-const stampFormat = "%x.%x.%x"
 
 func (s *service) SetWiring(ctx context.Context, q *pb.SetWiringRequest) (*pb.SetWiringResponse, error) {
 	wiring := translate.Wiring(q)
@@ -102,42 +98,6 @@ func (s *service) awaitLimits(ctx context.Context, name string) string {
 		return true
 	})
 	return why
-}
-
-func (s *service) ReportSources(ctx context.Context, q *pb.ReportSourcesRequest) (*pb.ReportSourcesResponse, error) {
-	var stamp controller.Stamp
-	if _, err := fmt.Sscanf(q.GetStamp()+"\n", stampFormat+"\n", &stamp.Boot, &stamp.At, &stamp.Changed); err != nil && q.GetStamp() != "" {
-		return nil, invalid("stamp: %.64q is not from an earlier answer", q.GetStamp())
-	}
-	if err := (number{"age_s", &q.AgeS, 0, 24 * time.Hour.Seconds()}).check(); err != nil {
-		return nil, err
-	}
-	report, age := &state.Sources{Sound: q.GetSound(), Down: q.GetDown()}, pb.Duration(q.GetAgeS())
-	dated, err := look(ctx, s, func(now mono.Time, c *controller.Controller) bool { return c.NoteSound(now, report, stamp, age) })
-	if err != nil {
-		return nil, err
-	}
-	v, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT)
-	if err != nil {
-		return nil, err
-	}
-	news, refusal := controller.SourceNews(v.State, report, stamp, age)
-	if refusal != nil {
-		return nil, answer(refusal)
-	}
-	if news != nil {
-		if _, err := s.propose(ctx, state.Command{Sources: news}); err != nil {
-			return nil, err
-		}
-		s.Log.InfoContext(ctx, "the sources have changed", "down", news.Down, "sound", news.Sound, "by", callerOf(ctx).Name)
-	}
-	return look(ctx, s, func(now mono.Time, c *controller.Controller) *pb.ReportSourcesResponse {
-		next, down := c.Stamp(now), c.State().Division().Down
-		stillDown := slices.ContainsFunc(down, func(name string) bool { return slices.Contains(report.Sound, name) })
-		return &pb.ReportSourcesResponse{
-			Stamp: fmt.Sprintf(stampFormat, next.Boot, int64(next.At), next.Changed), Taken: len(report.Sound) == 0 || dated && !stillDown, Down: down,
-		}
-	})
 }
 
 // absentNodeOf describes a record that stands in for a machine whose hardware is not known.
