@@ -1046,7 +1046,9 @@ func (*TrustDiskResponse) Descriptor() ([]byte, []int) {
 type BackupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Take what this controller has, for a cluster that has lost its majority.
-	Stale         bool `protobuf:"varint,1,opt,name=stale,proto3" json:"stale,omitempty"`
+	Stale bool `protobuf:"varint,1,opt,name=stale,proto3" json:"stale,omitempty"`
+	// Leave out the history of the draw, which can take 2 GB.
+	NoHistory     bool `protobuf:"varint,2,opt,name=no_history,json=noHistory,proto3" json:"no_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1084,6 +1086,13 @@ func (*BackupRequest) Descriptor() ([]byte, []int) {
 func (x *BackupRequest) GetStale() bool {
 	if x != nil {
 		return x.Stale
+	}
+	return false
+}
+
+func (x *BackupRequest) GetNoHistory() bool {
+	if x != nil {
+		return x.NoHistory
 	}
 	return false
 }
@@ -1916,9 +1925,11 @@ const file_splay_v1_cluster_proto_rawDesc = "" +
 	"\x10TrustDiskRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\acarried\x18\x02 \x01(\bR\acarried\"\x13\n" +
-	"\x11TrustDiskResponse\"%\n" +
+	"\x11TrustDiskResponse\"D\n" +
 	"\rBackupRequest\x12\x14\n" +
-	"\x05stale\x18\x01 \x01(\bR\x05stale\"\xa1\x01\n" +
+	"\x05stale\x18\x01 \x01(\bR\x05stale\x12\x1d\n" +
+	"\n" +
+	"no_history\x18\x02 \x01(\bR\tnoHistory\"\xa1\x01\n" +
 	"\x0eBackupResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x121\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12\x10\n" +

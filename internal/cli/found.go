@@ -6,26 +6,28 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"splay/internal/base/auth"
-	"splay/internal/base/bounded"
 	"splay/internal/base/site"
 	"splay/internal/base/units"
 	"splay/internal/cli/remote"
 	"splay/internal/cli/wiringfile"
 	"splay/internal/cluster/genesis"
 	"splay/internal/cluster/state"
+	"splay/internal/daemon/archive"
+	"splay/internal/daemon/backupfile"
 	"splay/internal/daemon/controllerd"
 )
 
 // loadController reads the configuration of the controller that a command runs on.
 type loadController func() (*controllerd.Config, error)
 
-// found writes the state that build returns to the controller's empty data directory.
-func found(cmd *cobra.Command, load loadController, build func(now site.Time, key *auth.Cluster) (*state.State, error)) error {
+// found writes the state that build returns to the controller's empty data directory, and the history, which may be nil.
+func found(cmd *cobra.Command, load loadController, history controllerd.History, build func(now site.Time, key *auth.Cluster) (*state.State, error)) error {
 	config, err := load()
 	if err != nil {
 		return err
@@ -48,7 +50,9 @@ func found(cmd *cobra.Command, load loadController, build func(now site.Time, ke
 			return badInput(fmt.Errorf("the cluster's key has been rotated since this %s was written, and node %s would not match it; use the latest", auth.KeyFile, node.Name))
 		}
 	}
-	if err := controllerd.Found(config, controllerd.NewFounding(first.Encode())); err != nil {
+	founding := controllerd.NewFounding(first.Encode())
+	founding.History = history
+	if err := controllerd.Found(config, founding); err != nil {
 		return daemonError(err)
 	}
 	fmt.Fprintf(cmd.OutOrStdout(), "Founded a cluster of %d controllers in %s, with %d nodes and a cap of %v.\nStart them all; the others need empty data directories.\n",
@@ -101,7 +105,7 @@ func foundCommand(load loadController) *cobra.Command {
 		if wiring == nil {
 			wiring = &state.Wiring{}
 		}
-		return found(cmd, load, func(now site.Time, key *auth.Cluster) (*state.State, error) {
+		return found(cmd, load, nil, func(now site.Time, key *auth.Cluster) (*state.State, error) {
 			return genesis.Found(genesis.Site{At: now, Cap: site.Watts(watts), Surge: surge, Least: *least, Wiring: *wiring}, key.ID())
 		})
 	}
@@ -129,20 +133,32 @@ has no watts reserved.
 		Args: cobra.ExactArgs(1),
 	}
 	readWiring := wiringFlag(cmd, "the `file` that lists the site's nodes now; each that the backup lacks counts at its peak")
+	noHistory := cmd.Flags().Bool("no-history", false, "leave out the history of the draw, as when that part of the backup is damaged")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		backup, err := bounded.ReadFile(args[0], bounded.Snapshot)
+		file, err := os.Open(args[0])
 		if err != nil {
 			return badInput(err)
 		}
+		defer func() { _ = file.Close() }()
 		wiring, err := readWiring()
 		if err != nil {
 			return err
 		}
-		if err := found(cmd, load, func(now site.Time, key *auth.Cluster) (*state.State, error) {
-			if backup, err = key.OpenBackup(backup); err != nil {
-				return nil, fmt.Errorf("%s: %w", args[0], err)
+		var backup *backupfile.Backup
+		history := func(keep func([]archive.Record) error) error {
+			if err := backup.History(keep); err != nil {
+				return badInput(fmt.Errorf("%s: the history cannot be restored, which --no-history leaves out: %w", args[0], err))
 			}
-			first, err := genesis.Restore(backup, now, key.ID(), rand.Uint64())
+			return nil
+		}
+		if *noHistory {
+			history = nil
+		}
+		if err := found(cmd, load, history, func(now site.Time, key *auth.Cluster) (*state.State, error) {
+			if backup, err = backupfile.Read(file, key); err != nil {
+				return nil, err
+			}
+			first, err := genesis.Restore(backup.State, now, key.ID(), rand.Uint64())
 			if err == nil {
 				err = genesis.Rewire(first, now, wiring)
 			}
@@ -154,7 +170,7 @@ has no watts reserved.
 			return err
 		}
 		fmt.Fprint(cmd.OutOrStdout(), afterRestore)
-		if state.KeyIDOf(backup) == 0 {
+		if state.KeyIDOf(backup.State) == 0 {
 			fmt.Fprintln(cmd.ErrOrStderr(), "This backup is of an earlier release and names no key, so the key could not be checked. If no node comes back, it is the wrong one.")
 		}
 		return nil

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"splay/client"
-	"splay/internal/cluster/state"
 	"splay/internal/lab/apitest"
 	"splay/internal/lab/scenario"
 	"splay/internal/lab/sim"
@@ -162,7 +161,7 @@ func TestAnOperatorsDay(t *testing.T) {
 	}
 	sh.expect("backup --force "+path+"-link", exitBadInput, "not a plain file")
 	data, _ := os.ReadFile(path)
-	if saved, err := state.Decode(data); err != nil || saved.Book().Cap != 50_000 {
+	if saved, err := apitest.OpenBackup(t, site.Cluster, data); err != nil || saved.Book().Cap != 50_000 {
 		t.Errorf("the backup: %v", err)
 	}
 
@@ -193,7 +192,7 @@ func TestExitCodesWhenAControllerIsCutOff(t *testing.T) {
 	sh.expect("jobs --strict --timeout 2s", exitUnavailable)
 	sh.expect("submit --gpus 32 --timeout 1s -- train", exitUnavailable, "majority")
 	saved := sh.expect("backup - --stale", 0, "may lack acknowledged changes")
-	if backup, err := site.Cluster.OpenBackup([]byte(saved)); err != nil || !bytes.Contains(backup, []byte("job-4")) {
+	if backup, err := apitest.OpenBackup(t, site.Cluster, []byte(saved)); err != nil || !bytes.Contains(backup.Encode(), []byte("job-4")) {
 		t.Errorf("the stale backup lacks a job: %v", err)
 	}
 	gone := httptest.NewServer(nil)

@@ -151,14 +151,10 @@ func (s *mixedSite) lead(id int) {
 	})
 }
 
-// requireFormat waits for the cluster's format, which is the first byte of a backup.
-func (s *mixedSite) requireFormat(format byte) {
+// requireFormat waits for the cluster's format.
+func (s *mixedSite) requireFormat(format int) {
 	s.Helper()
-	s.eventually(fmt.Sprint("the cluster's format is ", format), func() bool {
-		name := fmt.Sprint("backup", time.Now().UnixNano())
-		s.run("backup", name)
-		return s.read(name)[0] == format
-	})
+	s.matches("controllers --strict -o json", fmt.Sprintf(`"format":\s*%d\b`, format))
 }
 
 func (s *mixedSite) read(name string) string {

@@ -62,17 +62,16 @@ func TestUpgradeOfThreeWithALinkCut(t *testing.T) {
 		mend()
 		s.lead(3)
 	})
-	s.requireFormat(2)
+	s.requireFormat(3)
 	s.shows("controllers --controllers "+s.address(1), "An upgrade is under way")
 	job := strings.TrimSpace(s.run("submit --gpus 1 --work 1h --parsable"))
 	s.shows("describe "+job, "running")
 	s.run("cancel --now", job)
-	if output, code := s.try("swing seal off --timeout 2s"); code == 0 || !strings.Contains(output, "until every controller has been upgraded") {
-		t.Errorf("an option that 3 lacks: exit code %d\n%s", code, output)
-	}
-	s.step("upgrade 3", func() { s.startController(s.next, 3) })
-	s.requireFormat(3)
 	s.run("swing seal off")
+	s.run("backup saved --controllers " + s.address(1))
+	s.runOld("controller restore saved --config c1.yaml --data-dir gone-back")
+	s.step("upgrade 3", func() { s.startController(s.next, 3) })
+	s.requireFormat(4)
 	s.step("upgrade the other agents", func() { s.startAgents(s.next, 1, 4, 5, 6) })
 	s.judge()
 
@@ -98,14 +97,14 @@ func TestUpgradeOfFiveWithOneDown(t *testing.T) {
 		}
 	}
 	s.step("enrol a node", func() { s.startAgents(s.next, mixedNodes+1) })
-	s.requireFormat(2)
+	s.requireFormat(3)
 	s.step("start the old 5, and have it lead", func() {
 		s.startController(s.old, 5)
 		s.lead(5)
 	})
-	s.requireFormat(2)
-	s.step("upgrade 5", func() { s.startController(s.next, 5) })
 	s.requireFormat(3)
+	s.step("upgrade 5", func() { s.startController(s.next, 5) })
+	s.requireFormat(4)
 	s.step("upgrade the other allocator", func() { s.startAllocator(s.next, 102) })
 	s.step("upgrade the other agents", func() { s.startAgents(s.next, 4, 5, 6) })
 	s.judge()

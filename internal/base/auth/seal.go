@@ -18,10 +18,15 @@ func (c *Cluster) SealBackup(backup []byte) []byte {
 
 // OpenBackup undoes the SealBackup of this key or of any before it, and returns any other data as it is.
 func (c *Cluster) OpenBackup(data []byte) ([]byte, error) {
-	sealed, is := bytes.CutPrefix(data, []byte(sealedPrefix))
-	if !is {
+	if !bytes.HasPrefix(data, []byte(sealedPrefix)) {
 		return data, nil
 	}
+	return c.OpenSealedBackup(data)
+}
+
+// OpenSealedBackup is [Cluster.OpenBackup] for data that must be encrypted.
+func (c *Cluster) OpenSealedBackup(data []byte) ([]byte, error) {
+	sealed := bytes.TrimPrefix(data, []byte(sealedPrefix))
 	for key := range slices.Chunk(c.Newest().backupKeys(), len(Key{})) {
 		if backup, err := backupCipher(key).Open(nil, nil, sealed, nil); err == nil {
 			return backup, nil

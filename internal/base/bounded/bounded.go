@@ -25,11 +25,16 @@ func ReadFile(path string, limit int64) ([]byte, error) {
 		return nil, err
 	}
 	defer func() { _ = file.Close() }()
+	return ReadThrough(file, file, limit)
+}
+
+// ReadThrough is ReadFile for a file that is open, and is read through r.
+func ReadThrough(file *os.File, r io.Reader, limit int64) ([]byte, error) {
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err
 	}
-	return read(path, file, info.Size(), limit)
+	return read(file.Name(), r, info.Size(), limit)
 }
 
 // Read is ReadFile for a stream, which its errors call name.

@@ -5,6 +5,7 @@ package durable
 import (
 	"bytes"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -12,12 +13,20 @@ import (
 
 // WriteFile replaces the file at path. Until it is whole, only its owner can read it.
 func WriteFile(path string, data []byte, mode fs.FileMode) error {
+	return Write(path, mode, func(file io.Writer) error {
+		_, err := file.Write(data)
+		return err
+	})
+}
+
+// Write is [WriteFile] for what fill writes. If that fails, the file stays as it was.
+func Write(path string, mode fs.FileMode, fill func(io.Writer) error) error {
 	dir := filepath.Dir(path)
 	draft, err := os.CreateTemp(dir, "."+filepath.Base(path)+".*")
 	if err != nil {
 		return err
 	}
-	_, err = draft.Write(data)
+	err = fill(draft)
 	if err = errors.Join(err, draft.Chmod(mode), draft.Sync(), draft.Close()); err == nil {
 		err = os.Rename(draft.Name(), path)
 	}

@@ -13,7 +13,7 @@ import (
 
 	pb "splay/api/splayv1"
 	"splay/client"
-	"splay/internal/base/auth"
+	"splay/internal/base/durable"
 	"splay/internal/base/wait"
 )
 
@@ -159,8 +159,9 @@ func stepDownCommand() *cobra.Command {
 }
 
 func backupCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "backup FILE", Short: "Save the replicated state; - writes it to standard output", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{Use: "backup FILE", Short: "Save the replicated state and the history; - writes them to standard output", Args: cobra.ExactArgs(1)}
 	stale := cmd.Flags().Bool("stale", false, "take the most that any controller has, if the cluster has lost its majority")
+	noHistory := cmd.Flags().Bool("no-history", false, "leave out the history of the draw, which can take 2 GB")
 	force := cmd.Flags().Bool("force", false, "replace FILE if it exists")
 	return action(cmd, func(ctx context.Context, s *session) error {
 		path := s.args[0]
@@ -179,42 +180,43 @@ func backupCommand() *cobra.Command {
 				return wrong("%s: exists; --force replaces it", path)
 			}
 		}
-		data, err := s.backup(ctx, *stale)
-		if err != nil {
+		var size int
+		save := func(out io.Writer) (err error) {
+			size, err = s.backup(ctx, &pb.BackupRequest{Stale: *stale, NoHistory: *noHistory}, out)
 			return err
 		}
 		if path == "-" {
-			_, err := cmd.OutOrStdout().Write(data)
+			return save(cmd.OutOrStdout())
+		}
+		if err := durable.Write(path, 0o600, save); err != nil {
 			return err
 		}
-		// It holds jobs' environments, so it is a secret.
-		if err := auth.WriteSecret(path, data); err != nil {
-			return err
-		}
-		s.note("saved %d bytes in %s", len(data), path)
+		s.note("saved %d bytes in %s", size, path)
 		return nil
 	})
 }
 
-// backup returns the whole of a backup, or none of it.
-func (s *session) backup(ctx context.Context, stale bool) ([]byte, error) {
-	stream, err := s.Backup(ctx, &pb.BackupRequest{Stale: stale})
+// backup writes a backup, and returns its size.
+func (s *session) backup(ctx context.Context, q *pb.BackupRequest, out io.Writer) (size int, err error) {
+	stream, err := s.Backup(ctx, q)
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
 	defer stream.Close()
-	var data []byte
 	for {
 		piece, err := stream.Receive()
 		if errors.Is(err, io.EOF) {
-			return data, nil
+			return size, nil
 		} else if err != nil {
-			return nil, err
+			return 0, err
 		}
 		if f := piece.GetFreshness(); f.GetStale() {
 			s.note("splay: this backup%s may lack acknowledged changes%s: %s", when(f.GetController() != 0, " is controller %d's, and", f.GetController()),
 				when(f.AgeS != nil, " of the last %s", seconds(f.GetAgeS())), f.GetReason())
 		}
-		data = append(data, piece.GetData()...)
+		if _, err := out.Write(piece.GetData()); err != nil {
+			return 0, err
+		}
+		size += len(piece.GetData())
 	}
 }

@@ -34,7 +34,7 @@ func (s *State) indexJob(job *Job, sign int) {
 	}
 	s.counts[job.State] += sign
 	if job.State.Finished() {
-		s.recordBytes += sign * job.bytes()
+		s.countRecord(job, sign)
 		if sign > 0 {
 			s.finished.Set(job.Finish, job.ID)
 			s.noteFinish(job)
@@ -55,34 +55,6 @@ func (s *State) indexJob(job *Job, sign int) {
 		user.Accelerators += sign * job.Accelerators
 	}
 	s.users.Set(user.Name, user)
-}
-
-// bytes is about the memory that trimming a finished job frees.
-func (j *Job) bytes() int {
-	return j.Spec.bytes() + 16*len(j.Placement) + 24*len(j.Earlier) + 4*countNodes(j.Earlier)
-}
-
-// retire trims and forgets the jobs that finished longest ago.
-func (s *State) retire() {
-	for s.head.Finishes-s.head.Trimmed > KeepRecords || s.recordBytes > KeepRecordBytes {
-		s.head.Trimmed++
-		id, _ := s.finished.Get(s.head.Trimmed)
-		job := *s.Job(id)
-		s.recordBytes -= job.bytes()
-		job.Command, job.Env, job.Dir, job.Labels, job.Placement, job.Events = nil, nil, "", nil, nil, nil
-		job.Log, job.NodeList, job.Exclude = "", "", ""
-		job.After, job.Earlier, job.Lags, job.Trimmed = nil, nil, nil, true
-		if job.Metering.GapMS() == 0 { // no late bill can move a gap
-			job.Billing = Billing{}
-		}
-		s.jobs.Set(id, &job)
-	}
-	for s.finished.Len() > KeepRecords+KeepOutcomes && !s.Ripe() {
-		_, id, _ := s.finished.Min()
-		job, _ := s.jobs.Delete(id)
-		s.indexJob(job, -1)
-		s.forgetKey(job)
-	}
 }
 
 // putNode stores node in place of old, which is nil for a new one.

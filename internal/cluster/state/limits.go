@@ -42,9 +42,11 @@ const (
 	// fit KeepRecordBytes. The KeepOutcomes before them are Trimmed; older ones
 	// are forgotten, but for KeepJobKeys of their idempotency keys.
 	KeepRecords     = 50_000
-	KeepRecordBytes = 64 << 20
+	KeepRecordBytes = 256 << 20
 	KeepOutcomes    = 200_000
 	KeepJobKeys     = 250_000
+	// Up to format 3 the oldest records of any user were trimmed, until the rest fitted this.
+	keepRecordBytesFormat3 = 64 << 20
 
 	MaxNodes       = 250_000
 	MaxFeeders     = lease.MaxFeeders

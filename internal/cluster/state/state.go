@@ -61,7 +61,7 @@ type State struct {
 	waiting       *btree.BTreeG[waiter]
 	feeders       []Tally
 	total         Tally
-	rating        site.Surge // by which the sums count the measured tasks
+	rating        site.Surge                      // by which the sums count the measured tasks
 	sizes         [site.MaxAccelerators + 1]int32 // how many nodes have each number of accelerators
 	kinds         []nodeKind
 	census        *census
@@ -69,6 +69,7 @@ type State struct {
 	counts        [Cancelled + 1]int
 	activeBytes   int // of unfinished jobs' specs
 	recordBytes   int // of finished jobs' specs
+	bulky         bulkyRecords
 	memberships   int // the users of all projects
 
 	changes Changes
@@ -162,6 +163,7 @@ func New(least float64) *State {
 		tokens:   new(btree.Map[string, Token]),
 		marks:    new(btree.Map[string, mark]),
 		spent:    newSpentKeys(),
+		bulky:    newBulkyRecords(),
 		listed:   btree.NewBTreeGOptions(listKey.less, btree.Options{NoLocks: true}),
 		keys:     new(btree.Map[string, site.JobID]),
 		finished: new(btree.Map[uint64, site.JobID]),
@@ -185,7 +187,7 @@ func (s *State) Clone() *State {
 	c.jobs, c.nodes, c.users, c.tokens = s.jobs.Copy(), s.nodes.Copy(), s.users.Copy(), s.tokens.Copy()
 	c.listed, c.keys, c.finished, c.names = s.listed.Copy(), s.keys.Copy(), s.finished.Copy(), s.names.Copy()
 	c.declared, c.feeders, c.kinds = s.declared.Copy(), slices.Clone(s.feeders), slices.Clone(s.kinds)
-	c.marks, c.spent = s.marks.Copy(), s.spent.clone()
+	c.marks, c.spent, c.bulky = s.marks.Copy(), s.spent.clone(), s.bulky.clone()
 	c.reservations, c.waiting = s.reservations.Copy(), s.waiting.Copy()
 	c.lots, c.pools = slices.Clone(s.lots), slices.Clone(s.pools)
 	c.dependents, c.placedOfArray = s.dependents.clone(), s.placedOfArray.Copy()

@@ -65,7 +65,7 @@ func (s *service) callArchive(ctx context.Context, address string, request *arch
 	}
 	answer, err := s.keys.Load().peers.Do(call)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", archive.ErrSilent, err)
 	}
 	defer answer.Body.Close()
 	if answer.StatusCode != http.StatusOK {

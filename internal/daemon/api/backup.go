@@ -1,7 +1,9 @@
 package api
 
 import (
+	"cmp"
 	"context"
+	"iter"
 	"slices"
 	"time"
 
@@ -10,6 +12,9 @@ import (
 	pb "splay/api/splayv1"
 	"splay/internal/base/mono"
 	"splay/internal/cluster/controller"
+	"splay/internal/cluster/state"
+	"splay/internal/daemon/archive"
+	"splay/internal/daemon/backupfile"
 )
 
 const (
@@ -30,22 +35,66 @@ func (s *service) Backup(ctx context.Context, q *pb.BackupRequest, stream pb.Spl
 	if v.Index == 0 { // restoring that would lose everything
 		return connect.Errorf(connect.CodeUnavailable, "controller %d started with an empty disk, and has no state to back up", s.ID)
 	}
+	// The last release reads only a snapshot, and an upgrade that has not ended may be taken back.
+	upgrading := v.State.Version() < state.V4
+	withHistory := s.Archive != nil && !q.GetNoHistory() && !upgrading
+	if withHistory {
+		if err := s.vouchForBackup(v); err != nil {
+			return err
+		}
+	}
 	response := &pb.BackupResponse{Freshness: v.freshness}
-	backup, err := s.encodeBackup(ctx, v, response)
+	snapshot, err := s.encodeBackup(ctx, v, response)
 	if err != nil {
 		return err
 	}
-	for piece := range slices.Chunk(backup, backupPiece) {
-		response.Data = piece
-		if err := stream.Send(response); err != nil {
-			return err
-		}
-		response = &pb.BackupResponse{}
+	send := func(piece []byte) error {
+		sent := response
+		sent.Data, response = piece, &pb.BackupResponse{}
+		return stream.Send(sent)
 	}
-	return nil
+	key := s.keys.Load().Cluster
+	switch {
+	case upgrading:
+		for piece := range slices.Chunk(key.SealBackup(snapshot), backupPiece) {
+			if err := send(piece); err != nil {
+				return err
+			}
+		}
+		return nil
+	case withHistory:
+		return backupfile.Write(send, key, snapshot, s.historyToBackUp(ctx))
+	}
+	return backupfile.Write(send, key, snapshot, func(func(archive.Record, error) bool) {})
 }
 
-// encodeBackup returns the backup of a view. If that is stale, it notes in response how far the log went.
+// historyToBackUp yields every record, and gives an error its code.
+func (s *service) historyToBackUp(ctx context.Context) iter.Seq2[archive.Record, error] {
+	return func(yield func(archive.Record, error) bool) {
+		for record, err := range s.Archive.All(taskOf(ctx)) {
+			if err != nil {
+				err = s.cannotBackUp(err)
+			}
+			if !yield(record, err) {
+				return
+			}
+		}
+	}
+}
+
+// vouchForBackup refuses a backup from a copy of the history that lacks something. A stale backup takes what there is.
+func (s *service) vouchForBackup(v view) error {
+	if v.Stale || !s.Archive.Copying() {
+		return nil
+	}
+	return s.cannotBackUp(cmp.Or(s.Archive.Problem(), errCatchingUp))
+}
+
+func (s *service) cannotBackUp(cause error) error {
+	return connect.Errorf(connect.CodeUnavailable, "controller %d cannot back up the history, which --no-history leaves out: %v", s.ID, cause)
+}
+
+// encodeBackup returns the snapshot of a view. If that is stale, it notes in response how far the log went.
 func (s *service) encodeBackup(ctx context.Context, v view, response *pb.BackupResponse) ([]byte, error) {
 	resume := taskOf(ctx).Pause()
 	defer resume()
@@ -63,5 +112,5 @@ func (s *service) encodeBackup(ctx context.Context, v view, response *pb.BackupR
 	}
 	saved := held.Replay()
 	response.Era, response.LogTerm, response.LogIndex = saved.Era(), held.Term, held.Index
-	return s.keys.Load().SealBackup(saved.Backup(s.keys.Load().ID())), nil // the caller's token may have been revoked
+	return saved.Backup(s.keys.Load().ID()), nil
 }

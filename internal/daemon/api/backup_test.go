@@ -7,7 +7,7 @@ import (
 	pb "splay/api/splayv1"
 	"splay/internal/base/auth"
 	"splay/internal/base/site"
-	"splay/internal/cluster/state"
+	"splay/internal/lab/apitest"
 	"splay/internal/lab/sim"
 )
 
@@ -21,10 +21,10 @@ func TestACutOffControllerGivesARevokedTokenNoEnvironment(t *testing.T) {
 	stream := must(s.Client(eve, cut).Backup(t.Context(), &pb.BackupRequest{Stale: true}))
 	defer stream.Close()
 	data := must(stream.Receive()).GetData()
-	if bytes.Contains(data, []byte("canary")) || must(state.Decode(must(s.Cluster.OpenBackup(data)))).Job(site.JobID(id)).Env["SECRET"] != "canary" {
+	if bytes.Contains(data, []byte("canary")) || must(apitest.OpenBackup(t, s.Cluster, data)).Job(site.JobID(id)).Env["SECRET"] != "canary" {
 		t.Error("the backup should hold the secret, but only for those who have the cluster's key")
 	}
-	if _, err := must(auth.New()).OpenBackup(data); err == nil {
+	if _, err := apitest.OpenBackup(t, must(auth.New()), data); err == nil {
 		t.Error("another key opens it")
 	}
 	asEve := s.Client(eve, cut)

@@ -108,13 +108,7 @@ func (r *recording) sample(ctx context.Context) {
 		return
 	}
 	if len(v.Members.Members) > 0 { // an empty disk knows of none at first
-		var others []string
-		for _, member := range v.Members.Members {
-			if member.ID != r.ID {
-				others = append(others, member.Address)
-			}
-		}
-		r.Archive.Tell(v.At, others)
+		r.Archive.Tell(v.At, addressesBut(v.Members, r.ID))
 	}
 	if !v.Ready { // it does not lead, or its caps may be old ones
 		r.recorder.Follow()

@@ -17,7 +17,7 @@ import (
 	"splay/client"
 	"splay/internal/base/auth"
 	"splay/internal/base/site"
-	"splay/internal/cluster/state"
+	"splay/internal/lab/apitest"
 	"splay/internal/lab/scenario"
 	"splay/internal/lab/sim"
 )
@@ -194,8 +194,8 @@ func TestABackupOverGRPCHoldsWhatWasAcknowledged(t *testing.T) {
 	ctx, info := connect.NewClientContext(t.Context())
 	info.RequestHeader().Set("Authorization", "Bearer "+s.Cluster.Sign(auth.Founder))
 	stream := must(pb.NewSplayClient(connect.NewClient(grpc)).Backup(ctx, &pb.BackupRequest{}))
-	data := must(stream.Receive()).GetData()
-	if _, err := stream.Receive(); !errors.Is(err, io.EOF) || must(state.Decode(data)).Job(site.JobID(id)).Name != "kept" {
+	data := append(must(stream.Receive()).GetData(), must(stream.Receive()).GetData()...) // the state, and the history
+	if _, err := stream.Receive(); !errors.Is(err, io.EOF) || must(apitest.OpenBackup(t, s.Cluster, data)).Job(site.JobID(id)).Name != "kept" {
 		t.Errorf("the backup ends with %v, or lacks the job", err)
 	}
 }
@@ -235,7 +235,7 @@ func TestAControllerWithAnEmptyDiskGivesNoBackup(t *testing.T) {
 		return stream.Receive()
 	}
 	refused(t, errOf(piece(empty)), connect.CodeUnavailable, "no state")
-	if nodes := must(state.Decode(must(piece(empty, whole)).GetData())).Total().Nodes; nodes != 4 {
+	if nodes := must(apitest.OpenBackup(t, s.Cluster, must(piece(empty, whole)).GetData())).Total().Nodes; nodes != 4 {
 		t.Errorf("the backup has %d nodes", nodes)
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"splay/internal/base/site"
@@ -57,7 +58,8 @@ type Config struct {
 
 // Store is one controller's records. It is safe for concurrent use.
 type Store struct {
-	config Config
+	config  Config
+	running atomic.Bool
 	// writing is held while the file is loaded or written. It comes before mu.
 	writing sync.Mutex
 	checked time.Time // when the whole file was last read
@@ -136,6 +138,19 @@ func (s *Store) Scan(r Range, task *cpushare.Task) iter.Seq2[Record, error] {
 		for _, record := range waiting {
 			if !yield(record, nil) {
 				return
+			}
+		}
+	}
+}
+
+// All is [Store.Scan] for the whole of every stream.
+func (s *Store) All(task *cpushare.Task) iter.Seq2[Record, error] {
+	return func(yield func(Record, error) bool) {
+		for _, stream := range s.config.Streams {
+			for record, err := range s.Scan(Range{Stream: stream.Name, To: End}, task) {
+				if !yield(record, err) || err != nil {
+					return
+				}
 			}
 		}
 	}
@@ -252,6 +267,7 @@ func (s *Store) trim(tx transaction) error {
 
 // Run writes to the disk and keeps up with the peers until ctx ends. Then it closes the Store.
 func (s *Store) Run(ctx context.Context, call Call) {
+	s.running.Store(true)
 	call = s.keepingTouch(call)
 	var loops sync.WaitGroup
 	loops.Go(func() { s.keepPushing(ctx, call) })

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -43,6 +44,8 @@ type Request struct {
 	Open []Cell `cbor:"2,keyasint,omitempty"`
 	// Fetch asks for records.
 	Fetch []Key `cbor:"3,keyasint,omitempty"`
+	// Source asks the Store to fetch soon what it lacks from the peer at this address.
+	Source string `cbor:"4,keyasint,omitempty"`
 }
 
 // Response answers a Request.
@@ -56,9 +59,14 @@ type Response struct {
 	Failing bool `cbor:"5,keyasint,omitempty"`
 	// Closed says that its file is not open, so that it has only taken the Push.
 	Closed bool `cbor:"6,keyasint,omitempty"`
+	// Copied says that the Store has all that the Source had on its disk so long ago.
+	Copied *time.Duration `cbor:"7,keyasint,omitempty"`
 }
 
-// Call has the Store at an address [Store.Answer] a request. It gives up by itself on one that does not.
+// ErrSilent reports a Store that gave no answer at all, as opposed to one that is busy.
+var ErrSilent = errors.New("it does not answer")
+
+// Call has the Store at an address [Store.Answer] a request. It gives up by itself on one that does not, with [ErrSilent].
 type Call func(ctx context.Context, address string, request *Request) (*Response, error)
 
 type peer struct {
@@ -68,6 +76,8 @@ type peer struct {
 	answered time.Time
 	failing  bool
 	compared bool // since it was last away
+	// copied is when the latest repair from it began, of those that have ended well.
+	copied time.Time
 }
 
 // Tell gives the time, and the addresses of the other stores. A Store neither catches up nor pushes until it has been told.
@@ -82,6 +92,7 @@ func (s *Store) Tell(now site.Time, addresses []string) {
 	for _, address := range addresses {
 		if s.peers[address] == nil {
 			s.peers[address] = &peer{outbox: newQueue(outboxBytes)}
+			s.peers[address].outbox.add(s.pending.sorted()) // it can fetch only what is on the disk
 		}
 	}
 }
@@ -96,7 +107,7 @@ func (s *Store) CaughtUp() bool {
 // Answer serves a peer. The task is as for Scan.
 func (s *Store) Answer(request *Request, task *cpushare.Task) (*Response, error) {
 	s.mu.Lock()
-	response := &Response{Failing: s.problem != nil, Closed: s.file == nil}
+	response := &Response{Failing: s.problem != nil, Closed: s.file == nil, Copied: s.copiedFrom(request.Source)}
 	s.pending.add(request.Push)
 	f := s.file
 	for _, cell := range request.Open {
@@ -223,7 +234,7 @@ func (s *Store) standBack(ctx context.Context, call Call, addresses []string) {
 }
 
 // catchUp repairs from every peer that answers, since any one of them may have the only copy. It waits for those that
-// are busy, or are still reading their files. One of the release before keeps no history, so in the end it does without any.
+// are busy, or are still reading their files. In the end it does without those that stay silent.
 func (s *Store) catchUp(ctx context.Context, call Call, addresses []string) {
 	s.writing.Lock() // a salvage may be under way
 	s.mu.Lock()
@@ -257,6 +268,7 @@ func ask(ctx context.Context, call Call, address string, request *Request) (*Res
 // repair fetches whatever a peer has on its disk that is newer than what is here.
 // It walks down the cells whose digests differ, the latest first, since those are kept if there is no room for all.
 func (s *Store) repair(ctx context.Context, call Call, address string) error {
+	began := time.Now()
 	var cells []Cell
 	for _, stream := range s.config.Streams {
 		cells = append(cells, Cell{Stream: stream.Name})
@@ -286,7 +298,7 @@ func (s *Store) repair(ctx context.Context, call Call, address string) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if p := s.peers[address]; p != nil {
-		p.compared = true
+		p.compared, p.copied = true, began
 	}
 	return nil
 }

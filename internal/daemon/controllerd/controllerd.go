@@ -173,7 +173,7 @@ func (p *process) run(ctx context.Context) (err error) {
 func (p *process) api(identity *auth.Identity, leases *leasePlane) *api.Server {
 	handler := api.New(api.Config{
 		ID: p.config.ID, Identity: identity, HeldKeys: p.others.held, Backend: p.control, Lock: p.outside.Lock, Stall: p.outside.Stall, Log: slog.Default(),
-		Resolved: p.directory.host, Archive: p.archive(), KeepNote: p.keepNote,
+		Resolved: p.directory.host, Archive: p.config.archive(), KeepNote: p.keepNote,
 	})
 	counter := func(name, help string, value *atomic.Uint64) {
 		handler.Registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(value.Load()) }))

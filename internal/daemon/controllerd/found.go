@@ -14,8 +14,9 @@ var ErrFounded = errors.New("already belongs to a cluster")
 
 // Founding is the first state of a cluster: that of a new site, or a backup's.
 type Founding struct {
-	ID    consensus.ClusterID
-	State []byte
+	ID      consensus.ClusterID
+	State   []byte
+	History History // nil if there is none
 }
 
 // NewFounding gives a first state an id of its own.
@@ -32,7 +33,10 @@ func Found(config *Config, founding Founding) error {
 	}
 	if stored.Snapshot != nil {
 		err = fmt.Errorf("%s %w", config.DataDir, ErrFounded)
-	} else {
+	} else if founding.History != nil { // first, so that no cluster starts with a part of it
+		err = restoreHistory(config, founding.History)
+	}
+	if err == nil {
 		err = disk.Write(consensus.Found(founding.ID, config.members(), 0, founding.State))
 	}
 	return errors.Join(err, disk.Close())

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"splay/internal/base/site"
 	"splay/internal/base/wait"
 	"splay/internal/daemon/api"
 	"splay/internal/daemon/archive"
@@ -21,9 +22,23 @@ const (
 	lastWrite = time.Second
 )
 
-func (p *process) archive() *archive.Store {
-	path := filepath.Join(cmp.Or(p.config.HistoryDir, p.config.DataDir), HistoryFile)
+func (c *Config) archive() *archive.Store {
+	path := filepath.Join(cmp.Or(c.HistoryDir, c.DataDir), HistoryFile)
 	return archive.New(archive.Config{Path: path, Streams: history.Streams(), KeepFree: logRoom})
+}
+
+// History has keep take the records of a backup's history, in batches.
+type History func(keep func([]archive.Record) error) error
+
+// restoreHistory adds a backup's records to the history of a controller that does not run.
+func restoreHistory(config *Config, read History) error {
+	store := config.archive()
+	defer store.Close()
+	store.Tell(site.Time(time.Now().UnixNano()), nil)
+	return read(func(records []archive.Record) error {
+		store.Put(records...)
+		return store.Commit()
+	})
 }
 
 // keepHistory returns soon after ctx ends, even if the history's disk hangs.

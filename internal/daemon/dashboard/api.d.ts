@@ -197,7 +197,7 @@ declare namespace pb {
   interface StepDownResponse { leader: number; }
   interface TrustDiskRequest { id: number; carried: boolean; }
   interface TrustDiskResponse { }
-  interface BackupRequest { stale: boolean; }
+  interface BackupRequest { stale: boolean; no_history: boolean; }
   interface BackupResponse { data: string; freshness?: Freshness; era: string; log_term: string; log_index: string; }
   interface ConfirmCapRequest { cap_w: number; force: boolean; }
   interface ConfirmCapResponse { }

@@ -10,11 +10,10 @@ import (
 )
 
 const (
-	// storeEvery is how often a page that has grown is stored, times the pages that its class has for one interval. So the
-	// rate of writing does not grow with the site.
+	// storeEvery is how often a page that has grown is stored, and so how much a leader that is killed can lose.
 	storeEvery = second
 	// urgentEvery takes its place once an excursion begins, and for as long as the whole site has one, since
-	// the leader may be about to lose its power. No page then waits for longer than storeEvery.
+	// the leader may be about to lose its power. It is multiplied by the pages that the class has for one interval.
 	urgentEvery = second / 10
 	// mostReadingBytes is five times what a minute of samples takes. A meter that sends more gets another page.
 	mostReadingBytes = 16 << 10
@@ -174,7 +173,7 @@ func (b *binder) entryOf(s *series, tier int, at millis) *entry {
 	p := b.pages[where]
 	if p == nil {
 		// The pages of an interval open together, and take turns to be stored.
-		p = &page{place: where, head: head{first: at, last: at}, stored: b.now - millis(where.shard.ending)*storeEvery}
+		p = &page{place: where, head: head{first: at, last: at}, stored: b.now - millis(where.shard.ending)*storeEvery>>where.shard.bits}
 		p.id[0], p.id[1] = where.shard.bits, where.shard.ending
 		_, _ = rand.Read(p.id[2:]) // it never fails
 		b.pages[where] = p
@@ -193,7 +192,7 @@ func (b *binder) due(all bool) (records []archive.Record) {
 	for where, p := range b.pages {
 		waited := max(b.now-p.stored, p.stored-b.now) // the clock may have been set back
 		over := b.now < p.start || b.now >= p.start+tierLengths[p.tier]
-		patience := storeEvery << b.shardBits(p.class)
+		patience := storeEvery
 		if p.urgent {
 			patience = min(urgentEvery<<b.shardBits(p.class), storeEvery)
 		}
