@@ -21,7 +21,6 @@ import (
 	"splay/internal/cluster/state"
 	"splay/internal/daemon/translate"
 	"splay/internal/power/allocator"
-	"splay/internal/power/lease"
 )
 
 const minSecret = 16
@@ -140,7 +139,7 @@ func storedState(node *state.Node) pb.NodeState {
 }
 
 func (s *service) ListGrants(ctx context.Context, q *pb.ListGrantsRequest) (*pb.ListGrantsResponse, error) {
-	response, err := pageWithinCaps(func() (*pb.ListGrantsResponse, *lease.Book, error) { return s.pageOfGrants(ctx, q) })
+	response, err := pageWithinCaps(func() (*pb.ListGrantsResponse, *state.State, error) { return s.pageOfGrants(ctx, q) })
 	if f := response.GetFreshness(); f.GetStale() && q.GetConsistency() == pb.Consistency_CONSISTENCY_STRICT {
 		return nil, connect.NewError(connect.CodeUnavailable, f.GetReason())
 	}
@@ -148,7 +147,7 @@ func (s *service) ListGrants(ctx context.Context, q *pb.ListGrantsRequest) (*pb.
 }
 
 // pageOfGrants returns what each node held at some instant of the call, and the caps as it began.
-func (s *service) pageOfGrants(ctx context.Context, q *pb.ListGrantsRequest) (*pb.ListGrantsResponse, *lease.Book, error) {
+func (s *service) pageOfGrants(ctx context.Context, q *pb.ListGrantsRequest) (*pb.ListGrantsResponse, *state.State, error) {
 	v, nodes, next, err := s.pageOfNodes(ctx, q)
 	if err != nil {
 		return nil, nil, err
@@ -166,7 +165,7 @@ func (s *service) pageOfGrants(ctx context.Context, q *pb.ListGrantsRequest) (*p
 		response.Grants = append(response.Grants, grantOf(node, g))
 	}
 	markStale(v.freshness, response.GetGrants())
-	return response, v.State.Book(), nil
+	return response, v.State, nil
 }
 
 func grantOf(node *state.Node, g allocator.NodeGrant) *pb.Grant {
