@@ -23,7 +23,13 @@ const (
 )
 
 // limitMeter is what a controller knows of one. It outlasts a term in the lead, so that frequent elections do not hide a silence.
-type limitMeter struct {
+//
+// The nodes' draw is known only between two bounds, and so the other load is too. Watts are freed only if
+// the most that it can be shows them free, and more than is stated is kept only if the least that it can be needs that.
+type limitMeter struct{ most, least gauge }
+
+// gauge compares a meter with one bound on the nodes' draw.
+type gauge struct {
 	otherload.Gauge
 	history []telemetry.Sample // of the nodes' draw on the limit
 }
@@ -54,8 +60,8 @@ func (l *leader) followMeters() {
 			meter = &limitMeter{}
 		}
 		if begins {
-			meter.history = nil
-			meter.TakeOver()
+			meter.most.takeOver()
+			meter.least.takeOver()
 		}
 		l.meters[e.Name], m.limits = meter, append(m.limits, i)
 	}
@@ -69,7 +75,9 @@ func (c *Controller) ReadMeter(now mono.Time, name string, watts float64, age ti
 	}
 	c.lead.followMeters()
 	if i, _ := c.state.Tree().Find(name); c.meters[name] != nil {
-		c.meters[name].Read(c.Time(now), watts, age, patienceLags*c.state.Tree().Elements[i].Meter)
+		patience := patienceLags * c.state.Tree().Elements[i].Meter
+		c.meters[name].most.Read(c.Time(now), watts, age, patience)
+		c.meters[name].least.Read(c.Time(now), watts, age, patience)
 	}
 }
 
@@ -93,14 +101,17 @@ func (l *leader) tendMeters(now site.Time) {
 	for _, i := range m.limits {
 		e, stated, kept := &m.tree.Elements[i], m.tree.Other(i), l.state.OtherLoad(i)
 		settings, meter := otherload.Settings{Most: stated, Least: e.OtherLeast, Lag: e.Meter, Patience: patienceLags * e.Meter}, l.meters[e.Name]
-		if len(m.tree.Down) > 0 {
+		// A load may come back faster than a meter can show it, so none of its watts are freed without the operator's word.
+		if len(m.tree.Down) > 0 || e.OtherLeast == 0 {
 			settings.Least = stated
 		}
 		// A node that is not heard counts as other load, which is on the safe side.
 		if draw := m.tree.Load(i, func(rack int) site.Watts { return racks[rack].fresh(l.now).Draw }); draw > 0 {
-			meter.note(now, draw, settings.Lag+settings.Patience+historyMargin)
+			unproven := m.tree.Load(i, func(rack int) site.Watts { return racks[rack].fresh(l.now).Unproven })
+			meter.least.note(now, draw, settings.Lag+settings.Patience+historyMargin)
+			meter.most.note(now, draw-unproven, settings.Lag+settings.Patience+historyMargin)
 		}
-		next := meter.Keep(now, &otherload.Limit{Settings: settings, Cap: e.Hard, Kept: kept, History: meter.history, HistoryLag: time.Second, SensorError: m.sensorError})
+		next := meter.keep(now, otherload.Limit{Settings: settings, Cap: e.Hard, Kept: kept, HistoryLag: time.Second, SensorError: m.sensorError})
 		if next != kept {
 			findings = append(findings, state.Metered{Name: e.Name, Excess: next - stated, Stated: stated})
 		}
@@ -110,7 +121,30 @@ func (l *leader) tendMeters(now site.Time) {
 	}
 }
 
-func (m *limitMeter) note(now site.Time, draw site.Watts, keep time.Duration) {
-	m.history = slices.DeleteFunc(m.history, func(s telemetry.Sample) bool { return now.Sub(s.At) > keep || s.At >= now })
-	m.history = append(m.history, telemetry.Sample{At: now, Draw: draw})
+// Status says whether the meter is trusted.
+func (m *limitMeter) Status() otherload.Status { return m.most.Status() }
+
+// keep returns the watts to keep for the other load.
+func (m *limitMeter) keep(now site.Time, limit otherload.Limit) site.Watts {
+	most, least := m.most.keep(now, limit), m.least.keep(now, limit)
+	standing := max(limit.Kept, limit.Most)
+	if least > standing {
+		return least
+	}
+	return max(min(most, standing), limit.Least)
+}
+
+func (g *gauge) keep(now site.Time, limit otherload.Limit) site.Watts {
+	limit.History = g.history
+	return g.Keep(now, &limit)
+}
+
+func (g *gauge) takeOver() {
+	g.history = nil
+	g.TakeOver()
+}
+
+func (g *gauge) note(now site.Time, draw site.Watts, keep time.Duration) {
+	g.history = slices.DeleteFunc(g.history, func(s telemetry.Sample) bool { return now.Sub(s.At) > keep || s.At >= now })
+	g.history = append(g.history, telemetry.Sample{At: now, Draw: draw})
 }

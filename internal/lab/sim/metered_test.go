@@ -22,7 +22,7 @@ func TestALateMeterFreesTheOtherLoadsWattsAndLocksNoJobs(t *testing.T) {
 		t.Fatal(err)
 	}
 	const hard, stated = 660_000, 180_000
-	supply := wiring.Supply{Hard: hard, Other: stated, Meter: 5 * time.Second}
+	supply := wiring.Supply{Hard: hard, Other: stated, OtherLeast: 1, Meter: 5 * time.Second}
 	w, err := New(s, Options{Wiring: &state.Wiring{Racks: []state.Rack{{Name: "hall", Nodes: "node-[0-49]", NodePeak: 16_000, Supply: supply}}}})
 	if err != nil {
 		t.Fatal(err)
@@ -68,4 +68,36 @@ func TestALateMeterFreesTheOtherLoadsWattsAndLocksNoJobs(t *testing.T) {
 		}
 	}
 	t.Logf("goodput went from %.4f to %.4f", goodputBetween(run, 15, 25), goodputBetween(run, 240, 300))
+}
+
+// Four idle nodes each draw 1 kW of a stated base of 3 kW, and 10 kW of other load is stated.
+func TestAMeterFreesOnlyWhatIsSureToBeFree(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ otherLeast, drawn, least, most site.Watts }{
+		"idle bases are no fall of the other load": {1, 10_000, 10_000, 10_000},
+		"a fall that they cannot explain is freed": {1, 2000, 2000, 8000},
+		"nothing is freed without other_least":     {0, 2000, 10_000, 10_000},
+	} {
+		s := parse(t, `{"duration_s": 200, "site": {"cap_w": 60000, "nodes": 4, "accelerators_per_node": 8, "node_base_w": 3000},
+			"accelerator": {"peak_w": 700, "floor_w": 200, "idle_w": 70}, "actual": {"base_w": [1000, 3000]},
+			"jobs": [{"name": "late", "count": 1, "accelerators": 1, "submit_s": 195}]}`)
+		supply := wiring.Supply{Hard: 40_000, Other: 10_000, OtherLeast: c.otherLeast, Meter: 2 * time.Second}
+		w, err := New(s, Options{Wiring: &state.Wiring{Racks: []state.Rack{{Name: "hall", Nodes: "node-[0-3]", NodePeak: 9000, Supply: supply}}}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for second := range 190 {
+			w.RunUntil(time.Duration(second+2) * time.Second)
+			reading := float64(c.drawn) + float64(second%5)
+			for node := range s.Site.Nodes {
+				draw, _ := w.Plant.Node(node).Draw()
+				reading += draw
+			}
+			read := func(c *controller.Controller, now mono.Time, _ func(bool)) { c.ReadMeter(now, "hall", reading, 0) }
+			Call(w, w.Leader(), time.Second, read, func(bool, bool) {})
+		}
+		if kept := w.Controller(w.Leader()).State().OtherLoad(0); kept < c.least || kept > c.most {
+			t.Errorf("%s: %v is kept, want %v to %v", name, kept, c.least, c.most)
+		}
+	}
 }

@@ -28,7 +28,24 @@ func (n *node) takeDoubts(request *wire.Request) {
 	if cards := min(request.Unread, hw.Accelerators); cards > 0 {
 		n.unread = wire.Unread{Nodes: 1, Assumed: request.Assumed, Peak: site.Watts(cards) * hw.Cost(hw.Peak)}
 		confine(&n.unread.Assumed, 0, n.draw)
+		// The node guesses those from their neighbours, which it lowers to make up for any that are stuck.
+		stuck := max(min(n.stuck, n.unread.Peak-n.unread.Assumed), 0)
+		n.unread.Assumed += stuck
+		n.draw += stuck
 	}
+}
+
+// unproven returns the node's part of [wire.RackLoad.Unproven]. Its stated base is the most that it
+// draws at work, so with no meter the part that goes with its free accelerators proves nothing.
+func (n *node) unproven() site.Watts {
+	if n.unused > 0 {
+		return n.unused + n.unread.Assumed
+	}
+	free := n.Hardware.Accelerators
+	for i := range n.Assignment.Tasks {
+		free -= n.Assignment.Tasks[i].Slots.Count()
+	}
+	return n.Hardware.Base*site.Watts(max(free, 0))/site.Watts(n.Hardware.Accelerators) + n.unread.Assumed
 }
 
 // sample adds one to each rack that has had a node served.
@@ -53,6 +70,7 @@ func (r *rackLoads) sample(now mono.Time, at site.Time, nodes []*node) {
 		rack := &r.loads[place]
 		rack.Nodes++
 		rack.Draw += n.draw
+		rack.Unproven += min(n.unproven(), n.draw)
 		rack.Granted += n.floor + max(n.held(), n.pledge.taken)
 		last := &rack.Samples[len(rack.Samples)-1]
 		*last = wire.RackSample{Nodes: rack.Nodes, Draw: rack.Draw, Unused: last.Unused + n.unused, Unread: last.Unread.Plus(n.unread)}

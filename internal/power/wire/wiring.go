@@ -9,6 +9,8 @@ type RackLoad struct {
 	Nodes   int         `wire:"2"`
 	Draw    site.Watts  `wire:"3"`
 	Granted site.Watts  `wire:"4"`
+	// Unproven is the part of Draw that is stated or guessed, and that the nodes may well not be drawing.
+	Unproven site.Watts `wire:"510"`
 	// Samples has one for each of [Telemetry.Surveyed]. The figures above are of the last.
 	Samples []RackSample `wire:"420"`
 }

@@ -42,7 +42,7 @@ type Supply struct {
 	From  string `cbor:"5,keyasint,omitempty" since:"3"`
 	Cords []Cord `cbor:"6,keyasint,omitempty" since:"3"`
 	// Meter, unless it is 0, says that it has one, whose readings are no later or further apart than this.
-	// All the other load on it then counts as the meter shows it, but as no less than OtherLeast.
+	// All the other load on it then counts as the meter shows it, but as no less than OtherLeast, or if that is 0, than is stated.
 	Meter      time.Duration `cbor:"7,keyasint,omitempty" since:"3"`
 	OtherLeast site.Watts    `cbor:"8,keyasint,omitempty" since:"3"`
 }
