@@ -23,7 +23,7 @@ type curtailer struct {
 }
 
 func (l *leader) shedWorld() shed.World {
-	offered, leaving := l.reserver.Offers(l.Time(l.now))
+	offered, leaving := l.reserver.Offers(l.Time(l.now), l.state)
 	silent := l.admitter.Down()
 	returning := len(silent) < l.curtailer.silent || l.now < l.admitFrom.Add(allocator.Silence)
 	return shed.World{Silent: silent, Returning: returning, Offered: offered, Leaving: leaving}

@@ -9,6 +9,7 @@ import (
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/cluster/reserve"
+	"splay/internal/cluster/shed"
 	"splay/internal/cluster/state"
 	"splay/internal/power/ramp"
 )
@@ -35,9 +36,9 @@ type Reserved struct {
 	Judgements []reserve.Judgement
 	// Silent are its gangs that have admitted accelerators on nodes which are not heard.
 	Silent []string
-	// Short and Shed are as in [reserve.Planner].
-	Short bool
-	Shed  []string
+	// Short says that gangs may have to be shed. Shed and Stopping are as in [reserve.Planner].
+	Short          bool
+	Shed, Stopping []string
 }
 
 // Reserve takes another scheduler's request, and says how its claims stand so far. Only the leader can.
@@ -54,7 +55,10 @@ func (c *Controller) Reserve(now mono.Time, request reserve.Request) (Reserved, 
 	}
 	l.reserver.Ask(c.Time(now), request)
 	l.reserveDue, c.due = true, true
-	answer := Reserved{State: c.freeze(), Short: l.reserver.Short(), Shed: l.reserver.Shed(c.Time(now), c.state, request.Scheduler)}
+	answer := Reserved{
+		State: c.freeze(), Short: l.reserver.Short() || shed.Needed(c.Time(now), c.state),
+		Shed: l.reserver.Shed(c.Time(now), c.state, request.Scheduler), Stopping: l.reserver.Stopping(c.state, request.Scheduler),
+	}
 	for i := range request.Claims {
 		answer.Judgements = append(answer.Judgements, l.reserver.Judge(c.state, &request.Claims[i]))
 	}
@@ -84,6 +88,9 @@ func (l *leader) reserve() bool {
 	}
 	world := reserve.World{Alive: l.admitter.Alive, Silent: l.admitter.KeptForSilent(), Ramp: l.expect}
 	world.Front, world.FrontWatts, world.FrontPaced = l.admitter.AwaitsPower()
+	if shed.Needed(now, l.state) { // the curtailer's plan may lack a gang that has only just begun
+		world.Curtailments = func() *shed.Plan { return shed.New(now, l.state, l.shedWorld()) }
+	}
 	plan := l.reserver.Plan(now, l.state, world)
 	if plan == nil {
 		return false

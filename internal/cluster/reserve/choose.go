@@ -18,8 +18,12 @@ type choice struct {
 	like *state.Node
 	// later says that the way is not open now, for lack of watts or of free accelerators.
 	later bool
-	// crowded, unless it is 0, is one of the named limits that leave too few accelerators for a gang whose nodes are not chosen.
+	// crowded is the cap that is in its way then, beside the gangs ahead of it.
 	crowded state.Cap
+	// cells are where a gang whose nodes are not chosen may land.
+	cells []*cell
+	// curtailed says that a curtailment could not be met with the gang running.
+	curtailed bool
 }
 
 // governed returns how many of the choice's accelerators are not in the shadow.
@@ -39,6 +43,11 @@ func placed(s *state.State, claim *Claim) (shares []state.Share) {
 		if node := s.Node(id); node != nil {
 			counts[s.ShareOn(node, 0)] += min(count, node.Hardware.Accelerators)
 		}
+	}
+	for _, share := range claim.leftover {
+		count := share.Count
+		share.Count = 0
+		counts[share] += count
 	}
 	for share, count := range counts {
 		share.Count = count
@@ -70,15 +79,12 @@ func (r *round) choose(claim *Claim) (_ choice, possible bool) {
 				break
 			}
 		}
+		c.curtailed = r.curtailsPlaced(claim)
 		return c, fits(c, r.whenEmpty)
 	case held != nil && claim.Accelerators <= state.CountOf(held.Shares):
 		return r.exactly(claim, firstOf(held.Shares, claim.Accelerators)), true
 	}
-	c, possible := r.choosePool(claim)
-	if !possible || len(c.load) == 0 || !r.state.LimitsBind() {
-		return c, possible
-	}
-	return r.beneathLimits(claim, c)
+	return r.choosePool(claim)
 }
 
 func fits(c choice, room func(state.Cap) site.Watts) bool {

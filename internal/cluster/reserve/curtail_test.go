@@ -22,7 +22,7 @@ func TestASchedulerIsAskedInTimeToShedForACurtailment(t *testing.T) {
 		t.Helper()
 		r.now = r.now.Add(after)
 		r.settle()
-		offered, leaving := r.Offers(r.now)
+		offered, leaving := r.Offers(r.now, r.State)
 		if curb := shed.New(r.now, r.State, shed.World{Offered: offered, Leaving: leaving}).Curb(); curb != nil {
 			r.apply(state.Command{Curb: curb})
 		}

@@ -58,17 +58,37 @@ func TestAReservationKeepsItsRacksWattsFromOtherStarts(t *testing.T) {
 	r.wantCeiling("unasked", 2, 0)
 }
 
+// racked is a claim by size whose scheduler can keep it to a rack.
+func racked(name string, count int) Claim {
+	claim := sized(name, count, first)
+	claim.Racks, claim.Even = true, true
+	return claim
+}
+
 func TestAGangWithNoNodesWaitsUntilTheRacksCouldPowerIt(t *testing.T) {
 	r := newRig(t, first, first, first, first)
 	r.wire(8, 12)
-	r.claim(sized("a", 8), sized("vast", 24), sized("b", 8), sized("c", 8), sized("d", 2))
-	r.want(Held, TooLarge, Held, Watts, Watts)
-	r.wantLimit(3, "rack1")
+	r.claim(racked("a", 8), racked("vast", 24))
+	r.want(Held, TooLarge)
 	r.run("a", 1, 0xff)
-	r.want(Held, TooLarge, Held, Watts, Watts)
+	r.claim(racked("a", 8), racked("vast", 24), racked("b", 8), racked("c", 8), racked("d", 2))
+	r.want(Held, TooLarge, Held, Watts, Turn)
+	r.wantPool("b", state.Share{Each: each, Count: 8, Node: 3})
+	r.wantLimit(3, "rack0")
+	r.run("b", 4, 0xff)
+	r.wantCeiling("b", 4, 0)
 	r.wire(8, 16)
-	r.want(Held, Watts, Held, Watts, Watts)
-	r.claim(sized("c", 8))
+	r.want(Held, TooLarge, Held, Held, Watts)
+}
+
+func TestAGangThatCannotBeKeptOffASpentRackWaits(t *testing.T) {
+	r := newRig(t, first, first, first, first)
+	r.wire(8)
+	r.run("running", 1, 0xff)
+	r.claim(sized("a", 8, first))
+	r.want(Watts)
+	r.wantLimit(0, "rack0")
+	r.request.Claims[0].Allowed = NewNodeSet(1, 3, 4)
 	r.want(Held)
 }
 

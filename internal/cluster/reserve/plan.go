@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"splay/internal/base/site"
+	"splay/internal/cluster/shed"
 	"splay/internal/cluster/state"
 )
 
@@ -24,6 +25,8 @@ type World struct {
 	Front      *state.Job
 	FrontWatts site.Watts
 	FrontPaced bool
+	// Curtailments returns their plan. It is nil if there are none.
+	Curtailments func() *shed.Plan
 }
 
 // place is a place in the line.
@@ -55,8 +58,9 @@ type round struct {
 	// spent is what has been given out so far, and kept what is kept for those who have been passed.
 	spent, kept state.Load
 	paced       bool
-	pools       []pool // nil until a claim needs them
-	limits      limits
+	// These are nil until a claim needs them.
+	survey       *survey
+	curtailments *shed.Plan
 }
 
 // Plan returns the next decisions, or nil if there are none. Apply it, or give it up, before planning again.
@@ -86,7 +90,7 @@ func (r *round) release(now site.Time) {
 			continue
 		}
 		for _, gang := range slices.Concat(scheduler.Released, scheduler.Ended) {
-			if r.state.Reservation(gang) != nil {
+			if r.state.Reservation(gang) != nil && len(r.plan.Releases) < mostDecisions {
 				r.plan.Releases = append(r.plan.Releases, gang)
 			}
 		}
@@ -186,6 +190,7 @@ func (r *round) reserve(now site.Time) {
 		ahead := running
 		for i := range scheduler.Claims {
 			claim := &scheduler.Claims[i]
+			scheduler.follow(r.state, claim, r.Judge(r.state, claim).Verdict == Held)
 			at := place{claim.Priority, scheduler.since[claim.Gang]}
 			switch {
 			case claim.Started || claim.Probe:
@@ -208,7 +213,7 @@ func (r *round) reserve(now site.Time) {
 			r.kept.Add(state.WholeSite, r.FrontWatts)
 			r.paced = r.paced || r.FrontPaced
 		case r.Judge(r.state, t.claim).Verdict != Held:
-			r.judged[t.claim.Gang] = r.try(t.place, t.claim)
+			r.judged[t.claim.Gang] = r.try(t.place, r.withLeftover(r.state, t.claim))
 		}
 	}
 }
@@ -218,19 +223,17 @@ func placeOf(job *state.Job) place { return place{job.Priority, job.Submitted} }
 // try plans a claim's reservation, or says what is in its way.
 func (r *round) try(at place, claim *Claim) Judgement {
 	held := r.state.Reservation(claim.Gang)
-	if held != nil && !claim.Started && !claim.Probe && !funded(r.state, held) {
+	if held != nil && !claim.Started && !claim.Probe && (!funded(r.state, held) || claim.outlived(held)) {
 		r.plan.Releases = append(r.plan.Releases, claim.Gang)
 		return Judgement{}
 	}
 	chosen, possible := r.choose(claim)
 	limit, short := shortOf(chosen.load, r.left)
 	free := len(chosen.load) == 0 // it is in the shadow, or has its watts already
-	if chosen.crowded != 0 && !short {
+	if chosen.later && !short {
 		limit = chosen.crowded
 	}
 	switch {
-	case !possible && chosen.crowded != 0:
-		return Judgement{TooLarge, chosen.crowded}
 	case !possible && chosen.load[state.WholeSite] > r.whenEmpty(state.WholeSite):
 		return Judgement{TooLarge, state.WholeSite}
 	case !possible:
@@ -240,6 +243,8 @@ func (r *round) try(at place, claim *Claim) Judgement {
 		return Judgement{Verdict: Possible}
 	case r.state.QueueHeld() && !free:
 		return Judgement{Verdict: Restore}
+	case chosen.curtailed:
+		return Judgement{Verdict: Curtailed}
 	case short || chosen.later:
 		judgement := Judgement{Watts, limit}
 		if r.kept[limit] > 0 {
@@ -250,9 +255,6 @@ func (r *round) try(at place, claim *Claim) Judgement {
 		}
 		r.contending += state.CountOf(chosen.shares)
 		r.keep(keep{place: at, load: chosen.load})
-		if chosen.crowded != 0 { // so that smaller gangs do not take what comes free
-			r.limits.unplaced[chosen.shares[0].Feeder] += chosen.governed()
-		}
 		return judgement
 	}
 	// Once one must wait for the ramp, all behind it do.
@@ -263,7 +265,7 @@ func (r *round) try(at place, claim *Claim) Judgement {
 		r.keep(keep{place: at, load: chosen.load, paced: true})
 		return Judgement{Verdict: Ramp}
 	}
-	r.take(chosen)
+	r.take(claim, chosen)
 	r.plan.Reserves = append(r.plan.Reserves, state.Reservation{Gang: claim.Gang, Project: claim.Project, Priority: claim.Priority, Shares: chosen.shares})
 	return Judgement{}
 }

@@ -2,224 +2,222 @@ package reserve
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 )
 
-// pool is what a Pool has.
-type pool struct {
-	Pool
-	// like is the node whose accelerators need most, and each what one of them needs.
-	like *state.Node
-	each site.Watts
-	// all counts its nodes by their accelerators in service, and free those that are heard by their unused ones.
-	all, free [site.MaxAccelerators + 1]int
-	// promised is the accelerators that are reserved in this pool, and floating those that are reserved in any of its kind.
-	promised, floating int
-}
-
-// outlook is the site as it is now, or as it would be with no job.
+// outlook is the site as one gang would find it: as it is now, or as it would be with no job.
 type outlook struct {
-	empty bool
-	room  func(state.Cap) site.Watts
+	*round
+	claim  *Claim
+	stocks []stock
+	empty  bool
+	room   func(state.Cap) site.Watts
+	// needs is how many accelerators the gang has neither admitted nor reserved.
+	needs int
 }
 
-// offers returns how many accelerators the pool has for a gang that takes them perNode at a time.
-func (o outlook) offers(p *pool, perNode int) (count int) {
-	nodes, promised := &p.free, p.promised
-	if o.empty {
-		nodes, promised = &p.all, 0
+// choosePool is choose for a gang whose nodes its scheduler has yet to choose. It is given the widest region in which
+// every cap could power all of it that might land there: the whole site, or a pool or a rack that its scheduler can keep it to.
+func (r *round) choosePool(claim *Claim) (_ choice, possible bool) {
+	has := state.CountOf(r.state.Admitted(claim.Gang))
+	if held := r.state.Reservation(claim.Gang); held != nil {
+		has = max(has, state.CountOf(held.Shares))
 	}
-	for size, n := range nodes {
-		count += n * (size - size%max(perNode, 1))
+	now := outlook{round: r, claim: claim, stocks: r.stocksOf(claim.Allowed), room: r.left, needs: max(claim.Accelerators-has, 0)}
+	if claim.Started { // nothing can steer it any more
+		c := now.onTheSite()
+		return c, fits(c, r.whenEmpty)
+	}
+	var curtailed choice
+	for c := range now.ways() {
+		c.curtailed = now.curtails(c)
+		if !c.curtailed {
+			return c, true
+		}
+		curtailed = c
+	}
+	if curtailed.curtailed {
+		return curtailed, true
+	}
+	empty := now
+	empty.empty, empty.room = true, r.whenEmpty
+	for c := range empty.ways() {
+		c.later, c.curtailed = true, empty.curtails(c)
+		c.crowded, _ = shortOf(now.within(c, c.cells).load, r.left)
+		return c, true
+	}
+	return empty.within(empty.onTheSite(), r.survey.cells), false
+}
+
+// ways yields the choices that fit. Among pools and among racks, those that have most watts left come first.
+func (o outlook) ways() iter.Seq[choice] {
+	return func(yield func(choice) bool) {
+		if c := o.within(o.onTheSite(), o.survey.cells); fits(c, o.room) && !yield(c) {
+			return
+		}
+		regions := o.roomiest(o.survey.pools)
+		if o.claim.Racks {
+			regions = append(regions, o.roomiest(o.survey.racks)...)
+		}
+		for _, in := range regions {
+			if c := o.keptTo(in); fits(c, o.room) && !yield(c) {
+				return
+			}
+		}
+	}
+}
+
+// roomiest returns those of some regions that the gang could be kept to, and that have the accelerators for it.
+func (o outlook) roomiest(regions []region) []region {
+	rooms := map[*cell]site.Watts{}
+	regions = slices.DeleteFunc(slices.Clone(regions), func(in region) bool {
+		return !slices.Contains(o.claim.Pools, in.Pool) || o.unpromised(in) < o.needs
+	})
+	for _, in := range regions {
+		first := in.cells[0]
+		rooms[first] = o.room(state.Cap(in.Feeder))
+		for _, limit := range first.limits {
+			if in.rack {
+				rooms[first] = min(rooms[first], o.room(limit))
+			}
+		}
+	}
+	slices.SortStableFunc(regions, func(a, b region) int { return cmp.Compare(rooms[b.cells[0]], rooms[a.cells[0]]) })
+	return regions
+}
+
+// offers returns how many accelerators a cell has for the gang, if it takes them perNode at a time.
+func (o outlook) offers(c *cell, perNode int) (count int) {
+	sizes := o.stocks[c.index].free
+	if o.empty {
+		sizes = o.stocks[c.index].all
+	}
+	for _, size := range sizes {
+		count += size - size%max(perNode, 1)
+	}
+	return count
+}
+
+// takes returns the most accelerators that the gang might take in a cell.
+func (o outlook) takes(c *cell) int {
+	if o.claim.Even {
+		return min(o.needs, o.offers(c, o.claim.PerNode))
+	}
+	return min(o.needs, o.offers(c, 1))
+}
+
+// unpromised returns how many accelerators a region is sure to have for the gang, beside the others that are kept to it.
+func (o outlook) unpromised(in region) (count int) {
+	promised := 0
+	if !in.rack {
+		promised = o.survey.unplaced[in.Pool]
+	}
+	for _, c := range in.cells {
+		count += o.offers(c, o.claim.PerNode)
+		promised += c.promised
+	}
+	if o.empty {
+		return count
 	}
 	return max(count-promised, 0)
 }
 
-// ahead returns how many accelerators earlier gangs may yet take in the pool, beyond those that it is promised.
-func (o outlook) ahead(p *pool) int {
-	if o.empty {
-		return 0
+// keptTo returns the choice that keeps the gang to a region. One node of a rack stands for all.
+func (o outlook) keptTo(in region) choice {
+	most := slices.MaxFunc(in.cells, func(a, b *cell) int { return cmp.Compare(a.each, b.each) })
+	share := state.Share{Feeder: in.Feeder, Shadow: in.Shadow, Each: most.each, Count: o.claim.Accelerators}
+	if in.rack {
+		share.Node = most.like.ID
 	}
-	return p.floating
+	c := o.exactly(o.claim, []state.Share{share})
+	if !in.Shadow {
+		c.like = most.like
+	}
+	return o.within(c, in.cells)
 }
 
-// choosePool is choose for a gang whose nodes its scheduler has yet to choose. In order of preference, it may go:
-//
-//  1. anywhere, if each feeder could power all of it that might land there;
-//  2. to one pool that has the accelerators and the watts, if the scheduler can keep it there;
-//  3. anywhere after all, if neither can ever be but the feeders can power it between them.
-//     A part of it that lands on a spent feeder then waits there, as any adopted job would.
-func (r *round) choosePool(claim *Claim) (_ choice, possible bool) {
-	r.survey()
-	now, empty := outlook{room: r.left}, outlook{empty: true, room: r.whenEmpty}
-	for _, ways := range []func(*Claim, outlook) []choice{r.safeWays, r.spread} {
-		for _, o := range []outlook{now, empty} {
-			for _, c := range ways(claim, o) {
-				if fits(c, o.room) {
-					c.later = o.empty
-					return c, true
-				}
-			}
-		}
-	}
-	return r.anywhere(claim, empty), false
-}
-
-// safeWays returns the first two kinds of choice. The pools that have most watts left come first.
-func (r *round) safeWays(claim *Claim, o outlook) (ways []choice) {
-	anywhere := r.anywhere(claim, o)
-	adds := anywhere.load[state.WholeSite]
-	for i := range r.pools {
-		p := &r.pools[i]
-		most := min(claim.Accelerators+o.ahead(p), o.offers(p, 1))
-		if watts := site.Watts(most) * p.each; watts > 0 && adds > 0 && r.state.Book().Feeders[p.Feeder].Cap > 0 {
-			anywhere.load[state.Cap(p.Feeder)] = watts
-		}
-		if !slices.Contains(claim.Pools, p.Pool) || o.offers(p, claim.PerNode) < claim.Accelerators {
-			continue
-		}
-		c := r.exactly(claim, []state.Share{{Feeder: p.Feeder, Shadow: p.Shadow, Each: p.each, Count: claim.Accelerators}})
-		if !p.Shadow {
-			c.like = p.like
-		}
-		ways = append(ways, c)
-	}
-	slices.SortStableFunc(ways, func(a, b choice) int {
-		return cmp.Compare(o.room(state.Cap(b.shares[0].Feeder)), o.room(state.Cap(a.shares[0].Feeder)))
-	})
-	return append([]choice{anywhere}, ways...)
-}
-
-// spread returns the third kind of choice. It counts the gang under the feeders' caps as if it went where they have most room.
-func (r *round) spread(claim *Claim, o outlook) []choice {
-	c, lacks := r.anywhere(claim, o), claim.Accelerators
-	for i := range r.pools {
-		p := &r.pools[i]
-		count := min(lacks, o.offers(p, claim.PerNode))
-		if p.each > 0 {
-			count = min(count, int(max(o.room(state.Cap(p.Feeder)), 0)/p.each))
-		}
-		lacks -= count
-		if count > 0 && p.each > 0 {
-			c.load[state.Cap(p.Feeder)] = site.Watts(count) * p.each
-		}
-	}
-	if lacks > 0 {
-		return nil
-	}
-	return []choice{c}
-}
-
-// anywhere returns the choice that leaves a gang free, with its load on the site alone.
+// onTheSite returns the choice that leaves the gang free, with its load on the site alone.
 // It takes the governed accelerators first, and counts them all as the ones that need most.
-func (r *round) anywhere(claim *Claim, o outlook) choice {
-	var like *state.Node
-	var each site.Watts
-	governed, shadow := 0, 0
-	for i := range r.pools {
-		switch p := &r.pools[i]; {
-		case p.Shadow:
-			shadow += o.offers(p, 1)
-		default:
-			governed += o.offers(p, 1)
-			if like == nil || p.each > each {
-				like, each = p.like, p.each
-			}
+func (o outlook) onTheSite() choice {
+	var most cell
+	for _, c := range o.survey.cells {
+		if !c.Shadow && (most.like == nil || c.each > most.each) {
+			most = *c
 		}
 	}
-	if len(r.pools) > 0 && !o.empty {
-		governed, shadow = max(governed-r.floating(false), 0), max(shadow-r.floating(true), 0)
+	offered := map[bool]int{} // by whether they are in the shadow
+	for _, c := range o.survey.cells {
+		offered[c.Shadow] += o.offers(c, 1)
+		if !o.empty {
+			offered[c.Shadow] -= c.promised
+		}
 	}
-	inShadow := min(max(claim.Accelerators-governed, 0), shadow)
-	if like == nil {
-		inShadow = claim.Accelerators
+	for pool, count := range o.survey.unplaced {
+		if !o.empty {
+			offered[pool.Shadow] -= count
+		}
 	}
-	c := r.exactly(claim, firstOf([]state.Share{
-		{Feeder: state.WholeSite, Each: each, Count: claim.Accelerators - inShadow},
+	size := o.claim.Accelerators
+	inShadow := max(min(size-max(offered[false], 0), offered[true]), 0)
+	if most.like == nil {
+		inShadow = size
+	}
+	c := o.exactly(o.claim, firstOf([]state.Share{
+		{Feeder: state.WholeSite, Each: most.each, Count: size - inShadow},
 		{Feeder: state.WholeSite, Shadow: true, Count: inShadow},
-	}, claim.Accelerators))
-	if inShadow < claim.Accelerators {
-		c.like = like
+	}, size))
+	if inShadow < size {
+		c.like = most.like
 	}
 	return c
 }
 
-// floating returns the accelerators that are reserved on no feeder in particular, in the shadow or out of it.
-func (r *round) floating(shadow bool) int {
-	if i := slices.IndexFunc(r.pools, func(p pool) bool { return p.Shadow == shadow }); i >= 0 {
-		return r.pools[i].floating
+// within gives a choice the most that could come beneath each cap of some cells, if the gang may land on any of them.
+// That includes the gangs ahead of it which may land there too, since no cap but the widest counts those yet.
+func (o outlook) within(c choice, cells []*cell) choice {
+	c.cells = cells
+	if c.load[state.WholeSite] == 0 {
+		return c
 	}
-	return 0
-}
-
-// survey lists the pools, once in a round.
-func (r *round) survey() {
-	if r.pools != nil {
-		return
+	type beneath struct {
+		takes, ahead int
+		each         site.Watts
+		feeders      []site.FeederID
 	}
-	r.pools, r.limits = []pool{}, newLimits()
-	index := map[Pool]int{}
-	for node := range r.state.Nodes(0) {
-		if node.Mode == site.Schedule {
-			continue
-		}
-		key := Pool{node.Feeder, node.Mode == site.Shadow}
-		if _, listed := index[key]; !listed {
-			index[key] = len(r.pools)
-			r.pools = append(r.pools, pool{Pool: key, like: node})
-		}
-		p := &r.pools[index[key]]
-		if each := r.state.LeastWatts(&node.Hardware); each > p.each {
-			p.like, p.each = node, each
-		}
-		all, free := r.accelerators(node)
-		p.all[all]++
-		p.free[free]++
-	}
-	for held := range r.state.Reservations("") {
-		r.promise(held.Pending)
-	}
-	for _, planned := range r.plan.Reserves {
-		r.promise(planned.Shares)
-	}
-}
-
-// accelerators returns how many a node has in service, and how many of those a gang could have now.
-func (r *round) accelerators(node *state.Node) (all, free int) {
-	unusable := node.OutOfService
-	all = node.Hardware.Accelerators - unusable.Count()
-	if !r.Alive(node.ID) {
-		return all, 0
-	}
-	for i := range node.Work {
-		unusable |= node.Work[i].Slots
-	}
-	return all, node.Hardware.Accelerators - unusable.Count()
-}
-
-func (r *round) promise(shares []state.Share) {
-	for _, share := range shares {
-		r.limits.promise(share)
-		for i := range r.pools {
-			switch p := &r.pools[i]; {
-			case p.Shadow != share.Shadow:
-			case share.Feeder == state.WholeSite:
-				p.floating += share.Count
-			case share.Feeder == p.Feeder:
-				p.promised += share.Count
+	sums := map[state.Cap]beneath{}
+	for _, in := range cells {
+		takes := o.takes(in)
+		for i := 0; takes > 0 && i < len(in.limits); i++ {
+			sum := sums[in.limits[i]]
+			sum.takes += takes
+			sum.each = max(sum.each, in.each)
+			if _, named := in.limits[i].Pool(); named && !slices.Contains(sum.feeders, in.Feeder) {
+				sum.feeders = append(sum.feeders, in.Feeder)
+				sum.ahead += o.survey.unplaced[in.Pool]
 			}
+			sums[in.limits[i]] = sum
 		}
 	}
+	c.load = o.exactly(o.claim, c.shares).load
+	for limit, sum := range sums {
+		count := min(sum.takes, o.needs)
+		if !o.empty {
+			count = min(count+sum.ahead+o.survey.unplaced[Pool{Feeder: state.WholeSite}], o.survey.open[limit])
+		}
+		_, named := limit.Pool()
+		if watts := site.Watts(count) * sum.each; watts > c.load[limit] && (named || o.state.Book().Feeders[limit].Cap > 0) {
+			c.load[limit] = watts
+		}
+	}
+	return c
 }
 
-// take counts a choice as made. A gang that may go anywhere spends the site's watts alone.
-func (r *round) take(c choice) {
-	reserved := r.state.LoadOf(c.shares)
-	for limit, watts := range c.load {
-		r.spent[limit] += min(watts, reserved[limit])
-	}
-	r.promise(c.shares)
+// take counts a choice as made. It spends only the watts that the state will count for it.
+func (r *round) take(claim *Claim, c choice) {
+	add(r.spent, r.exactly(claim, c.shares).load)
+	r.promiseAnew(claim.Gang, c.shares)
 }

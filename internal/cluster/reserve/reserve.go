@@ -27,7 +27,7 @@ const (
 	ShedAfter = 10 * time.Second
 	// MaxSchedulers is how many may ask at once.
 	MaxSchedulers = 64
-	// mostDecisions bounds the reservations and the admissions of one plan, and the releases of a silent scheduler's.
+	// mostDecisions bounds the reservations, the admissions and the releases of one plan.
 	mostDecisions = 256
 )
 
@@ -41,10 +41,22 @@ type Claim struct {
 	// Pools are those that the scheduler could keep it to.
 	Accelerators, PerNode int
 	Pools                 []Pool
+	// Racks says that it could also keep it to any one rack in those. Even says that the gang takes only PerNode at a time.
+	Racks, Even bool
+	// Allowed are the nodes that such a gang may get.
+	Allowed NodeSet
+	// Starting is how many of the accelerators the scheduler has yet to let start, or 0 if it does not say.
+	Starting int
+	// Sheddable and TimeLimit say whether the gang can be gone before a curtailment.
+	Sheddable bool
+	TimeLimit time.Duration
 	// Started says that the scheduler has let the gang start already. The claim restores or resizes its reservation.
 	Started bool
 	// Probe only asks whether the gang is too large.
 	Probe bool
+
+	// leftover is set by [Planner.withLeftover].
+	leftover []state.Share
 }
 
 // A Pool is the nodes of one feeder that another scheduler has, either those in the shadow or the governed ones.
@@ -69,14 +81,15 @@ type Verdict uint8
 
 // The verdicts. Their numbers are those of the API.
 const (
-	Unjudged Verdict = iota
-	Held             // its watts are reserved, so it may start
-	Watts            // it lacks watts
-	Turn             // the watts are kept for jobs ahead of it
-	Ramp             // starting it now would break the swing budget
-	TooLarge         // it would lack watts even if no other job ran
-	Restore          // a restored cluster holds its queue
-	Possible         // it is a probe, and is not too large
+	Unjudged  Verdict = iota
+	Held              // its watts are reserved, so it may start
+	Watts             // it lacks watts
+	Turn              // the watts are kept for jobs ahead of it
+	Ramp              // starting it now would break the swing budget
+	TooLarge          // it would lack watts even if no other job ran
+	Restore           // a restored cluster holds its queue
+	Possible          // it is a probe, and is not too large
+	Curtailed         // a curtailment could not be met with it running
 )
 
 // Judgement is a verdict, and the cap that it is about if there is one.
@@ -89,7 +102,8 @@ type Judgement struct {
 type Planner struct {
 	schedulers map[string]*scheduler
 	began      site.Time // of the first plan
-	short      site.Time // since when some cap has been too low for the running jobs, or 0
+	// short is since when some cap has been too low for the jobs that run or are reserved for, or 0. crowded is the same for those that run.
+	short, crowded site.Time
 
 	// These are of the last plan.
 	judged     map[string]Judgement
@@ -129,15 +143,12 @@ func (p *Planner) Ask(now site.Time, request Request) {
 	for _, gang := range request.Ended {
 		next.leaving[gang] = true
 	}
-	for _, claim := range request.Claims { // a gang may be started again under its name
-		delete(next.leaving, claim.Gang)
-	}
 	p.schedulers[request.Scheduler] = next
 }
 
 // Judge says how a claim stands. Only the state can show that it is held.
 func (p *Planner) Judge(s *state.State, claim *Claim) Judgement {
-	if r := s.Reservation(claim.Gang); !claim.Probe && r != nil && serves(s, r, claim) && (claim.Started || funded(s, r)) {
+	if r := s.Reservation(claim.Gang); !claim.Probe && r != nil && serves(s, r, p.withLeftover(s, claim)) && (claim.Started || funded(s, r)) {
 		return Judgement{Verdict: Held}
 	}
 	return p.judged[claim.Gang]

@@ -206,12 +206,14 @@ func TestAWorkloadIsKeptOffAFeederThatCannotPowerIt(t *testing.T) {
 	r.want(Held, Watts)
 }
 
-func TestAWorkloadThatNoOneFeederCanPowerStarts(t *testing.T) {
+func TestAWorkloadThatNoOneFeederCanPowerStartsOnlyWhereAllOfItHasWatts(t *testing.T) {
 	r := newRig(t, first, first, second, second)
 	r.powers(0, 12)
 	r.powers(1, 12)
-	r.claim(sized("huge", 32, first, second), sized("wide", 16, first, second))
-	r.want(TooLarge, Held)
+	confined := sized("confined", 16, first, second)
+	confined.Allowed = NewNodeSet(1, 3)
+	r.claim(sized("huge", 32, first, second), sized("wide", 16, first, second), confined)
+	r.want(TooLarge, TooLarge, Held)
 }
 
 func TestAWorkloadThatOnlyNodesInTheShadowCanPowerStarts(t *testing.T) {

@@ -87,7 +87,7 @@ func (s *service) GetRoom(ctx context.Context, q *pb.GetRoomRequest) (*pb.GetRoo
 			gangs[gang] = uint32(count)
 		}
 		response.Nodes = append(response.Nodes, &pb.NodeRoom{
-			Name: node.Name, Shadow: node.Mode == site.Shadow, Silent: silent[i], Gangs: gangs,
+			Id: uint32(node.ID), Rack: rackName(v.State, node), Name: node.Name, Shadow: node.Mode == site.Shadow, Silent: silent[i], Gangs: gangs,
 			Feeder: uint32(node.Feeder), Gpus: uint32(node.Hardware.Accelerators), LeastW: float64(v.State.LeastWatts(&node.Hardware)),
 			LimitParts: each(v.State.PoolsOf(node), func(pool int) uint32 { return uint32(pool) }),
 		})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -15,12 +16,16 @@ import (
 	"splay/internal/cluster/state"
 )
 
-// maxClaims is how many claims one request may have.
-const maxClaims = 1024
+const (
+	// maxClaims is how many claims one request may have.
+	maxClaims = 1024
+	// maxReserveBytes is how long it may be. It names every gang that may be shed.
+	maxReserveBytes = 2 << 20
+)
 
 // Reserve changes only what the leader remembers of a scheduler, so its ticket is a stamp of the leader's.
 func (s *service) Reserve(ctx context.Context, q *pb.ReserveRequest) (*pb.ReserveResponse, error) {
-	request, err := reserveRequest(q)
+	request, wrong, err := reserveRequest(q)
 	if err != nil {
 		return nil, err
 	}
@@ -66,16 +71,26 @@ func (s *service) Reserve(ctx context.Context, q *pb.ReserveRequest) (*pb.Reserv
 	if got.err != nil {
 		return nil, callerOf(ctx).turn.explain(answer(got.err))
 	}
-	return reserveResponse(request.Scheduler, &got.Reserved), nil
+	response := reserveResponse(request.Scheduler, &got.Reserved)
+	for _, w := range wrong {
+		response.Judgements = slices.Insert(response.Judgements, w.index, &pb.Judgement{Verdict: pb.Verdict_VERDICT_INVALID, Reason: w.reason})
+	}
+	return response, nil
 }
 
-func reserveRequest(q *pb.ReserveRequest) (reserve.Request, error) {
+// wrongClaim is one that is left out of a request. It may come from one user's job, which must not stop the others.
+type wrongClaim struct {
+	index  int
+	reason string
+}
+
+func reserveRequest(q *pb.ReserveRequest) (_ reserve.Request, wrong []wrongClaim, _ error) {
 	request := reserve.Request{Scheduler: q.GetScheduler(), Released: q.GetReleased(), Ended: q.GetEnded(), Sheddable: q.GetSheddable()}
 	switch {
 	case !strings.HasSuffix(request.Scheduler, "/") || len(request.Scheduler) > state.MaxNameBytes:
-		return request, invalid("scheduler: %.40q is not a short name that ends with a slash", request.Scheduler)
+		return request, nil, invalid("scheduler: %.40q is not a short name that ends with a slash", request.Scheduler)
 	case len(q.GetClaims()) > maxClaims:
-		return request, invalid("claims: there are %d; the limit is %d", len(q.GetClaims()), maxClaims)
+		return request, nil, invalid("claims: there are %d; the limit is %d", len(q.GetClaims()), maxClaims)
 	}
 	gangs := slices.Concat(request.Released, request.Ended, request.Sheddable)
 	listed := map[string]bool{}
@@ -84,27 +99,30 @@ func reserveRequest(q *pb.ReserveRequest) (reserve.Request, error) {
 	}
 	for i, c := range q.GetClaims() {
 		claim, err := gangClaim(c)
-		if err == nil && listed[claim.Gang] {
-			err = &state.Refusal{Reason: "its gang is claimed twice, or is also released or ended"}
-		}
 		if err != nil {
-			return request, invalid("claim %d: %s", i+1, err.Reason)
+			wrong = append(wrong, wrongClaim{i, err.Reason})
+			continue
+		}
+		if listed[claim.Gang] {
+			return request, nil, invalid("claim %d: its gang is claimed twice, or is also released or ended", i+1)
 		}
 		listed[claim.Gang] = true
 		request.Claims, gangs = append(request.Claims, claim), append(gangs, claim.Gang)
 	}
 	for _, gang := range gangs {
 		if !strings.HasPrefix(gang, request.Scheduler) {
-			return request, invalid("gang: %.64q does not begin with the scheduler's name, %q", gang, request.Scheduler)
+			return request, nil, invalid("gang: %.64q does not begin with the scheduler's name, %q", gang, request.Scheduler)
 		}
 	}
-	return request, nil
+	return request, wrong, nil
 }
 
 func gangClaim(c *pb.Claim) (reserve.Claim, *state.Refusal) {
 	claim := reserve.Claim{
 		Gang: c.GetGang(), Project: c.GetProject(), Priority: c.GetPriority(), Started: c.GetStarted(), Probe: c.GetProbe(),
 		Nodes: map[site.NodeID]int{}, Accelerators: int(c.GetGpus()), PerNode: int(c.GetGpusPerNode()),
+		Starting: int(c.GetStartingGpus()), Allowed: reserve.NodeSet(c.GetAllowedNodes()), Even: c.GetEven(), Racks: c.GetRacks(),
+		Sheddable: c.GetSheddable(), TimeLimit: time.Duration(c.GetTimeLimitS()) * time.Second,
 	}
 	for id, count := range c.GetNodeGpus() {
 		if count == 0 {
@@ -128,7 +146,7 @@ func gangClaim(c *pb.Claim) (reserve.Claim, *state.Refusal) {
 }
 
 func reserveResponse(scheduler string, got *controller.Reserved) *pb.ReserveResponse {
-	response := &pb.ReserveResponse{Silent: got.Silent, Short: got.Short, Shed: got.Shed, Reservations: map[string]*pb.Reservation{}}
+	response := &pb.ReserveResponse{Silent: got.Silent, Short: got.Short, Shed: got.Shed, Stopping: got.Stopping, Reservations: map[string]*pb.Reservation{}}
 	for _, j := range got.Judgements {
 		judgement := &pb.Judgement{Verdict: pb.Verdict(j.Verdict)}
 		switch pool, named := j.Limit.Pool(); {
@@ -149,8 +167,17 @@ func reserveResponse(scheduler string, got *controller.Reserved) *pb.ReserveResp
 		held := &pb.Reservation{Gpus: uint32(state.CountOf(r.Shares)), PendingGpus: uint32(state.CountOf(r.Pending))}
 		if len(r.Shares) == 1 && r.Shares[0].Feeder != state.WholeSite {
 			held.Pool = &pb.Pool{Feeder: uint32(r.Shares[0].Feeder), Shadow: r.Shares[0].Shadow}
+			held.Rack = rackName(got.State, got.State.Node(r.Shares[0].Node))
 		}
 		response.Reservations[r.Gang] = held
 	}
 	return response
+}
+
+// rackName returns that of the rack which lists a node, or "" if there is no such node or rack.
+func rackName(s *state.State, node *state.Node) string {
+	if node == nil || s.RackOf(node.Name) == nil {
+		return ""
+	}
+	return s.RackOf(node.Name).Name
 }

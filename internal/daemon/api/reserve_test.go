@@ -1,6 +1,8 @@
 package api_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"connectrpc.com/connect/v2"
@@ -36,18 +38,44 @@ func TestAWrongRequestToReserveIsRefused(t *testing.T) {
 	claims := func(all ...*pb.Claim) *pb.ReserveRequest { return &pb.ReserveRequest{Scheduler: "s/", Claims: all} }
 	good := &pb.Claim{Gang: "s/1", Gpus: 1}
 	for cause, request := range map[string]*pb.ReserveRequest{
-		"ends with a slash":  {Scheduler: "s"},
-		"does not begin":     {Scheduler: "s/", Ended: []string{"other/1"}},
-		"is also released":   {Scheduler: "s/", Claims: []*pb.Claim{good}, Released: []string{"s/1"}},
-		"claim 2":            claims(good, good),
-		"the limit is 1024":  claims(make([]*pb.Claim, 1025)...),
-		"either":             claims(&pb.Claim{Gang: "s/1"}),
-		"a count is 0":       claims(&pb.Claim{Gang: "s/1", NodeGpus: map[uint32]uint32{1: 0}}),
-		"no site has so":     claims(&pb.Claim{Gang: "s/1", Gpus: 1 << 31}),
-		"such a feeder":      claims(&pb.Claim{Gang: "s/1", Gpus: 1, Pools: []*pb.Pool{{Feeder: 1 << 16}}}),
-		"priority":           claims(&pb.Claim{Gang: "s/1", Gpus: 1, Priority: 1001}),
-		"control characters": claims(&pb.Claim{Gang: "s/1", Gpus: 1, Project: "a\nb"}),
+		"ends with a slash": {Scheduler: "s"},
+		"does not begin":    {Scheduler: "s/", Ended: []string{"other/1"}},
+		"is also released":  {Scheduler: "s/", Claims: []*pb.Claim{good}, Released: []string{"s/1"}},
+		"claim 2":           claims(good, good),
+		"the limit is 1024": claims(make([]*pb.Claim, 1025)...),
 	} {
 		refused(t, errOf(c.Reserve(t.Context(), request)), connect.CodeInvalidArgument, cause)
+	}
+}
+
+func TestAWrongClaimFailsAlone(t *testing.T) {
+	c := start(t).Client(auth.NewClaims(auth.Scheduler, "slurm"))
+	good := &pb.Claim{Gang: "s/good", NodeGpus: map[uint32]uint32{1: 2}}
+	for cause, wrong := range map[string]*pb.Claim{
+		"either":             {Gang: "s/1"},
+		"a count is 0":       {Gang: "s/1", NodeGpus: map[uint32]uint32{1: 0}},
+		"no site has so":     {Gang: "s/1", Gpus: 1 << 31},
+		"such a feeder":      {Gang: "s/1", Gpus: 1, Pools: []*pb.Pool{{Feeder: 1 << 16}}},
+		"priority":           {Gang: "s/1", Gpus: 1, Priority: 1001},
+		"control characters": {Gang: "s/1", Gpus: 1, Project: "a\nb"},
+	} {
+		var judged []*pb.Judgement
+		eventually(t, "the good claim is held", func() bool {
+			judged = must(c.Reserve(t.Context(), &pb.ReserveRequest{Scheduler: "s/", Claims: []*pb.Claim{wrong, good, wrong}})).GetJudgements()
+			return judged[1].GetVerdict() == pb.Verdict_VERDICT_HELD
+		})
+		for _, j := range []*pb.Judgement{judged[0], judged[2]} {
+			if j.GetVerdict() != pb.Verdict_VERDICT_INVALID || !strings.Contains(j.GetReason(), cause) {
+				t.Errorf("got %v, want %q", j, cause)
+			}
+		}
+	}
+}
+
+func TestASchedulerMayOfferTensOfThousandsOfGangs(t *testing.T) {
+	s := start(t)
+	request := &pb.ReserveRequest{Scheduler: "s/", Sheddable: slices.Repeat([]string{"s/" + strings.Repeat("x", 50)}, 25_000)}
+	if _, err := s.Client(auth.NewClaims(auth.Scheduler, "slurm"), s.Follower()).Reserve(t.Context(), request); err != nil {
+		t.Error(err)
 	}
 }

@@ -18,8 +18,11 @@ const limitPatience = 6 * time.Second
 
 // requestLimit returns the most bytes that a call's request may have. Only an operator's token gets as far as sending a wiring.
 func requestLimit(procedure string) int {
-	if procedure == pb.SplaySetWiringProcedure {
+	switch procedure {
+	case pb.SplaySetWiringProcedure:
 		return 2 * state.MaxWiringBytes
+	case pb.SplayReserveProcedure:
+		return maxReserveBytes
 	}
 	return MaxRequestBytes
 }

@@ -57,10 +57,12 @@ type Gate struct {
 	starts map[string]*start
 	line   []*start
 	live   map[string]bool // the gangs that have nodes
+	// offered are the gangs that may be shed, the first to go first. stopping are those that Slurm is ending.
+	offered, stopping []string
 
 	answer  *pb.ReserveResponse
 	asked   time.Time
-	shed    map[string]bool // gangs that the controllers have yet to be told were requeued
+	ended   map[string]bool // gangs that were requeued or have lost their nodes, until the controllers are told and a listing shows it
 	lent    map[string]bool // the jobs that have yet to get their --no-requeue back
 	settled time.Time       // when that was last tried
 	yield   yielder
@@ -85,7 +87,7 @@ type start struct {
 }
 
 func (g *Gate) begin() {
-	g.starts, g.shed = map[string]*start{}, map[string]bool{}
+	g.starts, g.ended = map[string]*start{}, map[string]bool{}
 	g.yield = yielder{Gate: g, aside: map[string]*setAside{}, served: map[string]*service{}}
 	g.readLoans()
 }
@@ -93,6 +95,7 @@ func (g *Gate) begin() {
 // Run serves the gate until ctx ends, or the controllers refuse the token.
 func (g *Gate) Run(ctx context.Context) error {
 	g.begin()
+	defer g.tidy(context.WithoutCancel(ctx))
 	return wait.Repeat(ctx, gateEvery, "jobs on governed nodes wait", func() error {
 		err := g.round(ctx, time.Now())
 		if err != nil {
@@ -100,6 +103,34 @@ func (g *Gate) Run(ctx context.Context) error {
 		}
 		return err
 	})
+}
+
+// tidy removes the pipes of the jobs that have lost their nodes since the last listing. A gate that Slurm kills cannot.
+func (g *Gate) tidy(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, steadyFor)
+	defer cancel()
+	pipes, _ := g.named(pipeSuffix)
+	pipes = slices.DeleteFunc(pipes, g.holds)
+	if len(pipes) == 0 {
+		return
+	}
+	jobs, err := g.Slurm.jobs(ctx)
+	for _, id := range pipes {
+		if j := numbered(jobs, id); err == nil && (j == nil || !j.placed()) {
+			_ = os.Remove(g.pipe(id))
+		}
+	}
+}
+
+// named returns the numbers of the jobs that have a file of some kind in the gate's directory.
+func (g *Gate) named(suffix string) (ids []string, _ error) {
+	entries, err := os.ReadDir(g.Settings.Gate)
+	for _, entry := range entries {
+		if id, has := strings.CutSuffix(entry.Name(), suffix); has {
+			ids = append(ids, id)
+		}
+	}
+	return ids, err
 }
 
 func (g *Gate) round(ctx context.Context, now time.Time) error {
@@ -131,7 +162,7 @@ func (g *Gate) ask(ctx context.Context, now time.Time) error {
 		return err
 	}
 	g.answer, g.asked = answer, now
-	clear(g.shed)
+	maps.DeleteFunc(g.ended, func(gang string, _ bool) bool { return !g.live[gang] })
 	for i, s := range waiting {
 		g.judge(s, answer.GetJudgements()[i])
 	}
@@ -142,22 +173,16 @@ func (g *Gate) ask(ctx context.Context, now time.Time) error {
 
 // list reads the pipes, and Slurm's jobs if that is due.
 func (g *Gate) list(ctx context.Context, now time.Time) error {
-	entries, err := os.ReadDir(g.Settings.Gate)
+	pipes, err := g.named(pipeSuffix)
 	if err != nil {
 		return err
 	}
-	var pipes []string
 	due := listIdle
 	if len(g.starts)+len(g.yield.aside)+len(g.answer.GetSilent()) > 0 || g.answer.GetShort() {
 		due = listBusy
 	}
-	for _, entry := range entries {
-		if id, isPipe := strings.CutSuffix(entry.Name(), pipeSuffix); isPipe {
-			pipes = append(pipes, id)
-			if !g.atGate(id) {
-				due = listSoonest
-			}
-		}
+	if slices.ContainsFunc(pipes, func(id string) bool { return !g.atGate(id) }) {
+		due = listSoonest
 	}
 	if now.Sub(g.listed) < due {
 		return nil
@@ -197,6 +222,7 @@ func (g *Gate) leftPipe(j *job) bool {
 // follow brings the starts up to date with a listing.
 func (g *Gate) follow(now time.Time) {
 	parts, held := map[string][]*job{}, map[string]bool{}
+	wasLive := g.live
 	g.live, g.line = map[string]bool{}, nil
 	for _, j := range g.jobs {
 		if j.placed() {
@@ -236,6 +262,12 @@ func (g *Gate) follow(now time.Time) {
 			s.opened = true
 		}
 	}
+	for gang := range wasLive {
+		if !g.live[gang] {
+			g.ended[gang] = true
+		}
+	}
+	g.followShedding(parts)
 	var crawling []string
 	for _, gang := range g.answer.GetUnadmitted() {
 		for _, j := range parts[gang] {
@@ -252,6 +284,32 @@ func (g *Gate) follow(now time.Time) {
 		if !held[id] {
 			g.wake(id)
 			_ = os.Remove(g.pipe(id))
+		}
+	}
+}
+
+// followShedding finds the gangs that are offered and those that are stopping, given the parts of those that have nodes.
+func (g *Gate) followShedding(parts map[string][]*job) {
+	g.offered, g.stopping = nil, nil
+	var offered []*job
+	for _, jobs := range parts {
+		if jobs[0].state == running && g.sheddable(jobs) {
+			offered = append(offered, jobs[0])
+		}
+	}
+	slices.SortFunc(offered, func(a, b *job) int { return g.policy.ahead(b, a) })
+	for _, j := range offered {
+		g.offered = append(g.offered, g.policy.gang(j))
+	}
+	for _, j := range g.jobs {
+		if j.state != completing {
+			continue
+		}
+		// A job that is being requeued has the number of its next attempt already.
+		for restarts := max(j.restarts-1, 0); restarts <= j.restarts; restarts++ {
+			if gang := g.policy.gang(&job{first: j.first, restarts: restarts}); !g.live[gang] {
+				g.stopping = append(g.stopping, gang)
+			}
 		}
 	}
 }
@@ -308,6 +366,10 @@ func (g *Gate) describe(ctx context.Context, s *start) error {
 
 func (g *Gate) claim(s *start) *pb.Claim {
 	claim := &pb.Claim{Gang: s.gang, Project: s.account, Priority: g.policy.urgency(s.parts[0]).priority, NodeGpus: map[uint32]uint32{}}
+	claim.Sheddable = g.sheddable(s.parts)
+	if !slices.ContainsFunc(s.parts, func(j *job) bool { return j.minutes == 0 }) {
+		claim.TimeLimitS = uint32(60 * slices.MaxFunc(s.parts, func(a, b *job) int { return a.minutes - b.minutes }).minutes)
+	}
 	for node, count := range s.cards {
 		if h := g.hosts[node]; h.node != "" {
 			claim.NodeGpus[h.id] += uint32(count)
@@ -318,7 +380,7 @@ func (g *Gate) claim(s *start) *pb.Claim {
 
 // request returns all that the controllers are to be told but the claims.
 func (g *Gate) request(now time.Time) *pb.ReserveRequest {
-	request := &pb.ReserveRequest{Scheduler: g.policy.scheduler(), Ended: slices.Collect(maps.Keys(g.shed))}
+	request := &pb.ReserveRequest{Scheduler: g.policy.scheduler(), Ended: slices.Collect(maps.Keys(g.ended))}
 	for gang, held := range g.answer.GetReservations() {
 		s := g.starts[gang]
 		over := !g.live[gang] || s != nil && s.recalled
@@ -331,13 +393,8 @@ func (g *Gate) request(now time.Time) *pb.ReserveRequest {
 			request.Ended = append(request.Ended, gang)
 		}
 	}
-	if g.answer.GetShort() {
-		jobs := slices.DeleteFunc(slices.Clone(g.jobs), func(j *job) bool { return j.state != running || j.id != j.first || !g.policy.sheddable(j) })
-		slices.SortFunc(jobs, func(a, b *job) int { return g.policy.ahead(b, a) })
-		for _, j := range jobs {
-			request.Sheddable = append(request.Sheddable, g.policy.gang(j))
-		}
-	}
+	request.Ended = append(request.Ended, g.stopping...)
+	request.Sheddable = g.offered
 	return request
 }
 
@@ -393,20 +450,22 @@ func (g *Gate) takeBack(ctx context.Context, now time.Time, s *start) error {
 	return nil
 }
 
+// sheddable reports whether all the parts of a job may be requeued for a cut.
+func (g *Gate) sheddable(parts []*job) bool {
+	return !slices.ContainsFunc(parts, func(j *job) bool { return !g.policy.sheddable(j) })
+}
+
 // requeueShed requeues the jobs that the controllers have chosen for a cut.
 func (g *Gate) requeueShed(ctx context.Context) (err error) {
-	allowed := func(parts []*job) bool {
-		return !slices.ContainsFunc(parts, func(j *job) bool { return !g.policy.sheddable(j) })
-	}
 	for _, gang := range g.answer.GetShed() {
 		i := slices.IndexFunc(g.jobs, func(j *job) bool { return j.state == running && g.policy.gang(j) == gang })
 		if i < 0 {
 			continue
 		}
-		done, failed := g.requeue(ctx, g.jobs[i], allowed)
+		done, failed := g.requeue(ctx, g.jobs[i], g.sheddable)
 		if done {
 			slog.Warn("requeueing a job, because a cut has left too few watts for all that run", "job", g.jobs[i].ref)
-			g.shed[gang] = true
+			g.ended[gang] = true
 		}
 		err = errors.Join(err, failed)
 	}

@@ -18,9 +18,11 @@ import (
 type fakeSplay struct {
 	pb.SplayClient
 	claims, probes pb.Verdict
+	asked          *pb.ReserveRequest
 }
 
 func (f *fakeSplay) Reserve(_ context.Context, request *pb.ReserveRequest) (*pb.ReserveResponse, error) {
+	f.asked = request
 	answer := &pb.ReserveResponse{}
 	for _, claim := range request.GetClaims() {
 		judgement := &pb.Judgement{Verdict: f.claims}
@@ -65,7 +67,7 @@ func row(id, ref, state, partition, reason string) string {
 	if state == pending {
 		nodes = ""
 	}
-	return fmt.Sprintf("%s|%s|%s|0|%s|normal|1|N/A|1|%s||1|0|(null)|%s\n", id, ref, state, partition, nodes, reason)
+	return fmt.Sprintf("%s|%s|%s|0|%s|normal|1|N/A|1|%s||1|0|(null)|UNLIMITED|%s\n", id, ref, state, partition, nodes, reason)
 }
 
 // lists has squeue give these rows for a time, and returns the changes that were made meanwhile.

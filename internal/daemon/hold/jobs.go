@@ -24,6 +24,7 @@ type job struct {
 	qos        string
 	priority   int
 	started    string // sorts by time
+	minutes    int    // its time limit, or 0
 	// nodeCount is the least that a pending job needs. The two lists are as in "n[1-3]", or empty.
 	nodeCount                int
 	nodes, required          string
@@ -38,7 +39,7 @@ const pending, configuring, running, completing = "PENDING", "CONFIGURING", "RUN
 func (s Slurm) jobs(ctx context.Context, filters ...string) ([]*job, error) {
 	rows, err := s.table(ctx, "squeue", []string{
 		"JobID", "JobArrayID", "State", "RestartCnt", "Partition", "QOS", "PriorityLong", "StartTime",
-		"NumNodes", "NodeList", "ReqNodes", "BatchFlag", "Requeue", "Reservation", "Reason",
+		"NumNodes", "NodeList", "ReqNodes", "BatchFlag", "Requeue", "Reservation", "TimeLimit", "Reason",
 	}, filters...)
 	if err != nil && strings.Contains(err.Error(), "Invalid job id") { // a filter names one that Slurm has forgotten
 		return nil, nil
@@ -48,8 +49,9 @@ func (s Slurm) jobs(ctx context.Context, filters ...string) ([]*job, error) {
 		jobs[i] = &job{
 			id: row[0], ref: row[1], first: row[0], state: row[2], restarts: number(row[3]), partitions: strings.Split(row[4], ","), qos: row[5],
 			priority: number(row[6]), started: row[7], nodeCount: number(row[8]), nodes: given(row[9]), required: given(row[10]),
-			batch: row[11] != "0", requeue: row[12] != "0", reserved: given(row[13]) != "", reason: row[14],
+			batch: row[11] != "0", requeue: row[12] != "0", reserved: given(row[13]) != "", reason: row[15],
 		}
+		jobs[i].minutes, _ = minutes(row[14])
 		if strings.Contains(row[1], "+") {
 			jobs[i].first = whole(row[1])
 		}

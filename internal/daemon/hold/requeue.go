@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -126,11 +125,9 @@ func (g *Gate) forgetLoan(id string) {
 // readLoans finds the jobs that an earlier process left requeueable.
 func (g *Gate) readLoans() {
 	g.lent = map[string]bool{}
-	entries, _ := os.ReadDir(g.Settings.Gate) // each listing reports that error
-	for _, entry := range entries {
-		if id, lent := strings.CutSuffix(entry.Name(), lentSuffix); lent {
-			g.lent[id] = true
-		}
+	ids, _ := g.named(lentSuffix) // each listing reports that error
+	for _, id := range ids {
+		g.lent[id] = true
 	}
 }
 

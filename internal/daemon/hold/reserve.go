@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	pb "splay/api/splayv1"
@@ -13,10 +14,10 @@ import (
 	"splay/internal/base/wait"
 )
 
-// A request must stay under the controllers' limit of 256 KiB. What is left out goes in a later one.
+// A request must stay under the controllers' limit of 2 MiB. What is left out goes in a later one.
 const (
-	mostClaims, mostClaimBytes = 256, 128 << 10
-	mostGangs                  = 256
+	mostClaims, mostClaimBytes         = 256, 128 << 10
+	mostEndedBytes, mostSheddableBytes = 256 << 10, 1 << 20
 )
 
 // Budget counts the claims of one request. The zero value has counted none.
@@ -33,14 +34,25 @@ func (b *Budget) Take(claim *pb.Claim) bool {
 func Reserve(ctx context.Context, splay pb.SplayClient, request *pb.ReserveRequest) (*pb.ReserveResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, steadyFor)
 	defer cancel()
-	for _, gangs := range []*[]string{&request.Released, &request.Ended, &request.Sheddable} {
-		*gangs = (*gangs)[:min(len(*gangs), mostGangs)]
-	}
+	request.Released = firstGangs(request.GetReleased(), mostEndedBytes)
+	request.Ended = firstGangs(request.GetEnded(), mostEndedBytes)
+	request.Sheddable = firstGangs(request.GetSheddable(), mostSheddableBytes)
 	answer, err := splay.Reserve(ctx, request)
 	if failure, ok := errors.AsType[*client.Error](err); ok && failure.Code == connect.CodePermissionDenied {
 		return nil, wait.Fatal(fmt.Errorf("%w; make one with `splay tokens create NAME --role scheduler`", err))
 	}
 	return answer, err
+}
+
+// firstGangs returns as many of some gangs as take up so many bytes of a request.
+func firstGangs(gangs []string, bytes int) []string {
+	for i, gang := range gangs {
+		bytes -= 1 + protowire.SizeBytes(len(gang))
+		if bytes < 0 {
+			return gangs[:i]
+		}
+	}
+	return gangs
 }
 
 // BySite reports whether the site's cap is what is in a claim's way, and no feeder's or named limit.
@@ -68,6 +80,10 @@ func Why(judgement *pb.Judgement) string {
 		return "waiting for a higher cap: " + limit + " could not power it even with no other job"
 	case pb.Verdict_VERDICT_RESTORE:
 		return "waiting for an operator to run `splay release` after a restore"
+	case pb.Verdict_VERDICT_CURTAILED:
+		return "waiting for the end of a curtailment that could not be met with it running"
+	case pb.Verdict_VERDICT_INVALID:
+		return "splay cannot reserve watts for it: " + judgement.GetReason()
 	default:
 		return "waiting for its turn"
 	}

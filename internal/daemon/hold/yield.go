@@ -87,7 +87,7 @@ func (y *yielder) probes() (claims []*pb.Claim) {
 	// An array's one row hides the tasks that are aside, and gives the reason of only some.
 	delayed, hides := map[string]bool{}, map[string]bool{}
 	for _, j := range y.jobs {
-		delayed[j.id] = j.reason == "BeginTime" || j.state == "COMPLETING"
+		delayed[j.id] = j.reason == "BeginTime" || j.state == completing
 		array, _, several := strings.Cut(j.ref, "_[")
 		hides[array] = hides[array] || several
 	}

@@ -58,9 +58,9 @@ type Controller struct {
 	pools  pools
 	// passed holds the version that each workload had before it was passed, for as long as the cache shows that version.
 	passed map[types.UID]string
-	// sizes holds the size that each workload which is aside was admitted with. Kueue may have
+	// had holds each workload as it was when it last had quota. Kueue may have
 	// admitted it in part, and forgets that on eviction. It would admit as much again.
-	sizes map[types.UID]int
+	had map[types.UID]entry
 }
 
 // entry is a workload that has one of this controller's checks.
@@ -88,12 +88,19 @@ type sorted struct {
 	settled []verdict
 	// smallest is the size of the smallest that waits for quota.
 	smallest int
+	// kept are the gangs that have a workload which runs and may not be evicted. evicted are those whose pods may still be stopping.
+	kept    map[string]bool
+	evicted []string
 }
 
 // Update asks for the watts of the workloads that wait, passes those that have them, and tells the others why they wait.
 func (c *Controller) Update(ctx context.Context, now time.Time) error {
 	names, err := c.activate(ctx)
 	workloads, noWorkloads := list[workload](c.Workloads)
+	var unread error
+	if errors.Is(noWorkloads, errUnread) { // those wait
+		unread, noWorkloads = noWorkloads, nil
+	}
 	ranges, noRanges := list[corev1.LimitRange](c.LimitRanges)
 	if err := errors.Join(err, noWorkloads, noRanges); err != nil {
 		return err
@@ -125,10 +132,10 @@ func (c *Controller) Update(ctx context.Context, now time.Time) error {
 	}
 	for _, w := range all.aside {
 		if time.Since(began) < answerFor && judged != nil {
-			err = errors.Join(err, c.requeue(ctx, now, w, judged[w.UID].GetVerdict() == pb.Verdict_VERDICT_POSSIBLE))
+			err = errors.Join(err, c.requeue(ctx, now, w, judged[w.UID]))
 		}
 	}
-	return err
+	return errors.Join(err, unread)
 }
 
 func (v verdict) urgency() int {
@@ -142,7 +149,7 @@ func (v verdict) urgency() int {
 }
 
 func (c *Controller) sort(now time.Time, workloads []*workload, checks []string) sorted {
-	all, passed, sizes := sorted{smallest: math.MaxInt}, map[types.UID]string{}, map[types.UID]int{}
+	all, passed, had := sorted{smallest: math.MaxInt, kept: map[string]bool{}}, map[types.UID]string{}, map[types.UID]entry{}
 	for _, workload := range workloads {
 		w := entry{workload: workload, check: workload.check(checks)}
 		if w.is("Finished") {
@@ -151,11 +158,23 @@ func (c *Controller) sort(now time.Time, workloads []*workload, checks []string)
 		if w.wantsQuota(now) {
 			all.smallest = min(all.smallest, w.leastSize(c.Resource))
 		}
+		if w.holdsQuota() && w.is("Admitted") && (w.check < 0 || w.state().State == pending) {
+			for _, name := range w.gangs(c.Resource) {
+				all.kept[name] = true
+			}
+		}
 		if w.check < 0 {
 			continue
 		}
 		w.parts, w.gpus, w.pods = w.split(c.Resource)
-		sizes[w.UID] = cmp.Or(w.gpus, c.sizes[w.UID])
+		if last, known := c.had[w.UID]; w.gpus > 0 {
+			had[w.UID] = w
+		} else if known {
+			had[w.UID] = last
+		}
+		if w.is("Evicted") {
+			all.evicted = append(all.evicted, w.gangs(c.Resource)...)
+		}
 		switch state := w.state(); {
 		case c.passed[w.UID] == w.ResourceVersion:
 			passed[w.UID], all.admitted = w.ResourceVersion, append(all.admitted, w)
@@ -173,7 +192,12 @@ func (c *Controller) sort(now time.Time, workloads []*workload, checks []string)
 			all.waiting = append(all.waiting, w)
 		}
 	}
-	c.passed, c.sizes = passed, sizes
+	for _, w := range all.admitted {
+		for _, p := range w.parts {
+			all.kept[p.gang] = all.kept[p.gang] || !w.sheddable()
+		}
+	}
+	c.passed, c.had = passed, had
 	slices.SortFunc(all.admitted, ahead)
 	slices.SortFunc(all.waiting, ahead)
 	return all
@@ -197,8 +221,8 @@ func (c *Controller) decide(all *sorted, judged judgements) (verdicts []verdict)
 			v.state, v.why = ready, fits
 		case judged == nil:
 			v.why = "waiting for splay's controllers, which do not answer"
-		case said == pb.Verdict_VERDICT_TOO_LARGE:
-			if all.smallest == 0 || judged[smallest].GetVerdict() == pb.Verdict_VERDICT_POSSIBLE {
+		case said == pb.Verdict_VERDICT_TOO_LARGE || said == pb.Verdict_VERDICT_INVALID:
+			if all.smallest == 0 || mayFit(judged[smallest]) {
 				v.state = aside
 			}
 		case w.awaitsOthers(w.check):
@@ -211,7 +235,7 @@ func (c *Controller) decide(all *sorted, judged judgements) (verdicts []verdict)
 		verdicts = append(verdicts, v)
 	}
 	for _, w := range all.admitted {
-		if judged != nil && slices.ContainsFunc(w.parts, func(p *part) bool { return slices.Contains(c.answer.GetShed(), p.gang) }) {
+		if judged != nil && w.sheddable() && slices.ContainsFunc(w.parts, func(p *part) bool { return slices.Contains(c.answer.GetShed(), p.gang) }) {
 			verdicts = append(verdicts, verdict{w, retry, "a cut has left too few watts for all the workloads that run"})
 		}
 	}
@@ -250,28 +274,29 @@ func (c *Controller) write(ctx context.Context, now time.Time, v verdict) error 
 }
 
 // requeue has a workload that was set aside go back into Kueue's queue now, or else stay out of it for longer.
-func (c *Controller) requeue(ctx context.Context, now time.Time, w entry, fits bool) error {
+func (c *Controller) requeue(ctx context.Context, now time.Time, w entry, probed *pb.Judgement) error {
 	const path = "/status/requeueState/requeueAt"
+	had, known := c.had[w.UID]
 	switch {
-	case fits: // Kueue waits until the time is gone, and cannot remove one that another has written
+	case probed.GetVerdict() == pb.Verdict_VERDICT_POSSIBLE || !known && mayFit(probed): // Kueue waits until the time is gone, and cannot remove one that another has written
 		return c.patch(ctx, Workloads, &w.ObjectMeta, change{Op: "remove", Path: path})
 	case w.Status.Requeue.At.After(now.Add(asideFor / 2)):
 		return nil
+	case known && mayFit(probed) && had.topology(had.parts[0].sets[0]) != nil: // Kueue may choose other nodes by now
+		return c.patch(ctx, Workloads, &w.ObjectMeta, change{Op: "remove", Path: path})
 	}
 	return c.patch(ctx, Workloads, &w.ObjectMeta, change{"replace", path, metav1.NewTime(now.Add(asideFor))})
 }
 
-// updates returns what the workload's pods need for their nodes to put its gang together, and to stay in the pool that has
+// updates returns what the workload's pods need for their nodes to put its gang together, and to stay in the pool or rack that has
 // their watts.
 func (c *Controller) updates(w entry) (updates []podSetUpdate) {
 	selectors := map[string]labels.Set{}
 	for _, p := range w.parts {
-		held := c.answer.GetReservations()[p.gang].GetPool()
-		if held == nil {
-			continue
-		}
 		for _, set := range p.sets {
-			selectors[set] = c.pools.selectors[pool{held.GetFeeder(), held.GetShadow()}]
+			if w.topology(set) == nil {
+				selectors[set] = c.pools.selector(c.answer.GetReservations()[p.gang])
+			}
 		}
 	}
 	name := w.Name
@@ -321,12 +346,19 @@ func (c *Controller) patch(ctx context.Context, resource schema.GroupVersionReso
 	return err
 }
 
+// list returns a cache's objects. It leaves out and names one that it cannot read, which must not stop the others.
 func list[T any](lister cache.GenericLister) ([]*T, error) {
 	objects, err := lister.List(labels.Everything())
-	items := make([]*T, len(objects))
-	for i, object := range objects {
-		items[i] = new(T)
-		err = errors.Join(err, runtime.DefaultUnstructuredConverter.FromUnstructured(object.(*unstructured.Unstructured).Object, items[i]))
+	items := make([]*T, 0, len(objects))
+	for _, object := range objects {
+		item, given := new(T), object.(*unstructured.Unstructured)
+		if wrong := runtime.DefaultUnstructuredConverter.FromUnstructured(given.Object, item); wrong != nil {
+			err = errors.Join(err, fmt.Errorf("%s %s/%s %w: %w", given.GetKind(), given.GetNamespace(), given.GetName(), errUnread, wrong))
+			continue
+		}
+		items = append(items, item)
 	}
 	return items, err
 }
+
+var errUnread = errors.New("cannot be read")

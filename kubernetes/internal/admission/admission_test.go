@@ -110,7 +110,7 @@ func (f *fakeSplay) Reserve(_ context.Context, q *pb.ReserveRequest) (*pb.Reserv
 			}
 		}
 		switch {
-		case claim.GetGpus() > f.powers:
+		case max(claim.GetGpus(), claim.GetStartingGpus()) > f.powers:
 			verdict = pb.Verdict_VERDICT_TOO_LARGE
 		case claim.GetProbe():
 			verdict = pb.Verdict_VERDICT_POSSIBLE

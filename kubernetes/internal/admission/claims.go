@@ -1,8 +1,9 @@
 package admission
 
 import (
-	"cmp"
 	"context"
+	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -37,16 +38,52 @@ func (a *asking) add(asker types.UID, claim *pb.Claim) {
 	}
 }
 
-// probe asks whether a size is too large.
+// size is a number of accelerators as a claim has it.
+func size(gpus int) uint32 { return uint32(min(gpus, vast)) }
+
+// probe asks whether a size is too large, wherever it went.
 func (a *asking) probe(asker types.UID, gpus int) {
-	a.add(asker, &pb.Claim{Gang: gang.Scheduler + string(asker), Gpus: uint32(max(gpus, 1)), Probe: true})
+	a.add(asker, &pb.Claim{Gang: gang.Scheduler + string(asker), Gpus: size(max(gpus, 1)), Probe: true})
+}
+
+// mayFit reports whether the answer to such a probe leaves any hope. A feeder or a named limit may turn out not to be in the way.
+func mayFit(probed *pb.Judgement) bool {
+	return probed.GetVerdict() == pb.Verdict_VERDICT_POSSIBLE || probed.GetVerdict() == pb.Verdict_VERDICT_TOO_LARGE && !hold.BySite(probed)
+}
+
+// claim returns that of a part of a workload, whose gang has been let start on so many accelerators already.
+func (c *Controller) claim(w entry, p *part, started int) *pb.Claim {
+	priority := min(max(c.Priorities[w.spec(p.sets[0]).Template.Spec.PriorityClassName], -state.MaxPriority), state.MaxPriority)
+	claim := &pb.Claim{Gang: p.gang, Priority: int32(priority), TimeLimitS: uint32(max(w.Spec.Seconds, 0))}
+	if w.state().State != ready { // or its pods may have begun
+		claim.StartingGpus = size(p.gpus)
+	}
+	reach := c.pools.reach(w.workload, p, c.Resource)
+	if len(reach.placed) > 0 && started == 0 {
+		claim.NodeGpus = reach.placed
+		return claim
+	}
+	claim.Gpus, claim.GpusPerNode, claim.Even = size(started+p.gpus), size(p.perPod), !p.uneven
+	claim.Pools, claim.Racks, claim.AllowedNodes = reach.pools, reach.racks, reach.allowed
+	return claim
+}
+
+// probeParts asks whether a workload that has or had quota is too large.
+func (c *Controller) probeParts(a *asking, w entry) {
+	for i, p := range w.parts {
+		claim := c.claim(w, p, 0)
+		claim.Gang, claim.Probe = fmt.Sprint(gang.Scheduler, w.UID, ".", i), true
+		a.add(w.UID, claim)
+	}
 }
 
 // sheddable returns the gangs that may be evicted for a cut, the last in the line first.
-func sheddable(admitted []entry) (gangs []string) {
-	for _, w := range slices.Backward(admitted) {
+func (all *sorted) sheddable() (gangs []string) {
+	listed := maps.Clone(all.kept)
+	for _, w := range slices.Backward(all.admitted) {
 		for _, p := range w.parts {
-			if w.sheddable() {
+			if !listed[p.gang] {
+				listed[p.gang] = true
 				gangs = append(gangs, p.gang)
 			}
 		}
@@ -54,9 +91,24 @@ func sheddable(admitted []entry) (gangs []string) {
 	return gangs
 }
 
+// end lists the gangs that are not claimed, and that have a reservation or may still be stopping.
+func (c *Controller) end(a *asking, all *sorted, claimed map[string]bool) {
+	listed := maps.Clone(claimed)
+	for _, name := range slices.Concat(slices.Collect(maps.Keys(c.answer.GetReservations())), c.answer.GetStopping(), all.evicted) {
+		switch {
+		case listed[name]:
+		case all.kept[name]: // a workload that never asked runs on under that name
+			a.Released = append(a.Released, name)
+		default:
+			a.Ended = append(a.Ended, name)
+		}
+		listed[name] = true
+	}
+}
+
 // reserve makes one call. Each gang's reservation is for all its admitted workloads, and for the first that waits.
 func (c *Controller) reserve(ctx context.Context, all *sorted) (judgements, error) {
-	a := asking{ReserveRequest: &pb.ReserveRequest{Scheduler: gang.Scheduler}, judged: judgements{}}
+	a := asking{ReserveRequest: &pb.ReserveRequest{Scheduler: gang.Scheduler, Sheddable: all.sheddable()}, judged: judgements{}}
 	sizes, claimed := map[string]int{}, map[string]bool{}
 	for _, w := range all.admitted {
 		for _, p := range w.parts {
@@ -85,36 +137,31 @@ func (c *Controller) reserve(ctx context.Context, all *sorted) (judgements, erro
 		for _, p := range w.parts {
 			held := int(c.answer.GetReservations()[p.gang].GetGpus())
 			if c.answer != nil && !claimed[p.gang] && (held == 0 || held > sizes[p.gang]) {
-				a.add("", &pb.Claim{Gang: p.gang, Gpus: uint32(sizes[p.gang]), Started: true})
+				a.add("", &pb.Claim{Gang: p.gang, Gpus: size(sizes[p.gang]), Started: true})
 			}
 			claimed[p.gang] = true
 		}
 	}
 	for _, w := range turns {
 		for _, p := range w.parts {
-			priority := min(max(c.Priorities[w.spec(p.sets[0]).Template.Spec.PriorityClassName], -state.MaxPriority), state.MaxPriority)
-			a.add(w.UID, &pb.Claim{
-				Gang: p.gang, Priority: int32(priority), Gpus: uint32(sizes[p.gang] + p.gpus), GpusPerNode: uint32(p.perPod),
-				Pools: c.pools.suit(w.workload, p, c.Resource),
-			})
+			claim := c.claim(w, p, sizes[p.gang])
+			claim.Sheddable = w.sheddable() && !all.kept[p.gang]
+			a.add(w.UID, claim)
 		}
 	}
 	for _, w := range all.waiting {
-		if w.gpus > 0 && w.awaitsOthers(w.check) {
-			a.probe(w.UID, w.gpus)
+		if w.awaitsOthers(w.check) {
+			c.probeParts(&a, w)
 		}
 	}
 	for _, w := range all.aside {
-		a.probe(w.UID, cmp.Or(c.sizes[w.UID], w.leastSize(c.Resource)))
-	}
-	for name := range c.answer.GetReservations() {
-		if !claimed[name] {
-			a.Ended = append(a.Ended, name)
+		if had, known := c.had[w.UID]; known {
+			c.probeParts(&a, had)
+		} else {
+			a.probe(w.UID, w.leastSize(c.Resource))
 		}
 	}
-	if c.answer.GetShort() {
-		a.Sheddable = sheddable(all.admitted)
-	}
+	c.end(&a, all, claimed)
 
 	answer, err := hold.Reserve(ctx, c.Splay, a.ReserveRequest)
 	if err != nil {
@@ -122,8 +169,8 @@ func (c *Controller) reserve(ctx context.Context, all *sorted) (judgements, erro
 	}
 	c.answer = answer
 	for i, judgement := range answer.GetJudgements() {
-		// A workload stands as the first of its parts that is not held.
-		if known := a.judged[a.askers[i]]; known == nil || known.GetVerdict() == pb.Verdict_VERDICT_HELD {
+		// A workload stands as the first of its parts that has something in its way.
+		if known := a.judged[a.askers[i]]; known == nil || known.GetVerdict() == pb.Verdict_VERDICT_HELD || known.GetVerdict() == pb.Verdict_VERDICT_POSSIBLE {
 			a.judged[a.askers[i]] = judgement
 		}
 	}

@@ -1,9 +1,11 @@
 package admission
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -14,10 +16,15 @@ import (
 	"k8s.io/component-helpers/scheduling/corev1/nodeaffinity"
 
 	pb "splay/api/splayv1"
+	"splay/internal/base/site"
+	"splay/internal/cluster/reserve"
 )
 
 // The labels by which a workload is kept to a pool. The second is needed only where a feeder has nodes in both modes.
 const feederLabel, modeLabel = "splay/feeder", "splay/mode"
+
+// rackLabel keeps a workload to one rack of the wiring.
+const rackLabel = "splay/rack"
 
 // One reading of the nodes is used for poolsFor, or on a large cluster for poolsTimes as long as it took.
 const poolsFor, poolsTimes = time.Second, 50
@@ -45,14 +52,29 @@ type pool struct {
 // pools is one reading of the nodes.
 type pools struct {
 	until   time.Time
-	nodes   map[pool][]*corev1.Node
+	nodes   map[pool][]member
 	flavors []*flavor
 	// selectors has the labels that pick just one pool's nodes, if there are such.
 	selectors map[pool]labels.Set
 	// allShadow says that splay governs no other scheduler's node.
 	allShadow bool
-	// suiting remembers the answers of [pools.suit], by version of the workload and gang.
-	suiting map[[2]string][]*pb.Pool
+	// reaches remembers the answers of [pools.reach], by workload, version and gang.
+	reaches map[[3]string]reach
+}
+
+// member is a node as Kubernetes and splay know it.
+type member struct {
+	*corev1.Node
+	room *pb.NodeRoom
+}
+
+// reach is where a part of a workload may land. Its fields are as in [pb.Claim].
+type reach struct {
+	pools   []*pb.Pool
+	racks   bool
+	allowed []byte
+	// placed is set if Kueue has chosen the node of every pod.
+	placed map[uint32]uint32
 }
 
 // readPools renews the reading if it is old.
@@ -69,15 +91,16 @@ func (c *Controller) readPools(ctx context.Context, now time.Time) error {
 	if err := errors.Join(err, noNodes, noFlavors); err != nil {
 		return err
 	}
-	p := pools{flavors: flavors, nodes: map[pool][]*corev1.Node{}, selectors: map[pool]labels.Set{}, suiting: map[[2]string][]*pb.Pool{}}
-	poolOf := map[string]pool{}
+	p := pools{flavors: flavors, nodes: map[pool][]member{}, selectors: map[pool]labels.Set{}, reaches: map[[3]string]reach{}}
+	rooms := map[string]*pb.NodeRoom{}
 	for _, node := range room.GetNodes() {
-		poolOf[node.GetName()] = pool{node.GetFeeder(), node.GetShadow()}
+		rooms[node.GetName()] = node
 	}
-	p.allShadow = len(poolOf) > 0 && !slices.ContainsFunc(room.GetNodes(), func(n *pb.NodeRoom) bool { return !n.GetShadow() })
+	p.allShadow = len(rooms) > 0 && !slices.ContainsFunc(room.GetNodes(), func(n *pb.NodeRoom) bool { return !n.GetShadow() })
 	for _, node := range nodes {
-		if in, known := poolOf[node.Name]; known {
-			p.nodes[in] = append(p.nodes[in], node)
+		if room := rooms[node.Name]; room != nil {
+			in := pool{room.GetFeeder(), room.GetShadow()}
+			p.nodes[in] = append(p.nodes[in], member{node, room})
 		}
 	}
 	for in, members := range p.nodes {
@@ -85,7 +108,7 @@ func (c *Controller) readPools(ctx context.Context, now time.Time) error {
 		if _, mixed := p.nodes[pool{in.feeder, !in.shadow}]; mixed {
 			selector[modeLabel] = map[bool]string{false: "adopt", true: "shadow"}[in.shadow]
 		}
-		if !slices.ContainsFunc(members, func(n *corev1.Node) bool { return !has(n, selector) }) {
+		if !slices.ContainsFunc(members, func(n member) bool { return !has(n.Node, selector) }) {
 			p.selectors[in] = selector
 		}
 	}
@@ -98,27 +121,82 @@ func has(node *corev1.Node, wanted labels.Set) bool {
 	return labels.SelectorFromValidatedSet(wanted).Matches(labels.Set(node.Labels))
 }
 
-// suit returns the pools that a part of a workload could be kept to: those that have labels,
-// and enough accelerators on nodes that all its pods may use. Its pods would never start in any other.
-func (p *pools) suit(w *workload, part *part, resource corev1.ResourceName) []*pb.Pool {
-	key := [2]string{w.ResourceVersion, part.gang}
-	if known, ok := p.suiting[key]; ok || len(p.nodes) < 2 {
+// selector returns what keeps pods to where their watts are reserved, or nil if they may go anywhere.
+func (p *pools) selector(held *pb.Reservation) labels.Set {
+	if held.GetPool() == nil {
+		return nil
+	}
+	selector := p.selectors[pool{held.GetPool().GetFeeder(), held.GetPool().GetShadow()}]
+	if held.GetRack() != "" {
+		selector = labels.Merge(selector, labels.Set{rackLabel: held.GetRack()})
+	}
+	return selector
+}
+
+// reach returns where a part of a workload may land.
+func (p *pools) reach(w *workload, part *part, resource corev1.ResourceName) reach {
+	key := [3]string{string(w.UID), w.ResourceVersion, part.gang}
+	if known, ok := p.reaches[key]; ok {
 		return known
 	}
-	var suiting []*pb.Pool
-	for in := range p.selectors {
-		gpus := 0
-		for _, node := range p.nodes[in] {
-			if !node.Spec.Unschedulable && !slices.ContainsFunc(part.sets, func(set string) bool { return !p.allows(w, set, node) }) {
+	found := reach{racks: true, placed: p.placed(w, part, resource)}
+	domains := map[string]map[string]int{}
+	for _, set := range part.sets {
+		if t := w.topology(set); t != nil {
+			domains[set] = t.pods()
+		}
+	}
+	var allowed []site.NodeID
+	for in, members := range p.nodes {
+		gpus := 0 // on nodes that all its pods may use
+		for _, node := range members {
+			sets := slices.DeleteFunc(slices.Clone(part.sets), func(set string) bool {
+				if t := w.topology(set); t != nil {
+					return domains[set][t.domainOf(node.Node)] == 0
+				}
+				return node.Spec.Unschedulable || !p.allows(w, set, node.Node)
+			})
+			if len(sets) == 0 {
+				continue
+			}
+			allowed = append(allowed, site.NodeID(node.room.GetId()))
+			found.racks = found.racks && (in.shadow || node.Labels[rackLabel] == node.room.GetRack())
+			if len(sets) == len(part.sets) {
 				gpus += count(node.Status.Allocatable, resource) / part.perPod * part.perPod
 			}
 		}
-		if gpus >= part.gpus {
-			suiting = append(suiting, &pb.Pool{Feeder: in.feeder, Shadow: in.shadow})
+		// A selector could contradict the nodes that Kueue has chosen.
+		if p.selectors[in] != nil && gpus >= part.gpus && len(domains) == 0 {
+			found.pools = append(found.pools, &pb.Pool{Feeder: in.feeder, Shadow: in.shadow})
 		}
 	}
-	p.suiting[key] = suiting
-	return suiting
+	found.allowed = []byte(reserve.NewNodeSet(allowed...)) // pods that no node allows now may land on any later
+	p.reaches[key] = found
+	return found
+}
+
+// placed returns a part's accelerators on each of splay's nodes, or nil unless each domain that Kueue has chosen is one node.
+func (p *pools) placed(w *workload, part *part, resource corev1.ResourceName) map[uint32]uint32 {
+	placed := map[uint32]uint32{}
+	for _, set := range part.sets {
+		t := w.topology(set)
+		if t == nil {
+			return nil
+		}
+		pods, seen := t.pods(), map[string]bool{}
+		each := cmp.Or(w.spec(set).each(resource), part.perPod)
+		for _, node := range slices.Concat(slices.Collect(maps.Values(p.nodes))...) {
+			domain := t.domainOf(node.Node)
+			if seen[domain] {
+				return nil
+			}
+			if pods[domain] > 0 {
+				seen[domain] = true
+				placed[node.room.GetId()] += size(pods[domain] * each)
+			}
+		}
+	}
+	return placed
 }
 
 // allows reports whether a set of pods may run on a node, by its own selectors and tolerations and those of its flavors.

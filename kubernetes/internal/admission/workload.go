@@ -51,6 +51,7 @@ type workload struct {
 		Priority int32        `json:"priority"`
 		Active   *bool        `json:"active"`
 		PodSets  []podSetSpec `json:"podSets"`
+		Seconds  int32        `json:"maximumExecutionTimeSeconds"`
 	} `json:"spec"`
 	Status struct {
 		Conditions []metav1.Condition `json:"conditions"`
@@ -74,10 +75,11 @@ type podSetSpec struct {
 }
 
 type podSet struct {
-	Name    string              `json:"name"`
-	Count   int                 `json:"count"`
-	Usage   corev1.ResourceList `json:"resourceUsage"` // of all its pods
-	Flavors map[string]string   `json:"flavors"`       // by resource
+	Name     string              `json:"name"`
+	Count    int                 `json:"count"`
+	Usage    corev1.ResourceList `json:"resourceUsage"` // of all its pods
+	Flavors  map[string]string   `json:"flavors"`       // by resource
+	Topology *topology           `json:"topologyAssignment"`
 }
 
 type checkState struct {
@@ -161,8 +163,15 @@ func (w *workload) takeDefault(resource corev1.ResourceName, ranges []*corev1.Li
 	}
 }
 
+// vast is more accelerators than any site has. It stands for any larger number, so that no sum overflows.
+const vast = 1 << 24
+
 func count(list corev1.ResourceList, resource corev1.ResourceName) int {
-	return int(list.Name(resource, quantity.DecimalSI).Value())
+	amount := list.Name(resource, quantity.DecimalSI)
+	if amount.AsApproximateFloat64() > vast {
+		return vast
+	}
+	return int(max(amount.Value(), 0))
 }
 
 // part is those of a workload's sets of pods that are one gang in splay. Most workloads have one.
@@ -171,6 +180,8 @@ type part struct {
 	sets []string
 	// gpus is the accelerators that it still needs, and perPod the most that one pod has.
 	gpus, perPod int
+	// uneven says that some have fewer.
+	uneven bool
 }
 
 // split returns the parts of a workload that has quota, the accelerators that they still need, and how many pods have any.
@@ -182,17 +193,43 @@ func (w *workload) split(resource corev1.ResourceName) (parts []*part, gpus, pod
 		if each*left == 0 {
 			continue
 		}
-		annotations := spec.Template.Annotations
-		name := gang.Name(w.Namespace, cmp.Or(annotations[gang.Users.ID], annotations[gang.Checks.ID], string(w.UID)))
+		name := w.gangOf(spec)
 		i := slices.IndexFunc(parts, func(p *part) bool { return p.gang == name })
 		if i < 0 {
 			i, parts = len(parts), append(parts, &part{gang: name})
 		}
 		p := parts[i]
+		p.uneven = p.uneven || p.perPod != 0 && p.perPod != each
 		p.sets, p.gpus, p.perPod = append(p.sets, set.Name), p.gpus+each*left, max(p.perPod, each)
 		gpus, pods = gpus+each*left, pods+left
 	}
 	return parts, gpus, pods
+}
+
+// gangOf names the gang of a set of pods, as package podnotes does.
+func (w *workload) gangOf(set *podSetSpec) string {
+	annotations := set.Template.Annotations
+	return gang.Name(w.Namespace, cmp.Or(annotations[gang.Users.ID], annotations[gang.Checks.ID], string(w.UID)))
+}
+
+// gangs names the gang of each of its sets of pods that has accelerators.
+func (w *workload) gangs(resource corev1.ResourceName) (names []string) {
+	for i := range w.Spec.PodSets {
+		if set := &w.Spec.PodSets[i]; set.each(resource) > 0 {
+			names = append(names, w.gangOf(set))
+		}
+	}
+	return names
+}
+
+// topology returns where Kueue has put a set of pods, or nil if it leaves that to Kubernetes.
+func (w *workload) topology(name string) *topology {
+	for _, set := range w.Status.Admission.PodSets {
+		if set.Name == name {
+			return set.Topology
+		}
+	}
+	return nil
 }
 
 // leastSize returns the fewest accelerators that Kueue may admit the workload with.

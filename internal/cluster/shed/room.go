@@ -1,0 +1,29 @@
+package shed
+
+import (
+	"iter"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+	"splay/internal/power/curtail"
+)
+
+// RoomForOthers yields the scope of each curtailment that another scheduler's job would count under if it started now,
+// and by how much new jobs may raise the lowest draw there. A limit of 0 is none.
+func (p *Plan) RoomForOthers(sheddable bool, limit time.Duration) iter.Seq2[curtail.Scope, site.Watts] {
+	job := &state.Job{Spec: state.Spec{Preemptible: sheddable, TimeLimit: limit, Grace: othersTake}}
+	return func(yield func(curtail.Scope, site.Watts) bool) {
+		for i := range p.Outlooks {
+			o := &p.Outlooks[i]
+			if o.concerns(p.now, job) && !yield(o.Scope, o.room(p.now, job)) {
+				return
+			}
+		}
+	}
+}
+
+// room returns by how much a job that the curtailment concerns may raise the lowest draw.
+func (o *Outlook) room(now site.Time, job *state.Job) site.Watts {
+	return max(o.line(now)-o.lowest()+o.Ending+o.sheddable(now, job), 0)
+}
