@@ -78,7 +78,8 @@ class Client(api.Calls):
                 raise TimeoutError(f"job {id} has not been seen to end within {timeout} s")
 
     def _call(self, procedure: str, answer: type[_Answer], changes: bool, request: dict[str, Any]) -> _Answer:
-        if "idempotency_key" in request:  # so that the client's own retries make one change
+        # A key lets the client's own retries make one change. An OpenADR event brings its own.
+        if "idempotency_key" in request and not request.get("openadr_event"):
             request["idempotency_key"] = request["idempotency_key"] or uuid.uuid4().hex
         given = {name: value for name, value in request.items() if value is not None}
         body = json.dumps(given, default=_to_json).encode()

@@ -98,21 +98,12 @@ func parseBegin(text string, now time.Time) (at time.Time, delay time.Duration, 
 		delay, err = units.ParseSpan(slurmUnits.Replace(span))
 		return at, delay, err
 	}
-	for _, layout := range []string{"15:04", time.TimeOnly} {
-		if clock, err := time.Parse(layout, text); err == nil {
-			at = time.Date(now.Year(), now.Month(), now.Day(), clock.Hour(), clock.Minute(), clock.Second(), 0, now.Location())
-			if at.Before(now) {
-				at = at.AddDate(0, 0, 1)
-			}
-			return at, 0, nil
-		}
+	reading, err := readDayOrClock(text, now)
+	if err != nil {
+		return at, 0, errors.New("give a time such as 16:00, 2027-03-01T16:00 or now+2h")
 	}
-	for _, layout := range []string{time.DateOnly, "2006-01-02T15:04", "2006-01-02T15:04:05", "2006-01-02T15:04Z07:00", time.RFC3339} {
-		if at, err := time.ParseInLocation(layout, strings.Replace(text, " ", "T", 1), now.Location()); err == nil {
-			return at, 0, nil
-		}
-	}
-	return at, 0, errors.New("give a time such as 16:00, 2027-03-01T16:00 or now+2h")
+	at, err = reading.after(now).instant()
+	return at, 0, err
 }
 
 func holdCommand() *cobra.Command {

@@ -102,39 +102,30 @@ func curtailToCommand() *cobra.Command {
 func setDates(request *pb.CurtailRequest, by, until string, now time.Time) error {
 	start := now.Add(pb.Duration(request.GetInS()))
 	if by != "" {
-		at, timeOfDay, err := parseDate(by, now)
+		reading, err := readClock(by, now)
+		if err == nil {
+			start, err = reading.instant()
+		}
 		if err != nil {
 			return wrong("--by: %w", err)
 		}
-		if timeOfDay && now.Sub(at) > time.Hour {
-			return wrong("--by: %s has passed today; give its date too, as in %q", by, at.AddDate(0, 0, 1).Format(time.DateTime))
+		if reading.undated && now.Sub(start) > time.Hour {
+			return wrong("--by: %s has passed today; give its date too, as in %q", by, reading.nextDay().shows.Format(time.DateOnly)+" "+by)
 		}
-		start, request.By = at, timestamppb.New(at)
+		request.By = timestamppb.New(start)
 	}
 	if until != "" {
-		at, timeOfDay, err := parseDate(until, start.In(now.Location()))
+		var end time.Time
+		reading, err := readClock(until, start.In(now.Location()))
+		if err == nil {
+			end, err = reading.after(start).instant()
+		}
 		if err != nil {
 			return wrong("--until: %w", err)
 		}
-		if timeOfDay && !at.After(start) {
-			at = at.AddDate(0, 0, 1)
-		}
-		request.Until = timestamppb.New(at)
+		request.Until = timestamppb.New(end)
 	}
 	return nil
-}
-
-// parseDate reads a date, which is in day's zone unless it names one, or a time on that day.
-func parseDate(text string, day time.Time) (at time.Time, timeOfDay bool, err error) {
-	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04Z07:00", "2006-01-02T15:04:05", "2006-01-02T15:04", time.DateTime, "2006-01-02 15:04"} {
-		if at, err = time.ParseInLocation(layout, text, day.Location()); err == nil {
-			return at, false, nil
-		}
-		if at, err = time.ParseInLocation(layout, day.Format("2006-01-02T")+text, day.Location()); err == nil {
-			return at, true, nil
-		}
-	}
-	return at, false, fmt.Errorf("%.40q is not a time such as 16:00, \"2027-01-08 16:00\" or 2027-01-08T16:00:00Z", text)
 }
 
 func curtailOpenADRCommand() *cobra.Command {

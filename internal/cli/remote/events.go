@@ -87,12 +87,13 @@ func parseMoment(flag, text string, now time.Time) (*timestamppb.Timestamp, erro
 	if ago, err := units.ParseSpan(text); err == nil && ago >= 0 {
 		return timestamppb.New(now.Add(-ago)), nil
 	}
-	if day, err := time.ParseInLocation(time.DateOnly, text, now.Location()); err == nil {
-		return timestamppb.New(day), nil
-	}
-	at, _, err := parseDate(text, now)
+	reading, err := readDayOrClock(text, now)
 	if err != nil {
 		return nil, wrong("%s: %v, nor an age such as 2h or 7d", flag, err)
+	}
+	at, err := reading.instant()
+	if err != nil {
+		return nil, wrong("%s: %w", flag, err)
 	}
 	return timestamppb.New(at), nil
 }

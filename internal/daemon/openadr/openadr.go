@@ -16,20 +16,16 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/sosodev/duration"
+	"unicode"
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 )
 
-const (
-	limitType = "IMPORT_CAPACITY_LIMIT"
-	// A start on this date means now, or just after the interval before.
-	beginningOfTime = "0001-01-01"
-	// forever stands for any duration over a year, such as the standard's P9999Y.
-	forever = 2 * state.MaxAhead
-)
+const limitType = "IMPORT_CAPACITY_LIMIT"
+
+// operations are those of a notification in OpenADR 3.0 and 3.1.
+var operations = []string{"CREATE", "READ", "UPDATE", "DELETE", "GET", "POST", "PUT"}
 
 type event struct {
 	ID          string `json:"id"`
@@ -63,32 +59,41 @@ type interval struct {
 	} `json:"payloads"`
 }
 
-// stretch is a limit for some time from an event's start. It has no watts if its interval states no limit.
+// stretch is a limit for some time. It has no watts if its interval states no limit.
 type stretch struct {
 	watts    site.Watts
-	from, to time.Duration
+	from, to time.Time
+	// monthly says that its length depends on its start.
+	monthly bool
 }
 
 // Order returns the order that an event, or a notification of one, amounts to. A later revision of the event replaces
-// it, and one that is deleted or has no duration ends it.
+// it, and one that is deleted or cancelled ends it.
 func Order(text []byte) (*state.Curtail, error) {
 	var whole event
 	if err := json.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), &whole); err != nil {
 		return nil, fmt.Errorf("it is not the JSON of one event: %w", err)
 	}
 	e := cmp.Or(whole.Object, &whole)
-	if kind := cmp.Or(whole.ObjectType, "EVENT"); kind != "EVENT" {
-		return nil, fmt.Errorf("objectType: %.40q is not EVENT", kind)
+	for _, kind := range []string{whole.ObjectType, e.ObjectType} {
+		if kind != "" && kind != "EVENT" {
+			return nil, fmt.Errorf("objectType: %.40q is not EVENT", kind)
+		}
+	}
+	if (whole.Object != nil || whole.Operation != "") && !slices.Contains(operations, whole.Operation) {
+		return nil, fmt.Errorf("operation: %.40q is none of %s", whole.Operation, strings.Join(operations, ", "))
 	}
 	if whole.Operation == "DELETE" && e.ID == "" {
 		return nil, errors.New("object.id: a DELETE needs that of the event")
 	}
-	order := &state.Curtail{Key: "openadr/" + cmp.Or(e.ID, fmt.Sprintf("%x", sha256.Sum256(text))), Reason: e.Name, Revision: 1}
+	order := &state.Curtail{Key: e.key(text), Reason: oneLine(e.Name, state.MaxTextBytes), Revision: 1}
 	modified, err := date("modificationDateTime", cmp.Or(e.Modified, e.Created))
 	if err != nil {
 		return nil, err
 	}
-	order.Revision = max(order.Revision, int64(modified))
+	if !modified.IsZero() {
+		order.Revision = modified.UnixNano()
+	}
 	if whole.Operation == "DELETE" {
 		order.Revision++
 		if e.Modified == "" { // it ends whichever revision stands
@@ -96,8 +101,41 @@ func Order(text []byte) (*state.Curtail, error) {
 		}
 		return order, nil
 	}
+	if cancelled, err := e.cancelled(); cancelled || err != nil {
+		return order, err
+	}
 	order.Intervals, err = e.intervals()
 	return order, err
+}
+
+// key names the event by its id. One that has none, or one that could not be stored, is named by a hash.
+func (e *event) key(text []byte) string {
+	const prefix = "openadr/"
+	if key := prefix + e.ID; e.ID != "" && key == oneLine(key, 2*state.MaxNameBytes) {
+		return key
+	}
+	return fmt.Sprintf("%s%x", prefix, sha256.Sum256([]byte(cmp.Or(e.ID, string(text)))))
+}
+
+// oneLine makes a free text one that the controllers take.
+func oneLine(text string, most int) string {
+	text = strings.Map(func(r rune) rune {
+		if unicode.IsControl(r) {
+			return ' '
+		}
+		return r
+	}, text)
+	return strings.ToValidUTF8(text[:min(len(text), most)], "")
+}
+
+// cancelled reports whether the event starts at the beginning of time and has no length, as in section 7.9 of the guide.
+// That does not say whether the length is the event's own or its period's, so either counts.
+func (e *event) cancelled() (bool, error) {
+	undated := strings.HasPrefix(e.Period.Start, beginningOfTime)
+	if each, _ := readSpan("", e.Period.Duration); undated && each.endless && isZero(e.Duration) {
+		return false, errors.New("duration: its zero cancels the event, but intervalPeriod starts it now with no end; leave one of them out")
+	}
+	return undated && isZero(e.Duration) || isZero(e.Period.Duration) && (undated || len(e.Intervals) == 0), nil
 }
 
 func (e *event) intervals() (intervals []state.Interval, err error) {
@@ -106,7 +144,7 @@ func (e *event) intervals() (intervals []state.Interval, err error) {
 			return nil, fmt.Errorf("payloadDescriptors: the units of %s are %.40q, and only KW is known", limitType, descriptor.Units)
 		}
 	}
-	start, stretches, err := e.stretches()
+	stretches, err := e.stretches()
 	if err != nil {
 		return nil, err
 	}
@@ -118,70 +156,96 @@ func (e *event) intervals() (intervals []state.Interval, err error) {
 		return nil, err
 	}
 	for _, s := range merged(stretches) {
-		next := state.Interval{Watts: s.watts, In: s.from}
-		if start != 0 {
-			next.By, next.In = start.Add(s.from), 0
-		}
-		if s.to < forever {
-			next.For = s.to - s.from
+		next, err := s.interval(stretches[0].from.Equal(now))
+		if err != nil {
+			return nil, err
 		}
 		intervals = append(intervals, next)
 	}
 	return intervals, nil
 }
 
-// stretches returns the event's start, which is 0 for now, and a stretch for each value of each interval.
-func (e *event) stretches() (start site.Time, stretches []stretch, err error) {
-	start, err = date("intervalPeriod.start", e.Period.Start)
-	if err != nil {
-		return 0, nil, err
+// interval returns a stretch of an event that starts now, or on a date.
+func (s stretch) interval(undated bool) (state.Interval, error) {
+	interval := state.Interval{Watts: s.watts, By: site.Time(s.from.UnixNano())}
+	if undated {
+		interval = state.Interval{Watts: s.watts, In: s.from.Sub(now)}
 	}
-	if len(e.Intervals) > 0 && e.Period.Start == "" && e.Intervals[0].Period.Start == "" {
-		return 0, nil, errors.New("intervalPeriod.start: neither the event nor its first interval has one")
+	switch length := s.to.Sub(s.from); {
+	case s.to.Equal(never):
+	case length <= state.MaxAhead:
+		interval.For = length
+	case undated:
+		return interval, errors.New("duration: one of over a year needs a start that is a date, unless it is P9999Y")
+	default:
+		interval.Until = site.Time(s.to.UnixNano())
 	}
-	var from time.Duration
-	for i := range e.Intervals {
-		own, length, limits, err := e.Intervals[i].read(e.Period)
-		switch {
-		case err != nil:
-			return 0, nil, fmt.Errorf("intervals[%d].%w", i, err)
-		case own == 0:
-		case i == 0:
-			start = own
-		case start == 0:
-			return 0, nil, fmt.Errorf("intervals[%d].intervalPeriod.start: it is a date, and the event starts now", i)
-		default:
-			from = own.Sub(start)
-		}
-		for _, watts := range limits {
-			to := min(from+length/time.Duration(len(limits)), forever)
-			stretches, from = append(stretches, stretch{watts, from, to}), to
-		}
-	}
-	return start, stretches, nil
+	return interval, nil
 }
 
-// read returns the interval's own start or 0, its length, and the limits that share that equally.
-func (i *interval) read(defaults period) (start site.Time, length time.Duration, limits []site.Watts, err error) {
-	start, err = date("intervalPeriod.start", i.Period.Start)
-	if err != nil {
-		return 0, 0, nil, err
+// stretches returns one for each value of each interval.
+func (e *event) stretches() (stretches []stretch, _ error) {
+	from, err := date("intervalPeriod.start", e.Period.Start)
+	if err != nil || len(e.Intervals) == 0 {
+		return nil, err
 	}
-	length, err = span("intervalPeriod.duration", cmp.Or(i.Period.Duration, defaults.Duration))
-	if err != nil {
-		return 0, 0, nil, err
+	if e.Period.Start == "" && e.Intervals[0].Period.Start == "" {
+		return nil, errors.New("intervalPeriod.start: neither the event nor its first interval has one")
 	}
+	from = cmp.Or(from, now)
+	for i := range e.Intervals {
+		own, err := e.Intervals[i].stretches(from, e.Period.Duration)
+		if err != nil {
+			return nil, fmt.Errorf("intervals[%d].%w", i, err)
+		}
+		if i > 0 && stretches[0].from.Equal(now) && !own[0].from.Equal(from) {
+			return nil, fmt.Errorf("intervals[%d].intervalPeriod.start: it is a date, and the event starts now", i)
+		}
+		stretches = append(stretches, own...)
+		from = own[len(own)-1].to
+	}
+	if stretches[0].to.Equal(now) && from.After(now) {
+		return nil, errors.New("intervals[0].intervalPeriod: it is that of a cancellation, but later intervals would start now")
+	}
+	return stretches, nil
+}
+
+// stretches returns the limits that share the interval equally, given the start and the length that it has by default.
+func (i *interval) stretches(from time.Time, length string) (stretches []stretch, _ error) {
+	const field = "intervalPeriod.duration"
+	start, undated := date("intervalPeriod.start", i.Period.Start)
+	own, unread := readSpan(field, cmp.Or(i.Period.Duration, length))
+	limits, wrong := i.limits()
+	if err := cmp.Or(undated, unread, wrong); err != nil {
+		return nil, err
+	}
+	from = cmp.Or(start, from)
+	end, err := own.from(field, from)
+	each := end.Sub(from) / time.Duration(len(limits))
+	for n, watts := range limits {
+		to := from.Add(each)
+		if own.endless || n == len(limits)-1 {
+			to = end
+		}
+		stretches = append(stretches, stretch{watts, from, to, own.months > 0})
+		from = to
+	}
+	return stretches, err
+}
+
+// limits returns the interval's values, or a 0 if it has none.
+func (i *interval) limits() (limits []site.Watts, _ error) {
 	for _, payload := range i.Payloads {
 		if payload.Type != limitType {
 			continue
 		}
 		if len(limits) > 0 || len(payload.Values) == 0 {
-			return 0, 0, nil, fmt.Errorf("payloads: %s must come once, with at least one value", limitType)
+			return nil, fmt.Errorf("payloads: %s must come once, with at least one value", limitType)
 		}
 		for _, value := range payload.Values {
 			kilowatts, numeric := value.(float64)
 			if !numeric || kilowatts < 0 || 1000*kilowatts >= state.NoCap {
-				return 0, 0, nil, fmt.Errorf("payloads: %.40q is not a JSON number of kilowatts from 0 to 10 TW", fmt.Sprint(value))
+				return nil, fmt.Errorf("payloads: %.40q is not a JSON number of kilowatts from 0 to 10 TW", fmt.Sprint(value))
 			}
 			limits = append(limits, max(site.Watts(math.Round(1000*kilowatts)), 1))
 		}
@@ -189,24 +253,32 @@ func (i *interval) read(defaults period) (start site.Time, length time.Duration,
 	if len(limits) == 0 {
 		limits = []site.Watts{0}
 	}
-	return start, length, limits, nil
+	return limits, nil
 }
 
 // repeat applies the event's own duration, which cuts its intervals short or goes round them again. The standard's default is none.
 func (e *event) repeat(once []stretch) (all []stretch, err error) {
-	total, err := span("duration", cmp.Or(e.Duration, "PT0S"))
-	round := once[len(once)-1].to
-	switch {
-	case err != nil || total == 0 || round <= 0:
+	total, err := readSpan("duration", cmp.Or(e.Duration, "PT0S"))
+	start := slices.MinFunc(once, func(a, b stretch) int { return a.from.Compare(b.from) }).from
+	round := slices.MaxFunc(once, func(a, b stretch) int { return a.to.Compare(b.to) }).to.Sub(start)
+	if err != nil || total == (span{}) || round <= 0 {
 		return once, err
-	case len(once) == 1:
-		return []stretch{{once[0].watts, 0, total}}, nil
-	case total/round > state.MaxIntervals:
-		return nil, fmt.Errorf("duration: it repeats the intervals more than %d times", state.MaxIntervals)
 	}
-	for shift := time.Duration(0); shift < total; shift += round {
+	end, err := total.from("duration", start)
+	switch length := end.Sub(start); {
+	case err != nil:
+		return nil, err
+	case len(once) == 1:
+		return []stretch{{watts: once[0].watts, from: start, to: end}}, nil
+	case length/round > state.MaxIntervals:
+		return nil, fmt.Errorf("duration: it repeats the intervals more than %d times", state.MaxIntervals)
+	case length > round && slices.ContainsFunc(once, func(s stretch) bool { return s.monthly }):
+		return nil, errors.New("duration: it repeats intervals of months, which differ in length")
+	}
+	for begins := start; begins.Before(end); begins = begins.Add(round) {
+		shift := begins.Sub(start)
 		for _, s := range once {
-			all = append(all, stretch{s.watts, s.from + shift, min(s.to+shift, total)})
+			all = append(all, stretch{watts: s.watts, from: s.from.Add(shift), to: earlier(s.to.Add(shift), end)})
 		}
 	}
 	return all, nil
@@ -216,36 +288,12 @@ func (e *event) repeat(once []stretch) (all []stretch, err error) {
 func merged(stretches []stretch) (joined []stretch) {
 	for _, s := range stretches {
 		switch last := len(joined) - 1; {
-		case s.watts == 0 || s.to <= s.from:
-		case last >= 0 && joined[last].watts == s.watts && joined[last].to == s.from:
+		case s.watts == 0 || !s.to.After(s.from):
+		case last >= 0 && joined[last].watts == s.watts && joined[last].to.Equal(s.from):
 			joined[last].to = s.to
 		default:
 			joined = append(joined, s)
 		}
 	}
 	return joined
-}
-
-// date returns 0 for no text, and for the beginning of time.
-func date(field, text string) (site.Time, error) {
-	if text == "" || strings.HasPrefix(text, beginningOfTime) {
-		return 0, nil
-	}
-	at, err := time.Parse(time.RFC3339, strings.ToUpper(strings.Replace(text, " ", "T", 1))) // RFC 3339 allows both, and Go does not
-	if err != nil || at.Year() < 1971 || at.Year() > 2200 {
-		return 0, fmt.Errorf("%s: %.40q is not a date with its zone, such as 2027-01-08T16:00:00Z", field, text)
-	}
-	return site.Time(at.UnixNano()), nil
-}
-
-func span(field, text string) (time.Duration, error) {
-	parsed, err := duration.Parse(text)
-	if err != nil || parsed.Negative || !strings.HasPrefix(text, "P") || !strings.ContainsAny(text, "0123456789") {
-		return 0, fmt.Errorf("%s: %.40q is not a duration such as PT1H30M", field, text)
-	}
-	days := 365*parsed.Years + 30*parsed.Months + 7*parsed.Weeks + parsed.Days + (parsed.Hours+parsed.Minutes/60+parsed.Seconds/3600)/24
-	if days > state.MaxAhead.Hours()/24 { // which would overflow
-		return forever, nil
-	}
-	return parsed.ToTimeDuration(), nil
 }

@@ -2,6 +2,7 @@ package openadr
 
 import (
 	_ "embed"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -60,5 +61,81 @@ func TestAWrongEventIsRefusedWithItsField(t *testing.T) {
 		if _, err := Order(text); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
+	}
+}
+
+// limited is an event with some fields of its own, and an interval of 5 kW, 6 kW and so on for each period.
+func limited(fields string, periods ...string) []byte {
+	for i, period := range periods {
+		periods[i] = fmt.Sprintf(`{"intervalPeriod": {%s}, "payloads": [{"type": "IMPORT_CAPACITY_LIMIT", "values": [%d]}]}`, period, 5+i)
+	}
+	return fmt.Appendf(nil, `{"id": "e", %s, "intervals": [%s]}`, fields, strings.Join(periods, ","))
+}
+
+func from(start, length string) string {
+	return fmt.Sprintf(`"intervalPeriod": {"start": %q, "duration": %q}`, start, length)
+}
+
+func TestEachFormOfACancellationOrdersNothing(t *testing.T) {
+	minimal := from("0001-01-01T00:00:00Z", "PT0S")
+	for _, text := range [][]byte{
+		limited(minimal),
+		limited(minimal, `"duration": "PT30M"`, `"duration": "PT2H"`),
+		limited(minimal, `"start": "2027-01-10T16:00:00Z", "duration": "PT30M"`),
+		limited(from("0001-01-01", "PT1H")+`, "duration": "PT0S"`, ""),
+		limited(from("2027-01-10T16:00:00Z", "PT0H")),
+	} {
+		if order, err := Order(text); err != nil || len(order.Intervals) > 0 {
+			t.Errorf("%s gives %+v, %v", text, order, err)
+		}
+	}
+}
+
+func TestLongIntervalsEndWhenTheCalendarSays(t *testing.T) {
+	for want, text := range map[string][]byte{
+		"2027-03-01T00 2027-04-01T00;":                             limited(from("2027-03-01T00:00:00Z", "P1M"), ""),
+		"2027-02-28T23 2027-03-31T23;2027-03-31T23 2027-04-30T23;": limited(from("2027-03-01T00:00:00+01:00", "P1M"), "", ""),
+		"2027-01-31T00 2027-02-28T00;":                             limited(from("2027-01-31T00:00:00Z", "PT1H")+`, "duration": "P1M"`, ""),
+		"2027-03-01T00 2029-03-01T00;":                             limited(from("2027-03-01T00:00:00Z", "P2Y"), ""),
+		"2023-01-01T00 2027-01-01T00;2027-01-01T00 2027-01-31T00;": limited(from("2023-01-01T00:00:00Z", "P1461D"), "", `"duration": "P30D"`),
+	} {
+		order, err := Order(text)
+		if err != nil {
+			t.Fatal(err)
+		}
+		hour := func(at site.Time) string { return time.Unix(0, int64(at)).UTC().Format("2006-01-02T15") }
+		var got strings.Builder
+		for _, interval := range order.Intervals {
+			fmt.Fprintf(&got, "%s %s;", hour(interval.By), hour(max(interval.By.Add(interval.For), interval.Until)))
+		}
+		if got.String() != want {
+			t.Errorf("got %s, want %s", &got, want)
+		}
+	}
+}
+
+func TestWhatCouldMeanTwoThingsIsRefused(t *testing.T) {
+	for want, text := range map[string][]byte{
+		`operation: "Delete"`: []byte(`{"operation": "Delete", "object": ` + sample + `}`),
+		`operation: ""`:       []byte(`{"object": ` + sample + `}`),
+		"give it in days":     limited(from("0001-01-01", "P1M"), ""),
+		"over a year":         limited(from("0001-01-01", "P400D"), ""),
+		"a part of a month":   limited(from("2027-03-01T00:00:00Z", "P0.5M"), ""),
+		"not a duration":      limited(from("2027-03-01T00:00:00Z", "PT1H2H"), ""),
+		"intervals of months": limited(from("2027-03-01T00:00:00Z", "P1M")+`, "duration": "P6M"`, "", ""),
+		"its zero cancels":    limited(from("0001-01-01", "P9999Y")+`, "duration": "PT0S"`, ""),
+		"of a cancellation":   limited(`"programID": "p"`, `"start": "0001-01-01", "duration": "PT0S"`, `"duration": "PT1H"`),
+	} {
+		if _, err := Order(text); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+func TestAnEventsFreeTextsNeverHaveItRefused(t *testing.T) {
+	long := strings.Repeat("é", state.MaxTextBytes)
+	order, err := Order([]byte(strings.NewReplacer("evening peak", `peak\n`+long, "ev-881", long).Replace(sample)))
+	if err != nil || order.Reason != "peak "+long[:state.MaxTextBytes-6] || len(order.Key) > state.MaxNameBytes {
+		t.Errorf("got %+v, %v", order, err)
 	}
 }
