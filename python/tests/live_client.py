@@ -42,6 +42,10 @@ assert cluster.get_usage(all_months=True, by=["user"])["rows"][0]["user"] == job
 listed = cluster.list_jobs(consistency="CONSISTENCY_STRICT")["jobs"]
 assert sorted(j["id"] for j in listed) == [job["id"], *ids], listed
 
+event = """{"id": "e", "intervalPeriod": {"start": "0001-01-01", "duration": "PT1H"},
+    "intervals": [{"payloads": [{"type": "IMPORT_CAPACITY_LIMIT", "values": [70]}]}]}"""
+assert cluster.curtail(openadr_event=event)["curtailments"][0]["cap_w"] == 70e3
+
 for pid in pids.values():
     os.kill(pid, signal.SIGKILL)
 hasty = splay.Client(timeout=0.2)

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"splay/internal/daemon/nvml/nvmltest"
-	"splay/test/openbug"
 )
 
 func TestKubernetesWorkloadsKeepARacksLimit(t *testing.T) {
@@ -38,5 +37,33 @@ func TestKubernetesWorkloadIsKeptOffASpentRack(t *testing.T) {
 		node = s.tool("kubectl get pods --output jsonpath={.items[*].spec.nodeName}")
 		return node != "" || strings.Contains(s.tool("kubectl get workloads --output json"), "the limit")
 	})
-	openbug.ExpectAtTimes(t, "a pod starts beneath a limit that cannot power it", node == "n1", "it is on %s", node)
+	if node != "" {
+		t.Fatalf("it is on %s", node)
+	}
+	s.tool("kubectl uncordon n2")
+	s.tool("kubectl label node n1 splay/feeder=0 splay/rack=a")
+	s.tool("kubectl label node n2 splay/feeder=0 splay/rack=b")
+	s.sees("kubectl get pods --output jsonpath={.items[*].spec.nodeName}:{.items[*].spec.nodeSelector.splay/rack}", "n2:b")
+}
+
+// No one feeder can power the workload, and Kueue puts one of its pods on each.
+func TestKubernetesWorkloadWaitsForTheNodesThatKueueChose(t *testing.T) {
+	nvmltest.Install(t)
+	s := startKube(newMixedFleet(t, 60_000, "adopt", "adopt, feeder: 1"))
+	for feeder, node := range []string{"n1", "n2"} {
+		s.tool(fmt.Sprintf("kubectl label node %s splay/feeder=%d kubernetes.io/hostname=%[1]s group=gpu", node, feeder))
+		s.tool("kubectl patch node "+node+" --subresource status --patch", `{"status": {"conditions": [{"type": "Ready", "status": "True"}]}}`)
+	}
+	s.apply(`{apiVersion: kueue.x-k8s.io/v1beta2, kind: Topology, metadata: {name: hosts}, spec: {levels: [{nodeLabel: kubernetes.io/hostname}]}}
+---
+{apiVersion: kueue.x-k8s.io/v1beta2, kind: ResourceFlavor, metadata: {name: placed}, spec: {nodeLabels: {group: gpu}, topologyName: hosts}}`)
+	s.apply(strings.Replace(queues, "flavors: [{name: any", "flavors: [{name: placed", 1))
+	s.run(fmt.Sprintf("cap set --feeder 0 %dW", capFor(1, 6)))
+	s.run(fmt.Sprintf("cap set --feeder 1 %dW", capFor(1, 5)))
+	s.train("placed", shape{2, 6, 2}, "main", "")
+	s.eventually("it waits for the second feeder", func() bool {
+		return strings.Contains(s.tool("kubectl get workloads --output json"), "the cap of feeder 1")
+	})
+	s.run(fmt.Sprintf("cap set --feeder 1 %dW", capFor(1, 6)))
+	s.training(1)
 }
