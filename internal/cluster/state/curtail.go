@@ -52,6 +52,7 @@ type Curtailment struct {
 
 // Curtail orders one curtailment for each of its intervals, all or none. Repeating an orderer's Key with the same order
 // changes nothing. With a higher Revision it replaces the earlier order, and with no intervals it only ends that.
+// The Key of an order that has a Revision is the utility's, and so is the same whoever gives it.
 type Curtail struct {
 	Scope     curtail.Scope `cbor:"1,keyasint,omitzero"`
 	Intervals []Interval    `cbor:"2,keyasint,omitempty"`
@@ -122,9 +123,9 @@ func (i Interval) check() *Refusal {
 	return nil
 }
 
-// course returns the interval's times, for an order that is made at an instant.
-func (i Interval) course(at site.Time, skew time.Duration) (curtail.Course, *Refusal) {
-	if max(i.By, i.Until).Sub(at) > MaxAhead {
+// course returns the interval's times, for an order that is made at an instant. A utility's event may end on any date.
+func (i Interval) course(at site.Time, skew time.Duration, event bool) (curtail.Course, *Refusal) {
+	if i.By.Sub(at) > MaxAhead || i.Until.Sub(at) > MaxAhead && !event {
 		return curtail.Course{}, refuse(Invalid, "by and until: neither may be more than a year ahead")
 	}
 	by, until := cmp.Or(i.By, at.Add(i.In)), cmp.Or(i.Until, curtail.Forever)
@@ -147,6 +148,10 @@ func (s *State) curtail(at site.Time, name string, c *Curtail) Result {
 	plain := *c
 	plain.Skew = 0 // A repeat may reach another controller.
 	order := Curtailment{Scope: c.Scope, Orderer: Orderer{name, c.Operator}, Ordered: at, Reason: c.Reason, Key: c.Key, Revision: c.Revision, Digest: digest(&plain)}
+	plain.Operator = !plain.Operator
+	if result, settled := s.meetsAnothersEvent(&order, digest(&plain)); settled {
+		return result
+	}
 	if len(c.Intervals) == 0 {
 		return s.withdrawCurtailment(&order)
 	}
@@ -162,7 +167,7 @@ func (s *State) curtail(at site.Time, name string, c *Curtail) Result {
 	}
 	kept, replaces := slices.Clone(s.head.Curtailments), false
 	for i := range kept {
-		if kept[i].sameKey(&order) {
+		if s.revises(&order, &kept[i]) {
 			replaces = true
 			kept[i].handOver(at, added)
 			kept[i].end(at, name)
@@ -179,7 +184,7 @@ func (s *State) curtail(at site.Time, name string, c *Curtail) Result {
 		added[i].ID = s.head.LastCurtailment
 	}
 	for i := range kept { // so that no earlier revision can come back, even if this one adds nothing
-		if kept[i].sameKey(&order) && len(added) == 0 {
+		if s.revises(&order, &kept[i]) && len(added) == 0 {
 			kept[i].Revision, kept[i].Digest = order.Revision, order.Digest
 		}
 	}
@@ -226,7 +231,7 @@ func (s *State) curtailmentsOf(order *Curtailment, c *Curtail) (added []Curtailm
 	top := site.Watts(float64(sums.Top) * min(max(sums.Rated.Ratio, 1), 1+RatingAdds))
 	for _, interval := range c.Intervals {
 		next := *order
-		next.Course, refusal = interval.course(order.Ordered, c.Skew)
+		next.Course, refusal = interval.course(order.Ordered, c.Skew, s.isEvent(order))
 		if refusal != nil {
 			return nil, refusal
 		}
@@ -244,6 +249,43 @@ func (s *State) curtailmentsOf(order *Curtailment, c *Curtail) (added []Curtailm
 
 func (c *Curtailment) sameKey(other *Curtailment) bool {
 	return c.Key != "" && c.Key == other.Key && c.Orderer == other.Orderer
+}
+
+// isEvent reports whether an order is a utility's event, which anybody may have passed on.
+func (s *State) isEvent(order *Curtailment) bool {
+	return s.version >= V4 && order.Key != "" && order.Revision != 0
+}
+
+// revises reports whether an order is some revision of the one that made a curtailment.
+func (s *State) revises(order, c *Curtailment) bool {
+	return c.sameKey(order) || s.isEvent(order) && s.isEvent(c) && c.Key == order.Key
+}
+
+// meetsAnothersEvent reports whether somebody else's order of the same event rules an order out, and if so what comes of it.
+// twin is the digest that the order would have from an orderer of the other kind.
+func (s *State) meetsAnothersEvent(order *Curtailment, twin uint64) (Result, bool) {
+	var latest, own, anothers *Curtailment
+	for i := range s.head.Curtailments {
+		c := &s.head.Curtailments[i]
+		if !s.revises(order, c) {
+			continue
+		}
+		latest = c
+		switch {
+		case c.Course.Until <= order.Ordered:
+		case c.Orderer == order.Orderer:
+			own = c
+		default:
+			anothers = c
+		}
+	}
+	switch {
+	case latest != nil && latest.Orderer != order.Orderer && own == nil && (latest.Digest == order.Digest || latest.Digest == twin):
+		return Result{Order: latest.Digest, Duplicate: true}, true
+	case anothers != nil && own == nil && !order.Orderer.Operator:
+		return Result{Refusal: anothers.notYours()}, true
+	}
+	return Result{}, false
 }
 
 // handOver gives a ramp that has begun to the curtailment that replaces this one on the same way down, so that the line does not turn back.
@@ -269,7 +311,7 @@ func (c *Curtailment) end(at site.Time, name string) bool {
 func (s *State) repeatsCurtailment(order *Curtailment) (Result, bool) {
 	for _, latest := range slices.Backward(s.head.Curtailments) {
 		switch {
-		case !latest.sameKey(order):
+		case !s.revises(order, &latest):
 		case latest.Digest == order.Digest:
 			return Result{Order: order.Digest, Duplicate: true}, true
 		case latest.Revision < order.Revision:

@@ -97,8 +97,7 @@ func (s *service) Curtail(ctx context.Context, q *pb.CurtailRequest) (*pb.Curtai
 	}
 	orderer := state.Orderer{Name: callerOf(ctx).Name, Operator: order.Operator}
 	ours := func(c *state.Curtailment) bool {
-		endedForOthers := orderer.Operator && len(order.Intervals) == 0
-		return c.Digest == result.Order && (c.Orderer == orderer || endedForOthers)
+		return c.Digest == result.Order && (c.Orderer == orderer || order.Revision != 0) // anybody may have given an event
 	}
 	return &pb.CurtailResponse{Curtailments: s.awaitCurtailments(ctx, ours), Duplicate: result.Duplicate, ClockSkewS: order.Skew.Seconds()}, nil
 }

@@ -1,0 +1,33 @@
+package state
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAnEventIsOneOrderWhoeverGivesIt(t *testing.T) {
+	r := newRig(t, 2)
+	today, tomorrow := Interval{Watts: 15000, In: time.Hour, For: time.Hour}, Interval{Watts: 15000, In: 25 * time.Hour, For: time.Hour}
+	r.ok(curtailment("bms", "k", 5, today))
+	if !r.ok(curtailment("admin", "k", 5, today)).Duplicate {
+		t.Error("an operator's copy is a new order")
+	}
+	r.refuses(curtailment("other", "k", 6, tomorrow), Forbidden, "not yours")
+	r.refuses(curtailment("admin", "k", 4, tomorrow), Conflict, "later revision")
+	r.ok(curtailment("admin", "k", 6, tomorrow))
+	r.refuses(curtailment("bms", "k", 7), Forbidden, "not yours")
+	r.refuses(curtailment("bms", "k", 7, today), Forbidden, "not yours")
+	if all := r.Curtailments(); len(all) != 2 || !all[0].Course.Over(r.now) || all[1].Course.Over(r.now) {
+		t.Errorf("got %+v", all)
+	}
+}
+
+func TestOnlyAnEventMayEndMoreThanAYearAhead(t *testing.T) {
+	r := newRig(t, 2)
+	contract := Interval{Watts: 15000, Until: r.now.Add(2 * MaxAhead)}
+	r.refuses(curtailment("bms", "k", 0, contract), Invalid, "a year ahead")
+	r.ok(curtailment("bms", "k", 1, contract))
+	if got := r.Curtailments()[0].Course.Until; got != contract.Until {
+		t.Errorf("it ends at %v", got)
+	}
+}
