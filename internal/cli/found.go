@@ -45,11 +45,6 @@ func found(cmd *cobra.Command, load loadController, history controllerd.History,
 			return badInput(fmt.Errorf("peers: %d is the id of an allocator in the backup; give that controller another", id))
 		}
 	}
-	for node := range first.Nodes(0) {
-		if node.Key > uint32(key.Newest().Generation()) {
-			return badInput(fmt.Errorf("the cluster's key has been rotated since this %s was written, and node %s would not match it; use the latest", auth.KeyFile, node.Name))
-		}
-	}
 	founding := controllerd.NewFounding(first.Encode())
 	founding.History = history
 	if err := controllerd.Found(config, founding); err != nil {
@@ -120,6 +115,16 @@ The cluster comes up holding: the nodes that reach it go to their floors, and no
   3. Check "splay jobs", cancel those that were cancelled or ran after the backup, and run "splay release".
 `
 
+// checkGeneration refuses a key that is older than some node's.
+func checkGeneration(first *state.State, key *auth.Cluster) error {
+	for node := range first.Nodes(0) {
+		if node.Key > uint32(key.Newest().Generation()) {
+			return fmt.Errorf("the cluster's key has been rotated since this %s was written, and node %s would not match it; use the latest", auth.KeyFile, node.Name)
+		}
+	}
+	return nil
+}
+
 func restoreCommand(load loadController) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "restore BACKUP",
@@ -159,6 +164,9 @@ has no watts reserved.
 				return nil, err
 			}
 			first, err := genesis.Restore(backup.State, now, key.ID(), rand.Uint64())
+			if err == nil && !backup.Sealed {
+				err = checkGeneration(first, key)
+			}
 			if err == nil {
 				err = genesis.Rewire(first, now, wiring)
 			}

@@ -21,7 +21,7 @@ func TestThePastIsShownAndReportedInEveryFormat(t *testing.T) {
 			load.Draw = 65_000
 		}
 		if at := site.Time(begins.UnixNano()).Add(time.Duration(i) * 100 * time.Millisecond); i <= 1000 || i >= 1600 {
-			r.Lead(at, nil)
+			r.Lead(at, 0, nil)
 			r.Sample(&history.Sample{At: at, Cap: history.Cap{InForce: 64_000}, Feeders: []history.Load{load}})
 		}
 	}

@@ -52,7 +52,7 @@ func makeUpDay(store *archive.Store, begins site.Time, day int) error {
 	for i := 20; i < int(wholeDay/corridor.Interval); i++ {
 		sample.At = begins.Add(time.Duration(i)*corridor.Interval + time.Duration(random.IntN(5e6)))
 		if i%600 == 20 {
-			r.Lead(sample.At, orders)
+			r.Lead(sample.At, 0, orders)
 		}
 		draw := site.Watts(capW * (0.97 + 0.01*math.Sin(float64(i)/9000) + 0.002*random.NormFloat64()))
 		if orders[0].Course.Holds(sample.At) {

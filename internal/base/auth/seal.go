@@ -32,7 +32,7 @@ func (c *Cluster) OpenSealedBackup(data []byte) ([]byte, error) {
 			return backup, nil
 		}
 	}
-	return nil, errors.New("it is encrypted, and is either damaged or of a cluster with another key")
+	return nil, errors.New("it is encrypted, and is either damaged or of a cluster with another key; if the key has been rotated, use the latest")
 }
 
 // backupKeys returns those of every generation up to this one, end to end.

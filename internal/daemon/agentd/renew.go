@@ -16,8 +16,9 @@ import (
 
 const (
 	// Nodes renew in the order of their ids, renewStep apart, so that 500 a second ask the controllers.
-	renewStep  = 2 * time.Millisecond
-	renewTurns = 150_000
+	renewStep = 2 * time.Millisecond
+	// renewTurns divides the number of ids that a restore of any release passes over. On a larger site, up to five nodes share a turn.
+	renewTurns = 50_000
 	// renewAgain is how long a node waits after a try that brought no new credential.
 	renewAgain = 2 * time.Second
 	// overlap is how long replies under the former key are still opened. It outlasts a lease.

@@ -117,7 +117,7 @@ func (r *recording) sample(ctx context.Context) {
 		return
 	}
 	r.bounds.note(v.At, v.State)
-	r.recorder.Lead(v.At, v.State.Curtailments())
+	r.recorder.Lead(v.At, site.Time(v.State.Era())*site.Time(time.Microsecond), v.State.Curtailments())
 	if instant.At == 0 {
 		return
 	}
@@ -164,6 +164,13 @@ func (r *recording) limits(ctx context.Context) {
 	}
 	counted := takeCensus(v.State)
 	r.census.Store(counted)
+	var metered []string
+	for _, element := range v.State.Tree().Elements {
+		if element.Meter > 0 {
+			metered = append(metered, element.Name)
+		}
+	}
+	r.recorder.ExpectMeters(v.At, metered)
 	r.racks.take(v.At, v.State, reports)
 	r.racks.addUp(heard.Add(-racksWithin), &r.bounds, counted, r.recorder.Limits)
 }

@@ -114,6 +114,11 @@ func (s *Store) Answer(request *Request, task *cpushare.Task) (*Response, error)
 		if 0 <= cell.Level && cell.Level < leafLevel {
 			response.Digests = append(response.Digests, s.index.beneath(cell)...)
 		}
+		if cell.Level == 0 && s.problem != nil { // these may never reach the file
+			for _, r := range s.pending.within(Range{Stream: cell.Stream, To: End}) {
+				response.Entries = append(response.Entries, r.entry())
+			}
+		}
 	}
 	s.mu.Unlock()
 	if f == nil {
@@ -132,7 +137,7 @@ func (s *Store) Answer(request *Request, task *cpushare.Task) (*Response, error)
 		}
 	}
 	for size := int64(0); response.Fetched < len(request.Fetch) && size < batchBytes; response.Fetched++ {
-		r, err := f.get(request.Fetch[response.Fetched], task)
+		r, err := s.newest(f, request.Fetch[response.Fetched], task)
 		if err != nil {
 			return nil, s.suspect(f, err)
 		}
@@ -141,6 +146,18 @@ func (s *Store) Answer(request *Request, task *cpushare.Task) (*Response, error)
 		}
 	}
 	return response, nil
+}
+
+// newest returns the record of a key from the memory or the file, or nil.
+func (s *Store) newest(f *file, key Key, task *cpushare.Task) (*Record, error) {
+	s.mu.Lock()
+	waiting, pending := s.pending.records[key]
+	s.mu.Unlock()
+	stored, err := f.get(key, task)
+	if pending && (stored == nil || waiting.entry().newer(stored.entry())) {
+		return &waiting, err
+	}
+	return stored, err
 }
 
 func (s *Store) keepPushing(ctx context.Context, call Call) {
@@ -222,15 +239,18 @@ func (s *Store) keepRepairing(ctx context.Context, call Call) {
 	}
 }
 
-// standBack is for a Store that cannot write, and so cannot catch up. It serves only if no peer is better off.
+// standBack is for a Store that cannot write. It serves only if no peer is better off, and once it has in memory what they have.
 func (s *Store) standBack(ctx context.Context, call Call, addresses []string) {
+	s.mu.Lock()
+	open, served := s.file != nil, s.caughtUp
+	s.mu.Unlock()
 	another := slices.ContainsFunc(addresses, func(address string) bool {
 		response, err := ask(ctx, call, address, &Request{})
-		return err == nil && !response.Failing
+		return err == nil && (!response.Failing || !open || !served && s.repair(ctx, call, address) != nil)
 	})
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.caughtUp = !another && s.problem != nil
+	s.caughtUp = !another && s.problem != nil && (!served || s.caughtUp)
 }
 
 // catchUp repairs from every peer that answers, since any one of them may have the only copy. It waits for those that
@@ -265,7 +285,7 @@ func ask(ctx context.Context, call Call, address string, request *Request) (*Res
 	return response, err
 }
 
-// repair fetches whatever a peer has on its disk that is newer than what is here.
+// repair fetches whatever a peer has on its disk, or cannot write there, that is newer than what is here.
 // It walks down the cells whose digests differ, the latest first, since those are kept if there is no room for all.
 func (s *Store) repair(ctx context.Context, call Call, address string) error {
 	began := time.Now()

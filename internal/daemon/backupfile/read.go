@@ -20,6 +20,8 @@ var errDamaged = errors.New("it is cut short or damaged")
 // Backup is one whose state has been read.
 type Backup struct {
 	State []byte
+	// Sealed says that the key opened it, and so is no older than that of the controller which made it.
+	Sealed bool
 
 	file *bufio.Reader
 	key  *auth.Cluster
@@ -33,7 +35,7 @@ func Read(file *os.File, key *auth.Cluster) (*Backup, error) {
 	start, _ := b.file.Peek(len(prefix)) // the next read meets any error again
 	var err error
 	if string(start) == prefix {
-		err = b.readState()
+		b.Sealed, err = true, b.readState()
 	} else {
 		b.latest = &part{Last: true}
 		b.State, err = bounded.ReadThrough(file, b.file, bounded.Snapshot)

@@ -40,7 +40,7 @@ func startWithPast(t *testing.T) *client.Client {
 		case 45:
 			load.Draw = 10_000
 		}
-		recorder.Lead(at, nil)
+		recorder.Lead(at, 0, nil)
 		recorder.Sample(&history.Sample{At: at, Cap: history.Cap{InForce: 64_000}, Feeders: []history.Load{load}})
 		recorder.Limits(at, []history.Load{{Scope: curtail.Scope{Limit: markup}, Draw: 5000}})
 	}

@@ -16,10 +16,12 @@ import (
 // lateness is more than a sample can be late by.
 const lateness = 10 * time.Second
 
-// takeOrders stores the curtailments that are new or have been ended early.
-func (r *Recorder) takeOrders(now site.Time, orders []state.Curtailment) {
-	r.holding = r.holding[:0]
-	known := r.orders // like orders, by id
+// takeOrders stores the curtailments that have begun to hold, and again if they are ended early.
+// One that is withdrawn before its time is never stored, since there may be any number of those.
+func (r *Recorder) takeOrders(now, founded site.Time, orders []state.Curtailment) {
+	r.orders, r.holding = orders, r.holding[:0]
+	known := r.stored // like orders, by id
+	r.stored = make([]state.Curtailment, 0, len(known))
 	for _, order := range orders {
 		if order.Course.By <= now.Add(lateness) && order.Course.Until > now.Add(-lateness) {
 			r.holding = append(r.holding, order)
@@ -27,16 +29,25 @@ func (r *Recorder) takeOrders(now site.Time, orders []state.Curtailment) {
 		for len(known) > 0 && known[0].ID < order.ID {
 			known = known[1:]
 		}
-		if len(known) > 0 && known[0] == order {
+		stored := len(known) > 0 && known[0].ID == order.ID
+		if !stored && order.Course.By >= min(now+1, order.Course.Until) {
 			continue
 		}
-		// A restored cluster gives out ids again, so the time of the order is a part of its key. Its end only ever comes closer.
-		record := archive.Record{Key: archive.Key{Stream: curtailmentStream, At: order.Ordered}, Version: uint64(archive.End - order.Course.Until)}
-		binary.BigEndian.PutUint64(record.ID[:], order.ID)
-		record.Value, _ = cbor.Marshal(order) // the state has stored the same
-		r.store.Put(record)
+		r.stored = append(r.stored, order)
+		if !stored || known[0] != order {
+			r.store.Put(recordOf(order, founded))
+		}
 	}
-	r.orders = orders
+}
+
+// recordOf returns an order as a cluster that was founded at some time has it. Within one cluster its end only ever comes
+// closer. A restored one may give its id out again, or have it hold again, so both times are a part of its key.
+func recordOf(order state.Curtailment, founded site.Time) archive.Record {
+	record := archive.Record{Key: archive.Key{Stream: curtailmentStream, At: order.Ordered}, Version: uint64(archive.End - order.Course.Until)}
+	binary.BigEndian.PutUint64(record.ID[:], order.ID)
+	binary.BigEndian.PutUint64(record.ID[8:], uint64(founded))
+	record.Value, _ = cbor.Marshal(order) // the state has stored the same
+	return record
 }
 
 // curtailments returns those that held at some time in a period, in order of their beginnings.
@@ -49,13 +60,28 @@ func (r *Reader) curtailments(from, to millis) (orders []state.Curtailment, err 
 		if err := cbor.Unmarshal(record.Value, &order); err != nil {
 			return nil, fmt.Errorf("%w: %w", errUnreadable, err)
 		}
-		if max(order.Course.By, from.time()) < min(order.Course.Until, to.time()) {
-			orders = append(orders, order)
-		}
+		orders = withOrder(orders, order, site.Time(binary.BigEndian.Uint64(record.ID[8:])))
 		if err := r.yield(); err != nil {
 			return nil, err
 		}
 	}
+	orders = slices.DeleteFunc(orders, func(order state.Curtailment) bool {
+		return max(order.Course.By, from.time()) >= min(order.Course.Until, to.time())
+	})
 	slices.SortStableFunc(orders, func(a, b state.Curtailment) int { return int(a.Course.By - b.Course.By) })
 	return orders, nil
+}
+
+// withOrder adds an order of the cluster that was founded at some time. If the last in the list is the
+// same order, that is how the cluster before had it. It then either held throughout, or holds again from the restore.
+func withOrder(orders []state.Curtailment, order state.Curtailment, founded site.Time) []state.Curtailment {
+	last := len(orders) - 1
+	if last < 0 || orders[last].ID != order.ID || orders[last].Ordered != order.Ordered {
+		return append(orders, order)
+	}
+	if orders[last].Course.Until >= founded {
+		return append(orders[:last], order)
+	}
+	order.Course.By = max(order.Course.By, founded)
+	return append(orders, order)
 }

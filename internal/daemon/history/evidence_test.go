@@ -34,7 +34,7 @@ func TestSensorsThatFailMakeNoSwing(t *testing.T) {
 		r.now += tenth
 		unread := site.Watts(i / 10 % 2)
 		r.sample.At, r.sample.Feeders = r.now.time(), []Load{{Scope: curtail.OnFeeder(0), Nodes: 100, Draw: 900_000 - 8000*unread, Unheard: 9000 * unread}}
-		r.Lead(r.sample.At, nil)
+		r.Lead(r.sample.At, 0, nil)
 		r.Sample(&r.sample)
 	}
 	r.expect(r.report(), "swing/60s", unproven, 0)

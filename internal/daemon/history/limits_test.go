@@ -91,7 +91,7 @@ func (r *rig) rated(seconds int, draw site.Watts) {
 	bound := Cap{InForce: 50_000, Surge: rating}
 	for range 10 * seconds {
 		r.now += tenth
-		r.Lead(r.now.time(), nil)
+		r.Lead(r.now.time(), 0, nil)
 		r.Sample(&Sample{At: r.now.time(), Cap: bound, Feeders: []Load{{Scope: curtail.OnFeeder(0), Cap: bound, Draw: draw}}})
 		r.Limits(r.now.time(), []Load{{Scope: curtail.Scope{Limit: "feed"}, Cap: bound, Draw: draw}})
 		if r.now%second == 0 {

@@ -74,6 +74,9 @@ type Recorder struct {
 	orders    []state.Curtailment
 	// holding has those of the orders that hold at about this time.
 	holding []state.Curtailment
+	// stored has those that are on record, and meters the metered limits once they are.
+	stored []state.Curtailment
+	meters *[]string
 }
 
 // NewRecorder returns a Recorder that does not lead.
@@ -81,16 +84,17 @@ func NewRecorder(store *archive.Store) *Recorder {
 	return &Recorder{store: store, diskPatience: legacyPatience}
 }
 
-// Lead says that the controller leads, and gives the time and the state's curtailments. It stores what is due.
-// Call it at least as often as Sample.
-func (r *Recorder) Lead(now site.Time, orders []state.Curtailment) {
+// Lead says that the controller leads, and gives the time, that of the cluster's founding, and the state's curtailments.
+// It stores what is due. Call it at least as often as Sample.
+func (r *Recorder) Lead(now, founded site.Time, orders []state.Curtailment) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.binder == nil {
-		r.binder, r.ledger, r.window, r.orders, r.inherited = newBinder(), newLedger(millisOf(now)), window{}, nil, nil
+		r.binder, r.ledger, r.window, r.stored, r.inherited = newBinder(), newLedger(millisOf(now)), window{}, nil, nil
+		r.meters = nil
 	}
 	r.binder.setTime(millisOf(now))
-	r.takeOrders(now, orders)
+	r.takeOrders(now, founded, orders)
 	r.store.Put(r.binder.due(false)...)
 	r.store.Put(r.ledger.due(r.binder.now, false)...)
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 
 	pb "splay/api/splayv1"
 	"splay/internal/base/site"
@@ -18,6 +17,13 @@ func (r *Reader) Report(begins, ends site.Time) (*pb.GridReport, error) {
 	from, to := millisOf(begins), millisOf(ends)
 	coverages := map[string]*coverage{Site: {}}
 	totals := map[string]*tally{Site: {}}
+	meters, err := r.expectedMeters(from, to)
+	if err != nil {
+		return nil, err
+	}
+	for limit := range meters {
+		coverages[meterPrefix+limit], totals[meterPrefix+limit] = &coverage{}, &tally{}
+	}
 	for c := range classes {
 		err := r.cover(query{class: c, from: from, to: to}, dayTier, func(name []byte, t *tally) {
 			total := totals[string(name)]
@@ -46,9 +52,13 @@ func (r *Reader) Report(begins, ends site.Time) (*pb.GridReport, error) {
 	if err := r.joinExcursions(totals); err != nil {
 		return nil, err
 	}
+	if report.Curtailments, err = r.outcomes(totals, from, to); err != nil {
+		return nil, err
+	}
+	judged := judgedBy(report.GetCurtailments())
 	for _, name := range ranked(totals) {
 		report.Excursions = append(report.Excursions, stretchMessages(name, totals[name].stretches[excursions])...)
-		if !strings.HasPrefix(name, curtailmentPrefix) {
+		if !judged[name] {
 			report.Findings = append(report.Findings, findingOf(name, totals[name]))
 		}
 		var err error
@@ -60,10 +70,17 @@ func (r *Reader) Report(begins, ends site.Time) (*pb.GridReport, error) {
 		}
 	}
 	slices.SortStableFunc(report.Excursions, func(a, b *pb.Stretch) int { return a.GetFrom().AsTime().Compare(b.GetFrom().AsTime()) })
+	return report, nil
+}
 
-	outcomes, err := r.outcomes(totals, from, to)
-	report.Curtailments = outcomes
-	return report, err
+// judgedBy returns the series of some curtailments. That of any other, whose order is no longer kept, is a finding of its own.
+func judgedBy(outcomes []*pb.CurtailmentOutcome) map[string]bool {
+	judged := map[string]bool{}
+	for _, outcome := range outcomes {
+		series := fmt.Sprint(curtailmentPrefix, outcome.GetId())
+		judged[series], judged[series+byMeter] = true, true
+	}
+	return judged
 }
 
 // addMeterGaps adds at most so many rows of a meter's gaps, given what its readings in a period cover.

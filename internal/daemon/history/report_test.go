@@ -227,7 +227,7 @@ func BenchmarkASecondOfTheLargestSite(b *testing.B) {
 		for range 10 {
 			r.now += tenth
 			r.sample.At = r.now.time()
-			r.Lead(r.sample.At, nil)
+			r.Lead(r.sample.At, 0, nil)
 			r.Sample(&r.sample)
 		}
 		r.limits(loads)

@@ -38,10 +38,11 @@ func millisAt(t *timestamppb.Timestamp) millis { return millis(t.AsTime().UnixMi
 type rig struct {
 	testing.TB
 	*Recorder
-	now    millis
-	sample Sample
-	silent int
-	orders []state.Curtailment
+	now     millis
+	sample  Sample
+	silent  int
+	founded site.Time
+	orders  []state.Curtailment
 }
 
 func newRig(t testing.TB) *rig { return rigOn(t, filepath.Join(t.TempDir(), "history"), Streams()) }
@@ -61,7 +62,7 @@ func (r *rig) draw(length millis, watts site.Watts) {
 
 func (r *rig) step(after millis, watts site.Watts) {
 	r.now += after
-	r.Lead(r.now.time(), r.orders)
+	r.Lead(r.now.time(), r.founded, r.orders)
 	r.sample.At = r.now.time()
 	r.sample.Feeders = []Load{{Scope: curtail.OnFeeder(0), Draw: watts, Nodes: 100 - r.silent, Silent: r.silent, Unheard: site.Watts(r.silent) * r.sample.NodePeak}}
 	r.Sample(&r.sample)

@@ -128,6 +128,9 @@ var shelves = [classes]struct {
 // curtailmentStream has the orders themselves, since one may fall wholly in a gap.
 const curtailmentStream = "curtailments"
 
+// meterStream has the names of the limits that have a meter, whenever they change and at the start of each term.
+const meterStream = "metered"
+
 // debtStream has a [ledger] for each term. Only the last few are of any use.
 const debtStream = "debts"
 
@@ -135,9 +138,13 @@ func (c class) keeps(tier int) bool { return tier >= 0 && shelves[c].megabytes[t
 
 func (c class) stream(tier int) string { return shelves[c].name + "/" + tierNames[tier] }
 
-// Streams returns those that the history needs of its store. They add up to 2 GB.
+// Streams returns those that the history needs of its store. They add up to about 2 GB.
 func Streams() []archive.Stream {
-	streams := []archive.Stream{{Name: curtailmentStream, Days: tierDays[dayTier], Bytes: 10e6}, {Name: debtStream, Days: tierDays[readingTier], Bytes: 5e6}}
+	streams := []archive.Stream{
+		{Name: curtailmentStream, Days: tierDays[dayTier], Bytes: 40e6},
+		{Name: meterStream, Days: tierDays[dayTier], Bytes: 5e6},
+		{Name: debtStream, Days: tierDays[readingTier], Bytes: 5e6},
+	}
 	for c := range classes {
 		for tier, megabytes := range shelves[c].megabytes {
 			if c.keeps(tier) {
