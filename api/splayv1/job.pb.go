@@ -190,6 +190,77 @@ func (Condition) EnumDescriptor() ([]byte, []int) {
 	return file_splay_v1_job_proto_rawDescGZIP(), []int{2}
 }
 
+type TaskFate int32
+
+const (
+	TaskFate_TASK_FATE_UNSPECIFIED TaskFate = 0
+	// Its command exited with 0, which stops no other task.
+	TaskFate_TASK_FATE_DONE TaskFate = 1
+	// Its command exited with a code other than 0, or could not start.
+	TaskFate_TASK_FATE_FAILED TaskFate = 2
+	// Its node stopped it.
+	TaskFate_TASK_FATE_STOPPED TaskFate = 3
+	// Its supervisor was killed, or it timed itself out.
+	TaskFate_TASK_FATE_LOST TaskFate = 4
+	// Its node could not start it.
+	TaskFate_TASK_FATE_UNFIT TaskFate = 5
+	// It reached its time limit.
+	TaskFate_TASK_FATE_OVERRAN TaskFate = 6
+	// It was given up before its command began.
+	TaskFate_TASK_FATE_UNSTARTED TaskFate = 7
+)
+
+// Enum value maps for TaskFate.
+var (
+	TaskFate_name = map[int32]string{
+		0: "TASK_FATE_UNSPECIFIED",
+		1: "TASK_FATE_DONE",
+		2: "TASK_FATE_FAILED",
+		3: "TASK_FATE_STOPPED",
+		4: "TASK_FATE_LOST",
+		5: "TASK_FATE_UNFIT",
+		6: "TASK_FATE_OVERRAN",
+		7: "TASK_FATE_UNSTARTED",
+	}
+	TaskFate_value = map[string]int32{
+		"TASK_FATE_UNSPECIFIED": 0,
+		"TASK_FATE_DONE":        1,
+		"TASK_FATE_FAILED":      2,
+		"TASK_FATE_STOPPED":     3,
+		"TASK_FATE_LOST":        4,
+		"TASK_FATE_UNFIT":       5,
+		"TASK_FATE_OVERRAN":     6,
+		"TASK_FATE_UNSTARTED":   7,
+	}
+)
+
+func (x TaskFate) Enum() *TaskFate {
+	p := new(TaskFate)
+	*p = x
+	return p
+}
+
+func (x TaskFate) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (TaskFate) Descriptor() protoreflect.EnumDescriptor {
+	return file_splay_v1_job_proto_enumTypes[3].Descriptor()
+}
+
+func (TaskFate) Type() protoreflect.EnumType {
+	return &file_splay_v1_job_proto_enumTypes[3]
+}
+
+func (x TaskFate) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use TaskFate.Descriptor instead.
+func (TaskFate) EnumDescriptor() ([]byte, []int) {
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{3}
+}
+
 // Barrier says whether a task's command may begin. Those of a gang wait until all of its nodes have claimed theirs.
 type Barrier int32
 
@@ -235,11 +306,11 @@ func (x Barrier) String() string {
 }
 
 func (Barrier) Descriptor() protoreflect.EnumDescriptor {
-	return file_splay_v1_job_proto_enumTypes[3].Descriptor()
+	return file_splay_v1_job_proto_enumTypes[4].Descriptor()
 }
 
 func (Barrier) Type() protoreflect.EnumType {
-	return &file_splay_v1_job_proto_enumTypes[3]
+	return &file_splay_v1_job_proto_enumTypes[4]
 }
 
 func (x Barrier) Number() protoreflect.EnumNumber {
@@ -248,7 +319,7 @@ func (x Barrier) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Barrier.Descriptor instead.
 func (Barrier) EnumDescriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{3}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{4}
 }
 
 // JobSpec is what a user asks for.
@@ -2732,7 +2803,11 @@ type GetTaskRequest struct {
 	// The running task's supervisor has told its command to stop, for its time limit.
 	Overran bool `protobuf:"varint,8,opt,name=overran,proto3" json:"overran,omitempty"`
 	// How the node's prolog or epilog has failed. The node is set aside.
-	Unfit         string `protobuf:"bytes,9,opt,name=unfit,proto3" json:"unfit,omitempty"`
+	Unfit string `protobuf:"bytes,9,opt,name=unfit,proto3" json:"unfit,omitempty"`
+	// It was the prolog, which may have failed for the job's sake. The node stays open if the job's user keeps too many aside.
+	InProlog bool `protobuf:"varint,10,opt,name=in_prolog,json=inProlog,proto3" json:"in_prolog,omitempty"`
+	// How the task has gone wrong, while its other processes or its epilog have yet to end. The rest of its gang is stopped.
+	Ending        *TaskEnding `protobuf:"bytes,11,opt,name=ending,proto3" json:"ending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2830,6 +2905,91 @@ func (x *GetTaskRequest) GetUnfit() string {
 	return ""
 }
 
+func (x *GetTaskRequest) GetInProlog() bool {
+	if x != nil {
+		return x.InProlog
+	}
+	return false
+}
+
+func (x *GetTaskRequest) GetEnding() *TaskEnding {
+	if x != nil {
+		return x.Ending
+	}
+	return nil
+}
+
+// TaskEnding is how a task has gone wrong.
+type TaskEnding struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Fate     TaskFate               `protobuf:"varint,1,opt,name=fate,proto3,enum=splay.v1.TaskFate" json:"fate,omitempty"`
+	ExitCode int32                  `protobuf:"varint,2,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
+	// How long ago that was; 0 if it is not known.
+	AgoS float64 `protobuf:"fixed64,3,opt,name=ago_s,json=agoS,proto3" json:"ago_s,omitempty"`
+	// How long its command had run.
+	RanS          float64 `protobuf:"fixed64,4,opt,name=ran_s,json=ranS,proto3" json:"ran_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TaskEnding) Reset() {
+	*x = TaskEnding{}
+	mi := &file_splay_v1_job_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TaskEnding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TaskEnding) ProtoMessage() {}
+
+func (x *TaskEnding) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_job_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TaskEnding.ProtoReflect.Descriptor instead.
+func (*TaskEnding) Descriptor() ([]byte, []int) {
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *TaskEnding) GetFate() TaskFate {
+	if x != nil {
+		return x.Fate
+	}
+	return TaskFate_TASK_FATE_UNSPECIFIED
+}
+
+func (x *TaskEnding) GetExitCode() int32 {
+	if x != nil {
+		return x.ExitCode
+	}
+	return 0
+}
+
+func (x *TaskEnding) GetAgoS() float64 {
+	if x != nil {
+		return x.AgoS
+	}
+	return 0
+}
+
+func (x *TaskEnding) GetRanS() float64 {
+	if x != nil {
+		return x.RanS
+	}
+	return 0
+}
+
 // GetTaskResponse is what a node needs to run its part of a job.
 type GetTaskResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2859,7 +3019,7 @@ type GetTaskResponse struct {
 
 func (x *GetTaskResponse) Reset() {
 	*x = GetTaskResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[31]
+	mi := &file_splay_v1_job_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2871,7 +3031,7 @@ func (x *GetTaskResponse) String() string {
 func (*GetTaskResponse) ProtoMessage() {}
 
 func (x *GetTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[31]
+	mi := &file_splay_v1_job_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2884,7 +3044,7 @@ func (x *GetTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTaskResponse.ProtoReflect.Descriptor instead.
 func (*GetTaskResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{31}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetTaskResponse) GetUser() string {
@@ -2992,7 +3152,7 @@ type Slowdown struct {
 
 func (x *Slowdown) Reset() {
 	*x = Slowdown{}
-	mi := &file_splay_v1_job_proto_msgTypes[32]
+	mi := &file_splay_v1_job_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3004,7 +3164,7 @@ func (x *Slowdown) String() string {
 func (*Slowdown) ProtoMessage() {}
 
 func (x *Slowdown) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[32]
+	mi := &file_splay_v1_job_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3017,7 +3177,7 @@ func (x *Slowdown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slowdown.ProtoReflect.Descriptor instead.
 func (*Slowdown) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{32}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Slowdown) GetTotalS() float64 {
@@ -3282,7 +3442,7 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"queuedJobs\x12!\n" +
 	"\frunning_jobs\x18\x04 \x01(\rR\vrunningJobs\x12\x12\n" +
 	"\x04gpus\x18\x05 \x01(\rR\x04gpus\x12(\n" +
-	"\x10unmeasured_gpu_s\x18\x06 \x01(\x01R\x0eunmeasuredGpuS\"\xe2\x01\n" +
+	"\x10unmeasured_gpu_s\x18\x06 \x01(\x01R\x0eunmeasuredGpuS\"\xad\x02\n" +
 	"\x0eGetTaskRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
@@ -3292,7 +3452,16 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\x06held_s\x18\x06 \x01(\x01R\x05heldS\x12\x18\n" +
 	"\aunready\x18\a \x01(\bR\aunready\x12\x18\n" +
 	"\aoverran\x18\b \x01(\bR\aoverran\x12\x14\n" +
-	"\x05unfit\x18\t \x01(\tR\x05unfit\"\x9c\x03\n" +
+	"\x05unfit\x18\t \x01(\tR\x05unfit\x12\x1b\n" +
+	"\tin_prolog\x18\n" +
+	" \x01(\bR\binProlog\x12,\n" +
+	"\x06ending\x18\v \x01(\v2\x14.splay.v1.TaskEndingR\x06ending\"{\n" +
+	"\n" +
+	"TaskEnding\x12&\n" +
+	"\x04fate\x18\x01 \x01(\x0e2\x12.splay.v1.TaskFateR\x04fate\x12\x1b\n" +
+	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x13\n" +
+	"\x05ago_s\x18\x03 \x01(\x01R\x04agoS\x12\x13\n" +
+	"\x05ran_s\x18\x04 \x01(\x01R\x04ranS\"\x9c\x03\n" +
 	"\x0fGetTaskResponse\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.splay.v1.JobSpecR\x04spec\x12\x1f\n" +
@@ -3334,7 +3503,16 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\x15CONDITION_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fCONDITION_OK\x10\x01\x12\x11\n" +
 	"\rCONDITION_ANY\x10\x02\x12\x13\n" +
-	"\x0fCONDITION_NOTOK\x10\x03*o\n" +
+	"\x0fCONDITION_NOTOK\x10\x03*\xbf\x01\n" +
+	"\bTaskFate\x12\x19\n" +
+	"\x15TASK_FATE_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eTASK_FATE_DONE\x10\x01\x12\x14\n" +
+	"\x10TASK_FATE_FAILED\x10\x02\x12\x15\n" +
+	"\x11TASK_FATE_STOPPED\x10\x03\x12\x12\n" +
+	"\x0eTASK_FATE_LOST\x10\x04\x12\x13\n" +
+	"\x0fTASK_FATE_UNFIT\x10\x05\x12\x15\n" +
+	"\x11TASK_FATE_OVERRAN\x10\x06\x12\x17\n" +
+	"\x13TASK_FATE_UNSTARTED\x10\a*o\n" +
 	"\aBarrier\x12\x17\n" +
 	"\x13BARRIER_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fBARRIER_NONE\x10\x01\x12\x12\n" +
@@ -3354,104 +3532,108 @@ func file_splay_v1_job_proto_rawDescGZIP() []byte {
 	return file_splay_v1_job_proto_rawDescData
 }
 
-var file_splay_v1_job_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_splay_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_splay_v1_job_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_splay_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_splay_v1_job_proto_goTypes = []any{
 	(Tier)(0),                     // 0: splay.v1.Tier
 	(JobState)(0),                 // 1: splay.v1.JobState
 	(Condition)(0),                // 2: splay.v1.Condition
-	(Barrier)(0),                  // 3: splay.v1.Barrier
-	(*JobSpec)(nil),               // 4: splay.v1.JobSpec
-	(*Simulated)(nil),             // 5: splay.v1.Simulated
-	(*Job)(nil),                   // 6: splay.v1.Job
-	(*Placement)(nil),             // 7: splay.v1.Placement
-	(*Event)(nil),                 // 8: splay.v1.Event
-	(*Rhythm)(nil),                // 9: splay.v1.Rhythm
-	(*Offset)(nil),                // 10: splay.v1.Offset
-	(*Dependency)(nil),            // 11: splay.v1.Dependency
-	(*HoldJobsRequest)(nil),       // 12: splay.v1.HoldJobsRequest
-	(*HoldJobsResponse)(nil),      // 13: splay.v1.HoldJobsResponse
-	(*SubmitRequest)(nil),         // 14: splay.v1.SubmitRequest
-	(*SubmitResponse)(nil),        // 15: splay.v1.SubmitResponse
-	(*JobFilter)(nil),             // 16: splay.v1.JobFilter
-	(*ListJobsRequest)(nil),       // 17: splay.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),      // 18: splay.v1.ListJobsResponse
-	(*GetJobRequest)(nil),         // 19: splay.v1.GetJobRequest
-	(*GetJobResponse)(nil),        // 20: splay.v1.GetJobResponse
-	(*CancelJobRequest)(nil),      // 21: splay.v1.CancelJobRequest
-	(*CancelJobResponse)(nil),     // 22: splay.v1.CancelJobResponse
-	(*CancelJobsRequest)(nil),     // 23: splay.v1.CancelJobsRequest
-	(*CancelJobsResponse)(nil),    // 24: splay.v1.CancelJobsResponse
-	(*WaitJobRequest)(nil),        // 25: splay.v1.WaitJobRequest
-	(*WaitJobResponse)(nil),       // 26: splay.v1.WaitJobResponse
-	(*ReadLogsRequest)(nil),       // 27: splay.v1.ReadLogsRequest
-	(*ReadLogsResponse)(nil),      // 28: splay.v1.ReadLogsResponse
-	(*ListOffsetsRequest)(nil),    // 29: splay.v1.ListOffsetsRequest
-	(*ListOffsetsResponse)(nil),   // 30: splay.v1.ListOffsetsResponse
-	(*ListEnergyRequest)(nil),     // 31: splay.v1.ListEnergyRequest
-	(*ListEnergyResponse)(nil),    // 32: splay.v1.ListEnergyResponse
-	(*UserEnergy)(nil),            // 33: splay.v1.UserEnergy
-	(*GetTaskRequest)(nil),        // 34: splay.v1.GetTaskRequest
-	(*GetTaskResponse)(nil),       // 35: splay.v1.GetTaskResponse
-	(*Slowdown)(nil),              // 36: splay.v1.Slowdown
-	nil,                           // 37: splay.v1.JobSpec.EnvEntry
-	nil,                           // 38: splay.v1.JobSpec.LabelsEntry
-	nil,                           // 39: splay.v1.JobFilter.LabelsEntry
-	(*timestamppb.Timestamp)(nil), // 40: google.protobuf.Timestamp
-	(Consistency)(0),              // 41: splay.v1.Consistency
-	(*Freshness)(nil),             // 42: splay.v1.Freshness
+	(TaskFate)(0),                 // 3: splay.v1.TaskFate
+	(Barrier)(0),                  // 4: splay.v1.Barrier
+	(*JobSpec)(nil),               // 5: splay.v1.JobSpec
+	(*Simulated)(nil),             // 6: splay.v1.Simulated
+	(*Job)(nil),                   // 7: splay.v1.Job
+	(*Placement)(nil),             // 8: splay.v1.Placement
+	(*Event)(nil),                 // 9: splay.v1.Event
+	(*Rhythm)(nil),                // 10: splay.v1.Rhythm
+	(*Offset)(nil),                // 11: splay.v1.Offset
+	(*Dependency)(nil),            // 12: splay.v1.Dependency
+	(*HoldJobsRequest)(nil),       // 13: splay.v1.HoldJobsRequest
+	(*HoldJobsResponse)(nil),      // 14: splay.v1.HoldJobsResponse
+	(*SubmitRequest)(nil),         // 15: splay.v1.SubmitRequest
+	(*SubmitResponse)(nil),        // 16: splay.v1.SubmitResponse
+	(*JobFilter)(nil),             // 17: splay.v1.JobFilter
+	(*ListJobsRequest)(nil),       // 18: splay.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),      // 19: splay.v1.ListJobsResponse
+	(*GetJobRequest)(nil),         // 20: splay.v1.GetJobRequest
+	(*GetJobResponse)(nil),        // 21: splay.v1.GetJobResponse
+	(*CancelJobRequest)(nil),      // 22: splay.v1.CancelJobRequest
+	(*CancelJobResponse)(nil),     // 23: splay.v1.CancelJobResponse
+	(*CancelJobsRequest)(nil),     // 24: splay.v1.CancelJobsRequest
+	(*CancelJobsResponse)(nil),    // 25: splay.v1.CancelJobsResponse
+	(*WaitJobRequest)(nil),        // 26: splay.v1.WaitJobRequest
+	(*WaitJobResponse)(nil),       // 27: splay.v1.WaitJobResponse
+	(*ReadLogsRequest)(nil),       // 28: splay.v1.ReadLogsRequest
+	(*ReadLogsResponse)(nil),      // 29: splay.v1.ReadLogsResponse
+	(*ListOffsetsRequest)(nil),    // 30: splay.v1.ListOffsetsRequest
+	(*ListOffsetsResponse)(nil),   // 31: splay.v1.ListOffsetsResponse
+	(*ListEnergyRequest)(nil),     // 32: splay.v1.ListEnergyRequest
+	(*ListEnergyResponse)(nil),    // 33: splay.v1.ListEnergyResponse
+	(*UserEnergy)(nil),            // 34: splay.v1.UserEnergy
+	(*GetTaskRequest)(nil),        // 35: splay.v1.GetTaskRequest
+	(*TaskEnding)(nil),            // 36: splay.v1.TaskEnding
+	(*GetTaskResponse)(nil),       // 37: splay.v1.GetTaskResponse
+	(*Slowdown)(nil),              // 38: splay.v1.Slowdown
+	nil,                           // 39: splay.v1.JobSpec.EnvEntry
+	nil,                           // 40: splay.v1.JobSpec.LabelsEntry
+	nil,                           // 41: splay.v1.JobFilter.LabelsEntry
+	(*timestamppb.Timestamp)(nil), // 42: google.protobuf.Timestamp
+	(Consistency)(0),              // 43: splay.v1.Consistency
+	(*Freshness)(nil),             // 44: splay.v1.Freshness
 }
 var file_splay_v1_job_proto_depIdxs = []int32{
-	37, // 0: splay.v1.JobSpec.env:type_name -> splay.v1.JobSpec.EnvEntry
-	11, // 1: splay.v1.JobSpec.after:type_name -> splay.v1.Dependency
-	40, // 2: splay.v1.JobSpec.begin:type_name -> google.protobuf.Timestamp
-	5,  // 3: splay.v1.JobSpec.simulated:type_name -> splay.v1.Simulated
-	38, // 4: splay.v1.JobSpec.labels:type_name -> splay.v1.JobSpec.LabelsEntry
+	39, // 0: splay.v1.JobSpec.env:type_name -> splay.v1.JobSpec.EnvEntry
+	12, // 1: splay.v1.JobSpec.after:type_name -> splay.v1.Dependency
+	42, // 2: splay.v1.JobSpec.begin:type_name -> google.protobuf.Timestamp
+	6,  // 3: splay.v1.JobSpec.simulated:type_name -> splay.v1.Simulated
+	40, // 4: splay.v1.JobSpec.labels:type_name -> splay.v1.JobSpec.LabelsEntry
 	0,  // 5: splay.v1.JobSpec.within:type_name -> splay.v1.Tier
-	4,  // 6: splay.v1.Job.spec:type_name -> splay.v1.JobSpec
+	5,  // 6: splay.v1.Job.spec:type_name -> splay.v1.JobSpec
 	1,  // 7: splay.v1.Job.state:type_name -> splay.v1.JobState
-	40, // 8: splay.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	40, // 9: splay.v1.Job.started:type_name -> google.protobuf.Timestamp
-	40, // 10: splay.v1.Job.ended:type_name -> google.protobuf.Timestamp
-	36, // 11: splay.v1.Job.slowdown:type_name -> splay.v1.Slowdown
-	40, // 12: splay.v1.Job.requeued:type_name -> google.protobuf.Timestamp
-	40, // 13: splay.v1.Event.at:type_name -> google.protobuf.Timestamp
-	40, // 14: splay.v1.Offset.from:type_name -> google.protobuf.Timestamp
+	42, // 8: splay.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	42, // 9: splay.v1.Job.started:type_name -> google.protobuf.Timestamp
+	42, // 10: splay.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	38, // 11: splay.v1.Job.slowdown:type_name -> splay.v1.Slowdown
+	42, // 12: splay.v1.Job.requeued:type_name -> google.protobuf.Timestamp
+	42, // 13: splay.v1.Event.at:type_name -> google.protobuf.Timestamp
+	42, // 14: splay.v1.Offset.from:type_name -> google.protobuf.Timestamp
 	2,  // 15: splay.v1.Dependency.on:type_name -> splay.v1.Condition
-	4,  // 16: splay.v1.SubmitRequest.spec:type_name -> splay.v1.JobSpec
-	39, // 17: splay.v1.JobFilter.labels:type_name -> splay.v1.JobFilter.LabelsEntry
-	41, // 18: splay.v1.ListJobsRequest.consistency:type_name -> splay.v1.Consistency
+	5,  // 16: splay.v1.SubmitRequest.spec:type_name -> splay.v1.JobSpec
+	41, // 17: splay.v1.JobFilter.labels:type_name -> splay.v1.JobFilter.LabelsEntry
+	43, // 18: splay.v1.ListJobsRequest.consistency:type_name -> splay.v1.Consistency
 	1,  // 19: splay.v1.ListJobsRequest.states:type_name -> splay.v1.JobState
-	16, // 20: splay.v1.ListJobsRequest.filter:type_name -> splay.v1.JobFilter
-	42, // 21: splay.v1.ListJobsResponse.freshness:type_name -> splay.v1.Freshness
-	6,  // 22: splay.v1.ListJobsResponse.jobs:type_name -> splay.v1.Job
-	41, // 23: splay.v1.GetJobRequest.consistency:type_name -> splay.v1.Consistency
-	42, // 24: splay.v1.GetJobResponse.freshness:type_name -> splay.v1.Freshness
-	6,  // 25: splay.v1.GetJobResponse.job:type_name -> splay.v1.Job
-	7,  // 26: splay.v1.GetJobResponse.placement:type_name -> splay.v1.Placement
-	8,  // 27: splay.v1.GetJobResponse.events:type_name -> splay.v1.Event
-	9,  // 28: splay.v1.GetJobResponse.rhythm:type_name -> splay.v1.Rhythm
-	10, // 29: splay.v1.GetJobResponse.offset:type_name -> splay.v1.Offset
+	17, // 20: splay.v1.ListJobsRequest.filter:type_name -> splay.v1.JobFilter
+	44, // 21: splay.v1.ListJobsResponse.freshness:type_name -> splay.v1.Freshness
+	7,  // 22: splay.v1.ListJobsResponse.jobs:type_name -> splay.v1.Job
+	43, // 23: splay.v1.GetJobRequest.consistency:type_name -> splay.v1.Consistency
+	44, // 24: splay.v1.GetJobResponse.freshness:type_name -> splay.v1.Freshness
+	7,  // 25: splay.v1.GetJobResponse.job:type_name -> splay.v1.Job
+	8,  // 26: splay.v1.GetJobResponse.placement:type_name -> splay.v1.Placement
+	9,  // 27: splay.v1.GetJobResponse.events:type_name -> splay.v1.Event
+	10, // 28: splay.v1.GetJobResponse.rhythm:type_name -> splay.v1.Rhythm
+	11, // 29: splay.v1.GetJobResponse.offset:type_name -> splay.v1.Offset
 	1,  // 30: splay.v1.CancelJobResponse.state:type_name -> splay.v1.JobState
 	1,  // 31: splay.v1.CancelJobsRequest.states:type_name -> splay.v1.JobState
-	16, // 32: splay.v1.CancelJobsRequest.filter:type_name -> splay.v1.JobFilter
+	17, // 32: splay.v1.CancelJobsRequest.filter:type_name -> splay.v1.JobFilter
 	1,  // 33: splay.v1.WaitJobRequest.while_state:type_name -> splay.v1.JobState
-	42, // 34: splay.v1.WaitJobResponse.freshness:type_name -> splay.v1.Freshness
-	6,  // 35: splay.v1.WaitJobResponse.job:type_name -> splay.v1.Job
-	42, // 36: splay.v1.ReadLogsResponse.freshness:type_name -> splay.v1.Freshness
-	41, // 37: splay.v1.ListOffsetsRequest.consistency:type_name -> splay.v1.Consistency
-	42, // 38: splay.v1.ListOffsetsResponse.freshness:type_name -> splay.v1.Freshness
-	10, // 39: splay.v1.ListOffsetsResponse.offsets:type_name -> splay.v1.Offset
-	41, // 40: splay.v1.ListEnergyRequest.consistency:type_name -> splay.v1.Consistency
-	42, // 41: splay.v1.ListEnergyResponse.freshness:type_name -> splay.v1.Freshness
-	33, // 42: splay.v1.ListEnergyResponse.users:type_name -> splay.v1.UserEnergy
-	4,  // 43: splay.v1.GetTaskResponse.spec:type_name -> splay.v1.JobSpec
-	3,  // 44: splay.v1.GetTaskResponse.barrier:type_name -> splay.v1.Barrier
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	44, // 34: splay.v1.WaitJobResponse.freshness:type_name -> splay.v1.Freshness
+	7,  // 35: splay.v1.WaitJobResponse.job:type_name -> splay.v1.Job
+	44, // 36: splay.v1.ReadLogsResponse.freshness:type_name -> splay.v1.Freshness
+	43, // 37: splay.v1.ListOffsetsRequest.consistency:type_name -> splay.v1.Consistency
+	44, // 38: splay.v1.ListOffsetsResponse.freshness:type_name -> splay.v1.Freshness
+	11, // 39: splay.v1.ListOffsetsResponse.offsets:type_name -> splay.v1.Offset
+	43, // 40: splay.v1.ListEnergyRequest.consistency:type_name -> splay.v1.Consistency
+	44, // 41: splay.v1.ListEnergyResponse.freshness:type_name -> splay.v1.Freshness
+	34, // 42: splay.v1.ListEnergyResponse.users:type_name -> splay.v1.UserEnergy
+	36, // 43: splay.v1.GetTaskRequest.ending:type_name -> splay.v1.TaskEnding
+	3,  // 44: splay.v1.TaskEnding.fate:type_name -> splay.v1.TaskFate
+	5,  // 45: splay.v1.GetTaskResponse.spec:type_name -> splay.v1.JobSpec
+	4,  // 46: splay.v1.GetTaskResponse.barrier:type_name -> splay.v1.Barrier
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_job_proto_init() }
@@ -3465,8 +3647,8 @@ func file_splay_v1_job_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_job_proto_rawDesc), len(file_splay_v1_job_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   36,
+			NumEnums:      5,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1627,7 +1627,9 @@ type EnrolRequest struct {
 	// What its tasks may request together.
 	Resources *Resources `protobuf:"bytes,280,opt,name=resources,proto3" json:"resources,omitempty"`
 	// From a running agent: takes back every DeclareStopped up to this boot number. It is 1 if there was none.
-	Resumes       uint64 `protobuf:"varint,200,opt,name=resumes,proto3" json:"resumes,omitempty"`
+	Resumes uint64 `protobuf:"varint,200,opt,name=resumes,proto3" json:"resumes,omitempty"`
+	// It is unset on a node that has neither script.
+	Scripts       *Scripts `protobuf:"bytes,620,opt,name=scripts,proto3" json:"scripts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1809,6 +1811,66 @@ func (x *EnrolRequest) GetResumes() uint64 {
 	return 0
 }
 
+func (x *EnrolRequest) GetScripts() *Scripts {
+	if x != nil {
+		return x.Scripts
+	}
+	return nil
+}
+
+// Scripts is the longest that a node's prolog and epilog may each take; 0 for one that it does not have.
+type Scripts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PrologS       uint32                 `protobuf:"varint,1,opt,name=prolog_s,json=prologS,proto3" json:"prolog_s,omitempty"`
+	EpilogS       uint32                 `protobuf:"varint,2,opt,name=epilog_s,json=epilogS,proto3" json:"epilog_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Scripts) Reset() {
+	*x = Scripts{}
+	mi := &file_splay_v1_node_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Scripts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Scripts) ProtoMessage() {}
+
+func (x *Scripts) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_node_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Scripts.ProtoReflect.Descriptor instead.
+func (*Scripts) Descriptor() ([]byte, []int) {
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Scripts) GetPrologS() uint32 {
+	if x != nil {
+		return x.PrologS
+	}
+	return 0
+}
+
+func (x *Scripts) GetEpilogS() uint32 {
+	if x != nil {
+		return x.EpilogS
+	}
+	return 0
+}
+
 type EnrolResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Node        uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -1828,6 +1890,7 @@ type EnrolResponse struct {
 	// Likewise.
 	Containment *Containment `protobuf:"bytes,140,opt,name=containment,proto3" json:"containment,omitempty"`
 	Resources   *Resources   `protobuf:"bytes,280,opt,name=resources,proto3" json:"resources,omitempty"`
+	Scripts     *Scripts     `protobuf:"bytes,620,opt,name=scripts,proto3" json:"scripts,omitempty"`
 	// As it is stored.
 	ImposedLimitW uint32 `protobuf:"varint,155,opt,name=imposed_limit_w,json=imposedLimitW,proto3" json:"imposed_limit_w,omitempty"`
 	// The highest boot number of a DeclareStopped that is stored or taken back.
@@ -1838,7 +1901,7 @@ type EnrolResponse struct {
 
 func (x *EnrolResponse) Reset() {
 	*x = EnrolResponse{}
-	mi := &file_splay_v1_node_proto_msgTypes[15]
+	mi := &file_splay_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +1913,7 @@ func (x *EnrolResponse) String() string {
 func (*EnrolResponse) ProtoMessage() {}
 
 func (x *EnrolResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[15]
+	mi := &file_splay_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +1926,7 @@ func (x *EnrolResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolResponse.ProtoReflect.Descriptor instead.
 func (*EnrolResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EnrolResponse) GetNode() uint32 {
@@ -1943,6 +2006,13 @@ func (x *EnrolResponse) GetResources() *Resources {
 	return nil
 }
 
+func (x *EnrolResponse) GetScripts() *Scripts {
+	if x != nil {
+		return x.Scripts
+	}
+	return nil
+}
+
 func (x *EnrolResponse) GetImposedLimitW() uint32 {
 	if x != nil {
 		return x.ImposedLimitW
@@ -1970,7 +2040,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_splay_v1_node_proto_msgTypes[16]
+	mi := &file_splay_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1982,7 +2052,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[16]
+	mi := &file_splay_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1995,7 +2065,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DrainNodeRequest) GetNode() string {
@@ -2028,7 +2098,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_splay_v1_node_proto_msgTypes[17]
+	mi := &file_splay_v1_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2110,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[17]
+	mi := &file_splay_v1_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2123,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{17}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DrainNodeResponse) GetNode() *Node {
@@ -2072,7 +2142,7 @@ type RevokeNodeRequest struct {
 
 func (x *RevokeNodeRequest) Reset() {
 	*x = RevokeNodeRequest{}
-	mi := &file_splay_v1_node_proto_msgTypes[18]
+	mi := &file_splay_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2154,7 @@ func (x *RevokeNodeRequest) String() string {
 func (*RevokeNodeRequest) ProtoMessage() {}
 
 func (x *RevokeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[18]
+	mi := &file_splay_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2167,7 @@ func (x *RevokeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNodeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{18}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RevokeNodeRequest) GetNode() string {
@@ -2115,7 +2185,7 @@ type RevokeNodeResponse struct {
 
 func (x *RevokeNodeResponse) Reset() {
 	*x = RevokeNodeResponse{}
-	mi := &file_splay_v1_node_proto_msgTypes[19]
+	mi := &file_splay_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2127,7 +2197,7 @@ func (x *RevokeNodeResponse) String() string {
 func (*RevokeNodeResponse) ProtoMessage() {}
 
 func (x *RevokeNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[19]
+	mi := &file_splay_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2140,7 +2210,7 @@ func (x *RevokeNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNodeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeNodeResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{19}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{20}
 }
 
 type RemoveNodeRequest struct {
@@ -2155,7 +2225,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_splay_v1_node_proto_msgTypes[20]
+	mi := &file_splay_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2237,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[20]
+	mi := &file_splay_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2250,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{20}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RemoveNodeRequest) GetNode() string {
@@ -2205,7 +2275,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_splay_v1_node_proto_msgTypes[21]
+	mi := &file_splay_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2217,7 +2287,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_node_proto_msgTypes[21]
+	mi := &file_splay_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2230,7 +2300,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_node_proto_rawDescGZIP(), []int{21}
+	return file_splay_v1_node_proto_rawDescGZIP(), []int{22}
 }
 
 var File_splay_v1_node_proto protoreflect.FileDescriptor
@@ -2372,7 +2442,7 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\x12ListGrantsResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12'\n" +
 	"\x06grants\x18\x02 \x03(\v2\x0f.splay.v1.GrantR\x06grants\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xc8\x05\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xf6\x05\n" +
 	"\fEnrolRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -2397,7 +2467,11 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"imposed_on\x18\x9c\x01 \x03(\rR\timposedOn\x122\n" +
 	"\tresources\x18\x98\x02 \x01(\v2\x13.splay.v1.ResourcesR\tresources\x12\x19\n" +
-	"\aresumes\x18\xc8\x01 \x01(\x04R\aresumes\"\xaf\x03\n" +
+	"\aresumes\x18\xc8\x01 \x01(\x04R\aresumes\x12,\n" +
+	"\ascripts\x18\xec\x04 \x01(\v2\x11.splay.v1.ScriptsR\ascripts\"?\n" +
+	"\aScripts\x12\x19\n" +
+	"\bprolog_s\x18\x01 \x01(\rR\aprologS\x12\x19\n" +
+	"\bepilog_s\x18\x02 \x01(\rR\aepilogS\"\xdd\x03\n" +
 	"\rEnrolResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12!\n" +
@@ -2409,7 +2483,8 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\tunsettled\x18< \x01(\bR\tunsettled\x12\x1c\n" +
 	"\tcertified\x18? \x01(\bR\tcertified\x128\n" +
 	"\vcontainment\x18\x8c\x01 \x01(\v2\x15.splay.v1.ContainmentR\vcontainment\x122\n" +
-	"\tresources\x18\x98\x02 \x01(\v2\x13.splay.v1.ResourcesR\tresources\x12'\n" +
+	"\tresources\x18\x98\x02 \x01(\v2\x13.splay.v1.ResourcesR\tresources\x12,\n" +
+	"\ascripts\x18\xec\x04 \x01(\v2\x11.splay.v1.ScriptsR\ascripts\x12'\n" +
 	"\x0fimposed_limit_w\x18\x9b\x01 \x01(\rR\rimposedLimitW\x12\x1c\n" +
 	"\tlast_stop\x18\xc8\x01 \x01(\x04R\blastStop\"R\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
@@ -2459,7 +2534,7 @@ func file_splay_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_splay_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_splay_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_splay_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_splay_v1_node_proto_goTypes = []any{
 	(NodeState)(0),                // 0: splay.v1.NodeState
 	(NodeMode)(0),                 // 1: splay.v1.NodeMode
@@ -2479,54 +2554,57 @@ var file_splay_v1_node_proto_goTypes = []any{
 	(*ListGrantsRequest)(nil),     // 15: splay.v1.ListGrantsRequest
 	(*ListGrantsResponse)(nil),    // 16: splay.v1.ListGrantsResponse
 	(*EnrolRequest)(nil),          // 17: splay.v1.EnrolRequest
-	(*EnrolResponse)(nil),         // 18: splay.v1.EnrolResponse
-	(*DrainNodeRequest)(nil),      // 19: splay.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),     // 20: splay.v1.DrainNodeResponse
-	(*RevokeNodeRequest)(nil),     // 21: splay.v1.RevokeNodeRequest
-	(*RevokeNodeResponse)(nil),    // 22: splay.v1.RevokeNodeResponse
-	(*RemoveNodeRequest)(nil),     // 23: splay.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),    // 24: splay.v1.RemoveNodeResponse
-	(*timestamppb.Timestamp)(nil), // 25: google.protobuf.Timestamp
-	(Consistency)(0),              // 26: splay.v1.Consistency
-	(*Freshness)(nil),             // 27: splay.v1.Freshness
-	(*LimitStatus)(nil),           // 28: splay.v1.LimitStatus
+	(*Scripts)(nil),               // 18: splay.v1.Scripts
+	(*EnrolResponse)(nil),         // 19: splay.v1.EnrolResponse
+	(*DrainNodeRequest)(nil),      // 20: splay.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),     // 21: splay.v1.DrainNodeResponse
+	(*RevokeNodeRequest)(nil),     // 22: splay.v1.RevokeNodeRequest
+	(*RevokeNodeResponse)(nil),    // 23: splay.v1.RevokeNodeResponse
+	(*RemoveNodeRequest)(nil),     // 24: splay.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),    // 25: splay.v1.RemoveNodeResponse
+	(*timestamppb.Timestamp)(nil), // 26: google.protobuf.Timestamp
+	(Consistency)(0),              // 27: splay.v1.Consistency
+	(*Freshness)(nil),             // 28: splay.v1.Freshness
+	(*LimitStatus)(nil),           // 29: splay.v1.LimitStatus
 }
 var file_splay_v1_node_proto_depIdxs = []int32{
 	3,  // 0: splay.v1.Node.hardware:type_name -> splay.v1.Hardware
 	0,  // 1: splay.v1.Node.state:type_name -> splay.v1.NodeState
-	25, // 2: splay.v1.Node.aside_until:type_name -> google.protobuf.Timestamp
+	26, // 2: splay.v1.Node.aside_until:type_name -> google.protobuf.Timestamp
 	1,  // 3: splay.v1.Node.mode:type_name -> splay.v1.NodeMode
 	6,  // 4: splay.v1.Node.containment:type_name -> splay.v1.Containment
 	5,  // 5: splay.v1.Node.resources:type_name -> splay.v1.Resources
 	5,  // 6: splay.v1.Node.free_resources:type_name -> splay.v1.Resources
 	2,  // 7: splay.v1.Node.meter:type_name -> splay.v1.MeterState
 	7,  // 8: splay.v1.Node.grant:type_name -> splay.v1.Grant
-	26, // 9: splay.v1.ListNodesRequest.consistency:type_name -> splay.v1.Consistency
+	27, // 9: splay.v1.ListNodesRequest.consistency:type_name -> splay.v1.Consistency
 	0,  // 10: splay.v1.ListNodesRequest.states:type_name -> splay.v1.NodeState
-	27, // 11: splay.v1.ListNodesResponse.freshness:type_name -> splay.v1.Freshness
+	28, // 11: splay.v1.ListNodesResponse.freshness:type_name -> splay.v1.Freshness
 	4,  // 12: splay.v1.ListNodesResponse.nodes:type_name -> splay.v1.Node
 	10, // 13: splay.v1.ListNodesResponse.counts:type_name -> splay.v1.NodeCounts
-	26, // 14: splay.v1.GetNodeRequest.consistency:type_name -> splay.v1.Consistency
-	27, // 15: splay.v1.GetNodeResponse.freshness:type_name -> splay.v1.Freshness
+	27, // 14: splay.v1.GetNodeRequest.consistency:type_name -> splay.v1.Consistency
+	28, // 15: splay.v1.GetNodeResponse.freshness:type_name -> splay.v1.Freshness
 	4,  // 16: splay.v1.GetNodeResponse.node:type_name -> splay.v1.Node
 	13, // 17: splay.v1.GetNodeResponse.cards:type_name -> splay.v1.Card
 	14, // 18: splay.v1.GetNodeResponse.jobs:type_name -> splay.v1.NodeJob
-	28, // 19: splay.v1.GetNodeResponse.limits:type_name -> splay.v1.LimitStatus
-	26, // 20: splay.v1.ListGrantsRequest.consistency:type_name -> splay.v1.Consistency
-	27, // 21: splay.v1.ListGrantsResponse.freshness:type_name -> splay.v1.Freshness
+	29, // 19: splay.v1.GetNodeResponse.limits:type_name -> splay.v1.LimitStatus
+	27, // 20: splay.v1.ListGrantsRequest.consistency:type_name -> splay.v1.Consistency
+	28, // 21: splay.v1.ListGrantsResponse.freshness:type_name -> splay.v1.Freshness
 	7,  // 22: splay.v1.ListGrantsResponse.grants:type_name -> splay.v1.Grant
 	3,  // 23: splay.v1.EnrolRequest.hardware:type_name -> splay.v1.Hardware
 	1,  // 24: splay.v1.EnrolRequest.mode:type_name -> splay.v1.NodeMode
 	6,  // 25: splay.v1.EnrolRequest.containment:type_name -> splay.v1.Containment
 	5,  // 26: splay.v1.EnrolRequest.resources:type_name -> splay.v1.Resources
-	6,  // 27: splay.v1.EnrolResponse.containment:type_name -> splay.v1.Containment
-	5,  // 28: splay.v1.EnrolResponse.resources:type_name -> splay.v1.Resources
-	4,  // 29: splay.v1.DrainNodeResponse.node:type_name -> splay.v1.Node
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	18, // 27: splay.v1.EnrolRequest.scripts:type_name -> splay.v1.Scripts
+	6,  // 28: splay.v1.EnrolResponse.containment:type_name -> splay.v1.Containment
+	5,  // 29: splay.v1.EnrolResponse.resources:type_name -> splay.v1.Resources
+	18, // 30: splay.v1.EnrolResponse.scripts:type_name -> splay.v1.Scripts
+	4,  // 31: splay.v1.DrainNodeResponse.node:type_name -> splay.v1.Node
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_node_proto_init() }
@@ -2544,7 +2622,7 @@ func file_splay_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_node_proto_rawDesc), len(file_splay_v1_node_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -216,6 +216,8 @@ GetTaskRequest = TypedDict("GetTaskRequest", {
     "unready": "bool",
     "overran": "bool",
     "unfit": "str",
+    "in_prolog": "bool",
+    "ending": "TaskEnding",
 }, total=False)
 GetTaskResponse = TypedDict("GetTaskResponse", {
     "user": "str",
@@ -341,6 +343,7 @@ EnrolRequest = TypedDict("EnrolRequest", {
     "imposed_on": "List[int]",
     "resources": "Resources",
     "resumes": "int",
+    "scripts": "Scripts",
 }, total=False)
 EnrolResponse = TypedDict("EnrolResponse", {
     "node": "int",
@@ -354,6 +357,7 @@ EnrolResponse = TypedDict("EnrolResponse", {
     "certified": "bool",
     "containment": "Containment",
     "resources": "Resources",
+    "scripts": "Scripts",
     "imposed_limit_w": "int",
     "last_stop": "int",
 }, total=False)
@@ -905,6 +909,12 @@ Quota = TypedDict("Quota", {
     "held_gpus": "int",
     "protected": "bool",
 }, total=False)
+TaskEnding = TypedDict("TaskEnding", {
+    "fate": "str",
+    "exit_code": "int",
+    "ago_s": "float",
+    "ran_s": "float",
+}, total=False)
 Work = TypedDict("Work", {
     "gang": "str",
     "name": "str",
@@ -1063,6 +1073,10 @@ Containment = TypedDict("Containment", {
 Resources = TypedDict("Resources", {
     "cpus": "float",
     "memory_bytes": "int",
+}, total=False)
+Scripts = TypedDict("Scripts", {
+    "prolog_s": "int",
+    "epilog_s": "int",
 }, total=False)
 Telemetry = TypedDict("Telemetry", {
     "age_s": "float",
@@ -1644,8 +1658,10 @@ class Calls(abc.ABC):
         unready: bool | None = None,
         overran: bool | None = None,
         unfit: str | None = None,
+        in_prolog: bool | None = None,
+        ending: TaskEnding | None = None,
     ) -> GetTaskResponse:
-        return self._call("GetTask", GetTaskResponse, True, {"job": job, "attempt": attempt, "claim": claim, "running": running, "ran_s": ran_s, "held_s": held_s, "unready": unready, "overran": overran, "unfit": unfit})
+        return self._call("GetTask", GetTaskResponse, True, {"job": job, "attempt": attempt, "claim": claim, "running": running, "ran_s": ran_s, "held_s": held_s, "unready": unready, "overran": overran, "unfit": unfit, "in_prolog": in_prolog, "ending": ending})
 
     def await_release(
         self,
@@ -1741,8 +1757,9 @@ class Calls(abc.ABC):
         imposed_on: List[int] | None = None,
         resources: Resources | None = None,
         resumes: int | None = None,
+        scripts: Scripts | None = None,
     ) -> EnrolResponse:
-        return self._call("Enrol", EnrolResponse, True, {"name": name, "address": address, "feeder": feeder, "hardware": hardware, "secret": secret, "out_of_service": out_of_service, "floored": floored, "doubtful": doubtful, "foreign_gpus": foreign_gpus, "model": model, "mode": mode, "settled_in": settled_in, "by_command": by_command, "lent": lent, "certified": certified, "ungoverned_peak_w": ungoverned_peak_w, "containment": containment, "imposed_limit_w": imposed_limit_w, "imposed_on": imposed_on, "resources": resources, "resumes": resumes})
+        return self._call("Enrol", EnrolResponse, True, {"name": name, "address": address, "feeder": feeder, "hardware": hardware, "secret": secret, "out_of_service": out_of_service, "floored": floored, "doubtful": doubtful, "foreign_gpus": foreign_gpus, "model": model, "mode": mode, "settled_in": settled_in, "by_command": by_command, "lent": lent, "certified": certified, "ungoverned_peak_w": ungoverned_peak_w, "containment": containment, "imposed_limit_w": imposed_limit_w, "imposed_on": imposed_on, "resources": resources, "resumes": resumes, "scripts": scripts})
 
     def drain_node(
         self,

@@ -108,11 +108,8 @@ func (a *Admitter) Follow(changes state.Changes) {
 		a.pool.rewire(a.state)
 		a.unheard = unheard{}
 	}
-	lostQuickly := map[site.JobID]bool{} // however late that is heard, which is no success of their nodes'
 	for _, lost := range changes.Losses {
-		if a.followLoss(changes.At, lost) {
-			lostQuickly[lost.Job.ID] = true
-		}
+		a.followLoss(changes.At, lost)
 	}
 	for _, c := range changes.Jobs {
 		a.followNomination(c.New)
@@ -123,10 +120,10 @@ func (a *Admitter) Follow(changes state.Changes) {
 		if c.Old != nil {
 			a.followJob(c.Old, -1, c.New.HeldUntil(changes.At))
 			if c.Old.State == state.Running && c.New.State != state.Running {
-				if !lostQuickly[c.New.ID] {
-					a.followAttempt(changes.At, c.Old, c.New)
-				}
 				a.turnover.ended(changes.At, c.Old)
+			}
+			if c.Old.State.Placed() && !c.New.State.Placed() {
+				a.followAttempt(changes.At, c.Old, c.New)
 			}
 		}
 		if a.followJob(c.New, +1, changes.At); c.New.State.Finished() {

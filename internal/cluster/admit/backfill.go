@@ -104,9 +104,10 @@ func (r *round) startClaims(claims []claim, front want) {
 }
 
 // endsWithin reports whether a job's time limit makes sure that, started now, it has gone within d.
+// Its epilog is left out, as that of the jobs which d is worked out from is.
 func (r *round) endsWithin(e entry, d time.Duration) bool {
 	job := r.state.Job(e.id)
-	return job.TimeLimit > 0 && job.WarnAfter()+job.GracePeriod()+turnaround <= d
+	return job.TimeLimit > 0 && r.state.LongestScripts().Prolog+job.WarnAfter()+job.GracePeriod()+turnaround <= d
 }
 
 // leavesQuota reports whether a job fits its user's quota beside the user's next job, and those of theirs that it passes.
@@ -120,7 +121,7 @@ func (r *round) leavesQuota(e entry, passed []entry) bool {
 			need += other.size
 		}
 	}
-	return e.user.affords(need)
+	return e.size == 0 || e.user.affords(need)
 }
 
 // spent reports whether the round may start no more jobs.

@@ -118,6 +118,8 @@ func (a *Admitter) whyIneligible(now site.Time, job *state.Job) string {
 	switch w := a.arrays[job.Array]; {
 	case job.Held == state.HeldByOperator:
 		return "held: an operator has held it"
+	case job.PrologFailures >= state.MaxPrologFailures:
+		return fmt.Sprintf("held: a prolog has failed for it %d times in a row, and `splay logs` says how; it is tried again after `splay release %d`", job.PrologFailures, job.ID)
 	case job.Held == state.HeldByUser:
 		return fmt.Sprintf("held: until `splay release %d`", job.ID)
 	case len(job.Awaits) > 0:

@@ -2,6 +2,7 @@ package admit
 
 import (
 	"slices"
+	"time"
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
@@ -13,9 +14,15 @@ func latestEnd(job *state.Job) (timed, bool) {
 	return timed{at, job.ID}, sure
 }
 
+// overdue returns how long after its latest end a job is no longer expected to free its room. Its scripts come on top of its time limit.
+func (r *round) overdue() time.Duration {
+	scripts := r.state.LongestScripts()
+	return overdue + scripts.Prolog + scripts.Epilog
+}
+
 // ending returns the placed jobs that are sure to end, the soonest first, and leaves out any that is overdue.
 func (r *round) ending() (jobs []*state.Job) {
-	r.ends.Ascend(timed{at: r.now.Add(-overdue)}, func(t timed) bool {
+	r.ends.Ascend(timed{at: r.now.Add(-r.overdue())}, func(t timed) bool {
 		jobs = append(jobs, r.state.Job(t.id))
 		return true
 	})

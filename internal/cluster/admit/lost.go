@@ -16,20 +16,21 @@ import (
 type loss struct {
 	node    site.NodeID
 	attempt uint32
+	quick   bool // it was soon after the start
 }
 
-// followLoss takes a lost task, and reports whether it was lost soon after its start.
-func (a *Admitter) followLoss(at site.Time, lost state.Loss) (quick bool) {
+// followLoss takes a lost task.
+func (a *Admitter) followLoss(at site.Time, lost state.Loss) {
 	job, earlier := lost.Job, a.losses[lost.Job.ID]
+	quick := lost.Ended.Sub(job.RunningFrom()) < state.QuickFailure
 	if len(earlier) == 0 || earlier[len(earlier)-1].attempt != job.AttemptNumber {
-		a.losses[job.ID] = append(earlier, loss{lost.Node, job.AttemptNumber})
+		a.losses[job.ID] = append(earlier, loss{lost.Node, job.AttemptNumber, quick})
 	}
-	quick = lost.Ended.Sub(job.Started) < state.QuickFailure
 	anywhere := slices.ContainsFunc(earlier, func(l loss) bool { return l.node != lost.Node })
 	// The tasks that a node had at one time count as one, since a single restart loses them all.
 	run := a.suspects.losing[lost.Node]
 	if !quick || anywhere || run != nil && job.Started < run.last {
-		return quick
+		return
 	}
 	if a.broken(at, run, job, lost.Node) {
 		run = &streak{first: job.Started, confirmed: true}
@@ -40,7 +41,11 @@ func (a *Admitter) followLoss(at site.Time, lost state.Loss) (quick bool) {
 		a.suspects.streaks[lost.Node] = new(*run)
 		a.accuse(lost.Node)
 	}
-	return quick
+}
+
+// lostQuickly reports whether a job's latest attempt was lost soon after its start.
+func (a *Admitter) lostQuickly(job *state.Job) bool {
+	return slices.ContainsFunc(a.losses[job.ID], func(l loss) bool { return l.attempt == job.AttemptNumber && l.quick })
 }
 
 // lostOn returns the nodes that have lost a job's attempts.

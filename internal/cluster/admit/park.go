@@ -111,11 +111,16 @@ func (a timed) less(b timed) bool { return a.at < b.at || a.at == b.at && a.id <
 
 // backoff returns when a queued job may be tried again, or false if its last attempt did not fail.
 func backoff(job *state.Job) (timed, bool) {
-	if job.ExitCode == 0 || job.Failures == 0 {
+	var wait time.Duration
+	switch {
+	case job.PrologFailures > 1 && job.PrologFailures < state.MaxPrologFailures:
+		wait = firstPrologBackoff << (job.PrologFailures - 2)
+	case job.ExitCode != 0 && job.Failures > 0:
+		wait = firstBackoff << min(job.Failures-1, 20)
+	default:
 		return timed{}, false
 	}
-	wait := min(firstBackoff<<min(job.Failures-1, 20), longestBackoff)
-	return timed{job.Since().Add(wait), job.ID}, true
+	return timed{job.Since().Add(min(wait, longestBackoff)), job.ID}, true
 }
 
 // endBackoffs queues the jobs whose back-off is over, or would be too long because the clock was set back.

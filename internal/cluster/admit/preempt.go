@@ -221,7 +221,7 @@ func (r *round) aheadOfPreemptors(line []turn) map[site.JobID]bool {
 			ahead[t.id] = true
 		}
 		h, hurried := r.hurried[t.id]
-		found = found || hurried && t.id != r.front.id && r.now.Sub(h.by) < overdue
+		found = found || hurried && t.id != r.front.id && r.now.Sub(h.by) < r.overdue()
 	}
 	return ahead
 }

@@ -27,7 +27,7 @@ type turn struct {
 }
 
 // queue orders the waiting jobs in three ways. Every operation takes time logarithmic in its length.
-// A user whose next job would pass their quota has no place in turns or elders until it would not.
+// A user whose next job would pass their quota has no place in turns or elders until it would not: see [user.competing].
 type queue struct {
 	users  map[string]*user
 	turns  *btree.BTreeG[turn]
@@ -58,7 +58,7 @@ func newQueue() queue {
 
 func (q *queue) user(s *state.State, name string) *user {
 	if q.users[name] == nil {
-		q.users[name] = &user{name: name, quota: s.Allowance(name).Accelerators, jobs: newTree(sooner), byAge: newTree(older)}
+		q.users[name] = &user{name: name, quota: s.Allowance(name).Accelerators, jobs: newTree(sooner), bareJobs: newTree(sooner), byAge: newTree(older)}
 	}
 	return q.users[name]
 }
@@ -71,6 +71,9 @@ func (q *queue) add(e entry) {
 	if !e.preemptible { // one that came to the front by age alone would be preempted at once
 		e.user.byAge.Set(e)
 	}
+	if e.size == 0 {
+		e.user.bareJobs.Set(e)
+	}
 	q.bySize.Set(e)
 	e.user.jobs.Set(e)
 	q.rank(e.user)
@@ -80,6 +83,7 @@ func (q *queue) remove(e entry) {
 	q.bySize.Delete(e)
 	e.user.byAge.Delete(e)
 	e.user.jobs.Delete(e)
+	e.user.bareJobs.Delete(e)
 	q.rank(e.user)
 }
 
@@ -109,7 +113,7 @@ func (q *queue) renew(now site.Time) {
 
 func (q *queue) rank(u *user) {
 	var next turn
-	if first, waiting := u.jobs.Min(); waiting && u.affords(first.size) {
+	if first, waiting := u.competing().Min(); waiting {
 		next = turn{first, u.use()}
 	}
 	elder, _ := u.byAge.Min()
@@ -149,7 +153,7 @@ func (q *queue) first() (first []turn) {
 	depth := max(1, lookDepth/max(1, q.turns.Len()))
 	q.turns.Scan(func(t turn) bool {
 		end := len(first) + depth
-		t.user.jobs.Scan(func(e entry) bool {
+		t.user.competing().Scan(func(e entry) bool {
 			first = append(first, turn{e, t.use})
 			return len(first) < end
 		})

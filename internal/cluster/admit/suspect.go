@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -29,10 +30,16 @@ type suspects struct {
 	aside   map[site.NodeID]bool
 }
 
-// followAttempt takes the moment at which a running job stops being so.
+// followAttempt takes the end of an attempt. Only the time for which its commands ran counts, and not that of its nodes' scripts.
 func (a *Admitter) followAttempt(at site.Time, old, job *state.Job) {
-	quick := at.Sub(old.Started) < state.QuickFailure
+	ended := cmp.Or(job.TasksEnded, at)
+	if old.State == state.Stopping {
+		ended = min(ended, old.Since())
+	}
+	neverRan := old.CalledOff() || job.PrologFailed
+	quick := neverRan || ended.Sub(job.RunningFrom()) < state.QuickFailure
 	switch {
+	case a.lostQuickly(job): // however late that is heard, it is no success of its nodes'
 	case job.State == state.Done || !quick:
 		a.followSuccess(job)
 	case slices.Equal(old.FailedOn, job.FailedOn):

@@ -75,7 +75,7 @@ func (r *round) hurryPacking() {
 		return
 	}
 	if h, hurried := r.hurried[f.id]; hurried && r.now < h.by {
-		r.packing[f.id] = max(r.packing[f.id], min(r.now, h.by.Add(overdue-packPatience)))
+		r.packing[f.id] = max(r.packing[f.id], min(r.now, h.by.Add(r.overdue()-packPatience)))
 		return
 	}
 	victims := r.below(f.priority, nil)

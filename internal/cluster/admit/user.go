@@ -14,7 +14,8 @@ type user struct {
 	// bare counts the user's tasks that hold no accelerator.
 	bare int
 
-	jobs, byAge *btree.BTreeG[entry]
+	// bareJobs are those of jobs that need no accelerator.
+	jobs, bareJobs, byAge *btree.BTreeG[entry]
 	// turn and elder are as they stand in the queue's trees of those names.
 	turn  turn
 	elder entry
@@ -29,6 +30,15 @@ func (u *user) use() float64 { return float64(u.held+u.bare) + u.past.Mean }
 
 func (u *user) affords(accelerators int) bool {
 	return accelerators == 0 || u.held+accelerators <= u.quota
+}
+
+// competing returns the user's jobs that take part in the queue. While the next of them
+// waits for the quota, those are only the ones that count toward none, and so cannot delay it.
+func (u *user) competing() *btree.BTreeG[entry] {
+	if next, _ := u.jobs.Min(); !u.affords(next.size) {
+		return u.bareJobs
+	}
+	return u.jobs
 }
 
 // charge adds to held from a given time on. Charges may come in any order.

@@ -48,11 +48,13 @@ func (a *Admitter) whyItself(now site.Time, job *state.Job) string {
 		return a.whyNever(job)
 	case a.whyHeld(job) != "":
 		return a.whyHeld(job)
+	case failed && now < t.at && job.PrologFailures > 0:
+		return fmt.Sprintf("back-off: a prolog has failed for it %d times in a row, and it is tried again in %v", job.PrologFailures, roundUp(t.at.Sub(now)))
 	case failed && now < t.at:
 		return fmt.Sprintf("back-off: it %s, and is tried again in %v", job.Reason, roundUp(t.at.Sub(now)))
 	case !u.affords(size):
 		return fmt.Sprintf("quota: it needs %d accelerators, and user %s holds %d of the %d allowed", size, u.name, u.held, u.quota)
-	case !u.affords(next.size) && job.ID != a.front.id:
+	case size > 0 && !u.affords(next.size) && job.ID != a.front.id:
 		return fmt.Sprintf("quota: job %d is ahead; that needs %d accelerators, and user %s holds %d of the %d allowed", next.id, next.size, u.name, u.held, u.quota)
 	}
 	return ""

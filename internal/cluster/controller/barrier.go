@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"splay/internal/cluster/state"
+	"splay/internal/power/wire"
 )
 
 // barrierSilence is how long a gang that is not yet released waits for a node that is silent. It outlasts a restart of the
@@ -17,17 +18,22 @@ func waitsAtBarrier(job *state.Job) bool {
 }
 
 // callOffBarriers abandons the gangs that wait for a silent node, which frees the accelerators of their other nodes.
+// No command of such a gang has begun or can, so the silent node's task is then ended without its word.
 func (l *leader) callOffBarriers() {
-	var abandons []state.Abandon
+	var command state.Command
 	for _, node := range l.silentWithTasks(barrierSilence) {
 		for _, task := range node.Assignment.Tasks {
-			if len(abandons) < maxBatch && waitsAtBarrier(l.state.Job(task.Job)) {
-				abandons = append(abandons, state.Abandon{Job: task.Job, Attempt: task.Attempt, Node: node.ID})
+			switch job := l.state.Job(task.Job); {
+			case len(command.Abandons)+len(command.Ends) == maxBatch:
+			case waitsAtBarrier(job):
+				command.Abandons = append(command.Abandons, state.Abandon{Job: task.Job, Attempt: task.Attempt, Node: node.ID})
+			case job.CalledOff():
+				command.Ends = append(command.Ends, state.End{Node: node.ID, Status: wire.TaskStatus{Job: task.Job, Attempt: task.Attempt, State: wire.TaskUnstarted}})
 			}
 		}
 	}
-	if len(abandons) > 0 {
-		l.post(&state.Command{Abandons: abandons})
+	if len(command.Abandons)+len(command.Ends) > 0 {
+		l.post(&command)
 	}
 }
 

@@ -66,6 +66,20 @@ func TestOnlyAGangAtItsBarrierIsCalledOffForASilentNode(t *testing.T) {
 	}
 }
 
+func TestAGangThatIsCalledOffDoesNotWaitForItsSilentNode(t *testing.T) {
+	c := newCluster(t, 1, testSite(2))
+	id := c.placeCommand(2, 0)
+	c.do(claimOf(id, 1))
+	c.silent[2] = true
+	c.leader().News(c.now, allocator.News{Silent: []site.NodeID{2}})
+	c.await(id, state.Stopping)
+	c.do(state.Command{Ends: []state.End{{Node: 1, Status: wire.TaskStatus{Job: id, Attempt: 1, State: wire.TaskUnstarted}}}})
+	c.run(2 * time.Second)
+	if job := c.leader().State().Job(id); job.State != state.Queued || !strings.Contains(job.Reason, "fell silent") {
+		t.Errorf("the job is %v: %s", job.State, job.Reason)
+	}
+}
+
 func TestAJobThatRunsDuringAnUpgradeKeepsItsLimit(t *testing.T) {
 	c := format2Cluster(t, 2)
 	id := c.placeCommand(2, time.Minute)

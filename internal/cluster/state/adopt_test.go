@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"testing"
 
 	"splay/internal/base/site"
@@ -199,7 +200,7 @@ func TestAnyOrderOfDeclarationsKeepsTheBooks(t *testing.T) {
 			r.checkAdopted(seed)
 		}
 		restored := must(Decode(r.Encode()))
-		if restored.declared.Len() != r.declared.Len() || restored.User("ada") != r.User("ada") || restored.Total() != r.Total() {
+		if restored.declared.Len() != r.declared.Len() || !reflect.DeepEqual(restored.User("ada"), r.User("ada")) || restored.Total() != r.Total() {
 			t.Fatalf("seed %d: a snapshot restores other books", seed)
 		}
 	}

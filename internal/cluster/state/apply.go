@@ -175,7 +175,7 @@ func (s *State) dispatchJob(c *Command) Result {
 	if refusal := s.unfair(c.Submit); refusal != nil {
 		return Result{Refusal: refusal}
 	}
-	return s.submit(c.At, c.Submit)
+	return s.submit(c.At, c.By, c.Submit)
 }
 
 // dispatchEnrol carries out the kinds of enrolment.

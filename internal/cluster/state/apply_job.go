@@ -10,7 +10,7 @@ import (
 	"splay/internal/power/wire"
 )
 
-func (s *State) submit(at site.Time, c *Submit) Result {
+func (s *State) submit(at site.Time, by string, c *Submit) Result {
 	job := Job{ID: s.head.LastJob + 1, Spec: c.Spec, Key: c.Key, State: Queued, Submitted: at}
 	if c.Key != "" {
 		job.Digest = c.digest()
@@ -32,6 +32,9 @@ func (s *State) submit(at site.Time, c *Submit) Result {
 	job.Project = cmp.Or(job.Project, s.User(job.User).Project)
 	if job.Hold {
 		job.Held = HeldByUser
+		if s.version >= V4 && by != "" && by != job.User { // only an operator submits for somebody else
+			job.Held = HeldByOperator
+		}
 	}
 	for i := range c.count() {
 		member := job
@@ -203,7 +206,7 @@ func (s *State) end(at site.Time, c End) {
 		next.TasksEnded = max(job.TasksEnded, job.RunningFrom(), node.endOf(at, job, c.Status))
 	}
 	next.Interrupted = job.Interrupted || (job.Preempted || job.Abandoned) && c.Status.State != wire.TaskDone
-	if c.Status.State == wire.TaskUnfit && !job.Adopted() {
+	if c.Status.State == wire.TaskUnfit && !job.Adopted() && !job.PrologFailed {
 		s.closeUnfit(at, job, node)
 	}
 	switch {
@@ -211,6 +214,8 @@ func (s *State) end(at site.Time, c End) {
 		next.Reason = "its own scheduler knows how it ended"
 	case c.Status.State == wire.TaskDone:
 		s.acquit(node.ID)
+	case s.factsDecide(job):
+		s.hearLast(at, &next, node, c.Status)
 	case s.reportsDecide(job):
 		s.takeReport(at, &next, node, c.Status)
 	default:
@@ -309,8 +314,10 @@ func (s *State) stop(at site.Time, job *Job, fate JobState, reason string) {
 // job is queued again while any part of it may still be running.
 func (s *State) settle(at site.Time, old, job *Job) {
 	if job.Tasks == 0 {
-		if job.Ending != (Ending{}) {
+		if job.Facts.Told != 0 {
 			job.conclude()
+		} else if job.Ending != (Ending{}) {
+			job.concludeFormat3()
 		}
 		fate := job.Next
 		if fate != Cancelled && (job.Preempted || job.Abandoned) && !job.Interrupted { // it finished before the order reached it

@@ -40,8 +40,12 @@ type Attempt struct {
 	TasksEnded site.Time `cbor:"80,keyasint,omitempty" since:"2"`
 
 	// Next is the state that a Stopping job is expected to take once its tasks have ended. Only Cancelled is certain.
-	Next   JobState `cbor:"5,keyasint,omitempty"`
-	Ending Ending   `cbor:"33,keyasint,omitzero" since:"2"`
+	Next JobState `cbor:"5,keyasint,omitempty"`
+	// Facts say how it is ending. Ending did so before format 4.
+	Facts  Facts  `cbor:"620,keyasint,omitzero" since:"4"`
+	Ending Ending `cbor:"33,keyasint,omitzero" since:"2"`
+	// PrologFailed says that the prolog of one of its nodes has failed.
+	PrologFailed bool `cbor:"621,keyasint,omitempty" since:"4"`
 	// LostBy is the first node that lost one of its tasks.
 	LostBy site.NodeID `cbor:"177,keyasint,omitempty" since:"3"`
 	// ExitCode is that of the first task to fail, or else to be stopped for good.

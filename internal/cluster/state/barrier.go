@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"splay/internal/base/site"
-	"splay/internal/power/wire"
 )
 
 // A gang starts at a barrier. Each node readies its task, with all that must wait for a disk or a user database, and
@@ -109,6 +108,9 @@ func (j *Job) dateStart(began site.Time) {
 // awaitsRelease reports whether the attempt's commands have yet to be let begin. A simulated job has none, and is never released.
 func (j *Job) awaitsRelease() bool { return j.Phase == Readying && len(j.Command) > 0 }
 
+// CalledOff reports whether a gang is stopping that was never released. None of its commands has begun, and no claim is taken any more.
+func (j *Job) CalledOff() bool { return j.State == Stopping && j.HasBarrier() && j.awaitsRelease() }
+
 // assumeReleased is for a restore. The cluster that the backup was taken from may have released the attempt
 // since, and a running task claims no more. A rank that does still wait learns nothing of when the release
 // came, so it begins only if the job has no time limit, or if it saw the barrier closed within the window.
@@ -116,38 +118,4 @@ func (j *Job) assumeReleased() {
 	if j.awaitsRelease() {
 		j.Phase = Released
 	}
-}
-
-// neverStarted reports whether a node is at fault for a task that was given up, at the given time, before its command began.
-// It is not if it was ready and waited for its peers, or if the attempt was stopped before a sound node had to act.
-func (j *Job) neverStarted(node *Node, ended site.Time) bool {
-	switch {
-	case j.Phase == NoPhase:
-		return j.neverStartedFormat2(ended)
-	case j.Phase == Readying && node.HasClaimed(j):
-		return false
-	}
-	// If a peer has run for about the whole limit, no date is needed.
-	e := &j.Ending
-	peerRanLong := e.Reported == byLimit || j.Phase == Released && j.TimeLimit > 0 && e.Reported == byFailure && !e.FailedFirst
-	return e.Ordered == byLimit || peerRanLong || ended.Sub(j.RunningFrom()) >= j.promptStart()
-}
-
-// failedFirst reports whether a task's failure is the first to be heard that came before anything could have stopped a peer.
-//
-// A peer began at most a window before this task, and is stopped WarnAfter from then. So a task that ran for less than
-// WarnAfter − StartWindow failed before the limit, and one that ran for WarnAfter or more did not. Only between
-// the two are the dates consulted, so a wrong site clock can misjudge a failure by no more than the window.
-func (j *Job) failedFirst(at site.Time, node *Node, status wire.TaskStatus) bool {
-	failed, unordered := j.dateFailure(at, node, status)
-	ran := max(status.Lasted, status.Ran) // which is 0 for a command that could not start
-	if j.Phase == Readying || j.TimeLimit == 0 {
-		return unordered && j.withinLimit(failed)
-	}
-	if ran >= j.WarnAfter()-j.StartWindow() {
-		setBack := failed.Sub(j.RunningFrom()) < ran-j.promptStart() // or else it began long before its release
-		return ran < j.WarnAfter() && unordered && j.withinLimit(failed) && !setBack
-	}
-	onlyTheLimit := j.Ending.Ordered == 0 || j.Ending.Ordered == byLimit
-	return unordered || onlyTheLimit && !j.Ending.FailedFirst
 }

@@ -195,7 +195,9 @@ func (s *State) split(d Dependency) (parts []Dependency, _ *Refusal) {
 		job := s.Job(id)
 		switch {
 		case s.Forgotten(id) && !s.PassedOver(id) && d.On == AllEnded:
-			continue
+			if !s.beginsArray(id) {
+				continue
+			}
 		case s.Forgotten(id):
 			return nil, refuse(NotFound, "after: %s", s.WhyForgotten(id).Reason)
 		case job == nil:
@@ -214,10 +216,19 @@ func (s *State) split(d Dependency) (parts []Dependency, _ *Refusal) {
 	return parts, nil
 }
 
+// beginsArray reports whether a job is the first of an array. If it is forgotten, the next that is not may still say so.
+func (s *State) beginsArray(first site.JobID) (begins bool) {
+	s.jobs.Ascend(first, func(id site.JobID, job *Job) bool {
+		begins = job.Array == first && (id == first || s.version >= V4)
+		return false
+	})
+	return begins
+}
+
 // endOfArray returns the last job of the array that begins with a job, or else that job.
 // Forgotten jobs just after it may have been members, and are taken to be.
 func (s *State) endOfArray(first site.JobID) site.JobID {
-	if job := s.Job(first); job == nil || job.Array != first {
+	if !s.beginsArray(first) {
 		return first
 	}
 	last := min(s.head.LastJob, first+MaxArray-1)

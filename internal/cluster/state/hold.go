@@ -86,7 +86,7 @@ func (s *State) setHolder(job *Job, by string, release bool) {
 	next := *job
 	switch {
 	case release:
-		next.Held = NotHeld
+		next.Held, next.PrologFailures = NotHeld, 0
 	case by == job.User:
 		next.Held = max(job.Held, HeldByUser)
 	default:

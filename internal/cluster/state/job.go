@@ -126,6 +126,8 @@ type Job struct {
 	Failures    int `cbor:"12,keyasint,omitempty"`
 	Losses      int `cbor:"13,keyasint,omitempty"`
 	Preemptions int `cbor:"28,keyasint,omitempty"`
+	// PrologFailures counts the latest attempts in a row that ended because a prolog failed.
+	PrologFailures int `cbor:"622,keyasint,omitempty" since:"4"`
 	// FailedOn are the nodes on which its latest attempts went wrong, the oldest first.
 	FailedOn []site.NodeID `cbor:"27,keyasint,omitempty"`
 

@@ -42,6 +42,8 @@ type NodeSpec struct {
 	Containment Containment `cbor:"143,keyasint,omitempty" since:"3,optional"`
 	// Resources are what its tasks may request together, or zero if it has not said.
 	Resources Resources `cbor:"280,keyasint,omitzero" since:"3,optional"`
+	// Scripts is how long it may hold a task's accelerators before and after the command.
+	Scripts Scripts `cbor:"620,keyasint,omitzero" since:"4,optional"`
 	// Key is the generation of the cluster's key that issued the node's credential.
 	Key uint32 `cbor:"380,keyasint,omitempty" since:"3,optional"`
 }

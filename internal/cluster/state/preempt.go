@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"slices"
 
 	"splay/internal/base/site"
 )
@@ -90,6 +91,11 @@ func (s *State) abandon(at site.Time, c Abandon) {
 	if node == nil || !node.Holds(c.Job, c.Attempt) || s.Job(c.Job).Adopted() {
 		return
 	}
+	if s.version >= V4 {
+		tasks := slices.Clone(node.Assignment.Tasks)
+		tasks[node.find(c.Job, c.Attempt)].GivenUp = true
+		s.assign(node, tasks)
+	}
 	s.dismiss(c.Job)
 	job := s.Job(c.Job)
 	next := *job
@@ -102,6 +108,16 @@ func (s *State) abandon(at site.Time, c Abandon) {
 		next.Interrupted = true // it was stopping for a cause that stands
 	}
 	s.settle(at, job, &next)
+}
+
+// GivenUp reports whether a node's task in a job gets no more word that it is wanted, and so times itself out.
+// The tasks of the nodes that are heard are only told to stop, and have their grace period. Before V4 all were given up together.
+func (s *State) GivenUp(node *Node, job *Job) bool {
+	if s.version < V4 {
+		return job.Abandoned
+	}
+	i := node.find(job.ID, job.AttemptNumber)
+	return i < 0 || node.Assignment.Tasks[i].GivenUp
 }
 
 // LatestEnd returns the latest that a placed job will have ended, or false if it runs with no time limit.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -99,7 +100,7 @@ func TestRandomCommandsKeepTheStateSoundAndReplay(t *testing.T) {
 			replica.Apply(must(DecodeCommand(data)))
 		}
 		if !bytes.Equal(replica.Encode(), r.Encode()) || replica.total != r.total || replica.counts != r.counts ||
-			!slices.Equal(replica.users.Values(), r.users.Values()) || !slices.Equal(replica.listed.Items(), r.listed.Items()) {
+			!reflect.DeepEqual(replica.users.Values(), r.users.Values()) || !slices.Equal(replica.listed.Items(), r.listed.Items()) {
 			t.Fatalf("seed %d: a replica that started from a snapshot differs", seed)
 		}
 		for _, state := range []JobState{Done, Failed, Cancelled} {

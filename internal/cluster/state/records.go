@@ -70,6 +70,8 @@ type User struct {
 	UnmeasuredMS int64 `cbor:"175,keyasint,omitempty" since:"3"`
 	// Project is the default for the user's jobs.
 	Project string `cbor:"350,keyasint,omitempty" since:"3"`
+	// KeepsAside are the nodes that were last set aside because their prologs failed for the user's jobs.
+	KeepsAside []site.NodeID `cbor:"620,keyasint,omitempty" since:"4"`
 	// Queued and Running count jobs, and Accelerators what the running ones hold.
 	Queued       int `cbor:"-"`
 	Running      int `cbor:"-"`

@@ -75,15 +75,16 @@ type Layout struct {
 	Each int
 }
 
-// nodeKind counts the nodes that have Size accelerators of a Model, and these Resources.
+// nodeKind counts the nodes that have Size accelerators of a Model, and these Resources and Scripts.
 type nodeKind struct {
 	Model       string
 	Size, Nodes int
 	Resources   Resources
+	Scripts     Scripts
 }
 
 func kindOf(node *Node) nodeKind {
-	return nodeKind{Model: node.ModelName(), Size: node.Hardware.Accelerators, Resources: node.Resources}
+	return nodeKind{Model: node.ModelName(), Size: node.Hardware.Accelerators, Resources: node.Resources, Scripts: node.Scripts}
 }
 
 // ModelName names the node's accelerators. Those that gave no name are told apart by their peak.
@@ -96,7 +97,8 @@ func (n *NodeSpec) ModelName() string {
 
 // sameKind reports whether two records of a node count alike in the kinds, the lots and the census.
 func sameKind(a, b *Node) bool {
-	return a.Model == b.Model && a.Mode == b.Mode && a.Hardware == b.Hardware && a.Resources == b.Resources && a.Feeder == b.Feeder && a.LentFrom == b.LentFrom
+	return a.Model == b.Model && a.Mode == b.Mode && a.Hardware == b.Hardware && a.Resources == b.Resources && a.Scripts == b.Scripts &&
+		a.Feeder == b.Feeder && a.LentFrom == b.LentFrom
 }
 
 func (s *State) countKind(node *Node, sign int) {
@@ -112,7 +114,8 @@ func withKind(kinds []nodeKind, node *Node, sign int) []nodeKind {
 	kind := kindOf(node)
 	i, found := slices.BinarySearchFunc(kinds, kind, func(a, b nodeKind) int {
 		return cmp.Or(cmp.Compare(a.Model, b.Model), cmp.Compare(b.Size, a.Size),
-			cmp.Compare(a.Resources.MilliCPUs, b.Resources.MilliCPUs), cmp.Compare(a.Resources.MemoryBytes, b.Resources.MemoryBytes))
+			cmp.Compare(a.Resources.MilliCPUs, b.Resources.MilliCPUs), cmp.Compare(a.Resources.MemoryBytes, b.Resources.MemoryBytes),
+			cmp.Compare(a.Scripts.Prolog, b.Scripts.Prolog), cmp.Compare(a.Scripts.Epilog, b.Scripts.Epilog))
 	})
 	if !found {
 		kinds = slices.Insert(kinds, i, kind)
@@ -171,25 +174,32 @@ func (d Demand) nodesFor(layout Layout, kinds []nodeKind) (nodes int) {
 // If its NodeList is too short for any, those nodes must all suit one that takes others too.
 func (s *State) Layouts(d Demand) []Layout {
 	if d.NodeList == "" {
-		return d.layoutsOn(s.siteKinds(d))
+		return s.layoutsOn(d, s.siteKinds(d))
 	}
 	listed, unknown := s.NodesIn(d.NodeList)
 	kinds := d.kindsOf(listed)
-	if layouts := d.layoutsOn(kinds); len(layouts) > 0 || unknown != "" || d.Within != NoTier {
+	if layouts := s.layoutsOn(d, kinds); len(layouts) > 0 || unknown != "" || d.Within != NoTier {
 		return layouts
 	}
-	return slices.DeleteFunc(d.layoutsOn(s.siteKinds(d)), func(layout Layout) bool { return d.nodesFor(layout, kinds) < len(listed) })
+	return slices.DeleteFunc(s.layoutsOn(d, s.siteKinds(d)), func(layout Layout) bool { return d.nodesFor(layout, kinds) < len(listed) })
 }
 
-func (d Demand) layoutsOn(kinds []nodeKind) (layouts []Layout) {
+// layoutsOn returns the best layout for each model. That is the one for its widest nodes, unless only another fits the job's domains.
+func (s *State) layoutsOn(d Demand, kinds []nodeKind) (layouts []Layout) {
+	held := func(layout Layout) bool {
+		holds, _ := s.holdsSegments(d, layout, 0)
+		return holds
+	}
 	for _, widest := range kinds {
-		if len(layouts) > 0 && layouts[len(layouts)-1].Model == widest.Model {
-			continue
-		}
 		for _, nodes := range d.nodeCounts(widest.Size) {
-			if layout := (Layout{widest.Model, nodes, (d.Accelerators + nodes - 1) / nodes}); d.nodesFor(layout, kinds) >= nodes {
-				layouts = append(layouts, layout)
-				break
+			layout, last := Layout{widest.Model, nodes, (d.Accelerators + nodes - 1) / nodes}, len(layouts)-1
+			switch {
+			case last < 0 || layouts[last].Model != layout.Model:
+				if d.nodesFor(layout, kinds) >= nodes {
+					layouts = append(layouts, layout)
+				}
+			case d.Within != NoTier && s.version >= V4 && layout != layouts[last] && !held(layouts[last]) && held(layout):
+				layouts[last] = layout
 			}
 		}
 	}

@@ -2,7 +2,6 @@ package state
 
 import (
 	"fmt"
-	"time"
 
 	"splay/internal/base/site"
 	"splay/internal/power/curtail"
@@ -49,6 +48,8 @@ func (s Shedding) Cause() string {
 	}
 	return fmt.Sprint("curtailment ", s.For)
 }
+
+func (s Shedding) reason() string { return "shed for " + s.Cause() }
 
 // Lowerings returns the caps that curtailments hold down now.
 func (s *State) Lowerings() (lowered []Lowered) {
@@ -107,28 +108,7 @@ func (s *State) shed(at site.Time, id site.JobID) {
 	if job.State != Running || job.Shedding.At == 0 || job.Adopted() {
 		return
 	}
-	s.requeue(at, job, "shed for "+job.Shedding.Cause())
-}
-
-// shedByNode returns a task's end as it is to be entered. If its job's time to be shed had come by then, its nodes have stopped it with
-// no order. A rank that failed may only have missed the others, or have been killed before it heard of the stop, so it counts as stopped.
-// Nodes act by the latest that the site clock can show, which is early by up to a 250th of the time for which they have had no word.
-func (s *State) shedByNode(at site.Time, end End) End {
-	node, job := s.Node(end.Node), s.Job(end.Status.Job)
-	if node == nil || !node.Holds(end.Status.Job, end.Status.Attempt) || job.Shedding.At == 0 || job.Adopted() {
-		return end
-	}
-	ended, early := at.Add(-end.Status.Ago), time.Second+2*job.Shedding.At.Sub(job.Started)/curtail.DriftPart
-	if end.Status.State != wire.TaskStopped && ended < job.Shedding.At.Add(-early) {
-		return end
-	}
-	if end.Status.State == wire.TaskFailed {
-		end.Status.State = wire.TaskStopped
-	}
-	if end.Status.State != wire.TaskDone {
-		s.shed(max(min(ended, job.Shedding.At), job.Since()), job.ID)
-	}
-	return end
+	s.requeue(at, job, job.Shedding.reason())
 }
 
 // CapsUnderFloors returns each such cap as a curtailment with no id, which holds from the beginning of time until the cap is raised.

@@ -88,10 +88,11 @@ func (r *reporter) enrolAgain(ctx context.Context) error {
 	e.Floored, e.Certified = h.floored(), r.machine.certificate.namesEra.Load()
 	e.UngovernedPeakW = float64(r.machine.ungoverned)
 	e.ImposedLimitW, e.ImposedOn = h.lowestImposed()
-	e.Containment = r.machine.containment
+	e.Containment, e.Scripts = r.machine.containment, r.machine.scripts
 	stored, err := r.enrol(ctx)
 	r.unsettled, r.repeatDue = stored.GetUnsettled(), time.Time{}
-	if e.GetContainment() != nil && stored.GetContainment() == nil || e.GetResources() != nil && stored.GetResources() == nil { // until an upgrade has ended
+	if e.GetContainment() != nil && stored.GetContainment() == nil || e.GetResources() != nil && stored.GetResources() == nil ||
+		e.GetScripts() != nil && stored.GetScripts() == nil { // until an upgrade has ended
 		r.repeatDue = time.Now().Add(certifyEvery)
 	}
 	// A restored cluster takes this report to mean that the node has forgotten the old one's allocation.

@@ -16,6 +16,7 @@ import (
 	"splay/internal/daemon/hook"
 	"splay/internal/daemon/nodelog"
 	"splay/internal/daemon/runner"
+	"splay/internal/power/wire"
 )
 
 // commands is the part of a node that runs users' commands: the runner, the hook's socket and the log server.
@@ -69,12 +70,17 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 	config.Report = func(ctx context.Context, job site.JobID, attempt uint32, ran time.Duration) (runner.Spec, error) {
 		return ask(ctx, &pb.GetTaskRequest{Job: uint64(job), Attempt: attempt, Running: true, RanS: ran.Seconds()})
 	}
+	config.Ending = func(ctx context.Context, status wire.TaskStatus) error {
+		ending := &pb.TaskEnding{Fate: pb.TaskFate(status.State), ExitCode: status.ExitCode, AgoS: status.Ago.Seconds(), RanS: max(status.Lasted, status.Ran).Seconds()}
+		_, err := api.GetTask(ctx, &pb.GetTaskRequest{Job: uint64(status.Job), Attempt: status.Attempt, Running: true, Ending: ending})
+		return err
+	}
 	config.Held = func(ctx context.Context, job site.JobID, attempt uint32, held time.Duration) error {
 		_, err := api.GetTask(ctx, &pb.GetTaskRequest{Job: uint64(job), Attempt: attempt, Running: true, HeldS: held.Seconds()})
 		return err
 	}
-	config.Unfit = func(ctx context.Context, job site.JobID, attempt uint32, why string) error {
-		_, err := api.GetTask(ctx, &pb.GetTaskRequest{Job: uint64(job), Attempt: attempt, Running: true, Unfit: strings.ToValidUTF8(why, "?")})
+	config.Unfit = func(ctx context.Context, job site.JobID, attempt uint32, why string, inProlog bool) error {
+		_, err := api.GetTask(ctx, &pb.GetTaskRequest{Job: uint64(job), Attempt: attempt, Running: true, Unfit: strings.ToValidUTF8(why, "?"), InProlog: inProlog})
 		if !client.Temporary(err) { // A node that no longer has the task is set aside all the same, and a revoked one need not be.
 			return nil
 		}
@@ -89,6 +95,7 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 	}
 	has := c.Containment()
 	m.containment = &pb.Containment{Cgroup: has.Cgroup, Pids: has.Pids, Cpu: has.CPU, Systemd: has.Systemd}
+	m.scripts = scriptsOf(&config)
 	go nodelog.Serve(ctx, logs, m.certificate.server.Load, c.ReadLog)
 	return c, nil
 }

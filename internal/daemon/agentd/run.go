@@ -79,6 +79,7 @@ type machine struct {
 	unallotted atomic.Bool
 
 	containment *pb.Containment // nil unless it runs commands
+	scripts     *pb.Scripts     // nil unless it has any
 }
 
 // serve runs the node's agent until ctx ends, and a new one after each restore of the cluster, or when a rival has gone.

@@ -7,12 +7,28 @@ import (
 	"path/filepath"
 	"time"
 
+	pb "splay/api/splayv1"
 	"splay/internal/base/site"
+	"splay/internal/cluster/state"
 	"splay/internal/daemon/runner"
 )
 
 // defaultScriptS and longestScriptS are of the time that a prolog or an epilog may take.
-const defaultScriptS, longestScriptS = 300, 3600
+const defaultScriptS, longestScriptS = 300, int(state.LongestScript / time.Second)
+
+// scriptsOf returns how long a runner's scripts may take, or nil if it has none.
+func scriptsOf(config *runner.Config) *pb.Scripts {
+	if len(config.Prolog)+len(config.Epilog) == 0 {
+		return nil
+	}
+	longest := func(script []string) uint32 {
+		if len(script) == 0 {
+			return 0
+		}
+		return uint32(config.ScriptTimeout.Seconds())
+	}
+	return &pb.Scripts{PrologS: longest(config.Prolog), EpilogS: longest(config.Epilog)}
+}
 
 // completeScripts checks the prolog and the epilog. One that could never start would have every task set the node aside.
 func (c *Config) completeScripts() error {

@@ -244,6 +244,7 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 		Ungoverned: site.Watts(q.GetUngovernedPeakW()), Containment: storedContainment(q.GetContainment()), Imposed: site.Watts(q.GetImposedLimitW()),
 	}
 	spec.Resources, spec.Key = translate.Resources(q.GetResources()), uint32(held)
+	spec.Scripts = storedScripts(q.GetScripts())
 	for _, accelerator := range q.GetImposedOn() {
 		spec.ImposedOn |= 1 << accelerator
 	}
@@ -288,10 +289,11 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 		}
 		return state.Node{}
 	})
-	spec.Certified, spec.Containment, spec.Resources = stored.Certified, stored.Containment, stored.Resources
+	spec.Certified, spec.Containment, spec.Resources, spec.Scripts = stored.Certified, stored.Containment, stored.Resources, stored.Scripts
 	response := credentialOf(credential)
 	response.Model, response.Partial, response.Unsettled, response.Certified = stored.Model, stored.NodeSpec != spec, stored.Unsettled, stored.Certified
 	response.Containment, response.Resources = containmentOf(stored.Containment), translate.ResourcesMessage(stored.Resources)
+	response.Scripts = scriptsOf(stored.Scripts)
 	response.ImposedLimitW, response.LastStop = uint32(stored.Imposed), stored.LastStop
 	return response, nil
 }
@@ -300,7 +302,7 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 func keepFacts(spec *state.NodeSpec, known *state.Node, lent bool) {
 	spec.Model, spec.OutOfService, spec.Floored, spec.Certified = known.Model, known.OutOfService, known.Floored, known.Certified
 	spec.Ungoverned, spec.Imposed, spec.ImposedOn = known.Ungoverned, known.Imposed, known.ImposedOn
-	spec.Containment, spec.Resources = known.Containment, known.Resources
+	spec.Containment, spec.Resources, spec.Scripts = known.Containment, known.Resources, known.Scripts
 	switch {
 	case !lent || spec.Mode != site.Shadow:
 	case known.Mode == site.Schedule:

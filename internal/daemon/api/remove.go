@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,8 +22,8 @@ const (
 	listenEvery = 100 * time.Millisecond
 )
 
-// confirmOff fails unless the node says nothing for listenFor, by the word of a majority of the voters. Any
-// server that can give a lease is heard by a majority too, so one of them would have the node's word from it.
+// confirmOff fails unless the node says nothing for listenFor, by the word of every voter. A majority's would
+// show that it has no lease, but not that it is off: it may still call the others, and run its tasks.
 func (s *service) confirmOff(ctx context.Context, members consensus.Membership, node *state.Node) error {
 	if calls, err := s.stillCalls(ctx, node); calls {
 		return errNotOff(node)
@@ -37,25 +38,26 @@ func (s *service) confirmOff(ctx context.Context, members consensus.Membership, 
 	var (
 		listeners sync.WaitGroup
 		heard     atomic.Bool
-		witnesses atomic.Int32
 	)
 	voters := members.Voters()
-	for _, id := range voters {
+	answered := make([]bool, len(voters))
+	for i, id := range voters {
 		member, _ := members.Find(id)
 		listeners.Go(func() {
 			if spoke, err := s.listen(ctx, member, node); spoke {
 				heard.Store(true)
 				stop()
 			} else if err == nil {
-				witnesses.Add(1)
+				answered[i] = true
 			}
 		})
 	}
 	switch listeners.Wait(); {
 	case heard.Load():
 		return errNotOff(node)
-	case int(witnesses.Load()) <= len(voters)/2:
-		return connect.Errorf(connect.CodeUnavailable, "cannot tell whether %s is silent: only %d of %d controllers have answered", node.Name, witnesses.Load(), len(voters))
+	case slices.Contains(answered, false):
+		return connect.Errorf(connect.CodeUnavailable, "cannot tell whether %s is silent: it may be calling controller %d, which has not answered; "+
+			"bring that back, or if it is gone for good, take it out with `splay controllers remove`", node.Name, voters[slices.Index(answered, false)])
 	}
 	return nil
 }

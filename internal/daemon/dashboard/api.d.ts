@@ -107,7 +107,7 @@ declare namespace pb {
   interface SetQuotaResponse { quota?: Quota; }
   interface ListQuotasRequest { consistency: string; page_size: number; page_token: string; }
   interface ListQuotasResponse { freshness?: Freshness; quotas: Array<Quota>; next_page_token: string; }
-  interface GetTaskRequest { job: string; attempt: number; claim: string; running: boolean; ran_s: number; held_s: number; unready: boolean; overran: boolean; unfit: string; }
+  interface GetTaskRequest { job: string; attempt: number; claim: string; running: boolean; ran_s: number; held_s: number; unready: boolean; overran: boolean; unfit: string; in_prolog: boolean; ending?: TaskEnding; }
   interface GetTaskResponse { user: string; spec?: JobSpec; master_addr: string; array: string; array_index: number; abandoned: boolean; started_before: boolean; stop_after_s: number; master_port: number; counted_s: number; barrier: string; start_window_s: number; }
   interface AwaitReleaseRequest { job: string; attempt: number; timeout_s: number; }
   interface AwaitReleaseResponse { released: boolean; }
@@ -123,8 +123,8 @@ declare namespace pb {
   interface GetNodeResponse { freshness?: Freshness; node?: Node; cards: Array<Card>; jobs: Array<NodeJob>; limits: Array<LimitStatus>; ceiling_w: number; feeder_cap_w: number; site_cap_w: number; }
   interface ListGrantsRequest { consistency: string; node: string; page_size: number; page_token: string; }
   interface ListGrantsResponse { freshness?: Freshness; grants: Array<Grant>; next_page_token: string; }
-  interface EnrolRequest { name: string; address: string; feeder: number; hardware?: Hardware; secret: string; out_of_service: Array<number>; floored: Array<number>; doubtful: Array<number>; foreign_gpus: number; model: string; mode: string; settled_in: string; by_command: boolean; lent: boolean; certified: boolean; ungoverned_peak_w: number; containment?: Containment; imposed_limit_w: number; imposed_on: Array<number>; resources?: Resources; resumes: string; }
-  interface EnrolResponse { node: number; token: string; datagram_key: string; certificate: string; ca: string; model: string; partial: boolean; unsettled: boolean; certified: boolean; containment?: Containment; resources?: Resources; imposed_limit_w: number; last_stop: string; }
+  interface EnrolRequest { name: string; address: string; feeder: number; hardware?: Hardware; secret: string; out_of_service: Array<number>; floored: Array<number>; doubtful: Array<number>; foreign_gpus: number; model: string; mode: string; settled_in: string; by_command: boolean; lent: boolean; certified: boolean; ungoverned_peak_w: number; containment?: Containment; imposed_limit_w: number; imposed_on: Array<number>; resources?: Resources; resumes: string; scripts?: Scripts; }
+  interface EnrolResponse { node: number; token: string; datagram_key: string; certificate: string; ca: string; model: string; partial: boolean; unsettled: boolean; certified: boolean; containment?: Containment; resources?: Resources; scripts?: Scripts; imposed_limit_w: number; last_stop: string; }
   interface DrainNodeRequest { node: string; reason: string; undo: boolean; }
   interface DrainNodeResponse { node?: Node; }
   interface RevokeNodeRequest { node: string; }
@@ -227,6 +227,7 @@ declare namespace pb {
   interface Project { name: string; users: Array<string>; everyone: boolean; default_for: Array<string>; }
   interface ClusterEvent { id: string; time?: string; kind: string; severity: string; text: string; by: string; token_id: string; user: string; job: string; last_job: string; attempt: number; nodes: Array<string>; node_count: number; subject: string; count: string; cause: string; exit_code: number; gpus: Array<number>; since?: string; reason: string; changes: Array<SettingChange>; omitted_changes: number; }
   interface Quota { user: string; gpus?: number; priority: number; power_priority: number; held_gpus: number; protected: boolean; }
+  interface TaskEnding { fate: string; exit_code: number; ago_s: number; ran_s: number; }
   interface Work { gang: string; name: string; user: string; priority: number; gpu_mask: string; members: number; total: number; project: string; age_s: number; }
   interface AdoptedTask { job: string; gang: string; }
   interface Claim { gang: string; project: string; priority: number; node_gpus: Record<string, number>; gpus: number; gpus_per_node: number; pools: Array<Pool>; started: boolean; probe: boolean; starting_gpus: number; allowed_nodes: string; even: boolean; racks: boolean; sheddable: boolean; time_limit_s: number; }
@@ -242,6 +243,7 @@ declare namespace pb {
   interface Hardware { gpus: number; base_w: number; peak_w: number; floor_w: number; idle_w: number; overshoot: number; actuation_ms: number; sensor_lag_ms: number; sensor_average_ms: number; sensor_noise: number; sensor_error: number; ballast: boolean; node_idle_w: number; }
   interface Containment { cgroup: boolean; pids: boolean; cpu: boolean; systemd: boolean; }
   interface Resources { cpus: number; memory_bytes: string; }
+  interface Scripts { prolog_s: number; epilog_s: number; }
   interface Telemetry { age_s: number; draw_w: number; granted_w: number; swing_w: number; swing_bound_w: number; nodes: number; draw_history_w: Array<number>; granted_history_w: Array<number>; history_s: Array<number>; lag_median_s: number; lag_p99_s: number; line_history_w: Array<number>; returning: boolean; returned_s?: number; cap_history_w: Array<number>; swing_history_w: Array<number>; swing_bound_history_w: Array<number>; swing_budget_w: number; steepest_second_w: number; peak_draw_w: number; band_amplitude_w?: number; ballast_w: number; ballast_history_w: Array<number>; ballast_j: number; surge_relied_w: number; surge_used: number; silent_floors_w: number; bound: string; bound_reason: string; burning: string; burning_reason: string; stall_swing_w: number; cap_raised: boolean; swing_allowed_ended_w: number; swing_allowed_cap_w: number; swing_allowed_unseen_w: number; swing_allowed_returned_w: number; swing_partly_heard: boolean; swing_unmetered_nodes: number; rating_gain: number; swing_cost: number; }
   interface Feeder { id: number; cap_w: number; floors_w: number; charge_w: number; controller: number; epoch: string; nodes: number; age_s?: number; draw_w: number; granted_w: number; level: number; cap_in_force_w: number; surge?: Surge; surge_in_force?: Surge; allocator: boolean; silent_floors_w: number; bound: string; }
   interface Surge { ratio: number; seconds: number; }

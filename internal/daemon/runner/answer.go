@@ -3,6 +3,7 @@ package runner
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"io"
 	"sync/atomic"
 	"time"
@@ -60,17 +61,21 @@ func (t *tally) Write(data []byte) (int, error) {
 // overranLine tells the agent that the task is being stopped for its time limit.
 const overranLine = "overran\n"
 
-// sayOverran keeps offering overranLine, to whichever agent runs, until the task has no process left.
-func (d taskDir) sayOverran(empty <-chan struct{}) {
+// endingLine tells the agent the state, exit code, time and length of a command that has gone wrong, while its other processes end.
+// It is no JSON, so that no part of it can be taken for a result.
+const endingLine = "ending %d %d %d %d.\n"
+
+// keepSaying offers a line, to whichever agent runs, until over is closed or the process ends.
+func (d taskDir) keepSaying(line string, over <-chan struct{}) {
 	answer, err := d.openAnswer(unix.O_RDWR)
 	if err != nil {
 		return // the task's result says it too
 	}
 	defer unix.Close(answer)
 	for {
-		_, _ = unix.Write(answer, []byte(overranLine)) // a FIFO that is full holds it already
+		_, _ = unix.Write(answer, []byte(line)) // a FIFO that is full holds it already
 		select {
-		case <-empty:
+		case <-over:
 			return
 		case <-time.After(time.Second):
 		}
@@ -79,7 +84,7 @@ func (d taskDir) sayOverran(empty <-chan struct{}) {
 
 // answers is what a supervisor has said through its FIFO.
 type answers struct {
-	offered          result // whose State is 0 if there is none
+	offered, ending  result // whose State is 0 if there is none
 	vacated, overran bool
 }
 
@@ -96,6 +101,10 @@ func (d taskDir) answers() (said answers) {
 		var ended result
 		if json.Unmarshal(line, &ended) == nil {
 			return answers{offered: ended}
+		}
+		ending := result{Boot: bootID()}
+		if _, err := fmt.Sscanf(string(line), endingLine, &ending.State, &ending.ExitCode, &ending.At, &ending.Ran); err == nil {
+			said.ending = ending
 		}
 		said.vacated = said.vacated || string(line) == vacatedLine
 		said.overran = said.overran || string(line) == overranLine

@@ -160,7 +160,7 @@ func (d taskDir) markWaiting(known release) error {
 func (d taskDir) unmarkWaiting() error { return os.Remove(d.path(waitingFile)) }
 
 // dropIfWaiting removes the directory of a task that waited at its barrier when the last agent stopped, and reports whether
-// it did. The task's supervisor went with that agent. This one readies it again, and comes to the same claim.
+// it did. The task's supervisor went with that agent. This one readies it again, but for its prolog, and comes to the same claim.
 func (d taskDir) dropIfWaiting() (known release, dropped bool) {
 	mark, _ := bounded.ReadFile(d.path(waitingFile), bounded.Small) // most have none
 	var boot string
@@ -168,5 +168,6 @@ func (d taskDir) dropIfWaiting() (known release, dropped bool) {
 	if err != nil || boot == "" || boot != bootID() || d.ended() {
 		return release{}, false
 	}
+	_ = os.Rename(d.path(epilogFile), d.earlyChecks()) // there is none on a node without scripts
 	return known, os.RemoveAll(string(d)) == nil
 }

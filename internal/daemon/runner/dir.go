@@ -56,11 +56,13 @@ type result struct {
 	// LogEnd is the offset at which the log would end if the disk had taken all of it.
 	LogEnd int64 `json:"log_end,omitempty"`
 	// At is when the task had no process left, on the clock of the boot that Boot names. A supervisor sets
-	// them, and so does an agent for a task that was stopped while it waited for its command or account.
+	// them, and so does an agent for a task that never began.
 	At   mono.Time `json:"at,omitempty"`
 	Boot string    `json:"boot,omitempty"`
 	// Ran is how long the task had run when this was written, which needs no clock to outlast a boot.
 	Ran time.Duration `json:"ran,omitempty"`
+	// Aftermath is as in [wire.TaskStatus].
+	Aftermath time.Duration `json:"aftermath,omitempty"`
 }
 
 // bootID names the kernel's present boot. It is empty if that cannot be read.
@@ -73,6 +75,16 @@ func (r result) timing() (ago, ran time.Duration) {
 		return 0, r.Ran
 	}
 	return clock.Now().Sub(r.At), 0
+}
+
+// status returns the result as it is reported now.
+func (r result) status(k key) wire.TaskStatus {
+	ago, ran := r.timing()
+	status := wire.TaskStatus{Job: k.job, Attempt: k.attempt, State: r.State, ExitCode: r.ExitCode, Ago: ago, Ran: ran, Aftermath: r.Aftermath}
+	if ago > 0 {
+		status.Lasted = r.Ran
+	}
+	return status
 }
 
 type envelope struct {
@@ -141,12 +153,14 @@ func (d taskDir) create() error {
 }
 
 // save writes a record durably, and whole or not at all.
-func (d taskDir) save(name string, record any) error {
+func (d taskDir) save(name string, record any) error { return saveRecord(d.path(name), record) }
+
+func saveRecord(path string, record any) error {
 	data, err := json.Marshal(envelope{recordVersion, record})
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(d.path(name), data, 0o600)
+	return durable.WriteFile(path, data, 0o600)
 }
 
 // draft writes down a task's result, whether or not it has processes left.
@@ -186,8 +200,10 @@ func (d taskDir) conclude(ended result) error {
 	return durable.SyncDir(string(d))
 }
 
-func (d taskDir) load(name string, record any) error {
-	data, err := bounded.ReadFile(d.path(name), bounded.Small)
+func (d taskDir) load(name string, record any) error { return loadRecord(d.path(name), record) }
+
+func loadRecord(path string, record any) error {
+	data, err := bounded.ReadFile(path, bounded.Small)
 	if err != nil {
 		return err
 	}
@@ -196,7 +212,7 @@ func (d taskDir) load(name string, record any) error {
 		return err
 	}
 	if stored.Version != recordVersion {
-		return fmt.Errorf("%s has format %d, not %d", d.path(name), stored.Version, recordVersion)
+		return fmt.Errorf("%s has format %d, not %d", path, stored.Version, recordVersion)
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"splay/internal/base/wait"
+	"splay/internal/power/wire"
 )
 
 // tellHeld lets the controllers date the job's running time from a command that begins long after its claim.
@@ -35,14 +36,27 @@ func (t *task) tellHeld(ctx context.Context, held time.Duration) {
 
 // tellOverran has the controllers show the job as stopping and warn its other ranks at once. The limit holds without that.
 func (t *task) tellOverran(ctx context.Context) {
-	tell := t.runner.config.Overran
-	if tell == nil {
+	if tell := t.runner.config.Overran; tell != nil {
+		t.keepTelling(ctx, func(ctx context.Context) error { return tell(ctx, t.Job, t.Attempt) })
+	}
+}
+
+// tellEnding has the controllers stop the rest of a gang whose rank has gone wrong, before that rank's accelerators are free.
+func (t *task) tellEnding(ctx context.Context, ending result) {
+	tell := t.runner.config.Ending
+	if tell == nil || t.toldHow || t.Nodes == 1 || ending.State == 0 || ending.State == wire.TaskDone {
 		return
 	}
+	t.toldHow = true
+	t.keepTelling(ctx, func(ctx context.Context) error { return tell(ctx, ending.status(key{t.Job, t.Attempt})) })
+}
+
+// keepTelling makes a call in the background until it succeeds, or the task has been told to stop.
+func (t *task) keepTelling(ctx context.Context, tell func(context.Context) error) {
 	t.runner.workers.Go(func() {
 		for pause := pollEvery; t.wanted.Err() == nil; pause = min(2*pause, fetchTimeout) {
 			try, done := context.WithTimeout(ctx, fetchTimeout)
-			err := tell(try, t.Job, t.Attempt)
+			err := tell(try)
 			done()
 			if err == nil || !wait.For(ctx, pause) {
 				return

@@ -71,13 +71,16 @@ type Config struct {
 	Overran func(ctx context.Context, job site.JobID, attempt uint32) error
 	// Report, if set, is a Fetch for a running rank of a gang of format 2 with a time limit, which says how long its command has run.
 	Report func(ctx context.Context, job site.JobID, attempt uint32, ran time.Duration) (Spec, error)
+	// Ending, if set, says how a rank of a gang has gone wrong, if its other processes or its epilog
+	// keep it from [Runner.Ended]. It is called until it succeeds.
+	Ending func(ctx context.Context, status wire.TaskStatus) error
 	// Held, if set, says how long after the answer to its claim a command began that was held up. It is called until it succeeds.
 	Held func(ctx context.Context, job site.JobID, attempt uint32, held time.Duration) error
 	// Prolog and Epilog, if set, are the operator's commands that run before and after each task, each within ScriptTimeout.
 	Prolog, Epilog []string
 	ScriptTimeout  time.Duration
 	// Unfit, if set, has the node set aside because one of those has failed.
-	Unfit func(ctx context.Context, job site.JobID, attempt uint32, why string) error
+	Unfit func(ctx context.Context, job site.JobID, attempt uint32, why string, inProlog bool) error
 	// Homes, if set, is where an account that has no home is given one. Only root may be able to write there.
 	Homes string
 	// Node is the node's name.
@@ -147,6 +150,7 @@ type Runner struct {
 	spent      map[key]bool  // the attempts that have a directory, which a failing disk cannot tell
 	inherited  map[key]bool  // those of them that an earlier agent made
 	logEnds    map[key]int64 // of spent attempts that are no longer in tasks, since a stalled disk may lack their results
+	owed       []key         // the attempts whose prolog an earlier agent began, and that have no directory, until the first Run
 	listed     []key
 	told       bool  // Run has been called
 	endedBytes int64 // of output, since the last early tidy
@@ -201,6 +205,10 @@ func Open(config Config) (*Runner, error) {
 			r.waited[k] = release
 		}
 	}
+	r.owed, err = r.named(checkedSuffix)
+	if err != nil {
+		return nil, fmt.Errorf("task directory: %w", err)
+	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -248,6 +256,12 @@ func (r *Runner) Run(tasks []wire.Task) {
 		t.listed = true
 		r.listed = append(r.listed, k)
 	}
+	for _, k := range r.owed {
+		if r.tasks[k] == nil { // it only runs its epilog
+			r.add(wire.Task{Job: k.job, Attempt: k.attempt, Stop: true})
+		}
+	}
+	r.owed = nil
 	for k, t := range r.tasks {
 		if !t.listed {
 			t.stop()
@@ -268,12 +282,7 @@ func (r *Runner) Ended(into []wire.TaskStatus) []wire.TaskStatus {
 	defer r.mu.Unlock()
 	for _, k := range r.listed {
 		if result := r.tasks[k].result; result.State != 0 {
-			ago, ran := result.timing()
-			status := wire.TaskStatus{Job: k.job, Attempt: k.attempt, State: result.State, ExitCode: result.ExitCode, Ago: ago, Ran: ran}
-			if ago > 0 {
-				status.Lasted = result.Ran
-			}
-			into = append(into, status)
+			into = append(into, result.status(k))
 		}
 	}
 	return into

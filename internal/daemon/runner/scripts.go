@@ -20,12 +20,18 @@ import (
 // reported until its epilog has run too, and until the controllers have set the node aside if either failed. The end is
 // what frees the task's accelerators, so no job is placed on them between a check and its outcome:
 //
-//	fetch, prolog, [epilog.json], command ... last process ends, epilog, Unfit if need be, [epilog.json], Ended
+//	fetch, [N.checked], prolog, [epilog.json], command ... last process ends, epilog, Unfit if need be, [epilog.json], Ended
 //
-// An agent that stops kills the script that it is running, and the next agent runs that script again.
+// An agent that stops kills the script that it is running, and the next agent runs that script again. A prolog that has
+// passed is not run again, since the task's claim may stand, and its gang would be released meanwhile.
 
 // epilogFile holds a [checked]. A task has one only if the node has a script.
 const epilogFile = "epilog.json"
+
+// checkedSuffix ends the name of the file that holds it from before the prolog, while the task has no directory.
+const checkedSuffix = ".checked"
+
+func (d taskDir) earlyChecks() string { return string(d) + checkedSuffix }
 
 // checked is how far a task's scripts have got.
 type checked struct {
@@ -33,6 +39,10 @@ type checked struct {
 	Env []string `json:"env"`
 	// Fault says which script failed first, and how.
 	Fault string `json:"fault,omitempty"`
+	// InProlog says that the Fault is the prolog's.
+	InProlog bool `json:"in_prolog,omitempty"`
+	// PassedIn names the kernel's boot in which the prolog has passed.
+	PassedIn string `json:"passed_in,omitempty"`
 	// ByPeerUntil is for how long of its run the task can be stopped because a peer has failed, and not for the time limit.
 	ByPeerUntil time.Duration `json:"by_peer_until,omitempty"`
 	// Over says that the epilog has run, and that the controllers have been told of any fault.
@@ -41,35 +51,64 @@ type checked struct {
 
 func (c *Config) hasScripts() bool { return len(c.Prolog)+len(c.Epilog) > 0 }
 
-// prolog runs the prolog, if there is one. Its failure is an [unfitError].
+// prolog runs the prolog, if there is one, and then asks whether the task is still wanted: the tasks
+// of jobs that were cancelled together are told to stop only one by one. Its failure is an [unfitError].
 func (t *task) prolog(ctx context.Context, spec Spec, as account) error {
 	config := &t.runner.config
-	if !config.hasScripts() {
+	if !config.hasScripts() || t.checked.PassedIn != "" && t.checked.PassedIn == bootID() {
 		return nil
 	}
-	uid := os.Geteuid()
-	if as.ids != nil {
-		uid = as.ids.UID
-	}
-	t.checked.Env = []string{"SPLAY_USER=" + spec.User, fmt.Sprint("SPLAY_UID=", uid)}
-	for name, value := range config.placement(t.Task, spec) {
-		t.checked.Env = append(t.checked.Env, name+"="+value)
-	}
-	if t.Nodes > 1 {
-		t.checked.ByPeerUntil = cmp.Or(spec.StopAfter, math.MaxInt64) - spec.Window
+	t.checked = t.newChecks(spec, as)
+	saved := t.timeDisk(ctx, t.runner.enclosureOf(key{t.Job, t.Attempt}))
+	err := saveRecord(t.dir.earlyChecks(), t.checked)
+	saved()
+	if err != nil {
+		return unfitError{err}
 	}
 	trying, cancel := t.whileWanted(ctx)
 	defer cancel()
 	began := clock.Now()
 	t.runScript(trying, "prolog", config.Prolog)
-	switch {
-	case t.checked.Fault != "":
+	if t.checked.Fault != "" {
+		t.checked.InProlog = true
 		return unfitError{errors.New(t.checked.Fault)}
-	case trying.Err() != nil:
+	}
+	if len(config.Prolog) > 0 && spec.Barrier == NoBarrier { // A gang asks at its barrier.
+		spec, err = t.fetch(trying, config.Fetch)
+	}
+	if trying.Err() != nil || spec.Abandoned || errors.Is(err, errUnwanted) {
 		t.cutAt = began // A job that is cancelled during a slow check is no loss of the node's.
 		return errUnwanted
 	}
-	return nil
+	t.checked.PassedIn = bootID()
+	return err
+}
+
+// keepChecks moves the record of the task's scripts into its directory.
+func (t *task) keepChecks() error {
+	if t.checked.Env == nil {
+		return nil
+	}
+	if err := t.dir.save(epilogFile, t.checked); err != nil {
+		return err
+	}
+	return os.RemoveAll(t.dir.earlyChecks())
+}
+
+// newChecks returns the record of scripts that have yet to run.
+func (t *task) newChecks(spec Spec, as account) (fresh checked) {
+	uid := os.Geteuid()
+	if as.ids != nil {
+		uid = as.ids.UID
+	}
+	fresh.Env = []string{"SPLAY_USER=" + spec.User, fmt.Sprint("SPLAY_UID=", uid)}
+	for name, value := range t.runner.config.placement(t.Task, spec) {
+		fresh.Env = append(fresh.Env, name+"="+value)
+	}
+	if t.Nodes > 1 {
+		fresh.ByPeerUntil = cmp.Or(spec.StopAfter, math.MaxInt64) - spec.Window
+	}
+	return fresh
 }
 
 // epilog runs the epilog of a task that has no process left, and returns its result. That is zero if ctx is done first.
@@ -88,6 +127,7 @@ func (t *task) epilog(ctx context.Context, ended result) result {
 		t.vacated.Store(true)
 		if len(t.runner.config.Epilog) > 0 { // A node that has failed its prolog must take no jobs while this runs.
 			t.tellFault(ctx)
+			t.tellEnding(ctx, ended)
 		}
 		t.runScript(ctx, "epilog", t.runner.config.Epilog, fmt.Sprint("SPLAY_EXIT_CODE=", ended.ExitCode))
 		t.tellFault(ctx)
@@ -97,7 +137,8 @@ func (t *task) epilog(ctx context.Context, ended result) result {
 		t.checked.Over = true
 		_ = t.dir.save(epilogFile, t.checked) // without it, the next agent runs the epilog again
 	}
-	stoppedEarly := ended.State == wire.TaskStopped && ended.Ran < t.checked.ByPeerUntil
+	_ = os.Remove(t.dir.earlyChecks()) // it is left only if the disk or the agent failed as it was moved
+	stoppedEarly := ended.State == wire.TaskStopped && ended.Ran-ended.Aftermath < t.checked.ByPeerUntil
 	if t.checked.Fault != "" && (ended.State == wire.TaskFailed || stoppedEarly) {
 		ended.State, ended.ExitCode = wire.TaskLost, 0
 	}
@@ -125,7 +166,7 @@ func (t *task) runScript(ctx context.Context, name string, command []string, env
 func (t *task) tellFault(ctx context.Context) {
 	config := &t.runner.config
 	for since := clock.Now(); t.checked.Fault != "" && config.Unfit != nil && clock.Now().Sub(since) < config.patience; {
-		err := config.Unfit(ctx, t.Job, t.Attempt, t.checked.Fault)
+		err := config.Unfit(ctx, t.Job, t.Attempt, t.checked.Fault, t.checked.InProlog)
 		if err == nil || !wait.For(ctx, pollsPerOffer*pollEvery) {
 			return
 		}

@@ -32,7 +32,7 @@ func newScripted(t *testing.T, prolog, command, epilog string, adjust ...func(*C
 	}
 	s.config.Prolog, s.config.Epilog = script("prolog $CUDA_VISIBLE_DEVICES $THEIRS", prolog), script("epilog $SPLAY_EXIT_CODE", epilog)
 	s.config.ScriptTimeout = time.Minute
-	s.config.Unfit = func(_ context.Context, _ site.JobID, _ uint32, why string) error {
+	s.config.Unfit = func(_ context.Context, _ site.JobID, _ uint32, why string, _ bool) error {
 		s.fault.Store(why)
 		if s.silenced.Load() {
 			return ErrHeld
@@ -139,8 +139,8 @@ func TestOnlyARankThatIsStoppedBeforeItsLimitIsLostToAFailedEpilog(t *testing.T)
 		{2, time.Hour, time.Hour - time.Second, wire.TaskStopped},
 		{1, 0, time.Hour, wire.TaskStopped},
 	} {
-		rank := &task{Task: wire.Task{Nodes: c.nodes}, runner: &Runner{config: Config{Epilog: []string{"false"}}}, wanted: t.Context()}
-		must(t, rank.prolog(t.Context(), Spec{StopAfter: c.limit, Window: c.limit / 60}, account{}))
+		rank := &task{Task: wire.Task{Nodes: c.nodes}, runner: &Runner{config: Config{Epilog: []string{"false"}}}, dir: taskDir(t.TempDir())}
+		rank.checked = rank.newChecks(Spec{StopAfter: c.limit, Window: c.limit / 60}, account{})
 		rank.checked.Fault, rank.checked.Over = "its epilog failed", true
 		if got := rank.epilog(t.Context(), result{State: wire.TaskStopped, Ran: c.ran}); got.State != c.want {
 			t.Errorf("%+v: got %v", c, got.State)

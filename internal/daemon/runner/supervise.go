@@ -2,6 +2,7 @@ package runner
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -120,18 +121,23 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 	}
 	stopCounting := here.keepCount(began)
 	ended, ordered := await(ctx, exited, told)
+	settled := cmp.Or(ended.At, clock.Now())
 	if ordered && !askToEnd(pid, ready, l.Enclosure.Cgroup) {
 		// It came to its own end first. Its exit may still wait for another of the task's processes, so the order holds for those.
 		l.endAll(l.Grace, told.expired, exited.done)
-		ended = ownEnd(ctx, exited.code)
-	}
-	if ended.State == wire.TaskOverran {
-		go here.sayOverran(empty)
+		ended = ownEnd(ctx, exited.code, told)
 	}
 	if abortedUnready(ended.ExitCode, ready) && !l.Enclosure.Cgroup.ranOutOfMemory() {
 		ended = result{State: wire.TaskUnfit}
 	}
-	ended.Ran = clock.Now().Sub(began)
+	switch ended.State {
+	case wire.TaskOverran:
+		go here.keepSaying(overranLine, empty)
+	case wire.TaskFailed, wire.TaskLost:
+		go here.keepSaying(fmt.Sprintf(endingLine, ended.State, ended.ExitCode, settled, settled.Sub(began)), nil)
+	default:
+	}
+	ended.Ran = settled.Sub(began)
 	drafted, draft, grace := make(chan struct{}), ended, l.Cleanup
 	stopped := ended.State == wire.TaskStopped || ended.State == wire.TaskOverran
 	if stopped {
@@ -153,7 +159,7 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 	}
 	// The end is dated before anything waits for the disk.
 	ended.At, ended.Boot = clock.Now(), bootID()
-	ended.Ran = ended.At.Sub(began)
+	ended.Ran, ended.Aftermath = ended.At.Sub(began), ended.At.Sub(settled)
 	go here.offerAfter(l.EndPatience, ended, func() int64 { return counted.bytes.Load() + unread(output) })
 	// The task may have passed its output to a process outside itself.
 	_ = output.SetReadDeadline(time.Now().Add(5 * time.Second))
@@ -179,11 +185,14 @@ type exit struct {
 }
 
 // await returns once the command has exited, the supervisor is told to end, or an order has come
-// to end the task. The result has an exit code only in the first case, and ordered reports the last.
+// to end the task. The result has an exit code and a time only in the first case, and ordered reports the last.
 func await(ctx context.Context, exited *exit, told orders) (ended result, ordered bool) {
 	select {
 	case <-exited.done:
-		return ownEnd(ctx, exited.code), false
+		at := clock.Now()
+		ended = ownEnd(ctx, exited.code, told)
+		ended.At = at
+		return ended, false
 	case <-told.stopped:
 		return result{State: wire.TaskStopped}, true
 	case <-told.overran:
@@ -198,11 +207,18 @@ func await(ctx context.Context, exited *exit, told orders) (ended result, ordere
 // ownEnd returns the result of a command that has exited with no signal from its supervisor. A shutdown
 // signals every process at once, and the command's answer to that may be noticed before the signal itself.
 // Several short waits are surer than one long one, which would run out while this process had no processor.
-func ownEnd(ctx context.Context, code int32) result {
+func ownEnd(ctx context.Context, code int32, told orders) result {
 	for range shutdownLooks {
 		if !wait.For(ctx, lookEvery) {
 			return result{State: wire.TaskLost}
 		}
+	}
+	select {
+	case <-told.stopped:
+		if code == 128+int32(unix.SIGKILL) { // the agent allowed no grace period, and its kill overtook its message
+			return result{State: wire.TaskStopped}
+		}
+	default:
 	}
 	if code != 0 {
 		return result{State: wire.TaskFailed, ExitCode: code}

@@ -117,6 +117,8 @@ type Task struct {
 	// ShedAt and KillAt, unless they are 0, are when the node is to set Stop and Kill by itself, for a curtailment.
 	ShedAt site.Time `cbor:"ShedAt,omitempty" since:"3" wire:"15"`
 	KillAt site.Time `cbor:"KillAt,omitempty" since:"3" wire:"16"`
+	// GivenUp says that the leader has abandoned the task because its own node was silent.
+	GivenUp bool `cbor:"GivenUp,omitempty" since:"4" wire:"20"`
 }
 
 // MasterPort returns the port on which an attempt meets, unless another on its first node has that one. It lies
@@ -156,6 +158,8 @@ type TaskStatus struct {
 	MeasuredMS int64 `cbor:"MeasuredMS,omitempty" since:"3,optional" wire:"8"`
 	// Unseen says that the task had ended by the time that an agent looked, so that Ago may be far too short.
 	Unseen bool `cbor:"Unseen,omitempty" since:"3,optional" wire:"9"`
+	// Aftermath is the last part of Lasted or Ran, which came after the command had exited or had been told to stop.
+	Aftermath time.Duration `cbor:"Aftermath,omitempty" since:"4,optional" wire:"10"`
 }
 
 // Report is a job's rhythm as one of its nodes sees it.
