@@ -98,15 +98,15 @@ func TestNoOtherJobIsShed(t *testing.T) {
 }
 
 func TestAJobThatIsKilledOrShedEarlyByItsNodesIsQueuedAgain(t *testing.T) {
-	for _, ahead := range []time.Duration{0, time.Hour} {
+	for ahead, how := range map[time.Duration]wire.TaskState{0: wire.TaskFailed, time.Hour: wire.TaskStopped} {
 		r := newRig(t, 2)
 		c := submission(16)
 		c.Submit.Spec.Preemptible = true
 		id := r.ok(c).Job
 		r.start(id, 1, 2)
-		r.ok(Command{Curb: &Curb{Sheds: []Shed{{Job: id, Attempt: 1, Shedding: Shedding{At: r.now.Add(ahead), For: 7}}}}})
+		r.ok(Command{Curb: &Curb{Sheds: []Shed{{Job: id, Attempt: 1, Shedding: Shedding{At: r.now.Add(ahead), KillAt: r.now.Add(ahead), For: 7}}}}})
 		r.now = r.now.Add(max(ahead-15*time.Second, 0))
-		r.end(id, 1, wire.TaskFailed, 137)
+		r.end(id, 1, how, 137)
 		r.end(id, 2, wire.TaskFailed, 1)
 		r.want(id, Queued, "shed for curtailment 7")
 	}

@@ -156,8 +156,8 @@ func (j *Job) beforeTold(end *TaskEnd) bool {
 
 // kindsOf sorts the end of a task that is not done.
 func (j *Job) kindsOf(how wire.TaskState, end *TaskEnd, node *Node) (kinds []EndKind) {
-	killAt := j.Shedding.At
-	if how == wire.TaskFailed && end.Code == killedCode && killAt != 0 && !end.before(killAt.Add(-time.Minute)) {
+	killAt := j.Shedding.KillAt
+	if how == wire.TaskFailed && end.Code == killedCode && killAt != 0 && !end.before(killAt.Add(-clockSlack)) {
 		how = wire.TaskStopped // its node killed it before its supervisor had heard of the stop
 	}
 	switch how {
