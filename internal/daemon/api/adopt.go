@@ -8,9 +8,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	pb "splay/api/splayv1"
-	"splay/internal/base/mono"
 	"splay/internal/base/site"
-	"splay/internal/cluster/controller"
 	"splay/internal/cluster/state"
 )
 
@@ -48,15 +46,21 @@ func (s *service) Adopt(ctx context.Context, q *pb.AdoptRequest) (*pb.AdoptRespo
 }
 
 func (s *service) GetRoom(ctx context.Context, q *pb.GetRoomRequest) (*pb.GetRoomResponse, error) {
-	if q.GetNodes() { // only the leader knows which are silent
-		if response, ok := fromLeader(ctx, s, pb.SplayClient.GetRoom, q); ok {
+	if q.GetNodes() {
+		return byLeader(ctx, s, pb.SplayClient.GetRoom, q, pb.Consistency_CONSISTENCY_STRICT, func(v view, n news) (*pb.GetRoomResponse, error) {
+			response := roomOf(v)
+			response.Nodes = nodeRooms(v, n.down)
 			return response, nil
-		}
+		})
 	}
 	v, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT)
 	if err != nil {
 		return nil, err
 	}
+	return roomOf(v), nil
+}
+
+func roomOf(v view) *pb.GetRoomResponse {
 	room := v.State.Room()
 	response := &pb.GetRoomResponse{
 		Freshness: v.freshness, Gpus: uint32(v.State.Total().Accelerators), UsedGpus: uint32(room.Used),
@@ -71,26 +75,25 @@ func (s *service) GetRoom(ctx context.Context, q *pb.GetRoomRequest) (*pb.GetRoo
 	if !v.State.QueueHeld() {
 		response.PowerableGpus = uint32(room.Powerable)
 	}
-	if !q.GetNodes() {
-		return response, nil
-	}
-	nodes := slices.DeleteFunc(slices.Collect(v.State.Nodes(0)), func(node *state.Node) bool { return node.Mode == site.Schedule })
-	silent, err := lookAfterRollCall(ctx, s, func(_ mono.Time, c *controller.Controller) []bool {
-		return each(nodes, func(node *state.Node) bool { return c.Leading() && !c.Alive(node.ID) })
-	})
-	if err != nil {
-		return nil, err
-	}
-	for i, node := range nodes {
+	return response
+}
+
+// nodeRooms describes the other schedulers' nodes, of which some are not heard.
+func nodeRooms(v view, down []site.NodeID) (rooms []*pb.NodeRoom) {
+	for node := range v.State.Nodes(0) {
+		if node.Mode == site.Schedule {
+			continue
+		}
+		_, silent := slices.BinarySearch(down, node.ID)
 		gangs := map[string]uint32{}
 		for gang, count := range v.State.Gangs(node) {
 			gangs[gang] = uint32(count)
 		}
-		response.Nodes = append(response.Nodes, &pb.NodeRoom{
-			Id: uint32(node.ID), Rack: rackName(v.State, node), Name: node.Name, Shadow: node.Mode == site.Shadow, Silent: silent[i], Gangs: gangs,
+		rooms = append(rooms, &pb.NodeRoom{
+			Id: uint32(node.ID), Rack: rackName(v.State, node), Name: node.Name, Shadow: node.Mode == site.Shadow, Silent: silent, Gangs: gangs,
 			Feeder: uint32(node.Feeder), Gpus: uint32(node.Hardware.Accelerators), LeastW: float64(v.State.LeastWatts(&node.Hardware)),
 			LimitParts: each(v.State.PoolsOf(node), func(pool int) uint32 { return uint32(pool) }),
 		})
 	}
-	return response, nil
+	return rooms
 }

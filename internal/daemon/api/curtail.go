@@ -140,25 +140,30 @@ func (s *service) EndCurtailment(ctx context.Context, q *pb.EndCurtailmentReques
 }
 
 func (s *service) ListCurtailments(ctx context.Context, q *pb.ListCurtailmentsRequest) (*pb.ListCurtailmentsResponse, error) {
-	if response, ok := fromLeader(ctx, s, pb.SplayClient.ListCurtailments, q); ok {
-		return response, nil
-	}
-	v, err := s.read(ctx, q.GetConsistency())
-	if err != nil {
-		return nil, err
-	}
-	n, err := s.news(ctx)
-	if err != nil {
-		return nil, err
-	}
-	response := &pb.ListCurtailmentsResponse{Freshness: v.freshness}
-	for _, c := range v.State.Curtailments() {
-		if q.GetAll() && c.Course.Over(n.at) {
-			response.Curtailments = append(response.Curtailments, curtailmentOf(&c, n.at))
+	return byLeader(ctx, s, pb.SplayClient.ListCurtailments, q, q.GetConsistency(), func(v view, n news) (*pb.ListCurtailmentsResponse, error) {
+		response := &pb.ListCurtailmentsResponse{Freshness: v.freshness}
+		for _, c := range v.State.Curtailments() {
+			if q.GetAll() && c.Course.Over(n.at) {
+				response.Curtailments = append(response.Curtailments, curtailmentOf(&c, n.at))
+			}
 		}
+		n.world = n.worstWorld(v.State)
+		response.Curtailments = append(response.Curtailments, n.curtailments(v.State)...)
+		return response, nil
+	})
+}
+
+// worstWorld returns the leader's. Any other controller must take every node to be silent, or it would promise too much.
+// Those still stop the jobs that they have been told to.
+func (n news) worstWorld(replicated *state.State) shed.World {
+	if n.leading {
+		return n.world
 	}
-	response.Curtailments = append(response.Curtailments, n.curtailments(v.State)...)
-	return response, nil
+	world := shed.World{Returning: true}
+	for node := range replicated.Nodes(0) {
+		world.Silent = append(world.Silent, node.ID)
+	}
+	return world
 }
 
 // curtailments describes those that are not over, and the caps that are under their floors.
@@ -247,24 +252,15 @@ func (s *service) GetFlex(ctx context.Context, q *pb.GetFlexRequest) (*pb.GetFle
 	if err != nil {
 		return nil, err
 	}
-	if response, ok := fromLeader(ctx, s, pb.SplayClient.GetFlex, q); ok {
-		return response, nil
-	}
-	v, err := s.read(ctx, q.GetConsistency())
-	if err != nil {
-		return nil, err
-	}
-	if refusal := v.State.CheckScope(scope); refusal != nil {
-		return nil, answer(refusal)
-	}
-	n, err := s.news(ctx)
-	if err != nil {
-		return nil, err
-	}
-	flex := each(shed.Reaches(v.State, n.world, scope, time.Second, time.Minute, 10*time.Minute), func(r shed.Reach) *pb.Flex {
-		return &pb.Flex{WithinS: r.Within.Seconds(), SparingW: float64(r.Sparing), LowestW: float64(r.Lowest), Jobs: uint32(r.Jobs)}
+	return byLeader(ctx, s, pb.SplayClient.GetFlex, q, q.GetConsistency(), func(v view, n news) (*pb.GetFlexResponse, error) {
+		if refusal := v.State.CheckScope(scope); refusal != nil {
+			return nil, answer(refusal)
+		}
+		flex := each(shed.Reaches(v.State, n.worstWorld(v.State), scope, time.Second, time.Minute, 10*time.Minute), func(r shed.Reach) *pb.Flex {
+			return &pb.Flex{WithinS: r.Within.Seconds(), SparingW: float64(r.Sparing), LowestW: float64(r.Lowest), Jobs: uint32(r.Jobs)}
+		})
+		return &pb.GetFlexResponse{Freshness: v.freshness, DrawW: n.draws(v.State)(scope), Flex: flex}, nil
 	})
-	return &pb.GetFlexResponse{Freshness: v.freshness, DrawW: n.draws(v.State)(scope), Flex: flex}, nil
 }
 
 func curtailmentMetrics(m series, list []*pb.Curtailment) {
