@@ -49,8 +49,9 @@ func (l *leader) reslice() {
 	}
 	way, weights := l.wayToRaises(), l.nextWeights(fall)
 	r.moving = weights != nil
+	newcomers := l.state.Book().Covered < l.state.Book().Enrolled
 	switch {
-	case l.sealed() && (way != nil || r.moving):
+	case l.sealed() && (way != nil || r.moving || newcomers):
 		r.clearance = fall
 	case !l.sealed() || !l.state.Book().Wiring.Fitting():
 		r.clearance = 0

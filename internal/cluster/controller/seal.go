@@ -169,7 +169,10 @@ func (l *leader) tendSeal() *corridor.Contract {
 	if l.state.Version() < state.V3 {
 		return nil
 	}
-	return &corridor.Contract{Bounds: l.bounds(), Sealed: contract.Sealed, Adopting: l.state.Total().Adopting > 0, Clearance: l.reslicer.clearance}
+	return &corridor.Contract{
+		Bounds: l.bounds(), Sealed: contract.Sealed, Adopting: l.state.Total().Adopting > 0,
+		Clearance: l.reslicer.clearance, Cleared: l.reslicer.clearance > 0 && l.cleared(),
+	}
 }
 
 // sealed reports whether the nodes keep to a corridor.

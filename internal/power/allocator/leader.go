@@ -88,6 +88,7 @@ func (h *Host) lead(now mono.Time) {
 		l.loads = append(l.loads, load)
 	}
 	l.steward.Allot(h.allots && !slices.ContainsFunc(h.voucher.Peers(), h.servesWithoutCover))
+	l.steward.SetPace(h.pace())
 	h.news.Changes = append(h.news.Changes, l.steward.Plan(now, l.loads, &l.health)...)
 }
 

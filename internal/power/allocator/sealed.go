@@ -36,7 +36,8 @@ func (h *Host) takeContract(contract *corridor.Contract) {
 		return
 	}
 	was := h.sealed()
-	h.contract = &corridor.Contract{Bounds: slices.Clone(contract.Bounds), Sealed: contract.Sealed, Adopting: contract.Adopting, Clearance: contract.Clearance}
+	h.contract = new(*contract)
+	h.contract.Bounds = slices.Clone(contract.Bounds)
 	// No node has followed the levellers' offers, so theirs have drifted. New ones start from what the nodes have.
 	for i := 0; was && !h.sealed() && i < len(h.feeders); i++ {
 		h.feeders[i].level = h.newLeveller()
@@ -139,7 +140,7 @@ func (h *Host) tendCorridor(now mono.Time, f *feeder, draw, granted site.Watts, 
 	summary.Forgone = level.Forgone{}
 	members := make([]corridor.Member, len(f.nodes))
 	for i, n := range f.nodes {
-		members[i] = corridor.Member{ID: n.ID, Hardware: &n.Hardware, Busy: len(n.Assignment.Tasks) > 0, Cleared: n.cleared(h.contract.Clearance)}
+		members[i] = corridor.Member{ID: n.ID, Hardware: &n.Hardware, Busy: len(n.Assignment.Tasks) > 0, Cleared: n.cleared(h.voucher.Book(), h.contract.Clearance)}
 		if n.answers(now) {
 			summary.Want += n.span
 		}
@@ -186,12 +187,16 @@ func (h *Host) weighedWant(f *feeder) site.Watts {
 }
 
 // cleared returns [corridor.Member.Cleared].
-func (n *node) cleared(clearance float64) site.Watts {
+func (n *node) cleared(book *lease.Book, clearance float64) site.Watts {
 	if clearance == 0 {
 		return 0
 	}
 	hw, page := &n.Hardware, n.feeder.ledger.Page()
-	equal := n.protected + page.Equal(page.Share-page.Failed).Of(n.span-n.protected)
+	part := page.Equal(page.Share - page.Failed)
+	if book.Covered < book.Enrolled { // the allocations fall ahead of the share
+		part = min(part, page.Part)
+	}
+	equal := n.protected + part.Of(n.span-n.protected)
 	above := max(min(equal, n.outlet.Ceiling())-site.Watts(clearance*float64(hw.NodePeak())), 0)
 	return max(hw.Afford(n.floor-hw.Base+above)/site.Watts(hw.Accelerators), hw.Floor)
 }
@@ -208,4 +213,13 @@ func (s *sealing) correct(now mono.Time, measured site.Watts) site.Watts {
 		return measured
 	}
 	return s.keeper.Correct(now, measured)
+}
+
+// pace returns how the allocations give way to new floors. Under an outage cap no least draw rests on them.
+func (h *Host) pace() lease.Pace {
+	if !h.sealed() || h.outageCapped() {
+		return lease.Pace{}
+	}
+	step := lease.Part(h.contract.Clearance * float64(lease.Whole))
+	return lease.Pace{Step: max(step, 1), Cleared: h.contract.Cleared}
 }

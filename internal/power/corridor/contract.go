@@ -105,6 +105,8 @@ type Contract struct {
 	Adopting bool `wire:"3"`
 	// Clearance is the part of its peak by which any node's allocation is about to fall: see clearance.go.
 	Clearance float64 `wire:"475"`
+	// Cleared says that all the least draws keep it.
+	Cleared bool `wire:"510"`
 }
 
 // Giant reports whether a job can move the draw by a quarter of a swing budget.

@@ -87,6 +87,9 @@ type Steward struct {
 	reshares bool                            // as Reshare asked
 	deposed  map[site.ControllerID]mono.Time // when each last lost a feeder for serving it badly
 
+	pace   Pace
+	yields bool // as of the latest Plan
+
 	goals              []site.Watts // the shares being worked toward
 	version            uint64       // of the Book that goals were last checked against
 	enrolled           uint64
@@ -157,6 +160,7 @@ func (s *Steward) Plan(now mono.Time, loads []Load, health *Health) []Change {
 	s.allots = s.allots || book.Allotting
 	s.group(book, loads)
 	s.aim(now, book, loads)
+	s.yields = s.yielding(book, loads)
 	ceiling := book.outagePart(loads)
 
 	var changes []Change
@@ -198,6 +202,9 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 	claims := make([]claim, len(book.Feeders))
 	for i, f := range book.Feeders {
 		pending := f.Floors - f.Reserved
+		if s.pace.Step > 0 { // every watt of that room would lengthen their wait
+			pending = 0
+		}
 		claims[i] = claim{want: float64(loads[i].Want), favour: loads[i].Favour, floors: float64(f.Floors), stuck: loads[i].firm(&f), least: loads[i].Least, limit: math.MaxInt64}
 		claims[i].away = f.Most(loads[i].away())
 		if f.Cap != 0 {
@@ -259,9 +266,13 @@ func (s *Steward) tend(now mono.Time, book *Book, id site.FeederID, load *Load, 
 	if s.allots && !book.Held {
 		change.Gaps = load.Gaps
 	}
+	steps := s.yields && s.yield(now, page, &change)
 	change.Primary, change.Reason = s.primary(now, book, id, load, health)
 	if change.Primary == page.Primary {
 		change.Reason = s.inPlace(now, book, id, load, change.Share)
+	}
+	if change.Reason == "" && steps {
+		change.Reason = PartChanges
 	}
 	if change.Primary == page.Primary && change.Reason == "" && s.allots && !page.Counting() {
 		change.Reason = s.reallot(now, page, load, &change)

@@ -1,0 +1,46 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+)
+
+// busySealedSite has four nodes under a cap that binds, and may swing by 8 kW in a minute.
+func busySealedSite(t *testing.T, feeders int) *World {
+	w := begin(t, 20, `{"duration_s": 600, "site": {"cap_w": 50000, "nodes": 4, "accelerators_per_node": 8, "feeders": %d, "swing_w": 1e6, "swing_seal": "on"},
+		"jobs": [{"name": "a", "count": 4, "accelerators": 8, "period_s": [2, 4]}]}`, feeders)
+	w.Propose(state.Command{SetSwing: &state.SetSwing{Budget: new(site.Watts(8000))}}, func(state.Result) {})
+	w.RunUntil(150 * time.Second)
+	return w
+}
+
+func keepsEightKilowatts(t *testing.T, w *World) {
+	t.Helper()
+	run := recordOf(t, w)
+	for from := 150 * time.Second; from < 530*time.Second; from += 5 * time.Second {
+		if swing := run.Swing(from, from+time.Minute); swing > 8000 {
+			t.Fatalf("the draw moved by %.0f W in the minute from %v", swing, from)
+		}
+	}
+}
+
+func TestASealedSiteMakesRoomForANewcomerWithinItsBudget(t *testing.T) {
+	t.Parallel()
+	for _, feeders := range []int{1, 2} {
+		t.Run(fmt.Sprint(feeders, " feeders"), func(t *testing.T) {
+			t.Parallel()
+			w := busySealedSite(t, feeders)
+			spec := state.NodeSpec{Name: "new", Proof: "proof", Hardware: w.Controller(w.Leader()).State().Node(1).Hardware}
+			w.Propose(state.Command{Enrol: &spec}, func(state.Result) {})
+			w.RunUntil(590 * time.Second)
+			if s := w.Controller(w.Leader()).State(); !s.Covered(s.NodeByName("new")) {
+				t.Error("the newcomer never got its floor")
+			}
+			keepsEightKilowatts(t, w)
+		})
+	}
+}
