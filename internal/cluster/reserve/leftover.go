@@ -45,14 +45,27 @@ func (c *Claim) outlived(held *state.Reservation) bool {
 	return len(c.leftover) > 0 && len(held.Pending) == 0
 }
 
-// follow notes whether all that runs of a claimed gang is stopping. That ends once the gang may start again.
-func (sch *scheduler) follow(s *state.State, claim *Claim, held bool) {
-	switch {
-	case claim.Probe:
-	case held || claim.Started || claim.Starting != 0 && claim.Starting < claim.size():
-		delete(sch.leaving, claim.Gang)
-	case claim.Starting != 0 && state.CountOf(s.Admitted(claim.Gang)) > 0:
-		sch.leaving[claim.Gang] = true
+// fromNothing reports whether the scheduler says that none of the claim has started.
+func (c *Claim) fromNothing() bool { return !c.Probe && !c.Started && c.Starting >= c.size() }
+
+// followLeaving brings the gangs that are leaving up to date with a request, given the claims of the one before.
+// All that runs of a gang that is claimed from nothing is leaving, for as long as that claim stands.
+func (sch *scheduler) followLeaving(before []Claim) {
+	for i := range before {
+		if before[i].fromNothing() {
+			delete(sch.leaving, before[i].Gang)
+		}
+	}
+	for _, gang := range sch.Ended {
+		sch.leaving[gang] = true
+	}
+	for i := range sch.Claims {
+		switch claim := &sch.Claims[i]; {
+		case claim.fromNothing():
+			sch.leaving[claim.Gang] = true
+		case claim.Started || claim.Starting != 0:
+			delete(sch.leaving, claim.Gang)
+		}
 	}
 }
 

@@ -190,7 +190,9 @@ func (r *round) reserve(now site.Time) {
 		ahead := running
 		for i := range scheduler.Claims {
 			claim := &scheduler.Claims[i]
-			scheduler.follow(r.state, claim, r.Judge(r.state, claim).Verdict == Held)
+			if scheduler.leaving[claim.Gang] && r.Judge(r.state, claim).Verdict == Held { // it starts again under its name
+				delete(scheduler.leaving, claim.Gang)
+			}
 			at := place{claim.Priority, scheduler.since[claim.Gang]}
 			switch {
 			case claim.Started || claim.Probe:

@@ -137,12 +137,11 @@ func (p *Planner) Ask(now site.Time, request Request) {
 			next.since[claim.Gang] = last.since[claim.Gang]
 		}
 	}
+	var before []Claim
 	if last != nil {
-		next.leaving = last.leaving
+		next.leaving, before = last.leaving, last.Claims
 	}
-	for _, gang := range request.Ended {
-		next.leaving[gang] = true
-	}
+	next.followLeaving(before)
 	p.schedulers[request.Scheduler] = next
 }
 

@@ -59,6 +59,10 @@ func TestAGangThatWasShedDoesNotReturnOnTheWattsOfItsOwnPods(t *testing.T) {
 				c.claim.Starting = 8
 			}
 			r.request = Request{Scheduler: "s/", Sheddable: []string{"s/kept"}, Claims: []Claim{c.claim}}
+			r.Ask(r.now, r.request)
+			if got := r.Shed(r.now, r.State, "s/"); len(got) > 0 {
+				t.Fatalf("before the next plan, %v are shed", got)
+			}
 			r.want(Watts)
 			r.wantShed(time.Second)
 			r.powers(whole, 17)

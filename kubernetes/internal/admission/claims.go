@@ -30,12 +30,14 @@ type asking struct {
 	judged judgements
 }
 
-func (a *asking) add(asker types.UID, claim *pb.Claim) {
-	if a.budget.Take(claim) {
-		a.Claims, a.askers = append(a.Claims, claim), append(a.askers, asker)
-	} else {
+// add reports whether the request had room for a claim.
+func (a *asking) add(asker types.UID, claim *pb.Claim) bool {
+	if !a.budget.Take(claim) {
 		a.judged[asker] = &pb.Judgement{Verdict: pb.Verdict_VERDICT_TURN}
+		return false
 	}
+	a.Claims, a.askers = append(a.Claims, claim), append(a.askers, asker)
+	return true
 }
 
 // size is a number of accelerators as a claim has it.
@@ -146,7 +148,9 @@ func (c *Controller) reserve(ctx context.Context, all *sorted) (judgements, erro
 		for _, p := range w.parts {
 			claim := c.claim(w, p, sizes[p.gang])
 			claim.Sheddable = w.sheddable() && !all.kept[p.gang]
-			a.add(w.UID, claim)
+			if !a.add(w.UID, claim) && sizes[p.gang] == 0 { // so that its earlier start is ended
+				delete(claimed, p.gang)
+			}
 		}
 	}
 	for _, w := range all.waiting {
