@@ -68,6 +68,8 @@ func capOutageCommand() *cobra.Command {
 			return err
 		case request.GetCapW() == 0:
 			return s.report(response, "outage cap: none")
+		case !response.GetInForce() && response.GetDrawW() <= request.GetCapW():
+			return errors.Join(s.report(response, "outage cap: %s ordered", watts(request.GetCapW())), notYetHeld("a restore is yet to be confirmed"))
 		case !response.GetInForce():
 			return errors.Join(s.report(response, "outage cap: %s ordered", watts(request.GetCapW())), &client.Error{Unknown: true, Message: fmt.Sprintf(
 				"the order is stored and stands, but an outage could still leave the site drawing %s; see `splay cap --watch`", watts(response.GetDrawW()))})

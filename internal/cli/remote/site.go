@@ -171,7 +171,7 @@ func capSetCommand() *cobra.Command {
 				whose, watts(request.GetCapW()), outlook(response.GetShedding())), unmet(response.GetShedding()))
 		case !response.GetInForce():
 			return errors.Join(s.report(response, "%s cap: %s ordered", whose, watts(request.GetCapW())),
-				&client.Error{Unknown: true, Message: "the order is stored and stands, but the grants are not yet known to be under it, as when silent nodes may still have higher allocations; see `splay cap --watch`"})
+				&client.Error{Unknown: true, Message: "the order is stored and stands, but the grants are not yet known to be under it, as when silent nodes may still have higher allocations, or a restore is yet to be confirmed; see `splay cap --watch`"})
 		}
 		if removed := response.GetSurgeRemoved(); removed != nil && !cmd.Flags().Changed("surge") {
 			s.note("the surge rating of %v went with the old cap; --surge gives this one a rating", translate.Surge(removed))

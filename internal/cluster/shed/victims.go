@@ -45,6 +45,9 @@ func (v *victim) takes() time.Duration {
 
 // victims returns the jobs that may be shed beneath a scope, the first to go first, and then the others that are sure to end.
 func (p *Plan) victims(scope curtail.Scope) (victims []victim) {
+	if p.state.Book().Held { // a restored order may have been withdrawn
+		return nil
+	}
 	for job := range p.state.Jobs(state.Running, state.Stopping) {
 		marked := job.Shedding.At != 0
 		v := victim{Job: job, leaving: job.State == state.Stopping && (marked || job.Preemptible) || job.Adopted() && p.world.Leaving[job.Gang]}

@@ -1,6 +1,10 @@
 package state
 
-import "splay/internal/base/site"
+import (
+	"slices"
+
+	"splay/internal/base/site"
+)
 
 // A node that enrolled after a backup, and is silent during the restore, leaves no trace in the restored
 // cluster. So each name that the wiring lists and the backup lacks gets a record that stands in for the machine:
@@ -17,14 +21,18 @@ func (s *State) RestoreWiring(now site.Time, w *Wiring) *Refusal {
 	order := &Command{At: now, By: "restore", SetWiring: w}
 	e, read := s.settingsOf(order)
 	before := read()
-	// Every name is a new one, and no ceiling is known. What is lowered or down stays so until somebody says otherwise.
-	kept := Division{Lowered: s.head.Division.Lowered, Down: s.head.Division.Down}
-	s.head.Wiring = Wiring{}
+	// Every name is a new one, and no ceiling is known. What is lowered or down stays so until somebody says otherwise,
+	// and so does other load that a meter has shown. No order is a reason to refuse this wiring.
+	metered := slices.DeleteFunc(slices.Clone(s.head.Division.Metered), func(m Metered) bool { return m.Excess < 0 })
+	curtailments := s.head.Curtailments
+	s.strandOrders()
+	s.head.Wiring, s.head.Curtailments = Wiring{}, nil
 	s.rewire(noWiring)
 	if len(w.Racks) > 0 {
-		s.head.Division = kept
+		s.head.Division.Metered = metered
 	}
 	refusal := s.setWiring(now, w).Refusal
+	s.head.Curtailments = curtailments
 	if refusal == nil && e.Compare(before, read()) {
 		s.record(order, e)
 	}
@@ -32,32 +40,51 @@ func (s *State) RestoreWiring(now site.Time, w *Wiring) *Refusal {
 }
 
 // listAbsent makes a record for each name that a checked wiring adds, unless it has one. A name that was
-// listed before and has none was removed by an operator. After a refusal nothing has changed.
+// listed before and has none was removed by an operator. A stand-in whose rack is corrected is made anew.
+// After a refusal nothing has changed.
 func (s *State) listAbsent(at site.Time, w *Wiring) *Refusal {
 	var absent []*Node
+	var outdated []site.NodeID
 	for i := range w.Racks {
 		rack := &w.Racks[i]
 		for _, name := range rack.Listed() {
-			if s.RackOf(name) == nil && s.NodeByName(name) == nil {
-				spec := NodeSpec{Name: name, Feeder: rack.Feeder, Mode: site.Adopt, Hardware: site.Hardware{Accelerators: 1, Peak: rack.NodePeak}}
-				absent = append(absent, &Node{NodeSpec: spec, Enrolled: at, Era: s.head.Era, Absent: true, Unreported: true, Unsettled: true})
+			spec := NodeSpec{Name: name, Feeder: rack.Feeder, Mode: site.Adopt, Hardware: site.Hardware{Accelerators: 1, Peak: rack.NodePeak}}
+			next := &Node{NodeSpec: spec, Enrolled: at, Era: s.head.Era, Absent: true, Unreported: true, Unsettled: true}
+			switch known := s.NodeByName(name); {
+			case known == nil && s.RackOf(name) == nil:
+				absent = append(absent, next)
+			case known != nil && known.Absent && known.NodeSpec != spec && s.version >= V4:
+				next.Revoked = known.Revoked
+				absent, outdated = append(absent, next), append(outdated, known.ID)
 			}
 		}
 	}
-	if s.total.Nodes+len(absent) > MaxNodes {
+	if s.total.Nodes+len(absent)-len(outdated) > MaxNodes {
 		return refuse(Full, "the wiring lists %d nodes beside the backup's %d, and the limit is %d in all", len(absent), s.total.Nodes, MaxNodes)
 	}
 	before := s.head.Book.Clone()
 	for _, node := range absent {
-		if err := s.reserve(node); err != nil {
+		if err := s.listFloorless(node); err != nil {
 			s.head.Book = *before
 			return refuse(NeverFits, "node %q cannot be listed: %v", node.Name, err)
 		}
+	}
+	for _, id := range outdated {
+		s.removeNode(at, id)
 	}
 	for _, node := range absent {
 		s.add(node)
 	}
 	return nil
+}
+
+// listFloorless is [State.reserve] for a stand-in. It has no floor, so even a cap that is under the floors has room for it.
+func (s *State) listFloorless(node *Node) (err error) {
+	if s.version < V4 {
+		return s.reserve(node)
+	}
+	node.Ticket, err = s.head.Book.EnrolFloorless(node.Feeder)
+	return err
 }
 
 // replaceAbsent lists a machine in place of the record that stood in for it, and reserves its floor and a margin.

@@ -397,8 +397,15 @@ func (s *State) fit(c *Fit) {
 	}
 }
 
+func (c LimitCap) compare(other LimitCap) int {
+	return cmp.Or(cmp.Compare(c.Name, other.Name), cmp.Compare(c.Cause, other.Cause))
+}
+
 // lowerLimits takes orders for some limits' caps. One that is under the floors leaves the nodes at those.
 func (s *State) lowerLimits(orders []LimitCap) Result {
+	if lift := orders[0]; lift.Cause == ByOperator && lift.Watts == 0 && s.wired.hard(lift.Name) == 0 && s.liftStranded(lift.Name) {
+		return Result{}
+	}
 	lowered := slices.Clone(s.head.Division.Lowered)
 	for _, order := range orders {
 		switch hard := s.wired.hard(order.Name); {
@@ -414,7 +421,7 @@ func (s *State) lowerLimits(orders []LimitCap) Result {
 			lowered = append(lowered, order)
 		}
 	}
-	slices.SortFunc(lowered, func(a, b LimitCap) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Cause, b.Cause)) })
+	slices.SortFunc(lowered, LimitCap.compare)
 	if slices.Equal(lowered, s.head.Division.Lowered) {
 		return Result{Duplicate: true}
 	}

@@ -76,5 +76,29 @@ func (s *State) CrowdedMargins() *Refusal {
 			refusal = first(refusal, judge(feeders[id], page.Cap-page.Floors))
 		}
 	}
-	return refusal
+	return first(refusal, s.crowdedLimit())
+}
+
+// crowdedLimit says which named limit has no room for its floors and reserved peaks, or returns nil.
+func (s *State) crowdedLimit() *Refusal {
+	const advice = "start the missing agents, remove nodes that are powered off, correct the wiring, or use --force"
+	if !s.wired.limited {
+		return nil
+	}
+	if refusal := s.wired.overloaded(s.fixedAt(s.wired, (*Node).Reserved)); refusal != nil {
+		return refuse(Conflict, "%s, with each node that has not reported since the restore at its peak; %s", refusal.Reason, advice)
+	}
+	for node := range s.Nodes(0) {
+		rack, listed := s.wired.element(node.Name)
+		if node.Margin == 0 || !listed {
+			continue
+		}
+		for _, i := range s.wired.Above(rack) {
+			if share := s.head.Division.Shares[i]; share.Cap > 0 && share.Least > share.Cap {
+				return refuse(Conflict, "%s may carry %v, and needs %v with the peak of %q, which has not reported since the restore; %s",
+					s.wired.Elements[i].Title(), share.Cap, share.Least, node.Name, advice)
+			}
+		}
+	}
+	return nil
 }

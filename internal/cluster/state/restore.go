@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"splay/internal/base/site"
+	"splay/internal/power/wire"
 )
 
 // A restored state is out of date by an unknown amount: a cap may have been cut since the
@@ -71,22 +72,37 @@ func (s *State) SkipAhead(now site.Time, luck uint64) {
 	s.head.Book.SkipAhead()
 	for _, node := range s.nodes.Values() {
 		next := *node
-		next.Unsettled, next.Unreserved = node.Unsettled || !node.Revoked, false // a revoked node was given no further task
-		next.Unreported = node.Unreported || !node.Revoked
+		// Even a revoked node keeps its allocation, and its name may have passed to a machine that was given tasks.
+		next.Unsettled, next.Unreported, next.Unreserved = true, true, false
 		s.putNode(node, &next)
-		s.assign(&next, node.Assignment.Tasks)
+		s.assign(&next, spared(node.Assignment.Tasks))
 	}
 	for _, job := range slices.Collect(s.Jobs(Queued, Running, Stopping)) {
+		next := new(*job)
 		if !job.Adopted() {
-			next := job.skipping(1000 * uint32(1+luck%attemptsAtRandom))
+			next = job.skipping(1000 * uint32(1+luck%attemptsAtRandom))
 			next.assumeReleased()
-			s.putJob(job, next)
 		}
+		if job.State == Running { // its curtailment may have been withdrawn
+			next.Shedding = Shedding{}
+		}
+		s.putJob(job, next)
 	}
 	for _, token := range s.tokens.Values() {
 		token.Restored = true
 		s.tokens.Set(token.ID, token)
 	}
+}
+
+// spared returns tasks without the times at which their nodes would stop them for a curtailment.
+func spared(tasks []wire.Task) []wire.Task {
+	tasks = slices.Clone(tasks)
+	for i := range tasks {
+		if !tasks[i].Stop {
+			tasks[i].ShedAt, tasks[i].KillAt = 0, 0
+		}
+	}
+	return tasks
 }
 
 // Forgot reports whether this cluster was restored from a backup that lacks a node which was enrolled before
@@ -129,6 +145,13 @@ func (s *State) confirmCap(at site.Time, by string, c *ConfirmCap) Result {
 	}
 	if node := s.firstNode(func(node *Node) bool { return node.Unreserved }); node != nil {
 		return refused(Conflict, "node %q has gone into the shadow since the backup, and the caps have no room for its peak; raise them, or change its mode", node.Name)
+	}
+	if s.version >= V4 {
+		// A forced confirmation takes the nodes that have not reported to be at their floors, but each must be beneath its limits when it returns.
+		judged := func(node *Node) bool { return !c.Force || node.hasReported() || s.RackOf(node.Name) == nil }
+		if refusal := first(s.uncovered(s.wired, judged), s.strandedOrder(at)); refusal != nil {
+			return Result{Refusal: refusal}
+		}
 	}
 	if !c.Force {
 		if refusal := s.reserveMargins(); refusal != nil {

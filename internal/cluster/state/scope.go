@@ -88,6 +88,9 @@ func (s *State) Beneath(scope curtail.Scope) (b Beneath) {
 	if scope.Limit != "" {
 		s.beneathLimit(scope.Limit, &b)
 	}
+	if s.Unaccounted() {
+		b.Surging = NoCap
+	}
 	return b
 }
 

@@ -130,14 +130,24 @@ func TestANodeThatChangedItsModeAfterABackup(t *testing.T) {
 	r.release()
 }
 
-func TestANodeThatWasRevokedBeforeABackupHoldsNoJob(t *testing.T) {
+func TestANodeThatWasRevokedBeforeABackupHoldsJobsUntilItCallsOrIsRemoved(t *testing.T) {
 	r := newRig(t, 2)
 	job := r.ok(submission(8)).Job
 	r.ok(Command{RevokeNode: &RevokeNode{Node: 2}})
 	r = r.restored(r.now, 1)
 	r.release()
-	if r.checksIn(1); !r.startsOn(job, 1) {
-		t.Error("the job waits for a node that can never check in")
+	if r.checksIn(1); r.startsOn(job, 1) {
+		t.Fatal("the job has started, though the name may have passed to a machine that runs it")
+	}
+	revoked := r.Node(2)
+	for _, word := range []Command{
+		{Enrol: new(revoked.NodeSpec), Former: Former{Node: 2, Era: revoked.Era}, Settles: true},
+		{RemoveNode: &RemoveNode{Node: 2}},
+	} {
+		trial := &rig{TB: t, State: r.Clone(), now: r.now}
+		if trial.ok(word); !trial.startsOn(job, 1) {
+			t.Error("the job waits for a node that can never check in")
+		}
 	}
 }
 

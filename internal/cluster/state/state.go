@@ -103,6 +103,8 @@ type head struct {
 
 	// KeyID identifies the cluster's key. It is no secret, and is 0 if not known.
 	KeyID uint64 `cbor:"20,keyasint,omitempty" since:"1"`
+	// Stranded is empty unless a restore holds the power.
+	Stranded Stranded `cbor:"610,keyasint,omitzero" since:"4"`
 	// QueueHeld keeps jobs from starting, from a restore until the operator releases them.
 	QueueHeld bool `cbor:"21,keyasint,omitempty"`
 	// SpentCapKeys holds a digest of the key of each change that has left CapChanges, the oldest first.

@@ -256,31 +256,34 @@ func (s *State) unwired(spec *NodeSpec) *Refusal {
 
 // setWiring replaces the wiring. It must cover the enrolled nodes, or a later restore would count them short.
 //
-// While a restore holds the power, the records are as old as the backup, and so prove nothing against the wiring.
-// Instead, each name that the wiring adds may be a machine that is powered on.
+// While a restore holds the power, the records of nodes that have not reported are as old as the backup, so the confirmation
+// judges those. And each name that the wiring adds may be a machine that is powered on.
 func (s *State) setWiring(at site.Time, w *Wiring) Result {
 	if digest(w) == digest(&s.head.Wiring) {
 		return Result{Duplicate: true}
 	}
-	next, err := w.index(s.head.Division.Down)
+	next, err := w.index(slices.Concat(s.head.Division.Down, s.head.Stranded.Down))
 	if err != nil {
 		return refused(Invalid, "%v", err)
 	}
 	var refusal *Refusal
-	if s.head.Book.Held {
+	if !s.head.Book.Held {
+		refusal = first(s.uncovered(next, everyNode), next.overloaded(s.fixedAt(next, (*Node).Reserved)), s.dropsOrders(at, next))
+	} else if s.version >= V4 {
+		refusal = first(s.uncovered(next, (*Node).hasReported), s.dropsOrders(at, next))
+	}
+	if refusal == nil && s.head.Book.Held {
 		refusal = s.listAbsent(at, w)
-	} else {
-		refusal = first(s.uncovered(next), next.overloaded(s.fixedAt(next, (*Node).Reserved)), s.dropsOrders(at, next))
 	}
 	if refusal != nil {
 		return Result{Refusal: refusal}
 	}
 	s.head.Wiring, s.changes.Wiring = *w, true
+	s.placeOrders(next)
 	s.rewire(next)
 	return Result{}
 }
 
-// dropsLowered refuses a wiring that lacks a limit which is lowered, since a change of name would silently lift that cap.
 // dropsOrders refuses a wiring that would silently undo what has been ordered or reported of a limit, as by renaming it.
 func (s *State) dropsOrders(at site.Time, next *wired) *Refusal {
 	for _, order := range s.head.Division.Lowered {
@@ -288,10 +291,8 @@ func (s *State) dropsOrders(at site.Time, next *wired) *Refusal {
 			return refuse(Conflict, "limit %q is lowered to %v, and this wiring gives it no hard figure; first lift that cap, or end its curtailment", order.Name, order.Watts)
 		}
 	}
-	for _, c := range s.head.Curtailments {
-		if c.Scope.Limit != "" && at < c.Course.Until && next.hard(c.Scope.Limit) == 0 {
-			return refuse(Conflict, "limit %q has curtailment %d, and this wiring gives it no hard figure; first end that curtailment", c.Scope.Limit, c.ID)
-		}
+	if c := s.curtailmentOutside(at, next); c != nil {
+		return refuse(Conflict, "limit %q has curtailment %d, and this wiring gives it no hard figure; first end that curtailment", c.Scope.Limit, c.ID)
 	}
 	for _, name := range s.head.Division.Down {
 		if _, kept := next.Find(name); !kept {
@@ -301,15 +302,19 @@ func (s *State) dropsOrders(at site.Time, next *wired) *Refusal {
 	return nil
 }
 
-// uncovered says which enrolled nodes a wiring leaves out or misstates.
-func (s *State) uncovered(next *wired) *Refusal {
+func everyNode(*Node) bool { return true }
+
+func (n *Node) hasReported() bool { return !n.Unreported }
+
+// uncovered says which of some enrolled nodes a wiring leaves out or misstates.
+func (s *State) uncovered(next *wired, judged func(*Node) bool) *Refusal {
 	if len(next.racks) == 0 {
 		return nil
 	}
 	var earliest *Refusal
 	count := 0
 	for node := range s.Nodes(0) {
-		if refusal := next.rackOf(node.Name).misplaced(&node.NodeSpec); refusal != nil {
+		if refusal := next.rackOf(node.Name).misplaced(&node.NodeSpec); refusal != nil && judged(node) {
 			earliest = first(earliest, refusal)
 			count++
 		}

@@ -18,8 +18,8 @@ func (n news) wiringOf(replicated *state.State) *pb.WiringSummary {
 	}
 	summary := &pb.WiringSummary{Binding: uint32(n.Binding.Limits), Down: uint32(len(division.Down))}
 	summary.ReserveUnreported = replicated.Book().Wiring.ReportLasts > 0 && n.hosts.ReserveFor <= 0
-	for i, share := range division.Shares {
-		if division.InForce[i] != share.Cap {
+	for i, inForce := range replicated.LimitsInForce() {
+		if inForce != division.Shares[i].Cap {
 			summary.NotInForce++
 		}
 	}

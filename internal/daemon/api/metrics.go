@@ -290,7 +290,11 @@ func (m series) site(replicated *state.State, n news) {
 		m.gauge("feeder_share_watts", "The most that the feeder's nodes can hold, floors included.", f.GetChargeW())
 		if f.GetCapW() > 0 {
 			m.gauge("feeder_cap_watts", "The feeder's own cap as last ordered.", f.GetCapW())
-			m.gauge("feeder_cap_in_force_watts", "The cap that the feeder's grants are known to be under, or 0 until its first is.", float64(replicated.Book().Feeders[f.GetId()].InForce))
+			var inForce float64
+			if f.GetCapInForceW() > 0 {
+				inForce = float64(replicated.Book().Feeders[f.GetId()].InForce)
+			}
+			m.gauge("feeder_cap_in_force_watts", "The cap that the feeder's grants are known to be under, or 0 until its first is.", inForce)
 			m.rating("feeder_", f.GetSurgeInForce())
 		}
 		if f.AgeS != nil {

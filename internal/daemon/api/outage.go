@@ -38,7 +38,7 @@ func (s *service) SetOutageCap(ctx context.Context, q *pb.SetOutageCapRequest) (
 	response.InForce = s.until(ctx, capPatience, func(now snapshot) bool {
 		draw := now.State.Book().OutageDraw()
 		response.DrawW = float64(draw)
-		return order.Watts == 0 || draw <= order.Watts
+		return order.Watts == 0 || draw <= order.Watts && !now.State.Unaccounted()
 	})
 	return response, nil
 }

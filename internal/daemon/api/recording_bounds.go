@@ -41,6 +41,12 @@ func boundsOf(replicated *state.State) *limitsThen {
 		page := &book.Feeders[id]
 		b.feeders = append(b.feeders, history.Cap{InForce: page.InForce, Ordered: page.Ordered(), Surge: page.SurgeInForce(), Rated: page.Standing().Rated})
 	}
+	if replicated.Unaccounted() {
+		b.site.InForce = 0
+		for id := range b.feeders {
+			b.feeders[id].InForce = 0
+		}
+	}
 	return b
 }
 
@@ -64,11 +70,11 @@ func limitCaps(replicated *state.State) []history.Cap {
 	for _, order := range replicated.CapsUnderFloors() {
 		underFloors[order.Scope.Limit] = order.Course.Watts
 	}
-	division := replicated.Division()
+	division, inForce := replicated.Division(), replicated.LimitsInForce()
 	caps := make([]history.Cap, len(division.Shares))
 	for i := range caps {
 		e, c := &replicated.Tree().Elements[i], &caps[i]
-		c.InForce, c.Ordered = division.InForce[i], cmp.Or(underFloors[e.Name], division.Shares[i].Cap)
+		c.InForce, c.Ordered = inForce[i], cmp.Or(underFloors[e.Name], division.Shares[i].Cap)
 		if c.InForce >= e.Hard {
 			c.Surge = e.Surge
 		}

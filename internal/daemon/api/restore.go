@@ -5,7 +5,9 @@ import (
 	"time"
 
 	pb "splay/api/splayv1"
+	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/internal/cluster/controller"
 	"splay/internal/cluster/state"
 )
 
@@ -24,22 +26,26 @@ func (s *service) ConfirmCap(ctx context.Context, q *pb.ConfirmCapRequest) (*pb.
 	}
 	// A node that checks in may have a higher floor than the backup shows, and one that does not has its peak reserved.
 	s.until(ctx, checkInPatience, func(now snapshot) bool { return now.State.Total().Unsettled == 0 || !now.State.Book().Held })
+	at, err := look(ctx, s, func(now mono.Time, c *controller.Controller) site.Time { return c.Time(now) })
+	if err != nil {
+		return nil, err
+	}
 	confirm := &state.ConfirmCap{Watts: site.Watts(q.GetCapW())}
 	try := func(trial *state.State) *state.Refusal {
-		refusal := refusalOf(trial, state.Command{ConfirmCap: confirm})
+		refusal := refusalOf(trial, state.Command{At: at, ConfirmCap: confirm})
 		switch {
 		case !q.GetForce() && refusal == nil:
 			return trial.CrowdedMargins()
 		case q.GetForce() && refusal != nil: // peaks that fit are reserved even so, since the force may be meant for another node
 			confirm.Force = true
-			return refusalOf(trial, state.Command{ConfirmCap: confirm})
+			return refusalOf(trial, state.Command{At: at, ConfirmCap: confirm})
 		}
 		return refusal
 	}
 	if err := s.listForgotten(ctx, q.GetForce(), func(st *state.State) bool { return st.Book().Held }, try); err != nil {
 		return nil, err
 	}
-	_, err := s.propose(ctx, state.Command{ConfirmCap: confirm})
+	_, err = s.propose(ctx, state.Command{ConfirmCap: confirm})
 	return &pb.ConfirmCapResponse{}, err
 }
 

@@ -98,8 +98,9 @@ func freeAccelerators(replicated *state.State, down []site.NodeID) (free int) {
 
 func siteOf(replicated *state.State, n news, historyS float64) *pb.GetSiteResponse {
 	book, total := replicated.Book(), replicated.Total()
+	inForce, feedersInForce := replicated.CapsInForce()
 	response := &pb.GetSiteResponse{
-		CapW: float64(book.Ordered() % state.NoCap), CapInForceW: float64(book.Kept() % state.NoCap), FloorsW: float64(total.Floors),
+		CapW: float64(book.Ordered() % state.NoCap), CapInForceW: float64(inForce), FloorsW: float64(total.Floors),
 		Nodes: uint32(total.Nodes), Gpus: uint32(total.Accelerators), FreeGpus: uint32(freeAccelerators(replicated, n.down)),
 		QueuedJobs: uint32(replicated.Count(state.Queued)), RunningJobs: uint32(replicated.Count(state.Running)),
 		StoppingJobs: uint32(replicated.Count(state.Stopping)), Leader: uint32(n.leader),
@@ -125,7 +126,7 @@ func siteOf(replicated *state.State, n news, historyS float64) *pb.GetSiteRespon
 	silent := silentNodes(replicated, n.Feeders)
 	for id, page := range book.Feeders {
 		feeder := &pb.Feeder{
-			Id: uint32(id), CapW: float64(page.Ordered()), CapInForceW: float64(book.KeptBy(&page)), FloorsW: float64(page.Floors),
+			Id: uint32(id), CapW: float64(page.Ordered()), CapInForceW: float64(feedersInForce[id]), FloorsW: float64(page.Floors),
 			ChargeW: float64(page.Reserved + page.Charge), Controller: uint32(page.Primary.ID), Epoch: uint64(page.Epoch),
 			Allocator: replicated.Allocators()[page.Primary.ID] != "",
 		}
@@ -252,16 +253,17 @@ func (s *service) SetCap(ctx context.Context, q *pb.SetCapRequest) (*pb.SetCapRe
 	}
 	response.InForce = s.until(ctx, capPatience, func(now snapshot) bool {
 		book, tallies := now.State.Book(), now.State.Feeders()
+		inForce, feedersInForce := now.State.CapsInForce()
 		if order.Feeder == nil {
 			response.Nodes = uint32(now.State.Total().Nodes)
-			return book.Kept() <= order.Watts && book.SurgeInForce().Within(order.Surge)
+			return inForce != 0 && inForce <= order.Watts && book.SurgeInForce().Within(order.Surge)
 		}
 		id := int(*order.Feeder)
 		if id < len(tallies) {
 			response.Nodes = uint32(tallies[id].Nodes)
 		}
 		page := &book.Feeders[id]
-		return order.Watts == 0 || page.InForce != 0 && book.KeptBy(page) <= order.Watts && page.SurgeInForce().Within(order.Surge)
+		return order.Watts == 0 || feedersInForce[id] != 0 && feedersInForce[id] <= order.Watts && page.SurgeInForce().Within(order.Surge)
 	})
 	if response.GetInForce() {
 		response.SilentFloorsW = s.takenOnTrust(ctx, q.Feeder)

@@ -22,6 +22,7 @@ type loadedTree struct {
 	*wiring.Tree
 	view
 	division *state.Division
+	inForce  []site.Watts
 	enrolled []int                 // by rack
 	silent   []site.Watts          // by rack: the most that its nodes that are not heard may draw
 	news     controller.WiringNews // none unless it is of this tree
@@ -43,7 +44,7 @@ func (s *service) treeOf(ctx context.Context, v view) (*loadedTree, error) {
 }
 
 func loadTree(replicated *state.State, news controller.WiringNews) *loadedTree {
-	t := &loadedTree{Tree: replicated.Tree(), division: replicated.Division()}
+	t := &loadedTree{Tree: replicated.Tree(), division: replicated.Division(), inForce: replicated.LimitsInForce()}
 	t.State = replicated
 	t.enrolled = make([]int, len(t.Elements))
 	for node := range replicated.Nodes(0) {
@@ -143,7 +144,7 @@ func (t *loadedTree) statuses() []*pb.LimitStatus {
 	rows := make([]*pb.LimitStatus, len(t.Elements))
 	for i := range rows {
 		e := &t.Elements[i]
-		rows[i] = &pb.LimitStatus{Name: e.Name, Supply: translate.SupplyMessage(&e.Supply), CapW: float64(t.division.Shares[i].Cap), InForceW: float64(t.division.InForce[i])}
+		rows[i] = &pb.LimitStatus{Name: e.Name, Supply: translate.SupplyMessage(&e.Supply), CapW: float64(t.division.Shares[i].Cap), InForceW: float64(t.inForce[i])}
 		rows[i].Meter = t.meterOf(i)
 	}
 	for i := range rows {

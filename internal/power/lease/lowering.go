@@ -62,6 +62,17 @@ func (b *Book) ForceCap(scope curtail.Scope, watts site.Watts, surge site.Surge)
 	b.editLowering(scope, func(l *Lowering) { l.Ordered, l.Rated = watts, surge })
 }
 
+// EnrolFloorless is Enrol for a node that adds nothing to the floors, which no cap refuses.
+func (b *Book) EnrolFloorless(id site.FeederID) (ticket uint64, err error) {
+	f, err := b.page(id)
+	if err != nil {
+		return 0, err
+	}
+	b.Enrolled++
+	b.write(id, f)
+	return b.Enrolled, nil
+}
+
 // ForceEnrol is Enrol for a node that draws its floor whether or not that fits. A cap that it passes is then one under the floors.
 func (b *Book) ForceEnrol(id site.FeederID, floor site.Watts) (ticket uint64) {
 	f := b.Feeders[id]
