@@ -83,6 +83,10 @@ func (s *service) awaitLimits(ctx context.Context, name string) string {
 	s.forgetLatest()
 	why := unconfirmed
 	s.until(ctx, limitPatience, func(now snapshot) bool {
+		if now.State.Unaccounted() && len(now.State.Division().Shares) > 0 {
+			why = "some machine has not reported since the restore, and may draw anything until `splay cap confirm` has reserved its peak"
+			return true
+		}
 		tree, division, fitting := now.State.Tree(), now.State.Division(), now.State.Book().Wiring.Fitting()
 		if fitting && name == "" {
 			return false
