@@ -96,7 +96,7 @@ func applyWiringCommand() *cobra.Command {
 }
 
 func notYetHeld(why string) error {
-	return &client.Error{Unknown: true, Message: "the order is stored and stands, but " + why + "; see `splay wiring --watch`"}
+	return &client.Error{Unknown: true, Message: "the order is stored, but " + why + "; see `splay wiring --watch`"}
 }
 
 func capLimitCommand() *cobra.Command {

@@ -254,12 +254,15 @@ func (s *State) unwired(spec *NodeSpec) *Refusal {
 	return refuse(NeverFits, "%s; correct the agent's file, or the wiring with `splay wiring apply`", refusal.Reason)
 }
 
+// HasWiring reports whether a wiring is the present one.
+func (s *State) HasWiring(w *Wiring) bool { return digest(w) == digest(&s.head.Wiring) }
+
 // setWiring replaces the wiring. It must cover the enrolled nodes, or a later restore would count them short.
 //
 // While a restore holds the power, the records of nodes that have not reported are as old as the backup, so the confirmation
 // judges those. And each name that the wiring adds may be a machine that is powered on.
 func (s *State) setWiring(at site.Time, w *Wiring) Result {
-	if digest(w) == digest(&s.head.Wiring) {
+	if s.HasWiring(w) {
 		return Result{Duplicate: true}
 	}
 	next, err := w.index(slices.Concat(s.head.Division.Down, s.head.Stranded.Down))

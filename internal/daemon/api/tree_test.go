@@ -10,6 +10,8 @@ import (
 	pb "splay/api/splayv1"
 	"splay/client"
 	"splay/internal/base/auth"
+	"splay/internal/cluster/state"
+	"splay/internal/lab/sim"
 )
 
 // redundant returns the operator of a site with two sources of 30 kW, either of which must carry it.
@@ -82,4 +84,32 @@ func TestALossIsTriedOnTopOfWhatIsDown(t *testing.T) {
 	if outcome.GetStated() || outcome.GetDarkNodes() != 4 {
 		t.Errorf("with b down, the loss of a comes to %v", outcome)
 	}
+}
+
+func TestACutThatALaterOrderReplacesIsNotCalledInForce(t *testing.T) {
+	s := start(t)
+	operator := s.Client(auth.Founder)
+	must(operator.SetWiring(t.Context(), twoSources(80_000)))
+	s.With(func(w *sim.World) { // the later order follows at once, as the controllers see it
+		var watch func()
+		watch = func() {
+			if len(w.Controller(w.Leader()).State().Division().Lowered) == 0 {
+				w.At(w.Now()+time.Millisecond, watch)
+				return
+			}
+			w.Propose(state.Command{LowerLimits: []state.LimitCap{{Name: "a", Cause: state.ByOperator, Watts: 70_000}}}, func(state.Result) {})
+		}
+		watch()
+	})
+	if must(operator.SetLimit(t.Context(), &pb.SetLimitRequest{Name: "a", CapW: 3000})).GetPending() == "" {
+		t.Error("a cap that is under the floors is said to be in force")
+	}
+}
+
+func TestADryRunPassesOverACurtailmentThatHasEnded(t *testing.T) {
+	operator, ctx := start(t).Client(auth.Founder), t.Context()
+	must(operator.SetWiring(ctx, twoSources(80_000)))
+	must(operator.Curtail(ctx, &pb.CurtailRequest{Limit: "a", CapW: 70_000, InS: 3600}))
+	must(operator.EndCurtailment(ctx, &pb.EndCurtailmentRequest{Id: 1}))
+	eventually(t, "a wiring without the limit would be taken", func() bool { return errOf(operator.SetWiring(ctx, &pb.SetWiringRequest{DryRun: true})) == nil })
 }

@@ -42,20 +42,30 @@ func (s *service) SetWiring(ctx context.Context, q *pb.SetWiringRequest) (*pb.Se
 	if _, err := s.propose(ctx, state.Command{SetWiring: wiring}); err != nil {
 		return nil, err
 	}
-	response.Pending = s.awaitLimits(ctx, "")
+	response.Pending = s.awaitLimits(ctx, "", func(now *state.State) bool { return now.HasWiring(wiring) })
 	return response, nil
+}
+
+// trial returns a copy of the present state to try a change on, and the time that the change would have.
+func (s *service) trial(ctx context.Context) (*state.State, site.Time, error) {
+	if _, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT); err != nil {
+		return nil, 0, err
+	}
+	type present struct {
+		state *state.State
+		at    site.Time
+	}
+	got, err := look(ctx, s, func(now mono.Time, c *controller.Controller) present { return present{c.State().Clone(), c.Time(now)} })
+	return got.state, got.at, err
 }
 
 // tryWiring applies a wiring to a copy of the state.
 func (s *service) tryWiring(ctx context.Context, wiring *state.Wiring) error {
-	if _, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT); err != nil {
-		return err
-	}
-	trial, err := look(ctx, s, func(_ mono.Time, c *controller.Controller) *state.State { return c.State().Clone() })
+	trial, at, err := s.trial(ctx)
 	if err != nil {
 		return err
 	}
-	command := state.Command{SetWiring: wiring}
+	command := state.Command{At: at, SetWiring: wiring}
 	if command.Needs() > trial.Version() {
 		return answer(controller.ErrOutdated)
 	}
@@ -74,11 +84,16 @@ func (s *service) SetLimit(ctx context.Context, q *pb.SetLimitRequest) (*pb.SetL
 	if order.Watts == 0 {
 		return &pb.SetLimitResponse{}, nil
 	}
-	return &pb.SetLimitResponse{Pending: s.awaitLimits(ctx, q.GetName())}, nil
+	stands := func(now *state.State) bool {
+		limit, known := now.Limit(order.Name)
+		return known && limit.Cap <= order.Watts
+	}
+	return &pb.SetLimitResponse{Pending: s.awaitLimits(ctx, order.Name, stands)}, nil
 }
 
 // awaitLimits waits for a named limit to hold, or with no name for all. It returns why one is not known to, or "".
-func (s *service) awaitLimits(ctx context.Context, name string) string {
+// What holds may be a later order's, so stands must say that the caller's own is kept by it.
+func (s *service) awaitLimits(ctx context.Context, name string, stands func(*state.State) bool) string {
 	const unconfirmed = "the nodes have yet to confirm their ceilings"
 	s.forgetLatest()
 	why := unconfirmed
@@ -102,6 +117,9 @@ func (s *service) awaitLimits(ctx context.Context, name string) string {
 			return !fitting
 		}
 		why = ""
+		if !stands(now.State) {
+			why = "a later order has replaced it"
+		}
 		return true
 	})
 	return why
