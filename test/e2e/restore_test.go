@@ -171,7 +171,7 @@ func TestARestoreUndoesNothingBehindTheOperatorsBack(t *testing.T) {
 	}
 	s.shows("status", "splay cap confirm")
 	s.refuses("cap confirm 30kW", "50 kW")
-	s.run("cap set 30kW")
+	s.ordersUnconfirmed("30kW")
 	s.run("cap confirm 30kW")
 	s.eventually("the node leaves its floor", leased)
 

@@ -79,7 +79,7 @@ func TestARestoreCountsANodeWithNoAgentAtItsPeak(t *testing.T) {
 		t.Errorf("a cut under what the node may draw gave: %s", output)
 	}
 	s.refuses("cap confirm 6kW", `"quiet"`)
-	s.run("cap set 50kW")
+	s.ordersUnconfirmed("50kW")
 	s.run("cap confirm 50kW")
 	s.shows("nodes", "its peak is reserved")
 	s.isUnderFloors("6kW", "50kW")
@@ -118,7 +118,7 @@ func TestARestoreWaitsForANodeThatIsNewerThanItsBackup(t *testing.T) {
 
 	s.found("restore saved")
 	s.eventually("the node learns that it is forgotten", func() bool { return strings.Contains(later.output(), "stopping every task") })
-	s.run("cap set 6kW") // one node's floor fits, and two do not
+	s.ordersUnconfirmed("6kW") // one node's floor fits, and two do not
 	s.refuses("cap confirm 6kW", `"later"`)
 	s.run("cap confirm 6kW --force")
 	s.refuses("release", `"later"`)
@@ -217,7 +217,7 @@ func TestARefusedConfirmationListsNoNode(t *testing.T) {
 	}
 	s.found("restore saved")
 	s.refuses("cap confirm 40kW", "not 40 kW")
-	s.run("cap set 6kW") // one node's floor fits, and two do not
+	s.ordersUnconfirmed("6kW") // one node's floor fits, and two do not
 	s.refuses("cap confirm 6kW", `"later-b"`)
 	if nodes := s.run("nodes"); strings.Contains(nodes, "later") {
 		t.Errorf("the refused commands have left:\n%s", nodes)
@@ -266,7 +266,7 @@ func TestAConfirmationCountsFailedAcceleratorsAndTheLimitsThatANodeGetsBack(t *t
 	enrol(&pb.EnrolRequest{Name: "failed"})
 	s.run("backup saved")
 	s.found("restore saved")
-	s.run("cap set 4999W")
+	s.ordersUnconfirmed("4999W")
 	enrol(&pb.EnrolRequest{Name: "failed", OutOfService: []uint32{0}})
 	s.refuses("cap confirm 4999W", "beside failed accelerators")
 }
@@ -313,4 +313,12 @@ func TestARestoreWithNoWiringKnowsOfASilentNewerNode(t *testing.T) {
 	_, code := s.try("cap confirm 50kW")
 	unlisted := !strings.Contains(s.run("nodes"), "later")
 	openbug.Expect(t, "a silent node that is newer than a backup", code == 0 && unlisted, "the cap was confirmed without the floor of a node that is powered on")
+}
+
+// ordersUnconfirmed sets the cap of a restored cluster that cannot account for every machine.
+func (sh shell) ordersUnconfirmed(watts string) {
+	sh.Helper()
+	if output, _ := sh.try("cap set " + watts); !strings.Contains(output, "W ordered") || strings.Contains(output, ", in force") {
+		sh.Fatalf("a cap of %s gave: %s", watts, output)
+	}
 }

@@ -40,7 +40,7 @@ func TestTheFloorOfASilentNodeThatIsNewerThanABackupIsReserved(t *testing.T) {
 	s.refuses("controller restore saved --config c.yaml", "--wiring")
 	s.found("restore saved --wiring wiring.yaml")
 	s.shows("nodes --node later", "its peak of 20 kW has not been reserved")
-	s.run("cap set 40kW")
+	s.ordersUnconfirmed("40kW")
 	s.refuses("cap confirm 40kW", "no room for the peaks")
 	s.run("nodes remove spare --powered-off")
 	s.run("cap confirm 40kW")

@@ -29,6 +29,7 @@ func TestADrawCountsHoldoutsAndMetersButNoNodeThatIsOff(t *testing.T) {
 	tree.division.Holdouts, tree.division.Metered = []state.Holdout{{Node: 2, Watts: 7000}}, []state.Metered{{Name: "r", Excess: -4000}}
 	tree.news.Tree, tree.news.Racks, tree.news.Bindings = s.Tree(), []wire.RackLoad{{Nodes: 1, Draw: 3000}}, make([]level.Binding, 1)
 	tree.silent = tree.unheard()
+	tree.inForce = tree.division.InForce
 	if got := tree.statuses()[0].GetDrawW(); got != 3000+7000+1000 {
 		t.Errorf("the draw is %v W", got)
 	}
