@@ -63,12 +63,26 @@ func (s *State) settingsOf(c *Command) (events.Event, func() events.Settings) {
 		return events.Event{Kind: events.LimitSet}, s.limitSettings
 	case c.Sources != nil:
 		return events.Event{Kind: events.SourcesReported}, func() events.Settings { return s.sourceSettings(c.Sources) }
+	case c.Curtail != nil && len(c.Curtail.Intervals) == 0 && s.version >= V4:
+		e := events.Event{Kind: events.CurtailmentEnded, Subject: s.unendedWithKey(c.At, c.Curtail.Key), Reason: c.Curtail.Reason}
+		return e, s.curtailmentSettings(c.At)
 	case c.Curtail != nil:
 		return events.Event{Kind: events.Curtailed, Reason: c.Curtail.Reason}, s.curtailmentSettings(c.At)
 	case c.EndCurtailment != nil:
 		return events.Event{Kind: events.CurtailmentEnded, Subject: strconv.FormatUint(c.EndCurtailment.ID, 10)}, s.curtailmentSettings(c.At)
 	}
 	return s.accessSettingsOf(c)
+}
+
+// unendedWithKey lists the ids of an order's curtailments that have yet to end.
+func (s *State) unendedWithKey(at site.Time, key string) string {
+	var ids []string
+	for _, c := range s.head.Curtailments {
+		if c.Key == key && c.Course.Until > at {
+			ids = append(ids, strconv.FormatUint(c.ID, 10))
+		}
+	}
+	return strings.Join(ids, ",")
 }
 
 // accessSettingsOf is settingsOf for the orders on who may do what.

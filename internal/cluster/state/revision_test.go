@@ -1,8 +1,11 @@
 package state
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"splay/internal/cluster/events"
 )
 
 func TestAnEventIsOneOrderWhoeverGivesIt(t *testing.T) {
@@ -29,5 +32,15 @@ func TestOnlyAnEventMayEndMoreThanAYearAhead(t *testing.T) {
 	r.ok(curtailment("bms", "k", 1, contract))
 	if got := r.Curtailments()[0].Course.Until; got != contract.Until {
 		t.Errorf("it ends at %v", got)
+	}
+}
+
+func TestACancelledEventIsRecordedAsAnEnd(t *testing.T) {
+	r := newRig(t, 2)
+	r.ok(curtailment("bms", "k", 5, Interval{Watts: 15000, In: time.Hour}))
+	r.ok(curtailment("bms", "k", 6))
+	recorded := slices.Collect(r.Events().Find(events.Query{}))
+	if !slices.ContainsFunc(recorded, func(e *events.Event) bool { return e.Kind == events.CurtailmentEnded && e.Subject == "1" }) {
+		t.Errorf("none of %d events says so", len(recorded))
 	}
 }

@@ -41,6 +41,7 @@ func wildValue(random *rand.Rand, field protoreflect.FieldDescriptor) protorefle
 	return protoreflect.ValueOf(map[protoreflect.Kind]func() any{
 		protoreflect.MessageKind: func() any { return wild(random, field.Message()) },
 		protoreflect.BoolKind:    func() any { return true },
+		protoreflect.BytesKind:   func() any { return oneOf(random, []byte{0}, []byte{0xff, 0xff}) },
 		protoreflect.EnumKind:    func() any { return oneOf[protoreflect.EnumNumber](random, -1, 1, 2, 257) },
 		protoreflect.Int32Kind:   func() any { return oneOf[int32](random, math.MinInt32, 1, math.MaxInt32) },
 		protoreflect.Uint32Kind:  func() any { return oneOf[uint32](random, 1, 2, 8, 1023, 65536, math.MaxUint32) },
