@@ -5,6 +5,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"splay/internal/base/auth"
 )
 
 // rereadEvery is how often a client that is in use reads its CA and its token again.
@@ -53,7 +55,7 @@ func (f *follower) follow(p *pool) {
 	}
 	f.read = time.Now()
 	config, err := f.source.profile.Config()
-	if err != nil || f.source.gave(config) {
+	if err != nil || f.source.gave(config) || auth.Whole(f.source.token) && !auth.Whole(config.Token) {
 		return
 	}
 	err = p.setCredentials(config.CA, config.Token)

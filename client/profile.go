@@ -71,11 +71,11 @@ func (p Profile) Over(base Profile) Profile {
 func (p Profile) Config() (Config, error) {
 	config := Config{Controllers: p.Controllers, Token: p.Token}
 	var err error
-	if config.CA, err = bounded.ReadFile(p.CAFile, bounded.Small); err != nil {
+	if config.CA, err = bounded.ReadText(p.CAFile); err != nil {
 		return config, fmt.Errorf("ca_file: %w", err)
 	}
 	if p.Token == "" {
-		token, err := bounded.ReadFile(p.TokenFile, bounded.Small)
+		token, err := bounded.ReadText(p.TokenFile)
 		if err != nil {
 			return config, fmt.Errorf("token_file: %w", err)
 		}

@@ -29,6 +29,8 @@ const (
 	grace = 1500 * time.Millisecond
 	// hopeFor is how long a cut-off controller's answer is held back in hope of a fresh one.
 	hopeFor = time.Second
+	// defaultWait is how long a controller waits for a job if the request does not say.
+	defaultWait = 20 * time.Second
 )
 
 // patience returns how long one controller gets to itself, and whether the call
@@ -57,6 +59,9 @@ func waitOf(request any) time.Duration {
 	if !waits {
 		return 0
 	}
+	if _, forJob := request.(*pb.WaitJobRequest); forJob && wait.GetTimeoutS() == 0 {
+		return defaultWait
+	}
 	return pb.Duration(wait.GetTimeoutS())
 }
 
@@ -81,6 +86,7 @@ func (p *pool) call(ctx context.Context, spec connect.Spec, request any, respons
 		next             = int(p.preferred.Load()) % len(endpoints)
 		history          = newHistory(spec, len(endpoints))
 		pause            = firstPause
+		began            = time.Now().Add(timeout - p.config.Timeout) // drawing a ticket may have taken some of the time
 	)
 	trying, stopTrying := context.WithTimeout(ctx, timeout+waitOf(request))
 	defer stopTrying()
@@ -92,7 +98,7 @@ func (p *pool) call(ctx context.Context, spec connect.Spec, request any, respons
 			if next = (next + 1) % len(endpoints); running[index] == nil {
 				a := &attempt{index: index, ticket: ticket, response: response.ProtoReflect().New().Interface()}
 				running[index] = a
-				go func() { p.try(ctx, endpoints[index], spec, request, a); finished <- a }()
+				go func() { p.try(ctx, endpoints[index], spec, aged(request, time.Since(began)), a); finished <- a }()
 				return
 			}
 		}
@@ -108,7 +114,7 @@ func (p *pool) call(ctx context.Context, spec connect.Spec, request any, respons
 			timer.Reset(wait)
 		case a := <-finished:
 			if running[a.index] = nil; a.failure == nil {
-				return p.accept(a, response)
+				return p.accept(original(a, running, finished), response)
 			}
 			if a.failure.drawn() { // then every controller asks for a ticket, so no attempt so far can take effect
 				p.preferred.Store(int64(a.index))
@@ -154,6 +160,27 @@ func (p *pool) call(ctx context.Context, spec connect.Spec, request any, respons
 		return nil
 	}
 	return history.verdict()
+}
+
+// original returns the attempt that made a change, given one that has succeeded. If that is
+// called a duplicate, it may be a duplicate only of another attempt that is still under way.
+func original(a *attempt, running []*attempt, finished <-chan *attempt) *attempt {
+	duplicate := func(a *attempt) bool {
+		answer, says := a.response.(interface{ GetDuplicate() bool })
+		return says && answer.GetDuplicate()
+	}
+	for patience := time.After(hopeFor); duplicate(a) && slices.ContainsFunc(running, underWay); {
+		select {
+		case <-patience:
+			return a
+		case other := <-finished:
+			running[other.index] = nil
+			if other.failure == nil {
+				a = other
+			}
+		}
+	}
+	return a
 }
 
 func underWay(a *attempt) bool { return a != nil }

@@ -1718,8 +1718,10 @@ type ListJobsResponse struct {
 	Jobs      []*Job                 `protobuf:"bytes,2,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	// Empty on the last page.
 	NextPageToken string `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The search was by label, and passed over finished jobs whose labels are no longer kept.
+	LabelsForgotten bool `protobuf:"varint,4,opt,name=labels_forgotten,json=labelsForgotten,proto3" json:"labels_forgotten,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListJobsResponse) Reset() {
@@ -1771,6 +1773,13 @@ func (x *ListJobsResponse) GetNextPageToken() string {
 		return x.NextPageToken
 	}
 	return ""
+}
+
+func (x *ListJobsResponse) GetLabelsForgotten() bool {
+	if x != nil {
+		return x.LabelsForgotten
+	}
+	return false
 }
 
 type GetJobRequest struct {
@@ -3360,11 +3369,12 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\n" +
 	"page_token\x18\x05 \x01(\tR\tpageToken\x12!\n" +
 	"\fnewest_first\x18\x06 \x01(\bR\vnewestFirst\x12+\n" +
-	"\x06filter\x18\a \x01(\v2\x13.splay.v1.JobFilterR\x06filter\"\x90\x01\n" +
+	"\x06filter\x18\a \x01(\v2\x13.splay.v1.JobFilterR\x06filter\"\xbb\x01\n" +
 	"\x10ListJobsResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12!\n" +
 	"\x04jobs\x18\x02 \x03(\v2\r.splay.v1.JobR\x04jobs\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"X\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x12)\n" +
+	"\x10labels_forgotten\x18\x04 \x01(\bR\x0flabelsForgotten\"X\n" +
 	"\rGetJobRequest\x127\n" +
 	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\"\x94\x02\n" +

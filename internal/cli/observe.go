@@ -29,6 +29,7 @@ Slurm or Kubernetes. Ctrl-C ends the recording early.`,
 		Args:    cobra.ExactArgs(1),
 	}
 	span := cmd.Flags().Duration("for", 5*time.Minute, "how long to record")
+	checkValues(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if *span <= 0 {
 			return badInput(fmt.Errorf("--for: %v is not above zero", *span))

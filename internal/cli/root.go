@@ -125,9 +125,13 @@ func rootCommand(stdout io.Writer) *cobra.Command {
 		root.AddCommand(members...)
 	}
 	group("Run splay", append(linuxCommands(), interruptible(analyzeCommand())...)...)
-	group("Jobs", interruptible(remote.JobCommands()...)...)
-	group("Power", interruptible(remote.SiteCommands()...)...)
-	group("Machines and credentials", append(interruptible(remote.ClusterCommands()...), initCommand(), recoverCommand())...)
+	jobs, power, machines := remote.JobCommands(), remote.SiteCommands(), remote.ClusterCommands()
+	for _, cmd := range slices.Concat(jobs, power, machines) {
+		checkValues(cmd)
+	}
+	group("Jobs", interruptible(jobs...)...)
+	group("Power", interruptible(power...)...)
+	group("Machines and credentials", append(interruptible(machines...), initCommand(), recoverCommand())...)
 	root.AddCommand(&cobra.Command{
 		Use:   "version",
 		Short: "Print the version",

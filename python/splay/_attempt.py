@@ -8,6 +8,7 @@ import json
 import socket
 import ssl
 import threading
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
 
@@ -27,7 +28,7 @@ class Request:
     """What every try of one call sends."""
 
     procedure: str
-    body: bytes
+    body: Callable[[], bytes]  # as it is to be sent now
     changes: bool
     ticket: str = ""
     wait_s: float = 0.0  # how long it asks the controller to wait
@@ -109,7 +110,7 @@ class Attempt:
             headers["Splay-Ticket"] = request.ticket
         connection = http.client.HTTPConnection(self.address)
         connection.sock = secure
-        connection.request("POST", "/splay.v1.Splay/" + request.procedure, request.body, headers)
+        connection.request("POST", "/splay.v1.Splay/" + request.procedure, request.body(), headers)
         with connection.getresponse() as response:
             if "Splay-Controller" not in response.headers:
                 return self._lost(f"HTTP status {response.status}")

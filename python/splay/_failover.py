@@ -82,7 +82,7 @@ class _Call:
                     self._launch()
                 outcome = self._await(min(self._next_at, self._deadline))
                 if outcome is not None:
-                    return outcome
+                    return outcome if isinstance(outcome, Failure) else self._original(outcome)
             grace_ends = time.monotonic() + _GRACE_S
             while self._running and self._request.changes and time.monotonic() < grace_ends:
                 outcome = self._await(grace_ends)
@@ -91,6 +91,15 @@ class _Call:
         finally:
             self._failures += [attempt.abandon() for attempt in self._running.values()]
         return self._verdict()
+
+    def _original(self, answer: dict[str, Any]) -> dict[str, Any]:
+        """Return the answer to the try that made a change. A duplicate may be one only of another try."""
+        patience_ends = time.monotonic() + _HOPE_S
+        while answer.get("duplicate") and self._running and time.monotonic() < patience_ends:
+            other = self._await(patience_ends)
+            if isinstance(other, dict):
+                answer = other
+        return answer
 
     def _launch(self) -> None:
         """Ask the next controller that is not being asked."""

@@ -33,6 +33,7 @@ ListJobsResponse = TypedDict("ListJobsResponse", {
     "freshness": "Freshness",
     "jobs": "List[Job]",
     "next_page_token": "str",
+    "labels_forgotten": "bool",
 }, total=False)
 GetJobRequest = TypedDict("GetJobRequest", {
     "consistency": "str",

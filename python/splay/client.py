@@ -10,6 +10,7 @@ Messages are dictionaries with the schema's names, and splay.api has their types
 from __future__ import annotations
 
 import base64
+import contextlib
 import functools
 import json
 import math
@@ -27,6 +28,7 @@ from splay._failover import Pool
 from splay.errors import Error, OutcomeUnknown
 
 _Answer = TypeVar("_Answer")
+_DEFAULT_WAIT_S = 20.0  # how long a controller waits for a job if the request does not say
 _LONGEST_WAIT_S = 60.0  # the most that a controller waits in one call
 
 
@@ -82,8 +84,10 @@ class Client(api.Calls):
         if "idempotency_key" in request and not request.get("openadr_event"):
             request["idempotency_key"] = request["idempotency_key"] or uuid.uuid4().hex
         given = {name: value for name, value in request.items() if value is not None}
-        body = json.dumps(given, default=_to_json).encode()
-        wait_s = min(given.get("timeout_s", 0), _LONGEST_WAIT_S) if procedure == "WaitJob" else 0
+        body = functools.partial(_aged, procedure, json.dumps(given, default=_to_json), time.monotonic())
+        wait_s = 0
+        if procedure == "WaitJob":
+            wait_s = min(given.get("timeout_s") or _DEFAULT_WAIT_S, _LONGEST_WAIT_S)
         outcome = self._pool.call(Request(procedure, body, changes, wait_s=max(wait_s, 0)), self._timeout_s)
         if not isinstance(outcome, Failure):
             return typing.cast(_Answer, _from_json(outcome, answer))
@@ -92,6 +96,18 @@ class Client(api.Calls):
         unknown = OutcomeUnknown(outcome.code, outcome.message)
         unknown.idempotency_key = given.get("idempotency_key")
         raise unknown
+
+
+def _aged(procedure: str, body: str, began: float) -> bytes:
+    """Return a request as it is to be sent now. What it says is so old has grown older since `began`."""
+    if procedure not in ("ReportMeters", "ReportSources"):
+        return body.encode()
+    request = json.loads(body)
+    for dated in request.get("readings", []) if procedure == "ReportMeters" else [request]:
+        with contextlib.suppress(TypeError, AttributeError):  # the controller says what is wrong
+            if dated.get("age_s", 0) >= 0:
+                dated["age_s"] = dated.get("age_s", 0) + time.monotonic() - began
+    return json.dumps(request).encode()
 
 
 def _to_json(value: object) -> str:

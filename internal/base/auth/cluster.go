@@ -158,7 +158,7 @@ func (c *Cluster) encode(prefix string) ([]byte, error) {
 // Load reads the KeyFile in dir, which alone holds the whole of a Cluster.
 func Load(dir string) (*Cluster, error) {
 	path := filepath.Join(dir, KeyFile)
-	rest, err := bounded.ReadFile(path, bounded.Small)
+	rest, err := bounded.ReadText(path)
 	if err != nil {
 		return nil, err
 	}

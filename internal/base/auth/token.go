@@ -92,6 +92,13 @@ func (n NodeCredential) Era() uint64 {
 	return claims.Era
 }
 
+// Whole reports whether a text has the form of a token, and has not been cut short.
+func Whole(token string) bool {
+	rest, prefixed := strings.CutPrefix(token, tokenPrefix)
+	_, mac, _ := strings.Cut(rest, ".")
+	return prefixed && len(mac) == tokenEncoding.EncodedLen(len(Key{}))
+}
+
 // Verify returns the claims of a token that this cluster signed and that has
 // not expired. The caller checks that it still stands: see [Claims.NeedsRecord].
 func (c *Cluster) Verify(token string, now time.Time) (Claims, error) {

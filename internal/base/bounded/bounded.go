@@ -3,6 +3,7 @@
 package bounded
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"os"
@@ -26,6 +27,12 @@ func ReadFile(path string, limit int64) ([]byte, error) {
 	}
 	defer func() { _ = file.Close() }()
 	return ReadThrough(file, file, limit)
+}
+
+// ReadText is ReadFile for a Small file of text. It leaves out the byte-order mark with which some editors begin one.
+func ReadText(path string) ([]byte, error) {
+	text, err := ReadFile(path, Small)
+	return bytes.TrimPrefix(text, []byte("\ufeff")), err
 }
 
 // ReadThrough is ReadFile for a file that is open, and is read through r.

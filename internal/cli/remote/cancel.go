@@ -9,7 +9,6 @@ import (
 	"sync"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	pb "splay/api/splayv1"
 )
@@ -29,24 +28,8 @@ func selectorFlags(cmd *cobra.Command) *selector {
 	f.StringVarP(&s.user, "user", "u", "", "only this user's jobs")
 	f.StringArrayVar(&s.labels, "label", nil, "only jobs with this `NAME=VALUE`; repeatable")
 	f.Uint64Var(&s.array, "array", 0, "only the jobs of the array that begins with this `job`")
-	for _, flag := range []*pflag.Flag{f.Lookup("user"), f.Lookup("array")} {
-		flag.Value = once{flag.Value, flag}
-	}
 	complete(cmd, "state", jobStates...)
 	return s
-}
-
-// once is the value of a flag that is refused the second time, where the last would otherwise win in silence.
-type once struct {
-	pflag.Value
-	flag *pflag.Flag
-}
-
-func (o once) Set(text string) error {
-	if o.flag.Changed {
-		return errors.New("it may be given only once")
-	}
-	return o.Value.Set(text)
 }
 
 func (s *selector) parse(ids idRange) (states []pb.JobState, filter *pb.JobFilter, err error) {

@@ -43,6 +43,9 @@ func jobsCommand() *cobra.Command {
 				shortBill(job.GetEnergyJ(), job.GetUnmeasuredGpuS()), job.GetReason())
 		}
 		t.Flush()
+		if list.GetLabelsForgotten() {
+			fmt.Fprintln(out, "\nSome finished jobs may be missing, since their labels are no longer kept.")
+		}
 	})
 }
 

@@ -108,6 +108,9 @@ func (s *State) setProject(c *SetProject) Result {
 	if c.Everyone != nil {
 		next.Everyone = *c.Everyone
 	}
+	if refusal := wouldStay(old, &next, c); refusal != nil && s.version >= V4 {
+		return Result{Refusal: refusal}
+	}
 	if len(next.Users) > MaxProjectUsers || s.memberships+len(next.Users)-len(old.Users) > MaxMemberships {
 		return refused(Conflict, "a project may list %d users, and all together %d; open it to everyone instead", MaxProjectUsers, MaxMemberships)
 	}
@@ -116,6 +119,19 @@ func (s *State) setProject(c *SetProject) Result {
 		s.dropDefaults(c.Name)
 	}
 	return Result{}
+}
+
+// wouldStay refuses a removal after which the user who was meant could still charge to the project.
+func wouldStay(old, next *Project, c *SetProject) *Refusal {
+	for _, user := range c.Remove {
+		if _, listed := slices.BinarySearch(old.Users, user); !listed {
+			return refuse(NotFound, "project %s does not list %q, so nothing was changed", old.Name, user)
+		}
+		if next.Everyone && c.Everyone == nil {
+			return refuse(Conflict, "project %s is open to everyone, so %q could still charge to it; say whether it is to stay open, with --everyone", old.Name, user)
+		}
+	}
+	return nil
 }
 
 func (s *State) putProject(project *Project) {

@@ -10,6 +10,8 @@ type Token struct {
 	Expires site.Time `cbor:"4,keyasint,omitempty"` // 0 is never
 	// Key is the generation of the cluster's key that signed it.
 	Key uint32 `cbor:"380,keyasint,omitempty" since:"3,optional"`
+	// Signer is that key's fingerprint, since a rotation that is given up leaves its generation to another key.
+	Signer string `cbor:"381,keyasint,omitempty" since:"4,optional"`
 
 	// The applier sets these.
 	By      string    `cbor:"5,keyasint,omitempty"`

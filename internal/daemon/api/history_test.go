@@ -37,7 +37,7 @@ func TestAFollowerReportsOnLimitsMetersAndCurtailments(t *testing.T) {
 	eventually(t, "the report has the meter and the curtailment", func() bool {
 		response, _ := viewer.GetGridReport(ctx, &pb.GetGridReportRequest{})
 		report = response.GetReport()
-		return finding("meter/feed") != nil && finding("limit/feed") != nil && len(report.GetCurtailments()) == 1 && report.GetCurtailments()[0].GetFinding().GetHighW() > 0
+		return finding("meter/feed").GetHighW() > 0 && finding("limit/feed") != nil && len(report.GetCurtailments()) == 1 && report.GetCurtailments()[0].GetFinding().GetHighW() > 0
 	})
 	if meter := finding("meter/feed"); meter.GetCompliance() != pb.Compliance_COMPLIANCE_EXCEEDED || meter.GetWorstW() != 71_000 {
 		t.Errorf("it found %v", meter)

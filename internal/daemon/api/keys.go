@@ -25,8 +25,10 @@ type keys struct {
 }
 
 // dropped reports whether a generation is older than every key that is accepted.
-func (k *keys) dropped(generation uint32) bool {
-	return !slices.ContainsFunc(k.Keys(), func(key *auth.Cluster) bool { return uint32(key.Generation()) <= generation })
+func (k *keys) dropped(token state.Token) bool {
+	return !slices.ContainsFunc(k.Keys(), func(key *auth.Cluster) bool {
+		return uint32(key.Generation()) == token.Key && (token.Signer == "" || token.Signer == key.Fingerprint().String())
+	})
 }
 
 // SetIdentity has the server use another reading of the key file from now on.
@@ -80,7 +82,7 @@ func (s *service) GetKeys(ctx context.Context, q *pb.GetKeysRequest) (*pb.GetKey
 	}
 	slices.Sort(response.GetOldNodes())
 	for token := range v.State.Tokens("") {
-		if token.Key < response.GetGeneration() && !own.dropped(token.Key) && !token.Revoked && (token.Expires == 0 || token.Expires > v.At) {
+		if token.Key < response.GetGeneration() && !own.dropped(token) && !token.Revoked && (token.Expires == 0 || token.Expires > v.At) {
 			if response.OldTokenCount++; response.GetOldTokenCount() <= MaxPage {
 				response.OldTokens = append(response.OldTokens, tokenOf(token))
 			}

@@ -52,7 +52,7 @@ func (s *service) CreateToken(ctx context.Context, q *pb.CreateTokenRequest) (*p
 		return nil, err
 	}
 	keys := s.keys.Load()
-	record, err := s.issue(ctx, claims, keys.Generation())
+	record, err := s.issue(ctx, claims, keys.Cluster)
 	if err != nil {
 		return nil, err
 	}
@@ -61,9 +61,9 @@ func (s *service) CreateToken(ctx context.Context, q *pb.CreateTokenRequest) (*p
 }
 
 // issue records a token. Its id comes from the call's ticket, so every copy of the call gives the same token.
-func (s *service) issue(ctx context.Context, claims auth.Claims, key auth.Generation) (state.Token, error) {
+func (s *service) issue(ctx context.Context, claims auth.Claims, key *auth.Cluster) (state.Token, error) {
 	record := recordOf(claims)
-	record.By, record.Key = callerOf(ctx).Name, uint32(key)
+	record.By, record.Key, record.Signer = callerOf(ctx).Name, uint32(key.Generation()), key.Fingerprint().String()
 	ticket, err := s.ticket(ctx)
 	if err != nil {
 		return record, err
@@ -99,7 +99,7 @@ func (s *service) ListTokens(ctx context.Context, q *pb.ListTokensRequest) (*pb.
 	}
 	rows := each(tokens, func(t state.Token) *pb.Token {
 		row := tokenOf(t)
-		row.KeyDropped = keys.dropped(t.Key)
+		row.KeyDropped = keys.dropped(t)
 		return row
 	})
 	return &pb.ListTokensResponse{Freshness: v.freshness, Tokens: rows, NextPageToken: next}, nil

@@ -76,7 +76,7 @@ declare namespace pb {
   interface SubmitRequest { spec?: JobSpec; idempotency_key: string; user: string; array: Array<number>; }
   interface SubmitResponse { id: string; duplicate: boolean; }
   interface ListJobsRequest { consistency: string; states: Array<string>; user: string; page_size: number; page_token: string; newest_first: boolean; filter?: JobFilter; }
-  interface ListJobsResponse { freshness?: Freshness; jobs: Array<Job>; next_page_token: string; }
+  interface ListJobsResponse { freshness?: Freshness; jobs: Array<Job>; next_page_token: string; labels_forgotten: boolean; }
   interface GetJobRequest { consistency: string; id: string; }
   interface GetJobResponse { freshness?: Freshness; job?: Job; placement: Array<Placement>; events: Array<Event>; rhythm?: Rhythm; offset?: Offset; }
   interface CancelJobRequest { id: string; now: boolean; }

@@ -65,7 +65,7 @@ func newRedfish(c *Config) (*redfish, error) {
 	}
 	trust := &tls.Config{MinVersion: tls.VersionTLS12}
 	if c.CAFile != "" {
-		pem, err := bounded.ReadFile(c.CAFile, bounded.Small)
+		pem, err := bounded.ReadText(c.CAFile)
 		if err != nil {
 			return nil, fmt.Errorf("ca_file: %w", err)
 		}
@@ -76,7 +76,7 @@ func newRedfish(c *Config) (*redfish, error) {
 	}
 	var password []byte
 	if c.PasswordFile != "" {
-		password, err = bounded.ReadFile(c.PasswordFile, bounded.Small)
+		password, err = bounded.ReadText(c.PasswordFile)
 		if err != nil {
 			return nil, fmt.Errorf("password_file: %w", err)
 		}

@@ -54,6 +54,9 @@ type Audit struct {
 	// baseW is Report.Base, and readings is how many have gone into it since the meter was last late or wrong.
 	baseW    float64
 	readings int
+
+	// highestW is the most that the cards have drawn in a window since the latest reading appeared.
+	highestW float64
 }
 
 type period struct{ from, until mono.Time }
@@ -101,9 +104,11 @@ func (a *Audit) Look(now mono.Time, roomJ float64) {
 		if r.Watts != a.last.Watts {
 			a.slid = a.slid || a.fresh
 			a.shown, a.fresh = period{a.last.Asked, r.Answered}, datable
+			a.highestW = 0
 		}
 		a.last = r
 		a.vet(now, 0, 2*float64(a.hw.NodePeak()))
+		a.vetRepeat(now)
 	}
 	// A meter whose window slides has a new reading at every poll. Only those that are a window apart count.
 	if !a.fresh || a.endOf(a.last.Answered) < a.end.Add(a.meter.Every) {
@@ -123,6 +128,23 @@ func (a *Audit) Look(now mono.Time, roomJ float64) {
 	if now >= a.faultEnds {
 		a.count(possible, breakJ, roomJ)
 	}
+}
+
+// vetRepeat judges a reading that does not change. A frozen meter was right once, so this one is too high only if it has been so ever since it appeared.
+func (a *Audit) vetRepeat(now mono.Time) {
+	from := a.last.Asked.Add(-a.meter.Lag - a.meter.Every)
+	if from.Add(-a.meter.Every) < max(a.blind, a.history[0].at) {
+		return
+	}
+	_, most := a.history.extremes(a.meter.Every, from, now, func(e Energy) float64 { return e.Stated })
+	a.highestW = max(a.highestW, most/a.meter.Every.Seconds()-float64(a.hw.Base))
+	if a.repeats(now) {
+		a.vet(now, 0, a.highestW)
+	}
+}
+
+func (a *Audit) repeats(now mono.Time) bool {
+	return now.Sub(a.counted) > frozenAfter*max(a.meter.Every, time.Second)
 }
 
 // readEvery is the longest between two readings of a card.
@@ -215,7 +237,7 @@ func (a *Audit) state(now mono.Time) State {
 		return Late
 	case now < a.faultEnds:
 		return a.fault
-	case now.Sub(a.counted) > frozenAfter*max(a.meter.Every, time.Second):
+	case a.repeats(now):
 		return Frozen
 	case a.end == 0:
 		return Starting

@@ -242,7 +242,11 @@ func TestAMeterThatBreaksItsWordIsNamedAndEarnsNothing(t *testing.T) {
 			t.run(3 * time.Second)
 			t.gain = 0
 		}, []State{TooLow}},
-		"all ones":     {func(t *trial) { t.lie = frozenAt(math.MaxUint32) }, []State{TooHigh}},
+		"all ones": {func(t *trial) { t.lie = frozenAt(math.MaxUint32) }, []State{TooHigh}},
+		"steadily high": {func(t *trial) {
+			t.lie = frozenAt(1.5 * float64(t.audit.hw.NodePeak()))
+			t.run(2 * time.Minute)
+		}, []State{TooHigh}},
 		"of one cord":  {func(t *trial) { t.gain = 0.25 }, []State{TooLow}},
 		"over base_w":  {func(t *trial) { t.gain = 2 }, []State{TooHigh}},
 		"random":       {func(t *trial) { t.lie = func(float64) float64 { return 9000 * t.random.Float64() } }, []State{TooLow, TooHigh}},

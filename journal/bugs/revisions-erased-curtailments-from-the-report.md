@@ -1,0 +1,11 @@
+# Revisions of an event erased earlier curtailments from the report
+
+**Found by** an independent tester (a model). After 480 revisions of an OpenADR event of 96 intervals, a curtailment that had been missed was in no report.
+
+**Cause.** Every interval of every revision was stored, in a stream of 10 MB that drops its oldest. The report judged only the curtailments whose orders were left.
+
+**Fix.** An order is stored once it has begun to hold. The stream has 40 MB, since a year of quarter hours alone came close to 10. If an order has had to go all the same, its series is a finding of its own.
+
+**Cost.** The history may take 35 MB more. A stale report from a controller with no majority lacks a curtailment that began during the outage, until there is a leader again.
+
+**Test.** `TestLaterOrdersEraseNoMissedCurtailment`.
