@@ -9,7 +9,7 @@ import (
 	"splay/internal/power/wire"
 )
 
-// energyEvery is how often each running job's energy is written to the log.
+// energyEvery is how often each placed job's energy is written to the log.
 const energyEvery = time.Minute
 
 // biller holds what the meters have shown until a command writes it.
@@ -51,13 +51,13 @@ func (b *biller) takeBack(command *state.Command) {
 	b.slowdowns = append(b.slowdowns, command.Slowdowns...)
 }
 
-// meterSome gives the next few running jobs their turn to have energy written.
+// meterSome gives the next few placed jobs their turn to have energy written.
 func (l *leader) meterSome() {
 	b := &l.biller
-	b.turns += float64(l.state.Count(state.Running)) * float64(telemetry.Interval) / float64(energyEvery)
+	b.turns += float64(l.state.Count(state.Running)+l.state.Count(state.Stopping)) * float64(telemetry.Interval) / float64(energyEvery)
 	turns := int(b.turns)
 	b.turns -= float64(turns)
-	jobs := l.state.List(state.Query{States: []state.JobState{state.Running}, After: b.last, Limit: turns})
+	jobs := l.state.List(state.Query{States: []state.JobState{state.Running, state.Stopping}, After: b.last, Limit: turns})
 	for _, job := range jobs {
 		l.bill(job)
 		b.last = job.ID

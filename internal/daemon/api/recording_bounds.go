@@ -66,15 +66,23 @@ func alertLevels(replicated *state.State) (levels []corridor.Limit) {
 
 // limitCaps returns the cap of each element of the tree. One that is lowered has no rating.
 func limitCaps(replicated *state.State) []history.Cap {
-	underFloors := map[string]site.Watts{}
-	for _, order := range replicated.CapsUnderFloors() {
-		underFloors[order.Scope.Limit] = order.Course.Watts
+	division, inForce, ordered := replicated.Division(), replicated.LimitsInForce(), map[string]site.Watts{}
+	// The steps towards a curtailment are nobody's order, and the curtailment has its own series.
+	for _, order := range division.Lowered {
+		i, _ := replicated.Tree().Find(order.Name)
+		hard := replicated.Tree().Elements[i].Hard
+		if order.Cause == state.ByCurtailment {
+			order.Watts = hard
+		}
+		ordered[order.Name] = min(order.Watts, cmp.Or(ordered[order.Name], hard))
 	}
-	division, inForce := replicated.Division(), replicated.LimitsInForce()
+	for _, order := range replicated.CapsUnderFloors() {
+		ordered[order.Scope.Limit] = order.Course.Watts
+	}
 	caps := make([]history.Cap, len(division.Shares))
 	for i := range caps {
 		e, c := &replicated.Tree().Elements[i], &caps[i]
-		c.InForce, c.Ordered = inForce[i], cmp.Or(underFloors[e.Name], division.Shares[i].Cap)
+		c.InForce, c.Ordered = inForce[i], cmp.Or(ordered[e.Name], division.Shares[i].Cap)
 		if c.InForce >= e.Hard {
 			c.Surge = e.Surge
 		}

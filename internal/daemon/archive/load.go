@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"splay/internal/base/durable"
 	"splay/internal/base/wait"
 )
 
@@ -128,10 +129,26 @@ func (s *Store) salvage(ctx context.Context) error {
 	old, _ := openFile(path, `PRAGMA locking_mode = EXCLUSIVE`, `PRAGMA writable_schema = ON`)
 	err := s.copyRows(ctx, old)
 	old.close()
+	if err != nil && s.file.checkRoom(s.config.KeepFree) != nil && s.hasSoundPeer() {
+		slog.Error("the damaged history is deleted, since there is no room to copy it; the rest comes from the other controllers", "file", path)
+		return errors.Join(durable.Remove(path+"-wal"), durable.Remove(path))
+	}
 	if err != nil {
 		return err
 	}
 	return move(path, s.config.Path+salvaged)
+}
+
+// hasSoundPeer reports whether some peer has lately said that it can write, and has caught up.
+func (s *Store) hasSoundPeer() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, p := range s.peers {
+		if p.inTouch() && p.whole {
+			return true
+		}
+	}
+	return false
 }
 
 // copyRows goes by the rows' numbers, which needs no index. Where it can read none, it skips twice as many each time.

@@ -61,6 +61,8 @@ type Response struct {
 	Closed bool `cbor:"6,keyasint,omitempty"`
 	// Copied says that the Store has all that the Source had on its disk so long ago.
 	Copied *time.Duration `cbor:"7,keyasint,omitempty"`
+	// CaughtUp is [Store.CaughtUp].
+	CaughtUp bool `cbor:"8,keyasint,omitempty"`
 }
 
 // ErrSilent reports a Store that gave no answer at all, as opposed to one that is busy.
@@ -72,10 +74,10 @@ type Call func(ctx context.Context, address string, request *Request) (*Response
 type peer struct {
 	outbox  queue
 	pushing bool
-	// answered is when it last did, and failing is what it then said.
-	answered time.Time
-	failing  bool
-	compared bool // since it was last away
+	// answered is when it last did, and failing and whole are what it then said.
+	answered       time.Time
+	failing, whole bool
+	compared       bool // since it was last away
 	// copied is when the latest repair from it began, of those that have ended well.
 	copied time.Time
 }
@@ -107,7 +109,7 @@ func (s *Store) CaughtUp() bool {
 // Answer serves a peer. The task is as for Scan.
 func (s *Store) Answer(request *Request, task *cpushare.Task) (*Response, error) {
 	s.mu.Lock()
-	response := &Response{Failing: s.problem != nil, Closed: s.file == nil, Copied: s.copiedFrom(request.Source)}
+	response := &Response{Failing: s.problem != nil, Closed: s.file == nil, Copied: s.copiedFrom(request.Source), CaughtUp: s.caughtUp && !s.damaged}
 	s.pending.add(request.Push)
 	f := s.file
 	for _, cell := range request.Open {

@@ -51,7 +51,7 @@ func (s *Store) keepingTouch(call Call) Call {
 				s.returns++
 			}
 		}
-		p.answered, p.failing = time.Now(), response.Failing
+		p.answered, p.failing, p.whole = time.Now(), response.Failing, response.CaughtUp && !response.Failing
 		return response, nil
 	}
 }

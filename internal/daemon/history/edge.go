@@ -56,5 +56,8 @@ func (t *tally) within(from, to millis, thinned bool) tally {
 	if !worstInside {
 		part.worst, part.worstAt = most, 0
 	}
+	if !worstInside && t.high > t.worst.value { // The limit was higher at some time, so the worst reading bounds no other in watts.
+		part.atMost = t.high
+	}
 	return part
 }

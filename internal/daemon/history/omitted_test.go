@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"splay/internal/base/site"
 	"splay/internal/daemon/archive"
+	"splay/internal/power/curtail"
 )
 
 func TestAMeterThatSendsNothingIsAGap(t *testing.T) {
@@ -47,6 +49,17 @@ func TestACurtailmentThatHoldsAfterARestoreIsReported(t *testing.T) {
 		if !slices.Equal(due, want) {
 			t.Errorf("with ended %v, it was missed for %v s, and not %v", ended, due, want)
 		}
+	}
+}
+
+func TestTheMostThatALimitDrewAllowsForARaiseInTheSameMinute(t *testing.T) {
+	r := newRig(t)
+	r.draw(second, 900_000)
+	r.limits([]Load{{Scope: curtail.Scope{Limit: "feed"}, Cap: Cap{InForce: 6000}, Draw: 5900}})
+	r.feed(30, 16_000, site.Surge{})
+	report := must(r.reader().Report((midnight + 10*second).time(), (midnight + 20*second).time()))
+	if f := r.expect(report, "limit/feed", kept, 16_000); f.GetLimitW() == 6000 {
+		t.Errorf("it found %v", f)
 	}
 }
 

@@ -183,6 +183,8 @@ func findingOf(series string, t *tally) *pb.Finding {
 	}
 	if t.worstAt != 0 {
 		finding.WorstAt = t.worstAt.stamp()
+	} else if t.atMost > t.worst.value { // which of its limits held in the period is not known
+		finding.WorstW, finding.LimitW = float64(t.atMost), 0
 	}
 	switch {
 	case t.over > 0 || len(t.stretches[excursions]) > 0 || t.worst.over() && t.worstAt != 0: // a mere bound proves nothing

@@ -125,8 +125,10 @@ type tally struct {
 	mean      float64
 	wellHeard millis
 
-	worst       figure
-	worstAt     millis
+	worst   figure
+	worstAt millis
+	// atMost, unless it is 0, bounds the readings of a part of an interval in which the limit changed. It is not stored.
+	atMost      site.Watts
 	lowestLimit site.Watts
 	unheard     site.Watts // at most
 	silent      int64
@@ -206,7 +208,7 @@ func (t *tally) mergeFigures(other *tally) {
 	t.measured += other.measured
 	t.over += other.over
 	t.unproven += other.unproven
-	t.high = max(t.high, other.high)
+	t.high, t.atMost = max(t.high, other.high), max(t.atMost, other.atMost)
 	t.unheard, t.silent = max(t.unheard, other.unheard), max(t.silent, other.silent)
 	if other.lowestLimit != 0 && (t.lowestLimit == 0 || other.lowestLimit < t.lowestLimit) {
 		t.lowestLimit = other.lowestLimit
