@@ -8,4 +8,4 @@ An independent tester (a model) cancelled a waiting job just as the service took
 
 **Cost.** Each requeue takes one more `squeue`.
 
-**Tests.** `TestAJobIsRequeuedOnlyIfItStillWaits`, and `TestSlurmsJobThatIsCancelledAsItIsRequeuedStaysCancelled`, which cancels between the second reading and the command.
+**Tests.** `TestAJobIsRequeuedOnlyIfItStillWaits`, and `TestSlurmsCancelledJobIsNotRequeued`, which cancels between the second reading and the command.

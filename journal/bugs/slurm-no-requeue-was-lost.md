@@ -10,4 +10,4 @@ An independent tester (a model) sent the service SIGTERM while it requeued. One 
 
 **Cost.** Such a requeue takes one synced write.
 
-**Tests.** `TestAJobGetsItsNoRequeueBackFromTheNextProcess`, `TestAServiceThatIsStoppedGivesNoRequeueBackFirst` and `TestSlurmsArraysAndHeterogeneousJobsMakeWayAndKeepNoRequeue`.
+**Tests.** `TestAJobGetsItsNoRequeueBackFromTheNextProcess`, `TestAServiceThatIsStoppedGivesNoRequeueBackFirst` and `TestSlurmsJobsOfSeveralPartsKeepNoRequeue`.

@@ -12,7 +12,7 @@ import (
 	"splay/internal/daemon/nvml/nvmltest"
 )
 
-func TestSlurmsJobThatIsCancelledAsItIsRequeuedStaysCancelled(t *testing.T) {
+func TestSlurmsCancelledJobIsNotRequeued(t *testing.T) {
 	nvmltest.Install(t)
 	s := newSlurmSite(t, 1, capFor(1, 4))
 	// The service finds this scontrol first, which has the user cancel the job at the worst moment.
@@ -44,7 +44,7 @@ func TestSlurmsJobThatTheOperatorLetsThroughRunsOn(t *testing.T) {
 	}
 }
 
-func TestSlurmsArraysAndHeterogeneousJobsMakeWayAndKeepNoRequeue(t *testing.T) {
+func TestSlurmsJobsOfSeveralPartsKeepNoRequeue(t *testing.T) {
 	nvmltest.Install(t)
 	s := newSlurmSite(t, 2, capFor(2, 4))
 	s.write("script", "#!/bin/sh\nsleep 600\n")
