@@ -8,6 +8,7 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
+	"splay/test/openbug"
 )
 
 func TestAWorkloadIsNotKeptToAFeederWhoseFreeNodesItMayNotUse(t *testing.T) {
@@ -84,4 +85,22 @@ func TestSearchForAHeldGangThatLandsWithoutWatts(t *testing.T) {
 	if landed < 1500 {
 		t.Errorf("only %d pods landed", landed)
 	}
+}
+
+func TestAPodThatReplacesAnotherIsKeptOffASpentRack(t *testing.T) {
+	r := newRig(t, first, first, first)
+	r.wire(8)
+	r.claim(racked("free", 8))
+	r.run("free", 3, 0xff)
+	r.claim(racked("later", 8))
+	r.run("later", 1, 0xff)
+	r.run("free", 3, 0)
+	node := r.Reservation("s/free").Shares[0].Node
+	if node == 0 { // its pods have no selector
+		node = 2
+	}
+	r.run("free", node, 0xff)
+	r.settle()
+	_, task := r.GangTask(node, "s/free")
+	openbug.Expect(t, "a pod starts beneath a limit that cannot power it", task.Unadmitted != 0, "it is on node %d", node)
 }

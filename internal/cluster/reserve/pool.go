@@ -2,8 +2,10 @@ package reserve
 
 import (
 	"cmp"
+	"fmt"
 	"iter"
 	"slices"
+	"time"
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
@@ -32,9 +34,41 @@ func (r *round) choosePool(claim *Claim) (_ choice, possible bool) {
 		c := now.onTheSite()
 		return c, fits(c, r.whenEmpty)
 	}
+	if has > 0 {
+		return now.search()
+	}
+	// A search visits every rack, and a line has many gangs that are alike. Those behind one that must wait fare no better.
+	key := shape{claim.Accelerators, claim.PerNode, claim.Even, claim.Racks, claim.Sheddable, claim.Probe, claim.TimeLimit, claim.Allowed, fmt.Sprint(claim.Pools)}
+	found, known := r.survey.waiting[key]
+	if !known {
+		found.choice, found.possible = now.search()
+	}
+	if !found.possible || found.later || found.curtailed || r.paced && found.like != nil {
+		r.survey.waiting[key] = found
+	}
+	return found.choice, found.possible
+}
+
+// shape is all of a claim that a search depends on, if its gang has nothing yet.
+type shape struct {
+	size, perNode                 int
+	even, racks, sheddable, probe bool
+	limit                         time.Duration
+	allowed                       NodeSet
+	pools                         string
+}
+
+// outcome is what a search returns.
+type outcome struct {
+	choice
+	possible bool
+}
+
+// search returns the first way that is open now, or else the first that would be on an empty site.
+func (o outlook) search() (_ choice, possible bool) {
 	var curtailed choice
-	for c := range now.ways() {
-		c.curtailed = now.curtails(c)
+	for c := range o.ways() {
+		c.curtailed = o.curtails(c)
 		if !c.curtailed {
 			return c, true
 		}
@@ -43,21 +77,26 @@ func (r *round) choosePool(claim *Claim) (_ choice, possible bool) {
 	if curtailed.curtailed {
 		return curtailed, true
 	}
-	empty := now
-	empty.empty, empty.room = true, r.whenEmpty
+	empty := o
+	empty.empty, empty.room = true, o.whenEmpty
 	for c := range empty.ways() {
 		c.later, c.curtailed = true, empty.curtails(c)
-		c.crowded, _ = shortOf(now.within(c, c.cells).load, r.left)
+		c.crowded = state.WholeSite
+		if o.siteHasRoom(c) {
+			c.crowded, _ = shortOf(o.within(c, c.cells).load, o.room)
+		}
 		return c, true
 	}
-	return empty.within(empty.onTheSite(), r.survey.cells), false
+	return empty.within(empty.onTheSite(), o.survey.cells), false
 }
 
 // ways yields the choices that fit. Among pools and among racks, those that have most watts left come first.
 func (o outlook) ways() iter.Seq[choice] {
 	return func(yield func(choice) bool) {
-		if c := o.within(o.onTheSite(), o.survey.cells); fits(c, o.room) && !yield(c) {
-			return
+		if free := o.onTheSite(); o.siteHasRoom(free) {
+			if c := o.within(free, o.survey.cells); fits(c, o.room) && !yield(c) {
+				return
+			}
 		}
 		regions := o.roomiest(o.survey.pools)
 		if o.claim.Racks {
@@ -71,11 +110,16 @@ func (o outlook) ways() iter.Seq[choice] {
 	}
 }
 
+func (o outlook) siteHasRoom(c choice) bool {
+	return c.load[state.WholeSite] <= max(o.room(state.WholeSite), 0)
+}
+
 // roomiest returns those of some regions that the gang could be kept to, and that have the accelerators for it.
 func (o outlook) roomiest(regions []region) []region {
 	rooms := map[*cell]site.Watts{}
+	onSite := max(o.room(state.WholeSite), 0)
 	regions = slices.DeleteFunc(slices.Clone(regions), func(in region) bool {
-		return !slices.Contains(o.claim.Pools, in.Pool) || o.unpromised(in) < o.needs
+		return site.Watts(o.needs)*in.cells[0].each > onSite || !slices.Contains(o.claim.Pools, in.Pool) || o.unpromised(in) < o.needs
 	})
 	for _, in := range regions {
 		first := in.cells[0]

@@ -38,6 +38,7 @@ type survey struct {
 	// unplaced counts the accelerators that are reserved in each pool and on no node. Their feeder may be the whole site.
 	unplaced map[Pool]int
 	stocks   map[NodeSet][]stock // by cell
+	waiting  map[shape]outcome
 }
 
 // A cell is the nodes of one pool that are under the same caps.
@@ -72,6 +73,7 @@ func (r *round) surveyed() *survey {
 		return r.survey
 	}
 	s := &survey{of: map[site.NodeID]*cell{}, open: map[state.Cap]int{}, unplaced: map[Pool]int{}, stocks: map[NodeSet][]stock{}}
+	s.waiting = map[shape]outcome{}
 	r.survey = s
 	type key struct {
 		Pool

@@ -170,6 +170,7 @@ func (p *pools) reach(w *workload, part *part, resource corev1.ResourceName) rea
 			found.pools = append(found.pools, &pb.Pool{Feeder: in.feeder, Shadow: in.shadow})
 		}
 	}
+	slices.SortFunc(found.pools, func(a, b *pb.Pool) int { return cmp.Compare(a.GetFeeder(), b.GetFeeder()) })
 	found.allowed = []byte(reserve.NewNodeSet(allowed...)) // pods that no node allows now may land on any later
 	p.reaches[key] = found
 	return found
