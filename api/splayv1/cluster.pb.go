@@ -1181,7 +1181,10 @@ type ConfirmCapRequest struct {
 	CapW float64 `protobuf:"fixed64,1,opt,name=cap_w,json=capW,proto3" json:"cap_w,omitempty"`
 	// Go ahead without a node that the backup does not list, if it does not fit. If the peaks of the nodes that have not reported
 	// since the restore do not all fit, reserve only their floors. Nothing that is already reserved is freed.
-	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	Force bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	// Every machine that may be powered on, as in "gpu[001-128],login". The call is refused if the cluster does not know one.
+	// Give it if the site has no wiring, since nothing else shows a silent machine that is newer than the backup.
+	Nodes         string `protobuf:"bytes,3,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1228,6 +1231,13 @@ func (x *ConfirmCapRequest) GetForce() bool {
 		return x.Force
 	}
 	return false
+}
+
+func (x *ConfirmCapRequest) GetNodes() string {
+	if x != nil {
+		return x.Nodes
+	}
+	return ""
 }
 
 type ConfirmCapResponse struct {
@@ -1935,10 +1945,11 @@ const file_splay_v1_cluster_proto_rawDesc = "" +
 	"\tfreshness\x18\x02 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12\x10\n" +
 	"\x03era\x18\x03 \x01(\x04R\x03era\x12\x19\n" +
 	"\blog_term\x18\x04 \x01(\x04R\alogTerm\x12\x1b\n" +
-	"\tlog_index\x18\x05 \x01(\x04R\blogIndex\">\n" +
+	"\tlog_index\x18\x05 \x01(\x04R\blogIndex\"T\n" +
 	"\x11ConfirmCapRequest\x12\x13\n" +
 	"\x05cap_w\x18\x01 \x01(\x01R\x04capW\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\x12\x14\n" +
+	"\x05nodes\x18\x03 \x01(\tR\x05nodes\"\x14\n" +
 	"\x12ConfirmCapResponse\"+\n" +
 	"\x13ReleaseQueueRequest\x12\x14\n" +
 	"\x05force\x18\x01 \x01(\bR\x05force\"\x16\n" +

@@ -28,6 +28,9 @@ const (
 	Overtaken = "overtaken"
 )
 
+// NeedsKey ends the refusal of a TrustDisk whose token most controllers take, and which only a holder of the cluster's key may make even so.
+const NeedsKey = "so this takes the cluster's key; use a token from `splay recover-token`"
+
 // Refusal reports whether an error with this code, from a controller, means
 // that the call changed nothing.
 func Refusal(code connect.Code) bool {

@@ -2384,7 +2384,10 @@ type SetCapResponse struct {
 	// both: 0 if every node is heard, and unset if that is not known or in_force is false.
 	SilentFloorsW *float64 `protobuf:"fixed64,20,opt,name=silent_floors_w,json=silentFloorsW,proto3,oneof" json:"silent_floors_w,omitempty"`
 	// Set if the cap is under the floors. It can then never be in force, and this says how far the draw has been shed.
-	Shedding      *Curtailment `protobuf:"bytes,260,opt,name=shedding,proto3" json:"shedding,omitempty"`
+	Shedding *Curtailment `protobuf:"bytes,260,opt,name=shedding,proto3" json:"shedding,omitempty"`
+	// A restore cannot account for every machine, so no cap is in force. But this order only raises the site's, and to more
+	// than all the known nodes can draw, so there is nothing to wait for.
+	RaisedInHold  bool `protobuf:"varint,261,opt,name=raised_in_hold,json=raisedInHold,proto3" json:"raised_in_hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2452,6 +2455,13 @@ func (x *SetCapResponse) GetShedding() *Curtailment {
 		return x.Shedding
 	}
 	return nil
+}
+
+func (x *SetCapResponse) GetRaisedInHold() bool {
+	if x != nil {
+		return x.RaisedInHold
+	}
+	return false
 }
 
 type ListCapChangesRequest struct {
@@ -3033,13 +3043,14 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12'\n" +
 	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKey\x12%\n" +
 	"\x05surge\x18\x05 \x01(\v2\x0f.splay.v1.SurgeR\x05surgeB\t\n" +
-	"\a_feeder\"\xec\x01\n" +
+	"\a_feeder\"\x93\x02\n" +
 	"\x0eSetCapResponse\x12\x19\n" +
 	"\bin_force\x18\x01 \x01(\bR\ainForce\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\rR\x05nodes\x124\n" +
 	"\rsurge_removed\x18\x03 \x01(\v2\x0f.splay.v1.SurgeR\fsurgeRemoved\x12+\n" +
 	"\x0fsilent_floors_w\x18\x14 \x01(\x01H\x00R\rsilentFloorsW\x88\x01\x01\x122\n" +
-	"\bshedding\x18\x84\x02 \x01(\v2\x15.splay.v1.CurtailmentR\bsheddingB\x12\n" +
+	"\bshedding\x18\x84\x02 \x01(\v2\x15.splay.v1.CurtailmentR\bshedding\x12%\n" +
+	"\x0eraised_in_hold\x18\x85\x02 \x01(\bR\fraisedInHoldB\x12\n" +
 	"\x10_silent_floors_w\"P\n" +
 	"\x15ListCapChangesRequest\x127\n" +
 	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\"z\n" +

@@ -502,6 +502,7 @@ SetCapResponse = TypedDict("SetCapResponse", {
     "surge_removed": "Surge",
     "silent_floors_w": "float",
     "shedding": "Curtailment",
+    "raised_in_hold": "bool",
 }, total=False)
 SetLeastLevelRequest = TypedDict("SetLeastLevelRequest", {
     "level": "float",
@@ -699,6 +700,7 @@ TrustDiskResponse = TypedDict("TrustDiskResponse", {
 ConfirmCapRequest = TypedDict("ConfirmCapRequest", {
     "cap_w": "float",
     "force": "bool",
+    "nodes": "str",
 }, total=False)
 ConfirmCapResponse = TypedDict("ConfirmCapResponse", {
 }, total=False)
@@ -2070,8 +2072,9 @@ class Calls(abc.ABC):
         *,
         cap_w: float | None = None,
         force: bool | None = None,
+        nodes: str | None = None,
     ) -> ConfirmCapResponse:
-        return self._call("ConfirmCap", ConfirmCapResponse, True, {"cap_w": cap_w, "force": force})
+        return self._call("ConfirmCap", ConfirmCapResponse, True, {"cap_w": cap_w, "force": force, "nodes": nodes})
 
     def release_queue(
         self,

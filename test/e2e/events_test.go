@@ -91,7 +91,7 @@ func TestEventsThatWaitForAMajorityOutlastARestart(t *testing.T) {
 	}
 	f.run("key add splay --force")
 	f.boot(1)
-	f.shows("controllers trust-disk 1", "trusts its disk")
+	f.shows("controllers trust-disk 1"+f.recovering(), "trusts its disk")
 	f.kill(1)
 	for id := 1; id <= 3; id++ {
 		f.boot(id)

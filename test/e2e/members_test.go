@@ -10,8 +10,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"splay/test/openbug"
 )
 
 // five holds the configurations of five controllers. The first founders of them found a
@@ -115,7 +113,7 @@ func TestTrustInTheOneDiskThatIsLeftEndsTheWaitOfAnEmptyOne(t *testing.T) {
 			f.boot(append(restarts, 2)...)
 			f.shows("controllers --stale --controllers "+f.addresses[0], "has an empty disk, and waits to hear from a leader or from controllers [3]")
 			f.shows("controllers trust-disk", "give its ID")
-			f.shows("controllers trust-disk 1", "controllers [2] copy it")
+			f.shows("controllers trust-disk 1"+f.recovering(), "controllers [2] copy it")
 			f.shows("status --strict", "50 kW")
 		})
 	}
@@ -137,11 +135,11 @@ func TestAnOperatorsOwnTokenTrustsNoEmptyDiskAndIsToldWhichDoes(t *testing.T) {
 	f.shows("controllers trust-disk 2 --timeout 3s --controllers "+f.addresses[1]+own, "has no record of this token")
 	f.shows("controllers trust-disk"+own, "give its ID")
 	for _, id := range []string{"2", "1"} {
-		if output, code := f.try("controllers trust-disk " + id + " --controllers " + f.addresses[0] + own); code == 0 || !strings.Contains(output, "use operator.token") {
+		if output, code := f.try("controllers trust-disk " + id + " --controllers " + f.addresses[0] + own); code == 0 || !strings.Contains(output, "splay recover-token") {
 			t.Fatalf("trust-disk %s exits with %d: %s", id, code, output)
 		}
 	}
-	f.shows("controllers trust-disk 1", "controllers [2] copy it")
+	f.shows("controllers trust-disk 1"+f.recovering(), "controllers [2] copy it")
 	f.shows("status --strict"+own, "50 kW")
 }
 
@@ -161,7 +159,7 @@ func TestARevokedFirstTokenTrustsNoEmptyDisk(t *testing.T) {
 	f.shows("controllers --stale"+empty, waits)
 	f.shows("controllers trust-disk 2"+empty, "has been revoked")
 	f.kill(1)
-	f.shows("controllers trust-disk 2"+empty, "no controller with a log answers")
+	f.shows("controllers trust-disk 2"+empty, "too few controllers with a log answer")
 	f.shows("controllers --stale"+empty, waits)
 }
 
@@ -194,7 +192,28 @@ func TestARevocationThatOnlySilentControllersHoldStopsTrust(t *testing.T) {
 	f.boot(2)
 	f.shows("controllers --stale --controllers "+f.addresses[0], "has an empty disk, and waits to hear from a leader or from controllers [3]")
 	output, code := f.try("controllers trust-disk 1 --controllers " + f.addresses[0])
-	openbug.ExpectAtTimes(t, "a revoked operator.token trusts a disk that missed its revocation", code == 0, "%s", output)
+	if code == 0 || !strings.Contains(output, "splay recover-token") {
+		t.Errorf("a revoked operator.token is answered: %s", output)
+	}
+}
+
+// The disks that answer may have been rolled back to before a revocation, and nothing would show it.
+func TestNoTokenAloneTrustsADiskWhileAControllerIsSilent(t *testing.T) {
+	f := newFive(t, 3)
+	f.awaitVoters(3)
+	f.kill(1, 2, 3)
+	f.boot(1, 2)
+	if err := os.Link(filepath.Join(f.dir, "splay", "ca.pem"), filepath.Join(f.dir, "apart.pem")); err != nil {
+		t.Fatal(err)
+	}
+	f.shows("controllers trust-disk --ca-file apart.pem", "takes the cluster's key")
+	f.shows("controllers trust-disk", "go on without [3]")
+}
+
+// recovering returns the flag for a token from recover-token.
+func (f *five) recovering() string {
+	f.write("recovery.token", f.run("recover-token splay"))
+	return " --token-file recovery.token"
 }
 
 func TestTrustIsGivenThroughAControllerWithAnEmptyDisk(t *testing.T) {

@@ -80,6 +80,7 @@ func TestARestoreCountsANodeWithNoAgentAtItsPeak(t *testing.T) {
 	}
 	s.refuses("cap confirm 6kW", `"quiet"`)
 	s.ordersUnconfirmed("50kW")
+	s.refuses("cap confirm 50kW --nodes quiet", "may draw more than the backup shows")
 	s.run("cap confirm 50kW")
 	s.shows("nodes", "its peak is reserved")
 	s.isUnderFloors("6kW", "50kW")
@@ -310,7 +311,8 @@ func TestARestoreWithNoWiringKnowsOfASilentNewerNode(t *testing.T) {
 	s.shows("nodes", "ready")
 	later.stop()
 	s.found("restore saved")
-	_, code := s.try("cap confirm 50kW")
+	s.refuses("cap confirm 50kW --force --nodes later", `"later"`)
+	_, code := s.try("cap confirm 50kW") // as a script would, with no list
 	unlisted := !strings.Contains(s.run("nodes"), "later")
 	openbug.Expect(t, "a silent node that is newer than a backup", code == 0 && unlisted, "the cap was confirmed without the floor of a node that is powered on")
 }

@@ -56,6 +56,8 @@ type session struct {
 	args   []string
 	json   bool
 	output string
+	// options are those that it was connected with.
+	options *options
 }
 
 // options are the flags that every command here has.
@@ -94,7 +96,7 @@ func action(cmd *cobra.Command, act func(context.Context, *session) error) *cobr
 			return InputError{err}
 		}
 		defer c.Close()
-		if err = act(cmd.Context(), &session{c, cmd, args, o.output == "json", o.output}); err != nil && c.Changed() {
+		if err = act(cmd.Context(), &session{c, cmd, args, o.output == "json", o.output, &o}); err != nil && c.Changed() {
 			return ChangedError{err}
 		}
 		return err
@@ -102,11 +104,8 @@ func action(cmd *cobra.Command, act func(context.Context, *session) error) *cobr
 	return cmd
 }
 
-// connect takes each setting from a flag, or else the environment, or else the file.
-func (o *options) connect() (*client.Client, error) {
-	if o.timeout <= 0 {
-		return nil, fmt.Errorf("--timeout: %v is not positive", o.timeout)
-	}
+// profile takes each setting from a flag, or else the environment, or else the file.
+func (o *options) profile() (client.Profile, error) {
 	profile := o.flags.Over(client.Profile{
 		Controllers: strings.FieldsFunc(os.Getenv("SPLAY_CONTROLLERS"), func(r rune) bool { return r == ',' || r == ' ' }),
 		CAFile:      os.Getenv("SPLAY_CA_FILE"),
@@ -115,12 +114,19 @@ func (o *options) connect() (*client.Client, error) {
 	})
 	if path := cmp.Or(o.config, os.Getenv("SPLAY_CONFIG"), client.DefaultProfile()); path != "" {
 		file, err := client.ReadProfile(path)
-		if err != nil {
-			return nil, err
-		}
-		profile = profile.Over(file)
+		return profile.Over(file), err
 	}
+	return profile, nil
+}
+
+func (o *options) connect() (*client.Client, error) {
+	if o.timeout <= 0 {
+		return nil, fmt.Errorf("--timeout: %v is not positive", o.timeout)
+	}
+	profile, err := o.profile()
 	switch {
+	case err != nil:
+		return nil, err
 	case len(profile.Controllers) == 0:
 		return nil, errors.New("no cluster is configured: start one with `splay up`, or give --config or --controllers")
 	case profile.CAFile == "":

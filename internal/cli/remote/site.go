@@ -169,6 +169,8 @@ func capSetCommand() *cobra.Command {
 		case response.GetShedding() != nil:
 			return errors.Join(s.report(response, "%s cap: %s ordered; it is under the floors, so it is not in force, and the draw is shed instead%s",
 				whose, watts(request.GetCapW()), outlook(response.GetShedding())), unmet(response.GetShedding()))
+		case response.GetRaisedInHold():
+			return s.report(response, "site cap: %s ordered; it takes effect with `splay cap confirm`", watts(request.GetCapW()))
 		case !response.GetInForce():
 			return errors.Join(s.report(response, "%s cap: %s ordered", whose, watts(request.GetCapW())),
 				&client.Error{Unknown: true, Message: "the order is stored and stands, but the grants are not yet known to be under it, as when silent nodes may still have higher allocations, or a restore is yet to be confirmed; see `splay cap --watch`"})

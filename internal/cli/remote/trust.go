@@ -4,12 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	pb "splay/api/splayv1"
+	"splay/client"
+	"splay/internal/base/auth"
 )
 
 func trustDiskCommand() *cobra.Command {
@@ -23,8 +27,11 @@ This is your word that the waiting controllers' disks were neither wiped nor rol
 untrue, acknowledged jobs may be lost. With no ID it covers every controller that waits with a log on
 its disk, and does nothing unless that restores a majority.
 
-If most disks are empty or lost, give the ID of the controller whose disk is left. Make sure first that it is
-still a member: the disk of one that was removed would found a second cluster.
+A silent controller may be the only one that knows of a token's revocation, so this also takes the cluster's
+key. Run it where cluster.key lies beside the CA file, or use a token from "splay recover-token".
+
+If most disks are empty or lost, use such a token, and give the ID of the controller whose disk is left.
+Make sure first that it is still a member: the disk of one that was removed would found a second cluster.
 
 If a disk has been carried to a new address, give its ID and --carried, and only that address in --controllers.
 Make sure first that nothing runs at the old address: both would count as that controller.`,
@@ -46,6 +53,42 @@ Make sure first that nothing runs at the old address: both would count as that c
 	})
 }
 
+// trust calls TrustDisk. If the controllers take the token and ask for the cluster's key as well, it looks for that beside the CA file.
+func (s *session) trust(ctx context.Context, request *pb.TrustDiskRequest) error {
+	_, refusal := s.TrustDisk(ctx, request)
+	if refusal == nil || !strings.Contains(refusal.Error(), pb.NeedsKey) {
+		return refusal
+	}
+	keyHolder, err := s.withKey(ctx)
+	if err != nil {
+		return fmt.Errorf("%w (%v)", refusal, err) //nolint:errorlint // the refusal alone decides the exit code
+	}
+	defer keyHolder.Close()
+	_, err = keyHolder.TrustDisk(ctx, request)
+	return err
+}
+
+// withKey returns a client whose token is signed here, in the caller's name.
+func (s *session) withKey(ctx context.Context) (*client.Client, error) {
+	profile, err := s.options.profile()
+	if err != nil {
+		return nil, err
+	}
+	cluster, err := auth.Load(filepath.Dir(profile.CAFile))
+	if err != nil {
+		return nil, err
+	}
+	caller, err := s.WhoAmI(ctx, &pb.WhoAmIRequest{})
+	if err != nil {
+		return nil, err
+	}
+	claims := auth.NewClaims(auth.Operator, caller.GetToken().GetName())
+	claims.Expires = time.Now().Add(time.Hour).Unix()
+	signed := *s.options
+	signed.flags.Token, signed.flags.TokenFile = cluster.Sign(claims), ""
+	return signed.connect()
+}
+
 // stillWaits reports whether a controller may be waiting after this answer to TrustDisk.
 func stillWaits(answer error) bool {
 	return answer != nil && !strings.Contains(answer.Error(), "not waiting")
@@ -53,7 +96,7 @@ func stillWaits(answer error) bool {
 
 // trustOneDisk also ends the wait of the empty disks that can copy this one, since it may need their votes.
 func (s *session) trustOneDisk(ctx context.Context, id uint32, carried bool) error {
-	_, refusal := s.TrustDisk(ctx, &pb.TrustDiskRequest{Id: id, Carried: carried})
+	refusal := s.trust(ctx, &pb.TrustDiskRequest{Id: id, Carried: carried})
 	if stillWaits(refusal) {
 		return refusal
 	}
@@ -63,7 +106,7 @@ func (s *session) trustOneDisk(ctx context.Context, id uint32, carried bool) err
 	}
 	empty := waitingEmpty(list.GetControllers(), id)
 	for _, other := range empty {
-		_, err := s.TrustDisk(ctx, &pb.TrustDiskRequest{Id: other})
+		err := s.trust(ctx, &pb.TrustDiskRequest{Id: other})
 		if stillWaits(err) { // a leader may have let it in meanwhile
 			return unfinished(err, "controller %d trusts its disk, but controller %d may still wait", id, other)
 		}
@@ -106,7 +149,7 @@ func (s *session) trustWaitingDisks(ctx context.Context) error {
 		return err
 	}
 	for i, id := range waiting {
-		_, err := s.TrustDisk(ctx, &pb.TrustDiskRequest{Id: id})
+		err := s.trust(ctx, &pb.TrustDiskRequest{Id: id})
 		// Once a majority are trusted, their leader lets the rest in, which then refuse.
 		if stillWaits(err) {
 			if i > 0 {

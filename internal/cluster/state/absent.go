@@ -107,3 +107,31 @@ func (s *State) replaceAbsent(at site.Time, absent *Node, spec *NodeSpec, margin
 	}
 	return result
 }
+
+// Lacks refuses an operator's list of the machines, as a rack would list them, if it has one of which there is no record.
+func (s *State) Lacks(list string) *Refusal {
+	if list == "" {
+		return nil
+	}
+	names, err := (&Rack{Nodes: list}).expand(MaxNodes)
+	if err != nil {
+		return refuse(Invalid, "nodes: %v", err)
+	}
+	unknown := slices.DeleteFunc(names, func(name string) bool { return s.NodeByName(name) != nil })
+	if len(unknown) == 0 {
+		return nil
+	}
+	return refuse(Conflict, "%d of the machines, such as %q, are not in the backup and do not call; start their agents, power them off and leave them out, "+
+		"or list them with `splay wiring apply`, which reserves their peaks", len(unknown), unknown[0])
+}
+
+// Unbounded names a node that has not reported, if no wiring bounds its draw. Its base may have risen since the backup,
+// or its name have passed to a larger machine.
+func (s *State) Unbounded() *Refusal {
+	node := s.firstNode(func(node *Node) bool { return node.Unreported })
+	if node == nil || len(s.wired.racks) > 0 {
+		return nil
+	}
+	return refuse(Conflict, "node %q has not reported since the restore, and may draw more than the backup shows; "+
+		"start its agent, remove it if it is powered off, state its peak with `splay wiring apply`, or use --force if it has not changed", node.Name)
+}

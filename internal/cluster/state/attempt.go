@@ -16,6 +16,8 @@ type Attempt struct {
 	// Phase is how far its start has got, and Claims counts the tasks that their nodes have claimed.
 	Phase  Phase `cbor:"140,keyasint,omitempty" since:"3"`
 	Claims int   `cbor:"141,keyasint,omitempty" since:"3"`
+	// Assumed says that it is Released only because a restore could not tell: see [Job.assumeReleased].
+	Assumed bool `cbor:"610,keyasint,omitempty" since:"4"`
 	// Port is set if the usual port was taken: see [Job.MasterPort].
 	Port uint16 `cbor:"34,keyasint,omitempty" since:"2"`
 	// Offset is the latest order to fall back.

@@ -87,8 +87,8 @@ func (s *State) awaitClaims(id site.JobID) {
 // arrive counts a task's first claim, and releases the attempt if that is the last.
 func (j *Job) arrive(at site.Time) {
 	j.Claims++
-	if j.Phase == Readying && j.Claims == len(j.Placement) {
-		j.Phase = Released
+	if (j.Phase == Readying || j.Assumed) && j.Claims == len(j.Placement) {
+		j.Phase, j.Assumed = Released, false
 		j.dateStart(at)
 	}
 }
@@ -112,10 +112,15 @@ func (j *Job) awaitsRelease() bool { return j.Phase == Readying && len(j.Command
 func (j *Job) CalledOff() bool { return j.State == Stopping && j.HasBarrier() && j.awaitsRelease() }
 
 // assumeReleased is for a restore. The cluster that the backup was taken from may have released the attempt
-// since, and a running task claims no more. A rank that does still wait learns nothing of when the release
-// came, so it begins only if the job has no time limit, or if it saw the barrier closed within the window.
+// since, and a running task claims no more. So it counts as one that may have begun. But it may as well not have, so its barrier
+// stays closed until every rank has claimed, or some rank is known to have begun.
 func (j *Job) assumeReleased() {
 	if j.awaitsRelease() {
-		j.Phase = Released
+		j.Phase, j.Assumed = Released, j.HasBarrier()
 	}
+}
+
+// Open reports whether a rank that waits at the barrier may begin. If one has ended and the job still runs, that one had begun.
+func (j *Job) Open() bool {
+	return j.Phase == Released && (!j.Assumed || j.State == Running && j.Tasks < len(j.Placement))
 }

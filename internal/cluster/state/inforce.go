@@ -35,3 +35,17 @@ func (s *State) LimitsInForce() []site.Watts {
 	}
 	return s.head.Division.InForce
 }
+
+// RaisedBeyondPeaks reports whether the latest change of any cap raised the site's, to at least what all the nodes can draw.
+func (s *State) RaisedBeyondPeaks() bool {
+	changes := s.CapChanges()
+	if len(changes) == 0 {
+		return false
+	}
+	var peaks site.Watts
+	for node := range s.Nodes(0) {
+		peaks += s.unreportedPeak(node)
+	}
+	last := &changes[len(changes)-1]
+	return last.Feeder == nil && last.Old != 0 && last.Old < last.New && peaks <= last.New
+}

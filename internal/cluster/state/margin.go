@@ -21,15 +21,20 @@ func (n *NodeSpec) ungovernedPeak() site.Watts {
 	return h.NodePeak()
 }
 
+// unreportedPeak returns what a node may draw if nothing is known of it since the backup.
+func (s *State) unreportedPeak(node *Node) site.Watts {
+	if rack := s.RackOf(node.Name); rack != nil { // its name may have passed to a larger machine
+		return max(node.ungovernedPeak(), rack.NodePeak)
+	}
+	return node.ungovernedPeak()
+}
+
 // reserveMargins reserves the peak of every node that has not reported. After a refusal nothing has changed.
 func (s *State) reserveMargins() *Refusal {
 	var nodes []*Node
 	var total site.Watts
 	for node := range s.Nodes(0) {
-		peak := node.ungovernedPeak()
-		if rack := s.RackOf(node.Name); rack != nil { // its name may have passed to a larger machine
-			peak = max(peak, rack.NodePeak)
-		}
+		peak := s.unreportedPeak(node)
 		if node.Unreported && node.Reserved() < peak {
 			next := *node
 			next.LockedOut = false

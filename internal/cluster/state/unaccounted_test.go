@@ -7,6 +7,7 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/power/curtail"
+	"splay/internal/power/wire"
 	"splay/internal/power/wiring"
 )
 
@@ -179,5 +180,22 @@ func TestARestoreShedsNoJobOnItsBackupsWord(t *testing.T) {
 	r = r.restoredWith()
 	if task := r.Node(1).Assignment.Tasks[0]; task.ShedAt != 0 || task.KillAt != 0 || r.Job(job).Shedding.At != 0 {
 		t.Errorf("its node is told %+v", task)
+	}
+}
+
+func TestARestoreOpensNoBarrier(t *testing.T) {
+	for name, evidence := range map[string]func(*rig){
+		"the other rank is ready":  func(r *rig) { r.claims(2) },
+		"the other rank has begun": func(r *rig) { r.ok(Command{Progress: &Progress{Node: 2, Job: 1, Attempt: 1, Held: 1}}) },
+		"the other rank is done":   func(r *rig) { r.end(1, 2, wire.TaskDone, 0) },
+	} {
+		r := timedGang(t)
+		r = r.restored(r.now, 1)
+		if r.claims(1) || r.claims(1) {
+			t.Fatal("one rank may begin alone")
+		}
+		if evidence(r); !r.claims(1) {
+			t.Errorf("it still waits, though %s", name)
+		}
 	}
 }

@@ -204,7 +204,7 @@ func (s *service) vouchFor(ctx context.Context, claims auth.Claims, procedure st
 			code = connect.CodePermissionDenied
 		}
 		return connect.Errorf(code, "%s; it has no record of this token, so until a majority is back "+
-			"use operator.token or one from `splay recover-token`", message)
+			"use one from `splay recover-token`", message)
 	}
 	if err == nil && procedure == pb.SplayTrustDiskProcedure && !now.inTouch() && !claims.Direct {
 		return s.askAfterToken(ctx, now)
@@ -213,14 +213,18 @@ func (s *service) vouchFor(ctx context.Context, claims auth.Claims, procedure st
 }
 
 // askAfterToken shows the caller's token to the other controllers, since this one may have missed its revocation.
-// An empty disk knows of no revocation at all, so it needs the word of a controller that has a log.
+// If any voter is silent, it may be the only one left that knows of that, so the token alone is not enough.
 func (s *service) askAfterToken(ctx context.Context, now snapshot) error {
 	ctx, cancel := context.WithTimeout(ctx, forwardPatience)
 	defer cancel()
-	var revoked, vouched atomic.Bool
+	var revoked, silence atomic.Bool
+	var logs atomic.Int32 // of the voters that take the token
 	var asking sync.WaitGroup
 	for _, member := range now.status.Members.Members {
 		if member.ID == s.ID {
+			if member.Voter && now.Index > 0 {
+				logs.Add(1)
+			}
 			continue
 		}
 		member.Address = cmp.Or(now.status.CarriedTo[member.ID], member.Address)
@@ -230,19 +234,21 @@ func (s *service) askAfterToken(ctx context.Context, now snapshot) error {
 				if _, message := pb.Status(err); message == tokenRevoked {
 					revoked.Store(true)
 				}
-			} else if slices.ContainsFunc(list.GetControllers(), func(c *pb.Controller) bool { return c.GetApplied() > 0 }) {
-				vouched.Store(true)
+				silence.CompareAndSwap(false, member.Voter)
+			} else if member.Voter && slices.ContainsFunc(list.GetControllers(), func(c *pb.Controller) bool { return c.GetApplied() > 0 }) {
+				logs.Add(1)
 			}
 		})
 	}
 	switch asking.Wait(); {
 	case revoked.Load():
 		return connect.NewError(connect.CodeUnauthenticated, tokenRevoked)
-	case now.Index == 0 && len(now.status.Members.Members) > 0 && !vouched.Load():
-		return connect.Errorf(connect.CodeUnavailable, "controller %d has an empty disk, and no controller with a log answers to say that "+
-			"this token stands; start one, or use a token from `splay recover-token`", s.ID)
+	case !silence.Load():
+		return nil
+	case 2*int(logs.Load()) <= len(now.status.Members.Voters()):
+		return denied("too few controllers with a log answer to say that this token stands; start more, or use a token from `splay recover-token`")
 	}
-	return nil
+	return denied("a silent controller may know that this token has been revoked, %s", pb.NeedsKey)
 }
 
 // seconded returns a context in which the caller's calls are passed on with this controller's word for its token.

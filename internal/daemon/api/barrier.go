@@ -5,7 +5,6 @@ import (
 
 	pb "splay/api/splayv1"
 	"splay/internal/base/site"
-	"splay/internal/cluster/state"
 )
 
 // AwaitRelease goes by this controller's own state, so the ranks that wait cost no round of Raft.
@@ -17,7 +16,7 @@ func (s *service) AwaitRelease(ctx context.Context, q *pb.AwaitReleaseRequest) (
 	id, caller := site.JobID(q.GetJob()), callerOf(ctx).Node
 	released := s.until(ctx, pb.Duration(min(q.GetTimeoutS(), maxWait)), func(now snapshot) bool {
 		job := now.State.Job(id)
-		if job == nil || job.Phase != state.Released {
+		if job == nil || !job.Open() {
 			return false
 		}
 		node := now.State.Node(caller)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -32,8 +33,13 @@ func (s *service) ConfirmCap(ctx context.Context, q *pb.ConfirmCapRequest) (*pb.
 	}
 	confirm := &state.ConfirmCap{Watts: site.Watts(q.GetCapW())}
 	try := func(trial *state.State) *state.Refusal {
+		if refusal := trial.Lacks(q.GetNodes()); refusal != nil {
+			return refusal
+		}
 		refusal := refusalOf(trial, state.Command{At: at, ConfirmCap: confirm})
 		switch {
+		case !q.GetForce() && refusal == nil && q.GetNodes() != "":
+			return cmp.Or(trial.Unbounded(), trial.CrowdedMargins())
 		case !q.GetForce() && refusal == nil:
 			return trial.CrowdedMargins()
 		case q.GetForce() && refusal != nil: // peaks that fit are reserved even so, since the force may be meant for another node

@@ -251,6 +251,12 @@ func (s *service) SetCap(ctx context.Context, q *pb.SetCapRequest) (*pb.SetCapRe
 			return response, nil
 		}
 	}
+	if now, err := s.latest(ctx); err == nil && order.Feeder == nil && now.State.Unaccounted() {
+		response.RaisedInHold = now.State.Book().Ordered() == order.Watts && now.State.RaisedBeyondPeaks()
+	}
+	if response.GetRaisedInHold() {
+		return response, nil
+	}
 	response.InForce = s.until(ctx, capPatience, func(now snapshot) bool {
 		book, tallies := now.State.Book(), now.State.Feeders()
 		inForce, feedersInForce := now.State.CapsInForce()

@@ -253,7 +253,7 @@ func (r *Runner) Run(tasks []wire.Task) {
 			t.stop()
 			t.killed.Store(assigned.Kill)
 		}
-		t.listed = true
+		t.listed, t.gang = true, assigned.Nodes > 1
 		r.listed = append(r.listed, k)
 	}
 	for _, k := range r.owed {
