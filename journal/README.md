@@ -152,7 +152,8 @@ Each entry records one design decision: the problem, every option that was tried
 | decision | holds |
 |---|---|
 | [What a client can know after a failure](api-and-client.md) | Yes. |
-| [A late copy of a change undid a later one](late-copies.md) | Yes. |
+| [A late copy of a change undid a later one](late-copies.md) | Yes, but calls with no ticket are no longer dated. |
+| [Every change is ordered unless it says why not](every-change-is-ordered.md) | Yes. |
 | [One caller must not stop the rest](one-caller.md) | Yes. |
 | [Readers take turns](readers-take-turns.md) | Yes. |
 | [Reads that keep up](reads-at-scale.md) | Yes. |

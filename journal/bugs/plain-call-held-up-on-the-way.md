@@ -1,4 +1,4 @@
-# A call with no ticket that is held up on the way can undo a later change (open)
+# A call with no ticket that is held up on the way can undo a later change
 
 **Found by** a review (by a model) of the manual. The API's page advised tickets for such calls, while the promise had no exception for them.
 
@@ -9,3 +9,5 @@
 [A raise of a cap now needs a ticket](../credentials.md), so such a call undoes no cut.
 
 **Test.** `TestACallWithNoTicketThatIsHeldUpOnTheWayUndoesNothing` in `api`, which is marked as expected to fail. Both pages now state the same limit.
+
+It was closed when [such calls came to count as older than every change](../every-change-is-ordered.md).

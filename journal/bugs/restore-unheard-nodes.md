@@ -15,7 +15,7 @@
 | Refuse `splay release` until all have checked in | One dead node would hold new jobs too. |
 | Hold only the backup's jobs | Chosen. |
 
-A second tester found that a node which was revoked before the backup held those jobs for ever, since it can never check in. It can have no later attempt either, so it is now left out: `TestANodeThatWasRevokedBeforeABackupHoldsNoJob`.
+A second tester found that a node which was revoked before the backup held those jobs for ever, since it can never check in. It can have no later attempt either, so it was left out. [That was wrong](restore-trusted-its-backup.md), since its name may have passed to another enrolment.
 
 **The cost.** The backup's jobs wait for the longest grace period of a forgotten task, and for a dead node until it is removed. An agent of c5e4e74 never checks in. Each node enrols once or twice more after a restore, and once more in its first run.
 
