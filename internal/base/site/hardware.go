@@ -32,6 +32,9 @@ type Hardware struct {
 	NodeIdle Watts `cbor:"210,keyasint,omitempty" json:"NodeIdle,omitzero" since:"3,optional" wire:"13"`
 }
 
+// IdleAfter is how long after its last job a node is down to [Hardware.NodeIdle].
+const IdleAfter = 5 * time.Second
+
 // NodeFloor is the allocation reserved for the node whether or not it has a lease.
 func (h *Hardware) NodeFloor() Watts {
 	return h.Base + h.Cost(Watts(h.Accelerators)*h.Floor)

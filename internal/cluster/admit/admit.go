@@ -143,9 +143,9 @@ func (a *Admitter) Follow(changes state.Changes) {
 	if changes.Quotas {
 		a.followQuotas()
 	}
-	if covered := a.state.Book().Covered; covered != a.covered {
+	if len(a.young) > 0 && a.state.Book().Coverings() != a.covered {
 		young := a.young
-		a.covered, a.young = covered, nil
+		a.covered, a.young = a.state.Book().Coverings(), nil
 		for _, id := range young {
 			if node := a.state.Node(id); node != nil {
 				a.followNode(node)

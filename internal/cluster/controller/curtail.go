@@ -18,8 +18,9 @@ type curtailer struct {
 	plan   *shed.Plan // nil while there is nothing to plan
 	next   mono.Time
 	silent int // nodes, as of that plan
-	// orders and caps are what the plan was made from.
+	// orders, caps and floors are what the plan was made from.
 	orders, caps []state.Curtailment
+	floors       site.Watts
 }
 
 func (l *leader) shedWorld() shed.World {
@@ -46,9 +47,10 @@ func (l *leader) curtail(now site.Time) {
 		return
 	}
 	orders, caps := l.state.Curtailments(), l.state.CapsUnderFloors()
-	if l.now < c.next && slices.Equal(orders, c.orders) && slices.Equal(caps, c.caps) {
+	if l.now < c.next && slices.Equal(orders, c.orders) && slices.Equal(caps, c.caps) && l.state.Total().Floors <= c.floors {
 		return
 	}
+	c.floors = l.state.Total().Floors
 	c.orders, c.caps, c.next = orders, caps, l.now.Add(shed.Interval-telemetry.Interval/2)
 	world := l.shedWorld()
 	c.plan, c.silent = shed.New(now, l.state, world), len(world.Silent)

@@ -3,7 +3,6 @@ package reserve
 import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
-	"splay/internal/power/curtail"
 )
 
 // The caps count an idle accelerator at its floor, and know nothing of what is to come. So a claim is also weighed against
@@ -11,15 +10,15 @@ import (
 
 // overCurtailment reports whether some curtailment could not be met with a gang running, beside those that are reserved for.
 // raises returns by how much the gang might raise the lowest draw beneath a scope.
-func (r *round) overCurtailment(claim *Claim, raises func(curtail.Scope) site.Watts) bool {
+func (r *round) overCurtailment(claim *Claim, raises func(*state.Beneath) site.Watts) bool {
 	if r.Curtailments == nil || claim.Started || claim.Probe {
 		return false
 	}
 	if r.curtailments == nil {
 		r.curtailments = r.Curtailments()
 	}
-	for scope, room := range r.curtailments.RoomForOthers(claim.Sheddable, claim.TimeLimit) {
-		if own := raises(scope); own > 0 && own+r.reservedRaise(scope) > room {
+	for beneath, room := range r.curtailments.RoomForOthers(claim.Sheddable, claim.TimeLimit) {
+		if own := raises(beneath); own > 0 && own+r.reservedRaise(beneath) > room {
 			return true
 		}
 	}
@@ -27,17 +26,17 @@ func (r *round) overCurtailment(claim *Claim, raises func(curtail.Scope) site.Wa
 }
 
 // raise returns the most by which a job on so many of a cell's accelerators raises the lowest draw beneath a scope.
-func (r *round) raise(c *cell, scope curtail.Scope, count int) site.Watts {
-	return r.state.Borne(c.like, scope, site.Watts(count)*c.raises)
+func (r *round) raise(c *cell, beneath *state.Beneath, count int) site.Watts {
+	return r.state.Borne(c.like, beneath, site.Watts(count)*c.raises)
 }
 
 // reservedRaise is the same for all the accelerators that are reserved and do not run yet.
-func (r *round) reservedRaise(scope curtail.Scope) (sum site.Watts) {
+func (r *round) reservedRaise(beneath *state.Beneath) (sum site.Watts) {
 	s, worst := r.surveyed(), map[Pool]site.Watts{}
 	for _, c := range s.cells {
-		sum += r.raise(c, scope, c.promised)
+		sum += r.raise(c, beneath, c.promised)
 		for _, pool := range []Pool{c.Pool, {Feeder: state.WholeSite}} {
-			worst[pool] = max(worst[pool], r.raise(c, scope, s.unplaced[pool]))
+			worst[pool] = max(worst[pool], r.raise(c, beneath, s.unplaced[pool]))
 		}
 	}
 	for _, watts := range worst {
@@ -48,10 +47,10 @@ func (r *round) reservedRaise(scope curtail.Scope) (sum site.Watts) {
 
 // curtailsPlaced is [round.overCurtailment] for a claim that names its nodes.
 func (r *round) curtailsPlaced(claim *Claim) bool {
-	return r.overCurtailment(claim, func(scope curtail.Scope) (sum site.Watts) {
+	return r.overCurtailment(claim, func(beneath *state.Beneath) (sum site.Watts) {
 		for id, count := range claim.Nodes {
 			if c := r.surveyed().of[id]; c != nil {
-				sum += r.raise(c, scope, min(count, r.state.Node(id).Hardware.Accelerators))
+				sum += r.raise(c, beneath, min(count, r.state.Node(id).Hardware.Accelerators))
 			}
 		}
 		return sum
@@ -60,11 +59,11 @@ func (r *round) curtailsPlaced(claim *Claim) bool {
 
 // curtails is [round.overCurtailment] for a gang that may land anywhere in a choice's cells.
 func (o outlook) curtails(chosen choice) bool {
-	return o.overCurtailment(o.claim, func(scope curtail.Scope) site.Watts {
+	return o.overCurtailment(o.claim, func(beneath *state.Beneath) site.Watts {
 		var everywhere, whole site.Watts
 		for _, c := range chosen.cells {
-			everywhere += o.raise(c, scope, o.takes(c))
-			whole = max(whole, o.raise(c, scope, o.needs))
+			everywhere += o.raise(c, beneath, o.takes(c))
+			whole = max(whole, o.raise(c, beneath, o.needs))
 		}
 		return min(everywhere, whole)
 	})

@@ -13,8 +13,7 @@ const worthStarting = time.Minute
 // Obstacle returns a curtailment that could not be met if a job started now, or nil. The first so many of the pieces would fit it.
 // The caps do not see to that, since they count an idle accelerator at its floor, and know nothing of what is to come.
 func (p *Plan) Obstacle(now site.Time, job *state.Job, placement []state.Piece) (_ *Outlook, fitting int) {
-	for i := range p.Outlooks {
-		o := &p.Outlooks[i]
+	for o := range p.cases() {
 		if !o.concerns(now, job) {
 			continue
 		}
@@ -31,8 +30,7 @@ func (p *Plan) Obstacle(now site.Time, job *state.Job, placement []state.Piece) 
 
 // MayHold reports whether there could be an Obstacle to a job on any nodes.
 func (p *Plan) MayHold(now site.Time, job *state.Job) bool {
-	for i := range p.Outlooks {
-		o := &p.Outlooks[i]
+	for o := range p.cases() {
 		if o.concerns(now, job) && (job.Protected || max(o.Floors+o.kept(), o.lowest()) > o.line(now)) {
 			return true
 		}
@@ -50,8 +48,7 @@ func (o *Outlook) line(now site.Time) site.Watts {
 
 // Started counts a job that has been let start, until the next plan does.
 func (p *Plan) Started(now site.Time, job *state.Job, placement []state.Piece) {
-	for i := range p.Outlooks {
-		o := &p.Outlooks[i]
+	for o := range p.cases() {
 		if !o.concerns(now, job) {
 			continue
 		}
@@ -63,7 +60,7 @@ func (p *Plan) Started(now site.Time, job *state.Job, placement []state.Piece) {
 
 // outlasts reports whether a job that ends at some time has gone before its watts could be needed.
 func (o *Outlook) outlasts(end site.Time) bool {
-	return end.Add(killTakes) < o.Course.Reaches(o.Top, o.Floors+o.kept())
+	return end.Add(killTakes+o.settles) < o.Course.Reaches(o.Top, o.Floors+o.kept())
 }
 
 // far reports whether there is still the time to shed a job that takes so long to end, in its turn.
@@ -81,14 +78,14 @@ func (o *Outlook) sheddable(now site.Time, job *state.Job) site.Watts {
 
 // concerns reports whether a job that started now would count under the curtailment. It would not if it will have ended or can be shed.
 func (o *Outlook) concerns(now site.Time, job *state.Job) bool {
-	ends := job.TimeLimit > 0 && o.far(now, min(job.TimeLimit, state.MaxAhead)+job.GracePeriod())
+	ends := job.TimeLimit > 0 && o.far(now, o.prolog+min(job.TimeLimit, state.MaxAhead)+job.GracePeriod())
 	shed := job.Preemptible && o.far(now, job.GracePeriod())
 	return !ends && !shed
 }
 
 // stays reports whether a placed job is counted as running under the curtailment, whatever is shed.
-func (o *Outlook) stays(now site.Time, job *state.Job) bool {
-	end, sure := job.LatestEnd()
+func (p *Plan) stays(now site.Time, o *Outlook, job *state.Job) bool {
+	end, sure := p.state.SureEnd(job)
 	ends := sure && o.outlasts(max(end, now))
 	return !ends && !job.Preemptible
 }
@@ -103,7 +100,7 @@ func (p *Plan) adds(now site.Time, o *Outlook, job *state.Job, piece state.Piece
 	idle, unprotected, wakes := piece.Slots, piece.Slots, node.Wakes()
 	for i := range node.Assignment.Tasks {
 		task := &node.Assignment.Tasks[i]
-		if o.stays(now, p.state.Job(task.Job)) {
+		if p.stays(now, o, p.state.Job(task.Job)) {
 			idle, wakes = idle&^task.Slots, 0
 		}
 		if task.Protected {
@@ -114,5 +111,5 @@ func (p *Plan) adds(now site.Time, o *Outlook, job *state.Job, piece state.Piece
 	if h := &node.Hardware; job.Protected {
 		own += h.Cost(site.Watts(unprotected.Count()) * (h.Peak - h.Floor))
 	}
-	return p.state.Borne(node, o.Scope, own)
+	return p.state.Borne(node, &o.Beneath, own)
 }

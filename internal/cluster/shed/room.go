@@ -6,17 +6,15 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
-	"splay/internal/power/curtail"
 )
 
-// RoomForOthers yields the scope of each curtailment that another scheduler's job would count under if it started now,
+// RoomForOthers yields the sums of each curtailment that another scheduler's job would count under if it started now,
 // and by how much new jobs may raise the lowest draw there. A limit of 0 is none.
-func (p *Plan) RoomForOthers(sheddable bool, limit time.Duration) iter.Seq2[curtail.Scope, site.Watts] {
+func (p *Plan) RoomForOthers(sheddable bool, limit time.Duration) iter.Seq2[*state.Beneath, site.Watts] {
 	job := &state.Job{Spec: state.Spec{Preemptible: sheddable, TimeLimit: limit, Grace: othersTake}}
-	return func(yield func(curtail.Scope, site.Watts) bool) {
-		for i := range p.Outlooks {
-			o := &p.Outlooks[i]
-			if o.concerns(p.now, job) && !yield(o.Scope, o.room(p.now, job)) {
+	return func(yield func(*state.Beneath, site.Watts) bool) {
+		for o := range p.cases() {
+			if o.concerns(p.now, job) && !yield(&o.Beneath, o.room(p.now, job)) {
 				return
 			}
 		}

@@ -13,6 +13,7 @@ package shed
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -33,6 +34,8 @@ const (
 	ratioStep = 0.002
 	// surplusPart is the part of a ramp in which a rating comes down to what the draw uses of it.
 	surplusPart = 0.1
+	// mostCaps is how many caps that are under their floors the nodes are told of.
+	mostCaps = curtail.MaxCuts / 4
 )
 
 // World is what only the leader knows.
@@ -60,6 +63,13 @@ type Outlook struct {
 	Short site.Watts
 
 	offered site.Watts // what Freed would be with every job shed that may be
+	late    site.Watts // the part of Freed that idle nodes save, if they cannot be idle for long enough by its time
+	// settles is how long after a job's end its node may take to come down to what it draws idle.
+	settles time.Duration
+	// prolog is the longest that a job may wait to begin, which its time limit does not count.
+	prolog time.Duration
+	// otherwise are the same for the rest of a named limit's [state.State.Cases]. Jobs and Short allow for those too.
+	otherwise []Outlook
 }
 
 // lowest returns the most that is drawn once the jobs are shed, with the protected ones at their peaks.
@@ -90,33 +100,92 @@ func Needed(now site.Time, s *state.State) bool {
 		slices.ContainsFunc(s.Curtailments(), func(c state.Curtailment) bool { return !c.Course.Over(now) })
 }
 
-// New returns the plan. It visits every node for each scope that is curtailed.
+// New returns the plan. It visits every job for each scope that is curtailed.
 func New(now site.Time, s *state.State, world World) *Plan {
 	p := &Plan{now: now, state: s, world: world, marks: map[site.JobID]state.Shedding{}}
-	sums := map[curtail.Scope]state.Beneath{}
+	sums := map[curtail.Scope][]state.Beneath{}
 	for _, c := range slices.Concat(s.CapsUnderFloors(), s.Curtailments()) {
 		if c.Course.Over(now) && c.Course.Depth(now.Add(-curtail.Linger), now) == 0 || c.Scope.Limit != "" && s.CheckScope(c.Scope) != nil { // the wiring no longer has it
 			continue
 		}
 		if _, known := sums[c.Scope]; !known {
-			sums[c.Scope] = s.Beneath(c.Scope)
+			sums[c.Scope] = p.sums(c.Scope)
 		}
-		p.Outlooks = append(p.Outlooks, Outlook{Curtailment: c, Beneath: sums[c.Scope]})
+		p.Outlooks = append(p.Outlooks, p.outlook(&c, sums[c.Scope]))
 	}
 	slices.SortStableFunc(p.Outlooks, func(a, b Outlook) int { return cmp.Compare(a.Course.Begins(), b.Course.Begins()) })
-	victims := map[curtail.Scope][]victim{}
+	victims := map[curtail.Scope][][]victim{}
 	for i := range p.Outlooks {
 		o := &p.Outlooks[i]
-		if now >= o.Course.Until || o.Floors+o.Span <= o.Course.Watts {
+		binds := func(b state.Beneath) bool { return b.Floors+b.Span > o.Course.Watts }
+		if now >= o.Course.Until || !slices.ContainsFunc(sums[o.Scope], binds) {
 			continue
 		}
-		if victims[o.Scope] == nil {
-			victims[o.Scope] = p.victims(o.Scope)
+		for _, b := range sums[o.Scope][len(victims[o.Scope]):] {
+			victims[o.Scope] = append(victims[o.Scope], p.victims(&b))
 		}
-		p.choose(o, victims[o.Scope])
-		o.Short = max(o.lowest()-o.Ending-o.kept()-o.Course.Watts, 0)
+		p.meet(o, victims[o.Scope])
 	}
 	return p
+}
+
+// sums returns the cases of a scope. Another scheduler may have started work on any of its nodes that is not heard.
+func (p *Plan) sums(scope curtail.Scope) []state.Beneath {
+	cases := p.state.Cases(scope)
+	for _, id := range p.world.Silent {
+		node := p.state.Node(id)
+		if node == nil || node.Mode == site.Schedule || node.Off || p.world.Returning {
+			continue
+		}
+		for i := range cases {
+			cases[i].Idle -= p.state.Borne(node, &cases[i], node.Exposure().Undrawn)
+		}
+	}
+	return cases
+}
+
+// outlook returns a curtailment's, with nothing shed yet.
+func (p *Plan) outlook(c *state.Curtailment, sums []state.Beneath) Outlook {
+	cases := make([]Outlook, len(sums))
+	for i := range sums {
+		cases[i] = Outlook{Curtailment: *c, Beneath: sums[i], prolog: p.state.LongestScripts().Prolog}
+		if p.state.Total().Gaps > 0 {
+			cases[i].settles = site.IdleAfter
+		}
+	}
+	cases[0].otherwise = cases[1:]
+	return cases[0]
+}
+
+// cases yields the Outlook, and then those of its other cases.
+func (o *Outlook) cases(yield func(int, *Outlook) bool) {
+	more := yield(0, o)
+	for i := 0; more && i < len(o.otherwise); i++ {
+		more = yield(i+1, &o.otherwise[i])
+	}
+}
+
+// cases yields each case of each curtailment.
+func (p *Plan) cases() iter.Seq[*Outlook] {
+	return func(yield func(*Outlook) bool) {
+		for i := range p.Outlooks {
+			for _, o := range p.Outlooks[i].cases {
+				if !yield(o) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// meet marks the jobs to be shed for a curtailment, given the victims in each of its cases.
+func (p *Plan) meet(o *Outlook, victims [][]victim) {
+	chosen := map[site.JobID]bool{}
+	for i, c := range o.cases {
+		p.choose(c, victims[i], chosen)
+		o.Short = max(o.Short, c.lowest()+c.late-c.Ending-c.kept()-c.Course.Watts)
+	}
+	o.Jobs = len(chosen)
 }
 
 // Curb returns what the leader is to store, or nil if the state has all of it.
@@ -124,14 +193,32 @@ func (p *Plan) Curb() *state.Curb {
 	if p.state.ClockWentBack(p.now) { // nothing is lifted until the curtailments have their new dates
 		return &state.Curb{Cuts: p.state.Book().Cuts}
 	}
-	curb := &state.Curb{Lowered: p.lowered(), Sheds: p.sheds()}
-	for i := range min(len(p.Outlooks), curtail.MaxCuts) {
-		curb.Cuts = append(curb.Cuts, p.cut(&p.Outlooks[i]))
-	}
+	curb := &state.Curb{Lowered: p.lowered(), Sheds: p.sheds(), Cuts: p.cuts()}
 	if len(curb.Lowered)+len(curb.Sheds) == 0 && slices.Equal(curb.Cuts, p.state.Book().Cuts) {
 		return nil
 	}
 	return curb
+}
+
+// cuts returns what the nodes are to be told. A curtailment is left out only while [curtail.CutsAhead] others of its scope are to end before it begins.
+func (p *Plan) cuts() (cuts []curtail.Cut) {
+	ends, caps := map[curtail.Scope][]site.Time{}, 0
+	for i := range p.Outlooks {
+		o := &p.Outlooks[i]
+		if o.ID == 0 { // it needs no ramp, and must not take the place of an order that does
+			caps++
+		}
+		earlier, _ := slices.BinarySearch(ends[o.Scope], o.Course.Begins()+1)
+		if earlier >= curtail.CutsAhead && p.now < o.Course.Begins() || o.ID == 0 && caps > mostCaps || len(cuts) == curtail.MaxCuts {
+			continue
+		}
+		if until := o.Course.Until; until > p.now {
+			at, _ := slices.BinarySearch(ends[o.Scope], until)
+			ends[o.Scope] = slices.Insert(ends[o.Scope], at, until)
+		}
+		cuts = append(cuts, p.cut(o))
+	}
+	return cuts
 }
 
 // cut returns the limits that meet a curtailment if every node keeps to them.
@@ -139,7 +226,10 @@ func (p *Plan) Curb() *state.Curb {
 // The nodes may have any of the Cuts so far, and the sum must hold whichever each has. So watts are first kept for a new protected
 // job, and it is counted only in a later Cut, once the others have had the time to hear. While any is silent, that waits.
 func (p *Plan) cut(o *Outlook) curtail.Cut {
-	cut := curtail.Cut{Scope: o.Scope, Course: o.Course, Top: o.Top, Kept: o.kept(), Counted: o.LatestProtected}
+	cut := curtail.Cut{Scope: o.Scope, Course: o.Course, Top: o.Top, Counted: p.state.LatestProtected(o.Scope)}
+	for _, c := range o.cases {
+		cut.Kept = max(cut.Kept, c.kept())
+	}
 	for _, last := range p.state.Book().Cuts {
 		same := last.Scope == o.Scope && last.Course.By == o.Course.By && last.Course.Watts == o.Course.Watts
 		if same && (cut.Kept > last.Kept || p.Silent(o.Scope) > 0) {
@@ -150,11 +240,17 @@ func (p *Plan) cut(o *Outlook) curtail.Cut {
 		element, _ := p.state.Tree().Find(o.Scope.Limit)
 		cut.Element, cut.Surging = element, o.Surging
 	}
-	spare := o.Course.Watts - o.Floors
-	cut.Others = steps(spare-cut.Kept, o.Span-cut.Kept)
-	cut.Protected = steps(spare+o.Idle+o.Freed, cut.Kept)
-	cut.Unaided = steps(spare, cut.Kept)
-	cut.NoBallast = spare < cut.Kept
+	cut.Others, cut.Protected, cut.Unaided = curtail.Steps, curtail.Steps, curtail.Steps
+	for _, c := range o.cases {
+		if c.Span == 0 { // as beneath a limit that is dark
+			continue
+		}
+		spare := c.Course.Watts - c.Floors
+		cut.Others = min(cut.Others, steps(spare-cut.Kept, c.Span-cut.Kept))
+		cut.Protected = min(cut.Protected, steps(spare+c.Idle+c.Freed, cut.Kept))
+		cut.Unaided = min(cut.Unaided, steps(spare, cut.Kept))
+		cut.NoBallast = cut.NoBallast || spare < cut.Kept
+	}
 	return cut
 }
 
@@ -173,8 +269,8 @@ func (p *Plan) lowered() (changes []state.Lowered) {
 	for i := range changes {
 		changes[i] = state.Lowered{Scope: changes[i].Scope}
 	}
-	for i := range p.Outlooks {
-		next := p.Outlooks[i].step(p.now)
+	for o := range p.cases() {
+		next := o.step(p.now)
 		switch at := slices.IndexFunc(changes, func(l state.Lowered) bool { return l.Scope == next.Scope }); {
 		case next.Watts == 0:
 		case at < 0:

@@ -33,6 +33,8 @@ type victim struct {
 	ends site.Time
 	// clears are the later victims that count on this one's end, to leave a node that they share idle.
 	clears []site.JobID
+	// idles is the part of frees that its nodes save by being idle, which takes them a while.
+	idles site.Watts
 }
 
 // takes returns how long the job may take to end once it is told.
@@ -43,8 +45,16 @@ func (v *victim) takes() time.Duration {
 	return v.GracePeriod()
 }
 
-// victims returns the jobs that may be shed beneath a scope, the first to go first, and then the others that are sure to end.
-func (p *Plan) victims(scope curtail.Scope) (victims []victim) {
+// falls returns how long after the job is killed its watts have gone.
+func (v *victim) falls() time.Duration {
+	if v.idles > 0 || len(v.clears) > 0 {
+		return killTakes + site.IdleAfter
+	}
+	return killTakes
+}
+
+// victims returns the jobs that may be shed from a sum, the first to go first, and then the others that are sure to end.
+func (p *Plan) victims(b *state.Beneath) (victims []victim) {
 	if p.state.Book().Held { // a restored order may have been withdrawn
 		return nil
 	}
@@ -53,7 +63,7 @@ func (p *Plan) victims(scope curtail.Scope) (victims []victim) {
 		v := victim{Job: job, leaving: job.State == state.Stopping && (marked || job.Preemptible) || job.Adopted() && p.world.Leaving[job.Gang]}
 		offered := job.Preemptible || job.Adopted() && p.world.Offered[job.Gang]
 		if !v.leaving && (!offered || job.State != state.Running) {
-			end, sure := job.LatestEnd()
+			end, sure := p.state.SureEnd(job)
 			if !sure || job.Adopted() {
 				continue
 			}
@@ -67,8 +77,8 @@ func (p *Plan) victims(scope curtail.Scope) (victims []victim) {
 			}
 			_, silent := slices.BinarySearch(p.world.Silent, node.ID)
 			v.deaf = v.deaf || silent && !job.Adopted()
-			v.frees += p.state.Borne(node, scope, node.Raises(piece.Slots))
-			wakes += p.state.Borne(node, scope, node.Wakes())
+			v.frees += p.state.Borne(node, b, node.Raises(piece.Slots))
+			wakes += p.state.Borne(node, b, node.Wakes())
 		}
 		if v.frees+wakes > 0 && (marked || !v.deaf) {
 			victims = append(victims, v)
@@ -84,12 +94,12 @@ func (p *Plan) victims(scope curtail.Scope) (victims []victim) {
 		return cmp.Or(cmp.Compare(a.ends, b.ends), cmp.Compare(settled(a), settled(b)),
 			cmp.Compare(a.Priority, b.Priority), cmp.Compare(b.Started, a.Started), cmp.Compare(b.ID, a.ID))
 	})
-	p.countClearedNodes(scope, victims)
+	p.countClearedNodes(b, victims)
 	return victims
 }
 
 // countClearedNodes credits the last victim to leave a node with what the node then saves by being idle.
-func (p *Plan) countClearedNodes(scope curtail.Scope, victims []victim) {
+func (p *Plan) countClearedNodes(b *state.Beneath, victims []victim) {
 	gone := map[site.NodeID][]*victim{}
 	for i := range victims {
 		v := &victims[i]
@@ -105,7 +115,9 @@ func (p *Plan) countClearedNodes(scope curtail.Scope, victims []victim) {
 				gone[node.ID] = append(gone[node.ID], v)
 				continue
 			}
-			v.frees += p.state.Borne(node, scope, node.Wakes())
+			saves := p.state.Borne(node, b, node.Wakes())
+			v.frees += saves
+			v.idles += saves
 			for _, earlier := range gone[node.ID] {
 				earlier.clears = append(earlier.clears, v.ID)
 			}
@@ -115,10 +127,11 @@ func (p *Plan) countClearedNodes(scope curtail.Scope, victims []victim) {
 
 // choose marks victims in order until the curtailment can be met, and spares any that a later and larger one makes needless.
 // Each is told so as to have had its grace period as the line comes down to where its watts are needed. So they go one by one along the ramp.
-func (p *Plan) choose(o *Outlook, victims []victim) {
+// It takes first those that are already going for the curtailment's other cases, and adds its own to them.
+func (p *Plan) choose(o *Outlook, victims []victim, going map[site.JobID]bool) {
 	var chosen []victim
 	lack := o.lowest() - o.Course.Watts
-	for _, v := range victims {
+	for _, v := range goingFirst(victims, going) {
 		if v.ends != 0 {
 			if o.outlasts(v.ends) {
 				o.Ending += v.frees
@@ -145,9 +158,12 @@ func (p *Plan) choose(o *Outlook, victims []victim) {
 		}
 	}
 	for _, v := range chosen {
-		mark := state.Shedding{For: o.ID, At: max(o.Course.Reaches(o.Top, o.lowest()).Add(-v.takes()-killTakes), p.now)}
+		mark := state.Shedding{For: o.ID, At: max(o.Course.Reaches(o.Top, o.lowest()).Add(-v.takes()-v.falls()), p.now)}
 		if o.Timed {
-			mark.KillAt = max(o.Course.By.Add(-killTakes), 1)
+			mark.KillAt = max(o.Course.By.Add(-v.falls()), 1)
+		}
+		if o.Timed && o.Ordered.Add(v.falls()) > o.Course.By {
+			o.late += v.idles
 		}
 		stands := v.Shedding.For == o.ID && v.Shedding.At.Sub(mark.At).Abs() <= o.Course.Down/restlessPart
 		if v.Shedding.At != 0 && (stands || v.deaf) {
@@ -157,8 +173,25 @@ func (p *Plan) choose(o *Outlook, victims []victim) {
 			mark = sooner(mark, other)
 		}
 		p.marks[v.ID] = mark
-		o.Jobs, o.Freed = o.Jobs+1, o.Freed+v.frees
+		going[v.ID] = true
+		o.Freed += v.frees
 	}
+}
+
+// goingFirst returns the victims with some of them moved to the front.
+func goingFirst(victims []victim, going map[site.JobID]bool) []victim {
+	if len(going) == 0 {
+		return victims
+	}
+	var front, back []victim
+	for _, v := range victims {
+		if going[v.ID] {
+			front = append(front, v)
+		} else {
+			back = append(back, v)
+		}
+	}
+	return append(front, back...)
 }
 
 // sooner returns the Shedding that serves two curtailments.
@@ -210,28 +243,36 @@ type Reach struct {
 
 // Reaches returns the Reach beneath a scope for each of some times.
 func Reaches(s *state.State, world World, scope curtail.Scope, times ...time.Duration) []Reach {
-	p, sums := Plan{state: s, world: world}, s.Beneath(scope)
-	victims, reaches := p.victims(scope), make([]Reach, len(times))
-	for i, within := range times {
-		r := Reach{Within: within, Lowest: sums.Floors - sums.Idle}
-		protected := sums.Protected
-		for node := range s.Nodes(0) {
-			_, silent := slices.BinarySearch(world.Silent, node.ID)
-			if silent && !node.Off && !node.Stopped || node.Hardware.Actuation+orderTakes > within {
-				r.Lowest += s.Borne(node, scope, node.Weight()+node.Exposure().Undrawn)
-				protected -= s.Borne(node, scope, node.ProtectedWatts())
-			}
+	p, cases, reaches := Plan{state: s, world: world}, s.Cases(scope), make([]Reach, len(times))
+	for _, b := range cases {
+		victims := p.victims(&b)
+		for i, within := range times {
+			r, worst := p.reach(&b, victims, within), reaches[i]
+			reaches[i] = Reach{within, max(r.Sparing, worst.Sparing), max(r.Lowest, worst.Lowest), max(r.Jobs, worst.Jobs)}
 		}
-		for _, v := range victims {
-			if !v.deaf && v.ends == 0 && v.takes()+killTakes <= within {
-				r.Jobs, r.Lowest = r.Jobs+1, r.Lowest-v.frees
-			}
-		}
-		most := max(sums.Top, sums.Floors)
-		r.Lowest, r.Sparing = min(r.Lowest, most), min(r.Lowest+protected, most)
-		reaches[i] = r
 	}
 	return reaches
+}
+
+// reach returns the Reach in one case.
+func (p *Plan) reach(b *state.Beneath, victims []victim, within time.Duration) Reach {
+	r, protected := Reach{Within: within, Lowest: b.Floors - b.Idle}, b.Protected
+	for node := range p.state.Nodes(0) {
+		_, silent := slices.BinarySearch(p.world.Silent, node.ID)
+		if silent && !node.Off && !node.Stopped || !node.Off && node.Hardware.Actuation+orderTakes > within {
+			e := node.Exposure()
+			r.Lowest += p.state.Borne(node, b, e.Most-e.Always()+e.Undrawn)
+			protected -= p.state.Borne(node, b, e.Shielded)
+		}
+	}
+	for _, v := range victims {
+		if !v.deaf && v.ends == 0 && v.takes()+v.falls() <= within {
+			r.Jobs, r.Lowest = r.Jobs+1, r.Lowest-v.frees
+		}
+	}
+	most := max(b.Top, b.Floors, b.InForce)
+	r.Lowest, r.Sparing = min(r.Lowest, most), min(r.Lowest+protected, most)
+	return r
 }
 
 // orderTakes is the time from an order until every node that is heard has written its limits.

@@ -98,7 +98,7 @@ func (s *State) dispatch(c *Command) Result {
 	case c.Stop != nil:
 		return s.stopAgent(c.Stop)
 	case c.Enrol != nil:
-		return s.dispatchEnrol(c)
+		return s.enrolWithRoom(c)
 	case c.Drain != nil:
 		return s.drain(c.Drain)
 	case c.RevokeNode != nil:
@@ -128,7 +128,7 @@ func (s *State) dispatch(c *Command) Result {
 	case c.SetOutageCap != nil:
 		return s.setOutageCap(c.SetOutageCap)
 	case c.Unlock != nil:
-		return s.setLockedOut(c.Unlock.Node, false)
+		return s.unlock(c.Unlock.Node)
 	case c.Down != nil && c.Down.LockedOut:
 		return s.lockOut(c.Down.Node)
 	case c.Down != nil:

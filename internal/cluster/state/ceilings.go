@@ -89,17 +89,6 @@ func (s *State) Ceiling(name string) site.Watts {
 	return ceiling
 }
 
-// FloorFits reports whether the named limits are known to have room for a node's floor.
-func (s *State) FloorFits(node *Node) bool {
-	if node.Reserved() <= s.Ceiling(node.Name) {
-		return true
-	}
-	_, rack := s.Outlet(node)
-	return !s.head.Book.Wiring.Fitting() && !slices.ContainsFunc(s.wired.Above(rack), func(i int) bool {
-		return s.head.Division.InForce[i] > s.wired.Elements[i].Hard
-	})
-}
-
 // Fixed returns what the nodes may draw whatever their slices are: their floors and suspect accelerators, or what they have as holdouts.
 func (s *State) Fixed() wiring.Fixed {
 	return s.fixedWith(func(site.NodeID) site.Watts { return 0 })
@@ -181,8 +170,12 @@ func (s *State) followFloor(old, node *Node) {
 
 // followFloors ends a command.
 func (s *State) followFloors() {
+	moved := s.redivide || s.changes.Slices
 	if s.redivide {
 		s.divide(false)
+	}
+	if moved {
+		s.endWaits()
 	}
 }
 
@@ -193,12 +186,21 @@ func (s *State) limitOrders() (map[int]wiring.Lowering, map[int]site.Watts) {
 	for _, order := range d.Lowered {
 		i, _ := tree.Find(order.Name)
 		lowering := lowered[i]
-		if order.Cause == ByCurtailment {
-			lowering.Most = order.Watts
-		} else {
+		if order.Cause == ByOperator {
 			lowering.Cap = order.Watts
 		}
+		// Before format 4, a cap that an operator had lowered kept its overload.
+		if order.Cause == ByCurtailment || s.version >= V4 && order.Watts < tree.Elements[i].Hard {
+			lowering.Most = min(cmp.Or(lowering.Most, order.Watts), order.Watts)
+		}
 		lowered[i] = lowering
+	}
+	for i := 0; s.version >= V4 && len(tree.Down) > 0 && i < len(tree.Elements); i++ {
+		if tree.Dark(i) {
+			lowering := lowered[i]
+			lowering.Dark = true
+			lowered[i] = lowering
+		}
 	}
 	excess := map[int]site.Watts{}
 	for _, m := range d.Metered {
@@ -283,7 +285,7 @@ func (s *State) rewire(next *wired) {
 	d := &s.head.Division
 	d.InForce, d.Highest, d.Holdouts = make([]site.Watts, len(next.Elements)), make([]site.Watts, len(next.Elements)), was.Holdouts
 	d.Down = slices.Sorted(slices.Values(next.Names(next.Down)))
-	d.Metered = slices.DeleteFunc(slices.Clone(was.Metered), func(m Metered) bool { return !m.applies(next) })
+	d.Metered = s.carryMetered(was.Metered, next)
 	d.Lowered = slices.DeleteFunc(slices.Clone(was.Lowered), func(order LimitCap) bool { return next.hard(order.Name) == 0 })
 	for node := range s.Nodes(0) {
 		rack, listed := next.element(node.Name)
@@ -343,7 +345,7 @@ func (s *State) holdouts(missing []site.NodeID) (holdouts []Holdout) {
 	slices.Sort(ids)
 	for _, id := range slices.Compact(ids) {
 		node := s.Node(id)
-		if node == nil || node.Off || node.Absent || node.Stopped {
+		if node == nil || node.Off || node.Absent || node.Stopped || node.Awaits == awaitsFirstFloor {
 			continue
 		}
 		watts := s.highestCeiling(node)
@@ -394,6 +396,7 @@ func (s *State) fit(c *Fit) {
 	if !shrunk {
 		s.grantRaises()
 		s.head.Book.Fit()
+		s.endWaits()
 	}
 }
 

@@ -130,11 +130,11 @@ func TestAFloorOverItsSliceWaitsForRoomOrIsRefused(t *testing.T) {
 	s.refuses(oneRack("r", 5999), "come to 6 kW")
 	s.refuses(Command{Enrol: wiredNode("n4", 8000)}, "come to 14 kW")
 	s.must(Command{Enrol: wiredNode("n4", 7000)})
-	early := s.FloorFits(s.Node(4))
+	early := s.Covered(s.Node(4))
 	s.confirm()
 	s.has(2200, 13_600)
-	if early || !s.FloorFits(s.Node(4)) {
-		t.Errorf("the floor fits before the others have confirmed: %v; and after: %v", early, s.FloorFits(s.Node(4)))
+	if early || !s.Covered(s.Node(4)) {
+		t.Errorf("the floor fits before the others have confirmed: %v; and after: %v", early, s.Covered(s.Node(4)))
 	}
 }
 

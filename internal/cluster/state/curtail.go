@@ -189,6 +189,7 @@ func (s *State) curtail(at site.Time, name string, c *Curtail) Result {
 		}
 	}
 	s.head.Curtailments = forgetCurtailments(at, append(kept, added...))
+	s.shareRamps(at)
 	return Result{Order: order.Digest}
 }
 
@@ -228,7 +229,10 @@ func (c *Curtailment) notYours() *Refusal {
 // curtailmentsOf returns a copy of an order's record for each of its intervals that has not passed.
 func (s *State) curtailmentsOf(order *Curtailment, c *Curtail) (added []Curtailment, refusal *Refusal) {
 	sums, wobble := s.Beneath(c.Scope), s.wobble()
-	top := site.Watts(float64(sums.Top) * min(max(sums.Rated.Ratio, 1), 1+RatingAdds))
+	if s.version < V4 {
+		sums.Top = s.topFormat3(c.Scope)
+	}
+	top := sums.ratedTop()
 	for _, interval := range c.Intervals {
 		next := *order
 		next.Course, refusal = interval.course(order.Ordered, c.Skew, s.isEvent(order))

@@ -10,6 +10,8 @@ type Exposure struct {
 	// Floors is what is reserved whatever is granted. Undrawn is the part of it
 	// that is sure not to be drawn, as long as the free accelerators burn no ballast.
 	Floors, Undrawn site.Watts
+	// Asleep is the part of Undrawn that rests on the stated draw of a whole node with no job. No reading of an accelerator shows it.
+	Asleep site.Watts
 	// Failed is what the accelerators that are out of service may draw on top, whatever they are told.
 	Failed site.Watts
 	// Suspect is what no other job may count on. Beside Failed, it has the accelerators that are
@@ -23,13 +25,14 @@ type Exposure struct {
 
 // Exposure returns the node's.
 func (n *Node) Exposure() Exposure {
-	if n.LockedOut {
+	if n.LockedOut && n.Off {
 		return Exposure{}
 	}
 	e := Exposure{Floors: n.Reserved(), Undrawn: n.Raises(n.Free()), Suspect: n.toPeaks(n.suspects()), Shielded: n.ProtectedWatts()}
 	e.Most = max(n.Hardware.NodePeak(), e.Floors)
 	if len(n.Assignment.Tasks) == 0 {
-		e.Undrawn += n.Wakes()
+		e.Asleep = n.Wakes()
+		e.Undrawn += e.Asleep
 	}
 	if n.Margin == 0 && !n.Off { // a margin covers the whole node at its peak
 		e.Failed = n.toPeaks(n.OutOfService &^ n.Floored)
@@ -44,6 +47,7 @@ func (e Exposure) Always() site.Watts { return e.Floors + e.Failed }
 func (e Exposure) plus(node Exposure, sign site.Watts) Exposure {
 	e.Floors += sign * node.Floors
 	e.Undrawn += sign * node.Undrawn
+	e.Asleep += sign * node.Asleep
 	e.Failed += sign * node.Failed
 	e.Suspect += sign * node.Suspect
 	e.Shielded += sign * node.Shielded
@@ -62,7 +66,11 @@ func (s *State) fixedOf(node *Node) site.Watts {
 }
 
 // Unleased returns the most that a node may draw while it is not heard, if the accelerators that were sound still obey.
+// One that waits for its floor has been granted nothing, unless it may draw that unasked.
 func (s *State) Unleased(node *Node) site.Watts {
+	if !s.Covered(node) && !node.Unreported && !node.Forgotten() && node.Mode != site.Shadow {
+		return 0
+	}
 	least := max(node.Exposure().Always(), s.fixedOf(node))
 	if node.Stopped {
 		return least
@@ -93,7 +101,8 @@ func (n *Node) toPeaks(slots site.Slots) site.Watts {
 // unaccounted reports whether anything may be running on the node, whatever its tasks are.
 // Another scheduler goes on starting work on a node whose agent has stopped.
 func (n *Node) unaccounted() bool {
-	return n.Mode == site.Shadow || n.Margin > 0 || n.Foreign > 0 || n.Absent || n.Revoked || n.Mode != site.Schedule && n.Stopped && !n.Off
+	unwatched := n.Mode != site.Schedule && n.Stopped && !n.Off
+	return unwatched || n.Mode == site.Shadow || n.Margin > 0 || n.Foreign > 0 || n.Absent || n.Revoked || n.LockedOut
 }
 
 // Raises returns by how much a job on some of the node's accelerators raises their lowest draw.

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"splay/internal/base/site"
+	"splay/internal/power/lease"
 )
 
 // failing is n1's word on its four accelerators, each of which may draw 1.5 kW above its floor.
@@ -76,4 +77,19 @@ func TestAnUpgradeMakesRoomForAcceleratorsThatFailedBeforeIt(t *testing.T) {
 	s.has(5000, 20_000)
 	s.must(Command{Upgrade: V4})
 	s.has(4000, 20_000)
+}
+
+func TestASilentNodeCountsAtWhatItWasGranted(t *testing.T) {
+	s := newWiredSite(t, 24_000)
+	s.must(Command{SetCap: &SetCap{Watts: 24_000}})
+	allotPart(s, 0, 18_000, lease.Whole)
+	s.must(failing(allFailed))
+	s.must(Command{Stop: &Stop{Node: 2, Boot: 1}})
+	s.must(Command{Enrol: wiredNode("n4", 2000)})
+	// They have failed accelerators, no allocation, a ceiling from before that failure, and no floor yet.
+	for i, want := range []site.Watts{8000, 2000, 6000, 0} {
+		if got := s.Unleased(s.Node(site.NodeID(i + 1))); got != want {
+			t.Errorf("n%d counts at %v, want %v", i+1, got, want)
+		}
+	}
 }

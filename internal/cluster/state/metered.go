@@ -43,3 +43,27 @@ func (s *State) setMetered(findings []Metered) {
 		}
 	}
 }
+
+// carryMetered returns the findings that hold under a new wiring. A load that is over what was stated has not gone because the file has changed.
+func (s *State) carryMetered(findings []Metered, next *wired) (carried []Metered) {
+	for _, m := range findings {
+		if i, known := next.Find(m.Name); known && m.Excess > 0 && s.version >= V4 {
+			m = Metered{Name: m.Name, Stated: next.Other(i), Excess: max(m.Stated+m.Excess-next.Other(i), 0)}
+		}
+		if m.applies(next) && (m.Excess != 0 || s.version < V4) {
+			carried = append(carried, m)
+		}
+	}
+	return carried
+}
+
+// dropsMetered refuses a wiring that lacks a limit of the present one on which a meter has shown more other load than is stated.
+func (s *State) dropsMetered(next *wired) *Refusal {
+	for _, m := range s.head.Division.Metered {
+		if _, kept := next.Find(m.Name); !kept && m.Excess > 0 && s.wired.limited && s.version >= V4 {
+			return refuse(Conflict, "the meter on %q has shown %v of other load, and this wiring leaves that limit out; first state that load, or take its meter out of the wiring",
+				m.Name, m.Stated+m.Excess)
+		}
+	}
+	return nil
+}

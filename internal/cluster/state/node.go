@@ -67,6 +67,8 @@ type Node struct {
 	Enrolled site.Time `cbor:"3,keyasint,omitempty"`
 	// Ticket is the node's enrolment in the lease book: see [State.Covered].
 	Ticket uint64 `cbor:"8,keyasint,omitempty"`
+	// Awaits is the same for the named limits: see rise.go.
+	Awaits Awaits `cbor:"510,keyasint,omitempty" since:"4"`
 	// Era is the cluster's at the enrolment. The node's credential is bound to it,
 	// since two restores of one backup give out the same ids.
 	Era uint64 `cbor:"9,keyasint,omitempty"`

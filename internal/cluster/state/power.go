@@ -16,7 +16,9 @@ func (s *State) Book() *lease.Book { return &s.head.Book }
 func (s *State) SetVoters(voters []site.ControllerID) { s.head.Book.SetVoters(voters) }
 
 // Covered reports whether a node's floor is reserved yet. Until then it takes no work.
-func (s *State) Covered(node *Node) bool { return node.Ticket <= s.head.Book.Covered }
+func (s *State) Covered(node *Node) bool {
+	return s.head.Book.Covers(node.Feeder, node.Ticket) && node.Awaits == awaitsNothing
+}
 
 // Headroom returns the watts left under the site's cap with every
 // running job computing at the least level. A cap cut can make it negative.
@@ -135,7 +137,11 @@ func (s *State) setSwing(c *SetSwing) Result {
 	if c.Ready != nil {
 		s.head.Swing.Ready = *c.Ready
 	}
-	return Result{Duplicate: s.head.Swing == old && !changed}
+	if s.head.Swing == old && !changed {
+		return Result{Duplicate: true}
+	}
+	s.shareRamps(s.changes.At)
+	return Result{}
 }
 
 func (s *State) setCap(at site.Time, by string, c *SetCap) Result {

@@ -1,9 +1,11 @@
 package state
 
 import (
+	"slices"
 	"time"
 
 	"splay/internal/base/site"
+	"splay/internal/power/curtail"
 )
 
 const (
@@ -17,13 +19,106 @@ const (
 // RatingAdds is about the most that a surge rating adds to the draw, as a part of the cap. A curtailment takes that away too.
 const RatingAdds = 0.1
 
+// ratedTop returns about the most that is drawn before a curtailment begins.
+func (b *Beneath) ratedTop() site.Watts {
+	return site.Watts(float64(b.Top) * min(max(b.Rated.Ratio, 1), 1+RatingAdds))
+}
+
+// shareRamps lengthens the ramps that have yet to begin, so that the curtailments keep the limits on the swing together. Orders that
+// stand at one time may fall together, and may be ended together. So each takes as long as all their watts would need in one order.
+// No ramp is made to begin in the past, so a short notice still comes first.
+func (s *State) shareRamps(at site.Time) {
+	if s.version < V4 || len(s.Limits()) == 0 {
+		return
+	}
+	orders := slices.Clone(s.head.Curtailments)
+	var standing []*Curtailment
+	tops, parts := map[curtail.Scope]site.Watts{}, map[curtail.Scope]float64{}
+	for i := range orders {
+		c := &orders[i]
+		if c.Course.Over(at) {
+			continue
+		}
+		standing = append(standing, c)
+		if _, known := tops[c.Scope]; !known {
+			sums := s.Beneath(c.Scope)
+			tops[c.Scope], parts[c.Scope] = sums.ratedTop(), s.partOfSwing(c.Scope)
+		}
+	}
+	wobble := s.wobble()
+	for longer := true; longer; { // a longer ramp may reach another order
+		longer = false
+		for _, c := range standing {
+			alone := site.Watts(float64(tops[c.Scope]-c.Course.Watts) / parts[c.Scope])
+			ramp := s.gentlestRamp(max(c.fallsWith(standing, tops), alone), wobble)
+			longer = c.lengthen(at, ramp) || longer
+		}
+	}
+	s.head.Curtailments = orders
+}
+
+// fallsWith returns how far the curtailments that stand at some time of this one's lower the draw, given where each scope's line begins.
+func (c *Curtailment) fallsWith(standing []*Curtailment, tops map[curtail.Scope]site.Watts) site.Watts {
+	deepest := map[curtail.Scope]site.Watts{}
+	for _, other := range standing {
+		a, b := &c.Course, &other.Course
+		if other.Scope != c.Scope && a.Begins() <= b.Until.Add(b.Up) && b.Begins() <= a.Until.Add(a.Up) {
+			deepest[other.Scope] = max(deepest[other.Scope], tops[other.Scope]-b.Watts)
+		}
+	}
+	total := max(tops[c.Scope]-c.Course.Watts, 0)
+	for _, watts := range deepest {
+		total += watts
+	}
+	return total
+}
+
+// lengthen makes each ramp that has yet to begin take at least so long, as far as the notice allows. It reports whether either has changed.
+func (c *Curtailment) lengthen(at site.Time, ramp time.Duration) bool {
+	before := c.Course
+	if at >= before.Until {
+		return false
+	}
+	c.Course.Up = max(before.Up, ramp)
+	if at <= before.Begins() {
+		c.Course.Down = max(before.Down, min(ramp, before.By.Sub(at)))
+	}
+	return c.Course != before
+}
+
+// partOfSwing returns the part of each limit on the swing that a scope's nodes may use. Each feeder of a sealed site
+// keeps to its own part, which goes by its floors, and the other feeders' jobs may be using all of theirs.
+func (s *State) partOfSwing(scope curtail.Scope) float64 {
+	feeders := map[site.FeederID]bool{scope.Feeder: scope.OnFeeder}
+	if limit, named := s.wired.Find(scope.Limit); named {
+		for _, feeder := range s.wired.Feeders(limit) {
+			feeders[feeder] = true
+		}
+	}
+	var floors site.Watts
+	for id := range s.feeders {
+		if feeders[site.FeederID(id)] {
+			floors += s.feeders[id].Floors
+		}
+	}
+	if floors == 0 || !s.keepsCorridor() {
+		return 1
+	}
+	return float64(floors) / float64(s.total.Floors)
+}
+
+// keepsCorridor reports whether the site is sealed, or is to be for a grid's limits.
+func (s *State) keepsCorridor() bool {
+	return s.head.Contract.Sealed || len(s.head.Contract.Limits) > 0
+}
+
 // gentlestRamp returns how long a line must take over some watts, beside some wobble, to keep the site's limits on its swing.
 // Feedback cannot take that wobble away, since under a cap that binds ballast has no watts to fill a dip.
 func (s *State) gentlestRamp(watts site.Watts, wobble float64) (ramp time.Duration) {
 	for _, limit := range s.Limits() {
 		bound := limit.Bound()
 		use := min(max(1-wobble/float64(bound.Watts), leastRampUse), rampUse)
-		if contract := &s.head.Contract; contract.Sealed || len(contract.Limits) > 0 {
+		if s.keepsCorridor() {
 			use = sealedRampUse
 		}
 		if windows := float64(watts) / (use * float64(bound.Watts)); windows > 1 {

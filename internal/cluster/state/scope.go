@@ -2,19 +2,19 @@ package state
 
 import (
 	"cmp"
+	"slices"
 
 	"splay/internal/base/site"
 	"splay/internal/power/curtail"
+	"splay/internal/power/wiring"
 )
 
-// Beneath sums up the nodes that a curtailment bounds.
+// Beneath sums up the [Exposure] of the nodes that a curtailment bounds, in one of the cases in which that must hold.
 type Beneath struct {
 	// Floors is the most that they draw with every limit at its floor, failed accelerators included. Span is what their peaks add.
 	Floors, Span site.Watts
 	// Protected is the part of Span that protected jobs have.
 	Protected site.Watts
-	// LatestProtected is the highest Since of their tasks.
-	LatestProtected uint64
 	// Idle is the part of Floors that is not drawn, as long as the accelerators with no job burn nothing.
 	Idle site.Watts
 	// Top is the most that their peaks and the standing caps let them be granted, and Rated is the rating of that.
@@ -22,25 +22,45 @@ type Beneath struct {
 	Rated site.Surge
 	// Surging is the most that the caps in force and their ratings let them draw. No cap can bring that under Least.
 	Surging, Least site.Watts
+	// InForce is what the grants are known to fit.
+	InForce site.Watts
+
+	scope   curtail.Scope
+	bearing wiring.Bearing // of a named limit
 }
 
 // IsBeneath reports whether a curtailment of some scope bounds a node.
-func (s *State) IsBeneath(node *Node, scope curtail.Scope) bool { return s.Borne(node, scope, 1) > 0 }
-
-// Borne returns how much of some watts that a node draws counts under a scope. A node with two cords puts only a part on each.
-func (s *State) Borne(node *Node, scope curtail.Scope, watts site.Watts) site.Watts {
+func (s *State) IsBeneath(node *Node, scope curtail.Scope) bool {
 	if scope.Limit == "" {
-		if scope.OnFeeder && node.Feeder != scope.Feeder {
-			return 0
-		}
+		return !scope.OnFeeder || node.Feeder == scope.Feeder
+	}
+	return slices.ContainsFunc(s.PoolsOf(node), func(pool int) bool { return s.LimitName(PoolCap(pool)) == scope.Limit })
+}
+
+// Borne returns how much of some watts that a node draws counts in a sum. A node with two cords may put only a part on each.
+func (s *State) Borne(node *Node, b *Beneath, watts site.Watts) site.Watts {
+	switch {
+	case b.scope.Limit != "":
+		return b.bearing.Of(s.PoolsOf(node), watts)
+	case s.IsBeneath(node, b.scope):
 		return watts
 	}
-	for _, at := range s.PoolsOf(node) {
-		if pool := &s.wired.Pools[at]; s.wired.Elements[pool.Limit].Name == scope.Limit {
-			return s.wired.Borne(pool, watts)
+	return 0
+}
+
+// LatestProtected returns the highest Since of the protected tasks beneath a scope.
+func (s *State) LatestProtected(scope curtail.Scope) (since uint64) {
+	if s.total.Shielded == 0 {
+		return 0
+	}
+	for node := range s.Nodes(0) {
+		for i := range node.Assignment.Tasks {
+			if task := &node.Assignment.Tasks[i]; task.Protected && task.Since > since && s.IsBeneath(node, scope) {
+				since = task.Since
+			}
 		}
 	}
-	return 0
+	return since
 }
 
 // Above returns the named limits that a node's load can reach, by their places in the [State.Tree]. The caller must not change them.
@@ -62,53 +82,87 @@ func (s *State) CheckScope(scope curtail.Scope) *Refusal {
 	return nil
 }
 
-// Beneath visits every node.
-func (s *State) Beneath(scope curtail.Scope) (b Beneath) {
-	for node := range s.Nodes(0) {
-		if !s.IsBeneath(node, scope) {
-			continue
+// Beneath returns the first of a scope's [State.Cases].
+func (s *State) Beneath(scope curtail.Scope) Beneath { return s.Cases(scope)[0] }
+
+// Cases returns the sums beneath a scope, the one with the highest floors first. The site and a feeder have one.
+// A named limit has that of its worst stated loss, or one for each loss that could be the worst.
+func (s *State) Cases(scope curtail.Scope) (cases []Beneath) {
+	if _, named := s.Limit(scope.Limit); named {
+		element, _ := s.wired.Find(scope.Limit)
+		for _, bearing := range s.wired.Bearings(element) {
+			cases = append(cases, s.beneathLimit(scope, bearing))
 		}
-		b.Floors += s.Borne(node, scope, node.Exposure().Always())
-		b.Span += s.Borne(node, scope, max(node.Hardware.NodePeak()-node.Reserved(), 0))
-		b.Protected += s.Borne(node, scope, node.ProtectedWatts())
-		b.Idle += s.Borne(node, scope, node.Exposure().Undrawn)
-		for i := range node.Assignment.Tasks {
-			if task := &node.Assignment.Tasks[i]; task.Protected {
-				b.LatestProtected = max(b.LatestProtected, task.Since)
-			}
-		}
+	} else {
+		cases = append(cases, s.beneathCap(scope))
 	}
-	book := &s.head.Book
-	b.Top, b.Rated, b.Least = book.Ordered(), book.Standing().Rated, b.Floors
-	_, b.Surging = book.Beneath(scope)
-	if scope.OnFeeder && int(scope.Feeder) < len(book.Feeders) {
-		b.Top = min(b.Top, cmp.Or(book.Feeders[scope.Feeder].Ordered(), NoCap))
+	for i := 0; s.Unaccounted() && i < len(cases); i++ {
+		cases[i].Surging, cases[i].InForce = NoCap, NoCap
 	}
-	b.Top = min(b.Top, b.Floors+b.Span)
-	if scope.Limit != "" {
-		s.beneathLimit(scope.Limit, &b)
+	slices.SortStableFunc(cases, func(a, b Beneath) int { return cmp.Compare(b.Floors, a.Floors) })
+	return cases
+}
+
+// sumBeneath begins a Beneath, given how any one figure of the nodes' exposures adds up there.
+func sumBeneath(scope curtail.Scope, sum func(figure func(*Exposure) site.Watts) site.Watts) Beneath {
+	return Beneath{
+		scope:     scope,
+		Floors:    sum((*Exposure).Always),
+		Span:      sum(func(e *Exposure) site.Watts { return e.Most - e.Floors }),
+		Protected: sum(func(e *Exposure) site.Watts { return e.Shielded }),
+		Idle:      sum(func(e *Exposure) site.Watts { return e.Undrawn }),
 	}
-	if s.Unaccounted() {
-		b.Surging = NoCap
+}
+
+// beneathCap returns the sums of the site or a feeder. Any other scope has no nodes.
+func (s *State) beneathCap(scope curtail.Scope) Beneath {
+	book, nodes := &s.head.Book, &Exposure{}
+	ordered := book.Ordered()
+	switch {
+	case scope == curtail.Scope{}:
+		nodes = &s.total.Exposure
+	case scope.OnFeeder && int(scope.Feeder) < len(s.feeders):
+		nodes = &s.feeders[scope.Feeder].Exposure
+		ordered = min(ordered, cmp.Or(book.Feeders[scope.Feeder].Ordered(), NoCap))
+	}
+	b := sumBeneath(scope, func(figure func(*Exposure) site.Watts) site.Watts { return figure(nodes) })
+	b.Top, b.Rated, b.Least = min(ordered, b.Floors+b.Span), book.Standing().Rated, b.Floors
+	b.InForce, b.Surging = book.Beneath(scope)
+	b.InForce = min(b.InForce, book.Kept())
+	return b
+}
+
+// beneathLimit returns the sums of a named limit, with its other load. One that is lowered at all has no rating.
+func (s *State) beneathLimit(scope curtail.Scope, bearing wiring.Bearing) Beneath {
+	limit, _ := s.Limit(scope.Limit)
+	element, _ := s.wired.Find(scope.Limit)
+	b := sumBeneath(scope, func(figure func(*Exposure) site.Watts) site.Watts {
+		return bearing.Sum(func(pool int) site.Watts { return figure(&s.pools[pool].Exposure) })
+	})
+	b.bearing = bearing
+	metered := s.OtherLoad(element) - s.wired.Other(element)
+	b.Floors += bearing.Sum(s.wired.OtherIn) + metered
+	b.Top, b.Least, b.InForce = min(limit.Hard, b.Floors+b.Span), max(limit.Floors, b.Floors), cmp.Or(limit.InForce, NoCap)
+	// An order bounds what the limit would carry after a loss, which may be as much as its overload.
+	if s.wired.Redundant(element) {
+		b.Top = max(b.Top, s.wired.Heaviest(element))
+	}
+	b.Surging = b.InForce
+	if b.Surging >= limit.Hard {
+		b.Surging = site.Watts(float64(b.Surging) * max(s.wired.Elements[element].Surge.Ratio, 1))
 	}
 	return b
 }
 
-// beneathLimit adds a named limit's other load and its own figures. One that is lowered at all has no rating.
-func (s *State) beneathLimit(name string, b *Beneath) {
-	limit, known := s.Limit(name)
-	if !known {
-		return
+// Asleep returns the [Exposure.Asleep] that a scope carries at present. The nodes' own sums of their draws include it.
+func (s *State) Asleep(scope curtail.Scope) site.Watts {
+	switch limit, named := s.wired.Find(scope.Limit); {
+	case named:
+		return s.wired.Present(limit).Sum(func(pool int) site.Watts { return s.pools[pool].Asleep })
+	case !scope.OnFeeder:
+		return s.total.Asleep
+	case int(scope.Feeder) < len(s.feeders):
+		return s.feeders[scope.Feeder].Asleep
 	}
-	element, _ := s.wired.Find(name)
-	metered := s.OtherLoad(element) - s.wired.Other(element)
-	b.Floors += s.wired.Load(element, func(i int) site.Watts { return s.wired.Elements[i].Other }) + metered
-	b.Top, b.Rated, b.Least, b.Surging = min(limit.Hard, b.Floors+b.Span), site.Surge{}, max(limit.Floors, b.Floors), cmp.Or(limit.InForce, NoCap)
-	// An order bounds what the limit would carry after a loss. A ramp that began at its present load would halve a pair's in one step.
-	if s.wired.Redundant(element) {
-		b.Top = max(b.Top, s.wired.Heaviest(element))
-	}
-	if b.Surging >= limit.Hard {
-		b.Surging = site.Watts(float64(b.Surging) * max(s.wired.Elements[element].Surge.Ratio, 1))
-	}
+	return 0
 }

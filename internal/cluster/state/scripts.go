@@ -67,3 +67,12 @@ func (j *Job) countPrologFailure(cause Cause) {
 		j.Held = HeldByUser
 	}
 }
+
+// SureEnd is [Job.LatestEnd] with the time that a prolog may yet take. A time limit counts from the command, and nothing dates one that began promptly.
+func (s *State) SureEnd(job *Job) (site.Time, bool) {
+	end, sure := job.LatestEnd()
+	if job.State == Running && job.Begun < job.Started {
+		end = end.Add(s.LongestScripts().Prolog)
+	}
+	return end, sure
+}

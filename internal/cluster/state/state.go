@@ -158,7 +158,7 @@ func New(least float64) *State {
 	return &State{
 		version:  Newest,
 		wired:    noWiring,
-		head:     head{Least: least, Book: lease.Book{Cap: NoCap, InForce: NoCap}},
+		head:     head{Least: least, Book: lease.Book{Cap: NoCap, InForce: NoCap, CoversExactly: true}},
 		jobs:     new(btree.Map[site.JobID, *Job]),
 		nodes:    new(btree.Map[site.NodeID, *Node]),
 		users:    new(btree.Map[string, User]),

@@ -38,7 +38,7 @@ func (s *State) resume(node *Node, boot uint64) {
 
 // enrolAndResume is an enrolment by a running agent.
 func (s *State) enrolAndResume(c *Command) Result {
-	result := s.dispatchEnrol(c)
+	result := s.enrolWithRoom(c)
 	if node := s.Node(result.Node); node != nil && result.Refusal == nil {
 		s.resume(node, c.Resumes)
 	}

@@ -302,7 +302,7 @@ func (s *State) dropsOrders(at site.Time, next *wired) *Refusal {
 			return refuse(Conflict, "limit %q is down, and this wiring leaves it out; keep its name until it is reported sound", name)
 		}
 	}
-	return nil
+	return s.dropsMetered(next)
 }
 
 func everyNode(*Node) bool { return true }

@@ -190,15 +190,23 @@ func (n news) draws(replicated *state.State) func(curtail.Scope) *float64 {
 	limits := sync.OnceValue(func() []*pb.LimitStatus { return loadTree(replicated, n.wiring).statuses() })
 	return func(scope curtail.Scope) *float64 {
 		if scope.Limit == "" {
-			return n.drawBeneath(scope)
+			return awake(n.drawBeneath(scope), replicated.Asleep(scope))
 		}
 		at, _ := replicated.Tree().Find(scope.Limit)
 		limit := limits()[at]
 		if meter := limit.GetMeter(); meter.GetStanding() == pb.MeterStanding_METER_STANDING_TRUSTED {
 			return meter.ReadingW
 		}
-		return limit.DrawW
+		return awake(limit.DrawW, replicated.Asleep(scope))
 	}
+}
+
+// awake returns the nodes' own sum of their draws, if there is one, less the parts of their stated bases that idle nodes do not draw.
+func awake(draw *float64, asleep site.Watts) *float64 {
+	if draw == nil {
+		return nil
+	}
+	return new(max(*draw-float64(asleep), 0))
 }
 
 // drawBeneath returns the measured draw of the site or a feeder, or nil if that is not known.

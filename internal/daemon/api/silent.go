@@ -12,8 +12,8 @@ import (
 	"splay/internal/power/telemetry"
 )
 
-// silentNodes sums up, by feeder, the floors and allocations of the nodes that are missing from its telemetry. Telemetry says
-// only how many nodes it covers, so those that are off or stopped are taken to be missing, and then those that may draw most.
+// silentNodes sums up, by feeder, what the nodes that are missing from its telemetry may draw. Telemetry says only how many nodes it covers,
+// so those that are off, stopped or waiting for their floors are taken to be missing, and then those that may draw most.
 func silentNodes(replicated *state.State, heard []telemetry.Feeder) []site.Watts {
 	tallies, pages := replicated.Feeders(), replicated.Book().Feeders
 	sums, missing := make([]site.Watts, len(tallies)), map[site.FeederID]int{}
@@ -31,20 +31,20 @@ func silentNodes(replicated *state.State, heard []telemetry.Feeder) []site.Watts
 	}
 	nodes := make([][]site.Watts, len(tallies))
 	for node := range replicated.Nodes(0) {
-		floor, allocation := node.Reserved(), pages[node.Feeder].MostOf(node.Weight(), node.ProtectedWatts())
-		if (node.Off || node.Stopped) && missing[node.Feeder] > 0 {
-			sums[node.Feeder] += floor
+		most := replicated.Unleased(node)
+		if (node.Off || node.Stopped || !replicated.Covered(node)) && missing[node.Feeder] > 0 {
+			sums[node.Feeder] += most
 			missing[node.Feeder]--
 			continue
 		}
-		nodes[node.Feeder] = append(nodes[node.Feeder], floor+allocation)
+		nodes[node.Feeder] = append(nodes[node.Feeder], most)
 	}
 	for id, count := range missing {
 		slices.SortFunc(nodes[id], func(a, b site.Watts) int { return cmp.Compare(b, a) })
 		for _, most := range nodes[id][:count] {
 			sums[id] += most
 		}
-		sums[id] = min(sums[id], tallies[id].Floors+replicated.Book().Unleased(&pages[id]))
+		sums[id] = min(sums[id], tallies[id].Always()+replicated.Book().Unleased(&pages[id]))
 	}
 	return sums
 }

@@ -62,16 +62,11 @@ func loadTree(replicated *state.State, news controller.WiringNews) *loadedTree {
 
 // unheard works out silent. Only the number of a rack's nodes that are heard is known, so the others are taken to be those that may draw the most.
 func (t *loadedTree) unheard() []site.Watts {
-	held := map[site.NodeID]site.Watts{}
-	for _, holdout := range t.division.Holdouts {
-		held[holdout.Node] = holdout.Watts
-	}
 	bounds, sums := make([][]site.Watts, len(t.Elements)), make([]site.Watts, len(t.Elements))
 	for node := range t.State.Nodes(0) {
 		if rack := t.State.RackOf(node.Name); rack != nil && !node.Off && !node.LockedOut {
 			i, _ := t.Find(rack.Name)
-			ceiling, _ := t.Ceiling(i, t.division.Shares)
-			bounds[i] = append(bounds[i], max(ceiling, node.Reserved(), held[node.ID]))
+			bounds[i] = append(bounds[i], t.State.Unleased(node))
 		}
 	}
 	for i, rack := range bounds {

@@ -84,6 +84,12 @@ func (s stuffer) messages() []any {
 		message := new(allocator.Message)
 		s.stuff("", reflect.ValueOf(&message.Status).Elem())
 		s.stuff(field.Name, reflect.ValueOf(message).Elem().FieldByIndex(field.Index))
+		if pong := message.Pong; pong != nil { // it has a Book or a Revision, and never both
+			other := *message
+			other.Pong = new(*pong)
+			other.Pong.Book, pong.Revision = nil, nil
+			all = append(all, &other)
+		}
 		all = append(all, message)
 	}
 	return all

@@ -7,6 +7,7 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
+	"splay/internal/power/curtail"
 )
 
 // busySealedSite has four nodes under a cap that binds, and may swing by 8 kW in a minute.
@@ -43,4 +44,14 @@ func TestASealedSiteMakesRoomForANewcomerWithinItsBudget(t *testing.T) {
 			keepsEightKilowatts(t, w)
 		})
 	}
+}
+
+func TestFeedersThatAreCurtailedTogetherKeepASealedSitesBudget(t *testing.T) {
+	t.Parallel()
+	w := busySealedSite(t, 4)
+	for feeder := range site.FeederID(4) {
+		interval := state.Interval{Watts: 9000, In: 240 * time.Second, For: 20 * time.Second}
+		w.Propose(state.Command{Curtail: &state.Curtail{Scope: curtail.OnFeeder(feeder), Intervals: []state.Interval{interval}}}, func(state.Result) {})
+	}
+	keepsEightKilowatts(t, w)
 }

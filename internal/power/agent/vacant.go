@@ -2,15 +2,11 @@ package agent
 
 import (
 	"math"
-	"time"
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/power/lease"
 )
-
-// idleAfter is how long after its last work has gone a node is taken to draw no more than [site.Hardware.NodeIdle].
-const idleAfter = 5 * time.Second
 
 // vacancy follows whether the node may lend its gap, which package lease describes.
 type vacancy struct {
@@ -31,7 +27,7 @@ func (a *Agent) followVacancy(now mono.Time) {
 	if len(a.assigned.Tasks)+len(a.tasks) > 0 || a.running == 0 && v.worked != 0 || v.occupied != nil && v.occupied() {
 		v.worked = now
 	}
-	idle := a.running != 0 && (v.worked == 0 || now.Sub(v.worked) >= idleAfter)
+	idle := a.running != 0 && (v.worked == 0 || now.Sub(v.worked) >= site.IdleAfter)
 	sound := a.status.Bad|a.sensors.disobedient == 0 && !a.status.Absent
 	hasFloor := a.holder.HasFloor(now)
 	// A sealed node's least draws must be there at once. Any other burns only on a floor that its server has chosen to give it.

@@ -8,8 +8,11 @@ import (
 	"splay/internal/base/site"
 )
 
-// MaxCuts is how many curtailments ahead the nodes are told of.
-const MaxCuts = 32
+// CutsAhead is how many curtailments of one scope, one after another, the nodes are told of. They are told of any number that stand at one time.
+const CutsAhead = 32
+
+// MaxCuts bounds those of all scopes together. It is twice as many as may be ordered.
+const MaxCuts = 2048
 
 // Steps is how many parts a [Cut] divides an accelerator's range into, from its floor to its peak.
 const Steps = 1000

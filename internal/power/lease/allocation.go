@@ -81,14 +81,32 @@ func (b *Book) Unleased(f *Feeder) site.Watts {
 }
 
 // SetOutageCap orders the most that the site may draw with no lease, or with 0 leaves that to the caps.
-// Nodes that enrol later may take the floors past it, and no node then has an allocation.
+// If floors that nobody could refuse come to pass it, no node has an allocation.
 func (b *Book) SetOutageCap(watts site.Watts) error {
 	if floors := b.Floors(); watts != 0 && watts < floors {
 		return fmt.Errorf("%w: %v is under %v", ErrBelowFloors, watts, floors)
 	}
 	b.OutageCap = watts
-	b.Version++
+	if b.CoversExactly {
+		b.settle()
+	} else {
+		b.Version++
+	}
 	return nil
+}
+
+// CoverExactly sets CoversExactly.
+func (b *Book) CoverExactly() {
+	b.CoversExactly = true
+	b.settle()
+}
+
+// outageHasRoom reports whether the allocations leave the floors all the room under the outage cap that they can.
+func (b *Book) outageHasRoom() bool {
+	if !b.CoversExactly || b.OutageCap == 0 || b.Held || b.Covered == b.Enrolled {
+		return true
+	}
+	return b.OutageDraw() <= b.OutageCap || b.sum(b.Unleased) == 0
 }
 
 // Reweigh records that a node's weight has changed, and returns the last epoch of its feeder that does not count the new one.

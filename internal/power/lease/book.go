@@ -40,6 +40,8 @@ type Book struct {
 	// Enrolled counts enrolments, and Covered those whose floor is reserved.
 	Enrolled uint64 `cbor:"Enrolled" wire:"4"`
 	Covered  uint64 `cbor:"Covered" wire:"5"`
+	// CoversExactly says that a floor waits for the outage cap too, and for no other feeder's cap.
+	CoversExactly bool `cbor:"510,keyasint,omitempty" since:"4" wire:"510"`
 	// Voters are the controllers whose majority vouches for leases, in order.
 	Voters []site.ControllerID `cbor:"Voters" wire:"6"`
 	// VotersSince is the Version at which Voters last changed.
@@ -77,6 +79,8 @@ type Feeder struct {
 	// Floors is the sum over the enrolled nodes, and Reserved over those covered.
 	Floors   site.Watts `cbor:"Floors" wire:"3"`
 	Reserved site.Watts `cbor:"Reserved" wire:"4"`
+	// Covered is as the Book's, where that is lower because another feeder's floors wait.
+	Covered uint64 `cbor:"510,keyasint,omitempty" since:"4" wire:"510"`
 
 	Epoch   Epoch       `cbor:"Epoch" wire:"5"`  // the latest opened; 0 before the first
 	Oldest  Epoch       `cbor:"Oldest" wire:"6"` // the earliest not closed
@@ -237,7 +241,7 @@ func (b *Book) Enrol(id site.FeederID, floor site.Watts) (ticket uint64, err err
 func (b *Book) Release(id site.FeederID, floor site.Watts, ticket uint64) {
 	f := b.Feeders[id]
 	f.Floors -= floor
-	if ticket <= b.Covered {
+	if b.Covers(id, ticket) {
 		f.Reserved -= floor
 	}
 	b.write(id, f)
@@ -374,20 +378,53 @@ func (b *Book) settle() {
 		b.InForce = b.Cap
 	}
 	for i := range b.Feeders {
-		if f := &b.Feeders[i]; f.Floors+f.Carries() <= f.Cap && b.allows(f, f.Loosest, floors) {
-			if f.Floors+max(b.drawable(f), f.Failed) <= f.Cap {
-				f.InForce = f.Cap
-			}
-		} else if f.Cap != 0 {
-			fits = false
+		if f := &b.Feeders[i]; b.hasRoom(f, floors) && f.Floors+max(b.drawable(f), f.Failed) <= f.Cap {
+			f.InForce = f.Cap
 		}
 	}
-	if fits {
+	if fits && b.outageHasRoom() {
+		b.cover(floors)
+	}
+}
+
+// hasRoom reports whether a feeder's floors, its charge and its rating fit its own cap. floors are the site's.
+func (b *Book) hasRoom(f *Feeder, floors site.Watts) bool {
+	return f.Floors+f.Carries() <= f.Cap && b.allows(f, f.Loosest, floors)
+}
+
+// cover reserves the floors that their feeders have room for, once the site has room for all.
+func (b *Book) cover(floors site.Watts) {
+	waits := func(f *Feeder) bool {
+		return f.Cap != 0 && !b.hasRoom(f, floors) && (f.Reserved < f.Floors || !b.CoversExactly)
+	}
+	all := true
+	for i := range b.Feeders {
+		all = all && !waits(&b.Feeders[i])
+	}
+	if all {
 		b.Covered = b.Enrolled
-		for i := range b.Feeders {
-			b.Feeders[i].Reserved = b.Feeders[i].Floors
+	}
+	for i := range b.Feeders {
+		switch f := &b.Feeders[i]; {
+		case all:
+			f.Reserved, f.Covered = f.Floors, 0
+		case b.CoversExactly && !waits(f):
+			f.Reserved, f.Covered = f.Floors, b.Enrolled
 		}
 	}
+}
+
+// Covers reports whether the floor that has some ticket on a feeder is reserved.
+func (b *Book) Covers(id site.FeederID, ticket uint64) bool {
+	return ticket <= b.Covered || ticket <= b.Feeders[id].Covered
+}
+
+// Coverings returns a number that rises whenever more floors are covered.
+func (b *Book) Coverings() (count uint64) {
+	for i := range b.Feeders {
+		count += max(b.Covered, b.Feeders[i].Covered)
+	}
+	return count
 }
 
 // drawable returns a feeder's charge with the watts that its silent nodes may draw beside it.

@@ -60,7 +60,7 @@ func (s *Steward) reallot(now mono.Time, page *Feeder, load *Load, open *Change)
 	case !rested:
 		return ""
 	// A page that is charged over its share cannot wait for the newcomers, whose room may be in that charge.
-	case (load.Basis != page.Basis || load.Reweighed || open.Gaps != page.Gaps) && (book.Covered == book.Enrolled || page.Charge > open.Share):
+	case (load.Basis != page.Basis || load.Reweighed || open.Gaps != page.Gaps) && (book.Covers(open.Feeder, book.Enrolled) || page.Charge > open.Share):
 		return NodesChange
 	case exceeds(site.Watts(open.Part), site.Watts(page.Part)), page.Away > 0 && load.away() == 0,
 		!page.Raises && needs <= open.Share, exceeds(site.Watts(open.Part+open.Boost), site.Watts(page.Part+page.Protection.Boost)):

@@ -120,6 +120,9 @@ type Lowering struct {
 	Cap site.Watts
 	// Most is never to be passed, even in the overload after a loss.
 	Most site.Watts
+	// Dark says that the limit is [Tree.Dark], so that no order on it binds. It may be live again before
+	// that is reported, so its hard figure must still have room for what it carries while all is sound.
+	Dark bool
 }
 
 // under returns the cap of a limit that has a hard figure.
@@ -135,7 +138,12 @@ func (t *Tree) Afford(lowered map[int]Lowering, excess map[int]site.Watts, from,
 	parts := slices.Clone(own)
 	for i := range own {
 		room := lowered[i].under(t.Elements[i].Hard) - excess[i]
-		if least, most := low.weigh(i, 0).worst, high.weigh(i, 0).worst; most > max(room, least) {
+		before, after := low.weigh(i, 0), high.weigh(i, 0)
+		least, most := before.worst, after.worst
+		if lowered[i].Dark {
+			room, least, most = t.Elements[i].Hard-excess[i], before.sound, after.sound
+		}
+		if most > max(room, least) {
 			own[i] = Part(max(room-least, 0) * site.Watts(Whole) / (most - least))
 		}
 	}
@@ -153,6 +161,11 @@ func (t *Tree) Divide(lowered map[int]Lowering, excess map[int]site.Watts, fixed
 	s, shares := t.scale(fixed), make([]Share, len(t.Elements))
 	for i := range shares {
 		e, share := &t.Elements[i], &shares[i]
+		if lowered[i].Dark {
+			part := s.highest(i, 0, func(b burden) bool { return b.sound+excess[i] <= e.Hard })
+			*share = Share{Cap: lowered[i].under(e.Hard), Firm: part, Sound: part}
+			continue
+		}
 		most := cmp.Or(lowered[i].Most, math.MaxInt64)
 		share.Cap, share.Least = lowered[i].under(e.Hard), s.weigh(i, 0).worst+excess[i]
 		share.Firm = s.highest(i, 0, func(b burden) bool { return b.worst+excess[i] <= share.Cap })
@@ -165,6 +178,9 @@ func (t *Tree) Divide(lowered map[int]Lowering, excess map[int]site.Watts, fixed
 	}
 	return shares
 }
+
+// Least returns the most that a limit may have to carry with no slices at all, as in its [Share].
+func (t *Tree) Least(limit int, fixed Fixed) site.Watts { return t.scale(fixed).weigh(limit, 0).worst }
 
 // Heaviest returns the most that a limit may have to carry, with nothing lowered and after any stated loss.
 func (t *Tree) Heaviest(limit int) site.Watts {

@@ -1,0 +1,239 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/power/wiring"
+)
+
+// A node's floor rises as it enrols, is unlocked, states a higher base, or goes into the shadow, as for a calibration.
+// No grant can take those watts back, so each bound on the draw must have room for them first:
+//
+//	                  the rise is refused by        and is not Covered until
+//	a cap             [lease.Book.Enrol]            the charges have fallen
+//	the outage cap    [State.passesOutageCap]       the allocations have fallen
+//	a named limit     [State.passesLimit]           the neighbours have confirmed lower ceilings
+//	a curtailment     [State.passesCurtailment]     that is so for the cap or the limit that it lowers
+//
+// A node that draws the watts already, or will whatever the answer is, is only counted. To refuse it would hide them.
+
+// Awaits says that the named limits are not yet known to have room for a node's floor.
+type Awaits uint8
+
+// What a node awaits. One that awaits its first floor has never had a ceiling.
+const (
+	awaitsNothing Awaits = iota
+	awaitsFirstFloor
+	awaitsHigherFloor
+)
+
+// shedNotice is how long before a curtailment a job's grace period must be able to end, for a rise to count on its being shed.
+const shedNotice = time.Minute
+
+// enrolWithRoom carries out an enrolment, unless it asks for a higher floor than there is room for.
+func (s *State) enrolWithRoom(c *Command) Result {
+	known := s.NodeByName(c.Enrol.Name)
+	if !s.asksToRise(known, c) {
+		return s.dispatchEnrol(c)
+	}
+	if !c.Regardless {
+		if refusal := first(s.unwired(c.Enrol), s.noRoom(known, c.Enrol), s.unseals(c.Enrol)); refusal != nil {
+			return Result{Refusal: refusal}
+		}
+	}
+	result := s.dispatchEnrol(c)
+	if result.Refusal == nil {
+		s.awaitRoom(s.Node(result.Node), known == nil)
+	}
+	return result
+}
+
+// asksToRise reports whether an enrolment is a request for a higher floor, and not the news of one that is drawn already.
+func (s *State) asksToRise(known *Node, c *Command) bool {
+	switch {
+	case s.version < V4 || s.head.Book.Held || c.Former != Former{}:
+		return false
+	case known == nil:
+		return true
+	case known.Unreported || known.Unsettled || known.Revoked || known.Proof != c.Enrol.Proof || known.Mode == site.Shadow:
+		return false
+	}
+	return c.Enrol.Hardware.NodeFloor() > known.Hardware.NodeFloor()
+}
+
+// unlock gives a node that was locked out its floor again, if there is room.
+func (s *State) unlock(id site.NodeID) Result {
+	node := s.Node(id)
+	if node == nil || !node.LockedOut || s.version < V4 {
+		return s.setLockedOut(id, false)
+	}
+	if refusal := s.noRoom(node, &node.NodeSpec); refusal != nil {
+		return refused(NeverFits, "it must stay off: %s", refusal.Reason)
+	}
+	result := s.setLockedOut(id, false)
+	if result.Refusal == nil {
+		s.awaitRoom(s.Node(id), false)
+	}
+	return result
+}
+
+// noRoom says which bound has no room for a node as it asks to be, or returns nil. known is nil for a new node.
+func (s *State) noRoom(known *Node, spec *NodeSpec) *Refusal {
+	var next Node
+	var rise Exposure
+	if known != nil {
+		next = *known
+		rise = rise.plus(known.Exposure(), -1)
+	}
+	next.NodeSpec, next.Off, next.LockedOut = *spec, false, false
+	next.Stopped = true // its agent has yet to say what runs on it
+	rise = rise.plus(next.Exposure(), +1)
+	refusal := first(s.passesLimit(&next), s.passesOutageCap(rise), s.passesCurtailment(&next, rise))
+	if refusal == nil {
+		return nil
+	}
+	return refuse(NeverFits, "node %q cannot have a floor of %v: %s", spec.Name, spec.Hardware.NodeFloor(), refusal.Reason)
+}
+
+// passesLimit refuses a node's unstored record, if a named limit above it would have no room even once every node was heard.
+func (s *State) passesLimit(next *Node) *Refusal {
+	if s.fixedOf(next) <= s.Ceiling(next.Name) {
+		return nil
+	}
+	fixed := s.fixedAt(s.wired, func(node *Node) site.Watts {
+		if node.ID == next.ID {
+			return 0
+		}
+		return s.fixedOf(node)
+	})
+	rack, _ := s.wired.element(next.Name)
+	fixed.Add(rack, s.fixedOf(next))
+	leastLoad := s.leastLoads(fixed)
+	for _, limit := range s.wired.Above(rack) {
+		if load, standing := leastLoad(limit); load > standing {
+			return refuse(NeverFits, "%s is held to %v, and its nodes' floors, their failed accelerators and its other load would come to %v",
+				s.wired.Elements[limit].Title(), standing, load)
+		}
+	}
+	return nil
+}
+
+// leastLoads returns what gives the most that a limit may have to carry with no slices at all, and its cap but for any curtailment.
+func (s *State) leastLoads(fixed wiring.Fixed) func(limit int) (load, standing site.Watts) {
+	lowered, excess := s.limitOrders()
+	return func(limit int) (load, standing site.Watts) {
+		hard := s.wired.Elements[limit].Hard
+		return s.wired.Least(limit, fixed) + excess[limit], min(cmp.Or(lowered[limit].Cap, hard), hard)
+	}
+}
+
+func (s *State) passesOutageCap(rise Exposure) *Refusal {
+	bound, load := s.head.Book.OutageCap, s.total.Always()+rise.Always()
+	if bound == 0 || load <= bound {
+		return nil
+	}
+	return refuse(NeverFits, "the site could draw %v in an outage, and its outage cap is %v; raise that with `splay cap outage`", load, bound)
+}
+
+// passesCurtailment refuses a rise with which a curtailment could be missed, or met only by stopping a job with no notice.
+func (s *State) passesCurtailment(next *Node, rise Exposure) *Refusal {
+	for i := range s.head.Curtailments {
+		c := &s.head.Curtailments[i]
+		if c.Course.Until <= s.changes.At || !s.IsBeneath(next, c.Scope) {
+			continue
+		}
+		for _, b := range s.Cases(c.Scope) {
+			lowest := b.Floors - b.Idle + b.Protected + s.Borne(next, &b, rise.Always()-rise.Undrawn)
+			if lowest > c.Course.Watts && lowest-s.freedBy(c.Course.Begins(), &b) > c.Course.Watts {
+				return refuse(NeverFits, "curtailment %d holds %v to %v, which has no room for that; try again once it has ended", c.ID, c.Scope, c.Course.Watts)
+			}
+		}
+	}
+	return nil
+}
+
+// freedBy returns what the jobs that can be shed or will have ended well before some time would leave undrawn.
+func (s *State) freedBy(deadline site.Time, b *Beneath) (freed site.Watts) {
+	for job := range s.Jobs(Running, Stopping) {
+		end, sure := s.SureEnd(job)
+		if job.Preemptible {
+			end, sure = s.changes.At.Add(job.GracePeriod()), true
+		}
+		if !sure || job.Adopted() || end.Add(shedNotice) > deadline {
+			continue
+		}
+		for _, piece := range job.Placement {
+			if node := s.Node(piece.Node); node != nil && node.Holds(job.ID, job.AttemptNumber) {
+				freed += s.Borne(node, b, node.Raises(piece.Slots))
+			}
+		}
+	}
+	return freed
+}
+
+// unseals refuses a node that would end the keeping of a grid's limits for the whole site.
+func (s *State) unseals(spec *NodeSpec) *Refusal {
+	contract := &s.head.Contract
+	if !contract.Sealed || len(contract.Limits) == 0 || spec.Hardware.Burns() {
+		return nil
+	}
+	return refuse(NeverFits, "node %q has no ballast, as none in the shadow has, so the site could not stay sealed to keep the grid's limits; "+
+		"give it ballast and another mode, or first run `splay swing seal off`", spec.Name)
+}
+
+// awaitRoom has a node whose floor has risen over its slice wait for its neighbours.
+func (s *State) awaitRoom(node *Node, isNew bool) {
+	if node.Reserved() <= s.Ceiling(node.Name) || node.Awaits != awaitsNothing {
+		return
+	}
+	next := *node
+	next.Awaits = awaitsHigherFloor
+	if isNew {
+		next.Awaits = awaitsFirstFloor
+	}
+	s.putNode(node, &next)
+}
+
+// endWaits covers the floors that the named limits have come to have room for.
+func (s *State) endWaits() {
+	var waiting []*Node
+	for node := range s.Nodes(0) {
+		if node.Awaits != awaitsNothing {
+			waiting = append(waiting, node)
+		}
+	}
+	var crowded []bool
+	for _, node := range waiting {
+		if node.Reserved() > s.Ceiling(node.Name) {
+			if s.head.Book.Wiring.Fitting() {
+				continue
+			}
+			if crowded == nil {
+				crowded = s.crowdedLimits()
+			}
+			if slices.ContainsFunc(s.Above(node), func(limit int) bool { return crowded[limit] }) {
+				continue
+			}
+		}
+		next := *node
+		next.Awaits = awaitsNothing
+		s.putNode(node, &next)
+	}
+}
+
+// crowdedLimits marks those that have no room for what is fixed beneath them. One that is
+// only curtailed under its floors has, by what idle accelerators leave undrawn, unless it has a holdout.
+func (s *State) crowdedLimits() []bool {
+	shares, leastLoad := s.head.Division.Shares, s.leastLoads(s.fixedAt(s.wired, s.fixedOf))
+	crowded := make([]bool, len(shares))
+	for limit, share := range shares {
+		if share.Least > share.Cap {
+			load, standing := leastLoad(limit)
+			crowded[limit] = share.Least > min(load, standing)
+		}
+	}
+	return crowded
+}

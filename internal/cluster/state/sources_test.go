@@ -1,0 +1,59 @@
+package state
+
+import (
+	"testing"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/power/wiring"
+)
+
+// pairedSite has its rack on two sources of 20 kW, each of which may carry half as much again after the other's loss.
+func pairedSite(t *testing.T) wiredSite {
+	s, c := newWiredSite(t, 40_000), oneRack("r", 40_000)
+	source := wiring.Supply{Hard: 20_000, Overload: site.Surge{Ratio: 1.5, Duration: 10 * time.Second}}
+	c.SetWiring.Limits = []wiring.Limit{{Name: "a", Supply: source}, {Name: "b", Supply: source}}
+	c.SetWiring.Racks[0].Supply.Cords = []wiring.Cord{{To: "a", Weight: 1}, {To: "b", Weight: 1}}
+	c.SetWiring.Survive = []wiring.Loss{{"a"}, {"b"}}
+	s.must(c)
+	s.must(Command{LowerLimits: []LimitCap{{Name: "a", Watts: 12_000}}})
+	return s
+}
+
+func TestALoweredSourceHasNoOverload(t *testing.T) {
+	s := pairedSite(t)
+	if firm, sound := s.Tree().Ceiling(0, s.Division().Shares); firm != 3000 || sound != 3000 {
+		t.Errorf("a node may have %v, or %v with the reserve", firm, sound)
+	}
+}
+
+func TestASourceThatIsDownHoldsNoNodeBack(t *testing.T) {
+	s := pairedSite(t)
+	s.must(Command{Sources: &Sources{Down: []string{"a"}}})
+	down := s.Ceiling("n1")
+	s.must(Command{Sources: &Sources{Sound: []string{"a"}}})
+	if down != 5000 || s.Ceiling("n1") != 3000 {
+		t.Errorf("the ceiling is %v while it is down, and %v once it is back", down, s.Ceiling("n1"))
+	}
+}
+
+func TestALoadThatAMeterHasShownOutlastsAWiringAndARestore(t *testing.T) {
+	s := newWiredSite(t, 20_000)
+	s.must(meteredRack(20_000, 2000))
+	s.must(Command{Metered: []Metered{{Name: "r", Stated: 2000, Excess: 3000}}})
+	keeps := func(when string, want site.Watts) {
+		if kept := s.OtherLoad(0); kept != want {
+			t.Errorf("%s %v is kept, want %v", when, kept, want)
+		}
+	}
+	s.must(meteredRack(20_000, 2100))
+	keeps("with a little more stated", 5000)
+	s.refuses(oneRack("renamed", 20_000), "has shown 5 kW")
+	s.SkipAhead(1, 1)
+	if refusal := s.RestoreWiring(1, meteredRack(20_000, 1000).SetWiring); refusal != nil {
+		t.Fatal(refusal)
+	}
+	keeps("after a restore", 5000)
+	s.must(meteredRack(20_000, 6000))
+	keeps("with more stated than was shown", 6000)
+}
