@@ -8,27 +8,17 @@ import (
 	pb "splay/api/splayv1"
 )
 
-// aged returns a request as it is to be sent some time after the call began. What it says is so old has grown older.
+// aged returns a request as it is to be sent some time after the call began, by which its meters' readings have grown older.
 func aged(request any, by time.Duration) any {
-	switch q := request.(type) {
-	case *pb.ReportMetersRequest:
-		q = proto.CloneOf(q)
-		for _, reading := range q.GetReadings() {
-			reading.AgeS = older(reading.GetAgeS(), by)
+	q, reads := request.(*pb.ReportMetersRequest)
+	if !reads {
+		return request
+	}
+	q = proto.CloneOf(q)
+	for _, reading := range q.GetReadings() {
+		if reading.GetAgeS() >= 0 { // any other is for the controller to refuse
+			reading.AgeS += by.Seconds()
 		}
-		return q
-	case *pb.ReportSourcesRequest:
-		q = proto.CloneOf(q)
-		q.AgeS = older(q.GetAgeS(), by)
-		return q
 	}
-	return request
-}
-
-// older leaves a negative age for the controller to refuse.
-func older(seconds float64, by time.Duration) float64 {
-	if seconds < 0 {
-		return seconds
-	}
-	return seconds + by.Seconds()
+	return q
 }

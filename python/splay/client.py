@@ -99,11 +99,11 @@ class Client(api.Calls):
 
 
 def _aged(procedure: str, body: str, began: float) -> bytes:
-    """Return a request as it is to be sent now. What it says is so old has grown older since `began`."""
-    if procedure not in ("ReportMeters", "ReportSources"):
+    """Return a request as it is to be sent now. Its meters' readings have grown older since `began`."""
+    if procedure != "ReportMeters":
         return body.encode()
     request = json.loads(body)
-    for dated in request.get("readings", []) if procedure == "ReportMeters" else [request]:
+    for dated in request.get("readings", []):
         with contextlib.suppress(TypeError, AttributeError):  # the controller says what is wrong
             if dated.get("age_s", 0) >= 0:
                 dated["age_s"] = dated.get("age_s", 0) + time.monotonic() - began
