@@ -19,6 +19,8 @@ var (
 	labelled    = regexp.MustCompile(`^([\w:]*) ?\{(.+)\}$`)
 	label       = regexp.MustCompile(`(\w+)="((?:[^"\\]|\\.)*)"`)
 	gpuInLegend = regexp.MustCompile(`(?i)^(.*)\bgpu[ :_]?(\d+)\b(.*)$`)
+	// A host may be called gpu01 or gpu_01, but has no space or colon.
+	surelyGPU = regexp.MustCompile(`(?i)^(.*)\bgpu[ :](\d+)\b(.*)$`)
 )
 
 // fromLegends returns the layout of a header of Grafana's, or nil if cells are not one.
@@ -29,7 +31,7 @@ func fromLegends(cells, chosen []string) (*layout, error) {
 	}
 	l, err := fromLabels(cells, chosen)
 	if l == nil && err == nil && len(chosen) == 0 {
-		l = fromNames(cells)
+		l, err = fromNames(cells)
 	}
 	if l == nil {
 		return nil, err
@@ -80,19 +82,22 @@ func fromLabels(cells, chosen []string) (*layout, error) {
 
 // fromNames reads legends such as "n1 - GPU 0" or "GPU 0". It returns nil if the words
 // beside the GPU's number may name a quantity, as in "GPU 0 temp", and not a host.
-func fromNames(cells []string) *layout {
+func fromNames(cells []string) (*layout, error) {
 	l, seen := seriesLayout(""), map[string]int{}
 	for i, cell := range cells {
-		h, parts := headingOf(cell), gpuInLegend.FindStringSubmatch(cell)
+		h := headingOf(cell)
 		if h.isPower() || h.isPlace() || h == "date" || slices.Contains(hostNames, h) {
-			return nil
+			return nil, nil //nolint:nilnil // it is neither a layout nor an error
 		}
-		if parts == nil {
+		if !gpuInLegend.MatchString(cell) {
 			continue
 		}
-		node, index := strings.Trim(parts[1]+parts[3], " -:/,()[]"), parts[2]
+		node, index, err := splitLegend(cell)
+		if err != nil {
+			return nil, err
+		}
 		if node != "" && !strings.ContainsAny(node, "0123456789") && !strings.Contains(cell, " - ") {
-			return nil
+			return nil, nil //nolint:nilnil // likewise
 		}
 		legend := cardName(node, index)
 		seen[legend]++
@@ -103,9 +108,23 @@ func fromNames(cells []string) *layout {
 		l.powers = append(l.powers, power{cell: i, heading: strings.Clone(cell), gpu: cardName(node, index), node: node})
 	}
 	if !slices.ContainsFunc(l.powers, func(p power) bool { return p.node != "" }) {
-		return nil // one node's columns are read as any script's are
+		return nil, nil //nolint:nilnil // one node's columns are read as any script's are
 	}
-	return l
+	return l, nil
+}
+
+// splitLegend returns the host and the GPU's number in a legend that gpuInLegend matches. The host's own name may be such a match.
+func splitLegend(cell string) (node, index string, err error) {
+	rest := func(parts []string) string { return strings.Trim(parts[1]+parts[3], " -:/,()[]") }
+	if parts := surelyGPU.FindStringSubmatch(cell); parts != nil {
+		return rest(parts), parts[2], nil
+	}
+	parts := gpuInLegend.FindStringSubmatch(cell)
+	node = rest(parts)
+	if gpuInLegend.MatchString(node) || node != "" && strings.Trim(node, "0123456789") == "" {
+		return "", "", fmt.Errorf("the legend %.40q does not tell the host from the GPU; set it to {{Hostname}} - GPU {{gpu}}", cell)
+	}
+	return node, parts[2], nil
 }
 
 // endsInUnit reports whether a row with a column for each GPU shows that it is whole, though it has no end of line.

@@ -31,6 +31,9 @@ func (r *reader) followParts(name string, s Sample) {
 	p := &r.part
 	back := s.At >= p.first && s.At < p.end-leastOverlap || s.At < p.last-leastOverlap
 	if len(p.index) > 0 && p.end-p.first > leastOverlap && back && r.isAnothers(name, s) {
+		anHour := (p.last - s.At - time.Hour).Abs() < time.Minute
+		toTheStart := (s.At - p.first).Abs() < time.Minute // as the next log of an hour does
+		r.summerEnded = r.summerEnded || anHour && !toTheStart && !p.headed
 		r.endPart()
 		r.before, *p = *p, part{earlier: p.earlier + 1, index: map[string]int{}}
 	}

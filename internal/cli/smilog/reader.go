@@ -25,12 +25,15 @@ type reader struct {
 	header  []string // the latest, if the layout came from one
 	// part is the latest, and before the one that came before it.
 	part, before part
+	// summerEnded says that one node's times went back by just an hour.
+	summerEnded bool
 
 	// unknown is the latest line of words before any layout: a title, or a header that names no power.
 	unknown []string
 
 	cards      cards
 	places     cards // the same, by the layout's place
+	points     points
 	readings   int
 	blank      int // readings that the driver could not give
 	huge       int // those of the blank that are more than a GPU draws, but not a failed sensor's
@@ -198,6 +201,7 @@ func (r *reader) reading(at time.Duration, cells []string, p *power) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", cmp.Or(p.heading, "power"), err)
 	}
+	r.points.see(cells[p.cell], watts)
 	name, node := r.layout.name(cells, p), p.node
 	if r.layout.host >= 0 {
 		node = cells[r.layout.host]
@@ -272,7 +276,10 @@ func (r *reader) finish() (*Log, error) {
 		return nil, errors.New("one index stands for several GPUs, so the rows are of several nodes; add a hostname column, or give each node a file")
 	}
 	r.endPart()
-	if err := r.checkNodes(); err != nil {
+	if r.summerEnded {
+		return nil, errors.New("the times go back by an hour, as when summer time ends; cut the log there, or record it with TZ=UTC")
+	}
+	if err := cmp.Or(r.points.check(), r.checkNodes()); err != nil {
 		return nil, err
 	}
 	if err := r.sortGPUs(); err != nil {
