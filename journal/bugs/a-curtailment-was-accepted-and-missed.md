@@ -13,4 +13,6 @@ Independent testers (models) found six ways, on mock and simulated cards. In eac
 
 **Cost.** An order on one of a pair now sheds jobs from twice as high a figure. A silent node of another scheduler's can have jobs shed in its place. The Book may hold 2,048 cuts, where it held 32.
 
-**Tests.** Those of `cases_test.go` in `shed`.
+**Tests.** Those of `cases_test.go` in `shed`, and `TestACurtailedSourceHoldsThroughALossIfTheControllersDieInItsRamp`.
+
+**What no design mends.** A node that cannot be told of an order, a card that draws more than its stated `idle_w`, and another scheduler that does not stop its jobs. The manual lists those.
