@@ -415,12 +415,12 @@ func (g *Gate) judge(s *start, judgement *pb.Judgement) {
 // when slurmctld stops or is reconfigured, and takes that for success. A job that must not be requeued runs on, unadmitted.
 //
 // Slurm may also never send such a job's prolog to its nodes, which it then holds until its time limit.
-// That job has not begun, so it is requeued whatever it allows.
+// That job has not begun, so it is requeued whatever it allows, or cancelled if it is interactive.
 func (g *Gate) requeueSlipped(ctx context.Context, now time.Time) (err error) {
 	slipped := g.slipped
 	g.slipped = nil
 	for _, s := range slipped {
-		if !s.parts[0].batch || s.recalled || !g.live[s.gang] {
+		if s.recalled || !g.live[s.gang] {
 			continue
 		}
 		failed := g.takeBack(ctx, now, s)
@@ -434,7 +434,7 @@ func (g *Gate) requeueSlipped(ctx context.Context, now time.Time) (err error) {
 
 // takeBack is [Gate.requeueSlipped] for one job.
 func (g *Gate) takeBack(ctx context.Context, now time.Time, s *start) error {
-	mayRepeat := func(parts []*job) bool { return parts[0].requeue && !g.isOpen() }
+	mayRepeat := func(parts []*job) bool { return parts[0].batch && parts[0].requeue && !g.isOpen() }
 	if mayRepeat(s.parts) && now.Sub(s.starting) < slipsWithin {
 		if err := g.describe(ctx, s); err != nil {
 			return err
@@ -444,10 +444,27 @@ func (g *Gate) takeBack(ctx context.Context, now time.Time, s *start) error {
 		}
 	}
 	stranded := func(parts []*job) bool { return parts[0].inProlog() }
-	if stranded(s.parts) && g.listed.Sub(s.killed) >= strandedAfter {
+	switch {
+	case !stranded(s.parts) || g.listed.Sub(s.killed) < strandedAfter:
+		return nil
+	case s.parts[0].batch:
 		return g.yield.recall(ctx, s, stranded, returnAfter, "Slurm has killed its gate, and has not launched it")
 	}
-	return nil
+	return g.cancel(ctx, s, stranded)
+}
+
+// cancel ends an interactive job if the grounds still hold, and tells its user why.
+func (g *Gate) cancel(ctx context.Context, s *start, still grounds) error {
+	const why = "Slurm was restarted or reconfigured while this job waited for power, and has not launched it; start it again"
+	parts, err := g.reread(ctx, s.parts[0])
+	if len(parts) == 0 || !still(parts) {
+		return err
+	}
+	slog.Warn("cancelling an interactive job", "job", parts[0].ref, "why", why)
+	untold := g.Slurm.change(ctx, "notify", parts[0].first, "splay: "+why)
+	_, err = g.Slurm(ctx, "scancel", parts[0].first)
+	s.recalled = err == nil
+	return errors.Join(untold, err)
 }
 
 // sheddable reports whether all the parts of a job may be requeued for a cut.

@@ -126,3 +126,17 @@ func TestAJobWhosePlacementIsNotUnderstoodWaits(t *testing.T) {
 		}
 	})
 }
+
+func TestAnInteractiveJobThatSlurmNeverLaunchesIsToldAndCancelled(t *testing.T) {
+	interactive := func(row string) string { return strings.Replace(row, "|1|0|(null)", "|0|1|(null)", 1) }
+	for reason, want := range map[string]int{"Prolog": 1, "None": 0} {
+		testGate(t, func(r *gateRig) {
+			r.gates("1")
+			r.lists(time.Minute, interactive(atGate))
+			did := r.lists(time.Minute, interactive(row("1", "1", running, "batch", reason)))
+			if strings.Count(did, "notify 1 splay:") != want || strings.Count(did, "scancel 1") != want {
+				r.Errorf("with the reason %s: did %q", reason, did)
+			}
+		})
+	}
+}

@@ -20,6 +20,9 @@ type fakeSlurm struct {
 }
 
 func (f *fakeSlurm) run(_ context.Context, program string, args ...string) (string, error) {
+	if program == "scancel" {
+		f.changes = append(f.changes, "scancel "+args[0])
+	}
 	if program == "scontrol" && !slices.Contains(args, "show") {
 		change, _, _ := strings.Cut(strings.Join(args, " "), " StartTime")
 		if f.changes = append(f.changes, change); change == f.refused {
