@@ -29,6 +29,8 @@ type card struct {
 	limit  site.Watts
 	least  site.Watts
 	unsure bool
+	// unread says that the last write was not read back. No earlier limit is forgotten until it has been.
+	unread bool
 	// settled is when the last limit written must be in force.
 	settled mono.Time
 
@@ -102,10 +104,13 @@ func (c *card) charge() site.Watts {
 	return max(charge, c.lag.highest())
 }
 
-// due returns when a card that is behind is next to be read.
+// due returns when a card that is behind or unread is next to be read.
 func (c *card) due() mono.Time {
 	if c.busy {
 		return mono.Never
+	}
+	if c.unread && c.falls > 0 {
+		return min(c.falling[0].until, c.lag.next(c.settled))
 	}
 	return c.lag.next(c.settled)
 }
@@ -113,7 +118,7 @@ func (c *card) due() mono.Time {
 // next returns when expire has something to do, or a failed write may be repeated.
 func (c *card) next(now mono.Time) mono.Time {
 	next := min(c.limitRetry.next(now), c.leastRetry.next(now), c.due())
-	if c.falls > 0 {
+	if c.falls > 0 && !c.unread {
 		next = min(next, c.falling[0].until)
 	}
 	if c.busy && !c.hung {
@@ -124,7 +129,7 @@ func (c *card) next(now mono.Time) mono.Time {
 
 // expire forgets the limits that are no longer in force, and notices a call that hangs.
 func (c *card) expire(now mono.Time) {
-	for c.falls > 0 && now >= c.falling[0].until {
+	for c.falls > 0 && !c.unread && now >= c.falling[0].until {
 		c.falls = copy(c.falling[:], c.falling[1:c.falls])
 	}
 	c.hung = c.busy && now.Sub(c.started) >= hungAfter
@@ -159,6 +164,11 @@ func (c *card) returned(now, settled mono.Time, floor site.Watts, result *Result
 			c.least = unknownLeast
 		}
 		c.leastRetry.note(now, result.Failed)
+	}
+	awaited := c.unread
+	c.unread = result.Unread
+	if awaited {
+		c.expire(now)
 	}
 }
 

@@ -1,6 +1,8 @@
 package guard
 
 import (
+	"time"
+
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/power/lease"
@@ -30,6 +32,8 @@ type Guard struct {
 	turn int
 	// waiting says that a write was held back.
 	waiting bool
+	// hurried are the cards that are in a WriteLimit.
+	hurried site.Slots
 	// starved is since when writes have been held back as too slow for the lease, or 0.
 	starved mono.Time
 
@@ -68,7 +72,15 @@ func Resume(now mono.Time, hw site.Hardware, ports Ports, legacy Legacy) *Guard 
 
 // Next returns when Tick is due.
 func (g *Guard) Next() mono.Time {
-	return min(g.cut, g.rises, g.permitted, g.check, g.audited.Add(AuditBy))
+	return min(g.cut, g.rises, g.permitted, g.check, g.auditDue(AuditBy))
+}
+
+// auditDue returns when a wait since the last audit is over. A lowering that skips its reads is not held up by the audit's either.
+func (g *Guard) auditDue(wait time.Duration) mono.Time {
+	if g.hurried != 0 {
+		wait += g.hw.Actuation
+	}
+	return g.audited.Add(wait)
 }
 
 // Cut returns when the guard is to begin lowering the node to its fallback, or Never if it has begun.
@@ -172,7 +184,7 @@ func (g *Guard) step(now mono.Time, changed bool) {
 	if changed {
 		g.write(now)
 	}
-	audit := now.Sub(g.audited) >= auditAfter
+	audit := now >= g.auditDue(auditAfter)
 	if audit {
 		g.audit(now)
 	}
@@ -200,16 +212,30 @@ func (g *Guard) audit(now mono.Time) {
 func (g *Guard) start(now mono.Time, call Call) {
 	c := &g.cards[call.Accelerator]
 	c.busy, c.call, c.started = true, call, now
-	// As a lease ends, the floors wait for no slow read. A later audit reads them back.
-	if g.cut == mono.Never && call.Op == SetLimit && g.timing.slowReads(&g.hw) && !c.bad() && !c.unsure {
-		call.Op, c.timed, g.audited = WriteLimit, false, now
+	if g.hurries(c, call) {
+		call.Op, c.timed = WriteLimit, false
+		g.hurried |= 1 << call.Accelerator
 	}
 	if result, returned := g.ports.Start(call); returned {
 		g.finish(now, c, &result)
 	}
 }
 
+// hurries reports whether a call is to skip its slow reads. Limits that exceed the budget hold watts whose lease or loan
+// may be about to end, and the time that is kept for lowering them covers only the writes.
+func (g *Guard) hurries(c *card, call Call) bool {
+	if call.Op != SetLimit || call.Watts >= c.limit || c.bad() || c.unsure || !g.timing.slowReads(&g.hw) {
+		return false
+	}
+	var written site.Watts
+	for i := range g.cards {
+		written += max(g.cards[i].limit, g.hw.Floor)
+	}
+	return g.aboveFloor(written) > g.budget
+}
+
 func (g *Guard) finish(now mono.Time, c *card, result *Result) {
+	g.hurried &^= 1 << c.call.Accelerator
 	if c.writing() {
 		if took := now.Sub(c.started); c.timed && !result.Failed && took < hungAfter {
 			g.timing.add(took, result.Reading)
