@@ -1,7 +1,6 @@
 package nvml
 
 import (
-	"encoding/json"
 	"maps"
 	"path/filepath"
 	"sync"
@@ -38,13 +37,15 @@ type Faults struct {
 
 	mu     sync.Mutex
 	byUUID map[string]fault
+	// unsaved says that the last save failed.
+	unsaved bool
 }
 
 // OpenFaults reads the record in an agent's directory. With an error, it is empty but can be used.
 func OpenFaults(dir, boot string) (*Faults, error) {
 	f := &Faults{path: filepath.Join(dir, FaultsFile), boot: boot, byUUID: map[string]fault{}}
 	var stored map[string]fault
-	if err := readJSON(f.path, &stored); err != nil {
+	if err := durable.ReadObject(f.path, &stored); err != nil {
 		return f, err
 	}
 	maps.Copy(f.byUUID, stored)
@@ -74,7 +75,7 @@ func (f *Faults) Add(uuid string, xid uint64) error {
 	return f.save()
 }
 
-// Note adds to a card's fault, if it has one, what its condition shows.
+// Note adds to a card's fault, if it has one, what its condition shows. It also repeats a save that has failed.
 func (f *Faults) Note(uuid string, now Condition) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -86,6 +87,9 @@ func (f *Faults) Note(uuid string, now Condition) error {
 	}
 	next.Asked = known.Asked || now.Recovery != Healthy
 	if !ok || next == known {
+		if f.unsaved {
+			_ = f.save() // The failure has been reported.
+		}
 		return nil
 	}
 	f.byUUID[uuid] = next
@@ -93,9 +97,7 @@ func (f *Faults) Note(uuid string, now Condition) error {
 }
 
 func (f *Faults) save() error {
-	data, err := json.Marshal(f.byUUID)
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(f.path, data, 0o600)
+	err := durable.WriteObject(f.path, f.byUUID)
+	f.unsaved = err != nil
+	return err
 }

@@ -112,7 +112,7 @@ func (i Idle) Record(dir string) error {
 
 // RecordedIdle returns what [Idle.Record] has kept, or zero.
 func RecordedIdle(dir string) (idle Idle, _ error) {
-	if err := readJSON(filepath.Join(dir, idleFile), &idle); err != nil {
+	if err := durable.ReadObject(filepath.Join(dir, idleFile), &idle); err != nil {
 		return Idle{}, err
 	}
 	return idle, nil

@@ -2,16 +2,13 @@ package nvml
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math"
 	"path/filepath"
 	"slices"
 	"sync"
 
-	"splay/internal/base/bounded"
 	"splay/internal/base/durable"
 	"splay/internal/base/site"
 )
@@ -41,16 +38,18 @@ type OwnLimits struct {
 	limits map[string]site.Watts
 	// err is why the record could not be read or written. Such a record is not written again.
 	err error
+	// unwritten says that err is that of a write.
+	unwritten bool
 }
 
 // OpenOwnLimits reads the record in an agent's directory. Unless splay governs the
 // node, each card's present limit is put on record before anything is done with it.
 func OpenOwnLimits(dir string, governed bool) *OwnLimits {
 	o := &OwnLimits{dir: dir, governed: governed}
-	if o.err = readJSON(filepath.Join(dir, ownFile), &o.limits); o.limits == nil {
+	if o.err = durable.ReadObject(filepath.Join(dir, ownFile), &o.limits); o.limits == nil {
 		o.limits = map[string]site.Watts{}
 	}
-	if err := readJSON(filepath.Join(dir, takenFile), &o.taken); err != nil {
+	if err := durable.ReadObject(filepath.Join(dir, takenFile), &o.taken); err != nil {
 		o.taken = &taking{Floor: math.MaxInt64} // any limit may be splay's
 	}
 	return o
@@ -94,16 +93,21 @@ func (o *OwnLimits) of(node Node, accelerator int, card Card) (site.Watts, error
 	}
 	if o.err == nil {
 		o.err = o.write(ownFile, o.limits)
+		o.unwritten = o.err != nil
 	}
 	return present, nil
 }
 
+// mustStay reports whether a card is to keep a limit of the site's, because nothing else holds that figure.
+// The cap comes first on a node that may be counted at its floor.
+func (o *OwnLimits) mustStay(card Card) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.unwritten && o.limits[card.UUID] != 0 && !o.governed && !o.Taken()
+}
+
 func (o *OwnLimits) write(name string, record any) error {
-	data, err := json.Marshal(record)
-	if err != nil {
-		return err
-	}
-	return errors.Join(durable.MkdirAll(o.dir), durable.WriteFile(filepath.Join(o.dir, name), data, 0o600))
+	return errors.Join(durable.MkdirAll(o.dir), durable.WriteObject(filepath.Join(o.dir, name), record))
 }
 
 func (o *OwnLimits) failure() error {
@@ -124,18 +128,4 @@ func (o *OwnLimits) Each(node Node, found *Survey) ([]site.Watts, error) {
 		return o.of(node, accelerator, found.Cards[accelerator])
 	})
 	return limits, o.failure()
-}
-
-// readJSON leaves into as it is if there is no file.
-func readJSON(path string, into any) error {
-	data, err := bounded.ReadFile(path, bounded.Small)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	if err := json.Unmarshal(data, into); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	return nil
 }

@@ -22,7 +22,7 @@ type Preset struct {
 // KeepPresets puts on record the preset of each card that has none there. It comes before any power floor, and while none is being set.
 func (o *OwnLimits) KeepPresets(node Node) error {
 	kept := map[string]Preset{}
-	if err := readJSON(filepath.Join(o.dir, presetsFile), &kept); err != nil {
+	if err := durable.ReadObject(filepath.Join(o.dir, presetsFile), &kept); err != nil {
 		return err
 	}
 	found, errs := each(node.Count(), func(accelerator int) (map[string]Preset, error) {
@@ -49,7 +49,7 @@ func (o *OwnLimits) KeepPresets(node Node) error {
 // GiveBackPresets undoes what power floors have done since KeepPresets. The record stays until every card has taken its own.
 func (o *OwnLimits) GiveBackPresets(node Node) error {
 	var kept map[string]Preset
-	if err := readJSON(filepath.Join(o.dir, presetsFile), &kept); err != nil || len(kept) == 0 {
+	if err := durable.ReadObject(filepath.Join(o.dir, presetsFile), &kept); err != nil || len(kept) == 0 {
 		return err
 	}
 	if _, err := setAll(node, func(accelerator int, card Card) error {

@@ -40,7 +40,7 @@ func (s *Survey) ProvenBallast(dir string) (Ballast, error) {
 
 // readProof returns the zero proof if there is none.
 func readProof(dir string) (p proof, _ error) {
-	if err := readJSON(filepath.Join(dir, proofFile), &p); err != nil {
+	if err := durable.ReadObject(filepath.Join(dir, proofFile), &p); err != nil {
 		return proof{}, err
 	}
 	return p, nil

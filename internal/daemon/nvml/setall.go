@@ -6,6 +6,8 @@ import (
 	"splay/internal/base/site"
 )
 
+var errUnrecorded = errors.New("it keeps the site's own limit, which cannot be put on record")
+
 // Floor sets every card that answers to its lowest limit, to stay. It returns how
 // many it has set, and an error that names the others.
 // It also clears the ballast that a guard may have left.
@@ -13,6 +15,9 @@ func Floor(node Node, own *OwnLimits) (int, error) {
 	useLastingBallast(node, own.dir)
 	floored, err := setAll(node, func(accelerator int, card Card) error {
 		_, _ = own.of(node, accelerator, card) // a card is floored even if its limit cannot be read
+		if own.mustStay(card) {
+			return errUnrecorded
+		}
 		return errors.Join(node.SetLimit(accelerator, card.Lowest), node.Persist(accelerator), node.SetLeast(accelerator, 0))
 	})
 	return len(floored), errors.Join(err, own.failure())
