@@ -45,6 +45,8 @@ type Host struct {
 	allots  bool    // as in [Update]
 	wired   wired
 
+	dismissed dismissed
+
 	// Only an allocator has these.
 	replica     *replica
 	controllers []site.ControllerID
@@ -244,8 +246,8 @@ func (h *Host) handle(now mono.Time, from site.ControllerID, m *Message) {
 		if h.voucher.Receive(now, from, m.Pong) && m.Status != nil {
 			h.takeStatus(now, sender, m.Pong.Ping.Sent, m.Status)
 			h.takeSoundAge(m.Pong.Ping.Sent, m.Status.Sound)
-			if h.replica != nil && !m.Pong.Voteless {
-				h.fetch(now, from, m.Status.Applied)
+			if !m.Pong.Voteless {
+				h.followController(now, from, m.Pong.Ping.Sent, m.Status)
 			}
 		}
 		h.follow(now)
@@ -255,6 +257,9 @@ func (h *Host) handle(now mono.Time, from site.ControllerID, m *Message) {
 	}
 	if m.Page != nil && h.replica != nil {
 		h.takePage(now, from, m.Page)
+	}
+	if m.Page != nil && h.replica == nil {
+		h.takeDismissals(now, from, m.Page)
 	}
 	for _, bequest := range m.Bequests {
 		if int(bequest.Feeder) < len(h.feeders) {

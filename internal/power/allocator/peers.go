@@ -50,8 +50,18 @@ func (h *Host) takeStatus(now mono.Time, from lease.Incarnation, asked mono.Time
 	p.old = !status.Covering
 	h.takeRole(status.Role)
 	h.takeCovers(asked, status.Covers)
-	if status.Clock != 0 && (!h.clock.running || from.ID == h.role.Leader) {
+}
+
+// followController takes what only a controller's status counts for. An allocator's copy of the site clock
+// would otherwise outlive a restart of all the controllers, which is how a wrong one is put right.
+func (h *Host) followController(now mono.Time, from site.ControllerID, asked mono.Time, status *Status) {
+	if status.Clock != 0 && (!h.clock.running || from == h.role.Leader) {
 		h.clock.follow(asked, now, status.Clock)
+	}
+	if h.replica != nil {
+		h.fetch(now, h.replica, from, status.Applied)
+	} else {
+		h.watchLag(now, from, status.Applied)
 	}
 }
 

@@ -62,8 +62,7 @@ func (c *changes) mark(id site.NodeID, index uint64) {
 }
 
 // fetch asks a controller that has just answered a ping for what it may have that is new.
-func (h *Host) fetch(now mono.Time, from site.ControllerID, applied uint64) {
-	r := h.replica
+func (h *Host) fetch(now mono.Time, r *replica, from site.ControllerID, applied uint64) {
 	if applied >= r.newest && applied > r.next.Since && (r.asked == 0 || now.Sub(r.asked) >= refetch) {
 		r.asked = now
 		h.send(now, from, Message{Fetch: new(r.next)})
@@ -90,13 +89,25 @@ func (h *Host) page(fetch Fetch) *Page {
 	return page
 }
 
-func (h *Host) takePage(now mono.Time, from site.ControllerID, page *Page) {
-	r := h.replica
+// turn reports whether a page is the one that is awaited, and if so goes on to the next.
+func (r *replica) turn(page *Page) bool {
 	if page.Fetch != r.next || page.Applied < r.newest {
-		return
+		return false
 	}
 	if r.newest, r.asked = page.Applied, 0; r.next.From == 0 {
 		r.first, r.listed = page.Applied, page.Listed
+	}
+	r.next.From = page.Next
+	if page.Next == 0 {
+		r.next.Since = r.first
+	}
+	return true
+}
+
+func (h *Host) takePage(now mono.Time, from site.ControllerID, page *Page) {
+	r := h.replica
+	if !r.turn(page) {
+		return
 	}
 	for _, node := range page.Nodes {
 		// The last release sends no weights, and a node that does not change is never fetched again. One that is off
@@ -109,13 +120,13 @@ func (h *Host) takePage(now mono.Time, from site.ControllerID, page *Page) {
 	for _, id := range page.Removed {
 		h.removeNode(id)
 	}
-	if r.next.From = page.Next; page.Next != 0 {
-		h.fetch(now, from, page.Applied)
+	if page.Next != 0 {
+		h.fetch(now, r, from, page.Applied)
 		return
 	}
 	for id := page.End; int(id) < len(h.nodes); id++ {
 		h.removeNode(id)
 	}
-	r.next.Since, h.applied, h.listed = r.first, r.first, r.listed
+	h.applied, h.listed = r.first, r.listed
 	h.voucher.SetReady()
 }

@@ -87,7 +87,7 @@ func (h *Host) node(id site.NodeID) *node {
 }
 
 // Enrolled reports whether a node may have a lease.
-func (h *Host) Enrolled(id site.NodeID) bool { return h.node(id) != nil }
+func (h *Host) Enrolled(id site.NodeID) bool { return h.node(id) != nil && h.dismissed.by[id] <= h.applied }
 
 // NoteCall records a request of an enrolled node's, which shows that it is not powered off. Serve does that itself.
 func (h *Host) NoteCall(now mono.Time, id site.NodeID) {
@@ -161,7 +161,7 @@ func (n *node) served(now mono.Time) bool {
 func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 	h.NoteCall(now, request.Node)
 	n, ask := h.node(request.Node), request.Lease
-	if n == nil || !h.voucher.Ready() || ask.Gap < 0 || ask.Gap > n.floor || ask.Carried > n.span+ask.Gap {
+	if !h.Enrolled(request.Node) || !h.voucher.Ready() || ask.Gap < 0 || ask.Gap > n.floor || ask.Carried > n.span+ask.Gap {
 		h.counters.Ignored++
 		return nil
 	}
