@@ -21,9 +21,6 @@ import (
 	"splay/internal/power/lease"
 )
 
-// The site clock and a wall clock count as one within leastSkew. Beyond mostSkew one of them is simply wrong, and an alert says so.
-const leastSkew, mostSkew = 250 * time.Millisecond, time.Hour
-
 func scopeOf(feeder *uint32, limit string) (curtail.Scope, error) {
 	switch {
 	case feeder == nil:
@@ -88,8 +85,8 @@ func (s *service) Curtail(ctx context.Context, q *pb.CurtailRequest) (*pb.Curtai
 	if err != nil {
 		return nil, err
 	}
-	if skew.Abs() >= leastSkew && skew.Abs() <= mostSkew {
-		order.Skew = skew
+	if err := coverSkew(order, skew); err != nil {
+		return nil, err
 	}
 	result, err := s.propose(ctx, state.Command{Curtail: order})
 	if err != nil {
