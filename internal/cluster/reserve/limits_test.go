@@ -83,12 +83,12 @@ func TestAGangWithNoNodesWaitsUntilTheRacksCouldPowerIt(t *testing.T) {
 
 func TestAGangThatCannotBeKeptOffASpentRackWaits(t *testing.T) {
 	r := newRig(t, first, first, first, first)
-	r.wire(8)
-	r.run("running", 1, 0xff)
+	r.wire(16, 8)
+	r.run("running", 3, 0xff)
 	r.claim(sized("a", 8, first))
 	r.want(Watts)
-	r.wantLimit(0, "rack0")
-	r.request.Claims[0].Allowed = NewNodeSet(1, 3, 4)
+	r.wantLimit(0, "rack1")
+	r.request.Claims[0].Allowed = NewNodeSet(1, 2, 3)
 	r.want(Held)
 }
 
