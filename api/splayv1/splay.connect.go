@@ -768,7 +768,7 @@ type SplayClient interface {
 	GetGridReport(context.Context, *GetGridReportRequest) (*GetGridReportResponse, error)
 	// GetCoherence says how far the jobs are in step.
 	GetCoherence(context.Context, *GetCoherenceRequest) (*GetCoherenceResponse, error)
-	// SetCap orders a cap, and waits a few seconds for it to be in force. Without a ticket it may only lower the cap and its rating.
+	// SetCap orders a cap, and waits a few seconds for it to be in force.
 	SetCap(context.Context, *SetCapRequest) (*SetCapResponse, error)
 	// SetLeastLevel changes the level at which every job must still be able to compute for another to start.
 	SetLeastLevel(context.Context, *SetLeastLevelRequest) (*SetLeastLevelResponse, error)
@@ -938,7 +938,7 @@ type SplayHandler interface {
 	GetGridReport(context.Context, *GetGridReportRequest) (*GetGridReportResponse, error)
 	// GetCoherence says how far the jobs are in step.
 	GetCoherence(context.Context, *GetCoherenceRequest) (*GetCoherenceResponse, error)
-	// SetCap orders a cap, and waits a few seconds for it to be in force. Without a ticket it may only lower the cap and its rating.
+	// SetCap orders a cap, and waits a few seconds for it to be in force.
 	SetCap(context.Context, *SetCapRequest) (*SetCapResponse, error)
 	// SetLeastLevel changes the level at which every job must still be able to compute for another to start.
 	SetLeastLevel(context.Context, *SetLeastLevelRequest) (*SetLeastLevelResponse, error)

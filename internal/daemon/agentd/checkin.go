@@ -38,6 +38,7 @@ type reporter struct {
 	enrolment *pb.EnrolRequest // as it was last sent
 
 	toldIn    uint64    // the founding that it was sent in
+	begunIn   uint64    // the founding that has been told which ranks have begun
 	unsettled bool      // the controllers wait for the node's word that it runs nothing of a former founding's
 	repeatDue time.Time // zero if all of it is stored
 
@@ -48,6 +49,7 @@ type reporter struct {
 // report enrols the node again whenever the controllers' record may differ from it, until ctx ends.
 func (r *reporter) report(ctx context.Context) {
 	for r.machine.health.awaitDoubt(ctx, reportEvery) {
+		r.tellBegun()
 		if !r.due() {
 			continue
 		}
@@ -55,6 +57,13 @@ func (r *reporter) report(ctx context.Context) {
 			slog.Error("the controllers refuse this node's word", "error", err)
 		}
 		r.api.Close()
+	}
+}
+
+func (r *reporter) tellBegun() {
+	if founding := r.settledIn(); founding != 0 && founding != r.begunIn && r.machine.tellBegun != nil {
+		r.machine.tellBegun()
+		r.begunIn = founding
 	}
 }
 

@@ -60,6 +60,8 @@ type machine struct {
 	otherSeeds atomic.Bool
 	// strays reports whether a task that is not assigned still has a process. It is nil on a node that starts none.
 	strays func() bool
+	// tellBegun says which ranks of gangs have begun, and is nil on such a node too.
+	tellBegun func()
 	// vacated reports whether a task's processes have all gone. It too is nil on a node that starts none.
 	vacated func(job site.JobID, attempt uint32) bool
 	// These are as in agent.Config.
