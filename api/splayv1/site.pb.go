@@ -2385,11 +2385,11 @@ type SetCapResponse struct {
 	SilentFloorsW *float64 `protobuf:"fixed64,20,opt,name=silent_floors_w,json=silentFloorsW,proto3,oneof" json:"silent_floors_w,omitempty"`
 	// Set if the cap is under the floors. It can then never be in force, and this says how far the draw has been shed.
 	Shedding *Curtailment `protobuf:"bytes,260,opt,name=shedding,proto3" json:"shedding,omitempty"`
-	// A restore cannot account for every machine, so no cap is in force. But this order only raises the site's, and to more
-	// than all the known nodes can draw, so there is nothing to wait for.
-	RaisedInHold  bool `protobuf:"varint,261,opt,name=raised_in_hold,json=raisedInHold,proto3" json:"raised_in_hold,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A restore cannot account for every machine, so no cap is in force. But there is nothing to wait for: the cluster
+	// knows no node, or this order raises the site's cap to more than all that it knows can draw.
+	BindsNoKnownNode bool `protobuf:"varint,261,opt,name=binds_no_known_node,json=bindsNoKnownNode,proto3" json:"binds_no_known_node,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SetCapResponse) Reset() {
@@ -2457,9 +2457,9 @@ func (x *SetCapResponse) GetShedding() *Curtailment {
 	return nil
 }
 
-func (x *SetCapResponse) GetRaisedInHold() bool {
+func (x *SetCapResponse) GetBindsNoKnownNode() bool {
 	if x != nil {
-		return x.RaisedInHold
+		return x.BindsNoKnownNode
 	}
 	return false
 }
@@ -3043,14 +3043,14 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12'\n" +
 	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKey\x12%\n" +
 	"\x05surge\x18\x05 \x01(\v2\x0f.splay.v1.SurgeR\x05surgeB\t\n" +
-	"\a_feeder\"\x93\x02\n" +
+	"\a_feeder\"\x9c\x02\n" +
 	"\x0eSetCapResponse\x12\x19\n" +
 	"\bin_force\x18\x01 \x01(\bR\ainForce\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\rR\x05nodes\x124\n" +
 	"\rsurge_removed\x18\x03 \x01(\v2\x0f.splay.v1.SurgeR\fsurgeRemoved\x12+\n" +
 	"\x0fsilent_floors_w\x18\x14 \x01(\x01H\x00R\rsilentFloorsW\x88\x01\x01\x122\n" +
-	"\bshedding\x18\x84\x02 \x01(\v2\x15.splay.v1.CurtailmentR\bshedding\x12%\n" +
-	"\x0eraised_in_hold\x18\x85\x02 \x01(\bR\fraisedInHoldB\x12\n" +
+	"\bshedding\x18\x84\x02 \x01(\v2\x15.splay.v1.CurtailmentR\bshedding\x12.\n" +
+	"\x13binds_no_known_node\x18\x85\x02 \x01(\bR\x10bindsNoKnownNodeB\x12\n" +
 	"\x10_silent_floors_w\"P\n" +
 	"\x15ListCapChangesRequest\x127\n" +
 	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\"z\n" +

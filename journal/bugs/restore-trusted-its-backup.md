@@ -12,7 +12,7 @@
 | A job was shed for an order that had been withdrawn. | Its nodes were sent the backup's time to stop it. | Those times are cleared, and nothing is shed in the hold. |
 | One rank of a gang began while another's prolog was failing. | Every waiting gang was taken as released. | It still counts as one that may have begun, but its barrier opens only when all have claimed or a rank is known to have begun. Agents say which have. |
 
-**What was tried.** The first rule was that nothing at all is in force before the confirmation. That makes a true answer fail on a wired site whose nodes have all reported, and a raise fail on any site, so scripts that follow the manual would stop half way. A raise to more than all known nodes can draw now exits with 0, and says only that it is ordered. Leaving a gang unreleased was also considered, but such a gang is called off as one that never began, which could run it twice.
+**What was tried.** The first rule was that nothing at all is in force before the confirmation. That makes a true answer fail on a wired site whose nodes have all reported, and a raise fail on any site, so scripts that follow the manual would stop half way. A raise to more than all known nodes can draw, or any cap where no node is known, now exits with 0, and says only that it is ordered. Leaving a gang unreleased was also considered, but such a gang is called off as one that never began, which could run it twice.
 
 **Cost.** A revoked machine must be removed or heard before the backup's jobs start. A curtailment that needs jobs shed is missed until the confirmation. A cut in the hold usually exits with 3. An agent that starts makes one call for each rank of a gang that it runs.
 

@@ -502,7 +502,7 @@ SetCapResponse = TypedDict("SetCapResponse", {
     "surge_removed": "Surge",
     "silent_floors_w": "float",
     "shedding": "Curtailment",
-    "raised_in_hold": "bool",
+    "binds_no_known_node": "bool",
 }, total=False)
 SetLeastLevelRequest = TypedDict("SetLeastLevelRequest", {
     "level": "float",

@@ -169,7 +169,7 @@ func capSetCommand() *cobra.Command {
 		case response.GetShedding() != nil:
 			return errors.Join(s.report(response, "%s cap: %s ordered; it is under the floors, so it is not in force, and the draw is shed instead%s",
 				whose, watts(request.GetCapW()), outlook(response.GetShedding())), unmet(response.GetShedding()))
-		case response.GetRaisedInHold():
+		case response.GetBindsNoKnownNode():
 			return s.report(response, "site cap: %s ordered; it takes effect with `splay cap confirm`", watts(request.GetCapW()))
 		case !response.GetInForce():
 			return errors.Join(s.report(response, "%s cap: %s ordered", whose, watts(request.GetCapW())),

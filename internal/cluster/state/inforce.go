@@ -36,8 +36,9 @@ func (s *State) LimitsInForce() []site.Watts {
 	return s.head.Division.InForce
 }
 
-// RaisedBeyondPeaks reports whether the latest change of any cap raised the site's, to at least what all the nodes can draw.
-func (s *State) RaisedBeyondPeaks() bool {
+// LastCapBindsNone reports whether the latest change of any cap leaves no node with anything to obey. Either there
+// is none, or it raised the site's cap to at least what all can draw.
+func (s *State) LastCapBindsNone() bool {
 	changes := s.CapChanges()
 	if len(changes) == 0 {
 		return false
@@ -47,5 +48,5 @@ func (s *State) RaisedBeyondPeaks() bool {
 		peaks += s.unreportedPeak(node)
 	}
 	last := &changes[len(changes)-1]
-	return last.Feeder == nil && last.Old != 0 && last.Old < last.New && peaks <= last.New
+	return s.total.Nodes == 0 || last.Feeder == nil && last.Old != 0 && last.Old < last.New && peaks <= last.New
 }

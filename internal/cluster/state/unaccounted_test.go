@@ -199,3 +199,15 @@ func TestARestoreOpensNoBarrier(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyARaiseBeyondAllPeaksBindsNoNode(t *testing.T) {
+	r := rackedRig(t).restoredWith() // its peaks come to 32 kW
+	for _, step := range []struct {
+		watts site.Watts
+		want  bool
+	}{{90_000, false}, {20_000, false}, {31_000, false}, {32_000, true}} {
+		if r.ok(Command{SetCap: &SetCap{Watts: step.watts}}); r.LastCapBindsNone() != step.want {
+			t.Errorf("a cap of %v binds none: %v", step.watts, !step.want)
+		}
+	}
+}

@@ -252,9 +252,9 @@ func (s *service) SetCap(ctx context.Context, q *pb.SetCapRequest) (*pb.SetCapRe
 		}
 	}
 	if now, err := s.latest(ctx); err == nil && order.Feeder == nil && now.State.Unaccounted() {
-		response.RaisedInHold = now.State.Book().Ordered() == order.Watts && now.State.RaisedBeyondPeaks()
+		response.BindsNoKnownNode = now.State.Book().Ordered() == order.Watts && now.State.LastCapBindsNone()
 	}
-	if response.GetRaisedInHold() {
+	if response.GetBindsNoKnownNode() {
 		return response, nil
 	}
 	response.InForce = s.until(ctx, capPatience, func(now snapshot) bool {

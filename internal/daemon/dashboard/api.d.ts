@@ -148,7 +148,7 @@ declare namespace pb {
   interface GetCoherenceRequest { }
   interface GetCoherenceResponse { age_s: number; jobs: number; rhythmic_jobs: number; unit_w: number; cohorts: Array<Cohort>; spectrum?: Spectrum; loops: Array<Loop>; orders: number; delayed_s: number; }
   interface SetCapRequest { cap_w: number; feeder?: number; reason: string; idempotency_key: string; surge?: Surge; }
-  interface SetCapResponse { in_force: boolean; nodes: number; surge_removed?: Surge; silent_floors_w?: number; shedding?: Curtailment; raised_in_hold: boolean; }
+  interface SetCapResponse { in_force: boolean; nodes: number; surge_removed?: Surge; silent_floors_w?: number; shedding?: Curtailment; binds_no_known_node: boolean; }
   interface SetLeastLevelRequest { level: number; }
   interface SetLeastLevelResponse { least_level?: LeastLevel; }
   interface SetOutageCapRequest { cap_w: number; }
