@@ -6,7 +6,7 @@ An independent tester (a model) took a rack of 13 kW to 14.4 kW by putting a nod
 
 **Fix.** Every rise that a node asks for passes through `rise.go`. It is refused unless each kind of bound has room, and is not covered until the allocations and the neighbours' ceilings have come down.
 
-**A wrong first thought** was to refuse every rise. `splay unlimit` raises the limits whatever it is told, so a refusal would have hidden those watts, and a curtailment would have been called met. That rise, and any that a node reports after a restore, is counted instead.
+**A wrong first thought** was to refuse every rise. `splay unlimit` raises the limits whatever it is told, so a refusal would have hidden those watts, and a curtailment would have been called met. That rise is counted instead, and so are those that a node reports after a restore or while it is locked out.
 
 **Cost.** A node cannot enrol or be calibrated while a curtailment that has been ordered has no room for it, even one that is days away. A floor that is over its slice waits about two seconds.
 

@@ -8,4 +8,4 @@ Independent testers (models) failed one node's mock cards at 700 W beneath a rac
 
 **Cost.** The neighbours get less for as long as the cards count, even if those in fact obey.
 
-**Tests.** Those of `exposure_test.go` in `state`, and `TestNeighboursPayOnlyOnceForFailedAccelerators`.
+**Tests.** Those of `exposure_test.go` in `state`, `TestNeighboursPayOnlyOnceForFailedAccelerators` and `TestTheGuardIsLeftOnlyTheFloorsBesideAnAcceleratorThatOverdraws`.

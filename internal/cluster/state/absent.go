@@ -23,14 +23,10 @@ func (s *State) RestoreWiring(now site.Time, w *Wiring) *Refusal {
 	before := read()
 	// Every name is a new one, and no ceiling is known. What is lowered or down stays so until somebody says otherwise,
 	// and so does other load that a meter has shown. No order is a reason to refuse this wiring.
-	metered := slices.DeleteFunc(slices.Clone(s.head.Division.Metered), func(m Metered) bool { return m.Excess < 0 })
 	curtailments := s.head.Curtailments
 	s.strandOrders()
 	s.head.Wiring, s.head.Curtailments = Wiring{}, nil
 	s.rewire(noWiring)
-	if len(w.Racks) > 0 {
-		s.head.Division.Metered = metered
-	}
 	refusal := s.setWiring(now, w).Refusal
 	s.head.Curtailments = curtailments
 	if refusal == nil && e.Compare(before, read()) {

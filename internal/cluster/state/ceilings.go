@@ -138,6 +138,9 @@ func (s *State) crowds(spec *NodeSpec) *Refusal {
 	if floor <= s.Ceiling(spec.Name) || known != nil && floor <= known.Reserved() {
 		return nil
 	}
+	if s.version >= V4 && known != nil && floor <= known.Hardware.NodeFloor() { // it was locked out, and is running all the same
+		return nil
+	}
 	rack, _ := s.wired.element(spec.Name)
 	floors := s.fixedAt(s.wired, func(node *Node) site.Watts {
 		if node == known {

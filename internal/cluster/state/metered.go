@@ -60,7 +60,7 @@ func (s *State) carryMetered(findings []Metered, next *wired) (carried []Metered
 // dropsMetered refuses a wiring that lacks a limit of the present one on which a meter has shown more other load than is stated.
 func (s *State) dropsMetered(next *wired) *Refusal {
 	for _, m := range s.head.Division.Metered {
-		if _, kept := next.Find(m.Name); !kept && m.Excess > 0 && s.wired.limited && s.version >= V4 {
+		if _, kept := next.Find(m.Name); !kept && m.Excess > 0 && s.version >= V4 {
 			return refuse(Conflict, "the meter on %q has shown %v of other load, and this wiring leaves that limit out; first state that load, or take its meter out of the wiring",
 				m.Name, m.Stated+m.Excess)
 		}

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"splay/internal/base/site"
-	"splay/internal/power/curtail"
 	"splay/internal/power/corridor"
+	"splay/internal/power/curtail"
 )
 
 // underGridLimit has a node with ballast on each of four feeders, and is sealed to move by at most 4 kW in 5 s.
@@ -45,7 +45,7 @@ func TestCurtailmentsThatStandTogetherShareABudget(t *testing.T) {
 	alone := s.Curtailments()[0].Course.Down
 	s.must(curtailTo(8000, curtail.OnFeeder(1), 5*time.Hour))
 	for _, c := range s.Curtailments() {
-		if alone == 0 || (c.Course.Down - 2*alone).Abs() > time.Second {
+		if alone == 0 || (c.Course.Down-2*alone).Abs() > time.Second {
 			t.Errorf("order %d takes %v, and the first took %v alone", c.ID, c.Course.Down, alone)
 		}
 	}

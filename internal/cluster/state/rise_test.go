@@ -137,3 +137,11 @@ func TestACutThatWaitsHoldsUpOnlyItsOwnFeedersNewcomers(t *testing.T) {
 		t.Errorf("%v stay reserved after its removal", reserved)
 	}
 }
+
+func TestALockedOutNodeThatIsStartedAnywayCountsInItsRack(t *testing.T) {
+	s := newWiredSite(t, 7000)
+	s.must(Command{Down: &Down{Node: 3, LockedOut: true}})
+	s.must(Command{Enrol: wiredNode("n4", 2000)})
+	s.must(Command{Enrol: wiredNode("n3", 2000)})
+	s.has(0, 8000)
+}

@@ -50,9 +50,11 @@ func TestALoadThatAMeterHasShownOutlastsAWiringAndARestore(t *testing.T) {
 	keeps("with a little more stated", 5000)
 	s.refuses(oneRack("renamed", 20_000), "has shown 5 kW")
 	s.SkipAhead(1, 1)
-	if refusal := s.RestoreWiring(1, meteredRack(20_000, 1000).SetWiring); refusal != nil {
+	if refusal := s.RestoreWiring(1, oneRack("renamed", 40_000).SetWiring); refusal != nil {
 		t.Fatal(refusal)
 	}
+	s.refuses(Command{ConfirmCap: &ConfirmCap{Watts: NoCap}}, "keeps 5 kW for the other load")
+	s.must(meteredRack(20_000, 1000))
 	keeps("after a restore", 5000)
 	s.must(meteredRack(20_000, 6000))
 	keeps("with more stated than was shown", 6000)

@@ -105,3 +105,11 @@ func TestACurtailedSourceComesDownAlongItsRamp(t *testing.T) {
 		t.Errorf("it went from %.2f of the order to %.2f in 3 s, and to %.2f in the end", before, early, after)
 	}
 }
+
+func TestACurtailedSourceHoldsThroughALossIfTheControllersDieInItsRamp(t *testing.T) {
+	t.Parallel()
+	const events = `{"at_s": 36, "do": "kill", "target": "controllers:3"}, {"at_s": 70, "do": "lose_source", "source": 1}`
+	if carried := slices.Max(curtailedSource(t, "", events, 30*time.Second)[600:]); carried > 1 {
+		t.Errorf("it carries %.3f of the order", carried)
+	}
+}

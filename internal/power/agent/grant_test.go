@@ -18,6 +18,8 @@ import (
 // rig is an agent of two accelerators, each with a job that always computes.
 // The test plays its controller and its guard.
 type rig struct {
+	allocation site.Watts
+
 	agent *agent.Agent
 	now   mono.Time
 
@@ -77,7 +79,7 @@ func (r *rig) run(d time.Duration) {
 		if ask := r.request.Lease; !r.answered {
 			r.answered = true
 			r.agent.Receive(r.now, 1, &wire.Reply{Assignment: &assignment, Offer: level.Offer{Level: r.level}, Lease: lease.Grant{
-				Serial: ask.Serial, Sent: ask.Sent, Session: ask.Session, Boot: 1, Oldest: 1, For: r.leaseFor, Given: r.given,
+				Serial: ask.Serial, Sent: ask.Sent, Session: ask.Session, Boot: 1, Oldest: 1, For: r.leaseFor, Given: r.given, Allocation: r.allocation, Raises: r.allocation > 0,
 				Route: lease.Route{Epoch: 1, Primary: lease.Incarnation{ID: 1, Boot: 1}},
 			}})
 		}

@@ -48,6 +48,17 @@ func TestAnAcceleratorWithNoJobCountsAsItIsRead(t *testing.T) {
 	}
 }
 
+func TestTheGuardIsLeftOnlyTheFloorsBesideAnAcceleratorThatOverdraws(t *testing.T) {
+	for reads, floored := range map[float64]bool{300: false, 900: true} {
+		s := newSpare(reads)
+		s.allocation = 1000
+		s.run(5 * time.Second)
+		if len(s.order.Standing) == 0 || (s.order.Standing[0] == 600) != floored {
+			t.Errorf("beside one that reads %.0f W, the guard would take %v if the agent died", reads, s.order.Standing)
+		}
+	}
+}
+
 func TestAnIdleAcceleratorStaysChargedWhileJobsComeAndGoBesideIt(t *testing.T) {
 	s := newSpare(900)
 	for ; s.restarts < 30; s.restarts++ {
