@@ -221,7 +221,9 @@ type AdoptRequest struct {
 	// All the node's work. It replaces what the node said before.
 	Work []*Work `protobuf:"bytes,1,rep,name=work,proto3" json:"work,omitempty"`
 	// The node has waited long enough for the rest of its gangs.
-	Overdue       bool `protobuf:"varint,2,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	Overdue bool `protobuf:"varint,2,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	// Work that has left the node and may never have been adopted. There may be 64. A repeat changes nothing.
+	Missed        []*MissedWork `protobuf:"bytes,3,rep,name=missed,proto3" json:"missed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,17 +272,88 @@ func (x *AdoptRequest) GetOverdue() bool {
 	return false
 }
 
-type AdoptResponse struct {
+func (x *AdoptRequest) GetMissed() []*MissedWork {
+	if x != nil {
+		return x.Missed
+	}
+	return nil
+}
+
+type MissedWork struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The node's tasks afterwards.
-	Tasks         []*AdoptedTask `protobuf:"bytes,1,rep,name=tasks,proto3" json:"tasks,omitempty"`
+	// Its age is how long it ran.
+	Work *Work `protobuf:"bytes,1,opt,name=work,proto3" json:"work,omitempty"`
+	// Tells it from the node's other work of the same gang.
+	Run           int64   `protobuf:"varint,2,opt,name=run,proto3" json:"run,omitempty"`
+	EndedAgoS     float64 `protobuf:"fixed64,3,opt,name=ended_ago_s,json=endedAgoS,proto3" json:"ended_ago_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *MissedWork) Reset() {
+	*x = MissedWork{}
+	mi := &file_splay_v1_adopt_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MissedWork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MissedWork) ProtoMessage() {}
+
+func (x *MissedWork) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_adopt_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MissedWork.ProtoReflect.Descriptor instead.
+func (*MissedWork) Descriptor() ([]byte, []int) {
+	return file_splay_v1_adopt_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *MissedWork) GetWork() *Work {
+	if x != nil {
+		return x.Work
+	}
+	return nil
+}
+
+func (x *MissedWork) GetRun() int64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *MissedWork) GetEndedAgoS() float64 {
+	if x != nil {
+		return x.EndedAgoS
+	}
+	return 0
+}
+
+type AdoptResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node's tasks afterwards.
+	Tasks []*AdoptedTask `protobuf:"bytes,1,rep,name=tasks,proto3" json:"tasks,omitempty"`
+	// The missed work is on record. It is not until the cluster is in format 4.
+	MissedRecorded bool `protobuf:"varint,2,opt,name=missed_recorded,json=missedRecorded,proto3" json:"missed_recorded,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
 func (x *AdoptResponse) Reset() {
 	*x = AdoptResponse{}
-	mi := &file_splay_v1_adopt_proto_msgTypes[2]
+	mi := &file_splay_v1_adopt_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +365,7 @@ func (x *AdoptResponse) String() string {
 func (*AdoptResponse) ProtoMessage() {}
 
 func (x *AdoptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_adopt_proto_msgTypes[2]
+	mi := &file_splay_v1_adopt_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +378,7 @@ func (x *AdoptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptResponse.ProtoReflect.Descriptor instead.
 func (*AdoptResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_adopt_proto_rawDescGZIP(), []int{2}
+	return file_splay_v1_adopt_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AdoptResponse) GetTasks() []*AdoptedTask {
@@ -313,6 +386,13 @@ func (x *AdoptResponse) GetTasks() []*AdoptedTask {
 		return x.Tasks
 	}
 	return nil
+}
+
+func (x *AdoptResponse) GetMissedRecorded() bool {
+	if x != nil {
+		return x.MissedRecorded
+	}
+	return false
 }
 
 type AdoptedTask struct {
@@ -325,7 +405,7 @@ type AdoptedTask struct {
 
 func (x *AdoptedTask) Reset() {
 	*x = AdoptedTask{}
-	mi := &file_splay_v1_adopt_proto_msgTypes[3]
+	mi := &file_splay_v1_adopt_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -337,7 +417,7 @@ func (x *AdoptedTask) String() string {
 func (*AdoptedTask) ProtoMessage() {}
 
 func (x *AdoptedTask) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_adopt_proto_msgTypes[3]
+	mi := &file_splay_v1_adopt_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -350,7 +430,7 @@ func (x *AdoptedTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptedTask.ProtoReflect.Descriptor instead.
 func (*AdoptedTask) Descriptor() ([]byte, []int) {
-	return file_splay_v1_adopt_proto_rawDescGZIP(), []int{3}
+	return file_splay_v1_adopt_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AdoptedTask) GetJob() uint64 {
@@ -377,7 +457,7 @@ type GetRoomRequest struct {
 
 func (x *GetRoomRequest) Reset() {
 	*x = GetRoomRequest{}
-	mi := &file_splay_v1_adopt_proto_msgTypes[4]
+	mi := &file_splay_v1_adopt_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +469,7 @@ func (x *GetRoomRequest) String() string {
 func (*GetRoomRequest) ProtoMessage() {}
 
 func (x *GetRoomRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_adopt_proto_msgTypes[4]
+	mi := &file_splay_v1_adopt_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +482,7 @@ func (x *GetRoomRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoomRequest.ProtoReflect.Descriptor instead.
 func (*GetRoomRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_adopt_proto_rawDescGZIP(), []int{4}
+	return file_splay_v1_adopt_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetRoomRequest) GetNodes() bool {
@@ -439,7 +519,7 @@ type GetRoomResponse struct {
 
 func (x *GetRoomResponse) Reset() {
 	*x = GetRoomResponse{}
-	mi := &file_splay_v1_adopt_proto_msgTypes[5]
+	mi := &file_splay_v1_adopt_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +531,7 @@ func (x *GetRoomResponse) String() string {
 func (*GetRoomResponse) ProtoMessage() {}
 
 func (x *GetRoomResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_adopt_proto_msgTypes[5]
+	mi := &file_splay_v1_adopt_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +544,7 @@ func (x *GetRoomResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoomResponse.ProtoReflect.Descriptor instead.
 func (*GetRoomResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_adopt_proto_rawDescGZIP(), []int{5}
+	return file_splay_v1_adopt_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetRoomResponse) GetFreshness() *Freshness {
@@ -548,7 +628,7 @@ type NodeRoom struct {
 
 func (x *NodeRoom) Reset() {
 	*x = NodeRoom{}
-	mi := &file_splay_v1_adopt_proto_msgTypes[6]
+	mi := &file_splay_v1_adopt_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +640,7 @@ func (x *NodeRoom) String() string {
 func (*NodeRoom) ProtoMessage() {}
 
 func (x *NodeRoom) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_adopt_proto_msgTypes[6]
+	mi := &file_splay_v1_adopt_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +653,7 @@ func (x *NodeRoom) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRoom.ProtoReflect.Descriptor instead.
 func (*NodeRoom) Descriptor() ([]byte, []int) {
-	return file_splay_v1_adopt_proto_rawDescGZIP(), []int{6}
+	return file_splay_v1_adopt_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeRoom) GetName() string {
@@ -668,7 +748,7 @@ type ReserveRequest struct {
 
 func (x *ReserveRequest) Reset() {
 	*x = ReserveRequest{}
-	mi := &file_splay_v1_adopt_proto_msgTypes[7]
+	mi := &file_splay_v1_adopt_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +760,7 @@ func (x *ReserveRequest) String() string {
 func (*ReserveRequest) ProtoMessage() {}
 
 func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_adopt_proto_msgTypes[7]
+	mi := &file_splay_v1_adopt_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +773,7 @@ func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
 func (*ReserveRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_adopt_proto_rawDescGZIP(), []int{7}
+	return file_splay_v1_adopt_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReserveRequest) GetScheduler() string {
@@ -767,7 +847,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_splay_v1_adopt_proto_msgTypes[8]
+	mi := &file_splay_v1_adopt_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +859,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_adopt_proto_msgTypes[8]
+	mi := &file_splay_v1_adopt_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +872,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_splay_v1_adopt_proto_rawDescGZIP(), []int{8}
+	return file_splay_v1_adopt_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Claim) GetGang() string {
@@ -911,7 +991,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_splay_v1_adopt_proto_msgTypes[9]
+	mi := &file_splay_v1_adopt_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +1003,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_adopt_proto_msgTypes[9]
+	mi := &file_splay_v1_adopt_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1016,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_splay_v1_adopt_proto_rawDescGZIP(), []int{9}
+	return file_splay_v1_adopt_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Pool) GetFeeder() uint32 {
@@ -976,7 +1056,7 @@ type ReserveResponse struct {
 
 func (x *ReserveResponse) Reset() {
 	*x = ReserveResponse{}
-	mi := &file_splay_v1_adopt_proto_msgTypes[10]
+	mi := &file_splay_v1_adopt_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1068,7 @@ func (x *ReserveResponse) String() string {
 func (*ReserveResponse) ProtoMessage() {}
 
 func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_adopt_proto_msgTypes[10]
+	mi := &file_splay_v1_adopt_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1081,7 @@ func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
 func (*ReserveResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_adopt_proto_rawDescGZIP(), []int{10}
+	return file_splay_v1_adopt_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReserveResponse) GetJudgements() []*Judgement {
@@ -1069,7 +1149,7 @@ type Judgement struct {
 
 func (x *Judgement) Reset() {
 	*x = Judgement{}
-	mi := &file_splay_v1_adopt_proto_msgTypes[11]
+	mi := &file_splay_v1_adopt_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1161,7 @@ func (x *Judgement) String() string {
 func (*Judgement) ProtoMessage() {}
 
 func (x *Judgement) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_adopt_proto_msgTypes[11]
+	mi := &file_splay_v1_adopt_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1174,7 @@ func (x *Judgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Judgement.ProtoReflect.Descriptor instead.
 func (*Judgement) Descriptor() ([]byte, []int) {
-	return file_splay_v1_adopt_proto_rawDescGZIP(), []int{11}
+	return file_splay_v1_adopt_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Judgement) GetVerdict() Verdict {
@@ -1148,7 +1228,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_splay_v1_adopt_proto_msgTypes[12]
+	mi := &file_splay_v1_adopt_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1240,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_adopt_proto_msgTypes[12]
+	mi := &file_splay_v1_adopt_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1253,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_splay_v1_adopt_proto_rawDescGZIP(), []int{12}
+	return file_splay_v1_adopt_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Reservation) GetGpus() uint32 {
@@ -1218,12 +1298,19 @@ const file_splay_v1_adopt_proto_rawDesc = "" +
 	"\amembers\x18\x06 \x01(\rR\amembers\x12\x14\n" +
 	"\x05total\x18\a \x01(\rR\x05total\x12\x18\n" +
 	"\aproject\x18\b \x01(\tR\aproject\x12\x13\n" +
-	"\x05age_s\x18\t \x01(\x01R\x04ageS\"L\n" +
+	"\x05age_s\x18\t \x01(\x01R\x04ageS\"z\n" +
 	"\fAdoptRequest\x12\"\n" +
 	"\x04work\x18\x01 \x03(\v2\x0e.splay.v1.WorkR\x04work\x12\x18\n" +
-	"\aoverdue\x18\x02 \x01(\bR\aoverdue\"<\n" +
+	"\aoverdue\x18\x02 \x01(\bR\aoverdue\x12,\n" +
+	"\x06missed\x18\x03 \x03(\v2\x14.splay.v1.MissedWorkR\x06missed\"b\n" +
+	"\n" +
+	"MissedWork\x12\"\n" +
+	"\x04work\x18\x01 \x01(\v2\x0e.splay.v1.WorkR\x04work\x12\x10\n" +
+	"\x03run\x18\x02 \x01(\x03R\x03run\x12\x1e\n" +
+	"\vended_ago_s\x18\x03 \x01(\x01R\tendedAgoS\"e\n" +
 	"\rAdoptResponse\x12+\n" +
-	"\x05tasks\x18\x01 \x03(\v2\x15.splay.v1.AdoptedTaskR\x05tasks\"3\n" +
+	"\x05tasks\x18\x01 \x03(\v2\x15.splay.v1.AdoptedTaskR\x05tasks\x12'\n" +
+	"\x0fmissed_recorded\x18\x02 \x01(\bR\x0emissedRecorded\"3\n" +
 	"\vAdoptedTask\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04gang\x18\x02 \x01(\tR\x04gang\"&\n" +
@@ -1341,48 +1428,51 @@ func file_splay_v1_adopt_proto_rawDescGZIP() []byte {
 }
 
 var file_splay_v1_adopt_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_splay_v1_adopt_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_splay_v1_adopt_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_splay_v1_adopt_proto_goTypes = []any{
 	(Verdict)(0),            // 0: splay.v1.Verdict
 	(*Work)(nil),            // 1: splay.v1.Work
 	(*AdoptRequest)(nil),    // 2: splay.v1.AdoptRequest
-	(*AdoptResponse)(nil),   // 3: splay.v1.AdoptResponse
-	(*AdoptedTask)(nil),     // 4: splay.v1.AdoptedTask
-	(*GetRoomRequest)(nil),  // 5: splay.v1.GetRoomRequest
-	(*GetRoomResponse)(nil), // 6: splay.v1.GetRoomResponse
-	(*NodeRoom)(nil),        // 7: splay.v1.NodeRoom
-	(*ReserveRequest)(nil),  // 8: splay.v1.ReserveRequest
-	(*Claim)(nil),           // 9: splay.v1.Claim
-	(*Pool)(nil),            // 10: splay.v1.Pool
-	(*ReserveResponse)(nil), // 11: splay.v1.ReserveResponse
-	(*Judgement)(nil),       // 12: splay.v1.Judgement
-	(*Reservation)(nil),     // 13: splay.v1.Reservation
-	nil,                     // 14: splay.v1.GetRoomResponse.FeederSpareWEntry
-	nil,                     // 15: splay.v1.NodeRoom.GangsEntry
-	nil,                     // 16: splay.v1.Claim.NodeGpusEntry
-	nil,                     // 17: splay.v1.ReserveResponse.ReservationsEntry
-	(*Freshness)(nil),       // 18: splay.v1.Freshness
+	(*MissedWork)(nil),      // 3: splay.v1.MissedWork
+	(*AdoptResponse)(nil),   // 4: splay.v1.AdoptResponse
+	(*AdoptedTask)(nil),     // 5: splay.v1.AdoptedTask
+	(*GetRoomRequest)(nil),  // 6: splay.v1.GetRoomRequest
+	(*GetRoomResponse)(nil), // 7: splay.v1.GetRoomResponse
+	(*NodeRoom)(nil),        // 8: splay.v1.NodeRoom
+	(*ReserveRequest)(nil),  // 9: splay.v1.ReserveRequest
+	(*Claim)(nil),           // 10: splay.v1.Claim
+	(*Pool)(nil),            // 11: splay.v1.Pool
+	(*ReserveResponse)(nil), // 12: splay.v1.ReserveResponse
+	(*Judgement)(nil),       // 13: splay.v1.Judgement
+	(*Reservation)(nil),     // 14: splay.v1.Reservation
+	nil,                     // 15: splay.v1.GetRoomResponse.FeederSpareWEntry
+	nil,                     // 16: splay.v1.NodeRoom.GangsEntry
+	nil,                     // 17: splay.v1.Claim.NodeGpusEntry
+	nil,                     // 18: splay.v1.ReserveResponse.ReservationsEntry
+	(*Freshness)(nil),       // 19: splay.v1.Freshness
 }
 var file_splay_v1_adopt_proto_depIdxs = []int32{
 	1,  // 0: splay.v1.AdoptRequest.work:type_name -> splay.v1.Work
-	4,  // 1: splay.v1.AdoptResponse.tasks:type_name -> splay.v1.AdoptedTask
-	18, // 2: splay.v1.GetRoomResponse.freshness:type_name -> splay.v1.Freshness
-	7,  // 3: splay.v1.GetRoomResponse.nodes:type_name -> splay.v1.NodeRoom
-	14, // 4: splay.v1.GetRoomResponse.feeder_spare_w:type_name -> splay.v1.GetRoomResponse.FeederSpareWEntry
-	15, // 5: splay.v1.NodeRoom.gangs:type_name -> splay.v1.NodeRoom.GangsEntry
-	9,  // 6: splay.v1.ReserveRequest.claims:type_name -> splay.v1.Claim
-	16, // 7: splay.v1.Claim.node_gpus:type_name -> splay.v1.Claim.NodeGpusEntry
-	10, // 8: splay.v1.Claim.pools:type_name -> splay.v1.Pool
-	12, // 9: splay.v1.ReserveResponse.judgements:type_name -> splay.v1.Judgement
-	17, // 10: splay.v1.ReserveResponse.reservations:type_name -> splay.v1.ReserveResponse.ReservationsEntry
-	0,  // 11: splay.v1.Judgement.verdict:type_name -> splay.v1.Verdict
-	10, // 12: splay.v1.Reservation.pool:type_name -> splay.v1.Pool
-	13, // 13: splay.v1.ReserveResponse.ReservationsEntry.value:type_name -> splay.v1.Reservation
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	3,  // 1: splay.v1.AdoptRequest.missed:type_name -> splay.v1.MissedWork
+	1,  // 2: splay.v1.MissedWork.work:type_name -> splay.v1.Work
+	5,  // 3: splay.v1.AdoptResponse.tasks:type_name -> splay.v1.AdoptedTask
+	19, // 4: splay.v1.GetRoomResponse.freshness:type_name -> splay.v1.Freshness
+	8,  // 5: splay.v1.GetRoomResponse.nodes:type_name -> splay.v1.NodeRoom
+	15, // 6: splay.v1.GetRoomResponse.feeder_spare_w:type_name -> splay.v1.GetRoomResponse.FeederSpareWEntry
+	16, // 7: splay.v1.NodeRoom.gangs:type_name -> splay.v1.NodeRoom.GangsEntry
+	10, // 8: splay.v1.ReserveRequest.claims:type_name -> splay.v1.Claim
+	17, // 9: splay.v1.Claim.node_gpus:type_name -> splay.v1.Claim.NodeGpusEntry
+	11, // 10: splay.v1.Claim.pools:type_name -> splay.v1.Pool
+	13, // 11: splay.v1.ReserveResponse.judgements:type_name -> splay.v1.Judgement
+	18, // 12: splay.v1.ReserveResponse.reservations:type_name -> splay.v1.ReserveResponse.ReservationsEntry
+	0,  // 13: splay.v1.Judgement.verdict:type_name -> splay.v1.Verdict
+	11, // 14: splay.v1.Reservation.pool:type_name -> splay.v1.Pool
+	14, // 15: splay.v1.ReserveResponse.ReservationsEntry.value:type_name -> splay.v1.Reservation
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_adopt_proto_init() }
@@ -1391,14 +1481,14 @@ func file_splay_v1_adopt_proto_init() {
 		return
 	}
 	file_splay_v1_common_proto_init()
-	file_splay_v1_adopt_proto_msgTypes[11].OneofWrappers = []any{}
+	file_splay_v1_adopt_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_adopt_proto_rawDesc), len(file_splay_v1_adopt_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -53,7 +53,7 @@ spec:
             - {name: config, mountPath: /etc/splay, readOnly: true}
             - {name: data, mountPath: /var/lib/splay/agent}
             - {name: hook, mountPath: /run/splay}
-            - {name: notes, mountPath: /run/splay-jobs, readOnly: true}
+            - {name: notes, mountPath: /run/splay-jobs}
         - name: notes
           image: splay
           command: [splay-kube, notes, --node, $(NODE)]

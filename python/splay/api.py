@@ -245,9 +245,11 @@ AwaitReleaseResponse = TypedDict("AwaitReleaseResponse", {
 AdoptRequest = TypedDict("AdoptRequest", {
     "work": "List[Work]",
     "overdue": "bool",
+    "missed": "List[MissedWork]",
 }, total=False)
 AdoptResponse = TypedDict("AdoptResponse", {
     "tasks": "List[AdoptedTask]",
+    "missed_recorded": "bool",
 }, total=False)
 ReserveRequest = TypedDict("ReserveRequest", {
     "scheduler": "str",
@@ -928,6 +930,11 @@ Work = TypedDict("Work", {
     "total": "int",
     "project": "str",
     "age_s": "float",
+}, total=False)
+MissedWork = TypedDict("MissedWork", {
+    "work": "Work",
+    "run": "int",
+    "ended_ago_s": "float",
 }, total=False)
 AdoptedTask = TypedDict("AdoptedTask", {
     "job": "int",
@@ -1680,8 +1687,9 @@ class Calls(abc.ABC):
         *,
         work: List[Work] | None = None,
         overdue: bool | None = None,
+        missed: List[MissedWork] | None = None,
     ) -> AdoptResponse:
-        return self._call("Adopt", AdoptResponse, True, {"work": work, "overdue": overdue})
+        return self._call("Adopt", AdoptResponse, True, {"work": work, "overdue": overdue, "missed": missed})
 
     def reserve(
         self,

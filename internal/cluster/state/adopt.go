@@ -27,6 +27,8 @@ type Adopt struct {
 	Deferred bool `cbor:"440,keyasint,omitempty" since:"3,optional"`
 	// Ages says for each Work how long it has run.
 	Ages []time.Duration `cbor:"175,keyasint,omitempty" since:"3,optional"`
+	// Missed adds to what the node has said before.
+	Missed []Missed `cbor:"680,keyasint,omitempty" since:"4"`
 }
 
 // Work is one node's part of a job that splay did not start.
@@ -79,7 +81,7 @@ func (c *Adopt) check() *Refusal {
 			return refusal
 		}
 	}
-	return nil
+	return checkMissed(c.Missed)
 }
 
 func (w *Work) spec(accelerators int) Spec {
@@ -106,7 +108,7 @@ func (s *State) specOf(w *Work, accelerators int) Spec {
 // said the same, and has a task for all of it.
 func (s *State) Settled(c *Adopt) bool {
 	node := s.Node(c.Node)
-	return node != nil && node.Mode != site.Schedule && slices.Equal(node.Work, c.Work) &&
+	return node != nil && node.Mode != site.Schedule && slices.Equal(node.Work, c.Work) && len(c.Missed) == 0 &&
 		!slices.ContainsFunc(c.Work, func(w Work) bool { return !s.serves(node, &w) })
 }
 
@@ -142,6 +144,9 @@ func (s *State) adopt(at site.Time, c *Adopt) Result {
 		return refused(Conflict, "node %q is not enrolled to adopt jobs", node.Name)
 	case slices.ContainsFunc(c.Work, func(w Work) bool { return w.Slots>>node.Hardware.Accelerators != 0 }):
 		return refused(Invalid, "work: node %q has only %d accelerators", node.Name, node.Hardware.Accelerators)
+	}
+	for i := range c.Missed {
+		s.recordMissed(at, node, &c.Missed[i])
 	}
 	if !slices.Equal(node.Work, c.Work) {
 		next := *node
@@ -208,15 +213,22 @@ func (s *State) gather(at site.Time, w *Work, overdue bool, displaced *Job) {
 		s.vacate(running)
 		*job = *running
 		job.State, job.Tasks, job.TasksEnded, job.Accelerators = Queued, 0, 0, size
-	} else if s.head.LastJob++; s.users.Len() >= MaxUsers {
-		if _, known := s.users.Get(job.User); !known {
-			job.User = UnknownUser
-		}
+	} else {
+		s.head.LastJob++
+		job.User = s.billable(job.User)
 	}
 	s.noteAdoption(at, job, pieces)
 	// Whatever follows the changes sees what it would of any job: it leaves the queue, and begins.
 	s.putJob(running, job)
 	s.begin(at, job, &Start{Job: job.ID, Attempt: job.AttemptNumber + 1, Placement: pieces}, fmt.Sprintf("adopted on %d of its nodes", len(pieces)))
+}
+
+// billable returns who is billed for a user's adopted work, since there is room for only so many users.
+func (s *State) billable(user string) string {
+	if _, known := s.users.Get(user); !known && s.users.Len() >= MaxUsers {
+		return UnknownUser
+	}
+	return user
 }
 
 // vacate takes a job's tasks off their nodes.

@@ -82,6 +82,8 @@ func (c *Command) cancels(job *Job) bool {
 // milestone returns the event of the start or end of an attempt, or of a job that fails in the queue. It has no kind for any other change.
 func milestone(old, job *Job) events.Event {
 	switch {
+	case old == nil && job.NeverAdopted:
+		return events.Event{Kind: events.JobEnded, Attempt: job.AttemptNumber}
 	case old == nil || old.State == job.State || old.State.Placed() && job.State.Placed():
 		return events.Event{}
 	case job.State.Placed():

@@ -33,6 +33,7 @@ func (s *State) indexJob(job *Job, sign int) {
 		}
 	}
 	s.counts[job.State] += sign
+	s.indexGang(job, sign)
 	if job.State.Finished() {
 		s.countRecord(job, sign)
 		if sign > 0 {

@@ -160,6 +160,9 @@ type Job struct {
 	Finish uint64 `cbor:"22,keyasint,omitempty"`
 	// Gang is set only on a job that another scheduler started: see [Work].
 	Gang string `cbor:"40,keyasint,omitempty"`
+	// Missed is its work that ended before it had a task. NeverAdopted says that all of its work did.
+	Missed       []MissedRun `cbor:"680,keyasint,omitempty" since:"4"`
+	NeverAdopted bool        `cbor:"681,keyasint,omitempty" since:"4"`
 
 	// Array is the id of the first job of the array that this one is part of, or 0. Index is its own number there.
 	Array site.JobID `cbor:"25,keyasint,omitempty"`

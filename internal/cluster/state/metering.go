@@ -129,14 +129,20 @@ func (s *State) noteAdoption(at site.Time, job *Job, pieces []Piece) {
 		if i < 0 {
 			continue
 		}
-		if waited := at.Sub(node.Unadopted[i].Since); waited > adoptionSlack {
-			s.noteTenure(job.ID, piece.Slots, at, waited)
-			s.changes.releases = append(s.changes.releases, release{job: job.ID, heldMS: int64(piece.Slots.Count()) * waited.Milliseconds()})
+		if since := node.Unadopted[i].Since; at.Sub(since) > adoptionSlack {
+			s.noteUnmetered(job.ID, piece.Slots, Period{From: since, To: at})
 		}
 		next := *node
 		next.Unadopted = slices.Delete(slices.Clone(node.Unadopted), i, i+1)
 		s.putNode(node, &next)
 	}
+}
+
+// noteUnmetered counts a time for which a job's work held accelerators with no task.
+func (s *State) noteUnmetered(job site.JobID, slots site.Slots, p Period) {
+	length := p.To.Sub(p.From)
+	s.noteTenure(job, slots, p.To, length)
+	s.changes.releases = append(s.changes.releases, release{job: job, heldMS: int64(slots.Count()) * length.Milliseconds()})
 }
 
 // keepMetering follows every command, once the rest of it has been applied.

@@ -58,6 +58,7 @@ type State struct {
 	tightPools    int  // those that could not have all their accelerators at the least level
 	redivide      bool // the command has changed a floor that the slices depend on
 	declared      *btree.BTreeG[member]
+	gangJobs      *btree.BTreeG[gangJob]
 	waiting       *btree.BTreeG[waiter]
 	feeders       []Tally
 	total         Tally
@@ -173,6 +174,7 @@ func New(least float64) *State {
 		dependents: newDependents(), placedOfArray: new(btree.Map[site.JobID, int]),
 
 		names:    new(btree.Map[string, site.NodeID]),
+		gangJobs: btree.NewBTreeGOptions(gangJob.less, btree.Options{NoLocks: true}),
 		declared: btree.NewBTreeGOptions(member.less, btree.Options{NoLocks: true}),
 		waiting:  btree.NewBTreeGOptions(waiter.less, btree.Options{NoLocks: true}),
 
@@ -188,6 +190,7 @@ func (s *State) Clone() *State {
 	c := *s
 	c.jobs, c.nodes, c.users, c.tokens = s.jobs.Copy(), s.nodes.Copy(), s.users.Copy(), s.tokens.Copy()
 	c.listed, c.keys, c.finished, c.names = s.listed.Copy(), s.keys.Copy(), s.finished.Copy(), s.names.Copy()
+	c.gangJobs = s.gangJobs.Copy()
 	c.declared, c.feeders, c.kinds = s.declared.Copy(), slices.Clone(s.feeders), slices.Clone(s.kinds)
 	c.marks, c.spent, c.bulky = s.marks.Copy(), s.spent.clone(), s.bulky.clone()
 	c.reservations, c.waiting = s.reservations.Copy(), s.waiting.Copy()

@@ -41,6 +41,13 @@ type Work struct {
 	Began int64
 }
 
+func (w Work) message(age time.Duration) *pb.Work {
+	return &pb.Work{
+		Gang: w.Gang, Name: w.Name, User: w.User, Project: w.Project, Priority: w.Priority,
+		GpuMask: uint64(w.Slots), Members: uint32(w.Members), Total: uint32(w.Total), AgeS: max(age, 0).Seconds(),
+	}
+}
+
 // Declare is the API's call Adopt.
 type Declare func(context.Context, *pb.AdoptRequest) (*pb.AdoptResponse, error)
 
@@ -57,11 +64,19 @@ type Adopter struct {
 	// declared is the work of the last call that was answered, and told says that no call has been made since.
 	declared []Work
 	told     bool
-	// withdraw ends the call that is under way, if it lists an adopted job that is not in this work. It may be nil.
+	// withdraw ends the call that is under way, if it lists a gang that is not in this work. It may be nil.
 	withdraw func([]Work)
+	// adopted has the gangs of the present work that have had a task here.
+	adopted map[string]bool
+	// missed waits to be told, the oldest first. No entry is ever changed.
+	missed []missed
+	// firstSeen is when work was first looked for, and caughtUp says that missed has what ended before then.
+	firstSeen time.Time
+	caughtUp  bool
 
 	// The rest belongs to the goroutine that declares.
 	asked   time.Time
+	offerAt time.Time            // before which missed work is no reason to call
 	waiting map[string]time.Time // since when each gang has lacked a task here
 }
 
@@ -145,6 +160,10 @@ func (a *Adopter) Follow(ctx context.Context, find func() ([]Work, error), decla
 func (a *Adopter) found(work []Work) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if !a.seen {
+		a.firstSeen, a.adopted = time.Now(), map[string]bool{}
+	}
+	a.noteDepartures(work, time.Now())
 	a.work, a.seen = work, true
 	began := map[string]time.Time{}
 	for _, w := range work {
@@ -174,7 +193,7 @@ func (a *Adopter) declare(ctx context.Context, now time.Time, declare Declare) e
 		return nil
 	}
 	patient := call
-	if slices.ContainsFunc(work, func(w Work) bool { return !hasGang(a.lastDeclared(), w.Gang) }) {
+	if len(request.GetMissed()) > 0 || slices.ContainsFunc(work, func(w Work) bool { return !hasGang(a.lastDeclared(), w.Gang) }) {
 		var stop func()
 		patient, stop = context.WithTimeout(call, freshFor)
 		defer stop()
@@ -191,6 +210,14 @@ func (a *Adopter) declare(ctx context.Context, now time.Time, declare Declare) e
 	a.declared, a.told, a.gangs = work, true, map[site.JobID]string{}
 	for _, t := range response.GetTasks() {
 		a.gangs[site.JobID(t.GetJob())] = t.GetGang()
+		if hasGang(work, t.GetGang()) && hasGang(a.work, t.GetGang()) {
+			a.adopted[t.GetGang()] = true
+		}
+	}
+	if offered := len(request.GetMissed()); response.GetMissedRecorded() {
+		a.missed = a.missed[offered:]
+	} else if offered > 0 {
+		a.offerAt = now.Add(offerEvery)
 	}
 	a.markEnded()
 	return nil
@@ -206,13 +233,9 @@ func (a *Adopter) lastDeclared() []Work {
 func (a *Adopter) request(now time.Time, hangUp func()) ([]Work, *pb.AdoptRequest) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	request, waiting := &pb.AdoptRequest{}, map[string]time.Time{}
+	request, waiting := &pb.AdoptRequest{Missed: a.offer(now)}, map[string]time.Time{}
 	for _, w := range a.work {
-		request.Work = append(request.Work, &pb.Work{
-			Gang: w.Gang, Name: w.Name, User: w.User, Project: w.Project, Priority: w.Priority,
-			GpuMask: uint64(w.Slots), Members: uint32(w.Members), Total: uint32(w.Total),
-			AgeS: max(now.Sub(a.began[w.Gang]), 0).Seconds(),
-		})
+		request.Work = append(request.Work, w.message(now.Sub(a.began[w.Gang])))
 		if slices.ContainsFunc(a.tasks, func(t task) bool { return !t.ended && a.gangs[t.Job] == w.Gang && w.Slots&^t.Slots == 0 }) {
 			continue
 		}
@@ -224,16 +247,15 @@ func (a *Adopter) request(now time.Time, hangUp func()) ([]Work, *pb.AdoptReques
 	a.waiting = waiting
 	unexplained := slices.ContainsFunc(a.tasks, func(t task) bool { _, known := a.gangs[t.Job]; return !known })
 	again := (len(waiting) > 0 || unexplained) && (a.fresh || now.Sub(a.asked) >= askEvery)
-	if !a.seen || a.heard() && !again {
+	owed := len(a.missed) > 0 && !now.Before(a.offerAt)
+	if !a.seen || a.heard() && !again && !owed {
 		return nil, nil
 	}
 	a.asked, a.fresh, a.told = now, false, false
-	listed, adopted := a.work, a.gangs
+	listed := a.work
 	a.withdraw = func(present []Work) {
-		for _, gang := range adopted {
-			if hasGang(listed, gang) && !hasGang(present, gang) {
-				hangUp()
-			}
+		if slices.ContainsFunc(listed, func(w Work) bool { return !hasGang(present, w.Gang) }) {
+			hangUp()
 		}
 	}
 	return listed, request

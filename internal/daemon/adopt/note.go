@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 	"unicode"
 
@@ -21,6 +22,17 @@ import (
 
 // noteSuffix ends the name of a note. A writer renames its file to that once it is whole.
 const noteSuffix = ".job"
+
+// endedSuffix ends the name that a note is given when its job ends, so that an agent which was down hears of the job.
+const endedSuffix = ".ended"
+
+// End marks a note as that of a job which has ended.
+func End(path string) error {
+	if !strings.HasSuffix(path, noteSuffix) {
+		return nil
+	}
+	return os.Rename(path, path+endedSuffix)
+}
 
 // Notes is a directory in which another scheduler leaves a file for each job that has accelerators
 // on this node. A file outlasts the agent, and writing one needs nothing of splay's to be running.
@@ -38,13 +50,14 @@ type note struct {
 	Work
 	path      string
 	written   time.Time
+	renamed   time.Time
 	slurmConf string // where Slurm's commands find their configuration, if the note says
 }
 
 // Read returns the work that the notes describe. Notes of one gang are added up. If two gangs claim
 // an accelerator the newer note has it, since the older is likely one whose epilog never ran.
 func (n *Notes) Read() ([]Work, error) {
-	notes, refused, err := n.list()
+	notes, refused, err := n.list(noteSuffix)
 	if err != nil {
 		return nil, err
 	}
@@ -62,8 +75,8 @@ func (n *Notes) Read() ([]Work, error) {
 	return work, nil
 }
 
-// list returns the notes, the newest first, and why each of the other files cannot be used.
-func (n *Notes) list() (notes []note, refused map[string]error, _ error) {
+// list returns the notes whose names have a suffix, the newest first, and why each of the other files cannot be used.
+func (n *Notes) list(suffix string) (notes []note, refused map[string]error, _ error) {
 	entries, err := os.ReadDir(n.Dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, err
@@ -71,10 +84,13 @@ func (n *Notes) list() (notes []note, refused map[string]error, _ error) {
 	refused = map[string]error{}
 	for _, entry := range entries {
 		info, err := entry.Info()
-		if err != nil || !info.Mode().IsRegular() || !strings.HasSuffix(entry.Name(), noteSuffix) {
+		if err != nil || !info.Mode().IsRegular() || !strings.HasSuffix(entry.Name(), suffix) {
 			continue
 		}
 		found := note{path: filepath.Join(n.Dir, entry.Name()), written: info.ModTime()}
+		if stat, ok := info.Sys().(*syscall.Stat_t); ok {
+			found.renamed = time.Unix(stat.Ctim.Unix())
+		}
 		switch err := n.read(&found); {
 		case err == nil:
 			notes = append(notes, found)

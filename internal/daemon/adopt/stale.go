@@ -60,7 +60,7 @@ func (s *Sweeper) Run(ctx context.Context) {
 }
 
 func (s *Sweeper) sweep(ctx context.Context, now time.Time) (err error) {
-	notes, _, _ := s.Notes.list() // the adopter reports what is wrong with them
+	notes, _, _ := s.Notes.list(noteSuffix) // the adopter reports what is wrong with them
 	busy, doubts := s.Busy(), map[string]doubt{}
 	for _, note := range notes {
 		job, inUse := slurmNote.FindStringSubmatch(filepath.Base(note.path)), note.Slots&busy != 0

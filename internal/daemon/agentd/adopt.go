@@ -27,6 +27,7 @@ func (m *machine) serveAdopted(ctx context.Context, config *Config, jobs jobsCon
 	go func() {
 		cards := adopt.WatchCards(ctx, identity.Credential.Node, identity.Hardware.Accelerators, filepath.Join(config.DataDir, "processes.json"), processes)
 		go (&adopt.Sweeper{Notes: *notes, Busy: cards.Busy, Squeue: adopt.Squeue}).Run(ctx)
+		go (&adopt.Keeper{Adopter: adopter, Notes: *notes, File: filepath.Join(config.DataDir, "missed.json")}).Run(ctx)
 		// The driver says which processes compute on a job's accelerators, so a job can speak only for itself.
 		jobOf := func(pid int) (site.JobID, bool) { return adopter.JobOn(cards.HeldBy(pid)) }
 		go (&hook.Server{JobOf: jobOf, Edge: m.edge, Turn: m.turn}).Serve(ctx, listener)

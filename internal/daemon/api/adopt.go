@@ -13,14 +13,12 @@ import (
 )
 
 func (s *service) Adopt(ctx context.Context, q *pb.AdoptRequest) (*pb.AdoptResponse, error) {
-	command := &state.Adopt{Node: callerOf(ctx).Node, Overdue: q.GetOverdue(), Checked: true, Work: each(q.GetWork(), func(w *pb.Work) state.Work {
-		return state.Work{
-			Gang: w.GetGang(), Name: w.GetName(), User: w.GetUser(), Project: w.GetProject(), Priority: w.GetPriority(),
-			Slots: site.Slots(w.GetGpuMask()), Members: int(w.GetMembers()), Total: int(w.GetTotal()),
-		}
-	})}
+	command := &state.Adopt{Node: callerOf(ctx).Node, Overdue: q.GetOverdue(), Checked: true, Work: each(q.GetWork(), storedWork)}
 	command.Ages = each(q.GetWork(), func(w *pb.Work) time.Duration { return time.Duration(w.GetAgeS() * float64(time.Second)) })
 	v, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT)
+	if err == nil && v.State.Version() >= state.V4 {
+		command.Missed = each(q.GetMissed(), storedMissed)
+	}
 	// A node also calls only to learn what its tasks are, which needs no entry in the log.
 	if err == nil && !v.State.Settled(command) {
 		command.Deferred = v.State.CapsBind() // or else every node's own part is enough for its jobs, whoever is silent
@@ -38,11 +36,22 @@ func (s *service) Adopt(ctx context.Context, q *pb.AdoptRequest) (*pb.AdoptRespo
 	if node == nil {
 		return nil, v.missing("node %d", command.Node)
 	}
-	response := &pb.AdoptResponse{}
+	response := &pb.AdoptResponse{MissedRecorded: len(command.Missed) > 0}
 	for _, task := range node.Assignment.Tasks {
 		response.Tasks = append(response.Tasks, &pb.AdoptedTask{Job: uint64(task.Job), Gang: v.State.Job(task.Job).Gang})
 	}
 	return response, nil
+}
+
+func storedWork(w *pb.Work) state.Work {
+	return state.Work{
+		Gang: w.GetGang(), Name: w.GetName(), User: w.GetUser(), Project: w.GetProject(), Priority: w.GetPriority(),
+		Slots: site.Slots(w.GetGpuMask()), Members: int(w.GetMembers()), Total: int(w.GetTotal()),
+	}
+}
+
+func storedMissed(m *pb.MissedWork) state.Missed {
+	return state.Missed{Work: storedWork(m.GetWork()), Run: m.GetRun(), Lasted: pb.Duration(m.GetWork().GetAgeS()), Ago: pb.Duration(m.GetEndedAgoS())}
 }
 
 func (s *service) GetRoom(ctx context.Context, q *pb.GetRoomRequest) (*pb.GetRoomResponse, error) {

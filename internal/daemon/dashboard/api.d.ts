@@ -111,8 +111,8 @@ declare namespace pb {
   interface GetTaskResponse { user: string; spec?: JobSpec; master_addr: string; array: string; array_index: number; abandoned: boolean; started_before: boolean; stop_after_s: number; master_port: number; counted_s: number; barrier: string; start_window_s: number; }
   interface AwaitReleaseRequest { job: string; attempt: number; timeout_s: number; }
   interface AwaitReleaseResponse { released: boolean; }
-  interface AdoptRequest { work: Array<Work>; overdue: boolean; }
-  interface AdoptResponse { tasks: Array<AdoptedTask>; }
+  interface AdoptRequest { work: Array<Work>; overdue: boolean; missed: Array<MissedWork>; }
+  interface AdoptResponse { tasks: Array<AdoptedTask>; missed_recorded: boolean; }
   interface ReserveRequest { scheduler: string; claims: Array<Claim>; released: Array<string>; ended: Array<string>; sheddable: Array<string>; }
   interface ReserveResponse { judgements: Array<Judgement>; reservations: Record<string, Reservation>; silent: Array<string>; short: boolean; shed: Array<string>; unadmitted: Array<string>; stopping: Array<string>; }
   interface GetRoomRequest { nodes: boolean; }
@@ -229,6 +229,7 @@ declare namespace pb {
   interface Quota { user: string; gpus?: number; priority: number; power_priority: number; held_gpus: number; protected: boolean; }
   interface TaskEnding { fate: string; exit_code: number; ago_s: number; ran_s: number; }
   interface Work { gang: string; name: string; user: string; priority: number; gpu_mask: string; members: number; total: number; project: string; age_s: number; }
+  interface MissedWork { work?: Work; run: string; ended_ago_s: number; }
   interface AdoptedTask { job: string; gang: string; }
   interface Claim { gang: string; project: string; priority: number; node_gpus: Record<string, number>; gpus: number; gpus_per_node: number; pools: Array<Pool>; started: boolean; probe: boolean; starting_gpus: number; allowed_nodes: string; even: boolean; racks: boolean; sheddable: boolean; time_limit_s: number; }
   interface Judgement { verdict: string; feeder?: number; limit: string; limit_part: number; reason: string; }

@@ -31,7 +31,7 @@ const (
 	Every = 500 * time.Millisecond
 	// answerWithin bounds one call of the kubelet.
 	answerWithin = 10 * time.Second
-	// prefix begins the name of each note that is this package's to remove.
+	// prefix begins the name of each note that is this package's to end.
 	prefix = "pod-"
 	// unchanged stands for a note that is left as it is, if there is one.
 	unchanged = ""
@@ -48,7 +48,7 @@ type Writer struct {
 	Priorities map[string]int
 }
 
-// Update writes and removes notes. If the kubelet does not answer, it leaves them as they are.
+// Update writes and ends notes. If the kubelet does not answer, it leaves them as they are.
 func (w *Writer) Update(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
@@ -126,7 +126,7 @@ func (w *Writer) store(notes map[string]string) error {
 	entries, err := os.ReadDir(w.Dir)
 	for _, entry := range entries {
 		if _, wanted := notes[entry.Name()]; !wanted && strings.HasPrefix(entry.Name(), prefix) {
-			err = errors.Join(err, os.Remove(filepath.Join(w.Dir, entry.Name())))
+			err = errors.Join(err, adopt.End(filepath.Join(w.Dir, entry.Name())))
 		}
 	}
 	for name, note := range notes {
