@@ -6,6 +6,8 @@
 
 **Fix.** A step ends after 2 ms, and the read queues again for the rest. A better cache of node lists would have mended only this way of making a reason costly.
 
+That was not enough: submissions still took 1.1 s. The loop runs up to 256 waiting steps before the tick that hands their proposals to Raft, and four readers kept its inbox from emptying. A batch now also ends after 5 ms.
+
 **Cost.** Such a page takes longer, and its reasons are of slightly different instants.
 
-**Test.** `TestAPageOfCostlyRowsHoldsTheLoopForOneRowAtATime`.
+**Tests.** `TestAPageOfCostlyRowsHoldsTheLoopForOneRowAtATime` and `TestABatchOfCostlyStepsDoesNotHoldUpTheTick`.

@@ -30,11 +30,15 @@ func jobsCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		return pages(*limit, func(size uint32, token string) (*pb.ListJobsResponse, error) {
+		list, err := pages(*limit, func(size uint32, token string) (*pb.ListJobsResponse, error) {
 			return r.ListJobs(ctx, &pb.ListJobsRequest{
 				Consistency: r.consistency, States: states, User: picked.user, Filter: filter, NewestFirst: true, PageSize: size, PageToken: token,
 			})
 		})
+		if list.GetLabelsForgotten() {
+			r.note("splay: some finished jobs may be missing, since their labels are no longer kept")
+		}
+		return list, err
 	}, func(out io.Writer, list *pb.ListJobsResponse) {
 		t := newTable(out, "ID", "NAME", "USER", "STATE", "GPUS", "NODES", "TIME", "ENERGY", "REASON")
 		for _, job := range list.GetJobs() {
@@ -43,9 +47,6 @@ func jobsCommand() *cobra.Command {
 				shortBill(job.GetEnergyJ(), job.GetUnmeasuredGpuS()), job.GetReason())
 		}
 		t.Flush()
-		if list.GetLabelsForgotten() {
-			fmt.Fprintln(out, "\nSome finished jobs may be missing, since their labels are no longer kept.")
-		}
 	})
 }
 

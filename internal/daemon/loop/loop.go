@@ -83,6 +83,9 @@ func (l *Loop) Do(ctx context.Context, step Step) error {
 	}
 }
 
+// longestBatch ends a batch of costly steps early, since the tick that follows is what sends their work on.
+const longestBatch = 5 * time.Millisecond
+
 // Run drives m until ctx ends. It may be called once. Up to batch steps that are
 // already waiting run between two ticks, for a machine that saves work that way.
 func (l *Loop) Run(ctx context.Context, m Machine, batch int) {
@@ -104,8 +107,10 @@ func (l *Loop) Run(ctx context.Context, m Machine, batch int) {
 			}
 		}
 		now = l.clock.Now()
-		for taken := 1; step != nil; taken++ {
-			if step(now); taken == batch {
+		for taken, began := 1, now; step != nil; taken++ {
+			step(now)
+			now = l.clock.Now()
+			if taken == batch || now.Sub(began) >= longestBatch {
 				break
 			}
 			step, now = l.waiting(), l.clock.Now()
