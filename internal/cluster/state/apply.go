@@ -60,6 +60,9 @@ func (s *State) Apply(c *Command) (Result, Changes) {
 		if c.Origin.Seq <= s.Applied(c.Origin.Run) {
 			return Result{Duplicate: true}, s.changes
 		}
+		if s.Applied(c.Origin.Run) == 0 {
+			s.noteAwakening(c)
+		}
 		others := slices.DeleteFunc(slices.Clone(s.head.Origins), func(o Origin) bool { return o.Run == c.Origin.Run })
 		s.head.Origins = appendLatest(others, c.Origin, keepOrigins)
 	}
@@ -172,7 +175,7 @@ func (s *State) dispatchJob(c *Command) Result {
 	case c.Hold != nil:
 		return s.hold(c.By, c.Hold)
 	}
-	if refusal := s.unfair(c.Submit); refusal != nil {
+	if refusal := first(s.awaitsWitnesses(c.Submit), s.unfair(c.Submit)); refusal != nil {
 		return Result{Refusal: refusal}
 	}
 	return s.submit(c.At, c.By, c.Submit)
@@ -208,6 +211,9 @@ func (s *State) applyBatch(c *Command) {
 		if s.Takes(change) {
 			s.recount(change)
 		}
+	}
+	if c.Witnessed {
+		s.head.Unwitnessed = false
 	}
 	s.setMetered(c.Metered)
 	if c.Fit != nil {

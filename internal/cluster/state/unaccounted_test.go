@@ -191,7 +191,7 @@ func TestARestoreOpensNoBarrier(t *testing.T) {
 	} {
 		r := timedGang(t)
 		r = r.restored(r.now, 1)
-		if r.claims(1) || r.claims(1) {
+		if first, again := r.claims(1), r.claims(1); first || again {
 			t.Fatal("one rank may begin alone")
 		}
 		if evidence(r); !r.claims(1) {

@@ -1,0 +1,53 @@
+package controller
+
+import (
+	"testing"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+	"splay/internal/power/allocator"
+)
+
+// Nodes that have gone on with other controllers do not call former ones.
+func TestControllersThatWakeAmongSilentNodesTakeNoJob(t *testing.T) {
+	for name, witness := range map[string]func(*cluster){
+		"a second node is heard": func(c *cluster) { c.leader().News(c.now, allocator.News{Alive: []site.NodeID{2}}) },
+		"the others are off": func(c *cluster) {
+			c.do(state.Command{Down: &state.Down{Node: 2}})
+			c.do(state.Command{Down: &state.Down{Node: 3}})
+		},
+	} {
+		c := newCluster(t, 1, testSite(3))
+		takesAJob := func() bool {
+			command := submit("", 1)
+			command.Submit.From = state.FromUser
+			result, err := c.follower().try(command)
+			if err != nil {
+				t.Fatal(err)
+			}
+			return result.Refusal == nil
+		}
+		restart := func(after time.Duration) {
+			c.clockError = after
+			for _, m := range c.members {
+				m.start()
+			}
+			c.until("a leader", func() bool { return c.leader() != nil && c.follower().Leader() != 0 })
+			c.run(200 * time.Millisecond)
+		}
+		c.silent = map[site.NodeID]bool{2: true, 3: true}
+		if restart(0); !takesAJob() {
+			t.Fatal("a job is refused after a quick restart")
+		}
+		restart(time.Hour)
+		early := takesAJob()
+		if c.run(5 * time.Second); early || takesAJob() {
+			t.Fatal("a job is taken with one node of three heard")
+		}
+		witness(c)
+		if c.run(time.Second); !takesAJob() {
+			t.Errorf("a job is refused though %s", name)
+		}
+	}
+}

@@ -1,0 +1,28 @@
+package state
+
+// Former controllers that come back from images hold just what they would after a long outage, so they cannot tell that
+// the cluster has gone on without them. The nodes can: one that has seen a later membership takes no lease from them.
+// So a cluster that wakes after a long silence acknowledges no job until most of its nodes have taken one.
+
+// Unwitnessed reports whether the cluster has yet to be heard by most of its nodes since it woke.
+func (s *State) Unwitnessed() bool { return s.head.Unwitnessed }
+
+// CanWitness reports whether the node is expected to ask for leases.
+func (n *Node) CanWitness() bool { return !n.Off && !n.Revoked && !n.Absent && !n.Forgotten() }
+
+// noteAwakening is for the first command of a controller's run. A restored cluster is a new one, which no node can contradict.
+func (s *State) noteAwakening(c *Command) {
+	slept := c.At.Sub(s.head.Recording.Latest).Abs() > LongestStep
+	if s.version >= V4 && slept && !s.head.QueueHeld && s.firstNode((*Node).CanWitness) != nil {
+		s.head.Unwitnessed = true
+	}
+}
+
+// awaitsWitnesses refuses a caller's submission that may be going to a second cluster.
+func (s *State) awaitsWitnesses(c *Submit) *Refusal {
+	if !s.head.Unwitnessed || c.From == 0 {
+		return nil
+	}
+	return refuse(Full, "most nodes have not been heard since the controllers came back, so these may be former ones that were started by mistake; "+
+		"wait for the nodes, or have an operator declare those that are off with `splay nodes down`")
+}
