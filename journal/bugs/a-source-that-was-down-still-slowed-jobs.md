@@ -4,6 +4,8 @@ An independent tester (a model) lowered one of two sources and reported it down.
 
 **Cause.** Every limit had to survive every stated loss, so the dead source had to be able to carry everything.
 
-**Fix.** No order binds on a limit that carries nothing. Its hard figure must still have room for its usual part of the load, since it may be live again before that is reported.
+**Fix.** No order binds on a limit that carries nothing.
+
+The first try also freed it from the stated losses. The fault search failed on 7 seeds of 250, since it holds every limit to what is in force whichever source is lost. That is right: a source may be live again before that is reported. So its hard figure binds as it does while all is sound.
 
 **Test.** `TestASourceThatIsDownHoldsNoNodeBack`.

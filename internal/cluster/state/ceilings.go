@@ -188,6 +188,9 @@ func (s *State) limitOrders() (map[int]wiring.Lowering, map[int]site.Watts) {
 	lowered := map[int]wiring.Lowering{}
 	for _, order := range d.Lowered {
 		i, _ := tree.Find(order.Name)
+		if s.version >= V4 && tree.Dark(i) { // Its hard figure still binds, since it may be live again before that is reported.
+			continue
+		}
 		lowering := lowered[i]
 		if order.Cause == ByOperator {
 			lowering.Cap = order.Watts
@@ -197,13 +200,6 @@ func (s *State) limitOrders() (map[int]wiring.Lowering, map[int]site.Watts) {
 			lowering.Most = min(cmp.Or(lowering.Most, order.Watts), order.Watts)
 		}
 		lowered[i] = lowering
-	}
-	for i := 0; s.version >= V4 && len(tree.Down) > 0 && i < len(tree.Elements); i++ {
-		if tree.Dark(i) {
-			lowering := lowered[i]
-			lowering.Dark = true
-			lowered[i] = lowering
-		}
 	}
 	excess := map[int]site.Watts{}
 	for _, m := range d.Metered {

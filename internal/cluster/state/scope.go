@@ -147,6 +147,9 @@ func (s *State) beneathLimit(scope curtail.Scope, bearing wiring.Bearing) Beneat
 	if s.wired.Redundant(element) {
 		b.Top = max(b.Top, s.wired.Heaviest(element))
 	}
+	if s.version >= V4 && s.wired.Dark(element) {
+		b.InForce = 0
+	}
 	b.Surging = b.InForce
 	if b.Surging >= limit.Hard {
 		b.Surging = site.Watts(float64(b.Surging) * max(s.wired.Elements[element].Surge.Ratio, 1))

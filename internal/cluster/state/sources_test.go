@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -31,6 +32,10 @@ func TestASourceThatIsDownHoldsNoNodeBack(t *testing.T) {
 	s := pairedSite(t)
 	s.must(Command{Sources: &Sources{Down: []string{"a"}}})
 	down := s.Ceiling("n1")
+	outlet, _ := s.Outlet(s.Node(1))
+	if first := slices.IndexFunc(s.Tree().Pools, func(p wiring.Pool) bool { return p.ID == outlet.Slices[0].Pool }); s.LimitName(PoolCap(first)) != "b" {
+		t.Error("the source that is down would be named as holding jobs back")
+	}
 	s.must(Command{Sources: &Sources{Sound: []string{"a"}}})
 	if down != 5000 || s.Ceiling("n1") != 3000 {
 		t.Errorf("the ceiling is %v while it is down, and %v once it is back", down, s.Ceiling("n1"))

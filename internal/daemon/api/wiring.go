@@ -86,7 +86,8 @@ func (s *service) SetLimit(ctx context.Context, q *pb.SetLimitRequest) (*pb.SetL
 	}
 	stands := func(now *state.State) bool {
 		limit, known := now.Limit(order.Name)
-		return known && limit.Cap <= order.Watts
+		element, _ := now.Tree().Find(order.Name)
+		return known && (limit.Cap <= order.Watts || now.Tree().Dark(element))
 	}
 	return &pb.SetLimitResponse{Pending: s.awaitLimits(ctx, order.Name, stands)}, nil
 }

@@ -120,9 +120,6 @@ type Lowering struct {
 	Cap site.Watts
 	// Most is never to be passed, even in the overload after a loss.
 	Most site.Watts
-	// Dark says that the limit is [Tree.Dark], so that no order on it binds. It may be live again before
-	// that is reported, so its hard figure must still have room for what it carries while all is sound.
-	Dark bool
 }
 
 // under returns the cap of a limit that has a hard figure.
@@ -138,12 +135,7 @@ func (t *Tree) Afford(lowered map[int]Lowering, excess map[int]site.Watts, from,
 	parts := slices.Clone(own)
 	for i := range own {
 		room := lowered[i].under(t.Elements[i].Hard) - excess[i]
-		before, after := low.weigh(i, 0), high.weigh(i, 0)
-		least, most := before.worst, after.worst
-		if lowered[i].Dark {
-			room, least, most = t.Elements[i].Hard-excess[i], before.sound, after.sound
-		}
-		if most > max(room, least) {
+		if least, most := low.weigh(i, 0).worst, high.weigh(i, 0).worst; most > max(room, least) {
 			own[i] = Part(max(room-least, 0) * site.Watts(Whole) / (most - least))
 		}
 	}
@@ -161,11 +153,6 @@ func (t *Tree) Divide(lowered map[int]Lowering, excess map[int]site.Watts, fixed
 	s, shares := t.scale(fixed), make([]Share, len(t.Elements))
 	for i := range shares {
 		e, share := &t.Elements[i], &shares[i]
-		if lowered[i].Dark {
-			part := s.highest(i, 0, func(b burden) bool { return b.sound+excess[i] <= e.Hard })
-			*share = Share{Cap: lowered[i].under(e.Hard), Firm: part, Sound: part}
-			continue
-		}
 		most := cmp.Or(lowered[i].Most, math.MaxInt64)
 		share.Cap, share.Least = lowered[i].under(e.Hard), s.weigh(i, 0).worst+excess[i]
 		share.Firm = s.highest(i, 0, func(b burden) bool { return b.worst+excess[i] <= share.Cap })
@@ -239,7 +226,7 @@ type Outlet struct {
 // Outlet returns a rack's.
 func (t *Tree) Outlet(rack int, shares []Share) (o Outlet) {
 	peak := t.Elements[rack].NodePeak
-	for _, at := range t.Joined(rack) {
+	for _, at := range t.liveFirst(t.Joined(rack)) {
 		pool := &t.Pools[at]
 		limit, share := &t.Elements[pool.Limit], &shares[pool.Limit]
 		if share.Firm == Whole {
@@ -255,6 +242,22 @@ func (t *Tree) Outlet(rack int, shares []Share) (o Outlet) {
 		o.Slices, o.Surge = append(o.Slices, Slice{pool.ID, share.Firm.Of(peak), share.Sound.Of(peak)}), surge
 	}
 	return o
+}
+
+// liveFirst puts the pools of limits that are dark last. Of limits that bind alike, the first is the one that is named as holding jobs back.
+func (t *Tree) liveFirst(pools []int) []int {
+	if len(t.Down) == 0 {
+		return pools
+	}
+	var live, dark []int
+	for _, at := range pools {
+		if t.Dark(t.Pools[at].Limit) {
+			dark = append(dark, at)
+		} else {
+			live = append(live, at)
+		}
+	}
+	return append(live, dark...)
 }
 
 // Raised returns the Outlet with no slice under a ceiling.
