@@ -173,13 +173,26 @@ export function historyPage(query) {
   const events = new Feed(every, async () =>
     call("ListEvents", { ...asSent(requireRange(query)), site_wide: query.get("events") !== "all", page_size: mostEvents }),
   );
-  if (!(first instanceof Failure)) {
-    input("from").value = asTyped(first.from);
-    input("to").value = asTyped(first.to);
-  }
+  const filled = { from: input("from").value, to: input("to").value };
+  let filledOnce = false;
+  fillRange();
   show("report-note");
 
+  /** Has each field follow the range, until the reader takes to it. */
+  function fillRange() {
+    const range = rangeIn(query);
+    if (range instanceof Failure) return;
+    for (const name of /** @type {const} */ (["from", "to"])) {
+      const field = input(name);
+      if (field.value !== filled[name] || (filledOnce && field === document.activeElement)) continue;
+      field.value = asTyped(range[name]);
+      filled[name] = field.value;
+    }
+    filledOnce = true;
+  }
+
   function draw() {
+    fillRange();
     showControls(query);
     showSeries(names.value?.series, series);
     const [{ value: history }] = feeds;

@@ -10,16 +10,15 @@ import { meter, tile } from "./parts.js";
 const heardOnly = (t) => (t.silent_floors_w > 0 ? "; this leaves out silent nodes" : "");
 
 /** What is known when nothing measures the draw. The grants are under the cap whoever leads. @type {(site: pb.GetSiteResponse) => Reading} */
-function unmeasured({ cap_w: ordered, cap_in_force_w: cap, floors_w: floors, freshness }) {
+function unmeasured({ cap_w: ordered, cap_in_force_w: cap, outage, freshness }) {
+  const allocated = outage?.draw_w ?? cap;
   const cut = ordered > 0 && ordered < cap;
-  const room = cut
-    ? `; ${watts(ordered)} is ordered and not yet in force, and leaves ${watts(ordered - floors)}`
-    : `, or ${watts(cap - floors)}`;
+  const room = cut ? `; ${watts(ordered)} is ordered and not yet in force` : `, or ${watts(Math.max(cap - allocated, 0))} of headroom`;
   const why = freshness?.stale ? "With no majority, nodes keep their allocations" : "Nodes with no lease keep their allocations";
   return {
     value: "Granted under its cap",
-    bar: meter(["granted", floors / cap]),
-    note: `The draw is not measured. ${why}: ${watts(floors)} of ${watts(cap)}${room} of headroom.`,
+    bar: meter(["granted", allocated / cap]),
+    note: `The draw is not measured. ${why}: up to ${watts(allocated)} of ${watts(cap)}${room}.`,
     tone: "warn",
   };
 }

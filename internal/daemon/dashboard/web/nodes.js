@@ -98,6 +98,7 @@ export function nodesPage(query) {
       states.map((state) =>
         viewLink(typedNodesLink(state), state === view, state, counts && html("small", {}, ` ${count(countOf(counts, state))}`)),
       ),
+      counts && counts.unknown > 0 && html("small", {}, `${count(counts.unknown)} unknown`),
     );
     markStale("node-list", list.staleness(list.value));
     if (!list.value || !counts) return show("node-list", pending(list));
