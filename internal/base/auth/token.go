@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"strings"
 	"time"
 
@@ -57,8 +58,19 @@ func NewRecordedClaims(role Role, name string) Claims {
 // NewClaims returns Direct claims with a fresh ID.
 func NewClaims(role Role, name string) Claims {
 	claims := NewRecordedClaims(role, name)
-	claims.Direct = true
+	claims.ID, claims.Direct = directID(claims.ID), true
 	return claims
+}
+
+// directID adds a checksum to an id. The controllers have no record by which to tell that it was mistyped.
+func directID(random string) string {
+	return fmt.Sprintf("%s-%08x", random, crc32.ChecksumIEEE([]byte(random)))
+}
+
+// IsDirectID reports whether an id is that of some Direct claims.
+func IsDirectID(id string) bool {
+	random, _, _ := strings.Cut(id, "-")
+	return id == directID(random)
 }
 
 // NodeClaims returns the claims of a node's token.

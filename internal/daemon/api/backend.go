@@ -136,6 +136,9 @@ type view struct {
 	asked bool
 }
 
+// mayMissRevocation reports whether the view is too old to say that a token stands, and so to show what is private to a job.
+func (v view) mayMissRevocation() bool { return v.Stale && v.Age >= controller.InTouch }
+
 // read returns the state as fresh as the caller wants it. A controller that has not caught
 // up since it started refuses: its disk may be empty or old, so nothing bounds its errors.
 func (s *service) read(ctx context.Context, consistency pb.Consistency) (view, error) {

@@ -111,7 +111,7 @@ func (s *service) RevokeToken(ctx context.Context, q *pb.RevokeTokenRequest) (*p
 		return nil, err
 	}
 	// A mistyped id must not pass for a revocation. It is not quoted, in case it is a secret.
-	if !v.State.HasToken(q.GetId()) && q.GetId() != auth.Founder.ID {
+	if !v.State.HasToken(q.GetId()) && q.GetId() != auth.Founder.ID && !auth.IsDirectID(q.GetId()) {
 		return nil, v.missing("token with that id")
 	}
 	defer s.forgetLatest()
