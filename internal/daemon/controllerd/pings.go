@@ -20,7 +20,7 @@ func (l *leasePlane) ping(arrival *datagram.Arrival) {
 	}
 	header, err := datagram.Peek(arrival.Packet)
 	body, take := l.expect(header, arrival.From)
-	if err != nil || body == nil {
+	if err != nil || body == nil || datagram.HasWeakNonce(arrival.Packet) {
 		l.rejected.Add(1)
 		return
 	}

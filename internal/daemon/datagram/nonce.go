@@ -1,0 +1,10 @@
+package datagram
+
+import "encoding/binary"
+
+// HasWeakNonce reports whether a datagram between servers, which [Peek] has taken, has a nonce that release 064e19d may have
+// used. Those had eight zeros and then only 64 random bits, so some came twice, and whoever recorded both can forge
+// any datagram with that nonce. No later server writes one, in either envelope.
+func HasWeakNonce(packet []byte) bool {
+	return binary.BigEndian.Uint64(nonce(packet[:headerSizeOf(packet[0])])[8:]) == 0
+}
