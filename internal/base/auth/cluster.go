@@ -107,7 +107,7 @@ func newKey(after *Cluster, hosts []string) (*Cluster, error) {
 		NotBefore:             now.Add(-clockSlack),
 		NotAfter:              now.Add(caLifetime),
 		IsCA:                  true,
-		MaxPathLenZero:        true,
+		MaxPathLen:            1, // for [Cluster.bridge]
 		BasicConstraintsValid: true,
 		KeyUsage:              x509.KeyUsageCertSign,
 	}

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -210,19 +211,36 @@ func TestARefusalSaysHowToGiveUpARotation(t *testing.T) {
 
 // curl asks for a controller by its host, where splay's own clients name the authority that they trust.
 func TestCurlCanUseEachStepsCAFileAtOnce(t *testing.T) {
-	before := must(New("c1.example"))
-	added := must(before.Add())
+	if err := curlThroughRotation(t, must(New("c1.example"))); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestCurlCanUseEachStepsCAFileWhenAnEarlierReleasesKeyIsRotated(t *testing.T) {
+	c := must(New("c1.example"))
+	c.ca.MaxPathLen, c.ca.MaxPathLenZero = 0, true
+	c.ca = must(x509.ParseCertificate(must(x509.CreateCertificate(rand.Reader, c.ca, c.ca, c.caKey.Public(), c.caKey))))
+	err := curlThroughRotation(t, c)
+	openbug.Expect(t, "the last step's CA file does not vouch for a controller that has yet to get its key file", err != nil, "%v", err)
+}
+
+// curlThroughRotation returns how the last step's CA file fares with a controller that is a step behind, and checks the rest.
+func curlThroughRotation(t *testing.T, before *Cluster) error {
+	t.Helper()
+	added := must(before.Add("c2.example"))
 	used := must(added.Use())
 	dropped := must(used.Drop())
 	curl := func(operators, controllers *Cluster) error {
 		dir, roots := t.TempDir(), x509.NewCertPool()
 		roots.AppendCertsFromPEM(must(os.ReadFile(must(filepath.Join(dir, CAFile), operators.Save(dir)))))
-		_, err := handshake(t, must(controllers.Controller(1, "c1.example")).APIServer(), &tls.Config{RootCAs: roots, ServerName: "c1.example"})
+		_, err := handshake(t, must(controllers.Controller(1, "c1.example", "c2.example")).APIServer(), &tls.Config{RootCAs: roots, ServerName: "c1.example"})
 		return err
 	}
-	if err := errors.Join(curl(added, before), curl(used, added), curl(used, used), curl(used, dropped), curl(dropped, dropped)); err != nil {
+	if err := errors.Join(curl(added, before), curl(used, added), curl(before, used), curl(used, used), curl(used, dropped), curl(dropped, dropped)); err != nil {
 		t.Fatal(err)
 	}
-	err := curl(dropped, used)
-	openbug.Expect(t, "the last step's CA file does not vouch for a controller that has yet to get its key file", err != nil, "%v", err)
+	if curl(dropped, before) == nil {
+		t.Error("the last CA file vouches for the old key")
+	}
+	return curl(dropped, used)
 }

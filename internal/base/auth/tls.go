@@ -29,7 +29,7 @@ const ControllerName = "controller." + ownDomain
 const controllerPrefix = "controller-"
 
 // keyName is the name by which a client that trusts only one key's authority asks for a certificate
-// of that key. Every other client is shown one of the oldest key that the controller has.
+// of that key. Every other client is shown the bridge, or else one of the oldest key that the controller has.
 func keyName(generation Generation) string {
 	if generation == 0 {
 		return ControllerName
@@ -43,7 +43,9 @@ type Identity struct {
 	Cluster *Cluster
 	// certificates has one for each of [Cluster.Keys].
 	certificates []tls.Certificate
-	trust        trust
+	// bridge, if there is one, is for clients that ask by a host, whichever authority they trust.
+	bridge []tls.Certificate
+	trust  trust
 }
 
 // Controller issues a controller's certificates. Clients such as curl may reach
@@ -67,7 +69,8 @@ func (c *Cluster) Controller(id site.ControllerID, hosts ...string) (*Identity, 
 		}
 		identity.certificates = append(identity.certificates, tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key})
 	}
-	return identity, nil
+	identity.bridge, err = c.bridge(key, hosts, roots)
+	return identity, err
 }
 
 // APIServer configures a controller's listener. Callers of the API prove
@@ -78,7 +81,7 @@ func (i *Identity) APIServer() *tls.Config {
 	if i.Cluster.Stage() == InUse {
 		slices.Reverse(oldestFirst)
 	}
-	config := i.trust.config(oldestFirst...)
+	config := i.trust.config(slices.Concat(i.bridge, oldestFirst)...)
 	config.NextProtos, config.ClientAuth = []string{"h2", "http/1.1"}, tls.VerifyClientCertIfGiven
 	return config
 }
