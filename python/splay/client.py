@@ -29,6 +29,7 @@ from splay.errors import Error, OutcomeUnknown
 
 _Answer = TypeVar("_Answer")
 _DEFAULT_WAIT_S = 20.0  # how long a controller waits for a job if the request does not say
+_USUAL_UMASK = 0o022
 _LONGEST_WAIT_S = 60.0  # the most that a controller waits in one call
 
 
@@ -84,6 +85,8 @@ class Client(api.Calls):
         if "idempotency_key" in request and not request.get("openadr_event"):
             request["idempotency_key"] = request["idempotency_key"] or uuid.uuid4().hex
         given = {name: value for name, value in request.items() if value is not None}
+        if procedure == "Submit" and "spec" in given:
+            given["spec"] = _with_umask(json.loads(json.dumps(given["spec"], default=_to_json)))
         body = functools.partial(_aged, procedure, json.dumps(given, default=_to_json), time.monotonic())
         wait_s = 0
         if procedure == "WaitJob":
@@ -96,6 +99,15 @@ class Client(api.Calls):
         unknown = OutcomeUnknown(outcome.code, outcome.message)
         unknown.idempotency_key = given.get("idempotency_key")
         raise unknown
+
+
+def _with_umask(spec: Any) -> Any:
+    """Return a job whose files are as private as this process's. Only Linux shows a umask without changing it."""
+    with contextlib.suppress(OSError, IndexError, TypeError, AttributeError), open("/proc/self/status", "rb") as status:
+        mask = int(status.read().split(b"\nUmask:")[1].split()[0], 8) | _USUAL_UMASK
+        if mask != _USUAL_UMASK and spec.get("command"):
+            return {**spec, "env": {"SPLAY_UMASK": f"{mask:03o}", **(spec.get("env") or {})}}
+    return spec
 
 
 def _aged(procedure: str, body: str, began: float) -> bytes:

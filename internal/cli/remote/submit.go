@@ -171,6 +171,7 @@ func (o *submitFlags) request(cmd *cobra.Command, args []string) (*pb.SubmitRequ
 		job.Name = strings.TrimSuffix(filepath.Base(files[0]), filepath.Ext(files[0]))
 	}
 	job.passPath()
+	job.passUmask(ownUmask)
 	return job.request()
 }
 

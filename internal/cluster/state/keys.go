@@ -91,7 +91,7 @@ func (s *State) submittedAs(user, key string) *Job {
 	return nil
 }
 
-// SubmittedButForPath returns the job that a submission repeats in all but [site.PathVariable], or 0.
+// SubmittedButForPath returns the job that a submission repeats in all but [site.PathVariable] and [site.UmaskVariable], or 0.
 // Once a job's environment is no longer kept, it is found only if it had no such variable.
 func (s *State) SubmittedButForPath(c *Submit) site.JobID {
 	known := s.submittedAs(c.Spec.User, c.Key)
@@ -101,9 +101,11 @@ func (s *State) SubmittedButForPath(c *Submit) site.JobID {
 	earlier := *c
 	earlier.Spec.Env = map[string]string{}
 	maps.Copy(earlier.Spec.Env, c.Spec.Env)
-	delete(earlier.Spec.Env, site.PathVariable)
-	if path, set := known.Env[site.PathVariable]; set {
-		earlier.Spec.Env[site.PathVariable] = path
+	for _, name := range []string{site.PathVariable, site.UmaskVariable} {
+		delete(earlier.Spec.Env, name)
+		if value, set := known.Env[name]; set {
+			earlier.Spec.Env[name] = value
+		}
 	}
 	if !earlier.repeats(known) {
 		return 0

@@ -5,7 +5,16 @@ import (
 	"time"
 
 	"splay/internal/base/site"
+	"splay/test/openbug"
 )
+
+// No scheduler has said that the user has any job.
+func TestAnAdoptingNodeCannotBillAUserWhoRanNothing(t *testing.T) {
+	s := New(DefaultLeast)
+	s.Apply(&Command{Enrol: &NodeSpec{Name: "a", Mode: site.Adopt, Hardware: site.Hardware{Accelerators: 8, Peak: 700, Floor: 200}}})
+	s.Apply(&Command{Adopt: &Adopt{Node: 1, Checked: true, Work: []Work{{Gang: "made-up", User: "ada", Slots: 1, Members: 1, Total: 1}}}})
+	openbug.Expect(t, "an adopting node can bill anybody", s.User("ada").Running > 0, "ada has a job on the node's word alone")
+}
 
 func TestMissedWorkIsBilledOnce(t *testing.T) {
 	s, start := New(DefaultLeast), site.Time(1000*time.Hour)

@@ -85,7 +85,7 @@ func (r *Runner) apportion(task cgroup, accelerators int) error {
 		}
 	}
 	if r.containment.Pids && accelerators < r.config.Accelerators {
-		share := r.config.processIDs * uint64(max(accelerators, 1)) / uint64(r.config.Accelerators)
+		share := r.config.shareOfProcessIDs(accelerators)
 		if err := task.write("pids.max", strconv.FormatUint(share, 10)); err != nil {
 			return fmt.Errorf("limit a task's processes: %w", err)
 		}

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"splay/internal/power/wire"
+	"splay/test/openbug"
 )
 
 // ownGroup has a runner keep its tasks apart from those of the other tests.
@@ -51,6 +52,19 @@ func TestTwoAccountsCannotTakeEveryProcessID(t *testing.T) {
 // The kernel shares a processor among sessions, so these would leave the agent a part in 41.
 func TestTheAgentIsAheadOfBusyJobs(t *testing.T) {
 	needController(t, "cpu")
+	r, share := shareBesideBusyJob(t, ownGroup(t))
+	if t.Logf("it gets %.3f of the processor", share); share < 0.1 || !r.Containment().CPU {
+		t.Errorf("its containment is %+v", r.Containment())
+	}
+}
+
+func TestTheAgentIsAheadOfBusyJobsWithoutCgroups(t *testing.T) {
+	_, share := shareBesideBusyJob(t, withoutCgroups)
+	openbug.ExpectAtTimes(t, "busy jobs can starve the agent", share < 0.1, "it gets %.3f of the processor", share)
+}
+
+func shareBesideBusyJob(t *testing.T, adjust func(*Config)) (*rig, float64) {
+	t.Helper()
 	var allowed, one unix.CPUSet
 	must(t, unix.SchedGetaffinity(0, &allowed))
 	processor := 0
@@ -58,7 +72,7 @@ func TestTheAgentIsAheadOfBusyJobs(t *testing.T) {
 		processor++
 	}
 	one.Set(processor)
-	r := newRig(t, shell(fmt.Sprintf(`for i in $(seq 40); do taskset -c %d setsid sh -c 'echo $$; while :; do :; done' & done; wait`, processor)), ownGroup(t))
+	r := newRig(t, shell(fmt.Sprintf(`for i in $(seq 40); do taskset -c %d setsid sh -c 'echo $$; while :; do :; done' & done; wait`, processor)), adjust)
 	r.pids(40)
 	runtime.LockOSThread() // so that the thread ends with the test
 	must(t, unix.SchedSetaffinity(0, &one))
@@ -71,10 +85,7 @@ func TestTheAgentIsAheadOfBusyJobs(t *testing.T) {
 	for time.Since(began) < 2*time.Second {
 		used()
 	}
-	share := (used() - before).Seconds() / time.Since(began).Seconds()
-	if t.Logf("it gets %.3f of the processor", share); share < 0.1 || !r.Containment().CPU {
-		t.Errorf("its containment is %+v", r.Containment())
-	}
+	return r, (used() - before).Seconds() / time.Since(began).Seconds()
 }
 
 // underSystemd gives a runner the machine's systemd if that runs, or else a script that runs the reaper as it would.

@@ -70,6 +70,9 @@ func (l *launch) enter(ctx context.Context) int {
 	}
 	// From here on, all is done with the job's own rights. A file server that
 	// does not answer holds up only this process, which can be killed.
+	if err := l.setUmask(); err != nil {
+		return fail(cannotStart, "cannot start: %v", err)
+	}
 	l.leaveMissingHome()
 	if err := unix.Chdir(l.Dir); err != nil {
 		return fail(cannotStart, "user %s cannot enter the directory %s: %v", l.Env["USER"], l.Dir, err)

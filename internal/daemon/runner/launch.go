@@ -29,6 +29,7 @@ type launch struct {
 	AtHome          bool
 	Account         *ids // nil to stay the same user
 	Enclosure       enclosure
+	Bounds          bounds
 	// Grace is for a task that is stopped, and Cleanup for what a command leaves behind when it exits.
 	Grace, Cleanup time.Duration
 	// Deadline, if set, is when the task is killed unless the agent has put that off.

@@ -11,8 +11,8 @@ import (
 	"strings"
 )
 
-// Limits bounds what a task's processes take together. Zero is no limit. A task
-// runs without a limit whose controller its node lacks, and its log says so.
+// Limits bounds what a task's processes take together. Zero is no limit. On a node that lacks
+// the controller, the supervisor keeps the limit on memory, and the log says that the one on processors is not kept.
 type Limits struct {
 	// MilliCPUs is processor time, in thousandths of a processor. Over it, the task is slowed.
 	MilliCPUs int64
@@ -28,31 +28,27 @@ const (
 	vacateRounds = 16
 )
 
-// limit puts limits on a group that holds no process yet. It returns a note for each whose controller the node lacks.
-func (g cgroup) limit(limits Limits) (notes []string, _ error) {
+// limit puts limits on a task that has no process yet.
+func (l *launch) limit(limits Limits) error {
 	if limits.MemoryBytes < 0 || limits.MilliCPUs != 0 && limits.MilliCPUs < leastMilliCPUs {
-		return nil, fmt.Errorf("the limits %+v are too low", limits)
+		return fmt.Errorf("the limits %+v are too low", limits)
 	}
-	for _, l := range []struct {
-		flag, controller string
-		amount           int64
-		set              func(int64) error
-	}{
-		{"--cpus", "cpu", limits.MilliCPUs, g.limitProcessors},
-		{"--mem", "memory", limits.MemoryBytes, g.limitMemory},
-	} {
-		if l.amount == 0 {
-			continue
-		}
-		if err := g.enable(l.controller); err != nil {
-			notes = append(notes, fmt.Sprintf("%s is not enforced on this node: %v", l.flag, err))
-			continue
-		}
-		if err := l.set(l.amount); err != nil {
-			return nil, fmt.Errorf("this node cannot enforce %s: %w", l.flag, err)
+	g := l.Enclosure.Cgroup
+	if limits.MilliCPUs != 0 {
+		if err := g.enable("cpu"); err != nil {
+			l.Notes = append(l.Notes, fmt.Sprintf("--cpus is not enforced on this node: %v", err))
+		} else if err := g.limitProcessors(limits.MilliCPUs); err != nil {
+			return fmt.Errorf("this node cannot enforce --cpus: %w", err)
 		}
 	}
-	return notes, nil
+	if limits.MemoryBytes != 0 {
+		if g.enable("memory") != nil {
+			l.Bounds.MemoryBytes = limits.MemoryBytes
+		} else if err := g.limitMemory(limits.MemoryBytes); err != nil {
+			return fmt.Errorf("this node cannot enforce --mem: %w", err)
+		}
+	}
+	return nil
 }
 
 func (g cgroup) limitProcessors(milliCPUs int64) error {

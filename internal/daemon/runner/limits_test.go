@@ -61,7 +61,7 @@ func TestATaskRunsWithoutALimitThatCannotBeKeptAndIsToldSo(t *testing.T) {
 	})
 	r.expectEnd(wire.TaskDone, 0)
 	const why = " is not enforced on this node: it gives tasks no cgroups\n"
-	r.expectOutput("splay: --cpus" + why + "splay: --mem" + why + "ran\n")
+	r.expectOutput("splay: --cpus" + why + "ran\n")
 	r.next(limited(Limits{MilliCPUs: 1}, shell("true")))
 	r.expectEnd(wire.TaskFailed, cannotStart)
 	r.expectOutput("too low")
@@ -75,8 +75,9 @@ func TestAMissingControllerCostsOnlyItsOwnLimit(t *testing.T) {
 	for _, file := range []string{"cgroup.subtree_control", "splay/cgroup.subtree_control", "splay/task/memory.max", "splay/task/memory.oom.group"} {
 		must(t, os.WriteFile(top.path(file), nil, 0o600))
 	}
-	notes, err := task.limit(Limits{MilliCPUs: 1000, MemoryBytes: 4096})
-	must(t, err)
+	l := launch{Enclosure: enclosure{Cgroup: task}}
+	must(t, l.limit(Limits{MilliCPUs: 1000, MemoryBytes: 4096}))
+	notes := l.Notes
 	most, _ := os.ReadFile(task.path("memory.max"))
 	if len(notes) != 1 || !strings.HasPrefix(notes[0], "--cpus is not enforced") || string(most) != "4096" {
 		t.Errorf("the notes are %q, and the memory's limit is %q", notes, most)

@@ -42,17 +42,22 @@ func TestAStopReachesAGroupThatIsMadeAtThatInstant(t *testing.T) {
 // The processes are made without pause, so that some are always being made as the stop comes.
 func TestAStopReachesAJobThatKeepsMakingGroups(t *testing.T) {
 	needCgroup(t)
+	if stopWhileGroupsAreMade(t) {
+		t.Error("a process got no SIGTERM")
+	}
+}
+
+func stopWhileGroupsAreMade(t *testing.T, adjust ...func(*Config)) (missed bool) {
+	t.Helper()
 	spec := shell(`for i in 1 2 3 4; do (while :; do setsid -f sh -c 'sleep 0.1; test -e stopped && sleep 2 && : >missed'; done) & done
 		sleep 0.3; echo $$; wait`)
 	spec.Grace = 70 * time.Second
-	r := newRig(t, spec)
+	r := newRig(t, spec, adjust...)
 	command := r.pids(1)[0]
 	r.task.Stop = true
 	r.assign()
 	r.await("the signal", func() bool { return !running(command) })
 	r.touch("stopped")
 	r.expectEnd(wire.TaskStopped, 128+int32(syscall.SIGTERM))
-	if r.touched("missed") {
-		t.Error("a process got no SIGTERM")
-	}
+	return r.touched("missed")
 }

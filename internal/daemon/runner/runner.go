@@ -118,6 +118,8 @@ type Config struct {
 	findCgroup func() (cgroup, error)
 	// processIDs is how many all tasks may take together; [processIDsForTasks] if zero.
 	processIDs uint64
+	// diskReserve and largeHome are as in [bounds]; a twentieth of the disk if zero.
+	diskReserve, largeHome int64
 	// patience is how long the node tries for a task's command, and then for its account; 30 s if zero.
 	patience time.Duration
 	// diskPatience is how long a start waits for the disk, and endPatience how long a result does; 30 s if zero.

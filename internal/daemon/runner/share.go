@@ -18,6 +18,14 @@ func processIDsForTasks(limit uint64) uint64 {
 	return limit - limit/4
 }
 
+// shareOfProcessIDs returns the part of them that is for a task with so many accelerators.
+func (c *Config) shareOfProcessIDs(accelerators int) uint64 {
+	if accelerators >= c.Accelerators {
+		return c.processIDs
+	}
+	return c.processIDs * uint64(max(accelerators, 1)) / uint64(c.Accelerators)
+}
+
 // leaveProcessIDs holds the account of this process, and of all that it starts, to [processIDsForTasks]. It needs no
 // cgroup. The limit is a soft one, so it holds a job that leaks, and a script that raises it goes on working.
 func leaveProcessIDs() error {

@@ -31,7 +31,7 @@ const (
 	// After the command exits, a supervisor looks shutdownLooks times, lookEvery apart, for a SIGTERM of its own.
 	shutdownLooks, lookEvery = 5, 10 * time.Millisecond
 	// supervisorThreads is one for each goroutine of a supervisor that can block, and some to spare.
-	supervisorThreads = 12
+	supervisorThreads = 14
 )
 
 // Supervise is the whole of a supervisor process, which a warden starts in the
@@ -109,6 +109,7 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 		reap(pid, exited)
 		close(empty)
 	}()
+	verdict := l.police(empty)
 	counted := &tally{Writer: log}
 	go func() {
 		copyOutput(counted, output)
@@ -165,6 +166,9 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 	_ = output.SetReadDeadline(time.Now().Add(5 * time.Second))
 	<-copied
 	<-drafted
+	if len(verdict) > 0 {
+		fmt.Fprintln(log, "splay: killed:", <-verdict)
+	}
 	switch {
 	case ended.State == wire.TaskUnfit:
 		fmt.Fprintln(log, "splay: this node cannot start a task: it may have no process ids or memory left")

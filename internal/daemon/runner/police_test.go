@@ -1,0 +1,48 @@
+package runner
+
+import (
+	"errors"
+	"math"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"splay/internal/power/wire"
+)
+
+func withoutCgroups(c *Config) {
+	c.findCgroup = func() (cgroup, error) { return "", errors.ErrUnsupported }
+}
+
+func TestATaskOverItsMemoryIsKilledWithoutCgroups(t *testing.T) {
+	const hold = `dd if=/dev/zero bs=30M count=1 | sleep `
+	r := newRig(t, limited(Limits{MemoryBytes: 50 << 20}, shell(hold+"600 & "+hold+"600")), withoutCgroups)
+	r.expectEnd(wire.TaskFailed, 137)
+	r.expectOutput("out of memory")
+	const share = `x=$(head -c 8000000 /dev/zero | tr '\0' x); for i in $(seq 10); do (sleep 2; :) & done; wait`
+	r.next(limited(Limits{MemoryBytes: 50 << 20}, shell(share)))
+	r.expectEnd(wire.TaskDone, 0)
+}
+
+func TestALeakCannotTakeEveryProcessIDWithoutCgroups(t *testing.T) {
+	r := newRig(t, shell(`for i in $(seq 90); do sleep 600 & done; wait`), withoutCgroups, func(c *Config) { c.Accelerators, c.processIDs = 8, 80 })
+	r.expectEnd(wire.TaskFailed, 137)
+	r.expectOutput("its share is 20")
+	r.next(shell(`for i in $(seq 15); do sleep 1 & done; wait`))
+	r.expectEnd(wire.TaskDone, 0)
+}
+
+func TestAHomeCannotGrowOnADiskThatIsNearlyFull(t *testing.T) {
+	if os.Geteuid() != 0 || !hasPrivateIDs() {
+		t.Skip("only root runs jobs under ids of their own")
+	}
+	homes := filepath.Join(t.TempDir(), "homes")
+	as := func(script string) Spec { return Spec{User: "ada", Command: []string{"sh", "-ec", script}} }
+	r := newRig(t, as(`while :; do head -c 200000 /dev/urandom >>~/cache; sleep 0.1; done`), func(c *Config) {
+		c.Homes, c.diskReserve, c.largeHome = homes, math.MaxInt64, 1<<20
+	})
+	r.expectEnd(wire.TaskFailed, 137)
+	r.expectOutput("nearly full")
+	r.next(as(`sleep 1; rm ~/cache; sleep 1`))
+	r.expectEnd(wire.TaskDone, 0)
+}
