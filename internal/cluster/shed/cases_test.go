@@ -82,8 +82,8 @@ func TestNoNumberOfOrdersThatHoldKeepsAnotherFromTheNodes(t *testing.T) {
 	for i := range site.Watts(100) {
 		r.order(state.Interval{Watts: 90_000 + i})
 	}
-	for i := range time.Duration(40) {
-		r.order(state.Interval{Watts: 50_000, In: (i + 1) * time.Hour, For: time.Minute})
+	for i := range 40 {
+		r.order(state.Interval{Watts: 50_000, In: time.Duration(i+1) * time.Hour, For: time.Minute})
 	}
 	r.plan(World{})
 	if told := len(r.Book().Cuts); told != 100+curtail.CutsAhead {

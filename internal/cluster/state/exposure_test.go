@@ -82,7 +82,7 @@ func TestAnUpgradeMakesRoomForAcceleratorsThatFailedBeforeIt(t *testing.T) {
 func TestASilentNodeCountsAtWhatItWasGranted(t *testing.T) {
 	s := newWiredSite(t, 24_000)
 	s.must(Command{SetCap: &SetCap{Watts: 24_000}})
-	allotPart(s, 0, 18_000, lease.Whole)
+	allotPart(s, 18_000, lease.Whole)
 	s.must(failing(allFailed))
 	s.must(Command{Stop: &Stop{Node: 2, Boot: 1}})
 	s.must(Command{Enrol: wiredNode("n4", 2000)})

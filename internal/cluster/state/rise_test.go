@@ -20,8 +20,8 @@ func curtailTo(watts site.Watts, scope curtail.Scope, in time.Duration) Command 
 	return Command{Curtail: &Curtail{Scope: scope, Intervals: []Interval{{Watts: watts, In: in}}}}
 }
 
-func meteredRack(hard, other site.Watts) Command {
-	c := oneRack("r", hard)
+func meteredRack(other site.Watts) Command {
+	c := oneRack("r", 20_000)
 	c.SetWiring.Racks[0].Supply.Other, c.SetWiring.Racks[0].Supply.Meter = other, 2*time.Second
 	return c
 }
@@ -41,7 +41,7 @@ func TestNoFloorRisesPastAnyKindOfBound(t *testing.T) {
 	}
 	bounds := map[string][]Command{
 		"is held to 7 kW":        {lower(7000)},
-		"is held to 20 kW":       {meteredRack(20_000, 0), {Metered: []Metered{{Name: "r", Excess: 13_000}}}},
+		"is held to 20 kW":       {meteredRack(0), {Metered: []Metered{{Name: "r", Excess: 13_000}}}},
 		"outage cap is 7 kW":     {{SetOutageCap: &SetOutageCap{Watts: 7000}}},
 		"holds the site to 7 kW": {curtailTo(7000, curtail.Scope{}, 0)},
 		"holds feeder 0 to 7 kW": {curtailTo(7000, curtail.OnFeeder(0), time.Hour)},
@@ -98,23 +98,23 @@ func TestAnIdleNodeMayEnrolUnderACurtailmentThatItKeeps(t *testing.T) {
 	s.must(Command{Enrol: wiredNode("n4", 2000)})
 }
 
-// allotPart takes a feeder through a recount in which all its covered nodes confirm a Part.
-func allotPart(s wiredSite, feeder site.FeederID, share site.Watts, part lease.Part) {
-	epoch := s.Book().Feeders[feeder].Epoch + 1
+// allotPart takes feeder 0 through a recount in which all its covered nodes confirm a Part.
+func allotPart(s wiredSite, share site.Watts, part lease.Part) {
+	epoch := s.Book().Feeders[0].Epoch + 1
 	s.must(Command{Recounts: []lease.Change{
-		{Step: lease.Open, Feeder: feeder, Epoch: epoch, Share: share, Allots: true, Part: part},
-		{Step: lease.Close, Feeder: feeder, Epoch: epoch},
-		{Step: lease.Done, Feeder: feeder, Epoch: epoch, Confirmed: NoCap},
+		{Step: lease.Open, Epoch: epoch, Share: share, Allots: true, Part: part},
+		{Step: lease.Close, Epoch: epoch},
+		{Step: lease.Done, Epoch: epoch, Confirmed: NoCap},
 	}})
 }
 
 func TestANewFloorWaitsForTheAllocationsToFitTheOutageCap(t *testing.T) {
 	s := newWiredSite(t, 40_000)
-	allotPart(s, 0, 9000, lease.Whole/2)
+	allotPart(s, 9000, lease.Whole/2)
 	s.must(Command{SetOutageCap: &SetOutageCap{Watts: 15_000}})
 	s.must(Command{Enrol: wiredNode("n4", 2000)})
 	early := s.Covered(s.Node(4))
-	allotPart(s, 0, 9000, lease.Whole/4)
+	allotPart(s, 9000, lease.Whole/4)
 	if early || !s.Covered(s.Node(4)) {
 		t.Errorf("it is covered before the allocations have fallen: %v; and after: %v", early, s.Covered(s.Node(4)))
 	}
@@ -123,7 +123,7 @@ func TestANewFloorWaitsForTheAllocationsToFitTheOutageCap(t *testing.T) {
 func TestACutThatWaitsHoldsUpOnlyItsOwnFeedersNewcomers(t *testing.T) {
 	s := wiredSite{New(DefaultLeast), t}
 	s.must(Command{Enrol: wiredNode("n1", 2000)})
-	allotPart(s, 0, 6000, lease.Whole)
+	allotPart(s, 6000, lease.Whole)
 	s.must(Command{SetCap: &SetCap{Feeder: new(site.FeederID), Watts: 5000}})
 	s.must(Command{Enrol: wiredNode("n2", 2000)})
 	elsewhere := wiredNode("n3", 2000)

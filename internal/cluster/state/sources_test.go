@@ -44,14 +44,14 @@ func TestASourceThatIsDownHoldsNoNodeBack(t *testing.T) {
 
 func TestALoadThatAMeterHasShownOutlastsAWiringAndARestore(t *testing.T) {
 	s := newWiredSite(t, 20_000)
-	s.must(meteredRack(20_000, 2000))
+	s.must(meteredRack(2000))
 	s.must(Command{Metered: []Metered{{Name: "r", Stated: 2000, Excess: 3000}}})
 	keeps := func(when string, want site.Watts) {
 		if kept := s.OtherLoad(0); kept != want {
 			t.Errorf("%s %v is kept, want %v", when, kept, want)
 		}
 	}
-	s.must(meteredRack(20_000, 2100))
+	s.must(meteredRack(2100))
 	keeps("with a little more stated", 5000)
 	s.refuses(oneRack("renamed", 20_000), "has shown 5 kW")
 	s.SkipAhead(1, 1)
@@ -59,8 +59,8 @@ func TestALoadThatAMeterHasShownOutlastsAWiringAndARestore(t *testing.T) {
 		t.Fatal(refusal)
 	}
 	s.refuses(Command{ConfirmCap: &ConfirmCap{Watts: NoCap}}, "keeps 5 kW for the other load")
-	s.must(meteredRack(20_000, 1000))
+	s.must(meteredRack(1000))
 	keeps("after a restore", 5000)
-	s.must(meteredRack(20_000, 6000))
+	s.must(meteredRack(6000))
 	keeps("with more stated than was shown", 6000)
 }
