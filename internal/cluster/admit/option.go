@@ -53,7 +53,7 @@ func (o option) in(layout state.Layout) option {
 func (p *pool) options(s *state.State, d state.Demand) (options []option) {
 	all := option{request: d.Request, listed: idsIn(s, d.NodeList), within: d.Within}
 	all.groups = slices.DeleteFunc(slices.Clone(p.groups), func(g *group) bool {
-		return g.usable == 0 || g.size == 0 && d.Accelerators > 0 || !d.Allows(g.model) || !d.RunsOn(g.resources)
+		return g.usable == 0 || g.size == 0 && d.Accelerators > 0 || g.unlent && borrows(d) || !d.Allows(g.model) || !d.RunsOn(g.resources)
 	})
 	if d.Shape != state.Even {
 		all.packs = len(p.survey.named) > 0

@@ -28,6 +28,7 @@ type pool struct {
 	edition uint64
 	survey  survey
 	limits  limits
+	equal   equalShares
 	// searches counts the packings that have begun.
 	searches uint64
 }
@@ -67,6 +68,7 @@ type class struct {
 	// peak is what it could use above its floor.
 	peak      site.Watts
 	resources state.Resources
+	unlent    bool // as in [Admitter.AwaitsLoans]
 }
 
 // group is the nodes of one class.
@@ -112,7 +114,7 @@ func (p *pool) update(s *state.State, record *state.Node) {
 		p.nodes = append(p.nodes, node{})
 		p.survey.nodes = append(p.survey.nodes, surveyed{})
 	}
-	g := p.group(class{record.Feeder, record.ModelName(), h.Accelerators - record.Unsound().Count(), s.LeastWatts(h), h.Cost(h.Peak - h.Floor), record.Resources})
+	g := p.group(class{record.Feeder, record.ModelName(), h.Accelerators - record.Unsound().Count(), s.LeastWatts(h), h.Cost(h.Peak - h.Floor), record.Resources, p.equal.short(s, record)})
 	if g != p.nodes[record.ID].group {
 		p.survey.place(record.ID, s.Position(record), g.model)
 	}

@@ -118,7 +118,7 @@ func (a *Admitter) countsPeaks(limit state.Cap, s silence) bool {
 		return a.state.PoolBinds(pool)
 	}
 	tally := a.state.Under(limit)
-	forJobs := a.state.SpareUnder(limit) + tally.Least - a.state.LentUnder(site.FeederID(limit))
+	forJobs := a.forJobs(limit)
 	equalIsShort := forJobs-s.allocations < tally.LeastFull-s.leastFull+tally.Protected
 	oneAccelerator := tally.LeastFull / site.Watts(tally.Accelerators)
 	return equalIsShort && s.peaks+oneAccelerator <= forJobs+tally.Gaps

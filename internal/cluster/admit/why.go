@@ -74,6 +74,9 @@ func (a *Admitter) whyNever(job *state.Job) string {
 		text = fmt.Sprintf("nodes: it needs %d accelerators, and those that are heard from and not drained have %d in service", size, a.pool.total.capacity)
 	case !a.pool.couldHold(size, options, excluded):
 		text = "nodes: " + a.whyNoNodes(job)
+		if a.lacksOnlyLoans(d, excluded) {
+			text = fmt.Sprintf("power: the nodes that it needs are on a feeder that rests (see `splay status`), where an equal share is under %.0f%% of peak", 100*a.state.Least())
+		}
 	case !a.couldPower(d, options, excluded) || a.unpoweredThere(d):
 		text = "power: " + a.whyNoWatts(d)
 	}

@@ -26,6 +26,7 @@ type hostLink struct {
 	advised   site.Time        // when that came
 	counters  allocator.Counters
 	resting   []site.FeederID
+	unlending []site.FeederID
 	unheard   int // counters in a row by which it was deaf while Raft was in touch
 }
 
@@ -51,7 +52,7 @@ func (c *Controller) News(now mono.Time, news allocator.News) {
 	}
 	if news.Counters != nil {
 		c.takeCounters(*news.Counters)
-		c.host.resting = news.Resting
+		c.host.resting, c.host.unlending = news.Resting, news.Unlending
 	}
 	if news.Witnessed > c.host.witnessed {
 		c.host.witnessed = news.Witnessed
@@ -64,6 +65,7 @@ func (c *Controller) News(now mono.Time, news allocator.News) {
 		}
 	}
 	if c.lead != nil {
+		c.lead.admitter.SetUnlending(c.host.unlending)
 		if c.lead.hear(&news); news.Clock != nil {
 			c.lead.silence.pass(now, news.Unsure)
 		}

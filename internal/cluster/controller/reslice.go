@@ -14,7 +14,7 @@ import (
 	"splay/internal/power/lease"
 )
 
-// This file moves watts to jobs that cannot borrow them. It raises the ceilings of sealed and resting nodes (state/raises.go),
+// This file moves watts to jobs that cannot borrow them. It raises the ceilings of such nodes (state/raises.go),
 // and weighs a sealed site's shares (corridor/shares.go). Least draws rest on both, so there they move in steps: see corridor/clearance.go.
 
 // reweighTakes is how long the shares and the allocations may take to follow new weights.
@@ -25,6 +25,8 @@ type reslicer struct {
 	// clearance is [corridor.Contract.Clearance].
 	clearance float64
 	settled   settledSlices
+	// stranded are the pools in which some node lends nothing, although admission counts on its slice.
+	stranded map[int]bool
 	// weights have stood since weighed, and moving says that they are not the last of their way.
 	weights []lease.Part
 	weighed mono.Time
@@ -39,6 +41,7 @@ type settledSlices struct {
 }
 
 func (l *leader) reslice() {
+	l.reslicer.stranded = l.strandedPools()
 	if pins := l.state.Pins(l.borrowsNoSlices); pins != nil {
 		l.post(&state.Command{SetRaises: pins})
 		return
@@ -98,7 +101,7 @@ func (l *leader) wayToRaises() *state.Reslicing {
 
 // unlentNeeds returns the nodes' needs, or none if even slices and loans meet them.
 func (l *leader) unlentNeeds() state.Needs {
-	if !l.sealed() && len(l.host.resting) == 0 {
+	if !l.sealed() && len(l.host.resting)+len(l.reslicer.stranded) == 0 {
 		return nil
 	}
 	needs, uneven := l.state.Needs(l.borrowsNoSlices)
@@ -109,7 +112,22 @@ func (l *leader) unlentNeeds() state.Needs {
 }
 
 func (l *leader) borrowsNoSlices(node *state.Node) bool {
-	return l.sealed() || slices.Contains(l.host.resting, node.Feeder)
+	stranded := slices.ContainsFunc(l.state.PoolsOf(node), func(pool int) bool { return l.reslicer.stranded[pool] })
+	return l.sealed() || stranded || slices.Contains(l.host.resting, node.Feeder)
+}
+
+// strandedPools returns those of the nodes that are not heard and have no peak kept for them, as when they are off.
+// Only a node's own promise lends its slices.
+func (l *leader) strandedPools() map[int]bool {
+	pools := map[int]bool{}
+	for _, id := range l.admitter.Down() {
+		if node := l.state.Node(id); node != nil && node.Weight() == 0 {
+			for _, pool := range l.state.PoolsOf(node) {
+				pools[pool] = true
+			}
+		}
+	}
+	return pools
 }
 
 // sharesHaveFollowed reports whether the recounts for the present weights are over.

@@ -18,6 +18,8 @@ type World struct {
 	Alive func(site.NodeID) bool
 	// Silent is what is kept for the nodes that are not, beyond what their tasks need.
 	Silent state.Load
+	// AwaitsLoans, if set, reports whether a node's jobs would need a loan that cannot be made.
+	AwaitsLoans func(*state.Node) bool
 	// Ramp reports whether a gang of so many accelerators like this node's may start now, and if so counts it as started.
 	Ramp func(gang string, accelerators int, like *state.Node) bool
 	// Front is the job at the front of splay's own queue if it waits for watts, or for the ramp if FrontPaced is set.
@@ -258,6 +260,9 @@ func (r *round) try(at place, claim *Claim) Judgement {
 		r.contending += state.CountOf(chosen.shares)
 		r.keep(keep{place: at, load: chosen.load})
 		return judgement
+	}
+	if feeder, found := r.unlending(claim, chosen); found && !claim.Started && !free {
+		return Judgement{Watts, feeder}
 	}
 	// Once one must wait for the ramp, all behind it do.
 	paces := !claim.Started && chosen.like != nil

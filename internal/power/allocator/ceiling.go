@@ -172,14 +172,17 @@ func (n *node) onBadCards() site.Watts {
 	return n.stuck + ordered*site.Watts(n.badLimits.Count())/site.Watts(n.Hardware.Accelerators)
 }
 
-// resting returns [News.Resting].
-func (h *Host) resting() (feeders []site.FeederID) {
+// resting returns [News.Resting] and [News.Unlending].
+func (h *Host) resting() (resting, unlending []site.FeederID) {
 	for _, f := range h.feeders {
 		if f.loans.Resting {
-			feeders = append(feeders, f.id)
+			resting = append(resting, f.id)
+		}
+		if f.loans.Unlending {
+			unlending = append(unlending, f.id)
 		}
 	}
-	return feeders
+	return resting, unlending
 }
 
 // restrain ends the lease of an agent of the last release that holds more than its ceiling, of which it knows nothing.

@@ -187,7 +187,8 @@ func (h *Host) Tick(now mono.Time) {
 		h.news.Clock, h.news.Unsure = &clock, h.leader != nil && (ran == 0 || h.anyShedding())
 	}
 	if h.round%roundsPerSecond == 0 {
-		h.news.Counters, h.news.Resting = h.count(now), h.resting()
+		h.news.Counters = h.count(now)
+		h.news.Resting, h.news.Unlending = h.resting()
 		h.sendRequestTimes(now)
 	}
 	h.round++

@@ -132,9 +132,9 @@ type News struct {
 
 	Clock    *site.Clock // ten times a second
 	Counters *Counters   // once a second
-	// Resting, which comes with Counters, lists the feeders that rest.
-	Resting []site.FeederID
-	Answers []Answer
+	// Resting, which comes with Counters, lists the feeders that rest. Unlending lists those that would whatever their jobs needed.
+	Resting, Unlending []site.FeederID
+	Answers            []Answer
 	// Minute is the leader's latest, as in wire.Steering.
 	Minute []wire.Second
 	// Advice is the leader's latest for the feeders.

@@ -87,7 +87,9 @@ func (h *Host) node(id site.NodeID) *node {
 }
 
 // Enrolled reports whether a node may have a lease.
-func (h *Host) Enrolled(id site.NodeID) bool { return h.node(id) != nil && h.dismissed.by[id] <= h.applied }
+func (h *Host) Enrolled(id site.NodeID) bool {
+	return h.node(id) != nil && h.dismissed.by[id] <= h.applied
+}
 
 // NoteCall records a request of an enrolled node's, which shows that it is not powered off. Serve does that itself.
 func (h *Host) NoteCall(now mono.Time, id site.NodeID) {

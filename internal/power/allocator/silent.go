@@ -59,6 +59,8 @@ type Loans struct {
 	Spare     site.Watts `wire:"4"`
 	// Unused is what the silent nodes' allocations come to beyond their jobs' needs.
 	Unused site.Watts `wire:"5"`
+	// Unlending says that it would rest whatever its jobs needed.
+	Unlending bool `wire:"6"`
 	// Slack and Needed are what it could withhold beyond Spare. A resting feeder's Slack stays with its idle accelerators.
 	Slack  site.Watts `wire:"410"`
 	Needed site.Watts `wire:"411"`
@@ -253,6 +255,7 @@ func (f *feeder) judgeLoans(now mono.Time, r *roll) {
 	equal := page.Equal(page.Share - page.Failed)
 	wanted := kept > 0 && float64(kept) > room && !r.onLoans || now < f.restsUntil
 	f.loans.Resting = wanted && page.Allots() && float64(page.Part) >= nearlyEqual*float64(equal)
+	f.loans.Unlending = f.loans.Resting && now < f.restsUntil
 
 	covered := max(r.room, 0)
 	f.loans.Slack, f.loans.Needed = r.slack, r.needed
