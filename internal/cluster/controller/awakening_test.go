@@ -33,7 +33,8 @@ func TestControllersThatWakeAmongSilentNodesTakeNoJob(t *testing.T) {
 			for _, m := range c.members {
 				m.start()
 			}
-			c.until("a leader", func() bool { return c.leader() != nil && c.follower().Leader() != 0 })
+			c.until("a leader", func() bool { return c.leader() != nil })
+			c.leader().post(&state.Command{Ripen: true}, true) // like the recount that a real Host begins with, it has no origin
 			c.run(200 * time.Millisecond)
 		}
 		c.silent = map[site.NodeID]bool{2: true, 3: true}

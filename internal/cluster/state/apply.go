@@ -60,12 +60,10 @@ func (s *State) Apply(c *Command) (Result, Changes) {
 		if c.Origin.Seq <= s.Applied(c.Origin.Run) {
 			return Result{Duplicate: true}, s.changes
 		}
-		if s.Applied(c.Origin.Run) == 0 {
-			s.noteAwakening(c)
-		}
 		others := slices.DeleteFunc(slices.Clone(s.head.Origins), func(o Origin) bool { return o.Run == c.Origin.Run })
 		s.head.Origins = appendLatest(others, c.Origin, keepOrigins)
 	}
+	s.noteAwakening(c)
 	if refusal := c.Check(); refusal != nil {
 		return Result{Refusal: refusal}, s.changes
 	}

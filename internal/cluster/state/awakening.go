@@ -1,5 +1,7 @@
 package state
 
+import "splay/internal/base/site"
+
 // Former controllers that come back from images hold just what they would after a long outage, so they cannot tell that
 // the cluster has gone on without them. The nodes can: one that has seen a later membership takes no lease from them.
 // So a cluster that wakes after a long silence acknowledges no job until most of its nodes have taken one.
@@ -10,10 +12,12 @@ func (s *State) Unwitnessed() bool { return s.head.Unwitnessed }
 // CanWitness reports whether the node is expected to ask for leases.
 func (n *Node) CanWitness() bool { return !n.Off && !n.Revoked && !n.Absent && !n.Forgotten() }
 
-// noteAwakening is for the first command of a controller's run. A restored cluster is a new one, which no node can contradict.
+// SleptUntil reports whether the latest change came long before a time.
+func (s *State) SleptUntil(at site.Time) bool { return at.Sub(s.head.Recording.Latest) > LongestStep }
+
+// noteAwakening is for every command. A restored cluster is a new one, which no node can contradict.
 func (s *State) noteAwakening(c *Command) {
-	slept := c.At.Sub(s.head.Recording.Latest).Abs() > LongestStep
-	if s.version >= V4 && slept && !s.head.QueueHeld && s.firstNode((*Node).CanWitness) != nil {
+	if c.Awakens && s.SleptUntil(c.At) && !s.head.QueueHeld && s.firstNode((*Node).CanWitness) != nil {
 		s.head.Unwitnessed = true
 	}
 }
