@@ -297,7 +297,7 @@ type GetSiteResponse struct {
 	SwingBudgetW float64 `protobuf:"fixed64,19,opt,name=swing_budget_w,json=swingBudgetW,proto3" json:"swing_budget_w,omitempty"`
 	// Whether power may be burnt to hold the draw up.
 	Ballast bool `protobuf:"varint,20,opt,name=ballast,proto3" json:"ballast,omitempty"`
-	// Whether any amount of it may be burnt to be ready for a stall of every job. If not, at most about 0.5% of the draw is.
+	// Whether any amount of it may be burnt to be ready for a stall of every job. If not, at most about 0.7% of the draw is.
 	Ready bool `protobuf:"varint,25,opt,name=ready,proto3" json:"ready,omitempty"`
 	// The accelerators that cannot burn ballast, whether or not it is allowed.
 	GpusWithoutBallast uint32 `protobuf:"varint,21,opt,name=gpus_without_ballast,json=gpusWithoutBallast,proto3" json:"gpus_without_ballast,omitempty"`
@@ -691,7 +691,7 @@ type Telemetry struct {
 	// The most of the site's surge rating that the measured draw used in the last 60 s, in
 	// height or in energy; 1 is all of it. 0 with no rating.
 	SurgeUsed float64 `protobuf:"fixed64,26,opt,name=surge_used,json=surgeUsed,proto3" json:"surge_used,omitempty"`
-	// The most that the nodes which are not heard may draw: their floors and their allocations.
+	// The most that the nodes which are not heard may draw while they obey their limits: their floors and their allocations.
 	SilentFloorsW float64 `protobuf:"fixed64,27,opt,name=silent_floors_w,json=silentFloorsW,proto3" json:"silent_floors_w,omitempty"`
 	// What has held the most accelerators' limits down in the last seconds, and the same in words.
 	// These five are unset until an upgrade of the cluster is over.

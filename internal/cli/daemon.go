@@ -77,7 +77,7 @@ func controllerCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "controller",
 		Short: "Run a controller",
-		Long: `Run a controller: one of the three to seven that hold the queue and hand out the watts.
+		Long: `Run a controller: one of those, usually five and at most nine, that hold the queue and hand out the watts.
 
 A controller with an empty data directory waits for the others. A new cluster needs
 "splay controller found" on one of them first. On SIGTERM a leader hands on the lead.`,
@@ -138,7 +138,7 @@ func agentCommand() *cobra.Command {
 		Use:   "agent",
 		Short: "Run a node's agent and its guard",
 		Long: `Run a node's agent, which enrols the node, holds its power lease and runs its jobs,
-and the guard, a second process that floors the limits if the agent dies or freezes.
+and the guard, a second process that holds the node to its allocation if the agent dies or freezes.
 
 On SIGTERM its jobs run on for the next agent, on the node's allocation.`,
 		Args: cobra.NoArgs,

@@ -48,7 +48,7 @@ type Swing struct {
 	// Ready lets the site burn as much ballast as it takes to be ready for a stall of every job.
 	// It gains the swing budget in the first moments of such a stall, on a site whose jobs stop
 	// faster than its accelerators can answer. It is off because that ballast burns all the time,
-	// stall or none; without it the site burns up to about 0.5% of its draw for readiness, and nothing
+	// stall or none; without it the site burns up to about 0.7% of its draw for readiness, and nothing
 	// if that would not be enough. Turn it on where `splay status` says that a stall would pass the
 	// budget, and the budget matters more than the energy. See journal/anchor-and-envelope.md.
 	Ready bool `cbor:"5,keyasint,omitempty" since:"2"`

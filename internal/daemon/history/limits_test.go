@@ -13,18 +13,18 @@ import (
 )
 
 // feed records a named limit of 50 kW for some seconds.
-func (r *rig) feed(seconds int, draw site.Watts, surge site.Surge) {
+func (r *rig) feed(seconds int, draw site.Watts) {
 	for range seconds {
 		r.draw(second, 900_000)
-		r.limits([]Load{{Scope: curtail.Scope{Limit: "feed"}, Cap: Cap{InForce: 50_000, Surge: surge}, Draw: draw}})
+		r.limits([]Load{{Scope: curtail.Scope{Limit: "feed"}, Cap: Cap{InForce: 50_000}, Draw: draw}})
 	}
 }
 
 func TestANamedLimitIsJudgedOnlyWithinThePeriod(t *testing.T) {
 	r := newRig(t)
-	r.feed(5, 60_000, site.Surge{})
-	r.feed(25, 40_000, site.Surge{})
-	r.feed(5, 55_000, site.Surge{})
+	r.feed(5, 60_000)
+	r.feed(25, 40_000)
+	r.feed(5, 55_000)
 	of := func(from, to millis) *pb.GridReport {
 		return must(r.reader().Report((midnight + from*second).time(), (midnight + to*second).time()))
 	}

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"splay/internal/base/site"
 	"splay/internal/daemon/archive"
 	"splay/internal/power/curtail"
 )
@@ -56,7 +55,7 @@ func TestTheMostThatALimitDrewAllowsForARaiseInTheSameMinute(t *testing.T) {
 	r := newRig(t)
 	r.draw(second, 900_000)
 	r.limits([]Load{{Scope: curtail.Scope{Limit: "feed"}, Cap: Cap{InForce: 6000}, Draw: 5900}})
-	r.feed(30, 16_000, site.Surge{})
+	r.feed(30, 16_000)
 	report := must(r.reader().Report((midnight + 10*second).time(), (midnight + 20*second).time()))
 	if f := r.expect(report, "limit/feed", kept, 16_000); f.GetLimitW() == 6000 {
 		t.Errorf("it found %v", f)

@@ -208,7 +208,8 @@ func (t *tally) mergeFigures(other *tally) {
 	t.measured += other.measured
 	t.over += other.over
 	t.unproven += other.unproven
-	t.high, t.atMost = max(t.high, other.high), max(t.atMost, other.atMost)
+	t.high = max(t.high, other.high)
+	t.atMost = max(t.atMost, other.atMost)
 	t.unheard, t.silent = max(t.unheard, other.unheard), max(t.silent, other.silent)
 	if other.lowestLimit != 0 && (t.lowestLimit == 0 || other.lowestLimit < t.lowestLimit) {
 		t.lowestLimit = other.lowestLimit
