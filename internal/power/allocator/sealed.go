@@ -175,10 +175,15 @@ func (h *Host) takeShareWeights(weights []lease.Part) {
 	h.shareWeights = weights
 }
 
-// weighedWant returns a sealed feeder's [lease.Load.Want].
+// weighedWant returns a sealed feeder's [lease.Load.Want]. It rests on the records alone. An overloaded primary
+// may hear none of its nodes in time, and a share that followed that would take away the allocations that they live on.
 func (h *Host) weighedWant(f *feeder) site.Watts {
-	if len(h.shareWeights) == 0 {
-		return f.want
+	switch {
+	case len(h.shareWeights) > 0:
+	case f.stopped >= f.tally.Basis:
+		return 0
+	default:
+		return f.tally.Basis
 	}
 	// Wants that pass any cap get it in proportion, with nothing kept for idle feeders. Protected jobs are served first.
 	const ample = 1000
