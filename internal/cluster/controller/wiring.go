@@ -21,7 +21,7 @@ const loadsLast = 2500 * time.Millisecond
 // touchRewired has the Host told of the nodes whose slices have changed.
 func (c *Controller) touchRewired(racks []bool) {
 	for node := range c.state.Nodes(0) {
-		if _, rack := c.state.Outlet(node); racks == nil || racks[rack] {
+		if racks == nil || racks[c.state.RackNumber(node)] {
 			c.host.touch(node.ID)
 		}
 	}

@@ -88,10 +88,11 @@ type Plan struct {
 	// Outlooks are in the order in which they begin.
 	Outlooks []Outlook
 
-	now   site.Time
-	state *state.State
-	world World
-	marks map[site.JobID]state.Shedding
+	now    site.Time
+	state  *state.State
+	world  World
+	scopes *scopes
+	marks  map[site.JobID]state.Shedding
 }
 
 // Needed reports whether there is anything to plan.
@@ -100,14 +101,19 @@ func Needed(now site.Time, s *state.State) bool {
 		slices.ContainsFunc(s.Curtailments(), func(c state.Curtailment) bool { return !c.Course.Over(now) })
 }
 
-// New returns the plan. It visits every job for each scope that is curtailed.
+// New returns the plan.
 func New(now site.Time, s *state.State, world World) *Plan {
-	p := &Plan{now: now, state: s, world: world, marks: map[site.JobID]state.Shedding{}}
+	orders := slices.DeleteFunc(slices.Concat(s.CapsUnderFloors(), s.Curtailments()), func(c state.Curtailment) bool {
+		unwired := c.Scope.Limit != "" && s.CheckScope(c.Scope) != nil
+		return unwired || c.Course.Over(now) && c.Course.Depth(now.Add(-curtail.Linger), now) == 0
+	})
+	var curtailed []curtail.Scope
+	for i := range orders {
+		curtailed = append(curtailed, orders[i].Scope)
+	}
+	p := &Plan{now: now, state: s, world: world, scopes: newScopes(s, world, curtailed), marks: map[site.JobID]state.Shedding{}}
 	sums := map[curtail.Scope][]state.Beneath{}
-	for _, c := range slices.Concat(s.CapsUnderFloors(), s.Curtailments()) {
-		if c.Course.Over(now) && c.Course.Depth(now.Add(-curtail.Linger), now) == 0 || c.Scope.Limit != "" && s.CheckScope(c.Scope) != nil { // the wiring no longer has it
-			continue
-		}
+	for _, c := range orders {
 		if _, known := sums[c.Scope]; !known {
 			sums[c.Scope] = p.sums(c.Scope)
 		}
@@ -122,7 +128,7 @@ func New(now site.Time, s *state.State, world World) *Plan {
 			continue
 		}
 		for _, b := range sums[o.Scope][len(victims[o.Scope]):] {
-			victims[o.Scope] = append(victims[o.Scope], p.victims(&b))
+			victims[o.Scope] = append(victims[o.Scope], p.victims(o.Scope, &b))
 		}
 		p.meet(o, victims[o.Scope])
 	}
@@ -132,9 +138,8 @@ func New(now site.Time, s *state.State, world World) *Plan {
 // sums returns the cases of a scope. Another scheduler may have started work on any of its nodes that is not heard.
 func (p *Plan) sums(scope curtail.Scope) []state.Beneath {
 	cases := p.state.Cases(scope)
-	for _, id := range p.world.Silent {
-		node := p.state.Node(id)
-		if node == nil || node.Mode == site.Schedule || node.Off || p.world.Returning {
+	for _, node := range p.scopes.all[scope].silent {
+		if node.Mode == site.Schedule || node.Off || p.world.Returning {
 			continue
 		}
 		for i := range cases {
@@ -226,7 +231,7 @@ func (p *Plan) cuts() (cuts []curtail.Cut) {
 // The nodes may have any of the Cuts so far, and the sum must hold whichever each has. So watts are first kept for a new protected
 // job, and it is counted only in a later Cut, once the others have had the time to hear. While any is silent, that waits.
 func (p *Plan) cut(o *Outlook) curtail.Cut {
-	cut := curtail.Cut{Scope: o.Scope, Course: o.Course, Top: o.Top, Counted: p.state.LatestProtected(o.Scope)}
+	cut := curtail.Cut{Scope: o.Scope, Course: o.Course, Top: o.Top, Counted: p.scopes.all[o.Scope].latestProtected}
 	for _, c := range o.cases {
 		cut.Kept = max(cut.Kept, c.kept())
 	}

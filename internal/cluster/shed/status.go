@@ -30,10 +30,10 @@ func (p *Plan) Reckoned(o *Outlook) bool {
 	return o.Course.Holds(p.now) && o.Jobs == 0 && o.Short == 0 && p.Silent(o.Scope) == 0 && Followed(p.state, &o.Curtailment)
 }
 
-// Silent counts the nodes beneath a scope that are not heard, and are not known to be off.
+// Silent counts the nodes beneath the scope of an Outlook that are not heard, and are not known to be off.
 func (p *Plan) Silent(scope curtail.Scope) (count int) {
-	for _, id := range p.world.Silent {
-		if node := p.state.Node(id); node != nil && !node.Off && !node.Stopped && p.state.IsBeneath(node, scope) {
+	for _, node := range p.scopes.all[scope].silent {
+		if !node.Off && !node.Stopped {
 			count++
 		}
 	}

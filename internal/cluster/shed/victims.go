@@ -24,7 +24,9 @@ const (
 // victim is a job whose end would lower the draw beneath a curtailment.
 type victim struct {
 	*state.Job
-	frees site.Watts
+	// pieces are those beneath the curtailment whose tasks have not ended.
+	pieces []piece
+	frees  site.Watts
 	// leaving says that it has been told to stop.
 	leaving bool
 	// deaf says that one of its nodes is silent, so that its time stays as it is.
@@ -35,6 +37,12 @@ type victim struct {
 	clears []site.JobID
 	// idles is the part of frees that its nodes save by being idle, which takes them a while.
 	idles site.Watts
+}
+
+// piece is a job's accelerators on one node.
+type piece struct {
+	node  *state.Node
+	slots site.Slots
 }
 
 // takes returns how long the job may take to end once it is told.
@@ -53,34 +61,43 @@ func (v *victim) falls() time.Duration {
 	return killTakes
 }
 
+// candidate returns a placed job with all its pieces, and whether any curtailment could count on its end.
+func (p *Plan) candidate(job *state.Job) (victim, bool) {
+	marked := job.Shedding.At != 0
+	v := victim{Job: job, leaving: job.State == state.Stopping && (marked || job.Preemptible) || job.Adopted() && p.world.Leaving[job.Gang]}
+	offered := job.Preemptible || job.Adopted() && p.world.Offered[job.Gang]
+	if !v.leaving && (!offered || job.State != state.Running) {
+		end, sure := p.state.SureEnd(job)
+		if !sure || job.Adopted() {
+			return v, false
+		}
+		v.ends = max(end, p.now)
+	}
+	for _, placed := range job.Placement {
+		node := p.state.Node(placed.Node)
+		if node == nil || !node.Holds(job.ID, job.AttemptNumber) {
+			continue
+		}
+		_, silent := slices.BinarySearch(p.world.Silent, node.ID)
+		v.deaf = v.deaf || silent && !job.Adopted()
+		v.pieces = append(v.pieces, piece{node, placed.Slots})
+	}
+	return v, marked || !v.deaf
+}
+
 // victims returns the jobs that may be shed from a sum, the first to go first, and then the others that are sure to end.
-func (p *Plan) victims(b *state.Beneath) (victims []victim) {
+func (p *Plan) victims(scope curtail.Scope, b *state.Beneath) (victims []victim) {
 	if p.state.Book().Held { // a restored order may have been withdrawn
 		return nil
 	}
-	for job := range p.state.Jobs(state.Running, state.Stopping) {
-		marked := job.Shedding.At != 0
-		v := victim{Job: job, leaving: job.State == state.Stopping && (marked || job.Preemptible) || job.Adopted() && p.world.Leaving[job.Gang]}
-		offered := job.Preemptible || job.Adopted() && p.world.Offered[job.Gang]
-		if !v.leaving && (!offered || job.State != state.Running) {
-			end, sure := p.state.SureEnd(job)
-			if !sure || job.Adopted() {
-				continue
-			}
-			v.ends = max(end, p.now)
-		}
+	for _, v := range p.candidates(scope) {
 		var wakes site.Watts
-		for _, piece := range job.Placement {
-			node := p.state.Node(piece.Node)
-			if node == nil || !node.Holds(job.ID, job.AttemptNumber) {
-				continue
-			}
-			_, silent := slices.BinarySearch(p.world.Silent, node.ID)
-			v.deaf = v.deaf || silent && !job.Adopted()
-			v.frees += p.state.Borne(node, b, node.Raises(piece.Slots))
-			wakes += p.state.Borne(node, b, node.Wakes())
+		for _, piece := range v.pieces {
+			p.scopes.looks++
+			v.frees += p.state.Borne(piece.node, b, piece.node.Raises(piece.slots))
+			wakes += p.state.Borne(piece.node, b, piece.node.Wakes())
 		}
-		if v.frees+wakes > 0 && (marked || !v.deaf) {
+		if v.frees+wakes > 0 {
 			victims = append(victims, v)
 		}
 	}
@@ -106,9 +123,9 @@ func (p *Plan) countClearedNodes(b *state.Beneath, victims []victim) {
 		if v.deaf && !p.world.Returning {
 			continue
 		}
-		for _, piece := range v.Placement {
-			node := p.state.Node(piece.Node)
-			if node == nil || node.Wakes() == 0 || !node.Holds(v.ID, v.AttemptNumber) {
+		for _, piece := range v.pieces {
+			node := piece.node
+			if node.Wakes() == 0 {
 				continue
 			}
 			if len(gone[node.ID])+1 < len(node.Assignment.Tasks) {
@@ -244,8 +261,9 @@ type Reach struct {
 // Reaches returns the Reach beneath a scope for each of some times.
 func Reaches(s *state.State, world World, scope curtail.Scope, times ...time.Duration) []Reach {
 	p, cases, reaches := Plan{state: s, world: world}, s.Cases(scope), make([]Reach, len(times))
+	p.scopes = newScopes(s, world, []curtail.Scope{scope})
 	for _, b := range cases {
-		victims := p.victims(&b)
+		victims := p.victims(scope, &b)
 		for i, within := range times {
 			r, worst := p.reach(&b, victims, within), reaches[i]
 			reaches[i] = Reach{within, max(r.Sparing, worst.Sparing), max(r.Lowest, worst.Lowest), max(r.Jobs, worst.Jobs)}

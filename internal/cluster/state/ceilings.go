@@ -90,9 +90,7 @@ func (s *State) Ceiling(name string) site.Watts {
 }
 
 // Fixed returns what the nodes may draw whatever their slices are: their floors and suspect accelerators, or what they have as holdouts.
-func (s *State) Fixed() wiring.Fixed {
-	return s.fixedWith(func(site.NodeID) site.Watts { return 0 })
-}
+func (s *State) Fixed() wiring.Fixed { return s.holdings().fixed() }
 
 // held returns one node's part of [State.Fixed].
 func (s *State) held(node *Node) site.Watts {
@@ -217,11 +215,12 @@ func (s *State) divide(regrouped bool) { s.divideWith(s.head.Division.Raises, re
 func (s *State) divideWith(raises []Raise, regrouped bool) {
 	d, tree, book := &s.head.Division, s.wired.Tree, &s.head.Book
 	lowered, excess := s.limitOrders()
-	shares, had := tree.Divide(lowered, excess, s.Fixed()), d.Raises
+	held := s.holdings()
+	shares, had := tree.Divide(lowered, excess, held.fixed()), d.Raises
 	d.Raises = nil
 	if len(raises) > 0 {
-		d.Raises = s.shrinkRaises(raises)
-		for i, beside := range tree.Divide(lowered, excess, s.FixedWithRaises()) {
+		d.Raises = s.shrinkRaises(raises, held)
+		for i, beside := range tree.Divide(lowered, excess, held.with(d.Raises, Raise.takes)) {
 			share := &shares[i]
 			share.Aside, share.Firm, share.Sound = share.Firm-beside.Firm, beside.Firm, beside.Sound
 			share.Over = beside.Least > max(share.Cap, share.Least)
@@ -241,16 +240,50 @@ func (s *State) divideWith(raises []Raise, regrouped bool) {
 		return
 	}
 	book.Rewire(tree.Digest(tree.Sources()), tree.ReportLasts(shares))
-	before, all := s.outlets, regrouped || raised || s.changes.Slices
+	before := s.outlets
 	s.findOutlets()
 	s.tightPools = 0
 	for pool := range s.pools {
 		s.countTight(pool, +1)
 	}
-	s.changes.Slices, s.changes.Racks = true, nil
-	for i := 0; !all && i < len(before); i++ {
-		s.changes.Racks = append(s.changes.Racks, before[i].Surge != s.outlets[i].Surge || !slices.Equal(before[i].Slices, s.outlets[i].Slices))
+	if regrouped {
+		s.changes.Slices, s.changes.Racks = true, nil
+		return
 	}
+	s.noteSlices(before, had)
+}
+
+// noteSlices marks the racks in which some node's slices differ from those that earlier outlets and raises gave it.
+// Every allocator fetches the nodes of a marked rack again.
+func (s *State) noteSlices(outlets []wiring.Outlet, raises []Raise) {
+	if !s.changes.Slices {
+		s.changes.Slices, s.changes.Racks = true, make([]bool, len(s.outlets))
+	}
+	marked := s.changes.Racks
+	if marked == nil { // all are
+		return
+	}
+	for i, was := range outlets {
+		marked[i] = marked[i] || was.Surge != s.outlets[i].Surge || !slices.Equal(was.Slices, s.outlets[i].Slices)
+	}
+	markDiffering := func(some, others []Raise) {
+		for _, raise := range some {
+			if raise.Ceiling == raiseOf(others, raise.Node).Ceiling {
+				continue
+			}
+			if node := s.Node(raise.Node); node != nil {
+				marked[s.RackNumber(node)] = true
+			}
+		}
+	}
+	markDiffering(raises, s.head.Division.Raises)
+	markDiffering(s.head.Division.Raises, raises)
+}
+
+// RackNumber returns the place of a node's rack in the [State.Tree], or 0 if it is not listed.
+func (s *State) RackNumber(node *Node) int {
+	rack, _ := s.wired.element(node.Name)
+	return rack
 }
 
 // sameShare reports whether a limit needs no new Fit. One that is over its cap does whenever its least load changes, since that is what is in force.

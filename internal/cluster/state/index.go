@@ -7,6 +7,9 @@ func (s *State) putJob(old, job *Job) {
 	if job.State != Queued {
 		job.Nominated, job.Awaits, job.Held = nil, nil, NotHeld
 	}
+	if job.State == Running || old != nil && old.State == Running {
+		s.wobbles = nil
+	}
 	s.jobs.Set(job.ID, job)
 	s.changes.Jobs = append(s.changes.Jobs, JobChange{old, job})
 	switch {
@@ -61,6 +64,7 @@ func (s *State) indexJob(job *Job, sign int) {
 // putNode stores node in place of old, which is nil for a new one.
 func (s *State) putNode(old, node *Node) {
 	s.changes.Nodes = append(s.changes.Nodes, node)
+	s.wobbles = nil
 	s.noteNode(old, node)
 	s.followFloor(old, node)
 	if old == nil {
@@ -126,6 +130,7 @@ func (s *State) addNode(t *Tally, node *Node, sign int) {
 	}
 	t.Accelerators += sign * h.Accelerators
 	t.Used += sign * used
+	t.UsedPeaks += site.Watts(sign*used) * h.Peak
 	t.OutOfService += sign * node.OutOfService.Count()
 	t.Doubtful += sign * node.Doubtful.Count()
 	t.Foreign += sign * int(node.Foreign)

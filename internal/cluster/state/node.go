@@ -146,8 +146,9 @@ type Tally struct {
 	Unsettled int
 	// Passing counts those with more than their usual floors reserved for a while: they are being calibrated, or have a margin.
 	Passing int
-	// Used counts the accelerators that tasks hold.
-	Used int
+	// Used counts the accelerators that tasks hold, and UsedPeaks sums their peaks.
+	Used      int
+	UsedPeaks site.Watts
 	// OutOfService counts those that their nodes have found bad, and Doubtful those that may be.
 	OutOfService, Doubtful int
 	// Foreign counts those with work that splay neither started nor adopts.

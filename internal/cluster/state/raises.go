@@ -57,16 +57,10 @@ func (s *State) RaisedCeiling(node *Node) site.Watts {
 
 // FixedWithRaises is [State.Fixed] with all that the raises take.
 func (s *State) FixedWithRaises() wiring.Fixed {
-	return s.fixedWith(func(id site.NodeID) site.Watts {
-		raise := raiseOf(s.head.Division.Raises, id)
-		return max(raise.Watts, raise.Highest)
-	})
+	return s.holdings().with(s.head.Division.Raises, Raise.takes)
 }
 
-// fixedWith is [State.Fixed] if each node may also draw some watts.
-func (s *State) fixedWith(watts func(site.NodeID) site.Watts) wiring.Fixed {
-	return s.fixedAt(s.wired, func(node *Node) site.Watts { return max(s.held(node), watts(node.ID)) })
-}
+func (r Raise) takes() site.Watts { return max(r.Watts, r.Highest) }
 
 func (s *State) setRaises(c *SetRaises) {
 	if !s.wired.limited || c.Changed != s.head.Book.Wiring.Changed {
@@ -86,10 +80,10 @@ func (s *State) setRaises(c *SetRaises) {
 }
 
 // shrinkRaises returns as much of some raises as the limits have room for, beside the floors and the holdouts.
-func (s *State) shrinkRaises(raises []Raise) []Raise {
+func (s *State) shrinkRaises(raises []Raise, held holdings) []Raise {
 	lowered, excess := s.limitOrders()
-	wanted := s.fixedWith(func(id site.NodeID) site.Watts { return raiseOf(raises, id).Watts })
-	parts, shrunk := s.wired.Afford(lowered, excess, s.Fixed(), wanted), []Raise(nil)
+	wanted := held.with(raises, func(r Raise) site.Watts { return r.Watts })
+	parts, shrunk := s.wired.Afford(lowered, excess, held.fixed(), wanted), []Raise(nil)
 	for _, raise := range raises {
 		node := s.Node(raise.Node)
 		if node == nil {
@@ -125,6 +119,6 @@ func (s *State) grantRaises() {
 		d.Raises = append(d.Raises, Raise{raise.Node, raise.Watts, raise.Watts, raise.Watts})
 	}
 	if !slices.Equal(before, d.Raises) {
-		s.changes.Slices, s.changes.Racks = true, nil
+		s.noteSlices(s.outlets, before)
 	}
 }

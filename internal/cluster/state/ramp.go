@@ -32,41 +32,54 @@ func (s *State) shareRamps(at site.Time) {
 		return
 	}
 	orders := slices.Clone(s.head.Curtailments)
-	var standing []*Curtailment
-	tops, parts := map[curtail.Scope]site.Watts{}, map[curtail.Scope]float64{}
+	var standing []standingOrder
+	scopes := map[curtail.Scope]*rampedScope{}
 	for i := range orders {
 		c := &orders[i]
 		if c.Course.Over(at) {
 			continue
 		}
-		standing = append(standing, c)
-		if _, known := tops[c.Scope]; !known {
+		if scopes[c.Scope] == nil {
 			sums := s.Beneath(c.Scope)
-			tops[c.Scope], parts[c.Scope] = sums.ratedTop(), s.partOfSwing(c.Scope)
+			scopes[c.Scope] = &rampedScope{len(scopes), sums.ratedTop(), s.partOfSwing(c.Scope)}
 		}
+		standing = append(standing, standingOrder{c, scopes[c.Scope]})
 	}
-	wobble := s.wobble()
+	wobble, deepest := s.wobble(), make([]site.Watts, len(scopes))
 	for longer := true; longer; { // a longer ramp may reach another order
 		longer = false
 		for _, c := range standing {
-			alone := site.Watts(float64(tops[c.Scope]-c.Course.Watts) / parts[c.Scope])
-			ramp := s.gentlestRamp(max(c.fallsWith(standing, tops), alone), wobble)
+			alone := site.Watts(float64(c.top-c.Course.Watts) / c.part)
+			ramp := s.gentlestRamp(max(c.fallsWith(standing, deepest), alone), wobble)
 			longer = c.lengthen(at, ramp) || longer
 		}
 	}
 	s.head.Curtailments = orders
 }
 
-// fallsWith returns how far the curtailments that stand at some time of this one's lower the draw, given where each scope's line begins.
-func (c *Curtailment) fallsWith(standing []*Curtailment, tops map[curtail.Scope]site.Watts) site.Watts {
-	deepest := map[curtail.Scope]site.Watts{}
+// rampedScope numbers a scope, and has where its line begins and its [State.partOfSwing].
+type rampedScope struct {
+	number int
+	top    site.Watts
+	part   float64
+}
+
+// standingOrder is a curtailment that is not over.
+type standingOrder struct {
+	*Curtailment
+	*rampedScope
+}
+
+// fallsWith returns how far the curtailments that stand at some time of this one's lower the draw. deepest is room for a figure of each scope.
+func (c standingOrder) fallsWith(standing []standingOrder, deepest []site.Watts) site.Watts {
+	clear(deepest)
 	for _, other := range standing {
 		a, b := &c.Course, &other.Course
-		if other.Scope != c.Scope && a.Begins() <= b.Until.Add(b.Up) && b.Begins() <= a.Until.Add(a.Up) {
-			deepest[other.Scope] = max(deepest[other.Scope], tops[other.Scope]-b.Watts)
+		if other.number != c.number && a.Begins() <= b.Until.Add(b.Up) && b.Begins() <= a.Until.Add(a.Up) {
+			deepest[other.number] = max(deepest[other.number], other.top-b.Watts)
 		}
 	}
-	total := max(tops[c.Scope]-c.Course.Watts, 0)
+	total := max(c.top-c.Course.Watts, 0)
 	for _, watts := range deepest {
 		total += watts
 	}
@@ -129,7 +142,18 @@ func (s *State) gentlestRamp(watts site.Watts, wobble float64) (ramp time.Durati
 }
 
 // wobble returns about how far the running jobs swing by chance, if each goes from its floor to its peak.
+// It is 0 where no ramp depends on it. It may note its result, so it belongs to the goroutine that applies commands.
 func (s *State) wobble() float64 {
+	if len(s.Limits()) == 0 || s.keepsCorridor() {
+		return 0
+	}
+	if s.wobbles == nil {
+		s.wobbles = new(s.sumWobble())
+	}
+	return *s.wobbles
+}
+
+func (s *State) sumWobble() float64 {
 	var squares float64
 	for job := range s.Jobs(Running) {
 		var span site.Watts

@@ -84,7 +84,6 @@ func (s *State) Pins(counts func(*Node) bool) *SetRaises {
 type Reslicing struct {
 	state *State
 	nodes []resliced
-	index map[site.NodeID]int
 }
 
 // resliced is one node's part of a Reslicing. All its watts include the floor.
@@ -105,7 +104,7 @@ func (s *State) Reslice(needs Needs, silent func(site.NodeID) bool) *Reslicing {
 	if len(needs)+len(d.Raises) == 0 {
 		return nil
 	}
-	r := &Reslicing{state: s, index: map[site.NodeID]int{}}
+	r := &Reslicing{state: s, nodes: make([]resliced, 0, s.total.Nodes)}
 	for node := range s.Nodes(0) {
 		rack, listed := s.wired.element(node.Name)
 		if !listed {
@@ -118,7 +117,7 @@ func (s *State) Reslice(needs Needs, silent func(site.NodeID) bool) *Reslicing {
 			n.fixed = max(n.fixed, n.has)
 		}
 		n.goal = n.fixed
-		r.index[node.ID], r.nodes = len(r.nodes), append(r.nodes, n)
+		r.nodes = append(r.nodes, n)
 	}
 	r.aim(func(node *Node) site.Watts { return min(node.Reserved()+node.ProtectedWatts(), needs[node.ID]) })
 	r.aim(func(node *Node) site.Watts { return needs[node.ID] })
@@ -140,7 +139,12 @@ func (s *State) Reslice(needs Needs, silent func(site.NodeID) bool) *Reslicing {
 }
 
 func (r *Reslicing) fixed(watts func(*resliced) site.Watts) wiring.Fixed {
-	return r.state.fixedWith(func(id site.NodeID) site.Watts { return watts(&r.nodes[r.index[id]]) })
+	fixed := make(wiring.Fixed, len(r.state.wired.Elements))
+	for i := range r.nodes {
+		n := &r.nodes[i]
+		fixed.Add(n.rack, max(n.fixed, watts(n)))
+	}
+	return fixed
 }
 
 // ceilings returns each rack's, if each node has at least some watts.

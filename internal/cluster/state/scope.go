@@ -48,21 +48,6 @@ func (s *State) Borne(node *Node, b *Beneath, watts site.Watts) site.Watts {
 	return 0
 }
 
-// LatestProtected returns the highest Since of the protected tasks beneath a scope.
-func (s *State) LatestProtected(scope curtail.Scope) (since uint64) {
-	if s.total.Shielded == 0 {
-		return 0
-	}
-	for node := range s.Nodes(0) {
-		for i := range node.Assignment.Tasks {
-			if task := &node.Assignment.Tasks[i]; task.Protected && task.Since > since && s.IsBeneath(node, scope) {
-				since = task.Since
-			}
-		}
-	}
-	return since
-}
-
 // Above returns the named limits that a node's load can reach, by their places in the [State.Tree]. The caller must not change them.
 func (s *State) Above(node *Node) []int {
 	if rack, listed := s.wired.element(node.Name); listed && s.wired.limited {

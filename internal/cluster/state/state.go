@@ -66,6 +66,7 @@ type State struct {
 	sizes         [site.MaxAccelerators + 1]int32 // how many nodes have each number of accelerators
 	kinds         []nodeKind
 	census        *census
+	wobbles       *float64  // the [State.wobble], or nil if a node or a running job has changed since
 	lots          []stocked // in the order of Cheaper
 	counts        [Cancelled + 1]int
 	activeBytes   int // of unfinished jobs' specs
