@@ -115,9 +115,19 @@ func (l *leasePlane) Tick(mono.Time) {
 }
 
 func (l *leasePlane) update(_ mono.Time, update allocator.Update) {
+	for l.preload(&update) {
+	}
 	now := l.lock()
 	defer l.unlock()
 	l.host.Update(now, update)
+}
+
+// preload takes one step of a long update, and reports whether there was one. It holds up the loop, so it also brings the timer.
+func (l *leasePlane) preload(update *allocator.Update) bool {
+	now := l.lock()
+	defer l.unlock()
+	l.host.Tick(now)
+	return l.host.Preload(update)
 }
 
 // rosterAfter returns the roster if it supersedes an edition. The caller holds mu.

@@ -13,8 +13,6 @@ import (
 
 // wired is what a Host knows of the named limits as a whole.
 type wired struct {
-	// states is until when a ceiling from its records may be stated.
-	states mono.Time
 	report Soundness // the latest
 
 	// An ask that is sent from sealed on can confirm the change sealing, once that is not 0.
@@ -72,8 +70,11 @@ func (h *Host) soundUntil() mono.Time {
 // followWiring notes for how long the Host's records of the slices are good, and from when nodes can confirm them.
 func (h *Host) followWiring(now mono.Time) {
 	w, changed := &h.wired, h.voucher.Book().Wiring.Changed
-	if vouched := h.voucher.Vouch(now); vouched > 0 && h.listed >= changed {
-		w.states = now.Add(vouched + lease.Shrunk(lease.Outdated))
+	vouched := h.voucher.Vouch(now)
+	for _, f := range h.feeders {
+		if vouched > 0 && h.listedOn(f) >= changed {
+			f.states = now.Add(vouched + lease.Shrunk(lease.Outdated))
+		}
 	}
 	if w.sealing != changed && h.voucher.Witnessed() >= changed {
 		w.sealing, w.sealed = changed, now.Add(lease.Term+lease.Drift+lease.Outdated)
@@ -88,7 +89,7 @@ func (n *node) connect() {
 
 // stateCeiling adds the node's ceiling to an answer, and lowers its allocation and its rating to that.
 func (h *Host) stateCeiling(now mono.Time, n *node, grant *lease.Grant) {
-	if h.listed < h.voucher.Book().Wiring.Changed && now.Add(grant.For) > h.wired.states {
+	if h.listedOn(n.feeder) < h.voucher.Book().Wiring.Changed && now.Add(grant.For) > n.feeder.states {
 		grant.Ceiling.Kind, grant.Route.Rating = lease.CeilingUnknown, lease.Rating{}
 	}
 	if !n.outlet.Limited() {
@@ -96,7 +97,7 @@ func (h *Host) stateCeiling(now mono.Time, n *node, grant *lease.Grant) {
 	}
 	limits, ceiling := &n.feeder.limits, n.outlet.Ceiling()
 	limits.Review(now, h.soundUntil())
-	if h.listed < h.voucher.Book().Wiring.Changed {
+	if h.listedOn(n.feeder) < h.voucher.Book().Wiring.Changed {
 		limits.Doubt(now, now.Add(lease.Term))
 	}
 	grant.Allocation, grant.Route.Rating = min(grant.Allocation, ceiling), n.outlet.Rating(grant.Route.Rating)
@@ -112,7 +113,7 @@ func (h *Host) takeBounds(now mono.Time, n *node, ask *lease.Ask) {
 		n.outlet.Hear(now.Add(silentAfter))
 		n.feeder.limits.Take(now, &n.outlet, &n.session, ask)
 	}
-	if n.fitted == changed || h.wired.sealing != changed || h.listed < changed || ask.Echo == 0 {
+	if n.fitted == changed || h.wired.sealing != changed || h.listedOn(n.feeder) < changed || ask.Echo == 0 {
 		return
 	}
 	highest := max(ask.Bounds.Highest, ask.Allocation)

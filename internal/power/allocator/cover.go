@@ -68,8 +68,8 @@ func (n *node) counted() site.Watts {
 	return n.Weight
 }
 
-// weighs reports whether the Host's nodes are new enough to have every weight that the Book counts.
-func (h *Host) weighs() bool { return h.listed >= h.voucher.Book().Weighed }
+// weighs reports whether the Host's records of a feeder's nodes are new enough to have every weight that the Book counts.
+func (h *Host) weighs(f *feeder) bool { return h.listedOn(f) >= h.voucher.Book().Weighed }
 
 // takePledge takes the ask of a node that this Host serves.
 func (n *node) takePledge(now mono.Time, ask *lease.Ask, demand *level.Demand) {
@@ -93,7 +93,7 @@ func (n *node) takePledge(now mono.Time, ask *lease.Ask, demand *level.Demand) {
 // allot adds the node's allocation and the cover to an answer.
 func (h *Host) allot(now mono.Time, n *node, ask *lease.Ask, grant *lease.Grant) {
 	f, page := n.feeder, n.feeder.ledger.Page()
-	grant.Allocation, grant.Raises = page.Allocation(n.Weight, n.protected), page.Raises && n.counted() > 0 && h.weighs()
+	grant.Allocation, grant.Raises = page.Allocation(n.Weight, n.protected), page.Raises && n.counted() > 0 && h.weighs(f)
 	stray := f.strays() && ask.Server == h.self
 	grant.Lend = !f.loans.Resting && !stray
 	grant.Gaps = page.MostGaps > 0
@@ -101,7 +101,7 @@ func (h *Host) allot(now mono.Time, n *node, ask *lease.Ask, grant *lease.Grant)
 		grant.Pace = lease.RestingPace
 	}
 	// With no allocations and no gaps nothing is owed. With whole ones the charge has room for every peak, and no node can borrow.
-	if !page.Allots() && page.MostGaps == 0 || page.Part == lease.Whole && n.counted() > 0 && h.weighs() {
+	if !page.Allots() && page.MostGaps == 0 || page.Part == lease.Whole && n.counted() > 0 && h.weighs(f) {
 		return
 	}
 	covered := f.heardCover()
@@ -132,7 +132,12 @@ func (f *feeder) heardCover() mono.Time {
 	return f.heard
 }
 
-// cover does a round of the loans of each feeder that this Host serves, as its primary or in the place of one that is down.
+// serves reports whether this Host is a feeder's primary, or stands in for one that is down.
+func (h *Host) serves(f *feeder) bool {
+	return f.ledger.Primary() || !f.route.Up && f.route.Standby == h.self
+}
+
+// cover does a round of the loans of each feeder that this Host serves.
 func (h *Host) cover(now mono.Time) {
 	if !h.voucher.Ready() {
 		return
@@ -147,7 +152,7 @@ func (h *Host) cover(now mono.Time) {
 			f.level = h.newLeveller()
 		}
 		f.slowed, f.deficit = slowed, 0
-		if !f.ledger.Primary() && (f.route.Up || f.route.Standby != h.self) {
+		if !h.serves(f) {
 			f.ledger.Save(now, 0)
 			f.ledger.Withhold(0, 0)
 			f.withheld, f.spared, f.recalled, f.stands = 0, 0, 0, false
@@ -161,7 +166,7 @@ func (h *Host) cover(now mono.Time) {
 		f.spared, f.recalled = roll.spared, roll.recalled
 		page := f.ledger.Page()
 		needless := !page.Allots() && page.MostGaps == 0 || page.Part == lease.Whole && f.weighed < page.Epoch
-		if needless || f.loans.Resting || !h.weighs() {
+		if needless || f.loans.Resting || !h.weighs(f) {
 			f.ledger.Save(now, 0)
 		} else {
 			f.renewCover(now, &roll)

@@ -49,6 +49,7 @@ type Host struct {
 
 	// Only an allocator has these.
 	replica     *replica
+	reached     uint64 // the highest index that any finished pass reflects
 	controllers []site.ControllerID
 	release     string
 
@@ -111,6 +112,11 @@ type feeder struct {
 	limits   lease.Limits
 
 	scheduled scheduled
+
+	pages  replica // an allocator's passes over this feeder alone
+	listed uint64  // the Book.Version that the last of those reflects
+	// states is until when a ceiling from the records of its nodes may be stated.
+	states mono.Time
 
 	lending
 }
@@ -215,7 +221,7 @@ func (h *Host) recount(now mono.Time, ran time.Duration) {
 		}
 		census := f.census(now)
 		census.Slow = h.voucher.Strained(h.self.ID)
-		if change, due := f.ledger.Recount(now, ran, h.voucher.Witnessed(), census); due && h.weighs() && f.confirm(now, &change) {
+		if change, due := f.ledger.Recount(now, ran, h.voucher.Witnessed(), census); due && h.weighs(f) && f.confirm(now, &change) {
 			changes = append(changes, change)
 		}
 		if !f.route.Up {
@@ -240,7 +246,7 @@ func (h *Host) handle(now mono.Time, from site.ControllerID, m *Message) {
 	sender := lease.Incarnation{ID: from, Boot: m.Boot}
 	if m.Ping != nil {
 		if pong, ready := h.voucher.Answer(*m.Ping); ready {
-			h.send(now, from, Message{Pong: &pong, Status: &Status{h.role, h.applied, h.clock.reading(now), h.gate.pace, h.release, h.vocabulary, h.covers(now), true, h.soundAge(now)}})
+			h.send(now, from, Message{Pong: &pong, Status: &Status{h.role, h.keptUp(), h.clock.reading(now), h.gate.pace, h.release, h.vocabulary, h.covers(now), true, h.soundAge(now)}})
 		}
 	}
 	if m.Pong != nil {
@@ -253,7 +259,7 @@ func (h *Host) handle(now mono.Time, from site.ControllerID, m *Message) {
 		}
 		h.follow(now)
 	}
-	if m.Fetch != nil && h.replica == nil && h.voucher.Ready() {
+	if m.Fetch != nil && h.replica == nil && h.voucher.Ready() && !h.changes.partial {
 		h.send(now, from, Message{Page: h.page(*m.Fetch)})
 	}
 	if m.Page != nil && h.replica != nil {
@@ -323,6 +329,31 @@ func (h *Host) takeSteering(now mono.Time, s *wire.Steering) {
 	}
 }
 
+// perStep is the most nodes that Preload takes, or leaves to Update.
+const perStep = 512
+
+// Preload takes some of the nodes out of an update that has many, and reports whether it did. A driver that calls
+// it until it does not, and then Update, can serve nodes and pings in between. No step then grows with the site.
+func (h *Host) Preload(update *Update) bool {
+	if len(update.Nodes) <= perStep {
+		return false
+	}
+	h.takeNodes(update.Nodes[:perStep], max(h.applied+1, update.Applied))
+	h.changes.partial = true
+	update.Nodes = update.Nodes[perStep:]
+	return true
+}
+
+// takeNodes takes a controller's records, which changed no later than an index.
+func (h *Host) takeNodes(nodes []Node, changed uint64) {
+	for i := range nodes {
+		n := &nodes[i]
+		h.setNode(n)
+		h.changes.mark(n.ID, changed)
+		h.changes.feeders[n.ID] = n.Feeder
+	}
+}
+
 // Update takes the controller's word.
 func (h *Host) Update(now mono.Time, update Update) {
 	if update.Book != nil {
@@ -346,10 +377,8 @@ func (h *Host) Update(now mono.Time, update Update) {
 		h.own = *update.Role
 		h.takeRole(h.own)
 	}
-	for i := range update.Nodes {
-		h.setNode(&update.Nodes[i])
-		h.changes.mark(update.Nodes[i].ID, changed)
-	}
+	h.takeNodes(update.Nodes, changed)
+	h.changes.partial = false
 	for _, id := range update.Removed {
 		h.removeNode(id)
 		h.changes.mark(id, changed)

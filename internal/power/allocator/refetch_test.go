@@ -8,17 +8,10 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/power/lease"
 	"splay/internal/power/wire"
-	"splay/test/openbug"
 )
 
-// recountSticksBehind reports whether the recount for a new node sticks, when so many pages of another feeder's nodes have just changed.
-func recountSticksBehind(t *testing.T, pages int) bool {
-	s := plain()
-	s.allocators, s.delay = 3, 5*ms
-	w := newWorld(t, s)
-	w.until(30*time.Second, "allocators serve the feeders", func() bool { return int(w.primaries()[0]) > s.controllers })
-	w.settle()
-
+// changeOthers tells the controllers of so many pages of nodes, on a feeder that nobody serves.
+func (w *world) changeOthers(s setup, pages int) {
 	var others []Node // each of which fills a page
 	for i := range site.NodeID(pages) {
 		tasks := make([]wire.Task, perPage)
@@ -28,6 +21,17 @@ func recountSticksBehind(t *testing.T, pages int) bool {
 	for _, p := range w.hosts[1:] {
 		p.update(Update{Nodes: others, Applied: w.index, Allots: true})
 	}
+}
+
+// recountSticksBehind reports whether the recount for a new node sticks, when so many pages of another feeder's nodes have just changed.
+func recountSticksBehind(t *testing.T, pages int) bool {
+	s := plain()
+	s.allocators, s.delay = 3, 5*ms
+	w := newWorld(t, s)
+	w.until(30*time.Second, "allocators serve the feeders", func() bool { return int(w.primaries()[0]) > s.controllers })
+	w.settle()
+
+	w.changeOthers(s, pages)
 	w.reasons = nil
 	w.must(w.enrol(0))
 	w.run(7 * time.Second)
@@ -39,5 +43,7 @@ func TestARecountDoesNotWaitForOtherFeedersNodesToBeFetched(t *testing.T) {
 		t.Fatal("a recount is stuck behind only 10 pages")
 	}
 	const pages = 830 // of 125,000 nodes
-	openbug.Expect(t, "an allocator's recounts wait for its copy of the whole site", recountSticksBehind(t, pages), "behind %d pages", pages)
+	if recountSticksBehind(t, pages) {
+		t.Errorf("a recount is stuck behind %d pages", pages)
+	}
 }

@@ -10,6 +10,8 @@ import (
 const (
 	// refetch is how long an allocator waits for a page before it asks any controller again.
 	refetch = 100 * time.Millisecond
+	// While a pass over the site has lasted for longPass, each feeder that the allocator serves is passed over that often.
+	longPass = 100 * time.Millisecond
 	// perPage bounds the nodes and tasks of a Page, but for its last node's tasks.
 	perPage = 256
 	// slicesPerTask is how many of a node's slices take the room of a task.
@@ -20,6 +22,9 @@ const (
 type Fetch struct {
 	Since uint64      `wire:"1"`
 	From  site.NodeID `wire:"2"`
+	// With OnFeeder, it asks only for one Feeder's nodes, and for all that were removed. The last release answers as if it were unset.
+	OnFeeder bool          `wire:"3"`
+	Feeder   site.FeederID `wire:"4"`
 }
 
 // Page answers a Fetch. It may hold nodes that have not changed.
@@ -38,12 +43,27 @@ type Page struct {
 // replica is how an allocator, which has no Raft log, keeps its copy of the nodes.
 // It makes one pass over the ids after another. Raft's indexes mean the same at
 // every controller, so any page may come from any that is not behind the last.
+//
+// A pass over a large site can take seconds, and no lease or recount may wait for that.
+// So each feeder that the allocator serves meanwhile has short passes of its own.
 type replica struct {
 	next   Fetch
 	first  uint64 // Applied of this pass's first page, which is the next pass's Since
 	listed uint64 // Listed of that page
 	newest uint64 // Applied of the latest page
+	began  mono.Time
 	asked  mono.Time
+}
+
+// listedOn returns the Book.Version that the Host's records of a feeder's nodes are as new as.
+func (h *Host) listedOn(f *feeder) uint64 { return max(h.listed, f.listed) }
+
+// keptUp returns [Status.Applied]. An allocator does not lag while only the nodes that others serve are behind.
+func (h *Host) keptUp() uint64 {
+	if h.replica != nil {
+		return h.reached
+	}
+	return h.applied
 }
 
 // changes is what a controller's Host keeps for the allocators.
@@ -52,11 +72,16 @@ type changes struct {
 	// that was passed over counts as changed then, since a snapshot may have hidden it.
 	at     []uint64
 	latest uint64
+	// feeders has each enrolled node's by id, so that a page can pass over the others' records unread.
+	feeders []site.FeederID
+	// partial says that some nodes are newer than the Host's applied index: see [Host.Preload].
+	partial bool
 }
 
 func (c *changes) mark(id site.NodeID, index uint64) {
 	for int(id) >= len(c.at) {
 		c.at = append(c.at, index)
+		c.feeders = append(c.feeders, 0)
 	}
 	c.at[id], c.latest = index, index
 }
@@ -69,12 +94,26 @@ func (h *Host) fetch(now mono.Time, r *replica, from site.ControllerID, applied 
 	}
 }
 
+// fetchServed begins or resumes the passes over the feeders that this allocator serves.
+func (h *Host) fetchServed(now mono.Time, from site.ControllerID, applied uint64) {
+	for _, f := range h.feeders {
+		if !h.serves(f) || now.Sub(f.pages.began) < longPass {
+			continue
+		}
+		if f.pages.next.Since < h.applied { // the whole site's has overtaken it
+			f.pages.next = Fetch{Since: h.applied, OnFeeder: true, Feeder: f.id}
+		}
+		h.fetch(now, &f.pages, from, applied)
+	}
+}
+
 func (h *Host) page(fetch Fetch) *Page {
 	at := h.changes.at
 	page := &Page{Fetch: fetch, Applied: h.applied, Listed: h.listed, End: site.NodeID(len(at))}
 	for id, size := fetch.From, 0; id < page.End && h.changes.latest > fetch.Since; id++ {
 		switch {
 		case at[id] <= fetch.Since:
+		case fetch.OnFeeder && h.changes.feeders[id] != fetch.Feeder && h.node(id) != nil:
 		case size >= perPage:
 			page.Next = id
 			return page
@@ -106,8 +145,16 @@ func (r *replica) turn(page *Page) bool {
 
 func (h *Host) takePage(now mono.Time, from site.ControllerID, page *Page) {
 	r := h.replica
+	if page.Fetch.OnFeeder && int(page.Fetch.Feeder) < len(h.feeders) {
+		r = &h.feeders[page.Fetch.Feeder].pages
+	}
+	r.newest = h.replica.newest // all the passes write the same records
 	if !r.turn(page) {
 		return
+	}
+	h.replica.newest = page.Applied
+	if page.Fetch.From == 0 {
+		r.began = now
 	}
 	for _, node := range page.Nodes {
 		// The last release sends no weights, and a node that does not change is never fetched again. One that is off
@@ -122,10 +169,18 @@ func (h *Host) takePage(now mono.Time, from site.ControllerID, page *Page) {
 	}
 	if page.Next != 0 {
 		h.fetch(now, r, from, page.Applied)
+		if r == h.replica && h.Ready() && now.Sub(r.began) >= longPass {
+			h.fetchServed(now, from, page.Applied)
+		}
 		return
 	}
 	for id := page.End; int(id) < len(h.nodes); id++ {
 		h.removeNode(id)
+	}
+	h.reached = max(h.reached, r.first)
+	if page.Fetch.OnFeeder {
+		h.feeders[page.Fetch.Feeder].listed = r.listed
+		return
 	}
 	h.applied, h.listed = r.first, r.listed
 	h.voucher.SetReady()
