@@ -2,7 +2,6 @@ package controller
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -25,36 +24,49 @@ type reslicer struct {
 	// clearance is [corridor.Contract.Clearance].
 	clearance float64
 	settled   settledSlices
-	// stranded are the pools in which some node lends nothing, although admission counts on its slice.
-	stranded map[int]bool
+	seeking   bool // a [raiseSearch] is under way
 	// weights have stood since weighed, and moving says that they are not the last of their way.
 	weights []lease.Part
 	weighed mono.Time
 	moving  bool
 }
 
-// settledSlices has what the raises were last found to be right for.
-type settledSlices struct {
-	needs   state.Needs
-	changed uint64
-	alive   int
-}
-
+// reslice takes the next step. To find the raises takes a second on the largest site, so that is done away from the state's loop.
 func (l *leader) reslice() {
-	l.reslicer.stranded = l.strandedPools()
-	if pins := l.state.Pins(l.borrowsNoSlices); pins != nil {
-		l.post(&state.Command{SetRaises: pins})
+	r := &l.reslicer
+	if r.seeking {
 		return
 	}
-	r, fall := &l.reslicer, 1.0
+	search := &raiseSearch{sealed: l.sealed(), resting: l.host.resting, fall: 1, settled: r.settled}
 	if l.sealed() {
-		fall = corridor.Clearance(l.bounds(), l.state.Total().Floors+l.state.Total().Weights)
+		search.fall = corridor.Clearance(l.bounds(), l.state.Total().Floors+l.state.Total().Weights)
 	}
-	way, weights := l.wayToRaises(), l.nextWeights(fall)
+	if len(l.state.Division().Shares) == 0 {
+		l.moveWatts(search)
+		return
+	}
+	search.state, search.silent = l.freeze(), l.admitter.Down()
+	r.seeking = true
+	l.ports.Aside(search.run, func() {
+		r.seeking, r.settled = false, search.settled
+		if l.lead == l && l.sealed() == search.sealed {
+			l.moveWatts(search)
+		}
+	})
+}
+
+// moveWatts proposes what a search has found, and the shares' next weights.
+func (l *leader) moveWatts(found *raiseSearch) {
+	if found.pins != nil {
+		l.post(&state.Command{SetRaises: found.pins})
+		return
+	}
+	r, fall := &l.reslicer, found.fall
+	weights := l.nextWeights(fall)
 	r.moving = weights != nil
 	newcomers := l.state.Book().Covered < l.state.Book().Enrolled
 	switch {
-	case l.sealed() && (way != nil || r.moving || newcomers):
+	case l.sealed() && (found.step != nil || r.moving || newcomers):
 		r.clearance = fall
 	case !l.sealed() || !l.state.Book().Wiring.Fitting():
 		r.clearance = 0
@@ -63,8 +75,8 @@ func (l *leader) reslice() {
 	if !l.cleared() {
 		return
 	}
-	if way != nil {
-		l.post(&state.Command{SetRaises: way.Step(fall)})
+	if found.step != nil {
+		l.post(&state.Command{SetRaises: found.step})
 	}
 	if r.moving && followed {
 		l.post(&state.Command{SetShareWeights: weights})
@@ -80,54 +92,6 @@ func (l *leader) cleared() bool {
 		}
 	}
 	return true
-}
-
-// wayToRaises returns nil if they are as they should be, or if the nodes have yet to confirm the last step.
-func (l *leader) wayToRaises() *state.Reslicing {
-	settled, wiring := &l.reslicer.settled, &l.state.Book().Wiring
-	if wiring.Fitting() {
-		return nil
-	}
-	needs, alive := l.unlentNeeds(), l.admitter.AliveNodes()
-	if settled.changed == wiring.Changed && settled.alive == alive && maps.Equal(settled.needs, needs) {
-		return nil
-	}
-	way := l.state.Reslice(needs, func(id site.NodeID) bool { return !l.admitter.Alive(id) })
-	if way == nil {
-		*settled = settledSlices{needs, wiring.Changed, alive}
-	}
-	return way
-}
-
-// unlentNeeds returns the nodes' needs, or none if even slices and loans meet them.
-func (l *leader) unlentNeeds() state.Needs {
-	if !l.sealed() && len(l.host.resting)+len(l.reslicer.stranded) == 0 {
-		return nil
-	}
-	needs, uneven := l.state.Needs(l.borrowsNoSlices)
-	if !uneven {
-		return nil
-	}
-	return needs
-}
-
-func (l *leader) borrowsNoSlices(node *state.Node) bool {
-	stranded := slices.ContainsFunc(l.state.PoolsOf(node), func(pool int) bool { return l.reslicer.stranded[pool] })
-	return l.sealed() || stranded || slices.Contains(l.host.resting, node.Feeder)
-}
-
-// strandedPools returns those of the nodes that are not heard and have no peak kept for them, as when they are off.
-// Only a node's own promise lends its slices.
-func (l *leader) strandedPools() map[int]bool {
-	pools := map[int]bool{}
-	for _, id := range l.admitter.Down() {
-		if node := l.state.Node(id); node != nil && node.Weight() == 0 {
-			for _, pool := range l.state.PoolsOf(node) {
-				pools[pool] = true
-			}
-		}
-	}
-	return pools
 }
 
 // sharesHaveFollowed reports whether the recounts for the present weights are over.

@@ -48,7 +48,7 @@ func TestAServedFeedersNodesAreAsNewAsIsClaimed(t *testing.T) {
 			c.Update(now, update)
 			log = append(log, versions)
 
-			a.fetch(now, &a.replica.pass, 1, index)
+			a.fetch(now, a.replica, 1, index)
 			for _, fetch := range ports.sent {
 				pages = append(pages, c.page(fetch))
 			}
