@@ -133,7 +133,7 @@ The first guess was that any overload collapses a sealed site. That is not so. T
 | 250%, from 2 s after the sealing | 10 s | 0.85 | 25 |
 | 400%, from then | **never started** | **0.37** | 73 |
 
-Only the last looks like the full site. Its nodes reported 912 unordered widenings, and 866 were from idle to peak. Each of the seven that I read was of a node with no allocation, which a lapse had floored. So the ledgers of those feeders were always past their bounds. That is a known issue. The full site also lacked allocations, but I have not shown that this is what stalled it.
+Only the last looks like the full site. Its nodes reported 912 unordered widenings, and 866 were from idle to peak. Each of the seven that I read was of a node with no allocation, which a lapse had floored. So the ledgers of those feeders were always past their bounds. [The cause](bugs/an-overload-took-a-sealed-sites-allocations.md) was found later. The full site also lacked allocations, but I have not shown that this is what stalled it.
 
 None of these was tried:
 
@@ -142,7 +142,7 @@ None of these was tried:
 
 ## Why its recounts stuck
 
-The guess was that allocators fall behind in fetching the nodes. That is true, but it is only one of two causes. Both show on one machine, which should have been tried before the large run. Neither is mended, and neither is shown to cause the lapses.
+The guess was that allocators fall behind in fetching the nodes. That is true, but it is only one of two causes. Both show on one machine, which should have been tried before the large run. Both [have since been mended](bugs/a-large-sites-leader-stood-still.md), but neither is shown to cause the lapses.
 
 A trial build of `splay bench` ran the full site's five real controllers and some real allocators on 10 cores of a busy machine. It started no agents, and its leader took every node for alive. It logged each pass over the nodes, and the stack of any long tick. Each row is one run, of 40 s but for the last.
 
