@@ -284,8 +284,10 @@ type MissedWork struct {
 	// Its age is how long it ran.
 	Work *Work `protobuf:"bytes,1,opt,name=work,proto3" json:"work,omitempty"`
 	// Tells it from the node's other work of the same gang.
-	Run           int64   `protobuf:"varint,2,opt,name=run,proto3" json:"run,omitempty"`
-	EndedAgoS     float64 `protobuf:"fixed64,3,opt,name=ended_ago_s,json=endedAgoS,proto3" json:"ended_ago_s,omitempty"`
+	Run       int64   `protobuf:"varint,2,opt,name=run,proto3" json:"run,omitempty"`
+	EndedAgoS float64 `protobuf:"fixed64,3,opt,name=ended_ago_s,json=endedAgoS,proto3" json:"ended_ago_s,omitempty"`
+	// It began before this agent looked, so an earlier agent may have had a task for it.
+	Inherited     bool `protobuf:"varint,4,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +341,13 @@ func (x *MissedWork) GetEndedAgoS() float64 {
 		return x.EndedAgoS
 	}
 	return 0
+}
+
+func (x *MissedWork) GetInherited() bool {
+	if x != nil {
+		return x.Inherited
+	}
+	return false
 }
 
 type AdoptResponse struct {
@@ -1302,12 +1311,13 @@ const file_splay_v1_adopt_proto_rawDesc = "" +
 	"\fAdoptRequest\x12\"\n" +
 	"\x04work\x18\x01 \x03(\v2\x0e.splay.v1.WorkR\x04work\x12\x18\n" +
 	"\aoverdue\x18\x02 \x01(\bR\aoverdue\x12,\n" +
-	"\x06missed\x18\x03 \x03(\v2\x14.splay.v1.MissedWorkR\x06missed\"b\n" +
+	"\x06missed\x18\x03 \x03(\v2\x14.splay.v1.MissedWorkR\x06missed\"\x80\x01\n" +
 	"\n" +
 	"MissedWork\x12\"\n" +
 	"\x04work\x18\x01 \x01(\v2\x0e.splay.v1.WorkR\x04work\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x03R\x03run\x12\x1e\n" +
-	"\vended_ago_s\x18\x03 \x01(\x01R\tendedAgoS\"e\n" +
+	"\vended_ago_s\x18\x03 \x01(\x01R\tendedAgoS\x12\x1c\n" +
+	"\tinherited\x18\x04 \x01(\bR\tinherited\"e\n" +
 	"\rAdoptResponse\x12+\n" +
 	"\x05tasks\x18\x01 \x03(\v2\x15.splay.v1.AdoptedTaskR\x05tasks\x12'\n" +
 	"\x0fmissed_recorded\x18\x02 \x01(\bR\x0emissedRecorded\"3\n" +

@@ -4,7 +4,7 @@ An independent reviewer (a model) found this admitted in the manual, with no kno
 
 **Cause.** A node declared only its present work, and each declaration replaced the last. The epilog also deleted the job's note, so an agent that was down found no trace.
 
-**Fix.** The agent keeps the work that left with no task in `missed.json`, and sends it with its declarations until the controllers say that it is on record. The epilog and `splay-kube` rename a note instead of deleting it, and the file's two dates give the job's start and end. The state joins the parts of a gang by their times, and bills all their time as not measured. It knows a repeat by the node and the start, and work that a call with no answer did adopt by that job's dates.
+**Fix.** The agent keeps the work that left with no task in `missed.json`, and sends it with its declarations until the controllers say that it is on record. The epilog and `splay-kube` rename a note instead of deleting it, and the file's two dates give the job's start and end. The state joins the parts of a gang by their times, and bills all their time as not measured. It knows a repeat by the node and the start, and work that a call with no answer did adopt by that job's dates. At first the dates alone decided. But an agent that restarts takes work with no note to have begun just then, and would have had it billed twice. So it also says which work is older than itself.
 
 | option | why not |
 |---|---|

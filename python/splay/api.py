@@ -935,6 +935,7 @@ MissedWork = TypedDict("MissedWork", {
     "work": "Work",
     "run": "int",
     "ended_ago_s": "float",
+    "inherited": "bool",
 }, total=False)
 AdoptedTask = TypedDict("AdoptedTask", {
     "job": "int",

@@ -28,6 +28,8 @@ type Missed struct {
 	Lasted time.Duration `cbor:"3,keyasint,omitempty"`
 	// Ago is how long before the command it ended.
 	Ago time.Duration `cbor:"4,keyasint,omitempty"`
+	// Inherited says that it began before its agent looked. If its gang had a task then, that task's time covers it.
+	Inherited bool `cbor:"5,keyasint,omitempty"`
 }
 
 // MissedRun names some missed work that a job has been billed for.
@@ -76,7 +78,7 @@ func (s *State) recordMissed(at site.Time, node *Node, m *Missed) {
 	ran := Period{From: max(ended.Add(-min(max(m.Lasted, 0), longestAge)), node.Enrolled), To: ended}
 	piece := Piece{Node: node.ID, Slots: m.Work.Slots & (1<<node.Hardware.Accelerators - 1)}
 	run := MissedRun{Node: node.ID, Run: m.Run}
-	old, billed := s.jobOfMissed(m.Work.Gang, run, ran)
+	old, billed := s.jobOfMissed(m, run, ran)
 	if billed || ran.To < ran.From || piece.Slots == 0 {
 		return
 	}
@@ -95,7 +97,8 @@ func (s *State) recordMissed(at site.Time, node *Node, m *Missed) {
 }
 
 // jobOfMissed returns the job that the rest of the gang became, if there is one, or reports that the work is billed already.
-func (s *State) jobOfMissed(gang string, run MissedRun, ran Period) (rest *Job, billed bool) {
+func (s *State) jobOfMissed(m *Missed, run MissedRun, ran Period) (rest *Job, billed bool) {
+	gang := m.Work.Gang
 	from, to := ran.From.Add(-missedSlack), ran.To.Add(missedSlack)
 	s.gangJobs.Descend(gangJob{gang, math.MaxUint64}, func(entry gangJob) bool {
 		if entry.gang != gang {
@@ -106,7 +109,7 @@ func (s *State) jobOfMissed(gang string, run MissedRun, ran Period) (rest *Job, 
 			billed = true
 		case job.State.Finished() && job.Ended < from:
 		case job.wasOn(run.Node):
-			billed = !job.NeverAdopted && job.Started >= from && job.Submitted <= to
+			billed = !job.NeverAdopted && (m.Inherited || job.Started >= from) && job.Submitted <= to
 		case !job.Trimmed && (job.Submitted <= to || job.State.Placed()):
 			rest = job
 		}

@@ -24,16 +24,16 @@ func TestMissedWorkIsBilledOnce(t *testing.T) {
 	work := func(gang string) Work { return Work{Gang: gang, User: "ada", Slots: 3, Members: 1, Total: 1} }
 	adopt := func(at time.Duration, c Adopt) {
 		t.Helper()
-		if result, _ := s.Apply(&Command{At: start.Add(at * time.Second), Adopt: &c, BeginMetering: true}); result.Refusal != nil {
+		if result, _ := s.Apply(&Command{At: start.Add(at), Adopt: &c, BeginMetering: true}); result.Refusal != nil {
 			t.Fatal(result.Refusal)
 		}
 	}
-	adopt(500, Adopt{Node: 1, Work: []Work{work("heard")}})
+	adopt(500*time.Second, Adopt{Node: 1, Work: []Work{work("heard")}})
 	for _, step := range []struct {
 		what         string
 		node         site.NodeID
 		gang         string
-		from, to     time.Duration
+		from, to     int
 		jobs, billed int
 	}{
 		{"a job", 1, "g", 10, 40, 2, 30},
@@ -44,11 +44,15 @@ func TestMissedWorkIsBilledOnce(t *testing.T) {
 		{"a part of that job on a node that was cut off", 2, "heard", 499, 599, 3, 180},
 		{"work from before the enrolment", 1, "old", -20, -10, 3, 180},
 	} {
-		m := Missed{Work: work(step.gang), Run: int64(step.from), Lasted: (step.to - step.from) * time.Second, Ago: (700 - step.to) * time.Second}
-		adopt(700, Adopt{Node: step.node, Missed: []Missed{m}})
+		m := Missed{Work: work(step.gang), Run: int64(step.from), Lasted: time.Duration(step.to - step.from) * time.Second, Ago: time.Duration(700 - step.to) * time.Second}
+		adopt(700*time.Second, Adopt{Node: step.node, Missed: []Missed{m}})
 		if jobs, ms := len(s.List(Query{Limit: 9})), s.User("ada").UnmeasuredMS; jobs != step.jobs || ms != int64(2000*step.billed) {
 			t.Fatalf("after %s there are %d jobs, which are billed %d ms", step.what, jobs, ms)
 		}
+	}
+	adopt(700*time.Second, Adopt{Node: 1, Missed: []Missed{{Work: work("heard"), Run: 640, Lasted: time.Minute, Inherited: true}}})
+	if s.Job(4) != nil {
+		t.Error("work that an earlier agent had a task for is listed again")
 	}
 	if job := s.Job(2); job.State != Done || job.Accelerators != 4 || job.Started != start.Add(10*time.Second) || job.Ended != start.Add(51*time.Second) {
 		t.Errorf("the gang is listed as %+v", job)

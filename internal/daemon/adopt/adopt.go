@@ -160,10 +160,11 @@ func (a *Adopter) Follow(ctx context.Context, find func() ([]Work, error), decla
 func (a *Adopter) found(work []Work) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	now := time.Now()
 	if !a.seen {
-		a.firstSeen, a.adopted = time.Now(), map[string]bool{}
+		a.firstSeen, a.adopted = now, map[string]bool{}
 	}
-	a.noteDepartures(work, time.Now())
+	a.noteDepartures(work, now)
 	a.work, a.seen = work, true
 	began := map[string]time.Time{}
 	for _, w := range work {
@@ -173,7 +174,7 @@ func (a *Adopter) found(work []Work) {
 		case w.Began != 0:
 			began[w.Gang] = time.Unix(0, w.Began)
 		default:
-			began[w.Gang] = time.Now()
+			began[w.Gang] = now
 		}
 	}
 	a.began = began

@@ -27,6 +27,8 @@ const (
 type missed struct {
 	Work
 	From, To time.Time
+	// Inherited is as in [state.Missed].
+	Inherited bool
 }
 
 func (m missed) sameRun(other missed) bool {
@@ -51,7 +53,8 @@ func (a *Adopter) noteDepartures(present []Work, now time.Time) {
 			continue
 		}
 		if !a.adopted[w.Gang] {
-			a.miss(missed{w, a.began[w.Gang], now})
+			began := a.began[w.Gang]
+			a.miss(missed{Work: w, From: began, To: now, Inherited: !began.After(a.firstSeen)})
 		}
 		delete(a.adopted, w.Gang)
 	}
@@ -60,7 +63,7 @@ func (a *Adopter) noteDepartures(present []Work, now time.Time) {
 // offer returns the oldest of the missed work, for a call. The caller holds the lock.
 func (a *Adopter) offer(now time.Time) (offered []*pb.MissedWork) {
 	for _, m := range a.missed[:min(len(a.missed), state.MaxMissed)] {
-		offered = append(offered, &pb.MissedWork{Work: m.message(m.To.Sub(m.From)), Run: m.From.UnixNano(), EndedAgoS: now.Sub(m.To).Seconds()})
+		offered = append(offered, &pb.MissedWork{Work: m.message(m.To.Sub(m.From)), Run: m.From.UnixNano(), EndedAgoS: now.Sub(m.To).Seconds(), Inherited: m.Inherited})
 	}
 	return offered
 }
@@ -140,7 +143,7 @@ func (a *Adopter) takeEnded(notes []note) (_ []missed, looked bool) {
 	defer a.mu.Unlock()
 	for _, note := range slices.Backward(notes) {
 		if note.Slots != 0 && note.renamed.Before(a.firstSeen) && !a.caughtUp {
-			a.miss(missed{note.Work, note.written, note.renamed})
+			a.miss(missed{Work: note.Work, From: note.written, To: note.renamed, Inherited: true})
 		}
 	}
 	a.caughtUp = a.seen

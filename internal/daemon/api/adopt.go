@@ -51,7 +51,10 @@ func storedWork(w *pb.Work) state.Work {
 }
 
 func storedMissed(m *pb.MissedWork) state.Missed {
-	return state.Missed{Work: storedWork(m.GetWork()), Run: m.GetRun(), Lasted: pb.Duration(m.GetWork().GetAgeS()), Ago: pb.Duration(m.GetEndedAgoS())}
+	return state.Missed{
+		Work: storedWork(m.GetWork()), Run: m.GetRun(), Inherited: m.GetInherited(),
+		Lasted: pb.Duration(m.GetWork().GetAgeS()), Ago: pb.Duration(m.GetEndedAgoS()),
+	}
 }
 
 func (s *service) GetRoom(ctx context.Context, q *pb.GetRoomRequest) (*pb.GetRoomResponse, error) {

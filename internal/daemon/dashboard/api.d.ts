@@ -229,7 +229,7 @@ declare namespace pb {
   interface Quota { user: string; gpus?: number; priority: number; power_priority: number; held_gpus: number; protected: boolean; }
   interface TaskEnding { fate: string; exit_code: number; ago_s: number; ran_s: number; }
   interface Work { gang: string; name: string; user: string; priority: number; gpu_mask: string; members: number; total: number; project: string; age_s: number; }
-  interface MissedWork { work?: Work; run: string; ended_ago_s: number; }
+  interface MissedWork { work?: Work; run: string; ended_ago_s: number; inherited: boolean; }
   interface AdoptedTask { job: string; gang: string; }
   interface Claim { gang: string; project: string; priority: number; node_gpus: Record<string, number>; gpus: number; gpus_per_node: number; pools: Array<Pool>; started: boolean; probe: boolean; starting_gpus: number; allowed_nodes: string; even: boolean; racks: boolean; sheddable: boolean; time_limit_s: number; }
   interface Judgement { verdict: string; feeder?: number; limit: string; limit_part: number; reason: string; }
