@@ -31,10 +31,6 @@ func (a *Agent) restrain(now mono.Time, t *task, claim *level.Claim, limit site.
 	least := site.Watts(0)
 	// No card draws twice its peak, so for most jobs the mean draw need not be worked out.
 	if deepest := a.offer.Deepest; deepest > 0 && a.hw.Burns() && deepest < 2*a.hw.Peak*site.Watts(t.Size) {
-		// The job may end while the draw is low in the band. To be ready for that is free if its rests are foreseen.
-		if claim.Foreseen && a.offer.Room > 0 {
-			deepest = min(deepest, a.offer.Room)
-		}
 		least = site.Watts(t.rhythm.MeanDraw(limit)) - deepest/site.Watts(t.Size)
 	} else if a.offer.Bridge && a.endsLarge(claim) && a.hw.Burns() && claim.Foreseen && !claim.Paused {
 		// Under the exchange's draw it burns nothing, and the job's end then leaves no dip while ballast is written.

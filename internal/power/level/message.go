@@ -93,8 +93,8 @@ type Offer struct {
 	Bridge bool `wire:"22"`
 	// Deferred is the part of the jobs that must wait before they serve a delay: see Claim.HasTurn.
 	Deferred float32 `wire:"24"`
-	// Room is how far the site's mean draw may fall before ballast has to hold it. It is 0 only if it is not known.
-	// Under an operator's budget, it is how far one job's may fall as that job ends.
+	// Room is how far the site's mean draw may fall before ballast has to hold it. It is 0 if it is not known,
+	// and under an operator's budget, where Deepest bounds a job's fall.
 	Room site.Watts `wire:"25"`
 	// Glide is by how much a second a node that is left on its allocation may let its jobs' mean draw fall,
 	// as a part of their peak. It is 0 if nothing need be burnt for that.

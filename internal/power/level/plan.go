@@ -195,7 +195,7 @@ func (f *Feeder) decide(r *round) (d decision) {
 	f.market.noteBound(f.target.level < afforded, weight(r.elapsed, min(r.age, meanMemoryS)))
 	f.publish(r, &o, &hold, &burn)
 	f.offer.Deferred = float32(f.deferred(r, &o, w.bottom))
-	f.offer.Room = 1 + site.Watts(r.roomToEnd(max(f.anchor.afforded-f.band.bottom, 0))) // 0 means unknown
+	f.offer.Room = r.roomToEnd(max(f.anchor.afforded-f.band.bottom, 0))
 
 	unlimited := o.draw(envelope{highest, f.envelope.fill}, 0)
 	d.want = max(hold.watts(highest)-r.hold.relief, unlimited-r.floors-r.refunded)
