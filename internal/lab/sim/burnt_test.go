@@ -8,19 +8,15 @@ import (
 	"splay/test/openbug"
 )
 
-// misreported runs a site of quick jobs. It returns by how much the status overstates
-// their ballast, and by how much their own draws are understated, as parts of the energy.
-func misreported(t *testing.T, cards, rhythm string) (ballast, draws float64) {
+// misreported runs a site of quick jobs of a size. It returns their ballast, by how much the status
+// overstates that, and by how much their own draws are understated, as parts of the energy.
+func misreported(t *testing.T, size int, cards, rhythm string) (share, ballast, draws float64) {
 	t.Helper()
 	t.Parallel()
-	return misreportedOnSeed(t, 1, cards, rhythm)
-}
-
-func misreportedOnSeed(t *testing.T, seed int, cards, rhythm string) (ballast, draws float64) {
-	t.Helper()
-	const nodes, jobs = 20, 80
-	w := watch(t, `{"seed": %d, "duration_s": 80, %s, "accelerator": {"actuation_ms": 150, "sensor_lag_ms": 100, "sensor_noise": 0.02}, "actual": {%s},
-		"jobs": [{"name": "a", "count": %d, "accelerators": 2, "exchange_w": 1000, %s}]}`, seed, twentyNodes, cards, jobs, rhythm)
+	const nodes = 20
+	jobs := 8 * nodes / size
+	w := watch(t, `{"duration_s": 80, %s, "accelerator": {"actuation_ms": 150, "sensor_lag_ms": 100, "sensor_noise": 0.02}, "actual": {%s},
+		"jobs": [{"name": "a", "count": %d, "accelerators": %d, "exchange_w": 1000, %s}]}`, twentyNodes, cards, jobs, size, rhythm)
 	var drawn, burnt, saidBurnt, saidUsed float64
 	for at := 40 * time.Second; at < 80*time.Second; at += 37 * time.Millisecond {
 		w.RunUntil(at)
@@ -29,7 +25,7 @@ func misreportedOnSeed(t *testing.T, seed int, cards, rhythm string) (ballast, d
 			drawn, burnt = drawn+watts, burnt+burning
 		}
 		for job := range jobs {
-			saidUsed += 2 * float64(w.job(job).Report.Draw)
+			saidUsed += float64(size) * float64(w.job(job).Report.Draw)
 		}
 		history := w.site().History
 		saidBurnt += float64(history[len(history)-1].Ballast)
@@ -38,55 +34,60 @@ func misreportedOnSeed(t *testing.T, seed int, cards, rhythm string) (ballast, d
 		t.Fatal("nothing was burnt")
 	}
 	t.Logf("%.2f%% of the energy was ballast, and the status said %.2f%%", 100*burnt/drawn, 100*saidBurnt/drawn)
-	return (saidBurnt - burnt) / drawn, (drawn - burnt - saidUsed) / drawn
+	return burnt / drawn, (saidBurnt - burnt) / drawn, (drawn - burnt - saidUsed) / drawn
+}
+
+// mostMisreported is the error that is allowed in either, as a part of the energy.
+const mostMisreported = 0.008
+
+// reportedTruly checks what is said of jobs of two accelerators, and returns the part of the energy that was ballast.
+func reportedTruly(t *testing.T, cards, rhythm string) float64 {
+	t.Helper()
+	share, ballast, draws := misreported(t, 2, cards, rhythm)
+	if math.Abs(ballast) > mostMisreported || math.Abs(draws) > mostMisreported {
+		t.Errorf("ballast is overstated by %.2f%% of the energy, and the jobs' draws are understated by %.2f%%", 100*ballast, 100*draws)
+	}
+	return share
 }
 
 const quickCards = `"actuation_ms": [15, 60], "sensor_lag_ms": 40, "sensor_hold_ms": 20`
 
 const slowRaises = `"actuation_ms": [20, 85], "sensor_lag_ms": 100, "sensor_hold_ms": 100, "raise_extra_ms": 150`
 
-// Nodes stand in for such jobs before every start, so a least draw is coming or going for much of each cycle.
-func TestBallastIsToldFromTheDrawOfQuickJobs(t *testing.T) {
-	for name, cards := range map[string]string{
-		"as configured": "",
-		"quick cards":   quickCards,
-		"slow raises":   slowRaises,
-	} {
-		t.Run(name, func(t *testing.T) {
-			ballast, draws := misreported(t, cards, `"period_s": [0.6, 1.1], "duty": 0.75, "jitter": 0.005`)
-			if math.Abs(ballast) > 0.008 || math.Abs(draws) > 0.008 {
-				t.Errorf("ballast is overstated by %.2f%% of the energy, and the jobs' draws are understated by %.2f%%", 100*ballast, 100*draws)
-			}
-		})
-	}
-}
-
-// The dips between these jobs' micro-batches draw just what a stand-in would.
+// The dips between these jobs' micro-batches draw just what a stand-in would, and the first of them opens the compute phase.
 const veryQuickDips = `"period_s": [0.5, 0.6], "duty": 0.65, "jitter": 0.035, "shape": [[0.125, 0.8], [0.375, 1], [0.125, 0.8], [0.375, 1]]`
 
-func TestBallastIsToldFromTheDipsOfVeryQuickJobs(t *testing.T) {
+const quickAndFlat = `"period_s": [0.6, 1.1], "duty": 0.75, "jitter": 0.005`
+
+// Nodes stand in for such jobs before every start, so a least draw is coming or going for much of each cycle.
+func TestBallastIsToldFromTheDrawOfQuickJobs(t *testing.T) {
 	for name, cards := range map[string]string{"as configured": "", "slow raises": slowRaises} {
-		t.Run(name, func(t *testing.T) {
-			ballast, _ := misreported(t, cards, veryQuickDips)
-			if math.Abs(ballast) > 0.008 {
-				t.Errorf("ballast is overstated by %.2f%% of the energy", 100*ballast)
-			}
-		})
+		t.Run(name, func(t *testing.T) { reportedTruly(t, cards, quickAndFlat) })
 	}
 }
 
-// A stand-in is in force before these jobs start, and hides their first dips.
-func TestBallastIsToldFromDipsOnCardsThatAreQuickerThanConfigured(t *testing.T) {
-	ballast, _ := misreported(t, quickCards, veryQuickDips)
-	if math.Abs(ballast) > 0.008 {
-		t.Errorf("ballast is overstated by %.2f%% of the energy", 100*ballast)
+// These nodes' limits never bite, so only trials can show that stand-ins would come 160 ms early, and burn 2.6% of the energy.
+func TestStandInsAreTimedOnCardsThatAreQuickerThanConfigured(t *testing.T) {
+	burnt := reportedTruly(t, quickCards, quickAndFlat)
+	if burnt > 0.005 {
+		t.Errorf("%.2f%% of the energy was burnt", 100*burnt)
 	}
+}
+
+func TestBallastIsToldFromTheDipsOfVeryQuickJobs(t *testing.T) {
+	reportedTruly(t, slowRaises, veryQuickDips)
+}
+
+func TestBallastIsToldFromDipsOnCardsThatAreQuickerThanConfigured(t *testing.T) {
+	reportedTruly(t, quickCards, veryQuickDips)
 }
 
 func TestTheDrawsOfVeryQuickJobsThatDipAreShownAsTheyAre(t *testing.T) {
-	_, draws := misreported(t, "", veryQuickDips)
-	for seed := 2; seed <= 10 && draws >= -0.008; seed++ {
-		_, draws = misreportedOnSeed(t, seed, "", veryQuickDips)
-	}
-	openbug.Expect(t, "the draws of very quick jobs are overstated", draws < -0.008, "they are too high by %.2f%% of the energy", -100*draws)
+	reportedTruly(t, "", veryQuickDips)
+}
+
+// No accelerator is spared to show these jobs' own draw, and the ballast that keeps them ready for a stall is as high as their dips.
+func TestBallastIsToldFromTheOpeningDipsOfJobsOfOneAccelerator(t *testing.T) {
+	_, _, draws := misreported(t, 1, slowRaises, `"period_s": [0.5, 0.6], "duty": 0.65, "jitter": 0.035, "shape": [[0.25, 0.75], [0.75, 1]]`)
+	openbug.Expect(t, "a job's opening dip is taken for ballast", draws > mostMisreported, "the draws are understated by %.2f%% of the energy", 100*draws)
 }

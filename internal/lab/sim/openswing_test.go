@@ -77,19 +77,6 @@ func TestPowerReturnsWithinTheSwing(t *testing.T) {
 		"jobs": [{"name": "a", "count": 80, "accelerators": 2}]}`)
 }
 
-func TestAStallOfVeryQuickJobsKeepsTheSwing(t *testing.T) {
-	stillBreaksOnSomeSeed(t, "a stall's onset is quicker than ballast", seeded(`{"duration_s": 105, "settle_s": 42, `+twentyNodes+`,
-		"accelerator": {"actuation_ms": 150, "sensor_lag_ms": 100},
-		"jobs": [{"name": "a", "count": 160, "accelerators": 1, "period_s": [0.4, 0.6]}], "events": [{"at_s": 70, "do": "stall", "for_s": 6}]}`))
-}
-
-func TestACheckpointOfVeryQuickJobsKeepsTheSwing(t *testing.T) {
-	stillBreaksOnSomeSeed(t, "a shared pause's onset is quicker than ballast", seeded(`{"duration_s": 105, "settle_s": 42, `+twentyNodes+`,
-		"accelerator": {"actuation_ms": 150, "sensor_lag_ms": 100}, "actual": {"sensor_lag_ms": 130, "sensor_hold_ms": 100, "raise_extra_ms": 150},
-		"jobs": [{"name": "a", "count": 160, "accelerators": 1, "period_s": 0.45, "jitter": 0.02, "exchange_w": 1100, "start": "locked",
-			"long_pause": {"every": 160, "seconds": 2.2, "draw_w": 400}}]}`))
-}
-
 // U goes by the exchanges, and the nodes take a deeper dip within the compute phase for one.
 func TestJobsThatDipWhileTheyComputeKeepTheSwing(t *testing.T) {
 	stillSwings(t, "dips in the compute phase widen the band", `{"duration_s": 105, "settle_s": 42, `+twentyNodes+`,
@@ -128,13 +115,6 @@ func TestBallastThatHoldsAFallKeepsTheThreeUThatIsLeft(t *testing.T) {
 			stillSwings(t, "a fall that ballast holds passes the 3 U of the jobs that are left", scenario)
 		})
 	}
-}
-
-// A write takes about as long as one of these jobs' cycles.
-func TestVeryQuickJobsThatFallIntoStepKeepTheSwing(t *testing.T) {
-	stillBreaksOnSomeSeed(t, "no write can follow quick jobs that are in step", seeded(`{"duration_s": 125, "settle_s": 60,
-		"site": {"cap_w": 580000, "nodes": 40, "accelerators_per_node": 8, "feeders": 2, "surge": {"ratio": 1.25, "seconds": 10}}, `+slowRoughCards+`,
-		"jobs": [{"name": "a", "count": 40, "accelerators": 8, "period_s": 0.4, "jitter": 0.03, "exchange_w": 1100}]}`))
 }
 
 // These jobs' starts are dated too roughly for stand-ins to cover them.

@@ -101,6 +101,9 @@ func (a *Agent) burnIn(now mono.Time, t *task, claim *level.Claim) (changed bool
 	witness, others := claim.Fills(claim.Fill(&a.offer, &a.hw))
 	if t.standing {
 		first, rest := a.standInFills(t, claim)
+		if t.trial.chosen {
+			first, rest = trialFill, 0
+		}
 		witness, others = max(witness, first), max(others, rest)
 	}
 	t.computingDraw = a.computing(claim)
@@ -115,7 +118,7 @@ func (a *Agent) burnIn(now mono.Time, t *task, claim *level.Claim) (changed bool
 		witness, others = first+(1-first)*witness, each+(1-each)*others
 	}
 	// A least draw does nothing while its job computes, and can wait until the end is near.
-	waits := t.started && t.predicted && t.ownLeast == 0 && t.compute.until.Sub(now) > a.hw.Actuation+3*lease.Renewal+scaled(t.cycle, earliestEnd)
+	waits := t.started && !t.standing && t.predicted && t.ownLeast == 0 && t.compute.until.Sub(now) > a.hw.Actuation+3*lease.Renewal+scaled(t.cycle, earliestEnd)
 	fill := witness
 	for slot := range t.Slots.All {
 		least, was := site.Watts(0), a.burner.least[slot]

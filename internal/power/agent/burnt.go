@@ -13,6 +13,8 @@ const (
 	unlitMemory = 200
 	// quickestLit is the part of that longest time after which the quickest write is taken to show.
 	quickestLit = 0.75
+	// usuallyLit is the part of trials.shows after which a reading is as likely to be ballast as the job's.
+	usuallyLit = 0.95
 )
 
 // A replacedLeast is a least draw that an accelerator had, and when another was ordered.
@@ -37,11 +39,11 @@ func (a *Agent) likelyLeasts(now mono.Time) [][]sense.Likely {
 	for slot := range b.cards {
 		c, likely := &b.cards[slot], b.likely[slot][:0]
 		if now < c.fades || now < c.replaced[0].at.Add(a.usual.Up+a.sensing()) {
-			likely = append(likely, b.following(c.replaced[0], b.least[slot]))
+			likely = append(likely, a.following(c.replaced[0], b.least[slot]))
 			for i, old := range c.replaced[:len(c.replaced)-1] {
 				lingers := now < old.at.Add(a.usual.Down+a.sensing()) || old.watts < b.least[slot] && now < old.at.Add(a.usual.Up+a.sensing())
 				if lingers && !old.overtaken {
-					likely = append(likely, b.following(c.replaced[i+1], old.watts))
+					likely = append(likely, a.following(c.replaced[i+1], old.watts))
 				}
 			}
 		}
@@ -51,11 +53,14 @@ func (a *Agent) likelyLeasts(now mono.Time) [][]sense.Likely {
 }
 
 // following returns a least draw that replaced another, with the time from which it may show.
-func (b *burner) following(before replacedLeast, watts site.Watts) sense.Likely {
+func (a *Agent) following(before replacedLeast, watts site.Watts) sense.Likely {
 	if watts <= before.watts {
 		return sense.Likely{Watts: float64(watts)}
 	}
-	return sense.Likely{Watts: float64(watts), From: before.at.Add(scaled(b.unlit, quickestLit))}
+	// Trials give the usual time, but are few. So it counts only within what the many other readings bear out.
+	unlit := a.burner.unlit
+	usual := min(max(scaled(a.sensors.trials.shows, usuallyLit), scaled(unlit, quickestLit)), unlit+a.sensors.cards.Refresh())
+	return sense.Likely{Watts: float64(watts), From: before.at.Add(usual)}
 }
 
 // timeLeasts learns burner.unlit from a task's new readings. One that is near a least draw may be the job's

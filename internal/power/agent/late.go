@@ -13,17 +13,36 @@ import (
 
 // lateness tells a job that rests as foreseen from one that has failed to start.
 type lateness struct {
-	expected mono.Time     // its next start, as foreseen before that was due; 0 while it computes
-	doubt    time.Duration // the standard deviation of that
-	latest   mono.Time     // the furthest that it may move
-	standing bool          // its accelerators are set to burn in its place
+	expected mono.Time     // its next start, as foreseen before that was due; 0 while none is awaited
+	doubt    time.Duration // the standard deviation of that; 0 while it computes
+	latest   mono.Time     // the furthest that it may move; 0 while it computes
 	overdue  bool          // as [level.Claim.Paused]
-	// worksUntil is until when the readings are sure to be of the present compute phase.
+	standing bool          // its accelerators are set to burn in its place
+	// follows is the start of the compute phase before the expected one, and seen is when that start was seen.
+	follows, seen mono.Time
+	// worksUntil is until when the readings are sure to be of that phase.
 	worksUntil mono.Time
+	trial      trial
 }
 
-// quickCycle is the cycle under which a least draw is coming or going for much of each compute phase.
-const quickCycle = 1900 * time.Millisecond
+// expect brings the expected start up to date.
+func (l *lateness) expect(now mono.Time, f *rhythm.Forecast) {
+	switch {
+	case f.Started:
+		// A brief rest can begin and end between two plans.
+		if l.latest != 0 || f.Start.Sub(l.follows) > f.End.Sub(f.Start)/2 {
+			*l = lateness{follows: f.Start, seen: now}
+		}
+		// If the rest fell between two readings, the end would seem ever later, and the stand-in would burn through the next rest.
+		if !l.standing && (l.expected == 0 || now < l.expected) {
+			l.expected = f.Next
+		}
+	case l.latest == 0 || now < l.expected:
+		// A start that is overdue from the first keeps moving later, and would never be due.
+		l.latest = cmp.Or(l.latest, f.Start.Add(2*f.StartError))
+		l.expected, l.doubt = min(f.Start, l.latest), f.StartError
+	}
+}
 
 // sensing returns the usual time from a change in the draw until a reading shows it.
 func (a *Agent) sensing() time.Duration {
@@ -34,21 +53,31 @@ func (a *Agent) sensing() time.Duration {
 // stands in: it burns the job's draw until the other nodes have had the allocator's answer.
 // That least draw can be written ahead, to act a margin after the start is due. It costs
 // nothing if the job is on time, and a stall then loses only margin ÷ period of the swing.
+//
+// A quick job's rest is over before a reading and a write could pass, so its stand-in is ordered
+// while it still seems to compute. With a cycle of 500 ms, a lag of 100 ms and writes of 150 ms:
+//
+//	  0 ms  the job starts
+//	100 ms  that is seen, and the last stand-in is cleared
+//	360 ms  the next is ordered
+//	375 ms  the job ends, which is seen at 475 ms
+//	510 ms  the stand-in acts, 10 ms after the next start is due
 func (a *Agent) watch(now mono.Time, t *task, claim *level.Claim, f *rhythm.Forecast) {
-	switch {
-	case f.Started || t.resumes != 0:
+	if t.resumes != 0 || f.Started && !t.quick() {
 		t.lateness = lateness{}
-	case t.expected == 0 || now < t.expected:
-		// A start that is overdue from the first keeps moving later, and would never be due.
-		t.latest = cmp.Or(t.latest, f.Start.Add(2*f.StartError))
-		t.expected, t.doubt = min(f.Start, t.latest), f.StartError
+	} else {
+		t.expect(now, f)
 	}
 	doubt, period := cmp.Or(t.doubt, f.StartError), f.Next.Sub(f.Start)
+	acts, up := a.lighting(t)
 	late := scaled(doubt, lateAfter) + a.sensing()
-	answered, soonest := late+a.usual.Up+lease.Renewal, scaled(doubt, standAfter)
+	answered, soonest := late+up+lease.Renewal, scaled(doubt, standAfter)
+	if t.quick() {
+		soonest = max(soonest, a.soonestStandIn(f, acts))
+	}
 	// A least draw that is written ahead must be gone again before the job ends, and takes two writes.
 	if f.End.Sub(f.Start) < a.sensing()+a.usual.Down+2*doubt || 2*a.writing() > scaled(period, standWrites) {
-		soonest = late + a.usual.Up
+		soonest = late + up
 	}
 	lost := func(margin time.Duration) float64 { return min(float64(margin)/float64(period), f.Duty) }
 	covered := a.standInFill(t, claim)
@@ -57,28 +86,54 @@ func (a *Agent) watch(now mono.Time, t *task, claim *level.Claim, f *rhythm.Fore
 	claim.Cycle, claim.Fall = period, float32(missed*lost(answered))
 	claim.StandInFall = float32(covered*lost(soonest) + (missed-covered)*lost(answered))
 
-	acts := a.usual.Up - max(a.usual.Up-a.usual.Down, 0)/4 // on the mean card, since Up is of the last
-	from := t.expected.Add(answered - scaled(answered-soonest, float64(a.offer.Readiness)) - acts)
-	until := t.expected.Add(answered + standFor)
-	if f.Started && period < quickCycle {
-		t.worksUntil = f.End.Add(a.sensors.cards.Lag() - 2*f.EndError)
-	}
-	t.overdue = t.expected != 0 && now >= t.expected.Add(late)
+	t.overdue = t.latest != 0 && now >= t.expected.Add(late)
 	claim.Paused = t.overdue
 	if claim.Paused {
 		t.compute, t.again = never, 0
 	}
-	asked := t.expected != 0 && now < until && (t.standing || a.offer.Readiness > 0 && covered > 0)
-	if t.standing = asked && now >= from; t.standing {
-		t.due = min(t.due, until)
-		if claim.Paused { // the allocator must expect the draw, whoever makes it
-			t.compute, claim.Busy = stretch{t.expected, until.Add(a.usual.Down)}, float32(covered)
+	margin := answered - scaled(answered-soonest, float64(a.offer.Readiness))
+	during := stretch{t.expected.Add(margin - acts), t.expected.Add(answered + standFor)}
+	if f.Started {
+		during.until = t.expected.Add(a.sensing())
+		if t.quick() {
+			t.worksUntil = f.End.Add(a.sensors.cards.Lag() - 2*f.EndError)
 		}
-		if !claim.Raised {
-			t.hold, claim.Raised, claim.Short = stretch{0, until.Add(a.usual.Down)}, true, 0
+	}
+	during.from = max(a.aimTrial(now, t, claim, f, during.from), t.seen.Add(a.clearing()))
+	a.standIn(now, t, claim, during, covered)
+}
+
+// clearing returns the least time from the clearing of one stand-in until the order of the next.
+func (a *Agent) clearing() time.Duration { return a.writing() + soonestReading }
+
+// soonestStandIn returns the least margin by which a stand-in can act after its job's start is due. It can be ordered
+// once the job is seen to end. Or it can be ordered once the last start is seen, and must then allow for the doubt in that end too.
+func (a *Agent) soonestStandIn(f *rhythm.Forecast, acts time.Duration) time.Duration {
+	afterEnd := a.sensing() + acts - f.Next.Sub(f.End)
+	afterStart := max(a.sensing()+a.clearing()+acts-f.Next.Sub(f.Start), scaled(f.NextError, standAfter))
+	return min(afterEnd, afterStart)
+}
+
+// standIn has a stand-in on order during a stretch, if the offer asks for one. It covers a part of the task's swing.
+func (a *Agent) standIn(now mono.Time, t *task, claim *level.Claim, during stretch, covered float64) {
+	asked := t.expected != 0 && now < during.until && (t.standing || a.offer.Readiness > 0 && covered > 0)
+	// One that is on order stays so if the start then seems a little later, since clearing it would cost two writes.
+	stays := t.standing && t.quick() && (t.trial.chosen || now >= during.from.Add(-t.doubt-a.clearing()))
+	t.standing = asked && (now >= during.from || stays)
+	if !t.standing {
+		if asked {
+			t.due = min(t.due, during.from)
 		}
-	} else if asked {
-		t.due = min(t.due, from)
+		return
+	}
+	t.due = min(t.due, during.until)
+	a.beginTrial(now, t)
+	gone := during.until.Add(a.usual.Down)
+	if claim.Paused { // the allocator must expect the draw, whoever makes it
+		t.compute, claim.Busy = stretch{t.expected, gone}, float32(covered)
+	}
+	if !claim.Raised {
+		t.hold, claim.Raised, claim.Short = stretch{0, gone}, true, 0
 	}
 }
 

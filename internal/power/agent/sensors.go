@@ -16,6 +16,8 @@ type sensors struct {
 	bad, disobedient site.Slots
 	excess           site.Watts
 
+	trials trials
+
 	readsIdle bool // as in Config
 }
 
@@ -103,6 +105,7 @@ func (a *Agent) read(now mono.Time, t *task) {
 	a.countLoss(now, t, min(now.Sub(t.meter.until), lease.Term))
 	elapsed := min(now.Sub(t.read), lease.Term).Seconds()
 	t.read, t.next, t.watts = now, t.cards.NextRead(t.rhythm.Next(), s.cards), t.cards.Watts
+	a.readTrial(now, t)
 	t.recent.add(now, site.Watts(t.drawn()/float64(max(t.Slots.Count(), 1))))
 	// An edge lies anywhere between two readings. They are closer at some edges than at others,
 	// so counting the whole interval at the later one would lengthen one phase at the other's cost.

@@ -21,6 +21,7 @@ type drawing struct {
 	all        float64
 	burnable   float64 // of the jobs whose accelerators take ballast
 	unforeseen float64 // of those whose edges are not known
+	quick      float64 // of those whose edges are known, and whose cycles are under QuickCycle
 	paused     float64 // of those that rest with no known end
 	delayed    float64 // what more the jobs that are being delayed would add to it
 	cycles     float64 // unforeseen, weighted by the seconds of their cycles
@@ -45,6 +46,10 @@ func (d *drawing) add(b *bid) {
 	busy := 0.0
 	if b.Compute.part(b.drawing) > 0 {
 		busy = b.raisedPart() * float64(b.Busy)
+	}
+	// A quick job can end that phase, rest and begin the next before the offer acts.
+	if b.quick() && b.Next > b.Compute.Until && b.Next < Horizon {
+		busy += Span{b.Next, b.Next + b.Compute.Until - b.Compute.From}.part(b.drawing)
 	}
 	d.gauge(b, busy)
 	d.sum(b, busy)
@@ -104,6 +109,9 @@ func (d *drawing) sum(b *bid, busy float64) {
 		d.burst += n * max(float64(min(b.limit, b.RestDraw+b.Swing))-b.Draw(b.limit, hw), 0)
 		d.pausedSquares += swing * swing * float64(b.Size) / max(n, 1)
 	}
+	if b.quick() {
+		d.quick += swing
+	}
 	if b.Foreseen {
 		d.foresee(b, swing)
 	} else {
@@ -122,6 +130,8 @@ func (d *drawing) blur() float64 { return 1 + quickBlur*d.quickness() }
 
 // quickness returns the part of the jobs' mean period that it takes to answer a change in their draw.
 func (d *drawing) quickness() float64 { return min(d.part(d.onset.fall), 1) }
+
+func (b *bid) quick() bool { return b.Foreseen && b.Cycle < QuickCycle }
 
 // raisedPart returns the part of the claim's swing that it draws under the offer, if it is
 // busy. It takes its limit in steps, but what is lent to it is there from the first.

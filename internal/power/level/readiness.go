@@ -22,6 +22,28 @@ func (o *onset) add(b *bid, swing float64) {
 	}
 }
 
+const (
+	// standInSink is how far readiness.standIn may fall in a second.
+	standInSink = 0.05
+	// A stall is sure to break the promise as what stand-ins leave of its onset goes from likelyBreak to sureBreak of the budget.
+	// The rest of the budget has gone to the minute's highest draw, which is about 1 U over the mean.
+	likelyBreak, sureBreak = 0.55, 0.7
+	// Jobs are too quick for stand-ins as that onset goes from someUncovered to muchUncovered of their swing.
+	someUncovered, muchUncovered = 0.1, 0.15
+)
+
+// sureToBreak goes from 0 to 1 as the jobs become so quick, and so many, that any stall or shared checkpoint would pass
+// the default budget. A cushion costs such jobs least for what it saves, since a stall takes so much of their swing at once.
+func (r *round) sureToBreak() float64 {
+	if r.Limit > 0 {
+		return 0
+	}
+	fall := r.draw.onset.standInFall
+	deep := (fall/max(r.width, 1) - likelyBreak) / (sureBreak - likelyBreak)
+	quick := (fall/max(r.swings, 1) - someUncovered) / (muchUncovered - someUncovered)
+	return clamp(min(deep, quick), 0, 1)
+}
+
 // readiness is what a feeder does ahead of a stall that may never come.
 type readiness struct {
 	standIn, cushion float64 // as in Offer
@@ -31,10 +53,16 @@ type readiness struct {
 
 // move goes toward the cheapest readiness that keeps the onset within room. Standing in
 // is free while the jobs are on time, so it comes first. A cushion burns all the time. Half
-// of one would not keep the promise, so there is none if enough would burn more than spend.
+// of one would not keep the promise, so there is none if enough would burn more than spend,
+// unless any stall would break it.
 func (y *readiness) move(r *round, room, spend float64) {
 	o := &r.draw.onset
-	y.standIn = clamp((o.fall-room+standInMargin*r.width)/max(o.fall-o.standInFall, 1), 0, 1)
+	// Paused jobs are no part of the onset, so it shrinks as a stall begins, which is no time to be less ready.
+	least := 0.0
+	if r.draw.manyQuick() {
+		least = max(y.standIn-standInSink*r.elapsed, 0)
+	}
+	y.standIn = clamp((o.fall-room+standInMargin*r.width)/max(o.fall-o.standInFall, 1), least, 1)
 	// The stall may find the draw in a dip. Unless the operator asks for readiness, the cushion
 	// leaves that to chance, and counts on some of the band's margin too, unless it is cheap not to.
 	dip, spare := r.chance()/6*math.Sqrt(r.width/max(r.budget, 1)), (1-r.use)*r.width/2
@@ -43,8 +71,9 @@ func (y *readiness) move(r *round, room, spend float64) {
 	}
 	enough := func(room float64) float64 { return max(o.standInFall-room, 0) / max(o.cushioned, 1) }
 	cushion := enough(room + spare)
-	if afforded := clamp((1-cushion*o.burnt/spend)/cushionFade, 0, 1); afforded < 1 {
-		cushion *= afforded
+	afforded := clamp((1-cushion*o.burnt/spend)/cushionFade, 0, 1)
+	if afforded < 1 {
+		cushion = max(cushion*afforded, r.sureToBreak()*enough(room))
 	} else {
 		cushion = max(cushion, min(enough(room-dip), spareCost*spend/max(o.burnt, 1)))
 	}

@@ -34,6 +34,9 @@ func (n *Node) Under(now mono.Time, slot int, watts float64) bool {
 	return c.taken == now && Distinct(c.watts, n.hw) < watts
 }
 
+// Watts returns a card's latest believable reading, ballast included.
+func (n *Node) Watts(slot int) float64 { return n.cards[slot].watts }
+
 // Distinct returns the lowest reading that a least draw of watts cannot explain.
 func Distinct(watts float64, hw *site.Hardware) float64 {
 	return watts * (1 + usualGain + 3*hw.SensorNoise)
