@@ -117,14 +117,6 @@ func TestBallastThatHoldsAFallKeepsTheThreeUThatIsLeft(t *testing.T) {
 	}
 }
 
-// These jobs' starts are dated too roughly for stand-ins to cover them.
-func TestAStallOnCardsThatAreSlowToRaiseKeepsTheSwing(t *testing.T) {
-	stillBreaksOnSomeSeed(t, "a stall's onset is quicker than ballast", seeded(`{"duration_s": 105, "settle_s": 42, `+twentyNodes+`,
-		"accelerator": {"actuation_ms": 150, "sensor_lag_ms": 100, "sensor_noise": 0.02}, "actual": {`+slowRaises+`},
-		"jobs": [{"name": "a", "count": 160, "accelerators": 1, "period_s": [1, 1.8], "jitter": 0.03, "shape": [[0.25, 0.7], [0.75, 1]]}],
-		"events": [{"at_s": 70, "do": "stall", "for_s": 6}]}`))
-}
-
 func TestASweepThatResumesBesideQuickJobsKeepsTheSwing(t *testing.T) {
 	site, err := os.ReadFile("testdata/resuming-sweep.json")
 	if err != nil {

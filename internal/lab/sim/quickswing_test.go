@@ -1,6 +1,9 @@
 package sim
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 // holdsOnSeeds runs a scenario that has no seed of its own, and must keep every promise on each of some.
 func holdsOnSeeds(t *testing.T, scenario string, seeds ...int) {
@@ -38,4 +41,19 @@ func TestVeryQuickJobsThatFallIntoStepKeepTheSwing(t *testing.T) {
 func TestJobsThatDipAndMarkTheirExchangesKeepTheSwing(t *testing.T) {
 	holdsOnSeeds(t, `{"duration_s": 105, "settle_s": 42, `+twentyNodes+`,
 		"jobs": [{"name": "a", "count": 40, "accelerators": 4, "exchange_w": 1650, "shape": [[0.25, 0.6], [0.75, 1]], "hook": true}]}`, 1)
+}
+
+// slowToRaise is a site whose jobs' starts are dated too roughly for stand-ins to cover them. Its stall's length is to be filled in.
+const slowToRaise = `{"duration_s": 105, "settle_s": 42, ` + twentyNodes + `,
+	"accelerator": {"actuation_ms": 150, "sensor_lag_ms": 100, "sensor_noise": 0.02}, "actual": {` + slowRaises + `},
+	"jobs": [{"name": "a", "count": 160, "accelerators": 1, "period_s": [1, 1.8], "jitter": 0.03, "shape": [[0.25, 0.7], [0.75, 1]]}],
+	"events": [{"at_s": 70, "do": "stall", "for_s": %v}]}`
+
+func TestAStallOnCardsThatAreSlowToRaiseKeepsTheSwing(t *testing.T) {
+	holdsOnSeeds(t, fmt.Sprintf(slowToRaise, 6), 2, 5, 6)
+}
+
+// The jobs resume just as the answer to their stall acts.
+func TestABriefStallOnCardsThatAreSlowToRaiseKeepsTheSwing(t *testing.T) {
+	holdsOnSeeds(t, fmt.Sprintf(slowToRaise, 0.7), 7, 8)
 }

@@ -10,7 +10,7 @@ import (
 // ballast is what a feeder burns, or is ready to, whatever its jobs do in the next moment.
 type ballast struct {
 	readiness
-	// standing is what is left of the last fill, which is let down slowly.
+	// standing is the least fill: that of the readiness, or what is left of the last one, which is let down slowly.
 	standing float64
 	idle     float64 // as Offer.Least
 	idleDraw float64 // what that burns
@@ -94,9 +94,14 @@ func (f *Feeder) prepare(r *round, o *outlook, w *window) (b ballast) {
 		o.below = max(o.below, r.coarseness()*r.draw.part(min(r.edge(), r.draw.unforeseen)))
 	}
 
+	// The fill of a stall is large, and so are its errors. It is aimed inside the band, and not at its bottom.
+	margin := stalledMargin * r.width * max(f.stall.alarm, min(f.stall.bunched/bunchedFrom, 1))
+	w.bottom = max(w.bottom, min(w.bottom+margin, w.top-stalledWidth*r.width))
+
 	o.unburnt = max(-f.observer.surprise*r.draw.all-o.busy.watts(f.envelope.level), 0) * (1 - f.envelope.fill)
 
 	b.standing = f.envelope.fill * (1 - weight(r.elapsed, releaseS+min(releaseSmoothing*r.writes, mostSmoothingS)))
+	b.standing = max(b.standing, b.fill)
 	if b.standing < fillStep/2 {
 		b.standing = 0
 	}

@@ -25,36 +25,35 @@ func (o *onset) add(b *bid, swing float64) {
 const (
 	// standInSink is how far readiness.standIn may fall in a second.
 	standInSink = 0.05
-	// A stall is sure to break the promise as what stand-ins leave of its onset goes from likelyBreak to sureBreak of the budget.
-	// The rest of the budget has gone to the minute's highest draw, which is about 1 U over the mean.
-	likelyBreak, sureBreak = 0.55, 0.7
-	// Jobs are too quick for stand-ins as that onset goes from someUncovered to muchUncovered of their swing.
-	someUncovered, muchUncovered = 0.1, 0.15
+	// Stand-ins cease to be enough as what they leave of the onset goes from coveredOnset to uncoveredOnset of the budget.
+	// That is far under the band's room, since the level falls too as a stall begins, and acts sooner than ballast does.
+	coveredOnset, uncoveredOnset = 0.28, 0.38
+	// A standing fill then takes it down to filledOnset, but is no higher than mostStanding.
+	filledOnset, mostStanding = 0.17, 0.7
 )
 
-// sureToBreak goes from 0 to 1 as the jobs become so quick, and so many, that any stall or shared checkpoint would pass
-// the default budget. A cushion costs such jobs least for what it saves, since a stall takes so much of their swing at once.
-func (r *round) sureToBreak() float64 {
-	if r.Limit > 0 {
+// standingFill returns the fill that a feeder keeps at all times, because its jobs could stall faster than it can answer.
+// It narrows their rise as they resume as well as their fall, so the level need not drop at the first alarm.
+func (r *round) standingFill() float64 {
+	fall := r.draw.onset.standInFall / max(r.width, 1)
+	if r.Limit > 0 || fall <= coveredOnset {
 		return 0
 	}
-	fall := r.draw.onset.standInFall
-	deep := (fall/max(r.width, 1) - likelyBreak) / (sureBreak - likelyBreak)
-	quick := (fall/max(r.swings, 1) - someUncovered) / (muchUncovered - someUncovered)
-	return clamp(min(deep, quick), 0, 1)
+	uncovered := min((fall-coveredOnset)/(uncoveredOnset-coveredOnset), 1)
+	return uncovered * min(1-filledOnset/fall, mostStanding) * r.draw.part(r.draw.burnable)
 }
 
 // readiness is what a feeder does ahead of a stall that may never come.
 type readiness struct {
 	standIn, cushion float64 // as in Offer
+	fill             float64 // as round.standingFill, smoothed
 	// fall is the onset that is left, and short is the mean by which that would pass the bottom.
 	fall, short float64
 }
 
 // move goes toward the cheapest readiness that keeps the onset within room. Standing in
 // is free while the jobs are on time, so it comes first. A cushion burns all the time. Half
-// of one would not keep the promise, so there is none if enough would burn more than spend,
-// unless any stall would break it.
+// of one would not keep the promise, so there is none if enough would burn more than spend.
 func (y *readiness) move(r *round, room, spend float64) {
 	o := &r.draw.onset
 	// Paused jobs are no part of the onset, so it shrinks as a stall begins, which is no time to be less ready.
@@ -73,7 +72,7 @@ func (y *readiness) move(r *round, room, spend float64) {
 	cushion := enough(room + spare)
 	afforded := clamp((1-cushion*o.burnt/spend)/cushionFade, 0, 1)
 	if afforded < 1 {
-		cushion = max(cushion*afforded, r.sureToBreak()*enough(room))
+		cushion *= afforded
 	} else {
 		cushion = max(cushion, min(enough(room-dip), spareCost*spend/max(o.burnt, 1)))
 	}
@@ -82,5 +81,6 @@ func (y *readiness) move(r *round, room, spend float64) {
 		y.cushion = 0
 	}
 	y.fall = max(mix(o.fall, o.standInFall, y.standIn)-y.cushion*o.cushioned, 0)
-	y.short += (y.fall + dip - room - y.short) * r.trending()
+	y.fill += (r.standingFill() - y.fill) * r.trending()
+	y.short += ((1-y.fill)*y.fall + dip - room - y.short) * r.trending()
 }
