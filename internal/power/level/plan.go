@@ -116,8 +116,8 @@ func (f *Feeder) newRound(elapsed float64, books Books) round {
 	r.use = bandUse - quickMargin*s.draw.quickness() - averageMargin*min(s.mean(s.averaging).Seconds(), 1)
 	// A band moves by its width in a minute, so one that is climbing or putting ballast out keeps all of it.
 	// An operator's budget may be less than one job's swing, and narrowing would then hold the jobs down for good.
-	if steering.Limit == 0 && !f.band.climbing && r.idleBallast == 0 {
-		r.narrowed = f.band.undershoot.narrowing(&r)
+	if !f.band.climbing && r.idleBallast == 0 {
+		r.narrowed = f.band.undershoot.narrowing(&r) * (1 - r.coarseness())
 		r.use -= r.narrowed
 	}
 	r.follow = weight(elapsed, min(targetSmoothing*r.writes, mostSmoothingS))

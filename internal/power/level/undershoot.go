@@ -9,7 +9,7 @@ import (
 // the jobs' exchanges, so it misses the dips between micro-batches, and the first moments of an edge that comes early.
 // The band's margin is enough for those on most feeders. Where it is not, they show here before they fall together:
 //
-//   - Under the default budget the band is narrowed, and its top is lowered, which costs little speed
+//   - Unless the feeder is coarse, the band is narrowed, and its top is lowered, which costs little speed
 //     and saves much of the ballast that the narrowing would burn.
 //   - A band that is climbing is filled higher by as much instead. It rises only as its lows do, so dips that went as
 //     far under the fill as the fill is over the band's bottom would hold it where it is for ever.
