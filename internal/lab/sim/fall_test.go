@@ -138,3 +138,10 @@ func TestTheDipOfTheLastLargeJobsEndKeepsTheSwing(t *testing.T) {
 func TestTheHandOverFromALoneLargeJobKeepsTheSwing(t *testing.T) {
 	keepsItsBudget(t, endingAlone(16))
 }
+
+// These gentle jobs all end within half a second, while as many wait.
+func TestJobsThatEndInOneInstantKeepTheSwing(t *testing.T) {
+	holdsOnSeeds(t, `{"duration_s": 105, "settle_s": 42, `+twentyNodes+`,
+		"jobs": [{"name": "first", "count": 80, "accelerators": 2, "period_s": 3, "duty": 0.7, "jitter": 0.002, "exchange_w": 1400, "work_s": 57},
+			{"name": "second", "count": 80, "accelerators": 2, "exchange_w": 1400, "submit_s": 25}]}`, 1, 2, 3)
+}

@@ -60,12 +60,6 @@ func TestTheFirstGentleJobsOnAnEmptySiteKeepTheSwing(t *testing.T) {
 		"jobs": [{"name": "a", "count": 40, "accelerators": 4, "exchange_w": 1800, "submit_s": 5}]}`)
 }
 
-func TestJobsThatEndInOneInstantKeepTheSwing(t *testing.T) {
-	stillSwings(t, "a sweep ends faster than ballast can act", `{"duration_s": 105, "settle_s": 42, `+twentyNodes+`,
-		"jobs": [{"name": "first", "count": 80, "accelerators": 2, "period_s": 3, "duty": 0.7, "jitter": 0.002, "exchange_w": 1400, "work_s": 57},
-			{"name": "second", "count": 80, "accelerators": 2, "exchange_w": 1400, "submit_s": 25}]}`)
-}
-
 func TestJobsThatEndWithNoneQueuedKeepTheSwing(t *testing.T) {
 	stillSwings(t, "the fall from jobs that nothing replaces", `{"duration_s": 105, "settle_s": 42, `+twentyNodes+`,
 		"jobs": [{"name": "stay", "count": 20, "accelerators": 2}, {"name": "go", "count": 60, "accelerators": 2}],

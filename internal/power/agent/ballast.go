@@ -14,7 +14,9 @@ import (
 // of its own. Under an operator's budget, it claims that as what the job rests at.
 func (a *Agent) restrain(now mono.Time, t *task, claim *level.Claim, limit site.Watts) {
 	// Ballast that was taken for the job's own draw would teach it a higher rest, and then get none.
-	if now < a.burner.active && t.naturalRest > 0 {
+	// A least draw under that rest hides nothing, and a braced job has one all the time.
+	hidden := now < a.burner.active && (!a.offer.Braced || a.burner.showsOver(t.Slots, t.naturalRest))
+	if hidden && t.naturalRest > 0 {
 		claim.RestDraw = min(claim.RestDraw, t.naturalRest)
 	}
 	// A pause may draw less than an exchange.
@@ -57,6 +59,15 @@ func (a *Agent) restrain(now mono.Time, t *task, claim *level.Claim, limit site.
 	}
 	claim.RestDraw = max(claim.RestDraw, t.ownLeast)
 	claim.Rest = min(max(claim.Rest, site.Watts(sense.Distinct(float64(t.ownLeast), &a.hw))), claim.Need)
+}
+
+// brace returns the least draw that a task keeps in case many jobs end with it: see [level.Offer.Braced].
+func (a *Agent) brace(t *task, claim *level.Claim) site.Watts {
+	least := site.Watts(freeLeast * float64(t.naturalRest))
+	if !a.offer.Braced || !claim.Foreseen || claim.Paused || least <= a.hw.Idle {
+		return 0
+	}
+	return least
 }
 
 // endsLarge reports whether the job is so much of U that its end leaves a smaller budget,
@@ -128,6 +139,7 @@ func (a *Agent) burnIn(now mono.Time, t *task, claim *level.Claim) (changed bool
 		if t.ownLeast > 0 && t.ownLeast <= t.naturalRest { // it is there for the job's end
 			least = max(least, t.ownLeast)
 		}
+		least = max(least, a.brace(t, claim))
 		// A pause may be deeper than an exchange, which ballast hides. So its least draw goes a step at a time, until the job's own draw shows.
 		if least == 0 && claim.Paused && was > a.hw.Idle && t.watts < sense.Distinct(float64(was), &a.hw) {
 			if least = was; now >= a.burner.cards[slot].fades {

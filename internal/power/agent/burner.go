@@ -101,9 +101,12 @@ func (b *burner) set(now mono.Time, accelerator int, least site.Watts, hw *site.
 }
 
 // shows reports whether a reading of any of the accelerators may show ballast.
-func (b *burner) shows(slots site.Slots) bool {
+func (b *burner) shows(slots site.Slots) bool { return b.showsOver(slots, 0) }
+
+// showsOver is the same for least draws of over some watts.
+func (b *burner) showsOver(slots site.Slots, watts site.Watts) bool {
 	for slot := range slots.All {
-		if b.shown[slot] > 0 {
+		if b.shown[slot] > float64(watts) {
 			return true
 		}
 	}

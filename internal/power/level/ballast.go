@@ -16,6 +16,7 @@ type ballast struct {
 	idleDraw float64 // what that burns
 	deepest  float64 // as in Offer
 	bridge   bool    // as in Offer
+	braced   bool    // as in Offer
 }
 
 // prepare returns the round's ballast, and allows for it in the outlook and the window.
@@ -29,6 +30,7 @@ func (f *Feeder) prepare(r *round, o *outlook, w *window) (b ballast) {
 	if allowed {
 		b.deepest = deepestFall * float64(r.Limit)
 		b.bridge = r.bridges()
+		b.braced = b.bridge && f.braces(r, o)
 	}
 	// Jobs whose whole swing fits the budget cannot fall through it, except by ending.
 	// While power is returning, too few swings have been seen to say what the band is.
@@ -106,6 +108,16 @@ func (f *Feeder) prepare(r *round, o *outlook, w *window) (b ballast) {
 		b.standing = 0
 	}
 	return b
+}
+
+// braces reports whether the jobs could fall by more than the budget from their exchanges' draw to idle.
+// Nothing that is written after they have ended would act in time.
+func (f *Feeder) braces(r *round, o *outlook) bool {
+	fall := o.quiet.watts(highest) - r.running*r.installed.idle/max(r.installed.peak, 1)
+	if f.offer.Braced {
+		return fall > unbracedUnder*r.width
+	}
+	return fall > r.width
 }
 
 // besideKept returns the least draw, as a part of peak, under which the accelerators with no job have a

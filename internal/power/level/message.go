@@ -99,6 +99,8 @@ type Offer struct {
 	// Glide is by how much a second a node that is left on its allocation may let its jobs' mean draw fall,
 	// as a part of their peak. It is 0 if nothing need be burnt for that.
 	Glide float32 `wire:"26"`
+	// Braced asks every job to keep a least draw just under its exchange's, so that ending takes it no lower than resting does.
+	Braced bool `wire:"27"`
 }
 
 // Shift is what one job adds to the level, for the work that a watt buys it.

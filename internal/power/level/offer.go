@@ -23,7 +23,7 @@ func (f *Feeder) publish(r *round, o *outlook, hold *curve, burn *ballast) {
 		Static: float32(r.installed.afforded(r.limit - r.floors - r.refunded)),
 		Price:  float32(f.trader().price),
 		Least:  float32(burn.idle), Deepest: site.Watts(burn.deepest), Readiness: float32(burn.standIn), Cushion: float32(burn.cushion),
-		Bridge: burn.bridge,
+		Bridge: burn.bridge, Braced: burn.braced,
 	}
 	if r.Ballast && !r.Free {
 		last.Glide = float32(glideUse * r.width / max(r.running, 1) / Window.Seconds())

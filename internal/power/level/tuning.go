@@ -190,6 +190,8 @@ const (
 	steepFall = 20
 	// endFall is how far, in U, the draw would fall at once if every job ended while others wait. The rest of the band is for the wobble.
 	endFall = 2.3
+	// Jobs that are braced stay so until their fall is under unbracedUnder of the budget, since each change costs a write.
+	unbracedUnder = 0.7
 	// deepestFall is the part of an operator's budget by which one job may fall.
 	deepestFall = 0.7
 	// readinessCost is the part of the draw that may be burnt against a stall that has not
