@@ -145,3 +145,9 @@ func TestJobsThatEndInOneInstantKeepTheSwing(t *testing.T) {
 		"jobs": [{"name": "first", "count": 80, "accelerators": 2, "period_s": 3, "duty": 0.7, "jitter": 0.002, "exchange_w": 1400, "work_s": 57},
 			{"name": "second", "count": 80, "accelerators": 2, "exchange_w": 1400, "submit_s": 25}]}`, 1, 2, 3)
 }
+
+func TestJobsThatEndWithNoneQueuedKeepTheSwing(t *testing.T) {
+	holdsOnSeeds(t, `{"duration_s": 400, "settle_s": 42, `+twentyNodes+`,
+		"jobs": [{"name": "stay", "count": 20, "accelerators": 2}, {"name": "go", "count": 60, "accelerators": 2}],
+		"events": [{"at_s": 50, "do": "cancel", "group": "go"}]}`, 1, 2)
+}

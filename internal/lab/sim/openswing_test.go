@@ -60,12 +60,6 @@ func TestTheFirstGentleJobsOnAnEmptySiteKeepTheSwing(t *testing.T) {
 		"jobs": [{"name": "a", "count": 40, "accelerators": 4, "exchange_w": 1800, "submit_s": 5}]}`)
 }
 
-func TestJobsThatEndWithNoneQueuedKeepTheSwing(t *testing.T) {
-	stillSwings(t, "the fall from jobs that nothing replaces", `{"duration_s": 105, "settle_s": 42, `+twentyNodes+`,
-		"jobs": [{"name": "stay", "count": 20, "accelerators": 2}, {"name": "go", "count": 60, "accelerators": 2}],
-		"events": [{"at_s": 50, "do": "cancel", "group": "go"}]}`)
-}
-
 func TestPowerReturnsWithinTheSwing(t *testing.T) {
 	stillSwings(t, "power returns faster than the budget", `{"duration_s": 70, "settle_s": 1, `+twentyNodes+`,
 		"jobs": [{"name": "a", "count": 80, "accelerators": 2}]}`)

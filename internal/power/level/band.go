@@ -67,7 +67,7 @@ type second struct {
 	// minutes that reach from then to a job's start.
 	budget, startBudget float64
 	// running is the highest summed peak of the running accelerators since then,
-	// and ended is its deepest fall from there that no queued job would replace. They drew a part of that peak.
+	// and ended is its deepest fall from there that ballast is not to replace. They drew a part of that peak.
 	running, ended, part float64
 	// unseen is the most by which the nodes' bases may have moved since then, with no meter to show it.
 	unseen float64
@@ -308,7 +308,7 @@ func (b *band) review(r *round, lift float64) (top float64) {
 		h := &b.seconds[i]
 		h.low += lift
 		h.budget, h.running = max(h.budget, r.budget), max(h.running, r.running)
-		h.ended = max(h.ended, h.running-r.running-float64(r.Waiting))
+		h.ended = max(h.ended, h.running-r.running-r.bridged())
 		width := part * max(h.budget, h.startBudget)
 		low, high := h.allows(r)
 		top, b.bottom = min(top, high), max(b.bottom, low)

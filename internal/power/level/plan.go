@@ -146,7 +146,15 @@ func (f *Feeder) undoProbe(r *round) {
 func (f *Feeder) need() float64 { return float64(Need(site.Watts(f.survey.floors), f.summary.Want)) }
 
 // bridges reports whether the fall from jobs that end counts against the budget.
-func (s *Steering) bridges() bool { return s.Limit > 0 || s.Waiting > 0 }
+func (r *round) bridges() bool { return r.Limit > 0 || r.bridged() > 0 }
+
+// bridged returns how much of the peak of jobs that end is to be replaced by ballast, under the default budget.
+func (r *round) bridged() float64 {
+	if r.Ballast && Swings(r.squares+r.Squares) {
+		return math.Inf(1)
+	}
+	return float64(r.Waiting)
+}
 
 // replaces reports whether ballast stands in for ended jobs, with watts that the running ones do not need.
 // The band then keeps its history whatever happens, or all that ballast would go out in one step.
