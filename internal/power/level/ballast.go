@@ -28,7 +28,7 @@ func (f *Feeder) prepare(r *round, o *outlook, w *window) (b ballast) {
 	falling := (r.bridges() || f.offer.Least > 0 && r.budget > 0) && deep
 	allowed := r.Ballast && (!r.Free || falling)
 	if allowed {
-		b.deepest = deepestFall * float64(r.Limit)
+		b.deepest = r.deepest()
 		b.bridge = r.bridges()
 		b.braced = b.bridge && f.braces(r, o)
 	}
@@ -98,6 +98,7 @@ func (f *Feeder) prepare(r *round, o *outlook, w *window) (b ballast) {
 
 	// The fill of a stall is large, and so are its errors. It is aimed inside the band, and not at its bottom.
 	margin := stalledMargin * r.width * max(f.stall.alarm, min(f.stall.bunched/bunchedFrom, 1))
+	margin = max(margin, r.endMargin(f.envelope.fill))
 	w.bottom = max(w.bottom, min(w.bottom+margin, w.top-stalledWidth*r.width))
 
 	o.unburnt = max(-f.observer.surprise*r.draw.all-o.busy.watts(f.envelope.level), 0) * (1 - f.envelope.fill)

@@ -17,8 +17,36 @@ import (
 // Each step is a little early or late on some node. So until the last, the feeder holds the draw inside the band, and not on its bottom.
 // journal/handing-over-an-ended-job.md has what each rule gains.
 
-// handOverMargin is the part of the budget by which the draw is held over the bottom during a hand-over.
-const handOverMargin = 0.25
+const (
+	// handOverMargin is the part of the budget by which the draw is held over the bottom during a hand-over.
+	handOverMargin = 0.25
+	// Jobs become outsize as their span from floor to peak goes from outsizeFrom to outsizeAt of the budget.
+	outsizeFrom, outsizeAt = 0.3, 0.6
+	// endsTogether is how many of those may end in one instant, and fall by deepestFall between them.
+	endsTogether = 2
+	// Their draw is held over the bottom by fillMargin of the swing that is filled, up to mostFillMargin of the budget.
+	fillMargin, mostFillMargin = 0.3, 0.35
+)
+
+// outsize goes from 0 to 1 as the jobs become outsize, by a mean that is weighted by their sizes. It is 0 under the default budget.
+func (r *round) outsize() float64 {
+	if r.Limit == 0 {
+		return 0
+	}
+	spans := r.running * (1 - r.installed.floor/max(r.installed.peak, 1))
+	part := r.spans / max(spans, 1) / r.budget
+	return clamp((part-outsizeFrom)/(outsizeAt-outsizeFrom), 0, 1)
+}
+
+// deepest returns Offer.Deepest.
+func (r *round) deepest() float64 {
+	return mix(deepestFall, deepestFall/endsTogether, r.outsize()) * float64(r.Limit)
+}
+
+// endMargin returns how far over the bottom the draw is held under a fill, since jobs may end just as others rest.
+func (r *round) endMargin(fill float64) float64 {
+	return r.outsize() * min(fillMargin*fill*r.draw.all, mostFillMargin*r.width)
+}
 
 // handingOver returns the ballast of the accelerators that stand in for large jobs. It is 0 under the default
 // budget, which shrinks as such a job ends, so that a draw which was held any higher could not come down in time.
