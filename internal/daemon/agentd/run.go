@@ -121,6 +121,7 @@ func (m *machine) runAgent(ctx context.Context) error {
 	config := agent.Config{Node: credential.Node, Hardware: m.ceilings.bound(r.Hardware), Boot: r.Boot, Since: m.since, Meters: counts.now().Meters, Seed: rand.Uint64()}
 	config.Marks, config.Counters, config.Waiting, config.Runs = counts.now().Marks, m.counters, m.waiting, m.runs
 	config.Given = m.given
+	config.Staged = m.work != nil && lastBoot == 0 // only simulated accelerators have work
 	config.ReadsIdle, config.LastStop = m.polled != nil, r.LastStop
 	config.NodeMeter = m.nodeMeter
 	if m.current.Load() == nil { // an agent that starts afresh, as after a restore, must not take up the old cluster's tasks

@@ -113,7 +113,7 @@ func (n *node) revive() {
 		n.agent = agent.New(n.clock.local(n.now), agent.Config{
 			Node: scenario.NodeID(n.index), Hardware: w.scenario.HardwareOf(n.index),
 			Controllers: w.control.members, Boot: n.boots, Since: n.Since(), Seed: n.random.Uint64(),
-			NodeMeter: n.ownMeter(), Given: n.Given,
+			NodeMeter: n.ownMeter(), Given: n.Given, Staged: n.boots == 1 && !w.options.Cold,
 			Inherited: n.guard.Legacy(), Curtailed: n.curtailed, Busy: n.Since() > 0,
 		}, n)
 	}

@@ -60,11 +60,6 @@ func TestTheFirstGentleJobsOnAnEmptySiteKeepTheSwing(t *testing.T) {
 		"jobs": [{"name": "a", "count": 40, "accelerators": 4, "exchange_w": 1800, "submit_s": 5}]}`)
 }
 
-func TestPowerReturnsWithinTheSwing(t *testing.T) {
-	stillSwings(t, "power returns faster than the budget", `{"duration_s": 70, "settle_s": 1, `+twentyNodes+`,
-		"jobs": [{"name": "a", "count": 80, "accelerators": 2}]}`)
-}
-
 // U goes by the exchanges, and the nodes take a deeper dip within the compute phase for one.
 func TestJobsThatDipWhileTheyComputeKeepTheSwing(t *testing.T) {
 	stillSwings(t, "dips in the compute phase widen the band", `{"duration_s": 105, "settle_s": 42, `+twentyNodes+`,

@@ -35,6 +35,8 @@ type Options struct {
 	Allocators int
 	// Behind founds the site with a release that many versions before the newest: see [World.Install].
 	Behind state.Version
+	// Cold has the site rise from its floors by the swing budget, as a real one would.
+	Cold bool
 	// Wiring, if it is not nil, replaces the scenario's.
 	Wiring *state.Wiring
 	// AsidePatience, unless it is 0, is the most real time for which a controller's side work, such as encoding a

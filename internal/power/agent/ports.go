@@ -34,6 +34,9 @@ type Config struct {
 	Inherited guard.Legacy
 	// Curtailed is what the last agent left, if the machine has not restarted since.
 	Curtailed Curtailed
+	// Staged is for a lab, whose sites begin with running jobs at their floors. The power of a lease that
+	// begins within stagingTakes is not paced by the swing budget, so the site soon stands for one that was already running.
+	Staged bool
 	// Seed spreads the nodes' renewals over time.
 	Seed uint64
 	// Waiting reports whether a task's command has yet to begin. It may be nil, and must not block.

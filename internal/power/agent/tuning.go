@@ -135,3 +135,6 @@ const (
 	// It rises openingSkew times more slowly than it falls.
 	openingSkew = 3
 )
+
+// stagingTakes is how long Config.Staged lasts.
+const stagingTakes = 30 * time.Second

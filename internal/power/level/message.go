@@ -45,6 +45,9 @@ type Demand struct {
 	FromAllocation bool `wire:"20"`
 	// Meter is the word of the node's own meter. Every other figure of its draw counts the whole stated base.
 	Meter nodemeter.Report `wire:"21"`
+	// Paced says that what the node gains with its lease counts against the swing budget, even from its floor.
+	// Only a site that a lab has just set up is without it.
+	Paced bool `wire:"465"`
 }
 
 // Offer tells a node how to split its grant among its jobs.

@@ -37,8 +37,8 @@ type fleet struct {
 	kept       capacity // of those among them that stand in for large jobs that have ended
 	keptDraw   float64  // what those draw
 	running    float64  // the summed peak of those that have a job
-	recovering float64  // the part of running on nodes that lately had no lease, and were at their floors
-	rejoined   float64  // the part on nodes that lately had none, and were on their allocations
+	recovering float64  // the part of running on nodes that lately had no lease, and whose power returns outside the budget
+	rejoined   float64  // the part on nodes that lately had none, and whose power returns by the budget
 	unsettled  float64  // the part of rejoined whose leases are younger than rejoinTakes
 	stood      float64  // the mean draw of the nodes on their allocations, and the present draw of any that did not rejoin
 	replacing  float64  // what the accelerators with no job are to burn
@@ -129,10 +129,9 @@ func (s *survey) addNode(m *member, now mono.Time, offer *Offer) {
 	s.sensing += hw.SensorLag + hw.SensorAverage/2
 	s.averaging += hw.SensorAverage
 	s.writing += d.Writing
-	// A node that kept its allocation has lost little, and gets that back by the budget like any other rise.
 	switch {
 	case d.Leased >= recovery:
-	case d.FromAllocation:
+	case d.FromAllocation || d.Paced:
 		s.rejoined += m.running
 		s.stood += m.stood - m.draw
 		if d.Leased < rejoinTakes {

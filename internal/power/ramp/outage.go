@@ -6,9 +6,8 @@ import (
 	"splay/internal/base/site"
 )
 
-// Nodes that lost their power come back empty. Their watts return as they do
-// after any outage, and not by the allowance: jobs fill them over refill, and
-// their lines rise the rest of the way over restore.
+// Nodes that lost their power come back empty. Under the default budget, jobs fill them over refill, and
+// their lines rise the rest of the way over restore. An operator's budget makes no such exception.
 const (
 	refill  = 12 * time.Second
 	restore = 24 * time.Second
@@ -29,6 +28,9 @@ func (o *outage) lasts(now site.Time) bool {
 
 // Repowered records that a node has lost its tasks with its power, and is back.
 func (g *Governor) Repowered(at site.Time, node site.NodeID, feeder site.FeederID, hw *site.Hardware) {
+	if g.policy.Budget > 0 {
+		return
+	}
 	o := &g.outage
 	if !o.lasts(at) {
 		*o = outage{since: at, nodes: map[site.NodeID]bool{}, feeders: map[site.FeederID]float64{}}
