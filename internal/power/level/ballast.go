@@ -97,7 +97,8 @@ func (f *Feeder) prepare(r *round, o *outlook, w *window) (b ballast) {
 	}
 
 	// The fill of a stall is large, and so are its errors. It is aimed inside the band, and not at its bottom.
-	margin := stalledMargin * r.width * max(f.stall.alarm, min(f.stall.bunched/bunchedFrom, 1))
+	stalled := max(f.stall.alarm, min(f.stall.bunched/bunchedFrom, 1))
+	margin := stalled * (1 - r.coarseness()) * stalledMargin * r.width
 	margin = max(margin, r.endMargin(f.envelope.fill))
 	w.bottom = max(w.bottom, min(w.bottom+margin, w.top-stalledWidth*r.width))
 

@@ -27,7 +27,7 @@ const (
 	standInSink = 0.05
 	// Stand-ins cease to be enough as what they leave of the onset goes from coveredOnset to uncoveredOnset of the budget.
 	// That is far under the band's room, since the level falls too as a stall begins, and acts sooner than ballast does.
-	coveredOnset, uncoveredOnset = 0.28, 0.38
+	coveredOnset, uncoveredOnset = 0.33, 0.41
 	// A standing fill then takes it down to filledOnset, but is no higher than mostStanding.
 	filledOnset, mostStanding = 0.17, 0.7
 )
