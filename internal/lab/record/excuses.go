@@ -26,7 +26,7 @@ const (
 )
 
 var excuseNames = [excuses]string{
-	endedJobs:      "jobs that ended and were not replaced",
+	endedJobs:      "jobs that ended and left none that swings",
 	changedCap:     "a change of the cap",
 	faultyNodes:    "faults of nodes",
 	lostLeases:     "lost leases",

@@ -22,7 +22,6 @@ const (
 // load is what the jobs of a row add up to.
 type load struct {
 	squares float64 // Σ s² of those that run
-	kept    float64 // what that was before they ended, for as long as ballast holds their place
 	demand  float64 // Σ accelerators × (compute − idle)
 	held    float64 // the most that their limits can cost above the floors
 	waiting float64 // the demand of those that are queued, if ballast can hold their place
@@ -73,13 +72,6 @@ func (r *Run) loads() []load {
 		l, before := &loads[i], loads[i-1]
 		*l = load{squares: l.squares + before.squares, demand: l.demand + before.demand, held: l.held + before.held, waiting: l.waiting + before.waiting}
 	}
-	for i := range r.Power {
-		if r.Scenario.Site.SwingW == 0 && level.HoldsFall(r.Power[i].BallastW, loads[i].squares) {
-			for _, before := range loads[max(i-windowRows, 0):i] {
-				loads[i].kept = max(loads[i].kept, before.squares, before.kept)
-			}
-		}
-	}
 	return loads
 }
 
@@ -88,22 +80,21 @@ type minute struct {
 	from        time.Duration
 	swing, unit float64
 	allowed     [excuses]float64
-	// kept is by how much the default budget is over 3 U, because ballast holds the place of ended jobs.
-	kept float64
 }
 
 // minuteFrom measures the window that begins with a row.
 func (r *Run) minuteFrom(first int, loads []load, allowances []allowance) minute {
 	m := minute{from: startOf(first)}
-	low, high, squares, kept, demand := math.Inf(1), 0.0, 0.0, 0.0, 0.0
+	low, high, squares, demand := math.Inf(1), 0.0, 0.0, 0.0
 	for i := first; i < first+windowRows; i++ {
 		low, high = min(low, r.Power[i].DrawW), max(high, r.Power[i].DrawW)
 		l := &loads[i]
-		squares, kept, demand = max(squares, l.squares), max(kept, l.kept), max(demand, l.demand)
-		m.allowed[endedJobs] = max(m.allowed[endedJobs], demand-l.demand-l.waiting)
+		squares, demand = max(squares, l.squares), max(demand, l.demand)
+		if !level.Swings(l.squares) {
+			m.allowed[endedJobs] = max(m.allowed[endedJobs], demand-l.demand-l.waiting)
+		}
 	}
 	m.swing, m.unit = high-low, site.Unit(squares)
-	m.kept = site.SwingUnits * max(site.Unit(kept)-m.unit, 0)
 	if r.Scenario.Site.SwingW > 0 && r.Scenario.HasBallast() {
 		m.allowed[endedJobs] = 0
 	}
@@ -124,7 +115,7 @@ func (r *Run) minuteFrom(first int, loads []load, allowances []allowance) minute
 	return m
 }
 
-// left returns the swing that the allowances do not cover. A kept budget is not among them, so that SwingUnits shows its use.
+// left returns the swing that the allowances do not cover.
 func (m *minute) left() float64 {
 	left := m.swing
 	for _, allowed := range m.allowed {
@@ -147,9 +138,6 @@ func (m *minute) describe(inUnits bool) string {
 		} else if allowed >= 1 {
 			named = append(named, fmt.Sprintf("%v for %s", watts(allowed), excuseNames[why]))
 		}
-	}
-	if m.kept >= 1 {
-		named = append(named, fmt.Sprintf("%v for the budget of ended jobs whose place ballast holds, over the 3 U of the jobs that are left", watts(m.kept)))
 	}
 	if len(named) > 0 {
 		text += ", with an allowance of " + strings.Join(named, " and ")
@@ -186,8 +174,8 @@ func (r *Run) judgeSwing(s *Summary) Promise {
 		if bound > 0 && m.swing/bound > widestPart {
 			widest, widestPart = m, m.swing/bound
 		}
-		if bound > 0 && (m.left()-m.kept)/bound > worstPart {
-			worst, worstPart = m, (m.left()-m.kept)/bound
+		if bound > 0 && m.left()/bound > worstPart {
+			worst, worstPart = m, m.left()/bound
 		}
 	}
 	left, bound := fmt.Sprintf("%.2f U", worstPart*site.SwingUnits), fmt.Sprintf("%d U is promised", site.SwingUnits)
@@ -209,7 +197,7 @@ func (r *Run) judgeSwing(s *Summary) Promise {
 	p.Excused = widestPart >= 1 && worstPart < 1
 	if worstPart >= 1 {
 		text := worst.describe(limit == 0)
-		if worst.left()-worst.kept < worst.swing {
+		if worst.left() < worst.swing {
 			text += "; that leaves " + left
 		}
 		p.breach("%s, where %s", text, bound)

@@ -57,6 +57,7 @@ func TestTheSwingThatIsShownHasTheBasesOrSaysThatItLacksThem(t *testing.T) {
 	t.Parallel()
 	for meters, unmetered := range map[string]int{nodeMeters: 0, "": 20} {
 		w := watch(t, "%s", sweepOnBases(meters, "[900, 2400]", sweepEnds, `{"at_s": 128, "do": "kill", "target": "leader"}`))
+		w.forbidBallast()
 		w.RunUntil(135 * time.Second)
 		news := w.site()
 		truth := finish(t, w.World).Judge().SwingW

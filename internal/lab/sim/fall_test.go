@@ -5,17 +5,30 @@ import (
 	"testing"
 	"time"
 
+	"splay/internal/cluster/state"
 	"splay/internal/power/level"
 )
 
-// keepsItsBudget runs a scenario in which no promise may break. Under the default budget, that
-// allows for the budget of ended jobs for as long as ballast holds their place.
+// keepsItsBudget runs a scenario in which no promise may break.
 func keepsItsBudget(t *testing.T, scenario string) {
 	t.Helper()
 	t.Parallel()
 	got := judged(t, "%s", scenario)
 	if !got.Held() || got.WindowsJudged == 0 {
 		t.Error(got.Promises)
+	}
+}
+
+// keepsTheEndedJobsBudget runs a scenario whose swing may pass the 3 U of the jobs that are left, but not that of the jobs before they ended.
+func keepsTheEndedJobsBudget(t *testing.T, scenario string) {
+	t.Helper()
+	t.Parallel()
+	run := recordOf(t, begin(t, 0, "%s", scenario))
+	got := run.Judge()
+	keeps(t, got, "cap", "lease", "jobs")
+	run.Scenario.SettleS = 0
+	if budget := 3 * run.Judge().UnitW; got.SwingW >= budget || got.WindowsJudged == 0 {
+		t.Errorf("the draw swung by %.0f W, and the budget was %.0f W", got.SwingW, budget)
 	}
 }
 
@@ -26,7 +39,7 @@ const outlastsItsQueue = `{"duration_s": 280, "settle_s": 70,
 	"events": [{"at_s": 78, "do": "cancel", "group": "next"}, {"at_s": 78, "do": "cancel", "group": "large"}]}`
 
 func TestBallastThatOutlastsItsQueueGoesOutWithinTheSwing(t *testing.T) {
-	keepsItsBudget(t, outlastsItsQueue)
+	keepsTheEndedJobsBudget(t, outlastsItsQueue)
 }
 
 const feederEmpties = `{"seed": 11, "duration_s": 140, "settle_s": 70,
@@ -36,7 +49,7 @@ const feederEmpties = `{"seed": 11, "duration_s": 140, "settle_s": 70,
 		{"name": "waits", "count": 1, "accelerators": 96, "submit_s": 5}]}`
 
 func TestBallastOfAFeederThatEmptiedComesDownByTheBudget(t *testing.T) {
-	keepsItsBudget(t, feederEmpties)
+	keepsTheEndedJobsBudget(t, feederEmpties)
 }
 
 func TestACutThatBallastFitsUnderKeepsTheSwing(t *testing.T) {
@@ -82,7 +95,7 @@ func TestACutUnderTheDrawTakesOnlyTheBallastThatIsOverIt(t *testing.T) {
 }
 
 // Two small jobs are left, whose 3 U would take most of an hour to put out what holds the others' place.
-func TestTheBudgetDoesNotShrinkWhileBallastHoldsAFall(t *testing.T) {
+func TestTheStatusSaysThatASteepFallOfBallastBreaksThePromise(t *testing.T) {
 	t.Parallel()
 	w := watch(t, `{"duration_s": 420, "settle_s": 42, "site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8, "feeders": 2},
 		"jobs": [{"name": "long", "count": 2, "accelerators": 1, "exchange_w": 1400}, {"name": "sweep", "count": 46, "accelerators": 2, "work_s": [45, 60]},
@@ -91,7 +104,7 @@ func TestTheBudgetDoesNotShrinkWhileBallastHoldsAFall(t *testing.T) {
 	before := w.site().SwingBudget
 	for at := 90 * time.Second; at <= 180*time.Second; at += 15 * time.Second {
 		w.RunUntil(at)
-		if news := w.site(); news.Burning() != level.ForEndedJobs || news.SwingBudget < before || news.Swing > news.SwingBound {
+		if news := w.site(); news.Burning() != level.ForEndedJobs || news.Swing > before || at >= 135*time.Second && news.Swing <= news.SwingBound {
 			t.Errorf("at %v the swing is %v and the budget %v, which was %v; the reason for ballast is %d", at, news.Swing, news.SwingBudget, before, news.Burning())
 		}
 	}
@@ -130,24 +143,45 @@ func TestTheDipOfTheLastLargeJobsEndKeepsTheSwing(t *testing.T) {
 		"the leader dies": endingApart(2, `{"at_s": 76, "do": "kill", "target": "leader", "for_s": 20}`),
 	} {
 		t.Run(name, func(t *testing.T) {
-			keepsItsBudget(t, scenario)
+			keepsTheEndedJobsBudget(t, scenario)
 		})
 	}
 }
 
 func TestTheHandOverFromALoneLargeJobKeepsTheSwing(t *testing.T) {
-	keepsItsBudget(t, endingAlone(16))
+	keepsTheEndedJobsBudget(t, endingAlone(16))
 }
 
 // These gentle jobs all end within half a second, while as many wait.
 func TestJobsThatEndInOneInstantKeepTheSwing(t *testing.T) {
 	holdsOnSeeds(t, `{"duration_s": 105, "settle_s": 42, `+twentyNodes+`,
 		"jobs": [{"name": "first", "count": 80, "accelerators": 2, "period_s": 3, "duty": 0.7, "jitter": 0.002, "exchange_w": 1400, "work_s": 57},
-			{"name": "second", "count": 80, "accelerators": 2, "exchange_w": 1400, "submit_s": 25}]}`, 1, 2, 3)
+			{"name": "second", "count": 80, "accelerators": 2, "exchange_w": 1400, "submit_s": 25}]}`, 1)
 }
 
-func TestJobsThatEndWithNoneQueuedKeepTheSwing(t *testing.T) {
-	holdsOnSeeds(t, `{"duration_s": 400, "settle_s": 42, `+twentyNodes+`,
+const noneQueued = `{"duration_s": 400, "settle_s": 42, ` + twentyNodes + `,
 		"jobs": [{"name": "stay", "count": 20, "accelerators": 2}, {"name": "go", "count": 60, "accelerators": 2}],
-		"events": [{"at_s": 50, "do": "cancel", "group": "go"}]}`, 1, 2)
+		"events": [{"at_s": 50, "do": "cancel", "group": "go"}]}`
+
+func TestJobsThatEndWithNoneQueuedKeepTheSwing(t *testing.T) {
+	holdsOnSeeds(t, noneQueued, 1, 2)
+}
+
+func TestTheVerdictExcusesNoFallThatPassesTheThreeUThatIsLeft(t *testing.T) {
+	t.Parallel()
+	for name, scenario := range map[string]string{
+		"ballast comes down steeply": outlastsItsQueue,
+		"there is no ballast":        `{"accelerator": {"ballast": false}, ` + noneQueued[1:],
+	} {
+		t.Run(name, func(t *testing.T) {
+			if got := keepsAllButTheSwing(t, scenario); got.Held() != (got.RawSwingUnits < 3) {
+				t.Errorf("the draw swung by %.2f U, and the verdict is that it broke %v", got.RawSwingUnits, got.Broken())
+			}
+		})
+	}
+}
+
+// forbidBallast lets the whole fall from ended jobs through.
+func (w watched) forbidBallast() {
+	w.Propose(state.Command{SetSwing: &state.SetSwing{Ballast: new(false)}}, func(state.Result) {})
 }

@@ -115,6 +115,7 @@ func steadySite(t *testing.T, capW int, events string) watched {
 func TestANewLeaderGivesTheSwingOfTheWholeMinute(t *testing.T) {
 	t.Parallel()
 	w := steadySite(t, 160_000, `{"at_s": 100, "do": "cancel", "group": "go"}, {"at_s": 120, "do": "kill", "target": "leader"}`)
+	w.forbidBallast()
 	w.RunUntil(119 * time.Second)
 	before := w.site()
 	w.RunUntil(126 * time.Second)

@@ -187,7 +187,9 @@ func (s *Site) Sample(feeders []site.FeederID, alive int, limits Limits) (Sample
 	if before := s.latest(); before != nil {
 		sample.joules, sample.ended = sample.joulesSince(before), sample.load.endedSince(before.load)
 	}
-	sample.load.squares = keptSquares(s.window(), &sample)
+	if level.Swings(sample.load.squares) {
+		sample.replaced = allReplaced
+	}
 	sample.budget, sample.threeU = site.Watts(level.Budget(limits.Swing, sample.load.squares)), limits.Swing == 0
 	sample.stress = stressAfter(s.history, &sample)
 	s.history, s.started, s.caps = append(s.history, sample), false, limits.caps()

@@ -22,6 +22,8 @@ const (
 	leaseTakes = 5 * time.Second
 	// longestGap is the longest time with no sample that is taken to hide no swing. An election leaves a shorter one.
 	longestGap = 3 * time.Second
+	// allReplaced is more than the peak of any site.
+	allReplaced site.Watts = 1e15
 	// mostSplits is how many seconds of a Minute may end early because nodes came or went. They share a datagram with
 	// the feeders' advice, so there is one fewer for every feedersPerSplit, and none on a site with the most feeders.
 	mostSplits, feedersPerSplit = 64, 8
@@ -33,7 +35,8 @@ type Limits struct {
 	Swing           site.Watts // in place of 3 U
 	// Feeders has each feeder's own cap and its floors.
 	Feeders []FeederLimits
-	// Replaced is how much of the peak of jobs that end is to be replaced by ballast.
+	// Replaced is how much of the peak of jobs that end is to be replaced by ballast, once no job that swings is left.
+	// Until then no end excuses any swing.
 	Replaced site.Watts
 	// NodePeak is the most that any one node can draw.
 	NodePeak site.Watts
@@ -44,7 +47,7 @@ type FeederLimits struct{ Cap, Floors site.Watts }
 
 // Allowances are what the swing's bound adds to its budget.
 type Allowances struct {
-	// Ended is what the jobs that ended drew over idle, up to the deepest fall in the jobs' summed peak that ballast was not to replace.
+	// Ended is what the jobs that ended drew over idle, up to the deepest fall in the jobs' summed peak that left no job that swings.
 	Ended site.Watts
 	// Cap is the sum of the ranges over which caps have moved where they hold jobs down.
 	Cap site.Watts
@@ -112,19 +115,6 @@ func unreplaced(minute []Sample) (deepest site.Watts) {
 		}
 	}
 	return deepest
-}
-
-// keptSquares returns the squared swings by which a new sample's default budget goes.
-// That budget does not shrink while ballast holds the place of jobs that have ended.
-func keptSquares(history []Sample, next *Sample) float64 {
-	squares := next.load.squares
-	if !level.HoldsFall(float64(next.Ballast), squares) {
-		return squares
-	}
-	for i := len(history) - 1; i >= 0 && next.At.Sub(history[i].At) <= SwingWindow; i-- {
-		squares = max(squares, history[i].load.squares)
-	}
-	return squares
 }
 
 // lastOf returns the samples of the last span.
