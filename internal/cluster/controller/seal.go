@@ -44,7 +44,16 @@ func newSealer(c *Controller) sealer {
 	return s
 }
 
-func (l *leader) bounds() (bounds []corridor.Bound) {
+// bounds returns what a corridor keeps: the operator's limits, and the default budget unless they have set one.
+func (l *leader) bounds() []corridor.Bound {
+	bounds := l.setBounds()
+	if watts := l.ramp.DefaultBound(); watts > 0 && len(bounds) > 0 {
+		bounds = append(bounds, corridor.Bound{Window: time.Minute, Watts: max(watts, l.narrowestCorridor())})
+	}
+	return bounds
+}
+
+func (l *leader) setBounds() (bounds []corridor.Bound) {
 	for _, limit := range l.state.Limits() {
 		bounds = append(bounds, limit.Bound())
 	}
@@ -64,16 +73,20 @@ func (l *leader) obstacle() corridor.Keeping {
 	case l.state.Swing().NoBallast || total.WithoutBallast > 0:
 		return corridor.NoBallast
 	}
-	// Even a card whose least draw is its limit may overshoot. With no room for that, no job could ever start.
+	if l.narrowestCorridor() > corridor.Narrowest(l.setBounds()) {
+		return corridor.TooNarrow
+	}
+	return corridor.Sealed
+}
+
+// narrowestCorridor returns the least bound under which a job can start. Even a card whose least draw is its limit may overshoot.
+func (l *leader) narrowestCorridor() site.Watts {
 	var overshoot site.Watts
 	for node := range l.state.Nodes(0) {
 		floors := site.Watts(node.Hardware.Accelerators) * node.Hardware.Floor
 		overshoot += node.Hardware.Cost(floors) - floors + site.Watts(node.Hardware.Accelerators)
 	}
-	if 2*overshoot > corridor.Narrowest(l.bounds()) {
-		return corridor.TooNarrow
-	}
-	return corridor.Sealed
+	return 2 * overshoot
 }
 
 // hasGiants reports whether giants, quick jobs and a sweep that is cheap to seal hold half of the accelerators in use, or would if

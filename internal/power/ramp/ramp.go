@@ -29,6 +29,8 @@ const (
 	entryDepth = 0.6
 	// borrowed is the part of its peak that the newest job may lack of that draw.
 	borrowed = 0.15
+	// sealedUse is the part of 3 U that a corridor takes. The rest is for the error in U.
+	sealedUse = 0.93
 	// staleAfter is the age at which telemetry no longer shows what room there is.
 	staleAfter = 10 * time.Second
 )
@@ -224,6 +226,17 @@ func (g *Governor) entry() float64 {
 // operator's figure, or 3 U as far as the nodes have seen the jobs' swings.
 func (g *Governor) Budget() site.Watts {
 	return site.Watts(level.Budget(g.policy.Budget, g.feeders.total().Level.Squares))
+}
+
+// DefaultBound returns the width in a minute by which a corridor keeps the default budget. It is 0 if the
+// operator has set a budget, if no job runs, or if neither the jobs nor the ballast in the place of ended ones could pass it.
+func (g *Governor) DefaultBound() site.Watts {
+	budget, seen := g.startBudget(g.sum), &g.feeders.total().Level
+	harmless := free(g.sum, budget) && float64(seen.Highest-seen.Fixed) <= budget
+	if g.policy.Budget > 0 || len(g.jobs) == 0 || harmless {
+		return 0
+	}
+	return site.Watts(sealedUse * budget)
 }
 
 // Unit returns U, the root of the running jobs' summed squared swings, as far
