@@ -10,7 +10,6 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/lab/scenario"
-	"splay/internal/power/level"
 )
 
 const (
@@ -90,12 +89,12 @@ func (r *Run) minuteFrom(first int, loads []load, allowances []allowance) minute
 		low, high = min(low, r.Power[i].DrawW), max(high, r.Power[i].DrawW)
 		l := &loads[i]
 		squares, demand = max(squares, l.squares), max(demand, l.demand)
-		if !level.Swings(l.squares) {
+		if l.squares < 1 { // no scheduler can keep a U of 0
 			m.allowed[endedJobs] = max(m.allowed[endedJobs], demand-l.demand-l.waiting)
 		}
 	}
 	m.swing, m.unit = high-low, site.Unit(squares)
-	if r.Scenario.Site.SwingW > 0 && r.Scenario.HasBallast() {
+	if r.Scenario.Site.SwingW > 0 {
 		m.allowed[endedJobs] = 0
 	}
 	lowCap, highCap := math.Inf(1), 0.0

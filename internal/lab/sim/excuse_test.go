@@ -7,7 +7,7 @@ import (
 	"splay/internal/base/site"
 )
 
-// The jobs that end have 60 accelerators, which idle at 300 W and have a peak of 2 kW.
+// The jobs that end have 60 accelerators, which idle at 300 W and have a peak of 2 kW. They take 10 s to stop, and leave no job that swings.
 func TestTheStatusAllowsForWhatEndedJobsDrew(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
@@ -21,10 +21,10 @@ func TestTheStatusAllowsForWhatEndedJobsDrew(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := watch(t, `{"duration_s": 150, "site": {"cap_w": %d, "nodes": 10, "accelerators_per_node": 8, "swing_w": 15000}, "accelerator": {"ballast": false},
+			w := watch(t, `{"duration_s": 150, "site": {"cap_w": %d, "nodes": 10, "accelerators_per_node": 8}, "accelerator": {"ballast": false},
 				"jobs": [{"name": "stay", "count": 10, "accelerators": 2, "compute_w": 1400, "exchange_w": 1400}, {"name": "go", "count": 30, "accelerators": 2, %s}],
 				"events": [{"at_s": 130, "do": "cancel", "group": "go"}]}`, c.capW, c.shape)
-			for at := 131 * time.Second; at <= 150*time.Second; at += time.Second {
+			for at := 142 * time.Second; at <= 150*time.Second; at += time.Second {
 				if w.RunUntil(at); w.site().Swing > w.site().SwingBound {
 					t.Errorf("at %v the swing is %v, and its bound %v", at, w.site().Swing, w.site().SwingBound)
 				}

@@ -185,3 +185,38 @@ func TestTheVerdictExcusesNoFallThatPassesTheThreeUThatIsLeft(t *testing.T) {
 func (w watched) forbidBallast() {
 	w.Propose(state.Command{SetSwing: &state.SetSwing{Ballast: new(false)}}, func(state.Result) {})
 }
+
+// If each of these jobs may fall by most of the budget, two runs in five pass it.
+func TestLargeJobsThatEndTogetherSeldomPassAnOperatorsBudget(t *testing.T) {
+	t.Parallel()
+	broken := 0
+	for seed := 1; seed <= 16; seed++ {
+		if !judgedButForTheSwing(t, largeEndsOnSlowCards(seed)).Held() {
+			broken++
+		}
+	}
+	if broken > 2 {
+		t.Errorf("%d runs of 16 passed the budget", broken)
+	}
+}
+
+// Each of the three largest jobs swings by nearly the whole budget. A least draw that
+// their feeders do not expect burns whenever one rests early, and takes the mean swing to 0.83 budgets.
+func TestAFewGiantJobsKeepAnOperatorsBudgetWithRoomToSpare(t *testing.T) {
+	t.Parallel()
+	const seeds, budget = 4, 52_600
+	mean := 0.0
+	for seed := 1; seed <= seeds; seed++ {
+		got := judged(t, `{"seed": %d, "duration_s": 150, "settle_s": 60,
+			"site": {"cap_w": 960000, "nodes": 80, "accelerators_per_node": 8, "feeders": 2, "feeder_cap_w": 576000, "swing_w": %d},
+			"jobs": [{"name": "s2", "count": 138, "accelerators": 2}, {"name": "s4", "count": 47, "accelerators": 4}, {"name": "s8", "count": 8, "accelerators": 8},
+				{"name": "s16", "count": 1, "accelerators": 16}, {"name": "s32", "count": 3, "accelerators": 32}]}`, seed, budget)
+		if !got.Held() {
+			t.Errorf("seed %d: %v", seed, got.Promises)
+		}
+		mean += got.SwingW / budget / seeds
+	}
+	if mean > 0.79 {
+		t.Errorf("the mean swing is %.2f budgets", mean)
+	}
+}

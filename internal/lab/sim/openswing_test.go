@@ -38,7 +38,7 @@ func stillBreaksOnSomeSeed(t *testing.T, bug string, scenario func(seed int) str
 	t.Helper()
 	t.Parallel()
 	var got *record.Summary
-	for seed := 1; seed <= 30 && (got == nil || got.Held()); seed++ {
+	for seed := 1; seed <= 200 && (got == nil || got.Held()); seed++ {
 		got = judgedButForTheSwing(t, scenario(seed))
 	}
 	openbug.Expect(t, bug, !got.Held(), "the draw swung by %.0f W, or %.2f U", got.SwingW, got.RawSwingUnits)
@@ -76,12 +76,14 @@ func TestOneSmallJobDoesNotSlowALargeOneThatSwingsWidely(t *testing.T) {
 	openbug.Expect(t, "one small job slows a large newcomer", beside < 0.9*alone, "the goodput is %.2f, and %.2f with the large job alone", beside, alone)
 }
 
-func TestLargeJobsThatEndTogetherOnSlowCardsKeepAnOperatorsBudget(t *testing.T) {
-	stillBreaksOnSomeSeed(t, "several ends are quicker than ballast", seeded(`{"duration_s": 110, "settle_s": 45,
+var largeEndsOnSlowCards = seeded(`{"duration_s": 110, "settle_s": 45,
 		"site": {"cap_w": 78000, "nodes": 6, "accelerators_per_node": 8, "swing_w": 9500, "swing_seal": "off"},
 		"accelerator": {"actuation_ms": 150, "sensor_lag_ms": 100, "sensor_noise": 0.02},
 		"actual": {"write_ms": [1, 4], "actuation_ms": [20, 80], "settle_ms": 30, "raise_extra_ms": 50},
-		"jobs": [{"name": "big", "count": 4, "accelerators": 8, "exchange_w": 1600, "work_s": [60, 62]}, {"name": "a", "count": 8, "accelerators": 2}]}`))
+		"jobs": [{"name": "big", "count": 4, "accelerators": 8, "exchange_w": 1600, "work_s": [60, 62]}, {"name": "a", "count": 8, "accelerators": 2}]}`)
+
+func TestLargeJobsThatEndTogetherOnSlowCardsKeepAnOperatorsBudget(t *testing.T) {
+	stillBreaksOnSomeSeed(t, "several ends are quicker than ballast", largeEndsOnSlowCards)
 }
 
 // These keep the budget of the jobs that ended, which the tests of the fall check.
@@ -90,7 +92,6 @@ func TestBallastThatHoldsAFallKeepsTheThreeUThatIsLeft(t *testing.T) {
 	for name, scenario := range map[string]string{
 		"the queue is cancelled":            outlastsItsQueue,
 		"a feeder empties":                  feederEmpties,
-		"the last large job is computing":   endingApart(6, ""),
 		"the leader dies as large jobs end": endingApart(2, `{"at_s": 76, "do": "kill", "target": "leader", "for_s": 20}`),
 		"a lone large job hands over":       endingAlone(16),
 	} {

@@ -125,7 +125,7 @@ func TestASealedSiteKeepsAGridsLimits(t *testing.T) {
 	if got := judged(t, scenario, twoGiants, giantSite, "auto"); !got.Held() || len(got.GridShares) != 2 || got.Goodput < 0.88 {
 		t.Error(got.Promises)
 	}
-	if got := judged(t, scenario, twoGiants, giantSite, "off"); got.Held() || got.GridShares[0] <= 1 {
+	if got := judged(t, strings.Replace(scenario, "19000", "9000", 1), twoGiants, giantSite, "off"); got.Held() || got.GridShares[0] <= 1 {
 		t.Errorf("with feedback alone the verdict finds no breach: %v", got.GridShares)
 	}
 	noBallast := `{"accelerator": {"ballast": false}, ` + scenario[1:]

@@ -280,10 +280,6 @@ const SteepestStep = 0.2
 // Need returns the cap from which a feeder's jobs could use no more, given its floors and its Summary.Want.
 func Need(floors, want site.Watts) site.Watts { return site.Watts(slackFrom * float64(floors+want)) }
 
-// Swings reports whether any job swings, given U². If none does, 3 U is 0, and no draw that
-// ever comes down can keep it. Ballast then holds only the places of the jobs that wait.
-func Swings(squares float64) bool { return squares > 1 }
-
 // Budget returns the most by which a site's draw may swing in a minute: the
 // operator's limit if that is not 0, or else 3 U, where U² is squares.
 func Budget(limit site.Watts, squares float64) float64 {

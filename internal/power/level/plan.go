@@ -148,9 +148,10 @@ func (f *Feeder) need() float64 { return float64(Need(site.Watts(f.survey.floors
 // bridges reports whether the fall from jobs that end counts against the budget.
 func (r *round) bridges() bool { return r.Limit > 0 || r.bridged() > 0 }
 
-// bridged returns how much of the peak of jobs that end is to be replaced by ballast, under the default budget.
+// bridged returns how much of the peak of jobs that end is to be replaced by ballast, under the default budget. If no job that
+// is left swings by more than noise, 3 U is 0, and no draw that ever comes down can keep it. Only queued jobs' places are then held.
 func (r *round) bridged() float64 {
-	if r.Ballast && Swings(r.squares+r.Squares) {
+	if r.Ballast && Budget(0, r.squares+r.Squares) > max(float64(r.Steepest), 1) {
 		return math.Inf(1)
 	}
 	return float64(r.Waiting)

@@ -187,7 +187,7 @@ func (s *Site) Sample(feeders []site.FeederID, alive int, limits Limits) (Sample
 	if before := s.latest(); before != nil {
 		sample.joules, sample.ended = sample.joulesSince(before), sample.load.endedSince(before.load)
 	}
-	if level.Swings(sample.load.squares) {
+	if sample.load.swings() {
 		sample.replaced = allReplaced
 	}
 	sample.budget, sample.threeU = site.Watts(level.Budget(limits.Swing, sample.load.squares)), limits.Swing == 0

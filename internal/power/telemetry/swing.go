@@ -71,6 +71,9 @@ func (a load) plus(b load) load {
 	return load{a.peak + b.peak, a.undrawn + b.undrawn, a.squares + b.squares, a.spans + b.spans, a.startSquares + b.startSquares}
 }
 
+// swings reports whether the jobs swing by more than noise. If they do not, no scheduler can keep a fall within 3 U.
+func (a load) swings() bool { return a.squares > noiseShare*noiseShare*a.spans }
+
 // endedSince returns the draw of the jobs that have ended, as far as the sums show it. Jobs that only draw less leave the peak
 // as it was, and do not count. A start hides an end from the sums: see unreplaced.
 func (a load) endedSince(before load) site.Watts {
@@ -85,6 +88,9 @@ func (a load) endedSince(before load) site.Watts {
 func swing(history []Sample, limit site.Watts) (whole, budget site.Watts, allowed Allowances) {
 	judged, budget, allowed := measure(history, limit, true)
 	allowed.Ended = max(allowed.Ended, unreplaced(lastOf(history, SwingWindow)))
+	if limit == 0 {
+		allowed.Ended += lastBallast(lastOf(history, SwingWindow))
+	}
 	if !slices.ContainsFunc(lastOf(history, SwingWindow+capTakes), func(s Sample) bool { return s.Returning }) {
 		return judged, budget, allowed
 	}
@@ -115,6 +121,16 @@ func unreplaced(minute []Sample) (deepest site.Watts) {
 		}
 	}
 	return deepest
+}
+
+// lastBallast returns the most ballast that has burnt in the place of ended jobs while no job swung. It has to go out some time.
+func lastBallast(minute []Sample) (most site.Watts) {
+	for i := range minute {
+		if !minute[i].load.swings() {
+			most = max(most, minute[i].Ballast)
+		}
+	}
+	return most
 }
 
 // lastOf returns the samples of the last span.
