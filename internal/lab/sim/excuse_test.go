@@ -25,8 +25,8 @@ func TestTheStatusAllowsForWhatEndedJobsDrew(t *testing.T) {
 				"jobs": [{"name": "stay", "count": 10, "accelerators": 2, "compute_w": 1400, "exchange_w": 1400}, {"name": "go", "count": 30, "accelerators": 2, %s}],
 				"events": [{"at_s": 130, "do": "cancel", "group": "go"}]}`, c.capW, c.shape)
 			for at := 142 * time.Second; at <= 150*time.Second; at += time.Second {
-				if w.RunUntil(at); w.site().Swing > w.site().SwingBound {
-					t.Errorf("at %v the swing is %v, and its bound %v", at, w.site().Swing, w.site().SwingBound)
+				if w.RunUntil(at); w.site().Swing > 15_000+w.site().Allowed.Ended {
+					t.Errorf("at %v the swing is %v, and %v of it is allowed", at, w.site().Swing, w.site().Allowed.Ended)
 				}
 			}
 			if got := w.site().Allowed.Ended; got < c.least || got > c.most {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"splay/internal/cluster/state"
+	"splay/internal/lab/record"
 	"splay/internal/power/level"
 )
 
@@ -23,7 +24,11 @@ func keepsItsBudget(t *testing.T, scenario string) {
 func keepsTheEndedJobsBudget(t *testing.T, scenario string) {
 	t.Helper()
 	t.Parallel()
-	run := recordOf(t, begin(t, 0, "%s", scenario))
+	judgeByTheEndedJobs(t, recordOf(t, begin(t, 0, "%s", scenario)))
+}
+
+func judgeByTheEndedJobs(t *testing.T, run *record.Run) {
+	t.Helper()
 	got := run.Judge()
 	keeps(t, got, "cap", "lease", "jobs")
 	run.Scenario.SettleS = 0
@@ -218,5 +223,13 @@ func TestAFewGiantJobsKeepAnOperatorsBudgetWithRoomToSpare(t *testing.T) {
 	}
 	if mean > 0.79 {
 		t.Errorf("the mean swing is %.2f budgets", mean)
+	}
+}
+
+func TestTheVerdictExcusesTheFallOfASiteThatEmpties(t *testing.T) {
+	got := keepsAllButTheSwing(t, `{"duration_s": 105, "settle_s": 42, `+twentyNodes+`, "accelerator": {"ballast": false},
+		"jobs": [{"name": "go", "count": 80, "accelerators": 2}], "events": [{"at_s": 50, "do": "cancel", "group": "go"}]}`)
+	if !got.Held() || got.RawSwingUnits < 3 {
+		t.Errorf("the draw swung by %.2f U, and broke %v", got.RawSwingUnits, got.Broken())
 	}
 }

@@ -333,13 +333,12 @@ func TestALapseBesideTheLastJobsDoesNotPutOutAllBallast(t *testing.T) {
 // The agents' own allowance has run out by the time that the minute's widest budget has shrunk.
 func TestBallastThatOutlastsARestartOfAgentsComesDownByTheBudget(t *testing.T) {
 	t.Parallel()
-	got := judged(t, `{"seed": 4, "duration_s": 175, "settle_s": 45, "site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8},
+	run := recordOf(t, begin(t, 0, `{"seed": 4, "duration_s": 175, "settle_s": 45, "site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8},
 		"jobs": [{"name": "sweep", "count": 47, "accelerators": 2, "period_s": 3, "duty": 0.7, "work_s": [45, 60]},
 			{"name": "a", "count": 1, "accelerators": 2, "period_s": 3}, {"name": "waits", "count": 1, "accelerators": 96, "submit_s": 5}],
-		"events": [{"at_s": 70.3, "do": "kill", "target": "nodes:10", "for_s": 2}]}`)
-	if len(got.Broken()) > 0 || got.WindowsJudged == 0 {
-		t.Error(got.Promises)
-	}
+		"events": [{"at_s": 70.3, "do": "kill", "target": "nodes:10", "for_s": 2}]}`))
+	run.Scenario.SettleS = 102.3 // when that allowance ends
+	judgeByTheEndedJobs(t, run)
 }
 
 func TestFeedersThatResumeInStepKeepTheSwingUnderLateTelemetry(t *testing.T) {

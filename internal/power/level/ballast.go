@@ -30,7 +30,7 @@ func (f *Feeder) prepare(r *round, o *outlook, w *window) (b ballast) {
 	if allowed {
 		b.deepest = r.deepest()
 		b.bridge = r.bridges()
-		b.braced = b.bridge && f.braces(r, o)
+		b.braced = r.hasBudget() && f.braces(r, o)
 	}
 	// Jobs whose whole swing fits the budget cannot fall through it, except by ending.
 	// While power is returning, too few swings have been seen to say what the band is.

@@ -117,8 +117,8 @@ func TestReadinessThatWouldBurnMuchIsReportedAndNotBoughtUnasked(t *testing.T) {
 	}
 }
 
-func TestTheFallFromJobsThatEndIsFilledOnlyUnderAnOperatorsBudget(t *testing.T) {
-	for limit, filled := range map[site.Watts]bool{0: false, 100_000: true} {
+func TestTheFallFromJobsThatEndIsFilledUnderAnyBudget(t *testing.T) {
+	for _, limit := range []site.Watts{0, 100_000} {
 		job := computing()
 		job.Swing = 750 // 3 U is 100 kW
 		b := newBench(t, 2000, job)
@@ -127,7 +127,7 @@ func TestTheFallFromJobsThatEndIsFilledOnlyUnderAnOperatorsBudget(t *testing.T) 
 		b.run(90 * time.Second)
 		b.become(5, Claim{RestDraw: hardware.Idle})
 		b.run(2 * time.Second)
-		if least := b.nodes[0].offer.Least; least > 0 != filled {
+		if least := b.nodes[0].offer.Least; least == 0 {
 			t.Errorf("under a limit of %v the least draw is %v", limit, least)
 		}
 	}

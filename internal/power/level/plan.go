@@ -151,10 +151,15 @@ func (r *round) bridges() bool { return r.Limit > 0 || r.bridged() > 0 }
 // bridged returns how much of the peak of jobs that end is to be replaced by ballast, under the default budget. If no job that
 // is left swings by more than noise, 3 U is 0, and no draw that ever comes down can keep it. Only queued jobs' places are then held.
 func (r *round) bridged() float64 {
-	if r.Ballast && Budget(0, r.squares+r.Squares) > max(float64(r.Steepest), 1) {
+	if r.Ballast && r.hasBudget() {
 		return math.Inf(1)
 	}
 	return float64(r.Waiting)
+}
+
+// hasBudget reports whether the operator has set one, or the site's jobs swing by more than noise.
+func (r *round) hasBudget() bool {
+	return Budget(r.Limit, r.squares+r.Squares) > max(float64(r.Steepest), 1)
 }
 
 // replaces reports whether ballast stands in for ended jobs, with watts that the running ones do not need.
@@ -271,8 +276,9 @@ func (f *Feeder) look(r *round) outlook {
 
 // rise returns the part of the way that the level may go up now. It goes slowly while many
 // jobs rest together, since their start would find it high before a later offer could act.
+// So it does just after they have resumed, since their claims then understate what they draw.
 func (f *Feeder) rise(r *round) float64 {
-	together := max(f.envelope.fill*f.envelope.fill, f.stall.alarm, f.stall.resuming(&r.draw)/max(r.width, 1)-stallPart)
+	together := max(f.envelope.fill*f.envelope.fill, f.stall.alarm, 2*f.stall.wasStuck, f.stall.resuming(&r.draw)/max(r.width, 1)-stallPart)
 	return min(r.rise, weight(r.elapsed, togetherRiseS*together))
 }
 

@@ -17,6 +17,8 @@ type stallWatch struct {
 	// stuck is the part that has been paused ever since a stall began, beyond the part that was usual before.
 	// A long stall comes to pass for the usual, and its jobs still resume together.
 	stuck, before float64
+	// wasStuck is the highest of that part in the last few seconds.
+	wasStuck float64
 }
 
 // resuming returns the swing of the paused jobs that may all resume at once.
@@ -52,6 +54,7 @@ func (w *stallWatch) watch(r *round, unexplained float64) {
 	} else {
 		w.stuck = min(w.stuck, beyond)
 	}
+	w.wasStuck = max(w.wasStuck*(1-weight(r.elapsed, alarmMemoryS)), w.stuck)
 	if w.alarm < 0.01 {
 		w.alarm = 0
 	}

@@ -179,7 +179,7 @@ const (
 	// Meanwhile the draw is held stalledMargin over the bottom, as far as that leaves stalledWidth under the top.
 	stalledMargin, stalledWidth = 0.25, 0.3
 	// resumeMargin is the part of the budget that is kept under the top while all jobs are stalled.
-	resumeMargin = 0.2
+	resumeMargin = 0.12
 	// For firstRestS after a start, idle accelerators hold the draw firstRestMargin of the budget above the bottom.
 	firstRestS, firstRestMargin = 6, 0.15
 	// sharedFallMargin is the same while jobs end on a site of many feeders.
