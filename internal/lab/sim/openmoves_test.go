@@ -66,3 +66,21 @@ func TestAProtectedJobThatStartsDuringASealedRacksRampHasItsPeak(t *testing.T) {
 	limit, runs := w.meanLimits()[w.JobID(0)]
 	openbug.Expect(t, "no ceiling rises during a ramp", runs && limit < 1900, "its limit is %.0f W", limit)
 }
+
+// An outage in that time takes the least draws that rest on leases, and once passed the budget by 83%.
+func TestTheSwingStaysGuaranteedAsAProtectedJobStarts(t *testing.T) {
+	t.Parallel()
+	_, guaranteed := runSealed(t, sealedServing, "", `"count": 1, "accelerators": 4, "submit_s": 150`, `"count": 7, "accelerators": 4`, "")
+	if !guaranteed[149] {
+		t.Fatal("the swing is not guaranteed before the job starts")
+	}
+	openbug.Expect(t, "least draws rest on leases", !guaranteed[153], "the swing is guaranteed after 3 s: %v", guaranteed[153])
+}
+
+func TestASealedNodeWhoseAgentIsDeadStopsBurning(t *testing.T) {
+	t.Parallel()
+	run := recordOf(t, begin(t, 1, `{"duration_s": 600, "settle_s": 30, "site": {"cap_w": 72000, "nodes": 6, "accelerators_per_node": 8, "swing_w": 20000},
+		"jobs": [{"name": "a", "count": 1, "accelerators": 48, "work_s": 40}], "events": [{"at_s": 40, "do": "kill", "target": "nodes:2"}]}`))
+	burnt := run.Power[len(run.Power)-1].BallastW
+	openbug.Expect(t, "a dead agent's ballast burns without end", burnt > 0, "%.0f W burn nine minutes after the job ended", burnt)
+}

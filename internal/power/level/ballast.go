@@ -96,12 +96,7 @@ func (f *Feeder) prepare(r *round, o *outlook, w *window) (b ballast) {
 		o.below = max(o.below, r.coarseness()*r.draw.part(min(r.edge(), r.draw.unforeseen)))
 	}
 
-	// The fill of a stall is large, and so are its errors. It is aimed inside the band, and not at its bottom.
-	stalled := max(f.stall.alarm, min(f.stall.bunched/bunchedFrom, 1))
-	margin := stalled * (1 - r.coarseness()) * stalledMargin * r.width
-	margin = max(margin, r.endMargin(f.envelope.fill))
-	w.bottom = max(w.bottom, min(w.bottom+margin, w.top-stalledWidth*r.width))
-
+	w.bottom = r.bottomForEnds(w, f.envelope.fill)
 	o.unburnt = max(-f.observer.surprise*r.draw.all-o.busy.watts(f.envelope.level), 0) * (1 - f.envelope.fill)
 
 	b.standing = f.envelope.fill * (1 - weight(r.elapsed, releaseS+min(releaseSmoothing*r.writes, mostSmoothingS)))

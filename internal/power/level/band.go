@@ -186,7 +186,7 @@ func (b *band) move(r *round, w *wobble, a *anchor, apart, fill, alarm float64) 
 	if !b.begun {
 		b.begin(r)
 	}
-	highest := a.unlimited + (mix(anchorReach, burningReach, min(fill/burningFill, 1))-r.lostReach())*r.width
+	highest := a.unlimited + (mix(anchorReach, burningReach, min(fill/burningFill, 1))-narrowedReach*r.narrowed)*r.width
 	highest += r.handingOver() // or the running jobs would be cut to make room for it
 	b.noteLost(r, w.draw-apart, highest)
 	b.noteRelease(r, w, a, apart, fill, alarm)

@@ -26,6 +26,8 @@ const (
 	endsTogether = 2
 	// Their draw is held over the bottom by fillMargin of the swing that is filled, up to mostFillMargin of the budget.
 	fillMargin, mostFillMargin = 0.3, 0.35
+	// That leaves at least leastWindow of it under the top.
+	leastWindow = 0.3
 )
 
 // outsize goes from 0 to 1 as the jobs become outsize, by a mean that is weighted by their sizes. It is 0 under the default budget.
@@ -43,9 +45,10 @@ func (r *round) deepest() float64 {
 	return mix(deepestFall, deepestFall/endsTogether, r.outsize()) * float64(r.Limit)
 }
 
-// endMargin returns how far over the bottom the draw is held under a fill, since jobs may end just as others rest.
-func (r *round) endMargin(fill float64) float64 {
-	return r.outsize() * min(fillMargin*fill*r.draw.all, mostFillMargin*r.width)
+// bottomForEnds returns the bottom to hold under a fill. It is over the window's, since jobs may end just as others rest.
+func (r *round) bottomForEnds(w *window, fill float64) float64 {
+	margin := r.outsize() * min(fillMargin*fill*r.draw.all, mostFillMargin*r.width)
+	return max(w.bottom, min(w.bottom+margin, w.top-leastWindow*r.width))
 }
 
 // handingOver returns the ballast of the accelerators that stand in for large jobs. It is 0 under the default

@@ -176,8 +176,6 @@ const (
 	onsetRate = 0.7
 	// A stall's bunch fades over bunchedMemoryS, and is expected to fall unforeseen while it is over bunchedFrom of the swing.
 	bunchedMemoryS, bunchedFrom = 10, 0.4
-	// Meanwhile the draw is held stalledMargin over the bottom, as far as that leaves stalledWidth under the top.
-	stalledMargin, stalledWidth = 0.25, 0.3
 	// resumeMargin is the part of the budget that is kept under the top while all jobs are stalled.
 	resumeMargin = 0.12
 	// For firstRestS after a start, idle accelerators hold the draw firstRestMargin of the budget above the bottom.

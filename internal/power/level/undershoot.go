@@ -50,11 +50,3 @@ func (u *undershoot) narrowing(r *round) float64 {
 	part := u.settled / max(r.width, 1) * math.Sqrt(cmp.Or(r.Part, 1))
 	return clamp(narrowingGain*(part-usualUndershoot), 0, mostNarrowing)
 }
-
-// lostReach returns the part of the budget by which narrowing lowers the highest top. An operator's budget may be much of the jobs' range, and loses none.
-func (r *round) lostReach() float64 {
-	if r.Limit > 0 {
-		return 0
-	}
-	return narrowedReach * r.narrowed
-}
