@@ -75,7 +75,7 @@ func measuredSwing(m *pb.Telemetry, inUnits bool) string {
 			named = append(named, watts(allowed)+" for "+why)
 		}
 	}
-	allow(m.GetSwingAllowedEndedW(), "jobs that ended and were not replaced")
+	allow(m.GetSwingAllowedEndedW(), "jobs that ended and left none that swings")
 	allow(m.GetSwingAllowedCapW(), "a change of a cap")
 	allow(m.GetSwingAllowedReturnedW(), when(m.GetCapRaised(), "the rise to a raised cap")+when(!m.GetCapRaised(), "power that returned"))
 	allow(m.GetSwingAllowedUnseenW(), "swings that are not known yet or are as faint as noise")
@@ -125,7 +125,7 @@ func swingCommand() *cobra.Command {
 			Use: "ready on|off", Short: "Burn as much ballast as it takes to be ready for a stall of every job, or only a little",
 			Long: "Where jobs stop faster than accelerators can answer, a stall of every job keeps to the swing\n" +
 				"budget only if some ballast burns all the time. With `ready off`, the default, the site burns\n" +
-				"up to about 0.5% of its draw for that, and nothing if that would not be enough. With `ready on`\n" +
+				"up to about 0.5% of its draw for that, and more only to keep the default budget. With `ready on`\n" +
 				"it burns as much as it takes. `splay swing` says when a site is not ready.",
 			Args: cobra.ExactArgs(1),
 		}, setReady),

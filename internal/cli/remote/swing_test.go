@@ -11,7 +11,7 @@ func TestTheSwingIsGivenWholeWithEachAllowanceNamed(t *testing.T) {
 	for want, m := range map[string]*pb.Telemetry{
 		"20 kW in the last minute (2.0 U)": {SwingW: 20e3, SwingBudgetW: 30e3, SwingBoundW: 30e3},
 		"(5.0 U), OVER the budget":         {SwingW: 50e3, SwingBudgetW: 30e3, SwingBoundW: 30e3},
-		"(5.0 U), over the budget but excused; the allowances are 25 kW for jobs that ended and were not replaced": {
+		"(5.0 U), over the budget but excused; the allowances are 25 kW for jobs that ended and left none that swings": {
 			SwingW: 50e3, SwingBudgetW: 30e3, SwingBoundW: 55e3, SwingAllowedEndedW: 25e3,
 		},
 		"excused; the allowances are 20 kW for the rise to a raised cap": {

@@ -74,8 +74,9 @@ func TestTheSwingThatIsShownHasTheBasesOrSaysThatItLacksThem(t *testing.T) {
 func TestASwingBudgetAllowsForAnyFallOfTheBases(t *testing.T) {
 	t.Parallel()
 	for name, scenario := range map[string]string{
-		"with no meters":          sweepOnBases(tightBudget, "[900, 2400]", sweepEnds, ""),
-		"quicker than the meters": sweepOnBases(tightBudget+nodeMeters, "[900, 2400]", `"work_s": [85, 88]`, ""),
+		"with no meters":           sweepOnBases(tightBudget, "[900, 2400]", sweepEnds, ""),
+		"under the default budget": sweepOnBases("", "[900, 2400]", sweepEnds, ""),
+		"quicker than the meters":  sweepOnBases(tightBudget+nodeMeters, "[900, 2400]", `"work_s": [85, 88]`, ""),
 	} {
 		t.Run(name, func(t *testing.T) {
 			got := keepsAllButTheSwing(t, scenario)

@@ -70,11 +70,17 @@ func TestAProtectedJobThatStartsDuringASealedRacksRampHasItsPeak(t *testing.T) {
 // An outage in that time takes the least draws that rest on leases, and once passed the budget by 83%.
 func TestTheSwingStaysGuaranteedAsAProtectedJobStarts(t *testing.T) {
 	t.Parallel()
-	_, guaranteed := runSealed(t, sealedServing, "", `"count": 1, "accelerators": 4, "submit_s": 150`, `"count": 7, "accelerators": 4`, "")
+	_, guaranteed := runSealed(t, sealedServing, "", `"count": 1, "accelerators": 8, "submit_s": 150`, `"count": 6, "accelerators": 4`, "")
 	if !guaranteed[149] {
 		t.Fatal("the swing is not guaranteed before the job starts")
 	}
-	openbug.Expect(t, "least draws rest on leases", !guaranteed[153], "the swing is guaranteed after 3 s: %v", guaranteed[153])
+	doubted := 0
+	for second := 150; second < 210; second++ {
+		if !guaranteed[second] {
+			doubted++
+		}
+	}
+	openbug.Expect(t, "least draws rest on leases", doubted > 0, "the swing is not guaranteed for %d s", doubted)
 }
 
 func TestASealedNodeWhoseAgentIsDeadStopsBurning(t *testing.T) {
@@ -83,4 +89,12 @@ func TestASealedNodeWhoseAgentIsDeadStopsBurning(t *testing.T) {
 		"jobs": [{"name": "a", "count": 1, "accelerators": 48, "work_s": 40}], "events": [{"at_s": 40, "do": "kill", "target": "nodes:2"}]}`))
 	burnt := run.Power[len(run.Power)-1].BallastW
 	openbug.Expect(t, "a dead agent's ballast burns without end", burnt > 0, "%.0f W burn nine minutes after the job ended", burnt)
+}
+
+// The cap has room for every job at its peak, and the band has had over six minutes to climb.
+func TestJobsThatEachSwingByTheBudgetReachFullSpeed(t *testing.T) {
+	got := keepsAllButTheSwing(t, `{"duration_s": 480, "settle_s": 400, "accelerator": {"actuation_ms": 100},
+		"site": {"cap_w": 48000, "nodes": 12, "accelerators_per_node": 2, "swing_w": 2000, "swing_seal": "off"},
+		"jobs": [{"name": "a", "count": 24, "accelerators": 1, "period_s": [1, 2], "duty": 0.6}]}`)
+	openbug.Expect(t, "a coarse band stops climbing too soon", got.Goodput < 0.98, "the goodput came to %.3f", got.Goodput)
 }
