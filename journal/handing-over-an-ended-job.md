@@ -45,7 +45,7 @@ These are random sites of one to four such jobs, some with small ones or two fee
 
 ## A sweep that ends in one instant
 
-**This design is not in the product.** It works in simulation, and has had no independent tester. Commit b31243fc has it, and this section describes that commit.
+This section describes commit b31243fc. It was reverted for want of a tester, and [later became the default](bugs/falls-and-returns-passed-the-swing.md).
 
 [An earlier entry](swings-that-stay-open.md) reasoned that a standing least draw under the exchange's could not help, and did not build it. It helps a great deal, since the sweeps that break the promise are the gentle ones, and most of their fall is from the exchange's draw down to idle. Their ends are also spread over about half a second. These are single runs, in U.
 

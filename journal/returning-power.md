@@ -53,7 +53,7 @@ At full size, the outage of 60 s now moves the draw by 4.3 MW in 5 s. Goodput is
 
 ## From the floors
 
-**This design is not in the product.** It works in simulation, and has had no independent tester. Commit e8b93366 has it, and this section describes that commit.
+This section describes commit e8b93366. It was reverted for want of a tester, and [restored later](bugs/falls-and-returns-passed-the-swing.md).
 
 An outage cap a watt over the floors brought power back by the budget, and one at the floors did not. A node now says that it has lost an earlier lease, and then rejoins as one on its allocation does. Until an upgrade ends every lapse is to the floor, so the quick return stays until then.
 

@@ -2,9 +2,9 @@
 
 Five known issues were of jobs with cycles of about a second or less. Their stalls, checkpoints and locks passed 3 U, and their draws and ballast were misreported. [Earlier attempts](price-of-each-open-swing.md) tuned the readiness and gained nothing. This time a developer (a model) printed one card's true draw beside each reading of it, and each round of the feeder beside that. All figures are simulated.
 
-**Most of this design is not in the product.** It works in simulation, but was finished too late, and has had no independent tester and no run on real processes. It is commit 984d1fc5, which the next commit reverts. The sections below describe that commit.
+The sections below describe commit 984d1fc5. It was reverted for want of a tester, and [restored later](bugs/stalls-of-quick-jobs-passed-the-swing.md).
 
-**What is in the product** is the mends of the accounting, and the hook's part in the last section. The gaps between readings vary, an interval counts at the mean of its readings, and a job that is seen at work stays so. Alone, on five seeds, they take the overstated ballast on quicker cards from 1.8% to 0.5%, and the overstated draws from 1.7% to between 0.9 and 1.0%, which is still a known issue.
+**What was never reverted** is the mends of the accounting, and the hook's part in the last section. The gaps between readings vary, an interval counts at the mean of its readings, and a job that is seen at work stays so. Alone, on five seeds, they take the overstated ballast on quicker cards from 1.8% to 0.5%, and the overstated draws from 1.7% to between 0.9 and 1.0%, which is still a known issue.
 
 **The invariant.** A stand-in acts just after its job is due to start, and the feeder's readiness counts on no more than that.
 
