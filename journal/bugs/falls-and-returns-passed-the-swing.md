@@ -17,6 +17,8 @@
 
 [Returning power](../returning-power.md) has the cost of the third. A site that drains now burns ballast for minutes, and its draw comes down by the earlier budget. That still breaks the promise while its last jobs run.
 
+With every mend of the swing in this release, ten small generated sites have a mean goodput of 0.958 as before, and burn 0.13% for 0.06%. Their mean swing is 1.5 U and their slowest job 0.96, before and after.
+
 **What failed.** Coming down by the 3 U that is left, however long that takes, did not keep it. Beside one small job, 100 kW of ballast and its hand-over are too rough: seven of eight runs still swung by 3.3 to 15 U, for 4 to 85 U. A sweep of 160 that ends in one instant swings by 3.2 to 3.6 U, and one of 80 can just pass 3 U. Both stay known issues.
 
 **Tests.** `TestJobsThatEndWithNoneQueuedKeepTheSwing`, `TestJobsThatEndInOneInstantKeepTheSwing`, and those of `internal/lab/sim/fromfloors_test.go`.

@@ -13,7 +13,8 @@ A cell gives the swing in budgets, the goodput, the ballast and the slowest job.
 | site | change | before | after |
 |---|---|---|---|
 | A quarter of `giants-limit`, worst swing | No such least draw | 1.18, 0.953, 7.0%, 0.91 on one seed | 0.98, 0.965, 4.3%, 0.92 on six others |
-| 640 accelerators in the same proportions, mean of six seeds | The same | 0.83, 0.946, 9.9%, 0.90 | 0.71, 0.953, 8.3%, 0.91 |
+| The same, on seeds 4101 to 4103, which all broke | Every mend of the swing in this release | as above | 0.78, 0.963, 5.1%, 0.91 |
+| 640 accelerators in the same proportions, mean of six seeds | No such least draw | 0.83, 0.946, 9.9%, 0.90 | 0.71, 0.953, 8.3%, 0.91 |
 | Four large ends on slow accelerators, mean of 16 seeds | Narrowing | 0.96, 0.551, 33.8%, 0.90 | 0.90, 0.551, 33.8%, 0.90 |
 | The same, worst swing | All | 1.79, 0.551, 33.8%, 0.90, with 12 of 24 over | 1.13, 0.552, 34.5%, 0.90, with 2 of 60 over |
 

@@ -9,27 +9,7 @@ import (
 	"splay/test/openbug"
 )
 
-// This file has the open bugs in which an order or a fault moves the draw.
-
-func TestARaisedCapIsUsedWithinTheSwing(t *testing.T) {
-	stillSwings(t, "the draw rises to a raised cap faster than 3 U", `{"duration_s": 110, "settle_s": 42,
-		"site": {"cap_w": 130000, "nodes": 20, "accelerators_per_node": 8},
-		"jobs": [{"name": "a", "count": 80, "accelerators": 2}], "events": [{"at_s": 60, "do": "set_cap", "cap_w": 320000}]}`)
-}
-
-func TestTakingTheReserveBackKeepsTheSwing(t *testing.T) {
-	stillSwings(t, "the reserve is taken back in one step", `{"duration_s": 110, "settle_s": 42,
-		"site": {"cap_w": 384000, "nodes": 24, "accelerators_per_node": 8,
-			"sources": {"count": 4, "hard_w": 82000, "overload": {"ratio": 1.4, "seconds": 10}, "report_ms": 500}},
-		"jobs": [{"name": "a", "count": 192, "accelerators": 1, "exchange_w": 1000}], "events": [{"at_s": 70, "do": "lose_source", "source": 0}]}`)
-}
-
-// The jobs resume 39 s after the agents are back, in minutes that no fault touches.
-func TestRestartedAgentsFillAStallThatBeganBeforeThem(t *testing.T) {
-	stillSwings(t, "a new agent burns nothing for stalled jobs", `{"duration_s": 155, "settle_s": 92, `+twentyNodes+`,
-		"jobs": [{"name": "a", "count": 80, "accelerators": 2}],
-		"events": [{"at_s": 50, "do": "stall", "for_s": 50}, {"at_s": 60, "do": "kill", "target": "nodes:20", "for_s": 1}]}`)
-}
+// This file has the open bugs of outages, sealed sites and narrow budgets.
 
 // This is a tenth of halvard, whose 3 U is 6.5% of its cap.
 func TestAnOutageKeepsTheSwing(t *testing.T) {
@@ -37,19 +17,6 @@ func TestAnOutageKeepsTheSwing(t *testing.T) {
 	got := keepsAllButTheSwing(t, `{"duration_s": 50, "settle_s": 44, "site": {"cap_w": 6000000, "nodes": 200, "accelerators_per_node": 20},
 		"jobs": [{"name": "a", "count": 400, "accelerators": 10}], "events": [{"at_s": 45, "do": "set_network", "loss": 1, "for_s": 5}]}`)
 	openbug.Expect(t, "the loans end together in an outage", got.SwingW > 0.065*capW, "the draw swung by %.1f%% of the cap", 100*got.SwingW/capW)
-}
-
-func TestASlowSweepOnManySmallFeedersKeepsTheSwing(t *testing.T) {
-	stillBreaksOnSomeSeed(t, "no small feeder can tell its part of a dip from chance", seeded(`{"duration_s": 125, "settle_s": 45,
-		"site": {"cap_w": 640000, "nodes": 40, "accelerators_per_node": 8, "feeders": 20},
-		"jobs": [{"name": "a", "count": 160, "accelerators": 2, "period_s": 20, "duty": 0.7, "start": "locked"}]}`))
-}
-
-func TestHundredsOfJobsThatEndInOneInstantKeepTheSwing(t *testing.T) {
-	stillBreaksOnSomeSeed(t, "a large sweep ends faster than ballast can act", seeded(`{"duration_s": 105, "settle_s": 42,
-		"site": {"cap_w": 640000, "nodes": 40, "accelerators_per_node": 8},
-		"jobs": [{"name": "first", "count": 160, "accelerators": 2, "period_s": 3, "duty": 0.7, "jitter": 0.002, "exchange_w": 1400, "work_s": 57},
-			{"name": "second", "count": 160, "accelerators": 2, "exchange_w": 1400, "submit_s": 25}]}`))
 }
 
 func TestAProtectedJobThatStartsDuringASealedRacksRampHasItsPeak(t *testing.T) {

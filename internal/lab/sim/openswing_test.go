@@ -108,3 +108,36 @@ func TestASweepThatResumesBesideQuickJobsKeepsTheSwing(t *testing.T) {
 	}
 	stillBreaksOnSomeSeed(t, "a sweep that resumes in step passes the band", seeded(string(site)))
 }
+
+func TestARaisedCapIsUsedWithinTheSwing(t *testing.T) {
+	stillSwings(t, "the draw rises to a raised cap faster than 3 U", `{"duration_s": 110, "settle_s": 42,
+		"site": {"cap_w": 130000, "nodes": 20, "accelerators_per_node": 8},
+		"jobs": [{"name": "a", "count": 80, "accelerators": 2}], "events": [{"at_s": 60, "do": "set_cap", "cap_w": 320000}]}`)
+}
+
+func TestTakingTheReserveBackKeepsTheSwing(t *testing.T) {
+	stillSwings(t, "the reserve is taken back in one step", `{"duration_s": 110, "settle_s": 42,
+		"site": {"cap_w": 384000, "nodes": 24, "accelerators_per_node": 8,
+			"sources": {"count": 4, "hard_w": 82000, "overload": {"ratio": 1.4, "seconds": 10}, "report_ms": 500}},
+		"jobs": [{"name": "a", "count": 192, "accelerators": 1, "exchange_w": 1000}], "events": [{"at_s": 70, "do": "lose_source", "source": 0}]}`)
+}
+
+// The jobs resume 39 s after the agents are back, in minutes that no fault touches.
+func TestRestartedAgentsFillAStallThatBeganBeforeThem(t *testing.T) {
+	stillSwings(t, "a new agent burns nothing for stalled jobs", `{"duration_s": 155, "settle_s": 92, `+twentyNodes+`,
+		"jobs": [{"name": "a", "count": 80, "accelerators": 2}],
+		"events": [{"at_s": 50, "do": "stall", "for_s": 50}, {"at_s": 60, "do": "kill", "target": "nodes:20", "for_s": 1}]}`)
+}
+
+func TestASlowSweepOnManySmallFeedersKeepsTheSwing(t *testing.T) {
+	stillBreaksOnSomeSeed(t, "no small feeder can tell its part of a dip from chance", seeded(`{"duration_s": 125, "settle_s": 45,
+		"site": {"cap_w": 640000, "nodes": 40, "accelerators_per_node": 8, "feeders": 20},
+		"jobs": [{"name": "a", "count": 160, "accelerators": 2, "period_s": 20, "duty": 0.7, "start": "locked"}]}`))
+}
+
+func TestHundredsOfJobsThatEndInOneInstantKeepTheSwing(t *testing.T) {
+	stillBreaksOnSomeSeed(t, "a large sweep ends faster than ballast can act", seeded(`{"duration_s": 105, "settle_s": 42,
+		"site": {"cap_w": 640000, "nodes": 40, "accelerators_per_node": 8},
+		"jobs": [{"name": "first", "count": 160, "accelerators": 2, "period_s": 3, "duty": 0.7, "jitter": 0.002, "exchange_w": 1400, "work_s": 57},
+			{"name": "second", "count": 160, "accelerators": 2, "exchange_w": 1400, "submit_s": 25}]}`))
+}
