@@ -11,6 +11,8 @@ Independent testers (models) found six ways, on mock and simulated cards. In eac
 | A prolog of 90 s carried a job of 20 s into the order. | The time limit was counted from the placement. | The longest prolog is added. |
 | Jobs ended 2.3 s before a deadline that needed `node_idle_w`. | That figure holds only 5 s after a job. | Such jobs go 5 s sooner, and an order with less notice says that it is short. |
 
+The first mend for a source still failed the tester's case. Its jobs were killed and left their mock cards drawing, and the order was called met, since the readings were weighed by the present load. They are now weighed by the worst loss too, which `TestACurtailedSourceIsMetOnlyIfItsReadingsWouldFitAfterALoss` shows.
+
 **Cost.** An order on one of a pair now sheds jobs from twice as high a figure. A silent node of another scheduler's can have jobs shed in its place. The Book may hold 2,048 cuts, where it held 32.
 
 **Tests.** Those of `cases_test.go` in `shed`, and `TestACurtailedSourceHoldsThroughALossIfTheControllersDieInItsRamp`.

@@ -169,14 +169,42 @@ func (n news) curtailments(replicated *state.State) []*pb.Curtailment {
 		return nil
 	}
 	plan, draw := shed.New(n.at, replicated, n.world), n.draws(replicated)
+	tree := sync.OnceValue(func() *loadedTree { return loadTree(replicated, n.wiring) })
 	return each(slices.DeleteFunc(plan.Outlooks, func(o shed.Outlook) bool { return o.Course.Over(n.at) }), func(o shed.Outlook) *pb.Curtailment {
 		m := curtailmentOf(&o.Curtailment, n.at)
 		m.ShedJobs, m.ShortW, m.ProtectedCutW = uint32(o.Jobs), float64(o.Short), float64(o.ProtectedCut())
 		m.DrawW, m.SilentNodes = draw(o.Scope), uint32(plan.Silent(o.Scope))
 		// Under the floors no grant proves it, so the leader must hear every node, and their readings must agree.
-		m.Met = plan.Proved(&o) || plan.Reckoned(&o) && n.leading && m.DrawW != nil && m.GetDrawW() <= m.GetCapW()*(1+readingsError)
+		m.Met = plan.Proved(&o) || plan.Reckoned(&o) && n.leading && m.DrawW != nil && max(m.GetDrawW(), drawAfterLoss(tree, o.Scope)) <= m.GetCapW()*(1+readingsError)
 		return m
 	})
+}
+
+// drawAfterLoss returns what the measured draws would put on a redundant limit after its worst stated loss, or 0 for any other scope.
+func drawAfterLoss(tree func() *loadedTree, scope curtail.Scope) float64 {
+	if scope.Limit == "" {
+		return 0
+	}
+	t := tree()
+	limit, _ := t.Find(scope.Limit)
+	switch {
+	case !t.Redundant(limit):
+		return 0
+	case t.news.Tree == nil:
+		return state.NoCap
+	}
+	own := t.measured(t.drawn)
+	inPool := func(pool int) (watts site.Watts) {
+		for _, member := range t.Pools[pool].Members {
+			watts += own(member)
+		}
+		return max(watts-t.State.Under(state.PoolCap(pool)).Asleep, 0)
+	}
+	var worst site.Watts
+	for _, bearing := range t.Bearings(limit) {
+		worst = max(worst, bearing.Sum(inPool))
+	}
+	return float64(worst + t.State.OtherLoad(limit) - t.Other(limit))
 }
 
 // readingsError is the part by which a sum of readings may pass a bound that the true draw keeps.
