@@ -210,9 +210,6 @@ func (s *State) applyBatch(c *Command) {
 			s.recount(change)
 		}
 	}
-	if c.Witnessed {
-		s.head.Unwitnessed = false
-	}
 	s.setMetered(c.Metered)
 	if c.Fit != nil {
 		s.fit(c.Fit)

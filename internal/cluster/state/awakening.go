@@ -20,6 +20,9 @@ func (s *State) noteAwakening(c *Command) {
 	if c.Awakens && s.SleptUntil(c.At) && !s.head.QueueHeld && s.firstNode((*Node).CanWitness) != nil {
 		s.head.Unwitnessed = true
 	}
+	if c.Witnessed {
+		s.head.Unwitnessed = false
+	}
 }
 
 // awaitsWitnesses refuses a caller's submission that may be going to a second cluster.

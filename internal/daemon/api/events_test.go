@@ -72,7 +72,7 @@ func TestEveryChangingCallLeavesItsEventOnce(t *testing.T) {
 	leaves("CreateToken", err, "created token "+token.GetToken().GetId()+" for ada: role user")
 	leaves("RevokeToken", errOf(c.RevokeToken(ctx, &pb.RevokeTokenRequest{Id: token.GetToken().GetId()})), "revoked token")
 
-	job, err := c.Submit(ctx, &pb.SubmitRequest{User: "ada", Array: []uint32{0, 1, 2}, Spec: &pb.JobSpec{Gpus: 1, Hold: true}})
+	job, err := c.Submit(ctx, &pb.SubmitRequest{User: "ada", Array: []uint32{0, 1, 2}, Spec: &pb.JobSpec{Gpus: 1, DelayS: 3600}})
 	leaves("Submit", err, "submitted jobs")
 	leaves("HoldJobs", errOf(c.HoldJobs(ctx, &pb.HoldJobsRequest{FromId: job.GetId(), ToId: job.GetId() + 2})), "held jobs")
 	leaves("CancelJob", errOf(c.CancelJob(ctx, &pb.CancelJobRequest{Id: job.GetId()})), fmt.Sprintf("cancelled job %d of ada", job.GetId()))

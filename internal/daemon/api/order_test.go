@@ -116,8 +116,8 @@ func (d duel) submitHeld(user string) uint64 {
 
 func revision(second int) *pb.CurtailRequest {
 	return &pb.CurtailRequest{OpenadrEvent: fmt.Sprintf(`{"id": "e1", "programID": "p", "modificationDateTime": "2020-01-01T00:00:0%dZ",
-		"intervalPeriod": {"start": %q, "duration": "PT2H"}, "payloadDescriptors": [{"payloadType": "IMPORT_CAPACITY_LIMIT", "units": "KW"}],
-		"intervals": [{"id": 0, "payloads": [{"type": "IMPORT_CAPACITY_LIMIT", "values": [6%[1]d]}]}]}`, second, time.Now().Format(time.RFC3339))}
+		"intervalPeriod": {"start": "0001-01-01", "duration": "PT2H"}, "payloadDescriptors": [{"payloadType": "IMPORT_CAPACITY_LIMIT", "units": "KW"}],
+		"intervals": [{"id": 0, "payloads": [{"type": "IMPORT_CAPACITY_LIMIT", "values": [6%[1]d]}]}]}`, second)}
 }
 
 // duels are named for the call that is held up.
