@@ -44,7 +44,7 @@ func TestMissedWorkIsBilledOnce(t *testing.T) {
 		{"a part of that job on a node that was cut off", 2, "heard", 499, 599, 3, 180},
 		{"work from before the enrolment", 1, "old", -20, -10, 3, 180},
 	} {
-		m := Missed{Work: work(step.gang), Run: int64(step.from), Lasted: time.Duration(step.to - step.from) * time.Second, Ago: time.Duration(700 - step.to) * time.Second}
+		m := Missed{Work: work(step.gang), Run: int64(step.from), Lasted: time.Duration(step.to-step.from) * time.Second, Ago: time.Duration(700-step.to) * time.Second}
 		adopt(700*time.Second, Adopt{Node: step.node, Missed: []Missed{m}})
 		if jobs, ms := len(s.List(Query{Limit: 9})), s.User("ada").UnmeasuredMS; jobs != step.jobs || ms != int64(2000*step.billed) {
 			t.Fatalf("after %s there are %d jobs, which are billed %d ms", step.what, jobs, ms)

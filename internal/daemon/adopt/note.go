@@ -11,9 +11,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
 	"unicode"
+
+	"golang.org/x/sys/unix"
 
 	"splay/internal/base/bounded"
 	"splay/internal/base/site"
@@ -88,7 +89,8 @@ func (n *Notes) list(suffix string) (notes []note, refused map[string]error, _ e
 			continue
 		}
 		found := note{path: filepath.Join(n.Dir, entry.Name()), written: info.ModTime()}
-		if stat, ok := info.Sys().(*syscall.Stat_t); ok {
+		var stat unix.Stat_t
+		if unix.Stat(found.path, &stat) == nil {
 			found.renamed = time.Unix(stat.Ctim.Unix())
 		}
 		switch err := n.read(&found); {
