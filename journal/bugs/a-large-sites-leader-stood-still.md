@@ -12,7 +12,7 @@ An independent tester (a model) ordered curtailments of one or two hundred racks
 | A division | It read every record four times, and any raise marked every rack. | It reads them once, and marks the racks that differ. |
 | The steering | It read every piece of every job. | The feeders' tallies have the sum. |
 | A controller's lease plane | It took a whole update under its lock. | It takes 512 nodes at a time, and serves between. |
-| An allocator | Its recounts, covers and ceilings waited for a pass over the site, and it lost its feeders for lagging. | During a long pass, each feeder that it serves has passes of its own. |
+| An allocator | Its recounts, covers and ceilings waited for a pass over the site, and it counted as lagging. | During a long pass, each feeder that it serves has passes of its own. |
 
 `BenchmarkLongestWiredTurn` did not finish in 400 s before. With a seventh of its racks, the longest turn was 21 s. [The results](../../docs/results/scale.md#states-up-to-the-limits) have its figures now.
 

@@ -75,18 +75,23 @@ func TestAServedFeedersNodesAreAsNewAsIsClaimed(t *testing.T) {
 	}
 }
 
-func TestAnAllocatorKeepsItsFeedersThroughALongPass(t *testing.T) {
+func TestAnAllocatorStaysFitThroughALongPass(t *testing.T) {
 	s := plain()
 	s.allocators, s.delay = 3, 5*ms
 	w := newWorld(t, s)
 	w.until(30*time.Second, "allocators serve the feeders", func() bool { return int(w.primaries()[0]) > s.controllers })
 	w.settle()
-	w.changeOthers(s, 500)
-	before := w.primaries()
-	for range 50 {
-		w.run(100 * ms)
-		if now := w.primaries(); !slices.Equal(now, before) {
-			t.Fatalf("the feeders moved from %v to %v", before, now)
+	w.changeOthers(s, 830)
+	w.run(4 * time.Second)
+	var fit []site.ControllerID
+	for _, p := range w.hosts[1:] {
+		if p.host.leader != nil {
+			fit = p.host.leader.health.Fit
+		}
+	}
+	for _, primary := range w.primaries() {
+		if !slices.Contains(fit, primary) {
+			t.Errorf("allocator %d counts as lagging; only %v are fit", primary, fit)
 		}
 	}
 }
