@@ -14,7 +14,6 @@ import (
 	"splay/internal/daemon/guardd"
 	"splay/internal/daemon/nvml/nvmltest"
 	"splay/internal/daemon/pidlock"
-	"splay/test/openbug"
 )
 
 // These tests are of cards that could be left at full power with no agent to lower them.
@@ -197,8 +196,7 @@ func TestStandInCardsAreFlooredWhenAllOfANodesProcessesDieTogether(t *testing.T)
 		}
 	}
 	_ = s.agent.cmd.Wait()
-	s.shows("nodes", "down")
-	raised := !s.limits(0, 229, 229)
+	s.eventually("the cards are floored", func() bool { return s.limits(0, 200, 229) })
 	s.startAgent()
-	openbug.ExpectAtTimes(t, "cards keep their limits when nothing on the node can lower them", raised, "the node is down, and its cards are above their floor")
+	s.eventually("the limits are raised again", func() bool { return s.limits(0, 500, 700) })
 }

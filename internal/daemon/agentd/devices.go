@@ -60,6 +60,9 @@ func (m *machine) openNVML(ctx context.Context, config *Config, jobs *jobsConfig
 		if m.ceilings, err = findCeilings(config, node, found, &hardware); err != nil {
 			return err
 		}
+		if jobs.runner.Attendance, err = attendance(config.DataDir); err != nil {
+			return err
+		}
 		if peak := ungovernedPeak(config.DataDir, node, found); peak > hardware.Peak {
 			m.ungoverned = peak
 		}

@@ -294,3 +294,6 @@ func (k *Keeper) floor() (unfloored site.Slots) {
 
 // PID returns the process id of the guard of the node whose directory is dir, or 0 if it has none.
 func PID(dir string) (int, error) { return pidlock.Holder(lockPath(dir)) }
+
+// Locks returns the paths of those that a node's guard and its backstop hold.
+func Locks(dir string) []string { return []string{lockPath(dir), backstopLockPath(dir)} }

@@ -43,6 +43,8 @@ type launch struct {
 	EndPatience time.Duration
 	// HasReaper says that systemd kills the task if its supervisor and its warden die.
 	HasReaper bool
+	// Attendance is as in [Config].
+	Attendance *Attendance
 	// Enter is set in the copy that a supervisor hands to its child.
 	Enter bool
 }
@@ -74,6 +76,9 @@ func (c *Config) launch(task wire.Task, spec Spec, account account) (launch, err
 	l.Home, l.LogFile = account.home, logFile
 	l.Cleanup, l.EndPatience = min(l.Grace, c.Grace), c.endPatience
 	l.Deadline, l.StopAfter = spec.deadline(), spec.StopAfter
+	if task.Slots != 0 {
+		l.Attendance = c.Attendance
+	}
 	return l, nil
 }
 

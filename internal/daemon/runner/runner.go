@@ -100,6 +100,8 @@ type Config struct {
 	Accelerators int
 	// SystemdRun, if set, is the command that starts a task's reaper as a service: see [SystemdRun].
 	SystemdRun []string
+	// Attendance, if set, has the supervisors of tasks with accelerators watch over the limits.
+	Attendance *Attendance
 	// Hook is the address of the agent's hook socket, if it has one.
 	Hook string
 	// Device names an accelerator in CUDA_VISIBLE_DEVICES. If it is nil, the name is the number.

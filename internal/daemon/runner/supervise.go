@@ -121,6 +121,7 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 		go told.keepLimit(began.Add(l.StopAfter))
 	}
 	stopCounting := here.keepCount(began)
+	defer l.Attendance.watch()()
 	ended, ordered := await(ctx, exited, told)
 	settled := cmp.Or(ended.At, clock.Now())
 	if ordered && !askToEnd(pid, ready, l.Enclosure.Cgroup) {
@@ -304,7 +305,7 @@ func (l *launch) start(told orders, ready *os.File) (int, *os.File, error) {
 		return 0, nil, errLate
 	}
 	inner := *l
-	inner.Enter = true
+	inner.Enter, inner.Attendance = true, nil
 	go func() {
 		_ = json.NewEncoder(feed).Encode(inner) // without all of it, the child exits with an error
 		feed.Close()
