@@ -251,7 +251,7 @@ func (h *Host) handle(now mono.Time, from site.ControllerID, m *Message) {
 	}
 	if m.Pong != nil {
 		if h.voucher.Receive(now, from, m.Pong) && m.Status != nil {
-			h.takeStatus(now, sender, m.Pong.Ping.Sent, m.Status)
+			h.takeStatus(sender, m.Pong.Ping.Sent, m.Status)
 			h.takeSoundAge(m.Pong.Ping.Sent, m.Status.Sound)
 			if !m.Pong.Voteless {
 				h.followController(now, from, m.Pong.Ping.Sent, m.Status)

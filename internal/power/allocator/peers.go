@@ -41,7 +41,7 @@ func (p *peer) advance(boot uint64, sent mono.Time) bool {
 }
 
 // takeStatus takes what came with the answer to a ping sent at asked.
-func (h *Host) takeStatus(now mono.Time, from lease.Incarnation, asked mono.Time, status *Status) {
+func (h *Host) takeStatus(from lease.Incarnation, asked mono.Time, status *Status) {
 	p := h.peer(from.ID)
 	p.applied, p.pace, p.version = status.Applied, status.Pace, status.Version
 	if status.Pace > 0 {
