@@ -26,6 +26,8 @@ The second is chosen. It moves goodput by 0.0014 at most. The third breaks the p
 
 So it waits for deaf cards, as it should. On ideal cards it took those 56 s from a goodput of 0.691 to 0.683, and their ballast from 0.1% to 0.5%, with about the same swing. But sound nodes that take no ballast broke the promise of the cap. It could be confined to the others, but a real card would still show nothing: the load must aim above the limit, and neither the filler nor a power floor goes over nine tenths of it. It would mend only simulated cards, and was taken out.
 
+**Waiting only for jobs that have computed.** A later trial counted a resting card at its job's highest draw of the last minute until it computed again, so that a job which never computes holds up nothing. On 12 simulated nodes a cut took 1.0 s for 0.9. But one that was ordered a second into a stall of 20 s took 19.2 s for 0.9, with every card sound. That trades a fault outside promise 1's assumptions for a broken promise on a healthy site, so it was not kept.
+
 **How.** While a lower cap waits, each reply says so. The node then counts what any card reads over its ordered limit as overdrawn, which the recount already waits for. The leveller treats those watts as still falling, so the other cards make room for them.
 
 **Left open.** A deaf card whose job rests for the whole of the cut. `TestACutWaitsUntilAcceleratorsAreSeenToObeyIt` is expected to fail. `TestACutWaitsUntilComputingStandInCardsAreSeenToObeyIt` shows the fix on real processes.
