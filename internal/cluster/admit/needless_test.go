@@ -24,6 +24,23 @@ func TestAJobWithNoAcceleratorPassesOneThatWaitsForTheQuota(t *testing.T) {
 	}
 }
 
+func TestJobsThatCannotStartHoldNobodyBackHoweverManyTheyAre(t *testing.T) {
+	r := newRig(t, 2, 8, 1)
+	r.apply(state.Command{Drain: &state.Drain{Node: 2}})
+	sweep := func() {
+		for range 10 * maxSteps {
+			r.add(state.Spec{User: "ada", Accelerators: 1, NodeList: "n1"}, 0)
+		}
+	}
+	sweep()
+	r.await(r.submit("bob", 0, 1, 0), step, nil)
+	r.run(2*time.Second, nil)
+	sweep()
+	r.await(r.submit("ada", 0, 1, 0), step, nil)
+	r.apply(state.Command{Drain: &state.Drain{Node: 2, Undo: true}})
+	r.await(1, step, nil)
+}
+
 func TestAJobThatOnlyNarrowNodesHoldInOneDomainRunsThere(t *testing.T) {
 	r := emptyRig(t)
 	r.shape = state.Even

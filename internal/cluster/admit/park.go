@@ -94,11 +94,25 @@ func (a *Admitter) park(e entry) {
 
 // enqueue lets a job compete for a start.
 func (a *Admitter) enqueue(e entry) {
-	if e.size > e.user.quota {
+	if e.size > e.user.quota || a.parksAlike(e) {
 		a.park(e)
 	} else {
 		a.queue.add(e)
 	}
+}
+
+// parksAlike reports whether a job of the same kind is parked. The two become possible together.
+func (a *Admitter) parksAlike(e entry) (alike bool) {
+	if a.parked.Len() == 0 {
+		return false
+	}
+	kind := a.parking(e)
+	kind.id = 0
+	a.parked.Ascend(kind, func(p parking) bool {
+		alike = kindOrder(kind, p) == 0
+		return false
+	})
+	return alike
 }
 
 // timed is a job and a time.

@@ -131,11 +131,16 @@ func (r *round) run() {
 	r.endEarliness()
 	r.endBackoffs()
 	f := &r.front
-	for steps := 0; ; steps++ {
+	defer r.queue.resume()
+	for steps, parked := 0, 0; ; steps++ {
 		if r.choose(); f.id == 0 || steps == maxSteps || r.pieces >= maxPieces {
 			return
 		}
 		if r.parkFront() {
+			parked++
+			if parked >= maxParked { // the user may have any number more, which must hold nobody else back
+				r.queue.suspend(f.user)
+			}
 			continue
 		}
 		f.closed = closure{}

@@ -33,6 +33,8 @@ type queue struct {
 	turns  *btree.BTreeG[turn]
 	elders *btree.BTreeG[entry] // each user's oldest
 	bySize *btree.BTreeG[entry]
+
+	suspended []*user
 }
 
 func older(a, b entry) bool { return a.id < b.id }
@@ -53,7 +55,7 @@ func newTree[T any](less func(a, b T) bool) *btree.BTreeG[T] {
 }
 
 func newQueue() queue {
-	return queue{map[string]*user{}, newTree(func(a, b turn) bool { return fairness(a, b) < 0 }), newTree(older), newTree(smaller)}
+	return queue{map[string]*user{}, newTree(func(a, b turn) bool { return fairness(a, b) < 0 }), newTree(older), newTree(smaller), nil}
 }
 
 func (q *queue) user(s *state.State, name string) *user {
@@ -88,7 +90,7 @@ func (q *queue) remove(e entry) {
 }
 
 // ready reports whether a job is queued, and within its user's quota.
-func (q *queue) ready(e entry) bool { return q.has(e) && e.user.affords(e.size) }
+func (q *queue) ready(e entry) bool { return q.has(e) && e.user.affords(e.size) && !e.user.suspended }
 
 func (q *queue) has(e entry) bool {
 	if e.id == 0 {
@@ -111,13 +113,28 @@ func (q *queue) renew(now site.Time) {
 	}
 }
 
+// suspend takes a user's jobs out of the running until [queue.resume].
+func (q *queue) suspend(u *user) {
+	u.suspended = true
+	q.suspended = append(q.suspended, u)
+	q.rank(u)
+}
+
+func (q *queue) resume() {
+	for _, u := range q.suspended {
+		u.suspended = false
+		q.rank(u)
+	}
+	q.suspended = nil
+}
+
 func (q *queue) rank(u *user) {
 	var next turn
-	if first, waiting := u.competing().Min(); waiting {
+	if first, waiting := u.competing().Min(); waiting && !u.suspended {
 		next = turn{first, u.use()}
 	}
 	elder, _ := u.byAge.Min()
-	if !u.affords(elder.size) {
+	if !u.affords(elder.size) || u.suspended {
 		elder = entry{}
 	}
 	replace(q.turns, &u.turn, next)

@@ -6,6 +6,8 @@ const (
 	// One Plan starts or parks at most maxSteps jobs, and stops once it has placed maxPieces.
 	maxSteps  = 256
 	maxPieces = 4096
+	// Once it has parked maxParked, it parks one more job of each user, and leaves their others for the next.
+	maxParked = maxSteps * 3 / 4
 	// So many of the nodes in a job's lists cost about as much time as one piece.
 	listedPerPiece = 4
 	// While the front job waits, the search for jobs to preempt or backfill runs every lookEvery,

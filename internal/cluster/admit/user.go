@@ -20,6 +20,9 @@ type user struct {
 	turn  turn
 	elder entry
 
+	// suspended says that the user has no turn for the rest of a plan.
+	suspended bool
+
 	// avoid holds the nodes on which several of the user's jobs have failed, and until when.
 	avoid map[site.NodeID]site.Time
 }

@@ -36,6 +36,9 @@ func (s *State) submit(at site.Time, by string, c *Submit) Result {
 			job.Held = HeldByOperator
 		}
 	}
+	if len(c.Array) > 0 && s.version >= V4 {
+		job.ArrayEnd = job.ID + site.JobID(len(c.Array)-1)
+	}
 	for i := range c.count() {
 		member := job
 		if len(c.Array) > 0 {

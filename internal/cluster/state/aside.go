@@ -19,7 +19,7 @@ const (
 	maxFailedOn = 8
 )
 
-// SetAside drains a node for a time, unless it is drained already.
+// SetAside drains a node for a time, unless an operator has drained it.
 type SetAside struct {
 	_      struct{} `cbor:",toarray"`
 	Node   site.NodeID
@@ -46,13 +46,19 @@ func (n *Node) DueBack(now site.Time) bool {
 
 func (s *State) setAside(at site.Time, c SetAside) {
 	node := s.Node(c.Node)
-	if node == nil || node.Drained {
+	if node == nil {
 		return
 	}
 	next := *node
-	next.Drained, next.Reason, next.Aside.For = true, c.Reason, firstAside
-	if node.onProbation(at) {
+	next.Drained, next.Reason = true, c.Reason
+	switch {
+	case node.Aside.Until != 0 && s.version >= V4: // its time begins again
+	case node.Drained:
+		return
+	case node.onProbation(at):
 		next.Aside.For = min(2*node.Aside.For, longestAside)
+	default:
+		next.Aside.For = firstAside
 	}
 	next.Aside.Until = at.Add(next.Aside.For)
 	s.putNode(node, &next)

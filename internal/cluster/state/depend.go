@@ -226,16 +226,20 @@ func (s *State) beginsArray(first site.JobID) (begins bool) {
 }
 
 // endOfArray returns the last job of the array that begins with a job, or else that job.
-// Forgotten jobs just after it may have been members, and are taken to be.
+// If its end is not stored, forgotten jobs just after it may have been members, and are taken to be.
 func (s *State) endOfArray(first site.JobID) site.JobID {
 	if !s.beginsArray(first) {
 		return first
 	}
 	last := min(s.head.LastJob, first+MaxArray-1)
 	s.jobs.Ascend(first, func(id site.JobID, job *Job) bool {
-		if job.Array != first {
+		switch {
+		case job.Array != first:
 			last = min(last, id-1)
-		} else if s.PassedOver(id + 1) {
+		case job.ArrayEnd != 0:
+			last = job.ArrayEnd
+			return false
+		case s.PassedOver(id + 1):
 			last = id
 		}
 		return id < last

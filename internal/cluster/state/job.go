@@ -167,6 +167,8 @@ type Job struct {
 	// Array is the id of the first job of the array that this one is part of, or 0. Index is its own number there.
 	Array site.JobID `cbor:"25,keyasint,omitempty"`
 	Index uint32     `cbor:"26,keyasint,omitempty"`
+	// ArrayEnd is the id of that array's last job, unless it was submitted before format 4.
+	ArrayEnd site.JobID `cbor:"623,keyasint,omitempty" since:"4"`
 }
 
 // IsCancelled reports whether cancelling the job, with or without [Cancel.Kill], would change nothing because it has been.

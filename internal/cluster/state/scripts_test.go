@@ -2,10 +2,21 @@ package state
 
 import (
 	"testing"
+	"time"
 
 	"splay/internal/base/site"
 	"splay/internal/power/wire"
 )
+
+func TestASecondFailedCheckBeginsANodesTimeAsideAgain(t *testing.T) {
+	r := newRig(t, 1)
+	r.ok(Command{Asides: []SetAside{{Node: 1, Reason: "first"}}})
+	r.now = r.now.Add(firstAside - 3*time.Second)
+	r.ok(Command{Asides: []SetAside{{Node: 1, Reason: "second"}}})
+	if node := r.Node(1); node.Aside.Until != r.now.Add(firstAside) || node.Reason != "second" {
+		t.Errorf("the node is %+v", node)
+	}
+}
 
 func TestAJobThatFailsEveryPrologIsHeldAndLeavesMostNodesOpen(t *testing.T) {
 	r := newRig(t, MaxPrologFailures)
