@@ -136,7 +136,7 @@ func TestAnOperatorsDay(t *testing.T) {
 	sh.expect("swing ready maybe", exitBadInput, "neither on nor off")
 	sh.expect("swing ready on", 0, "as much as it takes")
 	sh.expect("status", 0, "Held down by: ", "in any amount to be ready for a stall")
-	sh.expect("swing ready off", 0, "at most about 0.5% of")
+	sh.expect("swing ready off", 0, "at most about 0.7% of")
 	sh.expect("cap set 55 000", exitBadInput, "not power")
 	sh.expect("cap set 50kW", 0)
 	sh.expect("cap set 57,5MW", exitBadInput, "commas")

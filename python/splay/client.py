@@ -88,7 +88,7 @@ class Client(api.Calls):
         if procedure == "Submit" and "spec" in given:
             given["spec"] = _with_umask(json.loads(json.dumps(given["spec"], default=_to_json)))
         body = functools.partial(_aged, procedure, json.dumps(given, default=_to_json), time.monotonic())
-        wait_s = 0
+        wait_s = 0.0
         if procedure == "WaitJob":
             wait_s = min(given.get("timeout_s") or _DEFAULT_WAIT_S, _LONGEST_WAIT_S)
         outcome = self._pool.call(Request(procedure, body, changes, wait_s=max(wait_s, 0)), self._timeout_s)

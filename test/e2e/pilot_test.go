@@ -13,8 +13,9 @@ import (
 	"time"
 
 	pb "splay/api/splayv1"
-	"splay/internal/cluster/state"
+	"splay/internal/base/auth"
 	"splay/internal/daemon/nvml/nvmltest"
+	"splay/internal/lab/apitest"
 )
 
 // byHand starts a job on some of a node's cards, as somebody who had logged in would.
@@ -279,7 +280,7 @@ func TestABackupKnowsTheLimitsThatStandInCardsWouldGetBack(t *testing.T) {
 	s.startAgent()
 	s.eventually("a backup has them", func() bool {
 		s.run("backup saved")
-		backup := must(state.Decode(must(os.ReadFile(filepath.Join(s.dir, "saved")))))
+		backup := must(apitest.OpenBackup(t, must(auth.Load(filepath.Join(s.dir, "splay"))), must(os.ReadFile(filepath.Join(s.dir, "saved")))))
 		check(os.Remove(filepath.Join(s.dir, "saved")))
 		return backup.NodeByName("n1").Ungoverned == 700
 	})

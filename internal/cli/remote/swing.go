@@ -125,7 +125,7 @@ func swingCommand() *cobra.Command {
 			Use: "ready on|off", Short: "Burn as much ballast as it takes to be ready for a stall of every job, or only a little",
 			Long: "Where jobs stop faster than accelerators can answer, a stall of every job keeps to the swing\n" +
 				"budget only if some ballast burns all the time. With `ready off`, the default, the site burns\n" +
-				"up to about 0.5% of its draw for that, and more only to keep the default budget. With `ready on`\n" +
+				"up to about 0.7% of its draw for that, and more only to keep the default budget. With `ready on`\n" +
 				"it burns as much as it takes. `splay swing` says when a site is not ready.",
 			Args: cobra.ExactArgs(1),
 		}, setReady),
@@ -188,7 +188,7 @@ func setReady(ctx context.Context, s *session) error {
 	if err != nil {
 		return err
 	}
-	return s.report(response, "ballast to be ready for a stall: %s", when(ready, "as much as it takes")+when(!ready, "at most about 0.5%% of the draw"))
+	return s.report(response, "ballast to be ready for a stall: %s", when(ready, "as much as it takes")+when(!ready, "at most about 0.7%% of the draw"))
 }
 
 // alertLevel reads watts above 0.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
 
 	pb "splay/api/splayv1"
 	"splay/internal/base/mono"
@@ -30,7 +31,8 @@ func (s *service) Reserve(ctx context.Context, q *pb.ReserveRequest) (*pb.Reserv
 		return nil, err
 	}
 	if leader, elsewhere := s.leaderElsewhere(ctx); elsewhere {
-		ctx, cancel := context.WithTimeout(ctx, forwardPatience)
+		// A fixed time would never be enough for a long request on a slow link.
+		ctx, cancel := context.WithTimeout(ctx, forwardPatience*time.Duration(1+proto.Size(q)/MaxRequestBytes))
 		defer cancel()
 		response, err := forward(ctx, s, leader, pb.SplayClient.Reserve, q)
 		if callerOf(ctx).turn.info.ResponseHeader().Has(pb.TicketHeader) {
