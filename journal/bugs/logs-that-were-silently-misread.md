@@ -10,6 +10,8 @@
 
 I first meant to refuse every `1.170`, as `1,170` is. But DCGM writes three decimals, and small cards idle at 9.123 W.
 
+My first rule for legends also refused `gpu01 - GPU0`, which had been read rightly. A second tester (a model) found that.
+
 **Cost.** Such logs must be saved again.
 
 **Tests.** `TestALogThatWouldBeMisreadIsRefused` and `TestAHostMayBeNamedLikeAGPU`.

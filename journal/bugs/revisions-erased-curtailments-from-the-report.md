@@ -6,6 +6,8 @@
 
 **Fix.** An order is stored once it has begun to hold. The stream has 40 MB, since a year of quarter hours alone came close to 10. If an order has had to go all the same, its series is a finding of its own.
 
+A second tester (a model) broke this across an upgrade. 18f9e967 had stored a scheduled order, and its withdrawal was never stored, so the report called it due. A withdrawal now amends the record if there is one. The founding in the key also gave one order two records when the releases took turns to lead, so it is now there only for an order from before a restore. `TestAnOrderThatTheLastReleaseStoredIsReportedAsItEnded` has both.
+
 **Cost.** The history may take 35 MB more. A stale report from a controller with no majority lacks a curtailment that began during the outage, until there is a leader again.
 
 **Test.** `TestLaterOrdersEraseNoMissedCurtailment`.

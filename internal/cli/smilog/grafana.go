@@ -121,7 +121,9 @@ func splitLegend(cell string) (node, index string, err error) {
 	}
 	parts := gpuInLegend.FindStringSubmatch(cell)
 	node = rest(parts)
-	if gpuInLegend.MatchString(node) || node != "" && strings.Trim(node, "0123456789") == "" {
+	other := gpuInLegend.FindStringSubmatch(node)
+	hostFirst := other != nil && len(other[2]) > 1 && len(parts[2]) == 1 // as in gpu01 - GPU0
+	if other != nil && !hostFirst || node != "" && strings.Trim(node, "0123456789") == "" {
 		return "", "", fmt.Errorf("the legend %.40q does not tell the host from the GPU; set it to {{Hostname}} - GPU {{gpu}}", cell)
 	}
 	return node, parts[2], nil

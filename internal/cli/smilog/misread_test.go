@@ -26,6 +26,7 @@ func TestALogThatWouldBeMisreadIsRefused(t *testing.T) {
 		header + stretch(0, 600, "9.123", "68.125", "70"):                        "",
 		header + stretch(0, 4000, "650") + stretch(400, 4400, "150"):             "summer time",
 		header + stretch(0, 3600, "650", "150") + stretch(0, 3600, "140", "640"): "",
+		"Time,gpu01 - GPU0,gpu12 - GPU1" + twoReadings:                           "",
 		"Time,gpu01 - 0,gpu01 - 1" + twoReadings:                                 "does not tell the host",
 		"Time,gpu0 - gpu01,gpu1 - gpu01" + twoReadings:                           "does not tell the host",
 	} {

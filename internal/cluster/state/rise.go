@@ -107,10 +107,10 @@ func (s *State) passesLimit(next *Node) *Refusal {
 		if node.ID == next.ID {
 			return 0
 		}
-		return s.fixedOf(node)
+		return node.Exposure().Always() // a refusal is final, and a doubt may pass
 	})
 	rack, _ := s.wired.element(next.Name)
-	fixed.Add(rack, s.fixedOf(next))
+	fixed.Add(rack, next.Exposure().Always())
 	leastLoad := s.leastLoads(fixed)
 	for _, limit := range s.wired.Above(rack) {
 		if load, standing := leastLoad(limit); load > standing {

@@ -64,6 +64,22 @@ func TestNoFloorRisesPastAnyKindOfBound(t *testing.T) {
 	}
 }
 
+func TestANeighboursDoubtDelaysANewNodeAndDoesNotRefuseIt(t *testing.T) {
+	s, doubtful := newWiredSite(t, 12_400), wiredNode("n1", 2000)
+	doubtful.Doubtful = 0xf
+	s.must(Command{Enrol: doubtful})
+	s.must(Command{Enrol: wiredNode("n4", 2000)})
+	for _, spec := range []*NodeSpec{doubtful, wiredNode("n1", 2000)} {
+		s.must(Command{Enrol: spec})
+		for range 3 {
+			s.confirm()
+		}
+		if covered := s.Covered(s.Node(4)); covered != (spec.Doubtful == 0) {
+			t.Errorf("beside %d doubtful accelerators, that it has its floor is %v", spec.Doubtful.Count(), covered)
+		}
+	}
+}
+
 func TestAPeakWaitsForASilentNeighboursCeiling(t *testing.T) {
 	s := newWiredSite(t, 12_400)
 	s.must(intoShadow())

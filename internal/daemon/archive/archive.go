@@ -69,6 +69,7 @@ type Store struct {
 	file     *file // nil until it has been loaded
 	index    index // of the file
 	pending  queue
+	amending queue
 	now      site.Time
 	problem  error
 	damaged  bool // a reader has found it so
@@ -78,7 +79,9 @@ type Store struct {
 }
 
 // New returns a Store. It opens its file at the first Commit.
-func New(config Config) *Store { return &Store{config: config, pending: newQueue(pendingBytes)} }
+func New(config Config) *Store {
+	return &Store{config: config, pending: newQueue(pendingBytes), amending: newQueue(outboxBytes)}
+}
 
 // Put keeps records, whose values must not change afterwards. It never waits.
 func (s *Store) Put(records ...Record) {
@@ -174,7 +177,7 @@ func (s *Store) commit(ctx context.Context) error {
 	defer s.writing.Unlock()
 	err := s.load(ctx)
 	if err == nil {
-		err = s.writePending()
+		err = errors.Join(s.amend(), s.writePending())
 	}
 	s.mu.Lock()
 	was := s.problem

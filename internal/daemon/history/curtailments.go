@@ -22,6 +22,7 @@ func (r *Recorder) takeOrders(now, founded site.Time, orders []state.Curtailment
 	r.orders, r.holding = orders, r.holding[:0]
 	known := r.stored // like orders, by id
 	r.stored = make([]state.Curtailment, 0, len(known))
+	var amendments []archive.Record
 	for _, order := range orders {
 		if order.Course.By <= now.Add(lateness) && order.Course.Until > now.Add(-lateness) {
 			r.holding = append(r.holding, order)
@@ -30,22 +31,30 @@ func (r *Recorder) takeOrders(now, founded site.Time, orders []state.Curtailment
 			known = known[1:]
 		}
 		stored := len(known) > 0 && known[0].ID == order.ID
-		if !stored && order.Course.By >= min(now+1, order.Course.Until) {
+		withdrawn := order.Course.Until <= order.Course.By
+		if !stored && !withdrawn && order.Course.By > now {
 			continue
 		}
 		r.stored = append(r.stored, order)
-		if !stored || known[0] != order {
+		switch {
+		case stored && known[0] == order:
+		case withdrawn && !stored: // 18f9e967 stored every order at once
+			amendments = append(amendments, recordOf(order, founded))
+		default:
 			r.store.Put(recordOf(order, founded))
 		}
 	}
+	r.store.Amend(amendments...)
 }
 
 // recordOf returns an order as a cluster that was founded at some time has it. Within one cluster its end only ever comes
-// closer. A restored one may give its id out again, or have it hold again, so both times are a part of its key.
+// closer. A restored one may give its id out again, or have it hold again, so its key has the time of the order, and that of any later founding.
 func recordOf(order state.Curtailment, founded site.Time) archive.Record {
 	record := archive.Record{Key: archive.Key{Stream: curtailmentStream, At: order.Ordered}, Version: uint64(archive.End - order.Course.Until)}
 	binary.BigEndian.PutUint64(record.ID[:], order.ID)
-	binary.BigEndian.PutUint64(record.ID[8:], uint64(founded))
+	if order.Ordered < founded {
+		binary.BigEndian.PutUint64(record.ID[8:], uint64(founded))
+	}
 	record.Value, _ = cbor.Marshal(order) // the state has stored the same
 	return record
 }

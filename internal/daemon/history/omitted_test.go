@@ -62,6 +62,26 @@ func TestTheMostThatALimitDrewAllowsForARaiseInTheSameMinute(t *testing.T) {
 	}
 }
 
+func TestAnOrderThatTheLastReleaseStoredIsReportedAsItEnded(t *testing.T) {
+	r := newRig(t)
+	r.founded = (midnight - day).time()
+	r.order(700_000, 0, hour)
+	r.order(700_000, 10*second, hour)
+	for _, order := range r.orders {
+		r.store.Put(recordOf(order, 0))
+	}
+	must(0, r.store.Commit())
+	r.draw(5*second, 900_000)
+	r.orders = slices.Clone(r.orders)
+	r.orders[0].Course.Until, r.orders[1].Course.Until = r.now.time(), r.now.time()
+	r.store.Put(recordOf(r.orders[0], 0)) // that release leads as the first ends
+	r.orders = r.orders[1:]
+	r.draw(15*second, 900_000)
+	if listed := r.report().GetCurtailments(); len(listed) != 1 || listed[0].GetDueS() != 5 {
+		t.Errorf("it lists %v", listed)
+	}
+}
+
 func TestLaterOrdersEraseNoMissedCurtailment(t *testing.T) {
 	for _, held := range []bool{false, true} {
 		streams := Streams()
