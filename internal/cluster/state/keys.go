@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"strings"
 
@@ -92,23 +93,45 @@ func (s *State) submittedAs(user, key string) *Job {
 }
 
 // SubmittedButForPath returns the job that a submission repeats in all but [site.PathVariable] and [site.UmaskVariable], or 0.
-// Once a job's environment is no longer kept, it is found only if it had no such variable.
+// Once a job's environment is no longer kept, its path must be the same or not have been set, and its umask is guessed.
 func (s *State) SubmittedButForPath(c *Submit) site.JobID {
 	known := s.submittedAs(c.Spec.User, c.Key)
 	if known == nil {
 		return 0
 	}
-	earlier := *c
-	earlier.Spec.Env = map[string]string{}
-	maps.Copy(earlier.Spec.Env, c.Spec.Env)
-	for _, name := range []string{site.PathVariable, site.UmaskVariable} {
-		delete(earlier.Spec.Env, name)
-		if value, set := known.Env[name]; set {
-			earlier.Spec.Env[name] = value
+	paths := []map[string]string{known.Env, c.Spec.Env}
+	umasks := paths
+	if len(known.Env) == 0 {
+		umasks = append(strictUmasks(), paths...)
+	}
+	for _, path := range paths {
+		for _, umask := range umasks {
+			if c.with(site.PathVariable, path).with(site.UmaskVariable, umask).repeats(known) {
+				return known.ID
+			}
 		}
 	}
-	if !earlier.repeats(known) {
-		return 0
+	return 0
+}
+
+// strictUmasks returns an environment for each umask that clients pass unasked, and that leaves the owner's rights alone.
+func strictUmasks() (envs []map[string]string) {
+	for mask := site.UsualUmask + 1; mask <= 0o077; mask++ {
+		if mask&site.UsualUmask == site.UsualUmask {
+			envs = append(envs, map[string]string{site.UmaskVariable: fmt.Sprintf("%03o", mask)})
+		}
 	}
-	return known.ID
+	return envs
+}
+
+// with returns a copy in which one variable is as in another environment.
+func (c *Submit) with(name string, env map[string]string) *Submit {
+	other := *c
+	other.Spec.Env = map[string]string{}
+	maps.Copy(other.Spec.Env, c.Spec.Env)
+	delete(other.Spec.Env, name)
+	if value, set := env[name]; set {
+		other.Spec.Env[name] = value
+	}
+	return &other
 }

@@ -54,7 +54,7 @@ func (l *launch) police(empty <-chan struct{}) <-chan string {
 		go watch(l.Bounds.checkThreads)
 	}
 	if l.Bounds.DiskReserve > 0 {
-		go watch(l.Bounds.homeCheck(l.SpareHome))
+		go watch(l.Bounds.homeCheck(l.SpareHome, bytesWritten))
 	}
 	return verdict
 }
@@ -65,8 +65,7 @@ func (b bounds) memoryCheck() check {
 	over := false
 	return func() string {
 		pids, wasOver := descendants(os.Getpid()), over
-		over = memoryOf(pids, "status", "RssAnon:", "RssShmem:", "VmSwap:") > b.MemoryBytes &&
-			memoryOf(pids, "smaps_rollup", "Pss:", "SwapPss:")-memoryOf(pids, "smaps_rollup", "Pss_File:") > b.MemoryBytes
+		over = residentMemory(pids) > b.MemoryBytes && heldMemory(pids, procFile) > b.MemoryBytes
 		if over && wasOver {
 			return "the task ran out of memory, since it passed its --mem"
 		}
@@ -74,18 +73,35 @@ func (b bounds) memoryCheck() check {
 	}
 }
 
-// memoryOf adds up some fields, which are in KiB, of one file of each process.
-func memoryOf(pids []int, file string, fields ...string) (total int64) {
+func residentMemory(pids []int) (total int64) {
 	for _, pid := range pids {
-		text := procFile(pid, file)
-		for _, field := range fields {
-			var kib int64
-			_, rest, _ := bytes.Cut(text, []byte("\n"+field))
-			_, _ = fmt.Sscan(string(rest), &kib) // a process that has ended has none
-			total += kib << 10
-		}
+		total += memoryOf(procFile(pid, "status"), "RssAnon:", "RssShmem:", "VmSwap:")
 	}
 	return total
+}
+
+// heldMemory leaves out mapped files. It reads each process once, since a file may be unmapped between two readings.
+func heldMemory(pids []int, read func(pid int, file string) []byte) (total int64) {
+	for _, pid := range pids {
+		rollup := read(pid, "smaps_rollup")
+		total += memoryOf(rollup, "Pss:", "SwapPss:") - memoryOf(rollup, "Pss_File:")
+	}
+	return total
+}
+
+// memoryOf adds up some fields, which are in KiB, of a process's file.
+func memoryOf(text []byte, fields ...string) (total int64) {
+	for _, field := range fields {
+		total += numberAfter(text, field) << 10
+	}
+	return total
+}
+
+// numberAfter returns a field of a process's file, other than its first.
+func numberAfter(text []byte, field string) (number int64) {
+	_, rest, _ := bytes.Cut(text, []byte("\n"+field))
+	_, _ = fmt.Sscan(string(rest), &number) // a process that has ended has none
+	return number
 }
 
 func (b bounds) checkThreads() string {
@@ -111,22 +127,41 @@ func machineThreads() (count uint64) {
 }
 
 // homeCheck lets a task read or empty a large home on a disk that is nearly full, and write a little there.
-func (b bounds) homeCheck(home string) check {
-	least := int64(math.MaxInt64)
+// An account's tasks share their home, so of its growth between two looks a task answers only for as much as it wrote.
+func (b bounds) homeCheck(home string, written func() (total int64, known bool)) check {
+	least, last := int64(math.MaxInt64), int64(math.MaxInt64)
+	var blamed, wrote int64
 	var next time.Time
 	return func() string {
 		began := time.Now()
 		if free, _ := diskRoom(home); free >= b.DiskReserve || began.Before(next) {
 			return ""
 		}
+		before, _ := written() // what is written during this walk may show only in the next
 		size := treeBytes(home)
 		next = began.Add(10 * time.Since(began)) // a home may have millions of files
-		least = min(least, size)
-		if size < b.LargeHome || size-least < b.LargeHome/16 {
+		grown := size - last
+		if after, known := written(); known {
+			grown = min(grown, after-wrote)
+		}
+		least, last, wrote = min(least, size), size, max(wrote, before)
+		blamed = min(blamed+max(grown, 0), size-least)
+		if size < b.LargeHome || blamed < b.LargeHome/16 {
 			return ""
 		}
 		return fmt.Sprintf("the disk of the home %s is nearly full, and that home has %d MiB and was still growing; delete some of it, or write elsewhere", home, size>>20)
 	}
+}
+
+// bytesWritten returns what the task has written anywhere, by calls or through mappings, if the kernel counts that.
+// The count of a process that has ended passes to its parent, which may be the supervisor.
+func bytesWritten() (total int64, known bool) {
+	for _, pid := range append([]int{os.Getpid()}, descendants(os.Getpid())...) {
+		counts := procFile(pid, "io")
+		total += max(numberAfter(counts, "wchar:"), numberAfter(counts, "write_bytes:"))
+		known = known || len(counts) > 0
+	}
+	return total, known
 }
 
 // diskRoom returns zeros for a path that is not there.
@@ -136,12 +171,22 @@ func diskRoom(path string) (free, total int64) {
 	return int64(disk.Bavail) * disk.Bsize, int64(disk.Blocks) * disk.Bsize
 }
 
-// treeBytes returns the room that a directory takes, as far as it can be read.
+// treeBytes returns the room that a directory takes, as far as it can be read. A file with many links counts once.
 func treeBytes(dir string) (total int64) {
-	const blockBytes = 512
+	const blockBytes, largeFile = 512, 1 << 20
+	type inode struct{ device, number uint64 }
+	counted := map[inode]bool{}
 	_ = filepath.Walk(dir, func(_ string, info fs.FileInfo, _ error) error {
-		if info != nil {
-			total += blockBytes * info.Sys().(*syscall.Stat_t).Blocks
+		if info == nil {
+			return nil
+		}
+		stat := info.Sys().(*syscall.Stat_t)
+		file := inode{stat.Dev, stat.Ino}
+		if !counted[file] {
+			total += blockBytes * stat.Blocks
+		}
+		if stat.Nlink > 1 || stat.Blocks*blockBytes >= largeFile { // a large file may gain its second link during the walk
+			counted[file] = true
 		}
 		return nil
 	})

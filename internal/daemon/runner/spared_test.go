@@ -1,0 +1,61 @@
+package runner
+
+import (
+	"crypto/rand"
+	"math"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestAFileThatIsUnmappedDuringALookIsNotTheTasksMemory(t *testing.T) {
+	rollup := "\nPss: 900 kB\nPss_File: 800 kB\nSwapPss: 5 kB\n"
+	held := heldMemory([]int{1}, func(int, string) []byte {
+		shown := rollup
+		rollup = "\nPss: 100 kB\nPss_File: 0 kB\nSwapPss: 5 kB\n"
+		return []byte(shown)
+	})
+	if held != 105<<10 {
+		t.Errorf("105 KiB count as %d", held>>10)
+	}
+}
+
+// largeHome returns a home with the file "first", on a disk that is nearly full, and a check that has looked once.
+// The task writes some bytes before each reading of its count.
+func largeHome(t *testing.T, writes int64) (string, check) {
+	t.Helper()
+	home := t.TempDir()
+	writeNoise(t, filepath.Join(home, "first"))
+	var total int64
+	over := bounds{DiskReserve: math.MaxInt64, LargeHome: 1 << 20}.homeCheck(home, func() (int64, bool) {
+		total += writes
+		return total, true
+	})
+	if why := over(); why != "" {
+		t.Fatal(why)
+	}
+	return home, over
+}
+
+func writeNoise(t *testing.T, path string) {
+	t.Helper()
+	noise := make([]byte, 2<<20)
+	_, _ = rand.Read(noise) // so that no file system can compress it
+	must(t, os.WriteFile(path, noise, 0o600))
+}
+
+func TestHardLinksDoNotGrowAHome(t *testing.T) {
+	home, over := largeHome(t, 4<<20)
+	must(t, os.Link(filepath.Join(home, "first"), filepath.Join(home, "second")))
+	if why := over(); why != "" {
+		t.Error(why)
+	}
+}
+
+func TestATaskIsSparedWhenAnotherFillsItsHome(t *testing.T) {
+	home, over := largeHome(t, 100)
+	writeNoise(t, filepath.Join(home, "second"))
+	if why := over(); why != "" {
+		t.Error(why)
+	}
+}
