@@ -108,8 +108,12 @@ func (s *State) jobOfMissed(m *Missed, run MissedRun, ran Period) (rest *Job, bi
 		case slices.Contains(job.Missed, run):
 			billed = true
 		case job.State.Finished() && job.Ended < from:
+		case job.NeverAdopted && !job.Trimmed && job.Started < ran.To && ran.From < job.Ended && job.slotsOn(run.Node)&m.Work.Slots == 0:
+			rest = job
 		case job.wasOn(run.Node):
 			billed = !job.NeverAdopted && (m.Inherited || job.Started >= from) && job.Submitted <= to
+		case job.Trimmed && len(job.Placement) == 0: // only its dates are left to go by
+			billed = m.Inherited && job.Submitted <= to
 		case !job.Trimmed && (job.Submitted <= to || job.State.Placed()):
 			rest = job
 		}
@@ -121,6 +125,15 @@ func (s *State) jobOfMissed(m *Missed, run MissedRun, ran Period) (rest *Job, bi
 // wasOn reports whether any of the job's attempts that are on record had the node.
 func (j *Job) wasOn(node site.NodeID) bool {
 	return slices.Contains(slices.Concat(j.NodesOf(j.AttemptNumber), slices.Concat(j.Earlier...)), node)
+}
+
+func (j *Job) slotsOn(node site.NodeID) (slots site.Slots) {
+	for _, piece := range j.Placement {
+		if piece.Node == node {
+			slots |= piece.Slots
+		}
+	}
+	return slots
 }
 
 // newMissedJob returns a job that has ended, and has no accelerators yet.
@@ -138,8 +151,9 @@ func (s *State) newMissedJob(w *Work, ran Period) Job {
 
 // widen adds a node's part to a job that was never adopted.
 func (j *Job) widen(piece Piece, ran Period) {
-	j.Placement = append(slices.Clone(j.Placement), piece)
 	j.Accelerators += piece.Slots.Count()
+	piece.Slots |= j.slotsOn(piece.Node)
+	j.Placement = append(slices.DeleteFunc(slices.Clone(j.Placement), func(p Piece) bool { return p.Node == piece.Node }), piece)
 	j.Started, j.Ended = min(j.Started, ran.From), max(j.Ended, ran.To)
 	j.Submitted, j.TasksEnded = j.Started, j.Ended
 	j.Events = []Event{{At: j.Started, State: Running}, {At: j.Ended, State: Done, Text: j.Reason}}

@@ -68,11 +68,14 @@ type Adopter struct {
 	withdraw func([]Work)
 	// adopted has the gangs of the present work that have had a task here.
 	adopted map[string]bool
-	// missed waits to be told, the oldest first. No entry is ever changed.
+	// missed waits to be told, the oldest first. No entry is changed in place.
 	missed []missed
-	// firstSeen is when work was first looked for, and caughtUp says that missed has what ended before then.
-	firstSeen time.Time
-	caughtUp  bool
+	stays  []missed
+	// Work was first looked for at firstSeen, and last at lastSeen.
+	firstSeen, lastSeen time.Time
+	blind               blindSpell
+	// kept says that a [Keeper] reads the notes of ended jobs.
+	kept bool
 
 	// The rest belongs to the goroutine that declares.
 	asked   time.Time
@@ -102,9 +105,14 @@ func (a *Adopter) Ended(into []wire.TaskStatus) []wire.TaskStatus {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, t := range a.tasks {
-		if t.ended {
-			into = append(into, wire.TaskStatus{Job: t.Job, Attempt: t.Attempt, State: wire.TaskDone})
+		if !t.ended || a.awaitsNotes() {
+			continue
 		}
+		status := wire.TaskStatus{Job: t.Job, Attempt: t.Attempt, State: wire.TaskDone}
+		if left, noted := a.blind.left[a.gangs[t.Job]]; noted {
+			status.Ago = max(time.Since(left), 0)
+		}
+		into = append(into, status)
 	}
 	return into
 }
@@ -164,20 +172,16 @@ func (a *Adopter) found(work []Work) {
 	if !a.seen {
 		a.firstSeen, a.adopted = now, map[string]bool{}
 	}
-	a.noteDepartures(work, now)
-	a.work, a.seen = work, true
+	if now.Sub(a.lastSeen) > blindAfter {
+		a.blind.extend(a.lastSeen, now)
+	}
 	began := map[string]time.Time{}
 	for _, w := range work {
-		switch known, was := a.began[w.Gang]; {
-		case was:
-			began[w.Gang] = known
-		case w.Began != 0:
-			began[w.Gang] = time.Unix(0, w.Began)
-		default:
-			began[w.Gang] = now
-		}
+		began[w.Gang] = a.beginningOf(w, now)
+		delete(a.blind.left, w.Gang)
 	}
-	a.began = began
+	a.followStays(work, began, now)
+	a.work, a.seen, a.began, a.lastSeen = work, true, began, now
 	// A call's retries would adopt a job again after its end. The controllers refuse the copies already sent.
 	if a.withdraw != nil {
 		a.withdraw(work)
@@ -248,7 +252,7 @@ func (a *Adopter) request(now time.Time, hangUp func()) ([]Work, *pb.AdoptReques
 	a.waiting = waiting
 	unexplained := slices.ContainsFunc(a.tasks, func(t task) bool { _, known := a.gangs[t.Job]; return !known })
 	again := (len(waiting) > 0 || unexplained) && (a.fresh || now.Sub(a.asked) >= askEvery)
-	owed := len(a.missed) > 0 && !now.Before(a.offerAt)
+	owed := len(request.GetMissed()) > 0 && !now.Before(a.offerAt)
 	if !a.seen || a.heard() && !again && !owed {
 		return nil, nil
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"math/bits"
 	"os"
 	"slices"
 	"time"
@@ -21,6 +22,10 @@ const (
 	keepMissed = 10_000
 	// offerEvery is how often it is offered to controllers that cannot record it until their upgrade has ended.
 	offerEvery = time.Minute
+	// blindAfter is the pause between two looks for work after which ended notes must say what came and went.
+	blindAfter = time.Second
+	// upgradeTakes is how long a node may be without an agent as that is upgraded.
+	upgradeTakes = 10 * time.Minute
 )
 
 // missed is work that has left the node, and is not known to have had a task here.
@@ -32,7 +37,12 @@ type missed struct {
 }
 
 func (m missed) sameRun(other missed) bool {
-	return m.Gang == other.Gang && m.From.UnixNano() == other.From.UnixNano()
+	return m.Gang == other.Gang && m.run() == other.run()
+}
+
+// run is as in [state.Missed]. Parts of a gang that began together differ in their accelerators.
+func (m missed) run() int64 {
+	return m.From.UnixNano() + int64(bits.TrailingZeros64(uint64(m.Slots)))
 }
 
 // miss keeps work until the controllers have recorded it. The caller holds the lock.
@@ -46,24 +56,32 @@ func (a *Adopter) miss(m missed) {
 	}
 }
 
-// noteDepartures takes note of the work that is not among the present. The caller holds the lock.
-func (a *Adopter) noteDepartures(present []Work, now time.Time) {
-	for _, w := range a.work {
-		if hasGang(present, w.Gang) {
-			continue
-		}
-		if !a.adopted[w.Gang] {
-			began := a.began[w.Gang]
-			a.miss(missed{Work: w, From: began, To: now, Inherited: !began.After(a.firstSeen)})
-		}
-		delete(a.adopted, w.Gang)
+// blindSpell is the latest time in which no agent looked for work. The first is all the time before this agent.
+type blindSpell struct {
+	from, to time.Time
+	// left says when each gang that ended in it did so. It is nil until the notes of ended jobs have been read.
+	left map[string]time.Time
+}
+
+func (b *blindSpell) extend(from, to time.Time) {
+	if b.left != nil {
+		b.from = from
 	}
+	b.to, b.left = to, nil
+}
+
+// awaitsNotes reports whether the notes are about to say when work ended. The caller holds the lock.
+func (a *Adopter) awaitsNotes() bool {
+	return a.kept && a.blind.left == nil && time.Since(a.blind.to) < blindAfter
 }
 
 // offer returns the oldest of the missed work, for a call. The caller holds the lock.
 func (a *Adopter) offer(now time.Time) (offered []*pb.MissedWork) {
+	if a.awaitsNotes() {
+		return nil
+	}
 	for _, m := range a.missed[:min(len(a.missed), state.MaxMissed)] {
-		offered = append(offered, &pb.MissedWork{Work: m.message(m.To.Sub(m.From)), Run: m.From.UnixNano(), EndedAgoS: now.Sub(m.To).Seconds(), Inherited: m.Inherited})
+		offered = append(offered, &pb.MissedWork{Work: m.message(m.To.Sub(m.From)), Run: m.run(), EndedAgoS: now.Sub(m.To).Seconds(), Inherited: m.Inherited})
 	}
 	return offered
 }
@@ -75,6 +93,9 @@ type Keeper struct {
 	File    string
 
 	saved []missed
+	// first says that there is no file yet. An agent of 18f9e967 or earlier has none, and leaves
+	// the notes of the jobs that it has billed, of which the controllers may have no record by now.
+	first bool
 }
 
 // Run keeps the file until ctx ends.
@@ -88,12 +109,14 @@ func (k *Keeper) load() {
 	if err == nil {
 		err = json.Unmarshal(data, &k.saved)
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	k.first = errors.Is(err, fs.ErrNotExist)
+	if err != nil && !k.first {
 		slog.Warn("the last agent's list of jobs that were never adopted is lost", "error", err)
 		k.saved = nil
 	}
 	k.Adopter.mu.Lock()
 	defer k.Adopter.mu.Unlock()
+	k.Adopter.kept = true
 	for _, m := range k.saved {
 		k.Adopter.miss(m)
 	}
@@ -101,11 +124,15 @@ func (k *Keeper) load() {
 
 // keep removes the notes of ended jobs, once the file has all that is needed of them.
 func (k *Keeper) keep() error {
+	listed := time.Now()
 	ended, refused, err := k.Notes.list(endedSuffix)
 	if err != nil {
 		return err
 	}
-	all, looked := k.Adopter.takeEnded(ended)
+	if k.first {
+		ended = slices.DeleteFunc(ended, func(n note) bool { return listed.Sub(n.renamed) > upgradeTakes && os.Remove(n.path) == nil })
+	}
+	all, looked := k.Adopter.takeEnded(ended, listed)
 	if !looked {
 		return nil
 	}
@@ -122,7 +149,7 @@ func (k *Keeper) keep() error {
 }
 
 func (k *Keeper) save(all []missed) error {
-	if slices.EqualFunc(all, k.saved, missed.sameRun) {
+	if !k.first && slices.EqualFunc(all, k.saved, missed.sameRun) {
 		return nil
 	}
 	data, err := json.Marshal(all)
@@ -132,20 +159,40 @@ func (k *Keeper) save(all []missed) error {
 	if err := durable.WriteFile(k.File, data, 0o600); err != nil {
 		return err
 	}
-	k.saved = all
+	k.saved, k.first = all, false
 	return nil
 }
 
-// takeEnded counts as missed the jobs that had ended by the first look for work, and returns all that is missed.
-// The caller must not change that.
-func (a *Adopter) takeEnded(notes []note) (_ []missed, looked bool) {
+// takeEnded learns from the notes of ended jobs, as they were listed at some time, what happened in a blind spell.
+// It returns all that is missed, which the caller must not change, and whether the notes are needed no more.
+func (a *Adopter) takeEnded(notes []note, listed time.Time) (_ []missed, looked bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for _, note := range slices.Backward(notes) {
-		if note.Slots != 0 && note.renamed.Before(a.firstSeen) && !a.caughtUp {
-			a.miss(missed{Work: note.Work, From: note.written, To: note.renamed, Inherited: true})
+	if time.Since(a.lastSeen) > blindAfter || listed.Before(a.blind.to) {
+		return a.missed, false
+	}
+	if a.blind.left == nil {
+		a.blind.left, a.missed = map[string]time.Time{}, slices.Clone(a.missed)
+		for _, note := range slices.Backward(notes) {
+			if note.Slots != 0 && note.renamed.After(a.blind.from) && note.renamed.Before(a.blind.to) {
+				a.takeNote(note)
+			}
 		}
 	}
-	a.caughtUp = a.seen
-	return a.missed, a.seen
+	return a.missed, true
+}
+
+// takeNote is for a job that ended in the blind spell. The caller holds the lock.
+func (a *Adopter) takeNote(n note) {
+	if !hasGang(a.work, n.Gang) && n.renamed.After(a.blind.left[n.Gang]) {
+		a.blind.left[n.Gang] = n.renamed
+	}
+	for i, m := range a.missed {
+		if m.Gang == n.Gang && m.Slots&^n.Slots == 0 && m.To.Equal(a.blind.to) {
+			a.missed[i].To = n.renamed
+		}
+	}
+	if n.written.After(a.blind.from) {
+		a.miss(missed{Work: n.Work, From: n.written, To: n.renamed, Inherited: n.written.Before(a.firstSeen)})
+	}
 }

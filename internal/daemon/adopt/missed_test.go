@@ -1,0 +1,102 @@
+package adopt
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/power/wire"
+)
+
+func TestTheNotesSayWhatRanWhileTheAgentWasFrozen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, began := new(Adopter), time.Now()
+		a.found([]Work{{Gang: "old", Slots: 1}})
+		a.takeEnded(nil, began)
+		time.Sleep(10 * time.Second)
+		ended := []note{
+			{Work: Work{Gang: "new", Slots: 1}, written: began.Add(time.Second), renamed: began.Add(7 * time.Second)},
+			{Work: Work{Gang: "old", Slots: 1}, written: began, renamed: began.Add(time.Second)},
+		}
+		if _, looked := a.takeEnded(ended, time.Now()); looked {
+			t.Error("the notes may be removed before the agent has looked again")
+		}
+		a.found(nil)
+		if all, _ := a.takeEnded(ended, time.Now()); len(all) != 2 || heldSeconds(all) != 7 {
+			t.Errorf("the missed work is %v", all)
+		}
+		a.missed = nil // the controllers have it
+		if all, _ := a.takeEnded(ended, time.Now()); len(all) != 0 {
+			t.Errorf("a note that could not be removed is missed again: %v", all)
+		}
+	})
+}
+
+func heldSeconds(all []missed) (held float64) {
+	for _, m := range all {
+		held += float64(m.Slots.Count()) * m.To.Sub(m.From).Seconds()
+	}
+	return held
+}
+
+func TestAJobThatEndedWithNoAgentEndsWhenItsNoteSays(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, now := &Adopter{kept: true, gangs: map[site.JobID]string{1: "x"}}, time.Now()
+		a.Run([]wire.Task{{Job: 1, Slots: 1}})
+		a.found(nil)
+		if ended := a.Ended(nil); len(ended) > 0 {
+			t.Errorf("before the notes are read: %v", ended)
+		}
+		a.takeEnded([]note{{Work: Work{Gang: "x", Slots: 1}, written: now.Add(-100 * time.Second), renamed: now.Add(-90 * time.Second)}}, now)
+		if ended := a.Ended(nil); len(ended) != 1 || ended[0].Ago != 90*time.Second {
+			t.Errorf("the ends are %v", ended)
+		}
+	})
+}
+
+func TestMissedWorkIsBilledWhatItHeld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, noted := new(Adopter), time.Now().UnixNano()
+		for _, w := range []Work{{Gang: "g", Slots: 3}, {Gang: "g", Slots: 0xff}, {Gang: "g", Slots: 1}, {Gang: "newer", Slots: 1}, {Gang: "g", Slots: 1, Began: noted}} {
+			for range 10 {
+				a.found([]Work{w})
+				time.Sleep(time.Second)
+			}
+		}
+		a.found(nil)
+		if billed := heldSeconds(a.missed); billed != 130 {
+			t.Errorf("130 s are billed as %.0f", billed)
+		}
+	})
+}
+
+func TestAnUpgradedAgentDoesNotOfferTheNotesThatTheLastLeft(t *testing.T) {
+	written := time.Now()
+	for upgraded, want := range map[bool]int{true: 0, false: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			dir := t.TempDir()
+			k := Keeper{Adopter: new(Adopter), Notes: Notes{Dir: dir, Cards: []string{""}}, File: filepath.Join(dir, "missed.json")}
+			files := map[string]string{filepath.Join(dir, "old.ended"): "gang=old\ngpus=0\n"}
+			if !upgraded {
+				files[k.File] = "null"
+			}
+			for path, text := range files {
+				if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+					t.Fatal(err)
+				}
+			}
+			time.Sleep(time.Until(written.Add(24 * time.Hour)))
+			k.load()
+			k.Adopter.found(nil)
+			if err := k.keep(); err != nil || len(k.saved) != want {
+				t.Errorf("upgraded %v: the missed work is %v: %v", upgraded, k.saved, err)
+			}
+			if left, _ := filepath.Glob(filepath.Join(dir, "*")); len(left) != 1 || left[0] != k.File {
+				t.Errorf("the files left are %v", left)
+			}
+		})
+	}
+}
