@@ -36,3 +36,26 @@ func TestASchedulerIsAskedInTimeToShedForACurtailment(t *testing.T) {
 	r.request.Ended, r.request.Sheddable = []string{"s/newer"}, []string{"s/older"}
 	wantShed(time.Second)
 }
+
+// curtailsAll orders a curtailment for an hour ahead, which leaves room for no job.
+func (r *rig) curtailsAll() {
+	r.apply(state.Command{Curtail: &state.Curtail{Intervals: []state.Interval{{Watts: 1, In: time.Hour}}}})
+	r.World.Curtailments = func() *shed.Plan { return shed.New(r.now, r.State, shed.World{}) }
+}
+
+func TestAGangWaitsForACurtailmentThoughNoAcceleratorIsFree(t *testing.T) {
+	r := newRig(t, first)
+	r.run("stopping", 1, 0xff)
+	r.curtailsAll()
+	r.claim(sized("next", 8, first))
+	r.want(Curtailed)
+}
+
+func TestAProbeThatNamesItsNodesIsToldOfACurtailment(t *testing.T) {
+	r := newRig(t, first)
+	r.curtailsAll()
+	long, short := on("long", 8, 1), on("short", 8, 1)
+	long.Probe, short.Probe, short.TimeLimit = true, true, time.Minute
+	r.claim(long, short)
+	r.want(Curtailed, Possible)
+}

@@ -7,6 +7,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 	"splay/internal/power/wiring"
+	"splay/test/openbug"
 )
 
 // wire puts each two of the first nodes in a rack that powers so many accelerators. The others get a rack with no limit.
@@ -124,4 +125,17 @@ func TestAGangThatHasArrivedAndIsNotYetAdoptedKeepsItsRacksWatts(t *testing.T) {
 	r.want(Held, Watts)
 	r.claim(sized("a", 8), sized("c", 4))
 	r.want(Held, Held)
+}
+
+func TestGangsThatCannotBeSteeredStartIfTheRacksTogetherCouldPowerThem(t *testing.T) {
+	r := newRig(t, first, first, first, first)
+	r.wire(8, 12)
+	r.claim(sized("a", 8), sized("vast", 24), sized("b", 8))
+	verdict := func(i int) Verdict { return r.Judge(r.State, &r.request.Claims[i]).Verdict }
+	b := verdict(2)
+	r.want(Held, TooLarge, b)
+	r.wire(8, 16)
+	r.settle()
+	vast := verdict(1)
+	openbug.Expect(t, "gangs that fit only across racks do not start", b != Held || vast != Watts, "the verdicts are %v and %v", b, vast)
 }

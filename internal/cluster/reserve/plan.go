@@ -243,7 +243,7 @@ func (r *round) try(at place, claim *Claim) Judgement {
 	case !possible:
 		limit, _ = shortOf(chosen.load, r.whenEmpty)
 		return Judgement{TooLarge, limit}
-	case claim.Probe:
+	case claim.Probe && !chosen.curtailed:
 		return Judgement{Verdict: Possible}
 	case r.state.QueueHeld() && !free:
 		return Judgement{Verdict: Restore}

@@ -20,6 +20,8 @@ type outlook struct {
 	room   func(state.Cap) site.Watts
 	// needs is how many accelerators the gang has neither admitted nor reserved.
 	needs int
+	// spills says that too few accelerators are free for the gang, so that it may land on any that come free.
+	spills bool
 }
 
 // choosePool is choose for a gang whose nodes its scheduler has yet to choose. It is given the widest region in which
@@ -66,16 +68,16 @@ type outcome struct {
 
 // search returns the first way that is open now, or else the first that would be on an empty site.
 func (o outlook) search() (_ choice, possible bool) {
-	var curtailed choice
+	var barred *choice
 	for c := range o.ways() {
 		c.curtailed = o.curtails(c)
-		if !c.curtailed {
+		if _, unlent := o.unlending(o.claim, c); !c.curtailed && (!unlent || len(c.load) == 0) {
 			return c, true
 		}
-		curtailed = c
+		barred = new(c)
 	}
-	if curtailed.curtailed {
-		return curtailed, true
+	if barred != nil {
+		return *barred, true
 	}
 	empty := o
 	empty.empty, empty.room = true, o.whenEmpty
@@ -137,13 +139,27 @@ func (o outlook) roomiest(regions []region) []region {
 // offers returns how many accelerators a cell has for the gang, if it takes them perNode at a time.
 func (o outlook) offers(c *cell, perNode int) (count int) {
 	sizes := o.stocks[c.index].free
-	if o.empty {
+	if o.empty || o.spills {
 		sizes = o.stocks[c.index].all
 	}
 	for _, size := range sizes {
 		count += size - size%max(perNode, 1)
 	}
 	return count
+}
+
+// among returns the outlook of a gang that is kept to some cells.
+func (o outlook) among(cells []*cell) outlook {
+	offered := map[Pool]int{}
+	for _, c := range cells {
+		offered[c.Pool] += max(o.offers(c, o.claim.PerNode)-c.promised, 0)
+	}
+	free := -o.survey.unplaced[Pool{Feeder: state.WholeSite}]
+	for pool, count := range offered {
+		free += max(count-o.survey.unplaced[pool], 0)
+	}
+	o.spills = free < o.needs
+	return o
 }
 
 // takes returns the most accelerators that the gang might take in a cell.
@@ -232,6 +248,7 @@ func (o outlook) within(c choice, cells []*cell) choice {
 		each         site.Watts
 		feeders      []site.FeederID
 	}
+	o = o.among(cells)
 	sums := map[state.Cap]beneath{}
 	for _, in := range cells {
 		takes := o.takes(in)
@@ -251,6 +268,9 @@ func (o outlook) within(c choice, cells []*cell) choice {
 		count := min(sum.takes, o.needs)
 		if !o.empty {
 			count = min(count+sum.ahead+o.survey.unplaced[Pool{Feeder: state.WholeSite}], o.survey.open[limit])
+		}
+		if o.spills {
+			count = max(count, min(sum.takes, o.needs))
 		}
 		_, named := limit.Pool()
 		if watts := site.Watts(count) * sum.each; watts > c.load[limit] && (named || o.state.Book().Feeders[limit].Cap > 0) {

@@ -52,7 +52,7 @@ type Claim struct {
 	TimeLimit time.Duration
 	// Started says that the scheduler has let the gang start already. The claim restores or resizes its reservation.
 	Started bool
-	// Probe only asks whether the gang is too large.
+	// Probe only asks whether the gang is too large or, if it names its nodes, must wait for a curtailment.
 	Probe bool
 
 	// leftover is set by [Planner.withLeftover].

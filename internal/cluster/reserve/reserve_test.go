@@ -7,6 +7,7 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
+	"splay/test/openbug"
 )
 
 const whole = state.WholeSite
@@ -271,4 +272,27 @@ func TestARestoredClusterReservesNothing(t *testing.T) {
 	r.SkipAhead(r.now, 1)
 	r.claim(on("governed", 8, 1), on("watched", 8, 2))
 	r.want(Restore, Held)
+}
+
+func TestAWorkloadWaitsForItsFeederThoughNoAcceleratorIsFree(t *testing.T) {
+	r := newRig(t, first, first)
+	r.run("kept", 1, 0xff)
+	r.run("stopping", 2, 0xff)
+	r.powers(0, 9)
+	r.claim(sized("next", 8, first))
+	r.want(Watts)
+	r.run("stopping", 2, 0)
+	r.want(Watts)
+	r.powers(0, 16)
+	r.want(Held)
+}
+
+func TestAWorkloadThatNoOneFeederCanPowerStarts(t *testing.T) {
+	r := newRig(t, first, first, second, second)
+	r.powers(0, 12)
+	r.powers(1, 12)
+	r.claim(sized("huge", 32, first, second), sized("wide", 16, first, second))
+	wide := r.Judge(r.State, &r.request.Claims[1]).Verdict
+	r.want(TooLarge, wide)
+	openbug.Expect(t, "a workload that fits only across feeders never starts", wide != Held, "its verdict is %v", wide)
 }

@@ -14,7 +14,9 @@ func (r *round) unlending(claim *Claim, chosen choice) (feeder state.Cap, found 
 	}
 	nodes := slices.Sorted(maps.Keys(claim.Nodes))
 	for _, c := range chosen.cells {
-		nodes = append(nodes, c.like.ID)
+		if len(r.stocksOf(claim.Allowed)[c.index].all) > 0 {
+			nodes = append(nodes, c.like.ID)
+		}
 	}
 	for _, id := range nodes {
 		if node := r.state.Node(id); node != nil && r.AwaitsLoans(node) {

@@ -14,3 +14,13 @@ func TestAGangWaitsForALoanThatItsFeederCannotMake(t *testing.T) {
 	r.AwaitsLoans = nil
 	r.want(Held, Held, Held)
 }
+
+func TestAFeederThatCannotLendKeepsNoGangFromTheOthers(t *testing.T) {
+	r := newRig(t, first, second, second)
+	r.AwaitsLoans = func(node *state.Node) bool { return node.Feeder == 0 }
+	confined := sized("confined", 8)
+	confined.Allowed = NewNodeSet(2)
+	r.claim(confined, sized("steered", 8, first, second))
+	r.want(Held, Held)
+	r.wantPool("steered", state.Share{Feeder: 1, Each: each, Count: 8})
+}

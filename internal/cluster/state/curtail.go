@@ -52,7 +52,7 @@ type Curtailment struct {
 
 // Curtail orders one curtailment for each of its intervals, all or none. Repeating an orderer's Key with the same order
 // changes nothing. With a higher Revision it replaces the earlier order, and with no intervals it only ends that.
-// The Key of an order that has a Revision is the utility's, and so is the same whoever gives it.
+// The Key of an order that has a Revision is the utility's, and so is the same whoever gives it for one scope.
 type Curtail struct {
 	Scope     curtail.Scope `cbor:"1,keyasint,omitzero"`
 	Intervals []Interval    `cbor:"2,keyasint,omitempty"`
@@ -260,9 +260,14 @@ func (s *State) isEvent(order *Curtailment) bool {
 	return s.version >= V4 && order.Key != "" && order.Revision != 0
 }
 
-// revises reports whether an order is some revision of the one that made a curtailment.
+// sameOrder reports whether an order is some revision of the one that made a curtailment. Another's for another scope is not.
+func (s *State) sameOrder(order, c *Curtailment) bool {
+	return c.sameKey(order) || s.isEvent(order) && s.isEvent(c) && c.Key == order.Key && c.Scope == order.Scope
+}
+
+// revises reports whether such a revision may also replace the curtailment.
 func (s *State) revises(order, c *Curtailment) bool {
-	return c.sameKey(order) || s.isEvent(order) && s.isEvent(c) && c.Key == order.Key
+	return c.sameKey(order) || order.Orderer.Operator && s.sameOrder(order, c)
 }
 
 // meetsAnothersEvent reports whether somebody else's order of the same event rules an order out, and if so what comes of it.
@@ -271,7 +276,7 @@ func (s *State) meetsAnothersEvent(order *Curtailment, twin uint64) (Result, boo
 	var latest, own, anothers *Curtailment
 	for i := range s.head.Curtailments {
 		c := &s.head.Curtailments[i]
-		if !s.revises(order, c) {
+		if !s.sameOrder(order, c) {
 			continue
 		}
 		latest = c
@@ -286,7 +291,7 @@ func (s *State) meetsAnothersEvent(order *Curtailment, twin uint64) (Result, boo
 	switch {
 	case latest != nil && latest.Orderer != order.Orderer && own == nil && (latest.Digest == order.Digest || latest.Digest == twin):
 		return Result{Order: latest.Digest, Duplicate: true}, true
-	case anothers != nil && own == nil && !order.Orderer.Operator:
+	case anothers != nil && own == nil && !order.Orderer.Operator && (anothers.Orderer.Operator || anothers.Revision != order.Revision):
 		return Result{Refusal: anothers.notYours()}, true
 	}
 	return Result{}, false
@@ -315,7 +320,8 @@ func (c *Curtailment) end(at site.Time, name string) bool {
 func (s *State) repeatsCurtailment(order *Curtailment) (Result, bool) {
 	for _, latest := range slices.Backward(s.head.Curtailments) {
 		switch {
-		case !s.revises(order, &latest):
+		case !s.sameOrder(order, &latest):
+		case !s.revises(order, &latest) && latest.Revision <= order.Revision:
 		case latest.Digest == order.Digest:
 			return Result{Order: order.Digest, Duplicate: true}, true
 		case latest.Revision < order.Revision:

@@ -21,7 +21,7 @@ func TestAKeyNamesOneOrderAndOnlyALaterRevisionReplacesIt(t *testing.T) {
 		t.Error("a repeat at another controller is a new order")
 	}
 	r.refuses(curtailment("bms", "k", 5, Interval{Watts: 1}), Conflict, "different")
-	r.ok(curtailment("other", "k", 0, Interval{Watts: 1}))
+	r.ok(curtailment("other", "k", 5, Interval{Watts: 1}))
 	r.ok(curtailment("bms", "k", 6))
 	r.refuses(curtailment("bms", "k", 5, hour), Conflict, "later revision")
 	if all := r.Curtailments(); len(all) != 2 || !all[0].Course.Over(r.now) || !all[1].Course.Holds(r.now) {

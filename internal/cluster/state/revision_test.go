@@ -44,3 +44,31 @@ func TestACancelledEventIsRecordedAsAnEnd(t *testing.T) {
 		t.Errorf("none of %d events says so", len(recorded))
 	}
 }
+
+func TestARevisionLeavesAnothersOrderStanding(t *testing.T) {
+	for name, c := range map[string]struct {
+		reviser   string
+		elsewhere bool
+	}{
+		"automation, for another scope":  {"bms", true},
+		"automation, for the same scope": {"bms", false},
+		"an operator, for another scope": {"admin", true},
+	} {
+		r := newRig(t, 2)
+		others := func(revision int64) Command {
+			order := curtailment("other", "k", revision, Interval{Watts: 14000})
+			order.Curtail.Scope.OnFeeder = c.elsewhere
+			return order
+		}
+		r.ok(curtailment("bms", "k", 5, Interval{Watts: 15000}))
+		r.ok(others(5))
+		r.ok(curtailment(c.reviser, "k", 6, Interval{Watts: 16000}))
+		if all := r.Curtailments(); len(all) != 3 || all[0].EndedBy != c.reviser || all[1].EndedBy != "" {
+			t.Errorf("%s: got %+v", name, all)
+		}
+		r.ok(others(6))
+		if all := r.Curtailments(); len(all) != 4 || all[1].EndedBy != "other" || all[2].EndedBy != "" {
+			t.Errorf("%s: after the other's revision, got %+v", name, all)
+		}
+	}
+}

@@ -140,3 +140,19 @@ func TestAnInteractiveJobThatSlurmNeverLaunchesIsToldAndCancelled(t *testing.T) 
 		})
 	}
 }
+
+func TestAJobThatWaitsForACurtailmentGivesUpItsNodes(t *testing.T) {
+	testGate(t, func(r *gateRig) {
+		r.splay.claims, r.splay.probes = pb.Verdict_VERDICT_CURTAILED, pb.Verdict_VERDICT_CURTAILED
+		r.gates("1")
+		if did := r.lists(2*time.Second, atGate, behind); !strings.Contains(did, "requeue Incomplete 1") {
+			r.Fatalf("the job was not put aside: did %q", did)
+		}
+		aside := row("1", "1", pending, "batch", "BeginTime")
+		r.lists(time.Minute, aside)
+		r.splay.probes = pb.Verdict_VERDICT_POSSIBLE
+		if did := r.lists(2*time.Second, aside); did != "update JobId=1" {
+			r.Errorf("once the curtailment had ended: did %q", did)
+		}
+	})
+}

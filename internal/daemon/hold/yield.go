@@ -34,7 +34,7 @@ type yielder struct {
 	served map[string]*service  // by the pending jobs' refs, of which an array's changes as its tasks start
 }
 
-// setAside is a job that was too large, and when it was last told to stay out.
+// setAside is a job that was too large or waited for a curtailment, and when it was last told to stay out.
 type setAside struct {
 	*start
 	told time.Time
@@ -59,7 +59,7 @@ func (y *yielder) makeWay(ctx context.Context, now time.Time) error {
 	return errors.Join(err, y.move(ctx, now, waiting), y.putAside(ctx, now, waiting, queue), y.serveAll(ctx, now, waiting, queue))
 }
 
-// putAside requeues each job that is too large, if a pending job could use its nodes.
+// putAside requeues each job that is too large or waits for a curtailment, if a pending job could use its nodes.
 func (y *yielder) putAside(ctx context.Context, now time.Time, waiting []*start, queue []*job) (err error) {
 	var wanted []string
 	for _, j := range queue {
@@ -68,7 +68,9 @@ func (y *yielder) putAside(ctx context.Context, now time.Time, waiting []*start,
 	wanted = slices.Compact(slices.Sorted(slices.Values(wanted)))
 	for _, s := range waiting {
 		inTheWay := slices.ContainsFunc(slices.Collect(maps.Keys(s.cards)), func(name string) bool { return y.hosts[name].in(wanted) })
-		if s.recalled || s.judgement.GetVerdict() != pb.Verdict_VERDICT_TOO_LARGE || !inTheWay {
+		verdict := s.judgement.GetVerdict()
+		barred := verdict == pb.Verdict_VERDICT_TOO_LARGE || verdict == pb.Verdict_VERDICT_CURTAILED
+		if s.recalled || !barred || !inTheWay {
 			continue
 		}
 		err = errors.Join(err, y.recall(ctx, s, y.waits, asideFor, Why(s.judgement)))
@@ -79,7 +81,7 @@ func (y *yielder) putAside(ctx context.Context, now time.Time, waiting []*start,
 	return err
 }
 
-// probes asks whether the jobs that are aside are still too large for the nodes that they had.
+// probes asks whether the jobs that are aside could now start on the nodes that they had.
 func (y *yielder) probes() (claims []*pb.Claim) {
 	if len(y.aside) == 0 {
 		return nil

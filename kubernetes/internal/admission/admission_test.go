@@ -87,6 +87,8 @@ type fakeSplay struct {
 	shed   []string
 	held   map[string]*pb.Reservation
 	asked  *pb.ReserveRequest
+	// curtailed is a gang that must wait for a curtailment.
+	curtailed string
 }
 
 func (f *fakeSplay) GetRoom(context.Context, *pb.GetRoomRequest) (*pb.GetRoomResponse, error) {
@@ -112,6 +114,8 @@ func (f *fakeSplay) Reserve(_ context.Context, q *pb.ReserveRequest) (*pb.Reserv
 		switch {
 		case max(claim.GetGpus(), claim.GetStartingGpus()) > f.powers:
 			verdict = pb.Verdict_VERDICT_TOO_LARGE
+		case claim.GetGang() == f.curtailed:
+			verdict = pb.Verdict_VERDICT_CURTAILED
 		case claim.GetProbe():
 			verdict = pb.Verdict_VERDICT_POSSIBLE
 		case blocked || all > f.powers:

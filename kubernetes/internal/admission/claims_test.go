@@ -11,6 +11,7 @@ import (
 	pb "splay/api/splayv1"
 	"splay/internal/cluster/reserve"
 	"splay/kubernetes/internal/gang"
+	"splay/test/openbug"
 )
 
 var unreserved = []string{"QuotaReserved", "Requeued", "podSetAssignments", "none"}
@@ -108,4 +109,29 @@ func TestTheNodesThatKueueHasChosenAreClaimedAndNotOverruled(t *testing.T) {
 			t.Errorf("the claim is %v, want %v", claim, want)
 		}
 	}
+}
+
+func TestChosenNodesAreClaimedBySizeIfTheControllersGiveNoIDs(t *testing.T) {
+	r := newRig(t)
+	r.racks()
+	for _, node := range r.splay.nodes {
+		node.Id = 0
+	}
+	assignment := `{"levels": ["host"], "slices": [{"domainCount": 1, "podCounts": {"universal": 1}, "valuesPerLevel": [{"universal": "n1.example"}]}]}`
+	r.workload("a", 0, 4, pending, "", `"priority"`, asks(4), `"count": 1`, `"count": 1, "topologyAssignment": `+assignment)
+	r.wantPassed(0)
+	if claim := r.splay.asked.GetClaims()[0]; claim.GetGpus() != 4 || len(claim.GetNodeGpus()) > 0 {
+		t.Errorf("the claim is %v", claim)
+	}
+}
+
+func TestAWorkloadThatWaitsForACurtailmentGivesUpItsQuota(t *testing.T) {
+	r := newRig(t)
+	r.splay.curtailed = gang.Name("", "long")
+	r.workload("long", 0, 8, pending, "")
+	r.workload("short", 0, 0, pending, "", append(unreserved, `"priority"`, asks(1))...)
+	r.wantPassed(8)
+	r.wantPatch("long", "curtailment")
+	evicted := slices.ContainsFunc(r.patches, func(p string) bool { return strings.Contains(p, "Evicted") })
+	openbug.Expect(t, "a workload keeps its quota while it waits for a curtailment", !evicted, "the patches are %v", r.patches)
 }

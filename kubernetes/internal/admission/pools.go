@@ -188,7 +188,7 @@ func (p *pools) placed(w *workload, part *part, resource corev1.ResourceName) ma
 		each := cmp.Or(w.spec(set).each(resource), part.perPod)
 		for _, node := range slices.Concat(slices.Collect(maps.Values(p.nodes))...) {
 			domain := t.domainOf(node.Node)
-			if seen[domain] {
+			if seen[domain] || node.room.GetId() == 0 { // controllers of 18f9e967 give no ids
 				return nil
 			}
 			if pods[domain] > 0 {
