@@ -836,7 +836,7 @@ type Claim struct {
 	Pools []*Pool `protobuf:"bytes,7,rep,name=pools,proto3" json:"pools,omitempty"`
 	// The scheduler has let it start already, and the claim restores or resizes its reservation.
 	Started bool `protobuf:"varint,8,opt,name=started,proto3" json:"started,omitempty"`
-	// Only asks whether it is too large.
+	// Only asks whether it is too large or, if it names its nodes, must wait for a curtailment.
 	Probe bool `protobuf:"varint,9,opt,name=probe,proto3" json:"probe,omitempty"`
 	// How many of its accelerators the scheduler has yet to let start. What runs under the gang's name beyond the rest is
 	// left from an earlier start, and pays for none of them. With 0, all that runs counts, unless the gang was listed as ended.
