@@ -12,6 +12,8 @@ A change has one of three places in the order.
 | alters only what one controller remembers, or needs no majority: `Reserve`, `StepDown`, `TrustDisk` | A stamp of that controller's run and clock, sent in the ticket's header. Every released client already follows that header, so none had to change. |
 | came with no ticket | Before every other change. It is made if it would undo nothing even so, and is otherwise sent back with a ticket. |
 
+A `StepDown` with no ticket is taken. It was refused at first, which broke plain scripts for no gain: a late one does only what any election may do.
+
 The few commands that need no ticket are named in `NeedsTicket`, each with its reason. `TestNoChangeThatIsHeldUpUndoesItsOpposite` walks the schema, and fails for a call that it neither holds up past its opposite nor has a reason for.
 
 ## Options

@@ -28,20 +28,11 @@ func TestControllersThatWakeAmongSilentNodesTakeNoJob(t *testing.T) {
 			}
 			return result.Refusal == nil
 		}
-		restart := func(after time.Duration) {
-			c.clockError = after
-			for _, m := range c.members {
-				m.start()
-			}
-			c.until("a leader", func() bool { return c.leader() != nil })
-			c.leader().post(&state.Command{Ripen: true}, true) // like the recount that a real Host begins with, it has no origin
-			c.run(200 * time.Millisecond)
-		}
 		c.silent = map[site.NodeID]bool{2: true, 3: true}
-		if restart(0); !takesAJob() {
+		if c.wake(0); !takesAJob() {
 			t.Fatal("a job is refused after a quick restart")
 		}
-		restart(time.Hour)
+		c.wake(time.Hour)
 		early := takesAJob()
 		if c.run(5 * time.Second); early || takesAJob() {
 			t.Fatal("a job is taken with one node of three heard")
@@ -50,5 +41,40 @@ func TestControllersThatWakeAmongSilentNodesTakeNoJob(t *testing.T) {
 		if c.run(time.Second); !takesAJob() {
 			t.Errorf("a job is refused though %s", name)
 		}
+	}
+}
+
+// wake restarts every controller with its clock so far ahead.
+func (c *cluster) wake(ahead time.Duration) {
+	c.clockError = ahead
+	for _, m := range c.members {
+		m.start()
+	}
+	c.until("a leader", func() bool { return c.leader() != nil })
+	c.leader().post(&state.Command{Ripen: true}, true) // like the recount that a real Host begins with, it has no origin
+	c.run(200 * time.Millisecond)
+}
+
+func TestOnlyALongOutageRefusesAJobAndNeverARepeat(t *testing.T) {
+	c := newCluster(t, 1, testSite(3))
+	c.silent = map[site.NodeID]bool{2: true, 3: true}
+	send := func(key string) state.Result {
+		command := submit("", 1)
+		command.Submit.From, command.Submit.Key, command.Submit.Spec.Hold = state.FromUser, key, true
+		result, err := c.follower().try(command)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return result
+	}
+	c.run(2 * state.LongestStep)
+	c.wake(0)
+	first := send("k")
+	if first.Refusal != nil {
+		t.Fatalf("after a quick restart of an idle site: %v", first.Refusal)
+	}
+	c.wake(time.Hour)
+	if again := send("k"); again.Refusal != nil || again.Job != first.Job || send("other").Refusal == nil {
+		t.Errorf("after a long outage the repeat is answered %+v, or a new job is taken", again)
 	}
 }

@@ -77,6 +77,8 @@ type Controller struct {
 	notes     notes
 
 	meters map[string]*limitMeter // by the name of their limit
+	// reportedDown has, for each limit that is down, when this controller last learnt of a report that said so.
+	reportedDown map[string]mono.Time
 }
 
 // New returns a controller with an empty state, which its Raft node then restores.

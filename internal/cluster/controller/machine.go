@@ -41,6 +41,7 @@ func (m machine) Restore(index uint64, snapshot []byte) {
 			m.ramp.Started(job.Started, m.rampJob(job, job.Placement))
 		}
 	}
+	m.noteDown(restored.Division().Down)
 	m.skipProposals()
 }
 
@@ -66,6 +67,9 @@ func (m machine) Apply(index uint64, data []byte) {
 	m.noteLogged()
 	m.admitter.Follow(changes)
 	m.setPolicy()
+	if command.Sources != nil {
+		m.noteDown(command.Sources.Down)
+	}
 	if changes.Slices {
 		m.touchRewired(changes.Racks)
 	}

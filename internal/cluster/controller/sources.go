@@ -69,15 +69,29 @@ func (c *Controller) NoteSound(now mono.Time, report *state.Sources, stamp Stamp
 	return true
 }
 
+// noteDown dates a report that some limits are down. It was made no later than this controller learns of it.
+func (c *Controller) noteDown(names []string) {
+	dates := map[string]mono.Time{}
+	for _, name := range c.state.Division().Down {
+		dates[name] = c.reportedDown[name]
+	}
+	for _, name := range names {
+		dates[name] = c.now
+	}
+	c.reportedDown = dates
+}
+
 // Believed returns the part of a report that is to be stored. A source stays down unless it was seen to be sound
-// after the last report that had it down, and after the slices last changed.
-func Believed(s *state.State, report *state.Sources, stamp Stamp, age time.Duration) *state.Sources {
-	prompt := stamp.Changed == s.Book().Wiring.Changed && age <= promptReport
+// after the last report that had it down, and after the slices last changed. Make a strict read first.
+func (c *Controller) Believed(report *state.Sources, stamp Stamp, age time.Duration) *state.Sources {
+	s := c.state
+	prompt := stamp.Boot == c.config.Consensus.Boot && stamp.Changed == s.Book().Wiring.Changed && age <= promptReport
 	staysDown := func(name string) bool {
 		if !slices.Contains(s.Division().Down, name) {
 			return false
 		}
-		return !prompt || s.MayUndo(&state.Command{Sources: &state.Sources{Sound: []string{name}}}, stamp.Tickets)
+		seenSince := stamp.At.Add(-age) >= c.reportedDown[name]
+		return !prompt || !seenSince || s.MayUndo(&state.Command{Sources: &state.Sources{Sound: []string{name}}}, stamp.Tickets)
 	}
 	if stamp == (Stamp{}) {
 		return &state.Sources{Down: report.Down}

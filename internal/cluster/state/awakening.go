@@ -15,6 +15,11 @@ func (n *Node) CanWitness() bool { return !n.Off && !n.Revoked && !n.Absent && !
 // SleptUntil reports whether the latest change came long before a time.
 func (s *State) SleptUntil(at site.Time) bool { return at.Sub(s.head.Recording.Latest) > LongestStep }
 
+// SeemsAsleep reports whether the log has been idle for so long that a short restart might soon pass for a long outage.
+func (s *State) SeemsAsleep(now site.Time) bool {
+	return s.version >= V4 && now.Sub(s.head.Recording.Latest) > LongestStep/3
+}
+
 // noteAwakening is for every command. A restored cluster is a new one, which no node can contradict.
 func (s *State) noteAwakening(c *Command) {
 	if c.Awakens && s.SleptUntil(c.At) && !s.head.QueueHeld && s.firstNode((*Node).CanWitness) != nil {
@@ -25,9 +30,9 @@ func (s *State) noteAwakening(c *Command) {
 	}
 }
 
-// awaitsWitnesses refuses a caller's submission that may be going to a second cluster.
+// awaitsWitnesses refuses a caller's submission that may be going to a second cluster. A repeat is answered as before.
 func (s *State) awaitsWitnesses(c *Submit) *Refusal {
-	if !s.head.Unwitnessed || c.From == 0 {
+	if !s.head.Unwitnessed || c.From == 0 || c.Key != "" && s.submittedAs(c.Spec.User, c.Key) != nil {
 		return nil
 	}
 	return refuse(Full, "most nodes have not been heard since the controllers came back, so these may be former ones that were started by mistake; "+

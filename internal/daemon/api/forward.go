@@ -33,7 +33,7 @@ func forward[Q, R any](ctx context.Context, s *service, to consensus.Member, cal
 	ctx, info := connect.NewClientContext(ctx)
 	info.RequestHeader().Set("Authorization", callerOf(ctx).authorization)
 	info.RequestHeader().Set(forwardedHeader, "1")
-	if t := callerOf(ctx).turn; t != nil {
+	if t := callerOf(ctx).turn; t != nil && !t.unordered {
 		// A call with no ticket is asked for one, which a controller of the last release would not do.
 		info.RequestHeader().Set(pb.TicketHeader, cmp.Or(t.info.RequestHeader().Get(pb.TicketHeader), pb.NewTicket))
 		defer func() {

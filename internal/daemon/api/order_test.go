@@ -239,7 +239,22 @@ var duels = map[string]func(duel){
 			must(d.c.AddController(d.Context(), &pb.AddControllerRequest{Id: id, Address: d.site.Addresses[id-1]}))
 		})
 	},
-	"StepDown": func(d duel) { reverse(d, pb.SplayClient.StepDown, &pb.StepDownRequest{}, &pb.StepDownRequest{}) },
+	"StepDown": func(d duel) {
+		late := copies(d.T, d.site, d.direct.StepDown, &pb.StepDownRequest{})
+		must(d.c.StepDown(d.Context(), &pb.StepDownRequest{}))
+		leader := d.site.Leader()
+		eventually(d.T, "the late copy is refused", func() bool {
+			_, err := late()
+			if err == nil || d.site.Leader() != leader {
+				d.Fatal("the late copy moved the lead")
+			}
+			return strings.Contains(err.Error(), "overtook")
+		})
+		plainCall(d.T, d.site, d.direct.StepDown, &pb.StepDownRequest{})
+		if d.site.Leader() == leader {
+			d.Error("a call with no ticket did not move the lead")
+		}
+	},
 	"TrustDisk": func(d duel) {
 		id := d.site.Follower()
 		late := copies(d.T, d.site, d.direct.TrustDisk, &pb.TrustDiskRequest{Id: uint32(id)})

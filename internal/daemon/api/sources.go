@@ -64,15 +64,18 @@ func (s *service) ReportSources(ctx context.Context, q *pb.ReportSourcesRequest)
 
 // storeReport stores even a report that changes nothing, since that too must rule out an earlier one which is still on its way.
 // The stamp dates a call that has no ticket. If that is not enough, nothing is counted, and the caller needs a newer stamp.
-func (s *service) storeReport(ctx context.Context, report *state.Sources, stamp controller.Stamp, age time.Duration) (counted bool, _ error) {
+func (s *service) storeReport(ctx context.Context, given *state.Sources, stamp controller.Stamp, age time.Duration) (counted bool, _ error) {
 	v, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT)
 	if err != nil {
 		return false, err
 	}
-	if refusal := v.State.CheckSources(report); refusal != nil {
+	if refusal := v.State.CheckSources(given); refusal != nil {
 		return false, answer(refusal)
 	}
-	report = controller.Believed(v.State, report, stamp, age)
+	report, err := look(ctx, s, func(_ mono.Time, c *controller.Controller) *state.Sources { return c.Believed(given, stamp, age) })
+	if err != nil {
+		return false, err
+	}
 	command, isNews := state.Command{Sources: report}, controller.IsNews(v.State, report)
 	if len(report.Down)+len(report.Sound) == 0 || !isNews && !command.NeedsTicket(v.State.Version()) {
 		return true, nil

@@ -36,6 +36,8 @@ type turn struct {
 	// ticket, or every one after sentAfter. It is carried out only if it would undo nothing even so.
 	bare      bool
 	sentAfter uint64
+	// unordered says that the call is bare, and is harmless however old it is.
+	unordered bool
 }
 
 // arrive reads the ticket of a change that has just come.

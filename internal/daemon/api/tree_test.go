@@ -56,7 +56,7 @@ func TestOnlyAFreshAndWholeReportOpensTheReserve(t *testing.T) {
 	if left := reserveFor(); late.GetTaken() || len(late.GetDown()) != 1 || left != 0 {
 		t.Errorf("a report from before a loss was answered %v, and left the reserve open for %v s", late, left)
 	}
-	if down := must(operator.Report(ctx, time.Now(), both, nil)).GetDown(); len(down) > 0 {
+	if down := must(operator.ReportSources(ctx, &pb.ReportSourcesRequest{Sound: both, Stamp: late.GetStamp()})).GetDown(); len(down) > 0 {
 		t.Errorf("%v is still down", down)
 	}
 	refused(t, errOf(operator.Report(ctx, time.Now(), nil, []string{"c"})), connect.CodeNotFound, "no limit")

@@ -38,7 +38,7 @@ func (b *Building) send(report *state.Sources, seen time.Duration, stamp control
 				answer(nil)
 				return
 			}
-			if news := controller.Believed(view.State, report, stamp, age); controller.IsNews(view.State, news) {
+			if news := c.Believed(report, stamp, age); controller.IsNews(view.State, news) {
 				c.Propose(now, &state.Command{By: "building", Sources: news}, func(state.Result, error) {})
 			}
 			answer(&next)
