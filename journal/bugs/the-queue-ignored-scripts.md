@@ -4,6 +4,6 @@
 
 **The cause.** The controllers did not know of the scripts, and timed a failure from the placement to the report.
 
-**The fix.** Nodes state their scripts' timeouts, and a failure is timed by its command. On a site with a prolog, backfill now needs a gap that is longer by the timeout.
+**The fix.** Nodes state their scripts' timeouts, and a failure is timed by its command. On a site with a prolog, backfill now needs a gap that is longer by the timeout. That [stopped most backfill](a-quick-prolog-stopped-backfill.md), and was replaced.
 
 **The tests.** `TestBackfillAllowsForTheProlog`, `TestASlowEpilogHasNoSecondJobPreempted`, `TestSlowScriptsHideNoBadNode`.

@@ -59,6 +59,8 @@ type Admitter struct {
 	unheard  unheard
 	misfits  misfits
 	suspects suspects
+	prologs  prologs
+	paused   map[string]pause      // by user
 	losses   map[site.JobID][]loss // of the jobs that have not finished
 }
 
@@ -71,6 +73,7 @@ func New(s *state.State) *Admitter {
 		behind:   map[site.JobID]lack{},
 		packing:  map[site.JobID]site.Time{},
 		losses:   map[site.JobID][]loss{},
+		paused:   map[string]pause{},
 		misfits:  misfits{demands: map[request]wanted{}},
 		suspects: suspects{map[site.NodeID]*streak{}, map[site.NodeID]*streak{}, map[site.NodeID]bool{}, map[site.NodeID]bool{}},
 	}
@@ -87,6 +90,10 @@ func New(s *state.State) *Admitter {
 		a.followJob(job, +1, job.Started)
 		a.followNomination(job)
 		a.followWindow(job)
+		a.prologs.follow(job)
+	}
+	for name := range a.queue.users {
+		a.followScriptPause(name)
 	}
 	a.fillWindows()
 	return a
@@ -111,7 +118,11 @@ func (a *Admitter) Follow(changes state.Changes) {
 	for _, lost := range changes.Losses {
 		a.followLoss(changes.At, lost)
 	}
+	a.followPauses(&changes)
 	for _, c := range changes.Jobs {
+		if c.Old != nil && c.Old.Begun != c.New.Begun {
+			a.prologs.follow(c.New)
+		}
 		a.followNomination(c.New)
 		a.followWindow(c.New)
 		if c.Old != nil && c.Old.State == c.New.State && c.Old.Skipped == c.New.Skipped && c.Old.Withheld() == c.New.Withheld() {

@@ -107,7 +107,8 @@ func (r *round) startClaims(claims []claim, front want) {
 // Its epilog is left out, as that of the jobs which d is worked out from is.
 func (r *round) endsWithin(e entry, d time.Duration) bool {
 	job := r.state.Job(e.id)
-	return job.TimeLimit > 0 && r.state.LongestScripts().Prolog+job.WarnAfter()+job.GracePeriod()+turnaround <= d
+	prolog := r.prologs.expected(r.state.LongestScripts().Prolog)
+	return job.TimeLimit > 0 && prolog+job.WarnAfter()+job.GracePeriod()+turnaround <= d
 }
 
 // leavesQuota reports whether a job fits its user's quota beside the user's next job, and those of theirs that it passes.

@@ -128,7 +128,7 @@ func backoff(job *state.Job) (timed, bool) {
 	var wait time.Duration
 	switch {
 	case job.PrologFailures > 1 && job.PrologFailures < state.MaxPrologFailures:
-		wait = firstPrologBackoff << (job.PrologFailures - 2)
+		wait = min(firstPrologBackoff<<min(job.PrologFailures-2, 20), longestPrologBackoff)
 	case job.ExitCode != 0 && job.Failures > 0:
 		wait = firstBackoff << min(job.Failures-1, 20)
 	default:

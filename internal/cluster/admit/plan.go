@@ -131,6 +131,7 @@ func (r *round) run() {
 	r.endEarliness()
 	r.endBackoffs()
 	f := &r.front
+	r.suspendPaused()
 	defer r.queue.resume()
 	for steps, parked := 0, 0; ; steps++ {
 		if r.choose(); f.id == 0 || steps == maxSteps || r.pieces >= maxPieces {

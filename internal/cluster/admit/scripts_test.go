@@ -79,3 +79,52 @@ func TestAJobBacksOffFromItsSecondFailedProlog(t *testing.T) {
 		t.Errorf("the job is %+v", job)
 	}
 }
+
+func TestBackfillGoesByHowLongPrologsTake(t *testing.T) {
+	for prolog, fits := range map[time.Duration]bool{time.Millisecond: true, 25 * time.Second: false} {
+		r := scriptedRig(t, 1, state.Scripts{Prolog: 5 * time.Minute})
+		r.limits = true
+		first := r.submit("u", 0, 4, 2*time.Minute)
+		r.await(first, time.Second, nil)
+		r.apply(state.Command{Claim: &state.Claim{Node: 1, Job: first, Attempt: 1, Nonce: 1}})
+		r.run(prolog, nil)
+		r.apply(state.Command{Progress: &state.Progress{Node: 1, Job: first, Attempt: 1, Held: prolog}})
+		r.submit("u", 0, 8, 0)
+		small := r.submit("u", 0, 2, 90*time.Second)
+		r.run(10*time.Second, nil)
+		if r.started(small) != fits {
+			t.Errorf("after a prolog of %v, the small job has started: %v", prolog, !fits)
+		}
+	}
+}
+
+func TestAJobStartsSoonAfterEveryPrologHasFailedForAnHour(t *testing.T) {
+	r := scriptedRig(t, 3, state.Scripts{Prolog: time.Minute})
+	id := r.submit("u", 0, 8, 0)
+	r.run(time.Hour, func() {
+		if job := r.state.Job(id); job.State == state.Running {
+			r.apply(state.Command{Progress: &state.Progress{Node: r.nodeOf(id), Job: id, Attempt: job.AttemptNumber, PrologFault: "no"}})
+			r.reportAll(r.nodeOf(id), wire.TaskUnfit)
+		}
+	})
+	r.run(time.Minute+time.Second, nil)
+	if r.state.Job(id).State != state.Running {
+		t.Errorf("its reason is %q", r.why(id))
+	}
+}
+
+func TestAUserWhoseJobsFailEveryEpilogWaitsAndOthersDoNot(t *testing.T) {
+	r := scriptedRig(t, 3, state.Scripts{Epilog: time.Minute})
+	gang := r.submit("eve", 0, 24, 0)
+	r.await(gang, time.Second, nil)
+	hers, his := r.submit("eve", 5, 8, 0), r.submit("bob", 0, 8, 0)
+	for node := site.NodeID(1); node <= 3; node++ {
+		r.apply(state.Command{Progress: &state.Progress{Node: node, Job: gang, Attempt: 1, EpilogFault: "no"}})
+		r.reportAll(node, wire.TaskDone)
+	}
+	r.run(time.Second, nil)
+	if !r.started(his) || !strings.Contains(r.why(hers), "keep failing for its user's jobs") {
+		t.Errorf("bob's job has started: %v, and eve's has the reason %q", r.started(his), r.why(hers))
+	}
+	r.await(hers, state.ScriptPause+time.Second, nil)
+}

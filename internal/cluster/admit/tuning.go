@@ -57,8 +57,9 @@ const (
 	// A job that has failed n times waits min(firstBackoff × 2^(n−1), longestBackoff).
 	firstBackoff   = time.Second
 	longestBackoff = 5 * time.Minute
-	// From the second prolog in a row that fails, a job waits too. So a fault of every node that soon passes has no job held.
-	firstPrologBackoff = 15 * time.Second
+	// From the second prolog in a row that fails, a job waits too. It waits no longer, since the fault may be the site's.
+	firstPrologBackoff   = 15 * time.Second
+	longestPrologBackoff = time.Minute
 	// A node is suspected once this many jobs in a row have failed quickly on it.
 	suspectAfter = 3
 	// avoidFor is how long a job keeps off nodes that failed it, or its user's other jobs.

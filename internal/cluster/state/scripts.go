@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -24,36 +25,65 @@ func (s *State) LongestScripts() (longest Scripts) {
 	return longest
 }
 
-// A prolog may fail for its job's sake and not for its node's, and nothing tells the two apart. So both are bounded:
-// how many nodes one user's jobs keep aside, and how often one job is tried. A bad node that is left open
-// for that runs no command, since its prolog checks it again before each.
+// A script may fail for its job's sake and not for its node's, and nothing tells the two apart. So one user's jobs
+// keep only so many nodes aside. Past that, a failure pauses the user instead, and the node stays open to the others. If it
+// is bad, the first of them has it set aside. If there are no others, the pause keeps it from drawing in the whole queue.
 const (
-	// MaxPrologFailures is after how many such attempts in a row a job is held.
-	MaxPrologFailures = MaxLosses + 1
-	// One user's jobs may keep 1/asideDivisor of the nodes aside, but at least one and at most mostAsideForUser.
+	// MaxPrologFailures is after how many such attempts in a row a job is held. They take about a day, so a fault
+	// of every prolog that is mended sooner leaves nothing to release.
+	MaxPrologFailures = 1440
+	// ScriptPause is for how long none of such a user's jobs starts.
+	ScriptPause = 15 * time.Second
+	// One user's jobs may keep 1/asideDivisor of the open nodes aside, but at least one and at most mostAsideForUser.
 	asideDivisor     = 3
 	mostAsideForUser = 256
 )
 
-// prologFailed sets the node aside, unless the job's user keeps too many aside already.
-func (s *State) prologFailed(at site.Time, node *Node, job *Job, reason string) {
+// scriptFailed sets the node aside, or else pauses the job's user.
+func (s *State) scriptFailed(at site.Time, node *Node, job *Job, c *Progress) {
 	next := *job
-	next.PrologFailed = true
+	next.PrologFailed = job.PrologFailed || c.PrologFault != ""
 	s.putJob(job, &next)
+	order := SetAside{Node: node.ID, Reason: cmp.Or(c.PrologFault, c.EpilogFault)}
 	if node.Drained {
+		s.setAside(at, order)
 		return
 	}
 	user := s.User(job.User)
-	aside := slices.DeleteFunc(slices.Clone(user.KeepsAside), func(id site.NodeID) bool {
+	user.KeepsAside = slices.DeleteFunc(slices.Clone(user.KeepsAside), func(id site.NodeID) bool {
 		other := s.Node(id)
 		return other == nil || other.Aside.Until == 0
 	})
-	if len(aside) < min(max(1, s.total.Nodes/asideDivisor), mostAsideForUser) {
-		s.setAside(at, SetAside{Node: node.ID, Reason: reason})
-		aside = append(aside, node.ID)
+	if s.maySetAside(at, &user) {
+		s.setAside(at, order)
+		user.KeepsAside = append(user.KeepsAside, node.ID)
+	} else {
+		user.PausedUntil = at.Add(ScriptPause)
 	}
-	user.KeepsAside = aside
+	user.ScriptFailed = at
 	s.users.Set(user.Name, user)
+}
+
+// maySetAside reports whether one more node may be set aside for a user. The last open node may only for a first failure.
+func (s *State) maySetAside(at site.Time, user *User) bool {
+	kept := len(user.KeepsAside)
+	if kept == 0 {
+		return user.ScriptFailed == 0 || at.Sub(user.ScriptFailed).Abs() >= Probation || s.hasOpenNodes(2)
+	}
+	return kept < mostAsideForUser && s.hasOpenNodes(asideDivisor*(kept+1)-kept)
+}
+
+// hasOpenNodes reports whether at least so many nodes take jobs from the queue.
+func (s *State) hasOpenNodes(least int) bool {
+	for node := range s.Nodes(0) {
+		if node.Open() {
+			least--
+		}
+		if least == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // countPrologFailure follows an attempt that has ended by a cause. It holds a job for which no prolog passes.
@@ -68,7 +98,7 @@ func (j *Job) countPrologFailure(cause Cause) {
 	}
 }
 
-// SureEnd is [Job.LatestEnd] with the time that a prolog may yet take. A time limit counts from the command, and nothing dates one that began promptly.
+// SureEnd is [Job.LatestEnd] with the time that a prolog may yet take. A time limit counts from the command.
 func (s *State) SureEnd(job *Job) (site.Time, bool) {
 	end, sure := job.LatestEnd()
 	if job.State == Running && job.Begun < job.Started {

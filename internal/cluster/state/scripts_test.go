@@ -19,18 +19,22 @@ func TestASecondFailedCheckBeginsANodesTimeAsideAgain(t *testing.T) {
 }
 
 func TestAJobThatFailsEveryPrologIsHeldAndLeavesMostNodesOpen(t *testing.T) {
-	r := newRig(t, MaxPrologFailures)
+	const nodes = 6
+	r := newRig(t, nodes)
 	fail := func(id site.JobID, node site.NodeID) {
 		r.start(id, node)
 		r.ok(Command{Progress: &Progress{Node: node, Job: id, Attempt: r.Job(id).AttemptNumber, PrologFault: "no"}})
 		r.end(id, node, wire.TaskUnfit, 0)
 		r.want(id, Queued, "could not start")
-		r.State = must(Decode(r.Encode()))
+		if r.Job(id).PrologFailures%MaxPrologFailures <= nodes {
+			r.State = must(Decode(r.Encode()))
+		}
 	}
 	id := r.add(Spec{Accelerators: 8})
-	for node := site.NodeID(1); node <= MaxPrologFailures; node++ {
+	for attempt := 1; attempt <= MaxPrologFailures; attempt++ {
+		node := site.NodeID(min(attempt, nodes))
 		fail(id, node)
-		if r.Node(node).Drained != (node <= 2) || r.Job(id).Withheld() != (node == MaxPrologFailures) {
+		if r.Node(node).Drained != (node <= 2) || r.Job(id).Withheld() != (attempt == MaxPrologFailures) {
 			t.Fatalf("the node is %+v, and the job %+v", r.Node(node), r.Job(id))
 		}
 	}
@@ -42,5 +46,20 @@ func TestAJobThatFailsEveryPrologIsHeldAndLeavesMostNodesOpen(t *testing.T) {
 	fail(r.ok(Command{Submit: &Submit{Spec: Spec{User: "bob", Accelerators: 8}}}).Job, 3)
 	if !r.Node(3).Drained {
 		t.Error("a node that fails a second user stays open")
+	}
+}
+
+func TestOneUserHasTheLastOpenNodeSetAsideOnlyOnce(t *testing.T) {
+	r := newRig(t, 1)
+	for _, aside := range []bool{true, false, false} {
+		id := r.add(Spec{Accelerators: 8})
+		r.start(id, 1)
+		r.ok(Command{Progress: &Progress{Node: 1, Job: id, Attempt: 1, EpilogFault: "no"}})
+		r.end(id, 1, wire.TaskDone, 0)
+		if r.Node(1).Drained != aside {
+			t.Fatalf("after job %d the node is %+v", id, r.Node(1))
+		}
+		r.now = r.now.Add(firstAside)
+		r.ok(Command{Returns: []site.NodeID{1}})
 	}
 }

@@ -100,10 +100,6 @@ func (r *reporter) enrolAgain(ctx context.Context) error {
 	e.Containment, e.Scripts = r.machine.containment, r.machine.scripts
 	stored, err := r.enrol(ctx)
 	r.unsettled, r.repeatDue = stored.GetUnsettled(), time.Time{}
-	if e.GetContainment() != nil && stored.GetContainment() == nil || e.GetResources() != nil && stored.GetResources() == nil ||
-		e.GetScripts() != nil && stored.GetScripts() == nil { // until an upgrade has ended
-		r.repeatDue = time.Now().Add(certifyEvery)
-	}
 	// A restored cluster takes this report to mean that the node has forgotten the old one's allocation.
 	if r.unsettled {
 		r.machine.renounce()
@@ -115,8 +111,17 @@ func (r *reporter) enrolAgain(ctx context.Context) error {
 		}
 	}
 	unresumed := e.GetResumes() > max(stored.GetLastStop(), 1)
-	if err != nil || unresumed || r.unsettled || stored.GetPartial() || stored.GetModel() != e.GetModel() || stored.GetImposedLimitW() != e.GetImposedLimitW() {
+	if err != nil || unresumed || r.unsettled || dropped(e, stored) {
 		r.repeatDue = time.Now().Add(repeatEvery)
 	}
 	return err
+}
+
+// dropped reports whether the controllers have left out part of an enrolment, as they do until an upgrade has ended.
+// Jobs are placed by those parts from that moment on, so they must follow soon.
+func dropped(e *pb.EnrolRequest, stored *pb.EnrolResponse) bool {
+	return stored.GetPartial() || stored.GetModel() != e.GetModel() || stored.GetImposedLimitW() != e.GetImposedLimitW() ||
+		e.GetContainment() != nil && stored.GetContainment() == nil ||
+		e.GetResources() != nil && stored.GetResources() == nil ||
+		e.GetScripts() != nil && stored.GetScripts() == nil
 }

@@ -10,11 +10,11 @@ import (
 	"splay/internal/power/wire"
 )
 
-// tellHeld lets the controllers date the job's running time from a command that begins long after its claim.
+// tellHeld lets the controllers date the job's running time from a command that begins after a prolog, or long after its claim.
 // If they do not answer at once, it keeps the delay on the disk for the next agent.
 func (t *task) tellHeld(ctx context.Context, held time.Duration) {
 	tell := t.runner.config.Held
-	if tell == nil || held < t.runner.config.heldAfter {
+	if tell == nil || held < t.runner.config.heldAfter && len(t.runner.config.Prolog) == 0 {
 		return
 	}
 	t.runner.workers.Go(func() {

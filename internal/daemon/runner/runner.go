@@ -247,11 +247,13 @@ func (r *Runner) Run(tasks []wire.Task) {
 		t.listed = false
 	}
 	r.listed, r.told = r.listed[:0], true
+	var added, strays []*task
 	for _, assigned := range tasks {
 		k := key{assigned.Job, assigned.Attempt}
 		t := r.tasks[k]
 		if t == nil {
 			t = r.add(assigned)
+			added = append(added, t)
 		}
 		if assigned.Stop {
 			t.stop()
@@ -275,8 +277,13 @@ func (r *Runner) Run(tasks []wire.Task) {
 					r.logEnds[k] = t.result.LogEnd
 				}
 				r.noteOutput(t.logBytes)
+			} else {
+				strays = append(strays, t)
 			}
 		}
+	}
+	for _, t := range added {
+		t.strays = strays
 	}
 }
 

@@ -58,6 +58,9 @@ func (t *task) prolog(ctx context.Context, spec Spec, as account) error {
 	if !config.hasScripts() || t.checked.PassedIn != "" && t.checked.PassedIn == bootID() {
 		return nil
 	}
+	if err := t.awaitStrays(ctx); err != nil {
+		return err
+	}
 	t.checked = t.newChecks(spec, as)
 	saved := t.timeDisk(ctx, t.runner.enclosureOf(key{t.Job, t.Attempt}))
 	err := saveRecord(t.dir.earlyChecks(), t.checked)
@@ -82,6 +85,39 @@ func (t *task) prolog(ctx context.Context, spec Spec, as account) error {
 	}
 	t.checked.PassedIn = bootID()
 	return err
+}
+
+// awaitStrays waits for the epilogs of the tasks that the controllers ended while this node was silent. Their accelerators
+// were freed without its word, so this task may have them, and may be of the very job that such an epilog clears up after.
+func (t *task) awaitStrays(ctx context.Context) error {
+	trying, cancel := t.whileWanted(ctx)
+	defer cancel()
+	began, config := clock.Now(), &t.runner.config
+	t.runner.mu.Lock()
+	strays := t.strays
+	t.strays = nil
+	t.runner.mu.Unlock()
+	for _, stray := range strays {
+		for !stray.hasEnded() {
+			if clock.Now().Sub(began) > config.ScriptTimeout+config.patience {
+				return unfitError{fmt.Errorf("its task of job %d, attempt %d, does not end", stray.Job, stray.Attempt)}
+			}
+			if !wait.For(trying, pollEvery) {
+				t.cutAt = began
+				return errUnwanted
+			}
+		}
+		if stray.unsound.Load() {
+			return unfitError{fmt.Errorf("it has just failed its check for job %d", stray.Job)}
+		}
+	}
+	return nil
+}
+
+func (t *task) hasEnded() bool {
+	t.runner.mu.Lock()
+	defer t.runner.mu.Unlock()
+	return t.result.State != 0
 }
 
 // keepChecks moves the record of the task's scripts into its directory.
@@ -156,6 +192,7 @@ func (t *task) runScript(ctx context.Context, name string, command []string, env
 		return
 	}
 	t.log.Error("the node's "+name+" failed", "error", err)
+	t.unsound.Store(true)
 	if t.checked.Fault == "" {
 		t.checked.Fault = fmt.Sprintf("its %s failed for job %d: %v", name, t.Job, err)
 	}

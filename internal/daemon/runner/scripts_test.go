@@ -147,3 +147,39 @@ func TestOnlyARankThatIsStoppedBeforeItsLimitIsLostToAFailedEpilog(t *testing.T)
 		}
 	}
 }
+
+// The controllers have called the first attempt off without the node's word, and placed the second on it.
+func TestAnAttemptWaitsForTheEpilogOfOneThatWasCalledOff(t *testing.T) {
+	for name, restart := range map[string]bool{"after a cut": false, "after a restart": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newScripted(t, "[ $SPLAY_ATTEMPT = 2 ] || sleep 600", "", "sleep 1; echo over >>record")
+			s.await("the prolog", func() bool { return s.record() != "" })
+			if restart {
+				s.Close()
+				s.open()
+			}
+			s.task.Attempt++
+			s.assign()
+			s.expectEnd(wire.TaskDone, 0)
+			s.expect("prolog 2,3;epilog 0;over;prolog 2,3;command;epilog 0;over;", "")
+		})
+	}
+}
+
+func TestNoCommandBeginsAfterTheFailedEpilogOfAnAttemptThatWasCalledOff(t *testing.T) {
+	s := newScripted(t, "[ $SPLAY_ATTEMPT = 2 ] || sleep 600", "", "exit 1")
+	s.await("the prolog", func() bool { return s.record() != "" })
+	s.task.Attempt++
+	s.assign()
+	s.expectEnd(wire.TaskUnfit, 0)
+	s.expect("prolog 2,3;epilog 0;", "its epilog failed")
+}
+
+func TestTheEndOfEvenAQuickPrologIsTold(t *testing.T) {
+	var told atomic.Bool
+	s := newScripted(t, "", "sleep 600", "", func(c *Config) {
+		c.heldAfter = time.Hour
+		c.Held = func(context.Context, site.JobID, uint32, time.Duration) error { told.Store(true); return nil }
+	})
+	s.await("the word", told.Load)
+}
