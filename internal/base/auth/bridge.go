@@ -13,7 +13,7 @@ import (
 // There is none if the old authority is of 18f9e967 or earlier, which may sign no other.
 func (c *Cluster) bridge(key crypto.Signer, hosts []string, roots trust) ([]tls.Certificate, error) {
 	old := c.other
-	if c.Stage() != InUse || old.ca.MaxPathLenZero {
+	if c.Stage() != InUse || c.NeedsDropNotice() {
 		return nil, nil
 	}
 	common := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return !c.vouchesFor(host, roots) || !old.vouchesFor(host, roots) })

@@ -10,8 +10,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"splay/test/openbug"
 )
 
 // stages returns a cluster before two rotations and after each step, as read back from its file.
@@ -220,8 +218,9 @@ func TestCurlCanUseEachStepsCAFileWhenAnEarlierReleasesKeyIsRotated(t *testing.T
 	c := must(New("c1.example"))
 	c.ca.MaxPathLen, c.ca.MaxPathLenZero = 0, true
 	c.ca = must(x509.ParseCertificate(must(x509.CreateCertificate(rand.Reader, c.ca, c.ca, c.caKey.Public(), c.caKey))))
-	err := curlThroughRotation(t, c)
-	openbug.Expect(t, "the last step's CA file does not vouch for a controller that has yet to get its key file", err != nil, "%v", err)
+	if err := curlThroughRotation(t, c); err != nil {
+		t.Error(err)
+	}
 }
 
 // curlThroughRotation returns how the last step's CA file fares with a controller that is a step behind, and checks the rest.
@@ -230,10 +229,14 @@ func curlThroughRotation(t *testing.T, before *Cluster) error {
 	added := must(before.Add("c2.example"))
 	used := must(added.Use())
 	dropped := must(used.Drop())
+	servers := map[*Cluster]*tls.Config{}
+	for _, c := range []*Cluster{before, added, used, dropped} {
+		servers[c] = must(c.Controller(1, "c1.example", "c2.example")).APIServer()
+	}
 	curl := func(operators, controllers *Cluster) error {
 		dir, roots := t.TempDir(), x509.NewCertPool()
 		roots.AppendCertsFromPEM(must(os.ReadFile(must(filepath.Join(dir, CAFile), operators.Save(dir)))))
-		_, err := handshake(t, must(controllers.Controller(1, "c1.example", "c2.example")).APIServer(), &tls.Config{RootCAs: roots, ServerName: "c1.example"})
+		_, err := handshake(t, servers[controllers], &tls.Config{RootCAs: roots, ServerName: "c1.example"})
 		return err
 	}
 	if err := errors.Join(curl(added, before), curl(used, added), curl(before, used), curl(used, used), curl(used, dropped), curl(dropped, dropped)); err != nil {
@@ -241,6 +244,16 @@ func curlThroughRotation(t *testing.T, before *Cluster) error {
 	}
 	if curl(dropped, before) == nil {
 		t.Error("the last CA file vouches for the old key")
+	}
+	if used.NeedsDropNotice() {
+		_, _ = handshake(t, servers[used], before.DropNotice())
+		if err := curl(before, used); err != nil {
+			t.Errorf("after a notice from a holder of the old key: %v", err)
+		}
+		_, _ = handshake(t, servers[used], dropped.DropNotice())
+		if _, err := handshake(t, servers[used], must(Client(before.CA()))); err != nil {
+			t.Errorf("a node that has yet to renew is shut out: %v", err)
+		}
 	}
 	return curl(dropped, used)
 }

@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"splay/internal/base/site"
@@ -45,7 +46,9 @@ type Identity struct {
 	certificates []tls.Certificate
 	// bridge, if there is one, is for clients that ask by a host, whichever authority they trust.
 	bridge []tls.Certificate
-	trust  trust
+	// dropped says that a [Cluster.DropNotice] has come.
+	dropped atomic.Bool
+	trust   trust
 }
 
 // Controller issues a controller's certificates. Clients such as curl may reach
@@ -82,6 +85,9 @@ func (i *Identity) APIServer() *tls.Config {
 		slices.Reverse(oldestFirst)
 	}
 	config := i.trust.config(slices.Concat(i.bridge, oldestFirst)...)
+	if i.Cluster.NeedsDropNotice() {
+		config.Certificates, config.GetCertificate = nil, i.unbridged
+	}
 	config.NextProtos, config.ClientAuth = []string{"h2", "http/1.1"}, tls.VerifyClientCertIfGiven
 	return config
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"splay/internal/cli/smilog"
 )
@@ -54,6 +55,34 @@ func TestReadingsThatOnlyHappenToRepeatAreFresh(t *testing.T) {
 	} {
 		if s.Held != 0 {
 			t.Errorf("%s is taken to be held for %v", name, s.Held)
+		}
+	}
+}
+
+func TestALogOfOnlyAFewHeldReadingsIsRefused(t *testing.T) {
+	for _, hold := range []float64{80, 150} {
+		if s := scraped(t, 1, hold, "%.3f", pulses(3.1, 0.7, 0, 650, 150)); s.Held.Seconds() < hold/2 || s.Held.Seconds() > hold {
+			t.Errorf("a hold of %v s is taken for %v", hold, s.Held)
+		} else if _, err := Analyze([]Source{s}); err == nil {
+			t.Errorf("a hold of %v s is not refused", hold)
+		}
+	}
+}
+
+func TestTwoLoggersOfOneSensorAreNotTakenForTwoNodes(t *testing.T) {
+	logger := func(name string, card uint64, from time.Duration) Source {
+		var gpu smilog.GPU
+		for at := from; at < 2*time.Minute; at += 100 * time.Millisecond {
+			read := at.Truncate(100 * time.Millisecond)
+			noise := rand.New(rand.NewPCG(uint64(read), card)).NormFloat64()
+			gpu.Samples = append(gpu.Samples, smilog.Sample{At: at, Watts: math.Round(pulses(3.1, 0.7, 0, 650, 150)(read.Seconds())*(100+noise)) / 100})
+		}
+		return Source{Name: name, Log: &smilog.Log{GPUs: []smilog.GPU{gpu}}}
+	}
+	for card := range uint64(2) {
+		_, err := Analyze([]Source{logger("mine.csv", 0, 0), logger("theirs.csv", card, 2030*time.Millisecond)})
+		if asked := err != nil && strings.Contains(err.Error(), "--node"); asked != (card == 0) {
+			t.Errorf("with cards 0 and %d: %v", card, err)
 		}
 	}
 }

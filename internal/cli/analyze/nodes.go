@@ -75,6 +75,10 @@ func checkUnambiguous(sources []Source) error {
 	}
 	for i, before := range sources {
 		for j, after := range sources {
+			if firsts[i] < firsts[j] && before.readsSensorOf(after) {
+				return fmt.Errorf("%[2]s has the very readings of %[1]s, as a second logger on one node would; "+
+					"if they are one node's, give --node NAME=%[1]s,%[2]s, and if each file is a node of its own, give --separate", before.Name, after.Name)
+			}
 			overlap := lasts[i] - firsts[j]
 			if firsts[j] <= firsts[i] || lasts[j] <= lasts[i] || overlap < -longestRotation {
 				continue
@@ -89,6 +93,34 @@ func checkUnambiguous(sources []Source) error {
 		}
 	}
 	return nil
+}
+
+// readsSensorOf reports whether a source that begins later has, for some GPU, the same exact values at about the same times.
+// Two cards never agree in their noise.
+func (s Source) readsSensorOf(later Source) bool {
+	return s.hasGPUsOf(later) && !s.hasOtherCardsThan(later) &&
+		slices.ContainsFunc(later.GPUs, func(gpu smilog.GPU) bool { return sameReadings(s.GPUs[s.find(gpu)].Samples, gpu.Samples) })
+}
+
+func sameReadings(earlier, later []smilog.Sample) bool {
+	const enoughValues, mostSamples, spareMisses = 48, 1000, 3
+	var values []float64
+	misses := 0
+	for i, sample := range later[:min(len(later), mostSamples)] {
+		at := firstFrom(earlier, sample.At)
+		switch {
+		case at < len(earlier) && earlier[at].At == sample.At: // one collector's round, since two loggers keep their own times
+			misses++
+		case !slices.ContainsFunc(earlier[max(at-1, 0):min(at+1, len(earlier))], func(near smilog.Sample) bool { return near.Watts == sample.Watts }):
+			misses++
+		case !slices.Contains(values, sample.Watts):
+			values = append(values, sample.Watts)
+		}
+		if misses > spareMisses+i/10 || len(values) == enoughValues {
+			break
+		}
+	}
+	return len(values) == enoughValues
 }
 
 // namedLike reports whether two sources with the same GPUs name one host, or have one name but for a rotation's suffix.

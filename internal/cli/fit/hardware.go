@@ -25,8 +25,9 @@ func (f *Facts) complete(w *analyze.Workload) (assumed []string, err error) {
 	say := func(format string, args ...any) { assumed = append(assumed, fmt.Sprintf(format, args...)) }
 	f.PerNode = cmp.Or(f.PerNode, min(w.PerNode, site.MaxAccelerators))
 	top := topLevel(w)
+	guessed := f.PeakW == 0
 	switch {
-	case f.PeakW == 0:
+	case guessed:
 		f.PeakW, err = guessPeak(w)
 		if err != nil {
 			return nil, err
@@ -52,9 +53,13 @@ func (f *Facts) complete(w *analyze.Workload) (assumed []string, err error) {
 	f.Overshoot, f.ActuationMS = cmp.Or(f.Overshoot, new(0.05)), cmp.Or(f.ActuationMS, 150)
 	say("A card takes limits down to %v within %g ms, and may pass one by %.4g%%. `splay calibrate` measures --floor, --actuation and --overshoot.",
 		site.Watts(f.FloorW), f.ActuationMS, *f.Overshoot*100)
-	if len(f.LowerPeaksW) == 0 {
+	switch {
+	case guessed:
+		f.LowerPeaksW = usualPeaks[:slices.Index(usualPeaks, f.PeakW)]
+		say("An accelerator that draws less may have a lighter job or be of a smaller kind, and the ranges for fixed limits span both. Give --peak for each kind to narrow them.")
+	case len(f.LowerPeaksW) == 0:
 		say("All nodes have one kind of accelerator, so one that draws less has a lighter job. If yours differ, an equal cap fits more than is shown: give --peak for each kind.")
-	} else {
+	default:
 		say("At best, an equal cap or a tuned limit gives each kind of accelerator the same part of its peak. In all else, the nameplate included, they count as the largest kind.")
 	}
 	return assumed, nil

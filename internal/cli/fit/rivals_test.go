@@ -96,3 +96,19 @@ func TestATunedLimitMayUseTheBaseThatNodesDoNotDraw(t *testing.T) {
 		t.Errorf("it fits %d to %d, but %d to %d with the whole base, and up to %d with a part", unknown.Fewest, unknown.Most, whole.Fewest, whole.Most, part.Most)
 	}
 }
+
+func TestKindsThatAreNotStatedDoNotUnderstateAnEqualCap(t *testing.T) {
+	truth := smallSite(t, twoKinds+plainJobs, hopeful.curve(nil))
+	free, _ := logged(t, truth, 100*time.Millisecond, 700)
+	s, err := Fit(t.Context(), free, nil, Facts{CapW: truth.Site.CapW, BaseW: new(0.0), FloorW: 234, Overshoot: new(0.0), Slowdown: 0.05})
+	if err != nil {
+		t.Fatal(err)
+	}
+	least, want := neededW(t, s.Hopeful), neededW(t, truth)
+	for _, rival := range s.Rivals {
+		least = min(least, neededW(t, rival))
+	}
+	if least > 1.003*want {
+		t.Errorf("an equal cap needs %v W, and not %v W", want, least)
+	}
+}

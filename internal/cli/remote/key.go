@@ -3,10 +3,14 @@ package remote
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -65,6 +69,7 @@ func (step keyStep) command() *cobra.Command {
 		if err != nil {
 			return wrong("%s: %w; its next step is `splay key %s`", dir, err, keySteps[cluster.Stage()].name)
 		}
+		addresses := slices.Clone(s.Controllers())
 		if !*force {
 			keys, err := s.GetKeys(ctx, &pb.GetKeysRequest{})
 			if err != nil {
@@ -74,6 +79,12 @@ func (step keyStep) command() *cobra.Command {
 			if waits := awaited(keys, cluster.Stage(), held.Signs.String(), held.Other.String()); len(waits) > 0 {
 				return fmt.Errorf("nothing was changed, because %s; see `splay key`, or give --force to leave them behind", strings.Join(waits, ", and "))
 			}
+			for _, holder := range keys.GetHolders() {
+				addresses = append(addresses, holder.GetAddress())
+			}
+		}
+		if cluster.NeedsDropNotice() {
+			tellOfDrop(ctx, next, addresses)
 		}
 		if err := next.Save(dir); err != nil {
 			return err
@@ -82,6 +93,18 @@ func (step keyStep) command() *cobra.Command {
 		return s.report(&pb.GetKeysResponse{Newest: newest.Fingerprint().String(), Generation: uint32(newest.Generation())},
 			"Copy %s/%s to every controller and allocator; none needs a restart. %s", dir, auth.KeyFile, step.after)
 	})
+}
+
+// tellOfDrop gives [auth.Cluster.DropNotice] to those of some controllers that can be reached.
+func tellOfDrop(ctx context.Context, left *auth.Cluster, addresses []string) {
+	const patience = 3 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, address := range addresses {
+		calls.Go(func() { _, _ = (&tls.Dialer{Config: left.DropNotice()}).DialContext(ctx, "tcp", address) })
+	}
+	calls.Wait()
 }
 
 // awaited says what stands in the way of the step that follows a key file's stage.

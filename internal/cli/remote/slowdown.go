@@ -1,7 +1,6 @@
 package remote
 
 import (
-	"fmt"
 	"strings"
 
 	pb "splay/api/splayv1"
@@ -10,7 +9,8 @@ import (
 // leastShownS is the least loss that is worth a user's notice.
 const leastShownS = 0.5
 
-// slowdown says what power control has cost a job, or returns "" if that is next to nothing.
+// slowdown says why power control has held a job back, or returns "" if that cost next to nothing.
+// It gives no seconds, since one job's estimate can be over twice the truth.
 func slowdown(lost *pb.Slowdown) string {
 	var causes []string
 	for _, cause := range []struct {
@@ -24,11 +24,11 @@ func slowdown(lost *pb.Slowdown) string {
 		{lost.GetOtherS(), "while its limits found their level"},
 	} {
 		if cause.seconds >= leastShownS {
-			causes = append(causes, seconds(cause.seconds)+" "+cause.what)
+			causes = append(causes, cause.what)
 		}
 	}
 	if len(causes) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("about %s: %s", seconds(lost.GetTotalS()), strings.Join(causes, ", "))
+	return "not measured; it was held back " + strings.Join(causes, ", ")
 }

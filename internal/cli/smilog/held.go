@@ -1,6 +1,7 @@
 package smilog
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -58,16 +59,59 @@ func holdOf(samples []Sample) (hold time.Duration, known bool) {
 	return hold, true
 }
 
+// briefHold is holdOf for a node's log in which the readings change only once or twice. They are held if all its GPUs
+// change together, each to a value with decimals that no other has, and in between not by a hundredth of a watt.
+// The hold is at least as long as the result.
+func briefHold(gpus []GPU) (hold time.Duration) {
+	const leastRows = 5
+	var together []int
+	values := map[float64]bool{}
+	for g, gpu := range gpus {
+		var starts []int
+		for i, s := range gpu.Samples {
+			if i > 0 && s.Watts == gpu.Samples[i-1].Watts {
+				continue
+			}
+			if len(starts) == 3 || values[s.Watts] {
+				return 0
+			}
+			starts, values[s.Watts] = append(starts, i), true
+		}
+		if len(starts) < 2 || g > 0 && !slices.Equal(starts, together) {
+			return 0
+		}
+		together = starts
+	}
+	if len(gpus) < 2 || !slices.ContainsFunc(gpus, func(gpu GPU) bool { return gpu.Samples[0].Watts != math.Round(gpu.Samples[0].Watts) }) {
+		return 0
+	}
+	samples := gpus[0].Samples
+	together = append(together, len(samples)-1)
+	for i, end := range together[1:] {
+		if length := samples[end].At - samples[together[i]].At; end-together[i] >= leastRows && length >= shortestHold {
+			hold = max(hold, length)
+		}
+	}
+	return hold
+}
+
 // dropHeld leaves only the fresh readings of each node most of whose GPUs' readings are held, and returns the longest such hold.
 func dropHeld(gpus []GPU) (longest time.Duration) {
 	holds, judged := map[string][]time.Duration{}, map[string]int{}
+	nodes := map[string][]GPU{}
 	for _, gpu := range gpus {
+		nodes[gpu.Node] = append(nodes[gpu.Node], gpu)
 		hold, known := holdOf(gpu.Samples)
 		if known {
 			judged[gpu.Node]++
 		}
 		if hold > 0 {
 			holds[gpu.Node] = append(holds[gpu.Node], hold)
+		}
+	}
+	for node, own := range nodes {
+		if hold := briefHold(own); hold > 0 {
+			holds[node] = []time.Duration{hold}
 		}
 	}
 	for i := range gpus {

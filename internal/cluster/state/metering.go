@@ -21,6 +21,14 @@ import (
 // meterSlack is how far a task's meter may differ from its running time with no gap. The two start and stop a moment apart.
 const meterSlack = 2 * time.Second
 
+// slackOf returns the meterSlack of a task that ran for some time. All of it could be most of a short one's bill.
+func (s *State) slackOf(ran time.Duration) time.Duration {
+	if s.version < V4 {
+		return meterSlack
+	}
+	return min(max(ran/10, meterSlack/8), meterSlack)
+}
+
 // adoptionSlack is how long work usually waits to be adopted, at its floor. longestAge bounds what a wrong clock can add.
 const (
 	adoptionSlack = 3 * time.Second
@@ -83,7 +91,7 @@ func (s *State) noteEnd(at site.Time, node *Node, i int, status wire.TaskStatus)
 	}
 	accelerators := int64(task.Slots.Count())
 	r := release{job: job.ID, attempt: task.Attempt, heldMS: accelerators * ran.Milliseconds()}
-	if r.heldMS-status.MeasuredMS <= accelerators*meterSlack.Milliseconds() {
+	if r.heldMS-status.MeasuredMS <= accelerators*s.slackOf(ran).Milliseconds() {
 		// A meter that ran a little longer than its task must not hide another's gap.
 		r.heldMS = status.MeasuredMS
 	} else {

@@ -37,3 +37,18 @@ func TestOnlyAnEndThatNobodySawIsMarked(t *testing.T) {
 		}
 	}
 }
+
+func TestAShortTaskThatWasBarelyMeasuredShowsItsGap(t *testing.T) {
+	for measured, want := range map[int64]int64{460: 1500, 1800: 0} {
+		r := newAdoptingRig(t, 1)
+		r.ok(Command{BeginMetering: true, Adopt: &Adopt{Node: 1, Work: []Work{found("g", 1, 1)}}})
+		r.now = r.now.Add(3 * time.Second)
+		r.ok(Command{
+			Ends:     []End{{Node: 1, Status: wire.TaskStatus{Job: 1, Attempt: 1, State: wire.TaskDone, Lasted: 1960 * time.Millisecond, MeasuredMS: measured}}},
+			Measured: []Measured{{Job: 1, Attempt: 1, MS: measured, ClosedMS: measured}},
+		})
+		if got := r.Job(1).Metering.GapMS(); got != want {
+			t.Errorf("with %d of 1,960 ms measured, the gap is %d ms", measured, got)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -63,6 +64,8 @@ type census struct {
 type expected struct {
 	nodes int
 	peak  site.Watts
+	// variance is the most that their sensors add to that of a sum, for each watt of it.
+	variance float64
 }
 
 func (e *expected) add(node *state.Node) {
@@ -70,6 +73,7 @@ func (e *expected) add(node *state.Node) {
 		e.nodes++
 	}
 	e.peak = max(e.peak, node.Hardware.NodePeak())
+	e.variance = max(e.variance, node.Hardware.SensorNoise*node.Hardware.SensorNoise*float64(node.Hardware.Peak))
 }
 
 // load parts what was heard of the nodes into what their sensors gave, and what is not known.
@@ -78,6 +82,7 @@ func (e expected) load(heard telemetry.Heard) history.Load {
 	return history.Load{
 		Draw: heard.Draw - heard.Unread.Assumed, Unused: heard.Unused, Nodes: heard.Nodes,
 		Silent: silent + heard.Unread.Nodes, Unheard: site.Watts(silent)*e.peak + heard.Unread.Peak,
+		Noise: math.Sqrt(e.variance * float64(max(heard.Draw-heard.Unread.Assumed, 0))),
 	}
 }
 

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -97,10 +98,12 @@ func (r *rackSamples) heardAt(rack int, at site.Time) telemetry.Heard {
 func (r *rackSamples) loadsAt(at site.Time, then *limitsThen, counted *census) []history.Load {
 	tree := then.tree
 	own, silent := make([]history.Load, len(tree.Elements)), make([]int, len(tree.Elements))
+	variance := make([]float64, len(own))
 	for i := range own {
 		own[i] = counted.racks[i].load(r.heardAt(i, at))
 		for _, above := range tree.Above(i) {
 			silent[above] += own[i].Silent
+			variance[above] = max(variance[above], counted.racks[i].variance)
 		}
 	}
 	carried := func(part func(int) site.Watts) []site.Watts {
@@ -128,6 +131,7 @@ func (r *rackSamples) loadsAt(at site.Time, then *limitsThen, counted *census) [
 			continue
 		}
 		load := history.Load{Scope: curtail.Scope{Limit: e.Name}, Cap: then.limits[i], Draw: drawn[i], Unused: unused[i], Unheard: unheard[i], Silent: silent[i]}
+		load.Noise = math.Sqrt(variance[i] * float64(max(drawn[i], 0)))
 		if e.Meter > 0 {
 			load.Other = other[i]
 		} else {

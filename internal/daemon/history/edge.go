@@ -31,7 +31,7 @@ func (t *tally) within(from, to millis, thinned bool) tally {
 
 	worstInside := from <= t.worstAt && t.worstAt < to
 	most := t.worst
-	if most.over() {
+	if most.over() && (t.unproven == 0 || len(t.stretches[excursions]) > 0) { // or else it is noise, which may be anywhere
 		most.value = most.bound
 	}
 	for _, e := range t.stretches[excursions] {

@@ -79,6 +79,7 @@ func appendRow(data []byte, row, last []*int64) []byte {
 
 // appendReading takes a reading to follow the last without a gap, so that its time is seldom stored.
 func appendReading(data []byte, r reading, last *reading) []byte {
+	r = r.stored()
 	last.at += r.span
 	row, lastRow := r.row(), last.row()
 	return appendRow(data, row[:], lastRow[:])
@@ -201,7 +202,7 @@ func (d *decoder) readings(series string, visit func(name []byte, r reading)) er
 				return rows.err
 			}
 			r.at += r.span
-			visit(name, r)
+			visit(name, r.loaded())
 		}
 	}
 	return d.err

@@ -65,6 +65,7 @@ type series struct {
 	// gathered has readings of one minute that are on no page yet. They are urgent if an excursion began in them.
 	gathered tally
 	urgent   bool
+	evidence float64 // that it is over its limit
 }
 
 // since returns the span of a reading at some time.
@@ -101,7 +102,8 @@ func (b *binder) seriesOf(name string) *series {
 
 // write adds a reading to its page in each tier. Those of feeders and named limits are so many that they are first gathered, until fileGathered.
 func (b *binder) write(s *series, r reading) {
-	urgent := r.figure().over() && (s.class == siteClass || !s.latest.figure().over())
+	r.doubtful = s.mayBeNoise(r)
+	urgent := r.exceeds() && (s.class == siteClass || !s.latest.exceeds())
 	s.latest = r
 	if !s.class.keeps(readingTier) {
 		if s.gathered.last != 0 && s.gathered.last/minute != r.at/minute {

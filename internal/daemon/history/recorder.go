@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -43,6 +44,8 @@ type Load struct {
 	Nodes, Silent         int
 	// Other is what a limit with a meter keeps for load that is no node's. It is a bound, and is not in Draw.
 	Other site.Watts
+	// Noise is the standard deviation of Draw that its sensors are stated to have, in watts.
+	Noise float64
 }
 
 // Sample is the site at one instant.
@@ -138,6 +141,7 @@ func (r *Recorder) Sample(sample *Sample) {
 		whole.Draw += feeder.Draw
 		whole.Unused += feeder.Unused
 		whole.Unheard += feeder.Unheard
+		whole.Noise = math.Hypot(whole.Noise, feeder.Noise)
 		whole.Nodes += feeder.Nodes
 		whole.Silent += feeder.Silent
 	}
@@ -173,6 +177,7 @@ func (r *Recorder) Meter(limit string, at site.Time, watts site.Watts, bound Cap
 // load records a draw against its cap and its curtailments.
 func (r *Recorder) load(at millis, l Load) reading {
 	drawn := reading{at: at, value: l.Draw - l.Unused, unused: l.Unused + l.Other, other: l.Other, unheard: l.Unheard, nodes: int64(l.Nodes), silent: int64(l.Silent)}
+	drawn.noise = l.Noise
 	drawn = r.capped(scopeSeries(l.Scope), drawn, samplePatience, l.Cap)
 	r.curtailed(r.holding, l.Scope, drawn, "")
 	return drawn

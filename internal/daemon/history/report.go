@@ -187,7 +187,7 @@ func findingOf(series string, t *tally) *pb.Finding {
 		finding.WorstW, finding.LimitW = float64(t.atMost), 0
 	}
 	switch {
-	case t.over > 0 || len(t.stretches[excursions]) > 0 || t.worst.over() && t.worstAt != 0: // a mere bound proves nothing
+	case t.over > 0 || len(t.stretches[excursions]) > 0 || t.worst.over() && t.worstAt != 0 && t.unproven == 0: // a mere bound proves nothing, nor does noise
 		finding.Compliance = pb.Compliance_COMPLIANCE_EXCEEDED
 	case t.worst.bound == 0:
 		finding.Compliance = pb.Compliance_COMPLIANCE_NO_LIMIT

@@ -41,6 +41,7 @@ type rig struct {
 	now     millis
 	sample  Sample
 	silent  int
+	noise   float64
 	founded site.Time
 	orders  []state.Curtailment
 }
@@ -64,7 +65,7 @@ func (r *rig) step(after millis, watts site.Watts) {
 	r.now += after
 	r.Lead(r.now.time(), r.founded, r.orders)
 	r.sample.At = r.now.time()
-	r.sample.Feeders = []Load{{Scope: curtail.OnFeeder(0), Draw: watts, Nodes: 100 - r.silent, Silent: r.silent, Unheard: site.Watts(r.silent) * r.sample.NodePeak}}
+	r.sample.Feeders = []Load{{Scope: curtail.OnFeeder(0), Draw: watts, Noise: r.noise, Nodes: 100 - r.silent, Silent: r.silent, Unheard: site.Watts(r.silent) * r.sample.NodePeak}}
 	r.Sample(&r.sample)
 }
 

@@ -36,7 +36,12 @@ type reading struct {
 	// other is the latter part, and is not stored.
 	unused, other site.Watts
 	nodes, silent int64
+	// noise is as in [Load], and is not stored. doubtful says that it may be all that puts value over the limit.
+	noise    float64
+	doubtful bool
 }
+
+func (r reading) exceeds() bool { return r.figure().over() && !r.doubtful }
 
 // wellHeard reports whether silent nodes could add no more than 2%. A large site always has some.
 func (r reading) wellHeard() bool { return 50*r.unheard <= r.value }
@@ -116,7 +121,7 @@ var apart = [lists]millis{excursions: second, gaps: -1, partlyHeard: second}
 // tally sums up some readings of one series. The zero tally has none.
 type tally struct {
 	first, last millis // of the time that they cover
-	// measured is how much of that they cover. In over they were over the limit, and in unproven only what was not measured could have made them so.
+	// measured is how much of that they cover. In over they were over the limit, and in unproven what was not measured, or their noise, leaves that open.
 	measured, over, unproven millis
 
 	// A node that falls silent has not stopped drawing. So low and mean are of the readings that are
@@ -146,11 +151,14 @@ func (t *tally) add(r reading, whole bool) {
 		one.wellHeard = max(r.span, 1)
 	}
 	during := stretch{one.first, one.last, r.span, one.worst, r.unheard, r.silent}
-	if one.worst.over() {
+	if r.exceeds() {
 		one.over = r.span
 		t.note(excursions, during)
 	} else if (figure{r.value + r.unused + r.unheard, one.worst.bound}).over() {
 		one.unproven = r.span
+	}
+	if r.doubtful { // even straight after a gap
+		one.unproven = max(r.span, 1)
 	}
 	if whole && r.silent > 0 {
 		during.worst = figure{}

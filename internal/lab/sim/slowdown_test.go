@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"splay/internal/base/site"
+	"splay/test/openbug"
 )
 
 func TestFinishedJobsSayWhatTheyLostAndToWhat(t *testing.T) {
@@ -49,4 +50,18 @@ func TestAJobThatDrawsUnderItsFloorLosesNothing(t *testing.T) {
 	if said := w.Controller(w.Leader()).State().Job(w.JobID(0)).Slowed.By; said.Total() > 500*time.Millisecond {
 		t.Errorf("it says that it lost %+v", said)
 	}
+}
+
+func TestTheEstimateOfALossIsRightForAJobThatMemoryBounds(t *testing.T) {
+	w := watch(t, `{"duration_s": 200, "site": {"cap_w": 10000, "nodes": 1, "accelerators_per_node": 8},
+		"accelerator": {"speed_curve": [[0, 0], [0.3, 0.99], [0.5, 0.999], [1, 1]]},
+		"jobs": [{"name": "j", "count": 1, "accelerators": 8, "work_s": 90}]}`)
+	w.RunUntil(200 * time.Second)
+	outcome := w.Plant.Outcomes()[0]
+	if !outcome.Done {
+		t.Fatal("the job has not finished")
+	}
+	truth := (outcome.Ended - outcome.Started).Seconds() - outcome.WorkS
+	said := w.Controller(w.Leader()).State().Job(w.JobID(0)).Slowed.By.Total().Seconds()
+	openbug.Expect(t, "the time lost is extrapolated", said < 0.75*truth || said > 1.25*truth, "it lost %.1f s, and says %.1f s", truth, said)
 }

@@ -2,7 +2,7 @@
 
 import { call, Failure, Feed } from "./api.js";
 import { html, show } from "./dom.js";
-import { count, energy, moment, percent, seconds, several, span, stateOf, watts } from "./format.js";
+import { count, energy, moment, percent, seconds, several, stateOf, watts } from "./format.js";
 import { duration, stateTag } from "./jobs.js";
 import { empty, markStale, meter, nodeLink, table, tile, usersText } from "./parts.js";
 import { Plot } from "./plot.js";
@@ -90,8 +90,8 @@ export function jobPage(id) {
         job.slowdown.total_s >= 0.5 &&
         tile({
           title: "Time lost",
-          value: `about ${span(job.slowdown.total_s)}`,
-          note: `${seconds(job.slowdown.caps_s)} of it under the caps`,
+          value: "not measured",
+          note: job.slowdown.caps_s >= 0.5 ? "held back under the caps" : "held back, but not by a cap",
           stale,
         }),
       rhythmTiles(answer, heardAge),
