@@ -13,6 +13,9 @@ import (
 	"splay/internal/power/telemetry"
 )
 
+// restartTakes is for how long a node may count as silent while its agent restarts.
+const restartTakes = 8 * time.Second
+
 // curtailer is the leader's part in the curtailments.
 type curtailer struct {
 	plan   *shed.Plan // nil while there is nothing to plan
@@ -27,7 +30,10 @@ func (l *leader) shedWorld() shed.World {
 	offered, leaving := l.reserver.Offers(l.Time(l.now), l.state)
 	silent := l.admitter.Down()
 	returning := len(silent) < l.curtailer.silent || l.now < l.admitFrom.Add(allocator.Silence)
-	return shed.World{Silent: silent, Returning: returning, Offered: offered, Leaving: leaving}
+	restarting := slices.DeleteFunc(slices.Clone(silent), func(id site.NodeID) bool {
+		return int(id) < len(l.silence.since) && l.silence.length(id, l.now) > restartTakes
+	})
+	return shed.World{Silent: silent, Returning: returning, Restarting: restarting, Offered: offered, Leaving: leaving}
 }
 
 // ShedWorld returns what [shed.New] needs beside the state. Only the leader knows any of it.

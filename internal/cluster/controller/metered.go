@@ -20,13 +20,23 @@ const (
 	patienceLags = 3
 	// historyMargin is how much more of the nodes' draw is kept than the oldest reading can need.
 	historyMargin = 5 * time.Second
+	// restsWithin is for how long the end of jobs is taken to explain a fall of a meter, while more than is stated is kept.
+	restsWithin = 10 * time.Minute
 )
 
 // limitMeter is what a controller knows of one. It outlasts a term in the lead, so that frequent elections do not hide a silence.
 //
 // The nodes' draw is known only between two bounds, and so the other load is too. Watts are freed only if
 // the most that it can be shows them free, and more than is stated is kept only if the least that it can be needs that.
-type limitMeter struct{ most, least gauge }
+//
+// That least also falls when jobs end, by the bases that they leave unproven. Such a fall counts only once the
+// nodes have rested for restsWithin, so that the next jobs do not get the watts of a load that is still there.
+type limitMeter struct {
+	most, least gauge
+	// unproven is how far apart the bounds are, and closest the least that it has been of late.
+	unproven, closest site.Watts
+	closestAt         site.Time
+}
 
 // gauge compares a meter with one bound on the nodes' draw.
 type gauge struct {
@@ -108,8 +118,7 @@ func (l *leader) tendMeters(now site.Time) {
 		// A node that is not heard counts as other load, which is on the safe side.
 		if draw := m.tree.Load(i, func(rack int) site.Watts { return racks[rack].fresh(l.now).Draw }); draw > 0 {
 			unproven := m.tree.Load(i, func(rack int) site.Watts { return racks[rack].fresh(l.now).Unproven })
-			meter.least.note(now, draw, settings.Lag+settings.Patience+historyMargin)
-			meter.most.note(now, draw-unproven, settings.Lag+settings.Patience+historyMargin)
+			meter.note(now, draw, unproven, settings.Lag+settings.Patience+historyMargin)
 		}
 		next := meter.keep(now, otherload.Limit{Settings: settings, Cap: e.Hard, Kept: kept, HistoryLag: time.Second, SensorError: m.sensorError})
 		if next != kept {
@@ -124,13 +133,29 @@ func (l *leader) tendMeters(now site.Time) {
 // Status says whether the meter is trusted.
 func (m *limitMeter) Status() otherload.Status { return m.most.Status() }
 
+// note takes the nodes' draw, and the part of it that they may well not be drawing.
+func (m *limitMeter) note(now site.Time, draw, unproven site.Watts, keep time.Duration) {
+	m.least.note(now, draw, keep)
+	m.most.note(now, draw-unproven, keep)
+	m.unproven = unproven
+	if unproven <= m.closest || now.Sub(m.closestAt).Abs() > restsWithin {
+		m.closest, m.closestAt = unproven, now
+	}
+}
+
 // keep returns the watts to keep for the other load.
 func (m *limitMeter) keep(now site.Time, limit otherload.Limit) site.Watts {
 	most, least := m.most.keep(now, limit), m.least.keep(now, limit)
 	standing := max(limit.Kept, limit.Most)
 	if least > standing {
+		m.closest, m.closestAt = m.unproven, now
 		return least
 	}
+	// A sound meter that reads under the higher bound shows no other load at all.
+	if m.most.Status().Standing == otherload.Trusted && m.least.Status().Standing == otherload.Implausible {
+		least = 0
+	}
+	standing = min(standing, max(least+m.unproven-m.closest, limit.Most))
 	return max(min(most, standing), limit.Least)
 }
 

@@ -9,6 +9,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 	"splay/internal/power/curtail"
+	"splay/internal/power/wire"
 	"splay/internal/power/wiring"
 )
 
@@ -120,4 +121,46 @@ func TestAPrologCannotCarryAJobIntoACurtailment(t *testing.T) {
 			t.Errorf("with a prolog of %v the job is held: %v, and if it starts it leaves the order short by %v", prolog, held != nil, short)
 		}
 	}
+}
+
+// The order is met to the watt, with n0 idle and one preemptible job elsewhere.
+func TestNoJobIsShedForTheRestartOfAnotherNodesAgent(t *testing.T) {
+	silent := []site.NodeID{1}
+	for name, c := range map[string]struct {
+		mode     site.Mode
+		doubtful site.Slots
+		stopped  bool
+		world    World
+		shed     int
+	}{
+		"it has just stopped":              {site.Adopt, 0, true, World{}, 0},
+		"it has stopped, and is not heard": {site.Adopt, 0, true, World{Silent: silent, Restarting: silent}, 0},
+		"it has just died":                 {site.Adopt, 0, false, World{Silent: silent, Restarting: silent}, 0},
+		"it has yet to judge its cards":    {site.Schedule, 0xff, false, World{}, 0},
+		"it stays stopped":                 {site.Adopt, 0, true, World{Silent: silent}, 1},
+		"it stays dead":                    {site.Adopt, 0, false, World{Silent: silent}, 1},
+		"it died in doubt":                 {site.Schedule, 0xff, false, World{Silent: silent}, 1},
+	} {
+		r := oneJobOnN1(t)
+		r.order(state.Interval{Watts: 7 * 2400})
+		spec := r.Node(1).NodeSpec
+		spec.Mode, spec.Doubtful = c.mode, c.doubtful
+		r.apply(state.Command{Enrol: &spec})
+		if c.stopped {
+			r.apply(state.Command{Stop: &state.Stop{Node: 1, Boot: 1}})
+		}
+		marked := r.plan(c.world)
+		plan := New(r.now, r.State, c.world)
+		if o := &plan.Outlooks[0]; len(marked) != c.shed || o.Short > 0 || plan.Reckoned(o) {
+			t.Errorf("%s: jobs %v are shed, the order is short by %v, and is said to be met: %v", name, marked, o.Short, plan.Reckoned(o))
+		}
+	}
+}
+
+func oneJobOnN1(t *testing.T) *rig {
+	r := newRig(t)
+	r.run(state.Spec{Accelerators: 8})
+	r.run(state.Spec{Accelerators: 8, Preemptible: true})
+	r.apply(state.Command{Ends: []state.End{{Node: 1, Status: wire.TaskStatus{Job: 1, Attempt: 1, State: wire.TaskLost}}}})
+	return r
 }

@@ -45,6 +45,8 @@ type World struct {
 	// Returning says that those are being heard again, as after an outage or an election. Only then are they counted on to stop their
 	// marked jobs. At other times their agents may be dead, so other jobs are shed as well.
 	Returning bool
+	// Restarting are those that have been silent for no longer than a restart of an agent takes.
+	Restarting []site.NodeID
 	// Offered are the gangs that other schedulers would stop, and Leaving are those that they are stopping.
 	Offered, Leaving map[string]bool
 }
@@ -63,6 +65,7 @@ type Outlook struct {
 	Short site.Watts
 
 	offered site.Watts // what Freed would be with every job shed that may be
+	spared  site.Watts // the part of offered that is shed only if some nodes do not come back
 	late    site.Watts // the part of Freed that idle nodes save, if they cannot be idle for long enough by its time
 	// settles is how long after a job's end its node may take to come down to what it draws idle.
 	settles time.Duration
@@ -136,14 +139,24 @@ func New(now site.Time, s *state.State, world World) *Plan {
 }
 
 // sums returns the cases of a scope. Another scheduler may have started work on any of its nodes that is not heard.
+// Their Regained is what the nodes would give back that may only be restarting.
 func (p *Plan) sums(scope curtail.Scope) []state.Beneath {
 	cases := p.state.Cases(scope)
 	for _, node := range p.scopes.all[scope].silent {
-		if node.Mode == site.Schedule || node.Off || p.world.Returning {
-			continue
+		e := node.Exposure()
+		var unwatched site.Watts
+		if node.Mode != site.Schedule && !node.Off && !p.world.Returning {
+			unwatched = e.Undrawn
 		}
+		_, restarting := slices.BinarySearch(p.world.Restarting, node.ID)
 		for i := range cases {
-			cases[i].Idle -= p.state.Borne(node, &cases[i], node.Exposure().Undrawn)
+			b := &cases[i]
+			b.Idle -= p.state.Borne(node, b, unwatched)
+			if restarting {
+				b.Regained += p.state.Borne(node, b, unwatched)
+			} else {
+				b.Regained = max(b.Regained-p.state.Borne(node, b, e.Regained), 0)
+			}
 		}
 	}
 	return cases
@@ -188,7 +201,7 @@ func (p *Plan) meet(o *Outlook, victims [][]victim) {
 	chosen := map[site.JobID]bool{}
 	for i, c := range o.cases {
 		p.choose(c, victims[i], chosen)
-		o.Short = max(o.Short, c.lowest()+c.late-c.Ending-c.kept()-c.Course.Watts)
+		o.Short = max(o.Short, c.lowest()+c.late-c.spared-c.Ending-c.kept()-c.Course.Watts)
 	}
 	o.Jobs = len(chosen)
 }

@@ -22,11 +22,16 @@ func (o *Outlook) followed() bool { return o.Surging <= max(o.Course.Watts, o.Le
 
 // Proved reports whether the cap in force meets a curtailment.
 func (p *Plan) Proved(o *Outlook) bool {
-	return o.Course.Holds(max(p.now, o.Ordered)) && o.Surging <= o.Course.Watts
+	return o.Course.Holds(max(p.now, o.Ordered)) && max(o.Surging, o.Floors-o.Idle) <= o.Course.Watts
 }
 
 // Reckoned reports whether a curtailment is met as long as the accelerators with no job draw what is stated of them.
 func (p *Plan) Reckoned(o *Outlook) bool {
+	for _, c := range o.cases {
+		if c.spared > 0 {
+			return false
+		}
+	}
 	return o.Course.Holds(p.now) && o.Jobs == 0 && o.Short == 0 && p.Silent(o.Scope) == 0 && Followed(p.state, &o.Curtailment)
 }
 

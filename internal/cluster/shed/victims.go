@@ -162,14 +162,14 @@ func (p *Plan) choose(o *Outlook, victims []victim, going map[site.JobID]bool) {
 			continue
 		}
 		o.offered += v.frees
-		if lack > 0 && (!v.deaf || v.Shedding.At <= max(o.Course.By, p.now)) {
+		if o.calls(&v, lack) && (!v.deaf || v.Shedding.At <= max(o.Course.By, p.now)) {
 			chosen, lack = append(chosen, v), lack-v.frees
 		}
 	}
 	needed := map[site.JobID]bool{}
 	for i, v := range slices.Backward(chosen) {
 		countedOn := slices.ContainsFunc(v.clears, func(later site.JobID) bool { return needed[later] })
-		needed[v.ID] = v.leaving || v.deaf || countedOn || lack+v.frees > 0
+		needed[v.ID] = v.leaving || v.deaf || countedOn || o.calls(&v, lack+v.frees)
 		if !needed[v.ID] {
 			chosen, lack = slices.Delete(chosen, i, i+1), lack+v.frees
 		}
@@ -193,6 +193,14 @@ func (p *Plan) choose(o *Outlook, victims []victim, going map[site.JobID]bool) {
 		going[v.ID] = true
 		o.Freed += v.frees
 	}
+	o.spared = max(min(lack, o.Regained, o.offered-o.Freed), 0)
+}
+
+// calls reports whether a lack of some watts calls for a job. A stop cannot be undone,
+// so none is newly marked for watts that are missing only while an agent restarts.
+func (o *Outlook) calls(v *victim, lack site.Watts) bool {
+	marked := v.leaving || v.Shedding.At != 0 && v.Shedding.For == o.ID
+	return lack > o.Regained || marked && lack > 0
 }
 
 // goingFirst returns the victims with some of them moved to the front.

@@ -78,10 +78,10 @@ func (s *State) enrolAgain(known *Node, spec *NodeSpec) Result {
 		s.version < V2 && known.Hardware.Peak != spec.Hardware.Peak:
 		return refused(Conflict, "node %q is enrolled with another feeder or other hardware; power it off and remove it first", spec.Name)
 	}
-	if known.NodeSpec != *spec || known.OldAgent || known.Off || known.Forgotten() || known.Unreported { // an agent enrols again as it starts
+	if known.NodeSpec != *spec || known.OldAgent || known.Off || known.Forgotten() || known.Unreported || known.Unlimited > 0 { // an agent enrols again as it starts
 		next := *known
 		next.NodeSpec, next.OldAgent, next.Off, next.Former = *spec, false, false, Former{}
-		next.Unreported, next.Margin = false, 0
+		next.Unreported, next.Margin, next.Unlimited = false, 0, 0
 		if known.Forgotten() && !known.Drained {
 			next.Reason = ""
 		}

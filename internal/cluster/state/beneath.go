@@ -27,6 +27,8 @@ type unsoundNode struct {
 	id site.NodeID
 	// rackPeak is its rack's NodePeak, fixed is its [State.fixedOf], and need its [State.suspectNeed].
 	rackPeak, floor, fixed, need site.Watts
+	// doubted is the part of fixed that the slices may not have made room for yet.
+	doubted site.Watts
 }
 
 // countUnsound enters a node in a pool's list, or with sign -1 takes it out.
@@ -81,7 +83,7 @@ func (s *State) countInPools(node *Node, sign int) {
 		p.nodePeaks += site.Watts(sign) * peak
 		p.Exposure = p.plus(own.Exposure, +1)
 		if fixed > node.Reserved() {
-			p.countUnsound(unsoundNode{node.ID, peak, node.Reserved(), fixed, s.suspectNeed(node)}, sign)
+			p.countUnsound(unsoundNode{node.ID, peak, node.Reserved(), fixed, s.suspectNeed(node), fixed - s.surelyFixed(node)}, sign)
 		}
 		p.least += own.Least + own.Saved
 		p.leastFull += own.LeastFull + own.Protected
@@ -128,7 +130,7 @@ func (s *State) PoolRoom(pool int) PoolRoom {
 	part := share.Firm + share.Aside + 1
 	room := PoolRoom{part.Of(p.nodePeaks) - p.Floors, p.least, p.peaks}
 	for _, node := range p.unsound { // What one may draw beyond its own slice is out of the Part already.
-		room.AboveFloors -= max(min(node.fixed, part.Of(node.rackPeak))-node.floor, 0)
+		room.AboveFloors -= max(min(node.fixed, part.Of(node.rackPeak)+node.doubted)-node.floor, 0)
 		room.Least -= node.need
 	}
 	return room

@@ -74,7 +74,7 @@ func (s *State) Outlet(node *Node) (_ wiring.Outlet, rack int) {
 		return wiring.Outlet{}, 0
 	}
 	outlet := s.outlets[rack].Raised(raiseOf(s.head.Division.Raises, node.ID).Ceiling)
-	outlet.Suspect = s.fixedOf(node) - node.Reserved()
+	outlet.Suspect = s.surelyFixed(node) - node.Reserved()
 	return outlet, rack
 }
 
@@ -155,6 +155,9 @@ func (s *State) crowds(spec *NodeSpec) *Refusal {
 }
 
 // followFloor notes a change of a node's record that the slices depend on. old is nil for a new node.
+//
+// Every change of the slices begins the whole site's confirmation anew, and an accelerator can flap faster than that ends. So while
+// one is under way, a doubt and a recovery are left to the Fit that ends it, which divides the limits again in any case.
 func (s *State) followFloor(old, node *Node) {
 	if !s.wired.limited {
 		return
@@ -165,6 +168,10 @@ func (s *State) followFloor(old, node *Node) {
 	}
 	if !node.Removed {
 		after = s.fixedOf(node)
+	}
+	if old != nil && !node.Removed && old.Reserved() == node.Reserved() && s.head.Book.Wiring.Fitting() {
+		before = s.surelyFixed(old)
+		after = max(s.surelyFixed(node), before)
 	}
 	s.redivide = s.redivide || before != after && max(before, after) > s.Ceiling(node.Name)
 }

@@ -12,8 +12,12 @@ type Exposure struct {
 	Floors, Undrawn site.Watts
 	// Asleep is the part of Undrawn that rests on the stated draw of a whole node with no job. No reading of an accelerator shows it.
 	Asleep site.Watts
+	// Regained is what Undrawn and the ends of the node's tasks would gain if its agent ran and had no doubt, as it does after a restart.
+	Regained site.Watts
 	// Failed is what the accelerators that are out of service may draw on top, whatever they are told.
 	Failed site.Watts
+	// Lifted is the same for a node that has left splay's limits, as far as the caps had no room to reserve its peak.
+	Lifted site.Watts
 	// Suspect is what no other job may count on. Beside Failed, it has the accelerators that are
 	// doubtful, and those out of service that are at their floors now but that a task may raise.
 	Suspect site.Watts
@@ -29,7 +33,15 @@ func (n *Node) Exposure() Exposure {
 		return Exposure{}
 	}
 	e := Exposure{Floors: n.Reserved(), Undrawn: n.Raises(n.Free()), Suspect: n.toPeaks(n.suspects()), Shielded: n.ProtectedWatts()}
-	e.Most = max(n.Hardware.NodePeak(), e.Floors)
+	e.Most = max(n.Hardware.NodePeak(), e.Floors, n.Unlimited)
+	if !n.Off {
+		e.Lifted = max(n.Unlimited-e.Floors, 0)
+	}
+	if n.Stopped || n.Doubtful != 0 {
+		back := *n
+		back.Stopped, back.Doubtful = false, 0
+		e.Regained = back.undrawnIfEmpty() - n.undrawnIfEmpty()
+	}
 	if len(n.Assignment.Tasks) == 0 {
 		e.Asleep = n.Wakes()
 		e.Undrawn += e.Asleep
@@ -41,14 +53,16 @@ func (n *Node) Exposure() Exposure {
 }
 
 // Always returns what no grant and no order to the accelerators can lower.
-func (e Exposure) Always() site.Watts { return e.Floors + e.Failed }
+func (e Exposure) Always() site.Watts { return e.Floors + e.Failed + e.Lifted }
 
 // plus returns a sum with a node's Exposure, or with sign -1 without it.
 func (e Exposure) plus(node Exposure, sign site.Watts) Exposure {
 	e.Floors += sign * node.Floors
 	e.Undrawn += sign * node.Undrawn
 	e.Asleep += sign * node.Asleep
+	e.Regained += sign * node.Regained
 	e.Failed += sign * node.Failed
+	e.Lifted += sign * node.Lifted
 	e.Suspect += sign * node.Suspect
 	e.Shielded += sign * node.Shielded
 	e.Most += sign * node.Most
@@ -58,11 +72,21 @@ func (e Exposure) plus(node Exposure, sign site.Watts) Exposure {
 // fixedOf returns what the named limits keep for a node whatever its slices are. Before format 4 that was only its floor.
 // A node makes up for its bad accelerators with its others, so it draws no more than the higher of this and its ceiling.
 func (s *State) fixedOf(node *Node) site.Watts {
-	if s.version < V4 || node.Unsound() == 0 {
+	if s.version < V4 || node.Unsound() == 0 && node.Unlimited == 0 {
 		return node.Reserved()
 	}
 	e := node.Exposure()
-	return min(e.Floors+e.Suspect, e.Most)
+	return min(e.Floors+e.Suspect+e.Lifted, e.Most)
+}
+
+// surelyFixed is [State.fixedOf] without the accelerators that are only doubtful.
+func (s *State) surelyFixed(node *Node) site.Watts {
+	if node.Doubtful == 0 {
+		return s.fixedOf(node)
+	}
+	sure := *node
+	sure.Doubtful = 0
+	return s.fixedOf(&sure)
 }
 
 // Unleased returns the most that a node may draw while it is not heard, if the accelerators that were sound still obey.
@@ -102,7 +126,7 @@ func (n *Node) toPeaks(slots site.Slots) site.Watts {
 // Another scheduler goes on starting work on a node whose agent has stopped.
 func (n *Node) unaccounted() bool {
 	unwatched := n.Mode != site.Schedule && n.Stopped && !n.Off
-	return unwatched || n.Mode == site.Shadow || n.Margin > 0 || n.Foreign > 0 || n.Absent || n.Revoked || n.LockedOut
+	return unwatched || n.Mode == site.Shadow || n.Margin > 0 || n.Unlimited > 0 || n.Foreign > 0 || n.Absent || n.Revoked || n.LockedOut
 }
 
 // Raises returns by how much a job on some of the node's accelerators raises their lowest draw.
@@ -111,6 +135,11 @@ func (n *Node) Raises(slots site.Slots) site.Watts {
 		return 0
 	}
 	return site.Watts((slots &^ n.Unsound()).Count()) * n.idleToFloor()
+}
+
+// undrawnIfEmpty returns what [Exposure.Undrawn] would be with no task.
+func (n *Node) undrawnIfEmpty() site.Watts {
+	return n.Raises(^site.Slots(0)>>(site.MaxAccelerators-n.Hardware.Accelerators)) + n.Wakes()
 }
 
 func (n *Node) idleToFloor() site.Watts {

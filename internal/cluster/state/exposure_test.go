@@ -30,6 +30,8 @@ func TestTheNeighboursSlicesLeaveRoomForFailedAccelerators(t *testing.T) {
 			s := newWiredSite(t, 20_000)
 			s.must(failing(c.edit))
 			s.has(c.ceiling, 20_000)
+			s.confirm()
+			s.has(c.ceiling, 20_000)
 			s.must(failing(func(*NodeSpec) {}))
 			s.has(5000, 20_000)
 		})
@@ -91,5 +93,41 @@ func TestASilentNodeCountsAtWhatItWasGranted(t *testing.T) {
 		if got := s.Unleased(s.Node(site.NodeID(i + 1))); got != want {
 			t.Errorf("n%d counts at %v, want %v", i+1, got, want)
 		}
+	}
+}
+
+// The nodes need longer to confirm a change of the slices than the accelerators stay in either state.
+func TestAFlappingAcceleratorHoldsUpNoCut(t *testing.T) {
+	doubtful, sound := failing(func(n *NodeSpec) { n.Doubtful = 0b1111 }), failing(func(*NodeSpec) {})
+	for name, flaps := range map[string][]Command{"sound at each confirmation": {doubtful, sound}, "doubtful at each": {sound, doubtful}} {
+		s := newWiredSite(t, 20_000)
+		s.must(lower(16_000))
+		for round := 0; round < 2 && s.Book().Wiring.Fitting(); round++ {
+			confirmed := s.Book().Wiring.Changed
+			for _, flap := range flaps {
+				s.must(flap)
+			}
+			s.must(Command{Fit: &Fit{Changed: confirmed}})
+		}
+		if inForce := s.LimitsInForce()[0]; inForce != 16_000 || s.Book().Wiring.Fitting() {
+			t.Errorf("%s: %v is in force", name, inForce)
+		}
+	}
+}
+
+func TestAFailureTakesItsRoomAtOnceWhileACutIsBeingConfirmed(t *testing.T) {
+	s := newWiredSite(t, 24_000)
+	s.must(lower(20_000))
+	s.must(failing(func(n *NodeSpec) { n.Doubtful = 0b1111 }))
+	if outlet, _ := s.Outlet(s.Node(1)); outlet.Suspect != 0 {
+		t.Errorf("the leases are told that the slices keep %v for a doubt", outlet.Suspect)
+	}
+	doubting := s.SpareUnder(PoolCap(0))
+	s.must(failing(allFailed))
+	if ceiling := s.Ceiling("n2"); ceiling > 4000 {
+		t.Errorf("a neighbour still has %v", ceiling)
+	}
+	if spare := s.SpareUnder(PoolCap(0)); doubting > spare+4 { // each slice is rounded
+		t.Errorf("jobs could start on %v beside the doubt, and on %v beside the failure", doubting, spare)
 	}
 }

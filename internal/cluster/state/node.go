@@ -92,6 +92,8 @@ type Node struct {
 	// Unreported marks a node that has not said what it is like since a restore. Margin is what is reserved for it above its floor meanwhile.
 	Unreported bool       `cbor:"64,keyasint,omitempty" since:"2"`
 	Margin     site.Watts `cbor:"65,keyasint,omitempty" since:"2"`
+	// Unlimited is the peak of a node that has left splay's limits and could not be put in the shadow. Its Margin is as much of that as fitted.
+	Unlimited site.Watts `cbor:"511,keyasint,omitempty" since:"4"`
 	// Former is set on a node that a restore had forgotten, until it enrols again.
 	Former Former `cbor:"63,keyasint,omitzero" since:"2"`
 	// Absent marks a record that stands in for a machine which the wiring lists and a restored backup does not.
@@ -120,7 +122,7 @@ type Node struct {
 
 // Open reports whether jobs may be placed on the node, if it is heard from.
 func (n *Node) Open() bool {
-	return !n.Drained && !n.LockedOut && !n.Revoked && !n.Removed && !n.BeingFenced() && !n.Unsettled && !n.Forgotten() && n.Mode == site.Schedule
+	return !n.Drained && !n.LockedOut && !n.Revoked && !n.Removed && !n.BeingFenced() && !n.Unsettled && !n.Forgotten() && n.Unlimited == 0 && n.Mode == site.Schedule
 }
 
 // Free returns the accelerators that no task holds.

@@ -36,19 +36,37 @@ const shedNotice = time.Minute
 // enrolWithRoom carries out an enrolment, unless it asks for a higher floor than there is room for.
 func (s *State) enrolWithRoom(c *Command) Result {
 	known := s.NodeByName(c.Enrol.Name)
-	if !s.asksToRise(known, c) {
-		return s.dispatchEnrol(c)
-	}
-	if !c.Regardless {
+	rises := s.asksToRise(known, c)
+	if rises && !c.Regardless {
 		if refusal := first(s.unwired(c.Enrol), s.noRoom(known, c.Enrol), s.unseals(c.Enrol)); refusal != nil {
 			return Result{Refusal: refusal}
 		}
 	}
 	result := s.dispatchEnrol(c)
-	if result.Refusal == nil {
+	switch {
+	case result.Refusal == nil && rises:
 		s.awaitRoom(s.Node(result.Node), known == nil)
+	case result.Refusal != nil && c.Regardless && s.version >= V4:
+		s.countUnlimited(known, c.Enrol)
 	}
 	return result
+}
+
+// countUnlimited counts a node at the peak that it takes although it was refused the shadow, as for its jobs or for want of room.
+func (s *State) countUnlimited(node *Node, spec *NodeSpec) {
+	if node == nil || node.Proof != spec.Proof || node.Revoked || node.Absent {
+		return
+	}
+	book, next := &s.head.Book, *node
+	room := book.Ordered() - book.Floors()
+	if page := &book.Feeders[node.Feeder]; page.Ordered() != 0 {
+		room = min(room, page.Ordered()-page.Floors)
+	}
+	next.Unlimited, next.Off = spec.Hardware.NodeFloor(), false
+	next.Margin += max(min(next.Unlimited-node.Hardware.NodeFloor()-node.Margin, room), 0)
+	if s.reserveAnew(node, &next) == nil {
+		s.putNode(node, &next)
+	}
 }
 
 // asksToRise reports whether an enrolment is a request for a higher floor, and not the news of one that is drawn already.

@@ -161,3 +161,31 @@ func TestALockedOutNodeThatIsStartedAnywayCountsInItsRack(t *testing.T) {
 	s.must(Command{Enrol: wiredNode("n3", 2000)})
 	s.has(0, 8000)
 }
+
+func TestAPeakThatIsTakenIsCountedEvenIfTheChangeOfModeIsRefused(t *testing.T) {
+	for name, c := range map[string]struct {
+		busy          bool
+		cap, reserved site.Watts
+	}{"it has a job": {true, 20_000, 8000}, "the cap has too little room": {false, 9000, 5000}} {
+		s := newWiredSite(t, 20_000)
+		s.must(Command{SetCap: &SetCap{Watts: c.cap}})
+		if c.busy {
+			s.must(submission(2))
+			s.must(Command{Starts: []Start{{Job: 1, Attempt: 1, Placement: []Piece{{Node: 1, Slots: 0b11}}}}})
+		}
+		usual, taken := s.Node(1).NodeSpec, intoShadow()
+		taken.Regardless = true
+		for range 2 {
+			if result, _ := s.Apply(&taken); result.Refusal == nil {
+				t.Fatalf("%s: the node has changed its mode", name)
+			}
+		}
+		if b, reserved := s.Beneath(curtail.Scope{}), s.Node(1).Reserved(); reserved != c.reserved || b.Floors != 12_000 || b.Surging < 12_000 {
+			t.Errorf("%s: %v is reserved, and a curtailment takes the site to draw from %v to %v", name, reserved, b.Floors, b.Surging)
+		}
+		s.must(Command{Enrol: &usual})
+		if floors := s.Beneath(curtail.Scope{}).Floors; floors != 6000 || s.Book().Floors() != 6000 {
+			t.Errorf("%s: once it is governed again the floors are %v, and %v in the book", name, floors, s.Book().Floors())
+		}
+	}
+}

@@ -17,6 +17,8 @@ type Beneath struct {
 	Protected site.Watts
 	// Idle is the part of Floors that is not drawn, as long as the accelerators with no job burn nothing.
 	Idle site.Watts
+	// Regained is as in [Exposure].
+	Regained site.Watts
 	// Top is the most that their peaks and the standing caps let them be granted, and Rated is the rating of that.
 	Top   site.Watts
 	Rated site.Surge
@@ -96,6 +98,7 @@ func sumBeneath(scope curtail.Scope, sum func(figure func(*Exposure) site.Watts)
 		Span:      sum(func(e *Exposure) site.Watts { return e.Most - e.Floors }),
 		Protected: sum(func(e *Exposure) site.Watts { return e.Shielded }),
 		Idle:      sum(func(e *Exposure) site.Watts { return e.Undrawn }),
+		Regained:  sum(func(e *Exposure) site.Watts { return e.Regained }),
 	}
 }
 
@@ -113,7 +116,8 @@ func (s *State) beneathCap(scope curtail.Scope) Beneath {
 	b := sumBeneath(scope, func(figure func(*Exposure) site.Watts) site.Watts { return figure(nodes) })
 	b.Top, b.Rated, b.Least = min(ordered, b.Floors+b.Span), book.Standing().Rated, b.Floors
 	b.InForce, b.Surging = book.Beneath(scope)
-	b.InForce = min(b.InForce, book.Kept())
+	b.InForce = min(b.InForce, book.Kept()) + nodes.Lifted
+	b.Surging += nodes.Lifted
 	return b
 }
 

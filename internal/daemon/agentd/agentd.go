@@ -67,6 +67,7 @@ func Run(ctx context.Context, config *Config, supply Supplier) error {
 	if err != nil {
 		return err
 	}
+	m.health.inherit(deafCardsAt(r.countsPath()), m.guard.Hardware.Accelerators)
 	switch config.mode {
 	case site.Shadow:
 		err = m.enterShadow()

@@ -39,9 +39,10 @@ type keptCounts struct {
 	Boot   uint64       `json:"boot"`
 	Meters []wire.Meter `json:"meters"` // the latest to change is the last
 	Marks  []agent.Mark `json:"marks,omitempty"`
-	// Curtailed is dated by the clock of one boot of the machine, which Machine names.
+	// Curtailed and Deaf are dated by the clock of one boot of the machine, which Machine names.
 	Curtailed agent.Curtailed `json:"curtailed,omitzero"`
 	Machine   string          `json:"machine_boot,omitempty"`
+	Deaf      []deafCard      `json:"deaf,omitempty"`
 }
 
 // countsPath returns "" for a record that is kept in memory only.
@@ -55,11 +56,13 @@ func (r *record) countsPath() string {
 // takeCounts returns the counts for the agent of this boot. They are those at path if the agent of the last boot left them.
 func takeCounts(path string, last, boot uint64) *counts {
 	c := &counts{changed: make(chan struct{}, 1)}
-	if !c.read(path) || c.kept.Boot != last {
+	if !c.read(path) {
 		c.kept = keptCounts{}
+	} else if c.kept.Boot != last {
+		c.kept = keptCounts{Machine: c.kept.Machine, Deaf: c.kept.Deaf}
 	}
 	if machine := clock.BootID(); c.kept.Machine != machine {
-		c.kept.Curtailed, c.kept.Machine = agent.Curtailed{}, machine
+		c.kept.Curtailed, c.kept.Deaf, c.kept.Machine = agent.Curtailed{}, nil, machine
 	}
 	c.kept.Boot = boot
 	if len(c.kept.Meters) > 0 || c.kept.Curtailed.Schedule.Digest != 0 {
@@ -78,7 +81,7 @@ func (c *counts) inherit(from keptCounts, last uint64, ended []wire.TaskStatus) 
 func (c *counts) now() keptCounts {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return keptCounts{c.kept.Boot, slices.Clone(c.kept.Meters), c.kept.Marks, c.kept.Curtailed, c.kept.Machine}
+	return keptCounts{c.kept.Boot, slices.Clone(c.kept.Meters), c.kept.Marks, c.kept.Curtailed, c.kept.Machine, c.kept.Deaf}
 }
 
 // mark replaces the marks. They are written with the next change of a count.
@@ -112,6 +115,19 @@ func (c *counts) curtail(next *agent.Curtailed) {
 		c.touch()
 	}
 }
+
+// deafen replaces the deaf cards.
+func (c *counts) deafen(cards []deafCard) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !slices.Equal(cards, c.kept.Deaf) {
+		c.kept.Deaf = cards
+		c.touch()
+	}
+}
+
+// deafCardsAt returns those that any agent has left at path since the machine booted.
+func deafCardsAt(path string) []deafCard { return takeCounts(path, 0, 0).kept.Deaf }
 
 func (c *counts) touch() {
 	select {

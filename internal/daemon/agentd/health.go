@@ -2,6 +2,7 @@ package agentd
 
 import (
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -63,6 +64,8 @@ type health struct {
 	slow   bool
 	faults map[fault]stretch
 	until  map[int]mono.Time // of each suspension
+	// inherited are the deaf cards whose draw an earlier agent saw.
+	inherited []deafCard
 }
 
 type fault struct {
@@ -180,10 +183,11 @@ func (h *health) complete(now mono.Time, request *wire.Request, overdrawing site
 	h.note(now, overdrawing&^h.guard.Bad, overdraws)
 	h.note(now, request.BadSensors, misreads)
 	h.reviewDoubts(now)
-	h.deaf.Store(uint64(site.Slots(h.deaf.Load())&h.out() | overdrawing))
+	h.deaf.Store(uint64(h.deafOut() | overdrawing))
 	for i, until := range h.until {
 		if now >= until {
 			delete(h.until, i)
+			h.inherited = slices.DeleteFunc(h.inherited, func(card deafCard) bool { return card.Slot == i })
 			h.suspended.And(^uint64(1 << i))
 			slog.Info("an accelerator is back in service", "accelerator", i)
 		}
@@ -197,7 +201,7 @@ func (h *health) complete(now mono.Time, request *wire.Request, overdrawing site
 
 // withDeaf returns a completed request, or a copy that also says what the cards may cost that are out of service for overdrawing.
 func (h *health) withDeaf(request *wire.Request, unbound func(site.Slots) site.Watts) *wire.Request {
-	if watts := unbound(site.Slots(h.deaf.Load()) & h.out() &^ h.guard.Bad); watts > 0 {
+	if watts := h.deafWatts(h.deafOut()&^h.guard.Bad, unbound); watts > 0 {
 		request = new(*request)
 		request.Failed = watts + h.guard.Stuck
 	}
@@ -208,7 +212,7 @@ func (h *health) withDeaf(request *wire.Request, unbound func(site.Slots) site.W
 func (h *health) note(now mono.Time, cards site.Slots, message string) {
 	for i := range cards.All {
 		if h.faults == nil {
-			h.faults, h.until = map[fault]stretch{}, map[int]mono.Time{}
+			h.faults = map[fault]stretch{}
 		}
 		seen, known := h.faults[fault{i, message}]
 		if !known || now.Sub(seen.last) > sameFault {
@@ -230,6 +234,9 @@ func (h *health) note(now mono.Time, cards site.Slots, message string) {
 }
 
 func (h *health) suspend(accelerator int, until mono.Time) {
+	if h.until == nil {
+		h.until = map[int]mono.Time{}
+	}
 	h.until[accelerator] = max(h.until[accelerator], until)
 	if h.suspended.Or(1<<accelerator)&(1<<accelerator) == 0 {
 		slog.Error("an accelerator is out of service", "accelerator", accelerator)

@@ -3,6 +3,7 @@ package agentd
 import (
 	"math"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -45,7 +46,7 @@ func (s *steadyNode) begin(c *counts) {
 	config := agent.Config{Node: 1, Controllers: []site.ControllerID{1}, Hardware: site.Hardware{Accelerators: 1, Peak: 2000, Floor: 1200, Idle: 300}}
 	config.Boot, config.Meters, config.Marks, config.Counters = c.kept.Boot, c.now().Meters, c.now().Marks, s.counters
 	config.Waiting = func(site.JobID, uint32) bool { return s.held }
-	s.node = &node{agent: agent.New(s.now, config, s), guard: s, counts: c}
+	s.node = &node{agent: agent.New(s.now, config, s), guard: s, counts: c, assignedIn: new(atomic.Uint64)}
 }
 
 // keptAfter lets time pass, and returns the joules that the next agent would go on from.

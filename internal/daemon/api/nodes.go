@@ -116,7 +116,9 @@ func nodeOf(node *state.Node) *pb.Node {
 	if m.GetReason() == "" && node.Off {
 		m.Reason = "known to be powered off, so the others have its allocation until it is heard"
 	}
-	if node.Margin > 0 {
+	if node.Unlimited > 0 {
+		m.Reason = strings.TrimPrefix(m.GetReason()+"; `splay unlimit` has lifted its limits, so it counts at its peak until its agent governs it again, or it is removed", "; ")
+	} else if node.Margin > 0 {
 		m.Reason = strings.TrimPrefix(m.GetReason()+"; its peak is reserved until its agent reports after the restore, or it is removed", "; ")
 	}
 	for _, task := range node.Assignment.Tasks {

@@ -101,3 +101,46 @@ func TestAMeterFreesOnlyWhatIsSureToBeFree(t *testing.T) {
 		}
 	}
 }
+
+// The nodes draw 1 kW of a stated base of 3 kW while they are idle. The other load is 20 kW over what is stated from 20 s on.
+func TestAMeterKeepsMoreThanIsStatedOnlyWhileThatLoadIsThere(t *testing.T) {
+	t.Parallel()
+	const idle, ending = `"submit_s": 295`, `"work_s": 60`
+	for name, c := range map[string]struct {
+		jobs                string
+		goesAt              int
+		stated, least, most site.Watts
+	}{
+		"it goes beside idle nodes":                     {idle, 80, 10_000, 10_000, 10_000},
+		"the meter then reads under their stated bases": {idle, 80, 1000, 1000, 1000},
+		"it stays, and the jobs end":                    {ending, 300, 10_000, 28_000, 40_000},
+	} {
+		s := parse(t, `{"duration_s": 300, "site": {"cap_w": 60000, "swing_w": 1e6, "nodes": 4, "accelerators_per_node": 8, "node_base_w": 3000},
+			"accelerator": {"peak_w": 700, "floor_w": 200, "idle_w": 70}, "actual": {"base_w": [1000, 3000]},
+			"jobs": [{"name": "a", "count": 4, "accelerators": 8, "duty": 0.99, %s}]}`, c.jobs)
+		supply := wiring.Supply{Hard: 80_000, Other: c.stated, Meter: 2 * time.Second}
+		w, err := New(s, Options{Wiring: &state.Wiring{Racks: []state.Rack{{Name: "hall", Nodes: "node-[0-3]", NodePeak: 9000, Supply: supply}}}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		var kept, highest site.Watts
+		for second := range 290 {
+			w.RunUntil(time.Duration(second+2) * time.Second)
+			reading := float64(c.stated) + float64(second%5)
+			if second >= 20 && second < c.goesAt {
+				reading += 20_000
+			}
+			for node := range s.Site.Nodes {
+				draw, _ := w.Plant.Node(node).Draw()
+				reading += draw
+			}
+			read := func(c *controller.Controller, now mono.Time, _ func(bool)) { c.ReadMeter(now, "hall", reading, 0) }
+			Call(w, w.Leader(), time.Second, read, func(bool, bool) {})
+			kept = w.Controller(w.Leader()).State().OtherLoad(0)
+			highest = max(highest, kept)
+		}
+		if kept < c.least || kept > c.most || highest < c.stated+10_000 {
+			t.Errorf("%s: %v is kept, after up to %v; want %v to %v", name, kept, highest, c.least, c.most)
+		}
+	}
+}

@@ -10,10 +10,16 @@ import (
 	"splay/internal/power/curtail"
 )
 
-// busySealedSite has four nodes under a cap that binds, and may swing by 8 kW in a minute.
+// busySealed has four nodes under a cap that binds.
+const busySealed = `{"duration_s": 600, "site": {"cap_w": 50000, "nodes": 4, "accelerators_per_node": 8, "feeders": %d, "swing_w": 1e6, "swing_seal": "on"},
+		"jobs": [{"name": "a", "count": 4, "accelerators": 8, "period_s": [2, 4]}]}`
+
 func busySealedSite(t *testing.T, feeders int) *World {
-	w := begin(t, 20, `{"duration_s": 600, "site": {"cap_w": 50000, "nodes": 4, "accelerators_per_node": 8, "feeders": %d, "swing_w": 1e6, "swing_seal": "on"},
-		"jobs": [{"name": "a", "count": 4, "accelerators": 8, "period_s": [2, 4]}]}`, feeders)
+	return withEightKilowatts(begin(t, 20, busySealed, feeders))
+}
+
+// withEightKilowatts lets a site swing by 8 kW in a minute, and waits for it to settle.
+func withEightKilowatts(w *World) *World {
 	w.Propose(state.Command{SetSwing: &state.SetSwing{Budget: new(site.Watts(8000))}}, func(state.Result) {})
 	w.RunUntil(150 * time.Second)
 	return w
@@ -34,14 +40,7 @@ func TestASealedSiteMakesRoomForANewcomerWithinItsBudget(t *testing.T) {
 	for _, feeders := range []int{1, 2} {
 		t.Run(fmt.Sprint(feeders, " feeders"), func(t *testing.T) {
 			t.Parallel()
-			w := busySealedSite(t, feeders)
-			spec := state.NodeSpec{Name: "new", Proof: "proof", Hardware: w.Controller(w.Leader()).State().Node(1).Hardware}
-			w.Propose(state.Command{Enrol: &spec}, func(state.Result) {})
-			w.RunUntil(590 * time.Second)
-			if s := w.Controller(w.Leader()).State(); !s.Covered(s.NodeByName("new")) {
-				t.Error("the newcomer never got its floor")
-			}
-			keepsEightKilowatts(t, w)
+			takesANewcomerWithinItsBudget(t, busySealedSite(t, feeders))
 		})
 	}
 }
@@ -52,6 +51,31 @@ func TestFeedersThatAreCurtailedTogetherKeepASealedSitesBudget(t *testing.T) {
 	for feeder := range site.FeederID(4) {
 		interval := state.Interval{Watts: 9000, In: 240 * time.Second, For: 20 * time.Second}
 		w.Propose(state.Command{Curtail: &state.Curtail{Scope: curtail.OnFeeder(feeder), Intervals: []state.Interval{interval}}}, func(state.Result) {})
+	}
+	keepsEightKilowatts(t, w)
+}
+
+func TestASealedSiteWithAnOutageCapMakesRoomForANewcomerWithinItsBudget(t *testing.T) {
+	t.Parallel()
+	for _, feeders := range []int{1, 2} {
+		for _, outageCap := range []site.Watts{26_000, 49_000} {
+			t.Run(fmt.Sprint(feeders, " feeders and ", outageCap), func(t *testing.T) {
+				t.Parallel()
+				w := begin(t, 20, busySealed, feeders)
+				w.Propose(state.Command{SetOutageCap: &state.SetOutageCap{Watts: outageCap}}, func(state.Result) {})
+				takesANewcomerWithinItsBudget(t, withEightKilowatts(w))
+			})
+		}
+	}
+}
+
+func takesANewcomerWithinItsBudget(t *testing.T, w *World) {
+	t.Helper()
+	spec := state.NodeSpec{Name: "new", Proof: "proof", Hardware: w.Controller(w.Leader()).State().Node(1).Hardware}
+	w.Propose(state.Command{Enrol: &spec}, func(state.Result) {})
+	w.RunUntil(590 * time.Second)
+	if s := w.Controller(w.Leader()).State(); !s.Covered(s.NodeByName("new")) {
+		t.Error("the newcomer never got its floor")
 	}
 	keepsEightKilowatts(t, w)
 }

@@ -139,8 +139,9 @@ func (h *Host) tendCorridor(now mono.Time, f *feeder, draw, granted site.Watts, 
 	summary.Want, summary.Unready, summary.Returning = 0, 0, 0
 	summary.Forgone = level.Forgone{}
 	members := make([]corridor.Member, len(f.nodes))
+	part := h.partToClear(f)
 	for i, n := range f.nodes {
-		members[i] = corridor.Member{ID: n.ID, Hardware: &n.Hardware, Busy: len(n.Assignment.Tasks) > 0, Cleared: n.cleared(h.voucher.Book(), h.contract.Clearance)}
+		members[i] = corridor.Member{ID: n.ID, Hardware: &n.Hardware, Busy: len(n.Assignment.Tasks) > 0, Cleared: n.cleared(part, h.contract.Clearance)}
 		if n.answers(now) {
 			summary.Want += n.span
 		}
@@ -191,16 +192,37 @@ func (h *Host) weighedWant(f *feeder) site.Watts {
 	return protected + lease.WeightOf(h.shareWeights, f.id).Of(ample*max(f.tally.Basis-protected, 0))
 }
 
+// partToClear returns the part of their ranges that a feeder's least draws are to keep their clearance from.
+func (h *Host) partToClear(f *feeder) lease.Part {
+	book, page := h.voucher.Book(), f.ledger.Page()
+	part := page.Equal(page.Share - page.Failed)
+	switch {
+	case book.Covered == book.Enrolled:
+		return part
+	case !h.outageCapped(): // the allocations fall ahead of the share
+		return min(part, page.Part)
+	}
+	// A newcomer counts at its peak from when its floor is covered until it is heard.
+	spare, shares := book.Usable()-book.Floors(), site.Watts(1)
+	for _, other := range h.feeders {
+		spare, shares = spare-other.newWeight(), shares+other.ledger.Page().Share
+	}
+	share := lease.PartOf(spare, shares).Of(page.Share)
+	if page.Cap != 0 {
+		share = min(share, page.Cap-page.Floors-f.newWeight())
+	}
+	return page.Equal(share - share/50 - page.Failed)
+}
+
+// newWeight returns the weight of the feeder's nodes that its epoch does not count.
+func (f *feeder) newWeight() site.Watts { return max(f.tally.Basis-f.ledger.Page().Basis, 0) }
+
 // cleared returns [corridor.Member.Cleared].
-func (n *node) cleared(book *lease.Book, clearance float64) site.Watts {
+func (n *node) cleared(part lease.Part, clearance float64) site.Watts {
 	if clearance == 0 {
 		return 0
 	}
-	hw, page := &n.Hardware, n.feeder.ledger.Page()
-	part := page.Equal(page.Share - page.Failed)
-	if book.Covered < book.Enrolled { // the allocations fall ahead of the share
-		part = min(part, page.Part)
-	}
+	hw := &n.Hardware
 	equal := n.protected + part.Of(n.span-n.protected)
 	above := max(min(equal, n.outlet.Ceiling())-site.Watts(clearance*float64(hw.NodePeak())), 0)
 	return max(hw.Afford(n.floor-hw.Base+above)/site.Watts(hw.Accelerators), hw.Floor)
@@ -220,11 +242,11 @@ func (s *sealing) correct(now mono.Time, measured site.Watts) site.Watts {
 	return s.keeper.Correct(now, measured)
 }
 
-// pace returns how the allocations give way to new floors. Under an outage cap no least draw rests on them.
+// pace returns how the allocations give way to new floors.
 func (h *Host) pace() lease.Pace {
-	if !h.sealed() || h.outageCapped() {
+	if !h.sealed() {
 		return lease.Pace{}
 	}
 	step := lease.Part(h.contract.Clearance * float64(lease.Whole))
-	return lease.Pace{Step: max(step, 1), Cleared: h.contract.Cleared}
+	return lease.Pace{Step: max(step, 1), Cleared: h.contract.Cleared, Leased: h.outageCapped()}
 }

@@ -89,6 +89,8 @@ type Steward struct {
 
 	pace   Pace
 	yields bool // as of the latest Plan
+	// clearedFor is the latest [Book.Enrolled] that the least draws have got out of the way of, under a Pace that is Leased.
+	clearedFor uint64
 
 	goals              []site.Watts // the shares being worked toward
 	version            uint64       // of the Book that goals were last checked against
@@ -160,7 +162,7 @@ func (s *Steward) Plan(now mono.Time, loads []Load, health *Health) []Change {
 	s.allots = s.allots || book.Allotting
 	s.group(book, loads)
 	s.aim(now, book, loads)
-	s.yields = s.yielding(book, loads)
+	s.yields = s.yielding(now, book, loads)
 	ceiling := book.outagePart(loads)
 
 	var changes []Change

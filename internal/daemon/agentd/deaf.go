@@ -1,0 +1,86 @@
+package agentd
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/power/guard"
+	"splay/internal/power/wire"
+)
+
+// A card that ignores its limit shows that only while it computes. So each agent hands the next what it knows of such cards, until the machine boots.
+
+// deafCard is one that is out of service for overdrawing.
+type deafCard struct {
+	Slot  int       `json:"slot"`
+	Until mono.Time `json:"until"`
+	// Watts is what it has cost above its floor under Job, which is 0 if it has none.
+	Watts site.Watts `json:"watts"`
+	Job   site.JobID `json:"job"`
+}
+
+func jobOn(slot int, tasks []wire.Task) site.JobID {
+	for i := range tasks {
+		if tasks[i].Slots&(1<<slot) != 0 {
+			return tasks[i].Job
+		}
+	}
+	return 0
+}
+
+// inherit takes the last agent's deaf cards, before the node reports anything.
+func (h *health) inherit(cards []deafCard, accelerators int) {
+	for _, card := range cards {
+		if card.Slot >= 0 && card.Slot < accelerators {
+			slog.Warn("an earlier agent found that an accelerator ignores its limit", "accelerator", card.Slot)
+			h.suspend(card.Slot, card.Until)
+			h.deaf.Or(1 << card.Slot)
+			h.inherited = append(h.inherited, card)
+		}
+	}
+}
+
+// assigned forgets what the inherited cards drew under jobs that have gone.
+func (h *health) assigned(tasks []wire.Task) {
+	h.inherited = slices.DeleteFunc(h.inherited, func(card deafCard) bool { return card.Job != jobOn(card.Slot, tasks) })
+}
+
+// deafOut returns the cards that are out of service and have overdrawn.
+func (h *health) deafOut() site.Slots { return site.Slots(h.deaf.Load()) & h.out() }
+
+// deafWatts returns what some cards may cost above their floors, given what this agent has seen of that.
+func (h *health) deafWatts(cards site.Slots, unbound func(site.Slots) site.Watts) (sum site.Watts) {
+	for slot := range cards.All {
+		watts := unbound(1 << slot)
+		for _, card := range h.inherited {
+			if card.Slot == slot {
+				watts = max(watts, card.Watts)
+			}
+		}
+		sum += watts
+	}
+	return sum
+}
+
+// deafCards returns what the next agent is to inherit. The times are rounded up, so that they seldom need writing.
+func (h *health) deafCards(tasks []wire.Task, unbound func(site.Slots) site.Watts) (cards []deafCard) {
+	const step = mono.Time(2 * time.Second)
+	for slot := range (h.deafOut() & site.Slots(h.suspended.Load())).All {
+		until := (h.until[slot] + step - 1) / step * step
+		cards = append(cards, deafCard{slot, until, h.deafWatts(1<<slot, unbound), jobOn(slot, tasks)})
+	}
+	return cards
+}
+
+// besideInherited returns an order, or a copy that leaves the guard only the floors if the agent dies. The agent
+// does that itself beside the cards that it has seen to overdraw, since the guard could not make up for them.
+func (h *health) besideInherited(order *guard.Order, floor site.Watts) *guard.Order {
+	if slices.ContainsFunc(h.inherited, func(card deafCard) bool { return card.Watts > 0 }) {
+		order = new(*order)
+		order.Standing = slices.Repeat([]site.Watts{floor}, len(order.Standing))
+	}
+	return order
+}
