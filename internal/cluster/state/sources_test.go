@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"splay/internal/base/site"
+	"splay/internal/power/curtail"
 	"splay/internal/power/wiring"
 )
 
@@ -63,4 +64,20 @@ func TestALoadThatAMeterHasShownOutlastsAWiringAndARestore(t *testing.T) {
 	keeps("after a restore", 5000)
 	s.must(meteredRack(6000))
 	keeps("with more stated than was shown", 6000)
+}
+
+func TestNodesWithNoOtherPathStillCountWhenTheirSourceIsReportedDown(t *testing.T) {
+	for _, name := range []string{"r", "ups", "intake"} {
+		s, c := newWiredSite(t, 40_000), oneRack("r", 40_000)
+		c.SetWiring.Limits = []wiring.Limit{{Name: "intake", Supply: wiring.Supply{Hard: 40_000}}, {Name: "ups", Supply: wiring.Supply{Hard: 40_000, From: "intake"}}}
+		c.SetWiring.Racks[0].Supply.From = "ups"
+		s.must(c)
+		s.must(Command{LowerLimits: []LimitCap{{Name: name, Watts: 12_000}}})
+		s.must(Command{Sources: &Sources{Down: []string{"ups"}}})
+		s.confirm()
+		b := s.Beneath(curtail.Scope{Limit: name})
+		if ceiling := s.Ceiling("n1"); ceiling != 3000 || b.Floors != 6000 || b.Surging != 12_000 {
+			t.Errorf("with %s cut a node may have %v, and it is said to carry from %v to %v", name, ceiling, b.Floors, b.Surging)
+		}
+	}
 }

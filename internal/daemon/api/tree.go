@@ -94,6 +94,26 @@ func (t *loadedTree) carried(lost []int, own func(int) site.Watts) (carried []si
 	return carried, dark
 }
 
+// carriedNow returns what each element carries, given the load of each rack's nodes that are heard.
+// A rack that is heard has power whatever is reported down, so if it has no other path it is on its usual one.
+func (t *loadedTree) carriedNow(heard func(rack int) site.Watts) []site.Watts {
+	own := t.measured(heard)
+	carried, dark := t.carried(t.Down, own)
+	if len(dark) == 0 {
+		return carried
+	}
+	stranded, _ := t.Carried(nil, func(i int) site.Watts {
+		if _, unfed := slices.BinarySearch(dark, i); unfed && heard(i) > 0 {
+			return own(i)
+		}
+		return 0
+	})
+	for i := range carried {
+		carried[i] += stranded[i]
+	}
+	return carried
+}
+
 func (t *loadedTree) drawn(rack int) site.Watts   { return t.news.Racks[rack].Draw }
 func (t *loadedTree) granted(rack int) site.Watts { return t.news.Racks[rack].Granted }
 
@@ -154,8 +174,7 @@ func (t *loadedTree) statuses() []*pb.LimitStatus {
 	if t.news.Tree == nil {
 		return rows
 	}
-	drawn, _ := t.carried(t.Down, t.measured(t.drawn))
-	granted, _ := t.carried(t.Down, t.measured(t.granted))
+	drawn, granted := t.carriedNow(t.drawn), t.carriedNow(t.granted)
 	for i, row := range rows {
 		row.DrawW, row.GrantedW = new(float64(drawn[i])), new(float64(granted[i]))
 		if !row.GetDown() {

@@ -332,7 +332,7 @@ func (t *Tree) Borne(pool *Pool, watts site.Watts) site.Watts {
 
 // Load returns what a limit that has a hard figure carries at present, given each element's own load.
 func (t *Tree) Load(limit int, own func(i int) site.Watts) site.Watts {
-	return t.sum(limit, own, t.present)
+	return t.sum(limit, own, t.running(limit))
 }
 
 func (t *Tree) present(pool *Pool) weight {

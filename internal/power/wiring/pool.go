@@ -19,6 +19,8 @@ type Pool struct {
 
 	sound weight
 	after []shift // in the order of their cases
+	// stranded says that what is down leaves some member no path. If that runs all the same, it is on its usual one.
+	stranded bool
 }
 
 // shift is a pool's weight in a case where that differs from the sound one.
@@ -63,7 +65,21 @@ func (t *Tree) pool() *Error {
 			t.join(i, pool, known)
 		}
 	}
+	t.markStranded()
 	return nil
+}
+
+func (t *Tree) markStranded() {
+	if len(t.Down) == 0 {
+		return
+	}
+	present := t.flow(t.Down)
+	for i := range t.Elements {
+		t.places[i].stranded = present.of(i) == nil
+		for _, at := range t.Joined(i) {
+			t.Pools[at].stranded = t.Pools[at].stranded || t.places[i].stranded
+		}
+	}
 }
 
 // poolsOf returns an element's weights on each limit above it that has a hard figure.

@@ -28,6 +28,7 @@ type place struct {
 	above []int // every element that its load can reach, itself included, in order
 	// own are the pools beneath it, and joined those that its own load is in.
 	own, joined []int
+	stranded    bool // what is down leaves it no path
 }
 
 // New checks a wiring, whose elements' names must differ. It ignores a name in down that no element has.
