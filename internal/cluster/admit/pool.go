@@ -110,9 +110,9 @@ func (p *pool) update(s *state.State, record *state.Node) {
 	for len(p.feeders) <= int(record.Feeder) {
 		p.feeders = append(p.feeders, feeder{})
 	}
-	for len(p.nodes) <= int(record.ID) {
-		p.nodes = append(p.nodes, node{})
-		p.survey.nodes = append(p.survey.nodes, surveyed{})
+	if more := int(record.ID) + 1 - len(p.nodes); more > 0 { // a restore passes over many ids
+		p.nodes = append(p.nodes, make([]node, more)...)
+		p.survey.nodes = append(p.survey.nodes, make([]surveyed, more)...)
 	}
 	g := p.group(class{record.Feeder, record.ModelName(), h.Accelerators - record.Unsound().Count(), s.LeastWatts(h), h.Cost(h.Peak - h.Floor), record.Resources, p.equal.short(s, record)})
 	if g != p.nodes[record.ID].group {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -37,7 +38,8 @@ func (s *Server) SetIdentity(identity *auth.Identity) {
 	if s.service.Resolved != nil {
 		peers.DialContext = s.service.Resolved.Behind(peers.DialContext)
 	}
-	s.service.keys.Store(&keys{Cluster: identity.Cluster, identity: identity, peers: &http.Client{Transport: pausing{peers}}})
+	transport := cmp.Or[http.RoundTripper](s.service.Peers, pausing{peers})
+	s.service.keys.Store(&keys{Cluster: identity.Cluster, identity: identity, peers: &http.Client{Transport: transport}})
 }
 
 func (s *service) GetKeys(ctx context.Context, q *pb.GetKeysRequest) (*pb.GetKeysResponse, error) {

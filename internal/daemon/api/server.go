@@ -52,6 +52,8 @@ type Config struct {
 	Log *slog.Logger
 	// Resolved finds the other controllers while their names cannot be looked up. It may be nil.
 	Resolved peer.Resolved
+	// Peers carries the calls to other controllers in place of the network. It is nil on a real site.
+	Peers http.RoundTripper
 	// KeepNote has a note recorded whenever there is a majority, even after a restart. It may be nil.
 	KeepNote func(state.Note) error
 	// Archive has the history, once [Server.KeepHistory] runs. It may be nil.

@@ -35,6 +35,7 @@ type node struct {
 	world *World
 	now   time.Duration
 	clock clock
+	setup Setup
 
 	agent              *agent.Agent // nil while it is dead
 	guard              *guard.Guard // nil while the power is off
@@ -73,6 +74,7 @@ type blocked struct {
 
 func (n *node) init(w *World, index int, running []wire.Task) {
 	n.Node, n.world, n.index = w.Plant.Node(index), w, index
+	n.setup = Setup{ID: scenario.NodeID(index), Hardware: w.scenario.HardwareOf(index)}
 	n.inbox = n.room[:0]
 	n.sender = sender{process: NodeProcess(index), random: w.scenario.Rand("node", index)}
 	n.Run(running)
@@ -94,7 +96,7 @@ func (n *node) revive() {
 		n.guard, n.blocked, n.hung = nil, nil, nil
 	} else if n.guard == nil {
 		n.clock = w.newClock(n.random)
-		n.guard = guard.New(n.clock.local(n.now), w.scenario.HardwareOf(n.index), n)
+		n.guard = guard.New(n.clock.local(n.now), n.setup.Hardware, n)
 	}
 	if n.agent != nil {
 		n.curtailed = n.agent.Curtailed()
@@ -111,7 +113,7 @@ func (n *node) revive() {
 		n.boots++
 		n.unread = false
 		n.agent = agent.New(n.clock.local(n.now), agent.Config{
-			Node: scenario.NodeID(n.index), Hardware: w.scenario.HardwareOf(n.index),
+			Node: n.setup.ID, Hardware: n.setup.Hardware, Adopts: n.setup.Mode != site.Schedule, LastStop: n.setup.LastStop,
 			Controllers: w.control.members, Boot: n.boots, Since: n.Since(), Seed: n.random.Uint64(),
 			NodeMeter: n.ownMeter(), Given: n.Given, Staged: n.boots == 1 && !w.options.Cold,
 			Inherited: n.guard.Legacy(), Curtailed: n.curtailed, Busy: n.Since() > 0,
