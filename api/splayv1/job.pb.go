@@ -2016,7 +2016,7 @@ func (x *CancelJobResponse) GetState() JobState {
 	return JobState_JOB_STATE_UNSPECIFIED
 }
 
-// CancelJobsRequest needs a user, a label, an array or a highest id.
+// CancelJobsRequest needs a user, a label, an array, a highest id or among.
 type CancelJobsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For a user, this can only be that user.
@@ -2025,7 +2025,9 @@ type CancelJobsRequest struct {
 	States []JobState `protobuf:"varint,2,rep,packed,name=states,proto3,enum=splay.v1.JobState" json:"states,omitempty"`
 	Filter *JobFilter `protobuf:"bytes,3,opt,name=filter,proto3" json:"filter,omitempty"`
 	// As in CancelJobRequest.
-	Now           bool `protobuf:"varint,4,opt,name=now,proto3" json:"now,omitempty"`
+	Now bool `protobuf:"varint,4,opt,name=now,proto3" json:"now,omitempty"`
+	// In place of user and filter. Cancelling one job can let another start, so name in one call all that are to end.
+	Among         *JobRanges `protobuf:"bytes,5,opt,name=among,proto3" json:"among,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2088,6 +2090,128 @@ func (x *CancelJobsRequest) GetNow() bool {
 	return false
 }
 
+func (x *CancelJobsRequest) GetAmong() *JobRanges {
+	if x != nil {
+		return x.Among
+	}
+	return nil
+}
+
+// JobRanges picks the jobs that are in any of its ranges, and that meet its other fields.
+type JobRanges struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	User   string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	Filter *JobFilter             `protobuf:"bytes,2,opt,name=filter,proto3" json:"filter,omitempty"`
+	// In rising order, and with no id in two.
+	Ranges        []*JobRange `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobRanges) Reset() {
+	*x = JobRanges{}
+	mi := &file_splay_v1_job_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobRanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobRanges) ProtoMessage() {}
+
+func (x *JobRanges) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_job_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobRanges.ProtoReflect.Descriptor instead.
+func (*JobRanges) Descriptor() ([]byte, []int) {
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *JobRanges) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *JobRanges) GetFilter() *JobFilter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+func (x *JobRanges) GetRanges() []*JobRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+// JobRange is the jobs from one id to another.
+type JobRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FromId        uint64                 `protobuf:"varint,1,opt,name=from_id,json=fromId,proto3" json:"from_id,omitempty"`
+	ToId          uint64                 `protobuf:"varint,2,opt,name=to_id,json=toId,proto3" json:"to_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobRange) Reset() {
+	*x = JobRange{}
+	mi := &file_splay_v1_job_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobRange) ProtoMessage() {}
+
+func (x *JobRange) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_job_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobRange.ProtoReflect.Descriptor instead.
+func (*JobRange) Descriptor() ([]byte, []int) {
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *JobRange) GetFromId() uint64 {
+	if x != nil {
+		return x.FromId
+	}
+	return 0
+}
+
+func (x *JobRange) GetToId() uint64 {
+	if x != nil {
+		return x.ToId
+	}
+	return 0
+}
+
 type CancelJobsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 1,000, the queued first. One that was just ending stays as it ended.
@@ -2100,7 +2224,7 @@ type CancelJobsResponse struct {
 
 func (x *CancelJobsResponse) Reset() {
 	*x = CancelJobsResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[20]
+	mi := &file_splay_v1_job_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2236,7 @@ func (x *CancelJobsResponse) String() string {
 func (*CancelJobsResponse) ProtoMessage() {}
 
 func (x *CancelJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[20]
+	mi := &file_splay_v1_job_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2249,7 @@ func (x *CancelJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelJobsResponse.ProtoReflect.Descriptor instead.
 func (*CancelJobsResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{20}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CancelJobsResponse) GetIds() []uint64 {
@@ -2155,7 +2279,7 @@ type WaitJobRequest struct {
 
 func (x *WaitJobRequest) Reset() {
 	*x = WaitJobRequest{}
-	mi := &file_splay_v1_job_proto_msgTypes[21]
+	mi := &file_splay_v1_job_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2291,7 @@ func (x *WaitJobRequest) String() string {
 func (*WaitJobRequest) ProtoMessage() {}
 
 func (x *WaitJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[21]
+	mi := &file_splay_v1_job_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2304,7 @@ func (x *WaitJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitJobRequest.ProtoReflect.Descriptor instead.
 func (*WaitJobRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{21}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WaitJobRequest) GetId() uint64 {
@@ -2214,7 +2338,7 @@ type WaitJobResponse struct {
 
 func (x *WaitJobResponse) Reset() {
 	*x = WaitJobResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[22]
+	mi := &file_splay_v1_job_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2350,7 @@ func (x *WaitJobResponse) String() string {
 func (*WaitJobResponse) ProtoMessage() {}
 
 func (x *WaitJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[22]
+	mi := &file_splay_v1_job_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2363,7 @@ func (x *WaitJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitJobResponse.ProtoReflect.Descriptor instead.
 func (*WaitJobResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{22}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WaitJobResponse) GetFreshness() *Freshness {
@@ -2274,7 +2398,7 @@ type ReadLogsRequest struct {
 
 func (x *ReadLogsRequest) Reset() {
 	*x = ReadLogsRequest{}
-	mi := &file_splay_v1_job_proto_msgTypes[23]
+	mi := &file_splay_v1_job_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2410,7 @@ func (x *ReadLogsRequest) String() string {
 func (*ReadLogsRequest) ProtoMessage() {}
 
 func (x *ReadLogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[23]
+	mi := &file_splay_v1_job_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2423,7 @@ func (x *ReadLogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogsRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogsRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{23}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReadLogsRequest) GetId() uint64 {
@@ -2367,7 +2491,7 @@ type ReadLogsResponse struct {
 
 func (x *ReadLogsResponse) Reset() {
 	*x = ReadLogsResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[24]
+	mi := &file_splay_v1_job_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2379,7 +2503,7 @@ func (x *ReadLogsResponse) String() string {
 func (*ReadLogsResponse) ProtoMessage() {}
 
 func (x *ReadLogsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[24]
+	mi := &file_splay_v1_job_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2392,7 +2516,7 @@ func (x *ReadLogsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogsResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogsResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{24}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReadLogsResponse) GetData() []byte {
@@ -2471,7 +2595,7 @@ type ListOffsetsRequest struct {
 
 func (x *ListOffsetsRequest) Reset() {
 	*x = ListOffsetsRequest{}
-	mi := &file_splay_v1_job_proto_msgTypes[25]
+	mi := &file_splay_v1_job_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2607,7 @@ func (x *ListOffsetsRequest) String() string {
 func (*ListOffsetsRequest) ProtoMessage() {}
 
 func (x *ListOffsetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[25]
+	mi := &file_splay_v1_job_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2620,7 @@ func (x *ListOffsetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOffsetsRequest.ProtoReflect.Descriptor instead.
 func (*ListOffsetsRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{25}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListOffsetsRequest) GetConsistency() Consistency {
@@ -2539,7 +2663,7 @@ type ListOffsetsResponse struct {
 
 func (x *ListOffsetsResponse) Reset() {
 	*x = ListOffsetsResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[26]
+	mi := &file_splay_v1_job_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2551,7 +2675,7 @@ func (x *ListOffsetsResponse) String() string {
 func (*ListOffsetsResponse) ProtoMessage() {}
 
 func (x *ListOffsetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[26]
+	mi := &file_splay_v1_job_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2564,7 +2688,7 @@ func (x *ListOffsetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOffsetsResponse.ProtoReflect.Descriptor instead.
 func (*ListOffsetsResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{26}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListOffsetsResponse) GetFreshness() *Freshness {
@@ -2599,7 +2723,7 @@ type ListEnergyRequest struct {
 
 func (x *ListEnergyRequest) Reset() {
 	*x = ListEnergyRequest{}
-	mi := &file_splay_v1_job_proto_msgTypes[27]
+	mi := &file_splay_v1_job_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2611,7 +2735,7 @@ func (x *ListEnergyRequest) String() string {
 func (*ListEnergyRequest) ProtoMessage() {}
 
 func (x *ListEnergyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[27]
+	mi := &file_splay_v1_job_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2624,7 +2748,7 @@ func (x *ListEnergyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEnergyRequest.ProtoReflect.Descriptor instead.
 func (*ListEnergyRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{27}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListEnergyRequest) GetConsistency() Consistency {
@@ -2659,7 +2783,7 @@ type ListEnergyResponse struct {
 
 func (x *ListEnergyResponse) Reset() {
 	*x = ListEnergyResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[28]
+	mi := &file_splay_v1_job_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2671,7 +2795,7 @@ func (x *ListEnergyResponse) String() string {
 func (*ListEnergyResponse) ProtoMessage() {}
 
 func (x *ListEnergyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[28]
+	mi := &file_splay_v1_job_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2684,7 +2808,7 @@ func (x *ListEnergyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEnergyResponse.ProtoReflect.Descriptor instead.
 func (*ListEnergyResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{28}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListEnergyResponse) GetFreshness() *Freshness {
@@ -2725,7 +2849,7 @@ type UserEnergy struct {
 
 func (x *UserEnergy) Reset() {
 	*x = UserEnergy{}
-	mi := &file_splay_v1_job_proto_msgTypes[29]
+	mi := &file_splay_v1_job_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2737,7 +2861,7 @@ func (x *UserEnergy) String() string {
 func (*UserEnergy) ProtoMessage() {}
 
 func (x *UserEnergy) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[29]
+	mi := &file_splay_v1_job_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2750,7 +2874,7 @@ func (x *UserEnergy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UserEnergy.ProtoReflect.Descriptor instead.
 func (*UserEnergy) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{29}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *UserEnergy) GetUser() string {
@@ -2811,9 +2935,9 @@ type GetTaskRequest struct {
 	Unready bool `protobuf:"varint,7,opt,name=unready,proto3" json:"unready,omitempty"`
 	// The running task's supervisor has told its command to stop, for its time limit.
 	Overran bool `protobuf:"varint,8,opt,name=overran,proto3" json:"overran,omitempty"`
-	// How the node's prolog or epilog has failed. The node is set aside.
+	// How the node's prolog or epilog has failed. The node is set aside, unless the job's user keeps too many aside.
 	Unfit string `protobuf:"bytes,9,opt,name=unfit,proto3" json:"unfit,omitempty"`
-	// It was the prolog, which may have failed for the job's sake. The node stays open if the job's user keeps too many aside.
+	// It was the prolog.
 	InProlog bool `protobuf:"varint,10,opt,name=in_prolog,json=inProlog,proto3" json:"in_prolog,omitempty"`
 	// How the task has gone wrong, while its other processes or its epilog have yet to end. The rest of its gang is stopped.
 	Ending        *TaskEnding `protobuf:"bytes,11,opt,name=ending,proto3" json:"ending,omitempty"`
@@ -2823,7 +2947,7 @@ type GetTaskRequest struct {
 
 func (x *GetTaskRequest) Reset() {
 	*x = GetTaskRequest{}
-	mi := &file_splay_v1_job_proto_msgTypes[30]
+	mi := &file_splay_v1_job_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2835,7 +2959,7 @@ func (x *GetTaskRequest) String() string {
 func (*GetTaskRequest) ProtoMessage() {}
 
 func (x *GetTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[30]
+	mi := &file_splay_v1_job_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2848,7 +2972,7 @@ func (x *GetTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTaskRequest.ProtoReflect.Descriptor instead.
 func (*GetTaskRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{30}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetTaskRequest) GetJob() uint64 {
@@ -2943,7 +3067,7 @@ type TaskEnding struct {
 
 func (x *TaskEnding) Reset() {
 	*x = TaskEnding{}
-	mi := &file_splay_v1_job_proto_msgTypes[31]
+	mi := &file_splay_v1_job_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2955,7 +3079,7 @@ func (x *TaskEnding) String() string {
 func (*TaskEnding) ProtoMessage() {}
 
 func (x *TaskEnding) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[31]
+	mi := &file_splay_v1_job_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2968,7 +3092,7 @@ func (x *TaskEnding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskEnding.ProtoReflect.Descriptor instead.
 func (*TaskEnding) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{31}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *TaskEnding) GetFate() TaskFate {
@@ -3028,7 +3152,7 @@ type GetTaskResponse struct {
 
 func (x *GetTaskResponse) Reset() {
 	*x = GetTaskResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[32]
+	mi := &file_splay_v1_job_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3040,7 +3164,7 @@ func (x *GetTaskResponse) String() string {
 func (*GetTaskResponse) ProtoMessage() {}
 
 func (x *GetTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[32]
+	mi := &file_splay_v1_job_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3053,7 +3177,7 @@ func (x *GetTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTaskResponse.ProtoReflect.Descriptor instead.
 func (*GetTaskResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{32}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetTaskResponse) GetUser() string {
@@ -3161,7 +3285,7 @@ type Slowdown struct {
 
 func (x *Slowdown) Reset() {
 	*x = Slowdown{}
-	mi := &file_splay_v1_job_proto_msgTypes[33]
+	mi := &file_splay_v1_job_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3173,7 +3297,7 @@ func (x *Slowdown) String() string {
 func (*Slowdown) ProtoMessage() {}
 
 func (x *Slowdown) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[33]
+	mi := &file_splay_v1_job_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3186,7 +3310,7 @@ func (x *Slowdown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slowdown.ProtoReflect.Descriptor instead.
 func (*Slowdown) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{33}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Slowdown) GetTotalS() float64 {
@@ -3389,12 +3513,20 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\bR\x03now\"=\n" +
 	"\x11CancelJobResponse\x12(\n" +
-	"\x05state\x18\x01 \x01(\x0e2\x12.splay.v1.JobStateR\x05state\"\x92\x01\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x12.splay.v1.JobStateR\x05state\"\xbd\x01\n" +
 	"\x11CancelJobsRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12*\n" +
 	"\x06states\x18\x02 \x03(\x0e2\x12.splay.v1.JobStateR\x06states\x12+\n" +
 	"\x06filter\x18\x03 \x01(\v2\x13.splay.v1.JobFilterR\x06filter\x12\x10\n" +
-	"\x03now\x18\x04 \x01(\bR\x03now\":\n" +
+	"\x03now\x18\x04 \x01(\bR\x03now\x12)\n" +
+	"\x05among\x18\x05 \x01(\v2\x13.splay.v1.JobRangesR\x05among\"x\n" +
+	"\tJobRanges\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12+\n" +
+	"\x06filter\x18\x02 \x01(\v2\x13.splay.v1.JobFilterR\x06filter\x12*\n" +
+	"\x06ranges\x18\x03 \x03(\v2\x12.splay.v1.JobRangeR\x06ranges\"8\n" +
+	"\bJobRange\x12\x17\n" +
+	"\afrom_id\x18\x01 \x01(\x04R\x06fromId\x12\x13\n" +
+	"\x05to_id\x18\x02 \x01(\x04R\x04toId\":\n" +
 	"\x12CancelJobsResponse\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"r\n" +
@@ -3543,7 +3675,7 @@ func file_splay_v1_job_proto_rawDescGZIP() []byte {
 }
 
 var file_splay_v1_job_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_splay_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_splay_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_splay_v1_job_proto_goTypes = []any{
 	(Tier)(0),                     // 0: splay.v1.Tier
 	(JobState)(0),                 // 1: splay.v1.JobState
@@ -3570,53 +3702,55 @@ var file_splay_v1_job_proto_goTypes = []any{
 	(*CancelJobRequest)(nil),      // 22: splay.v1.CancelJobRequest
 	(*CancelJobResponse)(nil),     // 23: splay.v1.CancelJobResponse
 	(*CancelJobsRequest)(nil),     // 24: splay.v1.CancelJobsRequest
-	(*CancelJobsResponse)(nil),    // 25: splay.v1.CancelJobsResponse
-	(*WaitJobRequest)(nil),        // 26: splay.v1.WaitJobRequest
-	(*WaitJobResponse)(nil),       // 27: splay.v1.WaitJobResponse
-	(*ReadLogsRequest)(nil),       // 28: splay.v1.ReadLogsRequest
-	(*ReadLogsResponse)(nil),      // 29: splay.v1.ReadLogsResponse
-	(*ListOffsetsRequest)(nil),    // 30: splay.v1.ListOffsetsRequest
-	(*ListOffsetsResponse)(nil),   // 31: splay.v1.ListOffsetsResponse
-	(*ListEnergyRequest)(nil),     // 32: splay.v1.ListEnergyRequest
-	(*ListEnergyResponse)(nil),    // 33: splay.v1.ListEnergyResponse
-	(*UserEnergy)(nil),            // 34: splay.v1.UserEnergy
-	(*GetTaskRequest)(nil),        // 35: splay.v1.GetTaskRequest
-	(*TaskEnding)(nil),            // 36: splay.v1.TaskEnding
-	(*GetTaskResponse)(nil),       // 37: splay.v1.GetTaskResponse
-	(*Slowdown)(nil),              // 38: splay.v1.Slowdown
-	nil,                           // 39: splay.v1.JobSpec.EnvEntry
-	nil,                           // 40: splay.v1.JobSpec.LabelsEntry
-	nil,                           // 41: splay.v1.JobFilter.LabelsEntry
-	(*timestamppb.Timestamp)(nil), // 42: google.protobuf.Timestamp
-	(Consistency)(0),              // 43: splay.v1.Consistency
-	(*Freshness)(nil),             // 44: splay.v1.Freshness
+	(*JobRanges)(nil),             // 25: splay.v1.JobRanges
+	(*JobRange)(nil),              // 26: splay.v1.JobRange
+	(*CancelJobsResponse)(nil),    // 27: splay.v1.CancelJobsResponse
+	(*WaitJobRequest)(nil),        // 28: splay.v1.WaitJobRequest
+	(*WaitJobResponse)(nil),       // 29: splay.v1.WaitJobResponse
+	(*ReadLogsRequest)(nil),       // 30: splay.v1.ReadLogsRequest
+	(*ReadLogsResponse)(nil),      // 31: splay.v1.ReadLogsResponse
+	(*ListOffsetsRequest)(nil),    // 32: splay.v1.ListOffsetsRequest
+	(*ListOffsetsResponse)(nil),   // 33: splay.v1.ListOffsetsResponse
+	(*ListEnergyRequest)(nil),     // 34: splay.v1.ListEnergyRequest
+	(*ListEnergyResponse)(nil),    // 35: splay.v1.ListEnergyResponse
+	(*UserEnergy)(nil),            // 36: splay.v1.UserEnergy
+	(*GetTaskRequest)(nil),        // 37: splay.v1.GetTaskRequest
+	(*TaskEnding)(nil),            // 38: splay.v1.TaskEnding
+	(*GetTaskResponse)(nil),       // 39: splay.v1.GetTaskResponse
+	(*Slowdown)(nil),              // 40: splay.v1.Slowdown
+	nil,                           // 41: splay.v1.JobSpec.EnvEntry
+	nil,                           // 42: splay.v1.JobSpec.LabelsEntry
+	nil,                           // 43: splay.v1.JobFilter.LabelsEntry
+	(*timestamppb.Timestamp)(nil), // 44: google.protobuf.Timestamp
+	(Consistency)(0),              // 45: splay.v1.Consistency
+	(*Freshness)(nil),             // 46: splay.v1.Freshness
 }
 var file_splay_v1_job_proto_depIdxs = []int32{
-	39, // 0: splay.v1.JobSpec.env:type_name -> splay.v1.JobSpec.EnvEntry
+	41, // 0: splay.v1.JobSpec.env:type_name -> splay.v1.JobSpec.EnvEntry
 	12, // 1: splay.v1.JobSpec.after:type_name -> splay.v1.Dependency
-	42, // 2: splay.v1.JobSpec.begin:type_name -> google.protobuf.Timestamp
+	44, // 2: splay.v1.JobSpec.begin:type_name -> google.protobuf.Timestamp
 	6,  // 3: splay.v1.JobSpec.simulated:type_name -> splay.v1.Simulated
-	40, // 4: splay.v1.JobSpec.labels:type_name -> splay.v1.JobSpec.LabelsEntry
+	42, // 4: splay.v1.JobSpec.labels:type_name -> splay.v1.JobSpec.LabelsEntry
 	0,  // 5: splay.v1.JobSpec.within:type_name -> splay.v1.Tier
 	5,  // 6: splay.v1.Job.spec:type_name -> splay.v1.JobSpec
 	1,  // 7: splay.v1.Job.state:type_name -> splay.v1.JobState
-	42, // 8: splay.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	42, // 9: splay.v1.Job.started:type_name -> google.protobuf.Timestamp
-	42, // 10: splay.v1.Job.ended:type_name -> google.protobuf.Timestamp
-	38, // 11: splay.v1.Job.slowdown:type_name -> splay.v1.Slowdown
-	42, // 12: splay.v1.Job.requeued:type_name -> google.protobuf.Timestamp
-	42, // 13: splay.v1.Event.at:type_name -> google.protobuf.Timestamp
-	42, // 14: splay.v1.Offset.from:type_name -> google.protobuf.Timestamp
+	44, // 8: splay.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	44, // 9: splay.v1.Job.started:type_name -> google.protobuf.Timestamp
+	44, // 10: splay.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	40, // 11: splay.v1.Job.slowdown:type_name -> splay.v1.Slowdown
+	44, // 12: splay.v1.Job.requeued:type_name -> google.protobuf.Timestamp
+	44, // 13: splay.v1.Event.at:type_name -> google.protobuf.Timestamp
+	44, // 14: splay.v1.Offset.from:type_name -> google.protobuf.Timestamp
 	2,  // 15: splay.v1.Dependency.on:type_name -> splay.v1.Condition
 	5,  // 16: splay.v1.SubmitRequest.spec:type_name -> splay.v1.JobSpec
-	41, // 17: splay.v1.JobFilter.labels:type_name -> splay.v1.JobFilter.LabelsEntry
-	43, // 18: splay.v1.ListJobsRequest.consistency:type_name -> splay.v1.Consistency
+	43, // 17: splay.v1.JobFilter.labels:type_name -> splay.v1.JobFilter.LabelsEntry
+	45, // 18: splay.v1.ListJobsRequest.consistency:type_name -> splay.v1.Consistency
 	1,  // 19: splay.v1.ListJobsRequest.states:type_name -> splay.v1.JobState
 	17, // 20: splay.v1.ListJobsRequest.filter:type_name -> splay.v1.JobFilter
-	44, // 21: splay.v1.ListJobsResponse.freshness:type_name -> splay.v1.Freshness
+	46, // 21: splay.v1.ListJobsResponse.freshness:type_name -> splay.v1.Freshness
 	7,  // 22: splay.v1.ListJobsResponse.jobs:type_name -> splay.v1.Job
-	43, // 23: splay.v1.GetJobRequest.consistency:type_name -> splay.v1.Consistency
-	44, // 24: splay.v1.GetJobResponse.freshness:type_name -> splay.v1.Freshness
+	45, // 23: splay.v1.GetJobRequest.consistency:type_name -> splay.v1.Consistency
+	46, // 24: splay.v1.GetJobResponse.freshness:type_name -> splay.v1.Freshness
 	7,  // 25: splay.v1.GetJobResponse.job:type_name -> splay.v1.Job
 	8,  // 26: splay.v1.GetJobResponse.placement:type_name -> splay.v1.Placement
 	9,  // 27: splay.v1.GetJobResponse.events:type_name -> splay.v1.Event
@@ -3625,25 +3759,28 @@ var file_splay_v1_job_proto_depIdxs = []int32{
 	1,  // 30: splay.v1.CancelJobResponse.state:type_name -> splay.v1.JobState
 	1,  // 31: splay.v1.CancelJobsRequest.states:type_name -> splay.v1.JobState
 	17, // 32: splay.v1.CancelJobsRequest.filter:type_name -> splay.v1.JobFilter
-	1,  // 33: splay.v1.WaitJobRequest.while_state:type_name -> splay.v1.JobState
-	44, // 34: splay.v1.WaitJobResponse.freshness:type_name -> splay.v1.Freshness
-	7,  // 35: splay.v1.WaitJobResponse.job:type_name -> splay.v1.Job
-	44, // 36: splay.v1.ReadLogsResponse.freshness:type_name -> splay.v1.Freshness
-	43, // 37: splay.v1.ListOffsetsRequest.consistency:type_name -> splay.v1.Consistency
-	44, // 38: splay.v1.ListOffsetsResponse.freshness:type_name -> splay.v1.Freshness
-	11, // 39: splay.v1.ListOffsetsResponse.offsets:type_name -> splay.v1.Offset
-	43, // 40: splay.v1.ListEnergyRequest.consistency:type_name -> splay.v1.Consistency
-	44, // 41: splay.v1.ListEnergyResponse.freshness:type_name -> splay.v1.Freshness
-	34, // 42: splay.v1.ListEnergyResponse.users:type_name -> splay.v1.UserEnergy
-	36, // 43: splay.v1.GetTaskRequest.ending:type_name -> splay.v1.TaskEnding
-	3,  // 44: splay.v1.TaskEnding.fate:type_name -> splay.v1.TaskFate
-	5,  // 45: splay.v1.GetTaskResponse.spec:type_name -> splay.v1.JobSpec
-	4,  // 46: splay.v1.GetTaskResponse.barrier:type_name -> splay.v1.Barrier
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	25, // 33: splay.v1.CancelJobsRequest.among:type_name -> splay.v1.JobRanges
+	17, // 34: splay.v1.JobRanges.filter:type_name -> splay.v1.JobFilter
+	26, // 35: splay.v1.JobRanges.ranges:type_name -> splay.v1.JobRange
+	1,  // 36: splay.v1.WaitJobRequest.while_state:type_name -> splay.v1.JobState
+	46, // 37: splay.v1.WaitJobResponse.freshness:type_name -> splay.v1.Freshness
+	7,  // 38: splay.v1.WaitJobResponse.job:type_name -> splay.v1.Job
+	46, // 39: splay.v1.ReadLogsResponse.freshness:type_name -> splay.v1.Freshness
+	45, // 40: splay.v1.ListOffsetsRequest.consistency:type_name -> splay.v1.Consistency
+	46, // 41: splay.v1.ListOffsetsResponse.freshness:type_name -> splay.v1.Freshness
+	11, // 42: splay.v1.ListOffsetsResponse.offsets:type_name -> splay.v1.Offset
+	45, // 43: splay.v1.ListEnergyRequest.consistency:type_name -> splay.v1.Consistency
+	46, // 44: splay.v1.ListEnergyResponse.freshness:type_name -> splay.v1.Freshness
+	36, // 45: splay.v1.ListEnergyResponse.users:type_name -> splay.v1.UserEnergy
+	38, // 46: splay.v1.GetTaskRequest.ending:type_name -> splay.v1.TaskEnding
+	3,  // 47: splay.v1.TaskEnding.fate:type_name -> splay.v1.TaskFate
+	5,  // 48: splay.v1.GetTaskResponse.spec:type_name -> splay.v1.JobSpec
+	4,  // 49: splay.v1.GetTaskResponse.barrier:type_name -> splay.v1.Barrier
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_job_proto_init() }
@@ -3658,7 +3795,7 @@ func file_splay_v1_job_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_job_proto_rawDesc), len(file_splay_v1_job_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   37,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

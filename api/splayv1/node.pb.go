@@ -2218,9 +2218,11 @@ type RemoveNodeRequest struct {
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// Required: the operator's word that the node draws nothing, since its floor
 	// goes to the others.
-	PoweredOff    bool `protobuf:"varint,2,opt,name=powered_off,json=poweredOff,proto3" json:"powered_off,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PoweredOff bool `protobuf:"varint,2,opt,name=powered_off,json=poweredOff,proto3" json:"powered_off,omitempty"`
+	// The operator's word that these controllers are not running, so that the node cannot be calling them.
+	DeadControllers []uint32 `protobuf:"varint,3,rep,packed,name=dead_controllers,json=deadControllers,proto3" json:"dead_controllers,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RemoveNodeRequest) Reset() {
@@ -2265,6 +2267,13 @@ func (x *RemoveNodeRequest) GetPoweredOff() bool {
 		return x.PoweredOff
 	}
 	return false
+}
+
+func (x *RemoveNodeRequest) GetDeadControllers() []uint32 {
+	if x != nil {
+		return x.DeadControllers
+	}
+	return nil
 }
 
 type RemoveNodeResponse struct {
@@ -2495,11 +2504,12 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\v2\x0e.splay.v1.NodeR\x04node\"'\n" +
 	"\x11RevokeNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"\x14\n" +
-	"\x12RevokeNodeResponse\"H\n" +
+	"\x12RevokeNodeResponse\"s\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1f\n" +
 	"\vpowered_off\x18\x02 \x01(\bR\n" +
-	"poweredOff\"\x14\n" +
+	"poweredOff\x12)\n" +
+	"\x10dead_controllers\x18\x03 \x03(\rR\x0fdeadControllers\"\x14\n" +
 	"\x12RemoveNodeResponse*\x83\x01\n" +
 	"\tNodeState\x12\x1a\n" +
 	"\x16NODE_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +

@@ -200,6 +200,8 @@ type DeclareOffRequest struct {
 	Node string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// Required: the operator's word that the node draws nothing, since its allocation goes to the others.
 	PoweredOff bool `protobuf:"varint,2,opt,name=powered_off,json=poweredOff,proto3" json:"powered_off,omitempty"`
+	// As in RemoveNodeRequest.
+	DeadControllers []uint32 `protobuf:"varint,3,rep,packed,name=dead_controllers,json=deadControllers,proto3" json:"dead_controllers,omitempty"`
 	// The further word that nobody will start the machine before UnlockNode has succeeded. Its floor then goes to the others too.
 	LockedOut     bool `protobuf:"varint,210,opt,name=locked_out,json=lockedOut,proto3" json:"locked_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -248,6 +250,13 @@ func (x *DeclareOffRequest) GetPoweredOff() bool {
 		return x.PoweredOff
 	}
 	return false
+}
+
+func (x *DeclareOffRequest) GetDeadControllers() []uint32 {
+	if x != nil {
+		return x.DeadControllers
+	}
+	return nil
 }
 
 func (x *DeclareOffRequest) GetLockedOut() bool {
@@ -469,11 +478,12 @@ const file_splay_v1_outage_proto_rawDesc = "" +
 	"\x05cap_w\x18\x01 \x01(\x01R\x04capW\"H\n" +
 	"\x14SetOutageCapResponse\x12\x19\n" +
 	"\bin_force\x18\x01 \x01(\bR\ainForce\x12\x15\n" +
-	"\x06draw_w\x18\x02 \x01(\x01R\x05drawW\"h\n" +
+	"\x06draw_w\x18\x02 \x01(\x01R\x05drawW\"\x93\x01\n" +
 	"\x11DeclareOffRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1f\n" +
 	"\vpowered_off\x18\x02 \x01(\bR\n" +
-	"poweredOff\x12\x1e\n" +
+	"poweredOff\x12)\n" +
+	"\x10dead_controllers\x18\x03 \x03(\rR\x0fdeadControllers\x12\x1e\n" +
 	"\n" +
 	"locked_out\x18\xd2\x01 \x01(\bR\tlockedOut\"\x14\n" +
 	"\x12DeclareOffResponse\"'\n" +

@@ -4,6 +4,6 @@
 
 **The cause.** A majority's silence shows only that the node has no lease.
 
-**The fix.** Every voter must answer. So no node can be removed or declared off while a controller is dead, until that is removed.
+**The fix.** Every voter must answer. So no node can be removed or declared off while a controller is dead, until that is removed. That cost [was mended later](a-dead-controller-blocked-removals.md).
 
 **The tests.** `TestANodeThatCallsOnlyAControllerWhichIsCutOffIsNotRemoved`.

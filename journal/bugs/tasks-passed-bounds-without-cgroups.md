@@ -16,4 +16,4 @@ An independent reviewer (a model) found these admitted in the manual, and that t
 
 **Tests.** `TestATaskOverItsMemoryIsKilledWithoutCgroups`, `TestALeakCannotTakeEveryProcessIDWithoutCgroups` and `TestAHomeCannotGrowOnADiskThatIsNearlyFull`.
 
-**Still open.** Without cgroups, `--cpus` is not kept, busy jobs can starve the agent, and a stop can miss a new process group. Each now has a test that runs on such a node. Stopping and continuing a task by signals would upset its shells and debuggers, and pinning it to processors could slow it under what it reserved. Neither was built.
+**Still open.** Without cgroups, `--cpus` is not kept, busy jobs can starve the agent, and a stop can miss a new process group. Each now has a test that runs on such a node. Stopping and continuing a task by signals would upset its shells and debuggers, and pinning it to processors could slow it under what it reserved. Neither was built, and such a node [now needs the operator's word](uncontained-nodes-took-jobs.md).

@@ -59,6 +59,7 @@ CancelJobsRequest = TypedDict("CancelJobsRequest", {
     "states": "List[str]",
     "filter": "JobFilter",
     "now": "bool",
+    "among": "JobRanges",
 }, total=False)
 CancelJobsResponse = TypedDict("CancelJobsResponse", {
     "ids": "List[int]",
@@ -380,12 +381,14 @@ RevokeNodeResponse = TypedDict("RevokeNodeResponse", {
 RemoveNodeRequest = TypedDict("RemoveNodeRequest", {
     "node": "str",
     "powered_off": "bool",
+    "dead_controllers": "List[int]",
 }, total=False)
 RemoveNodeResponse = TypedDict("RemoveNodeResponse", {
 }, total=False)
 DeclareOffRequest = TypedDict("DeclareOffRequest", {
     "node": "str",
     "powered_off": "bool",
+    "dead_controllers": "List[int]",
     "locked_out": "bool",
 }, total=False)
 DeclareOffResponse = TypedDict("DeclareOffResponse", {
@@ -851,6 +854,11 @@ Offset = TypedDict("Offset", {
     "delay_s": "float",
     "from": "str",
     "total_s": "float",
+}, total=False)
+JobRanges = TypedDict("JobRanges", {
+    "user": "str",
+    "filter": "JobFilter",
+    "ranges": "List[JobRange]",
 }, total=False)
 UserEnergy = TypedDict("UserEnergy", {
     "user": "str",
@@ -1389,6 +1397,10 @@ Slowdown = TypedDict("Slowdown", {
     "outages_s": "float",
     "other_s": "float",
 }, total=False)
+JobRange = TypedDict("JobRange", {
+    "from_id": "int",
+    "to_id": "int",
+}, total=False)
 SettingChange = TypedDict("SettingChange", {
     "of": "str",
     "field": "str",
@@ -1522,8 +1534,9 @@ class Calls(abc.ABC):
         states: List[str] | None = None,
         filter: JobFilter | None = None,
         now: bool | None = None,
+        among: JobRanges | None = None,
     ) -> CancelJobsResponse:
-        return self._call("CancelJobs", CancelJobsResponse, True, {"user": user, "states": states, "filter": filter, "now": now})
+        return self._call("CancelJobs", CancelJobsResponse, True, {"user": user, "states": states, "filter": filter, "now": now, "among": among})
 
     def hold_jobs(
         self,
@@ -1794,17 +1807,19 @@ class Calls(abc.ABC):
         *,
         node: str | None = None,
         powered_off: bool | None = None,
+        dead_controllers: List[int] | None = None,
     ) -> RemoveNodeResponse:
-        return self._call("RemoveNode", RemoveNodeResponse, True, {"node": node, "powered_off": powered_off})
+        return self._call("RemoveNode", RemoveNodeResponse, True, {"node": node, "powered_off": powered_off, "dead_controllers": dead_controllers})
 
     def declare_off(
         self,
         *,
         node: str | None = None,
         powered_off: bool | None = None,
+        dead_controllers: List[int] | None = None,
         locked_out: bool | None = None,
     ) -> DeclareOffResponse:
-        return self._call("DeclareOff", DeclareOffResponse, True, {"node": node, "powered_off": powered_off, "locked_out": locked_out})
+        return self._call("DeclareOff", DeclareOffResponse, True, {"node": node, "powered_off": powered_off, "dead_controllers": dead_controllers, "locked_out": locked_out})
 
     def unlock_node(
         self,

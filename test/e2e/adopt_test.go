@@ -25,7 +25,8 @@ func (sh shell) startController(siteCap string) (address string, controller *dae
 // configureNode writes NAME.yaml, for a node whose notes are in NAME/notes.
 func (sh shell) configureNode(controller, name, more string) {
 	sh.write(name+".yaml", fmt.Sprintf(`{controllers: ["%s"], ca_file: splay/ca.pem, token_file: enrol.token, name: %s, data_dir: %[2]s,
-notes: %[2]s/notes, hook: "@%s-%[2]s", listen: "127.0.0.1:%[4]d", same_user: true, %s}`, controller, name, sh.hookPrefix(), freePort(sh.T), more))
+notes: %[2]s/notes, hook: "@%s-%[2]s", listen: "127.0.0.1:%[4]d", same_user: true,
+run_without: [cgroup], %s}`, controller, name, sh.hookPrefix(), freePort(sh.T), more))
 }
 
 // hookPrefix is short enough for a socket's name, and differs from every other shell's.

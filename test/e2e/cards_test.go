@@ -29,7 +29,7 @@ func newCardSite(t *testing.T) *cardSite {
 	var address string
 	address, s.controller = s.startController("20kW")
 	s.config = fmt.Sprintf("controllers: [%q]\nca_file: splay/ca.pem\ntoken_file: enrol.token\nname: n1\ndata_dir: n1\n"+
-		"listen: 127.0.0.1:%d\nhook: '@%s'\nsame_user: true\nhardware:\n", address, freePort(t), filepath.Base(filepath.Dir(s.dir)))
+		"listen: 127.0.0.1:%d\nhook: '@%s'\nsame_user: true\nrun_without: [cgroup]\nhardware:\n", address, freePort(t), filepath.Base(filepath.Dir(s.dir)))
 	s.write("agent.yaml", s.config+"  base_w: 2500\n")
 	return s
 }

@@ -8,9 +8,11 @@ import (
 	"strings"
 	"sync"
 
+	"connectrpc.com/connect/v2"
 	"github.com/spf13/cobra"
 
 	pb "splay/api/splayv1"
+	"splay/client"
 )
 
 var jobStates = []string{"queued", "running", "stopping", "done", "failed", "cancelled"}
@@ -77,14 +79,16 @@ func cancelCommand() *cobra.Command {
 			ids = []idRange{{}}
 		}
 		newest := sync.OnceValues(func() (uint64, error) { return s.newestJob(ctx) })
-		if slices.ContainsFunc(ids[1:], func(r idRange) bool { return r.first != r.last }) {
-			if _, err := newest(); err != nil { // before anything is cancelled, which may make a script submit again
+		var queued []uint64
+		if len(ids) > 1 {
+			queued, err = s.cancelQueued(ctx, picked, ids, newest)
+			if err != nil {
 				return err
 			}
 		}
 		return cancelNewestFirst(ctx, ids, func(r idRange) (func() error, error) {
 			if r.first != r.last || picked.names() || len(picked.states) > 0 {
-				return s.cancelAll(ctx, picked, r, *now, newest)
+				return s.cancelAll(ctx, picked, r, *now, newest, queued)
 			}
 			return s.cancelOne(ctx, r.first, *now)
 		})
@@ -135,8 +139,57 @@ func (s *session) newestJob(ctx context.Context) (uint64, error) {
 	return list.GetJobs()[0].GetId(), nil
 }
 
-// cancelAll takes as many calls as it needs. Each is a change of its own, so newest keeps out the jobs that come meanwhile.
-func (s *session) cancelAll(ctx context.Context, picked *selector, ids idRange, now bool, newest func() (uint64, error)) (report func() error, _ error) {
+// cancelQueued ends the queued jobs of all the ranges together, and returns them. Taken one range at a time, in whatever
+// order, some would start in the room or the turn that the others leave.
+func (s *session) cancelQueued(ctx context.Context, picked *selector, ids []idRange, newest func() (uint64, error)) ([]uint64, error) {
+	states, filter, err := picked.parse(idRange{})
+	if err != nil {
+		return nil, err
+	}
+	filter.ToId, err = newest() // before anything is cancelled, which may make a script submit again
+	if filter.GetToId() == 0 || len(states) > 0 && !slices.Contains(states, pb.JobState_JOB_STATE_QUEUED) {
+		return nil, err
+	}
+	cancelled, err := s.cancelPages(ctx, &pb.CancelJobsRequest{
+		States: []pb.JobState{pb.JobState_JOB_STATE_QUEUED},
+		Among:  &pb.JobRanges{User: picked.user, Filter: filter, Ranges: mergeRanges(ids)},
+	})
+	if client.Code(err) == connect.CodeInvalidArgument { // an earlier release takes only one range at a time
+		return cancelled, nil
+	}
+	return cancelled, err
+}
+
+// mergeRanges returns the same jobs as the fewest ranges, in rising order.
+func mergeRanges(ids []idRange) (merged []*pb.JobRange) {
+	for _, r := range slices.SortedFunc(slices.Values(ids), func(a, b idRange) int { return cmp.Compare(a.first, b.first) }) {
+		if len(merged) == 0 || r.first-1 > merged[len(merged)-1].GetToId() {
+			merged = append(merged, &pb.JobRange{FromId: r.first})
+		}
+		last := merged[len(merged)-1]
+		last.ToId = max(last.GetToId(), r.last)
+	}
+	return merged
+}
+
+// cancelPages takes as many calls as it needs, and returns the jobs that they have cancelled.
+func (s *session) cancelPages(ctx context.Context, request *pb.CancelJobsRequest) (cancelled []uint64, _ error) {
+	for more := true; more; {
+		some, err := s.CancelJobs(ctx, request)
+		if err != nil {
+			if len(cancelled) > 0 {
+				s.note("%d jobs were cancelled before this failure", len(cancelled))
+			}
+			return cancelled, err
+		}
+		cancelled, more = append(cancelled, some.GetIds()...), some.GetMore()
+	}
+	return cancelled, nil
+}
+
+// cancelAll ends a range's jobs. Each call is a change of its own, so newest keeps out the jobs that come meanwhile.
+// Its report includes those of the range that are among earlier.
+func (s *session) cancelAll(ctx context.Context, picked *selector, ids idRange, now bool, newest func() (uint64, error), earlier []uint64) (report func() error, _ error) {
 	states, filter, err := picked.parse(ids)
 	if err != nil {
 		return nil, err
@@ -146,16 +199,17 @@ func (s *session) cancelAll(ctx context.Context, picked *selector, ids idRange, 
 		return nil, err
 	}
 	filter.ToId = min(cmp.Or(ids.last, last), last)
-	all := &pb.CancelJobsResponse{More: last >= max(1, ids.first)}
-	for all.GetMore() {
-		some, err := s.CancelJobs(ctx, &pb.CancelJobsRequest{User: picked.user, States: states, Filter: filter, Now: now})
+	all := &pb.CancelJobsResponse{}
+	if last >= max(1, ids.first) {
+		all.Ids, err = s.cancelPages(ctx, &pb.CancelJobsRequest{User: picked.user, States: states, Filter: filter, Now: now})
 		if err != nil {
-			if len(all.GetIds()) > 0 {
-				s.note("%d jobs were cancelled before this failure", len(all.GetIds()))
-			}
 			return nil, err
 		}
-		all.Ids, all.More = append(all.Ids, some.GetIds()...), some.GetMore()
+	}
+	for _, id := range earlier {
+		if ids.first <= id && id <= ids.last {
+			all.Ids = append(all.Ids, id)
+		}
 	}
 	slices.Sort(all.GetIds())
 	return func() error {

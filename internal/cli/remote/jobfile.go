@@ -151,7 +151,7 @@ func readJobFile(path string, stdin io.Reader) (job jobFile, err error) {
 	if field := emptyField(data); field != "" {
 		return job, fmt.Errorf("%s: %s: has no value; give one, or leave the field out", name, field)
 	}
-	if job.Dir != "" && !filepath.IsAbs(job.Dir) {
+	if job.Dir != "" && !filepath.IsAbs(job.Dir) && !inHome(job.Dir) {
 		beside, _ := filepath.Split(path)
 		job.Dir = beside + job.Dir // Join would take ".." out as text
 	}
@@ -172,9 +172,19 @@ func emptyField(data []byte) string {
 	return ""
 }
 
+// inHome reports whether a directory begins with a ~ that no shell has replaced.
+func inHome(dir string) bool { return strings.HasPrefix(dir+"/", "~/") }
+
 // absolute is filepath.Abs, except that it names the directory which the kernel
 // would find. That differs where ".." follows a symbolic link.
 func absolute(dir string) (string, error) {
+	if inHome(dir) {
+		home, err := os.UserHomeDir()
+		if err != nil {
+			return "", fmt.Errorf("dir: %w", err)
+		}
+		dir = home + dir[len("~"):]
+	}
 	if !filepath.IsAbs(dir) {
 		here, err := os.Getwd()
 		if err != nil {

@@ -122,6 +122,7 @@ func removeNodeCommand() *cobra.Command {
 		Args:    cobra.MinimumNArgs(1),
 	}
 	off := cmd.Flags().Bool("powered-off", false, "your word that the nodes draw nothing and run nothing (required)")
+	dead := deadControllersFlag(cmd)
 	return action(cmd, func(ctx context.Context, s *session) error {
 		names, err := parseNodes(s.args)
 		if err != nil {
@@ -135,18 +136,30 @@ func removeNodeCommand() *cobra.Command {
 			if slices.ContainsFunc(failures, client.Temporary) || ctx.Err() != nil {
 				return errors.Join(append(failures, fmt.Errorf("not tried: %s and the nodes after it", some[0]))...)
 			}
-			failures = append(failures, s.removeNodes(ctx, some)...)
+			failures = append(failures, s.removeNodes(ctx, some, dead())...)
 		}
 		return errors.Join(failures...)
 	})
 }
 
+// deadControllersFlag returns a function that gives the flag's ids.
+func deadControllersFlag(cmd *cobra.Command) func() []uint32 {
+	given := cmd.Flags().Int32Slice("dead-controller", nil, "your word that the controller with this `id`, which does not answer, is not running; repeatable")
+	return func() (ids []uint32) {
+		for _, id := range *given {
+			ids = append(ids, uint32(id))
+		}
+		return ids
+	}
+}
+
 // removeNodes removes nodes side by side, and reports on them in their order. It returns the error of each, or nil.
-func (s *session) removeNodes(ctx context.Context, names []string) []error {
+func (s *session) removeNodes(ctx context.Context, names []string, dead []uint32) []error {
 	failures := make([]error, len(names))
 	var calls sync.WaitGroup
 	for i, name := range names {
-		calls.Go(func() { _, failures[i] = s.RemoveNode(ctx, &pb.RemoveNodeRequest{Node: name, PoweredOff: true}) })
+		request := &pb.RemoveNodeRequest{Node: name, PoweredOff: true, DeadControllers: dead}
+		calls.Go(func() { _, failures[i] = s.RemoveNode(ctx, request) })
 	}
 	calls.Wait()
 	for i, name := range names {

@@ -88,6 +88,7 @@ func nodesDownCommand() *cobra.Command {
 		Args:    cobra.MinimumNArgs(1),
 	}
 	off := cmd.Flags().Bool("powered-off", false, "your word that the nodes draw nothing (required)")
+	dead := deadControllersFlag(cmd)
 	locked := cmd.Flags().Bool("locked-out", false, "your word that nobody will switch them on before they are unlocked, which frees their floors too")
 	return action(cmd, func(ctx context.Context, s *session) error {
 		names, err := parseNodes(s.args)
@@ -102,7 +103,7 @@ func nodesDownCommand() *cobra.Command {
 			done = "%s is locked out; run `splay nodes unlock` before it is switched on"
 		}
 		return callForEach(s, names, done, func(name string) (proto.Message, error) {
-			return s.DeclareOff(ctx, &pb.DeclareOffRequest{Node: name, PoweredOff: true, LockedOut: *locked})
+			return s.DeclareOff(ctx, &pb.DeclareOffRequest{Node: name, PoweredOff: true, LockedOut: *locked, DeadControllers: dead()})
 		})
 	})
 }

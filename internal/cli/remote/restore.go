@@ -88,6 +88,14 @@ It starts no job until you release the queue. Cancel those that are not wanted f
 		if len(s.args) > 0 {
 			return s.holdJobs(ctx, true)
 		}
+		// A script that meant to name a job must not be told that it is released. One that repeats a restore's step must not fail.
+		site, err := s.GetSite(ctx, &pb.GetSiteRequest{Consistency: pb.Consistency_CONSISTENCY_STRICT})
+		if err != nil {
+			return err
+		}
+		if !site.GetQueueHeld() {
+			s.note("no job was named, and no restore holds the queue, so any job that is held stays so")
+		}
 		response, err := s.ReleaseQueue(ctx, &pb.ReleaseQueueRequest{Force: *force})
 		if err != nil {
 			return err

@@ -1,6 +1,8 @@
 package remote
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -25,6 +27,23 @@ func TestAJobFileWithAnEmptyFieldIsRefused(t *testing.T) {
 			if err == nil || !strings.Contains(err.Error(), field+": has no value") {
 				t.Errorf("%s:%s gives %v", field, nothing, err)
 			}
+		}
+	}
+}
+
+func TestATildeInAJobFilesDirIsTheSubmittersHome(t *testing.T) {
+	t.Setenv("HOME", "/home/ada")
+	path := filepath.Join(t.TempDir(), "job.yaml")
+	for dir, want := range map[string]string{"~/work": "/home/ada/work", "'~'": "/home/ada", "./~/work": filepath.Dir(path) + "/~/work"} {
+		if err := os.WriteFile(path, []byte("gpus: 1\ncommand: [train]\ndir: "+dir), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		job, err := readJobFile(path, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if spec, err := job.spec(); spec.GetDir() != want {
+			t.Errorf("%s gives %q, %v", dir, spec.GetDir(), err)
 		}
 	}
 }

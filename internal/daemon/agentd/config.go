@@ -44,6 +44,8 @@ type Config struct {
 	SameUser bool   `yaml:"same_user"`
 	Hook     string `yaml:"hook"`
 	Homes    string `yaml:"homes"`
+	// RunWithout names the parts of containment that the operator lets the node lack.
+	RunWithout []string `yaml:"run_without"`
 
 	Prolog         []string `yaml:"prolog"`
 	Epilog         []string `yaml:"epilog"`
@@ -139,7 +141,7 @@ func (c *Config) Complete() error {
 	if c.Hardware.BaseW == nil && !c.Simulate {
 		return errors.New("hardware.base_w: required: the most that the node draws beside its accelerators, which the cap must cover too")
 	}
-	return errors.Join(c.completeScripts(), c.Hardware.check())
+	return errors.Join(c.completeScripts(), c.checkRunWithout(), c.Hardware.check())
 }
 
 // mostSensorMS bounds a sensor's lag and the time over which it averages.

@@ -55,6 +55,7 @@ func (c *Config) completeScripts() error {
 func (c *Config) runner() runner.Config {
 	return runner.Config{
 		Dir: filepath.Join(c.DataDir, "tasks"), User: c.JobUser, SameUser: c.SameUser, Hook: c.Hook, Homes: c.Homes, Node: c.Name,
+		NeedsCgroup: c.needs("cgroup"), NeedsCPU: c.needs("cpu"),
 		Prolog: c.Prolog, Epilog: c.Epilog, ScriptTimeout: time.Duration(*c.ScriptTimeoutS) * time.Second,
 	}
 }

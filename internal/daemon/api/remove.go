@@ -2,10 +2,12 @@ package api
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -24,7 +26,8 @@ const (
 
 // confirmOff fails unless the node says nothing for listenFor, by the word of every voter. A majority's would
 // show that it has no lease, but not that it is off: it may still call the others, and run its tasks.
-func (s *service) confirmOff(ctx context.Context, members consensus.Membership, node *state.Node) error {
+// A voter that is not running need not answer. Its machine says so by refusing the connection, or else the operator names it as dead.
+func (s *service) confirmOff(ctx context.Context, members consensus.Membership, node *state.Node, dead ...uint32) error {
 	if calls, err := s.stillCalls(ctx, node); calls {
 		return errNotOff(node)
 	} else if err != nil || node.Absent { // no server can hear such a node, since nobody has its record's credential
@@ -47,7 +50,7 @@ func (s *service) confirmOff(ctx context.Context, members consensus.Membership, 
 			if spoke, err := s.listen(ctx, member, node); spoke {
 				heard.Store(true)
 				stop()
-			} else if err == nil {
+			} else if err == nil || errors.Is(err, syscall.ECONNREFUSED) || slices.Contains(dead, uint32(id)) {
 				answered[i] = true
 			}
 		})
@@ -57,7 +60,7 @@ func (s *service) confirmOff(ctx context.Context, members consensus.Membership, 
 		return errNotOff(node)
 	case slices.Contains(answered, false):
 		return connect.Errorf(connect.CodeUnavailable, "cannot tell whether %s is silent: it may be calling controller %d, which has not answered; "+
-			"bring that back, or if it is gone for good, take it out with `splay controllers remove`", node.Name, voters[slices.Index(answered, false)])
+			"if you know that it is not running, add --dead-controller %[2]d", node.Name, voters[slices.Index(answered, false)])
 	}
 	return nil
 }

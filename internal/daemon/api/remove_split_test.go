@@ -31,4 +31,8 @@ func TestANodeThatCallsOnlyAControllerWhichIsCutOffIsNotRemoved(t *testing.T) {
 	defer cancel()
 	_, err := c.RemoveNode(ctx, &pb.RemoveNodeRequest{Node: "1", PoweredOff: true})
 	refused(t, err, connect.CodeUnavailable, "has not answered")
+
+	// Nothing tells this from a rack that has lost its power, but for the operator's word.
+	dead := []uint32{uint32(leader%3 + 1)}
+	must(c.DeclareOff(t.Context(), &pb.DeclareOffRequest{Node: "1", PoweredOff: true, DeadControllers: dead}))
 }

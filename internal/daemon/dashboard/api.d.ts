@@ -81,7 +81,7 @@ declare namespace pb {
   interface GetJobResponse { freshness?: Freshness; job?: Job; placement: Array<Placement>; events: Array<Event>; rhythm?: Rhythm; offset?: Offset; }
   interface CancelJobRequest { id: string; now: boolean; }
   interface CancelJobResponse { state: string; }
-  interface CancelJobsRequest { user: string; states: Array<string>; filter?: JobFilter; now: boolean; }
+  interface CancelJobsRequest { user: string; states: Array<string>; filter?: JobFilter; now: boolean; among?: JobRanges; }
   interface CancelJobsResponse { ids: Array<string>; more: boolean; }
   interface HoldJobsRequest { from_id: string; to_id: string; release: boolean; }
   interface HoldJobsResponse { jobs: number; }
@@ -129,9 +129,9 @@ declare namespace pb {
   interface DrainNodeResponse { node?: Node; }
   interface RevokeNodeRequest { node: string; }
   interface RevokeNodeResponse { }
-  interface RemoveNodeRequest { node: string; powered_off: boolean; }
+  interface RemoveNodeRequest { node: string; powered_off: boolean; dead_controllers: Array<number>; }
   interface RemoveNodeResponse { }
-  interface DeclareOffRequest { node: string; powered_off: boolean; locked_out: boolean; }
+  interface DeclareOffRequest { node: string; powered_off: boolean; dead_controllers: Array<number>; locked_out: boolean; }
   interface DeclareOffResponse { }
   interface UnlockNodeRequest { node: string; }
   interface UnlockNodeResponse { }
@@ -221,6 +221,7 @@ declare namespace pb {
   interface Event { at?: string; text: string; }
   interface Rhythm { age_s: number; known: boolean; period_s: number; duty: number; phase: number; swing_w: number; draw_w: number; level: number; computing: Array<boolean>; step_s: number; speed: number; }
   interface Offset { job: string; seq: number; delay_s: number; from?: string; total_s: number; }
+  interface JobRanges { user: string; filter?: JobFilter; ranges: Array<JobRange>; }
   interface UserEnergy { user: string; energy_j: number; queued_jobs: number; running_jobs: number; gpus: number; unmeasured_gpu_s: number; }
   interface Usage { month: string; user: string; project: string; gpu_hours: number; energy_j: number; unmeasured_gpu_hours: number; estimated_lost_gpu_hours: number; estimated_lost_to_caps_gpu_hours: number; }
   interface RecordGap { from?: string; to?: string; cause: string; text: string; }
@@ -278,6 +279,7 @@ declare namespace pb {
   interface Dependency { id: string; to_id: string; on: string; }
   interface Simulated { period_s: number; duty: number; work_s: number; }
   interface Slowdown { total_s: number; caps_s: number; swing_s: number; offsets_s: number; outages_s: number; other_s: number; }
+  interface JobRange { from_id: string; to_id: string; }
   interface SettingChange { of: string; field: string; old: string; new: string; }
   interface Pool { feeder: number; shadow: boolean; }
   interface Supply { hard_w: number; other_w: number; surge?: Surge; overload?: Surge; from: string; cords: Array<Cord>; meter_s: number; other_least_w: number; }

@@ -22,6 +22,8 @@ type Containment struct {
 	Systemd bool
 }
 
+var errUncontained = errors.New("it gives tasks no cgroups, and its agent.yaml does not have `run_without: [cgroup]`")
+
 // Containment returns what the runner found when it was opened.
 func (r *Runner) Containment() Containment { return r.containment }
 
@@ -29,7 +31,9 @@ func (r *Runner) Containment() Containment { return r.containment }
 func (r *Runner) contain() {
 	tasks, err := r.config.findCgroup()
 	if err != nil {
-		if os.Geteuid() == 0 {
+		if r.config.NeedsCgroup {
+			r.config.Log.Error("this node starts no jobs: "+errUncontained.Error(), "error", err)
+		} else if os.Geteuid() == 0 {
 			r.config.Log.Warn("tasks get no cgroups, so a job that means to can outlive its supervisor and warden if both are killed", "error", err)
 		}
 		return

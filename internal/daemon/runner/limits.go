@@ -12,7 +12,7 @@ import (
 )
 
 // Limits bounds what a task's processes take together. Zero is no limit. On a node that lacks
-// the controller, the supervisor keeps the limit on memory, and the log says that the one on processors is not kept.
+// the controller, the supervisor keeps the limit on memory, and the one on processors is as [Config.NeedsCPU] says.
 type Limits struct {
 	// MilliCPUs is processor time, in thousandths of a processor. Over it, the task is slowed.
 	MilliCPUs int64
@@ -29,16 +29,21 @@ const (
 )
 
 // limit puts limits on a task that has no process yet.
-func (l *launch) limit(limits Limits) error {
+func (l *launch) limit(limits Limits, needsCPU bool) error {
 	if limits.MemoryBytes < 0 || limits.MilliCPUs != 0 && limits.MilliCPUs < leastMilliCPUs {
 		return fmt.Errorf("the limits %+v are too low", limits)
 	}
 	g := l.Enclosure.Cgroup
 	if limits.MilliCPUs != 0 {
-		if err := g.enable("cpu"); err != nil {
+		switch err := g.enable("cpu"); {
+		case err != nil && needsCPU:
+			return fmt.Errorf("this node cannot enforce --cpus, and its agent.yaml does not have `run_without: [cpu]`: %w", err)
+		case err != nil:
 			l.Notes = append(l.Notes, fmt.Sprintf("--cpus is not enforced on this node: %v", err))
-		} else if err := g.limitProcessors(limits.MilliCPUs); err != nil {
-			return fmt.Errorf("this node cannot enforce --cpus: %w", err)
+		default:
+			if err := g.limitProcessors(limits.MilliCPUs); err != nil {
+				return fmt.Errorf("this node cannot enforce --cpus: %w", err)
+			}
 		}
 	}
 	if limits.MemoryBytes != 0 {

@@ -76,7 +76,7 @@ func TestAMissingControllerCostsOnlyItsOwnLimit(t *testing.T) {
 		must(t, os.WriteFile(top.path(file), nil, 0o600))
 	}
 	l := launch{Enclosure: enclosure{Cgroup: task}}
-	must(t, l.limit(Limits{MilliCPUs: 1000, MemoryBytes: 4096}))
+	must(t, l.limit(Limits{MilliCPUs: 1000, MemoryBytes: 4096}, false))
 	notes := l.Notes
 	most, _ := os.ReadFile(task.path("memory.max"))
 	if len(notes) != 1 || !strings.HasPrefix(notes[0], "--cpus is not enforced") || string(most) != "4096" {

@@ -98,6 +98,8 @@ type Config struct {
 	Owner string
 	// Accelerators is how many the node has. If it is set, a task may take only its own part of the process ids.
 	Accelerators int
+	// NeedsCgroup has a node that gives tasks no cgroups start none. NeedsCPU has it fail a task whose processors it cannot limit.
+	NeedsCgroup, NeedsCPU bool
 	// SystemdRun, if set, is the command that starts a task's reaper as a service: see [SystemdRun].
 	SystemdRun []string
 	// Attendance, if set, has the supervisors of tasks with accelerators watch over the limits.

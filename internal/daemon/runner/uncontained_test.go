@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"splay/internal/power/wire"
 	"splay/test/openbug"
 )
 
@@ -25,4 +26,24 @@ func TestATaskOverItsProcessorsIsSlowedWithoutCgroups(t *testing.T) {
 func TestAStopReachesEveryNewGroupWithoutCgroups(t *testing.T) {
 	missed := stopWhileGroupsAreMade(t, withoutCgroups)
 	openbug.ExpectAtTimes(t, "a stop misses a group that is made at that instant", missed, "a process got no SIGTERM")
+}
+
+func TestANodeThatNeedsCgroupsStartsNoTaskWithoutThem(t *testing.T) {
+	r := newRig(t, shell(": >begun"), withoutCgroups, func(c *Config) { c.NeedsCgroup = true })
+	r.expectEnd(wire.TaskUnfit, 0)
+	r.expectOutput("run_without: [cgroup]")
+	if r.touched("begun") {
+		t.Error("the command has begun")
+	}
+}
+
+func TestALimitThatCannotBeKeptStopsTheTaskFromStarting(t *testing.T) {
+	r := newRig(t, limited(Limits{MilliCPUs: 1000}, shell(": >begun")), withoutCgroups, func(c *Config) { c.NeedsCPU = true })
+	r.expectEnd(wire.TaskFailed, cannotStart)
+	r.expectOutput("cannot enforce --cpus")
+	if r.touched("begun") {
+		t.Error("the command has begun")
+	}
+	r.next(shell("true"))
+	r.expectEnd(wire.TaskDone, 0)
 }
