@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"splay/internal/daemon/guardd"
+	"splay/internal/daemon/pidlock"
 )
 
 // stays fails the test unless every card's limit is in a range for a while.
@@ -71,4 +72,33 @@ func TestAnAgentThatInheritsOnStandInCardsFloorsThemWhenARestoreDisownsIt(t *tes
 	s.agent = s.start("agent --config agent.yaml")
 	s.logs("stopping every task")
 	s.eventually("the cards are floored", func() bool { return s.limits(0, 229, 229) })
+}
+
+func TestStandInCardsKeepNoLoanWhenTheGuardDiesAsItLowersThem(t *testing.T) {
+	s := newCardSite(t)
+	dir := filepath.Join(s.dir, "n1")
+	backstop := func() int { return must(pidlock.Holder(filepath.Join(dir, "backstop.lock"))) }
+	s.startAgent()
+	s.eventually("the guard has a backstop", func() bool { return backstop() != 0 })
+	defer s.busy()()
+	s.run("cap outage 6700W") // which leaves each card 500 W
+	s.matches("grants -o json", `"allocation_w":\s*6[67]\d\d`)
+	s.eventually("the node borrows", func() bool { return s.limits(0, 550, 700) })
+	pids := []int{backstop(), must(guardd.PID(dir))}
+	for i := range s.Cards {
+		s.Cards[i].WriteMS.Store(40)
+	}
+	check(s.agent.cmd.Process.Kill())
+	for end := time.Now().Add(10 * time.Second); time.Now().Before(end) && s.limits(0, 550, 700); {
+		time.Sleep(time.Millisecond) // until the first card is lowered
+	}
+	for _, pid := range pids {
+		_ = syscall.Kill(pid, syscall.SIGKILL) // the backstop ends by itself once the limits are down
+	}
+	_ = s.agent.cmd.Wait()
+	s.eventually("the cards are within the allocation", func() bool { return s.limits(0, 200, 500) })
+	for i := range s.Cards {
+		s.Cards[i].WriteMS.Store(0)
+	}
+	s.startAgent()
 }

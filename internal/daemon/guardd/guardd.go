@@ -158,8 +158,7 @@ func Main(ctx context.Context, open func(Address) (device.Limits, error)) error 
 	floor := &guard.Order{Seq: math.MaxUint64}
 	// An allocation does not expire, so it needs no backstop, which would floor the node as the next agent replaced this guard.
 	keep := sync.OnceValues(func() (mono.Time, bool) {
-		settled, ok := config.bequeath(g, inbox)
-		if ok && config.awaitFallback(g, inbox) {
+		if settled, ok := config.bequeath(g, inbox); ok {
 			stopBacking()
 			return settled, true
 		}

@@ -28,14 +28,16 @@ type legacyFile struct {
 	Agent    uint64        `json:"agent_boot"`
 	Hardware site.Hardware `json:"hardware"`
 	Legacy   guard.Legacy  `json:"legacy"`
+	// Falling says that some limits may still be borrowed ones, which a guard or "splay floor" must lower.
+	Falling bool `json:"falling,omitempty"`
 }
 
 func legacyPath(dir string) string { return filepath.Join(dir, "allocation.json") }
 
 // Allocated reports whether a guard has left the node whose directory is dir on its allocation since the machine started.
 func Allocated(dir string) bool {
-	_, ok := readLegacy(dir)
-	return ok
+	file, ok := readLegacy(dir)
+	return ok && !file.Falling
 }
 
 func readLegacy(dir string) (file legacyFile, ok bool) {
@@ -65,7 +67,8 @@ func (c *Config) Inherit(last uint64) guard.Legacy {
 	return file.Legacy
 }
 
-// bequeath has a guard go on without its agent. It returns when the limits will have settled, or false if the node has nothing to keep.
+// bequeath has a guard go on without its agent. It returns when the limits will have settled,
+// or false if the node has nothing to keep or its limits do not come down to that.
 func (c *Config) bequeath(g *backed, inbox *loop.Loop) (settled mono.Time, ok bool) {
 	left := make(chan guard.Legacy, 1)
 	inbox.Must(func(now mono.Time) {
@@ -76,14 +79,28 @@ func (c *Config) bequeath(g *backed, inbox *loop.Loop) (settled mono.Time, ok bo
 	if legacy.Fallback.Allocation == 0 || slices.Max(legacy.Standing) <= c.Hardware.Floor {
 		return 0, false
 	}
-	text, err := json.Marshal(legacyFile{clock.BootID(), c.Boot, c.Hardware, legacy})
+	settled = max(legacy.Fallback.From, c.Clock.Now()).Add(c.Hardware.Actuation)
+	c.recordLegacy(legacy, true)
+	if !c.awaitFallback(g, inbox) {
+		return 0, false
+	}
+	c.recordLegacy(legacy, false)
+	return settled, true
+}
+
+// recordLegacy does not sync the file, which is of no use after a reboot.
+func (c *Config) recordLegacy(legacy guard.Legacy, falling bool) {
+	path := legacyPath(c.Dir)
+	text, err := json.Marshal(legacyFile{clock.BootID(), c.Boot, c.Hardware, legacy, falling})
 	if err == nil {
-		err = os.WriteFile(legacyPath(c.Dir), text, 0o600)
+		err = os.WriteFile(path+".new", text, 0o600)
+	}
+	if err == nil {
+		err = os.Rename(path+".new", path)
 	}
 	if err != nil {
 		slog.Warn("cannot record the node's allocation, so the next agent starts from the floor", "error", err)
 	}
-	return max(legacy.Fallback.From, c.Clock.Now()).Add(c.Hardware.Actuation), true
 }
 
 // awaitFallback waits until the limits are within the node's allocation, or for as long as that may take.
