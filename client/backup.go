@@ -55,11 +55,15 @@ func (p *pool) fullestBackup(trying context.Context, endpoints []endpoint, open 
 // backup returns the first piece of a backup that has begun.
 func (o *opened) backup() *pb.BackupResponse { return o.first.(*pb.BackupResponse) }
 
-// reach orders backups by how much they hold, as Raft orders logs. A fresh one holds all.
+// reach orders backups by how much they hold, as Raft orders logs and then by their history. A fresh one holds all.
 func (o *opened) reach() []uint64 {
 	piece := o.backup()
 	if f := piece.GetFreshness(); f != nil && !f.GetStale() {
 		return []uint64{1}
 	}
-	return []uint64{0, piece.GetEra(), piece.GetLogTerm(), piece.GetLogIndex()}
+	reach := []uint64{0, piece.GetEra(), piece.GetLogTerm(), piece.GetLogIndex()}
+	if piece.GetHistoryGap() == "" {
+		return append(reach, 1)
+	}
+	return reach
 }

@@ -32,6 +32,18 @@ func TestAStaleBackupIsOfTheControllerThatHoldsMost(t *testing.T) {
 	}
 }
 
+func TestAStaleBackupIsOfAControllerThatHasTheHistory(t *testing.T) {
+	lacking := func(gap string) string {
+		return (&fake{behave: works, backup: &pb.BackupResponse{Freshness: &pb.Freshness{Stale: true}, LogIndex: 9, HistoryGap: gap}}).start(t, cluster)
+	}
+	c := dial(t, time.Minute, lacking("a full disk"), lacking(""), lacking("a new disk"))
+	stream := must(c.Backup(t.Context(), &pb.BackupRequest{Stale: true}))
+	defer stream.Close()
+	if gap := must(stream.Receive()).GetHistoryGap(); gap != "" {
+		t.Errorf("the backup is of the controller with %s", gap)
+	}
+}
+
 func TestABackupOutlastsAnElection(t *testing.T) {
 	electing := &fake{backup: &pb.BackupResponse{}}
 	electing.behave = func(ctx context.Context) error {

@@ -1103,9 +1103,11 @@ type BackupResponse struct {
 	// The rest is in the first piece only.
 	Freshness *Freshness `protobuf:"bytes,2,opt,name=freshness,proto3" json:"freshness,omitempty"`
 	// Of two stale backups, the one with the greater era, then log_term, then log_index holds more.
-	Era           uint64 `protobuf:"varint,3,opt,name=era,proto3" json:"era,omitempty"`
-	LogTerm       uint64 `protobuf:"varint,4,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
-	LogIndex      uint64 `protobuf:"varint,5,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	Era      uint64 `protobuf:"varint,3,opt,name=era,proto3" json:"era,omitempty"`
+	LogTerm  uint64 `protobuf:"varint,4,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	LogIndex uint64 `protobuf:"varint,5,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	// Why the backup may lack some of the history, if that was asked for.
+	HistoryGap    string `protobuf:"bytes,6,opt,name=history_gap,json=historyGap,proto3" json:"history_gap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1173,6 +1175,13 @@ func (x *BackupResponse) GetLogIndex() uint64 {
 		return x.LogIndex
 	}
 	return 0
+}
+
+func (x *BackupResponse) GetHistoryGap() string {
+	if x != nil {
+		return x.HistoryGap
+	}
+	return ""
 }
 
 type ConfirmCapRequest struct {
@@ -1939,13 +1948,15 @@ const file_splay_v1_cluster_proto_rawDesc = "" +
 	"\rBackupRequest\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\bR\x05stale\x12\x1d\n" +
 	"\n" +
-	"no_history\x18\x02 \x01(\bR\tnoHistory\"\xa1\x01\n" +
+	"no_history\x18\x02 \x01(\bR\tnoHistory\"\xc2\x01\n" +
 	"\x0eBackupResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x121\n" +
 	"\tfreshness\x18\x02 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12\x10\n" +
 	"\x03era\x18\x03 \x01(\x04R\x03era\x12\x19\n" +
 	"\blog_term\x18\x04 \x01(\x04R\alogTerm\x12\x1b\n" +
-	"\tlog_index\x18\x05 \x01(\x04R\blogIndex\"T\n" +
+	"\tlog_index\x18\x05 \x01(\x04R\blogIndex\x12\x1f\n" +
+	"\vhistory_gap\x18\x06 \x01(\tR\n" +
+	"historyGap\"T\n" +
 	"\x11ConfirmCapRequest\x12\x13\n" +
 	"\x05cap_w\x18\x01 \x01(\x01R\x04capW\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x14\n" +

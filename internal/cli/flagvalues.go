@@ -13,7 +13,7 @@ import (
 
 var (
 	// freeText are the flags that may be empty. For any other, a variable that a script forgot to set would pass for the default, and widen an order.
-	freeText = []string{"reason", "name", "search"}
+	freeText = []string{"reason", "name", "search", "sound", "down"}
 	// scopes are the flags that say what a command applies to. A second would otherwise replace the first in silence.
 	scopes = []string{"exclude", "nodelist", "on", "feeder", "node", "beneath", "under", "job", "user", "array"}
 )

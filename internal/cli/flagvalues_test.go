@@ -11,6 +11,7 @@ func TestAFlagThatWouldBeMisreadIsRefused(t *testing.T) {
 		sh.expect(line, exitBadInput, "only once")
 	}
 	sh.expect("curtail to 30kW --in 1d --for 3d", 0)
+	sh.expect("wiring report --sound= --down ups", exitFailed, "no limit") // an empty list loses no report
 }
 
 func TestAUserWhoWouldStayInAProjectIsNotCalledRemoved(t *testing.T) {

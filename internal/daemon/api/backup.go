@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"iter"
 	"slices"
 	"time"
@@ -38,12 +39,17 @@ func (s *service) Backup(ctx context.Context, q *pb.BackupRequest, stream pb.Spl
 	// The last release reads only a snapshot, and an upgrade that has not ended may be taken back.
 	upgrading := v.State.Version() < state.V4
 	withHistory := s.Archive != nil && !q.GetNoHistory() && !upgrading
-	if withHistory {
-		if err := s.vouchForBackup(v); err != nil {
-			return err
-		}
-	}
 	response := &pb.BackupResponse{Freshness: v.freshness}
+	switch {
+	case withHistory && s.Archive.Copying():
+		gap := cmp.Or(s.Archive.Problem(), errCatchingUp)
+		if !v.Stale { // a stale backup takes what there is
+			return s.cannotBackUp(gap)
+		}
+		response.HistoryGap = fmt.Sprintf("controller %d: %v", s.ID, gap)
+	case upgrading && !q.GetNoHistory():
+		response.HistoryGap = "a backup has none until the upgrade has ended"
+	}
 	snapshot, err := s.encodeBackup(ctx, v, response)
 	if err != nil {
 		return err
@@ -80,14 +86,6 @@ func (s *service) historyToBackUp(ctx context.Context) iter.Seq2[archive.Record,
 			}
 		}
 	}
-}
-
-// vouchForBackup refuses a backup from a copy of the history that lacks something. A stale backup takes what there is.
-func (s *service) vouchForBackup(v view) error {
-	if v.Stale || !s.Archive.Copying() {
-		return nil
-	}
-	return s.cannotBackUp(cmp.Or(s.Archive.Problem(), errCatchingUp))
 }
 
 func (s *service) cannotBackUp(cause error) error {

@@ -198,7 +198,7 @@ declare namespace pb {
   interface TrustDiskRequest { id: number; carried: boolean; }
   interface TrustDiskResponse { }
   interface BackupRequest { stale: boolean; no_history: boolean; }
-  interface BackupResponse { data: string; freshness?: Freshness; era: string; log_term: string; log_index: string; }
+  interface BackupResponse { data: string; freshness?: Freshness; era: string; log_term: string; log_index: string; history_gap: string; }
   interface ConfirmCapRequest { cap_w: number; force: boolean; nodes: string; }
   interface ConfirmCapResponse { }
   interface ReleaseQueueRequest { force: boolean; }

@@ -1,0 +1,97 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	pb "splay/api/splayv1"
+	"splay/internal/base/durable"
+)
+
+func backupCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "backup FILE", Short: "Save the replicated state and the history; - writes them to standard output", Args: cobra.ExactArgs(1)}
+	stale := cmd.Flags().Bool("stale", false, "take the most that any controller has, if the cluster has lost its majority")
+	noHistory := cmd.Flags().Bool("no-history", false, "leave out the history of the draw, which can take 2 GB")
+	force := cmd.Flags().Bool("force", false, "replace FILE if it exists")
+	return action(cmd, func(ctx context.Context, s *session) error {
+		path := s.args[0]
+		if path == "-" && s.terminal() {
+			return wrong("a backup is not text; name a file, or redirect the output")
+		}
+		if path != "-" {
+			if _, err := os.Stat(filepath.Dir(path)); err != nil {
+				return InputError{err}
+			}
+			switch info, err := os.Lstat(path); {
+			case err != nil:
+			case !info.Mode().IsRegular(): // /dev/stdout would be replaced, not written to
+				return wrong("%s: is not a plain file; - writes to standard output", path)
+			case !*force:
+				return wrong("%s: exists; --force replaces it", path)
+			}
+		}
+		var size int
+		save := func(out io.Writer) (err error) {
+			size, err = s.backup(ctx, &pb.BackupRequest{Stale: *stale, NoHistory: *noHistory}, out)
+			return err
+		}
+		if path == "-" {
+			return spool(cmd.OutOrStdout(), save)
+		}
+		if err := durable.Write(path, 0o600, save); err != nil {
+			return err
+		}
+		s.note("saved %d bytes in %s", size, path)
+		return nil
+	})
+}
+
+// backup writes a backup, and returns its size.
+func (s *session) backup(ctx context.Context, q *pb.BackupRequest, out io.Writer) (size int, err error) {
+	stream, err := s.Backup(ctx, q)
+	if err != nil {
+		return 0, err
+	}
+	defer stream.Close()
+	for {
+		piece, err := stream.Receive()
+		if errors.Is(err, io.EOF) {
+			return size, nil
+		} else if err != nil {
+			return 0, err
+		}
+		if f := piece.GetFreshness(); f.GetStale() {
+			s.note("splay: this backup%s may lack acknowledged changes%s: %s", when(f.GetController() != 0, " is controller %d's, and", f.GetController()),
+				when(f.AgeS != nil, " of the last %s", seconds(f.GetAgeS())), f.GetReason())
+		}
+		if gap := piece.GetHistoryGap(); gap != "" {
+			s.note("splay: this backup may lack some or all of the history: %s", gap)
+		}
+		if _, err := out.Write(piece.GetData()); err != nil {
+			return 0, err
+		}
+		size += len(piece.GetData())
+	}
+}
+
+// spool takes all of a backup before it gives out any, since a controller hangs up on a slow reader.
+func spool(out io.Writer, save func(io.Writer) error) error {
+	file, err := os.CreateTemp("", "splay-backup")
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := errors.Join(os.Remove(file.Name()), save(file)); err != nil {
+		return err
+	}
+	if _, err := file.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	_, err = io.Copy(out, file)
+	return err
+}
