@@ -177,7 +177,7 @@ func (n NodeCredential) Generation() Generation {
 // CertifiedEra returns the era that a node's certificate names. A node that 36032d4 or an earlier release enrolled
 // has none. It is given one that follows from the proof of its secret, which no node of another cluster shares.
 func CertifiedEra(era uint64, proof string) uint64 {
-	if era != 0 {
+	if era != 0 && era != site.OwnEra(proof) {
 		return era
 	}
 	sum := sha256.Sum256([]byte(proof))

@@ -181,6 +181,9 @@ func (s *State) dispatchJob(c *Command) Result {
 
 // dispatchEnrol carries out the kinds of enrolment.
 func (s *State) dispatchEnrol(c *Command) Result {
+	if c.TakesEra {
+		s.takeEra(c.Enrol.Name)
+	}
 	if c.Rebase {
 		if refusal := s.rebase(c.Enrol); refusal != nil {
 			return Result{Refusal: refusal}

@@ -42,6 +42,8 @@ type Command struct {
 	Enrol *NodeSpec `cbor:"20,keyasint,omitempty"`
 	// Rebase goes with Enrol, from a node that states another base than it has.
 	Rebase bool `cbor:"220,keyasint,omitempty" since:"3"`
+	// TakesEra goes with Enrol, from a node that has shown a credential of its [Node.NextEra].
+	TakesEra bool `cbor:"753,keyasint,omitempty" since:"4,optional"`
 	// Regardless goes with Enrol, from a node that is going to draw its new floor whatever the answer is.
 	Regardless bool `cbor:"510,keyasint,omitempty" since:"4,optional"`
 	// Settles goes with Enrol, from a node that runs nothing but what this cluster has assigned to it.

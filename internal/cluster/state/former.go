@@ -20,7 +20,7 @@ func (n *Node) Forgotten() bool { return n.Former != Former{} }
 // Caller returns the record of the node that has this name and credential, or nil.
 func (s *State) Caller(name string, who Former) *Node {
 	node := s.NodeByName(name)
-	if node == nil || node.Former != who && (node.ID != who.Node || node.Era != who.Era) {
+	if node == nil || node.Former != who && (node.ID != who.Node || !node.HasEra(who.Era)) {
 		return nil
 	}
 	return node

@@ -109,7 +109,7 @@ func spared(tasks []wire.Task) []wire.Task {
 // the restore, or has removed that node since. No later state of the cluster can have it either.
 func (s *State) Forgot(id site.NodeID, era uint64) bool {
 	node := s.Node(id)
-	return s.head.LastJob >= jobsSkipped && era < s.head.Era && (node == nil || node.Era != era)
+	return s.head.LastJob >= jobsSkipped && era < s.head.Era && (node == nil || !node.HasEra(era))
 }
 
 // PassedOver reports whether a restore passed over a job id. If there was such a job, it came after the backup.

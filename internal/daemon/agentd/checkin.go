@@ -43,6 +43,7 @@ type reporter struct {
 	repeatDue time.Time // zero if all of it is stored
 
 	generation auth.Generation // of the node's credential
+	tookEra    bool            // the last answer brought the first credential with an era
 	renewAt    time.Time       // zero until the controllers sign with a later key
 }
 
@@ -100,6 +101,9 @@ func (r *reporter) enrolAgain(ctx context.Context) error {
 	e.Containment, e.Scripts = r.machine.containment, r.machine.scripts
 	stored, err := r.enrol(ctx)
 	r.unsettled, r.repeatDue = stored.GetUnsettled(), time.Time{}
+	if r.lacksEra() {
+		r.repeatDue = time.Now().Add(certifyEvery)
+	}
 	// A restored cluster takes this report to mean that the node has forgotten the old one's allocation.
 	if r.unsettled {
 		r.machine.renounce()
@@ -111,7 +115,7 @@ func (r *reporter) enrolAgain(ctx context.Context) error {
 		}
 	}
 	unresumed := e.GetResumes() > max(stored.GetLastStop(), 1)
-	if err != nil || unresumed || r.unsettled || dropped(e, stored) {
+	if err != nil || unresumed || r.tookEra || r.unsettled || dropped(e, stored) {
 		r.repeatDue = time.Now().Add(repeatEvery)
 	}
 	return err

@@ -34,7 +34,7 @@ type hailing struct {
 }
 
 // hail hails the controllers at the addresses that known has, while the node is not served, until ctx ends.
-func (n *node) hail(ctx context.Context, self datagram.HailBody, era uint64, known *atomic.Pointer[[]string]) {
+func (n *node) hail(ctx context.Context, self datagram.HailBody, era *atomic.Uint64, known *atomic.Pointer[[]string]) {
 	resolved, due := map[string]netip.AddrPort{}, map[string]time.Time{}
 	for wait.For(ctx, hailEvery) {
 		all := known.Load()
@@ -56,7 +56,7 @@ func (n *node) hail(ctx context.Context, self datagram.HailBody, era uint64, kno
 				}
 			}
 			if to := resolved[address]; to.IsValid() {
-				n.inbox.Offer(func(mono.Time) { n.sendHail(self, era, to) })
+				n.inbox.Offer(func(mono.Time) { n.sendHail(self, era.Load(), to) })
 			}
 		}
 	}

@@ -25,7 +25,7 @@ func TestAnUnservedNodeHailsEveryAddressAtOnce(t *testing.T) {
 		n := &node{lookUp: datagram.Resolve, inbox: loop.New(clock.Clock{}, inboxSize, inboxSize)} // which never runs, so nothing is sent
 		ctx, cancel := context.WithTimeout(t.Context(), hailEvery+time.Millisecond)
 		defer cancel()
-		n.hail(ctx, datagram.HailBody{Name: "n1"}, 0, &known)
+		n.hail(ctx, datagram.HailBody{Name: "n1"}, new(atomic.Uint64), &known)
 		hails := inboxSize
 		for n.inbox.Offer(nil) {
 			hails--

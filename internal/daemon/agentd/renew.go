@@ -28,12 +28,14 @@ const (
 // nodeKeys are the keys of the node's datagrams, which change when the cluster's key does.
 type nodeKeys struct {
 	datagrams atomic.Pointer[datagram.Keys]
+	era       atomic.Uint64 // that those are derived from
 	// signing is the generation that the controllers sign with, by their latest roster.
 	signing atomic.Uint32
 }
 
 // start puts a credential's key in use, unless one is in use already.
 func (k *nodeKeys) start(credential auth.NodeCredential) {
+	k.era.CompareAndSwap(0, credential.Era())
 	k.datagrams.CompareAndSwap(nil, &datagram.Keys{datagram.NewKey([32]byte(credential.Key))})
 }
 
@@ -41,6 +43,7 @@ func (k *nodeKeys) start(credential auth.NodeCredential) {
 func (k *nodeKeys) replace(former, next auth.NodeCredential) {
 	both := datagram.Keys{datagram.NewKey([32]byte(next.Key)), datagram.NewKey([32]byte(former.Key))}
 	k.datagrams.Store(&both)
+	k.era.Store(next.Era())
 	time.AfterFunc(overlap, func() { k.datagrams.CompareAndSwap(&both, new(both[:1])) })
 }
 
@@ -56,6 +59,12 @@ func (r *reporter) renewalDue() bool {
 	return time.Now().After(r.renewAt)
 }
 
+// lacksEra reports whether the node has a credential with no era, and could store another.
+func (r *reporter) lacksEra() bool {
+	record := r.machine.record
+	return record != nil && record.path != "" && record.credential().Era() == 0
+}
+
 // enrol sends the enrolment, and takes up the credential that comes back if it is of a later key. It then
 // calls again with that one, which tells the controllers that it is safely stored.
 func (r *reporter) enrol(ctx context.Context) (*pb.EnrolResponse, error) {
@@ -64,7 +73,9 @@ func (r *reporter) enrol(ctx context.Context) (*pb.EnrolResponse, error) {
 	}
 	enrolled, err := r.api.Enrol(ctx, r.enrolment)
 	next := translate.Credential(enrolled)
-	if err != nil || next.Generation() <= r.generation {
+	rotated := next.Generation() > r.generation
+	r.tookEra = next.Generation() == r.generation && next.Era() != 0 && r.lacksEra()
+	if err != nil || !rotated && !r.tookEra {
 		return enrolled, err
 	}
 	m := r.machine
@@ -76,6 +87,9 @@ func (r *reporter) enrol(ctx context.Context) (*pb.EnrolResponse, error) {
 	r.generation = next.Generation()
 	if err := errors.Join(m.certificate.take(next), r.api.SetCredentials([]byte(next.CA), next.Token)); err != nil {
 		return nil, fmt.Errorf("cannot take up a new credential: %w", err)
+	}
+	if !rotated { // the next enrolment ends the former token, which some calls may still be using
+		return enrolled, nil
 	}
 	slog.Info("took up a credential of the cluster's new key", "key", r.generation)
 	return r.api.Enrol(ctx, r.enrolment)

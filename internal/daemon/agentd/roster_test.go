@@ -75,7 +75,7 @@ func TestANodeSoonHailsANameThatAtFirstDidNotResolve(t *testing.T) {
 		time.AfterFunc(2*time.Second, func() { names.port.Store(7) })
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
-		n.hail(ctx, datagram.HailBody{Name: "n1"}, 0, &known)
+		n.hail(ctx, datagram.HailBody{Name: "n1"}, new(atomic.Uint64), &known)
 		if n.inbox.Offer(nil) {
 			t.Error("it was not hailed")
 		}

@@ -171,7 +171,7 @@ func (m *machine) runAgent(ctx context.Context) error {
 	}
 	roster := r.Roster
 	m.keys.signing.Store(roster.Edition.Key)
-	go n.hail(ctx, datagram.HailBody{Name: r.Name, Feeder: r.Feeder, Mode: r.Mode, Hardware: r.Hardware}, credential.Era(), &m.addresses)
+	go n.hail(ctx, datagram.HailBody{Name: r.Name, Feeder: r.Feeder, Mode: r.Mode, Hardware: r.Hardware}, &m.keys.era, &m.addresses)
 	addresses := n.resolve(ctx, roster, nil)
 	group.Go(func() error { return n.follow(ctx, roster, addresses, m.keep) })
 	n.run(ctx, roster, addresses)

@@ -280,7 +280,7 @@ func (s *service) vouch(ctx context.Context, claims auth.Claims, changes bool) e
 func unheardOf(claims auth.Claims, replicated *state.State) bool {
 	if claims.Role == auth.Node {
 		node := replicated.Node(claims.Node)
-		return node == nil || node.Era != claims.Era
+		return node == nil || !node.HasEra(claims.Era)
 	}
 	return claims.NeedsRecord() && !replicated.HasToken(claims.ID)
 }

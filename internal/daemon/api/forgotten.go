@@ -94,7 +94,7 @@ func (s *Server) Disowns(ctx context.Context, who state.Former) bool {
 		return false
 	}
 	node := now.State.Node(who.Node)
-	return now.State.Forgot(who.Node, who.Era) || node != nil && node.Era == who.Era && node.Revoked && node.Unsettled
+	return now.State.Forgot(who.Node, who.Era) || node != nil && node.HasEra(who.Era) && node.Revoked && node.Unsettled
 }
 
 // Hailed takes the call of a disowned node, which has proved its key. If settledIn is this cluster's founding, it runs no task.

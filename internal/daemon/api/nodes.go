@@ -212,9 +212,10 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 	proof, keys := Proof(q.GetSecret()), s.keys.Load()
 	held := keys.Generation()
 	var known *state.Node
+	var nextEra uint64
 	switch who := callerOf(ctx); {
 	case who.Role == auth.Node:
-		_, node, err := s.node(ctx, pb.Consistency_CONSISTENCY_STRICT, fmt.Sprint(who.Node))
+		v, node, err := s.node(ctx, pb.Consistency_CONSISTENCY_STRICT, fmt.Sprint(who.Node))
 		if err != nil {
 			return nil, err
 		}
@@ -225,6 +226,7 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 		if who.key < held && proof != node.Proof {
 			return nil, denied("only the secret that %s enrolled with can renew its credential", node.Name)
 		}
+		nextEra = eraOnOffer(v.State, node, proof)
 		known, proof, held = node, node.Proof, who.key
 	case len(q.GetSecret()) < minSecret:
 		return nil, invalid("secret: must be at least %d random characters", minSecret)
@@ -268,7 +270,7 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 	}
 	result, err := s.propose(ctx, state.Command{
 		Enrol: new(spec), Resumes: q.GetResumes(), Settles: q.GetSettledIn() != 0 && q.GetSettledIn() == uint64(status.Cluster),
-		Rebase: known != nil && known.Rebases(&spec),
+		Rebase: known != nil && known.Rebases(&spec), TakesEra: known != nil && known.Era != callerOf(ctx).Era,
 		// `splay unlimit` raises the limits whatever it is told.
 		Regardless: q.GetByCommand() && !q.GetLent() && spec.Mode == site.Shadow,
 	})
@@ -283,7 +285,7 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 	}) {
 		return nil, connect.Errorf(connect.CodeDeadlineExceeded, "%s is listed, but other nodes have yet to hand back the watts for its floor; ask again", q.GetName())
 	}
-	credential, err := keys.CertifiedNode(result.Node, result.Era, auth.CertifiedEra(result.Era, proof))
+	credential, err := keys.CertifiedNode(result.Node, max(result.Era, nextEra), auth.CertifiedEra(result.Era, proof))
 	if err != nil {
 		return nil, err
 	}
@@ -300,6 +302,14 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 	response.Scripts = scriptsOf(stored.Scripts)
 	response.ImposedLimitW, response.LastStop = uint32(stored.Imposed), stored.LastStop
 	return response, nil
+}
+
+// eraOnOffer returns [state.Node.NextEra], once every controller accepts it, and only to a caller with the node's secret.
+func eraOnOffer(replicated *state.State, node *state.Node, proof string) uint64 {
+	if replicated.Version() < state.V4 || proof != node.Proof {
+		return 0
+	}
+	return node.NextEra()
 }
 
 // keepFacts completes an enrolment with what only the node's agent knows.

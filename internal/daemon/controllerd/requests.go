@@ -32,18 +32,20 @@ var (
 
 // session is what the driver keeps of one node.
 type session struct {
-	keys   datagram.Keys
-	from   *keys // which those were derived from
-	era    uint64
-	window datagram.Window
-	heard  mono.Time // when the window last accepted a request
+	keys    datagram.Keys
+	from    *keys // which those were derived from
+	era     uint64
+	nextEra uint64
+	window  datagram.Window
+	heard   mono.Time // when the window last accepted a request
 }
 
 // exchange is one request on its way to a reply. Its memory is used again for the next.
 type exchange struct {
 	arrival datagram.Arrival
 	header  datagram.Header
-	era     uint64   // the node's, as the Host knows it
+	era     uint64 // the node's, as the Host knows it
+	nextEra uint64
 	unknown bool     // the Host has no record of the node, and so may lack its era
 	ready   bool     // the Host has caught up since it started
 	session *session // nil if the node has none yet
@@ -100,7 +102,7 @@ func (l *leasePlane) admit(now mono.Time, x *exchange) bool {
 		l.dropped.Add(1)
 		return false
 	}
-	x.era, x.session = l.host.Era(x.node()), l.sessions[x.node()]
+	x.era, x.nextEra, x.session = l.host.Era(x.node()), l.host.NextEra(x.node()), l.sessions[x.node()]
 	x.unknown, x.ready = !l.host.Enrolled(x.node()), l.host.Ready()
 	return true
 }
@@ -108,12 +110,15 @@ func (l *leasePlane) admit(now mono.Time, x *exchange) bool {
 // open reports whether a request is genuine and whole.
 func (l *leasePlane) open(x *exchange) bool {
 	// A node enrolled since a restore has a key that its id alone does not give.
-	if held := l.keys.Load(); x.session == nil || x.era != 0 && x.era != x.session.era || x.session.from != held {
+	if held := l.keys.Load(); x.session == nil || x.era != 0 && x.era != x.session.era || x.session.from != held || x.session.nextEra != x.nextEra {
 		era := x.era
 		if era == 0 && x.session != nil {
 			era = x.session.era
 		}
-		x.session = &session{keys: held.ofNode(x.node(), era), from: held, era: era}
+		x.session = &session{keys: held.ofNode(x.node(), era), from: held, era: era, nextEra: x.nextEra}
+		if x.nextEra != 0 {
+			x.session.keys = append(x.session.keys, held.ofNode(x.node(), x.nextEra)...)
+		}
 	}
 	var err error
 	x.sender, err = l.fromNodes.Open(x.session.keys, x.arrival.Packet, &x.request)
@@ -162,9 +167,9 @@ func (l *leasePlane) serve(now mono.Time, x *exchange) bool {
 	node, s, request, reply := x.node(), x.session, &x.request, &x.reply
 	// Two requests may each have made the node's first session, and only one can count.
 	switch known := l.sessions[node]; {
-	case known != nil && known.era == s.era && known.from == s.from:
+	case known != nil && known.era == s.era && known.from == s.from && known.nextEra == s.nextEra:
 		s = known
-	case known != nil && known.era == s.era:
+	case known != nil && (known.era == s.era || s.era != 0 && known.nextEra == s.era):
 		s.window, l.sessions[node] = known.window, s
 	case s.era == l.host.Era(node):
 		l.sessions[node] = s

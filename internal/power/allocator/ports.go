@@ -93,6 +93,8 @@ type Node struct {
 	Hardware   site.Hardware   `wire:"3"`
 	Assignment wire.Assignment `wire:"4"`
 	Era        uint64          `wire:"5"` // for the driver, which derives the node's key from it
+	// NextEra, unless it is 0, gives a second key that counts.
+	NextEra uint64 `wire:"753"`
 	// Counted are the accelerators whose faults the record already allows for. Only allocators of the last release read it.
 	Counted site.Slots `wire:"6"`
 	// Weight is what its allocation is a part of, in the epochs of its feeder after Weighed.

@@ -113,6 +113,14 @@ func (h *Host) Era(id site.NodeID) uint64 {
 	return 0
 }
 
+// NextEra is Era for [Node.NextEra].
+func (h *Host) NextEra(id site.NodeID) uint64 {
+	if n := h.node(id); n != nil {
+		return n.NextEra
+	}
+	return 0
+}
+
 func (h *Host) setNode(told *Node) {
 	n := h.node(told.ID)
 	if n == nil {
