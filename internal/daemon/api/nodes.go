@@ -392,7 +392,7 @@ func (s *service) RemoveNode(ctx context.Context, q *pb.RemoveNodeRequest) (*pb.
 	if err != nil {
 		return nil, err
 	}
-	if err := s.confirmOff(ctx, v.Members, node); err != nil {
+	if err := s.confirmOff(ctx, v.Members, node, q.GetDeadControllers()); err != nil {
 		return nil, err
 	}
 	defer s.forgetLatest()

@@ -51,7 +51,7 @@ func (s *service) DeclareOff(ctx context.Context, q *pb.DeclareOffRequest) (*pb.
 	if err != nil {
 		return nil, err
 	}
-	if err := s.confirmOff(ctx, v.Members, node, q.GetDeadControllers()...); err != nil {
+	if err := s.confirmOff(ctx, v.Members, node, q.GetDeadControllers()); err != nil {
 		return nil, err
 	}
 	_, err = s.propose(ctx, state.Command{Down: &state.Down{Node: node.ID, LockedOut: q.GetLockedOut()}})

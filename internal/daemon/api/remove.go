@@ -27,7 +27,7 @@ const (
 // confirmOff fails unless the node says nothing for listenFor, by the word of every voter. A majority's would
 // show that it has no lease, but not that it is off: it may still call the others, and run its tasks.
 // A voter that is not running need not answer. Its machine says so by refusing the connection, or else the operator names it as dead.
-func (s *service) confirmOff(ctx context.Context, members consensus.Membership, node *state.Node, dead ...uint32) error {
+func (s *service) confirmOff(ctx context.Context, members consensus.Membership, node *state.Node, dead []uint32) error {
 	if calls, err := s.stillCalls(ctx, node); calls {
 		return errNotOff(node)
 	} else if err != nil || node.Absent { // no server can hear such a node, since nobody has its record's credential

@@ -35,4 +35,5 @@ func TestANodeThatCallsOnlyAControllerWhichIsCutOffIsNotRemoved(t *testing.T) {
 	// Nothing tells this from a rack that has lost its power, but for the operator's word.
 	dead := []uint32{uint32(leader%3 + 1)}
 	must(c.DeclareOff(t.Context(), &pb.DeclareOffRequest{Node: "1", PoweredOff: true, DeadControllers: dead}))
+	must(c.RemoveNode(t.Context(), &pb.RemoveNodeRequest{Node: "1", PoweredOff: true, DeadControllers: dead}))
 }
