@@ -144,13 +144,13 @@ func removeNodeCommand() *cobra.Command {
 
 // deadControllersFlag returns a function that gives the flag's ids.
 func deadControllersFlag(cmd *cobra.Command) func() []uint32 {
-	given := cmd.Flags().Int32Slice("dead-controller", nil, "your word that the controller with this `id`, which does not answer, is not running; repeatable")
-	return func() (ids []uint32) {
-		for _, id := range *given {
-			ids = append(ids, uint32(id))
-		}
-		return ids
-	}
+	var ids []uint32
+	cmd.Flags().Func("dead-controller", "your word that the controller with this `id`, which does not answer, is not running; repeatable", func(text string) error {
+		id, err := parseID[uint32]("controller", text)
+		ids = append(ids, id)
+		return err
+	})
+	return func() []uint32 { return ids }
 }
 
 // removeNodes removes nodes side by side, and reports on them in their order. It returns the error of each, or nil.

@@ -120,9 +120,7 @@ func (a *Admitter) Follow(changes state.Changes) {
 	}
 	a.followPauses(&changes)
 	for _, c := range changes.Jobs {
-		if c.Old != nil && c.Old.Begun != c.New.Begun {
-			a.prologs.follow(c.New)
-		}
+		a.prologs.followChange(c)
 		a.followNomination(c.New)
 		a.followWindow(c.New)
 		if c.Old != nil && c.Old.State == c.New.State && c.Old.Skipped == c.New.Skipped && c.Old.Withheld() == c.New.Withheld() {

@@ -18,7 +18,13 @@ type prologs struct {
 	longest, earlier time.Duration
 }
 
-// follow takes a job whose start may just have been dated.
+func (p *prologs) followChange(c state.JobChange) {
+	if c.Old != nil && c.Old.Begun != c.New.Begun {
+		p.follow(c.New)
+	}
+}
+
+// follow takes the wait of a job whose start has been dated.
 func (p *prologs) follow(job *state.Job) {
 	if job.State != state.Running || job.Begun == 0 {
 		return
