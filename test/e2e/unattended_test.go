@@ -73,7 +73,9 @@ func TestStandInCardsAreFlooredWhenAgentAndGuardDieTogether(t *testing.T) {
 	if said := s.run("cap set 15kW") + s.run("status"); strings.Count(said, proviso) != 2 {
 		t.Errorf("a cut is said to be in force on a silent node:\n%s", said)
 	}
-	s.eventually("the cards are floored", func() bool { return s.limits(0, 229, 229) })
+	// The job's supervisor then finds the node unattended, and sets the cards' lowest limit.
+	s.logs(`its backstop has set them limits="\[(229 W ?){8}\]"`)
+	s.eventually("the cards are floored", func() bool { return s.limits(0, 200, 229) })
 	s.startAgent()
 	s.eventually("the cap needs no proviso", func() bool { return !strings.Contains(s.run("status"), proviso) })
 }
