@@ -102,8 +102,9 @@ class Client(api.Calls):
 
 
 def _with_umask(spec: Any) -> Any:
-    """Return a job whose files are as private as this process's. Only Linux shows a umask without changing it."""
-    with contextlib.suppress(OSError, IndexError, TypeError, AttributeError), open("/proc/self/status", "rb") as status:
+    """Return a job whose files are as private as this process's."""
+    unreadable = contextlib.suppress(OSError, IndexError, TypeError, AttributeError)
+    with unreadable, open("/proc/self/status", "rb") as status:  # os.umask would change it
         mask = int(status.read().split(b"\nUmask:")[1].split()[0], 8) | _USUAL_UMASK
         if mask != _USUAL_UMASK and spec.get("command"):
             return {**spec, "env": {"SPLAY_UMASK": f"{mask:03o}", **(spec.get("env") or {})}}
