@@ -20,8 +20,6 @@ type pool struct {
 	alive   int
 	// headroom is the site's, in watts.
 	headroom site.Watts
-	// lends says that the idle nodes' gaps count.
-	lends bool
 	// atPeak says that the job in hand is protected.
 	atPeak bool
 	// edition rises whenever the usable nodes change in any way but what is free on them.
@@ -99,6 +97,8 @@ type feeder struct {
 	least, idle site.Watts
 	// aboveFloors is what its cap leaves for all its jobs.
 	aboveFloors site.Watts
+	// lends says that its idle nodes' gaps count.
+	lends bool
 }
 
 // kind sorts jobs by the only thing known of them before they run.
@@ -187,12 +187,12 @@ func (p *pool) known(id site.NodeID) bool { return int(id) < len(p.nodes) && p.n
 
 // setHeadroom reads the watts that are left, beside those for silent nodes. Such a node lends no gap either, which the state cannot know.
 func (p *pool) setHeadroom(s *state.State, silent state.Load) {
-	p.headroom, p.lends = s.Spare()-s.LentUnder(state.WholeSite)-silent[state.WholeSite], s.LendsGaps()
+	p.headroom = s.Spare() - s.LentUnder(state.WholeSite) - silent[state.WholeSite]
 	p.limits = limits{state: s, silent: silent}
 	for i := range p.feeders {
 		f, id := &p.feeders[i], site.FeederID(i)
 		f.headroom, f.least = s.FeederSpare(id)-s.LentUnder(id)-silent[state.Cap(id)], s.Feeders()[id].Least
-		f.aboveFloors = f.headroom + f.least
+		f.aboveFloors, f.lends = f.headroom+f.least, s.LendsGaps(id)
 		p.countGaps(f, +1)
 	}
 }
@@ -207,7 +207,7 @@ func (p *pool) headroomUnder(limit state.Cap) *site.Watts {
 
 // countGaps enters a feeder's idle gaps in the headroom, as [state.State.LentUnder] does, or with sign -1 takes them out.
 func (p *pool) countGaps(f *feeder, sign site.Watts) {
-	if p.lends {
+	if f.lends {
 		p.headroom += sign * min(f.idle, f.least)
 		f.headroom += sign * f.idle
 	}

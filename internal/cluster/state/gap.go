@@ -1,6 +1,9 @@
 package state
 
-import "splay/internal/base/site"
+import (
+	"splay/internal/base/site"
+	"splay/internal/power/lease"
+)
 
 // Gap returns the part of its floor that the node lends while it is idle. Only a node on which nothing but splay starts work has one.
 func (n *Node) Gap() site.Watts {
@@ -26,20 +29,30 @@ func (n *Node) IdleGap() site.Watts {
 	return n.EmptyGap()
 }
 
-// LendsGaps reports whether idle nodes lend their gaps at all. Those of a sealed site keep them for their least draws.
-func (s *State) LendsGaps() bool { return !s.head.Contract.Sealed }
+// LendsGaps reports whether the gaps of a feeder's idle nodes can reach its jobs. Those of a sealed site keep them for
+// their least draws. Under an order that is below the floors, the nodes hold ordinary jobs at theirs whatever is lent.
+func (s *State) LendsGaps(id site.FeederID) bool {
+	floored := func(lowering lease.Lowering, watts site.Watts, nodes *Tally) bool {
+		return s.version >= V4 && lowering != lease.Lowering{} && watts <= nodes.Floors+nodes.Shielded
+	}
+	book := &s.head.Book
+	page := &book.Feeders[id]
+	return !s.head.Contract.Sealed && !floored(book.Lowering, book.Cap, &s.total) && !floored(page.Lowering, page.Cap, &s.feeders[id])
+}
 
 // LentUnder returns what the idle nodes' gaps add to the room under one cap. They stay
 // on their own feeder, so under the site's cap they count only as far as that feeder's jobs need them.
 func (s *State) LentUnder(limit site.FeederID) (lent site.Watts) {
-	if s.total.IdleGaps == 0 || !s.LendsGaps() {
+	if s.total.IdleGaps == 0 || limit != WholeSite && !s.LendsGaps(limit) {
 		return 0
 	}
 	if limit != WholeSite {
 		return s.feeders[limit].IdleGaps
 	}
 	for i := range s.feeders {
-		lent += min(s.feeders[i].IdleGaps, s.feeders[i].Least)
+		if s.LendsGaps(site.FeederID(i)) {
+			lent += min(s.feeders[i].IdleGaps, s.feeders[i].Least)
+		}
 	}
 	return lent
 }

@@ -23,6 +23,9 @@ func (m *machine) measureIdle(config *Config, node nvml.Node, found *nvml.Survey
 	defaults := found.Hardware
 	idle := cmp.Or(found.MeasureIdle(node), recorded)
 	reserved := m.record.enrolled() && m.record.Mode != site.Shadow
+	if idle == (nvml.Idle{}) && !reserved && config.mode != site.Shadow && config.Hardware.FloorW == nil {
+		idle = found.MeasureHeld(node, OwnLimits(config.DataDir))
+	}
 	found.TakeIdle(idle)
 	measured := &found.Hardware
 	if reserved {

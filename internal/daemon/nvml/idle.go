@@ -80,6 +80,54 @@ func (s *Survey) idleDraw(node Node, accelerator int) (float64, error) {
 	return draws[idleReadings/2], nil
 }
 
+// heldReadings is how many a card gets to come down in. NVML's mean is over a second.
+const heldReadings = 15
+
+// MeasureHeld stands in for [Survey.MeasureIdle] where every card has work. It holds one at its lowest limit for a moment, and
+// then gives it back the limit that it had. The result is zero unless that card stays over the limit by more than it may overshoot.
+func (s *Survey) MeasureHeld(node Node, own *OwnLimits) Idle {
+	limits, err := own.Each(node, s) // they are then on record, should this process die
+	accelerator := slices.IndexFunc(limits, func(limit site.Watts) bool { return limit > 0 })
+	if err != nil || accelerator < 0 {
+		return Idle{}
+	}
+	draws, errs := each(1, func(int) (float64, error) { return s.heldDraw(node, accelerator) })
+	if errs[0] != nil || sense.Busy(draws[0], &s.Hardware) {
+		return Idle{}
+	}
+	watts := site.Watts(math.Ceil(draws[0]))
+	return Idle{Mean: watts, Most: watts}
+}
+
+// heldDraw returns 0 for a card that comes down to its lowest limit.
+func (s *Survey) heldDraw(node Node, accelerator int) (watts float64, err error) {
+	before, err := node.Limit(accelerator)
+	if err != nil {
+		return 0, err
+	}
+	over := func() bool {
+		watts = node.Read(accelerator).Watts
+		return watts > (1+lowestOvershoot)*float64(s.Lowest)
+	}
+	if !over() {
+		return 0, nil
+	}
+	if err := node.SetLimit(accelerator, s.Lowest); err != nil {
+		return 0, err
+	}
+	defer func() { err = errors.Join(err, node.SetLimit(accelerator, before)) }()
+	for range heldReadings {
+		time.Sleep(idleGap)
+		if !over() {
+			return 0, nil
+		}
+	}
+	if limit, err := node.Limit(accelerator); err != nil || limit != s.Lowest {
+		return 0, errNotIdle
+	}
+	return watts, nil
+}
+
 // Over returns hardware with this idle draw, and a floor that covers it.
 func (i Idle) Over(hardware site.Hardware) site.Hardware {
 	if i != (Idle{}) {

@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"splay/internal/cluster/state"
+	"splay/internal/lab/scenario"
+	"splay/internal/power/curtail"
+	"splay/test/openbug"
+)
+
+// This file has the open bugs of jobs that get less than they were admitted on.
+
+// The first jobs draw next to nothing for 200 s, and then compute for as long.
+func TestAJobThatStartedOnAnothersWattsKeepsTheLeastLevel(t *testing.T) {
+	t.Parallel()
+	w := tightSite(t, "", `"period_s": 400, "duty": 0.99, "jitter": 0, "exchange_w": 300, "shape": [[0.5, 0.2], [0.5, 1]], "start": "locked", "work_s": 320`)
+	w.RunUntil(300 * time.Second)
+	limit, runs := w.meanLimits()[laterJob]
+	openbug.Expect(t, "a job gives way for as long as another has grown", runs && limit < 950, "its mean limit is %.0f W", limit)
+}
+
+const protectedInARack = `{"duration_s": 200,
+	"site": {"cap_w": 32000, "nodes": 4, "accelerators_per_node": 4, "swing_w": 30000, "swing_seal": %q, "wiring": [{"name": "rack", "nodes": 4, "hard_w": %d}]},
+	"jobs": [{"name": "serving", "count": 1, "accelerators": 4, "protected": true, "duty": 0.99, "exchange_w": 1500},
+		{"name": "other", "count": %d, "accelerators": 4, "duty": 0.99, "exchange_w": 1500, "submit_s": 5}]}`
+
+func TestAProtectedJobKeepsItsPeakThroughARampsFirstStep(t *testing.T) {
+	t.Parallel()
+	w := begin(t, 70, protectedInARack, "on", 32_000, 3)
+	const ramp = 20 * time.Second
+	rack := w.Controller(w.Leader()).State().Wiring().Limits[0].Name
+	interval := state.Interval{Watts: 21_000, In: ramp, For: time.Hour}
+	w.Propose(state.Command{Curtail: &state.Curtail{Scope: curtail.Scope{Limit: rack}, Ramp: ramp, Intervals: []state.Interval{interval}}}, func(state.Result) {})
+	w.RunUntil(72 * time.Second)
+	limit, runs := w.meanLimits()[w.JobID(0)]
+	openbug.Expect(t, "a ramp's first step comes before the protected jobs' raises", runs && limit < 1900, "its mean limit is %.0f W", limit)
+}
+
+func TestAProtectedJobKeepsItsPeakBesideASilentNeighbour(t *testing.T) {
+	t.Parallel()
+	w := begin(t, 70, protectedInARack, "off", 17_000, 1)
+	neighbour := int(w.Controller(w.Leader()).State().Job(w.JobID(0)).Placement[0].Node) % 4
+	before := w.meanLimits()[w.JobID(0)]
+	w.Hit(scenario.Kill, NodeProcess(neighbour))
+	w.RunUntil(100 * time.Second)
+	limit := w.meanLimits()[w.JobID(0)]
+	openbug.Expect(t, "a silent neighbour lends no slice", before >= 1900 && limit < 1900, "its mean limit went from %.0f W to %.0f W", before, limit)
+}
