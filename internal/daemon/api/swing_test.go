@@ -88,5 +88,5 @@ func TestTheSiteSaysWhatHoldsItsPowerDown(t *testing.T) {
 		}
 	}
 	must(c.SetCap(ctx, &pb.SetCapRequest{CapW: 500_000}))
-	shows("a raised cap is told from an outage", func(m *pb.Telemetry) bool { return m.GetReturning() && m.GetCapRaised() })
+	shows("the bound applies under a raised cap", func(m *pb.Telemetry) bool { return m != nil && m.GetBound() != pb.Bound_BOUND_CAP && !m.GetReturning() })
 }

@@ -34,21 +34,15 @@ func (r *Run) judgeCurtailments() Promise {
 	return p
 }
 
-// rampAllowances allows each curtailment its depth along each ramp. An operator's budget allows nothing.
+// rampAllowances allows each curtailment its depth along its ramp down. An operator's budget allows nothing.
 func (r *Run) rampAllowances() (list []allowance) {
 	for e, when := range r.events {
 		depth := r.Scenario.Site.CapW - e.CapW
 		if e.Do != scenario.Curtail || r.Scenario.Site.SwingW > 0 || depth <= 0 {
 			continue
 		}
-		ramp := scenario.Seconds(e.RampS)
-		ramps := []stretch{{when.from - ramp - rampLead, when.from + recovery}}
-		if e.ForS > 0 {
-			ramps = append(ramps, stretch{when.to, when.to + ramp + recovery})
-		}
-		for _, during := range ramps {
-			list = append(list, allowance{stretch: during, watts: depth, why: changedCap, lowCap: e.CapW})
-		}
+		during := stretch{when.from - scenario.Seconds(e.RampS) - rampLead, when.from + recovery}
+		list = append(list, allowance{stretch: during, watts: depth, why: changedCap, lowCap: e.CapW})
 	}
 	return list
 }

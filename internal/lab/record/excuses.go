@@ -59,7 +59,7 @@ func (r *Run) allowances(loads []load) []allowance {
 			}
 		}
 		low, high := min(order.from, order.to, need), min(max(order.from, order.to), need)
-		if high > low && (order.to < order.from || r.Scenario.Site.SwingW == 0) {
+		if high > low && order.to < order.from {
 			list = append(list, allowance{stretch: stretch{order.at, order.at + recovery}, watts: high - low, why: changedCap, lowCap: low})
 		}
 	}

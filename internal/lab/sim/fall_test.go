@@ -3,11 +3,8 @@ package sim
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"splay/internal/cluster/state"
-	"splay/internal/lab/record"
-	"splay/internal/power/level"
 )
 
 // keepsItsBudget runs a scenario in which no promise may break.
@@ -20,23 +17,6 @@ func keepsItsBudget(t *testing.T, scenario string) {
 	}
 }
 
-// keepsTheEndedJobsBudget runs a scenario whose swing may pass the 3 U of the jobs that are left, but not that of the jobs before they ended.
-func keepsTheEndedJobsBudget(t *testing.T, scenario string) {
-	t.Helper()
-	t.Parallel()
-	judgeByTheEndedJobs(t, recordOf(t, begin(t, 0, "%s", scenario)))
-}
-
-func judgeByTheEndedJobs(t *testing.T, run *record.Run) {
-	t.Helper()
-	got := run.Judge()
-	keeps(t, got, "cap", "lease", "jobs")
-	run.Scenario.SettleS = 0
-	if budget := 3 * run.Judge().UnitW; got.SwingW >= budget || got.WindowsJudged == 0 {
-		t.Errorf("the draw swung by %.0f W, and the budget was %.0f W", got.SwingW, budget)
-	}
-}
-
 const outlastsItsQueue = `{"duration_s": 280, "settle_s": 70,
 	"site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8},
 	"jobs": [{"name": "last", "count": 1, "accelerators": 1, "exchange_w": 1400}, {"name": "sweep", "count": 47, "accelerators": 2, "work_s": [40, 60]},
@@ -44,7 +24,7 @@ const outlastsItsQueue = `{"duration_s": 280, "settle_s": 70,
 	"events": [{"at_s": 78, "do": "cancel", "group": "next"}, {"at_s": 78, "do": "cancel", "group": "large"}]}`
 
 func TestBallastThatOutlastsItsQueueGoesOutWithinTheSwing(t *testing.T) {
-	keepsTheEndedJobsBudget(t, outlastsItsQueue)
+	keepsItsBudget(t, outlastsItsQueue)
 }
 
 const feederEmpties = `{"seed": 11, "duration_s": 140, "settle_s": 70,
@@ -54,7 +34,7 @@ const feederEmpties = `{"seed": 11, "duration_s": 140, "settle_s": 70,
 		{"name": "waits", "count": 1, "accelerators": 96, "submit_s": 5}]}`
 
 func TestBallastOfAFeederThatEmptiedComesDownByTheBudget(t *testing.T) {
-	keepsTheEndedJobsBudget(t, feederEmpties)
+	keepsItsBudget(t, feederEmpties)
 }
 
 func TestACutThatBallastFitsUnderKeepsTheSwing(t *testing.T) {
@@ -99,26 +79,6 @@ func TestACutUnderTheDrawTakesOnlyTheBallastThatIsOverIt(t *testing.T) {
 	}
 }
 
-// Two small jobs are left, whose 3 U would take most of an hour to put out what holds the others' place.
-func TestTheStatusSaysThatASteepFallOfBallastBreaksThePromise(t *testing.T) {
-	t.Parallel()
-	w := watch(t, `{"duration_s": 420, "settle_s": 42, "site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8, "feeders": 2},
-		"jobs": [{"name": "long", "count": 2, "accelerators": 1, "exchange_w": 1400}, {"name": "sweep", "count": 46, "accelerators": 2, "work_s": [45, 60]},
-			{"name": "large", "count": 1, "accelerators": 96, "submit_s": 10}], "events": [{"at_s": 140, "do": "kill", "target": "leader", "for_s": 5}]}`)
-	w.RunUntil(45 * time.Second)
-	before := w.site().SwingBudget
-	for at := 90 * time.Second; at <= 180*time.Second; at += 15 * time.Second {
-		w.RunUntil(at)
-		if news := w.site(); news.Burning() != level.ForEndedJobs || news.Swing > before || at >= 135*time.Second && news.Swing <= news.SwingBound {
-			t.Errorf("at %v the swing is %v and the budget %v, which was %v; the reason for ballast is %d", at, news.Swing, news.SwingBudget, before, news.Burning())
-		}
-	}
-	w.RunUntil(420 * time.Second)
-	if news := w.site(); news.Burning() != level.NotBurning || news.SwingBudget > 3000 {
-		t.Errorf("after six minutes the budget is %v, and the reason for ballast %d", news.SwingBudget, news.Burning())
-	}
-}
-
 // This leaves out the first two seconds of the stall, in which no ballast could have acted.
 func TestBallastFillsAllOfAStallOfVeryQuickJobs(t *testing.T) {
 	t.Parallel()
@@ -148,13 +108,13 @@ func TestTheDipOfTheLastLargeJobsEndKeepsTheSwing(t *testing.T) {
 		"the leader dies": endingApart(2, `{"at_s": 76, "do": "kill", "target": "leader", "for_s": 20}`),
 	} {
 		t.Run(name, func(t *testing.T) {
-			keepsTheEndedJobsBudget(t, scenario)
+			keepsItsBudget(t, scenario)
 		})
 	}
 }
 
 func TestTheHandOverFromALoneLargeJobKeepsTheSwing(t *testing.T) {
-	keepsTheEndedJobsBudget(t, endingAlone(16))
+	keepsItsBudget(t, endingAlone(16))
 }
 
 // These gentle jobs all end within half a second, while as many wait.
@@ -175,8 +135,8 @@ func TestJobsThatEndWithNoneQueuedKeepTheSwing(t *testing.T) {
 func TestTheVerdictExcusesNoFallThatPassesTheThreeUThatIsLeft(t *testing.T) {
 	t.Parallel()
 	for name, scenario := range map[string]string{
-		"ballast comes down steeply": outlastsItsQueue,
-		"there is no ballast":        `{"accelerator": {"ballast": false}, ` + noneQueued[1:],
+		"ballast holds the fall": outlastsItsQueue,
+		"there is no ballast":    `{"accelerator": {"ballast": false}, ` + noneQueued[1:],
 	} {
 		t.Run(name, func(t *testing.T) {
 			if got := keepsAllButTheSwing(t, scenario); got.Held() != (got.RawSwingUnits < 3) {

@@ -22,7 +22,8 @@ func TestTheStatusGivesTheWholeRiseToARaisedCap(t *testing.T) {
 		w.RunUntil(at)
 		news := w.site()
 		last := news.History[len(news.History)-1]
-		if rise := last.Draw - before[len(before)-1].Draw; rise < 50_000 || news.Swing < rise || !last.Returning && news.Swing > news.SwingBound {
+		if rise := last.Draw - before[len(before)-1].Draw; rise < news.SwingBudget/2 || news.Swing < rise || news.Swing > news.SwingBudget ||
+			last.Returning || news.Allowed.Cap > 0 {
 			t.Fatalf("at %v the draw has risen by %v, and the swing is %v with a bound of %v", at, rise, news.Swing, news.SwingBound)
 		}
 	}

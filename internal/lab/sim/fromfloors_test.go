@@ -83,3 +83,21 @@ func TestPowerReturnsWithinTheSwing(t *testing.T) {
 		t.Errorf("the draw swung by %.2f U, and broke %v", got.RawSwingUnits, got.Broken())
 	}
 }
+
+// A short outage leaves the allocator its old band, and after a long one each job used to have its peak for a moment.
+func TestGentleJobsRiseFromTheirFloorsWithinTheSwing(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ jobs, seconds int }{{6, 6}, {24, 6}, {6, 30}} {
+		s := parse(t, `{"duration_s": 150, "settle_s": 48, "site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8},
+			"jobs": [{"name": "a", "count": %d, "accelerators": 4, "exchange_w": 1850}],
+			"events": [{"at_s": 45, "do": "set_network", "loss": 1, "for_s": %d}]}`, c.jobs, c.seconds)
+		w, err := New(s, Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		w.Propose(state.Command{SetOutageCap: &state.SetOutageCap{Watts: s.Floors()}}, func(state.Result) {})
+		if got := finish(t, w).Judge(); got.RawSwingUnits >= 3 {
+			t.Errorf("%+v: the draw swung by %.2f U", c, got.RawSwingUnits)
+		}
+	}
+}

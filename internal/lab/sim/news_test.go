@@ -53,8 +53,7 @@ func TestTheReportedSwingIsUnderItsBoundWhileTheSiteFillsAndEmpties(t *testing.T
 			for at := 3 * time.Second; at <= s.Duration(); at += time.Second {
 				w.RunUntil(at)
 				news, _ := w.Controller(w.Leader()).SiteNews()
-				stopping := at > 330*time.Second && at < 336*time.Second // no fall is excused while a job is left
-				if returning := news.History[len(news.History)-1].Returning; news.Swing >= news.SwingBound && !returning && !stopping {
+				if returning := news.History[len(news.History)-1].Returning; news.Swing >= news.SwingBound && !returning {
 					t.Fatalf("at %v the swing is %v, and its bound %v", at, news.Swing, news.SwingBound)
 				}
 			}

@@ -86,21 +86,6 @@ func TestLargeJobsThatEndTogetherOnSlowCardsKeepAnOperatorsBudget(t *testing.T) 
 	stillBreaksOnSomeSeed(t, "several ends are quicker than ballast", largeEndsOnSlowCards)
 }
 
-// These keep the budget of the jobs that ended, which the tests of the fall check.
-func TestBallastThatHoldsAFallKeepsTheThreeUThatIsLeft(t *testing.T) {
-	t.Parallel()
-	for name, scenario := range map[string]string{
-		"the queue is cancelled":            outlastsItsQueue,
-		"a feeder empties":                  feederEmpties,
-		"the leader dies as large jobs end": endingApart(2, `{"at_s": 76, "do": "kill", "target": "leader", "for_s": 20}`),
-		"a lone large job hands over":       endingAlone(16),
-	} {
-		t.Run(name, func(t *testing.T) {
-			stillSwings(t, "a fall that ballast holds passes the 3 U of the jobs that are left", scenario)
-		})
-	}
-}
-
 func TestASweepThatResumesBesideQuickJobsKeepsTheSwing(t *testing.T) {
 	site, err := os.ReadFile("testdata/resuming-sweep.json")
 	if err != nil {
@@ -109,10 +94,10 @@ func TestASweepThatResumesBesideQuickJobsKeepsTheSwing(t *testing.T) {
 	stillBreaksOnSomeSeed(t, "a sweep that resumes in step passes the band", seeded(string(site)))
 }
 
-func TestARaisedCapIsUsedWithinTheSwing(t *testing.T) {
-	stillSwings(t, "the draw rises to a raised cap faster than 3 U", `{"duration_s": 110, "settle_s": 42,
-		"site": {"cap_w": 130000, "nodes": 20, "accelerators_per_node": 8},
-		"jobs": [{"name": "a", "count": 80, "accelerators": 2}], "events": [{"at_s": 60, "do": "set_cap", "cap_w": 320000}]}`)
+// No scheduler can pace what the nodes draw as they boot, so this begins after that.
+func TestNodesThatLostPowerAreFilledAgainWithinTheSwing(t *testing.T) {
+	stillSwings(t, "nodes that lost their power are filled faster than 3 U", `{"duration_s": 125, "settle_s": 61, `+twentyNodes+`,
+		"jobs": [{"name": "a", "count": 80, "accelerators": 2}], "events": [{"at_s": 40, "do": "power_off", "target": "feeder:0", "for_s": 20}]}`)
 }
 
 func TestTakingTheReserveBackKeepsTheSwing(t *testing.T) {
@@ -140,4 +125,11 @@ func TestHundredsOfJobsThatEndInOneInstantKeepTheSwing(t *testing.T) {
 		"site": {"cap_w": 640000, "nodes": 40, "accelerators_per_node": 8},
 		"jobs": [{"name": "first", "count": 160, "accelerators": 2, "period_s": 3, "duty": 0.7, "jitter": 0.002, "exchange_w": 1400, "work_s": 57},
 			{"name": "second", "count": 160, "accelerators": 2, "exchange_w": 1400, "submit_s": 25}]}`))
+}
+
+func TestTheLastJobsOfADrainKeepTheSwing(t *testing.T) {
+	stillBreaksOnSomeSeed(t, "U falls faster than writes act", seeded(`{"duration_s": 130, "settle_s": 45, `+twentyNodes+`,
+		"accelerator": {"actuation_ms": 150, "sensor_lag_ms": 100},
+		"jobs": [{"name": "sweep", "count": 19, "accelerators": 8, "exchange_w": 1200, "work_s": [55, 57]},
+			{"name": "last", "count": 1, "accelerators": 1, "exchange_w": 1800}]}`))
 }

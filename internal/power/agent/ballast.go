@@ -87,7 +87,7 @@ func (a *Agent) computing(claim *level.Claim) float64 {
 // burn sets every accelerator's least draw, and reports whether any has changed.
 func (a *Agent) burn(now mono.Time) (changed bool) {
 	b := &a.burner
-	wanted := a.offer.Least > 0 || a.offer.Fill > 0 || a.offer.Cushion > 0 || now < b.active || b.shows(1<<a.hw.Accelerators-1)
+	wanted := a.offer.Least > 0 || b.held || a.offer.Fill > 0 || a.offer.Cushion > 0 || now < b.active || b.shows(1<<a.hw.Accelerators-1)
 	for i := range a.tasks {
 		wanted = wanted || a.tasks[i].standing || a.tasks[i].ownLeast > 0
 	}
@@ -164,7 +164,7 @@ func (a *Agent) standInForEnd(now mono.Time, t *task, claim *level.Claim) {
 		return
 	}
 	var mean site.Watts
-	if a.offer.Bridge {
+	if a.offer.Bridge && !a.offer.Unqueued {
 		mean = site.Watts(t.rhythm.MeanDraw(claim.ComputeLimit(&a.offer, &a.hw))) - claim.EndFall(&a.offer)
 	}
 	fades := keptFades
@@ -180,7 +180,7 @@ func (a *Agent) standInForEnd(now mono.Time, t *task, claim *level.Claim) {
 	}
 	for slot := range t.Slots.All {
 		c := &a.burner.cards[slot]
-		c.keptFades = fades
+		c.keptFades, c.held = fades, false
 		c.last, c.kept = min(max(mean, a.burner.least[slot]), a.hw.Peak), now.Add(a.sensing()+a.usual.Up+2*lease.Renewal)
 	}
 	a.burner.active = max(a.burner.active, now.Add(lease.Renewal))
@@ -205,7 +205,10 @@ func (a *Agent) standInLimit(now mono.Time, usable site.Watts) site.Watts {
 
 // idleLeast returns the least draw that an accelerator with no job should have.
 func (a *Agent) idleLeast(now mono.Time, slot int) site.Watts {
-	least := max(level.IdleLeast(a.request.Node, &a.offer, &a.hw), a.keptLeast(now, slot), a.burner.leftover.of(now, slot, &a.hw))
+	least := max(a.keptLeast(now, slot), a.burner.leftover.of(now, slot, &a.hw))
+	if !a.burner.cards[slot].held {
+		least = max(least, level.IdleLeast(a.request.Node, &a.offer, &a.hw))
+	}
 	least = a.highestBallast(least)
 	if least <= a.hw.Idle || !a.vacancy.working {
 		return 0
@@ -218,7 +221,7 @@ func (a *Agent) idleLeast(now mono.Time, slot int) site.Watts {
 func (a *Agent) keptLeast(now mono.Time, slot int) site.Watts {
 	c := &a.burner.cards[slot]
 	over := now.Sub(c.kept)
-	if over < 0 {
+	if over < 0 || c.held {
 		return c.last
 	}
 	if over >= c.keptFades {
@@ -232,12 +235,14 @@ func (a *Agent) keptLeast(now mono.Time, slot int) site.Watts {
 // kept returns level.Demand.Kept and KeptDraw. A small job's stand-in does not count: as a sweep ends, it
 // would pass for a draw before it had acted, and the feeder would fill too little.
 func (a *Agent) kept(now mono.Time) (count int, draw site.Watts) {
-	if now >= a.burner.active {
+	if now >= a.burner.active && !a.burner.held {
 		return 0, 0
 	}
 	asked := max(level.IdleLeast(a.request.Node, &a.offer, &a.hw), a.hw.Idle)
 	for slot, c := range a.burner.cards {
-		if least := a.keptLeast(now, slot); c.idle && c.keptFades > 0 && least > asked {
+		if c.idle && c.held {
+			count, draw = count+1, draw+max(a.idleLeast(now, slot), a.hw.Idle)
+		} else if least := a.keptLeast(now, slot); c.idle && c.keptFades > 0 && least > asked {
 			count, draw = count+1, draw+least
 		}
 	}

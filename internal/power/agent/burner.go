@@ -24,6 +24,9 @@ type burner struct {
 	// active is until when any reading may show ballast.
 	active   mono.Time
 	leftover leftover
+	// held is as in level.Offer, when that was last followed at ebbed.
+	held  bool
+	ebbed mono.Time
 }
 
 // leftover is the least draws that a corridor has left behind. They fall by rate in each minute from since.
@@ -59,6 +62,9 @@ type burning struct {
 	kept mono.Time
 	// keptFades is how long that then takes to go. It is 0 unless the job was large.
 	keptFades time.Duration
+	// held says that last stays, and moves only by the offer's Ebb. toStep is the part of a step that it may fall before it takes one.
+	held   bool
+	toStep float64
 	// fades is when a reading can no longer show a higher least draw than the present one.
 	fades mono.Time
 	// replaced are its last least draws, the newest first.

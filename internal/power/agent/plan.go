@@ -115,6 +115,10 @@ func (a *Agent) probing(now mono.Time, t *task, claim *level.Claim) bool {
 	if t.probed != 0 || a.leased == 0 {
 		return now < t.probed
 	}
+	// After an outage it may be at its floor, and has nothing left to show.
+	if a.demand.Paced && t.unshown == 0 && claim.Swing > 0 && claim.Hidden == 0 {
+		return false
+	}
 	turn := (uint64(a.clock.Site(now))/uint64(probeTurn) + uint64(t.Job)) % probeTurns
 	waited := now.Sub(max(a.leased, t.unshown)) - probeFrom
 	return turn == 0 && waited > 0 && waited < 2*probeTurns*probeTurn

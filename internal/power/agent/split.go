@@ -41,8 +41,9 @@ func (a *Agent) split(now mono.Time, held site.Watts, expiry mono.Time) {
 	}
 	a.keepLeftover(now)
 	a.wantCurtailed()
+	a.followHeld(now)
 	wasIdle, idle := a.demand.IdleLimit, site.Watts(0)
-	for slot := 0; (a.offer.Least > 0 || wasIdle > 0 || now < a.burner.active) && slot < hw.Accelerators; slot++ {
+	for slot := 0; (a.offer.Least > 0 || a.burner.held || wasIdle > 0 || now < a.burner.active) && slot < hw.Accelerators; slot++ {
 		if a.burner.cards[slot].idle {
 			idle = max(idle, a.idleLeast(now, slot))
 		}
@@ -54,6 +55,7 @@ func (a *Agent) split(now mono.Time, held site.Watts, expiry mono.Time) {
 		a.demand.IdleLimit = max(min(idle, a.idleLimit), a.standInLimit(now, usable))
 		if a.cost(floor) > usable {
 			a.demand.IdleLimit = 0
+			a.demand.IdleLimit = min(idle, a.heldLimit(usable))
 		}
 		a.ration(now, usable)
 	}

@@ -85,6 +85,9 @@ const probe = 300 * time.Millisecond
 
 // assign makes the latest assignment the node's tasks.
 func (a *Agent) assign(now mono.Time) {
+	if a.running == 0 && a.standing.inherits { // the guard has kept the last agent's jobs on its allocation
+		a.demand.FromAllocation = true
+	}
 	a.running = a.assigned.Version
 	admitted := a.admitted()
 	a.ports.Run(admitted)

@@ -1,7 +1,7 @@
 package level
 
-// An anchor is what the running jobs would draw if they were scattered, with no ballast.
-// It comes from their claims, so no ballast and no lock can move it. On a coarse feeder it is higher: see coarse.go.
+// An anchor is what the running jobs would draw if they were scattered, with no ballast but that of a held fall.
+// It comes from their claims, so no fill and no lock can move it. On a coarse feeder it is higher: see coarse.go.
 type anchor struct {
 	// unlimited is that draw with no limits, and afforded is what the grants allow of it.
 	unlimited, afforded float64
@@ -27,4 +27,6 @@ func (a *anchor) move(r *round, o *outlook, afforded, bias float64) {
 	mean := min(a.unlimited, a.permitted, r.limit)
 	a.unlimited = r.withRoomForAnEdge(a.unlimited, o.draw(envelope{highest, 1}, 0))
 	a.afforded = min(r.withRoomForAnEdge(mean, a.crest), a.unlimited)
+	a.unlimited += r.held
+	a.afforded += r.held
 }

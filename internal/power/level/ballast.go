@@ -17,15 +17,21 @@ type ballast struct {
 	deepest  float64 // as in Offer
 	bridge   bool    // as in Offer
 	braced   bool    // as in Offer
+	ebb      float64 // as in Offer
 }
 
 // prepare returns the round's ballast, and allows for it in the outlook and the window.
 func (f *Feeder) prepare(r *round, o *outlook, w *window) (b ballast) {
+	b.idle, b.ebb = f.hold(r)
+	if f.band.fall.held {
+		b.idleDraw = r.idleBurning(&f.offer)
+		o.beside += b.idleDraw
+	}
 	// However few jobs are left, the fall from those that have ended may still have to be held.
 	// Ballast that holds it already comes down by the budget too, even if no job waits any more.
 	// The band takes only a part of the budget, so its bottom can be above the jobs though the whole fall fits the widest.
 	deep := f.band.highest-r.fixed > f.band.widest || f.band.bottom > f.anchor.unlimited
-	falling := (r.bridges() || f.offer.Least > 0 && r.budget > 0) && deep
+	falling := (r.bridges() || f.offer.Least > 0 && r.budget > 0) && deep && !f.band.fall.over() || f.band.fall.held
 	allowed := r.Ballast && (!r.Free || falling)
 	if allowed {
 		b.deepest = r.deepest()
@@ -40,34 +46,10 @@ func (f *Feeder) prepare(r *round, o *outlook, w *window) (b ballast) {
 	}
 	o.burnable = r.draw.part(r.draw.burnable)
 
-	// Accelerators with no job replace the mean draw of the jobs that have gone. No level lowers
-	// their limits, so they take no more than the share, which might otherwise not come into force.
-	// New jobs are taken to compute all the time, so room is kept for their first rests.
-	missing := f.band.bottom - f.anchor.unlimited
-	// One feeder of several does not record the peaks that others may have cancelled, so it comes down more slowly.
-	// Nor does it fill the dips that they may cancel, so its mean leaves room for its part of the site's.
-	if f.offer.Least > 0 || r.bridges() && f.band.back(len(f.band.seconds)-1).running-r.running > r.width {
-		part := cmp.Or(r.Part, 1)
-		unit := min(part*site.Unit(r.squares+r.Squares), f.band.widest/site.SwingUnits)
-		missing += (1 - part) * (sharedFallMargin*f.band.widest + sharedDip*unit)
+	if !f.band.fall.held {
+		b.idle, b.idleDraw = f.replace(r)
+		o.beside += b.idleDraw
 	}
-	if missing > 0 && f.band.sinceStart < firstRestS {
-		missing += firstRestMargin * f.band.widest
-	}
-	if r.handingOver() > 0 {
-		missing += handOverMargin * r.width
-	}
-	// The band remembers all of this ballast, so margins that took it over the top would lift it again and again.
-	if r.Limit > 0 {
-		missing = min(missing, max(f.band.top, f.band.bottom)-f.anchor.unlimited)
-	}
-	if missing > 0 && r.idle.peak > 0 {
-		b.idle = min((r.idle.idle+missing)/r.idle.peak, r.idle.afforded(r.limit-r.floors-r.refunded)-coarsestStep, 1)
-		b.idleDraw = max(b.idle*r.idle.peak-r.idle.idle, 0)
-		b.idle = r.besideKept(b.idle)
-	}
-	b.idleDraw = max(b.idleDraw, r.keptDraw-r.kept.idle)
-	o.beside += b.idleDraw
 
 	// Readiness goes by the trend, so that it costs no writes while nothing happens.
 	natural := o.draw(envelope{f.envelope.level, 0}, 0)
@@ -107,6 +89,37 @@ func (f *Feeder) prepare(r *round, o *outlook, w *window) (b ballast) {
 	return b
 }
 
+// replace returns Offer.Least, and what the accelerators with no job then burn, while no fall is held.
+func (f *Feeder) replace(r *round) (least, draw float64) {
+	// Accelerators with no job replace the mean draw of the jobs that have gone. No level lowers
+	// their limits, so they take no more than the share, which might otherwise not come into force.
+	// New jobs are taken to compute all the time, so room is kept for their first rests.
+	missing := f.band.bottom - f.anchor.unlimited
+	// One feeder of several does not record the peaks that others may have cancelled, so it comes down more slowly.
+	// Nor does it fill the dips that they may cancel, so its mean leaves room for its part of the site's.
+	if f.offer.Least > 0 || r.bridges() && f.band.back(len(f.band.seconds)-1).running-r.running > r.width {
+		part := cmp.Or(r.Part, 1)
+		unit := min(part*site.Unit(r.squares+r.Squares), f.band.widest/site.SwingUnits)
+		missing += (1 - part) * (sharedFallMargin*f.band.widest + sharedDip*unit)
+	}
+	if missing > 0 && f.band.sinceStart < firstRestS {
+		missing += firstRestMargin * f.band.widest
+	}
+	if r.handingOver() > 0 {
+		missing += handOverMargin * r.width
+	}
+	// The band remembers all of this ballast, so margins that took it over the top would lift it again and again.
+	if r.Limit > 0 {
+		missing = min(missing, max(f.band.top, f.band.bottom)-f.anchor.unlimited)
+	}
+	if missing > 0 && r.idle.peak > 0 {
+		least = min((r.idle.idle+missing)/r.idle.peak, r.idle.afforded(r.limit-r.floors-r.refunded)-coarsestStep, 1)
+		draw = max(least*r.idle.peak-r.idle.idle, 0)
+		least = r.besideKept(least)
+	}
+	return least, max(draw, r.keptDraw-r.kept.idle)
+}
+
 // braces reports whether the jobs could fall by more than the budget from their exchanges' draw to idle.
 // Nothing that is written after they have ended would act in time.
 func (f *Feeder) braces(r *round, o *outlook) bool {
@@ -133,7 +146,7 @@ func (b *ballast) reason(r *round, fill float64, stall *stallWatch) Burning {
 	switch {
 	case fill > 0 && stall.alarm > troubled:
 		return ForStalledJobs
-	case b.idle > 0:
+	case b.idle > 0 && b.ebb == 0 || b.idleDraw >= 1 && r.held > 0:
 		return ForEndedJobs
 	case fill == 0 && b.cushion == 0 && r.ballast == 0:
 		return NotBurning

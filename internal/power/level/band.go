@@ -56,8 +56,6 @@ type band struct {
 
 	// limit is the feeder's floors and share, and steered is what that was when the last advice came.
 	limit, steered float64
-	// credit is how much further the draw may rise because the cap did, until the age lapses.
-	credit, lapses float64
 }
 
 // second is one second of a band's history.
@@ -116,9 +114,8 @@ func (b *band) shift(watts, earlier float64, recent time.Duration) {
 	b.top, b.bottom = b.top+watts, b.bottom+watts
 }
 
-// steer takes what changed in the leader's advice. Under the default budget a raised cap is used as quickly
-// as power returns after an outage; an operator's budget makes no such exception. Nothing is burnt to undo
-// a cut. Neither counts above need, where the cap holds no job down.
+// steer takes what changed in the leader's advice. The draw rises to a raised cap by the budget, but nothing
+// is burnt to undo a cut. That does not count above need, where the cap holds no job down.
 // natural is what the feeder would draw with no limits and no ballast.
 func (b *band) steer(old, next *Steering, need, natural float64) {
 	// The share may have followed a new cap before the advice told of it.
@@ -133,7 +130,6 @@ func (b *band) steer(old, next *Steering, need, natural float64) {
 			will = min(will, max(own, was))
 		}
 		change := min(will, need) - min(was, need)
-		b.credit, b.lapses = max(b.credit+change, 0), b.age+recovery.Seconds()
 		// Where ballast holds the draw above jobs that fit under the new cap, the history stands. The
 		// bottom never passes the limit, so the cut takes only what is over it.
 		cut := min(change, 0)
@@ -144,9 +140,6 @@ func (b *band) steer(old, next *Steering, need, natural float64) {
 			b.seconds[i].high += cut
 		}
 		b.bottom += cut
-	}
-	if next.Limit > 0 {
-		b.credit = 0
 	}
 	if next.SinceStart < Window {
 		b.started(next.SinceStart, float64(next.StartBudget))
@@ -161,9 +154,6 @@ func (b *band) started(ago time.Duration, budget float64) {
 		s.startBudget = max(s.startBudget, budget)
 	}
 }
-
-// highestBudget returns the site's highest budget in the window, leaving out those of starts.
-func (b *band) highestBudget() float64 { return b.back(len(b.seconds) - 1).budget }
 
 // starting reports whether a job on the feeder is starting.
 func (b *band) starting() bool { return b.begun && b.sinceStart < startTakes.Seconds() }
@@ -254,13 +244,8 @@ func (b *band) excuse(r *round, w *wobble, a *anchor) {
 // moveEdges sets the bottom and the top from the history, and returns the middle.
 func (b *band) moveEdges(r *round, highest float64) (middle float64) {
 	lift := b.lift(r)
-	bottom := b.bottom
 	top := b.allowForBases(r, b.review(r, lift))
 
-	// The history would let a steep fall down by a whole budget at once, and then hold it for a minute.
-	if b.fall.steep {
-		b.bottom = max(b.bottom, bottom-r.use*r.width*r.elapsed/Window.Seconds())
-	}
 	// Ballast must not take watts that the cap has left the jobs short of.
 	b.bottom = min(b.bottom, r.limit-r.use*r.width/2)
 	middle = b.bottom + r.use*r.width/2
@@ -382,14 +367,10 @@ func (b *band) divide(low, high float64) {
 // lift returns how far power that is returning lifts the history. It does not go ahead of the
 // watts, which would then come all at once.
 func (b *band) lift(r *round) float64 {
-	if b.limit = r.limit; b.age > b.lapses {
-		b.credit = 0
-	}
+	b.limit = r.limit
 	lift := float64(r.Rise) * r.elapsed
 	if b.top < r.limit+r.chance() {
-		credited := min(b.credit, recoveryRate*r.running*r.elapsed)
-		b.credit -= credited
-		lift += credited + recoveryRate*r.recovering*r.elapsed
+		lift += recoveryRate * r.recovering * r.elapsed
 	}
 	return lift
 }

@@ -1,34 +1,125 @@
 package level
 
-// A fall is ballast that holds the place of ended jobs, under the default budget. That budget is 3 U, and U goes
-// to 0 as jobs end, so ballast that came down only by what is left could burn for ever. The feeder therefore
-// remembers the budget of the time when the jobs ran. A minute in which it goes by that breaks the promise.
-//
-// The feeder still aims at the 3 U that is left for as long as that puts the ballast out in a bounded time,
-// which is while the ballast is at most steepFall times that.
+import "math"
+
+const (
+	// A fall is held once it needs heldFrom of the feeder's part of the budget in ballast, or heldForQueueFrom while jobs wait.
+	heldFrom, heldForQueueFrom = 0.25, 1
+	// ebbUse is the part of the budget by which held ballast comes down in a minute. The rest is for the jobs' own wobble,
+	// and for a U that is overestimated since jobs dip while they compute.
+	ebbUse = 0.25
+	// topUpUse is the part by which it may rise after an end, within about topUpS, to hold the mean draw topUpMargin over the bottom.
+	topUpUse, topUpS, topUpMargin = 0.4, 2, 0.2
+	// topUpActsS is about how long it takes a rise to act.
+	topUpActsS = 0.6
+	// It makes way for a new job for about makeWayS.
+	makeWayS = 10
+	// settleS is the time constant of those moves.
+	settleS = 0.4
+	// Jobs that show no swing may only be starting, so ballast waits unshownWindows for them.
+	unshownWindows = 5
+	// noiseSwing is the part of the way from floor to peak under which a swing may be the sensors' noise.
+	noiseSwing = 0.05
+)
+
+// A fall is ballast that holds the place of ended jobs, under the default budget. That budget is 3 U of the jobs that are left,
+// which can be a hundredth of the ballast. No feedback is that exact, and nor is a hand-over between accelerators. So a
+// deep fall is held: each accelerator keeps the least draw that it has, and the feeder says only how fast all are to move.
 //
 //	0:00  80 jobs run, and 3 U is 80 kW
-//	0:10  79 end while a large one waits. 3 U is 9 kW, and 230 kW of ballast holds their place
-//	      by 9 kW a minute it would burn for half an hour, so it comes down by 80 kW a minute
-//	3:40  it is out, and the feeder goes by 9 kW
+//	0:10  79 have ended. 3 U is 9 kW, and 150 kW of ballast holds their place. It comes down by 2 kW a minute
+//	5:00  the last job ends. It is still in every window, so the ballast stands
+//	6:02  no window has a job in it, and the ballast goes out
 type fall struct {
-	// budget is the site's highest since a minute before the ballast was lit, or 0 if none is.
-	budget float64
-	// steep says that the feeder goes by that budget.
-	steep bool
+	held bool
+	// emptyFor is for how many seconds no job has needed it.
+	emptyFor float64
+	// up and down are the watts by which ends and starts still let it move quickly, and upNow is the part of up that need not wait.
+	up, upNow, down float64
+	squares         float64 // U², which follows a fall only over topUpActsS
+	running         float64 // as in fleet, in the last round
 }
 
-// keep returns the site's budget to go by, given the present one, the highest of the last
-// minute, the feeder's part of them, and what the accelerators with no job burn.
-func (f *fall) keep(present, highest, part, burning float64) float64 {
-	if burning <= part*present {
-		*f = fall{}
-		return present
+// follow notes the round's starts and ends.
+func (f *fall) follow(r *round) {
+	// A rise acts late, so it goes by the budget that will be left if jobs go on ending as they do, and the largest with them.
+	squares := r.squares + r.Squares
+	f.squares = max(mix(f.squares, squares, weight(r.elapsed, topUpActsS)), squares)
+	left := r.width * math.Sqrt(clamp(2-(f.squares+r.largestSwing*r.largestSwing)/max(squares, 1), 0, 1))
+	f.up = min(f.up*(1-weight(r.elapsed, topUpS))+max(f.running-r.running, 0), topUpUse*r.width)
+	f.upNow = min(f.up, topUpUse*left)
+	f.down = f.down*(1-weight(r.elapsed, makeWayS)) + max(r.running-f.running, 0)
+	f.running = r.running
+	switch {
+	case r.budget == 0:
+		f.emptyFor += r.elapsed
+	case !r.hasBudget() && r.Waiting == 0:
+		f.emptyFor += r.elapsed / unshownWindows
+	default:
+		f.emptyFor = 0
 	}
-	f.budget = max(f.budget, highest, present)
-	f.steep = f.steep || burning > steepFall*part*present
-	if f.steep {
-		return f.budget
+}
+
+// over reports whether no window holds a job any more.
+func (f *fall) over() bool { return f.emptyFor > Window.Seconds()+2 }
+
+// hold decides whether the fall is held, and if so returns Offer.Least and Offer.Ebb.
+func (f *Feeder) hold(r *round) (least, ebb float64) {
+	fall, burning := &f.band.fall, r.idleBurning(&f.offer)
+	jobs := f.anchor.unlimited - r.held
+	missing := f.band.bottom - jobs
+	fall.follow(r)
+	switch {
+	case r.Limit > 0 || !r.Ballast || r.idle.peak == 0:
+		fall.held = false
+	case fall.over():
+		if fall.held {
+			fall.held, f.band.releasedFor = false, releasedS
+		}
+	case fall.held:
+		fall.held = burning >= 1 || missing > 0
+	case r.hasBudget() && !r.returning() && f.band.releasedFor <= 0:
+		// Ballast is also lit for a moment beside new jobs, before their draws are known.
+		ended := f.band.back(len(f.band.seconds)-1).running > r.running || r.keptDraw > 0 || f.band.sinceStart > Window.Seconds()
+		fall.held = ended && r.deepFall(max(burning, min(missing, f.band.highest-r.fixed-f.band.widest)))
 	}
-	return present
+	if !fall.held {
+		return 0, 0
+	}
+
+	// Ballast must not take watts that the cap has left the jobs short of, nor keep the share from coming into force.
+	afforded := (r.idle.afforded(r.limit-r.floors-r.refunded)-coarsestStep)*r.idle.peak - r.idle.idle
+	over := max(jobs+burning-r.limit, min(r.replacing-afforded, burning))
+	speed := ebbUse*r.width/Window.Seconds() + max(over, 0)/settleS
+	if short := missing + topUpMargin*r.width - burning; short > 0 {
+		rise := min(short, fall.upNow, max(-over, 0)) / settleS
+		fall.up -= rise * r.elapsed
+		speed -= rise
+	} else {
+		drop := min(-short, fall.down) / settleS
+		fall.down -= drop * r.elapsed
+		speed += drop
+	}
+
+	// The mean is for nodes that have none of their own to keep. It must not move before the others have been heard to keep theirs.
+	mean := (r.idle.idle + burning) / r.idle.peak
+	least = mix(max(float64(f.offer.Least), r.idle.idle/r.idle.peak), mean, weight(r.elapsed, topUpS)) - speed*r.elapsed/r.idle.peak
+	if speed < 0 {
+		return min(least, 1), speed / max(r.idle.peak-r.idle.idle-burning, 1)
+	}
+	return max(least, 0), speed / max(burning, 1)
+}
+
+// deepFall reports whether a fall that needs so much ballast is to be held.
+func (r *round) deepFall(watts float64) bool {
+	if r.Waiting > 0 {
+		return watts > heldForQueueFrom*r.width
+	}
+	return watts > heldFrom*r.width
+}
+
+// idleBurning returns what the accelerators with no job burn under an offer.
+func (f *fleet) idleBurning(offer *Offer) float64 {
+	others := float64(offer.Least)*(f.idle.peak-f.kept.peak) - (f.idle.idle - f.kept.idle)
+	return f.keptDraw - f.kept.idle + max(others, 0)
 }

@@ -25,7 +25,7 @@ type Memory struct {
 	LostFor     float64 `wire:"7"`
 	ReleasedFor float64 `wire:"8"`
 	SinceStart  float64 `wire:"9"`
-	// Credit is as in band too, and lasts for CreditFor more seconds.
+	// Credit and CreditFor are set and read only by allocators of the last release.
 	Credit    float64 `wire:"10"`
 	CreditFor float64 `wire:"11"`
 
@@ -48,9 +48,12 @@ type Memory struct {
 	Before float64 `wire:"24"`
 	// Deferred is as in Offer.
 	Deferred float32 `wire:"25"`
-	// FallBudget and SteepFall are as in fall.
+	// FallBudget and SteepFall are set and read only by allocators of the last release.
 	FallBudget float64 `wire:"26"`
 	SteepFall  bool    `wire:"27"`
+	// Held and EmptyFor are as in fall.
+	Held     bool    `wire:"28"`
+	EmptyFor float64 `wire:"29"`
 }
 
 // Second is one second of a band's history, with the fields of second.
@@ -87,11 +90,11 @@ func (f *Feeder) Memory(now mono.Time) *Memory {
 	m := &Memory{
 		Seconds: make([]Second, len(b.seconds)), Nodes: f.survey.nodes, Draw: f.wobble.draw,
 		Top: b.top, Bottom: b.bottom, LostFor: b.lostFor, ReleasedFor: b.releasedFor, SinceStart: b.sinceStart,
-		Credit: b.credit, CreditFor: b.lapses - b.age, SinceDip: b.dips.since, RecurFor: b.dips.recurFor,
+		SinceDip: b.dips.since, RecurFor: b.dips.recurFor,
 		Paused: f.stall.usual, Spread: f.stall.spread, Alarm: f.stall.alarm, Stuck: f.stall.stuck, Before: f.stall.before,
 		Usual: f.observer.usual, Over: f.observer.over, Under: f.observer.under,
 		Least: f.offer.Least, Readiness: f.offer.Readiness, Cushion: f.offer.Cushion, Deferred: f.offer.Deferred,
-		FallBudget: b.fall.budget, SteepFall: b.fall.steep,
+		Held: b.fall.held, EmptyFor: b.fall.emptyFor,
 	}
 	for ago := range m.Seconds {
 		s := b.back(ago)
@@ -115,13 +118,13 @@ func (f *Feeder) Remember(now mono.Time, m *Memory) {
 func (i *inheritance) fresh(now mono.Time) bool { return i.Nodes > 0 && now.Sub(i.at) < memoryLasts }
 
 // inherit goes on from the last allocator's Memory, once most of its nodes are here. A feeder whose
-// power is only now returning has no band to go on with.
+// power is only now returning has no band to go on with. Nor has one whose jobs fell to their floors.
 func (f *Feeder) inherit(now mono.Time, r *round) {
 	m := &f.inherited
 	if !m.due || !m.fresh(now) || 2*r.nodes <= m.Nodes {
 		return
 	}
-	if m.due = false; r.returning() {
+	if m.due = false; r.returning() || f.floored() {
 		return
 	}
 	f.band.resume(&m.Memory, now.Sub(m.at), min(float64(r.nodes)/float64(m.Nodes), 1))
@@ -133,9 +136,9 @@ func (f *Feeder) inherit(now mono.Time, r *round) {
 // resume sets the band to a Memory of some time ago, for a part of its nodes. The others will join.
 func (b *band) resume(m *Memory, ago time.Duration, part float64) {
 	*b = band{
-		begun: true, lowest: math.Inf(1), top: m.Top, bottom: m.Bottom, credit: m.Credit, lapses: m.CreditFor - ago.Seconds(),
+		begun: true, lowest: math.Inf(1), top: m.Top, bottom: m.Bottom,
 		lostFor: m.LostFor - ago.Seconds(), releasedFor: m.ReleasedFor - ago.Seconds(), sinceStart: m.SinceStart + ago.Seconds(),
-		dips: dips{m.SinceDip, m.RecurFor - ago.Seconds()}, fall: fall{m.FallBudget, m.SteepFall},
+		dips: dips{m.SinceDip, m.RecurFor - ago.Seconds()}, fall: fall{held: m.Held, emptyFor: m.EmptyFor, running: float64(m.Seconds[0].Running)},
 	}
 	for back := range b.seconds {
 		s := m.Seconds[min(max(back-int(ago/time.Second), 0), len(m.Seconds)-1)]

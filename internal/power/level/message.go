@@ -38,7 +38,7 @@ type Demand struct {
 	// Fill is that of the node's latest offer, like Line.
 	Fill float32 `wire:"16"`
 	// Kept counts the accelerators with no job that burn more than Offer.Least, because they stand in
-	// for a large job that has just ended. KeptDraw is the sum of their least draws.
+	// for a large job that has just ended. Under Offer.Held it counts all that have no job. KeptDraw is the sum of their least draws.
 	Kept     int        `wire:"18"`
 	KeptDraw site.Watts `wire:"19"`
 	// FromAllocation says that the node was on its allocation when its lease began, and not at its floor.
@@ -104,6 +104,13 @@ type Offer struct {
 	Glide float32 `wire:"26"`
 	// Braced asks every job to keep a least draw just under its exchange's, so that ending takes it no lower than resting does.
 	Braced bool `wire:"27"`
+	// Held asks each accelerator with no job to keep the least draw that it has, in place of Least.
+	Held bool `wire:"28"`
+	// Ebb is the part of what it burns by which that falls in a second. If it is negative, it rises by that part of the way to its peak.
+	Ebb float32 `wire:"29"`
+	// Unqueued says that no job waits and that the budget shrinks with each end. The fall to an ended job's least draw
+	// then stands, since a rise from there would count against the smaller budget.
+	Unqueued bool `wire:"30"`
 }
 
 // Shift is what one job adds to the level, for the work that a watt buys it.
@@ -148,7 +155,7 @@ type Summary struct {
 	Line     site.Watts `wire:"3"`
 	Expected site.Watts `wire:"4"`
 	// Returning is how far the draw may rise outside the swing budget, because power
-	// is coming back after an outage or under a raised cap.
+	// is coming back to nodes that are not Demand.Paced.
 	Returning site.Watts `wire:"5"`
 	// Running is the summed peak of the accelerators that have a job.
 	Running site.Watts `wire:"6"`

@@ -25,6 +25,8 @@ type round struct {
 	need float64
 	// idleBallast is what the last round had the accelerators with no job burn.
 	idleBallast float64
+	// held is the same while a fall is held, and otherwise 0. It moves so slowly that the anchor counts it.
+	held float64
 	// use is the part of that which the band takes.
 	use float64
 	// narrowed is the part that it would take as well, but for the undershoot.
@@ -91,6 +93,7 @@ func (f *Feeder) carry(now mono.Time) {
 	}
 	if m := &f.inherited; m.fresh(now) {
 		o.Least, o.Readiness, o.Cushion, o.Deferred = m.Least, m.Readiness, m.Cushion, m.Deferred
+		o.Held = m.Held
 	}
 	o.Mean, f.target.level, f.envelope = o.Level, float64(o.Level), envelope{float64(o.Level), float64(o.Fill)}
 }
@@ -109,8 +112,9 @@ func (f *Feeder) newRound(elapsed float64, books Books) round {
 	}
 	r.ceiling = books.Ceiling
 	r.need, r.idleBallast = f.need(), max(float64(f.offer.Least)*s.idle.peak-s.idle.idle, 0)
-	if steering.Limit == 0 {
-		r.budget = f.band.fall.keep(r.budget, f.band.highestBudget(), cmp.Or(steering.Part, 1), r.idleBallast)
+	if f.offer.Held {
+		r.held = s.idleBurning(&f.offer)
+		r.idleBallast = r.held
 	}
 	r.width = cmp.Or(steering.Part, 1) * r.budget
 	r.use = bandUse - quickMargin*s.draw.quickness() - averageMargin*min(s.mean(s.averaging).Seconds(), 1)
@@ -159,13 +163,13 @@ func (r *round) bridged() float64 {
 
 // hasBudget reports whether the operator has set one, or the site's jobs swing by more than noise.
 func (r *round) hasBudget() bool {
-	return Budget(r.Limit, r.squares+r.Squares) > max(float64(r.Steepest), 1)
+	return r.Limit > 0 || r.squares+r.Squares > max(noiseSwing*noiseSwing*r.spans, 1)
 }
 
 // replaces reports whether ballast stands in for ended jobs, with watts that the running ones do not need.
 // The band then keeps its history whatever happens, or all that ballast would go out in one step.
 func (r *round) replaces(a *anchor) bool {
-	return (r.idleBallast > 0 || r.keptDraw > 0) && r.limit > a.unlimited
+	return (r.idleBallast > 0 || r.keptDraw > 0) && r.limit > a.unlimited-r.held
 }
 
 // trending returns the gain of a mean over some cycles. It is higher while the feeder is young.
@@ -201,6 +205,9 @@ func (f *Feeder) decide(r *round) (d decision) {
 
 	level, bound := o.least(bounds{Unbound: highest, ByGrants: afforded, ByTarget: f.target.level, ByBand: max(o.levelFor(w, burn.standing), f.onsetLevel(r), f.quickLevel(r))})
 	level = min(level, max(mix(f.envelope.level, level, f.rise(r)), o.fillable(w.bottom)))
+	if r.running == 0 && f.floored() { // nothing bounds the level yet, and the first jobs to get a lease would take all of it
+		level = lowest
+	}
 	f.envelope = envelope{level, max(o.fillFor(level, w.bottom), burn.standing)}
 
 	f.forgone.follow(r, level, bound, afforded, hold.fill(granted+r.hold.modestRelief))
@@ -304,7 +311,7 @@ func (f *Feeder) summarize(elapsed float64, d decision) {
 		Want:      site.Watts(math.Round(d.want)),
 		Line:      site.Watts(cmp.Or(d.line, s.measured) + s.unleased),
 		Expected:  site.Watts(cmp.Or(d.expected, s.measured) + s.unleased),
-		Returning: site.Watts(s.recovering + f.band.credit),
+		Returning: site.Watts(s.recovering),
 		Fixed:     site.Watts(s.fixed + s.unleased),
 		Running:   site.Watts(s.running),
 		Undrawn:   site.Watts(s.undrawn),

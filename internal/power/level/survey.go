@@ -32,19 +32,21 @@ type fleet struct {
 	unmetered int     // as in Summary
 	floors    float64 // the sum of the nodes' floors
 
-	installed  capacity // of all accelerators
-	idle       capacity // of those that have no job and can burn ballast
-	kept       capacity // of those among them that stand in for large jobs that have ended
-	keptDraw   float64  // what those draw
-	running    float64  // the summed peak of those that have a job
-	recovering float64  // the part of running on nodes that lately had no lease, and whose power returns outside the budget
-	rejoined   float64  // the part on nodes that lately had none, and whose power returns by the budget
-	unsettled  float64  // the part of rejoined whose leases are younger than rejoinTakes
-	stood      float64  // the mean draw of the nodes on their allocations, and the present draw of any that did not rejoin
-	replacing  float64  // what the accelerators with no job are to burn
-	undrawn    float64  // as in Summary
-	probing    float64  // the part of running whose jobs are being probed
-	limits     float64  // the sum of the jobs' compute limits
+	installed    capacity // of all accelerators
+	idle         capacity // of those that have no job and can burn ballast
+	kept         capacity // of those among them that stand in for large jobs that have ended
+	keptDraw     float64  // what those draw
+	running      float64  // the summed peak of those that have a job
+	recovering   float64  // the part of running on nodes that lately had no lease, and whose power returns outside the budget
+	rejoined     float64  // the part on nodes that lately had none, and whose power returns by the budget
+	largestSwing float64  // of any one job
+	floored      int      // the nodes whose leases are younger than rejoinTakes, and that had no allocation
+	unsettled    float64  // the part of rejoined whose leases are younger than rejoinTakes
+	stood        float64  // the mean draw of the nodes on their allocations, and the present draw of any that did not rejoin
+	replacing    float64  // what the accelerators with no job are to burn
+	undrawn      float64  // as in Summary
+	probing      float64  // the part of running whose jobs are being probed
+	limits       float64  // the sum of the jobs' compute limits
 
 	lead, sensing, averaging, writing time.Duration // sums over the nodes
 
@@ -133,6 +135,9 @@ func (s *survey) addNode(m *member, now mono.Time, offer *Offer) {
 	case d.Leased >= recovery:
 	case d.FromAllocation || d.Paced:
 		s.rejoined += m.running
+		if !d.FromAllocation && d.Leased < rejoinTakes {
+			s.floored++
+		}
 		s.stood += m.stood - m.draw
 		if d.Leased < rejoinTakes {
 			s.unsettled += m.running
@@ -180,6 +185,7 @@ func (f *fleet) addSizes(b *bid) {
 	f.undrawn += n * float64(b.Undrawn)
 	f.swings += n * seen
 	f.squares += size * seen * seen
+	f.largestSwing = max(f.largestSwing, float64(b.Size)*seen)
 	f.spans += size * span * span
 	job := n / max(float64(b.Size), 1)
 	if f.jobs += job; seen > 0 {

@@ -184,8 +184,6 @@ const (
 	sharedFallMargin = 0.15
 	// sharedDip is how much more is kept there for the dips of the jobs that are left, in the site's U.
 	sharedDip = 0.8
-	// Ballast of over steepFall times the present 3 U comes down by the budget of the jobs that it replaces.
-	steepFall = 20
 	// endFall is how far, in U, the draw would fall at once if every job ended while others wait. The rest of the band is for the wobble.
 	endFall = 2.3
 	// Jobs that are braced stay so until their fall is under unbracedUnder of the budget, since each change costs a write.
@@ -214,8 +212,7 @@ const (
 )
 
 const (
-	// recovery is how long a node's power takes to return after it had no lease,
-	// and how long a raised cap takes to be used.
+	// recovery is how long a node's power takes to return after it had no lease.
 	recovery = 26 * time.Second
 	// recoveryRate is how fast the draw rises then, in parts of peak a second.
 	recoveryRate = 0.031

@@ -44,6 +44,7 @@ type Governor struct {
 	feeders  feeders
 	stopping stopping
 	outage   outage
+	emptied  emptied
 	spaced   site.Time // when the starts so far will have had their time
 	started  site.Time // when a job last did
 
@@ -108,10 +109,13 @@ func (g *Governor) Started(at site.Time, job Job) {
 }
 
 // Ended records that a job no longer runs, or that its proposed start failed.
-func (g *Governor) Ended(_ site.Time, job site.JobID) {
+func (g *Governor) Ended(at site.Time, job site.JobID) {
 	if s, known := g.jobs[job]; known {
 		delete(g.jobs, job)
 		g.sum = g.sum.plus(s, -1)
+		if len(g.jobs) == 0 {
+			g.emptied = emptied{at: at}
+		}
 	}
 }
 
@@ -119,13 +123,19 @@ func (g *Governor) Ended(_ site.Time, job site.JobID) {
 func (g *Governor) TakeOver() { g.feeders, g.weights, g.accounts = feeders{}, nil, nil }
 
 // Observe takes an allocator's telemetry.
-func (g *Governor) Observe(t *wire.Telemetry) { g.feeders.observe(t, g.policy.Budget) }
+func (g *Governor) Observe(t *wire.Telemetry) {
+	g.feeders.observe(t, g.policy.Budget)
+	g.watchBallast(t.At)
+}
 
 // Fits reports whether the job may start now. If so, it is expected to.
 func (g *Governor) Fits(now site.Time, job Job) bool {
 	added := sizeOf(job)
 	after := g.sum.plus(added, 1)
 	budget := g.startBudget(after)
+	if g.awaitsBallast(now, budget) {
+		return false
+	}
 	if g.unpaced(after, budget) || g.outage.refills(now, added) {
 		return true
 	}

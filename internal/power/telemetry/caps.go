@@ -22,7 +22,7 @@ func (l *Limits) caps() []site.Watts {
 	return caps
 }
 
-// capSteps returns the changes of the caps since the last sample, which may be a recent leader's.
+// capSteps returns the cuts of the caps since the last sample, which may be a recent leader's.
 func (s *Site) capSteps(at site.Time, limits *Limits) (steps []wire.CapStep) {
 	if n := len(s.earlier); len(s.history) == 0 && (n == 0 || at.Sub(s.earlier[n-1].At) > SwingWindow) {
 		return nil
@@ -32,9 +32,8 @@ func (s *Site) capSteps(at site.Time, limits *Limits) (steps []wire.CapStep) {
 			return
 		}
 		from, to := min(cmp.Or(s.caps[which], need), need), min(cmp.Or(next, need), need)
-		// Under an operator's budget, the draw rises to a raised cap by that budget.
-		if to < from || to > from && limits.Swing == 0 {
-			steps = append(steps, wire.CapStep{Cap: which, Low: min(from, to), High: max(from, to)})
+		if to < from { // the draw rises to a raised cap by the budget
+			steps = append(steps, wire.CapStep{Cap: which, Low: to, High: from})
 		}
 	}
 	var all site.Watts

@@ -1,0 +1,118 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+	"splay/internal/lab/record"
+	"splay/internal/power/level"
+)
+
+func burntAt(run *record.Run, at time.Duration) float64 {
+	return run.Power[at/record.Interval].BallastW
+}
+
+func TestBallastThatHoldsAFallKeepsTheThreeUThatIsLeft(t *testing.T) {
+	keepsThreeU(t, map[string]string{
+		"the queue is cancelled":            outlastsItsQueue,
+		"a feeder empties":                  feederEmpties,
+		"the leader dies as large jobs end": endingApart(2, `{"at_s": 76, "do": "kill", "target": "leader", "for_s": 20}`),
+		"a lone large job hands over":       endingAlone(16),
+	})
+}
+
+// The ballast is a hundred times the budget, and must still come down.
+func TestBallastComesDownByTheBudgetOfOneSmallJob(t *testing.T) {
+	t.Parallel()
+	for _, exchange := range []int{200, 500} {
+		run := recordOf(t, begin(t, 0, `{"duration_s": 400, "settle_s": 70, "site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8},
+			"jobs": [{"name": "notebook", "count": 1, "accelerators": 1, "compute_w": 500, "exchange_w": %d},
+				{"name": "sweep", "count": 47, "accelerators": 2, "work_s": [40, 60]},
+				{"name": "large", "count": 1, "accelerators": 96, "submit_s": 10}, {"name": "next", "count": 45, "accelerators": 2, "submit_s": 11}],
+			"events": [{"at_s": 78, "do": "cancel", "group": "next"}, {"at_s": 78, "do": "cancel", "group": "large"}]}`, exchange))
+		lit, soon, late := burntAt(run, 77*time.Second), burntAt(run, 90*time.Second), burntAt(run, 395*time.Second)
+		most := 1000.0 // a job with no swing has no budget to keep
+		if exchange < 500 {
+			most = soon - 900
+		}
+		if got := run.Judge(); lit < 20_000 || soon < lit/2 || late > most || !got.Held() {
+			t.Errorf("burnt %.0f W before the queue was cancelled, %.0f W soon after, and %.0f W after five minutes: %v", lit, soon, late, got.Promises)
+		}
+	}
+}
+
+const twoAreLeft = `{"duration_s": 220, "settle_s": 42, "site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8, "feeders": 2},
+	"jobs": [{"name": "long", "count": 2, "accelerators": 1, "exchange_w": 1400}, {"name": "sweep", "count": 46, "accelerators": 2, "work_s": [45, 60]},
+		{"name": "large", "count": 1, "accelerators": 96, "submit_s": 10}], "events": [%s]}`
+
+func TestTheStatusShowsAHeldFallWithinItsBudgetAcrossAnElection(t *testing.T) {
+	t.Parallel()
+	w := watch(t, twoAreLeft, `{"at_s": 140, "do": "kill", "target": "leader", "for_s": 5}`)
+	for at := 90 * time.Second; at <= 210*time.Second; at += 15 * time.Second {
+		w.RunUntil(at)
+		if news := w.site(); news.Burning() != level.ForEndedJobs || news.Swing > news.SwingBudget || at >= 135*time.Second && news.SwingBudget > 3000 {
+			t.Errorf("at %v the swing is %v and the budget %v; the reason for ballast is %d", at, news.Swing, news.SwingBudget, news.Burning())
+		}
+	}
+}
+
+func TestAHeldFallOutlastsFaults(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{`"kill", "target": "controllers:3"`, `"isolate", "target": "nodes:3"`, `"kill", "target": "nodes:2"`} {
+		run := recordOf(t, begin(t, 0, twoAreLeft, `{"at_s": 100, "for_s": 4, "do": `+fault+`}`))
+		before, after := burntAt(run, 99*time.Second), burntAt(run, 215*time.Second)
+		if got := run.Judge(); !got.Held() || after < 0.8*before || after > 1.1*before {
+			t.Errorf("%s: the ballast went from %.0f to %.0f W: %v", fault, before, after, got.Promises)
+		}
+	}
+}
+
+func TestAnOperatorCanEndAHeldFall(t *testing.T) {
+	t.Parallel()
+	for within, order := range map[time.Duration]state.SetSwing{
+		2 * time.Second:   {Ballast: new(false)},
+		115 * time.Second: {Budget: new(site.Watts(100_000))},
+	} {
+		w := watch(t, twoAreLeft, "")
+		w.RunUntil(100 * time.Second)
+		w.Propose(state.Command{SetSwing: &order}, func(state.Result) {})
+		if burnt := burntAt(finish(t, w.World), 100*time.Second+within); burnt > 1000 {
+			t.Errorf("%.0f W still burn after %v", burnt, within)
+		}
+	}
+}
+
+// draining returns a site whose jobs end between 60 and 100 s, with none queued.
+func draining(seed int, later string) string {
+	return fmt.Sprintf(`{"seed": %d, "duration_s": 290, "settle_s": 45, %s, "jobs": [%s
+		{"name": "large", "count": 6, "accelerators": 16, "work_s": [55, 80]}, {"name": "small", "count": 60, "accelerators": 1, "work_s": [55, 90]}]}`,
+		seed, twentyNodes, later)
+}
+
+func TestBallastGoesOutAMinuteAfterTheLastJob(t *testing.T) {
+	t.Parallel()
+	for seed := 1; seed <= 3; seed++ {
+		run := recordOf(t, begin(t, 0, "%s", draining(seed, "")))
+		var last time.Duration
+		for _, job := range run.Jobs {
+			last = max(last, job.Ended)
+		}
+		held, after := burntAt(run, last+time.Minute), burntAt(run, last+65*time.Second)
+		if got := run.Judge(); !got.Held() || held < 20_000 || after > 0 {
+			t.Errorf("seed %d: %.0f W burn after a minute, and %.0f W soon after: %v", seed, held, after, got.Promises)
+		}
+	}
+}
+
+func TestAJobThatComesAsBallastGoesOutKeepsTheSwing(t *testing.T) {
+	t.Parallel()
+	for _, at := range []int{130, 170} {
+		run := recordOf(t, begin(t, 0, "%s", draining(1, fmt.Sprintf(`{"name": "late", "count": 1, "accelerators": 4, "submit_s": %d},`, at))))
+		if got := run.Judge(); !got.Held() || run.Jobs[0].Started > time.Duration(at+65)*time.Second {
+			t.Errorf("it came at %d s and started at %v: %v", at, run.Jobs[0].Started, got.Promises)
+		}
+	}
+}
