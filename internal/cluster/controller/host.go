@@ -122,7 +122,7 @@ func (c *Controller) updateHost() {
 			u.Tallies = append(u.Tallies, allocator.Tally{Least: tally.Least, Basis: tally.Weights, Recorded: tally.Failed, Gaps: tally.Gaps})
 		}
 	}
-	u.ShareWeights = c.state.ShareWeights()
+	u.Sealed, u.ShareWeights = c.sealed(), c.state.ShareWeights()
 	u.Allots = c.state.Version() >= state.V3
 	u.Applied, u.Vocabulary = c.applied, uint32(c.config.version())
 	changed := u.Applied != h.update.Applied || u.Ready || u.Book != nil || u.Role != nil || u.Steering != nil || u.Soundness != nil ||

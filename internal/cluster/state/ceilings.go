@@ -183,7 +183,7 @@ func (s *State) followFloors() {
 		s.divide(false)
 	}
 	if moved {
-		s.endWaits()
+		s.endWaitsBesideRaises()
 	}
 }
 
@@ -223,6 +223,9 @@ func (s *State) divideWith(raises []Raise, regrouped bool) {
 	d, tree, book := &s.head.Division, s.wired.Tree, &s.head.Book
 	lowered, excess := s.limitOrders()
 	held := s.holdings()
+	if s.newcomersWait(raises, held) {
+		held = held.settled()
+	}
 	shares, had := tree.Divide(lowered, excess, held.fixed()), d.Raises
 	d.Raises = nil
 	if len(raises) > 0 {
@@ -307,7 +310,8 @@ func (s *State) findOutlets() {
 }
 
 // rewire puts a checked wiring in place of the present one. Each node brings the ceiling that it may have to its new rack.
-func (s *State) rewire(next *wired) {
+// The nodes keep what they can of the ceilings in had, which is nil if those are to fall at once.
+func (s *State) rewire(next *wired, had []Raise) {
 	old, was := s.wired, s.head.Division
 	s.wired, s.head.Division, s.outlets, s.census = next, Division{}, nil, nil
 	s.pools = nil
@@ -337,7 +341,11 @@ func (s *State) rewire(next *wired) {
 		}
 		d.Highest[rack] = max(d.Highest[rack], highest)
 	}
-	s.divideWith(was.Raises, true)
+	raises := was.Raises
+	if had != nil {
+		raises = s.keptCeilings(had)
+	}
+	s.divideWith(raises, true)
 	joined := s.joined(old, next)
 	for i := range next.Elements {
 		from, known := old.Find(next.Elements[i].Name)
@@ -435,7 +443,7 @@ func (s *State) fit(c *Fit) {
 	if !shrunk {
 		s.grantRaises()
 		s.head.Book.Fit()
-		s.endWaits()
+		s.endWaitsBesideRaises()
 	}
 }
 
@@ -507,6 +515,6 @@ func (s *State) reportSources(c *Sources) Result {
 	}
 	next := *s.wired
 	next.Tree, _ = wiring.New(next.Elements, s.head.Wiring.Survive, down) // what is down makes no wiring wrong
-	s.rewire(&next)
+	s.rewire(&next, nil)
 	return Result{}
 }

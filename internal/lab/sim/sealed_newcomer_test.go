@@ -2,12 +2,14 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 	"splay/internal/power/curtail"
+	"splay/internal/power/wiring"
 )
 
 // busySealed has four nodes under a cap that binds.
@@ -71,11 +73,105 @@ func TestASealedSiteWithAnOutageCapMakesRoomForANewcomerWithinItsBudget(t *testi
 
 func takesANewcomerWithinItsBudget(t *testing.T, w *World) {
 	t.Helper()
-	spec := state.NodeSpec{Name: "new", Proof: "proof", Hardware: w.Controller(w.Leader()).State().Node(1).Hardware}
-	w.Propose(state.Command{Enrol: &spec}, func(state.Result) {})
+	enrolNewcomer(w)
 	w.RunUntil(590 * time.Second)
 	if s := w.Controller(w.Leader()).State(); !s.Covered(s.NodeByName("new")) {
 		t.Error("the newcomer never got its floor")
 	}
 	keepsEightKilowatts(t, w)
+}
+
+func enrolNewcomer(w *World) {
+	spec := state.NodeSpec{Name: "new", Proof: "proof", Hardware: w.Controller(w.Leader()).State().Node(1).Hardware}
+	w.Propose(state.Command{Enrol: &spec}, func(state.Result) {})
+}
+
+func TestANewcomerDoesNotHastenASealedSitesRamp(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		feeders          int
+		scope            curtail.Scope
+		watts, outageCap site.Watts
+		enrols           time.Duration
+	}{
+		"in the ramp":         {feeders: 1, watts: 44_000, enrols: 200 * time.Second},
+		"before the ramp":     {feeders: 2, watts: 44_000, enrols: 155 * time.Second},
+		"on its feeder":       {feeders: 2, scope: curtail.OnFeeder(0), watts: 22_000, enrols: 250 * time.Second},
+		"on another feeder":   {feeders: 2, scope: curtail.OnFeeder(1), watts: 22_000, enrols: 250 * time.Second},
+		"under an outage cap": {feeders: 1, watts: 44_000, outageCap: 30_000, enrols: 200 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := begin(t, 20, strings.Replace(busySealed, "600", "900", 1), c.feeders)
+			w.Propose(state.Command{SetOutageCap: &state.SetOutageCap{Watts: c.outageCap}}, func(state.Result) {})
+			interval := state.Interval{Watts: c.watts, In: 130 * time.Second, For: time.Hour}
+			withEightKilowatts(w).Propose(state.Command{Curtail: &state.Curtail{Scope: c.scope, Intervals: []state.Interval{interval}}}, func(state.Result) {})
+			w.RunUntil(c.enrols)
+			enrolNewcomer(w)
+			w.RunUntil(281 * time.Second)
+			if inForce, _ := w.Controller(w.Leader()).State().Book().Beneath(c.scope); inForce > c.watts {
+				t.Errorf("%v is in force at the deadline", inForce)
+			}
+			w.RunUntil(890 * time.Second)
+			takesANewcomerWithinItsBudget(t, w)
+		})
+	}
+}
+
+func TestASmallCutTakesOnlyItsOwnWattsWhileANewcomerWaits(t *testing.T) {
+	t.Parallel()
+	w := busySealedSite(t, 2)
+	enrolNewcomer(w)
+	w.RunUntil(152 * time.Second)
+	w.Propose(state.Command{SetCap: &state.SetCap{Watts: 49_900}}, func(state.Result) {})
+	w.RunUntil(153 * time.Second)
+	if inForce := w.Controller(w.Leader()).State().Book().InForce; inForce != 49_900 {
+		t.Errorf("%v is in force a second after the cut", inForce)
+	}
+	takesANewcomerWithinItsBudget(t, w)
+}
+
+func TestANewcomerWaitsThroughARestartOfTheControllers(t *testing.T) {
+	t.Parallel()
+	for seed := range 4 {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			const restart = `{"seed": %d, "events": [{"at_s": 154, "do": "kill", "target": "controllers:3", "for_s": 2}], `
+			takesANewcomerWithinItsBudget(t, withEightKilowatts(begin(t, 20, restart+busySealed[1:], seed+1, 1)))
+		})
+	}
+}
+
+func TestASealedRackMakesRoomForAListedNodeWithinItsBudget(t *testing.T) {
+	t.Parallel()
+	for _, enrols := range []bool{false, true} {
+		t.Run(fmt.Sprint("enrols ", enrols), func(t *testing.T) {
+			t.Parallel()
+			w := begin(t, 20, busySealed, 1)
+			list := func(names ...string) {
+				for node := range w.Controller(w.Leader()).State().Nodes(0) {
+					names = append(names, node.Name)
+				}
+				rack := state.Rack{Name: "rack", Nodes: strings.Join(names, ","), NodePeak: 20_000, Supply: wiring.Supply{Hard: 50_000}}
+				w.Propose(state.Command{SetWiring: &state.Wiring{Racks: []state.Rack{rack}}}, func(state.Result) {})
+			}
+			list()
+			w.Propose(state.Command{SetCap: &state.SetCap{Watts: 200_000}}, func(state.Result) {})
+			withEightKilowatts(w)
+			list("new")
+			for second := 152; enrols && second < 400; second += 5 {
+				w.RunUntil(time.Duration(second) * time.Second)
+				enrolNewcomer(w)
+				s := w.Controller(w.Leader()).State()
+				if node := s.NodeByName("new"); node != nil && s.Covered(node) && 4*s.RaisedCeiling(s.Node(1))+node.Reserved() > 50_000 {
+					t.Fatalf("at %d s it has its floor beside ceilings of %v", second, s.RaisedCeiling(s.Node(1)))
+				}
+			}
+			w.RunUntil(585 * time.Second)
+			if s := w.Controller(w.Leader()).State(); s.RaisedCeiling(s.Node(1)) > 10_000 || s.Ceiling("new") < 9990 {
+				t.Errorf("the ceilings have come to %v and %v", s.RaisedCeiling(s.Node(1)), s.Ceiling("new"))
+			}
+			takesANewcomerWithinItsBudget(t, w)
+		})
+	}
 }

@@ -38,6 +38,7 @@ type Host struct {
 	peers   []*peer
 
 	contract     *corridor.Contract // the leader's latest; nil until one has come
+	storedSeal   bool               // as [Update.Sealed]
 	shareWeights []lease.Part
 
 	changes changes // of a controller's nodes
@@ -361,7 +362,7 @@ func (h *Host) Update(now mono.Time, update Update) {
 		h.listed = update.Book.Version
 	}
 	if update.Applied != 0 {
-		h.allots = update.Allots
+		h.allots, h.storedSeal = update.Allots, update.Sealed
 		h.takeShareWeights(update.ShareWeights)
 	}
 	if update.Ready {

@@ -53,6 +53,9 @@ func (h *Host) lead(now mono.Time) {
 		h.callRoll()
 	}
 	h.callFits()
+	if h.awaitsContract() {
+		return
+	}
 
 	own := h.peer(h.self.ID)
 	own.applied, own.pace = h.applied, h.gate.pace

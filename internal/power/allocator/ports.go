@@ -63,6 +63,8 @@ type Update struct {
 	Removed []site.NodeID
 	// Tallies are by feeder, and come with every change of a node.
 	Tallies []Tally
+	// Sealed comes with Applied, and says that the site is.
+	Sealed bool
 	// ShareWeights are a sealed site's, as [lease.WeightOf] reads them. They come with Applied.
 	ShareWeights []lease.Part
 	// Allots comes with Applied, and says that the log's format has allocations.

@@ -48,6 +48,10 @@ func (h *Host) sealed() bool {
 	return h.contract != nil && h.contract.Sealed && len(h.contract.Bounds) > 0
 }
 
+// awaitsContract reports whether a leader that has just started must wait for the contract before it plans a recount.
+// It would otherwise move a sealed site's shares in one step, for a new floor or away from their weights.
+func (h *Host) awaitsContract() bool { return h.storedSeal && h.contract == nil }
+
 // keeper returns the feeder's keeper, or nil if this Host is not its primary, or an earlier one may still grant.
 // A keeper lasts only while no other Host can have been the primary, so not across an epoch that this one missed.
 func (h *Host) keeper(now mono.Time, f *feeder) *corridor.Keeper {

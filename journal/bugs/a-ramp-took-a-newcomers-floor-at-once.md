@@ -1,0 +1,13 @@
+# A ramp took a newcomer's floor at once
+
+**Found by** an independent tester (a model). An idle node enrolled while a sealed site followed a ramp from 50 to 44 kW, and the draw fell by 10 kW under a limit of 4. A cut of 100 W did the same.
+
+**Cause.** A lower cap came into force only when it had room for the floors that were still waiting. So the steward gave up its pace at any cut, and each step of a ramp is one.
+
+**Fix.** The Book marks the floor of a sealed site's new or unlocked node as deferred, and a cut need not make room for that. The shares fall by the cut's own watts. The newcomer's steps pause from a window before a ramp until its end, since no ledger holds a ramp back.
+
+**The first attempt was not enough.** In simulation the draw still moved by 10.8 kW under a budget of 8. Each recount waited for the newcomer, which was not running, and the ramp's next step began it anew. No cap came into force, so the nodes took the ramp over, toward limits that allow for the newcomer. Recounts no longer wait for such a node. On a feeder with no cap the newcomer's peak also lifted the top of the line, which made the ramp steeper. That top now stays.
+
+**Cost.** A newcomer waits until a ramp is over. What its idle machine draws meanwhile is outside a lowered cap, as it already was outside the standing one.
+
+**Tests.** `TestANewcomerDoesNotHastenASealedSitesRamp` and `TestASmallCutTakesOnlyItsOwnWattsWhileANewcomerWaits`.
