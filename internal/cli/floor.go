@@ -53,7 +53,7 @@ goes by the mode in which the controllers count it, and any other by its file.`,
 			fmt.Fprintln(cmd.OutOrStdout(), "no limit was set: this node's mode is shadow")
 			return nil
 		}
-		if *spare && guardd.Allocated(dir) {
+		if *spare && guardd.WithinAllocation(dir) {
 			fmt.Fprintln(cmd.OutOrStdout(), "no limit was set: this node is on its allocation")
 			return nil
 		}

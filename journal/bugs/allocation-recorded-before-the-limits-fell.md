@@ -6,4 +6,6 @@
 
 **The fix.** The file says that the limits are falling until the guard has seen them fall, and `splay floor` floors such a node. Writing the file only afterwards would have been simpler, but an agent that restarts at once would then find nothing to inherit.
 
-**The test.** `TestStandInCardsKeepNoLoanWhenTheGuardDiesAsItLowersThem`.
+My first fix changed what `Allocated` meant for all five of its callers. Its tester found that a plain stop of an agent then floored a node with slow cards for good, and that the unit's `splay floor` floored a node after every crash, while the guard was still lowering. That command now waits for a living guard, and the other callers ask what they did before.
+
+**The tests.** `TestStandInCardsKeepNoLoanWhenTheGuardDiesAsItLowersThem` and `TestStandInCardsKeepTheirAllocationWhenABorrowingAgentCrashes`.

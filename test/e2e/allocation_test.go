@@ -102,3 +102,25 @@ func TestStandInCardsKeepNoLoanWhenTheGuardDiesAsItLowersThem(t *testing.T) {
 	}
 	s.startAgent()
 }
+
+func TestStandInCardsKeepTheirAllocationWhenABorrowingAgentCrashes(t *testing.T) {
+	s := newCardSite(t)
+	s.startAgent()
+	defer s.busy()()
+	s.run("cap outage 6700W") // which leaves each card 500 W
+	s.matches("grants -o json", `"allocation_w":\s*6[67]\d\d`)
+	s.eventually("the node borrows", func() bool { return s.limits(0, 550, 700) })
+	dir := filepath.Join(s.dir, "n1")
+	check(s.agent.cmd.Process.Kill())
+	for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(time.Millisecond) {
+		if _, err := os.Stat(filepath.Join(dir, "allocation.json")); err == nil {
+			break
+		}
+	}
+	if !guardd.Allocated(dir) || !guardd.WithinAllocation(dir) {
+		t.Error("a node would be floored while its guard is lowering the limits")
+	}
+	_ = s.agent.cmd.Wait()
+	s.stays("with no agent", 480, 500)
+	s.startAgent()
+}

@@ -36,8 +36,22 @@ func legacyPath(dir string) string { return filepath.Join(dir, "allocation.json"
 
 // Allocated reports whether a guard has left the node whose directory is dir on its allocation since the machine started.
 func Allocated(dir string) bool {
-	file, ok := readLegacy(dir)
-	return ok && !file.Falling
+	_, ok := readLegacy(dir)
+	return ok
+}
+
+// WithinAllocation reports whether the limits have also come down to that. It waits for a guard that is lowering them.
+func WithinAllocation(dir string) bool {
+	for began := time.Now(); ; time.Sleep(5 * time.Millisecond) {
+		pid, _ := PID(dir)
+		file, ok := readLegacy(dir)
+		if !ok || !file.Falling {
+			return ok
+		}
+		if pid == 0 || time.Since(began) > file.Hardware.Actuation+time.Second {
+			return false
+		}
+	}
 }
 
 func readLegacy(dir string) (file legacyFile, ok bool) {
