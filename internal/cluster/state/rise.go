@@ -72,11 +72,11 @@ func (s *State) countUnlimited(node *Node, spec *NodeSpec) {
 // asksToRise reports whether an enrolment is a request for a higher floor, and not the news of one that is drawn already.
 func (s *State) asksToRise(known *Node, c *Command) bool {
 	switch {
-	case s.version < V4 || s.head.Book.Held || c.Former != Former{}:
+	case s.version < V4 || c.Former != Former{}:
 		return false
-	case known == nil:
-		return true
-	case known.Unreported || known.Unsettled || known.Revoked || known.Proof != c.Enrol.Proof || known.Mode == site.Shadow:
+	case known == nil: // With no wiring, a restored cluster cannot tell a new node from one that it has forgotten.
+		return !s.head.Book.Held || len(s.wired.racks) > 0
+	case known.Unreported || known.Revoked || known.Proof != c.Enrol.Proof || known.Mode == site.Shadow:
 		return false
 	}
 	return c.Enrol.Hardware.NodeFloor() > known.Hardware.NodeFloor()

@@ -70,9 +70,19 @@ func (b *Book) Kept() site.Watts { return max(b.InForce, b.sum(b.beyondReach)) }
 // beyondReach returns what a feeder may draw whatever its servers do.
 func (b *Book) beyondReach(f *Feeder) site.Watts {
 	if b.Held {
-		return f.Reserved + max(f.Failed, b.Unleased(f))
+		return f.Reserved + max(f.Failed, b.Unleased(f), b.failedBesideAway(f))
 	}
-	return f.Reserved + f.Failed
+	return f.Reserved + max(f.Failed, b.failedBesideAway(f))
+}
+
+// failedBesideAway returns what a feeder's failed accelerators may draw together with the allocations that its silent nodes
+// have kept, or 0 if there are not both. The Charge covers only the larger, and nothing says that they are on the same nodes.
+func (b *Book) failedBesideAway(f *Feeder) site.Watts {
+	kept := min(f.Most(f.Away), b.Unleased(f))
+	if !b.CoversExactly || f.Failed == 0 || kept == 0 {
+		return 0
+	}
+	return min(f.Failed+kept, max(f.Basis, f.Failed))
 }
 
 // KeptBy is Kept for one feeder, or 0 if that has no cap in force.
