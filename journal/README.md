@@ -78,6 +78,7 @@ Each entry records one design decision: the problem, every option that was tried
 | [Curtailments, shedding and protected jobs](curtailment.md) | Yes. |
 | [A curtailment of a source holds through the loss of another](a-curtailed-source.md) | Yes. |
 | [One answer to what a node may draw](what-a-node-may-draw.md) | Yes. |
+| [A search for passed limits](a-search-for-passed-limits.md) | Yes. |
 | [Jobs that a curtailment holds](jobs-that-a-curtailment-holds.md) | Yes. |
 | [Three mechanisms that did not know of protected jobs](protected-under-lids-and-corridors.md) | Yes, but for the loans of sealed nodes, which the next entry replaces. |
 | [Moving ceilings and shares on a sealed site](moving-watts-on-a-sealed-site.md) | Yes. |

@@ -3,7 +3,8 @@
 // virtual time under job churn and a storm of faults, checks the promises
 // throughout, then heals everything and requires progress. TestRatedSearch does the
 // same on a feed with a short-time rating, and meters the draw and the ballast. TestUpgradeSearch
-// does it while the controllers go from an earlier release to this one.
+// does it while the controllers go from an earlier release to this one. TestLimitSearch judges the
+// true draw against what the API calls in force or met, while nodes change their states and backups are restored.
 //
 //	go test ./test/faults -v -run Search -timeout 0 -seeds 100000
 //

@@ -63,6 +63,8 @@ type trial struct {
 	wired *wired
 	// lingers is for how long the trial goes on after its jobs have finished.
 	lingers time.Duration
+	// instead, if it is set, is run in place of the storm.
+	instead func() error
 
 	controllers []site.ControllerID // all that ever ran
 	allocators  int                 // how many; their ids follow the founders'
@@ -147,6 +149,9 @@ func (t *trial) run() (err error) {
 			err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
 		}
 	}()
+	if t.instead != nil {
+		return t.instead()
+	}
 	text := t.drawSite()
 	t.allocators = pick(t, 0, 0, 1, 5)
 	if t.scenario, err = scenario.Parse([]byte(text)); err != nil {
