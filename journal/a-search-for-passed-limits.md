@@ -20,7 +20,7 @@ The rejected designs were ruled out by reasoning, and not built.
 - A card was first raised to its peak behind the guard's back, and lost in the same instant. That broke a cap, but no program could have known of it. The card now keeps its limit, or the next guard finds it lost at its peak.
 - The plant gives all of a job's cards the draw of the slowest, so a stuck card drew nothing extra. The search counts such a card at its limit.
 
-**On 18f9e967**, with only the simulator's new hooks added, 22 of the first 200 seeds fail. Among its failures are floors that rise past a limit, failed cards that a named limit forgets, curtailments that are taken and missed (seeds 33, 138 and 195), and restores that trust their backups (28, 36, 44 and 52). One of each kind is planted in `test/faults/testdata/planted`.
+**On 18f9e967**, with only the simulator's new hooks added, 22 of the first 200 seeds fail. Among its failures are floors that rise past a limit, failed cards that a named limit forgets, curtailments that are taken and missed (seeds 33, 138 and 195), and restores that trust their backups (28, 36, 44 and 52). Three of those kinds are planted in `test/faults/testdata/planted`. For the curtailments, a stopped node of another scheduler was made to count as idle. The search had not caught that after some minutes, so it is not planted.
 
 **It found two more** in the code that had mended those: [a cut beside a failed card and a silent node](bugs/a-cut-forgot-a-failed-card-beside-a-silent-node.md), and [a floor that rose during a restore](bugs/a-floor-rose-during-a-restore.md).
 

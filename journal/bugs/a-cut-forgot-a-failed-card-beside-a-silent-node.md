@@ -6,6 +6,8 @@
 
 **Fix.** `Book.failedBesideAway` adds them, from format 4. The figure that is shown as in force has it too, so a card that fails later takes that word back.
 
+**What is left.** `Book.settle` still takes the larger of the two, and the proof that a curtailment is met starts from its figure. No seed has shown a wrong "met".
+
 **Cost.** The Book does not say which node a failed card is on. If it is on the silent one, it counts beside that node's allocation, and a cut waits for a little more room than it needs.
 
 **Test.** `TestACutNeedsRoomForFailedCardsAndSilentAllocationsTogether`.
