@@ -34,7 +34,8 @@ func (s *Status) hindrance() string {
 	case s.Standing == consensus.Outside:
 		return "is not a member of the cluster: see `splay controllers add`"
 	case s.Cluster == 0:
-		return fmt.Sprintf("has an empty disk, and waits for a cluster (silent: %v): if this is a new one, stop one of its controllers and run `splay controller found` there", s.Awaited)
+		return fmt.Sprintf("has an empty disk, and waits for a cluster (silent: %v): if this is a new one, stop one of its controllers and run `splay controller found` there, "+
+			"and if every disk was lost, restore a backup", s.Awaited)
 	case len(s.Foreign) > 0:
 		return fmt.Sprintf("waits for controllers %v, which belong to another cluster: after a restore, start every controller but the restored one on an empty directory", s.Foreign)
 	case s.MostlyEmpty:

@@ -87,6 +87,29 @@ func TestAShortFileIsNewOrDamaged(t *testing.T) {
 	}
 }
 
+func TestALostDatabaseBesideASnapshotIsNoNewDisk(t *testing.T) {
+	for name, lose := range map[string]func(path string) error{
+		"deleted": os.Remove,
+		"emptied": func(path string) error { return os.Truncate(path, 0) },
+		"made anew": func(path string) error {
+			removed := os.Remove(path)
+			db, err := bbolt.Open(path, 0o600, nil)
+			return errors.Join(removed, err, db.Close())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := t.TempDir()
+			write(t, dir, sample()...)
+			check(t, lose(filepath.Join(dir, "raft.db")))
+			for start := range 2 { // a supervisor starts it again
+				if _, _, err := store.Open(dir); !errors.Is(err, store.ErrDamaged) {
+					t.Fatalf("start %d gives %v", start+1, err)
+				}
+			}
+		})
+	}
+}
+
 func TestDamageWhileRunningBreaksTheDisk(t *testing.T) {
 	dir := t.TempDir()
 	write(t, dir, deep()...)

@@ -41,7 +41,8 @@ var (
 )
 
 // ErrDamaged marks a directory whose contents fail their checks.
-var ErrDamaged = errors.New("damaged: if the other controllers are well, move the directory away and start again, and this one will copy their state")
+var ErrDamaged = errors.New("damaged: if the other controllers are well, move the directory away and start again, and this one will copy their state; " +
+	"if there are none, move it away and restore a backup")
 
 // ErrBroken marks a write after which nothing is known of what the disk holds. A failed
 // sync may have dropped the pages that it could not write, so a second try could succeed
@@ -64,6 +65,9 @@ type Disk struct {
 func Open(dir string) (*Disk, consensus.Stored, error) {
 	d := &Disk{dir: dir, staged: map[*consensus.Snapshot]snapshotRecord{}}
 	stored, formatted, err := d.read()
+	if err == nil && !formatted {
+		err = d.checkUnused()
+	}
 	if err == nil {
 		// The free list is rebuilt at each start instead of being written at each commit.
 		d.db, err = d.open(bbolt.Options{NoFreelistSync: true, FreelistType: bbolt.FreelistMapType})
@@ -106,6 +110,8 @@ func guarded(use func() error) (err error) {
 func (d *Disk) read() (stored consensus.Stored, formatted bool, err error) {
 	path := filepath.Join(d.dir, databaseName)
 	switch info, err := os.Stat(path); {
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return stored, false, err
 	case err != nil || info.Size() == 0:
 		return stored, false, os.MkdirAll(d.dir, 0o700)
 	case info.Size() < int64(newPages*os.Getpagesize()):

@@ -92,9 +92,25 @@ func (d *Disk) sweep(inForce uint64) {
 	d.files.Unlock()
 	files, _ := os.ReadDir(d.dir)
 	for _, file := range files {
-		var index uint64
-		if _, err := fmt.Sscanf(file.Name(), "snapshot-%d-", &index); err == nil && index < inForce {
+		if index, named := snapshotIndex(file.Name()); named && index < inForce {
 			_ = os.Remove(filepath.Join(d.dir, file.Name()))
 		}
 	}
+}
+
+func snapshotIndex(file string) (index uint64, named bool) {
+	_, err := fmt.Sscanf(file, "snapshot-%d-", &index)
+	return index, err == nil
+}
+
+// checkUnused is for a directory whose database is missing or blank. The database is made and synced
+// before any snapshot is written, so a snapshot shows that this one has been lost, and is not new.
+func (d *Disk) checkUnused() error {
+	files, err := os.ReadDir(d.dir)
+	for _, file := range files {
+		if _, named := snapshotIndex(file.Name()); named {
+			return fmt.Errorf("%s is missing or empty beside %s, so the directory is %w", databaseName, file.Name(), ErrDamaged)
+		}
+	}
+	return err
 }
