@@ -32,24 +32,24 @@ func (f *fake) startEarlier(t *testing.T) string {
 	}))
 }
 
-func (f *fake) SetSwing(ctx context.Context, _ *pb.SetSwingRequest) (*pb.SetSwingResponse, error) {
-	return &pb.SetSwingResponse{}, f.take(ctx, "")
+func (f *fake) ConfirmCap(ctx context.Context, _ *pb.ConfirmCapRequest) (*pb.ConfirmCapResponse, error) {
+	return &pb.ConfirmCapResponse{}, f.take(ctx, "")
 }
 
 func TestAControllerThatIsNotUpgradedTakesNoRequestThatItWouldMisread(t *testing.T) {
-	seal := &pb.SetSwingRequest{Sealing: pb.Sealing_SEALING_ON}
+	listing := &pb.ConfirmCapRequest{CapW: 1, Nodes: "gpu[1-8]"}
 	earlier, upgraded := &fake{behave: works}, &fake{behave: works}
 	address := earlier.startEarlier(t)
 
-	_, err := dial(t, time.Second, address).SetSwing(t.Context(), seal)
+	_, err := dial(t, time.Second, address).ConfirmCap(t.Context(), listing)
 	if err == nil || Unknown(err) || !strings.Contains(err.Error(), "upgraded, and "+address+" has not") {
 		t.Errorf("alone, it answers with %v", err)
 	}
-	_, err = dial(t, 10*time.Second, address, upgraded.start(t, cluster)).SetSwing(t.Context(), seal)
+	_, err = dial(t, 10*time.Second, address, upgraded.start(t, cluster)).ConfirmCap(t.Context(), listing)
 	if err != nil || len(earlier.seen()) != 0 {
 		t.Errorf("beside an upgraded one it took %d orders, and the answer is %v", len(earlier.seen()), err)
 	}
-	if _, err := dial(t, 10*time.Second, address).SetSwing(t.Context(), &pb.SetSwingRequest{Ready: new(true)}); err != nil {
+	if _, err := dial(t, 10*time.Second, address).ConfirmCap(t.Context(), &pb.ConfirmCapRequest{CapW: 1}); err != nil {
 		t.Errorf("it answers an order that it can read with %v", err)
 	}
 }
@@ -62,29 +62,10 @@ func TestACallThatAControllerLacksPointsToTheUpgrade(t *testing.T) {
 	}
 }
 
-func TestEveryOptionThatTheLastReleaseLacksWaitsForTheUpgrade(t *testing.T) {
-	const lastReleased = 19 // of JobSpec's fields
-	requests := []proto.Message{&pb.SetSwingRequest{Sealing: pb.Sealing_SEALING_ON}, &pb.SetSwingRequest{Limits: []*pb.GridLimit{{}}}}
-	requests = append(requests, &pb.SetQuotaRequest{Protected: new(true)}, &pb.ReadLogsRequest{RanksOnly: true})
-	fields := new(pb.JobSpec).ProtoReflect().Descriptor().Fields()
-	for i := range fields.Len() {
-		if field, spec := fields.Get(i), new(pb.JobSpec); field.Number() > lastReleased {
-			for _, value := range []string{`"1"`, `true`, `[{}]`, `"2027-01-01T00:00:00Z"`, `1`} {
-				if protojson.Unmarshal([]byte(`{"`+field.JSONName()+`": `+value+`}`), spec) == nil {
-					break
-				}
-			}
-			requests = append(requests, &pb.SubmitRequest{Spec: spec})
-		}
-	}
-	for _, request := range requests {
-		if !needsUpgrade(request) {
-			t.Errorf("%T{%v} would be misread", request, request)
-		}
-	}
+func TestARequestThatTheLastReleaseCanServeWaitsForNoUpgrade(t *testing.T) {
 	// An agent is upgraded first, so the old controllers must take its enrolment without what they do not know.
 	for _, request := range []proto.Message{
-		&pb.SetCapRequest{CapW: 1}, &pb.SetSwingRequest{Ready: new(true)}, &pb.EnrolRequest{Mode: pb.NodeMode_NODE_MODE_SHADOW, ImposedLimitW: 400},
+		&pb.SetCapRequest{CapW: 1}, &pb.SetSwingRequest{Sealing: pb.Sealing_SEALING_ON}, &pb.EnrolRequest{Scripts: &pb.Scripts{PrologS: 1}},
 	} {
 		if needsUpgrade(request) {
 			t.Errorf("%T{%v} would wait for nothing", request, request)
