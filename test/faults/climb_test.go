@@ -1,10 +1,12 @@
 package faults
 
 import (
+	"testing"
 	"time"
 
 	"splay/internal/power/level"
 	"splay/internal/power/telemetry"
+	"splay/test/openbug"
 )
 
 // An operator's budget makes no exception for power that returns. The storm's lowest draw bounds the highest for a whole
@@ -23,6 +25,8 @@ const (
 type climb struct {
 	// paced says that the swing budget was what held the jobs down, when their power should otherwise have been back.
 	paced bool
+	// late names a feeder that was still starved after the second minute.
+	late string
 	// over says that no feeder is starved any longer.
 	over    bool
 	feeders []feederClimb
@@ -48,6 +52,7 @@ func (t *trial) awaitClimb() {
 			t.failf("%v after healing, %s", t.climbTime(), missing)
 		}
 		if t.Now() > due+level.Window {
+			t.climb.late = missing
 			return
 		}
 		t.RunUntil(t.Now() + 100*ms)
@@ -117,4 +122,14 @@ func (t *trial) measureClimb() {
 		}
 		f.joules, f.toW, f.part = joules[id], max(f.toW, watts), min(f.part, part)
 	}
+}
+
+// About one seed in 500 shows this, and any change of the simulator's random stream picks another.
+func TestAStarvedFeederIsFedWithinTwoMinutes(t *testing.T) {
+	trial := newTrial(1277)
+	trial.curtailing, trial.rated = true, trial.random.IntN(3) == 0
+	if err := trial.run(); err != nil {
+		t.Fatal(err)
+	}
+	openbug.ExpectAtTimes(t, "a coarse feeder climbs slowly after a fault", trial.climb.late != "", "%s", trial.climb.late)
 }

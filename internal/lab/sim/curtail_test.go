@@ -186,7 +186,7 @@ func TestACurtailedPartLeavesItsWattsToTheRest(t *testing.T) {
 				w.Hit(scenario.Kill, ControllerProcess(1), ControllerProcess(2))
 			}
 			most := highestLimits(w, 25*time.Second, 35*time.Second)
-			if most[1] > 80000 || most[1] < 75000 || most[0] < 110000 || !outage && most[0] < 135000 {
+			if most[1] > 80000 || most[1] < 75000 || most[0] < 110000 || !outage && most[0] < 140000 {
 				t.Errorf("%v, with an outage %v: the halves' limits came to %v", scope, outage, most)
 			}
 			if after := highestLimits(w, 39*time.Second, 40*time.Second); after[1] < 90000 {

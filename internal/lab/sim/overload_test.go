@@ -188,3 +188,28 @@ func TestAnOverloadWithLongStallsMakesNoNodeComeAndGo(t *testing.T) {
 	stall(w, 150*time.Millisecond)
 	expectEqualCap(t, w)
 }
+
+// expectCarried requires so many nodes to have leases at every instant from 20 s on.
+func expectCarried(t *testing.T, w *World, least int) {
+	t.Helper()
+	carried := crowd - lapsed(finish(t, w), 20, 40)
+	t.Logf("%d nodes kept leases", carried)
+	if carried < least {
+		t.Errorf("want %d", least)
+	}
+}
+
+func TestTheNodesThatAnOverloadedSiteCanCarryKeepTheirLeases(t *testing.T) {
+	t.Parallel()
+	for _, percent := range []int{150, 300} {
+		onSeeds(t, percent, func(t *testing.T, w *World) { expectCarried(t, w, crowd*100/percent) })
+	}
+}
+
+func TestAFullStandbyKeepsItsOwnNodes(t *testing.T) {
+	t.Parallel()
+	onSeeds(t, 300, func(t *testing.T, w *World) {
+		stall(w, 80*time.Millisecond)
+		expectCarried(t, w, crowd/3)
+	})
+}

@@ -3,6 +3,8 @@ package allocator
 import (
 	"slices"
 
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
 	"splay/internal/power/curtail"
 	"splay/internal/power/lease"
 	"splay/internal/power/wire"
@@ -47,4 +49,31 @@ func (n *node) schedule(book *lease.Book) curtail.Schedule {
 		}
 	}
 	return curtail.NewSchedule(entries)
+}
+
+// curtailedWant bounds a feeder's demand by what the curtailments of named limits let its nodes use. The demand is a
+// mean over many seconds, and for that long the feeder would otherwise keep watts that the others could have.
+func (h *Host) curtailedWant(now mono.Time, f *feeder, want site.Watts) site.Watts {
+	var due []curtail.Cut
+	var usable site.Watts
+	at := h.clock.Site(now)
+	for _, cut := range h.voucher.Book().Cuts {
+		if cut.Scope.Limit != "" && cut.Course.Depth(at, at) == 1 {
+			due = append(due, cut)
+			usable += cut.Kept
+		}
+	}
+	if len(due) == 0 {
+		return want
+	}
+	for _, n := range f.nodes {
+		steps := uint16(curtail.Steps)
+		for i := range due {
+			if slices.Contains(n.Above, due[i].Element) {
+				steps = min(steps, due[i].Others)
+			}
+		}
+		usable += n.span * site.Watts(steps) / curtail.Steps
+	}
+	return min(want, usable)
 }

@@ -104,7 +104,7 @@ func (h *Host) survey(now mono.Time, f *feeder) Load {
 		f.empty, f.serving = empty, 0
 	}
 	if f.serving >= settling {
-		load.Want = f.wantOfAll(summary.Want)
+		load.Want = h.curtailedWant(now, f, f.wantOfAll(summary.Want))
 	}
 	if f.ledger.Primary() {
 		load.Loans = new(f.loans)
