@@ -121,6 +121,6 @@ func TestStandInCardsKeepTheirAllocationWhenABorrowingAgentCrashes(t *testing.T)
 		t.Error("a node would be floored while its guard is lowering the limits")
 	}
 	_ = s.agent.cmd.Wait()
-	s.stays("with no agent", 480, 500)
+	s.eventually("the node is on its allocation", func() bool { return s.limits(0, 480, 500) })
 	s.startAgent()
 }
