@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -79,19 +80,29 @@ func (s *session) backup(ctx context.Context, q *pb.BackupRequest, out io.Writer
 	}
 }
 
-// spool takes all of a backup before it gives out any, since a controller hangs up on a slow reader.
+// spoolPieces is more than the largest backup has.
+const spoolPieces = 1 << 16
+
+// pieces is a writer that does not wait for its reader.
+type pieces chan []byte
+
+func (p pieces) Write(data []byte) (int, error) {
+	p <- bytes.Clone(data)
+	return len(data), nil
+}
+
+// spool keeps in memory what out is not ready for, since a controller hangs up on a slow reader.
 func spool(out io.Writer, save func(io.Writer) error) error {
-	file, err := os.CreateTemp("", "splay-backup")
-	if err != nil {
-		return err
+	queue := make(pieces, spoolPieces)
+	var saveErr error
+	go func() {
+		defer close(queue)
+		saveErr = save(queue)
+	}()
+	for piece := range queue {
+		if _, err := out.Write(piece); err != nil {
+			return err
+		}
 	}
-	defer file.Close()
-	if err := errors.Join(os.Remove(file.Name()), save(file)); err != nil {
-		return err
-	}
-	if _, err := file.Seek(0, io.SeekStart); err != nil {
-		return err
-	}
-	_, err = io.Copy(out, file)
-	return err
+	return saveErr
 }

@@ -1,21 +1,23 @@
 package remote
 
 import (
-	"bytes"
 	"io"
 	"testing"
 )
 
-func TestABackupIsTakenWholeBeforeItsReaderIsWaitedFor(t *testing.T) {
-	var out bytes.Buffer
-	err := spool(&out, func(w io.Writer) error {
-		_, err := io.WriteString(w, "a backup")
-		if out.Len() > 0 {
-			t.Error("the reader could hold up the controller")
-		}
-		return err
-	})
-	if err != nil || out.String() != "a backup" {
-		t.Errorf("got %q and %v", &out, err)
+func TestABackupIsTakenWholeWhileItsReaderPauses(t *testing.T) {
+	reader, writer := io.Pipe()
+	taken := make(chan struct{})
+	go func() {
+		writer.CloseWithError(spool(writer, func(w io.Writer) error {
+			defer close(taken)
+			_, _ = io.WriteString(w, "a ")
+			_, err := io.WriteString(w, "backup")
+			return err
+		}))
+	}()
+	<-taken
+	if got, err := io.ReadAll(reader); err != nil || string(got) != "a backup" {
+		t.Errorf("got %q and %v", got, err)
 	}
 }
