@@ -4,10 +4,10 @@
 
 **Cause.** A lower cap came into force only when it had room for the floors that were still waiting. So the steward gave up its pace at any cut, and each step of a ramp is one.
 
-**Fix.** The Book marks the floor of a sealed site's new or unlocked node as deferred, and a cut need not make room for that. The shares fall by the cut's own watts. The newcomer's steps pause from a window before a ramp until its end, since no ledger holds a ramp back.
+**Tried in 0303381e, and undone.** The Book marks the floor of a sealed site's new or unlocked node as deferred, and a cut need not make room for that. The shares fall by the cut's own watts. The newcomer's steps pause from a window before a ramp until its end, since no ledger holds a ramp back.
 
 **The first attempt was not enough.** In simulation the draw still moved by 10.8 kW under a budget of 8. Each recount waited for the newcomer, which was not running, and the ramp's next step began it anew. No cap came into force, so the nodes took the ramp over, toward limits that allow for the newcomer. Recounts no longer wait for such a node. On a feeder with no cap the newcomer's peak also lifted the top of the line, which made the ramp steeper. That top now stays.
 
-**Cost.** A newcomer waits until a ramp is over. What its idle machine draws meanwhile is outside a lowered cap, as it already was outside the standing one.
+**Why it was undone.** A second independent tester (a model) showed a worse fault: a curtailment to 21 kW was reported as met while the site drew up to 23.4 kW for 40 s, since the waiting machine draws its idle watts. The wrong guess was that it could stay outside the caps. A next attempt could defer the floor only while a ramp falls, and count it at the end and in any immediate cut.
 
-**Tests.** `TestANewcomerDoesNotHastenASealedSitesRamp` and `TestASmallCutTakesOnlyItsOwnWattsWhileANewcomerWaits`.
+**Test.** The bug is open, and `TestANewcomerDoesNotHastenASealedSitesRamp` shows it.

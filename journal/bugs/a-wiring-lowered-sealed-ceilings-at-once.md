@@ -4,10 +4,10 @@
 
 **Cause.** Slices go by the listed nodes, and a new wiring divided them again at once. Only the leader's own raises waited for a clearance.
 
-**Fix.** On a sealed site a new wiring gives each node whose ceiling would fall a raise to the one that it had, as far as the new limits have room. The leader then ends those raises in its usual steps. A new node whose floor needs their watts is left out of the division, and waits until they are gone.
+**Tried in 0303381e, and undone.** On a sealed site a new wiring gives each node whose ceiling would fall a raise to the one that it had, as far as the new limits have room. The leader then ends those raises in its usual steps. A new node whose floor needs their watts is left out of the division, and waits until they are gone.
 
 **Rejected on paper.** Refusing the enrolment meanwhile would have ended the agent in the most ordinary use: list a node, and then start it.
 
-**Cost.** The newly listed node gets its slice over some windows: about seven minutes in simulation, for 10 kW under a budget of 8 kW a minute. Other nodes whose floors are over their slices wait with it. If running jobs were admitted on raises that leave no room for its floor, it waits while those come down too. A lower `hard` or a higher `other` is a cut, and still takes its own watts at once.
+**Why it was undone.** A second independent tester (a model) showed a worse fault: the wiring was said to be in force, the listed machine was switched on, and a rack with a hard limit of 26 kW drew up to 28.4 kW for 20 s. A next attempt could call the wiring in force only once those raises are gone, and always count an enrolled machine.
 
-**Test.** `TestASealedRackMakesRoomForAListedNodeWithinItsBudget`.
+**Test.** The bug is open, and `TestASealedRackMakesRoomForAListedNodeWithinItsBudget` shows it.

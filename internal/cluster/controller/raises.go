@@ -26,9 +26,9 @@ type raiseSearch struct {
 
 // settledSlices has what the raises were last found to be right for.
 type settledSlices struct {
-	needs        state.Needs
-	changed      uint64
-	nodes, alive int
+	needs   state.Needs
+	changed uint64
+	alive   int
 }
 
 func (s *raiseSearch) run() {
@@ -53,14 +53,13 @@ func (s *raiseSearch) wayToRaises() *state.Reslicing {
 	if wiring.Fitting() {
 		return nil
 	}
-	needs, nodes := s.unlentNeeds(), s.state.Total().Nodes
-	alive := nodes - len(s.silent)
-	if settled.changed == wiring.Changed && settled.nodes == nodes && settled.alive == alive && maps.Equal(settled.needs, needs) {
+	needs, alive := s.unlentNeeds(), s.state.Total().Nodes-len(s.silent)
+	if settled.changed == wiring.Changed && settled.alive == alive && maps.Equal(settled.needs, needs) {
 		return nil
 	}
 	way := s.state.Reslice(needs, s.isSilent)
 	if way == nil {
-		*settled = settledSlices{needs, wiring.Changed, nodes, alive}
+		*settled = settledSlices{needs, wiring.Changed, alive}
 	}
 	return way
 }

@@ -183,7 +183,7 @@ func (s *State) followFloors() {
 		s.divide(false)
 	}
 	if moved {
-		s.endWaitsBesideRaises()
+		s.endWaits()
 	}
 }
 
@@ -223,9 +223,6 @@ func (s *State) divideWith(raises []Raise, regrouped bool) {
 	d, tree, book := &s.head.Division, s.wired.Tree, &s.head.Book
 	lowered, excess := s.limitOrders()
 	held := s.holdings()
-	if s.newcomersWait(raises, held) {
-		held = held.settled()
-	}
 	shares, had := tree.Divide(lowered, excess, held.fixed()), d.Raises
 	d.Raises = nil
 	if len(raises) > 0 {
@@ -310,8 +307,7 @@ func (s *State) findOutlets() {
 }
 
 // rewire puts a checked wiring in place of the present one. Each node brings the ceiling that it may have to its new rack.
-// The nodes keep what they can of the ceilings in had, which is nil if those are to fall at once.
-func (s *State) rewire(next *wired, had []Raise) {
+func (s *State) rewire(next *wired) {
 	old, was := s.wired, s.head.Division
 	s.wired, s.head.Division, s.outlets, s.census = next, Division{}, nil, nil
 	s.pools = nil
@@ -341,11 +337,7 @@ func (s *State) rewire(next *wired, had []Raise) {
 		}
 		d.Highest[rack] = max(d.Highest[rack], highest)
 	}
-	raises := was.Raises
-	if had != nil {
-		raises = s.keptCeilings(had)
-	}
-	s.divideWith(raises, true)
+	s.divideWith(was.Raises, true)
 	joined := s.joined(old, next)
 	for i := range next.Elements {
 		from, known := old.Find(next.Elements[i].Name)
@@ -443,7 +435,7 @@ func (s *State) fit(c *Fit) {
 	if !shrunk {
 		s.grantRaises()
 		s.head.Book.Fit()
-		s.endWaitsBesideRaises()
+		s.endWaits()
 	}
 }
 
@@ -515,6 +507,6 @@ func (s *State) reportSources(c *Sources) Result {
 	}
 	next := *s.wired
 	next.Tree, _ = wiring.New(next.Elements, s.head.Wiring.Survive, down) // what is down makes no wiring wrong
-	s.rewire(&next, nil)
+	s.rewire(&next)
 	return Result{}
 }

@@ -1,8 +1,6 @@
 package state
 
 import (
-	"slices"
-
 	"splay/internal/base/site"
 	"splay/internal/power/wiring"
 )
@@ -14,27 +12,19 @@ type holdings struct {
 }
 
 type heldNode struct {
-	node   site.NodeID
-	rack   int
-	watts  site.Watts
-	awaits Awaits
+	node  site.NodeID
+	rack  int
+	watts site.Watts
 }
-
-func (n heldNode) isNew() bool { return n.awaits == awaitsFirstFloor }
 
 func (s *State) holdings() holdings {
 	h := holdings{len(s.wired.Elements), make([]heldNode, 0, s.total.Nodes)}
 	for node := range s.Nodes(0) {
 		if rack, listed := s.wired.element(node.Name); listed {
-			h.nodes = append(h.nodes, heldNode{node.ID, rack, s.held(node), node.Awaits})
+			h.nodes = append(h.nodes, heldNode{node.ID, rack, s.held(node)})
 		}
 	}
 	return h
-}
-
-// settled leaves out the nodes that have never had their floors.
-func (h holdings) settled() holdings {
-	return holdings{h.elements, slices.DeleteFunc(slices.Clone(h.nodes), heldNode.isNew)}
 }
 
 func (h holdings) fixed() wiring.Fixed { return h.with(nil, nil) }

@@ -283,7 +283,7 @@ func (s *State) setWiring(at site.Time, w *Wiring) Result {
 	}
 	s.head.Wiring, s.changes.Wiring = *w, true
 	s.placeOrders(next)
-	s.rewire(next, s.presentCeilings())
+	s.rewire(next)
 	return Result{}
 }
 

@@ -81,8 +81,6 @@ type Feeder struct {
 	Reserved site.Watts `cbor:"Reserved" wire:"4"`
 	// Covered is as the Book's, where that is lower because another feeder's floors wait.
 	Covered uint64 `cbor:"510,keyasint,omitempty" since:"4" wire:"510"`
-	// Deferred is the part of Floors beyond Reserved that no cut waits for. Its machines are outside the caps until they are covered.
-	Deferred site.Watts `cbor:"540,keyasint,omitempty" since:"4" wire:"540"`
 
 	Epoch   Epoch       `cbor:"Epoch" wire:"5"`  // the latest opened; 0 before the first
 	Oldest  Epoch       `cbor:"Oldest" wire:"6"` // the earliest not closed
@@ -239,39 +237,12 @@ func (b *Book) Enrol(id site.FeederID, floor site.Watts) (ticket uint64, err err
 	return b.Enrolled, nil
 }
 
-// Defer adds a floor that has just been enrolled to its feeder's Deferred, unless it is covered already.
-func (b *Book) Defer(id site.FeederID, floor site.Watts) {
-	f := b.Feeders[id]
-	if f.Reserved < f.Floors {
-		f.Deferred += floor
-		b.write(id, f)
-	}
-}
-
-// cutFloors returns the floors that the site's cap must have room for to be in force. One that is down at the floors allows no share at all.
-func (b *Book) cutFloors() site.Watts {
-	if b.Cap <= b.Floors() {
-		return b.Floors()
-	}
-	return b.Floors() - b.sum(func(f *Feeder) site.Watts { return f.Deferred })
-}
-
-// cutFloors is as the Book's.
-func (f *Feeder) cutFloors() site.Watts {
-	if f.Cap <= f.Floors {
-		return f.Floors
-	}
-	return f.Floors - f.Deferred
-}
-
 // Release takes back what Enrol added, once the node is known to be powered off.
 func (b *Book) Release(id site.FeederID, floor site.Watts, ticket uint64) {
 	f := b.Feeders[id]
 	f.Floors -= floor
 	if b.Covers(id, ticket) {
 		f.Reserved -= floor
-	} else {
-		f.Deferred = max(f.Deferred-floor, 0)
 	}
 	b.write(id, f)
 }
@@ -293,7 +264,7 @@ func (b *Book) SkipAhead() {
 		f := &b.Feeders[i]
 		f.Epoch += 1 << 32
 		f.Oldest, f.Minted, f.Primary, f.Rating = f.Epoch, f.Epoch, Incarnation{}, Rating{}
-		f.Gaps, f.MostGaps, f.Deferred = 0, 0, 0
+		f.Gaps, f.MostGaps = 0, 0
 		if b.Allotting {
 			f.Part, f.Highest, f.Raises, f.Away = 0, Whole, false, f.Basis
 			f.Protection.Boost, f.Protection.Highest = 0, 0
@@ -399,20 +370,18 @@ func (b *Book) settle() {
 	b.Version++
 	b.followLowerings()
 	floors := b.Floors()
-	counted := b.cutFloors()
-	fits := counted+b.Charges() <= b.Cap
+	fits := floors+b.Charges() <= b.Cap
 	for i := range b.Feeders {
 		fits = fits && b.allows(&b.Feeders[i], b.Feeders[i].Loosest, floors)
 	}
-	if fits && counted+max(b.sum(b.drawable), b.sum(func(f *Feeder) site.Watts { return f.Failed })) <= b.Cap {
+	if fits && floors+max(b.sum(b.drawable), b.sum(func(f *Feeder) site.Watts { return f.Failed })) <= b.Cap {
 		b.InForce = b.Cap
 	}
 	for i := range b.Feeders {
-		if f := &b.Feeders[i]; b.allows(f, f.Loosest, floors) && f.cutFloors()+max(f.Carries(), b.drawable(f), f.Failed) <= f.Cap {
+		if f := &b.Feeders[i]; b.hasRoom(f, floors) && f.Floors+max(b.drawable(f), f.Failed) <= f.Cap {
 			f.InForce = f.Cap
 		}
 	}
-	fits = fits && floors+b.Charges() <= b.Cap
 	if fits && b.outageHasRoom() {
 		b.cover(floors)
 	}
@@ -438,9 +407,9 @@ func (b *Book) cover(floors site.Watts) {
 	for i := range b.Feeders {
 		switch f := &b.Feeders[i]; {
 		case all:
-			f.Reserved, f.Deferred, f.Covered = f.Floors, 0, 0
+			f.Reserved, f.Covered = f.Floors, 0
 		case b.CoversExactly && !waits(f):
-			f.Reserved, f.Deferred, f.Covered = f.Floors, 0, b.Enrolled
+			f.Reserved, f.Covered = f.Floors, b.Enrolled
 		}
 	}
 }

@@ -87,8 +87,8 @@ type Steward struct {
 	reshares bool                            // as Reshare asked
 	deposed  map[site.ControllerID]mono.Time // when each last lost a feeder for serving it badly
 
-	pace     Pace
-	standing []site.Watts // the shares that the feeders keep, as of the latest Plan; nil unless they yield
+	pace   Pace
+	yields bool // as of the latest Plan
 	// clearedFor is the latest [Book.Enrolled] that the least draws have got out of the way of, under a Pace that is Leased.
 	clearedFor uint64
 
@@ -162,10 +162,7 @@ func (s *Steward) Plan(now mono.Time, loads []Load, health *Health) []Change {
 	s.allots = s.allots || book.Allotting
 	s.group(book, loads)
 	s.aim(now, book, loads)
-	s.standing = nil
-	if s.yielding(now, book, loads) {
-		s.standing = s.standingShares(book)
-	}
+	s.yields = s.yielding(now, book, loads)
 	ceiling := book.outagePart(loads)
 
 	var changes []Change
@@ -271,7 +268,7 @@ func (s *Steward) tend(now mono.Time, book *Book, id site.FeederID, load *Load, 
 	if s.allots && !book.Held {
 		change.Gaps = load.Gaps
 	}
-	steps := s.standing != nil && s.yield(now, book, load, &change)
+	steps := s.yields && s.yield(now, page, &change)
 	change.Primary, change.Reason = s.primary(now, book, id, load, health)
 	if change.Primary == page.Primary {
 		change.Reason = s.inPlace(now, book, id, load, change.Share)
