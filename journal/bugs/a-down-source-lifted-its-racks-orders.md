@@ -6,7 +6,7 @@
 
 **Fix.** Such a load counts on its usual path, for orders, meters and the draw that is shown. A limit that has such nodes loses its orders only if it is down itself, and others of its nodes have moved to a live source.
 
-**Cost.** If those nodes really are without power, a curtailment above them still counts their floors, until they are locked out.
+**Cost.** If those nodes really are without power, a curtailment above them still counts their floors, until they are locked out. That stopped jobs, and the exception above was wrong too: see [the later rule](a-down-source-needed-one-rule.md).
 
 **Not changed.** The slices allow for all being sound, and for what is down carrying nothing. They do not allow for a mix, where some racks have moved and others still draw through a source that is reported down.
 

@@ -13,6 +13,8 @@ import (
 // poolTally sums up the enrolled nodes of one pool.
 type poolTally struct {
 	Exposure
+	// gone is the part of that which is of nodes that the limit does not carry: see [State.goneFrom].
+	gone Exposure
 	// nodePeaks is the sum of their racks' NodePeak, of which the pool has its limit's firm Part.
 	nodePeaks site.Watts
 	// The rest are as in [Tally], except that least counts measured jobs at the stated level: none gives way under a named limit.
@@ -82,6 +84,9 @@ func (s *State) countInPools(node *Node, sign int) {
 		s.countTight(at, -1)
 		p.nodePeaks += site.Watts(sign) * peak
 		p.Exposure = p.plus(own.Exposure, +1)
+		if s.goneFrom(at, node) {
+			p.gone = p.gone.plus(own.Exposure, +1)
+		}
 		if fixed > node.Reserved() {
 			p.countUnsound(unsoundNode{node.ID, peak, node.Reserved(), fixed, s.suspectNeed(node), fixed - s.surelyFixed(node)}, sign)
 		}
@@ -259,7 +264,19 @@ func (s *State) overLimits(d Demand) *Refusal {
 	if slices.ContainsFunc(s.pools, func(p poolTally) bool { return len(p.unsound) > 0 }) {
 		return nil
 	}
+	if s.version >= V4 && s.head.Book.Wiring.Fitting() && !s.dividedAfresh().BeyondLimits(d) {
+		return nil
+	}
 	return refuse(NeverFits, "the job needs %d accelerators, and the wiring's limits cannot power them at %.0f%% of peak even with no other job", d.Accelerators, 100*s.LevelFor(d))
+}
+
+// dividedAfresh returns a view of the State, not to be changed, whose pools have the room that they will have once a Fit has ended
+// the change that is under way. Until then the slices may still make room for accelerators that have recovered: see [State.followFloor].
+func (s *State) dividedAfresh() *State {
+	view := *s
+	lowered, excess := s.limitOrders()
+	view.head.Division.Shares = s.wired.Divide(lowered, excess, s.Fixed())
+	return &view
 }
 
 // NamedLimit is how a limit or a rack stands.

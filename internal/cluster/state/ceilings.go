@@ -162,6 +162,9 @@ func (s *State) followFloor(old, node *Node) {
 	if !s.wired.limited {
 		return
 	}
+	if s.version >= V4 && len(s.head.Division.Lowered) > 0 && s.runsOn(old) != s.runsOn(node) {
+		s.redivide = true
+	}
 	var before, after site.Watts
 	if old != nil {
 		before = s.fixedOf(old)
@@ -190,10 +193,10 @@ func (s *State) followFloors() {
 // limitOrders returns the arguments of [wiring.Tree.Divide] that say what each limit may carry.
 func (s *State) limitOrders() (map[int]wiring.Lowering, map[int]site.Watts) {
 	d, tree := &s.head.Division, s.wired.Tree
-	lowered := map[int]wiring.Lowering{}
+	lowered, unloaded := map[int]wiring.Lowering{}, s.Unloaded()
 	for _, order := range d.Lowered {
 		i, _ := tree.Find(order.Name)
-		if s.version >= V4 && tree.Dark(i) { // Its hard figure still binds, since it may be live again before that is reported.
+		if unloaded(i) { // Its hard figure still binds, since it may be live again before that is reported.
 			continue
 		}
 		lowering := lowered[i]

@@ -131,3 +131,19 @@ func TestAFailureTakesItsRoomAtOnceWhileACutIsBeingConfirmed(t *testing.T) {
 		t.Errorf("jobs could start on %v beside the doubt, and on %v beside the failure", doubting, spare)
 	}
 }
+
+func TestNoJobIsRefusedForADoubtThatHasPassed(t *testing.T) {
+	s := newWiredSite(t, 14_000)
+	fits, tooLarge := Demand{Accelerators: 8}, Demand{Accelerators: 12}
+	s.must(failing(func(n *NodeSpec) { n.Doubtful = 0b1111 }))
+	s.must(failing(func(*NodeSpec) {}))
+	for _, when := range []string{"before", "after"} {
+		if refusal := s.NeverFits(fits); refusal != nil {
+			t.Errorf("%s the nodes have confirmed: %v", when, refusal)
+		}
+		if s.NeverFits(tooLarge) == nil {
+			t.Errorf("%s the nodes have confirmed, a job that can never run is taken", when)
+		}
+		s.confirm()
+	}
+}

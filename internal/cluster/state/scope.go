@@ -43,7 +43,13 @@ func (s *State) IsBeneath(node *Node, scope curtail.Scope) bool {
 func (s *State) Borne(node *Node, b *Beneath, watts site.Watts) site.Watts {
 	switch {
 	case b.scope.Limit != "":
-		return b.bearing.Of(s.PoolsOf(node), watts)
+		var borne site.Watts
+		for _, pool := range s.PoolsOf(node) {
+			if !s.goneFrom(pool, node) {
+				borne += b.bearing.Of([]int{pool}, watts)
+			}
+		}
+		return borne
 	case s.IsBeneath(node, b.scope):
 		return watts
 	}
@@ -126,17 +132,20 @@ func (s *State) beneathLimit(scope curtail.Scope, bearing wiring.Bearing) Beneat
 	limit, _ := s.Limit(scope.Limit)
 	element, _ := s.wired.Find(scope.Limit)
 	b := sumBeneath(scope, func(figure func(*Exposure) site.Watts) site.Watts {
-		return bearing.Sum(func(pool int) site.Watts { return figure(&s.pools[pool].Exposure) })
+		return bearing.Sum(func(pool int) site.Watts { return figure(&s.pools[pool].Exposure) - figure(&s.pools[pool].gone) })
 	})
 	b.bearing = bearing
-	metered := s.OtherLoad(element) - s.wired.Other(element)
-	b.Floors += bearing.Sum(s.wired.OtherIn) + metered
+	metered, unloaded := s.OtherLoad(element)-s.wired.Other(element), s.Unloaded()(element)
+	b.Floors += metered
+	if !unloaded {
+		b.Floors += bearing.Sum(s.wired.OtherIn)
+	}
 	b.Top, b.Least, b.InForce = min(limit.Hard, b.Floors+b.Span), max(limit.Floors, b.Floors), cmp.Or(limit.InForce, NoCap)
 	// An order bounds what the limit would carry after a loss, which may be as much as its overload.
 	if s.wired.Redundant(element) {
 		b.Top = max(b.Top, s.wired.Heaviest(element))
 	}
-	if s.version >= V4 && s.wired.Dark(element) {
+	if unloaded {
 		b.InForce = 0
 	}
 	b.Surging = b.InForce
@@ -150,7 +159,7 @@ func (s *State) beneathLimit(scope curtail.Scope, bearing wiring.Bearing) Beneat
 func (s *State) Asleep(scope curtail.Scope) site.Watts {
 	switch limit, named := s.wired.Find(scope.Limit); {
 	case named:
-		return s.wired.Present(limit).Sum(func(pool int) site.Watts { return s.pools[pool].Asleep })
+		return s.wired.Present(limit).Sum(func(pool int) site.Watts { return s.pools[pool].Asleep - s.pools[pool].gone.Asleep })
 	case !scope.OnFeeder:
 		return s.total.Asleep
 	case int(scope.Feeder) < len(s.feeders):

@@ -81,3 +81,50 @@ func TestNodesWithNoOtherPathStillCountWhenTheirSourceIsReportedDown(t *testing.
 		}
 	}
 }
+
+// mixedSite has n1 and n2 on source a alone, and n3 on a and b. Both hang on an intake. a is cut to 9 kW, and reported down.
+func mixedSite(t *testing.T, toB wiring.Cord) wiredSite {
+	s, source := newWiredSite(t, 40_000), wiring.Supply{Hard: 40_000, From: "intake"}
+	s.must(Command{SetWiring: &Wiring{
+		Limits: []wiring.Limit{{Name: "intake", Supply: wiring.Supply{Hard: 40_000}}, {Name: "a", Supply: source}, {Name: "b", Supply: source}},
+		Racks: []Rack{
+			{Name: "one", Nodes: "n[1-2]", NodePeak: 8192, Supply: wiring.Supply{From: "a"}},
+			{Name: "two", Nodes: "n3", NodePeak: 8192, Supply: wiring.Supply{Cords: []wiring.Cord{{To: "a", Weight: 1}, toB}}},
+		},
+	}})
+	s.must(Command{LowerLimits: []LimitCap{{Name: "a", Watts: 9000}}})
+	s.must(Command{Sources: &Sources{Down: []string{"a"}}})
+	s.confirm()
+	return s
+}
+
+func TestASourceThatIsDownKeepsItsOrdersWhileAnyNodeRunsOnIt(t *testing.T) {
+	for name, toB := range map[string]wiring.Cord{"shared": {To: "b", Weight: 1}, "standby": {To: "b"}} {
+		s := mixedSite(t, toB)
+		binds := func(when string, floors site.Watts) {
+			t.Helper()
+			ceiling := s.Ceiling("n1")
+			s.confirm()
+			if b := s.Beneath(curtail.Scope{Limit: "a"}); ceiling > 4500 || b.Floors != floors || b.Surging != 9000 || s.Borne(s.Node(3), &b, 1000) != 0 {
+				t.Errorf("%s: %s a node may have %v, and the source is said to carry from %v to %v", name, when, ceiling, b.Floors, b.Surging)
+			}
+		}
+		binds("at first", 4000)
+		s.must(Command{Down: &Down{Node: 1}})
+		s.must(Command{Down: &Down{Node: 2}})
+		if ceiling := s.Ceiling("n3"); ceiling < 8000 {
+			t.Errorf("%s: a source that carries no node holds one to %v", name, ceiling)
+		}
+		s.must(Command{Enrol: wiredNode("n1", 2000)})
+		binds("once one is back", 2000)
+	}
+}
+
+func TestANodeThatIsOffAndHasNoPathCountsInNoCurtailmentAboveIt(t *testing.T) {
+	s := mixedSite(t, wiring.Cord{To: "b", Weight: 1})
+	s.must(Command{Down: &Down{Node: 1}})
+	s.must(Command{Down: &Down{Node: 3}}) // this one has a path, and so may boot
+	if floors := s.Beneath(curtail.Scope{Limit: "intake"}).Floors; floors != 4000 {
+		t.Errorf("the floors beneath the intake come to %v", floors)
+	}
+}

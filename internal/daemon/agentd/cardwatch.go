@@ -54,6 +54,9 @@ func (m *machine) watchCards(ctx context.Context, dir string, node nvml.Node, fo
 			m.health.condemn(i, fmt.Sprintf("Xid %d, and nothing shows a reset since; if it has had one, delete %s", xid, filepath.Join(dir, nvml.FaultsFile)))
 		}
 		warnUnrecorded(err)
+		if condition.Limit != 0 && condition.Limit == found.Cards[i].Standard {
+			m.health.atDefault |= 1 << i
+		}
 		w.take(i, condition)
 		go w.follow(ctx, i, w.xids[i])
 	}
@@ -106,6 +109,9 @@ func (w *cardWatch) follow(ctx context.Context, accelerator int, xids <-chan nvm
 func (w *cardWatch) take(accelerator int, condition nvml.Condition) {
 	if condition.Told {
 		w.health.needs(accelerator, condition.Recovery)
+	}
+	if condition.Millijoules > 0 {
+		w.health.counted[accelerator].Store(condition.Millijoules)
 	}
 	warnUnrecorded(w.faults.Note(w.cards[accelerator].UUID, condition))
 }

@@ -11,7 +11,7 @@ import (
 	"splay/internal/power/wire"
 )
 
-// A card that ignores its limit shows that only while it computes. So each agent hands the next what it knows of such cards, until the machine boots.
+// A card that ignores its limit shows that only while it computes. So each agent hands the next what it knows of such cards, until they are reset.
 
 // deafCard is one that is out of service for overdrawing.
 type deafCard struct {
@@ -20,6 +20,15 @@ type deafCard struct {
 	// Watts is what it has cost above its floor under Job, which is 0 if it has none.
 	Watts site.Watts `json:"watts"`
 	Job   site.JobID `json:"job"`
+	// Millijoules is no more than its count of energy was, and Lowered says that its limit was under its peak.
+	Millijoules int64 `json:"energy_mj"`
+	Lowered     bool  `json:"lowered"`
+}
+
+// wasReset reports whether a card's count of energy has begun again, or its limit has gone back to the default, since an earlier agent saw it.
+func (h *health) wasReset(card deafCard) bool {
+	count := h.counted[card.Slot].Load()
+	return count > 0 && count < card.Millijoules || card.Lowered && h.atDefault&(1<<card.Slot) != 0
 }
 
 func jobOn(slot int, tasks []wire.Task) site.JobID {
@@ -34,7 +43,7 @@ func jobOn(slot int, tasks []wire.Task) site.JobID {
 // inherit takes the last agent's deaf cards, before the node reports anything.
 func (h *health) inherit(cards []deafCard, accelerators int) {
 	for _, card := range cards {
-		if card.Slot >= 0 && card.Slot < accelerators {
+		if card.Slot >= 0 && card.Slot < accelerators && !h.wasReset(card) {
 			slog.Warn("an earlier agent found that an accelerator ignores its limit", "accelerator", card.Slot)
 			h.suspend(card.Slot, card.Until)
 			h.deaf.Or(1 << card.Slot)
@@ -65,12 +74,13 @@ func (h *health) deafWatts(cards site.Slots, unbound func(site.Slots) site.Watts
 	return sum
 }
 
-// deafCards returns what the next agent is to inherit. The times are rounded up, so that they seldom need writing.
+// deafCards returns what the next agent is to inherit. The times are rounded up and the counts down, so that they seldom need writing.
 func (h *health) deafCards(tasks []wire.Task, unbound func(site.Slots) site.Watts) (cards []deafCard) {
-	const step = mono.Time(2 * time.Second)
+	const step, countStep = mono.Time(2 * time.Second), 10_000_000
 	for slot := range (h.deafOut() & site.Slots(h.suspended.Load())).All {
 		until := (h.until[slot] + step - 1) / step * step
-		cards = append(cards, deafCard{slot, until, h.deafWatts(1<<slot, unbound), jobOn(slot, tasks)})
+		count := h.counted[slot].Load() / countStep * countStep
+		cards = append(cards, deafCard{slot, until, h.deafWatts(1<<slot, unbound), jobOn(slot, tasks), count, h.lowered&(1<<slot) != 0})
 	}
 	return cards
 }

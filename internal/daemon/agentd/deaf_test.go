@@ -43,3 +43,31 @@ func TestARestartForgetsNoCardThatIgnoresItsLimit(t *testing.T) {
 	now = now.Add(deafFor + time.Minute)
 	reports("after an hour", 0, 0)
 }
+
+func TestACardThatIgnoredItsLimitIsBackOnceItIsReset(t *testing.T) {
+	const before = 5_000_000_000
+	for name, c := range map[string]struct {
+		limit     site.Watts
+		count     int64
+		atDefault site.Slots
+		out       site.Slots
+	}{
+		"nothing has changed":               {limit: 300, count: before + 1, out: 1},
+		"it gives no count":                 {limit: 300, out: 1},
+		"it was left at the default":        {limit: 700, count: before + 1, atDefault: 1, out: 1},
+		"its count has begun again":         {limit: 300, count: 1000},
+		"its limit is the default one anew": {limit: 300, atDefault: 1},
+	} {
+		last, next := &health{}, &health{atDefault: c.atDefault}
+		last.counted[0].Store(before)
+		last.ordered(&site.Hardware{Floor: 200, Peak: 700}, &guard.Order{Limits: []site.Watts{c.limit}})
+		for now := mono.Time(1); now < mono.Time(2*deafAfter); now = now.Add(100 * time.Millisecond) {
+			last.complete(now, &wire.Request{}, 1)
+		}
+		next.counted[0].Store(c.count)
+		next.inherit(last.deafCards(nil, func(site.Slots) site.Watts { return 0 }), 1)
+		if next.out() != c.out {
+			t.Errorf("%s: cards %b are out of service", name, next.out())
+		}
+	}
+}

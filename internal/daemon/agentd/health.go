@@ -47,6 +47,8 @@ type health struct {
 	ailing atomic.Uint64
 	// imposed is the limit that was set out of band on each card, in watts, or 0.
 	imposed [site.MaxAccelerators]atomic.Int64
+	// counted is each card's latest count of energy, in millijoules, or 0.
+	counted [site.MaxAccelerators]atomic.Int64
 	// low are known to be at the floor, and deaf have overdrawn since they were last in service.
 	low, deaf atomic.Uint64
 	// faulty have shown a fault within outAfter, and judged is set once the guard has looked at the cards.
@@ -59,6 +61,8 @@ type health struct {
 
 	lowOrdered site.Slots // by the order with orderSeq
 	orderSeq   uint64
+	// atDefault had the limit that they boot with when this agent started, and lowered are under their peaks by its latest order.
+	atDefault, lowered site.Slots
 
 	guard  guard.Status
 	slow   bool
@@ -146,8 +150,11 @@ func (h *health) floored() []uint32 { return listed(h.out() & site.Slots(h.low.L
 
 // ordered takes each order on its way to the guard.
 func (h *health) ordered(hardware *site.Hardware, order *guard.Order) {
-	h.lowOrdered, h.orderSeq = 0, order.Seq
+	h.lowOrdered, h.lowered, h.orderSeq = 0, 0, order.Seq
 	for i, limit := range order.Limits {
+		if limit < hardware.Peak {
+			h.lowered |= 1 << i
+		}
 		if limit <= hardware.Floor {
 			h.lowOrdered |= 1 << i
 		}

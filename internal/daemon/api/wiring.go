@@ -87,7 +87,7 @@ func (s *service) SetLimit(ctx context.Context, q *pb.SetLimitRequest) (*pb.SetL
 	stands := func(now *state.State) bool {
 		limit, known := now.Limit(order.Name)
 		element, _ := now.Tree().Find(order.Name)
-		return known && (limit.Cap <= order.Watts || now.Tree().Dark(element))
+		return known && (limit.Cap <= order.Watts || now.Unloaded()(element))
 	}
 	return &pb.SetLimitResponse{Pending: s.awaitLimits(ctx, order.Name, stands)}, nil
 }

@@ -1,6 +1,10 @@
 package nvml
 
-import "fmt"
+import (
+	"fmt"
+
+	"splay/internal/base/site"
+)
 
 // Recovery is what the driver says that a card needs before it is used again. The driver
 // keeps it until that has been done, so it outlasts any process of splay's.
@@ -54,6 +58,8 @@ type Condition struct {
 	Told bool
 	// Millijoules is its count of energy, which a reset starts again, or 0.
 	Millijoules int64
+	// Limit is the one that is set, or 0. Only [Survey.Conditions] reads it.
+	Limit site.Watts
 }
 
 // Examine returns a card's condition. It blocks for as long as the card does.
@@ -68,7 +74,11 @@ func (s *Survey) Conditions(node Node) []Condition {
 		if err := s.Errors[accelerator]; err != nil {
 			return Condition{}, err
 		}
-		return Examine(node, accelerator), nil
+		condition := Examine(node, accelerator)
+		if limit, err := node.Limit(accelerator); err == nil {
+			condition.Limit = limit
+		}
+		return condition, nil
 	})
 	return conditions
 }

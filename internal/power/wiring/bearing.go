@@ -64,9 +64,8 @@ func (b Bearing) gain() (sum weight) {
 // Present returns a limit's Bearing as things are.
 func (t *Tree) Present(limit int) Bearing {
 	b := Bearing{map[int]weight{}, map[int]weight{}}
-	running := t.running(limit)
 	for _, at := range t.places[limit].own {
-		b.usual[at], b.shifted[at] = t.Pools[at].sound, running(&t.Pools[at])
+		b.usual[at], b.shifted[at] = t.Pools[at].sound, t.running(&t.Pools[at])
 	}
 	return b
 }
@@ -105,39 +104,29 @@ func (t *Tree) Bearings(limit int) []Bearing {
 	return worst
 }
 
-// Dark reports whether a limit carries nothing because of what is down. A standby that only has yet to be needed is not.
-//
-// Nodes that have no other path may run on, as when a source is reported down ahead of its maintenance. So a limit
-// with such nodes is dark only if it is down itself, and its orders would hold back others that have moved to a live one.
+// Dark reports whether what is down leaves a limit on no live path. A standby that only has yet to be needed is not.
+// It may still carry what is [Tree.Stranded].
 func (t *Tree) Dark(limit int) bool {
 	own := t.places[limit].own
 	if len(t.Down) == 0 || slices.ContainsFunc(own, func(at int) bool { return t.present(&t.Pools[at]) > 0 }) {
 		return false
 	}
-	var stranded, moved bool
-	for _, at := range own {
-		for _, i := range t.Pools[at].Members {
-			if t.Elements[i].Nodes > 0 {
-				stranded, moved = stranded || t.places[i].stranded, moved || !t.places[i].stranded
-			}
-		}
-	}
-	if slices.Contains(t.Down, limit) {
-		return moved || !stranded
-	}
-	return !stranded && slices.ContainsFunc(own, func(at int) bool { return t.Pools[at].sound > 0 })
+	return slices.Contains(t.Down, limit) || slices.ContainsFunc(own, func(at int) bool { return t.Pools[at].sound > 0 })
 }
 
-// running returns what gives the present weight of a limit's pool, if the loads that have no path are still on their usual ones.
-func (t *Tree) running(limit int) func(*Pool) weight {
-	dark := t.Dark(limit)
-	return func(pool *Pool) weight {
-		if pool.stranded && !dark {
-			return max(pool.sound, t.present(pool))
-		}
-		return t.present(pool)
+// Stranded reports whether what is down leaves an element no path. If it runs all the same, it is on its usual one.
+func (t *Tree) Stranded(i int) bool { return t.places[i].stranded }
+
+// running returns a pool's present weight, if the loads that have no path are still on their usual ones.
+func (t *Tree) running(pool *Pool) weight {
+	if pool.stranded {
+		return pool.sound
 	}
+	return t.present(pool)
 }
+
+// Left reports whether a member has moved to another path, although its pool keeps its weight for others that are stranded.
+func (t *Tree) Left(pool, member int) bool { return t.Pools[pool].stranded && !t.Stranded(member) }
 
 // OtherIn returns the other load that is stated in a pool.
 func (t *Tree) OtherIn(pool int) (watts site.Watts) {

@@ -332,7 +332,14 @@ func (t *Tree) Borne(pool *Pool, watts site.Watts) site.Watts {
 
 // Load returns what a limit that has a hard figure carries at present, given each element's own load.
 func (t *Tree) Load(limit int, own func(i int) site.Watts) site.Watts {
-	return t.sum(limit, own, t.running(limit))
+	return t.Present(limit).Sum(func(pool int) (watts site.Watts) {
+		for _, i := range t.Pools[pool].Members {
+			if !t.Left(pool, i) {
+				watts += own(i)
+			}
+		}
+		return watts
+	})
 }
 
 func (t *Tree) present(pool *Pool) weight {
@@ -346,16 +353,9 @@ func (t *Tree) present(pool *Pool) weight {
 
 // Other returns all the other load that is stated to reach such a limit while all is sound.
 func (t *Tree) Other(limit int) site.Watts {
-	return t.sum(limit, func(i int) site.Watts { return t.Elements[i].Other }, func(pool *Pool) weight { return pool.sound })
-}
-
-func (t *Tree) sum(limit int, own func(i int) site.Watts, weightOf func(*Pool) weight) site.Watts {
 	var sum weight
 	for _, at := range t.places[limit].own {
-		w := weightOf(&t.Pools[at])
-		for _, i := range t.Pools[at].Members {
-			sum += w * weight(own(i))
-		}
+		sum += t.Pools[at].sound * weight(t.OtherIn(at))
 	}
 	return roundUp(sum)
 }

@@ -1,0 +1,50 @@
+package state
+
+// One rule says where a node's load is while some limits are reported down: on the paths that are left to it. A node that has none
+// may run on, as when a source is reported down ahead of its maintenance. So it is on its usual path, until it is known to be off.
+// A limit keeps its orders for as long as that puts any node on it.
+
+// runsOn reports whether a node has no path left, and is not known to be off.
+func (s *State) runsOn(node *Node) bool {
+	if node == nil || node.Off || node.Removed || len(s.wired.Down) == 0 {
+		return false
+	}
+	rack, listed := s.wired.element(node.Name)
+	return listed && s.wired.Stranded(rack)
+}
+
+// goneFrom reports whether a node puts nothing on the limit of one of its pools, whatever that pool weighs.
+func (s *State) goneFrom(pool int, node *Node) bool {
+	if len(s.wired.Down) == 0 {
+		return false
+	}
+	rack := s.RackNumber(node)
+	return s.wired.Left(pool, rack) || node.Off && s.wired.Stranded(rack)
+}
+
+// Unloaded returns what reports whether a limit carries no node because of what is down. No order on such a limit binds.
+func (s *State) Unloaded() func(limit int) bool {
+	var loaded []bool
+	return func(limit int) bool {
+		if s.version < V4 || !s.wired.Dark(limit) {
+			return false
+		}
+		if loaded == nil {
+			loaded = s.limitsRunOn()
+		}
+		return !loaded[limit]
+	}
+}
+
+// limitsRunOn marks the limits above the nodes that run on.
+func (s *State) limitsRunOn() []bool {
+	marked := make([]bool, len(s.wired.Elements))
+	for node := range s.Nodes(0) {
+		if s.runsOn(node) {
+			for _, limit := range s.Above(node) {
+				marked[limit] = true
+			}
+		}
+	}
+	return marked
+}
