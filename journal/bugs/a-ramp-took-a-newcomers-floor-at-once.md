@@ -10,4 +10,6 @@
 
 **Why it was undone.** A second independent tester (a model) showed a worse fault: a curtailment to 21 kW was reported as met while the site drew up to 23.4 kW for 40 s, since the waiting machine draws its idle watts. The wrong guess was that it could stay outside the caps. A next attempt could defer the floor only while a ramp falls, and count it at the end and in any immediate cut.
 
-**Test.** The bug is open, and `TestANewcomerDoesNotHastenASealedSitesRamp` shows it.
+**Fix, in part.** A sealed site that has a grid's limits refuses a new node during a ramp, unless its floor fits beside the allocations. Its agent must be started again afterwards. `TestNoNodeEnrolsInARampThatKeepsAGridsLimit` shows that.
+
+**What is left.** For a node that already waits or is unlocked, and on a site with only a budget, the bug is open, and `TestANewcomerDoesNotHastenASealedSitesRamp` shows it.

@@ -10,4 +10,6 @@
 
 **Why it was undone.** A second independent tester (a model) showed a worse fault: the wiring was said to be in force, the listed machine was switched on, and a rack with a hard limit of 26 kW drew up to 28.4 kW for 20 s. A next attempt could call the wiring in force only once those raises are gone, and always count an enrolled machine.
 
-**Test.** The bug is open, and `TestASealedRackMakesRoomForAListedNodeWithinItsBudget` shows it.
+**Fix, in part.** A sealed site that has a grid's limits refuses a wiring that lists new nodes and lowers a busy node's ceiling. The operator must first drain those nodes or turn the seal off. `TestNoListedNodeTakesBusyCeilingsUnderAGridsLimit` shows that.
+
+**What is left.** For a first wiring, for one that only moves nodes, and on a site with only a budget, the bug is open, and `TestASealedRackMakesRoomForAListedNodeWithinItsBudget` shows it.

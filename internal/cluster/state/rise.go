@@ -38,7 +38,7 @@ func (s *State) enrolWithRoom(c *Command) Result {
 	known := s.NodeByName(c.Enrol.Name)
 	rises := s.asksToRise(known, c)
 	if rises && !c.Regardless {
-		if refusal := first(s.unwired(c.Enrol), s.noRoom(known, c.Enrol), s.unseals(c.Enrol)); refusal != nil {
+		if refusal := first(s.unwired(c.Enrol), s.noRoom(known, c.Enrol), s.unseals(c.Enrol), s.hastensRamp(c.At, known, c.Enrol)); refusal != nil {
 			return Result{Refusal: refusal}
 		}
 	}

@@ -271,7 +271,7 @@ func (s *State) setWiring(at site.Time, w *Wiring) Result {
 	}
 	var refusal *Refusal
 	if !s.head.Book.Held {
-		refusal = first(s.uncovered(next, everyNode), next.overloaded(s.fixedAt(next, (*Node).Reserved)), s.dropsOrders(at, next))
+		refusal = first(s.uncovered(next, everyNode), next.overloaded(s.fixedAt(next, (*Node).Reserved)), s.dropsOrders(at, next), s.dropsCeilings(next))
 	} else if s.version >= V4 {
 		refusal = first(s.uncovered(next, (*Node).hasReported), s.dropsOrders(at, next))
 	}

@@ -126,3 +126,50 @@ func TestASealedRackMakesRoomForAListedNodeWithinItsBudget(t *testing.T) {
 	swing := recordOf(t, w).Swing(150*time.Second, 210*time.Second)
 	openbug.Expect(t, "a wiring lowers sealed ceilings at once", swing > 8000, "the draw moved by %.0f W", swing)
 }
+
+func underAGridsLimit(t *testing.T) *World {
+	return begin(t, 20, strings.Replace(busySealed, `"swing_w"`, `"grid": [{"window_s": 5, "swing_w": 4000}], "swing_w"`, 1), 1)
+}
+
+// refuses runs a world until some second, and reports whether it then refuses a command.
+func refuses(w *World, second time.Duration, command state.Command) (refused bool) {
+	w.RunUntil(second * time.Second)
+	w.Propose(command, func(result state.Result) { refused = result.Refusal != nil })
+	w.RunUntil((second + 1) * time.Second)
+	return refused
+}
+
+func TestNoNodeEnrolsInARampThatKeepsAGridsLimit(t *testing.T) {
+	t.Parallel()
+	w := underAGridsLimit(t)
+	interval := state.Interval{Watts: 44_000, In: 40 * time.Second, For: time.Hour}
+	w.Propose(state.Command{Curtail: &state.Curtail{Ramp: 35 * time.Second, Intervals: []state.Interval{interval}}}, func(state.Result) {})
+	enrol := state.Command{Enrol: &state.NodeSpec{Name: "new", Proof: "proof", Hardware: w.Controller(w.Leader()).State().Node(1).Hardware}}
+	if !refuses(w, 40, enrol) {
+		t.Error("it enrolled during the ramp")
+	}
+	if refuses(w, 62, enrol) {
+		t.Error("it was refused after the ramp")
+	}
+}
+
+func TestNoListedNodeTakesBusyCeilingsUnderAGridsLimit(t *testing.T) {
+	t.Parallel()
+	w := underAGridsLimit(t)
+	rack := func(hard site.Watts, names ...string) state.Command {
+		for node := range w.Controller(w.Leader()).State().Nodes(0) {
+			names = append(names, node.Name)
+		}
+		rack := state.Rack{Name: "rack", Nodes: strings.Join(names, ","), NodePeak: 20_000, Supply: wiring.Supply{Hard: hard}}
+		return state.Command{SetWiring: &state.Wiring{Racks: []state.Rack{rack}}}
+	}
+	if refuses(w, 30, rack(52_000)) || refuses(w, 35, rack(50_000)) {
+		t.Error("a first wiring or a cut was refused")
+	}
+	if !refuses(w, 40, rack(50_000, "new")) {
+		t.Error("a fifth node was listed in a full rack")
+	}
+	if refuses(w, 45, rack(62_500, "new")) {
+		t.Error("a fifth node was refused, although it brings its own watts")
+	}
+}
