@@ -132,10 +132,10 @@ func underAGridsLimit(t *testing.T) *World {
 }
 
 // refuses runs a world until some second, and reports whether it then refuses a command.
-func refuses(w *World, second time.Duration, command state.Command) (refused bool) {
-	w.RunUntil(second * time.Second)
+func refuses(w *World, second int, command state.Command) (refused bool) {
+	w.RunUntil(time.Duration(second) * time.Second)
 	w.Propose(command, func(result state.Result) { refused = result.Refusal != nil })
-	w.RunUntil((second + 1) * time.Second)
+	w.RunUntil(time.Duration(second+1) * time.Second)
 	return refused
 }
 
