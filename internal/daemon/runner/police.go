@@ -54,7 +54,7 @@ func (l *launch) police(empty <-chan struct{}) <-chan string {
 		go watch(l.Bounds.checkThreads)
 	}
 	if l.Bounds.DiskReserve > 0 {
-		go watch(l.Bounds.homeCheck(l.SpareHome, bytesWritten))
+		go watch(l.Bounds.homeCheck(l.SpareHome, func() (int64, bool) { return bytesWritten(l.SpareHome) }, seenWriting))
 	}
 	return verdict
 }
@@ -128,7 +128,8 @@ func machineThreads() (count uint64) {
 
 // homeCheck lets a task read or empty a large home on a disk that is nearly full, and write a little there.
 // An account's tasks share their home, so of its growth between two looks a task answers only for as much as it wrote.
-func (b bounds) homeCheck(home string, written func() (total int64, known bool)) check {
+// It may have written that elsewhere, so it must also be seen writing there.
+func (b bounds) homeCheck(home string, written func() (total int64, known bool), seen func(home string, since time.Time) bool) check {
 	least, last := int64(math.MaxInt64), int64(math.MaxInt64)
 	var blamed, wrote int64
 	var next time.Time
@@ -146,19 +147,25 @@ func (b bounds) homeCheck(home string, written func() (total int64, known bool))
 		}
 		least, last, wrote = min(least, size), size, max(wrote, before)
 		blamed = min(blamed+max(grown, 0), size-least)
-		if size < b.LargeHome || blamed < b.LargeHome/16 {
+		if size < b.LargeHome || blamed < b.LargeHome/16 || grown <= 0 || !seen(home, began.Add(-time.Second-policeEvery)) {
 			return ""
 		}
 		return fmt.Sprintf("the disk of the home %s is nearly full, and that home has %d MiB and was still growing; delete some of it, or write elsewhere", home, size>>20)
 	}
 }
 
-// bytesWritten returns what the task has written anywhere, by calls or through mappings, if the kernel counts that.
+// bytesWritten returns what the task has written to disks, if the kernel counts that. For a home
+// in memory there is only the count of all its writes, which has those to pipes and sockets too.
 // The count of a process that has ended passes to its parent, which may be the supervisor.
-func bytesWritten() (total int64, known bool) {
+func bytesWritten(home string) (total int64, known bool) {
+	field := "write_bytes:"
+	var disk unix.Statfs_t
+	if unix.Statfs(home, &disk) == nil && disk.Type == unix.TMPFS_MAGIC {
+		field = "wchar:"
+	}
 	for _, pid := range append([]int{os.Getpid()}, descendants(os.Getpid())...) {
 		counts := procFile(pid, "io")
-		total += max(numberAfter(counts, "wchar:"), numberAfter(counts, "write_bytes:"))
+		total += numberAfter(counts, field)
 		known = known || len(counts) > 0
 	}
 	return total, known

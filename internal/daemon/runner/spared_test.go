@@ -4,8 +4,10 @@ import (
 	"crypto/rand"
 	"math"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 )
 
 func TestAFileThatIsUnmappedDuringALookIsNotTheTasksMemory(t *testing.T) {
@@ -30,7 +32,7 @@ func largeHome(t *testing.T, writes int64) (string, check) {
 	over := bounds{DiskReserve: math.MaxInt64, LargeHome: 1 << 20}.homeCheck(home, func() (int64, bool) {
 		total += writes
 		return total, true
-	})
+	}, func(string, time.Time) bool { return true })
 	if why := over(); why != "" {
 		t.Fatal(why)
 	}
@@ -57,5 +59,44 @@ func TestATaskIsSparedWhenAnotherFillsItsHome(t *testing.T) {
 	writeNoise(t, filepath.Join(home, "second"))
 	if why := over(); why != "" {
 		t.Error(why)
+	}
+}
+
+func TestOnlyATaskThatWritesInItsHomeIsKilledForItsGrowth(t *testing.T) {
+	for name, c := range map[string]struct {
+		file   string
+		access int
+		killed bool
+	}{
+		"a writer elsewhere": {"../home2", os.O_WRONLY, false},
+		"a reader":           {"second", os.O_RDONLY, false},
+		"a lock's holder":    {"lock", os.O_RDWR, false},
+		"the writer":         {"second", os.O_WRONLY, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			home := filepath.Join(t.TempDir(), "home")
+			must(t, os.Mkdir(home, 0o700))
+			held, err := os.OpenFile(filepath.Join(home, c.file), c.access|os.O_CREATE, 0o600)
+			must(t, err)
+			must(t, os.Chtimes(held.Name(), time.Time{}, time.Now().Add(-time.Hour)))
+			task := exec.CommandContext(t.Context(), "sleep", "600")
+			task.Stdout = held
+			must(t, task.Start())
+			t.Cleanup(func() { _ = task.Wait() })
+			must(t, held.Close())
+			var total int64
+			over := bounds{DiskReserve: math.MaxInt64, LargeHome: 1 << 20}.homeCheck(home, func() (int64, bool) {
+				total += 4 << 20
+				return total, true
+			}, seenWriting)
+			began := time.Now()
+			over()
+			time.Sleep(10 * time.Since(began)) // the check rests that long
+			writeNoise(t, filepath.Join(home, "second"))
+			must(t, os.Chtimes(filepath.Join(home, "second"), time.Time{}, time.Now().Add(time.Hour)))
+			if why := over(); (why != "") != c.killed {
+				t.Errorf("the verdict is %q", why)
+			}
+		})
 	}
 }
