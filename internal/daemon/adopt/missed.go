@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"math/bits"
 	"os"
 	"slices"
@@ -59,20 +60,22 @@ func (a *Adopter) miss(m missed) {
 // blindSpell is the latest time in which no agent looked for work. The first is all the time before this agent.
 type blindSpell struct {
 	from, to time.Time
-	// left says when each gang that ended in it did so. It is nil until the notes of ended jobs have been read.
+	// read says that the notes of the jobs that ended in it have been read.
+	read bool
+	// left says when each gang that ended in it, or in an earlier one, did so.
 	left map[string]time.Time
 }
 
 func (b *blindSpell) extend(from, to time.Time) {
-	if b.left != nil {
+	if b.read {
 		b.from = from
 	}
-	b.to, b.left = to, nil
+	b.to, b.read = to, false
 }
 
 // awaitsNotes reports whether the notes are about to say when work ended. The caller holds the lock.
 func (a *Adopter) awaitsNotes() bool {
-	return a.kept && a.blind.left == nil && time.Since(a.blind.to) < blindAfter
+	return a.kept && !a.blind.read && a.lastSeen.Sub(a.blind.to) < blindAfter
 }
 
 // offer returns the oldest of the missed work, for a call. The caller holds the lock.
@@ -140,12 +143,20 @@ func (k *Keeper) keep() error {
 		return err
 	}
 	for _, note := range ended {
-		err = errors.Join(err, os.Remove(note.path))
+		if !k.Adopter.hasTask(note.Gang) { // or else the next agent may have to date its end
+			err = errors.Join(err, os.Remove(note.path))
+		}
 	}
 	for path := range refused {
 		err = errors.Join(err, os.Remove(path))
 	}
 	return err
+}
+
+func (a *Adopter) hasTask(gang string) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return slices.ContainsFunc(a.tasks, func(t task) bool { return a.gangs[t.Job] == gang })
 }
 
 func (k *Keeper) save(all []missed) error {
@@ -171,8 +182,8 @@ func (a *Adopter) takeEnded(notes []note, listed time.Time) (_ []missed, looked 
 	if time.Since(a.lastSeen) > blindAfter || listed.Before(a.blind.to) {
 		return a.missed, false
 	}
-	if a.blind.left == nil {
-		a.blind.left, a.missed = map[string]time.Time{}, slices.Clone(a.missed)
+	if !a.blind.read {
+		a.blind.read, a.blind.left, a.missed = true, a.earlierEnds(), slices.Clone(a.missed)
 		for _, note := range slices.Backward(notes) {
 			if note.Slots != 0 && note.renamed.After(a.blind.from) && note.renamed.Before(a.blind.to) {
 				a.takeNote(note)
@@ -182,13 +193,34 @@ func (a *Adopter) takeEnded(notes []note, listed time.Time) (_ []missed, looked 
 	return a.missed, true
 }
 
+// earlierEnds returns the ends that may still have to be reported, though their notes are gone. The caller holds the lock.
+func (a *Adopter) earlierEnds() map[string]time.Time {
+	left := map[string]time.Time{}
+	gangs := slices.Collect(maps.Values(a.gangs))
+	for gang, at := range a.blind.left {
+		if a.gangs == nil || slices.Contains(gangs, gang) {
+			left[gang] = at
+		}
+	}
+	if !a.blind.from.IsZero() {
+		return left
+	}
+	// If the last agent reached no controller, it knew of no task, and saved all work as missed.
+	for _, m := range a.missed {
+		if m.Inherited && m.To.Before(a.firstSeen) && !hasGang(a.work, m.Gang) && m.To.After(left[m.Gang]) {
+			left[m.Gang] = m.To
+		}
+	}
+	return left
+}
+
 // takeNote is for a job that ended in the blind spell. The caller holds the lock.
 func (a *Adopter) takeNote(n note) {
 	if !hasGang(a.work, n.Gang) && n.renamed.After(a.blind.left[n.Gang]) {
 		a.blind.left[n.Gang] = n.renamed
 	}
 	for i, m := range a.missed {
-		if m.Gang == n.Gang && m.Slots&^n.Slots == 0 && m.To.Equal(a.blind.to) {
+		if m.Gang == n.Gang && m.Slots&^n.Slots == 0 && !m.From.After(n.renamed) && m.To.After(n.renamed) {
 			a.missed[i].To = n.renamed
 		}
 	}

@@ -100,3 +100,61 @@ func TestAnUpgradedAgentDoesNotOfferTheNotesThatTheLastLeft(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEndThatNobodyHasHeardKeepsItsDateThroughRestarts(t *testing.T) {
+	dir := t.TempDir()
+	path := filepath.Join(dir, "x.ended")
+	if err := os.WriteFile(path, []byte("gang=x\ngpus=0\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	left := time.Now()
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(left.Add(time.Second)))
+		assigned := func() *Adopter {
+			a := &Adopter{gangs: map[site.JobID]string{1: "x"}}
+			a.Run([]wire.Task{{Job: 1, Slots: 1}})
+			return a
+		}
+		live := func(a *Adopter) *Adopter {
+			k := Keeper{Adopter: a, Notes: Notes{Dir: dir, Cards: []string{""}}, File: filepath.Join(dir, "missed.json")}
+			k.load()
+			a.found(nil)
+			if err := k.keep(); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(time.Minute)
+			return a
+		}
+		live(assigned())
+		if _, err := os.Stat(path); err != nil {
+			t.Errorf("the note went before its task: %v", err)
+		}
+		live(new(Adopter)) // it reaches no controller
+		if ended := live(assigned()).Ended(nil); len(ended) != 1 || ended[0].Ago < 3*time.Minute {
+			t.Errorf("the ends are %v", ended)
+		}
+	})
+}
+
+func TestAnEndKeepsItsDateThroughASecondFreeze(t *testing.T) {
+	for _, readBetween := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			a, began := &Adopter{kept: true, gangs: map[site.JobID]string{1: "x"}}, time.Now()
+			notes := []note{{Work: Work{Gang: "x", Slots: 1}, written: began, renamed: began.Add(time.Second)}}
+			a.Run([]wire.Task{{Job: 1, Slots: 1}})
+			a.found([]Work{notes[0].Work})
+			time.Sleep(5 * time.Second)
+			a.found(nil)
+			if readBetween {
+				a.takeEnded(notes, time.Now())
+			}
+			time.Sleep(5 * time.Second)
+			ended := a.Ended(nil)
+			a.found(nil)
+			a.takeEnded(notes, time.Now())
+			if ended = a.Ended(ended); len(ended) == 0 || ended[0].Ago != 9*time.Second || ended[len(ended)-1].Ago != 9*time.Second {
+				t.Errorf("notes read between the two %v: the ends are %v", readBetween, ended)
+			}
+		})
+	}
+}
