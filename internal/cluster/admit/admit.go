@@ -60,7 +60,8 @@ type Admitter struct {
 	misfits  misfits
 	suspects suspects
 	prologs  prologs
-	paused   map[string]pause      // by user
+	bars     map[site.NodeID]*user // who is barred from each
+	pauses   map[string]site.Time  // when each user's ends
 	losses   map[site.JobID][]loss // of the jobs that have not finished
 }
 
@@ -73,7 +74,8 @@ func New(s *state.State) *Admitter {
 		behind:   map[site.JobID]lack{},
 		packing:  map[site.JobID]site.Time{},
 		losses:   map[site.JobID][]loss{},
-		paused:   map[string]pause{},
+		bars:     map[site.NodeID]*user{},
+		pauses:   map[string]site.Time{},
 		misfits:  misfits{demands: map[request]wanted{}},
 		suspects: suspects{map[site.NodeID]*streak{}, map[site.NodeID]*streak{}, map[site.NodeID]bool{}, map[site.NodeID]bool{}},
 	}
@@ -91,9 +93,6 @@ func New(s *state.State) *Admitter {
 		a.followNomination(job)
 		a.followWindow(job)
 		a.prologs.follow(job)
-	}
-	for name := range a.queue.users {
-		a.followScriptPause(name)
 	}
 	a.fillWindows()
 	return a
@@ -169,6 +168,7 @@ func (a *Admitter) followNode(node *state.Node) {
 		a.unheard = unheard{}
 	}
 	a.suspects.followNode(node)
+	a.followBar(node)
 	if node.Drained && !node.Removed && node.Usable() != 0 {
 		a.drained.Insert(node.ID)
 	} else {

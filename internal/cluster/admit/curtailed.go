@@ -122,7 +122,7 @@ func (r *round) beneath(outlook *shed.Outlook, except []state.Piece) (nodes []si
 // unless it could wait for room elsewhere. It reports whether it did.
 func (r *round) hold(e entry) bool {
 	job := r.state.Job(e.id)
-	without := slices.Concat(r.closure.nodes, idsIn(r.state, job.Exclude))
+	without := slices.Concat(r.closure.nodes, r.entry(job).user.withBarred(idsIn(r.state, job.Exclude)))
 	slices.Sort(without)
 	if r.closure.nodes != nil && r.couldRun(job.Demand(), r.pool.options(r.state, job.Demand()), slices.Compact(without)) {
 		if e == r.front.entry {

@@ -32,7 +32,8 @@ type outlook struct {
 
 // possible reports whether a job could start if every other job ended.
 func (r *round) possible(p parking) bool {
-	return p.size <= p.user.quota && r.couldRun(p.demand, r.pool.options(r.state, p.demand), idsIn(r.state, p.demand.Exclude)) && !r.unpoweredThere(p.demand)
+	without := p.user.withBarred(idsIn(r.state, p.demand.Exclude))
+	return p.size <= p.user.quota && r.couldRun(p.demand, r.pool.options(r.state, p.demand), without) && !r.unpoweredThere(p.demand)
 }
 
 // unpoweredThere reports whether the caps rule out a job's nodelist or its domains, of which couldPower knows nothing.

@@ -1,7 +1,6 @@
 package admit
 
 import (
-	"fmt"
 	"time"
 
 	"splay/internal/base/site"
@@ -12,70 +11,39 @@ import (
 // the rest waiting, and no order of the pages rules that out, since any job can be at the front.
 const cancelPause = 10 * time.Second
 
-// pause keeps all of a user's jobs from starting. Each field is when one of its causes ends.
-type pause struct {
-	scripts, cancelling site.Time
-}
-
-// timeLeft returns how long a cause that lasts for span has yet to run. It has ended if the clock has been set back.
-func timeLeft(now, until site.Time, span time.Duration) time.Duration {
-	if until <= now || until.Sub(now) > 2*span {
-		return 0
-	}
-	return until.Sub(now)
-}
-
-// why returns the reason of a job that the pause keeps waiting, or "" if it is over.
-func (p pause) why(now site.Time) string {
-	switch scripts := timeLeft(now, p.scripts, state.ScriptPause); {
-	case scripts > 0:
-		return fmt.Sprintf("back-off: prologs or epilogs keep failing for its user's jobs, which are tried again in %v", roundUp(scripts))
-	case timeLeft(now, p.cancelling, cancelPause) > 0:
-		return "queue: many of its user's jobs are being cancelled"
-	}
-	return ""
+// paused reports whether a user's jobs wait for such a page. They do not if the clock has been set back.
+func (a *Admitter) paused(now site.Time, name string) bool {
+	until := a.pauses[name]
+	return now < until && until.Sub(now) <= 2*cancelPause
 }
 
 // followPauses takes the jobs that one command has changed.
 func (a *Admitter) followPauses(changes *state.Changes) {
-	cancelled := map[string]int{}
+	var users []string // one for each cancelled job
 	for _, c := range changes.Jobs {
-		switch {
-		case c.Old == nil:
-		case c.Old.State == state.Queued && c.New.State == state.Cancelled:
-			cancelled[c.New.User]++
-		case c.Old.State.Placed():
-			a.followScriptPause(c.New.User)
+		if c.Old != nil && c.Old.State == state.Queued && c.New.State == state.Cancelled {
+			users = append(users, c.New.User)
 		}
 	}
-	total := 0
-	for _, count := range cancelled {
-		total += count
+	var until site.Time
+	if len(users) >= state.CancelPage {
+		until = changes.At.Add(cancelPause)
 	}
-	for name := range cancelled {
-		p := a.paused[name]
-		p.cancelling = 0
-		if total >= state.CancelPage {
-			p.cancelling = changes.At.Add(cancelPause)
-		}
-		a.paused[name] = p
+	for _, name := range users {
+		a.pauses[name] = until
 	}
 }
 
-func (a *Admitter) followScriptPause(name string) {
-	if until := a.state.User(name).PausedUntil; until != 0 {
-		a.paused[name] = pause{until, a.paused[name].cancelling}
-	}
-}
-
-// suspendPaused takes the users who are paused out of this round.
+// suspendPaused takes the users who are paused out of this round. The front job keeps its
+// turn and its room: it waits for no queued job, so no page can have let it start.
 func (r *round) suspendPaused() {
-	for name, p := range r.paused {
-		if p.why(r.now) == "" {
-			delete(r.paused, name)
-			r.changed = true
-		} else {
+	r.queue.spared = r.front.id
+	for name := range r.pauses {
+		if r.paused(r.now, name) {
 			r.queue.suspend(r.queue.user(r.state, name))
+		} else {
+			delete(r.pauses, name)
+			r.changed = true
 		}
 	}
 }

@@ -30,3 +30,17 @@ func TestNoJobOfAUserStartsBetweenThePagesOfACancellation(t *testing.T) {
 		r.await(other, wait, nil)
 	}
 }
+
+func TestALargeCancellationLeavesTheFrontJobItsRoom(t *testing.T) {
+	r := newRig(t, 2, 8, 1)
+	r.await(r.add(state.Spec{User: "bob", Accelerators: 8, TimeLimit: 5 * time.Minute}, time.Minute), time.Second, nil)
+	wide := r.submit("alice", 0, 16, 0)
+	var page state.Command
+	for range state.CancelPage {
+		page.Cancels = append(page.Cancels, state.Cancel{Job: r.submit("alice", 0, 16, 0)})
+	}
+	r.submit("bob", 0, 8, 0)
+	r.run(time.Second, nil)
+	r.apply(page)
+	r.await(wide, time.Minute, nil)
+}

@@ -319,6 +319,7 @@ func (r *round) wantOf(e entry) want {
 	job := r.state.Job(e.id)
 	excluded := idsIn(r.state, job.Exclude)
 	w := want{job: job, size: e.size, options: r.pool.options(r.state, job.Demand()), request: job.Request(), protected: job.Protected && e.size > 0, excluded: len(excluded)}
+	excluded = e.user.withBarred(excluded)
 	avoided := slices.Concat(excluded, r.avoided(r.now, job, w.options, excluded))
 	w.avoided = wholeNodes(avoided)
 	r.keepTogether(e, &w, avoided)
@@ -376,7 +377,7 @@ func (r *round) startAs(e entry, w want) obstacle {
 	r.account(e, pieces, +1, r.now)
 	r.spread.Nodes += len(pieces)
 	r.spread.Fewest += r.state.Fewest(e.size)
-	r.pieces += len(pieces) + (w.excluded+len(w.options[0].listed))/listedPerPiece
+	r.pieces += len(pieces) + (w.excluded+e.user.barred.Len()+len(w.options[0].listed))/listedPerPiece
 	r.plan.Starts = append(r.plan.Starts, start)
 	return none
 }

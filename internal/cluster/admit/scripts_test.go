@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -126,5 +127,41 @@ func TestAUserWhoseJobsFailEveryEpilogWaitsAndOthersDoNot(t *testing.T) {
 	if !r.started(his) || !strings.Contains(r.why(hers), "keep failing for its user's jobs") {
 		t.Errorf("bob's job has started: %v, and eve's has the reason %q", r.started(his), r.why(hers))
 	}
-	r.await(hers, state.ScriptPause+time.Second, nil)
+	r.await(hers, r.state.Node(3).Aside.For, nil)
+}
+
+func TestAUserKeepsTheSoundNodesBesideTwoThatFailTheirPrologs(t *testing.T) {
+	r := scriptedRig(t, 5, state.Scripts{Prolog: time.Minute})
+	for range 30 {
+		r.submit("u", 0, 8, time.Second)
+	}
+	r.run(20*time.Second, func() {
+		for _, job := range slices.Collect(r.state.Jobs(state.Running)) {
+			if node := r.nodeOf(job.ID); node <= 2 {
+				r.apply(state.Command{Progress: &state.Progress{Node: node, Job: job.ID, Attempt: job.AttemptNumber, PrologFault: "no"}})
+				r.reportAll(node, wire.TaskUnfit)
+			}
+		}
+	})
+	if done := r.state.Count(state.Done); done != 30 {
+		t.Errorf("%d jobs are done", done)
+	}
+}
+
+func TestNoJobFailsWhileEveryEpilogDoesForTwoMinutes(t *testing.T) {
+	r := scriptedRig(t, 6, state.Scripts{Epilog: time.Minute})
+	for range 20 {
+		r.submit("u", 0, 2, 0)
+	}
+	r.run(130*time.Second, func() {
+		for _, job := range slices.Collect(r.state.Jobs(state.Running)) {
+			r.apply(state.Command{Progress: &state.Progress{Node: r.nodeOf(job.ID), Job: job.ID, Attempt: job.AttemptNumber, EpilogFault: "no"}})
+		}
+		for node := site.NodeID(1); node <= 6; node++ {
+			r.reportAll(node, wire.TaskLost)
+		}
+	})
+	if failed := r.state.Count(state.Failed); failed > 0 {
+		t.Errorf("%d jobs have failed", failed)
+	}
 }

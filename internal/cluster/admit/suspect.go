@@ -179,7 +179,7 @@ func (a *Admitter) Asides(now site.Time) (asides []state.SetAside, returns []sit
 			asides = append(asides, state.SetAside{Node: id, Reason: fmt.Sprintf("%d jobs in a row failed on it at once, the last being job %d", run.count, run.job.ID)})
 		}
 	}
-	for _, id := range slices.Sorted(maps.Keys(s.aside)) {
+	for _, id := range slices.Concat(slices.Sorted(maps.Keys(s.aside)), slices.Sorted(maps.Keys(a.bars))) {
 		if a.state.Node(id).DueBack(now) {
 			returns = append(returns, id)
 		}

@@ -25,6 +25,8 @@ type user struct {
 
 	// avoid holds the nodes on which several of the user's jobs have failed, and until when.
 	avoid map[site.NodeID]site.Time
+	// barred holds the nodes that are set aside for this user alone.
+	barred btree.Set[site.NodeID]
 }
 
 // use orders the users within a priority: the least goes first. A task with no accelerator

@@ -52,8 +52,10 @@ func (a *Admitter) whyItself(now site.Time, job *state.Job) string {
 		return fmt.Sprintf("back-off: a prolog has failed for it %d times in a row, and it is tried again in %v", job.PrologFailures, roundUp(t.at.Sub(now)))
 	case failed && now < t.at:
 		return fmt.Sprintf("back-off: it %s, and is tried again in %v", job.Reason, roundUp(t.at.Sub(now)))
-	case a.paused[u.name].why(now) != "":
-		return a.paused[u.name].why(now)
+	case a.whyBarred(job) != "":
+		return a.whyBarred(job)
+	case a.paused(now, u.name) && job.ID != a.front.id:
+		return "queue: many of its user's jobs are being cancelled"
 	case !u.affords(size):
 		return fmt.Sprintf("quota: it needs %d accelerators, and user %s holds %d of the %d allowed", size, u.name, u.held, u.quota)
 	case size > 0 && !u.affords(next.size) && job.ID != a.front.id:

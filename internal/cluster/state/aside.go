@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"time"
 
 	"splay/internal/base/site"
@@ -33,6 +34,15 @@ type Aside struct {
 	// For is how long it was last set aside, and Returned when that ended.
 	For      time.Duration `cbor:"2,keyasint,omitempty"`
 	Returned site.Time     `cbor:"3,keyasint,omitempty"`
+	// Bar is set only while Until is not.
+	Bar Bar `cbor:"620,keyasint,omitzero" since:"4"`
+}
+
+// Bar sets a node aside for one user's jobs alone.
+type Bar struct {
+	User   string    `cbor:"1,keyasint,omitempty"`
+	Reason string    `cbor:"2,keyasint,omitempty"`
+	Until  site.Time `cbor:"3,keyasint,omitempty"`
 }
 
 func (n *Node) onProbation(at site.Time) bool {
@@ -41,7 +51,19 @@ func (n *Node) onProbation(at site.Time) bool {
 
 // DueBack reports whether the node's time aside is over, or the clock has been set back since it began.
 func (n *Node) DueBack(now site.Time) bool {
-	return n.Aside.Until != 0 && (now >= n.Aside.Until || n.Aside.Until.Sub(now) > 2*n.Aside.For)
+	until := cmp.Or(n.Aside.Until, n.Aside.Bar.Until)
+	return until != 0 && (now >= until || until.Sub(now) > 2*n.Aside.For)
+}
+
+// nextAside returns for how long a failure sets aside a node that is not drained.
+func (n *Node) nextAside(at site.Time) time.Duration {
+	switch {
+	case n.Aside.Bar.Until != 0:
+		return n.Aside.For
+	case n.onProbation(at):
+		return min(2*n.Aside.For, longestAside)
+	}
+	return firstAside
 }
 
 func (s *State) setAside(at site.Time, c SetAside) {
@@ -55,12 +77,19 @@ func (s *State) setAside(at site.Time, c SetAside) {
 	case node.Aside.Until != 0 && s.version >= V4: // its time begins again
 	case node.Drained:
 		return
-	case node.onProbation(at):
-		next.Aside.For = min(2*node.Aside.For, longestAside)
 	default:
-		next.Aside.For = firstAside
+		next.Aside.For = node.nextAside(at)
 	}
-	next.Aside.Until = at.Add(next.Aside.For)
+	next.Aside.Until, next.Aside.Bar = at.Add(next.Aside.For), Bar{}
+	s.putNode(node, &next)
+}
+
+// bar keeps a user's jobs off a node for as long as it would be set aside, up to longest.
+func (s *State) bar(at site.Time, c SetAside, user string, longest time.Duration) {
+	node := s.Node(c.Node)
+	next := *node
+	next.Aside.For = min(node.nextAside(at), longest)
+	next.Aside.Bar = Bar{user, c.Reason, at.Add(next.Aside.For)}
 	s.putNode(node, &next)
 }
 
@@ -72,12 +101,13 @@ func (s *State) bringBack(at site.Time, id site.NodeID) {
 	}
 	next := *node
 	next.Drained, next.Reason, next.Aside.Until, next.Aside.Returned = false, "", 0, at
+	next.Aside.Bar = Bar{}
 	s.putNode(node, &next)
 }
 
 // acquit ends the probation of a node on which a task has succeeded.
 func (s *State) acquit(id site.NodeID) {
-	if node := s.Node(id); node.Aside.Returned != 0 && node.Aside.Until == 0 {
+	if node := s.Node(id); node.Aside.Returned != 0 && node.Aside.Until == 0 && node.Aside.Bar.Until == 0 {
 		next := *node
 		next.Aside = Aside{}
 		s.putNode(node, &next)

@@ -74,9 +74,8 @@ type User struct {
 	Project string `cbor:"350,keyasint,omitempty" since:"3"`
 	// KeepsAside are the nodes that were last set aside because their scripts failed for the user's jobs.
 	KeepsAside []site.NodeID `cbor:"620,keyasint,omitempty" since:"4"`
-	// ScriptFailed is when one last did. None of the user's jobs starts before PausedUntil: see [ScriptPause].
+	// ScriptFailed is when one last did.
 	ScriptFailed site.Time `cbor:"621,keyasint,omitempty" since:"4"`
-	PausedUntil  site.Time `cbor:"622,keyasint,omitempty" since:"4"`
 	// Queued and Running count jobs, and Accelerators what the running ones hold.
 	Queued       int `cbor:"-"`
 	Running      int `cbor:"-"`

@@ -26,20 +26,20 @@ func (s *State) LongestScripts() (longest Scripts) {
 }
 
 // A script may fail for its job's sake and not for its node's, and nothing tells the two apart. So one user's jobs
-// keep only so many nodes aside. Past that, a failure pauses the user instead, and the node stays open to the others. If it
-// is bad, the first of them has it set aside. If there are no others, the pause keeps it from drawing in the whole queue.
+// keep only so many nodes aside. Past that, a failure bars the user from the node, which stays open to the others. If it
+// is bad, the first of them has it set aside. If there are no others, the [Bar] keeps it from drawing in the whole queue.
 const (
 	// MaxPrologFailures is after how many such attempts in a row a job is held. They take about a day, so a fault
 	// of every prolog that is mended sooner leaves nothing to release.
 	MaxPrologFailures = 1440
-	// ScriptPause is for how long none of such a user's jobs starts.
-	ScriptPause = 15 * time.Second
+	// A failed prolog costs its job nothing, so it is tried again within longestPrologBar.
+	longestPrologBar = time.Minute
 	// One user's jobs may keep 1/asideDivisor of the open nodes aside, but at least one and at most mostAsideForUser.
 	asideDivisor     = 3
 	mostAsideForUser = 256
 )
 
-// scriptFailed sets the node aside, or else pauses the job's user.
+// scriptFailed sets the node aside, or else bars the job's user from it.
 func (s *State) scriptFailed(at site.Time, node *Node, job *Job, c *Progress) {
 	next := *job
 	next.PrologFailed = job.PrologFailed || c.PrologFault != ""
@@ -54,11 +54,14 @@ func (s *State) scriptFailed(at site.Time, node *Node, job *Job, c *Progress) {
 		other := s.Node(id)
 		return other == nil || other.Aside.Until == 0
 	})
-	if s.maySetAside(at, &user) {
+	switch barred := node.Aside.Bar.User; {
+	case barred != user.Name && (barred != "" || s.maySetAside(at, &user)):
 		s.setAside(at, order)
 		user.KeepsAside = append(user.KeepsAside, node.ID)
-	} else {
-		user.PausedUntil = at.Add(ScriptPause)
+	case c.PrologFault != "":
+		s.bar(at, order, user.Name, longestPrologBar)
+	default:
+		s.bar(at, order, user.Name, longestAside)
 	}
 	user.ScriptFailed = at
 	s.users.Set(user.Name, user)

@@ -63,3 +63,27 @@ func TestOneUserHasTheLastOpenNodeSetAsideOnlyOnce(t *testing.T) {
 		r.ok(Command{Returns: []site.NodeID{1}})
 	}
 }
+
+func TestABarDoublesUntilASecondUserHasTheNodeSetAside(t *testing.T) {
+	r := newRig(t, 2)
+	fail := func(user string, node site.NodeID) {
+		id := r.ok(Command{Submit: &Submit{Spec: Spec{User: user, Accelerators: 8}}}).Job
+		r.start(id, node)
+		r.ok(Command{Progress: &Progress{Node: node, Job: id, Attempt: 1, EpilogFault: "no"}})
+		r.end(id, node, wire.TaskDone, 0)
+		r.State = must(Decode(r.Encode()))
+	}
+	fail("eve", 1)
+	for _, span := range []time.Duration{firstAside, 2 * firstAside, 4 * firstAside} {
+		r.now = r.now.Add(span)
+		r.ok(Command{Returns: []site.NodeID{2}})
+		fail("eve", 2)
+		if node := r.Node(2); node.Drained || node.Aside.Bar.User != "eve" || node.DueBack(r.now.Add(span/2)) || !node.DueBack(r.now.Add(span)) {
+			t.Fatalf("the node is %+v, and not barred for %v", node, span)
+		}
+	}
+	fail("bob", 2)
+	if node := r.Node(2); !node.Drained || node.Aside.Bar != (Bar{}) {
+		t.Errorf("the node is %+v", node)
+	}
+}

@@ -101,6 +101,9 @@ func nodeOf(node *state.Node) *pb.Node {
 	if m.GetReason() == "" && node.Unsettled {
 		m.Reason = "restore: it gets no job until it has stopped its tasks from after the backup and checked in"
 	}
+	if bar := node.Aside.Bar; m.GetReason() == "" && bar.Until != 0 {
+		m.Reason = fmt.Sprintf("set aside for user %s alone: %s", bar.User, bar.Reason)
+	}
 	if m.GetReason() == "" && node.OutOfService != 0 {
 		m.Reason = "accelerator " + strings.Trim(fmt.Sprint(m.GetOutOfService()), "[]") + " out of service; the agent's log says why"
 	}

@@ -1,0 +1,48 @@
+package admit
+
+import (
+	"fmt"
+	"slices"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+)
+
+// followBar takes a node whose [state.Bar] may have changed.
+func (a *Admitter) followBar(node *state.Node) {
+	var barred *user
+	if bar := node.Aside.Bar; bar.Until != 0 && !node.Removed {
+		barred = a.queue.user(a.state, bar.User)
+	}
+	if former := a.bars[node.ID]; former != nil && former != barred {
+		former.barred.Delete(node.ID)
+		delete(a.bars, node.ID)
+		a.outlook = outlook{} // a parked job may have become possible
+	}
+	if barred != nil {
+		barred.barred.Insert(node.ID)
+		a.bars[node.ID] = barred
+	}
+}
+
+// withBarred returns the nodes that a job excludes, and after them the others that its user is barred from.
+func (u *user) withBarred(excluded []site.NodeID) []site.NodeID {
+	if u.barred.Len() == 0 {
+		return excluded
+	}
+	others := u.barred.Copy()
+	for _, id := range excluded {
+		others.Delete(id)
+	}
+	return slices.Concat(excluded, others.Keys())
+}
+
+// whyBarred says that a job cannot do without the nodes that its user is barred from, or returns "".
+func (a *Admitter) whyBarred(job *state.Job) string {
+	u, d := a.entry(job).user, job.Demand()
+	id, barred := u.barred.Min()
+	if !barred || a.couldRun(d, a.pool.options(a.state, d), u.withBarred(idsIn(a.state, d.Exclude))) {
+		return ""
+	}
+	return fmt.Sprintf("nodes: prologs or epilogs keep failing for its user's jobs on nodes that it needs, such as %s (see `splay nodes`)", a.state.Node(id).Name)
+}
