@@ -72,3 +72,19 @@ func TestARequestThatTheLastReleaseCanServeWaitsForNoUpgrade(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryOptionThatTheLastReleaseLacksWaitsForTheUpgrade(t *testing.T) {
+	const lastReleased = 350 // of JobSpec's fields
+	fields := new(pb.JobSpec).ProtoReflect().Descriptor().Fields()
+	for i := range fields.Len() {
+		field, spec := fields.Get(i), new(pb.JobSpec)
+		for _, value := range []string{`"1"`, `true`, `[{}]`, `"2027-01-01T00:00:00Z"`, `1`} {
+			if protojson.Unmarshal([]byte(`{"`+field.JSONName()+`": `+value+`}`), spec) == nil {
+				break
+			}
+		}
+		if waits := needsUpgrade(&pb.SubmitRequest{Spec: spec}); waits != (field.Number() > lastReleased) {
+			t.Errorf("a job with %s waits for the upgrade: %v", field.Name(), waits)
+		}
+	}
+}

@@ -2,7 +2,7 @@
 
 **Found by** a reviewer (a model), as what [the measuring of idle cards](../idle-cards.md) had left. With no card idle at its first start, a node got a floor of 229 W for cards that never draw under 405 W.
 
-**Fix.** If nothing has been measured and no `floor_w` is stated, an agent that is to govern the node holds one card at its lowest limit. A draw that stays over a fifth above that limit sets the floor. The card then gets its limit back. It has been tried only on stand-in cards.
+**Fix.** If nothing has been measured and no `floor_w` is stated, an agent that is to govern the node holds two cards at their lowest limit. If both stay over a fifth above that limit, the lower draw sets the floor. They then get their limits back. The first fix held one card, and its tester showed that one which ignores its limit then gave the whole node a floor of 400 W a card. It has been tried only on stand-in cards.
 
 **Rejected on paper.** Waiting for an idle card would keep splay off a busy Slurm site. The highest floor that any card could need would be reserved for as long as the node is enrolled.
 

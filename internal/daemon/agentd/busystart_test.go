@@ -48,3 +48,28 @@ func TestANodeThatIsBusyAtItsFirstStartHasAFloorOverItsIdleDraw(t *testing.T) {
 		})
 	}
 }
+
+// twoAtWork is a node of two such cards.
+type twoAtWork struct {
+	atWork
+	cards [2]atWork
+}
+
+func (*twoAtWork) Count() int                               { return 2 }
+func (n *twoAtWork) Limit(i int) (site.Watts, error)        { return n.cards[i].Limit(0) }
+func (n *twoAtWork) SetLimit(i int, limit site.Watts) error { return n.cards[i].SetLimit(0, limit) }
+func (n *twoAtWork) Read(i int) device.Reading              { return n.cards[i].Read(0) }
+
+func TestOneCardThatIgnoresItsLimitDoesNotSetABusyNodesFloor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &twoAtWork{cards: [2]atWork{{limit: 2300, least: 405}, {limit: 2300, least: 70}}}
+		card := nvml.Card{Lowest: 200, Standard: 2300}
+		found := &nvml.Survey{
+			Hardware: site.Hardware{Accelerators: 2, Floor: 229, Peak: 2300}, Lowest: 200,
+			Cards: []nvml.Card{card, card}, Errors: make([]error, 2),
+		}
+		if err := (&machine{record: &record{}}).measureIdle(&Config{DataDir: t.TempDir()}, node, found); err != nil || found.Hardware.Floor != 229 {
+			t.Errorf("it starts with a floor of %v: %v", found.Hardware.Floor, err)
+		}
+	})
+}

@@ -54,6 +54,8 @@ type record struct {
 	mu   sync.Mutex
 	path string   // empty if it is kept in memory only
 	lock *os.File // held for the life of the process
+	// given says that each start is handed its identity, and does not read it.
+	given bool
 }
 
 var errInUse = errors.New("another agent is using")

@@ -62,7 +62,7 @@ func (r *reporter) renewalDue() bool {
 // lacksEra reports whether the node has a credential with no era, and could store another.
 func (r *reporter) lacksEra() bool {
 	record := r.machine.record
-	return record != nil && record.path != "" && record.credential().Era() == 0
+	return record != nil && record.path != "" && !record.given && record.credential().Era() == 0
 }
 
 // enrol sends the enrolment, and takes up the credential that comes back if it is of a later key. It then

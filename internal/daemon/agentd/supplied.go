@@ -82,7 +82,7 @@ func NewGuest(config GuestConfig, supplied *Supplied) (*Guest, error) {
 			return nil, err
 		}
 	}
-	r.Identity = config.Identity
+	r.Identity, r.given = config.Identity, true
 	m := &machine{
 		record: r, since: config.Since, rosters: make(chan datagram.Roster, 1),
 		guard: guardd.Config{Clock: config.Clock, Dir: config.Dir, ExitWithStdin: true},

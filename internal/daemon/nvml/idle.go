@@ -83,19 +83,24 @@ func (s *Survey) idleDraw(node Node, accelerator int) (float64, error) {
 // heldReadings is how many a card gets to come down in. NVML's mean is over a second.
 const heldReadings = 15
 
-// MeasureHeld stands in for [Survey.MeasureIdle] where every card has work. It holds one at its lowest limit for a moment, and
-// then gives it back the limit that it had. The result is zero unless that card stays over the limit by more than it may overshoot.
+// MeasureHeld stands in for [Survey.MeasureIdle] where every card has work. It holds two at their lowest limit for a moment, and
+// then gives them back the limits that they had. The result is zero unless both stay over the limit by more than they may overshoot.
 func (s *Survey) MeasureHeld(node Node, own *OwnLimits) Idle {
 	limits, err := own.Each(node, s) // they are then on record, should this process die
-	accelerator := slices.IndexFunc(limits, func(limit site.Watts) bool { return limit > 0 })
-	if err != nil || accelerator < 0 {
+	var held []int
+	for accelerator, limit := range limits {
+		if limit > 0 && len(held) < 2 { // one alone may be ignoring its limit
+			held = append(held, accelerator)
+		}
+	}
+	if err != nil || len(held) == 0 {
 		return Idle{}
 	}
-	draws, errs := each(1, func(int) (float64, error) { return s.heldDraw(node, accelerator) })
-	if errs[0] != nil || sense.Busy(draws[0], &s.Hardware) {
+	draws, errs := each(len(held), func(i int) (float64, error) { return s.heldDraw(node, held[i]) })
+	if errors.Join(errs...) != nil || sense.Busy(slices.Min(draws), &s.Hardware) {
 		return Idle{}
 	}
-	watts := site.Watts(math.Ceil(draws[0]))
+	watts := site.Watts(math.Ceil(slices.Min(draws)))
 	return Idle{Mean: watts, Most: watts}
 }
 
