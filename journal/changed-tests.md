@@ -1,0 +1,33 @@
+# The tests that the fixes since 18f9e967 eased
+
+A test that needs a wider limit, an easier load or deleting is a regression until somebody who did not change it shows otherwise. Five independent testers (models) read the changed and deleted tests, and judged most by reading alone. These are the ones that they called eased. They found the others that they read as strict, or stricter.
+
+| test | verdict | reason |
+|---|---|---|
+| The `StepDown` part of `TestNoChangeThatIsHeldUpUndoesItsOpposite` | eased and warranted | A call with no ticket must now move the lead, which is no more than any election does, and a late copy with a ticket must still be refused. |
+| `TestOnlyAFreshAndWholeReportOpensTheReserve` | eased and warranted | It brings the source back with the last answer's stamp, since the Go client's reading within a round trip of a loss may now rightly be passed over, though the former line still passed five runs of five. |
+| `TestAJobThatFailsEveryPrologIsHeldAndLeavesMostNodesOpen` | eased and warranted | The hold now comes at the 1,440th failure and not the sixth, since the early hold was the bug; it still checks the exact attempt, the nodes set aside, and a snapshot at both ends. |
+| The end-to-end tests' settings for mock cards and adopting nodes | eased and warranted | They now name `run_without: [cgroup]` so as to run without root; no assertion changed, and unit tests cover the new refusal. |
+| `TestTheNeighboursSlicesLeaveRoomForFailedAccelerators` | eased and warranted | It no longer demands that a recovery during a confirmation gives the watts back at once, which was what let a flapping card hold up cuts; its figures stand, and the wait is on the safe side. |
+| `TestEveryOptionThatTheLastReleaseLacksWaitsForTheUpgrade` (deleted, and since put back) | eased without warrant | Its list was out of date, but it also walked every field of a job and failed on a new one that an old controller would pass over; it could have been moved on to 18f9e967. |
+| `TestTheBudgetDoesNotShrinkWhileBallastHoldsAFall`, now `TestTheStatusShowsAHeldFallWithinItsBudgetAcrossAnElection` | eased and warranted | It no longer demands that the ballast is out in six minutes, which broke the promise, and it now holds the swing to the smaller budget. |
+| `TestBallastGoesOutInMinutesWhenOneSmallJobIsLeftAndNoneWaits`, now `TestBallastComesDownByTheBudgetOfOneSmallJob` | eased and warranted | Beside a job that swings, the ballast need fall by only 900 W in five minutes and not go out, since going out broke the promise, which the test now checks. |
+| `TestARaisedCapThatHeldJobsDownIsUsedAtOnce`, now `...IsUsedInTheEnd` | eased and warranted | The same goodput is due minutes later, since the quick rise broke the promise, which the test now checks. |
+| `TestTheStatusGivesTheWholeRiseToARaisedCap` | eased and warranted | The rise need be only half a budget and not 50 kW, for the same reason, and no allowance is permitted now. |
+| The last step of `TestTheSiteSaysWhatHoldsItsPowerDown` | eased and warranted | A raised cap is no longer power that returns, so the step demands the opposite; no test of the API now demands that `cap_raised` is ever set. |
+| `TestTheStatusAllowsForWhatEndedJobsDrew` | eased and warranted | The status may now be over its bound, but only in the seconds when the true draw has broken the promise, and then it must be. |
+| `TestNothingIsBurntForAJobThatWaitsForTheWholeSite` and `TestJobsThatWaitForTheirUsersQuotaDoNotContend`, both renamed | eased and warranted | Two expected failures now assert the burning that they used to report, which the promise requires; nothing was mended, and their known issues became a stated cost. |
+| `stillBreaksOnSomeSeed` | eased and warranted | An open bug may take 200 seeds to show and not 30, and each seed that is tried must still keep the other promises. |
+| `TestACallThatAFrozenControllerFindsIsAsOldAsTheFreeze` (deleted) | eased and warranted | The guess at a call's age that it tested gave way to tickets, and `TestNoChangeThatIsHeldUpUndoesItsOpposite` covers late calls. |
+| `TestANodeThatWasRevokedBeforeABackupHoldsNoJob`, now `...HoldsJobsUntilItCallsOrIsRemoved` | eased and warranted | The start that it demanded could run a job twice; the job must now wait, and must start after either word. |
+| `TestStandInCardsAreFlooredWhenAgentAndGuardDieTogether` | eased and warranted | Limits may be 200 to 229 W and not just 229, since the supervisor now lowers them further; the upper bound stands, and the backstop's log must still show 229. |
+| `TestUpgradeOfThreeWithALinkCut` | eased and warranted | It no longer expects `swing seal off` to be refused, since 18f9e967 has it, though no newer request took its place there. |
+| `TestAControllerThatHasJustWokenNeitherTrustsADiskNorStepsDown` (deleted) | eased and warranted | The guess at a delayed call gave way to tickets, and `TestNoChangeThatIsHeldUpUndoesItsOpposite` covers both calls. |
+| `TestAGRPCClientMayConnectLongBeforeItsFirstCall` | eased and warranted | It now draws a ticket, since plain cuts are refused. |
+| `TestAPlainCallThatTheNetworkHoldsUpUndoesNothing` | eased and warranted | The repeat now needs the refusal's ticket, and the late cut must still leave the cap alone. |
+| The test that every message goes in packets under 1,400 bytes | eased and warranted | A pong no longer has both a book and a revision, which is never sent. |
+| Three planted bugs (deleted) | eased and warranted | The code that they changed is gone, and their tests remain. |
+
+Earlier testers had judged the first of the fixes too, but their written verdicts were lost. They had called three tests of the swing eased. Two of those have their strict forms back, and the third is `TestTheStatusAllowsForWhatEndedJobsDrew`. They had also called three tests of the connectors eased, and it is no longer known which.
+
+[Five eased tests](bugs/five-eased-tests.md) covers those that were eased before 18f9e967.
