@@ -1603,6 +1603,8 @@ type EnrolRequest struct {
 	Floored []uint32 `protobuf:"varint,7,rep,packed,name=floored,proto3" json:"floored,omitempty"`
 	// Others that have just shown a fault. They get no new job either, but nothing is preempted for them.
 	Doubtful []uint32 `protobuf:"varint,210,rep,packed,name=doubtful,proto3" json:"doubtful,omitempty"`
+	// They are doubtful only because the agent has just started, and its guard has yet to look at them.
+	Unjudged bool `protobuf:"varint,512,opt,name=unjudged,proto3" json:"unjudged,omitempty"`
 	// How many run work that splay did not start, if the node does not adopt it. A node enrols again when that changes.
 	ForeignGpus uint32 `protobuf:"varint,21,opt,name=foreign_gpus,json=foreignGpus,proto3" json:"foreign_gpus,omitempty"`
 	// What its accelerators are called.
@@ -1718,6 +1720,13 @@ func (x *EnrolRequest) GetDoubtful() []uint32 {
 		return x.Doubtful
 	}
 	return nil
+}
+
+func (x *EnrolRequest) GetUnjudged() bool {
+	if x != nil {
+		return x.Unjudged
+	}
+	return false
 }
 
 func (x *EnrolRequest) GetForeignGpus() uint32 {
@@ -2451,7 +2460,7 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\x12ListGrantsResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12'\n" +
 	"\x06grants\x18\x02 \x03(\v2\x0f.splay.v1.GrantR\x06grants\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xf6\x05\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\x93\x06\n" +
 	"\fEnrolRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -2460,7 +2469,8 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\x06secret\x18\x05 \x01(\tR\x06secret\x12$\n" +
 	"\x0eout_of_service\x18\x06 \x03(\rR\foutOfService\x12\x18\n" +
 	"\afloored\x18\a \x03(\rR\afloored\x12\x1b\n" +
-	"\bdoubtful\x18\xd2\x01 \x03(\rR\bdoubtful\x12!\n" +
+	"\bdoubtful\x18\xd2\x01 \x03(\rR\bdoubtful\x12\x1b\n" +
+	"\bunjudged\x18\x80\x04 \x01(\bR\bunjudged\x12!\n" +
 	"\fforeign_gpus\x18\x15 \x01(\rR\vforeignGpus\x12\x14\n" +
 	"\x05model\x18\x1e \x01(\tR\x05model\x12&\n" +
 	"\x04mode\x18\x14 \x01(\x0e2\x12.splay.v1.NodeModeR\x04mode\x12\x1d\n" +

@@ -334,6 +334,7 @@ EnrolRequest = TypedDict("EnrolRequest", {
     "out_of_service": "List[int]",
     "floored": "List[int]",
     "doubtful": "List[int]",
+    "unjudged": "bool",
     "foreign_gpus": "int",
     "model": "str",
     "mode": "str",
@@ -1769,6 +1770,7 @@ class Calls(abc.ABC):
         out_of_service: List[int] | None = None,
         floored: List[int] | None = None,
         doubtful: List[int] | None = None,
+        unjudged: bool | None = None,
         foreign_gpus: int | None = None,
         model: str | None = None,
         mode: str | None = None,
@@ -1784,7 +1786,7 @@ class Calls(abc.ABC):
         resumes: int | None = None,
         scripts: Scripts | None = None,
     ) -> EnrolResponse:
-        return self._call("Enrol", EnrolResponse, True, {"name": name, "address": address, "feeder": feeder, "hardware": hardware, "secret": secret, "out_of_service": out_of_service, "floored": floored, "doubtful": doubtful, "foreign_gpus": foreign_gpus, "model": model, "mode": mode, "settled_in": settled_in, "by_command": by_command, "lent": lent, "certified": certified, "ungoverned_peak_w": ungoverned_peak_w, "containment": containment, "imposed_limit_w": imposed_limit_w, "imposed_on": imposed_on, "resources": resources, "resumes": resumes, "scripts": scripts})
+        return self._call("Enrol", EnrolResponse, True, {"name": name, "address": address, "feeder": feeder, "hardware": hardware, "secret": secret, "out_of_service": out_of_service, "floored": floored, "doubtful": doubtful, "unjudged": unjudged, "foreign_gpus": foreign_gpus, "model": model, "mode": mode, "settled_in": settled_in, "by_command": by_command, "lent": lent, "certified": certified, "ungoverned_peak_w": ungoverned_peak_w, "containment": containment, "imposed_limit_w": imposed_limit_w, "imposed_on": imposed_on, "resources": resources, "resumes": resumes, "scripts": scripts})
 
     def drain_node(
         self,

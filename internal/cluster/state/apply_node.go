@@ -82,6 +82,10 @@ func (s *State) enrolAgain(known *Node, spec *NodeSpec) Result {
 		next := *known
 		next.NodeSpec, next.OldAgent, next.Off, next.Former = *spec, false, false, Former{}
 		next.Unreported, next.Margin, next.Unlimited = false, 0, 0
+		next.Distrusted = 0
+		if spec.Unjudged {
+			next.Distrusted = known.judged().suspects()
+		}
 		if known.Forgotten() && !known.Drained {
 			next.Reason = ""
 		}

@@ -27,7 +27,7 @@ type poolTally struct {
 // unsoundNode is a node for which the named limits keep more than its floor.
 type unsoundNode struct {
 	id site.NodeID
-	// rackPeak is its rack's NodePeak, fixed is its [State.fixedOf], and need its [State.suspectNeed].
+	// rackPeak is its rack's NodePeak, fixed is its [State.possiblyFixed], and need its [State.suspectNeed].
 	rackPeak, floor, fixed, need site.Watts
 	// doubted is the part of fixed that the slices may not have made room for yet.
 	doubted site.Watts
@@ -78,7 +78,7 @@ func (s *State) countInPools(node *Node, sign int) {
 	var own Tally
 	s.addNode(&own, node, sign)
 	own.Waiting = site.Watts(sign) * s.WaitingWatts(node)
-	peak, fixed := s.RackOf(node.Name).NodePeak, s.fixedOf(node)
+	peak, fixed := s.RackOf(node.Name).NodePeak, s.possiblyFixed(node)
 	for _, at := range pools {
 		p := &s.pools[at]
 		s.countTight(at, -1)

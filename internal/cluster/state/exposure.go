@@ -71,7 +71,20 @@ func (e Exposure) plus(node Exposure, sign site.Watts) Exposure {
 
 // fixedOf returns what the named limits keep for a node whatever its slices are. Before format 4 that was only its floor.
 // A node makes up for its bad accelerators with its others, so it draws no more than the higher of this and its ceiling.
-func (s *State) fixedOf(node *Node) site.Watts {
+func (s *State) fixedOf(node *Node) site.Watts { return s.possiblyFixed(node.judged()) }
+
+// judged returns the node without the doubt that every agent starts in. That holds starts, but it is no sign of a fault, and so moves no slice.
+func (n *Node) judged() *Node {
+	if !n.Unjudged {
+		return n
+	}
+	judged := *n
+	judged.Doubtful &= n.Distrusted
+	return &judged
+}
+
+// possiblyFixed is [State.fixedOf] with every doubt.
+func (s *State) possiblyFixed(node *Node) site.Watts {
 	if s.version < V4 || node.Unsound() == 0 && node.Unlimited == 0 {
 		return node.Reserved()
 	}
@@ -95,7 +108,7 @@ func (s *State) Unleased(node *Node) site.Watts {
 	if !s.Covered(node) && !node.Unreported && !node.Forgotten() && node.Mode != site.Shadow {
 		return 0
 	}
-	least := max(node.Exposure().Always(), s.fixedOf(node))
+	least := max(node.Exposure().Always(), s.possiblyFixed(node))
 	if node.Stopped {
 		return least
 	}

@@ -147,3 +147,20 @@ func TestNoJobIsRefusedForADoubtThatHasPassed(t *testing.T) {
 		s.confirm()
 	}
 }
+
+func TestTheStartOfAnAgentMovesNoSlice(t *testing.T) {
+	for name, before := range map[string]func(*NodeSpec){"sound": func(*NodeSpec) {}, "failed": allFailed} {
+		s := newWiredSite(t, 20_000)
+		s.must(failing(before))
+		s.confirm()
+		ceiling := s.Ceiling("n2")
+		for _, certified := range []bool{false, true} {
+			s.must(failing(func(n *NodeSpec) { n.Doubtful, n.Unjudged, n.Certified = 0b1111, true, certified }))
+			if s.Ceiling("n2") != ceiling || s.Book().Wiring.Fitting() {
+				t.Errorf("%s before: a neighbour's ceiling goes from %v to %v", name, ceiling, s.Ceiling("n2"))
+			}
+		}
+		s.must(failing(func(n *NodeSpec) { n.Doubtful = 0b1111 }))
+		s.has(4000, 20_000)
+	}
+}

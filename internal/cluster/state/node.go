@@ -22,6 +22,8 @@ type NodeSpec struct {
 	Floored site.Slots `cbor:"8,keyasint,omitempty" since:"2,optional"`
 	// Doubtful are others that have just shown a fault, which may yet pass. Those who choose what to start treat them as out of service.
 	Doubtful site.Slots `cbor:"210,keyasint,omitempty" since:"3,optional"`
+	// Unjudged says that they are doubtful only because the agent has just started, and has yet to look at them.
+	Unjudged bool `cbor:"512,keyasint,omitempty" since:"4,optional"`
 	// Mode says whether the node takes jobs from the queue, or adopts those that it finds.
 	Mode site.Mode `cbor:"20,keyasint,omitempty" since:"1"`
 	// Foreign counts the accelerators that run work which splay did not start, if the node does not adopt it.
@@ -94,6 +96,8 @@ type Node struct {
 	Margin     site.Watts `cbor:"65,keyasint,omitempty" since:"2"`
 	// Unlimited is the peak of a node that has left splay's limits and could not be put in the shadow. Its Margin is as much of that as fitted.
 	Unlimited site.Watts `cbor:"511,keyasint,omitempty" since:"4"`
+	// Distrusted are the accelerators that were suspect before the node became Unjudged.
+	Distrusted site.Slots `cbor:"513,keyasint,omitempty" since:"4"`
 	// Former is set on a node that a restore had forgotten, until it enrols again.
 	Former Former `cbor:"63,keyasint,omitzero" since:"2"`
 	// Absent marks a record that stands in for a machine which the wiring lists and a restored backup does not.

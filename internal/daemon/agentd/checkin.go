@@ -74,7 +74,7 @@ func (r *reporter) due() bool {
 	return !slices.Equal(r.enrolment.GetOutOfService(), h.outOfService()) || int(r.enrolment.GetForeignGpus()) != h.foreign.Slots().Count() ||
 		!slices.Equal(r.enrolment.GetFloored(), h.floored()) || !slices.Equal(r.enrolment.GetDoubtful(), h.doubtful(r.enrolment.GetHardware().GetGpus())) ||
 		r.enrolment.GetImposedLimitW() != imposed || !slices.Equal(r.enrolment.GetImposedOn(), imposedOn) ||
-		r.enrolment.GetCertified() != r.machine.certificate.namesEra.Load() ||
+		r.enrolment.GetCertified() != r.machine.certificate.namesEra.Load() || r.enrolment.GetUnjudged() && h.judged.Load() ||
 		founding != 0 && founding != r.toldIn || r.renewalDue() ||
 		r.unsettled && r.enrolment.GetSettledIn() != r.settledIn() ||
 		!r.repeatDue.IsZero() && time.Now().After(r.repeatDue)
@@ -93,6 +93,7 @@ func (r *reporter) settledIn() uint64 {
 func (r *reporter) enrolAgain(ctx context.Context) error {
 	h, e := &r.machine.health, r.enrolment
 	r.toldIn = cmp.Or(r.machine.assignedIn.Load(), r.toldIn)
+	e.Unjudged = !h.judged.Load()
 	e.Doubtful = h.doubtful(e.GetHardware().GetGpus()) // first, so that a card which goes out of service meanwhile is in either list
 	e.OutOfService, e.ForeignGpus, e.SettledIn = h.outOfService(), uint32(h.foreign.Slots().Count()), r.settledIn()
 	e.Floored, e.Certified = h.floored(), r.machine.certificate.namesEra.Load()

@@ -261,6 +261,7 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 		}
 		spec.Doubtful |= 1 << accelerator
 	}
+	spec.Unjudged = q.GetUnjudged()
 	if known != nil && q.GetByCommand() {
 		keepFacts(&spec, known, q.GetLent())
 	}
