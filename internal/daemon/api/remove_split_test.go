@@ -1,10 +1,9 @@
 package api_test
 
 import (
-	"context"
 	"math/rand/v2"
+	"strings"
 	"testing"
-	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -23,14 +22,16 @@ func TestANodeThatCallsOnlyAControllerWhichIsCutOffIsNotRemoved(t *testing.T) {
 	s.With(func(w *sim.World) {
 		w.Link = func(from, to sim.Process, _ *rand.Rand) sim.Fate { return sim.Fate{Drop: apart(from) != apart(to)} }
 	})
-	c := s.Client(auth.Founder, leader)
+	c := patient(t, s, auth.Founder, leader)
 	eventually(t, "the node is silent", func() bool {
 		return must(c.ListNodes(t.Context(), &pb.ListNodesRequest{})).GetNodes()[0].GetState() == pb.NodeState_NODE_STATE_DOWN
 	})
-	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
-	defer cancel()
-	_, err := c.RemoveNode(ctx, &pb.RemoveNodeRequest{Node: "1", PoweredOff: true})
-	refused(t, err, connect.CodeUnavailable, "has not answered")
+	ctx, info := connect.NewClientContext(t.Context())
+	info.RequestHeader().Set("Authorization", "Bearer "+s.Cluster.Sign(auth.Founder))
+	_, err := plain(t, s).RemoveNode(ctx, &pb.RemoveNodeRequest{Node: "1", PoweredOff: true})
+	if err == nil || connect.CodeOf(err) != connect.CodeUnavailable || !strings.Contains(err.Error(), "has not answered") {
+		t.Errorf("the removal is answered %v", err)
+	}
 
 	// Nothing tells this from a rack that has lost its power, but for the operator's word.
 	dead := []uint32{uint32(leader%3 + 1)}

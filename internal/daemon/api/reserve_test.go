@@ -75,7 +75,7 @@ func TestAWrongClaimFailsAlone(t *testing.T) {
 func TestASchedulerMayOfferTensOfThousandsOfGangs(t *testing.T) {
 	s := start(t)
 	request := &pb.ReserveRequest{Scheduler: "s/", Sheddable: slices.Repeat([]string{"s/" + strings.Repeat("x", 50)}, 25_000)}
-	if _, err := s.Client(auth.NewClaims(auth.Scheduler, "slurm"), s.Follower()).Reserve(t.Context(), request); err != nil {
+	if _, err := patient(t, s, auth.NewClaims(auth.Scheduler, "slurm"), s.Follower()).Reserve(t.Context(), request); err != nil {
 		t.Error(err)
 	}
 }
