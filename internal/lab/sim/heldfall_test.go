@@ -116,3 +116,34 @@ func TestAJobThatComesAsBallastGoesOutKeepsTheSwing(t *testing.T) {
 		}
 	}
 }
+
+// afterASweep returns a site whose sweep ends after about 80 s, with other jobs and events.
+func afterASweep(seconds, feeders int, jobs, events string) string {
+	return fmt.Sprintf(`{"duration_s": %d, "settle_s": 45, "site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8, "feeders": %d},
+		"jobs": [{"name": "sweep", "count": 40, "accelerators": 2, "work_s": [55, 75]}, %s], "events": [%s]}`, seconds, feeders, jobs, events)
+}
+
+func TestASteadyJobDoesNotHideASmallOnesSwing(t *testing.T) {
+	const jobs = `{"name": "flat", "count": 1, "accelerators": 14, "exchange_w": 2000}, {"name": "s", "count": 1, "accelerators": 1, "exchange_w": 1200}`
+	keepsThreeU(t, map[string]string{"one feeder": afterASweep(420, 1, jobs, ""), "four feeders": afterASweep(420, 4, jobs, "")})
+}
+
+func TestAJobWaitsForTheBallastsStepWheneverThatCame(t *testing.T) {
+	const next = `{"name": "next", "count": 1, "accelerators": 2, "submit_s": %d}`
+	const steady = `{"name": "flat", "count": 2, "accelerators": 2, "exchange_w": 2000}, `
+	const lag = `{"at_s": 50, "do": "set_telemetry_lag", "lag_ms": %d}`
+	for name, scenario := range map[string]string{
+		"a new leader":      afterASweep(240, 1, fmt.Sprintf(next, 160), `{"at_s": 145, "do": "kill", "target": "leader", "for_s": 5}`),
+		"late telemetry":    afterASweep(240, 1, fmt.Sprintf(next, 150), fmt.Sprintf(lag, 8000)),
+		"four late feeders": afterASweep(240, 4, fmt.Sprintf(next, 150), fmt.Sprintf(lag, 3000)),
+		"steady jobs":       afterASweep(480, 1, steady+fmt.Sprintf(next, 410), ""),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			run := recordOf(t, begin(t, 0, "%s", scenario))
+			if got, started := run.Judge(), run.Jobs[len(run.Jobs)-1].Started; !got.Held() || started <= 0 {
+				t.Errorf("it started at %v: %v", started, got.Promises)
+			}
+		})
+	}
+}

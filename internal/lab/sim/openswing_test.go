@@ -133,3 +133,14 @@ func TestTheLastJobsOfADrainKeepTheSwing(t *testing.T) {
 		"jobs": [{"name": "sweep", "count": 19, "accelerators": 8, "exchange_w": 1200, "work_s": [55, 57]},
 			{"name": "last", "count": 1, "accelerators": 1, "exchange_w": 1800}]}`))
 }
+
+func TestADrainOfEightFeedersKeepsTheSwing(t *testing.T) {
+	stillBreaksOnSomeSeed(t, "a drain of many feeders passes 3 U", seeded(`{"duration_s": 150, "settle_s": 45,
+		"site": {"cap_w": 1024000, "nodes": 64, "accelerators_per_node": 8, "feeders": 8},
+		"jobs": [{"name": "sweep", "count": 240, "accelerators": 2, "work_s": [55, 75]}, {"name": "long", "count": 4, "accelerators": 2}]}`))
+}
+
+func TestAJobThatDrawsLittleTakesTheBallastsPlaceWithinTheSwing(t *testing.T) {
+	stillSwings(t, "a start puts out more ballast than the job draws", afterASweep(300, 1, `{"name": "long", "count": 4, "accelerators": 2},
+		{"name": "cool", "count": 1, "accelerators": 16, "submit_s": 160, "compute_w": 500, "exchange_w": 400}`, ""))
+}

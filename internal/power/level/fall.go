@@ -55,6 +55,9 @@ func (f *fall) follow(r *round) {
 		f.emptyFor += r.elapsed
 	case !r.hasBudget() && r.Waiting == 0:
 		f.emptyFor += r.elapsed / unshownWindows
+		if f.held && r.SinceStart < Window { // the newest job may yet show a swing
+			f.emptyFor = min(f.emptyFor, Window.Seconds())
+		}
 	default:
 		f.emptyFor = 0
 	}

@@ -210,6 +210,8 @@ type Summary struct {
 	BaseMoved site.Watts `wire:"31"`
 	// Unmetered counts the nodes that have a base, and no meter that follows it.
 	Unmetered int `wire:"32"`
+	// Swinging says that some job on the feeder swings by more than its sensors' noise.
+	Swinging bool `wire:"33"`
 }
 
 // Bound names what holds a feeder's level down.
@@ -279,6 +281,8 @@ type Steering struct {
 	Shown float64 `wire:"25"`
 	// Ramping says that the caps follow a curtailment's ramp, which an operator's budget does not excuse.
 	Ramping bool `wire:"26"`
+	// Swinging says that some job on the site swings by more than its sensors' noise.
+	Swinging bool `wire:"27"`
 }
 
 // SteepestStep is the part of the budget that Steering.Steepest is, at the least.

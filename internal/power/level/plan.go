@@ -161,9 +161,10 @@ func (r *round) bridged() float64 {
 	return float64(r.Waiting)
 }
 
-// hasBudget reports whether the operator has set one, or the site's jobs swing by more than noise.
+// hasBudget reports whether the operator has set one, or any job swings by more than noise.
+// The last release does not say so of its feeders, so the sum counts too.
 func (r *round) hasBudget() bool {
-	return r.Limit > 0 || r.squares+r.Squares > max(noiseSwing*noiseSwing*r.spans, 1)
+	return r.Limit > 0 || r.swinging || r.Swinging || r.squares+r.Squares > max(noiseSwing*noiseSwing*r.spans, 1)
 }
 
 // replaces reports whether ballast stands in for ended jobs, with watts that the running ones do not need.
@@ -318,7 +319,7 @@ func (f *Feeder) summarize(elapsed float64, d decision) {
 		Turnover:  f.turnover,
 		Swings:    site.Watts(s.swings),
 		Squares:   s.squares, Spans: s.spans, StartSquares: s.startSquares(f.steering.Shown),
-		Jobs: s.jobs, ShownJobs: s.shownJobs,
+		Jobs: s.jobs, ShownJobs: s.shownJobs, Swinging: s.swinging,
 		Lag:    s.mean(s.lead) + lease.Renewal/2,
 		Lowest: site.Watts(f.band.lowest - f.band.unseenRise), Highest: site.Watts(f.band.highest),
 		Ballast:   site.Watts(s.ballast),

@@ -55,6 +55,7 @@ type fleet struct {
 	hiddenSquares          float64 // what squares may lack of those jobs, because of their limits
 	localSquares           float64 // the part of squares from jobs that are not striped
 	jobs, shownJobs        float64 // as in Summary
+	swinging               bool    // as in Summary
 }
 
 // capacity is what some accelerators draw when idle, and the sums of their lowest and highest limits.
@@ -184,6 +185,7 @@ func (f *fleet) addSizes(b *bid) {
 	}
 	f.undrawn += n * float64(b.Undrawn)
 	f.swings += n * seen
+	f.swinging = f.swinging || seen > noiseSwing*span
 	f.squares += size * seen * seen
 	f.largestSwing = max(f.largestSwing, float64(b.Size)*seen)
 	f.spans += size * span * span

@@ -97,6 +97,7 @@ func (f *feeders) total() *wire.Telemetry {
 		sum.Squares += one.Squares
 		sum.Spans += one.Spans
 		sum.StartSquares += one.StartSquares
+		sum.Swinging = sum.Swinging || one.Swinging
 		sum.Jobs += one.Jobs
 		sum.ShownJobs += one.ShownJobs
 	}

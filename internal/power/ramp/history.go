@@ -54,3 +54,13 @@ func (h *history) swing(now site.Time) site.Watts {
 	}
 	return highest - lowest
 }
+
+// highest returns the highest of the seconds that began within some time, of a minute at most.
+func (h *history) highest(now site.Time, within time.Duration) (highest site.Watts) {
+	for _, s := range h {
+		if age, recent := s.age(now); recent && age <= within {
+			highest = max(highest, s.high)
+		}
+	}
+	return highest
+}

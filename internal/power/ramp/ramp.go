@@ -114,7 +114,7 @@ func (g *Governor) Ended(at site.Time, job site.JobID) {
 		delete(g.jobs, job)
 		g.sum = g.sum.plus(s, -1)
 		if len(g.jobs) == 0 {
-			g.emptied = emptied{at: at}
+			g.emptied.at = at
 		}
 	}
 }

@@ -36,6 +36,7 @@ func (g *Governor) Steering(now site.Time, feeders int, siteCap site.Watts) []le
 		Ready:    g.policy.Ready,
 		Waiting:  g.Waiting(),
 		Cap:      siteCap,
+		Swinging: g.swinging(),
 		Apart:    g.feeders.apart(),
 		Steady:   g.feeders.steady(),
 		Level:    g.feeders.level,
