@@ -27,6 +27,8 @@ const (
 	lastPause  = 250 * time.Millisecond
 	// grace is long enough for a controller with no majority to say so.
 	grace = 1500 * time.Millisecond
+	// listening is long enough for a controller to find out whether a node is silent.
+	listening = 5 * time.Second
 	// hopeFor is how long a cut-off controller's answer is held back in hope of a fresh one.
 	hopeFor = time.Second
 	// defaultWait is how long a controller waits for a job if the request does not say.
@@ -51,6 +53,14 @@ func (p *pool) patience(procedure string, request any) (wait time.Duration, repe
 		return waitOf(request) + 2*time.Second, true
 	}
 	return p.hedge, true
+}
+
+// graceOf returns how long the last attempts at a change may take.
+func graceOf(procedure string) time.Duration {
+	if procedure == pb.SplayRemoveNodeProcedure || procedure == pb.SplayDeclareOffProcedure {
+		return grace + listening
+	}
+	return grace
 }
 
 // waitOf returns how long a request asks the controller to wait.
@@ -139,7 +149,7 @@ func (p *pool) call(ctx context.Context, spec connect.Spec, request any, respons
 	// Hanging up on a change would leave it in doubt, so its last attempts may finish.
 	timer.Reset(0)
 	if history.changes && !history.unknown {
-		timer.Reset(grace)
+		timer.Reset(graceOf(spec.Procedure))
 	}
 	for slices.ContainsFunc(running, underWay) {
 		select {

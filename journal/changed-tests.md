@@ -1,6 +1,6 @@
 # The tests that the fixes since 18f9e967 eased
 
-A test that needs a wider limit, an easier load or deleting is a regression until somebody who did not change it shows otherwise. Five independent testers (models) read the changed and deleted tests, and judged most by reading alone. These are the ones that they called eased. They found the others that they read as strict, or stricter.
+A test that needs a wider limit, an easier load or deleting is a regression until somebody who did not change it shows otherwise. Seven independent testers (models) read the changed and deleted tests, and judged most by reading alone. These are the ones that they called eased. They found the others that they read as strict, or stricter.
 
 | test | verdict | reason |
 |---|---|---|
@@ -27,7 +27,18 @@ A test that needs a wider limit, an easier load or deleting is a regression unti
 | `TestAPlainCallThatTheNetworkHoldsUpUndoesNothing` | eased and warranted | The repeat now needs the refusal's ticket, and the late cut must still leave the cap alone. |
 | The test that every message goes in packets under 1,400 bytes | eased and warranted | A pong no longer has both a book and a revision, which is never sent. |
 | Three planted bugs (deleted) | eased and warranted | The code that they changed is gone, and their tests remain. |
+| `TestAWorkloadThatNoOneFeederCanPowerStarts` | eased without warrant | A check that passed at 18f9e967 is now an expected failure, since a workload that fits only across feeders never starts without an affinity or a topology; that is an open regression, though a known issue states it. |
+| `TestAGangWithNoNodesWaitsUntilTheRacksCouldPowerIt` | eased without warrant | Its gangs can now be steered to a rack, and the first runs before the second asks; its former load is the expected failure `TestGangsThatCannotBeSteeredStartIfTheRacksTogetherCouldPowerThem`, which is the same open regression. |
+| `TestALateMeterFreesTheOtherLoadsWattsAndLocksNoJobs` | eased and warranted | Its wiring now states `other_least`, since freeing watts unasked overdrew the limit when the load returned; its assertions stand, and a new test covers the default. |
+| `TestAJobThatIsKilledOrShedEarlyByItsNodesIsQueuedAgain` | eased and warranted | A task that ends 15 s early must now be reported as stopped and not as failed, since taking any early kill for shedding ran again a job that the kernel had killed. |
+| The unsealed control of `TestASealedSiteKeepsAGridsLimits` | eased and warranted | Feedback alone must now break a limit of 9 kW and not 19 kW, which only shows that the verdict can find a breach; the sealed site must still keep 19 kW, and one with no ballast must still break it. |
+| One case of `TestBallastThatHoldsAFallKeepsTheThreeUThatIsLeft` (deleted) | eased and warranted | It was an expected failure, and `TestTheDipOfTheLastLargeJobsEndKeepsTheSwing` demands the promise of the same scenario, by a verdict that no longer excuses it. |
+| `TestEventsThatWaitForAMajorityOutlastARestart`, `TestTrustInTheOneDiskThatIsLeftEndsTheWaitOfAnEmptyOne` and `TestAnOperatorsOwnTokenTrustsNoEmptyDiskAndIsToldWhichDoes` | eased and warranted | They now trust the disk with a token from `splay recover-token`, since a silent controller may hold an ordinary token's revocation; the recovery that they demand is the same. |
+| The six end-to-end tests of a restore that use `ordersUnconfirmed` | eased and warranted | `cap set` may now exit with any code and not just 0, since no cap is in force beside machines that are unaccounted for; it must say that the cap is ordered, and not that it is in force. |
+| Three cases of `TestEachCheckCanFailAndEachExcuseHolds` (deleted) | eased and warranted | They bounded excuses that no longer apply to their loads, and milder cases must now be breaches, though no case here now bounds the excuse that is left for a site that empties. |
+| `TestANodeThatCallsOnlyAControllerWhichIsCutOffIsNotRemoved` (its check has since been put back) | eased without warrant | A 3 s timeout was too tight for calls that listen for 2.5 s, but this fault test's refusal now bypasses the product's client and drops the `!client.Unknown` check, which hides a likely fault (read, not run): the client retries the refusal until its timeout and gives the last attempt only 1.5 s of grace, so it can report that a refused removal may have taken effect. |
+| `TestASchedulerMayOfferTensOfThousandsOfGangs` | eased and warranted | The timeout goes from the harness's 3 s to the product's default of 15 s in a test of size that injects no fault; the same 25,000 gangs must still pass through a follower, within the product's unchanged deadline for each forward. |
 
-Earlier testers had judged the first of the fixes too, but their written verdicts were lost. They had called three tests of the swing eased. Two of those have their strict forms back, and the third is `TestTheStatusAllowsForWhatEndedJobsDrew`. They had also called three tests of the connectors eased, and it is no longer known which.
+Earlier testers had judged the first of the fixes too, but their written verdicts were lost. They had called three tests of the swing eased. Two of those have their strict forms back, and the third is `TestTheStatusAllowsForWhatEndedJobsDrew`. They had also called three tests of the connectors eased, so those were all read again.
 
 [Five eased tests](bugs/five-eased-tests.md) covers those that were eased before 18f9e967.

@@ -20,10 +20,19 @@ func (s *State) noteNode(old, node *Node) {
 type nodeStanding struct {
 	drained, aside, revoked, off, lockedOut, stopped, removed bool
 	reason                                                    string
+	bar                                                       Bar
 }
 
 func (n *Node) standing() nodeStanding {
-	return nodeStanding{n.Drained, n.Aside.Until != 0, n.Revoked, n.Off, n.LockedOut, n.Stopped, n.Removed, n.Reason}
+	return nodeStanding{n.Drained, n.Aside.Until != 0, n.Revoked, n.Off, n.LockedOut, n.Stopped, n.Removed, n.Reason, n.Aside.Bar}
+}
+
+// withBar counts a node that is set aside for one user as set aside.
+func (n nodeStanding) withBar() nodeStanding {
+	if !n.drained && n.bar.Until != 0 {
+		n.drained, n.aside, n.reason = true, true, "for user "+n.bar.User+" alone: "+n.bar.Reason
+	}
+	return n
 }
 
 // recordNode adds the events that a change of a node's record shows, whichever command has made it.
@@ -52,7 +61,7 @@ func (s *State) recordNode(c *Command, old, node *Node) {
 	add(recovered != 0, events.Event{Kind: events.CardRecovered, Cards: recovered})
 
 	was, is := old.standing(), node.standing()
-	drain := drainEvent(was, is, c.Drain != nil)
+	drain := drainEvent(was.withBar(), is.withBar(), c.Drain != nil)
 	add(drain.Kind != 0, drain)
 	add(is.revoked && !was.revoked, events.Event{Kind: events.NodeRevoked})
 	add(is.off && !was.off && c.Down != nil, events.Event{Kind: events.NodeDeclaredOff})

@@ -87,3 +87,16 @@ func TestABarDoublesUntilASecondUserHasTheNodeSetAside(t *testing.T) {
 		t.Errorf("the node is %+v", node)
 	}
 }
+
+func TestANodeThatIsSetAsideForOneUserLeavesEvents(t *testing.T) {
+	r := newRig(t, 2)
+	failure := func(node site.NodeID) Command {
+		id := r.ok(Command{Submit: &Submit{Spec: Spec{User: "eve", Accelerators: 8}}}).Job
+		r.start(id, node)
+		return Command{Progress: &Progress{Node: node, Job: id, Attempt: 1, EpilogFault: "no"}}
+	}
+	first, second := failure(1), failure(2)
+	r.ok(first)
+	r.leaves(second, "splay set node n2 aside (for user eve alone: no)")
+	r.leaves(Command{Drain: &Drain{Node: 2, Undo: true}}, "splay resumed node n2")
+}

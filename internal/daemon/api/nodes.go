@@ -92,7 +92,7 @@ func nodeOf(node *state.Node) *pb.Node {
 	m := &pb.Node{
 		Id: uint32(node.ID), Name: node.Name, Address: node.Address, Feeder: uint32(node.Feeder), Hardware: translate.HardwareMessage(node.Hardware),
 		Reason: node.Reason, FreeGpus: uint32(node.Usable().Count()), FloorW: float64(node.Hardware.NodeFloor()),
-		OutOfService: indexes(node.OutOfService), Model: node.ModelName(), AsideUntil: date(node.Aside.Until), Mode: pb.NodeMode(node.Mode),
+		OutOfService: indexes(node.OutOfService), Model: node.ModelName(), AsideUntil: date(max(node.Aside.Until, node.Aside.Bar.Until)), Mode: pb.NodeMode(node.Mode),
 		Containment: containmentOf(node.Containment), Resources: translate.ResourcesMessage(node.Resources),
 	}
 	if m.GetReason() == "" && node.BeingFenced() {

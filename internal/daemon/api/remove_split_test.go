@@ -2,7 +2,6 @@ package api_test
 
 import (
 	"math/rand/v2"
-	"strings"
 	"testing"
 
 	"connectrpc.com/connect/v2"
@@ -26,12 +25,8 @@ func TestANodeThatCallsOnlyAControllerWhichIsCutOffIsNotRemoved(t *testing.T) {
 	eventually(t, "the node is silent", func() bool {
 		return must(c.ListNodes(t.Context(), &pb.ListNodesRequest{})).GetNodes()[0].GetState() == pb.NodeState_NODE_STATE_DOWN
 	})
-	ctx, info := connect.NewClientContext(t.Context())
-	info.RequestHeader().Set("Authorization", "Bearer "+s.Cluster.Sign(auth.Founder))
-	_, err := plain(t, s).RemoveNode(ctx, &pb.RemoveNodeRequest{Node: "1", PoweredOff: true})
-	if err == nil || connect.CodeOf(err) != connect.CodeUnavailable || !strings.Contains(err.Error(), "has not answered") {
-		t.Errorf("the removal is answered %v", err)
-	}
+	_, err := s.Client(auth.Founder, leader).RemoveNode(t.Context(), &pb.RemoveNodeRequest{Node: "1", PoweredOff: true})
+	refused(t, err, connect.CodeUnavailable, "has not answered")
 
 	// Nothing tells this from a rack that has lost its power, but for the operator's word.
 	dead := []uint32{uint32(leader%3 + 1)}

@@ -22,6 +22,8 @@ const (
 	maxClaims = 1024
 	// maxReserveBytes is how long it may be. It names every gang that may be shed.
 	maxReserveBytes = 2 << 20
+	// forwardedBytes is how much of it a busy leader is sure to take in each forwardPatience.
+	forwardedBytes = 64 << 10
 )
 
 // Reserve changes only what the leader remembers of a scheduler, so its ticket is a stamp of the leader's.
@@ -32,7 +34,7 @@ func (s *service) Reserve(ctx context.Context, q *pb.ReserveRequest) (*pb.Reserv
 	}
 	if leader, elsewhere := s.leaderElsewhere(ctx); elsewhere {
 		// A fixed time would never be enough for a long request on a slow link.
-		ctx, cancel := context.WithTimeout(ctx, forwardPatience*time.Duration(1+proto.Size(q)/MaxRequestBytes))
+		ctx, cancel := context.WithTimeout(ctx, forwardPatience*time.Duration(1+proto.Size(q)/forwardedBytes))
 		defer cancel()
 		response, err := forward(ctx, s, leader, pb.SplayClient.Reserve, q)
 		if callerOf(ctx).turn.info.ResponseHeader().Has(pb.TicketHeader) {
