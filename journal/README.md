@@ -197,6 +197,7 @@ Each entry records one design decision: the problem, every option that was tried
 | [A model check of the allocations](model-check.md) | Yes. |
 | [The independent check](independent-check.md) | Yes. |
 | [The last check](the-last-check.md) | Yes. |
+| [The record against every promise](the-record-against-every-promise.md) | Yes. |
 | [The tests that the fixes since 18f9e967 eased](changed-tests.md) | Yes. |
 | [Four proofs stood, and eighteen did not](limits-under-challenge.md) | Yes. |
 | [What cannot be mended while the last release's manual holds](limits-of-compatibility.md) | In part. [A later one](limits-under-challenge.md#six-proofs-from-compatibility) changed it. |

@@ -1,6 +1,6 @@
 # The tests that the fixes since 18f9e967 eased
 
-A test that needs a wider limit, an easier load or deleting is a regression until somebody who did not change it shows otherwise. Seven independent testers (models) read the changed and deleted tests, and judged most by reading alone. These are the ones that they called eased. They found the others that they read as strict, or stricter.
+A test that needs a wider limit, an easier load or deleting is a regression until somebody who did not change it shows otherwise. Eight independent testers (models) read the changed and deleted tests, and judged most by reading alone. These are the ones that they called eased. They found the others that they read as strict, or stricter.
 
 | test | verdict | reason |
 |---|---|---|
@@ -38,6 +38,9 @@ A test that needs a wider limit, an easier load or deleting is a regression unti
 | Three cases of `TestEachCheckCanFailAndEachExcuseHolds` (deleted) | eased and warranted | They bounded excuses that no longer apply to their loads, and milder cases must now be breaches, though no case here now bounds the excuse that is left for a site that empties. |
 | `TestANodeThatCallsOnlyAControllerWhichIsCutOffIsNotRemoved` (its check has since been put back) | eased without warrant | A 3 s timeout was too tight for calls that listen for 2.5 s, but this fault test's refusal now bypasses the product's client and drops the `!client.Unknown` check, which hides a likely fault (read, not run): the client retries the refusal until its timeout and gives the last attempt only 1.5 s of grace, so it can report that a refused removal may have taken effect. |
 | `TestASchedulerMayOfferTensOfThousandsOfGangs` | eased and warranted | The timeout goes from the harness's 3 s to the product's default of 15 s in a test of size that injects no fault; the same 25,000 gangs must still pass through a follower, within the product's unchanged deadline for each forward. |
+| `TestAUserWhoseJobsFailEveryEpilogWaitsAndOthersDoNot` | eased and warranted | It waits the documented 30 s and not 16 s, which a new test pins. |
+| `TestANewcomerDoesNotHastenASealedSitesRamp` and `TestASealedRackMakesRoomForAListedNodeWithinItsBudget` | eased without warrant | They rightly became expected failures when their fix was undone, but lost their variants and their checks of the caps. |
+| `TestASmallCutTakesOnlyItsOwnWattsWhileANewcomerWaits` (deleted, and since put back) | eased without warrant | Its bug is open again, so it should be an expected failure. |
 
 Earlier testers had judged the first of the fixes too, but their written verdicts were lost. They had called three tests of the swing eased. Two of those have their strict forms back, and the third is `TestTheStatusAllowsForWhatEndedJobsDrew`. They had also called three tests of the connectors eased, so those were all read again.
 

@@ -173,3 +173,16 @@ func TestNoListedNodeTakesBusyCeilingsUnderAGridsLimit(t *testing.T) {
 		t.Error("a fifth node was refused, although it brings its own watts")
 	}
 }
+
+func TestASmallCutTakesOnlyItsOwnWattsWhileANewcomerWaits(t *testing.T) {
+	t.Parallel()
+	w := busySealedSite(t, 2)
+	enrolNewcomer(w)
+	w.RunUntil(152 * time.Second)
+	w.Propose(state.Command{SetCap: &state.SetCap{Watts: 49_900}}, func(state.Result) {})
+	w.RunUntil(153 * time.Second)
+	inForce := w.Controller(w.Leader()).State().Book().InForce
+	swing := recordOf(t, w).Swing(150*time.Second, 210*time.Second)
+	openbug.Expect(t, "a cut takes a newcomer's floor at once", swing > 8000 || inForce != 49_900,
+		"the draw moved by %.0f W, and %v was in force a second after the cut", swing, inForce)
+}
