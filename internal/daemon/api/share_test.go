@@ -28,7 +28,7 @@ func post(t *testing.T, s *apitest.Site, over *http.Client, who auth.Claims, cal
 }
 
 func TestOneUserCannotFillTheQueue(t *testing.T) {
-	s := start(t)
+	s := apitest.Start(t) // by itself, since its flood would starve the tests that run in real time
 	bob, over := auth.NewClaims(auth.User, "bob"), &http.Client{Transport: client.Transport(s.TLS())}
 	// Empty words take the most room in the queue for the least on the wire.
 	const words, wordBytes = 4000, 16
