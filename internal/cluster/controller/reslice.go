@@ -64,7 +64,7 @@ func (l *leader) moveWatts(found *raiseSearch) {
 	r, fall := &l.reslicer, found.fall
 	weights := l.nextWeights(fall)
 	r.moving = weights != nil
-	newcomers := l.state.Book().Covered < l.state.Book().Enrolled
+	newcomers := l.state.Book().Covered < l.state.Book().Enrolled && !l.rampIsNear()
 	switch {
 	case l.sealed() && (found.step != nil || r.moving || newcomers):
 		r.clearance = fall
@@ -81,6 +81,11 @@ func (l *leader) moveWatts(found *raiseSearch) {
 	if r.moving && followed {
 		l.post(&state.Command{SetShareWeights: weights})
 	}
+}
+
+// rampIsNear reports whether a curtailment's ramp falls within a window from now. No ledger holds that back, so new floors leave it the room.
+func (l *leader) rampIsNear() bool {
+	return l.curtailer.slope(l.Time(l.now), corridor.Memory(l.bounds())) > 0
 }
 
 // cleared reports whether all the least draws keep the clearance.

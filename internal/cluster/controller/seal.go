@@ -184,7 +184,7 @@ func (l *leader) tendSeal() *corridor.Contract {
 	}
 	return &corridor.Contract{
 		Bounds: l.bounds(), Sealed: contract.Sealed, Adopting: l.state.Total().Adopting > 0,
-		Clearance: l.reslicer.clearance, Cleared: l.reslicer.clearance > 0 && l.cleared(),
+		Clearance: l.reslicer.clearance, Cleared: l.reslicer.clearance > 0 && l.cleared() && !l.rampIsNear(),
 	}
 }
 

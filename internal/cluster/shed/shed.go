@@ -172,7 +172,25 @@ func (p *Plan) outlook(c *state.Curtailment, sums []state.Beneath) Outlook {
 		}
 	}
 	cases[0].otherwise = cases[1:]
+	cases[0].Top = p.steadyTop(&cases[0])
 	return cases[0]
+}
+
+// steadyTop returns what a curtailment's line falls from. On a sealed feeder no newcomer lifts that, since the ramp would
+// then be steeper than its length allows for. Only one that has its floor before the ramp begins counts.
+func (p *Plan) steadyTop(o *Outlook) site.Watts {
+	book := p.state.Book()
+	if !p.state.Contract().Sealed || !o.Scope.OnFeeder || int(o.Scope.Feeder) >= len(book.Feeders) || p.now >= o.Course.By {
+		return o.Top
+	}
+	page := &book.Feeders[o.Scope.Feeder]
+	steady := p.now >= o.Course.Begins() || page.Reserved < page.Floors
+	for _, last := range book.Cuts {
+		if steady && last.Scope == o.Scope && last.Course == o.Course {
+			return min(o.Top, last.Top)
+		}
+	}
+	return o.Top
 }
 
 // cases yields the Outlook, and then those of its other cases.

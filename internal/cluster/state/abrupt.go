@@ -1,36 +1,12 @@
 package state
 
-import (
-	"slices"
-
-	"splay/internal/base/site"
-)
+import "slices"
 
 // This file refuses the changes that a sealed site cannot make in steps, and that could therefore pass a grid's limit.
 // To accept one and pace it would leave a machine that may already be switched on outside the caps meanwhile.
 
 func (s *State) keepsGridLimits() bool {
 	return s.version >= V4 && s.head.Contract.Sealed && len(s.head.Contract.Limits) > 0
-}
-
-// hastensRamp refuses a floor that must come from the allocations while a ramp falls. The ramp's next step would take all of it.
-func (s *State) hastensRamp(at site.Time, known *Node, spec *NodeSpec) *Refusal {
-	if known != nil || !s.keepsGridLimits() {
-		return nil
-	}
-	book, floor := &s.head.Book, spec.Hardware.NodeFloor()
-	fits := book.OutageDraw()+floor <= book.Cap
-	if int(spec.Feeder) < len(book.Feeders) {
-		page := &book.Feeders[spec.Feeder]
-		fits = fits && (page.Cap == 0 || page.Floors+page.Allocated()+floor <= page.Cap)
-	}
-	for _, c := range s.Curtailments() {
-		if !fits && c.Course.Begins() <= at && at < min(c.Course.By, c.Course.Until) {
-			return refuse(Conflict, "node %q cannot be enrolled during the ramp of curtailment %d, since its floor would move the draw by more than the grid's limits allow; "+
-				"start its agent again once the ramp is over", spec.Name, c.ID)
-		}
-	}
-	return nil
 }
 
 // dropsCeilings refuses a wiring that lists new nodes, and takes the watts for them from running jobs.

@@ -31,6 +31,9 @@ func (s *State) enrolNew(at site.Time, spec *NodeSpec, margin site.Watts) Result
 	if err := s.reserve(node); err != nil {
 		return refused(NeverFits, "node %q cannot be enrolled: %v", spec.Name, err)
 	}
+	if margin == 0 && !node.Unsettled {
+		s.deferFloor(node)
+	}
 	s.add(node)
 	return Result{Node: node.ID, Era: node.Era}
 }

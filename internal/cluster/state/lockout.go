@@ -36,6 +36,9 @@ func (s *State) setLockedOut(id site.NodeID, locked bool) Result {
 	if err := s.reserveAnew(node, &next); err != nil {
 		return refused(NeverFits, "node %q must stay off, since the caps have no room for its floor: %v", node.Name, err)
 	}
+	if !locked && node.Off {
+		s.deferFloor(&next)
+	}
 	s.putNode(node, &next)
 	return Result{Node: id}
 }

@@ -24,6 +24,12 @@ func (b *Beneath) ratedTop() site.Watts {
 	return site.Watts(float64(b.Top) * min(max(b.Rated.Ratio, 1), 1+RatingAdds))
 }
 
+// rampTop is [Beneath.ratedTop] with the idle draw of the machines that wait for their floors.
+func (s *State) rampTop(scope curtail.Scope) site.Watts {
+	sums := s.Beneath(scope)
+	return sums.ratedTop() + s.head.Book.Ramped(scope)
+}
+
 // shareRamps lengthens the ramps that have yet to begin, so that the curtailments keep the limits on the swing together. Orders that
 // stand at one time may fall together, and may be ended together. So each takes as long as all their watts would need in one order.
 // No ramp is made to begin in the past, so a short notice still comes first.
@@ -40,8 +46,7 @@ func (s *State) shareRamps(at site.Time) {
 			continue
 		}
 		if scopes[c.Scope] == nil {
-			sums := s.Beneath(c.Scope)
-			scopes[c.Scope] = &rampedScope{len(scopes), sums.ratedTop(), s.partOfSwing(c.Scope)}
+			scopes[c.Scope] = &rampedScope{len(scopes), s.rampTop(c.Scope), s.partOfSwing(c.Scope)}
 		}
 		standing = append(standing, standingOrder{c, scopes[c.Scope]})
 	}

@@ -38,7 +38,7 @@ func (s *State) enrolWithRoom(c *Command) Result {
 	known := s.NodeByName(c.Enrol.Name)
 	rises := s.asksToRise(known, c)
 	if rises && !c.Regardless {
-		if refusal := first(s.unwired(c.Enrol), s.noRoom(known, c.Enrol), s.unseals(c.Enrol), s.hastensRamp(c.At, known, c.Enrol)); refusal != nil {
+		if refusal := first(s.unwired(c.Enrol), s.noRoom(known, c.Enrol), s.unseals(c.Enrol), s.hastensRamp(known, c.Enrol)); refusal != nil {
 			return Result{Refusal: refusal}
 		}
 	}
@@ -88,7 +88,7 @@ func (s *State) unlock(id site.NodeID) Result {
 	if node == nil || !node.LockedOut || s.version < V4 {
 		return s.setLockedOut(id, false)
 	}
-	if refusal := s.noRoom(node, &node.NodeSpec); refusal != nil {
+	if refusal := first(s.noRoom(node, &node.NodeSpec), s.hastensRamp(node, &node.NodeSpec)); refusal != nil {
 		return refused(NeverFits, "it must stay off: %s", refusal.Reason)
 	}
 	result := s.setLockedOut(id, false)

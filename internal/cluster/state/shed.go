@@ -73,6 +73,7 @@ func (s *State) Lowerings() (lowered []Lowered) {
 
 func (s *State) curb(at site.Time, c *Curb) {
 	s.redateCurtailments(at)
+	s.head.Book.SetCuts(c.Cuts) // first, since they say what a lower cap must have room for
 	var limits []LimitCap
 	for _, lowered := range c.Lowered {
 		if lowered.Scope.Limit == "" {
@@ -84,7 +85,6 @@ func (s *State) curb(at site.Time, c *Curb) {
 	if len(limits) > 0 {
 		s.lowerLimits(limits)
 	}
-	s.head.Book.SetCuts(c.Cuts)
 	for _, shed := range c.Sheds {
 		job := s.Job(shed.Job)
 		if job == nil || !job.State.Placed() || job.AttemptNumber != shed.Attempt || !job.Preemptible && !job.Adopted() {

@@ -100,13 +100,74 @@ func TestANewcomerWaitsThroughARestartOfTheControllers(t *testing.T) {
 
 func TestANewcomerDoesNotHastenASealedSitesRamp(t *testing.T) {
 	t.Parallel()
-	w := busySealedSite(t, 1)
-	interval := state.Interval{Watts: 44_000, In: 130 * time.Second, For: time.Hour}
-	w.Propose(state.Command{Curtail: &state.Curtail{Intervals: []state.Interval{interval}}}, func(state.Result) {})
-	w.RunUntil(200 * time.Second)
+	for name, c := range map[string]struct {
+		feeders          int
+		scope            curtail.Scope
+		watts, outageCap site.Watts
+		enrols           time.Duration
+	}{
+		"in the ramp":         {feeders: 1, watts: 44_000, enrols: 200 * time.Second},
+		"before the ramp":     {feeders: 2, watts: 44_000, enrols: 155 * time.Second},
+		"on its feeder":       {feeders: 2, scope: curtail.OnFeeder(0), watts: 22_000, enrols: 250 * time.Second},
+		"on another feeder":   {feeders: 2, scope: curtail.OnFeeder(1), watts: 22_000, enrols: 250 * time.Second},
+		"under an outage cap": {feeders: 1, watts: 44_000, outageCap: 30_000, enrols: 200 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := begin(t, 20, strings.Replace(busySealed, "600", "900", 1), c.feeders)
+			w.Propose(state.Command{SetOutageCap: &state.SetOutageCap{Watts: c.outageCap}}, func(state.Result) {})
+			interval := state.Interval{Watts: c.watts, In: 130 * time.Second, For: time.Hour}
+			withEightKilowatts(w).Propose(state.Command{Curtail: &state.Curtail{Scope: c.scope, Intervals: []state.Interval{interval}}}, func(state.Result) {})
+			w.RunUntil(c.enrols)
+			enrolNewcomer(w)
+			w.RunUntil(281 * time.Second)
+			if inForce, _ := w.Controller(w.Leader()).State().Book().Beneath(c.scope); inForce > c.watts {
+				t.Errorf("%v is in force at the deadline", inForce)
+			}
+			w.RunUntil(890 * time.Second)
+			takesANewcomerWithinItsBudget(t, w)
+		})
+	}
+}
+
+func TestASmallCutTakesOnlyItsOwnWattsWhileANewcomerWaits(t *testing.T) {
+	t.Parallel()
+	w := busySealedSite(t, 2)
 	enrolNewcomer(w)
-	swing := recordOf(t, w).Swing(150*time.Second, 210*time.Second)
-	openbug.Expect(t, "a cut takes a newcomer's floor at once", swing > 8000, "the draw moved by %.0f W", swing)
+	w.RunUntil(152 * time.Second)
+	w.Propose(state.Command{SetCap: &state.SetCap{Watts: 49_900}}, func(state.Result) {})
+	w.RunUntil(153 * time.Second)
+	hasRoomForAnIdleNewcomer(t, w, 49_900)
+	takesANewcomerWithinItsBudget(t, w)
+}
+
+func TestARampEndsWithRoomForTheIdleDrawOfANewcomerThatWaits(t *testing.T) {
+	t.Parallel()
+	for _, feeders := range []int{1, 2} {
+		t.Run(fmt.Sprint(feeders, " feeders"), func(t *testing.T) {
+			t.Parallel()
+			w := withEightKilowatts(begin(t, 20, strings.Replace(busySealed, "600", "900", 1), feeders))
+			enrolNewcomer(w)
+			interval := state.Interval{Watts: 44_000, In: 130 * time.Second, For: time.Hour}
+			w.Propose(state.Command{Curtail: &state.Curtail{Intervals: []state.Interval{interval}}}, func(state.Result) {})
+			w.RunUntil(280 * time.Second)
+			hasRoomForAnIdleNewcomer(t, w, 44_000)
+			w.RunUntil(890 * time.Second)
+			takesANewcomerWithinItsBudget(t, w)
+		})
+	}
+}
+
+// newcomersIdle is the draw of a machine of busySealed that has no job.
+const newcomersIdle = 8 * 300
+
+func hasRoomForAnIdleNewcomer(t *testing.T, w *World, watts site.Watts) {
+	t.Helper()
+	s := w.Controller(w.Leader()).State()
+	book := s.Book()
+	if most := book.Floors() - s.NodeByName("new").Reserved() + newcomersIdle + book.Charges(); book.InForce != watts || most > watts {
+		t.Errorf("%v is in force, and the site may draw %v", book.InForce, most)
+	}
 }
 
 func TestASealedRackMakesRoomForAListedNodeWithinItsBudget(t *testing.T) {
@@ -144,12 +205,13 @@ func TestNoNodeEnrolsInARampThatKeepsAGridsLimit(t *testing.T) {
 	w := underAGridsLimit(t)
 	interval := state.Interval{Watts: 44_000, In: 40 * time.Second, For: time.Hour}
 	w.Propose(state.Command{Curtail: &state.Curtail{Ramp: 35 * time.Second, Intervals: []state.Interval{interval}}}, func(state.Result) {})
-	enrol := state.Command{Enrol: &state.NodeSpec{Name: "new", Proof: "proof", Hardware: w.Controller(w.Leader()).State().Node(1).Hardware}}
-	if !refuses(w, 40, enrol) {
-		t.Error("it enrolled during the ramp")
-	}
-	if refuses(w, 62, enrol) {
-		t.Error("it was refused after the ramp")
+	w.RunUntil(40 * time.Second)
+	enrolNewcomer(w)
+	for _, second := range []int{41, 59, 63} {
+		w.RunUntil(time.Duration(second) * time.Second)
+		if enrolled := w.Controller(w.Leader()).State().NodeByName("new") != nil; enrolled != (second > 60) {
+			t.Errorf("at %d s, that it has enrolled is %t", second, enrolled)
+		}
 	}
 }
 
@@ -172,17 +234,4 @@ func TestNoListedNodeTakesBusyCeilingsUnderAGridsLimit(t *testing.T) {
 	if refuses(w, 45, rack(62_500, "new")) {
 		t.Error("a fifth node was refused, although it brings its own watts")
 	}
-}
-
-func TestASmallCutTakesOnlyItsOwnWattsWhileANewcomerWaits(t *testing.T) {
-	t.Parallel()
-	w := busySealedSite(t, 2)
-	enrolNewcomer(w)
-	w.RunUntil(152 * time.Second)
-	w.Propose(state.Command{SetCap: &state.SetCap{Watts: 49_900}}, func(state.Result) {})
-	w.RunUntil(153 * time.Second)
-	inForce := w.Controller(w.Leader()).State().Book().InForce
-	swing := recordOf(t, w).Swing(150*time.Second, 210*time.Second)
-	openbug.Expect(t, "a cut takes a newcomer's floor at once", swing > 8000 || inForce != 49_900,
-		"the draw moved by %.0f W, and %v was in force a second after the cut", swing, inForce)
 }

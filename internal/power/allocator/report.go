@@ -194,6 +194,12 @@ func (f *feeder) load(from lease.Incarnation, now mono.Time) Load {
 
 func (f *feeder) census(now mono.Time) lease.Census {
 	census := lease.Census{Enrolled: len(f.nodes)}
+	for i := 0; f.ledger.Page().Deferred != (lease.Deferral{}) && i < len(f.nodes); i++ {
+		// A newcomer that is not running has nothing to hand back, and would hold up each of the many recounts that it waits through.
+		if n := f.nodes[i]; n.counted() == 0 && !n.answers(now) {
+			census.Enrolled--
+		}
+	}
 	for i := range f.loads {
 		if l := &f.loads[i]; l.from != f.ledger.Page().Primary && l.fresh(now) {
 			census.Strays += l.Total.Nodes

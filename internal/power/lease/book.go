@@ -81,6 +81,8 @@ type Feeder struct {
 	Reserved site.Watts `cbor:"Reserved" wire:"4"`
 	// Covered is as the Book's, where that is lower because another feeder's floors wait.
 	Covered uint64 `cbor:"510,keyasint,omitempty" since:"4" wire:"510"`
+	// Deferred is a part of Floors beyond Reserved.
+	Deferred Deferral `cbor:"540,keyasint,omitzero" since:"4" wire:"540"`
 
 	Epoch   Epoch       `cbor:"Epoch" wire:"5"`  // the latest opened; 0 before the first
 	Oldest  Epoch       `cbor:"Oldest" wire:"6"` // the earliest not closed
@@ -243,6 +245,8 @@ func (b *Book) Release(id site.FeederID, floor site.Watts, ticket uint64) {
 	f.Floors -= floor
 	if b.Covers(id, ticket) {
 		f.Reserved -= floor
+	} else {
+		f.Deferred = f.Deferred.without(floor)
 	}
 	b.write(id, f)
 }
@@ -264,7 +268,7 @@ func (b *Book) SkipAhead() {
 		f := &b.Feeders[i]
 		f.Epoch += 1 << 32
 		f.Oldest, f.Minted, f.Primary, f.Rating = f.Epoch, f.Epoch, Incarnation{}, Rating{}
-		f.Gaps, f.MostGaps = 0, 0
+		f.Gaps, f.MostGaps, f.Deferred = 0, 0, Deferral{}
 		if b.Allotting {
 			f.Part, f.Highest, f.Raises, f.Away = 0, Whole, false, f.Basis
 			f.Protection.Boost, f.Protection.Highest = 0, 0
@@ -370,18 +374,22 @@ func (b *Book) settle() {
 	b.Version++
 	b.followLowerings()
 	floors := b.Floors()
-	fits := floors+b.Charges() <= b.Cap
+	counted := b.cutFloors(curtail.Scope{}, b.Cap)
+	fits := counted+b.Charges() <= b.Cap
 	for i := range b.Feeders {
 		fits = fits && b.allows(&b.Feeders[i], b.Feeders[i].Loosest, floors)
 	}
-	if fits && floors+max(b.sum(b.drawable), b.sum(func(f *Feeder) site.Watts { return f.Failed })) <= b.Cap {
+	if fits && counted+max(b.sum(b.drawable), b.sum(func(f *Feeder) site.Watts { return f.Failed })) <= b.Cap {
 		b.InForce = b.Cap
 	}
 	for i := range b.Feeders {
-		if f := &b.Feeders[i]; b.hasRoom(f, floors) && f.Floors+max(b.drawable(f), f.Failed) <= f.Cap {
+		f := &b.Feeders[i]
+		own := b.cutFloors(curtail.OnFeeder(site.FeederID(i)), f.Cap)
+		if b.allows(f, f.Loosest, floors) && own+max(f.Carries(), b.drawable(f), f.Failed) <= f.Cap {
 			f.InForce = f.Cap
 		}
 	}
+	fits = fits && floors+b.Charges() <= b.Cap
 	if fits && b.outageHasRoom() {
 		b.cover(floors)
 	}
@@ -407,9 +415,9 @@ func (b *Book) cover(floors site.Watts) {
 	for i := range b.Feeders {
 		switch f := &b.Feeders[i]; {
 		case all:
-			f.Reserved, f.Covered = f.Floors, 0
+			f.Reserved, f.Deferred, f.Covered = f.Floors, Deferral{}, 0
 		case b.CoversExactly && !waits(f):
-			f.Reserved, f.Covered = f.Floors, b.Enrolled
+			f.Reserved, f.Deferred, f.Covered = f.Floors, Deferral{}, b.Enrolled
 		}
 	}
 }

@@ -59,6 +59,7 @@ func (f *Feeder) Ordered() site.Watts { return f.Standing().Ordered }
 
 // ForceCap is SetCap or SetFeederCap for an order that may be under the floors. The grants then go down to the floors.
 func (b *Book) ForceCap(scope curtail.Scope, watts site.Watts, surge site.Surge) {
+	b.countIdle(scope, watts)
 	b.editLowering(scope, func(l *Lowering) { l.Ordered, l.Rated = watts, surge })
 }
 

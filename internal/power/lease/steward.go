@@ -87,8 +87,8 @@ type Steward struct {
 	reshares bool                            // as Reshare asked
 	deposed  map[site.ControllerID]mono.Time // when each last lost a feeder for serving it badly
 
-	pace   Pace
-	yields bool // as of the latest Plan
+	pace     Pace
+	standing []site.Watts // the shares that the feeders keep, as of the latest Plan; nil unless they yield
 	// clearedFor is the latest [Book.Enrolled] that the least draws have got out of the way of, under a Pace that is Leased.
 	clearedFor uint64
 
@@ -162,7 +162,10 @@ func (s *Steward) Plan(now mono.Time, loads []Load, health *Health) []Change {
 	s.allots = s.allots || book.Allotting
 	s.group(book, loads)
 	s.aim(now, book, loads)
-	s.yields = s.yielding(now, book, loads)
+	s.standing = nil
+	if s.yielding(now, book, loads) {
+		s.standing = s.standingShares(book)
+	}
 	ceiling := book.outagePart(loads)
 
 	var changes []Change
@@ -268,7 +271,7 @@ func (s *Steward) tend(now mono.Time, book *Book, id site.FeederID, load *Load, 
 	if s.allots && !book.Held {
 		change.Gaps = load.Gaps
 	}
-	steps := s.yields && s.yield(now, page, &change)
+	steps := s.standing != nil && s.yield(now, book, load, &change)
 	change.Primary, change.Reason = s.primary(now, book, id, load, health)
 	if change.Primary == page.Primary {
 		change.Reason = s.inPlace(now, book, id, load, change.Share)

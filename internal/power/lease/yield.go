@@ -4,10 +4,13 @@ import (
 	"time"
 
 	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/power/curtail"
 )
 
 // A sealed site's least draws rest on the allocations, and a newcomer can wait for its floor. So the allocations come down
 // a step at a time, each once the least draws are out of its way. The shares fall only when all feeders have taken their last step.
+// A cut meanwhile waits for nothing, but takes only its own watts and the newcomers' idle draw.
 
 // yieldEvery is the least time between two steps. It outlasts any word that the least draws were out of the way of the one before.
 const yieldEvery = 3 * time.Second
@@ -25,16 +28,13 @@ type Pace struct {
 // SetPace holds from the next Plan on.
 func (s *Steward) SetPace(pace Pace) { s.pace = pace }
 
-// yielding reports whether some feeder's allocations have yet to step down for new floors. A cut waits for nothing.
+// yielding reports whether some feeder's allocations have yet to step down for new floors.
 func (s *Steward) yielding(now mono.Time, book *Book, loads []Load) (yielding bool) {
 	if s.pace.Step == 0 || book.Covered == book.Enrolled || book.Held {
 		return false
 	}
 	for i := range book.Feeders {
 		page := &book.Feeders[i]
-		if book.cutWaits(page) {
-			return false
-		}
 		yielding = yielding || loads[i].part(page, s.goals[i]) < page.Part
 	}
 	if s.pace.Leased {
@@ -46,14 +46,43 @@ func (s *Steward) yielding(now mono.Time, book *Book, loads []Load) (yielding bo
 	return yielding
 }
 
+// standingShares returns what the feeders keep while they yield: the shares that they have, less what a cut needs of those.
+func (s *Steward) standingShares(book *Book) []site.Watts {
+	shares := make([]site.Watts, len(book.Feeders))
+	room, above := book.Cap-book.cutFloors(curtail.Scope{}, book.Cap), site.Watts(0)
+	for i := range book.Feeders {
+		page := &book.Feeders[i]
+		shares[i] = page.Share
+		if page.Cap != page.InForce {
+			shares[i] = min(page.Share, max(page.Cap-book.cutFloors(curtail.OnFeeder(site.FeederID(i)), page.Cap), 0))
+		}
+		room, above = room-min(s.goals[i], page.Share), above+max(shares[i]-s.goals[i], 0)
+	}
+	if book.Cap >= book.InForce || above <= room {
+		return shares
+	}
+	for i, share := range shares {
+		shares[i] = min(s.goals[i], share) + PartOf(room, above).Of(max(share-s.goals[i], 0))
+	}
+	return shares
+}
+
 // yield keeps a feeder's next open to the Pace, and reports whether that is a step which is due.
-func (s *Steward) yield(now mono.Time, page *Feeder, open *Change) (due bool) {
+func (s *Steward) yield(now mono.Time, book *Book, load *Load, open *Change) (due bool) {
+	page := &book.Feeders[open.Feeder]
+	open.Share = max(open.Share, s.standing[open.Feeder])
 	if s.pace.Leased {
-		open.Share = max(open.Share, page.Share)
 		return false
 	}
 	goal := open.Part
-	open.Share, open.Part = max(open.Share, page.Share), page.Part
+	open.Part = page.Part
+	if book.cutWaits(page) {
+		counted := *load
+		counted.Basis = min(load.Basis, page.Basis) // the newcomers have no allocations yet
+		open.Part = min(counted.part(page, open.Share), page.Part)
+		counted.favourProtected(page, open, Whole)
+		return false
+	}
 	due = goal < page.Part && s.pace.Cleared && !page.Counting() && lasted(now, s.watches[open.Feeder].opened, yieldEvery)
 	if due {
 		open.Part -= min(page.Part-goal, s.pace.Step)

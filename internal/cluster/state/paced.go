@@ -1,0 +1,49 @@
+package state
+
+import (
+	"splay/internal/base/site"
+	"splay/internal/power/curtail"
+)
+
+// A sealed site's least draws rest on its shares, so only a cut may lower those at once. This file has
+// a new floor wait instead, while the leader brings them down in steps: see lease/yield.go and lease/deferred.go.
+
+// paces reports whether the site is such a one.
+func (s *State) paces() bool { return s.version >= V4 && s.head.Contract.Sealed && !s.head.Book.Held }
+
+// idleDraw returns the most that a machine draws while it waits for its floor.
+func idleDraw(node *NodeSpec) site.Watts {
+	hw := &node.Hardware
+	if node.Mode != site.Schedule || node.Foreign > 0 {
+		return hw.NodeFloor()
+	}
+	return min(max(hw.Base+site.Watts(hw.Accelerators)*hw.Idle, hw.NodeIdle), hw.NodeFloor())
+}
+
+// deferFloor has cuts count a machine at its idle draw, and not at the floor that it has just been promised and may not use yet.
+func (s *State) deferFloor(node *Node) {
+	if s.paces() {
+		s.head.Book.Defer(node.Feeder, node.Reserved(), idleDraw(&node.NodeSpec))
+		s.shareRamps(s.changes.At)
+	}
+}
+
+// hastensRamp puts off a new floor if some ramp above it can no longer be lengthened for the machine's idle draw.
+func (s *State) hastensRamp(known *Node, spec *NodeSpec) *Refusal {
+	if known != nil && !known.LockedOut || !s.paces() {
+		return nil
+	}
+	at := s.changes.At
+	for _, c := range s.Curtailments() {
+		above := c.Scope == curtail.Scope{} || c.Scope == curtail.OnFeeder(spec.Feeder)
+		if !above || at >= min(c.Course.By, c.Course.Until) {
+			continue
+		}
+		fall := s.rampTop(c.Scope) + idleDraw(spec) - c.Course.Watts
+		if c.Course.By.Sub(at) < max(c.Course.Down, s.gentlestRamp(site.Watts(float64(fall)/s.partOfSwing(c.Scope)), 0)) {
+			return refuse(Full, "node %q must wait for the ramp of curtailment %d to end, since its floor would take the draw past the site's limits on its swing",
+				spec.Name, c.ID)
+		}
+	}
+	return nil
+}

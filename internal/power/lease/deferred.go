@@ -1,0 +1,95 @@
+package lease
+
+import (
+	"cmp"
+
+	"splay/internal/base/site"
+	"splay/internal/power/curtail"
+)
+
+// On a sealed site a new floor can wait for minutes: see yield.go. Its machine may be switched on meanwhile, but it has no key and no job.
+// So a lower cap needs room only for that machine's idle draw. A ramp makes that room along its way, and has all of it at its end:
+//
+//	left out = Above + Ramped × (Cap − the order's watts) ÷ (the line's top − the order's watts)
+
+// Deferral is the part of a feeder's waiting floors that a lower cap can come into force without.
+type Deferral struct {
+	// Above is what the floors are above the machines' idle draw, and Ramped is that draw, until an operator's cut counts it.
+	Above  site.Watts `cbor:"1,keyasint,omitempty" since:"4" wire:"1"`
+	Ramped site.Watts `cbor:"2,keyasint,omitempty" since:"4" wire:"2"`
+}
+
+// Defer adds a floor that has just been enrolled to its feeder's Deferral, unless it is covered already.
+func (b *Book) Defer(id site.FeederID, floor, idle site.Watts) {
+	f := b.Feeders[id]
+	if f.Reserved < f.Floors && idle <= floor {
+		f.Deferred = Deferral{f.Deferred.Above + floor - idle, f.Deferred.Ramped + idle}
+		b.write(id, f)
+	}
+}
+
+// without returns what is surely left once a waiting floor has been released.
+func (d Deferral) without(floor site.Watts) Deferral {
+	return Deferral{max(d.Above-floor, 0), max(d.Ramped-max(floor-d.Above, 0), 0)}
+}
+
+// Ramped returns the idle draw that a ramp of the site or of a feeder has to make room for.
+func (b *Book) Ramped(scope curtail.Scope) (watts site.Watts) {
+	for _, f := range b.pages(scope) {
+		watts += f.Deferred.Ramped
+	}
+	return watts
+}
+
+// countIdle has the caps count all of that draw from now on, if an operator's order is a cut.
+func (b *Book) countIdle(scope curtail.Scope, watts site.Watts) {
+	pages, was := b.pages(scope), b.Ordered()
+	for i := range pages {
+		if scope.OnFeeder {
+			was = cmp.Or(pages[i].Ordered(), NoCap)
+		}
+		if watts != 0 && watts < was {
+			pages[i].Deferred.Ramped = 0
+		}
+	}
+}
+
+// pages returns those beneath the site's cap or a feeder's.
+func (b *Book) pages(scope curtail.Scope) []Feeder {
+	switch {
+	case scope == curtail.Scope{}:
+		return b.Feeders
+	case scope.OnFeeder && int(scope.Feeder) < len(b.Feeders):
+		return b.Feeders[scope.Feeder:][:1]
+	}
+	return nil
+}
+
+// cutFloors returns the floors that the site's cap or a feeder's must have room for to be in force.
+// One that is down at the floors allows no share at all.
+func (b *Book) cutFloors(scope curtail.Scope, watts site.Watts) site.Watts {
+	var floors, above, ramped site.Watts
+	pages := b.pages(scope)
+	for i := range pages {
+		f := &pages[i]
+		floors, above, ramped = floors+f.Floors, above+f.Deferred.Above, ramped+f.Deferred.Ramped
+	}
+	if watts <= floors || above+ramped == 0 {
+		return floors
+	}
+	return floors - above - b.rampLeft(scope, watts).Of(ramped)
+}
+
+// rampLeft returns the least part of its way that any curtailment of a cap has yet to go from some watts, or 0 if there is none.
+func (b *Book) rampLeft(scope curtail.Scope, watts site.Watts) Part {
+	left, curtailed := Whole, false
+	for i := range b.Cuts {
+		if cut := &b.Cuts[i]; cut.Scope == scope {
+			left, curtailed = min(left, PartOf(watts-cut.Course.Watts, cut.Top-cut.Course.Watts)), true
+		}
+	}
+	if !curtailed {
+		return 0
+	}
+	return left
+}
