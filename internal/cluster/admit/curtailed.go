@@ -267,5 +267,8 @@ func (a *Admitter) whyHeld(job *state.Job) string {
 	if !held {
 		return ""
 	}
+	if a.gate != nil && a.gate.AwaitsRamp(job, h.by.For) {
+		return "power: a protected job cannot be given its peak until the ramp of " + h.by.Cause() + " has ended"
+	}
 	return "power: " + h.by.Cause() + " could not be met if it started"
 }

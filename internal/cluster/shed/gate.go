@@ -1,6 +1,7 @@
 package shed
 
 import (
+	"slices"
 	"time"
 
 	"splay/internal/base/site"
@@ -14,6 +15,11 @@ const worthStarting = time.Minute
 // The caps do not see to that, since they count an idle accelerator at its floor, and know nothing of what is to come.
 func (p *Plan) Obstacle(now site.Time, job *state.Job, placement []state.Piece) (_ *Outlook, fitting int) {
 	for o := range p.cases() {
+		if p.freezesCeilings(now, o, job) {
+			if first := slices.IndexFunc(placement, func(piece state.Piece) bool { return p.liesBeneath(piece, o) }); first >= 0 {
+				return o, first
+			}
+		}
 		if !o.concerns(now, job) {
 			continue
 		}
@@ -31,11 +37,32 @@ func (p *Plan) Obstacle(now site.Time, job *state.Job, placement []state.Piece) 
 // MayHold reports whether there could be an Obstacle to a job on any nodes.
 func (p *Plan) MayHold(now site.Time, job *state.Job) bool {
 	for o := range p.cases() {
-		if o.concerns(now, job) && (job.Protected || max(o.Floors+o.kept(), o.lowest()) > o.line(now)) {
+		if p.freezesCeilings(now, o, job) || o.concerns(now, job) && (job.Protected || max(o.Floors+o.kept(), o.lowest()) > o.line(now)) {
 			return true
 		}
 	}
 	return false
+}
+
+// ceilingsRise is about how long the ceilings of a sealed site take to rise for a new protected job.
+const ceilingsRise = 10 * time.Second
+
+// freezesCeilings reports whether a job would have to do without its peak beneath a curtailment. A sealed
+// site gives a protected job that by raising its nodes' ceilings, and none can rise while a named limit's ramp falls.
+func (p *Plan) freezesCeilings(now site.Time, o *Outlook, job *state.Job) bool {
+	c := &o.Course
+	ramps := c.Down > 0 && now.Add(ceilingsRise) >= c.Begins() && now < min(c.By, c.Until)
+	return ramps && o.Scope.Limit != "" && job.Protected && job.Accelerators > 0 && p.state.Contract().Sealed
+}
+
+// AwaitsRamp reports whether a job must wait for that reason beneath the curtailment with some id.
+func (p *Plan) AwaitsRamp(job *state.Job, id uint64) bool {
+	return slices.ContainsFunc(p.Outlooks, func(o Outlook) bool { return o.ID == id && p.freezesCeilings(p.now, &o, job) })
+}
+
+func (p *Plan) liesBeneath(piece state.Piece, o *Outlook) bool {
+	node := p.state.Node(piece.Node)
+	return node != nil && p.state.IsBeneath(node, o.Scope)
 }
 
 // line returns the lowest that the curtailment bounds the draw to from now on.

@@ -9,7 +9,7 @@ import (
 	"splay/internal/power/wiring"
 )
 
-// This file works out the raises that the leader proposes. It changes nothing, and no applier calls it.
+// This file works out the raises that the leader proposes. It changes nothing, and an applier calls only [State.Pins].
 
 // resliceSteps is how finely a step toward the wanted raises is measured.
 const resliceSteps = 1 << 14

@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"slices"
 
 	"splay/internal/base/site"
 	"splay/internal/power/curtail"
@@ -83,6 +84,7 @@ func (s *State) curb(at site.Time, c *Curb) {
 		}
 	}
 	if len(limits) > 0 {
+		s.pinAhead(limits)
 		s.lowerLimits(limits)
 	}
 	for _, shed := range c.Sheds {
@@ -99,6 +101,20 @@ func (s *State) curb(at site.Time, c *Curb) {
 		if shed.Shedding.At <= at {
 			s.shed(at, job.ID)
 		}
+	}
+}
+
+// pinAhead sets a sealed site's [State.Pins] before the first step of a ramp, which may come in the same entry as its Cut.
+func (s *State) pinAhead(steps []LimitCap) {
+	isFirst := func(step LimitCap) bool {
+		_, lowered := slices.BinarySearchFunc(s.head.Division.Lowered, step, LimitCap.compare)
+		return !lowered
+	}
+	if !s.paces() || !slices.ContainsFunc(steps, isFirst) {
+		return
+	}
+	if pins := s.Pins(everyNode); pins != nil {
+		s.setRaises(pins)
 	}
 }
 

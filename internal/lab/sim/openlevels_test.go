@@ -35,7 +35,9 @@ func TestAProtectedJobKeepsItsPeakThroughARampsFirstStep(t *testing.T) {
 	w.Propose(state.Command{Curtail: &state.Curtail{Scope: curtail.Scope{Limit: rack}, Ramp: ramp, Intervals: []state.Interval{interval}}}, func(state.Result) {})
 	w.RunUntil(72 * time.Second)
 	limit, runs := w.meanLimits()[w.JobID(0)]
-	openbug.Expect(t, "a ramp's first step comes before the protected jobs' raises", runs && limit < 1900, "its mean limit is %.0f W", limit)
+	if !runs || limit < 1900 {
+		t.Errorf("its mean limit is %.0f W", limit)
+	}
 }
 
 func TestAProtectedJobKeepsItsPeakBesideASilentNeighbour(t *testing.T) {

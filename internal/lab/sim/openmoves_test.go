@@ -31,7 +31,13 @@ func TestAProtectedJobThatStartsDuringASealedRacksRampHasItsPeak(t *testing.T) {
 	w.Propose(state.Command{Curtail: &state.Curtail{Scope: curtail.Scope{Limit: rack}, Ramp: ramp, Intervals: []state.Interval{interval}}}, func(state.Result) {})
 	w.RunUntil(108 * time.Second)
 	limit, runs := w.meanLimits()[w.JobID(0)]
-	openbug.Expect(t, "no ceiling rises during a ramp", runs && limit < 1900, "its limit is %.0f W", limit)
+	if runs && limit < 1900 {
+		t.Errorf("its limit is %.0f W", limit)
+	}
+	w.RunUntil(150 * time.Second)
+	if limit := w.meanLimits()[w.JobID(0)]; limit < 1900 {
+		t.Errorf("half a minute after the ramp, its limit is %.0f W", limit)
+	}
 }
 
 // An outage in that time takes the least draws that rest on leases, and once passed the budget by 83%.
