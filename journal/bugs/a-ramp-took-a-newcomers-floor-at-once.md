@@ -10,6 +10,10 @@
 
 **Why it was undone.** A second independent tester (a model) showed a worse fault: a curtailment to 21 kW was reported as met while the site drew up to 23.4 kW for 40 s, since the waiting machine draws its idle watts. The wrong guess was that it could stay outside the caps. A next attempt could defer the floor only while a ramp falls, and count it at the end and in any immediate cut.
 
-**Fix, in part.** A sealed site that has a grid's limits refuses a new node during a ramp, unless its floor fits beside the allocations. Its agent must be started again afterwards. `TestNoNodeEnrolsInARampThatKeepsAGridsLimit` shows that.
+**Fix.** The undone change is back, but a waiting machine now counts at its idle draw, which is all that it can draw with no key and no job. An operator's cut takes that at once. A ramp takes it in proportion to the way that it has come, so it has all of it at its end, and ramps are lengthened by those watts. A node that comes too late for a ramp to be lengthened is told to wait, with a code on which its agent asks again. Before, it was refused for good, and only under a grid's limits.
 
-**What is left.** For a node that already waits or is unlocked, and on a site with only a budget, the bug is open, and `TestANewcomerDoesNotHastenASealedSitesRamp` shows it.
+**Rejected on paper.** To enrol a node only once its room is made would keep every limit on the swing, but it is the undone fault under another name: the machine is on, and no cut counts it.
+
+**Cost.** A newcomer's steps pause during a ramp, and the ramp is longer. A cut still moves the draw by the newcomers' idle draw beside its own watts, since the cap could not otherwise be true. A machine that is switched on during a ramp is outside the caps until it has enrolled, as any is.
+
+**Tests.** `TestANewcomerDoesNotHastenASealedSitesRamp` has its five variants and its check of the cap again. `TestASmallCutTakesOnlyItsOwnWattsWhileANewcomerWaits` and `TestARampEndsWithRoomForTheIdleDrawOfANewcomerThatWaits` also check that the cap in force has room for the idle draw. All are simulated, and were seen to fail without the fix.
