@@ -14,7 +14,7 @@ import (
 // needsUpgrade reports whether a request means something else without the fields that the last release, 18f9e967, lacks.
 func needsUpgrade(request any) bool {
 	q, confirms := request.(*pb.ConfirmCapRequest)
-	return confirms && q.GetNodes() != ""
+	return confirms && q.Nodes != nil
 }
 
 // awaitUpgrade makes the refusal of an unknown field a temporary one, so that the other controllers are asked.

@@ -37,7 +37,7 @@ func (f *fake) ConfirmCap(ctx context.Context, _ *pb.ConfirmCapRequest) (*pb.Con
 }
 
 func TestAControllerThatIsNotUpgradedTakesNoRequestThatItWouldMisread(t *testing.T) {
-	listing := &pb.ConfirmCapRequest{CapW: 1, Nodes: "gpu[1-8]"}
+	listing := &pb.ConfirmCapRequest{CapW: 1, Nodes: new("gpu[1-8]")}
 	earlier, upgraded := &fake{behave: works}, &fake{behave: works}
 	address := earlier.startEarlier(t)
 

@@ -1192,8 +1192,8 @@ type ConfirmCapRequest struct {
 	// since the restore do not all fit, reserve only their floors. Nothing that is already reserved is freed.
 	Force bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	// Every machine that may be powered on, as in "gpu[001-128],login". The call is refused if the cluster does not know one.
-	// Give it if the site has no wiring, since nothing else shows a silent machine that is newer than the backup.
-	Nodes         string `protobuf:"bytes,3,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	// A site with no wiring needs it, even with force, unless its nodes show that no silent machine is newer than the backup.
+	Nodes         *string `protobuf:"bytes,3,opt,name=nodes,proto3,oneof" json:"nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1243,8 +1243,8 @@ func (x *ConfirmCapRequest) GetForce() bool {
 }
 
 func (x *ConfirmCapRequest) GetNodes() string {
-	if x != nil {
-		return x.Nodes
+	if x != nil && x.Nodes != nil {
+		return *x.Nodes
 	}
 	return ""
 }
@@ -1956,11 +1956,12 @@ const file_splay_v1_cluster_proto_rawDesc = "" +
 	"\blog_term\x18\x04 \x01(\x04R\alogTerm\x12\x1b\n" +
 	"\tlog_index\x18\x05 \x01(\x04R\blogIndex\x12\x1f\n" +
 	"\vhistory_gap\x18\x06 \x01(\tR\n" +
-	"historyGap\"T\n" +
+	"historyGap\"c\n" +
 	"\x11ConfirmCapRequest\x12\x13\n" +
 	"\x05cap_w\x18\x01 \x01(\x01R\x04capW\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\x12\x14\n" +
-	"\x05nodes\x18\x03 \x01(\tR\x05nodes\"\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\x12\x19\n" +
+	"\x05nodes\x18\x03 \x01(\tH\x00R\x05nodes\x88\x01\x01B\b\n" +
+	"\x06_nodes\"\x14\n" +
 	"\x12ConfirmCapResponse\"+\n" +
 	"\x13ReleaseQueueRequest\x12\x14\n" +
 	"\x05force\x18\x01 \x01(\bR\x05force\"\x16\n" +
@@ -2082,6 +2083,7 @@ func file_splay_v1_cluster_proto_init() {
 	}
 	file_splay_v1_common_proto_init()
 	file_splay_v1_node_proto_init()
+	file_splay_v1_cluster_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

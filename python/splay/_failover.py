@@ -22,6 +22,8 @@ _FIRST_PAUSE_S = 0.02
 _LAST_PAUSE_S = 0.25
 # Hanging up on a change would leave it in doubt. In this time a controller with no majority says so.
 _GRACE_S = 1.5
+# These take longer, since the controller first finds out whether a node is silent.
+_LISTENING_S = {"RemoveNode": 5.0, "DeclareOff": 5.0}
 # How long a cut-off controller's answer is held back in hope of a fresh one.
 _HOPE_S = 1.0
 # A change that is overtaken this soon has only lost a race, and is begun again. A slower one is
@@ -83,7 +85,7 @@ class _Call:
                 outcome = self._await(min(self._next_at, self._deadline))
                 if outcome is not None:
                     return outcome if isinstance(outcome, Failure) else self._original(outcome)
-            grace_ends = time.monotonic() + _GRACE_S
+            grace_ends = time.monotonic() + _GRACE_S + _LISTENING_S.get(self._request.procedure, 0)
             while self._running and self._request.changes and time.monotonic() < grace_ends:
                 outcome = self._await(grace_ends)
                 if outcome is not None:

@@ -64,6 +64,15 @@ class Failover(unittest.TestCase):
         self.assertEqual(outcome, {"id": 1})
         self.assertLess(time.monotonic() - began, 20)
 
+    def test_a_removal_is_given_the_time_to_find_that_its_node_calls(self):
+        def slow(*_):
+            time.sleep(0.5)
+            return refusal("failed_precondition")
+
+        with mock.patch.object(Scripted, "send", slow), mock.patch("splay._failover._GRACE_S", 0):
+            outcome, _ = call(Request("RemoveNode", b"{}", changes=True), 0.05, a=[])
+        self.assertEqual((outcome.code, outcome.doubtful), ("failed_precondition", False))
+
     def test_every_copy_of_a_change_has_the_one_ticket(self):
         outcome, asked = call(
             CHANGE, a=[refusal("failed_precondition", "7"), failure(doubtful=True)], b=[{"id": 1}]

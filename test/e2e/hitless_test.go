@@ -167,7 +167,7 @@ func TestOperationsCostNoLease(t *testing.T) {
 			must(bed.Start(testbed.ControllerName(id)))
 		}
 		must(bed.AwaitReady(t.Context(), ids...))
-		sh.run("cap confirm 600kW --force") // these agents only take leases, and never report through the API
+		sh.run("cap confirm 600kW --force --nodes none") // these agents only take leases, and never report through the API
 		sh.run("release")
 	}); len(lapsed) < s.Site.Nodes {
 		t.Errorf("the meter saw only %d lapses", len(lapsed))

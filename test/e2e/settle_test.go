@@ -10,7 +10,6 @@ import (
 
 	pb "splay/api/splayv1"
 	"splay/client"
-	"splay/test/openbug"
 )
 
 // restoreAndRelease restores the backup "saved", and ends both holds.
@@ -80,8 +79,9 @@ func TestARestoreCountsANodeWithNoAgentAtItsPeak(t *testing.T) {
 	}
 	s.refuses("cap confirm 6kW", `"quiet"`)
 	s.ordersUnconfirmed("50kW")
+	s.refuses("cap confirm 50kW", "may draw more than the backup shows")
 	s.refuses("cap confirm 50kW --nodes quiet", "may draw more than the backup shows")
-	s.run("cap confirm 50kW")
+	s.run("cap confirm 50kW --nodes quiet --force")
 	s.shows("nodes", "its peak is reserved")
 	s.isUnderFloors("6kW", "50kW")
 	s.agent("quiet")
@@ -99,7 +99,7 @@ func TestATokenFromABackupEndsNoHold(t *testing.T) {
 	for _, line := range []string{"cap confirm 50kW", "token create new --role operator", "release"} {
 		s.refuses(line+" --token-file old.token", "may have been revoked since")
 	}
-	s.run("cap confirm 50kW")
+	s.run("cap confirm 50kW --nodes none")
 	s.run("release")
 	s.run("token create new --role operator --token-file old.token")
 }
@@ -168,8 +168,10 @@ func TestAJobOfABackupWaitsOnlyForTheTaskOfADisownedNode(t *testing.T) {
 
 			if s.found("restore saved"); how == "revoked" {
 				s.run("nodes revoke disowned")
+				s.run("cap confirm 50kW --force") // it cannot report
+			} else {
+				s.run("cap confirm 50kW")
 			}
-			s.run("cap confirm 50kW")
 			s.run("release")
 			s.run("drain --undo known")
 			s.shows("describe "+job, "may still be running on node disowned")
@@ -304,17 +306,25 @@ func TestANodeOfAnotherClusterHoldsUpNoRestore(t *testing.T) {
 
 // With no wiring, the restored cluster holds just what it would if the node had never been.
 func TestARestoreWithNoWiringKnowsOfASilentNewerNode(t *testing.T) {
-	s := newSingle(t)
-	s.token("enrol", "enrol")
-	s.run("backup saved")
-	later := s.agent("later")
-	s.shows("nodes", "ready")
-	later.stop()
-	s.found("restore saved")
-	s.refuses("cap confirm 50kW --force --nodes later", `"later"`)
-	_, code := s.try("cap confirm 50kW") // as a script would, with no list
-	unlisted := !strings.Contains(s.run("nodes"), "later")
-	openbug.Expect(t, "a silent node that is newer than a backup", code == 0 && unlisted, "the cap was confirmed without the floor of a node that is powered on")
+	for older, why := range map[string]string{"none": "only 0 of 0 nodes can tell", "older": "enrolled after the backup, as number 2"} {
+		t.Run("with the nodes "+older, func(t *testing.T) {
+			s := newSingle(t)
+			s.token("enrol", "enrol")
+			if older != "none" {
+				s.agent(older)
+				s.shows("nodes", "ready")
+			}
+			s.run("backup saved")
+			later := s.agent("later")
+			s.shows("nodes --node later", "ready")
+			s.run("grants --strict") // so every node has had a reply since
+			later.stop()
+			s.found("restore saved")
+			s.refuses("cap confirm 50kW --force --nodes later", `"later"`)
+			s.refuses("cap confirm 50kW --force", why) // as a script would, with no list
+			s.run("cap confirm 50kW --nodes " + older)
+		})
+	}
 }
 
 // ordersUnconfirmed sets the cap of a restored cluster that cannot account for every machine.

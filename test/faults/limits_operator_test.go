@@ -269,7 +269,7 @@ func (a actor) confirm() bool {
 			names = append(names, m.name)
 		}
 	}
-	request.Nodes = strings.Join(names, ",")
+	request.Nodes = new(strings.Join(names, ","))
 	_, err := ask(a, pb.SplayClient.ConfirmCap, request)
 	a.say("confirm %v: %v", request, err)
 	return err == nil

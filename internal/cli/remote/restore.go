@@ -29,48 +29,33 @@ func capConfirmCommand() *cobra.Command {
 its floor until you confirm them. Correct the site's and the feeders' caps with "splay cap set" first.
 WATTS must be the site's cap. A node that has not reported since the restore has its peak reserved.
 
-A machine that is newer than the backup, and is silent, leaves no trace. So if the site has no wiring,
-give --nodes every machine that may be powered on, from your own list and not from "splay nodes".`,
+A machine may be newer than the backup, and silent. So if the site has no wiring, give --nodes every machine
+that may be powered on, from your own list and not from "splay nodes". With no list the command
+refuses, unless the nodes that have reported show that there is no such machine.`,
 		Example: "  splay cap confirm 57.5MW\n  splay cap confirm 800kW --nodes 'gpu[001-128]'",
 		Args:    cobra.RangeArgs(1, 2), // 57.5 MW, as it is printed
 	}
 	force := cmd.Flags().Bool("force", false, "go ahead without the floors and peaks that do not fit the caps; it frees none that is already reserved")
-	nodes := cmd.Flags().String("nodes", "", "`list` of every machine that may be powered on, for a site with no wiring")
+	nodes := cmd.Flags().String("nodes", "", "`list` of every machine that may be powered on, or none, for a site with no wiring")
 	return action(cmd, func(ctx context.Context, s *session) error {
 		capW, err := units.ParseWatts(strings.Join(s.args, " "))
 		if err != nil {
 			return wrong("cap: %w", err)
 		}
-		if !cmd.Flags().Changed("nodes") {
-			if err := s.askForMachines(ctx, s.terminal()); err != nil {
-				return err
-			}
+		request := &pb.ConfirmCapRequest{CapW: capW, Force: *force}
+		switch *nodes {
+		case "":
+		case "none":
+			request.Nodes = new("")
+		default:
+			request.Nodes = nodes
 		}
-		response, err := s.ConfirmCap(ctx, &pb.ConfirmCapRequest{CapW: capW, Force: *force, Nodes: *nodes})
+		response, err := s.ConfirmCap(ctx, request)
 		if err != nil {
 			return err
 		}
 		return s.report(response, "site cap: %s, confirmed", watts(capW))
 	})
-}
-
-// askForMachines is for a confirmation with no list of the machines. If there is no wiring either, it refuses an
-// operator who is there to give one. A script is only warned, since it may be all that brings a site back.
-func (s *session) askForMachines(ctx context.Context, attended bool) error {
-	site, err := s.GetSite(ctx, &pb.GetSiteRequest{Consistency: pb.Consistency_CONSISTENCY_STRICT})
-	if err != nil || !site.GetPowerHeld() {
-		return err
-	}
-	wiring, err := s.GetWiring(ctx, &pb.GetWiringRequest{Consistency: pb.Consistency_CONSISTENCY_STRICT})
-	if err != nil || len(wiring.GetRacks()) > 0 {
-		return err
-	}
-	const unlisted = "the site has no wiring, so a silent machine that is newer than the backup would go uncounted; give --nodes every machine that may be powered on"
-	if attended {
-		return wrong(unlisted)
-	}
-	s.note(unlisted)
-	return nil
 }
 
 func releaseCommand() *cobra.Command {

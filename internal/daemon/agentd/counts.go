@@ -39,10 +39,11 @@ type keptCounts struct {
 	Boot   uint64       `json:"boot"`
 	Meters []wire.Meter `json:"meters"` // the latest to change is the last
 	Marks  []agent.Mark `json:"marks,omitempty"`
-	// Curtailed and Deaf are dated by the clock of one boot of the machine, which Machine names.
+	// Curtailed, Deaf and Headcount are dated by the clock of one boot of the machine, which Machine names.
 	Curtailed agent.Curtailed `json:"curtailed,omitzero"`
 	Machine   string          `json:"machine_boot,omitempty"`
 	Deaf      []deafCard      `json:"deaf,omitempty"`
+	Headcount headcount       `json:"headcount,omitzero"`
 }
 
 // countsPath returns "" for a record that is kept in memory only.
@@ -62,7 +63,7 @@ func takeCounts(path string, last, boot uint64) *counts {
 		c.kept = keptCounts{Machine: c.kept.Machine, Deaf: c.kept.Deaf}
 	}
 	if machine := clock.BootID(); c.kept.Machine != machine {
-		c.kept.Curtailed, c.kept.Deaf, c.kept.Machine = agent.Curtailed{}, nil, machine
+		c.kept.Curtailed, c.kept.Deaf, c.kept.Headcount, c.kept.Machine = agent.Curtailed{}, nil, headcount{}, machine
 	}
 	c.kept.Boot = boot
 	if len(c.kept.Meters) > 0 || c.kept.Curtailed.Schedule.Digest != 0 {
@@ -81,7 +82,7 @@ func (c *counts) inherit(from keptCounts, last uint64, ended []wire.TaskStatus) 
 func (c *counts) now() keptCounts {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return keptCounts{c.kept.Boot, slices.Clone(c.kept.Meters), c.kept.Marks, c.kept.Curtailed, c.kept.Machine, c.kept.Deaf}
+	return keptCounts{c.kept.Boot, slices.Clone(c.kept.Meters), c.kept.Marks, c.kept.Curtailed, c.kept.Machine, c.kept.Deaf, c.kept.Headcount}
 }
 
 // mark replaces the marks. They are written with the next change of a count.

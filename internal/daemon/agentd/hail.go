@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"splay/internal/base/mono"
+	"splay/internal/base/site"
 	"splay/internal/base/wait"
 	"splay/internal/daemon/datagram"
 	"splay/internal/power/wire"
@@ -66,7 +67,7 @@ func (n *node) sendHail(body datagram.HailBody, era uint64, to netip.AddrPort) {
 	if by := n.hailing.by.Load(); by != nil && (n.hailing.strays == nil || !n.hailing.strays()) {
 		body.SettledIn = by.Edition.Founding
 	}
-	body.OutOfService = n.health.out()
+	body.OutOfService, body.Headcount = n.health.out(), site.NodeID(n.headcount.Load())
 	n.stamp.Seq++
 	header := datagram.Header{Kind: datagram.Hail, From: uint32(n.config.Node), Stamp: n.stamp, Released: n.dialect.doubts(n.clock.Now())}
 	datagram.Plain(&n.packet, header, &body)

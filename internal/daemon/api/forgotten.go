@@ -70,7 +70,7 @@ func (c caller) forgottenNode(call hail) *pb.ForgottenNode {
 	if c.Role == auth.Operator {
 		m.Enrolment = &pb.EnrolRequest{
 			Name: spec.Name, Feeder: uint32(spec.Feeder), Mode: pb.NodeMode(spec.Mode),
-			Hardware: translate.HardwareMessage(spec.Hardware), OutOfService: indexes(spec.OutOfService),
+			Hardware: translate.HardwareMessage(spec.Hardware), OutOfService: indexes(spec.OutOfService), Headcount: uint32(spec.Headcount),
 		}
 	}
 	return m
@@ -80,6 +80,7 @@ func (c caller) forgottenNode(call hail) *pb.ForgottenNode {
 func hailOf(m *pb.ForgottenNode) hail {
 	e := m.GetEnrolment()
 	spec := state.NodeSpec{Name: e.GetName(), Feeder: site.FeederID(e.GetFeeder()), Mode: site.Mode(e.GetMode()), Hardware: translate.Hardware(e.GetHardware())}
+	spec.Headcount = site.NodeID(e.GetHeadcount())
 	for _, accelerator := range e.GetOutOfService() {
 		spec.OutOfService |= 1 << accelerator
 	}
@@ -165,10 +166,13 @@ func (s *service) hearForgotten(ctx context.Context) ([]hail, error) {
 	return slices.CompactFunc(calls, func(a, b hail) bool { return a.who == b.who }), nil
 }
 
+// A rehearsal makes a change in a copy of the state, given the forgotten nodes that call.
+type rehearsal func(trial *state.State, callers []state.Former) *state.Refusal
+
 // listForgotten lists the forgotten nodes that are calling, if a change is about to end a hold. That reserves their floors, and
-// keeps the backup's jobs waiting for their tasks. It lists none if try, which makes the change in a copy of the state, is refused.
+// keeps the backup's jobs waiting for their tasks. It lists none if try is refused.
 // Nor does it if one of the nodes is, except that force goes ahead without such a node.
-func (s *service) listForgotten(ctx context.Context, force bool, ends func(*state.State) bool, try func(*state.State) *state.Refusal) error {
+func (s *service) listForgotten(ctx context.Context, force bool, ends func(*state.State) bool, try rehearsal) error {
 	v, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT)
 	if err != nil || !ends(v.State) {
 		return err
@@ -177,8 +181,10 @@ func (s *service) listForgotten(ctx context.Context, force bool, ends func(*stat
 	if err != nil && !force {
 		return err
 	}
+	callers := each(calls, func(call hail) state.Former { return call.who })
+	change := func(trial *state.State) *state.Refusal { return try(trial, callers) }
 	calls = slices.DeleteFunc(calls, func(call hail) bool { return v.State.Caller(call.spec.Name, call.who) != nil })
-	if calls, err = s.rehearse(ctx, calls, force, try); err != nil || len(calls) == 0 {
+	if calls, err = s.rehearse(ctx, calls, force, change); err != nil || len(calls) == 0 {
 		return err
 	}
 	var group errgroup.Group

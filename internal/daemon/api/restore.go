@@ -32,21 +32,19 @@ func (s *service) ConfirmCap(ctx context.Context, q *pb.ConfirmCapRequest) (*pb.
 		return nil, err
 	}
 	confirm := &state.ConfirmCap{Watts: site.Watts(q.GetCapW())}
-	try := func(trial *state.State) *state.Refusal {
-		if refusal := trial.Lacks(q.GetNodes()); refusal != nil {
-			return refusal
-		}
+	try := func(trial *state.State, callers []state.Former) *state.Refusal {
 		refusal := refusalOf(trial, state.Command{At: at, ConfirmCap: confirm})
 		switch {
-		case !q.GetForce() && refusal == nil && q.GetNodes() != "":
-			return cmp.Or(trial.Unbounded(), trial.CrowdedMargins())
 		case !q.GetForce() && refusal == nil:
-			return trial.CrowdedMargins()
+			refusal = cmp.Or(trial.CrowdedMargins(), trial.Unbounded())
 		case q.GetForce() && refusal != nil: // peaks that fit are reserved even so, since the force may be meant for another node
 			confirm.Force = true
-			return refusalOf(trial, state.Command{At: at, ConfirmCap: confirm})
+			refusal = refusalOf(trial, state.Command{At: at, ConfirmCap: confirm})
 		}
-		return refusal
+		if q.Nodes == nil {
+			return cmp.Or(refusal, trial.Uncounted(callers))
+		}
+		return cmp.Or(trial.Lacks(q.GetNodes()), refusal)
 	}
 	if err := s.listForgotten(ctx, q.GetForce(), func(st *state.State) bool { return st.Book().Held }, try); err != nil {
 		return nil, err
@@ -62,7 +60,8 @@ func (s *service) ReleaseQueue(ctx context.Context, q *pb.ReleaseQueueRequest) (
 	release := state.Command{ReleaseQueue: &state.ReleaseQueue{}}
 	if !q.GetForce() {
 		ends := func(st *state.State) bool { return st.QueueHeld() && !st.Book().Held }
-		if err := s.listForgotten(ctx, false, ends, func(trial *state.State) *state.Refusal { return refusalOf(trial, release) }); err != nil {
+		try := func(trial *state.State, _ []state.Former) *state.Refusal { return refusalOf(trial, release) }
+		if err := s.listForgotten(ctx, false, ends, try); err != nil {
 			return nil, err
 		}
 	}

@@ -55,7 +55,8 @@ func (l *leasePlane) answerHails(ctx context.Context, server *api.Server) {
 		if !windows[who].Accept(header.Stamp) {
 			continue
 		}
-		server.Hailed(ctx, who, state.NodeSpec{Name: body.Name, Feeder: body.Feeder, Mode: body.Mode, Hardware: body.Hardware, OutOfService: body.OutOfService}, body.SettledIn)
+		spec := state.NodeSpec{Name: body.Name, Feeder: body.Feeder, Mode: body.Mode, Hardware: body.Hardware, OutOfService: body.OutOfService, Headcount: body.Headcount}
+		server.Hailed(ctx, who, spec, body.SettledIn)
 		var packet bytes.Buffer
 		datagram.Plain(&packet, datagram.Header{Kind: datagram.Disowning, From: uint32(l.config.ID), To: header.From, Stamp: header.Stamp, Released: node.Released}, l.roster.Load())
 		node.Key.Seal(packet.Bytes(), func(sealed []byte) { sender.SendTo(sealed, arrival.From) })

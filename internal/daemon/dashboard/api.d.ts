@@ -123,7 +123,7 @@ declare namespace pb {
   interface GetNodeResponse { freshness?: Freshness; node?: Node; cards: Array<Card>; jobs: Array<NodeJob>; limits: Array<LimitStatus>; ceiling_w: number; feeder_cap_w: number; site_cap_w: number; }
   interface ListGrantsRequest { consistency: string; node: string; page_size: number; page_token: string; }
   interface ListGrantsResponse { freshness?: Freshness; grants: Array<Grant>; next_page_token: string; }
-  interface EnrolRequest { name: string; address: string; feeder: number; hardware?: Hardware; secret: string; out_of_service: Array<number>; floored: Array<number>; doubtful: Array<number>; unjudged: boolean; foreign_gpus: number; model: string; mode: string; settled_in: string; by_command: boolean; lent: boolean; certified: boolean; ungoverned_peak_w: number; containment?: Containment; imposed_limit_w: number; imposed_on: Array<number>; resources?: Resources; resumes: string; scripts?: Scripts; }
+  interface EnrolRequest { name: string; address: string; feeder: number; hardware?: Hardware; secret: string; out_of_service: Array<number>; floored: Array<number>; doubtful: Array<number>; unjudged: boolean; foreign_gpus: number; model: string; mode: string; settled_in: string; by_command: boolean; lent: boolean; certified: boolean; ungoverned_peak_w: number; containment?: Containment; imposed_limit_w: number; imposed_on: Array<number>; resources?: Resources; resumes: string; scripts?: Scripts; headcount: number; }
   interface EnrolResponse { node: number; token: string; datagram_key: string; certificate: string; ca: string; model: string; partial: boolean; unsettled: boolean; certified: boolean; containment?: Containment; resources?: Resources; scripts?: Scripts; imposed_limit_w: number; last_stop: string; }
   interface DrainNodeRequest { node: string; reason: string; undo: boolean; }
   interface DrainNodeResponse { node?: Node; }
@@ -199,7 +199,7 @@ declare namespace pb {
   interface TrustDiskResponse { }
   interface BackupRequest { stale: boolean; no_history: boolean; }
   interface BackupResponse { data: string; freshness?: Freshness; era: string; log_term: string; log_index: string; history_gap: string; }
-  interface ConfirmCapRequest { cap_w: number; force: boolean; nodes: string; }
+  interface ConfirmCapRequest { cap_w: number; force: boolean; nodes?: string; }
   interface ConfirmCapResponse { }
   interface ReleaseQueueRequest { force: boolean; }
   interface ReleaseQueueResponse { }
