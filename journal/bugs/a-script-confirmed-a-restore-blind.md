@@ -1,0 +1,21 @@
+# A script confirmed a restore without a silent, newer machine (narrowed)
+
+**Found by** an independent tester (a model), on real processes. A node enrolled after the backup and was silent during the restore. With no wiring and no `--nodes`, `splay cap confirm` only warned a script, and the API said nothing. The node's floor and allocation were left out of the caps, and its job could run twice.
+
+**Cause.** Nothing in a restored cluster knew how many machines there had been. The one check was in the command line, and applied only at a terminal.
+
+| option | verdict |
+|---|---|
+| Always require the list. | It is three lines, and leaves no gap. It stops every restore script of the last release, even where no machine is missing: 14 of the 21 testers' scripts that restore a site would have stopped. |
+| Reserve the rest of the old cap for unknown machines. | No later cut could ever be in force, and a job could still run twice. |
+| Have the nodes vouch. | Chosen. It refuses just those restores that cannot account for their machines. |
+
+**Fix.** Every reply tells a node how far the nodes' numbers have got, and the node passes that on as it checks in or hails. With no list, the API refuses unless half of the nodes know that figure, and each number after the backup's belongs to a machine that calls. A node that has not reported now stops an unforced confirmation with or without a list, which ends the other half of the row, a base that had risen.
+
+The first version kept the figure only in memory. It refused a sound restore whose one agent had been restarted a moment before the controller stopped. A figure that is kept on disk for good would vouch falsely after a long stop. So an agent hands it over only to one that starts within 2 s.
+
+**Cost.** A reply is 2 to 4 bytes longer. A restore needs the list after a power cut of the whole site, or if a newer machine has been removed since. A silent or revoked node needs `--force` on a site with no wiring.
+
+**Still open.** If every witness was cut off from before the enrolment until the restore, they all vouch for the old count. Only the first option closes that.
+
+**Tests.** `TestARestoreWithNoWiringKnowsOfASilentNewerNode` was the expected failure, and now passes with and without an older node. `internal/cluster/state/headcount_test.go` has the rule, and `TestARestoreKnowsOfAMachineThatNoOtherHeardOf` there shows what is open.
