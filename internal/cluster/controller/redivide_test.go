@@ -6,7 +6,6 @@ import (
 
 	"splay/internal/cluster/genesis"
 	"splay/internal/cluster/state"
-	"splay/test/openbug"
 )
 
 // bytesToLowerOneRack counts the work of that by the memory that it takes.
@@ -29,5 +28,7 @@ func bytesToLowerOneRack(t *testing.T, racks int) uint64 {
 
 func TestAChangeOfOneRackCostsNoMoreOnALargerSite(t *testing.T) {
 	small, large := bytesToLowerOneRack(t, 20), bytesToLowerOneRack(t, 2000)
-	openbug.Expect(t, "a change of one rack divides every limit again", large > 2*small, "it takes %d kB with 20 racks, and %d kB with 2,000", small/1000, large/1000)
+	if large > 2*small {
+		t.Errorf("it takes %d kB with 20 racks, and %d kB with 2,000", small/1000, large/1000)
+	}
 }

@@ -2,7 +2,9 @@ package controller
 
 import (
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"splay/internal/base/mono"
@@ -19,9 +21,14 @@ import (
 const loadsLast = 2500 * time.Millisecond
 
 // touchRewired has the Host told of the nodes whose slices have changed.
-func (c *Controller) touchRewired(racks []bool) {
-	for node := range c.state.Nodes(0) {
-		if racks == nil || racks[c.state.RackNumber(node)] {
+func (c *Controller) touchRewired(racks map[int]bool) {
+	if racks == nil {
+		for node := range c.state.Nodes(0) {
+			c.host.touch(node.ID)
+		}
+	}
+	for _, rack := range slices.Sorted(maps.Keys(racks)) {
+		for node := range c.state.NodesOfRack(rack) {
 			c.host.touch(node.ID)
 		}
 	}

@@ -24,7 +24,7 @@ type Changes struct {
 	// Slices reports that any node's slices of the named limits may have changed.
 	// Unless Racks is nil, only those of the racks that it marks have.
 	Slices bool
-	Racks  []bool
+	Racks  map[int]bool
 
 	releases  []release
 	tenures   []tenure

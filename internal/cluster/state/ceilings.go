@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"strings"
 
@@ -90,7 +91,7 @@ func (s *State) Ceiling(name string) site.Watts {
 }
 
 // Fixed returns what the nodes may draw whatever their slices are: their floors and suspect accelerators, or what they have as holdouts.
-func (s *State) Fixed() wiring.Fixed { return s.holdings().fixed() }
+func (s *State) Fixed() wiring.Fixed { return s.fixedAt(s.wired, s.held) }
 
 // held returns one node's part of [State.Fixed].
 func (s *State) held(node *Node) site.Watts {
@@ -172,6 +173,9 @@ func (s *State) followFloor(old, node *Node) {
 	if !node.Removed {
 		after = s.fixedOf(node)
 	}
+	if before != after || node.Removed {
+		s.divider.outdate(s.RackNumber(node))
+	}
 	if old != nil && !node.Removed && old.Reserved() == node.Reserved() && s.head.Book.Wiring.Fitting() {
 		before = s.surelyFixed(old)
 		after = max(s.surelyFixed(node), before)
@@ -217,83 +221,21 @@ func (s *State) limitOrders() (map[int]wiring.Lowering, map[int]site.Watts) {
 	return lowered, excess
 }
 
-// divide works out the slices afresh. A higher cap is in force at once, and a lower one when the nodes have confirmed.
-// regrouped says that the tree is a new one.
-func (s *State) divide(regrouped bool) { s.divideWith(s.head.Division.Raises, regrouped) }
-
-// divideWith is [State.divide] with other raises.
-func (s *State) divideWith(raises []Raise, regrouped bool) {
-	d, tree, book := &s.head.Division, s.wired.Tree, &s.head.Book
-	lowered, excess := s.limitOrders()
-	held := s.holdings()
-	shares, had := tree.Divide(lowered, excess, held.fixed()), d.Raises
-	d.Raises = nil
-	if len(raises) > 0 {
-		d.Raises = s.shrinkRaises(raises, held)
-		for i, beside := range tree.Divide(lowered, excess, held.with(d.Raises, Raise.takes)) {
-			share := &shares[i]
-			share.Aside, share.Firm, share.Sound = share.Firm-beside.Firm, beside.Firm, beside.Sound
-			share.Over = beside.Least > max(share.Cap, share.Least)
-		}
-	}
-	raised := !slices.Equal(had, d.Raises)
-	moved := regrouped || raised || !slices.EqualFunc(shares, d.Shares, s.sameShare)
-	d.Shares, d.InForce, d.Highest, s.redivide = shares, slices.Clone(d.InForce), slices.Clone(d.Highest), false
-	for i, share := range shares {
-		if d.InForce[i] != 0 {
-			d.InForce[i] = max(d.InForce[i], share.Cap, share.Least)
-		}
-		ceiling, _ := tree.Ceiling(i, shares)
-		d.Highest[i] = max(d.Highest[i], ceiling)
-	}
-	if !moved {
-		return
-	}
-	book.Rewire(tree.Digest(tree.Sources()), tree.ReportLasts(shares))
-	before := s.outlets
-	s.findOutlets()
-	s.tightPools = 0
-	for pool := range s.pools {
-		s.countTight(pool, +1)
-	}
-	if regrouped {
-		s.changes.Slices, s.changes.Racks = true, nil
-		return
-	}
-	s.noteSlices(before, had)
-}
-
-// noteSlices marks the racks in which some node's slices differ from those that earlier outlets and raises gave it.
-// Every allocator fetches the nodes of a marked rack again.
-func (s *State) noteSlices(outlets []wiring.Outlet, raises []Raise) {
-	if !s.changes.Slices {
-		s.changes.Slices, s.changes.Racks = true, make([]bool, len(s.outlets))
-	}
-	marked := s.changes.Racks
-	if marked == nil { // all are
-		return
-	}
-	for i, was := range outlets {
-		marked[i] = marked[i] || was.Surge != s.outlets[i].Surge || !slices.Equal(was.Slices, s.outlets[i].Slices)
-	}
-	markDiffering := func(some, others []Raise) {
-		for _, raise := range some {
-			if raise.Ceiling == raiseOf(others, raise.Node).Ceiling {
-				continue
-			}
-			if node := s.Node(raise.Node); node != nil {
-				marked[s.RackNumber(node)] = true
-			}
-		}
-	}
-	markDiffering(raises, s.head.Division.Raises)
-	markDiffering(s.head.Division.Raises, raises)
-}
-
 // RackNumber returns the place of a node's rack in the [State.Tree], or 0 if it is not listed.
 func (s *State) RackNumber(node *Node) int {
 	rack, _ := s.wired.element(node.Name)
 	return rack
+}
+
+// NodesOfRack yields the enrolled nodes of an element of the [State.Tree].
+func (s *State) NodesOfRack(rack int) iter.Seq[*Node] {
+	return func(yield func(*Node) bool) {
+		for _, name := range s.wired.names[rack] {
+			if node := s.NodeByName(name); node != nil && !yield(node) {
+				return
+			}
+		}
+	}
 }
 
 // sameShare reports whether a limit needs no new Fit. One that is over its cap does whenever its least load changes, since that is what is in force.
@@ -372,7 +314,7 @@ func (s *State) joined(old, next *wired) map[int]bool {
 // holdouts returns those that there are if some nodes have not confirmed the latest slices. A revoked node never does.
 func (s *State) holdouts(missing []site.NodeID) (holdouts []Holdout) {
 	d, ids := &s.head.Division, slices.Clone(missing)
-	if s.head.Book.Wiring.Fitting() {
+	if s.head.Book.Wiring.Fitting() && s.total.revoked > 0 {
 		for node := range s.Nodes(0) {
 			if node.Revoked {
 				ids = append(ids, node.ID)
@@ -420,7 +362,7 @@ func (s *State) fit(c *Fit) {
 		return
 	}
 	d := &s.head.Division
-	confirmed := d.Shares
+	confirmed := slices.Clone(d.Shares)
 	d.Holdouts = s.holdouts(c.Missing)
 	d.Highest = make([]site.Watts, len(confirmed))
 	for i := range d.Highest {

@@ -122,6 +122,12 @@ func (s *State) addNode(t *Tally, node *Node, sign int) {
 	if node.Unsettled {
 		t.Unsettled += sign
 	}
+	if node.Awaits != awaitsNothing {
+		t.awaiting += sign
+	}
+	if node.Revoked {
+		t.revoked += sign
+	}
 	if node.passing() {
 		t.Passing += sign
 	}

@@ -1,7 +1,7 @@
 package state
 
 import (
-	"slices"
+	"maps"
 	"testing"
 
 	"splay/internal/power/wiring"
@@ -16,7 +16,7 @@ func TestARaiseMarksOnlyTheRacksWhoseSlicesChange(t *testing.T) {
 	s.confirm()
 	marks := func(what string, c Command) {
 		t.Helper()
-		if _, changes := s.Apply(&c); !changes.Slices || !slices.Equal(changes.Racks, []bool{false, true}) {
+		if _, changes := s.Apply(&c); !changes.Slices || !maps.Equal(changes.Racks, map[int]bool{1: true}) {
 			t.Errorf("%s marks the racks %v, where none stands for all", what, changes.Racks)
 		}
 	}

@@ -154,6 +154,8 @@ type Tally struct {
 	Unsettled int
 	// Passing counts those with more than their usual floors reserved for a while: they are being calibrated, or have a margin.
 	Passing int
+	// awaiting counts those whose floors wait for the named limits, and revoked those whose credentials are void.
+	awaiting, revoked int
 	// Used counts the accelerators that tasks hold, and UsedPeaks sums their peaks.
 	Used      int
 	UsedPeaks site.Watts

@@ -57,7 +57,9 @@ func (s *State) RaisedCeiling(node *Node) site.Watts {
 
 // FixedWithRaises is [State.Fixed] with all that the raises take.
 func (s *State) FixedWithRaises() wiring.Fixed {
-	return s.holdings().with(s.head.Division.Raises, Raise.takes)
+	return s.fixedAt(s.wired, func(node *Node) site.Watts {
+		return max(s.held(node), raiseOf(s.head.Division.Raises, node.ID).takes())
+	})
 }
 
 func (r Raise) takes() site.Watts { return max(r.Watts, r.Highest) }
@@ -80,18 +82,17 @@ func (s *State) setRaises(c *SetRaises) {
 }
 
 // shrinkRaises returns as much of some raises as the limits have room for, beside the floors and the holdouts.
-func (s *State) shrinkRaises(raises []Raise, held holdings) []Raise {
-	lowered, excess := s.limitOrders()
-	wanted := held.with(raises, func(r Raise) site.Watts { return r.Watts })
-	parts, shrunk := s.wired.Afford(lowered, excess, held.fixed(), wanted), []Raise(nil)
+// That is a part of the way in some racks, and all of it in the others.
+func (s *State) shrinkRaises(raises []Raise, parts map[int]wiring.Part) (shrunk []Raise) {
 	for _, raise := range raises {
 		node := s.Node(raise.Node)
 		if node == nil {
 			continue
 		}
-		if rack, listed := s.wired.element(node.Name); listed {
+		rack, listed := s.wired.element(node.Name)
+		if part, short := parts[rack]; listed && short {
 			has := min(s.held(node), raise.Watts)
-			raise.Watts = has + parts[rack].Of(raise.Watts-has)
+			raise.Watts = has + part.Of(raise.Watts-has)
 			raise.Ceiling = min(raise.Ceiling, raise.Watts)
 		}
 		shrunk = append(shrunk, raise)
@@ -119,6 +120,6 @@ func (s *State) grantRaises() {
 		d.Raises = append(d.Raises, Raise{raise.Node, raise.Watts, raise.Watts, raise.Watts})
 	}
 	if !slices.Equal(before, d.Raises) {
-		s.noteSlices(s.outlets, before)
+		s.noteSlices(nil, before)
 	}
 }

@@ -217,6 +217,9 @@ func (s *State) awaitRoom(node *Node, isNew bool) {
 
 // endWaits covers the floors that the named limits have come to have room for.
 func (s *State) endWaits() {
+	if s.total.awaiting == 0 {
+		return
+	}
 	var waiting []*Node
 	for node := range s.Nodes(0) {
 		if node.Awaits != awaitsNothing {

@@ -53,7 +53,8 @@ type State struct {
 	placedOfArray *btree.Map[site.JobID, int]
 	names         *btree.Map[string, site.NodeID]
 	wired         *wired
-	outlets       []wiring.Outlet // by rack; replaced, never changed
+	outlets       []wiring.Outlet // by rack
+	divider       *divider
 	pools         []poolTally
 	tightPools    int  // those that could not have all their accelerators at the least level
 	redivide      bool // the command has changed a floor that the slices depend on
@@ -93,7 +94,7 @@ type head struct {
 	CapChanges []CapChange `cbor:"8,keyasint"`
 	// Origins holds the last command applied from each recent run of a controller.
 	Origins []Origin `cbor:"9,keyasint"`
-	// Book alone is changed in place.
+	// Book alone is changed in place, but for what a [divider] owns.
 	Book lease.Book `cbor:"10,keyasint"`
 	// Era names the founding or the latest restore. It is 0 for a simulated site, and for
 	// one that an earlier release founded.
@@ -203,7 +204,8 @@ func (s *State) Clone() *State {
 	c.dependents, c.placedOfArray = s.dependents.clone(), s.placedOfArray.Copy()
 	c.projects, c.usage, c.events = s.projects.Copy(), s.usage.Copy(), s.events.Clone()
 	c.head.Book = *s.head.Book.Clone()
-	c.changes = Changes{}
+	c.changes, c.divider = Changes{}, nil
+	s.divider.disown()
 	return &c
 }
 

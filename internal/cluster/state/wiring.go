@@ -88,6 +88,7 @@ type wired struct {
 	*wiring.Tree
 	racks  []Rack
 	listed map[string]int // the rack of each node, by its name
+	names  [][]string     // of the nodes, by element
 	// limited says that some element has a hard figure.
 	limited bool
 }
@@ -135,7 +136,7 @@ func (w *Wiring) index(down []string) (*wired, *wiring.Error) {
 	if over := w.overflows(); over >= 0 {
 		return nil, &wiring.Error{Index: over, Err: refuse(Invalid, "the wiring is over its limit of %d KiB; write the nodes as ranges, such as gpu[001-016]", MaxWiringBytes>>10)}
 	}
-	index := &wired{racks: w.Racks, listed: map[string]int{}}
+	index := &wired{racks: w.Racks, listed: map[string]int{}, names: make([][]string, len(w.Racks)+len(w.Limits))}
 	var elements []wiring.Element
 	for i := range w.Racks {
 		rack, before := &w.Racks[i], len(index.listed)
@@ -222,6 +223,7 @@ func (w *wired) enter(rack int) *Refusal {
 		}
 		w.listed[name] = rack
 	}
+	w.names[rack] = names
 	return nil
 }
 

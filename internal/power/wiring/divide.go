@@ -63,14 +63,15 @@ func (t *Tree) Own(i int, slice site.Watts, fixed Fixed) site.Watts {
 	return watts
 }
 
-// scale weighs the limits of a Tree.
-type scale struct {
+// Scale weighs the limits of a Tree, one at a time. Its Fixed may change between calls.
+type Scale struct {
 	*Tree
-	fixed Fixed
+	Fixed Fixed
 	rises []weight // by case, in watts × all; all 0 between calls
 }
 
-func (t *Tree) scale(fixed Fixed) *scale { return &scale{t, fixed, make([]weight, len(t.Losses)+1)} }
+// Scale returns one for a single goroutine.
+func (t *Tree) Scale(fixed Fixed) *Scale { return &Scale{t, fixed, make([]weight, len(t.Losses)+1)} }
 
 // burden is what a limit carries while all is sound, and in the worst case. That is -1 if none is worse.
 type burden struct {
@@ -78,14 +79,14 @@ type burden struct {
 	when         int
 }
 
-func (s *scale) weigh(limit int, part Part) burden {
+func (s *Scale) weigh(limit int, part Part) burden {
 	var sound, rise weight
 	pools := s.places[limit].own
 	for _, at := range pools {
 		pool := &s.Pools[at]
 		var watts site.Watts
 		for _, i := range pool.Members {
-			watts += s.Own(i, part.Of(s.Elements[i].NodePeak), s.fixed)
+			watts += s.Own(i, part.Of(s.Elements[i].NodePeak), s.Fixed)
 		}
 		sound += pool.sound * weight(watts)
 		for _, shift := range pool.after {
@@ -107,7 +108,7 @@ func (s *scale) weigh(limit int, part Part) burden {
 func roundUp(weighted weight) site.Watts { return site.Watts((weighted + all - 1) / all) }
 
 // highest returns the highest Part, from least on, with which a limit's burden fits.
-func (s *scale) highest(limit int, least Part, fits func(burden) bool) Part {
+func (s *Scale) highest(limit int, least Part, fits func(burden) bool) Part {
 	if fits(s.weigh(limit, Whole)) {
 		return Whole
 	}
@@ -128,52 +129,62 @@ func (l Lowering) under(hard site.Watts) site.Watts {
 }
 
 // Afford returns, by element, how much of the way from some draws to higher ones every limit above it has room for.
-// A burden is convex in the draws, so it is within the cap wherever the straight line between its ends is.
 func (t *Tree) Afford(lowered map[int]Lowering, excess map[int]site.Watts, from, to Fixed) []Part {
-	low, high := t.scale(from), t.scale(to)
-	own := slices.Repeat([]Part{Whole}, len(t.Elements))
-	parts := slices.Clone(own)
-	for i := range own {
-		room := lowered[i].under(t.Elements[i].Hard) - excess[i]
-		if least, most := low.weigh(i, 0).worst, high.weigh(i, 0).worst; most > max(room, least) {
-			own[i] = Part(max(room-least, 0) * site.Watts(Whole) / (most - least))
-		}
-	}
-	for i := range parts {
-		for _, at := range t.Joined(i) {
-			parts[i] = min(parts[i], own[t.Pools[at].Limit])
+	low, high := t.Scale(from), t.Scale(to)
+	parts := slices.Repeat([]Part{Whole}, len(t.Elements))
+	for limit := range t.Elements {
+		own := low.Toward(high, limit, lowered[limit], excess[limit])
+		for i := range t.Beneath(limit) {
+			parts[i] = min(parts[i], own)
 		}
 	}
 	return parts
 }
 
+// Toward returns how much of the way to higher draws one limit has room for.
+// A burden is convex in the draws, so it is within the cap wherever the straight line between its ends is.
+func (s *Scale) Toward(higher *Scale, limit int, lowered Lowering, excess site.Watts) Part {
+	room := lowered.under(s.Elements[limit].Hard) - excess
+	least, most := s.weigh(limit, 0).worst, higher.weigh(limit, 0).worst
+	if most <= max(room, least) {
+		return Whole
+	}
+	return Part(max(room-least, 0) * site.Watts(Whole) / (most - least))
+}
+
 // Divide returns each element's Share. lowered is by element, and so is
 // excess, which is by how much a meter has shown the other load to be over what is stated.
 func (t *Tree) Divide(lowered map[int]Lowering, excess map[int]site.Watts, fixed Fixed) []Share {
-	s, shares := t.scale(fixed), make([]Share, len(t.Elements))
+	s, shares := t.Scale(fixed), make([]Share, len(t.Elements))
 	for i := range shares {
-		e, share := &t.Elements[i], &shares[i]
-		most := cmp.Or(lowered[i].Most, math.MaxInt64)
-		share.Cap, share.Least = lowered[i].under(e.Hard), s.weigh(i, 0).worst+excess[i]
-		share.Firm = s.highest(i, 0, func(b burden) bool { return b.worst+excess[i] <= share.Cap })
-		share.Sound = share.Firm
-		if len(t.Down) == 0 && e.Overload.Rated() {
-			// A loss may come during a surge.
-			overload := site.Watts(min(float64(float64(share.Cap)*e.Overload.Ratio), float64(most))/max(e.Surge.Ratio, 1)) - excess[i]
-			share.Sound = s.highest(i, share.Firm, func(b burden) bool { return b.sound+excess[i] <= share.Cap && b.worst <= overload })
-		}
+		shares[i] = s.Share(i, lowered[i], excess[i])
 	}
 	return shares
 }
 
+// Share returns one limit's. It depends on no other limit's, and only on what is fixed beneath this one.
+func (s *Scale) Share(limit int, lowered Lowering, excess site.Watts) Share {
+	e := &s.Elements[limit]
+	share := Share{Cap: lowered.under(e.Hard), Least: s.weigh(limit, 0).worst + excess}
+	share.Firm = s.highest(limit, 0, func(b burden) bool { return b.worst+excess <= share.Cap })
+	share.Sound = share.Firm
+	if len(s.Down) == 0 && e.Overload.Rated() {
+		// A loss may come during a surge.
+		most := cmp.Or(lowered.Most, math.MaxInt64)
+		overload := site.Watts(min(float64(float64(share.Cap)*e.Overload.Ratio), float64(most))/max(e.Surge.Ratio, 1)) - excess
+		share.Sound = s.highest(limit, share.Firm, func(b burden) bool { return b.sound+excess <= share.Cap && b.worst <= overload })
+	}
+	return share
+}
+
 // Least returns the most that a limit may have to carry with no slices at all, as in its [Share].
-func (t *Tree) Least(limit int, fixed Fixed) site.Watts { return t.scale(fixed).weigh(limit, 0).worst }
+func (t *Tree) Least(limit int, fixed Fixed) site.Watts { return t.Scale(fixed).weigh(limit, 0).worst }
 
 // Heaviest returns the most that a limit may have to carry, with nothing lowered and after any stated loss.
 func (t *Tree) Heaviest(limit int) site.Watts {
 	e := &t.Elements[limit]
 	overload := site.Watts(float64(e.Hard) * max(e.Overload.Ratio, 1))
-	return min(t.scale(make(Fixed, len(t.Elements))).weigh(limit, Whole).worst, overload)
+	return min(t.Scale(make(Fixed, len(t.Elements))).weigh(limit, Whole).worst, overload)
 }
 
 // Redundant reports whether some stated loss moves load onto a limit.
@@ -194,7 +205,7 @@ type Shortfall struct {
 
 // Short returns the first limit whose hard figure has no room for what is fixed after a stated loss, or nil.
 func (t *Tree) Short(fixed Fixed) *Shortfall {
-	s := t.scale(fixed)
+	s := t.Scale(fixed)
 	for i := range t.Elements {
 		switch b, hard := s.weigh(i, 0), t.Elements[i].Hard; {
 		case b.sound > hard:

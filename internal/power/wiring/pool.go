@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"slices"
 )
 
@@ -32,6 +33,22 @@ type shift struct {
 
 // Joined returns the pools that an element's own load is in, as indexes of Pools.
 func (t *Tree) Joined(i int) []int { return t.places[i].joined }
+
+// PoolsUnder returns the pools of a limit, as indexes of Pools.
+func (t *Tree) PoolsUnder(limit int) []int { return t.places[limit].own }
+
+// Beneath yields the members of those pools.
+func (t *Tree) Beneath(limit int) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for _, at := range t.PoolsUnder(limit) {
+			for _, i := range t.Pools[at].Members {
+				if !yield(i) {
+					return
+				}
+			}
+		}
+	}
+}
 
 // pool puts each load in a pool of every limit above it that has a hard figure. A loss costs only the loads beneath it.
 func (t *Tree) pool() *Error {
