@@ -35,6 +35,8 @@ type Config struct {
 	LimitsLater bool
 
 	Scenario *scenario.Scenario
+	// Enlarge, unless it is nil, adds to the site as it is founded. No agent is started for the nodes that it adds.
+	Enlarge func(*genesis.Site)
 	// Dir takes the data and logs of the processes on this machine.
 	Dir string
 	// Credentials is the directory of the cluster's credentials, which are made if it has none.
@@ -174,6 +176,9 @@ func (s *Site) genesis() (*state.State, error) {
 			plan.Jobs = append(plan.Jobs, job.Spec())
 			s.Running = append(s.Running, job.Index)
 		}
+	}
+	if s.config.Enlarge != nil {
+		s.config.Enlarge(&plan)
 	}
 	return genesis.Build(plan)
 }
