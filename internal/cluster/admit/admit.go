@@ -50,6 +50,7 @@ type Admitter struct {
 	never    map[state.Demand]string  // see whyNever
 	behind   map[site.JobID]lack      // of the jobs that keepForNext last found no room for
 	drained  btree.Set[site.NodeID]   // those with free accelerators
+	failing  btree.Set[site.NodeID]   // those that have a part in [state.State.FailedWatts]
 	packing  map[site.JobID]site.Time // since when each has waited for a block: see keepTogether
 	ranked   site.Time                // when the users' use was last renewed
 	outlook  outlook                  // as it was when the parked jobs were last looked at
@@ -173,6 +174,11 @@ func (a *Admitter) followNode(node *state.Node) {
 		a.drained.Insert(node.ID)
 	} else {
 		a.drained.Delete(node.ID)
+	}
+	if node.Unsound() != 0 && !node.Removed && node.Exposure().Suspect > 0 {
+		a.failing.Insert(node.ID)
+	} else {
+		a.failing.Delete(node.ID)
 	}
 	if !a.state.Covered(node) {
 		a.young = append(a.young, node.ID)

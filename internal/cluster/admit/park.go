@@ -33,7 +33,8 @@ type outlook struct {
 // possible reports whether a job could start if every other job ended.
 func (r *round) possible(p parking) bool {
 	without := p.user.withBarred(idsIn(r.state, p.demand.Exclude))
-	return p.size <= p.user.quota && r.couldRun(p.demand, r.pool.options(r.state, p.demand), without) && !r.unpoweredThere(p.demand)
+	return p.size <= p.user.quota && r.couldRun(p.demand, r.pool.options(r.state, p.demand), without) &&
+		!r.unpoweredThere(p.demand) && !r.uncovers(p.entry, p.demand)
 }
 
 // unpoweredThere reports whether the caps rule out a job's nodelist or its domains, of which couldPower knows nothing.
@@ -95,7 +96,7 @@ func (a *Admitter) park(e entry) {
 
 // enqueue lets a job compete for a start.
 func (a *Admitter) enqueue(e entry) {
-	if e.size > e.user.quota || a.parksAlike(e) {
+	if e.size > e.user.quota || a.parksAlike(e) && !a.replaces(e) {
 		a.park(e)
 	} else {
 		a.queue.add(e)

@@ -82,6 +82,7 @@ type round struct {
 	closure closure
 	// claimable is the state's, once it is needed, and vacated is what [round.vacate] has added to it.
 	claimable, vacated state.Load
+	overspent          state.Load // as the round began: see [Admitter.overspending]
 }
 
 // Plan returns the next jobs to start or to preempt. It does not assume that they
@@ -91,12 +92,12 @@ func (a *Admitter) Plan(now site.Time, ramp Ramp) Plan {
 		return Plan{}
 	}
 	a.awake = false
-	a.pool.setHeadroom(a.state, a.KeptForSilent())
+	a.pool.setHeadroom(a.state, a.keptFromStarts())
 	if now.Sub(a.ranked).Abs() >= rankEvery {
 		a.ranked = now
 		a.queue.renew(now)
 	}
-	r := round{Admitter: a, now: now, ramp: ramp, spread: a.state.Spread()}
+	r := round{Admitter: a, now: now, ramp: ramp, spread: a.state.Spread(), overspent: a.overspending()}
 	r.run()
 	for _, start := range r.plan.Starts {
 		job := a.state.Job(start.Job)
@@ -293,6 +294,7 @@ type want struct {
 	options   []option
 	request   state.Resources
 	protected bool
+	replaces  bool // see [Admitter.replaces]
 	// avoided are whole nodes. The first so many are those that it excludes.
 	avoided  []state.Piece
 	excluded int
@@ -319,6 +321,7 @@ func (r *round) wantOf(e entry) want {
 	job := r.state.Job(e.id)
 	excluded := idsIn(r.state, job.Exclude)
 	w := want{job: job, size: e.size, options: r.pool.options(r.state, job.Demand()), request: job.Request(), protected: job.Protected && e.size > 0, excluded: len(excluded)}
+	w.replaces = r.replaces(e)
 	excluded = e.user.withBarred(excluded)
 	avoided := slices.Concat(excluded, r.avoided(r.now, job, w.options, excluded))
 	w.avoided = wholeNodes(avoided)
@@ -339,6 +342,10 @@ func (r *round) place(w want, mostNodes int) ([]state.Piece, obstacle) {
 func (r *round) placePowered(w want, mostNodes int) ([]state.Piece, obstacle) {
 	if w.protected {
 		return r.placeProtected(w, mostNodes)
+	}
+	if w.replaces {
+		r.hideUnborrowable(w, +1)
+		defer r.hideUnborrowable(w, -1)
 	}
 	return r.pool.place(w.size, w.options, mostNodes)
 }

@@ -19,14 +19,22 @@ func (r *round) protect(w want, pieces []state.Piece, sign site.Watts) {
 
 // unborrowable returns how much of the headroom under the site's or a feeder's cap is not there for a job.
 // For a protected one that is what is [state.State.Claimable], and the rest of the silent nodes' peaks.
+// It is negative where the job may have watts that others may not.
 func (r *round) unborrowable(w want, limit state.Cap) site.Watts {
-	if !w.protected {
-		return 0
+	switch {
+	case w.protected:
+		return r.claimableUnder(limit) + r.silent().uncounted[limit] - r.silent().uncovering[limit]
+	case w.replaces:
+		return -r.replaceable(w, limit)
 	}
+	return 0
+}
+
+func (r *round) claimableUnder(limit state.Cap) site.Watts {
 	if r.claimable == nil {
 		r.claimable = r.state.Claimable()
 	}
-	return min(max(r.claimable[limit]+r.vacated[limit], 0), r.state.Under(limit).Saved) + r.silent().uncounted[limit]
+	return min(max(r.claimable[limit]+r.vacated[limit], 0), r.state.Under(limit).Saved)
 }
 
 // vacateClaimable enters the end of a job's piece in what is claimable, or with sign -1 undoes that. The piece has saved some watts.
@@ -41,13 +49,18 @@ func (r *round) vacateClaimable(sign int, job *state.Job, piece state.Piece, sav
 	r.vacated.Add(g.feeder, site.Watts(sign)*change)
 }
 
+// hideUnborrowable leaves the pool the headroom that is there for a job, or with sign -1 undoes that.
+func (r *round) hideUnborrowable(w want, sign site.Watts) {
+	r.pool.headroom -= sign * r.unborrowable(w, state.WholeSite)
+	for id := range r.pool.feeders {
+		r.pool.feeders[id].headroom -= sign * r.unborrowable(w, state.Cap(id))
+	}
+}
+
 // placeProtected is [pool.place] for a protected job, whose accelerators count at their peaks.
 func (r *round) placeProtected(w want, mostNodes int) ([]state.Piece, obstacle) {
 	setAside := func(sign site.Watts) {
-		r.pool.headroom -= sign * r.unborrowable(w, state.WholeSite)
-		for id := range r.pool.feeders {
-			r.pool.feeders[id].headroom -= sign * r.unborrowable(w, state.Cap(id))
-		}
+		r.hideUnborrowable(w, sign)
 		for limit, watts := range r.silent().uncounted {
 			if pool, named := limit.Pool(); named {
 				r.pool.limits.of(pool).headroom -= sign * watts

@@ -22,7 +22,7 @@ import (
 //	it is declared to be off         the other three start
 //
 // If the peaks leave the site's or a feeder's cap too little for even one accelerator, only a site with no job at all could cover them.
-// Ordinary jobs then start beside the silent nodes' allocations, and the leases leave them their needs: see allocator/uncoverable.go.
+// An ordinary job then starts only in the place of others, as uncovering.go says, and the leases leave it its need: see allocator/uncoverable.go.
 //
 // The state cannot know who is silent, so the applier does not check this again.
 
@@ -34,6 +34,7 @@ type unheard struct {
 	// uncounted is the part of their peaks that is in neither their tasks' needs nor beyondNeeds.
 	peaks, uncounted state.Load
 	unneeded         state.Load // as in silence
+	uncovering       state.Load // see [Admitter.uncovering]; it has no cap where that is 0
 	version          uint64
 	least            float64
 	first            string // a node's name
@@ -90,7 +91,7 @@ func (a *Admitter) silent() *unheard {
 		return u
 	}
 	*u = unheard{kept: state.Load{}, beyondNeeds: state.Load{}, peaks: state.Load{}, uncounted: state.Load{}, version: version, least: a.state.Least()}
-	u.unneeded = state.Load{}
+	u.unneeded, u.uncovering = state.Load{}, state.Load{}
 	under := a.silences()
 	for limit, s := range under {
 		u.unneeded[limit] = s.unneeded
@@ -101,6 +102,9 @@ func (a *Admitter) silent() *unheard {
 			u.kept[limit], u.beyondNeeds[limit] = s.allocations, s.unneeded
 		}
 		u.peaks[limit], u.uncounted[limit] = s.peaks, max(s.peaks-s.needs-u.beyondNeeds[limit], 0)
+		if watts := a.uncovering(limit, s, u.beyondNeeds[limit]); watts > 0 {
+			u.uncovering[limit] = watts
+		}
 	}
 	u.first = under[state.WholeSite].first
 	return u
@@ -118,10 +122,14 @@ func (a *Admitter) countsPeaks(limit state.Cap, s silence) bool {
 		return a.state.PoolBinds(pool)
 	}
 	tally := a.state.Under(limit)
-	forJobs := a.forJobs(limit)
-	equalIsShort := forJobs-s.allocations < tally.LeastFull-s.leastFull+tally.Protected
 	oneAccelerator := tally.LeastFull / site.Watts(tally.Accelerators)
-	return equalIsShort && s.peaks+oneAccelerator <= forJobs+tally.Gaps
+	return a.equalIsShort(limit, s) && s.peaks+oneAccelerator <= a.forJobs(limit)+tally.Gaps
+}
+
+// equalIsShort reports whether the site's or a feeder's cap could not give all its nodes that are heard the least level.
+func (a *Admitter) equalIsShort(limit state.Cap, s silence) bool {
+	tally := a.state.Under(limit)
+	return a.forJobs(limit)-s.allocations < tally.LeastFull-s.leastFull+tally.Protected
 }
 
 // keptFrom returns what each cap would keep from a job if no other ran.
@@ -134,7 +142,10 @@ func (a *Admitter) keptFrom(protected bool) state.Load {
 
 // whenEmpty is [state.State.WhenEmpty] beside the silent nodes.
 func (a *Admitter) whenEmpty(lots []state.Lot, protected bool) state.Supply {
-	supply, withheld := a.state.WhenEmpty(lots), a.keptFrom(protected)
+	return withhold(a.state.WhenEmpty(lots), a.keptFrom(protected))
+}
+
+func withhold(supply state.Supply, withheld state.Load) state.Supply {
 	supply.Site -= withheld[state.WholeSite]
 	for id := range supply.Feeders {
 		supply.Feeders[id] -= withheld[state.Cap(id)]

@@ -14,10 +14,14 @@ func (g *group) lot(size, nodes int, protected bool) state.Lot {
 
 // couldPower reports whether the caps would power a job on the nodes that are up, without some of them, if every other job ended.
 func (a *Admitter) couldPower(d state.Demand, options []option, without []site.NodeID) bool {
-	size := d.Accelerators
-	if size == 0 || !d.Protected && !a.state.CapsBind() {
+	if d.Accelerators == 0 || !d.Protected && !a.state.CapsBind() {
 		return true
 	}
+	return a.couldPowerBeside(nil, d, options, without)
+}
+
+// couldPowerBeside is couldPower if some more watts are withheld.
+func (a *Admitter) couldPowerBeside(withheld state.Load, d state.Demand, options []option, without []site.NodeID) bool {
 	lost := map[*group]int{}
 	for _, id := range without {
 		if n := &a.pool.nodes[id]; n.usable() {
@@ -30,7 +34,8 @@ func (a *Admitter) couldPower(d state.Demand, options []option, without []site.N
 			lots[i] = g.lot(g.size, g.usable-lost[g], d.Protected)
 		}
 		slices.SortFunc(lots, state.Cheaper)
-		return a.whenEmpty(lots, d.Protected).Pack(size, o.Layout) != nil && a.limitsCouldPower(d, o, without)
+		supply := withhold(a.whenEmpty(lots, d.Protected), withheld)
+		return supply.Pack(d.Accelerators, o.Layout) != nil && a.limitsCouldPower(d, o, without)
 	})
 }
 

@@ -46,6 +46,8 @@ func (a *Admitter) whyItself(now site.Time, job *state.Job) string {
 			"if it is powered off, remove it", a.state.FirstUnsettled().Name)
 	case a.whyNever(job) != "":
 		return a.whyNever(job)
+	case a.uncovers(a.entry(job), job.Demand()):
+		return a.whyUncovers(job.Demand())
 	case a.whyHeld(job) != "":
 		return a.whyHeld(job)
 	case failed && now < t.at && job.PrologFailures > 0:
@@ -135,10 +137,12 @@ func (a *Admitter) whyNoNodes(job *state.Job) string {
 
 // besideFailed ends a sentence about too few watts, if accelerators that are out of service have some.
 func (a *Admitter) besideFailed() string {
-	if watts := a.state.FailedWatts(); watts > 0 {
-		return fmt.Sprintf(", beside the %v kept for accelerators that are out of service", watts)
+	first, found := a.failing.Min()
+	if !found {
+		return ""
 	}
-	return ""
+	return fmt.Sprintf(", beside the %v kept for accelerators that are out of service, as on node %s (reset them, or power it off and say so with `splay nodes down`)",
+		a.state.FailedWatts(), a.state.Node(first).Name)
 }
 
 func roundUp(d time.Duration) time.Duration {
