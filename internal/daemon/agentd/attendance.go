@@ -13,6 +13,7 @@ func attendance(dir string) (*runner.Attendance, error) {
 	dir, err := filepath.Abs(dir)
 	return &runner.Attendance{
 		Locks: append(guardd.Locks(dir), governorLock(dir)),
+		Timed: guardd.Locks(dir),
 		Floor: []string{"/proc/self/exe", "floor", "--unless-allocated", "--data-dir", dir},
 		Env:   os.Environ(),
 	}, err

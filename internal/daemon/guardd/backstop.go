@@ -85,11 +85,12 @@ func (b *Backstop) Trigger() {
 	}
 }
 
-// backed is a guard that keeps its backstop's deadline just behind its own.
+// backed is a guard that keeps its backstop's deadline just behind its own, and shows it on its lock for the tasks' supervisors.
 type backed struct {
 	*guard.Guard
-	backstop atomic.Pointer[Backstop]
-	told     mono.Time
+	backstop    atomic.Pointer[Backstop]
+	lock        *os.File
+	told, shown mono.Time
 }
 
 func (b *backed) Order(now mono.Time, order *guard.Order) {
@@ -111,6 +112,18 @@ func (b *backed) tell() {
 		b.told = deadline
 		backstop.link.Supersede(&backstopDeadline{deadline})
 	}
+	if deadline != b.shown {
+		b.shown = deadline
+		showDeadline(b.lock, deadline)
+	}
+}
+
+// showDeadline tells the supervisors when a backstop that has some deadline is late in its turn.
+func showDeadline(lock *os.File, deadline mono.Time) {
+	if deadline != mono.Never {
+		deadline = deadline.Add(guard.Margin)
+	}
+	_ = pidlock.SetDue(lock, deadline) // A stale time can only floor the node.
 }
 
 // keepBackstop has a backstop stand by to floor the node until ctx ends, and stores each in current.
@@ -165,10 +178,15 @@ func BackstopMain() error {
 	priority.LockMemory()
 
 	late := time.AfterFunc(math.MaxInt64, func() {
+		showDeadline(lock, mono.Never)
 		err := nvml.SetLimits(node, config.Limits)
 		slog.Warn("the guard is late as its lease ends, and its backstop has floored the node", "error", err)
 	})
-	child.Each(link, func(deadline *backstopDeadline) { late.Reset(deadline.At.Sub(clock.Now())) })
+	child.Each(link, func(deadline *backstopDeadline) {
+		showDeadline(lock, deadline.At)
+		late.Reset(deadline.At.Sub(clock.Now()))
+	})
+	showDeadline(lock, mono.Never)
 	late.Stop()
 	err = nvml.SetLimits(node, config.Limits)
 	slog.Warn("the process in charge of the limits has died, and its backstop has set them", "limits", config.Limits)

@@ -132,7 +132,7 @@ func Main(ctx context.Context, open func(Address) (device.Limits, error)) error 
 	var backstop sync.WaitGroup
 	defer backstop.Wait()
 	defer stop()
-	g := new(backed)
+	g := &backed{lock: lock}
 	backing, stopBacking := context.WithCancel(running)
 	defer stopBacking()
 	if !supplied {

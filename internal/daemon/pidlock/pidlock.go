@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"splay/internal/base/mono"
 )
 
 // Hold takes the lock, until the file is closed or this process ends. A process
@@ -26,19 +28,51 @@ func Hold(path string) (*os.File, error) {
 
 // Holder returns the id of the process that holds the lock, or 0 if none does.
 func Holder(path string) (int, error) {
-	lock, err := open(path)
-	if err != nil {
-		return 0, err
-	}
-	defer func() { _ = lock.Close() }()
-	holder := unix.Flock_t{Type: unix.F_WRLCK}
-	if err := unix.FcntlFlock(lock.Fd(), unix.F_GETLK, &holder); err != nil || holder.Type == unix.F_UNLCK {
+	holder, err := look(path)
+	if err != nil || holder.Type == unix.F_UNLCK {
 		return 0, err
 	}
 	if holder.Pid <= 0 {
 		return 0, fmt.Errorf("a process in another container holds %s", path)
 	}
 	return int(holder.Pid), nil
+}
+
+// look returns the lock as another process holds it.
+func look(path string) (unix.Flock_t, error) {
+	holder := unix.Flock_t{Type: unix.F_WRLCK}
+	lock, err := open(path)
+	if err != nil {
+		return holder, err
+	}
+	defer func() { _ = lock.Close() }()
+	err = unix.FcntlFlock(lock.Fd(), unix.F_GETLK, &holder)
+	return holder, err
+}
+
+// SetDue shows other processes by when the holder of a lock is next to act. The time is the
+// length of the lock, and so needs no write, which a full or stalled disk could hold up.
+func SetDue(lock *os.File, due mono.Time) error {
+	if due == mono.Never {
+		return unix.FcntlFlock(lock.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
+	}
+	length := max(int64(due), 1)
+	return errors.Join(
+		unix.FcntlFlock(lock.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK, Len: length}),
+		unix.FcntlFlock(lock.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_UNLCK, Start: length}),
+	)
+}
+
+// Due returns what the holder last gave [SetDue], which is [mono.Never] if it has given nothing, and 0 if there is no holder.
+func Due(path string) (mono.Time, error) {
+	holder, err := look(path)
+	switch {
+	case err == nil && holder.Type == unix.F_UNLCK:
+		return 0, nil
+	case err != nil || holder.Len == 0:
+		return mono.Never, err
+	}
+	return mono.Time(holder.Len), nil
 }
 
 // endWithin is how long End waits.

@@ -6,11 +6,13 @@ import (
 	"slices"
 	"time"
 
+	"splay/internal/base/mono"
 	"splay/internal/base/wait"
+	"splay/internal/daemon/clock"
 	"splay/internal/daemon/pidlock"
 )
 
-// A card keeps its limit when the processes in charge of it all die. But a task runs only while its supervisor does,
+// A card keeps its limit when the processes in charge of it all die or freeze. But a task runs only while its supervisor does,
 // so wherever one of splay's tasks can draw on such a limit, there is a supervisor to have it lowered.
 
 // attendEvery is the time between a supervisor's looks at those processes.
@@ -20,6 +22,8 @@ const attendEvery = 100 * time.Millisecond
 type Attendance struct {
 	// Locks are the paths of the locks that those processes hold.
 	Locks []string
+	// Timed are those of them whose holders show when they are due to lower the limits.
+	Timed []string
 	// Floor is the command that lowers the limits, and Env is its environment.
 	Floor, Env []string
 }
@@ -33,15 +37,25 @@ func (a *Attendance) watch() (stop func()) {
 	return stop
 }
 
-// attend runs the command each time that the locks have lost all their holders, until ctx ends.
+// attend runs the command each time that the locks have lost all their holders, or those are late, until ctx ends.
 func (a *Attendance) attend(ctx context.Context) {
 	for was := true; wait.For(ctx, attendEvery); {
-		attended := slices.ContainsFunc(a.Locks, mayBeHeld)
+		attended := slices.ContainsFunc(a.Locks, mayBeHeld) && !a.late()
 		if was && !attended && a.floor() != nil {
 			continue
 		}
 		was = attended
 	}
+}
+
+// late reports whether some process was due to lower the limits, and all that are left to do so have missed their times.
+func (a *Attendance) late() bool {
+	now, latest := clock.Now(), mono.Time(0)
+	for _, lock := range a.Timed {
+		due, _ := pidlock.Due(lock) // one that cannot be read is never due
+		latest = max(latest, due)
+	}
+	return latest != 0 && latest < now
 }
 
 func mayBeHeld(lock string) bool {
