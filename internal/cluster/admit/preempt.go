@@ -229,14 +229,18 @@ func (r *round) aheadOfPreemptors(line []turn) map[site.JobID]bool {
 // below returns the jobs that one of this priority may preempt, the cheapest
 // first. It leaves out those that are gone, and those whose nodes are all silent.
 func (r *round) below(priority int32, gone []*state.Job) (jobs []*state.Job) {
-	heard := func(piece state.Piece) bool { return r.Alive(piece.Node) }
 	r.victims.Scan(func(v victim) bool {
-		if job := r.state.Job(v.id); v.priority < priority && slices.ContainsFunc(job.Placement, heard) {
+		if job := r.state.Job(v.id); v.priority < priority && r.heard(job) {
 			jobs = append(jobs, job)
 		}
 		return v.priority < priority
 	})
 	return without(jobs, gone)
+}
+
+// heard reports whether any of a placed job's nodes is.
+func (a *Admitter) heard(job *state.Job) bool {
+	return slices.ContainsFunc(job.Placement, func(piece state.Piece) bool { return a.Alive(piece.Node) })
 }
 
 // victimsFor picks from the candidates the jobs that must end for another to fit, and vacates them.

@@ -8,35 +8,15 @@ import (
 	"splay/internal/cluster/state"
 )
 
-// A job that runs keeps an equal share, whatever the silent nodes may draw. So a start can leave their peaks uncovered although
-// it has the least level: where an equal share is over that level, and where the peaks alone fill the cap. The invariant of this file is
+// The invariant of this file is that on any site
 //
-//	No start adds to what a cap is passed by if its silent nodes draw their peaks.
+//	A job starts only if the needs of all jobs then fit beside the silent nodes' peaks, or in the place of jobs that needed as much.
 //
-// With four nodes that have peaks of 10 kW and need 3 kW, all above their floors, and one of them silent:
+// With three nodes that each need 3.2 kW and have peaks of 7.2 kW, under a cap of 6.5 kW, all above their floors:
 //
-//	under a cap of 24 kW    an equal share is 6 kW, so two jobs fit the 14 kW that are left, and a third waits
-//	under a cap of 8 kW     no job starts until the node is heard or declared off
-//
-// An urgent job may still take the place of those that it preempts, since it then draws their watts.
-
-// uncovering returns how much more of a cap's headroom must stay unspent for that, beyond what is kept of it already.
-func (a *Admitter) uncovering(limit state.Cap, s silence, beyondNeeds site.Watts) site.Watts {
-	if _, named := limit.Pool(); named {
-		return 0
-	}
-	unspent, tally := s.peaks, a.state.Under(limit)
-	if !a.equalIsShort(limit, s) {
-		// The headroom counts each accelerator at its need, which is only a part of the equal share that it gets.
-		room, weight := a.forJobs(limit)-tally.Protected, tally.Weights-tally.Protected
-		if room <= 0 || room+tally.Suspect >= weight {
-			return 0
-		}
-		part := float64(tally.LeastFull) / float64(tally.Weights) * float64(weight) / float64(room)
-		unspent = room - site.Watts(min(part, 1)*float64(room-s.peaks))
-	}
-	return max(unspent-s.needs-beyondNeeds, 0)
-}
+//	two jobs run, and one's node falls silent    its peak alone passes the cap
+//	an urgent job comes                          it preempts the other job, and starts once that has gone
+//	the urgent job ends                          no job starts until the node is heard or declared off
 
 // keptFromStarts returns all that each cap keeps for silent nodes from a job that takes no other's place.
 func (a *Admitter) keptFromStarts() state.Load {
@@ -65,7 +45,7 @@ func (r *round) victimsGone(job *state.Job) bool {
 		return false
 	}
 	for stopping := range r.state.Jobs(state.Stopping) {
-		if stopping.PreemptedFor() == job.ID {
+		if stopping.PreemptedFor() == job.ID && r.heard(stopping) {
 			return false
 		}
 	}

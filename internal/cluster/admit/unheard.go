@@ -14,7 +14,7 @@ import (
 //	cap − floors − the silent nodes' peaks
 //
 // and a job starts only if all their needs fit that. A protected job always needs more than an equal share, so it counts the peaks
-// on any site. Otherwise only the silent nodes' allocations count. With twelve nodes that each need 3.2 kW and have peaks of 11.2 kW,
+// on any site. With twelve nodes that each need 3.2 kW and have peaks of 11.2 kW,
 // under a cap of 24 kW, all above their floors:
 //
 //	all are heard                    seven jobs run
@@ -34,7 +34,7 @@ type unheard struct {
 	// uncounted is the part of their peaks that is in neither their tasks' needs nor beyondNeeds.
 	peaks, uncounted state.Load
 	unneeded         state.Load // as in silence
-	uncovering       state.Load // see [Admitter.uncovering]; it has no cap where that is 0
+	uncovering       state.Load // uncounted, for just the caps where a start may uncover it
 	version          uint64
 	least            float64
 	first            string // a node's name
@@ -102,8 +102,8 @@ func (a *Admitter) silent() *unheard {
 			u.kept[limit], u.beyondNeeds[limit] = s.allocations, s.unneeded
 		}
 		u.peaks[limit], u.uncounted[limit] = s.peaks, max(s.peaks-s.needs-u.beyondNeeds[limit], 0)
-		if watts := a.uncovering(limit, s, u.beyondNeeds[limit]); watts > 0 {
-			u.uncovering[limit] = watts
+		if a.mayUncover(limit) && u.uncounted[limit] > 0 {
+			u.uncovering[limit] = u.uncounted[limit]
 		}
 	}
 	u.first = under[state.WholeSite].first
@@ -116,20 +116,22 @@ func (a *Admitter) KeptForSilent() state.Load { return a.silent().beyondNeeds }
 // UnusedBySilent returns what silent nodes' allocations hold under each cap, beyond their tasks' needs.
 func (a *Admitter) UnusedBySilent() state.Load { return a.silent().unneeded }
 
-// countsPeaks reports whether ordinary jobs must fit a cap beside the peaks of its silent nodes.
+// countsPeaks reports whether even a job that takes another's place must fit a cap beside the peaks of its silent nodes.
 func (a *Admitter) countsPeaks(limit state.Cap, s silence) bool {
 	if pool, named := limit.Pool(); named {
 		return a.state.PoolBinds(pool)
 	}
 	tally := a.state.Under(limit)
+	forJobs := a.forJobs(limit)
+	equalIsShort := forJobs-s.allocations < tally.LeastFull-s.leastFull+tally.Protected
 	oneAccelerator := tally.LeastFull / site.Watts(tally.Accelerators)
-	return a.equalIsShort(limit, s) && s.peaks+oneAccelerator <= a.forJobs(limit)+tally.Gaps
+	return equalIsShort && s.peaks+oneAccelerator <= forJobs+tally.Gaps
 }
 
-// equalIsShort reports whether the site's or a feeder's cap could not give all its nodes that are heard the least level.
-func (a *Admitter) equalIsShort(limit state.Cap, s silence) bool {
-	tally := a.state.Under(limit)
-	return a.forJobs(limit)-s.allocations < tally.LeastFull-s.leastFull+tally.Protected
+// mayUncover reports whether a cap is the site's or a feeder's, and has no room for all its nodes' peaks.
+func (a *Admitter) mayUncover(limit state.Cap) bool {
+	_, named := limit.Pool()
+	return !named && a.forJobs(limit) < a.state.Under(limit).Weights
 }
 
 // keptFrom returns what each cap would keep from a job if no other ran.

@@ -59,9 +59,10 @@ func TestAJobOnCheapAcceleratorsIsNotJudgedByTheMean(t *testing.T) {
 	}
 }
 
-// On any site, with some nodes down, a job that is taken either starts alone or lets another pass. With all nodes up it starts.
+// On any site, with some nodes down, a job that is taken either starts alone or lets another pass, if their peaks leave room for one.
+// With all nodes up it starts.
 func TestEveryJobThatIsTakenStartsOnAnEmptySite(t *testing.T) {
-	taken := 0
+	taken, passed := 0, 0
 	for seed := range uint64(1500) {
 		r, pick := emptyRig(t), rand.New(rand.NewPCG(seed, 0)).IntN
 		nodes := 3 + pick(5)
@@ -83,13 +84,36 @@ func TestEveryJobThatIsTakenStartsOnAnEmptySite(t *testing.T) {
 		down := site.NodeID(1 + pick(nodes))
 		r.SetAlive(down, false)
 		job := r.add(spec, time.Second)
-		r.await(r.submit("other", 0, 1, time.Second), scatteredFor+3*time.Second, nil)
+		other := r.submit("other", 0, 1, time.Second)
+		if r.powersOneBeside(down) {
+			passed++
+			r.await(other, scatteredFor+3*time.Second, nil)
+		} else {
+			r.run(scatteredFor+3*time.Second, nil)
+			r.waitsForSilent(other, down)
+		}
 		r.SetAlive(down, true)
 		r.await(job, scatteredFor+3*time.Second, nil)
+		r.await(other, scatteredFor+3*time.Second, nil)
 	}
-	if taken < 300 {
-		t.Errorf("only %d jobs were taken", taken)
+	if passed < 100 || taken < 300 {
+		t.Errorf("only %d jobs were taken, and %d could be passed", taken, passed)
 	}
+}
+
+// powersOneBeside reports whether an empty site could power an accelerator with some node at its peak.
+func (r *rig) powersOneBeside(id site.NodeID) bool {
+	silent := r.state.Node(id)
+	for node := range r.state.Nodes(0) {
+		left := r.state.FeederSpare(node.Feeder)
+		if node.Feeder == silent.Feeder {
+			left -= silent.Weight()
+		}
+		if node.ID != id && r.state.LeastWatts(&node.Hardware) <= min(left, r.state.Spare()-silent.Weight()) {
+			return true
+		}
+	}
+	return false
 }
 
 // fail takes some of a node's accelerators out of service, and puts the others back.
@@ -117,7 +141,7 @@ func TestNoJobStartsOnTheWattsOfFailedAccelerators(t *testing.T) {
 			if r.run(state.MisfitGrace+2*misfitEvery, nil); r.state.Job(large).State != state.Queued || r.started(large) {
 				t.Fatalf("a job with too few watts is %v", r.state.Job(large).State)
 			}
-			if why := r.why(large); !strings.Contains(why, "kept for accelerators that are out of service") {
+			if why := r.why(large); !strings.Contains(why, "kept for accelerators that are out of service, as on node n0 (reset them, or ") {
 				t.Errorf("it waits for %q", why)
 			}
 			r.fail(1, 0)

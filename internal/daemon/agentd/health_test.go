@@ -11,7 +11,6 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/power/guard"
 	"splay/internal/power/wire"
-	"splay/test/openbug"
 )
 
 func TestWhichFaultsTakeACardOutOfServiceAndForHowLong(t *testing.T) {
@@ -97,13 +96,16 @@ func TestOnlyACardThatIsKnownToBeAtItsFloorIsReportedSo(t *testing.T) {
 }
 
 // A new guard cannot read a lost card's limit, so it reports the card as stuck unless the last one has lived to say otherwise.
-func TestACardThatFailedAtItsFloorIsReportedSoAfterItsGuardHasGone(t *testing.T) {
+// It may have been reset meanwhile, and have failed again at its full limit.
+func TestACardThatNoGuardHasWatchedIsNotReportedAsAtItsFloor(t *testing.T) {
 	var h health
 	hardware := &site.Hardware{Accelerators: 2, Floor: 100, Peak: 700}
 	h.condemned.Store(0b01)
 	h.ordered(hardware, &guard.Order{Seq: 1, Limits: []site.Watts{100, 100}})
 	h.guarded(1, hardware, guard.Status{Seq: 1, Bad: 0b01, Stuck: 600})
-	openbug.Expect(t, "a node whose guard has gone forgets that a failed card is at its floor", len(h.floored()) == 0, "the card counts at its peak")
+	if floored := h.floored(); len(floored) > 0 {
+		t.Errorf("%v are floored", floored)
+	}
 }
 
 func TestACardIsReportedAsDeafForAsLongAsItIsOutOfService(t *testing.T) {

@@ -29,10 +29,13 @@ func TestAJobThatStartsBesideASilentNodeHasTheLeastLevel(t *testing.T) {
 			{"name": "small", "count": 1, "accelerators": 2, "submit_s": 55, "work_s": 5}],
 		"events": [{"at_s": 10, "do": "kill", "target": "nodes:1", "for_s": 90}]}`)
 	s := w.Controller(w.Leader()).State()
-	if large, small := s.Job(1).State, s.Job(2).State; large != state.Queued || small != state.Done {
-		t.Fatalf("the job that needs 3.2 kW of the 3 kW that are left is %v, and the small one is %v", large, small)
+	if large, small := s.Job(1).State, s.Job(2).State; large != state.Queued || small != state.Queued {
+		t.Fatalf("beside a peak of 11.2 kW, where the cap has 4 kW, the large job is %v and the small one is %v", large, small)
 	}
 	w.RunUntil(140 * time.Second)
+	if small := w.Controller(w.Leader()).State().Job(2).State; small != state.Done {
+		t.Errorf("the small job is %v", small)
+	}
 	if limit := w.computingLimit(1); limit < 900 {
 		t.Errorf("it computes at %.0f W, where the least level is 1,000 W", limit)
 	}

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"splay/internal/lab/scenario"
 )
 
 // Fourteen jobs have the least level only with what ten idle nodes lend. One's node falls silent, and then its limits go to their peaks unseen.
@@ -86,14 +88,22 @@ func TestASilentNodeIsNotKeptTheBoostsOfNodesThatAreHeard(t *testing.T) {
 		"events": [{"at_s": 5, "do": "kill", "target": "nodes:1"}]}`).haveTheirNeeds(t, 6)
 }
 
-// The silent node's peak of 11.2 kW is more than the cap has for jobs.
+// replacedBesideAPeak has the cap's 8 kW held by preemptible jobs on some feeders, which urgent ones replace once the last node is silent.
+// That node's peak is 11.2 kW.
+func replacedBesideAPeak(t *testing.T, seal string, feeders, jobs, size int) (w *World, heal func()) {
+	w = begin(t, 5, `{"seed": 78, "duration_s": 90,
+		"site": {"cap_w": 27200, "swing_w": 1000000, "swing_seal": %q, "nodes": 4, "feeders": %d, "accelerators_per_node": 8},
+		"jobs": [{"name": "victim", "count": %[3]d, "accelerators": %[4]d, "preemptible": true},
+			{"name": "urgent", "count": %[3]d, "accelerators": %[4]d, "priority": 1, "submit_s": 10, "duty": 0.99, "exchange_w": 1500}]}`, seal, feeders, jobs, size)
+	return w, w.Isolate(false, NodeProcess(3))
+}
+
 func TestAJobHasTheLeastLevelBesidePeaksThatNoLoansCover(t *testing.T) {
 	t.Parallel()
-	limits := begin(t, 30, `{"duration_s": 50, "site": {"cap_w": 27200, "swing_w": 1000000, "swing_seal": "off", "nodes": 4, "accelerators_per_node": 8},
-		"jobs": [{"name": "a", "count": 1, "accelerators": 8, "submit_s": 10, "duty": 0.99, "exchange_w": 1500}],
-		"events": [{"at_s": 5, "do": "kill", "target": "nodes:1"}]}`).meanLimits()
-	if limits[1] < 900 {
-		t.Errorf("its mean limit is %.0f W", limits[1])
+	w, _ := replacedBesideAPeak(t, "off", 1, 1, 8)
+	w.RunUntil(30 * time.Second)
+	if limits := w.meanLimits(); limits[2] < 900 {
+		t.Errorf("the jobs' mean limits are %v", limits)
 	}
 }
 
@@ -111,18 +121,18 @@ func TestAJobWaitsRatherThanUncoverASilentNodesPeak(t *testing.T) {
 // A job starts beside a peak that nothing can cover. That node comes back, and then falls silent again.
 func TestAPeakComesBeforeTheLeastLevelOfAJobThatStartedEarlier(t *testing.T) {
 	t.Parallel()
-	w := begin(t, 5, `{"duration_s": 90, "site": {"cap_w": 27200, "swing_w": 1000000, "swing_seal": "off", "nodes": 4, "accelerators_per_node": 8},
-		"jobs": [{"name": "a", "count": 1, "accelerators": 8, "submit_s": 10, "duty": 0.99, "exchange_w": 1500}],
-		"events": [{"at_s": 20, "do": "kill", "target": "leader"}]}`)
-	w.At(45*time.Second, w.Isolate(false, NodeProcess(0)))
+	w, heal := replacedBesideAPeak(t, "off", 1, 1, 8)
+	w.At(45*time.Second, heal)
+	w.RunUntil(20 * time.Second)
+	w.Hit(scenario.Kill, ControllerProcess(w.Leader()))
 	w.RunUntil(30 * time.Second)
-	if limit := w.meanLimits()[1]; limit < 900 || limit > 1050 {
+	if limit := w.meanLimits()[2]; limit < 900 || limit > 1050 {
 		t.Errorf("under a new leader its mean limit is %.0f W, and not the least level", limit)
 	}
 	w.RunUntil(60 * time.Second)
-	w.Isolate(false, NodeProcess(0))
+	w.Isolate(false, NodeProcess(3))
 	w.RunUntil(70 * time.Second)
-	if limit := w.meanLimits()[1]; limit < 800 || limit > 860 {
+	if limit := w.meanLimits()[2]; limit < 800 || limit > 860 {
 		t.Errorf("in the second silence its mean limit is %.0f W, and not an equal share of 850 W", limit)
 	}
 }
@@ -142,11 +152,9 @@ func TestAJobHasTheLeastLevelWhereNodesLendNoSlices(t *testing.T) {
 // The feeder with one job also has the silent node, whose allocation of 2 kW stays in its share.
 func TestASealedSitesSharesLeaveTheLeastLevelBesideASilentNode(t *testing.T) {
 	t.Parallel()
-	limits := begin(t, 50, `{"seed": 78, "duration_s": 70,
-		"site": {"cap_w": 27200, "swing_w": 1000000, "swing_seal": "on", "nodes": 4, "feeders": 2, "accelerators_per_node": 8},
-		"jobs": [{"name": "a", "count": 30, "accelerators": 4, "submit_s": [10, 20], "duty": 0.99, "exchange_w": 1500}],
-		"events": [{"at_s": 5, "do": "kill", "target": "nodes:1"}]}`).meanLimits()
-	if min(limits[1], limits[2], limits[3]) < 900 {
+	w, _ := replacedBesideAPeak(t, "on", 2, 3, 4)
+	w.RunUntil(50 * time.Second)
+	if limits := w.meanLimits(); min(limits[4], limits[5], limits[6]) < 900 {
 		t.Errorf("the jobs' mean limits are %v", limits)
 	}
 }
