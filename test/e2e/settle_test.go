@@ -301,7 +301,7 @@ func TestANodeOfAnotherClusterHoldsUpNoRestore(t *testing.T) {
 	const other = " --ca-file other/ca.pem --token-file other/operator.token"
 	s.run("backup saved" + other)
 	s.found("restore saved")
-	s.run("cap confirm 50kW" + other)
+	s.run("cap confirm 50kW --nodes none" + other)
 }
 
 // With no wiring, the restored cluster holds just what it would if the node had never been.
