@@ -43,9 +43,8 @@ type leasePlane struct {
 	// mu is held for every call of the Host, and never during a cipher or a call on a socket.
 	mu       sync.Mutex
 	host     *allocator.Host
-	sessions map[site.NodeID]*session   // of the nodes that have proved their key
-	released map[site.ControllerID]bool // whether each server was of release 064e19d when it was last heard
-	outbox   *outbox                    // what the holder of mu has posted, if anything
+	sessions map[site.NodeID]*session // of the nodes that have proved their key
+	outbox   *outbox                  // what the holder of mu has posted, if anything
 
 	rejected, dropped atomic.Uint64
 	refusals          *rate.Limiter // of the lines in the log
@@ -54,7 +53,7 @@ type leasePlane struct {
 func newLeasePlane(p *process) *leasePlane {
 	return &leasePlane{
 		process: p, boot: rand.Uint64() | 1, inbox: loop.New(p.outside.Clock, updateBacklog, 0),
-		sessions: map[site.NodeID]*session{}, released: map[site.ControllerID]bool{},
+		sessions: map[site.NodeID]*session{},
 		refusals: rate.NewLimiter(rate.Every(refusalEvery), refusalBurst),
 	}
 }
@@ -146,11 +145,8 @@ func (l *leasePlane) rosterAfter(now mono.Time, edition datagram.Edition) *datag
 
 // Telemetry implements [allocator.Ports].
 func (l *leasePlane) Telemetry(to site.ControllerID, telemetry *wire.Telemetry) {
-	frame, encode := bytes.NewBuffer([]byte{telemetryFrame}), codec.Append
-	if !l.host.Upgraded() {
-		frame, encode = bytes.NewBuffer([]byte{releasedTelemetryFrame}), codec.AppendReleased
-	}
-	encode(frame, telemetry)
+	frame := bytes.NewBuffer([]byte{telemetryFrame})
+	codec.Append(frame, telemetry)
 	founding := l.roster.Load().Edition.Founding
 	send := func() {
 		if to == l.config.ID && l.control != nil {

@@ -25,19 +25,14 @@ func (l *leasePlane) ping(arrival *datagram.Arrival) {
 		return
 	}
 	from := site.ControllerID(header.From)
-	sender, err := l.fromPeers.Open(l.keys.Load().peer, arrival.Packet, body)
+	_, err = l.fromPeers.Open(l.keys.Load().peer, arrival.Packet, body)
 	switch {
 	case errors.Is(err, datagram.ErrPartial):
 	case err != nil:
 		l.rejected.Add(1)
 	default:
 		l.others.hear(from, header.Seq)
-		l.arrive(from, func() {
-			l.mu.Lock()
-			l.released[from] = sender.Released
-			l.mu.Unlock()
-			take()
-		})
+		l.arrive(from, take)
 	}
 }
 
@@ -97,7 +92,6 @@ func (l *leasePlane) post(header datagram.Header, body any, to netip.AddrPort) {
 	o.datagrams = slices.Grow(o.datagrams, 1)[:last+1]
 	header.From, o.datagrams[last].to = uint32(l.config.ID), to
 	header.Seq = l.keys.Load().held // these datagrams need no number
-	header.Released = !l.host.Upgraded() || l.released[site.ControllerID(header.To)]
 	datagram.Plain(&o.datagrams[last].plain, header, body)
 }
 

@@ -182,7 +182,7 @@ func TestNoNodeHasAnAllocationUntilTheUpgradeEnds(t *testing.T) {
 	w.expectAllocations(w.fleet[1:], 500)
 }
 
-// The allocator fetched its nodes while the controllers were of the last release, whose pages have no weights.
+// The allocator fetched its nodes before the log's format had allocations.
 func TestAnAllocatorThatWasUpgradedFirstGivesItsNodesAllocations(t *testing.T) {
 	s := plain()
 	s.upgrading, s.allocators = true, 3

@@ -117,9 +117,6 @@ func (h *Host) takeBounds(now mono.Time, n *node, ask *lease.Ask) {
 		return
 	}
 	highest := max(ask.Bounds.Highest, ask.Allocation)
-	if !ask.Lends { // It knows of no ceiling, but no server extends what it holds over one.
-		highest = ask.Held
-	}
 	if min(ask.Earliest(), now) >= h.wired.sealed && highest <= n.outlet.Ceiling() {
 		n.fitted = changed
 	}
@@ -147,9 +144,6 @@ func (h *Host) giveWithin(now mono.Time, n *node, ask *lease.Ask, grant *lease.G
 	}
 	if n.outlet.Limited() {
 		room = min(room, f.limits.Room(now, &n.outlet, ask))
-	}
-	if !ask.Lends {
-		room = min(room, n.outlet.Ceiling())
 	}
 	promises := n.outlet.Limited() && grant.Lend && !h.sealed()
 	if promises && grant.For > 0 && n.pledge.taken > 0 { // A node that has taken its allocation counts at that until it has held as much on a lease.
@@ -184,11 +178,4 @@ func (h *Host) resting() (resting, unlending []site.FeederID) {
 		}
 	}
 	return resting, unlending
-}
-
-// restrain ends the lease of an agent of the last release that holds more than its ceiling, of which it knows nothing.
-func restrain(ask *lease.Ask, grant *lease.Grant) {
-	if !ask.Lends && grant.Ceiling.Kind != lease.NoCeiling && ask.Held > grant.Ceiling.Watts {
-		grant.For = min(grant.For, 1)
-	}
 }

@@ -1,7 +1,6 @@
 package allocator
 
 import (
-	"slices"
 	"time"
 
 	"splay/internal/base/mono"
@@ -49,10 +48,6 @@ func (h *Host) callFits() {
 		l.fitting = fitting{changed: changed, since: l.ran}
 	}
 	if changed == 0 || h.listed < changed || !h.fitsDue() {
-		return
-	}
-	// A server of the last release knows of no ceiling, and would lift those of the nodes that came to it.
-	if slices.ContainsFunc(h.voucher.Peers(), h.servesWithoutCover) {
 		return
 	}
 	fit, patient := Fit{Changed: changed}, l.ran-l.fitting.since < fitWithin

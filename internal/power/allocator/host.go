@@ -54,12 +54,11 @@ type Host struct {
 	controllers []site.ControllerID
 	release     string
 
-	own        Role // as this controller sees it
-	role       Role // the latest that any controller has told of
-	applied    uint64
-	vocabulary uint32
-	leader     *leader // nil unless this controller leads
-	reads      []*read
+	own     Role // as this controller sees it
+	role    Role // the latest that any controller has told of
+	applied uint64
+	leader  *leader // nil unless this controller leads
+	reads   []*read
 
 	next      mono.Time
 	round     uint64
@@ -128,7 +127,7 @@ func New(now mono.Time, config Config, ports Ports) *Host {
 	h := &Host{self: self, ports: ports, voucher: lease.NewVoucher(self), next: now, spareFrom: spareFrom, smallFeeder: lease.SmallFeeder}
 	h.newLeveller = func() leveller { return level.NewFeeder() }
 	if config.Allocator {
-		h.voucher, h.replica, h.release, h.vocabulary = lease.NewVoteless(self), &replica{}, config.Version, relaysKill
+		h.voucher, h.replica, h.release = lease.NewVoteless(self), &replica{}, config.Version
 	}
 	h.clock.Set(now, config.Clock)
 	return h
@@ -137,10 +136,7 @@ func New(now mono.Time, config Config, ports Ports) *Host {
 // Ready reports whether the Host answers nodes.
 func (h *Host) Ready() bool { return h.voucher.Ready() }
 
-// Upgraded reports whether the cluster's format is known to have risen past that of release 064e19d.
-func (h *Host) Upgraded() bool { return h.allots || h.Allotting() }
-
-// Allotting reports whether there have been allocations. From then on no server of release 064e19d can serve a node.
+// Allotting reports whether there have been allocations.
 func (h *Host) Allotting() bool { return h.voucher.Book().Allotting }
 
 // Next returns when Tick is due.
@@ -247,7 +243,7 @@ func (h *Host) handle(now mono.Time, from site.ControllerID, m *Message) {
 	sender := lease.Incarnation{ID: from, Boot: m.Boot}
 	if m.Ping != nil {
 		if pong, ready := h.voucher.Answer(*m.Ping); ready {
-			h.send(now, from, Message{Pong: &pong, Status: &Status{h.role, h.keptUp(), h.clock.reading(now), h.gate.pace, h.release, h.vocabulary, h.covers(now), true, h.soundAge(now)}})
+			h.send(now, from, Message{Pong: &pong, Status: &Status{h.role, h.keptUp(), h.clock.reading(now), h.gate.pace, h.release, h.covers(now), true, h.soundAge(now)}})
 		}
 	}
 	if m.Pong != nil {
@@ -366,7 +362,6 @@ func (h *Host) Update(now mono.Time, update Update) {
 		h.takeShareWeights(update.ShareWeights)
 	}
 	if update.Ready {
-		h.vocabulary = max(h.vocabulary, update.Vocabulary)
 		h.voucher.SetReady()
 	}
 	if update.Controllers != nil {

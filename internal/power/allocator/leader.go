@@ -2,7 +2,6 @@ package allocator
 
 import (
 	"math/bits"
-	"slices"
 	"time"
 
 	"splay/internal/base/mono"
@@ -90,15 +89,9 @@ func (h *Host) lead(now mono.Time) {
 		}
 		l.loads = append(l.loads, load)
 	}
-	l.steward.Allot(h.allots && !slices.ContainsFunc(h.voucher.Peers(), h.servesWithoutCover))
+	l.steward.Allot(h.allots)
 	l.steward.SetPace(h.pace())
 	h.news.Changes = append(h.news.Changes, l.steward.Plan(now, l.loads, &l.health)...)
-}
-
-// servesWithoutCover reports whether a server of the last release is running. It could serve no node once there are allocations.
-func (h *Host) servesWithoutCover(id site.ControllerID) bool {
-	_, up := h.voucher.Hears(id)
-	return up && h.peer(id).old
 }
 
 // takeForLeader takes the parts of a message that are for the leader.

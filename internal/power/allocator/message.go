@@ -60,17 +60,12 @@ type Status struct {
 	Pace  time.Duration `wire:"4"` // as in lease.Grant
 	// Version is an allocator's [Config.Version].
 	Version string `wire:"5"`
-	// Vocabulary is a controller's [Update.Vocabulary]. An allocator's is relaysKill, which a controller of 064e19d asks for.
-	Vocabulary uint32 `wire:"6"`
-	// Covers are the sender's own. Covering is set unless it is of the last release, which makes none.
+	// Covers are the sender's own. Covering is always set, since release 18f9e967 asks for it.
 	Covers   []Cover `wire:"7"`
 	Covering bool    `wire:"8"`
 	// Sound is its latest report that every source is, unless that is too old to be of use.
 	Sound *SoundAge `wire:"9"`
 }
-
-// relaysKill is the Vocabulary from which a Host passes [wire.Task.Kill] on to the nodes.
-const relaysKill = 2
 
 // Load is one Host's account of one feeder.
 type Load struct {
@@ -83,7 +78,7 @@ type Load struct {
 	// Stuck and Failed are as in [lease.Load], for the nodes that this Host serves. An earlier release sends no Failed.
 	Stuck  site.Watts `wire:"6"`
 	Failed site.Watts `wire:"7"`
-	// Loans is the primary's. The last release sends none.
+	// Loans is the primary's.
 	Loans *Loans `wire:"8"`
 }
 

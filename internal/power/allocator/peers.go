@@ -15,7 +15,6 @@ type peer struct {
 	applied uint64
 	pace    time.Duration
 	version string
-	old     bool // it is of the last release, and has been heard
 	times   heardTimes
 
 	// The latest steering that it sent.
@@ -47,7 +46,6 @@ func (h *Host) takeStatus(from lease.Incarnation, asked mono.Time, status *Statu
 	if status.Pace > 0 {
 		h.voucher.Paced(from.ID)
 	}
-	p.old = !status.Covering
 	h.takeRole(status.Role)
 	h.takeCovers(asked, status.Covers)
 }

@@ -50,8 +50,6 @@ type Update struct {
 	// start, and that this and earlier Updates reflect it. Until then the Host
 	// answers nobody.
 	Ready bool
-	// Vocabulary comes with Ready, and is the newest state.Version that the controller knows. Only controllers of V1 heed it.
-	Vocabulary uint32
 	// Book is a Clone of the applied Book, sent whenever its Version has changed.
 	Book *lease.Book
 	// Applied is Raft's applied index. Allocators move off a controller that lags.

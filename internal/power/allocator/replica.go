@@ -22,7 +22,7 @@ const (
 type Fetch struct {
 	Since uint64      `wire:"1"`
 	From  site.NodeID `wire:"2"`
-	// With OnFeeder, it asks only for one Feeder's nodes, and for all that were removed. The last release answers as if it were unset.
+	// With OnFeeder, it asks only for one Feeder's nodes, and for all that were removed.
 	OnFeeder bool          `wire:"3"`
 	Feeder   site.FeederID `wire:"4"`
 }
@@ -36,7 +36,7 @@ type Page struct {
 	// Next is the From of the next page, or 0 if this is the last. No node has an id from End on.
 	Next site.NodeID `wire:"5"`
 	End  site.NodeID `wire:"6"`
-	// Listed is the Book.Version that it reflects. The last release sends none.
+	// Listed is the Book.Version that it reflects.
 	Listed uint64 `wire:"7"`
 }
 
@@ -157,11 +157,6 @@ func (h *Host) takePage(now mono.Time, from site.ControllerID, page *Page) {
 		r.began = now
 	}
 	for _, node := range page.Nodes {
-		// The last release sends no weights, and a node that does not change is never fetched again. One that is off
-		// or has its peak reserved weighs less than this, but its record changes as it comes back.
-		if page.Listed == 0 {
-			node.Weight = node.Hardware.NodePeak() - node.Hardware.NodeFloor()
-		}
 		h.setNode(&node)
 	}
 	for _, id := range page.Removed {

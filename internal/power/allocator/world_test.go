@@ -432,12 +432,6 @@ func (p *process) update(update Update) {
 
 func (p *process) Send(to site.ControllerID, message *Message) {
 	m, peer := message.Clone(), p.w.hosts[to]
-	if m.Page != nil && p.w.upgrading { // as the last release sends it
-		m.Page.Listed = 0
-		for i := range m.Page.Nodes {
-			m.Page.Nodes[i].Weight = 0
-		}
-	}
 	p.w.transmit(int(p.id), int(to), func() {
 		peer.call(peer.host, func(now mono.Time) { peer.host.Receive(now, p.id, m) })
 	})

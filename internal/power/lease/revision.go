@@ -90,10 +90,7 @@ func (b books) apply(r *Revision) *Book {
 
 // tellBook adds this Voucher's Book to the answer to a ping that lacks it.
 func (v *Voucher) tellBook(pong *Pong) {
-	if pong.Ping.Covers { // The last release knows of no Revision.
-		pong.Revision = v.adopted.revise(pong.Ping.Version, v.book)
-	}
-	if pong.Revision == nil {
+	if pong.Revision = v.adopted.revise(pong.Ping.Version, v.book); pong.Revision == nil {
 		pong.Book = v.book
 	}
 }

@@ -66,7 +66,4 @@ func TestAPongCarriesOnlyWhatChanged(t *testing.T) {
 	if r := pong.Revision; pong.Book != nil || len(r.Pages) != 1 || len(r.Head.Feeders)+len(r.Head.Cuts) > 0 {
 		t.Errorf("the pong has more than one page: %+v", r)
 	}
-	if pong, _ := controller.Answer(Ping{Version: 1}); pong.Book != book {
-		t.Error("a server of the last release is not sent the whole Book")
-	}
 }

@@ -265,7 +265,7 @@ func (s *Steward) tend(now mono.Time, book *Book, id site.FeederID, load *Load, 
 		change.Allots, change.Basis, change.Part = true, load.Basis, min(load.part(page, change.Share), ceiling)
 		load.favourProtected(page, &change, ceiling)
 		change.Imports = load.Pools
-	} else { // The primary may be of the last release, which withholds nothing for silent nodes.
+	} else { // Until the format has allocations, nothing else is withheld for silent nodes.
 		change.Share = max(change.Share-load.unheard(page), 0)
 	}
 	if s.allots && !book.Held {

@@ -35,7 +35,7 @@ type Ping struct {
 	Boot    uint64    `wire:"1"`
 	Sent    mono.Time `wire:"2"`
 	Version uint64    `wire:"3"` // of the sender's Book
-	// Covers is set unless the sender is of the last release, whose leases would outlast the cover.
+	// Covers is always set, since release 18f9e967 answers no other ping.
 	Covers bool `wire:"4"`
 }
 
@@ -196,7 +196,7 @@ func (v *Voucher) Answer(ping Ping) (Pong, bool) {
 	if ping.Version < v.book.Version && !v.voteless {
 		v.tellBook(&pong)
 	}
-	return pong, v.ready && (ping.Covers || !v.book.Allotting)
+	return pong, v.ready
 }
 
 // adrift reports whether the voters that answer this process are no majority.

@@ -25,9 +25,6 @@ type Memory struct {
 	LostFor     float64 `wire:"7"`
 	ReleasedFor float64 `wire:"8"`
 	SinceStart  float64 `wire:"9"`
-	// Credit and CreditFor are set and read only by allocators of the last release.
-	Credit    float64 `wire:"10"`
-	CreditFor float64 `wire:"11"`
 
 	// Paused, Spread and Alarm are the stallWatch's, and Usual, Over and Under are the observer's.
 	Paused float64 `wire:"12"`
@@ -48,9 +45,6 @@ type Memory struct {
 	Before float64 `wire:"24"`
 	// Deferred is as in Offer.
 	Deferred float32 `wire:"25"`
-	// FallBudget and SteepFall are set and read only by allocators of the last release.
-	FallBudget float64 `wire:"26"`
-	SteepFall  bool    `wire:"27"`
 	// Held and EmptyFor are as in fall.
 	Held     bool    `wire:"28"`
 	EmptyFor float64 `wire:"29"`
