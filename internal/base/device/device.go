@@ -59,6 +59,12 @@ type Stepwise interface {
 	StepLeast(accelerator int, watts site.Watts) (unfinished bool, err error)
 }
 
+// Tenanted is Limits that can tell whether an accelerator has a job.
+type Tenanted interface {
+	// Vacant reports whether it is sure to have none. Ballast is no job.
+	Vacant(accelerator int) bool
+}
+
 // Simulated is Limits that knows whether a call would block, so that one which
 // would not needs no goroutine.
 type Simulated interface {

@@ -83,7 +83,7 @@ func NewKeeper(config Config, limits device.Limits, inbox *loop.Loop, status fun
 func (k *Keeper) Order(order *guard.Order) {
 	k.latest = *order
 	k.latest.Limits, k.latest.Least = slices.Clone(order.Limits), slices.Clone(order.Least)
-	k.latest.Standing = slices.Clone(order.Standing)
+	k.latest.Standing, k.latest.Fade.Widths = slices.Clone(order.Standing), slices.Clone(order.Fade.Widths)
 	if k.process != nil {
 		k.link.Supersede(order)
 	}

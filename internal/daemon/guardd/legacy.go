@@ -90,7 +90,7 @@ func (c *Config) bequeath(g *backed, inbox *loop.Loop) (settled mono.Time, ok bo
 		left <- g.Legacy()
 	})
 	legacy := <-left
-	if legacy.Fallback.Allocation == 0 || slices.Max(legacy.Standing) <= c.Hardware.Floor {
+	if legacy.Fallback.Allocation == 0 || slices.Max(legacy.Standing) <= c.Hardware.Floor && !burns(&legacy) {
 		return 0, false
 	}
 	settled = max(legacy.Fallback.From, c.Clock.Now()).Add(c.Hardware.Actuation)
@@ -101,6 +101,21 @@ func (c *Config) bequeath(g *backed, inbox *loop.Loop) (settled mono.Time, ok bo
 	c.recordLegacy(legacy, false)
 	return settled, true
 }
+
+// followLegacy keeps the file of a guard that has no agent up to date while its ballast goes out. The next agent would otherwise light that again.
+func (c *Config) followLegacy(g *backed, inbox *loop.Loop) {
+	file, ok := readLegacy(c.Dir)
+	if !ok || file.Falling || !burns(&file.Legacy) {
+		return
+	}
+	left := make(chan guard.Legacy, 1)
+	inbox.Must(func(mono.Time) { left <- g.Legacy() })
+	if legacy := <-left; !slices.Equal(legacy.Least, file.Legacy.Least) {
+		c.recordLegacy(legacy, false)
+	}
+}
+
+func burns(legacy *guard.Legacy) bool { return len(legacy.Least) > 0 && slices.Max(legacy.Least) > 0 }
 
 // recordLegacy does not sync the file, which is of no use after a reboot.
 func (c *Config) recordLegacy(legacy guard.Legacy, falling bool) {

@@ -5,8 +5,11 @@ package nvml
 import (
 	"errors"
 	"fmt"
+	"os"
+	"slices"
 
 	"github.com/NVIDIA/go-nvml/pkg/nvml"
+	"github.com/prometheus/procfs"
 )
 
 func (n *node) Processes(accelerator int) ([]int, error) {
@@ -30,4 +33,19 @@ func (n *node) Processes(accelerator int) ([]int, error) {
 		pids[i] = int(process.Pid)
 	}
 	return pids, nil
+}
+
+// Vacant implements [device.Tenanted] for a guard, whose filler is its child.
+func (n *node) Vacant(accelerator int) bool {
+	pids, err := n.Processes(accelerator)
+	return err == nil && !slices.ContainsFunc(pids, func(pid int) bool { return !isChild(pid) })
+}
+
+func isChild(pid int) bool {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return false
+	}
+	stat, err := process.Stat()
+	return err == nil && stat.PPID == os.Getpid()
 }

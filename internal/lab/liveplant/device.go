@@ -38,6 +38,7 @@ const (
 	limitedBit = 1 << iota
 	hungBit
 	lostBit
+	vacantBit
 )
 
 // leastBit marks, beside the accelerator's index, a write of its least draw.
@@ -83,6 +84,9 @@ func (d *Device) SetLeast(accelerator int, least site.Watts) error {
 	}
 	return d.write(int64(accelerator)|leastBit, least, 0)
 }
+
+// Vacant implements [device.Tenanted].
+func (d *Device) Vacant(accelerator int) bool { return d.readings[accelerator].Load()&vacantBit != 0 }
 
 // Blocks implements [device.Simulated].
 func (d *Device) Blocks(accelerator int, write bool) bool {
@@ -159,13 +163,13 @@ func (d *Device) describe(hardware *site.Hardware, writeMS scenario.Range) {
 	}
 }
 
-func (d *Device) publish(accelerator int, reading device.Reading, elapsed time.Duration, hung, lost bool) {
+func (d *Device) publish(accelerator int, reading device.Reading, elapsed time.Duration, hung, lost, vacant bool) {
 	// A step may be long, as after a pause, so only the lower of the readings at its two ends is counted.
 	if watts := min(reading.Watts, d.Read(accelerator).Watts); watts > 0 && watts < 2*float64(d.spec[wordPeak].Load()) {
 		d.counters[accelerator].Add(uint64(watts * float64(elapsed.Microseconds())))
 	}
 	register := uint64(math.Float32bits(float32(reading.Watts))) << 32
-	for bit, set := range [...]bool{reading.Limited, hung, lost} {
+	for bit, set := range [...]bool{reading.Limited, hung, lost, vacant} {
 		if set {
 			register |= 1 << bit
 		}

@@ -208,7 +208,7 @@ func (p *Plant) step() {
 // publish refreshes the node's registers, and returns the sum of the limits in effect above their floors.
 func (n *node) publish(elapsed time.Duration) (raised float64) {
 	for i := range n.limits {
-		n.device.publish(i, n.Read(i), elapsed, n.Hung(i), n.Lost(i))
+		n.device.publish(i, n.Read(i), elapsed, n.Hung(i), n.Lost(i), n.Vacant(i))
 		// A writer keeps the read-back itself. The plant changes it only for a reset or a power cut.
 		if limit, err := n.Limit(i); err == nil && limit != n.limits[i] {
 			n.limits[i] = limit

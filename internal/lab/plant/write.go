@@ -53,6 +53,9 @@ func (n *Node) SetLeast(accelerator int, watts site.Watts) error {
 	return n.write(accelerator, least, watts)
 }
 
+// Vacant implements [device.Tenanted].
+func (n *Node) Vacant(accelerator int) bool { return n.cards[accelerator].regime == nil }
+
 // WritesDone returns the instant at which the latest write's call returns.
 func (n *Node) WritesDone() time.Duration { return n.returns }
 

@@ -106,6 +106,7 @@ func (n *node) revive() {
 	}
 	if n.agent != nil && n.killed > 0 && n.unpowered == 0 {
 		w.Meter.Leases().Orphan(n.index)
+		n.guard.Orphan(n.clock.local(n.now))
 	}
 	if n.unpowered+n.killed > 0 {
 		n.agent = nil

@@ -56,14 +56,6 @@ func TestTheSwingStaysGuaranteedAsAProtectedJobStarts(t *testing.T) {
 	openbug.Expect(t, "least draws rest on leases", doubted > 0, "the swing is not guaranteed for %d s", doubted)
 }
 
-func TestASealedNodeWhoseAgentIsDeadStopsBurning(t *testing.T) {
-	t.Parallel()
-	run := recordOf(t, begin(t, 1, `{"duration_s": 600, "settle_s": 30, "site": {"cap_w": 72000, "nodes": 6, "accelerators_per_node": 8, "swing_w": 20000},
-		"jobs": [{"name": "a", "count": 1, "accelerators": 48, "work_s": 40}], "events": [{"at_s": 40, "do": "kill", "target": "nodes:2"}]}`))
-	burnt := run.Power[len(run.Power)-1].BallastW
-	openbug.Expect(t, "a dead agent's ballast burns without end", burnt > 0, "%.0f W burn nine minutes after the job ended", burnt)
-}
-
 // The cap has room for every job at its peak, and the band has had over six minutes to climb.
 func TestJobsThatEachSwingByTheBudgetReachFullSpeed(t *testing.T) {
 	got := keepsAllButTheSwing(t, `{"duration_s": 480, "settle_s": 400, "accelerator": {"actuation_ms": 100},

@@ -178,6 +178,8 @@ func (a *Agent) splitSealed(now mono.Time, held site.Watts, expiry mono.Time) {
 		a.burner.set(now, slot, setting.Least, hw)
 	}
 	a.order.Least, a.order.Sealed = a.burner.least, true
+	fade := &a.order.Fade
+	fade.Window, fade.Spare, fade.Widths = s.node.Fade(fade.Widths[:0])
 	s.unsent = a.orderPermit(now) || s.unsent
 	if expiry > now && (s.unsent || held > a.order.Budget || a.orderIsOld(held, expiry)) {
 		s.unsent = false
@@ -223,6 +225,10 @@ func (a *Agent) lost(now mono.Time) site.Slots {
 
 // noteWritten passes the guard's status on to the corridor.
 func (a *Agent) noteWritten(now mono.Time) {
+	if stale := a.status.Stale; stale != nil && stale.Seq != a.order.Heeded && a.seal.node != nil {
+		a.seal.node.Kept(stale.Least)
+		a.order.Heeded, a.seal.unsent = stale.Seq, true
+	}
 	if s := &a.seal; a.order.Sealed && !s.unsent && a.status.Seq == a.order.Seq {
 		s.node.Written(now, a.status.Unwritten)
 		s.node.Guarded(min(a.order.Expiry, a.entitlement.Until).Add(-a.permitLead()), a.order.Fallback.From)

@@ -12,7 +12,7 @@ import (
 const (
 	// rollCall is how long a new keeper waits for the nodes' reports before it opens its ledger without some.
 	rollCall = 3 * time.Second
-	// steadyAfter is how long a node that has no task and is not heard may take to carry out the last keeper's orders, as if its agent is frozen.
+	// steadyAfter is how long a node that has no task and is not heard may take to carry out the last keeper's orders. Its guard refuses later ones.
 	steadyAfter = time.Minute
 	// silence is how long a node goes unheard before it counts as silent.
 	silence = time.Second
@@ -79,6 +79,7 @@ type member struct {
 	// pooled says that it counts in the pool, and firstWidth is the width that it had from earlier keepers.
 	pooled     bool
 	firstWidth site.Watts
+	descent    Descent
 
 	// reported is the earliest that its report can have been made.
 	reported mono.Time
@@ -123,6 +124,7 @@ func (k *Keeper) Tend(now mono.Time, terms Terms, members []Member) {
 		}
 	}
 	k.tendPool(now)
+	k.planDescents()
 	k.partial = k.pool.width > 0 || slices.ContainsFunc(k.members, func(m *member) bool { return m.steady || m.pooled })
 	if !k.opened && (now.Sub(k.began) >= rollCall || !slices.ContainsFunc(k.members, (*member).unsettled)) {
 		k.open(now)
@@ -138,7 +140,7 @@ func (k *Keeper) ownBounds(now mono.Time) []Bound {
 	const whole = 1e6
 	part, keep := site.Watts(k.terms.Part*whole), Memory(k.terms.Bounds)
 	k.parts.note(now, Range{part, part}, time.Second, keep)
-	least := float64(k.parts.hull(Range{part, part}, now.Add(-keep)).Least) / whole
+	least := float64(k.parts.hull(Range{part, part}, now.Add(-keep)).Least) / whole * (1 - k.fadingPart(now))
 	bounds := slices.Clone(k.terms.Bounds)
 	for i := range bounds {
 		bounds[i].Watts = site.Watts(least * float64(bounds[i].Watts-1)) // so that the sum is under the bound, and not at it
@@ -244,13 +246,14 @@ func (k *Keeper) Serve(now, sent mono.Time, id site.NodeID, report *Report, exce
 	if m.steady {
 		m.steady, m.counted = false, report.holds()
 		k.ledger.rebase(m.counted)
+		k.ledger.recall(now, k.ledger.sums.minus(m.counted).plus(m.counted.hull(report.Was)))
 	}
 	if m.pooled {
 		k.unpool(now, m, report)
 	}
 	k.takePromise(now, sent, m, report.Promise)
 	grant := *k.answer(now, sent, m, report)
-	grant.Widest = k.pool.widest
+	grant.Widest, grant.Descent = k.pool.widest, new(m.descent)
 	if m.report != nil {
 		grant.Loan = k.lend(now, m)
 	}

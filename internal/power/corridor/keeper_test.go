@@ -158,3 +158,16 @@ func TestABorrowerPromisesNothingBeyondItsLease(t *testing.T) {
 		t.Errorf("50 ms before its guard would lower it: %+v", got)
 	}
 }
+
+// Its agent took the last keeper's order, and froze before it had told its guard.
+func TestANodeThatMovesAfterItWasCountedAsSteadyIsASwing(t *testing.T) {
+	k := newKept()
+	k.run(steadyAfter + 10*time.Second)
+	report := idleReport(0, 1400)
+	report.Was.Least = 0
+	k.Serve(k.now, k.now, 2, report, 0)
+	status := k.Status(k.now)
+	if status.Doubt == NoDoubt {
+		t.Errorf("a move of %v is counted as %v", report.Was.Width(), status.Moved[0].Watts)
+	}
+}

@@ -141,6 +141,8 @@ type Grant struct {
 	Loan *Loan `wire:"10"`
 	// Eases says that nothing waits for the watts of a lower allocation: see easing.go.
 	Eases bool `wire:"310"`
+	// Descent comes with every grant of a keeper's, and is otherwise nil.
+	Descent *Descent `wire:"541"`
 }
 
 // Doubt is a reason why a sealed site's limits are not guaranteed.

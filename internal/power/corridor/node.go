@@ -21,6 +21,8 @@ type Node struct {
 	eases  bool       // as in the latest Grant
 	widest site.Watts // as in Report
 
+	descent Descent // the latest that was granted
+
 	past   history
 	memory time.Duration
 	// known is since when every accelerator has had an order that holds, or Never.
@@ -88,6 +90,9 @@ func (n *Node) Take(now mono.Time, grant *Grant) {
 	}
 	n.memory, n.widest = grant.Memory, cmp.Or(grant.Widest, n.widest)
 	n.eases = grant.Eases
+	if grant.Descent != nil {
+		n.descent = *grant.Descent
+	}
 	if grant.Past != nil {
 		n.told = new(*grant.Past)
 	}
@@ -102,6 +107,14 @@ func (n *Node) Take(now mono.Time, grant *Grant) {
 				c.granted, c.fresh, c.ready = order.Setting, false, c.ready && order.Open
 			}
 		}
+	}
+}
+
+// Kept takes the least draws that the guard has kept in place of an order that reached it too late.
+func (n *Node) Kept(leasts []site.Watts) {
+	for i := range min(len(leasts), len(n.cards)) {
+		granted := &n.cards[i].granted
+		granted.Least, granted.Limit = leasts[i], max(granted.Limit, leasts[i])
 	}
 }
 

@@ -40,6 +40,10 @@ type card struct {
 
 	lag lag
 
+	// vacant is since when it has been seen with no job, or 0, and looks says that the next Check is to see again.
+	vacant mono.Time
+	looks  bool
+
 	// busy says that call, begun at started, has not returned.
 	busy    bool
 	call    Call

@@ -20,6 +20,7 @@ type Legacy struct {
 	Limits, Standing []site.Watts
 	// Least has the least draws of a sealed node, and is nil on any other.
 	Least []site.Watts
+	Fade  Fade `json:",omitzero"`
 	// Floored is as in that guard's Status. It holds only while that guard lives, so it is never stored.
 	Floored site.Slots `json:"-"`
 }
@@ -34,6 +35,10 @@ func (g *Guard) Legacy() Legacy {
 		if g.sealed && g.fallback.Allocation > 0 {
 			legacy.Least = append(legacy.Least, least)
 		}
+	}
+	if legacy.Least != nil {
+		legacy.Fade = g.fading.Fade
+		legacy.Fade.Widths = slices.Clone(legacy.Fade.Widths)
 	}
 	return legacy
 }
@@ -83,6 +88,7 @@ func (g *Guard) Abandon(now mono.Time) {
 	} else if g.cut != mono.Never {
 		g.cut = now
 	}
+	g.Orphan(now)
 	g.step(now, false)
 }
 

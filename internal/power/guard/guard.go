@@ -24,6 +24,7 @@ type Guard struct {
 	rises    mono.Time
 	// permitted is when a permit ends, or Never if none runs.
 	permitted mono.Time
+	fading    fading
 
 	timing timing
 	// free is when the next write may begin: when the latest is late, or 0 if it
@@ -63,7 +64,7 @@ func Resume(now mono.Time, hw site.Hardware, ports Ports, legacy Legacy) *Guard 
 	if legacy.Fallback.Allocation > 0 {
 		g.take(now, &Order{
 			Limits: legacy.Limits, Expiry: now, Fallback: legacy.Fallback, Standing: legacy.Standing,
-			Least: legacy.Least, Sealed: legacy.Least != nil,
+			Least: legacy.Least, Sealed: legacy.Least != nil, Fade: legacy.Fade,
 		})
 	}
 	g.step(now, true)
@@ -133,15 +134,20 @@ func (g *Guard) take(now mono.Time, order *Order) bool {
 		g.cut, g.fallback = now, lease.Fallback{}
 		return true
 	}
+	g.fading.take(&order.Fade)
+	leasts := g.leastOf(now, order)
 	changed := g.budget != order.Budget || g.sealed != order.Sealed
 	g.budget, g.sealed = order.Budget, order.Sealed
 	for i := range g.cards {
 		limit, least := min(max(order.Limits[i], g.hw.Floor), g.hw.Peak), site.Watts(0)
-		if g.hw.Ballast && i < len(order.Least) {
-			least = min(max(order.Least[i], 0), g.hw.Peak)
+		if g.hw.Ballast && i < len(leasts) {
+			least = min(max(leasts[i], 0), g.hw.Peak)
+		}
+		if g.status.Stale != nil { // a lower limit would take the least draw down with it
+			limit = max(limit, min(least, g.cards[i].want))
 		}
 		g.cards[i].standing = 0
-		if i < len(order.Standing) {
+		if i < len(order.Standing) && g.status.Stale == nil {
 			g.cards[i].standing = min(max(order.Standing[i], g.hw.Floor), g.hw.Peak)
 		}
 		if c := &g.cards[i]; limit != c.want || least != c.wantLeast {
@@ -170,6 +176,9 @@ func (g *Guard) step(now mono.Time, changed bool) {
 	}
 	if now >= g.rises {
 		g.rise()
+		changed = true
+	}
+	if g.fade(now) {
 		changed = true
 	}
 	if now >= g.check {
@@ -211,6 +220,7 @@ func (g *Guard) audit(now mono.Time) {
 
 func (g *Guard) start(now mono.Time, call Call) {
 	c := &g.cards[call.Accelerator]
+	call.Looks = c.looks && call.Op == Check
 	c.busy, c.call, c.started = true, call, now
 	if g.hurries(c, call) {
 		call.Op, c.timed = WriteLimit, false
@@ -236,6 +246,9 @@ func (g *Guard) hurries(c *card, call Call) bool {
 
 func (g *Guard) finish(now mono.Time, c *card, result *Result) {
 	g.hurried &^= 1 << c.call.Accelerator
+	if c.call.Looks {
+		c.looked(now, result.Vacant)
+	}
 	if c.writing() {
 		if took := now.Sub(c.started); c.timed && !result.Failed && took < hungAfter {
 			g.timing.add(took, result.Reading)
@@ -250,7 +263,7 @@ func (g *Guard) finish(now mono.Time, c *card, result *Result) {
 // account brings the status and the next check up to date.
 func (g *Guard) account(now mono.Time) {
 	var charged, ordered, stuck site.Watts
-	status := Status{Seq: g.status.Seq, WriteTime: g.timing.perCard(&g.hw)}
+	status := Status{Seq: g.status.Seq, Stale: g.status.Stale, WriteTime: g.timing.perCard(&g.hw)}
 	if g.check = mono.Never; g.waiting && g.free > now {
 		g.check = g.free
 	}

@@ -37,6 +37,9 @@ type Order struct {
 	// Sealed says that the limits and least draws are a corridor's. The guard then keeps the least draws past Expiry.
 	Sealed bool
 	Permit Permit
+	Fade   Fade
+	// Heeded is the Seq of the latest [Stale] that the agent has taken.
+	Heeded uint64
 }
 
 // Status is the guard's answer: sent for each order, and whenever more than
@@ -65,6 +68,8 @@ type Status struct {
 	Unwritten site.Slots
 	// Floored are those of Bad that hang or return errors, and are known to have no limit above their floor.
 	Floored site.Slots
+	// Stale is set from an order that came too late until one has heeded that.
+	Stale *Stale
 }
 
 // Op is what a call does to a card, after reading its limit back.
@@ -83,6 +88,8 @@ type Call struct {
 	Accelerator int
 	Op          Op
 	Watts       site.Watts
+	// Looks has a Check ask whether the card has a job.
+	Looks bool
 }
 
 // On makes the call on a device whose reads take no time. It is for the guard's drivers.
@@ -106,6 +113,10 @@ func (c Call) Timed(dev device.Limits, now func() mono.Time) (result Result) {
 	var err error
 	switch c.Op {
 	case Check:
+		if c.Looks {
+			tenanted, ok := dev.(device.Tenanted)
+			result.Vacant = ok && tenanted.Vacant(c.Accelerator)
+		}
 	case SetLimit:
 		err = dev.SetLimit(c.Accelerator, c.Watts)
 		began := now()
@@ -150,6 +161,8 @@ type Result struct {
 	Unfinished bool
 	// LeastMoved says that the write of a limit has changed any least draw that the card had.
 	LeastMoved bool
+	// Vacant says that a call which Looks found no job.
+	Vacant bool
 	// Err is the error of the write, or else of the read. It is only for the log.
 	Err error
 }

@@ -27,7 +27,7 @@ func (g *Guard) write(now mono.Time) {
 	g.lower(now, astray, ceiling, true)
 	for i, c := range g.inTurn(now, astray) {
 		if c.least != c.wantLeast {
-			g.offer(now, Call{i, SetLeast, c.wantLeast})
+			g.offer(now, Call{Accelerator: i, Op: SetLeast, Watts: c.wantLeast})
 		}
 	}
 	g.raise(now, astray, ceiling)
@@ -44,7 +44,7 @@ func (g *Guard) lower(now mono.Time, astray site.Slots, ceiling site.Watts, bad 
 			target = min(target, ceiling)
 		}
 		if target < max(c.limit, c.lag.last()) || c.unsure {
-			g.offer(now, Call{i, SetLimit, min(target, c.limit)})
+			g.offer(now, Call{Accelerator: i, Op: SetLimit, Watts: min(target, c.limit)})
 		}
 	}
 }
@@ -70,7 +70,7 @@ func (g *Guard) raise(now mono.Time, astray site.Slots, ceiling site.Watts) {
 	for i, c := range g.inTurn(now, low) {
 		whole := min(c.want, ceiling)
 		if target := c.lag.distinct(min(whole, level)); target > c.limit && !c.bad() && (level >= whole || !patient) {
-			g.offer(now, Call{i, SetLimit, target})
+			g.offer(now, Call{Accelerator: i, Op: SetLimit, Watts: target})
 		}
 	}
 }
@@ -100,7 +100,7 @@ func (g *Guard) offer(now mono.Time, call Call) {
 	}
 	// A write that would still block when the flooring is due would delay it. But only a write can
 	// show that writes have become quicker, so in the end the card gets its floor, which delays nothing.
-	if floor := (Call{call.Accelerator, SetLimit, g.hw.Floor}); call != floor && !g.roomToWrite(now) {
+	if floor := (Call{Accelerator: call.Accelerator, Op: SetLimit, Watts: g.hw.Floor}); call != floor && !g.roomToWrite(now) {
 		if g.starved == 0 {
 			g.starved = now
 		}

@@ -1,0 +1,70 @@
+package corridor
+
+import (
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+)
+
+// Two kinds of node must come down with no keeper to lead them. Each does so by the [Descent] of its latest grant.
+//
+// The guard of a dead agent puts out the ballast of the accelerators that have no job. One of those draws just its least draw,
+// so the width that the ledger still counts for it is unused. It may therefore fall by that width in each window, whatever the others do,
+// and by a little more, which the keepers leave free beside silent nodes. Without that, one of no width would never fall.
+
+const (
+	// descentUse is the part of each bound that a descent takes. The accelerators' overshoot may take the rest.
+	descentUse = 0.5
+	// fadeUse is the part of a silent node's part of each bound that is left free for it.
+	fadeUse = 0.02
+)
+
+// Descent is a node's part of the bounds that its feeder could pass. It is zero if there are none.
+type Descent struct {
+	// Window is the longest of theirs, and Watts is what keeps them all if the draw falls evenly by so much in that time.
+	Window time.Duration `wire:"1"`
+	Watts  site.Watts    `wire:"2"`
+}
+
+// planDescents sets each member's.
+func (k *Keeper) planDescents() {
+	var span, floors site.Watts
+	for _, m := range k.members {
+		span, floors = span+anything(m.Hardware).times(m.Hardware.Accelerators).Most, floors+m.Hardware.NodeFloor()
+	}
+	var longest time.Duration
+	slope := float64(span) // in watts a second
+	for _, w := range k.ledger.windows {
+		if w.Watts < span {
+			longest, slope = max(longest, memory(w.Window)), min(slope, float64(w.Watts)/memory(w.Window).Seconds())
+		}
+	}
+	for _, m := range k.members {
+		m.descent = Descent{longest, part(slope*longest.Seconds()/float64(floors), m.Hardware.NodeFloor())}
+	}
+}
+
+// fadingPart returns the part of each bound that is left free for the nodes whose ballast may be going out.
+func (k *Keeper) fadingPart(now mono.Time) float64 {
+	var fading, floors site.Watts
+	for _, m := range k.members {
+		floors += m.Hardware.NodeFloor()
+		if now.Sub(max(m.heard, k.began)) > rollCall && (m.counted.Least > 0 || m.report == nil) {
+			fading += m.Hardware.NodeFloor()
+		}
+	}
+	return fadeUse * float64(fading) / float64(max(floors, 1))
+}
+
+// Fade returns by how much the ballast may fall in some window with no agent, beside the accelerators' widths, which it appends.
+func (n *Node) Fade(widths []site.Watts) (window time.Duration, spare site.Watts, _ []site.Watts) {
+	for i := range n.cards {
+		c := &n.cards[i]
+		widths = append(widths, c.granted.span(c.firm, n.hw).Width())
+	}
+	if n.descent.Window == 0 {
+		return 0, n.hw.NodePeak(), widths
+	}
+	return n.descent.Window, max(part(fadeUse, n.descent.Watts), 1), widths
+}
