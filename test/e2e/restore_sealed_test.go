@@ -8,51 +8,79 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"splay/test/openbug"
 )
 
-func TestARestoreKeepsAGridsLimit(t *testing.T) {
-	t.Parallel()
+// A busy node draws over sealedHighW, and one at its floor under sealedLowW.
+const sealedHighW, sealedLowW = 10_000, 5500
+
+type loggedDraw struct{ began, until, watts float64 }
+
+func (d loggedDraw) high() bool { return d.watts > sealedHighW }
+
+func loggedDraws(t *testing.T, dir string) (all []loggedDraw) {
+	log, err := os.ReadFile(filepath.Join(dir, "draws"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for line := range strings.Lines(string(log)) {
+		var d loggedDraw
+		if _, err := fmt.Sscan(line, &d.began, &d.until, &d.watts); err == nil && strings.HasSuffix(line, "\n") {
+			all = append(all, d)
+		}
+	}
+	return all
+}
+
+// restoreSealed restores a busy node's site that may swing by 4 kW in some window, runs some commands, and returns how long the draw then takes to fall.
+func restoreSealed(t *testing.T, window string, commands ...string) (took time.Duration) {
 	s := newSingle(t)
 	s.token("enrol", "enrol")
 	s.run("swing set 1MW")
 	s.agent("n", "draw_log: draws")
 	s.shows("nodes", "ready")
-	type draw struct{ began, until, watts float64 }
-	draws := func() (all []draw) {
-		log, err := os.ReadFile(filepath.Join(s.dir, "draws"))
-		if err != nil {
-			t.Fatal(err)
-		}
-		for line := range strings.Lines(string(log)) {
-			var d draw
-			if _, err := fmt.Sscan(line, &d.began, &d.until, &d.watts); err == nil && strings.HasSuffix(line, "\n") {
-				all = append(all, d)
-			}
-		}
-		return all
-	}
-	const highW, lowW = 10_000, 5500
-	high := func(d draw) bool { return d.watts > highW }
 	s.run("submit --gpus 8 --work 1h --period 300s --duty 0.99")
-	s.eventually("the job computes", func() bool { return slices.ContainsFunc(draws(), high) })
-	s.run("swing limit 5s 4kW")
-	s.shows("swing", "a corridor")
+	s.eventually("the job computes", func() bool { return slices.ContainsFunc(loggedDraws(t, s.dir), loggedDraw.high) })
+	s.run("swing limit " + window + " 4kW")
+	s.eventually("the node keeps to a corridor", func() bool {
+		var low, high float64
+		_, shown, _ := strings.Cut(s.run("swing"), "Corridor")
+		_, err := fmt.Sscanf(strings.TrimLeft(shown, ": "), "%f kW to %f kW", &low, &high)
+		return err == nil && high-low <= 4
+	})
 	s.run("backup saved")
 	s.found("restore saved")
-	var took time.Duration
+	for _, command := range commands {
+		s.run(command)
+	}
+	s.eventually("the draw falls", func() bool {
+		draws := loggedDraws(t, s.dir)
+		return !draws[len(draws)-1].high()
+	})
 	s.eventually("the node is at its floor", func() bool {
 		var lastHigh float64
 		took = -1
-		for _, d := range draws() {
-			if high(d) {
+		for _, d := range loggedDraws(t, s.dir) {
+			if d.high() {
 				lastHigh, took = d.until, -1
-			} else if d.watts < lowW && took < 0 {
+			} else if d.watts < sealedLowW && took < 0 {
 				took = time.Duration(max(d.began-lastHigh, 0))
 			}
 		}
 		return took >= 0
 	})
-	openbug.ExpectAtTimes(t, "a restore takes a sealed site to its floors at once", took < 5*time.Second, "the draw fell by %d W in %v", highW-lowW, took)
+	s.shows("nodes", "ready")
+	return took
+}
+
+func TestARestoreKeepsAGridsLimit(t *testing.T) {
+	t.Parallel()
+	if took := restoreSealed(t, "5s"); took < 5*time.Second {
+		t.Errorf("the draw fell by %d W in %v", sealedHighW-sealedLowW, took)
+	}
+}
+
+// The node would otherwise not begin to fall for ten minutes.
+func TestAnOrderAfterARestoreWaitsForNoGridsLimit(t *testing.T) {
+	t.Parallel()
+	restoreSealed(t, "10m", "curtail to 6kW --in 10h --for 1h")
 }

@@ -129,5 +129,5 @@ func (s *State) Unbounded() *Refusal {
 		return nil
 	}
 	return refuse(Conflict, "node %q has not reported since the restore, and may draw more than the backup shows; "+
-		"start its agent, remove it if it is powered off, state its peak with `splay wiring apply`, or use --force if it has not changed", node.Name)
+		"start its agent, remove it if it is powered off, state its peak with `splay wiring apply`, or use --force if it has not changed%s", node.Name, s.ifDescending())
 }

@@ -26,9 +26,13 @@ func (s *State) dispatchOnRecord(c *Command) Result {
 	}
 	e, read := s.settingsOf(c)
 	before := read()
+	hurries := s.hurries(c)
 	result := s.dispatchInTurn(c)
 	if result.Refusal != nil {
 		return result
+	}
+	if hurries {
+		s.head.Book.Hurry()
 	}
 	if !result.Duplicate {
 		s.head.Recording.Latest = c.At

@@ -47,8 +47,8 @@ func (s *State) reserveMargins() *Refusal {
 		if err := s.reserveAnew(s.Node(next.ID), next); err != nil {
 			s.head.Book = *before
 			return refuse(Conflict, "the caps have no room for the peaks of the nodes that have not reported since the restore, which are %v above their floors; "+
-				"there are %d, such as %q; start their agents, remove those that are powered off, or use --force if none has left splay's limits",
-				total, len(nodes), next.Name)
+				"there are %d, such as %q; start their agents, remove those that are powered off, or use --force if none has left splay's limits%s",
+				total, len(nodes), next.Name, s.ifDescending())
 		}
 	}
 	for _, next := range nodes {

@@ -166,6 +166,33 @@ func (s *State) confirmCap(at site.Time, by string, c *ConfirmCap) Result {
 	return Result{}
 }
 
+// hurries reports whether an order may need the watts of sealed nodes that are still coming down after a restore, or lets those fall at once.
+func (s *State) hurries(c *Command) bool {
+	switch {
+	case !s.head.Book.Unhurried:
+		return false
+	case c.SetCap != nil:
+		return s.head.Book.IsCut(c.SetCap.Scope(), c.SetCap.Watts)
+	case c.SetWiring != nil:
+		return !s.HasWiring(c.SetWiring)
+	case c.Sources != nil:
+		return slices.ContainsFunc(c.Sources.Down, func(name string) bool { return !slices.Contains(s.head.Division.Down, name) })
+	case c.SetSwing != nil:
+		return c.SetSwing.Sealing != nil && *c.SetSwing.Sealing == SealNever
+	case c.ConfirmCap != nil:
+		return c.ConfirmCap.Force
+	}
+	return c.Curtail != nil || c.SetOutageCap != nil || len(c.LowerLimits) > 0
+}
+
+// ifDescending ends a refusal that names nodes which have not reported, if those may only be coming down.
+func (s *State) ifDescending() string {
+	if !s.head.Book.Unhurried || !s.head.Contract.Sealed {
+		return ""
+	}
+	return "; a sealed site's busy nodes report only once they have come down within its limits, so first wait for that, or run `splay swing seal off`"
+}
+
 func (s *State) releaseQueue() Result {
 	if s.head.Book.Held {
 		return refused(Conflict, "the cap decides which jobs may start, so confirm it first with `splay cap confirm`")

@@ -71,6 +71,8 @@ type node struct {
 	// rosters takes each roster that a controller sends, for follow.
 	rosters chan datagram.Roster
 
+	// descended says that the node has come down to its floor in steps, and that its guard has least draws for the next agent.
+	descended atomic.Bool
 	// expiry is the mono.Time at which the node's lease ends.
 	expiry atomic.Int64
 
@@ -217,6 +219,16 @@ func (n *node) listen() {
 	}
 }
 
+// descends reports whether a sealed node is still on its way to the floor from which it joins a restored cluster.
+func (n *node) descends(now mono.Time) bool {
+	paced, arrived := n.agent.Descend(now)
+	n.descended.Store(paced && arrived)
+	if !arrived {
+		n.answers.refusal = "the cluster was restored, and this node joins it once it has come down to its floor within the limits on the swing"
+	}
+	return !arrived
+}
+
 func (n *node) receive(now mono.Time, header datagram.Header, body *datagram.ReplyBody) {
 	from := site.ControllerID(header.From)
 	if n.answered[from] == nil {
@@ -231,6 +243,9 @@ func (n *node) receive(now mono.Time, header datagram.Header, body *datagram.Rep
 		n.outlived()
 	}
 	if body.Roster != nil && body.Roster.Edition.Supersedes(n.edition) {
+		if body.Unhurried && n.descends(now) {
+			return
+		}
 		select {
 		case n.rosters <- *body.Roster:
 		default: // it comes again with the next reply

@@ -168,7 +168,7 @@ func (m *machine) runAgent(ctx context.Context) error {
 		keeper := guardd.NewKeeper(guarding, m.devices, n.inbox, n.guarded)
 		n.guard, keeper.Floored = keeper, func(now mono.Time) { n.agent.Floored(now) }
 		// A node whose agent starts afresh, as after a restore, must forget its allocation.
-		keeper.Keeps = func() bool { return outer.Err() != nil }
+		keeper.Keeps = func() bool { return outer.Err() != nil || n.descended.Load() }
 		keeper.Restarts = func() bool { return errors.Is(context.Cause(outer), errRestart) }
 		group.Go(func() error { return keeper.Run(ctx) })
 	}

@@ -184,6 +184,7 @@ func (l *leasePlane) serve(now mono.Time, x *exchange) bool {
 	}
 	l.host.NoteCall(now, node)
 	*reply = datagram.ReplyBody{Roster: l.rosterAfter(now, request.Roster)}
+	reply.Unhurried = reply.Roster != nil && reply.Roster.Edition.Founding != request.Roster.Founding && l.host.Unhurried()
 	switch {
 	case !accepted:
 		*reply = datagram.ReplyBody{

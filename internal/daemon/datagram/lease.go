@@ -39,6 +39,8 @@ type ReplyBody struct {
 	// this one out. RivalGone says that the sender has not heard that one for some time.
 	Rival     uint64 `wire:"4"`
 	RivalGone bool   `wire:"5"`
+	// Unhurried comes with a Roster of another founding. It lets a sealed node come down to its floor in steps before it joins that.
+	Unhurried bool `wire:"541"`
 }
 
 // Roster says where the controllers and the allocators are.

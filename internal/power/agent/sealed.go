@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/power/corridor"
 	"splay/internal/power/guard"
+	"splay/internal/power/lease"
 	"splay/internal/power/level"
 	"splay/internal/power/wire"
 )
@@ -32,6 +34,7 @@ type seal struct {
 	// unsent says that the guard has yet to be told of the latest settings.
 	unsent bool
 	flags  flagRecord
+	called mono.Time // when Descend first was, or 0
 }
 
 // sealed reports whether the corridor, and not the leveller's offer, sets the limits.
@@ -342,3 +345,21 @@ func (t *task) witness(now mono.Time, use *corridor.Use, setting corridor.Settin
 
 // allocation returns the watts above its floor on which the node's least draws may rest.
 func (a *Agent) allocation() site.Watts { return max(a.holder.Allocation(), a.seal.equal) }
+
+// Descend takes a sealed node to its floor within the site's limits, as it must after a restore. It is to be called
+// until the node has arrived. If that was paced, the guard keeps the least draws for the next agent, on an allocation of one watt that raises no limit.
+func (a *Agent) Descend(now mono.Time) (paced, arrived bool) {
+	const token = 1
+	if a.seal.node == nil || a.holder.Allocation() == 0 {
+		return false, true
+	}
+	a.seal.called = cmp.Or(a.seal.called, now)
+	if a.leased != 0 { // One that goes on being renewed is of a cluster that should have been stopped, and whose watts count twice.
+		return false, now.Sub(a.seal.called) > lease.LongestPledge
+	}
+	paced, above := a.seal.node.Descend(now)
+	if paced && !above {
+		a.holder.KeepOnly(token)
+	}
+	return paced, !paced || a.status.Absent || a.status.Seq == a.order.Seq && a.order.Fallback.Allocation <= token
+}

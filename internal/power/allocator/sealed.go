@@ -48,6 +48,9 @@ func (h *Host) sealed() bool {
 	return h.contract != nil && h.contract.Sealed && len(h.contract.Bounds) > 0
 }
 
+// Unhurried is as in the Book. A Host that has yet to get one hurries nobody.
+func (h *Host) Unhurried() bool { return !h.Ready() || h.voucher.Book().Unhurried }
+
 // awaitsContract reports whether a leader that has just started must wait for the contract before it plans a recount.
 // It would otherwise move a sealed site's shares in one step, for a new floor or away from their weights.
 func (h *Host) awaitsContract() bool { return h.storedSeal && h.contract == nil }

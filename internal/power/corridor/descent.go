@@ -1,6 +1,7 @@
 package corridor
 
 import (
+	"slices"
 	"time"
 
 	"splay/internal/base/mono"
@@ -12,10 +13,15 @@ import (
 // The guard of a dead agent puts out the ballast of the accelerators that have no job. One of those draws just its least draw,
 // so the width that the ledger still counts for it is unused. It may therefore fall by that width in each window, whatever the others do,
 // and by a little more, which the keepers leave free beside silent nodes. Without that, one of no width would never fall.
+//
+// A node that finds a restored cluster must be at its floor before it may join that. It closes its range by raising each least draw
+// to its limit, waits a window for the old ranges to pass, and then lowers both together. So the nodes need not begin at one time.
 
 const (
 	// descentUse is the part of each bound that a descent takes. The accelerators' overshoot may take the rest.
 	descentUse = 0.5
+	// descentStep is how often it writes the accelerators.
+	descentStep = 250 * time.Millisecond
 	// fadeUse is the part of a silent node's part of each bound that is left free for it.
 	fadeUse = 0.02
 )
@@ -67,4 +73,41 @@ func (n *Node) Fade(widths []site.Watts) (window time.Duration, spare site.Watts
 		return 0, n.hw.NodePeak(), widths
 	}
 	return n.descent.Window, max(part(fadeUse, n.descent.Watts), 1), widths
+}
+
+// descending is a node's way to its floor. from is nil unless it is on that.
+type descending struct {
+	from  []site.Watts
+	falls mono.Time
+}
+
+// Descend sets the node on its way to its floor, until it next takes a grant. It reports whether the node is
+// to go in steps at all, and whether it has yet to be granted its floor.
+func (n *Node) Descend(now mono.Time) (paced, above bool) {
+	if n.descent.Window == 0 || !n.Ordered() {
+		return false, false
+	}
+	if d := &n.descending; d.from == nil {
+		d.falls = now.Add(n.descent.Window)
+		for i := range n.cards {
+			c := &n.cards[i]
+			d.from = append(d.from, c.least)
+			if c.granted.Open {
+				d.from[i] = min(c.written.Limit, c.granted.Limit)
+			}
+		}
+	}
+	return true, slices.ContainsFunc(n.cards, func(c card) bool { return c.granted.Limit > n.hw.Floor })
+}
+
+// descend grants the accelerators their settings on that way.
+func (n *Node) descend(now mono.Time) {
+	d := &n.descending
+	for i, from := range d.from {
+		windows := max(now.Sub(d.falls), 0).Truncate(descentStep).Seconds() / n.descent.Window.Seconds()
+		fallen := part(descentUse*windows/float64(len(n.cards)), max(n.descent.Watts, 1))
+		granted := &n.cards[i].granted
+		granted.Limit = max(from-fallen, n.hw.Floor)
+		granted.Least = min(granted.Limit, from)
+	}
 }

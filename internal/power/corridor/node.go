@@ -21,7 +21,8 @@ type Node struct {
 	eases  bool       // as in the latest Grant
 	widest site.Watts // as in Report
 
-	descent Descent // the latest that was granted
+	descent    Descent // the latest that was granted
+	descending descending
 
 	past   history
 	memory time.Duration
@@ -89,7 +90,7 @@ func (n *Node) Take(now mono.Time, grant *Grant) {
 		n.known = max(n.known, now.Add(-n.memory))
 	}
 	n.memory, n.widest = grant.Memory, cmp.Or(grant.Widest, n.widest)
-	n.eases = grant.Eases
+	n.eases, n.descending = grant.Eases, descending{}
 	if grant.Descent != nil {
 		n.descent = *grant.Descent
 	}
@@ -158,6 +159,7 @@ func (n *Node) Step(now mono.Time, limits, firm site.Watts, lost site.Slots) (ch
 		n.past.note(now, n.holds(), n.memory/nodeSteps, n.memory)
 	}
 	wasLending := slices.ContainsFunc(n.cards, func(c card) bool { return c.wanted < c.granted.Limit }) && n.loan.Lends
+	n.descend(now)
 	n.adopt(now)
 	for i := range n.cards {
 		n.cards[i].wanted = n.wanted(now, i)

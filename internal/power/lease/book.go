@@ -51,6 +51,8 @@ type Book struct {
 	Surge site.Surge `cbor:"Surge,omitzero" wire:"9"`
 	// Held keeps every share at 0 and gives no node a rating, from a restore until the operator confirms the caps.
 	Held bool `cbor:"Held,omitempty" wire:"10"`
+	// Unhurried lets the sealed nodes of the cluster before a restore come down to their floors in steps, until somebody needs their watts.
+	Unhurried bool `cbor:"541,keyasint,omitempty" since:"4" wire:"541"`
 	// Allocators are the processes that serve feeders but have no vote, in order,
 	// and AllocatorsSince is the Version at which one was last added or removed.
 	Allocators      []site.ControllerID `cbor:"Allocators,omitempty" wire:"11"`
@@ -274,7 +276,13 @@ func (b *Book) SkipAhead() {
 			f.Protection.Boost, f.Protection.Highest = 0, 0
 		}
 	}
-	b.Held = true
+	b.Held, b.Unhurried = true, true
+	b.Version++
+}
+
+// Hurry clears Unhurried.
+func (b *Book) Hurry() {
+	b.Unhurried = false
 	b.Version++
 }
 

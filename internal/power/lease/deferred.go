@@ -41,16 +41,24 @@ func (b *Book) Ramped(scope curtail.Scope) (watts site.Watts) {
 	return watts
 }
 
-// countIdle has the caps count all of that draw from now on, if an operator's order is a cut.
+// IsCut reports whether an operator's order would lower the site's cap or a feeder's.
+func (b *Book) IsCut(scope curtail.Scope, watts site.Watts) bool {
+	was := b.Ordered()
+	if scope.OnFeeder {
+		page, _ := b.page(scope.Feeder)
+		was = cmp.Or(page.Ordered(), NoCap)
+	}
+	return watts != 0 && watts < was
+}
+
+// countIdle has the caps count all of the idle draw from now on, if an order is a cut.
 func (b *Book) countIdle(scope curtail.Scope, watts site.Watts) {
-	pages, was := b.pages(scope), b.Ordered()
+	if !b.IsCut(scope, watts) {
+		return
+	}
+	pages := b.pages(scope)
 	for i := range pages {
-		if scope.OnFeeder {
-			was = cmp.Or(pages[i].Ordered(), NoCap)
-		}
-		if watts != 0 && watts < was {
-			pages[i].Deferred.Ramped = 0
-		}
+		pages[i].Deferred.Ramped = 0
 	}
 }
 

@@ -121,6 +121,9 @@ func (l *lender) Allocation() site.Watts { return l.allocation }
 // Renounce lowers the allocation to nothing, until a server raises it again.
 func (l *lender) Renounce() { l.allocation = 0 }
 
+// KeepOnly is Renounce for all but some watts.
+func (l *lender) KeepOnly(watts site.Watts) { l.allocation = min(l.allocation, watts) }
+
 // Taken returns what the node may draw whatever it holds. It is no more than 0 while the node lends.
 func (l *lender) Taken() site.Watts { return l.taken }
 
