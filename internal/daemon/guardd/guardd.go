@@ -181,9 +181,7 @@ func Main(ctx context.Context, open func(Address) (device.Limits, error)) error 
 	}()
 	go inbox.Run(running, g, 1)
 
-	select {
-	case <-ctx.Done():
-	case <-told:
+	if config.awaitLeave(ctx, told, g, inbox) {
 		if settled, ok := keep(); ok && wait.For(ctx, settled.Sub(config.Clock.Now())) {
 			return nil
 		}
@@ -197,6 +195,20 @@ func Main(ctx context.Context, open func(Address) (device.Limits, error)) error 
 			return nil
 		} else if time.Now().After(deadline) {
 			return fmt.Errorf("accelerators %v could not be set to their floor of %v", slices.Collect(left.All), config.Hardware.Floor)
+		}
+	}
+}
+
+// awaitLeave reports whether the guard is told to leave before ctx ends.
+func (c *Config) awaitLeave(ctx context.Context, told <-chan os.Signal, g *backed, inbox *loop.Loop) bool {
+	for {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-told:
+			return true
+		case <-time.After(time.Second):
+			c.followLegacy(g, inbox)
 		}
 	}
 }
