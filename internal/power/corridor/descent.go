@@ -26,6 +26,9 @@ const (
 	fadeUse = 0.02
 )
 
+// FadeAfter is the least time for which a dead agent's accelerator keeps its ballast with no job. It outlasts a restart.
+const FadeAfter = time.Minute
+
 // Descent is a node's part of the bounds that its feeder could pass. It is zero if there are none.
 type Descent struct {
 	// Window is the longest of theirs, and Watts is what keeps them all if the draw falls evenly by so much in that time.
@@ -56,7 +59,7 @@ func (k *Keeper) fadingPart(now mono.Time) float64 {
 	var fading, floors site.Watts
 	for _, m := range k.members {
 		floors += m.Hardware.NodeFloor()
-		if now.Sub(max(m.heard, k.began)) > rollCall && (m.counted.Least > 0 || m.report == nil) {
+		if m.steady || m.pooled || m.counted.Least > 0 && now.Sub(m.heard) > max(FadeAfter-k.ledger.keep, silence) {
 			fading += m.Hardware.NodeFloor()
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/internal/power/corridor"
 )
 
 // Fade is how a sealed node's ballast goes out once its agent has gone: see descent.go in package corridor. In any stretch of Window,
@@ -16,12 +17,8 @@ type Fade struct {
 	Widths []site.Watts // by accelerator
 }
 
-const (
-	// fadeAfter is the least time for which an accelerator must have been seen with no job. It outlasts an agent's restart.
-	fadeAfter = time.Minute
-	// fadeEvery is the time between two steps.
-	fadeEvery = 3 * time.Second
-)
+// fadeEvery is the time between two steps.
+const fadeEvery = 3 * time.Second
 
 // fading is the guard's progress with the latest order's Fade.
 type fading struct {
@@ -58,7 +55,7 @@ func (g *Guard) fade(now mono.Time) (changed bool) {
 	for i := range g.cards {
 		c := &g.cards[i]
 		c.looks = burns
-		if c.vacant == 0 || now.Sub(c.vacant) < max(f.Window, fadeAfter) {
+		if c.vacant == 0 || now.Sub(c.vacant) < max(f.Window, corridor.FadeAfter) {
 			continue
 		}
 		allowed += f.Widths[i]
