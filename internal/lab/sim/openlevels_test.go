@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"splay/internal/cluster/state"
-	"splay/internal/lab/scenario"
 	"splay/internal/power/curtail"
 	"splay/test/openbug"
 )
@@ -40,13 +39,9 @@ func TestAProtectedJobKeepsItsPeakThroughARampsFirstStep(t *testing.T) {
 	}
 }
 
+// The rack has 7.4 kW above its floors, and each of the two peaks is 5.6 kW.
 func TestAProtectedJobKeepsItsPeakBesideASilentNeighbour(t *testing.T) {
 	t.Parallel()
-	w := begin(t, 70, protectedInARack, "off", 17_000, 1)
-	neighbour := int(w.Controller(w.Leader()).State().Job(w.JobID(0)).Placement[0].Node) % 4
-	before := w.meanLimits()[w.JobID(0)]
-	w.Hit(scenario.Kill, NodeProcess(neighbour))
-	w.RunUntil(100 * time.Second)
-	limit := w.meanLimits()[w.JobID(0)]
+	before, limit := besideASilentNeighbour(t, 17_000)
 	openbug.Expect(t, "a silent neighbour lends no slice", before >= 1900 && limit < 1900, "its mean limit went from %.0f W to %.0f W", before, limit)
 }

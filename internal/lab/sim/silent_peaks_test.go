@@ -158,3 +158,21 @@ func TestASealedSitesSharesLeaveTheLeastLevelBesideASilentNode(t *testing.T) {
 		t.Errorf("the jobs' mean limits are %v", limits)
 	}
 }
+
+// The rack has room for the protected job's peak and the silent node's, and for nothing more.
+func TestAProtectedJobKeepsItsPeakWhereARackHasRoomBesideASilentNode(t *testing.T) {
+	t.Parallel()
+	if before, after := besideASilentNeighbour(t, 20_800); min(before, after) < 1900 {
+		t.Errorf("its mean limit went from %.0f W to %.0f W", before, after)
+	}
+}
+
+// besideASilentNeighbour returns a protected job's mean limit, before and after an idle node of its rack is killed.
+func besideASilentNeighbour(t *testing.T, rackW int) (before, after float64) {
+	w := begin(t, 70, protectedInARack, "off", rackW, 1)
+	neighbour := int(w.Controller(w.Leader()).State().Job(w.JobID(0)).Placement[0].Node) % 4
+	before = w.meanLimits()[w.JobID(0)]
+	w.Hit(scenario.Kill, NodeProcess(neighbour))
+	w.RunUntil(100 * time.Second)
+	return before, w.meanLimits()[w.JobID(0)]
+}

@@ -56,8 +56,9 @@ type lending struct {
 	// restsUntil is when the feeder may lend again, if it has lately been slowed or its gangs have had silent nodes.
 	restsUntil mono.Time
 	// slowed says that this Host is overloaded, and has the feeder's nodes ask at [lease.RestingPace].
-	slowed bool
-	exempt exemption
+	slowed   bool
+	exempt   exemption
+	handover handover
 }
 
 // counted returns the node's weight if the feeder's Basis has it, and otherwise 0.
@@ -95,7 +96,7 @@ func (h *Host) allot(now mono.Time, n *node, ask *lease.Ask, grant *lease.Grant)
 	f, page := n.feeder, n.feeder.ledger.Page()
 	grant.Allocation, grant.Raises = page.Allocation(n.Weight, n.protected), page.Raises && n.counted() > 0 && h.weighs(f)
 	stray := f.strays() && ask.Server == h.self
-	grant.Lend = !f.loans.Resting && !stray
+	grant.Lend = (!f.loans.Resting || f.handover.overdue(now) && !f.stands) && !stray
 	grant.Gaps = page.MostGaps > 0
 	if f.slowed {
 		grant.Pace = lease.RestingPace
@@ -143,6 +144,7 @@ func (h *Host) cover(now mono.Time) {
 		return
 	}
 	h.judgeExemptions()
+	recalling := h.recalling()
 	pressure, lendable, toSlow := h.pressure(), h.besideSilent(), h.gate.slowed
 	for _, f := range h.feeders {
 		slowed := f.ledger.Primary() && toSlow > 0
@@ -156,12 +158,15 @@ func (h *Host) cover(now mono.Time) {
 			f.ledger.Save(now, 0)
 			f.ledger.Withhold(0, 0)
 			f.withheld, f.spared, f.recalled, f.stands = 0, 0, 0, false
+			f.handover = handover{}
 			continue
 		}
 		roll := f.callNodes(now, h.voucher.Lag(), lendable)
+		was := f.loans
 		if f.ledger.Primary() {
 			f.judgeLoans(now, &roll)
 		}
+		f.handOver(now, &roll, was, recalling)
 		f.withhold(&roll, pressure)
 		f.spared, f.recalled = roll.spared, roll.recalled
 		page := f.ledger.Page()
@@ -172,7 +177,7 @@ func (h *Host) cover(now mono.Time) {
 			f.renewCover(now, &roll)
 		}
 	}
-	h.trade(now)
+	h.trade(now, recalling)
 }
 
 // renewCover covers the feeder if the pools have what is owed, and otherwise saves up for that if it is worth it.

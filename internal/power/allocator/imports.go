@@ -21,12 +21,14 @@ type pool struct {
 	importers []*node // whose imports may not have ended, even if they are no longer enrolled
 }
 
-// trade does a round of every pool, once the feeders' covers have been seen to.
-func (h *Host) trade(now mono.Time) {
+// trade does a round of every pool, once the feeders' covers have been seen to. recalling is [Host.recalling].
+func (h *Host) trade(now mono.Time, recalling bool) {
 	for feeders := range slices.Chunk(h.feeders, poolSpan) {
 		p := feeders[0].pool
 		p.importers = slices.DeleteFunc(p.importers, func(n *node) bool {
-			p.exchange.Expire(now, n.feeder.ledger, &n.importer)
+			if !n.keepsImport(now, recalling) {
+				p.exchange.Expire(now, n.feeder.ledger, &n.importer)
+			}
 			n.importing = n.importer.Watts() > 0
 			return !n.importing
 		})

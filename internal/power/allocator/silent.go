@@ -64,6 +64,9 @@ type Loans struct {
 	// Slack and Needed are what it could withhold beyond Spare. A resting feeder's Slack stays with its idle accelerators.
 	Slack  site.Watts `wire:"410"`
 	Needed site.Watts `wire:"411"`
+	// Awaited was Uncovered, and its nodes have yet to hand it back. Recalling says that they hold some of what it withholds. See handover.go.
+	Awaited   site.Watts `wire:"560"`
+	Recalling bool       `wire:"561"`
 }
 
 // roll sums up a feeder's nodes, as one Host hears them.
@@ -79,6 +82,7 @@ type roll struct {
 	// held is what the others hold. overEqual is what the share has beyond their need at an
 	// equal level, and room is what is left of that once their jobs have the least level.
 	held, overEqual, room site.Watts
+	drawable              site.Watts // what they hold, or have taken of their allocations
 	failed                site.Watts // what their failed accelerators may cost
 	// uncharged is what their bad accelerators draw on nodes that have yet to come into the latest epoch, where nothing counts it.
 	// unheld is what they draw beyond the watts that their nodes hold.
@@ -190,6 +194,7 @@ func (f *feeder) callNodes(now mono.Time, lag time.Duration, lendable site.Watts
 			continue
 		}
 		r.silent, r.held, r.room = r.silent-weight, r.held+f.ledger.Holds(&n.session)-n.gap, r.room-n.stuck
+		r.drawable += max(f.ledger.Holds(&n.session)-n.gap, n.pledge.taken)
 		unheard -= n.Weight
 		r.failed, r.taken = r.failed+n.failed, r.taken || n.pledge.taken > 0
 		if n.pledge.epoch != page.Epoch {
@@ -331,6 +336,9 @@ func (h *Host) pressure() pressure {
 	uncovered, spare := h.shortfall()
 	all := Loans{Spare: spare}
 	for _, f := range h.feeders {
+		if f.loans.Awaited > 0 { // It has none to spare yet.
+			uncovered, all.Spare = uncovered+f.loans.Awaited, all.Spare-f.loans.Spare
+		}
 		all.Slack, all.Needed = all.Slack+f.loans.Slack, all.Needed+f.loans.Needed
 	}
 	return pressureFor(uncovered, all)
@@ -382,6 +390,10 @@ func (f *feeder) withhold(r *roll, p pressure) {
 		// The silent nodes keep their allocations whatever the others need.
 		f.withheld = max(f.withheld, r.mostOfSilent(page, f.loans.Silent))
 	}
+	if f.ledger.Primary() {
+		f.loans.Recalling = f.withheld > 0 && r.drawable > f.lendable()
+	}
+	f.withheld = max(f.withheld, f.handover.watts)
 	var pooled site.Watts
 	if f.withheld+r.unheld > 0 {
 		pooled = max(f.ledger.Pools()+r.held+r.unheld-f.lendable(), 0)

@@ -199,7 +199,11 @@ func (p *poolLid) raiseLoans(nodes []member) {
 			wanted, unused = wanted+max(over, 0), unused+max(-over, 0)
 		}
 	}
-	part := min(loanMargin*wanted/max(unused, 1), 1)
+	asked := loanMargin * wanted
+	if wanted > 0 { // No loan is made until that much is unused.
+		asked += float64(p.Withheld)
+	}
+	part := min(asked/max(unused, 1), 1)
 	for _, s := range p.seats {
 		if m := &nodes[s.member]; m.Pooled {
 			m.keep = min(m.keep, mix(float64(m.Slices[s.slice]), m.needs, part))
@@ -215,6 +219,7 @@ func (f *Feeder) Keep(node site.NodeID) site.Watts {
 // share sets the lid of a pool's nodes that lend and borrow.
 //
 // What is withheld for silent nodes comes out of the loans, so a node is left its own slice, as far as the pool has it.
+// But protected jobs are slowed last. While one gains by borrowing, the others give up their own slices for it.
 func (t *lids) share(p *poolLid, nodes []member, offer *Offer) {
 	var watts site.Watts
 	t.pooled = t.pooled[:0]
@@ -231,6 +236,10 @@ func (t *lids) share(p *poolLid, nodes []member, offer *Offer) {
 		return
 	}
 	lending, _ := t.fit(nodes, t.pooled, watts-p.Withheld, offer)
+	if t.protectedGain(p, nodes, lending, offer) {
+		t.impose(p, nodes, t.pooled, watts-p.Withheld, offer)
+		return
+	}
 	for _, s := range p.seats {
 		if m := &nodes[s.member]; m.Pooled && lending != noLid {
 			own, cuts := t.fit(nodes, []int{s.member}, m.Slices[s.slice], offer)
@@ -243,6 +252,18 @@ func (t *lids) share(p *poolLid, nodes []member, offer *Offer) {
 			}
 		}
 	}
+}
+
+// protectedGain reports whether some protected job of a pool has more under a lid than its node's own slice would give it.
+func (t *lids) protectedGain(p *poolLid, nodes []member, lending lid, offer *Offer) bool {
+	return slices.ContainsFunc(p.seats, func(s seat) bool {
+		m := &nodes[s.member]
+		if !m.Pooled || !slices.ContainsFunc(m.demand.Claims, func(c Claim) bool { return c.Protected }) {
+			return false
+		}
+		own, _ := t.fit(nodes, []int{s.member}, m.Slices[s.slice], offer)
+		return SlowsProtected(float32(own.level)) && own.level < lending.level
+	})
 }
 
 // impose keeps some members within watts, on behalf of a pool.
