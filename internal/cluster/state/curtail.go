@@ -149,7 +149,8 @@ func (s *State) curtail(at site.Time, name string, c *Curtail) Result {
 	plain.Skew = 0 // A repeat may reach another controller.
 	order := Curtailment{Scope: c.Scope, Orderer: Orderer{name, c.Operator}, Ordered: at, Reason: c.Reason, Key: c.Key, Revision: c.Revision, Digest: digest(&plain)}
 	plain.Operator = !plain.Operator
-	if result, settled := s.meetsAnothersEvent(&order, digest(&plain)); settled {
+	withdrawsAll := c.Operator && len(c.Intervals) == 0 // which another's order of one scope cannot have done
+	if result, settled := s.meetsAnothersEvent(&order, digest(&plain)); settled && !withdrawsAll {
 		return result
 	}
 	if len(c.Intervals) == 0 {
@@ -210,9 +211,10 @@ func (s *State) withdrawCurtailment(order *Curtailment) Result {
 		case c.Revision > order.Revision || c.Revision == order.Revision && c.EndedBy == "":
 			return refused(Conflict, "key %q names curtailment %d, and this order is no later revision of that", order.Key, c.ID)
 		default:
+			repeats := s.isEvent(order) && c.Revision == order.Revision // somebody has ended it already
 			c.end(order.Ordered, order.Orderer.Name)
 			c.Revision, c.Digest = order.Revision, order.Digest // so that no earlier revision can come back
-			found, result.Duplicate = true, false
+			found, result.Duplicate = true, result.Duplicate && repeats
 		}
 	}
 	if !found {
@@ -260,14 +262,20 @@ func (s *State) isEvent(order *Curtailment) bool {
 	return s.version >= V4 && order.Key != "" && order.Revision != 0
 }
 
-// sameOrder reports whether an order is some revision of the one that made a curtailment. Another's for another scope is not.
+// sameOrder reports whether an order is some revision of the one that made a curtailment.
+// An event that several have passed on is a separate order for each scope, so none of those can be moved to another.
 func (s *State) sameOrder(order, c *Curtailment) bool {
-	return c.sameKey(order) || s.isEvent(order) && s.isEvent(c) && c.Key == order.Key && c.Scope == order.Scope
+	ofEvent := func(c *Curtailment) bool { return s.isEvent(order) && s.isEvent(c) && c.Key == order.Key }
+	if ofEvent(c) && c.Scope == order.Scope {
+		return true
+	}
+	anothers := func(c Curtailment) bool { return ofEvent(&c) && c.Orderer != order.Orderer }
+	return c.sameKey(order) && !slices.ContainsFunc(s.head.Curtailments, anothers)
 }
 
 // revises reports whether such a revision may also replace the curtailment.
 func (s *State) revises(order, c *Curtailment) bool {
-	return c.sameKey(order) || order.Orderer.Operator && s.sameOrder(order, c)
+	return (c.Orderer == order.Orderer || order.Orderer.Operator) && s.sameOrder(order, c)
 }
 
 // meetsAnothersEvent reports whether somebody else's order of the same event rules an order out, and if so what comes of it.

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"splay/internal/base/site"
 	"splay/internal/cluster/events"
+	"splay/internal/power/curtail"
 )
 
 func TestAnEventIsOneOrderWhoeverGivesIt(t *testing.T) {
@@ -70,5 +72,52 @@ func TestARevisionLeavesAnothersOrderStanding(t *testing.T) {
 		if all := r.Curtailments(); len(all) != 4 || all[1].EndedBy != "other" || all[2].EndedBy != "" {
 			t.Errorf("%s: after the other's revision, got %+v", name, all)
 		}
+	}
+}
+
+// forFeeder gives an event for one feeder.
+func forFeeder(feeder site.FeederID, by string, revision int64, intervals ...Interval) Command {
+	order := curtailment(by, "k", revision, intervals...)
+	order.Curtail.Scope = curtail.Scope{OnFeeder: true, Feeder: feeder}
+	return order
+}
+
+// sharedEvent has one that two tokens have passed on, each for its feeder. standing lists the watts of those that have not been ended.
+func sharedEvent(t *testing.T) (r *rig, standing func() []site.Watts) {
+	r = newRig(t, 2)
+	r.ok(forFeeder(0, "bms", 1, Interval{Watts: 10000}))
+	r.ok(forFeeder(1, "other", 1, Interval{Watts: 10000}))
+	return r, func() (watts []site.Watts) {
+		for _, c := range r.Curtailments() {
+			if c.EndedBy == "" {
+				watts = append(watts, c.Course.Watts)
+			}
+		}
+		return watts
+	}
+}
+
+func TestAnOperatorRevisesASharedEventOneScopeAtATime(t *testing.T) {
+	for _, second := range []int64{2, 3} {
+		r, standing := sharedEvent(t)
+		r.ok(forFeeder(0, "admin", 2, Interval{Watts: 9000}))
+		r.ok(forFeeder(1, "admin", second, Interval{Watts: 8000}))
+		if got := standing(); !slices.Equal(got, []site.Watts{9000, 8000}) {
+			t.Errorf("after revision %d, %v stand", second, got)
+		}
+	}
+}
+
+func TestAnOperatorsWithdrawalIsNoRepeatOfAnothersForOneScope(t *testing.T) {
+	r, standing := sharedEvent(t)
+	r.ok(forFeeder(0, "bms", 2))
+	if result := r.ok(forFeeder(0, "admin", 2)); result.Duplicate || len(standing()) > 0 {
+		t.Errorf("got %+v, and %v stand", result, standing())
+	}
+	r, _ = sharedEvent(t)
+	r.ok(forFeeder(0, "bms", 2))
+	r.ok(forFeeder(1, "other", 2))
+	if !r.ok(forFeeder(0, "admin", 2)).Duplicate {
+		t.Error("one that ended nothing is not called a repeat")
 	}
 }

@@ -107,14 +107,17 @@ func (s *service) awaitCurtailments(ctx context.Context, picks func(*state.Curta
 	if err != nil {
 		return nil
 	}
-	var ids []uint64
-	var scope curtail.Scope
+	type name struct { // a cap under the floors has no id
+		id    uint64
+		scope curtail.Scope
+	}
+	var picked []name
 	s.until(ctx, capPatience, func(now snapshot) bool {
-		ids = ids[:0]
+		picked = picked[:0]
 		followed := true
 		for _, c := range slices.Concat(now.State.CapsUnderFloors(), now.State.Curtailments()) {
 			if picks(&c) {
-				ids, scope = append(ids, c.ID), c.Scope
+				picked = append(picked, name{c.ID, c.Scope})
 				followed = followed && (!c.Course.Holds(max(n.at, c.Ordered)) || shed.Followed(now.State, &c))
 			}
 		}
@@ -123,7 +126,7 @@ func (s *service) awaitCurtailments(ctx context.Context, picks func(*state.Curta
 	all, _ := s.ListCurtailments(ctx, &pb.ListCurtailmentsRequest{All: true})
 	return slices.DeleteFunc(all.GetCurtailments(), func(c *pb.Curtailment) bool {
 		of, _ := scopeOf(c.Feeder, c.GetLimit())
-		return of != scope || !slices.Contains(ids, c.GetId())
+		return !slices.Contains(picked, name{c.GetId(), of})
 	})
 }
 

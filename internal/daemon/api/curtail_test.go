@@ -68,3 +68,16 @@ func TestProtectionNeedsAQuota(t *testing.T) {
 		t.Errorf("got %v", job)
 	}
 }
+
+func TestAWithdrawalListsEveryCurtailmentThatItEnded(t *testing.T) {
+	s := start(t)
+	event := `{"id": "A", "modificationDateTime": "2027-01-01T00:00:00Z", "intervalPeriod": {"start": "0001-01-01T00:00:00Z", "duration": "PT1H"},
+		"intervals": [{"id": 0, "payloads": [{"type": "IMPORT_CAPACITY_LIMIT", "values": [30]}]}]}`
+	for name, feeder := range map[string]*uint32{"site": nil, "hall": new(uint32(1))} {
+		must(s.Client(auth.NewClaims(auth.Facility, name)).Curtail(t.Context(), &pb.CurtailRequest{OpenadrEvent: event, Feeder: feeder}))
+	}
+	withdrawal := &pb.CurtailRequest{OpenadrEvent: `{"objectType": "EVENT", "operation": "DELETE", "object": ` + event + `}`}
+	if got := must(s.Client(auth.Founder).Curtail(t.Context(), withdrawal)).GetCurtailments(); len(got) != 2 {
+		t.Errorf("got %v", got)
+	}
+}

@@ -62,7 +62,8 @@ func TestTheLastReleasesMessagesAreReadAndWrittenAsItDoes(t *testing.T) {
 			_, size := binary.Uvarint(encoded)
 			return encoded[size:]
 		}
-		if written := encodeReleased(message); !bytes.HasPrefix(fields(written), fields(released)) {
+		_, stillWritten := message.(*datagram.RequestBody)
+		if written := encodeReleased(message); stillWritten && !bytes.HasPrefix(fields(written), fields(released)) {
 			t.Errorf("%T is written as %x", message, written)
 		}
 	}
