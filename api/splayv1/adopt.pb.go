@@ -836,7 +836,7 @@ type Claim struct {
 	Pools []*Pool `protobuf:"bytes,7,rep,name=pools,proto3" json:"pools,omitempty"`
 	// The scheduler has let it start already, and the claim restores or resizes its reservation.
 	Started bool `protobuf:"varint,8,opt,name=started,proto3" json:"started,omitempty"`
-	// Only asks whether it is too large or, if it names its nodes, must wait for a curtailment.
+	// Only asks whether it is too large or, if it gives node_gpus or gpus_per_node, must wait for a curtailment.
 	Probe bool `protobuf:"varint,9,opt,name=probe,proto3" json:"probe,omitempty"`
 	// How many of its accelerators the scheduler has yet to let start. What runs under the gang's name beyond the rest is
 	// left from an earlier start, and pays for none of them. With 0, all that runs counts, unless the gang was listed as ended.
@@ -848,8 +848,13 @@ type Claim struct {
 	// The scheduler could keep such a gang to any one rack within its pools.
 	Racks bool `protobuf:"varint,13,opt,name=racks,proto3" json:"racks,omitempty"`
 	// It will be listed as sheddable, and the longest that it may run, or 0. Either lets it start ahead of a curtailment that it would not fit.
-	Sheddable     bool   `protobuf:"varint,14,opt,name=sheddable,proto3" json:"sheddable,omitempty"`
-	TimeLimitS    uint32 `protobuf:"varint,15,opt,name=time_limit_s,json=timeLimitS,proto3" json:"time_limit_s,omitempty"`
+	Sheddable  bool   `protobuf:"varint,14,opt,name=sheddable,proto3" json:"sheddable,omitempty"`
+	TimeLimitS uint32 `protobuf:"varint,15,opt,name=time_limit_s,json=timeLimitS,proto3" json:"time_limit_s,omitempty"`
+	// The scheduler could hold each member of such a gang back, and send it to the nodes that are beneath any one set of caps.
+	Divisible bool `protobuf:"varint,16,opt,name=divisible,proto3" json:"divisible,omitempty"`
+	// Asks where to send the members that it holds back, of a gang that has started. It counts their accelerators, and those of the
+	// members that are on nodes which are not silent, or have been sent somewhere. The answer is VERDICT_POSSIBLE, with placed_gpus.
+	PlacingGpus   uint32 `protobuf:"varint,17,opt,name=placing_gpus,json=placingGpus,proto3" json:"placing_gpus,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -985,6 +990,20 @@ func (x *Claim) GetSheddable() bool {
 func (x *Claim) GetTimeLimitS() uint32 {
 	if x != nil {
 		return x.TimeLimitS
+	}
+	return 0
+}
+
+func (x *Claim) GetDivisible() bool {
+	if x != nil {
+		return x.Divisible
+	}
+	return false
+}
+
+func (x *Claim) GetPlacingGpus() uint32 {
+	if x != nil {
+		return x.PlacingGpus
 	}
 	return 0
 }
@@ -1151,7 +1170,10 @@ type Judgement struct {
 	Limit     string `protobuf:"bytes,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	LimitPart uint32 `protobuf:"varint,4,opt,name=limit_part,json=limitPart,proto3" json:"limit_part,omitempty"`
 	// What is wrong with a claim that is invalid.
-	Reason        string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	// How many accelerators a gang that is placing members may have beneath each set of caps, those that run included.
+	// The key is the id of one node there.
+	PlacedGpus    map[uint32]uint32 `protobuf:"bytes,6,rep,name=placed_gpus,json=placedGpus,proto3" json:"placed_gpus,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1221,6 +1243,13 @@ func (x *Judgement) GetReason() string {
 	return ""
 }
 
+func (x *Judgement) GetPlacedGpus() map[uint32]uint32 {
+	if x != nil {
+		return x.PlacedGpus
+	}
+	return nil
+}
+
 // Reservation keeps a gang's watts. Those of its accelerators that run take the place of the reserved ones.
 type Reservation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1230,7 +1259,9 @@ type Reservation struct {
 	// The pool that they are all in, if there is one. A gang that was claimed by its size must be kept to it.
 	Pool *Pool `protobuf:"bytes,3,opt,name=pool,proto3" json:"pool,omitempty"`
 	// The same for a rack.
-	Rack          string `protobuf:"bytes,4,opt,name=rack,proto3" json:"rack,omitempty"`
+	Rack string `protobuf:"bytes,4,opt,name=rack,proto3" json:"rack,omitempty"`
+	// The watts are beneath certain caps. Unless the pool and the rack keep the gang there, its members must be placed: see placing_gpus.
+	Placed        bool `protobuf:"varint,5,opt,name=placed,proto3" json:"placed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1291,6 +1322,13 @@ func (x *Reservation) GetRack() string {
 		return x.Rack
 	}
 	return ""
+}
+
+func (x *Reservation) GetPlaced() bool {
+	if x != nil {
+		return x.Placed
+	}
+	return false
 }
 
 var File_splay_v1_adopt_proto protoreflect.FileDescriptor
@@ -1360,7 +1398,7 @@ const file_splay_v1_adopt_proto_rawDesc = "" +
 	"\x06claims\x18\x02 \x03(\v2\x0f.splay.v1.ClaimR\x06claims\x12\x1a\n" +
 	"\breleased\x18\x03 \x03(\tR\breleased\x12\x14\n" +
 	"\x05ended\x18\x04 \x03(\tR\x05ended\x12\x1c\n" +
-	"\tsheddable\x18\x05 \x03(\tR\tsheddable\"\x8c\x04\n" +
+	"\tsheddable\x18\x05 \x03(\tR\tsheddable\"\xcd\x04\n" +
 	"\x05Claim\x12\x12\n" +
 	"\x04gang\x18\x01 \x01(\tR\x04gang\x12\x18\n" +
 	"\aproject\x18\x02 \x01(\tR\aproject\x12\x1a\n" +
@@ -1378,7 +1416,9 @@ const file_splay_v1_adopt_proto_rawDesc = "" +
 	"\x05racks\x18\r \x01(\bR\x05racks\x12\x1c\n" +
 	"\tsheddable\x18\x0e \x01(\bR\tsheddable\x12 \n" +
 	"\ftime_limit_s\x18\x0f \x01(\rR\n" +
-	"timeLimitS\x1a;\n" +
+	"timeLimitS\x12\x1c\n" +
+	"\tdivisible\x18\x10 \x01(\bR\tdivisible\x12!\n" +
+	"\fplacing_gpus\x18\x11 \x01(\rR\vplacingGpus\x1a;\n" +
 	"\rNodeGpusEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"6\n" +
@@ -1399,20 +1439,26 @@ const file_splay_v1_adopt_proto_rawDesc = "" +
 	"\bstopping\x18\a \x03(\tR\bstopping\x1aV\n" +
 	"\x11ReservationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12+\n" +
-	"\x05value\x18\x02 \x01(\v2\x15.splay.v1.ReservationR\x05value:\x028\x01\"\xad\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x15.splay.v1.ReservationR\x05value:\x028\x01\"\xb2\x02\n" +
 	"\tJudgement\x12+\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x11.splay.v1.VerdictR\averdict\x12\x1b\n" +
 	"\x06feeder\x18\x02 \x01(\rH\x00R\x06feeder\x88\x01\x01\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\tR\x05limit\x12\x1d\n" +
 	"\n" +
 	"limit_part\x18\x04 \x01(\rR\tlimitPart\x12\x16\n" +
-	"\x06reason\x18\x05 \x01(\tR\x06reasonB\t\n" +
-	"\a_feeder\"|\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\x12D\n" +
+	"\vplaced_gpus\x18\x06 \x03(\v2#.splay.v1.Judgement.PlacedGpusEntryR\n" +
+	"placedGpus\x1a=\n" +
+	"\x0fPlacedGpusEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B\t\n" +
+	"\a_feeder\"\x94\x01\n" +
 	"\vReservation\x12\x12\n" +
 	"\x04gpus\x18\x01 \x01(\rR\x04gpus\x12!\n" +
 	"\fpending_gpus\x18\x02 \x01(\rR\vpendingGpus\x12\"\n" +
 	"\x04pool\x18\x03 \x01(\v2\x0e.splay.v1.PoolR\x04pool\x12\x12\n" +
-	"\x04rack\x18\x04 \x01(\tR\x04rack*\xd9\x01\n" +
+	"\x04rack\x18\x04 \x01(\tR\x04rack\x12\x16\n" +
+	"\x06placed\x18\x05 \x01(\bR\x06placed*\xd9\x01\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fVERDICT_HELD\x10\x01\x12\x11\n" +
@@ -1438,7 +1484,7 @@ func file_splay_v1_adopt_proto_rawDescGZIP() []byte {
 }
 
 var file_splay_v1_adopt_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_splay_v1_adopt_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_splay_v1_adopt_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_splay_v1_adopt_proto_goTypes = []any{
 	(Verdict)(0),            // 0: splay.v1.Verdict
 	(*Work)(nil),            // 1: splay.v1.Work
@@ -1459,14 +1505,15 @@ var file_splay_v1_adopt_proto_goTypes = []any{
 	nil,                     // 16: splay.v1.NodeRoom.GangsEntry
 	nil,                     // 17: splay.v1.Claim.NodeGpusEntry
 	nil,                     // 18: splay.v1.ReserveResponse.ReservationsEntry
-	(*Freshness)(nil),       // 19: splay.v1.Freshness
+	nil,                     // 19: splay.v1.Judgement.PlacedGpusEntry
+	(*Freshness)(nil),       // 20: splay.v1.Freshness
 }
 var file_splay_v1_adopt_proto_depIdxs = []int32{
 	1,  // 0: splay.v1.AdoptRequest.work:type_name -> splay.v1.Work
 	3,  // 1: splay.v1.AdoptRequest.missed:type_name -> splay.v1.MissedWork
 	1,  // 2: splay.v1.MissedWork.work:type_name -> splay.v1.Work
 	5,  // 3: splay.v1.AdoptResponse.tasks:type_name -> splay.v1.AdoptedTask
-	19, // 4: splay.v1.GetRoomResponse.freshness:type_name -> splay.v1.Freshness
+	20, // 4: splay.v1.GetRoomResponse.freshness:type_name -> splay.v1.Freshness
 	8,  // 5: splay.v1.GetRoomResponse.nodes:type_name -> splay.v1.NodeRoom
 	15, // 6: splay.v1.GetRoomResponse.feeder_spare_w:type_name -> splay.v1.GetRoomResponse.FeederSpareWEntry
 	16, // 7: splay.v1.NodeRoom.gangs:type_name -> splay.v1.NodeRoom.GangsEntry
@@ -1476,13 +1523,14 @@ var file_splay_v1_adopt_proto_depIdxs = []int32{
 	13, // 11: splay.v1.ReserveResponse.judgements:type_name -> splay.v1.Judgement
 	18, // 12: splay.v1.ReserveResponse.reservations:type_name -> splay.v1.ReserveResponse.ReservationsEntry
 	0,  // 13: splay.v1.Judgement.verdict:type_name -> splay.v1.Verdict
-	11, // 14: splay.v1.Reservation.pool:type_name -> splay.v1.Pool
-	14, // 15: splay.v1.ReserveResponse.ReservationsEntry.value:type_name -> splay.v1.Reservation
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	19, // 14: splay.v1.Judgement.placed_gpus:type_name -> splay.v1.Judgement.PlacedGpusEntry
+	11, // 15: splay.v1.Reservation.pool:type_name -> splay.v1.Pool
+	14, // 16: splay.v1.ReserveResponse.ReservationsEntry.value:type_name -> splay.v1.Reservation
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_adopt_proto_init() }
@@ -1498,7 +1546,7 @@ func file_splay_v1_adopt_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_adopt_proto_rawDesc), len(file_splay_v1_adopt_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -15,6 +15,8 @@ rules:
   - {apiGroups: [kueue.x-k8s.io], resources: [workloads, admissionchecks, resourceflavors], verbs: [list, watch]}
   - {apiGroups: [kueue.x-k8s.io], resources: [workloads/status, admissionchecks/status], verbs: [patch]}
   - {apiGroups: [""], resources: [limitranges, nodes], verbs: [list, watch]}
+  - {apiGroups: [""], resources: [pods], verbs: [list, watch, patch]}
+  - {apiGroups: [admissionregistration.k8s.io], resources: [mutatingwebhookconfigurations], resourceNames: [splay], verbs: [patch]}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRoleBinding
@@ -22,6 +24,36 @@ metadata: {name: splay-admit}
 roleRef: {apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: splay-admit}
 subjects:
   - {kind: ServiceAccount, name: splay-admit, namespace: splay}
+---
+apiVersion: v1
+kind: Service
+metadata: {name: splay-admit, namespace: splay}
+spec:
+  selector: {app: splay-admit}
+  ports: [{port: 443, targetPort: 9443}]
+---
+# The check adds its certificate to both webhooks.
+apiVersion: admissionregistration.k8s.io/v1
+kind: MutatingWebhookConfiguration
+metadata: {name: splay}
+webhooks:
+  # This holds back the pods that the check has labelled, until it has found nodes with watts for them.
+  - name: gate.admit.splay
+    clientConfig: {service: {name: splay-admit, namespace: splay}}
+    rules: [{apiGroups: [""], apiVersions: [v1], resources: [pods], operations: [CREATE]}]
+    objectSelector: {matchExpressions: [{key: splay/placed, operator: Exists}]}
+    failurePolicy: Fail
+    sideEffects: None
+    admissionReviewVersions: [v1]
+  # By this the check learns that it is reached. It labels no pod until then.
+  - name: probe.admit.splay
+    clientConfig: {service: {name: splay-admit, namespace: splay}}
+    rules: [{apiGroups: [kueue.x-k8s.io], apiVersions: ["*"], resources: [admissionchecks/status], operations: [UPDATE]}]
+    matchConditions: [{name: dry, expression: request.dryRun}]
+    failurePolicy: Ignore
+    timeoutSeconds: 2
+    sideEffects: None
+    admissionReviewVersions: [v1]
 ---
 apiVersion: apps/v1
 kind: Deployment

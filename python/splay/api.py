@@ -967,6 +967,8 @@ Claim = TypedDict("Claim", {
     "racks": "bool",
     "sheddable": "bool",
     "time_limit_s": "int",
+    "divisible": "bool",
+    "placing_gpus": "int",
 }, total=False)
 Judgement = TypedDict("Judgement", {
     "verdict": "str",
@@ -974,12 +976,14 @@ Judgement = TypedDict("Judgement", {
     "limit": "str",
     "limit_part": "int",
     "reason": "str",
+    "placed_gpus": "Dict[int, int]",
 }, total=False)
 Reservation = TypedDict("Reservation", {
     "gpus": "int",
     "pending_gpus": "int",
     "pool": "Pool",
     "rack": "str",
+    "placed": "bool",
 }, total=False)
 NodeRoom = TypedDict("NodeRoom", {
     "name": "str",

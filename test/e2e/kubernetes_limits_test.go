@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"splay/internal/daemon/nvml/nvmltest"
 )
@@ -40,9 +41,9 @@ func TestKubernetesWorkloadIsKeptOffASpentRack(t *testing.T) {
 	if node != "" {
 		t.Fatalf("it is on %s", node)
 	}
-	s.tool("kubectl uncordon n2")
 	s.tool("kubectl label node n1 splay/feeder=0 splay/rack=a")
 	s.tool("kubectl label node n2 splay/feeder=0 splay/rack=b")
+	s.tool("kubectl uncordon n2")
 	s.sees("kubectl get pods --output jsonpath={.items[*].spec.nodeName}:{.items[*].spec.nodeSelector.splay/rack}", "n2:b")
 }
 
@@ -66,4 +67,50 @@ func TestKubernetesWorkloadWaitsForTheNodesThatKueueChose(t *testing.T) {
 	})
 	s.run(fmt.Sprintf("cap set --feeder 1 %dW", capFor(1, 6)))
 	s.training(1)
+}
+
+// sleepers makes a Job whose pods each run until there is a file fail-NAME, which the first to see it removes.
+func (s *kubeSite) sleepers(name string, pods, each int, more string) {
+	s.apply(fmt.Sprintf(`{apiVersion: batch/v1, kind: Job, metadata: {name: %s, labels: {kueue.x-k8s.io/queue-name: main}}, spec: {parallelism: %d, completions: %[2]d,
+  template: {spec: {restartPolicy: Never, %[4]s containers: [{name: sleep, image: none, resources: {limits: {nvidia.com/gpu: %[3]d}},
+    command: [sh, -c, "until rm fail-%[1]s 2>/dev/null; do sleep 1; done; exit 1"]}]}}}}`, name, pods, each, more))
+}
+
+// runOn waits until a Job's running pods are on just these nodes, in order.
+func (s *kubeSite) runOn(name string, nodes ...string) {
+	s.Helper()
+	s.sees("kubectl get pods --field-selector status.phase=Running --sort-by spec.nodeName --output jsonpath={.items[*].spec.nodeName} --selector job-name="+name, strings.Join(nodes, " "))
+}
+
+func TestKubernetesWorkloadIsDividedAmongFeeders(t *testing.T) {
+	nvmltest.Install(t)
+	s := startKube(newMixedFleet(t, 60_000, "adopt", "adopt, feeder: 1"))
+	s.tool("kubectl label node n1 kubernetes.io/hostname=one")
+	s.tool("kubectl label node n2 kubernetes.io/hostname=two")
+	s.run(fmt.Sprintf("cap set --feeder 0 %dW", capFor(1, 6)))
+	s.run(fmt.Sprintf("cap set --feeder 1 %dW", capFor(1, 2)))
+	s.sleepers("wide", 4, 2, `affinity: {nodeAffinity: {requiredDuringSchedulingIgnoredDuringExecution: {nodeSelectorTerms: [{matchExpressions: [
+    {key: kubernetes.io/hostname, operator: Exists}]}]}}},`)
+	s.runOn("wide", "n1", "n1", "n1", "n2")
+}
+
+func TestKubernetesPodThatReplacesAnotherIsKeptOffASpentRack(t *testing.T) {
+	nvmltest.Install(t)
+	s := newKubeSite(t, 4, 60_000)
+	s.write("wiring.yaml", fmt.Sprintf(`racks: [{name: a, nodes: "n[1-2]", node_peak: 7kW, hard: %dW}, {name: b, nodes: "n[3-4]", node_peak: 7kW}]`, capFor(2, 8)))
+	s.run("wiring apply wiring.yaml")
+	s.tool("kubectl cordon n1 n2 n4")
+	s.sleepers("free", 1, 8, "")
+	s.runOn("free", "n3")
+	s.tool("kubectl uncordon n1")
+	s.sleepers("later", 1, 8, "")
+	s.runOn("later", "n1")
+	s.tool("kubectl uncordon n2")
+	s.tool("kubectl cordon n3")
+	s.write("fail-free", "")
+	s.pods("free", "1//1")
+	time.Sleep(3 * time.Second)
+	s.runOn("free")
+	s.tool("kubectl uncordon n4")
+	s.runOn("free", "n4")
 }

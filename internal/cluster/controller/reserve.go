@@ -32,8 +32,9 @@ type expectation struct {
 // Reserved is the leader's answer to another scheduler.
 type Reserved struct {
 	State *state.State
-	// Judgements are by claim.
+	// Judgements and Places are by claim.
 	Judgements []reserve.Judgement
+	Places     [][]state.Share
 	// Silent are its gangs that have admitted accelerators on nodes which are not heard.
 	Silent []string
 	// Short says that gangs may have to be shed. Shed and Stopping are as in [reserve.Planner].
@@ -61,6 +62,7 @@ func (c *Controller) Reserve(now mono.Time, request reserve.Request) (Reserved, 
 	}
 	for i := range request.Claims {
 		answer.Judgements = append(answer.Judgements, l.reserver.Judge(c.state, &request.Claims[i]))
+		answer.Places = append(answer.Places, l.reserver.Places(request.Claims[i].Gang))
 	}
 	for _, id := range c.admitter.Down() {
 		for _, task := range c.state.Node(id).Assignment.Tasks {

@@ -22,6 +22,8 @@ type choice struct {
 	crowded state.Cap
 	// cells are where a gang whose nodes are not chosen may land.
 	cells []*cell
+	// division is set if the gang is divided among those.
+	division division
 	// curtailed says that a curtailment could not be met with the gang running.
 	curtailed bool
 }

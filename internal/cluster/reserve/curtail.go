@@ -11,7 +11,7 @@ import (
 // overCurtailment reports whether some curtailment could not be met with a gang running, beside those that are reserved for.
 // raises returns by how much the gang might raise the lowest draw beneath a scope.
 func (r *round) overCurtailment(claim *Claim, raises func(*state.Beneath) site.Watts) bool {
-	if r.Curtailments == nil || claim.Started || claim.Probe && len(claim.Nodes) == 0 {
+	if r.Curtailments == nil || claim.Started || claim.Probe && len(claim.Nodes)+claim.PerNode == 0 {
 		return false
 	}
 	if r.curtailments == nil {
@@ -63,7 +63,11 @@ func (o outlook) curtails(chosen choice) bool {
 		var everywhere, whole site.Watts
 		there := o.among(chosen.cells)
 		for _, c := range chosen.cells {
-			everywhere += o.raise(c, beneath, there.takes(c))
+			takes := there.takes(c)
+			if chosen.division != nil {
+				takes = chosen.division[c.index]
+			}
+			everywhere += o.raise(c, beneath, takes)
 			whole = max(whole, o.raise(c, beneath, o.needs))
 		}
 		return min(everywhere, whole)

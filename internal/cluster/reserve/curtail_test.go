@@ -59,3 +59,12 @@ func TestAProbeThatNamesItsNodesIsToldOfACurtailment(t *testing.T) {
 	r.claim(long, short)
 	r.want(Curtailed, Possible)
 }
+
+func TestAProbeOfAWorkloadIsToldOfACurtailment(t *testing.T) {
+	r := newRig(t, first)
+	r.curtailsAll()
+	long, short := sized("long", 8), sized("short", 8)
+	long.Probe, short.Probe, short.TimeLimit = true, true, time.Minute
+	r.claim(long, short, Claim{Gang: "s/size", Accelerators: 8, Probe: true})
+	r.want(Curtailed, Possible, Possible)
+}

@@ -7,7 +7,6 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 	"splay/internal/power/wiring"
-	"splay/test/openbug"
 )
 
 // wire puts each two of the first nodes in a rack that powers so many accelerators. The others get a rack with no limit.
@@ -66,7 +65,7 @@ func racked(name string, count int) Claim {
 	return claim
 }
 
-func TestAGangWithNoNodesWaitsUntilTheRacksCouldPowerIt(t *testing.T) {
+func TestAGangIsKeptToARackThatCanPowerIt(t *testing.T) {
 	r := newRig(t, first, first, first, first)
 	r.wire(8, 12)
 	r.claim(racked("a", 8), racked("vast", 24))
@@ -127,15 +126,17 @@ func TestAGangThatHasArrivedAndIsNotYetAdoptedKeepsItsRacksWatts(t *testing.T) {
 	r.want(Held, Held)
 }
 
-func TestGangsThatCannotBeSteeredStartIfTheRacksTogetherCouldPowerThem(t *testing.T) {
+func TestAGangWithNoNodesWaitsUntilTheRacksCouldPowerIt(t *testing.T) {
 	r := newRig(t, first, first, first, first)
+	r.divisible = true
 	r.wire(8, 12)
-	r.claim(sized("a", 8), sized("vast", 24), sized("b", 8))
-	verdict := func(i int) Verdict { return r.Judge(r.State, &r.request.Claims[i]).Verdict }
-	b := verdict(2)
-	r.want(Held, TooLarge, b)
+	r.claim(sized("a", 8), sized("vast", 24), sized("b", 8), sized("c", 8), sized("d", 2))
+	r.want(Held, TooLarge, Held, Watts, Watts)
+	r.wantLimit(3, "rack1")
+	r.run("a", r.Reservation("s/a").Shares[0].Node, 0xff)
+	r.want(Held, TooLarge, Held, Watts, Watts)
 	r.wire(8, 16)
-	r.settle()
-	vast := verdict(1)
-	openbug.Expect(t, "gangs that fit only across racks do not start", b != Held || vast != Watts, "the verdicts are %v and %v", b, vast)
+	r.want(Held, Watts, Held, Turn, Turn)
+	r.claim(sized("c", 8))
+	r.want(Held)
 }

@@ -8,7 +8,6 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
-	"splay/test/openbug"
 )
 
 func TestAWorkloadIsNotKeptToAFeederWhoseFreeNodesItMayNotUse(t *testing.T) {
@@ -36,12 +35,7 @@ func (r *rig) land(random *rand.Rand, claim *Claim) (landed int) {
 		if len(nodes) == 0 {
 			break
 		}
-		node := nodes[random.IntN(len(nodes))]
-		slots := node.InUse(claim.Gang)
-		for _, i := range slices.Collect(node.Free().All)[:claim.PerNode] {
-			slots |= 1 << i
-		}
-		r.run(claim.Gang[len("s/"):], node.ID, slots)
+		r.addPod(claim, nodes[random.IntN(len(nodes))])
 		landed++
 	}
 	return landed
@@ -95,12 +89,108 @@ func TestAPodThatReplacesAnotherIsKeptOffASpentRack(t *testing.T) {
 	r.claim(racked("later", 8))
 	r.run("later", 1, 0xff)
 	r.run("free", 3, 0)
-	node := r.Reservation("s/free").Shares[0].Node
-	if node == 0 { // its pods have no selector
-		node = 2
+	free := racked("free", 8)
+	free.Allowed = NewNodeSet(1, 2)
+	random := rand.New(rand.NewPCG(1, 2))
+	if r.send(random, free) != 0 {
+		t.Fatal("a pod was sent beneath a limit that cannot power it")
 	}
-	r.run("free", node, 0xff)
-	r.settle()
-	_, task := r.GangTask(node, "s/free")
-	openbug.Expect(t, "a pod starts beneath a limit that cannot power it", task.Unadmitted != 0, "it is on node %d", node)
+	free.Allowed = ""
+	r.send(random, free)
+	r.wantCeiling("free", 3, 0)
+}
+
+// send asks where a gang's missing pods may go, puts them on random nodes there, and returns how many it placed.
+func (r *rig) send(random *rand.Rand, claim Claim) (sent int) {
+	r.Helper()
+	claim.Started, claim.Placing = true, claim.Accelerators
+	r.claim(claim)
+	for _, share := range r.Places(claim.Gang) {
+		nodes := slices.DeleteFunc(slices.Collect(r.Nodes(0)), func(n *state.Node) bool {
+			return n.Feeder != share.Feeder || r.RackOf(n.Name) != r.RackOf(r.Node(share.Node).Name) || r.silent[n.ID]
+		})
+		for _, node := range nodes {
+			share.Count -= node.InUse(claim.Gang).Count()
+		}
+		for range share.Count / claim.PerNode {
+			nodes = slices.DeleteFunc(nodes, func(n *state.Node) bool {
+				return !claim.Allowed.has(n.ID) || r.Node(n.ID).Free().Count() < claim.PerNode
+			})
+			if len(nodes) == 0 {
+				r.Fatalf("%s is sent to %+v, where no node is free", claim.Gang, share)
+			}
+			r.addPod(&claim, r.Node(nodes[random.IntN(len(nodes))].ID))
+			sent++
+		}
+	}
+	return sent
+}
+
+func (r *rig) addPod(claim *Claim, node *state.Node) {
+	slots := node.InUse(claim.Gang)
+	for _, i := range slices.Collect(node.Free().All)[:claim.PerNode] {
+		slots |= 1 << i
+	}
+	r.run(claim.Gang[len("s/"):], node.ID, slots)
+}
+
+func TestAPodThatReplacesOneOnASilentNodeIsPlaced(t *testing.T) {
+	r, random := newRig(t, first, second), rand.New(rand.NewPCG(1, 2))
+	r.claim(sized("a", 8))
+	r.run("a", 1, 0xff)
+	r.silent[1] = true
+	r.send(random, sized("a", 8))
+	r.wantCeiling("a", 2, 0)
+}
+
+func TestTwoGangsThatArePlacingDoNotWaitForEachOther(t *testing.T) {
+	r := newRig(t, first, first, first, first)
+	a, b := sized("a", 8), sized("b", 8)
+	r.claim(a, b)
+	r.wire(8, 8)
+	a.Started, a.Placing, b.Started, b.Placing = true, 8, true, 8
+	r.claim(a, b)
+	if got := slices.Concat(r.Places(a.Gang), r.Places(b.Gang)); state.CountOf(got) != 16 || got[0].Node == got[1].Node {
+		t.Errorf("their places are %+v", got)
+	}
+}
+
+func TestSearchForAPlacedPodThatLacksWatts(t *testing.T) {
+	placed := 0
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 3))
+		r := newRig(t, first, first, first, first, second, second, second, second)
+		r.divisible = true
+		some := func(most int) site.Watts { return site.Watts(random.IntN(most)) }
+		r.wire(some(20), some(20), some(20))
+		r.powers(0, some(40))
+		r.powers(1, some(40))
+		var started []Claim
+		for turn := range 8 {
+			perNode := 1 << random.IntN(4)
+			pods := 1 + random.IntN(16/perNode)
+			claim := Claim{Gang: fmt.Sprint("s/", turn), Accelerators: perNode * pods, PerNode: perNode, Even: true}
+			r.claim(claim)
+			if r.Judge(r.State, &claim).Verdict == Held {
+				started = append(started, claim)
+				if sent := r.send(random, claim); sent != pods {
+					t.Fatalf("seed %d: %s was held, and only %d of its %d pods have a place", seed, claim.Gang, sent, pods)
+				}
+			}
+			// A node is drained, and its pods are replaced.
+			drained := site.NodeID(1 + random.IntN(8))
+			for _, claim := range started {
+				r.run(claim.Gang[len("s/"):], drained, 0)
+				claim.Allowed = NewNodeSet(slices.DeleteFunc([]site.NodeID{1, 2, 3, 4, 5, 6, 7, 8}, func(id site.NodeID) bool { return id == drained })...)
+				placed += r.send(random, claim)
+			}
+			r.claim()
+			for job := range r.Waiting() {
+				t.Fatalf("seed %d: %s was placed, and runs without its watts", seed, job.Gang)
+			}
+		}
+	}
+	if placed < 500 {
+		t.Errorf("only %d pods were replaced", placed)
+	}
 }

@@ -60,6 +60,10 @@ type round struct {
 	// spent is what has been given out so far, and kept what is kept for those who have been passed.
 	spent, kept state.Load
 	paced       bool
+	// unheld counts the accelerators of the claims that wait.
+	unheld int
+	// heldBack is set by [round.holdBack], by gang.
+	heldBack map[string][]state.Share
 	// These are nil until a claim needs them.
 	survey       *survey
 	curtailments *shed.Plan
@@ -69,8 +73,9 @@ type round struct {
 func (p *Planner) Plan(now site.Time, s *state.State, world World) *state.Admission {
 	p.began = cmp.Or(p.began, now)
 	p.judged, p.keeps, p.contending = map[string]Judgement{}, nil, 0
+	p.places = map[string][]state.Share{}
 	p.followShortage(now, s)
-	r := &round{Planner: p, World: world, state: s, spent: state.Load{}, kept: state.Load{}}
+	r := &round{Planner: p, World: world, state: s, spent: state.Load{}, kept: state.Load{}, heldBack: map[string][]state.Share{}}
 	r.release(now)
 	r.admitWaiting()
 	r.reserve(now)
@@ -195,6 +200,10 @@ func (r *round) reserve(now site.Time) {
 			if scheduler.leaving[claim.Gang] && r.Judge(r.state, claim).Verdict == Held { // it starts again under its name
 				delete(scheduler.leaving, claim.Gang)
 			}
+			r.holdBack(claim)
+			if !claim.Started && !claim.Probe && r.state.Reservation(claim.Gang) == nil {
+				r.unheld += claim.size()
+			}
 			at := place{claim.Priority, scheduler.since[claim.Gang]}
 			switch {
 			case claim.Started || claim.Probe:
@@ -230,6 +239,9 @@ func (r *round) try(at place, claim *Claim) Judgement {
 	if held != nil && !claim.Started && !claim.Probe && (!funded(r.state, held) || claim.outlived(held)) {
 		r.plan.Releases = append(r.plan.Releases, claim.Gang)
 		return Judgement{}
+	}
+	if held != nil && claim.Placing > 0 && serves(r.state, held, claim) {
+		return r.place(claim, held)
 	}
 	chosen, possible := r.choose(claim)
 	limit, short := shortOf(chosen.load, r.left)
@@ -273,7 +285,6 @@ func (r *round) try(at place, claim *Claim) Judgement {
 		return Judgement{Verdict: Ramp}
 	}
 	r.take(claim, chosen)
-	r.plan.Reserves = append(r.plan.Reserves, state.Reservation{Gang: claim.Gang, Project: claim.Project, Priority: claim.Priority, Shares: chosen.shares})
 	return Judgement{}
 }
 

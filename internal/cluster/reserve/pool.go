@@ -26,6 +26,7 @@ type outlook struct {
 
 // choosePool is choose for a gang whose nodes its scheduler has yet to choose. It is given the widest region in which
 // every cap could power all of it that might land there: the whole site, or a pool or a rack that its scheduler can keep it to.
+// It may be divided if there is none, or if that would hold up others.
 func (r *round) choosePool(claim *Claim) (_ choice, possible bool) {
 	has := state.CountOf(r.state.Admitted(claim.Gang))
 	if held := r.state.Reservation(claim.Gang); held != nil {
@@ -40,7 +41,7 @@ func (r *round) choosePool(claim *Claim) (_ choice, possible bool) {
 		return now.search()
 	}
 	// A search visits every rack, and a line has many gangs that are alike. Those behind one that must wait fare no better.
-	key := shape{claim.Accelerators, claim.PerNode, claim.Even, claim.Racks, claim.Sheddable, claim.Probe, claim.TimeLimit, claim.Allowed, fmt.Sprint(claim.Pools)}
+	key := shape{claim.Accelerators, claim.PerNode, claim.Even, claim.Racks, claim.Divisible, claim.Sheddable, claim.Probe, claim.TimeLimit, claim.Allowed, fmt.Sprint(claim.Pools)}
 	found, known := r.survey.waiting[key]
 	if !known {
 		found.choice, found.possible = now.search()
@@ -53,11 +54,11 @@ func (r *round) choosePool(claim *Claim) (_ choice, possible bool) {
 
 // shape is all of a claim that a search depends on, if its gang has nothing yet.
 type shape struct {
-	size, perNode                 int
-	even, racks, sheddable, probe bool
-	limit                         time.Duration
-	allowed                       NodeSet
-	pools                         string
+	size, perNode                            int
+	even, racks, divisible, sheddable, probe bool
+	limit                                    time.Duration
+	allowed                                  NodeSet
+	pools                                    string
 }
 
 // outcome is what a search returns.
@@ -95,6 +96,11 @@ func (o outlook) search() (_ choice, possible bool) {
 // ways yields the choices that fit. Among pools and among racks, those that have most watts left come first.
 func (o outlook) ways() iter.Seq[choice] {
 	return func(yield func(choice) bool) {
+		if o.claim.Divisible && o.crowds() {
+			if c, ok := o.divided(); ok && !yield(c) {
+				return
+			}
+		}
 		if free := o.onTheSite(); o.siteHasRoom(free) {
 			if c := o.within(free, o.survey.cells); fits(c, o.room) && !yield(c) {
 				return
@@ -108,6 +114,9 @@ func (o outlook) ways() iter.Seq[choice] {
 			if c := o.keptTo(in); fits(c, o.room) && !yield(c) {
 				return
 			}
+		}
+		if c, ok := o.divided(); ok {
+			yield(c)
 		}
 	}
 }
@@ -280,8 +289,9 @@ func (o outlook) within(c choice, cells []*cell) choice {
 	return c
 }
 
-// take counts a choice as made. It spends only the watts that the state will count for it.
+// take plans a choice. It spends only the watts that the state will count for it.
 func (r *round) take(claim *Claim, c choice) {
 	add(r.spent, r.exactly(claim, c.shares).load)
 	r.promiseAnew(claim.Gang, c.shares)
+	r.plan.Reserves = append(r.plan.Reserves, state.Reservation{Gang: claim.Gang, Project: claim.Project, Priority: claim.Priority, Shares: c.shares})
 }

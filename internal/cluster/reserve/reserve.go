@@ -43,6 +43,11 @@ type Claim struct {
 	Pools                 []Pool
 	// Racks says that it could also keep it to any one rack in those. Even says that the gang takes only PerNode at a time.
 	Racks, Even bool
+	// Divisible says that it could send each member to the nodes of any one cell.
+	Divisible bool
+	// Placing is set while it holds back members of a gang that has started. It counts their accelerators, and those of the
+	// members that are on nodes which are heard from, or have been sent to a cell.
+	Placing int
 	// Allowed are the nodes that such a gang may get.
 	Allowed NodeSet
 	// Starting is how many of the accelerators the scheduler has yet to let start, or 0 if it does not say.
@@ -52,7 +57,7 @@ type Claim struct {
 	TimeLimit time.Duration
 	// Started says that the scheduler has let the gang start already. The claim restores or resizes its reservation.
 	Started bool
-	// Probe only asks whether the gang is too large or, if it names its nodes, must wait for a curtailment.
+	// Probe only asks whether the gang is too large or, if it gives Nodes or PerNode, must wait for a curtailment.
 	Probe bool
 
 	// leftover is set by [Planner.withLeftover].
@@ -88,7 +93,7 @@ const (
 	Ramp              // starting it now would break the swing budget
 	TooLarge          // it would lack watts even if no other job ran
 	Restore           // a restored cluster holds its queue
-	Possible          // it is a probe, and is not too large
+	Possible          // it is a probe that is not too large, or it is placing members and has been told where
 	Curtailed         // a curtailment could not be met with it running
 )
 
@@ -107,6 +112,7 @@ type Planner struct {
 
 	// These are of the last plan.
 	judged     map[string]Judgement
+	places     map[string][]state.Share
 	keeps      []keep
 	contending int
 }
@@ -147,7 +153,7 @@ func (p *Planner) Ask(now site.Time, request Request) {
 
 // Judge says how a claim stands. Only the state can show that it is held.
 func (p *Planner) Judge(s *state.State, claim *Claim) Judgement {
-	if r := s.Reservation(claim.Gang); !claim.Probe && r != nil && serves(s, r, p.withLeftover(s, claim)) && (claim.Started || funded(s, r)) {
+	if r := s.Reservation(claim.Gang); !claim.Probe && claim.Placing == 0 && r != nil && serves(s, r, p.withLeftover(s, claim)) && (claim.Started || funded(s, r)) {
 		return Judgement{Verdict: Held}
 	}
 	return p.judged[claim.Gang]

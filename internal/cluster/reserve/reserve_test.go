@@ -7,7 +7,6 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
-	"splay/test/openbug"
 )
 
 const whole = state.WholeSite
@@ -289,10 +288,9 @@ func TestAWorkloadWaitsForItsFeederThoughNoAcceleratorIsFree(t *testing.T) {
 
 func TestAWorkloadThatNoOneFeederCanPowerStarts(t *testing.T) {
 	r := newRig(t, first, first, second, second)
+	r.divisible = true
 	r.powers(0, 12)
 	r.powers(1, 12)
 	r.claim(sized("huge", 32, first, second), sized("wide", 16, first, second))
-	wide := r.Judge(r.State, &r.request.Claims[1]).Verdict
-	r.want(TooLarge, wide)
-	openbug.Expect(t, "a workload that fits only across feeders never starts", wide != Held, "its verdict is %v", wide)
+	r.want(TooLarge, Held)
 }

@@ -27,6 +27,8 @@ type rig struct {
 	request Request
 	// deferred is as in [state.Adopt].
 	deferred bool
+	// divisible makes every claim so, as those of the check for Kueue are.
+	divisible bool
 	// applied, if set, is called after each command with the state before it.
 	applied func(before *state.State, c *state.Command)
 }
@@ -108,6 +110,9 @@ func sized(name string, count int, pools ...Pool) Claim {
 // claim has the scheduler make these claims.
 func (r *rig) claim(claims ...Claim) {
 	r.Helper()
+	for i := range claims {
+		claims[i].Divisible = claims[i].Divisible || r.divisible
+	}
 	r.request.Claims = claims
 	r.settle()
 }

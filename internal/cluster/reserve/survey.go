@@ -153,16 +153,20 @@ func (r *round) accelerators(node *state.Node) (all, free int) {
 // Those are no longer free, and are still pending.
 func (r *round) arriving(node *state.Node) (count int) {
 	for _, work := range node.Work {
-		if held := r.state.Reservation(work.Gang); held == nil || len(held.Pending) == 0 {
-			continue
+		if held := r.state.Reservation(work.Gang); held != nil && len(held.Pending) > 0 {
+			count += r.arrivingOf(node, work.Gang)
 		}
-		var admitted site.Slots
-		if _, task := r.state.GangTask(node.ID, work.Gang); task != nil {
-			admitted = task.Slots &^ task.Unadmitted
-		}
-		count += (work.Slots &^ admitted).Count()
 	}
 	return count
+}
+
+// arrivingOf counts a node's accelerators that a gang uses, and that are not admitted.
+func (r *round) arrivingOf(node *state.Node, gang string) int {
+	var admitted site.Slots
+	if _, task := r.state.GangTask(node.ID, gang); task != nil {
+		admitted = task.Slots &^ task.Unadmitted
+	}
+	return (node.InUse(gang) &^ admitted).Count()
 }
 
 // stocksOf returns what each cell has on some nodes.

@@ -17,6 +17,7 @@ type Share struct {
 	Each  site.Watts `cbor:"3,keyasint,omitempty"`
 	Count int        `cbor:"4,keyasint"`
 	// Node is set if they are all on one node that has named limits above it.
+	// If their scheduler has yet to choose their nodes, it stands for all that are beneath the same caps.
 	Node site.NodeID `cbor:"300,keyasint,omitempty" since:"3"`
 }
 
@@ -146,7 +147,7 @@ func (s *State) grant(r Reservation) bool {
 }
 
 // Pending returns what is left of shares once a gang's admitted accelerators are taken from them.
-// Those come first from their own nodes' shares, and then from those that are like them.
+// Those come first from their own nodes' shares, then from those beneath the same caps, and then from those that are like them.
 // The rest have gone elsewhere than was planned, and come from any,
 // except that one in the shadow never stands for a governed one on a given feeder.
 func (s *State) Pending(gang string, shares []Share) []Share {
@@ -174,6 +175,9 @@ func (s *State) Pending(gang string, shares []Share) []Share {
 			}
 		}
 	}
+	if s.Version() >= V4 {
+		take(s.beneathSameCaps)
+	}
 	take(func(from, taken Share) bool {
 		return from.Shadow == taken.Shadow && (from.Feeder == WholeSite || from.Feeder == taken.Feeder && from.Each == taken.Each)
 	})
@@ -183,6 +187,18 @@ func (s *State) Pending(gang string, shares []Share) []Share {
 		return nil
 	}
 	return left
+}
+
+// beneathSameCaps reports whether a share that names a node is beneath just the caps of an admitted one.
+func (s *State) beneathSameCaps(share, admitted Share) bool {
+	pools := func(id site.NodeID) []int {
+		if node := s.Node(id); node != nil {
+			return s.PoolsOf(node)
+		}
+		return nil
+	}
+	alike := share.Node != 0 && share.Feeder == admitted.Feeder && share.Shadow == admitted.Shadow
+	return alike && slices.Equal(pools(share.Node), pools(admitted.Node))
 }
 
 // renewPending follows a change in a gang's admitted accelerators.

@@ -127,6 +127,7 @@ func gangClaim(c *pb.Claim) (reserve.Claim, *state.Refusal) {
 		Nodes: map[site.NodeID]int{}, Accelerators: int(c.GetGpus()), PerNode: int(c.GetGpusPerNode()),
 		Starting: int(c.GetStartingGpus()), Allowed: reserve.NodeSet(c.GetAllowedNodes()), Even: c.GetEven(), Racks: c.GetRacks(),
 		Sheddable: c.GetSheddable(), TimeLimit: time.Duration(c.GetTimeLimitS()) * time.Second,
+		Divisible: c.GetDivisible(), Placing: int(c.GetPlacingGpus()),
 	}
 	for id, count := range c.GetNodeGpus() {
 		if count == 0 {
@@ -143,6 +144,8 @@ func gangClaim(c *pb.Claim) (reserve.Claim, *state.Refusal) {
 	switch {
 	case (len(claim.Nodes) > 0) == (claim.Accelerators > 0):
 		return claim, &state.Refusal{Reason: "give either node_gpus or gpus"}
+	case claim.Placing > 0 && (!claim.Started || claim.Probe || claim.Accelerators == 0):
+		return claim, &state.Refusal{Reason: "placing_gpus: it is only for a gang that has started, and is claimed by its size"}
 	case claim.Accelerators > state.MaxNodes*site.MaxAccelerators:
 		return claim, &state.Refusal{Reason: "gpus: no site has so many"}
 	}
@@ -151,8 +154,11 @@ func gangClaim(c *pb.Claim) (reserve.Claim, *state.Refusal) {
 
 func reserveResponse(scheduler string, got *controller.Reserved) *pb.ReserveResponse {
 	response := &pb.ReserveResponse{Silent: got.Silent, Short: got.Short, Shed: got.Shed, Stopping: got.Stopping, Reservations: map[string]*pb.Reservation{}}
-	for _, j := range got.Judgements {
-		judgement := &pb.Judgement{Verdict: pb.Verdict(j.Verdict)}
+	for i, j := range got.Judgements {
+		judgement := &pb.Judgement{Verdict: pb.Verdict(j.Verdict), PlacedGpus: map[uint32]uint32{}}
+		for _, share := range got.Places[i] {
+			judgement.PlacedGpus[uint32(share.Node)] = uint32(share.Count)
+		}
 		switch pool, named := j.Limit.Pool(); {
 		case j.Verdict != reserve.Watts && j.Verdict != reserve.Turn && j.Verdict != reserve.TooLarge:
 		case named:
@@ -169,9 +175,12 @@ func reserveResponse(scheduler string, got *controller.Reserved) *pb.ReserveResp
 	}
 	for r := range got.State.Reservations(scheduler) {
 		held := &pb.Reservation{Gpus: uint32(state.CountOf(r.Shares)), PendingGpus: uint32(state.CountOf(r.Pending))}
+		held.Placed = slices.ContainsFunc(r.Shares, func(share state.Share) bool { return share.Node != 0 })
 		if len(r.Shares) == 1 && r.Shares[0].Feeder != state.WholeSite {
 			held.Pool = &pb.Pool{Feeder: uint32(r.Shares[0].Feeder), Shadow: r.Shares[0].Shadow}
-			held.Rack = rackName(got.State, got.State.Node(r.Shares[0].Node))
+			if !r.Shares[0].Shadow && len(got.State.Tree().Pools) > 0 {
+				held.Rack = rackName(got.State, got.State.Node(r.Shares[0].Node))
+			}
 		}
 		response.Reservations[r.Gang] = held
 	}

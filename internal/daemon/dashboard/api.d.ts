@@ -232,9 +232,9 @@ declare namespace pb {
   interface Work { gang: string; name: string; user: string; priority: number; gpu_mask: string; members: number; total: number; project: string; age_s: number; }
   interface MissedWork { work?: Work; run: string; ended_ago_s: number; inherited: boolean; }
   interface AdoptedTask { job: string; gang: string; }
-  interface Claim { gang: string; project: string; priority: number; node_gpus: Record<string, number>; gpus: number; gpus_per_node: number; pools: Array<Pool>; started: boolean; probe: boolean; starting_gpus: number; allowed_nodes: string; even: boolean; racks: boolean; sheddable: boolean; time_limit_s: number; }
-  interface Judgement { verdict: string; feeder?: number; limit: string; limit_part: number; reason: string; }
-  interface Reservation { gpus: number; pending_gpus: number; pool?: Pool; rack: string; }
+  interface Claim { gang: string; project: string; priority: number; node_gpus: Record<string, number>; gpus: number; gpus_per_node: number; pools: Array<Pool>; started: boolean; probe: boolean; starting_gpus: number; allowed_nodes: string; even: boolean; racks: boolean; sheddable: boolean; time_limit_s: number; divisible: boolean; placing_gpus: number; }
+  interface Judgement { verdict: string; feeder?: number; limit: string; limit_part: number; reason: string; placed_gpus: Record<string, number>; }
+  interface Reservation { gpus: number; pending_gpus: number; pool?: Pool; rack: string; placed: boolean; }
   interface NodeRoom { name: string; shadow: boolean; silent: boolean; gangs: Record<string, number>; feeder: number; gpus: number; least_w: number; limit_parts: Array<number>; id: number; rack: string; }
   interface Node { id: number; name: string; address: string; feeder: number; hardware?: Hardware; state: string; reason: string; free_gpus: number; jobs: Array<string>; floor_w: number; out_of_service: Array<number>; model: string; aside_until?: string; mode: string; version: string; containment?: Containment; resources?: Resources; free_resources?: Resources; meter: string; unused_base_w: number; rack: string; grant?: Grant; }
   interface NodeCounts { ready: number; draining: number; down: number; revoked: number; unknown: number; }

@@ -5,6 +5,7 @@ package main
 import (
 	"context"
 	"errors"
+	"net"
 	"os"
 	"os/signal"
 	"syscall"
@@ -20,6 +21,7 @@ import (
 	"k8s.io/client-go/informers"
 	"k8s.io/client-go/kubernetes"
 	"k8s.io/client-go/rest"
+	"k8s.io/client-go/tools/cache"
 	"k8s.io/client-go/tools/clientcmd"
 	podresources "k8s.io/kubelet/pkg/apis/podresources/v1"
 
@@ -122,9 +124,36 @@ func admitCommand(o *options) *cobra.Command {
 		}
 		caches.Start(ctx.Done())
 		caches.WaitForCacheSync(ctx.Done())
+		c.Gate.API = api
+		if c.Gate.Host, err = o.ownAddress(config); err != nil {
+			return err
+		}
+		pods := dynamicinformer.NewFilteredDynamicInformer(api, admission.Pods, "", 0, nil, func(list *metav1.ListOptions) { list.LabelSelector = admission.PlacedLabel })
+		c.Pods, c.PodsListed = pods.Lister(), pods.Informer().HasSynced
+		go pods.Informer().Run(ctx.Done())
+		go func() { // the checks are answered even under an earlier release's manifest, which allows neither of these
+			if cache.WaitForCacheSync(ctx.Done(), pods.Informer().HasSynced) {
+				_ = wait.Repeat(ctx, time.Second, "pods cannot be placed", func() error { return c.Gate.Serve(ctx) })
+			}
+		}()
 		return wait.Repeat(ctx, admission.Every, "workloads may be waiting for nothing", func() error { return c.Update(ctx, time.Now()) })
 	}
 	return cmd
+}
+
+// ownAddress returns the address from which this machine reaches the API server, or "" in a pod. It sends nothing.
+func (o *options) ownAddress(config *rest.Config) (string, error) {
+	server, _, err := rest.DefaultServerUrlFor(config)
+	if err != nil || o.kubeconfig == "" {
+		return "", err
+	}
+	route, err := net.Dial("udp", net.JoinHostPort(server.Hostname(), "443"))
+	if err != nil {
+		return "", err
+	}
+	defer route.Close()
+	host, _, err := net.SplitHostPort(route.LocalAddr().String())
+	return host, err
 }
 
 func connect(path string) (*client.Client, error) {

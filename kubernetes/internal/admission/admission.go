@@ -47,12 +47,15 @@ const (
 
 // Controller answers the checks. Its listers are caches, which may lag.
 type Controller struct {
-	API                                            dynamic.Interface
-	Workloads, Checks, LimitRanges, Nodes, Flavors cache.GenericLister
-	Splay                                          pb.SplayClient
-	Resource                                       corev1.ResourceName
+	API                                                  dynamic.Interface
+	Workloads, Checks, LimitRanges, Nodes, Flavors, Pods cache.GenericLister
+	Splay                                                pb.SplayClient
+	Resource                                             corev1.ResourceName
 	// Priorities gives the priority in splay of each priority class.
 	Priorities map[string]int
+	// PodsListed reports whether Pods has been filled.
+	PodsListed func() bool
+	Gate       Gate
 
 	answer *pb.ReserveResponse // the latest
 	pools  pools
@@ -61,6 +64,11 @@ type Controller struct {
 	// had holds each workload as it was when it last had quota. Kueue may have
 	// admitted it in part, and forgets that on eviction. It would admit as much again.
 	had map[types.UID]entry
+	// anywhere counts the accelerators of each gang's first pods that have yet to come, if it has watts wherever they land.
+	anywhere map[string]int
+	// sent holds the [sentAnnotation] of each pod that has been let through, for as long as the cache shows it at the gate.
+	sent    map[types.UID]string
+	placing map[string]*placing // by gang
 }
 
 // entry is a workload that has one of this controller's checks.
@@ -82,7 +90,7 @@ type verdict struct {
 type sorted struct {
 	// admitted have been passed, and run or are about to. waiting have their quota, and are in their turn.
 	admitted, waiting []entry
-	// aside gave up their quota, because they were too large.
+	// aside gave up their quota, because they were too large or had to wait for a curtailment.
 	aside []entry
 	// settled need no word of the controllers.
 	settled []verdict
@@ -91,6 +99,8 @@ type sorted struct {
 	// kept are the gangs that have a workload which runs and may not be evicted. evicted are those whose pods may still be stopping.
 	kept    map[string]bool
 	evicted []string
+	// checked are the gangs of all that have one of this controller's checks.
+	checked map[string]bool
 }
 
 // Update asks for the watts of the workloads that wait, passes those that have them, and tells the others why they wait.
@@ -115,12 +125,20 @@ func (c *Controller) Update(ctx context.Context, now time.Time) error {
 	all := c.sort(now, workloads, names)
 	var judged judgements
 	err = c.readPools(ctx, now)
+	free, unreadPods := c.readPods(&all)
 	if err == nil {
 		judged, err = c.reserve(ctx, &all)
 	}
+	if err != nil {
+		c.placing = nil
+	}
+	return errors.Join(err, c.answerChecks(ctx, now, &all, judged), c.placePods(ctx, free, judged), unread, unreadPods)
+}
 
+// answerChecks writes the verdicts, for a second at most.
+func (c *Controller) answerChecks(ctx context.Context, now time.Time, all *sorted, judged judgements) (err error) {
 	// Passes are taken back before any is given, and both come before mere changes of reason.
-	verdicts := slices.Concat(all.settled, c.decide(&all, judged))
+	verdicts := slices.Concat(all.settled, c.decide(all, judged))
 	slices.SortStableFunc(verdicts, func(a, b verdict) int { return a.urgency() - b.urgency() })
 	ctx, cancel := context.WithTimeout(ctx, 2*answerFor) // for a write that is under way at the end
 	defer cancel()
@@ -135,7 +153,7 @@ func (c *Controller) Update(ctx context.Context, now time.Time) error {
 			err = errors.Join(err, c.requeue(ctx, now, w, judged[w.UID]))
 		}
 	}
-	return errors.Join(err, unread)
+	return err
 }
 
 func (v verdict) urgency() int {
@@ -150,6 +168,7 @@ func (v verdict) urgency() int {
 
 func (c *Controller) sort(now time.Time, workloads []*workload, checks []string) sorted {
 	all, passed, had := sorted{smallest: math.MaxInt, kept: map[string]bool{}}, map[types.UID]string{}, map[types.UID]entry{}
+	all.checked = map[string]bool{}
 	for _, workload := range workloads {
 		w := entry{workload: workload, check: workload.check(checks)}
 		if w.is("Finished") {
@@ -165,6 +184,9 @@ func (c *Controller) sort(now time.Time, workloads []*workload, checks []string)
 		}
 		if w.check < 0 {
 			continue
+		}
+		for _, name := range w.gangs(c.Resource) {
+			all.checked[name] = true
 		}
 		w.parts, w.gpus, w.pods = w.split(c.Resource)
 		if last, known := c.had[w.UID]; w.gpus > 0 {
@@ -209,8 +231,8 @@ func ahead(a, b entry) int {
 		cmp.Compare(b.Spec.Priority, a.Spec.Priority), a.CreationTimestamp.Compare(b.CreationTimestamp.Time), cmp.Compare(a.UID, b.UID))
 }
 
-// decide judges the workloads that wait, and evicts those that are shed. One that is too large gives up its quota,
-// if one that could run waits for quota. judged is nil if the controllers did not answer.
+// decide judges the workloads that wait, and evicts those that are shed. One that is too large or must wait for a curtailment
+// gives up its quota, if one that could run waits for quota. judged is nil if the controllers did not answer.
 //
 // This check answers last. Another may take hours, and a pass would stand whatever became of the caps or of splay.
 func (c *Controller) decide(all *sorted, judged judgements) (verdicts []verdict) {
@@ -221,7 +243,7 @@ func (c *Controller) decide(all *sorted, judged judgements) (verdicts []verdict)
 			v.state, v.why = ready, fits
 		case judged == nil:
 			v.why = "waiting for splay's controllers, which do not answer"
-		case said == pb.Verdict_VERDICT_TOO_LARGE || said == pb.Verdict_VERDICT_INVALID:
+		case said == pb.Verdict_VERDICT_TOO_LARGE || said == pb.Verdict_VERDICT_INVALID || said == pb.Verdict_VERDICT_CURTAILED:
 			if all.smallest == 0 || mayFit(judged[smallest]) {
 				v.state = aside
 			}
@@ -268,6 +290,12 @@ func (c *Controller) write(ctx context.Context, now time.Time, v verdict) error 
 	err := c.patch(ctx, Workloads, &v.ObjectMeta, changes...)
 	if v.state == ready && err == nil {
 		c.passed[v.UID] = v.ResourceVersion
+		if c.anywhere == nil {
+			c.anywhere = map[string]int{}
+		}
+		for _, p := range v.parts {
+			c.anywhere[p.gang] += p.gpus
+		}
 		slog.Info("a workload may start", "namespace", v.Namespace, "name", v.Name, "gpus", v.gpus)
 	}
 	return err
@@ -282,7 +310,7 @@ func (c *Controller) requeue(ctx context.Context, now time.Time, w entry, probed
 		return c.patch(ctx, Workloads, &w.ObjectMeta, change{Op: "remove", Path: path})
 	case w.Status.Requeue.At.After(now.Add(asideFor / 2)):
 		return nil
-	case known && mayFit(probed) && had.topology(had.parts[0].sets[0]) != nil: // Kueue may choose other nodes by now
+	case known && (mayFit(probed) || probed.GetVerdict() == pb.Verdict_VERDICT_CURTAILED) && had.topology(had.parts[0].sets[0]) != nil: // Kueue may choose other nodes by now
 		return c.patch(ctx, Workloads, &w.ObjectMeta, change{Op: "remove", Path: path})
 	}
 	return c.patch(ctx, Workloads, &w.ObjectMeta, change{"replace", path, metav1.NewTime(now.Add(asideFor))})
@@ -291,11 +319,17 @@ func (c *Controller) requeue(ctx context.Context, now time.Time, w entry, probed
 // updates returns what the workload's pods need for their nodes to put its gang together, and to stay in the pool or rack that has
 // their watts.
 func (c *Controller) updates(w entry) (updates []podSetUpdate) {
-	selectors := map[string]labels.Set{}
+	selectors, marks := map[string]labels.Set{}, map[string]labels.Set{}
 	for _, p := range w.parts {
+		selector, enough := c.pools.selector(c.answer.GetReservations()[p.gang], c.pools.reach(w.workload, p, c.Resource))
 		for _, set := range p.sets {
-			if w.topology(set) == nil {
-				selectors[set] = c.pools.selector(c.answer.GetReservations()[p.gang])
+			if w.topology(set) != nil {
+				continue
+			}
+			selectors[set] = selector
+			_, copied := w.spec(set).Template.Labels[PlacedLabel]
+			if !copied && (!enough || c.divisible(w, p) && c.pools.spreads(w.workload, set, selector)) {
+				marks[set] = labels.Set{PlacedLabel: "true"}
 			}
 		}
 	}
@@ -309,7 +343,7 @@ func (c *Controller) updates(w entry) (updates []podSetUpdate) {
 		for key := range w.spec(set.Name).Template.Annotations {
 			delete(annotations, key)
 		}
-		updates = append(updates, podSetUpdate{set.Name, annotations, selectors[set.Name]})
+		updates = append(updates, podSetUpdate{set.Name, marks[set.Name], annotations, selectors[set.Name]})
 	}
 	return updates
 }
@@ -337,11 +371,15 @@ type change struct {
 	Value any    `json:"value,omitempty"`
 }
 
-// patch changes an object's status, unless the object has changed since it was read.
+// patch changes a pod or another object's status, unless it has changed since it was read.
 func (c *Controller) patch(ctx context.Context, resource schema.GroupVersionResource, object *metav1.ObjectMeta, changes ...change) error {
 	patch, err := json.Marshal(append([]change{{"replace", "/metadata/resourceVersion", object.ResourceVersion}}, changes...))
+	subresource := []string{"status"}
+	if resource == Pods {
+		subresource = nil
+	}
 	if err == nil {
-		_, err = c.API.Resource(resource).Namespace(object.Namespace).Patch(ctx, object.Name, types.JSONPatchType, patch, metav1.PatchOptions{}, "status")
+		_, err = c.API.Resource(resource).Namespace(object.Namespace).Patch(ctx, object.Name, types.JSONPatchType, patch, metav1.PatchOptions{}, subresource...)
 	}
 	return err
 }

@@ -25,18 +25,18 @@ import (
 type rig struct {
 	Controller
 	*testing.T
-	workloads      cache.Indexer
-	ranges         cache.Indexer
-	nodes, flavors cache.Indexer
-	splay          fakeSplay
-	passes         []string
-	patches        []string
+	workloads            cache.Indexer
+	ranges               cache.Indexer
+	nodes, flavors, pods cache.Indexer
+	splay                fakeSplay
+	passes               []string
+	patches              []string
 }
 
 func newRig(t *testing.T) *rig {
 	t.Helper()
 	r, checks := &rig{T: t, workloads: cache.NewIndexer(cache.MetaNamespaceKeyFunc, nil)}, cache.NewIndexer(cache.MetaNamespaceKeyFunc, nil)
-	for _, indexer := range []*cache.Indexer{&r.ranges, &r.nodes, &r.flavors} {
+	for _, indexer := range []*cache.Indexer{&r.ranges, &r.nodes, &r.flavors, &r.pods} {
 		*indexer = cache.NewIndexer(cache.MetaNamespaceKeyFunc, nil)
 	}
 	r.splay.held = map[string]*pb.Reservation{}
@@ -59,6 +59,7 @@ func newRig(t *testing.T) *rig {
 		Nodes: cache.NewGenericLister(r.nodes, Nodes.GroupResource()), Flavors: cache.NewGenericLister(r.flavors, Flavors.GroupResource()),
 		Workloads: cache.NewGenericLister(r.workloads, Workloads.GroupResource()), Checks: cache.NewGenericLister(checks, Checks.GroupResource()),
 		LimitRanges: cache.NewGenericLister(r.ranges, LimitRanges.GroupResource()),
+		Pods:        cache.NewGenericLister(r.pods, Pods.GroupResource()), PodsListed: func() bool { return true },
 	}
 	return r
 }

@@ -25,7 +25,7 @@ const smallest types.UID = "smallest"
 type asking struct {
 	*pb.ReserveRequest
 	budget hold.Budget
-	// askers has the workload of each claim, or "" for one that has been passed.
+	// askers has the workload of each claim, or the gang for one that has been passed.
 	askers []types.UID
 	judged judgements
 }
@@ -67,14 +67,21 @@ func (c *Controller) claim(w entry, p *part, started int) *pb.Claim {
 	}
 	claim.Gpus, claim.GpusPerNode, claim.Even = size(started+p.gpus), size(p.perPod), !p.uneven
 	claim.Pools, claim.Racks, claim.AllowedNodes = reach.pools, reach.racks, reach.allowed
+	claim.Divisible = c.divisible(w, p)
 	return claim
 }
 
-// probeParts asks whether a workload that has or had quota is too large.
-func (c *Controller) probeParts(a *asking, w entry) {
+// divisible reports whether each pod of a part of a workload can be sent to nodes of this controller's choice.
+func (c *Controller) divisible(w entry, p *part) bool {
+	return c.Gate.Works() && !w.hasPods() && !slices.ContainsFunc(p.sets, func(set string) bool { return w.topology(set) != nil })
+}
+
+// probeParts asks whether a workload that has or had quota is too large, or must wait for a curtailment.
+func (c *Controller) probeParts(a *asking, all *sorted, w entry) {
 	for i, p := range w.parts {
 		claim := c.claim(w, p, 0)
 		claim.Gang, claim.Probe = fmt.Sprint(gang.Scheduler, w.UID, ".", i), true
+		claim.Sheddable = w.sheddable() && !all.kept[p.gang]
 		a.add(w.UID, claim)
 	}
 }
@@ -120,11 +127,15 @@ func (c *Controller) reserve(ctx context.Context, all *sorted) (judgements, erro
 	if all.smallest != math.MaxInt {
 		a.probe(smallest, all.smallest)
 	}
+	// A gang has one claim. Its pods are placed before another of its workloads is passed.
+	placing := func(w entry, p *part) bool {
+		return c.placing[p.gang] != nil && sizes[p.gang] > 0 && w.state().State != ready
+	}
 	var turns []entry
 	for _, w := range all.waiting {
 		switch {
 		case w.gpus == 0 || w.awaitsOthers(w.check):
-		case slices.ContainsFunc(w.parts, func(p *part) bool { return claimed[p.gang] }):
+		case slices.ContainsFunc(w.parts, func(p *part) bool { return claimed[p.gang] || placing(w, p) }):
 			a.judged[w.UID] = &pb.Judgement{Verdict: pb.Verdict_VERDICT_TURN}
 		default:
 			turns = append(turns, w)
@@ -133,13 +144,17 @@ func (c *Controller) reserve(ctx context.Context, all *sorted) (judgements, erro
 			}
 		}
 	}
-	// A reservation shrinks as pods finish, and is made again if it has lapsed. It does not grow: a pod that a
+	// A reservation shrinks as pods finish, and is made again if it has lapsed. It grows only for pods at the gate: another that a
 	// namespace's new default has made larger is admitted on its node, if it fits, as any adopted work is.
 	for _, w := range all.admitted {
 		for _, p := range w.parts {
 			held := int(c.answer.GetReservations()[p.gang].GetGpus())
-			if c.answer != nil && !claimed[p.gang] && (held == 0 || held > sizes[p.gang]) {
-				a.add("", &pb.Claim{Gang: p.gang, Gpus: size(sizes[p.gang]), Started: true})
+			if pods := c.placing[p.gang]; c.answer != nil && !claimed[p.gang] && (held == 0 || held > sizes[p.gang] || pods != nil) {
+				claim := &pb.Claim{Gang: p.gang, Gpus: size(sizes[p.gang]), Started: true}
+				if pods != nil {
+					pods.ask(claim)
+				}
+				a.add(types.UID(p.gang), claim)
 			}
 			claimed[p.gang] = true
 		}
@@ -155,12 +170,12 @@ func (c *Controller) reserve(ctx context.Context, all *sorted) (judgements, erro
 	}
 	for _, w := range all.waiting {
 		if w.awaitsOthers(w.check) {
-			c.probeParts(&a, w)
+			c.probeParts(&a, all, w)
 		}
 	}
 	for _, w := range all.aside {
 		if had, known := c.had[w.UID]; known {
-			c.probeParts(&a, had)
+			c.probeParts(&a, all, had)
 		} else {
 			a.probe(w.UID, w.leastSize(c.Resource))
 		}

@@ -132,6 +132,29 @@ func TestAWorkloadThatWaitsForACurtailmentGivesUpItsQuota(t *testing.T) {
 	r.workload("short", 0, 0, pending, "", append(unreserved, `"priority"`, asks(1))...)
 	r.wantPassed(8)
 	r.wantPatch("long", "curtailment")
-	evicted := slices.ContainsFunc(r.patches, func(p string) bool { return strings.Contains(p, "Evicted") })
-	openbug.Expect(t, "a workload keeps its quota while it waits for a curtailment", !evicted, "the patches are %v", r.patches)
+	r.wantPatch("long", "Evicted")
+
+	queued := append([]string{`"splay", "state"`, `"splay", "requeueAfterSeconds": 600, "state"`, `"conditions"`, `"requeueState": {"requeueAt": "2999-01-01T00:00:00Z"}, "conditions"`}, unreserved...)
+	r.workload("long", 0, 8, pending, "", queued...)
+	r.splay.curtailed = gang.Scheduler + "long.0"
+	r.wantPassed(8)
+	if slices.ContainsFunc(r.patches, func(p string) bool { return strings.Contains(p, "remove") }) {
+		t.Errorf("it is queued again during the curtailment: %v", r.patches)
+	}
+	r.splay.curtailed = ""
+	r.wantPassed(8)
+	r.wantPatch("long", "remove")
+}
+
+func TestAGroupOfPlainPodsCanBeDivided(t *testing.T) {
+	r := newRig(t)
+	r.Gate.called.Store(true)
+	r.workload("job", 1, 8, pending, "")
+	r.workload("group", 0, 8, pending, "", `"uid"`, `"annotations": {"kueue.x-k8s.io/is-group-workload": "true"}, "uid"`)
+	r.wantPassed(0)
+	claims := r.splay.asked.GetClaims()
+	if !claims[0].GetDivisible() {
+		t.Fatalf("a Job is claimed as %v", claims[0])
+	}
+	openbug.Expect(t, "plain pods cannot be divided among feeders", !claims[1].GetDivisible(), "the claim is %v", claims[1])
 }

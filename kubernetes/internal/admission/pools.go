@@ -53,6 +53,7 @@ type pool struct {
 type pools struct {
 	until   time.Time
 	nodes   map[pool][]member
+	named   map[string]member
 	flavors []*flavor
 	// selectors has the labels that pick just one pool's nodes, if there are such.
 	selectors map[pool]labels.Set
@@ -92,6 +93,7 @@ func (c *Controller) readPools(ctx context.Context, now time.Time) error {
 		return err
 	}
 	p := pools{flavors: flavors, nodes: map[pool][]member{}, selectors: map[pool]labels.Set{}, reaches: map[[3]string]reach{}}
+	p.named = map[string]member{}
 	rooms := map[string]*pb.NodeRoom{}
 	for _, node := range room.GetNodes() {
 		rooms[node.GetName()] = node
@@ -101,6 +103,7 @@ func (c *Controller) readPools(ctx context.Context, now time.Time) error {
 		if room := rooms[node.Name]; room != nil {
 			in := pool{room.GetFeeder(), room.GetShadow()}
 			p.nodes[in] = append(p.nodes[in], member{node, room})
+			p.named[node.Name] = member{node, room}
 		}
 	}
 	for in, members := range p.nodes {
@@ -122,15 +125,19 @@ func has(node *corev1.Node, wanted labels.Set) bool {
 }
 
 // selector returns what keeps pods to where their watts are reserved, or nil if they may go anywhere.
-func (p *pools) selector(held *pb.Reservation) labels.Set {
+// It reports false if no selector is enough for that.
+func (p *pools) selector(held *pb.Reservation, from reach) (_ labels.Set, enough bool) {
 	if held.GetPool() == nil {
-		return nil
+		return nil, !held.GetPlaced()
 	}
 	selector := p.selectors[pool{held.GetPool().GetFeeder(), held.GetPool().GetShadow()}]
+	if selector == nil || held.GetRack() != "" && !from.racks {
+		return selector, !held.GetPlaced()
+	}
 	if held.GetRack() != "" {
 		selector = labels.Merge(selector, labels.Set{rackLabel: held.GetRack()})
 	}
-	return selector
+	return selector, true
 }
 
 // reach returns where a part of a workload may land.
@@ -213,10 +220,16 @@ func (p *pools) allows(w *workload, set string, node *corev1.Node) bool {
 		}
 		tolerations = append(tolerations, f.Spec.Tolerations...)
 	}
+	return suits(node, &spec, tolerations)
+}
+
+// suits reports whether a pod that has some tolerations may run on a node, once that is not cordoned.
+func suits(node *corev1.Node, spec *corev1.PodSpec, tolerations []corev1.Toleration) bool {
 	// Most clusters add the toleration of a taint that is named after the accelerators as each pod is made.
 	_, repelled := taints.FindMatchingUntoleratedTaint(node.Spec.Taints, tolerations, func(t *corev1.Taint) bool {
-		return t.Effect != corev1.TaintEffectPreferNoSchedule && count(node.Status.Allocatable, corev1.ResourceName(t.Key)) == 0
+		binds := t.Effect != corev1.TaintEffectPreferNoSchedule && t.Key != corev1.TaintNodeUnschedulable
+		return binds && count(node.Status.Allocatable, corev1.ResourceName(t.Key)) == 0
 	})
-	matches, _ := nodeaffinity.GetRequiredNodeAffinity(&corev1.Pod{Spec: spec}).Match(node) // an affinity that is wrong matches nothing
+	matches, _ := nodeaffinity.GetRequiredNodeAffinity(&corev1.Pod{Spec: *spec}).Match(node) // an affinity that is wrong matches nothing
 	return matches && !repelled
 }

@@ -94,6 +94,7 @@ type checkState struct {
 
 type podSetUpdate struct {
 	Name         string            `json:"name"`
+	Labels       map[string]string `json:"labels,omitempty"`
 	Annotations  map[string]string `json:"annotations,omitempty"`
 	NodeSelector map[string]string `json:"nodeSelector,omitempty"`
 }
@@ -243,8 +244,18 @@ func (w *workload) leastSize(resource corev1.ResourceName) (gpus int) {
 
 // each returns the accelerators of one pod.
 func (s *podSetSpec) each(resource corev1.ResourceName) int {
-	pod, all := &corev1.Pod{Spec: s.Template.Spec}, helpers.PodResourcesOptions{}
+	return accelerators(&corev1.Pod{Spec: s.Template.Spec}, resource)
+}
+
+func accelerators(pod *corev1.Pod, resource corev1.ResourceName) int {
+	var all helpers.PodResourcesOptions
 	return max(count(helpers.PodLimits(pod, all), resource), count(helpers.PodRequests(pod, all), resource))
+}
+
+// hasPods reports whether the workload stands for pods that were made before it, which it is too late to give a gate.
+func (w *workload) hasPods() bool {
+	isPod := func(owner metav1.OwnerReference) bool { return owner.Kind == "Pod" }
+	return w.Annotations["kueue.x-k8s.io/is-group-workload"] == "true" || slices.ContainsFunc(w.OwnerReferences, isPod)
 }
 
 // hasFlavor reports whether Kueue has given a set of pods a flavor.

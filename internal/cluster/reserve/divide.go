@@ -1,0 +1,266 @@
+package reserve
+
+import (
+	"cmp"
+	"slices"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+)
+
+// A scheduler that can hold each member of a gang back, and send it to the nodes of one cell, lets the gang be divided.
+// Its reservation then has a share for each of those cells, in which one node stands for all, so every cap counts just what
+// will come beneath it. Two feeders that each power 12 accelerators can take a gang of 20 in that way, and in no other.
+//
+// Such a scheduler asks again whenever it holds members back, as when one replaces another. So the watts that the member gets
+// are there at that time, whatever has been spent since the gang was let start.
+
+// A division counts a gang's accelerators by cell.
+type division []int
+
+func (d division) total() (count int) {
+	for _, in := range d {
+		count += in
+	}
+	return count
+}
+
+// shares returns those of the sum of some divisions.
+func (s *survey) shares(parts ...division) (shares []state.Share) {
+	for i, c := range s.cells {
+		share := state.Share{Feeder: c.Feeder, Shadow: c.Shadow, Each: c.each, Node: c.like.ID}
+		for _, part := range parts {
+			share.Count += part[i]
+		}
+		if share.Count > 0 {
+			shares = append(shares, share)
+		}
+	}
+	return shares
+}
+
+// divided returns the choice that divides a gang which has yet to start. It reports false if the cells cannot take it all.
+func (o outlook) divided() (choice, bool) {
+	if !o.claim.Divisible || o.state.Version() < state.V4 {
+		return choice{}, false
+	}
+	has := o.survey.divisionOf(o.admitted(o.claim.Gang))
+	var pending []state.Share
+	if held := o.state.Reservation(o.claim.Gang); held != nil {
+		pending = held.Pending
+	}
+	more := o.divide(o.needs)
+	c := o.exactly(o.claim, firstOf(slices.Concat(pending, o.survey.shares(has, more)), o.claim.Accelerators))
+	c.division = more
+	for i, in := range o.survey.cells {
+		if more[i] == 0 {
+			continue
+		}
+		c.cells = append(c.cells, in)
+		if !in.Shadow {
+			c.like = in.like
+		}
+	}
+	return c, more.total() == o.needs && fits(c, o.room)
+}
+
+// crowds reports whether the other gangs in the line might have to wait for this one to land, if it could land anywhere.
+func (o outlook) crowds() bool {
+	if o.unheld <= o.claim.Accelerators {
+		return false
+	}
+	return slices.ContainsFunc(o.survey.cells, func(c *cell) bool {
+		return slices.ContainsFunc(c.limits, func(limit state.Cap) bool {
+			count := o.unheld
+			if !o.empty {
+				count = min(count, o.survey.open[limit])
+			}
+			return o.room(limit) < min(site.Watts(count)*c.each, o.room(state.WholeSite))
+		})
+	})
+}
+
+// divide finds cells that have both accelerators and watts for up to count of the gang's. It fills those with most watts left first.
+func (o outlook) divide(count int) division {
+	free, watts := make([]int, len(o.survey.cells)), make([]site.Watts, len(o.survey.cells))
+	for i, c := range o.survey.cells {
+		watts[i] = o.left(state.WholeSite)
+		for _, limit := range c.limits {
+			watts[i] = min(watts[i], o.left(limit))
+		}
+		free[i] = o.offers(c, o.claim.PerNode)
+		if !o.empty {
+			free[i] -= c.promised
+		}
+	}
+	cells := slices.Clone(o.survey.cells)
+	slices.SortStableFunc(cells, func(a, b *cell) int {
+		return cmp.Or(cmp.Compare(watts[b.index], watts[a.index]), cmp.Compare(free[b.index], free[a.index]))
+	})
+	found, spent, loose := make(division, len(cells)), state.Load{}, o.loose()
+	for _, c := range cells {
+		takes, limits := min(count, free[c.index]), append(slices.Clip(c.limits), state.WholeSite)
+		for _, limit := range limits {
+			room := o.room(limit) - spent[limit]
+			if site.Watts(o.survey.open[limit])*c.each > o.room(limit) { // or it could power whatever came
+				room -= site.Watts(loose[limit]) * c.each
+			}
+			if c.each > 0 {
+				takes = min(takes, int(room/c.each))
+			}
+		}
+		if takes < count {
+			takes = wholeMembers(takes, o.claim)
+		}
+		found[c.index] = takes
+		count -= takes
+		for _, limit := range limits {
+			spent[limit] += site.Watts(takes) * c.each
+		}
+	}
+	return found
+}
+
+// wholeMembers rounds a number of accelerators down to what the largest members of a gang can fill.
+func wholeMembers(count int, claim *Claim) int { return max(count-count%max(claim.PerNode, 1), 0) }
+
+// loose returns how many reserved accelerators may land beneath each cap, which does not count them.
+func (o outlook) loose() map[state.Cap]int {
+	if o.empty {
+		return nil
+	}
+	heldBack := map[Pool]int{}
+	for _, shares := range o.heldBack {
+		for _, share := range shares {
+			heldBack[Pool{share.Feeder, share.Shadow}] += share.Count
+		}
+	}
+	type beneath struct {
+		Pool
+		limit state.Cap
+	}
+	counts, counted := map[state.Cap]int{}, map[beneath]bool{}
+	for _, c := range o.survey.cells {
+		for _, limit := range c.limits {
+			_, named := limit.Pool()
+			for _, pool := range []Pool{{Feeder: state.WholeSite}, c.Pool} {
+				if count := o.survey.unplaced[pool] - heldBack[pool]; count > 0 && (named || pool != c.Pool) && !counted[beneath{pool, limit}] {
+					counted[beneath{pool, limit}] = true
+					counts[limit] += count
+				}
+			}
+		}
+	}
+	return counts
+}
+
+// admitted counts a gang's admitted accelerators on each node.
+func (r *round) admitted(gang string) map[site.NodeID]int {
+	counts := map[site.NodeID]int{}
+	for _, id := range r.state.TasksOf(gang).Nodes {
+		_, task := r.state.GangTask(id, gang)
+		counts[id] = (task.Slots &^ task.Unadmitted).Count()
+	}
+	return counts
+}
+
+// heard is the division of a gang's admitted accelerators on the nodes that are heard from.
+func (r *round) heard(gang string) division {
+	counts := r.admitted(gang)
+	for id := range counts {
+		if !r.Alive(id) {
+			delete(counts, id)
+		}
+	}
+	return r.surveyed().divisionOf(counts)
+}
+
+func (s *survey) divisionOf(counts map[site.NodeID]int) division {
+	d := make(division, len(s.cells))
+	for id, count := range counts {
+		if c := s.of[id]; c != nil {
+			d[c.index] += count
+		}
+	}
+	return d
+}
+
+// split sorts shares into those that are in some cell, and those that may land in several.
+func (s *survey) split(shares []state.Share) (placed division, wide []state.Share) {
+	placed = make(division, len(s.cells))
+	for _, share := range shares {
+		if c := s.of[share.Node]; c != nil {
+			placed[c.index] += share.Count
+		} else {
+			wide = append(wide, share)
+		}
+	}
+	return placed, wide
+}
+
+// holdBack notes the accelerators of a claim that land nowhere until they have a place.
+// Otherwise two such gangs could each wait for watts that are kept in case the other lands there.
+func (r *round) holdBack(claim *Claim) {
+	if held := r.state.Reservation(claim.Gang); held != nil && claim.Placing > 0 {
+		_, wide := r.surveyed().split(held.Pending)
+		r.heldBack[claim.Gang] = firstOf(wide, max(claim.Placing-r.heard(claim.Gang).total(), 0))
+	}
+}
+
+// place finds cells for the members that a gang's scheduler holds back, as far as there are any, and moves their part of its
+// reservation there. The scheduler is told of them once the state shows that.
+func (r *round) place(claim *Claim, held *state.Reservation) Judgement {
+	s, heard := r.surveyed(), r.heard(claim.Gang)
+	needs := max(claim.Placing-heard.total(), 0)
+	if pending := state.CountOf(held.Pending); needs > pending { // it replaces what it had on silent nodes
+		r.disownSilent(claim.Gang)
+		needs = pending
+	}
+	o := outlook{round: r, claim: claim, stocks: r.stocksOf(claim.Allowed)}
+	spare, wide := s.split(held.Pending)
+	kept := make(division, len(s.cells))
+	for i, c := range s.cells {
+		if spare[i] > 0 {
+			kept[i] = o.usable(c, spare[i])
+			spare[i] -= kept[i]
+		}
+	}
+	needs = max(needs-kept.total(), 0)
+	rest := slices.Concat(wide, s.shares(spare))
+	freed := less(r.state.LoadOf(rest), r.state.LoadOf(firstOf(rest, state.CountOf(rest)-needs)))
+	o.room = func(limit state.Cap) site.Watts { return r.left(limit) + freed[limit] }
+	moved := o.divide(needs)
+	rest = firstOf(rest, state.CountOf(rest)-moved.total())
+	spare, wide = s.split(rest)
+	shares := slices.Concat(wide, s.shares(s.divisionOf(r.admitted(claim.Gang)), kept, moved, spare))
+	shares = firstOf(shares, claim.Accelerators)
+	if !slices.Equal(shares, held.Shares) {
+		chosen := r.exactly(claim, shares)
+		if limit, short := shortOf(chosen.load, r.left); short || len(r.plan.Reserves) == mostDecisions {
+			return Judgement{Watts, limit}
+		}
+		delete(r.heldBack, claim.Gang)
+		r.take(claim, chosen)
+		return Judgement{}
+	}
+	r.places[claim.Gang] = s.shares(heard, kept, moved)
+	return Judgement{Verdict: Possible}
+}
+
+// usable returns how many of the accelerators that are pending for the gang in a cell it could have there, with their watts.
+func (o outlook) usable(c *cell, pending int) int {
+	if slices.ContainsFunc(c.limits, func(limit state.Cap) bool { return o.state.SpareUnder(limit) < 0 }) {
+		return 0
+	}
+	offered := o.offers(c, o.claim.PerNode)
+	for _, node := range c.nodes {
+		if o.Alive(node.ID) {
+			offered += o.arrivingOf(node, o.claim.Gang)
+		}
+	}
+	return min(pending, offered)
+}
+
+// Places returns where the last plan lets a gang that is placing members have its accelerators, those that run included.
+// Each share's node stands for all that are beneath the same caps.
+func (p *Planner) Places(gang string) []state.Share { return p.places[gang] }

@@ -1,0 +1,109 @@
+package admission
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	reviews "k8s.io/api/admission/v1"
+	hooks "k8s.io/api/admissionregistration/v1"
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/types"
+	"k8s.io/client-go/dynamic"
+	"k8s.io/client-go/util/cert"
+
+	"splay/internal/base/wait"
+)
+
+// PlacedLabel is on the pods that this controller places. Each is made with the scheduling gate gateName.
+const PlacedLabel, gateName = "splay/placed", "splay/power"
+
+// A Gate is the webhook that gives those pods their scheduling gate, which a check of Kueue's cannot.
+type Gate struct {
+	API dynamic.Interface
+	// Host is this machine's address, or "" in the pod that manifests/admit.yaml gives a Service.
+	Host string
+
+	called atomic.Bool
+}
+
+// Works reports whether the API server has reached the webhook.
+func (g *Gate) Works() bool { return g.called.Load() }
+
+// Serve registers the webhook with a new certificate, and answers it until the context ends.
+func (g *Gate) Serve(ctx context.Context) error {
+	name, address := "splay-admit.splay.svc", ":9443"
+	if g.Host != "" {
+		name, address = g.Host, net.JoinHostPort(g.Host, "0")
+	}
+	chain, key, err := cert.GenerateSelfSignedCertKeyWithOptions(cert.SelfSignedCertKeyOptions{Host: name, MaxAge: 20 * 365 * 24 * time.Hour})
+	if err != nil {
+		return err
+	}
+	pair, err := tls.X509KeyPair(chain, key)
+	if err != nil {
+		return err
+	}
+	listener, err := tls.Listen("tcp", address, &tls.Config{Certificates: []tls.Certificate{pair}})
+	if err != nil {
+		return err
+	}
+	config := hooks.WebhookClientConfig{CABundle: chain, Service: &hooks.ServiceReference{Namespace: "splay", Name: "splay-admit"}}
+	if g.Host != "" {
+		config.Service, config.URL = nil, new("https://"+listener.Addr().String())
+	}
+	server := &http.Server{Handler: g, ReadTimeout: 10 * time.Second}
+	go func() {
+		defer server.Close()
+		_ = wait.Repeat(ctx, 2*time.Second, "pods cannot be placed", func() error { return g.register(ctx, config) })
+	}()
+	if err := server.Serve(listener); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// register tells the API server how to reach the webhook. That is repeated, since applying the manifest again may undo it.
+// Until a call has come, it also makes a dry run that draws one.
+func (g *Gate) register(ctx context.Context, config hooks.WebhookClientConfig) error {
+	patch, err := json.Marshal([]change{{"replace", "/webhooks/0/clientConfig", config}, {"replace", "/webhooks/1/clientConfig", config}})
+	if err != nil {
+		return err
+	}
+	configurations := g.API.Resource(hooks.SchemeGroupVersion.WithResource("mutatingwebhookconfigurations"))
+	if _, err := configurations.Patch(ctx, "splay", types.JSONPatchType, patch, metav1.PatchOptions{}); err != nil {
+		return err
+	}
+	for tries := 0; tries < 10 && !g.Works(); tries++ {
+		time.Sleep(100 * time.Millisecond) // the API server takes a moment to use a new configuration
+		_, err = g.API.Resource(Checks).Patch(ctx, "splay", types.MergePatchType, []byte("{}"), metav1.PatchOptions{DryRun: []string{metav1.DryRunAll}}, "status")
+	}
+	if !g.Works() {
+		return errors.Join(errors.New("the API server does not reach the webhook"), err)
+	}
+	return nil
+}
+
+func (g *Gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	var review reviews.AdmissionReview
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 8<<20)).Decode(&review); err != nil || review.Request == nil {
+		http.Error(w, "that is no AdmissionReview", http.StatusBadRequest)
+		return
+	}
+	g.called.Store(true)
+	answer := &reviews.AdmissionResponse{UID: review.Request.UID, Allowed: true}
+	var pod corev1.Pod
+	if review.Request.Kind.Kind == "Pod" && json.Unmarshal(review.Request.Object.Raw, &pod) == nil && pod.Spec.NodeName == "" && gateOf(&pod) < 0 {
+		pod.Spec.SchedulingGates = append(pod.Spec.SchedulingGates, corev1.PodSchedulingGate{Name: gateName})
+		answer.PatchType = new(reviews.PatchTypeJSONPatch)
+		answer.Patch, _ = json.Marshal([]change{{"add", "/spec/schedulingGates", pod.Spec.SchedulingGates}})
+	}
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(reviews.AdmissionReview{TypeMeta: review.TypeMeta, Response: answer})
+}
