@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -97,11 +98,16 @@ func (g cgroup) kill() bool {
 // freezes only once that answers, but it runs none of its program before then either.
 const freezePatience = 200 * time.Millisecond
 
+// freezing keeps one caller from thawing the task for another.
+var freezing sync.Mutex
+
 // whileFrozen calls do while no process of g can fork or change its process group. Unlike SIGSTOP, that is not seen by a
-// job's shells. If g is empty, as on a node with no cgroups, it only calls do.
+// job's shells. If g is empty, as on a node with no cgroups, it falls back on [whileStopped]. Only a supervisor may call it.
 func (g cgroup) whileFrozen(do func()) {
+	freezing.Lock()
+	defer freezing.Unlock()
 	if g == "" || g.write("cgroup.freeze", "1") != nil {
-		do()
+		whileStopped(do)
 		return
 	}
 	for patience := time.Now().Add(freezePatience); time.Now().Before(patience); time.Sleep(time.Millisecond) {

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"splay/internal/power/wire"
-	"splay/test/openbug"
 )
 
 // ownGroup has a runner keep its tasks apart from those of the other tests.
@@ -60,7 +59,9 @@ func TestTheAgentIsAheadOfBusyJobs(t *testing.T) {
 
 func TestTheAgentIsAheadOfBusyJobsWithoutCgroups(t *testing.T) {
 	_, share := shareBesideBusyJob(t, withoutCgroups)
-	openbug.ExpectAtTimes(t, "busy jobs can starve the agent", share < 0.1, "it gets %.3f of the processor", share)
+	if share < 0.1 {
+		t.Errorf("it gets %.3f of the processor", share)
+	}
 }
 
 func shareBesideBusyJob(t *testing.T, adjust func(*Config)) (*rig, float64) {
@@ -73,7 +74,13 @@ func shareBesideBusyJob(t *testing.T, adjust func(*Config)) (*rig, float64) {
 	}
 	one.Set(processor)
 	r := newRig(t, shell(fmt.Sprintf(`for i in $(seq 40); do taskset -c %d setsid sh -c 'echo $$; while :; do :; done' & done; wait`, processor)), adjust)
-	r.pids(40)
+	pids := r.pids(40)
+	usedByJob := func() (total time.Duration) {
+		for _, pid := range pids {
+			total += time.Duration(numbers(procFile(pid, "schedstat"))[0])
+		}
+		return total
+	}
 	runtime.LockOSThread() // so that the thread ends with the test
 	must(t, unix.SchedSetaffinity(0, &one))
 	used := func() time.Duration {
@@ -81,11 +88,12 @@ func shareBesideBusyJob(t *testing.T, adjust func(*Config)) (*rig, float64) {
 		must(t, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &spent))
 		return time.Duration(spent.Nano())
 	}
-	began, before := time.Now(), used()
+	began, jobBefore, before := time.Now(), usedByJob(), used()
 	for time.Since(began) < 2*time.Second {
 		used()
 	}
-	return r, (used() - before).Seconds() / time.Since(began).Seconds()
+	own := used() - before
+	return r, own.Seconds() / (own + usedByJob() - jobBefore).Seconds() // other work on the machine is left out
 }
 
 // underSystemd gives a runner the machine's systemd if that runs, or else a script that runs the reaper as it would.

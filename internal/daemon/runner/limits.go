@@ -12,7 +12,7 @@ import (
 )
 
 // Limits bounds what a task's processes take together. Zero is no limit. On a node that lacks
-// the controller, the supervisor keeps the limit on memory, and the one on processors is as [Config.NeedsCPU] says.
+// the controller, the supervisor keeps the limit, unless [Config.NeedsCPU] forbids that.
 type Limits struct {
 	// MilliCPUs is processor time, in thousandths of a processor. Over it, the task is slowed.
 	MilliCPUs int64
@@ -39,7 +39,8 @@ func (l *launch) limit(limits Limits, needsCPU bool) error {
 		case err != nil && needsCPU:
 			return fmt.Errorf("this node cannot enforce --cpus, and its agent.yaml does not have `run_without: [cpu]`: %w", err)
 		case err != nil:
-			l.Notes = append(l.Notes, fmt.Sprintf("--cpus is not enforced on this node: %v", err))
+			l.Bounds.MilliCPUs = limits.MilliCPUs
+			l.Notes = append(l.Notes, fmt.Sprintf("--cpus is kept by pausing the task on this node: %v", err))
 		default:
 			if err := g.limitProcessors(limits.MilliCPUs); err != nil {
 				return fmt.Errorf("this node cannot enforce --cpus: %w", err)

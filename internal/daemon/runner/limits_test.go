@@ -55,12 +55,12 @@ func TestATaskOverItsProcessorsIsSlowed(t *testing.T) {
 	})
 }
 
-func TestATaskRunsWithoutALimitThatCannotBeKeptAndIsToldSo(t *testing.T) {
+func TestATaskIsToldThatItsSupervisorKeepsItsLimit(t *testing.T) {
 	r := newRig(t, limited(Limits{MilliCPUs: 1000, MemoryBytes: 1 << 30}, shell("echo ran")), func(c *Config) {
 		c.findCgroup = func() (cgroup, error) { return "", errors.ErrUnsupported }
 	})
 	r.expectEnd(wire.TaskDone, 0)
-	const why = " is not enforced on this node: it gives tasks no cgroups\n"
+	const why = " is kept by pausing the task on this node: it gives tasks no cgroups\n"
 	r.expectOutput("splay: --cpus" + why + "ran\n")
 	r.next(limited(Limits{MilliCPUs: 1}, shell("true")))
 	r.expectEnd(wire.TaskFailed, cannotStart)
@@ -79,7 +79,7 @@ func TestAMissingControllerCostsOnlyItsOwnLimit(t *testing.T) {
 	must(t, l.limit(Limits{MilliCPUs: 1000, MemoryBytes: 4096}, false))
 	notes := l.Notes
 	most, _ := os.ReadFile(task.path("memory.max"))
-	if len(notes) != 1 || !strings.HasPrefix(notes[0], "--cpus is not enforced") || string(most) != "4096" {
+	if len(notes) != 1 || !strings.HasPrefix(notes[0], "--cpus is kept by pausing") || string(most) != "4096" {
 		t.Errorf("the notes are %q, and the memory's limit is %q", notes, most)
 	}
 }

@@ -20,7 +20,9 @@ const policeEvery = 250 * time.Millisecond
 
 // bounds are the limits that the kernel does not keep on this node, so that the supervisor must. Zero is no limit.
 type bounds struct {
-	MemoryBytes int64
+	MemoryBytes, MilliCPUs int64
+	// Restrained says that nothing else keeps the task from crowding the agent off a processor.
+	Restrained bool
 	// Threads is the task's share of the process ids. It may pass that until the machine has ThreadsInAll.
 	Threads, ThreadsInAll uint64
 	// DiskReserve is the room that the spare home must leave on its disk, if it holds more than LargeHome.
@@ -30,7 +32,7 @@ type bounds struct {
 // A check returns why its task must be killed, or "".
 type check func() string
 
-// police kills the task if it passes a bound before empty is closed. The channel that it returns then holds the reason.
+// police slows or kills the task if it passes a bound before empty is closed. The channel that it returns then holds the reason.
 func (l *launch) police(empty <-chan struct{}) <-chan string {
 	verdict := make(chan string, 1)
 	watch := func(over check) {
@@ -46,6 +48,12 @@ func (l *launch) police(empty <-chan struct{}) <-chan string {
 				return
 			}
 		}
+	}
+	if l.Bounds.MilliCPUs > 0 {
+		go l.throttle(empty)
+	}
+	if l.Bounds.Restrained {
+		go restrain(empty)
 	}
 	if l.Bounds.MemoryBytes > 0 {
 		go watch(l.Bounds.memoryCheck())
@@ -206,6 +214,7 @@ func (r *Runner) boundsOf(accelerators int, spareHome string) (b bounds) {
 	if !r.containment.Pids {
 		b.Threads, b.ThreadsInAll = r.config.shareOfProcessIDs(accelerators), r.config.processIDs
 	}
+	b.Restrained = !r.containment.CPU
 	_, disk := diskRoom(spareHome)
 	reserve := min(disk/20, mostReserve)
 	b.DiskReserve, b.LargeHome = cmp.Or(r.config.diskReserve, reserve), cmp.Or(r.config.largeHome, reserve)

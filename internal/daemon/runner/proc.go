@@ -29,9 +29,10 @@ func procFile(pid int, name string) []byte {
 }
 
 // status returns a process's state, its parent, and the rest of its stat file.
-func status(pid int) [][]byte {
+func status(pid int) [][]byte { return statFields(procFile(pid, "stat")) }
+
+func statFields(stat []byte) [][]byte {
 	// The line is "pid (name) state parent ...", and a name may hold anything.
-	stat := procFile(pid, "stat")
 	return bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
 }
 
@@ -139,12 +140,9 @@ func allEnding(list func() []int, count func() int, look func(thread int) thread
 }
 
 // threadCount returns how many threads a process has, or 0 if it has gone.
-func threadCount(pid int) (count int) {
+func threadCount(pid int) int {
 	const field = 17
-	if fields := status(pid); len(fields) > field {
-		count, _ = strconv.Atoi(string(fields[field]))
-	}
-	return count
+	return statNumber(status(pid), field)
 }
 
 type threadState int

@@ -339,7 +339,7 @@ func reap(pid int, exited *exit) {
 // It reports whether the child was still able to take the signal.
 //
 // A process that is forked after the list is made, and leaves its process group before the signal, would get none. So
-// the task is frozen meanwhile. Without a cgroup that can still happen, and the process is killed when the grace period ends.
+// the task is frozen meanwhile.
 func askToEnd(child int, ready *os.File, group cgroup) (reached bool) {
 	signalAll := func() (reached bool) {
 		group.whileFrozen(func() {

@@ -3,29 +3,35 @@ package runner
 import (
 	"os"
 	"path/filepath"
-	"strconv"
 	"testing"
 	"time"
 
 	"splay/internal/power/wire"
-	"splay/test/openbug"
 )
 
 func TestATaskOverItsProcessorsIsSlowedWithoutCgroups(t *testing.T) {
 	r := newRig(t, limited(Limits{MilliCPUs: 10}, shell(`echo $$ >pid; : >begun; while :; do :; done`)), withoutCgroups)
 	r.await("the start", func() bool { return r.touched("begun") })
+	began := time.Now()
 	time.Sleep(time.Second)
 	pid, err := os.ReadFile(filepath.Join(r.scratch, "pid"))
 	must(t, err)
 	const userTimeField = 11
-	ticks, err := strconv.Atoi(string(status(numbers(pid)[0])[userTimeField]))
-	must(t, err)
-	openbug.ExpectAtTimes(t, "--cpus is not enforced without its controller", ticks > 5, "it has used %d ticks in a second", ticks)
+	r.await("no more than 5 ticks a second", func() bool { // a supervisor that was late makes up for it
+		return float64(statNumber(status(numbers(pid)[0]), userTimeField)) <= 5*time.Since(began).Seconds()
+	})
 }
 
 func TestAStopReachesEveryNewGroupWithoutCgroups(t *testing.T) {
-	missed := stopWhileGroupsAreMade(t, withoutCgroups)
-	openbug.ExpectAtTimes(t, "a stop misses a group that is made at that instant", missed, "a process got no SIGTERM")
+	if stopWhileGroupsAreMade(t, withoutCgroups) {
+		t.Error("a process got no SIGTERM")
+	}
+}
+
+func TestAShellWithJobControlDoesNotSeeItsTaskPaused(t *testing.T) {
+	const script = `set -m; sh -c 'i=0; while [ $i -lt 200000 ]; do i=$((i + 1)); done'; exit $?`
+	r := newRig(t, limited(Limits{MilliCPUs: 200}, Spec{Command: []string{"bash", "-c", script}, User: shell("").User}), withoutCgroups)
+	r.expectEnd(wire.TaskDone, 0)
 }
 
 func TestANodeThatNeedsCgroupsStartsNoTaskWithoutThem(t *testing.T) {

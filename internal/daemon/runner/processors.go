@@ -1,0 +1,158 @@
+package runner
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"strconv"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// On a node that lacks the cpu controller, a supervisor does that controller's two jobs as well as it can.
+
+const (
+	// tick is the unit of the times in a process's stat file.
+	tick = 10 * time.Millisecond
+	// crowd is how many of a task's threads must want one processor before they are made nicer.
+	crowd = 8
+)
+
+// statNumber returns a field of what [status] returns, or 0 if the process has gone.
+func statNumber(fields [][]byte, field int) (number int) {
+	if len(fields) > field {
+		number, _ = strconv.Atoi(string(fields[field]))
+	}
+	return number
+}
+
+// processorTime returns what this process's descendants have used, those that have ended too.
+func processorTime() time.Duration {
+	const user, system, childrensUser, childrensSystem = 11, 12, 13, 14
+	own := status(os.Getpid())
+	ticks := statNumber(own, childrensUser) + statNumber(own, childrensSystem)
+	for _, pid := range offspring(os.Getpid()) {
+		fields := status(pid)
+		for _, field := range [...]int{user, system, childrensUser, childrensSystem} {
+			ticks += statNumber(fields, field)
+		}
+	}
+	return time.Duration(ticks) * tick
+}
+
+// throttle freezes the task whenever it has used more than its processors allow, until it has made up for that or empty is closed.
+// It saves up no more than one period's time. No freeze is long, so that a signal is never kept from the task.
+func (l *launch) throttle(empty <-chan struct{}) {
+	const period, longestFreeze = cpuPeriodMicros * time.Microsecond, time.Second
+	rate := float64(l.Bounds.MilliCPUs) / 1000
+	allowance := func(in time.Duration) time.Duration { return time.Duration(rate * float64(in)) }
+	var used, debt time.Duration
+	for looked, pause := time.Now(), tick; ; {
+		select {
+		case <-empty:
+			return
+		case <-time.After(pause):
+		}
+		now, total := time.Now(), processorTime()
+		debt = max(debt+total-used-allowance(now.Sub(looked)), -allowance(period))
+		looked, used, pause = now, total, min(max(tick, 50*time.Since(now)), period)
+		if debt > allowance(period) {
+			l.Enclosure.Cgroup.whileFrozen(func() { time.Sleep(min(time.Duration(float64(debt)/rate), longestFreeze)) })
+			pause = tick
+		}
+		if debt > allowance(longestFreeze) {
+			pause = time.Millisecond
+		}
+	}
+}
+
+// A restraint keeps a task from weighing much more than one thread on any processor, so that the agent gets its turn.
+// It holds the niceness that each thread which it has changed had before.
+type restraint map[int]int
+
+// restrain applies one until empty is closed.
+func restrain(empty <-chan struct{}) {
+	var r restraint
+	for pause := policeEvery; ; {
+		select {
+		case <-empty:
+			return
+		case <-time.After(pause):
+		}
+		began := time.Now()
+		r = r.renewed()
+		pause = min(max(policeEvery, 100*time.Since(began)), time.Second)
+	}
+}
+
+// renewed makes the threads that crowd a processor nicer, and gives the others back what they had if it may.
+func (r restraint) renewed() restraint {
+	const niceField, processorField, nicest = 16, 36, 19
+	const step = 1.25 // by which each niceness divides a weight
+	type thread struct{ pid, id, nice int }
+	sessionOf := func(t thread) int {
+		session, _ := unix.Getsid(t.pid)
+		return session
+	}
+	niceFor := func(count int) int { return min(int(math.Ceil(math.Log(float64(count))/math.Log(step))), nicest) }
+	busy, next := map[int][]thread{}, restraint{}
+	var changed []thread
+	for _, pid := range offspring(os.Getpid()) {
+		for _, id := range numbered(fmt.Sprintf("/proc/%d/task", pid)) {
+			fields := statFields(procFile(pid, fmt.Sprintf("task/%d/stat", id)))
+			t := thread{pid, id, statNumber(fields, niceField)}
+			if had, known := r[id]; known {
+				t.nice = had
+				changed = append(changed, t)
+			}
+			if processor := statNumber(fields, processorField); len(fields) > 0 && string(fields[0]) == "R" {
+				busy[processor] = append(busy[processor], t)
+			}
+		}
+	}
+	due, sessions := map[int]int{}, map[int]thread{}
+	for _, t := range changed {
+		due[t.id], sessions[sessionOf(t)] = t.nice, thread{pid: t.pid}
+	}
+	for _, threads := range busy {
+		if len(threads) < crowd {
+			continue
+		}
+		members := map[int]int{} // one of each session
+		for _, t := range threads {
+			next[t.id], due[t.id], members[sessionOf(t)] = t.nice, max(niceFor(len(threads)), t.nice), t.pid
+		}
+		for session, pid := range members {
+			sessions[session] = thread{pid: pid, nice: max(niceFor(len(members)), sessions[session].nice)}
+		}
+	}
+	for id, nice := range due {
+		_ = unix.Setpriority(unix.PRIO_PROCESS, id, nice) // only root may lower it again
+	}
+	for _, member := range sessions {
+		setSessionNice(member.pid, member.nice)
+	}
+	return next
+}
+
+// setSessionNice weighs a process's session, on a kernel that shares processors among sessions first.
+// Without CAP_SYS_ADMIN, the whole machine may do that only ten times a second.
+func setSessionNice(pid, nice int) {
+	if bytes.HasSuffix(procFile(pid, "autogroup"), fmt.Appendf(nil, " nice %d\n", nice)) {
+		return
+	}
+	file, err := unix.Open(fmt.Sprintf("/proc/%d/autogroup", pid), unix.O_WRONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return
+	}
+	defer unix.Close(file)
+	for range 2 {
+		if _, err := unix.Write(file, []byte(strconv.Itoa(nice))); !errors.Is(err, unix.EAGAIN) {
+			return
+		}
+		time.Sleep(110 * time.Millisecond)
+	}
+}
