@@ -127,7 +127,8 @@ Each entry records one design decision: the problem, every option that was tried
 | decision | holds |
 |---|---|
 | [Other schedulers' jobs are admitted at their real placement](admitting-a-real-placement.md) | In part. [A later one](every-placement-has-watts.md) changed it. |
-| [A workload is passed only if every placement has watts](every-placement-has-watts.md) | Yes. |
+| [A workload is passed only if every placement has watts](every-placement-has-watts.md) | In part. [A later one](pods-are-placed-at-a-gate.md) changed it. |
+| [Each pod of a workload is placed at a gate](pods-are-placed-at-a-gate.md) | Yes. |
 | [Governing jobs that another scheduler starts](adopting.md) | In part. [A later one](admitting-a-real-placement.md) changed it. |
 | [Telling Slurm what splay knows](telling-slurm.md) | In part. [A later one](admitting-a-real-placement.md) changed it. |
 

@@ -853,7 +853,8 @@ type Claim struct {
 	// The scheduler could hold each member of such a gang back, and send it to the nodes that are beneath any one set of caps.
 	Divisible bool `protobuf:"varint,16,opt,name=divisible,proto3" json:"divisible,omitempty"`
 	// Asks where to send the members that it holds back, of a gang that has started. It counts their accelerators, and those of the
-	// members that are on nodes which are not silent, or have been sent somewhere. The answer is VERDICT_POSSIBLE, with placed_gpus.
+	// members that are on nodes which are not silent, or have been sent somewhere. The answer is VERDICT_POSSIBLE, with placed_gpus,
+	// or VERDICT_HELD if they may go anywhere.
 	PlacingGpus   uint32 `protobuf:"varint,17,opt,name=placing_gpus,json=placingGpus,proto3" json:"placing_gpus,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

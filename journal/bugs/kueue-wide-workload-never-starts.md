@@ -6,6 +6,6 @@
 
 **Cause.** A workload needs watts for the worst placement that Kubernetes could choose, and the check's one selector cannot divide it among feeders.
 
-**Fix.** None: it is open. Passing it would let Kubernetes put all 16 pods on one feeder, where the job would crawl. A node affinity or topology-aware scheduling lets it start.
+**Fix.** The reservation is divided among the feeders or racks, and [each pod is sent to its part](../pods-are-placed-at-a-gate.md). That entry has the options and the cost.
 
-**Tests.** `TestAWorkloadThatNoOneFeederCanPowerStarts` and `TestGangsThatCannotBeSteeredStartIfTheRacksTogetherCouldPowerThem` are expected to fail.
+**Tests.** `TestAWorkloadThatNoOneFeederCanPowerStarts` and `TestAGangWithNoNodesWaitsUntilTheRacksCouldPowerIt` have their loads of 18f9e967 again, which were expected failures until now. `TestKubernetesWorkloadIsDividedAmongFeeders` runs on a real Kubernetes and Kueue, and was seen to fail with the gate out of use. `TestSearchForAPlacedPodThatLacksWatts` tries 300 random sites.

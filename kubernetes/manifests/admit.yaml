@@ -16,7 +16,7 @@ rules:
   - {apiGroups: [kueue.x-k8s.io], resources: [workloads/status, admissionchecks/status], verbs: [patch]}
   - {apiGroups: [""], resources: [limitranges, nodes], verbs: [list, watch]}
   - {apiGroups: [""], resources: [pods], verbs: [list, watch, patch]}
-  - {apiGroups: [admissionregistration.k8s.io], resources: [mutatingwebhookconfigurations], resourceNames: [splay], verbs: [patch]}
+  - {apiGroups: [admissionregistration.k8s.io], resources: [mutatingwebhookconfigurations], resourceNames: [splay-admit], verbs: [patch]}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRoleBinding
@@ -32,10 +32,10 @@ spec:
   selector: {app: splay-admit}
   ports: [{port: 443, targetPort: 9443}]
 ---
-# The check adds its certificate to both webhooks.
+# The check adds its certificate to each webhook.
 apiVersion: admissionregistration.k8s.io/v1
 kind: MutatingWebhookConfiguration
-metadata: {name: splay}
+metadata: {name: splay-admit}
 webhooks:
   # This holds back the pods that the check has labelled, until it has found nodes with watts for them.
   - name: gate.admit.splay
@@ -43,6 +43,16 @@ webhooks:
     rules: [{apiGroups: [""], apiVersions: [v1], resources: [pods], operations: [CREATE]}]
     objectSelector: {matchExpressions: [{key: splay/placed, operator: Exists}]}
     failurePolicy: Fail
+    sideEffects: None
+    admissionReviewVersions: [v1]
+  # This does the same for the pods that Kueue queues by themselves.
+  - name: pods.admit.splay
+    clientConfig: {service: {name: splay-admit, namespace: splay}}
+    rules: [{apiGroups: [""], apiVersions: [v1], resources: [pods], operations: [CREATE]}]
+    objectSelector: {matchLabels: {kueue.x-k8s.io/managed: "true"}}
+    reinvocationPolicy: IfNeeded
+    failurePolicy: Ignore
+    timeoutSeconds: 2
     sideEffects: None
     admissionReviewVersions: [v1]
   # By this the check learns that it is reached. It labels no pod until then.

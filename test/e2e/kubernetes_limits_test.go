@@ -71,9 +71,10 @@ func TestKubernetesWorkloadWaitsForTheNodesThatKueueChose(t *testing.T) {
 
 // sleepers makes a Job whose pods each run until there is a file fail-NAME, which the first to see it removes.
 func (s *kubeSite) sleepers(name string, pods, each int, more string) {
+	s.Cleanup(func() { s.write("end-"+name, "") })
 	s.apply(fmt.Sprintf(`{apiVersion: batch/v1, kind: Job, metadata: {name: %s, labels: {kueue.x-k8s.io/queue-name: main}}, spec: {parallelism: %d, completions: %[2]d,
   template: {spec: {restartPolicy: Never, %[4]s containers: [{name: sleep, image: none, resources: {limits: {nvidia.com/gpu: %[3]d}},
-    command: [sh, -c, "until rm fail-%[1]s 2>/dev/null; do sleep 1; done; exit 1"]}]}}}}`, name, pods, each, more))
+    command: [sh, -c, "until rm fail-%[1]s 2>/dev/null; do test -e end-%[1]s && exit 0; sleep 1; done; exit 1"]}]}}}}`, name, pods, each, more))
 }
 
 // runOn waits until a Job's running pods are on just these nodes, in order.
@@ -92,6 +93,16 @@ func TestKubernetesWorkloadIsDividedAmongFeeders(t *testing.T) {
 	s.sleepers("wide", 4, 2, `affinity: {nodeAffinity: {requiredDuringSchedulingIgnoredDuringExecution: {nodeSelectorTerms: [{matchExpressions: [
     {key: kubernetes.io/hostname, operator: Exists}]}]}}},`)
 	s.runOn("wide", "n1", "n1", "n1", "n2")
+
+	// Pods that Kueue queues as a group are divided too.
+	t.Cleanup(func() { s.write("end-group", "") })
+	for i := range 4 {
+		s.apply(fmt.Sprintf(`{apiVersion: v1, kind: Pod, metadata: {name: group-%d, annotations: {kueue.x-k8s.io/pod-group-total-count: "4"},
+  labels: {job-name: group, kueue.x-k8s.io/queue-name: main, kueue.x-k8s.io/pod-group-name: group}}, spec: {restartPolicy: Never,
+  containers: [{name: sleep, image: none, resources: {limits: {nvidia.com/gpu: 2}}, command: [sh, -c, "until test -e end-group; do sleep 1; done"]}]}}`, i))
+	}
+	s.write("end-wide", "")
+	s.runOn("group", "n1", "n1", "n1", "n2")
 }
 
 func TestKubernetesPodThatReplacesAnotherIsKeptOffASpentRack(t *testing.T) {

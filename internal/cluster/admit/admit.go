@@ -61,9 +61,9 @@ type Admitter struct {
 	misfits  misfits
 	suspects suspects
 	prologs  prologs
-	bars     map[site.NodeID]*user // who is barred from each
-	pauses   map[string]site.Time  // when each user's ends
-	losses   map[site.JobID][]loss // of the jobs that have not finished
+	bars     map[site.NodeID][]*user // who is barred from each
+	pauses   map[string]site.Time    // when each user's ends
+	losses   map[site.JobID][]loss   // of the jobs that have not finished
 }
 
 // New returns an Admitter that has heard of no node being alive.
@@ -75,7 +75,7 @@ func New(s *state.State) *Admitter {
 		behind:   map[site.JobID]lack{},
 		packing:  map[site.JobID]site.Time{},
 		losses:   map[site.JobID][]loss{},
-		bars:     map[site.NodeID]*user{},
+		bars:     map[site.NodeID][]*user{},
 		pauses:   map[string]site.Time{},
 		misfits:  misfits{demands: map[request]wanted{}},
 		suspects: suspects{map[site.NodeID]*streak{}, map[site.NodeID]*streak{}, map[site.NodeID]bool{}, map[site.NodeID]bool{}},

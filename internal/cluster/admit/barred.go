@@ -10,18 +10,22 @@ import (
 
 // followBar takes a node whose [state.Bar] may have changed.
 func (a *Admitter) followBar(node *state.Node) {
-	var barred *user
-	if bar := node.Aside.Bar; bar.Until != 0 && !node.Removed {
-		barred = a.queue.user(a.state, bar.User)
+	var barred []*user
+	for _, name := range node.Aside.Bar.Users() {
+		if u := a.queue.user(a.state, name); !node.Removed {
+			u.barred.Insert(node.ID)
+			barred = append(barred, u)
+		}
 	}
-	if former := a.bars[node.ID]; former != nil && former != barred {
-		former.barred.Delete(node.ID)
+	for _, former := range a.bars[node.ID] {
+		if !slices.Contains(barred, former) {
+			former.barred.Delete(node.ID)
+			a.outlook = outlook{} // a parked job may have become possible
+		}
+	}
+	a.bars[node.ID] = barred
+	if barred == nil {
 		delete(a.bars, node.ID)
-		a.outlook = outlook{} // a parked job may have become possible
-	}
-	if barred != nil {
-		barred.barred.Insert(node.ID)
-		a.bars[node.ID] = barred
 	}
 }
 

@@ -139,6 +139,22 @@ func (r *round) hold(e entry) bool {
 	return true
 }
 
+// holdBehind holds a job if one of its kind that goes before it is held, and reports whether it did.
+// Room can come between two looks at the held jobs, and is then the earlier one's.
+func (r *round) holdBehind(e entry) bool {
+	if r.held.Len() == 0 {
+		return false
+	}
+	h := heldJobOf(e, r.state.Job(e.id))
+	behind := false
+	r.held.Descend(h, func(earlier heldJob) bool {
+		behind = heldOrder(earlier, h) == 0
+		r.closure = closure{by: earlier.by}
+		return false
+	})
+	return behind && r.hold(e)
+}
+
 // meetsCurtailment reports whether that is a job's obstacle as the pool stands. If it has another, there is no telling.
 func (r *round) meetsCurtailment(e entry) (meets, known bool) {
 	w := r.wantOf(e)

@@ -59,6 +59,9 @@ func (p *pool) pack(size int, o option) ([]state.Piece, obstacle) {
 		return k.pieces, none
 	}
 	k.undo(0)
+	if k.takeUnequal() {
+		return k.pieces, none
+	}
 	return nil, watts
 }
 

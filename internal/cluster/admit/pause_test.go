@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"splay/internal/cluster/state"
+	"splay/test/openbug"
 )
 
 func TestNoJobOfAUserStartsBetweenThePagesOfACancellation(t *testing.T) {
@@ -43,4 +44,33 @@ func TestALargeCancellationLeavesTheFrontJobItsRoom(t *testing.T) {
 	r.run(time.Second, nil)
 	r.apply(page)
 	r.await(wide, time.Minute, nil)
+}
+
+func TestALargeCancellationCostsItsUsersOtherJobsNoTurn(t *testing.T) {
+	r := newRig(t, 1, 8, 1)
+	r.await(r.submit("bob", 0, 8, 3*time.Second), time.Second, nil)
+	var page state.Command
+	for range state.CancelPage {
+		page.Cancels = append(page.Cancels, state.Cancel{Job: r.submit("alice", 5, 8, 0)})
+	}
+	r.submit("alice", 5, 8, 0)
+	later := r.submit("bob", 0, 8, 0)
+	r.run(time.Second, nil)
+	r.apply(page)
+	r.run(5*time.Second, nil)
+	openbug.Expect(t, "a later job passes those of a user who cancels many", r.started(later), "it has started")
+}
+
+func TestNoJobStartsBetweenThePagesOfACancellationOfSeveralUsers(t *testing.T) {
+	r := newRig(t, 1, 8, 1)
+	r.await(r.submit("alice", 0, 4, 0), time.Second, nil)
+	var page state.Command
+	for range state.CancelPage {
+		page.Cancels = append(page.Cancels, state.Cancel{Job: r.submit("alice", 5, 8, 0)})
+	}
+	named := r.submit("bob", 0, 1, 0)
+	r.run(10*time.Second, nil)
+	r.apply(page)
+	r.tick()
+	openbug.Expect(t, "a job of a cancellation's next page starts", r.started(named), "it has started")
 }

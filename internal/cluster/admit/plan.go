@@ -357,6 +357,9 @@ func (r *round) startAs(e entry, w want) obstacle {
 	if !e.user.affords(e.size) {
 		return quota
 	}
+	if r.holdBehind(e) {
+		return curtailment
+	}
 	job := r.state.Job(e.id)
 	pieces, obstacle := r.placeAnew(job, w, r.mostNodes(e))
 	if obstacle == curtailment {

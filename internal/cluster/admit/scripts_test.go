@@ -9,6 +9,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 	"splay/internal/power/wire"
+	"splay/test/openbug"
 )
 
 // scriptedRig has nodes of 8 accelerators, each with these scripts.
@@ -164,4 +165,51 @@ func TestNoJobFailsWhileEveryEpilogDoesForTwoMinutes(t *testing.T) {
 	if failed := r.state.Count(state.Failed); failed > 0 {
 		t.Errorf("%d jobs have failed", failed)
 	}
+}
+
+// failPrologs fails that of every job which has been placed, but for one.
+func (r *rig) failPrologs(sound site.JobID) {
+	for _, job := range slices.Collect(r.state.Jobs(state.Running)) {
+		if node := r.nodeOf(job.ID); job.ID != sound {
+			r.apply(state.Command{Progress: &state.Progress{Node: node, Job: job.ID, Attempt: job.AttemptNumber, PrologFault: "no"}})
+			r.reportAll(node, wire.TaskUnfit)
+		}
+	}
+}
+
+func TestUsersWhoseJobsFailEveryPrologLeaveNodesToOthers(t *testing.T) {
+	r := scriptedRig(t, 6, state.Scripts{Prolog: time.Minute})
+	for range 10 {
+		for _, user := range []string{"eve", "mal", "syb"} {
+			r.submit(user, 0, 8, 0)
+		}
+	}
+	r.run(5*time.Second, func() { r.failPrologs(0) })
+	if r.Aside() != 6 {
+		t.Errorf("%d nodes count as set aside", r.Aside())
+	}
+	r.await(r.submit("bob", 0, 8, 0), time.Second, nil)
+}
+
+func TestJobsThatFailTheirPrologsDoNotHoldBackTheirUsersSoundOne(t *testing.T) {
+	r := scriptedRig(t, 3, state.Scripts{Prolog: time.Minute})
+	for range 100 {
+		r.submit("u", 0, 8, 0)
+	}
+	sound := r.submit("u", 0, 8, 0)
+	r.run(2*time.Hour, func() { r.failPrologs(sound) })
+	openbug.Expect(t, "jobs that fail every prolog hold back their user's others", !r.started(sound), "its reason is %q", r.why(sound))
+}
+
+func TestNoJobFailsWhileEveryEpilogDoesForAnHour(t *testing.T) {
+	r := scriptedRig(t, 8, state.Scripts{Epilog: time.Minute})
+	id := r.submit("u", 0, 2, 0)
+	r.run(time.Hour, func() {
+		if job := r.state.Job(id); job.State == state.Running {
+			r.apply(state.Command{Progress: &state.Progress{Node: r.nodeOf(id), Job: id, Attempt: job.AttemptNumber, EpilogFault: "no"}})
+			r.reportAll(r.nodeOf(id), wire.TaskLost)
+		}
+	})
+	job := r.state.Job(id)
+	openbug.Expect(t, "a fault of every epilog fails a job", job.State == state.Failed, "it has had %d attempts", job.AttemptNumber)
 }

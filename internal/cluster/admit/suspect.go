@@ -167,8 +167,8 @@ func (a *Admitter) avoided(now site.Time, job *state.Job, options []option, excl
 	return nodes
 }
 
-// Aside returns how many nodes are set aside.
-func (a *Admitter) Aside() int { return len(a.suspects.aside) }
+// Aside returns how many nodes are set aside, for everybody or for some users.
+func (a *Admitter) Aside() int { return len(a.suspects.aside) + len(a.bars) }
 
 // Asides returns the nodes to set aside, and those whose time aside is over.
 func (a *Admitter) Asides(now site.Time) (asides []state.SetAside, returns []site.NodeID) {

@@ -2,6 +2,7 @@ package admit
 
 import (
 	"fmt"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -48,7 +49,7 @@ func TestABadNodeTakesFewJobsWithNoRetriesAndComesBackOnceMended(t *testing.T) {
 	}
 	broken = false
 	r.run(20*time.Minute, stream)
-	if used := r.run(10*time.Minute, stream); used < 0.99 || r.state.Node(4).Aside != (state.Aside{}) {
+	if used := r.run(10*time.Minute, stream); used < 0.99 || !reflect.ValueOf(r.state.Node(4).Aside).IsZero() {
 		t.Errorf("%.2f of the site is used, and the node is %+v", used, r.state.Node(4))
 	}
 }

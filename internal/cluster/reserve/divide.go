@@ -229,6 +229,11 @@ func (r *round) place(claim *Claim, held *state.Reservation) Judgement {
 	rest := slices.Concat(wide, s.shares(spare))
 	freed := less(r.state.LoadOf(rest), r.state.LoadOf(firstOf(rest, state.CountOf(rest)-needs)))
 	o.room = func(limit state.Cap) site.Watts { return r.left(limit) + freed[limit] }
+	o.needs = needs
+	if len(wide) == len(held.Pending) && needs > 0 && heard.total()+needs >= claim.Placing && o.poweredAnywhere() {
+		delete(r.heldBack, claim.Gang)
+		return Judgement{Verdict: Held}
+	}
 	moved := o.divide(needs)
 	rest = firstOf(rest, state.CountOf(rest)-moved.total())
 	spare, wide = s.split(rest)
@@ -245,6 +250,25 @@ func (r *round) place(claim *Claim, held *state.Reservation) Judgement {
 	}
 	r.places[claim.Gang] = s.shares(heard, kept, moved)
 	return Judgement{Verdict: Possible}
+}
+
+// poweredAnywhere reports whether every cap could power all that the gang still needs, on whichever nodes it may get.
+// Its members then need no place, which might have lacked something else that they need.
+func (o outlook) poweredAnywhere() bool {
+	loose, free := o.loose(), 0
+	for _, c := range o.survey.cells {
+		free += o.offers(c, o.claim.PerNode)
+	}
+	o.spills = free < o.needs
+	return !slices.ContainsFunc(o.survey.cells, func(c *cell) bool {
+		return o.takes(c) > 0 && slices.ContainsFunc(c.limits, func(limit state.Cap) bool {
+			count := min(o.needs+loose[limit], o.survey.open[limit])
+			if o.spills {
+				count = max(count, o.takes(c))
+			}
+			return site.Watts(count)*c.each > o.room(limit)
+		})
+	})
 }
 
 // usable returns how many of the accelerators that are pending for the gang in a cell it could have there, with their watts.

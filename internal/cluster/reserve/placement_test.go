@@ -30,7 +30,7 @@ func (r *rig) land(random *rand.Rand, claim *Claim) (landed int) {
 		nodes := slices.DeleteFunc(slices.Collect(r.Nodes(0)), func(n *state.Node) bool {
 			offRack := share.Node != 0 && r.RackOf(n.Name) != r.RackOf(r.Node(share.Node).Name)
 			offFeeder := share.Feeder != whole && share.Feeder != n.Feeder
-			return offRack || offFeeder || !claim.Allowed.has(n.ID) || n.Free().Count() < claim.PerNode
+			return offRack || offFeeder || r.silent[n.ID] || !claim.Allowed.has(n.ID) || n.Free().Count() < claim.PerNode
 		})
 		if len(nodes) == 0 {
 			break
@@ -105,6 +105,10 @@ func (r *rig) send(random *rand.Rand, claim Claim) (sent int) {
 	r.Helper()
 	claim.Started, claim.Placing = true, claim.Accelerators
 	r.claim(claim)
+	if r.Judge(r.State, &claim).Verdict == Held {
+		claim.Accelerators = state.CountOf(r.Reservation(claim.Gang).Pending)
+		return r.land(random, &claim)
+	}
 	for _, share := range r.Places(claim.Gang) {
 		nodes := slices.DeleteFunc(slices.Collect(r.Nodes(0)), func(n *state.Node) bool {
 			return n.Feeder != share.Feeder || r.RackOf(n.Name) != r.RackOf(r.Node(share.Node).Name) || r.silent[n.ID]
@@ -150,8 +154,11 @@ func TestTwoGangsThatArePlacingDoNotWaitForEachOther(t *testing.T) {
 	r.wire(8, 8)
 	a.Started, a.Placing, b.Started, b.Placing = true, 8, true, 8
 	r.claim(a, b)
-	if got := slices.Concat(r.Places(a.Gang), r.Places(b.Gang)); state.CountOf(got) != 16 || got[0].Node == got[1].Node {
-		t.Errorf("their places are %+v", got)
+	r.want(Held, Possible)
+	r.run("a", 1, 0xff)
+	r.claim(b)
+	if got := r.Places(b.Gang); state.CountOf(got) != 8 || got[0].Node != 3 {
+		t.Errorf("the second's places are %+v", got)
 	}
 }
 
@@ -193,4 +200,13 @@ func TestSearchForAPlacedPodThatLacksWatts(t *testing.T) {
 	if placed < 500 {
 		t.Errorf("only %d pods were replaced", placed)
 	}
+}
+
+func TestAPodThatHasWattsAnywhereIsGivenNoPlace(t *testing.T) {
+	r := newRig(t, first, second)
+	a := sized("a", 8)
+	r.claim(a)
+	a.Started, a.Placing = true, 8
+	r.claim(a)
+	r.want(Held)
 }

@@ -2,6 +2,8 @@ package state
 
 import (
 	"cmp"
+	"slices"
+	"strings"
 	"time"
 
 	"splay/internal/base/site"
@@ -38,11 +40,29 @@ type Aside struct {
 	Bar Bar `cbor:"620,keyasint,omitzero" since:"4"`
 }
 
-// Bar sets a node aside for one user's jobs alone.
+// Bar sets a node aside for some users' jobs alone.
 type Bar struct {
 	User   string    `cbor:"1,keyasint,omitempty"`
 	Reason string    `cbor:"2,keyasint,omitempty"`
 	Until  site.Time `cbor:"3,keyasint,omitempty"`
+	// Earlier are the users who were barred before User, and still are.
+	Earlier []string `cbor:"4,keyasint,omitempty"`
+}
+
+// Users returns all who are barred.
+func (b *Bar) Users() []string {
+	if b.Until == 0 {
+		return nil
+	}
+	return append(slices.Clip(b.Earlier), b.User)
+}
+
+// Why says whom the node is set aside for and why, or returns "".
+func (b *Bar) Why() string {
+	if b.Until == 0 {
+		return ""
+	}
+	return "for user " + strings.Join(b.Users(), " and user ") + " alone: " + b.Reason
 }
 
 func (n *Node) onProbation(at site.Time) bool {
@@ -89,7 +109,11 @@ func (s *State) bar(at site.Time, c SetAside, user string, longest time.Duration
 	node := s.Node(c.Node)
 	next := *node
 	next.Aside.For = min(node.nextAside(at), longest)
-	next.Aside.Bar = Bar{user, c.Reason, at.Add(next.Aside.For)}
+	earlier := slices.DeleteFunc(node.Aside.Bar.Users(), func(name string) bool { return name == user })
+	next.Aside.Bar = Bar{user, c.Reason, at.Add(next.Aside.For), nil}
+	if len(earlier) > 0 {
+		next.Aside.Bar.Earlier = earlier
+	}
 	s.putNode(node, &next)
 }
 

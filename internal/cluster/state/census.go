@@ -103,6 +103,7 @@ func (s *State) domainsFor(d Demand, tier Tier) iter.Seq[[]feederKind] {
 // Nodes of one model seldom differ in that. If they do, to find the cheapest segments is a knapsack problem, which placement does not solve.
 // So a job that asks for domains, or for more nodes than its list has, is taken only if the caps would power its largest
 // part on every node at this figure. Then any choice of nodes will do, and no job is taken that would never start.
+// One whose parts differ has a second chance in [State.powersUnequal].
 func (s *State) dearest(model string) (each site.Watts) {
 	for _, lot := range s.lots {
 		if lot.mode == site.Schedule && lot.Model == model {
@@ -164,7 +165,7 @@ func (s *State) outOfReach(d Demand) *Refusal {
 		if s.binds(s.whenEmptyAndSound(nil)) {
 			each = site.Watts(layout.Each) * s.dearest(layout.Model)
 		}
-		if powered, _ := s.holdsSegments(d, layout, each); powered {
+		if powered, _ := s.holdsSegments(d, layout, each); powered || s.powersUnequal(d, layout, nil) {
 			return nil
 		}
 		segment := d.SegmentOf(layout.Nodes)
@@ -199,6 +200,7 @@ func (s *State) unpowerableThere(d Demand) *Refusal {
 			anywhere.NodeList = ""
 			powered = s.powers(d, len(listed)*layout.Each, Layout{layout.Model, len(listed), layout.Each}, each) &&
 				s.powers(anywhere, layout.Nodes*layout.Each, layout, each)
+			powered = powered || s.powersUnequal(anywhere, layout, s.lotsFor(d, layout, 0))
 		}
 		if powered {
 			return nil
@@ -210,14 +212,43 @@ func (s *State) unpowerableThere(d Demand) *Refusal {
 
 // powers reports whether the caps of an empty site would power so many accelerators on the nodes that a job could use, at no less than each.
 func (s *State) powers(d Demand, size int, layout Layout, each site.Watts) bool {
-	var lots []Lot
-	for kinds := range s.domainsFor(d, NoTier) {
-		for _, kind := range kinds {
-			if d.Allows(kind.Model) && d.RunsOn(kind.Resources) && (d.Shape != Even || kind.Model == layout.Model) {
-				lots = append(lots, Lot{Feeder: kind.feeder, Model: kind.Model, Size: kind.Size, Each: max(each, s.LeastWatts(&kind.hardware)), Nodes: kind.Nodes})
+	return s.whenEmptyAndSound(s.lotsFor(d, layout, each)).Pack(size, layout) != nil
+}
+
+// powersUnequal reports whether the caps of an empty site would power a job whose parts differ by one, with each counted
+// at its own size. The job takes the required nodes, or lies in one domain if it asks for that.
+func (s *State) powersUnequal(d Demand, layout Layout, required []Lot) bool {
+	if s.version < V4 || d.Accelerators%layout.Nodes == 0 || d.Segment != 0 && d.Segment != layout.Nodes {
+		return false
+	}
+	packs := func(lots []Lot) bool { return s.whenEmptyAndSound(lots).Pack(d.Accelerators, layout) != nil }
+	if d.Within != NoTier {
+		return slices.ContainsFunc(slices.Collect(s.domainsFor(d, d.Within)), func(kinds []feederKind) bool { return packs(s.lotsOf(kinds, d, layout, 0)) })
+	}
+	lots := s.lotsFor(d, layout, 0)
+	for _, some := range required {
+		for i := range lots {
+			if Cheaper(lots[i], some) == 0 {
+				count := min(some.Nodes, lots[i].Nodes-lots[i].Required)
+				lots[i].Required += count
+				some.Nodes -= count
 			}
 		}
 	}
+	return packs(lots)
+}
+
+// lotsFor returns the nodes that a job could use, as if no accelerator needed less than each.
+func (s *State) lotsFor(d Demand, layout Layout, each site.Watts) []Lot {
+	return s.lotsOf(slices.Concat(slices.Collect(s.domainsFor(d, NoTier))...), d, layout, each)
+}
+
+func (s *State) lotsOf(kinds []feederKind, d Demand, layout Layout, each site.Watts) (lots []Lot) {
+	for _, kind := range kinds {
+		if d.Allows(kind.Model) && d.RunsOn(kind.Resources) && (d.Shape != Even || kind.Model == layout.Model) {
+			lots = append(lots, Lot{Feeder: kind.feeder, Model: kind.Model, Size: kind.Size, Each: max(each, s.LeastWatts(&kind.hardware)), Nodes: kind.Nodes})
+		}
+	}
 	slices.SortFunc(lots, Cheaper)
-	return s.whenEmptyAndSound(lots).Pack(size, layout) != nil
+	return lots
 }

@@ -20,17 +20,17 @@ func (s *State) noteNode(old, node *Node) {
 type nodeStanding struct {
 	drained, aside, revoked, off, lockedOut, stopped, removed bool
 	reason                                                    string
-	bar                                                       Bar
+	bar                                                       string // why it is set aside for some users, if it is
 }
 
 func (n *Node) standing() nodeStanding {
-	return nodeStanding{n.Drained, n.Aside.Until != 0, n.Revoked, n.Off, n.LockedOut, n.Stopped, n.Removed, n.Reason, n.Aside.Bar}
+	return nodeStanding{n.Drained, n.Aside.Until != 0, n.Revoked, n.Off, n.LockedOut, n.Stopped, n.Removed, n.Reason, n.Aside.Bar.Why()}
 }
 
 // withBar counts a node that is set aside for one user as set aside.
 func (n nodeStanding) withBar() nodeStanding {
-	if !n.drained && n.bar.Until != 0 {
-		n.drained, n.aside, n.reason = true, true, "for user "+n.bar.User+" alone: "+n.bar.Reason
+	if !n.drained && n.bar != "" {
+		n.drained, n.aside, n.reason = true, true, n.bar
 	}
 	return n
 }

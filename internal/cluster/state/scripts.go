@@ -37,6 +37,8 @@ const (
 	// One user's jobs may keep 1/asideDivisor of the open nodes aside, but at least one and at most mostAsideForUser.
 	asideDivisor     = 3
 	mostAsideForUser = 256
+	// A node that fails for more than mostBarred users is set aside whatever they keep.
+	mostBarred = 16
 )
 
 // scriptFailed sets the node aside, or else bars the job's user from it.
@@ -54,8 +56,8 @@ func (s *State) scriptFailed(at site.Time, node *Node, job *Job, c *Progress) {
 		other := s.Node(id)
 		return other == nil || other.Aside.Until == 0
 	})
-	switch barred := node.Aside.Bar.User; {
-	case barred != user.Name && (barred != "" || s.maySetAside(at, &user)):
+	switch barred := node.Aside.Bar.Users(); {
+	case !slices.Contains(barred, user.Name) && (len(barred) >= mostBarred || s.maySetAside(at, &user)):
 		s.setAside(at, order)
 		user.KeepsAside = append(user.KeepsAside, node.ID)
 	case c.PrologFault != "":

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"reflect"
 	"testing"
 	"time"
 
@@ -83,7 +84,7 @@ func TestABarDoublesUntilASecondUserHasTheNodeSetAside(t *testing.T) {
 		}
 	}
 	fail("bob", 2)
-	if node := r.Node(2); !node.Drained || node.Aside.Bar != (Bar{}) {
+	if node := r.Node(2); !node.Drained || !reflect.ValueOf(node.Aside.Bar).IsZero() {
 		t.Errorf("the node is %+v", node)
 	}
 }

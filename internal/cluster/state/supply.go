@@ -15,6 +15,8 @@ type Lot struct {
 	Size  int
 	Each  site.Watts
 	Nodes int
+	// Required is how many of the nodes an even gang must take.
+	Required int
 }
 
 // Cheaper orders lots by their watts, and then by falling size. It ties only lots that differ in nothing but their number of nodes.
@@ -95,8 +97,14 @@ func (s Supply) pick(layout Layout, wanted, least int) []int {
 		perCard[s.Lots[i].Feeder] += site.Watts(nodes) * s.Lots[i].Each
 	}
 	for i, lot := range s.Lots {
+		take(i, lot.Required)
+		if lot.Required > 0 && left(lot, least) < 0 {
+			return nil
+		}
+	}
+	for i, lot := range s.Lots {
 		if lot.Size >= layout.Each {
-			take(i, afford(left(lot, wanted), site.Watts(wanted)*lot.Each, min(need, lot.Nodes)))
+			take(i, afford(left(lot, wanted), site.Watts(wanted)*lot.Each, min(need, lot.Nodes-lot.Required)))
 		}
 	}
 	for need > 0 {

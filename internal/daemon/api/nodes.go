@@ -102,7 +102,7 @@ func nodeOf(node *state.Node) *pb.Node {
 		m.Reason = "restore: it gets no job until it has stopped its tasks from after the backup and checked in"
 	}
 	if bar := node.Aside.Bar; m.GetReason() == "" && bar.Until != 0 {
-		m.Reason = fmt.Sprintf("set aside for user %s alone: %s", bar.User, bar.Reason)
+		m.Reason = "set aside " + bar.Why()
 	}
 	if m.GetReason() == "" && node.OutOfService != 0 {
 		m.Reason = "accelerator " + strings.Trim(fmt.Sprint(m.GetOutOfService()), "[]") + " out of service; the agent's log says why"

@@ -4,8 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
-	"runtime"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -66,34 +67,30 @@ func TestTheAgentIsAheadOfBusyJobsWithoutCgroups(t *testing.T) {
 
 func shareBesideBusyJob(t *testing.T, adjust func(*Config)) (*rig, float64) {
 	t.Helper()
-	var allowed, one unix.CPUSet
+	var allowed unix.CPUSet
 	must(t, unix.SchedGetaffinity(0, &allowed))
 	processor := 0
 	for !allowed.IsSet(processor) {
 		processor++
 	}
-	one.Set(processor)
 	r := newRig(t, shell(fmt.Sprintf(`for i in $(seq 40); do taskset -c %d setsid sh -c 'echo $$; while :; do :; done' & done; wait`, processor)), adjust)
 	pids := r.pids(40)
-	usedByJob := func() (total time.Duration) {
+	// A session of its own stands for the agent, since the test's may be busy on other processors.
+	agent := exec.CommandContext(t.Context(), "taskset", "-c", strconv.Itoa(processor), "sh", "-c", "while :; do :; done")
+	agent.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	must(t, agent.Start())
+	t.Cleanup(func() { _ = agent.Wait() })
+	used := func(pids ...int) (total float64) {
 		for _, pid := range pids {
-			total += time.Duration(numbers(procFile(pid, "schedstat"))[0])
+			total += float64(numbers(procFile(pid, "schedstat"))[0])
 		}
 		return total
 	}
-	runtime.LockOSThread() // so that the thread ends with the test
-	must(t, unix.SchedSetaffinity(0, &one))
-	used := func() time.Duration {
-		var spent unix.Timespec
-		must(t, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &spent))
-		return time.Duration(spent.Nano())
-	}
-	began, jobBefore, before := time.Now(), usedByJob(), used()
-	for time.Since(began) < 2*time.Second {
-		used()
-	}
-	own := used() - before
-	return r, own.Seconds() / (own + usedByJob() - jobBefore).Seconds() // other work on the machine is left out
+	own, jobs := -used(agent.Process.Pid), -used(pids...)
+	time.Sleep(2 * time.Second)
+	own += used(agent.Process.Pid)
+	jobs += used(pids...)
+	return r, own / (own + jobs) // other work on the machine is left out
 }
 
 // underSystemd gives a runner the machine's systemd if that runs, or else a script that runs the reaper as it would.

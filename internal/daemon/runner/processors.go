@@ -82,10 +82,17 @@ func restrain(empty <-chan struct{}) {
 			return
 		case <-time.After(pause):
 		}
-		began := time.Now()
+		before := ownTime()
 		r = r.renewed()
-		pause = min(max(policeEvery, 100*time.Since(began)), time.Second)
+		pause = max(policeEvery, min(100*(ownTime()-before), 5*time.Second))
 	}
+}
+
+// ownTime returns the processor time of this process.
+func ownTime() time.Duration {
+	var used unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used) // it cannot fail for this clock
+	return time.Duration(used.Nano())
 }
 
 // renewed makes the threads that crowd a processor nicer, and gives the others back what they had if it may.

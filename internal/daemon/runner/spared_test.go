@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"splay/test/openbug"
 )
 
 func TestAFileThatIsUnmappedDuringALookIsNotTheTasksMemory(t *testing.T) {
@@ -99,4 +101,19 @@ func TestOnlyATaskThatWritesInItsHomeIsKilledForItsGrowth(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The task is seen to write in its home, and has written much, but all of that elsewhere.
+func TestATaskThatWritesLittleToItsHomeIsSparedWhenAnotherFillsIt(t *testing.T) {
+	home, over := largeHome(t, 4<<20)
+	writeNoise(t, filepath.Join(home, "another task's"))
+	why := over()
+	openbug.ExpectAtTimes(t, "a task is killed for another's writes", why != "", "%s", why)
+}
+
+// The kernel counts no writes for fallocate.
+func TestAHomeCannotBeFilledByFallocate(t *testing.T) {
+	home, over := largeHome(t, 0)
+	must(t, exec.Command("fallocate", "--length", "4M", filepath.Join(home, "second")).Run())
+	openbug.ExpectAtTimes(t, "a home that fallocate fills is not caught", over() == "", "the task is spared")
 }

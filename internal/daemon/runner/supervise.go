@@ -31,7 +31,7 @@ const (
 	// After the command exits, a supervisor looks shutdownLooks times, lookEvery apart, for a SIGTERM of its own.
 	shutdownLooks, lookEvery = 5, 10 * time.Millisecond
 	// supervisorThreads is one for each goroutine of a supervisor that can block, and some to spare.
-	supervisorThreads = 14
+	supervisorThreads = 16
 )
 
 // Supervise is the whole of a supervisor process, which a warden starts in the

@@ -91,6 +91,7 @@ func (g *gang) start() bool {
 	o.Nodes, o.Attempt, o.Ended = len(g.ceilings), g.key.nth, -1
 	o.Stints = append(o.Stints, Stint{o.Attempt, o.WorkS})
 	clear(o.Cards[:])
+	o.On = make([]scenario.Part, 0, len(g.tasks))
 
 	if last := len(p.vacant) - 1; last >= 0 {
 		g.place, p.vacant = p.vacant[last], p.vacant[:last]
@@ -101,6 +102,7 @@ func (g *gang) start() bool {
 	for _, t := range g.tasks {
 		t.occupy()
 		o.Cards[t.node.model.kind] += int32(t.Slots.Count())
+		o.On = append(o.On, scenario.Part{Node: int32(t.node.index), Accelerators: int32(t.Slots.Count())})
 	}
 	g.curve = p.config.Scenario.CurveOf(g.job.Group)
 	g.slowest = g.all.lowest()

@@ -186,6 +186,7 @@ type Outcome struct {
 	Nodes   int                          // in its latest gang
 	Attempt uint32                       // that gang's
 	Cards   [scenario.MaxKinds + 1]int32 // that gang's on this plant, by scenario.KindOf
+	On      []scenario.Part              // that gang's on this plant
 	Started time.Duration                // its first start
 	Ended   time.Duration                // its last end; negative while it runs
 	Done    bool                         // it finished its work

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -10,9 +11,34 @@ import (
 
 // Each of four racks powers five accelerators. Wherever the four running ones are, two racks have room for four more.
 func TestAWaitIsABreachIfTheJobFitsOnlyInTheGaps(t *testing.T) {
-	s, err := scenario.Parse([]byte(`{"duration_s": 180,
-		"site": {"cap_w": 64000, "wiring": [{"name": "rack", "nodes": 1, "hard_w": 6800}], "nodes": 4, "accelerators_per_node": 8},
-		"jobs": [{"name": "running", "count": 4, "accelerators": 1}, {"name": "waiting", "count": 1, "submit_s": 5, "accelerators": 4, "even": true}]}`))
+	r := waitBesideFour(t, 6800, 4)
+	if !r.idleWithQueue() {
+		t.Error("the verdict finds no breach")
+	}
+
+	// Jobs of two leave room only if some share a rack.
+	r.Jobs[0].Group.Accelerators = 2
+	for racks, want := range map[int32]bool{3: true, 4: false} {
+		for i := range int32(4) {
+			r.Jobs[i].On = []scenario.Part{{Node: i % racks, Accelerators: 2}}
+		}
+		if r.idleWithQueue() != want {
+			t.Errorf("with jobs in %d racks, the wait is a breach: %v", racks, !want)
+		}
+	}
+}
+
+func TestAWaitIsABreachIfAGangFitsOnlyOnBusyNodes(t *testing.T) {
+	r := waitBesideFour(t, 20000, 10)
+	openbug.Expect(t, "a verdict misses a gang's needless wait", !r.idleWithQueue(), "it finds no breach")
+}
+
+// waitBesideFour returns a run on four racks of one node, in which an even job waits beside four of one accelerator.
+func waitBesideFour(t *testing.T, rackW, size int) *Run {
+	t.Helper()
+	s, err := scenario.Parse(fmt.Appendf(nil, `{"duration_s": 180,
+		"site": {"cap_w": 64000, "wiring": [{"name": "rack", "nodes": 1, "hard_w": %d}], "nodes": 4, "accelerators_per_node": 8},
+		"jobs": [{"name": "running", "count": 4, "accelerators": 1}, {"name": "waiting", "count": 1, "submit_s": 5, "accelerators": %d, "even": true}]}`, rackW, size))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -23,5 +49,5 @@ func TestAWaitIsABreachIfTheJobFitsOnlyInTheGaps(t *testing.T) {
 	for i := range 4 {
 		r.Jobs[i].State, r.Jobs[i].Started, r.Jobs[i].Nodes = Running, 0, 1
 	}
-	openbug.Expect(t, "a verdict misses a needless wait near a limit", !r.idleWithQueue(), "it finds no breach")
+	return r
 }

@@ -86,7 +86,9 @@ func (r *Run) fits(g *scenario.Group, v vacancy) bool {
 	if !g.Even || g.Accelerators == 1 {
 		return g.Accelerators <= v.accelerators
 	}
-	return r.evenNodes(g) <= v.emptyNodes
+	// Some node has at least the mean of what is free. [Run.hasWatts] has found one with watts too, unless only feeders' caps bind.
+	inAGap := r.Scenario.Site.FeederCapW == 0 && v.accelerators > r.Scenario.Site.Nodes*(g.Accelerators-1)
+	return inAGap || r.evenNodes(g) <= v.emptyNodes
 }
 
 // evenNodes returns how many nodes are sure to hold an even gang, which takes up to 1.5 times the fewest, all of one kind.

@@ -12,7 +12,7 @@ import (
 
 // This file says whether a job is sure to have its watts where named limits bind, or protected jobs need their peaks.
 //
-// The records do not say where the running jobs are, so they are taken to be where they are most in the way. The empty site is filled
+// Where the records do not say where the running jobs are, they are taken to be where they are most in the way. The empty site is filled
 // with parts of the waiting job, as far as every limit allows. Each running accelerator then spoils as many of those accelerators as
 // it takes to free its watts. Among nested limits that is enough once, from the innermost that has any. But levels and sources cut
 // across each other, so it counts twice where both of those families bind.
@@ -109,11 +109,12 @@ func (r *Run) mostOnASource() (worst float64) {
 	return worst
 }
 
-// partsWithin returns how many parts of some accelerators, each of which needs so many watts, fit the empty site. It uses up the tiers' room.
-func (r *Run) partsWithin(tiers []tier, size int, each site.Watts) (parts int) {
+// partsWithin returns how many parts of some accelerators, each of which needs so many watts, fit beside those that are taken
+// on each node. It uses up the tiers' room.
+func (r *Run) partsWithin(tiers []tier, size int, each site.Watts, taken map[int]int) (parts int) {
 	need := site.Watts(size) * each
 	for node := range r.Scenario.Site.Nodes {
-		count := site.Watts(r.Scenario.Site.AcceleratorsPerNode / size)
+		count := site.Watts(max(r.Scenario.Site.AcceleratorsPerNode-taken[node], 0) / size)
 		for _, t := range tiers {
 			count = min(count, max(t.room[t.poolOf(node)], 0)/need)
 		}
@@ -135,11 +136,12 @@ func (r *Run) hasWatts(g *scenario.Group, running []*Job, at time.Duration) bool
 	if g.Even && parts > 1 && (parts*size > g.Accelerators || len(r.Scenario.Kinds) > 0) {
 		parts = r.evenNodes(g)
 	}
-	total, costliest, spoilt := each*site.Watts(g.Accelerators), each, 0
+	total, costliest, spoilt, allDisplaced := each*site.Watts(g.Accelerators), each, 0, 0
 	for _, job := range running {
 		own := need[job.Group.Protected]
 		total, costliest = total+own*site.Watts(job.Group.Accelerators), max(costliest, own)
 		displaced := job.Group.Accelerators * int(math.Ceil(float64(own)/float64(each)))
+		allDisplaced += displaced
 		spoilt += (displaced + job.Nodes*(size-1)) / size // on each of its nodes that is rounded up to whole parts
 	}
 	if total > r.capAround(at)-r.Scenario.Floors() {
@@ -153,5 +155,43 @@ func (r *Run) hasWatts(g *scenario.Group, running []*Job, at time.Duration) bool
 	if len(tiers) == 0 || len(families) == 0 && costliest == need[false] { // [Run.powerable] has counted the feeders at the least level
 		return true
 	}
-	return parts+spoilt*max(len(families), 1) <= r.partsWithin(tiers, size, each)
+	if !slices.ContainsFunc(running, func(job *Job) bool { return job.On == nil }) {
+		return parts <= r.partsWithin(tiers, size, each, occupy(tiers, running, need))
+	}
+	if len(tiers) == 1 {
+		spoilt = min(spoilt, r.mostSpoilt(tiers[0], size, each, allDisplaced))
+	}
+	return parts+spoilt*max(len(families), 1) <= r.partsWithin(tiers, size, each, nil)
+}
+
+// mostSpoilt returns how many parts of some size so many displaced accelerators could spoil beneath one tier. A pool loses
+// a part only once its spare watts or its spare places have gone, so they are all counted at the best rate that any pool offers.
+func (r *Run) mostSpoilt(t tier, size int, each site.Watts, displaced int) (most int) {
+	width, places := r.Scenario.Site.AcceleratorsPerNode, map[pool]int{}
+	for node := range r.Scenario.Site.Nodes {
+		places[t.poolOf(node)] += width / size
+	}
+	for p, count := range places {
+		powered := int(max(t.room[p], 0) / each)
+		parts := min(count, powered/size)
+		for lost := 1; lost <= parts; lost++ {
+			byWatts, byPlaces := powered-(parts-lost+1)*size+1, (count-parts+lost)*(width%size+1)
+			most = max(most, displaced*lost/min(byWatts, byPlaces))
+		}
+	}
+	return most
+}
+
+// occupy takes the watts of some jobs from the tiers' room, and returns their accelerators on each node.
+func occupy(tiers []tier, jobs []*Job, need map[bool]site.Watts) map[int]int {
+	taken := map[int]int{}
+	for _, job := range jobs {
+		for _, part := range job.On {
+			taken[int(part.Node)] += int(part.Accelerators)
+			for _, t := range tiers {
+				t.room[t.poolOf(int(part.Node))] -= site.Watts(part.Accelerators) * need[job.Group.Protected]
+			}
+		}
+	}
+	return taken
 }

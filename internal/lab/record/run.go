@@ -46,6 +46,8 @@ type Job struct {
 	Doubled                          bool
 	// Cards counts its accelerators by kind. Those of the first kind need not be counted.
 	Cards [scenario.MaxKinds + 1]int32
+	// On is where it ran, or nil if that is not known or it ran more than once.
+	On []scenario.Part
 }
 
 // Column is an extra column of power.csv, with a value for each row. NaN is

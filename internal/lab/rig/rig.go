@@ -141,6 +141,9 @@ func (r *Rig) Finish(policy string) (*record.Run, error) {
 func Witness(job *record.Job, outcome plant.Outcome) {
 	job.Nodes, job.Started, job.ProgressS, job.Doubled = outcome.Nodes, outcome.Started, outcome.WorkS, outcome.Doubled
 	job.Cards = outcome.Cards
+	if len(outcome.On) == outcome.Nodes && outcome.Attempt <= 1 {
+		job.On = outcome.On
+	}
 	switch {
 	case job.State == record.Lost:
 	case outcome.Done:

@@ -124,7 +124,7 @@ func admitCommand(o *options) *cobra.Command {
 		}
 		caches.Start(ctx.Done())
 		caches.WaitForCacheSync(ctx.Done())
-		c.Gate.API = api
+		c.Gate.API, c.Gate.Resource = api, c.Resource
 		if c.Gate.Host, err = o.ownAddress(config); err != nil {
 			return err
 		}

@@ -68,6 +68,7 @@ type Controller struct {
 	anywhere map[string]int
 	// sent holds the [sentAnnotation] of each pod that has been let through, for as long as the cache shows it at the gate.
 	sent    map[types.UID]string
+	atGate  map[types.UID]bool
 	placing map[string]*placing // by gang
 }
 
@@ -99,7 +100,7 @@ type sorted struct {
 	// kept are the gangs that have a workload which runs and may not be evicted. evicted are those whose pods may still be stopping.
 	kept    map[string]bool
 	evicted []string
-	// checked are the gangs of all that have one of this controller's checks.
+	// checked are the gangs of all that have one of this controller's checks, and whose nodes Kueue has not chosen.
 	checked map[string]bool
 }
 
@@ -186,7 +187,7 @@ func (c *Controller) sort(now time.Time, workloads []*workload, checks []string)
 			continue
 		}
 		for _, name := range w.gangs(c.Resource) {
-			all.checked[name] = true
+			all.checked[name] = !w.hasTopology()
 		}
 		w.parts, w.gpus, w.pods = w.split(c.Resource)
 		if last, known := c.had[w.UID]; w.gpus > 0 {
@@ -328,7 +329,7 @@ func (c *Controller) updates(w entry) (updates []podSetUpdate) {
 			}
 			selectors[set] = selector
 			_, copied := w.spec(set).Template.Labels[PlacedLabel]
-			if !copied && (!enough || c.divisible(w, p) && c.pools.spreads(w.workload, set, selector)) {
+			if !copied && (!enough || c.divisible(w) && c.pools.spreads(w.workload, set, selector)) {
 				marks[set] = labels.Set{PlacedLabel: "true"}
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/types"
 
 	pb "splay/api/splayv1"
@@ -67,13 +68,15 @@ func (c *Controller) claim(w entry, p *part, started int) *pb.Claim {
 	}
 	claim.Gpus, claim.GpusPerNode, claim.Even = size(started+p.gpus), size(p.perPod), !p.uneven
 	claim.Pools, claim.Racks, claim.AllowedNodes = reach.pools, reach.racks, reach.allowed
-	claim.Divisible = c.divisible(w, p)
+	claim.Divisible = c.divisible(w)
 	return claim
 }
 
-// divisible reports whether each pod of a part of a workload can be sent to nodes of this controller's choice.
-func (c *Controller) divisible(w entry, p *part) bool {
-	return c.Gate.Works() && !w.hasPods() && !slices.ContainsFunc(p.sets, func(set string) bool { return w.topology(set) != nil })
+// divisible reports whether each pod of a workload can be sent to nodes of this controller's choice.
+// Pods that own their workload were made before it, and must have the gate already.
+func (c *Controller) divisible(w entry) bool {
+	ungated := func(owner metav1.OwnerReference) bool { return owner.Kind == "Pod" && !c.atGate[owner.UID] }
+	return c.Gate.Works() && !w.hasTopology() && !slices.ContainsFunc(w.OwnerReferences, ungated)
 }
 
 // probeParts asks whether a workload that has or had quota is too large, or must wait for a curtailment.

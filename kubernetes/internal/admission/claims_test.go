@@ -146,15 +146,33 @@ func TestAWorkloadThatWaitsForACurtailmentGivesUpItsQuota(t *testing.T) {
 	r.wantPatch("long", "remove")
 }
 
-func TestAGroupOfPlainPodsCanBeDivided(t *testing.T) {
+func TestAWorkloadIsDivisibleOnlyIfItsPodsCanBeHeldBack(t *testing.T) {
 	r := newRig(t)
-	r.Gate.called.Store(true)
 	r.workload("job", 1, 8, pending, "")
-	r.workload("group", 0, 8, pending, "", `"uid"`, `"annotations": {"kueue.x-k8s.io/is-group-workload": "true"}, "uid"`)
-	r.wantPassed(0)
-	claims := r.splay.asked.GetClaims()
-	if !claims[0].GetDivisible() {
-		t.Fatalf("a Job is claimed as %v", claims[0])
+	r.workload("group", 0, 8, pending, "", `"uid"`, `"ownerReferences": [{"kind": "Pod", "uid": "p"}], "uid"`)
+	want := func(job, group bool) {
+		t.Helper()
+		r.wantPassed(0)
+		if claims := r.splay.asked.GetClaims(); claims[0].GetDivisible() != job || claims[1].GetDivisible() != group {
+			t.Errorf("the claims are %v", claims)
+		}
 	}
-	openbug.Expect(t, "plain pods cannot be divided among feeders", !claims[1].GetDivisible(), "the claim is %v", claims[1])
+	want(false, false)
+	r.Gate.called.Store(true)
+	want(true, false)
+	r.add(r.pods, `{"kind": "Pod", "metadata": {"name": "p", "uid": "p"}, "spec": {"schedulingGates": [{"name": "kueue.x-k8s.io/admission"}, {"name": "splay/power"}]}}`)
+	want(true, true)
+}
+
+func TestAWorkloadThatIsPassedBeforeTheWiringCanBePlacedLater(t *testing.T) {
+	r := newRig(t)
+	r.racks()
+	for _, node := range r.splay.nodes {
+		node.Feeder = 1
+	}
+	r.Gate.called.Store(true)
+	r.workload("a", 0, 8, pending, "")
+	r.wantPassed(8, "a")
+	labelled := slices.ContainsFunc(r.patches, func(p string) bool { return strings.Contains(p, PlacedLabel) })
+	openbug.Expect(t, "a workload's pods have no gate when a wiring comes", !labelled, "the patches are %v", r.patches)
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	hooks "k8s.io/api/admissionregistration/v1"
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/labels"
 	"k8s.io/apimachinery/pkg/types"
 	"k8s.io/client-go/dynamic"
 	"k8s.io/client-go/util/cert"
@@ -25,12 +27,15 @@ import (
 const PlacedLabel, gateName = "splay/placed", "splay/power"
 
 // A Gate is the webhook that gives those pods their scheduling gate, which a check of Kueue's cannot.
+// A pod that Kueue queues by itself is made before its workload is passed, so the webhook labels that too.
 type Gate struct {
 	API dynamic.Interface
 	// Host is this machine's address, or "" in the pod that manifests/admit.yaml gives a Service.
-	Host string
+	Host     string
+	Resource corev1.ResourceName
 
-	called atomic.Bool
+	// spread says that the governed nodes are not all beneath the same caps.
+	called, spread atomic.Bool
 }
 
 // Works reports whether the API server has reached the webhook.
@@ -72,12 +77,14 @@ func (g *Gate) Serve(ctx context.Context) error {
 // register tells the API server how to reach the webhook. That is repeated, since applying the manifest again may undo it.
 // Until a call has come, it also makes a dry run that draws one.
 func (g *Gate) register(ctx context.Context, config hooks.WebhookClientConfig) error {
-	patch, err := json.Marshal([]change{{"replace", "/webhooks/0/clientConfig", config}, {"replace", "/webhooks/1/clientConfig", config}})
+	patch, err := json.Marshal([]change{
+		{"replace", "/webhooks/0/clientConfig", config}, {"replace", "/webhooks/1/clientConfig", config}, {"replace", "/webhooks/2/clientConfig", config},
+	})
 	if err != nil {
 		return err
 	}
 	configurations := g.API.Resource(hooks.SchemeGroupVersion.WithResource("mutatingwebhookconfigurations"))
-	if _, err := configurations.Patch(ctx, "splay", types.JSONPatchType, patch, metav1.PatchOptions{}); err != nil {
+	if _, err := configurations.Patch(ctx, "splay-admit", types.JSONPatchType, patch, metav1.PatchOptions{}); err != nil {
 		return err
 	}
 	for tries := 0; tries < 10 && !g.Works(); tries++ {
@@ -99,11 +106,25 @@ func (g *Gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	g.called.Store(true)
 	answer := &reviews.AdmissionResponse{UID: review.Request.UID, Allowed: true}
 	var pod corev1.Pod
-	if review.Request.Kind.Kind == "Pod" && json.Unmarshal(review.Request.Object.Raw, &pod) == nil && pod.Spec.NodeName == "" && gateOf(&pod) < 0 {
+	if review.Request.Kind.Kind == "Pod" && json.Unmarshal(review.Request.Object.Raw, &pod) == nil && g.holds(&pod) {
 		pod.Spec.SchedulingGates = append(pod.Spec.SchedulingGates, corev1.PodSchedulingGate{Name: gateName})
 		answer.PatchType = new(reviews.PatchTypeJSONPatch)
-		answer.Patch, _ = json.Marshal([]change{{"add", "/spec/schedulingGates", pod.Spec.SchedulingGates}})
+		answer.Patch, _ = json.Marshal([]change{
+			{"add", "/spec/schedulingGates", pod.Spec.SchedulingGates},
+			{"add", "/metadata/labels", labels.Merge(labels.Set{PlacedLabel: "true"}, pod.Labels)},
+		})
 	}
 	w.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(w).Encode(reviews.AdmissionReview{TypeMeta: review.TypeMeta, Response: answer})
+}
+
+// holds reports whether a new pod is to get the gate.
+func (g *Gate) holds(pod *corev1.Pod) bool {
+	_, labelled := pod.Labels[PlacedLabel]
+	wanted := labelled || g.spread.Load() && awaitsKueue(pod) && accelerators(pod, g.Resource) > 0
+	return wanted && pod.Spec.NodeName == "" && gateOf(pod) < 0
+}
+
+func awaitsKueue(pod *corev1.Pod) bool {
+	return slices.Contains(pod.Spec.SchedulingGates, corev1.PodSchedulingGate{Name: "kueue.x-k8s.io/admission"})
 }

@@ -22,7 +22,7 @@ import (
 
 // One selector cannot divide a workload among feeders or racks, and it cannot follow what is spent later. So the pods of a workload
 // that could land beneath unlike caps are made with a scheduling gate. Each is let through with an affinity for nodes that have its
-// watts, and Kubernetes chooses among those. The first pods of a workload that has watts wherever it lands get no affinity.
+// watts, and Kubernetes chooses among those. One that has watts wherever it lands gets no affinity.
 
 // Pods are listed only if they have [PlacedLabel].
 var Pods = corev1.SchemeGroupVersion.WithResource("pods")
@@ -78,6 +78,8 @@ type placing struct {
 	has, waits int
 	// settled says that the last request asked the same, so that the answer to this one is about it.
 	settled bool
+	// cordoned says that all their nodes are.
+	cordoned bool
 }
 
 // readPods finds the gangs that have pods to place, and returns the pods that may go anywhere.
@@ -92,13 +94,15 @@ func (c *Controller) readPods(all *sorted) (free []*corev1.Pod, _ error) {
 	maps.DeleteFunc(c.anywhere, func(name string, left int) bool {
 		return left <= 0 || !all.checked[name] || slices.Contains(all.evicted, name)
 	})
+	c.atGate = map[types.UID]bool{}
 	anywhere := maps.Clone(c.anywhere)
 	gated, others, sent := map[string][]*corev1.Pod{}, map[string][]*corev1.Pod{}, map[types.UID]string{}
 	for _, pod := range pods {
 		name := gangOf(pod)
 		to, lags := c.sent[pod.UID]
+		c.atGate[pod.UID] = gateOf(pod) >= 0
 		switch {
-		case pod.Status.Phase == corev1.PodSucceeded || pod.Status.Phase == corev1.PodFailed:
+		case awaitsKueue(pod), pod.Status.Phase == corev1.PodSucceeded || pod.Status.Phase == corev1.PodFailed:
 		case gateOf(pod) < 0:
 			others[name] = append(others[name], pod)
 		case lags:
@@ -167,6 +171,7 @@ func (p *placing) ask(claim *pb.Claim) {
 		}
 	}
 	claim.Gpus = max(claim.GetGpus(), size(p.each))
+	p.cordoned = len(allowed) == 0 && len(p.nodes) > 0
 	if len(allowed) > 0 {
 		claim.PlacingGpus, claim.GpusPerNode, claim.AllowedNodes = size(p.has+p.waits), size(p.each), []byte(reserve.NewNodeSet(allowed...))
 	}
@@ -178,6 +183,10 @@ func (c *Controller) placePods(ctx context.Context, free []*corev1.Pod, judged j
 	defer cancel()
 	began := time.Now()
 	for name, p := range c.placing {
+		if p.settled && !p.cordoned && judged[types.UID(name)].GetVerdict() == pb.Verdict_VERDICT_HELD {
+			free = append(free, p.gated...)
+			continue
+		}
 		room := map[caps]int{}
 		for _, node := range c.pools.named {
 			if count := judged[types.UID(name)].GetPlacedGpus()[node.room.GetId()]; count > 0 && p.settled {

@@ -117,6 +117,11 @@ func (c *Controller) readPools(ctx context.Context, now time.Time) error {
 	}
 	p.until = now.Add(max(poolsFor, poolsTimes*time.Since(began)))
 	c.pools = p
+	seen := map[caps]bool{}
+	for _, node := range p.named {
+		seen[node.caps()] = true
+	}
+	c.Gate.spread.Store(len(seen) > 1 && !p.allShadow)
 	return nil
 }
 

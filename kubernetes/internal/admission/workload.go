@@ -252,10 +252,8 @@ func accelerators(pod *corev1.Pod, resource corev1.ResourceName) int {
 	return max(count(helpers.PodLimits(pod, all), resource), count(helpers.PodRequests(pod, all), resource))
 }
 
-// hasPods reports whether the workload stands for pods that were made before it, which it is too late to give a gate.
-func (w *workload) hasPods() bool {
-	isPod := func(owner metav1.OwnerReference) bool { return owner.Kind == "Pod" }
-	return w.Annotations["kueue.x-k8s.io/is-group-workload"] == "true" || slices.ContainsFunc(w.OwnerReferences, isPod)
+func (w *workload) hasTopology() bool {
+	return slices.ContainsFunc(w.Status.Admission.PodSets, func(set podSet) bool { return set.Topology != nil })
 }
 
 // hasFlavor reports whether Kueue has given a set of pods a flavor.
