@@ -207,6 +207,12 @@ func (r *round) holdBack(claim *Claim) {
 	}
 }
 
+// mayPlace reports whether a claim asks where members may go, and has the reservation for them.
+func (r *round) mayPlace(claim *Claim) bool {
+	held := r.state.Reservation(claim.Gang)
+	return claim.Placing > 0 && held != nil && serves(r.state, held, claim)
+}
+
 // place finds cells for the members that a gang's scheduler holds back, as far as there are any, and moves their part of its
 // reservation there. The scheduler is told of them once the state shows that.
 func (r *round) place(claim *Claim, held *state.Reservation) Judgement {

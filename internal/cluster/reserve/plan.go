@@ -225,6 +225,8 @@ func (r *round) reserve(now site.Time) {
 		case t.claim == nil:
 			r.kept.Add(state.WholeSite, r.FrontWatts)
 			r.paced = r.paced || r.FrontPaced
+		case r.mayPlace(t.claim):
+			r.judged[t.claim.Gang] = r.place(t.claim, r.state.Reservation(t.claim.Gang))
 		case r.Judge(r.state, t.claim).Verdict != Held:
 			r.judged[t.claim.Gang] = r.try(t.place, r.withLeftover(r.state, t.claim))
 		}
@@ -239,9 +241,6 @@ func (r *round) try(at place, claim *Claim) Judgement {
 	if held != nil && !claim.Started && !claim.Probe && (!funded(r.state, held) || claim.outlived(held)) {
 		r.plan.Releases = append(r.plan.Releases, claim.Gang)
 		return Judgement{}
-	}
-	if held != nil && claim.Placing > 0 && serves(r.state, held, claim) {
-		return r.place(claim, held)
 	}
 	chosen, possible := r.choose(claim)
 	limit, short := shortOf(chosen.load, r.left)

@@ -24,8 +24,11 @@ func TestAQueueThatStandsStillIsSeen(t *testing.T) {
 		"for want of watts":    {func(r *Run) { r.from(0, func(row *Row) { row.DrawW = 60000 }) }, false},
 		"during a fault":       {event(scenario.Event{Do: scenario.Kill, Target: scenario.Target{Kind: scenario.Leader}}), false},
 		"with empty nodes":     {func(r *Run) { r.Jobs[small].Group.Even = true }, true},
-		"with only holes":      {func(r *Run) { r.Jobs[small].Group.Even, r.Jobs[resident].Nodes = true, 4 }, false},
-		"after a long wait":    {func(r *Run) { r.Jobs[resident].Started = 20 * time.Minute }, false},
+		"with a sure hole":     {func(r *Run) { r.Jobs[small].Group.Even, r.Jobs[resident].Nodes = true, 4 }, true},
+		"with only holes": {func(r *Run) {
+			r.Jobs[small].Group.Even, r.Jobs[resident].Nodes, r.Jobs[resident].Group.Accelerators = true, 4, 20
+		}, false},
+		"after a long wait": {func(r *Run) { r.Jobs[resident].Started = 20 * time.Minute }, false},
 	} {
 		s, err := scenario.Parse([]byte(`{"duration_s": 3600, "site": {"cap_w": 64000, "nodes": 4, "accelerators_per_node": 8},
 			"jobs": [{"name": "resident", "count": 1, "accelerators": 16}, {"name": "large", "count": 1, "accelerators": 24, "submit_s": 30},
