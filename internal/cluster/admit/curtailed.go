@@ -140,7 +140,7 @@ func (r *round) hold(e entry) bool {
 }
 
 // holdBehind holds a job if one of its kind that goes before it is held, and reports whether it did.
-// Room can come between two looks at the held jobs, and is then the earlier one's.
+// One review returns only so many, and the rest must keep their turn.
 func (r *round) holdBehind(e entry) bool {
 	if r.held.Len() == 0 {
 		return false
@@ -213,11 +213,15 @@ func (w *want) keepOff(closed closure) {
 }
 
 // reviewHeld queues again the jobs that would no longer be held. One job speaks for its kind.
+// Those that could start are looked for whenever another job might take their room, and the rest only now and then.
 func (r *round) reviewHeld() {
-	if r.held.Len() == 0 || r.gate != nil && r.now.Sub(r.reviewed).Abs() < lookEvery {
+	due := r.gate == nil || r.now.Sub(r.reviewed).Abs() >= lookEvery
+	if r.held.Len() == 0 || !due && r.queue.oldest().id == 0 {
 		return
 	}
-	r.reviewed = r.now
+	if due {
+		r.reviewed = r.now
+	}
 	var roomless []heldJob
 	for _, h := range r.nextHeldKinds() {
 		switch meets, known := r.meetsCurtailment(h.entry); {
@@ -227,7 +231,7 @@ func (r *round) reviewHeld() {
 			r.release(h)
 		}
 	}
-	if len(roomless) == 0 {
+	if len(roomless) == 0 || !due {
 		return
 	}
 	defer r.vacateAll()()
@@ -273,6 +277,7 @@ func (r *round) release(first heldJob) {
 		}
 		r.held.Delete(h)
 		r.enqueue(h.entry)
+		r.restorePlace(h.entry)
 	}
 	r.changed = true
 }

@@ -22,3 +22,17 @@ func TestAJobDoesNotPassItsLikeThatACurtailmentHolds(t *testing.T) {
 		r.await(earlier, 5*time.Second, r.replan)
 	}
 }
+
+func TestAJobDoesNotPassAMoreUrgentOneThatACurtailmentHolds(t *testing.T) {
+	for wait := range 10 {
+		r := newRig(t, 2, 8, 1)
+		r.curtailTo(curtail.Scope{}, 2)
+		running := r.submit("u", 0, 2, 0)
+		r.await(running, time.Second, r.replan)
+		urgent := r.submit("u", 5, 2, 0)
+		r.run(time.Second+time.Duration(wait)*step, r.replan)
+		r.end(state.Start{Job: running, Attempt: 1})
+		r.submit("other", 0, 1, 0)
+		r.await(urgent, 5*time.Second, r.replan)
+	}
+}
