@@ -80,6 +80,8 @@ Its `srun` and `salloc` wait for five times the sum of `SuspendTimeout` and `Res
 
 The last is now one of the gate's lines in the manual, and by the formula gives 3.8 days. It also works while splay is down. The manual had advised `ResumeTimeout`, but that also bounds a reboot.
 
+The source of 22.05.9 confirms that the deadline is kept by `srun` and `salloc` themselves, in `_wait_nodes_ready`, so nothing that the gate does can put it off. A whole mend would hold such jobs before they have nodes, by a plugin for submissions. That was not built.
+
 ## Named limits beside a real Kueue
 
 The check kept a rack's limit, but its message left out the limit's name, which no unit test had seen. A workload is passed if some free accelerators could be powered, and Kubernetes may choose others. That is now a known issue. None of these was built:

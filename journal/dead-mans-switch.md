@@ -30,3 +30,5 @@ The pipes alone are kept. They need no privilege, and a task that has a reaper d
 ## What is left
 
 A group that is younger than the last look, or past [the bound on switches](limits-of-compatibility.md#two-rows-were-narrowed), runs on until an agent starts. `TestANewProcessGroupDoesNotOutliveItsSupervisorWardenAndAgent` shows it. `PTRACE_O_EXITKILL` was not built, since a process has only one tracer and jobs would lose their debuggers.
+
+A reaper that the agent detaches by itself, in place of systemd, was also considered and not built. It would be a fourth process that the same trigger can kill.

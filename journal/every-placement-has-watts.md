@@ -34,4 +34,6 @@ A reservation for a rack names one of its nodes, which stands for all. So nothin
 
 ## What is left
 
+[A gate for each pod](pods-are-placed-at-a-gate.md) has since ended this, and the first three costs.
+
 A selector is given once, as the workload is passed. A pod that is placed much later, as a replacement is, may land beneath a limit that has been spent since. Counting every running gang as one that may land anywhere would keep all racks from ever filling, and keeping every workload to one rack would leave large ones none. Only a check on each binding would mend that.
