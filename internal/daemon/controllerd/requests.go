@@ -27,6 +27,7 @@ const rivalSilence = 2 * time.Second
 
 var (
 	errMisaddressed = errors.New("it is meant for another process, or another port")
+	errTooOld       = errors.New("its agent is of release 064e19d, which keeps to no allocation or ceiling; upgrade it")
 	errUnknownNode  = errors.New("this process knows no such node: it is revoked, removed, of another cluster, or only just enrolled")
 )
 
@@ -133,6 +134,10 @@ func (l *leasePlane) open(x *exchange) bool {
 		}
 		return false
 	}
+	if x.sender.Released {
+		l.reject(x.arrival.From, x.header, errTooOld)
+		return false
+	}
 	return !x.request.Probe
 }
 
@@ -206,9 +211,7 @@ func (l *leasePlane) serve(now mono.Time, x *exchange) bool {
 	if *reply == (datagram.ReplyBody{}) {
 		return false
 	}
-	// The node will write to every server as it is answered, so the numbered encoding waits until none of release 064e19d can serve it.
-	released := x.sender.Released || !l.host.Allotting()
-	datagram.Plain(&x.packet, datagram.Header{Kind: datagram.Reply, From: x.header.To, To: x.header.From, Stamp: x.header.Stamp, Released: released}, reply)
+	datagram.Plain(&x.packet, datagram.Header{Kind: datagram.Reply, From: x.header.To, To: x.header.From, Stamp: x.header.Stamp}, reply)
 	return true
 }
 

@@ -2,10 +2,14 @@ package controllerd
 
 import (
 	"bytes"
+	"encoding/hex"
+	"os"
+	"strings"
 	"testing"
 
 	"splay/internal/base/auth"
 	"splay/internal/base/mono"
+	"splay/internal/daemon/codec"
 	"splay/internal/daemon/datagram"
 	"splay/internal/power/allocator"
 	"splay/internal/power/lease"
@@ -56,5 +60,32 @@ func TestAProbeIsNeitherServedNorRefused(t *testing.T) {
 		if l.open(x) == probe || l.rejected.Load() != 0 {
 			t.Errorf("with Probe %v, it is served as the other should be, or is counted as refused", probe)
 		}
+	}
+}
+
+func TestAnAgentOf064e19dGetsNoLease(t *testing.T) {
+	cluster, err := auth.New()
+	if err != nil {
+		t.Fatal(err)
+	}
+	messages, err := os.ReadFile("../codec/testdata/064e19d.hex")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var sent datagram.RequestBody
+	body, _ := hex.DecodeString(strings.Fields(string(messages))[0])
+	if _, err := codec.DecodeReleased(body, &sent); err != nil {
+		t.Fatal(err)
+	}
+	l, node := newLeasePlane(founded()), sent.Request.Node
+	l.keys.Store(&keys{Cluster: cluster})
+	x := &exchange{header: datagram.Header{Kind: datagram.Request, From: uint32(node), To: 1, Released: true}, ready: true}
+	var packet, ours bytes.Buffer
+	datagram.Plain(&packet, x.header, &sent)
+	codec.AppendReleased(&ours, &sent)
+	theirs := append(bytes.TrimSuffix(packet.Bytes(), ours.Bytes()), body...)
+	datagram.NewKey(cluster.NodeKey(node, 0)).Seal(theirs, func(sealed []byte) { x.arrival.Packet = sealed })
+	if l.open(x) || !x.sender.Released {
+		t.Error("its request is served, or was not read")
 	}
 }

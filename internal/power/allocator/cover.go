@@ -78,11 +78,7 @@ func (n *node) takePledge(now mono.Time, ask *lease.Ask, demand *level.Demand) {
 		return
 	}
 	p, page, asked := &n.pledge, n.feeder.ledger.Page(), min(ask.Earliest(), now)
-	lasts := ask.Pledge
-	if !ask.Lends { // Its successor will keep any pledge that this one could have made.
-		lasts = lease.Term + lease.Notice
-	}
-	p.until, p.epoch, p.taken, p.allocation = asked.Add(lease.Shrunk(lasts)), ask.Epoch, ask.Taken, min(max(ask.Allocation, 0), n.span)
+	p.until, p.epoch, p.taken, p.allocation = asked.Add(lease.Shrunk(ask.Pledge)), ask.Epoch, ask.Taken, min(max(ask.Allocation, 0), n.span)
 	p.gap, p.taken = ask.Gap, p.taken-ask.Gap
 	p.echo, p.uses = min(ask.Echo, now), uses(demand, &n.Hardware, page.Equal(page.Share))
 	// Until the seal, an agent that restarted could still get the Part of an older epoch from a server that lags.
@@ -110,9 +106,6 @@ func (h *Host) allot(now mono.Time, n *node, ask *lease.Ask, grant *lease.Grant)
 		covered = max(covered, own)
 	}
 	grant.Uncovered = max(grant.For-max(lease.Shrunk(covered.Sub(now)), 0), 0)
-	if !ask.Lends && grant.For > 0 { // An instant is enough for it to follow the route.
-		grant.For, grant.Uncovered = max(grant.For-grant.Uncovered, 1), 0
-	}
 }
 
 // canBorrow reports whether an answer's cover is long enough for the node to raise any limit past its allocation.

@@ -136,9 +136,6 @@ func New(now mono.Time, config Config, ports Ports) *Host {
 // Ready reports whether the Host answers nodes.
 func (h *Host) Ready() bool { return h.voucher.Ready() }
 
-// Allotting reports whether there have been allocations.
-func (h *Host) Allotting() bool { return h.voucher.Book().Allotting }
-
 // Next returns when Tick is due.
 func (h *Host) Next() mono.Time { return h.next }
 

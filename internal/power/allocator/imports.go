@@ -80,7 +80,7 @@ func (n *node) recall(watts site.Watts, books *level.Books) site.Watts {
 // or lacks some of its floor, gets no more.
 func (n *node) giveImport(now mono.Time, ask *lease.Ask, grant *lease.Grant, watts site.Watts) {
 	f := n.feeder
-	if n.pledge.taken > 0 || n.held() < 0 || !ask.Lends {
+	if n.pledge.taken > 0 || n.held() < 0 {
 		watts = 0
 	}
 	grant.Import = f.pool.exchange.Give(now, f.ledger, &n.importer, ask, watts, grant.For-grant.Uncovered, n.shortestLoan())

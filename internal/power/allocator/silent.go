@@ -294,13 +294,10 @@ func (f *feeder) gangsWait(now mono.Time) bool {
 	return 2*waiting > len(f.nodes) && 2*silent < len(f.nodes)
 }
 
-// takeLoans takes the judgement in the primary's Load. A primary of the last release tells only how many nodes it serves.
+// takeLoans takes the judgement in the primary's Load.
 func (f *feeder) takeLoans(load *Load) {
-	switch {
-	case load.Loans != nil:
+	if load.Loans != nil {
 		f.loans = *load.Loans
-	case len(f.nodes) > 0:
-		f.loans = Loans{Silent: f.tally.Basis * site.Watts(max(len(f.nodes)-load.Total.Nodes, 0)) / site.Watts(len(f.nodes))}
 	}
 }
 
