@@ -11,6 +11,7 @@ import (
 
 	pb "splay/api/splayv1"
 	"splay/internal/base/site"
+	"splay/internal/base/wait"
 	"splay/internal/cluster/consensus"
 )
 
@@ -72,6 +73,12 @@ func (s *service) ledByAnotherThan(ctx context.Context, tried site.ControllerID)
 // fromLeader has the leader answer a read, since it alone has the telemetry. If
 // that is not possible, or the caller will not wait, this controller must answer.
 func fromLeader[Q, R any](ctx context.Context, s *service, call method[Q, R], request Q) (response R, answered bool) {
+	return askLeader(ctx, s, call, request, false)
+}
+
+// askLeader is [fromLeader]. If needed is set, this controller has no answer of its own. It then waits for
+// as long as a read may wait for its turn at a busy leader, unless that one loses the lead.
+func askLeader[Q, R any](ctx context.Context, s *service, call method[Q, R], request Q, needed bool) (response R, answered bool) {
 	if q, ok := any(request).(interface{ GetConsistency() pb.Consistency }); ok && q.GetConsistency() == pb.Consistency_CONSISTENCY_STALE {
 		return response, false
 	}
@@ -79,10 +86,27 @@ func fromLeader[Q, R any](ctx context.Context, s *service, call method[Q, R], re
 	if !ok {
 		return response, false
 	}
-	ctx, cancel := context.WithTimeout(ctx, forwardPatience)
+	patience := forwardPatience
+	if needed {
+		patience += turnPatience
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	if needed {
+		go s.cancelWithLead(withTask(ctx, nil), leader.ID, cancel)
+	}
 	response, err := forward(ctx, s, leader, call, request)
 	return response, err == nil && !pb.FreshnessOf(response).GetCutOff()
+}
+
+// cancelWithLead cancels a call once a controller no longer leads.
+func (s *service) cancelWithLead(ctx context.Context, leader site.ControllerID, cancel func()) {
+	defer cancel()
+	for wait.For(ctx, forwardPatience) {
+		if status, err := s.status(ctx); err != nil || status.Leader != leader {
+			return
+		}
+	}
 }
 
 // relay returns the outcome of a forwarded change as this controller's own.

@@ -43,7 +43,7 @@ func (s *Server) SetIdentity(identity *auth.Identity) {
 }
 
 func (s *service) GetKeys(ctx context.Context, q *pb.GetKeysRequest) (*pb.GetKeysResponse, error) {
-	if response, ok := fromLeader(ctx, s, pb.SplayClient.GetKeys, q); ok {
+	if response, ok := askLeader(ctx, s, pb.SplayClient.GetKeys, q, true); ok {
 		return response, nil
 	}
 	v, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT)

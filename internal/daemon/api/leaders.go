@@ -23,7 +23,7 @@ func byLeader[Q, R any](ctx context.Context, s *service, call method[Q, R], requ
 	}
 	if !v.Stale { // the read may have outlasted an election
 		s.forgetLatest()
-		if response, answered := fromLeader(ctx, s, call, request); answered {
+		if response, answered := askLeader(ctx, s, call, request, consistency == pb.Consistency_CONSISTENCY_STRICT); answered {
 			return response, nil
 		}
 	}

@@ -30,7 +30,9 @@ func isCounted(q *pb.ListNodesRequest) bool {
 }
 
 func (s *service) ListNodes(ctx context.Context, q *pb.ListNodesRequest) (*pb.ListNodesResponse, error) {
-	response, answered := fromLeader(ctx, s, pb.SplayClient.ListNodes, q)
+	states := q.GetStates()
+	needsLeader := slices.Contains(states, pb.NodeState_NODE_STATE_READY) || slices.Contains(states, pb.NodeState_NODE_STATE_DOWN)
+	response, answered := askLeader(ctx, s, pb.SplayClient.ListNodes, q, needsLeader)
 	// A leader of the last release ignores the filters, which shows in its lack of counts.
 	if answered && isCounted(q) == (response.GetCounts() != nil) {
 		return response, nil
@@ -47,8 +49,7 @@ func (s *service) ListNodes(ctx context.Context, q *pb.ListNodesRequest) (*pb.Li
 	if err != nil {
 		return nil, err
 	}
-	states := q.GetStates()
-	if !leading && (slices.Contains(states, pb.NodeState_NODE_STATE_READY) || slices.Contains(states, pb.NodeState_NODE_STATE_DOWN)) {
+	if needsLeader && !leading {
 		return nil, connect.NewError(connect.CodeUnavailable, "only the leader knows which nodes are down, and it has not said")
 	}
 	response = &pb.ListNodesResponse{Freshness: v.freshness}

@@ -3,6 +3,7 @@ package api_test
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -29,5 +30,22 @@ func TestMoreHistoryThanIsKeptIsRefused(t *testing.T) {
 	must(c.GetSite(t.Context(), &pb.GetSiteRequest{HistoryS: 300}))
 	for _, seconds := range []float64{301, 7 * 24 * 3600, -1} {
 		refused(t, errOf(c.GetSite(t.Context(), &pb.GetSiteRequest{HistoryS: seconds})), connect.CodeInvalidArgument, "between 0 and 300")
+	}
+}
+
+func TestAReadThatOnlyTheLeaderCanAnswerWaitsForABusyOne(t *testing.T) {
+	s, ctx := start(t), t.Context()
+	c := s.Client(auth.Founder, s.Follower())
+	for name, read := range map[string]func() error{
+		"keys":      func() error { return errOf(c.GetKeys(ctx, &pb.GetKeysRequest{})) },
+		"coherence": func() error { return errOf(c.GetCoherence(ctx, &pb.GetCoherenceRequest{})) },
+		"nodes that are down": func() error {
+			return errOf(c.ListNodes(ctx, &pb.ListNodesRequest{States: []pb.NodeState{pb.NodeState_NODE_STATE_DOWN}}))
+		},
+	} {
+		s.Delay(s.Leader(), 600*time.Millisecond)
+		if err := read(); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
 	}
 }

@@ -183,7 +183,7 @@ func siteOf(replicated *state.State, n news, historyS float64) *pb.GetSiteRespon
 }
 
 func (s *service) GetCoherence(ctx context.Context, q *pb.GetCoherenceRequest) (*pb.GetCoherenceResponse, error) {
-	if response, ok := fromLeader(ctx, s, pb.SplayClient.GetCoherence, q); ok {
+	if response, ok := askLeader(ctx, s, pb.SplayClient.GetCoherence, q, true); ok {
 		return response, nil
 	}
 	n, err := s.news(ctx)

@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/tls"
 	"math/rand/v2"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -58,6 +59,8 @@ type Site struct {
 	mu    sync.Mutex
 	world *sim.World
 	first func(mono.Time, *controller.Controller)
+	// delays are by controller, as time.Durations.
+	delays sync.Map
 }
 
 // Start returns a site that has settled, and stops it when the test ends.
@@ -132,7 +135,12 @@ func (s *Site) serve(id site.ControllerID) {
 	s.check(err)
 	store := archive.New(archive.Config{Path: filepath.Join(s.t.TempDir(), "history.db"), Streams: history.Streams()})
 	handler := api.New(api.Config{Archive: store, ID: id, Identity: identity, Backend: backend{s, id}})
-	server := httptest.NewUnstartedServer(handler)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if delay, slow := s.delays.Load(id); slow {
+			time.Sleep(delay.(time.Duration))
+		}
+		handler.ServeHTTP(w, r)
+	}))
 	server.EnableHTTP2, server.TLS = true, identity.APIServer()
 	server.StartTLS()
 	s.t.Cleanup(func() { server.CloseClientConnections(); server.Close() })
@@ -160,6 +168,9 @@ func (s *Site) With(use func(*sim.World)) {
 func (s *Site) BeforeEachLook(first func(mono.Time, *controller.Controller)) {
 	s.With(func(*sim.World) { s.first = first })
 }
+
+// Delay has each call on a controller wait, as for its turn among many readers.
+func (s *Site) Delay(id site.ControllerID, delay time.Duration) { s.delays.Store(id, delay) }
 
 // Leader returns the latest leader.
 func (s *Site) Leader() (id site.ControllerID) {
