@@ -173,7 +173,7 @@ func capSetCommand() *cobra.Command {
 			return s.report(response, "site cap: %s ordered; it takes effect with `splay cap confirm`", watts(request.GetCapW()))
 		case !response.GetInForce():
 			return errors.Join(s.report(response, "%s cap: %s ordered", whose, watts(request.GetCapW())),
-				&client.Error{Unknown: true, Message: "the order is stored and stands, but the grants are not yet known to be under it, as when silent nodes may still have higher allocations, or a restore is yet to be confirmed; see `splay cap --watch`"})
+				&client.Error{Unknown: true, Message: "the order is stored and stands, but the grants are not yet known to be under it, as when silent nodes may still have higher allocations, stalled jobs have yet to compute under it, or a restore is yet to be confirmed; see `splay cap --watch`"})
 		}
 		if removed := response.GetSurgeRemoved(); removed != nil && !cmd.Flags().Changed("surge") {
 			s.note("the surge rating of %v went with the old cap; --surge gives this one a rating", translate.Surge(removed))

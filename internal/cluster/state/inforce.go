@@ -23,9 +23,9 @@ func (s *State) CapsInForce() (whole site.Watts, feeders []site.Watts) {
 		return 0, feeders
 	}
 	for id := range feeders {
-		feeders[id] = book.KeptBy(&book.Feeders[id])
+		feeders[id] = book.ConfirmedBy(&book.Feeders[id])
 	}
-	return book.Kept() % NoCap, feeders
+	return book.Confirmed() % NoCap, feeders
 }
 
 // LimitsInForce is the same for each element of the [State.Tree]. The caller must not change the result.

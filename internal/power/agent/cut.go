@@ -3,6 +3,7 @@ package agent
 import (
 	"time"
 
+	"splay/internal/base/mono"
 	"splay/internal/base/site"
 )
 
@@ -16,7 +17,7 @@ import (
 //	650 ms   a deaf one has read 700 W for too long, and is charged for that as its excess
 //
 // A recount ends only once what the nodes hold and overdraw fits its share, and so the cap waits too.
-// A card that rests under its new limit shows nothing either way: see journal/cuts-wait-for-readings.md.
+// A card that rests under its new limit shows nothing either way, so it is reported as unseen: see lease/unseen.go.
 
 // oldestWitness is the age of the oldest readings that a cut waits for, since it must be in force within 2 s. NVML's mean is over 1 s.
 const oldestWitness = 1200 * time.Millisecond
@@ -41,4 +42,62 @@ func (a *Agent) charged() site.Watts {
 		return max(a.status.Charged, a.ordered()+over)
 	}
 	return a.status.Charged
+}
+
+// A job computes if it draws nearPart of the most that it ever has, or heldPart of its limit. It may rest
+// at nearPart of a low limit, so that counts only once its draw has risen by risenBy.
+const nearPart, heldPart, risenBy = 0.8, 0.95, 1.15
+
+// witness follows which cards have been seen to obey their limits since a cut was ordered.
+type witness struct {
+	waits bool      // as in the latest wire.Reply
+	cut   mono.Time // when the node heard of the latest
+	cards []witnessed
+}
+
+type witnessed struct {
+	job    site.JobID
+	most   float64   // that the job has drawn on each of its cards
+	least  float64   // since obeyed
+	obeyed mono.Time // when it was last read to compute within its limit
+}
+
+func (c *witnessed) computes(watts, limit float64) bool {
+	return watts >= min(nearPart*c.most, heldPart*limit, max(nearPart*limit, risenBy*c.least))
+}
+
+func (w *witness) follow(now mono.Time, waits bool) {
+	if waits && !w.waits {
+		w.cut = now
+	}
+	w.waits = waits
+}
+
+// unseen takes the latest readings, and returns [wire.Request.Unseen]. A card whose job has never computed is like an idle one,
+// which no wait would test. One that is bad counts as such, and nothing will ever be seen of one whose sensor has failed.
+func (a *Agent) unseen() (watts site.Watts) {
+	w := &a.witness
+	if w.cards == nil {
+		w.cards = make([]witnessed, a.hw.Accelerators)
+	}
+	for i := range a.tasks {
+		t := &a.tasks[i]
+		if t.ended {
+			continue
+		}
+		for slot := range (t.Slots &^ (a.status.Bad | a.sensors.bad | a.sensors.disobedient)).All {
+			card, limit := &w.cards[slot], max(a.order.Limits[slot], a.hw.Floor)
+			if card.job != t.Job {
+				*card = witnessed{job: t.Job, obeyed: t.read}
+			}
+			card.most, card.least = max(card.most, t.watts), min(card.least, t.watts)
+			if card.computes(t.watts, float64(limit)) && a.sensors.cards.Over(slot, limit) == 0 {
+				card.obeyed, card.least = t.read, t.watts
+			}
+			if card.obeyed < w.cut && card.most >= nearPart*float64(a.hw.Floor) {
+				watts += a.hw.Cost(a.hw.Peak - a.hw.Floor)
+			}
+		}
+	}
+	return watts
 }

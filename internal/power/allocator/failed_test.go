@@ -7,7 +7,6 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/power/lease"
-	"splay/test/openbug"
 )
 
 // withFailedNode returns a busy world in which node 1 is stuck at 1 kW above its floor, and every controller knows it.
@@ -277,13 +276,6 @@ func TestACapIsNotSaidToBeKeptOnceFailedAcceleratorsAreSeenToPassIt(t *testing.T
 	if page := &w.book.Feeders[m.feeder]; w.book.Kept() != w.book.Cap || w.book.KeptBy(page) != page.Cap {
 		w.fail("once they are mended, the site keeps %v and the feeder %v", w.book.Kept(), w.book.KeptBy(page))
 	}
-}
-
-// The node's accelerators show nothing until the cut is in force, as when their job rests all that while.
-func TestACutWaitsUntilAcceleratorsAreSeenToObeyIt(t *testing.T) {
-	w, m := withFaultFoundByACut(t)
-	openbug.Expect(t, "a cut is said to be in force before an accelerator is seen to ignore it", w.book.Kept() == w.book.Cap,
-		"%v is in force, and the site may draw %v", w.book.Kept(), w.book.Floors()+m.most)
 }
 
 func TestALostRollDoesNotCountFailedAcceleratorsTwice(t *testing.T) {

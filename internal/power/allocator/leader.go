@@ -81,6 +81,7 @@ func (h *Host) lead(now mono.Time) {
 		page := f.ledger.Page()
 		primary := f.load(page.Primary, now)
 		load.Reached, load.Stuck, load.Failed = primary.Total.Nodes, primary.Stuck, max(primary.Failed, primary.Stuck)
+		load.Unseen = primary.Unseen
 		if primary.Epoch == page.Epoch {
 			load.Frozen = primary.Frozen
 		}

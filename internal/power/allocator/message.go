@@ -80,6 +80,8 @@ type Load struct {
 	Failed site.Watts `wire:"7"`
 	// Loans is the primary's.
 	Loans *Loans `wire:"8"`
+	// Unseen is as in [lease.Load], for the nodes that this Host serves.
+	Unseen site.Watts `wire:"560"`
 }
 
 // Heard marks the nodes lately served: bit i of the whole stands for node First + i.

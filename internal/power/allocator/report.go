@@ -89,6 +89,7 @@ func (h *Host) survey(now mono.Time, f *feeder) Load {
 			unread = unread.Plus(n.unread)
 			load.Stuck += n.stuck
 			load.Failed += n.failed
+			load.Unseen += min(n.unseen, n.Weight)
 			total.Age = max(total.Age, now.Sub(n.heard))
 			accounted += n.session.Held()
 		}

@@ -68,6 +68,7 @@ type node struct {
 	corridor   *corridor.Report
 	stuck      site.Watts // its excess, if it has bad accelerators
 	failed     site.Watts // that, or what they may cost if it is more
+	unseen     site.Watts // as in wire.Request
 
 	// The last of those words that can be dated, which a session's first cannot.
 	spoke mono.Time
@@ -227,8 +228,9 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 			n.stuck = min(h.demand.Excess, n.span)
 		}
 		n.failed = max(n.stuck, min(request.Failed, n.span))
+		n.unseen = max(min(request.Unseen, n.span-n.failed), 0)
 		h.give(now, n, &ask, &h.demand, reply)
-		reply.Cutting = f.ledger.Cutting()
+		reply.Cutting, reply.CutWaits = f.ledger.Cutting(), h.voucher.Book().CutWaits(f.id)
 		reply.Lease.Session, reply.Lease.Given = ask.Session, n.session.Given()
 		reply.Lease.Again = n.spoke < n.wanted && now.Sub(n.wanted) < ReadTimeout
 	case lease.Refused: // This is no extension.

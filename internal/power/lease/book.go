@@ -106,6 +106,10 @@ type Feeder struct {
 	// waits for room for it. Unheard is the part that is on silent nodes, and is noted only until the Book is Allotting.
 	Failed  site.Watts `cbor:"Failed,omitempty" since:"2" wire:"14"`
 	Unheard site.Watts `cbor:"Unheard,omitempty" since:"2" wire:"15"`
+	// Silent is the weight of the silent nodes that may have allocations. It is noted only while some feeder has failed accelerators.
+	Silent site.Watts `cbor:"560,keyasint,omitempty" since:"4" wire:"560"`
+	// Unseen is noted while a cut has no room for it: see unseen.go.
+	Unseen Unseen `cbor:"561,keyasint,omitzero" since:"4" wire:"561"`
 
 	// Part is Epoch's, and Raises says that the nodes may go up to it. Highest is the most that any may still have.
 	Part    Part `cbor:"100,keyasint,omitempty" since:"3" wire:"16"`
@@ -147,6 +151,8 @@ const (
 const (
 	NoteFailed Step = iota + Keep + 1
 	NoteUnheard
+	NoteSilent
+	NoteUnseen
 )
 
 // Change is a step of a recount or a note, as proposed to Raft. Applying a step twice, or
@@ -339,6 +345,10 @@ func (b *Book) Apply(c Change) error {
 		f.Failed = c.Share
 	case c.Step == NoteUnheard:
 		f.Unheard = c.Share
+	case c.Step == NoteSilent:
+		f.Silent = c.Share
+	case c.Step == NoteUnseen:
+		f.Unseen = b.unseen(&f, c.Share)
 	default:
 		return ErrSuperseded
 	}

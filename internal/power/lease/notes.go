@@ -13,6 +13,8 @@ type notes struct {
 	lower    mono.Time  // since when they have cost less than is noted, or 0
 	most     site.Watts // since then
 	proposed mono.Time
+	// seen is since when fewer have been unseen than is noted, or 0: see unseen.go.
+	seen, proposedUnseen mono.Time
 }
 
 // unheard returns what the failed accelerators of a feeder's silent nodes may cost. Nothing says which node
@@ -36,12 +38,22 @@ func (n *notes) failed(now mono.Time, noted, watts site.Watts, cutWaits bool) si
 	return max(noted, watts)
 }
 
+// noteAll returns the notes that bring the Book up to date.
+func (s *Steward) noteAll(now mono.Time, book *Book, loads []Load) []Change {
+	s.notes = append(s.notes, make([]notes, max(len(book.Feeders)-len(s.notes), 0))...)
+	changes := s.noteFailed(now, book, loads)
+	if book.CoversExactly { // Until then some controller may not know this note.
+		changes = append(changes, s.noteUnseen(now, book, loads)...)
+	}
+	return changes
+}
+
 // noteFailed returns the notes that bring the Book up to date with the failed accelerators.
 func (s *Steward) noteFailed(now mono.Time, book *Book, loads []Load) (changes []Change) {
 	if within(now, s.began, HeardWithin) {
 		return nil // A new leader has yet to hear of any node.
 	}
-	s.notes = append(s.notes, make([]notes, max(len(book.Feeders)-len(s.notes), 0))...)
+	anyFailed := book.sum(func(f *Feeder) site.Watts { return f.Failed }) > 0
 	for i := range book.Feeders {
 		page, load, n := &book.Feeders[i], &loads[i], &s.notes[i]
 		unheard := load.unheard(page)
@@ -58,6 +70,13 @@ func (s *Steward) noteFailed(now mono.Time, book *Book, loads []Load) (changes [
 		if unheard != page.Unheard {
 			changes, n.proposed = append(changes, Change{Step: NoteUnheard, Feeder: site.FeederID(i), Share: unheard}), now
 		}
+		var silent site.Watts
+		if anyFailed && book.CoversExactly {
+			silent = max(load.Silent-load.Stopped, 0)
+		}
+		if silent != page.Silent {
+			changes, n.proposed = append(changes, Change{Step: NoteSilent, Feeder: site.FeederID(i), Share: silent}), now
+		}
 	}
 	return changes
 }
@@ -70,18 +89,18 @@ func (b *Book) Kept() site.Watts { return max(b.InForce, b.sum(b.beyondReach)) }
 // beyondReach returns what a feeder may draw whatever its servers do.
 func (b *Book) beyondReach(f *Feeder) site.Watts {
 	if b.Held {
-		return f.Reserved + max(f.Failed, b.Unleased(f), b.failedBesideAway(f))
+		return f.Reserved + max(f.Failed, b.Unleased(f), b.failedBesideSilent(f))
 	}
-	return f.Reserved + max(f.Failed, b.failedBesideAway(f))
+	return f.Reserved + max(f.Failed, b.failedBesideSilent(f))
 }
 
-// failedBesideAway returns what a feeder's failed accelerators may draw together with the allocations that its silent nodes
-// have kept, or 0 if there are not both. The Charge covers only the larger, and nothing says that they are on the same nodes.
-func (b *Book) failedBesideAway(f *Feeder) site.Watts {
-	kept := min(f.Most(f.Away), b.Unleased(f))
-	if !b.CoversExactly || f.Failed == 0 || kept == 0 {
+// failedBesideSilent returns what a feeder's failed accelerators may draw together with the allocations that its silent nodes
+// have kept. The Charge covers only the larger, and nothing says that they are on the same nodes, or even the same feeder.
+func (b *Book) failedBesideSilent(f *Feeder) site.Watts {
+	if !b.CoversExactly {
 		return 0
 	}
+	kept := min(f.Most(max(f.Away, f.Silent)), b.Unleased(f))
 	return min(f.Failed+kept, max(f.Basis, f.Failed))
 }
 

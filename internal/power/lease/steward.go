@@ -52,6 +52,8 @@ type Load struct {
 	// Failed is what the failed accelerators of the nodes that its primary serves may cost, and
 	// Recorded is the same for all its nodes, by the replicated record or by whoever serves them.
 	Failed, Recorded site.Watts
+	// Unseen is what the accelerators may draw that have not been seen to obey the latest cut.
+	Unseen site.Watts
 	// Basis is the sum of its nodes' weights, and Silent that of the nodes which its primary does not hear.
 	Basis, Silent site.Watts
 	// Stopped is the weight of those that are known to have no allocation.
@@ -182,7 +184,7 @@ func (s *Steward) Plan(now mono.Time, loads []Load, health *Health) []Change {
 			s.watches[i].proposed = now
 		}
 	}
-	return append(s.noteFailed(now, book, loads), changes...)
+	return append(s.noteAll(now, book, loads), changes...)
 }
 
 // aim sets new goals if the old ones no longer fit, or demand has left them.

@@ -56,6 +56,8 @@ type Request struct {
 	// Unread counts the accelerators that have no reading to be believed, and Assumed is what Draw has in their place.
 	Unread  int        `wire:"420"`
 	Assumed site.Watts `wire:"421"`
+	// Unseen is what the accelerators may draw above their floors that have not been seen to obey since a cut was last ordered.
+	Unseen site.Watts `wire:"560"`
 }
 
 // Reply answers one Request.
@@ -70,6 +72,8 @@ type Reply struct {
 	Corridor *corridor.Grant `wire:"5"`
 	// Cutting says that a lower cap or rating waits for the node's feeder to be recounted.
 	Cutting bool `wire:"6"`
+	// CutWaits says that a lower cap has yet to come into force, whether or not it needs that.
+	CutWaits bool `wire:"560"`
 	// Schedule is set when the server has another than Request.Scheduled.
 	Schedule *curtail.Schedule `wire:"7"`
 	// Headcount is above every node's number. It is 0 while a restored cluster may not know them all.
