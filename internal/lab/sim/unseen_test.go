@@ -29,7 +29,7 @@ func TestACutWaitsUntilAcceleratorsAreSeenToObeyIt(t *testing.T) {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
 				w := begin(t, 22, `{"duration_s": 60, "site": {"cap_w": 50000, "swing_w": 1000000, "swing_seal": "off", "nodes": 8, "accelerators_per_node": 4},
-					"jobs": [{"name": "a", "count": 8, "accelerators": 4}], "events": [%s]}`, c.events)
+					"jobs": [{"name": "a", "count": 32, "accelerators": 1}], "events": [%s]}`, c.events)
 				for node := 0; c.events == stall+deaf && node < 8; node++ {
 					w.Plant.Node(node).ResetLimits() // and the deaf ones stay there
 				}
