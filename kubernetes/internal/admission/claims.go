@@ -118,6 +118,25 @@ func (c *Controller) end(a *asking, all *sorted, claimed map[string]bool) {
 	}
 }
 
+// claimAdmitted claims the admitted gangs that are not claimed yet, given their sizes. A reservation shrinks as pods finish, and is
+// made again if it has lapsed. It grows only for a pod at the gate. Another that a namespace's new default has made larger is
+// admitted on its node, if it fits, as any adopted work is.
+func (c *Controller) claimAdmitted(a *asking, all *sorted, sizes map[string]int, claimed map[string]bool) {
+	for _, w := range all.admitted {
+		for _, p := range w.parts {
+			held := int(c.answer.GetReservations()[p.gang].GetGpus())
+			if pods := c.placing[p.gang]; c.answer != nil && !claimed[p.gang] && (held == 0 || held > sizes[p.gang] || pods != nil) {
+				claim := &pb.Claim{Gang: p.gang, Gpus: size(sizes[p.gang]), Started: true}
+				if pods != nil {
+					pods.ask(claim)
+				}
+				a.add(types.UID(p.gang), claim)
+			}
+			claimed[p.gang] = true
+		}
+	}
+}
+
 // reserve makes one call. Each gang's reservation is for all its admitted workloads, and for the first that waits.
 func (c *Controller) reserve(ctx context.Context, all *sorted) (judgements, error) {
 	a := asking{ReserveRequest: &pb.ReserveRequest{Scheduler: gang.Scheduler, Sheddable: all.sheddable()}, judged: judgements{}}
@@ -147,21 +166,7 @@ func (c *Controller) reserve(ctx context.Context, all *sorted) (judgements, erro
 			}
 		}
 	}
-	// A reservation shrinks as pods finish, and is made again if it has lapsed. It grows only for pods at the gate: another that a
-	// namespace's new default has made larger is admitted on its node, if it fits, as any adopted work is.
-	for _, w := range all.admitted {
-		for _, p := range w.parts {
-			held := int(c.answer.GetReservations()[p.gang].GetGpus())
-			if pods := c.placing[p.gang]; c.answer != nil && !claimed[p.gang] && (held == 0 || held > sizes[p.gang] || pods != nil) {
-				claim := &pb.Claim{Gang: p.gang, Gpus: size(sizes[p.gang]), Started: true}
-				if pods != nil {
-					pods.ask(claim)
-				}
-				a.add(types.UID(p.gang), claim)
-			}
-			claimed[p.gang] = true
-		}
-	}
+	c.claimAdmitted(&a, all, sizes, claimed)
 	for _, w := range turns {
 		for _, p := range w.parts {
 			claim := c.claim(w, p, sizes[p.gang])
