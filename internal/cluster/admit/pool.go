@@ -11,6 +11,8 @@ import (
 
 // pool indexes the free accelerators of the nodes that can take work.
 type pool struct {
+	lendable site.Watts // see [Admitter.SetLendable]
+
 	nodes   []node // by id
 	feeders []feeder
 	groups  []*group

@@ -106,11 +106,16 @@ func (a *Admitter) silent() *unheard {
 			u.uncovering[limit] = u.uncounted[limit]
 		}
 	}
+	for limit, watts := range a.beyondCorridor() { // which no protected job needs
+		u.kept[limit] += watts
+		u.beyondNeeds[limit] += watts
+		u.uncounted[limit] -= watts
+	}
 	u.first = under[state.WholeSite].first
 	return u
 }
 
-// KeptForSilent returns what each cap keeps for silent nodes, beyond what the state counts for their tasks.
+// KeptForSilent returns what each cap keeps for silent nodes, beyond what the state counts for their tasks, and what no corridor could lend.
 func (a *Admitter) KeptForSilent() state.Load { return a.silent().beyondNeeds }
 
 // UnusedBySilent returns what silent nodes' allocations hold under each cap, beyond their tasks' needs.

@@ -101,7 +101,7 @@ func (a *Admitter) whyNoWatts(d state.Demand) string {
 	if len(a.state.Lowerings()) > 0 {
 		where = "during the curtailment"
 	}
-	return fmt.Sprintf("it needs %d accelerators, and the caps cannot power them at %.0f%% of peak %s%s", d.Accelerators, 100*a.state.LevelFor(d), where, a.besideFailed()+a.besideSilent())
+	return fmt.Sprintf("it needs %d accelerators, and the caps cannot power them at %.0f%% of peak %s%s", d.Accelerators, 100*a.state.LevelFor(d), where, a.besideFailed()+a.besideSilent()+a.withinCorridor())
 }
 
 // whyNoNodes says why the nodes that are up could not take a job even if they were empty.
@@ -160,7 +160,7 @@ func (a *Admitter) explain(now site.Time) (topic, text string) {
 	case watts:
 		topic = "power"
 		text = fmt.Sprintf("would leave too few watts under the site's cap, a feeder's or a named limit for every job to compute at %.0f%% of peak%s",
-			100*a.state.Least(), a.besideFailed()+a.besideSilent())
+			100*a.state.Least(), a.besideFailed()+a.besideSilent()+a.withinCorridor())
 		if a.state.Job(f.id).Protected {
 			text += "; as it is protected, it needs its peak, and cannot start on watts that measured jobs may want back"
 		}

@@ -182,8 +182,13 @@ func (l *leader) tendSeal() *corridor.Contract {
 	if l.state.Version() < state.V3 {
 		return nil
 	}
+	bounds, lendable := l.bounds(), site.Watts(0)
+	if contract.Sealed && len(bounds) > 0 {
+		lendable = corridor.Lendable(bounds, l.narrowestCorridor()/2)
+	}
+	l.admitter.SetLendable(lendable)
 	return &corridor.Contract{
-		Bounds: l.bounds(), Sealed: contract.Sealed, Adopting: l.state.Total().Adopting > 0,
+		Bounds: bounds, Sealed: contract.Sealed, Adopting: l.state.Total().Adopting > 0,
 		Clearance: l.reslicer.clearance, Cleared: l.reslicer.clearance > 0 && l.cleared() && !l.rampIsNear(),
 	}
 }

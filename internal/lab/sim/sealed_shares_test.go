@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
-
-	"splay/test/openbug"
 )
 
 var shareSeeds = flag.Uint64("sealed-share-seeds", 6, "how many sealed sites to start jobs on that need more than their feeder's even share")
@@ -57,5 +55,26 @@ func TestAJobHasTheLeastLevelInACorridorThatIsNarrowerThanItsLoans(t *testing.T)
 	limits := begin(t, 500, `{"duration_s": 520, "site": {"cap_w": 23200, "nodes": 4, "accelerators_per_node": 8, "swing_w": 1500, "swing_seal": "on"},
 		"jobs": [{"name": "a", "count": 1, "accelerators": 8, "submit_s": 5, "duty": 0.99, "exchange_w": 1500}]}`).meanLimits()
 	limit, started := limits[1]
-	openbug.Expect(t, "a job starts on loans that the corridor has no width for", started && limit < 950, "its mean limit is %.0f W", limit)
+	if started && limit < 950 {
+		t.Errorf("its mean limit is %.0f W", limit)
+	}
+}
+
+func TestOnlyTheJobsThatACorridorCanLendToStart(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ feeders, budget, least int }{{1, 1500, 4}, {2, 1500, 4}, {1, 3000, 9}, {4, 3000, 9}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			limits := begin(t, 900, `{"duration_s": 901, "site": {"cap_w": 23200, "nodes": 4, "accelerators_per_node": 8, "feeders": %d, "swing_w": %d, "swing_seal": "on"},
+				"jobs": [{"name": "a", "count": 12, "accelerators": 1, "submit_s": 5, "duty": 0.99, "exchange_w": 1500}]}`, c.feeders, c.budget).meanLimits()
+			if len(limits) < c.least {
+				t.Errorf("only %d jobs run", len(limits))
+			}
+			for job, limit := range limits {
+				if limit < 950 {
+					t.Errorf("the mean limit of job %d is %.0f W", job, limit)
+				}
+			}
+		})
+	}
 }

@@ -3,6 +3,8 @@ package corridor
 import (
 	"math"
 	"slices"
+
+	"splay/internal/base/site"
 )
 
 // A sealed site's least draws rest on the allocations, and those follow the feeders' shares. So the shares cannot follow the jobs'
@@ -21,6 +23,12 @@ const (
 	// They have arrived once none would gain arrived of it.
 	arrived = 0.005
 )
+
+// Lendable returns the watts of loans that a corridor which stands still has the width for, beside some overshoot.
+func Lendable(bounds []Bound, overshoot site.Watts) site.Watts {
+	const lendableWidth = 0.9
+	return max(part(lendableWidth, Narrowest(bounds))-overshoot, 1)
+}
 
 // FeederUse is what a sealed feeder's share is for, in watts above the floors and beside the protected jobs.
 type FeederUse struct {
