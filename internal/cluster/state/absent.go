@@ -26,7 +26,8 @@ func (s *State) RestoreWiring(now site.Time, w *Wiring) *Refusal {
 	curtailments := s.head.Curtailments
 	s.strandOrders()
 	s.head.Wiring, s.head.Curtailments = Wiring{}, nil
-	s.rewire(noWiring)
+	s.rewire(noWiring, nil)
+	s.endKeeping()
 	refusal := s.setWiring(now, w).Refusal
 	s.head.Curtailments = curtailments
 	if refusal == nil && e.Compare(before, read()) {

@@ -29,6 +29,8 @@ type Division struct {
 	Metered []Metered `cbor:"7,keyasint,omitempty" since:"3"`
 	// Raises are in the order of their nodes: see raises.go.
 	Raises []Raise `cbor:"475,keyasint,omitempty" since:"3"`
+	// Kept says that some of those are ceilings from before the wiring: see kept.go.
+	Kept bool `cbor:"540,keyasint,omitempty" since:"4"`
 }
 
 // Holdout is a node that has missed a lower ceiling, and may still draw so much with no lease.
@@ -95,6 +97,9 @@ func (s *State) Fixed() wiring.Fixed { return s.fixedAt(s.wired, s.held) }
 
 // held returns one node's part of [State.Fixed].
 func (s *State) held(node *Node) site.Watts {
+	if node.Awaits == awaitsKeptCeilings {
+		return max(s.fixedOf(node)-node.Hardware.NodeFloor()+idleDraw(&node.NodeSpec), 0)
+	}
 	return max(s.fixedOf(node), heldBy(s.head.Division.Holdouts, node.ID))
 }
 
@@ -252,7 +257,8 @@ func (s *State) findOutlets() {
 }
 
 // rewire puts a checked wiring in place of the present one. Each node brings the ceiling that it may have to its new rack.
-func (s *State) rewire(next *wired) {
+// They keep what they can of the ceilings in had, which is nil if those are to fall at once.
+func (s *State) rewire(next *wired, had []Raise) {
 	old, was := s.wired, s.head.Division
 	s.wired, s.head.Division, s.outlets, s.census = next, Division{}, nil, nil
 	s.pools = nil
@@ -282,7 +288,12 @@ func (s *State) rewire(next *wired) {
 		}
 		d.Highest[rack] = max(d.Highest[rack], highest)
 	}
-	s.divideWith(was.Raises, true)
+	raises := was.Raises
+	d.Kept = was.Kept
+	if had != nil {
+		raises = s.keepCeilings(had)
+	}
+	s.divideWith(raises, true)
 	joined := s.joined(old, next)
 	for i := range next.Elements {
 		from, known := old.Find(next.Elements[i].Name)
@@ -329,7 +340,7 @@ func (s *State) holdouts(missing []site.NodeID) (holdouts []Holdout) {
 	slices.Sort(ids)
 	for _, id := range slices.Compact(ids) {
 		node := s.Node(id)
-		if node == nil || node.Off || node.Absent || node.Stopped || node.Awaits == awaitsFirstFloor {
+		if node == nil || node.Off || node.Absent || node.Stopped || node.Awaits == awaitsFirstFloor || node.Awaits == awaitsKeptCeilings {
 			continue
 		}
 		watts := s.highestCeiling(node)
@@ -452,6 +463,6 @@ func (s *State) reportSources(c *Sources) Result {
 	}
 	next := *s.wired
 	next.Tree, _ = wiring.New(next.Elements, s.head.Wiring.Survive, down) // what is down makes no wiring wrong
-	s.rewire(&next)
+	s.rewire(&next, nil)
 	return Result{}
 }

@@ -33,7 +33,7 @@ func (s *State) LimitsInForce() []site.Watts {
 	if s.Unaccounted() {
 		return make([]site.Watts, len(s.head.Division.InForce))
 	}
-	return s.head.Division.InForce
+	return s.inForceForListed()
 }
 
 // LastCapBindsNone reports whether the latest change of any cap leaves no node with anything to obey. Either there

@@ -37,6 +37,8 @@ type SetRaises struct {
 	// Changed is the [lease.Wiring.Changed] that they were worked out from. With any other the command does nothing.
 	Changed uint64  `cbor:"1,keyasint,omitempty" since:"3"`
 	Raises  []Raise `cbor:"2,keyasint,omitempty" since:"3"`
+	// NoneKept says that the nodes have confirmed the end of every raise that was [Division.Kept].
+	NoneKept bool `cbor:"540,keyasint,omitempty" since:"4"`
 }
 
 // raiseOf returns a node's among raises that are in order, or one of no watts.
@@ -79,6 +81,9 @@ func (s *State) setRaises(c *SetRaises) {
 		}
 	}
 	s.divideWith(raises, false)
+	if c.NoneKept {
+		s.endKeeping()
+	}
 }
 
 // shrinkRaises returns as much of some raises as the limits have room for, beside the floors and the holdouts.

@@ -101,7 +101,7 @@ type resliced struct {
 // serves the protected jobs first. A silent node could confirm nothing, so it keeps what it has.
 func (s *State) Reslice(needs Needs, silent func(site.NodeID) bool) *Reslicing {
 	d := &s.head.Division
-	if len(needs)+len(d.Raises) == 0 {
+	if len(needs)+len(d.Raises) == 0 && !d.Kept {
 		return nil
 	}
 	r := &Reslicing{state: s, nodes: make([]resliced, 0, s.total.Nodes)}
@@ -132,7 +132,7 @@ func (s *State) Reslice(needs Needs, silent func(site.NodeID) bool) *Reslicing {
 			n.wanted = min(s.pinned(s.Node(n.Node)), need)
 		}
 	}
-	if !slices.ContainsFunc(r.nodes, func(n resliced) bool { return n.wanted != n.Watts }) {
+	if !d.Kept && !slices.ContainsFunc(r.nodes, func(n resliced) bool { return n.wanted != n.Watts }) {
 		return nil
 	}
 	return r
@@ -149,11 +149,15 @@ func (r *Reslicing) fixed(watts func(*resliced) site.Watts) wiring.Fixed {
 
 // ceilings returns each rack's, if each node has at least some watts.
 func (r *Reslicing) ceilings(watts func(*resliced) site.Watts) []site.Watts {
-	lowered, excess := r.state.limitOrders()
-	shares := r.state.wired.Divide(lowered, excess, r.fixed(watts))
+	return r.state.rackCeilings(r.fixed(watts))
+}
+
+func (s *State) rackCeilings(fixed wiring.Fixed) []site.Watts {
+	lowered, excess := s.limitOrders()
+	shares := s.wired.Divide(lowered, excess, fixed)
 	ceilings := make([]site.Watts, len(shares))
 	for i := range ceilings {
-		ceilings[i], _ = r.state.wired.Ceiling(i, shares)
+		ceilings[i], _ = s.wired.Ceiling(i, shares)
 	}
 	return ceilings
 }
@@ -200,6 +204,7 @@ func (r *Reslicing) Step(fall float64) *SetRaises {
 		return slices.ContainsFunc(r.nodes, func(n resliced) bool { return max(ceilings[n.rack], taken(&n)) < lowest(&n) })
 	})
 	step := &SetRaises{Changed: r.state.head.Book.Wiring.Changed}
+	step.NoneKept = r.state.head.Division.Kept && !slices.ContainsFunc(r.nodes, func(n resliced) bool { return n.takes() > n.wanted })
 	ceilings := r.ceilings(func(n *resliced) site.Watts { return max(taken(n), at(n, steps)) })
 	for i := range r.nodes {
 		n := &r.nodes[i]

@@ -28,6 +28,7 @@ const (
 	awaitsNothing Awaits = iota
 	awaitsFirstFloor
 	awaitsHigherFloor
+	awaitsKeptCeilings // and then its first floor; it counts at its idle draw until they have come down
 )
 
 // shedNotice is how long before a curtailment a job's grace period must be able to end, for a rise to count on its being shed.
@@ -209,7 +210,9 @@ func (s *State) awaitRoom(node *Node, isNew bool) {
 	}
 	next := *node
 	next.Awaits = awaitsHigherFloor
-	if isNew {
+	if isNew && s.head.Division.Kept {
+		next.Awaits = awaitsKeptCeilings
+	} else if isNew {
 		next.Awaits = awaitsFirstFloor
 	}
 	s.putNode(node, &next)
@@ -222,7 +225,7 @@ func (s *State) endWaits() {
 	}
 	var waiting []*Node
 	for node := range s.Nodes(0) {
-		if node.Awaits != awaitsNothing {
+		if node.Awaits != awaitsNothing && node.Awaits != awaitsKeptCeilings {
 			waiting = append(waiting, node)
 		}
 	}

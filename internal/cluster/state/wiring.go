@@ -273,7 +273,7 @@ func (s *State) setWiring(at site.Time, w *Wiring) Result {
 	}
 	var refusal *Refusal
 	if !s.head.Book.Held {
-		refusal = first(s.uncovered(next, everyNode), next.overloaded(s.fixedAt(next, (*Node).Reserved)), s.dropsOrders(at, next), s.dropsCeilings(next))
+		refusal = first(s.uncovered(next, everyNode), next.overloaded(s.fixedAt(next, (*Node).Reserved)), s.dropsOrders(at, next))
 	} else if s.version >= V4 {
 		refusal = first(s.uncovered(next, (*Node).hasReported), s.dropsOrders(at, next))
 	}
@@ -283,9 +283,13 @@ func (s *State) setWiring(at site.Time, w *Wiring) Result {
 	if refusal != nil {
 		return Result{Refusal: refusal}
 	}
+	had := s.presentCeilings()
 	s.head.Wiring, s.changes.Wiring = *w, true
 	s.placeOrders(next)
-	s.rewire(next)
+	s.rewire(next, had)
+	if !s.head.Division.Kept {
+		s.endKeeping()
+	}
 	return Result{}
 }
 

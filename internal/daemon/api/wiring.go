@@ -104,7 +104,12 @@ func (s *service) awaitLimits(ctx context.Context, name string, stands func(*sta
 			return true
 		}
 		tree, division, fitting := now.State.Tree(), now.State.Division(), now.State.Book().Wiring.Fitting()
+		if now.State.MakesRoom() && name == "" {
+			why = "the sealed site's ceilings are coming down in steps for the nodes that have not enrolled, so switch none of those on yet"
+			return false
+		}
 		if fitting && name == "" {
+			why = unconfirmed
 			return false
 		}
 		for i, share := range division.Shares {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,7 +11,6 @@ import (
 	"splay/internal/cluster/state"
 	"splay/internal/power/curtail"
 	"splay/internal/power/wiring"
-	"splay/test/openbug"
 )
 
 // busySealed has four nodes under a cap that binds.
@@ -172,32 +172,52 @@ func hasRoomForAnIdleNewcomer(t *testing.T, w *World, watts site.Watts) {
 
 func TestASealedRackMakesRoomForAListedNodeWithinItsBudget(t *testing.T) {
 	t.Parallel()
-	w := begin(t, 20, busySealed, 1)
-	list := func(names ...string) {
-		for node := range w.Controller(w.Leader()).State().Nodes(0) {
-			names = append(names, node.Name)
-		}
-		rack := state.Rack{Name: "rack", Nodes: strings.Join(names, ","), NodePeak: 20_000, Supply: wiring.Supply{Hard: 50_000}}
-		w.Propose(state.Command{SetWiring: &state.Wiring{Racks: []state.Rack{rack}}}, func(state.Result) {})
+	for _, enrols := range []bool{false, true} {
+		t.Run(fmt.Sprint("enrols ", enrols), func(t *testing.T) {
+			t.Parallel()
+			w := begin(t, 20, busySealed, 1)
+			list := func(names ...string) {
+				for node := range w.Controller(w.Leader()).State().Nodes(0) {
+					names = append(names, node.Name)
+				}
+				rack := state.Rack{Name: "rack", Nodes: strings.Join(names, ","), NodePeak: 20_000, Supply: wiring.Supply{Hard: 50_000}}
+				w.Propose(state.Command{SetWiring: &state.Wiring{Racks: []state.Rack{rack}}}, func(state.Result) {})
+			}
+			list()
+			w.Propose(state.Command{SetCap: &state.SetCap{Watts: 200_000}}, func(state.Result) {})
+			withEightKilowatts(w)
+			list("new")
+			for second := 151; !enrols && second < 400; second++ {
+				w.RunUntil(time.Duration(second) * time.Second)
+				if s := w.Controller(w.Leader()).State(); s.LimitsInForce()[0] != 0 && 4*s.RaisedCeiling(s.Node(1))+s.Node(1).Reserved() > 50_000 {
+					t.Fatalf("at %d s the rack is said to be in force, with no room for the listed node", second)
+				}
+			}
+			for second := 152; enrols && second < 400; second += 5 {
+				w.RunUntil(time.Duration(second) * time.Second)
+				enrolNewcomer(w)
+				s := w.Controller(w.Leader()).State()
+				if node := s.NodeByName("new"); node != nil && s.Covered(node) && 4*s.RaisedCeiling(s.Node(1))+node.Reserved() > 50_000 {
+					t.Fatalf("at %d s it has its floor beside ceilings of %v", second, s.RaisedCeiling(s.Node(1)))
+				}
+				if s.NodeByName("new") != nil && 4*s.RaisedCeiling(s.Node(1))+newcomersIdle > 50_000 {
+					t.Fatalf("at %d s it is switched on beside ceilings of %v", second, s.RaisedCeiling(s.Node(1)))
+				}
+			}
+			w.RunUntil(585 * time.Second)
+			if s := w.Controller(w.Leader()).State(); s.RaisedCeiling(s.Node(1)) > 10_000 || s.Ceiling("new") < 9990 {
+				t.Errorf("the ceilings have come to %v and %v", s.RaisedCeiling(s.Node(1)), s.Ceiling("new"))
+			}
+			if inForce := w.Controller(w.Leader()).State().LimitsInForce()[0]; inForce != 50_000 {
+				t.Errorf("%v is in force in the end", inForce)
+			}
+			takesANewcomerWithinItsBudget(t, w)
+		})
 	}
-	list()
-	w.Propose(state.Command{SetCap: &state.SetCap{Watts: 200_000}}, func(state.Result) {})
-	withEightKilowatts(w)
-	list("new")
-	swing := recordOf(t, w).Swing(150*time.Second, 210*time.Second)
-	openbug.Expect(t, "a wiring lowers sealed ceilings at once", swing > 8000, "the draw moved by %.0f W", swing)
 }
 
 func underAGridsLimit(t *testing.T) *World {
 	return begin(t, 20, strings.Replace(busySealed, `"swing_w"`, `"grid": [{"window_s": 5, "swing_w": 4000}], "swing_w"`, 1), 1)
-}
-
-// refuses runs a world until some second, and reports whether it then refuses a command.
-func refuses(w *World, second int, command state.Command) (refused bool) {
-	w.RunUntil(time.Duration(second) * time.Second)
-	w.Propose(command, func(result state.Result) { refused = result.Refusal != nil })
-	w.RunUntil(time.Duration(second+1) * time.Second)
-	return refused
 }
 
 func TestNoNodeEnrolsInARampThatKeepsAGridsLimit(t *testing.T) {
@@ -217,21 +237,38 @@ func TestNoNodeEnrolsInARampThatKeepsAGridsLimit(t *testing.T) {
 
 func TestNoListedNodeTakesBusyCeilingsUnderAGridsLimit(t *testing.T) {
 	t.Parallel()
-	w := underAGridsLimit(t)
-	rack := func(hard site.Watts, names ...string) state.Command {
-		for node := range w.Controller(w.Leader()).State().Nodes(0) {
-			names = append(names, node.Name)
-		}
-		rack := state.Rack{Name: "rack", Nodes: strings.Join(names, ","), NodePeak: 20_000, Supply: wiring.Supply{Hard: hard}}
-		return state.Command{SetWiring: &state.Wiring{Racks: []state.Rack{rack}}}
+	rack := func(name, nodes string, hard site.Watts) state.Rack {
+		return state.Rack{Name: name, Nodes: nodes, NodePeak: 20_000, Supply: wiring.Supply{Hard: hard}}
 	}
-	if refuses(w, 30, rack(52_000)) || refuses(w, 35, rack(50_000)) {
-		t.Error("a first wiring or a cut was refused")
-	}
-	if !refuses(w, 40, rack(50_000, "new")) {
-		t.Error("a fifth node was listed in a full rack")
-	}
-	if refuses(w, 45, rack(62_500, "new")) {
-		t.Error("a fifth node was refused, although it brings its own watts")
+	for name, wirings := range map[string][][]state.Rack{
+		"a fifth node":   {{rack("a", "%s", 50_000)}, {rack("a", "%s,new", 50_000)}},
+		"a first wiring": {{rack("a", "%s,new[1-4]", 60_000)}},
+		"a move":         {{rack("a", "%s", 60_000), rack("b", "new[1-4]", 60_000)}, {rack("a", "new1", 60_000), rack("b", "%s,new[2-4]", 60_000)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := underAGridsLimit(t)
+			var names []string
+			for node := range w.Controller(w.Leader()).State().Nodes(0) {
+				names = append(names, node.Name)
+			}
+			for i, racks := range wirings {
+				for i := range racks {
+					racks[i].Nodes = strings.Replace(racks[i].Nodes, "%s", strings.Join(names, ","), 1)
+				}
+				w.RunUntil(time.Duration(100+10*i) * time.Second)
+				w.Propose(state.Command{SetWiring: &state.Wiring{Racks: racks}}, func(state.Result) {})
+			}
+			w.RunUntil(290 * time.Second)
+			if s := w.Controller(w.Leader()).State(); slices.Contains(s.LimitsInForce(), 0) || s.RaisedCeiling(s.Node(1)) > 10_000 {
+				t.Errorf("the ceilings are at %v, and %v are in force", s.RaisedCeiling(s.Node(1)), s.LimitsInForce())
+			}
+			run := recordOf(t, w)
+			for from := 95 * time.Second; from < 290*time.Second; from += time.Second {
+				if swing := run.Swing(from, from+5*time.Second); swing > 4000 {
+					t.Fatalf("the draw moved by %.0f W from %v", swing, from)
+				}
+			}
+		})
 	}
 }
