@@ -40,22 +40,6 @@ func TestAProtectedJobThatStartsDuringASealedRacksRampHasItsPeak(t *testing.T) {
 	}
 }
 
-// An outage in that time takes the least draws that rest on leases, and once passed the budget by 83%.
-func TestTheSwingStaysGuaranteedAsAProtectedJobStarts(t *testing.T) {
-	t.Parallel()
-	_, guaranteed := runSealed(t, sealedServing, "", `"count": 1, "accelerators": 8, "submit_s": 150`, `"count": 6, "accelerators": 4`, "")
-	if !guaranteed[149] {
-		t.Fatal("the swing is not guaranteed before the job starts")
-	}
-	doubted := 0
-	for second := 150; second < 210; second++ {
-		if !guaranteed[second] {
-			doubted++
-		}
-	}
-	openbug.Expect(t, "least draws rest on leases", doubted > 0, "the swing is not guaranteed for %d s", doubted)
-}
-
 // The cap has room for every job at its peak, and the band has had over six minutes to climb.
 func TestJobsThatEachSwingByTheBudgetReachFullSpeed(t *testing.T) {
 	got := keepsAllButTheSwing(t, `{"duration_s": 480, "settle_s": 400, "accelerator": {"actuation_ms": 100},

@@ -6,6 +6,9 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/lab/scenario"
 )
 
 // The site starts at its floors, and its corridor first rises at 60 s. The job needs 5.6 kW more, which is two such steps.
@@ -129,5 +132,45 @@ func TestAProtectedJobGetsTheRoomInItsRackInANarrowCorridor(t *testing.T) {
 		"jobs": [{"name": "serving", "count": 1, "accelerators": 4, "protected": true}, {"name": "other", "count": 3, "accelerators": 4}]}`)
 	if speed := w.speedOfFirst(270*time.Second, 300*time.Second); speed < 0.985 {
 		t.Errorf("it runs at %.3f", speed)
+	}
+}
+
+func TestTheSwingStaysGuaranteedAsAProtectedJobStarts(t *testing.T) {
+	t.Parallel()
+	_, guaranteed := runSealed(t, sealedServing, "", `"count": 1, "accelerators": 8, "submit_s": 150`, `"count": 6, "accelerators": 4`, "")
+	if !guaranteed[149] {
+		t.Fatal("the swing is not guaranteed before the job starts")
+	}
+	doubted := 0
+	for second := 150; second < 210; second++ {
+		if !guaranteed[second] {
+			doubted++
+		}
+	}
+	if doubted > 0 {
+		t.Errorf("the swing is not guaranteed for %d s", doubted)
+	}
+}
+
+func TestAnOutageAsAProtectedJobStartsOrEndsKeepsTheSwing(t *testing.T) {
+	for seed := range 3 * *easingSeeds {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 5))
+			serving, others := `"count": 1, "accelerators": 8`, `"count": 6, "accelerators": 4`
+			if seed%3 == 2 {
+				serving, others = `"count": 8, "accelerators": 1`, `"count": 8, "accelerators": 3`
+			}
+			w := begin(t, 100, sealedServing, fmt.Sprintf(`, "feeders": %d`, 1+random.IntN(2)), serving+`, "submit_s": 100, "work_s": 50`, others, "")
+			at := 100 * time.Second
+			for ; seed%2 == 1 && (at < 110*time.Second || !w.Controller(w.Leader()).State().Job(w.JobID(0)).State.Finished()); w.RunUntil(at) {
+				at += time.Second
+			}
+			w.RunUntil(at + time.Duration(1500+random.IntN(6000))*time.Millisecond)
+			for id := range site.ControllerID(3) {
+				w.Hit(scenario.Kill, ControllerProcess(id+1))
+			}
+			keeps(t, recordOf(t, w).Judge(), "cap", "swing")
+		})
 	}
 }

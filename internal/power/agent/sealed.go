@@ -29,6 +29,7 @@ type seal struct {
 	inherited bool
 	equal     site.Watts // as in the latest grant
 	shed      bool       // likewise
+	eases     bool       // likewise
 	// waiting are the assigned tasks that have not been started, because their accelerators are not open yet.
 	waiting []wire.Task
 	// unsent says that the guard has yet to be told of the latest settings.
@@ -46,7 +47,8 @@ func (a *Agent) sealed() bool {
 func (a *Agent) takeGrant(now mono.Time, reply *wire.Reply) {
 	s, grant := &a.seal, reply.Corridor
 	restarted := s.unsure || a.entitlement.Expiry == 0
-	s.unsure = false
+	s.unsure, s.eases = false, grant != nil && grant.Eases
+	a.retain()
 	switch {
 	case grant == nil:
 	case grant.Ticket != 0 && now >= reply.Lease.Sent.Add(reply.Lease.For): // another server may keep the corridor by now
@@ -151,12 +153,11 @@ func (a *Agent) splitSealed(now mono.Time, held site.Watts, expiry mono.Time) {
 	if s.shed {
 		usable = min(held, a.allocation())
 	}
-	if a.leased == 0 {
-		s.node.Lapsed()
-	}
+	s.node.Allotted(limits(a.allocation() + a.holder.Retained()))
 	curtailed := a.curtailedLimits()
 	firm = min(firm, curtailed/site.Watts(hw.Accelerators))
 	s.unsent = s.node.Step(now, min(limits(usable-a.excess()), curtailed), firm, a.lost(now)) || s.unsent
+	a.retain()
 
 	a.burner.leftover = leftover{}
 	var sum site.Watts
@@ -344,7 +345,18 @@ func (t *task) witness(now mono.Time, use *corridor.Use, setting corridor.Settin
 }
 
 // allocation returns the watts above its floor on which the node's least draws may rest.
-func (a *Agent) allocation() site.Watts { return max(a.holder.Allocation(), a.seal.equal) }
+func (a *Agent) allocation() site.Watts {
+	return max(a.holder.Allocation()-a.holder.Retained(), a.seal.equal)
+}
+
+// retain keeps the allocation up to the least draws that count, if the latest grant has said that nothing waits for those watts.
+func (a *Agent) retain() {
+	var watts site.Watts
+	if a.seal.eases && a.seal.node != nil {
+		watts = a.hw.Base + a.hw.Cost(a.seal.node.Resting()) - a.hw.NodeFloor()
+	}
+	a.holder.Retain(watts)
+}
 
 // Descend takes a sealed node to its floor within the site's limits, as it must after a restore. It is to be called
 // until the node has arrived. If that was paced, the guard keeps the least draws for the next agent, on an allocation of one watt that raises no limit.

@@ -56,11 +56,11 @@ func (h *Host) Unhurried() bool { return !h.Ready() || h.voucher.Book().Unhurrie
 func (h *Host) awaitsContract() bool { return h.storedSeal && h.contract == nil }
 
 // keeper returns the feeder's keeper, or nil if this Host is not its primary, or an earlier one may still grant.
-// A keeper lasts only while no other Host can have been the primary, so not across an epoch that this one missed.
+// A keeper lasts only while no other Host can have had one, so not across an epoch that this one missed and that may have been minted.
 func (h *Host) keeper(now mono.Time, f *feeder) *corridor.Keeper {
 	s, page := &f.sealing, f.ledger.Page()
 	keeps := h.sealed() && f.ledger.Primary()
-	if !keeps || page.Epoch > s.epoch+1 {
+	if !keeps || page.Epoch > s.epoch+1 && page.Minted > s.epoch {
 		s.keeper, s.since = nil, 0
 	}
 	s.epoch = page.Epoch
@@ -88,7 +88,7 @@ func (h *Host) giveSealed(now mono.Time, n *node, books *level.Books, reply *wir
 	} else {
 		terms := &n.feeder.sealing.terms
 		terms.Share, terms.Rests = books.Share, books.Ceiling > 0
-		reply.Corridor = &corridor.Grant{Memory: corridor.Memory(h.contract.Bounds)}
+		reply.Corridor = &corridor.Grant{Memory: corridor.Memory(h.contract.Bounds), Eases: h.eases(n.feeder)}
 	}
 	if report == nil {
 		return proposed
@@ -96,7 +96,7 @@ func (h *Host) giveSealed(now mono.Time, n *node, books *level.Books, reply *wir
 	// Only a Host that a majority vouches for is sure that no successor has begun.
 	if keeper := h.keeper(now, n.feeder); keeper != nil && reply.Lease.For > 0 {
 		if grant := keeper.Serve(now, n.spoke, n.ID, report, h.demand.Excess); grant != nil {
-			grant.Eases = h.eases(n.feeder)
+			grant.Eases = reply.Corridor.Eases
 			reply.Corridor = grant
 		}
 	}
@@ -106,7 +106,7 @@ func (h *Host) giveSealed(now mono.Time, n *node, books *level.Books, reply *wir
 	}
 	if page := n.feeder.ledger.Page(); h.sealed() && n.feeder.sealing.keeper == nil && page.Counting() && page.Share < page.Charge {
 		grant := *reply.Corridor
-		grant.Shed, reply.Corridor = true, &grant
+		grant.Shed, grant.Eases, reply.Corridor = true, false, &grant
 		if !report.Fresh() {
 			return max(min(corridor.Cost(report, nil, &n.Hardware), max(reply.Lease.Allocation, grant.Equal))-books.Held, 0)
 		}
@@ -122,7 +122,7 @@ func (h *Host) giveSealed(now mono.Time, n *node, books *level.Books, reply *wir
 func (h *Host) eases(f *feeder) bool {
 	book, page := h.voucher.Book(), f.ledger.Page()
 	cutting := book.Cap < book.InForce || page.Cap != page.InForce || h.outageCapped()
-	return !cutting && !book.Held && book.Covered == book.Enrolled && !f.loans.Resting && !f.sealing.failures
+	return !cutting && !book.Held && book.Covered == book.Enrolled && !f.sealing.failures
 }
 
 // fade returns [corridor.Grant.Fade]. All the accelerators together fall by half of the narrowest bound in a minute. With none, they take a minute.

@@ -7,11 +7,31 @@ import "splay/internal/base/site"
 //
 //   - While its server says so in every grant, and it holds the watts, a node goes on counting a least draw that its allocation no longer covers.
 //   - No least draw ever rises over the allocation, so what is eased can only fall. The proposer brings it down as the ledger has room.
-//
-// Such a least draw rests on a lease, and an outage would end it. The status calls the corridor unproven meanwhile.
+//   - The node keeps as much of its old allocation as those least draws need, so they outlast an outage too. The protected job's own
+//     allocation rises only once all have given that up, and so does its least draw on a node that it shares. It borrows meanwhile.
 
-// Lapsed records that the node has no lease.
-func (n *Node) Lapsed() { n.eases = false }
+// Allotted says what the limits may add up to with no lease.
+func (n *Node) Allotted(limits site.Watts) { n.allotted = limits }
+
+// Resting returns the least sum of limits that keeps every least draw that counts.
+func (n *Node) Resting() (limits site.Watts) {
+	for i := range n.cards {
+		limits += max(min(n.cards[i].least, n.cards[i].firm), n.hw.Floor)
+	}
+	return limits
+}
+
+// crowded reports whether the allocation lacks the room for each least draw to count as far as it may.
+func (n *Node) crowded(firm firmLimits) bool {
+	var limits site.Watts
+	eased := false
+	for i := range n.cards {
+		c := &n.cards[i]
+		own := firm.of(c.use.Protected)
+		limits, eased = limits+max(min(c.granted.Least, c.eased(own)), n.hw.Floor), eased || c.eased(own) > own
+	}
+	return eased && limits > n.allotted
+}
 
 // eased returns up to where the accelerator's least draw counts, if it may be eased down to firm.
 func (c *card) eased(firm site.Watts) site.Watts { return max(firm, min(c.firm, c.granted.Least)) }

@@ -385,7 +385,7 @@ func (k *Keeper) Status(now mono.Time) *Status {
 		firm := m.report.firm(m.Hardware)
 		for _, group := range m.report.Groups {
 			own := firm.of(group.Protected)
-			doubt(Unproven, group.eased(own, m.Hardware) > own)
+			doubt(Unproven, group.eased(own, m.Hardware) > own && !m.report.Allotted)
 			switch count := group.Slots.Count(); {
 			case group.Job == 0:
 			case !group.Open:

@@ -96,6 +96,8 @@ type Report struct {
 	// Loaned is what its loan adds to the sum of the limits that it wants. It is under 0 if the node lends.
 	Loaned  site.Watts `wire:"10"`
 	Promise Promise    `wire:"11"`
+	// Allotted says that its allocation covers even the least draws that are being eased down.
+	Allotted bool `wire:"542"`
 }
 
 // Fresh reports whether any accelerator has had no order yet.

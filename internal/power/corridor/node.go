@@ -20,6 +20,8 @@ type Node struct {
 	firm   site.Watts
 	eases  bool       // as in the latest Grant
 	widest site.Watts // as in Report
+	// allotted is as in [Node.Allotted].
+	allotted site.Watts
 
 	descent    Descent // the latest that was granted
 	descending descending
@@ -171,19 +173,26 @@ func (n *Node) Step(now mono.Time, limits, firm site.Watts, lost site.Slots) (ch
 	}
 	n.firm, n.strays = firm, false
 	divided := n.divideFirm(firm)
+	crowded := n.eases && spares && n.crowded(divided)
 	for i := range n.cards {
 		c := &n.cards[i]
 		own := divided.of(c.use.Protected)
 		if n.eases && spares {
 			own = c.eased(own)
 		}
-		if own < c.firm {
+		if crowded {
+			own = min(own, max(min(c.least, c.firm), n.hw.Floor))
+		}
+		if own < min(c.firm, c.least) {
 			n.strayed = now
 		}
 		c.firm = own
 		next := c.granted
 		next.Limit = c.under(ceiling, spares, n.hw)
 		next.Least = min(next.Least, next.Limit, c.granted.Limit)
+		if crowded {
+			next.Least = min(next.Least, own)
+		}
 		loaned := n.loaned(now, i, next)
 		if loaned.Limit != c.written.Limit || loaned.Least != c.written.Least {
 			c.settles, changed = mono.Never, true
@@ -258,6 +267,7 @@ func (n *Node) holds() (sum Range) {
 // Report returns what the node tells its server.
 func (n *Node) Report(now mono.Time) *Report {
 	report := &Report{Ticket: n.ticket, Firm: n.firm, Widest: n.widest, Was: n.past.hull(n.holds(), now.Add(-n.memory))}
+	report.Allotted = n.Resting() <= n.allotted
 	report.Promise, n.reported = n.promise(now), now
 	if n.asks <= now {
 		n.asks = 0

@@ -77,6 +77,8 @@ type lender struct {
 	span site.Watts // from the node's floor to its peak
 
 	allocation site.Watts
+	// retained is the part of that which the node has been told to give up, and keeps because least draws of resting watts rest on it.
+	retained, resting site.Watts
 	// highest is the most that the guard or the devices may still take for the allocation. It falls to falling at lowered.
 	highest, falling site.Watts
 	lowered          mono.Time
@@ -118,6 +120,15 @@ func (h *Holder) keepable(now mono.Time, held site.Watts) site.Watts {
 // Allocation returns what the node may draw above its floor with no lease, once its pledge has ended.
 func (l *lender) Allocation() site.Watts { return l.allocation }
 
+// Retain has grants lower the allocation to no less than some watts. The node then counts as one that has missed the recount.
+func (l *lender) Retain(watts site.Watts) {
+	freed := min(l.Retained(), max(l.allocation-watts, 0))
+	l.resting, l.allocation, l.retained = watts, l.allocation-freed, l.Retained()-freed
+}
+
+// Retained returns what the allocation is higher by for that.
+func (l *lender) Retained() site.Watts { return min(l.retained, l.allocation) }
+
 // Renounce lowers the allocation to nothing, until a server raises it again.
 func (l *lender) Renounce() { l.allocation = 0 }
 
@@ -132,11 +143,14 @@ func (h *Holder) allot(now mono.Time, grant *Grant) {
 	if grant.Route.Epoch < h.route.Epoch {
 		return
 	}
-	if offered := min(max(grant.Allocation, 0), h.span, h.outlet.ceiling); offered < h.allocation || grant.Raises {
-		h.allocation, h.highest = offered, max(h.highest, offered)
-		if offered > h.falling {
+	if offered := min(max(grant.Allocation, 0), h.span, h.outlet.ceiling); offered <= h.allocation || grant.Raises {
+		h.retained = max(min(h.resting, h.allocation, h.outlet.ceiling)-offered, 0)
+		h.allocation, h.highest = offered+h.retained, max(h.highest, offered)
+		if h.allocation > h.falling {
 			h.lowered = mono.Never
 		}
+	} else {
+		h.retained = 0
 	}
 	if grant.Lend && !h.short() && !h.inherits && grant.Sent.Add(grant.For) > h.expiry {
 		// The pledge must still reach past the cover when the ask after the next is due.
