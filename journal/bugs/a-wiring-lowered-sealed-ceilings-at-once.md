@@ -10,6 +10,10 @@
 
 **Why it was undone.** A second independent tester (a model) showed a worse fault: the wiring was said to be in force, the listed machine was switched on, and a rack with a hard limit of 26 kW drew up to 28.4 kW for 20 s. A next attempt could call the wiring in force only once those raises are gone, and always count an enrolled machine.
 
-**Fix, in part.** A sealed site that has a grid's limits refuses a wiring that lists new nodes and lowers a busy node's ceiling. The operator must first drain those nodes or turn the seal off. `TestNoListedNodeTakesBusyCeilingsUnderAGridsLimit` shows that.
+**A refusal came next, and was not enough.** It let a first wiring and a move through. A third independent tester (a model) also got past it with a rack that was lowered or curtailed, and the draw fell by 16.7 kW.
 
-**What is left.** For a first wiring, for one that only moves nodes, and on a site with only a budget, the bug is open, and `TestASealedRackMakesRoomForAListedNodeWithinItsBudget` shows it.
+**Fix.** The kept ceilings are back in its place, with both of those changes. While any is left, a wiring that lists a machine which has not enrolled is not in force. A machine that enrols counts at its idle draw at once, and at its floor when the last has gone. What a hard figure has no room for still goes at once, as in any cut.
+
+**Cost.** Such a wiring can take minutes to come into force, even on an idle site.
+
+**Tests.** `TestASealedRackMakesRoomForAListedNodeWithinItsBudget` has its two variants and its checks of the rack again, and also checks the idle draw and what is said to be in force. `TestNoListedNodeTakesBusyCeilingsUnderAGridsLimit` has a fifth node, a first wiring and a move. Without the fix they were seen to fail, by simulated falls of 10 to 20 kW.

@@ -16,6 +16,6 @@
 
 **Cost.** A revoked machine must be removed or heard before the backup's jobs start. A curtailment that needs jobs shed is missed until the confirmation. A cut in the hold usually exits with 3. An agent that starts makes one call for each rank of a gang that it runs.
 
-**Still open.** With no wiring, nothing shows a silent machine that is newer than the backup, or a silent node whose base has risen since. `splay cap confirm --nodes` checks the operator's list and refuses a node that has not reported, and at a terminal the command insists on it. To insist always would close the gap, and would break every script that restores such a site, at the moment when it is needed. So a script was only warned, until [the nodes were made to vouch](a-script-confirmed-a-restore-blind.md). The hold also takes a sealed site to its floors at once. It is a cut that needs its watts at once, since a node's report is taken to mean that it has given up its allocation. To ease it, the protocol of allocations would have to carry the old ones over, which was not tried.
+**Still open.** With no wiring, nothing shows a silent machine that is newer than the backup, or a silent node whose base has risen since. `splay cap confirm --nodes` checks the operator's list and refuses a node that has not reported, and at a terminal the command insists on it. To insist always would close the gap, and would break every script that restores such a site, at the moment when it is needed. So a script was only warned, until [the nodes were made to vouch](a-script-confirmed-a-restore-blind.md).
 
 **Tests.** Those in `internal/cluster/state/unaccounted_test.go`. `TestARestoreKeepsAGridsLimit` shows what is open.

@@ -92,7 +92,8 @@ func (n *Node) Take(now mono.Time, grant *Grant) {
 		n.known = max(n.known, now.Add(-n.memory))
 	}
 	n.memory, n.widest = grant.Memory, cmp.Or(grant.Widest, n.widest)
-	n.eases, n.descending = grant.Eases, descending{}
+	n.eases = grant.Eases
+	n.descending = descending{}
 	if grant.Descent != nil {
 		n.descent = *grant.Descent
 	}
