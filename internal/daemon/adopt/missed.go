@@ -143,7 +143,7 @@ func (k *Keeper) keep() error {
 		return err
 	}
 	for _, note := range ended {
-		if !k.Adopter.hasTask(note.Gang) { // or else the next agent may have to date its end
+		if !k.Adopter.mayDateATask(note) {
 			err = errors.Join(err, os.Remove(note.path))
 		}
 	}
@@ -153,10 +153,12 @@ func (k *Keeper) keep() error {
 	return err
 }
 
-func (a *Adopter) hasTask(gang string) bool {
+// mayDateATask reports whether the next agent may need an ended note. One that its gang has outlived is of no use.
+func (a *Adopter) mayDateATask(n note) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return slices.ContainsFunc(a.tasks, func(t task) bool { return a.gangs[t.Job] == gang })
+	lookedSince := a.lastSeen.Sub(n.renamed) > blindAfter
+	return slices.ContainsFunc(a.tasks, func(t task) bool { return a.gangs[t.Job] == n.Gang && (t.ended || !lookedSince) })
 }
 
 func (k *Keeper) save(all []missed) error {
@@ -184,11 +186,14 @@ func (a *Adopter) takeEnded(notes []note, listed time.Time) (_ []missed, looked 
 	}
 	if !a.blind.read {
 		a.blind.read, a.blind.left, a.missed = true, a.earlierEnds(), slices.Clone(a.missed)
+		parts := a.inheritedParts()
 		for _, note := range slices.Backward(notes) {
 			if note.Slots != 0 && note.renamed.After(a.blind.from) && note.renamed.Before(a.blind.to) {
 				a.takeNote(note)
+				parts = append(parts, missed{Work: note.Work, From: note.written, To: note.renamed})
 			}
 		}
+		a.dateEnds(parts)
 	}
 	return a.missed, true
 }
@@ -202,23 +207,28 @@ func (a *Adopter) earlierEnds() map[string]time.Time {
 			left[gang] = at
 		}
 	}
-	if !a.blind.from.IsZero() {
-		return left
-	}
-	// If the last agent reached no controller, it knew of no task, and saved all work as missed.
-	for _, m := range a.missed {
-		if m.Inherited && m.To.Before(a.firstSeen) && !hasGang(a.work, m.Gang) && m.To.After(left[m.Gang]) {
-			left[m.Gang] = m.To
+	return left
+}
+
+// inheritedParts returns what the last agent saved as missed, in the first spell. If it reached no controller,
+// it knew of no task, and saved all work so. The caller holds the lock.
+func (a *Adopter) inheritedParts() []missed {
+	return slices.DeleteFunc(slices.Clone(a.missed), func(m missed) bool { return !a.blind.from.IsZero() || !m.Inherited || !m.To.Before(a.firstSeen) })
+}
+
+// dateEnds notes when each gang that has gone first left the node, since a later run under its name had no task. The caller holds the lock.
+func (a *Adopter) dateEnds(parts []missed) {
+	slices.SortFunc(parts, func(m, n missed) int { return m.From.Compare(n.From) })
+	for _, m := range parts {
+		left, dated := a.blind.left[m.Gang]
+		if !hasGang(a.work, m.Gang) && m.To.After(left) && (!dated || m.From.Sub(left) < blindAfter) {
+			a.blind.left[m.Gang] = m.To
 		}
 	}
-	return left
 }
 
 // takeNote is for a job that ended in the blind spell. The caller holds the lock.
 func (a *Adopter) takeNote(n note) {
-	if !hasGang(a.work, n.Gang) && n.renamed.After(a.blind.left[n.Gang]) {
-		a.blind.left[n.Gang] = n.renamed
-	}
 	for i, m := range a.missed {
 		if m.Gang == n.Gang && m.Slots&^n.Slots == 0 && !m.From.After(n.renamed) && m.To.After(n.renamed) {
 			a.missed[i].To = n.renamed

@@ -158,3 +158,28 @@ func TestAnEndKeepsItsDateThroughASecondFreeze(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEndIsNotDatedByALaterRunOfItsGang(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, began := &Adopter{kept: true, gangs: map[site.JobID]string{1: "x"}}, time.Now()
+		part := func(from, to int) note {
+			return note{Work: Work{Gang: "x", Slots: 1}, written: began.Add(time.Duration(from) * time.Second), renamed: began.Add(time.Duration(to) * time.Second)}
+		}
+		time.Sleep(time.Minute)
+		a.Run([]wire.Task{{Job: 1, Slots: 1}})
+		a.found(nil)
+		a.takeEnded([]note{part(25, 30), part(0, 3), part(1, 5)}, time.Now())
+		if ended := a.Ended(nil); len(ended) != 1 || ended[0].Ago != 55*time.Second {
+			t.Errorf("the ends are %v", ended)
+		}
+	})
+}
+
+func TestANoteThatItsGangHasOutlivedDatesNoEnd(t *testing.T) {
+	a, work := &Adopter{gangs: map[site.JobID]string{1: "x"}}, Work{Gang: "x", Slots: 2}
+	a.Run([]wire.Task{{Job: 1, Slots: 3}})
+	a.found([]Work{work})
+	if a.mayDateATask(note{Work: work, renamed: time.Now().Add(-time.Minute)}) {
+		t.Error("it is left for the next agent")
+	}
+}
