@@ -134,6 +134,9 @@ func machineThreads() (count uint64) {
 	return count
 }
 
+// longestWatch is a minute, in calls of [seenWriting].
+const longestWatch = int(time.Minute / policeEvery)
+
 // homeCheck lets a task read or empty a large home on a disk that is nearly full, and write a little there.
 // An account's tasks share their home, so of its growth between two looks a task answers only for as much as it wrote.
 // It may have written that elsewhere, so it must also be seen writing there.
@@ -155,8 +158,15 @@ func (b bounds) homeCheck(home string, written func() (total int64, known bool),
 		}
 		least, last, wrote = min(least, size), size, max(wrote, before)
 		blamed = min(blamed+max(grown, 0), size-least)
-		if size < b.LargeHome || blamed < b.LargeHome/16 || grown <= 0 || !seen(home, began.Add(-time.Second-policeEvery)) {
+		if size < b.LargeHome || blamed < b.LargeHome/16 || grown <= 0 {
 			return ""
+		}
+		// This look may lie in a pause between two files, so the watch lasts until the task has written again.
+		atFirst, _ := written()
+		for round := 1; !seen(home, began.Add(-time.Second-policeEvery)); round++ {
+			if now, known := written(); !known || now-atFirst > grown/2 || round == longestWatch {
+				return ""
+			}
 		}
 		return fmt.Sprintf("the disk of the home %s is nearly full, and that home has %d MiB and was still growing; delete some of it, or write elsewhere", home, size>>20)
 	}
