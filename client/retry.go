@@ -27,7 +27,7 @@ const (
 	lastPause  = 250 * time.Millisecond
 	// grace is long enough for a controller with no majority to say so.
 	grace = 1500 * time.Millisecond
-	// listening is long enough for a controller to find out whether a node is silent.
+	// listening is long enough for a controller to find out which nodes are silent, or whether a history has been copied.
 	listening = 5 * time.Second
 	// hopeFor is how long a cut-off controller's answer is held back in hope of a fresh one.
 	hopeFor = time.Second
@@ -57,7 +57,9 @@ func (p *pool) patience(procedure string, request any) (wait time.Duration, repe
 
 // graceOf returns how long the last attempts at a change may take.
 func graceOf(procedure string) time.Duration {
-	if procedure == pb.SplayRemoveNodeProcedure || procedure == pb.SplayDeclareOffProcedure {
+	switch procedure {
+	case pb.SplayRemoveNodeProcedure, pb.SplayDeclareOffProcedure, pb.SplayConfirmCapProcedure, pb.SplayReleaseQueueProcedure,
+		pb.SplayRemoveControllerProcedure, pb.SplayAddControllerProcedure:
 		return grace + listening
 	}
 	return grace

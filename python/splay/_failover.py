@@ -22,8 +22,10 @@ _FIRST_PAUSE_S = 0.02
 _LAST_PAUSE_S = 0.25
 # Hanging up on a change would leave it in doubt. In this time a controller with no majority says so.
 _GRACE_S = 1.5
-# These take longer, since the controller first finds out whether a node is silent.
-_LISTENING_S = {"RemoveNode": 5.0, "DeclareOff": 5.0}
+# These take longer, since the controller first finds out which nodes are silent, or waits for a history.
+_LISTENING_S = dict.fromkeys(
+    ("RemoveNode", "DeclareOff", "ConfirmCap", "ReleaseQueue", "RemoveController", "AddController"), 5.0
+)
 # How long a cut-off controller's answer is held back in hope of a fresh one.
 _HOPE_S = 1.0
 # A change that is overtaken this soon has only lost a race, and is begun again. A slower one is

@@ -56,7 +56,7 @@ func (s *Store) copiedFrom(address string) *time.Duration {
 	if p == nil {
 		return nil
 	}
-	p.compared = false
+	p.leaving = true
 	if p.copied.IsZero() {
 		return nil
 	}

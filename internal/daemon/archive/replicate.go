@@ -78,6 +78,7 @@ type peer struct {
 	answered       time.Time
 	failing, whole bool
 	compared       bool // since it was last away
+	leaving        bool // it is to be compared at once, even if it cannot write
 	// copied is when the latest repair from it began, of those that have ended well.
 	copied time.Time
 }
@@ -216,7 +217,7 @@ func (s *Store) keepRepairing(ctx context.Context, call Call) {
 		addresses, caughtUp := slices.Sorted(maps.Keys(s.peers)), s.caughtUp
 		returned := slices.IndexFunc(addresses, func(address string) bool {
 			p := s.peers[address]
-			return p.inTouch() && !p.compared && !p.failing
+			return p.inTouch() && (p.leaving || !p.compared && !p.failing)
 		})
 		told, open, failing := s.peers != nil, s.file != nil, s.problem != nil
 		s.mu.Unlock()
@@ -320,7 +321,7 @@ func (s *Store) repair(ctx context.Context, call Call, address string) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if p := s.peers[address]; p != nil {
-		p.compared, p.copied = true, began
+		p.compared, p.leaving, p.copied = true, false, began
 	}
 	return nil
 }
