@@ -79,8 +79,8 @@ type Freshness struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If false, the answer was true at some instant between the call and its return.
 	Stale bool `protobuf:"varint,1,opt,name=stale,proto3" json:"stale,omitempty"`
-	// Of a stale answer: it was true at most this long ago. Unset if the controller
-	// has not been in touch with a majority since it started.
+	// Of a stale answer: it was true at most this long ago. Unset if the controller does not know: it has had no majority
+	// since it started, or the answer lacks what only the leader, a silent node or another controller's history could tell.
 	AgeS *float64 `protobuf:"fixed64,2,opt,name=age_s,json=ageS,proto3,oneof" json:"age_s,omitempty"`
 	// Why the answer is stale.
 	Reason string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
