@@ -164,3 +164,31 @@ func oneJobOnN1(t *testing.T) *rig {
 	r.apply(state.Command{Ends: []state.End{{Node: 1, Status: wire.TaskStatus{Job: 1, Attempt: 1, State: wire.TaskLost}}}})
 	return r
 }
+
+func TestNoOtherJobIsShedWhileAMarkedJobsAgentRestarts(t *testing.T) {
+	for name, c := range map[string]struct {
+		in         time.Duration
+		restarting bool
+		shed       int
+	}{
+		"it restarts":          {30 * time.Second, true, 1},
+		"it stays dead":        {30 * time.Second, false, 2},
+		"the deadline is near": {3 * time.Second, true, 2},
+	} {
+		r := newRig(t)
+		r.run(state.Spec{Accelerators: 8, Preemptible: true})
+		r.run(state.Spec{Accelerators: 8, Preemptible: true})
+		r.order(state.Interval{Watts: 7 * 2400, In: c.in})
+		first := r.plan(World{})
+		if len(first) != 1 {
+			t.Fatalf("%s: jobs %v are shed at first", name, first)
+		}
+		world := World{Silent: []site.NodeID{r.Job(first[0]).Placement[0].Node}}
+		if c.restarting {
+			world.Restarting = world.Silent
+		}
+		if marked := r.plan(world); len(marked) != c.shed {
+			t.Errorf("%s: jobs %v are shed", name, marked)
+		}
+	}
+}

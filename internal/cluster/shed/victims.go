@@ -31,6 +31,8 @@ type victim struct {
 	leaving bool
 	// deaf says that one of its nodes is silent, so that its time stays as it is.
 	deaf bool
+	// lost says that one has been silent for longer than a restart of its agent takes.
+	lost bool
 	// ends, unless it is 0, says that the job may not be shed, but will have ended by then.
 	ends site.Time
 	// clears are the later victims that count on this one's end, to leave a node that they share idle.
@@ -80,9 +82,24 @@ func (p *Plan) candidate(job *state.Job) (victim, bool) {
 		}
 		_, silent := slices.BinarySearch(p.world.Silent, node.ID)
 		v.deaf = v.deaf || silent && !job.Adopted()
+		_, restarting := slices.BinarySearch(p.world.Restarting, node.ID)
+		v.lost = v.lost || silent && !restarting
 		v.pieces = append(v.pieces, piece{node, placed.Slots})
 	}
 	return v, marked || !v.deaf
+}
+
+// givenUp reports whether others of the victims are to be shed in place of one whose node is silent. A stop
+// cannot be undone, so an agent has time to restart for as long as those could still be ended by the deadline.
+func (p *Plan) givenUp(v *victim, victims []victim) bool {
+	if !v.deaf || p.world.Returning {
+		return false
+	}
+	left := v.Shedding.KillAt.Sub(p.now) - site.IdleAfter - 2*Interval
+	if v.lost || left <= 0 {
+		return true
+	}
+	return left <= othersTake && slices.ContainsFunc(victims, func(other victim) bool { return other.Adopted() })
 }
 
 // victims returns the jobs that may be shed from a sum, the first to go first, and then the others that are sure to end.
@@ -120,7 +137,7 @@ func (p *Plan) countClearedNodes(b *state.Beneath, victims []victim) {
 	gone := map[site.NodeID][]*victim{}
 	for i := range victims {
 		v := &victims[i]
-		if v.deaf && !p.world.Returning {
+		if p.givenUp(v, victims) {
 			continue
 		}
 		for _, piece := range v.pieces {
@@ -155,7 +172,7 @@ func (p *Plan) choose(o *Outlook, victims []victim, going map[site.JobID]bool) {
 			}
 			continue
 		}
-		if v.deaf && !p.world.Returning {
+		if p.givenUp(&v, victims) || v.deaf && !p.world.Returning && v.Shedding.For != o.ID {
 			if v.Shedding.For == o.ID {
 				p.marks[v.ID] = v.Shedding
 			}

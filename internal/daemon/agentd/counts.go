@@ -58,7 +58,7 @@ func (r *record) countsPath() string {
 func takeCounts(path string, last, boot uint64) *counts {
 	c := &counts{changed: make(chan struct{}, 1)}
 	if !c.read(path) {
-		c.kept = keptCounts{}
+		c.kept = keptCounts{Machine: clock.BootID(), Deaf: readSpareDeaf(path, clock.BootID())}
 	} else if c.kept.Boot != last {
 		c.kept = keptCounts{Machine: c.kept.Machine, Deaf: c.kept.Deaf}
 	}
@@ -171,8 +171,12 @@ func (c *counts) read(path string) bool {
 
 // write does not sync, since a power cut ends the tasks too.
 func (c *counts) write(path string) {
-	data, _ := json.Marshal(c.now()) // numbers always encode
+	kept := c.now()
+	data, _ := json.Marshal(kept) // numbers always encode
 	if draft := path + ".new"; os.WriteFile(draft, data, 0o600) != nil || os.Rename(draft, path) != nil {
+		writeSpareDeaf(path, kept.Machine, kept.Deaf)
 		_ = os.Remove(path) // a count that went on from an old one would bill nothing until it had caught up
+		return
 	}
+	_ = os.Remove(spareDeafPath(path)) // there seldom is one
 }

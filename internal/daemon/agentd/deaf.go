@@ -1,10 +1,12 @@
 package agentd
 
 import (
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
 
+	"splay/internal/base/durable"
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/power/guard"
@@ -23,6 +25,35 @@ type deafCard struct {
 	// Millijoules is no more than its count of energy was, and Lowered says that its limit was under its peak.
 	Millijoules int64 `json:"energy_mj"`
 	Lowered     bool  `json:"lowered"`
+}
+
+// spareDeafPath is where the deaf cards are kept while the disk has no room for the counts, which otherwise hold them.
+func spareDeafPath(counts string) string { return counts + ".deaf" }
+
+func spareKey(machine string, slot int) string { return fmt.Sprint(machine, "/", slot) }
+
+func writeSpareDeaf(counts, machine string, cards []deafCard) {
+	byKey := map[string]deafCard{}
+	for _, card := range cards {
+		byKey[spareKey(machine, card.Slot)] = card
+	}
+	if !slices.Equal(cards, readSpareDeaf(counts, machine)) {
+		_ = durable.WriteObject(spareDeafPath(counts), byKey) // the next write tries again
+	}
+}
+
+// readSpareDeaf returns those that were kept on one boot of the machine.
+func readSpareDeaf(counts, machine string) (cards []deafCard) {
+	var byKey map[string]deafCard
+	if counts == "" || durable.ReadObject(spareDeafPath(counts), &byKey) != nil {
+		return nil
+	}
+	for slot := range site.MaxAccelerators {
+		if card, found := byKey[spareKey(machine, slot)]; found {
+			cards = append(cards, card)
+		}
+	}
+	return cards
 }
 
 // wasReset reports whether a card's count of energy has begun again, or its limit has gone back to the default, since an earlier agent saw it.

@@ -2,6 +2,7 @@ package agentd
 
 import (
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/power/guard"
 	"splay/internal/power/wire"
+	"splay/test/fulldisk"
 )
 
 func TestARestartForgetsNoCardThatIgnoresItsLimit(t *testing.T) {
@@ -68,6 +70,21 @@ func TestACardThatIgnoredItsLimitIsBackOnceItIsReset(t *testing.T) {
 		next.inherit(last.deafCards(nil, func(site.Slots) site.Watts { return 0 }), 1)
 		if next.out() != c.out {
 			t.Errorf("%s: cards %b are out of service", name, next.out())
+		}
+	}
+}
+
+func TestAFullDiskForgetsNoCardThatIgnoresItsLimit(t *testing.T) {
+	if !fulldisk.Apart(t) {
+		return
+	}
+	path, cards := filepath.Join(t.TempDir(), countsFile), []deafCard{{Slot: 63, Until: 1 << 56, Watts: 1400, Job: 1e15 + 1, Millijoules: 1e14}}
+	for _, want := range [][]deafCard{cards, nil} {
+		counts := takeCounts(path, 0, 1)
+		counts.deafen(want)
+		fulldisk.While(t, func() { counts.write(path) })
+		if got := deafCardsAt(path); !slices.Equal(got, want) {
+			t.Errorf("the next agent knows of %v, and not %v", got, want)
 		}
 	}
 }
