@@ -171,8 +171,11 @@ func (r *round) setAside(w want, pieces []state.Piece, part func(need, left site
 	if w.protected || r.state.CapsBind() || r.state.Total().Protected > 0 {
 		for _, g := range w.groups() {
 			for _, limit := range [...]state.Cap{state.WholeSite, state.Cap(g.feeder)} {
-				left := r.pool.headroomUnder(limit)
-				taken[left] = max(taken[left], part(site.Watts(w.size)*g.need(w.protected)+r.unborrowable(w, limit), *left))
+				left, need := r.pool.headroomUnder(limit), site.Watts(w.size)*g.need(w.protected)
+				if w.protected {
+					need += r.unborrowable(w, limit)
+				}
+				taken[left] = max(taken[left], part(need, *left))
 			}
 		}
 	}

@@ -343,7 +343,7 @@ func (r *round) placePowered(w want, mostNodes int) ([]state.Piece, obstacle) {
 	if w.protected {
 		return r.placeProtected(w, mostNodes)
 	}
-	if w.replaces {
+	if w.replaces || r.firm(w) {
 		r.hideUnborrowable(w, +1)
 		defer r.hideUnborrowable(w, -1)
 	}

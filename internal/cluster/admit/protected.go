@@ -18,16 +18,24 @@ func (r *round) protect(w want, pieces []state.Piece, sign site.Watts) {
 }
 
 // unborrowable returns how much of the headroom under the site's or a feeder's cap is not there for a job.
-// For a protected one that is what is [state.State.Claimable], and the rest of the silent nodes' peaks.
+// That is what is [state.State.Claimable] unless it may borrow, and for a protected one the rest of the silent nodes' peaks.
 // It is negative where the job may have watts that others may not.
-func (r *round) unborrowable(w want, limit state.Cap) site.Watts {
+func (r *round) unborrowable(w want, limit state.Cap) (watts site.Watts) {
+	if r.firm(w) {
+		watts = r.claimableUnder(limit)
+	}
 	switch {
 	case w.protected:
-		return r.claimableUnder(limit) + r.silent().uncounted[limit] - r.silent().uncovering[limit]
+		watts += r.silent().uncounted[limit] - r.silent().uncovering[limit]
 	case w.replaces:
-		return -r.replaceable(w, limit)
+		watts -= r.replaceable(w, limit)
 	}
-	return 0
+	return watts
+}
+
+// firm reports whether measured jobs have left watts that a job may not borrow.
+func (r *round) firm(w want) bool {
+	return r.state.Total().Saved > 0 && w.size > 0 && !r.state.MayBorrow(w.job)
 }
 
 func (r *round) claimableUnder(limit state.Cap) site.Watts {

@@ -163,6 +163,8 @@ func (a *Admitter) explain(now site.Time) (topic, text string) {
 			100*a.state.Least(), a.besideFailed()+a.besideSilent()+a.withinCorridor())
 		if a.state.Job(f.id).Protected {
 			text += "; as it is protected, it needs its peak, and cannot start on watts that measured jobs may want back"
+		} else if a.state.Total().Saved > 0 && !a.state.MayBorrow(a.state.Job(f.id)) {
+			text += "; only a preemptible job can start on watts that measured jobs may want back"
 		}
 	default:
 		topic, text = f.lack.topic, f.lack.text

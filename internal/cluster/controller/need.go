@@ -1,8 +1,6 @@
 package controller
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -16,8 +14,6 @@ const (
 	// none. A job that has no cycle yet may only be loading its data.
 	cycleShown = 30 * time.Second
 	drawShown  = 2 * time.Minute
-	// A job's measurement is stored anew when its need has moved by 1/needSteps of the stated one.
-	needSteps = 16
 	// The first node speaks for a gang unless the others draw unevenBy times what its cycle explains.
 	unevenBy = 1.15
 	// A draw of under roomyUnder of a limit seems to be the job's own, and one of filledFrom may be all that the limit allows.
@@ -54,7 +50,7 @@ func (l *leader) measure(now site.Time) {
 			draw = state.Draw{Job: id, Attempt: job.AttemptNumber}
 		}
 		stated, was, is := l.state.LeastWatts(h), l.state.Need(h, first.DrawOf(id)), l.state.Need(h, &draw)
-		if max(is-was, was-is)*needSteps > stated || is == stated && was < stated {
+		if max(is-was, was-is)*state.NeedSteps > stated || is == stated && was < stated {
 			draws = append(draws, draw)
 		}
 	}
@@ -97,48 +93,19 @@ func (l *leader) drawShown(now site.Time, job *state.Job, report *wire.Report) s
 
 // giveWay has the newest borrowers give way, as many as it takes for the other jobs' needs to fit every cap.
 func (l *leader) giveWay() {
-	short := state.Load{state.WholeSite: -l.state.Spare()}
-	for id := range l.state.Feeders() {
-		short[state.Cap(id)] = -l.state.FeederSpare(site.FeederID(id))
-	}
-	lacking := false
-	for limit := range short {
-		// The measurements of many jobs wobble a little, which is no reason to floor one of them.
-		if short[limit] <= l.state.Under(limit).Saved/needSteps/2 {
-			short[limit] = 0
-		}
-		lacking = lacking || short[limit] > 0
-	}
-	if !lacking && !l.measurer.givingWay {
+	short := l.state.Shortage()
+	if len(short) == 0 && !l.measurer.givingWay {
 		return
 	}
-	borrowers := slices.DeleteFunc(slices.Collect(l.state.Jobs(state.Running)), func(job *state.Job) bool { return !job.Borrows })
-	slices.SortFunc(borrowers, func(a, b *state.Job) int {
-		return cmp.Or(cmp.Compare(a.PriorityForWatts(), b.PriorityForWatts()), cmp.Compare(b.Started, a.Started), cmp.Compare(b.ID, a.ID))
-	})
-	var orders []state.GiveWay
-	for _, job := range borrowers {
-		need, helps := l.state.NeedOf(job), false
-		for limit := range maps.Keys(need) {
-			helps = helps || short[limit] > 0
-		}
-		if helps {
-			for limit, watts := range need {
-				short[limit] -= watts
-			}
-		}
-		if helps != job.GivesWay {
-			orders = append(orders, state.GiveWay{Job: job.ID, Attempt: job.AttemptNumber, Undo: !helps})
-		}
-	}
-	l.measurer.givingWay = lacking || len(orders) > 0
+	orders := l.state.GiveWays(short)
+	l.measurer.givingWay = len(short)+len(orders) > 0
 	if len(orders) > 0 {
 		l.post(&state.Command{GiveWays: orders[:min(len(orders), maxBatch)]})
 	}
 }
 
 func whyGivingWay(job *state.Job) string {
-	if !job.GivesWay {
+	if !job.GivesWay || job.State != state.Running {
 		return ""
 	}
 	return "giving way: it started on watts that other jobs were not drawing, and runs near its floor until the caps have room for it again"

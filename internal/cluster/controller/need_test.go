@@ -26,7 +26,7 @@ func (c *cluster) reportNeed(id site.JobID, need, second site.Watts, seconds int
 	}
 }
 
-func TestAnotherSchedulersReservationsGoByWhatJobsDraw(t *testing.T) {
+func TestNoReservationIsMadeOnWattsThatAMeasuredJobMayWantBack(t *testing.T) {
 	g := testSite(3)
 	g.Nodes[1].Mode, g.Nodes[2].Mode = site.Adopt, site.Adopt
 	g.Cap = 3*g.Nodes[0].Hardware.NodeFloor() + 12*400 // which powers 12
@@ -36,12 +36,12 @@ func TestAnotherSchedulersReservationsGoByWhatJobsDraw(t *testing.T) {
 	c.await(light, state.Running)
 	first, second := reserve.Claim{Gang: "s/a", Nodes: map[site.NodeID]int{2: 8}}, reserve.Claim{Gang: "s/b", Nodes: map[site.NodeID]int{3: 4}}
 	c.reportNeed(light, 600, 0, 20)
-	if c.claim(time.Second, first) != 0 {
+	if c.leader().State().Total().Saved != 0 {
 		t.Fatal("a job of 20 s counts as measured")
 	}
 	c.reportNeed(light, 600, 0, 15)
-	if c.claim(time.Second, first) != 1 {
-		t.Fatal("the watts that the job does not draw are not free")
+	if c.claim(time.Second, first) != 0 {
+		t.Fatal("the watts that the job does not draw just now are reserved")
 	}
 	if saved := c.follower().State().Total().Saved; saved != 8*400 {
 		t.Errorf("the next leader would count %v as saved", saved)

@@ -60,6 +60,8 @@ type round struct {
 	// spent is what has been given out so far, and kept what is kept for those who have been passed.
 	spent, kept state.Load
 	paced       bool
+	// claimable is the state's, once it is needed. No reservation is made on those watts.
+	claimable state.Load
 	// unheld counts the accelerators of the claims that wait.
 	unheld int
 	// heldBack is set by [round.holdBack], by gang.
@@ -307,7 +309,10 @@ func (r *round) keep(k keep) {
 
 // left returns the watts under a cap that the next in the line may have.
 func (r *round) left(limit state.Cap) site.Watts {
-	return r.state.SpareUnder(limit) - r.Silent[limit] - r.spent[limit] - r.kept[limit]
+	if r.claimable == nil {
+		r.claimable = r.state.Claimable()
+	}
+	return r.state.SpareUnder(limit) - max(r.claimable[limit], 0) - r.Silent[limit] - r.spent[limit] - r.kept[limit]
 }
 
 // whenEmpty returns the watts that a cap would have to spare if no job ran and none was reserved for.

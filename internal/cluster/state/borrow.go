@@ -1,6 +1,8 @@
 package state
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"splay/internal/base/site"
@@ -8,15 +10,25 @@ import (
 )
 
 // A job may come to draw more than was measured of it. That holds all later starts, but others may have started on the difference.
-// Those are borrowers, and while the needs pass a cap the newest of them give way. So the jobs that fitted
-// at the stated level keep that level whatever any job does. Under a cap that powers 16 accelerators:
+// Those are borrowers, and as many of them are then queued again as it takes. So every job that runs keeps the
+// least level whatever any job does. Under a cap that powers 16 accelerators:
 //
 //	a job of 16 starts, and loads its data for minutes    it comes to need nothing
-//	a job of 8 starts                                     it is a borrower
-//	the first job begins to compute                       the second gives way, and runs at about its floor
-//	the first job ends                                    the second has its power priority back
+//	a preemptible job of 8 starts                         it is a borrower
+//	the first job begins to compute                       the second gives way at once, and is stopped
+//	the first job ends                                    the second starts again
 //
-// A protected job never gives way, so it never borrows: it must fit beside what is [State.Claimable].
+// Only a job that has agreed to be stopped may borrow. Any other must fit beside what is [State.Claimable].
+// A cut stops no job, so after one the borrowers only give way.
+
+// NeedSteps says how finely needs are followed: a measurement is stored anew when its need has moved by 1/NeedSteps of the stated one.
+const NeedSteps = 16
+
+// MayBorrow reports whether a job may have watts that measured jobs can want back. One that another scheduler began without asking has only its floor to lose.
+func (s *State) MayBorrow(job *Job) bool {
+	unasked := job.Adopted() && s.Reservation(job.Gang) == nil
+	return !job.Protected && (job.Preemptible || unasked || s.version < V4)
+}
 
 // GiveWay puts an attempt last in line for watts, or with Undo back in its place.
 type GiveWay struct {
@@ -61,11 +73,73 @@ func (s *State) markBorrowers() {
 	}
 	for _, change := range s.changes.Jobs {
 		job := s.Job(change.New.ID)
-		began := job.State == Running && !job.Borrows && !job.Protected && (change.Old == nil || change.Old.AttemptNumber != job.AttemptNumber)
+		began := job.State == Running && !job.Borrows && s.MayBorrow(job) && (change.Old == nil || change.Old.AttemptNumber != job.AttemptNumber)
 		if began && (overStated(WholeSite) || slices.ContainsFunc(job.Placement, onTightFeeder)) {
 			next := *job
 			next.Borrows = true
 			s.jobs.Set(job.ID, &next)
+		}
+	}
+}
+
+// Shortage returns by how much the needs pass the site's cap and each feeder's, for those that they do. Borrowers that are leaving need nothing.
+func (s *State) Shortage() Load {
+	short := Load{WholeSite: -s.Spare()}
+	for id := range s.feeders {
+		short[Cap(id)] = -s.FeederSpare(site.FeederID(id))
+	}
+	// The measurements of many jobs wobble a little, which is no reason to floor one of them.
+	slight := func(limit Cap, watts site.Watts) bool { return watts <= s.Under(limit).Saved/NeedSteps/2 }
+	maps.DeleteFunc(short, slight)
+	if len(short) == 0 {
+		return nil
+	}
+	for job := range s.Jobs(Stopping) {
+		if job.GivesWay {
+			s.relieve(short, job)
+		}
+	}
+	maps.DeleteFunc(short, slight)
+	return short
+}
+
+// relieve takes a job's need off a shortage, and reports whether that helps. Otherwise it changes nothing.
+func (s *State) relieve(short Load, job *Job) (helps bool) {
+	for limit, watts := range s.NeedOf(job) {
+		if short[limit] > 0 {
+			short[limit] -= watts
+			helps = true
+		}
+	}
+	return helps
+}
+
+// GiveWays returns the orders by which just enough of the borrowers give way for a shortage: the lowest power priority first, and then the newest.
+func (s *State) GiveWays(short Load) (orders []GiveWay) {
+	borrowers := slices.DeleteFunc(slices.Collect(s.Jobs(Running)), func(job *Job) bool { return !job.Borrows })
+	slices.SortFunc(borrowers, func(a, b *Job) int {
+		return cmp.Or(cmp.Compare(a.PriorityForWatts(), b.PriorityForWatts()), cmp.Compare(b.Started, a.Started), cmp.Compare(b.ID, a.ID))
+	})
+	short = maps.Clone(short)
+	for _, job := range borrowers {
+		if helps := s.relieve(short, job); helps != job.GivesWay {
+			orders = append(orders, GiveWay{Job: job.ID, Attempt: job.AttemptNumber, Undo: !helps})
+		}
+	}
+	return orders
+}
+
+// recallLoans queues borrowers again, under the caps that new measurements have made short. before is the Shortage without those.
+func (s *State) recallLoans(at site.Time, before Load) {
+	short := s.Shortage()
+	maps.DeleteFunc(short, func(limit Cap, _ site.Watts) bool { return before[limit] > 0 })
+	if len(short) == 0 || s.head.QueueHeld {
+		return
+	}
+	for _, order := range s.GiveWays(short) {
+		if job := s.Job(order.Job); !order.Undo && job.Preemptible && !job.Adopted() {
+			s.giveWay(order)
+			s.requeue(at, s.Job(job.ID), "preempted for the jobs on whose watts it started, which now draw them")
 		}
 	}
 }

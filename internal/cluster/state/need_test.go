@@ -33,7 +33,11 @@ func commandOnNeeds(random *rand.Rand, s *State) Command {
 		idling.NodeIdle = 4400
 		return Command{Enrol: &NodeSpec{Name: fmt.Sprint("n", random.IntN(16)), Feeder: site.FeederID(random.IntN(2)), Hardware: idling}}
 	}
-	return randomCommand(random, s)
+	c := randomCommand(random, s)
+	if c.Submit != nil {
+		c.Submit.Spec.Preemptible = s.Count(Queued)%2 == 0
+	}
+	return c
 }
 
 // overBudget adds up the nodes one by one, and returns by how much they pass the site's cap with every job at the least level.
@@ -69,9 +73,11 @@ func TestNoStartPassesTheNeedsWhateverChangesThem(t *testing.T) {
 			if over := overBudget(fresh); over > 0 {
 				t.Fatalf("seed %d, step %d: a start went %v over budget", seed, step, over)
 			}
-			if r.Job(c.Starts[0].Job).Borrows {
+			if job := r.Job(c.Starts[0].Job); job.Borrows && job.Preemptible {
 				borrowers++
-			} else if r.Headroom() < r.total.Saved {
+			} else if job.Borrows || r.Headroom() < r.Claimable()[WholeSite] {
+				t.Fatalf("seed %d, step %d: a job that cannot be stopped has borrowed", seed, step)
+			} else if job.Preemptible && r.Headroom() < r.total.Saved {
 				t.Fatalf("seed %d, step %d: a job that does not fit at the stated level is no borrower", seed, step)
 			}
 			if r.Headroom() < r.LentUnder(WholeSite) {

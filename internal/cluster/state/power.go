@@ -37,19 +37,19 @@ func (s *State) FeederHeadroom(id site.FeederID) site.Watts {
 
 // affords reports whether the caps have room for the pieces at the least level, and for the gaps of the idle nodes among them.
 // A job with no accelerator may start under a cap that is short already, if it makes that no worse.
-func (s *State) affords(pieces []Piece, protected bool) bool {
+func (s *State) affords(pieces []Piece, job *Job) bool {
 	needs, woken := map[site.FeederID]site.Watts{}, map[site.FeederID]site.Watts{}
 	for _, piece := range pieces {
 		node := s.Node(piece.Node)
 		if node == nil {
 			return false
 		}
-		needs[node.Feeder] += site.Watts(piece.Slots.Count()) * s.StartNeed(&node.Hardware, protected)
+		needs[node.Feeder] += site.Watts(piece.Slots.Count()) * s.StartNeed(&node.Hardware, job.Protected)
 		woken[node.Feeder] += node.IdleGap()
 	}
 	bare := !slices.ContainsFunc(pieces, func(piece Piece) bool { return piece.Slots != 0 })
 	var claimable Load
-	if protected {
+	if !s.MayBorrow(job) && !s.fitsAsStated(needs, woken) {
 		claimable = s.Claimable()
 	}
 	room := func(limit Cap) site.Watts {
@@ -66,6 +66,18 @@ func (s *State) affords(pieces []Piece, protected bool) bool {
 			return false
 		}
 		left += min(lent-lost, least+need) - min(lent, least) - need
+	}
+	return left >= 0
+}
+
+// fitsAsStated reports whether some needs and the loss of some gaps are sure to fit the caps with no job measured. It spares a look at every running job.
+func (s *State) fitsAsStated(needs, gaps map[site.FeederID]site.Watts) bool {
+	left := s.Headroom() - s.total.Saved
+	for id, need := range needs {
+		left -= need + gaps[id]
+		if need+gaps[id] > s.FeederHeadroom(id)-s.feeders[id].Saved {
+			return false
+		}
 	}
 	return left >= 0
 }

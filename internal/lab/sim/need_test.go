@@ -12,9 +12,10 @@ import (
 
 // tightSite is a site of four nodes whose cap powers 20 accelerators at the least level, which is 1,000 W.
 // Two jobs of 8 come first, and a third is submitted. The first have the given fields.
-func tightSite(t *testing.T, surge, first string) *World {
+func tightSite(t *testing.T, surge, first string, preemptible bool) *World {
 	w, err := New(parse(t, `{"duration_s": 600, "site": {"cap_w": 39200, "swing_w": 1000000, "swing_seal": "off", "nodes": 4, "accelerators_per_node": 8, "node_base_w": 3000 %s},
-		"jobs": [{"name": "first", "count": 2, "accelerators": 8, %s}, {"name": "later", "count": 1, "accelerators": 8, "submit_s": 3, "duty": 0.9}]}`, surge, first), Options{})
+		"jobs": [{"name": "first", "count": 2, "accelerators": 8, %s}, {"name": "later", "count": 1, "accelerators": 8, "submit_s": 3, "duty": 0.9, "preemptible": %t}]}`,
+		surge, first, preemptible), Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -55,7 +56,7 @@ func TestAJobIsHeldBackForPowerUnlessTheOthersAreMeasuredToNeedLess(t *testing.T
 		"they hardly rest, with rating": {rated, `"duty": 0.95`, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := tightSite(t, c.surge, c.first+`, "submit_s": 0`)
+			w := tightSite(t, c.surge, c.first+`, "submit_s": 0`, true)
 			if w.laterRuns(25 * time.Second) {
 				t.Fatal("it started before the others were measured")
 			}
@@ -76,7 +77,7 @@ func TestAJobIsHeldBackForPowerUnlessTheOthersAreMeasuredToNeedLess(t *testing.T
 }
 
 func TestJobsThatWereCountedAtTheirMeanDrawComputeAtTheLeastLevel(t *testing.T) {
-	w := tightSite(t, rated, resting+`, "start": "locked"`)
+	w := tightSite(t, rated, resting+`, "start": "locked"`, true)
 	if !w.laterRuns(time.Minute) {
 		t.Fatal("the third job waits")
 	}
@@ -88,27 +89,56 @@ func TestJobsThatWereCountedAtTheirMeanDrawComputeAtTheLeastLevel(t *testing.T) 
 }
 
 // The first jobs draw next to nothing for 200 s, and then compute for as long.
-func TestAJobThatStartedOnAnothersWattsGivesWayWhenThatGrows(t *testing.T) {
-	w := tightSite(t, "", `"period_s": 400, "duty": 0.99, "jitter": 0, "exchange_w": 300, "shape": [[0.5, 0.2], [0.5, 1]], "start": "locked", "work_s": 320`)
-	if !w.laterRuns(150 * time.Second) {
-		t.Fatal("the third job waits")
+const growing = `"period_s": 400, "duty": 0.99, "jitter": 0, "exchange_w": 300, "shape": [[0.5, 0.2], [0.5, 1]], "start": "locked", "work_s": 320`
+
+func TestAJobThatStartedOnAnothersWattsKeepsTheLeastLevel(t *testing.T) {
+	t.Parallel()
+	for _, preemptible := range []bool{false, true} {
+		w := tightSite(t, "", growing, preemptible)
+		if w.laterRuns(150*time.Second) != preemptible {
+			t.Fatalf("the third job is preemptible: %v, and runs: %v", preemptible, !preemptible)
+		}
+		w.Hit(scenario.Kill, ControllerProcess(w.Leader()))
+		if w.laterRuns(230 * time.Second) {
+			t.Errorf("the third job runs, under %.0f W", w.meanLimits()[laterJob])
+		}
+		if limit := w.computingLimit(1); limit < 1000 {
+			t.Errorf("the first job computes under %.0f W", limit)
+		}
+		if w.laterRuns(300*time.Second) || !w.laterRuns(450*time.Second) {
+			t.Fatal("the third job does not start just when the others have ended")
+		}
+		if limit := w.computingLimit(laterJob); limit < 1000 {
+			t.Errorf("it then computes under %.0f W", limit)
+		}
 	}
-	w.Hit(scenario.Kill, ControllerProcess(w.Leader()))
-	w.RunUntil(230 * time.Second)
-	if why := w.Controller(w.Leader()).JobNews(laterJob).Why; !strings.HasPrefix(why, "giving way") {
-		t.Errorf("the third job says %q", why)
+}
+
+func TestAJobThatStartedOnAnothersWattsGivesWayToACutAndIsNotStopped(t *testing.T) {
+	t.Parallel()
+	w := tightSite(t, rated, resting, true)
+	cut := func(watts site.Watts, until time.Duration) *state.Job {
+		order := &state.SetCap{Watts: watts, Surge: site.Surge{Ratio: 1.25, Duration: 10 * time.Second}}
+		w.Propose(state.Command{SetCap: order}, func(state.Result) {})
+		w.RunUntil(until)
+		return w.Controller(w.Leader()).State().Job(laterJob)
 	}
-	if limit := w.computingLimit(1); limit < 1000 {
-		t.Errorf("the first job computes under %.0f W", limit)
+	w.RunUntil(time.Minute)
+	s := w.Controller(w.Leader()).State()
+	job := cut(s.Book().Cap-s.Spare()-s.NeedOf(s.Job(laterJob))[state.WholeSite]/2, 80*time.Second)
+	if why := w.Controller(w.Leader()).JobNews(laterJob).Why; job.State != state.Running || !strings.HasPrefix(why, "giving way") {
+		t.Errorf("the third job is %v, and says %q", job.State, why)
 	}
-	w.RunUntil(450 * time.Second)
-	if job := w.Controller(w.Leader()).State().Job(laterJob); job.GivesWay {
-		t.Error("it still gives way once the others have ended")
+	if first, third := w.computingLimit(1), w.computingLimit(laterJob); first < 1000 || third > 0.9*first {
+		t.Errorf("the first job computes under %.0f W, and the third under %.0f W", first, third)
+	}
+	if job = cut(39_200, 150*time.Second); job.GivesWay || job.AttemptNumber != 1 {
+		t.Errorf("after the cut it is at attempt %d, and gives way: %v", job.AttemptNumber, job.GivesWay)
 	}
 }
 
 func TestALowerLeastLevelStartsAJobOnARunningSite(t *testing.T) {
-	w := tightSite(t, "", `"duty": 0.9`)
+	w := tightSite(t, "", `"duty": 0.9`, false)
 	if w.laterRuns(10 * time.Second) {
 		t.Fatal("it started at the default level")
 	}

@@ -11,15 +11,6 @@ import (
 
 // This file has the open bugs of jobs that get less than they were admitted on.
 
-// The first jobs draw next to nothing for 200 s, and then compute for as long.
-func TestAJobThatStartedOnAnothersWattsKeepsTheLeastLevel(t *testing.T) {
-	t.Parallel()
-	w := tightSite(t, "", `"period_s": 400, "duty": 0.99, "jitter": 0, "exchange_w": 300, "shape": [[0.5, 0.2], [0.5, 1]], "start": "locked", "work_s": 320`)
-	w.RunUntil(300 * time.Second)
-	limit, runs := w.meanLimits()[laterJob]
-	openbug.Expect(t, "a job gives way for as long as another has grown", runs && limit < 950, "its mean limit is %.0f W", limit)
-}
-
 const protectedInARack = `{"duration_s": 200,
 	"site": {"cap_w": 32000, "nodes": 4, "accelerators_per_node": 4, "swing_w": 30000, "swing_seal": %q, "wiring": [{"name": "rack", "nodes": 4, "hard_w": %d}]},
 	"jobs": [{"name": "serving", "count": 1, "accelerators": 4, "protected": true, "duty": 0.99, "exchange_w": 1500},
