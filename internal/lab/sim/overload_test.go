@@ -213,3 +213,18 @@ func TestAFullStandbyKeepsItsOwnNodes(t *testing.T) {
 		expectCarried(t, w, crowd/3)
 	})
 }
+
+// A starved process collects its garbage every few seconds, and has half of its speed meanwhile. It keeps up in between.
+func TestAnOverloadThatComesInBurstsCostsFewLeasesOnceItStands(t *testing.T) {
+	t.Parallel()
+	for seed := 1; seed <= 2; seed++ {
+		w, controllers, full := crowded(t, seed, 40)
+		w.Starve(full*3/2, controllers...)
+		for at := 15 * time.Second; at < 39*time.Second; at += 4 * time.Second {
+			w.At(at, func() { w.At(at+700*time.Millisecond, w.Starve(full*3/2, controllers...)) })
+		}
+		if most := lapsed(finish(t, w), 20, 40); most > crowd/50 {
+			t.Errorf("seed %d: %d nodes had no lease at once", seed, most)
+		}
+	}
+}

@@ -33,10 +33,11 @@ const (
 	// later would leave the node too little of its lease to ask again.
 	pacedPatience = 120 * time.Millisecond
 
-	// If the slowest pace has not drained the queue in pinnedChecks, one more feeder is slowed.
-	// One is let go again after easedChecks in a row at a quicker pace.
-	pinnedChecks = 8
-	easedChecks  = 40
+	// While an overload stands, a request that came too late or the slowest pace has one more feeder slowed.
+	// Feeders are let go only after easedChecks in a row with no queue, since a server that is near
+	// its limit keeps up for seconds between its bursts. Either step is given stepChecks to take effect.
+	stepChecks  = 9
+	easedChecks = 160 // 8 s
 )
 
 // gate keeps a Host's queue of requests short. It first slows all the nodes down as far as they can go on borrowing.
@@ -50,9 +51,9 @@ type gate struct {
 	behind    bool          // the latest request had waited over standingWait
 	calm      int           // checks in a row that found no congestion, up to calmChecks
 
-	pinned int // checks in a row that found congestion at the slowest pace
-	eased  int // checks in a row that found a quicker one
-	slowed int // how many of its feeders are to ask at [lease.RestingPace]
+	stepped int // checks until slowed may change again
+	eased   int // checks in a row that found neither congestion nor a late request
+	slowed  int // how many of its feeders are to ask at [lease.RestingPace]
 
 	strangers strangers
 
@@ -142,20 +143,26 @@ func (g *gate) patience() time.Duration {
 // check judges the requests since the last check, and sets the terms until the next. The Host is the primary of so many feeders.
 func (g *gate) check(feeders int) {
 	g.setPace()
-	switch {
-	case g.pace < lease.SlowestPace:
-		g.pinned, g.eased = 0, g.eased+1
-	case g.congested:
-		g.pinned, g.eased = g.pinned+1, 0
+	g.stepped, g.eased = max(g.stepped-1, 0), g.eased+1
+	if g.congested || g.late > 0 {
+		g.eased = 0
 	}
 	switch {
-	case g.pinned > pinnedChecks:
-		g.pinned, g.slowed = 0, g.slowed+1
-	case g.eased > easedChecks || g.pace == 0:
-		g.eased, g.slowed = 0, g.slowed-1
+	case g.pace == 0:
+		g.slowed--
+	case g.stepped > 0:
+	case g.outrun():
+		g.stepped, g.slowed = stepChecks, g.slowed+1
+	case g.eased > easedChecks && g.slowed > 0:
+		g.stepped, g.slowed = stepChecks, g.slowed-1
 	}
 	g.slowed = min(max(g.slowed, 0), feeders)
 	g.served, g.late, g.shortest = 0, 0, 0
+}
+
+// outrun reports whether an overload stands that the pace alone does not keep up with.
+func (g *gate) outrun() bool {
+	return g.least > 0 && g.late > 0 || g.pace == lease.SlowestPace && g.meanPace >= lease.Renewal
 }
 
 // setPace follows the queue. One stall of the process is not yet an overload.

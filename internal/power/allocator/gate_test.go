@@ -40,7 +40,7 @@ func TestAnOverloadSlowsOneFeederAtATimeAndLetsThemGoAgain(t *testing.T) {
 		slowed       int
 	}{
 		{600 * ms, 2 * standingWait, 0}, {400 * ms, 2 * standingWait, 1}, {5 * time.Second, 2 * standingWait, 3},
-		{2500 * ms, 0, 2}, {5 * time.Second, 0, 0},
+		{7500 * ms, 0, 3}, {750 * ms, 0, 2}, {time.Second, 0, 0},
 	} {
 		if g.run(step.length, step.wait); g.slowed != step.slowed {
 			t.Errorf("after step %d, %d feeders are slowed, want %d", i, g.slowed, step.slowed)
