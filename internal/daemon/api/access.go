@@ -149,7 +149,11 @@ func (s *service) admit(next connect.ServerFunc) connect.ServerFunc {
 		if err := s.vouchFor(ctx, who.Claims, spec.Procedure, kind == submitting || kind == managing); err != nil {
 			return err
 		}
-		if stream = weighedBy(ctx, who.pass, spec.Procedure, stream); who.turn != nil {
+		stream = weighedBy(ctx, who.pass, spec.Procedure, stream)
+		if taskOf(ctx) == nil {
+			stream = decodedInTurn{stream, ctx, s.shares.decoding, who.pass.account}
+		}
+		if who.turn != nil {
 			stream = inTurn{stream, spec.Procedure, who}
 		}
 		err = next(ctx, spec, stream)

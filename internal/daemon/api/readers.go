@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect/v2"
+
 	"splay/internal/base/mono"
 	"splay/internal/cluster/controller"
 	"splay/internal/daemon/cpushare"
@@ -17,7 +19,7 @@ import (
 )
 
 // Raft and the leases share the processors with the API, so whatever can be asked of a controller without
-// end takes turns under [cpushare]. Changes and nodes' calls do not: they are the site's own work.
+// end takes turns under [cpushare]. Changes and nodes' calls do only while they are decoded, since the rest is the site's own work.
 //
 // A read has a task from its admission to its last byte, and so its handler MUST PAUSE before it waits for
 // anything, or it keeps other readers waiting. [look], [await], [service.until], [pausing] and
@@ -29,7 +31,9 @@ const (
 	// anonymousShare is the part for what comes before any token is accepted: TLS
 	// handshakes, the dashboard's files, health checks and calls that are refused.
 	anonymousShare = 0.25
-	// turnPatience is how long either waits to begin. It is under the 3 s that the Go client gives a handshake,
+	// decodeShare is the part for decoding changes and nodes' calls.
+	decodeShare = 0.25
+	// turnPatience is how long each waits to begin. It is under the 3 s that the Go client gives a handshake,
 	// so that a storm of them does not spend the whole share on clients that have left.
 	turnPatience = 2 * time.Second
 
@@ -41,7 +45,7 @@ const (
 
 // shares divides a controller's processors.
 type shares struct {
-	reads, anonymous *cpushare.Scheduler
+	reads, anonymous, decoding *cpushare.Scheduler
 	// backups has the encoding of backups, which cannot yield and takes seconds on a large site. One runs at a time.
 	backups *cpushare.Scheduler
 	onLoop  chan struct{}
@@ -51,7 +55,7 @@ func newShares() shares {
 	processors := float64(runtime.GOMAXPROCS(0))
 	return shares{
 		reads: cpushare.New(readShare * processors), anonymous: cpushare.New(anonymousShare * processors),
-		backups: cpushare.New(min(readShare*processors, 1)), onLoop: make(chan struct{}, readsOnLoop),
+		decoding: cpushare.New(decodeShare * processors), backups: cpushare.New(min(readShare*processors, 1)), onLoop: make(chan struct{}, readsOnLoop),
 	}
 }
 
@@ -75,6 +79,28 @@ func (s *service) beginRead(ctx context.Context, who account) (*cpushare.Task, e
 	}
 	task.Charge(httpCost)
 	return task, nil
+}
+
+// decodedInTurn is the stream of a call that takes no other turns.
+type decodedInTurn struct {
+	connect.ServerStream
+	ctx     context.Context
+	turns   *cpushare.Scheduler
+	account account
+}
+
+func (d decodedInTurn) Receive(request any) error {
+	task, err := d.turns.Begin(d.ctx, string(d.account.role), d.account.name, turnPatience)
+	if err != nil {
+		return exhausted("this controller has more calls than its processors have time for")
+	}
+	t := transferOf(d.ctx)
+	t.task = task
+	defer func() {
+		t.task = nil
+		task.End()
+	}()
+	return d.ServerStream.Receive(request)
 }
 
 // beginAnonymous waits for the first turn of work that is known only by the address that it came from.

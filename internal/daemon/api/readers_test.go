@@ -2,12 +2,14 @@ package api_test
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect/v2"
 
 	pb "splay/api/splayv1"
+	"splay/client"
 	"splay/internal/base/auth"
 	"splay/internal/base/site"
 )
@@ -47,5 +49,26 @@ func TestAReadThatOnlyTheLeaderCanAnswerWaitsForABusyOne(t *testing.T) {
 		if err := read(); err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+func TestAChangeIsDecodedOnlyInItsTurn(t *testing.T) {
+	s := start(t)
+	submit := func() int {
+		request := must(http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+s.Addresses[0]+pb.SplaySubmitProcedure, strings.NewReader(`{"spec": 1}`)))
+		request.Header = http.Header{"Content-Type": {"application/json"}, "Authorization": {"Bearer " + s.Cluster.Sign(auth.Founder)}}
+		transport := client.Transport(s.TLS())
+		defer transport.CloseIdleConnections()
+		response := must(transport.RoundTrip(request))
+		defer response.Body.Close()
+		return response.StatusCode
+	}
+	release := s.Servers[0].HoldDecoding()
+	if status := submit(); status != http.StatusTooManyRequests {
+		t.Errorf("with no turn to be had, a request that cannot be decoded got status %d", status)
+	}
+	release()
+	if status := submit(); status != http.StatusBadRequest {
+		t.Errorf("with turns again, it got status %d", status)
 	}
 }
