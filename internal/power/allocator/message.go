@@ -80,6 +80,8 @@ type Load struct {
 	Failed site.Watts `wire:"7"`
 	// Loans is the primary's.
 	Loans *Loans `wire:"8"`
+	// Overdrawn is as in [lease.Load].
+	Overdrawn bool `wire:"640"`
 	// Unseen is as in [lease.Load], for the nodes that this Host serves.
 	Unseen site.Watts `wire:"560"`
 }

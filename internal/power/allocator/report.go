@@ -96,6 +96,7 @@ func (h *Host) survey(now mono.Time, f *feeder) Load {
 	}
 	summary := f.level.Summary(now)
 	kept := h.tendCorridor(now, f, total.Draw, total.Granted, &summary)
+	load.Overdrawn = kept != nil && f.sealing.keeper.Overdrawn()
 	measured := total.Draw
 	total.Draw = f.sealing.correct(now, total.Draw)
 	if f.ledger.Primary() && !page.Counting() {

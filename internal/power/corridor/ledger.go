@@ -2,6 +2,7 @@ package corridor
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"splay/internal/base/mono"
@@ -89,4 +90,9 @@ func (l *ledger) roomOver(length time.Duration) (down, up site.Watts) {
 		up = min(up, w.hull.Least+w.Watts-l.sums.Most)
 	}
 	return max(down, 0), max(up, 0)
+}
+
+// Overdrawn reports whether the ledger is past a bound. Nothing widens until that has passed out of its window.
+func (k *Keeper) Overdrawn() bool {
+	return k.opened && slices.ContainsFunc(k.ledger.windows, func(w window) bool { return w.hull.Width() > w.Watts })
 }

@@ -83,6 +83,9 @@ func (s *Steward) better(now mono.Time, book *Book, id site.FeederID, load *Load
 		}
 	}
 
+	if load.Overdrawn && able(primary) {
+		return page.Primary, ""
+	}
 	if !page.Counting() && now >= s.moveAt {
 		if followed, follows := s.followed(book, id); follows && rested(followed.ID) {
 			if followed == page.Primary {

@@ -64,6 +64,8 @@ type Load struct {
 	Reweighed bool
 	// Sealed says that least draws may rest on its loans, which must then not lapse.
 	Sealed bool
+	// Overdrawn says that its corridor waits for a swing to pass out of its window. Under a new primary that wait would begin again.
+	Overdrawn bool
 	// Pools says that it is small enough to gain by pooling its watts with others.
 	Pools bool
 	// Reached is how many nodes the primary is serving.
