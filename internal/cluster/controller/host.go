@@ -101,7 +101,9 @@ func (c *Controller) updateHost() {
 		u.Book, h.book = book.Clone(), book.Version
 	}
 	slices.Sort(h.touched)
-	for _, id := range slices.Compact(h.touched) {
+	h.touched = slices.Compact(h.touched)
+	u.Nodes = slices.Grow(u.Nodes, len(h.touched))
+	for _, id := range h.touched {
 		node := c.state.Node(id)
 		if node == nil || node.Revoked {
 			u.Removed = append(u.Removed, id)

@@ -82,7 +82,14 @@ func BenchmarkLongestWiredTurn(b *testing.B) {
 		raft, turns[name] = max(raft, c.longest[raftLoop]), c.longest[stateLoop]
 	}
 	for b.Loop() {
-		measure("raises", func() {})
+		measure("raises", func() {
+			for changed := uint64(0); c.leader() == nil || changed != c.leader().state.Book().Wiring.Changed; c.runConfirming(2 * time.Second) {
+				if m := c.leader(); m != nil {
+					changed = m.state.Book().Wiring.Changed
+				}
+			}
+		})
+		measure("rack", func() { c.do(state.Command{LowerLimits: []state.LimitCap{{Name: "r9000", Watts: 89_000}}}) })
 		measure("cut", func() { c.do(state.Command{LowerLimits: []state.LimitCap{{Name: "hall3", Watts: 40e6}}}) })
 		measure("curtailments", func() {
 			for rack := range 500 {
