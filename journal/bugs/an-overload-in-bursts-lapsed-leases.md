@@ -1,0 +1,26 @@
+# An overload in bursts lapsed leases again and again
+
+Developers (models) saw it on real processes, whenever `tools/overload` loaded the controllers to 150%. [Several attempts](../overload.md) had not ended it.
+
+**Cause.** A trial build logged each server's gate twice a second. A starved server keeps up for seconds at the slowest pace, and then falls behind for half a second. A resting feeder rode most such bursts out. But the gate rested one only after nine congested checks in a row, by when the leases had lapsed, and it let the feeder go after 2 s. The simulator's overloads had been steady, so it had never shown this.
+
+**Fix.** While an overload stands, the first request that comes too late rests a feeder. None is let go until the queue has been gone for 8 s.
+
+These are live runs of 40 nodes with 64 jobs each, whose three controllers shared 19% of one core. That is about 200% of their capacity. Each figure is the lapses in 23 s of one run.
+
+| trial build | lapses |
+|---|---|
+| as it was | 127, 156, 252, 287, 345 |
+| A node's copies for other servers fit one datagram, and it repeats an ask half as often under a pace. | 251, 348 |
+| The same, and a server answers requests that are up to 300 ms old. | 192, 205 |
+| **Feeders rest early and long.** | 25, 36 |
+| That, with the late answers | 87 |
+| all of them | 14, 31 |
+
+**A wrong guess** was that a server shed some parts of a long request and opened the others. The log showed whole bursts shed. The other changes gained too little to tell from the noise, and were not kept.
+
+The lapses that were left came with the feeder already at rest, when a controller with 6% of a core missed half of its rounds of pings. Such a server cannot carry its nodes at any pace.
+
+**Cost.** Feeders go on resting for up to 8 s after an overload, where it was 2 s. Their jobs meanwhile run as under an equal cap.
+
+**Test.** `TestAnOverloadThatComesInBurstsCostsFewLeasesOnceItStands`. Without the fix it was seen to fail, with 138 of its 300 simulated nodes lapsed at once.
