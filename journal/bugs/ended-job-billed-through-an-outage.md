@@ -6,6 +6,6 @@ An independent tester (a model) found it in [the fix that dates an end by its no
 
 **Fix.** A note stays until its task has left the assignment. An agent that reaches no controller knows of no task and saves the job as missed work, so the next agent takes dates from that too. Dates outlast a later freeze, and the wait for the notes counts only time in which the agent looked. The new test showed that missed work lost its date in a second freeze too, which is also mended.
 
-**Cost.** Notes stay a moment longer, or for the whole of an outage. An epilog that removes its note, or a reboot that empties `/run`, still leaves no date.
+**Cost.** Notes stay a moment longer, or for the whole of an outage. An epilog that removes its note, or a reboot that empties `/run`, still leaves no date. The time is then marked as "at most", and the energy shows its gap, so neither is a wrong answer.
 
 **Tests.** `TestAnEndThatNobodyHasHeardKeepsItsDateThroughRestarts` and `TestAnEndKeepsItsDateThroughASecondFreeze`.
