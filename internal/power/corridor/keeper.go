@@ -374,8 +374,8 @@ func (k *Keeper) Status(now mono.Time) *Status {
 	doubt(SilentNodes, k.missed != 0 && now.Sub(k.missed) < k.ledger.keep)
 	for _, w := range k.ledger.windows {
 		status.Moved = append(status.Moved, Bound{w.Window, w.hull.Width()})
-		doubt(Overdrawn, k.opened && w.hull.Width() > w.Watts)
 	}
+	doubt(Overdrawn, k.Overdrawn())
 	var limits, peaks site.Watts
 	for _, m := range k.members {
 		if m.report == nil {
