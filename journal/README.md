@@ -183,6 +183,7 @@ Each entry records one design decision: the problem, every option that was tried
 |---|---|
 | [From 2,000 nodes to 50,000](scale.md) | Yes. |
 | [Does a gigawatt site work as it is really built?](a-gigawatt-site.md) | Yes. |
+| [The full site on one machine, and stalls that were seen once](the-full-site-on-one-machine.md) | Yes. |
 | [Where does the time go at scale, and what would meet the targets?](what-leases-cost-at-scale.md) | The profiles of a request and of an agent are flat. The state's loop needs only one tally. |
 | [Fewer messages, or a tier of allocators](allocator-tier.md) | Yes. |
 | [Sockets read on a beat, or a wake-up for each datagram](lease-beat.md) | Yes. |
