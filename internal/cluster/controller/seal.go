@@ -53,9 +53,16 @@ func (l *leader) bounds() []corridor.Bound {
 	return bounds
 }
 
+// setBounds returns the operator's limits, but for those that a sealed site's corridor cannot keep.
 func (l *leader) setBounds() (bounds []corridor.Bound) {
+	var narrowest site.Watts
+	if l.sealed() && l.keepsAGridsLimit() {
+		narrowest = l.narrowestCorridor()
+	}
 	for _, limit := range l.state.Limits() {
-		bounds = append(bounds, limit.Bound())
+		if bound := limit.Bound(); bound.Watts >= narrowest {
+			bounds = append(bounds, bound)
+		}
 	}
 	return bounds
 }
@@ -70,13 +77,31 @@ func (l *leader) obstacle() corridor.Keeping {
 		return corridor.Upgrading
 	case l.state.Contract().Sealing == state.SealNever:
 		return corridor.TurnedOff
-	case l.state.Swing().NoBallast || total.WithoutBallast > 0:
+	case l.state.Swing().NoBallast || total.WithoutBallast > 0 && !l.unballastedAreDrained():
 		return corridor.NoBallast
 	}
-	if l.narrowestCorridor() > corridor.Narrowest(l.setBounds()) {
+	narrowest := l.narrowestCorridor()
+	tooNarrow := func(limit corridor.Limit) bool { return limit.Bound().Watts < narrowest }
+	if slices.ContainsFunc(l.state.Limits(), tooNarrow) && !l.keepsAGridsLimit() {
 		return corridor.TooNarrow
 	}
 	return corridor.Sealed
+}
+
+// keepsAGridsLimit reports whether the site is sealed, and has such a limit that a corridor can keep. No other limit then ends that.
+func (l *leader) keepsAGridsLimit() bool {
+	narrowest := l.narrowestCorridor()
+	return l.sealed() && slices.ContainsFunc(l.state.Contract().Limits, func(limit corridor.Limit) bool { return limit.Bound().Watts >= narrowest })
+}
+
+// unballastedAreDrained reports whether a site that keeps a grid's limit can do so beside its nodes that have no ballast.
+func (l *leader) unballastedAreDrained() bool {
+	for node := range l.state.Nodes(0) {
+		if node.Hardware.Accelerators > 0 && !node.Hardware.Burns() && (!node.Drained || node.Mode == site.Shadow) {
+			return false
+		}
+	}
+	return l.keepsAGridsLimit()
 }
 
 // narrowestCorridor returns the least bound under which a job can start. Even a card whose least draw is its limit may overshoot.

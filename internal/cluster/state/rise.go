@@ -44,6 +44,9 @@ func (s *State) enrolWithRoom(c *Command) Result {
 		}
 	}
 	result := s.dispatchEnrol(c)
+	if known != nil && known.Hardware.Burns() && result.Refusal == nil {
+		s.drainUnballasted(s.Node(result.Node))
+	}
 	switch {
 	case result.Refusal == nil && rises:
 		s.awaitRoom(s.Node(result.Node), known == nil)
@@ -201,6 +204,13 @@ func (s *State) unseals(spec *NodeSpec) *Refusal {
 	}
 	return refuse(NeverFits, "node %q has no ballast, as none in the shadow has, so the site could not stay sealed to keep the grid's limits; "+
 		"give it ballast and another mode, or first run `splay swing seal off`", spec.Name)
+}
+
+// drainUnballasted keeps jobs off a node that has just lost its ballast. It is running whatever it is told, so to refuse it would only hide that.
+func (s *State) drainUnballasted(node *Node) {
+	if s.version >= V4 && node.Mode != site.Shadow && !node.Drained && s.unseals(&node.NodeSpec) != nil {
+		s.drain(&Drain{Node: node.ID, Reason: "it has lost its ballast, so to undrain it now would unseal the site"})
+	}
 }
 
 // awaitRoom has a node whose floor has risen over its slice wait for its neighbours.

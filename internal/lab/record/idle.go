@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -76,6 +77,22 @@ func (r *Run) powers(g *scenario.Group, v vacancy) bool {
 		v.hasWatts[g] = r.hasWatts(g, v.running, v.at)
 	}
 	return v.hasWatts[g]
+}
+
+// mayStart reports whether a job fits, and any corridor is sure to have the width for its loans beside those of the running jobs.
+func (r *Run) mayStart(g *scenario.Group, v vacancy) bool {
+	const sureWidth = 0.85
+	sc := r.Scenario
+	loan := float64(r.needOf(false)) - float64(r.capAround(v.at)-sc.Floors())/float64(sc.Accelerators())
+	if loan <= 0 || g.Protected || !sc.Sealable() || !sc.HasBallast() || sc.Site.SwingSeal == "off" {
+		return r.fits(g, v)
+	}
+	narrowest, hw := cmp.Or(sc.Site.SwingW, math.Inf(1)), sc.HardwareOf(0)
+	for _, limit := range sc.Site.Grid {
+		narrowest = min(narrowest, float64(limit.Limit().Bound().Watts))
+	}
+	overshoot := float64(sc.Accelerators()) * float64(hw.Cost(hw.Floor)-hw.Floor+1)
+	return loan*float64(sc.Accelerators()-v.accelerators+g.Accelerators) <= sureWidth*narrowest-overshoot && r.fits(g, v)
 }
 
 // fits reports whether a job is sure to fit.
@@ -158,7 +175,7 @@ func (r *Run) idleWithQueue() bool {
 			waiting = append(waiting, job.Group)
 		}
 	}
-	allFit := !slices.ContainsFunc(waiting, func(g *scenario.Group) bool { return !r.fits(g, free) })
+	allFit := !slices.ContainsFunc(waiting, func(g *scenario.Group) bool { return !r.mayStart(g, free) })
 	return len(waiting) > 0 && allFit && r.calm(lastTwo) && r.wattsToSpare(lastMinute)
 }
 
@@ -192,6 +209,6 @@ func (r *Run) heldUpIn(still stretch) func(Job) bool {
 	last := stretch{still.to - allowed, still.to}
 	idle := last.from > still.from && free.accelerators*idleDivisor >= r.Scenario.Accelerators() && r.calm(last) && r.wattsToSpare(last)
 	return func(job Job) bool {
-		return idle && job.Acked != Never && job.Acked < last.from && leftQueue(job) >= last.to && r.fits(job.Group, free)
+		return idle && job.Acked != Never && job.Acked < last.from && leftQueue(job) >= last.to && r.mayStart(job.Group, free)
 	}
 }

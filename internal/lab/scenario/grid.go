@@ -43,16 +43,20 @@ func (s *Scenario) SwingPolicy() *state.SetSwing {
 	return order
 }
 
-// LimitsFrom returns when the operator sets the swing budget and the grid's limits, or 0 if the site is founded with them.
-// A site that cannot come to be sealed is, since feedback lets power return outside the budget.
-func (s *Scenario) LimitsFrom() time.Duration {
-	running := slices.ContainsFunc(s.Groups, func(g Group) bool { return g.SubmitS == nil })
+// Sealable reports whether the site has the limits and the jobs to come to be sealed.
+func (s *Scenario) Sealable() bool {
 	hw := s.HardwareOf(0)
 	giants := slices.ContainsFunc(s.Groups, func(g Group) bool {
 		return corridor.Giant(g.Accelerators, &hw, site.Watts(s.Site.SwingW)) || Seconds(g.PeriodS.Low) < corridor.QuickCycle
 	})
-	sealable := len(s.Site.Grid) > 0 || s.Site.SwingW > 0 && (giants || s.Site.SwingSeal == state.Sealings[state.SealAlways])
-	if !running || !sealable {
+	return len(s.Site.Grid) > 0 || s.Site.SwingW > 0 && (giants || s.Site.SwingSeal == state.Sealings[state.SealAlways])
+}
+
+// LimitsFrom returns when the operator sets the swing budget and the grid's limits, or 0 if the site is founded with them.
+// A site that cannot come to be sealed is, since feedback lets power return outside the budget.
+func (s *Scenario) LimitsFrom() time.Duration {
+	running := slices.ContainsFunc(s.Groups, func(g Group) bool { return g.SubmitS == nil })
+	if !running || !s.Sealable() {
 		return 0
 	}
 	return max(min(liftFor, Seconds(s.SettleS)-liftMargin), 0)

@@ -47,3 +47,12 @@ func TestJobsThatEachSwingByTheBudgetReachFullSpeed(t *testing.T) {
 		"jobs": [{"name": "a", "count": 24, "accelerators": 1, "period_s": [1, 2], "duty": 0.6}]}`)
 	openbug.Expect(t, "a coarse band stops climbing too soon", got.Goodput < 0.98, "the goodput came to %.3f", got.Goodput)
 }
+
+func TestAProtectedJobThatEndsInARampKeepsASealedSitesBudget(t *testing.T) {
+	t.Parallel()
+	w := begin(t, 140, sealedServing, "", `"count": 1, "accelerators": 8, "submit_s": 100, "work_s": 50`, `"count": 6, "accelerators": 4`, "")
+	const ramp = 100 * time.Second
+	w.Propose(state.Command{Curtail: &state.Curtail{Ramp: ramp, Intervals: []state.Interval{{Watts: 38_000, In: ramp, For: time.Hour}}}}, func(state.Result) {})
+	swing := recordOf(t, w).Swing(130*time.Second, 190*time.Second)
+	openbug.Expect(t, "no least draw is eased while a cut waits", swing > 4000, "the draw moved by %.0f W", swing)
+}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"splay/internal/base/site"
+	"splay/internal/cluster/state"
 	"splay/internal/lab/scenario"
 )
 
@@ -172,5 +173,17 @@ func TestAnOutageAsAProtectedJobStartsOrEndsKeepsTheSwing(t *testing.T) {
 			}
 			keeps(t, recordOf(t, w).Judge(), "cap", "swing")
 		})
+	}
+}
+
+// No other job can take its watts, so its ballast has far to fall.
+func TestAnOutageAfterALoneProtectedJobKeepsTheSwing(t *testing.T) {
+	t.Parallel()
+	w := begin(t, 20, `{"duration_s": 170, "site": {"cap_w": 40000, "nodes": 8, "accelerators_per_node": 4, "swing_w": 1e6, "swing_seal": "on"},
+		"jobs": [{"name": "serving", "protected": true, "count": 1, "accelerators": 12, "work_s": 120}],
+		"events": [{"at_s": 135, "do": "kill", "target": "controllers:3"}]}`)
+	w.Propose(state.Command{SetSwing: &state.SetSwing{Budget: new(site.Watts(4000))}}, func(state.Result) {})
+	if swing := recordOf(t, w).Swing(100*time.Second, 160*time.Second); swing > 4000 {
+		t.Errorf("the draw moved by %.0f W", swing)
 	}
 }

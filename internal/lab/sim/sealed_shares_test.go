@@ -52,9 +52,10 @@ func TestAProtectedJobThatEndsDuringAStepKeepsTheSwing(t *testing.T) {
 // The job needs 2.2 kW of limits above its node's allocation, which no least draw can follow.
 func TestAJobHasTheLeastLevelInACorridorThatIsNarrowerThanItsLoans(t *testing.T) {
 	t.Parallel()
-	limits := begin(t, 500, `{"duration_s": 520, "site": {"cap_w": 23200, "nodes": 4, "accelerators_per_node": 8, "swing_w": 1500, "swing_seal": "on"},
-		"jobs": [{"name": "a", "count": 1, "accelerators": 8, "submit_s": 5, "duty": 0.99, "exchange_w": 1500}]}`).meanLimits()
-	limit, started := limits[1]
+	w := begin(t, 500, `{"duration_s": 520, "site": {"cap_w": 23200, "nodes": 4, "accelerators_per_node": 8, "swing_w": 1500, "swing_seal": "on"},
+		"jobs": [{"name": "a", "count": 1, "accelerators": 8, "submit_s": 5, "duty": 0.99, "exchange_w": 1500}]}`)
+	limit, started := w.meanLimits()[1]
+	keeps(t, recordOf(t, w).Judge(), "jobs")
 	if started && limit < 950 {
 		t.Errorf("its mean limit is %.0f W", limit)
 	}

@@ -35,6 +35,7 @@ type seal struct {
 	// unsent says that the guard has yet to be told of the latest settings.
 	unsent bool
 	flags  flagRecord
+	leased mono.Time // when the node last had a lease
 	called mono.Time // when Descend first was, or 0
 }
 
@@ -152,6 +153,11 @@ func (a *Agent) splitSealed(now mono.Time, held site.Watts, expiry mono.Time) {
 	usable := held
 	if s.shed {
 		usable = min(held, a.allocation())
+	}
+	if a.leased != 0 {
+		s.leased = now
+	} else if s.equal != 0 && now.Sub(s.leased) > changeOver {
+		s.node.Forgo()
 	}
 	s.node.Allotted(limits(a.allocation() + a.holder.Retained()))
 	curtailed := a.curtailedLimits()

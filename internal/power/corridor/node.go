@@ -122,6 +122,16 @@ func (n *Node) Kept(leasts []site.Watts) {
 	}
 }
 
+// Forgo gives up what was granted and has not been written. A node that an outage cap holds down would otherwise take it back in one step.
+func (n *Node) Forgo() {
+	for i := range n.cards {
+		if c := &n.cards[i]; c.written.Limit != 0 {
+			c.granted.Limit = min(c.granted.Limit, c.written.Limit)
+			c.granted.Least = min(c.granted.Least, c.granted.Limit)
+		}
+	}
+}
+
 // Forgotten records that the node had a past in the corridor under an earlier agent. It may have been anywhere.
 func (n *Node) Forgotten(now mono.Time) {
 	n.past.note(now, anything(n.hw).times(len(n.cards)), n.memory/nodeSteps, n.memory)
