@@ -109,6 +109,9 @@ func (a *Agent) burn(now mono.Time) (changed bool) {
 
 // burnIn sets the least draws of a task's accelerators.
 func (a *Agent) burnIn(now mono.Time, t *task, claim *level.Claim) (changed bool) {
+	if t.veiled {
+		return a.burnVeiled(now, t)
+	}
 	witness, others := claim.Fills(claim.Fill(&a.offer, &a.hw))
 	if t.standing {
 		first, rest := a.standInFills(t, claim)

@@ -23,9 +23,10 @@ const (
 // followHeld moves the least draws of the accelerators with no job while the offer is [level.Offer.Held].
 func (a *Agent) followHeld(now mono.Time) {
 	b, held, ebb := &a.burner, a.offer.Held && a.hw.Burns(), float64(a.offer.Ebb)
+	beneath := float64(a.offer.EbbBeneath)
 	young := a.leased != 0 && now.Sub(a.leased) < newLease
 	if !held && (young || a.leased == 0 && a.standing.on) {
-		held, ebb = b.held, outageEbb
+		held, ebb, beneath = b.held, outageEbb, outageEbb
 	}
 	if !held && !b.held {
 		return
@@ -33,9 +34,17 @@ func (a *Agent) followHeld(now mono.Time) {
 	elapsed := min(now.Sub(b.ebbed), time.Second)
 	moved := min(max(ebb*elapsed.Seconds(), -1), 1)
 	b.evenOut(elapsed, &a.hw)
+	var veiled site.Slots
+	for i := range a.tasks {
+		if a.tasks[i].onHeldBallast() {
+			veiled |= a.tasks[i].Slots
+		}
+	}
 	for slot := range b.cards {
 		c := &b.cards[slot]
 		switch {
+		case held && c.held && veiled&(1<<slot) != 0:
+			c.ebb(min(beneath*elapsed.Seconds(), 1), &a.hw)
 		case !c.idle:
 			c.held = false
 		case held && c.held:

@@ -42,7 +42,7 @@ func newMeter(now mono.Time, slots site.Slots) meter {
 // One reading covers a lease term at most: what the agent did not see is not billed, and does not count as measured.
 func (a *Agent) countEnergy(now mono.Time, t *task, watts float64) {
 	m, billed := &t.meter, float64(t.cards.Believed)
-	if a.waiting != nil && a.waiting(t.Job, t.Attempt) {
+	if a.waiting != nil && a.waiting(t.Job, t.Attempt) || t.onHeldBallast() && now.Sub(t.changed) > veilWidens {
 		m.until = now
 	}
 	if now.Sub(m.until) >= leastGap {

@@ -71,6 +71,7 @@ func (a *Agent) plan(now mono.Time, t *task, claim *level.Claim) bool {
 		a.value(now, t, claim, &forecast, limit)
 	}
 	a.restrain(now, t, claim, limit)
+	a.claimVeiled(now, t, claim)
 	a.fallBack(now, t, claim, &forecast, notice)
 
 	// What is only lent to a resting job is up already, and needs no request.

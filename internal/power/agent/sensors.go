@@ -84,11 +84,18 @@ func (a *Agent) read(now mono.Time, t *task) {
 	if now < a.burner.active {
 		limits.Ballast = sense.Ballast{Least: a.burner.shown, Likely: a.likelyLeasts(now), Rest: float64(t.naturalRest), Computing: t.computingDraw, Awaiting: t.standing && !t.overdue, Working: now < t.worksUntil}
 	}
+	if t.veiled {
+		limits.Ballast.Rest = float64(a.hw.Idle)
+	}
 	before, wasBlind, measured := t.drawn(), t.blind(), t.cards.Measured
 	sample, fresh := t.cards.Read(now, s.cards, a.ports, t.Slots, limits)
 	a.timeLeasts(now, t)
 	if !wasBlind && !t.blind() {
 		a.backdate(before, t.drawn(), t.Slots.Count(), now.Sub(t.read))
+	}
+	fresh = fresh && a.believes(t, sample)
+	if fresh && t.veiled {
+		a.unveil(now, t)
 	}
 	if t.replaced = 0; fresh {
 		t.rhythm.Keep(t.Job, a.clock.Site(now))

@@ -40,6 +40,7 @@ type task struct {
 	margins margins
 	// unshown is the last time that it had shown no swing, if it was too large for those first moments.
 	unshown mono.Time
+	veil
 	lateness
 	crossings
 
@@ -83,6 +84,10 @@ func (t *task) date(claim *level.Claim, arrival mono.Time) {
 // probe is long enough for a gang to gather and for a few readings of it.
 const probe = 300 * time.Millisecond
 
+func (a *Agent) probeEnd(from mono.Time) mono.Time {
+	return from.Add(a.hw.Actuation + a.hw.SensorAverage + probe)
+}
+
 // assign makes the latest assignment the node's tasks.
 func (a *Agent) assign(now mono.Time) {
 	if a.running == 0 && a.standing.inherits { // the guard has kept the last agent's jobs on its allocation
@@ -108,7 +113,10 @@ func (a *Agent) assign(now mono.Time) {
 				a.takeMark(now, t)
 			}
 			if now != a.leased { // it is new, not one whose power is returning
-				t.probed = now.Add(a.hw.Actuation + a.hw.SensorAverage + probe)
+				t.probed = a.probeEnd(now)
+			}
+			if !a.sealed() {
+				t.veil = a.burner.veilOf(now, assigned.Slots)
 			}
 		}
 		t.Task, t.due = assigned, now

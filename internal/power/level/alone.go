@@ -46,5 +46,5 @@ func (a *alone) lower(r *round, bottom, alarm float64, held bool) float64 {
 	a.mean, a.running = a.mean*min(r.running/max(a.running, 1), 1), r.running
 	a.mean += (natural - a.mean) * weight(r.elapsed, min(a.seconds/2, aloneMemoryS)) * mix(1, 1-alarm, min(a.seconds, 1))
 	a.dip = a.mean - natural
-	return mix(bottom, min(bottom, r.fixed+a.mean-r.chanceDip()), r.many()*(1-alarm))
+	return mix(bottom, min(bottom, r.fixed+r.idleBallast+a.mean-r.chanceDip()), r.many()*(1-alarm))
 }

@@ -16,7 +16,7 @@ type anchor struct {
 func (a *anchor) move(r *round, o *outlook, afforded, bias float64) {
 	d, gain := &r.draw, r.trending()
 	// The claims overstate the anchor until the jobs are known, so what they have really drawn bounds it.
-	a.missed += (r.measured - r.ballast + d.withheld - d.scattered - r.fixed - a.missed) * gain
+	a.missed += (r.measured - r.ballast + r.beneath + d.withheld - d.scattered - r.fixed - a.missed) * gain
 	a.unlimited = r.fixed + d.scattered + min(a.missed, max(bias, 0))
 	// The grants may allow new jobs all that they want.
 	a.permitted += max(r.running-a.running, 0) * d.scattered / max(r.running, 1)

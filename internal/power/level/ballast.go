@@ -17,12 +17,13 @@ type ballast struct {
 	deepest  float64 // as in Offer
 	bridge   bool    // as in Offer
 	braced   bool    // as in Offer
-	ebb      float64 // as in Offer
+	// These are as in Offer.
+	ebb, ebbBeneath float64
 }
 
 // prepare returns the round's ballast, and allows for it in the outlook and the window.
 func (f *Feeder) prepare(r *round, o *outlook, w *window) (b ballast) {
-	b.idle, b.ebb = f.hold(r)
+	b.idle, b.ebb, b.ebbBeneath = f.hold(r)
 	if f.band.fall.held {
 		b.idleDraw = r.idleBurning(&f.offer)
 		o.beside += b.idleDraw
@@ -146,7 +147,7 @@ func (b *ballast) reason(r *round, fill float64, stall *stallWatch) Burning {
 	switch {
 	case fill > 0 && stall.alarm > troubled:
 		return ForStalledJobs
-	case b.idle > 0 && b.ebb == 0 || b.idleDraw >= 1 && r.held > 0:
+	case b.idle > 0 && b.ebb == 0 || b.idleDraw >= 1 && r.held > 0 || r.beneath > 0:
 		return ForEndedJobs
 	case fill == 0 && b.cushion == 0 && r.ballast == 0:
 		return NotBurning

@@ -1,6 +1,11 @@
 package level
 
-import "math"
+import (
+	"cmp"
+	"math"
+
+	"splay/internal/base/site"
+)
 
 const (
 	// A fall is held once it needs heldFrom of the feeder's part of the budget in ballast, or heldForQueueFrom while jobs wait.
@@ -14,6 +19,10 @@ const (
 	topUpActsS = 0.6
 	// It makes way for a new job for about makeWayS.
 	makeWayS = 10
+	// It leaves a new job's accelerators over moveS, by up to moveUse of the budget a second, until the idle ones burn fullestIdle of what they can.
+	moveS, moveUse, fullestIdle = 3, 0.25, 0.9
+	// A site is draining while U² has lost drainFrom of what it was over the last drainS.
+	drainFrom, drainS = 0.04, 5
 	// settleS is the time constant of those moves.
 	settleS = 0.4
 	// Jobs that show no swing may only be starting, so ballast waits unshownWindows for them.
@@ -37,7 +46,9 @@ type fall struct {
 	// up and down are the watts by which ends and starts still let it move quickly, and upNow is the part of up that need not wait.
 	up, upNow, down float64
 	squares         float64 // U², which follows a fall only over topUpActsS
+	lately          float64 // the same over drainS
 	running         float64 // as in fleet, in the last round
+	shown           float64 // the part of that which no held ballast hid
 }
 
 // follow notes the round's starts and ends.
@@ -45,11 +56,14 @@ func (f *fall) follow(r *round) {
 	// A rise acts late, so it goes by the budget that will be left if jobs go on ending as they do, and the largest with them.
 	squares := r.squares + r.Squares
 	f.squares = max(mix(f.squares, squares, weight(r.elapsed, topUpActsS)), squares)
-	left := r.width * math.Sqrt(clamp(2-(f.squares+r.largestSwing*r.largestSwing)/max(squares, 1), 0, 1))
-	f.up = min(f.up*(1-weight(r.elapsed, topUpS))+max(f.running-r.running, 0), topUpUse*r.width)
+	f.lately = max(mix(f.lately, squares, weight(r.elapsed, drainS)), squares)
+	// The ends on K feeders come at different moments, so the rises that follow them add up to only √K times one.
+	width := math.Sqrt(r.width * r.budget)
+	left := width * math.Sqrt(clamp(2-(f.squares+r.largestSwing*r.largestSwing)/max(squares, 1), 0, 1))
+	f.up = min(f.up*(1-weight(r.elapsed, topUpS))+max(f.running-r.running, 0), topUpUse*width)
 	f.upNow = min(f.up, topUpUse*left)
-	f.down = f.down*(1-weight(r.elapsed, makeWayS)) + max(r.running-f.running, 0)
-	f.running = r.running
+	f.down = f.down*(1-weight(r.elapsed, makeWayS)) + max(r.running-r.veiled-f.shown, 0)
+	f.running, f.shown = r.running, r.running-r.veiled
 	switch {
 	case r.budget == 0:
 		f.emptyFor += r.elapsed
@@ -63,54 +77,76 @@ func (f *fall) follow(r *round) {
 	}
 }
 
+// draining reports whether jobs are ending all over the site.
+func (f *fall) draining(r *round) bool {
+	lost := 1 - (r.squares+r.Squares)/max(f.lately, 1)
+	return lost > drainFrom && (f.held || lost*r.running > heldFrom*r.width)
+}
+
 // over reports whether no window holds a job any more.
 func (f *fall) over() bool { return f.emptyFor > Window.Seconds()+2 }
 
-// hold decides whether the fall is held, and if so returns Offer.Least and Offer.Ebb.
-func (f *Feeder) hold(r *round) (least, ebb float64) {
+// hold decides whether the fall is held, and if so returns Offer.Least, Offer.Ebb and Offer.EbbBeneath.
+func (f *Feeder) hold(r *round) (least, ebb, ebbBeneath float64) {
 	fall, burning := &f.band.fall, r.idleBurning(&f.offer)
 	jobs := f.anchor.unlimited - r.held
 	missing := f.band.bottom - jobs
 	fall.follow(r)
 	switch {
-	case r.Limit > 0 || !r.Ballast || r.idle.peak == 0:
+	case r.Limit > 0 || !r.Ballast || r.idle.peak == 0 && r.beneath == 0:
 		fall.held = false
 	case fall.over():
 		if fall.held {
 			fall.held, f.band.releasedFor = false, releasedS
 		}
 	case fall.held:
-		fall.held = burning >= 1 || missing > 0
+		fall.held = burning+r.beneath >= 1 || missing > 0
 	case r.hasBudget() && !r.returning() && f.band.releasedFor <= 0:
 		// Ballast is also lit for a moment beside new jobs, before their draws are known.
 		ended := f.band.back(len(f.band.seconds)-1).running > r.running || r.keptDraw > 0 || f.band.sinceStart > Window.Seconds()
 		fall.held = ended && r.deepFall(max(burning, min(missing, f.band.highest-r.fixed-f.band.widest)))
 	}
 	if !fall.held {
-		return 0, 0
+		return 0, 0, 0
 	}
 
 	// Ballast must not take watts that the cap has left the jobs short of, nor keep the share from coming into force.
 	afforded := (r.idle.afforded(r.limit-r.floors-r.refunded)-coarsestStep)*r.idle.peak - r.idle.idle
 	over := max(jobs+burning-r.limit, min(r.replacing-afforded, burning))
-	speed := ebbUse*r.width/Window.Seconds() + max(over, 0)/settleS
-	if short := missing + topUpMargin*r.width - burning; short > 0 {
+	speed := max(over, 0) / settleS
+	if burning > missing { // or the fill would have to burn what this gave up
+		speed += ebbUse * r.width / Window.Seconds()
+	}
+	margin := (topUpMargin + (1-cmp.Or(r.Part, 1))*sharedDip/site.SwingUnits) * r.width
+	if short := missing + margin - burning; short > 0 {
 		rise := min(short, fall.upNow, max(-over, 0)) / settleS
 		fall.up -= rise * r.elapsed
 		speed -= rise
 	} else {
-		drop := min(-short, fall.down) / settleS
+		// A new job is taken to draw its peak, so it must also be seen to need the room.
+		seen := r.measured - r.ballast + burning + r.beneath - f.band.bottom - margin - topUpMargin*r.width
+		drop := clamp(seen, 0, min(-short, fall.down)) / settleS
 		fall.down -= drop * r.elapsed
 		speed += drop
+	}
+
+	// What burns beneath new jobs goes first, and moves to the accelerators with no job as far as they can take it.
+	if r.beneath > 0 {
+		room := max(min(afforded, r.idle.peak-r.idle.idle)*fullestIdle-burning, 0)
+		beneath := min(max(speed, 0)+min(room/moveS, r.beneath/moveS, moveUse*r.width), r.beneath/settleS)
+		speed, ebbBeneath = speed-beneath, beneath/r.beneath
+	}
+	if r.idle.peak == 0 {
+		return 0, 0, ebbBeneath
 	}
 
 	// The mean is for nodes that have none of their own to keep. It must not move before the others have been heard to keep theirs.
 	mean := (r.idle.idle + burning) / r.idle.peak
 	least = mix(max(float64(f.offer.Least), r.idle.idle/r.idle.peak), mean, weight(r.elapsed, topUpS)) - speed*r.elapsed/r.idle.peak
 	if speed < 0 {
-		return min(least, 1), speed / max(r.idle.peak-r.idle.idle-burning, 1)
+		return min(least, 1), speed / max(r.idle.peak-r.idle.idle-burning, 1), ebbBeneath
 	}
-	return max(least, 0), speed / max(burning, 1)
+	return max(least, 0), speed / max(burning, 1), ebbBeneath
 }
 
 // deepFall reports whether a fall that needs so much ballast is to be held.

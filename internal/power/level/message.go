@@ -111,6 +111,8 @@ type Offer struct {
 	// Unqueued says that no job waits and that the budget shrinks with each end. The fall to an ended job's least draw
 	// then stands, since a rise from there would count against the smaller budget.
 	Unqueued bool `wire:"30"`
+	// EbbBeneath is Ebb for Claim.Beneath, which never rises.
+	EbbBeneath float32 `wire:"31"`
 }
 
 // Shift is what one job adds to the level, for the work that a watt buys it.

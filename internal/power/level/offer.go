@@ -23,7 +23,8 @@ func (f *Feeder) publish(r *round, o *outlook, hold *curve, burn *ballast) {
 		Static: float32(r.installed.afforded(r.limit - r.floors - r.refunded)),
 		Price:  float32(f.trader().price),
 		Least:  float32(burn.idle), Deepest: site.Watts(burn.deepest), Readiness: float32(burn.standIn), Cushion: float32(burn.cushion),
-		Bridge: burn.bridge, Braced: burn.braced, Held: f.band.fall.held, Ebb: float32(burn.ebb), Unqueued: r.Limit == 0 && r.Waiting == 0,
+		Bridge: burn.bridge, Braced: burn.braced, Held: f.band.fall.held, Ebb: float32(burn.ebb), EbbBeneath: float32(burn.ebbBeneath),
+		Unqueued: r.Limit == 0 && r.Waiting == 0,
 	}
 	if r.Ballast && !r.Free {
 		last.Glide = float32(glideUse * r.width / max(r.running, 1) / Window.Seconds())

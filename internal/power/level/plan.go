@@ -232,6 +232,10 @@ func (f *Feeder) window(r *round) window {
 	apart := r.Apart * min(f.wobble.settled+r.Steady*f.observer.usual*r.draw.all, widestApart*site.Unit(r.localSquares)) * (1 - f.stall.alarm)
 	w := f.band.move(r, &f.wobble, &f.anchor, apart, f.envelope.fill, f.stall.alarm)
 	w.bottom = f.alone.lower(r, w.bottom, f.stall.alarm, !r.returning() && f.band.releasedFor <= 0)
+	// U shrinks faster than the leader learns how far the feeders' dips still cancel.
+	if f.band.fall.draining(r) {
+		w.bottom = max(w.bottom, f.band.bottom)
+	}
 	if f.band.releasedFor > 0 {
 		f.observer.over, f.observer.under = 0, 0
 	}

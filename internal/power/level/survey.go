@@ -36,6 +36,8 @@ type fleet struct {
 	idle         capacity // of those that have no job and can burn ballast
 	kept         capacity // of those among them that stand in for large jobs that have ended
 	keptDraw     float64  // what those draw
+	beneath      float64  // the sum of Claim.Beneath
+	veiled       float64  // the summed peak of the accelerators that burn it
 	running      float64  // the summed peak of those that have a job
 	recovering   float64  // the part of running on nodes that lately had no lease, and whose power returns outside the budget
 	rejoined     float64  // the part on nodes that lately had none, and whose power returns by the budget
@@ -182,6 +184,10 @@ func (f *fleet) addSizes(b *bid) {
 	f.limits += n * float64(b.limit)
 	if b.Probing {
 		f.probing += n * float64(b.hw.Peak)
+	}
+	if b.Beneath > 0 {
+		f.beneath += n * float64(b.Beneath)
+		f.veiled += n * float64(b.hw.Peak)
 	}
 	f.undrawn += n * float64(b.Undrawn)
 	f.swings += n * seen
