@@ -9,7 +9,6 @@ import (
 	"splay/internal/cluster/state"
 	"splay/internal/power/allocator"
 	"splay/internal/power/ramp"
-	"splay/internal/power/wire"
 )
 
 // machine is the side of a Controller that Raft calls.
@@ -83,11 +82,6 @@ func (m machine) Apply(index uint64, data []byte) {
 			m.ramp.Started(job.Started, m.rampJob(job, job.Placement))
 		case whole(change.Old) && !whole(job):
 			m.ramp.Ended(command.At, job.ID)
-		}
-	}
-	for _, end := range command.Ends {
-		if node := m.state.Node(end.Node); node != nil && end.Status.State == wire.TaskLost && len(changes.Jobs) > 0 {
-			m.ramp.Repowered(command.At, node.ID, node.Feeder, &node.Hardware)
 		}
 	}
 	if m.lead != nil {

@@ -67,7 +67,7 @@ func TestABurstStartsOnTheWattsThatTheSiteAlreadyDraws(t *testing.T) {
 	}
 }
 
-func TestNodesThatLostPowerAreFilledAgainWithinHalfAMinute(t *testing.T) {
+func TestNodesThatLostPowerAreFilledAgainBesideOthers(t *testing.T) {
 	run, err := Run(t.Context(), parse(t, `{"duration_s": 150, "settle_s": 40,
 		"site": {"cap_w": 1152000, "nodes": 80, "accelerators_per_node": 8, "feeders": 2},
 		"jobs": [{"name": "gentle", "count": 160, "accelerators": 4, "exchange_w": 1600}],
@@ -75,9 +75,10 @@ func TestNodesThatLostPowerAreFilledAgainWithinHalfAMinute(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	before, after := run.Power[390].Work, run.Power[750].Work
-	if got := run.Judge(); !got.Held() || after < 0.98*before {
-		t.Errorf("broke %v; work of %.1f before and %.1f after", got.Broken(), before, after)
+	got, rise := run.Judge(), widestFrom(run, 46*time.Second)
+	if !got.Held() || rise >= 3*got.UnitW || run.Power[1490].DrawW < run.Power[460].DrawW+2*got.UnitW {
+		t.Errorf("broke %v; the draw went from %.0f to %.0f W, by up to %.0f W a minute, and U is %.0f W",
+			got.Broken(), run.Power[460].DrawW, run.Power[1490].DrawW, rise, got.UnitW)
 	}
 }
 

@@ -101,3 +101,28 @@ func TestGentleJobsRiseFromTheirFloorsWithinTheSwing(t *testing.T) {
 		}
 	}
 }
+
+// No scheduler can pace what the nodes draw as they boot, so this begins after that.
+func TestNodesThatLostPowerAreFilledAgainWithinTheSwing(t *testing.T) {
+	keepsThreeU(t, map[string]string{"the whole site": `{"duration_s": 125, "settle_s": 61, ` + twentyNodes + `,
+		"jobs": [{"name": "a", "count": 80, "accelerators": 2}], "events": [{"at_s": 40, "do": "power_off", "target": "feeder:0", "for_s": 20}]}`})
+}
+
+// The floor hides both phases of these jobs from their new agents, so the budget is at first only 4 kW.
+func TestNewAgentsFindTheSwingsThatTheFloorHides(t *testing.T) {
+	t.Parallel()
+	for exchange, least := range map[int]float64{1200: 100_000, 1850: 20_000} {
+		run, err := Run(t.Context(), parse(t, `{"duration_s": 480, "settle_s": 1, "site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8},
+			"jobs": [{"name": "a", "count": 24, "accelerators": 4, "exchange_w": %d}]}`, exchange), Options{Cold: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		got, rise := run.Judge(), run.Power[len(run.Power)-1].DrawW-run.Power[10].DrawW
+		for i := 10; i < 4800; i += 300 {
+			print(int(run.Power[i].DrawW/1000), " ")
+		}
+		if !got.Held() || got.RawSwingUnits >= 3 || rise < least {
+			t.Errorf("with exchanges of %d W the draw rose by %.0f W in eight minutes: %v", exchange, rise, got.Promises)
+		}
+	}
+}

@@ -147,3 +147,24 @@ func TestAJobWaitsForTheBallastsStepWheneverThatCame(t *testing.T) {
 		})
 	}
 }
+
+func TestADrainOfEightFeedersKeepsTheSwing(t *testing.T) {
+	drain := seeded(`{"duration_s": 150, "settle_s": 45,
+		"site": {"cap_w": 1024000, "nodes": 64, "accelerators_per_node": 8, "feeders": 8},
+		"jobs": [{"name": "sweep", "count": 240, "accelerators": 2, "work_s": [55, 75]}, {"name": "long", "count": 4, "accelerators": 2}]}`)
+	keepsThreeU(t, map[string]string{"the first seed": drain(1), "a late dip": drain(3), "an early dip": drain(15)})
+}
+
+func TestAJobThatDrawsLittleTakesTheBallastsPlaceWithinTheSwing(t *testing.T) {
+	starts := func(feeders, count, accelerators, compute, exchange int) string {
+		return afterASweep(300, feeders, fmt.Sprintf(`{"name": "long", "count": 4, "accelerators": 2},
+			{"name": "cool", "count": %d, "accelerators": %d, "submit_s": 160, "compute_w": %d, "exchange_w": %d}`, count, accelerators, compute, exchange), "")
+	}
+	keepsThreeU(t, map[string]string{
+		"one job":                         starts(1, 1, 16, 500, 400),
+		"on four feeders":                 starts(4, 1, 16, 500, 400),
+		"it leaves no accelerator idle":   starts(1, 1, 88, 500, 400),
+		"many small ones":                 starts(1, 88, 1, 500, 400),
+		"it draws more and swings little": starts(1, 1, 32, 2000, 1950),
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"splay/internal/lab/record"
 	"splay/test/openbug"
@@ -94,12 +95,6 @@ func TestASweepThatResumesBesideQuickJobsKeepsTheSwing(t *testing.T) {
 	stillBreaksOnSomeSeed(t, "a sweep that resumes in step passes the band", seeded(string(site)))
 }
 
-// No scheduler can pace what the nodes draw as they boot, so this begins after that.
-func TestNodesThatLostPowerAreFilledAgainWithinTheSwing(t *testing.T) {
-	stillSwings(t, "nodes that lost their power are filled faster than 3 U", `{"duration_s": 125, "settle_s": 61, `+twentyNodes+`,
-		"jobs": [{"name": "a", "count": 80, "accelerators": 2}], "events": [{"at_s": 40, "do": "power_off", "target": "feeder:0", "for_s": 20}]}`)
-}
-
 func TestTakingTheReserveBackKeepsTheSwing(t *testing.T) {
 	stillSwings(t, "the reserve is taken back in one step", `{"duration_s": 110, "settle_s": 42,
 		"site": {"cap_w": 384000, "nodes": 24, "accelerators_per_node": 8,
@@ -134,13 +129,18 @@ func TestTheLastJobsOfADrainKeepTheSwing(t *testing.T) {
 			{"name": "last", "count": 1, "accelerators": 1, "exchange_w": 1800}]}`))
 }
 
-func TestADrainOfEightFeedersKeepsTheSwing(t *testing.T) {
-	stillBreaksOnSomeSeed(t, "a drain of many feeders passes 3 U", seeded(`{"duration_s": 150, "settle_s": 45,
-		"site": {"cap_w": 1024000, "nodes": 64, "accelerators_per_node": 8, "feeders": 8},
-		"jobs": [{"name": "sweep", "count": 240, "accelerators": 2, "work_s": [55, 75]}, {"name": "long", "count": 4, "accelerators": 2}]}`))
+func TestAnEmptiedSiteKeepsAUOfZero(t *testing.T) {
+	t.Parallel()
+	run := recordOf(t, begin(t, 0, "%s", draining(1, "")))
+	var last time.Duration
+	for _, job := range run.Jobs {
+		last = max(last, job.Ended)
+	}
+	swing := run.Swing(last+time.Second, run.Scenario.Duration())
+	openbug.Expect(t, "the draw falls while U is 0", swing > 1000, "it swung by %.0f W after the last job", swing)
 }
 
-func TestAJobThatDrawsLittleTakesTheBallastsPlaceWithinTheSwing(t *testing.T) {
-	stillSwings(t, "a start puts out more ballast than the job draws", afterASweep(300, 1, `{"name": "long", "count": 4, "accelerators": 2},
-		{"name": "cool", "count": 1, "accelerators": 16, "submit_s": 160, "compute_w": 500, "exchange_w": 400}`, ""))
+func TestAFirstJobWhoseFloorIsOverItsBudgetKeepsTheSwing(t *testing.T) {
+	stillSwings(t, "the rise to the floor is over 3 U", `{"duration_s": 70, `+twentyNodes+`,
+		"jobs": [{"name": "a", "count": 1, "accelerators": 4, "compute_w": 600, "exchange_w": 550, "submit_s": 5}]}`)
 }

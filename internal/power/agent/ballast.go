@@ -113,6 +113,9 @@ func (a *Agent) burnIn(now mono.Time, t *task, claim *level.Claim) (changed bool
 		return a.burnVeiled(now, t)
 	}
 	witness, others := claim.Fills(claim.Fill(&a.offer, &a.hw))
+	if t.rest == 0 && !t.blind() && a.offer.Deepest == 0 { // a fill would hide its first exchange, and the default budget goes by that
+		witness = 0
+	}
 	if t.standing {
 		first, rest := a.standInFills(t, claim)
 		if t.trial.chosen {

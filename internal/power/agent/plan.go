@@ -50,6 +50,7 @@ func (a *Agent) plan(now mono.Time, t *task, claim *level.Claim) bool {
 	if most := float32(a.offer.Steepest) / float32(site.Watts(t.Size)*a.hw.Peak); most > 0 {
 		claim.Probe = min(max(claim.Probe, -most/2), most/2)
 	}
+	claim.Probe = min(max(claim.Probe+claim.Rung(&a.offer), -level.MostShift), level.MostShift)
 	claim.Foreseen, claim.Resting = forecast.Known, float32(1-forecast.Duty)
 
 	// notice is the time from asking for watts to drawing them.

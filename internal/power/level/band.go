@@ -368,9 +368,8 @@ func (b *band) divide(low, high float64) {
 // watts, which would then come all at once.
 func (b *band) lift(r *round) float64 {
 	b.limit = r.limit
-	lift := float64(r.Rise) * r.elapsed
-	if b.top < r.limit+r.chance() {
-		lift += recoveryRate * r.recovering * r.elapsed
+	if b.top >= r.limit+r.chance() {
+		return 0
 	}
-	return lift
+	return recoveryRate * r.recovering * r.elapsed
 }

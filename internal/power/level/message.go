@@ -113,6 +113,8 @@ type Offer struct {
 	Unqueued bool `wire:"30"`
 	// EbbBeneath is Ebb for Claim.Beneath, which never rises.
 	EbbBeneath float32 `wire:"31"`
+	// Ladder is the part of the jobs that are lifted above the others, so that they show their swings: see ladder.go.
+	Ladder float32 `wire:"32"`
 }
 
 // Shift is what one job adds to the level, for the work that a watt buys it.
@@ -243,9 +245,6 @@ const (
 type Steering struct {
 	// Free says that the jobs cannot break the swing budget even in step.
 	Free bool `wire:"1"`
-	// Rise is how many watts a second the draw may rise outside the swing budget,
-	// while jobs fill nodes that lost their power.
-	Rise site.Watts `wire:"2"`
 	// Cap is the site's.
 	Cap site.Watts `wire:"6"`
 	// Level is the mean of the feeders' levels over some seconds; 0 if unknown.

@@ -57,6 +57,7 @@ type fleet struct {
 	hiddenSquares          float64 // what squares may lack of those jobs, because of their limits
 	localSquares           float64 // the part of squares from jobs that are not striped
 	jobs, shownJobs        float64 // as in Summary
+	lifted float64 // the jobs that are on the ladder, and have yet to show their whole swings
 	swinging               bool    // as in Summary
 }
 
@@ -201,6 +202,9 @@ func (f *fleet) addSizes(b *bid) {
 		most := max(min(seen+float64(b.Hidden), span), seen)
 		f.shownSpans += size * span * span
 		f.hiddenSquares += size * (most*most - seen*seen)
+	}
+	if b.Probe > MostShift/2 && b.Hidden > 0 {
+		f.lifted += job
 	}
 	if !b.striped {
 		f.localSquares += size * seen * seen

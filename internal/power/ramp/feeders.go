@@ -36,7 +36,12 @@ type feeders struct {
 
 	sampled site.Time // when the fields below were last moved
 	draws   history
-	dipped  float64 // the deepest recent sum of the feeders' dips, as a part of the budget
+	// added is of the sum that draws last took.
+	added struct {
+		nodes       int
+		draw, fixed site.Watts
+	}
+	dipped float64 // the deepest recent sum of the feeders' dips, as a part of the budget
 	// nodes is how many the sum has lately been of, and changed is since when.
 	nodes   int
 	changed site.Time
@@ -127,7 +132,12 @@ func (f *feeders) sample(at site.Time, elapsed time.Duration, apart float64, lim
 		f.draws = history{}
 	}
 	if at.Sub(f.changed).Abs() > 2*moved {
+		// What nodes draw with no job as they come back is no rise that starts must wait for.
+		if sum.Nodes > f.added.nodes {
+			f.draws.shift(max(min(sum.Draw-f.added.draw, sum.Level.Fixed-f.added.fixed), 0))
+		}
 		f.draws.add(at, sum.Draw)
+		f.added.nodes, f.added.draw, f.added.fixed = sum.Nodes, sum.Draw, sum.Level.Fixed
 	}
 }
 

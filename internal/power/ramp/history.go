@@ -64,3 +64,11 @@ func (h *history) highest(now site.Time, within time.Duration) (highest site.Wat
 	}
 	return highest
 }
+
+// shift raises every second by some watts.
+func (h *history) shift(watts site.Watts) {
+	for i := range h {
+		h[i].low += watts
+		h[i].high += watts
+	}
+}

@@ -23,6 +23,8 @@ const (
 	// admissible is the part of the budget that a minute's starts may take. The rest is
 	// for the jobs' wobble. Jobs that hardly swing may take only gentleBurst of it at once.
 	admissible, gentleBurst = 0.7, 0.2
+	// besideFloors is the part that is kept for the other feeders while one's jobs are near their floors.
+	besideFloors = 0.28
 	// dilutedEntry is the lowest mean draw, as a part of peak, at which jobs are admitted.
 	dilutedEntry = 0.45
 	// entryDepth is how far under peak that draw is for jobs that swing from floor to peak.
@@ -43,7 +45,6 @@ type Governor struct {
 
 	feeders  feeders
 	stopping stopping
-	outage   outage
 	emptied  emptied
 	spaced   site.Time // when the starts so far will have had their time
 	started  site.Time // when a job last did
@@ -136,7 +137,7 @@ func (g *Governor) Fits(now site.Time, job Job) bool {
 	if g.awaitsBallast(now, budget) {
 		return false
 	}
-	if g.unpaced(after, budget) || g.outage.refills(now, added) {
+	if g.unpaced(after, budget) {
 		return true
 	}
 	if g.started > now || g.spaced > now.Add(level.Window) { // the clock was set back
@@ -175,9 +176,16 @@ func (g *Governor) hasRoom(now site.Time, jobs, added size, budget float64) bool
 	need := max(jobs.peak-float64(seen.Level.Running), 0) * max(entry-jobs.idle/jobs.peak, 0.05)
 	// The newest job may take some of its room from the others. On a small site, its rise is much of a minute's budget.
 	need -= added.peak * min(entry-dilutedEntry, borrowed)
+	var low, high bool
 	for id := range g.feeders.words {
 		s := &g.feeders.of(site.FeederID(id)).Level
 		need += min(float64(s.Expected), float64(s.Fixed)+entry*float64(s.Running))
+		low = low || s.Running > 0 && s.Level < dilutedEntry
+		high = high || s.Level >= dilutedEntry
+	}
+	// A band cannot hold new jobs under their floors, so their feeder takes more than its part while the others use all of theirs.
+	if low && high {
+		need += besideFloors * budget
 	}
 	// Jobs that have hardly shown a swing start a few at a time. A minute with no start has the budget
 	// of their swings alone, and the last jobs' own rise to full draw would break that.
@@ -187,8 +195,8 @@ func (g *Governor) hasRoom(now site.Time, jobs, added size, budget float64) bool
 		shown := math.Sqrt(seen.Level.Squares / max(seen.Level.StartSquares, 1))
 		burst = gentleBurst + (admissible-gentleBurst)*min(max((shown-gentle)/(wide-gentle), 0), 1)
 	}
-	for age, low := range g.feeders.draws.lows(seen.At) {
-		if need > float64(low)+budget*(burst+(admissible-burst)*age.Seconds()/level.Window.Seconds()) && age > now.Sub(g.started) {
+	for age, lowest := range g.feeders.draws.lows(seen.At) {
+		if need > float64(lowest)+budget*(burst+(admissible-burst)*age.Seconds()/level.Window.Seconds()) && age > now.Sub(g.started) {
 			return false
 		}
 	}

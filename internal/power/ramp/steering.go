@@ -1,7 +1,6 @@
 package ramp
 
 import (
-	"math"
 	"time"
 
 	"splay/internal/base/site"
@@ -60,7 +59,6 @@ func (g *Governor) Steering(now site.Time, feeders int, siteCap site.Watts) []le
 	steering := make([]level.Steering, feeders)
 	for feeder := range steering {
 		s, own := all, g.feeders.of(site.FeederID(feeder)).Level
-		s.Rise = site.Watts(math.Ceil(g.outage.rise(now, site.FeederID(feeder))))
 		s.Lowest, s.Highest, s.Squares = own.Lowest, own.Highest, seen.Squares-own.Squares-standIns[feeder].squares
 		s.Part = parts[feeder]
 		steering[feeder] = s

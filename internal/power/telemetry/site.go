@@ -52,7 +52,7 @@ type Sample struct {
 	// only as a mean over many seconds, so the swing goes by baseMoved instead, which is the sum of the feeders'.
 	Unused    site.Watts
 	baseMoved site.Watts
-	// Returning reports that power is coming back, after a start or an outage or under a raised cap.
+	// Returning reports that a simulated site is rising from its floors at its start.
 	Returning bool
 	// Cap is the one in force; 0 if none is.
 	Cap site.Watts

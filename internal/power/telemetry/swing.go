@@ -53,7 +53,7 @@ type Allowances struct {
 	Cap site.Watts
 	// Unseen is for swings that are not known yet as jobs start, or are too faint to tell from noise.
 	Unseen site.Watts
-	// Returned is what power that came back, after an outage or under a raised cap, has added to the swing.
+	// Returned is what power that came back as a simulated site started has added to the swing.
 	Returned site.Watts
 }
 
@@ -63,16 +63,18 @@ func (a Allowances) sum() site.Watts { return a.Ended + a.Cap + a.Unseen + a.Ret
 type load struct {
 	peak    site.Watts
 	undrawn site.Watts // as in level.Summary
-	// squares, spans and startSquares are as in level.Summary.
+	// These are as in level.Summary.
 	squares, spans, startSquares float64
+	swinging                     bool
 }
 
 func (a load) plus(b load) load {
-	return load{a.peak + b.peak, a.undrawn + b.undrawn, a.squares + b.squares, a.spans + b.spans, a.startSquares + b.startSquares}
+	return load{a.peak + b.peak, a.undrawn + b.undrawn, a.squares + b.squares, a.spans + b.spans, a.startSquares + b.startSquares, a.swinging || b.swinging}
 }
 
-// swings reports whether the jobs swing by more than noise. If they do not, no scheduler can keep a fall within 3 U.
-func (a load) swings() bool { return a.squares > noiseShare*noiseShare*a.spans }
+// swings reports whether any job swings by more than noise. If none does, no scheduler can keep a fall within 3 U.
+// The last release does not say so of its feeders, so the sum counts too.
+func (a load) swings() bool { return a.swinging || a.squares > noiseShare*noiseShare*a.spans }
 
 // endedSince returns the draw of the jobs that have ended, as far as the sums show it. Jobs that only draw less leave the peak
 // as it was, and do not count. A start hides an end from the sums: see unreplaced.
@@ -123,14 +125,18 @@ func unreplaced(minute []Sample) (deepest site.Watts) {
 	return deepest
 }
 
-// lastBallast returns the most ballast that has burnt in the place of ended jobs while no job swung. It has to go out some time.
-func lastBallast(minute []Sample) (most site.Watts) {
+// lastBallast returns the most ballast that has gone out while no job swung. It has to go out some time.
+func lastBallast(minute []Sample) (gone site.Watts) {
+	var most site.Watts
 	for i := range minute {
-		if !minute[i].load.swings() {
-			most = max(most, minute[i].Ballast)
+		if s := &minute[i]; s.load.swings() {
+			most = 0
+		} else {
+			most = max(most, s.Ballast)
+			gone = max(gone, most-s.Ballast)
 		}
 	}
-	return most
+	return gone
 }
 
 // lastOf returns the samples of the last span.
@@ -294,7 +300,7 @@ func (s *Site) Inherit(minute []wire.Second) {
 	for _, m := range minute {
 		low := Sample{
 			At: m.At, Nodes: m.Nodes, Draw: m.Low, Returning: m.Returning,
-			load: load{m.Peak, m.Undrawn, m.Squares, m.Spans, m.StartSquares}, replaced: m.Replaced,
+			load: load{m.Peak, m.Undrawn, m.Squares, m.Spans, m.StartSquares, m.Replaced == allReplaced}, replaced: m.Replaced,
 			budget: m.Budget, threeU: m.ThreeU, nodePeak: m.NodePeak, started: m.Started, joules: float64(m.Joules), stress: stress{m.Steepest, m.Over, m.Debt},
 		}
 		high := low
