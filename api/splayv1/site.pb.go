@@ -663,7 +663,7 @@ type Telemetry struct {
 	LagP99S    float64 `protobuf:"fixed64,11,opt,name=lag_p99_s,json=lagP99S,proto3" json:"lag_p99_s,omitempty"`
 	// The line, which is the most that the site is meant to draw, at each sample.
 	LineHistoryW []float64 `protobuf:"fixed64,12,rep,packed,name=line_history_w,json=lineHistoryW,proto3" json:"line_history_w,omitempty"`
-	// Power is coming back, after a start or an outage, or under a raised cap if no budget is set. The bound
+	// A simulated site is rising from its floors at its start. The bound
 	// does not apply meanwhile, and has swing_allowed_returned_w in it for a minute afterwards.
 	Returning bool `protobuf:"varint,13,opt,name=returning,proto3" json:"returning,omitempty"`
 	// When it was last returning, as in history_s. Unset if not in the last 300 s.
@@ -703,14 +703,12 @@ type Telemetry struct {
 	// About how far the draw would swing if every job stalled now, if that is over swing_budget_w
 	// although ballast is allowed; otherwise 0. See GetSiteResponse.ready.
 	StallSwingW float64 `protobuf:"fixed64,32,opt,name=stall_swing_w,json=stallSwingW,proto3" json:"stall_swing_w,omitempty"`
-	// What returning and returned_s tell of is a raised cap, and not a start or an outage.
-	CapRaised bool `protobuf:"varint,33,opt,name=cap_raised,json=capRaised,proto3" json:"cap_raised,omitempty"`
 	// The allowances in swing_bound_w: the draw of jobs that ended and were not replaced, changes of
 	// caps that hold jobs down, and swings of jobs that are not known yet or are as faint as noise.
 	SwingAllowedEndedW  float64 `protobuf:"fixed64,34,opt,name=swing_allowed_ended_w,json=swingAllowedEndedW,proto3" json:"swing_allowed_ended_w,omitempty"`
 	SwingAllowedCapW    float64 `protobuf:"fixed64,35,opt,name=swing_allowed_cap_w,json=swingAllowedCapW,proto3" json:"swing_allowed_cap_w,omitempty"`
 	SwingAllowedUnseenW float64 `protobuf:"fixed64,36,opt,name=swing_allowed_unseen_w,json=swingAllowedUnseenW,proto3" json:"swing_allowed_unseen_w,omitempty"`
-	// The fourth allowance: what power that returned, or rose to a raised cap, has added to swing_w.
+	// The fourth allowance: what that rise at the start has added to swing_w.
 	SwingAllowedReturnedW float64 `protobuf:"fixed64,37,opt,name=swing_allowed_returned_w,json=swingAllowedReturnedW,proto3" json:"swing_allowed_returned_w,omitempty"`
 	// Some nodes were not heard throughout the last 60 s. swing_w is then the least that the swing can have been.
 	SwingPartlyHeard bool `protobuf:"varint,38,opt,name=swing_partly_heard,json=swingPartlyHeard,proto3" json:"swing_partly_heard,omitempty"`
@@ -976,13 +974,6 @@ func (x *Telemetry) GetStallSwingW() float64 {
 		return x.StallSwingW
 	}
 	return 0
-}
-
-func (x *Telemetry) GetCapRaised() bool {
-	if x != nil {
-		return x.CapRaised
-	}
-	return false
 }
 
 func (x *Telemetry) GetSwingAllowedEndedW() float64 {
@@ -2866,7 +2857,7 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\x05nodes\x18\x01 \x01(\rR\x05nodes\x12\x19\n" +
 	"\blowest_w\x18\x02 \x01(\x01R\alowestW\x12\x1f\n" +
 	"\vlowest_node\x18\x03 \x01(\tR\n" +
-	"lowestNode\"\xa9\f\n" +
+	"lowestNode\"\x9c\f\n" +
 	"\tTelemetry\x12\x13\n" +
 	"\x05age_s\x18\x01 \x01(\x01R\x04ageS\x12\x15\n" +
 	"\x06draw_w\x18\x02 \x01(\x01R\x05drawW\x12\x1b\n" +
@@ -2903,9 +2894,7 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\fbound_reason\x18\x1d \x01(\tR\vboundReason\x12+\n" +
 	"\aburning\x18\x1e \x01(\x0e2\x11.splay.v1.BurningR\aburning\x12%\n" +
 	"\x0eburning_reason\x18\x1f \x01(\tR\rburningReason\x12\"\n" +
-	"\rstall_swing_w\x18  \x01(\x01R\vstallSwingW\x12\x1d\n" +
-	"\n" +
-	"cap_raised\x18! \x01(\bR\tcapRaised\x121\n" +
+	"\rstall_swing_w\x18  \x01(\x01R\vstallSwingW\x121\n" +
 	"\x15swing_allowed_ended_w\x18\" \x01(\x01R\x12swingAllowedEndedW\x12-\n" +
 	"\x13swing_allowed_cap_w\x18# \x01(\x01R\x10swingAllowedCapW\x123\n" +
 	"\x16swing_allowed_unseen_w\x18$ \x01(\x01R\x13swingAllowedUnseenW\x127\n" +
@@ -2917,7 +2906,8 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\n" +
 	"swing_cost\x18\xdd\x01 \x01(\x01R\tswingCostB\r\n" +
 	"\v_returned_sB\x13\n" +
-	"\x11_band_amplitude_w\"\x8e\x01\n" +
+	"\x11_band_amplitude_wJ\x04\b!\x10\"R\n" +
+	"cap_raised\"\x8e\x01\n" +
 	"\rWiringSummary\x12\x18\n" +
 	"\abinding\x18\x01 \x01(\rR\abinding\x12 \n" +
 	"\fnot_in_force\x18\x02 \x01(\rR\n" +

@@ -1136,7 +1136,6 @@ Telemetry = TypedDict("Telemetry", {
     "burning": "str",
     "burning_reason": "str",
     "stall_swing_w": "float",
-    "cap_raised": "bool",
     "swing_allowed_ended_w": "float",
     "swing_allowed_cap_w": "float",
     "swing_allowed_unseen_w": "float",

@@ -62,8 +62,6 @@ func measuredSwing(m *pb.Telemetry, inUnits bool) string {
 		text += ", or more while nodes were not heard"
 	}
 	switch {
-	case m.GetReturning() && m.GetCapRaised():
-		return text + "; no bound applies while the draw rises to a raised cap"
 	case m.GetReturning():
 		return text + "; no bound applies while power is returning"
 	case swing <= budget:
@@ -77,7 +75,7 @@ func measuredSwing(m *pb.Telemetry, inUnits bool) string {
 	}
 	allow(m.GetSwingAllowedEndedW(), "jobs that ended and left none that swings")
 	allow(m.GetSwingAllowedCapW(), "a change of a cap")
-	allow(m.GetSwingAllowedReturnedW(), when(m.GetCapRaised(), "the rise to a raised cap")+when(!m.GetCapRaised(), "power that returned"))
+	allow(m.GetSwingAllowedReturnedW(), "power that returned")
 	allow(m.GetSwingAllowedUnseenW(), "swings that are not known yet or are as faint as noise")
 	text += when(swing > m.GetSwingBoundW(), ", OVER the budget") + when(swing <= m.GetSwingBoundW(), ", over the budget but excused")
 	return text + when(len(named) > 0, "; the allowances are %s", strings.Join(named, " and "))

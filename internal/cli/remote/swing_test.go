@@ -14,8 +14,8 @@ func TestTheSwingIsGivenWholeWithEachAllowanceNamed(t *testing.T) {
 		"(5.0 U), over the budget but excused; the allowances are 25 kW for jobs that ended and left none that swings": {
 			SwingW: 50e3, SwingBudgetW: 30e3, SwingBoundW: 55e3, SwingAllowedEndedW: 25e3,
 		},
-		"excused; the allowances are 20 kW for the rise to a raised cap": {
-			SwingW: 50e3, SwingBudgetW: 30e3, SwingBoundW: 50e3, SwingAllowedReturnedW: 20e3, CapRaised: true,
+		"excused; the allowances are 20 kW for power that returned": {
+			SwingW: 50e3, SwingBudgetW: 30e3, SwingBoundW: 50e3, SwingAllowedReturnedW: 20e3,
 		},
 		"(2.0 U), or more while nodes were not heard":                    {SwingW: 20e3, SwingBudgetW: 30e3, SwingBoundW: 30e3, SwingPartlyHeard: true},
 		"OVER the budget; the allowances are 5 kW for a change of a cap": {SwingW: 50e3, SwingBudgetW: 30e3, SwingBoundW: 35e3, SwingAllowedCapW: 5e3},

@@ -2,18 +2,12 @@ package api
 
 import (
 	"fmt"
-	"slices"
-	"time"
 
 	pb "splay/api/splayv1"
-	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 	"splay/internal/power/level"
 	"splay/internal/power/telemetry"
 )
-
-// raiseTakes is the longest that the draw is still rising freely after the cap was raised.
-const raiseTakes = 30 * time.Second
 
 var bounds = map[telemetry.Bound]pb.Bound{
 	telemetry.Unbound: pb.Bound_BOUND_NONE, telemetry.ByCap: pb.Bound_BOUND_CAP, telemetry.ByFeederCap: pb.Bound_BOUND_FEEDER_CAP,
@@ -60,11 +54,4 @@ func (n news) explain(replicated *state.State, response *pb.GetSiteResponse) {
 	n.blameWiring(response)
 	burning := burnings[n.Burning()]
 	t.Burning, t.BurningReason, t.StallSwingW = burning.name, burning.reason, float64(n.StallSwing())
-}
-
-// capRaised reports whether the site's cap had just been raised at some time.
-func capRaised(replicated *state.State, at site.Time) bool {
-	return slices.ContainsFunc(replicated.CapChanges(), func(c state.CapChange) bool {
-		return c.Feeder == nil && c.Old > 0 && (c.New > c.Old || c.New == 0) && c.At <= at && at.Sub(c.At) < raiseTakes
-	})
 }

@@ -276,7 +276,7 @@ func (m series) site(replicated *state.State, n news) {
 		m.gauge("surge_used_ratio", "The most of the surge rating that the draw used in the last minute.", t.GetSurgeUsed())
 		m.gauge("ballast_watts", "The part of the draw that is burnt to hold it up.", t.GetBallastW())
 		m.counter("ballast_energy_joules", "Energy of ballast under this leader. It is billed to no job.", t.GetBallastJ())
-		m.gauge("power_returning", "Whether power is coming back or the cap was raised, so that the bound on the swing does not apply.", truth(t.GetReturning()))
+		m.gauge("power_returning", "Whether a simulated site is rising from its floors at its start, so that the bound on the swing does not apply.", truth(t.GetReturning()))
 		for _, bound := range bounds {
 			m.with("by", label(bound)).gauge("power_held", "1 for what has held the most limits down in the last seconds.", truth(t.GetBound() == bound))
 		}

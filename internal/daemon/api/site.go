@@ -160,12 +160,11 @@ func siteOf(replicated *state.State, n news, historyS float64) *pb.GetSiteRespon
 	response.Contract = contractOf(replicated, n.Corridor)
 	explainSeal(response)
 	response.Curtailments = n.curtailments(replicated)
-	var returned site.Time
 	for _, sample := range n.History {
 		age := n.age(sample.At)
 		at := -math.Round(1000*age) / 1000
 		if telemetry.Returning = sample.Returning; sample.Returning {
-			telemetry.ReturnedS, returned = new(at), sample.At
+			telemetry.ReturnedS = new(at)
 		}
 		if age < historyS {
 			telemetry.HistoryS = append(telemetry.HistoryS, at)
@@ -178,7 +177,6 @@ func siteOf(replicated *state.State, n news, historyS float64) *pb.GetSiteRespon
 			telemetry.SwingBoundHistoryW = append(telemetry.SwingBoundHistoryW, float64(sample.SwingBound))
 		}
 	}
-	telemetry.CapRaised = capRaised(replicated, returned)
 	return response
 }
 

@@ -76,7 +76,7 @@ func TestTheSiteSaysWhatHoldsItsPowerDown(t *testing.T) {
 		t.Helper()
 		eventually(t, what, func() bool { return holds(must(c.GetSite(ctx, &pb.GetSiteRequest{})).GetTelemetry()) })
 	}
-	shows("the start is power that returns", func(m *pb.Telemetry) bool { return m != nil && m.ReturnedS != nil && !m.GetCapRaised() })
+	shows("the start is power that returns", func(m *pb.Telemetry) bool { return m != nil && m.ReturnedS != nil })
 	must(c.SetCap(ctx, &pb.SetCapRequest{CapW: 30_000}))
 	shows("the cap binds", func(m *pb.Telemetry) bool {
 		return m.GetBound() == pb.Bound_BOUND_CAP && strings.HasSuffix(m.GetBoundReason(), "under its cap") && m.GetBurning() == pb.Burning_BURNING_NONE

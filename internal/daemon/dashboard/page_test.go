@@ -428,7 +428,6 @@ func TestTheTopOfThePageSaysWhatNeedsAnOperator(t *testing.T) {
 		}, ".tile.good:first-child", "9 kW of headroom: it draws 40 kW and up to 15 kW more on silent nodes"},
 		{func(s *pb.GetSiteResponse) { s.CapW = 1000 }, ".tile.warn:first-child", "Coming down to its cap"},
 		{func(s *pb.GetSiteResponse) { s.Telemetry.Bound = pb.Bound_BOUND_SWING_BUDGET }, "#tiles", "held down byThe swing budget"},
-		{func(s *pb.GetSiteResponse) { s.Telemetry.Returning, s.Telemetry.CapRaised = true, true }, "#tiles", "the cap was raised"},
 		{func(s *pb.GetSiteResponse) { s.Telemetry.StallSwingW = 90_000 }, "#attention", "splay swing ready on burns"},
 		{func(s *pb.GetSiteResponse) { s.ForeignGpus = 8 }, "#attention", "8 GPUs held at the floor"},
 		{func(s *pb.GetSiteResponse) { s.PowerHeld = true }, "#attention", "splay cap confirm"},

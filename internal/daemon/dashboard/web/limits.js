@@ -69,11 +69,10 @@ const heldDown = ({ telemetry: t }) => ({ value: (t && boundNames[t.bound]) ?? "
 function swing({ telemetry: t }) {
   if (!t?.swing_bound_w) return { value: "–", note: "not measured" };
   const allowed = t.swing_bound_w > 1.01 * t.swing_budget_w ? ` (${watts(t.swing_bound_w)} with allowances)` : "";
-  const excuse = t.cap_raised ? "the cap was raised" : "power is returning";
   return {
     value: watts(t.swing_w),
     bar: meter(["draw", t.swing_w / t.swing_bound_w]),
-    note: t.returning ? `${excuse}: no bound applies` : `the budget is ${watts(t.swing_budget_w)} a minute${allowed}${heardOnly(t)}`,
+    note: t.returning ? "power is returning: no bound applies" : `the budget is ${watts(t.swing_budget_w)} a minute${allowed}${heardOnly(t)}`,
     tone: t.swing_w > t.swing_bound_w && !t.returning ? "bad" : "",
   };
 }

@@ -38,9 +38,8 @@ function swings({ history_s: times, draw_history_w: draws, swing_history_w: minu
  * @param {number[]} limits at each time; 0 for none
  * @param {string} name of the limit
  * @param {number} returned when power was last returning
- * @param {boolean} raised whether that was under a raised cap
  */
-function history(id, shown, times, series, limits, name, returned, raised) {
+function history(id, shown, times, series, limits, name, returned) {
   const first = times.findIndex((time) => time >= -shown);
   if (first < 0) return show(id, empty("No telemetry"));
   const plot = new Plot(id);
@@ -57,8 +56,7 @@ function history(id, shown, times, series, limits, name, returned, raised) {
     plot.add("path", { class: "chance", d: `M${x(returned)} ${plot.top}V${plot.bottom}` });
     const early = returned < -0.7 * shown;
     const at = { x: x(returned) + (early ? 0.4 : -0.4) * plot.rem, y: plot.bottom - 0.8 * plot.rem };
-    const [during, after] = raised ? ["rising to a raised cap", "rose to a raised cap"] : ["power is returning", "power returned"];
-    plot.add("text", { ...at, class: early ? "halo" : "halo end" }, returned > -1 ? during : after);
+    plot.add("text", { ...at, class: early ? "halo" : "halo end" }, returned > -1 ? "power is returning" : "power returned");
   }
   // The limit is drawn as it stood at each moment: the present one says nothing of the draw a minute ago.
   /** @type {[number, number][]} */
@@ -93,7 +91,6 @@ export function showPower(site, age) {
     t.cap_history_w,
     "cap",
     returned,
-    t.cap_raised,
   );
   history(
     "swing",
@@ -106,7 +103,6 @@ export function showPower(site, age) {
     t.swing_bound_history_w.map((bound, i) => (times[i] <= returned ? 0 : bound)), // none applies while power returns
     "bound",
     returned,
-    t.cap_raised,
   );
 }
 
