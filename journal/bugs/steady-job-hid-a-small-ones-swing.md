@@ -10,6 +10,4 @@
 
 **Cost.** Ballast burns for as long as such a small job runs.
 
-**Left.** The allowances in the status still go by the sums, so they can excuse a fall on such a site. That is from reading `telemetry/swing.go`, and was not run.
-
 **Test.** `TestASteadyJobDoesNotHideASmallOnesSwing`.

@@ -245,6 +245,8 @@ const (
 type Steering struct {
 	// Free says that the jobs cannot break the swing budget even in step.
 	Free bool `wire:"1"`
+	// Rise is set and read only by the last release, which filled repowered nodes outside the budget.
+	Rise site.Watts `wire:"2"`
 	// Cap is the site's.
 	Cap site.Watts `wire:"6"`
 	// Level is the mean of the feeders' levels over some seconds; 0 if unknown.

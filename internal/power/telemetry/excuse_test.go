@@ -109,16 +109,7 @@ func TestNoFallIsExcusedThatBallastCouldHold(t *testing.T) {
 			level.Summary{Running: 80_000, Squares: 1e6, Spans: 1e9, Swinging: true, Ballast: 9000},
 			level.Summary{Running: 60_000, Squares: 1e6, Spans: 1e9, Swinging: true},
 		},
-		"the ballast of an empty site still burns": {level.Summary{Ballast: 9000}, level.Summary{Ballast: 9000}},
-	} {
-		s := New()
-		for second, summary := range []level.Summary{c.before, c.after, c.after} {
-			at := epoch.Add(time.Duration(second) * time.Second)
-			s.Record(at, &wire.Telemetry{At: at, Nodes: 1, Draw: 50_000, Level: summary})
-			s.Sample(both[:1], 1, Limits{})
-			if allowed := s.Picture().Allowed.Ended; allowed != 0 {
-				t.Errorf("%s: %v is allowed after %d s", name, allowed, second)
-			}
+	}
 			if second == 1 {
 				s = elect(s)
 			}

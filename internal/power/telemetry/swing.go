@@ -125,18 +125,14 @@ func unreplaced(minute []Sample) (deepest site.Watts) {
 	return deepest
 }
 
-// lastBallast returns the most ballast that has gone out while no job swung. It has to go out some time.
-func lastBallast(minute []Sample) (gone site.Watts) {
-	var most site.Watts
+// lastBallast returns the most ballast that has burnt in the place of ended jobs while no job swung. It has to go out some time.
+func lastBallast(minute []Sample) (most site.Watts) {
 	for i := range minute {
-		if s := &minute[i]; s.load.swings() {
-			most = 0
-		} else {
-			most = max(most, s.Ballast)
-			gone = max(gone, most-s.Ballast)
+		if !minute[i].load.swings() {
+			most = max(most, minute[i].Ballast)
 		}
 	}
-	return gone
+	return most
 }
 
 // lastOf returns the samples of the last span.
