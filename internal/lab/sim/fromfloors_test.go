@@ -118,9 +118,6 @@ func TestNewAgentsFindTheSwingsThatTheFloorHides(t *testing.T) {
 			t.Fatal(err)
 		}
 		got, rise := run.Judge(), run.Power[len(run.Power)-1].DrawW-run.Power[10].DrawW
-		for i := 10; i < 4800; i += 300 {
-			print(int(run.Power[i].DrawW/1000), " ")
-		}
 		if !got.Held() || got.RawSwingUnits >= 3 || rise < least {
 			t.Errorf("with exchanges of %d W the draw rose by %.0f W in eight minutes: %v", exchange, rise, got.Promises)
 		}

@@ -29,6 +29,8 @@ const (
 	unshownWindows = 5
 	// noiseSwing is the part of the way from floor to peak under which a swing may be the sensors' noise.
 	noiseSwing = 0.05
+	// plainSwing is the part from which it cannot be a step of the limit either.
+	plainSwing = 0.15
 )
 
 // A fall is ballast that holds the place of ended jobs, under the default budget. That budget is 3 U of the jobs that are left,

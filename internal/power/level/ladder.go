@@ -8,6 +8,8 @@ package level
 const (
 	// ladderTakesS is the least time in which all the jobs are lifted, or let down again.
 	ladderTakesS = 60
+	// A ladder is worth its unequal speeds only for a climb of over ladderFrom budgets.
+	ladderFrom = 4
 	// ladderAhead is how many jobs are lifted at once whose limits still hide them.
 	ladderAhead = 2
 	// A job is lifted from −MostShift to MostShift as Offer.Ladder passes it by rungWidth.
@@ -17,7 +19,7 @@ const (
 // ladder returns Offer.Ladder.
 func (f *Feeder) ladder(r *round) float32 {
 	was, step := float64(f.offer.Ladder), r.elapsed/ladderTakesS
-	hidden := was > 0 || r.shownJobs < r.jobs/2
+	hidden := was > 0 || r.shownJobs < r.jobs/2 && f.anchor.afforded-f.band.top > ladderFrom*r.width
 	climbs := f.band.climbing && r.Limit == 0 && !r.Free && !r.returning() && f.band.sinceStart > Window.Seconds()
 	switch {
 	case !hidden || !climbs:

@@ -216,6 +216,8 @@ type Summary struct {
 	Unmetered int `wire:"32"`
 	// Swinging says that some job on the feeder swings by more than its sensors' noise.
 	Swinging bool `wire:"33"`
+	// PlainlySwinging says that one swings by more than a steady job can seem to, as its limit rises.
+	PlainlySwinging bool `wire:"44"`
 }
 
 // Bound names what holds a feeder's level down.

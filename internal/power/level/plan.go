@@ -323,7 +323,7 @@ func (f *Feeder) summarize(elapsed float64, d decision) {
 		Turnover:  f.turnover,
 		Swings:    site.Watts(s.swings),
 		Squares:   s.squares, Spans: s.spans, StartSquares: s.startSquares(f.steering.Shown),
-		Jobs: s.jobs, ShownJobs: s.shownJobs, Swinging: s.swinging,
+		Jobs: s.jobs, ShownJobs: s.shownJobs, Swinging: s.swinging, PlainlySwinging: s.plainlySwinging,
 		Lag:    s.mean(s.lead) + lease.Renewal/2,
 		Lowest: site.Watts(f.band.lowest - f.band.unseenRise), Highest: site.Watts(f.band.highest),
 		Ballast:   site.Watts(s.ballast),

@@ -57,7 +57,8 @@ type fleet struct {
 	hiddenSquares          float64 // what squares may lack of those jobs, because of their limits
 	localSquares           float64 // the part of squares from jobs that are not striped
 	jobs, shownJobs        float64 // as in Summary
-	lifted float64 // the jobs that are on the ladder, and have yet to show their whole swings
+	lifted                 float64 // the jobs that are on the ladder, and have yet to show their whole swings
+	plainlySwinging        bool    // as in Summary
 	swinging               bool    // as in Summary
 }
 
@@ -193,6 +194,7 @@ func (f *fleet) addSizes(b *bid) {
 	f.undrawn += n * float64(b.Undrawn)
 	f.swings += n * seen
 	f.swinging = f.swinging || seen > noiseSwing*span
+	f.plainlySwinging = f.plainlySwinging || seen > plainSwing*span
 	f.squares += size * seen * seen
 	f.largestSwing = max(f.largestSwing, float64(b.Size)*seen)
 	f.spans += size * span * span

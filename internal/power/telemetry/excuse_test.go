@@ -103,16 +103,20 @@ func TestReplacedJobsExcuseNoSwingOfAnother(t *testing.T) {
 	}
 }
 
+// A small job swings beside a large steady one.
 func TestNoFallIsExcusedThatBallastCouldHold(t *testing.T) {
-	for name, c := range map[string]struct{ before, after level.Summary }{
-		"a small job swings beside a large steady one": {
-			level.Summary{Running: 80_000, Squares: 1e6, Spans: 1e9, Swinging: true, Ballast: 9000},
-			level.Summary{Running: 60_000, Squares: 1e6, Spans: 1e9, Swinging: true},
-		},
-	}
-			if second == 1 {
-				s = elect(s)
-			}
+	before := level.Summary{Running: 80_000, Squares: 1e6, Spans: 1e9, PlainlySwinging: true, Ballast: 9000}
+	after := level.Summary{Running: 60_000, Squares: 1e6, Spans: 1e9, PlainlySwinging: true}
+	s := New()
+	for second, summary := range []level.Summary{before, after, after} {
+		at := epoch.Add(time.Duration(second) * time.Second)
+		s.Record(at, &wire.Telemetry{At: at, Nodes: 1, Draw: 50_000, Level: summary})
+		s.Sample(both[:1], 1, Limits{})
+		if allowed := s.Picture().Allowed.Ended; allowed != 0 {
+			t.Errorf("%v is allowed after %d s", allowed, second)
+		}
+		if second == 1 {
+			s = elect(s)
 		}
 	}
 }

@@ -130,7 +130,7 @@ func (f *feeder) sum() Feeder {
 		sum.Unmetered += w.plan.Unmetered
 		sum.Unused += w.plan.Unused
 		sum.Relief += w.plan.Relief
-		sum.load = sum.load.plus(load{w.plan.Running, w.plan.Undrawn, w.plan.Squares, w.plan.Spans, w.plan.StartSquares, w.plan.Swinging})
+		sum.load = sum.load.plus(load{w.plan.Running, w.plan.Undrawn, w.plan.Squares, w.plan.Spans, w.plan.StartSquares, w.plan.PlainlySwinging})
 	}
 	return sum
 }

@@ -63,7 +63,7 @@ func (a Allowances) sum() site.Watts { return a.Ended + a.Cap + a.Unseen + a.Ret
 type load struct {
 	peak    site.Watts
 	undrawn site.Watts // as in level.Summary
-	// These are as in level.Summary.
+	// These are as in level.Summary, and swinging is its PlainlySwinging.
 	squares, spans, startSquares float64
 	swinging                     bool
 }
