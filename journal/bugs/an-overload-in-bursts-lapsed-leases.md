@@ -21,6 +21,10 @@ These are live runs of 40 nodes with 64 jobs each, whose three controllers share
 
 The lapses that were left came with the feeder already at rest, when a controller with 6% of a core missed half of its rounds of pings. Such a server cannot carry its nodes at any pace.
 
+At 150%, the tool's whole run of those nodes had 87 lapses before the fix and 2 after it.
+
+**Left open.** One run of 2,000 ordinary nodes still had two bouts, the first of which came 9 s after the last lapse. That fits a feeder's being let go in a lull. A wait that doubles after each failed trial would make those rare, and there was no time to try it. `TestAnOverloadWithLongLullsCostsFewLeasesOnceItStands` shows it.
+
 **Cost.** Feeders go on resting for up to 8 s after an overload, where it was 2 s. Their jobs meanwhile run as under an equal cap.
 
 **Test.** `TestAnOverloadThatComesInBurstsCostsFewLeasesOnceItStands`. Without the fix it was seen to fail, with 138 of its 300 simulated nodes lapsed at once.

@@ -11,6 +11,7 @@ import (
 	"splay/internal/lab/record"
 	"splay/internal/lab/scenario"
 	"splay/internal/power/lease"
+	"splay/test/openbug"
 )
 
 const crowd = 300 // nodes
@@ -214,17 +215,30 @@ func TestAFullStandbyKeepsItsOwnNodes(t *testing.T) {
 	})
 }
 
-// A starved process collects its garbage every few seconds, and has half of its speed meanwhile. It keeps up in between.
-func TestAnOverloadThatComesInBurstsCostsFewLeasesOnceItStands(t *testing.T) {
-	t.Parallel()
+// lapsedInBursts returns the most nodes that have no lease once an overload of 150% stands. A starved
+// process collects its garbage every so often, and has half of its speed meanwhile. It keeps up in between.
+func lapsedInBursts(t *testing.T, every time.Duration) (most int) {
+	t.Helper()
 	for seed := 1; seed <= 2; seed++ {
 		w, controllers, full := crowded(t, seed, 40)
 		w.Starve(full*3/2, controllers...)
-		for at := 15 * time.Second; at < 39*time.Second; at += 4 * time.Second {
+		for at := 15 * time.Second; at < 39*time.Second; at += every {
 			w.At(at, func() { w.At(at+700*time.Millisecond, w.Starve(full*3/2, controllers...)) })
 		}
-		if most := lapsed(finish(t, w), 20, 40); most > crowd/50 {
-			t.Errorf("seed %d: %d nodes had no lease at once", seed, most)
-		}
+		most = max(most, lapsed(finish(t, w), 20, 40))
 	}
+	return most
+}
+
+func TestAnOverloadThatComesInBurstsCostsFewLeasesOnceItStands(t *testing.T) {
+	t.Parallel()
+	if most := lapsedInBursts(t, 4*time.Second); most > crowd/50 {
+		t.Errorf("%d nodes had no lease at once", most)
+	}
+}
+
+func TestAnOverloadWithLongLullsCostsFewLeasesOnceItStands(t *testing.T) {
+	t.Parallel()
+	most := lapsedInBursts(t, 12*time.Second)
+	openbug.Expect(t, "a feeder that is let go in a lull loses leases in the next burst", most > crowd/50, "%d nodes had no lease at once", most)
 }
