@@ -4,12 +4,14 @@ import (
 	"runtime"
 	"testing"
 
+	"splay/internal/base/site"
 	"splay/internal/cluster/genesis"
 	"splay/internal/cluster/state"
+	"splay/test/openbug"
 )
 
-// bytesToLowerOneRack counts the work of that by the memory that it takes.
-func bytesToLowerOneRack(t *testing.T, racks int) uint64 {
+// bytesToLower counts the work of lowering a limit by the memory that it takes.
+func bytesToLower(t *testing.T, racks int, limit string, watts site.Watts) uint64 {
 	g := sealedAndWired(racks)
 	g.Jobs = nil
 	s, err := genesis.Build(g)
@@ -18,7 +20,7 @@ func bytesToLowerOneRack(t *testing.T, racks int) uint64 {
 	}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	result, _ := s.Apply(&state.Command{LowerLimits: []state.LimitCap{{Name: "r0", Watts: 80_000}}})
+	result, _ := s.Apply(&state.Command{LowerLimits: []state.LimitCap{{Name: limit, Watts: watts}}})
 	runtime.ReadMemStats(&after)
 	if result.Refusal != nil {
 		t.Fatal(result.Refusal)
@@ -27,8 +29,13 @@ func bytesToLowerOneRack(t *testing.T, racks int) uint64 {
 }
 
 func TestAChangeOfOneRackCostsNoMoreOnALargerSite(t *testing.T) {
-	small, large := bytesToLowerOneRack(t, 20), bytesToLowerOneRack(t, 2000)
+	small, large := bytesToLower(t, 20, "r0", 80_000), bytesToLower(t, 2000, "r0", 80_000)
 	if large > 2*small {
 		t.Errorf("it takes %d kB with 20 racks, and %d kB with 2,000", small/1000, large/1000)
 	}
+}
+
+func TestAChangeOfEveryRackTakesNoLongerATurnOnALargerSite(t *testing.T) {
+	small, large := bytesToLower(t, 20, "site", 20*80_000), bytesToLower(t, 2000, "site", 2000*80_000)
+	openbug.Expect(t, "all the racks get their new slices in one turn", large > 2*small, "it takes %d kB with 20 racks, and %d kB with 2,000", small/1000, large/1000)
 }

@@ -59,7 +59,10 @@ func TestAChangeIsDecodedOnlyInItsTurn(t *testing.T) {
 		request.Header = http.Header{"Content-Type": {"application/json"}, "Authorization": {"Bearer " + s.Cluster.Sign(auth.Founder)}}
 		transport := client.Transport(s.TLS())
 		defer transport.CloseIdleConnections()
-		response := must(transport.RoundTrip(request))
+		response, err := transport.RoundTrip(request)
+		if err != nil {
+			t.Fatal(err)
+		}
 		defer response.Body.Close()
 		return response.StatusCode
 	}
