@@ -9,3 +9,5 @@
 **Cost.** A silent node whose own cards have failed counts for both, so a cap with no room to spare can be called not in force until it is heard.
 
 **Test.** `TestACapIsNotKeptBesideFailedCardsAndAnotherFeedersSilentNode`, which fails without the fix.
+
+**A gap in the search.** `TestLimitSearch` did not catch either of two planted bugs that call a curtailment met falsely. One of them called every curtailment met, and ran for 70 s. Why is not known, so that search is no evidence about that answer, and neither bug is kept.
