@@ -48,3 +48,19 @@ A real card may instead finish its work at full power and then wait, which would
 | The first jobs swing little. | Taking new jobs to be gentle [cost ordinary sites 0.09 of their goodput, and left 6.0 U](swings-that-stay-open.md). |
 | Jobs dip while they compute. | The draw cannot tell a dip from an exchange. Going by the shallowest step would make healthy sites burn, so it needs another source of readings. |
 | Very quick jobs take a checkpoint. | Readiness for the deepest rest [mended one seed, and made eight worse](swings-that-stay-open.md). |
+
+## Measured after the drains were mended
+
+These rows were run again on 35a30e8c, and no fix was tried for them.
+
+| row | seeds over the budget | worst | what the trace shows |
+|---|---|---|---|
+| The last jobs of a drain | 13 of 14 | 21 U | The draw rises by 3 to 4 kW just after the last end, when 3 U is 0.6 kW. |
+| Hundreds of jobs end at once | 5 of 7 | 3.95 U | It dips by 55 kW for the 0.2 s before the stand-ins act. |
+| Large ends on slow cards | 6 of 50 | 1.11 budgets | |
+| A slow sweep on small feeders | 1 of 7 | 3.10 U | |
+| A sweep resumes beside quick jobs | 4 of 7 | 3.99 U | |
+
+A least draw that follows each compute phase would make an end need no write, and is the next thing to try for the first two.
+
+Of 75 generated sites that drain, the referee failed none on 35a30e8c, nor part of the way through [the fixes for drains](bugs/drain-of-many-feeders-passes-the-swing.md). With no allowance for ends, three and then five passed 3 U, by up to 4.2 U. Ballast was 23% of their energy both times.
