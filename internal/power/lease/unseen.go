@@ -72,10 +72,11 @@ func (s *Steward) noteUnseen(now mono.Time, book *Book, loads []Load) (changes [
 	for i := range book.Feeders {
 		most += book.besideUnseen(&book.Feeders[i], loads[i].unseen(&book.Feeders[i]))
 	}
+	floors := book.Floors()
 	for i := range book.Feeders {
 		page, n := &book.Feeders[i], &s.notes[i]
 		noted, watts := page.Unseen.Watts, loads[i].unseen(page)
-		fits := most <= book.Cap && (page.Cap == 0 || book.besideUnseen(page, watts) <= page.Cap)
+		fits := !holdsBack(most, book.Ordered(), floors) && !holdsBack(book.besideUnseen(page, watts), page.Ordered(), page.Floors)
 		if fits || noted == 0 && !book.cutWaits(page) {
 			watts = 0
 		}
@@ -86,6 +87,12 @@ func (s *Steward) noteUnseen(now mono.Time, book *Book, loads []Load) (changes [
 		}
 	}
 	return changes
+}
+
+// holdsBack reports whether a possible draw keeps an ordered cap from being confirmed. A cap under
+// the floors never is. Like a curtailment it is met by the grants or by the draw, and waits for nothing here.
+func holdsBack(draw, ordered, floors site.Watts) bool {
+	return ordered != 0 && ordered >= floors && draw > ordered
 }
 
 // CutWaits reports whether a lower cap over a feeder has yet to come into force.
