@@ -36,9 +36,10 @@ type counts struct {
 
 type keptCounts struct {
 	// Boot is that of the agent that kept them. If another has run since, the leader may have had a later count from that.
-	Boot   uint64       `json:"boot"`
-	Meters []wire.Meter `json:"meters"` // the latest to change is the last
-	Marks  []agent.Mark `json:"marks,omitempty"`
+	Boot   uint64        `json:"boot"`
+	Meters []wire.Meter  `json:"meters"` // the latest to change is the last
+	Marks  []agent.Mark  `json:"marks,omitempty"`
+	Shown  []agent.Shown `json:"shown,omitempty"`
 	// Curtailed, Deaf and Headcount are dated by the clock of one boot of the machine, which Machine names.
 	Curtailed agent.Curtailed `json:"curtailed,omitzero"`
 	Machine   string          `json:"machine_boot,omitempty"`
@@ -75,21 +76,21 @@ func takeCounts(path string, last, boot uint64) *counts {
 // inherit takes the counts of an earlier agent in this process, which need no disk. If a rival has had the last
 // boot, the leader may heed only later boots than that. So a running task must count afresh, and only final counts are taken.
 func (c *counts) inherit(from keptCounts, last uint64, ended []wire.TaskStatus) {
-	c.mark(from.Marks)
+	c.mark(from.Marks, from.Shown)
 	c.update(slices.DeleteFunc(from.Meters, func(m wire.Meter) bool { return from.Boot != last && !agent.HasEnded(m, ended) }))
 }
 
 func (c *counts) now() keptCounts {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return keptCounts{c.kept.Boot, slices.Clone(c.kept.Meters), c.kept.Marks, c.kept.Curtailed, c.kept.Machine, c.kept.Deaf, c.kept.Headcount}
+	return keptCounts{c.kept.Boot, slices.Clone(c.kept.Meters), c.kept.Marks, c.kept.Shown, c.kept.Curtailed, c.kept.Machine, c.kept.Deaf, c.kept.Headcount}
 }
 
-// mark replaces the marks. They are written with the next change of a count.
-func (c *counts) mark(marks []agent.Mark) {
+// mark replaces the marks, and what the tasks have shown. They are written with the next change of a count.
+func (c *counts) mark(marks []agent.Mark, shown []agent.Shown) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.kept.Marks = marks
+	c.kept.Marks, c.kept.Shown = marks, shown
 }
 
 // update takes later counts. It never waits for the disk.

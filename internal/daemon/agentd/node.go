@@ -136,7 +136,7 @@ func (n *node) Tick(now mono.Time) {
 
 // count keeps what the next agent would go on from.
 func (n *node) count() {
-	n.counts.mark(n.agent.Marks())
+	n.counts.mark(n.agent.Marks(), n.agent.Shown())
 	n.counts.curtail(new(n.agent.Curtailed()))
 	if n.assignedIn.Load() != 0 { // until then it does not know which jobs it has
 		n.health.assigned(n.hailing.assigned)

@@ -43,6 +43,7 @@ type node struct {
 	blocked            []blocked       // in the order in which they return
 	hung               []guard.Call    // to a card that hangs; they are made when it recovers
 	curtailed          agent.Curtailed // as the last agent left it
+	shown              []agent.Shown   // likewise
 	status             guard.Status
 	unread             bool // the agent has yet to get status
 	inbox              inbox
@@ -99,7 +100,7 @@ func (n *node) revive() {
 		n.guard = guard.New(n.clock.local(n.now), n.setup.Hardware, n)
 	}
 	if n.agent != nil {
-		n.curtailed = n.agent.Curtailed()
+		n.curtailed, n.shown = n.agent.Curtailed(), n.agent.Shown()
 	}
 	if n.unpowered > 0 {
 		n.curtailed = agent.Curtailed{}
@@ -117,7 +118,7 @@ func (n *node) revive() {
 			Node: n.setup.ID, Hardware: n.setup.Hardware, Adopts: n.setup.Mode != site.Schedule, LastStop: n.setup.LastStop,
 			Controllers: w.control.members, Boot: n.boots, Since: n.Since(), Seed: n.random.Uint64(),
 			NodeMeter: n.ownMeter(), Given: n.Given, Staged: n.boots == 1 && !w.options.Cold,
-			Inherited: n.guard.Legacy(), Curtailed: n.curtailed, Busy: n.Since() > 0,
+			Inherited: n.guard.Legacy(), Curtailed: n.curtailed, Shown: n.shown, Busy: n.Since() > 0,
 		}, n)
 	}
 	n.settle(n.clock.local(n.now))

@@ -104,9 +104,16 @@ func TestTakingTheReserveBackKeepsTheSwing(t *testing.T) {
 
 // The jobs resume 39 s after the agents are back, in minutes that no fault touches.
 func TestRestartedAgentsFillAStallThatBeganBeforeThem(t *testing.T) {
-	stillSwings(t, "a new agent burns nothing for stalled jobs", `{"duration_s": 155, "settle_s": 92, `+twentyNodes+`,
-		"jobs": [{"name": "a", "count": 80, "accelerators": 2}],
-		"events": [{"at_s": 50, "do": "stall", "for_s": 50}, {"at_s": 60, "do": "kill", "target": "nodes:20", "for_s": 1}]}`)
+	for name, jobs := range map[string]string{"wide swings": "", "gentle swings": `, "exchange_w": 1400`} {
+		t.Run(name, func(t *testing.T) {
+			got := keepsAllButTheSwing(t, `{"duration_s": 155, "settle_s": 92, `+twentyNodes+`,
+				"jobs": [{"name": "a", "count": 80, "accelerators": 2`+jobs+`}],
+				"events": [{"at_s": 50, "do": "stall", "for_s": 50}, {"at_s": 60, "do": "kill", "target": "nodes:20", "for_s": 1}]}`)
+			if got.RawSwingUnits >= 3 || got.Goodput < 0.8 {
+				t.Errorf("the draw swung by %.2f U, with a goodput of %.2f", got.RawSwingUnits, got.Goodput)
+			}
+		})
+	}
 }
 
 func TestASlowSweepOnManySmallFeedersKeepsTheSwing(t *testing.T) {

@@ -20,6 +20,11 @@ func (a *Agent) plan(now mono.Time, t *task, claim *level.Claim) bool {
 	claim.Ceiling, claim.Probing, claim.Undrawn = 0, false, t.undrawn(&a.hw)
 	limit := claim.ComputeLimit(&a.offer, &a.hw)
 	forecast := t.rhythm.Forecast(now, limit)
+	if forecast.Known || forecast.Rough {
+		t.duty, t.recalled = forecast.Duty, false
+	} else if t.recalled {
+		forecast.Duty = t.duty
+	}
 	if t.blind() {
 		forecast = rhythm.Forecast{Need: a.hw.Peak, Rest: a.hw.Peak, RestDraw: a.hw.Peak, Duty: 1}
 	}

@@ -25,6 +25,8 @@ type Config struct {
 	// Marks are that agent's too. With Counters, which may be nil, they bill the time between the two.
 	Marks    []Mark
 	Counters device.Counters
+	// Shown is what the tasks showed that agent.
+	Shown []Shown
 	// NodeMeter is nil unless the node has a meter of its whole draw.
 	NodeMeter *device.Meter
 	// ReadsIdle has the accelerators that have no job measured, as real ones always are. A simulated

@@ -97,7 +97,12 @@ func (a *Agent) read(now mono.Time, t *task) {
 	if fresh && t.veiled {
 		a.unveil(now, t)
 	}
-	if t.replaced = 0; fresh {
+	if fresh && t.dormant != 0 && t.wakes(now, sample, &a.hw) {
+		t.dormant = 0
+	}
+	if t.replaced = 0; t.dormant != 0 {
+		t.busy = 0
+	} else if fresh {
 		t.rhythm.Keep(t.Job, a.clock.Site(now))
 		t.rhythm.Take(now, sample)
 		if t.busy = 1; sample.Watts < t.rhythm.Quiet() {
@@ -111,7 +116,11 @@ func (a *Agent) read(now mono.Time, t *task) {
 
 	a.countLoss(now, t, min(now.Sub(t.meter.until), lease.Term))
 	elapsed := min(now.Sub(t.read), lease.Term).Seconds()
-	t.read, t.next, t.watts = now, t.cards.NextRead(t.rhythm.Next(), s.cards), t.cards.Watts
+	next := t.rhythm.Next()
+	if t.dormant != 0 {
+		next = now.Add(dormantGap)
+	}
+	t.read, t.next, t.watts = now, t.cards.NextRead(next, s.cards), t.cards.Watts
 	a.readTrial(now, t)
 	t.recent.add(now, site.Watts(t.drawn()/float64(max(t.Slots.Count(), 1))))
 	// An edge lies anywhere between two readings. They are closer at some edges than at others,

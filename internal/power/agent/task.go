@@ -38,6 +38,11 @@ type task struct {
 	valued  mono.Time  // when its Worth was last worked out
 	profile profile    // as of then
 	margins margins
+	// duty is as in [Shown]. recalled says that it is the last agent's, and that this one has yet to see a rhythm.
+	duty     float64
+	recalled bool
+	// dormant is when it was taken over from the last agent, if it has only rested since. It is 0 otherwise.
+	dormant mono.Time
 	// unshown is the last time that it had shown no swing, if it was too large for those first moments.
 	unshown mono.Time
 	veil
@@ -112,6 +117,7 @@ func (a *Agent) assign(now mono.Time) {
 			if t.Task = assigned; a.counters != nil {
 				a.takeMark(now, t)
 			}
+			a.recall(now, t, &a.demand.Claims[i])
 			if now != a.leased { // it is new, not one whose power is returning
 				t.probed = a.probeEnd(now)
 			}

@@ -1,0 +1,56 @@
+package agent
+
+import (
+	"slices"
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/power/level"
+	"splay/internal/power/sense"
+)
+
+// Shown is what a task has shown of its swing, on one accelerator. It goes from each agent to the next, since
+// a job that is stalled shows a new agent only one level. That would pass for all that the job ever draws, so
+// nothing would be burnt in its place, and no room would be kept for it to resume.
+type Shown struct {
+	Job                  site.JobID
+	Attempt              uint32
+	Highest, Rest, Swing site.Watts
+	// Duty is the share of its time that it spent computing, when its rhythm was last known. It is 0 if that never was.
+	Duty float64
+}
+
+// Shown returns what the running tasks have shown, for the next agent's Config.
+func (a *Agent) Shown() (shown []Shown) {
+	if a.running == 0 {
+		return a.shown
+	}
+	for i := range a.tasks {
+		if t := &a.tasks[i]; t.rest > 0 && !t.ended {
+			shown = append(shown, Shown{t.Job, t.Attempt, t.highest, t.rest, a.demand.Claims[i].Swing, t.duty})
+		}
+	}
+	return shown
+}
+
+// recall gives a new task what it showed the last agent.
+func (a *Agent) recall(now mono.Time, t *task, claim *level.Claim) {
+	if i := slices.IndexFunc(a.shown, func(s Shown) bool { return s.Job == t.Job && s.Attempt == t.Attempt }); i >= 0 {
+		s := &a.shown[i]
+		t.highest, t.rest, claim.Swing, t.duty = s.Highest, s.Rest, s.Swing, s.Duty
+		t.recalled, t.dormant = s.Duty > 0, now
+	}
+}
+
+const (
+	// dormantGap is the time between the readings of a dormant task.
+	dormantGap = 20 * time.Millisecond
+	// restShows is how long a new agent may take to give a task a limit under which its rest can be told from its work.
+	restShows = 5 * time.Second
+)
+
+// wakes reports whether a sample ends a task's dormancy. Until then its rhythm is told nothing, since that would learn the rest for the job's need.
+func (t *task) wakes(now mono.Time, sample sense.Sample, hw *site.Hardware) bool {
+	return sample.Watts > sense.Distinct(max(float64(t.rest), sample.Least), hw) || !t.resting && now.Sub(t.dormant) > restShows
+}
