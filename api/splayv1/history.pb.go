@@ -361,7 +361,9 @@ type HistoryPoint struct {
 	SilentNodes uint32  `protobuf:"varint,6,opt,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
 	UnheardW    float64 `protobuf:"fixed64,7,opt,name=unheard_w,json=unheardW,proto3" json:"unheard_w,omitempty"`
 	// How much time the readings cover.
-	MeasuredS     float64 `protobuf:"fixed64,8,opt,name=measured_s,json=measuredS,proto3" json:"measured_s,omitempty"`
+	MeasuredS float64 `protobuf:"fixed64,8,opt,name=measured_s,json=measuredS,proto3" json:"measured_s,omitempty"`
+	// How much of it the low and the mean rest on; 0 if they have only readings to which silent nodes could add over 2%.
+	WellHeardS    float64 `protobuf:"fixed64,9,opt,name=well_heard_s,json=wellHeardS,proto3" json:"well_heard_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -448,6 +450,13 @@ func (x *HistoryPoint) GetUnheardW() float64 {
 func (x *HistoryPoint) GetMeasuredS() float64 {
 	if x != nil {
 		return x.MeasuredS
+	}
+	return 0
+}
+
+func (x *HistoryPoint) GetWellHeardS() float64 {
+	if x != nil {
+		return x.WellHeardS
 	}
 	return 0
 }
@@ -1232,7 +1241,7 @@ const file_splay_v1_history_proto_rawDesc = "" +
 	"\x04gaps\x18\x06 \x03(\v2\x11.splay.v1.StretchR\x04gaps\x12.\n" +
 	"\x04next\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\x04next\x122\n" +
 	"\x06oldest\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\x06oldest\x12,\n" +
-	"\x03now\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\x03now\"\xf5\x01\n" +
+	"\x03now\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\x03now\"\x97\x02\n" +
 	"\fHistoryPoint\x12*\n" +
 	"\x02at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12\x13\n" +
 	"\x05low_w\x18\x02 \x01(\x01R\x04lowW\x12\x15\n" +
@@ -1242,7 +1251,9 @@ const file_splay_v1_history_proto_rawDesc = "" +
 	"\fsilent_nodes\x18\x06 \x01(\rR\vsilentNodes\x12\x1b\n" +
 	"\tunheard_w\x18\a \x01(\x01R\bunheardW\x12\x1d\n" +
 	"\n" +
-	"measured_s\x18\b \x01(\x01R\tmeasuredS\"\xaf\x01\n" +
+	"measured_s\x18\b \x01(\x01R\tmeasuredS\x12 \n" +
+	"\fwell_heard_s\x18\t \x01(\x01R\n" +
+	"wellHeardS\"\xaf\x01\n" +
 	"\x18ListHistorySeriesRequest\x127\n" +
 	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +

@@ -1237,6 +1237,7 @@ HistoryPoint = TypedDict("HistoryPoint", {
     "silent_nodes": "int",
     "unheard_w": "float",
     "measured_s": "float",
+    "well_heard_s": "float",
 }, total=False)
 Stretch = TypedDict("Stretch", {
     "series": "str",

@@ -222,8 +222,10 @@ func TestOnlyTheEmptiestNodesAreKeptUntilTheyProveAWrongGuess(t *testing.T) {
 }
 
 func TestNodesAndJobsOfTheLastReleaseAreNotHeldToRequests(t *testing.T) {
-	r := newRig(t, 1, 8, 1)
+	r := emptyRig(t)
 	r.shape = state.Even
+	r.state.SetVersion(state.V3)
+	r.SetAlive(r.apply(state.Command{Enrol: &state.NodeSpec{Name: "a", Hardware: site.Hardware{Accelerators: 8, Peak: 2000, Floor: 600}}}).Node, true)
 	modern := state.Spec{Accelerators: 1, MilliCPUs: 12_000, Reserves: true}
 	r.await(r.add(modern, time.Minute), time.Second, nil)
 	r.await(r.add(modern, time.Minute), time.Second, nil)

@@ -83,8 +83,12 @@ function summaryTiles({ points, gaps, from = "", to = "", now = "", oldest, step
   });
   if (points.length === 0) return [recorded];
   const highest = points.reduce((a, b) => (b.high_w > a.high_w ? b : a));
-  const lowest = points.reduce((a, b) => (b.low_w < a.low_w ? b : a));
-  const mean = points.reduce((sum, point) => sum + point.mean_w * point.measured_s, 0) / measured;
+  const wellHeard = points.filter((point) => point.well_heard_s > 0);
+  const counted = wellHeard.length > 0 ? wellHeard : points;
+  const weight = (/** @type {pb.HistoryPoint} */ point) => point.well_heard_s || point.measured_s;
+  const lowest = counted.reduce((a, b) => (b.low_w < a.low_w ? b : a));
+  const mean =
+    counted.reduce((sum, point) => sum + point.mean_w * weight(point), 0) / counted.reduce((sum, point) => sum + weight(point), 0);
   const lacks = points.some((point) => point.silent_nodes > 0) ? ", which leaves out silent nodes" : "";
   const when = (/** @type {pb.HistoryPoint} */ { at = "", silent_nodes: silent }) =>
     `${step > 1 ? `in the ${span(step)} from` : "at"} ${moment(Date.parse(at))}${silent > 0 ? ", with some nodes silent" : ""}`;

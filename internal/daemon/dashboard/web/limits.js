@@ -72,7 +72,9 @@ function swing({ telemetry: t }) {
   return {
     value: watts(t.swing_w),
     bar: meter(["draw", t.swing_w / t.swing_bound_w]),
-    note: t.returning ? "power is returning: no bound applies" : `the budget is ${watts(t.swing_budget_w)} a minute${allowed}${heardOnly(t)}`,
+    note: t.returning
+      ? "power is returning: no bound applies"
+      : `the budget is ${watts(t.swing_budget_w)} a minute${allowed}${heardOnly(t)}`,
     tone: t.swing_w > t.swing_bound_w && !t.returning ? "bad" : "",
   };
 }
