@@ -30,7 +30,7 @@ const (
 	// MaxSize is the size of the largest part. A message that is no longer needs no parts.
 	MaxSize = headSize + maxPiece
 	// MaxMessage is the size of the longest message.
-	MaxMessage = 1 << 20
+	MaxMessage = 3 << 19
 
 	headSize = 12
 	// indexes is more than the parts of any message.
