@@ -80,6 +80,20 @@ func (o outlook) crowds() bool {
 	})
 }
 
+// spreads reports whether a division has a node for each member. They may need that, as for a port of the host.
+func (o outlook) spreads(d division) bool {
+	perNode := o.claim.PerNode
+	return perNode == 0 || !slices.ContainsFunc(o.survey.cells, func(c *cell) bool {
+		apart := -c.promised
+		for _, size := range o.stocks[c.index].free {
+			if size >= perNode {
+				apart += perNode
+			}
+		}
+		return d[c.index] > max(apart, 0)
+	})
+}
+
 // divide finds cells that have both accelerators and watts for up to count of the gang's. It fills those with most watts left first.
 func (o outlook) divide(count int) division {
 	free, watts := make([]int, len(o.survey.cells)), make([]site.Watts, len(o.survey.cells))

@@ -97,7 +97,7 @@ func (o outlook) search() (_ choice, possible bool) {
 func (o outlook) ways() iter.Seq[choice] {
 	return func(yield func(choice) bool) {
 		if o.claim.Divisible && o.crowds() {
-			if c, ok := o.divided(); ok && !yield(c) {
+			if c, ok := o.divided(); ok && o.spreads(c.division) && !yield(c) {
 				return
 			}
 		}

@@ -5,6 +5,7 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
+	"splay/internal/power/wire"
 )
 
 // TooLate returns a curtailment that could not be met if the commands of a placed job began only now. The job may have been let start
@@ -16,7 +17,7 @@ func TooLate(now site.Time, s *state.State, job *state.Job) (_ state.Shedding, l
 	p := New(now, s, World{})
 	end := now.Add(min(job.TimeLimit, state.MaxAhead) + job.GracePeriod() + job.StartWindow())
 	for o := range p.cases() {
-		if o.outlasts(end) || !slices.ContainsFunc(job.Placement, func(piece state.Piece) bool { return p.liesBeneath(piece, o) }) {
+		if o.outlasts(end) || !slices.ContainsFunc(job.Placement, func(piece state.Piece) bool { return p.weighsOn(now, o, job, piece) }) {
 			continue
 		}
 		room := o.line(now) - o.lowest() + o.Ending + o.sheddable(now, job)
@@ -28,4 +29,14 @@ func TooLate(now site.Time, s *state.State, job *state.Job) (_ state.Shedding, l
 		}
 	}
 	return state.Shedding{}, false
+}
+
+// weighsOn reports whether the lowest draw under a curtailment would be lower without a placed piece of a job.
+func (p *Plan) weighsOn(now site.Time, o *Outlook, job *state.Job, piece state.Piece) bool {
+	if !p.liesBeneath(piece, o) {
+		return false
+	}
+	node := p.state.Node(piece.Node)
+	keepsAwake := func(task wire.Task) bool { return task.Job != job.ID && p.stays(now, o, p.state.Job(task.Job)) }
+	return piece.Slots != 0 || node.Wakes() > 0 && !slices.ContainsFunc(node.Assignment.Tasks, keepsAwake)
 }

@@ -22,3 +22,14 @@ func TestAJobIsTooLateOnceItsLimitWouldEndInACurtailment(t *testing.T) {
 		}
 	}
 }
+
+func TestAJobThatAddsNothingIsNeverTooLate(t *testing.T) {
+	r := newRig(t)
+	r.run(state.Spec{Accelerators: 8})
+	r.order(state.Interval{Watts: 1000, In: 10 * time.Minute})
+	bare := &state.Job{ID: 2, Spec: state.Spec{TimeLimit: 2 * time.Minute}}
+	bare.Started, bare.Placement = r.now, []state.Piece{{Node: 1}}
+	if _, late := TooLate(r.now.Add(9*time.Minute), r.State, bare); late {
+		t.Error("it is blamed for another job's watts")
+	}
+}

@@ -163,8 +163,15 @@ func (b bounds) homeCheck(home string, written func() (total int64, known bool),
 		}
 		// This look may lie in a pause between two files, so the watch lasts until the task has written again.
 		atFirst, _ := written()
-		for round := 1; !seen(home, began.Add(-time.Second-policeEvery)); round++ {
+		round := 1
+		for ; !seen(home, began.Add(-time.Second-policeEvery)); round++ {
 			if now, known := written(); !known || now-atFirst > grown/2 || round == longestWatch {
+				return ""
+			}
+		}
+		if round > 1 { // it may have made room meanwhile, or be writing only a little
+			time.Sleep(policeEvery)
+			if free, _ := diskRoom(home); free >= b.DiskReserve || treeBytes(home) < size+min(grown/2, b.LargeHome/16) {
 				return ""
 			}
 		}

@@ -43,6 +43,17 @@ func processorTime() time.Duration {
 	return time.Duration(ticks) * tick
 }
 
+// settled reads a task's processor time again while it seems to have fallen. A look misses the whole
+// time of a process that is collected during it, and the next would charge that a second time.
+func settled(last time.Duration, read func() time.Duration) time.Duration {
+	const looks = 5
+	total := read()
+	for look := 1; total < last && look < looks; look++ {
+		total = max(total, read())
+	}
+	return total
+}
+
 // throttle freezes the task whenever it has used more than its processors allow, until it has made up for that or empty is closed.
 // It saves up no more than one period's time. No freeze is long, so that a signal is never kept from the task.
 func (l *launch) throttle(empty <-chan struct{}) {
@@ -56,7 +67,7 @@ func (l *launch) throttle(empty <-chan struct{}) {
 			return
 		case <-time.After(pause):
 		}
-		now, total := time.Now(), processorTime()
+		now, total := time.Now(), settled(used, processorTime)
 		debt = max(debt+total-used-allowance(now.Sub(looked)), -allowance(period))
 		looked, used, pause = now, total, min(max(tick, 50*time.Since(now)), period)
 		if debt > allowance(period) {

@@ -68,7 +68,7 @@ func (c *Controller) claim(w entry, p *part, started int) *pb.Claim {
 	}
 	claim.Gpus, claim.GpusPerNode, claim.Even = size(started+p.gpus), size(p.perPod), !p.uneven
 	claim.Pools, claim.Racks, claim.AllowedNodes = reach.pools, reach.racks, reach.allowed
-	claim.Divisible = c.divisible(w)
+	claim.Divisible = !p.uneven && c.divisible(w) // no pods might add up to a part of an uneven one
 	return claim
 }
 
