@@ -79,6 +79,7 @@ type judge struct {
 	// calm is since when all the controllers have run and all the machines that are on have been heard, and dark since when no controller has run.
 	calm, dark time.Duration
 	broken     error
+	badRise    error
 }
 
 func (h *hall) drawBounds() {
@@ -163,6 +164,11 @@ func (h *hall) inForce(b *bound, watts float64, asked time.Duration, by string) 
 // loosen is for an order that is about to be given.
 func (h *hall) loosen(b *bound, watts float64) {
 	b.ordered = max(b.ordered, watts)
+	for _, m := range h.machines {
+		if room := m.request.room; room != nil {
+			room[b] = max(room[b], watts)
+		}
+	}
 	for i := range h.promises {
 		if p := &h.promises[i]; p.bound == b && !p.curtailment {
 			p.watts = max(p.watts, watts)

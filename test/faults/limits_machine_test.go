@@ -42,6 +42,11 @@ type machine struct {
 	knownBad, roomMade  time.Duration
 	lastSilent, started time.Duration
 
+	// deaf says that its first card takes every limit and may draw its peak all the same.
+	deaf bool
+	// request is its latest for a higher floor.
+	request riseRequest
+
 	// busy says that an operator is at work on it, and calling that its daemon is in a call.
 	busy, calling bool
 }
@@ -145,7 +150,7 @@ func (m *machine) attend(a actor) {
 }
 
 func (m *machine) seenBad(a actor) bool {
-	return m.bad && (m.toldBad || a.Inspect(m.index).Guard.Bad&1 != 0)
+	return m.deaf || m.bad && (m.toldBad || a.Inspect(m.index).Guard.Bad&1 != 0)
 }
 
 func (m *machine) report(a actor) {
@@ -277,6 +282,7 @@ func (m *machine) changeMode(a actor, mode site.Mode) bool {
 	m.foreign, m.rising, m.Hardware = 0, true, a.scenario.Hardware()
 	a.Refit(m.index, m.Setup)
 	err := errNoAnswer
+	m.askToRise(a)
 	for err != nil && !refused(err) {
 		a.sleep(200 * ms)
 		_, err = call(a, m, pb.SplayClient.Enrol, m.enrolment(a, mode))
@@ -289,6 +295,7 @@ func (m *machine) changeMode(a actor, mode site.Mode) bool {
 	}
 	if m.rising, m.Hardware = false, inMode(m.Hardware, m.Mode); m.Mode == site.Shadow && err == nil {
 		m.foreign = machinePeak
+		m.judgeRise(a, machinePeak)
 	}
 	a.Refit(m.index, m.Setup)
 	start()
@@ -443,6 +450,7 @@ func (m *machine) reinstall(a actor, meanwhile func()) {
 
 func (m *machine) enrolAfresh(a actor, remove func() bool, on func()) {
 	request := m.enrolment(a, site.Schedule)
+	m.askToRise(a)
 	for request.Secret = "the secret is " + a.key(); ; a.sleep(500 * ms) {
 		answer, err := ask(a, pb.SplayClient.Enrol, request)
 		if a.say("enrol %s: %v", m.name, err); err == nil {
@@ -456,6 +464,7 @@ func (m *machine) enrolAfresh(a actor, remove func() bool, on func()) {
 		}
 	}
 	m.note(a, "new nodes")
+	m.judgeRise(a, machineFloor)
 	a.Refit(m.index, m.Setup)
 	on()
 }

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -22,6 +23,7 @@ import (
 //	limits_judge_test.go     the building, and what has been promised of it
 //	limits_operator_test.go  the orders, the restores and the controllers' faults
 //	limits_machine_test.go   what befalls a machine, and what its daemon then says
+//	limits_rises_test.go     the judge of each floor that rises, and trials that crowd those
 //	limits_api_test.go       how they all reach the API
 func TestLimitSearch(t *testing.T) {
 	mustHappen := []string{
@@ -74,7 +76,9 @@ type hall struct {
 	visiting sync.Mutex
 }
 
-func runHall(t *testing.T, trial *trial) error {
+func runHall(t *testing.T, trial *trial) error { return runHallWith(t, trial, actor.direct) }
+
+func runHallWith(t *testing.T, trial *trial, direct func(actor)) error {
 	keyring()
 	h := &hall{trial: trial, founding: 1, unlucky: trial.seed%4 == 0}
 	synctest.Test(t, func(t *testing.T) {
@@ -82,7 +86,7 @@ func runHall(t *testing.T, trial *trial) error {
 		h.lifetime, end = context.WithCancel(t.Context())
 		h.build()
 		time.Sleep(time.Until(time.Unix(0, int64(h.SiteTime()))))
-		h.spawn(actor.direct)
+		h.spawn(direct)
 		h.spawn(actor.poll)
 		for _, m := range h.machines {
 			h.spawn(m.attend)
@@ -90,7 +94,7 @@ func runHall(t *testing.T, trial *trial) error {
 		for h.Now() < hallTime && h.broken == nil {
 			time.Sleep(lookEvery)
 			h.RunUntil(h.Now() + lookEvery)
-			h.broken = h.Err()
+			h.broken = errors.Join(h.Err(), h.badRise)
 			h.judgeDraw()
 		}
 		end()

@@ -190,13 +190,10 @@ func (s *State) followFloor(old, node *Node) {
 
 // followFloors ends a command.
 func (s *State) followFloors() {
-	moved := s.redivide || s.changes.Slices
 	if s.redivide {
 		s.divide(false)
 	}
-	if moved {
-		s.endWaits()
-	}
+	s.endWaits()
 }
 
 // limitOrders returns the arguments of [wiring.Tree.Divide] that say what each limit may carry.

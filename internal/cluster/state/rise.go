@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"splay/internal/base/site"
+	"splay/internal/power/curtail"
 	"splay/internal/power/wiring"
 )
 
@@ -13,14 +14,16 @@ import (
 // No grant can take those watts back, so each bound on the draw must have room for them first:
 //
 //	                  the rise is refused by        and is not Covered until
-//	a cap             [lease.Book.Enrol]            the charges have fallen
+//	a cap             [State.passesCap]             the charges have fallen, and no accelerator that has failed since is in the way
 //	the outage cap    [State.passesOutageCap]       the allocations have fallen
 //	a named limit     [State.passesLimit]           the neighbours have confirmed lower ceilings
 //	a curtailment     [State.passesCurtailment]     that is so for the cap or the limit that it lowers
 //
+// Each counts the other nodes at [Exposure.Always], and during a restore adds what is [State.unrecorded].
+//
 // A node that draws the watts already, or will whatever the answer is, is only counted. To refuse it would hide them.
 
-// Awaits says that the named limits are not yet known to have room for a node's floor.
+// Awaits says that the named limits or the caps are not yet known to have room for a node's floor.
 type Awaits uint8
 
 // What a node awaits. One that awaits its first floor has never had a ceiling.
@@ -39,7 +42,7 @@ func (s *State) enrolWithRoom(c *Command) Result {
 	known := s.NodeByName(c.Enrol.Name)
 	rises := s.asksToRise(known, c)
 	if rises && !c.Regardless {
-		if refusal := first(s.unwired(c.Enrol), s.noRoom(known, c.Enrol), s.unseals(c.Enrol), s.hastensRamp(known, c.Enrol)); refusal != nil {
+		if refusal := first(s.unwired(c.Enrol), s.noRoom(known, c.Enrol), s.unlistedMachines(), s.unseals(c.Enrol), s.hastensRamp(known, c.Enrol)); refusal != nil {
 			return Result{Refusal: refusal}
 		}
 	}
@@ -50,6 +53,10 @@ func (s *State) enrolWithRoom(c *Command) Result {
 	switch {
 	case result.Refusal == nil && rises:
 		s.awaitRoom(s.Node(result.Node), known == nil)
+	case result.Refusal == nil && s.mayAskForShadow(known, c):
+		if node := s.Node(result.Node); s.noRoom(node, &node.NodeSpec) != nil {
+			s.awaitHigherFloor(node)
+		}
 	case result.Refusal != nil && c.Regardless && s.version >= V4:
 		s.countUnlimited(known, c.Enrol)
 	}
@@ -86,13 +93,21 @@ func (s *State) asksToRise(known *Node, c *Command) bool {
 	return c.Enrol.Hardware.NodeFloor() > known.Hardware.NodeFloor()
 }
 
+// mayAskForShadow reports whether a node's first report since a restore is from the shadow, unlike its record. It may be there
+// already, so it is counted. Or it may raise its limits on the answer, so that waits for room.
+func (s *State) mayAskForShadow(known *Node, c *Command) bool {
+	isNews := c.Former != Former{} || c.Resumes != 0 || c.Settles || c.Regardless
+	return s.version >= V4 && !isNews && known != nil && s.unheard(known) && known.Proof == c.Enrol.Proof &&
+		c.Enrol.Mode == site.Shadow && known.Mode != site.Shadow
+}
+
 // unlock gives a node that was locked out its floor again, if there is room.
 func (s *State) unlock(id site.NodeID) Result {
 	node := s.Node(id)
 	if node == nil || !node.LockedOut || s.version < V4 {
 		return s.setLockedOut(id, false)
 	}
-	if refusal := first(s.noRoom(node, &node.NodeSpec), s.hastensRamp(node, &node.NodeSpec)); refusal != nil {
+	if refusal := first(s.noRoom(node, &node.NodeSpec), s.unlistedMachines(), s.hastensRamp(node, &node.NodeSpec)); refusal != nil {
 		return refused(NeverFits, "it must stay off: %s", refusal.Reason)
 	}
 	result := s.setLockedOut(id, false)
@@ -113,23 +128,46 @@ func (s *State) noRoom(known *Node, spec *NodeSpec) *Refusal {
 	next.NodeSpec, next.Off, next.LockedOut = *spec, false, false
 	next.Stopped = true // its agent has yet to say what runs on it
 	rise = rise.plus(next.Exposure(), +1)
-	refusal := first(s.passesLimit(&next), s.passesOutageCap(rise), s.passesCurtailment(&next, rise))
+	refusal := first(s.passesLimit(&next), s.passesOutageCap(rise), s.passesCurtailment(&next, rise),
+		s.passesCap(curtail.Scope{}, rise), s.passesCap(curtail.OnFeeder(spec.Feeder), rise))
 	if refusal == nil {
 		return nil
 	}
-	return refuse(NeverFits, "node %q cannot have a floor of %v: %s", spec.Name, spec.Hardware.NodeFloor(), refusal.Reason)
+	return refuse(NeverFits, "node %q cannot have a floor of %v: %s%s", spec.Name, spec.Hardware.NodeFloor(), refusal.Reason, s.ifUnheard())
+}
+
+// passesCap refuses a rise that the site's cap or a feeder's has no room for. If the floors alone pass it, [lease.Book.Enrol] says so.
+func (s *State) passesCap(scope curtail.Scope, rise Exposure) *Refusal {
+	bound, nodes := s.head.Book.Ordered(), s.total.Exposure
+	if scope.OnFeeder {
+		if int(scope.Feeder) >= len(s.feeders) {
+			return nil
+		}
+		bound, nodes = cmp.Or(s.head.Book.Feeders[scope.Feeder].Ordered(), NoCap), s.feeders[scope.Feeder].Exposure
+	}
+	nodes = nodes.plus(rise, +1)
+	b := Beneath{scope: scope}
+	load := nodes.Always() + s.sumUnheard(func(node *Node) site.Watts { return s.mayBear(node, &b, s.unrecorded(node)) })
+	switch {
+	case load <= bound || nodes.Floors > bound:
+		return nil
+	case load-nodes.Failed <= bound: // an agent knows this refusal by the words of translate.CrowdedOut
+		return refuse(NeverFits, "the cap of %v has no room for that, since failed accelerators hold up to %v; reset those, which `splay nodes` lists, or raise the cap", scope, nodes.Failed)
+	}
+	return refuse(NeverFits, "%v could draw %v whatever it is granted, and its cap is %v", scope, load, bound)
 }
 
 // passesLimit refuses a node's unstored record, if a named limit above it would have no room even once every node was heard.
 func (s *State) passesLimit(next *Node) *Refusal {
-	if s.fixedOf(next) <= s.Ceiling(next.Name) {
+	onlyFloors := !s.head.Book.Held && s.total.Always() == s.total.Floors
+	if onlyFloors && s.fixedOf(next) <= s.Ceiling(next.Name) || len(s.Above(next)) == 0 {
 		return nil
 	}
 	fixed := s.fixedAt(s.wired, func(node *Node) site.Watts {
 		if node.ID == next.ID {
 			return 0
 		}
-		return node.Exposure().Always() // a refusal is final, and a doubt may pass
+		return node.Exposure().Always() + s.unrecorded(node) // a refusal is final, and a doubt may pass
 	})
 	rack, _ := s.wired.element(next.Name)
 	fixed.Add(rack, next.Exposure().Always())
@@ -153,7 +191,7 @@ func (s *State) leastLoads(fixed wiring.Fixed) func(limit int) (load, standing s
 }
 
 func (s *State) passesOutageCap(rise Exposure) *Refusal {
-	bound, load := s.head.Book.OutageCap, s.total.Always()+rise.Always()
+	bound, load := s.head.Book.OutageCap, s.total.Always()+rise.Always()+s.sumUnheard(s.unrecorded)
 	if bound == 0 || load <= bound {
 		return nil
 	}
@@ -169,6 +207,7 @@ func (s *State) passesCurtailment(next *Node, rise Exposure) *Refusal {
 		}
 		for _, b := range s.Cases(c.Scope) {
 			lowest := b.Floors - b.Idle + b.Protected + s.Borne(next, &b, rise.Always()-rise.Undrawn)
+			lowest += s.sumUnheard(func(node *Node) site.Watts { return s.mayBear(node, &b, s.unrecorded(node)+node.Exposure().Undrawn) })
 			if lowest > c.Course.Watts && lowest-s.freedBy(c.Course.Begins(), &b) > c.Course.Watts {
 				return refuse(NeverFits, "curtailment %d holds %v to %v, which has no room for that; try again once it has ended", c.ID, c.Scope, c.Course.Watts)
 			}
@@ -188,7 +227,7 @@ func (s *State) freedBy(deadline site.Time, b *Beneath) (freed site.Watts) {
 			continue
 		}
 		for _, piece := range job.Placement {
-			if node := s.Node(piece.Node); node != nil && node.Holds(job.ID, job.AttemptNumber) {
+			if node := s.Node(piece.Node); node != nil && !s.unheard(node) && node.Holds(job.ID, job.AttemptNumber) {
 				freed += s.Borne(node, b, node.Raises(piece.Slots))
 			}
 		}
@@ -215,7 +254,13 @@ func (s *State) drainUnballasted(node *Node) {
 
 // awaitRoom has a node whose floor has risen over its slice wait for its neighbours.
 func (s *State) awaitRoom(node *Node, isNew bool) {
-	if node.Reserved() <= s.Ceiling(node.Name) || node.Awaits != awaitsNothing {
+	if node.Awaits != awaitsNothing {
+		return
+	}
+	if node.Reserved() <= s.Ceiling(node.Name) {
+		if s.crowdedFeeders()[node.Feeder] {
+			s.awaitHigherFloor(node)
+		}
 		return
 	}
 	next := *node
@@ -228,16 +273,68 @@ func (s *State) awaitRoom(node *Node, isNew bool) {
 	s.putNode(node, &next)
 }
 
-// endWaits covers the floors that the named limits have come to have room for.
+func (s *State) awaitHigherFloor(node *Node) {
+	if node.Awaits == awaitsNothing {
+		next := *node
+		next.Awaits = awaitsHigherFloor
+		s.putNode(node, &next)
+	}
+}
+
+// crowdedFeeders returns those beneath a cap that has no room for its floors beside its failed accelerators.
+// The leader's note of those may be higher than the record: it comes sooner, and knows of a draw above the peak.
+func (s *State) crowdedFeeders() map[site.FeederID]bool {
+	book := &s.head.Book
+	failedOn := func(id int) site.Watts { return max(s.feeders[id].Failed, book.Feeders[id].Failed) }
+	var failed site.Watts
+	for id := range s.feeders {
+		failed += failedOn(id)
+	}
+	if failed == 0 || s.version < V4 {
+		return nil
+	}
+	crowded := map[site.FeederID]bool{}
+	for id := range s.feeders {
+		if s.total.Floors+failed > book.Ordered() || s.feeders[id].Floors+failedOn(id) > cmp.Or(book.Feeders[id].Ordered(), NoCap) {
+			crowded[site.FeederID(id)] = true
+		}
+	}
+	return crowded
+}
+
+// awaitMending prolongs the wait of the floors that were not yet covered when accelerators failed and took their room.
+// The Book would cover them, since one that ignores its limit lets its feeder's charge fall.
+func (s *State) awaitMending() {
+	if s.head.Book.Covered == s.head.Book.Enrolled {
+		return
+	}
+	crowded := s.crowdedFeeders()
+	if len(crowded) == 0 {
+		return
+	}
+	for _, node := range slices.Collect(s.Nodes(0)) {
+		if crowded[node.Feeder] && !s.Covered(node) && !node.Unreported && !node.Forgotten() {
+			s.awaitHigherFloor(node)
+		}
+	}
+}
+
+// endWaits covers the floors that the caps and the named limits have come to have room for.
 func (s *State) endWaits() {
+	s.awaitMending()
 	if s.total.awaiting == 0 {
 		return
 	}
 	var waiting []*Node
+	crowdedFeeders := s.crowdedFeeders()
 	for node := range s.Nodes(0) {
-		if node.Awaits != awaitsNothing && node.Awaits != awaitsKeptCeilings {
+		if node.Awaits != awaitsNothing && node.Awaits != awaitsKeptCeilings && !crowdedFeeders[node.Feeder] {
 			waiting = append(waiting, node)
 		}
+	}
+	// During a restore all that ask for the shadow wait while any has no room. That spares a sum for each.
+	if s.head.Book.Held && slices.ContainsFunc(waiting, func(node *Node) bool { return node.Mode == site.Shadow && s.noRoom(node, &node.NodeSpec) != nil }) {
+		waiting = slices.DeleteFunc(waiting, func(node *Node) bool { return node.Mode == site.Shadow })
 	}
 	var crowded []bool
 	for _, node := range waiting {

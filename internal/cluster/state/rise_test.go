@@ -189,3 +189,61 @@ func TestAPeakThatIsTakenIsCountedEvenIfTheChangeOfModeIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// failingNode makes n2's floor of 2 kW a draw of up to 8 kW.
+func failingNode() Command {
+	spec := wiredNode("n2", 2000)
+	spec.OutOfService = 1<<spec.Hardware.Accelerators - 1
+	return Command{Enrol: spec}
+}
+
+func TestNoFloorRisesPastACapBesideFailedAccelerators(t *testing.T) {
+	heavier := wiredNode("n1", 2000)
+	heavier.Hardware.Base += 2000
+	rises := map[string][]Command{
+		"a new node":    {{Enrol: wiredNode("n3", 2000)}},
+		"the shadow":    {intoShadow()},
+		"a higher base": {{Enrol: heavier, Rebase: true}},
+		"an unlock":     {{Enrol: wiredNode("n3", 2000)}, {Down: &Down{Node: 3, LockedOut: true}}, {Unlock: &Unlock{Node: 3}}},
+	}
+	for name, rise := range rises {
+		for bound, feeder := range map[string]*site.FeederID{"the site": nil, "a feeder": new(site.FeederID)} {
+			t.Run(name+", "+bound, func(t *testing.T) {
+				s, last := wiredSite{New(DefaultLeast), t}, len(rise)-1
+				s.must(Command{Enrol: wiredNode("n1", 2000)})
+				s.must(failingNode())
+				for _, c := range rise[:last] {
+					s.must(c)
+				}
+				s.must(Command{SetCap: &SetCap{Feeder: feeder, Watts: 11_000}})
+				s.refuses(rise[last], "since failed accelerators hold")
+				s.must(Command{Enrol: wiredNode("n2", 2000)})
+				s.must(rise[last])
+			})
+		}
+	}
+}
+
+func TestAFloorThatWaitsIsNotCoveredOnceAcceleratorsHaveFailedInItsWay(t *testing.T) {
+	noted := func(watts site.Watts) Command {
+		return Command{Recounts: []lease.Change{{Step: lease.NoteFailed, Share: watts}}}
+	}
+	for name, c := range map[string]struct{ fail, mend Command }{
+		"by the record":        {failingNode(), Command{Enrol: wiredNode("n2", 2000)}},
+		"by the leader's note": {noted(6000), noted(0)},
+	} {
+		s := wiredSite{New(DefaultLeast), t}
+		s.must(Command{Enrol: wiredNode("n1", 2000)})
+		s.must(Command{Enrol: wiredNode("n2", 2000)})
+		s.must(Command{SetCap: &SetCap{Watts: 11_000}})
+		allotPart(s, 7000, 0)
+		s.must(intoShadow())
+		s.must(c.fail)
+		allotPart(s, 0, 0)
+		early := s.Covered(s.Node(1))
+		s.must(c.mend)
+		if early || !s.Covered(s.Node(1)) {
+			t.Errorf("%s: it is covered beside them: %v; and once they are mended: %v", name, early, s.Covered(s.Node(1)))
+		}
+	}
+}
