@@ -230,7 +230,7 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 		n.failed = max(n.stuck, min(request.Failed, n.span))
 		n.unseen = max(min(request.Unseen, n.span-n.failed), 0)
 		h.give(now, n, &ask, &h.demand, reply)
-		reply.Cutting, reply.CutWaits = f.ledger.Cutting(), h.voucher.Book().CutWaits(f.id)
+		reply.Cutting, reply.CutWaits = f.ledger.Cutting() || f.ledger.MakesRoom(), h.voucher.Book().CutWaits(f.id)
 		reply.Lease.Session, reply.Lease.Given = ask.Session, n.session.Given()
 		reply.Lease.Again = n.spoke < n.wanted && now.Sub(n.wanted) < ReadTimeout
 	case lease.Refused: // This is no extension.

@@ -25,6 +25,7 @@ type recount struct {
 	confirmed int
 	waited    time.Duration
 	pressed   bool // a lower cap or rating is waiting
+	makesRoom bool // a higher floor is waiting
 	held      bool // as in the Book
 
 	closedIn uint64    // a Book.Version that holds the close
@@ -71,6 +72,7 @@ func (l *Ledger) Follow(book *Book) (minted bool) {
 			a.recount = &recount{share: l.page.Mint(), bequests: map[Incarnation]site.Watts{}}
 		}
 		a.recount.pressed = book.cutWaits(&l.page) || book.derating()
+		a.recount.makesRoom = book.Covered < book.Enrolled
 		a.recount.held = book.Held
 		if a.recount.closedIn == 0 && l.page.Oldest == a.epoch {
 			a.recount.closedIn = book.Version
@@ -131,6 +133,12 @@ func (l *Ledger) Sealed() mono.Time {
 func (l *Ledger) Cutting() bool {
 	a := l.find(l.page.Epoch)
 	return a != nil && a.recount != nil && a.recount.pressed && !a.recount.held && !a.recount.minted
+}
+
+// MakesRoom is Cutting for a higher floor. To the other nodes that is a cut, so it too must wait until their readings have come down.
+func (l *Ledger) MakesRoom() bool {
+	a := l.find(l.page.Epoch)
+	return a != nil && a.recount != nil && a.recount.makesRoom && !a.recount.held && !a.recount.minted
 }
 
 // Overdue reports whether the recount here waits for nothing but watts over the

@@ -258,3 +258,15 @@ func TestDoneWaitsForRoomForWhatIsOverdrawn(t *testing.T) {
 		t.Fatal("the recount is not done")
 	}
 }
+
+// Otherwise the nodes hand back the watts of cards that have taken a lower limit and still read over it.
+func TestARecountSaysThatAHigherFloorWaitsForIt(t *testing.T) {
+	r := newRig(t)
+	r.join(r.a, 1000)
+	_, err := r.book.Enrol(0, r.book.Cap-r.book.Floors()-500)
+	r.must(err)
+	r.open(r.b, 500)
+	if !r.b.MakesRoom() {
+		t.Error("the nodes are not told that a floor waits")
+	}
+}

@@ -70,7 +70,7 @@ type Reply struct {
 	Assignment *Assignment `wire:"4"`
 	// Corridor is nil unless the site is sealed, or the node believes so.
 	Corridor *corridor.Grant `wire:"5"`
-	// Cutting says that a lower cap or rating waits for the node's feeder to be recounted.
+	// Cutting says that a lower cap or rating, or a higher floor, waits for the node's feeder to be recounted.
 	Cutting bool `wire:"6"`
 	// CutWaits says that a lower cap has yet to come into force, whether or not it needs that.
 	CutWaits bool `wire:"560"`
