@@ -15,6 +15,8 @@ I did not put the wait into `Book.cover`. A node that draws its watts unasked wo
 
 **Cost.** A failed card counts at its peak unless it is known to be at its floor, so a rise that would fit beside its last limit is refused. A rise that needs a recount waits for the readings to fall. While any node waits, each command looks at every node.
 
+**Not covered.** A card whose job rests all through the rise shows nothing, and is found only afterwards, like one that fails later.
+
 **Tests.** `TestNoFloorRisesPastACapBesideFailedAccelerators`, `TestAFloorThatWaitsIsNotCoveredOnceAcceleratorsHaveFailedInItsWay`, `TestARecountSaysThatAHigherFloorWaitsForIt` and `TestLimitSearchOfRises`, which is simulated.
 
 All but the third were seen to fail on the old code. The third calls the new method; the case with a new node was seen to fail without it.

@@ -8,6 +8,8 @@
 
 **What failed.** At first every first report from the shadow waited. That kept a node which was in the shadow already from becoming ready. A running agent's report is now taken as news.
 
+The search's new judge at first blamed the product for a machine that enrolled under a source which was held below its floors. A confirmation had listed it as forgotten while its stand-in was being removed, so its floor was counted already. The judge now leaves out an enrolment over a record that a restore left.
+
 **Cost.** During a restore a rise may be refused until the other nodes have reported, and the operator must then ask again.
 
 **Tests.** `TestNoFloorRisesIntoThePeakOfANodeThatHasNotReported`, `TestARiseWaitsForTheConfirmationOfARestoreWithNoWiring` and `TestLimitSearchOfRises`, which is simulated.

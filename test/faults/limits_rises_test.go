@@ -46,6 +46,8 @@ type riseRequest struct {
 	room map[*bound]float64
 	// deaf are the machines whose cards the cluster knew to ignore their limits.
 	deaf []*machine
+	// listed says that a restore had left a record under a new machine's name. The cluster takes that one to be running, and only counts it.
+	listed bool
 }
 
 func (m *machine) askToRise(a actor) {
@@ -54,6 +56,9 @@ func (m *machine) askToRise(a actor) {
 		m.request.room[b] = b.ordered
 	}
 	m.request.deaf = slices.DeleteFunc(slices.Clone(a.machines), func(other *machine) bool { return !other.deaf || !other.toldBad })
+	if _, up := a.Status(a.Leader()); up && m.retired {
+		m.request.listed = a.Controller(a.Leader()).State().NodeByName(m.name) != nil
+	}
 	if a.restoring {
 		a.tally["rises asked for in a restore"]++
 	}
@@ -61,7 +66,7 @@ func (m *machine) askToRise(a actor) {
 
 // judgeRise takes the answer that a machine may draw a higher floor. Each bound must have room for it beside what no order can take from the others.
 func (m *machine) judgeRise(a actor, floor float64) {
-	if m.request.founding != a.founding {
+	if m.request.founding != a.founding || m.request.listed {
 		return
 	}
 	a.tally["rises judged"]++
