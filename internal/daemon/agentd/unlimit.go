@@ -119,6 +119,8 @@ func reservePeak(ctx context.Context, dir string, node nvml.Node, seeds []string
 	unanswered := errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled)
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = fmt.Errorf("the controllers did not reserve its peak in %v; they may be out of reach, or failed accelerators may hold the watts", tellWithin)
+	} else if errors.Is(err, errCrowdedOut) {
+		err = fmt.Errorf("the controllers did not reserve its peak: %w", err)
 	}
 	// A peak that waits for its watts keeps every other node low.
 	if unanswered && lent && m.staysAtFloor() && m.tell(context.WithoutCancel(ctx), &r.Identity, seeds, false) != nil {
