@@ -10,6 +10,8 @@
 
 Making the scope part of every event's name would be simpler. But a single orderer of the last release can move an order by revising it, and would then be left with two.
 
+Another tester (a model) then found that the operator's DELETE was refused once an interval had run out, since such an interval has nobody who ended it. `TestAnIntervalThatHasRunOutStopsNoWithdrawal` shows that mend.
+
 **Cost.** An event that several have given can no longer be moved to another scope by a revision. The old order stands until it is ended.
 
 **Tests.** `TestAnOperatorRevisesASharedEventOneScopeAtATime`, `TestAnOperatorsWithdrawalIsNoRepeatOfAnothersForOneScope` and `TestAWithdrawalListsEveryCurtailmentThatItEnded`. Each fails without its fix.

@@ -208,7 +208,7 @@ func (s *State) withdrawCurtailment(order *Curtailment) Result {
 			nothingEnded = c.notYours()
 		case c.Digest == order.Digest:
 			found = true
-		case c.Revision > order.Revision || c.Revision == order.Revision && c.EndedBy == "":
+		case c.Revision > order.Revision || c.Revision == order.Revision && c.EndedBy == "" && (!s.isEvent(order) || c.Course.Until > order.Ordered):
 			return refused(Conflict, "key %q names curtailment %d, and this order is no later revision of that", order.Key, c.ID)
 		default:
 			repeats := s.isEvent(order) && c.Revision == order.Revision // somebody has ended it already

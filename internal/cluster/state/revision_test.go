@@ -121,3 +121,11 @@ func TestAnOperatorsWithdrawalIsNoRepeatOfAnothersForOneScope(t *testing.T) {
 		t.Error("one that ended nothing is not called a repeat")
 	}
 }
+
+func TestAnIntervalThatHasRunOutStopsNoWithdrawal(t *testing.T) {
+	r := newRig(t, 2)
+	r.ok(forFeeder(0, "bms", 1, Interval{Watts: 10000, For: time.Minute}, Interval{Watts: 9000, In: time.Minute}))
+	r.now = r.now.Add(2 * time.Minute)
+	r.ok(forFeeder(0, "bms", 2))
+	r.ok(forFeeder(0, "admin", 2))
+}
