@@ -88,7 +88,7 @@ func TestARevokedFirstTokenStaysRevokedInASecondFounding(t *testing.T) {
 
 	// That founding was a mistake, which a restore mends.
 	s.found("restore saved")
-	s.run("cap confirm 50kW")
+	s.run("cap confirm 50kW --nodes none")
 
 	// As on a real site, the controller has only the key.
 	s.run("init apart --controllers " + s.address)
