@@ -60,10 +60,20 @@ type witnessed struct {
 	most   float64   // that the job has drawn on each of its cards
 	least  float64   // since obeyed
 	obeyed mono.Time // when it was last read to compute within its limit
+	rested mono.Time // when it was last read near its floor or under it
 }
 
 func (c *witnessed) computes(watts, limit float64) bool {
 	return watts >= min(nearPart*c.most, heldPart*limit, max(nearPart*limit, risenBy*c.least))
+}
+
+// works takes a reading, and reports whether the job has long been well above its floor. It may never again draw what it once did.
+func (c *witnessed) works(read mono.Time, watts float64, floor site.Watts) bool {
+	const longEnough = 3 * time.Second
+	if watts < risenBy*float64(floor) {
+		c.rested = read
+	}
+	return read.Sub(c.rested) >= longEnough
 }
 
 func (w *witness) follow(now mono.Time, waits bool) {
@@ -88,10 +98,11 @@ func (a *Agent) unseen() (watts site.Watts) {
 		for slot := range (t.Slots &^ (a.status.Bad | a.sensors.bad | a.sensors.disobedient)).All {
 			card, limit := &w.cards[slot], max(a.order.Limits[slot], a.hw.Floor)
 			if card.job != t.Job {
-				*card = witnessed{job: t.Job, obeyed: t.read}
+				*card = witnessed{job: t.Job, obeyed: t.read, rested: t.read}
 			}
 			card.most, card.least = max(card.most, t.watts), min(card.least, t.watts)
-			if card.computes(t.watts, float64(limit)) && a.sensors.cards.Over(slot, limit) == 0 {
+			loaded := card.works(t.read, t.watts, a.hw.Floor) || card.computes(t.watts, float64(limit))
+			if loaded && a.sensors.cards.Over(slot, limit) == 0 {
 				card.obeyed, card.least = t.read, t.watts
 			}
 			if card.obeyed < w.cut && card.most >= nearPart*float64(a.hw.Floor) {
