@@ -14,6 +14,8 @@
 
 The first version kept the figure only in memory. It refused a sound restore whose one agent had been restarted a moment before the controller stopped. A figure that is kept on disk for good would vouch falsely after a long stop. So an agent hands it over only to one that starts within 2 s.
 
+At first a person at a terminal could rely on the nodes too. Another tester (a model) pointed out that this opened the remaining gap to them, so they are still always asked.
+
 **Cost.** A reply is 2 to 4 bytes longer. A restore needs the list after a power cut of the whole site, or if a newer machine has been removed since. A silent or revoked node needs `--force` on a site with no wiring.
 
 **Still open.** If every witness was cut off from before the enrolment until the restore, they all vouch for the old count. Only the first option closes that.

@@ -30,8 +30,8 @@ its floor until you confirm them. Correct the site's and the feeders' caps with 
 WATTS must be the site's cap. A node that has not reported since the restore has its peak reserved.
 
 A machine may be newer than the backup, and silent. So if the site has no wiring, give --nodes every machine
-that may be powered on, from your own list and not from "splay nodes". With no list the command
-refuses, unless the nodes that have reported show that there is no such machine.`,
+that may be powered on, from your own list and not from "splay nodes". A script with no list
+is refused, unless the nodes that have reported show that there is no such machine.`,
 		Example: "  splay cap confirm 57.5MW\n  splay cap confirm 800kW --nodes 'gpu[001-128]'",
 		Args:    cobra.RangeArgs(1, 2), // 57.5 MW, as it is printed
 	}
@@ -45,6 +45,9 @@ refuses, unless the nodes that have reported show that there is no such machine.
 		request := &pb.ConfirmCapRequest{CapW: capW, Force: *force}
 		switch *nodes {
 		case "":
+			if err := s.askForMachines(ctx, s.terminal()); err != nil {
+				return err
+			}
 		case "none":
 			request.Nodes = new("")
 		default:
@@ -56,6 +59,22 @@ refuses, unless the nodes that have reported show that there is no such machine.
 		}
 		return s.report(response, "site cap: %s, confirmed", watts(capW))
 	})
+}
+
+// askForMachines refuses an operator who is there to give a list, if there is no wiring. The nodes can miss an enrolment.
+func (s *session) askForMachines(ctx context.Context, attended bool) error {
+	if !attended {
+		return nil
+	}
+	site, err := s.GetSite(ctx, &pb.GetSiteRequest{Consistency: pb.Consistency_CONSISTENCY_STRICT})
+	if err != nil || !site.GetPowerHeld() {
+		return err
+	}
+	wiring, err := s.GetWiring(ctx, &pb.GetWiringRequest{Consistency: pb.Consistency_CONSISTENCY_STRICT})
+	if err != nil || len(wiring.GetRacks()) > 0 {
+		return err
+	}
+	return wrong("the site has no wiring, so a silent machine that is newer than the backup could go uncounted; give --nodes every machine that may be powered on")
 }
 
 func releaseCommand() *cobra.Command {
