@@ -38,11 +38,22 @@ func (p *Planner) considerPauses(now site.Time, c *cohort, unit float64) {
 	shifts := math.Ceil((mean + c.shape.dip) / (mean + plannedDip*unit))
 	affordable := p.affordableShifts(now, c, unit)
 	if affordable < shifts {
-		if c.inShifts(paused, affordable); c.shapeAfter(c.period, true).dip > worthwhileDip*c.shape.dip {
-			return
-		}
+		c.inShifts(paused, affordable)
 	} else if !c.takeTurns(paused, shifts, unit) {
 		return
+	}
+	// Only a swing that has passed its budget comes before the jobs' credit.
+	overdrawn := math.IsInf(affordable, 1)
+	if !overdrawn {
+		partial := affordable < shifts
+		for _, w := range c.waves {
+			if most := max(w.job.credit(now), 0) * w.job.cycle().Seconds() / c.period; w.delay > most {
+				w.delay, partial = most, true
+			}
+		}
+		if partial && c.shapeAfter(c.period, true).dip > worthwhileDip*c.shape.dip {
+			return
+		}
 	}
 
 	var cost, credit float64

@@ -429,6 +429,24 @@ func TestANewLeaderChargesEarlierDelaysUpToAWholeCredit(t *testing.T) {
 	}
 }
 
+func TestPausesThatBallastCoversCostNoJobMoreThanItsCredit(t *testing.T) {
+	const cycle, length = 2, 300
+	for _, every := range []int{4, 40} {
+		for _, pause := range []float64{3, 6, 8, 15} {
+			f := newFleet()
+			f.level = true
+			for _, trainer := range f.add(100, 10, cycle, cycle) {
+				trainer.every, trainer.pause = every, pause
+			}
+			f.lock(f.trainers, 1)
+			if worst := f.worstDelay(length); worst > mostCredit*cycle+creditRate*length {
+				t.Errorf("with a pause of %v s in %d cycles, a job was delayed by %.1f s", pause, every, worst)
+			}
+		}
+	}
+}
+
+// This site has no ballast.
 func TestLongPausesAreSpreadWithinTheCredit(t *testing.T) {
 	const cycle, length = 2, 180
 	for name, every := range map[string]int{"a lock": 4, "a checkpoint": 40} {
