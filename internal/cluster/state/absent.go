@@ -21,6 +21,9 @@ func (s *State) RestoreWiring(now site.Time, w *Wiring) *Refusal {
 	order := &Command{At: now, By: "restore", SetWiring: w}
 	e, read := s.settingsOf(order)
 	before := read()
+	if s.hurries(order) {
+		s.head.Book.Hurry()
+	}
 	// Every name is a new one, and no ceiling is known. What is lowered or down stays so until somebody says otherwise,
 	// and so does other load that a meter has shown. No order is a reason to refuse this wiring.
 	curtailments := s.head.Curtailments

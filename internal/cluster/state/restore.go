@@ -171,8 +171,8 @@ func (s *State) hurries(c *Command) bool {
 	switch {
 	case !s.head.Book.Unhurried:
 		return false
-	case c.SetCap != nil:
-		return s.head.Book.IsCut(c.SetCap.Scope(), c.SetCap.Watts)
+	case c.SetCap != nil: // the nodes may have more than the backup's cap
+		return c.SetCap.Watts != 0
 	case c.SetWiring != nil:
 		return !s.HasWiring(c.SetWiring)
 	case c.Sources != nil:
@@ -181,8 +181,14 @@ func (s *State) hurries(c *Command) bool {
 		return c.SetSwing.Sealing != nil && *c.SetSwing.Sealing == SealNever
 	case c.ConfirmCap != nil:
 		return c.ConfirmCap.Force
+	case c.ReleaseQueue != nil: // from then on, a node that has not reported may be fenced
+		return true
 	}
-	return c.Curtail != nil || c.SetOutageCap != nil || len(c.LowerLimits) > 0
+	rises := func(m Metered) bool {
+		limit, known := s.wired.Find(m.Name)
+		return known && m.Stated+m.Excess > s.OtherLoad(limit)
+	}
+	return c.Curtail != nil || c.SetOutageCap != nil || len(c.LowerLimits) > 0 || slices.ContainsFunc(c.Metered, rises)
 }
 
 // ifDescending ends a refusal that names nodes which have not reported, if those may only be coming down.

@@ -41,8 +41,8 @@ func (b *Book) Ramped(scope curtail.Scope) (watts site.Watts) {
 	return watts
 }
 
-// IsCut reports whether an operator's order would lower the site's cap or a feeder's.
-func (b *Book) IsCut(scope curtail.Scope, watts site.Watts) bool {
+// isCut reports whether an operator's order would lower the site's cap or a feeder's.
+func (b *Book) isCut(scope curtail.Scope, watts site.Watts) bool {
 	was := b.Ordered()
 	if scope.OnFeeder {
 		page, _ := b.page(scope.Feeder)
@@ -53,7 +53,7 @@ func (b *Book) IsCut(scope curtail.Scope, watts site.Watts) bool {
 
 // countIdle has the caps count all of the idle draw from now on, if an order is a cut.
 func (b *Book) countIdle(scope curtail.Scope, watts site.Watts) {
-	if !b.IsCut(scope, watts) {
+	if !b.isCut(scope, watts) {
 		return
 	}
 	pages := b.pages(scope)
