@@ -62,6 +62,29 @@ func (s *State) keepCeilings(had []Raise) (raises []Raise) {
 // MakesRoom reports whether kept ceilings may still have the watts of a machine that the wiring lists, and that has not enrolled.
 func (s *State) MakesRoom() bool { return s.head.Division.Kept && len(s.wired.listed) > s.total.Nodes }
 
+// CrowdsListed returns a node whose raise or missed ceiling leaves a listed machine, which has yet to get its floor, less than a floor like the node's own.
+func (s *State) CrowdsListed() *Node { return s.crowdsListed(everyNode) }
+
+func (s *State) crowdsListed(counts func(*Node) bool) *Node {
+	d, vacant := &s.head.Division, map[int]bool{}
+	if len(d.Holdouts)+len(d.Raises) == 0 {
+		return nil
+	}
+	for name := range s.wired.listed {
+		if node := s.NodeByName(name); node == nil || node.Awaits == awaitsKeptCeilings {
+			rack, _ := s.wired.element(name)
+			for _, limit := range s.wired.Above(rack) {
+				vacant[limit] = s.wired.Elements[limit].Hard > 0
+			}
+		}
+	}
+	return s.firstNode(func(node *Node) bool {
+		floor, peak := node.Hardware.NodeFloor(), s.wired.Elements[s.RackNumber(node)].NodePeak
+		return max(heldBy(d.Holdouts, node.ID), raiseOf(d.Raises, node.ID).takes()) > floor && counts(node) &&
+			slices.ContainsFunc(s.wired.Above(s.RackNumber(node)), func(limit int) bool { return vacant[limit] && d.Shares[limit].Firm.Of(peak) < floor })
+	})
+}
+
 // inForceForListed returns the Division's InForce without the limits that may have no room for such a machine.
 func (s *State) inForceForListed() []site.Watts {
 	d := &s.head.Division

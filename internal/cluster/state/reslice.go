@@ -84,6 +84,8 @@ func (s *State) Pins(counts func(*Node) bool) *SetRaises {
 type Reslicing struct {
 	state *State
 	nodes []resliced
+	// crowded says that silent nodes have kept the watts which a listed machine needs.
+	crowded bool
 }
 
 // resliced is one node's part of a Reslicing. All its watts include the floor.
@@ -105,6 +107,8 @@ func (s *State) Reslice(needs Needs, silent func(site.NodeID) bool) *Reslicing {
 		return nil
 	}
 	r := &Reslicing{state: s, nodes: make([]resliced, 0, s.total.Nodes)}
+	unheard := func(node *Node) bool { return silent(node.ID) && node.Weight() > 0 && !node.Stopped }
+	r.crowded = d.Kept && s.crowdsListed(unheard) != nil
 	for node := range s.Nodes(0) {
 		rack, listed := s.wired.element(node.Name)
 		if !listed {
@@ -112,7 +116,7 @@ func (s *State) Reslice(needs Needs, silent func(site.NodeID) bool) *Reslicing {
 		}
 		n := resliced{Raise: raiseOf(d.Raises, node.ID), rack: rack, peak: node.Hardware.NodePeak()}
 		n.has, n.fixed = min(max(s.RaisedCeiling(node), s.fixedOf(node)), n.peak), s.held(node)
-		n.silent = silent(node.ID) && node.Weight() > 0 && !node.Stopped
+		n.silent = unheard(node)
 		if n.silent {
 			n.fixed = max(n.fixed, n.has)
 		}
@@ -204,7 +208,7 @@ func (r *Reslicing) Step(fall float64) *SetRaises {
 		return slices.ContainsFunc(r.nodes, func(n resliced) bool { return max(ceilings[n.rack], taken(&n)) < lowest(&n) })
 	})
 	step := &SetRaises{Changed: r.state.head.Book.Wiring.Changed}
-	step.NoneKept = r.state.head.Division.Kept && !slices.ContainsFunc(r.nodes, func(n resliced) bool { return n.takes() > n.wanted })
+	step.NoneKept = r.state.head.Division.Kept && !r.crowded && !slices.ContainsFunc(r.nodes, func(n resliced) bool { return n.takes() > n.wanted })
 	ceilings := r.ceilings(func(n *resliced) site.Watts { return max(taken(n), at(n, steps)) })
 	for i := range r.nodes {
 		n := &r.nodes[i]
