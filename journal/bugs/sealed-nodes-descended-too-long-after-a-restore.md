@@ -11,3 +11,5 @@
 **Cost.** Those orders can pass a grid's limit, even if they only raise a cap. A dead node is fenced one `fence_after_s` after the release, and not at once.
 
 **Tests.** `TestWhatHurriesSealedNodesAfterARestore` and `TestMoreOtherLoadHurriesSealedNodesAfterARestore`, which were seen to fail without the fix.
+
+**Left open.** A job with `--requeue-after` is still queued again if its node descends for that long, since its task times itself out. To hurry the site for it would only trade that for a broken limit.

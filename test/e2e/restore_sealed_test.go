@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"splay/test/openbug"
 )
 
 // A busy node draws over sealedHighW, and one at its floor under sealedLowW.
@@ -31,14 +33,14 @@ func loggedDraws(t *testing.T, dir string) (all []loggedDraw) {
 	return all
 }
 
-// restoreSealed restores a busy node's site that may swing by 4 kW in some window, runs some commands, and returns how long the draw then takes to fall.
-func restoreSealed(t *testing.T, window string, commands ...string) (took time.Duration) {
+// restoredSealedSite restores a busy node's site that may swing by 4 kW in some window.
+func restoredSealedSite(t *testing.T, window, jobFlags string) *single {
 	s := newSingle(t)
 	s.token("enrol", "enrol")
 	s.run("swing set 1MW")
 	s.agent("n", "draw_log: draws")
 	s.shows("nodes", "ready")
-	s.run("submit --gpus 8 --work 1h --period 300s --duty 0.99")
+	s.run("submit --gpus 8 --work 1h --period 300s --duty 0.99" + jobFlags)
 	s.eventually("the job computes", func() bool { return slices.ContainsFunc(loggedDraws(t, s.dir), loggedDraw.high) })
 	s.run("swing limit " + window + " 4kW")
 	s.eventually("the node keeps to a corridor", func() bool {
@@ -49,6 +51,12 @@ func restoreSealed(t *testing.T, window string, commands ...string) (took time.D
 	})
 	s.run("backup saved")
 	s.found("restore saved")
+	return s
+}
+
+// restoreSealed runs some commands on such a site, and returns how long the draw then takes to fall.
+func restoreSealed(t *testing.T, window string, commands ...string) (took time.Duration) {
+	s := restoredSealedSite(t, window, "")
 	for _, command := range commands {
 		s.run(command)
 	}
@@ -83,4 +91,14 @@ func TestARestoreKeepsAGridsLimit(t *testing.T) {
 func TestAnOrderAfterARestoreWaitsForNoGridsLimit(t *testing.T) {
 	t.Parallel()
 	restoreSealed(t, "10m", "curtail to 6kW --in 10h --for 1h")
+}
+
+func TestASealedNodeThatDescendsKeepsAJobThatMayBeRequeued(t *testing.T) {
+	t.Parallel()
+	s := restoredSealedSite(t, "10m", " --requeue-after 20s")
+	lost := false
+	for end := time.Now().Add(30 * time.Second); !lost && time.Now().Before(end); time.Sleep(time.Second) {
+		lost = !strings.Contains(s.run("jobs"), " running ")
+	}
+	openbug.ExpectAtTimes(t, "a sealed node that descends after a restore counts as silent", lost, "%s", s.run("jobs"))
 }

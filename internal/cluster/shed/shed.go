@@ -277,12 +277,13 @@ func (p *Plan) cut(o *Outlook) curtail.Cut {
 		cut.Element, cut.Surging = element, o.Surging
 	}
 	cut.Others, cut.Protected, cut.Unaided = curtail.Steps, curtail.Steps, curtail.Steps
+	waitingFloors, waitingSpan := p.state.Undrawable(o.Scope)
 	for _, c := range o.cases {
 		if c.Span == 0 { // as beneath a limit that is dark
 			continue
 		}
 		spare := c.Course.Watts - c.Floors
-		cut.Others = min(cut.Others, steps(spare-cut.Kept, c.Span-cut.Kept))
+		cut.Others = min(cut.Others, steps(spare+waitingFloors-cut.Kept, c.Span-waitingSpan-cut.Kept))
 		cut.Protected = min(cut.Protected, steps(spare+c.Idle+c.Freed, cut.Kept))
 		cut.Unaided = min(cut.Unaided, steps(spare, cut.Kept))
 		cut.NoBallast = cut.NoBallast || spare < cut.Kept

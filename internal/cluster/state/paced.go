@@ -28,6 +28,29 @@ func (s *State) deferFloor(node *Node) {
 	}
 }
 
+// Undrawable returns the parts of a cap's [Beneath.Floors] and Span that machines cannot draw while they wait so.
+// It leaves out a feeder on which a running node's floor waits too.
+func (s *State) Undrawable(scope curtail.Scope) (floors, span site.Watts) {
+	book := &s.head.Book
+	for id := range site.FeederID(len(book.Feeders)) {
+		page := &book.Feeders[id]
+		deferred := page.Deferred.Above + page.Deferred.Ramped
+		if deferred == 0 || scope != (curtail.Scope{}) && scope != curtail.OnFeeder(id) {
+			continue
+		}
+		var reserved, weights site.Watts
+		for node := range s.Nodes(0) {
+			if node.Feeder == id && !book.Covers(id, node.Ticket) {
+				reserved, weights = reserved+node.Reserved(), weights+node.Weight()
+			}
+		}
+		if reserved == deferred {
+			floors, span = floors+page.Deferred.Above, span+weights
+		}
+	}
+	return floors, span
+}
+
 // hastensRamp puts off a new floor if some ramp above it can no longer be lengthened for the machine's idle draw.
 func (s *State) hastensRamp(known *Node, spec *NodeSpec) *Refusal {
 	if known != nil && !known.LockedOut || !s.paces() {

@@ -11,6 +11,7 @@ import (
 	"splay/internal/cluster/state"
 	"splay/internal/power/curtail"
 	"splay/internal/power/wiring"
+	"splay/test/openbug"
 )
 
 // busySealed has four nodes under a cap that binds.
@@ -161,11 +162,15 @@ func TestARampEndsWithRoomForTheIdleDrawOfANewcomerThatWaits(t *testing.T) {
 // newcomersIdle is the draw of a machine of busySealed that has no job.
 const newcomersIdle = 8 * 300
 
+func mostBesideAnIdleNewcomer(w *World) site.Watts {
+	s := w.Controller(w.Leader()).State()
+	return s.Book().Floors() - s.NodeByName("new").Reserved() + newcomersIdle + s.Book().Charges()
+}
+
 func hasRoomForAnIdleNewcomer(t *testing.T, w *World, watts site.Watts) {
 	t.Helper()
-	s := w.Controller(w.Leader()).State()
-	book := s.Book()
-	if most := book.Floors() - s.NodeByName("new").Reserved() + newcomersIdle + book.Charges(); book.InForce != watts || most > watts {
+	book := w.Controller(w.Leader()).State().Book()
+	if most := mostBesideAnIdleNewcomer(w); book.InForce != watts || most > watts {
 		t.Errorf("%v is in force, and the site may draw %v", book.InForce, most)
 	}
 }
@@ -271,4 +276,42 @@ func TestNoListedNodeTakesBusyCeilingsUnderAGridsLimit(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACurtailmentWithNoNoticeTakesOnlyItsOwnWattsWhileANewcomerWaits(t *testing.T) {
+	t.Parallel()
+	w := busySealedSite(t, 2)
+	enrolNewcomer(w)
+	w.RunUntil(152 * time.Second)
+	w.Propose(state.Command{Curtail: &state.Curtail{Intervals: []state.Interval{{Watts: 49_900, For: time.Hour}}}}, func(state.Result) {})
+	w.RunUntil(154 * time.Second)
+	hasRoomForAnIdleNewcomer(t, w, 49_900)
+	takesANewcomerWithinItsBudget(t, w)
+}
+
+func TestACurtailmentThatHoldsMakesRoomForANewcomersIdleDrawAtOnce(t *testing.T) {
+	t.Parallel()
+	for _, scope := range []curtail.Scope{{}, curtail.OnFeeder(0)} {
+		w := begin(t, 20, busySealed, 1)
+		w.Propose(state.Command{Curtail: &state.Curtail{Scope: scope, Intervals: []state.Interval{{Watts: 47_000, For: time.Hour}}}}, func(state.Result) {})
+		enrolNewcomer(withEightKilowatts(w))
+		w.RunUntil(152 * time.Second)
+		if most := mostBesideAnIdleNewcomer(w); most > 47_000 {
+			t.Errorf("%+v may draw %v", scope, most)
+		}
+		w.RunUntil(590 * time.Second)
+		if s := w.Controller(w.Leader()).State(); !s.Covered(s.NodeByName("new")) {
+			t.Error("the newcomer never got its floor")
+		}
+		recordOf(t, w)
+	}
+}
+
+func TestAStandingCapMakesRoomForANewcomersIdleDrawAtOnce(t *testing.T) {
+	t.Parallel()
+	w := busySealedSite(t, 1)
+	enrolNewcomer(w)
+	w.RunUntil(152 * time.Second)
+	most := mostBesideAnIdleNewcomer(w)
+	openbug.Expect(t, "a waiting newcomer's idle draw passes a sealed site's cap", most > 50_000, "the site may draw %v", most)
 }

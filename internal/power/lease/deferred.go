@@ -2,6 +2,7 @@ package lease
 
 import (
 	"cmp"
+	"slices"
 
 	"splay/internal/base/site"
 	"splay/internal/power/curtail"
@@ -20,12 +21,24 @@ type Deferral struct {
 }
 
 // Defer adds a floor that has just been enrolled to its feeder's Deferral, unless it is covered already.
+// A curtailment that holds is no longer in force, and becomes a cut of the machine's idle draw.
 func (b *Book) Defer(id site.FeederID, floor, idle site.Watts) {
 	f := b.Feeders[id]
 	if f.Reserved < f.Floors && idle <= floor {
 		f.Deferred = Deferral{f.Deferred.Above + floor - idle, f.Deferred.Ramped + idle}
+		if b.heldDown(curtail.Scope{}, b.Cap) {
+			b.InForce = min(b.InForce+idle, NoCap)
+		}
+		if f.InForce != 0 && b.heldDown(curtail.OnFeeder(id), f.Cap) {
+			f.InForce += idle
+		}
 		b.write(id, f)
 	}
+}
+
+// heldDown reports whether a cap of some watts has come down to those of a curtailment.
+func (b *Book) heldDown(scope curtail.Scope, watts site.Watts) bool {
+	return slices.ContainsFunc(b.Cuts, func(cut curtail.Cut) bool { return cut.Scope == scope && watts == cut.Course.Watts })
 }
 
 // without returns what is surely left once a waiting floor has been released.
