@@ -10,6 +10,8 @@
 
 **Cost.** A small site with a dead node starts nothing until the node is heard, fenced or declared off.
 
+At first that also held for idle nodes whose agents had been stopped in order, so nine of those kept the tenth idle. Such a node has said that it is at its floors with no task, and nobody can start one there, so it holds up no start by this rule. `TestIdleNodesThatWereStoppedInOrderHoldUpNoStart` shows that.
+
 **Two rows were waits for something real.** The dead node's peak is one. The other is a failed card that no guard has watched, which [may be at any limit](floored-cards-forgotten-at-restart.md). Its job's reason named neither the node nor the way out, and now names both.
 
 **Tried and dropped.** A running job keeps an equal share, which may be more than it needs. The commit "Try counting each job at its equal share beside silent nodes' peaks" admitted by that. On two nodes whose cap is three quarters of their peaks, no full job then ran while one was dead, so neither `--requeue-after` nor a restore could do what the manual says. It broke four tests of those and of fencing, and it did nothing about the jobs that were running already. That remainder has a row.

@@ -26,7 +26,7 @@ func (a parking) less(b parking) bool { return cmp.Or(kindOrder(a, b), cmp.Compa
 // outlook is all that decides which jobs are parked, but for the quotas.
 type outlook struct {
 	edition uint64
-	// watts is what the caps would leave on an empty site: each feeder's, and the site's. The silent nodes' peaks come last.
+	// watts is what the caps would leave on an empty site: each feeder's, and the site's. The silent nodes' peaks come last, and the stopped ones'.
 	watts []site.Watts
 }
 
@@ -50,7 +50,7 @@ func (a *Admitter) couldRun(d state.Demand, options []option, without []site.Nod
 // unpark queues again the parked jobs that have become possible.
 func (r *round) unpark() {
 	empty := r.whenEmpty(nil, false)
-	now := outlook{r.pool.edition, append(empty.Feeders, empty.Site, r.silent().peaks[state.WholeSite])}
+	now := outlook{r.pool.edition, append(empty.Feeders, empty.Site, r.silent().peaks[state.WholeSite], r.silent().stopped)}
 	if now.edition == r.outlook.edition && slices.Equal(now.watts, r.outlook.watts) {
 		return
 	}

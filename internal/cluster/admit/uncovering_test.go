@@ -45,3 +45,14 @@ func TestBesideAnUncoveredPeakAJobStartsOnlyInThePlaceOfOthers(t *testing.T) {
 	r.apply(state.Command{Down: &state.Down{Node: silent}})
 	r.await(plain, time.Second, nil)
 }
+
+func TestIdleNodesThatWereStoppedInOrderHoldUpNoStart(t *testing.T) {
+	r := newRig(t, 4, 8, 1)
+	r.setCap(4*4800 + 16*400)
+	r.SetAlive(1, false)
+	job := r.submit("ada", 0, 4, 0)
+	r.run(time.Minute, nil)
+	r.waitsForSilent(job, 1)
+	r.apply(state.Command{Stop: &state.Stop{Node: 1, Boot: 1}})
+	r.await(job, time.Minute, nil)
+}

@@ -35,6 +35,7 @@ type unheard struct {
 	peaks, uncounted state.Load
 	unneeded         state.Load // as in silence
 	uncovering       state.Load // uncounted, for just the caps where a start may uncover it
+	stopped          site.Watts // as in silence, for the site
 	version          uint64
 	least            float64
 	first            string // a node's name
@@ -43,12 +44,16 @@ type unheard struct {
 // silence is what some silent nodes come to above their floors.
 type silence struct {
 	// unneeded is what each one's allocation has beyond its tasks' needs, and leastFull what they would need if they were full.
-	peaks, allocations, needs, unneeded, leastFull site.Watts
-	first                                          string
+	// stopped is the part of peaks that is of idle nodes whose agents left them at their floors.
+	peaks, allocations, needs, unneeded, leastFull, stopped site.Watts
+	first                                                   string
 }
 
 func (s silence) plus(t silence) silence {
-	return silence{s.peaks + t.peaks, s.allocations + t.allocations, s.needs + t.needs, s.unneeded + t.unneeded, s.leastFull + t.leastFull, cmp.Or(s.first, t.first)}
+	return silence{
+		s.peaks + t.peaks, s.allocations + t.allocations, s.needs + t.needs, s.unneeded + t.unneeded,
+		s.leastFull + t.leastFull, s.stopped + t.stopped, cmp.Or(s.first, t.first),
+	}
 }
 
 // silences returns that under each cap.
@@ -64,6 +69,8 @@ func (a *Admitter) silences() map[state.Cap]silence {
 		own.needs = min(a.state.NodeNeed(node), own.peaks)
 		if !node.Stopped {
 			own.allocations = book.Feeders[node.Feeder].MostOf(node.Weight(), node.ProtectedWatts())
+		} else if node.Mode == site.Schedule && own.needs == 0 {
+			own.stopped = own.peaks
 		}
 		own.unneeded = max(own.allocations-own.needs, 0)
 		for _, limit := range a.state.CapsOver(node) {
@@ -102,8 +109,8 @@ func (a *Admitter) silent() *unheard {
 			u.kept[limit], u.beyondNeeds[limit] = s.allocations, s.unneeded
 		}
 		u.peaks[limit], u.uncounted[limit] = s.peaks, max(s.peaks-s.needs-u.beyondNeeds[limit], 0)
-		if a.mayUncover(limit) && u.uncounted[limit] > 0 {
-			u.uncovering[limit] = u.uncounted[limit]
+		if a.mayUncover(limit) && u.uncounted[limit] > s.stopped {
+			u.uncovering[limit] = u.uncounted[limit] - s.stopped
 		}
 	}
 	for limit, watts := range a.beyondCorridor() { // which no protected job needs
@@ -111,7 +118,7 @@ func (a *Admitter) silent() *unheard {
 		u.beyondNeeds[limit] += watts
 		u.uncounted[limit] -= watts
 	}
-	u.first = under[state.WholeSite].first
+	u.first, u.stopped = under[state.WholeSite].first, under[state.WholeSite].stopped
 	return u
 }
 
