@@ -12,6 +12,8 @@ import (
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/labels"
+	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/util/sets"
 	taints "k8s.io/component-helpers/scheduling/corev1"
 	"k8s.io/component-helpers/scheduling/corev1/nodeaffinity"
 
@@ -26,7 +28,7 @@ const feederLabel, modeLabel = "splay/feeder", "splay/mode"
 // rackLabel keeps a workload to one rack of the wiring.
 const rackLabel = "splay/rack"
 
-// One reading of the nodes is used for poolsFor, or on a large cluster for poolsTimes as long as it took.
+// One reading of the nodes is used for poolsFor or until a node changes, and at least for poolsTimes as long as it took.
 const poolsFor, poolsTimes = time.Second, 50
 
 // Nodes and Flavors say where a workload's pods could go.
@@ -51,7 +53,10 @@ type pool struct {
 
 // pools is one reading of the nodes.
 type pools struct {
-	until   time.Time
+	until, leastUntil time.Time
+	// read has the nodes' objects, each of which is replaced when it changes.
+	read sets.Set[runtime.Object]
+
 	nodes   map[pool][]member
 	named   map[string]member
 	flavors []*flavor
@@ -80,7 +85,12 @@ type reach struct {
 
 // readPools renews the reading if it is old.
 func (c *Controller) readPools(ctx context.Context, now time.Time) error {
-	if now.Before(c.pools.until) {
+	if now.Before(c.pools.leastUntil) {
+		return nil
+	}
+	objects, _ := c.Nodes.List(labels.Everything()) // it would fail again below
+	read := sets.New(objects...)
+	if now.Before(c.pools.until) && read.Equal(c.pools.read) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
@@ -115,7 +125,7 @@ func (c *Controller) readPools(ctx context.Context, now time.Time) error {
 			p.selectors[in] = selector
 		}
 	}
-	p.until = now.Add(max(poolsFor, poolsTimes*time.Since(began)))
+	p.until, p.leastUntil, p.read = now.Add(poolsFor), now.Add(poolsTimes*time.Since(began)), read
 	c.pools = p
 	seen := map[caps]bool{}
 	for _, node := range p.named {
