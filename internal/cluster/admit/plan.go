@@ -92,7 +92,7 @@ func (a *Admitter) Plan(now site.Time, ramp Ramp) Plan {
 		return Plan{}
 	}
 	a.awake = false
-	a.pool.setHeadroom(a.state, a.keptFromStarts())
+	a.pool.setHeadroom(a.state, a.KeptFromStarts())
 	if now.Sub(a.ranked).Abs() >= rankEvery {
 		a.ranked = now
 		a.queue.renew(now)

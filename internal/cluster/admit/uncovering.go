@@ -18,8 +18,8 @@ import (
 //	an urgent job comes                          it preempts the other job, and starts once that has gone
 //	the urgent job ends                          no job starts until the node is heard or declared off
 
-// keptFromStarts returns all that each cap keeps for silent nodes from a job that takes no other's place.
-func (a *Admitter) keptFromStarts() state.Load {
+// KeptFromStarts returns all that each cap keeps for silent nodes from a job that takes no other's place.
+func (a *Admitter) KeptFromStarts() state.Load {
 	kept := maps.Clone(a.KeptForSilent())
 	for limit, watts := range a.silent().uncovering {
 		kept[limit] += watts

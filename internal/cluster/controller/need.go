@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -14,6 +15,8 @@ const (
 	// none. A job that has no cycle yet may only be loading its data.
 	cycleShown = 30 * time.Second
 	drawShown  = 2 * time.Minute
+	// A node that has lost its measurement has cycleShown and relearnCycles of the job's cycles to make it again.
+	relearnCycles = 4
 	// The first node speaks for a gang unless the others draw unevenBy times what its cycle explains.
 	unevenBy = 1.15
 	// A draw of under roomyUnder of a limit seems to be the job's own, and one of filledFrom may be all that the limit allows.
@@ -24,6 +27,8 @@ const (
 type measurer struct {
 	reported  []site.JobID // since the last round
 	givingWay bool         // some job may be, as at the start of a term
+	// unshown is since when each job's reports have shown less than is stored of it.
+	unshown map[site.JobID]site.Time
 }
 
 // measure stores what the latest reports show, where that changes a job's need. A site whose caps hold no job back stores nothing.
@@ -33,6 +38,7 @@ func (l *leader) measure(now site.Time) {
 	if l.state.Version() < state.V3 || l.state.Total().Saved == 0 && !l.state.CapsBind() {
 		return
 	}
+	maps.DeleteFunc(l.measurer.unshown, func(id site.JobID, _ site.Time) bool { return !placed(l.state.Job(id)) })
 	var draws []state.Draw
 	for _, id := range reported {
 		job := l.state.Job(id)
@@ -49,14 +55,50 @@ func (l *leader) measure(now site.Time) {
 		if mayFillItsFloor(h, draw.High) {
 			draw = state.Draw{Job: id, Attempt: job.AttemptNumber}
 		}
-		stated, was, is := l.state.LeastWatts(h), l.state.Need(h, first.DrawOf(id)), l.state.Need(h, &draw)
-		if max(is-was, was-is)*state.NeedSteps > stated || is == stated && was < stated {
+		stored := first.DrawOf(id)
+		stated, was, is := l.state.LeastWatts(h), l.state.Need(h, stored), l.state.Need(h, &draw)
+		moved := max(is-was, was-is)*state.NeedSteps > stated || is == stated && was < stated
+		if moved && is > was && !l.grown(h, stored, draw, &report) && l.measurer.keeps(now, stored) {
+			continue
+		}
+		delete(l.measurer.unshown, id)
+		if moved {
 			draws = append(draws, draw)
 		}
 	}
 	for batch := range slices.Chunk(draws, maxBatch) {
-		l.post(&state.Command{Draws: batch})
+		l.post(&state.Command{Draws: batch, Silent: l.keptFromBorrowers()})
 	}
+}
+
+// grown reports whether a job's need has risen by what it draws. Otherwise its node has only ceased to know its highest draw
+// or its cycle, as when its agent restarts or its sensors fail. That is soon over as a rule, and a higher need would stop the borrowers.
+func (l *leader) grown(h *site.Hardware, stored *state.Draw, draw state.Draw, report *wire.Report) bool {
+	if stored == nil {
+		return true
+	}
+	if draw.Limit == 0 {
+		return report.Need != 0
+	}
+	if max(report.Draw, draw.High) <= stored.Limit {
+		draw.Limit = stored.Limit
+	}
+	if draw.Compute == 0 {
+		draw.High = max(draw.High, stored.High)
+		draw.Rest, draw.Compute, draw.Exchange = stored.Rest, stored.Compute, stored.Exchange
+	}
+	return (l.state.Need(h, &draw)-l.state.Need(h, stored))*state.NeedSteps > l.state.LeastWatts(h)
+}
+
+// keeps notes that a job's report does not show its stored measurement, and reports whether its node still has time to show it again.
+func (m *measurer) keeps(now site.Time, stored *state.Draw) bool {
+	if m.unshown == nil {
+		m.unshown = map[site.JobID]site.Time{}
+	}
+	if m.unshown[stored.Job] == 0 {
+		m.unshown[stored.Job] = now
+	}
+	return now.Sub(m.unshown[stored.Job]) < cycleShown+relearnCycles*(stored.Compute+stored.Exchange)
 }
 
 // mayFillItsFloor reports whether a job's highest reading seems to leave room under its floor only by the sensors' stated error.
@@ -91,9 +133,17 @@ func (l *leader) drawShown(now site.Time, job *state.Job, report *wire.Report) s
 	return draw
 }
 
+// keptFromBorrowers returns [state.Command.Silent], which matters only while some job counts at less than the stated level.
+func (l *leader) keptFromBorrowers() state.Load {
+	if l.state.Version() < state.V4 || l.state.Total().Saved == 0 {
+		return nil
+	}
+	return l.admitter.KeptFromStarts()
+}
+
 // giveWay has the newest borrowers give way, as many as it takes for the other jobs' needs to fit every cap.
 func (l *leader) giveWay() {
-	short := l.state.Shortage()
+	short := l.state.Shortage(nil)
 	if len(short) == 0 && !l.measurer.givingWay {
 		return
 	}

@@ -80,7 +80,7 @@ func (s *State) Apply(c *Command) (Result, Changes) {
 	s.unlockHeard()
 	s.followFloors()
 	s.followRating()
-	s.markBorrowers()
+	s.markBorrowers(c.Silent)
 	s.keepRecords(c, was)
 	s.retire()
 	return result, s.changes

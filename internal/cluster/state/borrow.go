@@ -59,13 +59,13 @@ func (s *State) Claimable() Load {
 }
 
 // markBorrowers marks the attempts that a command has begun, if they fit only because other jobs have been measured.
-func (s *State) markBorrowers() {
+func (s *State) markBorrowers(silent Load) {
 	if s.total.Saved == 0 {
 		return
 	}
 	overStated := func(limit Cap) bool {
 		saved := s.Under(limit).Saved
-		return saved > 0 && s.SpareUnder(limit) < saved+s.Under(limit).Waiting
+		return saved > 0 && s.SpareUnder(limit)-silent[limit] < saved+s.Under(limit).Waiting
 	}
 	onTightFeeder := func(piece Piece) bool {
 		node := s.Node(piece.Node)
@@ -83,10 +83,11 @@ func (s *State) markBorrowers() {
 }
 
 // Shortage returns by how much the needs pass the site's cap and each feeder's, for those that they do. Borrowers that are leaving need nothing.
-func (s *State) Shortage() Load {
-	short := Load{WholeSite: -s.Spare()}
+// silent is as in [Command].
+func (s *State) Shortage(silent Load) Load {
+	short := Load{WholeSite: silent[WholeSite] - s.Spare()}
 	for id := range s.feeders {
-		short[Cap(id)] = -s.FeederSpare(site.FeederID(id))
+		short[Cap(id)] = silent[Cap(id)] - s.FeederSpare(site.FeederID(id))
 	}
 	// The measurements of many jobs wobble a little, which is no reason to floor one of them.
 	slight := func(limit Cap, watts site.Watts) bool { return watts <= s.Under(limit).Saved/NeedSteps/2 }
@@ -130,8 +131,8 @@ func (s *State) GiveWays(short Load) (orders []GiveWay) {
 }
 
 // recallLoans queues borrowers again, under the caps that new measurements have made short. before is the Shortage without those.
-func (s *State) recallLoans(at site.Time, before Load) {
-	short := s.Shortage()
+func (s *State) recallLoans(at site.Time, silent, before Load) {
+	short := s.Shortage(silent)
 	maps.DeleteFunc(short, func(limit Cap, _ site.Watts) bool { return before[limit] > 0 })
 	if len(short) == 0 || s.head.QueueHeld {
 		return

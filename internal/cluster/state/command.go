@@ -119,6 +119,8 @@ type Command struct {
 	InOrder bool `cbor:"50,keyasint,omitempty" since:"2,optional"`
 	// Phased has the Starts wait for their claims: see [Phase].
 	Phased bool `cbor:"140,keyasint,omitempty" since:"3,optional"`
+	// Silent goes with Starts and Draws. It is what the leader keeps under each cap for silent nodes, which the state cannot know.
+	Silent Load `cbor:"562,keyasint,omitempty" since:"4,optional"`
 	// ClosedMeters follow the Energy that they counted.
 	ClosedMeters []ClosedMeter `cbor:"49,keyasint,omitempty" since:"2,optional"`
 	// Measured is the time that the Energy covers.

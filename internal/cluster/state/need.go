@@ -127,7 +127,9 @@ func (s *State) Saved(node *Node, slots site.Slots) (saved site.Watts) {
 // applyNeeds carries out a command's measurements, and its orders to give way.
 func (s *State) applyNeeds(c *Command) {
 	if len(c.Draws) > 0 && s.version >= V4 {
-		defer s.recallLoans(c.At, s.Shortage())
+		// A cap that the silent nodes have made short already may now become short even without them.
+		defer s.recallLoans(c.At, nil, s.Shortage(nil))
+		defer s.recallLoans(c.At, c.Silent, s.Shortage(c.Silent))
 	}
 	for _, draw := range c.Draws {
 		s.setDraw(draw)

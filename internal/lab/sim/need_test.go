@@ -147,3 +147,52 @@ func TestALowerLeastLevelStartsAJobOnARunningSite(t *testing.T) {
 		t.Error("it still waits")
 	}
 }
+
+func TestARestartOfTheLendersAgentsStopsNoBorrower(t *testing.T) {
+	for name, c := range map[string]struct{ surge, first string }{
+		"they draw little":          {"", `"compute_w": 620, "exchange_w": 400`},
+		"they have no cycle":        {"", growing},
+		"they rest, under a rating": {rated, resting},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := tightSite(t, c.surge, c.first, true)
+			if !w.laterRuns(140 * time.Second) {
+				t.Fatal("the third job waits")
+			}
+			for id := site.JobID(1); id < laterJob; id++ {
+				restart := w.Hit(scenario.Kill, NodeProcess(int(w.Controller(w.Leader()).State().Job(id).Placement[0].Node)-1))
+				w.RunUntil(w.Now() + 200*time.Millisecond)
+				restart()
+			}
+			w.RunUntil(190 * time.Second)
+			if job := w.Controller(w.Leader()).State().Job(laterJob); job.State != state.Running || job.AttemptNumber != 1 {
+				t.Errorf("the third job is %v, at attempt %d", job.State, job.AttemptNumber)
+			}
+		})
+	}
+}
+
+// The cap is that of tightSite, and what four more nodes take: their floors, and the peak of the one that is dead.
+func TestABorrowerIsQueuedAgainBesideASilentNode(t *testing.T) {
+	t.Parallel()
+	w := begin(t, 0, `{"duration_s": 600, "site": {"cap_w": %d, "swing_w": 1000000, "swing_seal": "off", "nodes": 8, "accelerators_per_node": 8, "node_base_w": 3000},
+		"jobs": [{"name": "first", "count": 2, "accelerators": 8, %s}, {"name": "later", "count": 1, "accelerators": 8, "submit_s": 30, "duty": 0.9, "preemptible": true}]}`,
+		39_200+4*7_800+11_200, growing)
+	w.RunUntil(10 * time.Second)
+	for node := range w.Controller(w.Leader()).State().Nodes(0) {
+		if len(node.Assignment.Tasks) == 0 {
+			w.Hit(scenario.Kill, NodeProcess(int(node.ID)-1))
+			break
+		}
+	}
+	if !w.laterRuns(150 * time.Second) {
+		t.Fatal("the third job waits")
+	}
+	if w.laterRuns(230 * time.Second) {
+		t.Errorf("the third job runs, under %.0f W", w.meanLimits()[laterJob])
+	}
+	if limit := w.computingLimit(1); limit < 1000 {
+		t.Errorf("the first job computes under %.0f W", limit)
+	}
+}
