@@ -55,6 +55,8 @@ type witness struct {
 	cards []witnessed
 }
 
+const beforeAnyCut mono.Time = -1
+
 type witnessed struct {
 	job    site.JobID
 	most   float64   // that the job has drawn on each of its cards
@@ -99,8 +101,13 @@ func (a *Agent) unseen() (watts site.Watts) {
 			card, limit := &w.cards[slot], max(a.order.Limits[slot], a.hw.Floor)
 			if card.job != t.Job {
 				*card = witnessed{job: t.Job, obeyed: t.read, rested: t.read}
+				if t.most > 0 { // It ran under the last agent, and a cut may have come since it last computed.
+					card.most, card.least, card.obeyed = t.most, t.most, beforeAnyCut
+				}
 			}
-			card.most, card.least = max(card.most, t.watts), min(card.least, t.watts)
+			if t.watts > 0 {
+				card.most, card.least = max(card.most, t.watts), min(card.least, t.watts)
+			}
 			loaded := card.works(t.read, t.watts, a.hw.Floor) || card.computes(t.watts, float64(limit))
 			if loaded && a.sensors.cards.Over(slot, limit) == 0 {
 				card.obeyed, card.least = t.read, t.watts
@@ -109,6 +116,7 @@ func (a *Agent) unseen() (watts site.Watts) {
 				watts += a.hw.Cost(a.hw.Peak - a.hw.Floor)
 			}
 		}
+		t.most = max(t.most, t.watts)
 	}
 	return watts
 }

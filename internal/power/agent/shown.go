@@ -19,6 +19,8 @@ type Shown struct {
 	Highest, Rest, Swing site.Watts
 	// Duty is the share of its time that it spent computing, when its rhythm was last known. It is 0 if that never was.
 	Duty float64
+	// Most is its highest reading. A job that has shown no Rest has nothing else to recall.
+	Most float64
 }
 
 // Shown returns what the running tasks have shown, for the next agent's Config.
@@ -27,8 +29,8 @@ func (a *Agent) Shown() (shown []Shown) {
 		return a.shown
 	}
 	for i := range a.tasks {
-		if t := &a.tasks[i]; t.rest > 0 && !t.ended {
-			shown = append(shown, Shown{t.Job, t.Attempt, t.highest, t.rest, a.demand.Claims[i].Swing, t.duty})
+		if t := &a.tasks[i]; (t.rest > 0 || t.most > 0) && !t.ended {
+			shown = append(shown, Shown{t.Job, t.Attempt, t.highest, t.rest, a.demand.Claims[i].Swing, t.duty, t.most})
 		}
 	}
 	return shown
@@ -38,6 +40,10 @@ func (a *Agent) Shown() (shown []Shown) {
 func (a *Agent) recall(now mono.Time, t *task, claim *level.Claim) {
 	if i := slices.IndexFunc(a.shown, func(s Shown) bool { return s.Job == t.Job && s.Attempt == t.Attempt }); i >= 0 {
 		s := &a.shown[i]
+		t.most = s.Most
+		if s.Rest == 0 {
+			return
+		}
 		t.highest, t.rest, claim.Swing, t.duty = s.Highest, s.Rest, s.Swing, s.Duty
 		t.recalled, t.dormant = s.Duty > 0, now
 	}

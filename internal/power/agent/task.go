@@ -38,6 +38,7 @@ type task struct {
 	valued  mono.Time  // when its Worth was last worked out
 	profile profile    // as of then
 	margins margins
+	most    float64 // as in [Shown]
 	// duty is as in [Shown]. recalled says that it is the last agent's, and that this one has yet to see a rhythm.
 	duty     float64
 	recalled bool

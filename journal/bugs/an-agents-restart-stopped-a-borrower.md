@@ -1,0 +1,13 @@
+# An agent's restart stopped a borrower on another node
+
+**Found by** an independent tester (a model), on real processes with mock cards. It came with [the recall of borrowers](a-job-ran-at-its-floor-on-anothers-watts.md).
+
+**Cause.** A new agent reports the peak as a job's need, and no cycle, until it has seen them. The leader stored that as growth.
+
+**Fix.** A rise that comes only from a lost estimate, a lost cycle or failed sensors is stored once it has lasted for 30 s and four cycles. One that the readings show is stored at once.
+
+**Wrong guess.** The wait first began with any rise. A wobble too small to be stored then used it up before the restart.
+
+**Cost.** A job that grows unseen, or stops resting under a surge rating, shares its watts with the borrowers for that long, and both may be under the least level meanwhile.
+
+**Test.** `TestARestartOfTheLendersAgentsStopsNoBorrower`, whose three cases were seen to fail without the fix.
