@@ -10,6 +10,10 @@
 
 **Cost.** Among working jobs a simulated cut is confirmed after 1.2 s. In a stall, a cut to less than the stalled cards' peaks is confirmed only once they compute or their jobs end, and `splay cap set` exits with 3 meanwhile.
 
-**Not covered.** A card that has had no load, or none since its agent started, is taken to obey, as promise 1 assumes. Where a cut has room for the deaf cards, the draw can still pass it until they are noticed, just as if they had failed a moment after the answer.
+**Restarts.** An independent tester (a model) then had a cut confirmed by restarting the agents in the stall. Each job's highest reading now goes to the next agent, which counts its cards as unseen until they compute. The test's two restart cases were seen to fail without that.
+
+**Still open.** The same tester showed that a lower named limit does not wait. A fix was considered but not built, for lack of time. Counting such nodes as unconfirmed would shrink their neighbours' slices at every change of the wiring, so each limit needs a note of its own.
+
+**Not covered.** A card that has had no load, or none of which its agent has a record, is taken to obey, as promise 1 assumes. Where a cut has room for the deaf cards, the draw can still pass it until they are noticed, just as if they had failed a moment after the answer.
 
 **Test.** `TestACutWaitsUntilAcceleratorsAreSeenToObeyIt`. Its earlier form had nodes with no jobs or readings, so no design could have passed it. It now runs the whole stack, and fails without the fix.
