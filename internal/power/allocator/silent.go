@@ -387,6 +387,13 @@ func (f *feeder) withhold(r *roll, p pressure) {
 		// The silent nodes keep their allocations whatever the others need.
 		f.withheld = max(f.withheld, r.mostOfSilent(page, f.loans.Silent))
 	}
+	unheard := min(max(page.Failed-r.failed, 0), f.loans.Silent)
+	if page.Basis == 0 { // The leader has left those watts out of the share.
+		unheard = 0
+	}
+	if f.loans.Resting && !f.stands { // No ceiling keeps the others from those watts yet.
+		f.withheld = unheard
+	}
 	if f.ledger.Primary() {
 		f.loans.Recalling = f.withheld > 0 && r.drawable > f.lendable()
 	}
@@ -394,10 +401,6 @@ func (f *feeder) withhold(r *roll, p pressure) {
 	var pooled site.Watts
 	if f.withheld+r.unheld > 0 {
 		pooled = max(f.ledger.Pools()+r.held+r.unheld-f.lendable(), 0)
-	}
-	unheard := min(max(page.Failed-r.failed, 0), f.loans.Silent)
-	if page.Basis == 0 { // The leader has left those watts out of the share.
-		unheard = 0
 	}
 	f.ledger.Withhold(pooled, unheard+r.uncharged)
 }
