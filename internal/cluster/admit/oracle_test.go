@@ -58,7 +58,8 @@ func (o oracle) allows(spec *state.Spec, nodes []plainNode) bool {
 	included, excluded := strings.Fields(spec.NodeList), strings.Fields(spec.Exclude)
 	listed, domains, least, most := 0, map[string]int{}, make([]int, len(o.cards)), make([]int, len(o.cards))
 	for _, n := range nodes {
-		if n.cpus < spec.MilliCPUs/1000 || n.gibs < spec.MemoryBytes/gib {
+		reports := n.Resources != state.Resources{}
+		if reports && (n.cpus < spec.MilliCPUs/1000 || n.gibs < spec.MemoryBytes/gib) || !reports && spec.Accelerators == 0 {
 			return false
 		}
 		if slices.Contains(excluded, n.Name) || spec.Model != "" && n.Model != spec.Model {
@@ -172,7 +173,7 @@ func newTrial(t *testing.T, seed uint64, peaks []site.Watts) *trial {
 			Name: rack.Nodes, Feeder: rack.Feeder, Model: []string{"a", "a", "a", "a", "b"}[c.pick(5)],
 			Hardware: site.Hardware{Accelerators: []int{2, 4, 4, 4}[c.pick(4)], Peak: peaks[(i+int(seed))%len(peaks)], Floor: 600},
 		}
-		if spec.Resources = (state.Resources{MilliCPUs: 64_000, MemoryBytes: 64 * gib}); c.pick(8) > 0 {
+		if c.pick(8) > 0 {
 			spec.Resources = state.Resources{MilliCPUs: 4000 << c.pick(2), MemoryBytes: 4 * gib << c.pick(2)}
 		}
 		c.SetAlive(c.apply(state.Command{Enrol: spec}).Node, true)
@@ -269,7 +270,7 @@ func (c *trial) checkPool() {
 	for _, n := range oracleOf(c.state, false).nodes {
 		mirror := &c.pool.nodes[n.ID]
 		left := state.Resources{MilliCPUs: 1000 * n.cpus, MemoryBytes: gib * n.gibs}
-		if mirror.free != n.Free() || mirror.barred != 0 || mirror.left != left || n.cpus < 0 || n.gibs < 0 {
+		if mirror.free != n.Free() || mirror.barred != 0 || n.Resources != (state.Resources{}) && (mirror.left != left || n.cpus < 0 || n.gibs < 0) {
 			c.Fatalf("node %s has %b and %+v free, and the pool has %+v", n.Name, n.Free(), left, *mirror)
 		}
 	}

@@ -222,10 +222,8 @@ func TestOnlyTheEmptiestNodesAreKeptUntilTheyProveAWrongGuess(t *testing.T) {
 }
 
 func TestNodesAndJobsOfTheLastReleaseAreNotHeldToRequests(t *testing.T) {
-	r := emptyRig(t)
+	r := newRig(t, 1, 8, 1)
 	r.shape = state.Even
-	r.state.SetVersion(state.V3)
-	r.SetAlive(r.apply(state.Command{Enrol: &state.NodeSpec{Name: "a", Hardware: site.Hardware{Accelerators: 8, Peak: 2000, Floor: 600}}}).Node, true)
 	modern := state.Spec{Accelerators: 1, MilliCPUs: 12_000, Reserves: true}
 	r.await(r.add(modern, time.Minute), time.Second, nil)
 	r.await(r.add(modern, time.Minute), time.Second, nil)
