@@ -178,7 +178,7 @@ func (s *State) followFloor(old, node *Node) {
 	if !node.Removed {
 		after = s.fixedOf(node)
 	}
-	if before != after || node.Removed {
+	if old == nil || before != after || node.Removed || s.held(old) != s.held(node) {
 		s.divider.outdate(s.RackNumber(node))
 	}
 	if old != nil && !node.Removed && old.Reserved() == node.Reserved() && s.head.Book.Wiring.Fitting() {
