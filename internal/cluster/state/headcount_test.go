@@ -56,3 +56,9 @@ func TestABackupFromAHoldHidesNoNewerMachine(t *testing.T) {
 func TestARestoreKnowsOfAMachineThatNoOtherHeardOf(t *testing.T) {
 	openbug.Expect(t, "a silent newer node of which no witness has heard", counted(t, 2).Uncounted(nil) == nil, "no list is asked for")
 }
+
+// The search of limits found this with seed 1396.
+func TestNoNewMachineEnrolsWhileARestoreMayLackOthers(t *testing.T) {
+	result := counted(t, 3).try(Command{Enrol: &NodeSpec{Name: "new", Hardware: hardware}})
+	openbug.Expect(t, "a floor is given beside machines that a restore lacks", result.Refusal == nil, "it is enrolled")
+}
