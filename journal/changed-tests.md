@@ -45,3 +45,25 @@ A test that needs a wider limit, an easier load or deleting is a regression unti
 Earlier testers had judged the first of the fixes too, but their written verdicts were lost. They had called three tests of the swing eased. Two of those have their strict forms back, and the third is `TestTheStatusAllowsForWhatEndedJobsDrew`. They had also called three tests of the connectors eased, so those were all read again.
 
 [Five eased tests](bugs/five-eased-tests.md) covers those that were eased before 18f9e967.
+
+## The second group of fixes
+
+Six independent testers (models) judged the tests that changed after 35a30e8c, by reading. All that are not named here were as strict or stricter.
+
+| test | verdict | reason |
+|---|---|---|
+| `TestACutWaitsUntilAcceleratorsAreSeenToObeyIt` | eased without warrant, and since made good | Its gangs became single accelerators when it failed. The gangs are back in `TestACutBesideStalledGangsWithDeafCardsIsInForceOnlyIfItHolds`, which shows that the cut did hold. Nobody else has judged that test. |
+| The verdict's excuse for a job that waits for a corridor's width | eased, and only partly warranted | It also excuses a job that could not start on an empty site, and is never refused. This still stands. |
+| The search's exemption of an enrolment over a restored record | eased, and only partly warranted | It also exempts a truly new enrolment after that record's removal. This still stands. |
+| `TestAnOperatorIsAskedForTheMachinesUnlessAWiringListsThem` (deleted, and since put back) | only partly warranted | Its rule kept people out of the gap that scripts still have. |
+| `TestOneDeadNodeDoesNotKeepAJobOffAnIdleSite` and `TestACardThatFailedAtItsFloorIsReportedSoAfterItsGuardHasGone` (inverted) | eased and warranted | Both asked for unsafe starts. Their rows were reclassified as waits, and not mended. |
+| `TestEveryJobThatIsTakenStartsOnAnEmptySite`, `TestAJobThatStartsBesideASilentNodeHasTheLeastLevel` and `TestASealedSitesSharesLeaveTheLeastLevelBesideASilentNode` | eased and warranted | They asserted starts beside peaks that nothing covers. |
+| `TestAnotherSchedulersReservationsGoByWhatJobsDraw` (inverted), and the tests of `tightSite` | eased and warranted | They asserted borrowing that cannot be recalled. |
+| `TestNodesThatLostPowerAreFilledAgainWithinHalfAMinute` (replaced) | eased and warranted | Half a minute contradicts 3 U, but the new bound on progress is weak. |
+| `TestARestoreKeepsAGridsLimit` | eased and warranted | It waits for the corridor, before which nothing is promised. |
+| `TestATaskOverItsProcessorsIsSlowedWithoutCgroups`, and the tests of the agent's share beside busy jobs | eased and warranted | They take a mean and leave out other load, and an unrestrained task still fails them. |
+| `TestAJobOfABackupWaitsOnlyForTheTaskOfADisownedNode` | eased and warranted | A revoked node now needs `--force`. |
+| `TestAnOverloadSlowsOneFeederAtATimeAndLetsThemGoAgain` | eased and warranted | The early release was the bug. |
+| The checks of `cap_raised`, and those of running beside 064e19d (deleted) | eased and warranted | They went with their mechanisms. |
+
+The same testers found that four entries had left the known issues without being shown mended. The full live run and the overdraw of 964 W are back. The follower's 13 s was reproduced and put down to TCP, and the flood of dashboards was not run again.

@@ -132,3 +132,9 @@ The other two prove less than their four rows say, so those stay open.
 | A fall that ballast holds passes the 3 U that is left. | The proof grants that three of the test's five cases are no limit. |
 | The first jobs swing little. | It holds for swings under 100 W. A slow ramp would serve the test's 200 W. |
 | A large newcomer is slow beside a few small jobs. | The twins show that a site must have this row or the last, and not that it must have this one. A job could also state a swing that an earlier run has shown, and then only first runs would be slow. |
+
+## Two limits about silent nodes
+
+An independent tester (a model) could not refute that a protected job must be slowed where its rack has no room for its peak beside a silent node's. Its measurements agreed with the proof.
+
+It found the other row wider than its proof. A hung machine cannot floor its cards, but where only splay's processes freeze, a watcher in a unit of its own could. So that row is an open bug.
