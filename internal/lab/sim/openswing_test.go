@@ -151,3 +151,35 @@ func TestAFirstJobWhoseFloorIsOverItsBudgetKeepsTheSwing(t *testing.T) {
 	stillSwings(t, "the rise to the floor is over 3 U", `{"duration_s": 70, `+twentyNodes+`,
 		"jobs": [{"name": "a", "count": 1, "accelerators": 4, "compute_w": 600, "exchange_w": 550, "submit_s": 5}]}`)
 }
+
+func TestGentleJobsThatLostPowerKeepTheSwing(t *testing.T) {
+	stillBreaksOnSomeSeed(t, "a site of gentle jobs comes back from a loss of power", seeded(`{"duration_s": 240, "settle_s": 91, "site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8},
+		"jobs": [{"name": "a", "count": 24, "accelerators": 4, "exchange_w": 1600}],
+		"events": [{"at_s": 40, "do": "power_off", "target": "feeder:0", "for_s": 20}]}`))
+}
+
+func TestAgentsThatRestartInAGentleStallKeepTheSwing(t *testing.T) {
+	stillBreaksOnSomeSeed(t, "many agents restart in a stall of gentle jobs, or under a tight budget", seeded(`{"duration_s": 160, "settle_s": 92, "site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8},
+		"jobs": [{"name": "a", "count": 48, "accelerators": 2, "exchange_w": 1700}],
+		"events": [{"at_s": 50, "do": "stall", "for_s": 50}, {"at_s": 60, "do": "kill", "target": "nodes:12", "for_s": 1}]}`))
+}
+
+func TestBallastBesideAFaintJobKeepsTheSwing(t *testing.T) {
+	stillBreaksOnSomeSeed(t, "a sweep ends, and leaves only jobs that swing faintly", seeded(`{"duration_s": 500, "settle_s": 200, "site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8},
+		"jobs": [{"name": "sweep", "count": 40, "accelerators": 2, "work_s": [55, 75]}, {"name": "long", "count": 1, "accelerators": 16, "exchange_w": 1950}],
+		"events": []}`))
+}
+
+func TestBallastThatEbbsToAJobsDrawKeepsTheSwing(t *testing.T) {
+	stillBreaksOnSomeSeed(t, "held ballast comes down to the draw of a large job that started on it", seeded(`{"duration_s": 720, "settle_s": 200, "site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8},
+		"jobs": [{"name": "long", "count": 1, "accelerators": 8, "exchange_w": 1800}, {"name": "sweep", "count": 44, "accelerators": 2, "work_s": [55, 65]},
+			{"name": "cool", "count": 1, "accelerators": 88, "exchange_w": 700, "compute_w": 800, "user": "ada", "submit_s": 90}],
+		"events": []}`))
+}
+
+func TestTheLadderDoesNotSlowGentleJobs(t *testing.T) {
+	got := keepsAllButTheSwing(t, seeded(`{"duration_s": 1200, "settle_s": 245, "site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8},
+		"jobs": [{"name": "a", "count": 24, "accelerators": 4, "exchange_w": 1850}],
+		"events": [{"at_s": 1, "do": "set_cap", "cap_w": 60000, "for_s": 209}]}`)(2))
+	openbug.Expect(t, "the ladder slows gentle jobs", got.SlowestJob <= 0.5, "the slowest job ran at %.2f", got.SlowestJob)
+}
