@@ -1,6 +1,6 @@
 # What follows from the formula of the swing
 
-The promise is that, in every window of 60 s, the highest draw less the lowest is under 3 U, where U² is the sum of the running jobs' squared swings at its highest in the window. This entry proves that some known issues cannot be mended, so that nobody patches them again. A model wrote the proofs. [Under challenge](limits-under-challenge.md), only section 6 and the first row of section 2 stood, and the other rows stay known issues.
+The promise is that, in every window of 60 s, the highest draw less the lowest is under 3 U, where U² is the sum of the running jobs' squared swings at its highest in the window. This entry proves that some known issues cannot be mended, so that nobody patches them again. A model wrote the proofs. [Under challenge](limits-under-challenge.md), only section 6 and the first row of section 2 stood, and the other rows stay known issues. Narrower rows from sections 1 and 3 stood later.
 
 **What a scheduler can do.** It can delay a start, but an acknowledged job must run in the end. It can set a limit, but none under the floor. It can set a least draw. It sees the draws, the throttle flags and a job's size. It is not told how long a job will run, nor what the job would draw under a higher limit, nor, without a hook, which phase is the exchange.
 
@@ -44,7 +44,7 @@ In the first test F is about 200 kW and B₀ is 80 kW, so over 100 kW must burn 
 
 **Claim.** No scheduler that runs jobs keeps the promise for all first jobs, and none that raises a limit keeps it for all of those for which it could be kept.
 
-**Proof.** While no job runs, U is 0, so the draw cannot move in any window that ends before the first start. The window that ends just after that start therefore holds the whole rise from idle, which is at least 300 W for each accelerator if the job's draw is over the floor. If k equal jobs of n accelerators start, that is 300 k n W, against 3 √k n σ for a swing of σ on each accelerator. For σ ≤ 100 W this fails for every k. Ballast that is lit within that minute only moves the rise, and ballast that is lit earlier moves the draw while U is 0.
+**Proof.** Assume that a job counts as running only once its processes may draw, so that none is held at its barrier while ballast rises. While no job runs, U is 0, so the draw cannot move in any window that ends before the first start. The window that ends just after that start therefore holds the whole rise from idle, which is at least 300 W for each accelerator if the job's draw is over the floor. If k equal jobs of n accelerators start, that is 300 k n W, against 3 √k n σ for a swing of σ on each accelerator. For σ ≤ 100 W this fails for every k. Ballast that is lit within that minute only moves the rise, and ballast that is lit earlier moves the draw while U is 0.
 
 Now take σ over 100 W. Under a limit that is below a job's exchange, both phases draw the limit and are flagged as throttled, so jobs of every σ look alike until the limit passes their exchange. A first minute's rise of ρ for each accelerator, with ρ over 300 W and ρ + 300 W under the exchange, breaks the promise for the job whose σ is ρ ÷ 3, for which it could have been kept. ∎
 

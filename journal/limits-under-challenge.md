@@ -118,6 +118,14 @@ The other designs for old disks and credentials are not built, and their rows st
 
 The designs for those two halves are not built. Witnesses on the nodes would also narrow the first, fourth and fifth rows to sites where no such node answers, and would break nothing if their silence were ignored.
 
+## A U of 0, and the first job
+
+An independent tester (a model) challenged both proofs.
+
+**A U of 0 stands.** A swinging job of splay's own is ballast, to list an ended job as running is false, and nothing foretells an end. It does not cover [a faint job](bugs/ballast-beside-a-faint-job.md).
+
+**The first job's rise stands, with one more assumption.** No wide job need come, ballast lit first moves the draw while U is 0, and nothing tells which job to refuse. But by reasoning alone, a scheduler could hold a started job at its barrier and raise ballast by 3 U a minute. The proof now assumes that a held job does not count as running.
+
 ## Three second proofs of the swing
 
 Another independent checker (a model) tried [these](limits-of-three-u.md#second-proofs), by reasoning alone.
