@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -162,6 +163,19 @@ func TestSlurmsHeterogeneousJobIsOneGang(t *testing.T) {
 	s.eventually("the job begins", begun)
 }
 
+// between returns what a daemon has printed after the first start and before the next end, or nothing if no end follows.
+func (d *daemon) between(start, end string) string {
+	d.sh.Helper()
+	_, rest, begun := strings.Cut(d.output(), start)
+	if !begun {
+		d.sh.Fatalf("%s has not printed %q", d.cmd.Path, start)
+	}
+	if text, _, ended := strings.Cut(rest, end); ended {
+		return text
+	}
+	return ""
+}
+
 func TestSlurmsSmallJobsDoNotStarveALargeOne(t *testing.T) {
 	nvmltest.Install(t)
 	// A job of the highest priority waits for the fourth node throughout.
@@ -183,9 +197,22 @@ func TestSlurmsSmallJobsDoNotStarveALargeOne(t *testing.T) {
 	large := s.train("large", 2, 2, "--gpus-per-node 8 --time 1 --partition urgent")
 	s.eventually("the large job starts", func() bool { return s.tool("squeue --noheader --format %T --jobs "+large) == "RUNNING\n" })
 	passed := before - waiting()
+	// While Slurm empties two nodes for it, Slurm itself puts any number of small jobs ahead of it on the third.
+	pending := s.slurmctld.between("submit_batch_job: JobId="+large+" ", "JobId="+large+" ")
+	backfilled := 0
+	own := strings.Fields(s.tool("scontrol show hostnames " + s.nodesOf(large)))
+	for node := range s.cards {
+		if !slices.Contains(own, node) {
+			backfilled += strings.Count(pending, " in batch on "+node+"\n")
+		}
+	}
+	t.Logf("it waited %.0f s, and %d small jobs passed it, beside a backfill of %d", time.Since(submitted).Seconds(), passed, backfilled)
 	// About three small jobs end in two seconds, and may be replaced before the hold has seen the large one.
-	if t.Logf("it waited %.0f s, and %d small jobs passed it", time.Since(submitted).Seconds(), passed); passed > 6 {
+	if passed-backfilled > 6 {
 		t.Fail()
+	}
+	if gated := s.holder.between("job="+large, "a job may start job="+large+"\n"); strings.Contains(gated, "a job may start") {
+		t.Errorf("small jobs took the watts for which it waited:\n%s", gated)
 	}
 	s.write("end-large", "")
 	s.eventually("the small jobs go on", func() bool { return waiting() < before-passed })

@@ -181,6 +181,22 @@ func TestWayIsNotMadeForEverForAJobThatCannotTakeIt(t *testing.T) {
 	})
 }
 
+// Every second of delay lets more of the waiting jobs begin ahead of the urgent one.
+func TestWayIsMadeAtOnceAndSoonAgain(t *testing.T) {
+	testGate(t, func(r *gateRig) {
+		first, urgent := row("1", "1", configuring, "batch", "None"), row("2", "2", pending, "urgent", "Priority")
+		r.gates("1")
+		r.lists(time.Minute, first)
+		if did := r.lists(time.Second, first, urgent); !strings.Contains(did, "requeue Incomplete 1") {
+			r.Errorf("in the urgent job's first second: did %q", did)
+		}
+		r.gates("3")
+		if did := r.lists(2*time.Second, row("3", "3", configuring, "batch", "None"), urgent); !strings.Contains(did, "requeue Incomplete 3") {
+			r.Errorf("when another job had taken the node: did %q", did)
+		}
+	})
+}
+
 func TestNoWayIsMadeOnANodeThatTheUrgentJobRulesOut(t *testing.T) {
 	for _, c := range []struct {
 		format, value string
