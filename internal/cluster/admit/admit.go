@@ -23,9 +23,10 @@ type Admitter struct {
 	state *state.State
 	pool  pool
 	queue queue
-	// parked, backingOff and inDoubt hold the queued jobs that are not in the queue.
+	// parked, backingOff, deferred and inDoubt hold the queued jobs that are not in the queue.
 	parked     *btree.BTreeG[parking]
 	backingOff *btree.BTreeG[timed]
+	deferred   deferrals
 	inDoubt    btree.Set[site.JobID]
 	eligibility
 	curtailed
@@ -62,8 +63,8 @@ type Admitter struct {
 	suspects suspects
 	prologs  prologs
 	bars     map[site.NodeID][]*user // who is barred from each
-	pauses   map[string]site.Time    // when each user's ends
-	losses   map[site.JobID][]loss   // of the jobs that have not finished
+	pauses   []pause
+	losses   map[site.JobID][]loss // of the jobs that have not finished
 }
 
 // New returns an Admitter that has heard of no node being alive.
@@ -76,7 +77,7 @@ func New(s *state.State) *Admitter {
 		packing:  map[site.JobID]site.Time{},
 		losses:   map[site.JobID][]loss{},
 		bars:     map[site.NodeID][]*user{},
-		pauses:   map[string]site.Time{},
+		deferred: deferrals{newTree(timed.less), map[site.JobID]site.Time{}},
 		misfits:  misfits{demands: map[request]wanted{}},
 		suspects: suspects{map[site.NodeID]*streak{}, map[site.NodeID]*streak{}, map[site.NodeID]bool{}, map[site.NodeID]bool{}},
 	}
@@ -215,6 +216,7 @@ func (a *Admitter) followQueued(e entry, job *state.Job, sign int) {
 			a.backingOff.Delete(until)
 		}
 		a.inDoubt.Delete(job.ID)
+		a.deferred.remove(job.ID)
 		a.early.Delete(timed{job.EarliestStart(), job.ID})
 		a.queue.remove(e)
 		a.parked.Delete(parking{e, job.Demand()})

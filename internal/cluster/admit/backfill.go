@@ -27,7 +27,7 @@ func (r *round) backfill(claims []claim) {
 	for _, c := range claims {
 		ahead = append(ahead, c.entry)
 	}
-	others := slices.DeleteFunc(r.queue.first(), func(t turn) bool { return slices.Contains(ahead, t.entry) })
+	others := slices.DeleteFunc(r.line(), func(t turn) bool { return slices.Contains(ahead, t.entry) })
 	if elder := r.elder(); elder.id != 0 && elder != f.entry && r.hasPreempted(f.entry) {
 		// Each new victim would let one more job pass the oldest.
 		others = slices.DeleteFunc(others, func(t turn) bool { return t.preemptible && t.priority >= elder.priority })

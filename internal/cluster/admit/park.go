@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidwall/btree"
+
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 )
@@ -142,15 +144,20 @@ func backoff(job *state.Job) (timed, bool) {
 // endBackoffs queues the jobs whose back-off is over, or would be too long because the clock was set back.
 func (r *round) endBackoffs() {
 	for {
-		t, ok := r.backingOff.Min()
-		if ok && t.at > r.now {
-			t, _ = r.backingOff.Max()
-			ok = t.at.Sub(r.now) > longestBackoff+time.Minute
-		}
+		t, ok := nextDue(r.backingOff, r.now, longestBackoff)
 		if !ok {
 			return
 		}
 		r.backingOff.Delete(t)
 		r.enqueue(r.entry(r.state.Job(t.id)))
 	}
+}
+
+// nextDue returns a job whose wait is over, or would be well over the longest that there is.
+func nextDue(waits *btree.BTreeG[timed], now site.Time, longest time.Duration) (timed, bool) {
+	if t, some := waits.Min(); !some || t.at <= now {
+		return t, some
+	}
+	t, _ := waits.Max()
+	return t, t.at.Sub(now) > longest+time.Minute
 }

@@ -1,6 +1,8 @@
 package admit
 
 import (
+	"reflect"
+	"slices"
 	"time"
 
 	"splay/internal/base/site"
@@ -9,41 +11,39 @@ import (
 
 // cancelPause is how long the next page of a cancellation is waited for. A page may take away the job that kept
 // the rest waiting, and no order of the pages rules that out, since any job can be at the front.
-const cancelPause = 10 * time.Second
+const cancelPause = time.Minute
 
-// paused reports whether a user's jobs wait for such a page. They do not if the clock has been set back.
-func (a *Admitter) paused(now site.Time, name string) bool {
-	until := a.pauses[name]
-	return now < until && until.Sub(now) <= 2*cancelPause
+// A pause holds back the jobs that a cancellation's page has left for the next. The last page needs
+// to end no pause, since it leaves none of those jobs queued.
+type pause struct {
+	named state.Selection
+	from  site.Time
 }
 
-// followPauses takes the jobs that one command has changed.
+// over reports whether a pause has run out, or the clock has been set back since it began.
+func (p *pause) over(now site.Time) bool { return now.Sub(p.from).Abs() >= cancelPause }
+
+// followPauses takes a command's changes. A page's pause replaces that of the page before.
 func (a *Admitter) followPauses(changes *state.Changes) {
-	var users []string // one for each cancelled job
-	for _, c := range changes.Jobs {
-		if c.Old != nil && c.Old.State == state.Queued && c.New.State == state.Cancelled {
-			users = append(users, c.New.User)
-		}
+	next := changes.CancelsNext
+	if next == nil {
+		return
 	}
-	var until site.Time
-	if len(users) >= state.CancelPage {
-		until = changes.At.Add(cancelPause)
-	}
-	for _, name := range users {
-		a.pauses[name] = until
-	}
+	a.pauses = slices.DeleteFunc(a.pauses, func(p pause) bool {
+		p.named.To = next.To // which falls as the newest jobs go
+		return p.over(changes.At) || reflect.DeepEqual(&p.named, next)
+	})
+	a.pauses = append(a.pauses, pause{*next, changes.At})
 }
 
-// suspendPaused takes the users who are paused out of this round. The front job keeps its
-// turn and its room: it waits for no queued job, so no page can have let it start.
-func (r *round) suspendPaused() {
-	r.queue.spared = r.front.id
-	for name := range r.pauses {
-		if r.paused(r.now, name) {
-			r.queue.suspend(r.queue.user(r.state, name))
-		} else {
-			delete(r.pauses, name)
-			r.changed = true
+// pausedUntil returns until when a job waits for a cancellation's next page, or 0.
+func (a *Admitter) pausedUntil(now site.Time, job *state.Job) site.Time {
+	for i := range a.pauses {
+		p := &a.pauses[i]
+		wasQueued := job.AttemptNumber == 0 || job.Since() <= p.from
+		if wasQueued && !p.over(now) && p.named.Has(job) {
+			return p.from.Add(cancelPause)
 		}
 	}
+	return 0
 }

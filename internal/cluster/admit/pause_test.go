@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"splay/internal/cluster/state"
-	"splay/test/openbug"
 )
 
 func TestNoJobOfAUserStartsBetweenThePagesOfACancellation(t *testing.T) {
@@ -18,17 +17,19 @@ func TestNoJobOfAUserStartsBetweenThePagesOfACancellation(t *testing.T) {
 		}
 		named, other := r.submit("u", 0, 1, 0), r.submit("u", 0, 1, 0)
 		r.run(10*time.Second, nil)
+		page.CancelsNext = &state.Selection{User: "u", To: named}
 		r.apply(page)
 		r.run(5*time.Second, nil)
 		if r.started(named) {
 			t.Fatal("a job of the next page has started")
 		}
-		wait := cancelPause
+		r.await(other, time.Second, nil)
 		if finished {
 			r.apply(state.Command{Cancels: []state.Cancel{{Job: named}}})
-			wait = time.Second
+			r.await(r.submit("u", 0, 1, 0), time.Second, nil)
+		} else {
+			r.await(named, cancelPause, nil)
 		}
-		r.await(other, wait, nil)
 	}
 }
 
@@ -53,12 +54,15 @@ func TestALargeCancellationCostsItsUsersOtherJobsNoTurn(t *testing.T) {
 	for range state.CancelPage {
 		page.Cancels = append(page.Cancels, state.Cancel{Job: r.submit("alice", 5, 8, 0)})
 	}
-	r.submit("alice", 5, 8, 0)
+	page.CancelsNext = &state.Selection{User: "alice", To: r.submit("alice", 5, 8, 0)}
+	kept := r.submit("alice", 5, 8, 0)
 	later := r.submit("bob", 0, 8, 0)
 	r.run(time.Second, nil)
 	r.apply(page)
 	r.run(5*time.Second, nil)
-	openbug.Expect(t, "a later job passes those of a user who cancels many", r.started(later), "it has started")
+	if r.started(later) || !r.started(kept) {
+		t.Errorf("the later job has started: %v; hers: %v", r.started(later), r.started(kept))
+	}
 }
 
 func TestNoJobStartsBetweenThePagesOfACancellationOfSeveralUsers(t *testing.T) {
@@ -70,7 +74,26 @@ func TestNoJobStartsBetweenThePagesOfACancellationOfSeveralUsers(t *testing.T) {
 	}
 	named := r.submit("bob", 0, 1, 0)
 	r.run(10*time.Second, nil)
+	page.CancelsNext = &state.Selection{To: named}
 	r.apply(page)
+	r.run(cancelPause-time.Second, nil)
+	if r.started(named) {
+		t.Error("a job of the next page has started")
+	}
+	r.await(r.submit("bob", 0, 1, 0), time.Second, nil)
+}
+
+func TestAJobOfTheNextPageIsNotBackfilledAndPreemptsNothing(t *testing.T) {
+	r := newRig(t, 1, 8, 1)
+	r.limits = true
+	victim := r.add(state.Spec{Accelerators: 4, Preemptible: true, TimeLimit: time.Hour}, 0)
+	r.await(victim, time.Second, nil)
+	r.submit("alice", 0, 8, time.Hour)
 	r.tick()
-	openbug.Expect(t, "a job of a cancellation's next page starts", r.started(named), "it has started")
+	small, urgent := r.submit("bob", 0, 1, time.Minute), r.submit("bob", 5, 8, time.Minute)
+	r.apply(state.Command{CancelsNext: &state.Selection{User: "bob", To: urgent}})
+	r.run(cancelPause-time.Second, nil)
+	if r.started(small) || r.state.Job(victim).Preemptions > 0 {
+		t.Errorf("the small job has started: %v; the running one is %+v", r.started(small), r.state.Job(victim))
+	}
 }

@@ -76,6 +76,8 @@ type round struct {
 	spread state.Spread
 	plan   Plan
 	pieces int
+	// deferrals counts the jobs that were taken from the front to let others pass.
+	deferrals int
 	// refused reports that the ramp has turned down a job from behind the front.
 	refused bool
 	// closure is that of the last placement.
@@ -131,11 +133,11 @@ func (r *round) run() {
 	r.reviewHeld()
 	r.endEarliness()
 	r.endBackoffs()
+	r.endDeferrals()
 	f := &r.front
-	r.suspendPaused()
 	defer r.queue.resume()
 	for steps, parked := 0, 0; ; steps++ {
-		if r.choose(); f.id == 0 || steps == maxSteps || r.pieces >= maxPieces {
+		if r.chooseUndeferred(); f.id == 0 || steps == maxSteps || r.pieces >= maxPieces {
 			return
 		}
 		if r.parkFront() {

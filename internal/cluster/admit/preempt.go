@@ -110,7 +110,7 @@ func (r *round) preempt(ending []*state.Job) (claims []claim) {
 		r.pool.release(taken)
 		r.vacate(-1, gone...)
 	}()
-	line := r.queue.first()
+	line := r.line()
 	entitled := r.aheadOfPreemptors(line)
 	line = slices.DeleteFunc(line, func(t turn) bool { return t.id == f.id || !r.urgent(t.entry) && !entitled[t.id] })
 	promised, closed, tried := map[*user]int{}, fence{}, 0

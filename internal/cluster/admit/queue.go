@@ -35,7 +35,6 @@ type queue struct {
 	bySize *btree.BTreeG[entry]
 
 	suspended []*user
-	spared    site.JobID // stays ready although its user is suspended
 }
 
 func older(a, b entry) bool { return a.id < b.id }
@@ -56,7 +55,7 @@ func newTree[T any](less func(a, b T) bool) *btree.BTreeG[T] {
 }
 
 func newQueue() queue {
-	return queue{map[string]*user{}, newTree(func(a, b turn) bool { return fairness(a, b) < 0 }), newTree(older), newTree(smaller), nil, 0}
+	return queue{map[string]*user{}, newTree(func(a, b turn) bool { return fairness(a, b) < 0 }), newTree(older), newTree(smaller), nil}
 }
 
 func (q *queue) user(s *state.State, name string) *user {
@@ -92,7 +91,7 @@ func (q *queue) remove(e entry) {
 
 // ready reports whether a job is queued, and within its user's quota.
 func (q *queue) ready(e entry) bool {
-	return q.has(e) && e.user.affords(e.size) && (!e.user.suspended || e.id == q.spared)
+	return q.has(e) && e.user.affords(e.size) && !e.user.suspended
 }
 
 func (q *queue) has(e entry) bool {

@@ -8,6 +8,8 @@ const (
 	maxPieces = 4096
 	// Once it has parked maxParked, it parks one more job of each user, and leaves their others for the next.
 	maxParked = maxSteps * 3 / 4
+	// It defers maxDeferred jobs in the same way, and looks again at as many.
+	maxDeferred = 8192
 	// So many of the nodes in a job's lists cost about as much time as one piece.
 	listedPerPiece = 4
 	// While the front job waits, the search for jobs to preempt or backfill runs every lookEvery,

@@ -40,6 +40,7 @@ func (a *Admitter) Why(now site.Time, job *state.Job) string {
 func (a *Admitter) whyItself(now site.Time, job *state.Job) string {
 	size, u := job.Accelerators, a.entry(job).user
 	next, _ := u.jobs.Min()
+	_, deferred := a.deferral(now, job)
 	switch t, failed := backoff(job); {
 	case a.state.InDoubt(job):
 		return fmt.Sprintf("restore: a later attempt may still be running on node %s, which has yet to check in or to stop its tasks from after the backup; "+
@@ -56,8 +57,8 @@ func (a *Admitter) whyItself(now site.Time, job *state.Job) string {
 		return fmt.Sprintf("back-off: it %s, and is tried again in %v", job.Reason, roundUp(t.at.Sub(now)))
 	case a.whyBarred(job) != "":
 		return a.whyBarred(job)
-	case a.paused(now, u.name) && job.ID != a.front.id:
-		return "queue: many of its user's jobs are being cancelled"
+	case deferred != "":
+		return deferred
 	case !u.affords(size):
 		return fmt.Sprintf("quota: it needs %d accelerators, and user %s holds %d of the %d allowed", size, u.name, u.held, u.quota)
 	case size > 0 && !u.affords(next.size) && job.ID != a.front.id:

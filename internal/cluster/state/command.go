@@ -36,6 +36,8 @@ type Command struct {
 	// Cancels ends many jobs, and passes over any that has finished.
 	Cancels  []Cancel  `cbor:"12,keyasint,omitempty" since:"1"`
 	SetQuota *SetQuota `cbor:"13,keyasint,omitempty" since:"1"`
+	// CancelsNext goes with Cancels, and names the queued jobs that further pages are to end.
+	CancelsNext *Selection `cbor:"640,keyasint,omitempty" since:"4,optional"`
 
 	// Enrol adds a node. With a known name and the same proof it returns the same
 	// id and updates what the node's floor does not depend on.

@@ -14,6 +14,8 @@ const jobsPerYield = 256
 type search struct {
 	state.Query
 	byLabel bool
+	// named is what a filter asks for.
+	named *state.Selection
 	// unlabelled is set once a search by label has passed over a job whose labels are no longer kept.
 	unlabelled *bool
 }

@@ -8,6 +8,7 @@ import (
 
 	pb "splay/api/splayv1"
 	"splay/internal/base/auth"
+	"splay/internal/cluster/state"
 )
 
 func TestAPriorityOverZeroNeedsAQuota(t *testing.T) {
@@ -75,4 +76,25 @@ func TestANodeIsToldTheModelThatIsStored(t *testing.T) {
 	}
 	submit(t, c, &pb.JobSpec{Gpus: 1, Model: "h100"})
 	refused(t, errOf(c.Submit(t.Context(), &pb.SubmitRequest{Spec: &pb.JobSpec{Gpus: 1, Model: "h10"}})), connect.CodeFailedPrecondition, "1 with 1 × NVIDIA H100 PCIe")
+}
+
+func TestAPageOfACancellationHoldsBackOnlyTheJobsOfTheNext(t *testing.T) {
+	s := start(t)
+	c := s.Client(auth.Founder, s.Leader())
+	labels := map[string]string{"sweep": "lr"}
+	named := must(c.Submit(t.Context(), &pb.SubmitRequest{User: "bob", Spec: &pb.JobSpec{Gpus: 1, Labels: labels, Hold: true}})).GetId()
+	indexes := make([]uint32, state.CancelPage)
+	for i := range indexes {
+		indexes[i] = uint32(i)
+	}
+	must(c.Submit(t.Context(), &pb.SubmitRequest{User: "ada", Spec: &pb.JobSpec{Gpus: 1, Labels: labels, Hold: true}, Array: indexes}))
+	if page := must(c.CancelJobs(t.Context(), &pb.CancelJobsRequest{Filter: &pb.JobFilter{Labels: labels}})); slices.Contains(page.GetIds(), named) {
+		t.Fatal("the oldest job is on the first page")
+	}
+	must(c.HoldJobs(t.Context(), &pb.HoldJobsRequest{FromId: named, Release: true}))
+	must(c.CancelJob(t.Context(), &pb.CancelJobRequest{Id: 1, Now: true}))
+	placed(t, c, must(c.Submit(t.Context(), &pb.SubmitRequest{User: "bob", Spec: &pb.JobSpec{Gpus: 1}})).GetId())
+	if job := must(c.GetJob(t.Context(), &pb.GetJobRequest{Id: named})).GetJob(); job.GetState() != queued {
+		t.Errorf("the job of the next page is %v", job)
+	}
 }
