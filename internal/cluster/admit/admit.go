@@ -62,6 +62,7 @@ type Admitter struct {
 	misfits  misfits
 	suspects suspects
 	prologs  prologs
+	troubled troubled
 	bars     map[site.NodeID][]*user // who is barred from each
 	pauses   []pause
 	losses   map[site.JobID][]loss // of the jobs that have not finished
@@ -78,6 +79,7 @@ func New(s *state.State) *Admitter {
 		losses:   map[site.JobID][]loss{},
 		bars:     map[site.NodeID][]*user{},
 		deferred: deferrals{newTree(timed.less), map[site.JobID]site.Time{}},
+		troubled: troubled{needed: map[state.Demand]bool{}},
 		misfits:  misfits{demands: map[request]wanted{}},
 		suspects: suspects{map[site.NodeID]*streak{}, map[site.NodeID]*streak{}, map[site.NodeID]bool{}, map[site.NodeID]bool{}},
 	}
@@ -106,6 +108,7 @@ func (a *Admitter) entry(job *state.Job) entry { return a.queue.entry(a.state, j
 func (a *Admitter) Follow(changes state.Changes) {
 	a.awake, a.changed = true, a.changed || len(changes.Nodes)+len(changes.Jobs) > 0
 	a.never = nil
+	clear(a.troubled.needed)
 	for _, node := range changes.Nodes {
 		a.followNode(node)
 	}
@@ -171,6 +174,7 @@ func (a *Admitter) followNode(node *state.Node) {
 	}
 	a.suspects.followNode(node)
 	a.followBar(node)
+	a.troubled.follow(node)
 	if node.Drained && !node.Removed && node.Usable() != 0 {
 		a.drained.Insert(node.ID)
 	} else {
@@ -278,6 +282,7 @@ func (a *Admitter) SetAlive(id site.NodeID, alive bool) {
 	if a.state.Node(id) != nil {
 		a.pool.edit(id, func(n *node) { n.alive = alive })
 		a.awake, a.changed, a.never, a.unheard = true, true, nil, unheard{}
+		clear(a.troubled.needed)
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidwall/btree"
+
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 )
@@ -20,6 +22,7 @@ func (a *Admitter) followBar(node *state.Node) {
 	for _, former := range a.bars[node.ID] {
 		if !slices.Contains(barred, former) {
 			former.barred.Delete(node.ID)
+			former.unbarred = max(former.unbarred, node.Aside.Returned)
 			a.outlook = outlook{} // a parked job may have become possible
 		}
 	}
@@ -31,10 +34,15 @@ func (a *Admitter) followBar(node *state.Node) {
 
 // withBarred returns the nodes that a job excludes, and after them the others that its user is barred from.
 func (u *user) withBarred(excluded []site.NodeID) []site.NodeID {
-	if u.barred.Len() == 0 {
+	return withOthers(excluded, &u.barred)
+}
+
+// withOthers returns the excluded nodes, and after them the others of a set.
+func withOthers(excluded []site.NodeID, set *btree.Set[site.NodeID]) []site.NodeID {
+	if set.Len() == 0 {
 		return excluded
 	}
-	others := u.barred.Copy()
+	others := set.Copy()
 	for _, id := range excluded {
 		others.Delete(id)
 	}

@@ -33,6 +33,9 @@ func (a *Admitter) deferral(now site.Time, job *state.Job) (until site.Time, why
 	if until := a.pausedUntil(now, job); until != 0 {
 		return until, "queue: it is among many jobs that are being cancelled"
 	}
+	if a.yieldsItsTurn(now, job) {
+		return now.Add(lookEvery), "back-off: prologs keep failing for it, so its user's other jobs are tried first"
+	}
 	return 0, ""
 }
 

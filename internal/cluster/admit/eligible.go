@@ -120,6 +120,8 @@ func (a *Admitter) whyIneligible(now site.Time, job *state.Job) string {
 		return "held: an operator has held it"
 	case job.PrologFailures >= state.MaxPrologFailures:
 		return fmt.Sprintf("held: a prolog has failed for it %d times in a row, and `splay logs` says how; it is tried again after `splay release %d`", job.PrologFailures, job.ID)
+	case job.Held == state.HeldByUser && job.OutOfEpilogLosses():
+		return fmt.Sprintf("held: it and an epilog have both failed %d times, and `splay logs` says how; it is tried again after `splay release %d`", job.EpilogLosses, job.ID)
 	case job.Held == state.HeldByUser:
 		return fmt.Sprintf("held: until `splay release %d`", job.ID)
 	case len(job.Awaits) > 0:

@@ -130,21 +130,24 @@ func (a timed) less(b timed) bool { return a.at < b.at || a.at == b.at && a.id <
 // backoff returns when a queued job may be tried again, or false if its last attempt did not fail.
 func backoff(job *state.Job) (timed, bool) {
 	var wait time.Duration
+	epilogLosses := job.EpilogLosses % state.MaxEpilogLosses
 	switch {
 	case job.PrologFailures > 1 && job.PrologFailures < state.MaxPrologFailures:
 		wait = min(firstPrologBackoff<<min(job.PrologFailures-2, 20), longestPrologBackoff)
+	case job.EpilogFailed && epilogLosses > state.MaxLosses:
+		wait = min(firstEpilogBackoff<<(epilogLosses-state.MaxLosses-1), longestEpilogBackoff)
 	case job.ExitCode != 0 && job.Failures > 0:
-		wait = firstBackoff << min(job.Failures-1, 20)
+		wait = min(firstBackoff<<min(job.Failures-1, 20), longestBackoff)
 	default:
 		return timed{}, false
 	}
-	return timed{job.Since().Add(min(wait, longestBackoff)), job.ID}, true
+	return timed{job.Since().Add(wait), job.ID}, true
 }
 
 // endBackoffs queues the jobs whose back-off is over, or would be too long because the clock was set back.
 func (r *round) endBackoffs() {
 	for {
-		t, ok := nextDue(r.backingOff, r.now, longestBackoff)
+		t, ok := nextDue(r.backingOff, r.now, max(longestBackoff, longestEpilogBackoff))
 		if !ok {
 			return
 		}

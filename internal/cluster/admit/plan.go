@@ -325,6 +325,9 @@ func (r *round) wantOf(e entry) want {
 	w := want{job: job, size: e.size, options: r.pool.options(r.state, job.Demand()), request: job.Request(), protected: job.Protected && e.size > 0, excluded: len(excluded)}
 	w.replaces = r.replaces(e)
 	excluded = e.user.withBarred(excluded)
+	if r.yields(r.now, job) {
+		excluded = withOthers(excluded, &r.troubled.nodes)
+	}
 	avoided := slices.Concat(excluded, r.avoided(r.now, job, w.options, excluded))
 	w.avoided = wholeNodes(avoided)
 	r.keepTogether(e, &w, avoided)

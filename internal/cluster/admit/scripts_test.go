@@ -9,7 +9,6 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 	"splay/internal/power/wire"
-	"splay/test/openbug"
 )
 
 // scriptedRig has nodes of 8 accelerators, each with these scripts.
@@ -169,10 +168,17 @@ func TestNoJobFailsWhileEveryEpilogDoesForTwoMinutes(t *testing.T) {
 
 // failPrologs fails that of every job which has been placed, but for one.
 func (r *rig) failPrologs(sound site.JobID) {
+	r.failPrologsIf(func(job *state.Job) bool { return job.ID != sound })
+}
+
+func (r *rig) failPrologsIf(fails func(*state.Job) bool) {
 	for _, job := range slices.Collect(r.state.Jobs(state.Running)) {
-		if node := r.nodeOf(job.ID); job.ID != sound {
-			r.apply(state.Command{Progress: &state.Progress{Node: node, Job: job.ID, Attempt: job.AttemptNumber, PrologFault: "no"}})
-			r.reportAll(node, wire.TaskUnfit)
+		if !fails(job) {
+			continue
+		}
+		for _, piece := range job.Placement {
+			r.apply(state.Command{Progress: &state.Progress{Node: piece.Node, Job: job.ID, Attempt: job.AttemptNumber, PrologFault: "no"}})
+			r.apply(state.Command{Ends: []state.End{{Node: piece.Node, Status: wire.TaskStatus{Job: job.ID, Attempt: job.AttemptNumber, State: wire.TaskUnfit}}}})
 		}
 	}
 }
@@ -198,18 +204,75 @@ func TestJobsThatFailTheirPrologsDoNotHoldBackTheirUsersSoundOne(t *testing.T) {
 	}
 	sound := r.submit("u", 0, 8, 0)
 	r.run(2*time.Hour, func() { r.failPrologs(sound) })
-	openbug.Expect(t, "jobs that fail every prolog hold back their user's others", !r.started(sound), "its reason is %q", r.why(sound))
+	if !r.started(sound) {
+		t.Errorf("its reason is %q", r.why(sound))
+	}
+}
+
+func TestASoundJobPassesThoseThatFailTheirPrologsWhateverItsSizeAndPriority(t *testing.T) {
+	for name, c := range map[string]struct{ busy, failing, sound int }{
+		"a wide one": {0, 8, 16}, "behind gangs": {0, 24, 24}, "on a busy site": {3, 8, 8}, "small ones": {1, 4, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := scriptedRig(t, 3+c.busy, state.Scripts{Prolog: time.Minute})
+			for range c.busy {
+				r.await(r.submit("bob", 0, 8, 0), time.Second, nil)
+			}
+			for range 20 {
+				r.submit("u", 5, c.failing, 0)
+			}
+			sound := r.submit("u", 0, c.sound, 0)
+			t.Log(r.await(sound, 12*time.Hour, func() {
+				r.failPrologsIf(func(job *state.Job) bool { return job.Priority == 5 })
+			}))
+		})
+	}
+}
+
+func TestAJobThatBadNodesPrologsHaveFailedKeepsItsTurnForTheSoundNodes(t *testing.T) {
+	r := scriptedRig(t, 5, state.Scripts{Prolog: time.Minute})
+	bad := func() { r.failPrologsIf(func(job *state.Job) bool { return r.nodeOf(job.ID) <= 2 }) }
+	for range 100 {
+		r.submit("u", 0, 8, 30*time.Minute)
+	}
+	r.run(10*time.Second, bad)
+	urgent := r.submit("u", 5, 8, 0)
+	r.run(30*time.Minute, bad)
+	if job := r.state.Job(urgent); job.State != state.Running || job.AttemptNumber < 3 {
+		t.Errorf("it is %v after %d attempts", job.State, job.AttemptNumber)
+	}
+}
+
+// failEpilog fails a job's task and its epilog, if it is running.
+func (r *rig) failEpilog(id site.JobID) {
+	if job := r.state.Job(id); job.State == state.Running {
+		r.apply(state.Command{Progress: &state.Progress{Node: r.nodeOf(id), Job: id, Attempt: job.AttemptNumber, EpilogFault: "no"}})
+		r.reportAll(r.nodeOf(id), wire.TaskLost)
+	}
 }
 
 func TestNoJobFailsWhileEveryEpilogDoesForAnHour(t *testing.T) {
 	r := scriptedRig(t, 8, state.Scripts{Epilog: time.Minute})
 	id := r.submit("u", 0, 2, 0)
-	r.run(time.Hour, func() {
-		if job := r.state.Job(id); job.State == state.Running {
-			r.apply(state.Command{Progress: &state.Progress{Node: r.nodeOf(id), Job: id, Attempt: job.AttemptNumber, EpilogFault: "no"}})
-			r.reportAll(r.nodeOf(id), wire.TaskLost)
-		}
-	})
-	job := r.state.Job(id)
-	openbug.Expect(t, "a fault of every epilog fails a job", job.State == state.Failed, "it has had %d attempts", job.AttemptNumber)
+	r.run(time.Hour, func() { r.failEpilog(id) })
+	r.run(longestEpilogBackoff, nil)
+	if job := r.state.Job(id); job.State != state.Running {
+		t.Errorf("it is %v after %d attempts", job.State, job.AttemptNumber)
+	}
+}
+
+func TestAJobThatAlwaysFailsWithItsEpilogIsHeld(t *testing.T) {
+	r := scriptedRig(t, 8, state.Scripts{Epilog: time.Minute})
+	id := r.submit("u", 0, 2, 0)
+	r.run(4*time.Hour, func() { r.failEpilog(id) })
+	if why := r.why(id); !strings.Contains(why, "held: it and an epilog have both failed 21 times") {
+		t.Fatalf("its reason is %q", why)
+	}
+	r.apply(state.Command{By: "u", Hold: &state.Hold{First: id, Last: id, Release: true}})
+	r.tick()
+	r.reportAll(r.nodeOf(id), wire.TaskLost)
+	r.tick()
+	if job := r.state.Job(id); job.State != state.Running || job.AttemptNumber != state.MaxEpilogLosses+2 {
+		t.Errorf("after its release and a plain loss, it is %v in attempt %d", job.State, job.AttemptNumber)
+	}
 }

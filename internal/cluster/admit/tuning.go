@@ -62,6 +62,9 @@ const (
 	// From the second prolog in a row that fails, a job waits too. It waits no longer, since the fault may be the site's.
 	firstPrologBackoff   = 15 * time.Second
 	longestPrologBackoff = time.Minute
+	// A job that failed epilogs have lost more often than would otherwise fail it waits too, up to a node's longest time aside.
+	firstEpilogBackoff   = time.Minute
+	longestEpilogBackoff = 16 * time.Minute
 	// A node is suspected once this many jobs in a row have failed quickly on it.
 	suspectAfter = 3
 	// avoidFor is how long a job keeps off nodes that failed it, or its user's other jobs.

@@ -25,8 +25,9 @@ type user struct {
 
 	// avoid holds the nodes on which several of the user's jobs have failed, and until when.
 	avoid map[site.NodeID]site.Time
-	// barred holds the nodes that are set aside for this user alone.
-	barred btree.Set[site.NodeID]
+	// barred holds the nodes that are set aside for this user alone, and unbarred is when one last came back.
+	barred   btree.Set[site.NodeID]
+	unbarred site.Time
 }
 
 // use orders the users within a priority: the least goes first. A task with no accelerator

@@ -48,6 +48,8 @@ type Attempt struct {
 	Ending Ending `cbor:"33,keyasint,omitzero" since:"2"`
 	// PrologFailed says that the prolog of one of its nodes has failed.
 	PrologFailed bool `cbor:"621,keyasint,omitempty" since:"4"`
+	// EpilogFailed says the same of an epilog. Once the attempt is over, it is set only if that counts as lost.
+	EpilogFailed bool `cbor:"641,keyasint,omitempty" since:"4"`
 	// LostBy is the first node that lost one of its tasks.
 	LostBy site.NodeID `cbor:"177,keyasint,omitempty" since:"3"`
 	// ExitCode is that of the first task to fail, or else to be stopped for good.

@@ -128,6 +128,8 @@ type Job struct {
 	Preemptions int `cbor:"28,keyasint,omitempty"`
 	// PrologFailures counts the latest attempts in a row that ended because a prolog failed.
 	PrologFailures int `cbor:"622,keyasint,omitempty" since:"4"`
+	// EpilogLosses are those of Losses in which an epilog failed.
+	EpilogLosses int `cbor:"642,keyasint,omitempty" since:"4"`
 	// FailedOn are the nodes on which its latest attempts went wrong, the oldest first.
 	FailedOn []site.NodeID `cbor:"27,keyasint,omitempty"`
 

@@ -19,7 +19,7 @@ func (j *Job) noteLoss(node site.NodeID) {
 
 // nodesThatLost returns LostOn with the node that lost the latest attempt.
 func (j *Job) nodesThatLost() []site.NodeID {
-	if j.LostBy == 0 || slices.Contains(j.LostOn, j.LostBy) {
+	if j.LostBy == 0 || j.EpilogFailed || slices.Contains(j.LostOn, j.LostBy) {
 		return j.LostOn
 	}
 	return append(slices.Clip(j.LostOn), j.LostBy)
@@ -28,10 +28,33 @@ func (j *Job) nodesThatLost() []site.NodeID {
 // fateAfterLoss returns the state that a job takes if its latest attempt counts as lost.
 func (j *Job) fateAfterLoss() JobState {
 	switch {
+	case j.EpilogFailed:
+		return Queued
 	case j.LostBy == 0: // the attempt began in format 2, which stores no node
 		return retry(j.Losses+1, MaxLosses)
 	case len(j.nodesThatLost()) > MaxLosses:
 		return Failed
 	}
-	return retry(j.Losses+1, MaxRepeatedLosses)
+	return retry(j.Losses-j.EpilogLosses+1, MaxRepeatedLosses)
 }
+
+// A fault of the whole site, such as of its file system, fails a job and the epilog on every node. So such losses
+// fail no job, however many nodes they come from. The job is tried ever more seldom instead, and is held in the end.
+
+// MaxEpilogLosses is after how many a job is held, and after how many more it is held again.
+const MaxEpilogLosses = MaxRepeatedLosses + 1
+
+// countEpilogLoss follows an attempt that has ended by a cause.
+func (j *Job) countEpilogLoss(cause Cause) {
+	j.EpilogFailed = j.EpilogFailed && (cause == byLoss || cause == bySilence)
+	if !j.EpilogFailed {
+		return
+	}
+	j.EpilogLosses++
+	if j.OutOfEpilogLosses() {
+		j.Held = HeldByUser
+	}
+}
+
+// OutOfEpilogLosses reports whether a queued job's last attempt has had it held.
+func (j *Job) OutOfEpilogLosses() bool { return j.EpilogFailed && j.EpilogLosses%MaxEpilogLosses == 0 }

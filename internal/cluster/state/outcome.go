@@ -168,6 +168,7 @@ func (j *Job) conclude() {
 		j.noteLoss(o.by.Node)
 	}
 	j.charge(o)
+	j.countEpilogLoss(o.cause)
 }
 
 // charge gives the job the fate that an outcome brings, and counts the attempt against the limit that it falls under.

@@ -45,6 +45,7 @@ const (
 func (s *State) scriptFailed(at site.Time, node *Node, job *Job, c *Progress) {
 	next := *job
 	next.PrologFailed = job.PrologFailed || c.PrologFault != ""
+	next.EpilogFailed = job.EpilogFailed || c.EpilogFault != "" && s.factsDecide(job)
 	s.putJob(job, &next)
 	order := SetAside{Node: node.ID, Reason: cmp.Or(c.PrologFault, c.EpilogFault)}
 	if node.Drained {
