@@ -37,6 +37,7 @@ type Admitter struct {
 	// running is how widely the running jobs are spread.
 	running state.Spread
 	covered uint64        // the lease book's, as last seen
+	version state.Version // the state's, as last seen
 	young   []site.NodeID // nodes whose floor is not covered yet
 
 	front    front
@@ -71,7 +72,7 @@ type Admitter struct {
 // New returns an Admitter that has heard of no node being alive.
 func New(s *state.State) *Admitter {
 	a := &Admitter{
-		state: s, pool: pool{classes: map[class]*group{}}, queue: newQueue(), covered: s.Book().Covered,
+		state: s, pool: pool{classes: map[class]*group{}}, queue: newQueue(), covered: s.Book().Covered, version: s.Version(),
 		waits: map[site.JobID]*wait{}, hurried: map[site.JobID]hurry{}, arrivals: map[site.JobID]int{}, placed: newTree(timed.less),
 		parked: newTree(parking.less), backingOff: newTree(timed.less), ends: newTree(timed.less), victims: newTree(victim.less),
 		behind:   map[site.JobID]lack{},
@@ -111,6 +112,14 @@ func (a *Admitter) Follow(changes state.Changes) {
 	clear(a.troubled.needed)
 	for _, node := range changes.Nodes {
 		a.followNode(node)
+	}
+	if a.version != a.state.Version() { // by which some nodes offer less
+		a.version = a.state.Version()
+		for node := range a.state.Nodes(0) {
+			if node.Resources == (state.Resources{}) {
+				a.pool.update(a.state, node)
+			}
+		}
 	}
 	if changes.Slices { // a parked job may have become possible
 		a.pool.edition++

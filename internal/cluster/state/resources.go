@@ -25,8 +25,8 @@ func (r Resources) Covers(request Resources) bool {
 	return request.MilliCPUs <= max(r.MilliCPUs, 0) && request.MemoryBytes <= max(r.MemoryBytes, 0)
 }
 
-// Offered returns what a node that reports r offers to jobs. One that reports nothing
-// has an agent of 064e19d, and takes a job whatever it requests, as it did under that release.
+// Offered returns what a node that reports r may offer to jobs. One that reports nothing may have anything:
+// it was enrolled by 064e19d, or is simulated and runs no commands.
 func (r Resources) Offered() Resources {
 	if r == (Resources{}) {
 		return Resources{math.MaxInt64 / 2, math.MaxInt64 / 2}
@@ -68,9 +68,13 @@ func (s *Spec) Request() Resources {
 
 // Unrequested returns what a node offers beyond its tasks' requests. That is negative if it has come back with less than they need.
 func (s *State) Unrequested(node *Node) Resources {
-	left := node.Resources.Offered()
-	if node.Resources == (Resources{}) {
+	left := node.Resources
+	switch {
+	case left != Resources{}:
+	case s.version >= V4 && node.Address != "": // it runs commands, and has yet to say what it has since its upgrade
 		return left
+	default:
+		return left.Offered()
 	}
 	for i := range node.Assignment.Tasks {
 		left = left.Plus(s.Job(node.Assignment.Tasks[i].Job).Request(), -1)
