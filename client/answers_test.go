@@ -77,3 +77,15 @@ func TestATokenFileThatIsCutShortIsIgnored(t *testing.T) {
 		}
 	}
 }
+
+func TestAnInterruptedWaitBlamesNoController(t *testing.T) {
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	sound := fake{behave: func(ctx context.Context) error {
+		interrupt()
+		return hangs(ctx)
+	}}
+	if _, err := dial(t, time.Minute, sound.start(t, cluster)).Wait(ctx, 1); err == nil || err.Error() != context.Canceled.Error() {
+		t.Errorf("the error is %v", err)
+	}
+}

@@ -100,6 +100,7 @@ func (p *pool) call(ctx context.Context, spec connect.Spec, request any, respons
 		pause            = firstPause
 		began            = time.Now().Add(timeout - p.config.Timeout) // drawing a ticket may have taken some of the time
 	)
+	caller := ctx
 	trying, stopTrying := context.WithTimeout(ctx, timeout+waitOf(request))
 	defer stopTrying()
 	ctx, cancel := context.WithCancel(ctx)
@@ -171,7 +172,11 @@ func (p *pool) call(ctx context.Context, spec connect.Spec, request any, respons
 		proto.Merge(response, history.stale)
 		return nil
 	}
-	return history.verdict()
+	verdict := history.verdict()
+	if !history.changes && Temporary(verdict) && errors.Is(caller.Err(), context.Canceled) { // no controller is at fault
+		verdict.Message = context.Canceled.Error()
+	}
+	return verdict
 }
 
 // original returns the attempt that made a change, given one that has succeeded. If that is
