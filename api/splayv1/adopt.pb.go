@@ -855,7 +855,9 @@ type Claim struct {
 	// Asks where to send the members that it holds back, of a gang that has started. It counts their accelerators, and those of the
 	// members that are on nodes which are not silent, or have been sent somewhere. The answer is VERDICT_POSSIBLE, with placed_gpus,
 	// or VERDICT_HELD if they may go anywhere.
-	PlacingGpus   uint32 `protobuf:"varint,17,opt,name=placing_gpus,json=placingGpus,proto3" json:"placing_gpus,omitempty"`
+	PlacingGpus uint32 `protobuf:"varint,17,opt,name=placing_gpus,json=placingGpus,proto3" json:"placing_gpus,omitempty"`
+	// For a divisible gang of unequal members: how many have yet to start, by the accelerators that each has.
+	MembersByGpus map[uint32]uint32 `protobuf:"bytes,18,rep,name=members_by_gpus,json=membersByGpus,proto3" json:"members_by_gpus,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1007,6 +1009,13 @@ func (x *Claim) GetPlacingGpus() uint32 {
 		return x.PlacingGpus
 	}
 	return 0
+}
+
+func (x *Claim) GetMembersByGpus() map[uint32]uint32 {
+	if x != nil {
+		return x.MembersByGpus
+	}
+	return nil
 }
 
 // Pool is the nodes of one feeder that are in mode shadow, or those in mode adopt.
@@ -1399,7 +1408,7 @@ const file_splay_v1_adopt_proto_rawDesc = "" +
 	"\x06claims\x18\x02 \x03(\v2\x0f.splay.v1.ClaimR\x06claims\x12\x1a\n" +
 	"\breleased\x18\x03 \x03(\tR\breleased\x12\x14\n" +
 	"\x05ended\x18\x04 \x03(\tR\x05ended\x12\x1c\n" +
-	"\tsheddable\x18\x05 \x03(\tR\tsheddable\"\xcd\x04\n" +
+	"\tsheddable\x18\x05 \x03(\tR\tsheddable\"\xdb\x05\n" +
 	"\x05Claim\x12\x12\n" +
 	"\x04gang\x18\x01 \x01(\tR\x04gang\x12\x18\n" +
 	"\aproject\x18\x02 \x01(\tR\aproject\x12\x1a\n" +
@@ -1419,8 +1428,12 @@ const file_splay_v1_adopt_proto_rawDesc = "" +
 	"\ftime_limit_s\x18\x0f \x01(\rR\n" +
 	"timeLimitS\x12\x1c\n" +
 	"\tdivisible\x18\x10 \x01(\bR\tdivisible\x12!\n" +
-	"\fplacing_gpus\x18\x11 \x01(\rR\vplacingGpus\x1a;\n" +
+	"\fplacing_gpus\x18\x11 \x01(\rR\vplacingGpus\x12J\n" +
+	"\x0fmembers_by_gpus\x18\x12 \x03(\v2\".splay.v1.Claim.MembersByGpusEntryR\rmembersByGpus\x1a;\n" +
 	"\rNodeGpusEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a@\n" +
+	"\x12MembersByGpusEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"6\n" +
 	"\x04Pool\x12\x16\n" +
@@ -1485,7 +1498,7 @@ func file_splay_v1_adopt_proto_rawDescGZIP() []byte {
 }
 
 var file_splay_v1_adopt_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_splay_v1_adopt_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_splay_v1_adopt_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_splay_v1_adopt_proto_goTypes = []any{
 	(Verdict)(0),            // 0: splay.v1.Verdict
 	(*Work)(nil),            // 1: splay.v1.Work
@@ -1505,33 +1518,35 @@ var file_splay_v1_adopt_proto_goTypes = []any{
 	nil,                     // 15: splay.v1.GetRoomResponse.FeederSpareWEntry
 	nil,                     // 16: splay.v1.NodeRoom.GangsEntry
 	nil,                     // 17: splay.v1.Claim.NodeGpusEntry
-	nil,                     // 18: splay.v1.ReserveResponse.ReservationsEntry
-	nil,                     // 19: splay.v1.Judgement.PlacedGpusEntry
-	(*Freshness)(nil),       // 20: splay.v1.Freshness
+	nil,                     // 18: splay.v1.Claim.MembersByGpusEntry
+	nil,                     // 19: splay.v1.ReserveResponse.ReservationsEntry
+	nil,                     // 20: splay.v1.Judgement.PlacedGpusEntry
+	(*Freshness)(nil),       // 21: splay.v1.Freshness
 }
 var file_splay_v1_adopt_proto_depIdxs = []int32{
 	1,  // 0: splay.v1.AdoptRequest.work:type_name -> splay.v1.Work
 	3,  // 1: splay.v1.AdoptRequest.missed:type_name -> splay.v1.MissedWork
 	1,  // 2: splay.v1.MissedWork.work:type_name -> splay.v1.Work
 	5,  // 3: splay.v1.AdoptResponse.tasks:type_name -> splay.v1.AdoptedTask
-	20, // 4: splay.v1.GetRoomResponse.freshness:type_name -> splay.v1.Freshness
+	21, // 4: splay.v1.GetRoomResponse.freshness:type_name -> splay.v1.Freshness
 	8,  // 5: splay.v1.GetRoomResponse.nodes:type_name -> splay.v1.NodeRoom
 	15, // 6: splay.v1.GetRoomResponse.feeder_spare_w:type_name -> splay.v1.GetRoomResponse.FeederSpareWEntry
 	16, // 7: splay.v1.NodeRoom.gangs:type_name -> splay.v1.NodeRoom.GangsEntry
 	10, // 8: splay.v1.ReserveRequest.claims:type_name -> splay.v1.Claim
 	17, // 9: splay.v1.Claim.node_gpus:type_name -> splay.v1.Claim.NodeGpusEntry
 	11, // 10: splay.v1.Claim.pools:type_name -> splay.v1.Pool
-	13, // 11: splay.v1.ReserveResponse.judgements:type_name -> splay.v1.Judgement
-	18, // 12: splay.v1.ReserveResponse.reservations:type_name -> splay.v1.ReserveResponse.ReservationsEntry
-	0,  // 13: splay.v1.Judgement.verdict:type_name -> splay.v1.Verdict
-	19, // 14: splay.v1.Judgement.placed_gpus:type_name -> splay.v1.Judgement.PlacedGpusEntry
-	11, // 15: splay.v1.Reservation.pool:type_name -> splay.v1.Pool
-	14, // 16: splay.v1.ReserveResponse.ReservationsEntry.value:type_name -> splay.v1.Reservation
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	18, // 11: splay.v1.Claim.members_by_gpus:type_name -> splay.v1.Claim.MembersByGpusEntry
+	13, // 12: splay.v1.ReserveResponse.judgements:type_name -> splay.v1.Judgement
+	19, // 13: splay.v1.ReserveResponse.reservations:type_name -> splay.v1.ReserveResponse.ReservationsEntry
+	0,  // 14: splay.v1.Judgement.verdict:type_name -> splay.v1.Verdict
+	20, // 15: splay.v1.Judgement.placed_gpus:type_name -> splay.v1.Judgement.PlacedGpusEntry
+	11, // 16: splay.v1.Reservation.pool:type_name -> splay.v1.Pool
+	14, // 17: splay.v1.ReserveResponse.ReservationsEntry.value:type_name -> splay.v1.Reservation
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_adopt_proto_init() }
@@ -1547,7 +1562,7 @@ func file_splay_v1_adopt_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_adopt_proto_rawDesc), len(file_splay_v1_adopt_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -969,6 +969,7 @@ Claim = TypedDict("Claim", {
     "time_limit_s": "int",
     "divisible": "bool",
     "placing_gpus": "int",
+    "members_by_gpus": "Dict[int, int]",
 }, total=False)
 Judgement = TypedDict("Judgement", {
     "verdict": "str",

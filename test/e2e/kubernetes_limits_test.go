@@ -103,6 +103,17 @@ func TestKubernetesWorkloadIsDividedAmongFeeders(t *testing.T) {
 	}
 	s.write("end-wide", "")
 	s.runOn("group", "n1", "n1", "n1", "n2")
+
+	// So are unequal pods, of which the largest must here leave the larger feeder to the others.
+	t.Cleanup(func() { s.write("end-mixed", "") })
+	for i, gpus := range []int{4, 3, 3} {
+		s.apply(fmt.Sprintf(`{apiVersion: v1, kind: Pod, metadata: {name: mixed-%d, annotations: {kueue.x-k8s.io/pod-group-total-count: "3"},
+  labels: {job-name: mixed, kueue.x-k8s.io/queue-name: main, kueue.x-k8s.io/pod-group-name: mixed}}, spec: {restartPolicy: Never,
+  containers: [{name: sleep, image: none, resources: {limits: {nvidia.com/gpu: %d}}, command: [sh, -c, "until test -e end-mixed; do sleep 1; done"]}]}}`, i, gpus))
+	}
+	s.run(fmt.Sprintf("cap set --feeder 1 %dW", capFor(1, 4)))
+	s.write("end-group", "")
+	s.runOn("mixed", "n1", "n1", "n2")
 }
 
 func TestKubernetesPodThatReplacesAnotherIsKeptOffASpentRack(t *testing.T) {

@@ -112,6 +112,7 @@ func (o outlook) divide(count int) division {
 		return cmp.Or(cmp.Compare(watts[b.index], watts[a.index]), cmp.Compare(free[b.index], free[a.index]))
 	})
 	found, spent, loose := make(division, len(cells)), state.Load{}, o.loose()
+	members := o.claim.Members
 	for _, c := range cells {
 		takes, limits := min(count, free[c.index]), append(slices.Clip(c.limits), state.WholeSite)
 		for _, limit := range limits {
@@ -123,7 +124,10 @@ func (o outlook) divide(count int) division {
 				takes = min(takes, int(room/c.each))
 			}
 		}
-		if takes < count {
+		if len(members) > 0 {
+			some := members.fullest(o.sizes(c), max(takes, 0))
+			members, takes = members.without(some), some.Total()
+		} else if takes < count {
 			takes = wholeMembers(takes, o.claim)
 		}
 		found[c.index] = takes

@@ -41,7 +41,7 @@ func (r *round) choosePool(claim *Claim) (_ choice, possible bool) {
 		return now.search()
 	}
 	// A search visits every rack, and a line has many gangs that are alike. Those behind one that must wait fare no better.
-	key := shape{claim.Accelerators, claim.PerNode, claim.Even, claim.Racks, claim.Divisible, claim.Sheddable, claim.Probe, claim.TimeLimit, claim.Allowed, fmt.Sprint(claim.Pools)}
+	key := shape{claim.Accelerators, claim.PerNode, claim.Even, claim.Racks, claim.Divisible, claim.Sheddable, claim.Probe, claim.TimeLimit, claim.Allowed, fmt.Sprint(claim.Pools, claim.Members)}
 	found, known := r.survey.waiting[key]
 	if !known {
 		found.choice, found.possible = now.search()
@@ -58,7 +58,7 @@ type shape struct {
 	even, racks, divisible, sheddable, probe bool
 	limit                                    time.Duration
 	allowed                                  NodeSet
-	pools                                    string
+	lists                                    string
 }
 
 // outcome is what a search returns.
@@ -96,7 +96,7 @@ func (o outlook) search() (_ choice, possible bool) {
 // ways yields the choices that fit. Among pools and among racks, those that have most watts left come first.
 func (o outlook) ways() iter.Seq[choice] {
 	return func(yield func(choice) bool) {
-		if o.claim.Divisible && o.crowds() {
+		if o.claim.Divisible && len(o.claim.Members) == 0 && o.crowds() {
 			if c, ok := o.divided(); ok && o.spreads(c.division) && !yield(c) {
 				return
 			}
@@ -147,14 +147,18 @@ func (o outlook) roomiest(regions []region) []region {
 
 // offers returns how many accelerators a cell has for the gang, if it takes them perNode at a time.
 func (o outlook) offers(c *cell, perNode int) (count int) {
-	sizes := o.stocks[c.index].free
-	if o.empty || o.spills {
-		sizes = o.stocks[c.index].all
-	}
-	for _, size := range sizes {
+	for _, size := range o.sizes(c) {
 		count += size - size%max(perNode, 1)
 	}
 	return count
+}
+
+// sizes returns how many accelerators each of a cell's nodes has for the gang.
+func (o outlook) sizes(c *cell) []int {
+	if o.empty || o.spills {
+		return o.stocks[c.index].all
+	}
+	return o.stocks[c.index].free
 }
 
 // among returns the outlook of a gang that is kept to some cells.

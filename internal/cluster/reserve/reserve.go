@@ -45,6 +45,8 @@ type Claim struct {
 	Racks, Even bool
 	// Divisible says that it could send each member to the nodes of any one cell.
 	Divisible bool
+	// Members are those that such a gang has yet to start, if they are unequal.
+	Members Members
 	// Placing is set while it holds back members of a gang that has started. It counts their accelerators, and those of the
 	// members that are on nodes which are heard from, or have been sent to a cell.
 	Placing int

@@ -127,13 +127,19 @@ func gangClaim(c *pb.Claim) (reserve.Claim, *state.Refusal) {
 		Nodes: map[site.NodeID]int{}, Accelerators: int(c.GetGpus()), PerNode: int(c.GetGpusPerNode()),
 		Starting: int(c.GetStartingGpus()), Allowed: reserve.NodeSet(c.GetAllowedNodes()), Even: c.GetEven(), Racks: c.GetRacks(),
 		Sheddable: c.GetSheddable(), TimeLimit: time.Duration(c.GetTimeLimitS()) * time.Second,
-		Divisible: c.GetDivisible(), Placing: int(c.GetPlacingGpus()),
+		Divisible: c.GetDivisible(), Placing: int(c.GetPlacingGpus()), Members: reserve.Members{},
 	}
 	for id, count := range c.GetNodeGpus() {
 		if count == 0 {
 			return claim, &state.Refusal{Reason: "node_gpus: a count is 0"}
 		}
 		claim.Nodes[site.NodeID(id)] = int(count)
+	}
+	for size, count := range c.GetMembersByGpus() {
+		if size == 0 || size > site.MaxAccelerators || claim.Started {
+			return claim, &state.Refusal{Reason: "members_by_gpus: it is only for a gang that has yet to start, and each member must fit a node"}
+		}
+		claim.Members[int(size)] = int(count)
 	}
 	for _, pool := range c.GetPools() {
 		if pool.GetFeeder() >= state.MaxFeeders {

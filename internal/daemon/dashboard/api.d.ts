@@ -232,7 +232,7 @@ declare namespace pb {
   interface Work { gang: string; name: string; user: string; priority: number; gpu_mask: string; members: number; total: number; project: string; age_s: number; }
   interface MissedWork { work?: Work; run: string; ended_ago_s: number; inherited: boolean; }
   interface AdoptedTask { job: string; gang: string; }
-  interface Claim { gang: string; project: string; priority: number; node_gpus: Record<string, number>; gpus: number; gpus_per_node: number; pools: Array<Pool>; started: boolean; probe: boolean; starting_gpus: number; allowed_nodes: string; even: boolean; racks: boolean; sheddable: boolean; time_limit_s: number; divisible: boolean; placing_gpus: number; }
+  interface Claim { gang: string; project: string; priority: number; node_gpus: Record<string, number>; gpus: number; gpus_per_node: number; pools: Array<Pool>; started: boolean; probe: boolean; starting_gpus: number; allowed_nodes: string; even: boolean; racks: boolean; sheddable: boolean; time_limit_s: number; divisible: boolean; placing_gpus: number; members_by_gpus: Record<string, number>; }
   interface Judgement { verdict: string; feeder?: number; limit: string; limit_part: number; reason: string; placed_gpus: Record<string, number>; }
   interface Reservation { gpus: number; pending_gpus: number; pool?: Pool; rack: string; placed: boolean; }
   interface NodeRoom { name: string; shadow: boolean; silent: boolean; gangs: Record<string, number>; feeder: number; gpus: number; least_w: number; limit_parts: Array<number>; id: number; rack: string; }

@@ -329,7 +329,7 @@ func (c *Controller) updates(w entry) (updates []podSetUpdate) {
 			}
 			selectors[set] = selector
 			_, copied := w.spec(set).Template.Labels[PlacedLabel]
-			if !copied && (!enough || c.divisible(w) && c.pools.spreads(w.workload, set, selector)) {
+			if !copied && (!enough || c.divisible(w) && !c.pools.allShadow) {
 				marks[set] = labels.Set{PlacedLabel: "true"}
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"k8s.io/apimachinery/pkg/types"
 
 	pb "splay/api/splayv1"
+	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 	"splay/internal/daemon/hold"
 	"splay/kubernetes/internal/gang"
@@ -66,9 +67,15 @@ func (c *Controller) claim(w entry, p *part, started int) *pb.Claim {
 		claim.NodeGpus = reach.placed
 		return claim
 	}
-	claim.Gpus, claim.GpusPerNode, claim.Even = size(started+p.gpus), size(p.perPod), !p.uneven
+	claim.Gpus, claim.GpusPerNode, claim.Even = size(started+p.gpus), size(p.perPod), !p.uneven()
 	claim.Pools, claim.Racks, claim.AllowedNodes = reach.pools, reach.racks, reach.allowed
-	claim.Divisible = !p.uneven && c.divisible(w) // no pods might add up to a part of an uneven one
+	claim.Divisible = c.divisible(w)
+	if claim.GetDivisible() && p.uneven() && p.perPod <= site.MaxAccelerators {
+		claim.MembersByGpus = map[uint32]uint32{}
+		for each, count := range p.pods {
+			claim.MembersByGpus[size(each)] = size(count)
+		}
+	}
 	return claim
 }
 

@@ -11,7 +11,6 @@ import (
 	pb "splay/api/splayv1"
 	"splay/internal/cluster/reserve"
 	"splay/kubernetes/internal/gang"
-	"splay/test/openbug"
 )
 
 var unreserved = []string{"QuotaReserved", "Requeued", "podSetAssignments", "none"}
@@ -174,5 +173,15 @@ func TestAWorkloadThatIsPassedBeforeTheWiringCanBePlacedLater(t *testing.T) {
 	r.workload("a", 0, 8, pending, "")
 	r.wantPassed(8, "a")
 	labelled := slices.ContainsFunc(r.patches, func(p string) bool { return strings.Contains(p, PlacedLabel) })
-	openbug.Expect(t, "a workload's pods have no gate when a wiring comes", !labelled, "the patches are %v", r.patches)
+	if !labelled {
+		t.Errorf("the patches are %v", r.patches)
+	}
+}
+
+func TestTheLargestPodLeavesTheSmallerOnesTheirRoom(t *testing.T) {
+	six, four := caps{limits: "six"}, caps{limits: "four"}
+	p := placing{each: 4, all: reserve.Members{4: 1, 3: 2}}
+	if got := p.shareOut(map[caps]int{six: 6, four: 4}); got[six] != 0 || got[four] != 1 {
+		t.Errorf("it may go to %v", got)
+	}
 }

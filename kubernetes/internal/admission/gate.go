@@ -34,8 +34,8 @@ type Gate struct {
 	Host     string
 	Resource corev1.ResourceName
 
-	// spread says that the governed nodes are not all beneath the same caps.
-	called, spread atomic.Bool
+	// governs says that not all the nodes are in the shadow.
+	called, governs atomic.Bool
 }
 
 // Works reports whether the API server has reached the webhook.
@@ -121,7 +121,7 @@ func (g *Gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // holds reports whether a new pod is to get the gate.
 func (g *Gate) holds(pod *corev1.Pod) bool {
 	_, labelled := pod.Labels[PlacedLabel]
-	wanted := labelled || g.spread.Load() && awaitsKueue(pod) && accelerators(pod, g.Resource) > 0
+	wanted := labelled || g.governs.Load() && awaitsKueue(pod) && accelerators(pod, g.Resource) > 0
 	return wanted && pod.Spec.NodeName == "" && gateOf(pod) < 0
 }
 

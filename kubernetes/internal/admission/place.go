@@ -20,8 +20,9 @@ import (
 	"splay/kubernetes/internal/gang"
 )
 
-// One selector cannot divide a workload among feeders or racks, and it cannot follow what is spent later. So the pods of a workload
-// that could land beneath unlike caps are made with a scheduling gate. Each is let through with an affinity for nodes that have its
+// One selector cannot divide a workload among feeders or racks, and it cannot follow what is spent later. So pods are made
+// with a scheduling gate, even where all nodes are beneath the same caps for now.
+// Each is let through with an affinity for nodes that have its
 // watts, and Kubernetes chooses among those. One that has watts wherever it lands gets no affinity.
 
 // Pods are listed only if they have [PlacedLabel].
@@ -43,20 +44,6 @@ func (m member) caps() caps {
 	return caps{pool{feeder: m.room.GetFeeder()}, fmt.Sprint(m.room.GetLimitParts())}
 }
 
-// spreads reports whether a set of pods that is given a selector could ever land beneath unlike caps.
-func (p *pools) spreads(w *workload, set string, selector labels.Set) bool {
-	seen := map[caps]bool{}
-	for _, node := range p.named {
-		if has(node.Node, selector) && p.allows(w, set, node.Node) {
-			seen[node.caps()] = true
-		}
-		if len(seen) > 1 {
-			return !p.allShadow
-		}
-	}
-	return false
-}
-
 func gangOf(pod *corev1.Pod) string {
 	return gang.Name(pod.Namespace, cmp.Or(pod.Annotations[gang.Users.ID], pod.Annotations[gang.Checks.ID]))
 }
@@ -70,6 +57,8 @@ type placing struct {
 	// gated are the largest of those, which are alike and have each accelerators.
 	gated []*corev1.Pod
 	each  int
+	// all counts those and the others at the gate.
+	all reserve.Members
 	// nodes are where they may run.
 	nodes map[caps][]member
 	// used counts the accelerators of the gang's other pods, but for those on silent nodes.
@@ -132,7 +121,10 @@ func (c *Controller) readPods(all *sorted) (free []*corev1.Pod, _ error) {
 
 func (c *Controller) newPlacing(name string, gated, others []*corev1.Pod) *placing {
 	first := gated[0]
-	p := &placing{each: accelerators(first, c.Resource), nodes: map[caps][]member{}, used: map[caps]int{}}
+	p := &placing{each: accelerators(first, c.Resource), nodes: map[caps][]member{}, used: map[caps]int{}, all: reserve.Members{}}
+	for _, pod := range gated {
+		p.all[accelerators(pod, c.Resource)]++
+	}
 	shape := func(pod *corev1.Pod) []any {
 		return []any{accelerators(pod, c.Resource), pod.Spec.NodeSelector, pod.Spec.Affinity, pod.Spec.Tolerations}
 	}
@@ -193,8 +185,8 @@ func (c *Controller) placePods(ctx context.Context, free []*corev1.Pod, judged j
 				room[node.caps()] += int(count)
 			}
 		}
-		for in, count := range room {
-			for left := count - p.used[in]; left >= p.each && len(p.gated) > 0 && len(p.nodes[in]) > 0 && time.Since(began) < answerFor; left -= p.each {
+		for in, left := range p.shareOut(room) {
+			for ; left > 0 && len(p.gated) > 0 && len(p.nodes[in]) > 0 && time.Since(began) < answerFor; left-- {
 				err = errors.Join(err, c.open(ctx, p.gated[0], p.nodes[in]))
 				p.gated = p.gated[1:]
 			}
@@ -206,6 +198,22 @@ func (c *Controller) placePods(ctx context.Context, free []*corev1.Pod, judged j
 		}
 	}
 	return err
+}
+
+// shareOut returns how many of the gated pods go beneath each set of caps, given the gang's accelerators there.
+// It leaves its smaller pods room if it can.
+func (p *placing) shareOut(room map[caps]int) map[caps]int {
+	cells := slices.SortedFunc(maps.Keys(room), func(a, b caps) int { return room[a] - p.used[a] - (room[b] - p.used[b]) })
+	counts := map[caps]int{}
+	var left []int
+	for i, in := range cells {
+		left = append(left, max(room[in]-p.used[in], 0))
+		counts[in] = left[i] / p.each
+	}
+	for i, some := range p.all.Pack(left) {
+		counts[cells[i]] = some[p.each]
+	}
+	return counts
 }
 
 // open takes the gate from a pod, and keeps it to some nodes unless they are none.

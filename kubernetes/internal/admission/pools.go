@@ -127,11 +127,7 @@ func (c *Controller) readPools(ctx context.Context, now time.Time) error {
 	}
 	p.until, p.leastUntil, p.read = now.Add(poolsFor), now.Add(poolsTimes*time.Since(began)), read
 	c.pools = p
-	seen := map[caps]bool{}
-	for _, node := range p.named {
-		seen[node.caps()] = true
-	}
-	c.Gate.spread.Store(len(seen) > 1 && !p.allShadow)
+	c.Gate.governs.Store(!p.allShadow)
 	return nil
 }
 

@@ -13,6 +13,7 @@ import (
 	"k8s.io/apimachinery/pkg/runtime/schema"
 	helpers "k8s.io/component-helpers/resource"
 
+	"splay/internal/cluster/reserve"
 	"splay/kubernetes/internal/gang"
 )
 
@@ -181,9 +182,11 @@ type part struct {
 	sets []string
 	// gpus is the accelerators that it still needs, and perPod the most that one pod has.
 	gpus, perPod int
-	// uneven says that some have fewer.
-	uneven bool
+	pods         reserve.Members
 }
+
+// uneven reports whether some of its pods have fewer accelerators than others.
+func (p *part) uneven() bool { return len(p.pods) > 1 }
 
 // split returns the parts of a workload that has quota, the accelerators that they still need, and how many pods have any.
 // Kueue's own count has the pods' overhead, but lacks a resource that it is set to exclude or replace.
@@ -197,10 +200,10 @@ func (w *workload) split(resource corev1.ResourceName) (parts []*part, gpus, pod
 		name := w.gangOf(spec)
 		i := slices.IndexFunc(parts, func(p *part) bool { return p.gang == name })
 		if i < 0 {
-			i, parts = len(parts), append(parts, &part{gang: name})
+			i, parts = len(parts), append(parts, &part{gang: name, pods: reserve.Members{}})
 		}
 		p := parts[i]
-		p.uneven = p.uneven || p.perPod != 0 && p.perPod != each
+		p.pods[each] += left
 		p.sets, p.gpus, p.perPod = append(p.sets, set.Name), p.gpus+each*left, max(p.perPod, each)
 		gpus, pods = gpus+each*left, pods+left
 	}
