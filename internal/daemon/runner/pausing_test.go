@@ -1,42 +1,48 @@
 package runner
 
 import (
-	"fmt"
 	"math"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 )
 
-// Each look comes just after a file was saved. A second later the task saves another, or only a line of its log.
 func TestATaskThatPausesBetweenItsFilesIsSeenFillingItsHome(t *testing.T) {
-	for next, killed := range map[int]bool{1 << 20: true, 10: false} {
-		home := t.TempDir()
-		var wrote int64
-		save := func(size int) {
-			if err := os.WriteFile(filepath.Join(home, fmt.Sprint(wrote)), make([]byte, size), 0o600); err != nil {
-				t.Fatal(err)
+	for name, save := range map[string]string{
+		"written": "dd if=/dev/urandom bs=1M count=1 of=$i; sleep 1", "allocated": "fallocate --length 1M $i; sleep 0.1",
+	} {
+		t.Run(name, func(t *testing.T) {
+			home := t.TempDir()
+			writeNoise(t, filepath.Join(home, "first"))
+			task := exec.Command("sh", "-c", "for i in $(seq 600); do "+save+"; done")
+			task.Dir, task.SysProcAttr = home, &syscall.SysProcAttr{Setpgid: true}
+			must(t, task.Start())
+			defer func() {
+				_ = syscall.Kill(-task.Process.Pid, syscall.SIGKILL)
+				_ = task.Wait()
+			}()
+			over := bounds{DiskReserve: math.MaxInt64, LargeHome: 1 << 20}.homeCheck(home, func() (int64, bool) { return bytesWritten(home) })
+			for began := time.Now(); over() == ""; time.Sleep(policeEvery) {
+				if time.Since(began) > time.Minute {
+					t.Fatal("the task is spared")
+				}
 			}
-			wrote += int64(size)
-		}
-		var watched time.Duration
-		seen := func(string, time.Time) bool {
-			if watched += policeEvery; watched >= time.Second {
-				save(next)
-			}
-			return watched >= time.Second
-		}
-		check := bounds{DiskReserve: math.MaxInt64, LargeHome: 1 << 20}.homeCheck(home, func() (int64, bool) { return wrote, true }, seen)
-		verdict := ""
-		for watches := 0; verdict == "" && watches < 2; time.Sleep(policeEvery) {
-			save(1 << 20)
-			if verdict = check(); watched > 0 {
-				watches, watched = watches+1, 0
-			}
-		}
-		if (verdict != "") != killed {
-			t.Errorf("with %d bytes next, the verdict is %q", next, verdict)
+		})
+	}
+}
+
+func TestOnlyATaskWithManySmallFilesAnswersForTheirGrowth(t *testing.T) {
+	names := map[string]bool{}
+	for i := range manySmallFiles {
+		file, err := os.Create(filepath.Join(t.TempDir(), "small"))
+		must(t, err)
+		grown, _ := census{small: 900}.growthBy(openFiles{{}: file}, census{small: 100}, names)
+		must(t, file.Close())
+		if many := i+1 == manySmallFiles; (grown == 800) != many {
+			t.Errorf("with %d files it answers for %d bytes", i+1, grown)
 		}
 	}
 }

@@ -4,12 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"io/fs"
-	"math"
 	"os"
-	"path/filepath"
 	"strings"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -62,7 +58,7 @@ func (l *launch) police(empty <-chan struct{}) <-chan string {
 		go watch(l.Bounds.checkThreads)
 	}
 	if l.Bounds.DiskReserve > 0 {
-		go watch(l.Bounds.homeCheck(l.SpareHome, func() (int64, bool) { return bytesWritten(l.SpareHome) }, seenWriting))
+		go watch(l.Bounds.homeCheck(l.SpareHome, func() (int64, bool) { return bytesWritten(l.SpareHome) }))
 	}
 	return verdict
 }
@@ -134,95 +130,11 @@ func machineThreads() (count uint64) {
 	return count
 }
 
-// longestWatch is a minute, in calls of [seenWriting].
-const longestWatch = int(time.Minute / policeEvery)
-
-// homeCheck lets a task read or empty a large home on a disk that is nearly full, and write a little there.
-// An account's tasks share their home, so of its growth between two looks a task answers only for as much as it wrote.
-// It may have written that elsewhere, so it must also be seen writing there.
-func (b bounds) homeCheck(home string, written func() (total int64, known bool), seen func(home string, since time.Time) bool) check {
-	least, last := int64(math.MaxInt64), int64(math.MaxInt64)
-	var blamed, wrote int64
-	var next time.Time
-	return func() string {
-		began := time.Now()
-		if free, _ := diskRoom(home); free >= b.DiskReserve || began.Before(next) {
-			return ""
-		}
-		before, _ := written() // what is written during this walk may show only in the next
-		size := treeBytes(home)
-		next = began.Add(10 * time.Since(began)) // a home may have millions of files
-		grown := size - last
-		if after, known := written(); known {
-			grown = min(grown, after-wrote)
-		}
-		least, last, wrote = min(least, size), size, max(wrote, before)
-		blamed = min(blamed+max(grown, 0), size-least)
-		if size < b.LargeHome || blamed < b.LargeHome/16 || grown <= 0 {
-			return ""
-		}
-		// This look may lie in a pause between two files, so the watch lasts until the task has written again.
-		atFirst, _ := written()
-		round := 1
-		for ; !seen(home, began.Add(-time.Second-policeEvery)); round++ {
-			if now, known := written(); !known || now-atFirst > grown/2 || round == longestWatch {
-				return ""
-			}
-		}
-		if round > 1 { // it may have made room meanwhile, or be writing only a little
-			time.Sleep(policeEvery)
-			if free, _ := diskRoom(home); free >= b.DiskReserve || treeBytes(home) < size+min(grown/2, b.LargeHome/16) {
-				return ""
-			}
-		}
-		return fmt.Sprintf("the disk of the home %s is nearly full, and that home has %d MiB and was still growing; delete some of it, or write elsewhere", home, size>>20)
-	}
-}
-
-// bytesWritten returns what the task has written to disks, if the kernel counts that. For a home
-// in memory there is only the count of all its writes, which has those to pipes and sockets too.
-// The count of a process that has ended passes to its parent, which may be the supervisor.
-func bytesWritten(home string) (total int64, known bool) {
-	field := "write_bytes:"
-	var disk unix.Statfs_t
-	if unix.Statfs(home, &disk) == nil && disk.Type == unix.TMPFS_MAGIC {
-		field = "wchar:"
-	}
-	for _, pid := range append([]int{os.Getpid()}, descendants(os.Getpid())...) {
-		counts := procFile(pid, "io")
-		total += numberAfter(counts, field)
-		known = known || len(counts) > 0
-	}
-	return total, known
-}
-
 // diskRoom returns zeros for a path that is not there.
 func diskRoom(path string) (free, total int64) {
 	var disk unix.Statfs_t
 	_ = unix.Statfs(path, &disk)
 	return int64(disk.Bavail) * disk.Bsize, int64(disk.Blocks) * disk.Bsize
-}
-
-// treeBytes returns the room that a directory takes, as far as it can be read. A file with many links counts once.
-func treeBytes(dir string) (total int64) {
-	const blockBytes, largeFile = 512, 1 << 20
-	type inode struct{ device, number uint64 }
-	counted := map[inode]bool{}
-	_ = filepath.Walk(dir, func(_ string, info fs.FileInfo, _ error) error {
-		if info == nil {
-			return nil
-		}
-		stat := info.Sys().(*syscall.Stat_t)
-		file := inode{stat.Dev, stat.Ino}
-		if !counted[file] {
-			total += blockBytes * stat.Blocks
-		}
-		if stat.Nlink > 1 || stat.Blocks*blockBytes >= largeFile { // a large file may gain its second link during the walk
-			counted[file] = true
-		}
-		return nil
-	})
-	return total
 }
 
 // boundsOf returns the bounds that a task has whatever its job asks for.

@@ -34,7 +34,7 @@ func largeHome(t *testing.T, writes int64) (string, check) {
 	over := bounds{DiskReserve: math.MaxInt64, LargeHome: 1 << 20}.homeCheck(home, func() (int64, bool) {
 		total += writes
 		return total, true
-	}, func(string, time.Time) bool { return true })
+	})
 	if why := over(); why != "" {
 		t.Fatal(why)
 	}
@@ -48,8 +48,22 @@ func writeNoise(t *testing.T, path string) {
 	must(t, os.WriteFile(path, noise, 0o600))
 }
 
+// holdOpen has the task keep a file open.
+func holdOpen(t *testing.T, path string, access int) {
+	t.Helper()
+	held, err := os.OpenFile(path, access|os.O_CREATE, 0o600)
+	must(t, err)
+	must(t, os.Chtimes(held.Name(), time.Time{}, time.Now().Add(-time.Hour)))
+	task := exec.CommandContext(t.Context(), "sleep", "600")
+	task.Stdout = held
+	must(t, task.Start())
+	t.Cleanup(func() { _ = task.Wait() })
+	must(t, held.Close())
+}
+
 func TestHardLinksDoNotGrowAHome(t *testing.T) {
 	home, over := largeHome(t, 4<<20)
+	holdOpen(t, filepath.Join(home, "first"), os.O_WRONLY)
 	must(t, os.Link(filepath.Join(home, "first"), filepath.Join(home, "second")))
 	if why := over(); why != "" {
 		t.Error(why)
@@ -58,6 +72,7 @@ func TestHardLinksDoNotGrowAHome(t *testing.T) {
 
 func TestATaskIsSparedWhenAnotherFillsItsHome(t *testing.T) {
 	home, over := largeHome(t, 100)
+	holdOpen(t, filepath.Join(home, "second"), os.O_WRONLY)
 	writeNoise(t, filepath.Join(home, "second"))
 	if why := over(); why != "" {
 		t.Error(why)
@@ -78,19 +93,12 @@ func TestOnlyATaskThatWritesInItsHomeIsKilledForItsGrowth(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			home := filepath.Join(t.TempDir(), "home")
 			must(t, os.Mkdir(home, 0o700))
-			held, err := os.OpenFile(filepath.Join(home, c.file), c.access|os.O_CREATE, 0o600)
-			must(t, err)
-			must(t, os.Chtimes(held.Name(), time.Time{}, time.Now().Add(-time.Hour)))
-			task := exec.CommandContext(t.Context(), "sleep", "600")
-			task.Stdout = held
-			must(t, task.Start())
-			t.Cleanup(func() { _ = task.Wait() })
-			must(t, held.Close())
+			holdOpen(t, filepath.Join(home, c.file), c.access)
 			var total int64
 			over := bounds{DiskReserve: math.MaxInt64, LargeHome: 1 << 20}.homeCheck(home, func() (int64, bool) {
 				total += 4 << 20
 				return total, true
-			}, seenWriting)
+			})
 			began := time.Now()
 			over()
 			time.Sleep(10 * time.Since(began)) // the check rests that long
@@ -106,12 +114,36 @@ func TestOnlyATaskThatWritesInItsHomeIsKilledForItsGrowth(t *testing.T) {
 // The task is seen to write in its home, and has written much, but all of that elsewhere.
 func TestATaskThatWritesLittleToItsHomeIsSparedWhenAnotherFillsIt(t *testing.T) {
 	home, over := largeHome(t, 4<<20)
+	holdOpen(t, filepath.Join(home, "log"), os.O_WRONLY)
+	must(t, os.WriteFile(filepath.Join(home, "log"), []byte("a line"), 0o600))
 	writeNoise(t, filepath.Join(home, "another task's"))
-	why := over()
-	openbug.ExpectAtTimes(t, "a task is killed for another's writes", why != "", "%s", why)
+	if why := over(); why != "" {
+		t.Error(why)
+	}
 }
 
 // The kernel counts no writes for fallocate.
+func TestATaskThatAllocatesRoomInAnOpenFileIsSeenFillingItsHome(t *testing.T) {
+	home, over := largeHome(t, 0)
+	holdOpen(t, filepath.Join(home, "second"), os.O_WRONLY)
+	must(t, exec.Command("fallocate", "--length", "4M", filepath.Join(home, "second")).Run())
+	if over() == "" {
+		t.Error("the task is spared")
+	}
+}
+
+func TestAHomeCannotBeFilledByAnUnlinkedFile(t *testing.T) {
+	home, over := largeHome(t, 4<<20)
+	path := filepath.Join(home, "second")
+	holdOpen(t, path, os.O_WRONLY)
+	writeNoise(t, path)
+	must(t, os.Remove(path))
+	if over() == "" {
+		t.Error("the task is spared")
+	}
+}
+
+// The process has come and gone between two looks.
 func TestAHomeCannotBeFilledByFallocate(t *testing.T) {
 	home, over := largeHome(t, 0)
 	must(t, exec.Command("fallocate", "--length", "4M", filepath.Join(home, "second")).Run())

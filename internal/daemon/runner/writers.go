@@ -2,29 +2,68 @@ package runner
 
 import (
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
-// seenWriting watches the task for a moment, and reports whether it had a file of a home open for writing, which
-// has changed since some time. It looks often, since a loop of short writers has no file open at most looks.
-func seenWriting(home string, since time.Time) bool {
+// openFiles are those of a home that the task has been seen to have open for writing. Each is
+// held until they are closed, so that no other task's file is given its number meanwhile.
+type openFiles map[inode]*os.File
+
+func (o openFiles) close() {
+	for _, file := range o {
+		file.Close()
+	}
+}
+
+// watch looks often for some time, since a loop of short writers has no file open at most looks.
+func (o openFiles) watch(home string, span time.Duration) {
+	for began := time.Now(); time.Since(began) < span; time.Sleep(time.Millisecond) {
+		o.look(home, offspring(os.Getpid()))
+	}
+}
+
+// look adds the files that some processes have open now, and returns them.
+func (o openFiles) look(home string, pids []int) (found []fs.FileInfo) {
 	home, err := filepath.EvalSymlinks(home)
 	if err != nil {
-		return false
+		return nil
 	}
-	writes := func(pid int) bool { return writesIn(pid, home, since) }
-	pids := descendants(os.Getpid())
-	for began := time.Now(); !slices.ContainsFunc(pids, writes); pids = offspring(os.Getpid()) {
-		if time.Since(began) > policeEvery {
-			return false
+	for _, pid := range pids {
+		for _, fd := range numbered(fmt.Sprintf("/proc/%d/fd", pid)) {
+			link := fmt.Sprintf("/proc/%d/fd/%d", pid, fd)
+			path, _ := os.Readlink(link)
+			if !strings.HasPrefix(path, home+"/") {
+				continue
+			}
+			if opened, err := os.Lstat(link); err != nil || opened.Mode()&0o200 == 0 { // a link's mode says how its file was opened
+				continue
+			}
+			if info, err := os.Stat(link); err == nil && info.Mode().IsRegular() {
+				found = append(found, info)
+				o.hold(link, path, info)
+			}
 		}
-		time.Sleep(time.Millisecond)
 	}
-	return true
+	return found
+}
+
+// hold adds a file that has changed of late, unless that would leave the supervisor too few descriptors.
+func (o openFiles) hold(link, path string, info fs.FileInfo) {
+	id, _ := roomOf(info)
+	changed := time.Unix(info.Sys().(*syscall.Stat_t).Ctim.Unix())
+	if o[id] != nil || time.Since(changed) > watchFor || len(o) >= mostSwitches() {
+		return
+	}
+	if fd, err := unix.Open(link, unix.O_PATH|unix.O_CLOEXEC, 0); err == nil {
+		o[id] = os.NewFile(uintptr(fd), path)
+	}
 }
 
 // offspring is a quicker [descendants], which may miss some.
@@ -35,18 +74,4 @@ func offspring(pid int) (found []int) {
 		}
 	}
 	return found
-}
-
-func writesIn(pid int, dir string, since time.Time) bool {
-	return slices.ContainsFunc(numbered(fmt.Sprintf("/proc/%d/fd", pid)), func(fd int) bool {
-		link := fmt.Sprintf("/proc/%d/fd/%d", pid, fd)
-		if path, _ := os.Readlink(link); !strings.HasPrefix(path, dir+"/") {
-			return false
-		}
-		if opened, err := os.Lstat(link); err != nil || opened.Mode()&0o200 == 0 { // a link's mode says how its file was opened
-			return false
-		}
-		file, err := os.Stat(link)
-		return err == nil && file.Mode().IsRegular() && file.ModTime().After(since)
-	})
 }
