@@ -36,6 +36,15 @@ func (a *Admitter) Why(now site.Time, job *state.Job) string {
 	return fmt.Sprintf("queue: job %d is ahead; that %s", f.id, text)
 }
 
+// WhyAtFirst is [Admitter.Why] for a leader that has not yet had the time to hear from every node.
+func (a *Admitter) WhyAtFirst(now site.Time, job *state.Job) string {
+	why := a.Why(now, job)
+	if a.pool.alive < a.state.Total().Nodes && why == a.whyNever(job) {
+		return "starting: a new leader has yet to hear from some nodes"
+	}
+	return why
+}
+
 // whyItself says what would keep a job waiting even if nobody else's were queued, or returns "".
 func (a *Admitter) whyItself(now site.Time, job *state.Job) string {
 	size, u := job.Accelerators, a.entry(job).user

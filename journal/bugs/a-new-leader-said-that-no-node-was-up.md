@@ -1,0 +1,9 @@
+# A new leader said that no accelerator was in service
+
+**Found by** an independent tester (a model), in a queued job's reason just after an election.
+
+**Cause.** Reads wait 200 ms for a new leader to hear from the nodes, but a node may take 2 s and not be silent. A running job's reason could call its node silent in the same way.
+
+**Fix.** For those 2 s, the reason says that the leader has yet to hear from some nodes.
+
+**Test.** `TestANewLeaderBlamesNoNodeThatItHasYetToHear`.
