@@ -750,7 +750,9 @@ type ReserveRequest struct {
 	Ended []string `protobuf:"bytes,4,rep,name=ended,proto3" json:"ended,omitempty"`
 	// Running gangs that it would stop for a cut, the first to go first.
 	// It lists them in every call, since a curtailment is planned ahead on them.
-	Sheddable     []string `protobuf:"bytes,5,rep,name=sheddable,proto3" json:"sheddable,omitempty"`
+	Sheddable []string `protobuf:"bytes,5,rep,name=sheddable,proto3" json:"sheddable,omitempty"`
+	// By id, the nodes that it cannot give all of to its jobs, and how many of their accelerators it can.
+	UsableGpus    map[uint32]uint32 `protobuf:"bytes,6,rep,name=usable_gpus,json=usableGpus,proto3" json:"usable_gpus,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -816,6 +818,13 @@ func (x *ReserveRequest) GetEnded() []string {
 func (x *ReserveRequest) GetSheddable() []string {
 	if x != nil {
 		return x.Sheddable
+	}
+	return nil
+}
+
+func (x *ReserveRequest) GetUsableGpus() map[uint32]uint32 {
+	if x != nil {
+		return x.UsableGpus
 	}
 	return nil
 }
@@ -1402,13 +1411,18 @@ const file_splay_v1_adopt_proto_rawDesc = "" +
 	"\n" +
 	"GangsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\x04\x10\x05\"\xa7\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\x04\x10\x05\"\xb1\x02\n" +
 	"\x0eReserveRequest\x12\x1c\n" +
 	"\tscheduler\x18\x01 \x01(\tR\tscheduler\x12'\n" +
 	"\x06claims\x18\x02 \x03(\v2\x0f.splay.v1.ClaimR\x06claims\x12\x1a\n" +
 	"\breleased\x18\x03 \x03(\tR\breleased\x12\x14\n" +
 	"\x05ended\x18\x04 \x03(\tR\x05ended\x12\x1c\n" +
-	"\tsheddable\x18\x05 \x03(\tR\tsheddable\"\xdb\x05\n" +
+	"\tsheddable\x18\x05 \x03(\tR\tsheddable\x12I\n" +
+	"\vusable_gpus\x18\x06 \x03(\v2(.splay.v1.ReserveRequest.UsableGpusEntryR\n" +
+	"usableGpus\x1a=\n" +
+	"\x0fUsableGpusEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xdb\x05\n" +
 	"\x05Claim\x12\x12\n" +
 	"\x04gang\x18\x01 \x01(\tR\x04gang\x12\x18\n" +
 	"\aproject\x18\x02 \x01(\tR\aproject\x12\x1a\n" +
@@ -1498,7 +1512,7 @@ func file_splay_v1_adopt_proto_rawDescGZIP() []byte {
 }
 
 var file_splay_v1_adopt_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_splay_v1_adopt_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_splay_v1_adopt_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_splay_v1_adopt_proto_goTypes = []any{
 	(Verdict)(0),            // 0: splay.v1.Verdict
 	(*Work)(nil),            // 1: splay.v1.Work
@@ -1517,36 +1531,38 @@ var file_splay_v1_adopt_proto_goTypes = []any{
 	(*Reservation)(nil),     // 14: splay.v1.Reservation
 	nil,                     // 15: splay.v1.GetRoomResponse.FeederSpareWEntry
 	nil,                     // 16: splay.v1.NodeRoom.GangsEntry
-	nil,                     // 17: splay.v1.Claim.NodeGpusEntry
-	nil,                     // 18: splay.v1.Claim.MembersByGpusEntry
-	nil,                     // 19: splay.v1.ReserveResponse.ReservationsEntry
-	nil,                     // 20: splay.v1.Judgement.PlacedGpusEntry
-	(*Freshness)(nil),       // 21: splay.v1.Freshness
+	nil,                     // 17: splay.v1.ReserveRequest.UsableGpusEntry
+	nil,                     // 18: splay.v1.Claim.NodeGpusEntry
+	nil,                     // 19: splay.v1.Claim.MembersByGpusEntry
+	nil,                     // 20: splay.v1.ReserveResponse.ReservationsEntry
+	nil,                     // 21: splay.v1.Judgement.PlacedGpusEntry
+	(*Freshness)(nil),       // 22: splay.v1.Freshness
 }
 var file_splay_v1_adopt_proto_depIdxs = []int32{
 	1,  // 0: splay.v1.AdoptRequest.work:type_name -> splay.v1.Work
 	3,  // 1: splay.v1.AdoptRequest.missed:type_name -> splay.v1.MissedWork
 	1,  // 2: splay.v1.MissedWork.work:type_name -> splay.v1.Work
 	5,  // 3: splay.v1.AdoptResponse.tasks:type_name -> splay.v1.AdoptedTask
-	21, // 4: splay.v1.GetRoomResponse.freshness:type_name -> splay.v1.Freshness
+	22, // 4: splay.v1.GetRoomResponse.freshness:type_name -> splay.v1.Freshness
 	8,  // 5: splay.v1.GetRoomResponse.nodes:type_name -> splay.v1.NodeRoom
 	15, // 6: splay.v1.GetRoomResponse.feeder_spare_w:type_name -> splay.v1.GetRoomResponse.FeederSpareWEntry
 	16, // 7: splay.v1.NodeRoom.gangs:type_name -> splay.v1.NodeRoom.GangsEntry
 	10, // 8: splay.v1.ReserveRequest.claims:type_name -> splay.v1.Claim
-	17, // 9: splay.v1.Claim.node_gpus:type_name -> splay.v1.Claim.NodeGpusEntry
-	11, // 10: splay.v1.Claim.pools:type_name -> splay.v1.Pool
-	18, // 11: splay.v1.Claim.members_by_gpus:type_name -> splay.v1.Claim.MembersByGpusEntry
-	13, // 12: splay.v1.ReserveResponse.judgements:type_name -> splay.v1.Judgement
-	19, // 13: splay.v1.ReserveResponse.reservations:type_name -> splay.v1.ReserveResponse.ReservationsEntry
-	0,  // 14: splay.v1.Judgement.verdict:type_name -> splay.v1.Verdict
-	20, // 15: splay.v1.Judgement.placed_gpus:type_name -> splay.v1.Judgement.PlacedGpusEntry
-	11, // 16: splay.v1.Reservation.pool:type_name -> splay.v1.Pool
-	14, // 17: splay.v1.ReserveResponse.ReservationsEntry.value:type_name -> splay.v1.Reservation
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	17, // 9: splay.v1.ReserveRequest.usable_gpus:type_name -> splay.v1.ReserveRequest.UsableGpusEntry
+	18, // 10: splay.v1.Claim.node_gpus:type_name -> splay.v1.Claim.NodeGpusEntry
+	11, // 11: splay.v1.Claim.pools:type_name -> splay.v1.Pool
+	19, // 12: splay.v1.Claim.members_by_gpus:type_name -> splay.v1.Claim.MembersByGpusEntry
+	13, // 13: splay.v1.ReserveResponse.judgements:type_name -> splay.v1.Judgement
+	20, // 14: splay.v1.ReserveResponse.reservations:type_name -> splay.v1.ReserveResponse.ReservationsEntry
+	0,  // 15: splay.v1.Judgement.verdict:type_name -> splay.v1.Verdict
+	21, // 16: splay.v1.Judgement.placed_gpus:type_name -> splay.v1.Judgement.PlacedGpusEntry
+	11, // 17: splay.v1.Reservation.pool:type_name -> splay.v1.Pool
+	14, // 18: splay.v1.ReserveResponse.ReservationsEntry.value:type_name -> splay.v1.Reservation
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_adopt_proto_init() }
@@ -1562,7 +1578,7 @@ func file_splay_v1_adopt_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_adopt_proto_rawDesc), len(file_splay_v1_adopt_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -45,11 +45,13 @@ webhooks:
     failurePolicy: Fail
     sideEffects: None
     admissionReviewVersions: [v1]
-  # This does the same for the pods that Kueue queues by themselves.
+  # This does the same for the pods that Kueue queues by themselves. Those of a StatefulSet have its gate, but not yet its label.
   - name: pods.admit.splay
     clientConfig: {service: {name: splay-admit, namespace: splay}}
     rules: [{apiGroups: [""], apiVersions: [v1], resources: [pods], operations: [CREATE]}]
-    objectSelector: {matchLabels: {kueue.x-k8s.io/managed: "true"}}
+    matchConditions:
+      - name: queued
+        expression: has(object.spec.schedulingGates) && object.spec.schedulingGates.exists(g, g.name == "kueue.x-k8s.io/admission")
     reinvocationPolicy: IfNeeded
     failurePolicy: Ignore
     timeoutSeconds: 2

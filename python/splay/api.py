@@ -258,6 +258,7 @@ ReserveRequest = TypedDict("ReserveRequest", {
     "released": "List[str]",
     "ended": "List[str]",
     "sheddable": "List[str]",
+    "usable_gpus": "Dict[int, int]",
 }, total=False)
 ReserveResponse = TypedDict("ReserveResponse", {
     "judgements": "List[Judgement]",
@@ -1720,8 +1721,9 @@ class Calls(abc.ABC):
         released: List[str] | None = None,
         ended: List[str] | None = None,
         sheddable: List[str] | None = None,
+        usable_gpus: Dict[int, int] | None = None,
     ) -> ReserveResponse:
-        return self._call("Reserve", ReserveResponse, True, {"scheduler": scheduler, "claims": claims, "released": released, "ended": ended, "sheddable": sheddable})
+        return self._call("Reserve", ReserveResponse, True, {"scheduler": scheduler, "claims": claims, "released": released, "ended": ended, "sheddable": sheddable, "usable_gpus": usable_gpus})
 
     def get_room(
         self,

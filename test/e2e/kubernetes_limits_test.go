@@ -94,6 +94,11 @@ func TestKubernetesWorkloadIsDividedAmongFeeders(t *testing.T) {
     {key: kubernetes.io/hostname, operator: Exists}]}]}}},`)
 	s.runOn("wide", "n1", "n1", "n1", "n2")
 
+	// A StatefulSet's pod is made with Kueue's gate, and none of its labels.
+	s.apply(`{apiVersion: v1, kind: Pod, metadata: {name: stateful}, spec: {schedulingGates: [{name: kueue.x-k8s.io/admission}],
+  containers: [{name: sleep, image: none, resources: {limits: {nvidia.com/gpu: 2}}}]}}`)
+	s.sees("kubectl get pod stateful --output jsonpath={.spec.schedulingGates[*].name}", "kueue.x-k8s.io/admission splay/power")
+
 	// Pods that Kueue queues as a group are divided too.
 	t.Cleanup(func() { s.write("end-group", "") })
 	for i := range 4 {

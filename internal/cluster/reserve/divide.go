@@ -84,7 +84,7 @@ func (o outlook) crowds() bool {
 func (o outlook) spreads(d division) bool {
 	perNode := o.claim.PerNode
 	return perNode == 0 || !slices.ContainsFunc(o.survey.cells, func(c *cell) bool {
-		apart := -c.promised
+		apart := -o.spoilt(c.Pool, c.promised)
 		for _, size := range o.stocks[c.index].free {
 			if size >= perNode {
 				apart += perNode
@@ -104,7 +104,7 @@ func (o outlook) divide(count int) division {
 		}
 		free[i] = o.offers(c, o.claim.PerNode)
 		if !o.empty {
-			free[i] -= c.promised
+			free[i] -= o.spoilt(c.Pool, c.promised)
 		}
 	}
 	cells := slices.Clone(o.survey.cells)

@@ -73,3 +73,31 @@ func TestUnequalPodsThatWereDividedCanBePlaced(t *testing.T) {
 		}
 	}
 }
+
+func TestALargePodIsNotKeptToNodesThatSmallOnesMaySpreadOver(t *testing.T) {
+	r := newRig(t, first, first, second, second)
+	r.divisible = true
+	r.powers(1, 12)
+	a, b := sized("a", 8, first, second), sized("b", 8, first, second)
+	a.PerNode, b.PerNode = 4, 8
+	r.claim(a, b)
+	r.want(Held, Held)
+	if small, large := r.Reservation("s/a").Shares[0], r.Reservation("s/b").Shares[0]; small.Feeder == 0 && large.Feeder == 0 {
+		t.Errorf("they have %+v and %+v", small, large)
+	}
+}
+
+func TestAWorkloadIsNotKeptToAcceleratorsThatItsSchedulerCannotUse(t *testing.T) {
+	third := Pool{Feeder: 2}
+	r := newRig(t, first, second, third)
+	r.powers(1, 8)
+	r.powers(2, 1)
+	r.request.Usable = map[site.NodeID]int{1: 7}
+	a := sized("a", 8, first, second, third)
+	a.PerNode = 8
+	r.claim(a)
+	r.want(Held)
+	if share := r.Reservation("s/a").Shares[0]; share.Feeder != 1 {
+		t.Errorf("it has %+v", share)
+	}
+}

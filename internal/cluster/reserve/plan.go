@@ -76,6 +76,7 @@ func (p *Planner) Plan(now site.Time, s *state.State, world World) *state.Admiss
 	p.began = cmp.Or(p.began, now)
 	p.judged, p.keeps, p.contending = map[string]Judgement{}, nil, 0
 	p.places = map[string][]state.Share{}
+	maps.DeleteFunc(p.memberSizes, func(gang string, _ []int) bool { return s.Reservation(gang) == nil })
 	p.followShortage(now, s)
 	r := &round{Planner: p, World: world, state: s, spent: state.Load{}, kept: state.Load{}, heldBack: map[string][]state.Share{}}
 	r.release(now)

@@ -196,7 +196,18 @@ func (o outlook) unpromised(in region) (count int) {
 	if o.empty {
 		return count
 	}
-	return max(count-promised, 0)
+	return max(count-o.spoilt(in.Pool, promised), 0)
+}
+
+// spoilt returns how many accelerators the gang may lose to so many that are reserved in a pool.
+// Two members of 4 may land on two nodes of 8, and leave neither to a member of 8.
+func (o outlook) spoilt(in Pool, promised int) int {
+	most, own := promised, max(o.claim.PerNode, 1)
+	for _, size := range o.survey.expected[in] {
+		members, each := (promised+size-1)/size, (size+own-1)/own*own
+		most = max(most, members*each)
+	}
+	return most
 }
 
 // keptTo returns the choice that keeps the gang to a region. One node of a rack stands for all.
@@ -296,6 +307,9 @@ func (o outlook) within(c choice, cells []*cell) choice {
 // take plans a choice. It spends only the watts that the state will count for it.
 func (r *round) take(claim *Claim, c choice) {
 	add(r.spent, r.exactly(claim, c.shares).load)
+	if claim.PerNode > 0 && !claim.Started {
+		r.memberSizes[claim.Gang] = append(claim.Members.falling(), claim.PerNode)
+	}
 	r.promiseAnew(claim.Gang, c.shares)
 	r.plan.Reserves = append(r.plan.Reserves, state.Reservation{Gang: claim.Gang, Project: claim.Project, Priority: claim.Priority, Shares: c.shares})
 }

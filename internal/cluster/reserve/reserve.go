@@ -81,6 +81,8 @@ type Request struct {
 	Released, Ended []string
 	// Sheddable are the running gangs that it would stop for a cut, the first to go first.
 	Sheddable []string
+	// Usable has the nodes that it cannot give all of to its jobs, and how many of their accelerators it can.
+	Usable map[site.NodeID]int
 }
 
 // Verdict is how a claim stands.
@@ -112,6 +114,9 @@ type Planner struct {
 	// short is since when some cap has been too low for the jobs that run or are reserved for, or 0. crowded is the same for those that run.
 	short, crowded site.Time
 
+	// memberSizes has the sizes of the members of the gangs that this planner has reserved for.
+	memberSizes map[string][]int
+
 	// These are of the last plan.
 	judged     map[string]Judgement
 	places     map[string][]state.Share
@@ -135,7 +140,7 @@ func (p *Planner) Full(name string) bool {
 // Ask takes a scheduler's request, which the planner keeps.
 func (p *Planner) Ask(now site.Time, request Request) {
 	if p.schedulers == nil {
-		p.schedulers = map[string]*scheduler{}
+		p.schedulers, p.memberSizes = map[string]*scheduler{}, map[string][]int{}
 	}
 	next := &scheduler{Request: request, heard: now, since: map[string]site.Time{}, leaving: map[string]bool{}}
 	last := p.schedulers[request.Scheduler]

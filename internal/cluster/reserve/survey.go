@@ -39,6 +39,8 @@ type survey struct {
 	unplaced map[Pool]int
 	stocks   map[NodeSet][]stock // by cell
 	waiting  map[shape]outcome
+	// expected has the sizes of the members that are reserved for in each pool, as far as they are known.
+	expected map[Pool][]int
 }
 
 // A cell is the nodes of one pool that are under the same caps.
@@ -73,7 +75,7 @@ func (r *round) surveyed() *survey {
 		return r.survey
 	}
 	s := &survey{of: map[site.NodeID]*cell{}, open: map[state.Cap]int{}, unplaced: map[Pool]int{}, stocks: map[NodeSet][]stock{}}
-	s.waiting = map[shape]outcome{}
+	s.waiting, s.expected = map[shape]outcome{}, map[Pool][]int{}
 	r.survey = s
 	type key struct {
 		Pool
@@ -95,6 +97,7 @@ func (r *round) surveyed() *survey {
 	}
 	for held := range r.state.Reservations("") {
 		s.promise(held.Pending)
+		s.expect(held.Pending, r.memberSizes[held.Gang])
 	}
 	for _, planned := range r.plan.Reserves {
 		r.promiseAnew(planned.Gang, planned.Shares)
@@ -180,12 +183,31 @@ func (r *round) stocksOf(allowed NodeSet) []stock {
 		for _, node := range c.nodes {
 			if allowed.has(node.ID) {
 				all, free := r.accelerators(node)
+				free = max(free-r.withheld(node.ID, all), 0)
 				stocks[i] = stock{append(stocks[i].all, all), append(stocks[i].free, free)}
 			}
 		}
 	}
 	s.stocks[allowed] = stocks
 	return stocks
+}
+
+// withheld returns how many of a node's accelerators in service its scheduler gives to no job.
+func (r *round) withheld(node site.NodeID, all int) (most int) {
+	for _, s := range r.schedulers {
+		if usable, said := s.Usable[node]; said {
+			most = max(most, all-usable)
+		}
+	}
+	return most
+}
+
+// expect notes the sizes of the members that are on their way to some shares.
+func (s *survey) expect(shares []state.Share, sizes []int) {
+	for _, share := range shares {
+		pool := Pool{share.Feeder, share.Shadow}
+		s.expected[pool] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.expected[pool], sizes))))
+	}
 }
 
 // promise counts accelerators as reserved, or as released if their count is negative.
@@ -211,7 +233,9 @@ func (r *round) promiseAnew(gang string, shares []state.Share) {
 	if r.survey == nil {
 		return
 	}
-	r.survey.promise(r.state.Pending(gang, shares))
+	pending := r.state.Pending(gang, shares)
+	r.survey.promise(pending)
+	r.survey.expect(pending, r.memberSizes[gang])
 	if held := r.state.Reservation(gang); held != nil {
 		for _, share := range held.Pending {
 			share.Count = -share.Count

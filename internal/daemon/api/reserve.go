@@ -96,6 +96,10 @@ func reserveRequest(q *pb.ReserveRequest) (_ reserve.Request, wrong []wrongClaim
 	case len(q.GetClaims()) > maxClaims:
 		return request, nil, invalid("claims: there are %d; the limit is %d", len(q.GetClaims()), maxClaims)
 	}
+	request.Usable = map[site.NodeID]int{}
+	for id, count := range q.GetUsableGpus() {
+		request.Usable[site.NodeID(id)] = int(count)
+	}
 	gangs := slices.Concat(request.Released, request.Ended, request.Sheddable)
 	listed := map[string]bool{}
 	for _, gang := range slices.Concat(request.Released, request.Ended) {

@@ -113,7 +113,7 @@ declare namespace pb {
   interface AwaitReleaseResponse { released: boolean; }
   interface AdoptRequest { work: Array<Work>; overdue: boolean; missed: Array<MissedWork>; }
   interface AdoptResponse { tasks: Array<AdoptedTask>; missed_recorded: boolean; }
-  interface ReserveRequest { scheduler: string; claims: Array<Claim>; released: Array<string>; ended: Array<string>; sheddable: Array<string>; }
+  interface ReserveRequest { scheduler: string; claims: Array<Claim>; released: Array<string>; ended: Array<string>; sheddable: Array<string>; usable_gpus: Record<string, number>; }
   interface ReserveResponse { judgements: Array<Judgement>; reservations: Record<string, Reservation>; silent: Array<string>; short: boolean; shed: Array<string>; unadmitted: Array<string>; stopping: Array<string>; }
   interface GetRoomRequest { nodes: boolean; }
   interface GetRoomResponse { freshness?: Freshness; gpus: number; powerable_gpus: number; used_gpus: number; nodes: Array<NodeRoom>; spare_w: number; feeder_spare_w: Record<string, number>; limit_spare_w: Array<number>; }

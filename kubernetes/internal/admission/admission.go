@@ -67,9 +67,10 @@ type Controller struct {
 	// anywhere counts the accelerators of each gang's first pods that have yet to come, if it has watts wherever they land.
 	anywhere map[string]int
 	// sent holds the [sentAnnotation] of each pod that has been let through, for as long as the cache shows it at the gate.
-	sent    map[types.UID]string
-	atGate  map[types.UID]bool
-	placing map[string]*placing // by gang
+	sent     map[types.UID]string
+	atGate   map[types.UID]bool
+	placing  map[string]*placing // by gang
+	overlaps map[string]overlap
 }
 
 // entry is a workload that has one of this controller's checks.

@@ -146,11 +146,16 @@ func (c *Controller) claimAdmitted(a *asking, all *sorted, sizes map[string]int,
 
 // reserve makes one call. Each gang's reservation is for all its admitted workloads, and for the first that waits.
 func (c *Controller) reserve(ctx context.Context, all *sorted) (judgements, error) {
-	a := asking{ReserveRequest: &pb.ReserveRequest{Scheduler: gang.Scheduler, Sheddable: all.sheddable()}, judged: judgements{}}
+	a := asking{ReserveRequest: &pb.ReserveRequest{Scheduler: gang.Scheduler, Sheddable: all.sheddable(), UsableGpus: c.pools.usable}, judged: judgements{}}
 	sizes, claimed := map[string]int{}, map[string]bool{}
 	for _, w := range all.admitted {
 		for _, p := range w.parts {
 			sizes[p.gang] += p.gpus
+		}
+	}
+	for name, o := range c.overlaps {
+		if sizes[name] > 0 {
+			sizes[name] += min(max(o.all-sizes[name], 0), o.leaving)
 		}
 	}
 	if all.smallest != math.MaxInt {

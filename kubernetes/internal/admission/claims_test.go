@@ -185,3 +185,27 @@ func TestTheLargestPodLeavesTheSmallerOnesTheirRoom(t *testing.T) {
 		t.Errorf("it may go to %v", got)
 	}
 }
+
+func TestARequestNamesTheNodesThatOfferTooFewAccelerators(t *testing.T) {
+	r := newRig(t)
+	r.racks()
+	r.splay.nodes[0].Gpus, r.splay.nodes[2].Gpus = 9, 8
+	r.wantPassed(0)
+	if usable := r.splay.asked.GetUsableGpus(); len(usable) != 1 || usable[1] != 8 {
+		t.Errorf("the request has %v", usable)
+	}
+}
+
+func TestAPodIsClaimedBesideTheOneThatItReplaces(t *testing.T) {
+	r := newRig(t)
+	r.racks()
+	r.workload("a", 0, 8, ready, "Admitted", `"priority"`, asks(8))
+	const pod = `{"kind": "Pod", "metadata": {"name": %q, "uid": %[1]q, %s "annotations": {%q: "a"}},
+		"spec": {%s, "containers": [{"resources": {"limits": {"nvidia.com/gpu": "8"}}}]}}`
+	r.add(r.pods, fmt.Sprintf(pod, "old", `"deletionTimestamp": "2020-01-01T00:00:00Z",`, gang.Checks.ID, `"nodeName": "n1"`))
+	r.add(r.pods, fmt.Sprintf(pod, "new", "", gang.Checks.ID, `"schedulingGates": [{"name": "splay/power"}]`))
+	r.wantPassed(16)
+	if claim := r.splay.asked.GetClaims()[0]; claim.GetGpus() != 16 || claim.GetPlacingGpus() != 16 {
+		t.Errorf("the claim is %v", claim)
+	}
+}

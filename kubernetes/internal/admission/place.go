@@ -109,6 +109,10 @@ func (c *Controller) readPods(all *sorted) (free []*corev1.Pod, _ error) {
 		}
 	}
 	c.sent = sent
+	c.overlaps = map[string]overlap{}
+	for name, pods := range others {
+		c.overlaps[name] = c.overlapOf(slices.Concat(pods, gated[name]))
+	}
 	before := c.placing
 	c.placing = map[string]*placing{}
 	for name, pods := range gated {
@@ -117,6 +121,24 @@ func (c *Controller) readPods(all *sorted) (free []*corev1.Pod, _ error) {
 		c.placing[name] = p
 	}
 	return free, err
+}
+
+// overlap counts the accelerators of a gang's pods, and of those that are being deleted. A Job replaces
+// a pod as soon as it is deleted, so the gang needs watts for both until that has gone.
+type overlap struct{ all, leaving int }
+
+// overlapOf leaves out the pods on silent nodes, whose watts go to those that replace them.
+func (c *Controller) overlapOf(pods []*corev1.Pod) (o overlap) {
+	for _, pod := range pods {
+		if c.pools.named[pod.Spec.NodeName].room.GetSilent() {
+			continue
+		}
+		o.all += accelerators(pod, c.Resource)
+		if pod.DeletionTimestamp != nil {
+			o.leaving += accelerators(pod, c.Resource)
+		}
+	}
+	return o
 }
 
 func (c *Controller) newPlacing(name string, gated, others []*corev1.Pod) *placing {

@@ -31,6 +31,9 @@ const rackLabel = "splay/rack"
 // One reading of the nodes is used for poolsFor or until a node changes, and at least for poolsTimes as long as it took.
 const poolsFor, poolsTimes = time.Second, 50
 
+// mostUsable keeps that list within what a request has room for.
+const mostUsable = 16384
+
 // Nodes and Flavors say where a workload's pods could go.
 var (
 	Nodes   = corev1.SchemeGroupVersion.WithResource("nodes")
@@ -64,6 +67,8 @@ type pools struct {
 	selectors map[pool]labels.Set
 	// allShadow says that splay governs no other scheduler's node.
 	allShadow bool
+	// usable is as in [pb.ReserveRequest].
+	usable map[uint32]uint32
 	// reaches remembers the answers of [pools.reach], by workload, version and gang.
 	reaches map[[3]string]reach
 }
@@ -103,7 +108,7 @@ func (c *Controller) readPools(ctx context.Context, now time.Time) error {
 		return err
 	}
 	p := pools{flavors: flavors, nodes: map[pool][]member{}, selectors: map[pool]labels.Set{}, reaches: map[[3]string]reach{}}
-	p.named = map[string]member{}
+	p.named, p.usable = map[string]member{}, map[uint32]uint32{}
 	rooms := map[string]*pb.NodeRoom{}
 	for _, node := range room.GetNodes() {
 		rooms[node.GetName()] = node
@@ -114,6 +119,9 @@ func (c *Controller) readPools(ctx context.Context, now time.Time) error {
 			in := pool{room.GetFeeder(), room.GetShadow()}
 			p.nodes[in] = append(p.nodes[in], member{node, room})
 			p.named[node.Name] = member{node, room}
+			if usable := size(count(node.Status.Allocatable, c.Resource)); usable < room.GetGpus() && len(p.usable) < mostUsable {
+				p.usable[room.GetId()] = usable
+			}
 		}
 	}
 	for in, members := range p.nodes {
