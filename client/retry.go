@@ -172,11 +172,7 @@ func (p *pool) call(ctx context.Context, spec connect.Spec, request any, respons
 		proto.Merge(response, history.stale)
 		return nil
 	}
-	verdict := history.verdict()
-	if !history.changes && Temporary(verdict) && errors.Is(caller.Err(), context.Canceled) { // no controller is at fault
-		verdict.Message = context.Canceled.Error()
-	}
-	return verdict
+	return history.verdictFor(caller)
 }
 
 // original returns the attempt that made a change, given one that has succeeded. If that is
@@ -309,4 +305,13 @@ func (h *history) verdict() *Error {
 	// ever have taken the request.
 	verdict.Unknown = h.changes && h.unknown && verdict.Code != connect.CodeInvalidArgument && !verdict.drawn()
 	return &verdict
+}
+
+// verdictFor is [history.verdict], but blames no controller for a read that its caller has cancelled.
+func (h *history) verdictFor(caller context.Context) *Error {
+	verdict := h.verdict()
+	if !h.changes && Temporary(verdict) && errors.Is(caller.Err(), context.Canceled) {
+		verdict.Message = context.Canceled.Error()
+	}
+	return verdict
 }

@@ -113,14 +113,7 @@ func (a *Admitter) Follow(changes state.Changes) {
 	for _, node := range changes.Nodes {
 		a.followNode(node)
 	}
-	if a.version != a.state.Version() { // by which some nodes offer less
-		a.version = a.state.Version()
-		for node := range a.state.Nodes(0) {
-			if node.Resources == (state.Resources{}) {
-				a.pool.update(a.state, node)
-			}
-		}
-	}
+	a.followVersion()
 	if changes.Slices { // a parked job may have become possible
 		a.pool.edition++
 	}
@@ -172,6 +165,19 @@ func (a *Admitter) Follow(changes state.Changes) {
 			if node := a.state.Node(id); node != nil {
 				a.followNode(node)
 			}
+		}
+	}
+}
+
+// followVersion takes an upgrade, after which the nodes that have stated no resources may offer none.
+func (a *Admitter) followVersion() {
+	if a.version == a.state.Version() {
+		return
+	}
+	a.version = a.state.Version()
+	for node := range a.state.Nodes(0) {
+		if node.Resources == (state.Resources{}) {
+			a.pool.update(a.state, node)
 		}
 	}
 }
