@@ -149,8 +149,8 @@ func (s *State) curtail(at site.Time, name string, c *Curtail) Result {
 	plain.Skew = 0 // A repeat may reach another controller.
 	order := Curtailment{Scope: c.Scope, Orderer: Orderer{name, c.Operator}, Ordered: at, Reason: c.Reason, Key: c.Key, Revision: c.Revision, Digest: digest(&plain)}
 	plain.Operator = !plain.Operator
-	withdrawsAll := c.Operator && len(c.Intervals) == 0 // which another's order of one scope cannot have done
-	if result, settled := s.meetsAnothersEvent(&order, digest(&plain)); settled && !withdrawsAll {
+	withdraws := len(c.Intervals) == 0 && (c.Operator || s.endsOwn(&order)) // which another's order of one scope cannot have done
+	if result, settled := s.meetsAnothersEvent(&order, digest(&plain)); settled && !withdraws {
 		return result
 	}
 	if len(c.Intervals) == 0 {
@@ -192,6 +192,13 @@ func (s *State) curtail(at site.Time, name string, c *Curtail) Result {
 	s.head.Curtailments = forgetCurtailments(at, append(kept, added...))
 	s.shareRamps(at)
 	return Result{Order: order.Digest}
+}
+
+// endsOwn reports whether a withdrawal has something of its giver's to end, in whatever scope, or repeats one that had.
+func (s *State) endsOwn(order *Curtailment) bool {
+	return slices.ContainsFunc(s.head.Curtailments, func(c Curtailment) bool {
+		return c.sameKey(order) && (c.Course.Until > order.Ordered || c.Digest == order.Digest)
+	})
 }
 
 // withdrawCurtailment takes an order with no intervals. An operator's ends what anybody has ordered with its key.

@@ -122,6 +122,20 @@ func TestAnOperatorsWithdrawalIsNoRepeatOfAnothersForOneScope(t *testing.T) {
 	}
 }
 
+func TestAWithdrawalEndsItsGiversOrderThoughItNamesAnothersScope(t *testing.T) {
+	for _, givers := range [][]string{{"bms", "other"}, {"other", "bms"}} {
+		r, standing := sharedEvent(t)
+		for i, by := range givers {
+			if result := r.ok(forFeeder(0, by, 2)); result.Duplicate || len(standing()) != 1-i {
+				t.Errorf("of %v, %s got %+v, and %v stand", givers, by, result, standing())
+			}
+			if !r.ok(forFeeder(0, by, 2)).Duplicate {
+				t.Errorf("of %v, the repeat of %s is a new order", givers, by)
+			}
+		}
+	}
+}
+
 func TestAnIntervalThatHasRunOutStopsNoWithdrawal(t *testing.T) {
 	r := newRig(t, 2)
 	r.ok(forFeeder(0, "bms", 1, Interval{Watts: 10000, For: time.Minute}, Interval{Watts: 9000, In: time.Minute}))
