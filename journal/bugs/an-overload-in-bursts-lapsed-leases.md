@@ -23,8 +23,8 @@ The lapses that were left came with the feeder already at rest, when a controlle
 
 At 150%, the tool's whole run of those nodes had 87 lapses before the fix and 2 after it.
 
-**Left open.** One run of 2,000 ordinary nodes still had two bouts, the first of which came 9 s after the last lapse. That fits a feeder's being let go in a lull. A wait that doubles after each failed trial would make those rare, and there was no time to try it. `TestAnOverloadWithLongLullsCostsFewLeasesOnceItStands` shows it.
+**Left open.** One run of 2,000 ordinary nodes still had two bouts, the first of which came 9 s after the last lapse. That fits a feeder's being let go in a lull. Feeders now rest for as long as the overload has lasted, up to two minutes, which `TestAnOverloadThatReturnsKeepsItsFeedersRestingThroughTheNextLull` shows. With a burst every 12 s, two simulated runs of 300 nodes lost 157, 24, 2, 0 and 0 leases, and 150, 6, 7, 1 and 0. A wait of twice the longest lull was built too, and did no better at the second burst. Neither can tell a first lull from the overload's end, so `TestAnOverloadWithLongLullsCostsFewLeasesOnceItStands` is still expected to fail.
 
-**Cost.** Feeders go on resting for up to 8 s after an overload, where it was 2 s. Their jobs meanwhile run as under an equal cap.
+**Cost.** Feeders go on resting for between 8 s and two minutes after an overload, where it was 2 s. Their jobs meanwhile run as under an equal cap.
 
 **Test.** `TestAnOverloadThatComesInBurstsCostsFewLeasesOnceItStands`. Without the fix it was seen to fail, with 138 of its 300 simulated nodes lapsed at once.

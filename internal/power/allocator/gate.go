@@ -38,6 +38,8 @@ const (
 	// its limit keeps up for seconds between its bursts. Either step is given stepChecks to take effect.
 	stepChecks  = 9
 	easedChecks = 160 // 8 s
+	// Its lulls may be longer still. So the queue must also have been gone for as long as the overload has lasted, up to longestLull.
+	longestLull = 2400 // 2 minutes
 )
 
 // gate keeps a Host's queue of requests short. It first slows all the nodes down as far as they can go on borrowing.
@@ -54,6 +56,7 @@ type gate struct {
 	stepped int // checks until slowed may change again
 	eased   int // checks in a row that found neither congestion nor a late request
 	slowed  int // how many of its feeders are to ask at [lease.RestingPace]
+	age     int // checks since this overload first had a feeder slowed, or 0
 
 	strangers strangers
 
@@ -147,13 +150,19 @@ func (g *gate) check(feeders int) {
 	if g.congested || g.late > 0 {
 		g.eased = 0
 	}
+	if g.eased >= longestLull {
+		g.age = 0
+	} else if g.age > 0 || g.slowed > 0 {
+		g.age++
+	}
+	over := 2*g.eased >= g.age
 	switch {
-	case g.pace == 0:
+	case g.pace == 0 && over:
 		g.slowed--
 	case g.stepped > 0:
 	case g.outrun():
 		g.stepped, g.slowed = stepChecks, g.slowed+1
-	case g.eased > easedChecks && g.slowed > 0:
+	case g.eased > easedChecks && over && g.slowed > 0:
 		g.stepped, g.slowed = stepChecks, g.slowed-1
 	}
 	g.slowed = min(max(g.slowed, 0), feeders)

@@ -63,3 +63,16 @@ func TestAServerWithNoRoomTakesNoNodeOfAPrimaryThatStalls(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOverloadThatReturnsKeepsItsFeedersRestingThroughTheNextLull(t *testing.T) {
+	var g gate
+	for i, step := range []struct {
+		lull   time.Duration
+		slowed int
+	}{{12 * time.Second, 0}, {12 * time.Second, 3}, {121 * time.Second, 0}, {12 * time.Second, 0}} {
+		g.run(3*time.Second, 2*standingWait)
+		if g.run(step.lull, 0); g.slowed != step.slowed {
+			t.Errorf("after lull %d, %d feeders are slowed, want %d", i, g.slowed, step.slowed)
+		}
+	}
+}
