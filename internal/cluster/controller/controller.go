@@ -124,9 +124,12 @@ func (c *Controller) Tick(now mono.Time) {
 		c.tendReads()
 		c.tendReforms()
 		c.tendNotes()
-		if c.lead != nil && c.witnessed {
+		switch {
+		case c.lead != nil && c.witnessed:
 			c.lead.tend()
-		} else if c.witnessed {
+		case c.lead != nil: // the first nodes to call must be told that the site is sealed
+			c.lead.steer(c.Time(now), nil)
+		case c.witnessed:
 			c.led.keep(c.clock)
 		}
 	}
