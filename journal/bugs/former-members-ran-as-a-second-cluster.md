@@ -13,6 +13,8 @@ A start is cold if most voters have restarted since the cluster last worked. Eac
 
 **Rejected on paper.** To keep the exemption for short outages, a removal would have had to take 90 s. To need only one witness, a removal would have had to reach every node, which a large site never can.
 
+**Wrong guesses.** The first version had a waiting leader do nothing at all. Its servers then did not know that the site was sealed, and restarted agents dropped 149 kW of simulated ballast. It also kept `splay up` from starting again, since that made a strict read before it let its agents run.
+
 **Cost.** If most controllers restart while over half of the nodes are silent, the site stays as in an outage of the controllers until `trust-disk`. Even a cut of the cap needs that first. A removal is refused while half of the nodes are silent and not declared off.
 
 **The limit.** If half of the nodes that the images list are put back too, or have heard no controller since, then the site is as it was on the day of the images. It must start after a power cut on that day, so it starts. The same holds for images with no node, or from a restore's hold, where the operator's own confirmation is the check.
