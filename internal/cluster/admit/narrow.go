@@ -7,11 +7,7 @@ import (
 	"splay/internal/cluster/state"
 )
 
-// On a sealed site every watt of a loan takes up the corridor's width. If all the accelerators under a cap would need Full,
-// and it has ForJobs, the allocations cover ForJobs ÷ Full of any job's need. So the ordinary jobs' needs may come to no more than
-//
-//	width × Full ÷ (Full − ForJobs)
-//
+// On a sealed site every watt of a loan takes up the corridor's width: see [state.State.WithinCorridor].
 // The width can follow the jobs' swings, which the state cannot know, so the applier does not check this again.
 
 // SetLendable takes the watts of loans that the site's corridor has the width for, or 0 if there is none.
@@ -37,8 +33,7 @@ func (a *Admitter) beyondCorridor() state.Load {
 		if forJobs >= full || full <= 0 {
 			return
 		}
-		width := float64(a.pool.lendable) * float64(tally.Floors) / float64(a.state.Total().Floors)
-		most := site.Watts(width * float64(full) / float64(full-max(forJobs, 0)))
+		most := a.state.WithinCorridor(limit, a.pool.lendable, forJobs, full)
 		if watts := forJobs + min(tally.Gaps, most) - most; watts > 0 {
 			beyond[limit] = watts
 		}

@@ -48,7 +48,7 @@ func newSealer(c *Controller) sealer {
 func (l *leader) bounds() []corridor.Bound {
 	bounds := l.setBounds()
 	if watts := l.ramp.DefaultBound(); watts > 0 && len(bounds) > 0 {
-		bounds = append(bounds, corridor.Bound{Window: time.Minute, Watts: max(watts, l.narrowestCorridor())})
+		bounds = append(bounds, corridor.Bound{Window: time.Minute, Watts: max(watts, l.state.NarrowestCorridor())})
 	}
 	return bounds
 }
@@ -57,7 +57,7 @@ func (l *leader) bounds() []corridor.Bound {
 func (l *leader) setBounds() (bounds []corridor.Bound) {
 	var narrowest site.Watts
 	if l.sealed() && l.keepsAGridsLimit() {
-		narrowest = l.narrowestCorridor()
+		narrowest = l.state.NarrowestCorridor()
 	}
 	for _, limit := range l.state.Limits() {
 		if bound := limit.Bound(); bound.Watts >= narrowest {
@@ -80,7 +80,7 @@ func (l *leader) obstacle() corridor.Keeping {
 	case l.state.Swing().NoBallast || total.WithoutBallast > 0 && !l.unballastedAreDrained():
 		return corridor.NoBallast
 	}
-	narrowest := l.narrowestCorridor()
+	narrowest := l.state.NarrowestCorridor()
 	tooNarrow := func(limit corridor.Limit) bool { return limit.Bound().Watts < narrowest }
 	if slices.ContainsFunc(l.state.Limits(), tooNarrow) && !l.keepsAGridsLimit() {
 		return corridor.TooNarrow
@@ -90,7 +90,7 @@ func (l *leader) obstacle() corridor.Keeping {
 
 // keepsAGridsLimit reports whether the site is sealed, and has such a limit that a corridor can keep. No other limit then ends that.
 func (l *leader) keepsAGridsLimit() bool {
-	narrowest := l.narrowestCorridor()
+	narrowest := l.state.NarrowestCorridor()
 	return l.sealed() && slices.ContainsFunc(l.state.Contract().Limits, func(limit corridor.Limit) bool { return limit.Bound().Watts >= narrowest })
 }
 
@@ -102,16 +102,6 @@ func (l *leader) unballastedAreDrained() bool {
 		}
 	}
 	return l.keepsAGridsLimit()
-}
-
-// narrowestCorridor returns the least bound under which a job can start. Even a card whose least draw is its limit may overshoot.
-func (l *leader) narrowestCorridor() site.Watts {
-	var overshoot site.Watts
-	for node := range l.state.Nodes(0) {
-		floors := site.Watts(node.Hardware.Accelerators) * node.Hardware.Floor
-		overshoot += node.Hardware.Cost(floors) - floors + site.Watts(node.Hardware.Accelerators)
-	}
-	return 2 * overshoot
 }
 
 // hasGiants reports whether giants, quick jobs and a sweep that is cheap to seal hold half of the accelerators in use, or would if
@@ -209,7 +199,7 @@ func (l *leader) tendSeal() *corridor.Contract {
 	}
 	bounds, lendable := l.bounds(), site.Watts(0)
 	if contract.Sealed && len(bounds) > 0 {
-		lendable = corridor.Lendable(bounds, l.narrowestCorridor()/2)
+		lendable = corridor.Lendable(bounds, l.state.NarrowestCorridor()/2)
 	}
 	l.admitter.SetLendable(lendable)
 	return &corridor.Contract{

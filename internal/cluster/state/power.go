@@ -122,7 +122,7 @@ func (s *State) doesNotFit(d Demand) *Refusal {
 	if refusal := s.misshapen(d); refusal != nil {
 		return refusal
 	}
-	return first(s.unpowerable(d), s.unprotectable(d))
+	return first(s.unpowerable(d), s.unprotectable(d), s.beyondCorridor(d))
 }
 
 // Swing returns the operator's policy on the swing.

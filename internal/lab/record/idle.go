@@ -16,6 +16,9 @@ const (
 	idleDivisor       = 4
 	longestStandstill = 25 * time.Minute
 
+	// sureWidth is the part of a corridor that loans are sure to have.
+	sureWidth = 0.85
+
 	// orderTakes is ample for a new cap to reach a sound leader.
 	orderTakes = 2 * time.Second
 )
@@ -79,20 +82,27 @@ func (r *Run) powers(g *scenario.Group, v vacancy) bool {
 	return v.hasWatts[g]
 }
 
-// mayStart reports whether a job fits, and any corridor is sure to have the width for its loans beside those of the running jobs.
+// mayStart reports whether a job fits, and need not wait for other jobs or a higher cap to leave it the width of a corridor.
+// One for which there would never be the width must have been refused.
 func (r *Run) mayStart(g *scenario.Group, v vacancy) bool {
-	const sureWidth = 0.85
+	lowered := float64(r.capAround(v.at)) < r.Scenario.Site.CapW
+	mayWait := lowered || len(v.running) > 0 && r.hasWidth(g, r.emptySite(v.at), 1)
+	return (!mayWait || r.hasWidth(g, v, sureWidth)) && r.fits(g, v)
+}
+
+// hasWidth reports whether a part of any corridor's width holds a job's loans, beside those of the running jobs.
+func (r *Run) hasWidth(g *scenario.Group, v vacancy, part float64) bool {
 	sc := r.Scenario
 	loan := float64(r.needOf(false)) - float64(r.capAround(v.at)-sc.Floors())/float64(sc.Accelerators())
 	if loan <= 0 || g.Protected || !sc.Sealable() || !sc.HasBallast() || sc.Site.SwingSeal == "off" {
-		return r.fits(g, v)
+		return true
 	}
 	narrowest, hw := cmp.Or(sc.Site.SwingW, math.Inf(1)), sc.HardwareOf(0)
 	for _, limit := range sc.Site.Grid {
 		narrowest = min(narrowest, float64(limit.Limit().Bound().Watts))
 	}
 	overshoot := float64(sc.Accelerators()) * float64(hw.Cost(hw.Floor)-hw.Floor+1)
-	return loan*float64(sc.Accelerators()-v.accelerators+g.Accelerators) <= sureWidth*narrowest-overshoot && r.fits(g, v)
+	return loan*float64(sc.Accelerators()-v.accelerators+g.Accelerators) <= part*narrowest-overshoot
 }
 
 // fits reports whether a job is sure to fit.
@@ -130,6 +140,9 @@ func (r *Run) mostNodes(g *scenario.Group) float64 {
 // fitsSite reports whether a job is sure to fit the site when that is empty, under the cap of its submission.
 func (r *Run) fitsSite(job *Job) bool {
 	empty := r.emptySite(job.Submitted)
+	if !r.hasWidth(job.Group, empty, sureWidth) {
+		return false
+	}
 	if len(r.Scenario.Kinds) == 0 {
 		return r.powers(job.Group, empty)
 	}

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+
+	"splay/internal/cluster/state"
 )
 
 var shareSeeds = flag.Uint64("sealed-share-seeds", 6, "how many sealed sites to start jobs on that need more than their feeder's even share")
@@ -77,5 +79,21 @@ func TestOnlyTheJobsThatACorridorCanLendToStart(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAJobWhoseLoansNeverFitTheCorridorIsRefusedAndAnyOtherStarts(t *testing.T) {
+	t.Parallel()
+	for _, feeders := range []int{1, 2} {
+		for _, submitted := range []int{0, 5} {
+			for size := 4; size <= 8; size++ {
+				w := begin(t, 10, `{"duration_s": 200, "site": {"cap_w": 23200, "nodes": 4, "accelerators_per_node": 8, "feeders": %d, "swing_w": 1500, "swing_seal": "on"},
+					"jobs": [{"name": "a", "count": 1, "accelerators": %d, "submit_s": %d}]}`, feeders, size, submitted)
+				job := w.Controller(w.Leader()).State().Job(w.JobID(0))
+				if job == nil && size == 4 || job != nil && job.State == state.Queued {
+					t.Errorf("a job of %d that came at %d s to %d feeders is %+v", size, submitted, feeders, job)
+				}
+			}
+		}
 	}
 }
