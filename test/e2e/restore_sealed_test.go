@@ -8,8 +8,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"splay/test/openbug"
 )
 
 // A busy node draws over sealedHighW, and one at its floor under sealedLowW.
@@ -33,8 +31,19 @@ func loggedDraws(t *testing.T, dir string) (all []loggedDraw) {
 	return all
 }
 
-// restoredSealedSite restores a busy node's site that may swing by 4 kW in some window.
 func restoredSealedSite(t *testing.T, window, jobFlags string) *single {
+	s := busySealedSite(t, window, jobFlags)
+	s.restoreFromNow()
+	return s
+}
+
+func (s *single) restoreFromNow() {
+	s.run("backup saved")
+	s.found("restore saved")
+}
+
+// busySealedSite has one busy node, and may swing by 4 kW in some window.
+func busySealedSite(t *testing.T, window, jobFlags string) *single {
 	s := newSingle(t)
 	s.token("enrol", "enrol")
 	s.run("swing set 1MW")
@@ -49,8 +58,6 @@ func restoredSealedSite(t *testing.T, window, jobFlags string) *single {
 		_, err := fmt.Sscanf(strings.TrimLeft(shown, ": "), "%f kW to %f kW", &low, &high)
 		return err == nil && high-low <= 4
 	})
-	s.run("backup saved")
-	s.found("restore saved")
 	return s
 }
 
@@ -100,5 +107,21 @@ func TestASealedNodeThatDescendsKeepsAJobThatMayBeRequeued(t *testing.T) {
 	for end := time.Now().Add(30 * time.Second); !lost && time.Now().Before(end); time.Sleep(time.Second) {
 		lost = !strings.Contains(s.run("jobs"), " running ")
 	}
-	openbug.ExpectAtTimes(t, "a sealed node that descends after a restore counts as silent", lost, "%s", s.run("jobs"))
+	if lost {
+		t.Fatal(s.run("jobs"))
+	}
+}
+
+func TestACancellationReachesASealedNodeThatDescends(t *testing.T) {
+	t.Parallel()
+	s := busySealedSite(t, "10m", "")
+	s.write("job.sh", "trap 'touch stopped; exit' TERM; touch began; sleep 600 & wait")
+	exists := func(name string) func() bool {
+		return func() bool { _, err := os.Stat(filepath.Join(s.dir, name)); return err == nil }
+	}
+	id := strings.TrimSpace(s.run("submit --parsable --gpus 0 -- sh job.sh"))
+	s.eventually("the command has begun", exists("began"))
+	s.restoreFromNow()
+	s.try("cancel " + id + " --timeout 2s")
+	s.eventually("the command is stopped", exists("stopped"))
 }

@@ -191,9 +191,12 @@ func (s *State) hurries(c *Command) bool {
 	return c.Curtail != nil || c.SetOutageCap != nil || len(c.LowerLimits) > 0 || slices.ContainsFunc(c.Metered, rises)
 }
 
+// Descending reports whether the nodes that have not reported may only be coming down in steps after a restore.
+func (s *State) Descending() bool { return s.head.Book.Unhurried && s.head.Contract.Sealed }
+
 // ifDescending ends a refusal that names nodes which have not reported, if those may only be coming down.
 func (s *State) ifDescending() string {
-	if !s.head.Book.Unhurried || !s.head.Contract.Sealed {
+	if !s.Descending() {
 		return ""
 	}
 	return "; a sealed site's busy nodes report only once they have come down within its limits, so first wait for that, or run `splay swing seal off`"
