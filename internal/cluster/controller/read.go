@@ -9,6 +9,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/consensus"
 	"splay/internal/cluster/state"
+	"splay/internal/power/allocator"
 	"splay/internal/power/corridor"
 	"splay/internal/power/scatter"
 	"splay/internal/power/telemetry"
@@ -210,6 +211,11 @@ func (c *Controller) Down() []site.NodeID {
 		return nil
 	}
 	return c.lead.admitter.Down()
+}
+
+// Listening reports whether this leader is so new that a node which it has not heard from need not be silent.
+func (c *Controller) Listening(now mono.Time) bool {
+	return c.lead != nil && now < c.lead.elected.Add(allocator.Silence)
 }
 
 // RollCall returns for how much longer a new leader may take a live node for down.

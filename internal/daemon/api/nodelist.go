@@ -8,9 +8,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	pb "splay/api/splayv1"
-	"splay/internal/base/mono"
 	"splay/internal/base/site"
-	"splay/internal/cluster/controller"
 	"splay/internal/cluster/state"
 	"splay/internal/daemon/translate"
 )
@@ -130,12 +128,7 @@ func rackIndex(replicated *state.State, node string) (index int, listed bool) {
 // withStates gives each node its state. It also reports whether this controller leads, and so knows which are heard.
 func (s *service) withStates(ctx context.Context, nodes []*state.Node) (_ []listedNode, leading bool, _ error) {
 	ids := each(nodes, func(node *state.Node) site.NodeID { return node.ID }) // so that the controller's loop touches no node
-	heard, err := lookAfterRollCall(ctx, s, func(_ mono.Time, c *controller.Controller) []bool {
-		if !c.Leading() {
-			return nil
-		}
-		return each(ids, c.Alive)
-	})
+	heard, err := s.whichAreHeard(ctx, ids)
 	leading = heard != nil
 	listed := make([]listedNode, len(nodes))
 	for i, node := range nodes {

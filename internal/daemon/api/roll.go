@@ -2,19 +2,43 @@ package api
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"splay/internal/base/mono"
+	"splay/internal/base/site"
 	"splay/internal/base/wait"
 	"splay/internal/cluster/controller"
 )
 
 // lookAfterRollCall is look for what depends on which nodes are heard. A new leader does not know that at once.
 func lookAfterRollCall[T any](ctx context.Context, s *service, see func(mono.Time, *controller.Controller) T) (T, error) {
+	return lookAfter(ctx, s, func(now mono.Time, c *controller.Controller) time.Duration { return c.RollCall(now) }, see)
+}
+
+// whichAreHeard waits until the leader knows that of each node. It returns nil on another controller.
+func (s *service) whichAreHeard(ctx context.Context, ids []site.NodeID) ([]bool, error) {
+	const lookEvery = 50 * time.Millisecond
+	unknown := func(now mono.Time, c *controller.Controller) time.Duration {
+		if c.Listening(now) && slices.ContainsFunc(ids, func(id site.NodeID) bool { return !c.Alive(id) }) {
+			return lookEvery
+		}
+		return c.RollCall(now)
+	}
+	return lookAfter(ctx, s, unknown, func(_ mono.Time, c *controller.Controller) []bool {
+		if !c.Leading() {
+			return nil
+		}
+		return each(ids, c.Alive)
+	})
+}
+
+// lookAfter is look once delay returns 0.
+func lookAfter[T any](ctx context.Context, s *service, delay func(mono.Time, *controller.Controller) time.Duration, see func(mono.Time, *controller.Controller) T) (T, error) {
 	var found T
 	for {
 		left, err := look(ctx, s, func(now mono.Time, c *controller.Controller) time.Duration {
-			left := c.RollCall(now)
+			left := delay(now, c)
 			if left == 0 {
 				found = see(now, c)
 			}
