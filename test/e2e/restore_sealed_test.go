@@ -115,11 +115,11 @@ func TestASealedNodeThatDescendsKeepsAJobThatMayBeRequeued(t *testing.T) {
 func TestACancellationReachesASealedNodeThatDescends(t *testing.T) {
 	t.Parallel()
 	s := busySealedSite(t, "10m", "")
-	s.write("job.sh", "trap 'touch stopped; exit' TERM; touch began; sleep 600 & wait")
+	s.write("job.sh", "cd "+s.dir+"; trap 'touch stopped; exit' TERM; touch began; sleep 600 & wait")
 	exists := func(name string) func() bool {
 		return func() bool { _, err := os.Stat(filepath.Join(s.dir, name)); return err == nil }
 	}
-	id := strings.TrimSpace(s.run("submit --parsable --gpus 0 -- sh job.sh"))
+	id := strings.TrimSpace(s.run("submit --parsable --gpus 0 -- sh " + filepath.Join(s.dir, "job.sh")))
 	s.eventually("the command has begun", exists("began"))
 	s.restoreFromNow()
 	s.try("cancel " + id + " --timeout 2s")
