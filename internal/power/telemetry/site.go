@@ -229,14 +229,13 @@ func (s *Site) History() []Sample { return s.history }
 // Picture returns what is known now.
 func (s *Site) Picture() Picture {
 	p := Picture{History: slices.Clip(s.history), BallastJoules: s.ballastJoules, Allowed: s.allowed, UnheardSince: s.unheardSince} // samples are never overwritten
-	p.earlier = s.earlier
+	p.earlier, p.PartlyHeard = s.earlier, len(s.history) == 0 || partlyHeard(s.window())
 	for id := range s.feeders {
 		p.Feeders = append(p.Feeders, s.Feeder(site.FeederID(id)))
 	}
 	if n := len(s.history); n > 0 {
 		last := &s.history[n-1]
 		p.Swing, p.SwingBudget, p.SwingBound = last.Swing, last.SwingBudget, last.SwingBound
-		p.PartlyHeard = partlyHeard(s.window())
 	}
 	if ages := slices.Sorted(slices.Values(s.ages)); len(ages) > 0 {
 		p.AgeMedian, p.AgeP99 = ages[len(ages)/2], ages[len(ages)*99/100]

@@ -159,6 +159,15 @@ func hear(s *Site, tenth, nodes int, draw site.Watts, limits Limits) {
 	s.Sample(both[:1], nodes, limits)
 }
 
+func TestALeaderWithNoSampleYetDoesNotCallItsSwingWhole(t *testing.T) {
+	s := New()
+	hear(s, 0, 2, 1000, Limits{})
+	hear(s, 10, 2, 9000, Limits{})
+	if p := elect(s).Picture(); !p.PartlyHeard {
+		t.Errorf("it says that the swing was %v", p.Swing)
+	}
+}
+
 func TestANewLeaderKnowsThePeakOfANodeThatWasRemoved(t *testing.T) {
 	s, small, large := New(), Limits{NodePeak: 2000}, Limits{NodePeak: 16_000}
 	hear(s, 0, 2, 1000, small)
