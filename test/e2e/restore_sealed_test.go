@@ -115,6 +115,9 @@ func TestASealedNodeThatDescendsKeepsAJobThatMayBeRequeued(t *testing.T) {
 func TestACancellationReachesASealedNodeThatDescends(t *testing.T) {
 	t.Parallel()
 	s := busySealedSite(t, "10m", "")
+	if err := os.Chmod(s.dir, 0o777); err != nil { // under root, the job has another id
+		t.Fatal(err)
+	}
 	s.write("job.sh", "cd "+s.dir+"; trap 'touch stopped; exit' TERM; touch began; sleep 600 & wait")
 	exists := func(name string) func() bool {
 		return func() bool { _, err := os.Stat(filepath.Join(s.dir, name)); return err == nil }
