@@ -1,4 +1,6 @@
-# Former members ran as a second cluster
+# Open: former members run as a second cluster
+
+**The fix below was built and undone.** It is in aca05dc6, 99170ea7, 498cae07 and 88cd1c25. With it, `TestASealedSiteSlowsProtectedJobsLast` and seed 21 of `TestCurtailmentSearch` each judged 12 acknowledged jobs lost after an outage. That was not traced, and may be only a verdict that cannot read controllers which wait. The fix also refuses a cut of the cap while they wait, which an ordinary power cut can bring about. Both must be settled before it returns.
 
 **Found by** an independent tester (a model). [An earlier fix](former-members-took-jobs.md) refused only jobs, and only if the images were over 90 s old. Such controllers still gave fresh answers, took caps and tokens that were then lost, and lent watts to the nodes that had missed the removal.
 

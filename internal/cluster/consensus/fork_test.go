@@ -9,6 +9,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/consensus"
 	"splay/internal/daemon/store"
+	"splay/test/openbug"
 )
 
 // replaced returns a cluster in which 4 and 5 have replaced 1 and 2, and the disks of 1 to 3 from before.
@@ -173,6 +174,11 @@ func TestTheLeaderStopsFormerMembersThatItCanReach(t *testing.T) {
 		t.Errorf("they go on:%s", (&storm{cluster: c}).describe())
 	}
 	mustCommit(t, c.hosts[3], time.Second)
+}
+
+func TestFormerMembersThatNobodyReachesAreNoCluster(t *testing.T) {
+	_, old := revived(t)
+	openbug.Expect(t, "former members that return from images run as a second cluster", leads(old), "they have a leader")
 }
 
 func TestAControllerSaysWhenTheOthersHaveLostWhatItHolds(t *testing.T) {

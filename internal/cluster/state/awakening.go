@@ -15,6 +15,11 @@ func (n *Node) CanWitness() bool { return !n.Off && !n.Revoked && !n.Absent && !
 // SleptUntil reports whether the latest change came long before a time.
 func (s *State) SleptUntil(at site.Time) bool { return at.Sub(s.head.Recording.Latest) > LongestStep }
 
+// SeemsAsleep reports whether the log has been idle for so long that a short restart might soon pass for a long outage.
+func (s *State) SeemsAsleep(now site.Time) bool {
+	return s.version >= V4 && now.Sub(s.head.Recording.Latest) > LongestStep/3
+}
+
 // noteAwakening is for every command. A restored cluster is a new one, which no node can contradict.
 func (s *State) noteAwakening(c *Command) {
 	if c.Awakens && s.SleptUntil(c.At) && !s.head.QueueHeld && s.firstNode((*Node).CanWitness) != nil {

@@ -43,7 +43,6 @@ type node struct {
 	span    site.Watts // from its floor to its peak
 	// gap and spare are as in its latest [lease.Ask].
 	gap, spare site.Watts
-	members    uint64 // see [Host.NoteMembers]
 
 	protected site.Watts // the part of span that protected jobs have
 	importer  lease.Importer
@@ -104,21 +103,6 @@ func (h *Host) NoteCall(now mono.Time, id site.NodeID) {
 func (h *Host) SetVersion(id site.NodeID, version string) {
 	if n := h.node(id); n != nil && len(version) <= maxVersionBytes && !strings.ContainsFunc(version, func(r rune) bool { return r < ' ' || r > '~' }) {
 		n.version = version
-	}
-}
-
-// NoteMembers takes the version of the controllers' membership that a node has stored, which must be one that exists.
-func (h *Host) NoteMembers(id site.NodeID, version uint64) {
-	n := h.node(id)
-	if n == nil || version <= n.members {
-		return
-	}
-	n.members = version
-	switch aware := &n.feeder.aware; {
-	case version > aware.Members:
-		*aware = wire.Aware{Members: version, Nodes: 1}
-	case version == aware.Members:
-		aware.Nodes++
 	}
 }
 
