@@ -118,11 +118,10 @@ func TestACancellationReachesASealedNodeThatDescends(t *testing.T) {
 	if err := os.Chmod(s.dir, 0o777); err != nil { // under root, the job has another id
 		t.Fatal(err)
 	}
-	s.write("job.sh", "cd "+s.dir+"; trap 'touch stopped; exit' TERM; touch began; sleep 600 & wait")
 	exists := func(name string) func() bool {
 		return func() bool { _, err := os.Stat(filepath.Join(s.dir, name)); return err == nil }
 	}
-	id := strings.TrimSpace(s.run("submit --parsable --gpus 0 -- sh " + filepath.Join(s.dir, "job.sh")))
+	id := strings.TrimSpace(s.run("submit --parsable --gpus 0 -- sh -c", "cd "+s.dir+"; trap 'touch stopped; exit' TERM; touch began; sleep 600 & wait"))
 	s.eventually("the command has begun", exists("began"))
 	s.restoreFromNow()
 	s.try("cancel " + id + " --timeout 2s")
