@@ -1,4 +1,6 @@
-# A restrained task's children stayed nice
+# Open: a restrained task's children stayed nice
+
+**The fix below is in 500ded16, and was undone with its test.** On a crowded machine the test once waited a minute in vain. Whether the fix or the test was at fault was not traced.
 
 **Found by** a model. On a node without the `cpu` controller, a process that was forked while its task crowded a processor kept that niceness for good.
 
