@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -93,7 +94,7 @@ func runHallWith(t *testing.T, trial *trial, direct func(actor)) error {
 		for h.Now() < hallTime && h.broken == nil {
 			time.Sleep(lookEvery)
 			h.RunUntil(h.Now() + lookEvery)
-			h.fail(h.Err())
+			h.broken = errors.Join(h.Err(), h.badRise)
 			h.judgeDraw()
 		}
 		end()

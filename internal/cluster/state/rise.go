@@ -19,8 +19,6 @@ import (
 //	a named limit     [State.passesLimit]           the neighbours have confirmed lower ceilings
 //	a curtailment     [State.passesCurtailment]     that is so for the cap or the limit that it lowers
 //
-// Like a cut, a rise that takes watts from the others also waits for their resting accelerators: see trials.go.
-//
 // Each counts the other nodes at [Exposure.Always], and during a restore adds what is [State.unrecorded].
 //
 // A node that draws the watts already, or will whatever the answer is, is only counted. To refuse it would hide them.
@@ -34,7 +32,6 @@ const (
 	awaitsFirstFloor
 	awaitsHigherFloor
 	awaitsKeptCeilings // and then its first floor; it counts at its idle draw until they have come down
-	awaitsRoom         // it is counted, since it may be running already: see rise_restored.go
 )
 
 // shedNotice is how long before a curtailment a job's grace period must be able to end, for a rise to count on its being shed.
@@ -54,8 +51,6 @@ func (s *State) enrolWithRoom(c *Command) Result {
 		s.drainUnballasted(s.Node(result.Node))
 	}
 	switch {
-	case result.Refusal == nil && s.mayBeNew(known, c) && !s.hasRoomFor(s.Node(result.Node)):
-		s.setAwaits(s.Node(result.Node), awaitsRoom)
 	case result.Refusal == nil && rises:
 		s.awaitRoom(s.Node(result.Node), known == nil)
 	case result.Refusal == nil && s.mayAskForShadow(known, c):
@@ -262,16 +257,12 @@ func (s *State) awaitRoom(node *Node, isNew bool) {
 	if node.Awaits != awaitsNothing {
 		return
 	}
-	if !s.Covered(node) && s.total.Used > 0 {
-		s.head.Book.BeginTrial()
-	}
 	if node.Reserved() <= s.Ceiling(node.Name) {
 		if s.crowdedFeeders()[node.Feeder] {
 			s.awaitHigherFloor(node)
 		}
 		return
 	}
-	s.tryAbove(node)
 	next := *node
 	next.Awaits = awaitsHigherFloor
 	if isNew && s.head.Division.Kept {
@@ -284,23 +275,17 @@ func (s *State) awaitRoom(node *Node, isNew bool) {
 
 func (s *State) awaitHigherFloor(node *Node) {
 	if node.Awaits == awaitsNothing {
-		s.setAwaits(node, awaitsHigherFloor)
+		next := *node
+		next.Awaits = awaitsHigherFloor
+		s.putNode(node, &next)
 	}
 }
 
-func (s *State) setAwaits(node *Node, awaits Awaits) {
-	next := *node
-	next.Awaits = awaits
-	s.putNode(node, &next)
-}
-
-// crowdedFeeders returns those beneath a cap that has no room for its floors beside its failed and its unseen accelerators.
+// crowdedFeeders returns those beneath a cap that has no room for its floors beside its failed accelerators.
 // The leader's note of those may be higher than the record: it comes sooner, and knows of a draw above the peak.
 func (s *State) crowdedFeeders() map[site.FeederID]bool {
 	book := &s.head.Book
-	failedOn := func(id int) site.Watts {
-		return max(s.feeders[id].Failed, book.Feeders[id].Failed) + book.Feeders[id].Unseen.Watts
-	}
+	failedOn := func(id int) site.Watts { return max(s.feeders[id].Failed, book.Feeders[id].Failed) }
 	var failed site.Watts
 	for id := range s.feeders {
 		failed += failedOn(id)
@@ -352,7 +337,7 @@ func (s *State) endWaits() {
 		waiting = slices.DeleteFunc(waiting, func(node *Node) bool { return node.Mode == site.Shadow })
 	}
 	var crowded []bool
-	for _, node := range s.withRoom(waiting) {
+	for _, node := range waiting {
 		if node.Reserved() > s.Ceiling(node.Name) {
 			if s.head.Book.Wiring.Fitting() {
 				continue
@@ -364,11 +349,13 @@ func (s *State) endWaits() {
 				continue
 			}
 		}
-		s.setAwaits(node, awaitsNothing)
+		next := *node
+		next.Awaits = awaitsNothing
+		s.putNode(node, &next)
 	}
 }
 
-// crowdedLimits marks those that are on trial, or have no room for what is fixed beneath them. One that is
+// crowdedLimits marks those that have no room for what is fixed beneath them. One that is
 // only curtailed under its floors has, by what idle accelerators leave undrawn, unless it has a holdout.
 func (s *State) crowdedLimits() []bool {
 	shares, leastLoad := s.head.Division.Shares, s.leastLoads(s.fixedAt(s.wired, s.fixedOf))
@@ -377,9 +364,6 @@ func (s *State) crowdedLimits() []bool {
 		if share.Least > share.Cap {
 			load, standing := leastLoad(limit)
 			crowded[limit] = share.Least > min(load, standing)
-		}
-		if _, tried := s.trialOf(limit); tried {
-			crowded[limit] = true
 		}
 	}
 	return crowded

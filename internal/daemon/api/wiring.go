@@ -114,12 +114,8 @@ func (s *service) awaitLimits(ctx context.Context, name string, stands func(*sta
 		}
 		for i, share := range division.Shares {
 			limit := &tree.Elements[i]
-			if now.State.Confirmed(i) == share.Cap || name != "" && limit.Name != name {
+			if division.InForce[i] == share.Cap || name != "" && limit.Name != name {
 				continue
-			}
-			if division.InForce[i] == share.Cap {
-				why = fmt.Sprintf("jobs beneath %s are resting, and their accelerators have yet to be seen to obey it", limit.Title())
-				return false
 			}
 			if !fitting {
 				why = fmt.Sprintf("%s may still carry %v, which is its nodes' floors, its other load and what silent nodes have", limit.Title(), division.InForce[i])
@@ -129,7 +125,7 @@ func (s *service) awaitLimits(ctx context.Context, name string, stands func(*sta
 		why = ""
 		if !stands(now.State) {
 			why = "a later order has replaced it"
-		} else if node := now.State.CrowdsListed(name); node != nil {
+		} else if node := now.State.CrowdsListed(); node != nil && name == "" {
 			why = fmt.Sprintf("nodes such as %q may still draw the watts of those that have not enrolled, so switch none of those on yet", node.Name)
 		}
 		return true

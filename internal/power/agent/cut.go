@@ -44,15 +44,6 @@ func (a *Agent) charged() site.Watts {
 	return a.status.Charged
 }
 
-// failed returns [wire.Request.Failed]. A card that takes no limit keeps the one that it has, even if that is as ordered for now.
-func (a *Agent) failed() site.Watts {
-	watts := a.status.Stuck
-	for slot := range (a.status.Bad &^ a.status.Floored).All {
-		watts += a.hw.Cost(max(a.order.Limits[slot]-a.hw.Floor, 0))
-	}
-	return min(watts, a.status.Charged)
-}
-
 // A job computes if it draws nearPart of the most that it ever has, or heldPart of its limit. It may rest
 // at nearPart of a low limit, so that counts only once its draw has risen by risenBy.
 const nearPart, heldPart, risenBy = 0.8, 0.95, 1.15
@@ -60,63 +51,38 @@ const nearPart, heldPart, risenBy = 0.8, 0.95, 1.15
 // witness follows which cards have been seen to obey their limits since a cut was ordered.
 type witness struct {
 	waits bool      // as in the latest wire.Reply
-	trial uint64    // the latest [lease.Book.Trial]
-	cut   mono.Time // when the node heard of the latest of either
+	cut   mono.Time // when the node heard of the latest
 	cards []witnessed
 }
 
 const beforeAnyCut mono.Time = -1
-
-// A card that is found to ignore its limit stays unseen for recordedWithin, by when its node's record has the fault.
-const recordedWithin = time.Second
 
 type witnessed struct {
 	job    site.JobID
 	most   float64   // that the job has drawn on each of its cards
 	least  float64   // since obeyed
 	obeyed mono.Time // when it was last read to compute within its limit
-	read   mono.Time // when it was last read while it was taken to be sound
-	// worked is for how long it has worked since it last computed, and lately is the most that it drew in that time.
-	worked time.Duration
-	lately float64
+	rested mono.Time // when it was last read near its floor or under it
 }
 
 func (c *witnessed) computes(watts, limit float64) bool {
 	return watts >= min(nearPart*c.most, heldPart*limit, max(nearPart*limit, risenBy*c.least))
 }
 
-// works takes a reading, and reports whether the job computes. It may never again draw what it once did. So if it has spent
-// some seconds in all well above its floor or far above its own rests, the most that it drew in those is what counts from then on.
+// works takes a reading, and reports whether the job has long been well above its floor. It may never again draw what it once did.
 func (c *witnessed) works(read mono.Time, watts float64, floor site.Watts) bool {
-	const longEnough, overRests = 3 * time.Second, 1.5
-	if watts >= min(risenBy*float64(floor), max(nearPart*float64(floor), overRests*c.least)) {
-		c.worked, c.lately = c.worked+read.Sub(c.read), max(c.lately, watts)
+	const longEnough = 3 * time.Second
+	if watts < risenBy*float64(floor) {
+		c.rested = read
 	}
-	c.read = read
-	if c.worked < longEnough {
-		return false
-	}
-	c.most = c.lately
-	return true
+	return read.Sub(c.rested) >= longEnough
 }
 
-// take takes a reading, and reports whether the job then tested its limit.
-func (c *witnessed) take(read mono.Time, watts float64, floor, limit site.Watts) bool {
-	if watts > 0 {
-		c.most, c.least = max(c.most, watts), min(c.least, watts)
-	}
-	loaded := c.works(read, watts, floor) || c.computes(watts, float64(limit))
-	if loaded {
-		c.worked, c.lately = 0, 0
-	}
-	return loaded
-}
-
-func (w *witness) follow(now mono.Time, waits bool, trial uint64) {
-	if waits && !w.waits || trial > w.trial {
+func (w *witness) follow(now mono.Time, waits bool) {
+	if waits && !w.waits {
 		w.cut = now
 	}
-	w.waits, w.trial = waits, max(w.trial, trial)
+	w.waits = waits
 }
 
 // unseen takes the latest readings, and returns [wire.Request.Unseen]. A card whose job has never computed is like an idle one,
@@ -131,19 +97,22 @@ func (a *Agent) unseen() (watts site.Watts) {
 		if t.ended {
 			continue
 		}
-		for slot := range (t.Slots &^ (a.status.Bad | a.sensors.bad&^a.sensors.disobedient)).All {
+		for slot := range (t.Slots &^ (a.status.Bad | a.sensors.bad | a.sensors.disobedient)).All {
 			card, limit := &w.cards[slot], max(a.order.Limits[slot], a.hw.Floor)
 			if card.job != t.Job {
-				*card = witnessed{job: t.Job, obeyed: t.read, read: t.read}
+				*card = witnessed{job: t.Job, obeyed: t.read, rested: t.read}
 				if t.most > 0 { // It ran under the last agent, and a cut may have come since it last computed.
 					card.most, card.least, card.obeyed = t.most, t.most, beforeAnyCut
 				}
 			}
-			obeys := a.sensors.disobedient&(1<<slot) == 0
-			if obeys && card.take(t.read, t.watts, a.hw.Floor, limit) && a.sensors.cards.Over(slot, limit) == 0 {
+			if t.watts > 0 {
+				card.most, card.least = max(card.most, t.watts), min(card.least, t.watts)
+			}
+			loaded := card.works(t.read, t.watts, a.hw.Floor) || card.computes(t.watts, float64(limit))
+			if loaded && a.sensors.cards.Over(slot, limit) == 0 {
 				card.obeyed, card.least = t.read, t.watts
 			}
-			if card.obeyed < w.cut && card.most >= nearPart*float64(a.hw.Floor) && t.read.Sub(card.read) < recordedWithin {
+			if card.obeyed < w.cut && card.most >= nearPart*float64(a.hw.Floor) {
 				watts += a.hw.Cost(a.hw.Peak - a.hw.Floor)
 			}
 		}

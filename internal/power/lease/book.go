@@ -67,9 +67,6 @@ type Book struct {
 	Weighed   uint64 `cbor:"102,keyasint,omitempty" since:"3" wire:"15"`
 	Reweighed bool   `cbor:"103,keyasint,omitempty" since:"3" wire:"16"`
 
-	// Trial is the Version at which a lower named limit or a higher floor last began to wait for unseen accelerators: see unseen.go.
-	Trial uint64 `cbor:"870,keyasint,omitempty" since:"4" wire:"870"`
-
 	Wiring Wiring `cbor:"240,keyasint,omitzero" since:"3" wire:"17"`
 	// Lowering is set while Cap is not the one that was ordered. Cuts are the next curtailments, for the nodes; the slice is replaced, never changed.
 	Lowering Lowering      `cbor:"260,keyasint,omitzero" since:"3" wire:"18"`
@@ -109,8 +106,6 @@ type Feeder struct {
 	// waits for room for it. Unheard is the part that is on silent nodes, and is noted only until the Book is Allotting.
 	Failed  site.Watts `cbor:"Failed,omitempty" since:"2" wire:"14"`
 	Unheard site.Watts `cbor:"Unheard,omitempty" since:"2" wire:"15"`
-	// Reported is what the nodes' records say that they may cost, from when that rises until the leader's note has had time to follow.
-	Reported site.Watts `cbor:"870,keyasint,omitempty" since:"4" wire:"870"`
 	// Silent is the weight of the silent nodes that may have allocations. It is noted only while some feeder has failed accelerators.
 	Silent site.Watts `cbor:"560,keyasint,omitempty" since:"4" wire:"560"`
 	// Unseen is noted while a cut has no room for it: see unseen.go.
@@ -158,7 +153,6 @@ const (
 	NoteUnheard
 	NoteSilent
 	NoteUnseen
-	NoteFollowed // ends a [Feeder.Reported] that still has the note's watts
 )
 
 // Change is a step of a recount or a note, as proposed to Raft. Applying a step twice, or
@@ -292,12 +286,6 @@ func (b *Book) SkipAhead() {
 	b.Version++
 }
 
-// BeginTrial has every accelerator count as unseen, until it next computes within its limit.
-func (b *Book) BeginTrial() {
-	b.Version++
-	b.Trial = b.Version
-}
-
 // Hurry clears Unhurried.
 func (b *Book) Hurry() {
 	b.Unhurried = false
@@ -361,8 +349,6 @@ func (b *Book) Apply(c Change) error {
 		f.Silent = c.Share
 	case c.Step == NoteUnseen:
 		f.Unseen = b.unseen(&f, c.Share)
-	case c.Step == NoteFollowed && c.Share == f.Reported:
-		f.Reported = 0
 	default:
 		return ErrSuperseded
 	}
@@ -411,7 +397,7 @@ func (b *Book) settle() {
 	for i := range b.Feeders {
 		fits = fits && b.allows(&b.Feeders[i], b.Feeders[i].Loosest, floors)
 	}
-	if fits && counted+max(b.sum(b.drawableOnSite), b.sum(func(f *Feeder) site.Watts { return f.Failed })) <= b.Cap {
+	if fits && counted+max(b.sum(b.drawable), b.sum(func(f *Feeder) site.Watts { return f.Failed })) <= b.Cap {
 		b.InForce = b.Cap
 	}
 	for i := range b.Feeders {
@@ -475,14 +461,6 @@ func (b *Book) drawable(f *Feeder) site.Watts {
 		return max(f.Charge, b.Unleased(f))
 	}
 	return f.Charge + f.Unheard
-}
-
-// drawableOnSite is drawable, or what the feeder's failed accelerators may cost if its own cap keeps every share under that.
-func (b *Book) drawableOnSite(f *Feeder) site.Watts {
-	if b.CoversExactly && f.overflow(f.Failed) > 0 {
-		return max(b.drawable(f), f.Failed)
-	}
-	return b.drawable(f)
 }
 
 // Check returns an error if the Book's invariant is broken, which only a bug or
