@@ -115,11 +115,6 @@ func (a *Agent) fallBack(now mono.Time, t *task, claim *level.Claim, f *rhythm.F
 		}
 		return
 	}
-	// A new agent's first reports of a gentle job say little of its phase, and a delay would take it far under its exchange.
-	if !t.begun && (t.dormant != 0 || now < t.trustsRest) && 2*claim.Swing < t.rest-a.hw.Floor {
-		t.owed = 0
-		return
-	}
 	compute, startError := always, f.StartError
 	if timed {
 		if compute = (stretch{f.Start, f.End}); max(effective, t.from) >= f.End {

@@ -28,8 +28,6 @@ const (
 	fillMargin, mostFillMargin = 0.3, 0.35
 	// That leaves at least leastWindow of it under the top.
 	leastWindow = 0.3
-	// While ballast replaces such jobs, the band's bottom is higher by endsMargin of the budget.
-	endsMargin = 0.25
 )
 
 // outsize goes from 0 to 1 as the jobs become outsize, by a mean that is weighted by their sizes. It is 0 under the default budget.
@@ -51,21 +49,6 @@ func (r *round) deepest() float64 {
 func (r *round) bottomForEnds(w *window, fill float64) float64 {
 	margin := r.outsize() * min(fillMargin*fill*r.draw.all, mostFillMargin*r.width)
 	return max(w.bottom, min(w.bottom+margin, w.top-leastWindow*r.width))
-}
-
-// ends remembers outsize jobs for as long as their draw is in the window.
-type ends struct{ outsize, seconds float64 }
-
-// margin returns by how much the band's bottom is raised, for the dips that slow accelerators leave as such jobs end together.
-func (e *ends) margin(r *round) float64 {
-	e.seconds += r.elapsed
-	if r.outsize() >= e.outsize || e.seconds > Window.Seconds() {
-		*e = ends{outsize: r.outsize()}
-	}
-	if r.idleBallast == 0 && r.keptDraw == 0 {
-		return 0
-	}
-	return endsMargin * e.outsize * r.width
 }
 
 // handingOver returns the ballast of the accelerators that stand in for large jobs. It is 0 under the default
