@@ -67,3 +67,14 @@ Six independent testers (models) judged the tests that changed after 35a30e8c, b
 | The checks of `cap_raised`, and those of running beside 064e19d (deleted) | eased and warranted | They went with their mechanisms. |
 
 The same testers found that four entries had left the known issues without being shown mended. The full live run and the overdraw of 964 W are back. The follower's 13 s was reproduced and put down to TCP, and the flood of dashboards was not run again.
+
+## The third group of fixes
+
+Two independent testers (models) judged these after c311bf92, by reading alone.
+
+| test | verdict | reason |
+|---|---|---|
+| `TestSlurmsSmallJobsDoNotStarveALargeOne` | stricter at the gate and eased before it; provisional | The old count is plausibly wrong, since it included Slurm's backfill. The new one subtracts placements and not starts, and no bug was planted to try it. |
+| `TestEveryCommandLeavesAnEventOrSaysWhyNot` | eased and warranted | It exempts a field that only accompanies a cancellation. |
+| `TestATaskThatPausesBetweenItsFilesIsSeenFillingItsHome` | not settled | It lost the case that spares a task which only logs. Its author says that `TestATaskThatWritesLittleToItsHomeIsSparedWhenAnotherFillsIt` covers that. |
+| The verdict's excuse for a corridor's width | eased and warranted | An endless wait is now a breach, but a wrong refusal between 85% and 100% of the width would pass. |
