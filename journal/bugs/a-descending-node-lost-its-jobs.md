@@ -11,3 +11,5 @@
 **Cost.** The jobs of a node that really is dead are queued again one `--requeue-after` after the release at the latest, and not at once. A node that descends is still shown as down, and its cancelled job as stopping.
 
 **Tests.** `TestASealedNodeThatDescendsKeepsAJobThatMayBeRequeued`, which was the expected failure, and `TestACancellationReachesASealedNodeThatDescends`.
+
+**Undone.** The delivery of cancellations in 7478481e was taken out with its test, `TestACancellationReachesASealedNodeThatDescends`, which never passed on real processes. Only the keeping of jobs stands.

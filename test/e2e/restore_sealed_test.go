@@ -31,19 +31,8 @@ func loggedDraws(t *testing.T, dir string) (all []loggedDraw) {
 	return all
 }
 
+// restoredSealedSite restores a busy node's site that may swing by 4 kW in some window.
 func restoredSealedSite(t *testing.T, window, jobFlags string) *single {
-	s := busySealedSite(t, window, jobFlags)
-	s.restoreFromNow()
-	return s
-}
-
-func (s *single) restoreFromNow() {
-	s.run("backup saved")
-	s.found("restore saved")
-}
-
-// busySealedSite has one busy node, and may swing by 4 kW in some window.
-func busySealedSite(t *testing.T, window, jobFlags string) *single {
 	s := newSingle(t)
 	s.token("enrol", "enrol")
 	s.run("swing set 1MW")
@@ -58,6 +47,8 @@ func busySealedSite(t *testing.T, window, jobFlags string) *single {
 		_, err := fmt.Sscanf(strings.TrimLeft(shown, ": "), "%f kW to %f kW", &low, &high)
 		return err == nil && high-low <= 4
 	})
+	s.run("backup saved")
+	s.found("restore saved")
 	return s
 }
 
@@ -110,20 +101,4 @@ func TestASealedNodeThatDescendsKeepsAJobThatMayBeRequeued(t *testing.T) {
 	if lost {
 		t.Fatal(s.run("jobs"))
 	}
-}
-
-func TestACancellationReachesASealedNodeThatDescends(t *testing.T) {
-	t.Parallel()
-	s := busySealedSite(t, "10m", "")
-	if err := os.Chmod(s.dir, 0o777); err != nil { // under root, the job has another id
-		t.Fatal(err)
-	}
-	exists := func(name string) func() bool {
-		return func() bool { _, err := os.Stat(filepath.Join(s.dir, name)); return err == nil }
-	}
-	id := strings.TrimSpace(s.run("submit --parsable --gpus 0 -- sh -c", "cd "+s.dir+"; trap 'touch stopped; exit' TERM; touch began; sleep 600 & wait"))
-	s.eventually("the command has begun", exists("began"))
-	s.restoreFromNow()
-	s.try("cancel " + id + " --timeout 2s")
-	s.eventually("the command is stopped", exists("stopped"))
 }

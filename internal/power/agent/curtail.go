@@ -115,17 +115,10 @@ func (c *curtailing) needsTasks(latest site.Time) bool {
 
 // shed stops the tasks whose time may have come.
 func (a *Agent) shed(latest site.Time) {
-	a.stopWhere(func(t *wire.Task) (stop, kill bool) {
-		return t.ShedAt != 0 && t.ShedAt <= latest, t.KillAt != 0 && t.KillAt <= latest
-	})
-}
-
-// stopWhere stops or kills tasks with no new assignment.
-func (a *Agent) stopWhere(due func(*wire.Task) (stop, kill bool)) {
 	changed := false
 	for i := range a.tasks {
 		t := &a.tasks[i]
-		stop, kill := due(&t.Task)
+		stop, kill := t.ShedAt != 0 && t.ShedAt <= latest, t.KillAt != 0 && t.KillAt <= latest
 		if stop && !t.Stop || kill && !t.Kill {
 			t.Stop, t.Kill, changed = true, t.Kill || kill, true
 		}

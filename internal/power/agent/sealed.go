@@ -381,11 +381,3 @@ func (a *Agent) Descend(now mono.Time) (paced, arrived bool) {
 	}
 	return paced, !paced || a.status.Absent || a.status.Seq == a.order.Seq && a.order.Fallback.Allocation <= token
 }
-
-// StopTasks stops those of some tasks that run here, while the node descends and so takes no assignment.
-func (a *Agent) StopTasks(stops []wire.Task) {
-	a.stopWhere(func(t *wire.Task) (stop, kill bool) {
-		i := slices.IndexFunc(stops, func(s wire.Task) bool { return s.Job == t.Job && s.Attempt == t.Attempt })
-		return i >= 0, i >= 0 && stops[i].Kill
-	})
-}
