@@ -327,6 +327,27 @@ func TestARestoreWithNoWiringKnowsOfASilentNewerNode(t *testing.T) {
 	}
 }
 
+func TestANewerNodeThatIsEnrolledAgainIsCountedAfterARestore(t *testing.T) {
+	t.Parallel()
+	s := newSingle(t)
+	s.token("enrol", "enrol")
+	s.agent("older")
+	s.shows("nodes", "ready")
+	s.run("backup saved")
+	later := s.agent("later")
+	s.shows("nodes --node later", "ready")
+	s.run("grants --strict") // so every node has had a reply since
+	s.found("restore saved")
+	s.eventually("it is disowned", func() bool { return strings.Contains(later.output(), "has forgotten or revoked this node") })
+	later.stop()
+	if err := os.Remove(filepath.Join(s.dir, "later", "node.json")); err != nil {
+		t.Fatal(err)
+	}
+	s.agent("later")
+	s.shows("nodes --node later", "ready")
+	s.run("cap confirm 50kW")
+}
+
 // ordersUnconfirmed sets the cap of a restored cluster that cannot account for every machine.
 func (sh shell) ordersUnconfirmed(watts string) {
 	sh.Helper()

@@ -45,7 +45,7 @@ is refused, unless the nodes that have reported show that there is no such machi
 		request := &pb.ConfirmCapRequest{CapW: capW, Force: *force}
 		switch *nodes {
 		case "":
-			if err := s.askForMachines(ctx, s.terminal()); err != nil {
+			if err := s.askForMachines(ctx); err != nil {
 				return err
 			}
 		case "none":
@@ -62,8 +62,8 @@ is refused, unless the nodes that have reported show that there is no such machi
 }
 
 // askForMachines refuses an operator who is there to give a list, if there is no wiring. The nodes can miss an enrolment.
-func (s *session) askForMachines(ctx context.Context, attended bool) error {
-	if !attended {
+func (s *session) askForMachines(ctx context.Context) error {
+	if !s.attended() {
 		return nil
 	}
 	site, err := s.GetSite(ctx, &pb.GetSiteRequest{Consistency: pb.Consistency_CONSISTENCY_STRICT})

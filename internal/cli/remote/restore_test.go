@@ -3,6 +3,7 @@ package remote
 import (
 	"context"
 	"io"
+	"os"
 	"testing"
 
 	"github.com/spf13/cobra"
@@ -25,10 +26,17 @@ func (r restoredSite) GetWiring(context.Context, *pb.GetWiringRequest) (*pb.GetW
 }
 
 func TestAnOperatorIsAskedForTheMachinesUnlessAWiringListsThem(t *testing.T) {
+	terminal, err := os.OpenFile("/dev/ptmx", os.O_RDWR, 0)
+	if err != nil {
+		t.Skip(err)
+	}
+	defer terminal.Close()
 	for asked, wiring := range map[bool]*pb.GetWiringResponse{true: {}, false: {Racks: []*pb.RackStatus{{}}}} {
 		s := &session{Client: &client.Client{SplayClient: restoredSite{wiring: wiring}}, cmd: &cobra.Command{}}
+		s.cmd.SetIn(terminal)
+		s.cmd.SetOut(io.Discard) // as with `2>&1 | tee`
 		s.cmd.SetErr(io.Discard)
-		if err := s.askForMachines(t.Context(), true); (err != nil) != asked {
+		if err := s.askForMachines(t.Context()); (err != nil) != asked {
 			t.Errorf("with the wiring %v: %v", wiring, err)
 		}
 	}

@@ -7,7 +7,7 @@ import "splay/internal/base/site"
 // to the highest headcount must belong to a machine that calls. An agent that was down has missed some, and has no headcount.
 
 // Uncounted says why a restored site needs the operator's list of its machines, or returns nil if a wiring or the nodes account for all.
-// The callers are the forgotten nodes that it has just heard.
+// The callers are the forgotten nodes that it has just heard, and those that it heard before they enrolled again.
 func (s *State) Uncounted(callers []Former) *Refusal {
 	if len(s.wired.racks) > 0 {
 		return nil
@@ -31,8 +31,14 @@ func (s *State) Uncounted(callers []Former) *Refusal {
 	}
 	for id := next; id < headcount; id++ {
 		if !calling[id] {
-			return refuse(Conflict, "the nodes know of a machine that enrolled after the backup, as number %d, and does not call"+remedy, id)
+			return refuse(Conflict, "the nodes know of a machine that enrolled after the backup, as number %d, and does not call under that number"+remedy, id)
 		}
 	}
 	return nil
+}
+
+// EnrolledSinceRestore reports whether a machine of this name has taken a credential from the restored cluster.
+func (s *State) EnrolledSinceRestore(name string) bool {
+	node := s.NodeByName(name)
+	return node != nil && node.ID > s.head.LastSaved && node.hasReported() && !node.Forgotten()
 }

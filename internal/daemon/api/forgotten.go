@@ -64,6 +64,11 @@ func (h *hails) since(then time.Time) (calls []hail) {
 	return calls
 }
 
+// enrolledAgain returns those that have since enrolled under new numbers, and so call no more.
+func (h *hails) enrolledAgain(restored *state.State) []hail {
+	return slices.DeleteFunc(h.since(time.Time{}), func(call hail) bool { return !restored.EnrolledSinceRestore(call.spec.Name) })
+}
+
 // forgottenNode returns as much of a hail as the caller may see.
 func (c caller) forgottenNode(call hail) *pb.ForgottenNode {
 	m, spec := &pb.ForgottenNode{Node: uint32(call.who.Node), Era: call.who.Era}, &call.spec
@@ -166,7 +171,7 @@ func (s *service) hearForgotten(ctx context.Context) ([]hail, error) {
 	return slices.CompactFunc(calls, func(a, b hail) bool { return a.who == b.who }), nil
 }
 
-// A rehearsal makes a change in a copy of the state, given the forgotten nodes that call.
+// A rehearsal makes a change in a copy of the state, given the forgotten nodes that call or have enrolled again.
 type rehearsal func(trial *state.State, callers []state.Former) *state.Refusal
 
 // listForgotten lists the forgotten nodes that are calling, if a change is about to end a hold. That reserves their floors, and
@@ -181,7 +186,7 @@ func (s *service) listForgotten(ctx context.Context, force bool, ends func(*stat
 	if err != nil && !force {
 		return err
 	}
-	callers := each(calls, func(call hail) state.Former { return call.who })
+	callers := each(slices.Concat(calls, s.hails.enrolledAgain(v.State)), func(call hail) state.Former { return call.who })
 	change := func(trial *state.State) *state.Refusal { return try(trial, callers) }
 	calls = slices.DeleteFunc(calls, func(call hail) bool { return v.State.Caller(call.spec.Name, call.who) != nil })
 	if calls, err = s.rehearse(ctx, calls, force, change); err != nil || len(calls) == 0 {
