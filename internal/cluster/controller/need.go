@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -27,6 +28,7 @@ const (
 type measurer struct {
 	reported  []site.JobID // since the last round
 	givingWay bool         // some job may be, as at the start of a term
+	recallDue site.Time    // since when [state.State.RecallDue] has held; 0 if it does not
 	// unshown is since when each job's reports have shown less than is stored of it.
 	unshown map[site.JobID]site.Time
 }
@@ -50,15 +52,18 @@ func (l *leader) measure(now site.Time) {
 			continue
 		}
 		report, _ := l.site.Report(id)
-		draw := l.drawShown(now, job, &report)
+		draw := l.drawShown(job, &report)
 		h := &first.Hardware
 		if mayFillItsFloor(h, draw.High) {
 			draw = state.Draw{Job: id, Attempt: job.AttemptNumber}
 		}
 		stored := first.DrawOf(id)
 		stated, was, is := l.state.LeastWatts(h), l.state.Need(h, stored), l.state.Need(h, &draw)
+		if tooYoung(now, job, &draw) {
+			is = max(is, was)
+		}
 		moved := max(is-was, was-is)*state.NeedSteps > stated || is == stated && was < stated
-		if moved && is > was && !l.grown(h, stored, draw, &report) && l.measurer.keeps(now, stored) {
+		if moved && is > was && !l.grown(job, h, stored, draw, &report) && l.measurer.keeps(now, stored) {
 			continue
 		}
 		delete(l.measurer.unshown, id)
@@ -71,14 +76,24 @@ func (l *leader) measure(now site.Time) {
 	}
 }
 
+// tooYoung reports whether a job has run too briefly for a draw to lower its need.
+func tooYoung(now site.Time, job *state.Job, draw *state.Draw) bool {
+	if draw.Compute > 0 {
+		return now.Sub(job.RunningFrom()) < cycleShown
+	}
+	return now.Sub(job.RunningFrom()) < drawShown
+}
+
 // grown reports whether a job's need has risen by what it draws. Otherwise its node has only ceased to know its highest draw
-// or its cycle, as when its agent restarts or its sensors fail. That is soon over as a rule, and a higher need would stop the borrowers.
-func (l *leader) grown(h *site.Hardware, stored *state.Draw, draw state.Draw, report *wire.Report) bool {
+// or its cycle, as when its agent restarts, its sensors fail or it skips its pauses. That is soon over as a rule, and a higher
+// need would stop the borrowers.
+func (l *leader) grown(job *state.Job, h *site.Hardware, stored *state.Draw, draw state.Draw, report *wire.Report) bool {
 	if stored == nil {
 		return true
 	}
 	if draw.Limit == 0 {
-		return report.Need != 0
+		mean := l.drawOf(job, report, stored.Compute+stored.Exchange) / site.Watts(max(job.Accelerators, 1))
+		return report.Need != 0 && max(mean, report.Rhythm.High) > stored.Limit
 	}
 	if max(report.Draw, draw.High) <= stored.Limit {
 		draw.Limit = stored.Limit
@@ -110,18 +125,14 @@ func mayFillItsFloor(h *site.Hardware, high site.Watts) bool {
 }
 
 // drawShown returns what a report shows of a job's draw. The Limit is 0 if the job is to count at the stated level.
-func (l *leader) drawShown(now site.Time, job *state.Job, report *wire.Report) state.Draw {
+func (l *leader) drawShown(job *state.Job, report *wire.Report) state.Draw {
 	none := state.Draw{Job: job.ID, Attempt: job.AttemptNumber}
-	draw, m, shown := none, &report.Rhythm, drawShown
+	draw, m := none, &report.Rhythm
 	draw.Limit, draw.High = report.Need, m.High
 	mean := float64(report.Need)
 	if m.Known && m.Compute > 0 && m.Exchange > 0 {
 		draw.Rest, draw.Compute, draw.Exchange = m.Rest, m.Compute, m.Exchange
 		mean = float64(m.High) - float64(m.High-m.Rest)*m.Exchange.Seconds()/(m.Compute+m.Exchange).Seconds()
-		shown = cycleShown
-	}
-	if now.Sub(job.RunningFrom()) < shown {
-		return none
 	}
 	if len(job.Placement) > 1 {
 		steady := *report
@@ -141,8 +152,24 @@ func (l *leader) keptFromBorrowers() state.Load {
 	return l.admitter.KeptFromStarts()
 }
 
+// recall has the borrowers queued again for what jobs grew by during a shortage that is now over. A cut can make a job seem
+// to need more for some cycles, since its cycle is seen to lengthen before its draw is seen to fall. So none is stopped sooner than cycleShown.
+func (l *leader) recall(now site.Time) {
+	m, silent := &l.measurer, l.keptFromBorrowers()
+	if !l.state.RecallDue(silent) {
+		m.recallDue = 0
+		return
+	}
+	m.recallDue = cmp.Or(m.recallDue, now)
+	if now.Sub(m.recallDue) >= cycleShown || len(l.state.Shortage(silent)) == 0 {
+		m.recallDue = 0
+		l.post(&state.Command{Recall: true, Silent: silent})
+	}
+}
+
 // giveWay has the newest borrowers give way, as many as it takes for the other jobs' needs to fit every cap.
 func (l *leader) giveWay() {
+	l.recall(l.Time(l.now))
 	short := l.state.Shortage(nil)
 	if len(short) == 0 && !l.measurer.givingWay {
 		return

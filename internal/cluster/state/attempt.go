@@ -26,6 +26,8 @@ type Attempt struct {
 	// Borrows says that it fitted only because other jobs had been measured, and GivesWay that those need the watts back: see [GiveWay].
 	Borrows  bool `cbor:"210,keyasint,omitempty" since:"3"`
 	GivesWay bool `cbor:"211,keyasint,omitempty" since:"3"`
+	// Grown is by how much its need has risen during a shortage, with no loan recalled for that yet: see [State.RecallDue].
+	Grown site.Watts `cbor:"214,keyasint,omitempty" since:"4"`
 
 	// Started is when it was placed.
 	Started site.Time `cbor:"9,keyasint,omitempty"`

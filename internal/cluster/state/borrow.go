@@ -115,14 +115,19 @@ func (s *State) relieve(short Load, job *Job) (helps bool) {
 	return helps
 }
 
-// GiveWays returns the orders by which just enough of the borrowers give way for a shortage: the lowest power priority first, and then the newest.
-func (s *State) GiveWays(short Load) (orders []GiveWay) {
+// borrowers returns them in the order in which they give way: the lowest power priority first, and then the newest.
+func (s *State) borrowers() []*Job {
 	borrowers := slices.DeleteFunc(slices.Collect(s.Jobs(Running)), func(job *Job) bool { return !job.Borrows })
 	slices.SortFunc(borrowers, func(a, b *Job) int {
 		return cmp.Or(cmp.Compare(a.PriorityForWatts(), b.PriorityForWatts()), cmp.Compare(b.Started, a.Started), cmp.Compare(b.ID, a.ID))
 	})
+	return borrowers
+}
+
+// GiveWays returns the orders by which just enough of the borrowers give way for a shortage.
+func (s *State) GiveWays(short Load) (orders []GiveWay) {
 	short = maps.Clone(short)
-	for _, job := range borrowers {
+	for _, job := range s.borrowers() {
 		if helps := s.relieve(short, job); helps != job.GivesWay {
 			orders = append(orders, GiveWay{Job: job.ID, Attempt: job.AttemptNumber, Undo: !helps})
 		}
@@ -132,17 +137,26 @@ func (s *State) GiveWays(short Load) (orders []GiveWay) {
 
 // recallLoans queues borrowers again, under the caps that new measurements have made short. before is the Shortage without those.
 func (s *State) recallLoans(at site.Time, silent, before Load) {
+	for _, order := range s.recalled(silent, before) {
+		s.giveWay(order)
+		s.requeue(at, s.Job(order.Job), "preempted for the jobs on whose watts it started, which now draw them")
+	}
+}
+
+// recalled returns the borrowers that recallLoans queues again.
+func (s *State) recalled(silent, before Load) []GiveWay {
 	short := s.Shortage(silent)
 	maps.DeleteFunc(short, func(limit Cap, _ site.Watts) bool { return before[limit] > 0 })
 	if len(short) == 0 || s.head.QueueHeld {
-		return
+		return nil
 	}
-	for _, order := range s.GiveWays(short) {
-		if job := s.Job(order.Job); !order.Undo && job.Preemptible && !job.Adopted() {
-			s.giveWay(order)
-			s.requeue(at, s.Job(job.ID), "preempted for the jobs on whose watts it started, which now draw them")
+	var orders []GiveWay
+	for _, job := range s.borrowers() {
+		if s.relieve(short, job) && job.Preemptible && !job.Adopted() {
+			orders = append(orders, GiveWay{Job: job.ID, Attempt: job.AttemptNumber})
 		}
 	}
+	return orders
 }
 
 func (s *State) giveWay(c GiveWay) {

@@ -146,6 +146,8 @@ type Command struct {
 
 	Draws    []Draw    `cbor:"211,keyasint,omitempty" since:"3"`
 	GiveWays []GiveWay `cbor:"212,keyasint,omitempty" since:"3"`
+	// Recall does what [State.RecallDue] finds to be due.
+	Recall bool `cbor:"214,keyasint,omitempty" since:"4"`
 
 	Admission *Admission `cbor:"125,keyasint,omitempty" since:"3"`
 

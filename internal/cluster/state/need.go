@@ -126,25 +126,44 @@ func (s *State) Saved(node *Node, slots site.Slots) (saved site.Watts) {
 
 // applyNeeds carries out a command's measurements, and its orders to give way.
 func (s *State) applyNeeds(c *Command) {
-	if len(c.Draws) > 0 && s.version >= V4 {
-		// A cap that the silent nodes have made short already may now become short even without them.
-		defer s.recallLoans(c.At, nil, s.Shortage(nil))
-		defer s.recallLoans(c.At, c.Silent, s.Shortage(c.Silent))
+	if len(c.Draws) > 0 {
+		s.setDraws(c)
 	}
-	for _, draw := range c.Draws {
-		s.setDraw(draw)
+	if c.Recall {
+		s.recallForGrowth(c)
 	}
 	for _, order := range c.GiveWays {
 		s.giveWay(order)
 	}
 }
 
-// setDraw stores a measurement. It was made on the job's first node, and so holds only on those whose accelerators are like that one's.
-func (s *State) setDraw(d Draw) {
-	job := s.Job(d.Job)
-	if job == nil || !job.State.Placed() || job.AttemptNumber != d.Attempt {
+// setDraws stores a command's measurements, and recalls the loans that they leave no room for.
+func (s *State) setDraws(c *Command) {
+	before, besideSilent := s.Shortage(nil), s.Shortage(c.Silent)
+	rises := make([]site.Watts, len(c.Draws))
+	for i, draw := range c.Draws {
+		if job := s.Job(draw.Job); job != nil && job.State.Placed() && job.AttemptNumber == draw.Attempt {
+			was := s.NeedOf(job)[WholeSite]
+			s.setDraw(job, draw)
+			rises[i] = s.NeedOf(job)[WholeSite] - was
+		}
+	}
+	if s.version < V4 {
 		return
 	}
+	s.recallLoans(c.At, c.Silent, besideSilent)
+	// A cap that the silent nodes have made short already may now be short even without them.
+	s.recallLoans(c.At, nil, before)
+	short := s.Shortage(c.Silent)
+	for i, rise := range rises {
+		if rise != 0 {
+			s.noteGrowth(s.Job(c.Draws[i].Job), rise, short)
+		}
+	}
+}
+
+// setDraw stores a measurement. It was made on the job's first node, and so holds only on those whose accelerators are like that one's.
+func (s *State) setDraw(job *Job, d Draw) {
 	first := s.Node(job.Placement[0].Node)
 	for _, piece := range job.Placement {
 		node := s.Node(piece.Node)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -194,5 +195,118 @@ func TestABorrowerIsQueuedAgainBesideASilentNode(t *testing.T) {
 	}
 	if limit := w.computingLimit(1); limit < 1000 {
 		t.Errorf("the first job computes under %.0f W", limit)
+	}
+}
+
+func TestARestartOfAYoungLendersAgentStopsNoBorrower(t *testing.T) {
+	for name, c := range map[string]struct{ surge, first string }{
+		"they draw little":          {"", `"compute_w": 620, "exchange_w": 400`},
+		"they rest, under a rating": {rated, resting},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := tightSite(t, c.surge, c.first+`, "submit_s": 0`, true)
+			if !w.laterRuns(50 * time.Second) {
+				t.Fatal("the third job waits")
+			}
+			for id := site.JobID(1); id < laterJob; id++ {
+				restart := w.Hit(scenario.Kill, NodeProcess(int(w.Controller(w.Leader()).State().Job(id).Placement[0].Node)-1))
+				w.RunUntil(w.Now() + 200*time.Millisecond)
+				restart()
+			}
+			w.wantFirstAttemptAt(t, 130*time.Second)
+		})
+	}
+}
+
+func (w *World) wantFirstAttemptAt(t *testing.T, at time.Duration) {
+	t.Helper()
+	w.RunUntil(at)
+	if job := w.Controller(w.Leader()).State().Job(laterJob); job.State != state.Running || job.AttemptNumber != 1 || job.GivesWay {
+		t.Errorf("the third job is %v, at attempt %d, and gives way: %v", job.State, job.AttemptNumber, job.GivesWay)
+	}
+}
+
+// After every twentieth cycle the lenders go on for 20 s at the draw of their compute phase.
+func TestALenderThatSkipsItsPausesStopsNoBorrower(t *testing.T) {
+	for _, size := range []int{8, 16} {
+		t.Run(fmt.Sprint(size, " accelerators"), func(t *testing.T) {
+			t.Parallel()
+			w := begin(t, 0, `{"duration_s": 600, "site": {"cap_w": %d, "swing_w": 1000000, "swing_seal": "off", "nodes": 6, "accelerators_per_node": 8, "node_base_w": 3000},
+				"jobs": [{"name": "first", "count": 2, "accelerators": %d, "submit_s": 0, "period_s": 3, "duty": 0.5, "compute_w": 620, "exchange_w": 200,
+						"long_pause": {"every": 20, "seconds": 20, "draw_w": 620}},
+					{"name": "later", "count": 1, "accelerators": 8, "submit_s": 3, "duty": 0.9, "preemptible": true}]}`, 48_400+800*size, size)
+			if w.laterRuns(25*time.Second) || !w.laterRuns(55*time.Second) {
+				t.Fatal("the third job does not start just when the others are measured")
+			}
+			w.wantFirstAttemptAt(t, 200*time.Second)
+		})
+	}
+}
+
+// cutUnderTheBorrower lowers the cap until it is short by a part of the third job's need, and returns what puts it back.
+func (w *World) cutUnderTheBorrower(part float64) (undo func()) {
+	s := w.Controller(w.Leader()).State()
+	was, surge := s.Book().Cap, s.Book().Surge
+	set := func(watts site.Watts) {
+		w.Propose(state.Command{SetCap: &state.SetCap{Watts: watts, Surge: surge}}, func(state.Result) {})
+	}
+	set(was - s.Spare() - site.Watts(part*float64(s.NeedOf(s.Job(laterJob))[state.WholeSite])))
+	return func() { set(was) }
+}
+
+func TestAJobThatGrowsDuringAPassingShortageGetsItsLoanBack(t *testing.T) {
+	for name, begin := range map[string]func(*World) (end func()){
+		"a cut": func(w *World) func() { return w.cutUnderTheBorrower(0.2) },
+		"a higher least level": func(w *World) func() {
+			set := func(level float64) {
+				w.Propose(state.Command{SetLeast: &state.SetLeast{Level: level}}, func(state.Result) {})
+			}
+			set(0.9)
+			return func() { set(0.5) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := tightSite(t, "", growing, true)
+			if !w.laterRuns(180 * time.Second) {
+				t.Fatal("the third job waits")
+			}
+			end := begin(w)
+			if !w.laterRuns(225 * time.Second) {
+				t.Fatal("the shortage stopped the third job")
+			}
+			w.Hit(scenario.Kill, ControllerProcess(w.Leader()))
+			w.RunUntil(230 * time.Second)
+			end()
+			if w.laterRuns(265 * time.Second) {
+				t.Errorf("the third job runs, under %.0f W", w.meanLimits()[laterJob])
+			}
+			if limit := w.computingLimit(1); limit < 1000 {
+				t.Errorf("the first job computes under %.0f W", limit)
+			}
+		})
+	}
+}
+
+// For some cycles, a job that a cut has slowed seems to need more than it does.
+func TestTheEndOfADeepCutStopsNoBorrower(t *testing.T) {
+	for _, lasts := range []time.Duration{6 * time.Second, 9 * time.Second, time.Minute} {
+		t.Run(lasts.String(), func(t *testing.T) {
+			t.Parallel()
+			w := tightSite(t, rated, resting, true)
+			w.RunUntil(50 * time.Second)
+			w.cutUnderTheBorrower(-0.05)
+			if !w.laterRuns(time.Minute) {
+				t.Fatal("the third job waits")
+			}
+			undo := w.cutUnderTheBorrower(1.4)
+			w.RunUntil(w.Now() + lasts)
+			if w.Controller(w.Leader()).State().Spare() >= 0 {
+				t.Fatal("the cap was not cut")
+			}
+			undo()
+			w.wantFirstAttemptAt(t, w.Now()+50*time.Second)
+		})
 	}
 }
