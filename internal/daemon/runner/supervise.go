@@ -124,7 +124,7 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 	defer l.Attendance.watch()()
 	ended, ordered := await(ctx, exited, told)
 	settled := cmp.Or(ended.At, clock.Now())
-	if ordered && !askToEnd(pid, ready, l.Enclosure.Cgroup) {
+	if ordered && !askToEnd(pid, ready, l.Enclosure.Cgroup, told.expired) {
 		// It came to its own end first. Its exit may still wait for another of the task's processes, so the order holds for those.
 		l.endAll(l.Grace, told.expired, exited.done)
 		ended = ownEnd(ctx, exited.code, told)
@@ -154,7 +154,7 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 		close(drafted)
 	}()
 	if !ordered {
-		askToEnd(pid, ready, l.Enclosure.Cgroup)
+		askToEnd(pid, ready, l.Enclosure.Cgroup, told.expired)
 	}
 	if l.endAll(grace, told.expired, empty); stopped {
 		ended.ExitCode = exited.code
@@ -340,9 +340,9 @@ func reap(pid int, exited *exit) {
 //
 // A process that is forked after the list is made, and leaves its process group before the signal, would get none. So
 // the task is frozen meanwhile.
-func askToEnd(child int, ready *os.File, group cgroup) (reached bool) {
+func askToEnd(child int, ready *os.File, group cgroup, expired <-chan struct{}) (reached bool) {
 	signalAll := func() (reached bool) {
-		group.whileFrozen(func() {
+		group.whileUnmasked(expired, func() {
 			// The search of all processes is slow, so it comes first, and nothing lies between the look at the child and its signal.
 			pids := descendants(os.Getpid())
 			i := slices.Index(pids, child)

@@ -1,0 +1,46 @@
+package runner
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"splay/internal/power/wire"
+)
+
+// The inner shell is held where any shell is for some microseconds: it has blocked every signal, and has yet to fork.
+func TestAStopReachesAChildThatIsForkedWithSignalsBlocked(t *testing.T) {
+	spec := shell(`mkfifo fork; env --block-signal sh -c 'echo $$; read line <fork; exec setsid -f env --default-signal sh -c ": >unblocked; sleep 3; : >missed"'; sleep 600`)
+	spec.Grace = 70 * time.Second
+	r := newRig(t, spec)
+	r.pids(1)
+	fork, err := os.OpenFile(filepath.Join(r.scratch, "fork"), os.O_RDWR, 0)
+	must(t, err)
+	defer fork.Close()
+	stopped := time.Now()
+	r.task.Stop = true
+	r.assign()
+	time.Sleep(maskPatience / 4)
+	_, err = fork.WriteString("\n")
+	must(t, err)
+	if r.expectEnd(wire.TaskStopped, 128+int32(syscall.SIGTERM)); !r.touched("missed") {
+		return
+	}
+	unblocked, err := os.Stat(filepath.Join(r.scratch, "unblocked"))
+	must(t, err)
+	if took := unblocked.ModTime().Sub(stopped); took < maskPatience*9/10 {
+		t.Errorf("a process got no SIGTERM, though signals were blocked for only %v", took)
+	}
+}
+
+func TestAStopDoesNotWaitForEverForAProcessThatBlocksEverySignal(t *testing.T) {
+	spec := shell(`env --block-signal sh -c 'echo $$; exec sleep 600' & wait`)
+	spec.Grace = 100 * time.Millisecond
+	r := newRig(t, spec)
+	r.pids(1)
+	r.task.Stop = true
+	r.assign()
+	r.expectEnd(wire.TaskStopped, 128+int32(syscall.SIGTERM))
+}
