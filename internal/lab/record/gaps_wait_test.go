@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"splay/internal/lab/scenario"
-	"splay/test/openbug"
 )
 
 // Each of four racks powers five accelerators. Wherever the four running ones are, two racks have room for four more.
@@ -30,7 +29,30 @@ func TestAWaitIsABreachIfTheJobFitsOnlyInTheGaps(t *testing.T) {
 
 func TestAWaitIsABreachIfAGangFitsOnlyOnBusyNodes(t *testing.T) {
 	r := waitBesideFour(t, 20000, 10)
-	openbug.Expect(t, "a verdict misses a gang's needless wait", !r.idleWithQueue(), "it finds no breach")
+	if !r.idleWithQueue() {
+		t.Error("the verdict finds no breach")
+	}
+
+	// The gang needs five accelerators on each of two nodes, and every node is busy.
+	for name, c := range map[string]struct {
+		taken     [4]int32
+		feederCap float64
+		want      bool
+	}{
+		"two have room":             {[4]int32{8, 8, 3, 3}, 0, true},
+		"one has room":              {[4]int32{4, 4, 4, 1}, 0, false},
+		"under a feeder's high cap": {[4]int32{8, 8, 3, 3}, 40_000, true},
+		"under a feeder's low cap":  {[4]int32{8, 8, 3, 3}, 27_000, false},
+	} {
+		r.Scenario.Site.FeederCapW = c.feederCap
+		for i, taken := range c.taken {
+			r.Jobs[i].Group = &scenario.Group{Accelerators: int(taken)}
+			r.Jobs[i].On = []scenario.Part{{Node: int32(i), Accelerators: taken}}
+		}
+		if r.idleWithQueue() != c.want {
+			t.Errorf("%s: the wait is a breach: %v", name, !c.want)
+		}
+	}
 }
 
 // waitBesideFour returns a run on four racks of one node, in which an even job waits beside four of one accelerator.

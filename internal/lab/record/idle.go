@@ -23,7 +23,7 @@ const (
 	orderTakes = 2 * time.Second
 )
 
-// vacancy is what is sure to be free. The records do not say which jobs share a node, so there may be more empty nodes.
+// vacancy is what is sure to be free. Jobs may share a node, so there may be more empty nodes.
 // The caps are sure to have the watts for powered of the accelerators.
 type vacancy struct {
 	accelerators, emptyNodes, powered int
@@ -107,15 +107,16 @@ func (r *Run) hasWidth(g *scenario.Group, v vacancy, part float64) bool {
 
 // fits reports whether a job is sure to fit.
 func (r *Run) fits(g *scenario.Group, v vacancy) bool {
+	if g.Even && len(r.Scenario.Kinds) == 0 && len(v.running) > 0 && placed(v.running) {
+		return r.fitsBesidePlaced(g, v)
+	}
 	if !r.powers(g, v) {
 		return false
 	}
 	if !g.Even || g.Accelerators == 1 {
 		return g.Accelerators <= v.accelerators
 	}
-	// Some node has at least the mean of what is free. [Run.hasWatts] has found one with watts too, unless only feeders' caps bind.
-	inAGap := r.Scenario.Site.FeederCapW == 0 && v.accelerators > r.Scenario.Site.Nodes*(g.Accelerators-1)
-	return inAGap || r.evenNodes(g) <= v.emptyNodes
+	return r.fitsInGaps(g, v) || r.evenNodes(g) <= v.emptyNodes
 }
 
 // evenNodes returns how many nodes are sure to hold an even gang, which takes up to 1.5 times the fewest, all of one kind.

@@ -155,7 +155,7 @@ func (r *Run) hasWatts(g *scenario.Group, running []*Job, at time.Duration) bool
 	if len(tiers) == 0 || len(families) == 0 && costliest == need[false] { // [Run.powerable] has counted the feeders at the least level
 		return true
 	}
-	if !slices.ContainsFunc(running, func(job *Job) bool { return job.On == nil }) {
+	if placed(running) {
 		return parts <= r.partsWithin(tiers, size, each, occupy(tiers, running, need))
 	}
 	if len(tiers) == 1 {
