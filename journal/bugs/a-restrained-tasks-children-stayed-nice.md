@@ -1,6 +1,4 @@
-# Open: a restrained task's children stayed nice
-
-**The fix below is in 500ded16, and was undone with its test.** On a crowded machine the test once waited a minute in vain. Whether the fix or the test was at fault was not traced.
+# A restrained task's children stayed nice
 
 **Found by** a model. On a node without the `cpu` controller, a process that was forked while its task crowded a processor kept that niceness for good.
 
@@ -10,4 +8,4 @@
 
 **Cost.** A new thread that chooses that very niceness at that moment loses it.
 
-**Test.** `TestAChildThatIsForkedWhileItsTaskIsRestrainedDoesNotStayNice`.
+**Test.** `TestAChildThatIsForkedWhileItsTaskIsRestrainedDoesNotStayNice`. Its first form raced a real supervisor, and once waited a minute in vain on a crowded machine, so the fix was undone for a while. That was never traced. One way is known: a task that is already nice is never restrained, and the test waited for that. The test now takes the supervisor's looks itself, and says which step failed.

@@ -81,8 +81,28 @@ func (l *launch) throttle(empty <-chan struct{}) {
 }
 
 // A restraint keeps a task from weighing much more than one thread on any processor, so that the agent gets its turn.
-// It holds the niceness that each thread which it has changed had before.
-type restraint map[int]int
+type restraint struct {
+	// seen has the threads of the last look, and had the niceness that each which was changed had before.
+	seen map[int]bool
+	had  map[int]int
+	// gave has what each niceness that the last look gave had replaced, since new threads inherit it.
+	// gaveBefore is that of the look before, which a thread that was made during the last look has.
+	gave, gaveBefore map[int]int
+	sessions         map[int]bool // that were made nicer
+}
+
+// original returns the niceness that a thread would have without the restraint, if that has changed it.
+func (r restraint) original(id, nice int) (_ int, changed bool) {
+	if r.seen[id] {
+		had, changed := r.had[id]
+		return had, changed
+	}
+	if had, inherited := r.gave[nice]; inherited {
+		return had, true
+	}
+	had, inherited := r.gaveBefore[nice]
+	return had, inherited
+}
 
 // restrain applies one until empty is closed.
 func restrain(empty <-chan struct{}) {
@@ -116,24 +136,23 @@ func (r restraint) renewed() restraint {
 		return session
 	}
 	niceFor := func(count int) int { return min(int(math.Ceil(math.Log(float64(count))/math.Log(step))), nicest) }
-	busy, next := map[int][]thread{}, restraint{}
-	var changed []thread
+	next := restraint{seen: map[int]bool{}, had: map[int]int{}, gave: map[int]int{}, gaveBefore: r.gave, sessions: map[int]bool{}}
+	busy, due, sessions := map[int][]thread{}, map[int]int{}, map[int]thread{}
 	for _, pid := range offspring(os.Getpid()) {
+		if session := sessionOf(thread{pid: pid}); r.sessions[session] {
+			sessions[session] = thread{pid: pid}
+		}
 		for _, id := range numbered(fmt.Sprintf("/proc/%d/task", pid)) {
 			fields := statFields(procFile(pid, fmt.Sprintf("task/%d/stat", id)))
 			t := thread{pid, id, statNumber(fields, niceField)}
-			if had, known := r[id]; known {
-				t.nice = had
-				changed = append(changed, t)
+			next.seen[id] = true
+			if had, changed := r.original(id, t.nice); changed {
+				t.nice, due[id] = had, had
 			}
 			if processor := statNumber(fields, processorField); len(fields) > 0 && string(fields[0]) == "R" {
 				busy[processor] = append(busy[processor], t)
 			}
 		}
-	}
-	due, sessions := map[int]int{}, map[int]thread{}
-	for _, t := range changed {
-		due[t.id], sessions[sessionOf(t)] = t.nice, thread{pid: t.pid}
 	}
 	for _, threads := range busy {
 		if len(threads) < crowd {
@@ -141,9 +160,14 @@ func (r restraint) renewed() restraint {
 		}
 		members := map[int]int{} // one of each session
 		for _, t := range threads {
-			next[t.id], due[t.id], members[sessionOf(t)] = t.nice, max(niceFor(len(threads)), t.nice), t.pid
+			nice := max(niceFor(len(threads)), t.nice)
+			next.had[t.id], due[t.id], members[sessionOf(t)] = t.nice, nice, t.pid
+			if nice > t.nice {
+				next.gave[nice] = t.nice
+			}
 		}
 		for session, pid := range members {
+			next.sessions[session] = true
 			sessions[session] = thread{pid: pid, nice: max(niceFor(len(members)), sessions[session].nice)}
 		}
 	}
