@@ -8,6 +8,8 @@
 
 **Not taken.** To stop every start would have passed both tests as they stood, but one user could then halt the site. A list of the ids that are left could add a megabyte to each of a thousand pages.
 
-**Cost.** Format 4 has a new field of a command. If a caller gives up between pages, the jobs that are left wait for a minute. A controller that loads a snapshot between two pages knows of the wait only from the next.
+**Cost.** Format 4 has a new field of a command. If a caller gives up between pages, the jobs that are left wait for a minute.
+
+**A second fault.** The wait was at first kept by the queue, so a controller that loaded a snapshot between two pages did not know of it. It is now part of the stored state. `TestAControllerThatLoadsASnapshotBetweenPagesHoldsTheJobsBack` shows that.
 
 **Tests.** `TestAPageOfACancellationHoldsBackOnlyTheJobsOfTheNext` goes through the API, and was seen to fail without the fix. The pages in `TestNoJobStartsBetweenThePagesOfACancellationOfSeveralUsers`, `TestALargeCancellationCostsItsUsersOtherJobsNoTurn` and `TestNoJobOfAUserStartsBetweenThePagesOfACancellation` now carry the selection, as the API's do.

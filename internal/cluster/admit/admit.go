@@ -65,7 +65,6 @@ type Admitter struct {
 	prologs  prologs
 	troubled troubled
 	bars     map[site.NodeID][]*user // who is barred from each
-	pauses   []pause
 	losses   map[site.JobID][]loss // of the jobs that have not finished
 }
 
@@ -124,7 +123,6 @@ func (a *Admitter) Follow(changes state.Changes) {
 	for _, lost := range changes.Losses {
 		a.followLoss(changes.At, lost)
 	}
-	a.followPauses(&changes)
 	for _, c := range changes.Jobs {
 		a.prologs.followChange(c)
 		a.followNomination(c.New)

@@ -30,7 +30,7 @@ func (d *deferrals) remove(id site.JobID) {
 
 // deferral returns why a queued job lets the others pass, and until when at least. It returns 0 for one that does not.
 func (a *Admitter) deferral(now site.Time, job *state.Job) (until site.Time, why string) {
-	if until := a.pausedUntil(now, job); until != 0 {
+	if until := a.state.PausedUntil(now, job); until != 0 {
 		return until, "queue: it is among many jobs that are being cancelled"
 	}
 	if a.yieldsItsTurn(now, job) {
@@ -67,7 +67,7 @@ func (r *round) line() []turn {
 // endDeferrals looks again at the jobs whose time is up, or is too far off because the clock was set back.
 func (r *round) endDeferrals() {
 	for range maxDeferred {
-		t, due := nextDue(r.deferred.byTime, r.now, cancelPause)
+		t, due := nextDue(r.deferred.byTime, r.now, state.CancelPause)
 		if !due {
 			return
 		}

@@ -28,7 +28,7 @@ func TestNoJobOfAUserStartsBetweenThePagesOfACancellation(t *testing.T) {
 			r.apply(state.Command{Cancels: []state.Cancel{{Job: named}}})
 			r.await(r.submit("u", 0, 1, 0), time.Second, nil)
 		} else {
-			r.await(named, cancelPause, nil)
+			r.await(named, state.CancelPause, nil)
 		}
 	}
 }
@@ -76,7 +76,7 @@ func TestNoJobStartsBetweenThePagesOfACancellationOfSeveralUsers(t *testing.T) {
 	r.run(10*time.Second, nil)
 	page.CancelsNext = &state.Selection{To: named}
 	r.apply(page)
-	r.run(cancelPause-time.Second, nil)
+	r.run(state.CancelPause-time.Second, nil)
 	if r.started(named) {
 		t.Error("a job of the next page has started")
 	}
@@ -92,8 +92,25 @@ func TestAJobOfTheNextPageIsNotBackfilledAndPreemptsNothing(t *testing.T) {
 	r.tick()
 	small, urgent := r.submit("bob", 0, 1, time.Minute), r.submit("bob", 5, 8, time.Minute)
 	r.apply(state.Command{CancelsNext: &state.Selection{User: "bob", To: urgent}})
-	r.run(cancelPause-time.Second, nil)
+	r.run(state.CancelPause-time.Second, nil)
 	if r.started(small) || r.state.Job(victim).Preemptions > 0 {
 		t.Errorf("the small job has started: %v; the running one is %+v", r.started(small), r.state.Job(victim))
 	}
+}
+
+func TestAControllerThatLoadsASnapshotBetweenPagesHoldsTheJobsBack(t *testing.T) {
+	r := newRig(t, 1, 8, 1)
+	named := r.submit("u", 0, 1, 0)
+	r.apply(state.Command{CancelsNext: &state.Selection{User: "u", To: named}})
+	loaded, err := state.Decode(r.state.Encode())
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.Admitter = New(loaded)
+	r.SetAlive(1, true)
+	r.run(state.CancelPause-time.Second, nil)
+	if r.started(named) {
+		t.Fatal("a job of the next page has started")
+	}
+	r.await(named, 2*time.Second, nil)
 }

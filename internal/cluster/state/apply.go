@@ -17,8 +17,6 @@ type Changes struct {
 	Nodes []*Node
 	// Losses are the tasks that were lost, never started, or given up with a silent node.
 	Losses []Loss
-	// CancelsNext is that of the command.
-	CancelsNext *Selection
 	// Quotas reports that some quota may have changed.
 	Quotas bool
 	// Wiring reports that the wiring was replaced.
@@ -210,7 +208,9 @@ func (s *State) applyBatch(c *Command) {
 	for i := range c.Cancels {
 		s.cancel(c.At, c.By, &c.Cancels[i])
 	}
-	s.changes.CancelsNext = c.CancelsNext
+	if c.CancelsNext != nil {
+		s.pauseFor(c.At, c.CancelsNext)
+	}
 	for _, change := range c.Recounts {
 		if s.Takes(change) {
 			s.recount(change)

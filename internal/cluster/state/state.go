@@ -114,6 +114,8 @@ type head struct {
 	QueueHeld bool `cbor:"21,keyasint,omitempty"`
 	// SpentCapKeys holds a digest of the key of each change that has left CapChanges, the oldest first.
 	SpentCapKeys []uint64 `cbor:"22,keyasint,omitempty"`
+	// Pauses are of the cancellations that have pages to come.
+	Pauses []pause `cbor:"640,keyasint,omitempty" since:"4"`
 	// Quota is the default for every user.
 	Quota Quota `cbor:"30,keyasint,omitzero"`
 

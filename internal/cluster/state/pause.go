@@ -1,0 +1,44 @@
+package state
+
+import (
+	"reflect"
+	"slices"
+	"time"
+
+	"splay/internal/base/site"
+)
+
+// CancelPause is how long the next page of a cancellation is waited for. A page may take away the job that kept
+// the rest waiting, and no order of the pages rules that out, since any job can be at the front.
+const CancelPause = time.Minute
+
+// A pause holds back the jobs that a cancellation's page has left for the next. The last page needs
+// to end no pause, since it leaves none of those jobs queued.
+type pause struct {
+	Named Selection `cbor:"1,keyasint"`
+	From  site.Time `cbor:"2,keyasint"`
+}
+
+// over reports whether a pause has run out, or the clock has been set back since it began.
+func (p *pause) over(now site.Time) bool { return now.Sub(p.From).Abs() >= CancelPause }
+
+// pauseFor takes what a page leaves for the next, and replaces the pause of the page before.
+func (s *State) pauseFor(now site.Time, next *Selection) {
+	kept := slices.DeleteFunc(slices.Clone(s.head.Pauses), func(p pause) bool {
+		p.Named.To = next.To // which falls as the newest jobs go
+		return p.over(now) || reflect.DeepEqual(&p.Named, next)
+	})
+	s.head.Pauses = append(kept, pause{*next, now})
+}
+
+// PausedUntil returns until when a job waits for a cancellation's next page, or 0.
+func (s *State) PausedUntil(now site.Time, job *Job) site.Time {
+	for i := range s.head.Pauses {
+		p := &s.head.Pauses[i]
+		wasQueued := job.AttemptNumber == 0 || job.Since() <= p.From
+		if wasQueued && !p.over(now) && p.Named.Has(job) {
+			return p.From.Add(CancelPause)
+		}
+	}
+	return 0
+}
