@@ -8,4 +8,4 @@
 
 **Cost.** A new thread that chooses that very niceness at that moment loses it.
 
-**Test.** `TestAChildThatIsForkedWhileItsTaskIsRestrainedDoesNotStayNice`. Its first form raced a real supervisor, and once waited a minute in vain on a crowded machine, so the fix was undone for a while. That was never traced. One way is known: a task that is already nice is never restrained, and the test waited for that. The test now takes the supervisor's looks itself, and says which step failed.
+**Test.** `TestAChildThatIsForkedWhileItsTaskIsRestrainedDoesNotStayNice`. Its first form raced a real supervisor, and once waited a minute in vain on a crowded machine, so the fix was undone for a while. It did not repeat in 540 runs on a crowded machine, and was never traced. One way is known: a task that is already nice is never restrained, and the test waited for that. The test now takes the supervisor's looks itself, and says which step failed.

@@ -65,7 +65,7 @@ type Admitter struct {
 	prologs  prologs
 	troubled troubled
 	bars     map[site.NodeID][]*user // who is barred from each
-	losses   map[site.JobID][]loss // of the jobs that have not finished
+	losses   map[site.JobID][]loss   // of the jobs that have not finished
 }
 
 // New returns an Admitter that has heard of no node being alive.

@@ -208,9 +208,7 @@ func (s *State) applyBatch(c *Command) {
 	for i := range c.Cancels {
 		s.cancel(c.At, c.By, &c.Cancels[i])
 	}
-	if c.CancelsNext != nil {
-		s.pauseFor(c.At, c.CancelsNext)
-	}
+	s.pauseFor(c.At, c.CancelsNext)
 	for _, change := range c.Recounts {
 		if s.Takes(change) {
 			s.recount(change)

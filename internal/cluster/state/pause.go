@@ -22,8 +22,11 @@ type pause struct {
 // over reports whether a pause has run out, or the clock has been set back since it began.
 func (p *pause) over(now site.Time) bool { return now.Sub(p.From).Abs() >= CancelPause }
 
-// pauseFor takes what a page leaves for the next, and replaces the pause of the page before.
+// pauseFor takes what a page leaves for the next, if anything, and replaces the pause of the page before.
 func (s *State) pauseFor(now site.Time, next *Selection) {
+	if next == nil {
+		return
+	}
 	kept := slices.DeleteFunc(slices.Clone(s.head.Pauses), func(p pause) bool {
 		p.Named.To = next.To // which falls as the newest jobs go
 		return p.over(now) || reflect.DeepEqual(&p.Named, next)

@@ -25,8 +25,10 @@ func TestAChildThatIsForkedWhileItsTaskIsRestrainedDoesNotStayNice(t *testing.T)
 	output, err := task.StdoutPipe()
 	must(t, err)
 	must(t, task.Start())
-	defer task.Wait()
-	defer syscall.Kill(-task.Process.Pid, syscall.SIGKILL)
+	defer func() {
+		killWithGroup(task.Process.Pid)
+		_ = task.Wait() // it was killed
+	}()
 	lines := bufio.NewScanner(output)
 	nextPid := func() int { lines.Scan(); return numbers(lines.Bytes())[0] }
 
