@@ -5,7 +5,6 @@ Each is one commit, which the next undoes, because it had not passed CI or had a
 | commit | what it mends | what is left |
 |---|---|---|
 | 94fc327a | The search of limits loses a false "met". Cuts, named limits and floors are confirmed beside failed or resting cards, and never beside some cycling jobs. A machine enrols with no room after a restore. | Its last run of the searches did not report. |
-| 9fe318c8 | Ballast beside a faint job goes from 93 U to 1.8, ebbing ballast from 3.4 to 2.2, lost power from 4.4 to 0.9, and a restart in a stall from 8.85 to 1.8. Four more rows pass their tests. | It fails `TestADrainOfEightFeedersKeepsTheSwing` and `TestBallastThatOutlivesTheLargestJobIsRemembered`, probably by `fall.collapsing`, and one case of `TestAJobThatDrawsLittleTakesTheBallastsPlaceWithinTheSwing`. |
 | 9754685e | Many silent nodes end the loans of a dense site. | Its run of the simulations did not report. |
 
 ## Finds with no fix in the product

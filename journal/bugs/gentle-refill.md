@@ -1,6 +1,6 @@
 # Repowered nodes still pass 3 U with gentle jobs, now in minutes that no fault excuses (313bd43d)
 
-This bug is open, and `TestGentleJobsThatLostPowerKeepTheSwing` shows it. An independent tester (a model) found it, and its report follows. Figures are simulated unless it says otherwise.
+An independent tester (a model) found it, and its report follows. [The fix](#the-fix) comes after that. Figures are simulated unless it says otherwise.
 
 Promise 4. The row "many nodes come back from a loss of power" was removed, and CHANGELOG says that the refill keeps 3 U.
 
@@ -17,3 +17,17 @@ Cause, from the trace (not confirmed by a patch): on an empty site the first job
 Tried, and no mend: undoing Feeder.floored(); probing every new task (agent/task.go `now != a.leased`); both.
 
 If it is not mended, the row should come back for gentle jobs, with an expected failure.
+
+## The fix
+
+**Cause.** The first jobs start on a feeder that is a fraction of a second old. Its anchor follows the first readings, so the top stops them under their exchanges. Each later start then had the budget of jobs that swing from floor to peak, and lifted all of them by about 9 kW.
+
+**Fix.** A job that draws all of its limit all the time cannot swing by more than the way from there to its peak. Once most jobs have lain flat so for 15 s, the budget for starts goes by a third of that way (`level/flat.go`).
+
+**Result.** Four seeds swing by 0.9 to 1.5 U, where they swung by 3.5 to 5. A run of 20 minutes gives 2.6 U. With an exchange of 1,850 W, four seeds give 2.1 to 2.9 U. Jobs that are gentler still, and the first jobs' own rise, come under the open row of the first gentle jobs.
+
+**Cost.** The refill is slower, and burns no more ballast. Over 20 minutes, goodput goes from 0.80 to 0.62 and the slowest job from 0.54 to 0.26. With an exchange of 1,400 W, which kept the promise before, they go from 0.86 to 0.74 and from 0.70 to 0.52. With 1,200 W nothing changes.
+
+**Test.** `TestGentleJobsThatLostPowerKeepTheSwing`.
+
+**On the large sites.** With this fix and the six that came with it, `halvard` is the same (0.9781, 0.57 U, no ballast, slowest job 0.95). `rough` keeps its 0.9438, no ballast and 0.79, and swings by 1.10 U where it swung by 1.15. So they were not run for each.

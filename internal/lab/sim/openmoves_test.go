@@ -45,7 +45,9 @@ func TestJobsThatEachSwingByTheBudgetReachFullSpeed(t *testing.T) {
 	got := keepsAllButTheSwing(t, `{"duration_s": 480, "settle_s": 400, "accelerator": {"actuation_ms": 100},
 		"site": {"cap_w": 48000, "nodes": 12, "accelerators_per_node": 2, "swing_w": 2000, "swing_seal": "off"},
 		"jobs": [{"name": "a", "count": 24, "accelerators": 1, "period_s": [1, 2], "duty": 0.6}]}`)
-	openbug.Expect(t, "a coarse band stops climbing too soon", got.Goodput < 0.98, "the goodput came to %.3f", got.Goodput)
+	if got.Goodput < 0.98 {
+		t.Errorf("the goodput came to %.3f", got.Goodput)
+	}
 }
 
 func TestAProtectedJobThatEndsInARampKeepsASealedSitesBudget(t *testing.T) {

@@ -77,14 +77,16 @@ func TestOneSmallJobDoesNotSlowALargeOneThatSwingsWidely(t *testing.T) {
 	openbug.Expect(t, "one small job slows a large newcomer", beside < 0.9*alone, "the goodput is %.2f, and %.2f with the large job alone", beside, alone)
 }
 
-var largeEndsOnSlowCards = seeded(`{"duration_s": 110, "settle_s": 45,
+const largeEnds = `{"duration_s": 110, "settle_s": 45,
 		"site": {"cap_w": 78000, "nodes": 6, "accelerators_per_node": 8, "swing_w": 9500, "swing_seal": "off"},
 		"accelerator": {"actuation_ms": 150, "sensor_lag_ms": 100, "sensor_noise": 0.02},
 		"actual": {"write_ms": [1, 4], "actuation_ms": [20, 80], "settle_ms": 30, "raise_extra_ms": 50},
-		"jobs": [{"name": "big", "count": 4, "accelerators": 8, "exchange_w": 1600, "work_s": [60, 62]}, {"name": "a", "count": 8, "accelerators": 2}]}`)
+		"jobs": [{"name": "big", "count": 4, "accelerators": 8, "exchange_w": 1600, "work_s": [60, 62]}, {"name": "a", "count": 8, "accelerators": 2}]}`
+
+var largeEndsOnSlowCards = seeded(largeEnds)
 
 func TestLargeJobsThatEndTogetherOnSlowCardsKeepAnOperatorsBudget(t *testing.T) {
-	stillBreaksOnSomeSeed(t, "several ends are quicker than ballast", largeEndsOnSlowCards)
+	holdsOnSeeds(t, largeEnds, 16, 23, 24, 30, 34, 39, 166)
 }
 
 func TestASweepThatResumesBesideQuickJobsKeepsTheSwing(t *testing.T) {
@@ -153,33 +155,52 @@ func TestAFirstJobWhoseFloorIsOverItsBudgetKeepsTheSwing(t *testing.T) {
 }
 
 func TestGentleJobsThatLostPowerKeepTheSwing(t *testing.T) {
-	stillBreaksOnSomeSeed(t, "a site of gentle jobs comes back from a loss of power", seeded(`{"duration_s": 240, "settle_s": 91, "site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8},
+	holdsOnSeeds(t, `{"duration_s": 240, "settle_s": 91, "site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8},
 		"jobs": [{"name": "a", "count": 24, "accelerators": 4, "exchange_w": 1600}],
-		"events": [{"at_s": 40, "do": "power_off", "target": "feeder:0", "for_s": 20}]}`))
+		"events": [{"at_s": 40, "do": "power_off", "target": "feeder:0", "for_s": 20}]}`, 1, 2, 3)
 }
 
 func TestAgentsThatRestartInAGentleStallKeepTheSwing(t *testing.T) {
-	stillBreaksOnSomeSeed(t, "many agents restart in a stall of gentle jobs, or under a tight budget", seeded(`{"duration_s": 160, "settle_s": 92, "site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8},
-		"jobs": [{"name": "a", "count": 48, "accelerators": 2, "exchange_w": 1700}],
-		"events": [{"at_s": 50, "do": "stall", "for_s": 50}, {"at_s": 60, "do": "kill", "target": "nodes:12", "for_s": 1}]}`))
+	holdsOnSeeds(t, restartInAStall("", `, "exchange_w": 1700`), 1, 2)
+}
+
+// restartInAStall returns a site with more fields, and jobs with more.
+func restartInAStall(site, jobs string) string {
+	return `{"duration_s": 160, "settle_s": 92, "site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8` + site + `},
+		"jobs": [{"name": "a", "count": 48, "accelerators": 2` + jobs + `}],
+		"events": [{"at_s": 50, "do": "stall", "for_s": 50}, {"at_s": 60, "do": "kill", "target": "nodes:12", "for_s": 1}]}`
+}
+
+func TestAgentsThatRestartInAStallFillItForATightBudget(t *testing.T) {
+	holdsOnSeeds(t, restartInAStall(`, "swing_w": 15000`, ""), 1, 2)
+}
+
+func TestJobsThatResumeAfterARestartKeepATightBudget(t *testing.T) {
+	stillBreaksOnSomeSeed(t, "jobs that have resumed pass a tight budget", seeded(restartInAStall(`, "swing_w": 15000`, "")))
+}
+
+func TestAgentsThatRestartBesideFaintJobsKeepTheSwing(t *testing.T) {
+	holdsOnSeeds(t, restartInAStall("", `, "exchange_w": 1850`), 1, 2)
 }
 
 func TestBallastBesideAFaintJobKeepsTheSwing(t *testing.T) {
-	stillBreaksOnSomeSeed(t, "a sweep ends, and leaves only jobs that swing faintly", seeded(`{"duration_s": 500, "settle_s": 200, "site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8},
+	holdsOnSeeds(t, `{"duration_s": 500, "settle_s": 200, "site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8},
 		"jobs": [{"name": "sweep", "count": 40, "accelerators": 2, "work_s": [55, 75]}, {"name": "long", "count": 1, "accelerators": 16, "exchange_w": 1950}],
-		"events": []}`))
+		"events": []}`, 1)
 }
 
 func TestBallastThatEbbsToAJobsDrawKeepsTheSwing(t *testing.T) {
-	stillBreaksOnSomeSeed(t, "held ballast comes down to the draw of a large job that started on it", seeded(`{"duration_s": 720, "settle_s": 200, "site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8},
+	holdsOnSeeds(t, `{"duration_s": 720, "settle_s": 200, "site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8},
 		"jobs": [{"name": "long", "count": 1, "accelerators": 8, "exchange_w": 1800}, {"name": "sweep", "count": 44, "accelerators": 2, "work_s": [55, 65]},
 			{"name": "cool", "count": 1, "accelerators": 88, "exchange_w": 700, "compute_w": 800, "user": "ada", "submit_s": 90}],
-		"events": []}`))
+		"events": []}`, 1, 2)
 }
 
 func TestTheLadderDoesNotSlowGentleJobs(t *testing.T) {
 	got := keepsAllButTheSwing(t, seeded(`{"duration_s": 1200, "settle_s": 245, "site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8},
 		"jobs": [{"name": "a", "count": 24, "accelerators": 4, "exchange_w": 1850}],
 		"events": [{"at_s": 1, "do": "set_cap", "cap_w": 60000, "for_s": 209}]}`)(2))
-	openbug.Expect(t, "the ladder slows gentle jobs", got.SlowestJob <= 0.5, "the slowest job ran at %.2f", got.SlowestJob)
+	if got.SlowestJob <= 0.5 {
+		t.Errorf("the slowest job ran at %.2f", got.SlowestJob)
+	}
 }

@@ -19,8 +19,10 @@ func (a *Agent) restrain(now mono.Time, t *task, claim *level.Claim, limit site.
 	if hidden && t.naturalRest > 0 {
 		claim.RestDraw = min(claim.RestDraw, t.naturalRest)
 	}
-	// A pause may draw less than an exchange.
-	if claim.Paused && !t.blind() {
+	// A pause may draw less than an exchange. But a gentle job also looks paused under a limit that is lower than its exchange.
+	limited := t.cards.Throttled || t.begun && now.Sub(t.paid) < a.hw.Actuation+2*a.sensing()
+	limited = limited && sense.Distinct(t.watts, &a.hw) < float64(t.rest)
+	if claim.Paused && !t.blind() && !limited {
 		claim.RestDraw = min(claim.RestDraw, max(site.Watts(t.watts), a.hw.Idle))
 	}
 	t.naturalRest = claim.RestDraw

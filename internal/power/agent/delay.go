@@ -115,6 +115,10 @@ func (a *Agent) fallBack(now mono.Time, t *task, claim *level.Claim, f *rhythm.F
 		}
 		return
 	}
+	if a.sparesDelay(now, t, claim) {
+		t.owed = 0
+		return
+	}
 	compute, startError := always, f.StartError
 	if timed {
 		if compute = (stretch{f.Start, f.End}); max(effective, t.from) >= f.End {
@@ -165,4 +169,10 @@ func (t *task) wait(now mono.Time, claim *level.Claim, notice time.Duration) {
 	default:
 		t.due = min(t.due, t.hold.from)
 	}
+}
+
+// sparesDelay reports whether a task is to begin no delay. A new agent's first reports of a gentle job
+// say little of its phase, and a delay would take it far under its exchange.
+func (a *Agent) sparesDelay(now mono.Time, t *task, claim *level.Claim) bool {
+	return !t.begun && (t.dormant != 0 || now < t.trustsRest) && 2*claim.Swing < t.rest-a.hw.Floor
 }

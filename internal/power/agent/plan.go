@@ -98,7 +98,10 @@ func (a *Agent) weigh(now mono.Time, t *task, claim *level.Claim, forecast *rhyt
 			t.rest = model.Rest
 			claim.Swing = max(site.Watts(float64(t.highest)*(1-highestNoise*a.hw.SensorNoise))-model.Low, 0)
 		}
-		claim.Hidden = 0
+		claim.Hidden, claim.Faint = 0, 0
+		if float64(claim.Swing) < faintUnder*float64(a.hw.Peak) {
+			claim.Faint = t.faint.swing
+		}
 		if tried := max(t.tried, a.hw.Floor); float64(t.highest) > filledLimit*(1-a.hw.SensorError)*float64(tried) {
 			claim.Hidden = max(a.hw.Peak-max(tried, t.highest), 0)
 		}

@@ -6,6 +6,7 @@ import (
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/power/lease"
+	"splay/internal/power/level"
 	"splay/internal/power/sense"
 )
 
@@ -97,12 +98,16 @@ func (a *Agent) read(now mono.Time, t *task) {
 	if fresh && t.veiled {
 		a.unveil(now, t)
 	}
+	if fresh {
+		a.followUnveiled(now, t, sample)
+		a.followFaint(now, t, sample)
+	}
 	if fresh && t.dormant != 0 && t.wakes(now, sample, &a.hw) {
-		t.dormant = 0
+		t.dormant, t.trustsRest = 0, now.Add(level.Window)
 	}
 	if t.replaced = 0; t.dormant != 0 {
 		t.busy = 0
-	} else if fresh {
+	} else if fresh && !t.doubts(now, sample, &a.hw) {
 		t.rhythm.Keep(t.Job, a.clock.Site(now))
 		t.rhythm.Take(now, sample)
 		if t.busy = 1; sample.Watts < t.rhythm.Quiet() {
@@ -121,6 +126,9 @@ func (a *Agent) read(now mono.Time, t *task) {
 		next = now.Add(dormantGap)
 	}
 	t.read, t.next, t.watts = now, t.cards.NextRead(next, s.cards), t.cards.Watts
+	if t.dormant != 0 { // or a little ballast would pass for a gentle job's work
+		t.watts = min(t.watts, float64(t.rest))
+	}
 	a.readTrial(now, t)
 	t.recent.add(now, site.Watts(t.drawn()/float64(max(t.Slots.Count(), 1))))
 	// An edge lies anywhere between two readings. They are closer at some edges than at others,

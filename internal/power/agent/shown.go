@@ -56,7 +56,16 @@ const (
 	restShows = 5 * time.Second
 )
 
+// doubts reports whether a sample would teach a young rhythm a deeper rest than the last agent knew. A reading can show a
+// low limit for a moment longer than is thought. In a short record, one such moment outweighs all of a gentle job's exchanges.
+func (t *task) doubts(now mono.Time, sample sense.Sample, hw *site.Hardware) bool {
+	return now < t.trustsRest && sense.Distinct(sample.Watts, hw) < float64(min(t.rest, max(t.limit, t.higher)))
+}
+
 // wakes reports whether a sample ends a task's dormancy. Until then its rhythm is told nothing, since that would learn the rest for the job's need.
 func (t *task) wakes(now mono.Time, sample sense.Sample, hw *site.Hardware) bool {
-	return sample.Watts > sense.Distinct(max(float64(t.rest), sample.Least), hw) || !t.resting && now.Sub(t.dormant) > restShows
+	// A gentle job's work is not distinct from its rest. But ballast sets no throttle flag, and draws no more than its least draw.
+	halfway := float64(t.rest+t.highest) / 2
+	gentle := sample.Watts > max(halfway, sample.Least)*(1+2*hw.SensorNoise) || sample.Throttled && sample.Watts > halfway
+	return gentle || sample.Watts > sense.Distinct(max(float64(t.rest), sample.Least), hw) || !t.resting && now.Sub(t.dormant) > restShows
 }

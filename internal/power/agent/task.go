@@ -44,6 +44,8 @@ type task struct {
 	recalled bool
 	// dormant is when it was taken over from the last agent, if it has only rested since. It is 0 otherwise.
 	dormant mono.Time
+	// trustsRest is until when rest outweighs readings that are under it.
+	trustsRest mono.Time
 	// unshown is the last time that it had shown no swing, if it was too large for those first moments.
 	unshown mono.Time
 	veil
@@ -64,6 +66,7 @@ type task struct {
 	settles mono.Time
 
 	appetite appetite
+	faint    faint
 
 	observed
 	delay

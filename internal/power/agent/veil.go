@@ -22,6 +22,9 @@ type veil struct {
 	// beneath is the highest held least draw that the job started on, and changed is when the veil began or ended.
 	beneath site.Watts
 	changed mono.Time
+	// showed is the most that it has been seen to draw since it showed, and roomy is when it last left some of its limit unused.
+	showed float64
+	roomy  mono.Time
 }
 
 // A veiled job's limit is just enough for most sensors to show it. After veilWidens it is enough for those that read low.
@@ -55,6 +58,18 @@ func (a *Agent) unveil(now mono.Time, t *task) {
 	}
 }
 
+// followUnveiled takes a sample of a job that started on held ballast. Until it has shown an exchange it is taken to want its
+// peak, and a fill would burn that much. So its need rises only while it uses all of its limit.
+func (a *Agent) followUnveiled(now mono.Time, t *task, s sense.Sample) {
+	if t.beneath == 0 || t.rest > 0 {
+		return
+	}
+	t.showed = max(t.showed, s.Watts)
+	if sense.Distinct(t.showed, &a.hw) < float64(t.limit) {
+		t.roomy = now
+	}
+}
+
 // heldBeneath returns what the task's accelerators burn of a held fall.
 func (a *Agent) heldBeneath(t *task) (watts site.Watts) {
 	for slot := range t.Slots.All {
@@ -70,9 +85,13 @@ func (a *Agent) claimVeiled(now mono.Time, t *task, claim *level.Claim) {
 	if t.beneath == 0 {
 		return
 	}
-	most := sense.Distinct(float64(t.beneath), &a.hw) + leastStep*float64(a.hw.Peak)
+	from := float64(t.beneath)
+	if t.roomy != 0 {
+		from = sense.Distinct(t.showed, &a.hw)
+	}
+	most := sense.Distinct(from, &a.hw) + leastStep*float64(a.hw.Peak)
 	if !t.veiled {
-		most += float64(a.hw.Peak) * min(now.Sub(t.changed).Seconds()/unveilTakes.Seconds(), 1)
+		most += float64(a.hw.Peak) * min(now.Sub(max(t.changed, t.roomy)).Seconds()/unveilTakes.Seconds(), 1)
 	} else if now.Sub(t.changed) > veilWidens {
 		most = sense.Distinct(most, &a.hw)
 	}

@@ -94,6 +94,10 @@ func (a *Agent) value(now mono.Time, t *task, claim *level.Claim, f *rhythm.Fore
 
 // bend describes the compute phase's draw by its tangent at the limit.
 func (a *Agent) bend(t *task, claim *level.Claim, limit site.Watts) {
+	if t.dormant != 0 { // its rhythm knows nothing, and it may resume at all that its limit allows
+		claim.Bend, claim.Slack = t.highest, 1
+		return
+	}
 	span := site.Watts(valueSpan * float64(a.hw.Peak))
 	high, cost := min(limit+span, a.hw.Peak), 1+a.hw.Overshoot
 	slope := min(max((t.rhythm.MeanDraw(high)-t.rhythm.MeanDraw(high-2*span))/float64(2*span)/cost, 0), 0.95)

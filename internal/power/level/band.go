@@ -49,6 +49,7 @@ type band struct {
 	sinceStart float64 // seconds
 
 	fall       fall
+	ends       ends
 	dips       dips
 	undershoot undershoot
 	// climbing says that the top is holding the jobs under their mean draw, and has to rise.
@@ -246,6 +247,7 @@ func (b *band) moveEdges(r *round, highest float64) (middle float64) {
 	lift := b.lift(r)
 	top := b.allowForBases(r, b.review(r, lift))
 
+	b.bottom += b.ends.margin(r)
 	// Ballast must not take watts that the cap has left the jobs short of.
 	b.bottom = min(b.bottom, r.limit-r.use*r.width/2)
 	middle = b.bottom + r.use*r.width/2

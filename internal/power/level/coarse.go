@@ -1,12 +1,15 @@
 package level
 
-import "cmp"
+import (
+	"cmp"
+	"math"
+)
 
 // 3 U is at least three times any job's swing, but an operator's budget can be less than one job's. A feeder is coarse
 // where one job's edge moves the draw by much of the band. Three rules that suit a fine wobble fail there:
 //
 //   - A band that is centred on the jobs' mean draw has no room for even one more of them to compute, so it holds them
-//     near their floors for good. The anchor is raised until it has that room, and ballast makes up the mean.
+//     near their floors for good. The anchor is raised until it has room for them, and ballast makes up the mean.
 //   - A band rises only as its lows do. A coarse feeder's draw is at the fill in every cycle, and needs most of
 //     that ballast anyway, so while it climbs it is filled nearly to the top.
 //   - One job's delay would break the budget, so none is served. See [Feeder.deferred].
@@ -23,6 +26,8 @@ const (
 	coarseClimbFrom      = 0.1
 	// Dips can hold a coarse band short of its anchor, so it is filled higher by shortfallGain times what it lacks.
 	shortfallGain = 2
+	// A coarse band has room for edgesTogether of the feeder's own U over the jobs' mean draw.
+	edgesTogether = 1.15
 	// largestDelayed is the largest edge, as a part of the site's budget, with which delays are served.
 	largestDelayed = 0.5
 )
@@ -43,7 +48,9 @@ func (r *round) coarseness() float64 {
 
 // withRoomForAnEdge returns the anchor of jobs that have a mean draw, and that draw crest when they all compute.
 func (r *round) withRoomForAnEdge(mean, crest float64) float64 {
-	return max(mean, min(mean+r.edge(), crest)-topOverAnchor*r.width)
+	// The edges of N jobs add up to √N times one. A band that is narrower than that would cut off most of their crests.
+	together := max(edgesTogether*math.Sqrt(r.edge()*r.swings), r.edge())
+	return max(mean, min(mean+mix(r.edge(), together, r.coarseness()), crest)-topOverAnchor*r.width)
 }
 
 // shortfall returns how far the top has yet to climb.

@@ -117,7 +117,7 @@ func (f *Feeder) hold(r *round) (least, ebb, ebbBeneath float64) {
 	over := max(jobs+burning-r.limit, min(r.replacing-afforded, burning))
 	speed := max(over, 0) / settleS
 	if burning > missing { // or the fill would have to burn what this gave up
-		speed += ebbUse * r.width / Window.Seconds()
+		speed += ebbUse * r.shownWidth() / Window.Seconds()
 	}
 	margin := (topUpMargin + (1-cmp.Or(r.Part, 1))*sharedDip/site.SwingUnits) * r.width
 	if short := missing + margin - burning; short > 0 {
@@ -150,6 +150,9 @@ func (f *Feeder) hold(r *round) (least, ebb, ebbBeneath float64) {
 	}
 	return max(least, 0), speed / max(burning, 1), ebbBeneath
 }
+
+// shownWidth returns the feeder's part of 3 U. The band's width can be more, since it gives some room to jobs that have shown no swing.
+func (r *round) shownWidth() float64 { return cmp.Or(r.Part, 1) * Budget(0, r.squares+r.Squares) }
 
 // deepFall reports whether a fall that needs so much ballast is to be held.
 func (r *round) deepFall(watts float64) bool {

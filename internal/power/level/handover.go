@@ -2,6 +2,7 @@ package level
 
 import (
 	"cmp"
+	"math"
 
 	"splay/internal/base/site"
 )
@@ -22,12 +23,14 @@ const (
 	handOverMargin = 0.25
 	// Jobs become outsize as their span from floor to peak goes from outsizeFrom to outsizeAt of the budget.
 	outsizeFrom, outsizeAt = 0.3, 0.6
-	// endsTogether is how many of those may end in one instant, and fall by deepestFall between them.
-	endsTogether = 2
+	// As many of those as run may end in one instant, from fewestEnds to mostEnds, and fall by deepestFall between them.
+	fewestEnds, mostEnds = 2, 4
 	// Their draw is held over the bottom by fillMargin of the swing that is filled, up to mostFillMargin of the budget.
 	fillMargin, mostFillMargin = 0.3, 0.35
 	// That leaves at least leastWindow of it under the top.
 	leastWindow = 0.3
+	// While ballast replaces such jobs, the band's bottom is higher by endsMargin of the budget.
+	endsMargin = 0.25
 )
 
 // outsize goes from 0 to 1 as the jobs become outsize, by a mean that is weighted by their sizes. It is 0 under the default budget.
@@ -42,13 +45,29 @@ func (r *round) outsize() float64 {
 
 // deepest returns Offer.Deepest.
 func (r *round) deepest() float64 {
-	return mix(deepestFall, deepestFall/endsTogether, r.outsize()) * float64(r.Limit)
+	together := clamp(math.Round(r.jobs/cmp.Or(r.Part, 1)), fewestEnds, mostEnds)
+	return mix(deepestFall, deepestFall/together, r.outsize()) * float64(r.Limit)
 }
 
 // bottomForEnds returns the bottom to hold under a fill. It is over the window's, since jobs may end just as others rest.
 func (r *round) bottomForEnds(w *window, fill float64) float64 {
 	margin := r.outsize() * min(fillMargin*fill*r.draw.all, mostFillMargin*r.width)
 	return max(w.bottom, min(w.bottom+margin, w.top-leastWindow*r.width))
+}
+
+// ends remembers outsize jobs for as long as their draw is in the window.
+type ends struct{ outsize, seconds float64 }
+
+// margin returns by how much the band's bottom is raised, for the dips that slow accelerators leave as such jobs end together.
+func (e *ends) margin(r *round) float64 {
+	e.seconds += r.elapsed
+	if r.outsize() >= e.outsize || e.seconds > Window.Seconds() {
+		*e = ends{outsize: r.outsize()}
+	}
+	if r.idleBallast == 0 && r.keptDraw == 0 {
+		return 0
+	}
+	return endsMargin * e.outsize * r.width
 }
 
 // handingOver returns the ballast of the accelerators that stand in for large jobs. It is 0 under the default

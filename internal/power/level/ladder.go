@@ -14,15 +14,23 @@ const (
 	ladderAhead = 2
 	// A job is lifted from −MostShift to MostShift as Offer.Ladder passes it by rungWidth.
 	rungWidth = 0.04
+	// It is given up if those that it has lifted swing by under ladderPays of the way from floor to peak.
+	ladderPays = 0.15
 )
+
+// bared is the jobs on the ladder that have shown their whole swings, with sums as in fleet.
+type bared struct{ jobs, squares, spans float64 }
 
 // ladder returns Offer.Ladder.
 func (f *Feeder) ladder(r *round) float32 {
 	was, step := float64(f.offer.Ladder), r.elapsed/ladderTakesS
 	hidden := was > 0 || r.shownJobs < r.jobs/2 && f.anchor.afforded-f.band.top > ladderFrom*r.width
 	climbs := f.band.climbing && r.Limit == 0 && !r.Free && !r.returning() && f.band.sinceStart > Window.Seconds()
+	// Swings that hardly widen the band would leave a few jobs at the flat tops of their curves, and the rest at their floors.
+	gentle := r.bared.jobs >= ladderAhead && r.bared.squares < ladderPays*ladderPays*r.bared.spans
+	f.ladderFailed = f.band.climbing && (f.ladderFailed || gentle)
 	switch {
-	case !hidden || !climbs:
+	case !hidden || !climbs || f.ladderFailed:
 		step = -step
 	case r.lifted >= ladderAhead:
 		step = 0

@@ -61,6 +61,7 @@ func (f *Feeder) plan(now mono.Time, books Books) {
 		return
 	}
 	f.age += elapsed
+	s.assumed = f.flat.follow(&s.fleet, elapsed)
 	reserve := s.hold.reserve()
 	f.reserve = site.Watts(reserve)
 	f.meanReserve += (reserve - f.meanReserve) * elapsed / 2

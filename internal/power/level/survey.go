@@ -1,6 +1,7 @@
 package level
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -58,8 +59,13 @@ type fleet struct {
 	localSquares           float64 // the part of squares from jobs that are not striped
 	jobs, shownJobs        float64 // as in Summary
 	lifted                 float64 // the jobs that are on the ladder, and have yet to show their whole swings
+	bared                  bared   // the others on it
 	plainlySwinging        bool    // as in Summary
 	swinging               bool    // as in Summary
+
+	flat flat
+	// assumed, unless it is 0, is the part of spans that squares is taken to be while few jobs have shown a swing.
+	assumed float64
 }
 
 // capacity is what some accelerators draw when idle, and the sums of their lowest and highest limits.
@@ -193,11 +199,13 @@ func (f *fleet) addSizes(b *bid) {
 	}
 	f.undrawn += n * float64(b.Undrawn)
 	f.swings += n * seen
-	f.swinging = f.swinging || seen > noiseSwing*span
+	f.swinging = f.swinging || seen > noiseSwing*span || b.Faint > 0
 	f.plainlySwinging = f.plainlySwinging || seen > plainSwing*span
-	f.squares += size * seen * seen
+	known := cmp.Or(seen, float64(b.Faint))
+	f.squares += size * known * known
 	f.largestSwing = max(f.largestSwing, float64(b.Size)*seen)
 	f.spans += size * span * span
+	f.flat.add(b)
 	job := n / max(float64(b.Size), 1)
 	if f.jobs += job; seen > 0 {
 		f.shownJobs += job
@@ -207,6 +215,8 @@ func (f *fleet) addSizes(b *bid) {
 	}
 	if b.Probe > MostShift/2 && b.Hidden > 0 {
 		f.lifted += job
+	} else if b.Probe > MostShift/2 {
+		f.bared = bared{f.bared.jobs + job, f.bared.squares + size*seen*seen, f.bared.spans + size*span*span}
 	}
 	if !b.striped {
 		f.localSquares += size * seen * seen
@@ -217,7 +227,7 @@ func (f *fleet) addSizes(b *bid) {
 // outweigh all the jobs that are known, and the site would pass for one that is filling from empty.
 func (f *fleet) startSquares(shown float64) float64 {
 	known := clamp((max(f.shownSpans/max(f.spans, 1), shown)-fewShown)/(mostShown-fewShown), 0, 1)
-	return max(f.squares+f.hiddenSquares, f.spans*mix(1, faintestSwing*faintestSwing, known))
+	return max(f.squares+f.hiddenSquares, f.spans*mix(cmp.Or(f.assumed, 1), faintestSwing*faintestSwing, known))
 }
 
 // chance returns three standard deviations of the draw of jobs that are out of step, at the most.
