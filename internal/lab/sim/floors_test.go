@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"os"
 	"testing"
-
-	"splay/test/openbug"
 )
 
 // The site's nameplate is 1.79 times its cap, and its floors fill the cap at 1.83.
@@ -61,9 +59,12 @@ func TestAFewSilentNodesDoNotEndTheLoansOfADenseSite(t *testing.T) {
 func TestManySilentNodesDoNotEndTheLoansOfADenseSite(t *testing.T) {
 	t.Parallel()
 	const peaksW = 10 * 8600
-	swingW := 0.0
-	for seed := 1; seed <= 10 && swingW <= peaksW; seed++ {
-		swingW = judgedButForTheSwing(t, onLentFloors(seed, 2, 10, `{"at_s": 90, "do": "isolate", "target": "nodes:10", "for_s": 5}`)).SwingW
+	for seed := 1; seed <= 10; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			got := keepsAllButTheSwing(t, onLentFloors(seed, 2, 10, `{"at_s": 90, "do": "isolate", "target": "nodes:10", "for_s": 5}`))
+			if got.SwingW > peaksW {
+				t.Errorf("the draw swung by %.0f W", got.SwingW)
+			}
+		})
 	}
-	openbug.Expect(t, "a dense feeder loses its loans when a tenth of its nodes fall silent", swingW > peaksW, "the draw swung by %.0f W", swingW)
 }

@@ -192,7 +192,7 @@ func (f *feeder) renewCover(now mono.Time, r *roll) {
 	case running && r.owed-r.lent > max(r.overEqual, 0):
 		f.ledger.Save(now, 0)
 	case running && r.spared > 0:
-		f.saveBesideFloors(now, r.owed)
+		f.saveBesideFloors(now, r)
 	default:
 		f.ledger.Save(now, r.owed)
 	}

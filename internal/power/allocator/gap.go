@@ -57,15 +57,21 @@ func (n *node) recalls() site.Watts {
 	return min(n.spare, n.gap/recallSteps)
 }
 
+// A feeder that saves beside floors aims past what the missing pledges cost by that over oversave.
+const oversave = 2
+
 // saveBesideFloors saves up for a cover on a feeder whose nodes lend their floors, while the last cover still runs.
 //
 // Each missing pledge costs a whole gap there, which is more than the jobs' own edges hand back in time. So the leveller is told to
 // lower their limits for it. The recalled watts are not saved, and go only to floors. Without them more nodes would
 // stop pledging, each of which adds its gap to what is owed, and the savings would never catch up.
-func (f *feeder) saveBesideFloors(now mono.Time, owed site.Watts) {
+//
+// The last cover leaves time to lower the limits only once, and a level that is aimed at the very watts that are missing
+// frees fewer: limits are rounded, and nodes put off slight changes. So it aims for more than the missing pledges cost.
+func (f *feeder) saveBesideFloors(now mono.Time, r *roll) {
 	pools := f.ledger.Pools()
-	f.ledger.Save(now, min(owed, pools-f.recalled))
-	f.deficit = max(owed-pools, 0)
+	f.ledger.Save(now, min(r.owed, pools-f.recalled))
+	f.deficit = max(r.owed+(r.owed-r.lent)/oversave-pools, 0)
 	f.recalled += f.deficit
 }
 
