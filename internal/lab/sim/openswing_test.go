@@ -119,9 +119,10 @@ func TestRestartedAgentsFillAStallThatBeganBeforeThem(t *testing.T) {
 }
 
 func TestASlowSweepOnManySmallFeedersKeepsTheSwing(t *testing.T) {
-	stillBreaksOnSomeSeed(t, "no small feeder can tell its part of a dip from chance", seeded(`{"duration_s": 125, "settle_s": 45,
+	site := seeded(`{"duration_s": 125, "settle_s": 45,
 		"site": {"cap_w": 640000, "nodes": 40, "accelerators_per_node": 8, "feeders": 20},
-		"jobs": [{"name": "a", "count": 160, "accelerators": 2, "period_s": 20, "duty": 0.7, "start": "locked"}]}`))
+		"jobs": [{"name": "a", "count": 160, "accelerators": 2, "period_s": 20, "duty": 0.7, "start": "locked"}]}`)
+	keepsThreeU(t, map[string]string{"seed 1": site(1), "seed 2": site(2), "seed 3": site(3)})
 }
 
 func TestHundredsOfJobsThatEndInOneInstantKeepTheSwing(t *testing.T) {

@@ -47,6 +47,8 @@ func (g *Governor) Steering(now site.Time, feeders int, siteCap site.Watts) []le
 		// Jobs that a limit holds down in both phases show no swing at all.
 		Steepest: site.Watts(level.SteepestStep * max(budget, g.widestBudget()/4)),
 	}
+	// Feeders that dip together still reach their extremes a moment apart, so a part of a deep dip seems to cancel. None of it does.
+	all.Apart *= all.Steady
 	if now.Sub(g.feeders.total().At) > apartFor {
 		all.Apart, all.Steady = 0, 0
 	}
