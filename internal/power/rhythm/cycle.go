@@ -123,10 +123,20 @@ func (c *cycle) cross(v verdict) {
 	case !c.whole || seconds <= 0 || c.obscured && c.misread(seconds):
 	case c.phase == computing:
 		c.learnCompute(seconds, (c.blur+blur)/(seconds*seconds))
-	case c.rests.learn(max(seconds-c.waited, seconds/100), c.blur+blur) && c.confidence >= 0 && !c.work.strayed:
-		c.confidence = min(c.confidence+1, mostConfidence)
+	default:
+		c.learnQuiet(edge, c.blur+blur)
 	}
 	c.begin(v.computing, edge, blur, c.phase != unseen)
+}
+
+// learnQuiet takes a quiet phase that lasted until end, whose length has that variance.
+func (c *cycle) learnQuiet(end, variance float64) {
+	seconds := end - c.since
+	fits := c.rests.learn(max(seconds-c.waited, seconds/100), variance)
+	c.rests.date(end-c.waited, c.started)
+	if fits && c.confidence >= 0 && !c.work.strayed {
+		c.confidence = min(c.confidence+1, mostConfidence)
+	}
 }
 
 // misread reports whether the phase, had it lasted so long, is too far from the usual to be one phase.

@@ -99,6 +99,9 @@ func (e *Estimator) describe(c *cycle, clock *site.Clock, m *Model) {
 		m.Step, m.Pause = r.step, duration(r.long.mean-r.exchange.mean)
 		m.Watched = duration(float64(r.before+r.step+2)*(c.length+r.exchange.mean)) + m.Pause
 	}
+	if m.Pause != 0 {
+		m.Resumed = clock.Site(e.instant(r.resumed))
+	}
 }
 
 // Speed is the speed, from 0 to 1, at which the task is expected to compute under

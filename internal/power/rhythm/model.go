@@ -31,6 +31,8 @@ type Model struct {
 	// many compute phases had passed by then since the last long pause.
 	Start site.Time `wire:"7"`
 	Step  int       `wire:"8"`
+	// Resumed is when that pause ended. Delays move Start, so it cannot be worked out from Step. An older node leaves it 0.
+	Resumed site.Time `wire:"12"`
 
 	// High is the most, and Low the least, that one accelerator has lately been
 	// seen to draw, noise aside. High − Low never overstates the natural swing.

@@ -29,6 +29,8 @@ type rests struct {
 	interval int // how far apart the last two long ones were
 	before   int // quiet phases before the first long one
 
+	resumed float64 // when the last long one ended
+
 	missed   int     // quiet phases since the last that fitted the exchange,
 	shortest float64 // and the shortest of them
 
@@ -109,6 +111,16 @@ func (r *rests) learn(sample, variance float64) bool {
 	return false
 }
 
+// date takes the ends of the quiet phase that has just been learnt, and of the one before it.
+func (r *rests) date(ended, earlier float64) {
+	switch {
+	case r.step == 0:
+		r.resumed = ended
+	case r.step == 1 && r.resumed == 0: // only this one showed that the first was long
+		r.resumed = earlier
+	}
+}
+
 // miss counts a quiet phase that is not the exchange, and reports whether there
 // have been more in a row than pauses and a jolt can explain.
 func (r *rests) miss(sample float64) bool {
@@ -145,7 +157,7 @@ func (r *rests) strayed(sample, variance float64) {
 	repeated := r.oddAge > 0 && math.Abs(sample-r.odd) <= tolerance(math.Sqrt(2*variance), sample, 2)
 	switch shorter := sample < r.exchange.mean; {
 	case shorter && r.exchange.samples == 1: // the only one seen was a long one
-		r.long, r.step, r.every, r.interval = r.exchange, 1, 0, 0
+		r.long, r.step, r.every, r.interval, r.resumed = r.exchange, 1, 0, 0, 0
 		r.exchange.restart(sample, variance)
 	case repeated && (r.oddAge == 2 || shorter && r.oddAge <= 4):
 		*r = rests{jitter: r.jitter}

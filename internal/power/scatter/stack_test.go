@@ -61,6 +61,33 @@ func TestAStallIsNoRecurringPause(t *testing.T) {
 	}
 }
 
+// The delays that undo a stall's lock have moved the jobs' cycles by the time that the next leader first hears of it.
+func TestANewLeaderTakesNoPastStallForCheckpoints(t *testing.T) {
+	t.Parallel()
+	s, err := scenario.Parse([]byte(`{
+		"duration_s": 165, "site": {"cap_w": 140000, "nodes": 8, "accelerators_per_node": 8},
+		"jobs": [{"name": "j", "count": 64, "accelerators": 1, "period_s": 3, "duty": 0.7}],
+		"events": [{"at_s": 50, "do": "stall", "for_s": 12}, {"at_s": 86, "do": "kill", "target": "leader", "for_s": 2},
+			{"at_s": 108, "do": "stall", "for_s": 12}, {"at_s": 144, "do": "kill", "target": "leader", "for_s": 2}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	w, err := sim.New(s, sim.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.RunUntil(s.Duration())
+	news, _ := w.Controller(w.Leader()).SiteNews()
+	for _, c := range news.Coherence.Cohorts {
+		if c.Period > 20*time.Second && c.Jobs >= 5 {
+			t.Errorf("%d jobs are shown with a period of %v", c.Jobs, c.Period)
+		}
+	}
+	if each := news.Coherence.Delayed / 64; news.Coherence.Rhythmic < 60 || each > time.Second {
+		t.Errorf("the new leader knows the rhythms of %d jobs, and has delayed each by %v", news.Coherence.Rhythmic, each)
+	}
+}
+
 func TestALockThatNoSensorResolvesIsBroken(t *testing.T) {
 	got := judge(t, `{
 		"duration_s": 105, "settle_s": 45,

@@ -1,6 +1,7 @@
 package scatter
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -30,7 +31,8 @@ func (j *job) notePause(next *rhythm.Model) {
 	case next.Pause == 0:
 		j.resumed, j.stalled = 0, false
 	case j.resumed == 0 || next.Step < j.step:
-		j.resumed, j.stalled = next.Start.Add(-time.Duration(next.Step)*(next.Compute+next.Exchange)), false
+		// The second is for an older node, and is right only until the job is delayed.
+		j.resumed, j.stalled = cmp.Or(next.Resumed, next.Start.Add(-time.Duration(next.Step)*(next.Compute+next.Exchange))), false
 	}
 	if next.Known {
 		j.step = next.Step
