@@ -1,9 +1,13 @@
-# Open: a new leader takes a past stall for checkpoints
+# A new leader took a past stall for the jobs' own checkpoints
 
-**Who found it.** An independent tester (a model), on real processes, in three runs of three with an election and in neither of two without.
+**Found by** an independent tester (a model), on real processes.
 
-**How it showed.** A scattered sweep of 64 jobs with a cycle of 3 s stalled for 12 s, and the leader changed 24 s later. 41 jobs then got one delay of up to 22 s, on a credit of 9 s.
+**How it showed.** A scattered sweep of 64 jobs with a cycle of 3 s stalled for 12 s, and the leader changed some cycles later. The new one delayed 41 of the jobs by up to 22 s, on a credit of 9 s. After a second stall it showed a cohort with a period of 65 s.
 
-**The likely cause** is that a new leader works out when each pause ended from the job's latest start and its count of cycles. That leaves out the delays since, so the ends look staggered, as those of checkpoints are.
+**Cause.** A stall is told from checkpoints by its ends, which come together. The leader worked out each job's end from its latest start and the cycles since. That is right in the first report after the stall. But the stall's lock is then scattered, so a leader that first heard of it later saw ends as far apart as those delays.
 
-**Tried.** The node was made to report when the pause ended, in a new field of `rhythm.Model`, for a leader that first sees the pause some cycles later. The tests of scattering passed. But a simulated site with two stalls of 20 s and an election did not show the bug even without that change, so it was not kept. The bug may need a swing that has passed its budget.
+**Fix.** A node notes when the long pause ended, and says so in each report. An older node says nothing, and is judged as before.
+
+**Cost.** A job's report has one more field while it has a pause to tell of.
+
+**Test.** `TestANewLeaderTakesNoPastStallForCheckpoints` in `internal/power/scatter`, which was seen to fail without the fix.
