@@ -119,8 +119,8 @@ func (c census) growthBy(own openFiles, last census, smallFiles map[string]bool)
 		switch grown := room - last.large[id]; {
 		case !large:
 			hasSmall = true
-			if len(smallFiles) < manySmallFiles {
-				smallFiles[file.Name()] = true
+			if name, err := os.Readlink(linkTo(file)); err == nil && len(smallFiles) < manySmallFiles {
+				smallFiles[name] = true
 			}
 		case grown <= 0:
 		case hasUnwritten(file, room):
@@ -137,7 +137,7 @@ func (c census) growthBy(own openFiles, last census, smallFiles map[string]bool)
 
 // hasUnwritten reports whether well under a file's room holds data, as after fallocate.
 func hasUnwritten(pinned *os.File, room int64) bool {
-	file, err := os.OpenFile(fmt.Sprint("/proc/self/fd/", pinned.Fd()), os.O_RDONLY|unix.O_NONBLOCK, 0)
+	file, err := os.OpenFile(linkTo(pinned), os.O_RDONLY|unix.O_NONBLOCK, 0)
 	if err != nil {
 		return false
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 // openFiles are those of a home that the task has been seen to have open for writing. Each is
-// held until they are closed, so that no other task's file is given its number meanwhile.
+// held until they are closed or it is deleted, so that no other task's file is given its number meanwhile.
 type openFiles map[inode]*os.File
 
 func (o openFiles) close() {
@@ -21,6 +21,19 @@ func (o openFiles) close() {
 		file.Close()
 	}
 }
+
+// dropDeleted lets go of the files that have no name left, which would keep their room.
+func (o openFiles) dropDeleted() {
+	for id, file := range o {
+		if info, err := file.Stat(); err != nil || info.Sys().(*syscall.Stat_t).Nlink == 0 {
+			file.Close()
+			delete(o, id)
+		}
+	}
+}
+
+// linkTo returns a link to a held file, which follows it if it is renamed.
+func linkTo(held *os.File) string { return fmt.Sprint("/proc/self/fd/", held.Fd()) }
 
 // watch looks often for some time, since a loop of short writers has no file open at most looks.
 func (o openFiles) watch(home string, span time.Duration) {
@@ -31,6 +44,7 @@ func (o openFiles) watch(home string, span time.Duration) {
 
 // look adds the files that some processes have open now, and returns them.
 func (o openFiles) look(home string, pids []int) (found []fs.FileInfo) {
+	o.dropDeleted()
 	home, err := filepath.EvalSymlinks(home)
 	if err != nil {
 		return nil
