@@ -56,6 +56,7 @@ type gate struct {
 	stepped int // checks until slowed may change again
 	eased   int // checks in a row that found neither congestion nor a late request
 	slowed  int // how many of its feeders are to ask at [lease.RestingPace]
+	lull    int // like eased, but a stall ends it only while an overload stands
 	age     int // checks since this overload first had a feeder slowed, or 0
 
 	strangers strangers
@@ -146,16 +147,18 @@ func (g *gate) patience() time.Duration {
 // check judges the requests since the last check, and sets the terms until the next. The Host is the primary of so many feeders.
 func (g *gate) check(feeders int) {
 	g.setPace()
-	g.stepped, g.eased = max(g.stepped-1, 0), g.eased+1
+	g.stepped, g.eased, g.lull = max(g.stepped-1, 0), g.eased+1, g.lull+1
 	if g.congested || g.late > 0 {
-		g.eased = 0
+		if g.eased = 0; g.least > 0 {
+			g.lull = 0
+		}
 	}
-	if g.eased >= longestLull {
+	if g.lull >= longestLull {
 		g.age = 0
 	} else if g.age > 0 || g.slowed > 0 {
 		g.age++
 	}
-	over := 2*g.eased >= g.age
+	over := 2*g.lull >= g.age
 	switch {
 	case g.pace == 0 && over:
 		g.slowed--

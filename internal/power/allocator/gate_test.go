@@ -76,3 +76,16 @@ func TestAnOverloadThatReturnsKeepsItsFeedersRestingThroughTheNextLull(t *testin
 		}
 	}
 }
+
+func TestRareStallsDoNotKeepFeedersRestingAfterAnOverload(t *testing.T) {
+	var g gate
+	g.run(time.Minute, 2*standingWait)
+	for range 5 {
+		g.run(15*time.Second, 0)
+		g.late = 50
+		g.run(150*ms, 2*standingWait)
+	}
+	if g.slowed != 0 {
+		t.Errorf("%d feeders are still slowed", g.slowed)
+	}
+}
