@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -87,5 +88,19 @@ func TestAnInterruptedWaitBlamesNoController(t *testing.T) {
 	}}
 	if _, err := dial(t, time.Minute, sound.start(t, cluster)).Wait(ctx, 1); err == nil || err.Error() != context.Canceled.Error() {
 		t.Errorf("the error is %v", err)
+	}
+}
+
+func TestAnInterruptedChangeOrBackupBlamesNoController(t *testing.T) {
+	ctx, interrupt := context.WithCancel(t.Context())
+	interrupt()
+	sound := fake{behave: hangs}
+	c := dial(t, time.Minute, sound.start(t, cluster))
+	_, changeErr := c.SetCap(ctx, &pb.SetCapRequest{})
+	_, backupErr := c.Backup(ctx, &pb.BackupRequest{})
+	for _, err := range []error{changeErr, backupErr} {
+		if err == nil || strings.Contains(err.Error(), "no controller answered") {
+			t.Errorf("the error is %v", err)
+		}
 	}
 }

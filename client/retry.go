@@ -307,10 +307,11 @@ func (h *history) verdict() *Error {
 	return &verdict
 }
 
-// verdictFor is [history.verdict], but blames no controller for a read that its caller has cancelled.
+// verdictFor is [history.verdict], but blames no controller for a call that its caller has cancelled.
+// A change keeps what a controller has said of it.
 func (h *history) verdictFor(caller context.Context) *Error {
 	verdict := h.verdict()
-	if !h.changes && Temporary(verdict) && errors.Is(caller.Err(), context.Canceled) {
+	if (!h.changes || !verdict.answered) && Temporary(verdict) && errors.Is(caller.Err(), context.Canceled) {
 		verdict.Message = context.Canceled.Error()
 	}
 	return verdict

@@ -127,7 +127,7 @@ func (p *pool) begin(ctx context.Context, spec connect.Spec, request any, like p
 			return o, nil
 		}
 		if !Temporary(history.best) || history.astray() || !wait.For(trying, lastPause) {
-			return nil, history.verdict()
+			return nil, history.verdictFor(ctx)
 		}
 	}
 }

@@ -4,6 +4,6 @@
 
 **Cause.** The client hangs up in the same way when its caller gives up as when its time is over, and worded both as an outage.
 
-**Fix.** Any read that its caller cancels now says that it was interrupted. A change keeps its wording, since it has been given time to finish.
+**Fix.** Any call that its caller cancels now says that it was interrupted. A change keeps what a controller has said of it, and whether its outcome is unknown. The first fix took only plain reads, and a second tester (a model) showed the same words for backups and changes.
 
-**Test.** `TestAnInterruptedWaitBlamesNoController`.
+**Tests.** `TestAnInterruptedWaitBlamesNoController` and `TestAnInterruptedChangeOrBackupBlamesNoController`.
