@@ -6,6 +6,8 @@
 
 **Fix.** On an empty site the width depends only on the operator's limits, so the state now works it out by the same formula. Such a job is refused as it is submitted. One that was queued before the site was sealed fails after the usual day of grace. The verdict now accepts that refusal, and calls the wait a breach unless the cap has been lowered.
 
-**Cost.** The formula takes every accelerator to be of the cheapest kind, so on a mixed site a job near the edge can still wait.
+**A second fault.** The first fix added up the feeders' widths, as if any job could be split at will. An independent tester (a model) showed a job of 8 that waited for ever where one of 14 ran. The widths now make a supply like any other, into which the job is packed in its shape, on the nodes that it could use. `TestAJobThatNoOneFeedersCorridorCarriesIsRefused` shows that.
+
+**Cost.** A submission to a sealed site packs the job once more. A job of several segments, or one that takes more nodes than it lists, is packed as if it could go anywhere, so it is never refused wrongly.
 
 **Test.** `TestAJobWhoseLoansNeverFitTheCorridorIsRefusedAndAnyOtherStarts`, which is simulated.

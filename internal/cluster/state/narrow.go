@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"slices"
 
 	"splay/internal/base/site"
@@ -37,9 +38,8 @@ func (s *State) beyondCorridor(d Demand) *Refusal {
 	for _, limit := range s.Limits() {
 		bounds = append(bounds, limit.Bound())
 	}
-	size, each := site.Watts(d.Accelerators), s.total.LeastFull/site.Watts(s.total.Accelerators)
 	// Overshoot takes at most half of a bound that is kept, so most jobs need no look at every node.
-	if len(bounds) == 0 || size*each <= s.carriedAlone(corridor.Lendable(bounds, corridor.Narrowest(bounds)/2)) {
+	if len(bounds) == 0 || s.carries(d, s.carriedAlone(corridor.Lendable(bounds, corridor.Narrowest(bounds)/2))) {
 		return nil
 	}
 	narrowest := s.NarrowestCorridor()
@@ -47,21 +47,49 @@ func (s *State) beyondCorridor(d Demand) *Refusal {
 	if len(bounds) == 0 {
 		return nil
 	}
-	for node := range s.Nodes(0) {
-		if node.Hardware.Accelerators > 0 {
-			each = min(each, s.LeastWatts(&node.Hardware))
-		}
-	}
-	most := s.carriedAlone(corridor.Lendable(bounds, narrowest/2))
-	if size*each <= most {
+	carried := s.carriedAlone(corridor.Lendable(bounds, narrowest/2))
+	if s.carries(d, carried) || !s.carries(d, s.whenEmptyAndSound(nil)) {
 		return nil
 	}
-	return refuse(NeverFits, "the job needs %d accelerators, and the site's corridor has the width to power %d at %.0f%% of peak even with no other job; "+
-		"an operator can widen its limits with `splay swing`, or lower the least level", d.Accelerators, int(most/each), 100*s.head.Least)
+	carried.Lots = s.supply(d.Allows).Lots
+	most := "them in that shape"
+	if _, short := carried.fill(d.Accelerators); short > 0 {
+		most = fmt.Sprint(d.Accelerators - short)
+	}
+	return refuse(NeverFits, "the job needs %d accelerators, and the site's corridor has the width to power %s at %.0f%% of peak even with no other job; "+
+		"an operator can widen its limits with `splay swing`, or lower the least level", d.Accelerators, most, 100*s.head.Least)
+}
+
+// carries reports whether the watts of a supply could power a job in its shape, on the nodes that it could use.
+func (s *State) carries(d Demand, watts Supply) bool {
+	layouts := []Layout{{}}
+	if d.Shape == Even {
+		layouts = s.Layouts(d)
+	}
+	listed, _ := s.NodesIn(d.NodeList)
+	return slices.ContainsFunc(layouts, func(layout Layout) bool {
+		d := d
+		if len(listed) < layout.Nodes { // it takes others too
+			d.NodeList = ""
+		}
+		packs := func(lots []Lot) bool {
+			watts.Lots = lots
+			return watts.Pack(d.Accelerators, layout) != nil
+		}
+		if d.Within == NoTier || d.SegmentOf(layout.Nodes) != layout.Nodes {
+			return packs(s.lotsFor(d, layout, 0))
+		}
+		for kinds := range s.domainsFor(d, d.Within) {
+			if packs(s.lotsOf(kinds, d, layout, 0)) {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 // carriedAlone returns the most that a job may need above the floors of an empty site, whose corridor can lend some watts.
-func (s *State) carriedAlone(lendable site.Watts) site.Watts {
+func (s *State) carriedAlone(lendable site.Watts) Supply {
 	under := func(limit Cap, watts site.Watts) site.Watts {
 		tally := s.Under(limit)
 		if watts == 0 || watts-tally.Floors >= tally.LeastFull || tally.LeastFull <= 0 {
@@ -69,9 +97,9 @@ func (s *State) carriedAlone(lendable site.Watts) site.Watts {
 		}
 		return s.WithinCorridor(limit, lendable, watts-tally.Floors, tally.LeastFull)
 	}
-	var feeders site.Watts
+	carried := Supply{Site: under(WholeSite, s.head.Book.Cap)}
 	for id := range s.feeders {
-		feeders += under(Cap(id), s.head.Book.Feeders[id].Cap)
+		carried.Feeders = append(carried.Feeders, under(Cap(id), s.head.Book.Feeders[id].Cap))
 	}
-	return min(feeders, under(WholeSite, s.head.Book.Cap))
+	return carried
 }

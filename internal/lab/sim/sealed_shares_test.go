@@ -97,3 +97,26 @@ func TestAJobWhoseLoansNeverFitTheCorridorIsRefusedAndAnyOtherStarts(t *testing.
 		}
 	}
 }
+
+// The two feeders' widths together carry any of these jobs, but an even one takes its node from one of them.
+func TestAJobThatNoOneFeedersCorridorCarriesIsRefused(t *testing.T) {
+	t.Parallel()
+	var refused, started int
+	for _, even := range []bool{true, false} {
+		for size := 2; size <= 8; size++ {
+			w := begin(t, 190, `{"duration_s": 200, "site": {"cap_w": 64000, "feeder_cap_w": 11600, "nodes": 4, "accelerators_per_node": 8, "feeders": 2, "swing_w": 2000, "swing_seal": "on"},
+				"jobs": [{"name": "a", "count": 1, "accelerators": %d, "submit_s": 5, "even": %v}]}`, size, even)
+			switch job := w.Controller(w.Leader()).State().Job(w.JobID(0)); {
+			case job == nil:
+				refused++
+			case job.State == state.Queued:
+				t.Errorf("a job of %d waits, which is even: %v", size, even)
+			default:
+				started++
+			}
+		}
+	}
+	if refused == 0 || started < 7 {
+		t.Errorf("%d were refused, and %d started", refused, started)
+	}
+}
