@@ -97,7 +97,7 @@ func TestAnInterruptedChangeOrBackupBlamesNoController(t *testing.T) {
 	sound := fake{behave: hangs}
 	c := dial(t, time.Minute, sound.start(t, cluster))
 	_, changeErr := c.SetCap(ctx, &pb.SetCapRequest{})
-	_, backupErr := c.Backup(ctx, &pb.BackupRequest{})
+	_, backupErr := must(c.Backup(ctx, &pb.BackupRequest{})).Receive()
 	for _, err := range []error{changeErr, backupErr} {
 		if err == nil || strings.Contains(err.Error(), "no controller answered") {
 			t.Errorf("the error is %v", err)
