@@ -31,3 +31,20 @@ func TestANewLeaderListsNoNodeAsDownThatItHasYetToHear(t *testing.T) {
 		t.Errorf("the node is %v", node)
 	}
 }
+
+func TestAListOfNodesDoesNotWaitForANewLeaderToGiveUpOnOne(t *testing.T) {
+	s := start(t)
+	old := s.Leader()
+	var looksWhileListening atomic.Int32
+	s.BeforeEachLook(func(now mono.Time, c *controller.Controller) {
+		if c.Listening(now) {
+			looksWhileListening.Add(1)
+			c.News(now, allocator.News{Silent: []site.NodeID{1}})
+		}
+	})
+	must(s.Client(auth.Founder, old).StepDown(t.Context(), &pb.StepDownRequest{}))
+	must(s.Client(auth.Founder, s.Leader()).ListNodes(t.Context(), &pb.ListNodesRequest{Consistency: pb.Consistency_CONSISTENCY_STALE}))
+	if looks := looksWhileListening.Load(); looks > 15 { // one that waits looks about 40 times
+		t.Errorf("the leader looked %d times", looks)
+	}
+}

@@ -43,7 +43,7 @@ func (s *service) ListNodes(ctx context.Context, q *pb.ListNodesRequest) (*pb.Li
 	if err != nil {
 		return nil, err
 	}
-	listed, leading, err := s.withStates(ctx, nodes)
+	listed, leading, err := s.withStates(ctx, nodes, needsLeader)
 	if err != nil {
 		return nil, err
 	}
@@ -126,15 +126,17 @@ func rackIndex(replicated *state.State, node string) (index int, listed bool) {
 }
 
 // withStates gives each node its state. It also reports whether this controller leads, and so knows which are heard.
-func (s *service) withStates(ctx context.Context, nodes []*state.Node) (_ []listedNode, leading bool, _ error) {
+// Unless it must be sure, a node that a new leader has yet to hear has the state that any other controller would give.
+func (s *service) withStates(ctx context.Context, nodes []*state.Node, sure bool) (_ []listedNode, leading bool, _ error) {
 	ids := each(nodes, func(node *state.Node) site.NodeID { return node.ID }) // so that the controller's loop touches no node
-	heard, err := s.whichAreHeard(ctx, ids)
+	called, err := s.callRoll(ctx, ids, sure)
+	heard := called.heard
 	leading = heard != nil
 	listed := make([]listedNode, len(nodes))
 	for i, node := range nodes {
 		listed[i] = listedNode{node, storedState(node)}
 		switch {
-		case node.Revoked || !leading:
+		case node.Revoked || !leading || !heard[i] && called.listening:
 		case !heard[i]:
 			listed[i].state = pb.NodeState_NODE_STATE_DOWN
 		case !node.Drained:

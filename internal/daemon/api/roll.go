@@ -16,20 +16,27 @@ func lookAfterRollCall[T any](ctx context.Context, s *service, see func(mono.Tim
 	return lookAfter(ctx, s, func(now mono.Time, c *controller.Controller) time.Duration { return c.RollCall(now) }, see)
 }
 
-// whichAreHeard waits until the leader knows that of each node. It returns nil on another controller.
-func (s *service) whichAreHeard(ctx context.Context, ids []site.NodeID) ([]bool, error) {
+// A roll is what the leader knows of some nodes.
+type roll struct {
+	heard []bool
+	// listening says that the leader is too new to call any of the others silent.
+	listening bool
+}
+
+// callRoll returns the zero roll on another controller. If it must be sure, it waits until the leader knows of each node.
+func (s *service) callRoll(ctx context.Context, ids []site.NodeID, sure bool) (roll, error) {
 	const lookEvery = 50 * time.Millisecond
 	unknown := func(now mono.Time, c *controller.Controller) time.Duration {
-		if c.Listening(now) && slices.ContainsFunc(ids, func(id site.NodeID) bool { return !c.Alive(id) }) {
+		if sure && c.Listening(now) && slices.ContainsFunc(ids, func(id site.NodeID) bool { return !c.Alive(id) }) {
 			return lookEvery
 		}
 		return c.RollCall(now)
 	}
-	return lookAfter(ctx, s, unknown, func(_ mono.Time, c *controller.Controller) []bool {
+	return lookAfter(ctx, s, unknown, func(now mono.Time, c *controller.Controller) roll {
 		if !c.Leading() {
-			return nil
+			return roll{}
 		}
-		return each(ids, c.Alive)
+		return roll{each(ids, c.Alive), c.Listening(now)}
 	})
 }
 
