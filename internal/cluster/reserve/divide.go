@@ -83,8 +83,9 @@ func (o outlook) crowds() bool {
 // spreads reports whether a division has a node for each member. They may need that, as for a port of the host.
 func (o outlook) spreads(d division) bool {
 	perNode := o.claim.PerNode
+	spoilt, _ := o.spoilt()
 	return perNode == 0 || !slices.ContainsFunc(o.survey.cells, func(c *cell) bool {
-		apart := -o.spoilt(c.Pool, c.promised)
+		apart := -c.promised - spoilt[c.index]
 		for _, size := range o.stocks[c.index].free {
 			if size >= perNode {
 				apart += perNode
@@ -97,14 +98,19 @@ func (o outlook) spreads(d division) bool {
 // divide finds cells that have both accelerators and watts for up to count of the gang's. It fills those with most watts left first.
 func (o outlook) divide(count int) division {
 	free, watts := make([]int, len(o.survey.cells)), make([]site.Watts, len(o.survey.cells))
+	spoilt, _ := o.spoilt()
+	smallest := o.claim.PerNode
+	if len(o.claim.Members) > 0 { // [Members.fullest] fits those to the nodes
+		smallest = 1
+	}
 	for i, c := range o.survey.cells {
 		watts[i] = o.left(state.WholeSite)
 		for _, limit := range c.limits {
 			watts[i] = min(watts[i], o.left(limit))
 		}
-		free[i] = o.offers(c, o.claim.PerNode)
+		free[i] = o.offers(c, smallest)
 		if !o.empty {
-			free[i] -= o.spoilt(c.Pool, c.promised)
+			free[i] -= c.promised + spoilt[i]
 		}
 	}
 	cells := slices.Clone(o.survey.cells)
@@ -229,6 +235,22 @@ func (r *round) holdBack(claim *Claim) {
 func (r *round) mayPlace(claim *Claim) bool {
 	held := r.state.Reservation(claim.Gang)
 	return claim.Placing > 0 && held != nil && serves(r.state, held, claim)
+}
+
+// placeBeforeGrowing places what a gang's reservation has the watts for, if its claim has outgrown that. It reports whether that is all for this round.
+func (r *round) placeBeforeGrowing(claim *Claim) bool {
+	held := r.state.Reservation(claim.Gang)
+	if claim.Placing == 0 || held == nil || len(held.Pending) == 0 || claim.Accelerators <= state.CountOf(held.Shares) {
+		return false
+	}
+	asHeld, before := *claim, len(r.plan.Reserves)
+	asHeld.Accelerators = state.CountOf(held.Shares)
+	judged := r.place(&asHeld, held)
+	if judged.Verdict != Held && len(r.plan.Reserves) == before {
+		return false
+	}
+	r.judged[claim.Gang] = judged
+	return true
 }
 
 // place finds cells for the members that a gang's scheduler holds back, as far as there are any, and moves their part of its

@@ -55,6 +55,7 @@ type keep struct {
 type round struct {
 	*Planner
 	World
+	now   site.Time
 	state *state.State
 	plan  state.Admission
 	// spent is what has been given out so far, and kept what is kept for those who have been passed.
@@ -76,9 +77,9 @@ func (p *Planner) Plan(now site.Time, s *state.State, world World) *state.Admiss
 	p.began = cmp.Or(p.began, now)
 	p.judged, p.keeps, p.contending = map[string]Judgement{}, nil, 0
 	p.places = map[string][]state.Share{}
-	maps.DeleteFunc(p.memberSizes, func(gang string, _ []int) bool { return s.Reservation(gang) == nil })
+	maps.DeleteFunc(p.landings, func(gang string, _ landing) bool { return s.Reservation(gang) == nil })
 	p.followShortage(now, s)
-	r := &round{Planner: p, World: world, state: s, spent: state.Load{}, kept: state.Load{}, heldBack: map[string][]state.Share{}}
+	r := &round{Planner: p, World: world, now: now, state: s, spent: state.Load{}, kept: state.Load{}, heldBack: map[string][]state.Share{}}
 	r.release(now)
 	r.admitWaiting()
 	r.reserve(now)
@@ -230,6 +231,7 @@ func (r *round) reserve(now site.Time) {
 			r.paced = r.paced || r.FrontPaced
 		case r.mayPlace(t.claim):
 			r.judged[t.claim.Gang] = r.place(t.claim, r.state.Reservation(t.claim.Gang))
+		case r.placeBeforeGrowing(t.claim):
 		case r.Judge(r.state, t.claim).Verdict != Held:
 			r.judged[t.claim.Gang] = r.try(t.place, r.withLeftover(r.state, t.claim))
 		}

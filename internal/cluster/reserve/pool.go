@@ -128,9 +128,10 @@ func (o outlook) siteHasRoom(c choice) bool {
 // roomiest returns those of some regions that the gang could be kept to, and that have the accelerators for it.
 func (o outlook) roomiest(regions []region) []region {
 	rooms := map[*cell]site.Watts{}
+	byCell, byPool := o.spoilt()
 	onSite := max(o.room(state.WholeSite), 0)
 	regions = slices.DeleteFunc(slices.Clone(regions), func(in region) bool {
-		return site.Watts(o.needs)*in.cells[0].each > onSite || !slices.Contains(o.claim.Pools, in.Pool) || o.unpromised(in) < o.needs
+		return site.Watts(o.needs)*in.cells[0].each > onSite || !slices.Contains(o.claim.Pools, in.Pool) || o.unpromised(in, byCell, byPool) < o.needs
 	})
 	for _, in := range regions {
 		first := in.cells[0]
@@ -183,31 +184,20 @@ func (o outlook) takes(c *cell) int {
 	return min(o.needs, o.offers(c, 1))
 }
 
-// unpromised returns how many accelerators a region is sure to have for the gang, beside the others that are kept to it.
-func (o outlook) unpromised(in region) (count int) {
+// unpromised returns how many accelerators a region is sure to have for the gang, beside the others that are kept to it and what they may spoil.
+func (o outlook) unpromised(in region, byCell division, byPool map[Pool]int) (count int) {
 	promised := 0
 	if !in.rack {
-		promised = o.survey.unplaced[in.Pool]
+		promised = o.survey.unplaced[in.Pool] + byPool[in.Pool]
 	}
 	for _, c := range in.cells {
 		count += o.offers(c, o.claim.PerNode)
-		promised += c.promised
+		promised += c.promised + byCell[c.index]
 	}
 	if o.empty {
 		return count
 	}
-	return max(count-o.spoilt(in.Pool, promised), 0)
-}
-
-// spoilt returns how many accelerators the gang may lose to so many that are reserved in a pool.
-// Two members of 4 may land on two nodes of 8, and leave neither to a member of 8.
-func (o outlook) spoilt(in Pool, promised int) int {
-	most, own := promised, max(o.claim.PerNode, 1)
-	for _, size := range o.survey.expected[in] {
-		members, each := (promised+size-1)/size, (size+own-1)/own*own
-		most = max(most, members*each)
-	}
-	return most
+	return max(count-promised, 0)
 }
 
 // keptTo returns the choice that keeps the gang to a region. One node of a rack stands for all.
@@ -307,9 +297,7 @@ func (o outlook) within(c choice, cells []*cell) choice {
 // take plans a choice. It spends only the watts that the state will count for it.
 func (r *round) take(claim *Claim, c choice) {
 	add(r.spent, r.exactly(claim, c.shares).load)
-	if claim.PerNode > 0 && !claim.Started {
-		r.memberSizes[claim.Gang] = append(claim.Members.falling(), claim.PerNode)
-	}
+	r.noteLanding(claim)
 	r.promiseAnew(claim.Gang, c.shares)
 	r.plan.Reserves = append(r.plan.Reserves, state.Reservation{Gang: claim.Gang, Project: claim.Project, Priority: claim.Priority, Shares: c.shares})
 }

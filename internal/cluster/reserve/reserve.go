@@ -114,8 +114,8 @@ type Planner struct {
 	// short is since when some cap has been too low for the jobs that run or are reserved for, or 0. crowded is the same for those that run.
 	short, crowded site.Time
 
-	// memberSizes has the sizes of the members of the gangs that this planner has reserved for.
-	memberSizes map[string][]int
+	// landings are of the gangs that this planner has reserved for.
+	landings map[string]landing
 
 	// These are of the last plan.
 	judged     map[string]Judgement
@@ -140,7 +140,7 @@ func (p *Planner) Full(name string) bool {
 // Ask takes a scheduler's request, which the planner keeps.
 func (p *Planner) Ask(now site.Time, request Request) {
 	if p.schedulers == nil {
-		p.schedulers, p.memberSizes = map[string]*scheduler{}, map[string][]int{}
+		p.schedulers, p.landings = map[string]*scheduler{}, map[string]landing{}
 	}
 	next := &scheduler{Request: request, heard: now, since: map[string]site.Time{}, leaving: map[string]bool{}}
 	last := p.schedulers[request.Scheduler]

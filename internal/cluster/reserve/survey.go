@@ -39,8 +39,8 @@ type survey struct {
 	unplaced map[Pool]int
 	stocks   map[NodeSet][]stock // by cell
 	waiting  map[shape]outcome
-	// expected has the sizes of the members that are reserved for in each pool, as far as they are known.
-	expected map[Pool][]int
+	// expected has the pending shares of each gang whose members are landing.
+	expected map[string][]state.Share
 }
 
 // A cell is the nodes of one pool that are under the same caps.
@@ -75,7 +75,7 @@ func (r *round) surveyed() *survey {
 		return r.survey
 	}
 	s := &survey{of: map[site.NodeID]*cell{}, open: map[state.Cap]int{}, unplaced: map[Pool]int{}, stocks: map[NodeSet][]stock{}}
-	s.waiting, s.expected = map[shape]outcome{}, map[Pool][]int{}
+	s.waiting, s.expected = map[shape]outcome{}, map[string][]state.Share{}
 	r.survey = s
 	type key struct {
 		Pool
@@ -97,7 +97,7 @@ func (r *round) surveyed() *survey {
 	}
 	for held := range r.state.Reservations("") {
 		s.promise(held.Pending)
-		s.expect(held.Pending, r.memberSizes[held.Gang])
+		r.expect(held.Gang, held.Pending)
 	}
 	for _, planned := range r.plan.Reserves {
 		r.promiseAnew(planned.Gang, planned.Shares)
@@ -202,14 +202,6 @@ func (r *round) withheld(node site.NodeID, all int) (most int) {
 	return most
 }
 
-// expect notes the sizes of the members that are on their way to some shares.
-func (s *survey) expect(shares []state.Share, sizes []int) {
-	for _, share := range shares {
-		pool := Pool{share.Feeder, share.Shadow}
-		s.expected[pool] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.expected[pool], sizes))))
-	}
-}
-
 // promise counts accelerators as reserved, or as released if their count is negative.
 func (s *survey) promise(shares []state.Share) {
 	for _, share := range shares {
@@ -235,7 +227,7 @@ func (r *round) promiseAnew(gang string, shares []state.Share) {
 	}
 	pending := r.state.Pending(gang, shares)
 	r.survey.promise(pending)
-	r.survey.expect(pending, r.memberSizes[gang])
+	r.expect(gang, pending)
 	if held := r.state.Reservation(gang); held != nil {
 		for _, share := range held.Pending {
 			share.Count = -share.Count
