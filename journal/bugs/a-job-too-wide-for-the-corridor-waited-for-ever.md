@@ -8,6 +8,8 @@
 
 **A second fault.** The first fix added up the feeders' widths, as if any job could be split at will. An independent tester (a model) showed a job of 8 that waited for ever where one of 14 ran. The widths now make a supply like any other, into which the job is packed in its shape, on the nodes that it could use. `TestAJobThatNoOneFeedersCorridorCarriesIsRefused` shows that.
 
+**A third fault.** The same tester showed a sound job refused for ten minutes, after a giant that had been cancelled at once had sealed the site. Under such a seal a job is now queued, unless it would seal even a full site. `TestAPassingSealRefusesNoJobThatCouldRunWithoutIt` shows that.
+
 **Cost.** A submission to a sealed site packs the job once more. A job of several segments, or one that takes more nodes than it lists, is packed as if it could go anywhere, so it is never refused wrongly.
 
 **Test.** `TestAJobWhoseLoansNeverFitTheCorridorIsRefusedAndAnyOtherStarts`, which is simulated.

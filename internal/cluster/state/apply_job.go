@@ -21,7 +21,7 @@ func (s *State) submit(at site.Time, by string, c *Submit) Result {
 			return Result{Job: known.ID, Duplicate: true}
 		}
 	}
-	if refusal := first(s.mayCharge(job.User, job.Project), s.misnamed(&job.Spec), s.NeverFits(job.Demand()), s.overQuota(&job.Spec), s.queueFull(c, s.changes.extent)); refusal != nil {
+	if refusal := first(s.mayCharge(job.User, job.Project), s.misnamed(&job.Spec), s.refusedAtOnce(job.Demand()), s.overQuota(&job.Spec), s.queueFull(c, s.changes.extent)); refusal != nil {
 		return Result{Refusal: refusal}
 	}
 	awaits, refusal := s.awaitsOf(c)

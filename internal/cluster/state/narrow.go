@@ -60,6 +60,19 @@ func (s *State) beyondCorridor(d Demand) *Refusal {
 		"an operator can widen its limits with `splay swing`, or lower the least level", d.Accelerators, most, 100*s.head.Least)
 }
 
+// refusedAtOnce is [State.NeverFits] for a submission. Under a budget alone, an automatic seal comes and goes with the jobs,
+// so only one that would seal even a full site is refused for the corridor. Another has its [MisfitGrace].
+func (s *State) refusedAtOnce(d Demand) *Refusal {
+	refusal, contract := s.NeverFits(d), s.head.Contract
+	passing := contract.Sealed && contract.Sealing == SealAuto && len(contract.Limits) == 0 && 2*d.Accelerators < s.total.Accelerators
+	if refusal == nil || !passing {
+		return refusal
+	}
+	unsealed := *s
+	unsealed.head.Contract.Sealed = false
+	return unsealed.NeverFits(d)
+}
+
 // carries reports whether the watts of a supply could power a job in its shape, on the nodes that it could use.
 func (s *State) carries(d Demand, watts Supply) bool {
 	layouts := []Layout{{}}

@@ -149,3 +149,18 @@ func TestAHomeCannotBeFilledByFallocate(t *testing.T) {
 	must(t, exec.Command("fallocate", "--length", "4M", filepath.Join(home, "second")).Run())
 	openbug.ExpectAtTimes(t, "a home that fallocate fills is not caught", over() == "", "the task is spared")
 }
+
+// The task saved a large file between two looks, and is seen only as it adds a few bytes to an older one.
+func TestATaskThatHasAllButStoppedGrowingItsHomeIsSpared(t *testing.T) {
+	home, over := largeHome(t, 4<<20)
+	writeNoise(t, filepath.Join(home, "second"))
+	holdOpen(t, filepath.Join(home, "first"), os.O_WRONLY)
+	first, err := os.OpenFile(filepath.Join(home, "first"), os.O_WRONLY|os.O_APPEND, 0)
+	must(t, err)
+	defer first.Close()
+	_, err = first.WriteString("ten bytes.")
+	must(t, err)
+	if why := over(); why != "" {
+		t.Error(why)
+	}
+}
