@@ -78,8 +78,14 @@ type judge struct {
 	hasWiring, reserve bool
 	// calm is since when all the controllers have run and all the machines that are on have been heard, and dark since when no controller has run.
 	calm, dark time.Duration
-	broken     error
-	badRise    error
+	// broken is the first fault that was found. Only fail sets it.
+	broken error
+}
+
+func (h *hall) fail(err error) {
+	if h.broken == nil {
+		h.broken = err
+	}
 }
 
 func (h *hall) drawBounds() {
@@ -231,8 +237,8 @@ func (h *hall) check(p promise) {
 	if known > 0 {
 		h.tally["looks with a failed card counted"]++
 	}
-	if load > limit+1 && h.broken == nil {
-		h.broken = fmt.Errorf("at %v: %v draws %.0f W, and %s, asked at %v, promised %.0f W:%s", h.Now(), p.bound, load, p.by, p.asked, limit, h.describeMachines(p.bound))
+	if load > limit+1 {
+		h.fail(fmt.Errorf("at %v: %v draws %.0f W, and %s, asked at %v, promised %.0f W:%s", h.Now(), p.bound, load, p.by, p.asked, limit, h.describeMachines(p.bound)))
 	}
 }
 

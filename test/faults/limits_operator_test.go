@@ -251,7 +251,8 @@ func (a actor) refound() {
 	}
 	a.tally["restores"]++
 	a.founding++
-	a.promises, a.broken = nil, a.Refound(consensus.ClusterID(a.founding), first)
+	a.promises = nil
+	a.fail(a.Refound(consensus.ClusterID(a.founding), first))
 	for _, b := range a.bounds {
 		b.ordered = b.hard
 	}

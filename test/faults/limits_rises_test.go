@@ -86,9 +86,9 @@ func (m *machine) judgeRise(a actor, floor float64) {
 				load += max(other.foreign, machineFloor)
 			}
 		}
-		if b.carries(m) && load > m.request.room[b] && a.badRise == nil {
-			a.badRise = fmt.Errorf("at %v: %s was given a floor with which %v may draw %.0f W, and that has room for %.0f W:%s",
-				a.Now(), m.name, b, load, m.request.room[b], a.describeMachines(b))
+		if b.carries(m) && load > m.request.room[b] {
+			a.fail(fmt.Errorf("at %v: %s was given a floor with which %v may draw %.0f W, and that has room for %.0f W:%s",
+				a.Now(), m.name, b, load, m.request.room[b], a.describeMachines(b)))
 		}
 	}
 }

@@ -2,7 +2,6 @@ package faults
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -94,7 +93,7 @@ func runHallWith(t *testing.T, trial *trial, direct func(actor)) error {
 		for h.Now() < hallTime && h.broken == nil {
 			time.Sleep(lookEvery)
 			h.RunUntil(h.Now() + lookEvery)
-			h.broken = errors.Join(h.Err(), h.badRise)
+			h.fail(h.Err())
 			h.judgeDraw()
 		}
 		end()
