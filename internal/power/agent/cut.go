@@ -62,20 +62,41 @@ type witnessed struct {
 	most   float64   // that the job has drawn on each of its cards
 	least  float64   // since obeyed
 	obeyed mono.Time // when it was last read to compute within its limit
-	rested mono.Time // when it was last read near its floor or under it
+	read   mono.Time // its latest reading's
+	// worked is for how long it has worked since it last computed, and lately is the most that it drew in that time.
+	worked time.Duration
+	lately float64
 }
 
 func (c *witnessed) computes(watts, limit float64) bool {
 	return watts >= min(nearPart*c.most, heldPart*limit, max(nearPart*limit, risenBy*c.least))
 }
 
-// works takes a reading, and reports whether the job has long been well above its floor. It may never again draw what it once did.
+// works takes a reading, and reports whether the job computes. It may never again draw what it once did. So if it has spent
+// some seconds in all well above its floor or far above its own rests, the most that it drew in those is what counts from then on.
 func (c *witnessed) works(read mono.Time, watts float64, floor site.Watts) bool {
-	const longEnough = 3 * time.Second
-	if watts < risenBy*float64(floor) {
-		c.rested = read
+	const longEnough, overRests = 3 * time.Second, 1.5
+	if watts >= min(risenBy*float64(floor), max(nearPart*float64(floor), overRests*c.least)) {
+		c.worked, c.lately = c.worked+read.Sub(c.read), max(c.lately, watts)
 	}
-	return read.Sub(c.rested) >= longEnough
+	c.read = read
+	if c.worked < longEnough {
+		return false
+	}
+	c.most = c.lately
+	return true
+}
+
+// take takes a reading, and reports whether the job then tested its limit.
+func (c *witnessed) take(read mono.Time, watts float64, floor, limit site.Watts) bool {
+	if watts > 0 {
+		c.most, c.least = max(c.most, watts), min(c.least, watts)
+	}
+	loaded := c.works(read, watts, floor) || c.computes(watts, float64(limit))
+	if loaded {
+		c.worked, c.lately = 0, 0
+	}
+	return loaded
 }
 
 func (w *witness) follow(now mono.Time, waits bool) {
@@ -100,16 +121,12 @@ func (a *Agent) unseen() (watts site.Watts) {
 		for slot := range (t.Slots &^ (a.status.Bad | a.sensors.bad | a.sensors.disobedient)).All {
 			card, limit := &w.cards[slot], max(a.order.Limits[slot], a.hw.Floor)
 			if card.job != t.Job {
-				*card = witnessed{job: t.Job, obeyed: t.read, rested: t.read}
+				*card = witnessed{job: t.Job, obeyed: t.read, read: t.read}
 				if t.most > 0 { // It ran under the last agent, and a cut may have come since it last computed.
 					card.most, card.least, card.obeyed = t.most, t.most, beforeAnyCut
 				}
 			}
-			if t.watts > 0 {
-				card.most, card.least = max(card.most, t.watts), min(card.least, t.watts)
-			}
-			loaded := card.works(t.read, t.watts, a.hw.Floor) || card.computes(t.watts, float64(limit))
-			if loaded && a.sensors.cards.Over(slot, limit) == 0 {
+			if card.take(t.read, t.watts, a.hw.Floor, limit) && a.sensors.cards.Over(slot, limit) == 0 {
 				card.obeyed, card.least = t.read, t.watts
 			}
 			if card.obeyed < w.cut && card.most >= nearPart*float64(a.hw.Floor) {
