@@ -14,6 +14,13 @@ func (n *Node) Counted() site.Slots {
 	return n.OutOfService
 }
 
+// reportFailed tells the Book of a fault that a stored record is the first to show. old is nil for a new node.
+func (s *State) reportFailed(old, node *Node) {
+	if s.version >= V4 && node.OutOfService != 0 && (old == nil || node.Exposure().Failed > old.Exposure().Failed) {
+		s.head.Book.ReportFailed(node.Feeder, s.feeders[node.Feeder].Failed)
+	}
+}
+
 // suspectNeed returns what the tasks that hold a node's suspect accelerators were admitted on for those, at the stated level.
 func (s *State) suspectNeed(node *Node) site.Watts {
 	held := node.suspects() &^ node.Free() &^ node.unadmitted()

@@ -91,6 +91,7 @@ func (s *State) putNode(old, node *Node) {
 	}
 	s.nodes.Set(node.ID, node)
 	s.tally(node, +1)
+	s.reportFailed(old, node)
 }
 
 // growFeeders makes sure that a feeder has its sums.

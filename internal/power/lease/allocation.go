@@ -69,7 +69,7 @@ func (b *Book) OutageDraw() site.Watts { return b.Floors() + b.sum(b.inOutage) }
 
 // inOutage returns the most that a feeder's nodes may draw above their floors with no lease, failed accelerators included.
 func (b *Book) inOutage(f *Feeder) site.Watts {
-	return min(b.Unleased(f)+f.Failed, max(f.Basis, f.Failed))
+	return min(b.Unleased(f)+f.known(), max(f.Basis, f.known()))
 }
 
 // Unleased is [Feeder.Allocated], except in a restored Book that is Held. Its charges say nothing of the allocations that were given after the backup.

@@ -106,6 +106,8 @@ type Feeder struct {
 	// waits for room for it. Unheard is the part that is on silent nodes, and is noted only until the Book is Allotting.
 	Failed  site.Watts `cbor:"Failed,omitempty" since:"2" wire:"14"`
 	Unheard site.Watts `cbor:"Unheard,omitempty" since:"2" wire:"15"`
+	// Reported is what the nodes' records say that they may cost, from when that rises until the leader's note has had time to follow.
+	Reported site.Watts `cbor:"870,keyasint,omitempty" since:"4" wire:"870"`
 	// Silent is the weight of the silent nodes that may have allocations. It is noted only while some feeder has failed accelerators.
 	Silent site.Watts `cbor:"560,keyasint,omitempty" since:"4" wire:"560"`
 	// Unseen is noted while a cut has no room for it: see unseen.go.
@@ -153,6 +155,7 @@ const (
 	NoteUnheard
 	NoteSilent
 	NoteUnseen
+	NoteFollowed // ends a [Feeder.Reported] that still has the note's watts
 )
 
 // Change is a step of a recount or a note, as proposed to Raft. Applying a step twice, or
@@ -349,6 +352,8 @@ func (b *Book) Apply(c Change) error {
 		f.Silent = c.Share
 	case c.Step == NoteUnseen:
 		f.Unseen = b.unseen(&f, c.Share)
+	case c.Step == NoteFollowed && c.Share == f.Reported:
+		f.Reported = 0
 	default:
 		return ErrSuperseded
 	}
@@ -397,7 +402,7 @@ func (b *Book) settle() {
 	for i := range b.Feeders {
 		fits = fits && b.allows(&b.Feeders[i], b.Feeders[i].Loosest, floors)
 	}
-	if fits && counted+max(b.sum(b.drawable), b.sum(func(f *Feeder) site.Watts { return f.Failed })) <= b.Cap {
+	if fits && counted+max(b.sum(b.drawableOnSite), b.sum(func(f *Feeder) site.Watts { return f.Failed })) <= b.Cap {
 		b.InForce = b.Cap
 	}
 	for i := range b.Feeders {
@@ -461,6 +466,14 @@ func (b *Book) drawable(f *Feeder) site.Watts {
 		return max(f.Charge, b.Unleased(f))
 	}
 	return f.Charge + f.Unheard
+}
+
+// drawableOnSite is drawable, or what the feeder's failed accelerators may cost if its own cap keeps every share under that.
+func (b *Book) drawableOnSite(f *Feeder) site.Watts {
+	if b.CoversExactly && f.overflow(f.Failed) > 0 {
+		return max(b.drawable(f), f.Failed)
+	}
+	return b.drawable(f)
 }
 
 // Check returns an error if the Book's invariant is broken, which only a bug or

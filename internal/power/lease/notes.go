@@ -15,6 +15,41 @@ type notes struct {
 	proposed mono.Time
 	// seen is since when fewer have been unseen than is noted, or 0: see unseen.go.
 	seen, proposedUnseen mono.Time
+	// reported is the latest [Feeder.Reported], and reportedAt is since when it has been that.
+	reported   site.Watts
+	reportedAt mono.Time
+}
+
+// followedWithin is how long the notes may take to show a fault, under a new leader and a new primary that has yet to miss its silent nodes.
+const followedWithin = 3 * HeardWithin
+
+// ReportFailed records that a node has reported a fault, with which its feeder's failed accelerators may cost some watts.
+func (b *Book) ReportFailed(id site.FeederID, watts site.Watts) {
+	if f := &b.Feeders[id]; watts > f.known() {
+		f.Reported = watts
+		b.Version++
+	}
+}
+
+// known returns the most that the cluster has been told that the feeder's failed accelerators may cost.
+func (f *Feeder) known() site.Watts { return max(f.Failed, f.Reported) }
+
+// overflow returns how many of some watts above its floors the feeder's own cap has no room for.
+// No share holds those, and yet the site carries them if they are of failed accelerators.
+func (f *Feeder) overflow(watts site.Watts) site.Watts {
+	if f.Cap == 0 {
+		return 0
+	}
+	return max(watts-max(f.Cap-f.Floors, 0), 0)
+}
+
+// followed reports whether it is time to end a [Feeder.Reported].
+func (n *notes) followed(now mono.Time, reported site.Watts) bool {
+	due := reported != 0 && reported == n.reported && lasted(now, n.reportedAt, followedWithin)
+	if due || reported != n.reported {
+		n.reported, n.reportedAt = reported, now
+	}
+	return due
 }
 
 // unheard returns what the failed accelerators of a feeder's silent nodes may cost. Nothing says which node
@@ -61,6 +96,9 @@ func (s *Steward) noteFailed(now mono.Time, book *Book, loads []Load) (changes [
 		if s.allots { // The primary withholds those watts from the share.
 			unheard = 0
 		}
+		if n.followed(now, page.Reported) {
+			changes = append(changes, Change{Step: NoteFollowed, Feeder: site.FeederID(i), Share: page.Reported})
+		}
 		if within(now, n.proposed, repropose) {
 			continue
 		}
@@ -101,7 +139,7 @@ func (b *Book) failedBesideSilent(f *Feeder) site.Watts {
 		return 0
 	}
 	kept := min(f.Most(max(f.Away, f.Silent)), b.Unleased(f))
-	return min(f.Failed+kept, max(f.Basis, f.Failed))
+	return min(f.known()+kept, max(f.Basis, f.known()))
 }
 
 // KeptBy is Kept for one feeder, or 0 if that has no cap in force.

@@ -220,6 +220,7 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 			own := max(f.Cap-f.Floors, 0)
 			claims[i].limit = lessRoom(own, pending, max(claims[i].stuck, claims[i].away))
 			over = over || s.goals[i] > own
+			spare = max(spare-f.overflow(f.Failed), 0)
 		}
 		waiting, aimed, stuck = waiting+pending, aimed+s.goals[i], stuck+claims[i].stuck
 		firm += max(claims[i].stuck, claims[i].away)
