@@ -7,12 +7,14 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "splay/api/splayv1"
 	"splay/internal/base/auth"
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/internal/base/wait"
 	"splay/internal/cluster/controller"
 	"splay/internal/cluster/shed"
 	"splay/internal/cluster/state"
@@ -96,7 +98,24 @@ func (s *service) Curtail(ctx context.Context, q *pb.CurtailRequest) (*pb.Curtai
 	ours := func(c *state.Curtailment) bool {
 		return c.Digest == result.Order && (c.Orderer == orderer || order.Revision != 0) // anybody may have given an event
 	}
-	return &pb.CurtailResponse{Curtailments: s.awaitCurtailments(ctx, ours), Duplicate: result.Duplicate, ClockSkewS: order.Skew.Seconds()}, nil
+	list := s.awaitCurtailments(ctx, ours)
+	if slices.ContainsFunc(list, func(c *pb.Curtailment) bool { return c.GetInS() > 0 }) {
+		if !s.awaitTelling(ctx) {
+			return nil, connect.Errorf(connect.CodeDeadlineExceeded, "the order is stored, but the nodes may not have learnt of it; give it again")
+		}
+		list = s.awaitCurtailments(ctx, ours)
+	}
+	return &pb.CurtailResponse{Curtailments: list, Duplicate: result.Duplicate, ClockSkewS: order.Skew.Seconds()}, nil
+}
+
+// awaitTelling waits until every node that has a lease has renewed it, and so has learnt of the curtailments that are stored. It reports
+// whether the controllers still run then. The nodes meet those through any outage that begins later.
+func (s *service) awaitTelling(ctx context.Context) bool {
+	resume := taskOf(ctx).Pause()
+	wait.For(ctx, lease.Term)
+	resume()
+	_, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT)
+	return err == nil
 }
 
 // awaitCurtailments describes some curtailments, after waiting a few seconds for the caps to follow those that hold now.
