@@ -46,10 +46,6 @@ type riseRequest struct {
 	room map[*bound]float64
 	// deaf are the machines whose cards the cluster knew to ignore their limits.
 	deaf []*machine
-	// listed says that a restore had left a record under a new machine's name. The cluster takes that one to be running, and only counts it.
-	listed bool
-	// unknown are the machines of which a restore with no wiring knew nothing as a new one enrolled. That it leaves them out is an open bug.
-	unknown []*machine
 }
 
 func (m *machine) askToRise(a actor) {
@@ -58,12 +54,6 @@ func (m *machine) askToRise(a actor) {
 		m.request.room[b] = b.ordered
 	}
 	m.request.deaf = slices.DeleteFunc(slices.Clone(a.machines), func(other *machine) bool { return !other.deaf || !other.toldBad })
-	if _, up := a.Status(a.Leader()); up && m.retired {
-		m.request.listed = a.Controller(a.Leader()).State().NodeByName(m.name) != nil
-		m.request.unknown = slices.DeleteFunc(slices.Clone(a.machines), func(other *machine) bool {
-			return !a.restoring || a.hasWiring || a.Controller(a.Leader()).State().NodeByName(other.name) != nil
-		})
-	}
 	if a.restoring {
 		a.tally["rises asked for in a restore"]++
 	}
@@ -71,7 +61,7 @@ func (m *machine) askToRise(a actor) {
 
 // judgeRise takes the answer that a machine may draw a higher floor. Each bound must have room for it beside what no order can take from the others.
 func (m *machine) judgeRise(a actor, floor float64) {
-	if m.request.founding != a.founding || m.request.listed {
+	if m.request.founding != a.founding {
 		return
 	}
 	a.tally["rises judged"]++
@@ -79,7 +69,7 @@ func (m *machine) judgeRise(a actor, floor float64) {
 		load := floor
 		for _, other := range a.machines {
 			switch {
-			case other == m || other.off || !b.carries(other) || slices.Contains(m.request.unknown, other):
+			case other == m || other.off || !b.carries(other):
 			case slices.Contains(m.request.deaf, other):
 				load += cardPeak + cardFloor
 			default:

@@ -105,7 +105,7 @@ func (s *State) surelyFixed(node *Node) site.Watts {
 // Unleased returns the most that a node may draw while it is not heard, if the accelerators that were sound still obey.
 // One that waits for its floor has been granted nothing, unless it may draw that unasked.
 func (s *State) Unleased(node *Node) site.Watts {
-	if !s.Covered(node) && !node.Unreported && !node.Forgotten() && node.Mode != site.Shadow {
+	if !s.Covered(node) && node.Awaits != awaitsRoom && !node.Unreported && !node.Forgotten() && node.Mode != site.Shadow {
 		return 0
 	}
 	least := max(node.Exposure().Always(), s.possiblyFixed(node))

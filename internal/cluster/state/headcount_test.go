@@ -59,6 +59,15 @@ func TestARestoreKnowsOfAMachineThatNoOtherHeardOf(t *testing.T) {
 
 // The search of limits found this with seed 1396.
 func TestNoNewMachineEnrolsWhileARestoreMayLackOthers(t *testing.T) {
-	result := counted(t, 3).try(Command{Enrol: &NodeSpec{Name: "new", Hardware: hardware}})
-	openbug.Expect(t, "a floor is given beside machines that a restore lacks", result.Refusal == nil, "it is enrolled")
+	r := counted(t, 3)
+	id := r.ok(Command{Enrol: &NodeSpec{Name: "new", Hardware: hardware}}).Node
+	if r.ok(Command{Enrol: &NodeSpec{Name: "new", Hardware: hardware}}); r.Covered(r.Node(id)) {
+		t.Error("it is given a floor beside machines that the restore may lack")
+	}
+	if r.Lacks("new") != nil || r.Book().Floors() != 2*hardware.NodeFloor() {
+		t.Error("it may be a forgotten machine, and is not counted")
+	}
+	if r.ok(Command{ConfirmCap: &ConfirmCap{Watts: r.Book().Ordered()}}); !r.Covered(r.Node(id)) {
+		t.Error("it still waits after the confirmation")
+	}
 }

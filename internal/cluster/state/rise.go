@@ -32,6 +32,7 @@ const (
 	awaitsFirstFloor
 	awaitsHigherFloor
 	awaitsKeptCeilings // and then its first floor; it counts at its idle draw until they have come down
+	awaitsRoom         // it is counted, since it may be running already: see rise_restored.go
 )
 
 // shedNotice is how long before a curtailment a job's grace period must be able to end, for a rise to count on its being shed.
@@ -51,6 +52,8 @@ func (s *State) enrolWithRoom(c *Command) Result {
 		s.drainUnballasted(s.Node(result.Node))
 	}
 	switch {
+	case result.Refusal == nil && s.mayBeNew(known, c) && !s.hasRoomFor(s.Node(result.Node)):
+		s.setAwaits(s.Node(result.Node), awaitsRoom)
 	case result.Refusal == nil && rises:
 		s.awaitRoom(s.Node(result.Node), known == nil)
 	case result.Refusal == nil && s.mayAskForShadow(known, c):
@@ -275,10 +278,14 @@ func (s *State) awaitRoom(node *Node, isNew bool) {
 
 func (s *State) awaitHigherFloor(node *Node) {
 	if node.Awaits == awaitsNothing {
-		next := *node
-		next.Awaits = awaitsHigherFloor
-		s.putNode(node, &next)
+		s.setAwaits(node, awaitsHigherFloor)
 	}
+}
+
+func (s *State) setAwaits(node *Node, awaits Awaits) {
+	next := *node
+	next.Awaits = awaits
+	s.putNode(node, &next)
 }
 
 // crowdedFeeders returns those beneath a cap that has no room for its floors beside its failed accelerators.
@@ -337,7 +344,7 @@ func (s *State) endWaits() {
 		waiting = slices.DeleteFunc(waiting, func(node *Node) bool { return node.Mode == site.Shadow })
 	}
 	var crowded []bool
-	for _, node := range waiting {
+	for _, node := range s.withRoom(waiting) {
 		if node.Reserved() > s.Ceiling(node.Name) {
 			if s.head.Book.Wiring.Fitting() {
 				continue
@@ -349,9 +356,7 @@ func (s *State) endWaits() {
 				continue
 			}
 		}
-		next := *node
-		next.Awaits = awaitsNothing
-		s.putNode(node, &next)
+		s.setAwaits(node, awaitsNothing)
 	}
 }
 

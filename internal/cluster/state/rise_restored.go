@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"slices"
 
 	"splay/internal/base/site"
 	"splay/internal/power/curtail"
@@ -56,4 +57,36 @@ func (s *State) unlistedMachines() *Refusal {
 		return nil
 	}
 	return refuse(NeverFits, "machines that the backup lacks may be drawing those watts; try again after `splay cap confirm`")
+}
+
+// mayBeNew reports whether an enrolment may be that of a machine which a restore has forgotten, or that of a new one. Nothing tells them
+// apart. The first draws its floor already, so either is listed and counted. The second draws it on the answer, so that waits for room.
+func (s *State) mayBeNew(known *Node, c *Command) bool {
+	switch {
+	case s.version < V4 || c.Former != Former{}:
+		return false
+	case known == nil:
+		return s.unlistedMachines() != nil
+	}
+	return known.Absent || known.Forgotten()
+}
+
+// hasRoomFor reports whether every bound is known to have room for a node that is counted already.
+func (s *State) hasRoomFor(node *Node) bool {
+	return s.unlistedMachines() == nil && s.noRoom(node, &node.NodeSpec) == nil
+}
+
+// withRoom returns some nodes without those that await room and have none. Those of one rack and feeder share a verdict, which spares a sum for each.
+func (s *State) withRoom(nodes []*Node) []*Node {
+	verdicts := map[[2]int]bool{}
+	return slices.DeleteFunc(nodes, func(node *Node) bool {
+		if node.Awaits != awaitsRoom {
+			return false
+		}
+		place := [2]int{s.RackNumber(node), int(node.Feeder)}
+		if _, judged := verdicts[place]; !judged {
+			verdicts[place] = s.hasRoomFor(node)
+		}
+		return !verdicts[place]
+	})
 }
