@@ -28,3 +28,5 @@ func TestACurtailmentThatIsTakenJustBeforeAnOutageIsMet(t *testing.T) {
 }
 
 func TestNoNewcomerIsGivenTheWattsOfAMachineThatARestoreLacks(t *testing.T) { replayHalls(t, 1396) }
+
+func TestAnOutageCapHasRoomForACardThatIsStuckAtItsOrderedLimit(t *testing.T) { replayHalls(t, 9190) }

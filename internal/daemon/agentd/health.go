@@ -210,7 +210,7 @@ func (h *health) complete(now mono.Time, request *wire.Request, overdrawing site
 func (h *health) withDeaf(request *wire.Request, unbound func(site.Slots) site.Watts) *wire.Request {
 	if watts := h.deafWatts(h.deafOut()&^h.guard.Bad, unbound); watts > 0 {
 		request = new(*request)
-		request.Failed = watts + h.guard.Stuck
+		request.Failed = watts + max(request.Failed, h.guard.Stuck)
 	}
 	return request
 }

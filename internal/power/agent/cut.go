@@ -44,6 +44,15 @@ func (a *Agent) charged() site.Watts {
 	return a.status.Charged
 }
 
+// failed returns [wire.Request.Failed]. A card that takes no limit keeps the one that it has, even if that is as ordered for now.
+func (a *Agent) failed() site.Watts {
+	watts := a.status.Stuck
+	for slot := range (a.status.Bad &^ a.status.Floored).All {
+		watts += a.hw.Cost(max(a.order.Limits[slot]-a.hw.Floor, 0))
+	}
+	return min(watts, a.status.Charged)
+}
+
 // A job computes if it draws nearPart of the most that it ever has, or heldPart of its limit. It may rest
 // at nearPart of a low limit, so that counts only once its draw has risen by risenBy.
 const nearPart, heldPart, risenBy = 0.8, 0.95, 1.15
