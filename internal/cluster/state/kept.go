@@ -63,12 +63,30 @@ func (s *State) keepCeilings(had []Raise) (raises []Raise) {
 func (s *State) MakesRoom() bool { return s.head.Division.Kept && len(s.wired.listed) > s.total.Nodes }
 
 // CrowdsListed returns a node whose raise or missed ceiling leaves a listed machine, which has yet to get its floor, less than a floor like the node's own.
-func (s *State) CrowdsListed() *Node { return s.crowdsListed(everyNode) }
+// It looks beneath the limit that has some name, or with "" beneath all.
+func (s *State) CrowdsListed(name string) *Node {
+	for node, limit := range s.crowdings {
+		if name == "" || s.wired.Elements[limit].Name == name {
+			return node
+		}
+	}
+	return nil
+}
 
 func (s *State) crowdsListed(counts func(*Node) bool) *Node {
+	for node := range s.crowdings {
+		if counts(node) {
+			return node
+		}
+	}
+	return nil
+}
+
+// crowdings yields each such node with each limit beneath which it does so.
+func (s *State) crowdings(yield func(*Node, int) bool) {
 	d, vacant := &s.head.Division, map[int]bool{}
-	if len(d.Holdouts)+len(d.Raises) == 0 {
-		return nil
+	if len(d.Holdouts)+len(d.Raises) == 0 || len(s.wired.listed) <= s.total.Nodes-s.total.awaiting && !s.head.Book.Held {
+		return
 	}
 	for name := range s.wired.listed {
 		if node := s.NodeByName(name); node == nil || node.Awaits == awaitsKeptCeilings {
@@ -78,24 +96,31 @@ func (s *State) crowdsListed(counts func(*Node) bool) *Node {
 			}
 		}
 	}
-	return s.firstNode(func(node *Node) bool {
-		floor, peak := node.Hardware.NodeFloor(), s.wired.Elements[s.RackNumber(node)].NodePeak
-		return max(heldBy(d.Holdouts, node.ID), raiseOf(d.Raises, node.ID).takes()) > floor && counts(node) &&
-			slices.ContainsFunc(s.wired.Above(s.RackNumber(node)), func(limit int) bool { return vacant[limit] && d.Shares[limit].Firm.Of(peak) < floor })
-	})
+	for node := range s.Nodes(0) {
+		floor := node.Hardware.NodeFloor()
+		if max(heldBy(d.Holdouts, node.ID), raiseOf(d.Raises, node.ID).takes()) <= floor {
+			continue
+		}
+		rack := s.RackNumber(node)
+		for _, limit := range s.wired.Above(rack) {
+			if vacant[limit] && d.Shares[limit].Firm.Of(s.wired.Elements[rack].NodePeak) < floor && !yield(node, limit) {
+				return
+			}
+		}
+	}
 }
 
-// inForceForListed returns the Division's InForce without the limits that may have no room for such a machine.
+// inForceForListed returns a copy of the Division's InForce without the limits that may have no room for such a machine.
 func (s *State) inForceForListed() []site.Watts {
 	d := &s.head.Division
-	if !s.MakesRoom() {
-		return d.InForce
-	}
 	inForce := slices.Clone(d.InForce)
-	for i, share := range d.Shares {
-		if share.Aside > 0 {
+	for i := 0; s.MakesRoom() && i < len(inForce); i++ {
+		if d.Shares[i].Aside > 0 {
 			inForce[i] = 0
 		}
+	}
+	for _, limit := range s.crowdings {
+		inForce[limit] = 0
 	}
 	return inForce
 }

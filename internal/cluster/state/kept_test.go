@@ -13,10 +13,10 @@ func TestSilentNodesCanLeaveAListedMachineNoRoom(t *testing.T) {
 	fifth := oneRack("r", 16_000)
 	fifth.SetWiring.Racks[0].Nodes = "n[1-5]"
 	s.must(fifth)
-	if s.confirm(1, 2, 3, 4); s.CrowdsListed() == nil {
+	if s.confirm(1, 2, 3, 4); s.CrowdsListed("") == nil {
 		t.Error("four silent nodes have the whole rack, and are said to leave room")
 	}
-	if s.confirm(4); s.CrowdsListed() != nil {
+	if s.confirm(4); s.CrowdsListed("") != nil {
 		t.Error("one silent node is said to leave no room")
 	}
 }

@@ -125,7 +125,7 @@ func (s *service) awaitLimits(ctx context.Context, name string, stands func(*sta
 		why = ""
 		if !stands(now.State) {
 			why = "a later order has replaced it"
-		} else if node := now.State.CrowdsListed(); node != nil && name == "" {
+		} else if node := now.State.CrowdsListed(name); node != nil {
 			why = fmt.Sprintf("nodes such as %q may still draw the watts of those that have not enrolled, so switch none of those on yet", node.Name)
 		}
 		return true
