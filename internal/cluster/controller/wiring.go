@@ -39,7 +39,8 @@ func (l *leader) takeFit(found *allocator.Fit) {
 	if found == nil {
 		return
 	}
-	if fit := (&state.Fit{Changed: found.Changed, Missing: found.Missing}); l.state.Fits(fit) {
+	fit := &state.Fit{Changed: found.Changed, Missing: found.Missing, OnTrial: l.state.StillOnTrial(found.Unseen)}
+	if l.state.Fits(fit) {
 		l.post(&state.Command{Fit: fit})
 	}
 }

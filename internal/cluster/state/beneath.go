@@ -281,7 +281,7 @@ func (s *State) dividedAfresh() *State {
 
 // NamedLimit is how a limit or a rack stands.
 type NamedLimit struct {
-	// Cap is Hard, unless it has been lowered. InForce is as in [Division].
+	// Cap is Hard, unless it has been lowered. InForce is [State.Confirmed].
 	Hard, Cap, InForce site.Watts
 	// Floors is the least that it can be lowered to. That includes its other load, and what its holdouts have.
 	Floors site.Watts
@@ -294,7 +294,7 @@ func (s *State) Limit(name string) (NamedLimit, bool) {
 	}
 	i, _ := s.wired.Find(name)
 	d := &s.head.Division
-	return NamedLimit{s.wired.hard(name), d.Shares[i].Cap, d.InForce[i], d.Shares[i].Least}, true
+	return NamedLimit{s.wired.hard(name), d.Shares[i].Cap, s.Confirmed(i), d.Shares[i].Least}, true
 }
 
 // NodesBeneath yields the enrolled nodes whose load can reach a limit or a rack, in order.

@@ -31,6 +31,8 @@ type Division struct {
 	Raises []Raise `cbor:"475,keyasint,omitempty" since:"3"`
 	// Kept says that some of those are ceilings from before the wiring: see kept.go.
 	Kept bool `cbor:"540,keyasint,omitempty" since:"4"`
+	// Trials are in the order of their names: see trials.go.
+	Trials []Trial `cbor:"870,keyasint,omitempty" since:"4"`
 }
 
 // Holdout is a node that has missed a lower ceiling, and may still draw so much with no lease.
@@ -59,6 +61,8 @@ const (
 type Fit struct {
 	Changed uint64        `cbor:"1,keyasint,omitempty" since:"3"`
 	Missing []site.NodeID `cbor:"2,keyasint,omitempty" since:"3"`
+	// OnTrial names the limits whose [Trial] goes on, in order.
+	OnTrial []string `cbor:"870,keyasint,omitempty" since:"4"`
 }
 
 // Sources is the building's word that some limits carry nothing, and that others are sound.
@@ -273,6 +277,7 @@ func (s *State) rewire(next *wired, had []Raise) {
 	d.InForce, d.Highest, d.Holdouts = make([]site.Watts, len(next.Elements)), make([]site.Watts, len(next.Elements)), was.Holdouts
 	d.Down = slices.Sorted(slices.Values(next.Names(next.Down)))
 	d.Metered = s.carryMetered(was.Metered, next)
+	d.Trials = keepTrials(was.Trials, func(name string) bool { return next.hard(name) != 0 })
 	d.Lowered = slices.DeleteFunc(slices.Clone(was.Lowered), func(order LimitCap) bool { return next.hard(order.Name) == 0 })
 	for node := range s.Nodes(0) {
 		rack, listed := next.element(node.Name)
@@ -360,8 +365,8 @@ func (s *State) highestCeiling(node *Node) site.Watts {
 
 // Fits reports whether a Fit would change anything.
 func (s *State) Fits(c *Fit) bool {
-	book := &s.head.Book.Wiring
-	return s.wired.limited && c.Changed == book.Changed && (book.Fitting() || !slices.Equal(s.holdouts(c.Missing), s.head.Division.Holdouts))
+	book, d := &s.head.Book.Wiring, &s.head.Division
+	return s.wired.limited && c.Changed == book.Changed && (book.Fitting() || len(c.OnTrial) < len(d.Trials) || !slices.Equal(s.holdouts(c.Missing), d.Holdouts))
 }
 
 // fit puts the limits in force. One whose slices have to shrink for a holdout waits until those are confirmed in turn.
@@ -371,7 +376,7 @@ func (s *State) fit(c *Fit) {
 	}
 	d := &s.head.Division
 	confirmed := slices.Clone(d.Shares)
-	d.Holdouts = s.holdouts(c.Missing)
+	d.Holdouts, d.Trials = s.holdouts(c.Missing), keepTrials(d.Trials, c.prolongs)
 	d.Highest = make([]site.Watts, len(confirmed))
 	for i := range d.Highest {
 		d.Highest[i], _ = s.wired.Ceiling(i, confirmed)
@@ -420,8 +425,14 @@ func (s *State) lowerLimits(orders []LimitCap) Result {
 	if slices.Equal(lowered, s.head.Division.Lowered) {
 		return Result{Duplicate: true}
 	}
+	var names []string
+	for _, order := range orders {
+		names = append(names, order.Name)
+	}
+	tryLowered := s.watchLimits(names)
 	s.head.Division.Lowered = lowered
 	s.divide(false)
+	tryLowered()
 	return Result{}
 }
 

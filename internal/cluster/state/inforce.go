@@ -28,12 +28,18 @@ func (s *State) CapsInForce() (whole site.Watts, feeders []site.Watts) {
 	return book.Confirmed() % NoCap, feeders
 }
 
-// LimitsInForce is the same for each element of the [State.Tree]. The caller must not change the result.
+// LimitsInForce is the same for each element of the [State.Tree].
 func (s *State) LimitsInForce() []site.Watts {
 	if s.Unaccounted() {
 		return make([]site.Watts, len(s.head.Division.InForce))
 	}
-	return s.inForceForListed()
+	inForce := s.inForceForListed()
+	for _, trial := range s.head.Division.Trials {
+		if limit, _ := s.wired.Find(trial.Name); inForce[limit] != 0 {
+			inForce[limit] = s.Confirmed(limit)
+		}
+	}
+	return inForce
 }
 
 // LastCapBindsNone reports whether the latest change of any cap leaves no node with anything to obey. Either there

@@ -19,6 +19,8 @@ import (
 //	a named limit     [State.passesLimit]           the neighbours have confirmed lower ceilings
 //	a curtailment     [State.passesCurtailment]     that is so for the cap or the limit that it lowers
 //
+// Like a cut, a rise that takes watts from the others also waits for their resting accelerators: see trials.go.
+//
 // Each counts the other nodes at [Exposure.Always], and during a restore adds what is [State.unrecorded].
 //
 // A node that draws the watts already, or will whatever the answer is, is only counted. To refuse it would hide them.
@@ -260,12 +262,16 @@ func (s *State) awaitRoom(node *Node, isNew bool) {
 	if node.Awaits != awaitsNothing {
 		return
 	}
+	if !s.Covered(node) && s.total.Used > 0 {
+		s.head.Book.BeginTrial()
+	}
 	if node.Reserved() <= s.Ceiling(node.Name) {
 		if s.crowdedFeeders()[node.Feeder] {
 			s.awaitHigherFloor(node)
 		}
 		return
 	}
+	s.tryAbove(node)
 	next := *node
 	next.Awaits = awaitsHigherFloor
 	if isNew && s.head.Division.Kept {
@@ -288,11 +294,13 @@ func (s *State) setAwaits(node *Node, awaits Awaits) {
 	s.putNode(node, &next)
 }
 
-// crowdedFeeders returns those beneath a cap that has no room for its floors beside its failed accelerators.
+// crowdedFeeders returns those beneath a cap that has no room for its floors beside its failed and its unseen accelerators.
 // The leader's note of those may be higher than the record: it comes sooner, and knows of a draw above the peak.
 func (s *State) crowdedFeeders() map[site.FeederID]bool {
 	book := &s.head.Book
-	failedOn := func(id int) site.Watts { return max(s.feeders[id].Failed, book.Feeders[id].Failed) }
+	failedOn := func(id int) site.Watts {
+		return max(s.feeders[id].Failed, book.Feeders[id].Failed) + book.Feeders[id].Unseen.Watts
+	}
 	var failed site.Watts
 	for id := range s.feeders {
 		failed += failedOn(id)
@@ -360,7 +368,7 @@ func (s *State) endWaits() {
 	}
 }
 
-// crowdedLimits marks those that have no room for what is fixed beneath them. One that is
+// crowdedLimits marks those that are on trial, or have no room for what is fixed beneath them. One that is
 // only curtailed under its floors has, by what idle accelerators leave undrawn, unless it has a holdout.
 func (s *State) crowdedLimits() []bool {
 	shares, leastLoad := s.head.Division.Shares, s.leastLoads(s.fixedAt(s.wired, s.fixedOf))
@@ -369,6 +377,9 @@ func (s *State) crowdedLimits() []bool {
 		if share.Least > share.Cap {
 			load, standing := leastLoad(limit)
 			crowded[limit] = share.Least > min(load, standing)
+		}
+		if _, tried := s.trialOf(limit); tried {
+			crowded[limit] = true
 		}
 	}
 	return crowded

@@ -140,7 +140,7 @@ func (s *State) beneathLimit(scope curtail.Scope, bearing wiring.Bearing) Beneat
 	if !unloaded {
 		b.Floors += bearing.Sum(s.wired.OtherIn)
 	}
-	b.Top, b.Least, b.InForce = min(limit.Hard, b.Floors+b.Span), max(limit.Floors, b.Floors), cmp.Or(limit.InForce, NoCap)
+	b.Top, b.Least, b.InForce = min(limit.Hard, b.Floors+b.Span), max(limit.Floors, b.Floors), cmp.Or(s.head.Division.InForce[element], NoCap)
 	// An order bounds what the limit would carry after a loss, which may be as much as its overload.
 	if s.wired.Redundant(element) {
 		b.Top = max(b.Top, s.wired.Heaviest(element))

@@ -283,10 +283,15 @@ func (s *State) setWiring(at site.Time, w *Wiring) Result {
 	if refusal != nil {
 		return Result{Refusal: refusal}
 	}
-	had := s.presentCeilings()
+	var names []string
+	for i := range next.Elements {
+		names = append(names, next.Elements[i].Name)
+	}
+	had, tryLowered := s.presentCeilings(), s.watchLimits(names)
 	s.head.Wiring, s.changes.Wiring = *w, true
 	s.placeOrders(next)
 	s.rewire(next, had)
+	tryLowered()
 	if !s.head.Division.Kept {
 		s.endKeeping()
 	}

@@ -114,8 +114,12 @@ func (s *service) awaitLimits(ctx context.Context, name string, stands func(*sta
 		}
 		for i, share := range division.Shares {
 			limit := &tree.Elements[i]
-			if division.InForce[i] == share.Cap || name != "" && limit.Name != name {
+			if now.State.Confirmed(i) == share.Cap || name != "" && limit.Name != name {
 				continue
+			}
+			if division.InForce[i] == share.Cap {
+				why = fmt.Sprintf("jobs beneath %s are resting, and their accelerators have yet to be seen to obey it", limit.Title())
+				return false
 			}
 			if !fitting {
 				why = fmt.Sprintf("%s may still carry %v, which is its nodes' floors, its other load and what silent nodes have", limit.Title(), division.InForce[i])

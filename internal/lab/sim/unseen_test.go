@@ -6,14 +6,13 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
-	"splay/test/openbug"
 )
 
 // The floors are 19.2 kW, and the accelerators that go deaf can draw 11.2 kW more. The cut comes at 23 s.
 func TestACutWaitsUntilAcceleratorsAreSeenToObeyIt(t *testing.T) {
 	const (
-		stall = `{"at_s": 15, "do": "stall", "for_s": 20}`
-		deaf  = `, {"at_s": 21, "do": "deafen_card", "target": "nodes:8"}`
+		stall = stallAt15
+		deaf  = deafAt21
 		end   = 50
 
 		restartBefore = `, {"at_s": 18, "do": "kill", "target": "nodes:8", "for_s": 0.2}`
@@ -55,13 +54,79 @@ func TestACutWaitsUntilAcceleratorsAreSeenToObeyIt(t *testing.T) {
 	}
 }
 
+// stallAt15 has all jobs rest until 35 s, and deafAt21 adds that a card of each node then comes to ignore its limit.
+const (
+	stallAt15 = `{"at_s": 15, "do": "stall", "for_s": 20}`
+	deafAt21  = `, {"at_s": 21, "do": "deafen_card", "target": "nodes:8"}`
+)
+
+// waitsForStalledJobs gives an order at 23 s, which leaves the jobs less above the floors than deaf cards can draw, and checks when that is confirmed.
+func waitsForStalledJobs(t *testing.T, capW, jobs int, wiring string, order func(*state.State) state.Command, confirmed func(*state.State) bool) {
+	const end = 45
+	for name, c := range map[string]struct {
+		events     string
+		fromS, byS float64
+	}{
+		"the jobs work":                {"", 23, 28},
+		"they stall":                   {stallAt15, 35, 39},
+		"they stall, and some go deaf": {stallAt15 + deafAt21, end, end},
+		"the leader dies meanwhile":    {stallAt15 + `, {"at_s": 27, "do": "kill", "target": "leader", "for_s": 2}`, 35, 39},
+		"the agents restart meanwhile": {stallAt15 + `, {"at_s": 27, "do": "kill", "target": "nodes:8", "for_s": 0.2}`, 35, 39},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := begin(t, 22, `{"duration_s": 60, "site": {"cap_w": %d, "swing_w": 1000000, "swing_seal": "off", "nodes": 8, "accelerators_per_node": 4, "wiring": [%s]},
+				"jobs": [{"name": "a", "count": %d, "accelerators": 1}], "events": [%s]}`, capW, wiring, jobs, c.events)
+			for node := 0; c.events == stallAt15+deafAt21 && node < 8; node++ {
+				w.Plant.Node(node).ResetLimits() // and the deaf ones stay there
+			}
+			w.RunUntil(23 * time.Second)
+			w.Propose(order(w.Controller(w.Leader()).State()), func(result state.Result) {
+				if result.Refusal != nil && c.fromS != end {
+					t.Error(result.Refusal)
+				}
+			})
+			for w.RunUntil(w.Now() + 200*time.Millisecond); w.Now() < end*time.Second; w.RunUntil(w.Now() + 20*time.Millisecond) {
+				if leader := w.Controller(w.Leader()); leader != nil && confirmed(leader.State()) {
+					break
+				}
+			}
+			if t.Logf("it is not confirmed until %v", w.Now()); w.Now().Seconds() < c.fromS || w.Now().Seconds() > c.byS {
+				t.Fail()
+			}
+		})
+	}
+}
+
 func TestALowerNamedLimitWaitsForStalledJobs(t *testing.T) {
-	t.Parallel()
-	w := begin(t, 23, `{"duration_s": 60, "site": {"cap_w": 80000, "swing_w": 1000000, "swing_seal": "off", "nodes": 8, "accelerators_per_node": 4,
-		"wiring": [{"name": "row", "nodes": 8, "hard_w": 50000}]},
-		"jobs": [{"name": "a", "count": 32, "accelerators": 1}], "events": [{"at_s": 15, "do": "stall", "for_s": 20}]}`)
-	w.Propose(state.Command{LowerLimits: []state.LimitCap{{Name: "row-0", Watts: 24_000}}}, func(state.Result) {})
-	w.RunUntil(34 * time.Second)
-	limit, _ := w.Controller(w.Leader()).State().Limit("row-0")
-	openbug.Expect(t, "a named limit is confirmed beside stalled jobs", limit.InForce == 24_000, "the limit is at %+v", limit)
+	inForce := func(s *state.State) bool {
+		limit, _ := s.Limit("row-0")
+		element, _ := s.Tree().Find("row-0")
+		return limit.InForce == 24_000 || s.LimitsInForce()[element] == 24_000
+	}
+	waitsForStalledJobs(t, 80_000, 32, `{"name": "row", "nodes": 8, "hard_w": 50000}`, func(*state.State) state.Command {
+		return state.Command{LowerLimits: []state.LimitCap{{Name: "row-0", Watts: 24_000}}}
+	}, inForce)
+}
+
+// The idle node goes into the shadow, which takes the floors from 19.2 kW to 24.8 kW.
+func TestAHigherFloorWaitsForStalledJobs(t *testing.T) {
+	idle := func(s *state.State) (idle *state.Node) {
+		for node := range s.Nodes(0) {
+			if len(node.Assignment.Tasks) == 0 {
+				idle = node
+			}
+		}
+		return idle
+	}
+	rise := func(s *state.State) state.Command {
+		spec := idle(s).NodeSpec
+		spec.Mode, spec.Hardware.Floor, spec.Hardware.Ballast = site.Shadow, spec.Hardware.Peak, false
+		return state.Command{Enrol: &spec}
+	}
+	covered := func(s *state.State) bool { return idle(s).Mode == site.Shadow && s.Covered(idle(s)) }
+	t.Run("cap", func(t *testing.T) { waitsForStalledJobs(t, 32_000, 28, "", rise, covered) })
+	t.Run("limit", func(t *testing.T) {
+		waitsForStalledJobs(t, 80_000, 28, `{"name": "row", "nodes": 8, "hard_w": 34000}`, rise, covered)
+	})
 }

@@ -60,18 +60,22 @@ const nearPart, heldPart, risenBy = 0.8, 0.95, 1.15
 // witness follows which cards have been seen to obey their limits since a cut was ordered.
 type witness struct {
 	waits bool      // as in the latest wire.Reply
-	cut   mono.Time // when the node heard of the latest
+	trial uint64    // the latest [lease.Book.Trial]
+	cut   mono.Time // when the node heard of the latest of either
 	cards []witnessed
 }
 
 const beforeAnyCut mono.Time = -1
+
+// A card that is found to ignore its limit stays unseen for recordedWithin, by when its node's record has the fault.
+const recordedWithin = time.Second
 
 type witnessed struct {
 	job    site.JobID
 	most   float64   // that the job has drawn on each of its cards
 	least  float64   // since obeyed
 	obeyed mono.Time // when it was last read to compute within its limit
-	read   mono.Time // its latest reading's
+	read   mono.Time // when it was last read while it was taken to be sound
 	// worked is for how long it has worked since it last computed, and lately is the most that it drew in that time.
 	worked time.Duration
 	lately float64
@@ -108,11 +112,11 @@ func (c *witnessed) take(read mono.Time, watts float64, floor, limit site.Watts)
 	return loaded
 }
 
-func (w *witness) follow(now mono.Time, waits bool) {
-	if waits && !w.waits {
+func (w *witness) follow(now mono.Time, waits bool, trial uint64) {
+	if waits && !w.waits || trial > w.trial {
 		w.cut = now
 	}
-	w.waits = waits
+	w.waits, w.trial = waits, max(w.trial, trial)
 }
 
 // unseen takes the latest readings, and returns [wire.Request.Unseen]. A card whose job has never computed is like an idle one,
@@ -127,7 +131,7 @@ func (a *Agent) unseen() (watts site.Watts) {
 		if t.ended {
 			continue
 		}
-		for slot := range (t.Slots &^ (a.status.Bad | a.sensors.bad | a.sensors.disobedient)).All {
+		for slot := range (t.Slots &^ (a.status.Bad | a.sensors.bad&^a.sensors.disobedient)).All {
 			card, limit := &w.cards[slot], max(a.order.Limits[slot], a.hw.Floor)
 			if card.job != t.Job {
 				*card = witnessed{job: t.Job, obeyed: t.read, read: t.read}
@@ -135,10 +139,11 @@ func (a *Agent) unseen() (watts site.Watts) {
 					card.most, card.least, card.obeyed = t.most, t.most, beforeAnyCut
 				}
 			}
-			if card.take(t.read, t.watts, a.hw.Floor, limit) && a.sensors.cards.Over(slot, limit) == 0 {
+			obeys := a.sensors.disobedient&(1<<slot) == 0
+			if obeys && card.take(t.read, t.watts, a.hw.Floor, limit) && a.sensors.cards.Over(slot, limit) == 0 {
 				card.obeyed, card.least = t.read, t.watts
 			}
-			if card.obeyed < w.cut && card.most >= nearPart*float64(a.hw.Floor) {
+			if card.obeyed < w.cut && card.most >= nearPart*float64(a.hw.Floor) && t.read.Sub(card.read) < recordedWithin {
 				watts += a.hw.Cost(a.hw.Peak - a.hw.Floor)
 			}
 		}

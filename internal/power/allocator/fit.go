@@ -16,12 +16,15 @@ const fitWithin = 2200 * time.Millisecond
 type Fit struct {
 	Changed uint64
 	Missing []site.NodeID
+	// Unseen are those of the others that may have an unseen accelerator, in order.
+	Unseen []site.NodeID
 }
 
 // fitting is the leader's wait for the nodes to confirm one change.
 type fitting struct {
 	changed uint64
 	since   time.Duration // in leader.ran
+	seen    map[site.NodeID]bool
 }
 
 // sendFits tells the leader which of this Host's nodes have confirmed the latest change.
@@ -35,6 +38,21 @@ func (h *Host) sendFits(now mono.Time) {
 		heard.Fitted = book.Changed
 		h.send(now, h.role.Leader, Message{Heard: heard})
 	}
+	if h.voucher.Book().Trial == 0 {
+		return
+	}
+	for heard := range h.roll(func(n *node) bool { return n.fitted == book.Changed && n.unseen == 0 && n.served(now) }) {
+		heard.Fitted, heard.Seen = book.Changed, true
+		h.send(now, h.role.Leader, Message{Heard: heard})
+	}
+}
+
+// takeFit takes another Host's word of one node.
+func (h *Host) takeFit(n *node, heard *Heard) {
+	n.fitted = max(n.fitted, heard.Fitted)
+	if fitting := &h.leader.fitting; heard.Seen && heard.Fitted == fitting.changed {
+		fitting.seen[n.ID] = true
+	}
 }
 
 func (h *Host) fitsDue() bool {
@@ -45,14 +63,20 @@ func (h *Host) fitsDue() bool {
 func (h *Host) callFits() {
 	l, changed := h.leader, h.voucher.Book().Wiring.Changed
 	if l.fitting.changed != changed {
-		l.fitting = fitting{changed: changed, since: l.ran}
+		l.fitting = fitting{changed: changed, since: l.ran, seen: map[site.NodeID]bool{}}
 	}
 	if changed == 0 || h.listed < changed || !h.fitsDue() {
 		return
 	}
 	fit, patient := Fit{Changed: changed}, l.ran-l.fitting.since < fitWithin
 	for _, n := range h.nodes {
-		if n == nil || !n.outlet.Limited() || n.fitted == changed || n.Weight == 0 {
+		if n == nil || !n.outlet.Limited() || n.Weight == 0 {
+			continue
+		}
+		if n.fitted == changed {
+			if h.voucher.Book().Trial != 0 && !l.fitting.seen[n.ID] {
+				fit.Unseen = append(fit.Unseen, n.ID)
+			}
 			continue
 		}
 		if patient {

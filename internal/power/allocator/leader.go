@@ -117,7 +117,7 @@ func (h *Host) takeForLeader(now mono.Time, m *Message) {
 				continue
 			}
 			if m.Heard.Fitted != 0 {
-				h.node(id).fitted = max(h.node(id).fitted, m.Heard.Fitted)
+				h.takeFit(h.node(id), m.Heard)
 				continue
 			}
 			p := l.presence(id)

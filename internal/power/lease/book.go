@@ -67,6 +67,9 @@ type Book struct {
 	Weighed   uint64 `cbor:"102,keyasint,omitempty" since:"3" wire:"15"`
 	Reweighed bool   `cbor:"103,keyasint,omitempty" since:"3" wire:"16"`
 
+	// Trial is the Version at which a lower named limit or a higher floor last began to wait for unseen accelerators: see unseen.go.
+	Trial uint64 `cbor:"870,keyasint,omitempty" since:"4" wire:"870"`
+
 	Wiring Wiring `cbor:"240,keyasint,omitzero" since:"3" wire:"17"`
 	// Lowering is set while Cap is not the one that was ordered. Cuts are the next curtailments, for the nodes; the slice is replaced, never changed.
 	Lowering Lowering      `cbor:"260,keyasint,omitzero" since:"3" wire:"18"`
@@ -287,6 +290,12 @@ func (b *Book) SkipAhead() {
 	}
 	b.Held, b.Unhurried = true, true
 	b.Version++
+}
+
+// BeginTrial has every accelerator count as unseen, until it next computes within its limit.
+func (b *Book) BeginTrial() {
+	b.Version++
+	b.Trial = b.Version
 }
 
 // Hurry clears Unhurried.

@@ -132,6 +132,8 @@ type Grant struct {
 	Gaps bool `wire:"18"`
 	// Import is the zero Import unless it extends the node's.
 	Import Import `wire:"19"`
+	// Trial is the Book's, while floors or ceilings wait.
+	Trial uint64 `wire:"870"`
 }
 
 // Route tells a node where its watts belong. It is advice: no choice of server

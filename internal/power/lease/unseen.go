@@ -13,6 +13,7 @@ import (
 //
 //	A cut is confirmed only once it has room for the accelerators that are unseen, as if they had all failed.
 //
+// To the other nodes a higher floor is a cut, so it waits for the same note.
 // The grants fall as soon as ever, and nothing is withheld for this. On most sites few jobs rest at once, so there is room at once.
 //
 //	0       all jobs stall
@@ -61,6 +62,11 @@ func (b *Book) besideUnseen(f *Feeder, unseen site.Watts) site.Watts {
 	return b.beyondReach(f) + unseen
 }
 
+// withAllFloors is besideUnseen with the floors that wait too.
+func (b *Book) withAllFloors(f *Feeder, unseen site.Watts) site.Watts {
+	return b.besideUnseen(f, unseen) + f.Floors - f.Reserved
+}
+
 // unseen returns what the feeder's unseen accelerators may draw. The note falls only by what its silent nodes cannot account for.
 func (l *Load) unseen(page *Feeder) site.Watts {
 	return max(l.Unseen, min(page.Unseen.Watts, l.Unseen+l.Silent))
@@ -70,14 +76,15 @@ func (l *Load) unseen(page *Feeder) site.Watts {
 func (s *Steward) noteUnseen(now mono.Time, book *Book, loads []Load) (changes []Change) {
 	var most site.Watts
 	for i := range book.Feeders {
-		most += book.besideUnseen(&book.Feeders[i], loads[i].unseen(&book.Feeders[i]))
+		page := &book.Feeders[i]
+		most += book.withAllFloors(page, loads[i].unseen(page))
 	}
 	floors := book.Floors()
 	for i := range book.Feeders {
 		page, n := &book.Feeders[i], &s.notes[i]
 		noted, watts := page.Unseen.Watts, loads[i].unseen(page)
-		fits := !holdsBack(most, book.Ordered(), floors) && !holdsBack(book.besideUnseen(page, watts), page.Ordered(), page.Floors)
-		if fits || noted == 0 && !book.cutWaits(page) {
+		fits := !holdsBack(most, book.Ordered(), floors) && !holdsBack(book.withAllFloors(page, watts), page.Ordered(), page.Floors)
+		if fits || noted == 0 && !book.cutWaits(page) && book.Covered == book.Enrolled {
 			watts = 0
 		}
 		note(&n.seen, now, exceeds(noted, watts))

@@ -1,0 +1,166 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"splay/internal/base/site"
+	"splay/internal/power/wiring"
+)
+
+// An accelerator whose job rests shows nothing of whether it obeys its limit. lease/unseen.go has the rule for the caps, and this file the same:
+//
+//	A lower named limit, or a higher floor beneath one, is confirmed only once the limit has room for the unseen accelerators at their peaks.
+//
+// The ceilings fall as soon as ever. The leader knows only which nodes have such an accelerator, so it counts all that their tasks hold.
+//
+//	0       all jobs stall
+//	1 s     a rack is lowered from 50 kW to 24 kW, and its trial begins
+//	3 s     the nodes have confirmed their ceilings, but 50 kW is still what is said to be in force
+//	20 s    the jobs resume; the next Fit ends the trial, and by then any card that ignores its limit is in its node's record
+
+// Trial is a named limit's wait for that.
+type Trial struct {
+	Name string `cbor:"1,keyasint,omitempty" since:"4"`
+	// Before is what was in force as it began, or 0 if nothing was known.
+	Before site.Watts `cbor:"2,keyasint,omitempty" since:"4"`
+}
+
+// trialOf returns that of an element of the [State.Tree], if it has one.
+func (s *State) trialOf(limit int) (_ Trial, found bool) {
+	trials := s.head.Division.Trials
+	i, found := slices.BinarySearchFunc(trials, s.wired.Elements[limit].Name, func(t Trial, name string) int { return cmp.Compare(t.Name, name) })
+	if !found {
+		return Trial{}, false
+	}
+	return trials[i], true
+}
+
+// Confirmed returns what an element of the [State.Tree] is known to be kept within, without a cut that is on trial. It is 0 if nothing is known.
+func (s *State) Confirmed(limit int) site.Watts {
+	inForce := s.head.Division.InForce[limit]
+	trial, tried := s.trialOf(limit)
+	if inForce == 0 || tried && trial.Before == 0 {
+		return 0
+	}
+	return max(inForce, trial.Before)
+}
+
+// standingLimit returns what a limit may carry but for any curtailment, or NoCap if the wiring gives that name no hard figure.
+func (s *State) standingLimit(name string) site.Watts {
+	hard, lowered := cmp.Or(s.wired.hard(name), NoCap), s.head.Division.Lowered
+	if i, found := slices.BinarySearchFunc(lowered, LimitCap{Name: name, Cause: ByOperator}, LimitCap.compare); found {
+		return min(lowered[i].Watts, hard)
+	}
+	return hard
+}
+
+// watchLimits is for a change that may lower some limits. It returns what begins their trials afterwards, if any slice has moved.
+func (s *State) watchLimits(names []string) (tryLowered func()) {
+	if s.version < V4 || s.total.Used == 0 {
+		return func() {}
+	}
+	changed := s.head.Book.Wiring.Changed
+	stood, inForce := make([]site.Watts, len(names)), make([]site.Watts, len(names))
+	for i, name := range names {
+		limit, _ := s.Limit(name)
+		stood[i], inForce[i] = s.standingLimit(name), limit.InForce
+	}
+	return func() {
+		var trials []Trial
+		for i, name := range names {
+			if s.standingLimit(name) < stood[i] && s.head.Book.Wiring.Changed != changed {
+				trials = append(trials, Trial{name, inForce[i]})
+			}
+		}
+		s.beginTrials(trials)
+	}
+}
+
+// tryAbove begins the trials of the limits above a node whose floor has risen over its slice.
+func (s *State) tryAbove(node *Node) {
+	var trials []Trial
+	for _, limit := range s.Above(node) {
+		if element := &s.wired.Elements[limit]; element.Hard > 0 {
+			trials = append(trials, Trial{element.Name, s.Confirmed(limit)})
+		}
+	}
+	s.beginTrials(trials)
+}
+
+// beginTrials leaves out the limits that have room for every accelerator in use.
+func (s *State) beginTrials(trials []Trial) {
+	trials = s.lackingRoom(trials, everyNode)
+	if len(trials) == 0 {
+		return
+	}
+	trials = slices.Concat(s.head.Division.Trials, trials)
+	slices.SortStableFunc(trials, func(a, b Trial) int { return cmp.Compare(a.Name, b.Name) })
+	s.head.Division.Trials = slices.CompactFunc(trials, func(a, b Trial) bool { return a.Name == b.Name })
+	s.head.Book.BeginTrial()
+}
+
+// StillOnTrial returns [Fit.OnTrial], given in order the nodes that may have unseen accelerators.
+func (s *State) StillOnTrial(unseen []site.NodeID) (names []string) {
+	isUnseen := func(node *Node) bool {
+		_, found := slices.BinarySearch(unseen, node.ID)
+		return found
+	}
+	for _, trial := range s.lackingRoom(s.head.Division.Trials, isUnseen) {
+		names = append(names, trial.Name)
+	}
+	return names
+}
+
+// lackingRoom returns the trials whose limits have no room for the tasks of some nodes at their peaks.
+// A limit that has none even for its floors is never in force, and waits for nothing here.
+func (s *State) lackingRoom(trials []Trial, unseen func(*Node) bool) []Trial {
+	if len(trials) == 0 || s.total.Used == 0 {
+		return nil
+	}
+	floors, peaks := make(wiring.Fixed, len(s.wired.Elements)), make(wiring.Fixed, len(s.wired.Elements))
+	loadAtFloors, loadAtPeaks, summed := s.leastLoads(floors), s.leastLoads(peaks), map[int]bool{}
+	return keepTrials(trials, func(name string) bool {
+		limit, _ := s.wired.Find(name)
+		for rack := range s.wired.Beneath(limit) {
+			if summed[rack] {
+				continue
+			}
+			summed[rack] = true
+			for node := range s.NodesOfRack(rack) {
+				watts := s.fixedOf(node)
+				if unseen(node) {
+					watts = min(watts+node.toPeaks(node.inUse()&^node.Unsound()), node.Exposure().Most)
+				}
+				floors.Add(rack, node.Reserved())
+				peaks.Add(rack, watts)
+			}
+		}
+		least, standing := loadAtFloors(limit)
+		most, _ := loadAtPeaks(limit)
+		return least <= standing && most > max(standing, s.head.Division.Shares[limit].Least)
+	})
+}
+
+// inUse returns the accelerators that the node's tasks hold.
+func (n *Node) inUse() (slots site.Slots) {
+	for i := range n.Assignment.Tasks {
+		slots |= n.Assignment.Tasks[i].Slots
+	}
+	return slots
+}
+
+func (c *Fit) prolongs(name string) bool {
+	_, found := slices.BinarySearch(c.OnTrial, name)
+	return found
+}
+
+// keepTrials returns a new slice.
+func keepTrials(trials []Trial, keeps func(name string) bool) (kept []Trial) {
+	for _, trial := range trials {
+		if keeps(trial.Name) {
+			kept = append(kept, trial)
+		}
+	}
+	return kept
+}
