@@ -21,6 +21,22 @@ func TestSilentNodesCanLeaveAListedMachineNoRoom(t *testing.T) {
 	}
 }
 
+func TestALimitThatLeavesAListedMachineNoRoomIsNotShownAsInForce(t *testing.T) {
+	s := newWiredSite(t, 16_000)
+	s.must(Command{Enrol: wiredNode("n4", 2000)})
+	fifth := oneRack("r", 16_000)
+	fifth.SetWiring.Racks[0].Nodes = "n[1-5]"
+	s.must(fifth)
+	rack, _ := s.Tree().Find("r")
+	s.confirm(1, 2, 3, 4)
+	if s.confirm(1, 2, 3, 4); s.LimitsInForce()[rack] != 0 {
+		t.Errorf("four silent nodes have the whole rack, and it is in force at %v", s.LimitsInForce()[rack])
+	}
+	if s.confirm(4); s.LimitsInForce()[rack] != 16_000 {
+		t.Errorf("beside one silent node it is in force at %v", s.LimitsInForce()[rack])
+	}
+}
+
 func TestASilenceDoesNotEndKeptCeilings(t *testing.T) {
 	s := newWiredSite(t, 16_000)
 	s.must(Command{Enrol: wiredNode("n4", 2000)})
