@@ -76,3 +76,11 @@ func crowdsOut(book *lease.Book, feeder site.FeederID, stuck []site.Watts) site.
 	}
 	return 0
 }
+
+// whyFloorless says what a node's floor is waiting for.
+func (s *service) whyFloorless(ctx context.Context) string {
+	if now, err := s.latest(ctx); err == nil && now.State.Unaccounted() {
+		return "machines that have not reported since the restore may have the watts for its floor, until `splay cap confirm`"
+	}
+	return "other nodes have yet to hand back the watts for its floor"
+}

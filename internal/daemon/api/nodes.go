@@ -287,7 +287,7 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 		node := now.State.Node(result.Node)
 		return node != nil && now.State.Covered(node)
 	}) {
-		return nil, connect.Errorf(connect.CodeDeadlineExceeded, "%s is listed, but other nodes have yet to hand back the watts for its floor; ask again", q.GetName())
+		return nil, connect.Errorf(connect.CodeDeadlineExceeded, "%s is listed, but %s; ask again", q.GetName(), s.whyFloorless(ctx))
 	}
 	credential, err := keys.CertifiedNode(result.Node, max(result.Era, nextEra), auth.CertifiedEra(result.Era, proof))
 	if err != nil {
