@@ -29,6 +29,7 @@ import (
 // A backstop is a process that sleeps until its parent dies, then sets the node's limits and exits.
 // It covers the death of a guard together with its agent, and that of `splay calibrate`.
 // It also sets them, and goes on, when a guard has not begun to by its deadline, as when it is frozen with its agent.
+// If a signal has stopped the backstop too, the kernel resumes it at that deadline.
 
 // backstopConfig is what a backstop's parent sends first.
 type backstopConfig struct {
@@ -176,6 +177,10 @@ func BackstopMain() error {
 		node.UseBallast(config.Ballast)
 	}
 	priority.LockMemory()
+	resumption, err := newAlarm()
+	if err != nil {
+		slog.Warn("the backstop will not resume by itself if it is stopped", "error", err)
+	}
 
 	late := time.AfterFunc(math.MaxInt64, func() {
 		showDeadline(lock, mono.Never)
@@ -183,6 +188,7 @@ func BackstopMain() error {
 		slog.Warn("the guard is late as its lease ends, and its backstop has floored the node", "error", err)
 	})
 	child.Each(link, func(deadline *backstopDeadline) {
+		resumption.set(deadline.At)
 		showDeadline(lock, deadline.At)
 		late.Reset(deadline.At.Sub(clock.Now()))
 	})
