@@ -376,7 +376,8 @@ func (s *State) fit(c *Fit) {
 	}
 	d := &s.head.Division
 	confirmed := slices.Clone(d.Shares)
-	d.Holdouts, d.Trials = s.holdouts(c.Missing), keepTrials(d.Trials, c.prolongs)
+	d.Holdouts = s.holdouts(c.Missing)
+	d.Trials = keepTrials(d.Trials, c.prolongs)
 	d.Highest = make([]site.Watts, len(confirmed))
 	for i := range d.Highest {
 		d.Highest[i], _ = s.wired.Ceiling(i, confirmed)

@@ -1,16 +1,21 @@
 package allocator
 
 import (
+	"slices"
 	"time"
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/internal/power/wire"
 )
 
 // This file tells the leader which nodes fit their ceilings.
 
 // fitWithin is how long the leader waits for every node to confirm a change of the slices. Asks confirm from about 1.5 s on.
 const fitWithin = 2200 * time.Millisecond
+
+// seenLasts is how long the leader goes by a word that a node has no unseen accelerator. That comes at least once a second.
+const seenLasts = 1500 * time.Millisecond
 
 // Fit says that every node beneath a limit has confirmed the slices of a [lease.Wiring.Changed], but for those Missing.
 type Fit struct {
@@ -23,8 +28,8 @@ type Fit struct {
 // fitting is the leader's wait for the nodes to confirm one change.
 type fitting struct {
 	changed uint64
-	since   time.Duration // in leader.ran
-	seen    map[site.NodeID]bool
+	since   time.Duration                 // in leader.ran
+	seen    map[site.NodeID]time.Duration // until when each counts as that, in leader.ran
 }
 
 // sendFits tells the leader which of this Host's nodes have confirmed the latest change.
@@ -41,7 +46,7 @@ func (h *Host) sendFits(now mono.Time) {
 	if h.voucher.Book().Trial == 0 {
 		return
 	}
-	for heard := range h.roll(func(n *node) bool { return n.fitted == book.Changed && n.unseen == 0 && n.served(now) }) {
+	for heard := range h.roll(func(n *node) bool { return n.fitted == book.Changed && n.seen && n.served(now) }) {
 		heard.Fitted, heard.Seen = book.Changed, true
 		h.send(now, h.role.Leader, Message{Heard: heard})
 	}
@@ -51,8 +56,13 @@ func (h *Host) sendFits(now mono.Time) {
 func (h *Host) takeFit(n *node, heard *Heard) {
 	n.fitted = max(n.fitted, heard.Fitted)
 	if fitting := &h.leader.fitting; heard.Seen && heard.Fitted == fitting.changed {
-		fitting.seen[n.ID] = true
+		fitting.seen[n.ID] = h.leader.ran + seenLasts
 	}
+}
+
+// mayOverdraw reports whether the node has a bad accelerator that is above its floor, or that a task holds.
+func (n *node) mayOverdraw() bool {
+	return n.failed > 0 || n.badLimits != 0 && slices.ContainsFunc(n.Assignment.Tasks, func(task wire.Task) bool { return task.Slots&n.badLimits != 0 })
 }
 
 func (h *Host) fitsDue() bool {
@@ -63,7 +73,7 @@ func (h *Host) fitsDue() bool {
 func (h *Host) callFits() {
 	l, changed := h.leader, h.voucher.Book().Wiring.Changed
 	if l.fitting.changed != changed {
-		l.fitting = fitting{changed: changed, since: l.ran, seen: map[site.NodeID]bool{}}
+		l.fitting = fitting{changed: changed, since: l.ran, seen: map[site.NodeID]time.Duration{}}
 	}
 	if changed == 0 || h.listed < changed || !h.fitsDue() {
 		return
@@ -74,7 +84,7 @@ func (h *Host) callFits() {
 			continue
 		}
 		if n.fitted == changed {
-			if h.voucher.Book().Trial != 0 && !l.fitting.seen[n.ID] {
+			if h.voucher.Book().Trial != 0 && l.fitting.seen[n.ID] < l.ran {
 				fit.Unseen = append(fit.Unseen, n.ID)
 			}
 			continue

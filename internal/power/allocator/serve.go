@@ -69,6 +69,7 @@ type node struct {
 	stuck      site.Watts // its excess, if it has bad accelerators
 	failed     site.Watts // that, or what they may cost if it is more
 	unseen     site.Watts // as in wire.Request
+	seen       bool       // as in Heard
 
 	// The last of those words that can be dated, which a session's first cannot.
 	spoke mono.Time
@@ -229,6 +230,8 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 		}
 		n.failed = max(n.stuck, min(request.Failed, n.span))
 		n.unseen = max(min(request.Unseen, n.span-n.failed), 0)
+		// A new agent can tell only once it knows its tasks, and a failed card counts for the named limits only once it is on record.
+		n.seen = n.unseen == 0 && request.Assigned != 0 && (!n.mayOverdraw() || n.outlet.Suspect > 0)
 		h.give(now, n, &ask, &h.demand, reply)
 		reply.Cutting, reply.CutWaits = f.ledger.Cutting() || f.ledger.MakesRoom(), h.voucher.Book().CutWaits(f.id)
 		reply.Lease.Session, reply.Lease.Given = ask.Session, n.session.Given()

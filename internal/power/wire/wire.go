@@ -45,7 +45,7 @@ type Request struct {
 	Meters []Meter `wire:"11"`
 	// Made comes with Tasks, and is a site time no earlier than the one from which their ages count. It is 0 if none is known.
 	Made site.Time `wire:"12"`
-	// Failed is what the bad accelerators may cost whatever the node is leased. It is 0 unless some are known to ignore their limits.
+	// Failed is what the bad accelerators may cost whatever the node is leased.
 	Failed site.Watts `wire:"13"`
 	// Corridor is nil unless the node knows that the site is sealed.
 	Corridor *corridor.Report `wire:"14"`
