@@ -12,7 +12,7 @@
 
 **Restarts.** An independent tester (a model) then had a cut confirmed by restarting the agents in the stall. Each job's highest reading now goes to the next agent, which counts its cards as unseen until they compute. The test's two restart cases were seen to fail without that.
 
-**Still open.** The same tester showed that a lower named limit does not wait. A fix was considered but not built, for lack of time. Counting such nodes as unconfirmed would shrink their neighbours' slices at every change of the wiring, so each limit needs a note of its own.
+**Named limits.** The same tester showed that a lower named limit did not wait, which [was mended later](named-limits-and-floors-beside-resting-cards.md). Counting such nodes as unconfirmed would shrink their neighbours' slices at every change of the wiring, so each limit needs a note of its own.
 
 **Not covered.** A card that has had no load, or none of which its agent has a record, is taken to obey, as promise 1 assumes. Where a cut has room for the deaf cards, the draw can still pass it until they are noticed, just as if they had failed a moment after the answer.
 
