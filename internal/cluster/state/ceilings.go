@@ -277,7 +277,7 @@ func (s *State) rewire(next *wired, had []Raise) {
 	d.InForce, d.Highest, d.Holdouts = make([]site.Watts, len(next.Elements)), make([]site.Watts, len(next.Elements)), was.Holdouts
 	d.Down = slices.Sorted(slices.Values(next.Names(next.Down)))
 	d.Metered = s.carryMetered(was.Metered, next)
-	d.Trials = keepTrials(was.Trials, func(name string) bool { return next.hard(name) != 0 })
+	s.setTrials(keepTrials(was.Trials, func(name string) bool { return next.hard(name) != 0 }))
 	d.Lowered = slices.DeleteFunc(slices.Clone(was.Lowered), func(order LimitCap) bool { return next.hard(order.Name) == 0 })
 	for node := range s.Nodes(0) {
 		rack, listed := next.element(node.Name)
@@ -377,7 +377,7 @@ func (s *State) fit(c *Fit) {
 	d := &s.head.Division
 	confirmed := slices.Clone(d.Shares)
 	d.Holdouts = s.holdouts(c.Missing)
-	d.Trials = keepTrials(d.Trials, c.prolongs)
+	s.setTrials(keepTrials(d.Trials, c.prolongs))
 	d.Highest = make([]site.Watts, len(confirmed))
 	for i := range d.Highest {
 		d.Highest[i], _ = s.wired.Ceiling(i, confirmed)

@@ -138,6 +138,7 @@ func (s *State) addNode(t *Tally, node *Node, sign int) {
 	t.Accelerators += sign * h.Accelerators
 	t.Used += sign * used
 	t.UsedPeaks += site.Watts(sign*used) * h.Peak
+	t.UsedSpans += site.Watts(sign*used) * h.Cost(h.Peak-h.Floor)
 	t.OutOfService += sign * node.OutOfService.Count()
 	t.Doubtful += sign * node.Doubtful.Count()
 	t.Foreign += sign * int(node.Foreign)

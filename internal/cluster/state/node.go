@@ -156,9 +156,9 @@ type Tally struct {
 	Passing int
 	// awaiting counts those whose floors wait for the named limits, and revoked those whose credentials are void.
 	awaiting, revoked int
-	// Used counts the accelerators that tasks hold, and UsedPeaks sums their peaks.
-	Used      int
-	UsedPeaks site.Watts
+	// Used counts the accelerators that tasks hold, UsedPeaks sums their peaks, and UsedSpans what they may cost above their floors.
+	Used                 int
+	UsedPeaks, UsedSpans site.Watts
 	// OutOfService counts those that their nodes have found bad, and Doubtful those that may be.
 	OutOfService, Doubtful int
 	// Foreign counts those with work that splay neither started nor adopts.

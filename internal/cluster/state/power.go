@@ -171,7 +171,9 @@ func (s *State) setCap(at site.Time, by string, c *SetCap) Result {
 	old := s.standingCap(c.Feeder)
 	oldSurge := old.Rated
 	change.Old = old.Ordered % NoCap // a first cap replaces none
+	tryCut := s.head.Book.WatchCap(c.Scope(), s.inUseOn)
 	err := s.orderCap(c)
+	tryCut()
 	switch {
 	case err != nil:
 		return refused(NeverFits, "%v", err)

@@ -55,7 +55,8 @@ func (s *State) standingLimit(name string) site.Watts {
 	return hard
 }
 
-// watchLimits is for a change that may lower some limits. It returns what begins their trials afterwards, if any slice has moved.
+// watchLimits is for a change that may lower some limits. It returns what begins their trials afterwards.
+// A curtailment may have put a lower figure in force than the one that stood, but nothing was seen to obey that. Nor was one under the floors.
 func (s *State) watchLimits(names []string) (tryLowered func()) {
 	if s.version < V4 || s.total.Used == 0 {
 		return func() {}
@@ -64,16 +65,23 @@ func (s *State) watchLimits(names []string) (tryLowered func()) {
 	stood, inForce := make([]site.Watts, len(names)), make([]site.Watts, len(names))
 	for i, name := range names {
 		limit, _ := s.Limit(name)
-		stood[i], inForce[i] = s.standingLimit(name), limit.InForce
+		if stood[i] = s.standingLimit(name); stood[i] < limit.Floors && stood[i] < limit.Hard {
+			stood[i] = limit.Hard
+		}
+		if limit.InForce != 0 {
+			inForce[i] = max(limit.InForce, stood[i])
+		}
 	}
 	return func() {
 		var trials []Trial
 		for i, name := range names {
-			if s.standingLimit(name) < stood[i] && s.head.Book.Wiring.Changed != changed {
+			if s.standingLimit(name) < stood[i] {
 				trials = append(trials, Trial{name, inForce[i]})
 			}
 		}
-		s.beginTrials(trials)
+		if s.beginTrials(trials) && s.head.Book.Wiring.Changed == changed {
+			s.divide(true) // No slice has moved, and yet every node must answer afresh.
+		}
 	}
 }
 
@@ -89,15 +97,21 @@ func (s *State) tryAbove(node *Node) {
 }
 
 // beginTrials leaves out the limits that have room for every accelerator in use.
-func (s *State) beginTrials(trials []Trial) {
+func (s *State) beginTrials(trials []Trial) (began bool) {
 	trials = s.lackingRoom(trials, everyNode)
 	if len(trials) == 0 {
-		return
+		return false
 	}
 	trials = slices.Concat(s.head.Division.Trials, trials)
 	slices.SortStableFunc(trials, func(a, b Trial) int { return cmp.Compare(a.Name, b.Name) })
-	s.head.Division.Trials = slices.CompactFunc(trials, func(a, b Trial) bool { return a.Name == b.Name })
+	s.setTrials(slices.CompactFunc(trials, func(a, b Trial) bool { return a.Name == b.Name }))
 	s.head.Book.BeginTrial()
+	return true
+}
+
+func (s *State) setTrials(trials []Trial) {
+	s.head.Division.Trials = trials
+	s.head.Book.SetLimitsWait(len(trials) > 0)
 }
 
 // StillOnTrial returns [Fit.OnTrial], given in order the nodes that may have unseen accelerators.
@@ -140,6 +154,14 @@ func (s *State) lackingRoom(trials []Trial, unseen func(*Node) bool) []Trial {
 		most, _ := loadAtPeaks(limit)
 		return least <= standing && most > max(standing, s.head.Division.Shares[limit].Least)
 	})
+}
+
+// inUseOn returns the most that the accelerators which a feeder's tasks hold may draw above their floors.
+func (s *State) inUseOn(feeder site.FeederID) (watts site.Watts) {
+	if int(feeder) >= len(s.feeders) {
+		return 0
+	}
+	return s.feeders[feeder].UsedSpans
 }
 
 // inUse returns the accelerators that the node's tasks hold.

@@ -6,6 +6,7 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
+	"splay/internal/power/curtail"
 )
 
 // The floors are 19.2 kW, and the accelerators that go deaf can draw 11.2 kW more. The cut comes at 23 s.
@@ -129,4 +130,63 @@ func TestAHigherFloorWaitsForStalledJobs(t *testing.T) {
 	t.Run("limit", func(t *testing.T) {
 		waitsForStalledJobs(t, 80_000, 28, `{"name": "row", "nodes": 8, "hard_w": 34000}`, rise, covered)
 	})
+}
+
+// In each case the grants are down before the cut is ordered, so it needs no recount and moves no slice.
+func TestACutThatTheGrantsFitAlreadyWaitsForStalledJobs(t *testing.T) {
+	const cut, underFloors, row = 24_000, 13_000, "row-0"
+	setCap := func(feeder *site.FeederID, watts site.Watts) state.Command {
+		return state.Command{SetCap: &state.SetCap{Feeder: feeder, Watts: watts, Sheds: true}}
+	}
+	lower := func(watts site.Watts) state.Command {
+		return state.Command{LowerLimits: []state.LimitCap{{Name: row, Watts: watts}}}
+	}
+	curtailed := func(scope curtail.Scope) state.Command {
+		return state.Command{Curtail: &state.Curtail{Scope: scope, Intervals: []state.Interval{{Watts: cut}}}}
+	}
+	feeder := new(site.FeederID)
+	for name, c := range map[string]struct {
+		atS           time.Duration
+		earlier, then state.Command
+	}{
+		"the site is curtailed":               {17, curtailed(curtail.Scope{}), setCap(nil, cut)},
+		"the feeder is curtailed":             {17, curtailed(curtail.OnFeeder(0)), setCap(feeder, cut)},
+		"the row is curtailed":                {17, curtailed(curtail.Scope{Limit: row}), lower(cut)},
+		"the cap was under the floors":        {17, setCap(nil, underFloors), setCap(nil, cut)},
+		"the row's was":                       {17, lower(underFloors), lower(cut)},
+		"the feeder's was, while jobs worked": {8, setCap(feeder, underFloors), setCap(nil, cut)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			wiring := ""
+			if c.then.SetCap == nil {
+				wiring = `{"name": "row", "nodes": 8, "hard_w": 50000}`
+			}
+			w := begin(t, int(c.atS), `{"duration_s": 60, "site": {"cap_w": 50000, "swing_w": 1000000, "swing_seal": "off", "nodes": 8, "accelerators_per_node": 4, "wiring": [%s]},
+				"jobs": [{"name": "a", "count": 32, "accelerators": 1}], "events": [%s]}`, wiring, stallAt15)
+			taken := func(result state.Result) {
+				if result.Refusal != nil {
+					t.Error(result.Refusal)
+				}
+			}
+			w.Propose(c.earlier, taken)
+			w.RunUntil(23 * time.Second)
+			w.Propose(c.then, taken)
+			for w.RunUntil(w.Now() + 200*time.Millisecond); w.Now() < 45*time.Second; w.RunUntil(w.Now() + 20*time.Millisecond) {
+				s := w.Controller(w.Leader()).State()
+				inForce, feeders := s.CapsInForce()
+				if limit, named := s.Limit(row); named {
+					inForce = limit.InForce
+				} else if c.then.SetCap.Feeder != nil {
+					inForce = feeders[0]
+				}
+				if inForce != 0 && inForce <= cut {
+					break
+				}
+			}
+			if t.Logf("it is not in force until %v", w.Now()); w.Now() < 35*time.Second || w.Now() > 40*time.Second {
+				t.Fail()
+			}
+		})
+	}
 }

@@ -1,10 +1,12 @@
 package agent
 
 import (
+	"cmp"
 	"time"
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/internal/power/wire"
 )
 
 // A lower limit is usually taken to hold once the card has had time to obey it, and a card that ignores it is found out
@@ -63,6 +65,9 @@ type witness struct {
 	trial uint64    // the latest [lease.Book.Trial]
 	cut   mono.Time // when the node heard of the latest of either
 	cards []witnessed
+
+	probes bool       // as in the latest wire.Reply
+	unseen site.Slots // as of the latest request
 }
 
 const beforeAnyCut mono.Time = -1
@@ -71,15 +76,23 @@ const beforeAnyCut mono.Time = -1
 const recordedWithin = time.Second
 
 type witnessed struct {
-	job    site.JobID
-	most   float64   // that the job has drawn on each of its cards
-	least  float64   // since obeyed
-	obeyed mono.Time // when it was last read to compute within its limit
-	read   mono.Time // when it was last read while it was taken to be sound
+	job         site.JobID
+	sensorError float64   // as in [site.Hardware]
+	most        float64   // that the job has drawn on each of its cards
+	least       float64   // since obeyed
+	obeyed      mono.Time // when it was last read to compute within its limit
+	read        mono.Time // when it was last read while it was taken to be sound
 	// worked is for how long it has worked since it last computed, and lately is the most that it drew in that time.
 	worked time.Duration
 	lately float64
+	// cycles counts its returns from a dip since then. steady, unless it is 0, is a draw that it has worked at with no cycles.
+	cycles int
+	dipped bool
+	steady float64
 }
+
+// A job that has enoughCycles is no stalled one.
+const enoughCycles = 2
 
 func (c *witnessed) computes(watts, limit float64) bool {
 	return watts >= min(nearPart*c.most, heldPart*limit, max(nearPart*limit, risenBy*c.least))
@@ -89,15 +102,26 @@ func (c *witnessed) computes(watts, limit float64) bool {
 // some seconds in all well above its floor or far above its own rests, the most that it drew in those is what counts from then on.
 func (c *witnessed) works(read mono.Time, watts float64, floor site.Watts) bool {
 	const longEnough, overRests = 3 * time.Second, 1.5
-	if watts >= min(risenBy*float64(floor), max(nearPart*float64(floor), overRests*c.least)) {
+	if watts >= min(risenBy*float64(floor), max(nearPart*(1-c.sensorError)*float64(floor), overRests*c.least)) {
 		c.worked, c.lately = c.worked+read.Sub(c.read), max(c.lately, watts)
 	}
 	c.read = read
-	if c.worked < longEnough {
+	cycles := c.cycles >= enoughCycles
+	if c.worked < longEnough || !cycles && c.lately < risenBy*float64(floor) {
 		return false
 	}
-	c.most = c.lately
+	c.most, c.steady = c.lately, c.lately
 	return true
+}
+
+// countCycles takes a reading that no limit held down.
+func (c *witnessed) countCycles(watts float64) {
+	switch top := max(c.lately, c.steady); {
+	case watts < nearPart*top:
+		c.dipped = true
+	case c.dipped && watts >= heldPart*top:
+		c.cycles, c.dipped = c.cycles+1, false
+	}
 }
 
 // take takes a reading, and reports whether the job then tested its limit.
@@ -105,24 +129,55 @@ func (c *witnessed) take(read mono.Time, watts float64, floor, limit site.Watts)
 	if watts > 0 {
 		c.most, c.least = max(c.most, watts), min(c.least, watts)
 	}
-	loaded := c.works(read, watts, floor) || c.computes(watts, float64(limit))
-	if loaded {
-		c.worked, c.lately = 0, 0
+	probed := c.fellTo(watts, float64(limit))
+	if !probed && watts < heldPart*float64(limit) {
+		c.countCycles(watts)
 	}
-	return loaded
+	if !c.works(read, watts, floor) && !c.computes(watts, float64(limit)) && !probed {
+		return false
+	}
+	c.worked, c.lately = 0, 0
+	if c.cycles >= enoughCycles || watts >= risenBy*c.steady {
+		c.cycles, c.dipped, c.steady = 0, false, 0
+	}
+	return probed || c.steady == 0
 }
 
-func (w *witness) follow(now mono.Time, waits bool, trial uint64) {
-	if waits && !w.waits || trial > w.trial {
+// fellTo reports whether a steady draw has come down to a limit that is well under it.
+func (c *witnessed) fellTo(watts, limit float64) bool {
+	return risenBy*limit <= c.steady && watts <= (limit+c.steady)/2 && watts >= heldPart*(1-c.sensorError)*limit
+}
+
+// wantProbed lowers the limits of the tasks that draw steadily, and less than they once did, while an answer waits for them.
+// No reading tells such a job from one that has stalled. But a limit under its draw shows whether the cards obey.
+func (a *Agent) wantProbed() {
+	w := &a.witness
+	if !w.probes || w.cards == nil {
+		return
+	}
+	for i := range a.tasks {
+		t := &a.tasks[i]
+		for slot := range (t.Slots & w.unseen).All {
+			if card := &w.cards[slot]; card.job == t.Job && card.steady != 0 && !t.Protected {
+				limit := max(site.Watts(nearPart*card.steady), a.hw.Floor)
+				t.could[essential], t.could[wanted] = min(t.could[essential], limit), min(t.could[wanted], limit)
+			}
+		}
+	}
+}
+
+func (w *witness) follow(now mono.Time, reply *wire.Reply) {
+	if reply.CutWaits && !w.waits || reply.Lease.Trial > w.trial {
 		w.cut = now
 	}
-	w.waits, w.trial = waits, max(w.trial, trial)
+	w.waits, w.trial, w.probes = reply.CutWaits, max(w.trial, reply.Lease.Trial), reply.Probes
 }
 
 // unseen takes the latest readings, and returns [wire.Request.Unseen]. A card whose job has never computed is like an idle one,
 // which no wait would test. One that is bad counts as such, and nothing will ever be seen of one whose sensor has failed.
-func (a *Agent) unseen() (watts site.Watts) {
+func (a *Agent) unseen() site.Watts {
 	w := &a.witness
+	w.unseen = 0
 	if w.cards == nil {
 		w.cards = make([]witnessed, a.hw.Accelerators)
 	}
@@ -134,20 +189,23 @@ func (a *Agent) unseen() (watts site.Watts) {
 		for slot := range (t.Slots &^ (a.status.Bad | a.sensors.bad&^a.sensors.disobedient)).All {
 			card, limit := &w.cards[slot], max(a.order.Limits[slot], a.hw.Floor)
 			if card.job != t.Job {
-				*card = witnessed{job: t.Job, obeyed: t.read, read: t.read}
+				*card = witnessed{job: t.Job, sensorError: a.hw.SensorError, obeyed: t.read, read: t.read}
 				if t.most > 0 { // It ran under the last agent, and a cut may have come since it last computed.
 					card.most, card.least, card.obeyed = t.most, t.most, beforeAnyCut
 				}
 			}
+			card.read = cmp.Or(card.read, t.read) // It has not worked before its first reading.
 			obeys := a.sensors.disobedient&(1<<slot) == 0
-			if obeys && card.take(t.read, t.watts, a.hw.Floor, limit) && a.sensors.cards.Over(slot, limit) == 0 {
+			tested := obeys && card.take(t.read, t.watts, a.hw.Floor, limit)
+			hasPeak := t.Protected && card.steady != 0 && t.limit == a.hw.Peak // so it is not probed, and needs no limit
+			if (tested || hasPeak) && a.sensors.cards.Over(slot, limit) == 0 {
 				card.obeyed, card.least = t.read, t.watts
 			}
-			if card.obeyed < w.cut && card.most >= nearPart*float64(a.hw.Floor) && t.read.Sub(card.read) < recordedWithin {
-				watts += a.hw.Cost(a.hw.Peak - a.hw.Floor)
+			if card.obeyed < w.cut && t.most >= nearPart*float64(a.hw.Floor) && t.read.Sub(card.read) < recordedWithin {
+				w.unseen |= 1 << slot
 			}
 		}
 		t.most = max(t.most, t.watts)
 	}
-	return watts
+	return site.Watts(w.unseen.Count()) * a.hw.Cost(a.hw.Peak-a.hw.Floor)
 }

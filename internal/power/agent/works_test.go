@@ -32,3 +32,23 @@ func TestAJobThatCyclesUnderItsHighestDrawComputesInEveryCycle(t *testing.T) {
 		}
 	}
 }
+
+// The job computes at 700 W, has one exchange, and then stalls under a limit of 415 W.
+func TestAStallAtASteadyDrawTestsNoHigherLimit(t *testing.T) {
+	for _, stalled := range []float64{200, 280, 320} {
+		card := witnessed{most: 700, least: 700}
+		card.take(0, 120, 229, 415)
+		at := time.Duration(0)
+		for ; at < time.Minute; at += 100 * time.Millisecond {
+			if card.take(mono.Time(at), stalled, 229, 415) {
+				t.Fatalf("at %v a stall at %v W is taken to show that the card obeys", at, stalled)
+			}
+		}
+		if stalled > 229 && card.take(mono.Time(at), stalled, 229, 229) {
+			t.Errorf("it goes on at %v W under a lower limit, and is taken to obey", stalled)
+		}
+		if !card.take(mono.Time(at), 229, 229, 229) {
+			t.Errorf("a limit that holds it down from %v W shows nothing", stalled)
+		}
+	}
+}

@@ -89,7 +89,7 @@ func (n *node) connect() {
 
 // stateCeiling adds the node's ceiling to an answer, and lowers its allocation and its rating to that.
 func (h *Host) stateCeiling(now mono.Time, n *node, grant *lease.Grant) {
-	if book := h.voucher.Book(); book.Wiring.Fitting() || book.Covered < book.Enrolled {
+	if book := h.voucher.Book(); book.Wiring.Fitting() || book.Covered < book.Enrolled || book.AwaitsUnseen(n.feeder.id) {
 		grant.Trial = book.Trial
 	}
 	if h.listedOn(n.feeder) < h.voucher.Book().Wiring.Changed && now.Add(grant.For) > n.feeder.states {

@@ -1,7 +1,6 @@
 package allocator
 
 import (
-	"slices"
 	"time"
 
 	"splay/internal/base/mono"
@@ -16,6 +15,9 @@ const fitWithin = 2200 * time.Millisecond
 
 // seenLasts is how long the leader goes by a word that a node has no unseen accelerator. That comes at least once a second.
 const seenLasts = 1500 * time.Millisecond
+
+// longestRest is for how long an accelerator that has overdrawn is taken to be only resting, unless its node's record has the fault by then.
+const longestRest = 10 * time.Second
 
 // Fit says that every node beneath a limit has confirmed the slices of a [lease.Wiring.Changed], but for those Missing.
 type Fit struct {
@@ -60,9 +62,13 @@ func (h *Host) takeFit(n *node, heard *Heard) {
 	}
 }
 
-// mayOverdraw reports whether the node has a bad accelerator that is above its floor, or that a task holds.
-func (n *node) mayOverdraw() bool {
-	return n.failed > 0 || n.badLimits != 0 && slices.ContainsFunc(n.Assignment.Tasks, func(task wire.Task) bool { return task.Slots&n.badLimits != 0 })
+// noteSeen takes a request, whose watts the node has already. A new agent can tell only once it knows its tasks.
+// A failed accelerator counts for the named limits only once it is on record, and it overdraws only while its job computes.
+func (n *node) noteSeen(now mono.Time, request *wire.Request) {
+	if n.failed > 0 {
+		n.failsUntil = now.Add(longestRest)
+	}
+	n.seen = n.unseen == 0 && request.Assigned != 0 && (now >= n.failsUntil || n.outlet.Suspect > 0)
 }
 
 func (h *Host) fitsDue() bool {

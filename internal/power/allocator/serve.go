@@ -70,6 +70,7 @@ type node struct {
 	failed     site.Watts // that, or what they may cost if it is more
 	unseen     site.Watts // as in wire.Request
 	seen       bool       // as in Heard
+	failsUntil mono.Time  // see [node.noteSeen]
 
 	// The last of those words that can be dated, which a session's first cannot.
 	spoke mono.Time
@@ -230,10 +231,10 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 		}
 		n.failed = max(n.stuck, min(request.Failed, n.span))
 		n.unseen = max(min(request.Unseen, n.span-n.failed), 0)
-		// A new agent can tell only once it knows its tasks, and a failed card counts for the named limits only once it is on record.
-		n.seen = n.unseen == 0 && request.Assigned != 0 && (!n.mayOverdraw() || n.outlet.Suspect > 0)
+		n.noteSeen(now, request)
 		h.give(now, n, &ask, &h.demand, reply)
 		reply.Cutting, reply.CutWaits = f.ledger.Cutting() || f.ledger.MakesRoom(), h.voucher.Book().CutWaits(f.id)
+		reply.Probes = h.voucher.Book().AwaitsUnseen(f.id)
 		reply.Lease.Session, reply.Lease.Given = ask.Session, n.session.Given()
 		reply.Lease.Again = n.spoke < n.wanted && now.Sub(n.wanted) < ReadTimeout
 	case lease.Refused: // This is no extension.

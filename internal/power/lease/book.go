@@ -67,8 +67,9 @@ type Book struct {
 	Weighed   uint64 `cbor:"102,keyasint,omitempty" since:"3" wire:"15"`
 	Reweighed bool   `cbor:"103,keyasint,omitempty" since:"3" wire:"16"`
 
-	// Trial is the Version at which a lower named limit or a higher floor last began to wait for unseen accelerators: see unseen.go.
-	Trial uint64 `cbor:"870,keyasint,omitempty" since:"4" wire:"870"`
+	// Trial is the Version at which every accelerator last became unseen, and LimitsWait says that some named limit waits for those: see unseen.go.
+	Trial      uint64 `cbor:"870,keyasint,omitempty" since:"4" wire:"870"`
+	LimitsWait bool   `cbor:"871,keyasint,omitempty" since:"4" wire:"871"`
 
 	Wiring Wiring `cbor:"240,keyasint,omitzero" since:"3" wire:"17"`
 	// Lowering is set while Cap is not the one that was ordered. Cuts are the next curtailments, for the nodes; the slice is replaced, never changed.
@@ -185,6 +186,8 @@ type Change struct {
 	Gaps site.Watts `cbor:"210,keyasint,omitempty" since:"3" wire:"12"`
 	// Boost goes with Part: see [Protection].
 	Boost Part `cbor:"260,keyasint,omitempty" since:"3" wire:"13"`
+	// Trial, of a NoteUnseen, is the [Book.Trial] that its maker knew of.
+	Trial uint64 `cbor:"870,keyasint,omitempty" since:"4" wire:"870"`
 }
 
 // Clone returns a copy that shares no memory with b.
@@ -292,12 +295,6 @@ func (b *Book) SkipAhead() {
 	b.Version++
 }
 
-// BeginTrial has every accelerator count as unseen, until it next computes within its limit.
-func (b *Book) BeginTrial() {
-	b.Version++
-	b.Trial = b.Version
-}
-
 // Hurry clears Unhurried.
 func (b *Book) Hurry() {
 	b.Unhurried = false
@@ -359,7 +356,7 @@ func (b *Book) Apply(c Change) error {
 		f.Unheard = c.Share
 	case c.Step == NoteSilent:
 		f.Silent = c.Share
-	case c.Step == NoteUnseen:
+	case c.Step == NoteUnseen && (c.Trial == b.Trial || c.Share > f.Unseen.Watts):
 		f.Unseen = b.unseen(&f, c.Share)
 	case c.Step == NoteFollowed && c.Share == f.Reported:
 		f.Reported = 0

@@ -132,7 +132,7 @@ type Grant struct {
 	Gaps bool `wire:"18"`
 	// Import is the zero Import unless it extends the node's.
 	Import Import `wire:"19"`
-	// Trial is the Book's, while floors or ceilings wait.
+	// Trial is the Book's, while anything waits for floors, ceilings or unseen accelerators.
 	Trial uint64 `wire:"870"`
 }
 

@@ -15,6 +15,7 @@ type notes struct {
 	proposed mono.Time
 	// seen is since when fewer have been unseen than is noted, or 0: see unseen.go.
 	seen, proposedUnseen mono.Time
+	trial                uint64 // the [Book.Trial] that seen is of
 	// reported is the latest [Feeder.Reported], and reportedAt is since when it has been that.
 	reported   site.Watts
 	reportedAt mono.Time

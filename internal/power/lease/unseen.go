@@ -6,6 +6,7 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/internal/power/curtail"
 )
 
 // An accelerator whose job rests shows nothing of whether it obeys its limit. So from when a cut is ordered, it counts at
@@ -38,6 +39,82 @@ func (b *Book) unseen(f *Feeder, watts site.Watts) Unseen {
 		return Unseen{}
 	}
 	return Unseen{watts, max(f.Unseen.Site, b.InForce), max(f.Unseen.Own, cmp.Or(f.InForce, NoCap))}
+}
+
+// BeginTrial has every accelerator count as unseen, until it next computes within its limit.
+func (b *Book) BeginTrial() {
+	b.Version++
+	b.Trial = b.Version
+}
+
+// SetLimitsWait sets LimitsWait.
+func (b *Book) SetLimitsWait(wait bool) {
+	if wait != b.LimitsWait {
+		b.LimitsWait = wait
+		b.Version++
+	}
+}
+
+// AwaitsUnseen reports whether some answer may be waiting for a feeder's unseen accelerators.
+func (b *Book) AwaitsUnseen(id site.FeederID) bool {
+	return b.LimitsWait || int(id) < len(b.Feeders) && b.Feeders[id].Unseen.Watts > 0
+}
+
+// WatchCap is for an order that may cut a cap, and returns what is to follow that order. inUse returns the most
+// that the accelerators which a feeder's tasks hold may draw above their floors.
+//
+// The nodes usually learn of a cut as it begins to wait for a recount, and the leader's note comes before that ends. But a cut
+// may need no recount, as when a curtailment has lowered the grants already, or the nodes may be waiting for another. So
+// such a cut makes its own note, of all that are in use, which the leader lowers once it has heard from the nodes.
+func (b *Book) WatchCap(scope curtail.Scope, inUse func(site.FeederID) site.Watts) (tryCut func()) {
+	if !b.CoversExactly || scope.OnFeeder && int(scope.Feeder) >= len(b.Feeders) {
+		return func() {}
+	}
+	first, end := 0, len(b.Feeders)
+	if scope.OnFeeder {
+		first, end = int(scope.Feeder), int(scope.Feeder)+1
+	}
+	was, waited := b.capOf(scope), false
+	for i := first; i < end; i++ {
+		waited = waited || b.cutWaits(&b.Feeders[i])
+	}
+	return func() {
+		now, before, most := b.capOf(scope), site.Watts(NoCap), site.Watts(0)
+		if was.ordered != 0 && was.ordered >= was.floors { // Nothing was seen to obey one that was not.
+			before = was.ordered
+		}
+		for i := first; i < end; i++ {
+			most += b.withAllFloors(&b.Feeders[i], inUse(site.FeederID(i)))
+		}
+		usual := !waited && !was.lowered && now.waits
+		if usual || now.ordered >= before || !holdsBack(most, now.ordered, now.floors) {
+			return
+		}
+		for i := first; i < end; i++ {
+			f := &b.Feeders[i]
+			f.Unseen = b.unseen(f, max(inUse(site.FeederID(i)), f.Unseen.Watts))
+			if f.Unseen.Watts > 0 && scope.OnFeeder {
+				f.Unseen.Own = max(f.Unseen.Own, before)
+			} else if f.Unseen.Watts > 0 {
+				f.Unseen.Site = max(f.Unseen.Site, before)
+			}
+		}
+		b.BeginTrial()
+	}
+}
+
+// standingCap is how the site's cap stands, or a feeder's. It is lowered if the grants are to fit another figure, and waits if they do not yet.
+type standingCap struct {
+	ordered, floors site.Watts
+	lowered, waits  bool
+}
+
+func (b *Book) capOf(scope curtail.Scope) standingCap {
+	if !scope.OnFeeder {
+		return standingCap{b.Ordered(), b.Floors(), b.Lowering != Lowering{}, b.Cap != b.InForce}
+	}
+	f := &b.Feeders[scope.Feeder]
+	return standingCap{f.Ordered(), f.Floors, f.Lowering != Lowering{}, f.Cap != f.InForce}
 }
 
 // Confirmed is [Book.Kept], but without a cut that waits for unseen accelerators.
@@ -87,9 +164,12 @@ func (s *Steward) noteUnseen(now mono.Time, book *Book, loads []Load) (changes [
 		if fits || noted == 0 && !book.cutWaits(page) && book.Covered == book.Enrolled {
 			watts = 0
 		}
+		if n.trial != book.Trial {
+			n.trial, n.seen = book.Trial, 0
+		}
 		note(&n.seen, now, exceeds(noted, watts))
 		if (watts > noted || lasted(now, n.seen, seenFor)) && !within(now, n.proposedUnseen, repropose) {
-			changes = append(changes, Change{Step: NoteUnseen, Feeder: site.FeederID(i), Share: watts})
+			changes = append(changes, Change{Step: NoteUnseen, Feeder: site.FeederID(i), Share: watts, Trial: book.Trial})
 			n.proposedUnseen = now
 		}
 	}

@@ -74,6 +74,8 @@ type Reply struct {
 	Cutting bool `wire:"6"`
 	// CutWaits says that a lower cap has yet to come into force, whether or not it needs that.
 	CutWaits bool `wire:"560"`
+	// Probes is [lease.Book.AwaitsUnseen].
+	Probes bool `wire:"870"`
 	// Schedule is set when the server has another than Request.Scheduled.
 	Schedule *curtail.Schedule `wire:"7"`
 	// Headcount is above every node's number. It is 0 while a restored cluster may not know them all.
