@@ -11,7 +11,8 @@
 - A new agent counted the time before its first reading as work, so a floor was confirmed after a restart in a stall.
 - With sensors that read 30% low, a job at its floor never seemed to compute, and a rack stayed on trial (`TestWiredSearch`, seed 100). The stated error is now allowed for.
 - A card that had once been taken for deaf kept its rack on trial for as long as its job ran (seed 241). It now does so for 10 s after it last overdrew, unless it is on record sooner.
+- Any silent node kept a note up, even the newcomer whose floor waited for it. Only the cards that silent nodes' jobs hold now do.
 
-**Cost.** Such a cut is confirmed about a second later, and a silent node counts at its peak for it. A tested job is slowed for under a second. A sealed site tests no card, so there a steady job under its highest draw holds the answer back until its limit binds.
+**Cost.** Such a cut is confirmed about a second later, and a silent node's jobs count at their peaks for it. A tested job is slowed for under a second. A sealed site tests no card, so there a steady job under its highest draw holds the answer back until its limit binds.
 
 **Tests.** `TestACutThatTheGrantsFitAlreadyWaitsForStalledJobs` and `TestAStallAtASteadyDrawTestsNoHigherLimit`.

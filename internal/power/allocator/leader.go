@@ -81,7 +81,7 @@ func (h *Host) lead(now mono.Time) {
 		page := f.ledger.Page()
 		primary := f.load(page.Primary, now)
 		load.Reached, load.Stuck, load.Failed = primary.Total.Nodes, primary.Stuck, max(primary.Failed, primary.Stuck)
-		load.Unseen = primary.Unseen
+		load.Unseen, load.UnheardInUse = primary.Unseen, primary.UnheardInUse
 		load.Overdrawn = primary.Overdrawn
 		if primary.Epoch == page.Epoch {
 			load.Frozen = primary.Frozen

@@ -84,6 +84,8 @@ type Load struct {
 	Overdrawn bool `wire:"640"`
 	// Unseen is as in [lease.Load], for the nodes that this Host serves.
 	Unseen site.Watts `wire:"560"`
+	// UnheardInUse is as in [lease.Load], for the others.
+	UnheardInUse site.Watts `wire:"870"`
 }
 
 // Heard marks the nodes lately served: bit i of the whole stands for node First + i.

@@ -92,6 +92,8 @@ func (h *Host) survey(now mono.Time, f *feeder) Load {
 			load.Unseen += min(n.unseen, n.Weight)
 			total.Age = max(total.Age, now.Sub(n.heard))
 			accounted += n.session.Held()
+		} else {
+			load.UnheardInUse += n.inUse(n.Weight)
 		}
 	}
 	summary := f.level.Summary(now)

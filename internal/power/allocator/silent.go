@@ -106,13 +106,18 @@ func (r *roll) mostOfSilent(page *lease.Feeder, weight site.Watts) site.Watts {
 	return silent.Most(weight)
 }
 
-// countJobs enters the jobs of a node that is heard, of whose weight some is protected.
-func (r *roll) countJobs(n *node, weight, protected site.Watts) {
+// inUse returns the part of a weight that stands for the accelerators which the node's tasks hold.
+func (n *node) inUse(weight site.Watts) site.Watts {
 	var slots site.Slots
 	for i := range n.Assignment.Tasks {
 		slots |= n.Assignment.Tasks[i].Slots
 	}
-	used := weight * site.Watts(slots.Count()) / site.Watts(n.Hardware.Accelerators)
+	return weight * site.Watts(slots.Count()) / site.Watts(max(n.Hardware.Accelerators, 1))
+}
+
+// countJobs enters the jobs of a node that is heard, of whose weight some is protected.
+func (r *roll) countJobs(n *node, weight, protected site.Watts) {
+	used := n.inUse(weight)
 	r.least += max(n.Need-protected, 0)
 	r.busy += max(used-protected, 0)
 	r.idle += weight - used

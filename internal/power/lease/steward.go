@@ -54,6 +54,8 @@ type Load struct {
 	Failed, Recorded site.Watts
 	// Unseen is what the accelerators may draw that have not been seen to obey the latest cut.
 	Unseen site.Watts
+	// UnheardInUse is what those may draw that tasks hold on the nodes which its primary does not serve.
+	UnheardInUse site.Watts
 	// Basis is the sum of its nodes' weights, and Silent that of the nodes which its primary does not hear.
 	Basis, Silent site.Watts
 	// Stopped is the weight of those that are known to have no allocation.

@@ -144,9 +144,9 @@ func (b *Book) withAllFloors(f *Feeder, unseen site.Watts) site.Watts {
 	return b.besideUnseen(f, unseen) + f.Floors - f.Reserved
 }
 
-// unseen returns what the feeder's unseen accelerators may draw. The note falls only by what its silent nodes cannot account for.
+// unseen returns what the feeder's unseen accelerators may draw. The note falls only by what its silent nodes' jobs cannot account for.
 func (l *Load) unseen(page *Feeder) site.Watts {
-	return max(l.Unseen, min(page.Unseen.Watts, l.Unseen+l.Silent))
+	return max(l.Unseen, min(page.Unseen.Watts, l.Unseen+l.UnheardInUse))
 }
 
 // noteUnseen returns the notes that bring the Book up to date with the unseen accelerators, under the caps that have no room for them.
