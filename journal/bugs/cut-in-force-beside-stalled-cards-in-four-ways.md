@@ -2,7 +2,7 @@
 
 **Found by** an independent tester (a model), on real processes with mock cards. Jobs stalled and their cards turned deaf. `splay cap set 18kW` exited with 0, and the jobs resumed at 24.3 kW.
 
-**Three ways needed no recount.** A curtailment held the grants down already, or an earlier cap was under the floors, or a feeder's cut was still waiting. The nodes learnt of a cut only as it began to wait, and the leader's note had to come before the recount ended. Such an order now begins a trial and makes its own note, of every card in use. A note that was proposed before that cannot withdraw it. Named limits had the same fault, and now have every node answer afresh even if no slice has moved.
+**Three ways needed no recount.** A curtailment held the grants down already, or an earlier cap was under the floors, or a feeder's cut was still waiting. The nodes learnt of a cut only as it began to wait, and the leader's note had to come before the recount ended. Such an order now begins a trial and makes its own note, of every card in use. A note that was proposed before that cannot withdraw it. Named limits had the same fault, and a node's word now counts only for the trial that it had heard of. Calling the slices changed did that too, but made the building's reports stale.
 
 **The fourth was a stall at 280 W,** over the floor of 229 W. After 3 s that counted as work, for the sake of jobs that never again draw what they once did. No reading tells the two apart, so the agent now tests the card. While an answer waits, it lowers the limit to 0.8 of such a steady draw until a reading obeys. A job that has cycles is not tested, since it has not stalled.
 

@@ -39,7 +39,7 @@ func (l *leader) takeFit(found *allocator.Fit) {
 	if found == nil {
 		return
 	}
-	fit := &state.Fit{Changed: found.Changed, Missing: found.Missing, OnTrial: l.state.StillOnTrial(found.Unseen)}
+	fit := &state.Fit{Changed: found.Changed, Missing: found.Missing, OnTrial: l.state.StillOnTrial(found.Unseen), Trial: found.Trial}
 	if l.state.Fits(fit) {
 		l.post(&state.Command{Fit: fit})
 	}

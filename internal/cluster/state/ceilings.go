@@ -61,8 +61,9 @@ const (
 type Fit struct {
 	Changed uint64        `cbor:"1,keyasint,omitempty" since:"3"`
 	Missing []site.NodeID `cbor:"2,keyasint,omitempty" since:"3"`
-	// OnTrial names the limits whose [Trial] goes on, in order.
+	// OnTrial names the limits whose [Trial] goes on, in order, as of that [lease.Book.Trial].
 	OnTrial []string `cbor:"870,keyasint,omitempty" since:"4"`
+	Trial   uint64   `cbor:"871,keyasint,omitempty" since:"4"`
 }
 
 // Sources is the building's word that some limits carry nothing, and that others are sound.
@@ -366,7 +367,7 @@ func (s *State) highestCeiling(node *Node) site.Watts {
 // Fits reports whether a Fit would change anything.
 func (s *State) Fits(c *Fit) bool {
 	book, d := &s.head.Book.Wiring, &s.head.Division
-	return s.wired.limited && c.Changed == book.Changed && (book.Fitting() || len(c.OnTrial) < len(d.Trials) || !slices.Equal(s.holdouts(c.Missing), d.Holdouts))
+	return s.wired.limited && c.Changed == book.Changed && (book.Fitting() || len(s.trialsAfter(c)) < len(d.Trials) || !slices.Equal(s.holdouts(c.Missing), d.Holdouts))
 }
 
 // fit puts the limits in force. One whose slices have to shrink for a holdout waits until those are confirmed in turn.
@@ -377,7 +378,7 @@ func (s *State) fit(c *Fit) {
 	d := &s.head.Division
 	confirmed := slices.Clone(d.Shares)
 	d.Holdouts = s.holdouts(c.Missing)
-	s.setTrials(keepTrials(d.Trials, c.prolongs))
+	s.setTrials(s.trialsAfter(c))
 	d.Highest = make([]site.Watts, len(confirmed))
 	for i := range d.Highest {
 		d.Highest[i], _ = s.wired.Ceiling(i, confirmed)

@@ -61,7 +61,6 @@ func (s *State) watchLimits(names []string) (tryLowered func()) {
 	if s.version < V4 || s.total.Used == 0 {
 		return func() {}
 	}
-	changed := s.head.Book.Wiring.Changed
 	stood, inForce := make([]site.Watts, len(names)), make([]site.Watts, len(names))
 	for i, name := range names {
 		limit, _ := s.Limit(name)
@@ -79,9 +78,7 @@ func (s *State) watchLimits(names []string) (tryLowered func()) {
 				trials = append(trials, Trial{name, inForce[i]})
 			}
 		}
-		if s.beginTrials(trials) && s.head.Book.Wiring.Changed == changed {
-			s.divide(true) // No slice has moved, and yet every node must answer afresh.
-		}
+		s.beginTrials(trials)
 	}
 }
 
@@ -97,16 +94,15 @@ func (s *State) tryAbove(node *Node) {
 }
 
 // beginTrials leaves out the limits that have room for every accelerator in use.
-func (s *State) beginTrials(trials []Trial) (began bool) {
+func (s *State) beginTrials(trials []Trial) {
 	trials = s.lackingRoom(trials, everyNode)
 	if len(trials) == 0 {
-		return false
+		return
 	}
 	trials = slices.Concat(s.head.Division.Trials, trials)
 	slices.SortStableFunc(trials, func(a, b Trial) int { return cmp.Compare(a.Name, b.Name) })
 	s.setTrials(slices.CompactFunc(trials, func(a, b Trial) bool { return a.Name == b.Name }))
 	s.head.Book.BeginTrial()
-	return true
 }
 
 func (s *State) setTrials(trials []Trial) {
@@ -170,6 +166,14 @@ func (n *Node) inUse() (slots site.Slots) {
 		slots |= n.Assignment.Tasks[i].Slots
 	}
 	return slots
+}
+
+// trialsAfter returns those that go on after a Fit. One that was made before the latest began ends none.
+func (s *State) trialsAfter(c *Fit) []Trial {
+	if c.Trial != s.head.Book.Trial {
+		return s.head.Division.Trials
+	}
+	return keepTrials(s.head.Division.Trials, c.prolongs)
 }
 
 func (c *Fit) prolongs(name string) bool {

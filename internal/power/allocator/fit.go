@@ -23,14 +23,16 @@ const longestRest = 10 * time.Second
 type Fit struct {
 	Changed uint64
 	Missing []site.NodeID
-	// Unseen are those of the others that may have an unseen accelerator, in order.
+	// Unseen are those of the others that may have an unseen accelerator since that [lease.Book.Trial], in order.
 	Unseen []site.NodeID
+	Trial  uint64
 }
 
 // fitting is the leader's wait for the nodes to confirm one change.
 type fitting struct {
 	changed uint64
-	since   time.Duration                 // in leader.ran
+	since   time.Duration // in leader.ran
+	trial   uint64
 	seen    map[site.NodeID]time.Duration // until when each counts as that, in leader.ran
 }
 
@@ -45,11 +47,12 @@ func (h *Host) sendFits(now mono.Time) {
 		heard.Fitted = book.Changed
 		h.send(now, h.role.Leader, Message{Heard: heard})
 	}
-	if h.voucher.Book().Trial == 0 {
+	if !h.voucher.Book().LimitsWait {
 		return
 	}
-	for heard := range h.roll(func(n *node) bool { return n.fitted == book.Changed && n.seen && n.served(now) }) {
-		heard.Fitted, heard.Seen = book.Changed, true
+	trial := h.voucher.Book().Trial
+	for heard := range h.roll(func(n *node) bool { return n.fitted == book.Changed && n.sighting.seen == trial && n.served(now) }) {
+		heard.Fitted, heard.Seen = book.Changed, trial
 		h.send(now, h.role.Leader, Message{Heard: heard})
 	}
 }
@@ -57,18 +60,33 @@ func (h *Host) sendFits(now mono.Time) {
 // takeFit takes another Host's word of one node.
 func (h *Host) takeFit(n *node, heard *Heard) {
 	n.fitted = max(n.fitted, heard.Fitted)
-	if fitting := &h.leader.fitting; heard.Seen && heard.Fitted == fitting.changed {
+	if fitting := &h.leader.fitting; heard.Seen != 0 && heard.Seen == fitting.trial && heard.Fitted == fitting.changed {
 		fitting.seen[n.ID] = h.leader.ran + seenLasts
 	}
 }
 
+// sighting is what a Host knows of whether a node has an unseen accelerator.
+type sighting struct {
+	// told is the latest trial that it has told the node of, first at toldAt, and seen is the one since which the node has none, or 0.
+	told, seen uint64
+	toldAt     mono.Time
+	failsUntil mono.Time
+}
+
 // noteSeen takes a request, whose watts the node has already. A new agent can tell only once it knows its tasks.
 // A failed accelerator counts for the named limits only once it is on record, and it overdraws only while its job computes.
-func (n *node) noteSeen(now mono.Time, request *wire.Request) {
-	if n.failed > 0 {
-		n.failsUntil = now.Add(longestRest)
+func (n *node) noteSeen(now mono.Time, request *wire.Request, trial uint64) {
+	s := &n.sighting
+	if s.told != trial {
+		s.told, s.toldAt = trial, now
 	}
-	n.seen = n.unseen == 0 && request.Assigned != 0 && (now >= n.failsUntil || n.outlet.Suspect > 0)
+	if n.failed > 0 {
+		s.failsUntil = now.Add(longestRest)
+	}
+	knows := request.Assigned != 0 && request.Lease.Echo >= s.toldAt
+	if s.seen = 0; knows && n.unseen == 0 && (now >= s.failsUntil || n.outlet.Suspect > 0) {
+		s.seen = trial
+	}
 }
 
 func (h *Host) fitsDue() bool {
@@ -79,18 +97,21 @@ func (h *Host) fitsDue() bool {
 func (h *Host) callFits() {
 	l, changed := h.leader, h.voucher.Book().Wiring.Changed
 	if l.fitting.changed != changed {
-		l.fitting = fitting{changed: changed, since: l.ran, seen: map[site.NodeID]time.Duration{}}
+		l.fitting = fitting{changed: changed, since: l.ran}
+	}
+	if trial := h.voucher.Book().Trial; l.fitting.trial != trial {
+		l.fitting.trial, l.fitting.seen = trial, map[site.NodeID]time.Duration{}
 	}
 	if changed == 0 || h.listed < changed || !h.fitsDue() {
 		return
 	}
-	fit, patient := Fit{Changed: changed}, l.ran-l.fitting.since < fitWithin
+	fit, patient := Fit{Changed: changed, Trial: l.fitting.trial}, l.ran-l.fitting.since < fitWithin
 	for _, n := range h.nodes {
 		if n == nil || !n.outlet.Limited() || n.Weight == 0 {
 			continue
 		}
 		if n.fitted == changed {
-			if h.voucher.Book().Trial != 0 && l.fitting.seen[n.ID] < l.ran {
+			if h.voucher.Book().LimitsWait && l.fitting.seen[n.ID] < l.ran {
 				fit.Unseen = append(fit.Unseen, n.ID)
 			}
 			continue

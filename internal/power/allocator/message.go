@@ -94,8 +94,8 @@ type Heard struct {
 	Bits  []uint64    `wire:"2"`
 	// With Fitted, it marks instead those that have confirmed the slices of that [lease.Wiring.Changed].
 	Fitted uint64 `wire:"3"`
-	// With Seen too, it marks only those of them that have no unseen accelerator.
-	Seen bool `wire:"870"`
+	// With Seen too, it marks only those of them that have no unseen accelerator since that [lease.Book.Trial].
+	Seen uint64 `wire:"870"`
 }
 
 // Query asks what a Host last heard from some nodes.

@@ -69,8 +69,7 @@ type node struct {
 	stuck      site.Watts // its excess, if it has bad accelerators
 	failed     site.Watts // that, or what they may cost if it is more
 	unseen     site.Watts // as in wire.Request
-	seen       bool       // as in Heard
-	failsUntil mono.Time  // see [node.noteSeen]
+	sighting   sighting
 
 	// The last of those words that can be dated, which a session's first cannot.
 	spoke mono.Time
@@ -231,7 +230,7 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 		}
 		n.failed = max(n.stuck, min(request.Failed, n.span))
 		n.unseen = max(min(request.Unseen, n.span-n.failed), 0)
-		n.noteSeen(now, request)
+		n.noteSeen(now, request, h.voucher.Book().Trial)
 		h.give(now, n, &ask, &h.demand, reply)
 		reply.Cutting, reply.CutWaits = f.ledger.Cutting() || f.ledger.MakesRoom(), h.voucher.Book().CutWaits(f.id)
 		reply.Probes = h.voucher.Book().AwaitsUnseen(f.id)
