@@ -6,7 +6,7 @@
 
 **Set aside.** Refusing every such enrolment would hide the forgotten machines, and nothing tells the two kinds apart.
 
-**Fix.** The machine is counted as if it were a forgotten one, and answered only once there is room for a new one. The search no longer exempts either kind.
+**Fix.** The machine is counted as if it were a forgotten one, and answered only once there is room for a new one. One that has called under its old credential is known to be running, and does not wait. The first version lacked that, and failed `TestANewerNodeThatIsEnrolledAgainIsCountedAfterARestore`. The search no longer exempts either kind.
 
 **Cost.** With no wiring, the machine's agent waits for `splay cap confirm`.
 

@@ -48,6 +48,8 @@ type Command struct {
 	TakesEra bool `cbor:"753,keyasint,omitempty" since:"4,optional"`
 	// Regardless goes with Enrol, from a node that is going to draw its new floor whatever the answer is.
 	Regardless bool `cbor:"510,keyasint,omitempty" since:"4,optional"`
+	// Called goes with Enrol, from a machine that was heard with such a floor while a restore had forgotten it.
+	Called bool `cbor:"870,keyasint,omitempty" since:"4,optional"`
 	// Settles goes with Enrol, from a node that runs nothing but what this cluster has assigned to it.
 	Settles    bool        `cbor:"61,keyasint,omitempty" since:"2,optional"`
 	Drain      *Drain      `cbor:"21,keyasint,omitempty"`

@@ -59,11 +59,11 @@ func (s *State) unlistedMachines() *Refusal {
 	return refuse(NeverFits, "machines that the backup lacks may be drawing those watts; try again after `splay cap confirm`")
 }
 
-// mayBeNew reports whether an enrolment may be that of a machine which a restore has forgotten, or that of a new one. Nothing tells them
+// mayBeNew reports whether an enrolment may be that of a machine which a restore has forgotten, or that of a new one. Only a call tells them
 // apart. The first draws its floor already, so either is listed and counted. The second draws it on the answer, so that waits for room.
 func (s *State) mayBeNew(known *Node, c *Command) bool {
 	switch {
-	case s.version < V4 || c.Former != Former{}:
+	case s.version < V4 || c.Former != Former{} || c.Called:
 		return false
 	case known == nil:
 		return s.unlistedMachines() != nil

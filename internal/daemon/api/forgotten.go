@@ -64,6 +64,13 @@ func (h *hails) since(then time.Time) (calls []hail) {
 	return calls
 }
 
+// heardLike reports whether a machine has called that has some node's name and feeder, and no lower a floor.
+func (h *hails) heardLike(spec *state.NodeSpec) bool {
+	return slices.ContainsFunc(h.since(time.Time{}), func(call hail) bool {
+		return call.spec.Name == spec.Name && call.spec.Feeder == spec.Feeder && call.spec.Hardware.NodeFloor() >= spec.Hardware.NodeFloor()
+	})
+}
+
 // enrolledAgain returns those that have since enrolled under new numbers, and so call no more.
 func (h *hails) enrolledAgain(restored *state.State) []hail {
 	return slices.DeleteFunc(h.since(time.Time{}), func(call hail) bool { return !restored.EnrolledSinceRestore(call.spec.Name) })

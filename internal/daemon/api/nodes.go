@@ -275,6 +275,7 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 	result, err := s.propose(ctx, state.Command{
 		Enrol: new(spec), Resumes: q.GetResumes(), Settles: q.GetSettledIn() != 0 && q.GetSettledIn() == uint64(status.Cluster),
 		Rebase: known != nil && known.Rebases(&spec), TakesEra: known != nil && known.Era != callerOf(ctx).Era,
+		Called: s.hails.heardLike(&spec),
 		// `splay unlimit` raises the limits whatever it is told.
 		Regardless: q.GetByCommand() && !q.GetLent() && spec.Mode == site.Shadow,
 	})
