@@ -46,6 +46,7 @@ webhooks:
     sideEffects: None
     admissionReviewVersions: [v1]
   # This does the same for the pods that Kueue queues by themselves. Those of a StatefulSet have its gate, but not yet its label.
+  # Once the check governs a node, it narrows this to the pods that ask for accelerators, and has it fail closed.
   - name: pods.admit.splay
     clientConfig: {service: {name: splay-admit, namespace: splay}}
     rules: [{apiGroups: [""], apiVersions: [v1], resources: [pods], operations: [CREATE]}]

@@ -136,6 +136,7 @@ func admitCommand(o *options) *cobra.Command {
 				_ = wait.Repeat(ctx, time.Second, "pods cannot be placed", func() error { return c.Gate.Serve(ctx) })
 			}
 		}()
+		c.Gate.Await(ctx)
 		return wait.Repeat(ctx, admission.Every, "workloads may be waiting for nothing", func() error { return c.Update(ctx, time.Now()) })
 	}
 	return cmd

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"slices"
@@ -34,8 +35,43 @@ type Gate struct {
 	Host     string
 	Resource corev1.ResourceName
 
-	// governs says that not all the nodes are in the shadow.
-	called, governs atomic.Bool
+	called atomic.Bool
+	// allShadow is nil until the controllers have said whether all the nodes are in the shadow.
+	allShadow atomic.Pointer[bool]
+}
+
+// Await gives the API server some time to reach the webhook. A workload that is passed before then never has the gate.
+func (g *Gate) Await(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	for !g.Works() && wait.For(ctx, 50*time.Millisecond) {
+		continue
+	}
+}
+
+// governs reports whether any node may need its pods to wait for watts.
+func (g *Gate) governs() bool {
+	allShadow := g.allShadow.Load()
+	return allShadow == nil || !*allShadow
+}
+
+// whileDown returns the changes that decide what becomes of a pod that Kueue queues by itself while the webhook does not answer.
+// One that asks for accelerators is refused, since it could not be given the gate later. A site in the shadow refuses none.
+func (g *Gate) whileDown() []change {
+	if !g.Works() || g.allShadow.Load() == nil {
+		return nil
+	}
+	policy := hooks.Ignore
+	if g.governs() {
+		policy = hooks.Fail
+	}
+	const queued = `has(object.spec.schedulingGates) && object.spec.schedulingGates.exists(g, g.name == "kueue.x-k8s.io/admission")`
+	asks := fmt.Sprintf(".exists(c, has(c.resources) && has(c.resources.limits) && %q in c.resources.limits)", g.Resource)
+	conditions := []hooks.MatchCondition{
+		{Name: "queued", Expression: queued},
+		{Name: "accelerators", Expression: "object.spec.containers" + asks + " || has(object.spec.initContainers) && object.spec.initContainers" + asks},
+	}
+	return []change{{"replace", "/webhooks/1/failurePolicy", policy}, {"add", "/webhooks/1/matchConditions", conditions}}
 }
 
 // Works reports whether the API server has reached the webhook.
@@ -77,9 +113,9 @@ func (g *Gate) Serve(ctx context.Context) error {
 // register tells the API server how to reach the webhook. That is repeated, since applying the manifest again may undo it.
 // Until a call has come, it also makes a dry run that draws one.
 func (g *Gate) register(ctx context.Context, config hooks.WebhookClientConfig) error {
-	patch, err := json.Marshal([]change{
+	patch, err := json.Marshal(append([]change{
 		{"replace", "/webhooks/0/clientConfig", config}, {"replace", "/webhooks/1/clientConfig", config}, {"replace", "/webhooks/2/clientConfig", config},
-	})
+	}, g.whileDown()...))
 	if err != nil {
 		return err
 	}
@@ -121,7 +157,7 @@ func (g *Gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // holds reports whether a new pod is to get the gate.
 func (g *Gate) holds(pod *corev1.Pod) bool {
 	_, labelled := pod.Labels[PlacedLabel]
-	wanted := labelled || g.governs.Load() && awaitsKueue(pod) && accelerators(pod, g.Resource) > 0
+	wanted := labelled || g.governs() && awaitsKueue(pod) && accelerators(pod, g.Resource) > 0
 	return wanted && pod.Spec.NodeName == "" && gateOf(pod) < 0
 }
 

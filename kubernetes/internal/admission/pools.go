@@ -135,7 +135,7 @@ func (c *Controller) readPools(ctx context.Context, now time.Time) error {
 	}
 	p.until, p.leastUntil, p.read = now.Add(poolsFor), now.Add(poolsTimes*time.Since(began)), read
 	c.pools = p
-	c.Gate.governs.Store(!p.allShadow)
+	c.Gate.allShadow.Store(new(p.allShadow))
 	return nil
 }
 
