@@ -61,10 +61,23 @@ func TestTheFirstGentleJobsOnAnEmptySiteKeepTheSwing(t *testing.T) {
 		"jobs": [{"name": "a", "count": 40, "accelerators": 4, "exchange_w": 1800, "submit_s": 5}]}`)
 }
 
-// U goes by the exchanges, and the nodes take a deeper dip within the compute phase for one.
+// dipping returns a site whose jobs' compute phases have a shape.
+func dipping(shape string) string {
+	return `{"duration_s": 105, "settle_s": 42, ` + twentyNodes + `,
+		"jobs": [{"name": "a", "count": 40, "accelerators": 4, "exchange_w": 1650, "shape": ` + shape + `}]}`
+}
+
+// U goes by the exchanges, although the nodes take a deeper dip within the compute phase for one.
 func TestJobsThatDipWhileTheyComputeKeepTheSwing(t *testing.T) {
-	stillSwings(t, "dips in the compute phase widen the band", `{"duration_s": 105, "settle_s": 42, `+twentyNodes+`,
-		"jobs": [{"name": "a", "count": 40, "accelerators": 4, "exchange_w": 1650, "shape": [[0.25, 0.6], [0.75, 1]]}]}`)
+	keepsThreeU(t, map[string]string{
+		"as they begin": dipping(`[[0.25, 0.6], [0.75, 1]]`),
+		"half way":      dipping(`[[0.4, 1], [0.25, 0.6], [0.35, 1]]`),
+	})
+}
+
+// These draw just what jobs would whose exchange is the dip, and is followed by a forward pass.
+func TestJobsThatDipJustBeforeTheirExchangeKeepTheSwing(t *testing.T) {
+	stillSwings(t, "a dip that ends the compute phase widens the band", dipping(`[[0.75, 1], [0.25, 0.6]]`))
 }
 
 func TestOneSmallJobDoesNotSlowALargeOneThatSwingsWidely(t *testing.T) {

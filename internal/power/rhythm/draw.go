@@ -13,6 +13,7 @@ type drawEdges struct {
 	level   plateau
 	before  float64
 	entered verdict
+	rival   rival
 
 	// suspect is an edge that has yet to last, and suspected how many samples show it.
 	suspect   verdict
@@ -45,7 +46,7 @@ func (d *drawEdges) take(e *Estimator, r reading) {
 	setting := e.limits.inForce(r.at)
 	r.limit, r.onPurpose = float64(setting.watts), setting.onPurpose
 	r.lowest, r.highest = e.limits.bounds(r.at-2*doubt, r.at+doubt)
-	d.follow(r, l.hysteresis())
+	d.follow(r, l)
 	d.lows.gap += (r.seconds - d.lows.gap) / 16
 	r.lasted = max(r.at-d.entered.at, 0) + r.seconds/2
 
@@ -78,11 +79,13 @@ func (d *drawEdges) smooth(r reading, average float64) reading {
 	return r
 }
 
-func (d *drawEdges) follow(r reading, hysteresis float64) {
-	if math.Abs(r.watts-d.level.mean) > hysteresis*r.watts {
+func (d *drawEdges) follow(r reading, l *levels) {
+	if math.Abs(r.watts-d.level.mean) > l.hysteresis()*r.watts {
+		d.rival.end(d.level, d.entered.at, r.at, l, d.cycle)
 		d.before, d.level, d.entered = d.level.mean, plateau{}, verdict{after: r.at - r.seconds, at: r.at}
 	}
 	d.level.add(r.watts)
+	d.rival.observe(r, l)
 }
 
 // weigh moves the cycle on by a verdict. An edge counts once it has lasted, and is

@@ -69,7 +69,8 @@ func (e *Estimator) Model(clock *site.Clock) Model {
 		m.Low = m.Rest
 		// Dips that are deeper than the exchange may have been taken for it first.
 		if c == e.draw.cycle {
-			m.Low = max(m.Low, site.Watts(min(e.levels.likeliest, high)), site.Watts(e.marks.shallowExchange(e)))
+			m.Low = max(m.Low, site.Watts(min(e.levels.likeliest, high)), site.Watts(e.shallowExchange(high)))
+			m.Rest = m.Low
 		}
 	}
 	if unfilled := e.levels.unfilled; unfilled > 0 {
@@ -82,6 +83,17 @@ func (e *Estimator) Model(clock *site.Clock) Model {
 		m.Low = min(m.Low, site.Watts(e.levels.paused))
 	}
 	return m
+}
+
+// shallowExchange returns what the exchange draws if the draw's own cycle may have taken a dip for it, and else 0.
+func (e *Estimator) shallowExchange(high float64) float64 {
+	if e.slow() || e.marks.credible(e) {
+		return e.marks.shallowExchange(e)
+	}
+	if draw := e.draw.rival.level(e.last.at, e.draw.cycle); draw < high {
+		return draw
+	}
+	return 0
 }
 
 // describe fills in the timing of a known rhythm.

@@ -208,3 +208,23 @@ func TestDipsThatWereFirstTakenForTheExchangeDoNotWidenTheSwing(t *testing.T) {
 		near(t, fmt.Sprint("Low with seed ", n), float64(r.model().Low), 445, 20)
 	}
 }
+
+func TestTheSwingGoesByAShallowLowOnlyIfThatMayBeTheExchange(t *testing.T) {
+	for name, c := range map[string]struct {
+		shape    [][2]float64
+		exchange float64
+	}{
+		"a dip that opens the compute phase": {[][2]float64{{0.3, 0.5}, {0.7, 1}}, 1650},
+		"a dip in its middle":                {[][2]float64{{0.3, 1}, {0.3, 0.5}, {0.4, 1}}, 1650},
+		"a forward pass":                     {[][2]float64{{0.35, 0.8}, {0.65, 1}}, 500},
+		"two of them":                        {[][2]float64{{0.2, 0.8}, {0.3, 1}, {0.2, 0.8}, {0.3, 1}}, 500},
+	} {
+		r := warm(t, level(1), steady, job(fields{"period_s": 4, "duty": 0.75, "exchange_w": c.exchange, "shape": c.shape}))
+		r.run(30)
+		m := r.model()
+		near(t, "Low with "+name, float64(m.Low), c.exchange, 60)
+		if m.Rest < m.Low {
+			t.Errorf("with %s, Rest is %v and Low is %v, which the planner would not believe", name, m.Rest, m.Low)
+		}
+	}
+}
