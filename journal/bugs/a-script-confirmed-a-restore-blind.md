@@ -18,6 +18,6 @@ At first a person at a terminal could rely on the nodes too. Another tester (a m
 
 **Cost.** A reply is 2 to 4 bytes longer. A restore needs the list after a power cut of the whole site, or if a newer machine has been removed since. A silent or revoked node needs `--force` on a site with no wiring.
 
-**Still open.** If every witness was cut off from before the enrolment until the restore, they all vouch for the old count. Only the first option closes that.
+**Still open.** If every witness was cut off from before the enrolment until the restore, they all vouch for the old count. The restored cluster then sees just what it would if that machine had never enrolled, so either the confirmation or the enrolment must be refused. The first is the first option above. The second would have an enrolment wait until an older node has heard of it, and every node of the backup vouch. It was not built, since a site whose nodes are all dead could then enrol no replacement, which a tester's script does.
 
 **Tests.** `TestARestoreWithNoWiringKnowsOfASilentNewerNode` was the expected failure, and now passes with and without an older node. `internal/cluster/state/headcount_test.go` has the rule, and `TestARestoreKnowsOfAMachineThatNoOtherHeardOf` there shows what is open.

@@ -1,6 +1,4 @@
-# Open: former members run as a second cluster
-
-**The fix below was built and undone.** It is in aca05dc6, 99170ea7, 498cae07 and 88cd1c25. With it, `TestASealedSiteSlowsProtectedJobsLast` and seed 21 of `TestCurtailmentSearch` each judged 12 acknowledged jobs lost after an outage. That was not traced, and may be only a verdict that cannot read controllers which wait. The fix also refuses a cut of the cap while they wait, which an ordinary power cut can bring about. Both must be settled before it returns.
+# Former members ran as a second cluster
 
 **Found by** an independent tester (a model). [An earlier fix](former-members-took-jobs.md) refused only jobs, and only if the images were over 90 s old. Such controllers still gave fresh answers, took caps and tokens that were then lost, and lent watts to the nodes that had missed the removal.
 
@@ -8,7 +6,7 @@
 
 **Fix.** There are two rules, whose quorums of nodes meet.
 
-- A voter is removed only once over half of the nodes have shown a server that they have stored the present membership.
+- A voter is removed or moved only once over half of the nodes have shown a server that they have stored the present membership.
 - After a cold start the leader stores nothing, and no controller gives a fresh answer, until half of the nodes are heard or the operator has run `splay controllers trust-disk`. With no entry there is no new epoch, and so no loan, no start and no fence.
 
 A start is cold if most voters have restarted since the cluster last worked. Each process knows that of itself and says so in its messages, so no clock and no disk takes part. This replaces the flag in the state, and the entry that an idle cluster wrote every 30 s.
@@ -17,8 +15,17 @@ A start is cold if most voters have restarted since the cluster last worked. Eac
 
 **Wrong guesses.** The first version had a waiting leader do nothing at all. Its servers then did not know that the site was sealed, and restarted agents dropped 149 kW of simulated ballast. It also kept `splay up` from starting again, since that made a strict read before it let its agents run.
 
-**Cost.** If most controllers restart while over half of the nodes are silent, the site stays as in an outage of the controllers until `trust-disk`. Even a cut of the cap needs that first. A removal is refused while half of the nodes are silent and not declared off.
+**The first attempt was undone** (aca05dc6 to 88cd1c25), for four reasons.
 
-**The limit.** If half of the nodes that the images list are put back too, or have heard no controller since, then the site is as it was on the day of the images. It must start after a power cut on that day, so it starts. The same holds for images with no node, or from a restore's hold, where the operator's own confirmation is the check.
+| reason | what it turned out to be |
+|---|---|
+| Two simulations judged 12 acknowledged jobs lost. | The jobs were there. The audit after a run restarts the controllers while the nodes stand still, and took their wait for a loss. It now gives the operator's word, and then reads as before. |
+| Seed 1938 of `TestRatedSearch` left a feeder at 698 W of 959 W. | The wait ended in the first 10 s, and the feeder was still short at 310 s. Its part of the budget is about one job's swing, as in the [known stall of coarse feeders](../coarse-feeders.md). The wait changes the course of each seed that has a cold start. This one passes since that stall was mended. |
+| A cut is refused during the wait. | That stays. A cut that former members acknowledged would be the worst change to lose. The refusal names `trust-disk`, and the nodes are on their allocations meanwhile. |
+| The quorums did not meet after `splay nodes down`. | Nodes that were off during a removal could later be the former members' witnesses. Both counts now include them. |
 
-**Tests.** `TestFormerMembersThatNobodyReachesAreNoCluster` asked that they elect no leader, in a rig with no nodes, which no design can meet. `TestANodeStopsFormerMembersThatComeBackFromImages` had expected a strict read from them, and now expects a refusal. `TestARemovalAndAColdStartWaitForSilentNodesOrAnOperator` runs on real processes too, and `internal/cluster/controller/awakening_test.go` has the rules.
+**Cost.** If most controllers restart while over half of the nodes are silent or off, the site stays as in an outage of the controllers until `trust-disk`. A removal or a move is refused while half of the nodes are silent or off.
+
+**Still open.** Images that expect no node to call have no witnesses: those from before any enrolment, from a restore's hold, or with every node declared off. Only an operator's word at every such start would mend that, and a new site's every restart would need it. The quorums also fail to meet if half of the image's nodes missed the removal, which takes a site that has since grown or lost them, or nodes that are put back too.
+
+**Tests.** `TestFormerMembersThatNobodyReachesAreNoCluster` asked that they elect no leader, in a rig with no nodes, which no design can meet. It now asks that none of them counts as witnessed. `TestANodeStopsFormerMembersThatComeBackFromImages` had expected a strict read from them, and now expects a refusal. `TestARemovalAndAColdStartWaitForSilentNodesOrAnOperator` runs on real processes too, and `internal/cluster/controller/awakening_test.go` has the rules. `TestFormerMembersThatExpectNoNodeAreNoCluster` there shows what is open.

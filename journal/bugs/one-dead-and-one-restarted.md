@@ -15,6 +15,8 @@ Another independent tester (a model) lost an acknowledged job that way, on real 
 | Drop the farewell when its keeper freezes, or loses the third voter afterwards. | The gap stays if the third was silent only towards the keeper, which cannot tell that from its death. |
 | Give the farewell to both peers. | One could confirm a second boot after the other had confirmed the first. |
 | Take a long-silent voter's vote away, so that the other two need only each other. | It covers crashes. But if one of the two then dies, the third cannot help when it returns, not even with `trust-disk`, and only a restore is left. |
+| Have the two that are left promise each other to follow no other leader for some seconds. | It covers only a restart within that time, and delays a failover by as much. It was not built. |
+| Keep a mark of the log's end in memory that outlives the process, such as `/run`. | A virtual machine's snapshot brings the mark back with the disk, so a wait would become a lost job. It was not built. |
 
 `trust-disk` succeeds if nobody waits and there is a leader, since the cluster may have mended itself a moment before.
 

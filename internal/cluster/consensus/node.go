@@ -43,6 +43,7 @@ type Node struct {
 
 	rejoin
 	election
+	coldStart
 	writer    writer
 	outbox    outbox
 	snapshots snapshots
@@ -116,6 +117,9 @@ func (n *Node) Tick(now mono.Time) {
 		}
 		n.commitReseat()
 		n.advanceStanding()
+		if !n.Unwitnessed() {
+			n.Attest()
+		}
 		n.announce()
 		n.serveReads()
 		n.capture()

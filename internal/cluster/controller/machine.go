@@ -132,17 +132,12 @@ func (m machine) Led(id site.ControllerID, term uint64) {
 		m.leaderless = m.now
 	}
 	m.role, m.host.update.Role = role, &role
-	m.lead = nil
+	m.lead, m.ledSince, m.witnessed = nil, m.now, false
 	m.abandonDuties()
 	if id == m.config.Consensus.Self {
 		m.lead = newLeader(m.Controller)
-		m.lead.recordElection()
 	}
-	m.resendProposals()
-	if m.lead != nil {
-		m.lead.upgrade()
-		m.lead.followClock()
-	}
+	m.followWitnesses()
 }
 
 func (c *Controller) setPolicy() {

@@ -314,11 +314,15 @@ func (s *Site) dropRemoved(ctx context.Context, ids []site.ControllerID) (member
 		return nil, err
 	}
 	defer cluster.Close()
-	strict := pb.Consistency_CONSISTENCY_STRICT
-	controllers, err := cluster.ListControllers(ctx, &pb.ListControllersRequest{Consistency: strict})
+	// No answer is fresh until the agents run. One that states its age is from a controller that has caught up, which is enough.
+	stale := pb.Consistency_CONSISTENCY_STALE
+	var controllers *pb.ListControllersResponse
 	var allocators *pb.ListAllocatorsResponse
-	if err == nil {
-		allocators, err = cluster.ListAllocators(ctx, &pb.ListAllocatorsRequest{Consistency: strict})
+	for err == nil && (controllers == nil || controllers.GetFreshness().AgeS == nil) {
+		allocators, err = cluster.ListAllocators(ctx, &pb.ListAllocatorsRequest{Consistency: stale}) // which waits for such a one
+		if err == nil {
+			controllers, err = cluster.ListControllers(ctx, &pb.ListControllersRequest{Consistency: stale})
+		}
 	}
 	if err != nil {
 		select {
