@@ -6,6 +6,6 @@
 
 **Fix.** A stop thaws the task and freezes it again until no process that can fork blocks every signal, in `runner/masked.go`. A second round of signals was not taken, since it could not tell that child from one which a handler starts to save a checkpoint.
 
-**Cost.** A task with a process that blocks every signal for good gets its SIGTERM a second later, unless it has expired.
+**Cost.** A task with a process that blocks every signal for good gets its SIGTERM a second later, unless it has expired. A tester (a model) showed that this first moved its time limit too, so at the limit that second comes out of its grace.
 
 **Test.** `TestAStopReachesAChildThatIsForkedWithSignalsBlocked` holds a shell at that step.

@@ -44,3 +44,14 @@ func TestAStopDoesNotWaitForEverForAProcessThatBlocksEverySignal(t *testing.T) {
 	r.assign()
 	r.expectEnd(wire.TaskStopped, 128+int32(syscall.SIGTERM))
 }
+
+func TestAProcessThatBlocksEverySignalDoesNotMoveATimeLimit(t *testing.T) {
+	spec := shell(`env --block-signal sleep 600 & trap 'sleep 0.8; : >late' TERM; echo $$; wait`)
+	spec.StopAfter, spec.Grace = 3*time.Second, maskPatience
+	r := newRig(t, spec)
+	r.pids(1)
+	r.await("its end", func() bool { return len(r.Ended(nil)) > 0 })
+	if r.touched("late") {
+		t.Error("it ran on past its limit")
+	}
+}

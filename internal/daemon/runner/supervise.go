@@ -145,6 +145,9 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 	if stopped {
 		grace, draft.ExitCode = l.Grace, 128+int32(unix.SIGKILL)
 	}
+	if ended.State == wire.TaskOverran { // a SIGTERM that was late does not move the limit
+		grace -= clock.Now().Sub(settled)
+	}
 	go func() {
 		// The result stands even if this process dies while it clears up. A failure
 		// to write it is tried again afterwards.
