@@ -33,7 +33,13 @@ func (l *leader) shedWorld() shed.World {
 	restarting := slices.DeleteFunc(slices.Clone(silent), func(id site.NodeID) bool {
 		return int(id) < len(l.silence.since) && l.silence.length(id, l.now) > restartTakes
 	})
-	return shed.World{Silent: silent, Returning: returning, Restarting: restarting, Offered: offered, Leaving: leaving}
+	var fell site.Time
+	for _, id := range silent {
+		if int(id) < len(l.silence.since) {
+			fell = max(fell, l.Time(l.now).Add(-l.silence.length(id, l.now)))
+		}
+	}
+	return shed.World{Silent: silent, FellSilent: fell, Returning: returning, Restarting: restarting, Offered: offered, Leaving: leaving}
 }
 
 // ShedWorld returns what [shed.New] needs beside the state. Only the leader knows any of it.

@@ -30,6 +30,8 @@ const (
 	lead = 4500 * time.Millisecond
 	// A ramp down is also finished early by one part in earlyPart, up to mostEarly, for accelerators that are slow to obey.
 	earlyPart, mostEarly = 25, 10 * time.Second
+	// catchUp is how much faster than its line a sealed site's cap may fall.
+	catchUp = 1.15
 	// ratioStep is the step in which a rating is withdrawn.
 	ratioStep = 0.002
 	// surplusPart is the part of a ramp in which a rating comes down to what the draw uses of it.
@@ -42,6 +44,8 @@ const (
 type World struct {
 	// Silent are the nodes that are not heard. They can be told nothing new.
 	Silent []site.NodeID
+	// FellSilent is when the last of those did.
+	FellSilent site.Time
 	// Returning says that those are being heard again, as after an outage or an election. Only then are they counted on to stop their
 	// marked jobs. At other times their agents may be dead, so other jobs are shed as well.
 	Returning bool
@@ -308,6 +312,9 @@ func (p *Plan) lowered() (changes []state.Lowered) {
 	}
 	for o := range p.cases() {
 		next := o.step(p.now)
+		if next.Watts != 0 && p.state.Contract().Sealed {
+			next.Watts = max(next.Watts, p.gentlestStep(o, stored))
+		}
 		switch at := slices.IndexFunc(changes, func(l state.Lowered) bool { return l.Scope == next.Scope }); {
 		case next.Watts == 0:
 		case at < 0:
@@ -330,6 +337,26 @@ func (p *Plan) Slope(now site.Time, within time.Duration) (steepest site.Watts) 
 		}
 	}
 	return steepest
+}
+
+// gentlestStep returns the lowest that a sealed site's cap may go in one step. After an outage the nodes are on the line
+// itself, where they went alone, and the cap would jump by its whole lead. So it goes on from there, and regains the lead slowly.
+// Nor does it gain any while silent nodes follow the line, since they would jump as they returned.
+func (p *Plan) gentlestStep(o *Outlook, stored []state.Lowered) site.Watts {
+	c, last := &o.Course, o.Top
+	if at := slices.IndexFunc(stored, func(l state.Lowered) bool { return l.Scope == o.Scope }); at >= 0 {
+		last = min(last, stored[at].Watts)
+	} else if c.Begins().Sub(o.Ordered) < lead { // there was no notice in which to gain it
+		return 0
+	}
+	if c.Down == 0 {
+		return 0
+	}
+	step := site.Watts(math.Ceil(catchUp * float64(o.Top-c.Watts) * Interval.Seconds() / c.Down.Seconds()))
+	if p.Silent(o.Scope) > 0 && p.world.FellSilent > max(o.Ordered, c.Begins().Add(-time.Minute)) {
+		step = 0
+	}
+	return min(last-step, c.Line(o.Top, c.Depth(p.now, p.now.Add(Interval))))
 }
 
 // step returns what one curtailment lowers its cap to now. It has no watts until the ramp is about to begin.

@@ -1,11 +1,11 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"splay/internal/cluster/state"
-	"splay/test/openbug"
 )
 
 func TestAnOutageThatEndsInARampKeepsAGridsLimit(t *testing.T) {
@@ -18,5 +18,65 @@ func TestAnOutageThatEndsInARampKeepsAGridsLimit(t *testing.T) {
 	for from := 40 * time.Second; from < 90*time.Second; from += time.Second {
 		swing = max(swing, run.Swing(from, from+5*time.Second))
 	}
-	openbug.Expect(t, "returning controllers charge the nodes that kept a ramp alone as silent", swing > 8000, "the draw moved by %.0f W", swing)
+	if swing > 8000 {
+		t.Errorf("the draw moved by %.0f W", swing)
+	}
+}
+
+// steepestRamp orders 40 kW by 100 s on a sealed site of four nodes, which splay reaches by a ramp of 33 s.
+func steepestRamp(t *testing.T, feeders int, event string) *World {
+	w := begin(t, 40, `{"duration_s": 155, "site": {"cap_w": 60000, "nodes": 4, "feeders": %d, "accelerators_per_node": 8, "swing_w": 1e6, "grid": [{"window_s": 5, "swing_w": 6000}]},
+		"jobs": [{"name": "a", "count": 4, "accelerators": 8, "period_s": [2, 4]}], "events": [{%s}]}`, feeders, event)
+	interval := state.Interval{Watts: 40_000, In: time.Minute, For: time.Hour}
+	w.Propose(state.Command{Curtail: &state.Curtail{Intervals: []state.Interval{interval}}}, func(state.Result) {})
+	return w
+}
+
+func TestAnyOutageAroundTheSteepestRampKeepsAGridsLimit(t *testing.T) {
+	for _, c := range []struct {
+		feeders    int
+		do, target string
+		at, lasts  int
+	}{
+		{1, "kill", "controllers:3", 70, 12},
+		{1, "pause", "controllers:3", 50, 20},
+		{2, "pause", "controllers:3", 85, 30},
+		{1, "isolate", "nodes:4", 70, 12},
+		{2, "isolate", "nodes:4", 80, 60},
+		{1, "isolate", "nodes:2", 80, 60},
+	} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			w := steepestRamp(t, c.feeders, fmt.Sprintf(`"at_s": %d, "for_s": %d, "do": %q, "target": %q`, c.at, c.lasts, c.do, c.target))
+			w.RunUntil(150 * time.Second)
+			if inForce := w.Controller(w.Leader()).State().Book().InForce; inForce != 40_000 {
+				t.Errorf("%v is in force", inForce)
+			}
+			run := recordOf(t, w)
+			for from := 42 * time.Second; from < 150*time.Second; from += time.Second / 2 {
+				if swing := run.Swing(from, from+5*time.Second); swing > 6000 {
+					t.Fatalf("the draw moved by %.0f W from %v", swing, from)
+				}
+			}
+		})
+	}
+}
+
+func TestASealedSiteMakesRoomForANodeThatStaysSilentInARamp(t *testing.T) {
+	for name, c := range map[string]struct {
+		silent int
+		by     time.Duration
+	}{
+		"it never heard of the order": {35, 100 * time.Second},
+		"it keeps the ramp alone":     {75, 115 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := steepestRamp(t, 1, fmt.Sprintf(`"at_s": %d, "do": "isolate", "target": "nodes:1"`, c.silent))
+			w.RunUntil(c.by)
+			if inForce := w.Controller(w.Leader()).State().Book().InForce; inForce != 40_000 {
+				t.Errorf("%v is in force", inForce)
+			}
+		})
+	}
 }

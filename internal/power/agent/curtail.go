@@ -32,6 +32,8 @@ type curtailing struct {
 	ceilings, coming []curtail.Ceiling
 	// usual is the limit that ordinary jobs had when the ceilings began to apply.
 	usual site.Watts
+	// even is what a sealed node's allocation afforded as it heard of the cap in force that the ceilings' weights count from.
+	even site.Watts
 	// inherited is the last agent's assignment, until this one has its own.
 	inherited wire.Assignment
 }
@@ -73,6 +75,9 @@ func (a *Agent) takeSchedule(now mono.Time, reply *wire.Reply) {
 	}
 	a.curtailing.clock = curtail.Reading{Site: reply.Clock, Asked: reply.Lease.Sent, Answered: now}
 	if reply.Schedule != nil {
+		if !slices.EqualFunc(a.curtailing.schedule.Entries, reply.Schedule.Entries, func(a, b curtail.Entry) bool { return a.InForce == b.InForce }) {
+			a.curtailing.even = 0
+		}
 		a.curtailing.schedule = *reply.Schedule
 	}
 }
@@ -90,6 +95,9 @@ func (a *Agent) followSchedule(now mono.Time) {
 	c.coming = c.schedule.Ceilings(c.coming[:0], earliest, latest.Add(unattended))
 	if before == 0 && a.running != 0 {
 		c.usual = max(site.Watts(min(a.standing.level, 1)*float64(a.hw.Peak)), a.evenLimit())
+	}
+	if a.seal.node != nil && (before == 0 || c.even == 0) {
+		c.even = a.evenLimit()
 	}
 	if a.running == 0 && a.assigned.Version == 0 && c.inherited.Version != 0 && c.needsTasks(latest) {
 		a.assigned = c.inherited
@@ -135,8 +143,8 @@ func (a *Agent) highestLimit(ceilings []curtail.Ceiling, t *wire.Task) site.Watt
 		return limit
 	}
 	usual, since := a.curtailing.usual, uint64(0)
-	if a.standing.on {
-		usual = min(usual, a.evenLimit())
+	if a.standing.on { // An allocation that has since fallen with the line must not be taken down by it again.
+		usual = min(usual, max(a.evenLimit(), a.curtailing.even))
 	}
 	if t.Protected {
 		usual, since = a.hw.Peak, t.Since

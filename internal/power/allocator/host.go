@@ -110,6 +110,7 @@ type feeder struct {
 	tally    Tally
 	standing standing
 	sealing  sealing
+	excuse   excuse
 	limits   lease.Limits
 
 	scheduled scheduled
@@ -177,6 +178,9 @@ func (h *Host) Tick(now mono.Time) {
 		h.cover(now)
 		h.recount(now, ran)
 		h.report(now)
+	}
+	if h.voucher.Ready() && ran > 0 {
+		h.excuseSilence(now)
 	}
 	if h.leader != nil && ran > 0 {
 		h.lead(now)

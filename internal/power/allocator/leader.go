@@ -76,7 +76,7 @@ func (h *Host) lead(now mono.Time) {
 			load.Least += f.loans.Unused
 		}
 		load.Gaps = f.tally.Gaps
-		load.Silent, load.Stopped = min(f.loans.Silent, load.Basis), f.stopped
+		load.Silent, load.Stopped, load.Excused = min(f.loans.Silent, load.Basis), f.stopped, f.excused()
 		load.Pools = h.pools(f)
 		page := f.ledger.Page()
 		primary := f.load(page.Primary, now)

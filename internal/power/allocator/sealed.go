@@ -88,7 +88,7 @@ func (h *Host) giveSealed(now mono.Time, n *node, books *level.Books, reply *wir
 	} else {
 		terms := &n.feeder.sealing.terms
 		terms.Share, terms.Rests = books.Share, books.Ceiling > 0
-		reply.Corridor = &corridor.Grant{Memory: corridor.Memory(h.contract.Bounds), Eases: h.eases(n.feeder)}
+		reply.Corridor = &corridor.Grant{Memory: corridor.Memory(h.contract.Bounds), Eases: h.spares(now, n) || h.eases(n.feeder)}
 	}
 	if report == nil {
 		return proposed

@@ -80,6 +80,8 @@ type node struct {
 	wanted  mono.Time    // when a read last asked it to confirm
 	former  []wire.Meter // name the latest tasks that it no longer has
 	Node
+	// granted is when it last had a grant of the corridor, and returned is when one last ended a silence.
+	granted, returned mono.Time
 }
 
 func (h *Host) node(id site.NodeID) *node {

@@ -242,6 +242,10 @@ func (k *Keeper) Serve(now, sent mono.Time, id site.NodeID, report *Report, exce
 	if m == nil {
 		return nil
 	}
+	// A node that has followed a ramp alone was under what it counted for, even while the others were at their lowest.
+	if fell := m.counted.Least - report.holds().Least; fell > 0 && m.silent(now) && m.report != nil && !report.Fresh() {
+		k.ledger.deepen(fell)
+	}
 	m.heard, m.excess = now, excess
 	if m.steady {
 		m.steady, m.counted = false, report.holds()

@@ -62,6 +62,16 @@ func (l *ledger) rebase(r Range) {
 	}
 }
 
+// deepen counts the past sums as if their lower side had been lower by some watts.
+func (l *ledger) deepen(watts site.Watts) {
+	for i := range l.past.steps {
+		l.past.steps[i].Least -= watts
+	}
+	for i := range l.windows {
+		l.windows[i].hull.Least -= watts
+	}
+}
+
 // fits reports whether the sums may become these. A side that does not widen always fits.
 func (l *ledger) fits(sums Range) bool {
 	for _, w := range l.windows {

@@ -16,13 +16,26 @@ const stragglers = 20
 // away returns the weight of the nodes that would miss a lower Part, and keep a higher one.
 func (l *Load) away() site.Watts { return max(l.Silent-l.Stopped, 0) }
 
+// unexcused returns the part of that which the other nodes are to make room for.
+func (l *Load) unexcused() site.Watts { return max(l.away()-l.Excused, 0) }
+
+// Hurries reports whether a feeder's allocations must make room for all its silent nodes at once, even on a sealed site.
+// No node knows of an operator's cut, or of a failed accelerator, until it is told.
+func (b *Book) Hurries(id site.FeederID) bool {
+	if int(id) >= len(b.Feeders) {
+		return true
+	}
+	f := &b.Feeders[id]
+	return b.Held || f.Failed > 0 || b.Ordered() < b.InForce || f.Ordered() != 0 && (f.InForce == 0 || f.Ordered() < f.InForce)
+}
+
 // part returns the highest Part that a share has room for, beside the failed accelerators and whatever the silent nodes may still have.
 func (l *Load) part(page *Feeder, share site.Watts) Part {
 	share -= page.Failed
 	if equal := PartOf(share, l.Basis); equal >= page.Highest {
 		return equal
 	}
-	away := l.away() + (l.Basis-l.away())/stragglers
+	away := l.unexcused() + (l.Basis-l.unexcused())/stragglers
 	return min(PartOf(share-page.Highest.Over(away), l.Basis-away), page.Highest)
 }
 

@@ -117,9 +117,9 @@ func (l *Load) favourProtected(page *Feeder, open *Change, ceiling Part) {
 	}
 	tooHigh := func(height int) bool {
 		part, boost := at(height)
-		away := l.away()
+		away := l.unexcused()
 		if part > 0 && part < page.Highest {
-			away += (l.Basis - l.away()) / stragglers
+			away += (l.Basis - away) / stragglers
 		}
 		next.Protection = page.Protection.opened(boost)
 		return next.needs(part, away) > room

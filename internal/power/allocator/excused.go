@@ -1,0 +1,135 @@
+package allocator
+
+import (
+	"slices"
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/power/curtail"
+	"splay/internal/power/lease"
+)
+
+// A lower cap takes what the silent nodes may still have from the allocations of the others. A sealed site's least draws rest on
+// those, and the silent nodes take the same allocations as they return, so an outage in a ramp would end with all at their floors.
+// But a node that has heard of a curtailment keeps its ramp alone. Its silence is therefore excused until that ramp has ended,
+// and is then counted no faster than the ramp fell:
+//
+//	0       a curtailment is ordered, and the nodes that are silent now are not excused
+//	30 s    half of the nodes are cut off in its ramp; all follow the line, though the cap in force does not
+//	60 s    the ramp of a minute ends
+//	90 s    the others have made room for the silent half, and the cap is in force
+//
+// No promise about watts rests on this, since a cap is in force only when the nodes have confirmed it.
+
+const (
+	// toldWithin is for how long a primary must serve after an order before all the nodes that it hears have heard of that.
+	toldWithin = 2 * time.Second
+	// returnWithin is how soon the nodes are heard again by a Host that has been away for awayAfter.
+	returnWithin, awayAfter = 3 * time.Second, 500 * time.Millisecond
+	// A silence is excused for rampExcuse in a ramp and for plainExcuse otherwise, and is then counted within slowestCount.
+	// That adds up to less than the 15 minutes of a ramp that a dead agent's limits allow for.
+	rampExcuse, plainExcuse, slowestCount = 10 * time.Minute, time.Minute, 4 * time.Minute
+)
+
+// excuse is what a Host keeps of one feeder's silent nodes. Every Host does, so that a new leader goes on from the same.
+type excuse struct {
+	counted float64   // the weight of those that are not excused
+	since   mono.Time // when some last came to be excused
+	// looked is the latest round that a majority vouched for, and back is the first of the present run of those.
+	looked, back mono.Time
+	cuts         []curtail.Cut
+	told         time.Duration // for how long a primary has served since the latest order
+}
+
+// excuseSilence does a vouched round for every feeder.
+func (h *Host) excuseSilence(now mono.Time) {
+	var allAway, allWeight site.Watts
+	for _, f := range h.feeders {
+		allAway, allWeight = allAway+f.away(), allWeight+f.tally.Basis
+	}
+	for _, f := range h.feeders {
+		e, book, page := &f.excuse, h.voucher.Book(), f.ledger.Page()
+		away := float64(f.away())
+		if e.looked == 0 {
+			e.counted = float64(page.Away)
+		}
+		if e.looked == 0 || now.Sub(e.looked) > awayAfter {
+			e.back = now
+		}
+		e.looked = now
+		returning := now.Sub(e.back) < returnWithin
+		e.followOrders(book.Cuts, !returning && f.load(page.Primary, now).Total.Nodes > 0)
+		switch {
+		case !h.sealed() && !h.awaitsContract(), book.Hurries(f.id), away <= e.counted:
+			e.counted, e.since = away, now
+		case returning:
+			e.since = now
+		case e.told < toldWithin:
+			e.counted = away
+		default:
+			if within := e.countsWithin(now, h.clock.Site(now), f.id, book.CutWaits(f.id), 2*allAway > allWeight); within > 0 {
+				e.counted = min(e.counted+float64(f.tally.Basis)*lease.PingEvery.Seconds()/within.Seconds(), away)
+			}
+		}
+	}
+}
+
+func (e *excuse) followOrders(cuts []curtail.Cut, serving bool) {
+	if serving {
+		e.told += lease.PingEvery
+	}
+	if len(cuts) == len(e.cuts) && (len(cuts) == 0 || &cuts[0] == &e.cuts[0]) { // the slice is replaced, never changed
+		return
+	}
+	type order struct {
+		scope curtail.Scope
+		watts site.Watts
+		by    site.Time
+	}
+	known := map[order]bool{}
+	for _, cut := range e.cuts {
+		known[order{cut.Scope, cut.Course.Watts, cut.Course.By}] = true
+	}
+	if slices.ContainsFunc(cuts, func(cut curtail.Cut) bool { return !known[order{cut.Scope, cut.Course.Watts, cut.Course.By}] }) {
+		e.told = 0
+	}
+	e.cuts = cuts
+}
+
+// countsWithin returns in what time a whole feeder's weight would cease to be excused, or 0 while none does.
+// mostAway says that too few nodes are heard to make room for the rest.
+func (e *excuse) countsWithin(now mono.Time, at site.Time, id site.FeederID, cutWaits, mostAway bool) time.Duration {
+	excused, within := plainExcuse, slowestCount
+	for i := range e.cuts {
+		switch scope, course := e.cuts[i].Scope, &e.cuts[i].Course; {
+		case scope != curtail.Scope{} && scope != curtail.OnFeeder(id), at >= course.Until, at >= course.By && !cutWaits:
+		case at >= course.By && !mostAway:
+			excused, within = 0, min(within, max(course.Down, lease.PingEvery))
+		case at.Add(plainExcuse) >= course.Begins() && excused != 0:
+			excused = rampExcuse
+		}
+	}
+	if now.Sub(e.since) < excused {
+		return 0
+	}
+	return within
+}
+
+// away returns the weight of the silent nodes that may have allocations.
+func (f *feeder) away() site.Watts { return max(min(f.loans.Silent, f.tally.Basis)-f.stopped, 0) }
+
+// excused returns [lease.Load.Excused].
+func (f *feeder) excused() site.Watts { return max(f.away()-site.Watts(f.excuse.counted), 0) }
+
+// spares reports whether a node has just returned to a Part that was lowered to make room for its own silence. That is
+// about to rise again, so the node keeps its least draws meanwhile. Its own ceilings hold it to any curtailment.
+func (h *Host) spares(now mono.Time, n *node) bool {
+	if now.Sub(n.granted) > silentAfter {
+		n.returned = now
+	}
+	n.granted = now
+	page := n.feeder.ledger.Page()
+	lowered := page.Away > 0 && page.Part < page.Equal(page.Share-page.Share/10)
+	return lowered && now.Sub(n.returned) < returnWithin && !h.voucher.Book().Hurries(n.feeder.id) && !h.outageCapped()
+}
