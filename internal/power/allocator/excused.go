@@ -20,6 +20,9 @@ import (
 //	60 s    the ramp of a minute ends
 //	90 s    the others have made room for the silent half, and the cap is in force
 //
+// On any site a share may have drifted a little under the allocations, and a blip must not end with those at 0. So while
+// nothing waits for the watts, a new silence is excused for a few seconds.
+//
 // No promise about watts rests on this, since a cap is in force only when the nodes have confirmed it.
 
 const (
@@ -27,7 +30,9 @@ const (
 	toldWithin = 2 * time.Second
 	// returnWithin is how soon the nodes are heard again by a Host that has been away for awayAfter.
 	returnWithin, awayAfter = 3 * time.Second, 500 * time.Millisecond
-	// A silence is excused for rampExcuse in a ramp and for plainExcuse otherwise, and is then counted within slowestCount.
+	// blipExcuse is for how long a silence is excused on a site that is not sealed. By then the feeder's share has room for it.
+	blipExcuse = 4 * time.Second
+	// On a sealed site it is excused for rampExcuse in a ramp and for plainExcuse otherwise, and is then counted within slowestCount.
 	// That adds up to less than the 15 minutes of a ramp that a dead agent's limits allow for.
 	rampExcuse, plainExcuse, slowestCount = 10 * time.Minute, time.Minute, 4 * time.Minute
 )
@@ -60,11 +65,16 @@ func (h *Host) excuseSilence(now mono.Time) {
 		e.looked = now
 		returning := now.Sub(e.back) < returnWithin
 		e.followOrders(book.Cuts, !returning && f.load(page.Primary, now).Total.Nodes > 0)
+		sealed := h.sealed() || h.awaitsContract()
 		switch {
-		case !h.sealed() && !h.awaitsContract(), book.Hurries(f.id), away <= e.counted:
+		case !sealed && (book.CutWaits(f.id) || book.Covered < book.Enrolled), book.Hurries(f.id), away <= e.counted:
 			e.counted, e.since = away, now
 		case returning:
 			e.since = now
+		case !sealed:
+			if now.Sub(e.since) > blipExcuse {
+				e.counted = away
+			}
 		case e.told < toldWithin:
 			e.counted = away
 		default:

@@ -19,6 +19,14 @@ func (l *Load) away() site.Watts { return max(l.Silent-l.Stopped, 0) }
 // unexcused returns the part of that which the other nodes are to make room for.
 func (l *Load) unexcused() site.Watts { return max(l.away()-l.Excused, 0) }
 
+// claimed returns the part of it that the feeder's share is to have room for. Only a cut takes that from the excused.
+func (l *Load) claimed(book *Book, page *Feeder) site.Watts {
+	if book.cutWaits(page) {
+		return l.unexcused()
+	}
+	return l.away()
+}
+
 // Hurries reports whether a feeder's allocations must make room for all its silent nodes at once, even on a sealed site.
 // No node knows of an operator's cut, or of a failed accelerator, until it is told.
 func (b *Book) Hurries(id site.FeederID) bool {
@@ -32,7 +40,7 @@ func (b *Book) Hurries(id site.FeederID) bool {
 // part returns the highest Part that a share has room for, beside the failed accelerators and whatever the silent nodes may still have.
 func (l *Load) part(page *Feeder, share site.Watts) Part {
 	share -= page.Failed
-	if equal := PartOf(share, l.Basis); equal >= page.Highest {
+	if equal := PartOf(share, l.Basis); equal >= page.Highest || l.unexcused() >= l.Basis { // with nobody to hear it, a lower one frees nothing
 		return equal
 	}
 	away := l.unexcused() + (l.Basis-l.unexcused())/stragglers

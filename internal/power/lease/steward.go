@@ -60,7 +60,7 @@ type Load struct {
 	Basis, Silent site.Watts
 	// Stopped is the weight of those that are known to have no allocation.
 	Stopped site.Watts
-	// Excused is the weight of the silent nodes that the others need make no room for yet, since they keep any ramp by themselves.
+	// Excused is the weight of the silent nodes that the others need make no room for yet, since nothing waits for it or they keep a ramp by themselves.
 	Excused site.Watts
 	// Gaps is the sum of its nodes' gaps.
 	Gaps site.Watts
@@ -219,7 +219,7 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 			pending = 0
 		}
 		claims[i] = claim{want: float64(loads[i].Want), favour: loads[i].Favour, floors: float64(f.Floors), stuck: loads[i].firm(&f), least: loads[i].Least, limit: math.MaxInt64}
-		claims[i].away = f.Most(loads[i].unexcused())
+		claims[i].away = f.Most(loads[i].claimed(book, &f))
 		if f.Cap != 0 {
 			own := max(f.Cap-f.Floors, 0)
 			claims[i].limit = lessRoom(own, pending, max(claims[i].stuck, claims[i].away))
@@ -245,7 +245,7 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 	for i, share := range shares {
 		total, off = total+share, max(off, share-s.goals[i], s.goals[i]-share)
 		admitted := loads[i].Stuck + loads[i].Least
-		short = short || s.goals[i] < min(share, max(loads[i].firm(&book.Feeders[i]), book.Feeders[i].Most(loads[i].unexcused()))) || s.goals[i] < admitted && admitted <= share
+		short = short || s.goals[i] < min(share, max(loads[i].firm(&book.Feeders[i]), claims[i].away)) || s.goals[i] < admitted && admitted <= share
 	}
 	drifted := (short || float64(off)*float64(len(shares)) > deadband*float64(total)) && now >= s.reshareAt
 	if over || s.reshares || aimed > spare || drifted || total > aimed && (s.settled(now) || aimed == 0) {
