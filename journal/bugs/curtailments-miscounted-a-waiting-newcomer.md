@@ -8,6 +8,6 @@
 
 **Cost.** Such an enrolment lowers the others by its idle draw at once, whatever the grid's limit.
 
-**Left open.** Under a plain cap the room is still made in steps. The same mend would apply, but was not tried for lack of time: it changes every enrolment on a sealed site.
+**Left open.** Under a plain cap the room is still made in steps. [A later entry](a-newcomers-idle-draw-passed-a-cap-shown-in-force.md) tried the same mend there.
 
 **Tests.** `TestACurtailmentThatHoldsMakesRoomForANewcomersIdleDrawAtOnce` and `TestACurtailmentWithNoNoticeTakesOnlyItsOwnWattsWhileANewcomerWaits`, which were seen to fail without the fix.

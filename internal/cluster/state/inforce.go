@@ -1,6 +1,9 @@
 package state
 
-import "splay/internal/base/site"
+import (
+	"splay/internal/base/site"
+	"splay/internal/power/curtail"
+)
 
 // The Book and the Division prove a cap only for the machines as they are recorded. After a restore those records may be
 // wrong in any way, so whatever says that a cap is in force, or that a curtailment is met, asks here.
@@ -23,9 +26,11 @@ func (s *State) CapsInForce() (whole site.Watts, feeders []site.Watts) {
 		return 0, feeders
 	}
 	for id := range feeders {
-		feeders[id] = book.ConfirmedBy(&book.Feeders[id])
+		if confirmed := book.ConfirmedBy(&book.Feeders[id]); confirmed != 0 {
+			feeders[id] = max(confirmed, book.BesideIdle(curtail.OnFeeder(site.FeederID(id))))
+		}
 	}
-	return book.Confirmed() % NoCap, feeders
+	return max(book.Confirmed(), book.BesideIdle(curtail.Scope{})) % NoCap, feeders
 }
 
 // LimitsInForce is the same for each element of the [State.Tree].

@@ -307,6 +307,26 @@ func TestACurtailmentThatHoldsMakesRoomForANewcomersIdleDrawAtOnce(t *testing.T)
 	}
 }
 
+func TestACapIsNotShownInForceUntilItHasRoomForANewcomersIdleDraw(t *testing.T) {
+	for _, feeders := range []int{1, 2} {
+		t.Run(fmt.Sprint(feeders, " feeders"), func(t *testing.T) {
+			t.Parallel()
+			w := busySealedSite(t, feeders)
+			enrolNewcomer(w)
+			var shown site.Watts
+			for w.RunUntil(151 * time.Second); shown != 50_000 && w.Now() < 180*time.Second; w.RunUntil(w.Now() + time.Second/4) {
+				shown, _ = w.Controller(w.Leader()).State().CapsInForce()
+				if most := mostBesideAnIdleNewcomer(w); most > shown {
+					t.Fatalf("at %v the site may draw %v, and %v is shown in force", w.Now(), most, shown)
+				}
+			}
+			if shown != 50_000 {
+				t.Errorf("after 30 s, %v is in force", shown)
+			}
+		})
+	}
+}
+
 func TestAStandingCapMakesRoomForANewcomersIdleDrawAtOnce(t *testing.T) {
 	t.Parallel()
 	w := busySealedSite(t, 1)

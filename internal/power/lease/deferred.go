@@ -54,6 +54,22 @@ func (b *Book) Ramped(scope curtail.Scope) (watts site.Watts) {
 	return watts
 }
 
+// BesideIdle returns what the site or a feeder may draw with the machines that wait for their floors, or 0 if none does.
+// Those are switched on already, so no cap is known to hold until it has room for this.
+func (b *Book) BesideIdle(scope curtail.Scope) (watts site.Watts) {
+	waits := false
+	for _, f := range b.pages(scope) {
+		watts += f.Reserved + f.Charge
+		if f.Deferred != (Deferral{}) {
+			watts, waits = watts+max(f.Floors-f.Reserved-f.Deferred.Above, 0), true
+		}
+	}
+	if !waits {
+		return 0
+	}
+	return watts
+}
+
 // isCut reports whether an operator's order would lower the site's cap or a feeder's.
 func (b *Book) isCut(scope curtail.Scope, watts site.Watts) bool {
 	was := b.Ordered()

@@ -9,7 +9,8 @@ import (
 )
 
 // A sealed site's least draws rest on the allocations, and a newcomer can wait for its floor. So the allocations come down
-// a step at a time, each once the least draws are out of its way. The shares fall only when all feeders have taken their last step.
+// a step at a time, each once the least draws are out of its way. The shares follow until the caps have room for the
+// newcomers' idle draw, and fall the rest of the way only when all feeders have taken their last step.
 // A cut meanwhile waits for nothing, but takes only its own watts and the newcomers' idle draw.
 
 // yieldEvery is the least time between two steps. It outlasts any word that the least draws were out of the way of the one before.
@@ -47,18 +48,21 @@ func (s *Steward) yielding(now mono.Time, book *Book, loads []Load) (yielding bo
 }
 
 // standingShares returns what the feeders keep while they yield: the shares that they have, less what a cut needs of those.
-func (s *Steward) standingShares(book *Book) []site.Watts {
+func (s *Steward) standingShares(book *Book) []site.Watts { return s.sharesBesideIdle(book, false) }
+
+// sharesBesideIdle lowers the shares until the newcomers' idle draw fits every cap, or only those that are being cut.
+func (s *Steward) sharesBesideIdle(book *Book, every bool) []site.Watts {
 	shares := make([]site.Watts, len(book.Feeders))
 	room, above := book.Cap-book.cutFloors(curtail.Scope{}, book.Cap), site.Watts(0)
 	for i := range book.Feeders {
 		page := &book.Feeders[i]
 		shares[i] = page.Share
-		if page.Cap != page.InForce {
+		if page.Cap != page.InForce || every && page.Cap != 0 {
 			shares[i] = min(page.Share, max(page.Cap-book.cutFloors(curtail.OnFeeder(site.FeederID(i)), page.Cap), 0))
 		}
 		room, above = room-min(s.goals[i], page.Share), above+max(shares[i]-s.goals[i], 0)
 	}
-	if book.Cap >= book.InForce || above <= room {
+	if book.Cap >= book.InForce && !every || above <= room {
 		return shares
 	}
 	for i, share := range shares {
@@ -86,6 +90,8 @@ func (s *Steward) yield(now mono.Time, book *Book, load *Load, open *Change) (du
 	due = goal < page.Part && s.pace.Cleared && !page.Counting() && lasted(now, s.watches[open.Feeder].opened, yieldEvery)
 	if due {
 		open.Part -= min(page.Part-goal, s.pace.Step)
+		allotted := page.needsFor(open, max(load.away(), page.Away)) + page.Failed
+		open.Share = min(open.Share, max(s.sharesBesideIdle(book, true)[open.Feeder], allotted))
 	}
 	return due
 }

@@ -1,0 +1,13 @@
+# A newcomer's idle draw passed a cap that was shown as in force
+
+**Found by** an independent tester (a model), on real processes with simulated accelerators.
+
+**Cause.** A sealed site lowered its shares only after the last step toward a new floor. The machine was on all that time, and nothing counted its idle draw against a standing cap.
+
+**Fix.** The cap in force now counts that draw, so it is shown as pending. The shares follow the first steps until there is room. In simulation that takes 11 to 20 s, where the whole floor takes 128 to 144 s.
+
+**The attempt that failed.** We made the enrolment a cut of the idle draw, as it is under a curtailment that holds. That has room within 2 s, and kept a grid's limit of 4 kW on six seeds with an idle draw of 2.4 kW. With one of 5.4 kW it moved the simulated draw by 5.6 kW, which is [the bug](curtailments-miscounted-a-waiting-newcomer.md) that the steps are there to prevent.
+
+**What is left.** The draw can be over the cap during those steps. The machine draws before splay knows of it, and the others can give that up no faster than the grid's limit allows. So if its idle draw is over that limit, one of the two must be passed. Only room that is kept free beforehand avoids both, and a wiring that lists the machine does that for the named limits. `TestAStandingCapMakesRoomForANewcomersIdleDrawAtOnce` still shows it.
+
+**Test.** `TestACapIsNotShownInForceUntilItHasRoomForANewcomersIdleDraw`, seen to fail without the fix.
