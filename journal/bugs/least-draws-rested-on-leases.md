@@ -14,4 +14,4 @@
 
 **Tests.** `TestTheSwingStaysGuaranteedAsAProtectedJobStarts` and `TestAnOutageAfterALoneProtectedJobKeepsTheSwing` were seen to fail without the fix, the latter by 9 kW under a budget of 4. `TestAnOutageAsAProtectedJobStartsOrEndsKeepsTheSwing` failed only by the second bug, and has passed 48 seeds.
 
-**What is left.** Nothing is eased while a cut waits, and each step of a ramp is one. A protected job that ends then moved the draw by 7 kW of 4, which `TestAProtectedJobThatEndsInARampKeepsASealedSitesBudget` shows. A node would have to tell the ramp's part of its lower allocation from the job's. There was no time to try that.
+**What was left.** Nothing is eased while a cut waits, and each step of a ramp is one. [A later fix](a-protected-job-changed-a-sealed-ramp.md) mended that.

@@ -68,7 +68,7 @@ func (a *Admitter) silences() map[state.Cap]silence {
 		own.leastFull = site.Watts(node.Hardware.Accelerators) * a.state.LeastWatts(&node.Hardware)
 		own.needs = min(a.state.NodeNeed(node), own.peaks)
 		if !node.Stopped {
-			own.allocations = book.Feeders[node.Feeder].MostOf(node.Weight(), node.ProtectedWatts())
+			own.allocations = book.Feeders[node.Feeder].MostOf(node.Weight(), node.Assignment.BoostedWatts(&node.Hardware))
 		} else if node.Mode == site.Schedule && own.needs == 0 {
 			own.stopped = own.peaks
 		}

@@ -49,10 +49,11 @@ const ceilingsRise = 10 * time.Second
 
 // freezesCeilings reports whether a job would have to do without its peak beneath a curtailment. A sealed
 // site gives a protected job that by raising its nodes' ceilings, and none can rise while a named limit's ramp falls.
+// Under any other cap it lowers the other nodes' allocations, and no least draw is eased down while a ramp falls.
 func (p *Plan) freezesCeilings(now site.Time, o *Outlook, job *state.Job) bool {
 	c := &o.Course
 	ramps := c.Down > 0 && now.Add(ceilingsRise) >= c.Begins() && now < min(c.By, c.Until)
-	return ramps && o.Scope.Limit != "" && job.Protected && job.Accelerators > 0 && p.state.Contract().Sealed
+	return ramps && job.Protected && job.Accelerators > 0 && p.state.Contract().Sealed
 }
 
 // AwaitsRamp reports whether a job must wait for that reason beneath the curtailment with some id.

@@ -234,7 +234,7 @@ func (p *Plan) Curb() *state.Curb {
 		return &state.Curb{Cuts: p.state.Book().Cuts}
 	}
 	curb := &state.Curb{Lowered: p.lowered(), Sheds: p.sheds(), Cuts: p.cuts()}
-	if len(curb.Lowered)+len(curb.Sheds) == 0 && slices.Equal(curb.Cuts, p.state.Book().Cuts) {
+	if len(curb.Lowered)+len(curb.Sheds)+len(p.state.VacatedDue(p.now)) == 0 && slices.Equal(curb.Cuts, p.state.Book().Cuts) {
 		return nil
 	}
 	return curb

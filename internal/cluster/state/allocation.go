@@ -26,14 +26,16 @@ func (n *Node) Weight() site.Watts {
 	return max(n.Hardware.NodePeak()-n.Reserved(), 0)
 }
 
+func (n *Node) boostedWatts() site.Watts { return n.Assignment.BoostedWatts(&n.Hardware) }
+
 // reweigh dates a change of a node's weight, in a record that is not stored yet. old is nil for a new node.
 func (s *State) reweigh(old, node *Node) {
-	protected := node.ProtectedWatts()
+	protected := node.boostedWatts()
 	if node.Removed {
 		protected = 0
 	}
 	if old != nil {
-		protected -= old.ProtectedWatts()
+		protected -= old.boostedWatts()
 	}
 	if protected != 0 {
 		s.head.Book.Protect(node.Feeder, protected)

@@ -163,7 +163,7 @@ func noNode(id site.NodeID) Result { return refused(NotFound, "there is no node 
 func (s *State) assign(node *Node, tasks []wire.Task) {
 	s.head.Revision++
 	next := *node
-	next.Assignment = wire.Assignment{Version: s.head.Revision, Tasks: tasks}
+	next.Assignment = wire.Assignment{Version: s.head.Revision, Tasks: tasks, Vacated: s.vacated(node, tasks)}
 	next.Claims = next.heldClaims()
 	next.Draws = next.heldDraws()
 	s.putNode(node, &next)

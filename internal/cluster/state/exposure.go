@@ -112,7 +112,7 @@ func (s *State) Unleased(node *Node) site.Watts {
 	if node.Stopped {
 		return least
 	}
-	allotted := node.Reserved() + s.head.Book.Feeders[node.Feeder].MostOf(node.Weight(), node.ProtectedWatts())
+	allotted := node.Reserved() + s.head.Book.Feeders[node.Feeder].MostOf(node.Weight(), node.boostedWatts())
 	return max(least, min(allotted, s.highestCeiling(node)))
 }
 

@@ -87,6 +87,9 @@ func (s *State) curb(at site.Time, c *Curb) {
 		s.pinAhead(limits)
 		s.lowerLimits(limits)
 	}
+	for _, node := range s.VacatedDue(at) {
+		s.assign(node, node.Assignment.Tasks)
+	}
 	for _, shed := range c.Sheds {
 		job := s.Job(shed.Job)
 		if job == nil || !job.State.Placed() || job.AttemptNumber != shed.Attempt || !job.Preemptible && !job.Adopted() {

@@ -114,7 +114,7 @@ func (p *packet) setReply(r *wire.Reply) {
 	p.reply = *r
 	p.reply.Offer.Shifts = shifts
 	if a := r.Assignment; a != nil {
-		p.reply.Assignment = &wire.Assignment{Version: a.Version, Tasks: append([]wire.Task(nil), a.Tasks...)}
+		p.reply.Assignment = &wire.Assignment{Version: a.Version, Tasks: append([]wire.Task(nil), a.Tasks...), Vacated: a.Vacated}
 	}
 }
 

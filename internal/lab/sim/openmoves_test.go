@@ -56,5 +56,7 @@ func TestAProtectedJobThatEndsInARampKeepsASealedSitesBudget(t *testing.T) {
 	const ramp = 100 * time.Second
 	w.Propose(state.Command{Curtail: &state.Curtail{Ramp: ramp, Intervals: []state.Interval{{Watts: 38_000, In: ramp, For: time.Hour}}}}, func(state.Result) {})
 	swing := recordOf(t, w).Swing(130*time.Second, 190*time.Second)
-	openbug.Expect(t, "no least draw is eased while a cut waits", swing > 4000, "the draw moved by %.0f W", swing)
+	if swing > 4000 {
+		t.Errorf("the draw moved by %.0f W", swing)
+	}
 }

@@ -109,6 +109,9 @@ func (a *Agent) startDue() bool { return slices.ContainsFunc(a.seal.waiting, a.m
 func (a *Agent) noteUses(now mono.Time) {
 	var uses [site.MaxAccelerators]corridor.Use
 	var running site.Slots
+	for slot := range a.assigned.Vacated.All {
+		uses[slot].Protected = true
+	}
 	for _, waiting := range a.seal.waiting {
 		for slot := range waiting.Slots.All {
 			uses[slot] = corridor.Use{Job: waiting.Job, Need: a.hw.Peak}

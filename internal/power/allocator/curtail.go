@@ -5,6 +5,7 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/internal/power/corridor"
 	"splay/internal/power/curtail"
 	"splay/internal/power/lease"
 	"splay/internal/power/wire"
@@ -76,4 +77,24 @@ func (h *Host) curtailedWant(now mono.Time, f *feeder, want site.Watts) site.Wat
 		usable += n.span * site.Watts(steps) / curtail.Steps
 	}
 	return min(want, usable)
+}
+
+// slope returns [corridor.Terms.Slope] for a feeder that has some part of the site.
+func (h *Host) slope(now mono.Time, f *feeder, part float64) (slope float64) {
+	const ahead = 1.2 // the cap is lowered somewhat faster than the line, and the allocations than the cap
+	at := h.clock.Site(now)
+	soon := at.Add(corridor.Memory(h.contract.Bounds))
+	for _, cut := range h.voucher.Book().Cuts {
+		c := &cut.Course
+		if c.Down == 0 || soon < c.Begins() || at >= min(c.By, c.Until) {
+			continue
+		}
+		switch falls := ahead * float64(max(cut.Top-c.Watts, 0)) / c.Down.Seconds(); cut.Scope {
+		case curtail.Scope{}:
+			slope += part * falls
+		case curtail.OnFeeder(f.id):
+			slope += falls
+		}
+	}
+	return slope
 }

@@ -157,6 +157,7 @@ func (h *Host) tendCorridor(now mono.Time, f *feeder, draw, granted site.Watts, 
 		return nil
 	}
 	s.terms.Contract, s.terms.Part = *h.contract, float64(f.ledger.Page().Floors)/float64(max(h.voucher.Book().Floors(), 1))
+	s.terms.Slope = h.slope(now, f, s.terms.Part)
 	s.failures = slices.ContainsFunc(h.feeders, func(other *feeder) bool { return other.ledger.Page().Failed > 0 })
 	keeper.Tend(now, s.terms, members)
 	status := keeper.Status(now)

@@ -142,7 +142,7 @@ func (h *Host) setNode(told *Node) {
 	n.Node = *told
 	n.feeder.standing.add(&n.Node, +1)
 	n.feeder.weighed = max(n.feeder.weighed, n.Weighed)
-	if protected := n.Assignment.ProtectedWatts(&n.Hardware); protected != n.protected {
+	if protected := n.Assignment.BoostedWatts(&n.Hardware); protected != n.protected {
 		n.protected, n.pledge.confirmed = protected, 0
 	}
 	n.floor = n.Hardware.NodeFloor()

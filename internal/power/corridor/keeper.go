@@ -37,6 +37,8 @@ type Terms struct {
 	Share site.Watts
 	// Rests says that no node may hold more than its floor allocation.
 	Rests bool
+	// Slope is the watts a second by which a ramp lowers the allocations, now or within a window.
+	Slope float64
 }
 
 // Keeper keeps one feeder's corridor. There is one for each unbroken stretch in which a server is the

@@ -102,6 +102,15 @@ func (l *ledger) roomOver(length time.Duration) (down, up site.Watts) {
 	return max(down, 0), max(up, 0)
 }
 
+// roomBeside returns how far the lower sum may fall, if it is then to go on falling by some watts a second.
+func (l *ledger) roomBeside(slope float64) site.Watts {
+	down := site.Watts(math.MaxInt64)
+	for _, w := range l.windows {
+		down = min(down, l.sums.Least-(w.hull.Most-w.Watts)-site.Watts(slope*w.Window.Seconds()))
+	}
+	return max(down, 0)
+}
+
 // Overdrawn reports whether the ledger is past a bound. Nothing widens until that has passed out of its window.
 func (k *Keeper) Overdrawn() bool {
 	return k.opened && slices.ContainsFunc(k.ledger.windows, func(w window) bool { return w.hull.Width() > w.Watts })

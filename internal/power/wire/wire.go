@@ -86,16 +86,31 @@ type Reply struct {
 type Assignment struct {
 	Version uint64 `cbor:"Version" wire:"1"` // rises with every change; at least 1
 	Tasks   []Task `cbor:"Tasks" wire:"2"`
+	// Vacated are accelerators whose protected job has ended, and that the node's allocation still covers as if it had not.
+	Vacated site.Slots `cbor:"630,keyasint,omitempty" since:"4" wire:"630"`
 }
 
-// ProtectedWatts returns what the accelerators of the protected tasks need above their floors to be at their peaks.
-func (a *Assignment) ProtectedWatts(hw *site.Hardware) site.Watts {
-	var slots site.Slots
+// ProtectedSlots returns the accelerators of the protected tasks.
+func (a *Assignment) ProtectedSlots() (slots site.Slots) {
 	for i := range a.Tasks {
 		if a.Tasks[i].Protected {
 			slots |= a.Tasks[i].Slots
 		}
 	}
+	return slots
+}
+
+// ProtectedWatts returns what those need above their floors to be at their peaks.
+func (a *Assignment) ProtectedWatts(hw *site.Hardware) site.Watts {
+	return toPeaks(a.ProtectedSlots(), hw)
+}
+
+// BoostedWatts is the same with the vacated ones, which is what the allocation goes by.
+func (a *Assignment) BoostedWatts(hw *site.Hardware) site.Watts {
+	return toPeaks(a.ProtectedSlots()|a.Vacated, hw)
+}
+
+func toPeaks(slots site.Slots, hw *site.Hardware) site.Watts {
 	return hw.Cost(site.Watts(slots.Count()) * (hw.Peak - hw.Floor))
 }
 
