@@ -13,3 +13,5 @@
 **Cost.** Ballast of no width takes hours to go. Work that another scheduler starts on such an accelerator has its lowered limit until the agent is back. No real accelerator has been tried.
 
 **Test.** `TestASealedNodeWhoseAgentIsDeadStopsBurning`, which is simulated and was seen to fail without the fix.
+
+**A frozen agent** was left out at first. The guard now begins the same fall when an order runs out. If the agent resumes, the guard keeps the lower least draws and tells it of them, as it does after a late order, so they do not jump back. The same test has both cases. A power floor stays if no process is left on the node, as its limit does.

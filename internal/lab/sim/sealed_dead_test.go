@@ -7,6 +7,8 @@ func TestASealedNodeWhoseAgentIsDeadStopsBurning(t *testing.T) {
 	for name, events := range map[string]string{
 		"two agents":                `{"at_s": 40, "do": "kill", "target": "nodes:2"}`,
 		"all agents":                `{"at_s": 40, "do": "kill", "target": "nodes:6"}`,
+		"frozen agents":             `{"at_s": 40, "do": "pause", "target": "nodes:6"}`,
+		"agents that thaw midway":   `{"at_s": 40, "do": "pause", "target": "nodes:6", "for_s": 280}`,
 		"and the leader":            `{"at_s": 40, "do": "kill", "target": "nodes:2"}, {"at_s": 150, "do": "kill", "target": "leader", "for_s": 5}`,
 		"agents that return midway": `{"at_s": 40, "do": "kill", "target": "nodes:6", "for_s": 220}`,
 	} {

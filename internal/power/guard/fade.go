@@ -9,7 +9,7 @@ import (
 	"splay/internal/power/corridor"
 )
 
-// Fade is how a sealed node's ballast goes out once its agent has gone: see descent.go in package corridor. In any stretch of Window,
+// Fade is how a sealed node's ballast goes out once its agent has gone or frozen: see descent.go in package corridor. In any stretch of Window,
 // the least draws of the accelerators that have no job fall together by no more than Spare and their own Widths. The zero Fade keeps them.
 type Fade struct {
 	Window time.Duration
@@ -26,15 +26,26 @@ type fading struct {
 	// due is when the next step is, or 0 while there is an agent. credit is the fall that is allowed and not yet taken.
 	due    mono.Time
 	credit float64
+	// lapsed says that the agent may only be frozen, and fell that a step has been taken.
+	lapsed, fell bool
 }
 
 // Orphan records that the agent has gone, until the next order.
 func (g *Guard) Orphan(now mono.Time) {
+	g.fading.lapsed = false
 	if g.sealed && len(g.fading.Widths) == len(g.cards) {
 		g.fading.due = now.Add(fadeEvery)
 	}
 	for i := range g.cards {
 		g.cards[i].vacant = 0
+	}
+}
+
+// lapse is Orphan for an agent whose order has run out. If that resumes, it is told of the fall as of a [Stale] order.
+func (g *Guard) lapse(now mono.Time) {
+	if g.fading.due == 0 {
+		g.Orphan(now)
+		g.fading.lapsed = true
 	}
 }
 
@@ -69,6 +80,7 @@ func (g *Guard) fade(now mono.Time) (changed bool) {
 	f.credit += float64(allowed) * fadeEvery.Seconds() / (f.Window + fadeEvery).Seconds()
 	each := site.Watts(f.credit) / site.Watts(len(burning))
 	f.credit -= float64(each * site.Watts(len(burning)))
+	f.fell = true
 	for _, c := range burning {
 		c.wantLeast = min(c.wantLeast, c.want) - each
 		// The limit follows, or work that another scheduler started here would bring the whole fall back at once.

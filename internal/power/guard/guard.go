@@ -134,8 +134,8 @@ func (g *Guard) take(now mono.Time, order *Order) bool {
 		g.cut, g.fallback = now, lease.Fallback{}
 		return true
 	}
-	g.fading.take(&order.Fade)
 	leasts := g.leastOf(now, order)
+	g.fading.take(&order.Fade)
 	changed := g.budget != order.Budget || g.sealed != order.Sealed
 	g.budget, g.sealed = order.Budget, order.Sealed
 	for i := range g.cards {
@@ -172,6 +172,7 @@ func (g *Guard) step(now mono.Time, changed bool) {
 	}
 	if now >= g.cut {
 		g.fallBack()
+		g.lapse(now)
 		changed = true
 	}
 	if now >= g.rises {

@@ -25,7 +25,8 @@ func (g *Guard) leastOf(now mono.Time, order *Order) []site.Watts {
 	if stale := g.status.Stale; stale != nil && (!order.Sealed || order.Heeded == stale.Seq) {
 		g.status.Stale = nil
 	}
-	if g.status.Stale == nil && g.sealed && order.Sealed && now.Sub(order.Expiry) > staleAfter {
+	late := now.Sub(order.Expiry) > staleAfter || g.fading.lapsed && g.fading.fell
+	if g.status.Stale == nil && g.sealed && order.Sealed && late {
 		g.status.Stale = &Stale{Seq: order.Seq}
 		for i := range g.cards {
 			g.status.Stale.Least = append(g.status.Stale.Least, g.cards[i].wantLeast)
