@@ -11,3 +11,5 @@
 **Cost.** A job that grows unseen, or stops resting under a surge rating, shares its watts with the borrowers for that long, and both may be under the least level meanwhile.
 
 **Test.** `TestARestartOfTheLendersAgentsStopsNoBorrower`, whose three cases were seen to fail without the fix.
+
+**What is left.** With failed sensors, nothing tells a lender that has grown from one that has not. To stop the borrowers at once would keep the least level, but would lose their work for every passing fault of a sensor. `TestAJobThatGrowsAsItsSensorsFailKeepsTheLeastLevel` shows the wait.

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"splay/test/openbug"
 )
 
 // A busy node draws over sealedHighW, and one at its floor under sealedLowW.
@@ -31,12 +33,23 @@ func loggedDraws(t *testing.T, dir string) (all []loggedDraw) {
 	return all
 }
 
-// restoredSealedSite restores a busy node's site that may swing by 4 kW in some window.
 func restoredSealedSite(t *testing.T, window, jobFlags string) *single {
+	s, _ := busySealedSite(t, window, jobFlags)
+	s.restoreFromNow()
+	return s
+}
+
+func (s *single) restoreFromNow() {
+	s.run("backup saved")
+	s.found("restore saved")
+}
+
+// busySealedSite has one busy node, and may swing by 4 kW in some window.
+func busySealedSite(t *testing.T, window, jobFlags string) (*single, *daemon) {
 	s := newSingle(t)
 	s.token("enrol", "enrol")
 	s.run("swing set 1MW")
-	s.agent("n", "draw_log: draws")
+	agent := s.agent("n", "draw_log: draws")
 	s.shows("nodes", "ready")
 	s.run("submit --gpus 8 --work 1h --period 300s --duty 0.99" + jobFlags)
 	s.eventually("the job computes", func() bool { return slices.ContainsFunc(loggedDraws(t, s.dir), loggedDraw.high) })
@@ -47,9 +60,7 @@ func restoredSealedSite(t *testing.T, window, jobFlags string) *single {
 		_, err := fmt.Sscanf(strings.TrimLeft(shown, ": "), "%f kW to %f kW", &low, &high)
 		return err == nil && high-low <= 4
 	})
-	s.run("backup saved")
-	s.found("restore saved")
-	return s
+	return s, agent
 }
 
 // restoreSealed runs some commands on such a site, and returns how long the draw then takes to fall.
@@ -101,4 +112,38 @@ func TestASealedNodeThatDescendsKeepsAJobThatMayBeRequeued(t *testing.T) {
 	if lost {
 		t.Fatal(s.run("jobs"))
 	}
+	if shown := s.run("nodes"); strings.Contains(shown, " down ") {
+		t.Error(shown)
+	}
+}
+
+func TestACancellationReachesASealedNodeThatDescends(t *testing.T) {
+	t.Parallel()
+	s, _ := busySealedSite(t, "10m", "")
+	if err := os.Chmod(s.dir, 0o777); err != nil { // under root, the job has another id
+		t.Fatal(err)
+	}
+	exists := func(name string) func() bool {
+		return func() bool { _, err := os.Stat(filepath.Join(s.dir, name)); return err == nil }
+	}
+	id := strings.TrimSpace(s.run("submit --parsable --gpus 0 -- sh -c", "cd "+s.dir+"; trap 'touch stopped; exit' TERM; touch began; sleep 600 & wait"))
+	s.eventually("the command has begun", exists("began"))
+	s.restoreFromNow()
+	s.shows("cancel "+id, "stopping")
+	s.eventually("the command is stopped", exists("stopped"))
+}
+
+// A node reports only once it is at its floor, and this one should not begin to fall for ten minutes.
+func TestASealedNodeWhoseAgentRestartsAfterARestoreComesDownInSteps(t *testing.T) {
+	t.Parallel()
+	s, agent := busySealedSite(t, "10m", "")
+	s.restoreFromNow()
+	agent.stop()
+	s.agent("n", "draw_log: draws")
+	fell := false
+	for end := time.Now().Add(patience); !fell && time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		shown, _ := s.try("nodes")
+		fell = strings.Contains(shown, "ready")
+	}
+	openbug.Expect(t, "a new agent knows no descent", fell, "the node is at its floor")
 }

@@ -178,7 +178,7 @@ func (s *State) hurries(c *Command) bool {
 	case c.Sources != nil:
 		return slices.ContainsFunc(c.Sources.Down, func(name string) bool { return !slices.Contains(s.head.Division.Down, name) })
 	case c.SetSwing != nil:
-		return c.SetSwing.Sealing != nil && *c.SetSwing.Sealing == SealNever
+		return c.SetSwing.Sealing != nil && *c.SetSwing.Sealing == SealNever || c.SetSwing.Ballast != nil && !*c.SetSwing.Ballast
 	case c.ConfirmCap != nil:
 		return c.ConfirmCap.Force
 	case c.ReleaseQueue != nil: // from then on, a node that has not reported may be fenced

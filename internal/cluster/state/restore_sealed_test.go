@@ -14,6 +14,7 @@ func TestWhatHurriesSealedNodesAfterARestore(t *testing.T) {
 		"a cap over the backup's": {oneRack("r", 50_000), []Command{{SetCap: &SetCap{Watts: 70_000}}}, true},
 		"the backup's cap":        {oneRack("r", 50_000), []Command{{SetCap: &SetCap{Watts: 60_000}}}, true},
 		"the release":             {oneRack("r", 50_000), []Command{{ConfirmCap: &ConfirmCap{Watts: 60_000}}, {ReleaseQueue: &ReleaseQueue{}}}, true},
+		"ballast off":             {oneRack("r", 50_000), []Command{{SetSwing: &SetSwing{Ballast: new(false)}}}, true},
 		"the confirmation":        {oneRack("r", 50_000), []Command{{ConfirmCap: &ConfirmCap{Watts: 60_000}}}, false},
 	} {
 		s := newWiredSite(t, 50_000)

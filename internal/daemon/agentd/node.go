@@ -244,6 +244,7 @@ func (n *node) receive(now mono.Time, header datagram.Header, body *datagram.Rep
 	}
 	if body.Roster != nil && body.Roster.Edition.Supersedes(n.edition) {
 		if body.Unhurried && n.descends(now) {
+			n.agent.StopTasks(body.Stops)
 			return
 		}
 		select {

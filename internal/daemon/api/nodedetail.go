@@ -18,7 +18,7 @@ func (s *service) GetNode(ctx context.Context, q *pb.GetNodeRequest) (*pb.GetNod
 	if err != nil {
 		return nil, err
 	}
-	listed, _, err := s.withStates(ctx, []*state.Node{node}, false)
+	listed, _, err := s.withStates(ctx, v.State, []*state.Node{node}, false)
 	if err != nil {
 		return nil, err
 	}

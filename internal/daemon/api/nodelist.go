@@ -43,7 +43,7 @@ func (s *service) ListNodes(ctx context.Context, q *pb.ListNodesRequest) (*pb.Li
 	if err != nil {
 		return nil, err
 	}
-	listed, leading, err := s.withStates(ctx, nodes, needsLeader)
+	listed, leading, err := s.withStates(ctx, v.State, nodes, needsLeader)
 	if err != nil {
 		return nil, err
 	}
@@ -127,7 +127,7 @@ func rackIndex(replicated *state.State, node string) (index int, listed bool) {
 
 // withStates gives each node its state. It also reports whether this controller leads, and so knows which are heard.
 // Unless it must be sure, a node that a new leader has yet to hear has the state that any other controller would give.
-func (s *service) withStates(ctx context.Context, nodes []*state.Node, sure bool) (_ []listedNode, leading bool, _ error) {
+func (s *service) withStates(ctx context.Context, replicated *state.State, nodes []*state.Node, sure bool) (_ []listedNode, leading bool, _ error) {
 	ids := each(nodes, func(node *state.Node) site.NodeID { return node.ID }) // so that the controller's loop touches no node
 	called, err := s.callRoll(ctx, ids, sure)
 	heard := called.heard
@@ -137,6 +137,7 @@ func (s *service) withStates(ctx context.Context, nodes []*state.Node, sure bool
 		listed[i] = listedNode{node, storedState(node)}
 		switch {
 		case node.Revoked || !leading || !heard[i] && called.listening:
+		case !heard[i] && node.Unreported && replicated.Descending(): // it may only be coming down to its floor
 		case !heard[i]:
 			listed[i].state = pb.NodeState_NODE_STATE_DOWN
 		case !node.Drained:

@@ -190,6 +190,9 @@ func (l *leasePlane) serve(now mono.Time, x *exchange) bool {
 	l.host.NoteCall(now, node)
 	*reply = datagram.ReplyBody{Roster: l.rosterAfter(now, request.Roster)}
 	reply.Unhurried = reply.Roster != nil && reply.Roster.Edition.Founding != request.Roster.Founding && l.host.Unhurried()
+	if reply.Unhurried && s.era == l.host.Era(node) {
+		reply.Stops = l.host.Stops(node)
+	}
 	switch {
 	case !accepted:
 		*reply = datagram.ReplyBody{
@@ -211,7 +214,7 @@ func (l *leasePlane) serve(now mono.Time, x *exchange) bool {
 		}
 		reply.Reply = l.host.Serve(now, request.Request)
 	}
-	if *reply == (datagram.ReplyBody{}) {
+	if reply.Reply == nil && reply.Roster == nil && reply.Refusal == "" {
 		return false
 	}
 	datagram.Plain(&x.packet, datagram.Header{Kind: datagram.Reply, From: x.header.To, To: x.header.From, Stamp: x.header.Stamp}, reply)

@@ -41,6 +41,8 @@ type ReplyBody struct {
 	RivalGone bool   `wire:"5"`
 	// Unhurried comes with a Roster of another founding. It lets a sealed node come down to its floor in steps before it joins that.
 	Unhurried bool `wire:"541"`
+	// Stops go with that, and are the node's tasks that the restored cluster has told to stop.
+	Stops []wire.Task `wire:"542"`
 }
 
 // Roster says where the controllers and the allocators are.

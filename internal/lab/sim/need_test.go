@@ -9,6 +9,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 	"splay/internal/lab/scenario"
+	"splay/test/openbug"
 )
 
 // tightSite is a site of four nodes whose cap powers 20 accelerators at the least level, which is 1,000 W.
@@ -309,4 +310,16 @@ func TestTheEndOfADeepCutStopsNoBorrower(t *testing.T) {
 			w.wantFirstAttemptAt(t, w.Now()+50*time.Second)
 		})
 	}
+}
+
+func TestAJobThatGrowsAsItsSensorsFailKeepsTheLeastLevel(t *testing.T) {
+	t.Parallel()
+	w := tightSite(t, "", growing, true)
+	if !w.laterRuns(198 * time.Second) {
+		t.Fatal("the third job waits")
+	}
+	for id := site.JobID(1); id < laterJob; id++ {
+		w.Hit(scenario.BadSensor, NodeProcess(int(w.Controller(w.Leader()).State().Job(id).Placement[0].Node)-1))
+	}
+	openbug.Expect(t, "growth that no reading shows is counted only after 30 s", w.laterRuns(215*time.Second), "the borrower still runs")
 }

@@ -34,6 +34,8 @@ type curtailing struct {
 	usual site.Watts
 	// even is what a sealed node's allocation afforded as it heard of the cap in force that the ceilings' weights count from.
 	even site.Watts
+	// cardless are the tasks with no accelerator that were last given to Ports.Run.
+	cardless []wire.Task
 	// inherited is the last agent's assignment, until this one has its own.
 	inherited wire.Assignment
 }
@@ -65,7 +67,7 @@ func (a *Agent) listed() []wire.Task {
 	for i := range a.tasks {
 		tasks[i] = a.tasks[i].Task
 	}
-	return tasks
+	return append(tasks, a.curtailing.cardless...)
 }
 
 // takeSchedule takes the newest reply of the node's server.
@@ -123,13 +125,25 @@ func (c *curtailing) needsTasks(latest site.Time) bool {
 
 // shed stops the tasks whose time may have come.
 func (a *Agent) shed(latest site.Time) {
+	a.stopWhere(func(t *wire.Task) (stop, kill bool) {
+		return t.ShedAt != 0 && t.ShedAt <= latest, t.KillAt != 0 && t.KillAt <= latest
+	})
+}
+
+// stopWhere stops or kills tasks with no new assignment.
+func (a *Agent) stopWhere(due func(*wire.Task) (stop, kill bool)) {
 	changed := false
-	for i := range a.tasks {
-		t := &a.tasks[i]
-		stop, kill := t.ShedAt != 0 && t.ShedAt <= latest, t.KillAt != 0 && t.KillAt <= latest
+	mark := func(t *wire.Task) {
+		stop, kill := due(t)
 		if stop && !t.Stop || kill && !t.Kill {
 			t.Stop, t.Kill, changed = true, t.Kill || kill, true
 		}
+	}
+	for i := range a.tasks {
+		mark(&a.tasks[i].Task)
+	}
+	for i := range a.curtailing.cardless {
+		mark(&a.curtailing.cardless[i])
 	}
 	if changed {
 		a.ports.Run(a.listed())
@@ -233,4 +247,12 @@ func (a *Agent) curtailStanding() {
 			a.order.Standing[slot] = min(a.order.Standing[slot], limit)
 		}
 	}
+}
+
+// StopTasks stops those of some tasks that run here, while the node descends and so takes no assignment.
+func (a *Agent) StopTasks(stops []wire.Task) {
+	a.stopWhere(func(t *wire.Task) (stop, kill bool) {
+		i := slices.IndexFunc(stops, func(s wire.Task) bool { return s.Job == t.Job && s.Attempt == t.Attempt })
+		return i >= 0, i >= 0 && stops[i].Kill
+	})
 }

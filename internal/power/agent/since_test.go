@@ -9,6 +9,7 @@ import (
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/power/agent"
+	"splay/internal/power/curtail"
 	"splay/internal/power/guard"
 	"splay/internal/power/lease"
 	"splay/internal/power/wire"
@@ -20,6 +21,9 @@ type servedNode struct {
 	now   mono.Time
 	ask   lease.Ask // the latest
 	runs  []int     // the length of each Run
+
+	clock    site.Time
+	schedule *curtail.Schedule
 }
 
 func (n *servedNode) Read(int) device.Reading                        { return device.Reading{Watts: 500} }
@@ -44,7 +48,7 @@ func (n *servedNode) serve(assignment wire.Assignment) (ticks int) {
 	for end := n.now.Add(time.Second); n.now < end; n.now = max(n.now.Add(time.Millisecond), n.agent.Next()) {
 		ticks++
 		n.agent.Tick(n.now)
-		n.agent.Receive(n.now, 1, &wire.Reply{Assignment: &assignment, Lease: lease.Grant{
+		n.agent.Receive(n.now, 1, &wire.Reply{Assignment: &assignment, Clock: n.clock, Schedule: n.schedule, Lease: lease.Grant{
 			Serial: n.ask.Serial, Sent: n.ask.Sent, Session: n.ask.Session, Boot: 1, Oldest: 1, For: 400 * time.Millisecond,
 			Route: lease.Route{Epoch: 1, Primary: lease.Incarnation{ID: 1, Boot: 1}},
 		}})
@@ -59,4 +63,25 @@ func TestALaggingControllerCannotEndARestartedAgentsTasks(t *testing.T) {
 	if !slices.Equal(n.runs, []int{1}) {
 		t.Fatalf("ran lists of %v tasks; want only the current one", n.runs)
 	}
+}
+
+func TestSheddingATaskEndsNoneThatHasNoAccelerator(t *testing.T) {
+	n := newServedNode(0)
+	n.serve(wire.Assignment{Version: 1, Tasks: []wire.Task{
+		{Job: 1, Attempt: 1, Slots: 1, Nodes: 1, Size: 1, Since: 1, ShedAt: site.Time(500 * time.Millisecond)}, {Job: 2, Attempt: 1, Nodes: 1, Since: 1},
+	}})
+	n.curtailAt(site.Time(time.Second))
+	if !slices.Equal(n.runs, []int{2, 2}) {
+		t.Errorf("ran lists of %v tasks; want both, before and after one is shed", n.runs)
+	}
+	if left := n.agent.Curtailed().Assignment.Tasks; len(left) != 2 {
+		t.Errorf("the next agent would take up %d of the 2 tasks", len(left))
+	}
+}
+
+// curtailAt tells the node of a curtailment, and that the site clock has come to its time.
+func (n *servedNode) curtailAt(by site.Time) {
+	schedule := curtail.NewSchedule([]curtail.Entry{{Cut: curtail.Cut{Course: curtail.Course{Watts: 1000, By: by, Until: curtail.Forever}}}})
+	n.clock, n.schedule = by, &schedule
+	n.serve(wire.Assignment{})
 }

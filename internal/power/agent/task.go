@@ -105,6 +105,7 @@ func (a *Agent) assign(now mono.Time) {
 	a.running = a.assigned.Version
 	admitted := a.admitted()
 	a.ports.Run(admitted)
+	a.curtailing.cardless = slices.DeleteFunc(slices.Clone(admitted), func(t wire.Task) bool { return t.Slots != 0 })
 	// A task with no accelerator has no limit, rhythm or bill.
 	admitted = slices.DeleteFunc(slices.Clone(admitted), func(t wire.Task) bool { return t.Slots == 0 })
 	old, oldClaims := a.tasks, a.demand.Claims

@@ -48,6 +48,20 @@ func (h *Host) sealed() bool {
 	return h.contract != nil && h.contract.Sealed && len(h.contract.Bounds) > 0
 }
 
+// Stops returns a node's tasks that are to stop.
+func (h *Host) Stops(id site.NodeID) (tasks []wire.Task) {
+	n := h.node(id)
+	if n == nil {
+		return nil
+	}
+	for _, task := range n.Assignment.Tasks {
+		if task.Stop {
+			tasks = append(tasks, task)
+		}
+	}
+	return tasks
+}
+
 // Unhurried is as in the Book. A Host that has yet to get one hurries nobody.
 func (h *Host) Unhurried() bool { return !h.Ready() || h.voucher.Book().Unhurried }
 
