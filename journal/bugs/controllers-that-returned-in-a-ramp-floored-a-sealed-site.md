@@ -16,6 +16,6 @@
 
 **Cost.** If a node falls silent in a sealed site's ramp and stays so, the curtailment is shown as met later, by the ramp's length times the silent part of the feeder. Until then it rests on that node's own limits. An operator's cut, a failed accelerator and a node that was silent as the order came are made room for at once, as before.
 
-**What is left.** A second order that comes during a partition, or the restart of every controller during one, counts the silent nodes at once. Nothing then shows that they know of the ramp.
+**What is left.** A second order that comes during a partition, or the restart of every controller during one, counts the silent nodes at once. Nothing then shows that they know of the ramp. `TestASecondOrderDuringAPartitionKeepsAGridsLimit` shows the first.
 
 **Tests.** `TestAnOutageThatEndsInARampKeepsAGridsLimit` and `TestAnyOutageAroundTheSteepestRampKeepsAGridsLimit`, which were seen to fail without the fix, and `TestASealedSiteMakesRoomForANodeThatStaysSilentInARamp`.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"splay/internal/cluster/state"
+	"splay/test/openbug"
 )
 
 func TestAnOutageThatEndsInARampKeepsAGridsLimit(t *testing.T) {
@@ -79,4 +80,14 @@ func TestASealedSiteMakesRoomForANodeThatStaysSilentInARamp(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASecondOrderDuringAPartitionKeepsAGridsLimit(t *testing.T) {
+	t.Parallel()
+	w := steepestRamp(t, 1, `"at_s": 70, "for_s": 25, "do": "isolate", "target": "nodes:2"`)
+	w.RunUntil(88 * time.Second)
+	later := state.Interval{Watts: 50_000, In: 2 * time.Hour, For: time.Hour}
+	w.Propose(state.Command{Curtail: &state.Curtail{Intervals: []state.Interval{later}}}, func(state.Result) {})
+	swing := recordOf(t, w).Swing(86*time.Second, 91*time.Second)
+	openbug.Expect(t, "any new order ends the excuse of the silent nodes", swing > 6000, "the draw moved by %.0f W", swing)
 }
