@@ -21,7 +21,7 @@ func TestAFeederKeepsItsAllocationsAsABlipEnds(t *testing.T) {
 					targets = append(targets, NodeProcess(node))
 				}
 				for blip := range 25 {
-					undo := func() {}
+					var undo func()
 					if paused {
 						undo = w.Hit(scenario.Pause, ControllerProcess(1), ControllerProcess(2), ControllerProcess(3))
 					} else {

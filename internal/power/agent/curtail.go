@@ -67,7 +67,7 @@ func (a *Agent) listed() []wire.Task {
 	for i := range a.tasks {
 		tasks[i] = a.tasks[i].Task
 	}
-	return append(tasks, a.curtailing.cardless...)
+	return slices.Concat(tasks, a.curtailing.cardless)
 }
 
 // takeSchedule takes the newest reply of the node's server.
