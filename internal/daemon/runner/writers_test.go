@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"splay/test/openbug"
 )
 
 // writeSeen writes a file in a home, and has a look find it open.
@@ -42,4 +44,15 @@ func TestATaskAnswersForSmallFilesThatItWritesUnderOneNameAndRenames(t *testing.
 			t.Errorf("with %d names, it answers for %d bytes of the small files' growth", names, blamed)
 		}
 	}
+}
+
+// The task's own files hold 56 bytes.
+func TestATaskWithManySmallFilesIsSparedWhenAnothersFillItsHome(t *testing.T) {
+	home, own := t.TempDir(), openFiles{}
+	defer own.close()
+	for i := range manySmallFiles {
+		writeSeen(t, own, home, fmt.Sprint(i))
+	}
+	blamed, _ := (census{small: 1 << 30}).growthBy(own, census{}, map[string]bool{})
+	openbug.Expect(t, "small files are blamed together", blamed > 1<<20, "it answers for %d bytes", blamed)
 }
