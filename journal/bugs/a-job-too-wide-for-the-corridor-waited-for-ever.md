@@ -10,6 +10,8 @@
 
 **A third fault.** The same tester showed a sound job refused for ten minutes, after a giant that had been cancelled at once had sealed the site. Under such a seal a job is now queued, unless it would seal even a full site. `TestAPassingSealRefusesNoJobThatCouldRunWithoutIt` shows that.
 
+The refusal for a shape at first lacked its "not", which another tester (a model) saw. `TestAJobThatOnlyItsShapeKeepsOutOfACorridorIsToldSo` reads it.
+
 **Cost.** A submission to a sealed site packs the job once more. A job of several segments, or one that takes more nodes than it lists, is packed as if it could go anywhere, so it is never refused wrongly.
 
 **Test.** `TestAJobWhoseLoansNeverFitTheCorridorIsRefusedAndAnyOtherStarts`, which is simulated.

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"fmt"
 	"slices"
 
 	"splay/internal/base/site"
@@ -52,12 +51,12 @@ func (s *State) beyondCorridor(d Demand) *Refusal {
 		return nil
 	}
 	carried.Lots = s.supply(d.Allows).Lots
-	most := "them in that shape"
 	if _, short := carried.fill(d.Accelerators); short > 0 {
-		most = fmt.Sprint(d.Accelerators - short)
+		return refuse(NeverFits, "the job needs %d accelerators, and the site's corridor has the width to power %d at %.0f%% of peak even with no other job; "+
+			"an operator can widen its limits with `splay swing`, or lower the least level", d.Accelerators, d.Accelerators-short, 100*s.head.Least)
 	}
-	return refuse(NeverFits, "the job needs %d accelerators, and the site's corridor has the width to power %s at %.0f%% of peak even with no other job; "+
-		"an operator can widen its limits with `splay swing`, or lower the least level", d.Accelerators, most, 100*s.head.Least)
+	return refuse(NeverFits, "the job needs %d accelerators, and the site's corridor lacks the width to power them in that shape at %.0f%% of peak "+
+		"even with no other job; --split takes any, or an operator can widen its limits with `splay swing`", d.Accelerators, 100*s.head.Least)
 }
 
 // refusedAtOnce is [State.NeverFits] for a submission. Under a budget alone, an automatic seal comes and goes with the jobs,

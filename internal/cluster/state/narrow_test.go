@@ -22,3 +22,17 @@ func TestAPassingSealRefusesNoJobThatCouldRunWithoutIt(t *testing.T) {
 	r.ok(Command{SetSwing: &SetSwing{Sealing: new(SealAlways)}})
 	r.refuses(submission(24), NeverFits, "corridor")
 }
+
+func TestAJobThatOnlyItsShapeKeepsOutOfACorridorIsToldSo(t *testing.T) {
+	r := newRig(t, 4)
+	for feeder := range site.FeederID(2) {
+		under := r.Under(Cap(feeder))
+		r.ok(Command{SetCap: &SetCap{Feeder: &feeder, Watts: under.Floors + under.LeastFull*6/10}})
+	}
+	r.ok(Command{SetSwing: &SetSwing{Budget: new(site.Watts(2000)), Sealing: new(SealAlways), Sealed: new(true)}})
+	job := submission(6)
+	job.Submit.Spec.Shape = Even
+	r.refuses(job, NeverFits, "lacks the width to power them in that shape")
+	job.Submit.Spec.Shape = Split
+	r.ok(job)
+}
