@@ -30,3 +30,7 @@ func TestACurtailmentThatIsTakenJustBeforeAnOutageIsMet(t *testing.T) {
 func TestNoNewcomerIsGivenTheWattsOfAMachineThatARestoreLacks(t *testing.T) { replayHalls(t, 1396) }
 
 func TestAnOutageCapHasRoomForACardThatIsStuckAtItsOrderedLimit(t *testing.T) { replayHalls(t, 9190) }
+
+func TestANewMachineWithAForgottenOnesNameWaitsUnderACapThatItsFloorPasses(t *testing.T) {
+	replayHalls(t, 100800, 101500, 101628, 102716)
+}

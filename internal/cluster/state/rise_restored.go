@@ -63,7 +63,7 @@ func (s *State) unlistedMachines() *Refusal {
 // apart. The first draws its floor already, so either is listed and counted. The second draws it on the answer, so that waits for room.
 func (s *State) mayBeNew(known *Node, c *Command) bool {
 	switch {
-	case s.version < V4 || c.Former != Former{} || c.Called:
+	case s.version < V4 || c.Former != Former{} || c.Called && s.head.Book.Held:
 		return false
 	case known == nil:
 		return s.unlistedMachines() != nil
@@ -73,7 +73,12 @@ func (s *State) mayBeNew(known *Node, c *Command) bool {
 
 // hasRoomFor reports whether every bound is known to have room for a node that is counted already.
 func (s *State) hasRoomFor(node *Node) bool {
-	return s.unlistedMachines() == nil && s.noRoom(node, &node.NodeSpec) == nil
+	book, page := &s.head.Book, &s.head.Book.Feeders[node.Feeder]
+	underFloors := book.Ordered() < book.Floors() || page.Ordered() != 0 && page.Ordered() < page.Floors
+	for _, limit := range s.Above(node) {
+		underFloors = underFloors || s.standingLimit(s.wired.Elements[limit].Name) < s.head.Division.Shares[limit].Least
+	}
+	return !underFloors && s.unlistedMachines() == nil && s.noRoom(node, &node.NodeSpec) == nil
 }
 
 // withRoom returns some nodes without those that await room and have none. Those of one rack and feeder share a verdict, which spares a sum for each.

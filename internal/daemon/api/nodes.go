@@ -402,6 +402,15 @@ func (s *service) RemoveNode(ctx context.Context, q *pb.RemoveNodeRequest) (*pb.
 		return nil, err
 	}
 	defer s.forgetLatest()
-	_, err = s.propose(ctx, state.Command{RemoveNode: &state.RemoveNode{Node: node.ID}})
-	return &pb.RemoveNodeResponse{}, err
+	if _, err = s.propose(ctx, state.Command{RemoveNode: &state.RemoveNode{Node: node.ID}}); err != nil || !node.Absent {
+		return &pb.RemoveNodeResponse{}, err
+	}
+	// A restore's confirmation gives a machine that it has heard a new record, and may have done so meanwhile.
+	if v, err = s.read(ctx, pb.Consistency_CONSISTENCY_STRICT); err != nil {
+		return nil, connect.Errorf(connect.CodeDeadlineExceeded, "%s may still be listed; ask again", node.Name)
+	}
+	if again := v.State.NodeByName(node.Name); again != nil && again.Forgotten() {
+		return nil, connect.Errorf(connect.CodeFailedPrecondition, "%s has just been listed anew, since it was heard lately; if it is powered off, ask again", node.Name)
+	}
+	return &pb.RemoveNodeResponse{}, nil
 }
