@@ -39,7 +39,7 @@ There were five causes.
 | A job under a low limit looked paused, and the floor became its rest. Ballast then hid the mistake, and U came out many times too high. | A reading that a limit explains is no pause. | At 1,850 W, 22 to 29 U became 4 to 7.6. |
 | Delays were served, each of which took a gentle job far under its exchange. | Such a job begins none while it is dormant, or for a minute afterwards. | At 1,850 W, 1.4 to 2.8 U. With no stall, 1.3 to 1.7 U, where it was up to 4.6. |
 
-The first fix alone made the site of 1,850 W much worse than the tester's 3.0 to 3.3 U. One seed still passes 15 kW by 3.2 kW, half a minute after the jobs resume. That was not traced, and `TestJobsThatResumeAfterARestartKeepATightBudget` shows it.
+The first fix alone made the site of 1,850 W much worse than the tester's 3.0 to 3.3 U. One seed still passes 15 kW by 3.2 kW, half a minute after the jobs resume. `TestJobsThatResumeAfterARestartKeepATightBudget` shows it, and it is the only one of 40. Every rhythm is known by then, and up to three jobs serve delays at once. The forecast is twice wrong by two or three jobs' edges of 3 kW, while the band's margin is 2.4 kW. With no restart, the worst of 40 seeds is 14.1 kW. No mend was tried, for lack of time. A band that kept two edges free while delays are served would be the next step.
 
 At 1,700 W, goodput (0.88), ballast (1.3%) and the slowest job (0.66) are the same. The tests are `TestAgentsThatRestartInAGentleStallKeepTheSwing`, `TestAgentsThatRestartBesideFaintJobsKeepTheSwing` and `TestAgentsThatRestartInAStallFillItForATightBudget`.
 

@@ -22,3 +22,7 @@ All figures are simulated, and none of this code was kept.
 | the first, with a clip at 0.95 of peak | 2.27, 2.83, 2.30, 1.90 | 0.9897 |
 
 So most of it is the jobs' own wobble, which no limit flattens at that goodput.
+
+## The fall of the bases
+
+`TestASwingBudgetAllowsForAnyFallOfTheBases` was worked through, and nothing was built. With no meters, the site whose bases fall by 24 kW gives the same readings as one whose bases stay. Its accelerators have wobbled between 133 and 142 kW, and the budget is 15 kW. They would have to draw over 151 kW for the first site, and under 148 kW for the second. So a mend must flatten that wobble to 3 kW at all times, and even that fails once the bases can fall by two budgets. Only ballast on the processors, or running fewer nodes, would do then. The case of the default budget has room, and a held fall that rose for that doubt might mend it.

@@ -77,7 +77,10 @@ func TestBallastThatOutlivesTheLargestJobIsRemembered(t *testing.T) {
 			"jobs": [{"name": "sweep", "count": 130, "accelerators": 2, "period_s": 17, "duty": 0.6, "exchange_w": 1000, "hook": true, "start": "locked"},
 				{"name": "big", "count": 1, "accelerators": 64, "period_s": 12, "duty": 0.7, "exchange_w": 800, "work_s": %g}]}`, seed, work)
 	}
-	keepsThreeU(t, map[string]string{"as its exchange begins": ending(1, 68.7), "another": ending(2, 69.4)})
+	keepsThreeU(t, map[string]string{
+		"as its exchange begins": ending(1, 68.7), "another": ending(2, 69.4),
+		"while the sweep rests": ending(3, 68.7), "as the sweep's rest begins": ending(5, 62), "with a brief dip": ending(8, 62),
+	})
 }
 
 // endingAlone is a site on which one large job ends beside two small ones, while a job waits that cannot start.

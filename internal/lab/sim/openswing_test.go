@@ -111,10 +111,23 @@ func TestASweepThatResumesBesideQuickJobsKeepsTheSwing(t *testing.T) {
 }
 
 func TestTakingTheReserveBackKeepsTheSwing(t *testing.T) {
-	stillSwings(t, "the reserve is taken back in one step", `{"duration_s": 110, "settle_s": 42,
-		"site": {"cap_w": 384000, "nodes": 24, "accelerators_per_node": 8,
+	onSources := func(site, jobs string) string {
+		return `{"duration_s": 110, "settle_s": 42,
+		"site": {"cap_w": 384000, "nodes": 24, "accelerators_per_node": 8` + site + `,
 			"sources": {"count": 4, "hard_w": 82000, "overload": {"ratio": 1.4, "seconds": 10}, "report_ms": 500}},
-		"jobs": [{"name": "a", "count": 192, "accelerators": 1, "exchange_w": 1000}], "events": [{"at_s": 70, "do": "lose_source", "source": 0}]}`)
+		"jobs": [{"name": "a", ` + jobs + `, "exchange_w": 1000}], "events": [{"at_s": 70, "do": "lose_source", "source": 0}]}`
+	}
+	const small = `"count": 192, "accelerators": 1`
+	keepsThreeU(t, map[string]string{
+		"a source is lost": onSources("", small),
+		"on three feeders": onSources(`, "feeders": 3`, small),
+	})
+	t.Run("under an operator's budget", func(t *testing.T) {
+		got := keepsAllButTheSwing(t, onSources(`, "swing_w": 40000, "swing_seal": "off"`, `"count": 96, "accelerators": 2`))
+		if got.SwingW >= 40000 {
+			t.Errorf("the draw swung by %.0f W", got.SwingW)
+		}
+	})
 }
 
 // The jobs resume 39 s after the agents are back, in minutes that no fault touches.
@@ -145,11 +158,24 @@ func TestHundredsOfJobsThatEndInOneInstantKeepTheSwing(t *testing.T) {
 			{"name": "second", "count": 160, "accelerators": 2, "exchange_w": 1400, "submit_s": 25}]}`))
 }
 
-func TestTheLastJobsOfADrainKeepTheSwing(t *testing.T) {
-	stillBreaksOnSomeSeed(t, "U falls faster than writes act", seeded(`{"duration_s": 130, "settle_s": 45, `+twentyNodes+`,
+// lastOfADrain is a site on which some jobs end together, and leave one whose 3 U is 600 W.
+func lastOfADrain(count, accelerators int) string {
+	return fmt.Sprintf(`{"duration_s": 130, "settle_s": 45, %s,
 		"accelerator": {"actuation_ms": 150, "sensor_lag_ms": 100},
-		"jobs": [{"name": "sweep", "count": 19, "accelerators": 8, "exchange_w": 1200, "work_s": [55, 57]},
-			{"name": "last", "count": 1, "accelerators": 1, "exchange_w": 1800}]}`))
+		"jobs": [{"name": "sweep", "count": %d, "accelerators": %d, "exchange_w": 1200, "work_s": [55, 57]},
+			{"name": "last", "count": 1, "accelerators": 1, "exchange_w": 1800}]}`, twentyNodes, count, accelerators)
+}
+
+func TestTheLastJobsOfADrainKeepTheSwing(t *testing.T) {
+	holdsOnSeeds(t, lastOfADrain(19, 8), 1, 2, 3, 4, 5, 6)
+}
+
+func TestBallastThatFillsTheCapAfterADrainKeepsTheSwing(t *testing.T) {
+	holdsOnSeeds(t, lastOfADrain(76, 2), 3, 8)
+}
+
+func TestAJobThatOutlivesAFarLargerOneKeepsTheSwing(t *testing.T) {
+	holdsOnSeeds(t, lastOfADrain(1, 64), 1, 4, 5)
 }
 
 func TestAnEmptiedSiteKeepsAUOfZero(t *testing.T) {

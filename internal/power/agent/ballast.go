@@ -39,6 +39,7 @@ func (a *Agent) restrain(now mono.Time, t *task, claim *level.Claim, limit site.
 	} else if a.offer.Bridge && a.endsLarge(claim) && a.hw.Burns() && claim.Foreseen && !claim.Paused {
 		// Under the exchange's draw it burns nothing, and the job's end then leaves no dip while ballast is written.
 		least = min(site.Watts(t.rhythm.MeanDraw(limit))-claim.EndFall(&a.offer), site.Watts(freeLeast*float64(t.naturalRest)))
+		least = max(least, a.leastToEnd(now, t, limit))
 	}
 	if least <= a.hw.Idle {
 		t.ownLeast = 0
@@ -61,6 +62,23 @@ func (a *Agent) restrain(now mono.Time, t *task, claim *level.Claim, limit site.
 	}
 	claim.RestDraw = max(claim.RestDraw, t.ownLeast)
 	claim.Rest = min(max(claim.Rest, site.Watts(sense.Distinct(float64(t.ownLeast), &a.hw))), claim.Need)
+}
+
+// leastToEnd returns the least draw that a large job needs while it computes, under the default budget. If its end took the
+// draw under the band, ballast would have to undo that, and the rise would count against the smaller budget of the jobs that are left.
+func (a *Agent) leastToEnd(now mono.Time, t *task, limit site.Watts) site.Watts {
+	until := t.compute.until.Add(-a.usual.Down)
+	if a.offer.LeastRoom == 0 || !t.started || now <= t.compute.from || now >= until {
+		return 0
+	}
+	draw, step := t.rhythm.MeanDraw(limit), endStep*float64(a.hw.Peak)
+	fall := step * math.Floor(float64(a.offer.LeastRoom)/float64(t.Size)/step)
+	least := site.Watts(min(draw-fall, freeLeast*draw))
+	if least <= t.naturalRest {
+		return 0
+	}
+	t.due = min(t.due, until)
+	return least
 }
 
 // brace returns the least draw that a task keeps in case many jobs end with it: see [level.Offer.Braced].
@@ -128,7 +146,7 @@ func (a *Agent) burnIn(now mono.Time, t *task, claim *level.Claim) (changed bool
 	t.computingDraw = a.computing(claim)
 	rest, swing := float64(t.naturalRest), max(t.computingDraw-float64(t.naturalRest), 0)
 	// The leveller was told that the job rests at these least draws, so its fill goes on top of them.
-	base := t.ownLeast
+	base, forEnd := a.splitOwnLeast(t)
 	for slot := range t.Slots.All {
 		base = max(base, a.burner.leftover.of(now, slot, &a.hw))
 	}
@@ -138,16 +156,14 @@ func (a *Agent) burnIn(now mono.Time, t *task, claim *level.Claim) (changed bool
 	}
 	// A least draw does nothing while its job computes, and can wait until the end is near.
 	waits := t.started && !t.standing && t.predicted && t.ownLeast == 0 && t.compute.until.Sub(now) > a.hw.Actuation+3*lease.Renewal+scaled(t.cycle, earliestEnd)
+	waits = waits && (!a.offer.Held || a.offer.Fill < 1) // or it may end at any moment, and is to leave no step
 	fill := witness
 	for slot := range t.Slots.All {
 		least, was := site.Watts(0), a.burner.least[slot]
 		if fill > 0 {
 			least = site.Watts(rest + fill*swing)
 		}
-		if t.ownLeast > 0 && t.ownLeast <= t.naturalRest { // it is there for the job's end
-			least = max(least, t.ownLeast)
-		}
-		least = max(least, a.brace(t, claim))
+		least = max(least, forEnd, a.brace(t, claim))
 		// A pause may be deeper than an exchange, which ballast hides. So its least draw goes a step at a time, until the job's own draw shows.
 		if least == 0 && claim.Paused && was > a.hw.Idle && t.watts < sense.Distinct(float64(was), &a.hw) {
 			if least = was; now >= a.burner.cards[slot].fades {
@@ -162,6 +178,14 @@ func (a *Agent) burnIn(now mono.Time, t *task, claim *level.Claim) (changed bool
 		fill = others
 	}
 	return changed
+}
+
+// splitOwnLeast returns a task's own least draw either as one that it is said to rest at, or as one that is there for its end.
+func (a *Agent) splitOwnLeast(t *task) (resting, forEnd site.Watts) {
+	if a.offer.Deepest == 0 || t.ownLeast <= t.naturalRest {
+		return 0, t.ownLeast
+	}
+	return t.ownLeast, 0
 }
 
 // standInForEnd has the accelerators of a task that has ended burn its mean compute draw, less its Claim.EndFall, until the

@@ -33,7 +33,9 @@ func (a *Agent) followHeld(now mono.Time) {
 	}
 	elapsed := min(now.Sub(b.ebbed), time.Second)
 	moved := min(max(ebb*elapsed.Seconds(), -1), 1)
-	b.evenOut(elapsed, &a.hw)
+	if a.offer.Fill < 1 || ebb != 0 { // or the feeder is standing still
+		b.evenOut(elapsed, &a.hw)
+	}
 	var veiled site.Slots
 	for i := range a.tasks {
 		if a.tasks[i].onHeldBallast() {

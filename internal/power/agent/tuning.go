@@ -107,6 +107,8 @@ const (
 	leastStep = 0.02
 	// A job keeps a least draw ready for its end if its Claim.EndFall is over readyToEnd of its swing. No more than ten jobs can be that large.
 	readyToEnd = 0.7
+	// While it computes, that least draw follows [level.Offer.LeastRoom] in steps of endStep of peak.
+	endStep = 0.1
 	// Under an operator's budget, a job's end is large if its draw is over largeEnd of Offer.Deepest.
 	largeEnd = 0.3
 	// keptFades is how long a large job's accelerators take to hand its draw over to the other idle ones.

@@ -19,7 +19,7 @@ type wired struct {
 	sealing uint64
 	sealed  mono.Time
 
-	slices []site.Watts // of the node being served
+	slices, firm []site.Watts // of the node being served
 }
 
 // Soundness says that the sources with a digest were all sound at an instant on this Host's clock, or later.
@@ -131,11 +131,11 @@ func (h *Host) limitsOf(now mono.Time, n *node) level.Limits {
 		return level.Limits{}
 	}
 	limits, w := &n.feeder.limits, &h.wired
-	w.slices = w.slices[:0]
+	w.slices, w.firm = w.slices[:0], w.firm[:0]
 	for i := range n.outlet.Pools {
-		w.slices = append(w.slices, limits.Slice(&n.outlet, i))
+		w.slices, w.firm = append(w.slices, limits.Slice(&n.outlet, i)), append(w.firm, n.outlet.FirmSlice(i))
 	}
-	return level.Limits{Pools: n.outlet.Pools, Slices: w.slices, Pooled: limits.Pooled(now, &n.outlet)}
+	return level.Limits{Pools: n.outlet.Pools, Slices: w.slices, Firm: w.firm, Pooled: limits.Pooled(now, &n.outlet)}
 }
 
 // giveWithin gives as much of some watts as the limits above the node have room for, and says what is on loan.

@@ -155,8 +155,11 @@ func (l *Limits) Slice(o *Outlet, i int) site.Watts {
 	if l.sound {
 		return max(o.Slices[i].Sound-o.floor, o.failed)
 	}
-	return max(o.Slices[i].Firm-o.floor, o.failed)
+	return o.FirmSlice(i)
 }
+
+// FirmSlice returns what is left of that slice once the reserve has been taken back.
+func (o *Outlet) FirmSlice(i int) site.Watts { return max(o.Slices[i].Firm-o.floor, o.failed) }
 
 // NoteFailed records what a node's bad accelerators cost.
 func (l *Limits) NoteFailed(o *Outlet, watts site.Watts) {

@@ -42,7 +42,7 @@ func (f *Feeder) prepare(r *round, o *outlook, w *window) (b ballast) {
 	// Jobs whose whole swing fits the budget cannot fall through it, except by ending.
 	// While power is returning, too few swings have been seen to say what the band is.
 	if !allowed || r.Limit == 0 && r.swings <= r.width && !falling || r.returning() || f.band.releasedFor > 0 {
-		w.bottom = math.Inf(-1)
+		w.bottom, f.band.fall.still = math.Inf(-1), false
 		return b
 	}
 	o.burnable = r.draw.part(r.draw.burnable)
@@ -84,6 +84,10 @@ func (f *Feeder) prepare(r *round, o *outlook, w *window) (b ballast) {
 
 	b.standing = f.envelope.fill * (1 - weight(r.elapsed, releaseS+min(releaseSmoothing*r.writes, mostSmoothingS)))
 	b.standing = max(b.standing, b.fill)
+	f.band.fall.still = f.band.standsStill(r, o.draw(envelope{f.envelope.level, 1}, 0)-f.observer.bias)
+	if f.band.fall.still {
+		b.standing = o.burnable
+	}
 	if b.standing < fillStep/2 {
 		b.standing = 0
 	}

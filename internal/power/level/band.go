@@ -268,6 +268,9 @@ func (b *band) window(r *round, a *anchor, middle, apart float64) window {
 	forDips := coarse * (b.undershoot.watts + shortfallGain*b.shortfall(r, a))
 	climbing := min(enough+forDips, underTop+b.undershoot.watts, b.top)
 	b.climbing = underTop < enough
+	if b.fall.largestEnded(r) { // the top has yet to learn of the dip
+		climbing = 0
+	}
 	// Jobs that are held down stay at the top in every feeder, so nothing cancels there.
 	if b.holding > 0 || b.sinceStart < Window.Seconds() {
 		b.holding = clamp(2*(a.afforded-b.top)/max(apart, 1), 0, 1)
@@ -295,6 +298,9 @@ func (b *band) review(r *round, lift float64) (top float64) {
 		h := &b.seconds[i]
 		h.low += lift
 		h.budget, h.running = max(h.budget, r.budget), max(h.running, r.running)
+		if b.fall.still { // readings of a moment ago may be many of the new budgets away, and the jobs that are left cannot make that up
+			h.low = max(h.low, r.measured+r.use*(r.width/2-part*h.budget))
+		}
 		h.ended = max(h.ended, h.running-r.running-r.bridged())
 		width := part * max(h.budget, h.startBudget)
 		low, high := h.allows(r)
@@ -320,6 +326,9 @@ func (b *band) record(r *round, w *wobble, apart float64) {
 		b.forget(0, low+r.use*r.width)
 	} else {
 		low = max(low, b.bottom-margin)
+	}
+	if b.fall.largestEnded(r) && b.fall.held {
+		low = min(low, r.measured-unseenDip*r.width)
 	}
 	// Power that is returning is outside the budget, and waits for no dip to be forgotten.
 	if r.returning() || b.releasedFor > 0 {

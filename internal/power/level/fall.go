@@ -23,6 +23,10 @@ const (
 	moveS, moveUse, fullestIdle = 3, 0.25, 0.9
 	// A site is draining while U² has lost drainFrom of what it was over the last drainS.
 	drainFrom, drainS = 0.04, 5
+	// As the largest jobs end, the draw may dip by unseenDip of the budget that is left, too briefly for the readings.
+	unseenDip = 0.15
+	// heldMargin is the part of their peak by which held least draws may rise in one step.
+	heldMargin = 0.01
 	// settleS is the time constant of those moves.
 	settleS = 0.4
 	// Jobs that show no swing may only be starting, so ballast waits unshownWindows for them.
@@ -43,6 +47,8 @@ const (
 //	6:02  no window has a job in it, and the ballast goes out
 type fall struct {
 	held bool
+	// still says that the feeder stands still: see collapse.go.
+	still bool
 	// emptyFor is for how many seconds no job has needed it.
 	emptyFor float64
 	// up and down are the watts by which ends and starts still let it move quickly, and upNow is the part of up that need not wait.
@@ -85,6 +91,14 @@ func (f *fall) draining(r *round) bool {
 	return lost > drainFrom && (f.held || lost*r.running > heldFrom*r.width)
 }
 
+// shrinking reports whether U has fallen in the last moments.
+func (f *fall) shrinking(r *round) bool { return r.squares+r.Squares < (1-drainFrom)*f.squares }
+
+// largestEnded reports whether jobs that made up most of U² have just ended, under the default budget. A dip then lies in windows with a far smaller one.
+func (f *fall) largestEnded(r *round) bool {
+	return r.Limit == 0 && r.Ballast && f.shrinking(r) && f.lately > 2*(r.squares+r.Squares)
+}
+
 // over reports whether no window holds a job any more.
 func (f *fall) over() bool { return f.emptyFor > Window.Seconds()+2 }
 
@@ -113,7 +127,8 @@ func (f *Feeder) hold(r *round) (least, ebb, ebbBeneath float64) {
 	}
 
 	// Ballast must not take watts that the cap has left the jobs short of, nor keep the share from coming into force.
-	afforded := (r.idle.afforded(r.limit-r.floors-r.refunded)-coarsestStep)*r.idle.peak - r.idle.idle
+	// The margin is for the jobs, and a few small ones would have no budget for ballast that made way for more than they can use.
+	afforded := r.idle.afforded(r.limit-r.floors-r.refunded)*r.idle.peak - r.idle.idle - min(coarsestStep*r.idle.peak, r.running+heldMargin*r.idle.peak)
 	over := max(jobs+burning-r.limit, min(r.replacing-afforded, burning))
 	speed := max(over, 0) / settleS
 	if burning > missing { // or the fill would have to burn what this gave up
@@ -130,6 +145,10 @@ func (f *Feeder) hold(r *round) (least, ebb, ebbBeneath float64) {
 		drop := clamp(seen, 0, min(-short, fall.down)) / settleS
 		fall.down -= drop * r.elapsed
 		speed += drop
+	}
+
+	if fall.still {
+		speed = max(over, 0) / settleS
 	}
 
 	// What burns beneath new jobs goes first, and moves to the accelerators with no job as far as they can take it.

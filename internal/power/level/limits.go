@@ -35,6 +35,8 @@ type Limits struct {
 	// Pools is replaced, never changed. Slices has the node's slice of each, above its floor.
 	Pools  []*lease.Pool
 	Slices []site.Watts
+	// Firm is what is left of each slice once the reserve of a redundant supply has been taken back.
+	Firm []site.Watts
 	// Pooled says that the node may lend and borrow. Otherwise it has the least of its slices.
 	Pooled bool
 }
@@ -56,8 +58,10 @@ func (l lid) lower(o Offer) Offer {
 
 // confinement is a member's place beneath the limits.
 type confinement struct {
+	// The Slices of Limits have only as much of the reserve as may be used, and lendable have all of it.
 	Limits
-	lid lid
+	lendable []site.Watts
+	lid      lid
 	// Its limits cost base, and its stretches of lids.computing and lids.lent.
 	base            float64
 	computing, lent [2]int
@@ -91,6 +95,8 @@ type lids struct {
 	member          member
 	offer           Offer
 	set             mono.Time
+	// reserveUsed is the part of the reserve that may be used: see reserve.go.
+	reserveUsed float64
 }
 
 type poolLid struct {
@@ -127,7 +133,9 @@ func (t *lids) record(now mono.Time, nodes []member, i int, told *Limits, offer 
 	if !slices.Equal(c.Pools, told.Pools) {
 		t.sorted, c.lid = false, noLid
 	}
-	c.Limits = Limits{told.Pools, append(c.Slices[:0], told.Slices...), told.Pooled}
+	c.Limits = Limits{told.Pools, c.Slices, append(c.Firm[:0], told.Firm...), told.Pooled}
+	c.lendable = append(c.lendable[:0], told.Slices...)
+	c.ration(t.reserveUsed)
 	if len(c.Pools) > 0 && !c.Pooled {
 		t.computing, t.lent = t.computing[:0], t.lent[:0]
 		t.weigh(now, &nodes[i], offer)
@@ -168,6 +176,7 @@ func (t *lids) confine(now mono.Time, nodes []member, offer *Offer) {
 		if len(m.Pools) == 0 {
 			continue
 		}
+		m.ration(t.reserveUsed)
 		t.weigh(now, m, offer)
 		if !m.Pooled {
 			least := slices.Min(m.Slices)

@@ -115,6 +115,8 @@ type Offer struct {
 	EbbBeneath float32 `wire:"31"`
 	// Ladder is the part of the jobs that are lifted above the others, so that they show their swings: see ladder.go.
 	Ladder float32 `wire:"32"`
+	// LeastRoom is as Room, but for the lowest draw of the last minute or so.
+	LeastRoom site.Watts `wire:"34"`
 }
 
 // Shift is what one job adds to the level, for the work that a watt buys it.

@@ -61,6 +61,7 @@ func (f *Feeder) plan(now mono.Time, books Books) {
 		return
 	}
 	f.age += elapsed
+	f.lids.reserveUsed = f.usableReserve()
 	s.assumed = f.flat.follow(&s.fleet, elapsed)
 	reserve := s.hold.reserve()
 	f.reserve = site.Watts(reserve)
@@ -73,6 +74,7 @@ func (f *Feeder) plan(now mono.Time, books Books) {
 	r := f.newRound(elapsed, books)
 	f.inherit(now, &r)
 	f.undoProbe(&r)
+	f.forgetEnded(&r)
 	f.summarize(elapsed, f.decide(&r))
 	if f.market.due(now) {
 		f.shelf.tidy(f.nodes)
@@ -104,8 +106,7 @@ func (f *Feeder) newRound(elapsed float64, books Books) round {
 	r := round{
 		survey: s, Steering: steering, age: f.age, elapsed: elapsed,
 		share: float64(min(f.held-books.Imported+books.Pool-books.Deficit, books.Share)) - s.hold.excess, limit: s.floors + float64(books.Share-books.Spared) + s.refunded,
-		// Jobs that a limit holds down in both phases show no swing, and still need some room.
-		budget: max(Budget(steering.Limit, s.squares+steering.Squares), float64(steering.Steepest)),
+		budget: f.budget(),
 		writes: max(s.mean(s.writing).Seconds()-freeWriting, 0),
 	}
 	if books.Common != nil {
@@ -133,6 +134,11 @@ func (f *Feeder) newRound(elapsed float64, books Books) round {
 		r.follow, r.rise = max(r.follow, weight(elapsed, startTakes.Seconds()/3)), 1
 	}
 	return r
+}
+
+// budget returns round.budget. Jobs that a limit holds down in both phases show no swing, and still need some room.
+func (f *Feeder) budget() float64 {
+	return max(Budget(f.steering.Limit, f.survey.squares+f.steering.Squares), float64(f.steering.Steepest))
 }
 
 // undoProbe takes the level up again from where it was, once a job that is most of the feeder has had its probe. That pushes
@@ -207,6 +213,9 @@ func (f *Feeder) decide(r *round) (d decision) {
 
 	level, bound := o.least(bounds{Unbound: highest, ByGrants: afforded, ByTarget: f.target.level, ByBand: max(o.levelFor(w, burn.standing), f.onsetLevel(r), f.quickLevel(r))})
 	level = min(level, max(mix(f.envelope.level, level, f.rise(r)), o.fillable(w.bottom)))
+	if f.band.fall.still {
+		level = min(f.envelope.level, afforded)
+	}
 	if r.running == 0 && f.floored() { // nothing bounds the level yet, and the first jobs to get a lease would take all of it
 		level = lowest
 	}
@@ -219,6 +228,9 @@ func (f *Feeder) decide(r *round) (d decision) {
 	f.publish(r, &o, &hold, &burn)
 	f.offer.Deferred = float32(f.deferred(r, &o, w.bottom))
 	f.offer.Room = r.roomToEnd(max(f.anchor.afforded-f.band.bottom, 0))
+	room := max(d.expected-f.band.bottom, 0)
+	f.leastRoom = min(mix(f.leastRoom, room, weight(r.elapsed, min(r.age/2, Window.Seconds()))), room)
+	f.offer.LeastRoom = r.roomToEnd(f.leastRoom)
 
 	unlimited := o.draw(envelope{highest, f.envelope.fill}, 0)
 	d.want = max(hold.watts(highest)-r.hold.relief, unlimited-r.floors-r.refunded)

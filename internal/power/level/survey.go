@@ -32,6 +32,7 @@ type fleet struct {
 	refunded  float64 // the part of unused that a rating lets the nodes spend
 	unmetered int     // as in Summary
 	floors    float64 // the sum of the nodes' floors
+	reserve   float64 // what they may be lent of the reserve of a redundant supply
 
 	installed    capacity // of all accelerators
 	idle         capacity // of those that have no job and can burn ballast
@@ -116,6 +117,7 @@ func (s *survey) addNode(m *member, now mono.Time, offer *Offer) {
 	s.floors += float64(hw.NodeFloor())
 	s.installed.add(float64(hw.Accelerators), hw)
 	s.unused += float64(d.Meter.Unused)
+	s.reserve += float64(m.reserve())
 	if m.unmetered() {
 		s.unmetered++
 	}
