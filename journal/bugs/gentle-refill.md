@@ -31,3 +31,5 @@ If it is not mended, the row should come back for gentle jobs, with an expected 
 **Test.** `TestGentleJobsThatLostPowerKeepTheSwing`.
 
 **On the large sites.** With this fix and the six that came with it, `halvard` is the same (0.9781, 0.57 U, no ballast, slowest job 0.95). `rough` keeps its 0.9438, no ballast and 0.79, and swings by 1.10 U where it swung by 1.15. So they were not run for each.
+
+**What is left.** On slow, noisy accelerators, an independent tester (a model) saw 3.08 U on seed 11. `TestVeryGentleJobsRiseFromTheirFloorsWithinTheSwing` shows it.

@@ -34,3 +34,7 @@ The ladder is given up for the rest of a climb once two lifted jobs have shown t
 Ballast is at most 0.01%. The first two rows are still about 0.03 under a site with no ladder, which is the price of finding out. A mixed site whose first two jobs are gentle climbs as it did with no ladder. The test is `TestTheLadderDoesNotSlowGentleJobs`.
 
 **On the large sites.** With this fix and the six that came with it, `halvard` is the same (0.9781, 0.57 U, no ballast, slowest job 0.95). `rough` keeps its 0.9438, no ballast and 0.79, and swings by 1.10 U where it swung by 1.15. So they were not run for each.
+
+## The swing on the way up
+
+An independent tester (a model) found that the test's site passes 3 U on 8 of seeds 1 to 13, by up to 8.9 U. Of seeds 1 to 20, 12 break, where 9 did before, and 8 do if the ladder is never given up. So this fix makes that likelier, while it takes the mean goodput from 0.57 to 0.71 and the slowest job from 0.37 to 0.63. The breach was not traced, and was found too late for a mend to be tried. `TestVeryGentleJobsRiseFromTheirFloorsWithinTheSwing` shows it.

@@ -44,3 +44,7 @@ The first fix alone made the site of 1,850 W much worse than the tester's 3.0 to
 At 1,700 W, goodput (0.88), ballast (1.3%) and the slowest job (0.66) are the same. The tests are `TestAgentsThatRestartInAGentleStallKeepTheSwing`, `TestAgentsThatRestartBesideFaintJobsKeepTheSwing` and `TestAgentsThatRestartInAStallFillItForATightBudget`.
 
 **On the large sites.** With this fix and the six that came with it, `halvard` is the same (0.9781, 0.57 U, no ballast, slowest job 0.95). `rough` keeps its 0.9438, no ballast and 0.79, and swings by 1.10 U where it swung by 1.15. So they were not run for each.
+
+## What is left for gentler jobs
+
+An independent tester (a model) found that an exchange of 1,900 W still breaks two seeds of three, by 3.3 U. At a sensor noise of 2%, a plain stall of the jobs of 1,850 W swung by 6.9 U on real processes, with no restart, and the simulator shows the same from before this fix. By its reading, no task claims to be paused, since the swing is under what one reading can tell. So nothing fills the stall, although the feeder's sum shows it. It was found too late for a mend to be tried. `TestAStallOfVeryGentleJobsKeepsTheSwing` shows it.

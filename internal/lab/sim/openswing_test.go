@@ -244,3 +244,40 @@ func TestTheLadderDoesNotSlowGentleJobs(t *testing.T) {
 		t.Errorf("the slowest job ran at %.2f", got.SlowestJob)
 	}
 }
+
+const slowNoisyCards = `"accelerator": {"actuation_ms": 150, "sensor_lag_ms": 100, "sensor_noise": 0.02},
+	"actual": {"write_ms": [1, 4], "actuation_ms": [20, 80], "settle_ms": 30, "raise_extra_ms": 50}`
+
+// fromSeed is as seeded, but its first seed is one that is known to break.
+func fromSeed(first int, scenario string) func(int) string {
+	return func(seed int) string { return seeded(scenario)(first + seed - 1) }
+}
+
+func TestAStallOfVeryGentleJobsKeepsTheSwing(t *testing.T) {
+	t.Parallel()
+	const bug = "a stall of very gentle jobs is not filled"
+	t.Run("under noisy sensors", func(t *testing.T) {
+		stillBreaksOnSomeSeed(t, bug, seeded(`{"duration_s": 160, "settle_s": 92, `+slowNoisyCards+`,
+			"site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8},
+			"jobs": [{"name": "a", "count": 48, "accelerators": 2, "exchange_w": 1850}], "events": [{"at_s": 50, "do": "stall", "for_s": 50}]}`))
+	})
+	t.Run("as their agents restart", func(t *testing.T) {
+		stillBreaksOnSomeSeed(t, bug, fromSeed(12, restartInAStall("", `, "exchange_w": 1900`)))
+	})
+}
+
+func TestVeryGentleJobsRiseFromTheirFloorsWithinTheSwing(t *testing.T) {
+	t.Parallel()
+	const bug = "gentle jobs rise from their floors by more than 3 U"
+	t.Run("after a cut", func(t *testing.T) {
+		stillBreaksOnSomeSeed(t, bug, fromSeed(5, `{"duration_s": 700, "settle_s": 245, "site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8},
+			"jobs": [{"name": "a", "count": 24, "accelerators": 4, "exchange_w": 1850}],
+			"events": [{"at_s": 1, "do": "set_cap", "cap_w": 60000, "for_s": 209}]}`))
+	})
+	t.Run("after a loss of power", func(t *testing.T) {
+		stillBreaksOnSomeSeed(t, bug, fromSeed(11, `{"duration_s": 240, "settle_s": 91, `+slowNoisyCards+`,
+			"site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8},
+			"jobs": [{"name": "a", "count": 24, "accelerators": 4, "exchange_w": 1600}],
+			"events": [{"at_s": 40, "do": "power_off", "target": "feeder:0", "for_s": 20}]}`))
+	})
+}
