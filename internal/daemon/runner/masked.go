@@ -14,9 +14,12 @@ const maskPatience = time.Second
 // A task that has expired is not waited for.
 func (g cgroup) whileUnmasked(expired <-chan struct{}, do func()) {
 	patience := time.After(maskPatience)
+	// One that sleeps with its signals blocked has them so for good.
+	forGood := slices.DeleteFunc(offspring(os.Getpid()), func(pid int) bool { return !masked(pid) || !inState(pid, "STt") })
+	mayFork := func(pid int) bool { return masked(pid) && !slices.Contains(forGood, pid) }
 	for done, late := false, false; ; {
 		g.whileFrozen(func() {
-			if done = late || !slices.ContainsFunc(offspring(os.Getpid()), masked); done {
+			if done = late || !slices.ContainsFunc(offspring(os.Getpid()), mayFork); done {
 				do()
 			}
 		})

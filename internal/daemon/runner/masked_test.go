@@ -12,19 +12,15 @@ import (
 
 // The inner shell is held where any shell is for some microseconds: it has blocked every signal, and has yet to fork.
 func TestAStopReachesAChildThatIsForkedWithSignalsBlocked(t *testing.T) {
-	spec := shell(`mkfifo fork; env --block-signal sh -c 'echo $$; read line <fork; exec setsid -f env --default-signal sh -c ": >unblocked; sleep 3; : >missed"'; sleep 600`)
+	spec := shell(`env --block-signal sh -c 'echo $$; until [ -e fork ]; do :; done; exec setsid -f env --default-signal sh -c ": >unblocked; sleep 3; : >missed"'; sleep 600`)
 	spec.Grace = 70 * time.Second
 	r := newRig(t, spec)
 	r.pids(1)
-	fork, err := os.OpenFile(filepath.Join(r.scratch, "fork"), os.O_RDWR, 0)
-	must(t, err)
-	defer fork.Close()
 	stopped := time.Now()
 	r.task.Stop = true
 	r.assign()
 	time.Sleep(maskPatience / 4)
-	_, err = fork.WriteString("\n")
-	must(t, err)
+	r.touch("fork")
 	if r.expectEnd(wire.TaskStopped, 128+int32(syscall.SIGTERM)); !r.touched("missed") {
 		return
 	}
@@ -36,7 +32,7 @@ func TestAStopReachesAChildThatIsForkedWithSignalsBlocked(t *testing.T) {
 }
 
 func TestAStopDoesNotWaitForEverForAProcessThatBlocksEverySignal(t *testing.T) {
-	spec := shell(`env --block-signal sh -c 'echo $$; exec sleep 600' & wait`)
+	spec := shell(`env --block-signal sh -c 'echo $$; while :; do :; done' & wait`)
 	spec.Grace = 100 * time.Millisecond
 	r := newRig(t, spec)
 	r.pids(1)
@@ -46,12 +42,23 @@ func TestAStopDoesNotWaitForEverForAProcessThatBlocksEverySignal(t *testing.T) {
 }
 
 func TestAProcessThatBlocksEverySignalDoesNotMoveATimeLimit(t *testing.T) {
-	spec := shell(`env --block-signal sleep 600 & trap 'sleep 0.8; : >late' TERM; echo $$; wait`)
+	spec := shell(`env --block-signal sh -c 'while :; do :; done' & trap 'sleep 0.8; : >late' TERM; echo $$; wait`)
 	spec.StopAfter, spec.Grace = 3*time.Second, maskPatience
 	r := newRig(t, spec)
 	r.pids(1)
 	r.await("its end", func() bool { return len(r.Ended(nil)) > 0 })
 	if r.touched("late") {
 		t.Error("it ran on past its limit")
+	}
+}
+
+func TestAHelperThatSleepsWithEverySignalBlockedCostsNoGrace(t *testing.T) {
+	spec := shell(`env --block-signal sleep 600 & trap 'sleep 0.05; : >saved' TERM; echo $$; wait`)
+	spec.StopAfter, spec.Grace = 3*time.Second, maskPatience
+	r := newRig(t, spec)
+	r.pids(1)
+	r.await("its end", func() bool { return len(r.Ended(nil)) > 0 })
+	if !r.touched("saved") {
+		t.Error("it had no time to save")
 	}
 }
