@@ -52,6 +52,10 @@ With 76 jobs of two, the ballast then nearly filled the cap, and made way for it
 
 **Test.** The last three cases of `TestBallastThatOutlivesTheLargestJobIsRemembered`.
 
+## On other sites
+
+With these fixes, `halvard` has a goodput of 0.9781, 0.56 U, no ballast and a slowest job of 0.95. `rough` has 0.9437, 1.15 U, no ballast and 0.79. Those are within 0.0001 of the earlier goodputs, so they were not run for each fix. All of 36 fresh generated sites of up to 60 nodes kept every promise, by splay's own verdict.
+
 ## What is left
 
 - If the 19 jobs end within half a second, two seeds of 12 fall by up to 3.3 U of the earlier budget. So does one seed of 30 with the 76 jobs, by 3.1 U. That is the open bug of jobs that end too quickly for ballast.
