@@ -138,7 +138,7 @@ func (a *Agent) chargedDraw(now mono.Time) float64 {
 	watts := float64(hw.Base) + float64(burnt)/(1-hw.SensorError)
 	for i := range a.tasks {
 		t, n := &a.tasks[i], a.demand.Claims[i].Accelerators
-		each := t.watts / (1 - hw.SensorError)
+		each := t.cards.Watts / (1 - hw.SensorError) // t.watts is no more than a rest while the task is dormant
 		if t.blind() || now.Sub(t.read) > 2*lease.Renewal || a.mayBeFrozen(now, t) {
 			each = float64(hw.Cost(hw.Peak))
 		} else {

@@ -174,6 +174,19 @@ func TestANewAgentsBucketIsEmpty(t *testing.T) {
 	b.run(t, 5*time.Second)
 }
 
+// The job resumes beneath a least draw that is as high as its limit, so nothing shows that its stall has ended.
+func TestAJobThatANewAgentTakesToBeStalledIsChargedWhatItDraws(t *testing.T) {
+	b := newBench(0)
+	shown := []agent.Shown{{Job: 1, Attempt: 1, Highest: 2000, Rest: 600, Swing: 1400, Duty: 0.7, Most: 2000}}
+	b.agent = agent.New(b.now, agent.Config{Node: 1, Controllers: []site.ControllerID{1}, Boot: 1, Hardware: b.hw, Shown: shown}, b)
+	b.natural, b.offer = drawing(600), level.Offer{Level: 0.6, Wide: 0.6, Rest: 0.6}
+	b.run(t, 10*time.Second)
+	b.offer.Fill = 1
+	b.run(t, time.Second)
+	b.natural = drawing(2000)
+	b.run(t, time.Minute)
+}
+
 func TestASmallerRatingForAMomentPaysNoDebtOff(t *testing.T) {
 	b := newBench(0)
 	b.fill(t)
