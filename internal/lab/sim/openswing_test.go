@@ -281,3 +281,10 @@ func TestVeryGentleJobsRiseFromTheirFloorsWithinTheSwing(t *testing.T) {
 			"events": [{"at_s": 40, "do": "power_off", "target": "feeder:0", "for_s": 20}]}`))
 	})
 }
+
+// TestAJobThatSwingsByMoreThanTheBudgetReachesFullSpeed has this site on three seeds.
+func TestAJobThatSwingsByMoreThanTheBudgetKeepsItOnEverySeed(t *testing.T) {
+	stillBreaksOnSomeSeed(t, "one job that swings by several budgets passes the budget", fromSeed(27, `{"duration_s": 600, "settle_s": 60,
+		"site": {"cap_w": 4000, "nodes": 1, "accelerators_per_node": 4, "swing_w": 1000, "swing_seal": "off"},
+		"jobs": [{"name": "a", "count": 1, "accelerators": 4, "period_s": 2, "duty": 0.6}], "events": [{"at_s": 60, "do": "set_cap", "cap_w": 8000}]}`))
+}
