@@ -119,7 +119,7 @@ Each entry records one design decision: the problem, every option that was tried
 | [Writing limits side by side](writes-side-by-side.md) | Yes. |
 | [A card's health comes from the driver](health-from-the-driver.md) | Yes. |
 | [An idle card's draw was assumed, and could be over its floor](idle-cards.md) | Yes. |
-| [The filler has a process of its own, and a context only while it burns](filler-in-its-own-process.md) | In part. It now has a context [wherever a task runs](bugs/a-full-card-had-no-room-for-the-filler.md). |
+| [The filler has a process of its own, and a context only while it burns](filler-in-its-own-process.md) | Yes. |
 | [Power smoothing delayed a floor, and took over the site's own](power-smoothing.md) | Yes. |
 
 ## Beside Slurm and Kubernetes

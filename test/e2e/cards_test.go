@@ -156,11 +156,6 @@ func TestCalibratingStandInCardsTurnsBallastOn(t *testing.T) {
 	s.write("agent.yaml", s.config+"  base_w: 2500\n"+section)
 	s.startAgent()
 	ballast(true)
-	s.Cards[0].Context.Store(0) // which was the calibration's
-	s.run("submit --gpus 1 -- sleep 300")
-	s.eventually("the filler stands by on the job's card", func() bool { return s.Cards[0].Context.Load() != 0 })
-	s.run("cancel 1")
-	s.try("wait 1")
 }
 
 func TestANodeOfStandInCardsIsServedAgainOnceACopyOfItsAgentHasGone(t *testing.T) {

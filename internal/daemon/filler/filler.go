@@ -2,7 +2,7 @@
 // kernel for part of every few milliseconds, and sets that part by the card's
 // own sensor. While the card draws enough without it, it launches nothing.
 //
-// It has a CUDA context on the card only while it has a least draw to keep or stands by, and for a moment after. A context
+// It has a CUDA context on the card only while it has a least draw to keep, and for a moment after. A context
 // takes some of the card's memory, and makes the driver list the process among the card's users.
 package filler
 
@@ -52,10 +52,9 @@ type Kernel interface {
 
 // Filler holds one card at a least draw.
 type Filler struct {
-	least    atomic.Int64 // in watts
-	standing atomic.Bool
-	err      atomic.Pointer[error]
-	wake     chan struct{}
+	least atomic.Int64 // in watts
+	err   atomic.Pointer[error]
+	wake  chan struct{}
 
 	card      Card
 	watts     func() float64
@@ -79,24 +78,14 @@ func Start(card Card, watts func() float64, peakWatts float64) *Filler {
 // kernel's latest error, if it has not been loaded since.
 func (f *Filler) Set(watts int64) error {
 	f.least.Store(watts)
-	f.rouse()
-	if err := f.err.Load(); err != nil && watts > 0 {
-		return *err
-	}
-	return nil
-}
-
-// StandBy says whether to keep a context even with no least draw. A card whose job has filled its memory refuses a new one.
-func (f *Filler) StandBy(on bool) {
-	f.standing.Store(on)
-	f.rouse()
-}
-
-func (f *Filler) rouse() {
 	select {
 	case f.wake <- struct{}{}:
 	default:
 	}
+	if err := f.err.Load(); err != nil && watts > 0 {
+		return *err
+	}
+	return nil
 }
 
 // serve keeps each least draw until done is closed.
@@ -109,9 +98,9 @@ func (f *Filler) serve(done <-chan struct{}) {
 	}
 }
 
-// await waits until a context is needed, and reports false if done comes first.
+// await waits for a least draw, and reports false if done comes first.
 func (f *Filler) await(done <-chan struct{}) bool {
-	for f.least.Load() == 0 && !f.standing.Load() {
+	for f.least.Load() == 0 {
 		select {
 		case <-f.wake:
 		case <-done:
@@ -121,7 +110,7 @@ func (f *Filler) await(done <-chan struct{}) bool {
 	return true
 }
 
-// run opens a context, and keeps it until it has not been needed for linger.
+// run opens a context, and keeps it until there has been no least draw for linger.
 func (f *Filler) run() error {
 	kernel, err := f.card.Open()
 	if err != nil {
@@ -137,9 +126,6 @@ func (f *Filler) run() error {
 			} else if err := f.burn(kernel, duty); err != nil {
 				return err
 			}
-		}
-		for f.least.Load() == 0 && f.standing.Load() {
-			<-f.wake
 		}
 		lingering, cancel := context.WithTimeout(context.Background(), linger)
 		wanted = f.await(lingering.Done())

@@ -20,17 +20,14 @@ import (
 
 // The filler kernel runs in a process of its own, which is the guard's child and ends with it. The driver
 // lists a process that has a CUDA context among a card's users, and a site's epilog may kill all of those
-// after each job. That must not be the guard. The filler has a context only on a card that has a task or a least draw.
+// after each job. That must not be the guard. The filler has a context only while it has a least draw to keep.
 
 // afterKill is how long a filler that was killed has no successor. An epilog looks
 // again some seconds later, and drains the node if it finds a process on a card.
 const afterKill = 30 * time.Second
 
-// fillerOrder has what each card is to burn up to, and the cards on which to stand by. Each replaces the last.
-type fillerOrder struct {
-	Watts   []site.Watts
-	StandBy site.Slots
-}
+// fillerOrder has what each card is to burn up to. Each replaces the last.
+type fillerOrder struct{ Watts []site.Watts }
 
 // fillerStatus has the error of each card's kernel, or "".
 type fillerStatus struct{ Errors []string }
@@ -47,7 +44,7 @@ type fillerProcess struct {
 }
 
 func newFillerProcess(accelerators int) *fillerProcess {
-	return &fillerProcess{order: fillerOrder{Watts: make([]site.Watts, accelerators)}}
+	return &fillerProcess{order: fillerOrder{make([]site.Watts, accelerators)}}
 }
 
 // fill is as [nvml.Node.Fill]. It never waits for the process.
@@ -68,18 +65,7 @@ func (f *fillerProcess) fill(accelerator int, watts site.Watts) error {
 	return nil
 }
 
-// standBy is as [nvml.Node.StandBy], for those cards and no others.
-func (f *fillerProcess) standBy(cards site.Slots) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	changed := cards != f.order.StandBy
-	f.order.StandBy = cards
-	if changed && f.link != nil {
-		f.link.Supersede(&f.order)
-	}
-}
-
-// keep has a filler run until ctx ends.
+// keep has a filler stand by until ctx ends.
 func (f *fillerProcess) keep(ctx context.Context) {
 	for {
 		err := f.run(ctx)
@@ -132,16 +118,15 @@ func FillerMain() error {
 	}
 	link := child.NewLink(conn, backlog)
 	var mu sync.Mutex // for the next two
-	order, status := fillerOrder{Watts: make([]site.Watts, node.Count())}, fillerStatus{make([]string, node.Count())}
+	order, status := fillerOrder{make([]site.Watts, node.Count())}, fillerStatus{make([]string, node.Count())}
 	wakes := make([]chan struct{}, node.Count())
 	for i := range wakes {
 		wakes[i] = make(chan struct{}, 1)
 		go func() { // A card that hangs holds up no other.
 			for {
 				mu.Lock()
-				watts, standBy := order.Watts[i], order.StandBy&(1<<i) != 0
+				watts := order.Watts[i]
 				mu.Unlock()
-				node.StandBy(i, standBy)
 				text, again := "", (<-chan time.Time)(nil)
 				if err := node.Fill(i, watts); err != nil {
 					text = err.Error()

@@ -51,20 +51,3 @@ func TestTheFillerIsOnACardOnlyWhileItBurnsAndStaysAwayOnceKilled(t *testing.T) 
 		t.Errorf("process %d is on the card, where an epilog would find it", next)
 	}
 }
-
-func TestBallastBurnsOnACardWhoseJobHasFilledItsMemory(t *testing.T) {
-	cards, filler := nvmltest.Install(t).Cards, newFillerProcess(8)
-	go filler.keep(t.Context())
-	filler.standBy(1 << 0)
-	eventually(t, "the filler is on the card of a task that starts", func() bool { return cards[0].Context.Load() != 0 })
-	if cards[0].Launches.Load() != 0 || cards[1].Context.Load() != 0 {
-		t.Error("it burns with no least draw, or is on a card with no task")
-	}
-	cards[0].Full.Store(1)
-	eventually(t, "the card burns", func() bool {
-		if err := filler.fill(0, 400); err != nil {
-			t.Fatal(err)
-		}
-		return cards[0].Launches.Load() > 0
-	})
-}

@@ -167,11 +167,7 @@ func Main(ctx context.Context, open func(Address) (device.Limits, error)) error 
 		return 0, false
 	})
 	go func() {
-		child.Each(link, func(next *guard.Order) {
-			order(next)
-			filler.standBy(next.Tenanted)
-		})
-		filler.standBy(0) // nobody would say when the tasks end
+		child.Each(link, order)
 		if _, ok := keep(); ok {
 			slog.Warn("the agent has gone; holding the limits at the node's allocation")
 		} else {

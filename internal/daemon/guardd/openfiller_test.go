@@ -3,24 +3,24 @@
 package guardd
 
 import (
-	"syscall"
+	"context"
 	"testing"
-	"time"
 
 	"splay/internal/daemon/nvml/nvmltest"
 	"splay/test/openbug"
 )
 
-func TestBallastBurnsOnceAnEpilogHasKilledTheFiller(t *testing.T) {
+// Such a card refuses a new CUDA context.
+func TestBallastBurnsOnACardWhoseJobHasFilledItsMemory(t *testing.T) {
 	cards, filler := nvmltest.Install(t).Cards, newFillerProcess(8)
-	go filler.keep(t.Context())
-	filler.standBy(1<<0 | 1<<1)
-	eventually(t, "the filler is on a card", func() bool { return cards[1].Context.Load() != 0 })
-	if err := syscall.Kill(int(cards[1].Context.Load()), syscall.SIGKILL); err != nil {
-		t.Fatal(err)
-	}
-	eventually(t, "its death is noticed", func() bool { return filler.fill(1, 1) != nil || cards[1].Launches.Load() > 0 })
-	time.Sleep(time.Second)
-	err := filler.fill(0, 400)
-	openbug.Expect(t, "a filler that was killed stays away", err != nil, "the least draw failed: %v", err)
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	go filler.keep(ctx)
+	cards[0].NoCUDA.Store(1)
+	var err error
+	eventually(t, "the card burns or its least draw fails", func() bool {
+		err = filler.fill(0, 400)
+		return err != nil || cards[0].Launches.Load() > 0
+	})
+	openbug.Expect(t, "the filler has no room on a full card", err != nil, "the least draw failed: %v", err)
 }

@@ -75,20 +75,10 @@ func (n *node) Fill(accelerator int, watts site.Watts) error {
 	if err != nil {
 		return err
 	}
-	return c.startedFiller().Set(int64(watts))
-}
-
-func (n *node) StandBy(accelerator int, loaded bool) {
-	if c, err := n.card(accelerator); err == nil { // Fill reports any error.
-		c.startedFiller().StandBy(loaded)
-	}
-}
-
-func (c *card) startedFiller() *filler.Filler {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.filler == nil {
 		c.filler = filler.Start(filler.CUDA{Library: cudaDriver, UUID: c.UUID}, c.watts, float64(c.Standard))
 	}
-	return c.filler
+	return c.filler.Set(int64(watts))
 }

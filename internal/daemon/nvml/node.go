@@ -74,8 +74,6 @@ type Node interface {
 	// Fill runs the filler kernel in this process, to bring a card's draw up to watts. It does not wait, so
 	// a kernel's failure shows in a later call. With 0 it only gets ready, and opens no CUDA context.
 	Fill(accelerator int, watts site.Watts) error
-	// StandBy says whether that kernel is to stay loaded on a card even while it burns nothing.
-	StandBy(accelerator int, loaded bool)
 	// FillIn has SetLeast call fill in place of Fill, and comes before any call of it.
 	FillIn(fill func(accelerator int, watts site.Watts) error)
 	// Preset returns what a power floor would write over, or nil if the card can be given none.

@@ -139,7 +139,6 @@ func (a *Agent) assign(now mono.Time) {
 	staysIdle := ^(slotsOf(old) | slotsOf(a.tasks))
 	a.sensors.release(used | staysIdle)
 	a.floorIdle()
-	a.order.Tenanted = slotsOf(a.tasks)
 	a.order.Expiry = 0 // so that the guard hears of it
 }
 

@@ -29,8 +29,6 @@ type Order struct {
 	// of Budget, since an accelerator burns no more than its limit. It is ignored
 	// unless Hardware.Ballast is set.
 	Least []site.Watts
-	// Tenanted are the accelerators that have a task. It is for the guard's filler, which must be on them before the task fills their memory.
-	Tenanted site.Slots
 
 	// Fallback is what the limits may cost once Expiry has passed with no other order. They fall to fit
 	// its Kept, with no least draw, and at its From they become Standing. If that is nil they stay.

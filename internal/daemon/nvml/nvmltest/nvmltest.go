@@ -45,8 +45,6 @@ type Card struct {
 	Renumbered, RampsInWatts atomic.Uint32
 	// Context is the process that has a CUDA context on it, and Calls counts NVML's.
 	Context, Calls atomic.Uint32
-	// A Full card has no memory left for a new context.
-	Full atomic.Uint32
 
 	earlierMW, writtenMS atomic.Uint32
 	_                    [2]uint32

@@ -17,7 +17,7 @@ struct nvmlDevice_st {
 	volatile unsigned limit_mw, wants_w, lost, hung, deaf, write_ms, xid, mig, module, persistent;
 	volatile unsigned smoothing_life, smoothing, floor_percent, no_cuda, launches, pid;
 	volatile unsigned ramp_up, ramp_down, hysteresis_ms, smoothing_calls, preset;
-	volatile unsigned least_w, bmc_w, recovery, renumbered, ramps_in_watts, context, reads, full;
+	volatile unsigned least_w, bmc_w, recovery, renumbered, ramps_in_watts, context, reads;
 	volatile unsigned earlier_mw, written_ms, burst_us, burnt_ms;
 	volatile unsigned counted_ms, counted_mj[2], worked_ms;
 };
@@ -297,7 +297,7 @@ nvmlReturn_t nvmlEventSetWait_v2(nvmlEventSet_t set, nvmlEventData_t *data, unsi
 }
 
 // CUDA numbers the cards backward here, so only their UUIDs can match them up.
-enum { CUDA_INVALID = 1, CUDA_INVALID_CONTEXT = 201, CUDA_OUT_OF_MEMORY = 2, CUDA_INVALID_PTX = 218 };
+enum { CUDA_INVALID = 1, CUDA_INVALID_CONTEXT = 201, CUDA_INVALID_PTX = 218 };
 static __thread card *context;
 static __thread long pending_us;
 
@@ -306,10 +306,7 @@ int cuDeviceGetCount(int *count) { return *count = CARDS, 0; }
 int cuDeviceGet(int *device, int ordinal) { return *device = CARDS - 1 - ordinal, 0; }
 int cuDeviceGetUuid(char *uuid, int device) { return memset(uuid, 0, 16), uuid[15] = device, 0; }
 int cuDeviceGetAttribute(int *value, int attribute, int device) { return *value = 132, 0; }
-int cuCtxCreate_v2(void **made, unsigned flags, int device) {
-	if (cards[device].full) return CUDA_OUT_OF_MEMORY;
-	return *made = context = &cards[device], context->context = getpid(), 0;
-}
+int cuCtxCreate_v2(void **made, unsigned flags, int device) { return *made = context = &cards[device], context->context = getpid(), 0; }
 int cuCtxDestroy_v2(void *ended) { return context->context = 0, context = NULL, 0; }
 int cuModuleLoadData(void **module, const char *ptx) { return strstr(ptx, ".entry burn") && !context->no_cuda ? 0 : CUDA_INVALID_PTX; }
 int cuModuleGetFunction(void **function, void *module, const char *name) { return strcmp(name, "burn") ? CUDA_INVALID : 0; }
