@@ -13,6 +13,6 @@
 - A card that had once been taken for deaf kept its rack on trial for as long as its job ran (seed 241). It now does so for 10 s after it last overdrew, unless it is on record sooner.
 - Any silent node kept a note up, even the newcomer whose floor waited for it. Only the cards that silent nodes' jobs hold now do.
 
-**Cost.** Such a cut is confirmed about a second later, and a silent node's jobs count at their peaks for it. A tested job is slowed for under a second. A sealed site tests no card, so there a steady job under its highest draw holds the answer back until its limit binds.
+**Cost.** Such a cut is confirmed about a second later, and a silent node's jobs count at their peaks for it. A tested job is slowed for under a second. A sealed site tests no card: see [what these fixes broke](what-the-waits-for-stalled-cards-broke.md).
 
 **Tests.** `TestACutThatTheGrantsFitAlreadyWaitsForStalledJobs` and `TestAStallAtASteadyDrawTestsNoHigherLimit`.

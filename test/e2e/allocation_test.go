@@ -74,6 +74,22 @@ func TestAnAgentThatInheritsOnStandInCardsFloorsThemWhenARestoreDisownsIt(t *tes
 	s.eventually("the cards are floored", func() bool { return s.limits(0, 229, 229) })
 }
 
+func TestAnAgentWithNoCredentialFloorsItsStandInCardsBeforeItIsAnswered(t *testing.T) {
+	s := newCardSite(t)
+	s.startAgent()
+	s.busy()
+	s.matches("grants -o json", `"allocation_w":\s*8380`)
+	s.eventually("the limits are raised", func() bool { return s.limits(0, 550, 700) })
+	s.agent.stop()
+	s.controller.stop()
+	check(os.Remove(filepath.Join(s.dir, "n1", "node.json")))
+	s.agent = s.start("agent --config agent.yaml")
+	s.eventually("the cards are floored", func() bool { return s.limits(0, 200, 229) })
+	for _, pid := range s.supervisors() { // Its warden then ends the task, which no agent will.
+		check(syscall.Kill(pid, syscall.SIGKILL))
+	}
+}
+
 func TestStandInCardsKeepNoLoanWhenTheGuardDiesAsItLowersThem(t *testing.T) {
 	s := newCardSite(t)
 	dir := filepath.Join(s.dir, "n1")

@@ -83,6 +83,9 @@ func Run(ctx context.Context, config *Config, supply Supplier) error {
 	if r.enrolled() {
 		m.guard.Hardware.Base = r.Hardware.Base
 	}
+	if !r.enrolled() && config.mode != site.Shadow {
+		m.floorFormerLimits(config.DataDir)
+	}
 	accepted := func() error { return clearTasks(ctx, jobs.runner) }
 	if err := r.enrol(ctx, config, m.guard.Hardware, m.health.outOfService(), accepted); err != nil {
 		return err

@@ -38,6 +38,17 @@ func governed(dir string) bool {
 // OwnLimits returns the record of the site's own limits on the node whose directory is dir.
 func OwnLimits(dir string) *nvml.OwnLimits { return nvml.OpenOwnLimits(dir, governed(dir)) }
 
+// floorFormerLimits is for a node with no credential, whose cards may have the limits that it was given under an earlier one.
+// Its enrolment counts it at its floor, and may have to wait for an answer.
+func (m *machine) floorFormerLimits(dir string) {
+	if m.cards == nil || !OwnLimits(dir).AllTaken() {
+		return
+	}
+	if _, err := Floor(dir, m.cards); err != nil {
+		slog.Warn("cannot lower the limits that this node had before it enrols again", "error", err)
+	}
+}
+
 // takeLimits records that the limits of real cards are splay's from now on.
 func (m *machine) takeLimits(dir string) {
 	if m.cards == nil {

@@ -7,6 +7,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 	"splay/internal/power/curtail"
+	"splay/test/openbug"
 )
 
 // The floors are 19.2 kW, and the accelerators that go deaf can draw 11.2 kW more. The cut comes at 23 s.
@@ -188,5 +189,53 @@ func TestACutThatTheGrantsFitAlreadyWaitsForStalledJobs(t *testing.T) {
 				t.Fail()
 			}
 		})
+	}
+}
+
+// cutBesideAHighStall cuts the cap while the jobs stall over their floors, and under their new limits. It reports
+// whether that is confirmed before they resume, and whether a limit had held their draw down by then.
+func cutBesideAHighStall(t *testing.T, seal string) (confirmed, tested bool) {
+	const cut, stalled = 36_000, 800
+	w := begin(t, 23, `{"duration_s": 60, "site": {"cap_w": 50000, "swing_w": 1000000, "swing_seal": %q, "nodes": 8, "accelerators_per_node": 4},
+		"jobs": [{"name": "a", "count": 32, "accelerators": 1, "exchange_w": %d}], "events": [%s]}`, seal, stalled, stallAt15)
+	w.Propose(state.Command{SetCap: &state.SetCap{Watts: cut}}, func(state.Result) {})
+	for ; w.Now() < 34*time.Second; w.RunUntil(w.Now() + 20*time.Millisecond) {
+		watts, _ := w.Plant.Node(0).Draw()
+		tested = tested || watts < 0.9*4*stalled
+		if whole, _ := w.Controller(w.Leader()).State().CapsInForce(); whole == cut {
+			return true, tested
+		}
+	}
+	return false, tested
+}
+
+func TestACutBesideASteadyDrawIsConfirmedOnceTheCardsHaveBeenTested(t *testing.T) {
+	t.Parallel()
+	if confirmed, tested := cutBesideAHighStall(t, "off"); !confirmed || !tested {
+		t.Errorf("that it is confirmed is %t, and that a limit was tested is %t", confirmed, tested)
+	}
+}
+
+func TestASealedSitesCutWaitsForAStallOverTheFloor(t *testing.T) {
+	t.Parallel()
+	confirmed, tested := cutBesideAHighStall(t, "on")
+	if !confirmed {
+		t.Fatal("a steady job holds the cut back")
+	}
+	openbug.Expect(t, "a sealed site takes a steady stall for work", !tested, "the cut is confirmed with no limit tested")
+}
+
+// The node's peak is 5.6 kW above its floor, and the cap has 6 kW above the floors.
+func TestACutDuringACurtailmentCountsASilentNodeAtNoMoreThanItsPeak(t *testing.T) {
+	t.Parallel()
+	const cut = 25_200
+	w := begin(t, 15, `{"duration_s": 60, "site": {"cap_w": 36000, "swing_w": 1000000, "swing_seal": "off", "nodes": 8, "accelerators_per_node": 4},
+		"jobs": [{"name": "a", "count": 32, "accelerators": 1}], "events": [{"at_s": 10, "do": "kill", "target": "nodes:1"}]}`)
+	w.Propose(state.Command{Curtail: &state.Curtail{Intervals: []state.Interval{{Watts: cut}}}}, func(state.Result) {})
+	w.RunUntil(20 * time.Second)
+	w.Propose(state.Command{SetCap: &state.SetCap{Watts: cut}}, func(state.Result) {})
+	w.RunUntil(28 * time.Second)
+	if whole, _ := w.Controller(w.Leader()).State().CapsInForce(); whole != cut {
+		t.Errorf("%v is in force", whole)
 	}
 }

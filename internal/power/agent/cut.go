@@ -89,7 +89,16 @@ type witnessed struct {
 	cycles int
 	dipped bool
 	steady float64
+	// top is the latest reading of the job's busiest card, and steadyTop is what that drew when the job was found to be steady.
+	top, steadyTop float64
+	probeEnds      mono.Time // of the latest probe since it was seen, or 0
 }
+
+// A draw of overFloor times a limit can be told from one at that limit.
+const overFloor = 1.07
+
+// A probe that shows nothing ends after probeFor, and the next comes after probesApart.
+const probeFor, probesApart = 3 * time.Second, 15 * time.Second
 
 // A job that has enoughCycles is no stalled one.
 const enoughCycles = 2
@@ -102,15 +111,15 @@ func (c *witnessed) computes(watts, limit float64) bool {
 // some seconds in all well above its floor or far above its own rests, the most that it drew in those is what counts from then on.
 func (c *witnessed) works(read mono.Time, watts float64, floor site.Watts) bool {
 	const longEnough, overRests = 3 * time.Second, 1.5
-	if watts >= min(risenBy*float64(floor), max(nearPart*(1-c.sensorError)*float64(floor), overRests*c.least)) {
+	if watts >= min(overFloor*float64(floor), max(nearPart*(1-c.sensorError)*float64(floor), overRests*c.least)) {
 		c.worked, c.lately = c.worked+read.Sub(c.read), max(c.lately, watts)
 	}
 	c.read = read
 	cycles := c.cycles >= enoughCycles
-	if c.worked < longEnough || !cycles && c.lately < risenBy*float64(floor) {
+	if c.worked < longEnough || !cycles && c.lately < overFloor*float64(floor) {
 		return false
 	}
-	c.most, c.steady = c.lately, c.lately
+	c.most, c.steady, c.steadyTop = c.lately, c.lately, max(c.top, c.lately)
 	return true
 }
 
@@ -129,7 +138,7 @@ func (c *witnessed) take(read mono.Time, watts float64, floor, limit site.Watts)
 	if watts > 0 {
 		c.most, c.least = max(c.most, watts), min(c.least, watts)
 	}
-	probed := c.fellTo(watts, float64(limit))
+	probed := c.steady != 0 && c.fellTo(max(c.top, watts), float64(limit))
 	if !probed && watts < heldPart*float64(limit) {
 		c.countCycles(watts)
 	}
@@ -145,12 +154,12 @@ func (c *witnessed) take(read mono.Time, watts float64, floor, limit site.Watts)
 
 // fellTo reports whether a steady draw has come down to a limit that is well under it.
 func (c *witnessed) fellTo(watts, limit float64) bool {
-	return risenBy*limit <= c.steady && watts <= (limit+c.steady)/2 && watts >= heldPart*(1-c.sensorError)*limit
+	return overFloor*limit <= c.steadyTop && watts <= (limit+c.steadyTop)/2 && watts >= heldPart*(1-c.sensorError)*limit
 }
 
 // wantProbed lowers the limits of the tasks that draw steadily, and less than they once did, while an answer waits for them.
 // No reading tells such a job from one that has stalled. But a limit under its draw shows whether the cards obey.
-func (a *Agent) wantProbed() {
+func (a *Agent) wantProbed(now mono.Time) {
 	w := &a.witness
 	if !w.probes || w.cards == nil {
 		return
@@ -158,8 +167,15 @@ func (a *Agent) wantProbed() {
 	for i := range a.tasks {
 		t := &a.tasks[i]
 		for slot := range (t.Slots & w.unseen).All {
-			if card := &w.cards[slot]; card.job == t.Job && card.steady != 0 && !t.Protected {
-				limit := max(site.Watts(nearPart*card.steady), a.hw.Floor)
+			card := &w.cards[slot]
+			if card.job != t.Job || card.steady == 0 || t.Protected {
+				continue
+			}
+			if card.probeEnds == 0 || now.Sub(card.probeEnds) >= probesApart {
+				card.probeEnds = now.Add(probeFor)
+			}
+			if now < card.probeEnds {
+				limit := max(site.Watts(nearPart*card.steadyTop), a.hw.Floor)
 				t.could[essential], t.could[wanted] = min(t.could[essential], limit), min(t.could[wanted], limit)
 			}
 		}
@@ -186,6 +202,9 @@ func (a *Agent) unseen() site.Watts {
 		if t.ended {
 			continue
 		}
+		top := a.sensors.cards.Highest(t.Slots)
+		// A corridor leaves no room for a probe, and a protected job at its peak needs no limit.
+		unprobed := a.sealed() || t.Protected && t.limit == a.hw.Peak
 		for slot := range (t.Slots &^ (a.status.Bad | a.sensors.bad&^a.sensors.disobedient)).All {
 			card, limit := &w.cards[slot], max(a.order.Limits[slot], a.hw.Floor)
 			if card.job != t.Job {
@@ -195,11 +214,12 @@ func (a *Agent) unseen() site.Watts {
 				}
 			}
 			card.read = cmp.Or(card.read, t.read) // It has not worked before its first reading.
+			card.top = top
 			obeys := a.sensors.disobedient&(1<<slot) == 0
 			tested := obeys && card.take(t.read, t.watts, a.hw.Floor, limit)
-			hasPeak := t.Protected && card.steady != 0 && t.limit == a.hw.Peak // so it is not probed, and needs no limit
-			if (tested || hasPeak) && a.sensors.cards.Over(slot, limit) == 0 {
-				card.obeyed, card.least = t.read, t.watts
+			trusted := obeys && unprobed && card.steady != 0 && t.watts >= nearPart*card.steady
+			if (tested || trusted) && a.sensors.cards.Over(slot, limit) == 0 {
+				card.obeyed, card.least, card.probeEnds = t.read, t.watts, 0
 			}
 			if card.obeyed < w.cut && t.most >= nearPart*float64(a.hw.Floor) && t.read.Sub(card.read) < recordedWithin {
 				w.unseen |= 1 << slot

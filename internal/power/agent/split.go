@@ -41,7 +41,7 @@ func (a *Agent) split(now mono.Time, held site.Watts, expiry mono.Time) {
 	}
 	a.keepLeftover(now)
 	a.wantCurtailed()
-	a.wantProbed()
+	a.wantProbed(now)
 	a.followHeld(now)
 	wasIdle, idle := a.demand.IdleLimit, site.Watts(0)
 	for slot := 0; (a.offer.Least > 0 || a.burner.held || wasIdle > 0 || now < a.burner.active) && slot < hw.Accelerators; slot++ {

@@ -52,3 +52,15 @@ func TestAStallAtASteadyDrawTestsNoHigherLimit(t *testing.T) {
 		}
 	}
 }
+
+// Six of the job's eight cards draw 500 W, and two are idle.
+func TestAProbeGoesByAJobsBusiestCard(t *testing.T) {
+	card := witnessed{most: 700, least: 700, top: 500}
+	at := time.Duration(0)
+	for ; at < 5*time.Second; at += 100 * time.Millisecond {
+		card.take(mono.Time(at), (6*500+2*70)/8, 229, 574)
+	}
+	if card.top = 400; !card.take(mono.Time(at), (6*400+2*70)/8, 229, 400) {
+		t.Error("its busy cards have fallen to a limit of 400 W, and that shows nothing")
+	}
+}

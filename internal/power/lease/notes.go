@@ -139,8 +139,11 @@ func (b *Book) failedBesideSilent(f *Feeder) site.Watts {
 	if !b.CoversExactly {
 		return 0
 	}
-	kept := min(f.Most(max(f.Away, f.Silent)), b.Unleased(f))
-	return min(f.known()+kept, max(f.Basis, f.known()))
+	return min(f.known()+b.keptBySilent(f), max(f.Basis, f.known()))
+}
+
+func (b *Book) keptBySilent(f *Feeder) site.Watts {
+	return min(f.Most(max(f.Away, f.Silent)), b.Unleased(f))
 }
 
 // KeptBy is Kept for one feeder, or 0 if that has no cap in force.

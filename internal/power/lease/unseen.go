@@ -145,8 +145,9 @@ func (b *Book) withAllFloors(f *Feeder, unseen site.Watts) site.Watts {
 }
 
 // unseen returns what the feeder's unseen accelerators may draw. The note falls only by what its silent nodes' jobs cannot account for.
-func (l *Load) unseen(page *Feeder) site.Watts {
-	return max(l.Unseen, min(page.Unseen.Watts, l.Unseen+l.UnheardInUse))
+// Their allocations are counted beside it.
+func (l *Load) unseen(book *Book, page *Feeder) site.Watts {
+	return max(l.Unseen, min(page.Unseen.Watts, l.Unseen+l.UnheardInUse-book.keptBySilent(page)))
 }
 
 // noteUnseen returns the notes that bring the Book up to date with the unseen accelerators, under the caps that have no room for them.
@@ -154,12 +155,12 @@ func (s *Steward) noteUnseen(now mono.Time, book *Book, loads []Load) (changes [
 	var most site.Watts
 	for i := range book.Feeders {
 		page := &book.Feeders[i]
-		most += book.withAllFloors(page, loads[i].unseen(page))
+		most += book.withAllFloors(page, loads[i].unseen(book, page))
 	}
 	floors := book.Floors()
 	for i := range book.Feeders {
 		page, n := &book.Feeders[i], &s.notes[i]
-		noted, watts := page.Unseen.Watts, loads[i].unseen(page)
+		noted, watts := page.Unseen.Watts, loads[i].unseen(book, page)
 		fits := !holdsBack(most, book.Ordered(), floors) && !holdsBack(book.withAllFloors(page, watts), page.Ordered(), page.Floors)
 		if fits || noted == 0 && !book.cutWaits(page) && book.Covered == book.Enrolled {
 			watts = 0

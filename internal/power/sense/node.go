@@ -101,6 +101,16 @@ func (n *Node) Over(slot int, limit site.Watts) site.Watts {
 	return min(site.Watts(c.watts), n.hw.Cost(n.hw.Peak)) - covered
 }
 
+// Highest returns the highest of some cards' latest readings that are believed, or 0.
+func (n *Node) Highest(slots site.Slots) (watts float64) {
+	for slot := range slots.All {
+		if c := &n.cards[slot]; c.believed() {
+			watts = max(watts, c.watts)
+		}
+	}
+	return watts
+}
+
 // grace is for how long a reading may still show a limit that was replaced.
 func (n *Node) grace() time.Duration {
 	return n.hw.Actuation + n.hw.SensorLag + n.hw.SensorAverage + n.Refresh() + lateReading

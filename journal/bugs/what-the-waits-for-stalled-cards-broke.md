@@ -1,0 +1,14 @@
+# What the waits for stalled cards and for room broke
+
+**Found by** an independent tester (a model), on real processes with mock cards. All four came from the fixes to [cuts](cut-in-force-beside-stalled-cards-in-four-ways.md) and to [enrolments after a restore](a-newcomer-got-the-watts-of-a-forgotten-machine.md).
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| Beside a steady job on six of its eight cards, no cut was confirmed, and the cards stayed at 315 W of 500. | The probe compared the job's mean with one card's limit, and had no end. | It goes by the busiest card. One that shows nothing ends after 3 s, and is tried again 15 s later. | `TestAProbeGoesByAJobsBusiestCard` |
+| On a sealed site, a steady job that had once drawn more held back every cut and new node. So did one at 250 W over a floor of 229 W on any site. | Neither was probed, and only a probe could show it to obey. | A draw of 1.07 times the floor is now probed. A sealed site takes a steady job to be working again. | `TestASealedSitesCutWaitsForAStallOverTheFloor` fails if the cut waits. |
+| A forgotten machine that waited for `splay cap confirm` kept limits of 699 W, and counted at its floor. | Its agent lowered nothing until it was answered. | An agent with no credential first floors the cards, if their limits are splay's. | `TestAnAgentWithNoCredentialFloorsItsStandInCardsBeforeItIsAnswered` |
+| A cut during a curtailment counted a silent node at 10.6 kW, though its peak was 8.4 kW. | Its allocation and its unseen cards were added. | The note leaves the allocation out. | `TestACutDuringACurtailmentCountsASilentNodeAtNoMoreThanItsPeak` |
+
+**What is left.** The sealed site's false answer is back, with a row in the known issues. It needs deaf cards, and the endless wait needed no fault. A probe there would have to be planned by the corridor, since a least draw may be over the probe's limit. That was not built, for lack of time.
+
+**Cost.** A job that once computed and now idles at its floor or under it still holds an answer back, if there is no room for its peak. No limit can test its cards.
