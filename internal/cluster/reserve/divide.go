@@ -25,6 +25,13 @@ func (d division) total() (count int) {
 	return count
 }
 
+func (d division) in(cells []*cell) (count int) {
+	for _, c := range cells {
+		count += d[c.index]
+	}
+	return count
+}
+
 // shares returns those of the sum of some divisions.
 func (s *survey) shares(parts ...division) (shares []state.Share) {
 	for i, c := range s.cells {
@@ -83,9 +90,9 @@ func (o outlook) crowds() bool {
 // spreads reports whether a division has a node for each member. They may need that, as for a port of the host.
 func (o outlook) spreads(d division) bool {
 	perNode := o.claim.PerNode
-	spoilt, _ := o.spoilt()
+	spoilt := o.spoilt()
 	return perNode == 0 || !slices.ContainsFunc(o.survey.cells, func(c *cell) bool {
-		apart := -c.promised - spoilt[c.index]
+		apart := -c.promised - spoilt.byCell[c.index] - spoilt.roams(c.region())
 		for _, size := range o.stocks[c.index].free {
 			if size >= perNode {
 				apart += perNode
@@ -98,7 +105,7 @@ func (o outlook) spreads(d division) bool {
 // divide finds cells that have both accelerators and watts for up to count of the gang's. It fills those with most watts left first.
 func (o outlook) divide(count int) division {
 	free, watts := make([]int, len(o.survey.cells)), make([]site.Watts, len(o.survey.cells))
-	spoilt, _ := o.spoilt()
+	spoilt, leeways := o.spoilt(), o.leeways()
 	smallest := o.claim.PerNode
 	if len(o.claim.Members) > 0 { // [Members.fullest] fits those to the nodes
 		smallest = 1
@@ -110,7 +117,7 @@ func (o outlook) divide(count int) division {
 		}
 		free[i] = o.offers(c, smallest)
 		if !o.empty {
-			free[i] -= c.promised + spoilt[i]
+			free[i] -= c.promised - o.vacates[c] + spoilt.byCell[i] + spoilt.roams(c.region())
 		}
 	}
 	cells := slices.Clone(o.survey.cells)
@@ -118,10 +125,20 @@ func (o outlook) divide(count int) division {
 		return cmp.Or(cmp.Compare(watts[b.index], watts[a.index]), cmp.Compare(free[b.index], free[a.index]))
 	})
 	found, spent, loose := make(division, len(cells)), state.Load{}, o.loose()
-	members := o.claim.Members
-	for _, c := range cells {
-		takes, limits := min(count, free[c.index]), append(slices.Clip(c.limits), state.WholeSite)
-		for _, limit := range limits {
+	give := func(c *cell, takes int) {
+		for _, limit := range append(slices.Clip(c.limits), state.WholeSite) {
+			spent[limit] += site.Watts(takes-found[c.index]) * c.each
+		}
+		found[c.index] = takes
+	}
+	most := func(c *cell) int { // beside what the other cells have been given
+		takes := free[c.index]
+		for _, l := range leeways {
+			if slices.Contains(l.cells, c) {
+				takes = min(takes, l.count-found.in(l.cells))
+			}
+		}
+		for _, limit := range append(slices.Clip(c.limits), state.WholeSite) {
 			room := o.room(limit) - spent[limit]
 			if site.Watts(o.survey.open[limit])*c.each > o.room(limit) { // or it could power whatever came
 				room -= site.Watts(loose[limit]) * c.each
@@ -130,17 +147,25 @@ func (o outlook) divide(count int) division {
 				takes = min(takes, int(room/c.each))
 			}
 		}
+		return max(takes, 0)
+	}
+	members := o.claim.Members
+	for _, c := range cells {
+		takes := min(count, most(c))
 		if len(members) > 0 {
-			some := members.fullest(o.sizes(c), max(takes, 0))
+			some := members.fullest(o.sizes(c), takes)
 			members, takes = members.without(some), some.Total()
 		} else if takes < count {
 			takes = wholeMembers(takes, o.claim)
 		}
-		found[c.index] = takes
+		give(c, takes)
 		count -= takes
-		for _, limit := range limits {
-			spent[limit] += site.Watts(takes) * c.each
+	}
+	if count > 0 && members.Total() == count { // unequal members may fit in another way
+		for _, c := range cells {
+			give(c, 0)
 		}
+		o.claim.Members.deal(cells, o.sizes, most, give)
 	}
 	return found
 }
@@ -262,7 +287,9 @@ func (r *round) place(claim *Claim, held *state.Reservation) Judgement {
 		r.disownSilent(claim.Gang)
 		needs = pending
 	}
-	o := outlook{round: r, claim: claim, stocks: r.stocksOf(claim.Allowed)}
+	placing := *claim
+	placing.Divisible = true
+	o := outlook{round: r, claim: &placing, stocks: r.stocksOf(claim.Allowed)}
 	spare, wide := s.split(held.Pending)
 	kept := make(division, len(s.cells))
 	for i, c := range s.cells {
@@ -271,13 +298,23 @@ func (r *round) place(claim *Claim, held *state.Reservation) Judgement {
 			spare[i] -= kept[i]
 		}
 	}
+	odd := make(division, len(s.cells))
+	if each := max(claim.PerNode, 1); needs > kept.total() && needs%each == 0 { // no member can have a part of its place in each of two cells
+		o.vacates = map[*cell]int{}
+		for i, c := range s.cells {
+			odd[i] = kept[i] % each
+			kept[i], o.vacates[c] = kept[i]-odd[i], odd[i]
+		}
+	}
 	needs = max(needs-kept.total(), 0)
-	rest := slices.Concat(wide, s.shares(spare))
+	rest := slices.Concat(wide, s.shares(spare), s.shares(odd))
 	freed := less(r.state.LoadOf(rest), r.state.LoadOf(firstOf(rest, state.CountOf(rest)-needs)))
 	o.room = func(limit state.Cap) site.Watts { return r.left(limit) + freed[limit] }
 	o.needs = needs
-	if len(wide) == len(held.Pending) && needs > 0 && heard.total()+needs >= claim.Placing && o.poweredAnywhere() {
+	if len(wide) == len(held.Pending) && needs > 0 && heard.total()+needs >= claim.Placing && o.mayRoam(wide) {
 		delete(r.heldBack, claim.Gang)
+		r.noteLanding(claim)
+		r.expect(claim.Gang, wide)
 		return Judgement{Verdict: Held}
 	}
 	moved := o.divide(needs)
@@ -296,6 +333,14 @@ func (r *round) place(claim *Claim, held *state.Reservation) Judgement {
 	}
 	r.places[claim.Gang] = s.shares(heard, kept, moved)
 	return Judgement{Verdict: Possible}
+}
+
+// mayRoam reports whether the members that are held back may land on any nodes that they allow, given their shares.
+func (o outlook) mayRoam(wide []state.Share) bool {
+	beyond := func(c *cell) bool {
+		return len(o.stocks[c.index].all) > 0 && !slices.ContainsFunc(wide, func(s state.Share) bool { return Pool{s.Feeder, s.Shadow}.covers(c) })
+	}
+	return !slices.ContainsFunc(o.survey.cells, beyond) && o.poweredAnywhere() && !o.strands(o.leeways(), o.survey.cells)
 }
 
 // poweredAnywhere reports whether every cap could power all that the gang still needs, on whichever nodes it may get.

@@ -1,9 +1,12 @@
 package reserve
 
 import (
+	"slices"
 	"testing"
 
+	"splay/internal/base/site"
 	"splay/internal/cluster/state"
+	"splay/test/openbug"
 )
 
 // One pod is slow to stop, and the other has failed. Both have replacements, and the site powers no third.
@@ -63,4 +66,114 @@ func TestASmallPodMayUseANodeThatIsPartlyBusy(t *testing.T) {
 	mixed.Members = Members{8: 1, 4: 1}
 	r.claim(mixed)
 	r.want(Held)
+}
+
+func TestGangsThatComeTogetherDoNotTakeTheNodesThatOneIsKeptTo(t *testing.T) {
+	for name, c := range map[string]struct {
+		smallFirst bool
+		large      int
+		second     site.Watts
+		want       Verdict
+	}{
+		"small pods are free already":        {true, 16, 12, Watts},
+		"large pods have the whole pool":     {false, 16, 12, Held},
+		"a large pod has half the only pool": {false, 8, 0, Watts},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, first, first, second, second)
+			r.divisible = true
+			r.powers(1, c.second)
+			earlier, later := sized("large", c.large, first, second), sized("small", 4, first, second)
+			later.PerNode = 1
+			if c.smallFirst {
+				earlier, later = later, earlier
+			}
+			r.claim(earlier)
+			r.claim(earlier, later)
+			r.want(Held, c.want)
+			if held := r.Reservation(later.Gang); held != nil && held.Shares[0].Feeder != 1 {
+				t.Errorf("the later has %+v", held.Shares)
+			}
+		})
+	}
+}
+
+func TestAPodsPlaceIsNotSplitBetweenTwoCells(t *testing.T) {
+	for _, third := range []site.Watts{0, 7, 16} {
+		r := newRig(t, first, second, Pool{Feeder: 2})
+		r.divisible = true
+		r.powers(0, 8)
+		r.powers(1, 2)
+		r.powers(2, 0)
+		mixed := sized("mixed", 10)
+		mixed.Members = Members{8: 1, 2: 1}
+		r.claim(mixed)
+		r.want(Held)
+		r.powers(1, 8)
+		r.powers(2, third)
+		mixed.Started, mixed.Placing, mixed.Members, mixed.Allowed = true, 8, nil, NewNodeSet(2, 3)
+		r.claim(mixed)
+		if got := r.Places(mixed.Gang); !slices.ContainsFunc(got, func(s state.Share) bool { return s.Count >= 8 }) {
+			t.Errorf("if the third feeder powers %v, its places are %+v", third, got)
+		}
+	}
+}
+
+func TestAPodThatMayLeaveItsGangsPoolIsGivenAPlace(t *testing.T) {
+	r := newRig(t, first, second)
+	r.divisible = true
+	r.powers(1, 0)
+	job := sized("job", 8, first, second)
+	r.claim(job)
+	r.powers(1, 8)
+	job.Started, job.Placing, job.Allowed = true, 8, NewNodeSet(2)
+	r.claim(job)
+	if got := r.Places(job.Gang); len(got) != 1 || got[0].Feeder != 1 {
+		t.Errorf("its places are %+v", got)
+	}
+}
+
+func TestANewLeaderKeepsNoLargePodToNodesThatSmallOnesMayTake(t *testing.T) {
+	r := newRig(t, first, first, second)
+	r.divisible = true
+	r.powers(1, 0)
+	small, large := sized("small", 2, first), sized("large", 8, first)
+	small.PerNode = 1
+	r.claim(small)
+	r.Planner = Planner{}
+	r.claim(small, large)
+	r.want(Held, Watts)
+	r.run("small", 1, 3)
+	r.want(Held, Held)
+}
+
+// To fill the first feeder with 5 and 3 would leave two pods of 4 for feeders that power 5 and 3.
+func TestUnequalPodsThatOnlyJustFitAreNotTooLarge(t *testing.T) {
+	r := newRig(t, first, second, Pool{Feeder: 2})
+	r.divisible = true
+	r.powers(0, 8)
+	r.powers(1, 5)
+	r.powers(2, 3)
+	mixed := sized("mixed", 16)
+	mixed.PerNode, mixed.Members = 5, Members{5: 1, 4: 2, 3: 1}
+	r.claim(mixed)
+	r.want(Held)
+}
+
+// These fit as 4, 5 five times, 4+4, 3+3+2, 3+2, 2+2+1, 2+2+1 and 3.
+func TestPodsOfManySizesThatOnlyJustFitManyFeedersAreNotTooLarge(t *testing.T) {
+	powers := []site.Watts{4, 5, 5, 5, 5, 5, 8, 8, 5, 5, 5, 3}
+	var pools []Pool
+	for i := range powers {
+		pools = append(pools, Pool{Feeder: site.FeederID(i)})
+	}
+	r := newRig(t, pools...)
+	r.divisible = true
+	for i, count := range powers {
+		r.powers(state.Cap(i), count)
+	}
+	mixed := sized("mixed", 63)
+	mixed.PerNode, mixed.Members = 5, Members{5: 5, 4: 3, 3: 4, 2: 6, 1: 2}
+	r.claim(mixed)
+	openbug.Expect(t, "the search for a packing gives up", r.Reservation(mixed.Gang) == nil, "it has no reservation")
 }

@@ -113,3 +113,31 @@ func (m Members) Pack(rooms []int) []Members {
 	}
 	return parts
 }
+
+// deal searches for a way to give all the members to some cells, and gives them nothing if it finds none.
+// nodes returns the free accelerators of a cell's nodes, and most what it may have beside what the others have been given.
+func (m Members) deal(cells []*cell, nodes func(*cell) []int, most func(*cell) int, give func(*cell, int)) {
+	onward := make([]int, len(cells)+1) // the most that the cells from each on could take
+	for i, c := range slices.Backward(cells) {
+		onward[i] = onward[i+1] + most(c)
+	}
+	steps := packing(stepsPerCell)
+	var deal func(i int, rest Members) bool
+	deal = func(i int, rest Members) bool {
+		if i == len(cells) || rest.Total() == 0 {
+			return rest.Total() == 0
+		}
+		for total := min(most(cells[i]), rest.Total()); total >= max(rest.Total()-onward[i+1], 0) && steps > 0; total-- {
+			give(cells[i], total)
+			fits := func(some Members) bool {
+				return some.fitting(nodes(cells[i]), total).Total() == total && deal(i+1, rest.without(some))
+			}
+			if steps.pick(rest, total, fits) != nil {
+				return true
+			}
+		}
+		give(cells[i], 0)
+		return false
+	}
+	deal(0, m)
+}

@@ -74,7 +74,10 @@ type round struct {
 
 // Plan returns the next decisions, or nil if there are none. Apply it, or give it up, before planning again.
 func (p *Planner) Plan(now site.Time, s *state.State, world World) *state.Admission {
-	p.began = cmp.Or(p.began, now)
+	if p.began == 0 {
+		p.began = now
+		p.guessLandings(now, s)
+	}
 	p.judged, p.keeps, p.contending = map[string]Judgement{}, nil, 0
 	p.places = map[string][]state.Share{}
 	maps.DeleteFunc(p.landings, func(gang string, _ landing) bool { return s.Reservation(gang) == nil })

@@ -22,6 +22,8 @@ type outlook struct {
 	needs int
 	// spills says that too few accelerators are free for the gang, so that it may land on any that come free.
 	spills bool
+	// vacates is what the gang gives up of its own promises, if it is placing members.
+	vacates map[*cell]int
 }
 
 // choosePool is choose for a gang whose nodes its scheduler has yet to choose. It is given the widest region in which
@@ -101,7 +103,8 @@ func (o outlook) ways() iter.Seq[choice] {
 				return
 			}
 		}
-		if free := o.onTheSite(); o.siteHasRoom(free) {
+		leeways := o.leeways()
+		if free := o.onTheSite(); o.siteHasRoom(free) && !o.strands(leeways, o.survey.cells) {
 			if c := o.within(free, o.survey.cells); fits(c, o.room) && !yield(c) {
 				return
 			}
@@ -111,7 +114,7 @@ func (o outlook) ways() iter.Seq[choice] {
 			regions = append(regions, o.roomiest(o.survey.racks)...)
 		}
 		for _, in := range regions {
-			if c := o.keptTo(in); fits(c, o.room) && !yield(c) {
+			if c := o.keptTo(in); fits(c, o.room) && !o.strands(leeways, in.cells) && !yield(c) {
 				return
 			}
 		}
@@ -128,10 +131,10 @@ func (o outlook) siteHasRoom(c choice) bool {
 // roomiest returns those of some regions that the gang could be kept to, and that have the accelerators for it.
 func (o outlook) roomiest(regions []region) []region {
 	rooms := map[*cell]site.Watts{}
-	byCell, byPool := o.spoilt()
+	spoilt := o.spoilt()
 	onSite := max(o.room(state.WholeSite), 0)
 	regions = slices.DeleteFunc(slices.Clone(regions), func(in region) bool {
-		return site.Watts(o.needs)*in.cells[0].each > onSite || !slices.Contains(o.claim.Pools, in.Pool) || o.unpromised(in, byCell, byPool) < o.needs
+		return site.Watts(o.needs)*in.cells[0].each > onSite || !slices.Contains(o.claim.Pools, in.Pool) || o.unpromised(in, spoilt) < o.needs
 	})
 	for _, in := range regions {
 		first := in.cells[0]
@@ -185,14 +188,14 @@ func (o outlook) takes(c *cell) int {
 }
 
 // unpromised returns how many accelerators a region is sure to have for the gang, beside the others that are kept to it and what they may spoil.
-func (o outlook) unpromised(in region, byCell division, byPool map[Pool]int) (count int) {
-	promised := 0
+func (o outlook) unpromised(in region, spoilt spoilage) (count int) {
+	promised := spoilt.roams(in)
 	if !in.rack {
-		promised = o.survey.unplaced[in.Pool] + byPool[in.Pool]
+		promised += o.survey.unplaced[in.Pool] + spoilt.byPool[in.Pool]
 	}
 	for _, c := range in.cells {
 		count += o.offers(c, o.claim.PerNode)
-		promised += c.promised + byCell[c.index]
+		promised += c.promised + spoilt.byCell[c.index]
 	}
 	if o.empty {
 		return count

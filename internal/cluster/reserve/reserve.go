@@ -114,7 +114,7 @@ type Planner struct {
 	// short is since when some cap has been too low for the jobs that run or are reserved for, or 0. crowded is the same for those that run.
 	short, crowded site.Time
 
-	// landings are of the gangs that this planner has reserved for.
+	// landings are of the gangs that have a reservation.
 	landings map[string]landing
 
 	// These are of the last plan.
@@ -140,7 +140,7 @@ func (p *Planner) Full(name string) bool {
 // Ask takes a scheduler's request, which the planner keeps.
 func (p *Planner) Ask(now site.Time, request Request) {
 	if p.schedulers == nil {
-		p.schedulers, p.landings = map[string]*scheduler{}, map[string]landing{}
+		p.schedulers = map[string]*scheduler{}
 	}
 	next := &scheduler{Request: request, heard: now, since: map[string]site.Time{}, leaving: map[string]bool{}}
 	last := p.schedulers[request.Scheduler]

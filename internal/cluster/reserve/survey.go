@@ -112,7 +112,7 @@ func (s *survey) newCell(pool Pool, caps []state.Cap, rack bool) *cell {
 	}
 	s.cells = append(s.cells, c)
 	if rack {
-		s.racks = append(s.racks, region{pool, []*cell{c}, true})
+		s.racks = append(s.racks, c.region())
 	}
 	i := slices.IndexFunc(s.pools, func(in region) bool { return in.Pool == pool })
 	if i < 0 {

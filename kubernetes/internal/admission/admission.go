@@ -64,7 +64,7 @@ type Controller struct {
 	// had holds each workload as it was when it last had quota. Kueue may have
 	// admitted it in part, and forgets that on eviction. It would admit as much again.
 	had map[types.UID]entry
-	// anywhere counts the accelerators of each gang's first pods that have yet to come, if it has watts wherever they land.
+	// anywhere counts the accelerators of each gang's first pods that have yet to come, if it has watts wherever they land in its pool.
 	anywhere map[string]int
 	// sent holds the [sentAnnotation] of each pod that has been let through, for as long as the cache shows it at the gate.
 	sent     map[types.UID]string
@@ -328,9 +328,12 @@ func (c *Controller) updates(w entry) (updates []podSetUpdate) {
 			if w.topology(set) != nil {
 				continue
 			}
-			selectors[set] = selector
+			gated := c.divisible(w) && !c.pools.allShadow
+			if !gated || !c.pools.numbered { // a selector would also bind the pods that replace these, after its reason had ended
+				selectors[set] = selector
+			}
 			_, copied := w.spec(set).Template.Labels[PlacedLabel]
-			if !copied && (!enough || c.divisible(w) && !c.pools.allShadow) {
+			if !copied && (!enough || gated) {
 				marks[set] = labels.Set{PlacedLabel: "true"}
 			}
 		}

@@ -209,3 +209,19 @@ func TestAPodIsClaimedBesideTheOneThatItReplaces(t *testing.T) {
 		t.Errorf("the claim is %v", claim)
 	}
 }
+
+func TestOnlyTheFirstPodsAreKeptToTheFeederThatHadTheWatts(t *testing.T) {
+	r := newRig(t)
+	r.racks()
+	r.Gate.called.Store(true)
+	r.workload("a", 0, 8, pending, "", `"priority"`, asks(8))
+	r.wantPassed(8, "a")
+	if all := strings.Join(r.patches, ""); strings.Contains(all, "nodeSelector") {
+		t.Errorf("all its pods are bound: %s", all)
+	}
+	const pod = `{"kind": "Pod", "metadata": {"name": "first", "uid": "first", "annotations": {%q: "a"}},
+		"spec": {"schedulingGates": [{"name": "splay/power"}], "containers": [{"resources": {"limits": {"nvidia.com/gpu": "8"}}}]}}`
+	r.add(r.pods, fmt.Sprintf(pod, gang.Checks.ID))
+	r.wantPassed(8)
+	r.wantPatch("first", `"/spec/nodeSelector","value":{"splay/feeder":"3"}`)
+}

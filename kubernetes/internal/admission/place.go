@@ -23,7 +23,8 @@ import (
 // One selector cannot divide a workload among feeders or racks, and it cannot follow what is spent later. So pods are made
 // with a scheduling gate, even where all nodes are beneath the same caps for now.
 // Each is let through with an affinity for nodes that have its
-// watts, and Kubernetes chooses among those. One that has watts wherever it lands gets no affinity.
+// watts, and Kubernetes chooses among those. One that has watts wherever it lands gets no affinity,
+// and the first pods of a workload that has them throughout one pool or rack get its selector.
 
 // Pods are listed only if they have [PlacedLabel].
 var Pods = corev1.SchemeGroupVersion.WithResource("pods")
@@ -101,7 +102,7 @@ func (c *Controller) readPods(all *sorted) (free []*corev1.Pod, _ error) {
 		case pod.DeletionTimestamp != nil:
 		case !all.checked[name] || c.pools.allShadow || accelerators(pod, c.Resource) == 0: // as when a running Job is copied
 			free = append(free, pod)
-		case anywhere[name] > 0 && !c.answer.GetReservations()[name].GetPlaced():
+		case anywhere[name] > 0 && !c.pools.needsPlaces(c.answer.GetReservations()[name]):
 			anywhere[name] -= accelerators(pod, c.Resource)
 			free = append(free, pod)
 		default:
@@ -241,6 +242,9 @@ func (p *placing) shareOut(room map[caps]int) map[caps]int {
 // open takes the gate from a pod, and keeps it to some nodes unless they are none.
 func (c *Controller) open(ctx context.Context, pod *corev1.Pod, nodes []member) error {
 	to, changes := "", []change{{Op: "remove", Path: fmt.Sprint("/spec/schedulingGates/", gateOf(pod))}}
+	if selector := c.firstSelector(pod, nodes); selector != nil {
+		changes = append(changes, change{"add", "/spec/nodeSelector", labels.Merge(selector, pod.Spec.NodeSelector)})
+	}
 	if len(nodes) > 0 {
 		to = nodes[0].Name
 		annotations := labels.Merge(pod.Annotations, labels.Set{sentAnnotation: to})
@@ -254,6 +258,16 @@ func (c *Controller) open(ctx context.Context, pod *corev1.Pod, nodes []member) 
 		c.anywhere[gangOf(pod)] -= accelerators(pod, c.Resource)
 	}
 	return err
+}
+
+// firstSelector returns the selector of the pool or rack that has a gang's watts, if the pod is one of its first and is sent nowhere else.
+func (c *Controller) firstSelector(pod *corev1.Pod, nodes []member) labels.Set {
+	selector, _ := c.pools.selector(c.answer.GetReservations()[gangOf(pod)], reach{racks: len(nodes) > 0})
+	elsewhere := slices.ContainsFunc(nodes, func(n member) bool { return !has(n.Node, selector) })
+	if c.anywhere[gangOf(pod)] <= 0 || accelerators(pod, c.Resource) == 0 || elsewhere {
+		return nil
+	}
+	return selector
 }
 
 // narrowed returns an affinity that also requires one of some nodes. Kubernetes lets a pod that has a gate be given

@@ -67,6 +67,8 @@ type pools struct {
 	selectors map[pool]labels.Set
 	// allShadow says that splay governs no other scheduler's node.
 	allShadow bool
+	// numbered says that the controllers give the nodes' ids. Those of 18f9e967 do not, and cannot place pods.
+	numbered bool
 	// usable is as in [pb.ReserveRequest].
 	usable map[uint32]uint32
 	// reaches remembers the answers of [pools.reach], by workload, version and gang.
@@ -112,6 +114,7 @@ func (c *Controller) readPools(ctx context.Context, now time.Time) error {
 	rooms := map[string]*pb.NodeRoom{}
 	for _, node := range room.GetNodes() {
 		rooms[node.GetName()] = node
+		p.numbered = node.GetId() != 0
 	}
 	p.allShadow = len(rooms) > 0 && !slices.ContainsFunc(room.GetNodes(), func(n *pb.NodeRoom) bool { return !n.GetShadow() })
 	for _, node := range nodes {
@@ -157,6 +160,12 @@ func (p *pools) selector(held *pb.Reservation, from reach) (_ labels.Set, enough
 		selector = labels.Merge(selector, labels.Set{rackLabel: held.GetRack()})
 	}
 	return selector, true
+}
+
+// needsPlaces reports whether a gang's first pods need more than the selector of a pool, if that.
+func (p *pools) needsPlaces(held *pb.Reservation) bool {
+	selector, _ := p.selector(held, reach{})
+	return held.GetPlaced() || selector == nil && held.GetPool() != nil
 }
 
 // reach returns where a part of a workload may land.
@@ -214,7 +223,7 @@ func (p *pools) placed(w *workload, part *part, resource corev1.ResourceName) ma
 		each := cmp.Or(w.spec(set).each(resource), part.perPod)
 		for _, node := range slices.Concat(slices.Collect(maps.Values(p.nodes))...) {
 			domain := t.domainOf(node.Node)
-			if seen[domain] || node.room.GetId() == 0 { // controllers of 18f9e967 give no ids
+			if seen[domain] || !p.numbered {
 				return nil
 			}
 			if pods[domain] > 0 {
