@@ -121,7 +121,9 @@ func (s *kubeSite) startKubernetes() {
 func (s *kubeSite) startKueue() {
 	config := filepath.Join(os.Getenv("KUEUE_SOURCE"), "config/components")
 	s.tool("kubectl apply --server-side --filename " + config + "/crd/bases")
-	s.tool("kubectl wait --for condition=established crd --all")
+	s.eventually("Kueue's resources are established", func() bool { // kubectl fails at once for one that has no conditions yet
+		return s.program(s.Context(), "kubectl wait --for condition=established crd --all").Run() == nil
+	})
 	for _, kind := range []string{"crt", "key"} {
 		check(os.Symlink("apiserver."+kind, filepath.Join(s.dir, "certs/tls."+kind)))
 	}
