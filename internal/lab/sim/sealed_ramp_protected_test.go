@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -36,6 +37,26 @@ func TestProtectedJobsComeAndGoInARampWithinASealedSitesBudget(t *testing.T) {
 			}
 			if boosted := w.Controller(w.Leader()).State().Book().Feeders[0].Protection.Now; boosted > 0 != c.stays {
 				t.Errorf("after the ramp the allocations cover %v for protected jobs", boosted)
+			}
+		})
+	}
+}
+
+func TestAJobThatFollowsAProtectedOneInARampKeepsAGridsLimit(t *testing.T) {
+	for _, next := range []int{76, 80} {
+		t.Run(fmt.Sprint(next), func(t *testing.T) {
+			t.Parallel()
+			w := begin(t, 50, `{"duration_s": 130, "settle_s": 30, "site": {"cap_w": 60000, "nodes": 4, "accelerators_per_node": 8, "swing_w": 1e6, "grid": [{"window_s": 5, "swing_w": 6000}]},
+				"jobs": [{"name": "serving", "protected": true, "count": 1, "accelerators": 8, "work_s": 74}, {"name": "other", "count": 3, "accelerators": 8},
+					{"name": "next", "count": 1, "accelerators": 8, "submit_s": %d}]}`, next)
+			w.Propose(state.Command{Curtail: &state.Curtail{Ramp: 33 * time.Second, Intervals: []state.Interval{{Watts: 40_000, In: time.Minute, For: time.Hour}}}}, func(state.Result) {})
+			run := recordOf(t, w)
+			most := 0.0
+			for from := 50 * time.Second; from < 125*time.Second; from += time.Second / 2 {
+				most = max(most, run.Swing(from, from+5*time.Second))
+			}
+			if most > 6000 {
+				t.Errorf("the draw moved by %.0f W", most)
 			}
 		})
 	}

@@ -330,10 +330,7 @@ func (p *planner) spend(k *Keeper, width, toRise site.Watts) {
 	if p.yields { // the job that waits takes up what the others let fall
 		kept = 0
 	}
-	// The ballast that a job has left would take all of the room, and a ramp lowers the others' least draws with no order.
-	if slices.ContainsFunc(p.items, func(it item) bool { return !it.open && it.held() > 0 }) {
-		down = min(down, k.ledger.roomBeside(k.terms.Slope))
-	}
+	down = min(down, k.ledger.roomBeside(k.terms.Slope)) // a ramp lowers the least draws with no order
 	down = max(min(down-kept, k.narrowest()-k.ledger.sums.Width()-up), 0)
 	p.downTo = fullLevel - highest(0, fullLevel, func(l level) bool {
 		p.downTo = fullLevel - l
