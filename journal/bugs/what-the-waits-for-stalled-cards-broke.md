@@ -1,6 +1,6 @@
 # What the waits for stalled cards and for room broke
 
-**Found by** an independent tester (a model), on real processes with mock cards. All four came from the fixes to [cuts](cut-in-force-beside-stalled-cards-in-four-ways.md) and to [enrolments after a restore](a-newcomer-got-the-watts-of-a-forgotten-machine.md).
+**Found by** an independent tester (a model), on real processes with mock cards. All came from the fixes to [cuts](cut-in-force-beside-stalled-cards-in-four-ways.md) and to [enrolments after a restore](a-newcomer-got-the-watts-of-a-forgotten-machine.md).
 
 | how it showed | cause | fix | test |
 |---|---|---|---|
@@ -8,6 +8,7 @@
 | On a sealed site, a steady job that had once drawn more held back every cut and new node. So did one at 250 W over a floor of 229 W on any site. | Neither was probed, and only a probe could show it to obey. | A draw of 1.07 times the floor is now probed. A sealed site takes a steady job to be working again. | `TestASealedSitesCutWaitsForAStallOverTheFloor` fails if the cut waits. |
 | A forgotten machine that waited for `splay cap confirm` kept limits of 699 W, and counted at its floor. | Its agent lowered nothing until it was answered. | An agent with no credential first floors the cards, if their limits are splay's. | `TestAnAgentWithNoCredentialFloorsItsStandInCardsBeforeItIsAnswered` |
 | A cut during a curtailment counted a silent node at 10.6 kW, though its peak was 8.4 kW. | Its allocation and its unseen cards were added. | The note leaves the allocation out. | `TestACutDuringACurtailmentCountsASilentNodeAtNoMoreThanItsPeak` |
+| Beside steady protected jobs a cut was either never confirmed, or confirmed with no card seen. | They were not probed, and counted as seen if a reading came before their limits had left the peak. | They are exempt only while at the peak, and are probed otherwise. | `TestACutBesideASteadyDrawIsConfirmedOnceTheCardsHaveBeenTested` |
 
 **What is left.** The sealed site's false answer is back, with a row in the known issues. It needs deaf cards, and the endless wait needed no fault. A probe there would have to be planned by the corridor, since a least draw may be over the probe's limit. That was not built, for lack of time.
 

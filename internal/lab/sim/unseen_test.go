@@ -194,10 +194,10 @@ func TestACutThatTheGrantsFitAlreadyWaitsForStalledJobs(t *testing.T) {
 
 // cutBesideAHighStall cuts the cap while the jobs stall over their floors, and under their new limits. It reports
 // whether that is confirmed before they resume, and whether a limit had held their draw down by then.
-func cutBesideAHighStall(t *testing.T, seal string) (confirmed, tested bool) {
+func cutBesideAHighStall(t *testing.T, seal string, protected bool) (confirmed, tested bool) {
 	const cut, stalled = 36_000, 800
-	w := begin(t, 23, `{"duration_s": 60, "site": {"cap_w": 50000, "swing_w": 1000000, "swing_seal": %q, "nodes": 8, "accelerators_per_node": 4},
-		"jobs": [{"name": "a", "count": 32, "accelerators": 1, "exchange_w": %d}], "events": [%s]}`, seal, stalled, stallAt15)
+	w := begin(t, 23, `{"duration_s": 60, "site": {"cap_w": 70000, "swing_w": 1000000, "swing_seal": %q, "nodes": 8, "accelerators_per_node": 4},
+		"jobs": [{"name": "a", "count": 32, "accelerators": 1, "exchange_w": %d, "protected": %t}], "events": [%s]}`, seal, stalled, protected, stallAt15)
 	w.Propose(state.Command{SetCap: &state.SetCap{Watts: cut}}, func(state.Result) {})
 	for ; w.Now() < 34*time.Second; w.RunUntil(w.Now() + 20*time.Millisecond) {
 		watts, _ := w.Plant.Node(0).Draw()
@@ -211,14 +211,16 @@ func cutBesideAHighStall(t *testing.T, seal string) (confirmed, tested bool) {
 
 func TestACutBesideASteadyDrawIsConfirmedOnceTheCardsHaveBeenTested(t *testing.T) {
 	t.Parallel()
-	if confirmed, tested := cutBesideAHighStall(t, "off"); !confirmed || !tested {
-		t.Errorf("that it is confirmed is %t, and that a limit was tested is %t", confirmed, tested)
+	for _, protected := range []bool{false, true} {
+		if confirmed, tested := cutBesideAHighStall(t, "off", protected); !confirmed || !tested {
+			t.Errorf("with protection %t, that it is confirmed is %t, and that a limit was tested is %t", protected, confirmed, tested)
+		}
 	}
 }
 
 func TestASealedSitesCutWaitsForAStallOverTheFloor(t *testing.T) {
 	t.Parallel()
-	confirmed, tested := cutBesideAHighStall(t, "on")
+	confirmed, tested := cutBesideAHighStall(t, "on", false)
 	if !confirmed {
 		t.Fatal("a steady job holds the cut back")
 	}

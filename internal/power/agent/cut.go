@@ -168,7 +168,7 @@ func (a *Agent) wantProbed(now mono.Time) {
 		t := &a.tasks[i]
 		for slot := range (t.Slots & w.unseen).All {
 			card := &w.cards[slot]
-			if card.job != t.Job || card.steady == 0 || t.Protected {
+			if card.job != t.Job || card.steady == 0 {
 				continue
 			}
 			if card.probeEnds == 0 || now.Sub(card.probeEnds) >= probesApart {
@@ -203,8 +203,7 @@ func (a *Agent) unseen() site.Watts {
 			continue
 		}
 		top := a.sensors.cards.Highest(t.Slots)
-		// A corridor leaves no room for a probe, and a protected job at its peak needs no limit.
-		unprobed := a.sealed() || t.Protected && t.limit == a.hw.Peak
+		unlimited := t.Protected && t.limit == a.hw.Peak // For as long as that lasts, it has no limit to obey and is not to be probed.
 		for slot := range (t.Slots &^ (a.status.Bad | a.sensors.bad&^a.sensors.disobedient)).All {
 			card, limit := &w.cards[slot], max(a.order.Limits[slot], a.hw.Floor)
 			if card.job != t.Job {
@@ -217,9 +216,12 @@ func (a *Agent) unseen() site.Watts {
 			card.top = top
 			obeys := a.sensors.disobedient&(1<<slot) == 0
 			tested := obeys && card.take(t.read, t.watts, a.hw.Floor, limit)
-			trusted := obeys && unprobed && card.steady != 0 && t.watts >= nearPart*card.steady
+			trusted := obeys && a.sealed() && card.steady != 0 && t.watts >= nearPart*card.steady // A corridor leaves no room for a probe.
 			if (tested || trusted) && a.sensors.cards.Over(slot, limit) == 0 {
 				card.obeyed, card.least, card.probeEnds = t.read, t.watts, 0
+			}
+			if unlimited && card.steady != 0 {
+				continue
 			}
 			if card.obeyed < w.cut && t.most >= nearPart*float64(a.hw.Floor) && t.read.Sub(card.read) < recordedWithin {
 				w.unseen |= 1 << slot
