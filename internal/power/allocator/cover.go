@@ -59,9 +59,6 @@ type lending struct {
 	slowed   bool
 	exempt   exemption
 	handover handover
-	// way is under its own cap. givesWay is the part of their peaks that its ordinary jobs must do without, under that or the site's.
-	way      givingWay
-	givesWay lease.Part
 }
 
 // counted returns the node's weight if the feeder's Basis has it, and otherwise 0.
@@ -142,7 +139,6 @@ func (h *Host) cover(now mono.Time) {
 	h.judgeExemptions()
 	recalling := h.recalling()
 	pressure, lendable, toSlow := h.pressure(), h.besideSilent(), h.gate.slowed
-	h.judgeGivingWay(now, pressure)
 	for _, f := range h.feeders {
 		slowed := f.ledger.Primary() && toSlow > 0
 		if slowed {

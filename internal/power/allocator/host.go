@@ -72,7 +72,6 @@ type Host struct {
 	demand    level.Demand
 	reply     wire.Reply
 	message   Message
-	way       givingWay // under the site's cap
 }
 
 // leveller is [level.Feeder]. The cap must hold whatever it proposes, so the

@@ -268,7 +268,6 @@ func (h *Host) give(now mono.Time, n *node, ask *lease.Ask, demand *level.Demand
 	if n.feeder.slowed && n.feeder.loans.Resting {
 		reply.Offer = level.Offer{} // The leveller hears of too few nodes to judge.
 	}
-	n.giveWay(&reply.Offer)
 	watts = h.giveSealed(now, n, &books, reply, watts)
 	if reply.Lease.For > 0 && affordsIdleBallast(&reply.Offer) && n.Hardware.Burns() {
 		n.giveFloor(0)

@@ -15,9 +15,9 @@ import (
 // a node counts at its peak until it is heard again, or is known to be off. Nothing is remembered for that,
 // since the silent nodes' peaks are the feeder's Basis less the weights of the nodes that are heard.
 //
-// Those peaks come out of the loans before what the others need for an equal share. If a feeder's own loans do not
+// Those peaks come out of the loans, and never out of what the others need for an equal share. If a feeder's own loans do not
 // cover them, it rests: no node lends or borrows, and each has its whole allocation. The other feeders then withhold
-// what is still uncovered. For whatever they cannot, see giveway.go.
+// what is still uncovered, and whatever they cannot is [Counters.Exposed].
 //
 // Where an equal share is under the least level, jobs are admitted on the idle accelerators' loans. Their feeder does not rest while
 // that leaves them more, and those loans are the last to be withheld. But the cap comes before the least level, so the peaks take, in order:
@@ -67,9 +67,6 @@ type Loans struct {
 	// Awaited was Uncovered, and its nodes have yet to hand it back. Recalling says that they hold some of what it withholds. See handover.go.
 	Awaited   site.Watts `wire:"560"`
 	Recalling bool       `wire:"561"`
-	// Busy is the weight of the ordinary jobs on the nodes that it hears, and Protected that of the others.
-	Busy      site.Watts `wire:"870"`
-	Protected site.Watts `wire:"871"`
 }
 
 // roll sums up a feeder's nodes, as one Host hears them.
@@ -247,7 +244,7 @@ func (f *feeder) judgeLoans(now mono.Time, r *roll) {
 	if change := r.silent - was.Silent; max(change, -change) > page.Basis/remeasure || was.Resting {
 		f.serving = 0
 	}
-	f.loans = Loans{Silent: r.silent, Unused: r.unused, Busy: r.busy, Protected: r.protected}
+	f.loans = Loans{Silent: r.silent, Unused: r.unused}
 	if page.Basis == 0 {
 		return
 	}
@@ -373,26 +370,17 @@ func (f *feeder) beyondSpare(p pressure) site.Watts {
 	return site.Watts(math.Ceil(max(p.slack, own.slack)*float64(f.loans.Slack) + max(p.needed, own.needed)*float64(f.loans.Needed)))
 }
 
-// exposedOnSite returns what no loans cover under the site's cap.
-func (h *Host) exposedOnSite(p pressure) site.Watts {
-	uncovered, spare := h.shortfall()
-	for _, f := range h.feeders {
-		uncovered -= f.beyondSpare(p)
-	}
-	return uncovered - spare
-}
-
-// exposedOnOwn is the same under the feeder's own.
-func (f *feeder) exposedOnOwn(p pressure) site.Watts { return max(f.underOwnCap()-f.beyondSpare(p), 0) }
-
 // exposed returns [Counters.Exposed].
 func (h *Host) exposed() site.Watts {
 	var underOwnCaps site.Watts
+	uncovered, spare := h.shortfall()
 	pressure := h.pressure()
 	for _, f := range h.feeders {
-		underOwnCaps += f.way.leaves(f.exposedOnOwn(pressure))
+		more := f.beyondSpare(pressure)
+		uncovered -= more
+		underOwnCaps += max(f.underOwnCap()-more, 0)
 	}
-	return max(h.way.leaves(h.exposedOnSite(pressure)), underOwnCaps)
+	return max(uncovered-spare, underOwnCaps)
 }
 
 // withhold keeps the nodes that are heard from holding more than the share leaves beside the silent ones' peaks.
