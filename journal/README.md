@@ -10,6 +10,7 @@ Each entry records one design decision: the problem, every option that was tried
 |---|---|
 | [Allocations that are lent under a pledge](allocations.md) | Yes. |
 | [Watts return only on proof](silent-nodes.md) | Yes. |
+| [Giving way to silent nodes' peaks](giving-way-to-silent-peaks.md) | It was built, and is not in the product. |
 | [Resting feeders](resting-feeders.md) | Yes. |
 | [Power returns from an outage by the budget](returning-power.md) | Yes. |
 | [Idle nodes lend their floors](idle-floors.md) | Yes. |
