@@ -12,4 +12,4 @@ d922e21d kept the same doubt in each controller's memory, and looked only when a
 
 **Still open.** Such controllers still elect a leader, answer reads and take other changes, since an operator must be able to set a cap before the nodes are powered. They take jobs too if their images are under 90 s old, or if most nodes never heard of the later membership.
 
-**Tests.** `TestControllersThatWakeAmongSilentNodesTakeNoJob`, which went when [a stricter rule](former-members-ran-as-a-second-cluster.md) replaced this one.
+**Tests.** `TestControllersThatWakeAmongSilentNodesTakeNoJob`. `TestFormerMembersThatNobodyReachesAreNoCluster` shows what is open.

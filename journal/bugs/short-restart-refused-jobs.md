@@ -8,4 +8,4 @@
 
 **The cost.** An idle site writes two small entries a minute.
 
-**The test.** `TestOnlyALongOutageRefusesAJobAndNeverARepeat`, which went when [a stricter rule](former-members-ran-as-a-second-cluster.md) replaced this one.
+**The test.** `TestOnlyALongOutageRefusesAJobAndNeverARepeat`.

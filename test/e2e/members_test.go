@@ -273,7 +273,11 @@ listen: "127.0.0.1:%d", hook: "@%s", same_user: true, simulate: true}`, controll
 // Controllers 4 and 5 replace 1 and 2. Then 1, 2 and 3 come back from images that are older than that.
 func TestANodeStopsFormerMembersThatComeBackFromImages(t *testing.T) {
 	f := newFive(t, 3)
-	agent := f.node()
+	f.write("enrol.token", regexp.MustCompile(`splay1\.\S+`).FindString(f.run("token create nodes --role enrol")))
+	f.write("n.yaml", fmt.Sprintf(`{controllers: ["%s"], ca_file: splay/ca.pem, token_file: enrol.token, name: n, data_dir: n,
+listen: "127.0.0.1:%d", hook: "@%s", same_user: true, simulate: true}`, f.addresses[2], freePort(t), filepath.Base(filepath.Dir(f.dir))))
+	agent := f.start("agent --config n.yaml")
+	f.shows("nodes", "ready")
 	f.kill(1, 2, 3)
 	for _, dir := range []string{"c1", "c2", "c3"} {
 		f.copyDir(dir+".image", dir)
@@ -293,8 +297,7 @@ func TestANodeStopsFormerMembersThatComeBackFromImages(t *testing.T) {
 		f.copyDir(dir, dir+".image")
 	}
 	f.boot(1, 2, 3)
-	f.shows("status --strict --timeout 2s", "may be former ones")
-	f.refuses("cap set 40kW --timeout 2s", "may be former ones")
+	f.shows("status --strict", "50 kW")
 	f.start("agent --config n.yaml")
 	for id := 1; id <= 3; id++ {
 		f.eventually("each says that it has stopped", func() bool { return strings.Contains(f.running[id].output(), "later membership") })
@@ -309,31 +312,4 @@ func TestANodeStopsFormerMembersThatComeBackFromImages(t *testing.T) {
 	f.boot(3, 4, 5)
 	f.shows("jobs --strict", "acknowledged")
 	f.shows("nodes", "ready")
-}
-
-// node starts a node that knows only the third controller's address.
-func (f *five) node() *daemon {
-	f.write("enrol.token", regexp.MustCompile(`splay1\.\S+`).FindString(f.run("token create nodes --role enrol")))
-	f.write("n.yaml", fmt.Sprintf(`{controllers: ["%s"], ca_file: splay/ca.pem, token_file: enrol.token, name: n, data_dir: n,
-listen: "127.0.0.1:%d", hook: "@%s", same_user: true, simulate: true}`, f.addresses[2], freePort(f.T), filepath.Base(filepath.Dir(f.dir))))
-	agent := f.start("agent --config n.yaml")
-	f.shows("nodes", "ready")
-	return agent
-}
-
-func TestARemovalAndAColdStartWaitForSilentNodesOrAnOperator(t *testing.T) {
-	t.Parallel()
-	f := newFive(t, 3)
-	f.node().stop()
-	f.kill(1, 2, 3)
-	f.boot(1, 2, 3)
-	f.eventually("all wait", func() bool {
-		output, _ := f.try("controllers")
-		return strings.Count(output, "  has heard under half of the nodes") == 3
-	})
-	f.shows("controllers trust-disk", "go on without waiting for the nodes")
-	f.run("cap set 40kW")
-	f.shows("controllers remove 3 --timeout 3s", "only 0 of the 1 nodes have stored")
-	f.start("agent --config n.yaml")
-	f.shows("controllers remove 3", "controller 3 is removed")
 }

@@ -158,9 +158,6 @@ func (s *session) trustWaitingDisks(ctx context.Context) error {
 			return fmt.Errorf("controller %d: %w", id, err)
 		}
 	}
-	if len(silent) == 0 {
-		return s.report(&pb.TrustDiskResponse{}, "controllers %v go on without waiting for the nodes", waiting)
-	}
 	return s.report(&pb.TrustDiskResponse{}, "controllers %v go on without %v; start or replace those", waiting, silent)
 }
 

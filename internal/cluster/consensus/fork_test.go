@@ -9,6 +9,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/consensus"
 	"splay/internal/daemon/store"
+	"splay/test/openbug"
 )
 
 // replaced returns a cluster in which 4 and 5 have replaced 1 and 2, and the disks of 1 to 3 from before.
@@ -137,10 +138,6 @@ func revived(t *testing.T) (c *cluster, old []*host) {
 	t.Helper()
 	c, _ = addressed(t, 3)
 	old = slices.Clone(c.hosts)
-	for _, h := range old {
-		h.node.Attest()
-	}
-	c.run(time.Second)
 	var images []store.Memory
 	for _, h := range old {
 		images = append(images, h.disk.Clone())
@@ -179,18 +176,9 @@ func TestTheLeaderStopsFormerMembersThatItCanReach(t *testing.T) {
 	mustCommit(t, c.hosts[3], time.Second)
 }
 
-// They cannot help electing a leader, as after a power cut. Its driver does nothing while it is unwitnessed.
 func TestFormerMembersThatNobodyReachesAreNoCluster(t *testing.T) {
-	c, old := revived(t)
-	c.run(time.Minute)
-	for _, h := range old {
-		if !h.node.Unwitnessed() {
-			t.Errorf("controller %d takes its cluster for the true one", h.id)
-		}
-	}
-	if c.hosts[3].node.Unwitnessed() {
-		t.Error("the true cluster waits")
-	}
+	_, old := revived(t)
+	openbug.Expect(t, "former members that return from images run as a second cluster", leads(old), "they have a leader")
 }
 
 func TestAControllerSaysWhenTheOthersHaveLostWhatItHolds(t *testing.T) {

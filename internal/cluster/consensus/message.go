@@ -53,9 +53,6 @@ type envelope struct {
 	Wants uint64 `cbor:"14,keyasint,omitempty"`
 	// Diverged is as in [Status.Diverged].
 	Diverged bool `cbor:"17,keyasint,omitempty"`
-	// Cold says that the sender is not [coldStart.warm], and Unwitnessed is as in [Node.Unwitnessed].
-	Cold        bool `cbor:"19,keyasint,omitempty"`
-	Unwitnessed bool `cbor:"20,keyasint,omitempty"`
 	// Tidings go with a question, or alone: see [Node.takeTidings].
 	Tidings *Membership `cbor:"13,keyasint,omitempty"`
 }

@@ -43,7 +43,6 @@ type Node struct {
 
 	rejoin
 	election
-	coldStart
 	writer    writer
 	outbox    outbox
 	snapshots snapshots
@@ -117,9 +116,6 @@ func (n *Node) Tick(now mono.Time) {
 		}
 		n.commitReseat()
 		n.advanceStanding()
-		if !n.Unwitnessed() {
-			n.Attest()
-		}
 		n.announce()
 		n.serveReads()
 		n.capture()

@@ -37,7 +37,6 @@ type peer struct {
 	heard   mono.Time
 	settled uint64
 	fit     bool
-	cold    bool
 	version uint8
 
 	question *question       // not answered yet
@@ -98,7 +97,6 @@ func (n *Node) CommonVersion() uint8 {
 func (n *Node) send(p *peer, e envelope, m *raftpb.Message) {
 	e.Cluster, e.Boot, e.Pass, e.Issue = n.ballot.Cluster, n.config.Boot, p.pass, p.issued
 	e.Settled, e.Fit, e.Version, e.Wants = n.settled, n.fit(), n.config.Version, n.wants()
-	e.Cold, e.Unwitnessed = !n.warm, n.Unwitnessed()
 	if e.Carried, e.Diverged = n.carriedIn(), n.diverged; e.Answer != nil {
 		e.CarriedTo = n.carriedTo()
 	}
@@ -150,7 +148,7 @@ func (n *Node) Receive(now mono.Time, m *Message) {
 		}
 		return
 	}
-	p.heard, p.settled, p.fit, p.version, p.cold = now, e.Settled, e.Fit, e.Version, e.Cold
+	p.heard, p.settled, p.fit, p.version = now, e.Settled, e.Fit, e.Version
 	if e.Wants != 0 && n.leading() {
 		n.feed(p, e.Wants)
 	}

@@ -83,7 +83,6 @@ func (n *Node) step(m *raftpb.Message, e *envelope) {
 	case raftpb.MsgHeartbeat, raftpb.MsgApp, raftpb.MsgSnap:
 		if current && !n.leading() {
 			n.election.due = n.now.Add(leaderSilence)
-			n.takeVerdict(e.Unwitnessed)
 		}
 		if current && m.GetType() == raftpb.MsgHeartbeat && m.GetCommit() > n.log.end().Index {
 			n.distrust = true // the leader counts on entries that a trusted disk had lost

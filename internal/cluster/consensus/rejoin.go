@@ -83,10 +83,6 @@ type rejoin struct {
 // that it stops waiting for the silent ones. If that is untrue, acknowledged
 // commands may be lost.
 func (n *Node) TrustDisk() error {
-	if n.standing == Current && n.lead != 0 && n.Unwitnessed() {
-		n.warm, n.urgent = true, true
-		return nil
-	}
 	if err := n.trustable(); err != nil {
 		return err
 	}
@@ -269,7 +265,7 @@ func (n *Node) advanceStanding() {
 		} else if end.before(n.mark) {
 			n.mark = end // the entries at the old mark were never committed, and are gone
 		}
-		n.warm, n.trusted = n.warm || n.trusted, false
+		n.trusted = false
 		n.newRound()
 	}
 	if n.standing == Behind && !n.log.end().before(n.mark) && !n.outdated() {

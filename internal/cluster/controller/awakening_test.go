@@ -1,115 +1,80 @@
 package controller
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 	"splay/internal/power/allocator"
-	"splay/internal/power/wire"
-	"splay/test/openbug"
 )
 
-// restart starts some controllers again, and waits for a leader.
-func (c *cluster) restart(members ...*member) {
-	for _, m := range members {
-		m.start()
-	}
-	c.run(2 * time.Second)
-	c.until("a leader", func() bool { return c.leader() != nil })
-}
-
 // Nodes that have gone on with other controllers do not call former ones.
-func TestControllersThatWakeAmongSilentNodesDoNothing(t *testing.T) {
+func TestControllersThatWakeAmongSilentNodesTakeNoJob(t *testing.T) {
 	for name, witness := range map[string]func(*cluster){
 		"a second node is heard": func(c *cluster) { c.leader().News(c.now, allocator.News{Alive: []site.NodeID{2}}) },
-		"the disks are trusted": func(c *cluster) {
-			for _, m := range c.members[:2] {
-				if err := m.TrustDisk(); err != nil {
-					t.Fatal(err)
-				}
-			}
+		"the others are off": func(c *cluster) {
+			c.do(state.Command{Down: &state.Down{Node: 2}})
+			c.do(state.Command{Down: &state.Down{Node: 3}})
 		},
 	} {
-		for _, restarted := range []int{2, 3} {
-			c := newCluster(t, 1, testSite(4))
-			c.silent = map[site.NodeID]bool{2: true, 3: true, 4: true}
-			c.run(time.Second) // until the first election is on record
-			latest := c.leader().State().Recording().Latest
-			c.restart(c.members[:restarted]...)
-			for _, m := range c.members {
-				_, submitted := m.try(submit("", 1))
-				_, cut := m.try(state.Command{SetCap: &state.SetCap{Watts: 40_000}})
-				view, read := m.read()
-				for _, err := range []error{submitted, cut, read} {
-					if !errors.Is(err, ErrUnwitnessed) {
-						t.Fatalf("with one node of four heard, controller %d answers %v", m.id, err)
-					}
-				}
-				if !view.Stale || view.Age < InTouch || !m.Status(c.now).NeedsTrust || m.State().Recording().Latest != latest {
-					t.Fatalf("controller %d has stored something, or seems well: %+v", m.id, m.Status(c.now))
-				}
+		c := newCluster(t, 1, testSite(3))
+		takesAJob := func() bool {
+			command := submit("", 1)
+			command.Submit.From = state.FromUser
+			result, err := c.follower().try(command)
+			if err != nil {
+				t.Fatal(err)
 			}
-			witness(c)
-			c.run(200 * time.Millisecond)
-			if _, err := c.leader().try(submit("", 1)); err != nil {
-				t.Errorf("though %s: %v", name, err)
-			}
+			return result.Refusal == nil
+		}
+		c.silent = map[site.NodeID]bool{2: true, 3: true}
+		if c.wake(0); !takesAJob() {
+			t.Fatal("a job is refused after a quick restart")
+		}
+		c.wake(time.Hour)
+		early := takesAJob()
+		if c.run(5 * time.Second); early || takesAJob() {
+			t.Fatal("a job is taken with one node of three heard")
+		}
+		witness(c)
+		if c.run(time.Second); !takesAJob() {
+			t.Errorf("a job is refused though %s", name)
 		}
 	}
 }
 
-func TestControllersThatRestartInTurnNeedNoNodes(t *testing.T) {
-	c := newCluster(t, 1, testSite(3))
-	c.silent = map[site.NodeID]bool{1: true, 2: true, 3: true}
-	for _, m := range append(c.members, c.leader()) {
-		c.restart(m)
-		c.do(submit("", 1))
+// wake restarts every controller with its clock so far ahead.
+func (c *cluster) wake(ahead time.Duration) {
+	c.clockError = ahead
+	for _, m := range c.members {
+		m.start()
 	}
+	c.until("a leader", func() bool { return c.leader() != nil })
+	c.leader().post(&state.Command{Ripen: true}, true) // like the recount that a real Host begins with, it has no origin
+	c.run(200 * time.Millisecond)
 }
 
-func TestARemovalNeedsMostNodesToHaveStoredTheMembership(t *testing.T) {
-	c := newCluster(t, 1, testSite(4))
-	m := c.leader()
-	version := m.Members().Version
-	for _, aware := range []wire.Aware{{Members: version - 1, Nodes: 4}, {Members: version, Nodes: 2}, {Members: version, Nodes: 2}} {
-		if m.Telemetry(c.now, &wire.Telemetry{Aware: aware}); !errors.Is(m.CheckNodesAware(), ErrNodesUnaware) {
-			t.Fatalf("%+v is enough", aware)
-		}
-	}
-	if m.Telemetry(c.now, &wire.Telemetry{Aware: wire.Aware{Members: version, Nodes: 3}}); m.CheckNodesAware() != nil {
-		t.Error(m.CheckNodesAware())
-	}
-}
-
-// Nodes that were off during a removal could otherwise be all the witnesses that former members need.
-func TestNodesThatAreOffCountAgainstBothQuorums(t *testing.T) {
+func TestOnlyALongOutageRefusesAJobAndNeverARepeat(t *testing.T) {
 	c := newCluster(t, 1, testSite(3))
 	c.silent = map[site.NodeID]bool{2: true, 3: true}
-	c.run(time.Second)
-	m := c.leader()
-	m.News(c.now, allocator.News{Silent: []site.NodeID{2, 3}})
-	c.do(state.Command{Down: &state.Down{Node: 2}})
-	c.do(state.Command{Down: &state.Down{Node: 3}})
-	m.Telemetry(c.now, &wire.Telemetry{Aware: wire.Aware{Members: m.Members().Version, Nodes: 1}})
-	if !errors.Is(m.CheckNodesAware(), ErrNodesUnaware) {
-		t.Error("one node of three allows a removal")
+	send := func(key string) state.Result {
+		command := submit("", 1)
+		command.Submit.From, command.Submit.Key, command.Submit.Spec.Hold = state.FromUser, key, true
+		result, err := c.follower().try(command)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return result
 	}
-	c.restart(c.members...)
-	if _, err := c.leader().try(submit("", 1)); !errors.Is(err, ErrUnwitnessed) {
-		t.Errorf("with one node of three heard, the answer is %v", err)
+	c.run(2 * state.LongestStep)
+	c.wake(0)
+	first := send("k")
+	if first.Refusal != nil {
+		t.Fatalf("after a quick restart of an idle site: %v", first.Refusal)
 	}
-}
-
-// To the controllers themselves, coming back from images is a restart.
-func TestFormerMembersThatExpectNoNodeAreNoCluster(t *testing.T) {
-	c := newCluster(t, 1, testSite(1))
-	c.silent = map[site.NodeID]bool{1: true}
-	c.run(time.Second)
-	c.do(state.Command{Down: &state.Down{Node: 1}})
-	c.restart(c.members...)
-	_, err := c.leader().try(state.Command{SetCap: &state.SetCap{Watts: 40_000}})
-	openbug.Expect(t, "former members that expect no node run as a second cluster", err == nil, "they take a change")
+	c.wake(time.Hour)
+	if again := send("k"); again.Refusal != nil || again.Job != first.Job || send("other").Refusal == nil {
+		t.Errorf("after a long outage the repeat is answered %+v, or a new job is taken", again)
+	}
 }

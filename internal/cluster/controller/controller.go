@@ -63,8 +63,6 @@ type Controller struct {
 	members    consensus.Membership
 	role       allocator.Role
 	leaderless mono.Time // since when, if role names none
-	ledSince   mono.Time // likewise, if it names one
-	witnessed  bool      // that leader is, so work goes on: see awakening.go
 	lastLead   lastLead
 	// Every controller keeps these up, so that taking the lead stalls nothing.
 	admitter *admit.Admitter
@@ -115,7 +113,6 @@ func (c *Controller) Tick(now mono.Time) {
 	if c.followRaft(); c.halted {
 		return
 	}
-	c.followWitnesses()
 	if now >= c.chores {
 		if c.chores = c.chores.Add(telemetry.Interval); c.chores <= now {
 			c.chores = now.Add(telemetry.Interval)
@@ -124,16 +121,13 @@ func (c *Controller) Tick(now mono.Time) {
 		c.tendReads()
 		c.tendReforms()
 		c.tendNotes()
-		switch {
-		case c.lead != nil && c.witnessed:
+		if c.lead != nil {
 			c.lead.tend()
-		case c.lead != nil: // the first nodes to call must be told that the site is sealed
-			c.lead.steer(c.Time(now), nil)
-		case c.witnessed:
+		} else if c.role.Leader != 0 {
 			c.led.keep(c.clock)
 		}
 	}
-	if c.lead != nil && c.witnessed {
+	if c.lead != nil {
 		c.lead.admit()
 	}
 	c.updateHost()
@@ -165,8 +159,6 @@ type Status struct {
 	Age time.Duration
 	// Deaf reports that no majority answers its pings, though one answers Raft.
 	Deaf bool
-	// Unwitnessed reports that its cluster waits for the nodes after a cold start.
-	Unwitnessed bool
 	// Pending counts the commands that await their outcome here.
 	Pending  int
 	Counters allocator.Counters
@@ -174,9 +166,7 @@ type Status struct {
 
 // Status returns the controller's view of itself.
 func (c *Controller) Status(now mono.Time) Status {
-	status := Status{fromRaft(c, (*consensus.Node).Status), c.reads.ready, c.age(now), c.host.deaf(), c.unwitnessed(), len(c.proposals.pending), c.host.counters}
-	status.NeedsTrust = status.NeedsTrust || status.Unwitnessed
-	return status
+	return Status{fromRaft(c, (*consensus.Node).Status), c.reads.ready, now.Sub(c.reads.confirmed), c.host.deaf(), len(c.proposals.pending), c.host.counters}
 }
 
 // Time returns the site time of a local instant.

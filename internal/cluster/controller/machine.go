@@ -132,12 +132,17 @@ func (m machine) Led(id site.ControllerID, term uint64) {
 		m.leaderless = m.now
 	}
 	m.role, m.host.update.Role = role, &role
-	m.lead, m.ledSince, m.witnessed = nil, m.now, false
+	m.lead = nil
 	m.abandonDuties()
 	if id == m.config.Consensus.Self {
 		m.lead = newLeader(m.Controller)
+		m.lead.recordElection()
 	}
-	m.followWitnesses()
+	m.resendProposals()
+	if m.lead != nil {
+		m.lead.upgrade()
+		m.lead.followClock()
+	}
 }
 
 func (c *Controller) setPolicy() {

@@ -41,8 +41,6 @@ func (s *Status) hindrance() string {
 	case s.MostlyEmpty:
 		return "waits because most controllers' disks are empty, and the rest may be out of date: " +
 			"check that these are the present members, and then restore a backup or see `splay controllers trust-disk --help`"
-	case s.Unwitnessed:
-		return unwitnessed
 	case s.NeedsTrust:
 		return fmt.Sprintf("has restarted, and waits to hear from a leader or from controllers %v: start them, or if they stay down run `splay controllers trust-disk`", s.Awaited)
 	case s.Standing == consensus.Asking && s.Last == 0:

@@ -64,7 +64,7 @@ func (c *Controller) Propose(now mono.Time, command *state.Command, done func(st
 	case refusal != nil:
 		done(state.Result{Refusal: refusal}, nil)
 	case c.stranded():
-		done(state.Result{}, c.unavailable())
+		done(state.Result{}, ErrUnavailable)
 	case len(c.proposals.pending) >= MaxPending:
 		done(state.Result{}, ErrBusy)
 	default:
@@ -87,23 +87,13 @@ func (c *Controller) paced(cancel state.Cancel) state.Cancel {
 }
 
 func (c *Controller) stranded() bool {
-	if c.role.Leader == 0 {
-		return c.now.Sub(c.leaderless) >= electionWait
-	}
-	return !c.witnessed && c.now.Sub(c.ledSince) >= electionWait && c.unwitnessed()
-}
-
-// unavailable returns the error of a request that found no working leader.
-func (c *Controller) unavailable() error {
-	if c.unwitnessed() {
-		return ErrUnwitnessed
-	}
-	return ErrUnavailable
+	return c.role.Leader == 0 && c.now.Sub(c.leaderless) >= electionWait
 }
 
 func (c *Controller) enqueue(p *proposal) {
 	p.command.BeginMetering = len(p.command.Starts) > 0 || p.command.Adopt != nil
 	p.command.Roomy = p.command.Submit != nil || p.command.Enrol != nil
+	p.command.Awakens = c.state.SleptUntil(c.config.Clock)
 	command, err := c.readable(&p.command)
 	if err != nil {
 		p.done(state.Result{}, err)
@@ -136,6 +126,7 @@ func (c *Controller) offer(p *proposal) {
 // post proposes a command that is harmless late and whose loss mends itself.
 // One that the cluster's version rules out is dropped.
 func (c *Controller) post(command *state.Command, duty bool) {
+	command.Awakens = c.state.SleptUntil(c.config.Clock)
 	if command, err := c.readable(command); err == nil {
 		command.At = c.Time(c.now)
 		_ = c.send(command.Encode(), duty)
@@ -195,10 +186,10 @@ func (c *Controller) giveUp(hopeless func(*proposal) bool) {
 		switch {
 		case p.offered:
 			p.done(state.Result{}, ErrUnknown)
-		case c.witnessed:
+		case c.role.Leader != 0:
 			p.done(state.Result{}, ErrBusy)
 		default:
-			p.done(state.Result{}, c.unavailable())
+			p.done(state.Result{}, ErrUnavailable)
 		}
 	}
 }

@@ -32,13 +32,7 @@ func (c *Controller) followRaft() {
 // send gives Raft a command. A duty is the leader's own: it reaches the log only
 // in this term, since a later leader plans from a state that does not foresee it.
 func (c *Controller) send(data []byte, duty bool) error {
-	if !c.witnessed {
-		return consensus.ErrNoLeader
-	}
 	return fromRaft(c, func(n *consensus.Node) error {
-		if n.Unwitnessed() { // there has been an election since
-			return consensus.ErrNoLeader
-		}
 		if duty {
 			return n.ProposeAsLeader(c.role.Term, data)
 		}

@@ -2,7 +2,6 @@ package controller
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"splay/internal/base/mono"
@@ -35,9 +34,7 @@ type View struct {
 
 type reads struct {
 	pending   []read // by rising ticket
-	held      []read // that Raft has answered while the leader was unwitnessed
 	ready     bool
-	fresh     mono.Time // as confirmed, but under a witnessed leader
 	confirmed mono.Time // when the latest read that finished had begun
 }
 
@@ -51,7 +48,7 @@ type read struct {
 // within Timeout. With an error, the view is the stale one.
 func (c *Controller) Read(now mono.Time, done func(View, error)) {
 	c.now = now
-	if len(c.reads.pending)+len(c.reads.held) >= MaxPending {
+	if len(c.reads.pending) >= MaxPending {
 		done(c.Stale(now), ErrBusy)
 		return
 	}
@@ -61,15 +58,7 @@ func (c *Controller) Read(now mono.Time, done func(View, error)) {
 // Stale returns the state as it is here, at once.
 func (c *Controller) Stale(now mono.Time) View {
 	ready := c.reads.ready && c.Standing() != consensus.Superseded
-	return View{c.freeze(), c.members, c.applied, c.Time(now), true, ready, c.age(now)}
-}
-
-// age returns how far behind the state may be. If no witnessed leader has confirmed it, it may be as old as its last entry.
-func (c *Controller) age(now mono.Time) time.Duration {
-	if c.reads.ready && c.reads.fresh == 0 {
-		return max(c.Time(now).Sub(c.state.Recording().Latest), InTouch)
-	}
-	return now.Sub(c.reads.fresh)
+	return View{c.freeze(), c.members, c.applied, c.Time(now), true, ready, now.Sub(c.reads.confirmed)}
 }
 
 // State returns the state as it is here, for use until the next call only.
@@ -85,40 +74,29 @@ func (c *Controller) answerReads(ticket uint64) {
 		c.reads.confirmed = r.began
 		c.noteConfirmed(r.began)
 		if r.done != nil {
-			c.reads.held = append(c.reads.held, r)
+			view := c.Stale(c.now)
+			view.Stale, view.Age = false, 0
+			r.done(view, nil)
 		}
-	}
-	c.answerHeldReads()
-}
-
-func (c *Controller) answerHeldReads() {
-	if !c.witnessed {
-		return
-	}
-	held := c.reads.held
-	c.reads.held, c.reads.fresh = nil, c.reads.confirmed
-	for _, r := range held {
-		view := c.Stale(c.now)
-		view.Stale, view.Age = false, 0
-		r.done(view, nil)
 	}
 }
 
 func (c *Controller) tendReads() {
+	waiting := c.reads.pending
+	c.reads.pending = nil
 	var expired []read
-	expires := func(r read) bool {
-		if r.done == nil || c.now.Sub(r.began) < Timeout && !c.stranded() {
-			return false
+	for _, r := range waiting {
+		if r.done != nil && (c.now.Sub(r.began) >= Timeout || c.stranded()) {
+			expired = append(expired, r)
+		} else {
+			c.reads.pending = append(c.reads.pending, r)
 		}
-		expired = append(expired, r)
-		return true
 	}
-	c.reads.held, c.reads.pending = slices.DeleteFunc(c.reads.held, expires), slices.DeleteFunc(c.reads.pending, expires)
 	if len(c.reads.pending) == 0 && (!c.reads.ready || c.now.Sub(c.reads.confirmed) >= probeEvery) {
 		c.reads.pending = append(c.reads.pending, read{fromRaft(c, (*consensus.Node).Read), c.now, nil})
 	}
 	for _, r := range expired {
-		r.done(c.Stale(c.now), c.unavailable())
+		r.done(c.Stale(c.now), ErrUnavailable)
 	}
 }
 

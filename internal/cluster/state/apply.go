@@ -63,6 +63,7 @@ func (s *State) Apply(c *Command) (Result, Changes) {
 		others := slices.DeleteFunc(slices.Clone(s.head.Origins), func(o Origin) bool { return o.Run == c.Origin.Run })
 		s.head.Origins = appendLatest(others, c.Origin, keepOrigins)
 	}
+	s.noteAwakening(c)
 	if refusal := c.Check(); refusal != nil {
 		return Result{Refusal: refusal}, s.changes
 	}
@@ -172,7 +173,7 @@ func (s *State) dispatchJob(c *Command) Result {
 	case c.Hold != nil:
 		return s.hold(c.By, c.Hold)
 	}
-	if refusal := s.unfair(c.Submit); refusal != nil {
+	if refusal := first(s.awaitsWitnesses(c.Submit), s.unfair(c.Submit)); refusal != nil {
 		return Result{Refusal: refusal}
 	}
 	return s.submit(c.At, c.By, c.Submit)

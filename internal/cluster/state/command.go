@@ -131,6 +131,10 @@ type Command struct {
 	Measured  []Measured `cbor:"175,keyasint,omitempty" since:"3,optional"`
 	Slowdowns []Slowdown `cbor:"181,keyasint,omitempty" since:"3,optional"`
 	Hold      *Hold      `cbor:"182,keyasint,omitempty" since:"3"`
+	// Awakens says that the proposing controller has seen no change since long before it started. That controller sets it.
+	Awakens bool `cbor:"612,keyasint,omitempty" since:"4,optional"`
+	// Witnessed ends [State.Unwitnessed].
+	Witnessed bool `cbor:"611,keyasint,omitempty" since:"4"`
 	// Ripen asks for nothing but what follows every command: see [State.Ripe].
 	Ripen bool `cbor:"183,keyasint,omitempty" since:"3"`
 	// BeginMetering has the attempts that this command begins keep their [Metering].

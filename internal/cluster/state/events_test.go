@@ -42,14 +42,14 @@ func (r *rig) leaves(c Command, want ...string) {
 func TestEveryCommandLeavesAnEventOrSaysWhyNot(t *testing.T) {
 	listed := strings.Fields(strings.Join([]string{
 		// They only go with another field.
-		"By At Origin Bearer Ticket DrawTicket SentAfter Member Rebase TakesEra Regardless Called Settles Former Resumes InOrder Phased Silent BeginMetering Roomy CancelsNext",
+		"By At Origin Bearer Ticket DrawTicket SentAfter Awakens Member Rebase TakesEra Regardless Called Settles Former Resumes InOrder Phased Silent BeginMetering Roomy CancelsNext",
 		// recordNode and recordJobs see what they do.
 		"Enrol Drain RevokeNode RemoveNode Unlock Down Stop Asides Fences Returns",
 		"Submit Cancel Cancels Hold Adopt Starts Ends Overruns Misfits Ripen Stops Preemptions Abandons Recall",
 		// takeSeen and keepRecords record them.
 		"Election Contact Note Reform Upgrade",
 		// They are the controllers' own bookkeeping, or steps towards an order that has its event.
-		"Claim Progress Fit SetRaises SetShareWeights Metered Curb Offsets Energy Recounts ClosedMeters Measured Slowdowns Skip Draws GiveWays Admission Nominations",
+		"Witnessed Claim Progress Fit SetRaises SetShareWeights Metered Curb Offsets Energy Recounts ClosedMeters Measured Slowdowns Skip Draws GiveWays Admission Nominations",
 	}, " "))
 	for field := range reflect.TypeFor[Command]().Fields() {
 		var c Command

@@ -70,7 +70,7 @@ func (s *State) SkipAhead(now site.Time, luck uint64) {
 	s.head.LastCurtailment += curtailmentsSkipped * (1 + luck%attemptsAtRandom)
 	s.head.Revision = max(s.head.Revision+1<<30, uint64(now))
 	s.head.Origins = nil
-	s.head.QueueHeld = true
+	s.head.QueueHeld, s.head.Unwitnessed = true, false
 	s.forgetOff()
 	s.head.Book.SkipAhead()
 	for _, node := range s.nodes.Values() {

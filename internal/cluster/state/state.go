@@ -106,6 +106,8 @@ type head struct {
 
 	// KeyID identifies the cluster's key. It is no secret, and is 0 if not known.
 	KeyID uint64 `cbor:"20,keyasint,omitempty" since:"1"`
+	// Unwitnessed is as in [State.Unwitnessed].
+	Unwitnessed bool `cbor:"611,keyasint,omitempty" since:"4"`
 	// Stranded is empty unless a restore holds the power.
 	Stranded Stranded `cbor:"610,keyasint,omitzero" since:"4"`
 	// QueueHeld keeps jobs from starting, from a restore until the operator releases them.

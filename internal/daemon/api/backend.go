@@ -109,7 +109,7 @@ func answer(err error) error {
 		code = connect.CodeUnknown
 	case errors.Is(err, controller.ErrUnavailable) || errors.Is(err, controller.ErrOutdated):
 		code = connect.CodeUnavailable
-	case errors.Is(err, controller.ErrBusy) || errors.Is(err, controller.ErrNodesUnaware):
+	case errors.Is(err, controller.ErrBusy):
 		code = connect.CodeResourceExhausted
 	}
 	return connect.NewError(code, err.Error())

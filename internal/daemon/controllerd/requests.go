@@ -209,9 +209,6 @@ func (l *leasePlane) serve(now mono.Time, x *exchange) bool {
 		if request.Request.Lease.Echo == 0 {
 			l.host.SetVersion(node, request.Version)
 		}
-		if seen := request.Roster.Version; seen == l.roster.Load().Edition.Version {
-			l.host.NoteMembers(node, seen)
-		}
 		reply.Reply = l.host.Serve(now, request.Request)
 	}
 	if reply.Reply == nil && reply.Roster == nil && reply.Refusal == "" {

@@ -202,7 +202,6 @@ func (c *clients) AwaitCap(wanted func() bool, holds func(site.Watts)) {
 
 // audit asks the controllers what became of the acknowledged jobs. The run is
 // over: the nodes stand still, every fault is undone, the network is sound, and only the question is asked.
-// Controllers that start again only now would wait for the nodes, so the operator vouches for them.
 func (w *World) audit() {
 	for _, heal := range w.heals {
 		heal()
@@ -217,7 +216,6 @@ func (w *World) audit() {
 	for end := w.now + auditTime; final == nil && w.now < end; w.runTasks() {
 		w.now = min(w.now+w.network.delay, w.tasks.first())
 		w.control.run(w.now)
-		w.vouchForColdStart()
 	}
 	w.Jobs = jobs
 	w.users.Audit(func(id site.JobID) rig.Memory {
@@ -231,12 +229,4 @@ func (w *World) audit() {
 		end := cmp.Or(job.Next, job.State)
 		return rig.Memory{Name: job.Name, Cancelled: end == state.Cancelled, Ended: end == state.Failed || end == state.Done}
 	})
-}
-
-func (w *World) vouchForColdStart() {
-	for _, m := range w.control.all {
-		if l := m.life; l != nil && l.controller != nil && l.controller.Status(l.local()).Unwitnessed {
-			_ = l.controller.TrustDisk() // one that is still catching up is asked again
-		}
-	}
 }

@@ -69,9 +69,6 @@ func (l *life) answer(request delivery) {
 		return
 	}
 	l.free = w.control.now + l.cost
-	if l.controller != nil { // a simulated node knows every membership at once
-		l.host.NoteMembers(p.request.Node, l.controller.Members().Version)
-	}
 	reply := l.host.Serve(now, &p.request)
 	if reply != nil {
 		p.setReply(reply)

@@ -314,15 +314,11 @@ func (s *Site) dropRemoved(ctx context.Context, ids []site.ControllerID) (member
 		return nil, err
 	}
 	defer cluster.Close()
-	// No answer is fresh until the agents run. One that states its age is from a controller that has caught up, which is enough.
-	stale := pb.Consistency_CONSISTENCY_STALE
-	var controllers *pb.ListControllersResponse
+	strict := pb.Consistency_CONSISTENCY_STRICT
+	controllers, err := cluster.ListControllers(ctx, &pb.ListControllersRequest{Consistency: strict})
 	var allocators *pb.ListAllocatorsResponse
-	for err == nil && (controllers == nil || controllers.GetFreshness().AgeS == nil) {
-		allocators, err = cluster.ListAllocators(ctx, &pb.ListAllocatorsRequest{Consistency: stale}) // which waits for such a one
-		if err == nil {
-			controllers, err = cluster.ListControllers(ctx, &pb.ListControllersRequest{Consistency: stale})
-		}
+	if err == nil {
+		allocators, err = cluster.ListAllocators(ctx, &pb.ListAllocatorsRequest{Consistency: strict})
 	}
 	if err != nil {
 		select {

@@ -98,7 +98,6 @@ type feeder struct {
 	nodes     []*node
 	reports   []wire.Report
 	meters    []wire.Meter
-	aware     wire.Aware
 	lapsed    []site.NodeID
 	racks     rackLoads
 	visited   bool // a node has been served since the last survey

@@ -117,7 +117,7 @@ func (h *Host) survey(now mono.Time, f *feeder) Load {
 	telemetry := wire.Telemetry{
 		From: h.self.ID, Feeder: f.id, At: h.clock.Site(now),
 		Nodes: total.Nodes, Draw: total.Draw, Granted: total.Granted, Level: summary, Corridor: kept,
-		Correction: total.Draw - measured, Unread: unread, Aware: f.aware,
+		Correction: total.Draw - measured, Unread: unread,
 	}
 	reports, meters := f.reports, f.meters
 	for more := h.role.Leader != 0; more; more = len(reports)+len(meters)+len(f.lapsed) > 0 {

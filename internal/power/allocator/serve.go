@@ -43,7 +43,6 @@ type node struct {
 	span    site.Watts // from its floor to its peak
 	// gap and spare are as in its latest [lease.Ask].
 	gap, spare site.Watts
-	members    uint64 // see [Host.NoteMembers]
 
 	protected site.Watts // the part of span that protected jobs have
 	importer  lease.Importer

@@ -36,13 +36,6 @@ type Telemetry struct {
 	// Correction is what has been added to Draw to bring it within the corridor.
 	Correction site.Watts `wire:"421"`
 	Unread     Unread     `wire:"422"`
-	Aware      Aware      `wire:"611"`
-}
-
-// Aware counts the nodes of a feeder that have shown one server that they have stored a version of the controllers' membership.
-type Aware struct {
-	Members uint64 `wire:"1"`
-	Nodes   int    `wire:"2"`
 }
 
 // Unread is the part of a sum of draws that no sensor gave, as in [Request.Unread].
