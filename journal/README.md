@@ -201,8 +201,9 @@ Each entry records one design decision: the problem, every option that was tried
 | [The independent check](independent-check.md) | Yes. |
 | [The last check](the-last-check.md) | Yes. |
 | [The record against every promise](the-record-against-every-promise.md) | Yes. |
-| [The record at c311bf92](the-record-at-c311bf92.md) | A second record judges 105 of the promises. |
-| [Fixes that await their tests](fixes-that-await-their-tests.md) | Commits that were built and set aside, and the finds that have no fix yet. |
+| [The record at c311bf92](the-record-at-c311bf92.md) | No. A later tester found three of its eased checks unwarranted. |
+| [The record at f390a6ce](the-record-at-f390a6ce.md) | Yes. |
+| [Fixes that were built and set aside](fixes-that-await-their-tests.md) | Yes. |
 | [The tests that the fixes since 18f9e967 eased](changed-tests.md) | Yes. |
 | [Four proofs stood, and eighteen did not](limits-under-challenge.md) | Yes. |
 | [What cannot be mended while the last release's manual holds](limits-of-compatibility.md) | In part. [A later one](limits-under-challenge.md#six-proofs-from-compatibility) changed it. |

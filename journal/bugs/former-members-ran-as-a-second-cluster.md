@@ -9,7 +9,7 @@
 | With most nodes declared off, a restart of one second killed every job with `--requeue-after`. | The wait never ended, and a waiting leader keeps no such job alive. |
 | The fork remained if the nodes could not store the list of controllers, or if a site had only added controllers. | A node counted as aware once it used a list. Added voters alone can be a majority, which the argument had missed. |
 
-The leader also refused every cut while it waited. Wedging a site on an ordinary restart is worse than a fork that takes old images and a partition, so the older rule is back. The simulator could show none of this, since its nodes never enrol and know every membership at once. A third attempt should count an enrolment as a witness, leave out nodes with no credential, hold back promotions too, and keep jobs alive during the wait. The rest of this file describes the undone fix.
+The leader also refused every cut while it waited, and went on lending: a node rose from 5 kW to 15.5 under an outage cap of 15. Wedging a site on an ordinary restart is worse than a fork that takes old images and a partition, so the older rule is back, as that tester advised. The simulator could show none of this, since its nodes never enrol and know every membership at once. A third attempt should count an enrolment as a witness, leave out nodes with no credential, hold back promotions too, and keep jobs alive during the wait. The rest of this file describes the undone fix.
 
 **Found by** an independent tester (a model). [An earlier fix](former-members-took-jobs.md) refused only jobs, and only if the images were over 90 s old. Such controllers still gave fresh answers, took caps and tokens that were then lost, and lent watts to the nodes that had missed the removal.
 
