@@ -9,6 +9,7 @@ Several fixes were committed and undone in the next commit, so that they stayed 
 | 9754685e | Many silent nodes ended the loans of a dense site. | It returned. |
 | 78a04bac | [Former members ran as a second cluster.](bugs/former-members-ran-as-a-second-cluster.md) | It is undone, since it could stop a site after an ordinary restart. |
 | 5d07cb62 | The filler burnt nothing on a card whose memory was full. | It is undone, since it failed the commonest health check of a prolog. |
+| d3111c89 | A slow sweep was scattered for nothing. | It is undone, since the swing then passed 3 U on several feeders. |
 | dca1960a | Jobs give way to silent nodes' peaks that no loans cover. | It is undone, since it has not been tested. |
 
 Each group of fixes passed its simulations, and nearly each then showed a tester a regression on real processes within half an hour. Most lay in what the simulator leaves out: enrolment, prologs, steady jobs that use some of their cards, and the order in which a daemon starts.

@@ -1,4 +1,6 @@
-# A slow sweep was scattered though it fitted the budget
+# Open: a slow sweep is scattered for nothing
+
+**The fix below is d3111c89, and was undone.** An independent tester (a model) showed that a lock which waits passes 3 U on a site of several feeders: on five simulated seeds of five with 20 feeders, where none did before, and by 3.23 U on real processes. The other jobs add their wobble, and no feeder fills a dip that it takes for chance. The fix had bought 0.02 of one job's speed, and its test judged no swing.
 
 **Found by** runs of generated sites against a static cap, by a model. All figures are simulated.
 

@@ -49,7 +49,6 @@ func (l *leader) scatter(now site.Time) {
 		return
 	}
 	budget, enforceLag, allocateLag := l.state.Swing().Budget, l.enforceLag, l.site.AllocateLag()
-	ballast := !l.state.Swing().NoBallast && l.state.Total().WithoutBallast == 0
 	planner, calls := s.planner, s.waiting
 	s.waiting, s.reports, s.planning = nil, 0, true
 	var orders []scatter.Order
@@ -58,7 +57,6 @@ func (l *leader) scatter(now site.Time) {
 			call(planner)
 		}
 		planner.Budget(budget)
-		planner.Ballast(ballast)
 		planner.Lags(enforceLag, allocateLag)
 		orders = planner.Plan(now)
 	}, func() {

@@ -34,9 +34,6 @@ const (
 	// that nearly every report is of the lock, so that slow jobs need not wait a period.
 	wholeLock = 0.85
 
-	// A lock whose period is over slowPeriod seconds can wait while the draw swings by under roomySwing of the budget.
-	slowPeriod, roomySwing = 10, 0.95
-
 	leastDelay = 8 * time.Millisecond
 	// orderLead is how long an order is given to be committed and to reach its nodes.
 	orderLead = 600 * time.Millisecond
@@ -77,7 +74,7 @@ func (p *Planner) consider(now site.Time, c *cohort, unit float64) {
 	// Feeders that swing against each other look flat together, yet each is throttled.
 	c.urgent = c.urgent || c.apart > opposedFrom*c.chance && c.apart > opposedLeast*opposedLeast*unit*unit
 	wanting := c.urgent || c.shape.ripple > tidyAbove*unit
-	if !c.ripen(now, wanting && !c.busy(unit), unit) || len(c.waves) < 2 || tooOld(p.age, c.period) || p.canWait(now, c, unit) {
+	if !c.ripen(now, wanting && !c.busy(unit), unit) || len(c.waves) < 2 || tooOld(p.age, c.period) {
 		return
 	}
 
@@ -128,24 +125,6 @@ func (p *Planner) consider(now site.Time, c *cohort, unit float64) {
 			j.cures = c.shape.ripple
 		}
 	}
-}
-
-// canWait reports whether a slow lock is better left for now. Breaking it delays a job by up to a period, which is much of
-// a young job's life. So while the lock fits the budget, that waits until it is creditRate of the jobs' time.
-// Only ballast can make up for a dip of the other jobs that meets the lock's, so a site with none does not wait.
-func (p *Planner) canWait(now site.Time, c *cohort, unit float64) bool {
-	if !p.ballast || c.period < slowPeriod {
-		return false
-	}
-	budget := site.SwingUnits * unit
-	if c.shape.ripple >= budget || p.trace.swing(seconds(c.period)) > roomySwing*budget {
-		return false
-	}
-	age := 0.0
-	for _, w := range c.waves {
-		age += now.Sub(w.job.first).Seconds() * w.swing / c.swing
-	}
-	return creditRate*age < c.period
 }
 
 // overtakes reports whether a ripple is news beside an earlier one.

@@ -35,8 +35,6 @@ type Planner struct {
 	// budget is the operator's for the swing, or 0, and breached is when the draw was last seen past the one in force.
 	budget   site.Watts
 	breached site.Time
-	// ballast says that every accelerator can burn that.
-	ballast bool
 	// released is when the latest stall ended.
 	released site.Time
 
@@ -145,9 +143,6 @@ func (p *Planner) Lags(enforce, allocate time.Duration) { p.enforce, p.allocate 
 
 // Budget takes the operator's swing budget, of which 0 means 3 U.
 func (p *Planner) Budget(swing site.Watts) { p.budget = swing }
-
-// Ballast takes whether every accelerator can burn ballast, and may.
-func (p *Planner) Ballast(everywhere bool) { p.ballast = everywhere }
 
 // Plan returns the orders to commit now, usually none. One that is lost is
 // planned again by itself.

@@ -462,19 +462,3 @@ func TestLongPausesAreSpreadWithinTheCredit(t *testing.T) {
 		})
 	}
 }
-
-func TestASlowLockThatFitsTheBudgetWaitsOnlyBesideBallastAndNotForEver(t *testing.T) {
-	const period = 12
-	for _, ballast := range []bool{true, false} {
-		f := newFleet()
-		f.Ballast(ballast)
-		f.level = ballast
-		f.lock(f.add(7, 10, period, period), 1)
-		if f.run(100); (f.ordered == 0) != ballast {
-			t.Errorf("with ballast %t, %d delays were ordered at first", ballast, f.ordered)
-		}
-		if f.run(period / creditRate); f.ordered == 0 {
-			t.Errorf("with ballast %t, the lock was never broken", ballast)
-		}
-	}
-}
