@@ -1,9 +1,13 @@
 package runner
 
 import (
+	"bytes"
+	"fmt"
 	"os"
 	"slices"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // maskPatience is how long a stop waits for processes that block every signal, as some do for good.
@@ -40,5 +44,10 @@ func (g cgroup) whileUnmasked(expired <-chan struct{}, do func()) {
 // already, and its child may only run another program.
 func masked(pid int) bool {
 	const blockedField, everySignal = 29, 0x7ffbfeff // the first 31, but for SIGKILL and SIGSTOP
-	return statNumber(status(pid), blockedField) == everySignal && !inState(pid, "DZ") && !inState(parentOf(pid), "D")
+	return statNumber(status(pid), blockedField) == everySignal && !inState(pid, "DZ") && !inState(parentOf(pid), "D") && !awaitsSignal(pid)
+}
+
+// awaitsSignal reports whether a process is in sigwait. It then shows every signal as blocked only while it is frozen.
+func awaitsSignal(pid int) bool {
+	return bytes.HasPrefix(procFile(pid, "syscall"), fmt.Append(nil, unix.SYS_RT_SIGTIMEDWAIT, " "))
 }

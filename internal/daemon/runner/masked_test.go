@@ -3,9 +3,13 @@ package runner
 import (
 	"os"
 	"path/filepath"
+	"runtime"
 	"syscall"
 	"testing"
 	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	"splay/internal/power/wire"
 )
@@ -60,5 +64,23 @@ func TestAHelperThatSleepsWithEverySignalBlockedCostsNoGrace(t *testing.T) {
 	r.await("its end", func() bool { return len(r.Ended(nil)) > 0 })
 	if !r.touched("saved") {
 		t.Error("it had no time to save")
+	}
+}
+
+func TestAThreadInSigwaitIsKnownForOne(t *testing.T) {
+	thread := make(chan int)
+	go func() {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		thread <- unix.Gettid()
+		var none uint64
+		for span := unix.NsecToTimespec(int64(100 * time.Millisecond)); t.Context().Err() == nil; {
+			_, _, _ = unix.Syscall6(unix.SYS_RT_SIGTIMEDWAIT, uintptr(unsafe.Pointer(&none)), 0, uintptr(unsafe.Pointer(&span)), 8, 0, 0)
+		}
+	}()
+	for id, patience := <-thread, time.Now().Add(time.Minute); !awaitsSignal(id); time.Sleep(time.Millisecond) {
+		if time.Now().After(patience) {
+			t.Fatalf("it shows %q", procFile(id, "syscall"))
+		}
 	}
 }
