@@ -9,4 +9,6 @@
 
 **Cost.** While the check is down, Kueue's own pods with accelerators are refused, in every queue, and their owners try again. A check whose webhook cannot be reached passes its first workload 10 s later.
 
+**Still open.** A second tester (a model) showed that applying the manifests opens the webhook again, just as that takes the check down. To ship it closed would refuse pods on a site that is all in the shadow, or whose webhook cannot be reached, and there was no time to test a second webhook that only the check makes. `TestApplyingTheManifestLeavesTheWebhookClosed` is expected to fail. The manual's way past a dead check also lacked the step of deleting the webhook, which it now has.
+
 **Test.** `TestKubernetesPodsGetTheGateThoughTheCheckRestarts`.

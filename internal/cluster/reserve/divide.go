@@ -121,8 +121,14 @@ func (o outlook) divide(count int) division {
 		}
 	}
 	cells := slices.Clone(o.survey.cells)
+	away := func(c *cell) int {
+		if slices.ContainsFunc(o.prefers, func(s state.Share) bool { return Pool{s.Feeder, s.Shadow}.covers(c) }) {
+			return 0
+		}
+		return 1
+	}
 	slices.SortStableFunc(cells, func(a, b *cell) int {
-		return cmp.Or(cmp.Compare(watts[b.index], watts[a.index]), cmp.Compare(free[b.index], free[a.index]))
+		return cmp.Or(away(a)-away(b), cmp.Compare(watts[b.index], watts[a.index]), cmp.Compare(free[b.index], free[a.index]))
 	})
 	found, spent, loose := make(division, len(cells)), state.Load{}, o.loose()
 	give := func(c *cell, takes int) {
@@ -317,6 +323,7 @@ func (r *round) place(claim *Claim, held *state.Reservation) Judgement {
 		r.expect(claim.Gang, wide)
 		return Judgement{Verdict: Held}
 	}
+	o.prefers = wide // a member that replaces another may need what that had there, such as a volume
 	moved := o.divide(needs)
 	rest = firstOf(rest, state.CountOf(rest)-moved.total())
 	spare, wide = s.split(rest)

@@ -188,3 +188,18 @@ func (o outlook) strands(leeways []leeway, cells []*cell) bool {
 		return min(takes, o.needs) > l.count
 	})
 }
+
+// awaitsOnlyLandings reports whether a gang could start if no members were on their way. Those behind it must then wait too,
+// or each would renew its wait. That takes a second search, so only the first gang in a round is asked.
+func (r *round) awaitsOnlyLandings(claim *Claim) bool {
+	s := r.survey
+	if r.triedLandings || s == nil || len(s.expected) == 0 {
+		return false
+	}
+	r.triedLandings = true
+	expected, waiting := s.expected, s.waiting
+	s.expected, s.waiting = nil, map[shape]outcome{}
+	chosen, possible := r.choose(claim)
+	s.expected, s.waiting = expected, waiting
+	return possible && !chosen.later && !chosen.curtailed
+}

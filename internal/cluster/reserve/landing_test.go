@@ -1,6 +1,7 @@
 package reserve
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -176,4 +177,35 @@ func TestPodsOfManySizesThatOnlyJustFitManyFeedersAreNotTooLarge(t *testing.T) {
 	mixed.PerNode, mixed.Members = 5, Members{5: 5, 4: 3, 3: 4, 2: 6, 1: 2}
 	r.claim(mixed)
 	openbug.Expect(t, "the search for a packing gives up", r.Reservation(mixed.Gang) == nil, "it has no reservation")
+}
+
+func TestAPodIsReplacedInThePoolThatHasItsWatts(t *testing.T) {
+	r := newRig(t, first, second)
+	r.powers(0, 8)
+	r.powers(1, 0)
+	job := sized("job", 8, first, second)
+	r.claim(job)
+	r.powers(1, 16)
+	job.Started, job.Placing = true, 8
+	r.claim(job)
+	if got := r.Places(job.Gang); len(got) != 1 || got[0].Feeder != 0 {
+		t.Errorf("its places are %+v", got)
+	}
+}
+
+func TestYoungerPodsThatNeverLandDoNotRenewAnOlderGangsWait(t *testing.T) {
+	r := newRig(t, first, second)
+	r.divisible = true
+	r.powers(1, 7)
+	claims := []Claim{sized("small", 1)}
+	r.claim(claims...)
+	claims = append(claims, sized("urgent", 8, first, second))
+	for i := range 5 {
+		claims = append(claims, sized(fmt.Sprint("later", i), 1))
+		r.claim(claims...)
+		r.now = r.now.Add(landsWithin / 4)
+	}
+	if r.Reservation("s/urgent") == nil {
+		t.Error("it still waits")
+	}
 }

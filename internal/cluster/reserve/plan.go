@@ -63,6 +63,8 @@ type round struct {
 	paced       bool
 	// claimable is the state's, once it is needed. No reservation is made on those watts.
 	claimable state.Load
+	// triedLandings is set by [round.awaitsOnlyLandings].
+	triedLandings bool
 	// unheld counts the accelerators of the claims that wait.
 	unheld int
 	// heldBack is set by [round.holdBack], by gang.
@@ -278,6 +280,7 @@ func (r *round) try(at place, claim *Claim) Judgement {
 		}
 		r.contending += state.CountOf(chosen.shares)
 		r.keep(keep{place: at, load: chosen.load})
+		r.paced = r.paced || !short && r.awaitsOnlyLandings(claim)
 		return judgement
 	}
 	if feeder, found := r.unlending(claim, chosen); found && !claim.Started && !free {

@@ -20,6 +20,8 @@ type outlook struct {
 	room   func(state.Cap) site.Watts
 	// needs is how many accelerators the gang has neither admitted nor reserved.
 	needs int
+	// prefers are shares whose pools are filled first.
+	prefers []state.Share
 	// spills says that too few accelerators are free for the gang, so that it may land on any that come free.
 	spills bool
 	// vacates is what the gang gives up of its own promises, if it is placing members.
