@@ -13,3 +13,5 @@
 **What is left.** The sealed site's false answer is back, with a row in the known issues. It needs deaf cards, and the endless wait needed no fault. A probe there would have to be planned by the corridor, since a least draw may be over the probe's limit. That was not built, for lack of time.
 
 **Cost.** A job that once computed and now idles at its floor or under it still holds an answer back, if there is no room for its peak. No limit can test its cards.
+
+**A second round.** The next tester (a model) showed two more, and wrote the mend. Only the probe's last step went by a job's busiest card, and the rest by its mean. So a job that worked on two cards of eight was taken to rest for good, and after an uneven phase the probe aimed above the job's draw. No cut was confirmed beside either, and no node enrolled. All of it now goes by the busiest card, which `TestACutIsConfirmedBesideAJobThatWorksOnFewOfItsCards` shows. A job's idle cards therefore count as seen once its busiest has been.

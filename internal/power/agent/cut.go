@@ -202,7 +202,7 @@ func (a *Agent) unseen() site.Watts {
 		if t.ended {
 			continue
 		}
-		top := a.sensors.cards.Highest(t.Slots)
+		top := max(a.sensors.cards.Highest(t.Slots), t.watts)
 		unlimited := t.Protected && t.limit == a.hw.Peak // For as long as that lasts, it has no limit to obey and is not to be probed.
 		for slot := range (t.Slots &^ (a.status.Bad | a.sensors.bad&^a.sensors.disobedient)).All {
 			card, limit := &w.cards[slot], max(a.order.Limits[slot], a.hw.Floor)
@@ -215,10 +215,10 @@ func (a *Agent) unseen() site.Watts {
 			card.read = cmp.Or(card.read, t.read) // It has not worked before its first reading.
 			card.top = top
 			obeys := a.sensors.disobedient&(1<<slot) == 0
-			tested := obeys && card.take(t.read, t.watts, a.hw.Floor, limit)
-			trusted := obeys && a.sealed() && card.steady != 0 && t.watts >= nearPart*card.steady // A corridor leaves no room for a probe.
+			tested := obeys && card.take(t.read, top, a.hw.Floor, limit)
+			trusted := obeys && a.sealed() && card.steady != 0 && top >= nearPart*card.steady // A corridor leaves no room for a probe.
 			if (tested || trusted) && a.sensors.cards.Over(slot, limit) == 0 {
-				card.obeyed, card.least, card.probeEnds = t.read, t.watts, 0
+				card.obeyed, card.least, card.probeEnds = t.read, top, 0
 			}
 			if unlimited && card.steady != 0 {
 				continue
