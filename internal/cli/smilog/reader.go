@@ -106,6 +106,9 @@ func (r *reader) row(line int, cells []string) error {
 		r.partial++
 		return nil
 	}
+	if len(cells) < r.layout.needed && numbers > 0 && r.readings > 0 && !r.spaced {
+		return r.excuse(line, errors.New("the row is cut short"))
+	}
 	if len(cells) < r.layout.needed || r.layout.entities && numbers == 0 || filled == 1 && r.layout.needed > 1 && r.layout.time < 0 {
 		r.strayed(line)
 		return nil
