@@ -25,3 +25,5 @@ A model whose `Low` had been raised in this way, as a hook already could, was ov
 **What is left.** The last row draws what an exchange, a forward pass and a backward pass do, which is the commonest job there is. To allow for it would give all of those a fraction of their swing. An exchange that is far briefer than the dips is missed too. `TestJobsThatDipJustBeforeTheirExchangeKeepTheSwing` is expected to fail.
 
 **Tests.** `TestJobsThatDipWhileTheyComputeKeepTheSwing` in `internal/lab/sim`, and `TestTheSwingGoesByAShallowLowOnlyIfThatMayBeTheExchange` in `internal/power/rhythm`.
+
+**A further cost.** An independent tester (a model) tried healthy jobs whose last third of compute draws 85 to 90%. That step is taken for the exchange. On real processes their goodput went from 0.9997 to 0.972, and in simulation 6 to 7.5% of the energy was ballast. Untried: take no low for a rival that is within a fifth of the high.

@@ -209,3 +209,23 @@ func TestYoungerPodsThatNeverLandDoNotRenewAnOlderGangsWait(t *testing.T) {
 		t.Error("it still waits")
 	}
 }
+
+// Both are kept to the first feeder, one of whose two nodes is idle.
+func TestTheNextPodsOfTwoJobsDoNotWaitForEachOther(t *testing.T) {
+	r := newRig(t, first, first, second)
+	r.divisible = true
+	r.powers(1, 0)
+	large, small := sized("large", 8, first, second), sized("small", 4, first, second)
+	small.PerNode = 1
+	r.claim(large)
+	r.run("large", 1, 0xff)
+	large.Started = true
+	r.claim(large, small)
+	r.run("small", 2, 0xf)
+	r.run("large", 1, 0)
+	r.run("small", 2, 0x7)
+	large.Placing, small.Started, small.Placing = 8, true, 4
+	r.claim(large, small)
+	waits := r.Judge(r.State, &large).Verdict != Held && state.CountOf(r.Places(large.Gang)) < 8
+	openbug.Expect(t, "a gang that is held back costs one that is ahead of it", waits, "the large pod has no place")
+}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -168,6 +169,11 @@ func lastOfADrain(count, accelerators int) string {
 
 func TestTheLastJobsOfADrainKeepTheSwing(t *testing.T) {
 	holdsOnSeeds(t, lastOfADrain(19, 8), 1, 2, 3, 4, 5, 6)
+}
+
+func TestACutAfterADrainTakesOnlyTheBallastThatDoesNotFit(t *testing.T) {
+	cut := strings.Replace(lastOfADrain(19, 8), `"jobs"`, `"events": [{"at_s": 62, "do": "set_cap", "cap_w": 200000}], "jobs"`, 1)
+	stillBreaksOnSomeSeed(t, "a cut takes the ballast's margin too", seeded(cut))
 }
 
 func TestBallastThatFillsTheCapAfterADrainKeepsTheSwing(t *testing.T) {
