@@ -203,7 +203,7 @@ func (l *leader) tendSeal() *corridor.Contract {
 	}
 	l.admitter.SetLendable(lendable)
 	return &corridor.Contract{
-		Bounds: bounds, Sealed: contract.Sealed, Adopting: l.state.Total().Adopting > 0,
+		Bounds: bounds, Sealed: contract.Sealed, Adopting: l.state.Total().Adopting > 0, NoBallast: l.state.Swing().NoBallast,
 		Clearance: l.reslicer.clearance, Cleared: l.reslicer.clearance > 0 && l.cleared() && !l.rampIsNear(),
 	}
 }

@@ -140,7 +140,11 @@ func (h *Host) eases(f *feeder) bool {
 }
 
 // fade returns [corridor.Grant.Fade]. All the accelerators together fall by half of the narrowest bound in a minute. With none, they take a minute.
+// Ballast that is forbidden goes at the first step.
 func (h *Host) fade(hw *site.Hardware) site.Watts {
+	if h.contract.NoBallast {
+		return 60 * hw.Peak
+	}
 	nodes := max(h.voucher.Book().Floors()/max(hw.NodeFloor(), 1), 1)
 	return min(corridor.Narrowest(h.contract.Bounds)/2/nodes/site.Watts(hw.Accelerators)+1, hw.Peak)
 }

@@ -107,6 +107,8 @@ type Contract struct {
 	Clearance float64 `wire:"475"`
 	// Cleared says that all the least draws keep it.
 	Cleared bool `wire:"510"`
+	// NoBallast says that the operator forbids it.
+	NoBallast bool `wire:"511"`
 }
 
 // Giant reports whether a job can move the draw by a quarter of a swing budget.
