@@ -78,3 +78,20 @@ Two independent testers (models) judged these after c311bf92, by reading alone.
 | `TestEveryCommandLeavesAnEventOrSaysWhyNot` | eased and warranted | It exempts a field that only accompanies a cancellation. |
 | `TestATaskThatPausesBetweenItsFilesIsSeenFillingItsHome` | not settled | It lost the case that spares a task which only logs. Its author says that `TestATaskThatWritesLittleToItsHomeIsSparedWhenAnotherFillsIt` covers that. |
 | The verdict's excuse for a corridor's width | eased and warranted | An endless wait is now a breach, but a wrong refusal between 85% and 100% of the width would pass. |
+
+## The last group of fixes
+
+Eight more independent testers (models) judged the tests that changed after c311bf92, and some older ones that had no verdict. These are the ones that they called eased, or that were unsettled. They found the rest as strict or stricter.
+
+| test | verdict | reason |
+|---|---|---|
+| `TestSlurmsSmallJobsDoNotStarveALargeOne` | eased and warranted | It caught planted bugs that kept no watts, or kept them 5 s late. It now misses a gate that never makes way, which three unit tests catch. |
+| `TestATaskThatPausesBetweenItsFilesIsSeenFillingItsHome` | warranted by one tester, and in part not by another | It has a minute where it had two watches, and that stands. Its lost case is back as `TestATaskThatHasAllButStoppedGrowingItsHomeIsSpared`. |
+| `TestARaisedCapThatHeldJobsDownIsUsedAtOnce`, now of 370 s | eased and warranted | To use a raised cap at once broke promise 4. |
+| `TestATaskRunsWithoutALimitThatCannotBeKeptAndIsToldSo` | as strict | It was only renamed. |
+| `TestAnOperatorsDay`, from 0.5% to 0.7% | as strict | It matches a message, whose old figure was wrong. |
+| The exemptions for enrolments in `TestLimitSearch` | stricter | Both are gone. |
+| `TestStandInCardsAreFlooredWhenAllOfANodesProcessesFreezeTogether` | as strict where tracing is allowed, and eased and warranted elsewhere | It holds the backstop by tracing it, or the new timer would hide the supervisors' path. |
+| `TestBallastBurnsOnACardWhoseJobHasFilledItsMemory` | eased and warranted | It is an expected failure again, since its fix was undone. |
+| `TestAStopReachesAChildThatIsForkedWithSignalsBlocked` | eased and warranted | Its shell spins where it slept, as one in the real race does. |
+| The searches for a seed that breaks the swing, which became fixed seeds | stricter | Each must now hold, and those that were tried held on 8 to 30 other seeds. The old search of `TestASlowSweepOnManySmallFeedersKeepsTheSwing` went up to seed 200, and only 30 were run. |
