@@ -17,3 +17,5 @@
 **Tests.** `TestGangsThatComeTogetherDoNotTakeTheNodesThatOneIsKeptTo`, `TestOnlyTheFirstPodsAreKeptToTheFeederThatHadTheWatts`, `TestAPodThatMayLeaveItsGangsPoolIsGivenAPlace`, `TestAPodsPlaceIsNotSplitBetweenTwoCells`, `TestANewLeaderKeepsNoLargePodToNodesThatSmallOnesMayTake` and `TestUnequalPodsThatOnlyJustFitAreNotTooLarge`.
 
 The same tester saw a restart of the check cost a wide workload its turn. [Waiting for the webhook](pods-missed-the-gate-while-the-check-restarted.md) had mended that, and the tester's case passes.
+
+**A correction.** A later tester (a model) showed that a large workload is not always kept unadmitted meanwhile. In 212 workloads of random bursts, a pod of 8 was three times admitted and stayed pending behind small ones that had spread.

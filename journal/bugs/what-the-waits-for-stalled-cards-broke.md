@@ -15,3 +15,9 @@
 **Cost.** A job that once computed and now idles at its floor or under it still holds an answer back, if there is no room for its peak. No limit can test its cards.
 
 **A second round.** The next tester (a model) showed two more, and wrote the mend. Only the probe's last step went by a job's busiest card, and the rest by its mean. So a job that worked on two cards of eight was taken to rest for good, and after an uneven phase the probe aimed above the job's draw. No cut was confirmed beside either, and no node enrolled. All of it now goes by the busiest card, which `TestACutIsConfirmedBesideAJobThatWorksOnFewOfItsCards` shows. A job's idle cards therefore count as seen once its busiest has been.
+
+**Still open, with no test.** That tester also showed these on real processes, and no fix was tried.
+
+- On a sealed site, one protected job kept a new node out for at least 160 s, where it was ready in 47 s without. That is older than these waits, and was not traced.
+- On a sealed site, a job at 235 W over a floor of 229 kept a new node out for all of the 100 s tried. It took 49 s before the waits.
+- A new node or a lower rack had a protected job probed at 20% under its draw for about 0.1 s, though its peak fitted. That came with the probe of protected jobs.

@@ -101,6 +101,11 @@ func (r *reader) row(line int, cells []string) error {
 			return err // nil for a title
 		}
 	}
+	return r.dataRow(line, cells, filled, numbers)
+}
+
+// dataRow takes a line that is no header, once the layout is known.
+func (r *reader) dataRow(line int, cells []string, filled, numbers int) error {
 	cells, whole := r.layout.joinEntity(cells)
 	if !whole {
 		r.partial++
