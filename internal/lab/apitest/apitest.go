@@ -21,6 +21,7 @@ import (
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/cluster/controller"
+	"splay/internal/cluster/state"
 	"splay/internal/daemon/api"
 	"splay/internal/daemon/archive"
 	"splay/internal/daemon/history"
@@ -76,10 +77,10 @@ func StartScenario(t testing.TB, description string, workers int) *Site {
 	return start(t, description, sim.Options{Workers: workers})
 }
 
-// StartUnupgraded is Start for a site that is still in the last release's format.
+// StartUnupgraded is Start for a site that is still in format 2.
 func StartUnupgraded(t testing.TB) *Site {
 	t.Helper()
-	return start(t, description, sim.Options{Workers: 1, Behind: 2})
+	return start(t, description, sim.Options{Workers: 1, Behind: state.Newest - state.V2})
 }
 
 func start(t testing.TB, description string, options sim.Options) *Site {
