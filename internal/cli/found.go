@@ -21,6 +21,7 @@ import (
 	"splay/internal/daemon/archive"
 	"splay/internal/daemon/backupfile"
 	"splay/internal/daemon/controllerd"
+	"splay/internal/power/ramp"
 )
 
 // loadController reads the configuration of the controller that a command runs on.
@@ -50,8 +51,13 @@ func found(cmd *cobra.Command, load loadController, history controllerd.History,
 	if err := controllerd.Found(config, founding); err != nil {
 		return daemonError(err)
 	}
-	fmt.Fprintf(cmd.OutOrStdout(), "Founded a cluster of %d controllers in %s, with %d nodes and a cap of %v.\nStart them all; the others need empty data directories.\n",
-		len(config.Peers), config.DataDir, first.Total().Nodes, first.Book().Cap)
+	budget := "3 U"
+	if set := first.Swing().Budget; set > 0 {
+		budget = set.String()
+	}
+	fmt.Fprintf(cmd.OutOrStdout(), "Founded a cluster of %d controllers in %s, with %d nodes and a cap of %v. The swing budget is %s a minute.\n"+
+		"Start them all; the others need empty data directories.\n",
+		len(config.Peers), config.DataDir, first.Total().Nodes, first.Book().Cap, budget)
 	return handOverToken(cmd.OutOrStdout(), config, key, first.FounderEra())
 }
 
@@ -70,14 +76,40 @@ func wiringFlag(cmd *cobra.Command, usage string) func() (*state.Wiring, error) 
 	}
 }
 
+// swingRequired is the refusal of a founding that chooses no swing budget. It takes the suggested budget.
+const swingRequired = `required. It says how far the site's draw may rise or fall in a minute.
+
+  --swing WATTS  a fixed budget. Give your grid operator's limit on the ramp, if there is one.
+  --swing auto   3 U, which is three times the root of the running jobs' summed squared swings. It is small while
+                 few jobs run, so a site that fills can take an hour, and one that drains can burn ballast for hours.
+
+If your grid operator names no limit, try --swing %s for this cap.
+"splay plan" suggests a figure for your own jobs, and "splay swing set" changes the budget at any time`
+
+// foundingSwing reads the value of --swing. It returns nil for auto, which is what a new state has.
+func foundingSwing(text string, siteCap site.Watts) (*state.SetSwing, error) {
+	if text == "" {
+		return nil, fmt.Errorf(swingRequired, units.Argument(ramp.SuggestedBudget(siteCap, 0)))
+	}
+	budget, err := units.ParseSwingBudget(text)
+	switch {
+	case err != nil || budget == 0:
+		return nil, err
+	case budget > state.NoCap:
+		return nil, fmt.Errorf("%s is more than the limit of %v", text, site.Watts(state.NoCap))
+	}
+	return &state.SetSwing{Budget: new(site.Watts(budget))}, nil
+}
+
 func foundCommand(load loadController) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "found --cap WATTS",
+		Use:     "found --cap WATTS --swing WATTS|auto",
 		Short:   "Found a new cluster in this controller's empty data directory; run it on one controller only",
-		Example: "  splay controller found --cap 60MW",
+		Example: "  splay controller found --cap 60MW --swing 6MW",
 		Args:    cobra.NoArgs,
 	}
 	capText := cmd.Flags().String("cap", "", "the site's power cap, such as 60MW (required)")
+	swingText := cmd.Flags().String("swing", "", "how far the draw may move in a minute, such as 6MW, or auto for 3 U, which follows the jobs (required)")
 	surgeText := cmd.Flags().String("surge", "none", remote.SurgeUsage)
 	least := cmd.Flags().Float64("least-level", state.DefaultLeast, "admit a job only if every job could still compute at this `part` of peak")
 	readWiring := wiringFlag(cmd, "a `file` that lists the nodes which may enrol; see splay wiring apply --help")
@@ -93,6 +125,10 @@ func foundCommand(load loadController) *cobra.Command {
 		if err != nil {
 			return badInput(fmt.Errorf("--surge: %w", err))
 		}
+		swing, err := foundingSwing(*swingText, site.Watts(watts))
+		if err != nil {
+			return badInput(fmt.Errorf("--swing: %w", err))
+		}
 		wiring, err := readWiring()
 		if err != nil {
 			return err
@@ -101,7 +137,7 @@ func foundCommand(load loadController) *cobra.Command {
 			wiring = &state.Wiring{}
 		}
 		return found(cmd, load, nil, func(now site.Time, key *auth.Cluster) (*state.State, error) {
-			return genesis.Found(genesis.Site{At: now, Cap: site.Watts(watts), Surge: surge, Least: *least, Wiring: *wiring}, key.ID())
+			return genesis.Found(genesis.Site{At: now, Cap: site.Watts(watts), Surge: surge, Swing: swing, Least: *least, Wiring: *wiring}, key.ID())
 		})
 	}
 	return cmd

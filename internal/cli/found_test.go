@@ -32,3 +32,25 @@ func TestARestoreGivesNoControllerTheIDOfAnAllocator(t *testing.T) {
 	configure(2)
 	sh.expect("controller restore saved --config c.yaml", 0, "Founded")
 }
+
+func TestFoundingRequiresAChoiceOfTheSwingBudget(t *testing.T) {
+	sh := newShell(t)
+	t.Chdir(t.TempDir())
+	sh.expect("init site", 0)
+	if err := os.WriteFile("c.yaml", []byte("{id: 1, data_dir: c, credentials: site, peers: {1: '127.0.0.1:1'}}"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	const found = "controller found --config c.yaml --cap 6MW"
+	sh.expect(found, exitBadInput, "--swing: required", "--swing WATTS", "--swing auto", "try --swing 1.1MW")
+	sh.expect(found+" --swing 0", exitBadInput, "--swing: must be above 0")
+	sh.expect(found+" --swing 3U", exitBadInput, "is not power", "write auto")
+	sh.expect(found+" --swing 99999999GW", exitBadInput, "more than the limit")
+	if _, err := os.Stat("c"); !os.IsNotExist(err) {
+		t.Fatalf("a refused founding touched the data directory: %v", err)
+	}
+	sh.expect(found+" --swing 1.1MW", 0, "The swing budget is 1.1 MW a minute.")
+	if err := os.RemoveAll("c"); err != nil {
+		t.Fatal(err)
+	}
+	sh.expect(found+" --swing auto", 0, "The swing budget is 3 U a minute.")
+}

@@ -15,7 +15,7 @@ func (sh shell) startController(siteCap string) (address string, controller *dae
 	address = fmt.Sprint("127.0.0.1:", freePort(sh.T))
 	sh.run("init splay --controllers " + address)
 	sh.write("controller.yaml", fmt.Sprintf(`{credentials: splay, id: 1, data_dir: c1, listen: %q, peers: {1: %[1]q}}`, address))
-	sh.run("controller found --config controller.yaml --cap " + siteCap)
+	sh.run("controller found --swing auto --config controller.yaml --cap " + siteCap)
 	controller = sh.start("controller --config controller.yaml")
 	sh.shows("status", "kW")
 	sh.write("enrol.token", regexp.MustCompile(`splay1\.\S+`).FindString(sh.run("token create nodes --role enrol")))

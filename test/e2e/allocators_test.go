@@ -35,7 +35,7 @@ func (sh shell) scrape(address string) []byte {
 func TestAnOperatorAddsAllocatorsAndARating(t *testing.T) {
 	sh := newShell(t)
 	addresses, flags := sh.prepareControllers()
-	sh.run("controller found --cap 20kW --surge 1.25x10s" + flags(1))
+	sh.run("controller found --swing auto --cap 20kW --surge 1.25x10s" + flags(1))
 	startControllers := func() []*daemon {
 		return []*daemon{sh.start("controller" + flags(1)), sh.start("controller" + flags(2)), sh.start("controller" + flags(3))}
 	}
@@ -144,7 +144,7 @@ listen: "127.0.0.1:%d", hook: "@%s", same_user: true, simulate: true, hardware: 
 func TestAnAllocatorServesARestoredClusterThatLacksTheControllersOfItsFile(t *testing.T) {
 	sh := newShell(t)
 	addresses, flags := sh.prepareControllers()
-	sh.run("controller found --cap 20kW" + flags(1))
+	sh.run("controller found --swing auto --cap 20kW" + flags(1))
 	controllers := []*daemon{sh.start("controller" + flags(1)), sh.start("controller" + flags(2)), sh.start("controller" + flags(3))}
 	address := fmt.Sprint("127.0.0.1:", freePort(t))
 	sh.write("allocator.yaml", fmt.Sprintf("{id: 101, listen: %q, credentials: splay, controllers: {1: %q}}", address, addresses[0]))

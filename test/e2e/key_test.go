@@ -38,7 +38,7 @@ func newRotatingSite(t *testing.T, nodes int) *rotatingSite {
 		name := keyHolders[i]
 		s.write(name+".yaml", fmt.Sprintf("{id: %d, data_dir: %s, credentials: %[2]s.keys, listen: %q, peers: %s}", i+1, name, address, peers))
 		if s.lines[name] = "controller --config " + name + ".yaml"; i == 0 {
-			s.run(fmt.Sprintf("controller found --cap %dkW --config c1.yaml", 12*nodes))
+			s.run(fmt.Sprintf("controller found --swing auto --cap %dkW --config c1.yaml", 12*nodes))
 			s.write("splay/"+auth.TokenFile, s.read("c1/"+auth.TokenFile))
 		}
 		s.boot(name)

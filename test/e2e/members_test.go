@@ -36,7 +36,7 @@ func newFive(t *testing.T, founders int) *five {
 		}
 		f.write(fmt.Sprint("c", id, ".yaml"), text)
 	}
-	f.run("controller found --cap 50kW --config c1.yaml")
+	f.run("controller found --swing auto --cap 50kW --config c1.yaml")
 	for id := 1; id <= founders; id++ {
 		f.boot(id)
 	}

@@ -31,8 +31,8 @@ func TestFromNothingToRestore(t *testing.T) {
 	startControllers := func() []*daemon {
 		return []*daemon{sh.start("controller" + flags(1)), sh.start("controller" + flags(2)), sh.start("controller" + flags(3))}
 	}
-	sh.run("controller found --cap 20kW" + flags(1))
-	if output, code := sh.try("controller found --cap 20kW" + flags(1)); code != 2 {
+	sh.run("controller found --swing auto --cap 20kW" + flags(1))
+	if output, code := sh.try("controller found --swing auto --cap 20kW" + flags(1)); code != 2 {
 		t.Errorf("founding again: exit code %d\n%s", code, output)
 	}
 	controllers := startControllers()

@@ -131,7 +131,7 @@ func TestAMistakenFoundingLosesNoFirstToken(t *testing.T) {
 		t.Fatal(err)
 	}
 	s.write("other.yaml", `{id: 2, listen: "127.0.0.1:1", data_dir: other, credentials: splay, peers: {2: "127.0.0.1:1"}}`)
-	kept := regexp.MustCompile(`\S+before-\d+`).FindString(s.run("controller found --cap 50kW --config other.yaml"))
+	kept := regexp.MustCompile(`\S+before-\d+`).FindString(s.run("controller found --swing auto --cap 50kW --config other.yaml"))
 	s.run("cap set 40kW --token-file " + kept)
 	// The file is the one that it was, so it has kept its owner too.
 	s.refuses("cap set 30kW --token-file linked.token", "another founding")

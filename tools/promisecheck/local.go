@@ -53,7 +53,7 @@ func (r *run) startControllers() (*localCluster, error) {
 	}
 	for _, args := range [][]string{
 		{"init", credentials, "--controllers", strings.Join(r.cluster.Controllers, ",")},
-		{"controller", "found", "--cap", "1kW", "--config", c.path(0, ".yaml")},
+		{"controller", "found", "--cap", "1kW", "--swing", "auto", "--config", c.path(0, ".yaml")},
 	} {
 		step := &process{log: c.path(0, ".log"), args: args}
 		if err := step.start(); err != nil {

@@ -140,15 +140,14 @@ func swingCommand() *cobra.Command {
 	return cmd
 }
 
-func setSwing(ctx context.Context, s *session) (err error) {
-	budget, shown := 0.0, "3 U"
-	if text := strings.Join(s.args, " "); text != "auto" {
-		if budget, err = units.ParseWatts(text); err != nil {
-			return wrong("swing: %w", err)
-		}
-		if shown = watts(budget); budget == 0 {
-			return wrong("swing: must be above 0; for 3 U, write auto")
-		}
+func setSwing(ctx context.Context, s *session) error {
+	budget, err := units.ParseSwingBudget(strings.Join(s.args, " "))
+	if err != nil {
+		return wrong("swing: %w", err)
+	}
+	shown := "3 U"
+	if budget > 0 {
+		shown = watts(budget)
 	}
 	response, err := s.SetSwing(ctx, &pb.SetSwingRequest{BudgetW: &budget})
 	if err != nil {

@@ -7,9 +7,11 @@ import (
 	"strings"
 
 	"splay/internal/base/site"
+	"splay/internal/base/units"
 	"splay/internal/cluster/state"
 	"splay/internal/lab/policy"
 	"splay/internal/lab/scenario"
+	"splay/internal/power/ramp"
 )
 
 // worthwhile is the least gain in accelerators that counts as one. A plan is good to about half of it.
@@ -23,7 +25,7 @@ func (p *Plan) findings(q *Question, guess *guessed) []string {
 	if q.Rating.Rated() {
 		found = append(found, p.verdict(p.Option(SplayRated), guess, fmt.Sprintf("If the feed is rated %v", q.Rating)))
 	}
-	found = append(found, p.steadier(), p.ownLimit(), p.tunedLimit(), p.workPeak(), p.leastLevel(), p.brokenPromises())
+	found = append(found, p.steadier(), p.swingBudget(q), p.ownLimit(), p.tunedLimit(), p.workPeak(), p.leastLevel(), p.brokenPromises())
 	if q.Guess != nil {
 		found = append(found, fmt.Sprintf("%s, splay fits about %s with no rating, and an equal cap %s. That is only a guess.",
 			q.Guess.About, count(float64(guess.splay.Accelerators)), count(float64(guess.equal.Accelerators))))
@@ -77,6 +79,24 @@ func (p *Plan) steadier() string {
 		return ""
 	}
 	return fmt.Sprintf("That counts only accelerators. splay also holds the swing to %s, against %s under an equal cap.", watts(significant(own)), watts(significant(rival)))
+}
+
+// swingBudget suggests a budget to found the planned site with, unless its scenario has chosen one.
+func (p *Plan) swingBudget(q *Question) string {
+	s := p.Scenario
+	if s.Site.SwingW > 0 {
+		return ""
+	}
+	squares := 0.0
+	if !q.NoSwing {
+		for i := range s.Groups {
+			group := &s.Groups[i]
+			squares += float64(group.Count) * group.SwingW() * group.SwingW()
+		}
+	}
+	budget := ramp.SuggestedBudget(site.Watts(p.CapW), site.Watts(site.Unit(squares)))
+	return fmt.Sprintf("If your grid operator names no limit on the ramp, found this site with `--swing %s`. "+
+		"`--swing auto` keeps 3 U, under which a site can take an hour to fill, and burn ballast for hours as it drains.", units.Argument(budget))
 }
 
 func (p *Plan) ownLimit() string {

@@ -78,7 +78,7 @@ func TestThePlannedSiteKeepsTheSpeedAndALargerOneDoesNot(t *testing.T) {
 func TestSplayDoesNotHelpJobsThatNeverPause(t *testing.T) {
 	t.Parallel()
 	p := answer(t, &Question{Cases: []*scenario.Scenario{siteOf(t, 12, `"exchange_w": 2000`)}, Limit: 900})
-	for _, want := range []string{"splay would not help", "more than you allow", "for up to 68 accelerators"} {
+	for _, want := range []string{"splay would not help", "more than you allow", "for up to 68 accelerators", "found this site with `--swing "} {
 		if !strings.Contains(strings.Join(p.Findings, "\n"), want) {
 			t.Errorf("no %q in %q", want, p.Findings)
 		}
