@@ -138,10 +138,15 @@ func (c *Client) SetControllers(addresses []string) {
 // Close drops the idle connections. The client can still be used.
 func (c *Client) Close() { c.pool.trust.Load().http.CloseIdleConnections() }
 
-// Submit queues a job. A request with no idempotency key is given one, so that
-// the client's own retries make one job.
+// Submit queues a job. As with `splay submit`, the job runs in this process's directory, finds its program
+// and Python where this process does, and has its umask, unless the request says otherwise. A request
+// with no idempotency key is given one, so that the client's own retries make one job.
 func (c *Client) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.SubmitResponse, error) {
-	return c.SplayClient.Submit(ctx, withDefaults(&pb.SubmitRequest{IdempotencyKey: rand.Text()}, request))
+	request = withDefaults(&pb.SubmitRequest{IdempotencyKey: rand.Text()}, request)
+	if err := inherit(request.GetSpec()); err != nil {
+		return nil, &Error{Code: connect.CodeInvalidArgument, Message: err.Error()}
+	}
+	return c.SplayClient.Submit(ctx, request)
 }
 
 // SetCap orders a cap. A request with no idempotency key is given one, so that
@@ -169,6 +174,7 @@ func withDefaults[M proto.Message](defaults, request M) M {
 const longestWait = time.Minute
 
 // Wait returns the job once it has ended. It outlasts any outage, until ctx ends.
+// For an array, call it for each of the jobs.
 func (c *Client) Wait(ctx context.Context, id uint64) (*pb.Job, error) {
 	for {
 		response, err := c.WaitJob(ctx, &pb.WaitJobRequest{Id: id, TimeoutS: longestWait.Seconds()})

@@ -35,11 +35,7 @@ func run(ctx context.Context, command []string) error {
 	}
 	defer cluster.Close()
 
-	dir, err := os.Getwd()
-	if err != nil {
-		return err
-	}
-	submitted, err := cluster.Submit(ctx, &splayv1.SubmitRequest{Spec: &splayv1.JobSpec{Gpus: 1, Command: command, Dir: dir}})
+	submitted, err := cluster.Submit(ctx, &splayv1.SubmitRequest{Spec: &splayv1.JobSpec{Gpus: 1, Command: command}})
 	if err != nil {
 		return err
 	}

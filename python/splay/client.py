@@ -25,11 +25,11 @@ from typing import Any, TypeVar
 from splay import _profile, api
 from splay._attempt import Attempt, Failure, Request, controller_name
 from splay._failover import Pool
+from splay._inherit import inherit
 from splay.errors import Error, OutcomeUnknown
 
 _Answer = TypeVar("_Answer")
 _DEFAULT_WAIT_S = 20.0  # how long a controller waits for a job if the request does not say
-_USUAL_UMASK = 0o022
 _LONGEST_WAIT_S = 60.0  # the most that a controller waits in one call
 
 
@@ -66,7 +66,10 @@ class Client(api.Calls):
         self._timeout_s = timeout
 
     def wait(self, id: int, timeout: float = math.inf) -> api.Job:
-        """Return a job once it has ended. It outlasts any outage, or raises TimeoutError after `timeout`."""
+        """Return a job once it has ended. It outlasts any outage, or raises TimeoutError after `timeout`.
+
+        For an array, call it for each of the jobs.
+        """
         deadline = time.monotonic() + timeout
         while True:
             wait_s = min(max(deadline - time.monotonic(), 0.001), _LONGEST_WAIT_S)
@@ -86,7 +89,7 @@ class Client(api.Calls):
             request["idempotency_key"] = request["idempotency_key"] or uuid.uuid4().hex
         given = {name: value for name, value in request.items() if value is not None}
         if procedure == "Submit" and "spec" in given:
-            given["spec"] = _with_umask(json.loads(json.dumps(given["spec"], default=_to_json)))
+            given["spec"] = inherit(json.loads(json.dumps(given["spec"], default=_to_json)))
         body = functools.partial(_aged, procedure, json.dumps(given, default=_to_json), time.monotonic())
         wait_s = 0.0
         if procedure == "WaitJob":
@@ -99,16 +102,6 @@ class Client(api.Calls):
         unknown = OutcomeUnknown(outcome.code, outcome.message)
         unknown.idempotency_key = given.get("idempotency_key")
         raise unknown
-
-
-def _with_umask(spec: Any) -> Any:
-    """Return a job whose files are as private as this process's."""
-    unreadable = contextlib.suppress(OSError, IndexError, TypeError, AttributeError)
-    with unreadable, open("/proc/self/status", "rb") as status:  # os.umask would change it
-        mask = int(status.read().split(b"\nUmask:")[1].split()[0], 8) | _USUAL_UMASK
-        if mask != _USUAL_UMASK and spec.get("command"):
-            return {**spec, "env": {"SPLAY_UMASK": f"{mask:03o}", **(spec.get("env") or {})}}
-    return spec
 
 
 def _aged(procedure: str, body: str, began: float) -> bytes:

@@ -16,6 +16,7 @@ import (
 	"go.yaml.in/yaml/v4"
 
 	pb "splay/api/splayv1"
+	"splay/client"
 	"splay/internal/base/bounded"
 	"splay/internal/base/units"
 	"splay/internal/base/yamlfile"
@@ -175,39 +176,6 @@ func emptyField(data []byte) string {
 // inHome reports whether a directory begins with a ~ that no shell has replaced.
 func inHome(dir string) bool { return strings.HasPrefix(dir+"/", "~/") }
 
-// absolute is filepath.Abs, except that it names the directory which the kernel
-// would find. That differs where ".." follows a symbolic link.
-func absolute(dir string) (string, error) {
-	if inHome(dir) {
-		home, err := os.UserHomeDir()
-		if err != nil {
-			return "", fmt.Errorf("dir: %w", err)
-		}
-		dir = home + dir[len("~"):]
-	}
-	if !filepath.IsAbs(dir) {
-		here, err := os.Getwd()
-		if err != nil {
-			return "", err
-		}
-		dir = here + "/" + dir
-	}
-	last := strings.LastIndex(dir+"/", "/../")
-	if last < 0 {
-		return filepath.Clean(dir), nil
-	}
-	head, tail := dir[:last+len("/..")], dir[last+len("/.."):]
-	found, err := filepath.EvalSymlinks(head)
-	if err != nil {
-		return dir, nil //nolint:nilerr // it may exist only on the nodes, which will follow it themselves
-	}
-	// The name as written is kept where it is right, since the nodes may know only that one.
-	if written, _ := filepath.EvalSymlinks(filepath.Clean(head)); written == found {
-		found = head
-	}
-	return filepath.Join(found, tail), nil
-}
-
 // request returns the job, or the array of them.
 func (j *jobFile) request() (request *pb.SubmitRequest, err error) {
 	request = &pb.SubmitRequest{}
@@ -265,7 +233,7 @@ func (j *jobFile) spec() (*pb.JobSpec, error) {
 	}
 	var err error
 	if len(j.Command) > 0 {
-		spec.Dir, err = absolute(j.Dir)
+		spec.Dir, err = client.AbsoluteDir(j.Dir)
 	}
 	return spec, err
 }

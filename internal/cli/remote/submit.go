@@ -170,8 +170,6 @@ func (o *submitFlags) request(cmd *cobra.Command, args []string) (*pb.SubmitRequ
 	if job.Name == "" && len(files) == 1 && files[0] != "-" {
 		job.Name = strings.TrimSuffix(filepath.Base(files[0]), filepath.Ext(files[0]))
 	}
-	job.passPath()
-	job.passUmask(ownUmask)
 	return job.request()
 }
 

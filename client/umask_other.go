@@ -1,6 +1,6 @@
 //go:build !unix
 
-package remote
+package client
 
 // ownUmask hides nothing on a system that has none.
 const ownUmask = 0
