@@ -333,7 +333,7 @@ type JobSpec struct {
 	// Run once on each of the job's nodes, with no shell. Empty for a simulated job.
 	Command []string          `protobuf:"bytes,4,rep,name=command,proto3" json:"command,omitempty"`
 	Env     map[string]string `protobuf:"bytes,5,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The working directory on the nodes.
+	// The working directory on the nodes; the account's home if empty. The Go and Python clients fill in their own.
 	Dir string `protobuf:"bytes,6,opt,name=dir,proto3" json:"dir,omitempty"`
 	// A file on the nodes, relative to dir, to which the output is appended instead of being kept for ReadLogs.
 	// %j is the job, %A its array, %a its index, %n the rank, %N the node and %u the user.
@@ -920,11 +920,13 @@ func (x *Job) GetFailedRank() uint32 {
 
 // Placement is one node's part of a job.
 type Placement struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rank          uint32                 `protobuf:"varint,1,opt,name=rank,proto3" json:"rank,omitempty"`
-	Node          uint32                 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
-	NodeName      string                 `protobuf:"bytes,3,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
-	Gpus          []uint32               `protobuf:"varint,4,rep,packed,name=gpus,proto3" json:"gpus,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Rank     uint32                 `protobuf:"varint,1,opt,name=rank,proto3" json:"rank,omitempty"`
+	Node     uint32                 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
+	NodeName string                 `protobuf:"bytes,3,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
+	Gpus     []uint32               `protobuf:"varint,4,rep,packed,name=gpus,proto3" json:"gpus,omitempty"`
+	// The task has ended and its node is free, although the job has not.
+	Ended         bool `protobuf:"varint,1300,opt,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -985,6 +987,13 @@ func (x *Placement) GetGpus() []uint32 {
 		return x.Gpus
 	}
 	return nil
+}
+
+func (x *Placement) GetEnded() bool {
+	if x != nil {
+		return x.Ended
+	}
+	return false
 }
 
 type Event struct {
@@ -1059,8 +1068,10 @@ type Rhythm struct {
 	// not. The oldest is first, and the last is age_s old.
 	Computing []bool  `protobuf:"varint,9,rep,packed,name=computing,proto3" json:"computing,omitempty"`
 	StepS     float64 `protobuf:"fixed64,10,opt,name=step_s,json=stepS,proto3" json:"step_s,omitempty"`
-	// Its speed under that limit, as a part of its speed with none, as its first node estimates it. 0 if unknown.
-	Speed         float64 `protobuf:"fixed64,11,opt,name=speed,proto3" json:"speed,omitempty"`
+	// Its speed under that limit, as a part of its speed with none, as its first node estimates it. 0 if unknown, or if it has stalled.
+	Speed float64 `protobuf:"fixed64,11,opt,name=speed,proto3" json:"speed,omitempty"`
+	// For how long it has not computed, if that is longer than its usual rests; otherwise 0.
+	StalledS      float64 `protobuf:"fixed64,1300,opt,name=stalled_s,json=stalledS,proto3" json:"stalled_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1168,6 +1179,13 @@ func (x *Rhythm) GetStepS() float64 {
 func (x *Rhythm) GetSpeed() float64 {
 	if x != nil {
 		return x.Speed
+	}
+	return 0
+}
+
+func (x *Rhythm) GetStalledS() float64 {
+	if x != nil {
+		return x.StalledS
 	}
 	return 0
 }
@@ -3430,15 +3448,17 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\x04gang\x18\x14 \x01(\tR\x04gang\x126\n" +
 	"\brequeued\x18\x19 \x01(\v2\x1a.google.protobuf.TimestampR\brequeued\x12\x1f\n" +
 	"\vfailed_rank\x18< \x01(\rR\n" +
-	"failedRank\"d\n" +
+	"failedRank\"{\n" +
 	"\tPlacement\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x1b\n" +
 	"\tnode_name\x18\x03 \x01(\tR\bnodeName\x12\x12\n" +
-	"\x04gpus\x18\x04 \x03(\rR\x04gpus\"G\n" +
+	"\x04gpus\x18\x04 \x03(\rR\x04gpus\x12\x15\n" +
+	"\x05ended\x18\x94\n" +
+	" \x01(\bR\x05ended\"G\n" +
 	"\x05Event\x12*\n" +
 	"\x02at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\tR\x04text\"\x89\x02\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\"\xa7\x02\n" +
 	"\x06Rhythm\x12\x13\n" +
 	"\x05age_s\x18\x01 \x01(\x01R\x04ageS\x12\x14\n" +
 	"\x05known\x18\x02 \x01(\bR\x05known\x12\x19\n" +
@@ -3451,7 +3471,9 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\tcomputing\x18\t \x03(\bR\tcomputing\x12\x15\n" +
 	"\x06step_s\x18\n" +
 	" \x01(\x01R\x05stepS\x12\x14\n" +
-	"\x05speed\x18\v \x01(\x01R\x05speed\"\x8e\x01\n" +
+	"\x05speed\x18\v \x01(\x01R\x05speed\x12\x1c\n" +
+	"\tstalled_s\x18\x94\n" +
+	" \x01(\x01R\bstalledS\"\x8e\x01\n" +
 	"\x06Offset\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\rR\x03seq\x12\x17\n" +

@@ -35,7 +35,9 @@ type Quota struct {
 	// What the user's jobs hold now.
 	HeldGpus uint32 `protobuf:"varint,5,opt,name=held_gpus,json=heldGpus,proto3" json:"held_gpus,omitempty"`
 	// Whether the user may submit protected jobs.
-	Protected     bool `protobuf:"varint,260,opt,name=protected,proto3" json:"protected,omitempty"`
+	Protected bool `protobuf:"varint,260,opt,name=protected,proto3" json:"protected,omitempty"`
+	// No token and no job has this name, so the quota binds nobody yet.
+	UnknownUser   bool `protobuf:"varint,1300,opt,name=unknown_user,json=unknownUser,proto3" json:"unknown_user,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -108,6 +110,13 @@ func (x *Quota) GetHeldGpus() uint32 {
 func (x *Quota) GetProtected() bool {
 	if x != nil {
 		return x.Protected
+	}
+	return false
+}
+
+func (x *Quota) GetUnknownUser() bool {
+	if x != nil {
+		return x.UnknownUser
 	}
 	return false
 }
@@ -369,14 +378,16 @@ var File_splay_v1_quota_proto protoreflect.FileDescriptor
 
 const file_splay_v1_quota_proto_rawDesc = "" +
 	"\n" +
-	"\x14splay/v1/quota.proto\x12\bsplay.v1\x1a\x15splay/v1/common.proto\"\xbc\x01\n" +
+	"\x14splay/v1/quota.proto\x12\bsplay.v1\x1a\x15splay/v1/common.proto\"\xe0\x01\n" +
 	"\x05Quota\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x17\n" +
 	"\x04gpus\x18\x02 \x01(\rH\x00R\x04gpus\x88\x01\x01\x12\x1a\n" +
 	"\bpriority\x18\x03 \x01(\x05R\bpriority\x12%\n" +
 	"\x0epower_priority\x18\x04 \x01(\x05R\rpowerPriority\x12\x1b\n" +
 	"\theld_gpus\x18\x05 \x01(\rR\bheldGpus\x12\x1d\n" +
-	"\tprotected\x18\x84\x02 \x01(\bR\tprotectedB\a\n" +
+	"\tprotected\x18\x84\x02 \x01(\bR\tprotected\x12\"\n" +
+	"\funknown_user\x18\x94\n" +
+	" \x01(\bR\vunknownUserB\a\n" +
 	"\x05_gpus\"\x89\x02\n" +
 	"\x0fSetQuotaRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x17\n" +

@@ -38,18 +38,27 @@ const (
 	Bound_BOUND_SWING_BUDGET Bound = 5
 	// A limit of the wiring, such as a rack.
 	Bound_BOUND_NAMED_LIMIT Bound = 240
+	// A curtailment of the site or of a feeder.
+	Bound_BOUND_CURTAILMENT Bound = 1300
+	// Nodes stay at their floors until ConfirmCap.
+	Bound_BOUND_RESTORE Bound = 1301
+	// Nodes have no leases, or may not borrow, and so keep to their allocations.
+	Bound_BOUND_ALLOCATIONS Bound = 1302
 )
 
 // Enum value maps for Bound.
 var (
 	Bound_name = map[int32]string{
-		0:   "BOUND_UNSPECIFIED",
-		1:   "BOUND_NONE",
-		2:   "BOUND_CAP",
-		3:   "BOUND_FEEDER_CAP",
-		4:   "BOUND_PEAKS",
-		5:   "BOUND_SWING_BUDGET",
-		240: "BOUND_NAMED_LIMIT",
+		0:    "BOUND_UNSPECIFIED",
+		1:    "BOUND_NONE",
+		2:    "BOUND_CAP",
+		3:    "BOUND_FEEDER_CAP",
+		4:    "BOUND_PEAKS",
+		5:    "BOUND_SWING_BUDGET",
+		240:  "BOUND_NAMED_LIMIT",
+		1300: "BOUND_CURTAILMENT",
+		1301: "BOUND_RESTORE",
+		1302: "BOUND_ALLOCATIONS",
 	}
 	Bound_value = map[string]int32{
 		"BOUND_UNSPECIFIED":  0,
@@ -59,6 +68,9 @@ var (
 		"BOUND_PEAKS":        4,
 		"BOUND_SWING_BUDGET": 5,
 		"BOUND_NAMED_LIMIT":  240,
+		"BOUND_CURTAILMENT":  1300,
+		"BOUND_RESTORE":      1301,
+		"BOUND_ALLOCATIONS":  1302,
 	}
 )
 
@@ -319,6 +331,8 @@ type GetSiteResponse struct {
 	Wiring *WiringSummary `protobuf:"bytes,240,opt,name=wiring,proto3" json:"wiring,omitempty"`
 	// Unset if there are none.
 	ImposedLimits *ImposedLimits `protobuf:"bytes,220,opt,name=imposed_limits,json=imposedLimits,proto3" json:"imposed_limits,omitempty"`
+	// What the figures above come to.
+	Standing      *Standing `protobuf:"bytes,1300,opt,name=standing,proto3" json:"standing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -577,6 +591,94 @@ func (x *GetSiteResponse) GetImposedLimits() *ImposedLimits {
 	return nil
 }
 
+func (x *GetSiteResponse) GetStanding() *Standing {
+	if x != nil {
+		return x.Standing
+	}
+	return nil
+}
+
+// Standing says how the site stands against its cap and its curtailments.
+type Standing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A few words that follow "The site is", and the figures that they rest on. Their wording may change.
+	Verdict string `protobuf:"bytes,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Detail  string `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
+	// Kept if every order is known to be met, exceeded if the measured draw is over one, and otherwise unproven.
+	Compliance Compliance `protobuf:"varint,3,opt,name=compliance,proto3,enum=splay.v1.Compliance" json:"compliance,omitempty"`
+	// The lowest of the cap in force and the site's curtailments that hold now; 0 for none.
+	BoundW float64 `protobuf:"fixed64,4,opt,name=bound_w,json=boundW,proto3" json:"bound_w,omitempty"`
+	// How much more the site may draw if every silent node draws its allocation. Unset while any order is not known to be met.
+	HeadroomW     *float64 `protobuf:"fixed64,5,opt,name=headroom_w,json=headroomW,proto3,oneof" json:"headroom_w,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Standing) Reset() {
+	*x = Standing{}
+	mi := &file_splay_v1_site_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standing) ProtoMessage() {}
+
+func (x *Standing) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_site_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standing.ProtoReflect.Descriptor instead.
+func (*Standing) Descriptor() ([]byte, []int) {
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Standing) GetVerdict() string {
+	if x != nil {
+		return x.Verdict
+	}
+	return ""
+}
+
+func (x *Standing) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
+func (x *Standing) GetCompliance() Compliance {
+	if x != nil {
+		return x.Compliance
+	}
+	return Compliance_COMPLIANCE_UNSPECIFIED
+}
+
+func (x *Standing) GetBoundW() float64 {
+	if x != nil {
+		return x.BoundW
+	}
+	return 0
+}
+
+func (x *Standing) GetHeadroomW() float64 {
+	if x != nil && x.HeadroomW != nil {
+		return *x.HeadroomW
+	}
+	return 0
+}
+
 // ImposedLimits sums up the limits that were set out of band, as by a BMC, and that hold accelerators under splay's.
 type ImposedLimits struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -591,7 +693,7 @@ type ImposedLimits struct {
 
 func (x *ImposedLimits) Reset() {
 	*x = ImposedLimits{}
-	mi := &file_splay_v1_site_proto_msgTypes[2]
+	mi := &file_splay_v1_site_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +705,7 @@ func (x *ImposedLimits) String() string {
 func (*ImposedLimits) ProtoMessage() {}
 
 func (x *ImposedLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[2]
+	mi := &file_splay_v1_site_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +718,7 @@ func (x *ImposedLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImposedLimits.ProtoReflect.Descriptor instead.
 func (*ImposedLimits) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{2}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ImposedLimits) GetNodes() uint32 {
@@ -724,7 +826,7 @@ type Telemetry struct {
 
 func (x *Telemetry) Reset() {
 	*x = Telemetry{}
-	mi := &file_splay_v1_site_proto_msgTypes[3]
+	mi := &file_splay_v1_site_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +838,7 @@ func (x *Telemetry) String() string {
 func (*Telemetry) ProtoMessage() {}
 
 func (x *Telemetry) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[3]
+	mi := &file_splay_v1_site_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +851,7 @@ func (x *Telemetry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Telemetry.ProtoReflect.Descriptor instead.
 func (*Telemetry) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{3}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Telemetry) GetAgeS() float64 {
@@ -1046,7 +1148,7 @@ type WiringSummary struct {
 
 func (x *WiringSummary) Reset() {
 	*x = WiringSummary{}
-	mi := &file_splay_v1_site_proto_msgTypes[4]
+	mi := &file_splay_v1_site_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1160,7 @@ func (x *WiringSummary) String() string {
 func (*WiringSummary) ProtoMessage() {}
 
 func (x *WiringSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[4]
+	mi := &file_splay_v1_site_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1173,7 @@ func (x *WiringSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WiringSummary.ProtoReflect.Descriptor instead.
 func (*WiringSummary) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{4}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WiringSummary) GetBinding() uint32 {
@@ -1135,7 +1237,7 @@ type Feeder struct {
 
 func (x *Feeder) Reset() {
 	*x = Feeder{}
-	mi := &file_splay_v1_site_proto_msgTypes[5]
+	mi := &file_splay_v1_site_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1249,7 @@ func (x *Feeder) String() string {
 func (*Feeder) ProtoMessage() {}
 
 func (x *Feeder) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[5]
+	mi := &file_splay_v1_site_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1262,7 @@ func (x *Feeder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feeder.ProtoReflect.Descriptor instead.
 func (*Feeder) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{5}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Feeder) GetId() uint32 {
@@ -1290,7 +1392,7 @@ type GetCoherenceRequest struct {
 
 func (x *GetCoherenceRequest) Reset() {
 	*x = GetCoherenceRequest{}
-	mi := &file_splay_v1_site_proto_msgTypes[6]
+	mi := &file_splay_v1_site_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1404,7 @@ func (x *GetCoherenceRequest) String() string {
 func (*GetCoherenceRequest) ProtoMessage() {}
 
 func (x *GetCoherenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[6]
+	mi := &file_splay_v1_site_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1417,7 @@ func (x *GetCoherenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCoherenceRequest.ProtoReflect.Descriptor instead.
 func (*GetCoherenceRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{6}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{7}
 }
 
 // GetCoherenceResponse is telemetry, so it always has an age.
@@ -1340,7 +1442,7 @@ type GetCoherenceResponse struct {
 
 func (x *GetCoherenceResponse) Reset() {
 	*x = GetCoherenceResponse{}
-	mi := &file_splay_v1_site_proto_msgTypes[7]
+	mi := &file_splay_v1_site_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1454,7 @@ func (x *GetCoherenceResponse) String() string {
 func (*GetCoherenceResponse) ProtoMessage() {}
 
 func (x *GetCoherenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[7]
+	mi := &file_splay_v1_site_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1467,7 @@ func (x *GetCoherenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCoherenceResponse.ProtoReflect.Descriptor instead.
 func (*GetCoherenceResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{7}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetCoherenceResponse) GetAgeS() float64 {
@@ -1454,7 +1556,7 @@ type Cohort struct {
 
 func (x *Cohort) Reset() {
 	*x = Cohort{}
-	mi := &file_splay_v1_site_proto_msgTypes[8]
+	mi := &file_splay_v1_site_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1568,7 @@ func (x *Cohort) String() string {
 func (*Cohort) ProtoMessage() {}
 
 func (x *Cohort) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[8]
+	mi := &file_splay_v1_site_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1581,7 @@ func (x *Cohort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cohort.ProtoReflect.Descriptor instead.
 func (*Cohort) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{8}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Cohort) GetPeriodS() float64 {
@@ -1566,7 +1668,7 @@ type Spectrum struct {
 
 func (x *Spectrum) Reset() {
 	*x = Spectrum{}
-	mi := &file_splay_v1_site_proto_msgTypes[9]
+	mi := &file_splay_v1_site_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1680,7 @@ func (x *Spectrum) String() string {
 func (*Spectrum) ProtoMessage() {}
 
 func (x *Spectrum) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[9]
+	mi := &file_splay_v1_site_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1693,7 @@ func (x *Spectrum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spectrum.ProtoReflect.Descriptor instead.
 func (*Spectrum) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{9}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Spectrum) GetStepHz() float64 {
@@ -1633,7 +1735,7 @@ type Line struct {
 
 func (x *Line) Reset() {
 	*x = Line{}
-	mi := &file_splay_v1_site_proto_msgTypes[10]
+	mi := &file_splay_v1_site_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1747,7 @@ func (x *Line) String() string {
 func (*Line) ProtoMessage() {}
 
 func (x *Line) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[10]
+	mi := &file_splay_v1_site_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1760,7 @@ func (x *Line) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Line.ProtoReflect.Descriptor instead.
 func (*Line) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{10}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Line) GetPeriodS() float64 {
@@ -1703,7 +1805,7 @@ type Loop struct {
 
 func (x *Loop) Reset() {
 	*x = Loop{}
-	mi := &file_splay_v1_site_proto_msgTypes[11]
+	mi := &file_splay_v1_site_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1817,7 @@ func (x *Loop) String() string {
 func (*Loop) ProtoMessage() {}
 
 func (x *Loop) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[11]
+	mi := &file_splay_v1_site_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1830,7 @@ func (x *Loop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loop.ProtoReflect.Descriptor instead.
 func (*Loop) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{11}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Loop) GetName() string {
@@ -1799,7 +1901,7 @@ type Surge struct {
 
 func (x *Surge) Reset() {
 	*x = Surge{}
-	mi := &file_splay_v1_site_proto_msgTypes[12]
+	mi := &file_splay_v1_site_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +1913,7 @@ func (x *Surge) String() string {
 func (*Surge) ProtoMessage() {}
 
 func (x *Surge) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[12]
+	mi := &file_splay_v1_site_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +1926,7 @@ func (x *Surge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Surge.ProtoReflect.Descriptor instead.
 func (*Surge) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{12}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Surge) GetRatio() float64 {
@@ -1854,7 +1956,7 @@ type Band struct {
 
 func (x *Band) Reset() {
 	*x = Band{}
-	mi := &file_splay_v1_site_proto_msgTypes[13]
+	mi := &file_splay_v1_site_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +1968,7 @@ func (x *Band) String() string {
 func (*Band) ProtoMessage() {}
 
 func (x *Band) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[13]
+	mi := &file_splay_v1_site_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +1981,7 @@ func (x *Band) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Band.ProtoReflect.Descriptor instead.
 func (*Band) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{13}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Band) GetLowHz() float64 {
@@ -1917,7 +2019,7 @@ type GridLimit struct {
 
 func (x *GridLimit) Reset() {
 	*x = GridLimit{}
-	mi := &file_splay_v1_site_proto_msgTypes[14]
+	mi := &file_splay_v1_site_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2031,7 @@ func (x *GridLimit) String() string {
 func (*GridLimit) ProtoMessage() {}
 
 func (x *GridLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[14]
+	mi := &file_splay_v1_site_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2044,7 @@ func (x *GridLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridLimit.ProtoReflect.Descriptor instead.
 func (*GridLimit) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{14}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GridLimit) GetWindowS() float64 {
@@ -1993,7 +2095,7 @@ type Contract struct {
 
 func (x *Contract) Reset() {
 	*x = Contract{}
-	mi := &file_splay_v1_site_proto_msgTypes[15]
+	mi := &file_splay_v1_site_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2107,7 @@ func (x *Contract) String() string {
 func (*Contract) ProtoMessage() {}
 
 func (x *Contract) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[15]
+	mi := &file_splay_v1_site_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2120,7 @@ func (x *Contract) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contract.ProtoReflect.Descriptor instead.
 func (*Contract) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{15}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Contract) GetSealing() Sealing {
@@ -2093,7 +2195,7 @@ type Margin struct {
 
 func (x *Margin) Reset() {
 	*x = Margin{}
-	mi := &file_splay_v1_site_proto_msgTypes[16]
+	mi := &file_splay_v1_site_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2207,7 @@ func (x *Margin) String() string {
 func (*Margin) ProtoMessage() {}
 
 func (x *Margin) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[16]
+	mi := &file_splay_v1_site_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +2220,7 @@ func (x *Margin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Margin.ProtoReflect.Descriptor instead.
 func (*Margin) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{16}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Margin) GetLimit() *GridLimit {
@@ -2169,7 +2271,7 @@ type SetSwingRequest struct {
 
 func (x *SetSwingRequest) Reset() {
 	*x = SetSwingRequest{}
-	mi := &file_splay_v1_site_proto_msgTypes[17]
+	mi := &file_splay_v1_site_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2283,7 @@ func (x *SetSwingRequest) String() string {
 func (*SetSwingRequest) ProtoMessage() {}
 
 func (x *SetSwingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[17]
+	mi := &file_splay_v1_site_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2296,7 @@ func (x *SetSwingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSwingRequest.ProtoReflect.Descriptor instead.
 func (*SetSwingRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{17}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetSwingRequest) GetBudgetW() float64 {
@@ -2254,7 +2356,7 @@ type SetSwingResponse struct {
 
 func (x *SetSwingResponse) Reset() {
 	*x = SetSwingResponse{}
-	mi := &file_splay_v1_site_proto_msgTypes[18]
+	mi := &file_splay_v1_site_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2266,7 +2368,7 @@ func (x *SetSwingResponse) String() string {
 func (*SetSwingResponse) ProtoMessage() {}
 
 func (x *SetSwingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[18]
+	mi := &file_splay_v1_site_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2279,7 +2381,7 @@ func (x *SetSwingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSwingResponse.ProtoReflect.Descriptor instead.
 func (*SetSwingResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{18}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{19}
 }
 
 type SetCapRequest struct {
@@ -2299,7 +2401,7 @@ type SetCapRequest struct {
 
 func (x *SetCapRequest) Reset() {
 	*x = SetCapRequest{}
-	mi := &file_splay_v1_site_proto_msgTypes[19]
+	mi := &file_splay_v1_site_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2413,7 @@ func (x *SetCapRequest) String() string {
 func (*SetCapRequest) ProtoMessage() {}
 
 func (x *SetCapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[19]
+	mi := &file_splay_v1_site_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2426,7 @@ func (x *SetCapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCapRequest.ProtoReflect.Descriptor instead.
 func (*SetCapRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{19}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetCapRequest) GetCapW() float64 {
@@ -2385,7 +2487,7 @@ type SetCapResponse struct {
 
 func (x *SetCapResponse) Reset() {
 	*x = SetCapResponse{}
-	mi := &file_splay_v1_site_proto_msgTypes[20]
+	mi := &file_splay_v1_site_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2397,7 +2499,7 @@ func (x *SetCapResponse) String() string {
 func (*SetCapResponse) ProtoMessage() {}
 
 func (x *SetCapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[20]
+	mi := &file_splay_v1_site_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2410,7 +2512,7 @@ func (x *SetCapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCapResponse.ProtoReflect.Descriptor instead.
 func (*SetCapResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{20}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetCapResponse) GetInForce() bool {
@@ -2464,7 +2566,7 @@ type ListCapChangesRequest struct {
 
 func (x *ListCapChangesRequest) Reset() {
 	*x = ListCapChangesRequest{}
-	mi := &file_splay_v1_site_proto_msgTypes[21]
+	mi := &file_splay_v1_site_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2476,7 +2578,7 @@ func (x *ListCapChangesRequest) String() string {
 func (*ListCapChangesRequest) ProtoMessage() {}
 
 func (x *ListCapChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[21]
+	mi := &file_splay_v1_site_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2489,7 +2591,7 @@ func (x *ListCapChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCapChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListCapChangesRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{21}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListCapChangesRequest) GetConsistency() Consistency {
@@ -2510,7 +2612,7 @@ type ListCapChangesResponse struct {
 
 func (x *ListCapChangesResponse) Reset() {
 	*x = ListCapChangesResponse{}
-	mi := &file_splay_v1_site_proto_msgTypes[22]
+	mi := &file_splay_v1_site_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2522,7 +2624,7 @@ func (x *ListCapChangesResponse) String() string {
 func (*ListCapChangesResponse) ProtoMessage() {}
 
 func (x *ListCapChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[22]
+	mi := &file_splay_v1_site_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2535,7 +2637,7 @@ func (x *ListCapChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCapChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListCapChangesResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{22}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListCapChangesResponse) GetFreshness() *Freshness {
@@ -2568,7 +2670,7 @@ type CapChange struct {
 
 func (x *CapChange) Reset() {
 	*x = CapChange{}
-	mi := &file_splay_v1_site_proto_msgTypes[23]
+	mi := &file_splay_v1_site_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2580,7 +2682,7 @@ func (x *CapChange) String() string {
 func (*CapChange) ProtoMessage() {}
 
 func (x *CapChange) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[23]
+	mi := &file_splay_v1_site_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2593,7 +2695,7 @@ func (x *CapChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapChange.ProtoReflect.Descriptor instead.
 func (*CapChange) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{23}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CapChange) GetAt() *timestamppb.Timestamp {
@@ -2655,7 +2757,7 @@ type LockRequest struct {
 
 func (x *LockRequest) Reset() {
 	*x = LockRequest{}
-	mi := &file_splay_v1_site_proto_msgTypes[24]
+	mi := &file_splay_v1_site_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2667,7 +2769,7 @@ func (x *LockRequest) String() string {
 func (*LockRequest) ProtoMessage() {}
 
 func (x *LockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[24]
+	mi := &file_splay_v1_site_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2680,7 +2782,7 @@ func (x *LockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRequest.ProtoReflect.Descriptor instead.
 func (*LockRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{24}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LockRequest) GetClusters() uint32 {
@@ -2698,7 +2800,7 @@ type LockResponse struct {
 
 func (x *LockResponse) Reset() {
 	*x = LockResponse{}
-	mi := &file_splay_v1_site_proto_msgTypes[25]
+	mi := &file_splay_v1_site_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2710,7 +2812,7 @@ func (x *LockResponse) String() string {
 func (*LockResponse) ProtoMessage() {}
 
 func (x *LockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[25]
+	mi := &file_splay_v1_site_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2723,7 +2825,7 @@ func (x *LockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockResponse.ProtoReflect.Descriptor instead.
 func (*LockResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{25}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{26}
 }
 
 type StallRequest struct {
@@ -2736,7 +2838,7 @@ type StallRequest struct {
 
 func (x *StallRequest) Reset() {
 	*x = StallRequest{}
-	mi := &file_splay_v1_site_proto_msgTypes[26]
+	mi := &file_splay_v1_site_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2748,7 +2850,7 @@ func (x *StallRequest) String() string {
 func (*StallRequest) ProtoMessage() {}
 
 func (x *StallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[26]
+	mi := &file_splay_v1_site_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2761,7 +2863,7 @@ func (x *StallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StallRequest.ProtoReflect.Descriptor instead.
 func (*StallRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{26}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StallRequest) GetSeconds() float64 {
@@ -2779,7 +2881,7 @@ type StallResponse struct {
 
 func (x *StallResponse) Reset() {
 	*x = StallResponse{}
-	mi := &file_splay_v1_site_proto_msgTypes[27]
+	mi := &file_splay_v1_site_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2791,7 +2893,7 @@ func (x *StallResponse) String() string {
 func (*StallResponse) ProtoMessage() {}
 
 func (x *StallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_site_proto_msgTypes[27]
+	mi := &file_splay_v1_site_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2804,17 +2906,18 @@ func (x *StallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StallResponse.ProtoReflect.Descriptor instead.
 func (*StallResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_site_proto_rawDescGZIP(), []int{27}
+	return file_splay_v1_site_proto_rawDescGZIP(), []int{28}
 }
 
 var File_splay_v1_site_proto protoreflect.FileDescriptor
 
 const file_splay_v1_site_proto_rawDesc = "" +
 	"\n" +
-	"\x13splay/v1/site.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\x1a\x16splay/v1/curtail.proto\x1a\x14splay/v1/least.proto\x1a\x15splay/v1/outage.proto\"f\n" +
+	"\x13splay/v1/site.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\x1a\x16splay/v1/curtail.proto\x1a\x16splay/v1/history.proto\x1a\x14splay/v1/least.proto\x1a\x15splay/v1/outage.proto\"f\n" +
 	"\x0eGetSiteRequest\x127\n" +
 	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\x12\x1b\n" +
-	"\thistory_s\x18\x02 \x01(\x01R\bhistoryS\"\xd5\t\n" +
+	"\thistory_s\x18\x02 \x01(\x01R\bhistoryS\"\x86\n" +
+	"\n" +
 	"\x0fGetSiteResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12\x13\n" +
 	"\x05cap_w\x18\x02 \x01(\x01R\x04capW\x12#\n" +
@@ -2852,7 +2955,19 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\bcontract\x18s \x01(\v2\x12.splay.v1.ContractR\bcontract\x12:\n" +
 	"\fcurtailments\x18\x84\x02 \x03(\v2\x15.splay.v1.CurtailmentR\fcurtailments\x120\n" +
 	"\x06wiring\x18\xf0\x01 \x01(\v2\x17.splay.v1.WiringSummaryR\x06wiring\x12?\n" +
-	"\x0eimposed_limits\x18\xdc\x01 \x01(\v2\x17.splay.v1.ImposedLimitsR\rimposedLimits\"a\n" +
+	"\x0eimposed_limits\x18\xdc\x01 \x01(\v2\x17.splay.v1.ImposedLimitsR\rimposedLimits\x12/\n" +
+	"\bstanding\x18\x94\n" +
+	" \x01(\v2\x12.splay.v1.StandingR\bstanding\"\xbe\x01\n" +
+	"\bStanding\x12\x18\n" +
+	"\averdict\x18\x01 \x01(\tR\averdict\x12\x16\n" +
+	"\x06detail\x18\x02 \x01(\tR\x06detail\x124\n" +
+	"\n" +
+	"compliance\x18\x03 \x01(\x0e2\x14.splay.v1.ComplianceR\n" +
+	"compliance\x12\x17\n" +
+	"\abound_w\x18\x04 \x01(\x01R\x06boundW\x12\"\n" +
+	"\n" +
+	"headroom_w\x18\x05 \x01(\x01H\x00R\theadroomW\x88\x01\x01B\r\n" +
+	"\v_headroom_w\"a\n" +
 	"\rImposedLimits\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\rR\x05nodes\x12\x19\n" +
 	"\blowest_w\x18\x02 \x01(\x01R\alowestW\x12\x1f\n" +
@@ -3061,7 +3176,7 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\fLockResponse\"(\n" +
 	"\fStallRequest\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\x01R\aseconds\"\x0f\n" +
-	"\rStallResponse*\x94\x01\n" +
+	"\rStallResponse*\xd8\x01\n" +
 	"\x05Bound\x12\x15\n" +
 	"\x11BOUND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -3070,7 +3185,13 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\x10BOUND_FEEDER_CAP\x10\x03\x12\x0f\n" +
 	"\vBOUND_PEAKS\x10\x04\x12\x16\n" +
 	"\x12BOUND_SWING_BUDGET\x10\x05\x12\x16\n" +
-	"\x11BOUND_NAMED_LIMIT\x10\xf0\x01*\xab\x01\n" +
+	"\x11BOUND_NAMED_LIMIT\x10\xf0\x01\x12\x16\n" +
+	"\x11BOUND_CURTAILMENT\x10\x94\n" +
+	"\x12\x12\n" +
+	"\rBOUND_RESTORE\x10\x95\n" +
+	"\x12\x16\n" +
+	"\x11BOUND_ALLOCATIONS\x10\x96\n" +
+	"*\xab\x01\n" +
 	"\aBurning\x12\x17\n" +
 	"\x13BURNING_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fBURNING_NONE\x10\x01\x12\x15\n" +
@@ -3099,88 +3220,92 @@ func file_splay_v1_site_proto_rawDescGZIP() []byte {
 }
 
 var file_splay_v1_site_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_splay_v1_site_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_splay_v1_site_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_splay_v1_site_proto_goTypes = []any{
 	(Bound)(0),                     // 0: splay.v1.Bound
 	(Burning)(0),                   // 1: splay.v1.Burning
 	(Sealing)(0),                   // 2: splay.v1.Sealing
 	(*GetSiteRequest)(nil),         // 3: splay.v1.GetSiteRequest
 	(*GetSiteResponse)(nil),        // 4: splay.v1.GetSiteResponse
-	(*ImposedLimits)(nil),          // 5: splay.v1.ImposedLimits
-	(*Telemetry)(nil),              // 6: splay.v1.Telemetry
-	(*WiringSummary)(nil),          // 7: splay.v1.WiringSummary
-	(*Feeder)(nil),                 // 8: splay.v1.Feeder
-	(*GetCoherenceRequest)(nil),    // 9: splay.v1.GetCoherenceRequest
-	(*GetCoherenceResponse)(nil),   // 10: splay.v1.GetCoherenceResponse
-	(*Cohort)(nil),                 // 11: splay.v1.Cohort
-	(*Spectrum)(nil),               // 12: splay.v1.Spectrum
-	(*Line)(nil),                   // 13: splay.v1.Line
-	(*Loop)(nil),                   // 14: splay.v1.Loop
-	(*Surge)(nil),                  // 15: splay.v1.Surge
-	(*Band)(nil),                   // 16: splay.v1.Band
-	(*GridLimit)(nil),              // 17: splay.v1.GridLimit
-	(*Contract)(nil),               // 18: splay.v1.Contract
-	(*Margin)(nil),                 // 19: splay.v1.Margin
-	(*SetSwingRequest)(nil),        // 20: splay.v1.SetSwingRequest
-	(*SetSwingResponse)(nil),       // 21: splay.v1.SetSwingResponse
-	(*SetCapRequest)(nil),          // 22: splay.v1.SetCapRequest
-	(*SetCapResponse)(nil),         // 23: splay.v1.SetCapResponse
-	(*ListCapChangesRequest)(nil),  // 24: splay.v1.ListCapChangesRequest
-	(*ListCapChangesResponse)(nil), // 25: splay.v1.ListCapChangesResponse
-	(*CapChange)(nil),              // 26: splay.v1.CapChange
-	(*LockRequest)(nil),            // 27: splay.v1.LockRequest
-	(*LockResponse)(nil),           // 28: splay.v1.LockResponse
-	(*StallRequest)(nil),           // 29: splay.v1.StallRequest
-	(*StallResponse)(nil),          // 30: splay.v1.StallResponse
-	(Consistency)(0),               // 31: splay.v1.Consistency
-	(*Freshness)(nil),              // 32: splay.v1.Freshness
-	(*Outage)(nil),                 // 33: splay.v1.Outage
-	(*LeastLevel)(nil),             // 34: splay.v1.LeastLevel
-	(*Curtailment)(nil),            // 35: splay.v1.Curtailment
-	(*timestamppb.Timestamp)(nil),  // 36: google.protobuf.Timestamp
+	(*Standing)(nil),               // 5: splay.v1.Standing
+	(*ImposedLimits)(nil),          // 6: splay.v1.ImposedLimits
+	(*Telemetry)(nil),              // 7: splay.v1.Telemetry
+	(*WiringSummary)(nil),          // 8: splay.v1.WiringSummary
+	(*Feeder)(nil),                 // 9: splay.v1.Feeder
+	(*GetCoherenceRequest)(nil),    // 10: splay.v1.GetCoherenceRequest
+	(*GetCoherenceResponse)(nil),   // 11: splay.v1.GetCoherenceResponse
+	(*Cohort)(nil),                 // 12: splay.v1.Cohort
+	(*Spectrum)(nil),               // 13: splay.v1.Spectrum
+	(*Line)(nil),                   // 14: splay.v1.Line
+	(*Loop)(nil),                   // 15: splay.v1.Loop
+	(*Surge)(nil),                  // 16: splay.v1.Surge
+	(*Band)(nil),                   // 17: splay.v1.Band
+	(*GridLimit)(nil),              // 18: splay.v1.GridLimit
+	(*Contract)(nil),               // 19: splay.v1.Contract
+	(*Margin)(nil),                 // 20: splay.v1.Margin
+	(*SetSwingRequest)(nil),        // 21: splay.v1.SetSwingRequest
+	(*SetSwingResponse)(nil),       // 22: splay.v1.SetSwingResponse
+	(*SetCapRequest)(nil),          // 23: splay.v1.SetCapRequest
+	(*SetCapResponse)(nil),         // 24: splay.v1.SetCapResponse
+	(*ListCapChangesRequest)(nil),  // 25: splay.v1.ListCapChangesRequest
+	(*ListCapChangesResponse)(nil), // 26: splay.v1.ListCapChangesResponse
+	(*CapChange)(nil),              // 27: splay.v1.CapChange
+	(*LockRequest)(nil),            // 28: splay.v1.LockRequest
+	(*LockResponse)(nil),           // 29: splay.v1.LockResponse
+	(*StallRequest)(nil),           // 30: splay.v1.StallRequest
+	(*StallResponse)(nil),          // 31: splay.v1.StallResponse
+	(Consistency)(0),               // 32: splay.v1.Consistency
+	(*Freshness)(nil),              // 33: splay.v1.Freshness
+	(*Outage)(nil),                 // 34: splay.v1.Outage
+	(*LeastLevel)(nil),             // 35: splay.v1.LeastLevel
+	(*Curtailment)(nil),            // 36: splay.v1.Curtailment
+	(Compliance)(0),                // 37: splay.v1.Compliance
+	(*timestamppb.Timestamp)(nil),  // 38: google.protobuf.Timestamp
 }
 var file_splay_v1_site_proto_depIdxs = []int32{
-	31, // 0: splay.v1.GetSiteRequest.consistency:type_name -> splay.v1.Consistency
-	32, // 1: splay.v1.GetSiteResponse.freshness:type_name -> splay.v1.Freshness
-	6,  // 2: splay.v1.GetSiteResponse.telemetry:type_name -> splay.v1.Telemetry
-	8,  // 3: splay.v1.GetSiteResponse.feeders:type_name -> splay.v1.Feeder
-	15, // 4: splay.v1.GetSiteResponse.surge:type_name -> splay.v1.Surge
-	15, // 5: splay.v1.GetSiteResponse.surge_in_force:type_name -> splay.v1.Surge
-	33, // 6: splay.v1.GetSiteResponse.outage:type_name -> splay.v1.Outage
-	34, // 7: splay.v1.GetSiteResponse.least_level:type_name -> splay.v1.LeastLevel
-	16, // 8: splay.v1.GetSiteResponse.band:type_name -> splay.v1.Band
-	18, // 9: splay.v1.GetSiteResponse.contract:type_name -> splay.v1.Contract
-	35, // 10: splay.v1.GetSiteResponse.curtailments:type_name -> splay.v1.Curtailment
-	7,  // 11: splay.v1.GetSiteResponse.wiring:type_name -> splay.v1.WiringSummary
-	5,  // 12: splay.v1.GetSiteResponse.imposed_limits:type_name -> splay.v1.ImposedLimits
-	0,  // 13: splay.v1.Telemetry.bound:type_name -> splay.v1.Bound
-	1,  // 14: splay.v1.Telemetry.burning:type_name -> splay.v1.Burning
-	15, // 15: splay.v1.Feeder.surge:type_name -> splay.v1.Surge
-	15, // 16: splay.v1.Feeder.surge_in_force:type_name -> splay.v1.Surge
-	0,  // 17: splay.v1.Feeder.bound:type_name -> splay.v1.Bound
-	11, // 18: splay.v1.GetCoherenceResponse.cohorts:type_name -> splay.v1.Cohort
-	12, // 19: splay.v1.GetCoherenceResponse.spectrum:type_name -> splay.v1.Spectrum
-	14, // 20: splay.v1.GetCoherenceResponse.loops:type_name -> splay.v1.Loop
-	13, // 21: splay.v1.Spectrum.lines:type_name -> splay.v1.Line
-	2,  // 22: splay.v1.Contract.sealing:type_name -> splay.v1.Sealing
-	19, // 23: splay.v1.Contract.margins:type_name -> splay.v1.Margin
-	17, // 24: splay.v1.Margin.limit:type_name -> splay.v1.GridLimit
-	16, // 25: splay.v1.SetSwingRequest.band:type_name -> splay.v1.Band
-	17, // 26: splay.v1.SetSwingRequest.limits:type_name -> splay.v1.GridLimit
-	2,  // 27: splay.v1.SetSwingRequest.sealing:type_name -> splay.v1.Sealing
-	15, // 28: splay.v1.SetCapRequest.surge:type_name -> splay.v1.Surge
-	15, // 29: splay.v1.SetCapResponse.surge_removed:type_name -> splay.v1.Surge
-	35, // 30: splay.v1.SetCapResponse.shedding:type_name -> splay.v1.Curtailment
-	31, // 31: splay.v1.ListCapChangesRequest.consistency:type_name -> splay.v1.Consistency
-	32, // 32: splay.v1.ListCapChangesResponse.freshness:type_name -> splay.v1.Freshness
-	26, // 33: splay.v1.ListCapChangesResponse.changes:type_name -> splay.v1.CapChange
-	36, // 34: splay.v1.CapChange.at:type_name -> google.protobuf.Timestamp
-	15, // 35: splay.v1.CapChange.surge:type_name -> splay.v1.Surge
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	32, // 0: splay.v1.GetSiteRequest.consistency:type_name -> splay.v1.Consistency
+	33, // 1: splay.v1.GetSiteResponse.freshness:type_name -> splay.v1.Freshness
+	7,  // 2: splay.v1.GetSiteResponse.telemetry:type_name -> splay.v1.Telemetry
+	9,  // 3: splay.v1.GetSiteResponse.feeders:type_name -> splay.v1.Feeder
+	16, // 4: splay.v1.GetSiteResponse.surge:type_name -> splay.v1.Surge
+	16, // 5: splay.v1.GetSiteResponse.surge_in_force:type_name -> splay.v1.Surge
+	34, // 6: splay.v1.GetSiteResponse.outage:type_name -> splay.v1.Outage
+	35, // 7: splay.v1.GetSiteResponse.least_level:type_name -> splay.v1.LeastLevel
+	17, // 8: splay.v1.GetSiteResponse.band:type_name -> splay.v1.Band
+	19, // 9: splay.v1.GetSiteResponse.contract:type_name -> splay.v1.Contract
+	36, // 10: splay.v1.GetSiteResponse.curtailments:type_name -> splay.v1.Curtailment
+	8,  // 11: splay.v1.GetSiteResponse.wiring:type_name -> splay.v1.WiringSummary
+	6,  // 12: splay.v1.GetSiteResponse.imposed_limits:type_name -> splay.v1.ImposedLimits
+	5,  // 13: splay.v1.GetSiteResponse.standing:type_name -> splay.v1.Standing
+	37, // 14: splay.v1.Standing.compliance:type_name -> splay.v1.Compliance
+	0,  // 15: splay.v1.Telemetry.bound:type_name -> splay.v1.Bound
+	1,  // 16: splay.v1.Telemetry.burning:type_name -> splay.v1.Burning
+	16, // 17: splay.v1.Feeder.surge:type_name -> splay.v1.Surge
+	16, // 18: splay.v1.Feeder.surge_in_force:type_name -> splay.v1.Surge
+	0,  // 19: splay.v1.Feeder.bound:type_name -> splay.v1.Bound
+	12, // 20: splay.v1.GetCoherenceResponse.cohorts:type_name -> splay.v1.Cohort
+	13, // 21: splay.v1.GetCoherenceResponse.spectrum:type_name -> splay.v1.Spectrum
+	15, // 22: splay.v1.GetCoherenceResponse.loops:type_name -> splay.v1.Loop
+	14, // 23: splay.v1.Spectrum.lines:type_name -> splay.v1.Line
+	2,  // 24: splay.v1.Contract.sealing:type_name -> splay.v1.Sealing
+	20, // 25: splay.v1.Contract.margins:type_name -> splay.v1.Margin
+	18, // 26: splay.v1.Margin.limit:type_name -> splay.v1.GridLimit
+	17, // 27: splay.v1.SetSwingRequest.band:type_name -> splay.v1.Band
+	18, // 28: splay.v1.SetSwingRequest.limits:type_name -> splay.v1.GridLimit
+	2,  // 29: splay.v1.SetSwingRequest.sealing:type_name -> splay.v1.Sealing
+	16, // 30: splay.v1.SetCapRequest.surge:type_name -> splay.v1.Surge
+	16, // 31: splay.v1.SetCapResponse.surge_removed:type_name -> splay.v1.Surge
+	36, // 32: splay.v1.SetCapResponse.shedding:type_name -> splay.v1.Curtailment
+	32, // 33: splay.v1.ListCapChangesRequest.consistency:type_name -> splay.v1.Consistency
+	33, // 34: splay.v1.ListCapChangesResponse.freshness:type_name -> splay.v1.Freshness
+	27, // 35: splay.v1.ListCapChangesResponse.changes:type_name -> splay.v1.CapChange
+	38, // 36: splay.v1.CapChange.at:type_name -> google.protobuf.Timestamp
+	16, // 37: splay.v1.CapChange.surge:type_name -> splay.v1.Surge
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_site_proto_init() }
@@ -3190,22 +3315,24 @@ func file_splay_v1_site_proto_init() {
 	}
 	file_splay_v1_common_proto_init()
 	file_splay_v1_curtail_proto_init()
+	file_splay_v1_history_proto_init()
 	file_splay_v1_least_proto_init()
 	file_splay_v1_outage_proto_init()
-	file_splay_v1_site_proto_msgTypes[3].OneofWrappers = []any{}
-	file_splay_v1_site_proto_msgTypes[5].OneofWrappers = []any{}
-	file_splay_v1_site_proto_msgTypes[16].OneofWrappers = []any{}
+	file_splay_v1_site_proto_msgTypes[2].OneofWrappers = []any{}
+	file_splay_v1_site_proto_msgTypes[4].OneofWrappers = []any{}
+	file_splay_v1_site_proto_msgTypes[6].OneofWrappers = []any{}
 	file_splay_v1_site_proto_msgTypes[17].OneofWrappers = []any{}
-	file_splay_v1_site_proto_msgTypes[19].OneofWrappers = []any{}
+	file_splay_v1_site_proto_msgTypes[18].OneofWrappers = []any{}
 	file_splay_v1_site_proto_msgTypes[20].OneofWrappers = []any{}
-	file_splay_v1_site_proto_msgTypes[23].OneofWrappers = []any{}
+	file_splay_v1_site_proto_msgTypes[21].OneofWrappers = []any{}
+	file_splay_v1_site_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_site_proto_rawDesc), len(file_splay_v1_site_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

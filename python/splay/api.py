@@ -443,6 +443,7 @@ GetSiteResponse = TypedDict("GetSiteResponse", {
     "curtailments": "List[Curtailment]",
     "wiring": "WiringSummary",
     "imposed_limits": "ImposedLimits",
+    "standing": "Standing",
 }, total=False)
 GetHistoryRequest = TypedDict("GetHistoryRequest", {
     "consistency": "str",
@@ -833,6 +834,7 @@ Placement = TypedDict("Placement", {
     "node": "int",
     "node_name": "str",
     "gpus": "List[int]",
+    "ended": "bool",
 }, total=False)
 Event = TypedDict("Event", {
     "at": "str",
@@ -850,6 +852,7 @@ Rhythm = TypedDict("Rhythm", {
     "computing": "List[bool]",
     "step_s": "float",
     "speed": "float",
+    "stalled_s": "float",
 }, total=False)
 Offset = TypedDict("Offset", {
     "job": "int",
@@ -924,6 +927,7 @@ Quota = TypedDict("Quota", {
     "power_priority": "int",
     "held_gpus": "int",
     "protected": "bool",
+    "unknown_user": "bool",
 }, total=False)
 TaskEnding = TypedDict("TaskEnding", {
     "fate": "str",
@@ -1229,6 +1233,13 @@ ImposedLimits = TypedDict("ImposedLimits", {
     "nodes": "int",
     "lowest_w": "float",
     "lowest_node": "str",
+}, total=False)
+Standing = TypedDict("Standing", {
+    "verdict": "str",
+    "detail": "str",
+    "compliance": "str",
+    "bound_w": "float",
+    "headroom_w": "float",
 }, total=False)
 HistoryPoint = TypedDict("HistoryPoint", {
     "at": "str",

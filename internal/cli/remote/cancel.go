@@ -52,7 +52,8 @@ func cancelCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "cancel [JOB | FIRST-LAST...]",
 		Short: "End jobs",
-		Long:  "End the jobs that meet all that is given. Unless you are an operator, a range or a flag picks only your own.",
+		Long: "End the jobs that meet all that is given. Unless you are an operator, a range or a flag picks only your own.\n" +
+			"The number of an array ends only its first job; --array ends them all.",
 		Example: `  splay cancel 12 40-59
   splay cancel --array 40 --state queued
   splay cancel --user ada --label sweep=lr
@@ -75,6 +76,7 @@ func cancelCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		arrays := possibleArrays(s.args, ids)
 		if len(ids) == 0 {
 			ids = []idRange{{}}
 		}
@@ -86,12 +88,19 @@ func cancelCommand() *cobra.Command {
 				return err
 			}
 		}
-		return cancelNewestFirst(ctx, ids, func(r idRange) (func() error, error) {
+		err = cancelNewestFirst(ctx, ids, func(r idRange) (func() error, error) {
 			if r.first != r.last || picked.names() || len(picked.states) > 0 {
 				return s.cancelAll(ctx, picked, r, *now, newest, queued)
 			}
 			return s.cancelOne(ctx, r.first, *now)
 		})
+		if err != nil {
+			return err
+		}
+		for _, i := range arrays {
+			s.noteArray(ctx, ids[i].first)
+		}
+		return nil
 	})
 }
 

@@ -108,7 +108,7 @@ func parseBegin(text string, now time.Time) (at time.Time, delay time.Duration, 
 
 func holdCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "hold JOB | FIRST-LAST...",
+		Use:   "hold JOB | ARRAY | FIRST-LAST...",
 		Short: "Keep queued jobs from starting",
 		Long:  `Keep queued jobs from starting, until "splay release". Unless you are an operator, a range picks only your own.`,
 		Args:  cobra.MinimumNArgs(1),
@@ -118,7 +118,7 @@ func holdCommand() *cobra.Command {
 
 // holdJobs holds or releases the jobs that the arguments name.
 func (s *session) holdJobs(ctx context.Context, release bool) error {
-	ids, err := parseJobs(s.args)
+	ids, err := s.parseJobsOrArrays(ctx, pb.Consistency_CONSISTENCY_STRICT)
 	if err != nil {
 		return err
 	}

@@ -59,6 +59,7 @@ func eventsCommand() *cobra.Command {
 			if request.Job, err = parseID[uint64]("job", *job); err != nil {
 				return err
 			}
+			s.noteArray(ctx, request.GetJob())
 		}
 		if *follow && request.To != nil {
 			return wrong("--follow and --until contradict each other")

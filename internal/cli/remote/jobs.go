@@ -18,11 +18,11 @@ import (
 )
 
 func jobsCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "jobs [FIRST-LAST]", Aliases: []string{"list", "ls"}, Short: "List jobs, the newest first", Args: cobra.MaximumNArgs(1)}
+	cmd := &cobra.Command{Use: "jobs [ARRAY | FIRST-LAST]", Aliases: []string{"list", "ls"}, Short: "List jobs, the newest first", Args: cobra.MaximumNArgs(1)}
 	picked := selectorFlags(cmd)
 	limit := limitFlag(cmd, 50)
 	return view(cmd, func(ctx context.Context, r reading) (*pb.ListJobsResponse, error) {
-		ids, err := parseJobs(r.args)
+		ids, err := r.parseJobsOrArrays(ctx, r.consistency)
 		if err != nil {
 			return nil, err
 		}
@@ -102,7 +102,8 @@ func describe(out io.Writer, d *pb.GetJobResponse) {
 	t.field("Exclude", spec.GetExclude())
 	t.field("Within", map[pb.Tier]string{pb.Tier_TIER_NVLINK: "one NVLink domain", pb.Tier_TIER_LEAF: "one leaf"}[spec.GetWithin()]+
 		when(spec.GetSegment() > 0, " for each segment of %d nodes", spec.GetSegment()))
-	t.field("Array", when(job.GetArray() != 0, "index %d of array %d", job.GetArrayIndex(), job.GetArray()))
+	t.field("Array", when(job.GetArray() != 0, "index %d of array %d", job.GetArrayIndex(), job.GetArray())+
+		when(job.GetArray() == job.GetId(), "; `splay jobs %d` lists all of its jobs", job.GetId()))
 	t.field("Priority", fmt.Sprint(spec.GetPriority()))
 	t.field("Power priority", when(spec.GetPowerPriority() != 0, "%d", spec.GetPowerPriority()))
 	t.field("Project", spec.GetProject())
@@ -140,10 +141,10 @@ func describe(out io.Writer, d *pb.GetJobResponse) {
 
 	if placement := d.GetPlacement(); len(placement) > 0 {
 		fmt.Fprintln(out)
-		t = newTable(out, "RANK", "NODE", "GPUS")
+		t = newTable(out, "RANK", "NODE", "GPUS", "")
 		const most = 16
 		for _, p := range placement[:min(most, len(placement))] {
-			t.row(p.GetRank(), p.GetNodeName(), ranges(p.GetGpus()))
+			t.row(p.GetRank(), p.GetNodeName(), ranges(p.GetGpus()), when(p.GetEnded(), "ended"))
 		}
 		t.Flush()
 		fmt.Fprint(out, when(len(placement) > most, "and %d more; -o json shows all\n", len(placement)-most))

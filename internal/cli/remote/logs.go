@@ -40,9 +40,11 @@ func logsCommand() *cobra.Command {
 			defer shown.Close()
 			out = shown
 		}
-		switch {
-		case *all && s.json:
+		if *all && s.json {
 			return wrong("--all prints only text; for JSON, ask for each --rank")
+		}
+		s.noteArray(ctx, id)
+		switch {
 		case *all && *attempt != 0:
 			_, err := s.readAttempt(ctx, id, *attempt, *follow, out)
 			return err

@@ -76,6 +76,7 @@ func offsetsCommand() *cobra.Command {
 			if job, err = parseID[uint64]("job", r.args[0]); err != nil {
 				return nil, err
 			}
+			r.noteArray(ctx, job)
 		}
 		return pages(*limit, func(size uint32, token string) (*pb.ListOffsetsResponse, error) {
 			return r.ListOffsets(ctx, &pb.ListOffsetsRequest{Consistency: r.consistency, Job: job, PageSize: size, PageToken: token})

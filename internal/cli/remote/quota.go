@@ -20,10 +20,10 @@ func quotaCommand() *cobra.Command {
 			return r.ListQuotas(ctx, &pb.ListQuotasRequest{Consistency: r.consistency, PageSize: size, PageToken: token})
 		})
 	}, func(out io.Writer, list *pb.ListQuotasResponse) {
-		t := newTable(out, "USER", "GPUS", "HELD", "PRIORITY", "POWER-PRIORITY", "PROTECTED")
+		t := newTable(out, "USER", "GPUS", "HELD", "PRIORITY", "POWER-PRIORITY", "PROTECTED", "")
 		for _, q := range list.GetQuotas() {
 			t.row(cmp.Or(q.GetUser(), "(default)"), gpusOf(q), when(q.GetUser() != "", "%d", q.GetHeldGpus()), q.GetPriority(), q.GetPowerPriority(),
-				when(q.GetProtected(), "allowed"))
+				when(q.GetProtected(), "allowed"), when(q.GetUnknownUser(), "no such user"))
 		}
 		t.Flush()
 	})
@@ -74,7 +74,10 @@ func setQuotaCommand() *cobra.Command {
 			return err
 		}
 		q := response.GetQuota()
+		if q.GetUnknownUser() && !*reset {
+			s.note("no user has the name %s yet, so this binds nobody until one does", request.GetUser())
+		}
 		return s.report(response, "%s may hold %s accelerators, at a priority of up to %d in the queue and %d for watts%s",
-			cmp.Or(request.GetUser(), "by default a user"), gpusOf(q), q.GetPriority(), q.GetPowerPriority(), when(q.GetProtected(), ", and may protect jobs"))
+			cmp.Or(when(!*everybody, "user %s", request.GetUser()), "by default a user"), gpusOf(q), q.GetPriority(), q.GetPowerPriority(), when(q.GetProtected(), ", and may protect jobs"))
 	})
 }

@@ -21,6 +21,8 @@ const (
 	pollPerRank = time.Millisecond
 	// longestLine is how much of a rank's unfinished line is held back.
 	longestLine = 16 << 10
+	// linePatience is for how long it is held back. A progress bar may not finish its line for hours.
+	linePatience = 3 * time.Second
 )
 
 // readAllRanks prints the output of every rank of the job's latest attempt, and with follow that of its later ones.
@@ -91,33 +93,53 @@ func (s *session) readAttempt(ctx context.Context, id uint64, attempt uint32, fo
 }
 
 // labelled prints one rank's output in whole lines, each after its label, so that no two ranks' lines are mixed.
+// A line that is still unfinished after linePatience is printed as far as it has come.
 type labelled struct {
-	out      io.Writer
+	out io.Writer
+	// printing is shared by the ranks. It guards out and the fields below.
 	printing *sync.Mutex
 	label    string
-	held     []byte
+
+	held    []byte
+	overdue *time.Timer // runs while something is held
+	failure error       // the first of any write
 }
 
 func (l *labelled) show(piece *pb.ReadLogsResponse) error {
+	l.printing.Lock()
+	defer l.printing.Unlock()
 	for line := range bytes.Lines(piece.GetData()) {
 		l.held = append(l.held, line...)
-		if !bytes.HasSuffix(line, []byte("\n")) && len(l.held) < longestLine {
-			break
-		}
-		if err := l.flush(); err != nil {
-			return err
+		if bytes.HasSuffix(line, []byte("\n")) || len(l.held) >= longestLine {
+			l.printHeld()
 		}
 	}
-	return nil
+	if len(l.held) > 0 && l.overdue == nil {
+		l.overdue = time.AfterFunc(linePatience, func() { _ = l.flush() }) // the next call returns the failure
+	}
+	return l.failure
 }
 
 func (l *labelled) flush() error {
-	if len(l.held) == 0 {
-		return nil
-	}
 	l.printing.Lock()
 	defer l.printing.Unlock()
-	_, err := fmt.Fprintf(l.out, "%s%s\n", l.label, bytes.TrimSuffix(l.held, []byte("\n")))
+	l.printHeld()
+	return l.failure
+}
+
+// printHeld prints what is held as one line. A carriage return would let a terminal overwrite the label, so the label follows each.
+func (l *labelled) printHeld() {
+	if l.overdue != nil {
+		l.overdue.Stop()
+		l.overdue = nil
+	}
+	if len(l.held) == 0 {
+		return
+	}
+	line := bytes.TrimSuffix(l.held, []byte("\n"))
+	text := bytes.TrimRight(line, "\r")
+	relabelled := bytes.ReplaceAll(text, []byte("\r"), []byte("\r"+l.label))
+	_, err := fmt.Fprintf(l.out, "%s%s%s\n", l.label, relabelled, line[len(text):])
 	l.held = l.held[:0]
-	return err
+	l.failure = cmp.Or(l.failure, err)
 }

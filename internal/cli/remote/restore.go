@@ -79,7 +79,7 @@ func (s *session) askForMachines(ctx context.Context) error {
 
 func releaseCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "release [JOB | FIRST-LAST...]",
+		Use:   "release [JOB | ARRAY | FIRST-LAST...]",
 		Short: "Let held jobs start, or after a restore all queued jobs",
 		Args:  cobra.ArbitraryArgs,
 		Long: `Release jobs that were held. With no job, end the hold that a restore puts on the whole queue.

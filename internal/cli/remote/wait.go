@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	pb "splay/api/splayv1"
+	"splay/client"
 	"splay/internal/cluster/state"
 )
 
@@ -19,9 +20,12 @@ const (
 )
 
 func waitCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "wait JOB | FIRST-LAST...", Short: "Wait for jobs to end, and fail if any does", Args: cobra.MinimumNArgs(1)}
+	cmd := &cobra.Command{Use: "wait JOB | ARRAY | FIRST-LAST...", Short: "Wait for jobs to end, and fail if any does", Args: cobra.MinimumNArgs(1)}
 	return action(cmd, func(ctx context.Context, s *session) error {
-		ids, err := parseJobs(s.args)
+		ids, err := s.parseJobsOrArrays(ctx, pb.Consistency_CONSISTENCY_STRICT)
+		for client.Temporary(err) && ctx.Err() == nil { // a wait outlasts any outage
+			ids, err = s.parseJobsOrArrays(ctx, pb.Consistency_CONSISTENCY_STRICT)
+		}
 		if err != nil {
 			return err
 		}

@@ -138,7 +138,7 @@ declare namespace pb {
   interface DeclareStoppedRequest { boot: string; }
   interface DeclareStoppedResponse { }
   interface GetSiteRequest { consistency: string; history_s: number; }
-  interface GetSiteResponse { freshness?: Freshness; cap_w: number; cap_in_force_w: number; floors_w: number; stopping_jobs: number; nodes: number; gpus: number; free_gpus: number; queued_jobs: number; running_jobs: number; leader: number; telemetry?: Telemetry; feeders: Array<Feeder>; demo: boolean; power_held: boolean; queue_held: boolean; surge?: Surge; surge_in_force?: Surge; swing_budget_w: number; ballast: boolean; ready: boolean; gpus_without_ballast: number; gpus_out_of_service: number; foreign_gpus: number; outage?: Outage; least_level?: LeastLevel; second_limit_w: number; band?: Band; contract?: Contract; curtailments: Array<Curtailment>; wiring?: WiringSummary; imposed_limits?: ImposedLimits; }
+  interface GetSiteResponse { freshness?: Freshness; cap_w: number; cap_in_force_w: number; floors_w: number; stopping_jobs: number; nodes: number; gpus: number; free_gpus: number; queued_jobs: number; running_jobs: number; leader: number; telemetry?: Telemetry; feeders: Array<Feeder>; demo: boolean; power_held: boolean; queue_held: boolean; surge?: Surge; surge_in_force?: Surge; swing_budget_w: number; ballast: boolean; ready: boolean; gpus_without_ballast: number; gpus_out_of_service: number; foreign_gpus: number; outage?: Outage; least_level?: LeastLevel; second_limit_w: number; band?: Band; contract?: Contract; curtailments: Array<Curtailment>; wiring?: WiringSummary; imposed_limits?: ImposedLimits; standing?: Standing; }
   interface GetHistoryRequest { consistency: string; from?: string; to?: string; series: string; points: number; step_s: number; samples: boolean; }
   interface GetHistoryResponse { freshness?: Freshness; from?: string; to?: string; step_s: number; points: Array<HistoryPoint>; gaps: Array<Stretch>; next?: string; oldest?: string; now?: string; }
   interface ListHistorySeriesRequest { consistency: string; from?: string; to?: string; }
@@ -217,9 +217,9 @@ declare namespace pb {
   interface JobFilter { labels: Record<string, string>; array: string; from_id: string; to_id: string; }
   interface Freshness { stale: boolean; age_s?: number; reason: string; controller: number; cut_off: boolean; }
   interface Job { id: string; user: string; spec?: JobSpec; state: string; reason: string; submitted?: string; started?: string; ended?: string; attempt: number; exit_code: number; nodes: number; energy_j: number; unmeasured_gpu_s: number; slowdown?: Slowdown; end_unseen: boolean; array: string; array_index: number; preemptions: number; gang: string; requeued?: string; failed_rank: number; }
-  interface Placement { rank: number; node: number; node_name: string; gpus: Array<number>; }
+  interface Placement { rank: number; node: number; node_name: string; gpus: Array<number>; ended: boolean; }
   interface Event { at?: string; text: string; }
-  interface Rhythm { age_s: number; known: boolean; period_s: number; duty: number; phase: number; swing_w: number; draw_w: number; level: number; computing: Array<boolean>; step_s: number; speed: number; }
+  interface Rhythm { age_s: number; known: boolean; period_s: number; duty: number; phase: number; swing_w: number; draw_w: number; level: number; computing: Array<boolean>; step_s: number; speed: number; stalled_s: number; }
   interface Offset { job: string; seq: number; delay_s: number; from?: string; total_s: number; }
   interface JobRanges { user: string; filter?: JobFilter; ranges: Array<JobRange>; }
   interface UserEnergy { user: string; energy_j: number; queued_jobs: number; running_jobs: number; gpus: number; unmeasured_gpu_s: number; }
@@ -227,7 +227,7 @@ declare namespace pb {
   interface RecordGap { from?: string; to?: string; cause: string; text: string; }
   interface Project { name: string; users: Array<string>; everyone: boolean; default_for: Array<string>; }
   interface ClusterEvent { id: string; time?: string; kind: string; severity: string; text: string; by: string; token_id: string; user: string; job: string; last_job: string; attempt: number; nodes: Array<string>; node_count: number; subject: string; count: string; cause: string; exit_code: number; gpus: Array<number>; since?: string; reason: string; changes: Array<SettingChange>; omitted_changes: number; }
-  interface Quota { user: string; gpus?: number; priority: number; power_priority: number; held_gpus: number; protected: boolean; }
+  interface Quota { user: string; gpus?: number; priority: number; power_priority: number; held_gpus: number; protected: boolean; unknown_user: boolean; }
   interface TaskEnding { fate: string; exit_code: number; ago_s: number; ran_s: number; }
   interface Work { gang: string; name: string; user: string; priority: number; gpu_mask: string; members: number; total: number; project: string; age_s: number; }
   interface MissedWork { work?: Work; run: string; ended_ago_s: number; inherited: boolean; }
@@ -256,6 +256,7 @@ declare namespace pb {
   interface Curtailment { id: string; feeder?: number; limit: string; cap_w: number; state: string; by?: string; until?: string; in_s: number; down_s: number; up_s: number; met: boolean; draw_w?: number; shed_jobs: number; protected_cut_w: number; short_w: number; silent_nodes: number; ordered_by: string; reason: string; idempotency_key: string; ended_by: string; }
   interface WiringSummary { binding: number; not_in_force: number; down: number; reserve_unreported: boolean; }
   interface ImposedLimits { nodes: number; lowest_w: number; lowest_node: string; }
+  interface Standing { verdict: string; detail: string; compliance: string; bound_w: number; headroom_w?: number; }
   interface HistoryPoint { at?: string; low_w: number; mean_w: number; high_w: number; limit_w: number; silent_nodes: number; unheard_w: number; measured_s: number; well_heard_s: number; }
   interface Stretch { series: string; from?: string; to?: string; lasted_s: number; worst_w: number; limit_w: number; silent_nodes: number; unheard_w: number; }
   interface GridReport { from?: string; to?: string; findings: Array<Finding>; excursions: Array<Stretch>; gaps: Array<Stretch>; partly_heard: Array<Stretch>; overlaps: Array<Stretch>; curtailments: Array<CurtailmentOutcome>; meter_gaps: Array<Stretch>; stale_reason: string; }
