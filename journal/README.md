@@ -104,6 +104,7 @@ Each entry records one design decision: the problem, every option that was tried
 | decision | holds |
 |---|---|
 | [Who owns a job's processes?](task-supervisors.md) | Yes. |
+| [A stop goes to the command first, and then down the tree](a-stop-goes-down-the-tree.md) | Yes. |
 | [A gang starts at a barrier, and its supervisors count the limit](gangs-start-at-a-barrier.md) | Yes. |
 | [An attempt's outcome is one function of its dated ends](outcome-from-facts.md) | Yes. |
 | [Tasks are contained by cgroups, and a node says what it lacks](containment-by-cgroups.md) | Yes. |

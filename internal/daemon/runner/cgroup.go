@@ -94,12 +94,12 @@ func (g cgroup) kill() bool {
 	return !errors.Is(err, fs.ErrNotExist) && !bytes.Contains(events, []byte("populated 0"))
 }
 
-// freezePatience is how long a stop waits for a task to freeze. A process that waits for a file server or the driver
+// freezePatience is how long a supervisor waits for a task to freeze. A process that waits for a file server or the driver
 // freezes only once that answers, but it runs none of its program before then either.
 const freezePatience = 200 * time.Millisecond
 
-// freezing keeps one caller from thawing the task for another.
-var freezing sync.Mutex
+// freezing is held while the task is frozen. A stop holds it for reading while it needs the task to run.
+var freezing sync.RWMutex
 
 // whileFrozen calls do while no process of g can fork or change its process group. Unlike SIGSTOP, that is not seen by a
 // job's shells. If g is empty, as on a node with no cgroups, it falls back on [whileStopped]. Only a supervisor may call it.

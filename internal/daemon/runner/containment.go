@@ -12,7 +12,7 @@ import (
 
 // Containment is what a node has to hold its tasks with. Each part gives one guarantee, and all but the first need the first.
 type Containment struct {
-	// Cgroup: no process escapes its task, and each gets the signal to stop.
+	// Cgroup: no process escapes its task.
 	Cgroup bool
 	// Pids: a task has its accelerators' share of the process ids, so no task can take another's, or those of the daemons.
 	Pids bool

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -61,18 +62,21 @@ func (c *Config) launch(task wire.Task, spec Spec, account account) (launch, err
 	if !filepath.IsAbs(dir) {
 		dir = "/" + dir
 	}
+	grace := cmp.Or(spec.Grace, c.Grace)
 	// Nothing of the agent's environment but its PATH reaches a job.
 	env := map[string]string{
 		"PATH": pathWith(spec.Env[site.PathVariable]),
 		"HOME": account.home, "USER": account.name, "LOGNAME": account.name, "PWD": dir,
 		"LANG": "C.UTF-8", "PYTHONUNBUFFERED": "1",
+		// torchrun kills its workers this many seconds after SIGTERM, and otherwise after 30.
+		"TORCH_ELASTIC_SHUTDOWN_TIMEOUT": fmt.Sprint(math.Ceil(grace.Seconds())),
 	}
 	maps.Copy(env, spec.Env)
 	maps.Copy(env, c.placement(task, spec))
 	if spec.Array != 0 {
 		env["SPLAY_ARRAY_JOB"], env["SPLAY_ARRAY_INDEX"] = fmt.Sprint(spec.Array), fmt.Sprint(spec.Index)
 	}
-	l := launch{Command: spec.Command, Env: env, Dir: dir, AtHome: spec.Dir == "", Account: account.ids, Grace: cmp.Or(spec.Grace, c.Grace), LogBytes: c.LogBytes}
+	l := launch{Command: spec.Command, Env: env, Dir: dir, AtHome: spec.Dir == "", Account: account.ids, Grace: grace, LogBytes: c.LogBytes}
 	l.Home, l.LogFile = account.home, logFile
 	l.Cleanup, l.EndPatience = min(l.Grace, c.Grace), c.endPatience
 	l.Deadline, l.StopAfter = spec.deadline(), spec.StopAfter

@@ -3,16 +3,15 @@ package runner
 import (
 	"os"
 	"path/filepath"
-	"runtime"
 	"syscall"
 	"testing"
 	"time"
-	"unsafe"
-
-	"golang.org/x/sys/unix"
 
 	"splay/internal/power/wire"
 )
+
+// maskPatience is how long these tests allow a process to keep every signal blocked.
+const maskPatience = time.Second
 
 // The inner shell is held where any shell is for some microseconds: it has blocked every signal, and has yet to fork.
 func TestAStopReachesAChildThatIsForkedWithSignalsBlocked(t *testing.T) {
@@ -46,7 +45,7 @@ func TestAStopDoesNotWaitForEverForAProcessThatBlocksEverySignal(t *testing.T) {
 }
 
 func TestAProcessThatBlocksEverySignalDoesNotMoveATimeLimit(t *testing.T) {
-	spec := shell(`env --block-signal sh -c 'while :; do :; done' & trap 'sleep 0.8; : >late' TERM; echo $$; wait`)
+	spec := shell(`env --block-signal sh -c 'while :; do :; done' & trap 'sleep 1.5; : >late' TERM; echo $$; wait`)
 	spec.StopAfter, spec.Grace = 3*time.Second, maskPatience
 	r := newRig(t, spec)
 	r.pids(1)
@@ -64,23 +63,5 @@ func TestAHelperThatSleepsWithEverySignalBlockedCostsNoGrace(t *testing.T) {
 	r.await("its end", func() bool { return len(r.Ended(nil)) > 0 })
 	if !r.touched("saved") {
 		t.Error("it had no time to save")
-	}
-}
-
-func TestAThreadInSigwaitIsKnownForOne(t *testing.T) {
-	thread := make(chan int)
-	go func() {
-		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
-		thread <- unix.Gettid()
-		var none uint64
-		for span := unix.NsecToTimespec(int64(100 * time.Millisecond)); t.Context().Err() == nil; {
-			_, _, _ = unix.Syscall6(unix.SYS_RT_SIGTIMEDWAIT, uintptr(unsafe.Pointer(&none)), 0, uintptr(unsafe.Pointer(&span)), 8, 0, 0)
-		}
-	}()
-	for id, patience := <-thread, time.Now().Add(time.Minute); !awaitsSignal(id); time.Sleep(time.Millisecond) {
-		if time.Now().After(patience) {
-			t.Fatalf("it shows %q", procFile(id, "syscall"))
-		}
 	}
 }

@@ -64,10 +64,19 @@ func descendants(root int) []int {
 
 // children returns this process's children. It is quick enough to catch one that
 // forks and exits without pause, which a search of all processes is not.
-func children() []int {
-	var found []int
-	for _, thread := range numbered("/proc/self/task") {
-		found = append(found, numbers(procFile(os.Getpid(), fmt.Sprintf("task/%d/children", thread)))...)
+func children() []int { return childrenOf(os.Getpid()) }
+
+func childrenOf(pid int) (found []int) {
+	for _, thread := range numbered(fmt.Sprintf("/proc/%d/task", pid)) {
+		found = append(found, numbers(procFile(pid, fmt.Sprintf("task/%d/children", thread)))...)
+	}
+	return found
+}
+
+// offspring is a quicker [descendants], which may miss some.
+func offspring(pid int) (found []int) {
+	for _, child := range childrenOf(pid) {
+		found = append(append(found, child), offspring(child)...)
 	}
 	return found
 }
@@ -83,24 +92,14 @@ func killWithGroup(pid int) bool {
 	return killed
 }
 
-// groupsOf returns the process groups of some of a task's processes, in their order and each once. A signal to those
-// reaches the children that they fork meanwhile too. All are found before any is signalled,
-// or a handler that makes a group of its own would be signalled twice.
-func groupsOf(pids []int) (groups []int) {
-	found := map[int]bool{unix.Getpgrp(): true}
-	for _, pid := range pids {
-		if group, _ := unix.Getpgid(pid); group > 1 && !found[group] {
-			found[group], groups = true, append(groups, group)
-		}
-	}
-	return groups
+// groupOf returns a process's group, or -1 if the process has gone.
+func groupOf(pid int) int {
+	group, _ := unix.Getpgid(pid)
+	return group
 }
 
-func terminate(groups []int) {
-	for _, group := range groups {
-		_ = unix.Kill(-group, unix.SIGTERM) // it may have just ended
-	}
-}
+// exists reports whether a process runs, or has yet to be collected by its parent.
+func exists(pid int) bool { return len(status(pid)) > 0 }
 
 // running reports whether a process has a thread that has not ended.
 func running(pid int) bool {

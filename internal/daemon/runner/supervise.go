@@ -11,7 +11,6 @@ import (
 	"io/fs"
 	"os"
 	"runtime"
-	"slices"
 	"syscall"
 	"time"
 
@@ -124,7 +123,7 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 	defer l.Attendance.watch()()
 	ended, ordered := await(ctx, exited, told)
 	settled := cmp.Or(ended.At, clock.Now())
-	if ordered && !askToEnd(pid, ready, l.Enclosure.Cgroup, told.expired) {
+	if ordered && !askToEnd(pid, ready, exited.done, empty, told.expired) {
 		// It came to its own end first. Its exit may still wait for another of the task's processes, so the order holds for those.
 		l.endAll(l.Grace, told.expired, exited.done)
 		ended = ownEnd(ctx, exited.code, told)
@@ -157,7 +156,7 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 		close(drafted)
 	}()
 	if !ordered {
-		askToEnd(pid, ready, l.Enclosure.Cgroup, told.expired)
+		askToEnd(pid, ready, exited.done, empty, told.expired)
 	}
 	if l.endAll(grace, told.expired, empty); stopped {
 		ended.ExitCode = exited.code
@@ -334,40 +333,6 @@ func reap(pid int, exited *exit) {
 		pid = 0
 		close(exited.done)
 	}
-}
-
-// askToEnd sends the task's processes SIGTERM. A child that is not yet the command may catch the signal and
-// still go on, so it gets another as it becomes the command. No other process gets two, since
-// many programs take a second for an order to quit at once.
-// It reports whether the child was still able to take the signal.
-//
-// A process that is forked after the list is made, and leaves its process group before the signal, would get none. So
-// the task is frozen meanwhile.
-func askToEnd(child int, ready *os.File, group cgroup, expired <-chan struct{}) (reached bool) {
-	signalAll := func() (reached bool) {
-		group.whileUnmasked(expired, func() {
-			// The search of all processes is slow, so it comes first, and nothing lies between the look at the child and its signal.
-			pids := descendants(os.Getpid())
-			i := slices.Index(pids, child)
-			if i >= 0 {
-				pids[0], pids[i] = child, pids[0]
-			}
-			groups := groupsOf(pids)
-			reached = i >= 0 && !exiting(child)
-			terminate(groups)
-		})
-		return reached
-	}
-	if entered(ready) {
-		return signalAll()
-	}
-	_ = unix.Kill(-child, unix.SIGTERM)
-	go func() {
-		if _, err := io.Copy(io.Discard, ready); err == nil {
-			signalAll() // On a busy node the command may have run for a while by now.
-		}
-	}()
-	return true
 }
 
 // endAll waits out the grace period, or until the task has expired, and then kills its processes until empty is closed.

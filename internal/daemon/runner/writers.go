@@ -79,13 +79,3 @@ func (o openFiles) hold(link, path string, info fs.FileInfo) {
 		o[id] = os.NewFile(uintptr(fd), path)
 	}
 }
-
-// offspring is a quicker [descendants], which may miss some.
-func offspring(pid int) (found []int) {
-	for _, thread := range numbered(fmt.Sprintf("/proc/%d/task", pid)) {
-		for _, child := range numbers(procFile(pid, fmt.Sprintf("task/%d/children", thread))) {
-			found = append(append(found, child), offspring(child)...)
-		}
-	}
-	return found
-}

@@ -1,0 +1,136 @@
+package runner
+
+import (
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A stop must leave a program the processes that it needs in order to save, such as a data loader's workers, and must
+// not repeat a signal that a launcher has passed on, since many programs take a second SIGTERM as an order to quit.
+//
+// So SIGTERM goes down the tree of processes. The command gets it first. Once the command has exited, every process
+// gets it when it has no parent left in the task, which is when the supervisor adopts it. A process that is forked
+// during the stop is therefore never missed, and nothing needs to be frozen. No process is sent SIGTERM twice.
+// SIGKILL follows for all of them when the grace is over: see [launch.endAll].
+//
+// Three kinds of process would defeat that rule, and each has a file: shells that trap the signal (stop_shell.go),
+// torchrun (stop_torchrun.go), and filters such as tee (stop_filter.go).
+
+// stopper sends SIGTERM to the processes of one task.
+type stopper struct {
+	// handlers are the processes, other than shells, that had a handler for SIGTERM when the stop began.
+	handlers map[int]bool
+
+	mu   sync.Mutex
+	told map[int]bool // the processes that are known to have had SIGTERM, from anybody
+}
+
+// askToEnd begins to stop the task whose command is child, and goes on in the background until empty is closed.
+// It reports whether the command was still able to take the signal. A task that has expired is not waited for.
+func askToEnd(child int, ready *os.File, exited, empty, expired <-chan struct{}) (reached bool) {
+	answer := make(chan bool, 2)
+	go func() {
+		if !entered(ready) {
+			// A child that is not yet the command may catch the signal and still go on, so it gets another as it becomes the command.
+			_ = unix.Kill(child, unix.SIGTERM)
+			answer <- true
+			_, _ = io.Copy(io.Discard, ready)
+		}
+		processes := descendants(os.Getpid())
+		s := newStopper(processes)
+		if slices.Contains(processes, child) {
+			s.tellCommand(child, processes, answer)
+		} else {
+			answer <- false
+		}
+		<-exited
+		s.tellOrphans(empty)
+	}()
+	select {
+	case reached = <-answer:
+		return reached
+	case <-expired:
+		return !exiting(child)
+	}
+}
+
+func newStopper(processes []int) *stopper {
+	s := &stopper{handlers: map[int]bool{}, told: map[int]bool{}}
+	for _, pid := range processes {
+		s.handlers[pid] = catches(pid, unix.SIGTERM) && !isShell(pid)
+	}
+	return s
+}
+
+// tellCommand signals the command, and answers once whether the stop came before the command's own end.
+func (s *stopper) tellCommand(command int, processes []int, answer chan<- bool) {
+	look := sync.OnceFunc(func() { answer <- !exiting(command) })
+	if workers := exposedWorkers(processes); len(workers) > 0 {
+		look()
+		s.tellAndAwait(workers)
+	}
+	s.tell(command, look)
+	if exiting(command) { // The kernel may take long over that, or wait for one of these.
+		s.tellEach(slices.DeleteFunc(childrenOf(command), mayBeFilter))
+	}
+}
+
+// tellOrphans signals each process that the supervisor has adopted or goes on to adopt, until empty is closed.
+func (s *stopper) tellOrphans(empty <-chan struct{}) {
+	filters := filterWatch{}
+	for {
+		s.tellEach(slices.DeleteFunc(children(), func(pid int) bool { return s.wasTold(pid) || filters.spares(pid) }))
+		select {
+		case <-empty:
+			return
+		case <-time.After(pollEvery):
+		}
+	}
+}
+
+// tellEach signals some processes without waiting for any shell among them to react.
+func (s *stopper) tellEach(pids []int) {
+	for _, pid := range pids {
+		if isTrappingShell(pid) {
+			go s.tell(pid, func() {})
+		} else {
+			s.tell(pid, func() {})
+		}
+	}
+}
+
+// tell sends a process SIGTERM unless it has had one. It calls justBefore at the last moment before the signal, or in place of it.
+func (s *stopper) tell(pid int, justBefore func()) {
+	// A program that takes a second signal as an order to quit has dropped its handler on getting the first.
+	reacted := s.handlers[pid] && !catches(pid, unix.SIGTERM)
+	first := s.markTold(pid)
+	switch {
+	case reacted || !first:
+		justBefore()
+	case isTrappingShell(pid):
+		s.tellShell(pid, justBefore)
+	default:
+		justBefore()
+		_ = unix.Kill(pid, unix.SIGTERM) // it may have just ended
+	}
+}
+
+// markTold records that a process has had SIGTERM, and reports whether that is news.
+func (s *stopper) markTold(pid int) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	news := !s.told[pid]
+	s.told[pid] = true
+	return news
+}
+
+func (s *stopper) wasTold(pid int) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.told[pid]
+}

@@ -1,0 +1,50 @@
+# A stop goes to the command first, and then down the tree
+
+## The problem
+
+A stop froze the task and sent SIGTERM to every process group at once. An independent tester (a model) ran PyTorch under it, and a trainer that saves on SIGTERM lost its checkpoint in three ways.
+
+| what ran | what happened |
+|---|---|
+| `DataLoader(num_workers=2)` | The workers died, and PyTorch raised an error in the trainer. Nothing was saved in 3 runs of 3. Under Apptainer the image's mount died too. |
+| `torchrun` | Each worker got one signal from splay and one from its launcher. |
+| `torchrun` with `--grace 2m` | It killed a save of 35 s after 30 s. `TORCH_ELASTIC_SHUTDOWN_TIMEOUT` is now set from the grace. |
+
+The invariant is now: **splay signals no process twice, and none whose parent could still need it or signal it.**
+
+## Options
+
+The first and the last were run. The others were ruled out by the forms in `TestATrainerSavesHoweverItIsWrapped`, on paper.
+
+| rule | what it loses |
+|---|---|
+| every process at once | Loaders, and workers that quit on a second signal. |
+| the command, then everything once it has exited | `sh -c 'python train.py; more'`. The shell dies at once, so the trainer and its loader are signalled together. |
+| the command, then each process once it is an orphan | A shell with a trap. It runs no trap while a command is in the foreground, so the trainer hears nothing until SIGKILL. The old rule saved that one. |
+| the same, and always through shells | `trap 'kill $!; wait' TERM`, whose trainer gets two. |
+| wait half the grace before signalling the orphans of a process that had a handler | It holds a node for up to 15 minutes for a `sleep`. |
+| a flag that says whom to signal | The default would still lose checkpoints. |
+| **orphans, and a look at what a shell's trap did** | Chosen. |
+
+The kernel does not say which signals a process has had. But a stopped process shows those that are pending. So a trapping shell's children are held with SIGSTOP while the shell reacts, usually for a few milliseconds, and splay passes the signal on only if the shell did not and merely waits again.
+
+The rule of orphans also ended the freeze and the wait for processes that block every signal. A child that is forked during the stop becomes an orphan later, so it cannot be missed.
+
+## torchrun
+
+torchrun 2.13 passes the signal on with `killpg`, which reaches the loader's workers. Those exit quietly only for a signal from their own parent. No setting changes that, and no process can move another's child to a new group.
+
+So where a worker has a handler and children in its group, splay signals the workers and then the command. That has a cost: torchrun has not heard of the stop, so if one worker exits with an error it signals the others and gives them 30 s. Without a loader splay goes through torchrun, which then waits for the whole grace. Holding torchrun with SIGSTOP was ruled out, since it serves the store that a distributed checkpoint may need.
+
+## What the tests found
+
+The test runs 22 forms under dash and bash, with a trainer that needs its loader and its output, and quits on a second signal.
+
+- **`python train.py | tee log`.** Both lose their parent together, and the trainer would die of a broken pipe. A reader with no handler now waits for its writers. The first version lost 4 of 16 runs, because it looked for the writer just as the kernel was moving that to its new parent. No single look decides any more.
+- **A wrong guess about the foreground.** A shell's background commands ignore SIGQUIT, so that seemed to tell them apart. But Go programs and torchrun install a handler for it. Behind a polling loop such a program was signalled by splay and then by the trap. The newest child now goes first.
+
+## What is left
+
+- A launcher that is no shell, passes the signal on and exits at once, leaves an orphan that splay signals again, unless the orphan has dropped its handler.
+- A shell with job control (`set -m`) would notice a held child, so its children are not held, and one that its trap signals can get two.
+- A trap that keeps starting commands and never passes the signal on leaves its program unsignalled until the shell exits.
