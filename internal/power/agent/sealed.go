@@ -78,22 +78,23 @@ func (a *Agent) takeGrant(now mono.Time, reply *wire.Reply) {
 	}
 }
 
-// mayStart reports whether a task that has not run under this agent may be started.
+// mayStart reports whether work may run for a task that has not run under this agent.
 func (a *Agent) mayStart(task wire.Task) bool {
 	if a.vacancy.hasFloor && !a.seal.unsure && (a.seal.node == nil || a.seal.node.Open(task.Slots)) {
 		return true
 	}
-	// A task that is to stop starts nothing. To hold back one that an earlier agent was given would end it.
+	// To hold back a task that an earlier agent was given would end it.
 	given := task.Since <= a.since && (a.given == nil || a.given(task.Job, task.Attempt))
-	return a.seal.adopts || task.Stop || given || a.runs != nil && a.runs(task.Job, task.Attempt)
+	return a.seal.adopts || given || a.runs != nil && a.runs(task.Job, task.Attempt)
 }
 
-// admitted returns the assigned tasks, less those that must wait for the corridor.
+// admitted returns the assigned tasks, less those that must wait for the corridor. A task that is to stop
+// does not wait, because Ports.Run must report its end. It never starts: see task.withdrawn.
 func (a *Agent) admitted() (tasks []wire.Task) {
 	a.seal.waiting = nil
 	for _, assigned := range a.assigned.Tasks {
 		runs := slices.ContainsFunc(a.tasks, func(t task) bool { return t.Job == assigned.Job && t.Attempt == assigned.Attempt })
-		if runs || a.mayStart(assigned) {
+		if runs || assigned.Stop || a.mayStart(assigned) {
 			tasks = append(tasks, assigned)
 		} else {
 			a.seal.waiting = append(a.seal.waiting, assigned)
@@ -118,7 +119,7 @@ func (a *Agent) noteUses(now mono.Time) {
 		}
 	}
 	for i := range a.tasks {
-		if t := &a.tasks[i]; !t.ended {
+		if t := &a.tasks[i]; !t.ended && !t.withdrawn {
 			use := t.use(now, &a.hw, &a.seal.flags)
 			use.First, use.Protected = t.Size >= leastFollowed, t.Protected
 			use.Shows = t.shows(now, a.clock.Site(now), &a.hw)

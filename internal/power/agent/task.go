@@ -28,6 +28,10 @@ type task struct {
 	endUnseen     bool // as in [wire.TaskStatus.Unseen]
 	predicted     bool // the plan rests on a forecast of its edges
 
+	// withdrawn says that the task was told to stop while it still waited for its accelerators. No work will run
+	// for it, so it must not open them: the next job would find them open, and start without the ledger's leave.
+	withdrawn bool
+
 	// probed is when its first moments at full power end, and highest is the most
 	// that one of its accelerators was ever seen to draw.
 	probed  mono.Time
@@ -104,6 +108,8 @@ func (a *Agent) assign(now mono.Time) {
 	}
 	a.running = a.assigned.Version
 	admitted := a.admitted()
+	// This is decided first, since a task that has been given to Ports.Run may pass for one that runs.
+	withdrawn := slices.DeleteFunc(slices.Clone(admitted), func(t wire.Task) bool { return !t.Stop || a.mayStart(t) })
 	a.ports.Run(admitted)
 	a.curtailing.cardless = slices.DeleteFunc(slices.Clone(admitted), func(t wire.Task) bool { return t.Slots != 0 })
 	// A task with no accelerator has no limit, rhythm or bill.
@@ -119,6 +125,7 @@ func (a *Agent) assign(now mono.Time) {
 			used |= assigned.Slots
 		} else {
 			*t = task{rhythm: rhythm.New(now, &a.hw, int(assigned.Nodes)), crossings: crossings{rested: now}, limit: a.hw.Floor, observed: newObserved(&a.hw), meter: newMeter(now, assigned.Slots)}
+			t.withdrawn = slices.Contains(withdrawn, assigned)
 			if t.Task = assigned; a.counters != nil {
 				a.takeMark(now, t)
 			}

@@ -38,6 +38,8 @@ type Page struct {
 	End  site.NodeID `wire:"6"`
 	// Listed is the Book.Version that it reflects.
 	Listed uint64 `wire:"7"`
+	// Sealed says that the site is sealed as of Applied.
+	Sealed bool `wire:"1000"`
 }
 
 // replica is how an allocator, which has no Raft log, keeps its copy of the nodes.
@@ -109,7 +111,7 @@ func (h *Host) fetchServed(now mono.Time, from site.ControllerID, applied uint64
 
 func (h *Host) page(fetch Fetch) *Page {
 	at := h.changes.at
-	page := &Page{Fetch: fetch, Applied: h.applied, Listed: h.listed, End: site.NodeID(len(at))}
+	page := &Page{Fetch: fetch, Applied: h.applied, Listed: h.listed, Sealed: h.storedSeal, End: site.NodeID(len(at))}
 	for id, size := fetch.From, 0; id < page.End && h.changes.latest > fetch.Since; id++ {
 		switch {
 		case at[id] <= fetch.Since:
@@ -153,6 +155,7 @@ func (h *Host) takePage(now mono.Time, from site.ControllerID, page *Page) {
 		return
 	}
 	h.replica.newest = page.Applied
+	h.storedSeal = page.Sealed
 	if page.Fetch.From == 0 {
 		r.began = now
 	}

@@ -65,8 +65,8 @@ func (h *Host) Stops(id site.NodeID) (tasks []wire.Task) {
 // Unhurried is as in the Book. A Host that has yet to get one hurries nobody.
 func (h *Host) Unhurried() bool { return !h.Ready() || h.voucher.Book().Unhurried }
 
-// awaitsContract reports whether a leader that has just started must wait for the contract before it plans a recount.
-// It would otherwise move a sealed site's shares in one step, for a new floor or away from their weights.
+// awaitsContract reports whether a Host that has just started knows that the site is sealed, and has yet to get the contract.
+// A leader plans no recount until then. It would otherwise move the shares in one step, for a new floor or away from their weights.
 func (h *Host) awaitsContract() bool { return h.storedSeal && h.contract == nil }
 
 // keeper returns the feeder's keeper, or nil if this Host is not its primary, or an earlier one may still grant.
@@ -93,6 +93,10 @@ func (h *Host) keeper(now mono.Time, f *feeder) *corridor.Keeper {
 func (h *Host) giveSealed(now mono.Time, n *node, books *level.Books, reply *wire.Reply, proposed site.Watts) site.Watts {
 	report := n.corridor
 	if !h.sealed() {
+		// A new agent would take a reply with no grant to mean that the site is not sealed, and would start the tasks that wait.
+		if report == nil && h.awaitsContract() {
+			reply.Corridor = &corridor.Grant{}
+		}
 		if report != nil && h.contract != nil {
 			reply.Corridor = &corridor.Grant{Release: true, Fade: h.fade(&n.Hardware)}
 		}

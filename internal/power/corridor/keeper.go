@@ -291,6 +291,17 @@ func (k *Keeper) answer(now, sent mono.Time, m *member, report *Report) *Grant {
 	return &Grant{Memory: k.ledger.keep, Past: k.past()}
 }
 
+// keptClosed returns a proposal without its rise, if the accelerators are closed and their range is unknown, as under a new agent.
+// They count from idle to peak, so a start on them would be no widening, and would pass any ledger. But their true draw is
+// their least draw, and would rise by all of that start. So it waits, like any other, until the ledger is within its bounds.
+func (g *Group) keptClosed(proposed Setting, hw *site.Hardware) Setting {
+	if g.Open || g.Holds != anything(hw) || proposed == (Setting{}) {
+		return proposed
+	}
+	least := min(proposed.Least, g.Least)
+	return Setting{Limit: max(least, hw.Floor), Least: least}
+}
+
 func (k *Keeper) newGrant(orders []Order) *Grant {
 	k.ticket += 2 // never 0
 	return &Grant{Ticket: k.ticket, Orders: orders, Memory: k.ledger.keep, Past: k.past()}
@@ -304,6 +315,9 @@ func (k *Keeper) order(now mono.Time, m *member) (orders []Order) {
 		proposed[i] = k.proposer.propose(m, &report.Groups[i])
 		// A higher one would count for nothing, and would make the draw of a node with no task change as its lease does.
 		proposed[i].Least = min(proposed[i].Least, report.Groups[i].eased(firm.of(report.Groups[i].Protected), m.Hardware))
+		if !k.opened || k.Overdrawn() {
+			proposed[i] = report.Groups[i].keptClosed(proposed[i], m.Hardware)
+		}
 	}
 	for _, may := range [...]struct{ rise, fall bool }{{true, true}, {true, false}, {false, true}, {false, false}} {
 		var counted Range
