@@ -1,19 +1,26 @@
 // Package version says which build of splay this is.
 package version
 
-import (
-	"cmp"
-	"runtime/debug"
-)
+import "runtime/debug"
 
-// release is set by the linker in a release build.
+// Number is the release that this source is, or is to become. CHANGELOG.md has a section for each.
+const Number = "0.6.0"
+
+// release is set by the linker in a build of packaging/release.
 var release string
 
-// String returns the release, or else what the go command recorded of the checkout.
+// String returns the release. A build from a checkout gives the coming release and the commit, as in 0.6.0-dev.1a2b3c4d.
 func String() string {
-	info, ok := debug.ReadBuildInfo()
-	if !ok {
-		return cmp.Or(release, "(devel)")
+	if release != "" {
+		return release
 	}
-	return cmp.Or(release, info.Main.Version, "(devel)")
+	const shortHash = 8
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				return Number + "-dev." + setting.Value[:min(shortHash, len(setting.Value))]
+			}
+		}
+	}
+	return Number + "-dev"
 }
