@@ -62,7 +62,7 @@ func TestUpgradeOfThreeWithALinkCut(t *testing.T) {
 		mend()
 		s.lead(3)
 	})
-	s.requireFormat(3)
+	s.requireFormat(4)
 	s.shows("controllers --controllers "+s.address(1), "An upgrade is under way")
 	job := strings.TrimSpace(s.run("submit --gpus 1 --work 1h --parsable"))
 	s.shows("describe "+job, "running")
@@ -71,7 +71,8 @@ func TestUpgradeOfThreeWithALinkCut(t *testing.T) {
 	s.run("backup saved --controllers " + s.address(1))
 	s.runOld("controller restore saved --config c1.yaml --data-dir gone-back")
 	s.step("upgrade 3", func() { s.startController(s.next, 3) })
-	s.requireFormat(4)
+	s.requireFormat(5)
+	s.step("restart an agent that was left behind", func() { s.startAgents(s.old, 4) })
 	s.step("upgrade the other agents", func() { s.startAgents(s.next, 1, 4, 5, 6) })
 	s.judge()
 
@@ -97,14 +98,14 @@ func TestUpgradeOfFiveWithOneDown(t *testing.T) {
 		}
 	}
 	s.step("enrol a node", func() { s.startAgents(s.next, mixedNodes+1) })
-	s.requireFormat(3)
+	s.requireFormat(4)
 	s.step("start the old 5, and have it lead", func() {
 		s.startController(s.old, 5)
 		s.lead(5)
 	})
-	s.requireFormat(3)
-	s.step("upgrade 5", func() { s.startController(s.next, 5) })
 	s.requireFormat(4)
+	s.step("upgrade 5", func() { s.startController(s.next, 5) })
+	s.requireFormat(5)
 	s.step("upgrade the other allocator", func() { s.startAllocator(s.next, 102) })
 	s.step("upgrade the other agents", func() { s.startAgents(s.next, 4, 5, 6) })
 	s.judge()

@@ -91,10 +91,10 @@ func serve(keys []datagram.Key) error {
 				if int(header.From) >= len(keys) {
 					continue
 				}
-				node, err := opener.Open(keys[header.From:][:1], arrival.Packet, &struct{}{})
+				key, err := opener.Open(keys[header.From:][:1], arrival.Packet, &struct{}{})
 				if err == nil {
 					datagram.Plain(&packets[i], header, &reply)
-					node.Key.Seal(packets[i].Bytes(), func(packet []byte) { sender.Queue(packet, arrival.From) })
+					key.Seal(packets[i].Bytes(), func(packet []byte) { sender.Queue(packet, arrival.From) })
 					taken++
 				}
 			}

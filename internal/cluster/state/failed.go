@@ -6,14 +6,6 @@ import "splay/internal/base/site"
 // The leases charge it for that, so those who choose what to start leave it its [Exposure.Suspect] watts.
 // A job waits for such watts, and is never refused for them.
 
-// Counted returns the accelerators that [Exposure.Always] covers, if they have failed.
-func (n *Node) Counted() site.Slots {
-	if n.Margin > 0 {
-		return ^site.Slots(0)
-	}
-	return n.OutOfService
-}
-
 // reportFailed tells the Book of a fault that a stored record is the first to show. old is nil for a new node.
 func (s *State) reportFailed(old, node *Node) {
 	if s.version >= V4 && node.OutOfService != 0 && (old == nil || node.Exposure().Failed > old.Exposure().Failed) {

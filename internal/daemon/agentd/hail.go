@@ -69,7 +69,7 @@ func (n *node) sendHail(body datagram.HailBody, era uint64, to netip.AddrPort) {
 	}
 	body.OutOfService, body.Headcount = n.health.out(), site.NodeID(n.headcount.Load())
 	n.stamp.Seq++
-	header := datagram.Header{Kind: datagram.Hail, From: uint32(n.config.Node), Stamp: n.stamp, Released: n.dialect.doubts(n.clock.Now())}
+	header := datagram.Header{Kind: datagram.Hail, From: uint32(n.config.Node), Stamp: n.stamp}
 	datagram.Plain(&n.packet, header, &body)
 	(*n.keys())[0].Seal(n.packet.Bytes(), func(packet []byte) { n.conn.SendTo(datagram.WithEra(packet, era), to) })
 }

@@ -88,7 +88,6 @@ type node struct {
 	answered  map[site.ControllerID]*datagram.Window
 	stamp     datagram.Stamp
 	packet    bytes.Buffer
-	dialect   dialect
 	answers   answers
 	rival     rival
 	counted   mono.Time // when counts last had the running tasks' meters
@@ -189,9 +188,8 @@ func (n *node) Send(to site.ControllerID, request *wire.Request) {
 	}
 	n.answers.sent(now)
 	n.counts.update(request.Meters)
-	n.dialect.write(now, &n.packet, header, &body, func() {
-		(*n.keys())[0].Seal(n.packet.Bytes(), func(packet []byte) { n.conn.SendTo(packet, address) })
-	})
+	datagram.Plain(&n.packet, header, &body)
+	(*n.keys())[0].Seal(n.packet.Bytes(), func(packet []byte) { n.conn.SendTo(packet, address) })
 }
 
 // listen opens replies until the socket is closed.
@@ -237,7 +235,6 @@ func (n *node) receive(now mono.Time, header datagram.Header, body *datagram.Rep
 	if !n.answered[from].Accept(header.Stamp) {
 		return
 	}
-	n.dialect.heard(now, header)
 	n.answers.got(body)
 	if n.rival.gone(now, body) {
 		n.outlived()

@@ -35,7 +35,7 @@ func forward[Q, R any](ctx context.Context, s *service, to consensus.Member, cal
 	info.RequestHeader().Set("Authorization", callerOf(ctx).authorization)
 	info.RequestHeader().Set(forwardedHeader, "1")
 	if t := callerOf(ctx).turn; t != nil && !t.unordered {
-		// A call with no ticket is asked for one, which a controller of the last release would not do.
+		// A call with no ticket is asked for one.
 		info.RequestHeader().Set(pb.TicketHeader, cmp.Or(t.info.RequestHeader().Get(pb.TicketHeader), pb.NewTicket))
 		defer func() {
 			text := info.ResponseHeader().Get(pb.TicketHeader)

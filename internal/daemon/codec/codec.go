@@ -70,8 +70,6 @@ type shape struct {
 	key    *shape  // of a map
 	item   *shape  // what a pointer, slice, array or map holds
 	of     reflect.Type
-
-	released *releasedLayout
 }
 
 type field struct {
@@ -105,7 +103,6 @@ func shapeOf(t reflect.Type) *shape {
 	case reflect.Struct:
 		s.fields = fieldsOf(t)
 		s.flat = !slices.ContainsFunc(s.fields, func(f field) bool { return !f.flat })
-		s.layOutReleased()
 	case reflect.Map:
 		s.key, s.item = shapeOf(t.Key()), shapeOf(t.Elem())
 	case reflect.Pointer, reflect.Slice, reflect.Array:

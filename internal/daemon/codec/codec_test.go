@@ -11,13 +11,11 @@ import (
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
-	"github.com/google/go-cmp/cmp/cmpopts"
 
 	"splay/internal/daemon/codec"
 	"splay/internal/daemon/datagram"
 	"splay/internal/power/allocator"
 	"splay/internal/power/guard"
-	"splay/internal/power/level"
 	"splay/internal/power/wire"
 )
 
@@ -75,8 +73,7 @@ func TestEveryFieldOfEveryMessageArrives(t *testing.T) {
 		(&filler{T: t}).fill(value.Type().String(), value)
 		got := reflect.New(value.Type()).Interface()
 		err := codec.Decode(codec.Encode(sent), got)
-		onlyForTheLastRelease := cmp.Options{cmpopts.IgnoreFields(allocator.Node{}, "Counted"), cmpopts.IgnoreFields(level.Steering{}, "Lowest", "Highest")}
-		if diff := cmp.Diff(sent, got, onlyForTheLastRelease); err != nil || diff != "" {
+		if diff := cmp.Diff(sent, got); err != nil || diff != "" {
 			t.Error(err, diff)
 		}
 	}
@@ -183,7 +180,7 @@ func TestAMessageThatIsDecodedOverAnotherKeepsNothingOfIt(t *testing.T) {
 	}
 }
 
-// The bytes are those that c5e4e74 writes.
+// The bytes are those that release 0.5.0 writes.
 func TestEveryKindIsEncodedAsItWasReleased(t *testing.T) {
 	type kinds struct {
 		Flag          bool
@@ -207,9 +204,9 @@ func TestEveryKindIsEncodedAsItWasReleased(t *testing.T) {
 		true, -1 << 40, -100, -30_000, -1 << 30, -1 << 62, 1 << 40, 200, 60_000, 1 << 31, 1 << 63, -1.5, 0.1,
 		new(strings.Repeat("\x00", 130)), nil, []int16{1, -1}, nil, map[uint32]string{9: "z"},
 	}
-	released := "01ffffffffff3fc701dfd403ffffffff07ffffffffffffffff7f808080808020c801e0d403808080800880808080808080808001808080fe0b9ab3e6cc99b3e6dc3f018201" +
-		strings.Repeat("00", 130) + "00020201000109017a"
-	if got := hex.EncodeToString(codec.FieldsReleased(&sent)); got != released {
+	released := "dd01040108ffffffffff3f0cc70110dfd40314ffffffff0718ffffffffffffffff7f1c80808080802020c80124e0d4032880808080082c80808080808080808001" +
+		"310000c0bf369a9999999999b93f3b8201" + strings.Repeat("00", 130) + "43030202014b040109017a"
+	if got := hex.EncodeToString(codec.Encode(&sent)); got != released {
 		t.Errorf("wrote %s", got)
 	}
 	var got kinds
@@ -240,9 +237,7 @@ func FuzzDecode(f *testing.F) {
 	var message allocator.Message
 	(&filler{T: new(testing.T)}).fill("", reflect.ValueOf(&message).Elem())
 	f.Add(codec.Encode(&message))
-	f.Add(encodeReleased(&message))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		_, _ = codec.DecodeReleased(data, &message)
 		var fresh allocator.Message
 		freshErr, usedErr := codec.Decode(data, &fresh), codec.Decode(data, &message)
 		if (freshErr == nil) != (usedErr == nil) || freshErr == nil && len(codec.Encode(&fresh)) != len(codec.Encode(&message)) {

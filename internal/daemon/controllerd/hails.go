@@ -43,7 +43,7 @@ func (l *leasePlane) answerHails(ctx context.Context, server *api.Server) {
 			continue
 		}
 		var body datagram.HailBody
-		node, err := l.fromNodes.Open(l.keys.Load().ofNode(who.Node, era), sealed, &body)
+		key, err := l.fromNodes.Open(l.keys.Load().ofNode(who.Node, era), sealed, &body)
 		if err != nil {
 			l.reject(arrival.From, header, err)
 			continue
@@ -58,7 +58,7 @@ func (l *leasePlane) answerHails(ctx context.Context, server *api.Server) {
 		spec := state.NodeSpec{Name: body.Name, Feeder: body.Feeder, Mode: body.Mode, Hardware: body.Hardware, OutOfService: body.OutOfService, Headcount: body.Headcount}
 		server.Hailed(ctx, who, spec, body.SettledIn)
 		var packet bytes.Buffer
-		datagram.Plain(&packet, datagram.Header{Kind: datagram.Disowning, From: uint32(l.config.ID), To: header.From, Stamp: header.Stamp, Released: node.Released}, l.roster.Load())
-		node.Key.Seal(packet.Bytes(), func(sealed []byte) { sender.SendTo(sealed, arrival.From) })
+		datagram.Plain(&packet, datagram.Header{Kind: datagram.Disowning, From: uint32(l.config.ID), To: header.From, Stamp: header.Stamp}, l.roster.Load())
+		key.Seal(packet.Bytes(), func(sealed []byte) { sender.SendTo(sealed, arrival.From) })
 	}
 }

@@ -27,7 +27,6 @@ const rivalSilence = 2 * time.Second
 
 var (
 	errMisaddressed = errors.New("it is meant for another process, or another port")
-	errTooOld       = errors.New("its agent is of release 064e19d, which keeps to no allocation or ceiling; upgrade it")
 	errUnknownNode  = errors.New("this process knows no such node: it is revoked, removed, of another cluster, or only just enrolled")
 )
 
@@ -47,10 +46,11 @@ type exchange struct {
 	header  datagram.Header
 	era     uint64 // the node's, as the Host knows it
 	nextEra uint64
-	unknown bool     // the Host has no record of the node, and so may lack its era
-	ready   bool     // the Host has caught up since it started
-	session *session // nil if the node has none yet
-	sender  datagram.Sender
+	unknown bool         // the Host has no record of the node, and so may lack its era
+	ready   bool         // the Host has caught up since it started
+	session *session     // nil if the node has none yet
+	key     datagram.Key // that the node used
+	greets  bool         // it is only a greeting: see [datagram.ErrGreeting]
 	request datagram.RequestBody
 	reply   datagram.ReplyBody
 	packet  bytes.Buffer // the reply, not yet sealed
@@ -122,7 +122,11 @@ func (l *leasePlane) open(x *exchange) bool {
 		}
 	}
 	var err error
-	x.sender, err = l.fromNodes.Open(x.session.keys, x.arrival.Packet, &x.request)
+	x.key, err = l.fromNodes.Open(x.session.keys, x.arrival.Packet, &x.request)
+	x.greets = errors.Is(err, datagram.ErrGreeting)
+	if x.greets {
+		return true
+	}
 	if err != nil || x.request.Request == nil || x.request.Request.Node != x.node() {
 		switch {
 		case errors.Is(err, datagram.ErrPartial):
@@ -134,11 +138,7 @@ func (l *leasePlane) open(x *exchange) bool {
 		}
 		return false
 	}
-	if x.sender.Released {
-		l.reject(x.arrival.From, x.header, errTooOld)
-		return false
-	}
-	return !x.request.Probe
+	return true
 }
 
 // arrived reports whether a request has crossed the [Network] already. One that
@@ -170,6 +170,10 @@ func (l *leasePlane) reject(from netip.AddrPort, claimed datagram.Header, err er
 // serve reports whether a genuine request is due a reply, and writes it. The caller holds mu.
 func (l *leasePlane) serve(now mono.Time, x *exchange) bool {
 	node, s, request, reply := x.node(), x.session, &x.request, &x.reply
+	if x.greets {
+		x.write(new(datagram.ReplyBody))
+		return true
+	}
 	// Two requests may each have made the node's first session, and only one can count.
 	switch known := l.sessions[node]; {
 	case known != nil && known.era == s.era && known.from == s.from && known.nextEra == s.nextEra:
@@ -214,8 +218,13 @@ func (l *leasePlane) serve(now mono.Time, x *exchange) bool {
 	if reply.Reply == nil && reply.Roster == nil && reply.Refusal == "" {
 		return false
 	}
-	datagram.Plain(&x.packet, datagram.Header{Kind: datagram.Reply, From: x.header.To, To: x.header.From, Stamp: x.header.Stamp}, reply)
+	x.write(reply)
 	return true
+}
+
+// write encodes the reply to the request.
+func (x *exchange) write(reply *datagram.ReplyBody) {
+	datagram.Plain(&x.packet, datagram.Header{Kind: datagram.Reply, From: x.header.To, To: x.header.From, Stamp: x.header.Stamp}, reply)
 }
 
 // queue seals the reply, for sender to send.
@@ -224,9 +233,9 @@ func (l *leasePlane) queue(x *exchange, sender *quiet.Sender) {
 	switch delay, arrives := l.cross(l.self(), Party{Node: x.node()}); {
 	case !arrives:
 	case delay == 0:
-		x.sender.Key.Seal(x.packet.Bytes(), func(packet []byte) { sender.Queue(packet, to) })
+		x.key.Seal(x.packet.Bytes(), func(packet []byte) { sender.Queue(packet, to) })
 	default:
-		x.sender.Key.Seal(x.packet.Bytes(), func(packet []byte) {
+		x.key.Seal(x.packet.Bytes(), func(packet []byte) {
 			own := bytes.Clone(packet)
 			time.AfterFunc(delay, func() { l.leases.NewSender().SendTo(own, to) })
 		})

@@ -3,13 +3,13 @@ package controllerd
 import (
 	"bytes"
 	"encoding/hex"
-	"os"
-	"strings"
 	"testing"
+
+	"golang.org/x/crypto/chacha20poly1305"
 
 	"splay/internal/base/auth"
 	"splay/internal/base/mono"
-	"splay/internal/daemon/codec"
+	"splay/internal/base/site"
 	"splay/internal/daemon/datagram"
 	"splay/internal/power/allocator"
 	"splay/internal/power/lease"
@@ -44,48 +44,35 @@ func TestARequestIsNotCalledForgedBeforeTheControllerHasCaughtUp(t *testing.T) {
 	}
 }
 
-// A probe has the stamp of the whole request, which would be taken for a repeat if the probe were served.
-func TestAProbeIsNeitherServedNorRefused(t *testing.T) {
+// The body of a greeting is in an encoding that nothing reads any more. So no agent gets a lease by one, whatever its release.
+func TestAGreetingGetsAnEmptyAnswerIfItIsGenuine(t *testing.T) {
 	cluster, err := auth.New()
 	if err != nil {
 		t.Fatal(err)
 	}
-	l := newLeasePlane(founded())
-	l.keys.Store(&keys{Cluster: cluster})
-	for _, probe := range []bool{true, false} {
-		x := &exchange{header: datagram.Header{Kind: datagram.Request, From: 5, To: 1, Released: true}, ready: true}
-		var packet bytes.Buffer
-		datagram.Plain(&packet, x.header, &datagram.RequestBody{Request: &wire.Request{Node: 5}, Probe: probe})
-		datagram.NewKey(cluster.NodeKey(5, 0)).Seal(packet.Bytes(), func(sealed []byte) { x.arrival.Packet = sealed })
-		if l.open(x) == probe || l.rejected.Load() != 0 {
-			t.Errorf("with Probe %v, it is served as the other should be, or is counted as refused", probe)
+	// Version 2, a request from node 5 to controller 1 with the stamp 3 and 9, and 8 random bytes.
+	head, _ := hex.DecodeString("02" + "01" + "00000005" + "00000001" + "0000000000000003" + "0000000000000009" + "0123456789abcdef")
+	for sealer, genuine := range map[site.NodeID]bool{5: true, 6: false} {
+		l := newLeasePlane(founded())
+		l.keys.Store(&keys{Cluster: cluster})
+		secret := cluster.NodeKey(sealer, 0)
+		aead, err := chacha20poly1305.NewX(secret[:])
+		if err != nil {
+			t.Fatal(err)
 		}
-	}
-}
-
-func TestAnAgentOf064e19dGetsNoLease(t *testing.T) {
-	cluster, err := auth.New()
-	if err != nil {
-		t.Fatal(err)
-	}
-	messages, err := os.ReadFile("../codec/testdata/064e19d.hex")
-	if err != nil {
-		t.Fatal(err)
-	}
-	var sent datagram.RequestBody
-	body, _ := hex.DecodeString(strings.Fields(string(messages))[0])
-	if _, err := codec.DecodeReleased(body, &sent); err != nil {
-		t.Fatal(err)
-	}
-	l, node := newLeasePlane(founded()), sent.Request.Node
-	l.keys.Store(&keys{Cluster: cluster})
-	x := &exchange{header: datagram.Header{Kind: datagram.Request, From: uint32(node), To: 1, Released: true}, ready: true}
-	var packet, ours bytes.Buffer
-	datagram.Plain(&packet, x.header, &sent)
-	codec.AppendReleased(&ours, &sent)
-	theirs := append(bytes.TrimSuffix(packet.Bytes(), ours.Bytes()), body...)
-	datagram.NewKey(cluster.NodeKey(node, 0)).Seal(theirs, func(sealed []byte) { x.arrival.Packet = sealed })
-	if l.open(x) || !x.sender.Released {
-		t.Error("its request is served, or was not read")
+		packet := aead.Seal(bytes.Clone(head), head[len(head)-aead.NonceSize():], []byte("a request"), head)
+		x := new(exchange)
+		answered := l.peek(x, &datagram.Arrival{Packet: packet}) && l.open(x) && l.serve(0, x)
+		if answered != genuine {
+			t.Fatalf("with the key of node %d, it is answered: %v", sealer, answered)
+		}
+		if !answered {
+			continue
+		}
+		var want bytes.Buffer
+		datagram.Plain(&want, datagram.Header{Kind: datagram.Reply, From: 1, To: 5, Stamp: datagram.Stamp{Boot: 3, Seq: 9}}, new(datagram.ReplyBody))
+		if !bytes.Equal(x.packet.Bytes(), want.Bytes()) || len(l.sessions) > 0 {
+			t.Errorf("the answer is %x, and there are %d sessions", x.packet.Bytes(), len(l.sessions))
+		}
 	}
 }

@@ -13,11 +13,10 @@ import (
 
 // The first byte of a frame between controllers says what the rest is.
 const (
-	consensusFrame         = iota + 1
-	releasedTelemetryFrame // in the encoding of release 064e19d
-	// foundingFrame names the cluster that the telemetry after it is about. An earlier release sends none, and skips it.
-	foundingFrame
-	telemetryFrame
+	consensusFrame = 1
+	// foundingFrame names the cluster that the telemetry after it is about.
+	foundingFrame  = 3
+	telemetryFrame = 4
 )
 
 func encodeFounding(founding uint64) []byte {
@@ -56,13 +55,9 @@ func (c *controlPlane) take(from site.ControllerID, origin string, frame []byte)
 			m.Origin = origin
 			c.raft.deliver(func(now mono.Time, n *consensus.Node) { n.Receive(now, &m) })
 		}
-	case telemetryFrame, releasedTelemetryFrame:
+	case telemetryFrame:
 		var telemetry wire.Telemetry
-		if frame[0] == telemetryFrame {
-			err = codec.Decode(frame[1:], &telemetry)
-		} else {
-			_, err = codec.DecodeReleased(frame[1:], &telemetry)
-		}
+		err = codec.Decode(frame[1:], &telemetry)
 		if err == nil {
 			c.inbox.Offer(func(now mono.Time) { c.controller.Telemetry(now, &telemetry) })
 		}

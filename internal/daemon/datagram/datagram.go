@@ -10,7 +10,6 @@
 //
 // The version says whether the body is a message from package codec, or one of the parts that package parts has cut a
 // long message into. So whatever a message holds, no datagram is over [MaxSent] bytes, and IP never fragments one.
-// Only the datagrams of release 064e19d, which are sent until an upgrade from it has ended, may be longer: see released.go.
 package datagram
 
 import (
@@ -36,6 +35,8 @@ const (
 
 	// MaxSent is the size of the largest datagram. With the 48 bytes of IPv6 and UDP, its packet is under 1,400.
 	MaxSent = headerSize + parts.MaxSize + chacha20poly1305.Overhead
+	// MaxSize is the largest datagram that UDP carries, and so that a socket can be sent.
+	MaxSize = 65507
 )
 
 // Kind says what a datagram's body is.
@@ -61,8 +62,6 @@ type Header struct {
 	Kind     Kind
 	From, To uint32
 	Stamp
-	// Released says that the datagram is as release 064e19d writes and reads them.
-	Released bool
 }
 
 // ErrForged reports a datagram that was not sealed, as it stands, with the key.
@@ -73,13 +72,13 @@ func Peek(packet []byte) (Header, error) {
 	if len(packet) == 0 || len(packet) < headerSizeOf(packet[0])+chacha20poly1305.Overhead {
 		return Header{}, fmt.Errorf("datagram: %d bytes are too few", len(packet))
 	}
-	if packet[0] < releasedVersion || packet[0] > partVersion {
-		return Header{}, fmt.Errorf("datagram: version %d, but this program speaks %d to %d", packet[0], releasedVersion, partVersion)
+	if packet[0] < greetingVersion || packet[0] > partVersion {
+		return Header{}, fmt.Errorf("datagram: version %d, but this program speaks %d to %d", packet[0], wholeVersion, partVersion)
 	}
 	be := binary.BigEndian
 	return Header{
 		Kind: Kind(packet[1]), From: be.Uint32(packet[2:]), To: be.Uint32(packet[6:]),
-		Stamp: Stamp{Boot: be.Uint64(packet[10:]), Seq: be.Uint64(packet[18:])}, Released: packet[0] == releasedVersion,
+		Stamp: Stamp{Boot: be.Uint64(packet[10:]), Seq: be.Uint64(packet[18:])},
 	}, nil
 }
 
@@ -98,25 +97,21 @@ func NewKey(secret [chacha20poly1305.KeySize]byte) Key {
 // Plain replaces the contents of packet with header and message, not yet sealed.
 // It is the part of sending that must be done before the message changes.
 func Plain(packet *bytes.Buffer, header Header, message any) {
-	version, encode := byte(wholeVersion), codec.Append
-	if header.Released {
-		version, encode = releasedVersion, codec.AppendReleased
-	}
 	packet.Reset()
 	packet.Grow(headerSize)
 	be := binary.BigEndian
-	head := append(packet.AvailableBuffer(), version, byte(header.Kind))
+	head := append(packet.AvailableBuffer(), wholeVersion, byte(header.Kind))
 	head = be.AppendUint32(be.AppendUint32(head, header.From), header.To)
 	head = be.AppendUint64(be.AppendUint64(head, header.Boot), header.Seq)
-	packet.Write(head[:headerSizeOf(version)])
-	encode(packet, message)
+	packet.Write(head[:headerSize])
+	codec.Append(packet, message)
 	packet.Grow(chacha20poly1305.Overhead)
 }
 
 // Seal encrypts what Plain wrote, and gives send each of the datagrams that carry it. A message
 // that fits one is sealed in place, so the datagrams are valid until plain is used again.
 func (k Key) Seal(plain []byte, send func(packet []byte)) {
-	if plain[0] == releasedVersion || Fits(plain) {
+	if len(plain)+chacha20poly1305.Overhead <= MaxSent {
 		send(k.seal(plain))
 		return
 	}
@@ -129,11 +124,8 @@ func (k Key) Seal(plain []byte, send func(packet []byte)) {
 	}
 }
 
-// Fits reports whether what Plain wrote makes one datagram of at most MaxSent bytes.
-func Fits(plain []byte) bool { return len(plain)+chacha20poly1305.Overhead <= MaxSent }
-
 func (k Key) seal(plain []byte) []byte {
-	head := plain[:headerSizeOf(plain[0])]
+	head := plain[:headerSize]
 	_, _ = rand.Read(head[randomStart:]) // documented never to fail
 	return k.aead.Seal(head, nonce(head), plain[len(head):], head)
 }

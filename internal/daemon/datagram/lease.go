@@ -14,17 +14,6 @@ type RequestBody struct {
 	Roster  Edition       `wire:"2"` // of the roster that the node has
 	// Version is the agent's release. It is sent only until a session's first answer.
 	Version string `wire:"3"`
-	// Probe marks a short copy of a request that has been sent in parts. Release 064e19d cannot read those, and knows nothing
-	// of this mark. So it answers the copy, which tells the node what it is. Any later release ignores the copy.
-	Probe bool `wire:"450"`
-}
-
-// AsProbe returns the request without its lists, which fits one datagram. The lease is asked for as before,
-// so the server keeps the same books. It only offers less, for one renewal, as to a node that runs no job.
-func (b *RequestBody) AsProbe() *RequestBody {
-	request := *b.Request
-	request.Demand.Claims, request.Tasks, request.Reports, request.Meters, request.Corridor = nil, nil, nil, nil, nil
-	return &RequestBody{Request: &request, Roster: b.Roster, Version: b.Version, Probe: true}
 }
 
 // ReplyBody is the body of a [Reply].

@@ -21,34 +21,26 @@ type Opener struct {
 	joiners map[uint32]*parts.Joiner // by sender, so that none can crowd out another's parts
 }
 
-// Sender is what a genuine message shows of the process that sent it.
-type Sender struct {
-	Key Key
-	// Released says that it is of release 064e19d, and so can read only what has [Header.Released].
-	Released bool
-}
-
 // Open checks a datagram, and decodes the message that it holds or completes. It overwrites packet.
-// The keys must be those of the sender that the header names.
-func (o *Opener) Open(keys Keys, packet []byte, message any) (Sender, error) {
+// The keys must be those of the sender that the header names. It returns the one that the sender used.
+func (o *Opener) Open(keys Keys, packet []byte, message any) (Key, error) {
 	header, err := Peek(packet)
 	if err != nil {
-		return Sender{}, err
+		return Key{}, err
 	}
 	key, body, genuine := keys.unseal(packet)
 	switch {
 	case !genuine:
-		return Sender{}, ErrForged
-	case header.Released:
-		later, err := codec.DecodeReleased(body, message)
-		return Sender{Key: key, Released: !later}, err
+		return Key{}, ErrForged
+	case packet[0] == greetingVersion:
+		return key, ErrGreeting
 	case packet[0] == partVersion:
 		body = o.join(header.From, body)
 		if body == nil {
-			return Sender{}, ErrPartial
+			return Key{}, ErrPartial
 		}
 	}
-	return Sender{Key: key}, codec.Decode(body, message)
+	return key, codec.Decode(body, message)
 }
 
 func (keys Keys) unseal(packet []byte) (key Key, body []byte, genuine bool) {

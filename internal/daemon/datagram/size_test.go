@@ -140,13 +140,3 @@ func TestEveryMessageGoesInPacketsUnder1400BytesAndSurvivesTheLossOfOne(t *testi
 		}
 	}
 }
-
-func TestTheProbeOfTheLongestRequestFitsOneDatagram(t *testing.T) {
-	var body datagram.RequestBody
-	stuffer{}.stuff("", reflect.ValueOf(&body).Elem())
-	var plain bytes.Buffer
-	datagram.Plain(&plain, datagram.Header{Released: true}, body.AsProbe())
-	if !datagram.Fits(plain.Bytes()) {
-		t.Errorf("it has %d bytes", plain.Len())
-	}
-}

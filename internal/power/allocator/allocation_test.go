@@ -214,7 +214,7 @@ func TestACloseEndsEveryCoverThatRestsOnItsEpoch(t *testing.T) {
 	w.run(time.Second)
 	covered := func(p *process) bool {
 		grant := lease.Grant{For: lease.Term}
-		p.host.allot(p.clock.at(w.now), p.host.nodes[1], &lease.Ask{Lends: true}, &grant)
+		p.host.allot(p.clock.at(w.now), p.host.nodes[1], &lease.Ask{}, &grant)
 		return grant.Uncovered < grant.For
 	}
 	for _, closed := range []bool{false, true} {

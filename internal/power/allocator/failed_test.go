@@ -128,10 +128,8 @@ func TestAFaultThatHasPassedOrIsCountedCostsNoWatts(t *testing.T) {
 		w.check = func() { w.expectShares(4000) }
 		w.run(time.Second)
 		if counted { // as at its floor
-			node := m.node()
-			node.Counted = m.failed
 			for _, p := range w.hosts[1:] {
-				p.update(Update{Nodes: []Node{node}})
+				p.update(Update{Nodes: []Node{m.node()}})
 			}
 		} else {
 			m.failed = 0

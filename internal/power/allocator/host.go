@@ -244,7 +244,7 @@ func (h *Host) handle(now mono.Time, from site.ControllerID, m *Message) {
 	sender := lease.Incarnation{ID: from, Boot: m.Boot}
 	if m.Ping != nil {
 		if pong, ready := h.voucher.Answer(*m.Ping); ready {
-			h.send(now, from, Message{Pong: &pong, Status: &Status{h.role, h.keptUp(), h.clock.reading(now), h.gate.pace, h.release, h.covers(now), true, h.soundAge(now)}})
+			h.send(now, from, Message{Pong: &pong, Status: &Status{h.role, h.keptUp(), h.clock.reading(now), h.gate.pace, h.release, h.covers(now), h.soundAge(now)}})
 		}
 	}
 	if m.Pong != nil {

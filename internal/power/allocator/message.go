@@ -60,9 +60,8 @@ type Status struct {
 	Pace  time.Duration `wire:"4"` // as in lease.Grant
 	// Version is an allocator's [Config.Version].
 	Version string `wire:"5"`
-	// Covers are the sender's own. Covering is always set, since release 18f9e967 asks for it.
-	Covers   []Cover `wire:"7"`
-	Covering bool    `wire:"8"`
+	// Covers are the sender's own.
+	Covers []Cover `wire:"7"`
 	// Sound is its latest report that every source is, unless that is too old to be of use.
 	Sound *SoundAge `wire:"9"`
 }

@@ -95,8 +95,6 @@ type Node struct {
 	Era        uint64          `wire:"5"` // for the driver, which derives the node's key from it
 	// NextEra, unless it is 0, gives a second key that counts.
 	NextEra uint64 `wire:"753"`
-	// Counted are the accelerators whose faults the record already allows for. Only allocators of the last release read it.
-	Counted site.Slots `wire:"6"`
 	// Weight is what its allocation is a part of, in the epochs of its feeder after Weighed.
 	Weight  site.Watts  `wire:"7"`
 	Weighed lease.Epoch `wire:"8"`

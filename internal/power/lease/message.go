@@ -70,8 +70,6 @@ type Ask struct {
 	Echo mono.Time     `wire:"11"`
 	Lag  time.Duration `wire:"12"`
 
-	// Lends is always set, since release 18f9e967 gives no other node an allocation.
-	Lends bool `wire:"13"`
 	// For Pledge after Sent, the node draws no more than it holds, or than Taken. It has no allocation over Allocation.
 	Pledge     time.Duration `wire:"14"`
 	Taken      site.Watts    `wire:"15"`

@@ -193,7 +193,8 @@ func (h *Holder) leaves() mono.Time { return h.until().Add(-h.lead - ahead) }
 
 // pledge fills in what an ask says of the allocation.
 func (h *Holder) pledge(now mono.Time) {
-	h.ask.Lends, h.ask.Taken, h.ask.Bounds = true, h.stated(), h.bounds(now)
+	h.ask.Taken = h.stated()
+	h.ask.Bounds = h.bounds(now)
 	if now < h.trusted {
 		h.ask.Pledge, h.ask.Allocation = 0, h.span
 		return

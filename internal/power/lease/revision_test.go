@@ -62,7 +62,7 @@ func TestAPongCarriesOnlyWhatChanged(t *testing.T) {
 	controller.Adopt(book.Clone())
 	book.Protect(7, 100)
 	controller.Adopt(book)
-	pong, _ := controller.Answer(Ping{Version: 1, Covers: true})
+	pong, _ := controller.Answer(Ping{Version: 1})
 	if r := pong.Revision; pong.Book != nil || len(r.Pages) != 1 || len(r.Head.Feeders)+len(r.Head.Cuts) > 0 {
 		t.Errorf("the pong has more than one page: %+v", r)
 	}

@@ -35,8 +35,6 @@ type Ping struct {
 	Boot    uint64    `wire:"1"`
 	Sent    mono.Time `wire:"2"`
 	Version uint64    `wire:"3"` // of the sender's Book
-	// Covers is always set, since release 18f9e967 answers no other ping.
-	Covers bool `wire:"4"`
 }
 
 // Pong answers a Ping.
@@ -166,7 +164,7 @@ func (v *Voucher) Ping(now mono.Time) Ping {
 	}
 	v.judgeCrowding()
 	v.named.remember(v.book)
-	return Ping{Boot: v.self.Boot, Sent: now, Version: v.book.Version, Covers: true}
+	return Ping{Boot: v.self.Boot, Sent: now, Version: v.book.Version}
 }
 
 // call is a peer's part in a round. If it is pinged and answers, it rests for so many rounds.

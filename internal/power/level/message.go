@@ -249,8 +249,6 @@ const (
 type Steering struct {
 	// Free says that the jobs cannot break the swing budget even in step.
 	Free bool `wire:"1"`
-	// Rise is set and read only by the last release, which filled repowered nodes outside the budget.
-	Rise site.Watts `wire:"2"`
 	// Cap is the site's.
 	Cap site.Watts `wire:"6"`
 	// Level is the mean of the feeders' levels over some seconds; 0 if unknown.
@@ -263,9 +261,6 @@ type Steering struct {
 	Part float64 `wire:"10"`
 	// Limit is the operator's swing budget for the site, or 0 if there is none.
 	Limit site.Watts `wire:"11"`
-	// Lowest and Highest are what the feeder's allocator last reported. Only allocators of the last release read them.
-	Lowest  site.Watts `wire:"12"`
-	Highest site.Watts `wire:"13"`
 	// Squares is the sum of Summary.Squares over the other feeders.
 	Squares float64 `wire:"14"`
 	// StartBudget is the site's budget in a minute in which a job starts, and

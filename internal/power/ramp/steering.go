@@ -61,7 +61,7 @@ func (g *Governor) Steering(now site.Time, feeders int, siteCap site.Watts) []le
 	steering := make([]level.Steering, feeders)
 	for feeder := range steering {
 		s, own := all, g.feeders.of(site.FeederID(feeder)).Level
-		s.Lowest, s.Highest, s.Squares = own.Lowest, own.Highest, seen.Squares-own.Squares-standIns[feeder].squares
+		s.Squares = seen.Squares - own.Squares - standIns[feeder].squares
 		s.Part = parts[feeder]
 		steering[feeder] = s
 	}

@@ -329,7 +329,7 @@ func (c *Controller) updates(w entry) (updates []podSetUpdate) {
 				continue
 			}
 			gated := c.divisible(w) && !c.pools.allShadow
-			if !gated || !c.pools.numbered { // a selector would also bind the pods that replace these, after its reason had ended
+			if !gated { // a selector would also bind the pods that replace these, after its reason had ended
 				selectors[set] = selector
 			}
 			_, copied := w.spec(set).Template.Labels[PlacedLabel]

@@ -110,20 +110,6 @@ func TestTheNodesThatKueueHasChosenAreClaimedAndNotOverruled(t *testing.T) {
 	}
 }
 
-func TestChosenNodesAreClaimedBySizeIfTheControllersGiveNoIDs(t *testing.T) {
-	r := newRig(t)
-	r.racks()
-	for _, node := range r.splay.nodes {
-		node.Id = 0
-	}
-	assignment := `{"levels": ["host"], "slices": [{"domainCount": 1, "podCounts": {"universal": 1}, "valuesPerLevel": [{"universal": "n1.example"}]}]}`
-	r.workload("a", 0, 4, pending, "", `"priority"`, asks(4), `"count": 1`, `"count": 1, "topologyAssignment": `+assignment)
-	r.wantPassed(0)
-	if claim := r.splay.asked.GetClaims()[0]; claim.GetGpus() != 4 || len(claim.GetNodeGpus()) > 0 {
-		t.Errorf("the claim is %v", claim)
-	}
-}
-
 func TestAWorkloadThatWaitsForACurtailmentGivesUpItsQuota(t *testing.T) {
 	r := newRig(t)
 	r.splay.curtailed = gang.Name("", "long")

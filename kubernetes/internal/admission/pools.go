@@ -67,8 +67,6 @@ type pools struct {
 	selectors map[pool]labels.Set
 	// allShadow says that splay governs no other scheduler's node.
 	allShadow bool
-	// numbered says that the controllers give the nodes' ids. Those of 18f9e967 do not, and cannot place pods.
-	numbered bool
 	// usable is as in [pb.ReserveRequest].
 	usable map[uint32]uint32
 	// reaches remembers the answers of [pools.reach], by workload, version and gang.
@@ -114,7 +112,6 @@ func (c *Controller) readPools(ctx context.Context, now time.Time) error {
 	rooms := map[string]*pb.NodeRoom{}
 	for _, node := range room.GetNodes() {
 		rooms[node.GetName()] = node
-		p.numbered = node.GetId() != 0
 	}
 	p.allShadow = len(rooms) > 0 && !slices.ContainsFunc(room.GetNodes(), func(n *pb.NodeRoom) bool { return !n.GetShadow() })
 	for _, node := range nodes {
@@ -223,7 +220,7 @@ func (p *pools) placed(w *workload, part *part, resource corev1.ResourceName) ma
 		each := cmp.Or(w.spec(set).each(resource), part.perPod)
 		for _, node := range slices.Concat(slices.Collect(maps.Values(p.nodes))...) {
 			domain := t.domainOf(node.Node)
-			if seen[domain] || !p.numbered {
+			if seen[domain] {
 				return nil
 			}
 			if pods[domain] > 0 {
