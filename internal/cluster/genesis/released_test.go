@@ -14,6 +14,12 @@ import (
 
 // openReleased returns a controller that has applied all of a release's data directory, and the backup of the same instant.
 func openReleased(t *testing.T, release string) (*controller.Controller, []byte) {
+	backup := must(os.ReadFile(release + "/backup"))
+	return openDirectory(t, release, backup), backup
+}
+
+// openDirectory returns a controller that has applied all of a release's data directory, which must give the backup's state.
+func openDirectory(t *testing.T, release string, backup []byte) *controller.Controller {
 	dir := t.TempDir()
 	must(0, os.CopyFS(dir, os.DirFS(release+"/data")))
 	disk, stored, err := store.Open(dir)
@@ -25,11 +31,10 @@ func openReleased(t *testing.T, release string) (*controller.Controller, []byte)
 	c := controller.New(0, config, alone{t, raft})
 	raft.Tick(0)
 	c.Tick(0)
-	backup := must(os.ReadFile(release + "/backup"))
 	if !bytes.Equal(c.State().Encode(), backup) {
 		t.Error("the directory's snapshot and log do not give the backup, byte for byte")
 	}
-	return c, backup
+	return c
 }
 
 // The release c5e4e74 wrote these files, and they are never written again. They are one controller's data
