@@ -11,6 +11,7 @@ import (
 
 	"github.com/NVIDIA/go-nvml/pkg/nvml"
 
+	"splay/internal/base/device"
 	"splay/internal/base/site"
 	"splay/internal/daemon/nvml/nvmltest"
 	"splay/internal/power/guard"
@@ -129,6 +130,15 @@ func TestOnAStandInDriver(t *testing.T) {
 	t.Run("on every driver, whenever a guard is killed", func(t *testing.T) { searchSmoothing(t, cards, reopen) })
 
 	t.Run("flooring clears the power floor that a killed guard has left", func(t *testing.T) { clearsWhatIsLeft(t, cards, reopen) })
+
+	t.Run("a card that renders is not vacant", func(t *testing.T) {
+		tenanted := reopen("").(device.Tenanted)
+		cards[3].Renders.Store(1)
+		defer cards[3].Renders.Store(0)
+		if tenanted.Vacant(3) || !tenanted.Vacant(4) {
+			t.Errorf("it is vacant: %v, and an empty one: %v", tenanted.Vacant(3), tenanted.Vacant(4))
+		}
+	})
 
 	t.Run("the filler burns on the right card, and only what is missing", func(t *testing.T) {
 		n := reopen(Filler)

@@ -45,6 +45,8 @@ type Card struct {
 	Renumbered, RampsInWatts atomic.Uint32
 	// Context is the process that has a CUDA context on it, and Calls counts NVML's.
 	Context, Calls atomic.Uint32
+	// A card that Renders has a graphics program on it.
+	Renders atomic.Uint32
 
 	earlierMW, writtenMS atomic.Uint32
 	_                    [2]uint32

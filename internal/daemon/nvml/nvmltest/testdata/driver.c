@@ -17,7 +17,7 @@ struct nvmlDevice_st {
 	volatile unsigned limit_mw, wants_w, lost, hung, deaf, write_ms, xid, mig, module, persistent;
 	volatile unsigned smoothing_life, smoothing, floor_percent, no_cuda, launches, pid;
 	volatile unsigned ramp_up, ramp_down, hysteresis_ms, smoothing_calls, preset;
-	volatile unsigned least_w, bmc_w, recovery, renumbered, ramps_in_watts, context, reads;
+	volatile unsigned least_w, bmc_w, recovery, renumbered, ramps_in_watts, context, reads, renders;
 	volatile unsigned earlier_mw, written_ms, burst_us, burnt_ms;
 	volatile unsigned counted_ms, counted_mj[2], worked_ms;
 };
@@ -129,6 +129,15 @@ nvmlReturn_t nvmlDeviceGetComputeRunningProcesses_v3(nvmlDevice_t device, unsign
 	*count = pid && kill(pid, 0) == 0;
 	if (*count > room) return NVML_ERROR_INSUFFICIENT_SIZE;
 	if (*count) infos[0] = (nvmlProcessInfo_t){.pid = pid};
+	return NVML_SUCCESS;
+}
+
+nvmlReturn_t nvmlDeviceGetGraphicsRunningProcesses_v3(nvmlDevice_t device, unsigned *count, nvmlProcessInfo_t *infos) {
+	ENTER(device);
+	unsigned room = *count;
+	*count = c->renders;
+	if (*count > room) return NVML_ERROR_INSUFFICIENT_SIZE;
+	if (*count) infos[0] = (nvmlProcessInfo_t){.pid = 1};
 	return NVML_SUCCESS;
 }
 
@@ -314,7 +323,8 @@ int cuModuleGetFunction(void **function, void *module, const char *name) { retur
 int cuLaunchKernel(void *function, unsigned x, unsigned y, unsigned z, unsigned tx, unsigned ty, unsigned tz, unsigned shared, void *stream,
                    void **arguments, void **extra) {
 	if (!context) return CUDA_INVALID_CONTEXT;
-	context->burst_us = pending_us = *(unsigned long long *)arguments[0] / 1000;
+	context->burst_us = *(unsigned *)arguments[0] / 1000;
+	pending_us = *(unsigned *)arguments[2] / 1000;
 	context->burnt_ms = now_ms(), context->launches++;
 	return 0;
 }
