@@ -9,6 +9,7 @@ package liveplant
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -89,6 +90,10 @@ type node struct {
 
 // New returns the plant of count nodes from first, at time 0.
 func New(s *scenario.Scenario, first, count int) (*Plant, error) {
+	hasFiller := func(kind scenario.Kind) bool { return kind.Actual.Filler != scenario.NoFiller }
+	if count < s.Site.Nodes && slices.ContainsFunc(s.AllKinds(), hasFiller) {
+		return nil, errors.New("actual.filler needs every node on one machine, since machines do not tell each other their least draws")
+	}
 	board, err := newBoard(first, count, s.Site.AcceleratorsPerNode)
 	if err != nil {
 		return nil, err

@@ -1,5 +1,7 @@
 package plant
 
+import "splay/internal/lab/scenario"
+
 // card is what decides an accelerator's draw at the plant's present.
 type card struct {
 	regime   *regime // of its gang; nil while it is idle
@@ -31,8 +33,9 @@ func (c *card) draw(m *model) output {
 	} else if most := c.inEffect[limit] * m.obeys; most < own {
 		own, limited = most, true
 	}
-	if c.least > own {
-		return output{c.least, c.least - own, limited}
+	total := max(own, c.least)
+	if m.Filler != scenario.NoFiller && c.regime != nil && c.regime.kernels {
+		total = m.drawBesideKernels(own, c.least)
 	}
-	return output{own, 0, limited}
+	return output{total, total - own, limited}
 }

@@ -32,6 +32,8 @@ type gang struct {
 
 	// all has the ceilings, and own only those of the members on this plant. It is nil if there is no other plant.
 	all, own tournament
+	// leasts has each member's highest least draw, negated. It is nil unless a member's ballast is a filler.
+	leasts tournament
 
 	// These are set while it runs.
 	job     *scenario.Job
@@ -42,6 +44,7 @@ type gang struct {
 	settled time.Duration // up to when its progress is counted
 	work    int64         // its share of the plant's, in units
 	curve   scenario.Curve
+	filling *model // of a member whose ballast is a filler
 }
 
 // gang finds or begins the gang of an attempt.
@@ -69,6 +72,7 @@ func (g *gang) join(rank uint32, t *task, ceiling float64) {
 		g.size += t.Slots.Count()
 		g.leads = g.leads || rank == 0
 		g.tellJoined(rank, ceiling)
+		g.noteLeast(t)
 	}
 	if g.joined == len(g.ceilings) && g.size > 0 && !g.start() {
 		g.plant.unknown = append(g.plant.unknown, g)
@@ -218,6 +222,10 @@ func (g *gang) update() {
 			r.slowest, r.need = max(g.slowest, high*natural), low*natural
 		}
 		r.need = max(r.need, min(natural, group.ExchangeW))
+	}
+	if g.leasts != nil && p.now >= g.held && g.stage != pausing {
+		r.kernels = true
+		speed *= 1 - g.fillersShare(min(natural, g.slowest))
 	}
 	if p.now >= g.held {
 		const farthest = 1e9 // seconds

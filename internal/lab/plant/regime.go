@@ -8,10 +8,13 @@ type regime struct {
 	natural float64 // the phase's natural draw
 	slowest float64 // a card whose ceiling is no higher sets the pace
 	need    float64 // what the others draw, if they may
+	kernels bool    // the job has work for the card; it is set only where ballast is a filler
 }
 
 // unhindered is the regime in which no card waits for another.
-func unhindered(natural float64) regime { return regime{natural, math.Inf(1), natural} }
+func unhindered(natural float64) regime {
+	return regime{natural: natural, slowest: math.Inf(1), need: natural}
+}
 
 // draw returns what a card draws if it may draw up to ceiling, and whether it is
 // that ceiling which holds it back.

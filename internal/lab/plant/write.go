@@ -138,6 +138,9 @@ func (n *Node) apply(w write) {
 		if w.control == limit && t.Slots&w.slots != 0 {
 			t.gang.limit(t.Rank, n.lowest(t.Slots))
 		}
+		if t.Slots&w.slots != 0 {
+			t.gang.noteLeast(t)
+		}
 	}
 	if w.steps--; w.steps > 0 {
 		n.order(order{at: n.plant.now + n.model.settle/(settleSteps-1), write: w})

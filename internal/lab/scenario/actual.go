@@ -34,7 +34,23 @@ type Actual struct {
 	// card, and Loss times what the cards draw. See [Kind.TrueBaseW].
 	BaseW *Range  `json:"base_w,omitzero"`
 	Loss  float64 `json:"loss,omitzero"`
+
+	// Filler says how a card keeps its least draw.
+	Filler Filler `json:"filler,omitzero"`
 }
+
+// Filler is a kernel of another process that burns a card's ballast, and so competes with its job.
+type Filler string
+
+// The kinds of Filler.
+const (
+	// NoFiller is a floor in the hardware, which costs a job nothing.
+	NoFiller Filler = ""
+	// Yielding burns nothing while the job computes or exchanges, as splay's own filler does.
+	Yielding Filler = "yielding"
+	// Sharing burns then too, and takes up to half of the card's time for it.
+	Sharing Filler = "sharing"
+)
 
 func (a *Actual) check(c *checker) {
 	c.optional("overshoot", a.Overshoot, 1)
@@ -52,4 +68,5 @@ func (a *Actual) check(c *checker) {
 	c.within("card_spread", a.CardSpread, 0, 0.9)
 	c.span("base_w", a.BaseW, 0, maxDeviceW)
 	c.within("loss", a.Loss, 0, 1)
+	c.need(a.Filler == NoFiller || a.Filler == Yielding || a.Filler == Sharing, "filler", "must be %q or %q", Yielding, Sharing)
 }
