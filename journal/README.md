@@ -46,6 +46,7 @@ Each entry records one design decision: the problem, every option that was tried
 |---|---|
 | [The swing: an anchor, an envelope, and standing in](anchor-and-envelope.md) | Yes. |
 | [Standing in for quick jobs, on time](stand-ins-for-quick-jobs.md) | Yes, with [a standing fill](bugs/stalls-of-quick-jobs-passed-the-swing.md) in place of its unasked cushion. |
+| [The filler gives a card back](filler-gives-way.md) | Yes. |
 | [Ballast that holds a fall](ballast-that-holds-a-fall.md) | Yes. |
 | [Handing over the draw of a job that has ended](handing-over-an-ended-job.md) | Yes. |
 | [Less ballast on generated sites, and a narrower swing under a slack cap](less-ballast-and-a-slack-cap.md) | Yes. |

@@ -48,9 +48,9 @@ static int load(card *c, const char *ptx) {
 	return 0;
 }
 
-static int burn(card *c, uint64_t nanoseconds) {
+static int burn(card *c, uint32_t burst, uint32_t cycle, uint32_t length) {
 	uint64_t sink = 0;
-	void *arguments[] = {&nanoseconds, &sink};
+	void *arguments[] = {&burst, &cycle, &length, &sink};
 	CALL(cuLaunchKernel, (void *, unsigned, unsigned, unsigned, unsigned, unsigned, unsigned, unsigned, void *, void **, void **),
 		c->function, c->multiprocessors, 1, 1, THREADS, 1, 1, 0, NULL, arguments, NULL);
 	CALL(cuStreamSynchronize, (void *), NULL);
@@ -69,7 +69,6 @@ import (
 	"encoding/hex"
 	"fmt"
 	"strings"
-	"time"
 	"unsafe"
 )
 
@@ -120,7 +119,10 @@ func (c CUDA) Open() (Kernel, error) {
 	return k, nil
 }
 
-func (k *cuda) Burn(d time.Duration) error { return k.check(C.burn(&k.card, C.uint64_t(d))) } //nolint:gocritic // it sees the pointer check that cgo generates
+func (k *cuda) Burn(duty float64) error {
+	burst := C.uint32_t(duty * float64(cycle))
+	return k.check(C.burn(&k.card, burst, C.uint32_t(cycle), C.uint32_t(launch))) //nolint:gocritic // it sees the pointer check that cgo generates
+}
 
 func (k *cuda) Close() { C.unload(&k.card) } //nolint:gocritic // it sees the pointer check that cgo generates
 

@@ -2,6 +2,12 @@
 // kernel for part of every few milliseconds, and sets that part by the card's
 // own sensor. While the card draws enough without it, it launches nothing.
 //
+// Kernels of two processes never run together: the card gives them turns of about 2 ms. So whatever
+// the filler burns beside a job's kernels takes that job's time, and the filler burns only on a card that
+// nobody else wants. The sensor cannot tell that, since it shows the mean of both. The kernel can, because
+// its clock jumps while another process has a turn, and it then ends. That fills an idle card, a
+// checkpoint and a wait for data, but no exchange, which is a kernel too. See journal/filler-gives-way.md.
+//
 // It has a CUDA context on the card only while it has a least draw to keep, and for a moment after. A context
 // takes some of the card's memory, and makes the driver list the process among the card's users.
 package filler
@@ -15,9 +21,13 @@ import (
 )
 
 const (
-	// cycle is one burst and the pause after it. It is well under the 25 ms that a
-	// card's sensor averages, and bounds how long a job's kernel waits behind one.
+	// cycle is one burst and the pause after it. It is well under the 25 ms that a card's sensor averages.
 	cycle = 5 * time.Millisecond
+	// launch is how long the kernel stays on the card, through its pauses too. It must outlast a few
+	// turns of every process on the card, or a launch that gave the card back would not be seen to end early.
+	launch = 8 * cycle
+	// probeEvery is the time between tries on a card that a job wanted. Each try takes one turn from the job.
+	probeEvery = 200 * time.Millisecond
 	// settle is how long a change takes to show in the sensor. Correcting sooner
 	// would correct the same error twice.
 	settle = 200 * time.Millisecond
@@ -45,8 +55,9 @@ type Card interface {
 
 // Kernel keeps one card busy.
 type Kernel interface {
-	// Burn returns when the card has been busy for d.
-	Burn(d time.Duration) error
+	// Burn keeps the card busy for a part of each cycle of one launch. It returns
+	// early if another process has had a turn on the card.
+	Burn(duty float64) error
 	Close()
 }
 
@@ -59,6 +70,9 @@ type Filler struct {
 	card      Card
 	watts     func() float64
 	peakWatts float64
+
+	// yielded says that the last launch gave the card back. It belongs to the kernel's thread.
+	yielded bool
 }
 
 // Start returns a filler that burns nothing yet, and lasts as long as the process.
@@ -118,20 +132,43 @@ func (f *Filler) run() error {
 	}
 	defer kernel.Close()
 	f.err.Store(nil)
-	for wanted := true; wanted; {
-		for duty := 0.0; f.least.Load() > 0; {
-			duty = correct(duty, float64(f.least.Load()), f.watts(), f.peakWatts)
-			if duty == 0 {
-				time.Sleep(watch)
-			} else if err := f.burn(kernel, duty); err != nil {
-				return err
-			}
+	for needed := true; needed; {
+		if err := f.hold(kernel); err != nil {
+			return err
 		}
 		lingering, cancel := context.WithTimeout(context.Background(), linger)
-		wanted = f.await(lingering.Done())
+		needed = f.await(lingering.Done())
 		cancel()
 	}
 	return nil
+}
+
+// hold keeps the card at the least draw until that is cleared.
+func (f *Filler) hold(kernel Kernel) error {
+	duty := 0.0
+	for f.least.Load() > 0 {
+		if f.yielded {
+			duty = 0
+			awaitProbe()
+		}
+		duty = correct(duty, float64(f.least.Load()), f.watts(), f.peakWatts)
+		if duty > 0 {
+			if err := f.burn(kernel, duty); err != nil {
+				return err
+			}
+		} else if !f.yielded {
+			time.Sleep(watch)
+		}
+	}
+	return nil
+}
+
+// awaitProbe sleeps until the wall clock's next multiple of probeEvery.
+//
+// An exchange waits for its slowest card. If each of a thousand cards were tried at a time of its own,
+// one of them would always be losing a turn. On machines whose clocks agree, all lose the same turn.
+func awaitProbe() {
+	time.Sleep(probeEvery - time.Duration(time.Now().UnixNano())%probeEvery)
 }
 
 // correct returns the next part of the time to burn for:
@@ -147,14 +184,18 @@ func correct(duty, least, watts, peak float64) float64 {
 	return min(duty, 1)
 }
 
-// burn burns at one duty until the sensor shows it, or the least draw is cleared.
+// burn burns at one duty until the sensor shows it, the least draw is cleared, or a job wants the card.
 func (f *Filler) burn(kernel Kernel, duty float64) error {
-	begun := time.Now()
-	for next := begun; time.Since(begun) < settle && f.least.Load() > 0; time.Sleep(time.Until(next)) {
-		if err := kernel.Burn(time.Duration(duty * float64(cycle))); err != nil {
+	for begun := time.Now(); time.Since(begun) < settle && f.least.Load() > 0; {
+		launched := time.Now()
+		if err := kernel.Burn(duty); err != nil {
 			return err
 		}
-		next = next.Add(cycle)
+		// A busy host can only make a launch seem longer. The next launch then ends early too.
+		f.yielded = time.Since(launched) < launch-cycle
+		if f.yielded {
+			break
+		}
 	}
 	return nil
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // underLimit is the most of a card's limit that the filler aims at. A job that is
-// held at its limit then draws enough, and shares the card with no filler.
+// held at its limit then draws enough, so the filler does not try its card.
 const underLimit = 0.9
 
 // cudaDriver is the library that the filler loads.

@@ -294,3 +294,12 @@ func TestAJobThatSwingsByMoreThanTheBudgetKeepsItOnEverySeed(t *testing.T) {
 		"site": {"cap_w": 4000, "nodes": 1, "accelerators_per_node": 4, "swing_w": 1000, "swing_seal": "off"},
 		"jobs": [{"name": "a", "count": 1, "accelerators": 4, "period_s": 2, "duty": 0.6}], "events": [{"at_s": 60, "do": "set_cap", "cap_w": 8000}]}`))
 }
+
+// A filler burns nothing beside a job's kernels, and an exchange is one. A floor in the hardware keeps this site's swing.
+func TestJobsThatExchangeInStepKeepTheSwingWithAFiller(t *testing.T) {
+	stillSwings(t, "a filler cannot fill an exchange", `{"duration_s": 130, "settle_s": 60, "actual": {"filler": "yielding"},
+		"site": {"cap_w": 2000000, "nodes": 50, "accelerators_per_node": 8},
+		"accelerator": {"peak_w": 700, "floor_w": 200, "idle_w": 80, "actuation_ms": 150, "sensor_lag_ms": 100},
+		"jobs": [{"name": "a", "count": 100, "accelerators": 4, "compute_w": 680, "exchange_w": 180, "period_s": [0.8, 1.5]}],
+		"events": [{"at_s": 90, "do": "stall", "for_s": 10}]}`)
+}
