@@ -7,32 +7,48 @@ export CGO_CFLAGS="-O2 -Wno-deprecated-declarations" # go-nvml wraps every call,
 cache=${XDG_CACHE_HOME:-$HOME/.cache}/splay
 mkdir -p "$cache"
 work=$(mktemp -d)
-trap 'rm -rf "$work"' EXIT
 chmod 755 "$work" # for jobs that run under another id
 
-# How many tests may run in real time beside each other.
-# shellcheck disable=SC2034 # the scripts that read this file use it
-at_once=$((($(nproc) + 7) / 8))
+# A script first does all that keeps the processors busy, and only then starts its tests in real time, with `live` or `in_turn`.
+# Scripts that run side by side share the locks in one folder. Each script holds the lock "busy" until its first test in real time,
+# and no such test starts before every script has let go. The other locks are the turns, which bound how many run at once.
+export CI_LOCKS=${CI_LOCKS:-$work} CI_BEGAN=${CI_BEGAN:-$EPOCHSECONDS}
+exec {busy}>"$CI_LOCKS/busy"
+flock --shared "$busy"
+trap 'flock --unlock "$busy"; rm -rf "$work"' EXIT
+turns=$((($(nproc) * 3 + 7) / 8))
 
-steps=100 # so that the logs' names sort in order
+steps=1000 # so that the logs' names sort in order
 running=()
 
-# step starts a command beside the others. It counts as failed until it has passed.
+# step starts a command beside the others. It counts as failed until it has passed with no unlisted skip.
 step() {
-	local log=$work/$((++steps)) began=$SECONDS
+	local log=$work/$((++steps))
+	local TIMEFORMAT="(began at $((EPOCHSECONDS - CI_BEGAN)) s, took %0R s, and used the processors for %0U + %0S s)"
 	echo "--- ${*//$work\//}" >"$log.failed"
-	# shellcheck disable=SC2094 # the file is only renamed
+	# shellcheck disable=SC2094 # the file is only read and renamed
 	{
 		trap - INT QUIT # which the shell ignores in the background
-		"$@"
-		echo "($((SECONDS - began)) s)"
+		exec {busy}>&-  # a process that the command leaves behind must hold no lock
+		time "$@"
+		refuse_unlisted_skips "$log.failed"
 		mv "$log.failed" "$log.passed"
 	} >>"$log.failed" 2>&1 &
 	running+=("$log")
 }
 
-# lane NUMBER begins a step that has steps of its own, and numbers their logs from there.
-lane() { steps=$1 running=(); }
+# refuse_unlisted_skips LOG fails if the log shows a skipped test that neither .ci/skips nor the known issues name.
+refuse_unlisted_skips() {
+	local skipped test status=0
+	skipped=$(sed -nE 's/^ *--- SKIP: (\w+).*/\1/p' "$1" | sort -u)
+	for test in $skipped; do
+		if ! grep -qx "$test" .ci/skips && ! grep -qF "\`$test\`" docs/reference/known-issues.md; then
+			echo "--- FAIL: $test was skipped. Give it what it needs, or say in .ci/skips why it cannot run."
+			status=1
+		fi
+	done
+	return $status
+}
 
 # finish waits for the steps, and prints the output of those that passed.
 finish() {
@@ -56,7 +72,37 @@ verdict() {
 	return 1
 }
 
-# live AT_ONCE PROGRAM PATTERN [FLAG...] runs some of the tests in a build of test/e2e, so many at once.
+# await_quiet declares that this script's compiling is over, and waits until that of the other scripts is too.
+# The disks are then flushed, or the tests' own writes would wait behind the compilers'.
+await_quiet() {
+	[ -z "${quiet:-}" ] || return 0
+	flock --unlock "$busy"
+	flock --exclusive "$CI_LOCKS/busy" sync
+	quiet=yes
+}
+
+# in_turn starts a step that runs in real time, once the machine is quiet and a turn is free.
+in_turn() {
+	local turn number=0
+	await_quiet
+	exec {turn}>"$CI_LOCKS/turn-0"
+	until flock --nonblock "$turn"; do
+		number=$(((number + 1) % turns))
+		((number > 0)) || sleep 0.2
+		exec {turn}>&-
+		exec {turn}>"$CI_LOCKS/turn-$number"
+	done
+	step real_time "$@"
+	exec {turn}>&-
+}
+
+# real_time runs the command of in_turn. The step keeps the turn, and the command does not inherit it.
+real_time() (
+	exec {turn}>&-
+	"$@"
+)
+
+# live AT_ONCE PROGRAM PATTERN [FLAG...] runs some of the tests in a build of test/e2e, each in its turn, and at most so many at once.
 # Each has a network of its own. Their files are in memory, or in the folder that $files names.
 live() {
 	local most=$1 program=$2 tests
@@ -67,14 +113,35 @@ live() {
 		while (($(jobs -rp | wc -l) >= most)); do
 			sleep 0.2
 		done
-		step isolated "$program" -test.run "^$test\$" "$@"
+		in_turn isolated "$program" -test.run "^$test\$" "$@"
 	done
 }
 
-# isolated runs a test, and holds its own lines back until the logs of its daemons have been printed.
+# isolated runs a test of test/e2e with a network and process ids of its own.
 isolated() {
-	env -C test/e2e ../../tools/isolated env ${files:+"TMPDIR=$files"} "$@" -test.v -test.timeout 12m 2>&1 |
-		awk '/^    / { held = held $0 "\n"; next } /^--- / { printf "%s", held; held = "" } { print } END { printf "%s", held }'
+	env -C test/e2e ../../tools/isolated env ${files:+"TMPDIR=$files"} "$@" -test.v -test.timeout 12m 2>&1 | awk -f .ci/brief.awk
+}
+
+# go_test is `go test` for tests in virtual time. It shows the skipped tests, and allows more time on fewer processors.
+go_test() {
+	local minutes=$((30 + 480 / $(nproc)))
+	go test "$@" -v -timeout "${minutes}m" 2>&1 | awk -f .ci/brief.awk
+}
+
+# build_tests NAME FLAGS PACKAGE... builds the tests of some packages for package_test. Their paths begin with "splay/".
+build_tests() {
+	local flags
+	read -ra flags <<<"$2"
+	go build "${flags[@]}" "${@:3}"
+	printf '%s\n' "${@:3}" | xargs -P "$turns" -I {} go test "${flags[@]}" -ldflags -w -c -o "$work/$1/{}.test" {}
+}
+
+# package_test NAME PACKAGE [FLAG...] runs what build_tests built, in a network of its own.
+# It gets eight processors at most, since some packages start a site or a browser for each one.
+package_test() {
+	local processors=$(($(nproc) < 8 ? $(nproc) : 8))
+	env -C "${2#splay/}" GOMAXPROCS=$processors unshare --net sh -ec 'ip link set lo up; exec "$@"' sh \
+		"$work/$1/$2.test" -test.v -test.paniconexit0 -test.timeout 30m "${@:3}" 2>&1 | awk -f .ci/brief.awk
 }
 
 # debian PROGRAM PACKAGE... installs packages unless the program is there. apt does one thing at a time.
