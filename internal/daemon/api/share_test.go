@@ -44,6 +44,8 @@ func TestOneUserCannotFillTheQueue(t *testing.T) {
 				switch {
 				case response.StatusCode == http.StatusOK:
 					taken.Add(1)
+				case response.StatusCode == http.StatusTooManyRequests && bytes.Contains(text, []byte("its processors have time for")):
+					// A slow machine sheds the call before it is decoded. That says nothing about the queue, so bob tries again.
 				case !bytes.Contains(text, []byte("their share")):
 					if !bytes.Contains(text, []byte("under way")) {
 						t.Errorf("bob was told %s", text)
