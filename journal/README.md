@@ -10,7 +10,7 @@ Each entry records one design decision: the problem, every option that was tried
 |---|---|
 | [Allocations that are lent under a pledge](allocations.md) | Yes. |
 | [Watts return only on proof](silent-nodes.md) | Yes. |
-| [Giving way to silent nodes' peaks](giving-way-to-silent-peaks.md) | It was built, and is not in the product. |
+| [Giving way to silent nodes' peaks](giving-way-to-silent-peaks.md) | The other nodes' allocations and slices are lowered for a few dead nodes, and never for a wide partition. |
 | [Resting feeders](resting-feeders.md) | Yes. |
 | [Power returns from an outage by the budget](returning-power.md) | Yes. |
 | [Idle nodes lend their floors](idle-floors.md) | Yes. |

@@ -184,11 +184,17 @@ groups:
         annotations:
           summary: The building's reports on the sources have stopped, so jobs have lost the supply's reserve.
       - alert: SplayCapRestsOnSilentNodes
-        expr: splay_silent_exposed_watts > 0
+        expr: splay_silent_exposed_watts > 0 or splay_silent_exposed_beneath_limits_watts > 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: The cap holds only if silent nodes' accelerators obey their limits. If the nodes are off, run `splay nodes down`.
+          summary: A cap or a named limit holds only if silent nodes' accelerators obey their limits. If the nodes are off, run `splay nodes down`.
+      - alert: SplayJobsGiveWayToDeadNodes
+        expr: splay_silent_given_way_watts > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Watts are taken from the other nodes for the peaks of silent ones. If those are off, run `splay nodes down`.
       - alert: SplayOutageCapNotInForce
         expr: splay_outage_draw_watts > splay_outage_cap_watts
         for: 5m

@@ -144,6 +144,18 @@ tests:
         exp_samples:
           - {labels: '{alertname="SplayCapRestsOnSilentNodes"}', value: 1}
           - {labels: '{alertname="SplayOutageCapNotInForce"}', value: 1}
+  - name: a dead node leaves one rack exposed, and slows the jobs of another
+    interval: 1m
+    input_series:
+      - {series: 'splay_silent_exposed_watts', values: '0x20'}
+      - {series: 'splay_silent_exposed_beneath_limits_watts', values: '900x20'}
+      - {series: 'splay_silent_given_way_watts', values: '900x20'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 16m
+        exp_samples:
+          - {labels: '{alertname="SplayCapRestsOnSilentNodes"}', value: 1}
+          - {labels: '{alertname="SplayJobsGiveWayToDeadNodes"}', value: 1}
   - name: another scheduler starts jobs on a node in mode schedule
     interval: 15s
     input_series:

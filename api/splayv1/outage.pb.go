@@ -33,8 +33,14 @@ type Outage struct {
 	ExposedW float64 `protobuf:"fixed64,3,opt,name=exposed_w,json=exposedW,proto3" json:"exposed_w,omitempty"`
 	// Feeders whose nodes are left on their allocations, and neither lend nor borrow.
 	RestingFeeders uint32 `protobuf:"varint,4,opt,name=resting_feeders,json=restingFeeders,proto3" json:"resting_feeders,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// How much of exposed_w would be left with every other node at its floor. Only cutting the silent nodes' power removes it.
+	UncoverableW float64 `protobuf:"fixed64,5,opt,name=uncoverable_w,json=uncoverableW,proto3" json:"uncoverable_w,omitempty"`
+	// The most that silent nodes would draw over any one named limit if their accelerators ignored their limits.
+	ExposedBeneathLimitsW float64 `protobuf:"fixed64,6,opt,name=exposed_beneath_limits_w,json=exposedBeneathLimitsW,proto3" json:"exposed_beneath_limits_w,omitempty"`
+	// What the other nodes have given up, beyond their loans, to make room for the peaks of a few dead nodes.
+	GivenWayW     float64 `protobuf:"fixed64,7,opt,name=given_way_w,json=givenWayW,proto3" json:"given_way_w,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outage) Reset() {
@@ -91,6 +97,27 @@ func (x *Outage) GetExposedW() float64 {
 func (x *Outage) GetRestingFeeders() uint32 {
 	if x != nil {
 		return x.RestingFeeders
+	}
+	return 0
+}
+
+func (x *Outage) GetUncoverableW() float64 {
+	if x != nil {
+		return x.UncoverableW
+	}
+	return 0
+}
+
+func (x *Outage) GetExposedBeneathLimitsW() float64 {
+	if x != nil {
+		return x.ExposedBeneathLimitsW
+	}
+	return 0
+}
+
+func (x *Outage) GetGivenWayW() float64 {
+	if x != nil {
+		return x.GivenWayW
 	}
 	return 0
 }
@@ -468,12 +495,15 @@ var File_splay_v1_outage_proto protoreflect.FileDescriptor
 
 const file_splay_v1_outage_proto_rawDesc = "" +
 	"\n" +
-	"\x15splay/v1/outage.proto\x12\bsplay.v1\"z\n" +
+	"\x15splay/v1/outage.proto\x12\bsplay.v1\"\xf8\x01\n" +
 	"\x06Outage\x12\x15\n" +
 	"\x06draw_w\x18\x01 \x01(\x01R\x05drawW\x12\x13\n" +
 	"\x05cap_w\x18\x02 \x01(\x01R\x04capW\x12\x1b\n" +
 	"\texposed_w\x18\x03 \x01(\x01R\bexposedW\x12'\n" +
-	"\x0fresting_feeders\x18\x04 \x01(\rR\x0erestingFeeders\"*\n" +
+	"\x0fresting_feeders\x18\x04 \x01(\rR\x0erestingFeeders\x12#\n" +
+	"\runcoverable_w\x18\x05 \x01(\x01R\funcoverableW\x127\n" +
+	"\x18exposed_beneath_limits_w\x18\x06 \x01(\x01R\x15exposedBeneathLimitsW\x12\x1e\n" +
+	"\vgiven_way_w\x18\a \x01(\x01R\tgivenWayW\"*\n" +
 	"\x13SetOutageCapRequest\x12\x13\n" +
 	"\x05cap_w\x18\x01 \x01(\x01R\x04capW\"H\n" +
 	"\x14SetOutageCapResponse\x12\x19\n" +

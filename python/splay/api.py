@@ -1179,6 +1179,9 @@ Outage = TypedDict("Outage", {
     "cap_w": "float",
     "exposed_w": "float",
     "resting_feeders": "int",
+    "uncoverable_w": "float",
+    "exposed_beneath_limits_w": "float",
+    "given_way_w": "float",
 }, total=False)
 LeastLevel = TypedDict("LeastLevel", {
     "level": "float",

@@ -29,9 +29,19 @@ func outageFields(t table, site *pb.GetSiteResponse) {
 	if resting := outage.GetRestingFeeders(); resting > 0 {
 		t.field("On allocations", fmt.Sprintf("%d of %d feeders, whose nodes neither lend nor borrow for now", resting, len(site.GetFeeders())))
 	}
+	const wayOut = "if they are off, say so with `splay nodes down`"
+	if given := outage.GetGivenWayW(); given > 0 {
+		t.field("Giving way", fmt.Sprintf("the other nodes have given up %s for silent nodes' peaks; %s", watts(given), wayOut))
+	}
 	if exposed := outage.GetExposedW(); exposed > 0 {
-		t.field("Warning", fmt.Sprintf("the cap rests on silent nodes' GPUs obeying their limits, since %s of their peaks is not covered; "+
-			"if they are off, say so with `splay nodes down`", watts(exposed)))
+		t.field("Warning", fmt.Sprintf("the cap rests on silent nodes' GPUs obeying their limits, since %s of their peaks is not covered; %s", watts(exposed), wayOut))
+	}
+	if over := outage.GetUncoverableW(); over > 0 {
+		t.field("Warning", fmt.Sprintf("those peaks would pass the cap by %s even with every other node at its floor; "+
+			"only cutting the silent nodes' power makes the cap sure", watts(over)))
+	}
+	if exposed := outage.GetExposedBeneathLimitsW(); exposed > 0 {
+		t.field("Warning", fmt.Sprintf("a named limit rests on silent nodes' GPUs obeying their limits, since %s of their peaks is not covered; %s", watts(exposed), wayOut))
 	}
 }
 

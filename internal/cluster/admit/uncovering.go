@@ -27,6 +27,9 @@ func (a *Admitter) KeptFromStarts() state.Load {
 	return kept
 }
 
+// SilentPeaks returns the part of [Admitter.KeptFromStarts] that is not in [Admitter.KeptForSilent].
+func (a *Admitter) SilentPeaks() state.Load { return a.silent().uncovering }
+
 // replaces reports whether a queued job may start in the place of others, where it could not beside them.
 func (a *Admitter) replaces(e entry) bool { return len(a.silent().uncovering) > 0 && a.urgent(e) }
 

@@ -9,6 +9,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/reserve"
 	"splay/internal/cluster/state"
+	"splay/internal/power/allocator"
 	"splay/internal/power/wire"
 )
 
@@ -74,5 +75,28 @@ func TestNothingIsReservedUntilAnUpgradeEnds(t *testing.T) {
 	c := newCluster(t, 1, g)
 	if _, err := c.leader().Reserve(c.now, reserve.Request{Scheduler: "s/"}); !errors.Is(err, ErrOutdated) {
 		t.Error(err)
+	}
+}
+
+// The cap has 13 kW for jobs. That is room for two gangs beside the silent node's allocation, and for neither beside its peak of 11.2 kW.
+func TestAnotherSchedulersJobDoesNotStartBesideAnUncoveredPeak(t *testing.T) {
+	g := testSite(4)
+	for i := range g.Nodes {
+		g.Nodes[i].Mode = site.Adopt
+	}
+	g.Cap = 4*g.Nodes[0].Hardware.NodeFloor() + 13_000
+	c := newCluster(t, 1, g)
+	c.run(5 * time.Second)
+	c.silent[4] = true
+	c.leader().News(c.now, allocator.News{Silent: []site.NodeID{4}})
+	full := reserve.Claim{Gang: "s/full", Nodes: map[site.NodeID]int{1: 8}}
+	half := reserve.Claim{Gang: "s/half", Nodes: map[site.NodeID]int{2: 4}}
+	c.claim(3*time.Second, full, half)
+	if s := c.leader().State(); s.Reservation(full.Gang) != nil || s.Reservation(half.Gang) == nil {
+		t.Fatalf("the reservations are %+v and %+v", s.Reservation(full.Gang), s.Reservation(half.Gang))
+	}
+	c.do(state.Command{Down: &state.Down{Node: 4}})
+	if held := c.claim(3*time.Second, full, half); held != 2 {
+		t.Errorf("%d are held once the node is declared off", held)
 	}
 }

@@ -140,3 +140,24 @@ func TestAGangWithNoNodesWaitsUntilTheRacksCouldPowerIt(t *testing.T) {
 	r.claim(sized("c", 8))
 	r.want(Held)
 }
+
+func TestOnlyAGangThatHasStartedIsGivenWattsBesideSilentPeaks(t *testing.T) {
+	r := newRig(t, first, first, first, first)
+	r.powers(whole, 10)
+	r.SilentPeaks = state.Load{whole: 3 * each}
+	gang := on("a", 8, 1)
+	r.claim(gang)
+	r.want(Watts)
+	gang.Started = true
+	r.claim(gang)
+	r.want(Held)
+}
+
+func TestAJobThatStartedUnaskedGetsNoWattsOfSilentPeaks(t *testing.T) {
+	r := newRig(t, first, first, first, first)
+	r.powers(whole, 10)
+	r.SilentPeaks = state.Load{whole: 3 * each}
+	r.deferred = r.CapsBind()
+	r.run("unasked", 1, 0xff)
+	r.wantCeiling("unasked", 1, hardware.Floor+7*each/8)
+}

@@ -18,6 +18,9 @@ type World struct {
 	Alive func(site.NodeID) bool
 	// Silent is what is kept for the nodes that are not, beyond what their tasks need.
 	Silent state.Load
+	// SilentPeaks is the rest of what those nodes could draw at their peaks. It is kept from every gang that has no watts yet.
+	// A gang that has them may still replace a member, as when that was on a silent node.
+	SilentPeaks state.Load
 	// AwaitsLoans, if set, reports whether a node's jobs would need a loan that cannot be made.
 	AwaitsLoans func(*state.Node) bool
 	// Ramp reports whether a gang of so many accelerators like this node's may start now, and if so counts it as started.
@@ -29,6 +32,24 @@ type World struct {
 	FrontPaced bool
 	// Curtailments returns their plan. It is nil if there are none.
 	Curtailments func() *shed.Plan
+}
+
+// keptFromStarts returns all that is kept for silent nodes from a gang that has no watts yet, or nil if nothing is.
+func (w *World) keptFromStarts() state.Load {
+	if len(w.SilentPeaks) == 0 {
+		return maps.Clone(w.Silent)
+	}
+	kept := maps.Clone(w.SilentPeaks)
+	add(kept, w.Silent)
+	return kept
+}
+
+// keptForSilent returns what a cap keeps for silent nodes from a gang, which may be one that has no watts yet.
+func (w *World) keptForSilent(limit state.Cap, starting bool) site.Watts {
+	if starting {
+		return w.Silent[limit] + w.SilentPeaks[limit]
+	}
+	return w.Silent[limit]
 }
 
 // place is a place in the line.
@@ -61,6 +82,8 @@ type round struct {
 	// spent is what has been given out so far, and kept what is kept for those who have been passed.
 	spent, kept state.Load
 	paced       bool
+	// starting says that the claim at hand is for a gang that has not started.
+	starting bool
 	// claimable is the state's, once it is needed. No reservation is made on those watts.
 	claimable state.Load
 	// triedLandings is set by [round.awaitsOnlyLandings].
@@ -90,7 +113,7 @@ func (p *Planner) Plan(now site.Time, s *state.State, world World) *state.Admiss
 	r.reserve(now)
 	plan := &r.plan
 	if s.Total().Waiting > 0 {
-		plan.Silent = maps.Clone(world.Silent)
+		plan.Silent = world.keptFromStarts()
 	}
 	if len(plan.Releases)+len(plan.Disowns)+len(plan.Admits)+len(plan.Reserves) == 0 && !s.CeilingsStale(plan.Silent) {
 		return nil
@@ -161,10 +184,11 @@ func (r *round) admitWaiting() {
 	slices.SortStableFunc(waiters, func(a, b waiter) int { return cmp.Compare(b.priority, a.priority) })
 	for _, w := range waiters {
 		need, reserved := r.state.Lacking(w.Tasks), r.state.Reserved(w.Gang)
+		starting := r.state.Reservation(w.Gang) == nil && state.CountOf(r.state.Admitted(w.Gang)) == 0
 		room := func(limit state.Cap) site.Watts {
 			watts := r.state.RoomFor(limit, reserved[limit], need[limit]) - r.spent[limit] - r.kept[limit]
 			if need[limit] > reserved[limit] {
-				watts -= r.Silent[limit]
+				watts -= r.keptForSilent(limit, starting)
 			}
 			return watts
 		}
@@ -230,6 +254,7 @@ func (r *round) reserve(now site.Time) {
 	}
 	slices.SortStableFunc(line, func(a, b turn) int { return a.compare(b.place) })
 	for _, t := range line {
+		r.starting = t.claim != nil && !t.claim.Started
 		switch {
 		case t.claim == nil:
 			r.kept.Add(state.WholeSite, r.FrontWatts)
@@ -275,7 +300,7 @@ func (r *round) try(at place, claim *Claim) Judgement {
 		if r.kept[limit] > 0 {
 			judgement.Verdict = Turn
 		}
-		if !fits(chosen, func(limit state.Cap) site.Watts { return r.whenEmpty(limit) - r.Silent[limit] }) {
+		if !fits(chosen, func(limit state.Cap) site.Watts { return r.whenEmpty(limit) - r.keptForSilent(limit, r.starting) }) {
 			return judgement // no job's end would help it, so it keeps nothing
 		}
 		r.contending += state.CountOf(chosen.shares)
@@ -321,7 +346,7 @@ func (r *round) left(limit state.Cap) site.Watts {
 	if r.claimable == nil {
 		r.claimable = r.state.Claimable()
 	}
-	return r.state.SpareUnder(limit) - max(r.claimable[limit], 0) - r.Silent[limit] - r.spent[limit] - r.kept[limit]
+	return r.state.SpareUnder(limit) - max(r.claimable[limit], 0) - r.keptForSilent(limit, r.starting) - r.spent[limit] - r.kept[limit]
 }
 
 // whenEmpty returns the watts that a cap would have to spare if no job ran and none was reserved for.

@@ -13,6 +13,7 @@ import (
 func outageOf(book *lease.Book, counters *allocator.Counters) *pb.Outage {
 	return &pb.Outage{
 		DrawW: float64(book.OutageDraw()), CapW: float64(book.OutageCap), ExposedW: float64(counters.Exposed), RestingFeeders: uint32(counters.Resting),
+		UncoverableW: float64(counters.Uncoverable), ExposedBeneathLimitsW: float64(counters.BeneathLimits), GivenWayW: float64(counters.GivenWay),
 	}
 }
 
@@ -22,6 +23,8 @@ func outageMetrics(m series, outage *pb.Outage) {
 		m.gauge("outage_cap_watts", "The operator's bound on what the site may draw while no node has a lease.", outage.GetCapW())
 	}
 	m.gauge("silent_exposed_watts", "What silent nodes would draw over a cap if their accelerators ignored their limits.", outage.GetExposedW())
+	m.gauge("silent_exposed_beneath_limits_watts", "The most that they would then draw over any one named limit.", outage.GetExposedBeneathLimitsW())
+	m.gauge("silent_given_way_watts", "What the other nodes have given up for the peaks of a few dead nodes.", outage.GetGivenWayW())
 	m.gauge("feeders_resting", "Feeders whose nodes are left on their allocations.", float64(outage.GetRestingFeeders()))
 }
 

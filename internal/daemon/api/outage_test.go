@@ -68,3 +68,16 @@ func TestSilentNodesAreExposedUntilTheyAreDeclaredOff(t *testing.T) {
 	s.Cut(sim.Client)
 	eventually(t, "the node counts again", func() bool { return reason() == "" })
 }
+
+func TestTheSiteSaysWhatIsGivenUpForADeadNode(t *testing.T) {
+	s := start(t)
+	ctx, c := t.Context(), s.Client(auth.Founder)
+	outage := func() *pb.Outage { return must(c.GetSite(ctx, &pb.GetSiteRequest{})).GetOutage() }
+	const floorsW, peakW = 19_200, 11_200 // of the site, and of one node above its floor
+	must(c.SetCap(ctx, &pb.SetCapRequest{CapW: floorsW + peakW + 2000}))
+	s.With(func(w *sim.World) { w.Isolate(false, sim.NodeProcess(0)) })
+	eventually(t, "the others give way", func() bool { return outage().GetGivenWayW() > 0 && outage().GetExposedW() == 0 })
+
+	must(c.SetCap(ctx, &pb.SetCapRequest{CapW: floorsW + peakW - 2000}))
+	eventually(t, "the peak alone passes the cap", func() bool { return outage().GetUncoverableW() > 1900 && outage().GetGivenWayW() == 0 })
+}

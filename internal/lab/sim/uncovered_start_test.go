@@ -7,7 +7,6 @@ import (
 
 	"splay/internal/cluster/state"
 	"splay/internal/lab/scenario"
-	"splay/test/openbug"
 )
 
 // waitsUntilDeclaredOff kills a node of an idle site. A job for one node must then say what it waits for, and start once that is seen to.
@@ -35,22 +34,4 @@ func TestNoJobStartsBesideASilentPeakThatNothingCovers(t *testing.T) {
 // The cap has 13 kW for jobs, so 1.8 kW beside the dead node's peak. The job needs 3.2 kW.
 func TestAJobThatOneDeadNodeKeepsOffAnIdleSiteNamesItAndTheWayOut(t *testing.T) {
 	waitsUntilDeclaredOff(t, 41_800, 6)
-}
-
-// The cap has 28 kW for jobs, so 16.8 kW beside the silent node's peak. The three others have allocations of 7 kW.
-func TestNodesGiveUpTheirAllocationsForASilentPeakThatNoLoansCover(t *testing.T) {
-	t.Parallel()
-	const capW = 47_200
-	w := begin(t, 15, `{"duration_s": 30, "site": {"cap_w": %d, "swing_w": 1000000, "swing_seal": "off", "nodes": 4, "accelerators_per_node": 8},
-		"jobs": [{"name": "a", "count": 4, "accelerators": 8, "even": true, "duty": 0.99, "exchange_w": 1500}]}`, capW)
-	w.Isolate(false, NodeProcess(0))
-	w.RunUntil(20 * time.Second)
-	w.Plant.Node(0).ResetLimits()
-	w.RunUntil(20*time.Second + time.Millisecond)
-	draw := 0.0
-	for node := range 4 {
-		watts, _ := w.Plant.Node(node).Draw()
-		draw += watts
-	}
-	openbug.Expect(t, "nodes keep their allocations beside an uncovered peak", draw > capW, "the site draws %.0f W", draw)
 }

@@ -103,9 +103,13 @@ func (h *Host) stateCeiling(now mono.Time, n *node, grant *lease.Grant) {
 	if h.listedOn(n.feeder) < h.voucher.Book().Wiring.Changed {
 		limits.Doubt(now, now.Add(lease.Term))
 	}
-	grant.Allocation, grant.Route.Rating = min(grant.Allocation, ceiling), n.outlet.Rating(grant.Route.Rating)
+	// The node's own slices are under its ceiling only while it gives way for a dead neighbour. Its ceiling then follows
+	// its allocation down, which a sealed node lowers only as its least draws fall.
+	own := limits.Own(&n.outlet)
+	grant.Allocation, grant.Route.Rating = min(grant.Allocation, ceiling, own), n.outlet.Rating(grant.Route.Rating)
+	ceiling = min(ceiling, max(own, n.pledge.allocation))
 	if grant.Ceiling.Kind != lease.CeilingUnknown {
-		grant.Ceiling = lease.Ceiling{Kind: lease.CeilingStated, Watts: ceiling, Loan: limits.Own(&n.outlet)}
+		grant.Ceiling = lease.Ceiling{Kind: lease.CeilingStated, Watts: ceiling, Loan: max(own, ceiling)}
 	}
 }
 

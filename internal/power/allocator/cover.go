@@ -59,6 +59,10 @@ type lending struct {
 	slowed   bool
 	exempt   exemption
 	handover handover
+	// conceded is how far the nodes give way for dead nodes under the site's cap or the feeder's, and shortages has the same for its named limits.
+	// sealedConceded is as in [Host.fitSealedAllocations].
+	conceded, sealedConceded concession
+	shortages                map[*lease.Pool]*poolShortage
 }
 
 // counted returns the node's weight if the feeder's Basis has it, and otherwise 0.
@@ -91,6 +95,7 @@ func (n *node) takePledge(now mono.Time, ask *lease.Ask, demand *level.Demand) {
 func (h *Host) allot(now mono.Time, n *node, ask *lease.Ask, grant *lease.Grant) {
 	f, page := n.feeder, n.feeder.ledger.Page()
 	grant.Allocation, grant.Raises = page.Allocation(n.Weight, n.protected), page.Raises && n.counted() > 0 && h.weighs(f)
+	grant.Allocation = n.left(grant.Allocation, f.concession())
 	stray := f.strays() && ask.Server == h.self
 	grant.Lend = (!f.loans.Resting || f.handover.overdue(now) && !f.stands) && !stray
 	grant.Gaps = page.MostGaps > 0
@@ -139,6 +144,7 @@ func (h *Host) cover(now mono.Time) {
 	h.judgeExemptions()
 	recalling := h.recalling()
 	pressure, lendable, toSlow := h.pressure(), h.besideSilent(), h.gate.slowed
+	h.judgeGivingWay(now, pressure)
 	for _, f := range h.feeders {
 		slowed := f.ledger.Primary() && toSlow > 0
 		if slowed {
@@ -152,15 +158,19 @@ func (h *Host) cover(now mono.Time) {
 			f.ledger.Withhold(0, 0)
 			f.withheld, f.spared, f.recalled, f.stands = 0, 0, 0, false
 			f.handover = handover{}
+			f.sealedConceded = 0
+			f.narrowSlices(now, nil)
 			continue
 		}
 		roll := f.callNodes(now, h.voucher.Lag(), lendable)
 		was := f.loans
 		if f.ledger.Primary() {
-			f.judgeLoans(now, &roll)
+			f.judgeLoans(now, &roll, h.way.dead)
 		}
+		f.giveWayBeneathLimits(now, &h.way)
 		f.handOver(now, &roll, was, recalling)
 		f.withhold(&roll, pressure)
+		h.fitSealedAllocations(now, f)
 		f.spared, f.recalled = roll.spared, roll.recalled
 		page := f.ledger.Page()
 		needless := !page.Allots() && page.MostGaps == 0 || page.Part == lease.Whole && f.weighed < page.Epoch

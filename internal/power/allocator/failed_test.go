@@ -167,7 +167,7 @@ func TestNobodyGetsTheWattsOfAFaultAfterANodesLastRenewal(t *testing.T) {
 			p.start()
 			w.run(5 * time.Second)
 		}
-		if exposed := w.hosts[w.leader].host.exposed(); exposed != 0 {
+		if exposed := w.hosts[w.leader].host.exposure().Exposed; exposed != 0 {
 			w.fail("%v are said to be exposed", exposed)
 		}
 	}

@@ -72,6 +72,7 @@ type Host struct {
 	demand    level.Demand
 	reply     wire.Reply
 	message   Message
+	way       givingWay
 }
 
 // leveller is [level.Feeder]. The cap must hold whatever it proposes, so the

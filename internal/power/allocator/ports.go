@@ -233,9 +233,9 @@ type Counters struct {
 	Deaf       bool          // it is ready, and no majority answers its pings
 	Allocators []Allocator   // as in the Book
 	Resting    int           // feeders of the site whose nodes are left on their allocations
-	Exposed    site.Watts    // of the site's silent nodes' peaks, what no loan covers: a cap then rests on their accelerators obeying
 	Stuck      []site.Watts  // by feeder, as in [lease.Load]; nil unless this Host's controller leads
 	ReserveFor time.Duration // how much longer leases may use the reserve, with no further report
+	Exposure
 }
 
 // Allocator is how one allocator looks from a Host.

@@ -251,7 +251,7 @@ func (h *Host) count(now mono.Time) *Counters {
 		}
 	}
 	counters.ReserveFor = max(h.soundUntil().Sub(now), 0)
-	counters.Exposed = h.exposed()
+	counters.Exposure = h.exposure()
 	if h.leader != nil {
 		for _, load := range h.leader.loads {
 			counters.Stuck = append(counters.Stuck, load.Stuck)

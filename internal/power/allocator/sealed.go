@@ -120,7 +120,8 @@ func (h *Host) giveSealed(now mono.Time, n *node, books *level.Books, reply *wir
 	}
 	if page := n.feeder.ledger.Page(); reply.Corridor != nil && h.outageCapped() {
 		grant := *reply.Corridor
-		grant.Equal, reply.Corridor = max(lease.PartOf(page.Share-page.Share/50, page.Basis).Of(n.span), 1), &grant
+		equal := lease.PartOf(page.Share-page.Share/50, page.Basis).Of(n.span)
+		grant.Equal, reply.Corridor = max(n.left(equal, n.feeder.concession()), 1), &grant
 	}
 	if page := n.feeder.ledger.Page(); h.sealed() && n.feeder.sealing.keeper == nil && page.Counting() && page.Share < page.Charge {
 		grant := *reply.Corridor

@@ -15,9 +15,9 @@ import (
 // a node counts at its peak until it is heard again, or is known to be off. Nothing is remembered for that,
 // since the silent nodes' peaks are the feeder's Basis less the weights of the nodes that are heard.
 //
-// Those peaks come out of the loans, and never out of what the others need for an equal share. If a feeder's own loans do not
+// Those peaks come out of the loans before what the others need for an equal share. If a feeder's own loans do not
 // cover them, it rests: no node lends or borrows, and each has its whole allocation. The other feeders then withhold
-// what is still uncovered, and whatever they cannot is [Counters.Exposed].
+// what is still uncovered. For whatever they cannot, see giveway.go.
 //
 // Where an equal share is under the least level, jobs are admitted on the idle accelerators' loans. Their feeder does not rest while
 // that leaves them more, and those loans are the last to be withheld. But the cap comes before the least level, so the peaks take, in order:
@@ -67,6 +67,17 @@ type Loans struct {
 	// Awaited was Uncovered, and its nodes have yet to hand it back. Recalling says that they hold some of what it withholds. See handover.go.
 	Awaited   site.Watts `wire:"560"`
 	Recalling bool       `wire:"561"`
+
+	// SilentNodes counts the silent nodes that may have work, and DeadNodes those of them that have been silent for long.
+	SilentNodes int `wire:"1150"`
+	DeadNodes   int `wire:"1151"`
+	// Stakes is what the other nodes could give up beyond their loans. It is reported only while some node of the site is dead.
+	Stakes Stakes `wire:"1152"`
+	// GivenBeneath is the most that has been given up for dead nodes beneath any one named limit, and ExposedBeneath the most that has not.
+	GivenBeneath   site.Watts `wire:"1153"`
+	ExposedBeneath site.Watts `wire:"1154"`
+	// NotYetGiven is what the nodes still have of the allocations that they are to give up under the site's cap or the feeder's.
+	NotYetGiven site.Watts `wire:"1155"`
 }
 
 // roll sums up a feeder's nodes, as one Host hears them.
@@ -97,6 +108,8 @@ type roll struct {
 	protected site.Watts
 	// unused, slack and needed are as in Loans.
 	unused, slack, needed site.Watts
+	// equal is what the ordinary jobs are left once all of those are withheld.
+	equal site.Watts
 }
 
 // mostOfSilent returns the most that the allocations of silent nodes of some weight can come to. The others' boosts are not theirs.
@@ -231,12 +244,14 @@ func (f *feeder) callNodes(now mono.Time, lag time.Duration, lendable site.Watts
 	}
 	r.slack = max(min(due, r.room)-forLeast, 0)
 	r.needed = max(min(forLeast, r.room)-forEqual, 0)
+	r.equal = max(min(forEqual, r.room), 0)
 	r.silent, r.room = max(r.silent, 0), r.room-due
 	return r
 }
 
 // judgeLoans decides whether the feeder rests. A new primary goes by its predecessor's word until the nodes have had time to come.
-func (f *feeder) judgeLoans(now mono.Time, r *roll) {
+// siteHasDead says that some node of the site is dead.
+func (f *feeder) judgeLoans(now mono.Time, r *roll, siteHasDead bool) {
 	page, was := f.ledger.Page(), f.loans
 	if now.Sub(f.unsettled) < silentAfter && r.silent > was.Silent {
 		return
@@ -274,6 +289,11 @@ func (f *feeder) judgeLoans(now mono.Time, r *roll) {
 		covered = max(page.Share-page.Part.Over(page.Basis-r.silent)-page.Protection.Most(page.Basis), 0)
 	}
 	f.loans.Uncovered, f.loans.Spare = max(r.silent-covered, 0), max(covered-r.silent, 0)
+	f.countSilent(now)
+	if siteHasDead {
+		f.judgeStakes(now, r)
+		f.loans.NotYetGiven = f.notYetGiven(now)
+	}
 }
 
 // gangsWait reports whether a few silent nodes hold most of the others down. A gang moves at the speed of its slowest
@@ -355,10 +375,10 @@ func (f *feeder) underOwnCap() site.Watts {
 	return max(f.loans.Uncovered-max(page.Cap-page.Floors-page.Charge, 0), 0)
 }
 
-// beyondSpare returns what the feeder withholds of its Slack and Needed, for the site's cap or its own.
-func (f *feeder) beyondSpare(p pressure) site.Watts {
+// pressed returns the parts of its Slack and Needed that the feeder withholds, for the site's cap or its own.
+func (f *feeder) pressed(p pressure) pressure {
 	if f.loans.Resting {
-		return 0
+		return pressure{}
 	}
 	own := pressureFor(f.underOwnCap(), f.loans)
 	if f.exempt.site {
@@ -367,21 +387,26 @@ func (f *feeder) beyondSpare(p pressure) site.Watts {
 	if f.exempt.own {
 		own.needed = 0
 	}
-	return site.Watts(math.Ceil(max(p.slack, own.slack)*float64(f.loans.Slack) + max(p.needed, own.needed)*float64(f.loans.Needed)))
+	return pressure{slack: max(p.slack, own.slack), needed: max(p.needed, own.needed)}
 }
 
-// exposed returns [Counters.Exposed].
-func (h *Host) exposed() site.Watts {
-	var underOwnCaps site.Watts
-	uncovered, spare := h.shortfall()
-	pressure := h.pressure()
-	for _, f := range h.feeders {
-		more := f.beyondSpare(pressure)
-		uncovered -= more
-		underOwnCaps += max(f.underOwnCap()-more, 0)
-	}
-	return max(uncovered-spare, underOwnCaps)
+// beyondSpare returns the watts of those.
+func (f *feeder) beyondSpare(p pressure) site.Watts {
+	p = f.pressed(p)
+	return site.Watts(math.Ceil(p.slack*float64(f.loans.Slack) + p.needed*float64(f.loans.Needed)))
 }
+
+// exposedOnSite returns how much of the silent nodes' peaks no loans cover under the site's cap. It is negative if loans are left over.
+func (h *Host) exposedOnSite(p pressure) site.Watts {
+	uncovered, spare := h.shortfall()
+	for _, f := range h.feeders {
+		uncovered -= f.beyondSpare(p)
+	}
+	return uncovered - spare
+}
+
+// exposedOnOwn returns how much of its silent nodes' peaks no loans cover under the feeder's own cap.
+func (f *feeder) exposedOnOwn(p pressure) site.Watts { return max(f.underOwnCap()-f.beyondSpare(p), 0) }
 
 // withhold keeps the nodes that are heard from holding more than the share leaves beside the silent ones' peaks.
 func (f *feeder) withhold(r *roll, p pressure) {
@@ -389,6 +414,7 @@ func (f *feeder) withhold(r *roll, p pressure) {
 	f.withheld, f.stands = 0, f.loans.Resting && r.taken
 	if page.Basis > 0 && !f.loans.Resting {
 		f.withheld = f.loans.Silent - f.loans.Uncovered + site.Watts(math.Ceil(p.spare*float64(f.loans.Spare))) + f.beyondSpare(p)
+		f.withheld += f.givenWay(p)
 		// The silent nodes keep their allocations whatever the others need.
 		f.withheld = max(f.withheld, r.mostOfSilent(page, f.loans.Silent))
 	}

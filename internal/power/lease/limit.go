@@ -68,10 +68,15 @@ type Pool struct {
 	ID wiring.PoolID
 	// own and carried are the sums (1) and (2), as low as they can be within a Term.
 	own, carried site.Watts
-	// Withheld is what the silent nodes could draw beyond their slices, if their accelerators have failed. It is not lent.
-	Withheld site.Watts
+	// silent is what the silent nodes could draw beyond their slices, if their accelerators have failed.
+	silent site.Watts
+	// GivenWay is the part of that by which the other nodes' slices have been narrowed: see [Limits.Narrow].
+	GivenWay site.Watts
 	outlets  int
 }
+
+// Withheld returns what is not lent, because the silent nodes could draw it.
+func (p *Pool) Withheld() site.Watts { return max(p.silent-p.GivenWay, 0) }
 
 // Outlet is a node's place beneath the limits. The zero Outlet is beneath none.
 type Outlet struct {
@@ -83,6 +88,8 @@ type Outlet struct {
 	Off bool
 	// failed is what its bad accelerators cost, as far as the limits keep watts for them.
 	failed site.Watts
+	// narrowed, unless it is empty, has the most that is left of each slice: see [Limits.Narrow].
+	narrowed []site.Watts
 
 	// Until promised, the node holds, takes and overdraws no more than count. What that is over a slice counts until owed.
 	promised, owed   mono.Time
@@ -149,17 +156,40 @@ func (o *Outlet) Rating(feeder Rating) Rating {
 	return Rating{surge, uint32(min(site.Watts(feeder.Steps), steps))}
 }
 
-// Slice returns a node's slice of its ith pool, above its floor. It is at least what the node's bad accelerators
+// WholeSlice returns a node's slice of its ith pool, above its floor. It is at least what the node's bad accelerators
 // cost, since the neighbours' slices have shrunk for that, and they must not pay for it a second time.
-func (l *Limits) Slice(o *Outlet, i int) site.Watts {
+func (l *Limits) WholeSlice(o *Outlet, i int) site.Watts {
 	if l.sound {
 		return max(o.Slices[i].Sound-o.floor, o.failed)
 	}
-	return o.FirmSlice(i)
+	return max(o.Slices[i].Firm-o.floor, o.failed)
 }
 
+// Slice returns what the node may use or lend of its [Limits.WholeSlice].
+func (l *Limits) Slice(o *Outlet, i int) site.Watts { return o.narrow(l.WholeSlice(o, i), i) }
+
 // FirmSlice returns what is left of that slice once the reserve has been taken back.
-func (o *Outlet) FirmSlice(i int) site.Watts { return max(o.Slices[i].Firm-o.floor, o.failed) }
+func (o *Outlet) FirmSlice(i int) site.Watts {
+	return o.narrow(max(o.Slices[i].Firm-o.floor, o.failed), i)
+}
+
+func (o *Outlet) narrow(slice site.Watts, i int) site.Watts {
+	if len(o.narrowed) == 0 {
+		return slice
+	}
+	return min(slice, o.narrowed[i])
+}
+
+// Narrow leaves a node no more than some watts of each of its slices, or with nil all of them. The others need not be told,
+// since a server that counts a slice as smaller than it is only lends less.
+func (l *Limits) Narrow(o *Outlet, most []site.Watts) {
+	if slices.Equal(most, o.narrowed) {
+		return
+	}
+	l.enter(o, -1)
+	o.narrowed = append(o.narrowed[:0], most...)
+	l.enter(o, +1)
+}
 
 // NoteFailed records what a node's bad accelerators cost.
 func (l *Limits) NoteFailed(o *Outlet, watts site.Watts) {
@@ -185,7 +215,7 @@ func (l *Limits) Own(o *Outlet) site.Watts {
 func (l *Limits) enter(o *Outlet, sign site.Watts) {
 	for i, pool := range o.Pools {
 		if o.silent {
-			pool.Withheld += sign * max(o.span-l.Slice(o, i), 0)
+			pool.silent += sign * max(o.span-l.WholeSlice(o, i), 0)
 		}
 		if o.stage == unpromised {
 			continue
@@ -238,7 +268,7 @@ func (l *Limits) Disconnect(o *Outlet) { l.Connect(o, wiring.Outlet{}, 0, 0) }
 // know nothing of. So nobody is raised until those loans have ended.
 func (l *Limits) regroup(o *Outlet, next []wiring.Slice) {
 	old := o.Pools
-	o.Pools = nil
+	o.Pools, o.narrowed = nil, nil
 	for _, slice := range next {
 		if l.pools == nil {
 			l.pools = map[wiring.PoolID]*Pool{}
@@ -373,7 +403,7 @@ func (l *Limits) Room(now mono.Time, o *Outlet, ask *Ask) site.Watts {
 			rise = min(pool.own+max(own, 0), pool.carried+max(carried, 0))
 		}
 		if borrows {
-			reach = max(reach, counted+rise-pool.Withheld)
+			reach = max(reach, counted+rise-pool.Withheld())
 		}
 		most = min(most, reach, counted+rise)
 	}

@@ -210,7 +210,7 @@ func (p *poolLid) raiseLoans(nodes []member) {
 	}
 	asked := loanMargin * wanted
 	if wanted > 0 { // No loan is made until that much is unused.
-		asked += float64(p.Withheld)
+		asked += float64(p.Withheld())
 	}
 	part := min(asked/max(unused, 1), 1)
 	for _, s := range p.seats {
@@ -241,12 +241,12 @@ func (t *lids) share(p *poolLid, nodes []member, offer *Offer) {
 		return
 	}
 	t.impose(p, nodes, t.pooled, watts, offer)
-	if p.Withheld == 0 {
+	if p.Withheld() == 0 {
 		return
 	}
-	lending, _ := t.fit(nodes, t.pooled, watts-p.Withheld, offer)
+	lending, _ := t.fit(nodes, t.pooled, watts-p.Withheld(), offer)
 	if t.protectedGain(p, nodes, lending, offer) {
-		t.impose(p, nodes, t.pooled, watts-p.Withheld, offer)
+		t.impose(p, nodes, t.pooled, watts-p.Withheld(), offer)
 		return
 	}
 	for _, s := range p.seats {
