@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"splay/internal/base/site"
 	"splay/internal/cluster/state"
-	"splay/test/openbug"
+	"splay/internal/lab/record"
+	"splay/internal/lab/scenario"
 )
 
 func TestAnOutageThatEndsInARampKeepsAGridsLimit(t *testing.T) {
@@ -82,12 +84,66 @@ func TestASealedSiteMakesRoomForANodeThatStaysSilentInARamp(t *testing.T) {
 	}
 }
 
+// worstSwing returns the widest swing of any 5 s from the first order of steepestRamp on.
+func worstSwing(t *testing.T, w *World) (swing float64) {
+	run := recordOf(t, w)
+	for from := 42 * time.Second; from < 150*time.Second; from += time.Second / 2 {
+		swing = max(swing, run.Swing(from, from+5*time.Second))
+	}
+	return swing
+}
+
+func curtailIn(w *World, watts site.Watts, in time.Duration) {
+	interval := state.Interval{Watts: watts, In: in, For: time.Hour}
+	w.Propose(state.Command{Curtail: &state.Curtail{Intervals: []state.Interval{interval}}}, func(state.Result) {})
+}
+
 func TestASecondOrderDuringAPartitionKeepsAGridsLimit(t *testing.T) {
+	for name, c := range map[string]struct {
+		cutOffS, orderedS int
+		watts             site.Watts
+		in                time.Duration
+	}{
+		"a later one, in the ramp":      {70, 88, 50_000, 2 * time.Hour},
+		"a later one, before the ramp":  {50, 55, 50_000, 2 * time.Hour},
+		"a deeper one, in half an hour": {70, 88, 36_000, 30 * time.Minute},
+		"one that the first meets":      {70, 88, 50_000, 5 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := steepestRamp(t, 1, fmt.Sprintf(`"at_s": %d, "for_s": %d, "do": "isolate", "target": "nodes:2"`, c.cutOffS, 95-c.cutOffS))
+			w.RunUntil(time.Duration(c.orderedS) * time.Second)
+			curtailIn(w, c.watts, c.in)
+			if swing := worstSwing(t, w); swing > 6000 {
+				t.Errorf("the draw moved by %.0f W", swing)
+			}
+		})
+	}
+}
+
+func TestARestartOfEveryControllerDuringAPartitionKeepsAGridsLimit(t *testing.T) {
 	t.Parallel()
 	w := steepestRamp(t, 1, `"at_s": 70, "for_s": 25, "do": "isolate", "target": "nodes:2"`)
-	w.RunUntil(88 * time.Second)
-	later := state.Interval{Watts: 50_000, In: 2 * time.Hour, For: time.Hour}
-	w.Propose(state.Command{Curtail: &state.Curtail{Intervals: []state.Interval{later}}}, func(state.Result) {})
-	swing := recordOf(t, w).Swing(86*time.Second, 91*time.Second)
-	openbug.Expect(t, "any new order ends the excuse of the silent nodes", swing > 6000, "the draw moved by %.0f W", swing)
+	w.RunUntil(80 * time.Second)
+	restart := w.Hit(scenario.Kill, ControllerProcess(1), ControllerProcess(2), ControllerProcess(3))
+	w.RunUntil(82 * time.Second)
+	restart()
+	if swing := worstSwing(t, w); swing > 6000 {
+		t.Errorf("the draw moved by %.0f W", swing)
+	}
+}
+
+// The silent node keeps the first order alone, and knows nothing of the second.
+func TestASecondOrderIsMetOnTimeBesideANodeThatNeverHeardOfIt(t *testing.T) {
+	t.Parallel()
+	const deeper, by = 31_000, 100 * time.Second
+	w := steepestRamp(t, 1, `"at_s": 70, "do": "isolate", "target": "nodes:2"`)
+	w.RunUntil(75 * time.Second)
+	curtailIn(w, deeper, by-w.Now())
+	w.RunUntil(by)
+	for _, row := range recordOf(t, w).Power[by/record.Interval:] {
+		if row.DrawW > deeper {
+			t.Fatalf("the site draws %.0f W", row.DrawW)
+		}
+	}
 }

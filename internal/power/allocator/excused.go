@@ -1,7 +1,7 @@
 package allocator
 
 import (
-	"slices"
+	"cmp"
 	"time"
 
 	"splay/internal/base/mono"
@@ -20,6 +20,10 @@ import (
 //	60 s    the ramp of a minute ends
 //	90 s    the others have made room for the silent half, and the cap is in force
 //
+// A node that was silent as an order came has not heard of that order, and will not keep it. The others make room for it when
+// that order's ramp is about to begin. That costs nothing at that moment, unless an earlier ramp has already left the silent node
+// behind. It is then counted evenly, by the time that the new order must be met.
+//
 // On any site a share may have drifted a little under the allocations, and a blip must not end with those at 0. So while
 // nothing waits for the watts, a new silence is excused for a few seconds.
 //
@@ -28,6 +32,8 @@ import (
 const (
 	// toldWithin is for how long a primary must serve after an order before all the nodes that it hears have heard of that.
 	toldWithin = 2 * time.Second
+	// roomAhead is how long before a ramp begins, or ends, the nodes that have not heard of it are counted. The cap is lowered ahead of the ramp's line.
+	roomAhead = 10 * time.Second
 	// returnWithin is how soon the nodes are heard again by a Host that has been away for awayAfter.
 	returnWithin, awayAfter = 3 * time.Second, 500 * time.Millisecond
 	// blipExcuse is for how long a silence is excused on a site that is not sealed. By then the feeder's share has room for it.
@@ -44,7 +50,26 @@ type excuse struct {
 	// looked is the latest round that a majority vouched for, and back is the first of the present run of those.
 	looked, back mono.Time
 	cuts         []curtail.Cut
-	told         time.Duration // for how long a primary has served since the latest order
+	orders       map[order]*hearing // of those cuts
+	// cutWaited says that a lower cap was waiting for the feeder in the last round.
+	cutWaited bool
+}
+
+// An order names a curtailment, as far as a node that has heard of it can keep it alone.
+type order struct {
+	scope curtail.Scope
+	watts site.Watts
+	by    site.Time
+}
+
+func orderOf(cut *curtail.Cut) order { return order{cut.Scope, cut.Course.Watts, cut.Course.By} }
+
+// A hearing follows how much of a feeder may not have heard of an order.
+type hearing struct {
+	told    time.Duration // for how long a primary has served since the order
+	unheard float64       // the weight of the nodes that were silent then, as far as it still is
+	// due says that the others are making room for that weight, and evenly that they do so step by step.
+	due, evenly bool
 }
 
 // excuseSilence does a vouched round for every feeder.
@@ -56,15 +81,17 @@ func (h *Host) excuseSilence(now mono.Time) {
 	for _, f := range h.feeders {
 		e, book, page := &f.excuse, h.voucher.Book(), f.ledger.Page()
 		away := float64(f.away())
+		at := h.clock.Site(now)
 		if e.looked == 0 {
 			e.counted = float64(page.Away)
+			e.inherit(book.Cuts, at)
 		}
 		if e.looked == 0 || now.Sub(e.looked) > awayAfter {
 			e.back = now
 		}
 		e.looked = now
 		returning := now.Sub(e.back) < returnWithin
-		e.followOrders(book.Cuts, !returning && f.load(page.Primary, now).Total.Nodes > 0)
+		e.followOrders(book.Cuts, away, !returning && f.load(page.Primary, now).Total.Nodes > 0)
 		sealed := h.sealed() || h.awaitsContract()
 		switch {
 		case !sealed && (book.CutWaits(f.id) || book.Covered < book.Enrolled), book.Hurries(f.id), away <= e.counted:
@@ -75,36 +102,87 @@ func (h *Host) excuseSilence(now mono.Time) {
 			if now.Sub(e.since) > blipExcuse {
 				e.counted = away
 			}
-		case e.told < toldWithin:
-			e.counted = away
 		default:
-			if within := e.countsWithin(now, h.clock.Site(now), f.id, book.CutWaits(f.id), 2*allAway > allWeight); within > 0 {
+			e.countUnheard(at, f.id)
+			if within := e.countsWithin(now, at, f.id, book.CutWaits(f.id), 2*allAway > allWeight); within > 0 {
 				e.counted = min(e.counted+float64(f.tally.Basis)*lease.PingEvery.Seconds()/within.Seconds(), away)
 			}
+		}
+		e.cutWaited = book.CutWaits(f.id)
+	}
+}
+
+// inherit takes the orders that a new Host finds. If an order's ramp has begun, the last leader has counted the nodes
+// that had not heard of it, and the Book has that count. Of any other order, a silent node may not have heard.
+func (e *excuse) inherit(cuts []curtail.Cut, at site.Time) {
+	e.orders = map[order]*hearing{}
+	for i := range cuts {
+		if at >= cuts[i].Course.Begins() {
+			e.orders[orderOf(&cuts[i])] = &hearing{told: toldWithin}
 		}
 	}
 }
 
-func (e *excuse) followOrders(cuts []curtail.Cut, serving bool) {
-	if serving {
-		e.told += lease.PingEvery
+// followOrders notes how much of the silent weight, which is away, may not have heard of each order.
+func (e *excuse) followOrders(cuts []curtail.Cut, away float64, serving bool) {
+	same := len(cuts) == len(e.cuts) && (len(cuts) == 0 || &cuts[0] == &e.cuts[0]) // the slice is replaced, never changed
+	if !same {
+		orders := map[order]*hearing{}
+		for i := range cuts {
+			key := orderOf(&cuts[i])
+			orders[key] = cmp.Or(e.orders[key], &hearing{})
+		}
+		e.cuts, e.orders = cuts, orders
 	}
-	if len(cuts) == len(e.cuts) && (len(cuts) == 0 || &cuts[0] == &e.cuts[0]) { // the slice is replaced, never changed
-		return
+	for _, h := range e.orders {
+		if h.told >= toldWithin {
+			h.unheard = min(h.unheard, away)
+			continue
+		}
+		h.unheard = away
+		if serving {
+			h.told += lease.PingEvery
+		}
 	}
-	type order struct {
-		scope curtail.Scope
-		watts site.Watts
-		by    site.Time
+}
+
+// countUnheard counts the silent nodes that have not heard of an order, as that comes to need their watts.
+func (e *excuse) countUnheard(at site.Time, id site.FeederID) {
+	for i := range e.cuts {
+		scope, course := e.cuts[i].Scope, &e.cuts[i].Course
+		h := e.orders[orderOf(&e.cuts[i])]
+		elsewhere := scope.OnFeeder && scope.Feeder != id
+		if elsewhere || at.Add(roomAhead) < course.Begins() || at >= course.Until {
+			continue
+		}
+		if !h.due {
+			h.due = true
+			h.evenly = e.cutWaited
+		}
+		switch missing := h.unheard - e.counted; {
+		case missing <= 0:
+		case !h.evenly:
+			e.counted += missing
+		case !e.keptAlone(&e.cuts[i], at):
+			left := max(course.By.Sub(at)-roomAhead, lease.PingEvery)
+			e.counted += missing * lease.PingEvery.Seconds() / left.Seconds()
+		}
 	}
-	known := map[order]bool{}
-	for _, cut := range e.cuts {
-		known[order{cut.Scope, cut.Course.Watts, cut.Course.By}] = true
+}
+
+// keptAlone reports whether the excused nodes keep a cut whether or not they have heard of it, because they follow a deeper one.
+func (e *excuse) keptAlone(cut *curtail.Cut, at site.Time) bool {
+	when := max(at, cut.Course.By)
+	for i := range e.cuts {
+		other := &e.cuts[i]
+		heard := e.orders[orderOf(other)].unheard <= e.counted
+		deeper := other.Scope == cut.Scope && other.Course.Watts < cut.Course.Watts
+		lasts := when.Add(roomAhead) < other.Course.Until
+		if heard && deeper && lasts && other.Course.Line(other.Top, other.Course.Depth(when, when)) <= cut.Course.Watts {
+			return true
+		}
 	}
-	if slices.ContainsFunc(cuts, func(cut curtail.Cut) bool { return !known[order{cut.Scope, cut.Course.Watts, cut.Course.By}] }) {
-		e.told = 0
-	}
-	e.cuts = cuts
+	return false
 }
 
 // countsWithin returns in what time a whole feeder's weight would cease to be excused, or 0 while none does.
@@ -114,6 +192,7 @@ func (e *excuse) countsWithin(now mono.Time, at site.Time, id site.FeederID, cut
 	for i := range e.cuts {
 		switch scope, course := e.cuts[i].Scope, &e.cuts[i].Course; {
 		case scope != curtail.Scope{} && scope != curtail.OnFeeder(id), at >= course.Until, at >= course.By && !cutWaits:
+		case e.keptAlone(&e.cuts[i], at):
 		case at >= course.By && !mostAway:
 			excused, within = 0, min(within, max(course.Down, lease.PingEvery))
 		case at.Add(plainExcuse) >= course.Begins() && excused != 0:
