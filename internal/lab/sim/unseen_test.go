@@ -6,8 +6,8 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
+	"splay/internal/lab/scenario"
 	"splay/internal/power/curtail"
-	"splay/test/openbug"
 )
 
 // The floors are 19.2 kW, and the accelerators that go deaf can draw 11.2 kW more. The cut comes at 23 s.
@@ -224,7 +224,57 @@ func TestASealedSitesCutWaitsForAStallOverTheFloor(t *testing.T) {
 	if !confirmed {
 		t.Fatal("a steady job holds the cut back")
 	}
-	openbug.Expect(t, "a sealed site takes a steady stall for work", !tested, "the cut is confirmed with no limit tested")
+	if !tested {
+		t.Error("the cut is confirmed with no limit tested")
+	}
+}
+
+// The jobs stall from 75 s to 95 s, and the cut comes at 83 s. In a wide corridor a probe tests the cards at once. In a narrow
+// one, ballast holds them near their limits, and nothing shows that they obey until their jobs compute again.
+func TestASealedSiteConfirmsACutBesideAStallOnlyOnceTheCardsAreTested(t *testing.T) {
+	const cut = 11_000
+	for name, c := range map[string]struct {
+		budget     site.Watts
+		flagMissed int
+		deaf       bool
+		fromS, byS float64
+	}{
+		"a wide corridor":                   {1_000_000, 0, false, 83, 86},
+		"a wide corridor, with no flags":    {1_000_000, 1, false, 83, 86},
+		"deaf cards are found":              {1_000_000, 0, true, 83, 87},
+		"deaf cards are found with no flag": {1_000_000, 1, true, 83, 87},
+		"a narrow corridor":                 {3000, 0, false, 95, 98},
+		"a narrow corridor, with no flags":  {3000, 1, false, 95, 160},
+		"a corridor of 3%":                  {350, 0, false, 95, 98},
+		"a corridor of 3%, with no flags":   {350, 1, false, 95, 460},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := begin(t, 70, `{"duration_s": 470, "actual": {"flag_missed": %d},
+				"site": {"cap_w": 15000, "swing_w": 1000000, "swing_seal": "on", "nodes": 8, "accelerators_per_node": 1},
+				"jobs": [{"name": "a", "count": 8, "accelerators": 1, "exchange_w": 800, "duty": 0.9}],
+				"events": [{"at_s": 75, "do": "stall", "for_s": 20}]}`, c.flagMissed)
+			w.Propose(state.Command{SetSwing: &state.SetSwing{Budget: &c.budget}}, func(state.Result) {})
+			w.RunUntil(81 * time.Second)
+			for node := 0; c.deaf && node < 8; node++ {
+				w.Hit(scenario.DeafenCard, NodeProcess(node))
+			}
+			w.RunUntil(83 * time.Second)
+			w.Propose(state.Command{SetCap: &state.SetCap{Watts: cut}}, func(state.Result) {})
+			found := false
+			for inForce := site.Watts(0); inForce != cut && w.Now().Seconds() <= c.byS; {
+				w.RunUntil(w.Now() + 100*time.Millisecond)
+				inForce, _ = w.Controller(w.Leader()).State().CapsInForce()
+				found = found || w.nodes[0].agent.Overdrawing() != 0
+			}
+			if at := w.Now().Seconds(); at < c.fromS || at > c.byS {
+				t.Errorf("it is not in force until %v", w.Now())
+			}
+			if found != c.deaf {
+				t.Errorf("as the cut is confirmed, that a card has been found to be deaf is %t", found)
+			}
+		})
+	}
 }
 
 // The node's peak is 5.6 kW above its floor, and the cap has 6 kW above the floors.

@@ -6,6 +6,8 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/internal/power/corridor"
+	"splay/internal/power/sense"
 	"splay/internal/power/wire"
 )
 
@@ -157,29 +159,62 @@ func (c *witnessed) fellTo(watts, limit float64) bool {
 	return overFloor*limit <= c.steadyTop && watts <= (limit+c.steadyTop)/2 && watts >= heldPart*(1-c.sensorError)*limit
 }
 
-// wantProbed lowers the limits of the tasks that draw steadily, and less than they once did, while an answer waits for them.
-// No reading tells such a job from one that has stalled. But a limit under its draw shows whether the cards obey.
-func (a *Agent) wantProbed(now mono.Time) {
+// probe returns the limit that would test a card whose job draws steadily, and less than it once did, while an answer waits for
+// that card. It returns 0 for any other card. No reading tells such a job from one that has stalled, but a limit under its
+// draw shows whether the card obeys. due says that the card is to have that limit now.
+func (a *Agent) probe(now mono.Time, t *task, slot int) (limit site.Watts, due bool) {
 	w := &a.witness
-	if !w.probes || w.cards == nil {
-		return
+	if !w.probes || w.unseen&(1<<slot) == 0 {
+		return 0, false
 	}
-	for i := range a.tasks {
+	card := &w.cards[slot]
+	if card.job != t.Job || card.steady == 0 {
+		return 0, false
+	}
+	if card.probeEnds == 0 || now.Sub(card.probeEnds) >= probesApart {
+		card.probeEnds = now.Add(probeFor)
+	}
+	return max(site.Watts(nearPart*card.steadyTop), a.hw.Floor), now < card.probeEnds
+}
+
+// wantProbed lowers the limits of the tasks that are due for a probe.
+func (a *Agent) wantProbed(now mono.Time) {
+	for i := 0; a.witness.probes && i < len(a.tasks); i++ {
 		t := &a.tasks[i]
-		for slot := range (t.Slots & w.unseen).All {
-			card := &w.cards[slot]
-			if card.job != t.Job || card.steady == 0 {
-				continue
-			}
-			if card.probeEnds == 0 || now.Sub(card.probeEnds) >= probesApart {
-				card.probeEnds = now.Add(probeFor)
-			}
-			if now < card.probeEnds {
-				limit := max(site.Watts(nearPart*card.steadyTop), a.hw.Floor)
+		for slot := range t.Slots.All {
+			if limit, due := a.probe(now, t, slot); due {
 				t.could[essential], t.could[wanted] = min(t.could[essential], limit), min(t.could[wanted], limit)
 			}
 		}
 	}
+}
+
+// probeSealed is wantProbed for one card of a sealed node. The node lowers the limit only as far as the card's least draw, which
+// stays inside the corridor and is usually enough. It also asks the keeper to take that least draw out of the probe's way.
+func (a *Agent) probeSealed(now mono.Time, t *task, slot int, use *corridor.Use) {
+	limit, due := a.probe(now, t, slot)
+	if limit == 0 || a.leased == 0 {
+		return
+	}
+	least := site.Watts(heldPart * float64(limit) / sense.Distinct(1, &a.hw))
+	use.Shows = min(cmp.Or(use.Shows, least), least)
+	if due {
+		a.seal.node.Probe(slot, limit)
+	}
+}
+
+// busiest returns the latest reading of a task's busiest card, and whether there is one that ballast cannot explain. A sealed
+// node's least draw can hold a stalled job at its limit, and that would pass for a job which the limit holds back.
+func (a *Agent) busiest(t *task) (watts float64, shown bool) {
+	slots := t.Slots
+	if a.sealed() && !t.cards.Throttled { // ballast sets no flag
+		for slot := range t.Slots.All {
+			if a.sensors.cards.Watts(slot) < sense.Distinct(a.burner.shown[slot], &a.hw) {
+				slots &^= 1 << slot
+			}
+		}
+	}
+	return max(a.sensors.cards.Highest(slots), t.watts), slots != 0
 }
 
 func (w *witness) follow(now mono.Time, reply *wire.Reply) {
@@ -202,7 +237,7 @@ func (a *Agent) unseen() site.Watts {
 		if t.ended {
 			continue
 		}
-		top := max(a.sensors.cards.Highest(t.Slots), t.watts)
+		top, shown := a.busiest(t)
 		unlimited := t.Protected && t.limit == a.hw.Peak // For as long as that lasts, it has no limit to obey and is not to be probed.
 		for slot := range (t.Slots &^ (a.status.Bad | a.sensors.bad&^a.sensors.disobedient)).All {
 			card, limit := &w.cards[slot], max(a.order.Limits[slot], a.hw.Floor)
@@ -215,9 +250,13 @@ func (a *Agent) unseen() site.Watts {
 			card.read = cmp.Or(card.read, t.read) // It has not worked before its first reading.
 			card.top = top
 			obeys := a.sensors.disobedient&(1<<slot) == 0
-			tested := obeys && card.take(t.read, top, a.hw.Floor, limit)
-			trusted := obeys && a.sealed() && card.steady != 0 && top >= nearPart*card.steady // A corridor leaves no room for a probe.
-			if (tested || trusted) && a.sensors.cards.Over(slot, limit) == 0 {
+			if obeys && !shown {
+				card.read = t.read
+			}
+			tested := obeys && shown && card.take(t.read, top, a.hw.Floor, limit)
+			// A least draw may stop a probe too near the job's draw for a fall to show. The throttle flag then tells.
+			throttled := obeys && a.sealed() && t.cards.Throttled && top >= heldPart*float64(limit)
+			if (tested || throttled) && a.sensors.cards.Over(slot, limit) == 0 {
 				card.obeyed, card.least, card.probeEnds = t.read, top, 0
 			}
 			if unlimited && card.steady != 0 {

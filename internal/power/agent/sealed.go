@@ -129,6 +129,7 @@ func (a *Agent) noteUses(now mono.Time) {
 					t.witness(now, &uses[slot], a.seal.node.Standing(slot))
 				}
 				use.First = false
+				a.probeSealed(now, t, slot, &uses[slot])
 			}
 			running |= t.Slots
 		}

@@ -53,6 +53,8 @@ type card struct {
 	least   site.Watts
 	// bound, unless it is 0, is promised: a lender's limit stays under it, and a borrower's least draw above it.
 	bound site.Watts
+	// probe, unless it is 0, is as in [Node.Probe].
+	probe site.Watts
 	// promisedFirm is the firm that a borrower's promise counts from.
 	promisedFirm site.Watts
 	// settles is when written is sure to have acted, or Never while the guard has yet to write it.
@@ -159,6 +161,10 @@ func (n *Node) Use(now mono.Time, slot int, use Use, running bool) {
 	c.ready = c.ready && c.granted.Open
 }
 
+// Probe has the next Step lower an accelerator's limit toward some watts, to see that it obeys. The limit goes no lower
+// than the least draw, and may come back at any time, so the accelerator's range stays as it is and no order is needed.
+func (n *Node) Probe(slot int, limit site.Watts) { n.cards[slot].probe = limit }
+
 // Setting returns what an accelerator is to have, as of the last Step.
 func (n *Node) Setting(slot int) Setting { return n.cards[slot].written }
 
@@ -205,6 +211,10 @@ func (n *Node) Step(now mono.Time, limits, firm site.Watts, lost site.Slots) (ch
 			next.Least = min(next.Least, own)
 		}
 		loaned := n.loaned(now, i, next)
+		if c.probe != 0 {
+			loaned.Limit = min(loaned.Limit, max(c.probe, loaned.Least))
+			c.probe = 0
+		}
 		if loaned.Limit != c.written.Limit || loaned.Least != c.written.Least {
 			c.settles, changed = mono.Never, true
 		}
