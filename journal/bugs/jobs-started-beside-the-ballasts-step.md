@@ -14,4 +14,4 @@
 
 **Left.** The record is only in the controllers' memory, so a restart of all of them loses it. That was not run.
 
-**Test.** `TestAJobWaitsForTheBallastsStepWheneverThatCame`.
+**Test.** `TestAJobWaitsForTheBallastsDescentWheneverThatCame`.

@@ -10,6 +10,7 @@ import (
 	"splay/internal/cluster/state"
 	"splay/internal/power/allocator"
 	"splay/internal/power/corridor"
+	"splay/internal/power/ramp"
 	"splay/internal/power/scatter"
 	"splay/internal/power/telemetry"
 	"splay/internal/power/wire"
@@ -217,6 +218,8 @@ type SiteNews struct {
 	// Corridor says how the swing is kept.
 	Corridor *corridor.View
 	Binding  Binding
+	// Outlook says how long the default budget will hold a fill or a drain back.
+	Outlook ramp.Outlook
 }
 
 // SiteNews returns the leader's news of the site, or false on another controller.
@@ -224,5 +227,14 @@ func (c *Controller) SiteNews() (SiteNews, bool) {
 	if c.lead == nil {
 		return SiteNews{}, false
 	}
-	return SiteNews{c.lead.site.Picture(), c.lead.scatterer.view, c.ramp.Unit(), c.lead.admitter.AliveNodes(), c.lead.stuck, c.lead.viewCorridor(), c.lead.binding()}, true
+	return SiteNews{c.lead.site.Picture(), c.lead.scatterer.view, c.ramp.Unit(), c.lead.admitter.AliveNodes(), c.lead.stuck, c.lead.viewCorridor(), c.lead.binding(), c.lead.outlook()}, true
+}
+
+// outlook returns SiteNews.Outlook. A sealed site has none, since its corridor sets the pace.
+func (l *leader) outlook() ramp.Outlook {
+	if l.sealed() {
+		return ramp.Outlook{}
+	}
+	total := l.state.Total()
+	return l.ramp.Outlook(l.Time(l.now), l.state.Book().Usable(), total.Accelerators-total.OutOfService-total.Foreign)
 }

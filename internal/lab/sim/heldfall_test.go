@@ -27,19 +27,19 @@ func TestBallastThatHoldsAFallKeepsTheThreeUThatIsLeft(t *testing.T) {
 // The ballast is a hundred times the budget, and must still come down.
 func TestBallastComesDownByTheBudgetOfOneSmallJob(t *testing.T) {
 	t.Parallel()
-	for _, exchange := range []int{200, 500} {
-		run := recordOf(t, begin(t, 0, `{"duration_s": 400, "settle_s": 70, "site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8},
+	for exchange, seconds := range map[int]int{200: 400, 500: 520} {
+		run := recordOf(t, begin(t, 0, `{"duration_s": %d, "settle_s": 70, "site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8},
 			"jobs": [{"name": "notebook", "count": 1, "accelerators": 1, "compute_w": 500, "exchange_w": %d},
 				{"name": "sweep", "count": 47, "accelerators": 2, "work_s": [40, 60]},
 				{"name": "large", "count": 1, "accelerators": 96, "submit_s": 10}, {"name": "next", "count": 45, "accelerators": 2, "submit_s": 11}],
-			"events": [{"at_s": 78, "do": "cancel", "group": "next"}, {"at_s": 78, "do": "cancel", "group": "large"}]}`, exchange))
-		lit, soon, late := burntAt(run, 77*time.Second), burntAt(run, 90*time.Second), burntAt(run, 395*time.Second)
-		most := 1000.0 // a job with no swing has no budget to keep
+			"events": [{"at_s": 78, "do": "cancel", "group": "next"}, {"at_s": 78, "do": "cancel", "group": "large"}]}`, seconds, exchange))
+		lit, soon, late := burntAt(run, 77*time.Second), burntAt(run, 90*time.Second), burntAt(run, time.Duration(seconds-5)*time.Second)
+		most := 1000.0 // beside a job with no swing, it comes down by the last full budget
 		if exchange < 500 {
 			most = soon - 900
 		}
 		if got := run.Judge(); lit < 20_000 || soon < lit/2 || late > most || !got.Held() {
-			t.Errorf("burnt %.0f W before the queue was cancelled, %.0f W soon after, and %.0f W after five minutes: %v", lit, soon, late, got.Promises)
+			t.Errorf("burnt %.0f W before the queue was cancelled, %.0f W soon after, and %.0f W at the end: %v", lit, soon, late, got.Promises)
 		}
 	}
 }
@@ -92,7 +92,7 @@ func draining(seed int, later string) string {
 		seed, twentyNodes, later)
 }
 
-func TestBallastGoesOutAMinuteAfterTheLastJob(t *testing.T) {
+func TestBallastStandsForAMinuteAfterTheLastJobAndThenComesDown(t *testing.T) {
 	t.Parallel()
 	for seed := 1; seed <= 3; seed++ {
 		run := recordOf(t, begin(t, 0, "%s", draining(seed, "")))
@@ -100,9 +100,10 @@ func TestBallastGoesOutAMinuteAfterTheLastJob(t *testing.T) {
 		for _, job := range run.Jobs {
 			last = max(last, job.Ended)
 		}
-		held, after := burntAt(run, last+time.Minute), burntAt(run, last+65*time.Second)
-		if got := run.Judge(); !got.Held() || held < 20_000 || after > 0 {
-			t.Errorf("seed %d: %.0f W burn after a minute, and %.0f W soon after: %v", seed, held, after, got.Promises)
+		held, after := burntAt(run, last+time.Minute), burntAt(run, last+130*time.Second)
+		step := steepestFall(run, last)
+		if got := run.Judge(); !got.Held() || held < 20_000 || after > 0 || step > held/20 {
+			t.Errorf("seed %d: %.0f W burn after a minute, and %.0f W 70 s later; %.0f W went in a second: %v", seed, held, after, step, got.Promises)
 		}
 	}
 }
@@ -111,8 +112,14 @@ func TestAJobThatComesAsBallastGoesOutKeepsTheSwing(t *testing.T) {
 	t.Parallel()
 	for _, at := range []int{130, 170} {
 		run := recordOf(t, begin(t, 0, "%s", draining(1, fmt.Sprintf(`{"name": "late", "count": 1, "accelerators": 4, "submit_s": %d},`, at))))
-		if got := run.Judge(); !got.Held() || run.Jobs[0].Started > time.Duration(at+65)*time.Second {
-			t.Errorf("it came at %d s and started at %v: %v", at, run.Jobs[0].Started, got.Promises)
+		// It waits for the descent, so that little is left to burn beside it, and then for no more than a window.
+		started := run.Jobs[0].Started
+		if started < time.Duration(at)*time.Second {
+			t.Fatalf("it came at %d s, and never started", at)
+		}
+		left, idled := burntAt(run, started), burntAt(run, started-70*time.Second) == burntAt(run, started-time.Second)
+		if got := run.Judge(); !got.Held() || left > 10_000 || idled {
+			t.Errorf("it came at %d s and started at %v, beside %.0f W: %v", at, started, left, got.Promises)
 		}
 	}
 }
@@ -128,15 +135,15 @@ func TestASteadyJobDoesNotHideASmallOnesSwing(t *testing.T) {
 	keepsThreeU(t, map[string]string{"one feeder": afterASweep(420, 1, jobs, ""), "four feeders": afterASweep(420, 4, jobs, "")})
 }
 
-func TestAJobWaitsForTheBallastsStepWheneverThatCame(t *testing.T) {
+func TestAJobWaitsForTheBallastsDescentWheneverThatCame(t *testing.T) {
 	const next = `{"name": "next", "count": 1, "accelerators": 2, "submit_s": %d}`
 	const steady = `{"name": "flat", "count": 2, "accelerators": 2, "exchange_w": 2000}, `
 	const lag = `{"at_s": 50, "do": "set_telemetry_lag", "lag_ms": %d}`
 	for name, scenario := range map[string]string{
-		"a new leader":      afterASweep(240, 1, fmt.Sprintf(next, 160), `{"at_s": 145, "do": "kill", "target": "leader", "for_s": 5}`),
-		"late telemetry":    afterASweep(240, 1, fmt.Sprintf(next, 150), fmt.Sprintf(lag, 8000)),
-		"four late feeders": afterASweep(240, 4, fmt.Sprintf(next, 150), fmt.Sprintf(lag, 3000)),
-		"steady jobs":       afterASweep(480, 1, steady+fmt.Sprintf(next, 410), ""),
+		"a new leader":      afterASweep(390, 1, fmt.Sprintf(next, 160), `{"at_s": 145, "do": "kill", "target": "leader", "for_s": 5}`),
+		"late telemetry":    afterASweep(390, 1, fmt.Sprintf(next, 150), fmt.Sprintf(lag, 8000)),
+		"four late feeders": afterASweep(390, 4, fmt.Sprintf(next, 150), fmt.Sprintf(lag, 3000)),
+		"steady jobs":       afterASweep(630, 1, steady+fmt.Sprintf(next, 410), ""),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -32,7 +32,7 @@ func (f *Feeder) prepare(r *round, o *outlook, w *window) (b ballast) {
 	// Ballast that holds it already comes down by the budget too, even if no job waits any more.
 	// The band takes only a part of the budget, so its bottom can be above the jobs though the whole fall fits the widest.
 	deep := f.band.highest-r.fixed > f.band.widest || f.band.bottom > f.anchor.unlimited
-	falling := (r.bridges() || f.offer.Least > 0 && r.budget > 0) && deep && !f.band.fall.over() || f.band.fall.held
+	falling := (r.bridges() || f.offer.Least > 0 && r.budget > 0) && deep || f.band.fall.held
 	allowed := r.Ballast && (!r.Free || falling)
 	if allowed {
 		b.deepest = r.deepest()

@@ -10,9 +10,9 @@ import (
 const (
 	// A fall is held once it needs heldFrom of the feeder's part of the budget in ballast, or heldForQueueFrom while jobs wait.
 	heldFrom, heldForQueueFrom = 0.25, 1
-	// ebbUse is the part of the budget by which held ballast comes down in a minute. The rest is for the jobs' own wobble,
+	// EbbUse is the part of the budget by which held ballast comes down in a minute. The rest is for the jobs' own wobble,
 	// and for a U that is overestimated since jobs dip while they compute.
-	ebbUse = 0.25
+	EbbUse = 0.25
 	// topUpUse is the part by which it may rise after an end, within about topUpS, to hold the mean draw topUpMargin over the bottom.
 	topUpUse, topUpS, topUpMargin = 0.4, 2, 0.2
 	// topUpActsS is about how long it takes a rise to act.
@@ -29,10 +29,8 @@ const (
 	heldMargin = 0.01
 	// settleS is the time constant of those moves.
 	settleS = 0.4
-	// Jobs that show no swing may only be starting, so ballast waits unshownWindows for them.
-	unshownWindows = 5
-	// noiseSwing is the part of the way from floor to peak under which a swing may be the sensors' noise.
-	noiseSwing = 0.05
+	// NoiseSwing is the part of the way from floor to peak under which a swing may be the sensors' noise.
+	NoiseSwing = 0.05
 	// plainSwing is the part from which it cannot be a step of the limit either.
 	plainSwing = 0.15
 )
@@ -44,13 +42,11 @@ const (
 //	0:00  80 jobs run, and 3 U is 80 kW
 //	0:10  79 have ended. 3 U is 9 kW, and 150 kW of ballast holds their place. It comes down by 2 kW a minute
 //	5:00  the last job ends. It is still in every window, so the ballast stands
-//	6:02  no window has a job in it, and the ballast goes out
+//	6:02  no window has a job in it, and the leader orders the ballast down by the 80 kW: see Steering.Descent
 type fall struct {
 	held bool
 	// still says that the feeder stands still: see collapse.go.
 	still bool
-	// emptyFor is for how many seconds no job has needed it.
-	emptyFor float64
 	// up and down are the watts by which ends and starts still let it move quickly, and upNow is the part of up that need not wait.
 	up, upNow, down float64
 	squares         float64 // U², which follows a fall only over topUpActsS
@@ -72,17 +68,6 @@ func (f *fall) follow(r *round) {
 	f.upNow = min(f.up, topUpUse*left)
 	f.down = f.down*(1-weight(r.elapsed, makeWayS)) + max(r.running-r.veiled-f.shown, 0)
 	f.running, f.shown = r.running, r.running-r.veiled
-	switch {
-	case r.budget == 0:
-		f.emptyFor += r.elapsed
-	case !r.hasBudget() && r.Waiting == 0:
-		f.emptyFor += r.elapsed / unshownWindows
-		if f.held && r.SinceStart < Window { // the newest job may yet show a swing
-			f.emptyFor = min(f.emptyFor, Window.Seconds())
-		}
-	default:
-		f.emptyFor = 0
-	}
 }
 
 // draining reports whether jobs are ending all over the site.
@@ -99,9 +84,6 @@ func (f *fall) largestEnded(r *round) bool {
 	return r.Limit == 0 && r.Ballast && f.shrinking(r) && f.lately > 2*(r.squares+r.Squares)
 }
 
-// over reports whether no window holds a job any more.
-func (f *fall) over() bool { return f.emptyFor > Window.Seconds()+2 }
-
 // hold decides whether the fall is held, and if so returns Offer.Least, Offer.Ebb and Offer.EbbBeneath.
 func (f *Feeder) hold(r *round) (least, ebb, ebbBeneath float64) {
 	fall, burning := &f.band.fall, r.idleBurning(&f.offer)
@@ -111,13 +93,11 @@ func (f *Feeder) hold(r *round) (least, ebb, ebbBeneath float64) {
 	switch {
 	case r.Limit > 0 || !r.Ballast || r.idle.peak == 0 && r.beneath == 0:
 		fall.held = false
-	case fall.over():
-		if fall.held {
-			fall.held, f.band.releasedFor = false, releasedS
-		}
+	case r.Descent > 0 && fall.held: // the band's bottom goes by the jobs' own budget, and would hold the draw up
+		fall.held, f.band.releasedFor = burning+r.beneath >= 1, releasedS
 	case fall.held:
 		fall.held = burning+r.beneath >= 1 || missing > 0
-	case r.hasBudget() && !r.returning() && f.band.releasedFor <= 0:
+	case (r.hasBudget() || r.keptDraw > 0) && !r.returning() && f.band.releasedFor <= 0: // nodes may hold ballast that no controller remembers
 		// Ballast is also lit for a moment beside new jobs, before their draws are known.
 		ended := f.band.back(len(f.band.seconds)-1).running > r.running || r.keptDraw > 0 || f.band.sinceStart > Window.Seconds()
 		fall.held = ended && r.deepFall(max(burning, min(missing, f.band.highest-r.fixed-f.band.widest)))
@@ -132,7 +112,7 @@ func (f *Feeder) hold(r *round) (least, ebb, ebbBeneath float64) {
 	over := max(jobs+burning-r.limit, min(r.replacing-afforded, burning))
 	speed := max(over, 0) / settleS
 	if burning > missing { // or the fill would have to burn what this gave up
-		speed += ebbUse * r.shownWidth() / Window.Seconds()
+		speed += EbbUse * r.shownWidth() / Window.Seconds()
 	}
 	margin := (topUpMargin + (1-cmp.Or(r.Part, 1))*sharedDip/site.SwingUnits) * r.width
 	if short := missing + margin - burning; short > 0 {
@@ -147,8 +127,8 @@ func (f *Feeder) hold(r *round) (least, ebb, ebbBeneath float64) {
 		speed += drop
 	}
 
-	if fall.still {
-		speed = max(over, 0) / settleS
+	if fall.still || r.Descent > 0 {
+		speed = max(over/settleS, float64(r.Descent)/Window.Seconds())
 	}
 
 	// What burns beneath new jobs goes first, and moves to the accelerators with no job as far as they can take it.

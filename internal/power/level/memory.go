@@ -45,9 +45,8 @@ type Memory struct {
 	Before float64 `wire:"24"`
 	// Deferred is as in Offer.
 	Deferred float32 `wire:"25"`
-	// Held and EmptyFor are as in fall.
-	Held     bool    `wire:"28"`
-	EmptyFor float64 `wire:"29"`
+	// Held is as in fall.
+	Held bool `wire:"28"`
 }
 
 // Second is one second of a band's history, with the fields of second.
@@ -88,7 +87,7 @@ func (f *Feeder) Memory(now mono.Time) *Memory {
 		Paused: f.stall.usual, Spread: f.stall.spread, Alarm: f.stall.alarm, Stuck: f.stall.stuck, Before: f.stall.before,
 		Usual: f.observer.usual, Over: f.observer.over, Under: f.observer.under,
 		Least: f.offer.Least, Readiness: f.offer.Readiness, Cushion: f.offer.Cushion, Deferred: f.offer.Deferred,
-		Held: b.fall.held, EmptyFor: b.fall.emptyFor,
+		Held: b.fall.held,
 	}
 	for ago := range m.Seconds {
 		s := b.back(ago)
@@ -132,7 +131,7 @@ func (b *band) resume(m *Memory, ago time.Duration, part float64) {
 	*b = band{
 		begun: true, lowest: math.Inf(1), top: m.Top, bottom: m.Bottom,
 		lostFor: m.LostFor - ago.Seconds(), releasedFor: m.ReleasedFor - ago.Seconds(), sinceStart: m.SinceStart + ago.Seconds(),
-		dips: dips{m.SinceDip, m.RecurFor - ago.Seconds()}, fall: fall{held: m.Held, emptyFor: m.EmptyFor, running: float64(m.Seconds[0].Running)},
+		dips: dips{m.SinceDip, m.RecurFor - ago.Seconds()}, fall: fall{held: m.Held, running: float64(m.Seconds[0].Running)},
 	}
 	for back := range b.seconds {
 		s := m.Seconds[min(max(back-int(ago/time.Second), 0), len(m.Seconds)-1)]

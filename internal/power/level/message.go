@@ -220,6 +220,10 @@ type Summary struct {
 	Swinging bool `wire:"33"`
 	// PlainlySwinging says that one swings by more than a steady job can seem to, as its limit rises.
 	PlainlySwinging bool `wire:"44"`
+	// Held is the ballast that holds the fall from ended jobs under the default budget.
+	Held site.Watts `wire:"1200"`
+	// Afforded is the mean draw that the grants would allow with no swing budget, Held included.
+	Afforded site.Watts `wire:"1203"`
 }
 
 // Bound names what holds a feeder's level down.
@@ -285,6 +289,10 @@ type Steering struct {
 	Ramping bool `wire:"26"`
 	// Swinging says that some job on the site swings by more than its sensors' noise.
 	Swinging bool `wire:"27"`
+	// LastBudget is the site's last full default budget. While it is not 0, ballast holds every fall, though no job swings.
+	LastBudget site.Watts `wire:"1201"`
+	// Descent is by how much the feeder is to bring that ballast down in a minute, once no job swings.
+	Descent site.Watts `wire:"1202"`
 }
 
 // SteepestStep is the part of the budget that Steering.Steepest is, at the least.

@@ -168,10 +168,10 @@ func (r *round) bridged() float64 {
 	return float64(r.Waiting)
 }
 
-// hasBudget reports whether the operator has set one, or any job swings by more than noise.
+// hasBudget reports whether the operator has set one, the last full one still stands, or any job swings by more than noise.
 // The last release does not say so of its feeders, so the sum counts too.
 func (r *round) hasBudget() bool {
-	return r.Limit > 0 || r.swinging || r.Swinging || r.squares+r.Squares > max(noiseSwing*noiseSwing*r.spans, 1)
+	return r.Limit > 0 || r.LastBudget > 0 || r.swinging || r.Swinging || r.squares+r.Squares > max(NoiseSwing*NoiseSwing*r.spans, 1)
 }
 
 // replaces reports whether ballast stands in for ended jobs, with watts that the running ones do not need.
@@ -190,8 +190,8 @@ func (r *round) agility() float64 { return max(1-r.writes/slowestShaving, 0) }
 type decision struct {
 	bound   Bound
 	burning Burning
-	// want, line, expected and unready are as in Summary.
-	want, line, expected, unready float64
+	// want, line, expected, unready and held are as in Summary.
+	want, line, expected, unready, held float64
 }
 
 // decide sets the offer. The grants, the draw target and the band each propose a
@@ -236,6 +236,7 @@ func (f *Feeder) decide(r *round) (d decision) {
 	d.want = max(hold.watts(highest)-r.hold.relief, unlimited-r.floors-r.refunded)
 	d.line = min(target, w.top, unlimited+site.Unit(r.squares), r.limit-r.unleased)
 	d.bound, d.burning, d.unready = bound, burn.reason(r, f.envelope.fill, &f.stall), max(burn.short, 0)
+	d.held = r.held + r.beneath
 	return d
 }
 
@@ -339,7 +340,7 @@ func (f *Feeder) summarize(elapsed float64, d decision) {
 		Jobs: s.jobs, ShownJobs: s.shownJobs, Swinging: s.swinging, PlainlySwinging: s.plainlySwinging,
 		Lag:    s.mean(s.lead) + lease.Renewal/2,
 		Lowest: site.Watts(f.band.lowest - f.band.unseenRise), Highest: site.Watts(f.band.highest),
-		Ballast:   site.Watts(s.ballast),
+		Ballast: site.Watts(s.ballast), Held: site.Watts(d.held), Afforded: site.Watts(f.anchor.afforded + s.beneath + s.unleased),
 		Offered:   float64(f.offer.Mean),
 		Relief:    site.Watts(float64(1-f.offer.Spare) * s.hold.relief),
 		Deviation: site.Watts(f.wobble.deviation()), Reach: site.Watts(f.wobble.reach), Apart: f.steering.Apart,

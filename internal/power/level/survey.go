@@ -201,7 +201,7 @@ func (f *fleet) addSizes(b *bid) {
 	}
 	f.undrawn += n * float64(b.Undrawn)
 	f.swings += n * seen
-	f.swinging = f.swinging || seen > noiseSwing*span || b.Faint > 0
+	f.swinging = f.swinging || seen > NoiseSwing*span || b.Faint > 0
 	f.plainlySwinging = f.plainlySwinging || seen > plainSwing*span
 	known := cmp.Or(seen, float64(b.Faint))
 	f.squares += size * known * known

@@ -92,6 +92,8 @@ func (f *feeders) total() *wire.Telemetry {
 		sum.Lowest += cmp.Or(one.Lowest, one.Expected)
 		sum.Highest += one.Highest
 		sum.Ballast += one.Ballast
+		sum.Held += one.Held
+		sum.Afforded += one.Afforded
 		sum.Fixed += one.Fixed
 		sum.Deviation += one.Deviation
 		sum.Dip += one.Dip
@@ -103,6 +105,7 @@ func (f *feeders) total() *wire.Telemetry {
 		sum.Spans += one.Spans
 		sum.StartSquares += one.StartSquares
 		sum.Swinging = sum.Swinging || one.Swinging
+		sum.PlainlySwinging = sum.PlainlySwinging || one.PlainlySwinging
 		sum.Jobs += one.Jobs
 		sum.ShownJobs += one.ShownJobs
 	}

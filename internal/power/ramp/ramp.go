@@ -45,9 +45,10 @@ type Governor struct {
 
 	feeders  feeders
 	stopping stopping
-	emptied  emptied
+	descent  descent
 	spaced   site.Time // when the starts so far will have had their time
 	started  site.Time // when a job last did
+	paced    site.Time // when one was last kept back for want of room or time
 
 	weights  []float64    // by which the feeders last shared the budget
 	accounts []account    // of each feeder, from when it was last heard
@@ -103,6 +104,7 @@ func (g *Governor) Waiting() site.Watts { return site.Watts(g.waiting) * g.peak 
 // Recording one again changes nothing, so the leader may do it as it proposes.
 func (g *Governor) Started(at site.Time, job Job) {
 	if _, known := g.jobs[job.ID]; !known && job.Accelerators > 0 {
+		g.descent.started(at, len(g.jobs) == 0)
 		g.jobs[job.ID] = sizeOf(job)
 		g.sum, g.started = g.sum.plus(sizeOf(job), 1), max(g.started, at)
 		g.peak = job.Hardware.Peak
@@ -115,7 +117,7 @@ func (g *Governor) Ended(at site.Time, job site.JobID) {
 		delete(g.jobs, job)
 		g.sum = g.sum.plus(s, -1)
 		if len(g.jobs) == 0 {
-			g.emptied.at = at
+			g.descent.emptied(at)
 		}
 	}
 }
@@ -124,10 +126,7 @@ func (g *Governor) Ended(at site.Time, job site.JobID) {
 func (g *Governor) TakeOver() { g.feeders, g.weights, g.accounts = feeders{}, nil, nil }
 
 // Observe takes an allocator's telemetry.
-func (g *Governor) Observe(t *wire.Telemetry) {
-	g.feeders.observe(t, g.policy.Budget)
-	g.watchBallast(t.At)
-}
+func (g *Governor) Observe(t *wire.Telemetry) { g.feeders.observe(t, g.policy.Budget) }
 
 // Fits reports whether the job may start now. If so, it is expected to.
 func (g *Governor) Fits(now site.Time, job Job) bool {
@@ -145,6 +144,7 @@ func (g *Governor) Fits(now site.Time, job Job) bool {
 	}
 	// A job that is too large for any room starts after a minute in which nothing did.
 	if g.spaced > now || !g.hasRoom(now, after, added, budget) && now.Sub(g.started) < level.Window {
+		g.paced = now
 		return false
 	}
 	// Even jobs that only replace others are not started all at once: they would be in step.

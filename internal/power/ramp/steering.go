@@ -1,6 +1,7 @@
 package ramp
 
 import (
+	"math"
 	"time"
 
 	"splay/internal/base/site"
@@ -27,6 +28,7 @@ func (g *Governor) Steering(now site.Time, feeders int, siteCap site.Watts) []le
 	}
 	standIns := g.standIns(now, feeders)
 	seen := g.withStandIns(standIns)
+	g.planDescent(now, &seen)
 	start, budget := g.startBudget(g.sum), float64(site.Watts(level.Budget(g.policy.Budget, seen.Squares)))
 	all := level.Steering{
 		Free:     free(g.sum, start) && (g.policy.Budget > 0 || float64(seen.Swings) <= 0.93*budget),
@@ -44,6 +46,7 @@ func (g *Governor) Steering(now site.Time, feeders int, siteCap site.Watts) []le
 		StartBudget: site.Watts(min(start, level.Budget(g.policy.Budget, seen.StartSquares))),
 		Shown:       seen.ShownJobs / max(seen.Jobs, 1),
 		SinceStart:  min(max(now.Sub(g.started), 0), level.Window),
+		LastBudget:  g.descent.full,
 		// Jobs that a limit holds down in both phases show no swing at all.
 		Steepest: site.Watts(level.SteepestStep * max(budget, g.widestBudget()/4)),
 	}
@@ -63,6 +66,7 @@ func (g *Governor) Steering(now site.Time, feeders int, siteCap site.Watts) []le
 		s, own := all, g.feeders.of(site.FeederID(feeder)).Level
 		s.Squares = seen.Squares - own.Squares - standIns[feeder].squares
 		s.Part = parts[feeder]
+		s.Descent = site.Watts(math.Ceil(float64(g.descent.rate) * float64(own.Held) / float64(max(seen.Held, 1))))
 		steering[feeder] = s
 	}
 	return steering

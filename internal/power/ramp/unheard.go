@@ -24,8 +24,10 @@ func (g *Governor) SetPlaced(peaks []site.Watts) { g.placed = peaks }
 // Advice from before the last minute says nothing of the present jobs.
 func (g *Governor) Inherit(now, at site.Time, advice []level.Steering) {
 	if now.Sub(at).Abs() > level.Window {
+		g.descent.inherit(now, len(g.jobs) == 0, nil)
 		return
 	}
+	g.descent.inherit(now, len(g.jobs) == 0, advice)
 	// Each feeder is told the squares of all the others, so the sum has every feeder's n − 1 times.
 	all := 0.0
 	for i := range advice {

@@ -196,6 +196,9 @@ func (s *Site) Sample(feeders []site.FeederID, alive int, limits Limits) (Sample
 	s.turnover = 0
 	last := &s.history[len(s.history)-1]
 	last.Swing, last.SwingBudget, s.allowed = swing(s.window(), limits.Swing)
+	if limits.Swing == 0 {
+		s.allowed.Ended += lastBallast(lastOf(s.window(), SwingWindow), limits.LastBudget)
+	}
 	last.SwingBound = last.SwingBudget + s.allowed.sum()
 	return *last, true
 }

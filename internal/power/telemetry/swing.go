@@ -1,6 +1,7 @@
 package telemetry
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -38,6 +39,8 @@ type Limits struct {
 	// Replaced is how much of the peak of jobs that end is to be replaced by ballast, once no job that swings is left.
 	// Until then no end excuses any swing.
 	Replaced site.Watts
+	// LastBudget, unless it is 0, is the last full budget of a site that has ballast. Once no job swings, the ballast may come down by that in a minute.
+	LastBudget site.Watts
 	// NodePeak is the most that any one node can draw.
 	NodePeak site.Watts
 }
@@ -90,9 +93,6 @@ func (a load) endedSince(before load) site.Watts {
 func swing(history []Sample, limit site.Watts) (whole, budget site.Watts, allowed Allowances) {
 	judged, budget, allowed := measure(history, limit, true)
 	allowed.Ended = max(allowed.Ended, unreplaced(lastOf(history, SwingWindow)))
-	if limit == 0 {
-		allowed.Ended += lastBallast(lastOf(history, SwingWindow))
-	}
 	if !slices.ContainsFunc(lastOf(history, SwingWindow+capTakes), func(s Sample) bool { return s.Returning }) {
 		return judged, budget, allowed
 	}
@@ -125,14 +125,15 @@ func unreplaced(minute []Sample) (deepest site.Watts) {
 	return deepest
 }
 
-// lastBallast returns the most ballast that has burnt in the place of ended jobs while no job swung. It has to go out some time.
-func lastBallast(minute []Sample) (most site.Watts) {
+// lastBallast returns how far the ballast that has burnt while no job swung may come down in a minute.
+// Ballast that is forbidden, or that a corridor holds, has no last full budget, and all of it may.
+func lastBallast(minute []Sample, lastBudget site.Watts) (most site.Watts) {
 	for i := range minute {
 		if !minute[i].load.swings() {
 			most = max(most, minute[i].Ballast)
 		}
 	}
-	return most
+	return min(most, cmp.Or(lastBudget, most))
 }
 
 // lastOf returns the samples of the last span.
