@@ -164,7 +164,7 @@ func writeHistory(out io.Writer, h *pb.GetHistoryResponse) {
 	}
 	inOrder(h, func(p *pb.HistoryPoint) {
 		t.row(moment(p.GetAt()), watts(p.GetLowW()), watts(p.GetMeanW()), watts(p.GetHighW()), when(p.GetLimitW() > 0, "%s", watts(p.GetLimitW())),
-			silence(p.GetSilentNodes(), p.GetUnheardW()))
+			when(p.GetSilentNodes() > 0, "silent nodes, at most %d; with them the high was at most %s", p.GetSilentNodes(), watts(p.GetHighW()+p.GetUnheardW())))
 	}, func(gap *pb.Stretch) {
 		t.row(moment(gap.GetFrom()), "", "", "", "", "a gap of "+seconds(gap.GetLastedS()))
 	})

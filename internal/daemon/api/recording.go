@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"sync"
@@ -64,6 +65,8 @@ type census struct {
 type expected struct {
 	nodes int
 	peak  site.Watts
+	// peaks is the sum of all their peaks, and leastPeak is the lowest.
+	peaks, leastPeak site.Watts
 	// variance is the most that their sensors add to that of a sum, for each watt of it.
 	variance float64
 }
@@ -72,16 +75,21 @@ func (e *expected) add(node *state.Node) {
 	if !node.Off && !node.LockedOut {
 		e.nodes++
 	}
-	e.peak = max(e.peak, node.Hardware.NodePeak())
+	peak := node.Hardware.NodePeak()
+	e.peak = max(e.peak, peak)
+	e.leastPeak = min(cmp.Or(e.leastPeak, peak), peak)
+	e.peaks += peak
 	e.variance = max(e.variance, node.Hardware.SensorNoise*node.Hardware.SensorNoise*float64(node.Hardware.Peak))
 }
 
 // load parts what was heard of the nodes into what their sensors gave, and what is not known.
 func (e expected) load(heard telemetry.Heard) history.Load {
 	silent := max(e.nodes-heard.Nodes, 0)
+	// It is not known which nodes are silent. They may be the largest, but cannot have the peaks of those that are heard.
+	unheard := min(site.Watts(silent)*e.peak, max(e.peaks-site.Watts(heard.Nodes)*e.leastPeak, 0))
 	return history.Load{
 		Draw: heard.Draw - heard.Unread.Assumed, Unused: heard.Unused, Nodes: heard.Nodes,
-		Silent: silent + heard.Unread.Nodes, Unheard: site.Watts(silent)*e.peak + heard.Unread.Peak,
+		Silent: silent + heard.Unread.Nodes, Unheard: unheard + heard.Unread.Peak,
 		Noise: math.Sqrt(e.variance * float64(max(heard.Draw-heard.Unread.Assumed, 0))),
 	}
 }

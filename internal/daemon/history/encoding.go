@@ -49,12 +49,27 @@ type tallyRow struct {
 	roundMean int64
 	underHigh int64 // how far the worst value is
 	lengths   [lists]int64
+	// silence has the count of silent nodes in its low silentBits, and above them how far the ceiling is under high + unheard.
+	// The layout has no column for the ceiling, and 8071972e, which must read these pages during an upgrade, shows only the low bits.
+	silence int64
+}
+
+const silentBits = 32
+
+func (t *tally) packSilence() int64 {
+	slack := min(max(t.high+t.unheard-t.ceiling, 0), math.MaxInt32) // less slack is still a true bound
+	return int64(slack)<<silentBits | t.silent
+}
+
+func (t *tally) unpackSilence(silence int64) {
+	t.silent = silence & (1<<silentBits - 1)
+	t.ceiling = t.high + t.unheard - site.Watts(silence>>silentBits)
 }
 
 func (t *tallyRow) row() [18]*int64 {
 	return [...]*int64{
 		(*int64)(&t.low), (*int64)(&t.high), &t.roundMean, (*int64)(&t.worstAt), &t.underHigh, (*int64)(&t.worst.bound), (*int64)(&t.lowestLimit),
-		(*int64)(&t.unheard), &t.silent, (*int64)(&t.first), (*int64)(&t.last), (*int64)(&t.measured), (*int64)(&t.over), (*int64)(&t.unproven),
+		(*int64)(&t.unheard), &t.silence, (*int64)(&t.first), (*int64)(&t.last), (*int64)(&t.measured), (*int64)(&t.over), (*int64)(&t.unproven),
 		(*int64)(&t.wellHeard), &t.lengths[excursions], &t.lengths[gaps], &t.lengths[partlyHeard],
 	}
 }
@@ -108,7 +123,7 @@ func (p *page) encode() []byte {
 			data = appendBytes(data, entry.readings)
 			continue
 		}
-		t := tallyRow{tally: entry.tally, roundMean: int64(math.Round(entry.mean)), underHigh: int64(entry.high - entry.worst.value)}
+		t := tallyRow{tally: entry.tally, roundMean: int64(math.Round(entry.mean)), underHigh: int64(entry.high - entry.worst.value), silence: entry.packSilence()}
 		for list, stretches := range t.stretches {
 			t.lengths[list] = int64(len(stretches))
 		}
@@ -220,6 +235,7 @@ func (d *decoder) tallies(series string, visit func(name []byte, t *tally)) erro
 		name = d.name(name)
 		d.row(row[:])
 		t.mean = float64(t.roundMean)
+		t.unpackSilence(t.silence)
 		t.worst.value = t.high - site.Watts(t.underHigh)
 		for list, length := range t.lengths {
 			t.stretches[list] = t.stretches[list][:0]

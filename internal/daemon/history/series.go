@@ -169,7 +169,7 @@ func (r *Reader) samples(q query) (*pb.GetHistoryResponse, error) {
 func pointOf(at millis, t *tally) *pb.HistoryPoint {
 	return &pb.HistoryPoint{
 		At: at.stamp(), LowW: float64(t.low), MeanW: math.Round(t.mean), HighW: float64(t.high), LimitW: float64(t.lowestLimit),
-		SilentNodes: uint32(t.silent), UnheardW: float64(t.unheard), MeasuredS: t.measured.seconds(), WellHeardS: t.wellHeard.seconds(),
+		SilentNodes: uint32(t.silent), UnheardW: float64(t.ceiling - t.high), MeasuredS: t.measured.seconds(), WellHeardS: t.wellHeard.seconds(),
 	}
 }
 

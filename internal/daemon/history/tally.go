@@ -137,6 +137,9 @@ type tally struct {
 	lowestLimit site.Watts
 	unheard     site.Watts // at most
 	silent      int64
+	// ceiling is the highest that any reading comes to with its own unheard part. The highest reading and the widest
+	// silence are seldom of one instant, so high + unheard can be far more than the site is able to draw.
+	ceiling site.Watts
 
 	stretches [lists][]stretch
 }
@@ -145,7 +148,7 @@ type tally struct {
 func (t *tally) add(r reading, whole bool) {
 	one := tally{
 		first: r.at - r.span, last: r.at, measured: r.span, low: r.value, high: r.value, mean: float64(r.value),
-		worst: r.figure(), worstAt: r.at, lowestLimit: r.limit, unheard: r.unheard, silent: r.silent,
+		worst: r.figure(), worstAt: r.at, lowestLimit: r.limit, unheard: r.unheard, silent: r.silent, ceiling: r.value + r.unheard,
 	}
 	if r.wellHeard() {
 		one.wellHeard = max(r.span, 1)
@@ -217,6 +220,7 @@ func (t *tally) mergeFigures(other *tally) {
 	t.over += other.over
 	t.unproven += other.unproven
 	t.high = max(t.high, other.high)
+	t.ceiling = max(t.ceiling, other.ceiling)
 	t.atMost = max(t.atMost, other.atMost)
 	t.unheard, t.silent = max(t.unheard, other.unheard), max(t.silent, other.silent)
 	if other.lowestLimit != 0 && (t.lowestLimit == 0 || other.lowestLimit < t.lowestLimit) {

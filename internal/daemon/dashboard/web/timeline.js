@@ -190,7 +190,7 @@ export class Timeline {
 function describe({ from, to, low_w, mean_w, high_w, limit_w, silent_nodes, unheard_w }) {
   const length = (to - from) / 1000;
   const limit = limit_w > 0 ? `; limit ${watts(limit_w)}` : "";
-  const silent = silent_nodes > 0 ? `; ${several(silent_nodes, "silent node")} may have added ${watts(unheard_w)}` : "";
+  const silent = silent_nodes > 0 ? `; with ${several(silent_nodes, "silent node")}, up to ${watts(high_w + unheard_w)}` : "";
   return `${moment(from)}, for ${length < 1 ? seconds(length) : span(length)}: ${watts(low_w)} to ${watts(high_w)}, mean ${watts(mean_w)}${limit}${silent}`;
 }
 
