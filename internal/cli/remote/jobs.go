@@ -131,9 +131,8 @@ func describe(out io.Writer, d *pb.GetJobResponse) {
 	t.field("Time lost", slowdown(job.GetSlowdown()))
 	t.field("Energy", when(job.GetEnergyJ() > 0, "%s", energy(job.GetEnergyJ())))
 	t.field("Not measured", when(job.GetUnmeasuredGpuS() > 0, "%s, whose energy is left out", gpuTime(job.GetUnmeasuredGpuS())))
-	t.field("Power", when(rhythm != nil, "%s, computing at %s of peak (%s old)",
-		watts(rhythm.GetDrawW()), percent(rhythm.GetLevel()), seconds(rhythm.GetAgeS())))
-	t.field("Rhythm", when(rhythm.GetKnown(), "every %s, computing %s of it, swinging %s",
+	t.field("Power", jobPower(rhythm))
+	t.field("Rhythm", when(rhythm.GetKnown() && rhythm.GetStalledS() == 0, "every %s, computing %s of it, swinging %s",
 		seconds(rhythm.GetPeriodS()), percent(rhythm.GetDuty()), watts(rhythm.GetSwingW())))
 	t.field("Offset", when(offset.GetSeq() > 0, "order %d: fall back %s from %s",
 		offset.GetSeq(), seconds(offset.GetDelayS()), instant(offset.GetFrom())))
@@ -155,6 +154,15 @@ func describe(out io.Writer, d *pb.GetJobResponse) {
 		t.row(instant(event.GetAt()), event.GetText())
 	}
 	t.Flush()
+}
+
+// jobPower gives a running job's draw and its limit. A limit does not show that the job computes.
+func jobPower(r *pb.Rhythm) string {
+	if r == nil {
+		return ""
+	}
+	return fmt.Sprintf("%s, under a limit of %s of peak%s (%s old)", watts(r.GetDrawW()), percent(r.GetLevel()),
+		when(r.GetStalledS() > 0, "; it has drawn little for %s", seconds(r.GetStalledS())), seconds(r.GetAgeS()))
 }
 
 // tryEach goes on past an item that fails, but not past a cluster that does.

@@ -26,10 +26,13 @@ func statusCommand() *cobra.Command {
 var boundNames = map[pb.Bound]string{
 	pb.Bound_BOUND_NONE: "nothing", pb.Bound_BOUND_CAP: "the cap", pb.Bound_BOUND_FEEDER_CAP: "a feeder's cap",
 	pb.Bound_BOUND_PEAKS: "trimmed peaks", pb.Bound_BOUND_SWING_BUDGET: "the swing budget", pb.Bound_BOUND_NAMED_LIMIT: "a named limit",
+	pb.Bound_BOUND_CURTAILMENT: "a curtailment", pb.Bound_BOUND_RESTORE: "a restore", pb.Bound_BOUND_ALLOCATIONS: "allocations",
 }
 
 func status(out io.Writer, site *pb.GetSiteResponse) {
 	t := newTable(out)
+	standing := site.Judge()
+	t.field("The site is", fmt.Sprintf("%s (%s)", strings.ToLower(standing.GetVerdict()), standing.GetDetail()))
 	if held := holds(site); held != "" {
 		t.field("Holding", held)
 	}

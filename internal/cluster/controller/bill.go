@@ -85,6 +85,9 @@ func (l *leader) countLosses(feeder site.FeederID, meters ...wire.Meter) {
 		return
 	}
 	bound := l.site.Limiting(feeder, &pages[feeder])
+	if (bound == telemetry.Unbound || bound == telemetry.ByPeaks) && l.binding().Feeders[feeder] {
+		bound = telemetry.ByFeederCap // a limit of the wiring counts as a cap
+	}
 	for _, m := range meters {
 		l.site.CountLoss(m, bound)
 	}

@@ -115,6 +115,8 @@ type JobNews struct {
 	UnmeasuredMS int64
 	// Draw is that of all its nodes. It means nothing until there is a Report.
 	Draw site.Watts
+	// Stalled is for how long it has not computed, if that is longer than its usual rests.
+	Stalled time.Duration
 }
 
 // JobNews returns the leader's news of a job, in constant time for a small job.
@@ -125,18 +127,18 @@ func (c *Controller) JobNews(id site.JobID) JobNews {
 		return JobNews{}
 	}
 	report, _ := c.lead.site.Report(id)
-	stalled := c.lead.pulses[id].stalled() > 0
-	if stalled || report.Rhythm.High == 0 { // the estimate is of a job that computes, and has been seen to
+	stalled := c.lead.pulses[id].stalled()
+	if !c.lead.speedKnown(job, &report) {
 		report.Speed = 0
 	}
 	var cycle time.Duration
-	if m := &report.Rhythm; m.Known && !stalled {
+	if m := &report.Rhythm; m.Known && stalled == 0 {
 		cycle = m.Compute + m.Exchange
 	}
 	report.Draw = c.lead.site.RecentDraw(id, cycle)
 	return JobNews{
 		Why: c.lead.why(job, &report), Report: report, Phases: c.lead.site.Phases(id), Draw: c.lead.drawOf(job, &report, cycle),
-		Joules: c.lead.site.Joules(id), UnmeasuredMS: job.UnmeasuredMS(c.Time(c.now)),
+		Joules: c.lead.site.Joules(id), UnmeasuredMS: job.UnmeasuredMS(c.Time(c.now)), Stalled: stalled,
 	}
 }
 
@@ -218,6 +220,7 @@ type SiteNews struct {
 	// Corridor says how the swing is kept.
 	Corridor *corridor.View
 	Binding  Binding
+	HeldDown HeldDown
 	// Outlook says how long the default budget will hold a fill or a drain back.
 	Outlook ramp.Outlook
 }
@@ -227,7 +230,11 @@ func (c *Controller) SiteNews() (SiteNews, bool) {
 	if c.lead == nil {
 		return SiteNews{}, false
 	}
-	return SiteNews{c.lead.site.Picture(), c.lead.scatterer.view, c.ramp.Unit(), c.lead.admitter.AliveNodes(), c.lead.stuck, c.lead.viewCorridor(), c.lead.binding(), c.lead.outlook()}, true
+	l, picture := c.lead, c.lead.site.Picture()
+	return SiteNews{
+		Picture: picture, Coherence: l.scatterer.view, Unit: c.ramp.Unit(), Alive: l.admitter.AliveNodes(), Stuck: l.stuck,
+		Corridor: l.viewCorridor(), Binding: l.binding(), HeldDown: l.heldDown(&picture), Outlook: l.outlook(),
+	}, true
 }
 
 // outlook returns SiteNews.Outlook. A sealed site has none, since its corridor sets the pace.

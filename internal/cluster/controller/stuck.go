@@ -19,37 +19,54 @@ const (
 	// heldDown of its limit. Over that it may only be throttled.
 	quietDivisor = 4
 	heldDown     = 0.9
+	// A job that has shown no rhythm has stalled once it has drawn little for flatRest. If it has never drawn much,
+	// little is the lowest 1/idleDivisor of the range from an idle accelerator's draw to its peak.
+	flatRest    = 10 * time.Second
+	idleDivisor = 10
 	// restSlack is added to the longest rest that a job's rhythm explains.
 	restSlack = time.Second
 	// A job is stuck once a node of its has been silent, or it has outstayed its grace period, for this long.
 	stuckAfter = time.Minute
 )
 
-// pulse follows a job that has shown a rhythm.
+// pulse follows whether a job still computes.
 type pulse struct {
 	quietUnder site.Watts
-	patience   time.Duration
-	cycle      time.Duration // the latest that was known
+	// highest is the highest mean draw in any report, of a job that has shown no rhythm.
+	highest site.Watts
+	// patience is 0 until it has shown a rhythm. Without one, a low draw is too weak a sign of a hang to raise an alert.
+	patience time.Duration
+	cycle    time.Duration // the latest that was known
 	// longestRest is how long it may go without computing, even if it is delayed by a whole cycle to scatter it.
 	longestRest time.Duration
-	busy, last  site.Time // the latest sign of work, and the latest report
+	// delayRoom is the part of longestRest that is for such a delay.
+	delayRoom  time.Duration
+	busy, last site.Time // the latest sign of work, and the latest report
 }
 
 func (l *leader) takePulse(r *wire.Report) {
 	p, known := l.pulses[r.Job]
-	if r.At <= p.last || !known && (!r.Rhythm.Known || !placed(l.state.Job(r.Job))) {
+	job := l.state.Job(r.Job)
+	if r.At <= p.last || !placed(job) {
 		return
 	}
 	p.last = r.At
 	// The mean draw of a job that computes only briefly is low too, but its trail shows the work.
 	computed := r.Rhythm.Known && r.Trail != 0
-	if !known || computed || r.Draw > p.quietUnder || r.Limit > 0 && float64(r.Draw) >= heldDown*float64(r.Limit) {
+	if p.cycle == 0 && !r.Rhythm.Known {
+		// The trail of a job with no rhythm shows work only by a change, since the last phase that was seen is taken to go on.
+		computed = r.Trail != 0 && ^r.Trail != 0
+		p.followFlat(r, l.rampJob(job, job.Placement[:1]).Hardware)
+	}
+	first := !known || p.cycle == 0 && r.Rhythm.Known
+	if first || computed || r.Draw > p.quietUnder || r.Limit > 0 && float64(r.Draw) >= heldDown*float64(r.Limit) {
 		p.busy = r.At
 		if computed {
 			p.busy = r.At.Add(-time.Duration(bits.TrailingZeros64(uint64(r.Trail))) * rhythm.TrailStep)
 		}
 		if m := &r.Rhythm; m.Known {
 			p.cycle = m.Compute + m.Exchange
+			p.delayRoom = m.Compute
 			p.quietUnder, p.patience = m.Rest+(m.High-m.Rest)/quietDivisor, hungAfter+hungCycles*(m.Compute+m.Exchange+m.Pause)
 			if p.longestRest = m.Compute + 2*m.Exchange + restSlack; m.Every > 0 {
 				p.longestRest += m.Pause
@@ -57,6 +74,15 @@ func (l *leader) takePulse(r *wire.Report) {
 		}
 	}
 	l.pulses[r.Job] = p
+}
+
+// followFlat sets what counts as little for a job that has shown no rhythm, from the most that it has drawn.
+func (p *pulse) followFlat(r *wire.Report, h *site.Hardware) {
+	p.highest, p.longestRest = max(p.highest, r.Draw), flatRest
+	p.quietUnder = h.Idle + max((p.highest-h.Idle)/quietDivisor, (h.Peak-h.Idle)/idleDivisor)
+	if r.Need == 0 { // the readings cannot be believed, so none is a sign of a stall
+		p.quietUnder = -1
+	}
 }
 
 // stalled returns for how long a job has not computed, or 0 if its rhythm explains that.
@@ -67,9 +93,12 @@ func (p pulse) stalled() time.Duration {
 	return 0
 }
 
+// overdue reports whether a job has rested for longer than it does by itself. It may yet turn out to be only delayed.
+func (p pulse) overdue() bool { return p.last.Sub(p.busy) > p.longestRest-p.delayRoom }
+
 // hung returns for how long a job's rhythm has stopped at a low draw, or 0 if that is not long enough to matter.
 func (p pulse) hung() time.Duration {
-	if quiet := p.last.Sub(p.busy); quiet > p.patience {
+	if quiet := p.last.Sub(p.busy); p.patience > 0 && quiet > p.patience {
 		return quiet
 	}
 	return 0
@@ -83,11 +112,20 @@ func (l *leader) whyHung(job *state.Job, report *wire.Report) string {
 }
 
 func (l *leader) whyStalled(job *state.Job, report *wire.Report) string {
-	if quiet := l.pulses[job.ID].stalled(); quiet > 0 {
+	p := l.pulses[job.ID]
+	quiet := p.stalled().Round(time.Second)
+	switch {
+	case quiet == 0:
+		return ""
+	case p.cycle > 0:
 		return fmt.Sprintf("stalled: it has not computed for %v, and draws only %v an accelerator; it may be waiting for storage, a checkpoint or one of its nodes",
-			quiet.Round(time.Second), report.Draw)
+			quiet, report.Draw)
+	case p.highest > p.quietUnder:
+		return fmt.Sprintf("stalled: for %v it has drawn only about %v an accelerator, where it drew %v before; it may be hung, or waiting for storage or one of its nodes",
+			quiet, report.Draw, p.highest)
 	}
-	return ""
+	// A new leader does not know whether it computed earlier.
+	return fmt.Sprintf("idle: for at least %v it has drawn only about %v an accelerator; it may be setting up, waiting or hung", quiet, report.Draw)
 }
 
 // whyBadCard names the first of a job's accelerators that its node has taken out of service.

@@ -1,9 +1,8 @@
 package controller
 
 import (
-	"fmt"
+	"cmp"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 	"splay/internal/power/allocator"
+	"splay/internal/power/curtail"
 	"splay/internal/power/level"
 	"splay/internal/power/otherload"
 	"splay/internal/power/wire"
@@ -122,7 +122,7 @@ func (c *Controller) WiringNews() WiringNews {
 	return news
 }
 
-// Binding counts the named limits that hold jobs back, and gives the title of the one that does so the most.
+// Binding counts the named limits that hold jobs back, and describes the one that does so the most.
 type Binding struct {
 	Limits  int
 	Most    string
@@ -132,55 +132,30 @@ type Binding struct {
 // binding returns the site's. It is worked out afresh only as often as it can have changed.
 func (l *leader) binding() Binding {
 	w := l.watchedWiring()
-	if len(w.bindings) == 0 || l.now.Sub(w.summary.at) < loadsLast/5 {
+	if l.now.Sub(w.summary.at) < loadsLast/5 {
 		return w.summary.value
 	}
-	w.summary = dated[Binding]{at: l.now}
-	w.summary.value.Feeders = map[site.FeederID]bool{}
-	for _, pool := range w.tree.Pools {
-		if w.bindings[pool.ID].fresh(l.now).Part > 0 {
-			w.summary.value.Feeders[w.tree.Elements[pool.Members[0]].Feeder] = true
+	orders := l.ordersThatBind()
+	if len(w.bindings)+len(orders) == 0 {
+		return Binding{}
+	}
+	summary := Binding{Feeders: map[site.FeederID]bool{}}
+	parts := map[int]float32{} // by limit, the part of the time for which it holds jobs back
+	for i, pool := range w.tree.Pools {
+		part := w.bindings[pool.ID].fresh(l.now).Part
+		if orders[curtail.Scope{Limit: w.tree.Elements[pool.Limit].Name}].floored && l.state.Under(state.PoolCap(i)).Peaks > 0 {
+			part = 1
+		}
+		if part > 0 {
+			summary.Feeders[w.tree.Elements[pool.Members[0]].Feeder] = true
+			parts[pool.Limit] = max(parts[pool.Limit], part)
 		}
 	}
-	var most float32
-	for i, binding := range l.WiringNews().Bindings {
-		if binding.Part > 0 {
-			w.summary.value.Limits++
-		}
-		if binding.Part > most {
-			most, w.summary.value.Most = binding.Part, w.tree.Elements[i].Title()
-		}
+	summary.Limits = len(parts)
+	if summary.Limits > 0 {
+		limits := slices.Sorted(maps.Keys(parts))
+		summary.Most = l.describeLimit(slices.MaxFunc(limits, func(a, b int) int { return cmp.Compare(parts[a], parts[b]) }))
 	}
-	return w.summary.value
+	w.summary = dated[Binding]{summary, l.now}
+	return summary
 }
-
-// whyLimited names the limit of the wiring that allows a job's nodes the least, if that holds the job back.
-func (l *leader) whyLimited(job *state.Job, report *wire.Report) string {
-	w, lowest, why := l.watchedWiring(), float32(math.Inf(1)), ""
-	if len(w.bindings) == 0 || report == nil {
-		return ""
-	}
-	for _, piece := range job.Placement {
-		node := l.state.Node(piece.Node)
-		if node == nil {
-			continue
-		}
-		for _, at := range l.state.PoolsOf(node) {
-			pool := &w.tree.Pools[at]
-			binding := w.bindings[pool.ID].fresh(l.now)
-			// A job that draws well under the lid is not the one that it holds back.
-			reaches := float32(report.Rhythm.High) >= 0.9*binding.Level*float32(node.Hardware.Peak)
-			if job.Protected {
-				reaches = level.SlowsProtected(binding.Level)
-			}
-			if binding.Part >= mostlyBinds && binding.Level < lowest && reaches {
-				lowest = binding.Level
-				why = fmt.Sprintf("slowed by %s, which is full at %v; see `splay wiring`", w.tree.Elements[pool.Limit].Title(), l.state.Division().Shares[pool.Limit].Cap)
-			}
-		}
-	}
-	return why
-}
-
-// mostlyBinds is the part of the time from which a pool is named as what slows a job.
-const mostlyBinds = 0.5

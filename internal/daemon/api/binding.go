@@ -39,7 +39,7 @@ func (n news) blameWiring(response *pb.GetSiteResponse) {
 	}
 	reason := "jobs are held back by " + n.Binding.Most
 	if more := n.Binding.Limits - 1; more > 0 {
-		reason += fmt.Sprintf(" and %d more; see `splay wiring --binding`", more)
+		reason += fmt.Sprintf(", and by %d more; see `splay wiring --binding`", more)
 	}
 	if t.GetBound() == pb.Bound_BOUND_NONE || t.GetBound() == pb.Bound_BOUND_PEAKS {
 		t.Bound, t.BoundReason = pb.Bound_BOUND_NAMED_LIMIT, reason

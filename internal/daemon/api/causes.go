@@ -2,8 +2,10 @@ package api
 
 import (
 	"fmt"
+	"slices"
 
 	pb "splay/api/splayv1"
+	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 	"splay/internal/power/level"
 	"splay/internal/power/telemetry"
@@ -12,6 +14,7 @@ import (
 var bounds = map[telemetry.Bound]pb.Bound{
 	telemetry.Unbound: pb.Bound_BOUND_NONE, telemetry.ByCap: pb.Bound_BOUND_CAP, telemetry.ByFeederCap: pb.Bound_BOUND_FEEDER_CAP,
 	telemetry.ByPeaks: pb.Bound_BOUND_PEAKS, telemetry.BySwing: pb.Bound_BOUND_SWING_BUDGET,
+	telemetry.ByCurtailment: pb.Bound_BOUND_CURTAILMENT, telemetry.ByRestore: pb.Bound_BOUND_RESTORE,
 }
 
 var burnings = map[level.Burning]struct {
@@ -27,31 +30,49 @@ var burnings = map[level.Burning]struct {
 
 // explain says what holds the power down and why ballast burns, for the site and for the feeders that are heard.
 func (n news) explain(replicated *state.State, response *pb.GetSiteResponse) {
-	t, pages := response.GetTelemetry(), replicated.Book().Feeders
+	t, held := response.GetTelemetry(), n.HeldDown
 	if t == nil {
 		return
 	}
 	for _, f := range response.GetFeeders() {
-		if f.AgeS != nil {
-			f.Bound = bounds[n.Feeders[f.GetId()].Bound(&pages[f.GetId()])]
+		if f.AgeS != nil && int(f.GetId()) < len(held.Feeders) {
+			f.Bound = bounds[held.Feeders[f.GetId()].Bound]
 		}
 	}
-	bound, on, of := n.Bound(pages)
-	switch t.Bound = bounds[bound]; {
-	case of == 0:
+	t.Bound = bounds[held.Most.Bound]
+	switch {
+	case held.Most.Bound == telemetry.ByRestore:
+		t.BoundReason = "nodes stay at their floors " + held.Most.Purpose()
+	case held.Most.Bound == telemetry.Unbound && n.jobsWithoutLeases(replicated):
+		t.Bound = pb.Bound_BOUND_ALLOCATIONS
+		t.BoundReason = "jobs on silent nodes have only those nodes' allocations, and no other job is limited by a cap"
+	case held.Of == 0:
 		t.BoundReason = "no job is running on a node that has a lease"
-	case bound == telemetry.Unbound:
+	case held.Most.Bound == telemetry.Unbound:
 		t.BoundReason = "jobs get the power that they can use"
-	case on < of:
-		t.BoundReason = fmt.Sprintf("jobs on %d of %d feeders are limited %s", on, of, bound.Purpose())
+	case held.On < held.Of:
+		t.BoundReason = fmt.Sprintf("jobs on %d of %d feeders are limited %s", held.On, held.Of, held.Most.Purpose())
 	default:
-		t.BoundReason = "jobs are limited " + bound.Purpose()
+		t.BoundReason = "jobs are limited " + held.Most.Purpose()
 	}
 	t.RatingGain, t.SwingCost = n.Forgone()
-	if response.GetSurge() != nil {
+	// No rating applies to a curtailment, or to a cap that is under the floors.
+	floored := response.GetCapW() > 0 && response.GetCapW() < response.GetFloorsW()
+	if response.GetSurge() != nil || floored || held.Most.Bound == telemetry.ByCurtailment {
 		t.RatingGain = 0
 	}
 	n.blameWiring(response)
+	if held.Stalled > 0 {
+		t.BoundReason += fmt.Sprintf("; jobs that have stalled or are idle: %d of %d", held.Stalled, response.GetRunningJobs()+response.GetStoppingJobs())
+	}
 	burning := burnings[n.Burning()]
 	t.Burning, t.BurningReason, t.StallSwingW = burning.name, burning.reason, float64(n.StallSwing())
+}
+
+// jobsWithoutLeases reports whether some job is on a silent node whose allocation may be under its peak.
+func (n news) jobsWithoutLeases(replicated *state.State) bool {
+	return slices.ContainsFunc(n.down, func(id site.NodeID) bool {
+		node := replicated.Node(id)
+		return node != nil && len(node.Assignment.Tasks) > 0 && replicated.Unleased(node) < node.Hardware.NodePeak()
+	})
 }

@@ -82,6 +82,7 @@ func (s *service) GetSite(ctx context.Context, q *pb.GetSiteRequest) (*pb.GetSit
 	}
 	response := siteOf(v.State, n, q.GetHistoryS())
 	response.Freshness, response.Demo = v.freshness, s.Config.Lock != nil
+	response.Standing = response.Judge()
 	return response, nil
 }
 

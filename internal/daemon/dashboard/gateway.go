@@ -50,7 +50,7 @@ func Open(cluster pb.SplayClient, port int) (*Gateway, error) {
 	Mount(mux)
 	for procedure, call := range map[string]relayed{
 		pb.SplayWhoAmIProcedure:          relay(cluster.WhoAmI),
-		pb.SplayGetSiteProcedure:         relay(cluster.GetSite),
+		pb.SplayGetSiteProcedure:         relay(judgedSite(cluster)),
 		pb.SplayGetCoherenceProcedure:    relay(cluster.GetCoherence),
 		pb.SplayListControllersProcedure: relay(cluster.ListControllers),
 		pb.SplayListJobsProcedure:        relay(cluster.ListJobs),
@@ -91,6 +91,18 @@ func publicJob(cluster pb.SplayClient) func(context.Context, *pb.GetJobRequest) 
 		response, err := cluster.GetJob(ctx, request)
 		if spec := response.GetJob().GetSpec(); spec != nil {
 			spec.Command, spec.Env, spec.Dir, spec.Labels = nil, nil, "", nil
+		}
+		return response, err
+	}
+}
+
+// judgedSite is GetSite with this program's own verdict, which is the one that its `splay status` gives.
+// The page is this program's too, and the controller that answers may be of an earlier release during an upgrade.
+func judgedSite(cluster pb.SplayClient) func(context.Context, *pb.GetSiteRequest) (*pb.GetSiteResponse, error) {
+	return func(ctx context.Context, request *pb.GetSiteRequest) (*pb.GetSiteResponse, error) {
+		response, err := cluster.GetSite(ctx, request)
+		if err == nil {
+			response.Standing = response.Judge()
 		}
 		return response, err
 	}

@@ -327,6 +327,7 @@ func TestStaleDataAndALostConnectionAreMarked(t *testing.T) {
 		t.Fatal(err)
 	}
 	p.see("#notice", "No connection")
+	p.see(".tile.warn:first-child", "Not knownNo controller answers. It was last seen under its cap.")
 	p.see("#power-panel[data-stale]", "")
 	p.count("#site .panel:not([data-stale])", 0)
 	p.await(`parseInt(document.querySelector("#power-panel").dataset.stale.slice("stale:".length)) >= 3`)

@@ -71,6 +71,10 @@ const (
 	ByFeederCap       // the feeder's own
 	ByPeaks           // the draw's peaks are being shaved, well under any cap
 	BySwing           // the swing budget
+
+	// No feeder reports these. The leader knows them to be what lies behind one of the above.
+	ByCurtailment // of the site or of the feeder
+	ByRestore     // which holds every node at its floor
 )
 
 // Purpose says what limits are for under the bound. It is "" for Unbound.
@@ -80,6 +84,9 @@ func (b Bound) Purpose() string {
 		ByFeederCap: "to keep a feeder under its own cap",
 		ByPeaks:     "to trim the peaks of the site's draw, which steadies it at little cost in speed",
 		BySwing:     "because the site's draw may rise only by the swing budget in a minute",
+
+		ByCurtailment: "to meet a curtailment",
+		ByRestore:     "until an operator runs `splay cap confirm`, since the cluster was restored",
 	}[b]
 }
 
@@ -89,14 +96,24 @@ func (f *Feeder) Bound(page *lease.Feeder) Bound { return f.bound(page, mostly) 
 // bound returns the bound that has held longest, if all together have held for a part of the time.
 func (f *Feeder) bound(page *lease.Feeder, part float64) Bound {
 	held, share := f.causes.bounds[:], float64(page.Reserved+page.Charge)
+	// A feeder with no watts above its floors has no level to set, so its reports name no bound.
+	floored := f.load.peak > 0 && page.Floors > 0 && page.Share == 0
 	switch longest := level.Bound(largest(held)); {
+	case floored:
+		return capThatBinds(page)
 	case f.causes.at == 0 || 1-held[level.Unbound] < part:
 		return Unbound
 	case longest == level.ByBand && held[longest] > held[level.ByGrants]+held[level.ByTarget]:
 		return BySwing
 	case held[level.ByTarget] > held[level.ByGrants] && float64(f.Line) < bindingShare*share:
 		return ByPeaks
-	case atOwnCap(page):
+	}
+	return capThatBinds(page)
+}
+
+// capThatBinds tells whether a feeder that has used its share is held by its own cap or by the site's.
+func capThatBinds(page *lease.Feeder) Bound {
+	if atOwnCap(page) {
 		return ByFeederCap
 	}
 	return ByCap

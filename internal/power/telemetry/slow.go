@@ -33,12 +33,14 @@ func loss(r *wire.Report) string {
 	}
 }
 
-// Slow says why a job that reported so on this hardware is not at full speed under a bound,
-// or returns "" if nothing holds it back.
-func Slow(r *wire.Report, h *site.Hardware, bound Bound) string {
-	var purpose string
-	if bound != Unbound {
-		purpose = ", " + bound.Purpose()
+// Cause is a [Bound], or a closer account of one. Purpose is as in [Bound.Purpose].
+type Cause interface{ Purpose() string }
+
+// Slow says why a job that reported so on this hardware is not at full speed, or returns "" if nothing holds it back.
+func Slow(r *wire.Report, h *site.Hardware, cause Cause) string {
+	purpose := cause.Purpose()
+	if purpose != "" {
+		purpose = ", " + purpose
 	}
 	// A job is never shown with a speed that has no reason, whatever it has been seen to draw.
 	slowed := r.Speed > 0 && r.Speed < near

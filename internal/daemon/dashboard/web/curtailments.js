@@ -30,15 +30,15 @@ export const curtailmentsPanel = ({ curtailments }, stale) =>
   curtailments.length > 0 &&
   html(
     "section",
-    { id: "curtailments", class: curtailments.some(troubled) ? "panel warn" : "panel", "data-stale": staleLabel(stale) },
+    { id: "curtailments", class: curtailments.some(troubled) ? "panel stacks warn" : "panel stacks", "data-stale": staleLabel(stale) },
     html("h2", {}, "Curtailments"),
     table(
       curtailments,
       [
         ["Of", (c) => usersText(c.limit || (c.feeder === undefined ? "site" : `feeder ${c.feeder}`))],
-        ["To", (c) => watts(c.cap_w), "number"],
-        ["By", (c) => local(c.by, "now")],
-        ["Until", (c) => local(c.until, c.by ? "it is ended" : "the cap is raised")],
+        ["To", (c) => watts(c.cap_w), "number labelled"],
+        ["By", (c) => local(c.by, "now"), "labelled"],
+        ["Until", (c) => local(c.until, c.by ? "it is ended" : "the cap is raised"), "labelled"],
         ["State", progress, "wide"],
         ["Reason", (c) => usersText(c.by ? c.reason : "the cap is under the floors")],
       ],

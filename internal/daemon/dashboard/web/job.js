@@ -4,7 +4,7 @@ import { call, Failure, Feed } from "./api.js";
 import { html, show } from "./dom.js";
 import { count, energy, moment, percent, seconds, several, stateOf, watts } from "./format.js";
 import { duration, stateTag } from "./jobs.js";
-import { empty, markStale, meter, nodeLink, table, tile, usersText } from "./parts.js";
+import { empty, markStale, meter, nodeLink, table, tag, tile, usersText } from "./parts.js";
 import { Plot } from "./plot.js";
 
 const mostRanks = 256;
@@ -29,6 +29,14 @@ function showPhases(rhythm, age) {
   plot.show(`It has lately computed for ${percent(computing.filter(Boolean).length / computing.length || 0)} of the time.`);
 }
 
+/** @type {(r: pb.Rhythm) => Omit<Parameters<typeof tile>[0], "title">} */
+function speedOf({ speed, level, stalled_s }) {
+  const limit = `under a limit of ${percent(level)} of peak power`;
+  if (stalled_s > 0) return { value: "Stalled", note: `for ${seconds(stalled_s)}, ${limit}`, tone: "warn" };
+  if (!speed) return { value: "–", note: `not known, ${limit}` };
+  return { value: percent(speed), bar: meter(["draw", speed]), note: `of full speed (an estimate), ${limit}` };
+}
+
 /** @type {(answer: pb.GetJobResponse, stale: number) => Element[]} */
 function rhythmTiles({ rhythm: r, offset }, stale) {
   if (!r) return [];
@@ -42,13 +50,7 @@ function rhythmTiles({ rhythm: r, offset }, stale) {
       stale,
     }),
     tile({ title: "Draw", value: watts(r.draw_w), note: `swings by ${watts(r.swing_w)}`, stale }),
-    tile({
-      title: "Speed",
-      value: r.speed ? percent(r.speed) : "–",
-      bar: meter(["draw", r.speed]),
-      note: `of full speed (an estimate), at ${percent(r.level)} of peak power`,
-      stale,
-    }),
+    tile({ title: "Speed", ...speedOf(r), stale }),
     tile({ title: "Delayed to scatter", value: seconds(offset?.total_s ?? 0), note: `in ${several(offset?.seq ?? 0, "order")}`, stale }),
   ];
 }
@@ -113,7 +115,7 @@ export function jobPage(id) {
         : table(placement.slice(0, mostRanks), [
             ["Rank", (p) => p.rank],
             ["Node", (p) => nodeLink(p.node_name)],
-            ["GPUs", (p) => p.gpus.join(" "), "wide"],
+            ["GPUs", (p) => html("span", {}, `${p.gpus.join(" ")} `, p.ended && tag("ended")), "wide"],
           ]),
       placement.length > mostRanks && empty(`and ${several(placement.length - mostRanks, "more node")}`),
     );

@@ -11,6 +11,7 @@ const userPages = 10;
 
 /** @type {Map<string, string[]>} */
 const views = new Map([
+  ["current", ["QUEUED", "RUNNING", "STOPPING"]],
   ["running", ["RUNNING", "STOPPING"]],
   ["queued", ["QUEUED"]],
   ["ended", ["DONE", "FAILED", "CANCELLED"]],
@@ -53,7 +54,9 @@ async function findUser(typed) {
 
 /** @type {(query: URLSearchParams) => import("./main.js").Page} */
 export function jobsPage(query) {
-  const view = [...views.keys()].find((name) => name === query.get("state")) ?? "running";
+  // Somebody who looks up a user wants all that the user has under way. The whole site's queue would bury its running jobs.
+  const usual = query.get("user") ? "current" : "running";
+  const view = [...views.keys()].find((name) => name === query.get("state")) ?? usual;
   const request = {
     states: views.get(view)?.map((state) => `JOB_STATE_${state}`),
     user: query.get("user") ?? "",

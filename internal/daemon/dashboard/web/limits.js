@@ -9,47 +9,21 @@ import { meter, tile } from "./parts.js";
 /** @type {(t: pb.Telemetry) => string} */
 const heardOnly = (t) => (t.silent_floors_w > 0 ? "; this leaves out silent nodes" : "");
 
-/** What is known when nothing measures the draw. The grants are under the cap whoever leads. @type {(site: pb.GetSiteResponse) => Reading} */
-function unmeasured({ cap_w: ordered, cap_in_force_w: cap, outage, freshness }) {
-  const allocated = outage?.draw_w ?? cap;
-  const cut = ordered > 0 && ordered < cap;
-  const room = cut ? `; ${watts(ordered)} is ordered and not yet in force` : `, or ${watts(Math.max(cap - allocated, 0))} of headroom`;
-  const why = freshness?.stale ? "With no majority, nodes keep their allocations" : "Nodes with no lease keep their allocations";
-  return {
-    value: "Granted under its cap",
-    bar: meter(["granted", allocated / cap]),
-    note: `The draw is not measured. ${why}: up to ${watts(allocated)} of ${watts(cap)}${room}.`,
-    tone: "warn",
-  };
-}
+/** @type {Record<string, import("./parts.js").Tone>} */
+const tones = { COMPLIANCE_KEPT: "good", COMPLIANCE_EXCEEDED: "bad" };
 
-/** @type {(site: pb.GetSiteResponse) => Reading} */
-function standing(site) {
-  const { telemetry: t, cap_in_force_w: cap } = site;
-  const ordered = site.cap_w;
-  const cut = ordered > 0 && (!cap || ordered < cap) ? `; ${watts(ordered)} is ordered and not yet in force` : "";
-  if (!cap) return { value: "Not capped", note: `${t ? `it draws ${watts(t.draw_w)}` : "the draw is not measured"}${cut}`, tone: "warn" };
-  if (!t || t.age_s > staleAfter) return unmeasured(site);
-  const bar = meter(["granted", t.granted_w / cap], ["draw", t.draw_w / cap]);
-  const most = t.draw_w + t.silent_floors_w;
-  const silent =
-    t.silent_floors_w > 0
-      ? ` and up to ${watts(t.silent_floors_w)} more on silent nodes, if they keep to their allocations, which is not confirmed`
-      : "";
-  const figures = `it draws ${watts(t.draw_w)}${silent}, with ${watts(t.granted_w)} granted of ${watts(cap)}${cut}`;
-  if (t.draw_w <= cap) {
-    if (most > cap) return { value: "Perhaps over its cap", bar, note: figures, tone: "warn" };
-    const late = ordered > 0 && most > ordered;
-    const value = late ? "Coming down to its cap" : "Under its cap";
-    return { value, bar, note: late ? figures : `${watts(cap - most)} of headroom: ${figures}`, tone: late ? "warn" : "good" };
-  }
-  const rated = site.surge_in_force !== undefined && t.surge_used <= 1;
-  return {
-    value: rated ? "In a rated surge" : "Over its cap",
-    bar,
-    note: `${watts(t.draw_w - cap)} over: ${figures}`,
-    tone: rated ? "warn" : "bad",
-  };
+/**
+ * The API's verdict. One that is no longer being renewed says nothing of the present, so it gives no headroom.
+ * @type {(site: pb.GetSiteResponse, unanswered: boolean) => Reading}
+ */
+function standing({ standing: s, telemetry: t, outage }, unanswered) {
+  if (!s) return { value: "Not known", note: "the controller that answers has yet to be upgraded", tone: "warn" };
+  if (unanswered) return { value: "Not known", note: `No controller answers. It was last seen ${s.verdict.toLowerCase()}.`, tone: "warn" };
+  const bar =
+    t && t.age_s <= staleAfter
+      ? meter(["granted", t.granted_w / s.bound_w], ["draw", t.draw_w / s.bound_w])
+      : meter(["granted", (outage?.draw_w ?? s.bound_w) / s.bound_w]);
+  return { value: s.verdict, bar: s.bound_w > 0 && bar, note: s.detail, tone: tones[s.compliance] ?? "warn" };
 }
 
 /** @type {Record<string, string>} */
@@ -58,6 +32,9 @@ const boundNames = {
   BOUND_CAP: "The cap",
   BOUND_FEEDER_CAP: "A feeder's cap",
   BOUND_NAMED_LIMIT: "A named limit",
+  BOUND_CURTAILMENT: "A curtailment",
+  BOUND_RESTORE: "A restore",
+  BOUND_ALLOCATIONS: "Allocations",
   BOUND_PEAKS: "Trimmed peaks",
   BOUND_SWING_BUDGET: "The swing budget",
 };
@@ -122,9 +99,9 @@ function ballast({ telemetry: t, ballast: allowed, gpus, gpus_without_ballast: w
   };
 }
 
-/** @type {(site: pb.GetSiteResponse, stale: number) => Element[]} */
-export const limitTiles = (site, stale) => [
-  tile({ title: "The site is", ...standing(site), stale }),
+/** @type {(site: pb.GetSiteResponse, stale: number, unanswered: boolean) => Element[]} */
+export const limitTiles = (site, stale, unanswered) => [
+  tile({ title: "The site is", ...standing(site, unanswered), stale }),
   tile({ title: "Power is held down by", ...heldDown(site), stale }),
   tile({ title: "Swing over 60 s", ...swing(site), stale }),
   tile({ title: "Steepest second", ...steepestSecond(site), stale }),

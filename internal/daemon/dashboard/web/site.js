@@ -207,7 +207,7 @@ export function sitePage() {
     );
     show(
       "tiles",
-      limitTiles(s, heardAge),
+      limitTiles(s, heardAge, site.failure !== undefined || site.age > site.lasts),
       tile({ title: "The fleet is", ...verdict(coherence, s.running_jobs), stale: coherenceAge }),
       countTiles(s, stateAge, heardAge),
       controllersTile(controllers.value?.controllers ?? [], controllers.staleness(controllers.value)),
