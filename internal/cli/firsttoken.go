@@ -60,7 +60,7 @@ func firstTokenIn(path string, key *auth.Cluster) []byte {
 	if err != nil {
 		return nil
 	}
-	claims, err := key.Verify(strings.TrimSpace(string(text)), time.Now())
+	claims, err := key.Verify(strings.TrimSpace(string(text)))
 	if err != nil || claims.ID != auth.Founder.ID {
 		return nil
 	}

@@ -455,7 +455,7 @@ func (m *machine) enrolAfresh(a actor, remove func() bool, on func()) {
 		answer, err := ask(a, pb.SplayClient.Enrol, request)
 		if a.say("enrol %s: %v", m.name, err); err == nil {
 			m.Setup = sim.Setup{ID: site.NodeID(answer.GetNode()), Hardware: a.scenario.Hardware()}
-			claims, _, _ := keyring()[1].Cluster.Recognise(answer.GetToken(), time.Now())
+			claims, _, _ := keyring()[1].Cluster.Recognise(answer.GetToken())
 			m.era, m.founding, m.revoked, m.retired, m.foreign = claims.Era, a.founding, false, false, 0
 			break
 		} else if refused(err) {

@@ -76,6 +76,9 @@ func (t *trial) startStorm() {
 	}
 	t.random.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
 	kinds = kinds[:min(len(kinds), pick(t, 3, 6, 12, len(faults)))]
+	if t.timed != nil {
+		kinds = t.clockFaults(kinds)
+	}
 	if t.upgrade.behind > 0 {
 		kinds = append(kinds, slices.Repeat([]fault{{"change a controller's release", true, (*trial).changeRelease}}, 1+len(kinds)/2)...)
 	}

@@ -61,6 +61,8 @@ type trial struct {
 	upgrade upgrade
 	// wired trials have named limits, and faults of those too.
 	wired *wired
+	// timed trials have orders that depend on the time, and wall clocks that are wrong.
+	timed *timed
 	// lingers is for how long the trial goes on after its jobs have finished.
 	lingers time.Duration
 	// instead, if it is set, is run in place of the storm.
@@ -184,7 +186,11 @@ func (t *trial) run() (err error) {
 	if t.wired != nil {
 		t.startWiring()
 	}
-	t.At(stormFrom, t.startStorm)
+	if t.timed != nil {
+		t.At(stormFrom, func() { t.startTimed(t.startStorm) })
+	} else {
+		t.At(stormFrom, t.startStorm)
+	}
 	t.RunUntil(stormUntil)
 	t.heal()
 	t.awaitRecovery()
@@ -206,6 +212,9 @@ func (t *trial) look() {
 	if t.wired != nil {
 		t.lookAtWiring()
 		t.lookAtRaises()
+	}
+	if t.timed != nil {
+		t.lookAtClocks()
 	}
 	t.checkFloors()
 	if *story && t.Now()%time.Second < lookEvery && t.Now() < 3*stormUntil {

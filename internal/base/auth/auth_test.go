@@ -28,7 +28,7 @@ func TestALoadedClusterIsTheOneCreated(t *testing.T) {
 		t.Error("the loaded cluster differs")
 	}
 	token := strings.TrimSpace(string(must(os.ReadFile(filepath.Join(dir, TokenFile)))))
-	if claims, err := loaded.Verify(token, time.Now()); err != nil || claims != Founder {
+	if claims, err := loaded.Verify(token); err != nil || claims != Founder {
 		t.Errorf("the founder's token gives %+v, %v", claims, err)
 	}
 	for _, name := range []string{KeyFile, TokenFile} {
@@ -78,20 +78,17 @@ func TestVerify(t *testing.T) {
 	claims := NewClaims(User, "ada")
 	claims.Expires = now.Unix() + 1
 	token := c.Sign(claims)
-	if got, err := c.Verify(token, now); err != nil || got != claims {
+	if got, err := c.Verify(token); err != nil || got != claims {
 		t.Fatalf("got %+v, %v", got, err)
 	}
-	if _, err := c.Verify(token, now.Add(time.Second)); !errors.Is(err, ErrExpired) {
-		t.Errorf("at its expiry: %v", err)
-	}
-	if _, err := must(New()).Verify(token, now); !errors.Is(err, ErrForeign) {
+	if _, err := must(New()).Verify(token); !errors.Is(err, ErrForeign) {
 		t.Errorf("on another cluster: %v", err)
 	}
 	for i := range token {
 		changed := []byte(token)
 		changed[i] ^= 1
 		for _, damaged := range []string{string(changed), token[:i]} {
-			if _, err := c.Verify(damaged, now); err == nil {
+			if _, err := c.Verify(damaged); err == nil {
 				t.Errorf("%q passes", damaged)
 			}
 		}

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"splay/internal/base/bounded"
 	"splay/internal/base/durable"
@@ -165,7 +164,7 @@ func (c *Cluster) Save(dir string) error {
 // renewFirstToken leaves any other token as it is, since only the controllers can put a new one on record.
 func (c *Cluster) renewFirstToken(path string) error {
 	text, _ := bounded.ReadFile(path, bounded.Small) // the operator may keep it elsewhere
-	claims, signer, _ := c.Recognise(strings.TrimSpace(string(text)), time.Now())
+	claims, signer, _ := c.Recognise(strings.TrimSpace(string(text)))
 	if claims.ID != Founder.ID || signer == c.Generation() {
 		return nil
 	}
@@ -173,13 +172,13 @@ func (c *Cluster) renewFirstToken(path string) error {
 }
 
 // Recognise is Verify with either key. It also returns the generation that signed the token.
-func (c *Cluster) Recognise(token string, now time.Time) (Claims, Generation, error) {
-	claims, err := c.Verify(token, now)
+func (c *Cluster) Recognise(token string) (Claims, Generation, error) {
+	claims, err := c.Verify(token)
 	switch {
 	case !errors.Is(err, ErrForeign):
 		return claims, c.Generation(), err
 	case c.other != nil:
-		claims, err = c.other.Verify(token, now)
+		claims, err = c.other.Verify(token)
 		return claims, c.other.Generation(), err
 	case c.Generation() > 0:
 		err = fmt.Errorf("%w, or is older than the cluster's key", err)

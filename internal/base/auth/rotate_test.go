@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 )
 
 // stages returns a cluster before two rotations and after each step, as read back from its file.
@@ -42,7 +41,7 @@ func TestEachStageAcceptsExactlyTheKeysThatItHolds(t *testing.T) {
 		for j, to := range all {
 			holds := oldest[j] <= signs[i] && signs[i] <= newest[j]
 			server, node := must(to.Controller(1)), must(from.Node(7, 0))
-			if _, key, err := to.Recognise(from.Sign(Founder), time.Now()); (err == nil) != holds || holds && key != signs[i] || !holds && !errors.Is(err, ErrForeign) {
+			if _, key, err := to.Recognise(from.Sign(Founder)); (err == nil) != holds || holds && key != signs[i] || !holds && !errors.Is(err, ErrForeign) {
 				t.Errorf("a token of stage %d at stage %d: key %d, %v", i, j, key, err)
 			}
 			if to.Sealed(1, 2, from.Seal(1, 2)) != holds || to.ID() != from.ID() || node.Generation() != signs[i] {
@@ -134,7 +133,7 @@ func TestARotationKeepsTheFirstTokensEra(t *testing.T) {
 	if err := errors.Join(WriteSecret(path, []byte(first.Sign(FounderOf(7)))), inUse.Save(dir)); err != nil {
 		t.Fatal(err)
 	}
-	claims, err := must(inUse.Drop()).Verify(strings.TrimSpace(string(must(os.ReadFile(path)))), time.Now())
+	claims, err := must(inUse.Drop()).Verify(strings.TrimSpace(string(must(os.ReadFile(path)))))
 	if err != nil || claims != FounderOf(7) {
 		t.Errorf("the renewed token claims %+v, %v", claims, err)
 	}

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"strings"
-	"time"
 
 	"splay/internal/base/site"
 )
@@ -84,7 +83,6 @@ const tokenPrefix = "splay1."
 var (
 	ErrMalformed = errors.New("the token is not a splay token")
 	ErrForeign   = errors.New("the token is damaged, or belongs to another cluster")
-	ErrExpired   = errors.New("the token has expired")
 )
 
 var tokenEncoding = base64.RawURLEncoding.Strict()
@@ -111,9 +109,9 @@ func Whole(token string) bool {
 	return prefixed && len(mac) == tokenEncoding.EncodedLen(len(Key{}))
 }
 
-// Verify returns the claims of a token that this cluster signed and that has
-// not expired. The caller checks that it still stands: see [Claims.NeedsRecord].
-func (c *Cluster) Verify(token string, now time.Time) (Claims, error) {
+// Verify returns the claims of a token that this cluster signed. The caller checks that it has not
+// expired, which takes the site's clock, and that it still stands: see [Claims.NeedsRecord].
+func (c *Cluster) Verify(token string) (Claims, error) {
 	rest, prefixed := strings.CutPrefix(token, tokenPrefix)
 	bodyText, macText, whole := strings.Cut(rest, ".")
 	if !prefixed || !whole {
@@ -127,9 +125,6 @@ func (c *Cluster) Verify(token string, now time.Time) (Claims, error) {
 	var claims Claims
 	if json.Unmarshal(body, &claims) != nil {
 		return Claims{}, ErrMalformed
-	}
-	if claims.Expires != 0 && now.Unix() >= claims.Expires {
-		return Claims{}, ErrExpired
 	}
 	return claims, nil
 }

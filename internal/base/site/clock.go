@@ -1,6 +1,7 @@
 package site
 
 import (
+	"slices"
 	"time"
 
 	"splay/internal/base/mono"
@@ -29,3 +30,20 @@ func (c *Clock) Site(local mono.Time) Time { return Time(int64(local) + c.offset
 
 // Local returns the local instant of a site time.
 func (c *Clock) Local(at Time) mono.Time { return mono.Time(int64(at) - c.offset) }
+
+// ClockAt returns a Clock that reads at at the local instant local.
+func ClockAt(local mono.Time, at Time) (c Clock) {
+	c.Set(local, at)
+	return c
+}
+
+// Medians returns the middle two of what some clocks read at a local instant. Of an odd number, they are the same.
+// There must be at least one clock.
+func Medians(local mono.Time, clocks []Clock) (earlier, later Time) {
+	readings := make([]Time, len(clocks))
+	for i := range clocks {
+		readings[i] = clocks[i].Site(local)
+	}
+	slices.Sort(readings)
+	return readings[(len(readings)-1)/2], readings[len(readings)/2]
+}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
-	"time"
 
 	pb "splay/api/splayv1"
 	"splay/internal/base/auth"
@@ -156,7 +155,7 @@ func (r *rotation) step(force bool) bool {
 
 // accepts reports whether a holder of one file takes what a holder of another signs.
 func accepts(holder, signer *auth.Cluster) bool {
-	_, _, err := holder.Recognise(signer.Sign(auth.Founder), time.Time{})
+	_, _, err := holder.Recognise(signer.Sign(auth.Founder))
 	return err == nil
 }
 

@@ -127,7 +127,8 @@ func (a *Admitter) Follow(changes state.Changes) {
 		a.prologs.followChange(c)
 		a.followNomination(c.New)
 		a.followWindow(c.New)
-		if c.Old != nil && c.Old.State == c.New.State && c.Old.Skipped == c.New.Skipped && c.Old.Withheld() == c.New.Withheld() {
+		sameTimes := c.Old != nil && c.Old.Skipped == c.New.Skipped && c.Old.ClockMoved == c.New.ClockMoved
+		if sameTimes && c.Old.State == c.New.State && c.Old.Withheld() == c.New.Withheld() {
 			continue
 		}
 		if c.Old != nil {

@@ -112,6 +112,7 @@ func (m *member) start() {
 	}
 	whole := Config{Consensus: config, Clock: site.Time(c.now).Add(c.clockError), Behind: m.behind}
 	m.raft, m.Controller = NewRaft(c.now, whole, m.disk.Load(), m), New(c.now, whole, m)
+	m.News(c.now, allocator.News{Clock: new(site.ClockAt(c.now, whole.Clock))})
 }
 
 // later does something in ms milliseconds, unless the controller has restarted.

@@ -24,8 +24,7 @@ import (
 // Config is what a controller knows when it starts.
 type Config struct {
 	Consensus consensus.Config
-	// Clock is the site time until the Host says better. Live it is the wall
-	// clock in Unix nanoseconds, so that the times in the state are dates.
+	// Clock is what the machine's wall clock reads, in Unix nanoseconds. It is one opinion among those that the site clock starts from.
 	Clock site.Time
 	// Behind makes a simulated controller stand for a release that many versions before [state.Newest].
 	Behind state.Version
@@ -52,6 +51,7 @@ type Controller struct {
 	ports  Ports
 	now    mono.Time
 	clock  site.Clock
+	time   timekeeping
 	led    ledTime
 	chores mono.Time // when the periodic work is due
 	due    bool      // a tick is wanted at once
@@ -89,6 +89,7 @@ func New(now mono.Time, config Config, ports Ports) *Controller {
 	}
 	c.admitter = admit.New(c.state)
 	c.clock.Set(now, config.Clock)
+	c.time = timekeeping{started: now, clocks: allocator.Clocks{Guess: true, Walls: map[site.ControllerID]site.Clock{config.Consensus.Self: c.clock}}}
 	c.host.answers = map[uint64]func(allocator.Answer){}
 	return c
 }
@@ -113,6 +114,7 @@ func (c *Controller) Tick(now mono.Time) {
 	if c.followRaft(); c.halted {
 		return
 	}
+	c.seekClock()
 	if now >= c.chores {
 		if c.chores = c.chores.Add(telemetry.Interval); c.chores <= now {
 			c.chores = now.Add(telemetry.Interval)
@@ -123,7 +125,7 @@ func (c *Controller) Tick(now mono.Time) {
 		c.tendNotes()
 		if c.lead != nil {
 			c.lead.tend()
-		} else if c.role.Leader != 0 {
+		} else if c.role.Leader != 0 && c.time.set {
 			c.led.keep(c.clock)
 		}
 	}
@@ -162,11 +164,12 @@ type Status struct {
 	// Pending counts the commands that await their outcome here.
 	Pending  int
 	Counters allocator.Counters
+	Clocks   ClockStatus
 }
 
 // Status returns the controller's view of itself.
 func (c *Controller) Status(now mono.Time) Status {
-	return Status{fromRaft(c, (*consensus.Node).Status), c.reads.ready, now.Sub(c.reads.confirmed), c.host.deaf(), len(c.proposals.pending), c.host.counters}
+	return Status{fromRaft(c, (*consensus.Node).Status), c.reads.ready, now.Sub(c.reads.confirmed), c.host.deaf(), len(c.proposals.pending), c.host.counters, c.Clocks(now)}
 }
 
 // Time returns the site time of a local instant.

@@ -42,7 +42,7 @@ func (h *hostLink) touch(id site.NodeID) { h.touched = append(h.touched, id) }
 func (c *Controller) News(now mono.Time, news allocator.News) {
 	c.now = now
 	if news.Clock != nil {
-		c.clock = *news.Clock
+		c.takeClocks(*news.Clock, news.Clocks)
 	}
 	if news.Minute != nil {
 		c.host.minute = news.Minute

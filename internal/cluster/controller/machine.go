@@ -134,15 +134,28 @@ func (m machine) Led(id site.ControllerID, term uint64) {
 	m.role, m.host.update.Role = role, &role
 	m.lead = nil
 	m.abandonDuties()
-	if id == m.config.Consensus.Self {
-		m.lead = newLeader(m.Controller)
-		m.lead.recordElection()
+	switch {
+	case id != m.config.Consensus.Self:
+		m.resendProposals()
+	case m.time.set:
+		m.takeLead()
+	default: // The Host leads only once the controller does, or it would start its clock from a guess.
+		m.host.update.Role = &allocator.Role{Term: term}
 	}
-	m.resendProposals()
-	if m.lead != nil {
-		m.lead.upgrade()
-		m.lead.followClock()
+}
+
+// takeLead begins the leader's work, if Raft has elected this controller. The site clock must be set.
+func (c *Controller) takeLead() {
+	if c.role.Leader != c.config.Consensus.Self {
+		return
 	}
+	c.host.update.Role = new(c.role)
+	c.host.update.Seed = &allocator.Seed{Clock: c.clock, Shift: c.state.ClockSteps().Shift}
+	c.lead = newLeader(c)
+	c.lead.recordElection()
+	c.resendProposals()
+	c.lead.upgrade()
+	c.lead.followClock()
 }
 
 func (c *Controller) setPolicy() {

@@ -51,6 +51,8 @@ func (s *Status) hindrance() string {
 		return fmt.Sprintf("has not heard from a majority for %v", s.Age.Round(time.Second))
 	case s.Deaf:
 		return "gets no answer to its pings, so it neither serves leases nor leads: check that UDP passes between the controllers, on the port after each one's own"
+	case !s.Clocks.Set:
+		return "waits to learn the time from the leader"
 	case !s.Votes:
 		return "is catching up, and has no vote yet"
 	}

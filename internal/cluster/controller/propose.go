@@ -93,7 +93,7 @@ func (c *Controller) stranded() bool {
 func (c *Controller) enqueue(p *proposal) {
 	p.command.BeginMetering = len(p.command.Starts) > 0 || p.command.Adopt != nil
 	p.command.Roomy = p.command.Submit != nil || p.command.Enrol != nil
-	p.command.Awakens = c.state.SleptUntil(c.config.Clock)
+	p.command.Awakens = c.awakens()
 	command, err := c.readable(&p.command)
 	if err != nil {
 		p.done(state.Result{}, err)
@@ -126,7 +126,7 @@ func (c *Controller) offer(p *proposal) {
 // post proposes a command that is harmless late and whose loss mends itself.
 // One that the cluster's version rules out is dropped.
 func (c *Controller) post(command *state.Command, duty bool) {
-	command.Awakens = c.state.SleptUntil(c.config.Clock)
+	command.Awakens = c.awakens()
 	if command, err := c.readable(command); err == nil {
 		command.At = c.Time(c.now)
 		_ = c.send(command.Encode(), duty)

@@ -58,7 +58,7 @@ func (c *Controller) Read(now mono.Time, done func(View, error)) {
 
 // Stale returns the state as it is here, at once.
 func (c *Controller) Stale(now mono.Time) View {
-	ready := c.reads.ready && c.Standing() != consensus.Superseded
+	ready := c.reads.ready && c.time.set && c.Standing() != consensus.Superseded
 	return View{c.freeze(), c.members, c.applied, c.Time(now), true, ready, now.Sub(c.reads.confirmed)}
 }
 

@@ -16,6 +16,8 @@ func (c *Controller) readable(command *state.Command) (*state.Command, error) {
 	switch {
 	case c.applied == 0: // its disk was empty, so it has yet to learn the version
 		return nil, ErrUnavailable
+	case !c.time.set && command.ClockStep == nil: // it could not date the command
+		return nil, ErrUnavailable
 	case version < state.Oldest && c.lead == nil: // the leader is about to raise it
 		return nil, ErrUnavailable
 	case version < state.Oldest:

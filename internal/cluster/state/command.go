@@ -143,6 +143,8 @@ type Command struct {
 	Misfits []site.JobID `cbor:"46,keyasint,omitempty"`
 	// Stops are lingering jobs whose turn to stop has come.
 	Stops []site.JobID `cbor:"47,keyasint,omitempty"`
+	// ClockStep stands alone in a command.
+	ClockStep *ClockStep `cbor:"1050,keyasint,omitempty" since:"5"`
 	// Skip is a step of the site clock that the running jobs' time limits do not count.
 	Skip time.Duration `cbor:"48,keyasint,omitempty" since:"1"`
 

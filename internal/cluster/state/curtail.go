@@ -63,7 +63,7 @@ type Curtail struct {
 	Revision int64         `cbor:"6,keyasint,omitempty"`
 	// Operator says whether the command's By is one.
 	Operator bool `cbor:"7,keyasint,omitempty"`
-	// Skew is how far the site clock is ahead of the wall clock of the controller that took the order.
+	// Skew is how far the site clock is ahead of most of the controllers' wall clocks.
 	// Nobody can tell which is right, so a curtailment covers its dates by both.
 	Skew time.Duration `cbor:"8,keyasint,omitempty"`
 }

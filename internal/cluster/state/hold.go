@@ -35,10 +35,11 @@ func (j *Job) Withheld() bool { return j.Held != NotHeld || len(j.Awaits) > 0 }
 
 // EarliestStart returns the time that the job was told to begin, or 0.
 func (j *Job) EarliestStart() site.Time {
+	start := j.Begin
 	if j.Delay > 0 {
-		return max(j.Begin, j.Submitted.Add(j.Delay))
+		start = max(j.Begin, j.Submitted.Add(j.Delay))
 	}
-	return j.Begin
+	return start.Add(j.ClockMoved)
 }
 
 // mayStart reports whether a queued job's own conditions let it start. Its time to begin is left to the leader, whose clock it is.

@@ -115,6 +115,8 @@ type Job struct {
 	// A time that has not come is 0.
 	Submitted site.Time `cbor:"8,keyasint,omitempty"`
 	Ended     site.Time `cbor:"10,keyasint,omitempty"`
+	// ClockMoved is how far steps of the site clock have moved the time at which it may begin: see [ClockStep].
+	ClockMoved time.Duration `cbor:"1050,keyasint,omitempty" since:"5"`
 
 	// Attempt is the latest start, and outlasts it. Its fields are stored among the job's, so the two share their keys.
 	Attempt

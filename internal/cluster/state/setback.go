@@ -8,7 +8,8 @@ import (
 	"splay/internal/power/curtail"
 )
 
-// When every controller has restarted, the site clock begins again from one machine's, which may be behind. A curtailment that
+// When every controller has restarted, the site clock begins again from their wall clocks, which may be behind. If no [ClockStep]
+// has allowed for that, as before format 5, a curtailment that
 // was ordered or ended "in the future" shows that. Left alone, one that holds would be lifted until the clock had caught up,
 // and one that has been ended would return. So it counts as ordered or ended now, and only the dates that it named stand:
 //

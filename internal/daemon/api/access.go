@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -113,7 +112,7 @@ func denied(format string, args ...any) error {
 func (s *service) admit(next connect.ServerFunc) connect.ServerFunc {
 	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
 		info, _ := connect.CallInfoForServerContext(ctx)
-		who, err := s.identify(info.RequestHeader().Get("Authorization"))
+		who, err := s.identify(ctx, info.RequestHeader().Get("Authorization"))
 		if err != nil {
 			return s.doubt(ctx, err)
 		}
@@ -149,6 +148,9 @@ func (s *service) admit(next connect.ServerFunc) connect.ServerFunc {
 		if err := s.vouchFor(ctx, who.Claims, spec.Procedure, kind == submitting || kind == managing); err != nil {
 			return err
 		}
+		if err := s.checkExpiry(ctx, who.Claims); err != nil { // It may have waited for this controller to learn the time.
+			return err
+		}
 		stream = weighedBy(ctx, who.pass, spec.Procedure, stream)
 		if taskOf(ctx) == nil {
 			stream = decodedInTurn{stream, ctx, s.shares.decoding, who.pass.account}
@@ -164,16 +166,16 @@ func (s *service) admit(next connect.ServerFunc) connect.ServerFunc {
 	}
 }
 
-func (s *service) identify(authorization string) (caller, error) {
+func (s *service) identify(ctx context.Context, authorization string) (caller, error) {
 	scheme, token, _ := strings.Cut(authorization, " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		return caller{}, connect.NewError(connect.CodeUnauthenticated, `send a token in the header "Authorization: Bearer TOKEN"`)
 	}
-	claims, key, err := s.keys.Load().Recognise(strings.TrimSpace(token), time.Now())
+	claims, key, err := s.keys.Load().Recognise(strings.TrimSpace(token))
 	if err != nil {
 		return caller{}, connect.NewError(connect.CodeUnauthenticated, err.Error()).WithCause(err)
 	}
-	return caller{Claims: claims, key: key, authorization: authorization}, nil
+	return caller{Claims: claims, key: key, authorization: authorization}, s.checkExpiry(ctx, claims)
 }
 
 // doubt sends the bearer of an unknown token on to another controller, if this one is out of touch and so may have missed a new key.

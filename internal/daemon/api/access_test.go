@@ -136,7 +136,10 @@ func TestARevokedTokenWorksNowhere(t *testing.T) {
 }
 
 func TestOnlyAnEnrolTokenExpiresUnlessToldOtherwise(t *testing.T) {
-	operator := start(t).Client(auth.Founder)
+	s := start(t)
+	operator := s.Client(auth.Founder)
+	var now time.Time
+	s.With(func(w *sim.World) { now = time.Unix(0, int64(w.SiteTime())) })
 	for request, want := range map[*pb.CreateTokenRequest]time.Duration{
 		{Name: "a", Role: "enrol"}:                     24 * time.Hour,
 		{Name: "b", Role: "enrol", TtlS: 7200}:         2 * time.Hour,
@@ -145,7 +148,7 @@ func TestOnlyAnEnrolTokenExpiresUnlessToldOtherwise(t *testing.T) {
 	} {
 		var got time.Duration
 		if expires := must(operator.CreateToken(t.Context(), request)).GetToken().GetExpires(); expires != nil {
-			got = time.Until(expires.AsTime()).Round(time.Hour)
+			got = expires.AsTime().Sub(now).Round(time.Hour)
 		}
 		if got != want {
 			t.Errorf("%v lasts %v, want %v", request, got, want)

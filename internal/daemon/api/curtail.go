@@ -12,10 +12,8 @@ import (
 
 	pb "splay/api/splayv1"
 	"splay/internal/base/auth"
-	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/base/wait"
-	"splay/internal/cluster/controller"
 	"splay/internal/cluster/shed"
 	"splay/internal/cluster/state"
 	"splay/internal/daemon/openadr"
@@ -81,13 +79,11 @@ func (s *service) Curtail(ctx context.Context, q *pb.CurtailRequest) (*pb.Curtai
 	if err != nil {
 		return nil, err
 	}
-	skew, err := look(ctx, s, func(now mono.Time, c *controller.Controller) time.Duration {
-		return c.Time(now).Sub(site.Time(time.Now().UnixNano()))
-	})
+	status, err := s.status(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if err := coverSkew(order, skew); err != nil {
+	if err := coverSkew(order, -status.Clocks.DateAhead); err != nil {
 		return nil, err
 	}
 	result, err := s.propose(ctx, state.Command{Curtail: order})

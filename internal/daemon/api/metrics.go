@@ -87,7 +87,7 @@ func (s *service) metrics(registry *prometheus.Registry) http.Handler {
 
 // scrape admits a scrape and serves it, or returns why not.
 func (s *service) scrape(w http.ResponseWriter, r *http.Request, serve http.Handler) error {
-	who, err := s.identify(r.Header.Get("Authorization"))
+	who, err := s.identify(r.Context(), r.Header.Get("Authorization"))
 	if err != nil {
 		return err
 	}
@@ -183,6 +183,9 @@ func (m series) controller(now snapshot, leading bool) {
 	m.gauge("controller_pending_commands", "Commands that await their outcome here.", float64(status.Pending))
 	if status.Ready {
 		m.gauge("controller_state_age_seconds", "How far behind its state may be.", status.Age.Seconds())
+	}
+	if status.Clocks.Set {
+		m.gauge("controller_clock_offset_seconds", "How far this machine's wall clock is ahead of the site's clock.", status.Clocks.WallAhead.Seconds())
 	}
 	m.gauge("raft_term", "Raft's term, which rises with each election.", float64(status.Term))
 	m.gauge("raft_applied_index", "The last entry applied here.", float64(status.Applied))

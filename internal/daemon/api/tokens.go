@@ -46,7 +46,11 @@ func (s *service) CreateToken(ctx context.Context, q *pb.CreateTokenRequest) (*p
 		ttl = enrolTTL
 	}
 	if ttl > 0 {
-		claims.Expires = time.Now().Add(ttl + time.Second - 1).Unix()
+		v, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT)
+		if err != nil {
+			return nil, err
+		}
+		claims.Expires = int64(v.At.Add(ttl+time.Second-1)) / int64(time.Second)
 	}
 	if err := s.checkNamesake(ctx, claims.Name); err != nil {
 		return nil, err

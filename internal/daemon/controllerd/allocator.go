@@ -13,6 +13,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/base/version"
 	"splay/internal/base/wait"
+	"splay/internal/daemon/clock"
 	"splay/internal/daemon/datagram"
 	"splay/internal/daemon/peer"
 	"splay/internal/daemon/priority"
@@ -80,7 +81,7 @@ func (p *process) allocateForOneFounding(ctx context.Context, seeds map[site.Con
 	}
 	p.roster.Store(&datagram.Roster{})
 	l.host = allocator.New(p.outside.Clock.Now(), allocator.Config{
-		ID: p.config.ID, Boot: l.boot, Clock: site.Time(time.Now().UnixNano()), Allocator: true, Version: version.String(),
+		ID: p.config.ID, Boot: l.boot, Clock: clock.Wall(), Allocator: true, Version: version.String(),
 	}, l)
 	l.takeRoster = func(now mono.Time, roster *datagram.Roster) {
 		switch old := p.roster.Load().Edition; {

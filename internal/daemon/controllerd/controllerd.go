@@ -23,12 +23,12 @@ import (
 
 	"splay/internal/base/auth"
 	"splay/internal/base/mono"
-	"splay/internal/base/site"
 	"splay/internal/cluster/consensus"
 	"splay/internal/cluster/controller"
 	"splay/internal/cluster/genesis"
 	"splay/internal/cluster/state"
 	"splay/internal/daemon/api"
+	"splay/internal/daemon/clock"
 	"splay/internal/daemon/datagram"
 	"splay/internal/daemon/loop"
 	"splay/internal/daemon/peer"
@@ -122,7 +122,7 @@ func (p *process) run(ctx context.Context) (err error) {
 		logRecounts(news.Changes)
 	})
 
-	now, boot, date := p.outside.Clock.Now(), leases.boot, site.Time(time.Now().UnixNano())
+	now, boot, date := p.outside.Clock.Now(), leases.boot, clock.Wall()
 	leases.host = allocator.New(now, allocator.Config{ID: config.ID, Boot: boot, Clock: date}, leases)
 	whole := controller.Config{
 		Consensus: consensus.Config{Self: config.ID, Peers: slices.Sorted(maps.Keys(config.Peers)), Addresses: config.Peers, Boot: boot},
@@ -152,6 +152,7 @@ func (p *process) run(ctx context.Context) (err error) {
 	planes.Go(func() { keepHistory(running, handler) })
 	go p.directory.resolve(running)
 	go control.explainWaiting(running)
+	go control.watchClocks(running)
 	if len(config.FenceCommand) > 0 {
 		go control.fence(running)
 	}

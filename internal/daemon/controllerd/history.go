@@ -6,10 +6,10 @@ import (
 	"path/filepath"
 	"time"
 
-	"splay/internal/base/site"
 	"splay/internal/base/wait"
 	"splay/internal/daemon/api"
 	"splay/internal/daemon/archive"
+	"splay/internal/daemon/clock"
 	"splay/internal/daemon/history"
 )
 
@@ -34,7 +34,7 @@ type History func(keep func([]archive.Record) error) error
 func restoreHistory(config *Config, read History) error {
 	store := config.archive()
 	defer store.Close()
-	store.Tell(site.Time(time.Now().UnixNano()), nil)
+	store.Tell(clock.Wall(), nil)
 	return read(func(records []archive.Record) error {
 		store.Put(records...)
 		return store.Commit()

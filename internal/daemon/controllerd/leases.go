@@ -13,6 +13,7 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/internal/daemon/clock"
 	"splay/internal/daemon/codec"
 	"splay/internal/daemon/datagram"
 	"splay/internal/daemon/loop"
@@ -110,6 +111,7 @@ func (l *leasePlane) Next() mono.Time {
 func (l *leasePlane) Tick(mono.Time) {
 	now := l.lock()
 	defer l.unlock()
+	l.host.SetWall(now, clock.Wall())
 	l.host.Tick(now)
 }
 

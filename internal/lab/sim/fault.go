@@ -106,9 +106,13 @@ func (w *World) Backup(id site.ControllerID) {
 	m.first = m.disk.Clone()
 }
 
-// StepWallClock moves a controller's wall clock, which it reads when it starts.
+// StepWallClock moves a controller's wall clock.
 func (w *World) StepWallClock(id site.ControllerID, by time.Duration) {
-	w.control.machine(id).wall += by
+	m := w.control.machine(id)
+	m.wall += by
+	if m.life != nil {
+		m.life.host.SetWall(m.clock.local(w.now), epoch.Add(w.now+m.wall))
+	}
 }
 
 // Install gives a controller the release that is so many versions before the newest, from its next start.

@@ -72,7 +72,7 @@ func (a *Agent) listed() []wire.Task {
 
 // takeSchedule takes the newest reply of the node's server.
 func (a *Agent) takeSchedule(now mono.Time, reply *wire.Reply) {
-	if reply.Lease.For <= 0 { // its clock may be a guess
+	if reply.Lease.For <= 0 || reply.Guess { // its schedule or its clock may be out of date
 		return
 	}
 	a.curtailing.clock = curtail.Reading{Site: reply.Clock, Asked: reply.Lease.Sent, Answered: now}

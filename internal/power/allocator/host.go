@@ -132,6 +132,7 @@ func New(now mono.Time, config Config, ports Ports) *Host {
 		h.voucher, h.replica, h.release = lease.NewVoteless(self), &replica{}, config.Version
 	}
 	h.clock.Set(now, config.Clock)
+	h.SetWall(now, config.Clock)
 	return h
 }
 
@@ -159,7 +160,7 @@ func (h *Host) Tick(now mono.Time) {
 
 	ping := h.voucher.Ping(now)
 	for _, id := range h.voucher.Due() {
-		h.send(now, id, Message{Ping: &ping})
+		h.send(now, id, Message{Ping: &ping, Wall: h.wallReading(now)})
 	}
 	for _, id := range h.controllers {
 		if !slices.Contains(h.voucher.Book().Voters, id) {
@@ -188,8 +189,8 @@ func (h *Host) Tick(now mono.Time) {
 	h.pollReads(now)
 
 	if h.round%roundsPerReport == 0 {
-		clock := h.clock.Clock
-		h.news.Clock, h.news.Unsure = &clock, h.leader != nil && (ran == 0 || h.anyShedding())
+		h.news.Clock, h.news.Clocks = new(h.clock.Clock), h.clocks(now)
+		h.news.Unsure = h.leader != nil && (ran == 0 || h.anyShedding())
 	}
 	if h.round%roundsPerSecond == 0 {
 		h.news.Counters = h.count(now)
@@ -238,19 +239,22 @@ func (h *Host) recount(now mono.Time, ran time.Duration) {
 // Receive takes another Host's message, and keeps no part of it.
 func (h *Host) Receive(now mono.Time, from site.ControllerID, message *Message) {
 	h.handle(now, from, message)
+	h.tellClocks(now)
 	h.tell()
 }
 
 func (h *Host) handle(now mono.Time, from site.ControllerID, m *Message) {
 	sender := lease.Incarnation{ID: from, Boot: m.Boot}
 	if m.Ping != nil {
+		h.takeWall(now, from, m)
 		if pong, ready := h.voucher.Answer(*m.Ping); ready {
-			h.send(now, from, Message{Pong: &pong, Status: &Status{h.role, h.keptUp(), h.clock.reading(now), h.gate.pace, h.release, h.covers(now), h.soundAge(now)}})
+			h.send(now, from, Message{Pong: &pong, Status: h.status(now)})
 		}
 	}
 	if m.Pong != nil {
 		if h.voucher.Receive(now, from, m.Pong) && m.Status != nil {
 			h.takeStatus(sender, m.Pong.Ping.Sent, m.Status)
+			h.takeSteady(now, from, m.Status)
 			h.takeSoundAge(m.Pong.Ping.Sent, m.Status.Sound)
 			if !m.Pong.Voteless {
 				h.followController(now, from, m.Pong.Ping.Sent, m.Status)
@@ -371,6 +375,9 @@ func (h *Host) Update(now mono.Time, update Update) {
 	}
 	changed := max(h.applied+1, update.Applied)
 	h.applied = max(h.applied, update.Applied)
+	if update.Seed != nil {
+		h.clock.takeSeed(update.Seed)
+	}
 	if update.Role != nil {
 		h.own = *update.Role
 		h.takeRole(h.own)

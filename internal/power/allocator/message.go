@@ -24,6 +24,8 @@ type Message struct {
 	Pong *lease.Pong `wire:"4"`
 	// Status comes with a Pong.
 	Status *Status `wire:"5"`
+	// Wall comes with a controller's Ping, and is what its machine's wall clock read then.
+	Wall site.Time `wire:"1050"`
 
 	Loads    []Load          `wire:"6"` // to all, ten times a second
 	Steering *wire.Steering  `wire:"7"` // from the leader
@@ -64,6 +66,9 @@ type Status struct {
 	Covers []Cover `wire:"7"`
 	// Sound is its latest report that every source is, unless that is too old to be of use.
 	Sound *SoundAge `wire:"9"`
+	// Shift is the [Seed.Shift] of Clock. Steady is the steady time, or 0 if the sender does not know it.
+	Shift  time.Duration `wire:"1050"`
+	Steady site.Time     `wire:"1051"`
 }
 
 // Load is one Host's account of one feeder.

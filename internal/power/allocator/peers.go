@@ -16,6 +16,7 @@ type peer struct {
 	pace    time.Duration
 	version string
 	times   heardTimes
+	clocks  peerClocks
 
 	// The latest steering that it sent.
 	boot    uint64
@@ -39,6 +40,14 @@ func (p *peer) advance(boot uint64, sent mono.Time) bool {
 	return true
 }
 
+// status returns what goes with the answer to a ping.
+func (h *Host) status(now mono.Time) *Status {
+	return &Status{
+		Role: h.role, Applied: h.keptUp(), Pace: h.gate.pace, Version: h.release, Covers: h.covers(now), Sound: h.soundAge(now),
+		Clock: h.clock.reading(now), Shift: h.clock.shift, Steady: h.clock.steady(now),
+	}
+}
+
 // takeStatus takes what came with the answer to a ping sent at asked.
 func (h *Host) takeStatus(from lease.Incarnation, asked mono.Time, status *Status) {
 	p := h.peer(from.ID)
@@ -54,7 +63,7 @@ func (h *Host) takeStatus(from lease.Incarnation, asked mono.Time, status *Statu
 // would otherwise outlive a restart of all the controllers, which is how a wrong one is put right.
 func (h *Host) followController(now mono.Time, from site.ControllerID, asked mono.Time, status *Status) {
 	if status.Clock != 0 && (!h.clock.running || from == h.role.Leader) {
-		h.clock.follow(asked, now, status.Clock)
+		h.followClock(asked, now, status)
 	}
 	if h.replica != nil {
 		h.fetch(now, h.replica, from, status.Applied)
@@ -78,40 +87,4 @@ func (h *Host) takeRole(role Role) {
 	case h.leader == nil || h.leader.term != h.own.Term:
 		h.leader = &leader{term: h.own.Term, steward: lease.NewSteward(h.voucher), relayed: map[site.FeederID]relayed{}}
 	}
-}
-
-// clock is this process's copy of the site clock. A new leader carries on from
-// its copy, so the site clock does not jump.
-type clock struct {
-	site.Clock
-	running bool // false while it is only Config.Clock
-}
-
-// maxSlew is the most that one pong's opinion moves a clock that may be right.
-const maxSlew = 100 * time.Microsecond
-
-func (c *clock) reading(now mono.Time) site.Time {
-	if !c.running {
-		return 0
-	}
-	return c.Site(now)
-}
-
-// follow takes a reading that was made between asked and now. It corrects at
-// once as much as is surely wrong, and slowly the rest.
-func (c *clock) follow(asked, now mono.Time, reading site.Time) {
-	doubt := now.Sub(asked) / 2
-	middle := asked.Add(doubt)
-	if !c.running {
-		// The answer may be that of a controller which was frozen, and read its clock as it woke. So a
-		// first reading is dated at its arrival. That errs behind, by no more than the next one corrects.
-		middle = now
-	}
-	step := reading.Sub(c.Site(middle))
-	if c.running {
-		unsure := max(min(step, doubt), -doubt)
-		step += max(min(unsure/8, maxSlew), -maxSlew) - unsure
-	}
-	c.Set(middle, c.Site(middle).Add(step))
-	c.running = true
 }

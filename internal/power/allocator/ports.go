@@ -22,8 +22,7 @@ type Config struct {
 	ID site.ControllerID
 	// Boot is not 0, and differs at every start, even from an empty or old disk.
 	Boot uint64
-	// Clock is a guess at the site time, such as the wall clock. It is used only
-	// if no other controller has a site clock running.
+	// Clock is what the machine's wall clock reads: see [Host.SetWall].
 	Clock site.Time
 	// Allocator says that the process is no controller. Version then names its release.
 	Allocator bool
@@ -56,6 +55,8 @@ type Update struct {
 	Applied uint64
 	// Role is sent when Raft's leader or term changes.
 	Role *Role
+	// Seed comes with the Role that makes this controller the leader.
+	Seed *Seed
 	// Nodes are new or changed, and Removed are no longer enrolled.
 	Nodes   []Node
 	Removed []site.NodeID
@@ -131,6 +132,7 @@ type News struct {
 	Witnessed uint64
 
 	Clock    *site.Clock // ten times a second
+	Clocks   *Clocks     // with Clock
 	Counters *Counters   // once a second
 	// Resting, which comes with Counters, lists the feeders that rest. Unlending lists those that would whatever their jobs needed.
 	Resting, Unlending []site.FeederID

@@ -179,6 +179,7 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 		h.counters.Ignored++
 		return nil
 	}
+	h.takeWitness(now, request)
 	ask.Taken = min(ask.Taken, n.span+ask.Gap)
 	ask.Overdrawn = min(ask.Overdrawn, n.span+n.floor) // No sensor's nonsense can empty a pool.
 	f := n.feeder
@@ -190,7 +191,7 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 
 	reply := &h.reply
 	*reply = wire.Reply{
-		Clock: h.clock.Site(now),
+		Clock: h.clock.Site(now), Shift: h.clock.shift, Guess: !h.clock.running,
 		Lease: lease.Grant{
 			Serial: ask.Serial, Sent: ask.Sent, Boot: h.self.Boot, Stamp: now,
 			Oldest: f.ledger.Page().Oldest, For: h.voucher.Vouch(now), Route: f.route, Pace: h.gate.tell(),

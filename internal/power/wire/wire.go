@@ -58,6 +58,9 @@ type Request struct {
 	Assumed site.Watts `wire:"421"`
 	// Unseen is what the accelerators may draw above their floors that have not been seen to obey since a cut was last ordered.
 	Unseen site.Watts `wire:"560"`
+	// Steady is the last site time that the node was told, less its [Reply.Shift], and counted on by the node's own clock.
+	// It is sent only while the node is told no site time, so that restarted controllers can tell an outage from a wrong clock.
+	Steady site.Time `wire:"1050"`
 }
 
 // Reply answers one Request.
@@ -66,6 +69,10 @@ type Reply struct {
 	Offer level.Offer `wire:"2"`
 	// Clock is the site time at which the reply was sent.
 	Clock site.Time `wire:"3"`
+	// Guess says that the server has no site clock yet, so that no order may go by Clock.
+	Guess bool `wire:"1050"`
+	// Shift is the sum of the steps that the site clock has been known to take.
+	Shift time.Duration `wire:"1051"`
 	// Assignment is set when the controller knows a later one than Request.Assigned.
 	Assignment *Assignment `wire:"4"`
 	// Corridor is nil unless the site is sealed, or the node believes so.

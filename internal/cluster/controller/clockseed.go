@@ -1,0 +1,79 @@
+package controller
+
+import (
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+	"splay/internal/power/curtail"
+)
+
+// clockEvidence is all that bears on the time when a new site clock is to start.
+type clockEvidence struct {
+	now    mono.Time
+	walls  []site.Clock // of the voters that are heard
+	own    site.Time    // this machine's, which is among those
+	voters int
+	// logged is the time of the log's latest change, by the last site clock. After a restore
+	// it is by the wall clock of the machine that did that.
+	logged   site.Time
+	restored bool
+	// remembered is what the last site clock reads by now, as the nodes have counted it; 0 if none has said.
+	remembered site.Time
+}
+
+// seed returns the time from which the site clock is to start, and whether most of the voters' wall clocks, and at least two, agree with that.
+func (e *clockEvidence) seed() (seed site.Time, agreed bool) {
+	earlier, later := site.Medians(e.now, e.walls)
+	switch {
+	case e.remembered != 0:
+		seed = nearer(e.remembered, earlier, later)
+	case e.beforeLog(earlier):
+		seed = later
+	default:
+		seed = earlier // which ends nothing too soon
+	}
+	if e.own.Sub(seed).Abs() <= clocksAgree { // The others' readings are late by the time that they took to come.
+		seed = e.own
+	}
+	agreeing := e.agreeing(seed)
+	return seed, agreeing >= 2 && 2*agreeing > e.voters
+}
+
+// agreeing counts the wall clocks that agree with a time.
+func (e *clockEvidence) agreeing(at site.Time) (count int) {
+	for _, wall := range e.walls {
+		if wall.Site(e.now).Sub(at).Abs() <= clocksAgree {
+			count++
+		}
+	}
+	return count
+}
+
+func (e *clockEvidence) beforeLog(at site.Time) bool { return e.logged.Sub(at) > leastStep }
+
+// step returns how the stored dates must move if the site clock starts from the seed, or nil if they can stay.
+func (e *clockEvidence) step() *state.ClockStep {
+	seed, _ := e.seed()
+	earlier, later := site.Medians(e.now, e.walls)
+	// If every voter's clock says the same, it was the last site clock that was wrong.
+	step := &state.ClockStep{DatesStand: e.voters >= 2 && e.agreeing(seed) == e.voters}
+	switch spread := later.Sub(earlier); {
+	case e.remembered != 0:
+		size := seed.Sub(e.remembered)
+		drift := max(e.remembered.Sub(e.logged), 0) / curtail.DriftPart
+		if size.Abs() <= leastStep+drift {
+			return nil
+		}
+		step.Least, step.Most = size, size
+	case e.beforeLog(seed) && !e.restored:
+		// Nobody knows how long the outage was, so it counts as none.
+		size := seed.Sub(e.logged)
+		step.Least, step.Most = size, size
+	case seed == earlier && spread > leastStep && spread <= state.MostDoubt:
+		// Two clocks have an equal claim, and the site clock takes the earlier. It may so be behind by their difference.
+		step.Least = -spread
+	default:
+		return nil
+	}
+	return step
+}

@@ -1,0 +1,152 @@
+package state
+
+import (
+	"slices"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/power/curtail"
+)
+
+// ClockStep moves the stored dates after a step of the site clock, so that what was ordered keeps its meaning. A leader
+// proposes it as it starts a new site clock, and before anything has gone by that.
+//
+// The step is known to be between Least and Most. Each date moves by whichever is safe: a curtailment begins and a token
+// expires by the Least, and a curtailment ends and a job begins by the Most.
+type ClockStep struct {
+	// Number is one more than the [ClockSteps.Count] that the step was measured at. A repeat therefore changes nothing.
+	Number uint64        `cbor:"1,keyasint"`
+	Least  time.Duration `cbor:"2,keyasint,omitempty"`
+	Most   time.Duration `cbor:"3,keyasint,omitempty"`
+	// A time that was given from now, such as "for an hour", always moves. One that was given as a date, such as "until 19:00",
+	// stays if DatesStand, which says that the new clock is known to be right. Otherwise it is kept by both clocks.
+	DatesStand bool `cbor:"4,keyasint,omitempty"`
+}
+
+// MostDoubt is the widest difference of two clocks that a date is kept across, and allows for any mistake of zone.
+// Keeping a date by two clocks that are years apart would curtail a site for years.
+const MostDoubt = 24 * time.Hour
+
+// ClockSteps sums up the [ClockStep] commands so far.
+type ClockSteps struct {
+	Count uint64 `cbor:"1,keyasint,omitempty"`
+	// Shift is the sum of the steps.
+	Shift time.Duration `cbor:"2,keyasint,omitempty"`
+}
+
+// ClockSteps returns how often and how far the stored dates have been moved.
+func (s *State) ClockSteps() ClockSteps { return s.head.ClockSteps }
+
+// LatestChange returns the site time of the latest command that changed anything, or 0 in a format that does not keep it.
+func (s *State) LatestChange() site.Time { return s.head.Recording.Latest }
+
+// HasDates reports whether a small step of the site clock could change what a curtailment or a token does.
+func (s *State) HasDates() bool {
+	latest := s.LatestChange()
+	found := slices.ContainsFunc(s.head.Curtailments, func(c Curtailment) bool { return !c.Course.Over(latest) })
+	s.tokens.Scan(func(_ string, token Token) bool {
+		found = found || token.Expires > latest
+		return !found
+	})
+	return found
+}
+
+// voidsDates reports whether the new clock is too far out for a date to mean anything by it.
+// The dates then become times from now, and so move back if the clock is put right.
+func (r *ClockStep) voidsDates() bool {
+	return !r.DatesStand && max(r.Least.Abs(), r.Most.Abs()) > MostDoubt
+}
+
+// moves returns how far a time moves that must not come too late, and how far one that must not come too soon.
+func (r *ClockStep) moves(dated bool) (early, late time.Duration) {
+	switch {
+	case !dated || r.voidsDates():
+		return r.Least, r.Most
+	case r.DatesStand:
+		return 0, 0
+	}
+	return min(r.Least, 0), max(r.Most, 0)
+}
+
+func (s *State) stepClock(at site.Time, r *ClockStep) Result {
+	if r.Number != s.head.ClockSteps.Count+1 {
+		return Result{Duplicate: true}
+	}
+	s.head.ClockSteps = ClockSteps{Count: r.Number, Shift: s.head.ClockSteps.Shift + r.Most}
+	s.moveCurtailments(at, r)
+	for _, token := range s.tokens.Values() {
+		if token.Expires != 0 {
+			token.Expires = max(token.Expires.Add(r.Least), 1)
+			s.tokens.Set(token.ID, token)
+		}
+	}
+	for _, job := range slices.Collect(s.Jobs(Queued, Running, Stopping)) {
+		next := *job
+		switch {
+		case job.State.Placed() && r.Least == r.Most:
+			next.moveAttempt(r.Most)
+		case job.AttemptNumber == 0 && job.EarliestStart() != 0:
+			_, late := r.moves(job.Begin != 0 && job.ClockMoved.Abs() <= MostDoubt)
+			next.ClockMoved += late
+		default:
+			continue
+		}
+		s.putJob(job, &next)
+	}
+	return Result{}
+}
+
+// moveCurtailments also moves the nodes' copies, so that no node has the new clock with the old dates.
+func (s *State) moveCurtailments(at site.Time, r *ClockStep) {
+	before := at.Add(-r.Most) // the earliest that the last site clock can read by now
+	orders, cuts := slices.Clone(s.head.Curtailments), slices.Clone(s.head.Book.Cuts)
+	for i := range orders {
+		c := &orders[i]
+		if c.Course.Over(min(at, before)) {
+			continue
+		}
+		old := c.Course
+		c.move(before, r)
+		for j, cut := range s.head.Book.Cuts {
+			if cut.Scope == c.Scope && cut.Course == old {
+				cuts[j].Course = c.Course
+			}
+		}
+	}
+	s.head.Curtailments = orders
+	s.head.Book.SetCuts(cuts)
+}
+
+// move is for a curtailment that has yet to end by one clock or the other. before is the time by the last site clock.
+func (c *Curtailment) move(before site.Time, r *ClockStep) {
+	early, late := r.moves(!c.Undated)
+	// One that held stays held, even at a server that has the new dates a moment before the new clock.
+	if c.Course.By <= before {
+		early = min(early, 0)
+	}
+	// An order with no start was for now, even if it named the date of its end.
+	if c.Course.By == c.Ordered {
+		early = min(early, r.Least)
+	}
+	if c.EndedBy != "" {
+		late = r.Most
+	}
+	c.Ordered = c.Ordered.Add(r.Most)
+	c.Undated = c.Undated || r.voidsDates()
+	c.Course.By = c.Course.By.Add(early)
+	if c.Course.Until != curtail.Forever {
+		c.Course.Until = c.Course.Until.Add(late)
+	}
+}
+
+// moveAttempt keeps a step out of a placed job's running time, and so out of its bill.
+func (j *Job) moveAttempt(step time.Duration) {
+	for _, date := range []*site.Time{&j.Started, &j.Begun, &j.FirstBegan, &j.TasksEnded, &j.Billing.Until} {
+		if *date != 0 {
+			*date = date.Add(step)
+		}
+	}
+	if j.TimeLimit > 0 { // The leader's [Command.Skip] follows, and must not count the step a second time.
+		j.Skipped -= step
+	}
+}

@@ -1,0 +1,54 @@
+# No decision goes by one machine's wall clock
+
+## The problem
+
+An independent tester (a model) ran copies of the program whose wall clocks were shifted, on real processes.
+
+| trigger | result |
+|---|---|
+| All three controllers restart, and the one that is two hours ahead is elected. | A curtailment to 6 kW with an hour to run was shown as over, and 16 kW was granted, in 3 runs of 3. Nothing mentioned a clock. |
+| A follower is two hours behind. | A token that was listed as expired raised the cap, in 4 runs of 4. |
+| A follower is two hours ahead. | It refused a valid token in 15 of 60 commands. |
+| A controller is two days ahead. | It issued a token of 2 s for two days. |
+
+The site clock itself runs on monotonic clocks, but it began from the first leader's wall clock. Tokens did not use it at all. Reading the code showed three more faults. A follower served nodes by its own wall clock until the leader's first answer reached it. It dated commands by that clock too. And when a wrong site clock was mended by a restart, an order "for an hour" lost or gained the whole step, as did the running jobs' bills.
+
+## The invariant
+
+While most of the voters' wall clocks are right, or the nodes remember the last site clock, a restart makes no curtailment begin later or end sooner, no token last longer, and no job begin sooner than was ordered. It holds to within 5 s, and a 250th of the outage for the nodes' drift.
+
+## The options
+
+The median of the voters' clocks settles the case of three controllers with one wrong. The hard part is the rest: one controller, two that differ, or all wrong together. A long outage and a fast clock then look the same. Only the last option was built, so the others have no figures.
+
+| a second opinion from | verdict |
+|---|---|
+| Nothing: count no time that no controller saw pass, as time limits do. | A site that was down for a day would be curtailed again for all that the order had left. |
+| A file that ties the site clock to the machine's boot clock | It is exact after a restart of the process, and useless after a reboot, which is when clocks go wrong. |
+| The nodes' wall clocks | They have never needed to be right, and they cannot say how far the old site clock was out. |
+| The nodes' copies of the old site clock | **Kept.** Each node counts it on through the outage. That gives the size of the step, outlasts the controllers' reboots and a restore, and costs one field in requests that get no answer. |
+
+With one controller whose wall clock differs from the nodes' memory, the new site clock could start from either. The two histories "right, and then wrong" and "wrong, and then mended" cannot be told apart. Starting from the nodes' time would make a wrong site clock permanent, and need a new command to mend it. So the clock starts from the wall, and the stored dates move by the step, in a `ClockStep`. A time from now keeps its meaning either way. A date is kept by both clocks.
+
+Stepping the site clock under a live leader was not tried. Telemetry, ramps and phases all assume that it is smooth within a term, and a restart of the controllers mends it in seconds.
+
+The wall clocks ride on the pings, which a controller sends before it is ready. So no datagram was added, and a start that is in no doubt waits for nothing: `scenarios/small.json` gives the same `power.csv` as before, byte for byte. A start that is in doubt waits up to 1.5 s for the nodes.
+
+## What failed
+
+`TestClockSearch` sets clocks wrong by 30 s, 2 hours or 10 years, amid the other faults.
+
+- At first a date stood whenever most clocks agreed. With two of three wrong, 11 of the first 40 seeds missed a dated curtailment. A date now stands only if all the voters agree.
+- A controller skipped the wait for the nodes when its state had no order that a step could harm. In seed 29 that state came from a disk that had been rolled back, and the controller later led with a clock 30 s ahead. It must now have the whole log first.
+- A step of years cannot be covered by both clocks, so the dates move with it. They then had to become times from now, or mending the clock would have left them years away.
+
+After those, 200 seeds passed. Four planted bugs, named `clock-*`, are caught.
+
+## What is left
+
+- With no node that remembers, a single controller believes its own clock unless the log contradicts it. So do two or more that agree.
+- A date that has been kept by both clocks stays that much longer when the clock is mended. An operator can end the curtailment.
+- A job's `--begin` date goes by the site clock alone while that is wrong. Events and the history do too.
+- `splay recover-token` has no controller to ask, so its hour counts from its own machine's clock. The controllers judge it by the median of theirs, and the refusal gives both times.
+- A node goes by its own clock for the age of another scheduler's note, and for when to delete the logs of tasks that ended long ago.
+- systemd's `time-sync.target` waits for nothing unless a service such as `systemd-time-wait-sync` is enabled. The unit does not pull one in, since a time server that is down would then stop the site. The installation's page names it.
