@@ -143,6 +143,7 @@ Each entry records one design decision: the problem, every option that was tried
 | [What waits for the disk](raft-disk.md) | Yes. |
 | [Nothing long on Raft's loop](raft-loop.md) | Yes. |
 | [Rejoining with a disk that may be empty or old](rejoining.md) | Yes. |
+| [No decision goes by one machine's wall clock](site-clock.md) | Yes. |
 | [A restart follows the state](restart-follows-the-state.md) | Yes. |
 | [Restores, second foundings and second clusters](restores-and-second-clusters.md) | Yes. |
 | [The cluster's version](cluster-version.md) | Yes. |

@@ -147,6 +147,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Controller {{ $labels.instance }} cannot serve. `splay controllers` says why.
+      - alert: SplayClockWrong
+        expr: abs(splay_controller_clock_offset_seconds) >= 5
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The wall clock of controller {{ $labels.instance }} differs from the site's clock. `splay status` says by how much.
       - alert: SplayLeasesUnvouched
         expr: rate(splay_lease_unvouched_total[2m]) > 0
         for: 3m

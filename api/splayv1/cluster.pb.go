@@ -1377,7 +1377,9 @@ type Token struct {
 	IssuedBy string                 `protobuf:"bytes,5,opt,name=issued_by,json=issuedBy,proto3" json:"issued_by,omitempty"`
 	Revoked  bool                   `protobuf:"varint,6,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	// The key that signed it has been dropped, so it is refused.
-	KeyDropped    bool `protobuf:"varint,7,opt,name=key_dropped,json=keyDropped,proto3" json:"key_dropped,omitempty"`
+	KeyDropped bool `protobuf:"varint,7,opt,name=key_dropped,json=keyDropped,proto3" json:"key_dropped,omitempty"`
+	// It has expired by the site's clock.
+	Expired       bool `protobuf:"varint,1050,opt,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1457,6 +1459,13 @@ func (x *Token) GetRevoked() bool {
 func (x *Token) GetKeyDropped() bool {
 	if x != nil {
 		return x.KeyDropped
+	}
+	return false
+}
+
+func (x *Token) GetExpired() bool {
+	if x != nil {
+		return x.Expired
 	}
 	return false
 }
@@ -1965,7 +1974,7 @@ const file_splay_v1_cluster_proto_rawDesc = "" +
 	"\x12ConfirmCapResponse\"+\n" +
 	"\x13ReleaseQueueRequest\x12\x14\n" +
 	"\x05force\x18\x01 \x01(\bR\x05force\"\x16\n" +
-	"\x14ReleaseQueueResponse\"\xcd\x01\n" +
+	"\x14ReleaseQueueResponse\"\xe8\x01\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -1974,7 +1983,8 @@ const file_splay_v1_cluster_proto_rawDesc = "" +
 	"\tissued_by\x18\x05 \x01(\tR\bissuedBy\x12\x18\n" +
 	"\arevoked\x18\x06 \x01(\bR\arevoked\x12\x1f\n" +
 	"\vkey_dropped\x18\a \x01(\bR\n" +
-	"keyDropped\"v\n" +
+	"keyDropped\x12\x19\n" +
+	"\aexpired\x18\x9a\b \x01(\bR\aexpired\"v\n" +
 	"\x12CreateTokenRequest\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x13\n" +

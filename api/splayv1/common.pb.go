@@ -9,6 +9,7 @@ package splayv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -87,7 +88,9 @@ type Freshness struct {
 	// The controller that answered.
 	Controller uint32 `protobuf:"varint,4,opt,name=controller,proto3" json:"controller,omitempty"`
 	// That controller could not reach a majority, so another may have a fresh answer.
-	CutOff        bool `protobuf:"varint,5,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	CutOff bool `protobuf:"varint,5,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	// What the site's clock read. Compare the answer's dates with this, and not with your own clock.
+	SiteTime      *timestamppb.Timestamp `protobuf:"bytes,1050,opt,name=site_time,json=siteTime,proto3" json:"site_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,11 +160,18 @@ func (x *Freshness) GetCutOff() bool {
 	return false
 }
 
+func (x *Freshness) GetSiteTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.SiteTime
+	}
+	return nil
+}
+
 var File_splay_v1_common_proto protoreflect.FileDescriptor
 
 const file_splay_v1_common_proto_rawDesc = "" +
 	"\n" +
-	"\x15splay/v1/common.proto\x12\bsplay.v1\"\x96\x01\n" +
+	"\x15splay/v1/common.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd0\x01\n" +
 	"\tFreshness\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\bR\x05stale\x12\x18\n" +
 	"\x05age_s\x18\x02 \x01(\x01H\x00R\x04ageS\x88\x01\x01\x12\x16\n" +
@@ -169,7 +179,8 @@ const file_splay_v1_common_proto_rawDesc = "" +
 	"\n" +
 	"controller\x18\x04 \x01(\rR\n" +
 	"controller\x12\x17\n" +
-	"\acut_off\x18\x05 \x01(\bR\x06cutOffB\b\n" +
+	"\acut_off\x18\x05 \x01(\bR\x06cutOff\x128\n" +
+	"\tsite_time\x18\x9a\b \x01(\v2\x1a.google.protobuf.TimestampR\bsiteTimeB\b\n" +
 	"\x06_age_s*Y\n" +
 	"\vConsistency\x12\x1b\n" +
 	"\x17CONSISTENCY_UNSPECIFIED\x10\x00\x12\x16\n" +
@@ -191,15 +202,17 @@ func file_splay_v1_common_proto_rawDescGZIP() []byte {
 var file_splay_v1_common_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_splay_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
 var file_splay_v1_common_proto_goTypes = []any{
-	(Consistency)(0),  // 0: splay.v1.Consistency
-	(*Freshness)(nil), // 1: splay.v1.Freshness
+	(Consistency)(0),              // 0: splay.v1.Consistency
+	(*Freshness)(nil),             // 1: splay.v1.Freshness
+	(*timestamppb.Timestamp)(nil), // 2: google.protobuf.Timestamp
 }
 var file_splay_v1_common_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2, // 0: splay.v1.Freshness.site_time:type_name -> google.protobuf.Timestamp
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_common_proto_init() }

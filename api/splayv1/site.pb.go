@@ -332,7 +332,9 @@ type GetSiteResponse struct {
 	// Unset if there are none.
 	ImposedLimits *ImposedLimits `protobuf:"bytes,220,opt,name=imposed_limits,json=imposedLimits,proto3" json:"imposed_limits,omitempty"`
 	// What the figures above come to.
-	Standing      *Standing `protobuf:"bytes,1300,opt,name=standing,proto3" json:"standing,omitempty"`
+	Standing *Standing `protobuf:"bytes,1300,opt,name=standing,proto3" json:"standing,omitempty"`
+	// Which controllers' wall clocks differ from the site's clock, and what to do about it; empty if none does.
+	ClockWarning  string `protobuf:"bytes,1050,opt,name=clock_warning,json=clockWarning,proto3" json:"clock_warning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -596,6 +598,13 @@ func (x *GetSiteResponse) GetStanding() *Standing {
 		return x.Standing
 	}
 	return nil
+}
+
+func (x *GetSiteResponse) GetClockWarning() string {
+	if x != nil {
+		return x.ClockWarning
+	}
+	return ""
 }
 
 // Standing says how the site stands against its cap and its curtailments.
@@ -2916,7 +2925,7 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\x13splay/v1/site.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\x1a\x16splay/v1/curtail.proto\x1a\x16splay/v1/history.proto\x1a\x14splay/v1/least.proto\x1a\x15splay/v1/outage.proto\"f\n" +
 	"\x0eGetSiteRequest\x127\n" +
 	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\x12\x1b\n" +
-	"\thistory_s\x18\x02 \x01(\x01R\bhistoryS\"\x86\n" +
+	"\thistory_s\x18\x02 \x01(\x01R\bhistoryS\"\xac\n" +
 	"\n" +
 	"\x0fGetSiteResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12\x13\n" +
@@ -2957,7 +2966,8 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\x06wiring\x18\xf0\x01 \x01(\v2\x17.splay.v1.WiringSummaryR\x06wiring\x12?\n" +
 	"\x0eimposed_limits\x18\xdc\x01 \x01(\v2\x17.splay.v1.ImposedLimitsR\rimposedLimits\x12/\n" +
 	"\bstanding\x18\x94\n" +
-	" \x01(\v2\x12.splay.v1.StandingR\bstanding\"\xbe\x01\n" +
+	" \x01(\v2\x12.splay.v1.StandingR\bstanding\x12$\n" +
+	"\rclock_warning\x18\x9a\b \x01(\tR\fclockWarning\"\xbe\x01\n" +
 	"\bStanding\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\tR\averdict\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x124\n" +

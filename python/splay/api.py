@@ -444,6 +444,7 @@ GetSiteResponse = TypedDict("GetSiteResponse", {
     "wiring": "WiringSummary",
     "imposed_limits": "ImposedLimits",
     "standing": "Standing",
+    "clock_warning": "str",
 }, total=False)
 GetHistoryRequest = TypedDict("GetHistoryRequest", {
     "consistency": "str",
@@ -805,6 +806,7 @@ Freshness = TypedDict("Freshness", {
     "reason": "str",
     "controller": "int",
     "cut_off": "bool",
+    "site_time": "str",
 }, total=False)
 Job = TypedDict("Job", {
     "id": "int",
@@ -1392,6 +1394,7 @@ Token = TypedDict("Token", {
     "issued_by": "str",
     "revoked": "bool",
     "key_dropped": "bool",
+    "expired": "bool",
 }, total=False)
 KeyHolder = TypedDict("KeyHolder", {
     "id": "int",

@@ -36,12 +36,21 @@ func (j *jobFile) conditions(spec *pb.JobSpec) error {
 		}
 		spec.ArrayLimit = uint32(most)
 	}
-	if j.Begin == "" {
+	return nil
+}
+
+// setBegin fills in when a job may start, unless the text is empty.
+func (s *session) setBegin(ctx context.Context, spec *pb.JobSpec, text string) error {
+	if text == "" {
 		return nil
 	}
-	at, delay, err := parseBegin(j.Begin, time.Now())
+	now, err := s.now(ctx)
 	if err != nil {
-		return fmt.Errorf("begin: %w", err)
+		return err
+	}
+	at, delay, err := parseBegin(text, now)
+	if err != nil {
+		return wrong("begin: %w", err)
 	}
 	spec.DelayS = delay.Seconds()
 	if !at.IsZero() {

@@ -90,7 +90,11 @@ func curtailToCommand() *cobra.Command {
 		request := order()
 		request.CapW = max(capW, 1) // 0 sheds all that may be shed
 		request.InS, request.ForS, request.IdempotencyKey = in.Seconds(), length.Seconds(), *key
-		if err := setDates(request, *by, *until, time.Now()); err != nil {
+		now, err := s.nowFor(ctx, *by, *until)
+		if err != nil {
+			return err
+		}
+		if err := setDates(request, *by, *until, now); err != nil {
 			return err
 		}
 		return s.curtail(ctx, request)

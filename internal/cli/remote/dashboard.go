@@ -21,7 +21,11 @@ certificate and never sees your token, and the page outlives any one controller.
 	port := cmd.Flags().Uint16("port", 0, "`port` to listen on; any free one if 0")
 	at := cmd.Flags().String("at", "", "open the history of the ten minutes around this `time`, or around an age such as 2h")
 	return action(cmd, func(ctx context.Context, s *session) error {
-		middle, err := parseMoment("--at", *at, time.Now())
+		now, err := s.nowFor(ctx, *at)
+		if err != nil {
+			return err
+		}
+		middle, err := parseMoment("--at", *at, now)
 		if err != nil {
 			return err
 		}

@@ -49,10 +49,7 @@ func eventsCommand() *cobra.Command {
 		if request.Consistency, err = consistency(); err != nil {
 			return err
 		}
-		if request.From, err = parseMoment("--since", *since, time.Now()); err != nil {
-			return err
-		}
-		if request.To, err = parseMoment("--until", *until, time.Now()); err != nil {
+		if request.From, request.To, err = s.period(ctx, *since, *until); err != nil {
 			return err
 		}
 		if f.Changed("job") {

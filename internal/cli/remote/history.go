@@ -20,16 +20,11 @@ import (
 const tablePoints = 40
 
 // periodFlags adds --since and --until, and returns what reads them.
-func periodFlags(cmd *cobra.Command, length string) func() (from, to *timestamppb.Timestamp, err error) {
+func periodFlags(cmd *cobra.Command, length string) func(context.Context, *session) (from, to *timestamppb.Timestamp, err error) {
 	since := cmd.Flags().String("since", "", "from this `time`: an age such as 2h or 7d, or a date or time (default "+length+" before the end)")
 	until := cmd.Flags().String("until", "", "up to this `time` (default now)")
-	return func() (from, to *timestamppb.Timestamp, err error) {
-		now := time.Now()
-		from, err = parseMoment("--since", *since, now)
-		if err == nil {
-			to, err = parseMoment("--until", *until, now)
-		}
-		return from, to, err
+	return func(ctx context.Context, s *session) (from, to *timestamppb.Timestamp, err error) {
+		return s.period(ctx, *since, *until)
 	}
 }
 
@@ -53,7 +48,7 @@ func historyCommand() *cobra.Command {
 		if request.Consistency, err = consistency(); err != nil {
 			return err
 		}
-		if request.From, request.To, err = period(); err != nil {
+		if request.From, request.To, err = period(ctx, s); err != nil {
 			return err
 		}
 		switch {

@@ -43,7 +43,7 @@ func jobsCommand() *cobra.Command {
 		t := newTable(out, "ID", "NAME", "USER", "STATE", "GPUS", "NODES", "TIME", "ENERGY", "REASON")
 		for _, job := range list.GetJobs() {
 			t.row(job.GetId(), job.GetSpec().GetName()+when(job.GetArray() != 0, "[%d]", job.GetArrayIndex()), job.GetUser(), word(job.GetState()), job.GetSpec().GetGpus(),
-				when(job.GetNodes() > 0, "%d", job.GetNodes()), when(job.GetEndUnseen() && elapsed(job) != "", "<=")+elapsed(job),
+				when(job.GetNodes() > 0, "%d", job.GetNodes()), when(job.GetEndUnseen() && elapsed(job, list.GetFreshness()) != "", "<=")+elapsed(job, list.GetFreshness()),
 				shortBill(job.GetEnergyJ(), job.GetUnmeasuredGpuS()), job.GetReason())
 		}
 		t.Flush()
@@ -63,8 +63,8 @@ func gpuTime(seconds float64) string {
 }
 
 // elapsed is how long the latest attempt has run.
-func elapsed(job *pb.Job) string {
-	end := time.Now()
+func elapsed(job *pb.Job, freshness *pb.Freshness) string {
+	end := siteTime(freshness)
 	if job.GetRequeued() != nil {
 		end = job.GetRequeued().AsTime()
 	} else if job.GetEnded() != nil {
@@ -127,7 +127,7 @@ func describe(out io.Writer, d *pb.GetJobResponse) {
 	t.field("Attempt", when(job.GetAttempt() > 1, "%d", job.GetAttempt()))
 	t.field("Exit code", when(job.GetExitCode() != 0 || job.GetState() == pb.JobState_JOB_STATE_DONE, "%d", job.GetExitCode()))
 	t.field("Submitted", instant(job.GetSubmitted()))
-	t.field("Ran for", elapsed(job)+when(job.GetEndUnseen() && elapsed(job) != "", " at most, since nobody saw it end"))
+	t.field("Ran for", elapsed(job, d.GetFreshness())+when(job.GetEndUnseen() && elapsed(job, d.GetFreshness()) != "", " at most, since nobody saw it end"))
 	t.field("Time lost", slowdown(job.GetSlowdown()))
 	t.field("Energy", when(job.GetEnergyJ() > 0, "%s", energy(job.GetEnergyJ())))
 	t.field("Not measured", when(job.GetUnmeasuredGpuS() > 0, "%s, whose energy is left out", gpuTime(job.GetUnmeasuredGpuS())))

@@ -31,7 +31,7 @@ func reportCommand() *cobra.Command {
 		if request.Consistency, err = consistency(); err != nil {
 			return err
 		}
-		if request.From, request.To, err = period(); err != nil {
+		if request.From, request.To, err = period(ctx, s); err != nil {
 			return err
 		}
 		response, err := s.GetGridReport(ctx, request)

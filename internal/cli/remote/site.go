@@ -72,6 +72,7 @@ func status(out io.Writer, site *pb.GetSiteResponse) {
 	}
 	t.field("Jobs", fmt.Sprintf("%d running, %d queued%s", site.GetRunningJobs(), site.GetQueuedJobs(),
 		when(site.GetStoppingJobs() > 0, ", %d stopping", site.GetStoppingJobs())))
+	t.field("Clocks", site.GetClockWarning())
 	t.field("Leader", when(site.GetLeader() != 0, "controller %d", site.GetLeader())+when(site.GetLeader() == 0, "none; `splay controllers` says why, and whether `splay controllers trust-disk` is needed"))
 	t.Flush()
 

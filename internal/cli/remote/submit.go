@@ -12,7 +12,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	pb "splay/api/splayv1"
 	"splay/client"
 )
 
@@ -82,9 +81,16 @@ The command runs once on each of the job's nodes, in this directory unless --dir
 }
 
 func (o *submitFlags) submit(ctx context.Context, s *session) error {
-	request, err := o.request(s.cmd, s.args)
+	job, err := o.read(s.cmd, s.args)
 	if err != nil {
 		return InputError{err}
+	}
+	request, err := job.request()
+	if err != nil {
+		return InputError{err}
+	}
+	if err := s.setBegin(ctx, request.GetSpec(), job.Begin); err != nil {
+		return err
 	}
 	key := cmp.Or(o.key, strings.ToLower(rand.Text()))
 	request.IdempotencyKey, request.User = key, o.user
@@ -114,8 +120,8 @@ func (o *submitFlags) submit(ctx context.Context, s *session) error {
 	return fmt.Errorf("%w; submitted %s all the same, which the same command with --key %s would not submit again", err, what, key)
 }
 
-// request lays the flags over the file.
-func (o *submitFlags) request(cmd *cobra.Command, args []string) (*pb.SubmitRequest, error) {
+// read lays the flags over the file.
+func (o *submitFlags) read(cmd *cobra.Command, args []string) (*jobFile, error) {
 	var job jobFile
 	files, words := splitAtDash(cmd, args)
 	if len(files) == 1 {
@@ -170,7 +176,7 @@ func (o *submitFlags) request(cmd *cobra.Command, args []string) (*pb.SubmitRequ
 	if job.Name == "" && len(files) == 1 && files[0] != "-" {
 		job.Name = strings.TrimSuffix(filepath.Base(files[0]), filepath.Ext(files[0]))
 	}
-	return job.request()
+	return &job, nil
 }
 
 func splitAtDash(cmd *cobra.Command, args []string) (before, after []string) {

@@ -3,7 +3,6 @@ package remote
 import (
 	"context"
 	"io"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -28,7 +27,7 @@ func tokens(out io.Writer, list ...*pb.Token) {
 		switch {
 		case token.GetRevoked():
 			state = "revoked"
-		case token.GetExpires() != nil && token.GetExpires().AsTime().Before(time.Now()):
+		case token.GetExpired():
 			state = "expired"
 		case token.GetKeyDropped():
 			state = "key dropped"

@@ -82,8 +82,13 @@ func (s *session) withKey(ctx context.Context) (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	now, err := s.now(ctx)
+	if err != nil {
+		return nil, err
+	}
 	claims := auth.NewClaims(auth.Operator, caller.GetToken().GetName())
-	claims.Expires = time.Now().Add(time.Hour).Unix()
+	// The token never leaves this process. It must outlast any difference between the site's clock and the controllers' own.
+	claims.Expires = now.Add(24 * time.Hour).Unix()
 	signed := *s.options
 	signed.flags.Token, signed.flags.TokenFile = cluster.Sign(claims), ""
 	return signed.connect()

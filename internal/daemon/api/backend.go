@@ -177,7 +177,7 @@ func (s *service) readAnyAge(ctx context.Context, consistency pb.Consistency) (v
 		c.Read(now, done)
 	})
 	if err == nil {
-		return view{View: fresh, freshness: &pb.Freshness{Controller: uint32(s.ID)}}, standing(callerOf(ctx).Claims, fresh.State)
+		return view{View: fresh, freshness: &pb.Freshness{Controller: uint32(s.ID), SiteTime: date(fresh.At)}}, standing(callerOf(ctx).Claims, fresh.State)
 	}
 	if errors.Is(err, controller.ErrUnknown) {
 		err = controller.ErrUnavailable
@@ -195,7 +195,7 @@ func (s *service) readAnyAge(ctx context.Context, consistency pb.Consistency) (v
 
 func (s *service) stale(ctx context.Context, reason string) (view, error) {
 	v, err := look(ctx, s, func(now mono.Time, c *controller.Controller) controller.View { return c.Stale(now) })
-	freshness := &pb.Freshness{Stale: true, Reason: reason, Controller: uint32(s.ID)}
+	freshness := &pb.Freshness{Stale: true, Reason: reason, Controller: uint32(s.ID), SiteTime: date(v.At)}
 	if v.Ready {
 		freshness.AgeS = new(v.Age.Seconds())
 	}

@@ -39,12 +39,13 @@ type news struct {
 	hosts   allocator.Counters
 	world   shed.World
 	wiring  controller.WiringNews
+	clocks  string // a warning
 }
 
 func (s *service) news(ctx context.Context) (news, error) {
 	return lookAfterRollCall(ctx, s, func(now mono.Time, c *controller.Controller) news {
 		known, leading := c.SiteNews()
-		return news{known, leading, c.Leader(), c.Time(now), c.State().Count(state.Running), c.Down(), c.Status(now).Counters, c.ShedWorld(), c.WiringNews()}
+		return news{known, leading, c.Leader(), c.Time(now), c.State().Count(state.Running), c.Down(), c.Status(now).Counters, c.ShedWorld(), c.WiringNews(), c.ClockWarning(now)}
 	})
 }
 
@@ -83,6 +84,7 @@ func (s *service) GetSite(ctx context.Context, q *pb.GetSiteRequest) (*pb.GetSit
 	response := siteOf(v.State, n, q.GetHistoryS())
 	response.Freshness, response.Demo = v.freshness, s.Config.Lock != nil
 	response.Standing = response.Judge()
+	response.ClockWarning = n.clocks
 	return response, nil
 }
 

@@ -103,6 +103,7 @@ func (s *service) ListTokens(ctx context.Context, q *pb.ListTokensRequest) (*pb.
 	}
 	rows := each(tokens, func(t state.Token) *pb.Token {
 		row := tokenOf(t)
+		row.Expired = t.Expires != 0 && t.Expires <= v.At
 		row.KeyDropped = keys.dropped(t)
 		return row
 	})

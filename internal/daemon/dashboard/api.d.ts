@@ -138,7 +138,7 @@ declare namespace pb {
   interface DeclareStoppedRequest { boot: string; }
   interface DeclareStoppedResponse { }
   interface GetSiteRequest { consistency: string; history_s: number; }
-  interface GetSiteResponse { freshness?: Freshness; cap_w: number; cap_in_force_w: number; floors_w: number; stopping_jobs: number; nodes: number; gpus: number; free_gpus: number; queued_jobs: number; running_jobs: number; leader: number; telemetry?: Telemetry; feeders: Array<Feeder>; demo: boolean; power_held: boolean; queue_held: boolean; surge?: Surge; surge_in_force?: Surge; swing_budget_w: number; ballast: boolean; ready: boolean; gpus_without_ballast: number; gpus_out_of_service: number; foreign_gpus: number; outage?: Outage; least_level?: LeastLevel; second_limit_w: number; band?: Band; contract?: Contract; curtailments: Array<Curtailment>; wiring?: WiringSummary; imposed_limits?: ImposedLimits; standing?: Standing; }
+  interface GetSiteResponse { freshness?: Freshness; cap_w: number; cap_in_force_w: number; floors_w: number; stopping_jobs: number; nodes: number; gpus: number; free_gpus: number; queued_jobs: number; running_jobs: number; leader: number; telemetry?: Telemetry; feeders: Array<Feeder>; demo: boolean; power_held: boolean; queue_held: boolean; surge?: Surge; surge_in_force?: Surge; swing_budget_w: number; ballast: boolean; ready: boolean; gpus_without_ballast: number; gpus_out_of_service: number; foreign_gpus: number; outage?: Outage; least_level?: LeastLevel; second_limit_w: number; band?: Band; contract?: Contract; curtailments: Array<Curtailment>; wiring?: WiringSummary; imposed_limits?: ImposedLimits; standing?: Standing; clock_warning: string; }
   interface GetHistoryRequest { consistency: string; from?: string; to?: string; series: string; points: number; step_s: number; samples: boolean; }
   interface GetHistoryResponse { freshness?: Freshness; from?: string; to?: string; step_s: number; points: Array<HistoryPoint>; gaps: Array<Stretch>; next?: string; oldest?: string; now?: string; }
   interface ListHistorySeriesRequest { consistency: string; from?: string; to?: string; }
@@ -215,7 +215,7 @@ declare namespace pb {
   interface WhoAmIResponse { token?: Token; version: string; }
   interface JobSpec { name: string; gpus: number; priority: number; command: Array<string>; env: Record<string, string>; dir: string; log: string; after: Array<Dependency>; begin?: string; delay_s: number; array_limit: number; hold: boolean; time_limit_s: number; retries: number; simulated?: Simulated; labels: Record<string, string>; nodes: number; split: boolean; model: string; cpus: number; memory_bytes: string; power_priority: number; preemptible: boolean; grace_s: number; requeue_after_s: number; protected: boolean; project: string; nodelist: string; exclude: string; within: string; segment: number; }
   interface JobFilter { labels: Record<string, string>; array: string; from_id: string; to_id: string; }
-  interface Freshness { stale: boolean; age_s?: number; reason: string; controller: number; cut_off: boolean; }
+  interface Freshness { stale: boolean; age_s?: number; reason: string; controller: number; cut_off: boolean; site_time?: string; }
   interface Job { id: string; user: string; spec?: JobSpec; state: string; reason: string; submitted?: string; started?: string; ended?: string; attempt: number; exit_code: number; nodes: number; energy_j: number; unmeasured_gpu_s: number; slowdown?: Slowdown; end_unseen: boolean; array: string; array_index: number; preemptions: number; gang: string; requeued?: string; failed_rank: number; }
   interface Placement { rank: number; node: number; node_name: string; gpus: Array<number>; ended: boolean; }
   interface Event { at?: string; text: string; }
@@ -275,7 +275,7 @@ declare namespace pb {
   interface Controller { id: number; address: string; leader: boolean; voter: boolean; reachable: boolean; applied: string; problem: string; version: string; needs_trust: boolean; waits_for: Array<number>; }
   interface ForgottenNode { node: number; era: string; enrolment?: EnrolRequest; }
   interface Allocator { id: number; address: string; feeders: Array<number>; up: boolean; nodes: number; overloaded: boolean; version: string; }
-  interface Token { id: string; role: string; name: string; expires?: string; issued_by: string; revoked: boolean; key_dropped: boolean; }
+  interface Token { id: string; role: string; name: string; expires?: string; issued_by: string; revoked: boolean; key_dropped: boolean; expired: boolean; }
   interface KeyHolder { id: number; allocator: boolean; address: string; heard: boolean; signs_with: string; also_accepts: string; }
   interface Dependency { id: string; to_id: string; on: string; }
   interface Simulated { period_s: number; duty: number; work_s: number; }
