@@ -8,11 +8,9 @@ import (
 	"strings"
 	"sync"
 
-	"connectrpc.com/connect/v2"
 	"github.com/spf13/cobra"
 
 	pb "splay/api/splayv1"
-	"splay/client"
 )
 
 var jobStates = []string{"queued", "running", "stopping", "done", "failed", "cancelled"}
@@ -159,14 +157,10 @@ func (s *session) cancelQueued(ctx context.Context, picked *selector, ids []idRa
 	if filter.GetToId() == 0 || len(states) > 0 && !slices.Contains(states, pb.JobState_JOB_STATE_QUEUED) {
 		return nil, err
 	}
-	cancelled, err := s.cancelPages(ctx, &pb.CancelJobsRequest{
+	return s.cancelPages(ctx, &pb.CancelJobsRequest{
 		States: []pb.JobState{pb.JobState_JOB_STATE_QUEUED},
 		Among:  &pb.JobRanges{User: picked.user, Filter: filter, Ranges: mergeRanges(ids)},
 	})
-	if client.Code(err) == connect.CodeInvalidArgument { // an earlier release takes only one range at a time
-		return cancelled, nil
-	}
-	return cancelled, err
 }
 
 // mergeRanges returns the same jobs as the fewest ranges, in rising order.

@@ -86,9 +86,10 @@ func TestAJobThatRunsDuringAnUpgradeKeepsItsLimit(t *testing.T) {
 	c.do(claimOf(id, 1))
 	began := c.now
 	for _, m := range c.members {
-		m.install(state.Newest)
+		m.behind = 0 // all at once, since only the last release can run beside this one
+		m.start()
 	}
-	c.run(5 * time.Second)
+	c.run(11 * time.Second)
 	c.requireVersion("with all upgraded", state.Newest)
 	c.do(claimOf(id, 2))
 	c.await(id, state.Stopping)

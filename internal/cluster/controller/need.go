@@ -37,7 +37,7 @@ type measurer struct {
 func (l *leader) measure(now site.Time) {
 	reported := l.measurer.reported
 	l.measurer.reported = reported[:0]
-	if l.state.Version() < state.V3 || l.state.Total().Saved == 0 && !l.state.CapsBind() {
+	if l.state.Total().Saved == 0 && !l.state.CapsBind() {
 		return
 	}
 	maps.DeleteFunc(l.measurer.unshown, func(id site.JobID, _ site.Time) bool { return !placed(l.state.Job(id)) })
@@ -146,7 +146,7 @@ func (l *leader) drawShown(job *state.Job, report *wire.Report) state.Draw {
 
 // keptFromBorrowers returns [state.Command.Silent], which matters only while some job counts at less than the stated level.
 func (l *leader) keptFromBorrowers() state.Load {
-	if l.state.Version() < state.V4 || l.state.Total().Saved == 0 {
+	if l.state.Total().Saved == 0 {
 		return nil
 	}
 	return l.admitter.KeptFromStarts()

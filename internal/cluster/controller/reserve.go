@@ -49,8 +49,6 @@ func (c *Controller) Reserve(now mono.Time, request reserve.Request) (Reserved, 
 	switch {
 	case l == nil:
 		return Reserved{}, ErrUnavailable
-	case c.state.Version() < state.V3:
-		return Reserved{}, fmt.Errorf("%w: see `splay controllers`", ErrOutdated)
 	case l.reserver.Full(request.Scheduler):
 		return Reserved{}, &state.Refusal{Code: state.Full, Reason: fmt.Sprintf("%d other schedulers have asked in the last minute", reserve.MaxSchedulers)}
 	}
@@ -78,7 +76,7 @@ func (c *Controller) Reserve(now mono.Time, request reserve.Request) (Reserved, 
 // reserve proposes the next decisions on other schedulers' work, and reports whether there were any.
 // It takes turns with the starts of splay's own jobs, since both spend the same watts.
 func (l *leader) reserve() bool {
-	if !l.reserveDue || l.state.Version() < state.V3 {
+	if !l.reserveDue {
 		return false
 	}
 	l.reserveDue = false

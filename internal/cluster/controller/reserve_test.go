@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -66,15 +65,6 @@ func TestAnotherSchedulersStartsArePacedAsTheQueuesAre(t *testing.T) {
 	started := own.leader().State().Count(state.Running)
 	if held := newCluster(t, 1, g).claim(3*time.Second, claims...); held != started || held == 0 || held == nodes {
 		t.Errorf("%d of %d are held, where the queue has started %d", held, nodes, started)
-	}
-}
-
-func TestNothingIsReservedUntilAnUpgradeEnds(t *testing.T) {
-	g := testSite(1)
-	g.Behind = state.Newest - state.V2
-	c := newCluster(t, 1, g)
-	if _, err := c.leader().Reserve(c.now, reserve.Request{Scheduler: "s/"}); !errors.Is(err, ErrOutdated) {
-		t.Error(err)
 	}
 }
 

@@ -73,8 +73,6 @@ func (l *leader) obstacle() corridor.Keeping {
 	switch {
 	case len(l.state.Limits()) == 0:
 		return corridor.NoLimit
-	case l.state.Version() < state.V3:
-		return corridor.Upgrading
 	case l.state.Contract().Sealing == state.SealNever:
 		return corridor.TurnedOff
 	case l.state.Swing().NoBallast || total.WithoutBallast > 0 && !l.unballastedAreDrained():
@@ -194,9 +192,6 @@ func (l *leader) tendSeal() *corridor.Contract {
 		s.sealed = 0
 	}
 	s.watch.Keeping, s.harmless = keeping, 0
-	if l.state.Version() < state.V3 {
-		return nil
-	}
 	bounds, lendable := l.bounds(), site.Watts(0)
 	if contract.Sealed && len(bounds) > 0 {
 		lendable = corridor.Lendable(bounds, l.state.NarrowestCorridor()/2)

@@ -23,7 +23,7 @@ type Stamp struct {
 	At   mono.Time
 	// Changed is the [lease.Wiring.Changed] of that instant.
 	Changed uint64
-	// Tickets is how many had been drawn, or 0 before format 4.
+	// Tickets is how many had been drawn.
 	Tickets uint64
 }
 
@@ -32,11 +32,7 @@ const promptReport = time.Second
 
 // Stamp returns one for the present.
 func (c *Controller) Stamp(now mono.Time) Stamp {
-	stamp := Stamp{Boot: c.config.Consensus.Boot, At: now, Changed: c.state.Book().Wiring.Changed}
-	if c.state.Version() >= state.V4 {
-		stamp.Tickets = c.state.Tickets()
-	}
-	return stamp
+	return Stamp{Boot: c.config.Consensus.Boot, At: now, Changed: c.state.Book().Wiring.Changed, Tickets: c.state.Tickets()}
 }
 
 // Gave reports whether a stamp is from this run of this controller.

@@ -13,18 +13,19 @@ import (
 // Every command passes here on its way to the log.
 func (c *Controller) readable(command *state.Command) (*state.Command, error) {
 	version := c.state.Version()
+	oldest := c.config.oldest()
 	switch {
 	case c.applied == 0: // its disk was empty, so it has yet to learn the version
 		return nil, ErrUnavailable
 	case !c.time.set && command.ClockStep == nil: // it could not date the command
 		return nil, ErrUnavailable
-	case version < state.Oldest && c.lead == nil: // the leader is about to raise it
+	case version < oldest && c.lead == nil: // the leader is about to raise it
 		return nil, ErrUnavailable
-	case version < state.Oldest:
+	case version < oldest:
 		// A new leader has duties before its first entry is applied. Each raises the version itself, in case that entry is lost.
-		raising := *command.For(state.Oldest)
-		raising.Upgrade = max(raising.Upgrade, state.Oldest)
-		command, version = &raising, state.Oldest
+		raising := *command.For(oldest)
+		raising.Upgrade = max(raising.Upgrade, oldest)
+		command, version = &raising, oldest
 	case version == state.Newest:
 		return command, nil
 	}
@@ -44,8 +45,8 @@ const agreedFor = time.Second
 // A version under [state.Oldest] waits for nobody. Otherwise one dead member would keep the cluster under
 // rules that this release has only for replay.
 func (l *leader) upgrade() {
-	if l.state.Version() < state.Oldest {
-		l.raise(state.Oldest)
+	if l.state.Version() < l.config.oldest() {
+		l.raise(l.config.oldest())
 		return
 	}
 	common := state.Version(fromRaft(l.Controller, (*consensus.Node).CommonVersion))
@@ -73,3 +74,6 @@ func (c *Controller) knows(v state.Version) bool {
 }
 
 func (c *Config) version() state.Version { return state.Newest - c.Behind }
+
+// oldest is [state.Oldest], unless a simulated controller stands for a release that did not know that version.
+func (c *Config) oldest() state.Version { return min(state.Oldest, c.version()) }

@@ -15,7 +15,7 @@ import (
 // oldCluster runs three controllers of an earlier release.
 func oldCluster(t *testing.T) *cluster {
 	g := testSite(2)
-	g.Behind = state.Newest - state.V2
+	g.Behind = state.Newest - state.Oldest
 	return newCluster(t, 1, g)
 }
 
@@ -104,12 +104,12 @@ func TestAControllerThatIsNotHeardIsNotTakenForUpgraded(t *testing.T) {
 	}
 	two.severed = nil
 	c.run(2 * time.Second)
-	c.requireVersion("with one old", state.V2)
+	c.requireVersion("with one old", state.Oldest)
 
 	three.install(state.Newest)
 	c.requireVersion("with all upgraded", state.Newest)
 	c.do(later)
-	three.install(state.V2)
+	three.install(state.Oldest)
 	if _, named := errors.AsType[*state.TooNewError](three.halted); !named {
 		t.Errorf("an earlier release met the upgraded disk with %v", three.halted)
 	}
@@ -121,7 +121,7 @@ func TestAControllerMayGoBackUntilAllRunTheNewReleaseAtOnce(t *testing.T) {
 	lead := c.leader()
 	first := c.follower()
 	first.install(state.Newest)
-	first.install(state.V2)
+	first.install(state.Oldest)
 	for _, m := range c.members {
 		if m != first {
 			m.install(state.Newest)
@@ -134,7 +134,7 @@ func TestAControllerMayGoBackUntilAllRunTheNewReleaseAtOnce(t *testing.T) {
 	}
 	first.cut = false
 	c.run(2 * time.Second)
-	c.requireVersion("after one went back", state.V2)
+	c.requireVersion("after one went back", state.Oldest)
 }
 
 func TestANewClusterIsAtTheNewestVersion(t *testing.T) {
@@ -148,14 +148,14 @@ func TestAControllerThatHasJustStoppedToGoBackIsNotTakenForUpgraded(t *testing.T
 	}
 	followers := slices.DeleteFunc(slices.Clone(c.members), func(m *member) bool { return m == c.leader() })
 	back, last := followers[0], followers[1]
-	last.install(state.V2)
+	last.install(state.Oldest)
 	back.install(state.Newest)
 	last.behind = 0
 	last.start()
 	c.run(500 * time.Millisecond)
 	back.cut = true
 	c.run(2 * time.Second)
-	c.requireVersion("while one was stopped", state.V2)
+	c.requireVersion("while one was stopped", state.Oldest)
 }
 
 func TestAControllerWithAnEmptyDiskPassesOnNoCommand(t *testing.T) {

@@ -48,7 +48,7 @@ func (s *survey) shares(parts ...division) (shares []state.Share) {
 
 // divided returns the choice that divides a gang which has yet to start. It reports false if the cells cannot take it all.
 func (o outlook) divided() (choice, bool) {
-	if !o.claim.Divisible || o.state.Version() < state.V4 {
+	if !o.claim.Divisible {
 		return choice{}, false
 	}
 	has := o.survey.divisionOf(o.admitted(o.claim.Gang))

@@ -15,10 +15,8 @@ import (
 func (s *service) Adopt(ctx context.Context, q *pb.AdoptRequest) (*pb.AdoptResponse, error) {
 	command := &state.Adopt{Node: callerOf(ctx).Node, Overdue: q.GetOverdue(), Checked: true, Work: each(q.GetWork(), storedWork)}
 	command.Ages = each(q.GetWork(), func(w *pb.Work) time.Duration { return time.Duration(w.GetAgeS() * float64(time.Second)) })
+	command.Missed = each(q.GetMissed(), storedMissed)
 	v, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT)
-	if err == nil && v.State.Version() >= state.V4 {
-		command.Missed = each(q.GetMissed(), storedMissed)
-	}
 	// A node also calls only to learn what its tasks are, which needs no entry in the log.
 	if err == nil && !v.State.Settled(command) {
 		command.Deferred = v.State.CapsBind() // or else every node's own part is enough for its jobs, whoever is silent

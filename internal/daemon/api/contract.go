@@ -20,7 +20,6 @@ var whyFeedback = map[corridor.Keeping]string{
 	corridor.TurnedOff: "`splay swing seal` is off",
 	corridor.NoBallast: "sealing needs ballast on every accelerator, and ballast is turned off or some have none",
 	corridor.TooNarrow: "a limit is too narrow for the accelerators' overshoot",
-	corridor.Upgrading: "sealing must wait until every controller has been upgraded",
 }
 
 // whyDoubted says why a sealed site's limits are not guaranteed.

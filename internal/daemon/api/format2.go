@@ -8,7 +8,7 @@ import (
 	"splay/internal/cluster/state"
 )
 
-// This file serves the attempts that were placed before format 3, and goes when no upgrade starts from format 2.
+// This file serves the attempts that were placed before format 3. A disk or a backup of such a format may hold some that still run.
 
 // limitSlack lets the leader act on a time limit before the nodes do, so that a whole gang stops for one reason.
 const limitSlack = time.Second

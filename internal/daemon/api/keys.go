@@ -53,9 +53,6 @@ func (s *service) GetKeys(ctx context.Context, q *pb.GetKeysRequest) (*pb.GetKey
 	if status, err := s.status(ctx); err != nil || status.Leader != s.ID {
 		return nil, connect.NewError(connect.CodeUnavailable, "only the leader hears which keys the others hold, and it did not answer")
 	}
-	if v.State.Version() < state.V3 {
-		return nil, connect.NewError(connect.CodeFailedPrecondition, "the key can be rotated only once every controller has been upgraded: see `splay controllers`")
-	}
 	own, held := s.keys.Load(), map[site.ControllerID]auth.Held{}
 	if s.HeldKeys != nil {
 		held = s.HeldKeys()

@@ -31,8 +31,7 @@ func (s *service) ListNodes(ctx context.Context, q *pb.ListNodesRequest) (*pb.Li
 	states := q.GetStates()
 	needsLeader := slices.Contains(states, pb.NodeState_NODE_STATE_READY) || slices.Contains(states, pb.NodeState_NODE_STATE_DOWN)
 	response, answered := askLeader(ctx, s, pb.SplayClient.ListNodes, q, needsLeader)
-	// A leader of the last release ignores the filters, which shows in its lack of counts.
-	if answered && isCounted(q) == (response.GetCounts() != nil) {
+	if answered {
 		return response, nil
 	}
 	after, err := pageAfter[site.NodeID](q)

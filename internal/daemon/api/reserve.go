@@ -47,23 +47,19 @@ func (s *service) Reserve(ctx context.Context, q *pb.ReserveRequest) (*pb.Reserv
 		return response, nil
 	}
 	// A leader that has been replaced would not know of a cut.
-	v, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT)
-	if err != nil {
+	if _, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT); err != nil {
 		return nil, err
 	}
-	var stamp controller.Stamp
-	ordered := v.State.Version() >= state.V4 // an earlier controller does not pass the header on
-	if ordered {
-		if stamp, err = s.stamp(ctx); err != nil {
-			return nil, err
-		}
+	stamp, err := s.stamp(ctx)
+	if err != nil {
+		return nil, err
 	}
 	type outcome struct {
 		controller.Reserved
 		err error
 	}
 	got, err := lookAfterRollCall(ctx, s, func(now mono.Time, c *controller.Controller) outcome {
-		if ordered && !c.TakeTurn(now, request.Scheduler, stamp) {
+		if !c.TakeTurn(now, request.Scheduler, stamp) {
 			return outcome{err: errStampOutdated}
 		}
 		reserved, err := c.Reserve(now, request)

@@ -11,8 +11,8 @@ import (
 	"splay/internal/daemon/clock"
 )
 
-// This file keeps the time limit of an attempt that was placed before format 3, as all are until an upgrade has ended.
-// Such an attempt has no barrier. The file goes when no upgrade starts from format 2.
+// This file keeps the time limit of an attempt that was placed before format 3. Such an attempt has no barrier.
+// A disk or a backup of such a format may hold some that still run.
 
 // The leader counts a time limit from the task's claim, and a slow disk, link or agent may begin the
 // command much later. So a claim that has grown old is repeated, which the leader counts from anew.

@@ -23,7 +23,6 @@ const (
 	TurnedOff                // by the operator
 	NoBallast                // it is forbidden, or some accelerators have none
 	TooNarrow                // a limit is narrower than the accelerators' overshoot
-	Upgrading                // the cluster's format has yet to rise
 )
 
 const (
