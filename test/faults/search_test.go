@@ -70,6 +70,7 @@ func searchSome(t *testing.T, count int64, mustHappen []string, prepare func(*tr
 			failures.Add(1)
 			t.Errorf("seed %d: %v", seed, err)
 		}
+		trial.noteDigest()
 		adding.Lock()
 		defer adding.Unlock()
 		for name, count := range trial.tally {

@@ -11,6 +11,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 	"splay/internal/power/wire"
+	"splay/test/digests"
 )
 
 const step = 100 * time.Millisecond
@@ -40,6 +41,7 @@ func newRig(t testing.TB, nodes, width, feeders int) *rig {
 		lengths: map[site.JobID]time.Duration{}, endings: map[site.Time][]state.Start{},
 		shape: state.Split, fails: func(*state.Job, site.NodeID) bool { return false }, planned: func(Plan) {},
 	}
+	digests.NoteAtEnd(t, "state", func() any { return r.state })
 	r.setCap(site.Watts(nodes*width) * 1500)
 	for i := range nodes {
 		r.enrol("", width, site.FeederID(i*feeders/nodes))
@@ -58,6 +60,7 @@ func (r *rig) enrol(model string, width int, feeder site.FeederID) site.NodeID {
 
 func (r *rig) apply(c state.Command) state.Result {
 	c.At = r.now
+	digests.Note("commands", &c)
 	result, changes := r.state.Apply(&c)
 	if result.Refusal != nil {
 		r.Fatal(result.Refusal)
@@ -189,4 +192,8 @@ func (r *rig) await(id site.JobID, limit time.Duration, each func()) time.Durati
 	return r.now.Sub(began)
 }
 
-func (r *rig) why(id site.JobID) string { return r.Why(r.now, r.state.Job(id)) }
+func (r *rig) why(id site.JobID) string {
+	reason := r.Why(r.now, r.state.Job(id))
+	digests.Note("reasons", r.now, id, reason)
+	return reason
+}

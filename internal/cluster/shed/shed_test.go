@@ -9,6 +9,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 	"splay/internal/power/curtail"
+	"splay/test/digests"
 )
 
 // rig has six nodes of 8 accelerators. Their floors are 28.8 kW, and an idle accelerator leaves 300 W of its floor undrawn.
@@ -20,6 +21,7 @@ type rig struct {
 
 func newRig(t *testing.T) *rig {
 	r := &rig{state.New(state.DefaultLeast), t, 1e18}
+	digests.NoteAtEnd(t, "state", func() any { return r.State })
 	for i := range 6 {
 		r.apply(state.Command{Enrol: &state.NodeSpec{Name: fmt.Sprint("n", i), Hardware: site.Hardware{Accelerators: 8, Peak: 2000, Floor: 600, Idle: 300}}})
 	}
@@ -30,6 +32,7 @@ func (r *rig) apply(c state.Command) state.Result {
 	r.t.Helper()
 	r.now = r.now.Add(time.Millisecond)
 	c.At = r.now
+	digests.Note("commands", &c)
 	result, _ := r.Apply(&c)
 	if result.Refusal != nil {
 		r.t.Fatal(result.Refusal)

@@ -10,6 +10,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/power/lease"
 	"splay/internal/power/wire"
+	"splay/test/digests"
 )
 
 var hardware = site.Hardware{Accelerators: 8, Peak: 2000, Floor: 600, Idle: 300}
@@ -24,6 +25,7 @@ type rig struct {
 
 func newRig(t testing.TB, nodes int) *rig {
 	r := &rig{TB: t, State: New(DefaultLeast), now: 1e18}
+	digests.NoteAtEnd(t, "state", func() any { return r.State })
 	r.ok(Command{SetCap: &SetCap{Watts: site.Watts(nodes) * 12_000}})
 	for i := range nodes {
 		r.ok(Command{Enrol: &NodeSpec{Name: fmt.Sprint("n", i+1), Feeder: site.FeederID(i % 2), Hardware: hardware}})
@@ -44,6 +46,7 @@ func (r *rig) try(c Command) Result {
 	c.At = r.now
 	r.log = append(r.log, c.Encode())
 	result, _ := r.Apply(must(DecodeCommand(c.Encode())))
+	digests.Note("results", &c, result.Refusal, result.Job, result.Node, result.Duplicate)
 	return result
 }
 
