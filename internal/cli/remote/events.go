@@ -49,7 +49,8 @@ func eventsCommand() *cobra.Command {
 		if request.Consistency, err = consistency(); err != nil {
 			return err
 		}
-		if request.From, request.To, err = s.period(ctx, *since, *until); err != nil {
+		request.From, request.To, err = s.period(ctx, *since, *until)
+		if err != nil {
 			return err
 		}
 		if f.Changed("job") {

@@ -48,7 +48,8 @@ func historyCommand() *cobra.Command {
 		if request.Consistency, err = consistency(); err != nil {
 			return err
 		}
-		if request.From, request.To, err = period(ctx, s); err != nil {
+		request.From, request.To, err = period(ctx, s)
+		if err != nil {
 			return err
 		}
 		switch {

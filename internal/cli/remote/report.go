@@ -31,7 +31,8 @@ func reportCommand() *cobra.Command {
 		if request.Consistency, err = consistency(); err != nil {
 			return err
 		}
-		if request.From, request.To, err = period(ctx, s); err != nil {
+		request.From, request.To, err = period(ctx, s)
+		if err != nil {
 			return err
 		}
 		response, err := s.GetGridReport(ctx, request)
