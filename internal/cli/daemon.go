@@ -45,7 +45,7 @@ func (f *configFile) load(config interface{ Complete() error }, override func(),
 	case err != nil:
 		return badInput(fmt.Errorf("--config: %w", err))
 	default:
-		if err := yamlfile.Decode(data, config); err != nil {
+		if err := (yamlfile.Options{RefuseBlank: true}).Decode(data, config); err != nil {
 			return badInput(fmt.Errorf("%s: %w", f.path, err))
 		}
 	}

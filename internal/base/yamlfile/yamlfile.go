@@ -18,8 +18,11 @@ import (
 )
 
 // Decode fills into from one document. Its errors give the line and the field,
-// and an unknown field is one.
-func Decode(data []byte, into any) error {
+// and an unknown or empty field is one.
+func Decode(data []byte, into any) error { return Options{}.Decode(data, into) }
+
+// Decode is [Decode] with options.
+func (o Options) Decode(data []byte, into any) error {
 	// Text that is not valid is left as it is, for the library to refuse.
 	if text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data); err == nil && !bytes.ContainsRune(text, utf8.RuneError) {
 		data = text
@@ -47,6 +50,9 @@ func Decode(data []byte, into any) error {
 		keepNullKeys(&document)
 		readAsDecimal(&document, into)
 		err = document.Load(into, yaml.WithKnownFields())
+		if err == nil {
+			return o.checkEmpty(&document)
+		}
 	}
 	if many, ok := errors.AsType[*yaml.LoadErrors](err); ok && parsed {
 		first := many.Errors[0]

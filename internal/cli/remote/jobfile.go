@@ -146,31 +146,16 @@ func readJobFile(path string, stdin io.Reader) (job jobFile, err error) {
 	case bytes.HasPrefix(data, []byte("#!")):
 		return job, fmt.Errorf("%s: is a script, not a job file; to run it, put it after --gpus N --", name)
 	}
-	if err := yamlfile.Decode(data, &job); err != nil {
+	// An empty set of variables or labels loses nothing.
+	format := yamlfile.Options{MayBeEmpty: []string{"env", "labels"}, Verbatim: []string{"command"}}
+	if err := format.Decode(data, &job); err != nil {
 		return job, fmt.Errorf("%s: %w", name, err)
-	}
-	if field := emptyField(data); field != "" {
-		return job, fmt.Errorf("%s: %s: has no value; give one, or leave the field out", name, field)
 	}
 	if job.Dir != "" && !filepath.IsAbs(job.Dir) && !inHome(job.Dir) {
 		beside, _ := filepath.Split(path)
 		job.Dir = beside + job.Dir // Join would take ".." out as text
 	}
 	return job, nil
-}
-
-// emptyField names a field of a sound job file that has no value, as a script leaves `after: $first` if that submission
-// failed. The library takes it for one that is left out. An empty set of variables or labels loses nothing.
-func emptyField(data []byte) string {
-	var fields map[string]yaml.Node
-	_ = yamlfile.Decode(data, &fields) // it has been decoded once
-	for _, name := range slices.Sorted(maps.Keys(fields)) {
-		value := fields[name]
-		if value.ShortTag() == "!!null" && name != "env" && name != "labels" {
-			return name
-		}
-	}
-	return ""
 }
 
 // inHome reports whether a directory begins with a ~ that no shell has replaced.

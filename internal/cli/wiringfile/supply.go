@@ -128,20 +128,3 @@ func (n *names) UnmarshalYAML(node *yaml.Node) error {
 	n.line = node.Line
 	return nil
 }
-
-// empty returns the first field or item that has no value. The library would take `hard:` with its figure forgotten for no limit at all.
-func empty(node *yaml.Node) error {
-	for i, child := range node.Content {
-		switch {
-		case child.ShortTag() != "!!null":
-		case node.Kind == yaml.MappingNode:
-			return fmt.Errorf("line %d: %.40s: has no value", node.Content[i&^1].Line, node.Content[i&^1].Value)
-		default:
-			return fmt.Errorf("line %d: an item of this list is empty", child.Line)
-		}
-		if err := empty(child); err != nil {
-			return err
-		}
-	}
-	return nil
-}

@@ -129,17 +129,12 @@ func (f *File) at(index int, err error) error {
 
 func parse(data []byte) (*File, error) {
 	var written document
-	if err := yamlfile.Decode(data, &written); err != nil {
-		return nil, err
-	}
-	if written.Racks == nil {
+	err := yamlfile.Decode(data, &written)
+	if decoded := err == nil || errors.Is(err, yamlfile.ErrNoValue); decoded && written.Racks == nil {
 		return nil, errors.New("it has no list of racks; to let any node enrol, write `racks: []`")
 	}
-	var whole yaml.Node
-	if yaml.Load(data, &whole) == nil { // it fails only on text that Decode has had to mend
-		if err := empty(&whole); err != nil {
-			return nil, err
-		}
+	if err != nil {
+		return nil, err
 	}
 
 	f := &File{Wiring: &state.Wiring{}}
