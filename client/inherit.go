@@ -72,13 +72,13 @@ func programDirs(command string) string {
 	return strings.Join(slices.Compact(dirs), ":")
 }
 
-// passedUmask keeps a job's files as private as those that this process makes. A umask
-// that is laxer than the usual one is not passed on, since groups differ between machines.
+// passedUmask has a job's files shared as those that this process makes are, but never lets everybody write them.
 func passedUmask(mask int) string {
-	if mask&^site.UsualUmask == 0 {
+	mask |= site.LeastUmask
+	if mask == site.UsualUmask {
 		return ""
 	}
-	return fmt.Sprintf("%03o", mask|site.UsualUmask)
+	return fmt.Sprintf("%03o", mask)
 }
 
 // AbsoluteDir is filepath.Abs, except that it expands a leading ~ and names the directory which the kernel

@@ -65,8 +65,8 @@ func TestAJobRunsInTheCallersDirectory(t *testing.T) {
 	}
 }
 
-func TestAStrictUmaskIsPassedToTheJob(t *testing.T) {
-	for mask, want := range map[int]string{0o077: "077", 0o007: "027", 0o022: "", 0: ""} {
+func TestAnUnusualUmaskIsPassedToTheJob(t *testing.T) {
+	for mask, want := range map[int]string{0o077: "077", 0o007: "007", 0o022: "", 0o002: "002", 0: "002"} {
 		if got := passedUmask(mask); got != want {
 			t.Errorf("%03o is passed as %q", mask, got)
 		}

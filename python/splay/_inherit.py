@@ -9,6 +9,7 @@ from typing import Any
 
 _SYSTEM_DIRS = ("/bin", "/usr/bin", "/usr/local/bin")  # these are in every node's PATH
 _USUAL_UMASK = 0o022
+_LEAST_UMASK = 0o002  # nobody is given files that everybody can write, unless they ask
 
 
 def inherit(spec: Any) -> Any:
@@ -47,10 +48,10 @@ def _program_dirs(command: str) -> str:
 
 
 def _passed_umask() -> str:
-    """Return this process's umask if that is stricter than the usual one. Only Linux tells it."""
+    """Return this process's umask unless that is the usual one. Only Linux tells it."""
     unreadable = contextlib.suppress(OSError, IndexError)
     with unreadable, open("/proc/self/status", "rb") as status:  # os.umask would change it
-        mask = int(status.read().split(b"\nUmask:")[1].split()[0], 8) | _USUAL_UMASK
+        mask = int(status.read().split(b"\nUmask:")[1].split()[0], 8) | _LEAST_UMASK
         if mask != _USUAL_UMASK:
             return f"{mask:03o}"
     return ""

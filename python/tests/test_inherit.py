@@ -46,9 +46,11 @@ class Inheriting(unittest.TestCase):
                 self.assertEqual(submitted(command=["true"], dir=directory)["dir"], want)
 
     @unittest.skipUnless(os.path.exists("/proc/self/status"), "only Linux tells the umask")
-    def test_a_strict_umask_is_passed_on(self):
+    def test_an_unusual_umask_is_passed_on(self):
         os.umask(0o077)
         self.assertEqual(submitted(command=["true"])["env"]["SPLAY_UMASK"], "077")
+        os.umask(0o002)
+        self.assertEqual(submitted(command=["true"])["env"]["SPLAY_UMASK"], "002")
 
     def test_a_simulated_or_malformed_job_is_sent_as_it_is(self):
         for spec in ({"gpus": 1}, {"command": "true"}, {"command": [1]}, {"command": ["true"], "env": "A=b"}):

@@ -9,10 +9,12 @@ import (
 // PathVariable is the variable of a job's environment that names directories to put before its node's PATH.
 const PathVariable = "SPLAY_PATH"
 
-// UmaskVariable is the variable of a job's environment that gives its umask, in octal. UsualUmask is the least without it.
+// UmaskVariable is the variable of a job's environment that gives its umask, in octal. UsualUmask is the least without it,
+// and LeastUmask the least that a client passes unasked.
 const (
 	UmaskVariable = "SPLAY_UMASK"
 	UsualUmask    = 0o022
+	LeastUmask    = 0o002
 )
 
 // LogName is what the name of a task's log file can be made of.

@@ -102,7 +102,7 @@ func (s *State) SubmittedButForPath(c *Submit) site.JobID {
 	paths := []map[string]string{known.Env, c.Spec.Env}
 	umasks := paths
 	if len(known.Env) == 0 {
-		umasks = append(strictUmasks(), paths...)
+		umasks = append(passedUmasks(), paths...)
 	}
 	for _, path := range paths {
 		for _, umask := range umasks {
@@ -114,10 +114,10 @@ func (s *State) SubmittedButForPath(c *Submit) site.JobID {
 	return 0
 }
 
-// strictUmasks returns an environment for each umask that clients pass unasked, and that leaves the owner's rights alone.
-func strictUmasks() (envs []map[string]string) {
-	for mask := site.UsualUmask + 1; mask <= 0o077; mask++ {
-		if mask&site.UsualUmask == site.UsualUmask {
+// passedUmasks returns an environment for each umask that clients pass unasked, and that leaves the owner's rights alone.
+func passedUmasks() (envs []map[string]string) {
+	for mask := range 0o100 {
+		if mask&site.LeastUmask != 0 && mask != site.UsualUmask {
 			envs = append(envs, map[string]string{site.UmaskVariable: fmt.Sprintf("%03o", mask)})
 		}
 	}

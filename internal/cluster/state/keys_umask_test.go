@@ -9,6 +9,7 @@ import (
 func TestATrimmedJobsKeyIsRepeatedWithAnotherUmask(t *testing.T) {
 	repeatWithUmask(t, map[string]string{site.PathVariable: "/opt"})
 	repeatWithUmask(t, map[string]string{site.PathVariable: "/opt", site.UmaskVariable: "027"})
+	repeatWithUmask(t, map[string]string{site.PathVariable: "/opt", site.UmaskVariable: "002"})
 }
 
 func repeatWithUmask(t *testing.T, first map[string]string) {
