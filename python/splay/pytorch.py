@@ -53,8 +53,10 @@ def exchange() -> None:
     # A blocking event lets the thread sleep; the default kind would spin on a core.
     reached = torch.cuda.Event(blocking=True)
     reached.record()
+    device = torch.cuda.current_device()
 
     def announce() -> None:
+        torch.cuda.set_device(device)  # a new thread is on device 0, and could open a context there
         reached.synchronize()
         splay.exchange()
 

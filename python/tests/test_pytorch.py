@@ -74,6 +74,15 @@ class PyTorchTest(unittest.TestCase):
         splay.pytorch.compute()
         self.assertEqual(self.steps, ["exchange", "compute"])
 
+    def test_the_waiting_thread_first_chooses_the_callers_device(self):
+        cuda = self.patch(mock.patch.object(torch, "cuda"))
+        cuda.current_device = lambda: 3 if threading.current_thread() is threading.main_thread() else 0
+        splay.pytorch.exchange()
+        splay.pytorch.compute()
+        cuda.Event.return_value.synchronize.assert_called_once()
+        calls = cuda.mock_calls
+        self.assertLess(calls.index(mock.call.set_device(3)), calls.index(mock.call.Event().synchronize()))
+
     def test_the_device_is_left_alone_outside_splay(self):
         del os.environ["SPLAY_HOOK"]
         cuda = self.patch(mock.patch.object(torch, "cuda"))
