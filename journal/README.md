@@ -109,6 +109,7 @@ Each entry records one design decision: the problem, every option that was tried
 | [A gang starts at a barrier, and its supervisors count the limit](gangs-start-at-a-barrier.md) | Yes. |
 | [An attempt's outcome is one function of its dated ends](outcome-from-facts.md) | Yes. |
 | [Tasks are contained by cgroups, and a node says what it lacks](containment-by-cgroups.md) | Yes. |
+| [A task has its own cards, shared memory and variables](a-task-has-its-own-cards-and-memory.md) | Yes. |
 | [The kernel kills a task whose keepers all die](dead-mans-switch.md) | Yes. |
 | [Holding a task's processes, and keeping users apart](task-containment.md) | In part. [A later one](containment-by-cgroups.md) changed it. |
 | [Health checks hold a task's end back, and a job gets a home, its program and its logs](prolog-home-and-logs.md) | Yes. |

@@ -3078,7 +3078,9 @@ type TaskEnding struct {
 	// How long ago that was; 0 if it is not known.
 	AgoS float64 `protobuf:"fixed64,3,opt,name=ago_s,json=agoS,proto3" json:"ago_s,omitempty"`
 	// How long its command had run.
-	RanS          float64 `protobuf:"fixed64,4,opt,name=ran_s,json=ranS,proto3" json:"ran_s,omitempty"`
+	RanS float64 `protobuf:"fixed64,4,opt,name=ran_s,json=ranS,proto3" json:"ran_s,omitempty"`
+	// It failed after some or all of it was killed for want of memory.
+	OutOfMemory   bool `protobuf:"varint,5,opt,name=out_of_memory,json=outOfMemory,proto3" json:"out_of_memory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3139,6 +3141,13 @@ func (x *TaskEnding) GetRanS() float64 {
 		return x.RanS
 	}
 	return 0
+}
+
+func (x *TaskEnding) GetOutOfMemory() bool {
+	if x != nil {
+		return x.OutOfMemory
+	}
+	return false
 }
 
 // GetTaskResponse is what a node needs to run its part of a job.
@@ -3619,13 +3628,14 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\x05unfit\x18\t \x01(\tR\x05unfit\x12\x1b\n" +
 	"\tin_prolog\x18\n" +
 	" \x01(\bR\binProlog\x12,\n" +
-	"\x06ending\x18\v \x01(\v2\x14.splay.v1.TaskEndingR\x06ending\"{\n" +
+	"\x06ending\x18\v \x01(\v2\x14.splay.v1.TaskEndingR\x06ending\"\x9f\x01\n" +
 	"\n" +
 	"TaskEnding\x12&\n" +
 	"\x04fate\x18\x01 \x01(\x0e2\x12.splay.v1.TaskFateR\x04fate\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x13\n" +
 	"\x05ago_s\x18\x03 \x01(\x01R\x04agoS\x12\x13\n" +
-	"\x05ran_s\x18\x04 \x01(\x01R\x04ranS\"\x9c\x03\n" +
+	"\x05ran_s\x18\x04 \x01(\x01R\x04ranS\x12\"\n" +
+	"\rout_of_memory\x18\x05 \x01(\bR\voutOfMemory\"\x9c\x03\n" +
 	"\x0fGetTaskResponse\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.splay.v1.JobSpecR\x04spec\x12\x1f\n" +

@@ -626,7 +626,11 @@ type Containment struct {
 	Pids bool `protobuf:"varint,2,opt,name=pids,proto3" json:"pids,omitempty"`
 	Cpu  bool `protobuf:"varint,3,opt,name=cpu,proto3" json:"cpu,omitempty"`
 	// Each task has a reaper that systemd keeps running.
-	Systemd       bool `protobuf:"varint,4,opt,name=systemd,proto3" json:"systemd,omitempty"`
+	Systemd bool `protobuf:"varint,4,opt,name=systemd,proto3" json:"systemd,omitempty"`
+	// A task can open only its own accelerators.
+	Devices bool `protobuf:"varint,5,opt,name=devices,proto3" json:"devices,omitempty"`
+	// Each task has its own shared memory.
+	Shm           bool `protobuf:"varint,6,opt,name=shm,proto3" json:"shm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -685,6 +689,20 @@ func (x *Containment) GetCpu() bool {
 func (x *Containment) GetSystemd() bool {
 	if x != nil {
 		return x.Systemd
+	}
+	return false
+}
+
+func (x *Containment) GetDevices() bool {
+	if x != nil {
+		return x.Devices
+	}
+	return false
+}
+
+func (x *Containment) GetShm() bool {
+	if x != nil {
+		return x.Shm
 	}
 	return false
 }
@@ -2377,12 +2395,14 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\x05grant\x18\xf8\x02 \x01(\v2\x0f.splay.v1.GrantR\x05grant\"B\n" +
 	"\tResources\x12\x12\n" +
 	"\x04cpus\x18\x01 \x01(\x01R\x04cpus\x12!\n" +
-	"\fmemory_bytes\x18\x02 \x01(\x04R\vmemoryBytes\"e\n" +
+	"\fmemory_bytes\x18\x02 \x01(\x04R\vmemoryBytes\"\x91\x01\n" +
 	"\vContainment\x12\x16\n" +
 	"\x06cgroup\x18\x01 \x01(\bR\x06cgroup\x12\x12\n" +
 	"\x04pids\x18\x02 \x01(\bR\x04pids\x12\x10\n" +
 	"\x03cpu\x18\x03 \x01(\bR\x03cpu\x12\x18\n" +
-	"\asystemd\x18\x04 \x01(\bR\asystemd\"\x80\x03\n" +
+	"\asystemd\x18\x04 \x01(\bR\asystemd\x12\x18\n" +
+	"\adevices\x18\x05 \x01(\bR\adevices\x12\x10\n" +
+	"\x03shm\x18\x06 \x01(\bR\x03shm\"\x80\x03\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1b\n" +
 	"\tnode_name\x18\x02 \x01(\tR\bnodeName\x12\x16\n" +

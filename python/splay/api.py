@@ -936,6 +936,7 @@ TaskEnding = TypedDict("TaskEnding", {
     "exit_code": "int",
     "ago_s": "float",
     "ran_s": "float",
+    "out_of_memory": "bool",
 }, total=False)
 Work = TypedDict("Work", {
     "gang": "str",
@@ -1102,6 +1103,8 @@ Containment = TypedDict("Containment", {
     "pids": "bool",
     "cpu": "bool",
     "systemd": "bool",
+    "devices": "bool",
+    "shm": "bool",
 }, total=False)
 Resources = TypedDict("Resources", {
     "cpus": "float",

@@ -45,9 +45,10 @@ func containment(has *pb.Containment) string {
 	case has == nil:
 		return ""
 	case !has.GetCgroup():
-		return "no cgroup"
+		return "no cgroup" + when(!has.GetShm(), ", shm")
 	}
-	lacks := when(!has.GetPids(), ", pids") + when(!has.GetCpu(), ", cpu") + when(!has.GetSystemd(), ", systemd")
+	lacks := when(!has.GetPids(), ", pids") + when(!has.GetCpu(), ", cpu") + when(!has.GetSystemd(), ", systemd") +
+		when(!has.GetDevices(), ", devices") + when(!has.GetShm(), ", shm")
 	if lacks == "" {
 		return "full"
 	}

@@ -47,6 +47,8 @@ type TaskEnd struct {
 	Name string        `cbor:"6,keyasint"` // of the node, which may be removed before the attempt is over
 	Rank uint32        `cbor:"7,keyasint,omitempty"`
 	Code int32         `cbor:"8,keyasint,omitempty"`
+	// OutOfMemory says that the task failed for want of memory.
+	OutOfMemory bool `cbor:"1250,keyasint,omitempty" since:"5"`
 }
 
 // killedCode is the exit code of a command that got SIGKILL.
@@ -135,7 +137,7 @@ func (n *Node) dateEnd(at site.Time, job *Job, status wire.TaskStatus) TaskEnd {
 	ran := max(status.Lasted, status.Ran, 0)
 	aftermath := min(max(status.Aftermath, 0), ran)
 	end := TaskEnd{
-		At: n.endOf(at, job, status).Add(-aftermath), Ran: ran - aftermath, Code: status.ExitCode,
+		At: n.endOf(at, job, status).Add(-aftermath), Ran: ran - aftermath, Code: status.ExitCode, OutOfMemory: status.OutOfMemory,
 		Node: n.ID, Name: n.Name, Rank: n.Assignment.Tasks[n.find(job.ID, job.AttemptNumber)].Rank,
 	}
 	if status.Ran > 0 { // which is counted from the claim, and the command began later

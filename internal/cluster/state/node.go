@@ -62,6 +62,9 @@ const (
 	ByPidsController
 	ByCPUController
 	BySystemd
+	// The applier only stores the set, so a controller that does not know these two keeps them all the same.
+	ByDeviceFilter
+	ByOwnShm
 )
 
 // Node is a node's record. It is never changed once the State shows it.

@@ -78,7 +78,11 @@ func (e *TaskEnd) code() int32 {
 func (e *TaskEnd) outcome() outcome {
 	switch e.Kind {
 	case endFailed, endFailedShort:
-		return outcome{byFailure, fmt.Sprintf("exited with code %d on node %s", e.Code, e.Name), e.Code, e}
+		reason := fmt.Sprintf("exited with code %d on node %s", e.Code, e.Name)
+		if e.OutOfMemory {
+			reason = "ran out of memory and " + reason
+		}
+		return outcome{byFailure, reason, e.Code, e}
 	case endUnfit:
 		return outcome{byUnfitNode, fmt.Sprintf("node %s could not start its task", e.Name), 0, e}
 	case endUnready:

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -145,5 +146,17 @@ func TestOnlyTheSilentNodesTaskIsGivenUp(t *testing.T) {
 		if got := g.GivenUp(node, g.Job(1)); got != (node.ID == 2) {
 			t.Errorf("node %d's task is given up: %v", node.ID, got)
 		}
+	}
+}
+
+func TestTheReasonOfAFailureNamesMemoryThatRanOut(t *testing.T) {
+	g := newRunningGang(t)
+	status := wire.TaskStatus{Job: 1, Attempt: 1, State: wire.TaskFailed, ExitCode: 137, OutOfMemory: true}
+	g.do(5*time.Second, Command{Ends: []End{{Node: 2, Status: status}}})
+	for _, rank := range []int{0, 2} {
+		g.hears(8*time.Second, rank, datedEnd{how: wire.TaskStopped, at: 7 * time.Second})
+	}
+	if job := g.Job(1); job.State != Failed || !strings.Contains(job.Reason, "ran out of memory") {
+		t.Errorf("it is %v: %s", job.State, job.Reason)
 	}
 }

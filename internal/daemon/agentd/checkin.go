@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "splay/api/splayv1"
 	"splay/client"
 	"splay/internal/base/auth"
@@ -126,7 +128,7 @@ func (r *reporter) enrolAgain(ctx context.Context) error {
 // Jobs are placed by those parts from that moment on, so they must follow soon.
 func dropped(e *pb.EnrolRequest, stored *pb.EnrolResponse) bool {
 	return stored.GetPartial() || stored.GetModel() != e.GetModel() || stored.GetImposedLimitW() != e.GetImposedLimitW() ||
-		e.GetContainment() != nil && stored.GetContainment() == nil ||
+		e.GetContainment() != nil && !proto.Equal(e.GetContainment(), stored.GetContainment()) ||
 		e.GetResources() != nil && stored.GetResources() == nil ||
 		e.GetScripts() != nil && stored.GetScripts() == nil
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"strconv"
 
 	"splay/internal/base/device"
 	"splay/internal/base/site"
@@ -74,11 +73,15 @@ func (m *machine) openNVML(ctx context.Context, config *Config, jobs *jobsConfig
 	jobs.uuids, jobs.processes = found.UUIDs(), node.Processes
 	// Many programs take only numbers. But CUDA numbers only the cards that it can
 	// open, so one that is lost would shift the rest onto other jobs' cards.
-	jobs.runner.Device = func(slot int) string {
+	jobs.runner.UUID = func(slot int) string {
 		if m.health.sound() {
-			return strconv.Itoa(slot)
+			return ""
 		}
 		return found.Cards[slot].UUID
+	}
+	jobs.runner.Minor = func(slot int) (int, error) {
+		card, err := node.Describe(slot) // which was kept when the card opened, as it did before it was given a task
+		return card.Minor, err
 	}
 	return nil
 }

@@ -19,3 +19,10 @@ func TestResourcesAndScriptsThatWereDroppedAreSoonRepeated(t *testing.T) {
 		}
 	}
 }
+
+func TestContainmentThatAnOlderControllerKeptInPartIsSoonRepeated(t *testing.T) {
+	sent := &pb.EnrolRequest{Containment: &pb.Containment{Cgroup: true, Devices: true}}
+	if !dropped(sent, &pb.EnrolResponse{Containment: &pb.Containment{Cgroup: true}}) || dropped(sent, &pb.EnrolResponse{Containment: sent.GetContainment()}) {
+		t.Error("it is not repeated until all of it is kept, and no longer")
+	}
+}

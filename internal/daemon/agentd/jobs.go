@@ -72,6 +72,7 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 	}
 	config.Ending = func(ctx context.Context, status wire.TaskStatus) error {
 		ending := &pb.TaskEnding{Fate: pb.TaskFate(status.State), ExitCode: status.ExitCode, AgoS: status.Ago.Seconds(), RanS: max(status.Lasted, status.Ran).Seconds()}
+		ending.OutOfMemory = status.OutOfMemory
 		_, err := api.GetTask(ctx, &pb.GetTaskRequest{Job: uint64(status.Job), Attempt: status.Attempt, Running: true, Ending: ending})
 		return err
 	}
@@ -94,7 +95,7 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 		return nil, errors.Join(err, c.hook.Close())
 	}
 	has := c.Containment()
-	m.containment = &pb.Containment{Cgroup: has.Cgroup, Pids: has.Pids, Cpu: has.CPU, Systemd: has.Systemd}
+	m.containment = &pb.Containment{Cgroup: has.Cgroup, Pids: has.Pids, Cpu: has.CPU, Systemd: has.Systemd, Devices: has.Devices, Shm: has.Shm}
 	m.scripts = scriptsOf(&config)
 	go nodelog.Serve(ctx, logs, m.certificate.server.Load, c.ReadLog)
 	return c, nil

@@ -51,10 +51,12 @@ func (c *Config) completeScripts() error {
 	return nil
 }
 
+func (c *Config) tasksDir() string { return filepath.Join(c.DataDir, "tasks") }
+
 // runner returns how the node's tasks are run.
 func (c *Config) runner() runner.Config {
 	return runner.Config{
-		Dir: filepath.Join(c.DataDir, "tasks"), User: c.JobUser, SameUser: c.SameUser, Hook: c.Hook, Homes: c.Homes, Node: c.Name,
+		Dir: c.tasksDir(), User: c.JobUser, SameUser: c.SameUser, Hook: c.Hook, Homes: c.Homes, Node: c.Name,
 		NeedsCgroup: c.needs("cgroup"), NeedsCPU: c.needs("cpu"),
 		Prolog: c.Prolog, Epilog: c.Epilog, ScriptTimeout: time.Duration(*c.ScriptTimeoutS) * time.Second,
 	}

@@ -50,6 +50,12 @@ func specOf(m *pb.JobSpec, user string) (state.Spec, error) {
 	if _, known := pb.Tier_name[int32(m.GetWithin())]; !known {
 		return state.Spec{}, invalid("spec.within: %d is no tier", m.GetWithin())
 	}
+	for _, name := range slices.Sorted(maps.Keys(m.GetEnv())) {
+		if site.PlacementVariable(name) {
+			return state.Spec{}, invalid("spec.env: splay sets %s for each task, so leave it out; "+
+				"to use another value all the same, begin the command with `env %[1]s=VALUE`", name)
+		}
+	}
 	spec := state.Spec{
 		Name: m.GetName(), User: user, Project: m.GetProject(), Priority: m.GetPriority(), Accelerators: int(m.GetGpus()),
 		Command: m.GetCommand(), Env: m.GetEnv(), Dir: m.GetDir(), Log: m.GetLog(), Labels: m.GetLabels(),

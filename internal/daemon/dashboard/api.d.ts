@@ -228,7 +228,7 @@ declare namespace pb {
   interface Project { name: string; users: Array<string>; everyone: boolean; default_for: Array<string>; }
   interface ClusterEvent { id: string; time?: string; kind: string; severity: string; text: string; by: string; token_id: string; user: string; job: string; last_job: string; attempt: number; nodes: Array<string>; node_count: number; subject: string; count: string; cause: string; exit_code: number; gpus: Array<number>; since?: string; reason: string; changes: Array<SettingChange>; omitted_changes: number; }
   interface Quota { user: string; gpus?: number; priority: number; power_priority: number; held_gpus: number; protected: boolean; unknown_user: boolean; }
-  interface TaskEnding { fate: string; exit_code: number; ago_s: number; ran_s: number; }
+  interface TaskEnding { fate: string; exit_code: number; ago_s: number; ran_s: number; out_of_memory: boolean; }
   interface Work { gang: string; name: string; user: string; priority: number; gpu_mask: string; members: number; total: number; project: string; age_s: number; }
   interface MissedWork { work?: Work; run: string; ended_ago_s: number; inherited: boolean; }
   interface AdoptedTask { job: string; gang: string; }
@@ -243,7 +243,7 @@ declare namespace pb {
   interface LimitStatus { name: string; supply?: Supply; depth: number; nodes: number; cap_w: number; in_force_w: number; draw_w?: number; granted_w?: number; binding: number; level: number; down: boolean; meter?: MeterStatus; }
   interface Grant { node: number; node_name: string; feeder: number; watts: number; floor_w: number; draw_w: number; stale: boolean; age_s?: number; controller: number; bad_sensors: Array<number>; bad_limits: Array<number>; called_s?: number; allocation_w: number; }
   interface Hardware { gpus: number; base_w: number; peak_w: number; floor_w: number; idle_w: number; overshoot: number; actuation_ms: number; sensor_lag_ms: number; sensor_average_ms: number; sensor_noise: number; sensor_error: number; ballast: boolean; node_idle_w: number; }
-  interface Containment { cgroup: boolean; pids: boolean; cpu: boolean; systemd: boolean; }
+  interface Containment { cgroup: boolean; pids: boolean; cpu: boolean; systemd: boolean; devices: boolean; shm: boolean; }
   interface Resources { cpus: number; memory_bytes: string; }
   interface Scripts { prolog_s: number; epilog_s: number; }
   interface Telemetry { age_s: number; draw_w: number; granted_w: number; swing_w: number; swing_bound_w: number; nodes: number; draw_history_w: Array<number>; granted_history_w: Array<number>; history_s: Array<number>; lag_median_s: number; lag_p99_s: number; line_history_w: Array<number>; returning: boolean; returned_s?: number; cap_history_w: Array<number>; swing_history_w: Array<number>; swing_bound_history_w: Array<number>; swing_budget_w: number; steepest_second_w: number; peak_draw_w: number; band_amplitude_w?: number; ballast_w: number; ballast_history_w: Array<number>; ballast_j: number; surge_relied_w: number; surge_used: number; silent_floors_w: number; bound: string; bound_reason: string; burning: string; burning_reason: string; stall_swing_w: number; swing_allowed_ended_w: number; swing_allowed_cap_w: number; swing_allowed_unseen_w: number; swing_allowed_returned_w: number; swing_partly_heard: boolean; swing_unmetered_nodes: number; rating_gain: number; swing_cost: number; }

@@ -89,6 +89,8 @@ type Node interface {
 // Card is what an accelerator says of itself.
 type Card struct {
 	UUID string
+	// Minor is the N of its /dev/nvidiaN. The driver gives those out in its own order, which need not be that of the indexes.
+	Minor int
 	// Model is its name, such as "NVIDIA H100 80GB HBM3", or empty if it gives none.
 	Model string
 	// Lowest is the lowest limit that it accepts, and Standard the one that it boots with.

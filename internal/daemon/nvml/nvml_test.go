@@ -23,6 +23,7 @@ type hopper struct {
 
 func (h *hopper) mock() nvml.Device {
 	return &mock.Device{
+		GetMinorNumberFunc:                     func() (int, nvml.Return) { return 0, h.status },
 		GetMigModeFunc:                         func() (int, int, nvml.Return) { return 0, 0, nvml.ERROR_NOT_SUPPORTED },
 		GetNameFunc:                            func() (string, nvml.Return) { return "NVIDIA H100 PCIe", h.status },
 		GetUUIDFunc:                            func() (string, nvml.Return) { return "GPU-1", h.status },

@@ -5,10 +5,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"splay/internal/base/mono"
 )
 
 // A full file system that copies on write refuses even to overwrite the draft of a result. The supervisor
@@ -51,10 +54,13 @@ func (d taskDir) offerAfter(patience time.Duration, ended result, logEnd func() 
 type tally struct {
 	io.Writer
 	bytes atomic.Int64
+	mu    sync.Mutex // for the Writer
 }
 
 func (t *tally) Write(data []byte) (int, error) {
 	t.bytes.Add(int64(len(data)))
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	return t.Writer.Write(data)
 }
 
@@ -64,6 +70,17 @@ const overranLine = "overran\n"
 // endingLine tells the agent the state, exit code, time and length of a command that has gone wrong, while its other processes end.
 // It is no JSON, so that no part of it can be taken for a result.
 const endingLine = "ending %d %d %d %d.\n"
+
+// outOfMemoryLine comes before an endingLine. It is a line of its own, since the agents of earlier releases must still read that one.
+const outOfMemoryLine = "out of memory\n"
+
+func endingLines(ended result, at mono.Time, ran time.Duration) string {
+	line := fmt.Sprintf(endingLine, ended.State, ended.ExitCode, at, ran)
+	if ended.OutOfMemory {
+		return outOfMemoryLine + line
+	}
+	return line
+}
 
 // keepSaying offers a line, to whichever agent runs, until over is closed or the process ends.
 func (d taskDir) keepSaying(line string, over <-chan struct{}) {
@@ -102,7 +119,7 @@ func (d taskDir) answers() (said answers) {
 		if json.Unmarshal(line, &ended) == nil {
 			return answers{offered: ended}
 		}
-		ending := result{Boot: bootID()}
+		ending := result{Boot: bootID(), OutOfMemory: bytes.Contains(data, []byte(outOfMemoryLine))}
 		if _, err := fmt.Sscanf(string(line), endingLine, &ending.State, &ending.ExitCode, &ending.At, &ending.Ran); err == nil {
 			said.ending = ending
 		}

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Containment is what a node has to hold its tasks with. Each part gives one guarantee, and all but the first need the first.
+// Containment is what a node has to hold its tasks with. Each part gives one guarantee, and all but Shm need Cgroup.
 type Containment struct {
 	// Cgroup: no process escapes its task.
 	Cgroup bool
@@ -20,6 +20,10 @@ type Containment struct {
 	CPU bool
 	// Systemd: a task's processes are killed even if its supervisor, its warden and the agent all are.
 	Systemd bool
+	// Devices: a task can open no card but its own.
+	Devices bool
+	// Shm: a task has its own shared memory, which ends with it.
+	Shm bool
 }
 
 var errUncontained = errors.New("it gives tasks no cgroups, and its agent.yaml does not have `run_without: [cgroup]`")
@@ -29,6 +33,8 @@ func (r *Runner) Containment() Containment { return r.containment }
 
 // contain finds the group under which each task gets one, and gives it the controllers that it can have.
 func (r *Runner) contain() {
+	shm := checkOwnShm()
+	r.containment.Shm = shm == nil
 	tasks, err := r.config.findCgroup()
 	if err != nil {
 		if r.config.NeedsCgroup {
@@ -40,9 +46,11 @@ func (r *Runner) contain() {
 	}
 	r.cgroups = tasks
 	pids, cpu, systemd := tasks.limitProcessIDs(r.config.processIDs), tasks.weighAsOne(), r.config.checkReapers(tasks)
-	r.containment = Containment{Cgroup: true, Pids: pids == nil, CPU: cpu == nil, Systemd: systemd == nil}
-	if pids != nil || cpu != nil || systemd != nil {
-		r.config.Log.Info("tasks are contained only in part", "pids", pids, "cpu", cpu, "systemd", systemd)
+	devices := tasks.checkDeviceFilter("trial-" + r.enclosureOf(key{}).Mark)
+	r.containment = Containment{Cgroup: true, Pids: pids == nil, CPU: cpu == nil, Systemd: systemd == nil, Devices: devices == nil, Shm: shm == nil}
+	r.config.filtersDevices = devices == nil && r.config.Minor != nil
+	if errors.Join(pids, cpu, systemd, devices, shm) != nil {
+		r.config.Log.Info("tasks are contained only in part", "pids", pids, "cpu", cpu, "systemd", systemd, "devices", devices, "shm", shm)
 	}
 }
 

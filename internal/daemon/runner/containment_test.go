@@ -152,7 +152,7 @@ func TestANodeWithNoCgroupsClaimsNoContainment(t *testing.T) {
 		c.findCgroup = func() (cgroup, error) { return "", errors.ErrUnsupported }
 	})
 	r.expectEnd(wire.TaskDone, 0)
-	if r.Containment() != (Containment{}) {
+	if r.Containment() != (Containment{Shm: checkOwnShm() == nil}) { // which needs no cgroup
 		t.Errorf("it has %+v", r.Containment())
 	}
 }

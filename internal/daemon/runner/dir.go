@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -63,6 +64,8 @@ type result struct {
 	Ran time.Duration `json:"ran,omitempty"`
 	// Aftermath is as in [wire.TaskStatus].
 	Aftermath time.Duration `json:"aftermath,omitempty"`
+	// OutOfMemory says that the task failed after some or all of it was killed for want of memory.
+	OutOfMemory bool `json:"out_of_memory,omitempty"`
 }
 
 // bootID names the kernel's present boot. It is empty if that cannot be read.
@@ -81,6 +84,7 @@ func (r result) timing() (ago, ran time.Duration) {
 func (r result) status(k key) wire.TaskStatus {
 	ago, ran := r.timing()
 	status := wire.TaskStatus{Job: k.job, Attempt: k.attempt, State: r.State, ExitCode: r.ExitCode, Ago: ago, Ran: ran, Aftermath: r.Aftermath}
+	status.OutOfMemory = r.OutOfMemory
 	if ago > 0 {
 		status.Lasted = r.Ran
 	}
@@ -103,6 +107,13 @@ func (r *Runner) dir(k key) taskDir {
 
 // onDisk returns the attempts that have a directory.
 func (r *Runner) onDisk() ([]key, error) { return r.named("") }
+
+// HasUnendedTask reports whether a runner's directory shows a task that may still run.
+func HasUnendedTask(dir string) bool {
+	r := &Runner{config: Config{Dir: dir}}
+	known, _ := r.onDisk() // a node that has had no agent has no directory
+	return slices.ContainsFunc(known, func(k key) bool { return !r.dir(k).ended() })
+}
 
 // named returns the attempts for which the runner's directory has a name with this suffix.
 func (r *Runner) named(suffix string) ([]key, error) {

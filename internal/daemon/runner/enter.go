@@ -98,6 +98,7 @@ func (l *launch) enter(ctx context.Context) int {
 		return fail(cannotStart, "cannot start: %v", err)
 	}
 	unix.CloseOnExec(readyDescriptor)
+	unix.CloseOnExec(relayDescriptor)
 	err := unix.Exec(program, l.Command, env)
 	if errors.Is(err, unix.ENOEXEC) { // a script with no "#!" line
 		err = unix.Exec("/bin/sh", append([]string{"sh", "--", program}, l.Command[1:]...), env)
@@ -115,6 +116,11 @@ func (l *launch) confine() error {
 	supervisor := os.Getppid()
 	if err := l.Enclosure.join(); err != nil {
 		return err
+	}
+	if l.OwnShm {
+		if err := mountOwnShm(); err != nil {
+			return err
+		}
 	}
 	if err := disinherit(); err != nil {
 		return err

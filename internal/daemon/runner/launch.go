@@ -5,11 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -44,6 +42,8 @@ type launch struct {
 	EndPatience time.Duration
 	// HasReaper says that systemd kills the task if its supervisor and its warden die.
 	HasReaper bool
+	// OwnShm says that the command has its own shared memory: see [mountOwnShm].
+	OwnShm bool
 	// Attendance is as in [Config].
 	Attendance *Attendance
 	// Enter is set in the copy that a supervisor hands to its child.
@@ -67,12 +67,10 @@ func (c *Config) launch(task wire.Task, spec Spec, account account) (launch, err
 	env := map[string]string{
 		"PATH": pathWith(spec.Env[site.PathVariable]),
 		"HOME": account.home, "USER": account.name, "LOGNAME": account.name, "PWD": dir,
-		"LANG": "C.UTF-8", "PYTHONUNBUFFERED": "1",
-		// torchrun kills its workers this many seconds after SIGTERM, and otherwise after 30.
-		"TORCH_ELASTIC_SHUTDOWN_TIMEOUT": fmt.Sprint(math.Ceil(grace.Seconds())),
 	}
+	maps.Copy(env, defaults(task, spec.Limits, grace))
 	maps.Copy(env, spec.Env)
-	maps.Copy(env, c.placement(task, spec))
+	maps.Copy(env, c.placement(task, spec, c.filtersDevices))
 	if spec.Array != 0 {
 		env["SPLAY_ARRAY_JOB"], env["SPLAY_ARRAY_INDEX"] = fmt.Sprint(spec.Array), fmt.Sprint(spec.Index)
 	}
@@ -100,40 +98,4 @@ func (s *Spec) deadline() mono.Time {
 		return 0
 	}
 	return s.asked.Add(s.Timeout)
-}
-
-// placement returns the variables that tell a task where it is. RANK and
-// WORLD_SIZE suit a command that is one process; torchrun reads the PET_ ones,
-// and sets the others anew for its workers.
-func (c *Config) placement(task wire.Task, spec Spec) map[string]string {
-	var devices []string
-	for slot := range task.Slots.All {
-		if c.Device != nil {
-			devices = append(devices, c.Device(slot))
-		} else {
-			devices = append(devices, strconv.Itoa(slot))
-		}
-	}
-	env := map[string]string{
-		"CUDA_VISIBLE_DEVICES": strings.Join(devices, ","),
-		"CUDA_DEVICE_ORDER":    "PCI_BUS_ID",
-		"RANK":                 fmt.Sprint(task.Rank),
-		"WORLD_SIZE":           fmt.Sprint(task.Nodes),
-		"LOCAL_RANK":           "0",
-		"LOCAL_WORLD_SIZE":     "1",
-		"SPLAY_JOB":            fmt.Sprint(task.Job),
-		"SPLAY_ATTEMPT":        fmt.Sprint(task.Attempt),
-		"SPLAY_GPUS":           fmt.Sprint(task.Size),
-		"SPLAY_HOOK":           c.Hook,
-	}
-	for name, value := range map[string]any{
-		"NNODES":         task.Nodes,
-		"NODE_RANK":      task.Rank,
-		"NPROC_PER_NODE": max(len(devices), 1),
-		"MASTER_ADDR":    spec.MasterAddr,
-		"MASTER_PORT":    cmp.Or(spec.MasterPort, wire.MasterPort(task.Job, task.Attempt)),
-	} {
-		env[name], env["PET_"+name] = fmt.Sprint(value), fmt.Sprint(value)
-	}
-	return env
 }

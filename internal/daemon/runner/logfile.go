@@ -37,6 +37,10 @@ func (l *launch) redirect() error {
 		return err
 	}
 	defer file.Close()
+	sink, err := handOverLog(file)
+	if err != nil {
+		return err
+	}
 	fmt.Printf("splay: the output goes to %s\n", l.LogFile)
-	return errors.Join(unix.Dup3(int(file.Fd()), unix.Stdout, 0), unix.Dup3(int(file.Fd()), unix.Stderr, 0))
+	return errors.Join(unix.Dup3(sink, unix.Stdout, 0), unix.Dup3(sink, unix.Stderr, 0))
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -28,9 +29,9 @@ type bounds struct {
 // A check returns why its task must be killed, or "".
 type check func() string
 
-// police slows or kills the task if it passes a bound before empty is closed. The channel that it returns then holds the reason.
-func (l *launch) police(empty <-chan struct{}) <-chan string {
-	verdict := make(chan string, 1)
+// police slows or kills the task if it passes a bound before empty is closed. The function that it returns gives the reason for a kill, or "".
+func (l *launch) police(empty <-chan struct{}) (verdict func() string) {
+	var first atomic.Value
 	watch := func(over check) {
 		for {
 			select {
@@ -39,7 +40,7 @@ func (l *launch) police(empty <-chan struct{}) <-chan string {
 			case <-time.After(policeEvery):
 			}
 			if why := over(); why != "" {
-				verdict <- why
+				first.CompareAndSwap(nil, why)
 				l.endAll(0, nil, empty)
 				return
 			}
@@ -60,8 +61,14 @@ func (l *launch) police(empty <-chan struct{}) <-chan string {
 	if l.Bounds.DiskReserve > 0 {
 		go watch(l.Bounds.homeCheck(l.SpareHome, func() (int64, bool) { return bytesWritten(l.SpareHome) }))
 	}
-	return verdict
+	return func() string {
+		why, _ := first.Load().(string)
+		return why
+	}
 }
+
+// overMemory is the reason for killing a task that has passed its memory.
+const overMemory = "the task ran out of memory, since it passed its --mem"
 
 // memoryCheck needs two looks in a row, since a child of vfork shows all its parent's memory for a moment.
 // Resident memory is cheap to read, but counts a shared page once for each process.
@@ -71,7 +78,7 @@ func (b bounds) memoryCheck() check {
 		pids, wasOver := descendants(os.Getpid()), over
 		over = residentMemory(pids) > b.MemoryBytes && heldMemory(pids, procFile) > b.MemoryBytes
 		if over && wasOver {
-			return "the task ran out of memory, since it passed its --mem"
+			return overMemory
 		}
 		return ""
 	}

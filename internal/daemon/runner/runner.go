@@ -106,8 +106,10 @@ type Config struct {
 	Attendance *Attendance
 	// Hook is the address of the agent's hook socket, if it has one.
 	Hook string
-	// Device names an accelerator in CUDA_VISIBLE_DEVICES. If it is nil, the name is the number.
-	Device func(slot int) string
+	// UUID, if set, returns the name of an accelerator in CUDA_VISIBLE_DEVICES, or "" if its number will do.
+	UUID func(slot int) string
+	// Minor returns the minor number of an accelerator's device file. It is nil if the accelerators are simulated.
+	Minor func(slot int) (int, error)
 
 	// Warden is a command that calls [Ward]; `splay ward` if nil. Its program must call [Supervise] for the argument "supervise".
 	Warden []string
@@ -118,6 +120,8 @@ type Config struct {
 	// Log takes the runner's own messages; slog's default if nil.
 	Log *slog.Logger
 
+	// filtersDevices says that a task can open only its own cards. Open sets it.
+	filtersDevices bool
 	// findCgroup is [tasksCgroup] if nil.
 	findCgroup func() (cgroup, error)
 	// processIDs is how many all tasks may take together; [processIDsForTasks] if zero.

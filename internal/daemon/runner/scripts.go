@@ -138,7 +138,7 @@ func (t *task) newChecks(spec Spec, as account) (fresh checked) {
 		uid = as.ids.UID
 	}
 	fresh.Env = []string{"SPLAY_USER=" + spec.User, fmt.Sprint("SPLAY_UID=", uid)}
-	for name, value := range t.runner.config.placement(t.Task, spec) {
+	for name, value := range t.runner.config.placement(t.Task, spec, false) {
 		fresh.Env = append(fresh.Env, name+"="+value)
 	}
 	if t.Nodes > 1 {

@@ -30,7 +30,9 @@ const (
 	// After the command exits, a supervisor looks shutdownLooks times, lookEvery apart, for a SIGTERM of its own.
 	shutdownLooks, lookEvery = 5, 10 * time.Millisecond
 	// supervisorThreads is one for each goroutine of a supervisor that can block, and some to spare.
-	supervisorThreads = 16
+	supervisorThreads = 18
+	// strayOutputPatience is how long the output of a task that has ended is still copied, since it may have passed its pipe to a process outside itself.
+	strayOutputPatience = 5 * time.Second
 )
 
 // Supervise is the whole of a supervisor process, which a warden starts in the
@@ -55,9 +57,6 @@ func Supervise(ctx context.Context) error {
 	if err != nil {
 		fmt.Fprintf(log, "splay: this node cannot start a task: %v\n", err)
 		ended = result{State: wire.TaskUnfit}
-	}
-	if l.Enclosure.Cgroup.ranOutOfMemory() {
-		fmt.Fprintln(log, "splay: the task ran out of memory, and the kernel killed some or all of it")
 	}
 	if ended.At == 0 { // it never began
 		ended.At, ended.Boot = clock.Now(), bootID()
@@ -93,8 +92,15 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 		return result{}, err
 	}
 	defer ready.Close()
-	pid, output, err := l.start(told, readyEnd)
-	if readyEnd.Close(); errors.Is(err, errExpired) {
+	counted := &tally{Writer: log}
+	relay, err := relayLog(l.Account, counted)
+	if err != nil {
+		return result{}, err
+	}
+	pid, output, err := l.start(told, readyEnd, relay.childEnd)
+	readyEnd.Close()
+	relay.childEnd.Close()
+	if errors.Is(err, errExpired) {
 		fmt.Fprintln(log, "splay: not started: this node has had no word from the controllers for half of the job's --requeue-after")
 		return result{State: wire.TaskLost}, nil
 	} else if errors.Is(err, errLate) {
@@ -109,7 +115,6 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 		close(empty)
 	}()
 	verdict := l.police(empty)
-	counted := &tally{Writer: log}
 	go func() {
 		copyOutput(counted, output)
 		close(copied)
@@ -131,11 +136,12 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 	if abortedUnready(ended.ExitCode, ready) && !l.Enclosure.Cgroup.ranOutOfMemory() {
 		ended = result{State: wire.TaskUnfit}
 	}
+	ended.OutOfMemory = ended.State == wire.TaskFailed && (l.Enclosure.Cgroup.ranOutOfMemory() || verdict() == overMemory)
 	switch ended.State {
 	case wire.TaskOverran:
 		go here.keepSaying(overranLine, empty)
 	case wire.TaskFailed, wire.TaskLost:
-		go here.keepSaying(fmt.Sprintf(endingLine, ended.State, ended.ExitCode, settled, settled.Sub(began)), nil)
+		go here.keepSaying(endingLines(ended, settled, settled.Sub(began)), nil)
 	default:
 	}
 	ended.Ran = settled.Sub(began)
@@ -165,24 +171,34 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 	ended.At, ended.Boot = clock.Now(), bootID()
 	ended.Ran, ended.Aftermath = ended.At.Sub(began), ended.At.Sub(settled)
 	go here.offerAfter(l.EndPatience, ended, func() int64 { return counted.bytes.Load() + unread(output) })
-	// The task may have passed its output to a process outside itself.
-	_ = output.SetReadDeadline(time.Now().Add(5 * time.Second))
+	_ = output.SetReadDeadline(time.Now().Add(strayOutputPatience))
+	lastWord := l.lastWord(ctx, ended.State, verdict())
+	relay.finish(lastWord)
 	<-copied
 	<-drafted
-	if len(verdict) > 0 {
-		fmt.Fprintln(log, "splay: killed:", <-verdict)
+	fmt.Fprint(log, lastWord)
+	return ended, nil
+}
+
+// lastWord returns the lines that end a task's log, which say what splay did to it. The verdict is that of [launch.police].
+func (l *launch) lastWord(ctx context.Context, state wire.TaskState, verdict string) (lines string) {
+	if verdict != "" {
+		lines = "splay: killed: " + verdict + "\n"
 	}
 	switch {
-	case ended.State == wire.TaskUnfit:
-		fmt.Fprintln(log, "splay: this node cannot start a task: it may have no process ids or memory left")
-	case ended.State == wire.TaskOverran:
-		fmt.Fprintln(log, "splay: stopped by its node, for its time limit")
-	case ended.State == wire.TaskLost && ctx.Err() != nil:
-		fmt.Fprintln(log, "splay: lost: the node is shutting down, or the task's supervisor was told to end")
-	case ended.State == wire.TaskLost:
-		fmt.Fprintln(log, "splay: killed: this node has had no word from the controllers for half of the job's --requeue-after")
+	case state == wire.TaskUnfit:
+		lines += "splay: this node cannot start a task: it may have no process ids or memory left\n"
+	case state == wire.TaskOverran:
+		lines += "splay: stopped by its node, for its time limit\n"
+	case state == wire.TaskLost && ctx.Err() != nil:
+		lines += "splay: lost: the node is shutting down, or the task's supervisor was told to end\n"
+	case state == wire.TaskLost:
+		lines += "splay: killed: this node has had no word from the controllers for half of the job's --requeue-after\n"
 	}
-	return ended, nil
+	if l.Enclosure.Cgroup.ranOutOfMemory() {
+		lines += "splay: the task ran out of memory, and the kernel killed some or all of it\n"
+	}
+	return lines
 }
 
 // exit is the command's end. Its code is set before done is closed.
@@ -236,7 +252,9 @@ func ownEnd(ctx context.Context, code int32, told orders) result {
 // copyOutput copies a pipe until it is closed or its deadline has passed. What it holds at
 // the deadline is copied too, since a slow disk may have been the reason for the delay.
 func copyOutput(log io.Writer, output *os.File) {
-	if _, err := io.Copy(log, output); !errors.Is(err, os.ErrDeadlineExceeded) {
+	// Each read empties a pipe of the usual size, so it cuts no line in two for a file that ranks share.
+	const pipeBytes = 64 << 10
+	if _, err := io.CopyBuffer(log, struct{ io.Reader }{output}, make([]byte, pipeBytes)); !errors.Is(err, os.ErrDeadlineExceeded) {
 		return
 	}
 	_ = output.SetReadDeadline(time.Time{})
@@ -270,7 +288,7 @@ func dropFavours() {
 }
 
 // start starts the process that becomes the command, and returns its id and its output.
-func (l *launch) start(told orders, ready *os.File) (int, *os.File, error) {
+func (l *launch) start(told orders, ready, relay *os.File) (int, *os.File, error) {
 	input, feed, err := os.Pipe()
 	if err != nil {
 		return 0, nil, err
@@ -287,9 +305,13 @@ func (l *launch) start(told orders, ready *os.File) (int, *os.File, error) {
 			return 0, nil, err
 		}
 	}
+	attributes := &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
+	if l.OwnShm {
+		attributes.Cloneflags = shmNamespaces
+	}
 	process, err := os.StartProcess("/proc/self/exe", os.Args, &os.ProcAttr{
-		Files: []*os.File{input, sink, sink, readyDescriptor: ready},
-		Sys:   &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL},
+		Files: []*os.File{input, sink, sink, readyDescriptor: ready, relayDescriptor: relay},
+		Sys:   attributes,
 	})
 	if err != nil {
 		return 0, nil, err

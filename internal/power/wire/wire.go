@@ -190,6 +190,8 @@ type TaskStatus struct {
 	Unseen bool `cbor:"Unseen,omitempty" since:"3,optional" wire:"9"`
 	// Aftermath is the last part of Lasted or Ran, which came after the command had exited or had been told to stop.
 	Aftermath time.Duration `cbor:"Aftermath,omitempty" since:"4,optional" wire:"10"`
+	// OutOfMemory says that the task failed after some or all of it was killed for want of memory.
+	OutOfMemory bool `cbor:"OutOfMemory,omitempty" since:"5,optional" wire:"11"`
 }
 
 // Report is a job's rhythm as one of its nodes sees it.

@@ -111,6 +111,13 @@ nvmlReturn_t nvmlDeviceGetUUID(nvmlDevice_t device, char *uuid, unsigned length)
 	return NVML_SUCCESS;
 }
 
+// The minor numbers are not the indexes, as on some real machines.
+nvmlReturn_t nvmlDeviceGetMinorNumber(nvmlDevice_t device, unsigned *minor) {
+	ENTER(device);
+	*minor = (unsigned)(c - cards) ^ 2;
+	return NVML_SUCCESS;
+}
+
 nvmlReturn_t nvmlDeviceGetMigMode(nvmlDevice_t device, unsigned *current, unsigned *pending) {
 	ENTER(device);
 	*current = *pending = c->mig ? NVML_DEVICE_MIG_ENABLE : NVML_DEVICE_MIG_DISABLE;
