@@ -35,7 +35,8 @@ A card that fails or hangs is named, and holds up no other.
 A limit that the site had set itself is first put on record for "splay unlimit".
 
 It does nothing after "splay unlimit", or on a node in the shadow. An enrolled node
-goes by the mode in which the controllers count it, and any other by its file.`,
+goes by the mode in which the controllers count it, and any other by its file.
+If that file states no mode, it leaves busy accelerators alone, and fails.`,
 		Args: cobra.NoArgs,
 	}
 	glance := nodeFlags(cmd)
@@ -61,6 +62,9 @@ goes by the mode in which the controllers count it, and any other by its file.`,
 		if err != nil {
 			return err
 		}
+		if err := spareForeignWork(cmd, config, node); err != nil {
+			return badInput(fmt.Errorf("no limit was set: %w", err))
+		}
 		floored, err := agentd.Floor(dir, node)
 		if errors.Is(err, guardd.ErrUnlimited) {
 			fmt.Fprintln(cmd.OutOrStdout(), "no limit was set:", err)
@@ -70,6 +74,21 @@ goes by the mode in which the controllers count it, and any other by its file.`,
 		return err
 	}
 	return cmd
+}
+
+// spareForeignWork fails where the agent would refuse to start for want of a mode, since systemd runs "splay floor" before the agent
+// and after it. An enrolled node goes by its enrolment, and whoever runs the command on a machine with no agent's file means it.
+func spareForeignWork(cmd *cobra.Command, config *agentd.Config, node nvml.Node) error {
+	_, enrolled := agentd.EnrolledMode(config.DataDir)
+	_, err := os.Stat(cmd.Flag("config").Value.String())
+	if enrolled || config.Mode != "" || err != nil {
+		return nil //nolint:nilerr // there is no file
+	}
+	found, err := nvml.Find(node)
+	if err != nil {
+		return nil //nolint:nilerr // flooring the cards reports it
+	}
+	return config.CheckDefaultMode(node, found)
 }
 
 func unlimitCommand() *cobra.Command {

@@ -28,6 +28,9 @@ func (m *machine) openNVML(ctx context.Context, config *Config, jobs *jobsConfig
 	if err != nil {
 		return err
 	}
+	if err := config.CheckDefaultMode(node, found); err != nil {
+		return err
+	}
 	if m.guard.Ballast, err = found.ProvenBallast(config.DataDir); err != nil {
 		slog.Warn("ballast is off; run splay calibrate again", "error", err)
 	}
