@@ -2,7 +2,7 @@
 version: "2"
 
 run:
-  build-tags: [nvml, slurm, kubernetes]
+  build-tags: [nvml, slurm, kubernetes, pytorch]
   allow-parallel-runners: true
 
 linters:
