@@ -14,14 +14,17 @@ import (
 )
 
 // An account's tasks share their home, and the kernel does not say which of them makes it grow. So a task answers for the
-// growth of the large files that it is seen to have open for writing. Small files come too quickly for each to be seen, so
-// it answers for all of those if it is seen with many. In neither case does it answer for more than it wrote anywhere,
-// but for room that was allocated and not written.
+// growth of the files that it is seen to write, though for that of small ones only once it is seen with many. It does not
+// answer for more than it wrote anywhere, but for room that was allocated and not written.
 
 const (
 	// A file is large if so many like it make a large home.
 	largeFilesInHome = 1024
 	manySmallFiles   = 8
+	// leastFile is the least room that a new file is taken to cost, since it may be seen before it is written.
+	leastFile = 4 << 10
+	// mostSmallFiles bounds the names that a supervisor remembers.
+	mostSmallFiles = 1 << 16
 	// watchFor is how long a task is watched closely after its home last grew.
 	watchFor = time.Minute
 )
@@ -31,7 +34,7 @@ func (b bounds) homeCheck(home string, written func() (total int64, known bool))
 	var last census
 	var blamed, wrote int64
 	var grew, next time.Time
-	least, smallFiles := int64(math.MaxInt64), map[string]bool{}
+	least, smallFiles := int64(math.MaxInt64), seenFiles{}
 	return func() string {
 		watched := time.Since(grew) < watchFor
 		if free, _ := diskRoom(home); free >= b.DiskReserve || !watched && time.Now().Before(next) {
@@ -44,7 +47,8 @@ func (b bounds) homeCheck(home string, written func() (total int64, known bool))
 		}
 		began := time.Now()
 		before, _ := written() // what is written during this walk may show only in the next
-		now := takeCensus(home, own.look(home, descendants(os.Getpid())), b.LargeHome/largeFilesInHome)
+		// The supervisor counts too, since it writes the file of --log.
+		now := takeCensus(home, own.look(home, append(descendants(os.Getpid()), os.Getpid())), b.LargeHome/largeFilesInHome)
 		next = began.Add(10 * time.Since(began)) // a home may have millions of files
 		var grown int64
 		if last.large != nil {
@@ -111,17 +115,39 @@ func takeCensus(dir string, open []fs.FileInfo, largeFile int64) census {
 	return c
 }
 
-// growthBy returns the growth since the last census that a task's files may answer for. It adds to the names of its small files.
-func (c census) growthBy(own openFiles, last census, smallFiles map[string]bool) (byWrites, allocated int64) {
-	hasSmall := false
+// seenFiles has the room of each small file that a task has been seen with, by name.
+type seenFiles map[string]int64
+
+// add records a file, and returns the growth that the task may answer for because of it.
+func (s seenFiles) add(file *os.File) (growth int64) {
+	name, err := os.Readlink(linkTo(file))
+	if err != nil {
+		return 0
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return 0
+	}
+	if len(s) >= mostSmallFiles {
+		clear(s)
+	}
+	_, room := roomOf(info)
+	before, known := s[name]
+	s[name] = max(room, before)
+	if known {
+		return max(room-before, 0)
+	}
+	return max(room, leastFile)
+}
+
+// growthBy returns the growth since the last census that a task's files may answer for. It adds to the task's small files.
+func (c census) growthBy(own openFiles, last census, smallFiles seenFiles) (byWrites, allocated int64) {
+	var bySmall int64
 	for id, file := range own {
 		room, large := c.large[id]
 		switch grown := room - last.large[id]; {
 		case !large:
-			hasSmall = true
-			if name, err := os.Readlink(linkTo(file)); err == nil && len(smallFiles) < manySmallFiles {
-				smallFiles[name] = true
-			}
+			bySmall += smallFiles.add(file)
 		case grown <= 0:
 		case hasUnwritten(file, room):
 			allocated += grown
@@ -129,8 +155,8 @@ func (c census) growthBy(own openFiles, last census, smallFiles map[string]bool)
 			byWrites += grown
 		}
 	}
-	if hasSmall && len(smallFiles) == manySmallFiles {
-		byWrites += max(c.small-last.small, 0)
+	if len(smallFiles) >= manySmallFiles {
+		byWrites += min(bySmall, max(c.small-last.small, 0))
 	}
 	return byWrites, allocated
 }

@@ -35,7 +35,7 @@ func TestATaskThatPausesBetweenItsFilesIsSeenFillingItsHome(t *testing.T) {
 }
 
 func TestOnlyATaskWithManySmallFilesAnswersForTheirGrowth(t *testing.T) {
-	names := map[string]bool{}
+	names := seenFiles{}
 	for i := range manySmallFiles {
 		file, err := os.Create(filepath.Join(t.TempDir(), "small"))
 		must(t, err)

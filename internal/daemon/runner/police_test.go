@@ -46,3 +46,25 @@ func TestAHomeCannotGrowOnADiskThatIsNearlyFull(t *testing.T) {
 	r.next(as(`sleep 1; rm ~/cache; sleep 1`))
 	r.expectEnd(wire.TaskDone, 0)
 }
+
+// Both tasks write small files to one home, and both write much in all. Each of the filler's files is open for microseconds.
+func TestOfTwoTasksWithSmallFilesOnlyTheOneThatFillsTheirHomeIsKilled(t *testing.T) {
+	needOwnShm(t)
+	if !hasPrivateIDs() {
+		t.Skip("only root runs jobs under ids of their own")
+	}
+	homes := filepath.Join(t.TempDir(), "homes")
+	as := func(script string) Spec { return Spec{User: "ada", Command: []string{"sh", "-ec", script}} }
+	const modest = `echo $$; i=0
+		until [ -e stop ]; do i=$((i + 1)); { head -c 4M /dev/zero >elsewhere$((i % 2)); echo $i; } >~/note$((i % 20)); sleep 0.05; done`
+	r := newRig(t, as(modest), func(c *Config) { c.Homes, c.diskReserve, c.largeHome = homes, math.MaxInt64, 64<<20 })
+	r.pids(1)
+	spared := r.task
+	r.next(as(`i=0; while [ $i -lt 200000 ]; do i=$((i + 1)); echo a shard >~/$i; done`), spared)
+	r.expectEnd(wire.TaskFailed, 137)
+	r.expectOutput("nearly full")
+	r.touch("stop")
+	r.task = spared
+	r.assign()
+	r.expectEnd(wire.TaskDone, 0)
+}

@@ -37,7 +37,14 @@ func linkTo(held *os.File) string { return fmt.Sprint("/proc/self/fd/", held.Fd(
 
 // watch looks often for some time, since a loop of short writers has no file open at most looks.
 func (o openFiles) watch(home string, span time.Duration) {
+	home, err := filepath.EvalSymlinks(home)
+	if err != nil {
+		return
+	}
+	closed := watchClosings(home)
+	defer closed.close()
 	for began := time.Now(); time.Since(began) < span; time.Sleep(time.Millisecond) {
+		closed.each(func(link string) { o.add(home, link) })
 		o.look(home, offspring(os.Getpid()))
 	}
 }
@@ -52,20 +59,29 @@ func (o openFiles) look(home string, pids []int) (found []fs.FileInfo) {
 	for _, pid := range pids {
 		for _, fd := range numbered(fmt.Sprintf("/proc/%d/fd", pid)) {
 			link := fmt.Sprintf("/proc/%d/fd/%d", pid, fd)
-			path, _ := os.Readlink(link)
-			if !strings.HasPrefix(path, home+"/") {
-				continue
-			}
 			if opened, err := os.Lstat(link); err != nil || opened.Mode()&0o200 == 0 { // a link's mode says how its file was opened
 				continue
 			}
-			if info, err := os.Stat(link); err == nil && info.Mode().IsRegular() {
+			if info := o.add(home, link); info != nil {
 				found = append(found, info)
-				o.hold(link, path, info)
 			}
 		}
 	}
 	return found
+}
+
+// add holds the file that a descriptor's link leads to, and describes it. It returns nil unless that is a plain file in the home.
+func (o openFiles) add(home, link string) fs.FileInfo {
+	path, _ := os.Readlink(link)
+	if !strings.HasPrefix(path, home+"/") {
+		return nil
+	}
+	info, err := os.Stat(link)
+	if err != nil || !info.Mode().IsRegular() {
+		return nil
+	}
+	o.hold(link, path, info)
+	return info
 }
 
 // hold adds a file that has changed of late, unless that would leave the supervisor too few descriptors.

@@ -5,8 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-
-	"splay/test/openbug"
 )
 
 // writeSeen writes a file in a home, and has a look find it open.
@@ -40,7 +38,7 @@ func TestATaskAnswersForSmallFilesThatItWritesUnderOneNameAndRenames(t *testing.
 			must(t, os.Rename(writeSeen(t, own, home, "tmp"), filepath.Join(home, fmt.Sprint(i%names))))
 		}
 		own.look(home, nil)
-		if blamed, _ := (census{small: 100}).growthBy(own, census{}, map[string]bool{}); (blamed > 0) != (names > 1) {
+		if blamed, _ := (census{small: 100}).growthBy(own, census{}, seenFiles{}); (blamed > 0) != (names > 1) {
 			t.Errorf("with %d names, it answers for %d bytes of the small files' growth", names, blamed)
 		}
 	}
@@ -53,6 +51,8 @@ func TestATaskWithManySmallFilesIsSparedWhenAnothersFillItsHome(t *testing.T) {
 	for i := range manySmallFiles {
 		writeSeen(t, own, home, fmt.Sprint(i))
 	}
-	blamed, _ := (census{small: 1 << 30}).growthBy(own, census{}, map[string]bool{})
-	openbug.Expect(t, "small files are blamed together", blamed > 1<<20, "it answers for %d bytes", blamed)
+	blamed, _ := (census{small: 1 << 30}).growthBy(own, census{}, seenFiles{})
+	if blamed > 1<<20 {
+		t.Errorf("it answers for %d bytes", blamed)
+	}
 }
