@@ -126,7 +126,8 @@ type givingWay struct {
 	// fewSince is since when the dead nodes have been few, or 0. due says that nodes are to give way for them.
 	fewSince mono.Time
 	due      bool
-	// held says that many nodes have only just fallen silent, as in a blip of the network. Every concession then stays as it is.
+	// held says that many nodes beside the dead ones have only just fallen silent, as in a blip of the network or a rolling restart.
+	// Every concession then stays as it is.
 	held bool
 }
 
@@ -219,7 +220,7 @@ func (h *Host) judgeGivingWay(now mono.Time, p pressure) {
 	}
 	w, few := &h.way, fewOf(nodes)
 	w.dead = dead > 0
-	w.held = w.dead && dead <= few && silent > few
+	w.held = w.dead && dead <= few && silent > min(few, 2*dead)
 	if w.held {
 		return
 	}
