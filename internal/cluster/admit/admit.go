@@ -61,6 +61,7 @@ type Admitter struct {
 
 	unheard  unheard
 	misfits  misfits
+	walk     walk
 	suspects suspects
 	prologs  prologs
 	troubled troubled
@@ -282,6 +283,7 @@ func (a *Admitter) TakeOver() {
 	clear(a.waits)
 	clear(a.behind)
 	a.misfits.forget()
+	a.walk = walk{}
 	a.recallHurries()
 }
 

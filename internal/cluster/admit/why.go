@@ -52,8 +52,7 @@ func (a *Admitter) whyItself(now site.Time, job *state.Job) string {
 	_, deferred := a.deferral(now, job)
 	switch t, failed := backoff(job); {
 	case a.state.InDoubt(job):
-		return fmt.Sprintf("restore: a later attempt may still be running on node %s, which has yet to check in or to stop its tasks from after the backup; "+
-			"if it is powered off, remove it", a.state.FirstUnsettled().Name)
+		return a.whyInDoubt()
 	case a.whyNever(job) != "":
 		return a.whyNever(job)
 	case a.uncovers(a.entry(job), job.Demand()):
@@ -74,6 +73,12 @@ func (a *Admitter) whyItself(now site.Time, job *state.Job) string {
 		return fmt.Sprintf("quota: job %d is ahead; that needs %d accelerators, and user %s holds %d of the %d allowed", next.id, next.size, u.name, u.held, u.quota)
 	}
 	return ""
+}
+
+// whyInDoubt says why a job that a restore has left in doubt waits.
+func (a *Admitter) whyInDoubt() string {
+	return fmt.Sprintf("restore: a later attempt may still be running on node %s, which has yet to check in or to stop its tasks from after the backup; "+
+		"if it is powered off, remove it", a.state.FirstUnsettled().Name)
 }
 
 // whyNever says why a job could not start even if every other ended, or returns "". A page

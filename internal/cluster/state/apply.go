@@ -256,6 +256,9 @@ func (s *State) applyBatch(c *Command) {
 	for _, id := range c.Misfits {
 		s.judgeMisfit(c.At, id)
 	}
+	if c.JudgeUnstartable != nil {
+		s.judgeUnstartable(c.At, c.JudgeUnstartable)
+	}
 	for _, id := range c.Stops {
 		s.dismiss(id)
 	}

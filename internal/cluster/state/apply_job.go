@@ -163,6 +163,7 @@ func (s *State) begin(at site.Time, job *Job, c *Start, event string) {
 	}
 	next.Attempt = Attempt{AttemptNumber: c.Attempt, Placement: c.Placement, Tasks: len(c.Placement), Started: max(at, job.Submitted)}
 	next.Reason = ""
+	next.Unstartable = 0
 	if s.Version() >= V2 {
 		s.choosePort(&next)
 		next.Misfit, next.ClosedJoules = 0, job.Joules

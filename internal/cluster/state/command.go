@@ -141,6 +141,8 @@ type Command struct {
 	BeginMetering bool `cbor:"176,keyasint,omitempty" since:"3,optional"`
 	// Misfits are queued jobs to judge again, because the site or a quota has changed under them: see [Job.MisfitDue].
 	Misfits []site.JobID `cbor:"46,keyasint,omitempty"`
+	// JudgeUnstartable is for queued jobs that fit the site, and yet could not start if every other ended.
+	JudgeUnstartable *JudgeUnstartable `cbor:"1150,keyasint,omitempty" since:"5"`
 	// Stops are lingering jobs whose turn to stop has come.
 	Stops []site.JobID `cbor:"47,keyasint,omitempty"`
 	// ClockStep stands alone in a command.

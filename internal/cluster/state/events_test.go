@@ -45,7 +45,7 @@ func TestEveryCommandLeavesAnEventOrSaysWhyNot(t *testing.T) {
 		"By At Origin Bearer Ticket DrawTicket SentAfter Awakens Member Rebase TakesEra Regardless Called Settles Former Resumes InOrder Phased Silent BeginMetering Roomy CancelsNext",
 		// recordNode and recordJobs see what they do.
 		"Enrol Drain RevokeNode RemoveNode Unlock Down Stop Asides Fences Returns",
-		"Submit Cancel Cancels Hold Adopt Starts Ends Overruns Misfits Ripen Stops Preemptions Abandons Recall",
+		"Submit Cancel Cancels Hold Adopt Starts Ends Overruns Misfits JudgeUnstartable Ripen Stops Preemptions Abandons Recall",
 		// takeSeen and keepRecords record them.
 		"Election Contact Note Reform Upgrade",
 		// They are the controllers' own bookkeeping, or steps towards an order that has its event.

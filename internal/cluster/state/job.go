@@ -152,6 +152,8 @@ type Job struct {
 	Held   Holder       `cbor:"183,keyasint,omitempty" since:"3"`
 	// Misfit is since when a queued job has been one that would be refused, or 0.
 	Misfit site.Time `cbor:"71,keyasint,omitempty" since:"2"`
+	// Unstartable is since when the leader has found that a queued job could not start even if every other ended, or 0.
+	Unstartable site.Time `cbor:"1150,keyasint,omitempty" since:"5"`
 	// Events are the latest since the submission, the oldest first.
 	Events []Event `cbor:"19,keyasint,omitempty"`
 
