@@ -11,11 +11,14 @@ import (
 	"time"
 
 	"splay/internal/base/device"
+	"splay/internal/base/wait"
 )
 
 const (
 	// every is half the time between an NVIDIA card's new readings.
 	every = 50 * time.Millisecond
+	// firstReadWithin is how long the log waits to begin for a sensor that has given no reading.
+	firstReadWithin = time.Second
 
 	header = "timestamp, index, uuid, power.draw.instant [W]\n"
 	stamp  = "2006/01/02 15:04:05.000"
@@ -24,6 +27,12 @@ const (
 // Record logs the accelerators named by uuids until ctx is done. Each round of
 // readings is one write, so the log can be read while it grows.
 func Record(ctx context.Context, log io.Writer, sensors device.Sensors, uuids []string) error {
+	// A sensor gives nothing until its first read has returned, which is no failure of it.
+	for range firstReadWithin / every {
+		if allAnswer(sensors, len(uuids)) || !wait.For(ctx, every) {
+			break
+		}
+	}
 	ticker := time.NewTicker(every)
 	defer ticker.Stop()
 	for rows := []byte(header); ; rows = rows[:0] {
@@ -43,4 +52,13 @@ func Record(ctx context.Context, log io.Writer, sensors device.Sensors, uuids []
 		case <-ticker.C:
 		}
 	}
+}
+
+func allAnswer(sensors device.Sensors, count int) bool {
+	for i := range count {
+		if math.IsNaN(sensors.Read(i).Watts) {
+			return false
+		}
+	}
+	return true
 }
