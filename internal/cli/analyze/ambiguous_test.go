@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"splay/internal/cli/smilog"
-	"splay/test/openbug"
 )
 
 func TestTwoSlowLoggersOfOneNodeAreNotTakenForTwoNodes(t *testing.T) {
@@ -19,7 +19,14 @@ func TestTwoSlowLoggersOfOneNodeAreNotTakenForTwoNodes(t *testing.T) {
 		return Source{Name: name, Log: &smilog.Log{GPUs: []smilog.GPU{gpu}}}
 	}
 	_, err := Analyze([]Source{logger("mine.csv", 0), logger("theirs.csv", 2)})
-	openbug.Expect(t, "two slow loggers pass for two nodes", err == nil, "the node is counted twice")
+	if err == nil || !strings.Contains(err.Error(), "--separate") {
+		t.Errorf("the node is counted twice, or the refusal is %v", err)
+	}
+	otherNode := logger("other.csv", 2)
+	for i := range otherNode.GPUs[0].Samples {
+		otherNode.GPUs[0].Samples[i].Watts *= 1.04
+	}
+	analyzed(t, logger("mine.csv", 0), otherNode)
 }
 
 func TestHeldReadingsWithNoNoiseAreNotTakenForFreshOnes(t *testing.T) {
@@ -32,5 +39,14 @@ func TestHeldReadingsWithNoNoiseAreNotTakenForFreshOnes(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	openbug.Expect(t, "held readings with no noise pass for fresh ones", log.Held == 0, "a hold of 30 s is not noticed")
+	if log.Held != 30*time.Second {
+		t.Errorf("a hold of 30 s is taken for %v", log.Held)
+	}
+}
+
+func TestACycleThatIsTooQuickForTheLogIsSaidToBe(t *testing.T) {
+	_, text := analyzed(t, record("n", 1, pulses(0.51, 0.7, 0, 650, 150)))
+	if !strings.Contains(text, "too far apart for a cycle of under 0.72 s") {
+		t.Error(text)
+	}
 }

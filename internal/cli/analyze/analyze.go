@@ -35,6 +35,8 @@ type Result struct {
 
 	whole    []Job // with the nodes of each joined
 	rhythmic int   // whole jobs with a rhythm
+	// quickest is the shortest cycle that every log could show.
+	quickest time.Duration
 }
 
 // Job is the GPUs of one node that move together, or one that moves alone.
@@ -85,6 +87,7 @@ func Analyze(sources []Source) (*Result, error) {
 			return nil, fmt.Errorf("%s: %s, which shows neither a job's rhythm nor the swing; "+
 				"log with `nvidia-smi --query-gpu=timestamp,index,power.draw.instant --format=csv -lms 100`, or give this log to `splay plan`", s.Name, s.pace())
 		}
+		r.quickest = max(r.quickest, leastReadings*max(s.gap(), sensorRefresh))
 		jobs := findJobs(s)
 		r.Coarse = r.Coarse || tooSlow(s, jobs)
 		r.Jobs = append(r.Jobs, jobs...)

@@ -73,11 +73,14 @@ func checkUnambiguous(sources []Source) error {
 	for i, s := range sources {
 		firsts[i], lasts[i] = s.times()
 	}
+	finder := twinFinder{sources: sources, tracks: map[int][]*track{}}
 	for i, before := range sources {
 		for j, after := range sources {
+			if i < j && finder.twins(i, j) {
+				return ambiguous("%[2]s has the rhythm and the draws of %[1]s, and no uuids tell their cards apart", before, after)
+			}
 			if firsts[i] < firsts[j] && before.readsSensorOf(after) {
-				return fmt.Errorf("%[2]s has the very readings of %[1]s, as a second logger on one node would; "+
-					"if they are one node's, give --node NAME=%[1]s,%[2]s, and if each file is a node of its own, give --separate", before.Name, after.Name)
+				return ambiguous("%[2]s has the very readings of %[1]s, as a second logger on one node would", before, after)
 			}
 			overlap := lasts[i] - firsts[j]
 			if firsts[j] <= firsts[i] || lasts[j] <= lasts[i] || overlap < -longestRotation {
@@ -87,12 +90,17 @@ func checkUnambiguous(sources []Source) error {
 			seam := overlap <= min(longestRotation, shorter/4) || shorter <= time.Second
 			apart := firsts[j] > firsts[i]+staggered && lasts[j] > lasts[i]+staggered
 			if (seam || apart && before.namedLike(after)) && before.hasGPUsOf(after) && !before.hasOtherCardsThan(after) {
-				return fmt.Errorf("%[2]s begins as %[1]s ends, so they may be one node's log or two nodes'; "+
-					"if they are one node's, give --node NAME=%[1]s,%[2]s, and if each file is a node of its own, give --separate", before.Name, after.Name)
+				return ambiguous("%[2]s begins as %[1]s ends, so they may be one node's log or two nodes'", before, after)
 			}
 		}
 	}
 	return nil
+}
+
+// ambiguous returns the refusal of two sources. why has the first's name as its first operand, and the other's as its second.
+func ambiguous(why string, one, other Source) error {
+	const advice = "; if they are one node's, give --node NAME=%[1]s,%[2]s, and if each file is a node of its own, give --separate"
+	return fmt.Errorf(why+advice, one.Name, other.Name)
 }
 
 // readsSensorOf reports whether a source that begins later has, for some GPU, the same exact values at about the same times.

@@ -74,7 +74,8 @@ func (s *Site) print(table io.Writer) {
 func (r *Result) verdict() string {
 	switch {
 	case r.rhythmic == 0:
-		return fmt.Sprintf("No steady rhythm was found in %.0f s. It takes about five cycles to show.", r.Seconds)
+		return fmt.Sprintf("No steady rhythm was found in %.0f s. It takes about five cycles to show, and these readings "+
+			"are too far apart for a cycle of under %.2g s.", r.Seconds, r.quickest.Seconds())
 	case r.Site == nil:
 		return "Coherence is unknown."
 	case r.Site.InStep >= 0.05:

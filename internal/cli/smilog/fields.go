@@ -65,6 +65,7 @@ type clock struct {
 	undated  bool          // some time has no date
 	unitless bool          // some time was a count in no stated unit, and was taken as seconds
 	last     time.Duration // the latest time of day, with the midnights before it
+	local    localDates
 }
 
 // parse reads a date and time, a time of day, Unix time in any unit, or a count of ticks since logging began.
@@ -82,10 +83,12 @@ func (c *clock) parse(cell string, tick time.Duration) (time.Duration, error) {
 		}
 	} else if at, ok := parseDate(cell); ok {
 		return at, nil
+	} else if at, ok := c.local.read(cell); ok {
+		return at, nil
 	} else if at, ok := parseDate("1970/01/01 " + cell); ok {
 		const day = 24 * time.Hour
 		c.undated, c.last = true, at+max((c.last-at).Round(day), 0)
 		return c.last, nil
 	}
-	return 0, fmt.Errorf("timestamp: %.40q is not year first with seconds, like 2024/05/31 14:03:07.250", cell)
+	return 0, fmt.Errorf("timestamp: %.40q is not a date and time with seconds, like 2024/05/31 14:03:07.250", cell)
 }

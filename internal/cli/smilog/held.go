@@ -12,13 +12,17 @@ import (
 //
 //	651.2 651.2 651.2 149.7 149.7 149.7 648.9 648.9 648.9
 //
-// A quiet GPU repeats itself too, but in stretches of any length. So does a made-up square wave, but between two values.
+// A quiet GPU repeats itself too, but in stretches of any length. So does a made-up square wave, but between two values: see gridOf.
 
 const (
 	// shortestHold is longer than any GPU's own sensor keeps a reading.
 	shortestHold = 300 * time.Millisecond
 	// enoughValues shows that the stretches do not just go to and fro between a few levels.
 	enoughValues = 8
+	// leastRows is how often a reading must be repeated for a hold to show with no other sign.
+	leastRows = 5
+	// longestPhase bounds the shorter phase of a job, whose cycle lasts a minute at most.
+	longestPhase = 30 * time.Second
 )
 
 // holdOf returns for how long each of a GPU's readings is repeated, or 0 if they are fresh.
@@ -34,8 +38,11 @@ func holdOf(samples []Sample) (hold time.Duration, known bool) {
 			}
 		}
 	}
-	if len(changes) < 3 || len(values) < max(3, min(len(changes)/2, enoughValues)) {
-		return 0, len(changes) >= 3
+	if len(changes) < 3 {
+		return 0, false
+	}
+	if len(values) < max(3, min(len(changes)/2, enoughValues)) {
+		return gridOf(samples, changes), true
 	}
 	// The first and the last stretch are cut short, so only those between two changes count.
 	lengths, single := make([]time.Duration, len(changes)-1), 0
@@ -59,11 +66,42 @@ func holdOf(samples []Sample) (hold time.Duration, known bool) {
 	return hold, true
 }
 
+// gridOf is holdOf for readings that have no noise, and so go between a few values. A hold then shows in that the
+// value changes only after a whole number of holds, and not always after the same number. A job's own phases do
+// neither: their lengths repeat, or vary by less than the shortest of them. A hold can also beat regularly with a
+// job's cycle, and that shows only if the hold is longer than any job's shorter phase.
+func gridOf(samples []Sample, changes []int) time.Duration {
+	lengths := map[float64][]time.Duration{}
+	hold := time.Duration(math.MaxInt64)
+	for i, change := range changes[:len(changes)-1] {
+		length := samples[changes[i+1]].At - samples[change].At
+		lengths[samples[change].Watts] = append(lengths[samples[change].Watts], length)
+		hold = min(hold, length)
+	}
+	gap := Gap(samples)
+	if hold < max(shortestHold, leastRows*gap) {
+		return 0
+	}
+	varies := false
+	for _, own := range lengths {
+		for _, length := range own {
+			if (length - length.Round(hold)).Abs() > gap*11/10 {
+				return 0
+			}
+		}
+		// One long phase among regular ones is a job's checkpoint. A hold's stretches differ by one hold.
+		varies = varies || (slices.Max(own)-slices.Min(own)).Round(hold) == hold
+	}
+	if !varies && hold+gap < longestPhase {
+		return 0
+	}
+	return hold
+}
+
 // briefHold is holdOf for a node's log in which the readings change only once or twice. They are held if all its GPUs
 // change together, each to a value with decimals that no other has, and in between not by a hundredth of a watt.
 // The hold is at least as long as the result.
 func briefHold(gpus []GPU) (hold time.Duration) {
-	const leastRows = 5
 	var together []int
 	values := map[float64]bool{}
 	for g, gpu := range gpus {

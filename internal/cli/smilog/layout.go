@@ -248,6 +248,8 @@ func fromRow(cells []string) (*layout, error) {
 	numbers := 0
 	for i, cell := range cells {
 		_, isDate := parseDate(cell)
+		_, isLocalDate := parseLocalDate(cell)
+		isDate = isDate || isLocalDate
 		switch {
 		case isDate:
 			l.time = i

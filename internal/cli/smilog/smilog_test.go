@@ -75,7 +75,7 @@ func TestWhatCannotBeReadSaysWhy(t *testing.T) {
 		"Time,Power\n2025-03-04 10:00:00,60000\n":      "give --unit mW",
 		"time,power\n100,70\n200,80\n":                 "no known unit",
 		"power.draw [W]\n70 W\n":                       "line 2: no timestamp column",
-		header + "03/04/2025 10:00:00, 0, 70 W\n":      "line 2: timestamp: \"03/04/2025 10:00:00\" is not year first",
+		header + "13/14/2025 10:00:00, 0, 70 W\n":      "line 2: timestamp: \"13/14/2025 10:00:00\" is not a date",
 		header + "2025/03/04 10:00:00, 0, 7x0 W\n":     "line 2: power.draw [W]: \"7x0 W\" is not a number",
 		header + "2025/03/04 10:00:00, 0, 70,5\n":      "a decimal comma needs quotes",
 		header + "2025/03/04 10:00:00, 0, \"1,200\"\n": "decimal comma or a thousands separator",
