@@ -49,6 +49,7 @@ Each entry records one design decision: the problem, every option that was tried
 | [The filler gives a card back](filler-gives-way.md) | Yes. |
 | [Ballast that holds a fall](ballast-that-holds-a-fall.md) | Yes. |
 | [Handing over the draw of a job that has ended](handing-over-an-ended-job.md) | Yes. |
+| [The descent of an emptied site](the-descent-of-an-emptied-site.md) | Yes. |
 | [Less ballast on generated sites, and a narrower swing under a slack cap](less-ballast-and-a-slack-cap.md) | Yes. |
 | [Every figure called the swing is the whole swing](the-whole-swing.md) | Yes. |
 | [Keeping the swing by construction](corridor.md) | Yes. |

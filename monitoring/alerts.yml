@@ -75,6 +75,23 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Over 5% of the draw has been ballast for a long time. Look for stalled jobs, or a swing budget too tight for the largest job.
+      - alert: SplaySlowDrain
+        expr: splay_swing_drain_seconds > 900
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            Under the default swing budget, ballast will stand in for ended jobs for an estimated {{ $value | humanizeDuration }},
+            and burn about {{ with query "max(splay_swing_drain_joules) / 3600" }}{{ . | first | value | humanize }}Wh{{ end }}.
+            `splay swing set {{ with query "max(splay_swing_suggested_watts)" }}{{ . | first | value | humanize }}W{{ end }}` ends it sooner, if your grid allows that.
+      - alert: SplaySlowFill
+        expr: splay_swing_fill_seconds > 900
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            Under the default swing budget, the jobs will wait an estimated {{ $value | humanizeDuration }} for their power. That burns next to no ballast.
+            `splay swing set {{ with query "max(splay_swing_suggested_watts)" }}{{ . | first | value | humanize }}W{{ end }}` ends it sooner, if your grid allows that.
       - alert: SplayCohortLocked
         expr: splay_cohorts_locked > 0
         for: 2m

@@ -258,6 +258,31 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 80m
         exp_samples: [{labels: '{alertname="SplayBallastBurning"}', value: 1}]
+  - name: a brief estimate of a long drain, then a drain of hours, then a slow fill
+    interval: 1m
+    input_series:
+      - {series: 'splay_swing_drain_seconds', values: '0 90000 300x8 21600x9 0x10'}
+      - {series: 'splay_swing_drain_joules', values: '39600000000x30'}
+      - {series: 'splay_swing_fill_seconds', values: '0x20 3600x10'}
+      - {series: 'splay_swing_suggested_watts', values: '1200000x30'}
+    alert_rule_test:
+      - {eval_time: 8m, alertname: SplaySlowDrain, exp_alerts: []}
+      - eval_time: 18m
+        alertname: SplaySlowDrain
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: >-
+                Under the default swing budget, ballast will stand in for ended jobs for an estimated 6h 0m 0s, and burn about 11MWh.
+                `splay swing set 1.2MW` ends it sooner, if your grid allows that.
+      - eval_time: 28m
+        alertname: SplaySlowFill
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: >-
+                Under the default swing budget, the jobs will wait an estimated 1h 0m 0s for their power. That burns next to no ballast.
+                `splay swing set 1.2MW` ends it sooner, if your grid allows that.
   - name: a rated site and feeder at their caps, then just over for good, then past their ratings
     interval: 1m
     input_series:

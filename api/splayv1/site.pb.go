@@ -827,10 +827,18 @@ type Telemetry struct {
 	SwingUnmeteredNodes uint32 `protobuf:"varint,320,opt,name=swing_unmetered_nodes,json=swingUnmeteredNodes,proto3" json:"swing_unmetered_nodes,omitempty"`
 	// Estimates of how much more work the running jobs would do, as parts of what they do now: under a rating
 	// of 1.1 for 10 s if the site has none, and with no swing budget. Both are 0 on a sealed site.
-	RatingGain    float64 `protobuf:"fixed64,220,opt,name=rating_gain,json=ratingGain,proto3" json:"rating_gain,omitempty"`
-	SwingCost     float64 `protobuf:"fixed64,221,opt,name=swing_cost,json=swingCost,proto3" json:"swing_cost,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RatingGain float64 `protobuf:"fixed64,220,opt,name=rating_gain,json=ratingGain,proto3" json:"rating_gain,omitempty"`
+	SwingCost  float64 `protobuf:"fixed64,221,opt,name=swing_cost,json=swingCost,proto3" json:"swing_cost,omitempty"`
+	// Estimates for an unsealed site under the default budget, if no job ends and no other is submitted; otherwise 0.
+	// The draw will take swing_fill_s to rise to what the running and the waiting jobs can use.
+	SwingFillS float64 `protobuf:"fixed64,1200,opt,name=swing_fill_s,json=swingFillS,proto3" json:"swing_fill_s,omitempty"`
+	// The ballast in the place of ended jobs will take swing_drain_s to go out, and will burn swing_drain_j.
+	SwingDrainS float64 `protobuf:"fixed64,1201,opt,name=swing_drain_s,json=swingDrainS,proto3" json:"swing_drain_s,omitempty"`
+	SwingDrainJ float64 `protobuf:"fixed64,1202,opt,name=swing_drain_j,json=swingDrainJ,proto3" json:"swing_drain_j,omitempty"`
+	// A budget under which either would be over in about a quarter of an hour at most. See SetSwing.
+	SwingSuggestedW float64 `protobuf:"fixed64,1203,opt,name=swing_suggested_w,json=swingSuggestedW,proto3" json:"swing_suggested_w,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Telemetry) Reset() {
@@ -1139,6 +1147,34 @@ func (x *Telemetry) GetRatingGain() float64 {
 func (x *Telemetry) GetSwingCost() float64 {
 	if x != nil {
 		return x.SwingCost
+	}
+	return 0
+}
+
+func (x *Telemetry) GetSwingFillS() float64 {
+	if x != nil {
+		return x.SwingFillS
+	}
+	return 0
+}
+
+func (x *Telemetry) GetSwingDrainS() float64 {
+	if x != nil {
+		return x.SwingDrainS
+	}
+	return 0
+}
+
+func (x *Telemetry) GetSwingDrainJ() float64 {
+	if x != nil {
+		return x.SwingDrainJ
+	}
+	return 0
+}
+
+func (x *Telemetry) GetSwingSuggestedW() float64 {
+	if x != nil {
+		return x.SwingSuggestedW
 	}
 	return 0
 }
@@ -2982,7 +3018,7 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\x05nodes\x18\x01 \x01(\rR\x05nodes\x12\x19\n" +
 	"\blowest_w\x18\x02 \x01(\x01R\alowestW\x12\x1f\n" +
 	"\vlowest_node\x18\x03 \x01(\tR\n" +
-	"lowestNode\"\x9c\f\n" +
+	"lowestNode\"\xb6\r\n" +
 	"\tTelemetry\x12\x13\n" +
 	"\x05age_s\x18\x01 \x01(\x01R\x04ageS\x12\x15\n" +
 	"\x06draw_w\x18\x02 \x01(\x01R\x05drawW\x12\x1b\n" +
@@ -3029,7 +3065,12 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\vrating_gain\x18\xdc\x01 \x01(\x01R\n" +
 	"ratingGain\x12\x1e\n" +
 	"\n" +
-	"swing_cost\x18\xdd\x01 \x01(\x01R\tswingCostB\r\n" +
+	"swing_cost\x18\xdd\x01 \x01(\x01R\tswingCost\x12!\n" +
+	"\fswing_fill_s\x18\xb0\t \x01(\x01R\n" +
+	"swingFillS\x12#\n" +
+	"\rswing_drain_s\x18\xb1\t \x01(\x01R\vswingDrainS\x12#\n" +
+	"\rswing_drain_j\x18\xb2\t \x01(\x01R\vswingDrainJ\x12+\n" +
+	"\x11swing_suggested_w\x18\xb3\t \x01(\x01R\x0fswingSuggestedWB\r\n" +
 	"\v_returned_sB\x13\n" +
 	"\x11_band_amplitude_wJ\x04\b!\x10\"R\n" +
 	"cap_raised\"\x8e\x01\n" +

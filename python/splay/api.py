@@ -1155,6 +1155,10 @@ Telemetry = TypedDict("Telemetry", {
     "swing_unmetered_nodes": "int",
     "rating_gain": "float",
     "swing_cost": "float",
+    "swing_fill_s": "float",
+    "swing_drain_s": "float",
+    "swing_drain_j": "float",
+    "swing_suggested_w": "float",
 }, total=False)
 Feeder = TypedDict("Feeder", {
     "id": "int",

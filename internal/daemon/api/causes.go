@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	pb "splay/api/splayv1"
@@ -61,6 +62,8 @@ func (n news) explain(replicated *state.State, response *pb.GetSiteResponse) {
 	if response.GetSurge() != nil || floored || held.Most.Bound == telemetry.ByCurtailment {
 		t.RatingGain = 0
 	}
+	t.SwingFillS, t.SwingDrainS = math.Round(n.Outlook.Fill.Seconds()), math.Round(n.Outlook.Drain.Seconds())
+	t.SwingDrainJ, t.SwingSuggestedW = math.Round(n.Outlook.DrainJoules), float64(n.Outlook.Suggested)
 	n.blameWiring(response)
 	if held.Stalled > 0 {
 		t.BoundReason += fmt.Sprintf("; jobs that have stalled or are idle: %d of %d", held.Stalled, response.GetRunningJobs()+response.GetStoppingJobs())

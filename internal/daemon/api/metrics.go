@@ -287,6 +287,10 @@ func (m series) site(replicated *state.State, n news) {
 			m.with("why", label(why.name)).gauge("ballast_burning", "1 for the reason for most of the ballast that burns now.", truth(t.GetBurning() == why.name))
 		}
 		m.gauge("stall_swing_watts", "About how far a stall of every job would swing, if that is over the budget; otherwise 0.", t.GetStallSwingW())
+		m.gauge("swing_fill_seconds", "An estimate of how long the default budget will hold the rise of the draw back.", t.GetSwingFillS())
+		m.gauge("swing_drain_seconds", "An estimate of how long ballast will burn in the place of ended jobs, under the default budget.", t.GetSwingDrainS())
+		m.gauge("swing_drain_joules", "An estimate of what that ballast will burn.", t.GetSwingDrainJ())
+		m.gauge("swing_suggested_watts", "A swing budget that would soon end such a fill or drain; 0 if there is none.", t.GetSwingSuggestedW())
 	}
 	for _, f := range site.GetFeeders() {
 		m := m.with("feeder", strconv.Itoa(int(f.GetId())))
