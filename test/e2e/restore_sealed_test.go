@@ -47,6 +47,11 @@ func (s *single) restoreFromNow() {
 // busySealedSite has one busy node, and may swing by 4 kW in some window.
 func busySealedSite(t *testing.T, window, jobFlags string) (*single, *daemon) {
 	s := newSingle(t)
+	return s, s.addBusySealedNode(window, jobFlags)
+}
+
+func (s *single) addBusySealedNode(window, jobFlags string) *daemon {
+	t := s.T
 	s.token("enrol", "enrol")
 	s.run("swing set 1MW")
 	agent := s.agent("n", "draw_log: draws")
@@ -60,15 +65,21 @@ func busySealedSite(t *testing.T, window, jobFlags string) (*single, *daemon) {
 		_, err := fmt.Sscanf(strings.TrimLeft(shown, ": "), "%f kW to %f kW", &low, &high)
 		return err == nil && high-low <= 4
 	})
-	return s, agent
+	return agent
 }
 
 // restoreSealed runs some commands on such a site, and returns how long the draw then takes to fall.
-func restoreSealed(t *testing.T, window string, commands ...string) (took time.Duration) {
+func restoreSealed(t *testing.T, window string, commands ...string) time.Duration {
 	s := restoredSealedSite(t, window, "")
 	for _, command := range commands {
 		s.run(command)
 	}
+	return s.timeFall()
+}
+
+// timeFall waits until the node has joined the restored cluster, and returns how long its draw took to fall.
+func (s *single) timeFall() (took time.Duration) {
+	t := s.T
 	s.eventually("the draw falls", func() bool {
 		draws := loggedDraws(t, s.dir)
 		return !draws[len(draws)-1].high()
@@ -119,7 +130,16 @@ func TestASealedNodeThatDescendsKeepsAJobThatMayBeRequeued(t *testing.T) {
 
 func TestACancellationReachesASealedNodeThatDescends(t *testing.T) {
 	t.Parallel()
-	s, _ := busySealedSite(t, "10m", "")
+	cancelInDescent(t, false)
+}
+
+func TestACancellationReachesASealedNodeThatDescendsUnderANewAgent(t *testing.T) {
+	t.Parallel()
+	cancelInDescent(t, true)
+}
+
+func cancelInDescent(t *testing.T, restart bool) {
+	s, agent := busySealedSite(t, "10m", "")
 	if err := os.Chmod(s.dir, 0o777); err != nil { // under root, the job has another id
 		t.Fatal(err)
 	}
@@ -129,6 +149,10 @@ func TestACancellationReachesASealedNodeThatDescends(t *testing.T) {
 	id := strings.TrimSpace(s.run("submit --parsable --gpus 0 -- sh -c", "cd "+s.dir+"; trap 'touch stopped; exit' TERM; touch began; sleep 600 & wait"))
 	s.eventually("the command has begun", exists("began"))
 	s.restoreFromNow()
+	if restart {
+		agent.stop()
+		s.agent("n", "draw_log: draws")
+	}
 	s.shows("cancel "+id, "stopping")
 	s.eventually("the command is stopped", exists("stopped"))
 }
@@ -145,5 +169,33 @@ func TestASealedNodeWhoseAgentRestartsAfterARestoreComesDownInSteps(t *testing.T
 		shown, _ := s.try("nodes")
 		fell = strings.Contains(shown, "ready")
 	}
-	openbug.Expect(t, "a new agent knows no descent", fell, "the node is at its floor")
+	if fell {
+		t.Error("the node is at its floor")
+	}
+}
+
+func TestASealedNodeWhoseAgentRestartsAfterARestoreReachesItsFloorAtTheGridsPace(t *testing.T) {
+	t.Parallel()
+	s, agent := busySealedSite(t, "5s", "")
+	agent.stop()
+	s.restoreFromNow()
+	s.agent("n", "draw_log: draws")
+	if took := s.timeFall(); took < 5*time.Second {
+		t.Errorf("the draw fell by %d W in %v", sealedHighW-sealedLowW, took)
+	}
+}
+
+// The node should not begin to fall for ten minutes.
+func TestASealedNodeThatIsNewerThanTheBackupComesDownInSteps(t *testing.T) {
+	t.Parallel()
+	s := newSingle(t)
+	s.run("backup saved")
+	s.addBusySealedNode("10m", "")
+	s.found("restore saved")
+	fell := false
+	for end := time.Now().Add(patience); !fell && time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		draws := loggedDraws(t, s.dir)
+		fell = draws[len(draws)-1].watts < sealedLowW
+	}
+	openbug.Expect(t, "a disowned node gives up its allocation at once", fell, "the node is at its floor")
 }

@@ -42,7 +42,7 @@ listen: "127.0.0.1:%d", hook: "@%s%[2]s", same_user: true, simulate: true}`, add
 		}
 	}
 
-	found("found --cap 50kW")
+	found("found --swing auto --cap 50kW")
 	sh.write("enrol.token", regexp.MustCompile(`splay1\.\S+`).FindString(sh.run("token create nodes --role enrol")))
 	startAgent("kept")
 	sh.shows("grants --strict kept", " kW")
@@ -88,7 +88,7 @@ func newSingle(t *testing.T) *single {
 	s := &single{shell: newShell(t), address: fmt.Sprint("127.0.0.1:", freePort(t))}
 	s.run("init splay --controllers " + s.address)
 	s.write("c.yaml", fmt.Sprintf("{id: 1, listen: %q, data_dir: c, credentials: splay, peers: {1: %[1]q}}", s.address))
-	s.found("found --cap 50kW")
+	s.found("found --swing auto --cap 50kW")
 	return s
 }
 
@@ -210,7 +210,7 @@ func TestASecondFoundingWithOneKeyHeedsNothingOfTheFirst(t *testing.T) {
 	s.shows("nodes", "ready")
 	old.stop()
 
-	s.found("found --cap 50kW")
+	s.found("found --swing auto --cap 50kW")
 	s.refuses("whoami --token-file old.token", "not on record")
 	s.token("enrol", "enrol")
 	namesake := s.agent("new") // which is node 1, as the old one was

@@ -299,6 +299,7 @@ func (m *machine) checkIn(ctx context.Context, r *reporter) {
 		if err := m.findControllers(ctx, r.api); err != nil {
 			return err
 		}
+		m.awaitDescent(ctx)
 		return r.enrolAgain(ctx)
 	})
 	if err != nil && ctx.Err() == nil {

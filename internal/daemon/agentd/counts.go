@@ -67,7 +67,7 @@ func takeCounts(path string, last, boot uint64) *counts {
 		c.kept.Curtailed, c.kept.Deaf, c.kept.Headcount, c.kept.Machine = agent.Curtailed{}, nil, headcount{}, machine
 	}
 	c.kept.Boot = boot
-	if len(c.kept.Meters) > 0 || c.kept.Curtailed.Schedule.Digest != 0 {
+	if len(c.kept.Meters) > 0 || c.kept.Curtailed.Schedule.Digest != 0 || c.kept.Curtailed.Assignment.Version != 0 {
 		c.changed <- struct{}{}
 	}
 	return c
@@ -112,7 +112,9 @@ func (c *counts) curtail(next *agent.Curtailed) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	last := &c.kept.Curtailed
-	if next.Schedule.Digest != last.Schedule.Digest || next.Assignment.Version != last.Assignment.Version || next.Clock.Asked.Sub(last.Clock.Asked) > time.Minute {
+	// A task that has waited for the corridor begins with no new version.
+	reassigned := next.Assignment.Version != last.Assignment.Version || len(next.Assignment.Tasks) != len(last.Assignment.Tasks)
+	if next.Schedule.Digest != last.Schedule.Digest || reassigned || next.Clock.Asked.Sub(last.Clock.Asked) > time.Minute {
 		*last = *next
 		c.touch()
 	}

@@ -73,6 +73,8 @@ type node struct {
 
 	// descended says that the node has come down to its floor in steps, and that its guard has least draws for the next agent.
 	descended atomic.Bool
+	// descending says that it is on that way.
+	descending atomic.Bool
 	// expiry is the mono.Time at which the node's lease ends.
 	expiry atomic.Int64
 
@@ -215,16 +217,6 @@ func (n *node) listen() {
 			}
 		}
 	}
-}
-
-// descends reports whether a sealed node is still on its way to the floor from which it joins a restored cluster.
-func (n *node) descends(now mono.Time) bool {
-	paced, arrived := n.agent.Descend(now)
-	n.descended.Store(paced && arrived)
-	if !arrived {
-		n.answers.refusal = "the cluster was restored, and this node joins it once it has come down to its floor within the limits on the swing"
-	}
-	return !arrived
 }
 
 func (n *node) receive(now mono.Time, header datagram.Header, body *datagram.ReplyBody) {

@@ -49,10 +49,11 @@ func newCurtailing(config *Config) curtailing {
 	return c
 }
 
-// Curtailed returns what the next agent needs. It is zero while the node knows of no curtailment.
+// Curtailed returns what the next agent needs. It is zero while the node knows of no curtailment, unless the node is sealed.
+// The next agent may then have to descend after a restore, with no server to tell it of its tasks.
 func (a *Agent) Curtailed() Curtailed {
 	c := &a.curtailing
-	if c.schedule.Digest == 0 {
+	if c.schedule.Digest == 0 && !a.sealed() {
 		return Curtailed{}
 	}
 	if a.running == 0 {

@@ -27,9 +27,12 @@ type seal struct {
 	unsure bool
 	// inherited says that the least draws came from a sealed agent before this one, and have not been released.
 	inherited bool
-	equal     site.Watts // as in the latest grant
-	shed      bool       // likewise
-	eases     bool       // likewise
+	// legacy is what the last agent's guard has kept, and resumed says that the node descends from that with no server's word.
+	legacy  guard.Legacy
+	resumed bool
+	equal   site.Watts // as in the latest grant
+	shed    bool       // likewise
+	eases   bool       // likewise
 	// waiting are the assigned tasks that have not been started, because their accelerators are not open yet.
 	waiting []wire.Task
 	// unsent says that the guard has yet to be told of the latest settings.
@@ -373,6 +376,9 @@ func (a *Agent) retain() {
 // until the node has arrived. If that was paced, the guard keeps the least draws for the next agent, on an allocation of one watt that raises no limit.
 func (a *Agent) Descend(now mono.Time) (paced, arrived bool) {
 	const token = 1
+	if a.seal.unsure {
+		a.resumeCorridor(now)
+	}
 	if a.seal.node == nil || a.holder.Allocation() == 0 {
 		return false, true
 	}
@@ -385,4 +391,26 @@ func (a *Agent) Descend(now mono.Time) (paced, arrived bool) {
 		a.holder.KeepOnly(token)
 	}
 	return paced, !paced || a.status.Absent || a.status.Seq == a.order.Seq && a.order.Fallback.Allocation <= token
+}
+
+// resumeCorridor lets an agent descend that has started since its cluster stopped. No server will give it a grant, so it takes
+// the settings and the pace from the last agent's guard. It takes up that agent's tasks too, so that they can be stopped.
+func (a *Agent) resumeCorridor(now mono.Time) {
+	s, legacy := &a.seal, &a.seal.legacy
+	if legacy.Fade.Window == 0 || len(legacy.Fade.Widths) != a.hw.Accelerators {
+		return
+	}
+	limits := make([]site.Watts, a.hw.Accelerators)
+	for slot := range limits {
+		limits[slot] = max(min(legacy.Limits[slot], legacy.Standing[slot]), a.hw.Floor)
+	}
+	s.node = corridor.NewNode(&a.hw)
+	s.node.Resume(now, limits, a.burner.least, legacy.Fade.Window, legacy.Fade.Spare, legacy.Fade.Widths)
+	s.unsure = false
+	s.resumed = true
+	if inherited := a.curtailing.inherited; inherited.Version != 0 {
+		a.assigned = inherited
+		a.assign(now)
+	}
+	a.step(now)
 }

@@ -52,7 +52,7 @@ func (a *Agent) stand(now mono.Time) lease.Usable {
 		return usable
 	}
 	// Jobs are known only with a lease. Until then the limits of the last agent's are better than any that this one could order.
-	if a.running == 0 && a.leased == 0 {
+	if a.running == 0 && a.leased == 0 && !a.seal.resumed {
 		s.on = false
 		return lease.Usable{Expiry: now, Changes: mono.Never}
 	}
