@@ -14,6 +14,8 @@ With the first fix alone, 38 of 96 seeds still passed the limit. With all three,
 
 **Wrong guess.** The search at first passed every restart of an agent. Its accelerators obeyed so quickly that their range was known again before the proposer's next plan. Each seed now draws their delay from 50 to 250 ms.
 
+**The last 279 W.** With the first fix, one recorded run still passed its budget by 279 W for 0.13 s, while a node was 0.6 s late in releasing an ended job's accelerators. We read the cause from the code, and did not repeat that run. It lies in the simulation. A real command's simulated accelerators went on computing after the command had exited, until the node's next assignment reached the plant. The agent had rightly closed them at the exit, and the ledger had given their room to other jobs. The plant is now told as the agent is, which `TestSimulatedAcceleratorsStopAsTheirCommandEnds` shows.
+
 **Cost.** A job that waits as its agent restarts now waits one window more, as the manual already said.
 
 **Tests.** `TestNothingThatBefallsAWaitingJobPassesAGridsLimit` and `TestANewAllocatorTellsANewAgentThatTheSiteIsSealed`, with a planted bug for each fix.

@@ -71,6 +71,7 @@ type mixed struct {
 
 	mu       sync.Mutex
 	profiles map[site.JobID]liveplant.Profile // of the tasks handed on
+	playing  []wire.Task                      // the plant's latest list
 }
 
 type list struct {
@@ -115,7 +116,26 @@ func (m *mixed) Ended(into []wire.TaskStatus) []wire.TaskStatus {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	played := slices.DeleteFunc(m.plant.Ended(into)[len(into):], func(s wire.TaskStatus) bool { return m.profiles[s.Job].Driven })
-	return m.commands.Ended(append(into, played...))
+	ended := m.commands.Ended(append(into, played...))
+	m.release(ended[len(into)+len(played):])
+	return ended
+}
+
+// release has the plant stop drawing for commands that have ended, as real accelerators would. It would otherwise go on until
+// the node's next assignment, while a sealed node's ledger had already given those watts to other jobs. The caller holds the lock.
+func (m *mixed) release(ended []wire.TaskStatus) {
+	changed := false
+	for i := range m.playing {
+		task := &m.playing[i]
+		hasEnded := slices.ContainsFunc(ended, func(s wire.TaskStatus) bool { return s.Job == task.Job && s.Attempt == task.Attempt })
+		if hasEnded && !task.Stop {
+			task.Stop = true
+			changed = true
+		}
+	}
+	if changed {
+		m.plant.play(m.playing, m.profiles)
+	}
 }
 
 // describeTimeout is the longest that a list waits for the API.
@@ -155,7 +175,8 @@ func (m *mixed) hand(next list, profiles map[site.JobID]liveplant.Profile) {
 	if m.handed.Load() == 0 && slices.ContainsFunc(next.tasks, unknown) {
 		return // The plant may be playing it for an earlier agent, and would end it if it were left out.
 	}
-	m.plant.play(slices.DeleteFunc(slices.Clone(next.tasks), unknown), profiles)
+	m.playing = slices.DeleteFunc(slices.Clone(next.tasks), unknown)
+	m.plant.play(m.playing, profiles)
 	m.handed.Store(next.number)
 }
 

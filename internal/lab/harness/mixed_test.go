@@ -8,7 +8,9 @@ import (
 
 	pb "splay/api/splayv1"
 	"splay/client"
+	"splay/internal/base/site"
 	"splay/internal/daemon/agentd"
+	"splay/internal/lab/liveplant"
 	"splay/internal/power/wire"
 )
 
@@ -68,6 +70,35 @@ func TestASimulatedNodeLeavesATaskThatItCannotReadToItsRunner(t *testing.T) {
 			case <-late:
 				t.Fatalf("the runner never heard of %+v", task)
 			}
+		}
+	}
+}
+
+// exited is a runner whose commands all end as they begin.
+type exited struct{ tasks []wire.Task }
+
+func (e *exited) Run(tasks []wire.Task) { e.tasks = tasks }
+
+func (e *exited) Ended(into []wire.TaskStatus) []wire.TaskStatus {
+	for _, task := range e.tasks {
+		into = append(into, wire.TaskStatus{Job: task.Job, Attempt: task.Attempt, State: wire.TaskDone})
+	}
+	return into
+}
+
+func TestSimulatedAcceleratorsStopAsTheirCommandEnds(t *testing.T) {
+	supplied, err := Simulate(t.Context(), &agentd.Config{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	m := &mixed{commands: &exited{}, plant: supplied.Work.(work)}
+	m.hand(list{1, []wire.Task{{Job: 1, Attempt: 1, Slots: 0b11}}}, map[site.JobID]liveplant.Profile{1: {Driven: true}})
+	for late := time.Now().Add(time.Minute); len(m.plant.Ended(nil)) == 0; time.Sleep(10 * time.Millisecond) {
+		if ended := m.Ended(nil); len(ended) != 1 || ended[0].State != wire.TaskDone {
+			t.Fatalf("the agent is told %+v", ended)
+		}
+		if time.Now().After(late) {
+			t.Fatal("the accelerators go on drawing until the node is given another list of tasks")
 		}
 	}
 }
