@@ -41,7 +41,7 @@ It costs little once the site is full. An independent tester (a model) ran these
 
 The tester found that argument sound, but narrower than the known issue. It covers only an F of over two budgets, and only ends that splay cannot put off. It also takes splay to know nothing of F, which an operator could measure once and state. So the issue stays a bug.
 
-**What is left.** With meters, ends within 3 s swung by 1.09 and 1.33 budgets on the two moving bases. A node could remember how far its base fell after its last job. The corridor's ledger still takes bases to be constant. Neither was tried.
+**What is left.** With meters, ends within 3 s swung by 1.09 and 1.33 budgets on the two moving bases. A node could remember how far its base fell after its last job. That was not tried.
 
 ## Is all of the slower fill needed?
 
@@ -57,3 +57,20 @@ Yes, for as long as a base may move by half of what is stated. These are the sam
 On the widest base the site uses 0.86 of its budget, which is just what a steady base uses with no allowance. Meters do no better there: 0.568 against 0.573 in the first table. So 0.4 would gain 4% only by spending the band's margin, which is there for the sensors. What is lost is the difference between the true base and the widest one, and only a meter can tell that.
 
 **Not tried.** Ballast for the processors, such as a loop at the lowest priority, would keep most of a base from falling at all. So the argument above is no proof for a scheduler that has that.
+
+## On a sealed site
+
+The corridor's ledger takes bases to be constant, and the same twenty nodes pass their budget when they are sealed. We tried the one rule that would hold by construction: an accelerator that is open counts for its part of half the stated base, on top of its limit. No least draw can close that width, since a job may end at any instant. A cell gives the swing in budgets, the goodput and the ballast, from one simulated run with no meters.
+
+| budget | 64 jobs | true base | today | with the rule |
+|---|---|---|---|---|
+| 45 kW | start | steady | 0.76, 0.736, 4% | 0.31, **0.383**, 1% |
+| | | 0.9 to 2.4 kW | **1.29**, 0.736, 4% | 0.71, 0.383, 1% |
+| | end | steady | 0.77, 0.550, 24% | 0.32, 0.553, **32%** |
+| | | 0.9 to 2.4 kW | **1.30**, 0.550, 25% | 0.86, 0.553, 34% |
+| 15 kW | start | steady | 0.96, 0.401, 0.4% | 0.53, **0.206**, 0.7% |
+| | | 0.9 to 2.4 kW | **2.51**, 0.401, 0.4% | 0.60, 0.206, 0.8% |
+
+The rule keeps the budget, but the bases' 30 kW must fit in the corridor's width. Under 15 kW they cannot, so the site can never run more than about half of its accelerators, whether or not its bases move. A grid's limit is usually a few hundredths of the cap, and half of the bases is about a seventh here. So the rule would idle most sealed sites, and was not kept.
+
+Two ways are left. A second ledger, whose sums both move with the open accelerators, would pace the starts at no lasting cost, but every end would take it past its bounds. A store of energy could take the fall, and is the only one that covers ends. `TestASwingBudgetAllowsForAnyFallOfTheBases` has a sealed case.

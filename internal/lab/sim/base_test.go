@@ -76,6 +76,7 @@ func TestASwingBudgetAllowsForAnyFallOfTheBases(t *testing.T) {
 	for name, scenario := range map[string]string{
 		"with no meters":           sweepOnBases(tightBudget, "[900, 2400]", sweepEnds, ""),
 		"under the default budget": sweepOnBases("", "[900, 2400]", sweepEnds, ""),
+		"on a sealed site":         sweepOnBases(`, "swing_w": 15e3, "swing_seal": "on"`, "[900, 2400]", sweepEnds, ""),
 		"quicker than the meters":  sweepOnBases(tightBudget+nodeMeters, "[900, 2400]", `"work_s": [85, 88]`, ""),
 	} {
 		t.Run(name, func(t *testing.T) {
