@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"splay/internal/cluster/state"
-	"splay/test/openbug"
 )
 
 // burntAfter gives some orders 5 s apart to a sealed site, and returns the most ballast that it burns from 6 s after the last.
@@ -36,5 +35,7 @@ func TestForbiddenBallastGoesOutOnASealedSite(t *testing.T) {
 func TestForbiddenBallastGoesOutOnASiteThatWasJustUnsealed(t *testing.T) {
 	t.Parallel()
 	burnt := burntAfter(t, state.SetSwing{Sealing: new(state.SealNever)}, state.SetSwing{Ballast: new(false)})
-	openbug.Expect(t, "what a corridor left fades on", burnt > 0, "%.0f W still burn", burnt)
+	if burnt > 0 {
+		t.Errorf("%.0f W still burn", burnt)
+	}
 }

@@ -79,6 +79,9 @@ func (a *Agent) takeGrant(now mono.Time, reply *wire.Reply) {
 		s.equal, s.shed = grant.Equal, grant.Shed
 		s.restarted = s.restarted && !grant.Shed // the last agent's limits may be over the new allocation
 	}
+	if reply.NoBallast {
+		a.burner.leftover = leftover{}
+	}
 }
 
 // mayStart reports whether work may run for a task that has not run under this agent.

@@ -92,6 +92,7 @@ func (h *Host) keeper(now mono.Time, f *feeder) *corridor.Keeper {
 // giveSealed replaces the leveller's proposal of watts, if the node is sealed, and adds the corridor's part to the reply.
 func (h *Host) giveSealed(now mono.Time, n *node, books *level.Books, reply *wire.Reply, proposed site.Watts) site.Watts {
 	report := n.corridor
+	reply.NoBallast = h.contract != nil && h.contract.NoBallast
 	if !h.sealed() {
 		// A new agent would take a reply with no grant to mean that the site is not sealed, and would start the tasks that wait.
 		if report == nil && h.awaitsContract() {
@@ -145,11 +146,7 @@ func (h *Host) eases(f *feeder) bool {
 }
 
 // fade returns [corridor.Grant.Fade]. All the accelerators together fall by half of the narrowest bound in a minute. With none, they take a minute.
-// Ballast that is forbidden goes at the first step.
 func (h *Host) fade(hw *site.Hardware) site.Watts {
-	if h.contract.NoBallast {
-		return 60 * hw.Peak
-	}
 	nodes := max(h.voucher.Book().Floors()/max(hw.NodeFloor(), 1), 1)
 	return min(corridor.Narrowest(h.contract.Bounds)/2/nodes/site.Watts(hw.Accelerators)+1, hw.Peak)
 }

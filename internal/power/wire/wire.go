@@ -77,6 +77,8 @@ type Reply struct {
 	Assignment *Assignment `wire:"4"`
 	// Corridor is nil unless the site is sealed, or the node believes so.
 	Corridor *corridor.Grant `wire:"5"`
+	// NoBallast says that the operator forbids ballast. What a corridor has left burning then goes out at once.
+	NoBallast bool `wire:"1000"`
 	// Cutting says that a lower cap or rating, or a higher floor, waits for the node's feeder to be recounted.
 	Cutting bool `wire:"6"`
 	// CutWaits says that a lower cap has yet to come into force, whether or not it needs that.
