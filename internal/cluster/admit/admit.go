@@ -40,24 +40,25 @@ type Admitter struct {
 	version state.Version // the state's, as last seen
 	young   []site.NodeID // nodes whose floor is not covered yet
 
-	front    front
-	steps    []planStep
-	waits    map[site.JobID]*wait // of the queued jobs for which room has been kept
-	hurried  map[site.JobID]hurry // of the queued jobs that have preempted others
-	harmless timed                // the latest job that was found to preempt nothing, and when
-	tally    tally
-	arrivals map[site.JobID]int // tally.started when each of the queued jobs was queued
-	paced    site.Time          // when the front job last waited for the ramp, or 0
-	vain     vainWait
-	never    map[state.Demand]string  // see whyNever
-	behind   map[site.JobID]lack      // of the jobs that keepForNext last found no room for
-	drained  btree.Set[site.NodeID]   // those with free accelerators
-	failing  btree.Set[site.NodeID]   // those that have a part in [state.State.FailedWatts]
-	packing  map[site.JobID]site.Time // since when each has waited for a block: see keepTogether
-	ranked   site.Time                // when the users' use was last renewed
-	outlook  outlook                  // as it was when the parked jobs were last looked at
-	awake    bool
-	changed  bool // some job or node has, since jobs to preempt or backfill were last looked for
+	front     front
+	steps     []planStep
+	waits     map[site.JobID]*wait // of the queued jobs for which room has been kept
+	hurried   map[site.JobID]hurry // of the queued jobs that have preempted others
+	harmless  timed                // the latest job that was found to preempt nothing, and when
+	tally     tally
+	arrivals  map[site.JobID]int // tally.started when each of the queued jobs was queued
+	paced     site.Time          // when the front job last waited for the ramp, or 0
+	vain      vainWait
+	never     map[state.Demand]string  // see whyNever
+	behind    map[site.JobID]lack      // of the jobs that keepForNext last found no room for
+	drained   btree.Set[site.NodeID]   // those with free accelerators
+	failing   btree.Set[site.NodeID]   // those that have a part in [state.State.FailedWatts]
+	packing   map[site.JobID]site.Time // since when each has waited for a block: see keepTogether
+	ranked    site.Time                // when the users' use was last renewed
+	outlook   outlook                  // as it was when the parked jobs were last looked at
+	unparking *parking                 // where the look at the parked jobs is to go on from, or nil if none is under way
+	awake     bool
+	changed   bool // some job or node has, since jobs to preempt or backfill were last looked for
 
 	unheard  unheard
 	misfits  misfits

@@ -49,27 +49,44 @@ func (a *Admitter) couldRun(d state.Demand, options []option, without []site.Nod
 	return a.pool.couldHold(d.Accelerators, options, without) && a.couldPower(d, options, without)
 }
 
-// unpark queues again the parked jobs that have become possible.
+// unpark queues again the parked jobs that have become possible. It reads only as many lists of nodes as [maxEffort]
+// allows, and goes on in the next round. A change that comes meanwhile is seen by the pass after that.
 func (r *round) unpark() {
-	empty := r.whenEmpty(nil, false)
-	now := outlook{r.pool.edition, append(empty.Feeders, empty.Site, r.silent().peaks[state.WholeSite], r.silent().stopped)}
-	if now.edition == r.outlook.edition && slices.Equal(now.watts, r.outlook.watts) {
-		return
+	if r.unparking == nil {
+		empty := r.whenEmpty(nil, false)
+		now := outlook{r.pool.edition, append(empty.Feeders, empty.Site, r.silent().peaks[state.WholeSite], r.silent().stopped)}
+		if now.edition == r.outlook.edition && slices.Equal(now.watts, r.outlook.watts) {
+			return
+		}
+		r.outlook = now
+		if first, some := r.parked.Min(); some {
+			r.unparking = &first
+		}
 	}
-	r.outlook = now
-	for p, ok := r.parked.Min(); ok; {
+	for spent := 0; r.unparking != nil && spent < maxEffort; {
+		p, some := r.parkedFrom(*r.unparking)
+		if !some {
+			r.unparking = nil
+			return
+		}
+		spent += p.demand.Listed()
 		if r.possible(p) {
 			r.parked.Delete(p)
 			r.queue.add(p.entry)
 		} else {
 			p.id = math.MaxUint64 // so are all of its kind
 		}
-		ok = false
-		r.parked.Ascend(p, func(next parking) bool {
-			p, ok = next, true
-			return false
-		})
+		r.unparking = &p
 	}
+}
+
+// parkedFrom returns the first parked job that is not before a place in their order.
+func (a *Admitter) parkedFrom(place parking) (first parking, some bool) {
+	a.parked.Ascend(place, func(p parking) bool {
+		first, some = p, true
+		return false
+	})
+	return first, some
 }
 
 // followQuotas takes a change of the quotas. A job that is larger than its user's is parked at

@@ -136,13 +136,15 @@ func (r *round) run() {
 	r.endDeferrals()
 	f := &r.front
 	defer r.queue.resume()
-	for steps, parked := 0, 0; ; steps++ {
+	for steps, parked, spent := 0, 0, 0; ; steps++ {
 		if r.chooseUndeferred(); f.id == 0 || steps == maxSteps || r.pieces >= maxPieces {
 			return
 		}
+		demand := r.state.Job(f.id).Demand()
 		if r.parkFront() {
 			parked++
-			if parked >= maxParked { // the user may have any number more, which must hold nobody else back
+			spent += demand.Listed()
+			if parked >= maxParked || spent >= maxEffort { // the user may have any number more, which must hold nobody else back
 				r.queue.suspend(f.user)
 			}
 			continue

@@ -54,6 +54,13 @@ func (s *Spec) checkLists() *Refusal {
 	return first(wrong, alsoWrong)
 }
 
+// Listed returns how many nodes a demand's two lists name.
+func (d Demand) Listed() int {
+	included, _ := namesIn("", d.NodeList)
+	excluded, _ := namesIn("", d.Exclude)
+	return len(included) + len(excluded)
+}
+
 // NodesIn returns the nodes in one of a job's lists, in order of name, and a name there that no node has, or "".
 func (s *State) NodesIn(list string) (nodes []*Node, unknown string) {
 	names, _ := namesIn("", list)
