@@ -47,6 +47,14 @@ func (r *Recorder) takeOrders(now, founded site.Time, orders []state.Curtailment
 	r.store.Amend(amendments...)
 }
 
+// noteFounding stores when the cluster was founded or restored, which ends every order of an earlier one that it does not
+// have too. The record is an order with no id and no length, so a release that does not know of it passes over it.
+func (r *Recorder) noteFounding(founded site.Time) {
+	if founded != 0 {
+		r.store.Put(recordOf(state.Curtailment{Ordered: founded}, founded))
+	}
+}
+
 // recordOf returns an order as a cluster that was founded at some time has it. Within one cluster its end only ever comes
 // closer. A restored one may give its id out again, or have it hold again, so its key has the time of the order, and that of any later founding.
 func recordOf(order state.Curtailment, founded site.Time) archive.Record {
@@ -59,26 +67,55 @@ func recordOf(order state.Curtailment, founded site.Time) archive.Record {
 	return record
 }
 
+// recordedOrder is an order as one cluster had it.
+type recordedOrder struct {
+	state.Curtailment
+	// founded is when that cluster was founded, if that came after the order, and is otherwise 0.
+	founded site.Time
+}
+
 // curtailments returns those that held at some time in a period, in order of their beginnings.
-func (r *Reader) curtailments(from, to millis) (orders []state.Curtailment, err error) {
-	for record, err := range r.store.Scan(archive.Range{Stream: curtailmentStream, To: archive.End}, r.task) {
-		if err != nil {
-			return nil, err
+func (r *Reader) curtailments(from, to millis) ([]state.Curtailment, error) {
+	recorded, foundings, err := r.recordedOrders()
+	if err != nil {
+		return nil, err
+	}
+	var orders []state.Curtailment
+	for _, order := range recorded {
+		// An order ends with the cluster that had it. If the next has it too, that has a record of its own.
+		next, _ := slices.BinarySearch(foundings, max(order.Ordered, order.founded)+1)
+		if next < len(foundings) {
+			order.Course.Until = min(order.Course.Until, foundings[next])
 		}
-		var order state.Curtailment
-		if err := cbor.Unmarshal(record.Value, &order); err != nil {
-			return nil, fmt.Errorf("%w: %w", errUnreadable, err)
-		}
-		orders = withOrder(orders, order, site.Time(binary.BigEndian.Uint64(record.ID[8:])))
-		if err := r.yield(); err != nil {
-			return nil, err
-		}
+		orders = withOrder(orders, order.Curtailment, order.founded)
 	}
 	orders = slices.DeleteFunc(orders, func(order state.Curtailment) bool {
 		return max(order.Course.By, from.time()) >= min(order.Course.Until, to.time())
 	})
 	slices.SortStableFunc(orders, func(a, b state.Curtailment) int { return int(a.Course.By - b.Course.By) })
 	return orders, nil
+}
+
+// recordedOrders returns all the orders on record, and the times of the foundings. Both are in the order of their times.
+func (r *Reader) recordedOrders() (orders []recordedOrder, foundings []site.Time, err error) {
+	for record, err := range r.store.Scan(archive.Range{Stream: curtailmentStream, To: archive.End}, r.task) {
+		if err != nil {
+			return nil, nil, err
+		}
+		order := recordedOrder{founded: site.Time(binary.BigEndian.Uint64(record.ID[8:]))}
+		if err := cbor.Unmarshal(record.Value, &order.Curtailment); err != nil {
+			return nil, nil, fmt.Errorf("%w: %w", errUnreadable, err)
+		}
+		if order.ID == 0 {
+			foundings = append(foundings, order.Ordered)
+		} else {
+			orders = append(orders, order)
+		}
+		if err := r.yield(); err != nil {
+			return nil, nil, err
+		}
+	}
+	return orders, foundings, nil
 }
 
 // withOrder adds an order of the cluster that was founded at some time. If the last in the list is the

@@ -95,6 +95,7 @@ func (r *Recorder) Lead(now, founded site.Time, orders []state.Curtailment) {
 	if r.binder == nil {
 		r.binder, r.ledger, r.window, r.stored, r.inherited = newBinder(), newLedger(millisOf(now)), window{}, nil, nil
 		r.meters = nil
+		r.noteFounding(founded)
 	}
 	r.binder.setTime(millisOf(now))
 	r.takeOrders(now, founded, orders)

@@ -1,0 +1,34 @@
+package history
+
+import (
+	"slices"
+	"testing"
+)
+
+// The order is given after the backup, so the restored cluster does not have it, and nobody can end it.
+func TestACurtailmentThatARestoreHasForgottenEndsWithTheRestore(t *testing.T) {
+	r := newRig(t)
+	r.order(700_000, 0, day)
+	backup := slices.Clone(r.orders)
+	r.draw(10*second, 600_000)
+	restore := func(orders int) millis {
+		r.kill(10 * second)
+		r.orders, r.founded = backup[:orders], r.now.time()
+		r.draw(20*second, 600_000)
+		return r.now - 20*second
+	}
+	forgotten := restore(0)
+	remembered := restore(1) // from a later backup
+	dueIn := func(from, to millis) (due []float64) {
+		for _, c := range must(r.reader().Report(from.time(), to.time())).GetCurtailments() {
+			due = append(due, c.GetDueS())
+		}
+		return due
+	}
+	if due := dueIn(forgotten, remembered); len(due) > 0 {
+		t.Errorf("while no cluster had it, it was due for %v s", due)
+	}
+	if due := dueIn(midnight, r.now); !slices.Equal(due, []float64{20, 20}) {
+		t.Errorf("it was due for %v s", due)
+	}
+}
