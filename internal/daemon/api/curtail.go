@@ -155,7 +155,12 @@ func (s *service) EndCurtailment(ctx context.Context, q *pb.EndCurtailmentReques
 }
 
 func (s *service) ListCurtailments(ctx context.Context, q *pb.ListCurtailmentsRequest) (*pb.ListCurtailmentsResponse, error) {
+	asked := time.Now()
 	return byLeader(ctx, s, pb.SplayClient.ListCurtailments, q, q.GetConsistency(), func(v view, n news) (*pb.ListCurtailmentsResponse, error) {
+		// If only the leader is missing, the orders were read during this call. The rest is the worst case, which has no age.
+		if v.freshness.GetStale() && !v.Stale {
+			v.freshness.AgeS = new(time.Since(asked).Seconds())
+		}
 		response := &pb.ListCurtailmentsResponse{Freshness: v.freshness}
 		for _, c := range v.State.Curtailments() {
 			if q.GetAll() && c.Course.Over(n.at) {

@@ -35,8 +35,8 @@ func TestAFollowerDoesNotPassOffItsOwnAnswerAsTheLeaders(t *testing.T) {
 	if own := must(follower.GetFlex(alone(), &pb.GetFlexRequest{})); !own.GetFreshness().GetStale() || lowest(own) < sure() {
 		t.Errorf("the follower promises %v W, with %v; the leader promises %v W", lowest(own), own.GetFreshness(), sure())
 	}
-	if own := must(follower.ListCurtailments(alone(), &pb.ListCurtailmentsRequest{})); !own.GetFreshness().GetStale() {
-		t.Error("the follower's own list of curtailments is not marked as stale")
+	if own := must(follower.ListCurtailments(alone(), &pb.ListCurtailmentsRequest{})); !own.GetFreshness().GetStale() || own.GetFreshness().AgeS == nil {
+		t.Errorf("the follower's own list of curtailments is not marked as stale, with its age: %v", own.GetFreshness())
 	}
 	if own, err := follower.GetRoom(alone(), &pb.GetRoomRequest{Nodes: true}); err == nil {
 		t.Errorf("the follower says which nodes are silent: %v", own)
