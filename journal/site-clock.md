@@ -41,12 +41,14 @@ The wall clocks ride on the pings, which a controller sends before it is ready. 
 - At first a date stood whenever most clocks agreed. With two of three wrong, 11 of the first 40 seeds missed a dated curtailment. A date now stands only if all the voters agree.
 - A controller skipped the wait for the nodes when its state had no order that a step could harm. In seed 29 that state came from a disk that had been rolled back, and the controller later led with a clock 30 s ahead. It must now have the whole log first.
 - A step of years cannot be covered by both clocks, so the dates move with it. They then had to become times from now, or mending the clock would have left them years away.
+- On real processes, a single controller that restarted two hours ahead still lifted a curtailment, since it heard no node in time. The shifted copy took every datagram to be two hours old, and dropped it. A stamp from before the socket was last empty is now ignored. The run also showed what a slow network would do. So when no node speaks, a curtailment that held keeps what it had left: the first option in the table, for this one case.
 
-After those, 200 seeds passed. Four planted bugs, named `clock-*`, are caught.
+After those, 200 seeds passed. The search catches four planted bugs.
 
 ## What is left
 
-- With no node that remembers, a single controller believes its own clock unless the log contradicts it. So do two or more that agree.
+- With no node that remembers, a single controller believes its own clock for tokens, jobs' times and curtailments to come, unless the log contradicts it. So do two or more that agree.
+- After a step, a report lists a curtailment that held across it twice, once by each clock.
 - A date that has been kept by both clocks stays that much longer when the clock is mended. An operator can end the curtailment.
 - A job's `--begin` date goes by the site clock alone while that is wrong. Events and the history do too.
 - `splay recover-token` has no controller to ask, so its hour counts from its own machine's clock. The controllers judge it by the median of theirs, and the refusal gives both times.

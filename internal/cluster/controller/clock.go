@@ -215,6 +215,7 @@ func (c *Controller) evidence() clockEvidence {
 	clocks, own := &c.time.clocks, c.ownWall()
 	e := clockEvidence{now: c.now, walls: c.walls(), own: own.Site(c.now), voters: clocks.Voters, logged: c.state.LatestChange()}
 	e.restored = c.state.Book().Held
+	e.curtailed = c.state.HeldUntilADate()
 	if len(clocks.Steady) > 0 {
 		steady, _ := site.Medians(c.now, clocks.Steady)
 		e.remembered = steady.Add(c.state.ClockSteps().Shift)

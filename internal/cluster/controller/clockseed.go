@@ -17,6 +17,8 @@ type clockEvidence struct {
 	// it is by the wall clock of the machine that did that.
 	logged   site.Time
 	restored bool
+	// curtailed says that a curtailment with an end held at that time.
+	curtailed bool
 	// remembered is what the last site clock reads by now, as the nodes have counted it; 0 if none has said.
 	remembered site.Time
 }
@@ -72,6 +74,9 @@ func (e *clockEvidence) step() *state.ClockStep {
 	case seed == earlier && spread > leastStep && spread <= state.MostDoubt:
 		// Two clocks have an equal claim, and the site clock takes the earlier. It may so be behind by their difference.
 		step.Least = -spread
+	case len(e.walls) == 1 && e.curtailed && seed.Sub(e.logged) > longestStep:
+		// Nothing but this machine's clock says that the outage was so long.
+		step.Unproven = seed.Sub(e.logged)
 	default:
 		return nil
 	}

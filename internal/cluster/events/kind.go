@@ -117,7 +117,7 @@ var kinds = [...]struct {
 	FleetLocked:       {"simulation.lock", Notice, order | siteWide, "threw the simulated fleet into step"},
 	FleetStalled:      {"simulation.stall", Notice, order | siteWide, "stalled the simulated fleet"},
 	Restored:          {"cluster.restored", Warning, order | siteWide | impersonal, "the cluster was restored from a backup"},
-	ClockStepped:      {"cluster.clock-stepped", Warning, order | siteWide | impersonal, "the site's clock stepped as the controllers restarted"},
+	ClockStepped:      {"cluster.clock-stepped", Warning, order | siteWide | impersonal, "the site's clock stepped, or may have, as the controllers restarted"},
 	Upgraded:          {"cluster.upgraded", Notice, order | siteWide | impersonal, "the cluster's upgrade ended"},
 	Elected:           {"election", Notice, siteWide | impersonal, "controller {subject} is the leader of term {count}"},
 	Leaderless:        {"outage.controllers", Warning, siteWide | impersonal, "there was no leader for up to {span}"},

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"splay/internal/base/site"
+	"splay/internal/cluster/events"
 	"splay/internal/power/curtail"
 )
 
@@ -21,6 +22,9 @@ type ClockStep struct {
 	// A time that was given from now, such as "for an hour", always moves. One that was given as a date, such as "until 19:00",
 	// stays if DatesStand, which says that the new clock is known to be right. Otherwise it is kept by both clocks.
 	DatesStand bool `cbor:"4,keyasint,omitempty"`
+	// Unproven stands alone. It is a time that only one wall clock says has passed since the log's last change.
+	// A curtailment that held before it keeps what it then had left.
+	Unproven time.Duration `cbor:"5,keyasint,omitempty"`
 }
 
 // MostDoubt is the widest difference of two clocks that a date is kept across, and allows for any mistake of zone.
@@ -102,11 +106,14 @@ func (s *State) moveCurtailments(at site.Time, r *ClockStep) {
 	orders, cuts := slices.Clone(s.head.Curtailments), slices.Clone(s.head.Book.Cuts)
 	for i := range orders {
 		c := &orders[i]
-		if c.Course.Over(min(at, before)) {
-			continue
-		}
 		old := c.Course
-		c.move(before, r)
+		switch {
+		case c.resumes(at.Add(-r.Unproven)) && r.Unproven > 0:
+			c.Course.Until = c.Course.Until.Add(r.Unproven)
+			c.Ordered = at // which gives it a new record in the history
+		case r.Unproven == 0 && !c.Course.Over(min(at, before)):
+			c.move(before, r)
+		}
 		for j, cut := range s.head.Book.Cuts {
 			if cut.Scope == c.Scope && cut.Course == old {
 				cuts[j].Course = c.Course
@@ -115,6 +122,16 @@ func (s *State) moveCurtailments(at site.Time, r *ClockStep) {
 	}
 	s.head.Curtailments = orders
 	s.head.Book.SetCuts(cuts)
+}
+
+// resumes reports whether the curtailment held at a time, and has an end that a step of the clock would bring nearer.
+func (c *Curtailment) resumes(at site.Time) bool {
+	return c.Course.Holds(at) && c.Course.Until != curtail.Forever
+}
+
+// HeldUntilADate reports whether a curtailment with an end held at the time of the log's last change.
+func (s *State) HeldUntilADate() bool {
+	return slices.ContainsFunc(s.head.Curtailments, func(c Curtailment) bool { return c.resumes(s.LatestChange()) })
 }
 
 // move is for a curtailment that has yet to end by one clock or the other. before is the time by the last site clock.
@@ -149,4 +166,11 @@ func (j *Job) moveAttempt(step time.Duration) {
 	if j.TimeLimit > 0 { // The leader's [Command.Skip] follows, and must not count the step a second time.
 		j.Skipped -= step
 	}
+}
+
+func (s *State) clockSettings() events.Settings {
+	var all events.Settings
+	all.Add("", "steps", s.head.ClockSteps.Count)
+	all.Add("", "their_sum_s", s.head.ClockSteps.Shift.Round(time.Second).Seconds())
+	return all
 }

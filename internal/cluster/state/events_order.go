@@ -57,7 +57,7 @@ func (s *State) settingsOf(c *Command) (events.Event, func() events.Settings) {
 	case c.SetOutageCap != nil:
 		return events.Event{Kind: events.OutageCapSet}, func() events.Settings { return setting("cap_w", s.head.Book.OutageCap) }
 	case c.ClockStep != nil:
-		return events.Event{Kind: events.ClockStepped}, func() events.Settings { return setting("steps_s", s.head.ClockSteps.Shift.Seconds()) }
+		return events.Event{Kind: events.ClockStepped}, s.clockSettings
 	case c.SetLeast != nil:
 		return events.Event{Kind: events.LeastSet}, func() events.Settings { return setting("level", &s.head.Least) }
 	case c.SetSwing != nil:

@@ -24,9 +24,11 @@ type Arrival struct {
 // Reader reads a Socket's datagrams in batches, and allocates nothing. A Socket may
 // have several, each on its own goroutine.
 type Reader struct {
-	socket   *Socket
-	receive  func(fd uintptr)
-	count    int // of the headers that receive has filled
+	socket  *Socket
+	receive func(fd uintptr)
+	count   int // of the headers that receive has filled
+	// drained is no later than when the last Read began that left the queue empty. Every datagram since has come after it.
+	drained  time.Time
 	headers  [BatchSize]quiet.Header
 	slots    [BatchSize]slot
 	arrivals [BatchSize]Arrival
@@ -74,19 +76,33 @@ func (r *Reader) Read() []Arrival {
 		r.headers[i].Namelen = unix.SizeofSockaddrInet6
 		r.headers[i].SetControllen(stampSize)
 	}
-	if r.count = 0; r.socket.raw.Control(r.receive) != nil || r.count == 0 {
+	r.count = 0
+	began, since := time.Now(), r.drained
+	err := r.socket.raw.Control(r.receive)
+	if r.count < BatchSize {
+		r.drained = began
+	}
+	if err != nil || r.count == 0 {
 		return nil
 	}
-	// The kernel's stamps are of the wall clock. A step of it misdates only what is queued at that moment.
 	now := time.Now()
 	for i := range r.count {
 		slot, header := &r.slots[i], &r.headers[i]
 		r.arrivals[i] = Arrival{Packet: unsafe.Slice(slot.vector.Base, header.Size), From: slot.from()}
 		if int(header.Controllen) == stampSize {
-			r.arrivals[i].Waited = max(now.Sub(time.Unix(slot.stamp.seconds, slot.stamp.nanoseconds)), 0)
+			r.arrivals[i].Waited = waited(now.Sub(time.Unix(slot.stamp.seconds, slot.stamp.nanoseconds)), now.Sub(since))
 		}
 	}
 	return r.arrivals[:r.count]
+}
+
+// waited returns how long a datagram has waited, given its age by the kernel's stamp, and the time since the queue was empty.
+// The stamp is of the wall clock. One that is far older than the queue shows that this has been set, and says nothing.
+func waited(age, sinceEmpty time.Duration) time.Duration {
+	if age < 0 || age-time.Second > sinceEmpty {
+		return 0
+	}
+	return age
 }
 
 // from reads a sockaddr_in or a sockaddr_in6.

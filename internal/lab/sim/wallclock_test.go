@@ -118,3 +118,18 @@ func TestALongOutageIsNotTakenForAStepOfTheClock(t *testing.T) {
 		t.Errorf("the steps are %+v, and the curtailment is %+v", s.ClockSteps(), s.Curtailments()[0].Course)
 	}
 }
+
+func TestOneClockAloneLiftsNoCurtailmentWhileNoNodeIsHeard(t *testing.T) {
+	w, ordered := clockSite(t, 1)
+	w.At(w.Now()+10*time.Second, w.Isolate(false, NodeProcess(0), NodeProcess(1)))
+	restartWith(w, time.Second, 2*time.Hour)
+	w.RunUntil(ordered + curtailedFor - time.Second)
+	if granted := w.Meter.Granted(); granted > curtailedTo {
+		t.Errorf("%v is granted", granted)
+	}
+	w.RunUntil(ordered + 2*curtailedFor)
+	status, _ := w.Status(1)
+	if course := leaderState(w).Curtailments()[0].Course; course.Holds(status.Clocks.Site) {
+		t.Errorf("it holds for another %v", course.Until.Sub(status.Clocks.Site))
+	}
+}
