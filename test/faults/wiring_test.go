@@ -3,6 +3,7 @@ package faults
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -57,6 +58,9 @@ type namedLimit struct {
 	weight func(node, lost int) float64
 	// bound is what the operator has last been told that it is kept within.
 	bound site.Watts
+	// spared says that it need have no room for the loss of another source. That lasts from when its own is
+	// reported down until that is sound again, and the operator has been told that the limit is in force.
+	spared bool
 }
 
 // load returns what the limit carries while a source is lost.
@@ -239,6 +243,9 @@ func (t *trial) followWiring(s *state.State) {
 		if l.bound = max(l.bound, told.Cap); told.InForce != 0 {
 			l.bound = told.InForce
 		}
+		source := "ups" + strings.TrimPrefix(l.name, l.level)
+		down := (l.level == "ups" || l.level == "bus") && slices.Contains(s.Division().Down, source)
+		l.spared = down || l.spared && told.InForce == 0
 	}
 }
 
@@ -253,6 +260,7 @@ func (t *trial) checkWiring(at time.Duration) {
 		switch {
 		case sound > bound:
 			t.failf("grants of %.0f W exceed %s, which is kept within %v", sound, l.name, l.bound)
+		case l.spared:
 		case l.worst(allocated) > bound:
 			t.failf("a loss would leave allocations of %.0f W on %s, which is kept within %v", l.worst(allocated), l.name, l.bound)
 		case worst > bound*max(l.Overload.Ratio, 1):

@@ -145,6 +145,8 @@ func (s *State) dispatchSetting(c *Command) Result {
 		return s.setProject(c.SetProject)
 	case c.SetDefaultProject != nil:
 		return s.setDefaultProject(c.SetDefaultProject)
+	case c.SpareDarkLimits != nil:
+		return s.spareDarkLimits()
 	case c.ClockStep != nil:
 		return s.stepClock(c.At, c.ClockStep)
 	case c.SetLeast != nil:

@@ -220,6 +220,7 @@ func (s *State) limitOrders() (map[int]wiring.Lowering, map[int]site.Watts) {
 		}
 		lowered[i] = lowering
 	}
+	s.markDark(lowered)
 	excess := map[int]site.Watts{}
 	for _, m := range d.Metered {
 		i, _ := tree.Find(m.Name)
@@ -300,8 +301,14 @@ func (s *State) rewire(next *wired, had []Raise) {
 	joined := s.joined(old, next)
 	for i := range next.Elements {
 		from, known := old.Find(next.Elements[i].Name)
+		if !known || !old.limited || was.InForce[from] == 0 || joined[i] {
+			continue
+		}
 		// With a Part that has fallen under the same cap, the limit has more to carry than was known.
-		if known && old.limited && was.InForce[from] != 0 && !joined[i] && (d.Shares[i].Firm >= was.Shares[from].Firm && !d.Shares[i].Over || d.Shares[i].Cap < was.Shares[from].Cap) {
+		// So it has under a lower cap too, if it was dark and had no room for a loss.
+		unchanged := d.Shares[i].Firm >= was.Shares[from].Firm && !d.Shares[i].Over
+		wasSpared := s.head.SparesDark && old.Dark(from) && !next.Dark(i)
+		if unchanged || d.Shares[i].Cap < was.Shares[from].Cap && !wasSpared {
 			d.InForce[i] = max(was.InForce[from], d.Shares[i].Cap, d.Shares[i].Least)
 		}
 	}

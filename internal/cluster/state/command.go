@@ -145,8 +145,9 @@ type Command struct {
 	JudgeUnstartable *JudgeUnstartable `cbor:"1150,keyasint,omitempty" since:"5"`
 	// Stops are lingering jobs whose turn to stop has come.
 	Stops []site.JobID `cbor:"47,keyasint,omitempty"`
-	// ClockStep stands alone in a command.
-	ClockStep *ClockStep `cbor:"1050,keyasint,omitempty" since:"5"`
+	// Each of these two stands alone in a command.
+	SpareDarkLimits *SpareDarkLimits `cbor:"1051,keyasint,omitempty" since:"5"`
+	ClockStep       *ClockStep       `cbor:"1050,keyasint,omitempty" since:"5"`
 	// Skip is a step of the site clock that the running jobs' time limits do not count.
 	Skip time.Duration `cbor:"48,keyasint,omitempty" since:"1"`
 

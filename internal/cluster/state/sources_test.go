@@ -128,3 +128,23 @@ func TestANodeThatIsOffAndHasNoPathCountsInNoCurtailmentAboveIt(t *testing.T) {
 		t.Errorf("the floors beneath the intake come to %v", floors)
 	}
 }
+
+func TestASmallSourceThatIsDownKeepsNothingForTheLossOfAnother(t *testing.T) {
+	s, c := newWiredSite(t, 40_000), oneRack("r", 40_000)
+	c.SetWiring.Limits = []wiring.Limit{{Name: "a", Supply: wiring.Supply{Hard: 8000}}, {Name: "b", Supply: wiring.Supply{Hard: 20_000}}}
+	c.SetWiring.Racks[0].Supply.Cords = []wiring.Cord{{To: "a", Weight: 1}, {To: "b", Weight: 1}}
+	c.SetWiring.Survive = []wiring.Loss{{"a"}, {"b"}}
+	s.must(c)
+	ceiling := func(report Sources) site.Watts {
+		s.must(Command{Sources: &report})
+		if s.SparingDue() {
+			s.must(Command{SpareDarkLimits: &SpareDarkLimits{}})
+		}
+		return s.Ceiling("n1")
+	}
+	// The four nodes get twice what a has, since it may still carry half of their load.
+	got := []site.Watts{ceiling(Sources{Down: []string{"a"}}), ceiling(Sources{Sound: []string{"a"}}), ceiling(Sources{Down: []string{"b"}})}
+	if want := []site.Watts{4000, 2000, 2000}; !slices.Equal(got, want) {
+		t.Errorf("with a down, neither and b, the ceilings are %v, want %v", got, want)
+	}
+}

@@ -120,7 +120,9 @@ type head struct {
 	Quota Quota `cbor:"30,keyasint,omitzero"`
 
 	// Led is the time of the latest command that [Command.BearsSiteTime], or 0 if that came before V2.
-	Led        site.Time  `cbor:"31,keyasint,omitempty" since:"2"`
+	Led site.Time `cbor:"31,keyasint,omitempty" since:"2"`
+	// SparesDark says that [SpareDarkLimits] has been applied.
+	SparesDark bool       `cbor:"1051,keyasint,omitempty" since:"5"`
 	ClockSteps ClockSteps `cbor:"1050,keyasint,omitzero" since:"5"`
 
 	// CertifiedFrom is stored by 064e19d, and unused.

@@ -1,5 +1,7 @@
 package state
 
+import "splay/internal/power/wiring"
+
 // One rule says where a node's load is while some limits are reported down: on the paths that are left to it. A node that has none
 // may run on, as when a source is reported down ahead of its maintenance. So it is on its usual path, until it is known to be off.
 // A limit keeps its orders for as long as that puts any node on it.
@@ -47,4 +49,31 @@ func (s *State) limitsRunOn() []bool {
 		}
 	}
 	return marked
+}
+
+// SpareDarkLimits ends the keeping of room on a limit that is down for the loss of another, from now on. Up to format 4
+// that room was kept, so a small source held every job back while it was down. The leader proposes this once.
+type SpareDarkLimits struct{}
+
+// SparingDue reports whether some limit is down, and [SpareDarkLimits] has yet to be applied.
+func (s *State) SparingDue() bool { return len(s.wired.Down) > 0 && !s.head.SparesDark }
+
+func (s *State) spareDarkLimits() Result {
+	s.head.SparesDark = true
+	s.redivide = s.redivide || s.wired.limited
+	return Result{}
+}
+
+// markDark marks the limits that no loss can move load onto, because of what is down.
+func (s *State) markDark(lowered map[int]wiring.Lowering) {
+	if !s.head.SparesDark || len(s.wired.Down) == 0 {
+		return
+	}
+	for limit := range s.wired.Elements {
+		if s.wired.Dark(limit) {
+			lowering := lowered[limit]
+			lowering.Dark = true
+			lowered[limit] = lowering
+		}
+	}
 }

@@ -121,6 +121,17 @@ type Lowering struct {
 	Cap site.Watts
 	// Most is never to be passed, even in the overload after a loss.
 	Most site.Watts
+	// Dark says that the limit is down, so that no loss can move load onto it. It still has room for
+	// what it carries while all is sound, since it may be live before or after it is reported down.
+	Dark bool
+}
+
+// worst returns the most of a burden that the limit must have room for.
+func (l Lowering) worst(b burden) site.Watts {
+	if l.Dark {
+		return b.sound
+	}
+	return b.worst
 }
 
 // under returns the cap of a limit that has a hard figure.
@@ -145,7 +156,7 @@ func (t *Tree) Afford(lowered map[int]Lowering, excess map[int]site.Watts, from,
 // A burden is convex in the draws, so it is within the cap wherever the straight line between its ends is.
 func (s *Scale) Toward(higher *Scale, limit int, lowered Lowering, excess site.Watts) Part {
 	room := lowered.under(s.Elements[limit].Hard) - excess
-	least, most := s.weigh(limit, 0).worst, higher.weigh(limit, 0).worst
+	least, most := lowered.worst(s.weigh(limit, 0)), lowered.worst(higher.weigh(limit, 0))
 	if most <= max(room, least) {
 		return Whole
 	}
@@ -165,8 +176,8 @@ func (t *Tree) Divide(lowered map[int]Lowering, excess map[int]site.Watts, fixed
 // Share returns one limit's. It depends on no other limit's, and only on what is fixed beneath this one.
 func (s *Scale) Share(limit int, lowered Lowering, excess site.Watts) Share {
 	e := &s.Elements[limit]
-	share := Share{Cap: lowered.under(e.Hard), Least: s.weigh(limit, 0).worst + excess}
-	share.Firm = s.highest(limit, 0, func(b burden) bool { return b.worst+excess <= share.Cap })
+	share := Share{Cap: lowered.under(e.Hard), Least: lowered.worst(s.weigh(limit, 0)) + excess}
+	share.Firm = s.highest(limit, 0, func(b burden) bool { return lowered.worst(b)+excess <= share.Cap })
 	share.Sound = share.Firm
 	if len(s.Down) == 0 && e.Overload.Rated() {
 		// A loss may come during a surge.
