@@ -27,7 +27,9 @@ A protected job's start lowers the other nodes' allocations in one recount, and 
 | The leader changes the allocations in small steps. | Not built. A still corridor has 1.5% of the budget free, so that job would take 90 recounts. Its end would also need the state to remember it. |
 | **A node goes on counting a least draw over its allocation while it has a lease and nothing waits for the watts.** | Built. 36 seeded sites keep their budgets, and the job is at its peak within 10 s of its start, where it took over a minute. An outage before the least draws are down can still pass the budget, and the status says that the corridor is unproven until then. |
 
-That was not enough at first. A node whose protected job had just started or ended counted for no weight until the next epoch, while the feeder's Basis still had it. So it was taken to be silent, on any site, and the feeder could rest for a second. The silent weight is now also bounded by the weights of the nodes that are heard.
+That exception has since ended, because a node keeps as much of its old allocation as those least draws need. The promises' page went on naming it after the corridor's page had dropped it. So we ran `TestAnOutageAsAProtectedJobStartsOrEndsKeepsTheSwing` on 60 seeds, and `TestAProtectedJobStartsAndEndsWithinASealedSitesBudget` on 20. None passed its budget, and the promise no longer makes the exception.
+
+The design was not enough at first. A node whose protected job had just started or ended counted for no weight until the next epoch, while the feeder's Basis still had it. So it was taken to be silent, on any site, and the feeder could rest for a second. The silent weight is now also bounded by the weights of the nodes that are heard.
 
 ## Beneath a named limit, on a sealed site
 
