@@ -37,6 +37,7 @@ Each entry records one design decision: the problem, every option that was tried
 | [How much better edges can gain on rough cards](edges-on-rough-cards.md) | Yes. |
 | [Where a static cap still wins](where-a-static-cap-wins.md) | Yes. |
 | [The status says what a rating would gain, and what the swing budget costs](what-status-says-is-forgone.md) | Yes. |
+| [One account of what holds the power down](one-account-of-what-binds.md) | Yes. |
 | [Making the rivals fair](comparison-policies.md) | Yes. |
 | [Scenarios that the tuning never saw](held-out.md) | Yes. |
 

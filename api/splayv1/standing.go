@@ -10,6 +10,9 @@ import (
 // staleTelemetryS is the age in seconds from which telemetry no longer says what the site draws now.
 const staleTelemetryS = 5
 
+// feederNoise is the part by which a feeder that is held at its cap may be read to be over it. Among many feeders, one nearly always is.
+const feederNoise = 0.02
+
 // Judge works out the site's [Standing] from its figures. The API, the command line and the dashboard all show this one verdict.
 // It is kept only if the site is known to be under its cap, its feeders' caps and every curtailment that holds now.
 func (x *GetSiteResponse) Judge() *Standing {
@@ -22,7 +25,8 @@ func (x *GetSiteResponse) Judge() *Standing {
 		}
 	}
 	for _, f := range x.GetFeeders() {
-		if x.measured() && f.GetCapInForceW() > 0 && f.GetSurgeInForce() == nil && f.GetDrawW() > f.GetCapInForceW() {
+		unrated := f.GetCapInForceW() > 0 && f.GetSurgeInForce() == nil
+		if x.measured() && unrated && f.GetDrawW() > (1+feederNoise)*f.GetCapInForceW() {
 			detail := fmt.Sprintf("%v over: feeder %d draws %v of %v", watts(f.GetDrawW()-f.GetCapInForceW()), f.GetId(), watts(f.GetDrawW()), watts(f.GetCapInForceW()))
 			standing.yieldTo(&Standing{Verdict: "Over a feeder's cap", Detail: detail, Compliance: Compliance_COMPLIANCE_EXCEEDED}, false)
 		}
