@@ -357,7 +357,7 @@ type HistoryPoint struct {
 	HighW float64 `protobuf:"fixed64,4,opt,name=high_w,json=highW,proto3" json:"high_w,omitempty"`
 	// The lowest cap or limit that was in force; 0 if none was.
 	LimitW float64 `protobuf:"fixed64,5,opt,name=limit_w,json=limitW,proto3" json:"limit_w,omitempty"`
-	// The most nodes that were silent at once, and the most that such nodes may have added.
+	// The most nodes that were silent at once, and how far over high_w the draw may have been with such nodes.
 	SilentNodes uint32  `protobuf:"varint,6,opt,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
 	UnheardW    float64 `protobuf:"fixed64,7,opt,name=unheard_w,json=unheardW,proto3" json:"unheard_w,omitempty"`
 	// How much time the readings cover.
@@ -585,7 +585,7 @@ type Stretch struct {
 	// Of an excursion: the worst figure, and the limit at that instant.
 	WorstW float64 `protobuf:"fixed64,5,opt,name=worst_w,json=worstW,proto3" json:"worst_w,omitempty"`
 	LimitW float64 `protobuf:"fixed64,6,opt,name=limit_w,json=limitW,proto3" json:"limit_w,omitempty"`
-	// As in HistoryPoint.
+	// The most nodes that were silent at once, and the most that such nodes may have added to any reading.
 	SilentNodes   uint32  `protobuf:"varint,7,opt,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
 	UnheardW      float64 `protobuf:"fixed64,8,opt,name=unheard_w,json=unheardW,proto3" json:"unheard_w,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -957,7 +957,7 @@ type Finding struct {
 	MeasuredS float64 `protobuf:"fixed64,12,opt,name=measured_s,json=measuredS,proto3" json:"measured_s,omitempty"`
 	OverS     float64 `protobuf:"fixed64,13,opt,name=over_s,json=overS,proto3" json:"over_s,omitempty"`
 	UnprovenS float64 `protobuf:"fixed64,14,opt,name=unproven_s,json=unprovenS,proto3" json:"unproven_s,omitempty"`
-	// As in HistoryPoint.
+	// The most nodes that were silent at once, and the most that such nodes may have added to any reading.
 	SilentNodes   uint32  `protobuf:"varint,15,opt,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
 	UnheardW      float64 `protobuf:"fixed64,16,opt,name=unheard_w,json=unheardW,proto3" json:"unheard_w,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -3292,10 +3292,13 @@ func (x *GetTaskResponse) GetStartWindowS() float64 {
 }
 
 // Slowdown is how much longer a job has run than it would have with no limit, by cause.
-// It is an estimate, from the job's speed curve as its nodes have learnt it.
+// It is an estimate, from the job's speed curve as its nodes have learnt it. Show the range, and not one figure.
 type Slowdown struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	TotalS float64                `protobuf:"fixed64,1,opt,name=total_s,json=totalS,proto3" json:"total_s,omitempty"`
+	// The range in which the total very likely lies. Unset for a job that ran only before stored format 5.
+	LeastS *float64 `protobuf:"fixed64,1300,opt,name=least_s,json=leastS,proto3,oneof" json:"least_s,omitempty"`
+	MostS  *float64 `protobuf:"fixed64,1301,opt,name=most_s,json=mostS,proto3,oneof" json:"most_s,omitempty"`
 	// To keep the site, or a part of it, under a cap.
 	CapsS float64 `protobuf:"fixed64,2,opt,name=caps_s,json=capsS,proto3" json:"caps_s,omitempty"`
 	// To keep the site's draw steady.
@@ -3343,6 +3346,20 @@ func (*Slowdown) Descriptor() ([]byte, []int) {
 func (x *Slowdown) GetTotalS() float64 {
 	if x != nil {
 		return x.TotalS
+	}
+	return 0
+}
+
+func (x *Slowdown) GetLeastS() float64 {
+	if x != nil && x.LeastS != nil {
+		return *x.LeastS
+	}
+	return 0
+}
+
+func (x *Slowdown) GetMostS() float64 {
+	if x != nil && x.MostS != nil {
+		return *x.MostS
 	}
 	return 0
 }
@@ -3653,14 +3670,21 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\tcounted_s\x18\n" +
 	" \x01(\x01R\bcountedS\x12+\n" +
 	"\abarrier\x18\v \x01(\x0e2\x11.splay.v1.BarrierR\abarrier\x12$\n" +
-	"\x0estart_window_s\x18\f \x01(\x01R\fstartWindowS\"\xa6\x01\n" +
+	"\x0estart_window_s\x18\f \x01(\x01R\fstartWindowS\"\xf9\x01\n" +
 	"\bSlowdown\x12\x17\n" +
-	"\atotal_s\x18\x01 \x01(\x01R\x06totalS\x12\x15\n" +
+	"\atotal_s\x18\x01 \x01(\x01R\x06totalS\x12\x1d\n" +
+	"\aleast_s\x18\x94\n" +
+	" \x01(\x01H\x00R\x06leastS\x88\x01\x01\x12\x1b\n" +
+	"\x06most_s\x18\x95\n" +
+	" \x01(\x01H\x01R\x05mostS\x88\x01\x01\x12\x15\n" +
 	"\x06caps_s\x18\x02 \x01(\x01R\x05capsS\x12\x17\n" +
 	"\aswing_s\x18\x03 \x01(\x01R\x06swingS\x12\x1b\n" +
 	"\toffsets_s\x18\x04 \x01(\x01R\boffsetsS\x12\x1b\n" +
 	"\toutages_s\x18\x05 \x01(\x01R\boutagesS\x12\x17\n" +
-	"\aother_s\x18\x06 \x01(\x01R\x06otherS*<\n" +
+	"\aother_s\x18\x06 \x01(\x01R\x06otherSB\n" +
+	"\n" +
+	"\b_least_sB\t\n" +
+	"\a_most_s*<\n" +
 	"\x04Tier\x12\x14\n" +
 	"\x10TIER_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vTIER_NVLINK\x10\x01\x12\r\n" +
@@ -3821,6 +3845,7 @@ func file_splay_v1_job_proto_init() {
 		return
 	}
 	file_splay_v1_common_proto_init()
+	file_splay_v1_job_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -42,7 +42,7 @@ const (
 	Bound_BOUND_CURTAILMENT Bound = 1300
 	// Nodes stay at their floors until ConfirmCap.
 	Bound_BOUND_RESTORE Bound = 1301
-	// Nodes have no leases, or may not borrow, and so keep to their allocations.
+	// Nodes with jobs are silent, and so keep to their allocations.
 	Bound_BOUND_ALLOCATIONS Bound = 1302
 )
 
@@ -792,7 +792,7 @@ type Telemetry struct {
 	// The amplitude of the strongest oscillation in the operator's band in the last 60 s.
 	// Unset if no band is named, and for a leader's first 10 s.
 	BandAmplitudeW *float64 `protobuf:"fixed64,21,opt,name=band_amplitude_w,json=bandAmplitudeW,proto3,oneof" json:"band_amplitude_w,omitempty"`
-	// The part of draw_w that does no work, and the same at each sample. It is billed to no job.
+	// An estimate of the part of draw_w that does no work, and the same at each sample. It is billed to no job.
 	BallastW        float64   `protobuf:"fixed64,22,opt,name=ballast_w,json=ballastW,proto3" json:"ballast_w,omitempty"`
 	BallastHistoryW []float64 `protobuf:"fixed64,23,rep,packed,name=ballast_history_w,json=ballastHistoryW,proto3" json:"ballast_history_w,omitempty"`
 	// The energy of ballast since this leader took over.

@@ -49,3 +49,17 @@ A stand-in is set just under the draw with which a compute phase opens, and the 
 **What is left.** In the third row the stand-in truly is in force before the job starts. It hides the opening dip, so no reading tells when that began. In the second row the jobs' reported draws are 1.3% too high, of which the ballast explains only 0.4. The rest was not traced.
 
 **Tests.** Those named `TestBallastIsToldFrom...` in `internal/lab/sim`. The one of the third row is expected to fail.
+
+## An opening dip on one accelerator, which is still open
+
+A job of one accelerator has no card that is spared from the fill, so no reading tells its opening dip from ballast. An exchange takes the same time under any limit, so I tried taking the job's shortest rest so far for its true one, and the remainder of each rest for its own hidden work. The table gives by how much the jobs' draws are understated, in percent of the site's energy. The test allows 0.8 either way. Each cell is one run, on cards that are slow to raise, as configured, and quicker than configured.
+
+| rule | jobs that dip | jobs of the same cycle that do not |
+|---|---|---|
+| as it is | 4.6, 2.3, 0.9 | −0.1, −0.4, −0.2 |
+| all beyond the shortest rest is the job's | −0.6, 1.2, 0.3 | −2.2, −0.8, −1.3 |
+| only for a job whose opening has read low | −0.3, 1.2, 0.4 | −2.0, −0.8, −1.2 |
+| only up to the foreseen start | 0.9, 1.2, 0.5 | −0.7, −0.8, −1.0 |
+| only if the rest has grown by a quarter | 0.8, 2.0, 0.9 | −0.2, −0.6, −0.4 |
+
+The second and third rows pass the test, by billing other jobs for ballast: the shortest of many noisy rests is too short. No row is right in all six cells, and each would need the job to have been seen before any fill. So none was kept. The status and the dashboard now mark ballast as an estimate, and the error stays in the user's favour.

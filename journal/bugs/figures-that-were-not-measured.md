@@ -6,4 +6,4 @@ An independent reviewer (a model) found both admitted in this journal, with no k
 
 **The time that a job lost** is within a quarter of the truth for 56% of simulated jobs. [Six estimates were tried](../what-the-cap-cost.md), and the only one that is right costs five points of goodput. So `splay describe` and the job's page now say that it is not measured, and give its causes. `TestTheTimeThatAJobLostIsNotShownAsMeasured` shows that.
 
-**Still open.** Programs read the estimate from the API, from Slurm's record and from the columns of `splay usage`, so it stays there. `TestTheEstimateOfALossIsRightForAJobThatMemoryBounds` is expected to fail.
+Programs still read the bare estimate from the API, until it was given [a range](../what-the-cap-cost.md#a-range-in-place-of-a-figure).

@@ -1423,6 +1423,8 @@ Simulated = TypedDict("Simulated", {
 }, total=False)
 Slowdown = TypedDict("Slowdown", {
     "total_s": "float",
+    "least_s": "float",
+    "most_s": "float",
     "caps_s": "float",
     "swing_s": "float",
     "offsets_s": "float",

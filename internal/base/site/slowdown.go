@@ -13,6 +13,8 @@ type Slowdown struct {
 	Outages time.Duration `cbor:"4,keyasint,omitempty"`
 	// Other is what it lost while nothing held its feeder down, as before its draw had been learnt.
 	Other time.Duration `cbor:"5,keyasint,omitempty"`
+	// Doubt is the standard deviation of the total, which is an estimate. It is 0 if that is not known.
+	Doubt time.Duration `cbor:"1300,keyasint,omitempty" since:"5"`
 }
 
 // Total adds up the causes.
@@ -20,5 +22,14 @@ func (s Slowdown) Total() time.Duration { return s.Caps + s.Swing + s.Offsets + 
 
 // Plus adds two slowdowns.
 func (s Slowdown) Plus(more Slowdown) Slowdown {
-	return Slowdown{s.Caps + more.Caps, s.Swing + more.Swing, s.Offsets + more.Offsets, s.Outages + more.Outages, s.Other + more.Other}
+	return Slowdown{s.Caps + more.Caps, s.Swing + more.Swing, s.Offsets + more.Offsets, s.Outages + more.Outages, s.Other + more.Other, s.Doubt + more.Doubt}
+}
+
+// rangeDeviations is how many standard deviations to each side a loss's range takes in.
+// In simulation, three held the truth for 97% of jobs and two for 88%: see journal/what-the-cap-cost.md.
+const rangeDeviations = 3
+
+// Range returns the least and the most that the job is likely to have lost in all.
+func (s Slowdown) Range() (least, most time.Duration) {
+	return max(s.Total()-rangeDeviations*s.Doubt, 0), s.Total() + rangeDeviations*s.Doubt
 }

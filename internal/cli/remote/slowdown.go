@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"math"
 	"strings"
 
 	pb "splay/api/splayv1"
@@ -10,7 +11,7 @@ import (
 const leastShownS = 0.5
 
 // slowdown says why power control has held a job back, or returns "" if that cost next to nothing.
-// It gives no seconds, since one job's estimate can be over twice the truth.
+// It gives a range and no single figure, since one job's estimate can be many times the truth.
 func slowdown(lost *pb.Slowdown) string {
 	var causes []string
 	for _, cause := range []struct {
@@ -30,5 +31,6 @@ func slowdown(lost *pb.Slowdown) string {
 	if len(causes) == 0 {
 		return ""
 	}
-	return "not measured; it was held back " + strings.Join(causes, ", ")
+	estimate := when(lost.MostS != nil, ", but likely %.0f to %.0f s", math.Floor(lost.GetLeastS()), math.Ceil(lost.GetMostS()))
+	return "not measured" + estimate + "; it was held back " + strings.Join(causes, ", ")
 }

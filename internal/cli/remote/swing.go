@@ -96,7 +96,7 @@ func ballastInUse(site *pb.GetSiteResponse) string {
 		text = "turned off (`splay swing ballast on` allows it)"
 	}
 	if m.GetBallastJ()+m.GetBallastW() > 0 {
-		text += fmt.Sprintf("; burning %s, and %s under this leader", watts(m.GetBallastW()), energy(m.GetBallastJ()))
+		text += fmt.Sprintf("; burning %s, and %s under this leader (estimates)", watts(m.GetBallastW()), energy(m.GetBallastJ()))
 	}
 	if without > 0 {
 		return text + fmt.Sprintf("; %d of %d GPUs (%s) have none", without, all, percent(float64(without)/float64(all)))

@@ -279,7 +279,7 @@ declare namespace pb {
   interface KeyHolder { id: number; allocator: boolean; address: string; heard: boolean; signs_with: string; also_accepts: string; }
   interface Dependency { id: string; to_id: string; on: string; }
   interface Simulated { period_s: number; duty: number; work_s: number; }
-  interface Slowdown { total_s: number; caps_s: number; swing_s: number; offsets_s: number; outages_s: number; other_s: number; }
+  interface Slowdown { total_s: number; least_s?: number; most_s?: number; caps_s: number; swing_s: number; offsets_s: number; outages_s: number; other_s: number; }
   interface JobRange { from_id: string; to_id: string; }
   interface SettingChange { of: string; field: string; old: string; new: string; }
   interface Pool { feeder: number; shadow: boolean; }

@@ -38,5 +38,5 @@ func (a *Agent) countLoss(now mono.Time, t *task, elapsed time.Duration) {
 
 // lost returns what the task has lost under this agent.
 func (t *task) lost() wire.Lost {
-	return t.meter.lost.Plus(wire.Lost{Leased: t.rhythm.Cost(&t.meter.computed)})
+	return t.meter.lost.Plus(wire.Lost{Leased: t.rhythm.Cost(&t.meter.computed), Doubt: t.rhythm.CostDoubt(&t.meter.computed)})
 }

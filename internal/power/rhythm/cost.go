@@ -1,6 +1,7 @@
 package rhythm
 
 import (
+	"math"
 	"time"
 
 	"splay/internal/base/site"
@@ -23,4 +24,14 @@ func (e *Estimator) Record(c *Computed, limit site.Watts, seconds float64) {
 func (e *Estimator) Cost(c *Computed) time.Duration {
 	rate := &e.witness().work.rate
 	return duration(max(c.Seconds-c.effort.dot(rate)/rate.at(e.need()), 0))
+}
+
+// CostDoubt returns the standard deviation of Cost over the curves that the task's phases still allow. Most of it is in
+// the speed with no limit, which a task that has always been held down has never shown.
+func (e *Estimator) CostDoubt(c *Computed) time.Duration {
+	w := &e.witness().work
+	full := w.rate.at(e.need())
+	work := c.effort.dot(&w.rate)
+	// A steeper curve is slower under the limits that it has had and faster above them, and doubt has those signs.
+	return duration(math.Abs(c.effort.dot(&w.doubt)/full - work*w.doubt.at(e.need())/(full*full)))
 }

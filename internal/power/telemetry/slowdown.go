@@ -52,9 +52,20 @@ func (s *Site) CountLoss(m wire.Meter, bound Bound) {
 	more := m.Lost.Since(task.count)
 	task.count, task.total = task.count.Plus(more), task.total+more.Total()
 	if task.total > gang.most {
-		gang.owed = gang.owed.Plus(apportion(task.total-gang.most, more, bound))
+		lost := apportion(task.total-gang.most, more, bound)
+		lost.Doubt = doubtOf(lost.Total(), m.Lost)
+		gang.owed = gang.owed.Plus(lost)
 		gang.most = task.total
 	}
+}
+
+// doubtOf returns the standard deviation of a new loss. Every cause is costed with the task's one speed curve,
+// so the loss is as doubtful, for its size, as all that the task's meter has counted under a lease.
+func doubtOf(lost time.Duration, meter wire.Lost) time.Duration {
+	if meter.Leased == 0 {
+		return lost / 2
+	}
+	return time.Duration(float64(lost) * min(float64(meter.Doubt)/float64(meter.Leased), 1))
 }
 
 // apportion puts a loss down to the causes in a reading, which has at least as much. An outage comes first,

@@ -2,7 +2,7 @@
 
 import { call, Failure, Feed } from "./api.js";
 import { html, show } from "./dom.js";
-import { count, energy, moment, percent, seconds, several, stateOf, watts } from "./format.js";
+import { count, energy, moment, percent, seconds, several, span, stateOf, watts } from "./format.js";
 import { duration, stateTag } from "./jobs.js";
 import { empty, markStale, meter, nodeLink, table, tag, tile, usersText } from "./parts.js";
 import { Plot } from "./plot.js";
@@ -35,6 +35,13 @@ function speedOf({ speed, level, stalled_s }) {
   if (stalled_s > 0) return { value: "Stalled", note: `for ${seconds(stalled_s)}, ${limit}`, tone: "warn" };
   if (!speed) return { value: "–", note: `not known, ${limit}` };
   return { value: percent(speed), bar: meter(["draw", speed]), note: `of full speed (an estimate), ${limit}` };
+}
+
+/** @type {(lost: pb.Slowdown) => {value: string, note: string}} */
+function lossOf({ least_s: least, most_s: most, caps_s }) {
+  const cause = caps_s >= 0.5 ? "held back under the caps" : "held back, but not by a cap";
+  if (least === undefined || most === undefined) return { value: "not measured", note: cause };
+  return { value: `${span(Math.floor(least))} to ${span(Math.ceil(most))}`, note: `an estimate; ${cause}` };
 }
 
 /** @type {(answer: pb.GetJobResponse, stale: number) => Element[]} */
@@ -88,14 +95,7 @@ export function jobPage(id) {
         note: `${energy(job.energy_j)} used${job.unmeasured_gpu_s > 0 ? `, and ${seconds(job.unmeasured_gpu_s)} of GPU time not measured` : ""}`,
         stale,
       }),
-      job.slowdown &&
-        job.slowdown.total_s >= 0.5 &&
-        tile({
-          title: "Time lost",
-          value: "not measured",
-          note: job.slowdown.caps_s >= 0.5 ? "held back under the caps" : "held back, but not by a cap",
-          stale,
-        }),
+      job.slowdown && job.slowdown.total_s >= 0.5 && tile({ title: "Time lost", ...lossOf(job.slowdown), stale }),
       rhythmTiles(answer, heardAge),
     );
     showPhases(rhythm, feed.age);

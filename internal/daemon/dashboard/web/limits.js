@@ -95,7 +95,7 @@ function ballast({ telemetry: t, ballast: allowed, gpus, gpus_without_ballast: w
   return {
     value: watts(t.ballast_w),
     bar: meter(["ballast", t.ballast_w / t.draw_w]),
-    note: `${why}${energy(t.ballast_j)} under this leader, billed to no job${lacking}`,
+    note: `${why}${energy(t.ballast_j)} under this leader (an estimate), billed to no job${lacking}`,
   };
 }
 
