@@ -313,3 +313,35 @@ listen: "127.0.0.1:%d", hook: "@%s", same_user: true, simulate: true}`, f.addres
 	f.shows("jobs --strict", "acknowledged")
 	f.shows("nodes", "ready")
 }
+
+// As after a revert of the controllers' virtual machines. The list of controllers never changes.
+func TestANodeStopsControllersThatAllComeBackFromImages(t *testing.T) {
+	f := newFive(t, 3)
+	f.write("enrol.token", regexp.MustCompile(`splay1\.\S+`).FindString(f.run("token create nodes --role enrol")))
+	f.write("n.yaml", fmt.Sprintf(`{controllers: ["%s"], ca_file: splay/ca.pem, token_file: enrol.token, name: n, data_dir: n, mode: schedule,
+listen: "127.0.0.1:%d", hook: "@%s", same_user: true, simulate: true}`, f.addresses[2], freePort(t), filepath.Base(filepath.Dir(f.dir))))
+	agent := f.start("agent --config n.yaml")
+	f.shows("nodes", "ready")
+	f.kill(1, 2, 3)
+	for _, dir := range []string{"c1", "c2", "c3"} {
+		f.copyDir(dir+".image", dir)
+	}
+	record := func() string { return string(must(os.ReadFile(filepath.Join(f.dir, "n", "node.json")))) }
+	f.boot(1, 2, 3)
+	f.run("cap set 40kW")
+	before := record()
+	f.eventually("the node has stored a later version", func() bool { return record() != before })
+
+	agent.stop()
+	f.kill(1, 2, 3)
+	for _, dir := range []string{"c1", "c2", "c3"} {
+		f.copyDir(dir, dir+".image")
+	}
+	f.boot(1, 2, 3)
+	f.start("agent --config n.yaml")
+	for id := 1; id <= 3; id++ {
+		f.eventually("each says that it has stopped", func() bool { return strings.Contains(f.running[id].output(), "so their disks are old") })
+	}
+	f.refuses("status --strict --timeout 1s", "splay backup --stale")
+	f.run("backup --stale saved")
+}

@@ -109,6 +109,9 @@ func (t *trial) enrol(span time.Duration) {
 // tidyUp puts the site back as it was, again and again: a try of unknown outcome
 // may yet enrol a node or set a cap.
 func (t *trial) tidyUp() {
+	if t.storm.tidied {
+		return
+	}
 	t.after(time.Second, t.tidyUp)
 	for node := range t.newest.State.Nodes(site.NodeID(t.scenario.Site.Nodes)) {
 		t.Propose(state.Command{RemoveNode: &state.RemoveNode{Node: node.ID}}, func(state.Result) {})

@@ -22,6 +22,7 @@ type storm struct {
 	damaged map[site.ControllerID]bool // has lost writes, and not stored them again
 
 	changing bool          // see forAWhile
+	tidied   bool          // tidyUp has ended
 	removals int           // ever asked for
 	quiet    time.Duration // a gentle trial has no fault before this
 }

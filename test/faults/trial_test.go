@@ -63,6 +63,10 @@ type trial struct {
 	wired *wired
 	// timed trials have orders that depend on the time, and wall clocks that are wrong.
 	timed *timed
+	// reverting trials have nodes that keep the membership's version, and end with an outage of all controllers.
+	reverting bool
+	// forked says that the controllers have been put back to images, so that their state no longer follows from the newest.
+	forked bool
 	// lingers is for how long the trial goes on after its jobs have finished.
 	lingers time.Duration
 	// instead, if it is set, is run in place of the storm.
@@ -171,7 +175,7 @@ func (t *trial) run() (err error) {
 	if t.vacant {
 		text += t.vacateSite()
 	}
-	options := sim.Options{SnapshotBytes: pick(t, 2<<10, 8<<10, 1<<20), Allocators: t.allocators, Behind: t.upgrade.behind}
+	options := sim.Options{SnapshotBytes: pick(t, 2<<10, 8<<10, 1<<20), Allocators: t.allocators, Behind: t.upgrade.behind, Witnesses: t.reverting}
 	if t.wired != nil {
 		options.Wiring = t.wireSite()
 	}
@@ -199,12 +203,18 @@ func (t *trial) run() (err error) {
 	}
 	t.finishUpgrade()
 	t.checkHistories()
+	if t.reverting {
+		t.revertOrCutPower()
+	}
 	t.countUp()
 	return t.Err()
 }
 
 // look samples what no event reports.
 func (t *trial) look() {
+	if t.forked {
+		return
+	}
 	t.after(lookEvery, t.look)
 	t.catchUp()
 	t.checkLimits()

@@ -206,7 +206,7 @@ func (s *storm) describe() string {
 	return text.String()
 }
 
-func runStorm(seed uint64, encode, moves, keepVotes bool) (c *cluster, failure any) {
+func runStorm(seed uint64, encode, moves, keepVotes, reissues bool) (c *cluster, failure any) {
 	defer func() {
 		if !*verbose {
 			failure = recover()
@@ -228,6 +228,9 @@ func runStorm(seed uint64, encode, moves, keepVotes bool) (c *cluster, failure a
 		// Nodes pass on each membership that they see, which must never harm the true cluster.
 		told, version := s.hosts[int(s.now)%len(s.hosts)], s.members().Version
 		told.later(0, func() { told.node.Witness(7, version) })
+		if reissues {
+			told.later(0, func() { told.node.Reissue(version) })
+		}
 		if s.upTo(gap) < step {
 			s.strike()
 		}
@@ -236,22 +239,25 @@ func runStorm(seed uint64, encode, moves, keepVotes bool) (c *cluster, failure a
 	return c, nil
 }
 
-func TestFaults(t *testing.T) { storms(t, false, false) }
+func TestFaults(t *testing.T) { storms(t, false, false, false) }
 
 // TestMovesAmongFaults adds moves and orderly stops.
-func TestMovesAmongFaults(t *testing.T) { storms(t, true, false) }
+func TestMovesAmongFaults(t *testing.T) { storms(t, true, false, false) }
 
 // These are the same in the latest format, in which a readmitted voter keeps its vote.
-func TestKeptVotesAmongFaults(t *testing.T) { storms(t, false, true) }
-func TestKeptVotesAmongMoves(t *testing.T)  { storms(t, true, true) }
+func TestKeptVotesAmongFaults(t *testing.T) { storms(t, false, true, false) }
+func TestKeptVotesAmongMoves(t *testing.T)  { storms(t, true, true, false) }
 
-func storms(t *testing.T, moves, keepVotes bool) {
+// TestReissuesAmongMoves also issues the membership again, far more often than a controller does.
+func TestReissuesAmongMoves(t *testing.T) { storms(t, true, true, true) }
+
+func storms(t *testing.T, moves, keepVotes, reissues bool) {
 	var next atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for n := next.Add(1) - 1; n < *seeds && !t.Failed(); n = next.Add(1) - 1 {
-				if _, failure := runStorm(*firstSeed+n, false, moves, keepVotes); failure != nil {
+				if _, failure := runStorm(*firstSeed+n, false, moves, keepVotes, reissues); failure != nil {
 					t.Errorf("seed %d (replay with -run %s -seeds 1 -seed SEED -story): %v", *firstSeed+n, t.Name(), failure)
 				}
 			}
@@ -262,11 +268,11 @@ func storms(t *testing.T, moves, keepVotes bool) {
 
 func TestASeedReplaysByteForByte(t *testing.T) {
 	for seed := range uint64(10) {
-		first, failure := runStorm(seed, true, false, false)
+		first, failure := runStorm(seed, true, false, false, false)
 		if failure != nil {
 			t.Fatalf("seed %d: %v", seed, failure)
 		}
-		if second, _ := runStorm(seed, true, false, false); first.trace != second.trace {
+		if second, _ := runStorm(seed, true, false, false, false); first.trace != second.trace {
 			t.Errorf("seed %d sent other messages the second time", seed)
 		}
 	}

@@ -34,6 +34,16 @@ func (n *Node) Witness(cluster ClusterID, version uint64) {
 	}
 }
 
+// Reissue proposes the membership of this version again under the next, if the node leads and no other change is waiting.
+// Whoever then sees the new version is a witness against every disk from before it, and not only against those of former
+// members. The change promotes a member that already votes, which every release can apply. It may be lost.
+func (n *Node) Reissue(version uint64) {
+	self, _ := n.members.Find(n.config.Self)
+	if n.leading() && self.Voter && n.requested == nil {
+		_ = n.request(change{After: version, Verb: promote, ID: self.ID}) // refused only if the version is past
+	}
+}
+
 // outdated reports whether the log lacks a membership that is known to be committed.
 func (n *Node) outdated() bool {
 	return n.witnessed > n.members.Version && n.witnessed > n.nextMembers().Version

@@ -9,7 +9,6 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/consensus"
 	"splay/internal/daemon/store"
-	"splay/test/openbug"
 )
 
 // replaced returns a cluster in which 4 and 5 have replaced 1 and 2, and the disks of 1 to 3 from before.
@@ -176,9 +175,39 @@ func TestTheLeaderStopsFormerMembersThatItCanReach(t *testing.T) {
 	mustCommit(t, c.hosts[3], time.Second)
 }
 
-func TestFormerMembersThatNobodyReachesAreNoCluster(t *testing.T) {
-	_, old := revived(t)
-	openbug.Expect(t, "former members that return from images run as a second cluster", leads(old), "they have a leader")
+func TestAWitnessOfAReissueStopsImagesOfThePresentMembers(t *testing.T) {
+	c, leader := running(t, 1, 3)
+	c.run(time.Second)
+	var images []store.Memory
+	for _, h := range c.hosts {
+		images = append(images, h.disk.Clone())
+	}
+	leader.later(0, func() { leader.node.Reissue(1) })
+	c.await(t, time.Second, "the reissue is committed", func() bool { return leader.members.Version == 2 })
+	for _, h := range c.hosts {
+		h.crash()
+	}
+	clear(c.leaders)
+
+	c.hosts[0].disk, c.hosts[1].disk = images[0], images[1]
+	first, second := c.hosts[0], c.hosts[1]
+	first.start()
+	second.start()
+	c.run(10 * ms)
+	first.later(0, func() { first.node.Witness(7, 2) })
+	c.run(time.Second)
+	if !second.node.Status().Stranded || second.node.TrustDisk() == nil {
+		t.Errorf("two images do not wait for the third disk:%s", (&storm{cluster: c}).describe())
+	}
+
+	c.hosts[2].disk = images[2]
+	c.hosts[2].start()
+	c.run(time.Second)
+	for _, h := range c.hosts {
+		if h.standing() != consensus.Superseded {
+			t.Errorf("controller %d is %v", h.id, h.standing())
+		}
+	}
 }
 
 func TestAControllerSaysWhenTheOthersHaveLostWhatItHolds(t *testing.T) {

@@ -166,6 +166,8 @@ func (n *Node) Status() Status {
 		status.Foreign = n.foreigners(status.Awaited)
 		stuck := n.standing == Asking || n.lead == 0 && n.log.end().before(n.mark)
 		status.NeedsTrust = stuck && len(status.Awaited) > 0 && !n.empty()
+		// A leader is about to bring the membership, and an empty disk has its own explanation.
+		status.Stranded = n.lead == 0 && len(status.Awaited) > 0 && !n.empty() && n.stranded()
 	}
 	self, _ := n.newest.Find(n.config.Self)
 	if own := n.config.Addresses[self.ID]; own != "" && own != self.Address {

@@ -97,6 +97,8 @@ type Status struct {
 	// NeedsTrust says that its disk holds a log, and that it cannot go on until they answer, a
 	// leader readmits it, or [Node.TrustDisk] is called.
 	NeedsTrust bool
+	// Stranded says that it waits for them because only they can hold a membership that is known to be committed. Trust does not help then.
+	Stranded bool
 	// MostlyEmpty says that all have answered, but that it waits because most of their disks are empty.
 	MostlyEmpty bool
 

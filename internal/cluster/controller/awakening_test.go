@@ -7,6 +7,8 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 	"splay/internal/power/allocator"
+	"splay/internal/power/wire"
+	"splay/test/openbug"
 )
 
 // Nodes that have gone on with other controllers do not call former ones.
@@ -76,5 +78,60 @@ func TestOnlyALongOutageRefusesAJobAndNeverARepeat(t *testing.T) {
 	c.wake(time.Hour)
 	if again := send("k"); again.Refusal != nil || again.Job != first.Job || send("other").Refusal == nil {
 		t.Errorf("after a long outage the repeat is answered %+v, or a new job is taken", again)
+	}
+}
+
+// asleep returns a cluster with a queued job, which has woken from a long outage among silent nodes.
+func asleep(t *testing.T) (*cluster, site.JobID) {
+	roomy := testSite(3)
+	roomy.Cap *= 2 // so that the silent nodes' peaks keep no job waiting
+	c := newCluster(t, 1, roomy)
+	c.do(state.Command{SetSwing: &state.SetSwing{Budget: new(site.Watts(1e6))}})
+	for range 3 {
+		c.await(c.do(submit("", 8)).Job, state.Running)
+	}
+	queued := c.do(submit("", 8)).Job
+	c.silent = map[site.NodeID]bool{2: true, 3: true}
+	c.wake(time.Hour)
+	return c, queued
+}
+
+func TestControllersInDoubtStartNoJobAndNeedNobody(t *testing.T) {
+	c, queued := asleep(t)
+	c.endAll(wire.TaskDone)
+	c.run(DoubtFor - 5*time.Second)
+	view, err := c.follower().read()
+	if err != nil || !view.InDoubt || view.State.Job(queued).State != state.Queued {
+		t.Fatalf("in doubt %v, with a job that is %v: %v", view.InDoubt, view.State.Job(queued).State, err)
+	}
+	if waited := c.await(queued, state.Running); waited > 10*time.Second {
+		t.Errorf("the job started %v later", waited)
+	}
+}
+
+// It cannot be otherwise: these controllers hold and hear just what the true ones would after a power cut that left the nodes off.
+func TestImagesThatNoNodeContradictsNeverPassForTheCluster(t *testing.T) {
+	c, _ := asleep(t)
+	c.run(DoubtFor)
+	view, err := c.follower().read()
+	openbug.Expect(t, "images that no node contradicts pass for the cluster", err == nil && !view.InDoubt, "they confirm a read")
+}
+
+func TestTheMembershipIsReissuedSoonAfterAChangeWhoeverLeads(t *testing.T) {
+	c := newCluster(t, 1, testSite(3))
+	for _, m := range c.members {
+		m.config.Reissues = true
+	}
+	for range 3 {
+		before := c.leader().members.Version
+		c.do(state.Command{DrawTicket: true})
+		for range 4 {
+			c.until("a leader", func() bool { return c.leader() != nil })
+			c.leader().StepAside()
+			c.run(ReissueEvery/4 + 100*time.Millisecond)
+		}
+		if after := c.leader().members.Version; after != before+1 {
+			t.Fatalf("the version went from %d to %d", before, after)
+		}
 	}
 }

@@ -28,6 +28,9 @@ type Config struct {
 	Clock site.Time
 	// Behind makes a simulated controller stand for a release that many versions before [state.Newest].
 	Behind state.Version
+	// Reissues says that the nodes keep the version of the membership, and that the driver passes their word to
+	// [Controller.Witness]. A real controller always sets it. The simulator leaves it off unless its nodes do the same.
+	Reissues bool
 }
 
 // Ports is a controller's whole world. No method blocks.
@@ -61,6 +64,7 @@ type Controller struct {
 	frozen     *state.State // a clone of state, or nil if that has changed since
 	applied    uint64
 	members    consensus.Membership
+	issued     issue
 	role       allocator.Role
 	leaderless mono.Time // since when, if role names none
 	lastLead   lastLead

@@ -114,6 +114,7 @@ func (m machine) Readable(ticket uint64) {
 
 func (m machine) Reconfigured(members consensus.Membership) {
 	m.members, m.frozen = members, nil
+	m.issued = issue{at: m.now, applied: m.applied}
 	m.state.SetVoters(members.Voters())
 	addresses := map[site.ControllerID]string{}
 	for _, member := range members.Members {

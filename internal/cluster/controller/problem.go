@@ -10,6 +10,12 @@ import (
 // InTouch is the greatest age of the state of a controller that hears a majority.
 const InTouch = 2 * time.Second
 
+const (
+	restoreAdvice = "restore the newest backup, or one that `splay backup --stale` takes from this controller"
+	oldDiskAdvice = "switch it off if it was removed; if the present controllers are elsewhere, start it on an empty directory with them as its peers; " +
+		"and if no newer disk is left, " + restoreAdvice
+)
+
 // Problem says why the controller cannot serve and what to do about it, or nothing if it can.
 // The text follows "controller N". The log, the health check and the API all give it.
 func (s *Status) Problem() string {
@@ -29,8 +35,9 @@ func (s *Status) hindrance() string {
 		return "has stopped, because the others have lost acknowledged changes that it holds: " +
 			"save those by running `splay backup --stale` with only this one in --controllers, and then start it on an empty directory"
 	case s.Standing == consensus.Superseded:
-		return "has stopped, because nodes have seen a later membership than it and its peers hold: " +
-			"switch it off if it was removed, and otherwise start it on an empty directory with the present controllers as its peers"
+		return "has stopped, because nodes have seen a later membership than it and its peers hold, so their disks are old: " + oldDiskAdvice
+	case s.Stranded:
+		return fmt.Sprintf("waits for controllers %v, because nodes have seen a later membership than it and those that answer hold: start them; if their disks are lost, ", s.Awaited) + restoreAdvice
 	case s.Standing == consensus.Outside:
 		return "is not a member of the cluster: see `splay controllers add`"
 	case s.Cluster == 0:

@@ -31,11 +31,14 @@ type View struct {
 	// nothing bounds its age.
 	Stale, Ready bool
 	Age          time.Duration
+	// InDoubt is as in [Controller.InDoubt]. Even a view that is not Stale may then be of an old image, so no user may be told that it is current.
+	InDoubt bool
 }
 
 type reads struct {
 	pending   []read // by rising ticket
 	ready     bool
+	readyAt   mono.Time
 	confirmed mono.Time // when the latest read that finished had begun
 }
 
@@ -59,7 +62,7 @@ func (c *Controller) Read(now mono.Time, done func(View, error)) {
 // Stale returns the state as it is here, at once.
 func (c *Controller) Stale(now mono.Time) View {
 	ready := c.reads.ready && c.time.set && c.Standing() != consensus.Superseded
-	return View{c.freeze(), c.members, c.applied, c.Time(now), true, ready, now.Sub(c.reads.confirmed)}
+	return View{c.freeze(), c.members, c.applied, c.Time(now), true, ready, now.Sub(c.reads.confirmed), c.InDoubt(now)}
 }
 
 // State returns the state as it is here, for use until the next call only.
@@ -71,6 +74,7 @@ func (c *Controller) answerReads(ticket uint64) {
 		c.reads.pending = c.reads.pending[1:]
 		if !c.reads.ready {
 			c.reads.ready, c.host.update.Ready = true, true
+			c.reads.readyAt = c.now
 		}
 		c.reads.confirmed = r.began
 		c.noteConfirmed(r.began)

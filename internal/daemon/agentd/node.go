@@ -70,6 +70,8 @@ type node struct {
 	timed func(time.Duration)
 	// rosters takes each roster that a controller sends, for follow.
 	rosters chan datagram.Roster
+	// reissues takes each later edition of the same roster, for follow.
+	reissues chan datagram.Edition
 
 	// descended says that the node has come down to its floor in steps, and that its guard has least draws for the next agent.
 	descended atomic.Bool
@@ -105,6 +107,7 @@ func newNode(config agent.Config, c clock.Clock, keys func() *datagram.Keys, con
 		config: config, clock: c, keys: keys, conn: conn, lookUp: datagram.Resolve, inbox: loop.New(c, inboxSize, inboxSize),
 		answered: map[site.ControllerID]*datagram.Window{},
 		stamp:    datagram.Stamp{Boot: config.Boot},
+		reissues: make(chan datagram.Edition, 1),
 	}
 }
 
@@ -242,6 +245,14 @@ func (n *node) receive(now mono.Time, header datagram.Header, body *datagram.Rep
 		}
 		if body.Roster.Edition.Founding != n.edition.Founding {
 			return // nothing that this agent holds means anything to that cluster
+		}
+	}
+	if body.Reissued != nil && body.Reissued.Reissues(n.edition) {
+		// The node shows the new edition at once, even if its disk hangs. follow stores it, or else the next.
+		n.edition = *body.Reissued
+		select {
+		case n.reissues <- n.edition:
+		default:
 		}
 	}
 	if body.Reply != nil {

@@ -54,6 +54,8 @@ type record struct {
 	mu   sync.Mutex
 	path string   // empty if it is kept in memory only
 	lock *os.File // held for the life of the process
+	// credentialMu is enough to read the Credential. The record is saved every few seconds, and a disk that hangs must not stop the node's reports.
+	credentialMu sync.Mutex
 	// given says that each start is handed its identity, and does not read it.
 	given bool
 }

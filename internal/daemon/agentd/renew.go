@@ -96,9 +96,16 @@ func (r *reporter) enrol(ctx context.Context) (*pb.EnrolResponse, error) {
 }
 
 func (r *record) credential() auth.NodeCredential {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	r.credentialMu.Lock()
+	defer r.credentialMu.Unlock()
 	return r.Credential
+}
+
+// setCredential is for a holder of mu.
+func (r *record) setCredential(next auth.NodeCredential) {
+	r.credentialMu.Lock()
+	defer r.credentialMu.Unlock()
+	r.Credential = next
 }
 
 // renew stores a new credential for the same node.
@@ -109,10 +116,11 @@ func (r *record) renew(next auth.NodeCredential) error {
 	if next.Node != former.Node || len(next.Key) != len(former.Key) {
 		return fmt.Errorf("the controllers take this for node %d, and it was enrolled as node %d; delete %s to enrol it anew", next.Node, former.Node, r.path)
 	}
-	r.FirstKey, r.Credential = r.taskSecret(), next
+	r.FirstKey = r.taskSecret()
+	r.setCredential(next)
 	err := r.save()
 	if err != nil {
-		r.Credential = former
+		r.setCredential(former)
 	}
 	return err
 }

@@ -30,6 +30,14 @@ var errRestored = errors.New("the cluster has been restored from a backup")
 // follow keeps the agent's list of controllers current until ctx ends, and calls
 // keep with each new one. The roster's names have just led to addresses.
 func (n *node) follow(ctx context.Context, roster datagram.Roster, addresses addressBook, keep func(datagram.Roster) error) error {
+	failing := false
+	store := func(next datagram.Roster) {
+		err := keep(next)
+		if err != nil && !failing {
+			slog.Warn("cannot store the list of controllers", "error", err)
+		}
+		failing = err != nil
+	}
 	for found := time.Now(); ; {
 		select {
 		case <-ctx.Done():
@@ -38,6 +46,13 @@ func (n *node) follow(ctx context.Context, roster datagram.Roster, addresses add
 			if time.Since(found) < resolveEvery && mono.Time(n.expiry.Load()) > n.clock.Now() {
 				continue
 			}
+		case edition := <-n.reissues:
+			// Every node gets this at the same instant, so it must not make them all look up the names.
+			if edition.Reissues(roster.Edition) {
+				roster.Edition = edition
+				store(roster)
+			}
+			continue
 		case next := <-n.rosters:
 			if next.Edition.Founding == 0 {
 				next = widened(roster, next.Addresses)
@@ -46,9 +61,7 @@ func (n *node) follow(ctx context.Context, roster datagram.Roster, addresses add
 				continue
 			}
 			old := roster.Edition.Founding
-			if err := keep(next); err != nil {
-				slog.Warn("cannot store the list of controllers", "error", err)
-			}
+			store(next)
 			if old != 0 && next.Edition.Founding != old {
 				return errRestored
 			}
@@ -57,7 +70,10 @@ func (n *node) follow(ctx context.Context, roster datagram.Roster, addresses add
 		addresses, found = n.resolve(ctx, roster, addresses), time.Now()
 		edition, resolved, ids := roster.Edition, addresses, slices.Sorted(maps.Keys(roster.Addresses))
 		n.inbox.Must(func(mono.Time) {
-			n.edition, n.addresses = edition, resolved
+			if !n.edition.Reissues(edition) { // the loop may have taken a later one meanwhile
+				n.edition = edition
+			}
+			n.addresses = resolved
 			if !slices.Equal(ids, n.config.Controllers) {
 				n.config.Controllers = ids
 				n.agent.SetControllers(ids)

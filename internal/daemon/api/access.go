@@ -87,6 +87,10 @@ type caller struct {
 	forwarded     bool            // another controller passed the call on
 	pass          *pass
 	turn          *turn // of a change
+	// showsReads says that the call passes on what it reads, and so must not call that current while the controller is in doubt.
+	showsReads bool
+	// confirms says that the call is a change, which must not be confirmed while the controller is in doubt.
+	confirms bool
 }
 
 type callerKey struct{}
@@ -130,7 +134,10 @@ func (s *service) admit(next connect.ServerFunc) connect.ServerFunc {
 			return err
 		}
 		defer who.pass.leave()
-		if who.Role != auth.Node && (kind == reading || kind == waiting || spec.Procedure == pb.SplayBackupProcedure) {
+		reads := kind == reading || kind == waiting || spec.Procedure == pb.SplayBackupProcedure
+		who.showsReads = reads && heedsDoubt(who.Role, spec.Procedure)
+		who.confirms = !reads && heedsDoubt(who.Role, spec.Procedure)
+		if who.Role != auth.Node && reads {
 			task, err := s.beginRead(ctx, who.pass.account)
 			if err != nil {
 				return err
@@ -157,6 +164,9 @@ func (s *service) admit(next connect.ServerFunc) connect.ServerFunc {
 		}
 		if who.turn != nil {
 			stream = inTurn{stream, spec.Procedure, who}
+		}
+		if who.confirms {
+			stream = confirming{stream, ctx, s}
 		}
 		err = next(ctx, spec, stream)
 		if kind == managing && who.Role == auth.Operator && !ticketDrawn(info) {

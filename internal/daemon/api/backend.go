@@ -177,7 +177,13 @@ func (s *service) readAnyAge(ctx context.Context, consistency pb.Consistency) (v
 		c.Read(now, done)
 	})
 	if err == nil {
-		return view{View: fresh, freshness: &pb.Freshness{Controller: uint32(s.ID), SiteTime: date(fresh.At)}}, standing(callerOf(ctx).Claims, fresh.State)
+		v := view{View: fresh, freshness: &pb.Freshness{Controller: uint32(s.ID), SiteTime: date(fresh.At)}}
+		who := callerOf(ctx)
+		err = standing(who.Claims, fresh.State)
+		if err == nil && fresh.InDoubt && who.showsReads {
+			return doubted(v, consistency)
+		}
+		return v, err
 	}
 	if errors.Is(err, controller.ErrUnknown) {
 		err = controller.ErrUnavailable
@@ -196,7 +202,7 @@ func (s *service) readAnyAge(ctx context.Context, consistency pb.Consistency) (v
 func (s *service) stale(ctx context.Context, reason string) (view, error) {
 	v, err := look(ctx, s, func(now mono.Time, c *controller.Controller) controller.View { return c.Stale(now) })
 	freshness := &pb.Freshness{Stale: true, Reason: reason, Controller: uint32(s.ID), SiteTime: date(v.At)}
-	if v.Ready {
+	if v.Ready && !v.InDoubt {
 		freshness.AgeS = new(v.Age.Seconds())
 	}
 	return view{View: v, freshness: freshness}, err
@@ -209,6 +215,8 @@ func (v view) missing(format string, args ...any) error {
 	switch {
 	case v.asked:
 		return connect.Errorf(connect.CodeNotFound, "controller %d, whose state may be stale, knows no %s", v.freshness.GetController(), what)
+	case v.InDoubt:
+		return connect.Errorf(connect.CodeUnavailable, "cannot tell whether there is a %s: %v", what, controller.ErrInDoubt)
 	case v.Stale:
 		return connect.Errorf(connect.CodeUnavailable, "cannot tell whether there is a %s: %s", what, v.freshness.GetReason())
 	}

@@ -17,6 +17,9 @@ type watchers struct {
 // until waits for holds to be true of this controller, and reports whether it came to be.
 // Meanwhile holds is called about every recentFor, on any goroutine, and must be quick.
 func (s *service) until(ctx context.Context, patience time.Duration, holds func(snapshot) bool) bool {
+	if callerOf(ctx).confirms && s.inDoubt(ctx) {
+		return false // nothing comes into force meanwhile, and the caller is better told why
+	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	if now, err := s.latest(ctx); err == nil && holds(now) {

@@ -80,6 +80,8 @@ func (p *process) allocateForOneFounding(ctx context.Context, seeds map[site.Con
 		return err
 	}
 	p.roster.Store(&datagram.Roster{})
+	p.membership.hearsay.Store(nil)
+	p.membership.witnessed.Store(0)
 	l.host = allocator.New(p.outside.Clock.Now(), allocator.Config{
 		ID: p.config.ID, Boot: l.boot, Clock: clock.Wall(), Allocator: true, Version: version.String(),
 	}, l)
@@ -112,6 +114,9 @@ func (l *leasePlane) enquire(ctx context.Context, seeds map[site.ControllerID]st
 		for id := range controllers {
 			header := datagram.Header{Kind: datagram.Enquiry, To: uint32(id), Stamp: datagram.Stamp{Boot: l.boot}}
 			l.post(header, &roster.Edition, l.directory.pingAddress(id))
+			if heard := l.membership.hearsay.Load(); heard != nil && heard.Version > roster.Edition.Version {
+				l.post(header, heard, l.directory.pingAddress(id))
+			}
 		}
 		ready := l.host.Ready()
 		l.unlock()

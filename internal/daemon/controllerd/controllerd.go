@@ -127,6 +127,7 @@ func (p *process) run(ctx context.Context) (err error) {
 	whole := controller.Config{
 		Consensus: consensus.Config{Self: config.ID, Peers: slices.Sorted(maps.Keys(config.Peers)), Addresses: config.Peers, Boot: boot},
 		Clock:     date,
+		Reissues:  true,
 	}
 	raft.node, control.controller = controller.NewRaft(now, whole, stored, raft), controller.New(now, whole, control)
 

@@ -3,6 +3,8 @@ package controllerd
 import (
 	"context"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -24,10 +26,16 @@ const (
 type membership struct {
 	// witnessed is the latest version that a node has shown and the control plane has been told of.
 	witnessed atomic.Uint64
+	// hearsay is an allocator's latest edition from a node, of those that were later than its own.
+	hearsay atomic.Pointer[datagram.Edition]
 	// superseded is set once the controller is [consensus.Superseded]. It then heeds no datagram.
 	superseded atomic.Bool
+	// sameSince is a version from which the rosters that were published here differ only in their versions and seals.
+	sameSince atomic.Uint64
 	// sealedBy sealed the roster. It belongs to the control plane.
 	sealedBy *keys
+	// voters are those that the log last named. They too belong to the control plane.
+	voters []site.ControllerID
 }
 
 // followMembers publishes the membership as applied here, if it has changed.
@@ -53,11 +61,21 @@ func (c *controlPlane) followMembers(now mono.Time) {
 	for _, member := range members.Members {
 		roster.Addresses[member.ID] = member.Address
 	}
-	c.publish(roster)
-	slog.Info("membership", "version", members.Version, "voters", members.Voters(), "members", len(members.Members), "allocators", len(roster.Allocators))
+	voters := members.Voters()
+	if moved := c.publish(roster); moved || !slices.Equal(voters, c.membership.voters) {
+		slog.Info("membership", "version", members.Version, "voters", voters, "members", len(members.Members), "allocators", len(roster.Allocators))
+	}
+	c.membership.voters = voters
 }
 
-func (p *process) publish(roster *datagram.Roster) {
+// publish makes a roster this process's own. It reports whether more than the version has changed.
+func (p *process) publish(roster *datagram.Roster) (moved bool) {
+	old := p.roster.Load()
+	moved = !roster.Edition.Reissues(old.Edition) || !maps.Equal(roster.Addresses, old.Addresses)
+	// The addresses may have changed and changed back in a version that this process skipped.
+	if moved || roster.Edition.Version != old.Edition.Version+1 {
+		p.membership.sameSince.Store(roster.Edition.Version)
+	}
 	servers := roster.Allocators // a controller's Raft node may know of later addresses than its state
 	if p.control == nil {
 		servers = roster.Servers()
@@ -66,6 +84,31 @@ func (p *process) publish(roster *datagram.Roster) {
 		p.directory.set(id, address)
 	}
 	p.roster.Store(roster)
+	return moved
+}
+
+// isReissue reports whether a node that has an edition lacks nothing of the roster but its version. Any goroutine may call it.
+func (p *process) isReissue(roster *datagram.Roster, seen datagram.Edition) bool {
+	return roster.Edition.Reissues(seen) && seen.Version >= p.membership.sameSince.Load()
+}
+
+// takeWord tells the control plane of an edition that a node or an allocator has, if that is later than its own.
+// An allocator has no control plane, and passes the edition on with its enquiries. Any goroutine may call it.
+func (p *process) takeWord(seen datagram.Edition) {
+	own := p.roster.Load().Edition
+	news := seen.Founding == own.Founding && seen.Version > max(own.Version, p.membership.witnessed.Load())
+	if !news || !p.keys.Load().Sealed(seen.Founding, seen.Version, seen.Seal) {
+		return
+	}
+	if p.control == nil {
+		p.membership.hearsay.Store(new(seen))
+		p.membership.witnessed.Store(seen.Version)
+		return
+	}
+	offered := p.control.inbox.Offer(func(mono.Time) { p.control.controller.Witness(consensus.ClusterID(seen.Founding), seen.Version) })
+	if offered {
+		p.membership.witnessed.Store(seen.Version)
+	}
 }
 
 // mayServe takes the edition of the roster that a node has, and reports whether this
@@ -75,14 +118,8 @@ func (p *process) mayServe(seen datagram.Edition) bool {
 	if seen.Founding != own.Founding {
 		return false // watts from before a restore mean nothing here
 	}
-	if p.control != nil && seen.Version > max(own.Version, p.membership.witnessed.Load()) && p.keys.Load().Sealed(seen.Founding, seen.Version, seen.Seal) {
-		if p.control.inbox.Offer(func(mono.Time) { p.control.controller.Witness(consensus.ClusterID(seen.Founding), seen.Version) }) {
-			p.membership.witnessed.Store(seen.Version)
-		}
-	}
-	// Any majorities of two memberships that follow one another share a voter. Further
-	// apart they need not, and each could be handing out the whole cap.
-	return seen.Version <= own.Version+1 && !p.membership.superseded.Load()
+	p.takeWord(seen)
+	return controller.MayServe(own.Version, seen.Version) && !p.membership.superseded.Load()
 }
 
 // explainWaiting logs now and then why the controller cannot serve, while it cannot.

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"splay/internal/base/auth"
+	"splay/internal/base/site"
 	"splay/internal/daemon/datagram"
 	"splay/internal/daemon/loop"
 )
@@ -39,5 +40,41 @@ func TestOnlyASealedEditionIsAWitness(t *testing.T) {
 	}
 	if p.membership.superseded.Store(true); p.mayServe(sealed(7, 3)) {
 		t.Error("a superseded controller serves")
+	}
+}
+
+func TestAnAllocatorKeepsANodesLaterEditionForTheControllers(t *testing.T) {
+	cluster, err := auth.New()
+	if err != nil {
+		t.Fatal(err)
+	}
+	p := &process{}
+	p.keys.Store(&keys{Cluster: cluster})
+	p.roster.Store(&datagram.Roster{Edition: datagram.Edition{Founding: 7, Version: 3}})
+	later := datagram.Edition{Founding: 7, Version: 4, Seal: cluster.Seal(7, 4)}
+	p.mayServe(later)
+	p.mayServe(datagram.Edition{Founding: 7, Version: 5, Seal: later.Seal})
+	if heard := p.membership.hearsay.Load(); heard == nil || *heard != later {
+		t.Errorf("it passes on %+v", heard)
+	}
+}
+
+func TestOnlyAChangeOfAddressesCostsANodeTheWholeRoster(t *testing.T) {
+	p := &process{directory: newDirectory(nil), control: &controlPlane{}}
+	p.roster.Store(&datagram.Roster{})
+	edition := func(version uint64) datagram.Edition { return datagram.Edition{Founding: 7, Version: version} }
+	for _, step := range []struct {
+		version uint64
+		address string
+		// oldest is the lowest version that a node may have and be sent only the edition.
+		oldest uint64
+	}{{3, "a:1", 3}, {4, "a:1", 3}, {5, "a:1", 3}, {6, "b:1", 6}, {7, "b:1", 6}, {9, "b:1", 9}} {
+		roster := &datagram.Roster{Edition: edition(step.version), Addresses: map[site.ControllerID]string{1: step.address}}
+		p.publish(roster)
+		for seen := range step.version {
+			if got := p.isReissue(roster, edition(seen)); got != (seen >= step.oldest) {
+				t.Errorf("version %d is a reissue of %d: %v", step.version, seen, got)
+			}
+		}
 	}
 }

@@ -51,6 +51,7 @@ func (l *leasePlane) expect(header datagram.Header, address netip.AddrPort) (bod
 	case header.Kind == datagram.Enquiry && l.control != nil:
 		edition := new(datagram.Edition)
 		return edition, func() {
+			l.takeWord(*edition)
 			now := l.lock()
 			defer l.unlock()
 			if later := l.rosterAfter(now, *edition); later != nil {

@@ -193,6 +193,9 @@ func (l *leasePlane) serve(now mono.Time, x *exchange) bool {
 	}
 	l.host.NoteCall(now, node)
 	*reply = datagram.ReplyBody{Roster: l.rosterAfter(now, request.Roster)}
+	if reply.Roster != nil && l.isReissue(reply.Roster, request.Roster) {
+		*reply = datagram.ReplyBody{Reissued: &reply.Roster.Edition}
+	}
 	reply.Unhurried = reply.Roster != nil && reply.Roster.Edition.Founding != request.Roster.Founding && l.host.Unhurried()
 	if reply.Unhurried && s.era == l.host.Era(node) {
 		reply.Stops = l.host.Stops(node)

@@ -32,6 +32,8 @@ type ReplyBody struct {
 	Unhurried bool `wire:"541"`
 	// Stops go with that, and are the node's tasks that the restored cluster has told to stop.
 	Stops []wire.Task `wire:"542"`
+	// Reissued takes the place of a Roster that differs from the node's only in its Edition, as one does every few seconds.
+	Reissued *Edition `wire:"1100"`
 }
 
 // Roster says where the controllers and the allocators are.
@@ -61,6 +63,11 @@ type Edition struct {
 	Allocators uint64 `json:"allocators,omitzero" wire:"4"`
 	// Key is the generation of the cluster's key that gave the Seal. A node whose credential is of an earlier one renews it.
 	Key uint32 `json:"key,omitzero" wire:"5"`
+}
+
+// Reissues reports whether e differs from old only in having a later version of the membership.
+func (e Edition) Reissues(old Edition) bool {
+	return e.Founding == old.Founding && e.Version > old.Version && e.Allocators == old.Allocators && e.Key == old.Key
 }
 
 // Supersedes reports whether e is later than old, or of a cluster restored since.

@@ -53,7 +53,7 @@ func (w *World) found() (*state.State, error) {
 		m := w.newMachine()
 		w.control.members, m.behind = append(w.control.members, m.id), plan.Behind
 	}
-	batch := consensus.Found(1, consensus.Founders(w.control.members...), 0, founded.Encode())
+	batch := consensus.Found(clusterID, consensus.Founders(w.control.members...), 0, founded.Encode())
 	for _, m := range w.control.all {
 		if err := m.disk.Write(batch); err != nil {
 			return nil, err

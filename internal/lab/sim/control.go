@@ -103,7 +103,7 @@ func (m *machine) revive() {
 		if m.allocator {
 			l.findControllers()
 		} else {
-			whole := controller.Config{Consensus: config, Clock: wall, Behind: m.behind}
+			whole := controller.Config{Consensus: config, Clock: wall, Behind: m.behind, Reissues: w.options.Witnesses}
 			l.raft, l.controller = controller.NewRaft(now, whole, m.disk.Load(), l), controller.New(now, whole, l)
 		}
 	}

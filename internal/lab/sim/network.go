@@ -94,6 +94,7 @@ type packet struct {
 	controller site.ControllerID
 	request    wire.Request
 	reply      wire.Reply
+	membership uint64         // the version that its sender has, with [Options.Witnesses]
 	claims     [4]level.Claim // room for a usual request's, beside the rest of it
 }
 
@@ -131,7 +132,7 @@ func (w *World) post(out *[]delivery, now time.Duration, from *sender, to Proces
 	at := now + trip + fate.Delay
 	*out = append(*out, delivery{at: at, order: from.order(), packet: p})
 	if fate.Repeat > 0 {
-		again := &packet{node: p.node, controller: p.controller}
+		again := &packet{node: p.node, controller: p.controller, membership: p.membership}
 		again.setReply(&p.reply)
 		again.setRequest(&p.request)
 		*out = append(*out, delivery{at: at + fate.Repeat, order: from.order(), packet: again})

@@ -61,6 +61,8 @@ type node struct {
 	replies *[]delivery // where controllers put what they send to the lane
 	index   int
 	boots   uint64
+	// membership is the latest version that a reply has told of. It is on the node's disk.
+	membership uint64
 
 	// These count the faults that are in force.
 	killed, paused, unpowered, misread int
@@ -173,6 +175,7 @@ func (n *node) step(at time.Duration) time.Duration {
 	for n.inbox.first() <= at && n.paused == 0 && n.free <= at {
 		p := n.inbox.pop().packet
 		if n.agent != nil {
+			n.membership = max(n.membership, p.membership)
 			n.agent.Receive(now, p.controller, &p.reply)
 			n.agentDue, n.free = n.agent.Next(), at+n.cost
 		}
@@ -236,6 +239,7 @@ func (n *node) Run(tasks []wire.Task) {
 func (n *node) Send(to site.ControllerID, request *wire.Request) {
 	p := n.lane.packet()
 	p.node, p.controller = n, to
+	p.membership = n.membership
 	p.setRequest(request)
 	if n.world.post(&n.lane.requests, n.now, &n.sender, ControllerProcess(to), p) {
 		n.awaited++

@@ -69,6 +69,10 @@ func (l *life) answer(request delivery) {
 		return
 	}
 	l.free = w.control.now + l.cost
+	if w.options.Witnesses && !l.exchangeMemberships(p) {
+		p.drop()
+		return
+	}
 	reply := l.host.Serve(now, &p.request)
 	if reply != nil {
 		p.setReply(reply)

@@ -35,6 +35,9 @@ type Options struct {
 	Allocators int
 	// Behind founds the site with a release that many versions before the newest: see [World.Install].
 	Behind state.Version
+	// Witnesses has the nodes keep the version of the membership and show it in their requests, as real ones do, and
+	// the leader issue new ones. It matters only where most disks are rolled back, and costs a little time elsewhere.
+	Witnesses bool
 	// Cold has the site rise from its floors by the swing budget, as a real one would.
 	Cold bool
 	// Wiring, if it is not nil, replaces the scenario's.

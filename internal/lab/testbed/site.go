@@ -314,11 +314,11 @@ func (s *Site) dropRemoved(ctx context.Context, ids []site.ControllerID) (member
 		return nil, err
 	}
 	defer cluster.Close()
-	strict := pb.Consistency_CONSISTENCY_STRICT
-	controllers, err := cluster.ListControllers(ctx, &pb.ListControllersRequest{Consistency: strict})
-	var allocators *pb.ListAllocatorsResponse
+	// A strict read would wait for the agents, which have yet to start. Only a controller that has caught up lists the allocators.
+	allocators, err := cluster.ListAllocators(ctx, &pb.ListAllocatorsRequest{})
+	var controllers *pb.ListControllersResponse
 	if err == nil {
-		allocators, err = cluster.ListAllocators(ctx, &pb.ListAllocatorsRequest{Consistency: strict})
+		controllers, err = cluster.ListControllers(ctx, &pb.ListControllersRequest{})
 	}
 	if err != nil {
 		select {
