@@ -131,6 +131,62 @@ func TestDamageWhileRunningBreaksTheDisk(t *testing.T) {
 	}
 }
 
+// Whatever befalls the file of an open store, its writes succeed or say that it is damaged, and it can be closed.
+func TestDamageAnywhereWhileRunningNeitherHangsNorCrashes(t *testing.T) {
+	source := t.TempDir()
+	long := &consensus.Batch{Ballot: consensus.Ballot{Term: 3}}
+	for index := uint64(56); index < 100; index++ {
+		long.Entries = append(long.Entries, consensus.Entry{Index: index, Term: 3, Data: make([]byte, 900)})
+	}
+	write(t, source, append(deep(), long)...)
+	whole, err := os.ReadFile(filepath.Join(source, "raft.db"))
+	check(t, err)
+	random, size, refused := rand.New(rand.NewPCG(3, 3)), os.Getpagesize(), 0
+	used := (len(bytes.TrimRight(whole, "\x00")) + size - 1) / size
+	for trial := range 5 * used {
+		dir, page := t.TempDir(), trial/5*size
+		check(t, os.CopyFS(dir, os.DirFS(source)))
+		disk, _, err := store.Open(dir)
+		check(t, err)
+		file, err := os.OpenFile(filepath.Join(dir, "raft.db"), os.O_RDWR, 0)
+		check(t, err)
+		garbage := bytes.Clone(whole[page:][:size])
+		switch trial % 5 {
+		case 0:
+			clear(garbage)
+		case 1:
+			garbage = whole[random.IntN(used)*size:][:size]
+		case 2:
+			garbage[random.IntN(48)] ^= 1 << random.IntN(8)
+		case 3:
+			garbage = bytes.Repeat([]byte{0xa5}, 2*size)
+		case 4:
+			garbage = nil
+			check(t, file.Truncate(int64(page)))
+		}
+		_, err = file.WriteAt(garbage, int64(page))
+		check(t, errors.Join(err, file.Close()))
+		for _, b := range []*consensus.Batch{
+			{Entries: []consensus.Entry{{Index: 100, Term: 3}}},
+			{Ballot: consensus.Ballot{Term: 4}},
+			{Entries: []consensus.Entry{{Index: 80, Term: 4}}},
+			{Snapshot: &consensus.Snapshot{Index: 70}},
+		} {
+			err = disk.Write(b)
+			if err != nil && !(errors.Is(err, store.ErrDamaged) && errors.Is(err, store.ErrBroken)) {
+				t.Fatalf("trial %d: %v", trial, err)
+			}
+		}
+		if err != nil {
+			refused++
+		}
+		check(t, disk.Close())
+	}
+	if refused < used {
+		t.Errorf("only %d of %d trials found damage", refused, 5*used)
+	}
+}
+
 func TestNothingIsWrittenAfterAFailedSync(t *testing.T) {
 	dir := t.TempDir()
 	again := sample()[1]
@@ -155,7 +211,7 @@ func TestNothingIsWrittenAfterAFailedSync(t *testing.T) {
 	wantStored(t, dir, sample()...)
 }
 
-// descriptorOf returns the descriptor by which this process has a file open.
+// descriptorOf returns the descriptor by which this process has a file open for writing.
 func descriptorOf(t *testing.T, path string) int {
 	t.Helper()
 	want, err := os.Stat(path)
@@ -165,7 +221,11 @@ func descriptorOf(t *testing.T, path string) int {
 		if info, err := os.Stat(link); err == nil && os.SameFile(info, want) {
 			fd, err := strconv.Atoi(filepath.Base(link))
 			check(t, err)
-			return fd
+			flags, err := unix.FcntlInt(uintptr(fd), unix.F_GETFL, 0)
+			check(t, err)
+			if flags&unix.O_ACCMODE == unix.O_RDWR {
+				return fd
+			}
 		}
 	}
 	t.Fatal(path, "is not open")

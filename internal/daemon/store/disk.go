@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"runtime/debug"
@@ -53,6 +54,12 @@ var ErrBroken = errors.New("the disk can no longer be trusted, so this controlle
 type Disk struct {
 	dir string
 	db  *bbolt.DB
+	// file is the database again, for the checks of its pages.
+	file *os.File
+	// turn is held to begin a transaction, and throughout one that writes. A panic in bbolt leaves its own locks held, so nobody may wait for those.
+	turn sync.Mutex
+	// damage is what was found in a turn. bbolt's locks may be held from then on.
+	damage error
 
 	writing sync.RWMutex // read-held by each write, so that Close can wait
 	broken  atomic.Pointer[error]
@@ -73,11 +80,15 @@ func Open(dir string) (*Disk, consensus.Stored, error) {
 		d.db, err = d.open(bbolt.Options{NoFreelistSync: true, FreelistType: bbolt.FreelistMapType})
 	}
 	if err == nil && !formatted {
-		if err = d.format(); err != nil {
-			_ = d.db.Close()
-		}
+		err = d.format()
+	}
+	if err == nil {
+		d.file, err = os.Open(d.db.Path())
 	}
 	if err != nil {
+		if d.db != nil {
+			_ = d.db.Close()
+		}
 		return nil, consensus.Stored{}, fmt.Errorf("data directory %s: %w", dir, err)
 	}
 	return d, stored, nil
@@ -123,11 +134,16 @@ func (d *Disk) read() (stored consensus.Stored, formatted bool, err error) {
 			return err
 		}
 		defer func() { _ = db.Close() }()
-		if err := checkMetas(db); err != nil {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = file.Close() }()
+		if err := checkMetas(file, db); err != nil {
 			return err
 		}
 		return db.View(func(tx *bbolt.Tx) error {
-			err := checkPages(tx)
+			err := checkPages(file, tx, nil)
 			if formatted = tx.ID() > newTransaction; formatted && err == nil {
 				stored, err = d.load(tx)
 			}
@@ -237,7 +253,7 @@ func (d *Disk) write(b *consensus.Batch) error {
 			return err
 		}
 		// Adopting the snapshot will free every page of the log, however long ago it was written.
-		return d.db.View(checkPages)
+		return d.checkAll()
 	}
 	var record snapshotRecord
 	var err error
@@ -246,7 +262,7 @@ func (d *Disk) write(b *consensus.Batch) error {
 			return err
 		}
 	}
-	err = d.db.Update(func(tx *bbolt.Tx) error {
+	err = d.update(firstTouched(b), func(tx *bbolt.Tx) error {
 		meta := tx.Bucket(metaBucket)
 		if b.Snapshot != nil {
 			if err := put(meta, snapshotKey, record); err != nil {
@@ -257,6 +273,69 @@ func (d *Disk) write(b *consensus.Batch) error {
 	})
 	if err == nil && b.Snapshot != nil {
 		d.sweep(b.Snapshot.Index)
+	}
+	return err
+}
+
+// firstTouched returns the first key of the log that writing b can touch, or nil if it can touch all.
+func firstTouched(b *consensus.Batch) []byte {
+	switch {
+	case b.Snapshot != nil || b.Reset:
+		return nil
+	case len(b.Entries) == 0:
+		return indexKey(math.MaxUint64)
+	}
+	return indexKey(b.Entries[0].Index)
+}
+
+// update is bbolt's Update for a file that may have been damaged since it was opened. It first checks the pages that bbolt
+// will follow to the log's keys from first on. It rolls nothing back after a panic, since bbolt would then walk
+// every page on a goroutine of its own, whose panic ends the process with no explanation.
+func (d *Disk) update(first []byte, change func(*bbolt.Tx) error) error {
+	return d.inTurn(func() error {
+		tx, err := d.db.Begin(true)
+		if err != nil {
+			return err
+		}
+		err = checkPages(d.file, tx, first)
+		if err == nil {
+			err = change(tx)
+		}
+		if err != nil {
+			_ = tx.Rollback() // this kind reads no page, and fails only if the transaction has ended
+			return err
+		}
+		return tx.Commit()
+	})
+}
+
+// checkAll checks every page, and holds up no write meanwhile.
+func (d *Disk) checkAll() error {
+	var tx *bbolt.Tx
+	err := d.inTurn(func() (err error) {
+		tx, err = d.db.Begin(false)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { _ = tx.Rollback() }()
+	return checkPages(d.file, tx, nil)
+}
+
+// inTurn calls use, which begins a transaction, if no damage is known and the meta pages are whole.
+func (d *Disk) inTurn(use func() error) error {
+	d.turn.Lock()
+	defer d.turn.Unlock()
+	if d.damage != nil {
+		return d.damage
+	}
+	if err := checkMetas(d.file, d.db); err != nil {
+		return err
+	}
+	err := guarded(use)
+	if errors.Is(err, ErrDamaged) {
+		d.damage = err
 	}
 	return err
 }
@@ -308,7 +387,10 @@ func writeLog(tx *bbolt.Tx, b *consensus.Batch) error {
 func (d *Disk) Close() error {
 	d.writing.Lock()
 	defer d.writing.Unlock()
-	return d.db.Close()
+	if d.damage != nil {
+		return d.file.Close() // bbolt might wait for ever. The process stops, which releases the directory.
+	}
+	return errors.Join(d.db.Close(), d.file.Close())
 }
 
 func indexKey(index uint64) []byte { return binary.BigEndian.AppendUint64(nil, index) }

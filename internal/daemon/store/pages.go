@@ -54,15 +54,14 @@ func discardIfUnused(path string) error {
 
 // checkMetas requires both meta pages to be whole. bbolt would pass over a damaged one in
 // silence, and so forget the last transaction. Each lies in one sector, so no power cut tears it.
-func checkMetas(db *bbolt.DB) error {
-	file, err := os.Open(db.Path())
-	if err != nil {
-		return err
-	}
-	defer func() { _ = file.Close() }()
+func checkMetas(file io.ReaderAt, db *bbolt.DB) error {
 	for id := range metaPages {
 		var meta [metaBytes + 8]byte
-		if _, err := file.ReadAt(meta[:], int64(id*db.Info().PageSize+pageHeaderBytes)); err != nil {
+		_, err := file.ReadAt(meta[:], int64(id*db.Info().PageSize+pageHeaderBytes))
+		if errors.Is(err, io.EOF) {
+			return damagedPage(uint64(id), "the file ends before it")
+		}
+		if err != nil {
 			return err
 		}
 		sum := fnv.New64a()
@@ -74,15 +73,11 @@ func checkMetas(db *bbolt.DB) error {
 	return nil
 }
 
-// checkPages requires that the transaction's pages form trees, with their keys in order.
-func checkPages(tx *bbolt.Tx) error {
-	file, err := os.Open(tx.DB().Path())
-	if err != nil {
-		return err
-	}
-	defer func() { _ = file.Close() }()
+// checkPages requires that the transaction's pages form trees, with their keys in order. If first is not nil,
+// it passes over the pages that no change to the keys from first on can touch, so it reads only a few before an append.
+func checkPages(file io.ReaderAt, tx *bbolt.Tx, first []byte) error {
 	pageBytes := int64(tx.DB().Info().PageSize)
-	w := walk{file: file, pageBytes: pageBytes, reached: make([]bool, tx.Size()/pageBytes)}
+	w := walk{file: file, pageBytes: pageBytes, reached: make([]bool, tx.Size()/pageBytes), first: first}
 	return w.page(uint64(tx.Cursor().Bucket().Root()), subtree{buckets: true})
 }
 
@@ -91,6 +86,7 @@ type walk struct {
 	file      io.ReaderAt
 	pageBytes int64
 	reached   []bool // by page id
+	first     []byte // the lowest key whose pages matter, or nil
 }
 
 // subtree is what a page's parent says of it.
@@ -194,6 +190,8 @@ func (w *walk) elements(id uint64, data []byte, within subtree) error {
 		switch {
 		case before != nil && bytes.Compare(e.key, before) >= 0:
 			err = damagedPage(id, "its keys are out of order")
+		case branch && i+2 < len(elements) && bytes.Compare(elements[i+2].key, w.first) <= 0:
+			// The first key is at least two children further on. The one between is checked, since a deletion may merge pages.
 		case branch:
 			err = w.page(e.child, subtree{e.key, before, within.buckets})
 		case within.buckets && e.flags == bucketElement:
