@@ -168,7 +168,7 @@ On SIGTERM its jobs run on for the next agent, on the node's allocation.`,
 	}
 	cmd.AddCommand(&cobra.Command{
 		Use:   "renew",
-		Short: "Get a new credential for a node that missed a rotation of the cluster's key",
+		Short: "Get a new credential for a node whose own is damaged, or missed a rotation of the cluster's key",
 		Long: `Get a new credential for a node that missed a rotation of the cluster's key. Stop its agent first,
 and put the new CA and a new enrol token in ca_file and token_file. The node keeps its id and its jobs.`,
 		Args: cobra.NoArgs,

@@ -165,6 +165,8 @@ type Status struct {
 	Age time.Duration
 	// Deaf reports that no majority answers its pings, though one answers Raft.
 	Deaf bool
+	// WrongKey reports that another controller's pings have lately failed to open under this one's key.
+	WrongKey bool
 	// Pending counts the commands that await their outcome here.
 	Pending  int
 	Counters allocator.Counters
@@ -173,7 +175,10 @@ type Status struct {
 
 // Status returns the controller's view of itself.
 func (c *Controller) Status(now mono.Time) Status {
-	return Status{fromRaft(c, (*consensus.Node).Status), c.reads.ready, now.Sub(c.reads.confirmed), c.host.deaf(), len(c.proposals.pending), c.host.counters, c.Clocks(now)}
+	return Status{
+		Status: fromRaft(c, (*consensus.Node).Status), Ready: c.reads.ready, Age: now.Sub(c.reads.confirmed),
+		Deaf: c.host.deaf(), WrongKey: now < c.host.wrongKeyUntil, Pending: len(c.proposals.pending), Counters: c.host.counters, Clocks: c.Clocks(now),
+	}
 }
 
 // Time returns the site time of a local instant.

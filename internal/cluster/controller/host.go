@@ -2,6 +2,7 @@ package controller
 
 import (
 	"slices"
+	"time"
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
@@ -27,7 +28,9 @@ type hostLink struct {
 	counters  allocator.Counters
 	resting   []site.FeederID
 	unlending []site.FeederID
-	unheard   int // counters in a row by which it was deaf while Raft was in touch
+	// wrongKeyUntil is when the driver's latest word of an unopened ping lapses.
+	wrongKeyUntil mono.Time
+	unheard       int // counters in a row by which it was deaf while Raft was in touch
 }
 
 // deafAfter is how many of the Host's counters, which come once a second, show that its pings
@@ -35,6 +38,11 @@ type hostLink struct {
 const deafAfter = 3
 
 func (h *hostLink) deaf() bool { return h.unheard >= deafAfter }
+
+// NoteUnopenedPing takes the driver's word that a ping from another controller has failed to open. It only explains a deaf Host.
+func (c *Controller) NoteUnopenedPing(now mono.Time) {
+	c.host.wrongKeyUntil = now.Add(deafAfter * time.Second)
+}
 
 func (h *hostLink) touch(id site.NodeID) { h.touched = append(h.touched, id) }
 

@@ -56,6 +56,8 @@ func (s *Status) hindrance() string {
 		return "has not caught up since it started"
 	case s.Age >= InTouch:
 		return fmt.Sprintf("has not heard from a majority for %v", s.Age.Round(time.Second))
+	case s.Deaf && s.WrongKey:
+		return "cannot open the other controllers' pings, so it neither serves leases nor leads: its cluster.key or theirs is damaged, so compare them and copy a sound one"
 	case s.Deaf:
 		return "gets no answer to its pings, so it neither serves leases nor leads: check that UDP passes between the controllers, on the port after each one's own"
 	case !s.Clocks.Set:

@@ -303,6 +303,9 @@ func (m *machine) checkIn(ctx context.Context, r *reporter) {
 		return r.enrolAgain(ctx)
 	})
 	if err != nil && ctx.Err() == nil {
+		if refusesCredential(err) {
+			err = fmt.Errorf("%w; %s", err, renewAdvice)
+		}
 		slog.Error("the controllers refuse this node", "error", err)
 	}
 }

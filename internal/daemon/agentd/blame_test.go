@@ -14,13 +14,19 @@ import (
 )
 
 func TestANodeIsBlamedOnlyIfItAloneCannotReachTheAPI(t *testing.T) {
-	_, refusal := apitest.Start(t).Client(auth.NodeClaims(1)).GetTask(t.Context(), &pb.GetTaskRequest{Job: 99, Attempt: 1})
+	site, request := apitest.Start(t), &pb.GetTaskRequest{Job: 99, Attempt: 1}
+	_, refusal := site.Client(auth.NodeClaims(1)).GetTask(t.Context(), request)
+	_, unknownToken := site.Client(auth.NodeClaims(99)).GetTask(t.Context(), request)
+	_, wrongRole := site.Client(auth.Founder).GetTask(t.Context(), request)
 	silence := &client.Error{Message: "no controller answered"}
 	for _, c := range []struct {
 		lease  time.Duration
 		err    error
 		blamed bool
-	}{{time.Hour, silence, true}, {-time.Second, silence, false}, {time.Hour, refusal, false}} {
+	}{
+		{time.Hour, silence, true}, {-time.Second, silence, false}, {time.Hour, refusal, false},
+		{time.Hour, unknownToken, true}, {time.Hour, wrongRole, true}, {-time.Second, unknownToken, false},
+	} {
 		m, n := new(machine), new(node)
 		n.Holding(lease.Entitlement{Expiry: n.clock.Now().Add(c.lease)})
 		m.current.Store(n)

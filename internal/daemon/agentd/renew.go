@@ -1,6 +1,7 @@
 package agentd
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -65,7 +66,17 @@ func (r *reporter) lacksEra() bool {
 	return record != nil && record.path != "" && !record.given && record.credential().Era() == 0
 }
 
-// enrol sends the enrolment, and takes up the credential that comes back if it is of a later key. It then
+// keyDamaged reports whether the node's key differs from that of a credential which was derived in just the same way.
+func (r *reporter) keyDamaged(issued auth.NodeCredential) bool {
+	if r.machine.record == nil {
+		return false
+	}
+	own := r.machine.record.credential()
+	alike := issued.Node == own.Node && issued.Era() == own.Era() && issued.Generation() == r.generation
+	return alike && len(issued.Key) == len(own.Key) && !bytes.Equal(issued.Key, own.Key)
+}
+
+// enrol sends the enrolment, and takes up the credential that comes back if it is of a later key, or mends a damaged one. It then
 // calls again with that one, which tells the controllers that it is safely stored.
 func (r *reporter) enrol(ctx context.Context) (*pb.EnrolResponse, error) {
 	if !r.renewAt.IsZero() { // The answer may come from a controller that still signs with the old key.
@@ -75,10 +86,14 @@ func (r *reporter) enrol(ctx context.Context) (*pb.EnrolResponse, error) {
 	next := translate.Credential(enrolled)
 	rotated := next.Generation() > r.generation
 	r.tookEra = next.Generation() == r.generation && next.Era() != 0 && r.lacksEra()
-	if err != nil || !rotated && !r.tookEra {
+	mends := err == nil && r.keyDamaged(next)
+	if err != nil || !rotated && !r.tookEra && !mends {
 		return enrolled, err
 	}
 	m := r.machine
+	if mends {
+		slog.Error("the node's key in " + recordFile + " is damaged, so no controller could open its requests; it takes the one that its token has fetched")
+	}
 	former := m.record.credential()
 	if err := m.record.renew(next); err != nil {
 		return nil, fmt.Errorf("cannot store a new credential: %w", err)

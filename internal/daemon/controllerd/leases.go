@@ -49,6 +49,7 @@ type leasePlane struct {
 
 	rejected, dropped atomic.Uint64
 	refusals          *rate.Limiter // of the lines in the log
+	unopened          *rate.Limiter // of the word to the control plane that pings do not open
 }
 
 func newLeasePlane(p *process) *leasePlane {
@@ -56,6 +57,7 @@ func newLeasePlane(p *process) *leasePlane {
 		process: p, boot: rand.Uint64() | 1, inbox: loop.New(p.outside.Clock, updateBacklog, 0),
 		sessions: map[site.NodeID]*session{},
 		refusals: rate.NewLimiter(rate.Every(refusalEvery), refusalBurst),
+		unopened: rate.NewLimiter(1, 1),
 	}
 }
 

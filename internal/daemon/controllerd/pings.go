@@ -30,6 +30,10 @@ func (l *leasePlane) ping(arrival *datagram.Arrival) {
 	case errors.Is(err, datagram.ErrPartial):
 	case err != nil:
 		l.rejected.Add(1)
+		fromController := l.control != nil && l.roster.Load().Addresses[from] != ""
+		if fromController && l.unopened.Allow() {
+			l.control.inbox.Offer(l.control.controller.NoteUnopenedPing)
+		}
 	default:
 		l.others.hear(from, header.Seq)
 		l.arrive(from, take)
