@@ -345,3 +345,24 @@ listen: "127.0.0.1:%d", hook: "@%s", same_user: true, simulate: true}`, f.addres
 	f.refuses("status --strict --timeout 1s", "splay backup --stale")
 	f.run("backup --stale saved")
 }
+
+func TestABackupSaysWhenADeadControllerMayHaveTheOnlyHistory(t *testing.T) {
+	const warning = "may lack some or all of the history"
+	f := newFive(t, 3)
+	f.awaitVoters(3)
+	f.eventually("a backup is whole", func() bool {
+		output, code := f.try("backup whole")
+		return code == 0 && !strings.Contains(output, warning)
+	})
+	f.kill(1, 2, 3)
+	for _, path := range must(filepath.Glob(filepath.Join(f.dir, "c[12]", "history*"))) {
+		if err := os.Remove(path); err != nil {
+			t.Fatal(err)
+		}
+	}
+	f.boot(1, 2)
+	f.shows("controllers trust-disk", "go on without [3]")
+	if output := f.run("backup partial --timeout 30s"); !strings.Contains(output, warning) || !strings.Contains(output, f.addresses[2]) {
+		t.Errorf("the backup says: %s", output)
+	}
+}

@@ -112,7 +112,23 @@ func answer(err error) error {
 	case errors.Is(err, controller.ErrBusy):
 		code = connect.CodeResourceExhausted
 	}
-	return connect.NewError(code, err.Error())
+	return connect.NewError(code, err.Error()).WithCause(err)
+}
+
+// blameDisk gives the likely cause of a call's finding no majority, if this controller cannot write. Controllers
+// with full disks elect no leader, although they all reach each other.
+func (s *service) blameDisk(next connect.ServerFunc) connect.ServerFunc {
+	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
+		err := next(ctx, spec, stream)
+		if !errors.Is(err, controller.ErrUnavailable) {
+			return err
+		}
+		now, lookErr := s.latest(ctx)
+		if lookErr != nil || now.status.Disk == nil {
+			return err
+		}
+		return connect.Errorf(connect.CodeUnavailable, "controller %d cannot write to its disk, and reaches no majority that can: %v", s.ID, now.status.Disk)
+	}
 }
 
 var refusalCodes = map[state.Code]connect.Code{

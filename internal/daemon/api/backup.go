@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -47,6 +48,11 @@ func (s *service) Backup(ctx context.Context, q *pb.BackupRequest, stream pb.Spl
 			return s.cannotBackUp(gap)
 		}
 		response.HistoryGap = fmt.Sprintf("controller %d: %v", s.ID, gap)
+	case withHistory && s.Archive.Running():
+		if silent := s.Archive.Uncompared(); len(silent) > 0 {
+			response.HistoryGap = fmt.Sprintf("controller %d has not compared its copy with that of %s since it opened it, and those may hold more; keep your earlier backups",
+				s.ID, strings.Join(silent, " and "))
+		}
 	case upgrading && !q.GetNoHistory():
 		response.HistoryGap = "a backup has none until the upgrade has ended"
 	}

@@ -19,6 +19,7 @@ import (
 	"splay/internal/cluster/controller"
 	"splay/internal/daemon/api"
 	"splay/internal/lab/apitest"
+	"splay/internal/lab/sim"
 )
 
 type step = func(mono.Time, *controller.Controller)
@@ -94,4 +95,14 @@ func TestARevocationWhoseRepeatFailsIsNotAnsweredAsMade(t *testing.T) {
 	if err == nil {
 		t.Error("it was answered as made, though no disk need record that it is committed")
 	}
+}
+
+func TestFullDisksAreNotTakenForAMissingMajority(t *testing.T) {
+	s := start(t)
+	s.With(func(w *sim.World) { w.Hit(sim.FillDisk, 1, 2, 3) })
+	operator := s.Client(auth.Founder, 1, 2, 3)
+	eventually(t, "the refusal names the disk", func() bool {
+		_, err := operator.SetCap(t.Context(), &pb.SetCapRequest{CapW: 50_000})
+		return err != nil && strings.Contains(err.Error(), "cannot write to its disk")
+	})
 }

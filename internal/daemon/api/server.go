@@ -88,7 +88,7 @@ type service struct {
 func New(config Config) *Server {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	s := &service{Config: config, calls: newCallMetrics(), shares: newShares()}
-	rpc := connect.NewServer(s.measure, s.admit)
+	rpc := connect.NewServer(s.measure, s.blameDisk, s.admit)
 	pb.RegisterSplayHandler(rpc, s)
 
 	server := &Server{ServeMux: http.NewServeMux(), Registry: s.registry(), service: s}

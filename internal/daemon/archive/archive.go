@@ -58,6 +58,8 @@ type Config struct {
 
 // Store is one controller's records. It is safe for concurrent use.
 type Store struct {
+	opened time.Time // when the present file was; guarded by mu
+
 	config  Config
 	running atomic.Bool
 	// writing is held while the file is loaded or written. It comes before mu.

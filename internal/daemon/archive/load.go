@@ -89,6 +89,9 @@ func (s *Store) open(ctx context.Context) (err error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if f != s.file {
+		s.opened = time.Now()
+	}
 	s.file, s.index, s.damaged, s.checked = f, found, false, time.Now()
 	return nil
 }

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"slices"
 	"time"
 )
 
@@ -21,6 +22,20 @@ func (s *Store) InTouch() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.inTouch()
+}
+
+// Uncompared returns the addresses of the peers that the Store has not copied from since its file was opened, in order.
+// The file may be new or salvaged, so any of those may have the only copy of some records, even if the Store has caught up.
+func (s *Store) Uncompared() (addresses []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for address, p := range s.peers {
+		if p.copied.IsZero() || p.copied.Before(s.opened) {
+			addresses = append(addresses, address)
+		}
+	}
+	slices.Sort(addresses)
+	return addresses
 }
 
 func (s *Store) inTouch() bool {
