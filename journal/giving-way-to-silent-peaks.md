@@ -36,12 +36,40 @@ To give way for five cut-off nodes of twelve would take 43% of what the other se
 
 A node counts as dead after 3 s, which outlasts an agent's restart. The dead must then have been few for 1 s, or the last nodes to return from a partition would be taken for them. While many nodes are newly silent beside a dead one, nothing changes.
 
+The first rule held only while more than a few were silent. In a rolling restart of 20 agents a second, a node that was hit twice counted as dead, and goodput fell from 0.9489 to 0.9486. Now nothing changes either while the newly silent outnumber the dead, and that run is as it was.
+
+## What the mixed search found
+
+`TestDeadNodeSearch` has the same invariant among cuts, curtailments, starts, elections, outages and restores. Its first run failed 5 trials of 87.
+
+| fault | fix |
+|---|---|
+| A feeder that began to rest stopped withholding the peak about a second before its nodes were on their lowered allocations: 564 W over 15,600 W. | It withholds until they are. |
+| Two feeders' servers saw each other's loans a round late: 6 W over. | They give up a twentieth more than the site lacks. |
+| After a deep cut the dead node's old allocation was in the feeder's charge and not its share. It was counted twice, so the peak seemed uncoverable: 1,115 W over 9,097 W. | It is counted once. |
+| A job that started took its watts before the others had given up more, by up to 1,032 W of 15,600 W. | None. The search allows half a second for it. To close it, a start would have to wait for the others' word. |
+| A rack lay on two feeders, and the dead node was alone on its own. | None. Slices are lent and narrowed within a feeder, and the status shows the rest as exposed. |
+
+## What it costs
+
+Nothing changes until a node has been dead for a second beside too few loans. Each scenario of outages that was run before and after gave the same records, byte for byte. Among them, on sites of 500 to 2,048 nodes:
+
+| scenario | goodput | slowest job | swing | ballast |
+|---|---|---|---|---|
+| one node of a gang is cut off for 120 s | 0.9407 | 0.921 | 1.47 U | 0.04% |
+| 20 agents restart each second | 0.9489 | 0.928 | 1.24 U | 0.33% |
+| one feeder of eight is cut off for 10 s | 0.9767 | 0.943 | 0.72 U | 0.07% |
+| half of the nodes are cut off for 60 s | 0.9603 | 0.913 | 1.99 U | 2.3% |
+| a quarter of the agents restart | 0.9495 | 0.925 | 2.53 U | 0.81% |
+
+Beside one dead node of four, the others' limits go from 1,475 W to about 1,300 W until it is declared off.
+
 ## Other schedulers
 
 Slurm's and Kueue's starts counted a silent node only at its allocation. They now count its peak as the queue does. A gang that has started may still replace a member, since that member may be the one on the dead node.
 
 ## What is left
 
-- Where the peaks alone pass a limit, only fencing helps. The status says by how much. Nobody is slowed for it, since that would prove nothing.
+- Where the peaks alone pass a limit, only fencing helps. The status says by how much. Nobody is slowed for it, since that would prove nothing. So as a cap comes down past that point, the other nodes go from their floors back to their allocations.
 - A resting feeder's sum does not count the floors that idle nodes cannot draw, so jobs on a dense site may give up a little more than they must.
 - On a site that is not sealed, giving way is a step, which can pass 3 U as a cut can.

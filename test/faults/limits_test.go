@@ -23,6 +23,7 @@ import (
 //	limits_operator_test.go  the orders, the restores and the controllers' faults
 //	limits_machine_test.go   what befalls a machine, and what its daemon then says
 //	limits_rises_test.go     the judge of each floor that rises, and trials that crowd those
+//	limits_dead_test.go      the judge of the room that is made for a dead machine's peak
 //	limits_api_test.go       how they all reach the API
 func TestLimitSearch(t *testing.T) {
 	mustHappen := []string{
@@ -58,8 +59,9 @@ const (
 type hall struct {
 	*trial
 	judge
-	machines []*machine
-	orders   []func(actor) // the kinds that this operator gives
+	deadWatch deadWatch
+	machines  []*machine
+	orders    []func(actor) // the kinds that this operator gives
 
 	founding uint64 // of the present cluster
 	backup   []byte
@@ -95,6 +97,7 @@ func runHallWith(t *testing.T, trial *trial, direct func(actor)) error {
 			h.RunUntil(h.Now() + lookEvery)
 			h.fail(h.Err())
 			h.judgeDraw()
+			h.judgeDead()
 		}
 		end()
 		h.actors.Wait()

@@ -66,8 +66,15 @@ func TestNodesGiveUpTheirAllocationsForASilentPeakThatNoLoansCover(t *testing.T)
 					t.Errorf("the status has %+v", e)
 				}
 				heal()
-				w.RunUntil(55 * time.Second)
-				for job, limit := range w.meanLimits() {
+				w.RunUntil(45 * time.Second)
+				const spans = 3 // A job's probe of its speed curve moves its limit by a twentieth for about one.
+				limits := map[site.JobID]float64{}
+				for range spans {
+					for job, limit := range w.meanLimits() {
+						limits[job] += limit / spans
+					}
+				}
+				for job, limit := range limits {
 					if limit < 1400 {
 						t.Errorf("job %d has %.0f W once the node is heard again", job, limit)
 					}

@@ -169,7 +169,7 @@ func (h *Host) cover(now mono.Time) {
 		}
 		f.giveWayBeneathLimits(now, &h.way)
 		f.handOver(now, &roll, was, recalling)
-		f.withhold(&roll, pressure)
+		f.withhold(&roll, pressure, h.way.due)
 		h.fitSealedAllocations(now, f)
 		f.spared, f.recalled = roll.spared, roll.recalled
 		page := f.ledger.Page()

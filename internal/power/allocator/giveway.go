@@ -35,6 +35,8 @@ const (
 	deadAfter = 3 * time.Second
 	// giveWayAfter is how long the dead nodes must have been few. It outlasts the return of the nodes from a wide partition.
 	giveWayAfter = time.Second
+	// The feeders give up 1/staleLoans more than the site's cap lacks.
+	staleLoans = 20
 )
 
 // fewOf returns how many of a site's nodes are few: one node, up to four if that is a third of the site at most, or one in fifty.
@@ -237,7 +239,8 @@ func (h *Host) judgeGivingWay(now mono.Time, p pressure) {
 		return
 	}
 	lacking, stakes := h.lackingOnSite(p)
-	onSite := stakes.concede(lacking)
+	// Each server hears of the others' loans a little late, so it leaves a margin if there are watts for one.
+	onSite := max(stakes.concede(lacking), stakes.concede(lacking+lacking/staleLoans))
 	for _, f := range h.feeders {
 		f.conceded = max(onSite, f.stakes(p).concede(f.lackingOnOwn(p)))
 	}
@@ -247,10 +250,17 @@ func (h *Host) judgeGivingWay(now mono.Time, p pressure) {
 func (h *Host) lackingOnSite(p pressure) (lacking site.Watts, stakes Stakes) {
 	lacking = h.exposedOnSite(p)
 	for _, f := range h.feeders {
-		lacking -= f.stopped
+		lacking -= f.stopped + f.chargedBeyondShare()
 		stakes = stakes.plus(f.stakes(p))
 	}
 	return lacking, stakes
+}
+
+// chargedBeyondShare returns what the site's cap keeps for the feeder's silent nodes outside its share. A cut leaves that
+// when it lowers the share under the allocations that they may still have.
+func (f *feeder) chargedBeyondShare() site.Watts {
+	page := f.ledger.Page()
+	return max(min(page.Charge-page.Share, f.loans.Uncovered), 0)
 }
 
 // lackingOnOwn returns what the feeder's nodes must give up under its own cap.

@@ -409,8 +409,9 @@ func (h *Host) exposedOnSite(p pressure) site.Watts {
 func (f *feeder) exposedOnOwn(p pressure) site.Watts { return max(f.underOwnCap()-f.beyondSpare(p), 0) }
 
 // withhold keeps the nodes that are heard from holding more than the share leaves beside the silent ones' peaks.
-func (f *feeder) withhold(r *roll, p pressure) {
-	page := f.ledger.Page()
+// givingWay says that the silent nodes are a few dead ones.
+func (f *feeder) withhold(r *roll, p pressure, givingWay bool) {
+	page, was := f.ledger.Page(), f.withheld
 	f.withheld, f.stands = 0, f.loans.Resting && r.taken
 	if page.Basis > 0 && !f.loans.Resting {
 		f.withheld = f.loans.Silent - f.loans.Uncovered + site.Watts(math.Ceil(p.spare*float64(f.loans.Spare))) + f.beyondSpare(p)
@@ -424,6 +425,9 @@ func (f *feeder) withhold(r *roll, p pressure) {
 	}
 	if f.loans.Resting && !f.stands { // No ceiling keeps the others from those watts yet.
 		f.withheld = unheard
+		if givingWay { // Nor from the dead nodes' peaks, until they are on their lowered allocations.
+			f.withheld = max(unheard, was)
+		}
 	}
 	if f.ledger.Primary() {
 		f.loans.Recalling = f.withheld > 0 && r.drawable > f.lendable()
