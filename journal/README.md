@@ -11,6 +11,7 @@ Each entry records one design decision: the problem, every option that was tried
 | [Allocations that are lent under a pledge](allocations.md) | Yes. |
 | [Watts return only on proof](silent-nodes.md) | Yes. |
 | [Giving way to silent nodes' peaks](giving-way-to-silent-peaks.md) | The other nodes' allocations and slices are lowered for a few dead nodes, and never for a wide partition. |
+| [Jobs that cannot start](jobs-that-cannot-start.md) | They fail with the cause and the way out after three days, or fourteen in a wide outage. |
 | [Resting feeders](resting-feeders.md) | Yes. |
 | [Power returns from an outage by the budget](returning-power.md) | Yes. |
 | [Idle nodes lend their floors](idle-floors.md) | Yes. |
