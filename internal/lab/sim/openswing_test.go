@@ -176,6 +176,22 @@ func TestACutAfterADrainTakesOnlyTheBallastThatDoesNotFit(t *testing.T) {
 	stillBreaksOnSomeSeed(t, "a cut takes the ballast's margin too", seeded(cut))
 }
 
+func TestACutAfterADrainDoesNotSlowTheJobThatIsLeft(t *testing.T) {
+	t.Parallel()
+	for _, at := range []int{62, 70, 100} {
+		events := fmt.Sprintf(`"events": [{"at_s": %d, "do": "set_cap", "cap_w": 200000}], "jobs"`, at)
+		run := recordOf(t, begin(t, 0, "%s", strings.Replace(lastOfADrain(19, 8), `"jobs"`, events, 1)))
+		var speed float64
+		after := run.Power[time.Duration(at)*time.Second/record.Interval:]
+		for _, row := range after {
+			speed += row.Work / record.Interval.Seconds() / float64(len(after))
+		}
+		if got := run.Judge(); speed < 0.95 || got.SlowestCapCutS > 2 {
+			t.Errorf("a cut at %d s took %.1f s, and left the job a speed of %.2f", at, got.SlowestCapCutS, speed)
+		}
+	}
+}
+
 func TestBallastThatFillsTheCapAfterADrainKeepsTheSwing(t *testing.T) {
 	holdsOnSeeds(t, lastOfADrain(76, 2), 3, 8)
 }

@@ -47,6 +47,8 @@ type fall struct {
 	held bool
 	// still says that the feeder stands still: see collapse.go.
 	still bool
+	// yielding says that the ballast is over the feeder's limit, and that the jobs will fit once it has made way.
+	yielding bool
 	// up and down are the watts by which ends and starts still let it move quickly, and upNow is the part of up that need not wait.
 	up, upNow, down float64
 	squares         float64 // U², which follows a fall only over topUpActsS
@@ -90,6 +92,7 @@ func (f *Feeder) hold(r *round) (least, ebb, ebbBeneath float64) {
 	jobs := f.anchor.unlimited - r.held
 	missing := f.band.bottom - jobs
 	fall.follow(r)
+	fall.yielding = false
 	switch {
 	case r.Limit > 0 || !r.Ballast || r.idle.peak == 0 && r.beneath == 0:
 		fall.held = false
@@ -111,6 +114,7 @@ func (f *Feeder) hold(r *round) (least, ebb, ebbBeneath float64) {
 	afforded := r.idle.afforded(r.limit-r.floors-r.refunded)*r.idle.peak - r.idle.idle - min(coarsestStep*r.idle.peak, r.running+heldMargin*r.idle.peak)
 	over := max(jobs+burning-r.limit, min(r.replacing-afforded, burning))
 	speed := max(over, 0) / settleS
+	fall.yielding = over > 0 && burning > over
 	if burning > missing { // or the fill would have to burn what this gave up
 		speed += EbbUse * r.shownWidth() / Window.Seconds()
 	}

@@ -216,6 +216,9 @@ func (f *Feeder) decide(r *round) (d decision) {
 	if f.band.fall.still {
 		level = min(f.envelope.level, afforded)
 	}
+	if f.band.fall.yielding { // a job that dipped meanwhile could come back only by the small budget that is left
+		level = max(level, f.envelope.level)
+	}
 	if r.running == 0 && f.floored() { // nothing bounds the level yet, and the first jobs to get a lease would take all of it
 		level = lowest
 	}
