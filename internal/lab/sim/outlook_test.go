@@ -12,12 +12,13 @@ import (
 )
 
 // outlooksAt runs a scenario, and returns the leader's outlook at each of some seconds.
-func outlooksAt(t *testing.T, scenario string, seconds ...time.Duration) (map[time.Duration]ramp.Outlook, *record.Run) {
+func outlooksAt(t *testing.T, scenario string, seconds ...int) (map[time.Duration]ramp.Outlook, *record.Run) {
 	t.Helper()
 	w, outlooks := watch(t, "%s", scenario), map[time.Duration]ramp.Outlook{}
-	for _, at := range seconds {
-		w.RunUntil(at * time.Second)
-		outlooks[at*time.Second] = w.site().Outlook
+	for _, second := range seconds {
+		at := time.Duration(second) * time.Second
+		w.RunUntil(at)
+		outlooks[at] = w.site().Outlook
 	}
 	return outlooks, finish(t, w.World)
 }
@@ -32,7 +33,7 @@ func TestTheOutlookOfADrainIsWithinAFifth(t *testing.T) {
 	for name, c := range map[string]struct {
 		left    string
 		seconds int
-		first   time.Duration
+		first   int
 	}{
 		"no job is left": {"", 320, 100},
 		// It takes over a minute of readings to tell that these jobs do not swing faintly.
