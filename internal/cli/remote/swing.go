@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -48,6 +49,38 @@ func swingFields(t table, site *pb.GetSiteResponse) {
 	t.field("Ballast", ballastInUse(site))
 	if why := m.GetBurningReason(); why != "" {
 		t.field("Burning", why)
+	}
+	outlookFields(t, m)
+}
+
+// outlookFields says how long the default budget will hold a fill or a drain back, and how to end that.
+func outlookFields(t table, m *pb.Telemetry) {
+	fill, drain := m.GetSwingFillS(), m.GetSwingDrainS()
+	if fill < time.Minute.Seconds() && drain < time.Minute.Seconds() {
+		return
+	}
+	if fill >= time.Minute.Seconds() {
+		t.field("Filling (estimate)", fmt.Sprintf("the jobs will have their power in about %s; that burns next to no ballast", roughly(fill)))
+	}
+	if drain >= time.Minute.Seconds() {
+		t.field("Draining (estimate)", fmt.Sprintf("the ballast will be out in about %s, and will burn about %s, unless jobs start or end",
+			roughly(drain), energy(m.GetSwingDrainJ())))
+	}
+	// A site that is about to finish may have a 3 U that is as wide already.
+	if suggested := m.GetSwingSuggestedW(); suggested > m.GetSwingBudgetW() {
+		t.field("To end it sooner", fmt.Sprintf("`splay swing set %s`, if your grid allows that much in a minute", units.Argument(site.Watts(suggested))))
+	}
+}
+
+// roughly spells an estimate of a minute or more.
+func roughly(seconds float64) string {
+	switch span := pb.Duration(seconds); {
+	case span < 100*time.Minute:
+		return fmt.Sprintf("%.0f min", span.Minutes())
+	case span < 48*time.Hour:
+		return fmt.Sprintf("%.1f h", span.Hours())
+	default:
+		return fmt.Sprintf("%.0f days", span.Hours()/24)
 	}
 }
 

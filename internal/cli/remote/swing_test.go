@@ -25,3 +25,28 @@ func TestTheSwingIsGivenWholeWithEachAllowanceNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestTheSwingSaysHowLongAFillOrADrainWillTake(t *testing.T) {
+	show := func(m *pb.Telemetry) string {
+		var text strings.Builder
+		table := newTable(&text)
+		swingFields(table, &pb.GetSiteResponse{Telemetry: m})
+		table.Flush()
+		return text.String()
+	}
+	drain := show(&pb.Telemetry{SwingBudgetW: 40e3, SwingDrainS: 22_000, SwingDrainJ: 4e10, SwingSuggestedW: 1.2e6})
+	fill := show(&pb.Telemetry{SwingBudgetW: 40e3, SwingFillS: 1500, SwingSuggestedW: 600e3})
+	for text, wants := range map[string][]string{
+		drain: {"Draining (estimate)", "about 6.1 h", "about 11.11 MWh", "`splay swing set 1.2MW`"},
+		fill:  {"Filling (estimate)", "about 25 min", "`splay swing set 600kW`"},
+	} {
+		for _, want := range wants {
+			if !strings.Contains(text, want) {
+				t.Errorf("no %q in\n%s", want, text)
+			}
+		}
+	}
+	if text := show(&pb.Telemetry{SwingFillS: 20, SwingSuggestedW: 600e3}); strings.Contains(text, "estimate") || strings.Contains(text, "swing set") {
+		t.Errorf("a fill of 20 s is shown:\n%s", text)
+	}
+}
