@@ -13,14 +13,18 @@ const (
 	mostNoise      = 6
 )
 
-// mayBeNoise takes a series' next reading, and reports whether it is over its bound by no more than noise explains.
+// mayBeNoise takes a series' next reading, and reports whether it is over its bound by no more than noise and [series.skew] explain.
 func (s *series) mayBeNoise(r reading) bool {
 	f := r.figure()
 	if r.noise <= 0 || f.bound == 0 {
 		s.evidence = 0
 		return false
 	}
-	deviations := float64(f.value-f.bound) / r.noise
+	excess, skew := float64(f.value-f.bound), s.skew(r)
+	if excess > 0 {
+		excess = max(excess-skew, 0)
+	}
+	deviations := excess / r.noise
 	s.evidence = min(max(s.evidence+deviations-noiseDrift, 0), enoughEvidence)
 	return f.over() && deviations < mostNoise && s.evidence < enoughEvidence
 }

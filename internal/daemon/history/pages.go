@@ -66,6 +66,7 @@ type series struct {
 	gathered tally
 	urgent   bool
 	evidence float64 // that it is over its limit
+	motion   motion
 }
 
 // since returns the span of a reading at some time.

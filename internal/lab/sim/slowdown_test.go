@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"splay/internal/base/site"
-	"splay/test/openbug"
 )
 
 func TestFinishedJobsSayWhatTheyLostAndToWhat(t *testing.T) {
@@ -62,6 +61,43 @@ func TestTheEstimateOfALossIsRightForAJobThatMemoryBounds(t *testing.T) {
 		t.Fatal("the job has not finished")
 	}
 	truth := (outcome.Ended - outcome.Started).Seconds() - outcome.WorkS
-	said := w.Controller(w.Leader()).State().Job(w.JobID(0)).Slowed.By.Total().Seconds()
-	openbug.Expect(t, "the time lost is extrapolated", said < 0.75*truth || said > 1.25*truth, "it lost %.1f s, and says %.1f s", truth, said)
+	least, most := w.Controller(w.Leader()).State().Job(w.JobID(0)).Slowed.By.Range()
+	if truth < least.Seconds() || truth > most.Seconds() || most > 9*time.Second {
+		t.Errorf("it lost %.1f s, and says %v to %v", truth, least, most)
+	}
+}
+
+// The range must hold the truth for nine jobs in ten, and still be narrow enough to tell that a job has lost much.
+func TestTheRangeOfALossHoldsTheTruth(t *testing.T) {
+	for name, c := range map[string]struct {
+		curve      string
+		leastShown time.Duration
+	}{
+		"bound by compute": {"[[0, 0], [0.3, 0.25], [0.5, 0.58], [0.6, 0.69], [0.7, 0.78], [0.8, 0.86], [1, 1]]", 5 * time.Second},
+		"bound by memory":  {"[[0, 0], [0.3, 0.6], [0.5, 0.92], [0.6, 0.97], [0.7, 0.99], [1, 1]]", 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const jobs = 16
+			w := watch(t, `{"duration_s": 200, "site": {"cap_w": 36000, "nodes": 4, "accelerators_per_node": 8},
+				"jobs": [{"name": "j", "count": %d, "accelerators": 2, "work_s": 120, "period_s": [2, 6], "speed_curve": %s}]}`, jobs, c.curve)
+			w.RunUntil(200 * time.Second)
+			var missed int
+			var leastInAll time.Duration
+			for i, outcome := range w.Plant.Outcomes() {
+				if !outcome.Done {
+					t.Fatalf("job %d has not finished", i)
+				}
+				truth := (outcome.Ended - outcome.Started).Seconds() - outcome.WorkS
+				least, most := w.Controller(w.Leader()).State().Job(w.JobID(i)).Slowed.By.Range()
+				leastInAll += least
+				if truth < least.Seconds() || truth > most.Seconds() {
+					missed++
+				}
+			}
+			if 10*missed > jobs || leastInAll/jobs < c.leastShown {
+				t.Errorf("%d of %d ranges miss the truth, and on average they begin at %v", missed, jobs, leastInAll/jobs)
+			}
+		})
+	}
 }
