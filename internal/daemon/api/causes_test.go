@@ -10,8 +10,11 @@ import (
 	pb "splay/api/splayv1"
 	"splay/client"
 	"splay/internal/base/auth"
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
 	"splay/internal/lab/apitest"
 	"splay/internal/lab/sim"
+	"splay/internal/power/wire"
 )
 
 // roomySite could draw 128 kW, and has floors of 38.4 kW.
@@ -113,4 +116,17 @@ func TestTheSiteAndItsJobsNameWhatReallyHoldsThemDown(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARankThatHasEndedIsMarkedWhileItsJobRuns(t *testing.T) {
+	s := start(t)
+	operator := s.Client(auth.Founder)
+	id := submit(t, operator, &pb.JobSpec{Gpus: 2, Nodes: 2})
+	first := site.NodeID(placed(t, operator, id).GetPlacement()[0].GetNode())
+	end := state.End{Node: first, Status: wire.TaskStatus{Job: site.JobID(id), Attempt: 1, State: wire.TaskDone}}
+	s.With(func(w *sim.World) { w.Propose(state.Command{Ends: []state.End{end}}, func(state.Result) {}) })
+	eventually(t, "rank 0 alone is shown to have ended", func() bool {
+		ranks := must(operator.GetJob(t.Context(), &pb.GetJobRequest{Id: id})).GetPlacement()
+		return ranks[0].GetEnded() && !ranks[1].GetEnded()
+	})
 }

@@ -109,3 +109,16 @@ func BenchmarkAddingUpASecondOfRacks(b *testing.B) {
 		racks.addUp(atTenth(10), &past, counted, func(site.Time, ...[]history.Load) {})
 	}
 }
+
+func TestSilentNodesCountForNoMoreThanTheHeardOnesLeave(t *testing.T) {
+	var feeder expected
+	for _, accelerators := range []int{8, 1, 1, 1} {
+		var node state.Node
+		node.Hardware = site.Hardware{Accelerators: accelerators, Peak: 1000}
+		feeder.add(&node)
+	}
+	// The heard node may be a small one, so the large one and two others may be silent.
+	if got := feeder.load(telemetry.Heard{Nodes: 1, Draw: 900}).Unheard; got != 10_000 {
+		t.Errorf("the silent nodes may draw %v, of a feeder's 11 kW", got)
+	}
+}
