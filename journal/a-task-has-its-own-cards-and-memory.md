@@ -25,6 +25,8 @@ A cancelled job left 48 MiB in a `/dev/shm` of 64 MiB, and the next user's job f
 
 A plain private `/dev/shm` would hide the data sets that sites stage there, and the project's own tests run from it. So the node's directories, and root's files, are bound into the task's. That needs no setting, because tasks no longer leave anything there.
 
+The node's later mounts reach a task only where its own are shared, as systemd makes them.
+
 A node that can give no filter or no namespace still runs jobs, and says what it lacks. Refusing would have stopped sites at an upgrade.
 
 ## The file of `--log`

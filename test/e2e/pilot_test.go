@@ -312,9 +312,11 @@ func TestStandInCardsThatNeverLeftTheShadowGetTheirLimitsBack(t *testing.T) {
 	f.byHand("n1", "a", "0,1", 2)
 	f.running(1)
 	f.agents["n1"].stop()
-	f.configureNode(f.address, "n1", fmt.Sprintf("hardware: {base_w: %d}", baseW))
-	if f.finishes("agent", 2, "put that mode back"); !f.firstNodeIsAt(peakW) {
-		t.Error("a change of mode that was refused left the cards floored")
+	for _, mode := range []string{"", "mode: schedule,"} { // The agent refuses the first, and the controllers the second.
+		f.configureNode(f.address, "n1", fmt.Sprintf("%s hardware: {base_w: %d}", mode, baseW))
+		if f.finishes("agent", 2, "put that mode back"); !f.firstNodeIsAt(peakW) {
+			t.Error("a change of mode that was refused left the cards floored")
+		}
 	}
 
 	_ = f.controller.cmd.Process.Signal(syscall.SIGSTOP)

@@ -19,6 +19,9 @@ func (c *Config) CheckDefaultMode(node nvml.Node, found *nvml.Survey) error {
 	if len(busy) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%w: mode: required, since accelerators %v are busy with work that splay did not start: "+
-		"give shadow or adopt to run beside another scheduler, or schedule to hold that work at the floor", ErrConfig, busy)
+	advice := "give shadow or adopt to run beside another scheduler, or schedule to hold that work at the floor"
+	if enrolled {
+		advice = fmt.Sprintf("the node is enrolled in mode %v, so put that mode back, or state another", mode)
+	}
+	return fmt.Errorf("%w: mode: required, since accelerators %v are busy with work that splay did not start: %s", ErrConfig, busy, advice)
 }
