@@ -45,7 +45,7 @@ The first rule held only while more than a few were silent. In a rolling restart
 | fault | fix |
 |---|---|
 | A feeder that began to rest stopped withholding the peak about a second before its nodes were on their lowered allocations: 564 W over 15,600 W. | It withholds until they are. |
-| Two feeders' servers saw each other's loans a round late: 6 W over. | They give up a twentieth more than the site lacks. |
+| Two feeders' servers saw each other's loans a round late: 6 W over. | They give up a twentieth more than the site lacks. That first took a protected job to 1,778 W of its 2,000 W, so it now spares protected jobs, and any job that would otherwise keep the least level. |
 | After a deep cut the dead node's old allocation was in the feeder's charge and not its share. It was counted twice, so the peak seemed uncoverable: 1,115 W over 9,097 W. | It is counted once. |
 | A job that started took its watts before the others had given up more, by up to 1,032 W of 15,600 W. | None. The search allows half a second for it. To close it, a start would have to wait for the others' word. |
 | A rack lay on two feeders, and the dead node was alone on its own. | None. Slices are lent and narrowed within a feeder, and the status shows the rest as exposed. |
@@ -67,6 +67,8 @@ Beside one dead node of four, the others' limits go from 1,475 W to about 1,300 
 ## Other schedulers
 
 Slurm's and Kueue's starts counted a silent node only at its allocation. They now count its peak as the queue does. A gang that has started may still replace a member, since that member may be the one on the dead node.
+
+At first they also waited where the peak alone passes the cap, as the queue does. On a real Slurm with one dead node of three, no job then started until an operator came. That wait proves no cap, and splay cannot end it with a refusal, so there they start within the allocations as before, and the status says that the cap rests on the silent cards.
 
 ## What is left
 

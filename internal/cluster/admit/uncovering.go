@@ -27,8 +27,13 @@ func (a *Admitter) KeptFromStarts() state.Load {
 	return kept
 }
 
-// SilentPeaks returns the part of [Admitter.KeptFromStarts] that is not in [Admitter.KeptForSilent].
-func (a *Admitter) SilentPeaks() state.Load { return a.silent().uncovering }
+// SilentPeaks returns what each cap keeps from another scheduler's starts, beyond [Admitter.KeptForSilent]. It leaves out a cap that
+// the peaks alone fill. No wait could prove that cap, and the other scheduler's whole queue would stand still with nobody to refuse it.
+func (a *Admitter) SilentPeaks() state.Load {
+	kept := maps.Clone(a.silent().uncovering)
+	maps.DeleteFunc(kept, func(limit state.Cap, _ site.Watts) bool { return !a.leaveRoom(limit, a.silent().peaks[limit]) })
+	return kept
+}
 
 // replaces reports whether a queued job may start in the place of others, where it could not beside them.
 func (a *Admitter) replaces(e entry) bool { return len(a.silent().uncovering) > 0 && a.urgent(e) }

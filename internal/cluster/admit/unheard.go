@@ -136,8 +136,14 @@ func (a *Admitter) countsPeaks(limit state.Cap, s silence) bool {
 	tally := a.state.Under(limit)
 	forJobs := a.forJobs(limit)
 	equalIsShort := forJobs-s.allocations < tally.LeastFull-s.leastFull+tally.Protected
+	return equalIsShort && a.leaveRoom(limit, s.peaks)
+}
+
+// leaveRoom reports whether silent nodes' peaks leave the site's cap or a feeder's enough for one accelerator.
+func (a *Admitter) leaveRoom(limit state.Cap, peaks site.Watts) bool {
+	tally := a.state.Under(limit)
 	oneAccelerator := tally.LeastFull / site.Watts(tally.Accelerators)
-	return equalIsShort && s.peaks+oneAccelerator <= forJobs+tally.Gaps
+	return peaks+oneAccelerator <= a.forJobs(limit)+tally.Gaps
 }
 
 // mayUncover reports whether a cap is the site's or a feeder's, and has no room for all its nodes' peaks.

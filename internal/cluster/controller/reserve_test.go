@@ -90,3 +90,19 @@ func TestAnotherSchedulersJobDoesNotStartBesideAnUncoveredPeak(t *testing.T) {
 		t.Errorf("%d are held once the node is declared off", held)
 	}
 }
+
+// The cap has 8 kW for jobs, which the silent node's peak alone would pass.
+func TestAnotherSchedulersJobDoesNotWaitForAPeakThatNothingCouldCover(t *testing.T) {
+	g := testSite(4)
+	for i := range g.Nodes {
+		g.Nodes[i].Mode = site.Adopt
+	}
+	g.Cap = 4*g.Nodes[0].Hardware.NodeFloor() + 8000
+	c := newCluster(t, 1, g)
+	c.run(5 * time.Second)
+	c.silent[4] = true
+	c.leader().News(c.now, allocator.News{Silent: []site.NodeID{4}})
+	if c.claim(3*time.Second, reserve.Claim{Gang: "s/full", Nodes: map[site.NodeID]int{1: 8}}) != 1 {
+		t.Error("the gang is not held")
+	}
+}

@@ -239,11 +239,20 @@ func (h *Host) judgeGivingWay(now mono.Time, p pressure) {
 		return
 	}
 	lacking, stakes := h.lackingOnSite(p)
-	// Each server hears of the others' loans a little late, so it leaves a margin if there are watts for one.
-	onSite := max(stakes.concede(lacking), stakes.concede(lacking+lacking/staleLoans))
+	onSite := stakes.concede(stakes.withMargin(lacking))
 	for _, f := range h.feeders {
 		f.conceded = max(onSite, f.stakes(p).concede(f.lackingOnOwn(p)))
 	}
+}
+
+// withMargin adds a margin to what the site's cap lacks, since each server hears of the others' loans a little late.
+// The margin takes no job under the least level that would otherwise keep it, and takes nothing from protected jobs.
+func (s Stakes) withMargin(lacking site.Watts) site.Watts {
+	most := s.Idle + s.Surplus
+	if lacking > most {
+		most += s.Need
+	}
+	return max(lacking, min(lacking+lacking/staleLoans, most))
 }
 
 // lackingOnSite returns what the nodes must give up under the site's cap, and what they could.
