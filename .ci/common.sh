@@ -140,7 +140,10 @@ build_tests() {
 # It gets eight processors at most, since some packages start a site or a browser for each one.
 package_test() {
 	local processors=$(($(nproc) < 8 ? $(nproc) : 8))
-	env -C "${2#splay/}" GOMAXPROCS=$processors unshare --net sh -ec 'ip link set lo up; exec "$@"' sh \
+	local alone=()
+	# The runner's tests use the machine's cgroups and user ids, so two builds of them must not run at once.
+	[ "$2" != splay/internal/daemon/runner ] || alone=(flock --close "$CI_LOCKS/runner")
+	"${alone[@]}" env -C "${2#splay/}" GOMAXPROCS=$processors unshare --net sh -ec 'ip link set lo up; exec "$@"' sh \
 		"$work/$1/$2.test" -test.v -test.paniconexit0 -test.timeout 30m "${@:3}" 2>&1 | awk -f .ci/brief.awk
 }
 

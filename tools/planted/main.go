@@ -116,7 +116,7 @@ func (b *bug) plant() (string, error) {
 		return "", err
 	}
 
-	output, err := exec.Command("go", append([]string{"test", "-overlay", path, "-vet=off", "-failfast"}, b.test...)...).CombinedOutput()
+	output, err := exec.Command("go", append([]string{"test", "-overlay", path, "-vet=off", "-failfast", "-timeout=1h"}, b.test...)...).CombinedOutput()
 	if err == nil {
 		return "", nil
 	}
