@@ -1,11 +1,13 @@
 package runner
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -75,6 +77,11 @@ func shareBesideBusyJob(t *testing.T, adjust func(*Config)) (*rig, float64) {
 	}
 	r := newRig(t, shell(fmt.Sprintf(`for i in $(seq 40); do taskset -c %d setsid sh -c 'echo $$; while :; do :; done' & done; wait`, processor)), adjust)
 	pids := r.pids(40)
+	if os.Geteuid() != 0 && r.cgroups == "" {
+		// The kernel lets any other account weigh only ten sessions a second, so these take four seconds to restrain.
+		unweighed := func(pid int) bool { return bytes.HasSuffix(procFile(pid, "autogroup"), []byte(" nice 0\n")) }
+		r.await("every session to be weighed", func() bool { return !slices.ContainsFunc(pids, unweighed) })
+	}
 	// A session of its own stands for the agent, since the test's may be busy on other processors.
 	agent := exec.CommandContext(t.Context(), "taskset", "-c", strconv.Itoa(processor), "sh", "-c", "while :; do :; done")
 	agent.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
