@@ -46,13 +46,19 @@ var samples = map[string][]string{
 	"splay/test/faults": {"TestASeedReplays"},
 }
 
-// slow names the tests that are left out of the other packages. Each takes several seconds of a processor, or sleeps for ten.
+// slow names the tests that are left out of the other packages. Each takes several seconds of a processor, or sleeps for about ten.
 var slow = []string{
+	// internal/cli
+	"TestExitCodesWhenAControllerIsCutOff",
+	"TestPlanningFromFiles",
 	// internal/cli/fit
 	"TestTheRangeHoldsAnyCurveAndATrialNarrowsIt",
 	// internal/cluster/admit
 	"TestAJobIsPlacedExactlyWhereAndWhenItsDemandsAllow",
 	"TestAJobThatFitsAnOtherwiseIdleSiteStarts",
+	"TestAJobWhoseRoomWasLentStartsOnceTheBorrowersHaveEnded",
+	"TestAllJobsFinishThoughOneNodeInFourFailsEveryJob",
+	"TestJobsStartOnlyOnTheirConditionsAndNoneIsStranded",
 	"TestAMixedQueueDrainsAndJobsThatPreemptStartInTime",
 	"TestNoJobStarvesThatFitsBesideTheEndlessOnes",
 	// internal/cluster/consensus
@@ -61,25 +67,44 @@ var slow = []string{
 	"TestMovesAmongFaults",
 	// internal/cluster/state
 	"TestAnothersJobsDoNotFreeAUsersKey",
+	"TestEveryReleasesLogGivesTheSameStates",
 	"TestNoStartPassesTheNeedsWhateverChangesThem",
 	"TestSearchForADivisionThatDiffersFromAWholeOne",
 	// internal/daemon/api
 	"TestANodeThatCallsOnlyAControllerWhichIsCutOffIsNotRemoved",
+	"TestAlertLevelsAreReplicatedAndMeasuredAgainst",
+	"TestAnIsolatedControllerSaysThatItIsStale",
 	"TestNoRequestBreaksAController",
 	"TestOneUserCannotFillTheQueue",
+	// internal/daemon/runner
+	"TestAFrozenTaskWritesNothingAfterItsDeadline",
+	"TestALateRankGetsItsTimeBackIfTheFirstWasHeldUp",
+	"TestATaskThatIsAbandonedWhileHeldUpGetsNoNewDeadline",
+	"TestATaskThatIsHeldUpOnANodeInTouchGetsANewDeadline",
+	"TestTheAgentIsAheadOfBusyJobsWithoutCgroups",
 	// internal/lab/plan
 	"TestAFixedLimitIsJudgedAtTheTrueSize",
 	"TestARatedLimitKeepsTheRatingsDuration",
+	"TestNothingIsGuaranteedOnCardsThatAreWorseThanStated",
+	"TestSplayDoesNotHelpJobsThatNeverPause",
 	"TestThePlannedSiteKeepsTheSpeedAndALargerOneDoesNot",
 	"TestTheVerdictHeedsTheGuessBetweenTheEnds",
 	// internal/lab/policy
 	"TestAnArrivingSweepLosesNoGoodputToAStaticCap",
+	"TestBaselinesAgreeWithAnIndependentModel",
 	"TestLikeJobsRunAtLikeSpeedsOnADenseSite",
+	"TestQuickJobsLoseLittleToFreeWattsThatNobodyNeeds",
 	"TestScatteringASlowSweepCostsNoJobMuch",
 	// internal/power/allocator
 	"TestACutWaitsForTheWattsOfASilentNodeThatIsHeardForAnInstant",
+	// internal/power/corridor
+	"TestNoAllocationThatIsEasedDownCanPassABound",
+	// internal/power/nodemeter
+	"TestAMeterThatBreaksItsWordIsNamedAndEarnsNothing",
 	// internal/power/scatter
 	"TestTheWholeStackBreaksALock",
+	"TestANewLeaderTakesNoPastStallForCheckpoints",
+	"TestJobsThatTakeTurnsDoNotCheckpointTogether",
 	// test/layers, which compiles the state for another processor
 	"TestTheApplierRoundsAlikeOnEveryProcessor",
 	// tools/gigawatt
