@@ -297,7 +297,7 @@ func TestANodeOfAnotherClusterHoldsUpNoRestore(t *testing.T) {
 	s.wipe()
 	s.run("init other --controllers " + s.address)
 	s.write("c.yaml", fmt.Sprintf("{id: 1, listen: %q, data_dir: c, credentials: other, peers: {1: %[1]q}}", s.address))
-	s.found("found --cap 50kW")
+	s.found("found --cap 50kW --swing auto")
 	const other = " --ca-file other/ca.pem --token-file other/operator.token"
 	s.run("backup saved" + other)
 	s.found("restore saved")

@@ -18,7 +18,7 @@ func TestTheFloorOfASilentNodeThatIsNewerThanABackupIsReserved(t *testing.T) {
 	}
 	wire("known")
 	s.shows("wiring", "any node")
-	s.found("found --cap 50kW --wiring wiring.yaml")
+	s.found("found --cap 50kW --swing auto --wiring wiring.yaml")
 	s.token("enrol", "enrol")
 	s.run("swing set 10MW")
 	starts := s.stubbornJob()
@@ -81,7 +81,7 @@ func TestARevokedFirstTokenStaysRevokedInASecondFounding(t *testing.T) {
 	copyFile("splay/operator.token", "stolen.token")
 	s.run("backup saved")
 	s.run("tokens revoke founder")
-	s.found("found --cap 50kW")
+	s.found("found --cap 50kW --swing auto")
 	s.run("cap set 40kW")
 	s.refuses("cap set 60kW --token-file stolen.token", "another founding")
 	s.refuses("backup taken --token-file stolen.token", "another founding")
@@ -96,7 +96,7 @@ func TestARevokedFirstTokenStaysRevokedInASecondFounding(t *testing.T) {
 		t.Fatal(err)
 	}
 	s.write("c.yaml", fmt.Sprintf("{id: 1, listen: %q, data_dir: c, credentials: apart, peers: {1: %[1]q}}", s.address))
-	s.found("found --cap 50kW")
+	s.found("found --cap 50kW --swing auto")
 	s.run("cap set 40kW --ca-file apart/ca.pem --token-file c/operator.token")
 	s.refuses("cap set 60kW --ca-file apart/ca.pem --token-file init.token", "splay controller found")
 }
