@@ -52,5 +52,6 @@ After those, 200 seeds passed. The search catches four planted bugs.
 - A date that has been kept by both clocks stays that much longer when the clock is mended. An operator can end the curtailment.
 - A job's `--begin` date goes by the site clock alone while that is wrong. Events and the history do too.
 - `splay recover-token` has no controller to ask, so its hour counts from its own machine's clock. The controllers judge it by the median of theirs, and the refusal gives both times.
+- The dashboard's lists of jobs give running and waiting times by the browser's clock.
 - A node goes by its own clock for the age of another scheduler's note, and for when to delete the logs of tasks that ended long ago.
 - systemd's `time-sync.target` waits for nothing unless a service such as `systemd-time-wait-sync` is enabled. The unit does not pull one in, since a time server that is down would then stop the site. The installation's page names it.
