@@ -1,4 +1,6 @@
-# A script confirmed a restore without a silent, newer machine (narrowed)
+# A script confirmed a restore without a silent, newer machine
+
+**The list is now always required where there is no wiring,** which is the first option below. The nodes' vouching left a gap through which a job could run twice, and took a field in every reply, a record on every node and a rule of 2 s. All of that is deleted, but for two stored fields that format 4 needs. A restore script with no wiring must now give `--nodes`. `TestARestoreKnowsOfAMachineThatNoOtherHeardOf` runs on real processes. The rest of this file describes the earlier fix.
 
 **Found by** an independent tester (a model), on real processes. A node enrolled after the backup and was silent during the restore. With no wiring and no `--nodes`, `splay cap confirm` only warned a script, and the API said nothing. The node's floor and allocation were left out of the caps, and its job could run twice.
 

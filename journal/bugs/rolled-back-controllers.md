@@ -30,7 +30,7 @@ The tester proposed a doubt that lasts until most nodes are heard. After a power
 `TestRevertSearch` runs the usual storms, some rated and some in an upgrade, with nodes that keep the version. It then cuts the cap and either reverts every disk or cuts the power. Four planted bugs belong to it. The simulator's nodes keep the version only there, so that no other simulation changes its course.
 
 - A node that was one version ahead was served by an allocator, and no controller heard of it. The images then counted that node as a witness, and caught up (seed 542). Allocators now pass such an edition on, and show their own.
-- A long outage was measured by the leader's own wall clock. It is now by the site's clock.
+- A wrong wall clock made a long outage seem short. It is now measured by the site's clock.
 - A wrong guess: five seeds seemed to end the doubt with no node heard. The test had cut the nodes off only at the restart, and the allocators had just heard them.
 
 ## The limit, with its proof

@@ -69,7 +69,7 @@ listen: "127.0.0.1:%d", hook: "@%s", same_user: true, simulate: true, hardware: 
 	sh.run("controller restore saved" + flags(2))
 	startControllers()
 	sh.shows("describe 1", "done")
-	sh.run("cap confirm 20kW")
+	sh.run("cap confirm 20kW --nodes none")
 	sh.run("release")
 	sh.run("submit --gpus 4 --wait -- true")
 }

@@ -27,7 +27,7 @@ func TestOneBackupRestoredTwice(t *testing.T) {
 		}
 		sh.run("controller " + how + flags(1))
 		controllers = []*daemon{sh.start("controller" + flags(1)), sh.start("controller" + flags(2)), sh.start("controller" + flags(3))}
-		sh.run("cap confirm 50kW --force") // a forgotten node is left running
+		sh.run("cap confirm 50kW --force --nodes none") // a forgotten node is left running
 		sh.run("release --force")
 	}
 	startAgent := func(name string) *daemon {
@@ -172,7 +172,7 @@ func TestARestoreUndoesNothingBehindTheOperatorsBack(t *testing.T) {
 	s.shows("status", "splay cap confirm")
 	s.refuses("cap confirm 30kW", "50 kW")
 	s.ordersUnconfirmed("30kW")
-	s.run("cap confirm 30kW")
+	s.run("cap confirm 30kW --nodes none")
 	s.eventually("the node leaves its floor", leased)
 
 	s.shows("describe 2", "splay release")

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	pb "splay/api/splayv1"
@@ -15,7 +16,7 @@ import (
 // restoreAndRelease restores the backup "saved", and ends both holds.
 func (s *single) restoreAndRelease() {
 	s.found("restore saved")
-	s.run("cap confirm 50kW")
+	s.run("cap confirm 50kW --nodes none") // a list is only checked for strangers
 	s.run("release")
 }
 
@@ -121,7 +122,7 @@ func TestARestoreWaitsForANodeThatIsNewerThanItsBackup(t *testing.T) {
 	s.eventually("the node learns that it is forgotten", func() bool { return strings.Contains(later.output(), "stopping every task") })
 	s.ordersUnconfirmed("6kW") // one node's floor fits, and two do not
 	s.refuses("cap confirm 6kW", `"later"`)
-	s.run("cap confirm 6kW --force")
+	s.run("cap confirm 6kW --force --nodes none")
 	s.refuses("release", `"later"`)
 	s.run("cap set 50kW")
 
@@ -168,9 +169,9 @@ func TestAJobOfABackupWaitsOnlyForTheTaskOfADisownedNode(t *testing.T) {
 
 			if s.found("restore saved"); how == "revoked" {
 				s.run("nodes revoke disowned")
-				s.run("cap confirm 50kW --force") // it cannot report
+				s.run("cap confirm 50kW --force --nodes none") // it cannot report
 			} else {
-				s.run("cap confirm 50kW")
+				s.run("cap confirm 50kW --nodes disowned")
 			}
 			s.run("release")
 			s.run("drain --undo known")
@@ -239,7 +240,7 @@ func TestAForcedConfirmationReservesAllThatFits(t *testing.T) {
 
 	s.found("restore saved")
 	s.eventually("the node learns that it is forgotten", func() bool { return strings.Contains(later.output(), "stopping every task") })
-	s.run("cap confirm 50kW --force")
+	s.run("cap confirm 50kW --force --nodes none")
 	if nodes := s.run("nodes"); !strings.Contains(nodes, "its peak is reserved") || !strings.Contains(nodes, "later") {
 		t.Errorf("there was room for one node's peak and the other's floor, and the nodes are:\n%s", nodes)
 	}
@@ -306,7 +307,7 @@ func TestANodeOfAnotherClusterHoldsUpNoRestore(t *testing.T) {
 
 // With no wiring, the restored cluster holds just what it would if the node had never been.
 func TestARestoreWithNoWiringKnowsOfASilentNewerNode(t *testing.T) {
-	for older, why := range map[string]string{"none": "only 0 of 0 nodes can tell", "older": "enrolled after the backup, as number 2"} {
+	for _, older := range []string{"none", "older"} {
 		t.Run("with the nodes "+older, func(t *testing.T) {
 			s := newSingle(t)
 			s.token("enrol", "enrol")
@@ -321,7 +322,7 @@ func TestARestoreWithNoWiringKnowsOfASilentNewerNode(t *testing.T) {
 			later.stop()
 			s.found("restore saved")
 			s.refuses("cap confirm 50kW --force --nodes later", `"later"`)
-			s.refuses("cap confirm 50kW --force", why) // as a script would, with no list
+			s.refuses("cap confirm 50kW --force", "give --nodes every machine") // as a script would, with no list
 			s.run("cap confirm 50kW --nodes " + older)
 		})
 	}
@@ -345,7 +346,27 @@ func TestANewerNodeThatIsEnrolledAgainIsCountedAfterARestore(t *testing.T) {
 	}
 	s.agent("later")
 	s.shows("nodes --node later", "ready")
-	s.run("cap confirm 50kW")
+	s.run("cap confirm 50kW --nodes older,later")
+}
+
+// The only node that the backup lists was stopped before the newer one enrolled, so nothing that calls has heard of that.
+func TestARestoreKnowsOfAMachineThatNoOtherHeardOf(t *testing.T) {
+	t.Parallel()
+	s := newSingle(t)
+	s.token("enrol", "enrol")
+	older := s.agent("older")
+	s.shows("nodes", "ready")
+	s.run("backup saved")
+	s.signalOne("older.yaml", syscall.SIGSTOP)
+	later := s.agent("later")
+	s.shows("nodes --node later", "ready")
+	later.stop()
+	s.found("restore saved")
+	s.signalOne("older.yaml", syscall.SIGCONT)
+	s.eventually("the older node joins", func() bool { return strings.Contains(older.output(), "restored from a backup") })
+	s.shows("nodes --node older", "ready")
+	s.refuses("cap confirm 50kW", "give --nodes every machine")
+	s.refuses("cap confirm 50kW --nodes older,later", `"later"`)
 }
 
 // ordersUnconfirmed sets the cap of a restored cluster that cannot account for every machine.

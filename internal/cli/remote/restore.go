@@ -30,13 +30,12 @@ its floor until you confirm them. Correct the site's and the feeders' caps with 
 WATTS must be the site's cap. A node that has not reported since the restore has its peak reserved.
 
 A machine may be newer than the backup, and silent. So if the site has no wiring, give --nodes every machine
-that may be powered on, from your own list and not from "splay nodes". A script with no list
-is refused, unless the nodes that have reported show that there is no such machine.`,
+that may be powered on, from your own list and not from "splay nodes".`,
 		Example: "  splay cap confirm 57.5MW\n  splay cap confirm 800kW --nodes 'gpu[001-128]'",
 		Args:    cobra.RangeArgs(1, 2), // 57.5 MW, as it is printed
 	}
 	force := cmd.Flags().Bool("force", false, "go ahead without the floors and peaks that do not fit the caps; it frees none that is already reserved")
-	nodes := cmd.Flags().String("nodes", "", "`list` of every machine that may be powered on, or none, for a site with no wiring")
+	nodes := cmd.Flags().String("nodes", "", "`list` of every machine that may be powered on, or none; required if the site has no wiring")
 	return action(cmd, func(ctx context.Context, s *session) error {
 		capW, err := units.ParseWatts(strings.Join(s.args, " "))
 		if err != nil {
@@ -44,10 +43,7 @@ is refused, unless the nodes that have reported show that there is no such machi
 		}
 		request := &pb.ConfirmCapRequest{CapW: capW, Force: *force}
 		switch *nodes {
-		case "":
-			if err := s.askForMachines(ctx); err != nil {
-				return err
-			}
+		case "": // the controllers refuse that, unless the site has a wiring
 		case "none":
 			request.Nodes = new("")
 		default:
@@ -59,22 +55,6 @@ is refused, unless the nodes that have reported show that there is no such machi
 		}
 		return s.report(response, "site cap: %s, confirmed", watts(capW))
 	})
-}
-
-// askForMachines refuses an operator who is there to give a list, if there is no wiring. The nodes can miss an enrolment.
-func (s *session) askForMachines(ctx context.Context) error {
-	if !s.attended() {
-		return nil
-	}
-	site, err := s.GetSite(ctx, &pb.GetSiteRequest{Consistency: pb.Consistency_CONSISTENCY_STRICT})
-	if err != nil || !site.GetPowerHeld() {
-		return err
-	}
-	wiring, err := s.GetWiring(ctx, &pb.GetWiringRequest{Consistency: pb.Consistency_CONSISTENCY_STRICT})
-	if err != nil || len(wiring.GetRacks()) > 0 {
-		return err
-	}
-	return wrong("the site has no wiring, so a silent machine that is newer than the backup could go uncounted; give --nodes every machine that may be powered on")
 }
 
 func releaseCommand() *cobra.Command {

@@ -175,11 +175,6 @@ func (s *session) note(format string, args ...any) {
 
 func (s *session) terminal() bool { return isTerminal(s.cmd.OutOrStdout()) }
 
-// attended reports whether a person runs the command, though they may have piped its output.
-func (s *session) attended() bool {
-	return s.terminal() || isTerminal(s.cmd.InOrStdin()) || isTerminal(s.cmd.ErrOrStderr())
-}
-
 func isTerminal(stream any) bool {
 	file, ok := stream.(*os.File)
 	return ok && term.IsTerminal(int(file.Fd()))

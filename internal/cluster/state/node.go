@@ -46,7 +46,7 @@ type NodeSpec struct {
 	Resources Resources `cbor:"280,keyasint,omitzero" since:"3,optional"`
 	// Scripts is how long it may hold a task's accelerators before and after the command.
 	Scripts Scripts `cbor:"620,keyasint,omitzero" since:"4,optional"`
-	// Headcount is above the number of every node of which it had heard, or is 0: see headcount.go.
+	// Headcount is no longer set or read. Logs of format 4 have it, and must replay to the same state.
 	Headcount site.NodeID `cbor:"800,keyasint,omitempty" since:"4,optional"`
 	// Key is the generation of the cluster's key that issued the node's credential.
 	Key uint32 `cbor:"380,keyasint,omitempty" since:"3,optional"`

@@ -63,9 +63,6 @@ func (s *State) SkipAhead(now site.Time, luck uint64) {
 	first := s.head.LastJob + 1
 	s.head.LastJob = max(s.head.LastJob+jobsSkipped, site.JobID(s.head.Era)) + site.JobID(luck%jobsAtRandom)
 	s.head.PassedOver = append(slices.Clip(s.head.PassedOver), [2]site.JobID{first, s.head.LastJob})
-	if !s.head.Book.Held { // a backup from a hold knows no more than the one that began it
-		s.head.LastSaved = s.head.LastNode
-	}
 	s.head.LastNode += MaxNodes
 	s.head.LastCurtailment += curtailmentsSkipped * (1 + luck%attemptsAtRandom)
 	s.head.Revision = max(s.head.Revision+1<<30, uint64(now))

@@ -79,3 +79,20 @@ func TestARiseWaitsForTheConfirmationOfARestoreWithNoWiring(t *testing.T) {
 	s.must(Command{ConfirmCap: &ConfirmCap{Watts: 9000}})
 	s.must(intoShadow())
 }
+
+// The search of limits found this with seed 1396.
+func TestNoNewMachineEnrolsWhileARestoreMayLackOthers(t *testing.T) {
+	r := newRig(t, 1)
+	r = r.restored(r.now, 1)
+	r.ok(Command{Enrol: new(r.Node(1).NodeSpec)})
+	id := r.ok(Command{Enrol: &NodeSpec{Name: "new", Hardware: hardware}}).Node
+	if r.ok(Command{Enrol: &NodeSpec{Name: "new", Hardware: hardware}}); r.Covered(r.Node(id)) {
+		t.Error("it is given a floor beside machines that the restore may lack")
+	}
+	if r.Lacks("new") != nil || r.Book().Floors() != 2*hardware.NodeFloor() {
+		t.Error("it may be a forgotten machine, and is not counted")
+	}
+	if r.ok(Command{ConfirmCap: &ConfirmCap{Watts: r.Book().Ordered()}}); !r.Covered(r.Node(id)) {
+		t.Error("it still waits after the confirmation")
+	}
+}

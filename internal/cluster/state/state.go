@@ -128,7 +128,7 @@ type head struct {
 	// CertifiedFrom is stored by 064e19d, and unused.
 	CertifiedFrom uint64 `cbor:"48,keyasint,omitempty" since:"2"`
 
-	// LastSaved is the LastNode of the backup that the cluster was restored from.
+	// LastSaved is no longer set or read. Snapshots of format 4 have it.
 	LastSaved site.NodeID `cbor:"800,keyasint,omitempty" since:"4"`
 	// PassedOver holds the first and the last job id that each restore passed over.
 	PassedOver [][2]site.JobID `cbor:"49,keyasint,omitempty" since:"2"`

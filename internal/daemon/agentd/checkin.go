@@ -99,7 +99,7 @@ func (r *reporter) enrolAgain(ctx context.Context) error {
 	e.Doubtful = h.doubtful(e.GetHardware().GetGpus()) // first, so that a card which goes out of service meanwhile is in either list
 	e.OutOfService, e.ForeignGpus, e.SettledIn = h.outOfService(), uint32(h.foreign.Slots().Count()), r.settledIn()
 	e.Floored, e.Certified = h.floored(), r.machine.certificate.namesEra.Load()
-	e.UngovernedPeakW, e.Headcount = float64(r.machine.ungoverned), r.machine.headcount.Load()
+	e.UngovernedPeakW = float64(r.machine.ungoverned)
 	e.ImposedLimitW, e.ImposedOn = h.lowestImposed()
 	e.Containment, e.Scripts = r.machine.containment, r.machine.scripts
 	stored, err := r.enrol(ctx)

@@ -40,11 +40,10 @@ type keptCounts struct {
 	Meters []wire.Meter  `json:"meters"` // the latest to change is the last
 	Marks  []agent.Mark  `json:"marks,omitempty"`
 	Shown  []agent.Shown `json:"shown,omitempty"`
-	// Curtailed, Deaf and Headcount are dated by the clock of one boot of the machine, which Machine names.
+	// Curtailed and Deaf are dated by the clock of one boot of the machine, which Machine names.
 	Curtailed agent.Curtailed `json:"curtailed,omitzero"`
 	Machine   string          `json:"machine_boot,omitempty"`
 	Deaf      []deafCard      `json:"deaf,omitempty"`
-	Headcount headcount       `json:"headcount,omitzero"`
 }
 
 // countsPath returns "" for a record that is kept in memory only.
@@ -64,7 +63,7 @@ func takeCounts(path string, last, boot uint64) *counts {
 		c.kept = keptCounts{Machine: c.kept.Machine, Deaf: c.kept.Deaf}
 	}
 	if machine := clock.BootID(); c.kept.Machine != machine {
-		c.kept.Curtailed, c.kept.Deaf, c.kept.Headcount, c.kept.Machine = agent.Curtailed{}, nil, headcount{}, machine
+		c.kept.Curtailed, c.kept.Deaf, c.kept.Machine = agent.Curtailed{}, nil, machine
 	}
 	c.kept.Boot = boot
 	if len(c.kept.Meters) > 0 || c.kept.Curtailed.Schedule.Digest != 0 || c.kept.Curtailed.Assignment.Version != 0 {
@@ -83,7 +82,7 @@ func (c *counts) inherit(from keptCounts, last uint64, ended []wire.TaskStatus) 
 func (c *counts) now() keptCounts {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return keptCounts{c.kept.Boot, slices.Clone(c.kept.Meters), c.kept.Marks, c.kept.Shown, c.kept.Curtailed, c.kept.Machine, c.kept.Deaf, c.kept.Headcount}
+	return keptCounts{c.kept.Boot, slices.Clone(c.kept.Meters), c.kept.Marks, c.kept.Shown, c.kept.Curtailed, c.kept.Machine, c.kept.Deaf}
 }
 
 // mark replaces the marks, and what the tasks have shown. They are written with the next change of a count.

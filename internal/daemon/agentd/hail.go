@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"splay/internal/base/mono"
-	"splay/internal/base/site"
 	"splay/internal/base/wait"
 	"splay/internal/daemon/datagram"
 	"splay/internal/power/wire"
@@ -67,7 +66,7 @@ func (n *node) sendHail(body datagram.HailBody, era uint64, to netip.AddrPort) {
 	if by := n.hailing.by.Load(); by != nil && (n.hailing.strays == nil || !n.hailing.strays()) {
 		body.SettledIn = by.Edition.Founding
 	}
-	body.OutOfService, body.Headcount = n.health.out(), site.NodeID(n.headcount.Load())
+	body.OutOfService = n.health.out()
 	n.stamp.Seq++
 	header := datagram.Header{Kind: datagram.Hail, From: uint32(n.config.Node), Stamp: n.stamp}
 	datagram.Plain(&n.packet, header, &body)

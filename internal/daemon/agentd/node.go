@@ -60,9 +60,8 @@ type node struct {
 	ceilings ceilings
 	health   *health
 	counts   *counts
-	// assignedIn, headcount and vacated are the machine's.
+	// assignedIn and vacated are the machine's.
 	assignedIn *atomic.Uint64
-	headcount  *atomic.Uint32
 	vacated    func(job site.JobID, attempt uint32) bool
 	// meter takes what Holding is told; it may be nil.
 	meter func(lease.Entitlement)
@@ -120,7 +119,6 @@ func (n *node) run(ctx context.Context, roster datagram.Roster, addresses addres
 	go n.listen()
 	n.inbox.Run(ctx, n, 1)
 	n.count()
-	n.counts.leave(headcount{n.headcount.Load(), n.clock.Now()})
 }
 
 func (n *node) Next() mono.Time { return min(n.agent.Next(), n.guard.Next()) }
@@ -257,7 +255,6 @@ func (n *node) receive(now mono.Time, header datagram.Header, body *datagram.Rep
 	}
 	if body.Reply != nil {
 		n.served()
-		n.headcount.Store(max(n.headcount.Load(), uint32(body.Reply.Headcount)))
 		n.agent.Receive(now, from, body.Reply)
 		if n.timed != nil {
 			n.timed(now.Sub(body.Reply.Lease.Sent))

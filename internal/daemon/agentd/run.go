@@ -70,8 +70,6 @@ type machine struct {
 	nodeMeter     *device.Meter
 	// assignedIn is the founding of the cluster that the latest assignment came from, or 0.
 	assignedIn atomic.Uint64
-	// headcount is the highest that any reply has had. A restored cluster asks for it.
-	headcount atomic.Uint32
 
 	certificate certificate
 	keys        nodeKeys
@@ -129,7 +127,6 @@ func (m *machine) runAgent(ctx context.Context) error {
 	config.NodeMeter = m.nodeMeter
 	if m.current.Load() == nil { // an agent that starts afresh, as after a restore, must not take up the old cluster's tasks
 		config.Curtailed = counts.now().Curtailed
-		m.headcount.Store(counts.now().Headcount.inherited(m.guard.Clock.Now()))
 	}
 	// A filler follows the sensors, and a power floor stops at nine tenths of the limit, so no real least draw is sure.
 	config.Adopts, config.SoftBallast = r.Mode != site.Schedule, m.cards != nil
@@ -153,7 +150,7 @@ func (m *machine) runAgent(ctx context.Context) error {
 	if m.polled != nil {
 		n.Tasks = polledTasks{m.tasks, m.polled}
 	}
-	n.hailing.strays, n.vacated, n.headcount = m.strays, m.vacated, &m.headcount
+	n.hailing.strays, n.vacated = m.strays, m.vacated
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	n.outlived = func() { end(errRivalGone) }

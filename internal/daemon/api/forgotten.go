@@ -71,18 +71,13 @@ func (h *hails) heardLike(spec *state.NodeSpec) bool {
 	})
 }
 
-// enrolledAgain returns those that have since enrolled under new numbers, and so call no more.
-func (h *hails) enrolledAgain(restored *state.State) []hail {
-	return slices.DeleteFunc(h.since(time.Time{}), func(call hail) bool { return !restored.EnrolledSinceRestore(call.spec.Name) })
-}
-
 // forgottenNode returns as much of a hail as the caller may see.
 func (c caller) forgottenNode(call hail) *pb.ForgottenNode {
 	m, spec := &pb.ForgottenNode{Node: uint32(call.who.Node), Era: call.who.Era}, &call.spec
 	if c.Role == auth.Operator {
 		m.Enrolment = &pb.EnrolRequest{
 			Name: spec.Name, Feeder: uint32(spec.Feeder), Mode: pb.NodeMode(spec.Mode),
-			Hardware: translate.HardwareMessage(spec.Hardware), OutOfService: indexes(spec.OutOfService), Headcount: uint32(spec.Headcount),
+			Hardware: translate.HardwareMessage(spec.Hardware), OutOfService: indexes(spec.OutOfService),
 		}
 	}
 	return m
@@ -92,7 +87,6 @@ func (c caller) forgottenNode(call hail) *pb.ForgottenNode {
 func hailOf(m *pb.ForgottenNode) hail {
 	e := m.GetEnrolment()
 	spec := state.NodeSpec{Name: e.GetName(), Feeder: site.FeederID(e.GetFeeder()), Mode: site.Mode(e.GetMode()), Hardware: translate.Hardware(e.GetHardware())}
-	spec.Headcount = site.NodeID(e.GetHeadcount())
 	for _, accelerator := range e.GetOutOfService() {
 		spec.OutOfService |= 1 << accelerator
 	}
@@ -178,8 +172,8 @@ func (s *service) hearForgotten(ctx context.Context) ([]hail, error) {
 	return slices.CompactFunc(calls, func(a, b hail) bool { return a.who == b.who }), nil
 }
 
-// A rehearsal makes a change in a copy of the state, given the forgotten nodes that call or have enrolled again.
-type rehearsal func(trial *state.State, callers []state.Former) *state.Refusal
+// A rehearsal makes a change in a copy of the state.
+type rehearsal func(trial *state.State) *state.Refusal
 
 // listForgotten lists the forgotten nodes that are calling, if a change is about to end a hold. That reserves their floors, and
 // keeps the backup's jobs waiting for their tasks. It lists none if try is refused.
@@ -193,10 +187,8 @@ func (s *service) listForgotten(ctx context.Context, force bool, ends func(*stat
 	if err != nil && !force {
 		return err
 	}
-	callers := each(slices.Concat(calls, s.hails.enrolledAgain(v.State)), func(call hail) state.Former { return call.who })
-	change := func(trial *state.State) *state.Refusal { return try(trial, callers) }
 	calls = slices.DeleteFunc(calls, func(call hail) bool { return v.State.Caller(call.spec.Name, call.who) != nil })
-	if calls, err = s.rehearse(ctx, calls, force, change); err != nil || len(calls) == 0 {
+	if calls, err = s.rehearse(ctx, calls, force, try); err != nil || len(calls) == 0 {
 		return err
 	}
 	var group errgroup.Group
@@ -222,7 +214,7 @@ func (h hail) listing() state.Command { return state.Command{Enrol: &h.spec, For
 
 // rehearse lists the nodes and makes the change in a copy of the state. It returns the nodes that are listed there, or all that
 // is refused, so that an operator who forces the change knows what that passes over.
-func (s *service) rehearse(ctx context.Context, calls []hail, force bool, try func(*state.State) *state.Refusal) (listed []hail, _ error) {
+func (s *service) rehearse(ctx context.Context, calls []hail, force bool, try rehearsal) (listed []hail, _ error) {
 	if _, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT); err != nil {
 		return nil, err
 	}

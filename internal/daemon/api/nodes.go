@@ -251,7 +251,7 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 		Ungoverned: site.Watts(q.GetUngovernedPeakW()), Containment: storedContainment(q.GetContainment()), Imposed: site.Watts(q.GetImposedLimitW()),
 	}
 	spec.Resources, spec.Key = translate.Resources(q.GetResources()), uint32(held)
-	spec.Scripts, spec.Headcount = storedScripts(q.GetScripts()), site.NodeID(q.GetHeadcount())
+	spec.Scripts = storedScripts(q.GetScripts())
 	for _, accelerator := range q.GetImposedOn() {
 		spec.ImposedOn |= 1 << accelerator
 	}
@@ -301,7 +301,6 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 		return state.Node{}
 	})
 	spec.Certified, spec.Containment, spec.Resources, spec.Scripts = stored.Certified, stored.Containment, stored.Resources, stored.Scripts
-	spec.Headcount = stored.Headcount // only a restored cluster needs it, and none drops it
 	response := credentialOf(credential)
 	response.Model, response.Partial, response.Unsettled, response.Certified = stored.Model, stored.NodeSpec != spec, stored.Unsettled, stored.Certified
 	response.Containment, response.Resources = containmentOf(stored.Containment), translate.ResourcesMessage(stored.Resources)

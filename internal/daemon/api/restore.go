@@ -15,6 +15,14 @@ import (
 // checkInPatience is how long a confirmation of the cap waits for nodes that have yet to check in.
 const checkInPatience = 2 * time.Second
 
+// noListOfMachines refuses a confirmation on a site with no wiring. A machine that enrolled after the backup, and is silent now,
+// leaves no trace in the restored cluster, so only the operator can say that there is none.
+var noListOfMachines = &state.Refusal{
+	Code: state.Conflict,
+	Reason: "the site has no wiring, so a silent machine that is newer than the backup could go uncounted; " +
+		"give --nodes every machine that may be powered on, from your own list, or apply a wiring",
+}
+
 func (s *service) ConfirmCap(ctx context.Context, q *pb.ConfirmCapRequest) (*pb.ConfirmCapResponse, error) {
 	if err := (number{"cap_w", &q.CapW, 1, state.NoCap}).check(); err != nil {
 		return nil, err
@@ -32,7 +40,7 @@ func (s *service) ConfirmCap(ctx context.Context, q *pb.ConfirmCapRequest) (*pb.
 		return nil, err
 	}
 	confirm := &state.ConfirmCap{Watts: site.Watts(q.GetCapW())}
-	try := func(trial *state.State, callers []state.Former) *state.Refusal {
+	try := func(trial *state.State) *state.Refusal {
 		refusal := refusalOf(trial, state.Command{At: at, ConfirmCap: confirm})
 		switch {
 		case !q.GetForce() && refusal == nil:
@@ -41,8 +49,8 @@ func (s *service) ConfirmCap(ctx context.Context, q *pb.ConfirmCapRequest) (*pb.
 			confirm.Force = true
 			refusal = refusalOf(trial, state.Command{At: at, ConfirmCap: confirm})
 		}
-		if q.Nodes == nil {
-			return cmp.Or(refusal, trial.Uncounted(callers))
+		if q.Nodes == nil && len(trial.Wiring().Racks) == 0 {
+			return cmp.Or(refusal, noListOfMachines)
 		}
 		return cmp.Or(trial.Lacks(q.GetNodes()), refusal)
 	}
@@ -60,7 +68,7 @@ func (s *service) ReleaseQueue(ctx context.Context, q *pb.ReleaseQueueRequest) (
 	release := state.Command{ReleaseQueue: &state.ReleaseQueue{}}
 	if !q.GetForce() {
 		ends := func(st *state.State) bool { return st.QueueHeld() && !st.Book().Held }
-		try := func(trial *state.State, _ []state.Former) *state.Refusal { return refusalOf(trial, release) }
+		try := func(trial *state.State) *state.Refusal { return refusalOf(trial, release) }
 		if err := s.listForgotten(ctx, false, ends, try); err != nil {
 			return nil, err
 		}

@@ -55,7 +55,7 @@ func (l *leasePlane) answerHails(ctx context.Context, server *api.Server) {
 		if !windows[who].Accept(header.Stamp) {
 			continue
 		}
-		spec := state.NodeSpec{Name: body.Name, Feeder: body.Feeder, Mode: body.Mode, Hardware: body.Hardware, OutOfService: body.OutOfService, Headcount: body.Headcount}
+		spec := state.NodeSpec{Name: body.Name, Feeder: body.Feeder, Mode: body.Mode, Hardware: body.Hardware, OutOfService: body.OutOfService}
 		server.Hailed(ctx, who, spec, body.SettledIn)
 		var packet bytes.Buffer
 		datagram.Plain(&packet, datagram.Header{Kind: datagram.Disowning, From: uint32(l.config.ID), To: header.From, Stamp: header.Stamp}, l.roster.Load())

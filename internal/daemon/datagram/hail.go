@@ -20,8 +20,6 @@ type HailBody struct {
 	SettledIn uint64 `wire:"5"`
 	// OutOfService are its accelerators that are out of service now, and so may be above their floors.
 	OutOfService site.Slots `wire:"6"`
-	// Headcount is the highest that the old cluster's replies had.
-	Headcount site.NodeID `wire:"7"`
 }
 
 const eraSize = 8

@@ -198,9 +198,6 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 			Sparing: h.entrusted >= h.spareFrom && !f.route.Rating.Surge.Rated(),
 		},
 	}
-	if !h.voucher.Book().Held {
-		reply.Headcount = site.NodeID(len(h.nodes))
-	}
 	h.allot(now, n, &ask, &reply.Lease)
 	// A machine that boots before its fence is recorded must get no allocation, since that record frees its watts.
 	reply.Lease.Raises = reply.Lease.Raises && n.resumed(request) && !n.Fenced

@@ -87,8 +87,6 @@ type Reply struct {
 	Probes bool `wire:"870"`
 	// Schedule is set when the server has another than Request.Scheduled.
 	Schedule *curtail.Schedule `wire:"7"`
-	// Headcount is above every node's number. It is 0 while a restored cluster may not know them all.
-	Headcount site.NodeID `wire:"15"`
 }
 
 // Assignment is everything that the replicated state wants of one node.
