@@ -147,6 +147,8 @@ tests:
   - name: a dead node leaves one rack exposed, and slows the jobs of another
     interval: 1m
     input_series:
+      - {series: 'splay_controller_leader', values: '1x20'}
+      - {series: 'splay_controller_ready', values: '1x20'}
       - {series: 'splay_silent_exposed_watts', values: '0x20'}
       - {series: 'splay_silent_exposed_beneath_limits_watts', values: '900x20'}
       - {series: 'splay_silent_given_way_watts', values: '900x20'}
