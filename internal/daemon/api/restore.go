@@ -15,9 +15,9 @@ import (
 // checkInPatience is how long a confirmation of the cap waits for nodes that have yet to check in.
 const checkInPatience = 2 * time.Second
 
-// noListOfMachines refuses a confirmation on a site with no wiring. A machine that enrolled after the backup, and is silent now,
+// errNoListOfMachines refuses a confirmation on a site with no wiring. A machine that enrolled after the backup, and is silent now,
 // leaves no trace in the restored cluster, so only the operator can say that there is none.
-var noListOfMachines = &state.Refusal{
+var errNoListOfMachines = &state.Refusal{
 	Code: state.Conflict,
 	Reason: "the site has no wiring, so a silent machine that is newer than the backup could go uncounted; " +
 		"give --nodes every machine that may be powered on, from your own list, or apply a wiring",
@@ -50,7 +50,7 @@ func (s *service) ConfirmCap(ctx context.Context, q *pb.ConfirmCapRequest) (*pb.
 			refusal = refusalOf(trial, state.Command{At: at, ConfirmCap: confirm})
 		}
 		if q.Nodes == nil && len(trial.Wiring().Racks) == 0 {
-			return cmp.Or(refusal, noListOfMachines)
+			return cmp.Or(refusal, errNoListOfMachines)
 		}
 		return cmp.Or(trial.Lacks(q.GetNodes()), refusal)
 	}

@@ -173,7 +173,7 @@ func TestDamageAnywhereWhileRunningNeitherHangsNorCrashes(t *testing.T) {
 			{Snapshot: &consensus.Snapshot{Index: 70}},
 		} {
 			err = disk.Write(b)
-			if err != nil && !(errors.Is(err, store.ErrDamaged) && errors.Is(err, store.ErrBroken)) {
+			if err != nil && (!errors.Is(err, store.ErrDamaged) || !errors.Is(err, store.ErrBroken)) {
 				t.Fatalf("trial %d: %v", trial, err)
 			}
 		}
