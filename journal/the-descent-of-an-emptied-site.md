@@ -46,6 +46,10 @@ I first gave a last full budget to any site on which some job had seemed to swin
 
 I also bounded the live status's allowance for the ended jobs themselves by that budget. The leader cannot tell steady jobs from faint ones at first, so the status then called a fall of steady jobs over its bound, which the promise excuses. It now bounds only the ballast's part.
 
+A new leader at first kept jobs back for a minute whenever its predecessor's last advice said that no job swung. A leader that hears no feeder in an outage says that too, so `uneven/faults-in-churn` started nothing for 69 s and went from a goodput of 0.970 to 0.964. The wait now follows only an empty site or a descent that was under way. An election in the minute after a descent has stopped beside steady jobs can therefore let a job in early.
+
+The verdict called jobs that waited for a descent "left waiting on an idle site" if the run ended meanwhile, on four seeds of 110. It no longer does while ballast is coming down and no job swings.
+
 ## A site must choose, and is told what 3 U costs
 
 Most of the harm follows from the formula when few jobs run, and the promise stays as it is. On the same site, five small jobs that are left keep 3.7 MW burning for about six hours, and 490 gentle jobs reach a goodput of 0.02 in 15 minutes. With a budget of 1 MW the tester measured 190 kWh in all, and 0.88. A budget from the nameplate would have weakened the promise for everybody, so `splay controller found` now requires `--swing`.

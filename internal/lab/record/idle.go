@@ -190,7 +190,15 @@ func (r *Run) idleWithQueue() bool {
 		}
 	}
 	allFit := !slices.ContainsFunc(waiting, func(g *scenario.Group) bool { return !r.mayStart(g, free) })
-	return len(waiting) > 0 && allFit && r.calm(lastTwo) && r.wattsToSpare(lastMinute)
+	return len(waiting) > 0 && allFit && r.calm(lastTwo) && r.wattsToSpare(lastMinute) && !r.descends(lastTwo)
+}
+
+// descends reports whether ballast came down in a stretch in which no job swung, under the default budget.
+// Jobs wait for that, and for a minute after it.
+func (r *Run) descends(when stretch) bool {
+	first, last := r.rowAt(when.from), r.rowAt(when.to)-1
+	swings := slices.ContainsFunc(r.loads()[first:last], func(l load) bool { return l.squares >= 1 })
+	return r.Scenario.Site.SwingW == 0 && !swings && r.Power[last].BallastW < 0.99*r.Power[first].BallastW
 }
 
 // judgeStandstills looks for a queue that has stopped behind a job that does not fit.

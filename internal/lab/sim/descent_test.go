@@ -151,3 +151,11 @@ func TestTheVerdictIsBrokenByAStepOfAnEmptiedSite(t *testing.T) {
 		t.Error(got.Promises)
 	}
 }
+
+func TestAJobThatWaitsForADescentIsNotLeftWaiting(t *testing.T) {
+	t.Parallel()
+	got := judged(t, "%s", emptiedSite(240, `{"name": "next", "count": 1, "accelerators": 1, "submit_s": 100},`, ""))
+	if !got.Held() || got.Jobs[record.Queued] != 1 {
+		t.Error(got.Promises)
+	}
+}

@@ -76,7 +76,8 @@ func (d *descent) inherit(now site.Time, empty bool, advice []level.Steering) {
 	if d.rate > 0 {
 		d.due = now
 	}
-	if len(advice) > 0 && !advice[0].Swinging {
+	// A leader that heard no feeder in an outage also says that no job swings, so that alone does not show a descent.
+	if empty || d.rate > 0 {
 		d.fell, d.clearAt = d.full, now.Add(afterWindow)
 	}
 }
