@@ -38,10 +38,11 @@ So where a worker has a handler and children in its group, splay signals the wor
 
 ## What the tests found
 
-The test runs 22 forms under dash and bash, with a trainer that needs its loader and its output, and quits on a second signal.
+The test runs 23 forms under dash and bash, with a trainer that needs its loader and its output, and quits on a second signal.
 
 - **`python train.py | tee log`.** Both lose their parent together, and the trainer would die of a broken pipe. A reader with no handler now waits for its writers. The first version lost 4 of 16 runs, because it looked for the writer just as the kernel was moving that to its new parent. No single look decides any more.
 - **A wrong guess about the foreground.** A shell's background commands ignore SIGQUIT, so that seemed to tell them apart. But Go programs and torchrun install a handler for it. Behind a polling loop such a program was signalled by splay and then by the trap. The newest child now goes first.
+- **torchrun's exit barrier.** One run of about ten with the real torchrun on two nodes still had processes two minutes after the stop. Its log was not kept, so the cause is inferred: a torchrun that sees its workers succeed before it has the signal waits 300 s for the other nodes, in a call that runs no Python handler. It is now killed 5 s after its workers have gone.
 
 ## What is left
 

@@ -29,6 +29,13 @@ func newPyTorchSite(t *testing.T) pytorchSite {
 		s.start("agent --config " + node + ".yaml")
 	}
 	s.eventually("both nodes are ready", func() bool { return strings.Count(s.run("nodes"), "ready") == 2 })
+	t.Cleanup(func() {
+		if t.Failed() {
+			job, _ := s.try("describe 1")
+			output, _ := s.try("logs 1 --all --attempt 1")
+			t.Logf("%s%s%q", job, output, s.processes())
+		}
+	})
 	s.run("swing set 1MW") // so that no job waits for a ramp
 	return s
 }

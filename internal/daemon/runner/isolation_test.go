@@ -86,7 +86,7 @@ func TestATasksSharedMemoryIsItsOwnAndEndsWithIt(t *testing.T) {
 
 func TestATaskSeesWhatWasStagedInTheNodesSharedMemory(t *testing.T) {
 	needOwnShm(t)
-	staged, err := os.MkdirTemp(shmDir, "splay-test-")
+	staged, err := os.MkdirTemp(shmDir, "splay-test-") //nolint:usetesting // it must be there
 	must(t, err)
 	defer os.RemoveAll(staged)
 	must(t, os.Chmod(staged, 0o755))

@@ -19,8 +19,8 @@ func signalsOf(pid int, field string) (set signalSet) {
 	return set
 }
 
-// catches reports whether a process has a handler for a signal.
-func catches(pid int, signal unix.Signal) bool { return signalsOf(pid, "SigCgt").has(signal) }
+// hasHandler reports whether a process has a handler for SIGTERM.
+func hasHandler(pid int) bool { return signalsOf(pid, "SigCgt").has(unix.SIGTERM) }
 
 func ignores(pid int, signal unix.Signal) bool { return signalsOf(pid, "SigIgn").has(signal) }
 

@@ -62,7 +62,7 @@ func askToEnd(child int, ready *os.File, exited, empty, expired <-chan struct{})
 func newStopper(processes []int) *stopper {
 	s := &stopper{handlers: map[int]bool{}, told: map[int]bool{}}
 	for _, pid := range processes {
-		s.handlers[pid] = catches(pid, unix.SIGTERM) && !isShell(pid)
+		s.handlers[pid] = hasHandler(pid) && !isShell(pid)
 	}
 	return s
 }
@@ -72,7 +72,9 @@ func (s *stopper) tellCommand(command int, processes []int, answer chan<- bool) 
 	look := sync.OnceFunc(func() { answer <- !exiting(command) })
 	if workers := exposedWorkers(processes); len(workers) > 0 {
 		look()
+		launchers := torchrunsOf(workers)
 		s.tellAndAwait(workers)
+		time.AfterFunc(launcherPatience, func() { killTorchruns(launchers) })
 	}
 	s.tell(command, look)
 	if exiting(command) { // The kernel may take long over that, or wait for one of these.
@@ -107,7 +109,7 @@ func (s *stopper) tellEach(pids []int) {
 // tell sends a process SIGTERM unless it has had one. It calls justBefore at the last moment before the signal, or in place of it.
 func (s *stopper) tell(pid int, justBefore func()) {
 	// A program that takes a second signal as an order to quit has dropped its handler on getting the first.
-	reacted := s.handlers[pid] && !catches(pid, unix.SIGTERM)
+	reacted := s.handlers[pid] && !hasHandler(pid)
 	first := s.markTold(pid)
 	switch {
 	case reacted || !first:

@@ -18,7 +18,7 @@ const drainTime = 250 * time.Millisecond
 
 // mayBeFilter reports whether a process reads a pipe, and has no handler for SIGTERM.
 func mayBeFilter(pid int) bool {
-	return strings.HasPrefix(openFile(pid, unix.Stdin), "pipe:") && !catches(pid, unix.SIGTERM)
+	return strings.HasPrefix(openFile(pid, unix.Stdin), "pipe:") && !hasHandler(pid)
 }
 
 // isFilter reports whether such a process reads the output of another of the task's processes. It can miss a writer whose parent is just exiting.

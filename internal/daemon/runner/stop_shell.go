@@ -30,7 +30,7 @@ func isShell(pid int) bool {
 
 // isTrappingShell reports whether a process is a shell that SIGTERM does not simply end.
 func isTrappingShell(pid int) bool {
-	return isShell(pid) && (catches(pid, unix.SIGTERM) || ignores(pid, unix.SIGTERM))
+	return isShell(pid) && (hasHandler(pid) || ignores(pid, unix.SIGTERM))
 }
 
 // tellShell sends SIGTERM to a shell that traps or ignores it, and to those of its children that the shell leaves waiting.
@@ -81,11 +81,11 @@ func awaited(children []int) []int {
 	children = slices.DeleteFunc(children, isFilter)
 	foreground := slices.DeleteFunc(slices.Clone(children), inBackground)
 	if len(foreground) == 0 {
-		return slices.DeleteFunc(children, func(pid int) bool { return !catches(pid, unix.SIGTERM) })
+		return slices.DeleteFunc(children, func(pid int) bool { return !hasHandler(pid) })
 	}
 	// A program that handles SIGQUIT, as torchrun does, only seems to be in the foreground. The newest child is the
 	// surest, so it goes first if it will end at once.
-	if newest := foreground[len(foreground)-1]; !catches(newest, unix.SIGTERM) {
+	if newest := foreground[len(foreground)-1]; !hasHandler(newest) {
 		return []int{newest}
 	}
 	return foreground

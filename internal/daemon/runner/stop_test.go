@@ -49,7 +49,11 @@ func launchLikeTorchrun(ctx context.Context) error {
 		return err
 	}
 	context.AfterFunc(ctx, func() { _ = syscall.Kill(-worker.Process.Pid, syscall.SIGTERM) })
-	return worker.Wait()
+	err := worker.Wait()
+	if os.Getenv("AT_BARRIER") != "" { // It has seen its worker exit before it had the signal.
+		time.Sleep(time.Hour)
+	}
+	return err
 }
 
 // reachableCopy returns a copy of this program that any account can run.
@@ -102,6 +106,7 @@ func TestATrainerSavesHoweverItIsWrapped(t *testing.T) {
 		"a trap that needs a daemon":       `trap 'sleep 1; kill -0 $(cat daemon) && echo saved' TERM; (sleep 600 & echo $! >daemon); sleep 600 & echo $$; wait`,
 		"torchrun":                         `exec $0 torchrun $0 train`,
 		"torchrun behind a trap":           `trap 'kill $!; wait' TERM; $0 torchrun $0 train & wait`,
+		"torchrun at its exit barrier":     `AT_BARRIER=1 $0 torchrun $0 train; :`,
 		"torchrun of a script":             `$0 torchrun sh -c "$0 train; :"; :`,
 	} {
 		for _, shell := range []string{"sh", "bash"} {

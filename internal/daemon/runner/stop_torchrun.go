@@ -2,6 +2,7 @@ package runner
 
 import (
 	"bytes"
+	"os"
 	"slices"
 	"time"
 
@@ -29,7 +30,7 @@ func exposedWorkers(processes []int) (workers []int) {
 			within[pid] = true
 			exposed = exposed || groupOf(pid) == groupOf(parent) && !ignores(pid, unix.SIGTERM)
 		case isShell(pid) || !hasVariable(pid, workerVariable):
-		case catches(pid, unix.SIGTERM):
+		case hasHandler(pid):
 			within[pid] = true
 			workers = append(workers, pid)
 		case groupOf(pid) == pid: // It leads its group, and so is a worker, and not some helper of a worker's script.
@@ -51,5 +52,36 @@ func (s *stopper) tellAndAwait(pids []int) {
 	s.tellEach(pids)
 	for slices.ContainsFunc(pids, running) {
 		time.Sleep(lookEvery)
+	}
+}
+
+// launcherPatience is how long torchrun may outlast workers that the supervisor has stopped. If it sees them exit before it
+// has the signal, it waits for the other nodes at a barrier, deaf to signals, and those that had the signal never come.
+const launcherPatience = 5 * time.Second
+
+func isTorchrun(pid int) bool {
+	words := procFile(pid, "cmdline")
+	named := bytes.Contains(words, []byte("torchrun\x00")) || bytes.Contains(words, []byte("torch.distributed."))
+	return named && !isShell(pid)
+}
+
+// torchrunsOf returns the launchers of some workers. It leaves out any other program that embeds torchrun, which may have more to do.
+func torchrunsOf(workers []int) (launchers []int) {
+	for _, pid := range workers {
+		for hasVariable(pid, workerVariable) {
+			pid = parentOf(pid)
+		}
+		if isTorchrun(pid) {
+			launchers = append(launchers, pid)
+		}
+	}
+	return launchers
+}
+
+func killTorchruns(launchers []int) {
+	for _, pid := range offspring(os.Getpid()) { // One that has ended may have left its id to a stranger.
+		if slices.Contains(launchers, pid) {
+			_ = unix.Kill(pid, unix.SIGKILL) // it may have just ended
+		}
 	}
 }

@@ -100,13 +100,14 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 	pid, output, err := l.start(told, readyEnd, relay.childEnd)
 	readyEnd.Close()
 	relay.childEnd.Close()
-	if errors.Is(err, errExpired) {
+	switch {
+	case errors.Is(err, errExpired):
 		fmt.Fprintln(log, "splay: not started: this node has had no word from the controllers for half of the job's --requeue-after")
 		return result{State: wire.TaskLost}, nil
-	} else if errors.Is(err, errLate) {
+	case errors.Is(err, errLate):
 		fmt.Fprintln(log, "splay: not started: this node was held up as its gang began, and would not have shared the gang's time limit")
 		return result{State: wire.TaskUnstarted}, nil
-	} else if err != nil {
+	case err != nil:
 		return result{}, err
 	}
 	exited, empty, copied := &exit{done: make(chan struct{})}, make(chan struct{}), make(chan struct{})
