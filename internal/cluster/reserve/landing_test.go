@@ -2,6 +2,7 @@ package reserve
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -176,7 +177,38 @@ func TestPodsOfManySizesThatOnlyJustFitManyFeedersAreNotTooLarge(t *testing.T) {
 	mixed := sized("mixed", 63)
 	mixed.PerNode, mixed.Members = 5, Members{5: 5, 4: 3, 3: 4, 2: 6, 1: 2}
 	r.claim(mixed)
-	openbug.Expect(t, "the search for a packing gives up", r.Reservation(mixed.Gang) == nil, "it has no reservation")
+	if r.Reservation(mixed.Gang) == nil {
+		t.Error("it has no reservation")
+	}
+}
+
+// Each gang is made by filling the feeders to the brim, so it fits.
+func TestGangsThatFillTheirFeedersExactlyFindTheirPacking(t *testing.T) {
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		pools := make([]Pool, 2+random.IntN(40))
+		for i := range pools {
+			pools[i].Feeder = site.FeederID(i)
+		}
+		r := newRig(t, pools...)
+		r.divisible = true
+		members := Members{}
+		for i := range pools {
+			room := 3 + random.IntN(6)
+			r.powers(state.Cap(i), site.Watts(room))
+			for room > 0 {
+				size := room - random.IntN(room)*random.IntN(2)
+				members[size]++
+				room -= size
+			}
+		}
+		mixed := sized("mixed", members.Total())
+		mixed.PerNode, mixed.Members = members.falling()[0], members
+		r.claim(mixed)
+		if r.Reservation(mixed.Gang) == nil {
+			t.Errorf("seed %d: %v has no reservation on %d feeders", seed, members, len(pools))
+		}
+	}
 }
 
 func TestAPodIsReplacedInThePoolThatHasItsWatts(t *testing.T) {

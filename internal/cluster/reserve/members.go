@@ -117,16 +117,26 @@ func (m Members) Pack(rooms []int) []Members {
 // deal searches for a way to give all the members to some cells, and gives them nothing if it finds none.
 // nodes returns the free accelerators of a cell's nodes, and most what it may have beside what the others have been given.
 func (m Members) deal(cells []*cell, nodes func(*cell) []int, most func(*cell) int, give func(*cell, int)) {
+	// Small cells go first, since they have the fewest ways to be filled. A large one would take the members that they need.
+	cells = slices.SortedStableFunc(slices.Values(cells), func(a, b *cell) int { return most(a) - most(b) })
 	onward := make([]int, len(cells)+1) // the most that the cells from each on could take
 	for i, c := range slices.Backward(cells) {
 		onward[i] = onward[i+1] + most(c)
 	}
-	steps := packing(stepsPerCell)
+	// A search that never turns back takes a step for each size of member in each cell.
+	steps := packing(stepsPerCell + len(m)*len(cells))
+	// vain has the members that could not be given to the cells from some one on, with what that cell could then take.
+	vain := map[string]bool{}
 	var deal func(i int, rest Members) bool
 	deal = func(i int, rest Members) bool {
 		if i == len(cells) || rest.Total() == 0 {
 			return rest.Total() == 0
 		}
+		key := fmt.Sprint(i, rest, most(cells[i]))
+		if vain[key] {
+			return false
+		}
+		vain[key] = true
 		for total := min(most(cells[i]), rest.Total()); total >= max(rest.Total()-onward[i+1], 0) && steps > 0; total-- {
 			give(cells[i], total)
 			fits := func(some Members) bool {
