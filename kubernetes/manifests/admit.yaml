@@ -32,7 +32,8 @@ spec:
   selector: {app: splay-admit}
   ports: [{port: 443, targetPort: 9443}]
 ---
-# The check adds its certificate to each webhook.
+# The check adds its certificate to each webhook. It also adds a third, for the pods that Kueue queues by themselves,
+# which applying this file leaves alone.
 apiVersion: admissionregistration.k8s.io/v1
 kind: MutatingWebhookConfiguration
 metadata: {name: splay-admit}
@@ -43,19 +44,6 @@ webhooks:
     rules: [{apiGroups: [""], apiVersions: [v1], resources: [pods], operations: [CREATE]}]
     objectSelector: {matchExpressions: [{key: splay/placed, operator: Exists}]}
     failurePolicy: Fail
-    sideEffects: None
-    admissionReviewVersions: [v1]
-  # This does the same for the pods that Kueue queues by themselves. Those of a StatefulSet have its gate, but not yet its label.
-  # Once the check governs a node, it narrows this to the pods that ask for accelerators, and has it fail closed.
-  - name: pods.admit.splay
-    clientConfig: {service: {name: splay-admit, namespace: splay}}
-    rules: [{apiGroups: [""], apiVersions: [v1], resources: [pods], operations: [CREATE]}]
-    matchConditions:
-      - name: queued
-        expression: has(object.spec.schedulingGates) && object.spec.schedulingGates.exists(g, g.name == "kueue.x-k8s.io/admission")
-    reinvocationPolicy: IfNeeded
-    failurePolicy: Ignore
-    timeoutSeconds: 2
     sideEffects: None
     admissionReviewVersions: [v1]
   # By this the check learns that it is reached. It labels no pod until then.

@@ -78,6 +78,8 @@ type entry struct {
 	*workload
 	check, gpus, pods int
 	parts             []*part
+	// adds says that the workload is the growth of an elastic Job that runs, and that gpus and parts count only what it adds.
+	adds bool
 }
 
 func (w entry) state() checkState { return w.Status.Checks[w.check] }
@@ -103,6 +105,8 @@ type sorted struct {
 	evicted []string
 	// checked are the gangs of all that have one of this controller's checks, and whose nodes Kueue has not chosen.
 	checked map[string]bool
+	// beforeGrowth has the accelerators that each gang may use while it waits to grow.
+	beforeGrowth map[string]int
 }
 
 // Update asks for the watts of the workloads that wait, passes those that have them, and tells the others why they wait.
@@ -171,9 +175,11 @@ func (v verdict) urgency() int {
 func (c *Controller) sort(now time.Time, workloads []*workload, checks []string) sorted {
 	all, passed, had := sorted{smallest: math.MaxInt, kept: map[string]bool{}}, map[types.UID]string{}, map[types.UID]entry{}
 	all.checked = map[string]bool{}
+	all.beforeGrowth = map[string]int{}
+	growths := findGrowths(workloads, func(w *workload) bool { return w.is("Admitted") || c.passed[w.UID] == w.ResourceVersion })
 	for _, workload := range workloads {
 		w := entry{workload: workload, check: workload.check(checks)}
-		if w.is("Finished") {
+		if growths.ended(workload) {
 			continue
 		}
 		if w.wantsQuota(now) {
@@ -191,6 +197,14 @@ func (c *Controller) sort(now time.Time, workloads []*workload, checks []string)
 			all.checked[name] = !w.hasTopology()
 		}
 		w.parts, w.gpus, w.pods = w.split(c.Resource)
+		if old := growths.from[w.UID]; old != nil {
+			running, _, _ := old.split(c.Resource)
+			w.beyond(running)
+			w.adds = true
+			for _, p := range running {
+				all.beforeGrowth[p.gang] += p.gpus
+			}
+		}
 		if last, known := c.had[w.UID]; w.gpus > 0 {
 			had[w.UID] = w
 		} else if known {
@@ -238,15 +252,22 @@ func ahead(a, b entry) int {
 //
 // This check answers last. Another may take hours, and a pass would stand whatever became of the caps or of splay.
 func (c *Controller) decide(all *sorted, judged judgements) (verdicts []verdict) {
+	isShed := func(w entry) bool {
+		return judged != nil && w.sheddable() && slices.ContainsFunc(w.parts, func(p *part) bool { return slices.Contains(c.answer.GetShed(), p.gang) })
+	}
+	const shedWhy = "a cut has left too few watts for all the workloads that run"
 	for _, w := range all.waiting {
 		v := verdict{w, pending, hold.Why(judged[w.UID])}
 		switch said := judged[w.UID].GetVerdict(); {
+		case w.adds && isShed(w): // the workload that it replaces has finished, so only this one can stop the Job
+			v.state, v.why = retry, shedWhy
 		case w.gpus == 0 || said == pb.Verdict_VERDICT_HELD || judged == nil && c.pools.allShadow && !w.awaitsOthers(w.check):
 			v.state, v.why = ready, fits
 		case judged == nil:
 			v.why = "waiting for splay's controllers, which do not answer"
 		case said == pb.Verdict_VERDICT_TOO_LARGE || said == pb.Verdict_VERDICT_INVALID || said == pb.Verdict_VERDICT_CURTAILED:
-			if all.smallest == 0 || mayFit(judged[smallest]) {
+			othersCouldRun := all.smallest == 0 || mayFit(judged[smallest])
+			if othersCouldRun && !w.adds { // to take a growth's quota would stop its whole Job
 				v.state = aside
 			}
 		case w.awaitsOthers(w.check):
@@ -259,8 +280,8 @@ func (c *Controller) decide(all *sorted, judged judgements) (verdicts []verdict)
 		verdicts = append(verdicts, v)
 	}
 	for _, w := range all.admitted {
-		if judged != nil && w.sheddable() && slices.ContainsFunc(w.parts, func(p *part) bool { return slices.Contains(c.answer.GetShed(), p.gang) }) {
-			verdicts = append(verdicts, verdict{w, retry, "a cut has left too few watts for all the workloads that run"})
+		if isShed(w) && !w.is("Finished") {
+			verdicts = append(verdicts, verdict{w, retry, shedWhy})
 		}
 	}
 	return verdicts

@@ -17,6 +17,7 @@ import (
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/labels"
+	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/types"
 	"k8s.io/client-go/dynamic"
 	"k8s.io/client-go/util/cert"
@@ -55,23 +56,38 @@ func (g *Gate) governs() bool {
 	return allShadow == nil || !*allShadow
 }
 
-// whileDown returns the changes that decide what becomes of a pod that Kueue queues by itself while the webhook does not answer.
-// One that asks for accelerators is refused, since it could not be given the gate later. A site in the shadow refuses none.
-func (g *Gate) whileDown() []change {
-	if !g.Works() || g.allShadow.Load() == nil {
-		return nil
+// queuedPods names the webhook for the pods that Kueue queues by themselves. The check adds it to the configuration,
+// and the manifest does not have it. So applying the manifest, as an upgrade does while the check is down, cannot open it.
+const queuedPods = "queued-pods.admit.splay"
+
+// queuedPodsHook returns that webhook, given its policy until now.
+//
+// The policy decides what becomes of such a pod while the webhook does not answer. One that asks for accelerators is refused, since
+// it could not be given the gate later. A site in the shadow refuses none, and nor does one whose webhook was never reached.
+func (g *Gate) queuedPodsHook(policy hooks.FailurePolicyType) hooks.MutatingWebhook {
+	if g.Works() && g.allShadow.Load() != nil {
+		policy = hooks.Ignore
+		if g.governs() {
+			policy = hooks.Fail
+		}
 	}
-	policy := hooks.Ignore
-	if g.governs() {
-		policy = hooks.Fail
-	}
+	// The pods of a StatefulSet have Kueue's gate, but not yet its label.
 	const queued = `has(object.spec.schedulingGates) && object.spec.schedulingGates.exists(g, g.name == "kueue.x-k8s.io/admission")`
 	asks := fmt.Sprintf(".exists(c, has(c.resources) && has(c.resources.limits) && %q in c.resources.limits)", g.Resource)
-	conditions := []hooks.MatchCondition{
-		{Name: "queued", Expression: queued},
-		{Name: "accelerators", Expression: "object.spec.containers" + asks + " || has(object.spec.initContainers) && object.spec.initContainers" + asks},
+	pods := hooks.Rule{APIGroups: []string{""}, APIVersions: []string{"v1"}, Resources: []string{"pods"}}
+	return hooks.MutatingWebhook{
+		Name:  queuedPods,
+		Rules: []hooks.RuleWithOperations{{Operations: []hooks.OperationType{hooks.Create}, Rule: pods}},
+		MatchConditions: []hooks.MatchCondition{
+			{Name: "queued", Expression: queued},
+			{Name: "accelerators", Expression: "object.spec.containers" + asks + " || has(object.spec.initContainers) && object.spec.initContainers" + asks},
+		},
+		ReinvocationPolicy:      new(hooks.IfNeededReinvocationPolicy),
+		FailurePolicy:           &policy,
+		TimeoutSeconds:          new(int32(2)),
+		SideEffects:             new(hooks.SideEffectClassNone),
+		AdmissionReviewVersions: []string{"v1"},
 	}
-	return []change{{"replace", "/webhooks/1/failurePolicy", policy}, {"add", "/webhooks/1/matchConditions", conditions}}
 }
 
 // Works reports whether the API server has reached the webhook.
@@ -113,14 +129,8 @@ func (g *Gate) Serve(ctx context.Context) error {
 // register tells the API server how to reach the webhook. That is repeated, since applying the manifest again may undo it.
 // Until a call has come, it also makes a dry run that draws one.
 func (g *Gate) register(ctx context.Context, config hooks.WebhookClientConfig) error {
-	patch, err := json.Marshal(append([]change{
-		{"replace", "/webhooks/0/clientConfig", config}, {"replace", "/webhooks/1/clientConfig", config}, {"replace", "/webhooks/2/clientConfig", config},
-	}, g.whileDown()...))
+	err := g.configure(ctx, config)
 	if err != nil {
-		return err
-	}
-	configurations := g.API.Resource(hooks.SchemeGroupVersion.WithResource("mutatingwebhookconfigurations"))
-	if _, err := configurations.Patch(ctx, "splay-admit", types.JSONPatchType, patch, metav1.PatchOptions{}); err != nil {
 		return err
 	}
 	for tries := 0; tries < 10 && !g.Works(); tries++ {
@@ -131,6 +141,37 @@ func (g *Gate) register(ctx context.Context, config hooks.WebhookClientConfig) e
 		return errors.Join(errors.New("the API server does not reach the webhook"), err)
 	}
 	return nil
+}
+
+// configure adds the check's own webhook to those of the manifest, and points them all at this process.
+func (g *Gate) configure(ctx context.Context, client hooks.WebhookClientConfig) error {
+	const name = "splay-admit"
+	configurations := g.API.Resource(hooks.SchemeGroupVersion.WithResource("mutatingwebhookconfigurations"))
+	// An empty patch returns the configuration, and needs no right but the one to patch it.
+	stored, err := configurations.Patch(ctx, name, types.JSONPatchType, []byte("[]"), metav1.PatchOptions{})
+	if err != nil {
+		return err
+	}
+	var configuration hooks.MutatingWebhookConfiguration
+	if err := runtime.DefaultUnstructuredConverter.FromUnstructured(stored.Object, &configuration); err != nil {
+		return err
+	}
+	webhooks := configuration.Webhooks
+	own := slices.IndexFunc(webhooks, func(hook hooks.MutatingWebhook) bool { return hook.Name == queuedPods })
+	if own < 0 {
+		webhooks = append(webhooks, g.queuedPodsHook(hooks.Ignore))
+	} else {
+		webhooks[own] = g.queuedPodsHook(*webhooks[own].FailurePolicy)
+	}
+	for i := range webhooks {
+		webhooks[i].ClientConfig = client
+	}
+	patch, err := json.Marshal([]change{{"replace", "/metadata/resourceVersion", configuration.ResourceVersion}, {"replace", "/webhooks", webhooks}})
+	if err != nil {
+		return err
+	}
+	_, err = configurations.Patch(ctx, name, types.JSONPatchType, patch, metav1.PatchOptions{})
+	return err
 }
 
 func (g *Gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {

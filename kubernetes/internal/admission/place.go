@@ -92,7 +92,7 @@ func (c *Controller) readPods(all *sorted) (free []*corev1.Pod, _ error) {
 		to, lags := c.sent[pod.UID]
 		c.atGate[pod.UID] = gateOf(pod) >= 0
 		switch {
-		case awaitsKueue(pod), pod.Status.Phase == corev1.PodSucceeded || pod.Status.Phase == corev1.PodFailed:
+		case awaitsKueue(pod), awaitsGrowth(pod), pod.Status.Phase == corev1.PodSucceeded || pod.Status.Phase == corev1.PodFailed:
 		case gateOf(pod) < 0:
 			others[name] = append(others[name], pod)
 		case lags:
@@ -107,6 +107,12 @@ func (c *Controller) readPods(all *sorted) (free []*corev1.Pod, _ error) {
 			free = append(free, pod)
 		default:
 			gated[name] = append(gated[name], pod)
+		}
+	}
+	for name, size := range all.beforeGrowth {
+		gated[name] = c.withinSize(gated[name], others[name], size)
+		if len(gated[name]) == 0 {
+			delete(gated, name)
 		}
 	}
 	c.sent = sent

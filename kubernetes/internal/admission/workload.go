@@ -193,6 +193,9 @@ func (p *part) uneven() bool { return len(p.pods) > 1 }
 func (w *workload) split(resource corev1.ResourceName) (parts []*part, gpus, pods int) {
 	for _, set := range w.Status.Admission.PodSets {
 		spec, left := w.spec(set.Name), w.left(set.Name, set.Count)
+		if spec.Name != "" { // an elastic Job that shrinks keeps its admission, and changes only this count
+			left = min(left, spec.Count)
+		}
 		each := max(count(set.Usage, resource)/max(set.Count, 1), spec.each(resource))
 		if each*left == 0 {
 			continue
