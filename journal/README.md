@@ -217,6 +217,8 @@ Each entry records one design decision: the problem, every option that was tried
 | [Four proofs stood, and eighteen did not](limits-under-challenge.md) | Yes. |
 | [What cannot be mended while the last release's manual holds](limits-of-compatibility.md) | In part. [A later one](limits-under-challenge.md#six-proofs-from-compatibility) changed it. |
 | [Tests that fail by chance](flaky-tests.md) | Yes. |
+| [Quick tests, and CI side by side](quick-tests.md) | Yes. |
+| [Digests that pin behaviour](digests.md) | Yes. |
 | [Running 2,000 agents faster than real time, and the same way twice](virtual-time.md) | Yes. |
 | [A plant with cards like real ones](rough-plant.md) | Yes. |
 | [How do real agents reach a simulated plant?](live-plant.md) | Yes. |
