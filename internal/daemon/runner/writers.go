@@ -72,6 +72,13 @@ func (o openFiles) look(home string, pids []int) (found []fs.FileInfo) {
 
 // add holds the file that a descriptor's link leads to, and describes it. It returns nil unless that is a plain file in the home.
 func (o openFiles) add(home, link string) fs.FileInfo {
+	// A shell soon points its descriptor at another file, so the name and the size must come from one that is pinned.
+	descriptor, err := unix.Open(link, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil
+	}
+	defer unix.Close(descriptor)
+	link = fmt.Sprint("/proc/self/fd/", descriptor)
 	path, _ := os.Readlink(link)
 	if !strings.HasPrefix(path, home+"/") {
 		return nil
