@@ -59,6 +59,7 @@ func TestPyTorchSavesBesideItsLoadersWhenItIsPreempted(t *testing.T) {
 	s.train(1, "--gpus 1 --priority -1 --preemptible --grace 5m", "python", "trainer.py", "2", "2")
 	s.run("submit --wait --gpus 4 -- true")
 	s.run("cancel 1")
+	s.try("wait 1") // Its second attempt may be starting, and would outlive the agents.
 	s.expectSaved(1)
 }
 
