@@ -33,7 +33,7 @@ const (
 // rankScript is one node's part of a training job, whichever scheduler starts it. It says where
 // it is, and the fleet then has its cards draw. Its arguments are the job's name, nodes and period.
 const rankScript = `#!/bin/sh
-echo "$1 $2 $3 ${SPLAY_HOOK##*-} $CUDA_VISIBLE_DEVICES $$" >>ranks
+echo "$1 $2 $3 ${SPLAY_HOOK##*-} ${SPLAY_NODE_GPUS:-$CUDA_VISIBLE_DEVICES} $$" >>ranks
 until [ -e "end-$1" ] || [ -e end ]; do sleep 1; done
 `
 

@@ -274,6 +274,11 @@ func (s *State) applyBatch(c *Command) {
 		s.closeMeter(closed)
 	}
 	s.preemptAll(c)
+	s.applyNodeFaults(c)
+}
+
+// applyNodeFaults carries out the lists in a command that are about silent and faulty nodes.
+func (s *State) applyNodeFaults(c *Command) {
 	for _, abandon := range c.Abandons {
 		s.abandon(c.At, abandon)
 	}

@@ -176,7 +176,7 @@ func (c *Controller) sort(now time.Time, workloads []*workload, checks []string)
 	all, passed, had := sorted{smallest: math.MaxInt, kept: map[string]bool{}}, map[types.UID]string{}, map[types.UID]entry{}
 	all.checked = map[string]bool{}
 	all.beforeGrowth = map[string]int{}
-	growths := findGrowths(workloads, func(w *workload) bool { return w.is("Admitted") || c.passed[w.UID] == w.ResourceVersion })
+	growths := findGrowths(workloads, c.hasPassed)
 	for _, workload := range workloads {
 		w := entry{workload: workload, check: workload.check(checks)}
 		if growths.ended(workload) {
@@ -197,14 +197,7 @@ func (c *Controller) sort(now time.Time, workloads []*workload, checks []string)
 			all.checked[name] = !w.hasTopology()
 		}
 		w.parts, w.gpus, w.pods = w.split(c.Resource)
-		if old := growths.from[w.UID]; old != nil {
-			running, _, _ := old.split(c.Resource)
-			w.beyond(running)
-			w.adds = true
-			for _, p := range running {
-				all.beforeGrowth[p.gang] += p.gpus
-			}
-		}
+		c.countGrowth(&all, &w, growths.from[w.UID])
 		if last, known := c.had[w.UID]; w.gpus > 0 {
 			had[w.UID] = w
 		} else if known {

@@ -57,6 +57,24 @@ func (g growths) ended(w *workload) bool {
 	return g.replaced[w.UID] || w.is("Finished") && g.into[w.UID] == nil
 }
 
+// hasPassed reports whether a workload's pods have been let start, though the cache may not show it yet.
+func (c *Controller) hasPassed(w *workload) bool {
+	return w.is("Admitted") || c.passed[w.UID] == w.ResourceVersion
+}
+
+// countGrowth makes an entry a growth from old, unless that is nil.
+func (c *Controller) countGrowth(all *sorted, w *entry, old *workload) {
+	if old == nil {
+		return
+	}
+	running, _, _ := old.split(c.Resource)
+	w.beyond(running)
+	w.adds = true
+	for _, p := range running {
+		all.beforeGrowth[p.gang] += p.gpus
+	}
+}
+
 // beyond leaves only what an entry adds to the parts that are running.
 func (w *entry) beyond(running []*part) {
 	for _, old := range running {
