@@ -95,6 +95,13 @@ func (s *Store) Put(records ...Record) {
 	}
 }
 
+// SetKeepFree changes [Config.KeepFree] for the writes that follow.
+func (s *Store) SetKeepFree(bytes uint64) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	s.config.KeepFree = bytes
+}
+
 // Problem returns why the latest Commit failed, if it did.
 func (s *Store) Problem() error {
 	s.mu.Lock()
