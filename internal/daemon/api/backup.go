@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"iter"
-	"slices"
 	"strings"
 	"time"
 
@@ -14,7 +13,6 @@ import (
 	pb "splay/api/splayv1"
 	"splay/internal/base/mono"
 	"splay/internal/cluster/controller"
-	"splay/internal/cluster/state"
 	"splay/internal/daemon/archive"
 	"splay/internal/daemon/backupfile"
 )
@@ -37,9 +35,7 @@ func (s *service) Backup(ctx context.Context, q *pb.BackupRequest, stream pb.Spl
 	if v.Index == 0 { // restoring that would lose everything
 		return connect.Errorf(connect.CodeUnavailable, "controller %d started with an empty disk, and has no state to back up", s.ID)
 	}
-	// The last release reads only a snapshot, and an upgrade that has not ended may be taken back.
-	upgrading := v.State.Version() < state.V4
-	withHistory := s.Archive != nil && !q.GetNoHistory() && !upgrading
+	withHistory := s.Archive != nil && !q.GetNoHistory()
 	response := &pb.BackupResponse{Freshness: v.freshness}
 	switch {
 	case withHistory && s.Archive.Copying():
@@ -53,8 +49,6 @@ func (s *service) Backup(ctx context.Context, q *pb.BackupRequest, stream pb.Spl
 			response.HistoryGap = fmt.Sprintf("controller %d has not compared its copy with that of %s since it opened it, and those may hold more; keep your earlier backups",
 				s.ID, strings.Join(silent, " and "))
 		}
-	case upgrading && !q.GetNoHistory():
-		response.HistoryGap = "a backup has none until the upgrade has ended"
 	}
 	snapshot, err := s.encodeBackup(ctx, v, response)
 	if err != nil {
@@ -66,15 +60,7 @@ func (s *service) Backup(ctx context.Context, q *pb.BackupRequest, stream pb.Spl
 		return stream.Send(sent)
 	}
 	key := s.keys.Load().Cluster
-	switch {
-	case upgrading:
-		for piece := range slices.Chunk(key.SealBackup(snapshot), backupPiece) {
-			if err := send(piece); err != nil {
-				return err
-			}
-		}
-		return nil
-	case withHistory:
+	if withHistory {
 		return backupfile.Write(send, key, snapshot, s.historyToBackUp(ctx))
 	}
 	return backupfile.Write(send, key, snapshot, func(func(archive.Record, error) bool) {})
