@@ -350,7 +350,6 @@ EnrolRequest = TypedDict("EnrolRequest", {
     "resources": "Resources",
     "resumes": "int",
     "scripts": "Scripts",
-    "headcount": "int",
 }, total=False)
 EnrolResponse = TypedDict("EnrolResponse", {
     "node": "int",
@@ -1819,9 +1818,8 @@ class Calls(abc.ABC):
         resources: Resources | None = None,
         resumes: int | None = None,
         scripts: Scripts | None = None,
-        headcount: int | None = None,
     ) -> EnrolResponse:
-        return self._call("Enrol", EnrolResponse, True, {"name": name, "address": address, "feeder": feeder, "hardware": hardware, "secret": secret, "out_of_service": out_of_service, "floored": floored, "doubtful": doubtful, "unjudged": unjudged, "foreign_gpus": foreign_gpus, "model": model, "mode": mode, "settled_in": settled_in, "by_command": by_command, "lent": lent, "certified": certified, "ungoverned_peak_w": ungoverned_peak_w, "containment": containment, "imposed_limit_w": imposed_limit_w, "imposed_on": imposed_on, "resources": resources, "resumes": resumes, "scripts": scripts, "headcount": headcount})
+        return self._call("Enrol", EnrolResponse, True, {"name": name, "address": address, "feeder": feeder, "hardware": hardware, "secret": secret, "out_of_service": out_of_service, "floored": floored, "doubtful": doubtful, "unjudged": unjudged, "foreign_gpus": foreign_gpus, "model": model, "mode": mode, "settled_in": settled_in, "by_command": by_command, "lent": lent, "certified": certified, "ungoverned_peak_w": ungoverned_peak_w, "containment": containment, "imposed_limit_w": imposed_limit_w, "imposed_on": imposed_on, "resources": resources, "resumes": resumes, "scripts": scripts})
 
     def drain_node(
         self,
