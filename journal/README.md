@@ -150,6 +150,7 @@ Each entry records one design decision: the problem, every option that was tried
 | [No decision goes by one machine's wall clock](site-clock.md) | Yes. |
 | [A restart follows the state](restart-follows-the-state.md) | Yes. |
 | [Restores, second foundings and second clusters](restores-and-second-clusters.md) | Yes. |
+| [Controllers that all come back from images](rolled-back-controllers.md) | Yes. |
 | [The cluster's version](cluster-version.md) | Yes. |
 
 ## Credentials

@@ -1,6 +1,6 @@
 # Former members ran as a second cluster
 
-[A third design](rolled-back-controllers.md) is in the product. This file has the two that failed.
+[A third design](../rolled-back-controllers.md) is in the product. This file has the two that failed.
 
 **The fix below was built twice, and undone both times.** The second form is 78a04bac. It passed the simulations, 1,000 seeds of each fault search and the tests of real processes. An independent tester (a model) then showed these on real processes, the first three in plain use:
 

@@ -6,7 +6,7 @@
 
 | option | result |
 |---|---|
-| A start waits for half of the nodes. | [Built twice, and undone twice](former-members-ran-as-a-second-cluster.md), since it wedged sites and killed jobs. |
+| A start waits for half of the nodes. | [Built twice, and undone twice](bugs/former-members-ran-as-a-second-cluster.md), since it wedged sites and killed jobs. |
 | Issue the membership again every 30 s, by the leader's own timer. | The tester's trial, of 29 lines. It stopped the images in 2 runs of 2. Each election restarted the timer, which once put an issue off for 146 s. |
 | Nodes keep the log's term and index. | Not built. Images reuse both, so the log would need a chain of random marks, and nodes a new seal. |
 | **Issue it again within 10 s of any change, and confirm nothing for a bounded time after a long outage.** | Chosen. It changes no stored format, and the last release can apply it. |
