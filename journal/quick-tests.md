@@ -27,7 +27,7 @@ So there were two causes. A few tests compute for long, and many sleep one after
 
 `tools/quicktest` runs the packages in virtual time on every processor, then a short fault search, and then the packages in real time, one for every two processors. Of the simulator, `test/e2e`, the fault searches and the dashboard it runs a named sample. From the other packages it leaves out 46 named tests. A new test in those packages is run unless somebody names it, so the command can only grow slower without notice, and CI prints its time. A test that is renamed drops out of its sample, and CI still runs it.
 
-With 25 of them left out, an ordinary account with an empty cache of Go's used 1,510 s of processor on the crowded machine, and the tests in real time took 170 s on four cores. That came too near 5 minutes on eight, so 21 more were left out, which saves about 130 s of processor and a third of the longest packages' sleep. More than half of what remains is compiling.
+With 25 of them left out, an ordinary account with an empty cache of Go's used 1,510 s of processor on the crowded machine, and the tests in real time took 170 s on four cores. That came too near 5 minutes on eight, so 21 more were left out, which saves about 130 s of processor and a third of the longest packages' sleep. More than half of what remains is compiling. On two cores, with only the dependencies compiled, all before the tests in real time then took 473 s.
 
 ## CI
 
@@ -51,8 +51,10 @@ A step fails if its log has a skipped test that neither `.ci/skips` nor the know
 
 Making the list showed that the Python tests of the hook under PyTorch had never run in CI. They run now, and pass.
 
-## Two tests that failed on other machines
+## Three tests that failed on other machines
 
 `TestOneUserCannotFillTheQueue` passed on one core, and failed on a third of one: 65 of its 128 callers were told that the controller had more calls than its processors had time for. That refusal comes before a call is decoded, and says nothing of the queue. Letting such a caller stop would have thinned the flood, so it now repeats the call. The test then passed on a third of a core, with the same bounds.
 
 `TestTheAgentIsAheadOfBusyJobsWithoutCgroups` failed every time without root, which CI could not show. The kernel lets an ordinary account weigh ten sessions a second, and the test measured before its 40 had been weighed: the agent got 4 to 5% of the processor, where 10% is required. Without root it now waits until they have been. Under root it is unchanged.
+
+`TestOnlyAFreshAndWholeReportOpensTheReserve` failed once on two cores: a source stayed down after a report that it was sound. The cause comes from reading, and was not reproduced. The report's stamp was older than two changes of a limit, and a stamp rightly lapses when the slices change. The test now gets its stamp after those changes, by a second copy of the stale report, which must be refused too.
