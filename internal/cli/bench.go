@@ -106,7 +106,8 @@ func benchCommand() *cobra.Command {
 		Use:   "bench SCENARIO --out DIR",
 		Short: "Run a scenario on real processes, sockets and disks, and check every promise",
 		Long: `Run a scenario in real time on real controllers, agents and guards, with simulated
-accelerators as the meter, and write power.csv, jobs.csv, summary.json and the logs.
+accelerators as the meter, and write power.csv, jobs.csv, attempts.csv, summary.json
+and the logs.
 
 Exits 0 if every promise held, 1 if one broke, and 2 on bad input.`,
 		Example: "  splay bench scenarios/small.json --out run --record-grants",

@@ -91,7 +91,8 @@ func simCommand() *cobra.Command {
 		Use:   "sim SCENARIO --out DIR",
 		Short: "Run a scenario in virtual time, and check every promise",
 		Long: `Run a scenario in virtual time on splay's own controllers, Raft, allocators, agents
-and guards, and write power.csv, jobs.csv and summary.json. A seed replays byte for byte.
+and guards, and write power.csv, jobs.csv, attempts.csv and summary.json. A seed replays
+byte for byte.
 
 Exits 0 if every promise held, 1 if one broke, and 2 on bad input.`,
 		Example: "  splay sim scenarios/small.json --out run\n  splay sim scenarios/twins-lag.json --out run --policy reactive",

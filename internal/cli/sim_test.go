@@ -36,9 +36,9 @@ func TestSimulatorCommands(t *testing.T) {
 		{"compare ok.json --out out --seeds 0", 2, "--seeds: must be from 1", ""},
 		{"sweep ok.json --out out --values=-1", 2, "--values", ""},
 		{"sweep ok.json --out out --values NaN", 2, "--values", ""},
-		{"sim ok.json --out out --record-grants --seed 7", 0, "seed 7", "grants.csv " + plain},
-		{"sim ok.json --out out --policy uncapped", 1, "cap    BROKEN", plain},
-		{"compare ok.json --out out --policies static", 0, "bounds on goodput", "coherence.svg draw.svg jobs.csv power.csv results.csv static summary.json tradeoff.svg"},
+		{"sim ok.json --out out --record-grants --seed 7", 0, "seed 7", "attempts.csv grants.csv " + plain},
+		{"sim ok.json --out out --policy uncapped", 1, "cap    BROKEN", "attempts.csv " + plain},
+		{"compare ok.json --out out --policies static", 0, "bounds on goodput", "attempts.csv coherence.svg draw.svg jobs.csv power.csv results.csv static summary.json tradeoff.svg"},
 	} {
 		var said strings.Builder
 		code := Run(t.Context(), strings.Fields(c.line), nil, &said, &said)

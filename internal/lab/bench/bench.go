@@ -117,9 +117,10 @@ func Run(ctx context.Context, options Options) (result *Result, err error) {
 	users.stop()
 	readings := reader.stop()
 	outcomes, err := bed.Outcomes()
+	attempts, attemptsErr := bed.Attempts()
 	final, costsErr := costsOf(bed)
 	// The audit asks what the controllers remember, so every fault is undone for it.
-	if err := cmp.Or(bed.Crashed(), err, costsErr, events.heal()); err != nil {
+	if err := cmp.Or(bed.Crashed(), err, attemptsErr, costsErr, events.heal()); err != nil {
 		return nil, err
 	}
 	run, err := records.Finish()
@@ -137,6 +138,9 @@ func Run(ctx context.Context, options Options) (result *Result, err error) {
 			outcome.Ended = min(outcome.Ended, s.Duration())
 			rig.Witness(&run.Jobs[index], outcome)
 		}
+	}
+	for index, list := range attempts {
+		run.Jobs[index].Attempts = list
 	}
 	final.roundTrips.Merge(settled.roundTrips, -1)
 	result = &Result{

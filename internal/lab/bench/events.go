@@ -57,6 +57,15 @@ func (e *events) Stall(group string, until time.Duration) {
 	e.check(e.bed.Act(testbed.Act{Do: scenario.Stall, Group: group, Until: until}))
 }
 
+func (e *events) Break(fault scenario.JobFault) (node int, picked bool) {
+	nodes, err := e.bed.Break(fault)
+	e.check(err)
+	if len(nodes) == 0 {
+		return 0, false
+	}
+	return nodes[0], true
+}
+
 func (e *events) Strike(fault scenario.Fault) (undo func()) {
 	key, h := len(e.struck), hit{Event: fault.Event, at: e.bed.Now()}
 	for _, id := range fault.Controllers {

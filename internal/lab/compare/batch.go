@@ -119,6 +119,7 @@ type Result struct {
 	// LagS is the lag that a sweep set.
 	LagS                float64
 	Goodput, SlowestJob float64
+	KeptGoodput         float64
 	Roofline            float64 // of the seed that gave Goodput; 0 if none bounds that run
 	SwingW, UnitW       float64
 	// RawSwingUnits is the whole swing in U, and SwingUnits is what the allowances leave of it.
@@ -131,6 +132,7 @@ type Result struct {
 
 func worstOf(trials []*trial) Result {
 	worst := Result{Policy: trials[0].policy, FixedLimit: trials[0].run.FixedLimit, Goodput: math.Inf(1), SlowestJob: math.Inf(1)}
+	worst.KeptGoodput = math.Inf(1)
 	for _, t := range trials {
 		s := t.summary
 		if s.Goodput < worst.Goodput {
@@ -138,6 +140,7 @@ func worstOf(trials []*trial) Result {
 		}
 		worst.Goodput, worst.SlowestJob = min(worst.Goodput, s.Goodput), min(worst.SlowestJob, s.SlowestJob)
 		worst.SwingW, worst.SwingUnits, worst.UnitW = max(worst.SwingW, s.SwingW), max(worst.SwingUnits, s.SwingUnits), max(worst.UnitW, s.UnitW)
+		worst.KeptGoodput = min(worst.KeptGoodput, s.KeptGoodput)
 		worst.RawSwingUnits = max(worst.RawSwingUnits, s.RawSwingUnits)
 		worst.BallastShare = max(worst.BallastShare, s.BallastShare)
 		worst.FixedLimit = min(worst.FixedLimit, s.FixedLimitW)

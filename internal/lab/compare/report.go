@@ -20,6 +20,8 @@ type Report struct {
 	Swept   bool
 	// Physical and Granted are the highest [roofline.Bounds] of any seed. A sweep has none.
 	Physical, Granted float64
+	// Unsupported names the scenario's fields that had no effect.
+	Unsupported []string
 }
 
 // Print writes the report as a table.
@@ -49,6 +51,14 @@ func (r *Report) Print(w io.Writer) error {
 	if slices.ContainsFunc(r.Results, func(x Result) bool { return x.OverShare == 0 && slices.Contains(x.Broken, "cap") }) {
 		fmt.Fprintln(table, "limits that add up to more than the cap break its promise, even if the draw stays under")
 	}
+	for _, x := range r.Results {
+		if x.KeptGoodput < x.Goodput && !r.Swept {
+			fmt.Fprintf(table, "%s: faults undid work, which leaves a kept goodput of %.4f\n", x.Policy, x.KeptGoodput)
+		}
+	}
+	for _, field := range r.Unsupported {
+		fmt.Fprintln(table, field)
+	}
 	if i := slices.IndexFunc(r.Results, func(x Result) bool { return x.FixedLimit > 0 }); i >= 0 && !r.Swept {
 		fmt.Fprintf(table, "fixed: the highest limit for all cards that kept the draw within bounds was %v, which only hindsight can tell\n", r.Results[i].FixedLimit)
 	}
@@ -61,7 +71,7 @@ func (r *Report) Print(w io.Writer) error {
 func (r *Report) write(dir string) error {
 	table := [][]string{{
 		"policy", "lag_s", "goodput", "slowest_job_speed", "swing_w", "swing_units", "peak_draw_share", "time_over_cap_share", "broken",
-		"roofline", "raw_swing_units", "ballast_share",
+		"roofline", "raw_swing_units", "ballast_share", "kept_goodput",
 	}}
 	for _, x := range r.Results {
 		if !r.Swept {
@@ -72,7 +82,7 @@ func (r *Report) write(dir string) error {
 			row = append(row, record.Number(value, 5))
 		}
 		row = append(row, strings.Join(x.Broken, " "))
-		for _, value := range []float64{cmp.Or(x.Roofline, math.NaN()), x.RawSwingUnits, x.BallastShare} {
+		for _, value := range []float64{cmp.Or(x.Roofline, math.NaN()), x.RawSwingUnits, x.BallastShare, x.KeptGoodput} {
 			row = append(row, record.Number(value, 5))
 		}
 		table = append(table, row)

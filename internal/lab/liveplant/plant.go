@@ -69,6 +69,8 @@ type Plant struct {
 	now     time.Duration
 	readout Readout
 	final   map[int]plant.Outcome // as they stood at the scenario's end
+	// attempts are as they stood at the scenario's end too.
+	attempts map[int][]plant.Attempt
 }
 
 type node struct {
@@ -148,6 +150,21 @@ func (p *Plant) Outcomes() map[int]plant.Outcome {
 	return p.final
 }
 
+// Attempts returns each job's attempts as they stood at the scenario's end, or nil before then.
+func (p *Plant) Attempts() map[int][]plant.Attempt {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.attempts
+}
+
+// Break is [plant.Plant.Break] at the present instant.
+func (p *Plant) Break(fault scenario.JobFault) (node int, picked bool) {
+	p.step()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.physics.Break(fault)
+}
+
 // Collect returns what has been metered since the last call. Call it often: until then it piles up.
 func (p *Plant) Collect() Readout {
 	p.mu.Lock()
@@ -187,6 +204,7 @@ func (p *Plant) step() {
 	p.physics.Advance(now)
 	if p.final == nil && through == end {
 		p.final = p.physics.Outcomes()
+		p.attempts = p.physics.Attempts()
 	}
 	elapsed := now - p.now
 	p.readout.Stall = max(p.readout.Stall, elapsed)

@@ -27,7 +27,7 @@ type output struct {
 
 func (c *card) draw(m *model) output {
 	own, limited := m.idleW, false
-	if c.regime != nil {
+	if c.regime != nil && !c.regime.idle {
 		own, limited = c.regime.draw(c.ceiling)
 		own *= c.appetite
 	} else if most := c.inEffect[limit] * m.obeys; most < own {

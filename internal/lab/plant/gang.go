@@ -30,6 +30,13 @@ type gang struct {
 	intruder bool    // one was put on an accelerator that was taken
 	over     bool
 
+	// settingUp is true until the instant ready, for a gang whose job has a set-up.
+	settingUp bool
+	ready     time.Duration
+	// broken is true once a fault has stopped the gang's progress for good. Its members then end one by one.
+	broken bool
+	fallen []uint32 // the ranks that a crash or the loss of a node has picked
+
 	// all has the ceilings, and own only those of the members on this plant. It is nil if there is no other plant.
 	all, own tournament
 	// leasts has each member's highest least draw, negated. It is nil unless a member's ballast is a filler.
@@ -110,18 +117,36 @@ func (g *gang) start() bool {
 	}
 	g.curve = p.config.Scenario.CurveOf(g.job.Group)
 	g.slowest = g.all.lowest()
-	phase := g.job.Phase
-	if p.now > 0 {
-		phase = 0
-	}
 	g.settled = p.now
-	g.jump(int64(g.job.Cycle), phase)
-	if phase == 0 {
-		g.callHook(true)
+	p.attempts[g.key].Running = p.now
+	if p.now > 0 && g.job.Group.SetupS > 0 {
+		g.settingUp = true
+		g.ready = p.now + scenario.Seconds(g.job.Group.SetupS)
+	} else {
+		g.beginTraining()
 	}
 	g.update()
 	return true
 }
+
+// beginTraining puts the gang into its first cycle.
+func (g *gang) beginTraining() {
+	phase := g.job.Phase
+	if g.plant.now > 0 {
+		phase = 0
+	}
+	g.settingUp = false
+	g.jump(int64(g.job.Cycle), phase)
+	if phase == 0 {
+		g.callHook(true)
+	}
+}
+
+// trains reports whether a running gang goes through its cycles.
+func (g *gang) trains() bool { return !g.settingUp && !g.broken }
+
+// remaining returns the full-speed seconds that the job still needs, as of the last settling. Lost work is done again.
+func (g *gang) remaining() float64 { return g.job.WorkS - g.outcome.WorkS + g.outcome.lostS }
 
 // end stops the gang. Members that were not themselves stopped hang until they
 // are, as real ones do; the loss or the finish of one is that of all.
@@ -144,6 +169,9 @@ func (g *gang) end(how wire.TaskState, local bool) {
 		return
 	}
 	g.settle()
+	if how == wire.TaskLost {
+		g.loseUnsaved()
+	}
 	g.outcome.Ended, g.outcome.Done = p.now, g.outcome.Done || how == wire.TaskDone
 	g.setSpeed(0)
 	p.queue.Set(len(p.nodes)+g.place, math.MaxInt64)
@@ -192,10 +220,13 @@ func (g *gang) settle() {
 // rounded to the nanosecond.
 const nothing = 2e-9
 
-// step is called when the phase, a part of it, a wait or the work runs out.
+// step is called when the phase, a part of it, a wait, the set-up or the work runs out.
 func (g *gang) step() {
 	g.settle()
-	if g.job.WorkS-g.outcome.WorkS <= nothing {
+	if g.settingUp {
+		g.beginTraining()
+	}
+	if g.remaining() <= nothing {
 		g.end(wire.TaskDone, true)
 		return
 	}
@@ -208,6 +239,14 @@ func (g *gang) step() {
 // update works out the speed and the draw from the phase and the limits.
 func (g *gang) update() {
 	p, group := g.plant, g.job.Group
+	if g.broken {
+		g.adopt(unhindered(group.ExchangeW), 0, math.MaxInt64)
+		return
+	}
+	if g.settingUp {
+		g.adopt(regime{idle: true}, 0, g.ready)
+		return
+	}
 	natural, left := g.stretch()
 	r, speed, due := unhindered(natural), 1.0, g.held
 	switch {
@@ -229,9 +268,14 @@ func (g *gang) update() {
 	}
 	if p.now >= g.held {
 		const farthest = 1e9 // seconds
-		seconds := min(left, g.job.WorkS-g.outcome.WorkS) / max(speed, 1/farthest)
+		seconds := min(left, g.remaining()) / max(speed, 1/farthest)
 		due = p.now + time.Duration(math.Ceil(max(0, min(seconds, farthest))*1e9))
 	}
+	g.adopt(r, speed, due)
+}
+
+// adopt sets what the gang draws and how fast it works, until its next step is due.
+func (g *gang) adopt(r regime, speed float64, due time.Duration) {
 	if r != g.regime {
 		g.regime = r
 		for _, t := range g.tasks {
@@ -239,7 +283,7 @@ func (g *gang) update() {
 		}
 	}
 	g.setSpeed(speed)
-	p.queue.Set(len(p.nodes)+g.place, due)
+	g.plant.queue.Set(len(g.plant.nodes)+g.place, due)
 }
 
 func (g *gang) setSpeed(speed float64) {

@@ -75,7 +75,7 @@ func (p *Plant) Hear(news News) {
 	}
 	g := p.gangs[key]
 	switch {
-	case g == nil:
+	case g == nil || g.lingers():
 		return
 	case news.Kind == ended:
 		g.end(wire.TaskState(news.Value), false)

@@ -59,6 +59,7 @@ type Plant struct {
 	running  []*gang // nil at a place that is listed in vacant
 	vacant   []int
 	outcomes map[int]*Outcome
+	attempts map[attempt]*Attempt
 	stalls   map[string]time.Duration // by group, until when
 
 	// These are room for fetch.
@@ -76,7 +77,7 @@ func New(config Config) *Plant {
 	p := &Plant{
 		config: config, lag: agenda.Never, nodes: make([]Node, count), stirred: make([]*Node, count),
 		gangs: map[attempt]*gang{}, outcomes: map[int]*Outcome{}, stalls: map[string]time.Duration{},
-		meter: newMeter(s),
+		attempts: map[attempt]*Attempt{}, meter: newMeter(s),
 	}
 	var models []*model
 	for i, kind := range s.AllKinds() {
@@ -159,7 +160,7 @@ func (p *Plant) stalledUntil(group string) time.Duration { return max(p.stalls["
 // group "" stands for all jobs.
 func (p *Plant) Lock(group string, clusters int) {
 	for _, g := range p.running {
-		if g != nil && !g.job.Driven && (group == "" || g.job.Group.Name == group) {
+		if g != nil && g.trains() && !g.job.Driven && (group == "" || g.job.Group.Name == group) {
 			g.lock(clusters)
 		}
 	}
@@ -172,10 +173,10 @@ type Beat struct {
 	Phase float64
 }
 
-// Beats yields the running jobs.
+// Beats yields the running jobs that have a rhythm.
 func (p *Plant) Beats(yield func(Beat) bool) {
 	for _, g := range p.running {
-		if g != nil && !g.job.Driven && !yield(Beat{g.job, g.phase()}) {
+		if g != nil && g.trains() && !g.job.Driven && !yield(Beat{g.job, g.phase()}) {
 			return
 		}
 	}
@@ -197,6 +198,8 @@ type Outcome struct {
 	// Overlapped is Doubled without the running again.
 	Overlapped bool
 	Stints     []Stint // in order
+
+	lostS float64 // the part of WorkS that faults have undone
 }
 
 // Outcomes returns an Outcome for each job that has started, by scenario.Job.Index.

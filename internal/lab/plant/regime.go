@@ -9,6 +9,7 @@ type regime struct {
 	slowest float64 // a card whose ceiling is no higher sets the pace
 	need    float64 // what the others draw, if they may
 	kernels bool    // the job has work for the card; it is set only where ballast is a filler
+	idle    bool    // the job is setting up, and the card draws as if it had none
 }
 
 // unhindered is the regime in which no card waits for another.

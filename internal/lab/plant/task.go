@@ -76,7 +76,11 @@ func (n *Node) Ended(into []wire.TaskStatus) []wire.TaskStatus {
 	}
 	for _, t := range n.listed {
 		if t.ended != 0 {
-			into = append(into, wire.TaskStatus{Job: t.Job, Attempt: t.Attempt, State: t.ended})
+			status := wire.TaskStatus{Job: t.Job, Attempt: t.Attempt, State: t.ended}
+			if t.ended == wire.TaskFailed {
+				status.ExitCode = 1
+			}
+			into = append(into, status)
 		}
 	}
 	return into
@@ -91,7 +95,7 @@ func (n *Node) Dated(ended []wire.TaskStatus) []wire.TaskStatus {
 	return dated
 }
 
-// SoonestEnd returns an instant before which Ended has no news, unless Run is called or a node loses its power.
+// SoonestEnd returns an instant before which Ended has no news, unless Run is called, a rank crashes or a node loses its power.
 func (n *Node) SoonestEnd() time.Duration {
 	soonest := agenda.Never
 	for _, t := range n.listed {
@@ -101,7 +105,7 @@ func (n *Node) SoonestEnd() time.Duration {
 			return n.plant.now
 		default:
 			const farthest = 1e6 // seconds
-			soonest = min(soonest, g.settled+scenario.Seconds(min(g.job.WorkS-g.outcome.WorkS, farthest))-time.Microsecond)
+			soonest = min(soonest, g.settled+scenario.Seconds(min(g.remaining(), farthest))-time.Microsecond)
 		}
 	}
 	return soonest
@@ -117,14 +121,23 @@ func (n *Node) begin(t *task) {
 		t.gang.intruder = true
 	}
 	n.live = append(n.live, t)
+	n.plant.noteBegun(t.gang.key)
 	t.gang.join(t.Rank, t, n.lowest(t.Slots))
 }
 
-// leave ends the task, which breaks its gang.
+// leave ends the task, and its gang with it. A broken gang lasts until its last member here has left.
 func (t *task) leave(how wire.TaskState) {
-	if t.ended == 0 {
-		t.end(how)
+	if t.ended != 0 {
+		return
+	}
+	t.end(how)
+	if !t.gang.broken {
 		t.gang.end(how, true)
+		return
+	}
+	t.vacate()
+	if !t.gang.lingers() {
+		t.gang.end(wire.TaskStopped, true)
 	}
 }
 
@@ -133,6 +146,9 @@ func (t *task) end(how wire.TaskState) {
 		t.ended, t.endedAt = how, t.node.now()
 		t.node.ends++
 		t.node.live = slices.DeleteFunc(t.node.live, func(other *task) bool { return other == t })
+		if t.gang != nil {
+			t.node.plant.noteLeft(t.gang.key)
+		}
 	}
 }
 

@@ -20,6 +20,7 @@ type placer struct {
 	coming       []*scenario.Job // by the time of submission
 	waiting      []*scenario.Job
 	attempts     []uint32 // by job
+	crashes      []int    // by job
 
 	tasks [][]wire.Task // by node
 	free  []site.Slots
@@ -28,12 +29,14 @@ type placer struct {
 	byRoom [][]int
 	room   int
 	roomy  bool // something may have come to fit since the last look
+	// resumes is the instant before which it starts nothing, because it is still stopping a job that a fault struck.
+	resumes time.Duration
 }
 
 func (p *placer) init(r *rig.Rig, s *scenario.Scenario) {
 	nodes, each := s.Site.Nodes, s.Site.AcceleratorsPerNode
 	*p = placer{
-		Rig: r, accelerators: s.Accelerators(), attempts: make([]uint32, len(r.Jobs)),
+		Rig: r, accelerators: s.Accelerators(), attempts: make([]uint32, len(r.Jobs)), crashes: make([]int, len(r.Jobs)),
 		tasks: make([][]wire.Task, nodes), free: make([]site.Slots, nodes), off: make([]int, nodes),
 		byRoom: make([][]int, each+1),
 	}
@@ -139,8 +142,31 @@ func (p *placer) cancel(now time.Duration, group string) {
 		}
 	}
 	p.waiting = slices.DeleteFunc(p.waiting, func(job *scenario.Job) bool { return job.Group.Name == group })
+	p.stop(group)
+}
+
+// stop drops the tasks of a group's jobs.
+func (p *placer) stop(group string) {
 	for node := range p.tasks {
 		p.release(node, func(task wire.Task) bool { return p.Jobs[task.Job-1].Group.Name == group })
+	}
+}
+
+// restart stops the job that a fault has struck, and queues it again unless it has crashed more often than it has retries.
+func (p *placer) restart(now time.Duration, fault scenario.JobFault) {
+	p.stop(fault.Group)
+	p.resumes = now + period
+	index := slices.IndexFunc(p.Jobs, func(job record.Job) bool { return job.Group.Name == fault.Group })
+	job := &p.Jobs[index]
+	if fault.Do == scenario.Crash {
+		p.crashes[index]++
+	}
+	switch {
+	case job.State != record.Queued: // Another event of the same instant has ended it.
+	case p.crashes[index] > job.Group.Retries:
+		job.State = record.Failed
+	case !slices.Contains(p.waiting, job.Job):
+		p.waiting = append(p.waiting, job.Job)
 	}
 }
 
@@ -167,7 +193,7 @@ func (p *placer) tend(now time.Duration) {
 			})
 		}
 	}
-	if !p.roomy {
+	if !p.roomy || now < p.resumes {
 		return
 	}
 	slices.SortStableFunc(p.waiting, func(a, b *scenario.Job) int {

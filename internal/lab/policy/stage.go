@@ -47,6 +47,15 @@ func (d *driver) Lock(group string, clusters int)         { d.Plant.Lock(group, 
 func (d *driver) Stall(group string, until time.Duration) { d.Plant.Stall(group, until) }
 func (d *driver) Leader() site.ControllerID               { return 1 }
 
+// Break tells the placer at once of a crash or a lost node, as no real scheduler is told. It hears of no hang.
+func (d *driver) Break(fault scenario.JobFault) (node int, picked bool) {
+	node, picked = d.Plant.Break(fault)
+	if picked {
+		d.placer.restart(d.now, fault)
+	}
+	return node, picked
+}
+
 func (d *driver) Strike(fault scenario.Fault) (undo func()) {
 	if fault.Do != scenario.PowerOff {
 		return func() {}

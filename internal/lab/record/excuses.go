@@ -83,6 +83,12 @@ func (r *Run) allowances(loads []load) []allowance {
 	for i := range kinds {
 		largest = max(largest, r.nodePeak(&kinds[i]))
 	}
+	for i, e := range sc.Events {
+		if e.Do == scenario.LoseNode {
+			at := scenario.Seconds(e.AtS)
+			add(stretch{at, at}, largest, faultyNodes, fmt.Sprint("event ", i))
+		}
+	}
 	for _, fault := range r.pathFaults() {
 		for when, nodes := range r.lapsesIn(stretch{fault.from, fault.to + relapse}) {
 			if nodes >= sc.Site.Nodes {

@@ -35,7 +35,8 @@ type vacancy struct {
 }
 
 func (r *Run) emptySite(at time.Duration) vacancy {
-	return vacancy{r.Scenario.Accelerators(), r.Scenario.Site.Nodes, r.powerable(at), at, nil, map[*scenario.Group]bool{}}
+	nodes := r.Scenario.Site.Nodes - r.nodesLost(stretch{at - 2*time.Minute, at})
+	return vacancy{nodes * r.Scenario.Site.AcceleratorsPerNode, nodes, r.powerable(at), at, nil, map[*scenario.Group]bool{}}
 }
 
 // powerable returns how many accelerators the caps are sure to power at the least level, even if all are of the costliest kind.

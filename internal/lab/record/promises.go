@@ -155,7 +155,9 @@ func (r *Run) judgeLeases(s *Summary) Promise {
 	}
 	r.judgeDrawAgainstGrants(&p, s)
 	explained := r.lapsesExplained()
-	r.everyRow(&p, "nodes without a lease and no fault to explain it", func(i int, row *Row) bool { return row.LapsedNodes > 0 && !explained[i] })
+	r.everyRow(&p, "nodes without a lease and no fault to explain it", func(i int, row *Row) bool {
+		return row.LapsedNodes > 0 && !explained[i] && row.LapsedNodes > r.nodesLost(stretch{startOf(i) - relapse, startOf(i + 1)})
+	})
 	cutOff := make([]int, len(r.Power))
 	for e, when := range r.events {
 		if !r.hasProcesses() || e.Do != scenario.Isolate && e.Do != scenario.Kill && e.Do != scenario.Pause {
@@ -207,12 +209,13 @@ func (r *Run) judgeJobs(s *Summary) Promise {
 	r.noJob(&p, "ran twice", func(j Job) bool { return j.Doubled })
 	r.noJob(&p, "refused though they fit", func(j Job) bool { return j.State == Refused && r.fitsSite(&j) })
 	r.noJob(&p, "ended without cause", func(j Job) bool {
-		return j.State == Cancelled && !cancelled[j.Group.Name] || j.State == Failed && !mayFail
+		return j.State == Cancelled && !cancelled[j.Group.Name] || j.State == Failed && !mayFail && !r.mayHaveFailed(j.Group)
 	})
 	if r.idleWithQueue() {
 		p.breach("jobs were left waiting on an idle site")
 	}
 	r.judgeStandstills(&p)
+	r.judgeAttempts(&p, s)
 	used, fewest, allowed := 0, 0, 0.0
 	for _, job := range r.Jobs {
 		if job.Started != Never {

@@ -15,6 +15,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"splay/internal/base/site"
+	"splay/internal/lab/plant"
 	"splay/internal/lab/scenario"
 )
 
@@ -48,6 +49,8 @@ type Job struct {
 	Cards [scenario.MaxKinds + 1]int32
 	// On is where it ran, or nil if that is not known or it ran more than once.
 	On []scenario.Part
+	// Attempts are its rows of attempts.csv, in order.
+	Attempts []plant.Attempt
 }
 
 // Column is an extra column of power.csv, with a value for each row. NaN is
@@ -85,7 +88,7 @@ func (r *Run) Column(name string) []float64 {
 	return values
 }
 
-// Write writes power.csv, jobs.csv and summary.json into an existing directory.
+// Write writes power.csv, jobs.csv, attempts.csv and summary.json into an existing directory.
 func (r *Run) Write(dir string, summary *Summary) error {
 	text, err := json.Marshal(summary, jsontext.Multiline(true), json.Deterministic(true))
 	if err != nil {
@@ -94,6 +97,7 @@ func (r *Run) Write(dir string, summary *Summary) error {
 	return errors.Join(
 		WriteCSV(filepath.Join(dir, "power.csv"), r.powerTable()),
 		WriteCSV(filepath.Join(dir, "jobs.csv"), r.jobsTable()),
+		WriteCSV(filepath.Join(dir, "attempts.csv"), r.attemptsTable()),
 		os.WriteFile(filepath.Join(dir, "summary.json"), append(text, '\n'), 0o666),
 	)
 }

@@ -3,6 +3,7 @@ package record
 import (
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -34,6 +35,17 @@ type Summary struct {
 
 	Goodput     float64 `json:"goodput"`
 	LateGoodput float64 `json:"goodput_last_120_s"`
+	// KeptGoodput is Goodput less the work that faults undid.
+	KeptGoodput float64 `json:"kept_goodput"`
+	// RestartS is, for each kind of a job's fault, the longest time from one until the last rank of the job's next
+	// attempt began. It leaves out the faults after which there was none, and Failures lists those too.
+	RestartS map[scenario.Action]float64 `json:"restart_s,omitempty"`
+	Failures []Failure                   `json:"failures,omitempty"`
+	// Struck has the jobs at which faults were aimed, by their groups' names. The site's goodput can hide
+	// their loss, since other jobs may take their place.
+	Struck map[string]StruckJob `json:"struck,omitempty"`
+	// Unsupported names the scenario's fields that had no effect on the run.
+	Unsupported []string `json:"unsupported,omitempty"`
 	// SlowestJob is the lowest mean speed of a job that ran for a minute, if one did.
 	SlowestJob float64 `json:"slowest_job_speed,omitzero"`
 
@@ -90,6 +102,7 @@ func (r *Run) Judge() *Summary {
 		}
 	}
 	r.measureDraw(s)
+	r.measureFailures(s)
 	s.Promises = []Promise{r.judgeCap(s), r.judgeLeases(s), r.judgeJobs(s), r.judgeSwing(s)}
 	if len(sc.Site.Grid) > 0 {
 		s.Promises = append(s.Promises, r.judgeGrid(s))
@@ -160,7 +173,7 @@ func (s *Summary) Broken() []string {
 // Print writes the measures and a line on each promise.
 func (s *Summary) Print(w io.Writer) error {
 	var text strings.Builder
-	fmt.Fprintf(&text, "goodput %.4f", s.Goodput)
+	fmt.Fprintf(&text, "goodput %.4f, kept %.4f", s.Goodput, s.KeptGoodput)
 	if s.SlowestJob > 0 {
 		fmt.Fprintf(&text, ", slowest job %.3f", s.SlowestJob)
 	}
@@ -180,6 +193,15 @@ func (s *Summary) Print(w io.Writer) error {
 			verdict = "excused"
 		}
 		fmt.Fprintf(&text, "  %-5s  %-7s %s\n", promise.Name, verdict, why)
+	}
+	for _, failure := range s.Failures {
+		fmt.Fprintf(&text, "  fault  %v\n", failure)
+	}
+	for _, group := range slices.Sorted(maps.Keys(s.Struck)) {
+		fmt.Fprintf(&text, "  job    %s kept %.1f s of work; attempts: %d\n", group, s.Struck[group].KeptWorkS, s.Struck[group].Attempts)
+	}
+	for _, field := range s.Unsupported {
+		fmt.Fprintf(&text, "  note   %s\n", field)
 	}
 	_, err := io.WriteString(w, text.String())
 	return err

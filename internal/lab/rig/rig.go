@@ -128,6 +128,9 @@ func (r *Rig) Finish(policy string) (*record.Run, error) {
 	for index, outcome := range r.Plant.Outcomes() {
 		Witness(&run.Jobs[index], outcome)
 	}
+	for index, attempts := range r.Plant.Attempts() {
+		run.Jobs[index].Attempts = attempts
+	}
 	for _, n := range r.notes {
 		if values, row := run.Column(n.column), int(n.at/record.Interval); row < len(values) {
 			values[row] = n.value

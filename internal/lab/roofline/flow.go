@@ -85,6 +85,8 @@ func (f *flow) Lock(string, int)                    {}
 func (f *flow) Leader() site.ControllerID           { return 1 }
 func (f *flow) Strike(scenario.Fault) (undo func()) { return func() {} }
 
+func (f *flow) Break(scenario.JobFault) (node int, picked bool) { return 0, false }
+
 func (f *flow) SetCap(watts site.Watts) {
 	if watts >= f.scenario.Floors() {
 		f.capW = float64(watts)

@@ -253,6 +253,7 @@ func (s *Scenario) checkGroups(c *checker) {
 		}
 		c.span("work_s", g.WorkS, 0.001, maxSpanS)
 		c.span("submit_s", g.SubmitS, 0, maxSpanS)
+		c.recovery(g)
 		if pause := g.LongPause; pause != nil {
 			c.count("long_pause.every", pause.Every, 1_000_000)
 			c.within("long_pause.seconds", pause.Seconds, 0.001, MaxDurationS)
@@ -280,6 +281,7 @@ var takes = map[Action][]string{
 	Kill: {"target"}, Pause: {"target"}, StallDisk: {"target"}, Wipe: {"target"}, Rollback: {"target"},
 	PowerOff: {"target"}, BadSensor: {"target"}, FreezeMeter: {"target"}, ResetLimits: {"target"}, LoseSource: {"source"},
 	HangCard: {"target"}, LoseCard: {"target"}, DeafenCard: {"target"},
+	Crash: {"group"}, Hang: {"group"}, LoseNode: {"group"},
 }
 
 func (s *Scenario) checkEvents(c *checker) {
@@ -324,6 +326,7 @@ func (s *Scenario) checkEvents(c *checker) {
 		c.need(e.Group == "" || slices.ContainsFunc(s.Groups, named), "group", "no group of jobs is named %.40q", e.Group)
 		s.checkTarget(c, e)
 		s.checkSource(c, e)
+		s.checkJobFault(c, e)
 	}
 }
 

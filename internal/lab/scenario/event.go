@@ -33,6 +33,9 @@ const (
 	HangCard        Action = "hang_card"
 	LoseCard        Action = "lose_card"
 	DeafenCard      Action = "deafen_card"
+	Crash           Action = "crash"
+	Hang            Action = "hang"
+	LoseNode        Action = "lose_node"
 )
 
 // HitsOneCard reports whether the action is a fault of one card on each of its nodes.

@@ -19,6 +19,9 @@ type Stage interface {
 	// Lock throws a group's jobs into step, and Stall keeps their exchanges from ending. The group "" is all jobs.
 	Lock(group string, clusters int)
 	Stall(group string, until time.Duration)
+	// Break stops the progress of a running job. It returns the node of the rank that the fault picks,
+	// or false if it picks none, as when the job is not running. It takes no node's power.
+	Break(fault JobFault) (node int, picked bool)
 	// Leader returns the latest leader, at which a fault may be aimed.
 	Leader() site.ControllerID
 	// Strike imposes a fault. Faults may overlap.
@@ -66,6 +69,12 @@ func (p *Player) Take(step Step) {
 		p.stage.Lock(e.Group, e.Clusters)
 	case e.Do == Stall:
 		p.stage.Stall(e.Group, Seconds(e.AtS+e.ForS))
+	case e.Do.HitsJob():
+		node, picked := p.stage.Break(JobFault{Do: e.Do, Group: e.Group, Pick: s.Rand("target", step.Event).Uint32()})
+		if picked && e.Do == LoseNode {
+			cut := &Event{AtS: e.AtS, Do: PowerOff, ForS: e.ForS, Target: Target{Nodes, 1}}
+			p.undo[step.Event] = p.stage.Strike(Fault{Event: cut, Nodes: []int{node}})
+		}
 	default:
 		p.undo[step.Event] = p.stage.Strike(Fault{e, s.TargetControllers(step.Event, p.stage.Leader()), s.TargetNodes(step.Event)})
 	}

@@ -101,6 +101,15 @@ type Group struct {
 	WorkS        *Range     `json:"work_s,omitzero"`   // nil: for ever
 	Start        Start      `json:"start,omitzero"`    // for jobs running at time 0
 	SubmitS      *Range     `json:"submit_s,omitzero"` // nil: running at time 0
+
+	// SetupS is how long an attempt that starts after time 0 idles once its last rank has begun.
+	SetupS float64 `json:"setup_s,omitzero"`
+	// CheckpointS is the full-speed work between two saves. With 0, a fault loses no work.
+	CheckpointS float64 `json:"checkpoint_s,omitzero"`
+	Retries     int     `json:"retries,omitzero"`
+	// Spares and StallAfterS have no effect yet, and [Scenario.Unsupported] says so.
+	Spares      int     `json:"spares,omitzero"`
+	StallAfterS float64 `json:"stall_after_s,omitzero"`
 }
 
 // LongPause makes every n-th exchange longer.

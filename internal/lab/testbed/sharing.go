@@ -7,9 +7,15 @@ import (
 )
 
 // struckNodes returns the nodes whose agents an event ends or pauses. Each needs a process of its own.
+// The node that a job loses is not known until then, so it may be any.
 func struckNodes(s *scenario.Scenario) map[int]bool {
 	struck := map[int]bool{}
 	for i, e := range s.Events {
+		if e.Do == scenario.LoseNode {
+			for node := range s.Site.Nodes {
+				struck[node] = true
+			}
+		}
 		if slices.Contains([]scenario.Action{scenario.Kill, scenario.Pause, scenario.Wipe, scenario.Rollback, scenario.PowerOff}, e.Do) {
 			for _, node := range s.TargetNodes(i) {
 				struck[node] = true
