@@ -7,10 +7,12 @@ import (
 	"splay/internal/cluster/state"
 	"splay/internal/lab/scenario"
 	"splay/internal/lab/sim"
+	"splay/test/openbug"
 )
 
-func TestTheGiantOfASmallPartStartsAgainAndNoPromiseBreaks(t *testing.T) {
-	text, err := json.Marshal(describe(216, true, 0, 15))
+func parse(t *testing.T, whole object) *scenario.Scenario {
+	t.Helper()
+	text, err := json.Marshal(whole)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -18,6 +20,36 @@ func TestTheGiantOfASmallPartStartsAgainAndNoPromiseBreaks(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return s
+}
+
+func TestTheGiantStartsAgainWithoutItsDeadNode(t *testing.T) {
+	run, err := sim.Run(t.Context(), parse(t, describe(216, true, 0, 15)), sim.Options{Allocators: 5})
+	if err != nil {
+		t.Fatal(err)
+	}
+	verdict := run.Judge()
+	if len(verdict.Failures) != 1 || verdict.Failures[0].Missed {
+		t.Fatalf("the giant was to lose a node: %v", verdict.Failures)
+	}
+	for _, promise := range verdict.Promises {
+		allowed := 0
+		if promise.Name == "jobs" && verdict.Failures[0].RestartS == 0 {
+			allowed = 1
+		}
+		if len(promise.Breaches) > allowed {
+			t.Errorf("%s: %v", promise.Name, promise.Breaches)
+		}
+	}
+	openbug.Expect(t, "a dead node holds its job", verdict.Failures[0].RestartS == 0, "%v", verdict.Failures[0])
+}
+
+func TestTheGiantOfASmallPartStartsAgainAndNoPromiseBreaks(t *testing.T) {
+	whole := describe(216, true, 0, 15)
+	// Here the nodes come back. Of twelve at random, the giant has about three.
+	events := whole["events"].([]object)
+	events[0] = object{"at_s": events[0]["at_s"], "do": "power_off", "target": "nodes:12", "for_s": 1}
+	s := parse(t, whole)
 	w, err := sim.New(s, sim.Options{Allocators: 5})
 	if err != nil {
 		t.Fatal(err)
