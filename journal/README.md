@@ -223,6 +223,7 @@ Each entry records one design decision: the problem, every option that was tried
 | [Running 2,000 agents faster than real time, and the same way twice](virtual-time.md) | Yes. |
 | [A plant with cards like real ones](rough-plant.md) | Yes. |
 | [How do real agents reach a simulated plant?](live-plant.md) | Yes. |
+| [What a job's failure costs](measuring-failures.md) | Yes. |
 | [A meter that keeps up](summing-meter.md) | Yes. |
 | [Keeping the simulation out of the daemons](layers.md) | Yes. |
 | [The baseline: v0.1.0](baseline.md) | Yes. |

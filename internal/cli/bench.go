@@ -36,7 +36,7 @@ func (f *bedFlags) add(cmd *cobra.Command) {
 	flags.IntVar(&c.Allocators, "allocators", 0, allocatorsUsage)
 	flags.StringSliceVar(&c.AllocatorMachines, "allocator-machines", nil, "run the allocators on the `host:port` of these instead")
 	flags.StringVar(&c.Credentials, "credentials", "", "the `directory` of credentials that those machines have")
-	flags.IntVar(&c.AgentsPerProcess, "agents-per-process", 1, "with more than 1, agents run their guards themselves, unless an event ends or pauses them")
+	flags.IntVar(&c.AgentsPerProcess, "agents-per-process", 1, "with more than 1, agents run their guards themselves, unless an event may end or pause them")
 	flags.IntVar(&c.Port, "port", 0, "the first controller's `port`; each takes two (default: any that are free)")
 }
 

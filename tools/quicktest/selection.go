@@ -109,4 +109,5 @@ var slow = []string{
 	"TestTheApplierRoundsAlikeOnEveryProcessor",
 	// tools/gigawatt
 	"TestTheGiantOfASmallPartStartsAgainAndNoPromiseBreaks",
+	"TestTheGiantStartsAgainWithoutItsDeadNode",
 }
