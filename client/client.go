@@ -138,8 +138,8 @@ func (c *Client) SetControllers(addresses []string) {
 // Close drops the idle connections. The client can still be used.
 func (c *Client) Close() { c.pool.trust.Load().http.CloseIdleConnections() }
 
-// Submit queues a job. As with `splay submit`, the job runs in this process's directory, finds its program
-// and Python where this process does, and has its umask, unless the request says otherwise. A request
+// Submit queues a job. As with `splay submit`, the job finds its program and Python where this process does, and
+// has its umask, unless the request says otherwise. A relative directory is from this process's own. A request
 // with no idempotency key is given one, so that the client's own retries make one job.
 func (c *Client) Submit(ctx context.Context, request *pb.SubmitRequest) (*pb.SubmitResponse, error) {
 	request = withDefaults(&pb.SubmitRequest{IdempotencyKey: rand.Text()}, request)

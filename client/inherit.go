@@ -13,20 +13,23 @@ import (
 	"splay/internal/base/site"
 )
 
-// inherit gives a job what it takes from the process that submits it: the working directory, the directories in which
-// its program and Python are found, and the umask. Whatever the job states itself is kept, and a relative directory is
-// made absolute. A simulated job, which has no command, is left as it is.
+// inherit gives a job what it takes from the process that submits it: the directories in which its program and
+// Python are found, and the umask. Whatever the job states itself is kept, and a relative directory is made absolute.
+// A job with no directory is given none, and so runs in its account's home: the nodes seldom have the directory of
+// a portal or of a laptop. A simulated job, which has no command, is left as it is.
 //
 // The command line submits through this client, and python/splay/_inherit.py follows the same rules.
 func inherit(spec *pb.JobSpec) error {
 	if len(spec.GetCommand()) == 0 {
 		return nil
 	}
-	dir, err := AbsoluteDir(spec.GetDir())
-	if err != nil {
-		return err
+	if spec.GetDir() != "" {
+		dir, err := AbsoluteDir(spec.GetDir())
+		if err != nil {
+			return err
+		}
+		spec.Dir = dir
 	}
-	spec.Dir = dir
 	if _, wholePath := spec.GetEnv()["PATH"]; !wholePath {
 		setDefault(spec, site.PathVariable, programDirs(spec.GetCommand()[0]))
 	}

@@ -54,11 +54,11 @@ func TestAProgramsDirectoryDoesNotHideTheShellsPython(t *testing.T) {
 	}
 }
 
-func TestAJobRunsInTheCallersDirectory(t *testing.T) {
+func TestOnlyARelativeDirectoryIsTakenFromTheCallers(t *testing.T) {
 	here := t.TempDir()
 	t.Chdir(here)
 	t.Setenv("HOME", "/home/ada")
-	for dir, want := range map[string]string{"": here, "run": here + "/run", "~/run": "/home/ada/run", "/srv": "/srv"} {
+	for dir, want := range map[string]string{"": "", ".": here, "run": here + "/run", "~/run": "/home/ada/run", "/srv": "/srv"} {
 		if got := submitted(t, &pb.JobSpec{Command: []string{"true"}, Dir: dir}).GetDir(); got != want {
 			t.Errorf("%q is passed as %q, want %q", dir, got, want)
 		}

@@ -333,7 +333,7 @@ type JobSpec struct {
 	// Run once on each of the job's nodes, with no shell. Empty for a simulated job.
 	Command []string          `protobuf:"bytes,4,rep,name=command,proto3" json:"command,omitempty"`
 	Env     map[string]string `protobuf:"bytes,5,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The working directory on the nodes; the account's home if empty. The Go and Python clients fill in their own.
+	// The working directory on the nodes; the account's home if empty.
 	Dir string `protobuf:"bytes,6,opt,name=dir,proto3" json:"dir,omitempty"`
 	// A file on the nodes, relative to dir, to which the output is appended instead of being kept for ReadLogs.
 	// %j is the job, %A its array, %a its index, %n the rank, %N the node and %u the user.

@@ -35,7 +35,7 @@ func run(ctx context.Context, command []string) error {
 	}
 	defer cluster.Close()
 
-	submitted, err := cluster.Submit(ctx, &splayv1.SubmitRequest{Spec: &splayv1.JobSpec{Gpus: 1, Command: command}})
+	submitted, err := cluster.Submit(ctx, &splayv1.SubmitRequest{Spec: &splayv1.JobSpec{Gpus: 1, Command: command, Dir: "."}})
 	if err != nil {
 		return err
 	}

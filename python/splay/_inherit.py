@@ -13,7 +13,7 @@ _LEAST_UMASK = 0o002  # nobody is given files that everybody can write, unless t
 
 
 def inherit(spec: Any) -> Any:
-    """Return a job with this process's directory, programs and umask, wherever it states none of its own."""
+    """Return a job with an absolute directory, and with this process's programs and umask by default."""
     if not _has_command(spec):
         return spec
     env = dict(spec.get("env") or {})
@@ -24,7 +24,9 @@ def inherit(spec: Any) -> Any:
     for name, value in defaults.items():
         if value:
             env.setdefault(name, value)
-    return {**spec, "dir": _absolute(spec.get("dir") or ""), "env": env}
+    if spec.get("dir"):  # with none it runs in its account's home, since the nodes may lack this directory
+        spec = {**spec, "dir": _absolute(spec["dir"])}
+    return {**spec, "env": env}
 
 
 def _has_command(spec: Any) -> bool:
@@ -63,7 +65,7 @@ def _absolute(directory: str) -> str:
         return directory
     if (directory + "/").startswith("~/"):
         return os.path.expanduser(directory)
-    return os.path.join(_working_dir(), directory) if directory else _working_dir()
+    return _working_dir() if directory == "." else os.path.join(_working_dir(), directory)
 
 
 def _working_dir() -> str:

@@ -39,8 +39,9 @@ class Inheriting(unittest.TestCase):
             for own in ({"PATH": "/opt"}, {"SPLAY_PATH": ""}):
                 self.assertEqual(submitted(command=["make"], env=own)["env"], own)
 
-    def test_a_job_runs_in_the_callers_directory(self):
-        wanted = {"": f"{self.here}", "run": f"{self.here}/run", "~/run": "/home/ada/run", "/srv": "/srv"}
+    def test_only_a_relative_directory_is_taken_from_the_callers(self):
+        self.assertNotIn("dir", submitted(command=["true"]))
+        wanted = {".": f"{self.here}", "run": f"{self.here}/run", "~/run": "/home/ada/run", "/srv": "/srv"}
         with mock.patch.dict(os.environ, HOME="/home/ada"):
             for directory, want in wanted.items():
                 self.assertEqual(submitted(command=["true"], dir=directory)["dir"], want)
