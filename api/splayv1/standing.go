@@ -30,8 +30,23 @@ func (x *GetSiteResponse) Judge() *Standing {
 			detail := fmt.Sprintf("%v over: feeder %d draws %v of %v", watts(f.GetDrawW()-f.GetCapInForceW()), f.GetId(), watts(f.GetDrawW()), watts(f.GetCapInForceW()))
 			standing.yieldTo(&Standing{Verdict: "Over a feeder's cap", Detail: detail, Compliance: Compliance_COMPLIANCE_EXCEEDED}, false)
 		}
+		if f.awaitsCap() {
+			detail := fmt.Sprintf("%v is ordered for feeder %d, and is not yet in force", site.Watts(f.GetCapW()), f.GetId())
+			standing.yieldTo(unproven("Coming down to a feeder's cap", detail), false)
+		}
 	}
 	return standing
+}
+
+func unproven(verdict, detail string) *Standing {
+	return &Standing{Verdict: verdict, Detail: detail, Compliance: Compliance_COMPLIANCE_UNPROVEN}
+}
+
+// awaitsCap reports whether a feeder has been ordered a cap that is yet to be in force.
+// One under the floors never will be, and is judged as a curtailment.
+func (f *Feeder) awaitsCap() bool {
+	inForce := f.GetCapInForceW() > 0 && f.GetCapInForceW() <= f.GetCapW()
+	return f.GetCapW() > 0 && f.GetCapW() >= f.GetFloorsW() && !inForce
 }
 
 // yieldTo replaces a verdict with a worse one. Between two that are as bad, the new one wins only if winsTies is set.
@@ -71,9 +86,6 @@ func (x *GetSiteResponse) lowestBound() (bound float64, name string) {
 // judgeSite compares the site's draw with its lowest bound.
 func (x *GetSiteResponse) judgeSite(bound float64, name string) *Standing {
 	t, ordered := x.GetTelemetry(), x.GetCapW()
-	unproven := func(verdict, detail string) *Standing {
-		return &Standing{Verdict: verdict, Detail: detail, Compliance: Compliance_COMPLIANCE_UNPROVEN}
-	}
 	var cut string
 	if ordered > 0 && (bound == 0 || ordered < bound) {
 		cut = fmt.Sprintf("; %v is ordered and not yet in force", site.Watts(ordered))
@@ -95,6 +107,7 @@ func (x *GetSiteResponse) judgeSite(bound float64, name string) *Standing {
 	over := fmt.Sprintf("%v over: %s", watts(draw-bound), figures)
 	// A rating belongs to the cap in force. No curtailment may be passed on the strength of one.
 	rated := x.GetSurgeInForce() != nil && t.GetSurgeUsed() <= 1 && name == "cap"
+	exposed := max(x.GetOutage().GetExposedW(), x.GetOutage().GetExposedBeneathLimitsW())
 	switch {
 	case draw > bound && rated:
 		return unproven("In a rated surge", over)
@@ -106,6 +119,8 @@ func (x *GetSiteResponse) judgeSite(bound float64, name string) *Standing {
 		return unproven("Coming down to its cap", figures)
 	case cut != "": // the draw fits the new cap, but the grants may not
 		return unproven("Under its cap for now", figures)
+	case exposed > 0:
+		return unproven("Relying on silent nodes", fmt.Sprintf("%v of their peaks is not covered: %s", watts(exposed), figures))
 	}
 	return &Standing{
 		Verdict: "Under its " + name, Detail: fmt.Sprintf("%v of headroom: %s", watts(bound-most), figures),
@@ -152,5 +167,5 @@ func (c *Curtailment) unmet(measured bool) *Standing {
 		detail := fmt.Sprintf("%v over: %s, and it draws %v%s", watts(c.GetDrawW()-c.GetCapW()), order, watts(c.GetDrawW()), short)
 		return &Standing{Verdict: "Over " + which + " " + kind, Detail: detail, Compliance: Compliance_COMPLIANCE_EXCEEDED}
 	}
-	return &Standing{Verdict: "Perhaps over " + which + " " + kind, Detail: order + ", and that is not known to be met" + short, Compliance: Compliance_COMPLIANCE_UNPROVEN}
+	return unproven("Perhaps over "+which+" "+kind, order+", and that is not known to be met"+short)
 }

@@ -12,6 +12,12 @@ func TestASiteHasHeadroomOnlyWhileEveryOrderIsKnownToBeMet(t *testing.T) {
 		"Over a feeder's cap":   func(s *GetSiteResponse) { s.Feeders[0].DrawW = 55_000 },
 		"Under its cap for now": func(s *GetSiteResponse) { s.CapW = 70_000 },
 		"Granted under its cap": func(s *GetSiteResponse) { s.Telemetry.AgeS = 60 },
+		"Relying on silent nodes": func(s *GetSiteResponse) {
+			s.Outage = &Outage{ExposedW: 9_000}
+		},
+		"Coming down to a feeder's cap": func(s *GetSiteResponse) {
+			s.Feeders[0].CapW = 40_000
+		},
 		"Perhaps over its curtailment": func(s *GetSiteResponse) {
 			s.Curtailments = []*Curtailment{{Id: 1, CapW: 70_000, State: holding, DrawW: new(60_000.0)}}
 		},

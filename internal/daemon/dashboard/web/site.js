@@ -7,7 +7,8 @@ import { html, show } from "./dom.js";
 import { between, count, several, watts } from "./format.js";
 import { limitTiles } from "./limits.js";
 import { nodesLink } from "./nodes.js";
-import { empty, jobLink, markStale, meter, nodeLink, staleLabel, table, tag, tile, usersText } from "./parts.js";
+import { gridLimits, silentPeaks, slowRamp, warning, wrongClocks } from "./notices.js";
+import { empty, jobLink, markStale, meter, nodeLink, table, tag, tile, usersText } from "./parts.js";
 import { needed, showFeeders, showPower } from "./power.js";
 import { wiringPanel } from "./wiring.js";
 
@@ -95,10 +96,6 @@ const queueTable = (jobs) =>
     ],
     (job) => job.id,
   );
-
-/** @type {(title: string, stale: number, ...body: import("./dom.js").Child[]) => Element} */
-const warning = (title, stale, ...body) =>
-  html("section", { class: "panel warn", "data-stale": staleLabel(stale) }, html("h2", {}, title), ...body);
 
 /** @type {(site: pb.GetSiteResponse, stale: number) => Element | false} */
 function holds({ power_held, queue_held }, stale) {
@@ -200,6 +197,10 @@ export function sitePage() {
       "attention",
       holds(s, stateAge),
       curtailmentsPanel(s, stateAge),
+      wrongClocks(s, stateAge),
+      silentPeaks(s, heardAge),
+      gridLimits(s, heardAge),
+      slowRamp(s, heardAge),
       unready(s, heardAge),
       foreignWork(s, stateAge),
       badCards(s, badNodes.value, stateAge),
