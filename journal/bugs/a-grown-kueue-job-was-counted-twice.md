@@ -10,4 +10,6 @@ Reading Kueue 0.17.8's source showed three more faults of the kind:
 - A Job that shrinks keeps its admission and changes only its spec, so it kept the watts of its old size.
 - The added pods exist before the growth is admitted. They were taken for pods to place, and a gang places its pods before it grows, so each waited for the other. Passing over the pods that have Kueue's own gate for this was not enough: on a real cluster the added pod had only splay's. Now a gang that waits to grow places only what fits its old size.
 
+An independent tester (a model) found one more by reading. A grown Job that was evicted and got its quota again was taken for a growth once more, since its workload keeps the annotation and the old one still reads as admitted. It held the old size's watts with no pod running, and could not be set aside. A workload that has ever been evicted now asks for its whole size. That was tested against the mock only.
+
 If the site deletes finished workloads at once, the old one cannot be found, and the growth is counted twice as before.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	corev1 "k8s.io/api/core/v1"
+	"k8s.io/apimachinery/pkg/api/meta"
 	"k8s.io/apimachinery/pkg/types"
 )
 
@@ -39,17 +40,25 @@ func findGrowths(workloads []*workload, passed func(*workload) bool) growths {
 		}
 		// A Job may grow again while a growth waits. The count bounds a chain that somebody has made into a loop.
 		earlier := byName[w.Annotations[replacesAnnotation]]
+		stopped := w.wasEvicted()
 		for steps := 0; earlier != nil && earlier != w && steps < len(workloads); steps++ {
-			if passed(earlier) && !passed(w) && !earlier.is("Evicted") {
+			if passed(earlier) && !passed(w) && !stopped && !earlier.is("Evicted") {
 				g.from[w.UID] = earlier
 				g.into[earlier.UID] = w
 				break
 			}
 			g.replaced[earlier.UID] = true
+			stopped = stopped || earlier.wasEvicted()
 			earlier = byName[earlier.Annotations[replacesAnnotation]]
 		}
 	}
 	return g
+}
+
+// wasEvicted reports whether a workload has ever been evicted, which stops all the pods of its Job. When it has its quota again,
+// it still names the workload that it once replaced, and that one still reads as admitted. Kueue keeps the condition, as false.
+func (w *workload) wasEvicted() bool {
+	return meta.FindStatusCondition(w.Status.Conditions, "Evicted") != nil
 }
 
 // ended reports whether a workload stands for no pods any more.

@@ -7,7 +7,7 @@ import (
 )
 
 // slice adds a workload of an elastic Job whose pods have 4 accelerators each, and all belong to one gang.
-func (r *rig) slice(name, replaces string, pods int, state, condition string, finished bool) {
+func (r *rig) slice(name, replaces string, pods int, state, condition string, finished bool, more ...string) {
 	count := `"count": ` + fmt.Sprint(pods)
 	spec := strings.NewReplacer(`"count": 2`, count, `{"spec"`, `{"metadata": {"annotations": {"splay/workload": "job"}}, "spec"`).Replace(asks(4))
 	edits := []string{
@@ -17,7 +17,7 @@ func (r *rig) slice(name, replaces string, pods int, state, condition string, fi
 	if finished {
 		edits = append(edits, `"conditions": [`, `"conditions": [{"type": "Finished", "status": "True"}, `)
 	}
-	r.workload(name, 0, 4*pods, state, condition, edits...)
+	r.workload(name, 0, 4*pods, state, condition, append(edits, more...)...)
 }
 
 func TestAJobThatGrowsAsksOnlyForWhatItAdds(t *testing.T) {
@@ -67,4 +67,15 @@ func TestAJobThatShrinksGivesItsWattsBack(t *testing.T) {
 	r.workload("job", 0, 12, ready, "Admitted", `"priority"`, asks(4), `"count": 1`, `"count": 3`)
 	r.workload("next", 0, 4, pending, "")
 	r.wantPassed(12, "next")
+}
+
+func TestAGrownJobThatWasEvictedAsksForItsWholeSize(t *testing.T) {
+	r := newRig(t)
+	r.slice("first", "", 2, ready, "Admitted", true)
+	r.slice("second", "first", 3, pending, "", false, `"conditions": [`, `"conditions": [{"type": "Evicted", "status": "False"}, `)
+	r.wantPassed(11)
+	if claims := r.splay.asked.GetClaims(); len(claims) != 1 || claims[0].GetStartingGpus() != 12 {
+		t.Errorf("none of its pods runs, and the claims are %v", claims)
+	}
+	r.wantPassed(12, "second")
 }
