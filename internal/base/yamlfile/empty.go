@@ -13,7 +13,7 @@ import (
 // ErrNoValue is in the error for an empty field. The rest of the document has then been decoded.
 var ErrNoValue = errors.New("has no value; give one, or leave the field out")
 
-// Options adjust what counts as an empty field.
+// Options adjust how a file is read, and what counts as an empty field.
 type Options struct {
 	// MayBeEmpty names fields at the top of the document that may be empty, as may whatever they hold.
 	MayBeEmpty []string
@@ -21,6 +21,8 @@ type Options struct {
 	Verbatim []string
 	// RefuseBlank counts "" as no value too. It is for files in which the empty text would select a default.
 	RefuseBlank bool
+	// Unquote takes "2" and "true" in quotes, as templates write them, for a field that is a number or a switch.
+	Unquote bool
 }
 
 // checkEmpty refuses the first field or item under node that has no value, as a template leaves one whose variable

@@ -49,6 +49,9 @@ func (o Options) Decode(data []byte, into any) error {
 		}
 		keepNullKeys(&document)
 		readAsDecimal(&document, into)
+		if o.Unquote {
+			unquote(&document, into)
+		}
 		err = document.Load(into, yaml.WithKnownFields())
 		if err == nil {
 			return o.checkEmpty(&document)

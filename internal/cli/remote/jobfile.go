@@ -147,15 +147,31 @@ func readJobFile(path string, stdin io.Reader) (job jobFile, err error) {
 		return job, fmt.Errorf("%s: is a script, not a job file; to run it, put it after --gpus N --", name)
 	}
 	// An empty set of variables or labels loses nothing.
-	format := yamlfile.Options{MayBeEmpty: []string{"env", "labels"}, Verbatim: []string{"command"}}
+	format := yamlfile.Options{MayBeEmpty: []string{"env", "labels"}, Verbatim: []string{"command"}, Unquote: true}
 	if err := format.Decode(data, &job); err != nil {
 		return job, fmt.Errorf("%s: %w", name, err)
+	}
+	job.Dir, err = expandVariables(job.Dir)
+	if err != nil {
+		return job, fmt.Errorf("%s: dir: %w", name, err)
 	}
 	if job.Dir != "" && !filepath.IsAbs(job.Dir) && !inHome(job.Dir) {
 		beside, _ := filepath.Split(path)
 		job.Dir = beside + job.Dir // Join would take ".." out as text
 	}
 	return job, nil
+}
+
+// expandVariables replaces $NAME and ${NAME} in a directory, as the shell would have in --dir.
+func expandVariables(dir string) (expanded string, err error) {
+	expanded = os.Expand(dir, func(name string) string {
+		value := os.Getenv(name)
+		if value == "" {
+			err = fmt.Errorf("$%.64s is not set here; if the directory has that name, give it with --dir", name)
+		}
+		return value
+	})
+	return expanded, err
 }
 
 // inHome reports whether a directory begins with a ~ that no shell has replaced.

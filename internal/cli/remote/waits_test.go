@@ -47,3 +47,32 @@ func TestATildeInAJobFilesDirIsTheSubmittersHome(t *testing.T) {
 		}
 	}
 }
+
+func TestVariablesInAJobFilesDirAreTheSubmitters(t *testing.T) {
+	t.Setenv("HOME", "/home/ada")
+	t.Setenv("RUN", "")
+	job, err := readJobFile("-", strings.NewReader("dir: ${HOME}/x"))
+	if err != nil || job.Dir != "/home/ada/x" {
+		t.Errorf("got %q, %v", job.Dir, err)
+	}
+	_, err = readJobFile("-", strings.NewReader("dir: $HOME/$RUN"))
+	if err == nil || !strings.Contains(err.Error(), "dir: $RUN is not set") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAJobFileMayQuoteItsNumbers(t *testing.T) {
+	const text = `{"gpus": "010", "cpus": "2.5", "priority": "-1", "hold": "true", "name": "007", "command": ["a", "01"], "env": {"N": "02"}}`
+	job, err := readJobFile("-", strings.NewReader(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if *job.GPUs != 10 || job.CPUs != 2.5 || job.Priority != -1 || !job.Hold || job.Name != "007" || job.Command[1] != "01" || job.Env["N"] != "02" {
+		t.Errorf("got %+v", job)
+	}
+	for _, wrong := range []string{`gpus: "2.5"`, `gpus: "-1"`, `gpus: "true"`, `gpus: "two"`} {
+		if _, err := readJobFile("-", strings.NewReader(wrong)); err == nil || !strings.Contains(err.Error(), "gpus: want a whole number") {
+			t.Errorf("%s gives %v", wrong, err)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package smilog
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -17,17 +18,25 @@ const (
 	failedWatts = 4e6
 )
 
+// groupingSpaces are the plain, the no-break and the narrow no-break space, with which some locales group thousands.
+const groupingSpaces = " \u00a0\u202f"
+
+var spacedThousands = regexp.MustCompile(`^\d{1,3}([` + groupingSpaces + `]\d{3})+([.,]\d+)?$`)
+
 // parseWatts reads a power whose unit is so many watts, unless the cell names its
 // own. It returns 0 for one that the driver could not give.
 func parseWatts(cell string, unit float64) (float64, error) {
 	if !strings.ContainsAny(cell, "0123456789") || cell[0] == '#' { // [N/A], [Not Supported], ERR!, #DIV/0!
 		return 0, nil
 	}
-	number := strings.TrimRight(cell, "kmW")
+	number := strings.TrimRight(cell, "KkmWw")
 	if suffix := cell[len(number):]; suffix != "" {
 		unit = powerUnits[strings.ToLower(suffix)]
 	}
 	number = strings.TrimSpace(number)
+	if strings.ContainsAny(number, groupingSpaces) && spacedThousands.MatchString(number) {
+		number = strings.Join(strings.Fields(number), "")
+	}
 	// nvidia-smi gives two decimals, so a separator before three digits groups thousands.
 	if last := strings.LastIndexAny(number, ".,"); last >= 0 && number[last] == ',' {
 		if len(number)-last == 4 && !strings.Contains(number, ".") {

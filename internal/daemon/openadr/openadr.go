@@ -87,7 +87,10 @@ func Order(text []byte) (*state.Curtail, error) {
 		return nil, errors.New("object.id: a DELETE needs that of the event")
 	}
 	order := &state.Curtail{Key: e.key(text), Reason: oneLine(e.Name, state.MaxTextBytes), Revision: 1}
-	modified, err := date("modificationDateTime", cmp.Or(e.Modified, e.Created))
+	modified, err := date("modificationDateTime", e.Modified)
+	if e.Modified == "" {
+		modified, err = date("createdDateTime", e.Created)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -32,6 +32,7 @@ func TestAnEventsIntervalsBecomeCurtailments(t *testing.T) {
 		"deleted":       {[]byte(`{"objectType": "EVENT", "operation": "DELETE", "object": ` + sample + `}`), nil},
 		"deleted by id": {[]byte(`{"operation": "DELETE", "object": {"id": "ev-881"}}`), nil},
 		"spaced date":   {edited("09T17", "09 17"), plain},
+		"bare offset":   {edited("+01:00", "+0100"), plain},
 		"cut short":     {edited(`"targets": null`, `"duration": "PT1H"`), []state.Interval{at(45e6, 0, 60)}},
 		"repeated":      {edited(`"targets": null`, `"duration": "PT4H"`), append(slices.Clone(plain), at(45e6, 195, 45))},
 		"with a gap":    {edited(`{"duration": "PT15M"}`, `{"start": "2027-01-09T22:00:00Z", "duration": "P9999Y"}`), append(plain[:2:2], at(1, 360, 0))},
@@ -49,6 +50,7 @@ func TestAWrongEventIsRefusedWithItsField(t *testing.T) {
 	for want, text := range map[string][]byte{
 		"not the JSON":                         []byte("[" + sample + "]"),
 		"object.id":                            []byte(`{"operation": "DELETE", "object": {}}`),
+		"createdDateTime: ":                    []byte(`{"createdDateTime": "yesterday"}`),
 		"only KW":                              edited(`"KW"`, `"PERCENT"`),
 		"not EVENT":                            edited(`"EVENT"`, `"REPORT"`),
 		"with its zone":                        edited("17:00:00+01:00", "17:00:00"),

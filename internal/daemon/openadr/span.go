@@ -25,7 +25,11 @@ func date(field, text string) (time.Time, error) {
 	if text == "" || strings.HasPrefix(text, beginningOfTime) {
 		return time.Time{}, nil
 	}
-	at, err := time.ParseInLocation(time.RFC3339, strings.ToUpper(strings.Replace(text, " ", "T", 1)), time.UTC) // RFC 3339 allows both, and Go does not
+	usual := strings.ToUpper(strings.Replace(text, " ", "T", 1)) // RFC 3339 allows a space and small letters, and Go does not
+	at, err := time.ParseInLocation(time.RFC3339, usual, time.UTC)
+	if err != nil { // strftime writes an offset with no colon
+		at, err = time.ParseInLocation("2006-01-02T15:04:05Z0700", usual, time.UTC)
+	}
 	if err != nil || at.Year() < 1971 || at.Year() > 2200 {
 		return at, fmt.Errorf("%s: %.40q is not a date with its zone, such as 2027-01-08T16:00:00Z", field, text)
 	}
