@@ -2,11 +2,13 @@ package analyze
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
 
 	"splay/internal/cli/smilog"
+	"splay/test/openbug"
 )
 
 func TestTwoSlowLoggersOfOneNodeAreNotTakenForTwoNodes(t *testing.T) {
@@ -27,6 +29,53 @@ func TestTwoSlowLoggersOfOneNodeAreNotTakenForTwoNodes(t *testing.T) {
 		otherNode.GPUs[0].Samples[i].Watts *= 1.04
 	}
 	analyzed(t, logger("mine.csv", 0), otherNode)
+}
+
+// slowLog is of a node in a job with a cycle of 6.3 s, read twice a second. Its cards draw about 690 W, and differ by spread.
+// Logs with the same node have the same cards.
+func slowLog(node, logger uint64, gpus int, spread float64) Source {
+	cards, readings := rand.New(rand.NewPCG(node, 1)), rand.New(rand.NewPCG(node, 2+logger))
+	log, first := &smilog.Log{}, 1+readings.Float64()/2
+	for i := range gpus {
+		gpu := smilog.GPU{Name: fmt.Sprint(i)}
+		draw := pulses(6.3, 0.7, 0, 690*(1+spread*cards.NormFloat64()), 140*(1+spread*cards.NormFloat64()))
+		for at := first; at < 120; at += 0.5 {
+			gpu.Samples = append(gpu.Samples, smilog.Sample{At: 1.7e18 + time.Duration(at*1e9), Watts: draw(at) * (1 + 0.005*readings.NormFloat64())})
+		}
+		log.GPUs = append(log.GPUs, gpu)
+	}
+	return Source{Name: fmt.Sprintf("node%d-%d.csv", node, logger), Log: log}
+}
+
+func slowLogs(nodes uint64, gpus int, spread float64) (logs []Source) {
+	for node := range nodes {
+		logs = append(logs, slowLog(node, 0, gpus, spread))
+	}
+	return logs
+}
+
+func TestSlowLogsOfAJobsManyNodesAreNotTakenForTwins(t *testing.T) {
+	for _, nodes := range []uint64{3, 16} {
+		for _, gpus := range []int{1, 8} {
+			for _, spread := range []float64{0, 0.003, 0.02} {
+				if _, err := Analyze(slowLogs(nodes, gpus, spread)); err != nil {
+					t.Errorf("%d nodes of %d cards that differ by %v: %v", nodes, gpus, spread, err)
+				}
+			}
+		}
+	}
+}
+
+func TestASecondLoggerIsFoundAmongAJobsManyNodes(t *testing.T) {
+	_, err := Analyze(append(slowLogs(16, 8, 0.01), slowLog(5, 1, 8, 0.01)))
+	if err == nil || !strings.Contains(err.Error(), "NAME=node5-0.csv,node5-1.csv") {
+		t.Errorf("the node is counted twice, or the refusal is %v", err)
+	}
+}
+
+func TestASecondLoggerIsFoundAmongNodesWhoseCardsAllDrawAlike(t *testing.T) {
+	_, err := Analyze(append(slowLogs(3, 8, 0), slowLog(1, 1, 8, 0)))
+	openbug.Expect(t, "a second logger passes for another node of the job", err == nil, "the refusal is %v", err)
 }
 
 func TestHeldReadingsWithNoNoiseAreNotTakenForFreshOnes(t *testing.T) {

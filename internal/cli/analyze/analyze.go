@@ -71,7 +71,8 @@ func Analyze(sources []Source) (*Result, error) {
 		first, last = min(first, from), max(last, to)
 	}
 	if last-first > MaxSpan {
-		return nil, fmt.Errorf("the timestamps span %.0f days, over the limit of %.0f", (last-first).Hours()/24, MaxSpan.Hours()/24)
+		return nil, fmt.Errorf("the timestamps span %.0f days, over the limit of %.0f; if that is not so, save every log's dates with the year first",
+			(last-first).Hours()/24, MaxSpan.Hours()/24)
 	}
 	if last <= first {
 		return nil, errors.New("the logs hold a single instant; record a minute or more with -lms 100")

@@ -1,6 +1,7 @@
 package analyze
 
 import (
+	"iter"
 	"math"
 	"slices"
 
@@ -9,10 +10,17 @@ import (
 
 // Two loggers that are slower than a card's sensor never read the same value, so readsSensorOf cannot tell that they
 // are on one node. What is left to go by is that each GPU keeps time with its namesake, and draws just as much.
-// Two nodes of one job keep time too, but their cards seldom all agree so closely.
+// Two nodes of one job keep time too, and their cards agree as closely if they are held at one limit. Among many
+// nodes some two always do. So where other logs have the same rhythm, the two must agree far better than with those.
 
-// sameLevel is how closely two loggers' typical readings of one card agree, as a part of the higher.
-const sameLevel = 0.015
+const (
+	// sameLevel is how closely two loggers' typical readings of one card agree, as a part of the higher.
+	sameLevel = 0.015
+	// finestLevel is the least difference between such readings that means anything. Some logs have only whole watts.
+	finestLevel = 0.001
+	// rareChance is how unlikely it must be that two of a job's nodes agree as well as two sources do.
+	rareChance = 0.001
+)
 
 // twinFinder finds the sources that may be second loggers of a node. It examines each source at most once.
 type twinFinder struct {
@@ -26,19 +34,65 @@ func (f *twinFinder) twins(i, j int) bool {
 	if min(one.gap(), other.gap()) < 2*sensorRefresh || !one.hasGPUsOf(other) || one.hasOtherCardsThan(other) {
 		return false
 	}
-	own, others := f.tracksOf(i), f.tracksOf(j)
-	swings := false
-	for k, t := range own {
-		namesake := others[other.find(one.GPUs[k])]
-		if math.Abs(t.high-namesake.high) > sameLevel*t.high || math.Abs(t.low-namesake.low) > sameLevel*t.high {
-			return false
-		}
+	return f.difference(i, j) <= sameLevel && !sharesRounds(one, other) && f.standOut(i, j) && f.keepTime(i, j)
+}
+
+// difference returns the most by which a GPU's typical draws differ from its namesake's, as a part of the higher draw.
+func (f *twinFinder) difference(i, j int) (most float64) {
+	for t, namesake := range f.namesakes(i, j) {
+		most = max(most, math.Abs(t.high-namesake.high)/t.high, math.Abs(t.low-namesake.low)/t.high)
+	}
+	return most
+}
+
+// keepTime reports whether some of a source's GPUs swing, and each of those moves with its namesake.
+func (f *twinFinder) keepTime(i, j int) (swings bool) {
+	for t, namesake := range f.namesakes(i, j) {
 		if t.high > t.low && !t.movesWith(namesake) {
 			return false
 		}
 		swings = swings || t.high > t.low
 	}
-	return swings && !sharesRounds(one, other)
+	return swings
+}
+
+// standOut reports whether two sources agree far better than the first does with any other that has its rhythm.
+// If their difference is a part p of that other's, each card of a third node had a chance of about p to come as close.
+func (f *twinFinder) standOut(i, j int) bool {
+	one := f.sources[i]
+	difference := max(f.difference(i, j), finestLevel)
+	for k, third := range f.sources {
+		if k == i || k == j || !one.hasGPUsOf(third) || !f.sharePeriod(i, k) {
+			continue
+		}
+		chance := float64(len(f.sources)) * math.Pow(difference/f.difference(i, k), float64(len(one.GPUs)))
+		if chance > rareChance {
+			return false
+		}
+	}
+	return true
+}
+
+// sharePeriod reports whether two sources may be of one job. Slow readings often hide that its nodes keep time exactly.
+func (f *twinFinder) sharePeriod(i, j int) bool {
+	for t, namesake := range f.namesakes(i, j) {
+		if t.beat != nil && namesake.beat != nil && t.beat.near(t.beat.period, namesake.beat.period) || t.movesWith(namesake) {
+			return true
+		}
+	}
+	return false
+}
+
+// namesakes yields the track of each GPU of one source, with that of the GPU which has its name in another.
+func (f *twinFinder) namesakes(i, j int) iter.Seq2[*track, *track] {
+	return func(yield func(own, namesake *track) bool) {
+		others := f.tracksOf(j)
+		for k, t := range f.tracksOf(i) {
+			if !yield(t, others[f.sources[j].find(f.sources[i].GPUs[k])]) {
+				return
+			}
+		}
+	}
 }
 
 // sharesRounds reports whether two sources were read at the very same instants, as one collector's are and two loggers' are not.
