@@ -55,12 +55,13 @@ func (s *State) limitsRunOn() []bool {
 // that room was kept, so a small source held every job back while it was down. The leader proposes this once.
 type SpareDarkLimits struct{}
 
-// SparingDue reports whether some limit is down, and [SpareDarkLimits] has yet to be applied.
-func (s *State) SparingDue() bool { return len(s.wired.Down) > 0 && !s.head.SparesDark }
+// SparingDue reports whether the site has named limits, and [SpareDarkLimits] has yet to be applied. To wait until
+// one is down would divide the slices a second time just after the loss, and outdate the stamp of the report.
+func (s *State) SparingDue() bool { return s.wired.limited && !s.head.SparesDark }
 
 func (s *State) spareDarkLimits() Result {
 	s.head.SparesDark = true
-	s.redivide = s.redivide || s.wired.limited
+	s.redivide = s.redivide || s.wired.limited && len(s.wired.Down) > 0
 	return Result{}
 }
 
