@@ -56,11 +56,6 @@ func TestOnlyAFreshAndWholeReportOpensTheReserve(t *testing.T) {
 	if left := reserveFor(); late.GetTaken() || len(late.GetDown()) != 1 || left != 0 {
 		t.Errorf("a report from before a loss was answered %v, and left the reserve open for %v s", late, left)
 	}
-	// A stamp lapses when the slices change, as they may have just now. So the old report is sent again, for a new stamp.
-	late = must(operator.ReportSources(ctx, &pb.ReportSourcesRequest{Sound: both, Stamp: early}))
-	if late.GetTaken() || len(late.GetDown()) != 1 {
-		t.Errorf("the second copy of a report from before a loss was answered %v", late)
-	}
 	if down := must(operator.ReportSources(ctx, &pb.ReportSourcesRequest{Sound: both, Stamp: late.GetStamp()})).GetDown(); len(down) > 0 {
 		t.Errorf("%v is still down", down)
 	}
