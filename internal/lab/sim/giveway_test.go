@@ -84,6 +84,23 @@ func TestNodesGiveUpTheirAllocationsForASilentPeakThatNoLoansCover(t *testing.T)
 	}
 }
 
+// The feeders' caps add up to the site's, so the room that the dead node's feeder makes under its own is enough.
+func TestASoundFeederKeepsItsWattsWhenAnotherGivesWayUnderItsOwnCap(t *testing.T) {
+	t.Parallel()
+	const feederW = 47_200
+	w := begin(t, 15, `{"duration_s": 40, "site": {"cap_w": %d, "feeder_cap_w": %d, "swing_w": 1000000, "swing_seal": "off", "nodes": 8, "feeders": 2, "accelerators_per_node": 8},
+		"jobs": [{"name": "a", "count": 8, "accelerators": 8, "even": true, "duty": 0.99, "exchange_w": 1500}]}`, 2*feederW, feederW)
+	before := w.highestDraw(20*time.Second, 4, 5, 6, 7)
+	w.Isolate(false, NodeProcess(0))
+	w.RunUntil(26 * time.Second)
+	if after := w.highestDraw(31*time.Second, 4, 5, 6, 7); after < 0.98*before {
+		t.Errorf("the sound feeder drew %.0f W, and now draws %.0f W", before, after)
+	}
+	if draw := nodePeakW + w.highestDraw(36*time.Second, 1, 2, 3, 4, 5, 6, 7); draw > 2*feederW {
+		t.Errorf("with the dead node at its peak the site draws %.0f W", draw)
+	}
+}
+
 // The 4.2 kW that the others must give up are more than the swing budget.
 func TestASealedSiteGivesWayWithinItsSwingBudget(t *testing.T) {
 	for name, limits := range map[string]string{

@@ -238,11 +238,31 @@ func (h *Host) judgeGivingWay(now mono.Time, p pressure) {
 		}
 		return
 	}
-	lacking, stakes := h.lackingOnSite(p)
-	onSite := stakes.concede(stakes.withMargin(lacking))
+	onSite := h.concedeForSite(p)
 	for _, f := range h.feeders {
-		f.conceded = max(onSite, f.stakes(p).concede(f.lackingOnOwn(p)))
+		f.conceded = max(onSite, f.concedeForOwn(p))
 	}
+}
+
+// concedeForOwn returns how far the feeder gives way under its own cap.
+func (f *feeder) concedeForOwn(p pressure) concession { return f.stakes(p).concede(f.lackingOnOwn(p)) }
+
+// concedeForSite returns how far every feeder gives way under the site's cap. What a feeder gives up for its own cap
+// makes room under the site's too, so if that is more than its even part, the other feeders give up only what is then lacking.
+func (h *Host) concedeForSite(p pressure) concession {
+	lacking, stakes := h.lackingOnSite(p)
+	lacking = stakes.withMargin(lacking)
+	even := stakes.concede(lacking)
+	var others Stakes
+	for _, f := range h.feeders {
+		own := f.concedeForOwn(p)
+		if own > even {
+			lacking -= own.of(f.stakes(p))
+		} else {
+			others = others.plus(f.stakes(p))
+		}
+	}
+	return min(even, others.concede(lacking))
 }
 
 // withMargin adds a margin to what the site's cap lacks, since each server hears of the others' loans a little late.
