@@ -8,6 +8,7 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
+	"splay/test/openbug"
 )
 
 const day = 24 * time.Hour
@@ -116,6 +117,44 @@ func TestAJobThatWaitsByChoiceOrForItsTurnIsNotRefused(t *testing.T) {
 	for _, id := range []site.JobID{behind, held, later} {
 		r.wantState(id, state.Queued)
 	}
+}
+
+// The state does not say whether a job's scripts or its user held it last.
+func TestAJobThatItsUserHoldsAfterItsEpilogsFailedIsKept(t *testing.T) {
+	r := scriptedRig(t, 8, state.Scripts{Epilog: time.Minute})
+	id := r.submit("u", 0, 2, 0)
+	r.run(4*time.Hour, func() { r.failEpilog(id) })
+	if r.state.Job(id).Held != state.HeldByUser {
+		t.Fatal("its epilogs did not have it held")
+	}
+	r.apply(state.Command{By: "u", Hold: &state.Hold{First: id, Last: id}})
+	r.judgeFor(Patience + time.Hour)
+	job := r.state.Job(id)
+	openbug.Expect(t, "a user's hold does not keep a job that its scripts had held", job.State == state.Failed, "it is %v with %q", job.State, job.Reason)
+}
+
+// The site clock was a month behind, and is put right. One job needs a dead node, and the other no longer fits its user's quota.
+func TestAStepOfTheClockUsesUpNoJobsPatience(t *testing.T) {
+	const step = 30 * day
+	r := newRig(t, 4, 8, 1)
+	r.SetAlive(1, false)
+	unstartable, misfit := r.submit("ada", 0, 32, 0), r.submit("bob", 0, 8, 0)
+	r.setQuota("bob", 4)
+	judge := func(d time.Duration) {
+		r.judgeFor(d)
+		r.apply(state.Command{Misfits: r.Misfits(r.now, 10)})
+	}
+	judge(time.Hour)
+
+	r.now = r.now.Add(step)
+	r.apply(state.Command{ClockStep: &state.ClockStep{Number: 1, Least: step, Most: step, DatesStand: true}})
+	r.replaceLeader()
+	judge(time.Hour)
+	r.wantState(unstartable, state.Queued)
+	r.wantState(misfit, state.Queued)
+	judge(Patience)
+	r.wantState(unstartable, state.Failed)
+	r.wantState(misfit, state.Failed)
 }
 
 // Nodes die and return, and leaders change. Nothing is started, so each job is judged by the nodes alone.

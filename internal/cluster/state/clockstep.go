@@ -86,18 +86,31 @@ func (s *State) stepClock(at site.Time, r *ClockStep) Result {
 	}
 	for _, job := range slices.Collect(s.Jobs(Queued, Running, Stopping)) {
 		next := *job
+		noted := next.moveNotes(r.Most)
 		switch {
 		case job.State.Placed() && r.Least == r.Most:
 			next.moveAttempt(r.Most)
 		case job.AttemptNumber == 0 && job.EarliestStart() != 0:
 			_, late := r.moves(job.Begin != 0 && job.ClockMoved.Abs() <= MostDoubt)
 			next.ClockMoved += late
-		default:
+		case !noted:
 			continue
 		}
 		s.putJob(job, &next)
 	}
 	return Result{}
+}
+
+// moveNotes moves the times since which a job's unstored copy has been unable to start, and reports whether it has any.
+// A step of some days would otherwise use up its grace, and fail it at once.
+func (j *Job) moveNotes(by time.Duration) (noted bool) {
+	for _, since := range []*site.Time{&j.Misfit, &j.Unstartable} {
+		if *since != 0 {
+			*since = max(since.Add(by), 1)
+			noted = true
+		}
+	}
+	return noted
 }
 
 // moveCurtailments also moves the nodes' copies, so that no node has the new clock with the old dates.
