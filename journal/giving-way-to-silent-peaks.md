@@ -50,6 +50,15 @@ The first rule held only while more than a few were silent. In a rolling restart
 | A job that started took its watts before the others had given up more, by up to 1,032 W of 15,600 W. | None. The search allows half a second for it. To close it, a start would have to wait for the others' word. |
 | A rack lay on two feeders, and the dead node was alone on its own. | None. Slices are lent and narrowed within a feeder, and the status shows the rest as exposed. |
 
+## What an independent tester found
+
+An independent tester (a model) killed nodes on real processes with mock cards, beside surge ratings, stated idle draws, curtailments, racks, protected jobs, elections and outages. The limits held in each run in which the peaks could be covered. There were two faults.
+
+- **A sound feeder gave way for nothing.** The dead node's feeder made all the room under its own cap, and the site's lack was then spread over every feeder as if it had not. On six nodes, the sound feeder's limits fell from 21.0 kW to 19.4 kW. What a feeder gives up for its own cap now counts first, and the others give up only the margin. In simulation they had fallen from 47.2 kW to 44.7 kW.
+- **A step of the site clock used up a queued job's patience**, and the day of a job that no longer fits. A clock that was put forward by some days failed such jobs at once. `ClockStep` now moves both notes.
+
+In simulation, a start left the room 2.7 kW short for 40 ms, and the loss of a rack's server left it 4.1 kW short for 0.9 s. Those two gaps and the rack on several feeders are now known issues, with tests. `TestDeadNodeSearch` had not judged curtailments. It now does, and 500 trials passed.
+
 ## What it costs
 
 Nothing changes until a node has been dead for a second beside too few loans. Each scenario of outages that was run before and after gave the same records, byte for byte. Among them, on sites of 500 to 2,048 nodes:

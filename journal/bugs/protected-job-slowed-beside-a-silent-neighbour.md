@@ -20,4 +20,4 @@
 
 ## The limit that is left
 
-Let the floors, the silent nodes' peaks and the protected jobs' peaks come to more than the limit, as they do under 20.8 kW here. Take two histories. In one the silent node's cards obey. In the other they have lost their limits under load, and draw their peaks. Nothing that reaches the controllers differs, so a design gives the protected job the same watts in both. If that is its peak, the second history overloads the limit, and a breaker may end the job itself. So the job is slowed, by no more than the sum requires and never under its node's ceiling. To keep room for every neighbour's peak in advance is to have no limit that binds.
+Let the floors, the silent nodes' peaks and the protected jobs' peaks come to more than the limit, as they do under 20.8 kW here. Take two histories. In one the silent node's cards obey. In the other they have lost their limits under load, and draw their peaks. Nothing that reaches the controllers differs, so a design gives the protected job the same watts in both. If that is its peak, the second history overloads the limit, and a breaker may end the job itself. So the job is slowed, by no more than the sum requires. To keep room for every neighbour's peak in advance is to have no limit that binds. The same holds under a cap, now that [nodes give way](../giving-way-to-silent-peaks.md) below their allocations and ceilings.

@@ -15,6 +15,7 @@ const (
 	// givesWayWithin is how long a sound cluster may take to make room for the peak of a machine that has been cut off.
 	givesWayWithin = 5 * time.Second
 	// changesHandsWithin is how long that room may be short while watts change hands, as when a job starts.
+	// That gap, and those that onlyDead and canCover leave out, are known issues with their own tests in package sim.
 	changesHandsWithin = 500 * ms
 )
 
@@ -93,7 +94,7 @@ func (h *hall) canCover(p promise, dead *machine) bool {
 	return machinePeak+(h.beneath(p.bound)-1)*machineFloor < watts
 }
 
-// judgeDead holds each cap and rack to its promise with a dead machine at its peak, unless that alone passes it.
+// judgeDead holds each cap, rack and curtailment of those to its promise with a dead machine at its peak, unless that alone passes it.
 func (h *hall) judgeDead() {
 	w, dead := &h.deadWatch, h.onlyDead()
 	if dead != w.dead {
@@ -113,7 +114,7 @@ func (h *hall) judgeDead() {
 // passedBeside describes a promise that would be broken now if a dead machine drew its peak, or returns nil.
 func (h *hall) passedBeside(dead *machine) error {
 	for _, p := range h.promises {
-		judged := slices.Contains([]string{"site", "feeder", "rack"}, p.kind) && !p.curtailment && !p.changing
+		judged := slices.Contains([]string{"site", "feeder", "rack"}, p.kind) && !p.changing
 		if !judged || !p.carries(dead) || !h.canCover(p, dead) {
 			continue
 		}
