@@ -27,6 +27,8 @@ A job with no rhythm has stalled once it has spent 10 s in the lowest quarter of
 
 The speed of 74% had a second cause, which a screenshot showed. A job is called stalled only once it has rested for a whole cycle more than usual, since splay may have delayed it by that much. One with a cycle of 7 s kept its speed for 12 s. The speed is now withheld as soon as the rest is overdue.
 
+An independent tester (a model) found on mock cards that a job with no rhythm which went from 535 W to a steady 260 W was still said to lose 3% to a limit of 520 W. Its node counted no loss, but kept estimating a speed from the old draw. The leader now withholds both the reason and that speed.
+
 ## What was not built
 
 - **A cause for a feeder that rests under an outage cap.** I wrote one, and no scenario reached it: a feeder rests only while its allocations are nearly equal shares of the cap, which is then the true cause.

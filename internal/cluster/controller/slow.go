@@ -40,7 +40,7 @@ func (l *leader) whyRunning(job *state.Job, report *wire.Report) string {
 // speedKnown reports whether the speed that a job's first node estimates can stand for the job's.
 // It cannot while the job rests for longer than usual, or while any of its tasks has ended or is on a silent node.
 func (l *leader) speedKnown(job *state.Job, report *wire.Report) bool {
-	if report.Rhythm.High == 0 || l.pulses[job.ID].overdue() {
+	if report.Rhythm.High == 0 || l.pulses[job.ID].overdue() || report.Speed < 1 && wellUnderLimit(report) {
 		return false
 	}
 	for _, piece := range job.Placement {
@@ -80,8 +80,20 @@ func (l *leader) whySlow(job *state.Job, report *wire.Report) string {
 	if elsewhere { // a node that keeps to a much slower one's pace draws as little as in a stall
 		return capped
 	}
-	slow := telemetry.Slow(report, l.rampJob(job, job.Placement).Hardware, tightest)
+	var slow string
+	if !wellUnderLimit(report) {
+		slow = telemetry.Slow(report, l.rampJob(job, job.Placement).Hardware, tightest)
+	}
 	return cmp.Or(l.whyStalled(job, report), l.whyFloored(job), l.whyLimited(job, report), capped, slow)
+}
+
+// wellUnderLimit reports whether a job with no rhythm has moved on to steady work that its limit does not hold back.
+// Its node keeps the highest draw that it once had, and goes on estimating its speed from that.
+func wellUnderLimit(r *wire.Report) bool {
+	const reaching = 0.7 // of the limit; under this, its node counts no time as lost either
+	steady := r.Trail == 0 || ^r.Trail == 0
+	measured := r.Rhythm.High > 0 && r.Need > 0
+	return !r.Rhythm.Known && steady && measured && float64(r.Draw) < reaching*float64(r.Limit)
 }
 
 func withPurpose(reason, purpose string) string {

@@ -48,6 +48,21 @@ func TestAJobWithNoRhythmSaysWhenItDrawsLittle(t *testing.T) {
 	}
 }
 
+func TestAJobThatDrawsWellUnderItsLimitIsNotSaidToBeSlowed(t *testing.T) {
+	c := newCluster(t, 1, testSite(1))
+	id := c.do(submit("", 8)).Job
+	c.await(id, state.Running)
+	for _, draw := range []site.Watts{1500, 900} {
+		c.run(3 * time.Second)
+		r := wire.Report{Job: id, At: c.leader().Time(c.now), Rhythm: rhythm.Model{High: 1500}, Draw: draw, Limit: 1500, Need: 2000, Speed: 0.9}
+		c.leader().Telemetry(c.now, &wire.Telemetry{At: r.At, Reports: []wire.Report{r}})
+		news, limited := c.leader().JobNews(id), draw == r.Limit
+		if limited != strings.HasPrefix(news.Why, "loses") || limited != (news.Report.Speed > 0) {
+			t.Errorf("drawing %v, it has a speed of %v and is told %q", draw, news.Report.Speed, news.Why)
+		}
+	}
+}
+
 func TestAJobHasNoSpeedOnceItsRestIsOverdue(t *testing.T) {
 	c := newCluster(t, 1, testSite(1))
 	id := c.do(submit("", 8)).Job
