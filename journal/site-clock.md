@@ -45,8 +45,16 @@ The wall clocks ride on the pings, which a controller sends before it is ready. 
 
 After those, 200 seeds passed. The search catches four planted bugs.
 
+An independent tester (a model) then tried a restore on real processes. With the controller two hours ahead, a curtailment that had an hour to run was over, in the one run that was made. There were two causes.
+
+- An agent starts afresh when it learns of a restore, and forgets the time. Its requests before that have the old cluster's roster, so they were not served, and nobody read the time in them. It is now taken from those too.
+- The restore dates the state by its own machine's clock. By that no order was at stake, so controllers that agreed did not wait for the nodes. Until the cap is confirmed, the orders are now judged as of the backup.
+
+In five restores since, with clocks right, ahead and behind, the curtailment, a token and a job's begin time kept what they had left. Nothing moved when the clocks were right.
+
 ## What is left
 
+- A single controller that hears no node that remembers cannot tell a power cut from a fast clock. So after 125 s with its agent stopped too, a curtailment of 50 s held again, where 0.5.0 takes it to be over. The nodes' wall clocks could vouch for the controller's, but only if they were up within its wait, so that was not built.
 - With no node that remembers, a single controller believes its own clock for tokens, jobs' times and curtailments to come, unless the log contradicts it. So do two or more that agree.
 - After a step, a report lists a curtailment that held across it twice, once by each clock.
 - A date that has been kept by both clocks stays that much longer when the clock is mended. An operator can end the curtailment.

@@ -47,6 +47,10 @@ func (s *State) LatestChange() site.Time { return s.head.Recording.Latest }
 // HasDates reports whether a small step of the site clock could change what a curtailment or a token does.
 func (s *State) HasDates() bool {
 	latest := s.LatestChange()
+	// A restore is dated by one machine's wall clock. If that was fast, what seems over may still hold.
+	if restores := s.head.Recording.Restores; s.head.Book.Held && len(restores) > 0 {
+		latest = min(latest, restores[len(restores)-1].From)
+	}
 	found := slices.ContainsFunc(s.head.Curtailments, func(c Curtailment) bool { return !c.Course.Over(latest) })
 	s.tokens.Scan(func(_ string, token Token) bool {
 		found = found || token.Expires > latest

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"splay/internal/base/site"
+	"splay/internal/cluster/genesis"
 	"splay/internal/cluster/state"
 	"splay/internal/lab/scenario"
 )
@@ -131,5 +132,28 @@ func TestOneClockAloneLiftsNoCurtailmentWhileNoNodeIsHeard(t *testing.T) {
 	status, _ := w.Status(1)
 	if course := leaderState(w).Curtailments()[0].Course; course.Holds(status.Clocks.Site) {
 		t.Errorf("it holds for another %v", course.Until.Sub(status.Clocks.Site))
+	}
+}
+
+func TestARestoreOnFastClocksLiftsNoCurtailment(t *testing.T) {
+	const fast = 2 * time.Hour
+	for _, steps := range [][]time.Duration{{0}, {fast}, {0, 0, 0}, {fast, fast, fast}} {
+		w, ordered := clockSite(t, len(steps))
+		backup := leaderState(w).Encode()
+		restartWith(w, time.Second, steps...)
+		restored, err := genesis.Restore(backup, w.SiteTime().Add(steps[0]), 0, 1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := w.Refound(2, restored); err != nil {
+			t.Fatal(err)
+		}
+		w.RunUntil(w.Now() + 6*time.Second)
+		status, _ := w.Status(w.Leader())
+		s := leaderState(w)
+		left, want := s.Curtailments()[0].Course.Until.Sub(status.Clocks.Site), ordered+curtailedFor-w.Now()
+		if stepped := s.ClockSteps().Count > 0; (left-want).Abs() > time.Second || stepped != (steps[0] != 0) {
+			t.Errorf("with steps of %v, the curtailment has %v left of %v, and the log has %+v", steps, left, want, s.ClockSteps())
+		}
 	}
 }

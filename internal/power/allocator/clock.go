@@ -92,10 +92,11 @@ func (h *Host) takeWall(now mono.Time, from site.ControllerID, m *Message) {
 	known.wall.Set(now, m.Wall)
 }
 
-// takeWitness notes the steady time by a node, which has counted it on its own clock since it last heard a site clock.
-func (h *Host) takeWitness(now mono.Time, request *wire.Request) {
+// TakeWitness notes the steady time by a node, which has counted it on its own clock since it last heard a site clock.
+// Serve does that itself.
+func (h *Host) TakeWitness(now mono.Time, request *wire.Request) {
 	c := &h.clock
-	if c.running || request.Steady == 0 {
+	if c.running || request.Steady == 0 || !h.Enrolled(request.Node) {
 		return
 	}
 	if _, known := c.witnesses[request.Node]; !known && len(c.witnesses) >= mostWitnesses {

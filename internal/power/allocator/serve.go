@@ -179,7 +179,7 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 		h.counters.Ignored++
 		return nil
 	}
-	h.takeWitness(now, request)
+	h.TakeWitness(now, request)
 	ask.Taken = min(ask.Taken, n.span+ask.Gap)
 	ask.Overdrawn = min(ask.Overdrawn, n.span+n.floor) // No sensor's nonsense can empty a pool.
 	f := n.feeder
