@@ -260,6 +260,8 @@ func (t *trial) checkWiring(at time.Duration) {
 		switch {
 		case sound > bound:
 			t.failf("grants of %.0f W exceed %s, which is kept within %v", sound, l.name, l.bound)
+		case l.load(-1, allocated) > bound:
+			t.failf("allocations of %.0f W exceed %s, which is kept within %v", l.load(-1, allocated), l.name, l.bound)
 		case l.spared:
 		case l.worst(allocated) > bound:
 			t.failf("a loss would leave allocations of %.0f W on %s, which is kept within %v", l.worst(allocated), l.name, l.bound)
