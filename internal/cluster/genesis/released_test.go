@@ -6,10 +6,12 @@ import (
 	"os"
 	"testing"
 
+	"splay/internal/base/site"
 	"splay/internal/cluster/consensus"
 	"splay/internal/cluster/controller"
 	"splay/internal/cluster/state"
 	"splay/internal/daemon/store"
+	"splay/internal/power/lease"
 )
 
 // openReleased returns a controller that has applied all of a release's data directory, and the backup of the same instant.
@@ -112,5 +114,38 @@ func TestADirectoryAndBackupOfFormat2OpenWhole(t *testing.T) {
 				t.Errorf("the %s, %s: got %v, want %v", source, what, pair[0], pair[1])
 			}
 		}
+	}
+}
+
+// Format 2 has no allocations, but the nodes may have been given some since the backup, and be cut off with them.
+func TestACutIsNotInForceBesideTheSilentNodesOfABackupOfFormat2(t *testing.T) {
+	backup := must(os.ReadFile("testdata/064e19d/backup"))
+	s := must(Restore(backup, 2e18, state.KeyIDOf(backup), 0))
+	apply := func(command state.Command) {
+		t.Helper()
+		command.At = 2e18
+		if result, _ := s.Apply(&command); result.Refusal != nil {
+			t.Fatal(result.Refusal)
+		}
+	}
+	heard := s.NodeByName("n1")
+	apply(state.Command{Enrol: new(heard.NodeSpec), Settles: true})
+	cut := s.Book().Floors() + 1000
+	apply(state.Command{SetCap: &state.SetCap{Watts: cut}})
+	for id, page := range s.Book().Feeders {
+		feeder, epoch := site.FeederID(id), page.Epoch+1
+		done := lease.Change{Step: lease.Done, Feeder: feeder, Epoch: epoch}
+		if feeder == heard.Feeder {
+			done.Confirmed = heard.Weight()
+		}
+		apply(state.Command{Recounts: []lease.Change{
+			{Step: lease.Open, Feeder: feeder, Epoch: epoch, Allots: true}, {Step: lease.Close, Feeder: feeder, Epoch: epoch}, done,
+		}})
+		if s.Book().Feeders[id].Epoch != epoch {
+			t.Fatalf("feeder %d has not been recounted", id)
+		}
+	}
+	if told, _ := s.CapsInForce(); told != 0 && told <= cut {
+		t.Errorf("a cap of %v is said to be in force, though n2 has not reported", told)
 	}
 }
