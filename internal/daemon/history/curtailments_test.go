@@ -3,6 +3,10 @@ package history
 import (
 	"slices"
 	"testing"
+	"time"
+
+	"splay/internal/cluster/state"
+	"splay/test/openbug"
 )
 
 // The order is given after the backup, so the restored cluster does not have it, and nobody can end it.
@@ -31,4 +35,18 @@ func TestACurtailmentThatARestoreHasForgottenEndsWithTheRestore(t *testing.T) {
 	if due := dueIn(midnight, r.now); !slices.Equal(due, []float64{20, 20}) {
 		t.Errorf("it was due for %v s", due)
 	}
+}
+
+func TestACurtailmentThatHeldAcrossAStepOfTheClockIsListedOnce(t *testing.T) {
+	const step = 2 * time.Hour
+	r := newRig(t)
+	r.order(700_000, 0, hour)
+	r.draw(10*second, 600_000)
+	r.kill(2 * hour)
+	moved := r.orders[0] // as a [state.ClockStep] leaves it
+	moved.Ordered, moved.Course.Until = moved.Ordered.Add(step), moved.Course.Until.Add(step)
+	r.orders = []state.Curtailment{moved}
+	r.draw(10*second, 600_000)
+	listed := len(must(r.reader().Report(midnight.time(), r.now.time())).GetCurtailments())
+	openbug.Expect(t, "a step of the clock doubles a curtailment", listed == 2, "it is listed %d times", listed)
 }
