@@ -17,11 +17,8 @@ import (
 	"splay/internal/daemon/backupfile"
 )
 
-const (
-	backupPiece = 1 << 20
-	// backupPatience is how long a backup waits for others to be encoded.
-	backupPatience = 10 * time.Second
-)
+// backupPatience is how long a backup waits for others to be encoded.
+const backupPatience = 10 * time.Second
 
 func (s *service) Backup(ctx context.Context, q *pb.BackupRequest, stream pb.SplayBackupServerStream) error {
 	consistency := pb.Consistency_CONSISTENCY_STRICT
