@@ -38,6 +38,16 @@ The tester proposed a doubt that lasts until most nodes are heard. After a power
 A controller decides by its disk, its clock and what it hears. In each case below, all three are the same as after a power cut, so a design that confirms after the power cut confirms here too.
 
 1. **No node that knows of a later version calls.** Images that are under 90 s old by the site's clock confirm at once, and older ones after two minutes. They stop when such a node calls, and `splay backup --stale` saves what they took meanwhile.
-2. **No node knows of a later version.** That is so for changes of the last 10 s before the revert, and for those of a cluster that hears no node, or that hears only a minority in its first ten minutes. It also becomes so if the images catch up, which takes most nodes that know no better, or one such node for ten minutes, while all the others are silent.
+2. **No node knows of a later version.** That is so for changes of the last 10 s before the revert, and for those of a cluster that hears no node, or that hears only a minority in its first ten minutes.
 
 The window of 10 s is a choice of cost. To close it, a node would have to store every change before it was acknowledged.
+
+## What a checker refuted
+
+An independent checker (a model) let both cases stand, given that a power cut which leaves the nodes off must need no person. Clients are left out: one that remembered the version could be a witness too.
+
+The proof first counted a third case, in which the images catch up with the version that a silent node holds. That is an open bug and no limit, since that node knows better and calls. The proof also said that catching up takes most nodes that know no better, or one for ten minutes. In fact any change of the membership counts. On real processes, with images of 15 s and the only node stopped, one `splay controllers replace` was enough: the node then called, and a strict read showed the cap from before a cut. Without the replacement the images stopped.
+
+A version is only a count, so two histories can have the same one. The mend is a random mark in each version, which the table rejects for its new seal and format. To refuse changes of the membership until the nodes call would keep an operator from replacing a dead controller after a power cut. `TestImagesThatChangeTheirMembershipAreStillFoundOut` is expected to fail.
+
+The same checker found no wedge on real processes. It tried power cuts of about 100 s with and without the nodes, `splay up`, old, empty and carried disks, `trust-disk` and eight replacements under load, allocators, and an upgrade from 8071972e and back.

@@ -10,20 +10,28 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"splay/internal/base/auth"
+	"splay/internal/daemon/datagram"
+	"splay/test/openbug"
 )
 
-func TestANodeMendsItsDamagedKey(t *testing.T) {
-	f := newFive(t, 1)
+// stoppedNode returns a cluster whose node n has had a lease and been stopped, and the text of that node's record.
+func stoppedNode(t *testing.T) (f *five, record []byte) {
+	t.Helper()
+	f = newFive(t, 1)
 	f.write("enrol.token", regexp.MustCompile(`splay1\.\S+`).FindString(f.run("token create nodes --role enrol")))
 	f.write("n.yaml", fmt.Sprintf(`{controllers: ["%s"], ca_file: splay/ca.pem, token_file: enrol.token, name: n, data_dir: n, mode: schedule,
 listen: "127.0.0.1:%d", hook: "@%s", same_user: true, simulate: true}`, f.addresses[0], freePort(t), filepath.Base(filepath.Dir(f.dir))))
 	agent := f.start("agent --config n.yaml")
 	f.shows("grants --strict n", " kW")
 	agent.stop()
+	return f, must(os.ReadFile(filepath.Join(f.dir, "n", "node.json")))
+}
 
-	text := must(os.ReadFile(filepath.Join(f.dir, "n", "node.json")))
+func TestANodeMendsItsDamagedKey(t *testing.T) {
+	f, text := stoppedNode(t)
 	var record struct{ Credential auth.NodeCredential }
 	if err := json.Unmarshal(text, &record); err != nil {
 		t.Fatal(err)
@@ -31,9 +39,31 @@ listen: "127.0.0.1:%d", hook: "@%s", same_user: true, simulate: true}`, f.addres
 	sound := must(json.Marshal(record.Credential.Key))
 	record.Credential.Key[3] ^= 1
 	f.write("n/node.json", string(bytes.Replace(text, sound, must(json.Marshal(record.Credential.Key)), 1)))
-	agent = f.start("agent --config n.yaml")
+	agent := f.start("agent --config n.yaml")
 	f.eventually("it names the damage", func() bool { return strings.Contains(agent.output(), "key in node.json is damaged") })
 	f.shows("grants --strict n", " kW")
+}
+
+func TestANodeNamesADamagedVersionOfTheMembership(t *testing.T) {
+	f, text := stoppedNode(t)
+	var record map[string]json.RawMessage
+	var roster datagram.Roster
+	if err := json.Unmarshal(text, &record); err != nil {
+		t.Fatal(err)
+	}
+	if err := json.Unmarshal(record["controllers"], &roster); err != nil {
+		t.Fatal(err)
+	}
+	roster.Edition.Version += 1 << 20
+	record["controllers"] = must(json.Marshal(roster))
+	f.write("n/node.json", string(must(json.Marshal(record))))
+
+	agent := f.start("agent --config n.yaml")
+	f.eventually("the agent is up", func() bool { return strings.Contains(agent.output(), "agent is up") })
+	time.Sleep(3 * time.Second) // The bug is that nothing happens.
+	nodes := f.run("nodes")
+	unnoticed := strings.Contains(nodes, "down") && !strings.Contains(agent.output(), "damaged")
+	openbug.ExpectAtTimes(t, "a damaged version leaves a node down with no explanation", unnoticed, "%s", nodes)
 }
 
 func TestAControllerWithADamagedKeyDoesNotBlameTheNetwork(t *testing.T) {

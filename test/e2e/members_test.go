@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"splay/test/openbug"
 )
 
 // five holds the configurations of five controllers. The first founders of them found a
@@ -346,13 +348,16 @@ listen: "127.0.0.1:%d", hook: "@%s", same_user: true, simulate: true}`, f.addres
 	f.run("backup --stale saved")
 }
 
-func TestABackupSaysWhenADeadControllerMayHaveTheOnlyHistory(t *testing.T) {
-	const warning = "may lack some or all of the history"
+const historyWarning = "may lack some or all of the history"
+
+// historyOnADeadController returns a cluster that goes on without controller 3, which has the only copy of the history.
+func historyOnADeadController(t *testing.T) *five {
+	t.Helper()
 	f := newFive(t, 3)
 	f.awaitVoters(3)
 	f.eventually("a backup is whole", func() bool {
 		output, code := f.try("backup whole")
-		return code == 0 && !strings.Contains(output, warning)
+		return code == 0 && !strings.Contains(output, historyWarning)
 	})
 	f.kill(1, 2, 3)
 	for _, path := range must(filepath.Glob(filepath.Join(f.dir, "c[12]", "history*"))) {
@@ -362,7 +367,19 @@ func TestABackupSaysWhenADeadControllerMayHaveTheOnlyHistory(t *testing.T) {
 	}
 	f.boot(1, 2)
 	f.shows("controllers trust-disk", "go on without [3]")
-	if output := f.run("backup partial --timeout 30s"); !strings.Contains(output, warning) || !strings.Contains(output, f.addresses[2]) {
+	return f
+}
+
+func TestABackupSaysWhenADeadControllerMayHaveTheOnlyHistory(t *testing.T) {
+	f := historyOnADeadController(t)
+	if output := f.run("backup partial --timeout 30s"); !strings.Contains(output, historyWarning) || !strings.Contains(output, f.addresses[2]) {
 		t.Errorf("the backup says: %s", output)
 	}
+}
+
+func TestAReportSaysWhenADeadControllerMayHaveTheOnlyHistory(t *testing.T) {
+	f := historyOnADeadController(t)
+	output, code := f.try("report --strict --timeout 30s")
+	unmarked := code == 0 && !strings.Contains(output, f.addresses[2])
+	openbug.ExpectAtTimes(t, "a strict report passes over a dead controller's history", unmarked, "%s", output)
 }

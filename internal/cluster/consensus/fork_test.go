@@ -9,6 +9,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/consensus"
 	"splay/internal/daemon/store"
+	"splay/test/openbug"
 )
 
 // replaced returns a cluster in which 4 and 5 have replaced 1 and 2, and the disks of 1 to 3 from before.
@@ -208,6 +209,30 @@ func TestAWitnessOfAReissueStopsImagesOfThePresentMembers(t *testing.T) {
 			t.Errorf("controller %d is %v", h.id, h.standing())
 		}
 	}
+}
+
+// A version is only a count, so images that change their own membership reach the one that a silent node holds.
+func TestImagesThatChangeTheirMembershipAreStillFoundOut(t *testing.T) {
+	c, leader := running(t, 1, 3)
+	c.run(time.Second)
+	var images []store.Memory
+	for _, h := range c.hosts {
+		images = append(images, h.disk.Clone())
+	}
+	leader.later(0, func() { leader.node.Reissue(1) })
+	c.await(t, time.Second, "the reissue is committed", func() bool { return leader.members.Version == 2 })
+	for _, h := range c.hosts {
+		h.crash()
+	}
+	clear(c.leaders)
+	revive(c, images...)
+	c.run(2 * time.Second)
+
+	first, third := c.hosts[0], c.hosts[2]
+	insist(t, first, func() error { return first.node.Remove(third.id) }, 1, 2)
+	first.later(0, func() { first.node.Witness(7, 2) })
+	c.run(2 * time.Second)
+	openbug.Expect(t, "images that change their membership pass for the cluster", leads(c.hosts), "they have a leader after a node has shown the lost version")
 }
 
 func TestAControllerSaysWhenTheOthersHaveLostWhatItHolds(t *testing.T) {
