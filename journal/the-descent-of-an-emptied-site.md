@@ -46,9 +46,34 @@ I first gave a last full budget to any site on which some job had seemed to swin
 
 I also bounded the live status's allowance for the ended jobs themselves by that budget. The leader cannot tell steady jobs from faint ones at first, so the status then called a fall of steady jobs over its bound, which the promise excuses. It now bounds only the ballast's part.
 
-A new leader at first kept jobs back for a minute whenever its predecessor's last advice said that no job swung. A leader that hears no feeder in an outage says that too, so `uneven/faults-in-churn` started nothing for 69 s and went from a goodput of 0.970 to 0.964. The wait now follows only an empty site or a descent that was under way. An election in the minute after a descent has stopped beside steady jobs can therefore let a job in early.
+A new leader at first kept jobs back for a minute whenever its predecessor's last advice said that no job swung. A leader that hears no feeder in an outage says that too, so `uneven/faults-in-churn` started nothing for 69 s and went from a goodput of 0.970 to 0.964. The wait now follows only an empty site or a descent that was under way. That let a job in early after an election beside steady jobs, as the tester's section below tells.
 
 The verdict called jobs that waited for a descent "left waiting on an idle site" if the run ended meanwhile, on four seeds of 110. It no longer does while ballast is coming down and no job swings.
+
+## What a tester found
+
+An independent tester (a model) ran 30 random sites of 6 to 20 nodes, on which a sweep is cancelled and a queue for a sixth to two thirds of the site comes within about a minute.
+
+**A queue waited as if it were one job.** Whether to wait went by the budget of the first job alone, though the queue's is many times that. 26 of the 30 queues waited for 138 to 367 s, where the release before had started them within 15 s. Many of those runs burnt more for waiting, too, since the ballast stood idle for two minutes. The queue is now taken to be of jobs like the first, and does not wait for ballast of up to four times what the others add to the budget. 28 of the 30 then started within 15 s. A descent that is under way stops early by as much. A lone job gets nothing from that rule, since it would save seconds and keep the ballast burning for many minutes.
+
+| a queue on 20 nodes, 600 to 650 s in all | wait | goodput | burnt |
+|---|---|---|---|
+| It comes while the ballast stands: the release before | 2 s | 0.39 | 7.7 kWh |
+| by the first job's budget | 311 s | 0.15 | 15.8 kWh |
+| by the queue's budget (chosen) | 2 s | 0.39 | 7.6 kWh |
+| It comes during the descent: the release before, with its step | 40 s | 0.34 | 4.0 kWh |
+| the descent goes on to what the queue will draw | 276 s | 0.17 | 15.8 kWh |
+| the descent stops early (chosen) | 65 s | 0.32 | 12.3 kWh |
+
+The price is paid by small queues of gentle jobs, whose budget is less than was assumed. One such run burnt 12.0 kWh in place of 8.1, and still burnt 44 kW at its end.
+
+That holds only on sites of one or two feeders, where the rule broke the swing in none of the runs that had kept it without. On four feeders, jobs that start beside falling ballast swung by 3.0 to 3.35 U in over half of 15 runs, and the release before did so too in three of them. Allowing two or three budgets in place of four did not mend that, and asking for eight jobs to a feeder still left 3 of 12 runs over 3 U. A queue therefore still waits there.
+
+**Held ballast can fall as a controller comes back.** On four feeders, a fifth of it went within two seconds of a follower's return, for 4.0 to 4.6 U. The release before does the same. The cause was not traced.
+
+**An election just after a descent beside steady jobs broke the swing**, at 4.7 to 10 U in all eight runs. The advice now carries how much of the descent the last minute holds, so the next leader waits for that to leave every window.
+
+**A lone small job still waits.** On real processes of `splay up`, one that came 15 s after every job was cancelled waited for about four minutes, where it used to start at once beside 80 kW that would have burnt for as long as it ran. Its reason now names the ballast, the time that is left and the two commands that end the wait. Sites of two and four nodes hold no ballast for ordinary jobs, and nothing waits there.
 
 ## A site must choose, and is told what 3 U costs
 

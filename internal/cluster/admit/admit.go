@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tidwall/btree"
 
@@ -59,6 +60,8 @@ type Admitter struct {
 	unparking *parking                 // where the look at the parked jobs is to go on from, or nil if none is under way
 	awake     bool
 	changed   bool // some job or node has, since jobs to preempt or backfill were last looked for
+
+	ballastWait time.Duration // as in SetBallastWait
 
 	unheard  unheard
 	misfits  misfits

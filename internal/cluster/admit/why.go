@@ -2,6 +2,7 @@ package admit
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"time"
 
@@ -164,6 +165,9 @@ func roundUp(d time.Duration) time.Duration {
 	return (max(d, 1) + time.Second - 1).Truncate(time.Second)
 }
 
+// SetBallastWait takes about how much longer the ramp will keep jobs back while ballast comes down, or 0 if it does not.
+func (a *Admitter) SetBallastWait(wait time.Duration) { a.ballastWait = wait }
+
 // explain says what is in the front job's way.
 func (a *Admitter) explain(now site.Time) (topic, text string) {
 	f := &a.front
@@ -171,6 +175,10 @@ func (a *Admitter) explain(now site.Time) (topic, text string) {
 	case fragments:
 		return "placement", fmt.Sprintf("needs %d accelerators, and the %d that are free are scattered over too many nodes", f.size, a.pool.total.free)
 	case ramp:
+		if a.ballastWait > 0 {
+			return "ramp", fmt.Sprintf("has room, but waits about %.0f min for the ballast that replaced ended jobs to come down; "+
+				"an operator can end the wait with `splay swing set`, or drop the draw at once with `splay swing ballast off`", math.Ceil(a.ballastWait.Minutes()))
+		}
 		return "ramp", "has room, but starting it now would raise the site's draw faster than the swing budget allows (see `splay swing`)"
 	case watts:
 		topic = "power"

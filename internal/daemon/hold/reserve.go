@@ -75,7 +75,7 @@ func Why(judgement *pb.Judgement) string {
 	case pb.Verdict_VERDICT_TURN:
 		return "waiting for power, behind a job that is older or has a higher priority"
 	case pb.Verdict_VERDICT_RAMP:
-		return "waiting for its turn to start within the swing budget"
+		return "waiting for its turn to start within the swing budget (see `splay swing`)"
 	case pb.Verdict_VERDICT_TOO_LARGE:
 		return "waiting for a higher cap: " + limit + " could not power it even with no other job"
 	case pb.Verdict_VERDICT_RESTORE:

@@ -9,7 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
 	"splay/internal/lab/record"
+	"splay/test/openbug"
 )
 
 var descents = flag.Int("descent-seeds", 8, "how many random drains TestRandomDescentsKeepTheLastFullBudget runs")
@@ -158,4 +161,75 @@ func TestAJobThatWaitsForADescentIsNotLeftWaiting(t *testing.T) {
 	if !got.Held() || got.Jobs[record.Queued] != 1 {
 		t.Error(got.Promises)
 	}
+}
+
+func TestAJobThatWaitsForADescentSaysSoAndForHowLong(t *testing.T) {
+	t.Parallel()
+	w := watch(t, "%s", emptiedSite(360, `{"name": "next", "count": 1, "accelerators": 1, "submit_s": 100},`, ""))
+	promised := map[time.Duration]time.Duration{}
+	for _, at := range []time.Duration{105 * time.Second, 200 * time.Second, 310 * time.Second} {
+		w.RunUntil(at)
+		reason, minutes := w.job(0).Why, 0
+		_, err := fmt.Sscanf(reason, "ramp: it has room, but waits about %d min for the ballast", &minutes)
+		if err != nil || !strings.Contains(reason, "`splay swing set`") {
+			t.Fatalf("at %v its reason is %q", at, reason)
+		}
+		promised[at] = time.Duration(minutes) * time.Minute
+	}
+	started := finish(t, w.World).Jobs[0].Started
+	for at, wait := range promised {
+		if early := at + wait - started; early < -10*time.Second || early > 70*time.Second {
+			t.Errorf("at %v it was to wait %v, and it started at %v", at, wait, started)
+		}
+	}
+}
+
+func TestEitherWayOutEndsTheWaitForADescent(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]state.SetSwing{"a budget": {Budget: new(site.Watts(200_000))}, "no ballast": {Ballast: new(false)}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := watch(t, "%s", emptiedSite(160, `{"name": "next", "count": 1, "accelerators": 1, "submit_s": 100},`, ""))
+			w.RunUntil(150 * time.Second)
+			w.Propose(state.Command{SetSwing: &change}, func(state.Result) {})
+			if started := finish(t, w.World).Jobs[0].Started; started < 150*time.Second || started > 155*time.Second {
+				t.Errorf("the job started at %v", started)
+			}
+		})
+	}
+}
+
+// Each of these jobs has a small budget, but together they bring the rest of the ballast down within minutes.
+func TestAQueueForAPartOfTheSiteDoesNotWaitForTheDescent(t *testing.T) {
+	t.Parallel()
+	run := recordOf(t, begin(t, 0, "%s", emptiedSite(200, `{"name": "next", "count": 20, "accelerators": 2, "submit_s": 100},`, "")))
+	if got := run.Judge(); !got.Held() || got.Jobs[record.Running] != 20 || run.Jobs[0].Started > 115*time.Second {
+		t.Errorf("%d jobs run, the first since %v: %v", got.Jobs[record.Running], run.Jobs[0].Started, got.Promises)
+	}
+}
+
+func TestAQueueForAPartOfTheSiteStopsTheDescent(t *testing.T) {
+	t.Parallel()
+	run := recordOf(t, begin(t, 0, "%s", emptiedSite(260, `{"name": "next", "count": 16, "accelerators": 2, "submit_s": 150},`, "")))
+	if got := run.Judge(); !got.Held() || got.Jobs[record.Running] != 16 || run.Jobs[0].Started > 225*time.Second {
+		t.Errorf("%d jobs run, the first since %v: %v", got.Jobs[record.Running], run.Jobs[0].Started, got.Promises)
+	}
+}
+
+// The descent stops for the job at about 550 s, and is in some window for a minute more.
+func TestAnElectionJustAfterADescentBesideSteadyJobsKeepsTheSwing(t *testing.T) {
+	t.Parallel()
+	const jobs = `{"name": "next", "count": 1, "accelerators": 1, "submit_s": 420}, {"name": "steady", "count": 2, "accelerators": 2, "exchange_w": 2000},`
+	got := judged(t, "%s", emptiedSite(660, jobs, `{"at_s": 565, "do": "kill", "target": "leader", "for_s": 3},`))
+	if !got.Held() || got.Jobs[record.Queued] > 0 {
+		t.Error(got.Jobs, got.Promises)
+	}
+}
+
+func TestHeldBallastKeepsTheSwingWhenAControllerComesBack(t *testing.T) {
+	t.Parallel()
+	got := judged(t, `{"seed": 102, "duration_s": 210, "settle_s": 45, "site": {"cap_w": 192000, "nodes": 12, "accelerators_per_node": 8, "feeders": 4},
+		"jobs": [{"name": "sweep", "count": 68, "accelerators": 1}, {"name": "left", "count": 10, "accelerators": 2}],
+		"events": [{"at_s": 50, "do": "cancel", "group": "sweep"}, {"at_s": 120, "do": "kill", "target": "follower", "for_s": 20}]}`)
+	openbug.Expect(t, "held ballast falls as a controller comes back", got.SwingUnits >= site.SwingUnits, "it swings by %.2f U", got.SwingUnits)
 }

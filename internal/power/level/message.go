@@ -293,6 +293,8 @@ type Steering struct {
 	LastBudget site.Watts `wire:"1201"`
 	// Descent is by how much the feeder is to bring that ballast down in a minute, once no job swings.
 	Descent site.Watts `wire:"1202"`
+	// Descended is the most of the site's descent that the last minute can hold. Only the next leader reads it.
+	Descended site.Watts `wire:"1410"`
 }
 
 // SteepestStep is the part of the budget that Steering.Steepest is, at the least.

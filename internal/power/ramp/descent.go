@@ -1,6 +1,7 @@
 package ramp
 
 import (
+	"math"
 	"time"
 
 	"splay/internal/base/site"
@@ -19,8 +20,8 @@ import (
 //
 // The invariant is that no minute holds both a job that swings and more of the descent than fits that job's budget. The leader
 // decides both the descent and the starts, so late telemetry cannot break it. The descent stops at what the waiting jobs will
-// draw. So a large queue takes the ballast's place after a minute, and a small one waits until little is left. A small job that
-// started any sooner would keep all of the ballast burning for as long as it ran.
+// draw or soon bring down. So a large queue takes the ballast's place after a minute, and a small one waits until little is left.
+// A small job that started any sooner would keep all of the ballast burning for as long as it ran.
 
 const (
 	// descentUse is the part of the last full budget by which ballast comes down in a minute. The rest is for the error in U.
@@ -31,6 +32,9 @@ const (
 	unshownFor = 5 * level.Window
 	// A job does not wait for ballast of up to leftBudgets of its own budget, which comes down beside it within minutes.
 	leftBudgets = 2
+	// A queue does not wait for up to queueBudgets of its budget, which comes down in about a quarter of an hour. On more than
+	// queueFeeders it does wait, since jobs beside falling ballast can swing by just over 3 U there.
+	queueBudgets, queueFeeders = 4, 2
 	// longestWait is how long jobs wait for a descent. One that would take longer stops for them.
 	longestWait = 20 * time.Minute
 	// A job that was kept back counts as waiting for askedFor. Slurm's and Kueue's jobs ask only every few seconds.
@@ -60,6 +64,8 @@ type descent struct {
 	clearAt site.Time
 	// Jobs have been kept back for it from firstAsked to lastAsked.
 	firstAsked, lastAsked site.Time
+	// left is the ballast that they will bring down by their own budget, and so do not wait for.
+	left site.Watts
 }
 
 // inherit goes on from the last leader's advice, which may be empty. That does not say how long the ballast has stood
@@ -69,6 +75,7 @@ func (d *descent) inherit(now site.Time, empty bool, advice []level.Steering) {
 	for i := range advice {
 		d.full = max(d.full, advice[i].LastBudget)
 		d.rate += advice[i].Descent
+		d.fell = max(d.fell, advice[i].Descended)
 	}
 	if d.full == 0 {
 		d.unknownUntil = now.Add(foundWithin)
@@ -76,10 +83,19 @@ func (d *descent) inherit(now site.Time, empty bool, advice []level.Steering) {
 	if d.rate > 0 {
 		d.due = now
 	}
-	// A leader that heard no feeder in an outage also says that no job swings, so that alone does not show a descent.
+	// The last leader of an empty site may have begun a descent since this advice.
 	if empty || d.rate > 0 {
-		d.fell, d.clearAt = d.full, now.Add(afterWindow)
+		d.fell = d.full
 	}
+	d.clearAt = now.Add(afterWindow)
+}
+
+// descended returns the most that the ballast has been brought down by in a minute, while that lies in some window.
+func (d *descent) descended(now site.Time) site.Watts {
+	if now >= d.clearAt || d.clearAt.Sub(now) > afterWindow { // the second case is a clock that was set back
+		return 0
+	}
+	return d.fell
 }
 
 // standsFor returns how long ballast stands before its descent, on a site that is empty or whose jobs show no swing.
@@ -162,8 +178,9 @@ func (g *Governor) planDescent(now site.Time, seen *level.Summary) {
 	d.keepFull(now, seen, !empty && seen.PlainlySwinging)
 
 	spare := g.spareBallast()
-	// Jobs that do not ask to start on an empty site may never be able to, so no place is held for them.
-	if empty && !d.asked(now) {
+	if d.asked(now) {
+		spare -= d.left
+	} else if empty { // jobs that do not ask to start on an empty site may never be able to, so no place is held for them
 		spare = seen.Held
 	}
 	d.rate = 0
@@ -176,14 +193,26 @@ func (g *Governor) planDescent(now site.Time, seen *level.Summary) {
 	}
 }
 
-// awaitsBallast reports whether a job with some budget must wait for the descent, and if so notes that it does.
-func (g *Governor) awaitsBallast(now site.Time, budget float64) bool {
+// leftToQueue returns the ballast that the queue of an empty site may bring down by its own budget, and so need not wait for.
+// Its jobs are taken to be like the first, which has the budget that is given. Only what the others add to that counts:
+// a lone job would save seconds by stopping a descent early, and keep the ballast burning for many minutes.
+func (g *Governor) leftToQueue(first Job, budget float64) site.Watts {
+	if len(g.jobs) > 0 || len(g.feeders.words) > queueFeeders {
+		return 0
+	}
+	jobs := max(float64(g.waiting)/float64(max(first.Accelerators, 1)), 1)
+	return site.Watts(queueBudgets * budget * (math.Sqrt(jobs) - 1))
+}
+
+// awaitsBallast reports whether a job must wait for the descent, and if so notes that it does. budget is the site's once it has started.
+func (g *Governor) awaitsBallast(now site.Time, job Job, budget float64) bool {
 	d := &g.descent
 	if g.policy.Budget > 0 {
 		return false
 	}
-	spare := g.spareBallast()
-	recent := now < d.clearAt && d.clearAt.Sub(now) <= afterWindow && float64(d.fell) > gentleBurst*budget
+	left := g.leftToQueue(job, budget)
+	spare := g.spareBallast() - left
+	recent := float64(d.descended(now)) > gentleBurst*budget
 	coming := len(g.jobs) == 0 && float64(spare) > leftBudgets*budget && d.full > 0
 	if !recent && !coming {
 		return false
@@ -191,8 +220,21 @@ func (g *Governor) awaitsBallast(now site.Time, budget float64) bool {
 	if !d.asked(now) {
 		d.firstAsked = now
 	}
-	d.lastAsked = now
+	d.lastAsked, d.left = now, left
 	return recent || !d.tooSlow(now, spare)
+}
+
+// BallastWait returns about how much longer the jobs that are kept back for the descent will wait, or 0 if none is.
+func (g *Governor) BallastWait(now site.Time) time.Duration {
+	d := &g.descent
+	if !d.asked(now) {
+		return 0
+	}
+	spare := g.spareBallast() - d.left
+	if d.rate > 0 || len(g.jobs) == 0 && spare > 0 && !d.tooSlow(now, spare) {
+		return max(d.due.Sub(now), 0) + d.takes(max(spare, 0)) + afterWindow
+	}
+	return max(d.clearAt.Sub(now), 0)
 }
 
 // LastBudget returns the last full budget, or 0 under an operator's budget, without ballast, and if no job has lately swung.

@@ -8,6 +8,7 @@
 package ramp
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -130,10 +131,12 @@ func (g *Governor) Observe(t *wire.Telemetry) { g.feeders.observe(t, g.policy.Bu
 
 // Fits reports whether the job may start now. If so, it is expected to.
 func (g *Governor) Fits(now site.Time, job Job) bool {
+	// A controller that restarted from a snapshot of an empty site has seen no job start.
+	g.peak = cmp.Or(g.peak, job.Hardware.Peak)
 	added := sizeOf(job)
 	after := g.sum.plus(added, 1)
 	budget := g.startBudget(after)
-	if g.awaitsBallast(now, budget) {
+	if g.awaitsBallast(now, job, budget) {
 		return false
 	}
 	if g.unpaced(after, budget) {

@@ -47,6 +47,7 @@ func (g *Governor) Steering(now site.Time, feeders int, siteCap site.Watts) []le
 		Shown:       seen.ShownJobs / max(seen.Jobs, 1),
 		SinceStart:  min(max(now.Sub(g.started), 0), level.Window),
 		LastBudget:  g.descent.full,
+		Descended:   g.descent.descended(now),
 		// Jobs that a limit holds down in both phases show no swing at all.
 		Steepest: site.Watts(level.SteepestStep * max(budget, g.widestBudget()/4)),
 	}
