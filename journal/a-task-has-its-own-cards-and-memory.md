@@ -15,9 +15,11 @@ Only `CUDA_VISIBLE_DEVICES` kept a job to its cards, and DeepSpeed's launcher an
 
 The filter refuses only major 195, below minor 254, so a card that was lost before the agent could ask for its number is refused too.
 
-**A minor number is not an index.** `nvml.h` gives it a call of its own, and operators report machines on which the orders differ. The stand-in driver's now differ too. A driver that answers "not supported" gets the index. The header says that the call works on all products under Linux, so that should not happen.
+**A minor number is not an index.** `nvml.h` gives it a call of its own, and operators report machines on which the orders differ. The stand-in driver's now differ too.
 
-**CUDA numbers only the cards that it can open.** A filtered task that was given `4,5` would find no card. So it gets `0,1`, as under Slurm with `ConstrainDevices`. UUIDs would be right with or without a filter, but many programs parse the variable as numbers. The prolog runs outside the filter and keeps the node's numbers, which a task finds in `SPLAY_NODE_GPUS`.
+**A driver may give no minor number.** The first version took the index, on the guess that this never happens. An independent tester (a model) found that it does under WSL, by the reports to NVIDIA's device plugin. All cards are reached through `/dev/dxg` there, so the filter hides none, and every task that counted from 0 would have used the node's first card. Such a node now keeps its own numbers and says that it lacks `devices`. The filter still goes by the index there, which can do no harm.
+
+**CUDA numbers only the cards that it can open.** A filtered task that was given `4,5` would find no card. So it gets `0,1`, as under Slurm, whose source counts from 0 exactly when `ConstrainDevices` is in effect. UUIDs would be right with or without a filter, but many programs parse the variable as numbers. The prolog runs outside the filter and keeps the node's numbers, which a task finds in `SPLAY_NODE_GPUS`.
 
 ## Shared memory
 

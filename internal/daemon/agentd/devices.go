@@ -54,6 +54,7 @@ func (m *machine) openNVML(ctx context.Context, config *Config, jobs *jobsConfig
 	}
 	for _, card := range found.Cards {
 		m.record.Model = cmp.Or(m.record.Model, card.Model)
+		jobs.runner.MinorsAreGuesses = jobs.runner.MinorsAreGuesses || card.MinorIsGuess
 	}
 	m.guard.ParallelWrites = config.Hardware.ParallelWrites
 	guardd.ReserveThreads(node.Count())

@@ -91,6 +91,8 @@ type Card struct {
 	UUID string
 	// Minor is the N of its /dev/nvidiaN. The driver gives those out in its own order, which need not be that of the indexes.
 	Minor int
+	// MinorIsGuess says that the driver gives no such number, so Minor is the index. Under WSL, all cards are reached through one file.
+	MinorIsGuess bool
 	// Model is its name, such as "NVIDIA H100 80GB HBM3", or empty if it gives none.
 	Model string
 	// Lowest is the lowest limit that it accepts, and Standard the one that it boots with.

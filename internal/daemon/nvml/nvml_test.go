@@ -227,3 +227,12 @@ func TestTheLastPresetOfPowerSmoothingIsGivenBack(t *testing.T) {
 		}
 	}
 }
+
+func TestADriverThatGivesNoMinorNumberIsKnownForOne(t *testing.T) {
+	device := newHopper().mock().(*mock.Device)
+	device.GetMinorNumberFunc = func() (int, nvml.Return) { return 0, nvml.ERROR_NOT_SUPPORTED }
+	c := card{handle: device}
+	if err := c.describe(3); err != nil || c.Minor != 3 || !c.MinorIsGuess {
+		t.Errorf("the card is %+v, with the error %v", c.Card, err)
+	}
+}

@@ -47,8 +47,11 @@ func (r *Runner) contain() {
 	r.cgroups = tasks
 	pids, cpu, systemd := tasks.limitProcessIDs(r.config.processIDs), tasks.weighAsOne(), r.config.checkReapers(tasks)
 	devices := tasks.checkDeviceFilter("trial-" + r.enclosureOf(key{}).Mark)
-	r.containment = Containment{Cgroup: true, Pids: pids == nil, CPU: cpu == nil, Systemd: systemd == nil, Devices: devices == nil, Shm: shm == nil}
 	r.config.filtersDevices = devices == nil && r.config.Minor != nil
+	if r.config.MinorsAreGuesses {
+		devices = errors.Join(devices, errors.New("the driver does not say which device file each card has"))
+	}
+	r.containment = Containment{Cgroup: true, Pids: pids == nil, CPU: cpu == nil, Systemd: systemd == nil, Devices: devices == nil, Shm: shm == nil}
 	if errors.Join(pids, cpu, systemd, devices, shm) != nil {
 		r.config.Log.Info("tasks are contained only in part", "pids", pids, "cpu", cpu, "systemd", systemd, "devices", devices, "shm", shm)
 	}

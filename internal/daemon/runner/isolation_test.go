@@ -49,6 +49,16 @@ func TestATaskThatCanOpenEveryCardIsGivenTheNodesNumbers(t *testing.T) {
 	}
 }
 
+// Under WSL, a filter hides no card. Tasks that counted theirs from 0 would all use the node's first.
+func TestATaskIsGivenTheNodesNumbersIfTheDriverKnowsOfNoDeviceFiles(t *testing.T) {
+	r := newRig(t, shell("echo $CUDA_VISIBLE_DEVICES"), withCards, func(c *Config) { c.MinorsAreGuesses = true })
+	r.expectEnd(wire.TaskDone, 0)
+	r.expectOutput("2,3\n")
+	if r.Containment().Devices {
+		t.Error("the node claims to keep tasks to their cards")
+	}
+}
+
 func TestATaskWhoseCardHasNoDeviceIsTheNodesFault(t *testing.T) {
 	r := newRig(t, shell("true"), func(c *Config) { c.Minor = func(int) (int, error) { return 0, errors.New("GPU is lost") } })
 	if !r.Containment().Devices {

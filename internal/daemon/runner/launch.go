@@ -70,7 +70,7 @@ func (c *Config) launch(task wire.Task, spec Spec, account account) (launch, err
 	}
 	maps.Copy(env, defaults(task, spec.Limits, grace))
 	maps.Copy(env, spec.Env)
-	maps.Copy(env, c.placement(task, spec, c.filtersDevices))
+	maps.Copy(env, c.placement(task, spec, c.filtersDevices && !c.MinorsAreGuesses))
 	if spec.Array != 0 {
 		env["SPLAY_ARRAY_JOB"], env["SPLAY_ARRAY_INDEX"] = fmt.Sprint(spec.Array), fmt.Sprint(spec.Index)
 	}

@@ -110,6 +110,8 @@ type Config struct {
 	UUID func(slot int) string
 	// Minor returns the minor number of an accelerator's device file. It is nil if the accelerators are simulated.
 	Minor func(slot int) (int, error)
+	// MinorsAreGuesses says that the driver knows of no such files, so refusing them may hide no card from CUDA.
+	MinorsAreGuesses bool
 
 	// Warden is a command that calls [Ward]; `splay ward` if nil. Its program must call [Supervise] for the argument "supervise".
 	Warden []string
@@ -120,7 +122,7 @@ type Config struct {
 	// Log takes the runner's own messages; slog's default if nil.
 	Log *slog.Logger
 
-	// filtersDevices says that a task can open only its own cards. Open sets it.
+	// filtersDevices says that a task can open only its own cards' device files. Open sets it.
 	filtersDevices bool
 	// findCgroup is [tasksCgroup] if nil.
 	findCgroup func() (cgroup, error)
