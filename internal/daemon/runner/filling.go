@@ -35,6 +35,9 @@ func (b bounds) homeCheck(home string, written func() (total int64, known bool))
 	var blamed, wrote int64
 	var grew, next time.Time
 	least, smallFiles := int64(math.MaxInt64), seenFiles{}
+	mostBlame := b.LargeHome / 16
+	// A task that has been seen with so many files is judged at once. The watch is ten times as long as a walk, and it would go on filling.
+	enoughFiles := max(int(mostBlame/leastFile), manySmallFiles)
 	return func() string {
 		watched := time.Since(grew) < watchFor
 		if free, _ := diskRoom(home); free >= b.DiskReserve || !watched && time.Now().Before(next) {
@@ -43,7 +46,7 @@ func (b bounds) homeCheck(home string, written func() (total int64, known bool))
 		own := openFiles{}
 		defer own.close()
 		if watched { // for a random time, so that no rhythm of writes always falls between the watches
-			own.watch(home, max(time.Until(next), rand.N(2*policeEvery)))
+			own.watch(home, max(time.Until(next), rand.N(2*policeEvery)), enoughFiles)
 		}
 		began := time.Now()
 		before, _ := written() // what is written during this walk may show only in the next
@@ -63,7 +66,7 @@ func (b bounds) homeCheck(home string, written func() (total int64, known bool))
 		}
 		least, last, wrote = min(least, now.total), now, max(wrote, before)
 		blamed = min(blamed+max(grown, 0), now.total-least)
-		if free, _ := diskRoom(home); free >= b.DiskReserve || now.total < b.LargeHome || blamed < b.LargeHome/16 || grown <= 0 {
+		if free, _ := diskRoom(home); free >= b.DiskReserve || now.total < b.LargeHome || blamed < mostBlame || grown <= 0 {
 			return ""
 		}
 		return fmt.Sprintf("the disk of the home %s is nearly full, and that home has %d MiB and was still growing; delete some of it, or write elsewhere", home, now.total>>20)

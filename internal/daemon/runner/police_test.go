@@ -60,7 +60,8 @@ func TestOfTwoTasksWithSmallFilesOnlyTheOneThatFillsTheirHomeIsKilled(t *testing
 	r := newRig(t, as(modest), func(c *Config) { c.Homes, c.diskReserve, c.largeHome = homes, math.MaxInt64, 64<<20 })
 	r.pids(1)
 	spared := r.task
-	r.next(as(`i=0; while [ $i -lt 200000 ]; do i=$((i + 1)); echo a shard >~/$i; done`), spared)
+	// The filler never ends by itself, since a crowded machine puts off the next walk of the home. It slows down to spare the disk.
+	r.next(as(`i=0; while :; do i=$((i + 1)); echo a shard >~/$i; [ $((i < 200000 || i % 100)) = 1 ] || sleep 0.1; done`), spared)
 	r.expectEnd(wire.TaskFailed, 137)
 	r.expectOutput("nearly full")
 	r.touch("stop")

@@ -36,14 +36,16 @@ func (o openFiles) dropDeleted() {
 func linkTo(held *os.File) string { return fmt.Sprint("/proc/self/fd/", held.Fd()) }
 
 // watch looks often for some time, since a loop of short writers has no file open at most looks.
-func (o openFiles) watch(home string, span time.Duration) {
+// It ends early once it has found enough files, or as many as it can hold.
+func (o openFiles) watch(home string, span time.Duration, enough int) {
 	home, err := filepath.EvalSymlinks(home)
 	if err != nil {
 		return
 	}
 	closed := watchClosings(home)
 	defer closed.close()
-	for began := time.Now(); time.Since(began) < span; time.Sleep(time.Millisecond) {
+	enough = min(enough, mostSwitches())
+	for began := time.Now(); time.Since(began) < span && len(o) < enough; time.Sleep(time.Millisecond) {
 		closed.each(func(link string) { o.add(home, link) })
 		o.look(home, offspring(os.Getpid()))
 	}

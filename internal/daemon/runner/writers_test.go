@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 )
 
 // writeSeen writes a file in a home, and has a look find it open.
@@ -27,6 +28,17 @@ func TestASupervisorKeepsNoFileThatItsTaskHasDeleted(t *testing.T) {
 	}
 	if own.look(home, nil); len(own) > 0 {
 		t.Errorf("it holds %d", len(own))
+	}
+}
+
+func TestAWatchEndsOnceItHasFoundEnoughFiles(t *testing.T) {
+	home, own := t.TempDir(), openFiles{}
+	defer own.close()
+	writeSeen(t, own, home, "shard")
+	began := time.Now()
+	own.watch(home, time.Minute, 1)
+	if time.Since(began) >= time.Minute {
+		t.Error("the task could go on filling its home for the whole span")
 	}
 }
 
