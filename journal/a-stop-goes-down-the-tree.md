@@ -44,8 +44,22 @@ The test runs 23 forms under dash and bash, with a trainer that needs its loader
 - **A wrong guess about the foreground.** A shell's background commands ignore SIGQUIT, so that seemed to tell them apart. But Go programs and torchrun install a handler for it. Behind a polling loop such a program was signalled by splay and then by the trap. The newest child now goes first.
 - **torchrun's exit barrier.** One run of about ten with the real torchrun on two nodes still had processes two minutes after the stop. Its log was not kept, so the cause is inferred: a torchrun that sees its workers succeed before it has the signal waits 300 s for the other nodes, in a call that runs no Python handler. It is now killed 5 s after its workers have gone.
 
+## What a tester found
+
+An independent tester (a model) ran 24 more wrappers on real processes, with a trainer that has a loader. The trainer saved beside its loader, after one signal, under none with 8071972e, 10 with the first version of this rule, and 20 now. One of the other four has no trainer. Under eight that 8071972e had at least signalled, the first version sent nothing until SIGKILL.
+
+| wrapper | cause | change |
+|---|---|---|
+| a script or launcher that outlives the inner script which ran the trainer | Orphans waited for the command's exit, and the command waited for their output. | Only daemons and new processes wait for that. |
+| `trap wait TERM; (./train; ./test) & wait` | The subshell has no handler, so it was left alone. | splay looks through such a shell, and holds what it finds there too. |
+| a trap behind `loss=$(./train)` | The shell sleeps in `read`, which did not count as waiting. | It counts. |
+| `timeout 4h ./train` | It signals its whole group, and so the loader. | splay signals its command in its place. |
+
 ## What is left
+
+`TestATrainerGetsOneSignalFromAWrapperThatHidesWhatItDoes` shows each of these.
 
 - A launcher that is no shell, passes the signal on and exits at once, leaves an orphan that splay signals again, unless the orphan has dropped its handler.
 - A shell with job control (`set -m`) would notice a held child, so its children are not held, and one that its trap signals can get two.
 - A trap that keeps starting commands and never passes the signal on leaves its program unsignalled until the shell exits.
+- A launcher that is no shell and ignores the signal does the same. Signalling its children would kill the loaders of a trainer that ignores the signal in order to finish.

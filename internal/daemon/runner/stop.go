@@ -13,9 +13,10 @@ import (
 // A stop must leave a program the processes that it needs in order to save, such as a data loader's workers, and must
 // not repeat a signal that a launcher has passed on, since many programs take a second SIGTERM as an order to quit.
 //
-// So SIGTERM goes down the tree of processes. The command gets it first. Once the command has exited, every process
-// gets it when it has no parent left in the task, which is when the supervisor adopts it. A process that is forked
-// during the stop is therefore never missed, and nothing needs to be frozen. No process is sent SIGTERM twice.
+// So SIGTERM goes down the tree of processes. The command gets it first. Every other process gets it when it has no
+// parent left in the task, which is when the supervisor adopts it. A daemon, which had none to begin with, and a process
+// that is forked during the stop also wait until the command has exited, since the command may need them in order to save.
+// No process is therefore missed, and nothing needs to be frozen. No process is sent SIGTERM twice.
 // SIGKILL follows for all of them when the grace is over: see [launch.endAll].
 //
 // Three kinds of process would defeat that rule, and each has a file: shells that trap the signal (stop_shell.go),
@@ -25,6 +26,8 @@ import (
 type stopper struct {
 	// handlers are the processes, other than shells, that had a handler for SIGTERM when the stop began.
 	handlers map[int]bool
+	// hadParent are the processes that had a parent in the task when the stop began.
+	hadParent map[int]bool
 
 	mu   sync.Mutex
 	told map[int]bool // the processes that are known to have had SIGTERM, from anybody
@@ -48,8 +51,7 @@ func askToEnd(child int, ready *os.File, exited, empty, expired <-chan struct{})
 		} else {
 			answer <- false
 		}
-		<-exited
-		s.tellOrphans(empty)
+		s.tellOrphans(exited, empty)
 	}()
 	select {
 	case reached = <-answer:
@@ -60,9 +62,10 @@ func askToEnd(child int, ready *os.File, exited, empty, expired <-chan struct{})
 }
 
 func newStopper(processes []int) *stopper {
-	s := &stopper{handlers: map[int]bool{}, told: map[int]bool{}}
+	s := &stopper{handlers: map[int]bool{}, hadParent: map[int]bool{}, told: map[int]bool{}}
 	for _, pid := range processes {
 		s.handlers[pid] = hasHandler(pid) && !isShell(pid)
+		s.hadParent[pid] = parentOf(pid) != os.Getpid()
 	}
 	return s
 }
@@ -83,13 +86,17 @@ func (s *stopper) tellCommand(command int, processes []int, answer chan<- bool) 
 }
 
 // tellOrphans signals each process that the supervisor has adopted or goes on to adopt, until empty is closed.
-func (s *stopper) tellOrphans(empty <-chan struct{}) {
-	filters := filterWatch{}
+// Until exited is closed, it leaves out those that the command may still need.
+func (s *stopper) tellOrphans(exited, empty <-chan struct{}) {
+	filters, commandRuns := filterWatch{}, true
+	spared := func(pid int) bool { return commandRuns && !s.hadParent[pid] || s.wasTold(pid) || filters.spares(pid) }
 	for {
-		s.tellEach(slices.DeleteFunc(children(), func(pid int) bool { return s.wasTold(pid) || filters.spares(pid) }))
+		s.tellEach(slices.DeleteFunc(children(), spared))
 		select {
 		case <-empty:
 			return
+		case <-exited:
+			exited, commandRuns = nil, false
 		case <-time.After(pollEvery):
 		}
 	}
@@ -116,6 +123,10 @@ func (s *stopper) tell(pid int, justBefore func()) {
 		justBefore()
 	case isTrappingShell(pid):
 		s.tellShell(pid, justBefore)
+	case programOf(pid) == "timeout" && len(childrenOf(pid)) > 0:
+		// It would signal its command and then its whole process group, which has the command's loaders. It ends with its command.
+		justBefore()
+		s.tellEach(childrenOf(pid))
 	default:
 		justBefore()
 		_ = unix.Kill(pid, unix.SIGTERM) // it may have just ended

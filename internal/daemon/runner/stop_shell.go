@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -22,11 +23,13 @@ const shellPatience = 500 * time.Millisecond
 
 var shells = []string{"sh", "ash", "bash", "dash", "ksh", "mksh", "zsh"}
 
-// isShell goes by the first argument, which for a script is the interpreter on its first line.
-func isShell(pid int) bool {
+// programOf goes by the first argument, which for a script is the interpreter on its first line.
+func programOf(pid int) string {
 	program, _, _ := bytes.Cut(procFile(pid, "cmdline"), []byte{0})
-	return slices.Contains(shells, filepath.Base(string(program)))
+	return filepath.Base(string(program))
 }
+
+func isShell(pid int) bool { return slices.Contains(shells, programOf(pid)) }
 
 // isTrappingShell reports whether a process is a shell that SIGTERM does not simply end.
 func isTrappingShell(pid int) bool {
@@ -38,7 +41,8 @@ func (s *stopper) tellShell(shell int, justBefore func()) {
 	freezing.RLock() // A shell that is paused for its --cpus could not react.
 	defer freezing.RUnlock()
 	family := childrenOf(shell)
-	held := holdChildren(shell, family)
+	// A trap may signal a program behind a subshell too, by its name or its group.
+	held := holdChildren(shell, slices.Compact(slices.Sorted(slices.Values(append(withHandlers(family), family...)))))
 	defer func() { s.release(held) }()
 	justBefore()
 	_ = unix.Kill(shell, unix.SIGTERM) // it may have just ended
@@ -81,7 +85,7 @@ func awaited(children []int) []int {
 	children = slices.DeleteFunc(children, isFilter)
 	foreground := slices.DeleteFunc(slices.Clone(children), inBackground)
 	if len(foreground) == 0 {
-		return slices.DeleteFunc(children, func(pid int) bool { return !hasHandler(pid) })
+		return withHandlers(children)
 	}
 	// A program that handles SIGQUIT, as torchrun does, only seems to be in the foreground. The newest child is the
 	// surest, so it goes first if it will end at once.
@@ -89,6 +93,18 @@ func awaited(children []int) []int {
 		return []int{newest}
 	}
 	return foreground
+}
+
+// withHandlers returns those of some processes that have a handler for SIGTERM. It looks through a shell that has none, as in `(cd run; ./train; ./test) &`.
+func withHandlers(pids []int) (found []int) {
+	for _, pid := range pids {
+		if hasHandler(pid) {
+			found = append(found, pid)
+		} else if isShell(pid) {
+			found = append(found, withHandlers(childrenOf(pid))...)
+		}
+	}
+	return found
 }
 
 // holdChildren stops a shell's children, and returns those that it stopped. It leaves out any in another process group,
@@ -123,15 +139,14 @@ func wasSignalled(pid int) bool {
 	return slices.ContainsFunc(orders, pendingSignals(pid).has)
 }
 
-// waitsForChild reports whether a shell has taken its SIGTERM, and sleeps until a child ends. Where the
-// kernel hides what it sleeps in, as from root in some containers, any sleep counts.
+// waitsForChild reports whether a shell has taken its SIGTERM, and sleeps until a child ends or, as in `loss=$(./train)`,
+// writes. Where the kernel hides what it sleeps in, as from root in some containers, any sleep counts.
 func waitsForChild(shell int) bool {
 	if pendingSignals(shell).has(unix.SIGTERM) || !inState(shell, "S") {
 		return false
 	}
 	call, _, _ := strings.Cut(string(procFile(shell, "syscall")), " ")
-	waits := func(number int) bool {
-		return number == unix.SYS_WAIT4 || number == unix.SYS_WAITID || number == unix.SYS_RT_SIGSUSPEND
-	}
-	return call == "" || slices.ContainsFunc(numbers([]byte(call)), waits)
+	number, err := strconv.Atoi(call)
+	waits := []int{unix.SYS_WAIT4, unix.SYS_WAITID, unix.SYS_RT_SIGSUSPEND, unix.SYS_READ}
+	return call == "" || err == nil && slices.Contains(waits, number)
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"splay/internal/power/wire"
+	"splay/test/openbug"
 )
 
 // train is a command that saves on SIGTERM or SIGUSR1, which takes a while and needs its loader and its output. A second
@@ -21,6 +22,7 @@ func train(context.Context) error {
 	signals := make(chan os.Signal, 2)
 	signal.Notify(signals, syscall.SIGTERM, syscall.SIGUSR1)
 	loader := exec.Command("sleep", "600")
+	loader.SysProcAttr = &syscall.SysProcAttr{Setpgid: os.Getenv("LOADER_APART") != ""}
 	if err := loader.Start(); err != nil {
 		return err
 	}
@@ -85,35 +87,63 @@ func TestATrainerSavesHoweverItIsWrapped(t *testing.T) {
 	t.Parallel()
 	program := reachableCopy(t)
 	for name, script := range map[string]string{
-		"no wrapper":                       `exec $0 train`,
-		"a shell that dies at once":        `$0 train; echo more`,
-		"two such shells":                  `sh -c "$0 train; echo more"; echo more`,
-		"a pipe":                           `$0 train 2>&1 | tee log | cat`,
-		"a trap on exit":                   `trap 'echo tidy' EXIT; $0 train`,
-		"a trap behind the foreground":     `trap 'echo tidy' TERM; $0 train; echo more`,
-		"two such traps":                   `trap 'echo tidy' TERM; bash -c "trap 'echo tidy' TERM; $0 train; :"; :`,
-		"a trap behind a pipe":             `trap 'echo tidy' TERM; $0 train | cat`,
-		"a trap behind another group":      `trap 'echo tidy' TERM; setsid $0 train; :`,
-		"a shell that ignores the signal":  `trap '' TERM; (trap - TERM; exec $0 train); :`,
-		"a trap that passes on and waits":  `trap 'kill $!; wait' TERM; $0 train & wait`,
-		"a trap that passes on and exits":  `trap 'date; kill $!' TERM; $0 train & wait`,
-		"a trap that passes on late":       `trap 'sleep 1; kill $!; wait' TERM; $0 train & wait`,
-		"a trap that sends another signal": `trap 'kill -USR1 $!; wait' TERM; $0 train & wait`,
-		"a trap that only waits":           `trap 'wait' TERM; $0 train & wait`,
-		"a trap that only exits":           `trap 'exit' TERM; $0 train & wait`,
-		"a trap behind a polling loop":     `trap 'kill $!; wait; exit' TERM; $0 train & while :; do sleep 30; done`,
-		"a trap that leaves a file":        `trap ': >stop; wait' TERM; (echo $$; until [ -e stop ]; do sleep 0.1; done; sleep 1; echo saved) & wait`,
-		"a trap that needs a daemon":       `trap 'sleep 1; kill -0 $(cat daemon) && echo saved' TERM; (sleep 600 & echo $! >daemon); sleep 600 & echo $$; wait`,
-		"torchrun":                         `exec $0 torchrun $0 train`,
-		"torchrun behind a trap":           `trap 'kill $!; wait' TERM; $0 torchrun $0 train & wait`,
-		"torchrun at its exit barrier":     `AT_BARRIER=1 $0 torchrun $0 train; :`,
-		"torchrun of a script":             `$0 torchrun sh -c "$0 train; :"; :`,
+		"no wrapper":                                `exec $0 train`,
+		"a shell that dies at once":                 `$0 train; echo more`,
+		"two such shells":                           `sh -c "$0 train; echo more"; echo more`,
+		"a pipe":                                    `$0 train 2>&1 | tee log | cat`,
+		"a trap on exit":                            `trap 'echo tidy' EXIT; $0 train`,
+		"a trap behind the foreground":              `trap 'echo tidy' TERM; $0 train; echo more`,
+		"two such traps":                            `trap 'echo tidy' TERM; bash -c "trap 'echo tidy' TERM; $0 train; :"; :`,
+		"a trap behind a pipe":                      `trap 'echo tidy' TERM; $0 train | cat`,
+		"a trap behind another group":               `trap 'echo tidy' TERM; setsid $0 train; :`,
+		"a shell that ignores the signal":           `trap '' TERM; (trap - TERM; exec $0 train); :`,
+		"a trap that passes on and waits":           `trap 'kill $!; wait' TERM; $0 train & wait`,
+		"a trap that passes on and exits":           `trap 'date; kill $!' TERM; $0 train & wait`,
+		"a trap that passes on late":                `trap 'sleep 1; kill $!; wait' TERM; $0 train & wait`,
+		"a trap that sends another signal":          `trap 'kill -USR1 $!; wait' TERM; $0 train & wait`,
+		"a trap that only waits":                    `trap 'wait' TERM; $0 train & wait`,
+		"a trap that only exits":                    `trap 'exit' TERM; $0 train & wait`,
+		"a trap behind a polling loop":              `trap 'kill $!; wait; exit' TERM; $0 train & while :; do sleep 30; done`,
+		"a trap that leaves a file":                 `trap ': >stop; wait' TERM; (echo $$; until [ -e stop ]; do sleep 0.1; done; sleep 1; echo saved) & wait`,
+		"a trap that needs a daemon":                `trap 'sleep 1; kill -0 $(cat daemon) && echo saved' TERM; (sleep 600 & echo $! >daemon); sleep 600 & echo $$; wait`,
+		"a trap that waits for a subshell":          `trap 'wait' TERM; ($0 train; echo more) & wait`,
+		"a trap that reaches past a subshell":       `trap 'kill $(cat pid); wait' TERM; (sh -c "echo \$\$ >pid; exec $0 train"; :) & wait`,
+		"a trap that outlives a script":             `trap 'echo tidy' TERM; sh -c "$0 train; :" | cat`,
+		"a trap behind a substitution":              `exec 3>&1; trap 'echo tidy' TERM; loss=$($0 train 4>&1 >&3; :)`,
+		"a launcher that outlives a script":         `mkfifo out; trap 'kill $!; cat <&3' TERM; sh -c "$0 train 4>out; :" & exec 3<out; wait`,
+		"timeout":                                   `exec timeout 600 $0 train`,
+		"timeout in a script":                       `timeout 600 $0 train; :`,
+		"torchrun":                                  `exec $0 torchrun $0 train`,
+		"torchrun behind a trap":                    `trap 'kill $!; wait' TERM; $0 torchrun $0 train & wait`,
+		"torchrun at its exit barrier":              `AT_BARRIER=1 $0 torchrun $0 train; :`,
+		"torchrun of a script whose loader is safe": `LOADER_APART=1 $0 torchrun sh -c "$0 train; :"; :`,
+		"torchrun of a script":                      `$0 torchrun sh -c "$0 train; :"; :`,
 	} {
 		for _, shell := range []string{"sh", "bash"} {
 			t.Run(shell+"/"+name, func(t *testing.T) {
 				newRig(t, Spec{Command: []string{shell, "-c", script, program}, Grace: time.Hour}).stopAndExpectSaved()
 			})
 		}
+	}
+}
+
+func TestATrainerGetsOneSignalFromAWrapperThatHidesWhatItDoes(t *testing.T) {
+	t.Parallel()
+	program := reachableCopy(t)
+	for name, script := range map[string]string{
+		"a trap that only notes the signal":   `trap 'stopped=yes' TERM; $0 train & while :; do sleep 0.01; done`,
+		"a launcher that ignores it":          `exec env --ignore-signal=TERM xargs env --default-signal $0 train`,
+		"a launcher that passes on and exits": `exec -a launcher bash -c 'trap "kill \$!; sleep 0.5" TERM; $0 train & wait' $0`,
+		"job control":                         `set -m; trap 'kill $!; sleep 0.5' TERM; $0 train & wait`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, Spec{Command: []string{"bash", "-c", script, program}, Grace: 3 * time.Second})
+			r.pids(1)
+			r.task.Stop = true
+			r.assign()
+			r.await("the end", func() bool { return len(r.Ended(nil)) > 0 })
+			openbug.ExpectAtTimes(t, "a wrapper hides whether it passes a stop on", !strings.Contains(r.output(), "saved\n"), "the log is %q", r.output())
+		})
 	}
 }
 

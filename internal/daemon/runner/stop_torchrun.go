@@ -20,7 +20,7 @@ import (
 const workerVariable = "TORCHELASTIC_RUN_ID"
 
 // exposedWorkers returns torchrun's workers among a task's processes, which are listed parents first. It returns none unless
-// they all have a handler for SIGTERM, and some worker has a child that torchrun's signal would reach.
+// they all have a handler for SIGTERM, and some worker has a child that torchrun's signal would reach, or runs behind a script.
 func exposedWorkers(processes []int) (workers []int) {
 	exposed, within := false, map[int]bool{}
 	for _, pid := range processes {
@@ -33,6 +33,7 @@ func exposedWorkers(processes []int) (workers []int) {
 		case hasHandler(pid):
 			within[pid] = true
 			workers = append(workers, pid)
+			exposed = exposed || isShell(parent) // torchrun's signal would end the script, and leave an orphan to be signalled again.
 		case groupOf(pid) == pid: // It leads its group, and so is a worker, and not some helper of a worker's script.
 			return nil
 		}
