@@ -57,4 +57,4 @@ Making the list showed that the Python tests of the hook under PyTorch had never
 
 `TestTheAgentIsAheadOfBusyJobsWithoutCgroups` failed every time without root, which CI could not show. The kernel lets an ordinary account weigh ten sessions a second, and the test measured before its 40 had been weighed: the agent got 4 to 5% of the processor, where 10% is required. Without root it now waits until they have been. Under root it is unchanged.
 
-`TestOnlyAFreshAndWholeReportOpensTheReserve` failed once on two cores: a source stayed down after a report that it was sound. The cause comes from reading, and was not reproduced. The report's stamp was older than two changes of a limit, and a stamp rightly lapses when the slices change. The test now gets its stamp after those changes, by a second copy of the stale report, which must be refused too.
+`TestOnlyAFreshAndWholeReportOpensTheReserve` failed once on two cores: a source stayed down after a report that it was sound. The first guess was that the test was at fault, and it was changed to get its stamp later. The unchanged test also failed in a rehearsal of CI, and the cause was the product's: the leader began to spare a source that is down only at the first loss, which divided the slices a second time and outdated the stamp. That now begins with the wiring, and the test is as it was.

@@ -15,8 +15,10 @@ func TestRaisedSearch(t *testing.T) {
 		"lapses", "limits lowered", "wirings changed", "sources lost", "looks at a holdout",
 		"looks at a raise in use", "looks at a raise that falls", "looks at a raise that waits",
 	}
-	searchSome(t, (*seeds+3)/4, mustHappen, func(t *trial) { t.wired, t.rated, t.sealed, t.raising = &wired{}, true, true, true })
+	searchSome(t, (*seeds+3)/4, mustHappen, raised)
 }
+
+func raised(t *trial) { t.wired, t.rated, t.sealed, t.raising = &wired{}, true, true, true }
 
 // raiseSite gives a site protected jobs that start and end all through the storm, and a corridor that is wide enough for them to do so.
 // Every job ends, since one that did not could rightly keep a protected one from its watts for ever.
@@ -45,5 +47,14 @@ func (t *trial) lookAtRaises() {
 		if slices.ContainsFunc(s.Division().Raises, is) {
 			t.tally["looks at a raise "+what]++
 		}
+	}
+}
+
+// An agent restarts while a task waits for the corridor, and takes up the last agent's tasks before a server answers it.
+func TestATaskThatWaitedUnderTheLastAgentStillStarts(t *testing.T) {
+	trial := newTrial(1037)
+	raised(trial)
+	if err := trial.run(); err != nil {
+		t.Fatal(err)
 	}
 }

@@ -59,7 +59,7 @@ func (a *Agent) Curtailed() Curtailed {
 	if a.running == 0 {
 		return Curtailed{c.schedule, c.clock, c.inherited}
 	}
-	return Curtailed{c.schedule, c.clock, wire.Assignment{Version: a.running, Tasks: a.listed()}}
+	return Curtailed{c.schedule, c.clock, wire.Assignment{Version: a.Assigned(), Tasks: a.listed()}}
 }
 
 // listed returns the tasks as they were last given to Ports.Run.
@@ -103,9 +103,8 @@ func (a *Agent) followSchedule(now mono.Time) {
 		c.even = a.evenLimit()
 	}
 	if a.running == 0 && a.assigned.Version == 0 && c.inherited.Version != 0 && c.needsTasks(latest) {
-		a.assigned = c.inherited
 		a.seal.unsure = false // The last agent's order must not stand.
-		a.assign(now)
+		a.takeUpInherited(now)
 	}
 	if len(c.ceilings) != before {
 		for i := range a.tasks {
@@ -113,6 +112,16 @@ func (a *Agent) followSchedule(now mono.Time) {
 		}
 	}
 	a.shed(latest)
+}
+
+// takeUpInherited runs the last agent's tasks, with no word from a server.
+//
+// That list lacks any task which was waiting for the corridor, since such a task must not start unless a server lets it.
+// A server sends an assignment only if it is later than the node's. So the list counts as the version before its own.
+func (a *Agent) takeUpInherited(now mono.Time) {
+	a.assigned = a.curtailing.inherited
+	a.assigned.Version = max(a.assigned.Version-1, 1)
+	a.assign(now)
 }
 
 // needsTasks reports whether a new agent must take up the last one's tasks with no lease: a ceiling applies, one of them is about to be shed,

@@ -411,9 +411,8 @@ func (a *Agent) resumeCorridor(now mono.Time) {
 	s.node.Resume(now, limits, a.burner.least, legacy.Fade.Window, legacy.Fade.Spare, legacy.Fade.Widths)
 	s.unsure = false
 	s.resumed = true
-	if inherited := a.curtailing.inherited; inherited.Version != 0 {
-		a.assigned = inherited
-		a.assign(now)
+	if a.curtailing.inherited.Version != 0 {
+		a.takeUpInherited(now)
 	}
 	a.step(now)
 }

@@ -1,0 +1,7 @@
+# A task that waited for the corridor was forgotten by the next agent
+
+**Found by** seed 1037 of `TestRaisedSearch`. A gang stayed "running" for ever with one rank never started.
+
+An agent leaves its list of tasks to the next, which takes it up with no server if a ceiling or a protected job needs that. The list bore the version of the whole assignment, but lacked the tasks that were waiting for the corridor. A server sends an assignment only if it is later than the node's, so it never sent the rest. This could always happen during a curtailment, and became likelier once every sealed node left such a list.
+
+To put the waiting tasks in the list was rejected: with no server's word the node counts as unsealed, so they would have started outside the ledger. The list now counts as the version before its own, and the server's first answer completes it. The test is `TestATaskThatWaitedUnderTheLastAgentStillStarts`.
