@@ -102,7 +102,8 @@ func (a *Admitter) inOutage() bool {
 
 // whyUnstartable says why a queued job is unstartable, or returns "". It keeps in reasons what it has worked out for jobs like this one.
 func (a *Admitter) whyUnstartable(now site.Time, job *state.Job, reasons map[request]string) string {
-	heldForScripts := job.Held == state.HeldByUser && (job.PrologFailures >= state.MaxPrologFailures || job.OutOfEpilogLosses())
+	scriptsFailed := job.PrologFailures >= state.MaxPrologFailures || job.OutOfEpilogLosses()
+	heldForScripts := job.Held == state.HeldByUser && scriptsFailed && !job.HeldByHand
 	switch {
 	case job.Unstartable == 0 && now.Sub(job.Since()).Abs() < noteAfter:
 		return ""

@@ -8,7 +8,6 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
-	"splay/test/openbug"
 )
 
 const day = 24 * time.Hour
@@ -119,7 +118,6 @@ func TestAJobThatWaitsByChoiceOrForItsTurnIsNotRefused(t *testing.T) {
 	}
 }
 
-// The state does not say whether a job's scripts or its user held it last.
 func TestAJobThatItsUserHoldsAfterItsEpilogsFailedIsKept(t *testing.T) {
 	r := scriptedRig(t, 8, state.Scripts{Epilog: time.Minute})
 	id := r.submit("u", 0, 2, 0)
@@ -127,10 +125,9 @@ func TestAJobThatItsUserHoldsAfterItsEpilogsFailedIsKept(t *testing.T) {
 	if r.state.Job(id).Held != state.HeldByUser {
 		t.Fatal("its epilogs did not have it held")
 	}
-	r.apply(state.Command{By: "u", Hold: &state.Hold{First: id, Last: id}})
+	r.apply(state.Command{By: "u", Hold: &state.Hold{First: id, Last: id, ByHand: true}})
 	r.judgeFor(Patience + time.Hour)
-	job := r.state.Job(id)
-	openbug.Expect(t, "a user's hold does not keep a job that its scripts had held", job.State == state.Failed, "it is %v with %q", job.State, job.Reason)
+	r.wantState(id, state.Queued)
 }
 
 // The site clock was a month behind, and is put right. One job needs a dead node, and the other no longer fits its user's quota.

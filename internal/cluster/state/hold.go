@@ -21,6 +21,8 @@ type Hold struct {
 	Last     site.JobID `cbor:"2,keyasint"`
 	Release  bool       `cbor:"3,keyasint,omitempty"`
 	Operator bool       `cbor:"4,keyasint,omitempty"`
+	// ByHand has the held jobs marked [Job.HeldByHand]. Every hold sets it from format 5 on.
+	ByHand bool `cbor:"1500,keyasint,omitempty" since:"5,optional"`
 }
 
 func (c *Hold) check() *Refusal {
@@ -73,7 +75,7 @@ func (s *State) hold(by string, c *Hold) Result {
 		case c.Release && job.Held == HeldByOperator && !c.Operator:
 			refusal = refuse(Forbidden, "an operator has held job %d, and only an operator can release it", job.ID)
 		default:
-			s.setHolder(job, by, c.Release)
+			s.setHolder(job, by, c)
 			covered++
 		}
 	}
@@ -83,17 +85,18 @@ func (s *State) hold(by string, c *Hold) Result {
 	return Result{Job: covered}
 }
 
-func (s *State) setHolder(job *Job, by string, release bool) {
+func (s *State) setHolder(job *Job, by string, c *Hold) {
 	next := *job
+	next.HeldByHand = c.ByHand && !c.Release
 	switch {
-	case release:
+	case c.Release:
 		next.Held, next.PrologFailures = NotHeld, 0
 	case by == job.User:
 		next.Held = max(job.Held, HeldByUser)
 	default:
 		next.Held = HeldByOperator
 	}
-	if next.Held != job.Held {
+	if next.Held != job.Held || next.HeldByHand != job.HeldByHand {
 		next.Nominated = nil // no room is kept for it
 		s.putJob(job, &next)
 	}

@@ -154,6 +154,8 @@ type Job struct {
 	Misfit site.Time `cbor:"71,keyasint,omitempty" since:"2"`
 	// Unstartable is since when the leader has found that a queued job could not start even if every other ended, or 0.
 	Unstartable site.Time `cbor:"1150,keyasint,omitempty" since:"5"`
+	// HeldByHand says that a person has held the job, and not only its failing prologs or epilogs.
+	HeldByHand bool `cbor:"1500,keyasint,omitempty" since:"5"`
 	// Events are the latest since the submission, the oldest first.
 	Events []Event `cbor:"19,keyasint,omitempty"`
 

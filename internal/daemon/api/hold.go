@@ -13,7 +13,8 @@ import (
 
 func (s *service) HoldJobs(ctx context.Context, q *pb.HoldJobsRequest) (*pb.HoldJobsResponse, error) {
 	hold := &state.Hold{
-		First: site.JobID(q.GetFromId()), Last: site.JobID(cmp.Or(q.GetToId(), q.GetFromId())),
+		ByHand: true,
+		First:  site.JobID(q.GetFromId()), Last: site.JobID(cmp.Or(q.GetToId(), q.GetFromId())),
 		Release: q.GetRelease(), Operator: callerOf(ctx).Role == auth.Operator,
 	}
 	result, err := s.propose(ctx, state.Command{Hold: hold})
