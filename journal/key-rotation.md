@@ -91,7 +91,7 @@ An allocator has no disk, and a wiped controller has no note. Either can start w
 
 A rotation was given up after `use` had reached one controller. That controller then refused to start with the earlier file, and with that of a fresh rotation, and its error only advised copying the latest file. So did one that was restored with an old key beside its old note. The error now names the note, and the manual has the steps.
 
-`curl`, browsers and the command line of 064e19d cannot use the `ca.pem` that `drop` writes until the controller has its key file. The manual replaces their copies only after that, so this meets only a program that reads the operator's own file. It stays [a known issue](../docs/reference/known-issues.md#credentials-and-restores). These mends were weighed, and none was built.
+`curl`, browsers and the command line of 064e19d cannot use the `ca.pem` that `drop` writes until the controller has its key file. The manual replaces their copies only after that, so this meets only a program that reads the operator's own file. It stays [a known issue](../docs/reference/known-issues.md#assumptions). These mends were weighed, and none was built.
 
 | mend | why not |
 |---|---|
