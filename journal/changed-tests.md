@@ -1,4 +1,4 @@
-# The tests that the fixes since 18f9e967 eased
+# The tests that the changes since 0.4.0 eased
 
 A test that needs a wider limit, an easier load or deleting is a regression until somebody who did not change it shows otherwise. Eight independent testers (models) read the changed and deleted tests, and judged most by reading alone. These are the ones that they called eased. They found the others that they read as strict, or stricter.
 
@@ -95,3 +95,43 @@ Eight more independent testers (models) judged the tests that changed after c311
 | `TestBallastBurnsOnACardWhoseJobHasFilledItsMemory` | eased and warranted | It is an expected failure again, since its fix was undone. |
 | `TestAStopReachesAChildThatIsForkedWithSignalsBlocked` | eased and warranted | Its shell spins where it slept, as one in the real race does. |
 | The searches for a seed that breaks the swing, which became fixed seeds | stricter | Each must now hold, and those that were tried held on 8 to 30 other seeds. The old search of `TestASlowSweepOnManySmallFeedersKeepsTheSwing` went up to seed 200, and only 30 were run. |
+
+## The changes since 0.5.0
+
+Independent testers (models) judged these, most of them by reading alone.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| `TestAnOperatorRotatesTheKey`, as CI runs it | Eased without warrant, and since restored | CI had come to pass `-hitless` to both builds, and with that flag the test leaves out its last third. |
+| Promise 3, "as far as to an equal share" | Eased further than warranted, and since restored | The cap forces a job lower only while nodes give way, so the bound is back for every other case. |
+| Promise 1, "as far as the loans cover that" | Eased, and since restored | The condition for many silent nodes had been dropped and the gaps were hidden. Both are stated again. |
+| `TestWiredSearch` (`checkWiring`) | Eased and warranted, but for one check that is since restored | The manual of 0.5.0 already keeps nothing for a second loss, and the excuse covers only a down source and its bus. The check of their allocations with all sound had been skipped too, and is back. |
+| Promise 3, on the starts of Slurm and Kueue | Eased and warranted | A known issue became a stated exception. The behaviour is narrower than in 0.5.0, and no wait could keep that cap. |
+| The stated limit on protected jobs beside a silent node | Eased and warranted | Its proof supports it, and it now says that caps do this too. Only the case of a rack was run. |
+| `TestNodesGiveUpTheirAllocationsForASilentPeakThatNoLoansCover`, the check after the node returns | Eased and warranted | This check is new, and went from a mean of 10 s to one of 30 s. By its author's figures, a probe moves the shorter mean even with no fault. |
+| `TestBallastStandsForAMinuteAfterTheLastJobAndThenComesDown` (was `TestBallastGoesOutAMinuteAfterTheLastJob`) | Eased and warranted | It allows 130 s in place of 65 s for the descent that was asked for, and gains a bound on the fall in any second. |
+| `TestAJobThatComesAsBallastGoesOutKeepsTheSwing` | Eased and warranted | The job may now wait for the descent. The ballast's last move still bounds the wait, and under 10 kW may be left. |
+| `TestBallastComesDownByTheBudgetOfOneSmallJob` | Eased and warranted | The steady case gets 120 s more for the descent, and the other case is unchanged. |
+| `idleWithQueue`, in the verdict on a run | Eased and warranted | Jobs may now wait for a descent. The excuse needs the default budget, falling ballast and no swinging job, and the rule against a standstill of 25 minutes still applies. |
+| `TestVerify` in `auth` | Eased and warranted | Expiry moved to the API, where it is tested at every controller for both kinds of token. |
+| `TestEveryCommandLeavesAnEventOrSaysWhyNot`, for `SpareDarkLimits` | Eased and warranted | The report of the source has the event, and sparing is nobody's order. |
+| `TestANodeFindsAnEncodingInWhichItIsHeard`, `TestTheLastReleasesMessagesAreReadAndWrittenAsItDoes`, `TestTheLastReleasesFaultsArePassedOver`, `TestLaterProgramsLoseNothingInTheLastReleasesEncoding`, `TestTheProbeOfTheLongestRequestFitsOneDatagram` and half of `FuzzDecode` | Deleted, and warranted | They tested the encoding of 0.3.0, which is deleted. |
+| `TestChosenNodesAreClaimedBySizeIfTheControllersGiveNoIDs` | Deleted, and warranted | The controllers of 0.5.0 give ids. |
+| `TestAJobThatRunsDuringAnUpgradeKeepsItsLimit` | Eased and warranted | Format 2 can now only be upgraded all at once. The 11 s that elapse and the exact minute are the same. |
+| `TestNothingIsReservedUntilAnUpgradeEnds` | Deleted, and warranted | No cluster runs in a format without reservations. |
+| `TestWhatCannotBeReadSaysWhy` | Eased and warranted | Some dates that were refused are now read, and an impossible one is still refused. |
+| `TestApplyingTheManifestLeavesTheWebhookClosed` | Deleted, and warranted | Its bug is mended, and `TestKubernetesPodsGetTheGateThoughTheCheckRestarts` now applies the manifest with the check down and requires the refusal. |
+| `TestFormerMembersThatNobodyReachesAreNoCluster` | Eased and warranted | Its demand for no leader cannot be met without wedging a cluster after a power cut. It now asserts what a user sees, and the rest is still expected to fail as a stated limit. |
+| `TestTheEstimateOfALossIsRightForAJobThatMemoryBounds` | Eased and warranted | A range that holds the truth replaces a figure within 25%. Users are now shown that range and the test bounds its width, but `total_s` and the sums of usage are no more accurate than before. |
+| `TestAProcessThatBlocksEverySignalDoesNotMoveATimeLimit` | Eased and warranted | SIGTERM is now on time, so the trap's old 0.8 s would fit in the grace of 1 s, and it had to become 1.5 s. The test still catches a late kill, but no longer a signal and a kill that are both a second late. The code that waited for such processes is deleted. |
+| `TestAThreadInSigwaitIsKnownForOne` and the planted bug `stop-freezes-nothing` | Deleted, and warranted | They tested the stop's freeze and its helper, which are deleted. The tests of what a job sees remain, though `TestAStopReachesAJobThatKeepsMakingGroups` no longer has a planted bug. |
+| `TestOneUserCannotFillTheQueue` | Eased and warranted | A call that is shed for want of processors is now repeated, since that refusal says nothing about the queue. The bounds on the user's share are unchanged. |
+| `TestTheAgentIsAheadOfBusyJobsWithoutCgroups` | Eased and warranted | Without root it first waits until all 40 sessions are weighed, since the kernel limits the rate of that. The required share is the same, and so is the test under root, as in CI. |
+| The conditions of CI | Eased and warranted | Package tests in real time get at most eight processors, and planted bugs and tests in virtual time get longer timeouts. No assertion changes, and a skip that is not listed now fails. |
+| `.ci/upgrade` | Changed and warranted | It upgrades from 0.5.0 and no longer from the release before, since only the last release can run beside this one. |
+| `TestDeadNodeSearch` | Stricter | It now judges curtailments too. |
+| `TestARestoreKnowsOfAMachineThatNoOtherHeardOf` | Stricter | It was expected to fail, and now passes on real processes. |
+| `TestANodeIsBlamedOnlyIfItAloneCannotReachTheAPI` | Stricter | It has three more cases. |
+| `TestATaskWithManySmallFilesIsSparedWhenAnothersFillItsHome` and `TestPodsOfManySizesThatOnlyJustFitManyFeedersAreNotTooLarge` | Stricter | They were expected to fail, and now assert the right result by the same bounds. |
+
+These were judged to be as strict as before: `TestAJobWaitsForTheBallastsDescentWheneverThatCame` (was `TestAJobWaitsForTheBallastsStepWheneverThatCame`), `TestOnlyAnEnrolTokenExpiresUnlessToldOtherwise`, `TestAFollowerDoesNotPassOffItsOwnAnswerAsTheLeaders`, `TestAGreetingGetsAnEmptyAnswerIfItIsGenuine` (in place of `TestAProbeIsNeitherServedNorRefused` and `TestAnAgentOf064e19dGetsNoLease`), `TestEveryFieldOfEveryMessageArrives`, `TestEveryKindIsEncodedAsItWasReleased`, `TestACloseEndsEveryCoverThatRestsOnItsEpoch`, `TestAFaultThatHasPassedOrIsCountedCostsNoWatts`, `TestAPongCarriesOnlyWhatChanged`, `TestUpgradeOfThreeWithALinkCut`, `TestUpgradeOfFiveWithOneDown`, the controller's `upgrade_test.go` and `cluster_test.go`, the two tests of twin loggers that were expected to fail, `TestLogsEveryAcceleratorAndMarksFailedReads`, `TestKubernetesPodsGetTheGateThoughTheCheckRestarts`, `TestNoNewMachineEnrolsWhileARestoreMayLackOthers`, `TestARestoreWithNoWiringKnowsOfASilentNewerNode`, the deleted `TestARestoreNeedsAListUnlessTheNodesAccountForEveryMachine`, `TestABackupFromAHoldHidesNoNewerMachine` and `TestAnOperatorIsAskedForTheMachinesUnlessAWiringListsThem` (the list is now always required), `TestNodesGiveUpTheirAllocationsForASilentPeakThatNoLoansCover` (its check of the cap), `TestEveryCommandLeavesAnEventOrSaysWhyNot` (for `JudgeUnstartable`), `TestASealedSitesCutWaitsForAStallOverTheFloor`, `TestForbiddenBallastGoesOutOnASiteThatWasJustUnsealed`, `TestASealedNodeWhoseAgentRestartsAfterARestoreComesDownInSteps`, `TestASecondOrderDuringAPartitionKeepsAGridsLimit`, `TestASwingBudgetAllowsForAnyFallOfTheBases`, `TestAProgramsDirectoryDoesNotHideTheShellsPython`, `TestAnUnusualUmaskIsPassedToTheJob` (was `TestAStrictUmaskIsPassedToTheJob`), `TestReadingsOfDifferentInstantsMakeNoExcursion`, `TestStaleDataAndALostConnectionAreMarked`, `TestTheTimeThatAJobLostIsNotShownAsMeasured`, `TestOnlyAFreshAndWholeReportOpensTheReserve`, `TestSimulatorCommands`, `TestTheGiantOfASmallPartStartsAgainAndNoPromiseBreaks`, `TestANodeWithNoCgroupsClaimsNoContainment`, `TestANodeIsListedWithTheContainmentThatItLacks`, `TestOnlyATaskWithManySmallFilesAnswersForTheirGrowth`, `TestATaskAnswersForSmallFilesThatItWritesUnderOneNameAndRenames`, `TestStandInCardsThatNeverLeftTheShadowGetTheirLimitsBack`, the helpers `rankScript`, `expectEnd` and `descriptorOf` and those of `restore_sealed_test.go`, the allocator's tests that now call `exposure`, the planted bugs `wiring-allocation-over-ceiling` and `raise-moved-node-is-in-force`, `monitoring/alerts_test.yml`, and the tests that only gained `--swing auto` or `--nodes`.
