@@ -111,8 +111,13 @@ func (f *fleet) on(node, line string) *daemon {
 	return f.launch(cmd)
 }
 
+// startAgent states no mode if that is "".
 func (f *fleet) startAgent(node, mode string) {
-	f.configureNode(f.address, node, fmt.Sprintf("mode: %s, hardware: {base_w: %d}", mode, baseW))
+	settings := fmt.Sprintf("hardware: {base_w: %d}", baseW)
+	if mode != "" {
+		settings += ", mode: " + mode
+	}
+	f.configureNode(f.address, node, settings)
 	f.agents[node] = f.on(node, "agent")
 }
 

@@ -253,7 +253,7 @@ func TestSlurmsJobsOnANodeWithNoModeAreReported(t *testing.T) {
 	nvmltest.Install(t)
 	s := newSlurmSite(t, 1, 10_000)
 	s.agents["n1"].stop()
-	s.startAgent("n1", `""`)
+	s.startAgent("n1", "")
 	s.eventually("the node counts as ungoverned", func() bool {
 		list, err := os.ReadFile(filepath.Join(s.dir, "gate/governed"))
 		return err == nil && len(list) == 0
