@@ -152,6 +152,7 @@ Each entry records one design decision: the problem, every option that was tried
 | [Restores, second foundings and second clusters](restores-and-second-clusters.md) | Yes. |
 | [Controllers that all come back from images](rolled-back-controllers.md) | Yes. |
 | [The cluster's version](cluster-version.md) | Yes. |
+| [What went with 0.3.0 and 0.4.0](retiring-old-releases.md) | Yes. |
 
 ## Credentials
 
