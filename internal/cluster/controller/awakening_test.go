@@ -1,10 +1,12 @@
 package controller
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"splay/internal/base/site"
+	"splay/internal/cluster/consensus"
 	"splay/internal/cluster/state"
 	"splay/internal/power/allocator"
 	"splay/internal/power/wire"
@@ -133,5 +135,18 @@ func TestTheMembershipIsReissuedSoonAfterAChangeWhoeverLeads(t *testing.T) {
 		if after := c.leader().members.Version; after != before+1 {
 			t.Fatalf("the version went from %d to %d", before, after)
 		}
+	}
+}
+
+// A caller with a short timeout would otherwise be told that no controller answered, and not why they have stopped.
+func TestASupersededControllerWaitsForNoElectionToFailARead(t *testing.T) {
+	c := newCluster(t, 1, testSite(3))
+	m := c.leader()
+	m.Witness(m.Status(c.now).Cluster, m.members.Version+1)
+	c.until("it has stopped", func() bool { return m.Standing() == consensus.Superseded })
+	began := c.now
+	_, err := m.read()
+	if took := c.now.Sub(began); !errors.Is(err, ErrUnavailable) || took > electionWait/4 {
+		t.Errorf("the read ended after %v with %v", took, err)
 	}
 }

@@ -89,9 +89,11 @@ func (c *Controller) answerReads(ticket uint64) {
 func (c *Controller) tendReads() {
 	waiting := c.reads.pending
 	c.reads.pending = nil
+	// A superseded controller will never have a leader again, so its reads do not wait for an election.
+	hopeless := c.stranded() || c.role.Leader == 0 && c.Standing() == consensus.Superseded
 	var expired []read
 	for _, r := range waiting {
-		if r.done != nil && (c.now.Sub(r.began) >= Timeout || c.stranded()) {
+		if r.done != nil && (c.now.Sub(r.began) >= Timeout || hopeless) {
 			expired = append(expired, r)
 		} else {
 			c.reads.pending = append(c.reads.pending, r)
