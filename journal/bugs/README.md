@@ -4,6 +4,7 @@
 
 ## client
 
+- [A new seat went unlogged, and a stopped controller waited for an election](a-new-seat-went-unlogged.md)
 - [An interrupted wait blamed the controllers](an-interrupted-wait-blamed-the-controllers.md)
 - [An old controller skipped a confirmation's list of machines](an-old-controller-skipped-the-list-of-machines.md)
 - [Backups that lacked their end, or their history](backups-that-lacked-their-end-or-history.md)

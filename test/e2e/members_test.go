@@ -95,7 +95,9 @@ func TestTrustIsGivenThroughTheOldMachineOfAMovedController(t *testing.T) {
 	f.write("c4.yaml", fmt.Sprintf("{id: 1, listen: %q, data_dir: c4, credentials: splay, peers: {1: %[1]q, 2: %q, 3: %q}}", f.addresses[3], f.addresses[1], f.addresses[2]))
 	f.run("controllers add 1 " + f.addresses[3])
 	f.boot(4)
-	f.eventually("it has a new seat", func() bool { return strings.Contains(f.running[4].output(), `membership version=3`) })
+	// Controller 1 founded the cluster in seat 1, and keeps that seat until it has arrived.
+	reseated := regexp.MustCompile(`membership .*voters="\[1 2 3\]".* seats="\[([2-9]|\d\d+) `)
+	f.eventually("it votes in a new seat", func() bool { return reseated.MatchString(f.running[4].output()) })
 	f.run("cap set 40kW --controllers " + f.addresses[3])
 	f.kill(1, 2, 3, 4)
 	f.boot(1, 2, 4)
@@ -330,6 +332,7 @@ listen: "127.0.0.1:%d", hook: "@%s", same_user: true, simulate: true}`, f.addres
 	}
 	record := func() string { return string(must(os.ReadFile(filepath.Join(f.dir, "n", "node.json")))) }
 	f.boot(1, 2, 3)
+	f.shows("grants --strict n", " kW") // The node may have missed the images' own version, which must not pass for a later one.
 	f.run("cap set 40kW")
 	before := record()
 	f.eventually("the node has stored a later version", func() bool { return record() != before })

@@ -34,8 +34,8 @@ type membership struct {
 	sameSince atomic.Uint64
 	// sealedBy sealed the roster. It belongs to the control plane.
 	sealedBy *keys
-	// voters are those that the log last named. They too belong to the control plane.
-	voters []site.ControllerID
+	// logged are the members that the log last named. They too belong to the control plane.
+	logged []consensus.Member
 }
 
 // followMembers publishes the membership as applied here, if it has changed.
@@ -58,14 +58,18 @@ func (c *controlPlane) followMembers(now mono.Time) {
 		Addresses:  map[site.ControllerID]string{},
 		Allocators: replicated.Allocators(),
 	}
+	var seats []uint64
 	for _, member := range members.Members {
 		roster.Addresses[member.ID] = member.Address
+		seats = append(seats, member.Seat)
 	}
-	voters := members.Voters()
-	if moved := c.publish(roster); moved || !slices.Equal(voters, c.membership.voters) {
-		slog.Info("membership", "version", members.Version, "voters", voters, "members", len(members.Members), "allocators", len(roster.Allocators))
+	moved := c.publish(roster)
+	// Only a reissue goes unlogged. A new seat changes neither the addresses nor the voters, so whole members are compared.
+	if moved || !slices.Equal(members.Members, c.membership.logged) {
+		slog.Info("membership", "version", members.Version, "voters", members.Voters(), "members", len(members.Members),
+			"allocators", len(roster.Allocators), "seats", seats)
 	}
-	c.membership.voters = voters
+	c.membership.logged = members.Members
 }
 
 // publish makes a roster this process's own. It reports whether more than the version has changed.
