@@ -4,13 +4,11 @@
 
 ## client
 
-- [A new seat went unlogged, and a stopped controller waited for an election](a-new-seat-went-unlogged.md)
 - [An interrupted wait blamed the controllers](an-interrupted-wait-blamed-the-controllers.md)
 - [An old controller skipped a confirmation's list of machines](an-old-controller-skipped-the-list-of-machines.md)
 - [Backups that lacked their end, or their history](backups-that-lacked-their-end-or-history.md)
 - [A token that was cut short ended a client, and a marked `ca.pem` was refused](credentials-as-people-save-them.md)
 - [Late reports, holds, resets, revisions and releases undid later changes](late-calls-undid-later-ones.md)
-- [A job's log file and other files ignored its user's umask](log-file-ignored-umask.md)
 - [A stale backup took the oldest state](stale-backup.md)
 - [The clients misjudged their own waits and repeats](the-clients-misjudged-their-own-repeats.md)
 - [A new agent could not report to the controllers of c5e4e74](upgrade-hid-bad-cards.md)
@@ -59,7 +57,6 @@
 
 ## internal/cli/remote
 
-- [A restore's confirmation asked the wrong people for the list of machines](a-restore-miscounted-its-machines.md)
 - [A job file's `dir: ~/work` named a folder called `~`](a-tilde-in-a-job-file.md)
 - [A job with an empty `after:` ran at once](an-empty-after-ran-at-once.md)
 - [Backups that lacked their end, or their history](backups-that-lacked-their-end-or-history.md)
@@ -103,6 +100,7 @@
 - [Jobs that only just fit](jobs-that-only-just-fit.md)
 - [Jobs waited, or were refused, beside idle nodes](jobs-waited-beside-idle-nodes.md)
 - [A later claim started in the room of an earlier one](later-claim-took-an-earlier-ones-room.md)
+- [Held jobs with long lists of nodes stalled the leader each minute](long-node-lists-stalled-the-leader.md)
 - [`--mem` reserved nothing for ten seconds after an upgrade from 064e19d](memory-unreserved-just-after-an-upgrade.md)
 - [A job that no longer fitted could wait for ever](misfits-wait-for-ever.md)
 - [A new leader started a victim again in the urgent job's room](new-leader-restarted-a-victim.md)
@@ -125,8 +123,6 @@
 - [A death during a move left only a restore](death-during-a-move.md)
 - [A readmission took a vote away that the cluster then needed](death-during-a-readmission.md)
 - [Jobs that ended during a failed hand-over were billed nothing](failed-hand-over-lost-bills.md)
-- [Open: former members run as a second cluster](former-members-ran-as-a-second-cluster.md)
-- [Former members that nobody reached took jobs (narrowed)](former-members-took-jobs.md)
 - [A full disk stopped reads, an election and a restore](full-disk-stopped-a-controller.md)
 - [What was left of the old cluster kept the restored one down](leftovers-of-a-restore.md)
 - [The holder of a lost history deposed leaders for ever](lost-history-deposed-leaders.md)
@@ -146,6 +142,7 @@
 - [A gang that was called off waited for its dead node](a-called-off-gang-waited.md)
 - [A large site's leader stood still](a-large-sites-leader-stood-still.md)
 - [A new leader said that no accelerator was in service](a-new-leader-said-that-no-node-was-up.md)
+- [A new seat went unlogged, and a stopped controller waited for an election](a-new-seat-went-unlogged.md)
 - [An adopted job whose members turned over was billed too little](adopted-turnover-lost-energy.md)
 - [A gang's bill fell after a change of leader](bill-short-after-a-new-leader.md)
 - [Routine changes of membership left no majority that could write](changes-that-left-no-writer.md)
@@ -237,7 +234,6 @@
 - [A node that was set aside for one user left no event](a-node-aside-for-one-user-left-no-event.md)
 - [Open: a stolen `enrol` token is a node, and an adopting node can bill anybody](a-nodes-word-is-taken.md)
 - [A doubt that had passed refused a job for good](a-passed-doubt-refused-a-job.md)
-- [A script confirmed a restore without a silent, newer machine (narrowed)](a-script-confirmed-a-restore-blind.md)
 - [A second bad node stalled its user's whole queue](a-second-bad-node-stalled-its-user.md)
 - [A second failed epilog was ignored](a-second-failed-epilog-was-ignored.md)
 - [A source that was down still slowed jobs](a-source-that-was-down-still-slowed-jobs.md)
@@ -290,6 +286,7 @@
 - [Sealed nodes descended for too long after a restore](sealed-nodes-descended-too-long-after-a-restore.md)
 - [Silent nodes left a listed machine no room](silent-nodes-left-a-listed-machine-no-room.md)
 - [After a slow start, a gang's failure was taken for its time limit](slow-gangs-failure-taken-for-limit.md)
+- [A small source held jobs back while it was down](small-source-that-is-down.md)
 - [Jobs were admitted on watts that failed cards held](start-beside-failed-cards.md)
 - [Tasks that neither started nor ended](tasks-that-never-start.md)
 - [The status granted watts to a node that had no key](the-status-granted-watts-to-a-node-with-no-key.md)
@@ -367,6 +364,8 @@
 - [An enrolment was called refused after it was made](enrolment-refused-after-it-was-made.md)
 - [A job's and the site's figures misled](figures-that-misled.md)
 - [Three gaps in the listing of nodes that a restore forgot](forgotten-node-three-gaps.md)
+- [Former members ran as a second cluster](former-members-ran-as-a-second-cluster.md)
+- [Former members that nobody reached took jobs (narrowed)](former-members-took-jobs.md)
 - [A start that was held up after its claim counted as running time](held-start-counted-as-running.md)
 - [Two users could share a private id](ids-that-collide.md)
 - [One mistyped Job stopped every admission](kueue-one-typo-stopped-all.md)
@@ -389,6 +388,7 @@
 - [A revoked token took a backup](revoked-token-backs-up.md)
 - [A revoked token read jobs' output, and a recovery token could not be revoked](revoked-token-read-output.md)
 - [A job's running time counted its wait, and its wait its run](running-time-counted-the-queue.md)
+- [Former members ran as a second cluster, and lost jobs went unreported](second-clusters-and-lost-history.md)
 - [A starved controller refused every `trust-disk`](starved-controller-refuses-trust.md)
 - [The report hid a dead meter](the-report-hid-a-dead-meter.md)
 - [The status granted watts to a node that had no key](the-status-granted-watts-to-a-node-with-no-key.md)
@@ -407,6 +407,7 @@
 
 ## internal/daemon/controllerd
 
+- [A small disk refused a restore](a-small-disk-refused-a-restore.md)
 - [An allocator with a former controller's id kept going down](allocator-with-a-former-id.md)
 - [What was left of the old cluster kept the restored one down](leftovers-of-a-restore.md)
 - [A moved controller had a twin, and anybody could say where a controller was](moved-controller-had-a-twin.md)
@@ -431,8 +432,10 @@
 
 - [A killed leader lost up to a minute of readings](a-killed-leader-lost-a-minute.md)
 - [A curtailment that held again after a restore was not reported](a-restored-curtailment-was-not-reported.md)
+- [A report listed a curtailment that a restore had forgotten](forgotten-curtailment-in-a-report.md)
+- [History drew more than the site can draw](history-drew-more-than-the-site-can.md)
 - [The sensors' noise made a kept curtailment "exceeded"](noise-made-an-excursion.md)
-- [Open: the report calls a kept curtailment exceeded as jobs end](readings-of-different-instants.md)
+- [The report called a kept curtailment exceeded as jobs end](readings-of-different-instants.md)
 - [Revisions of an event erased earlier curtailments from the report](revisions-erased-curtailments-from-the-report.md)
 - [The report hid a dead meter](the-report-hid-a-dead-meter.md)
 
@@ -487,11 +490,13 @@
 ## internal/daemon/runner
 
 - [The commands of cancelled jobs began](a-cancelled-command-began.md)
+- [A home was judged late on a crowded machine](a-home-was-judged-late.md)
 - [A task that saved a file each second filled its home's disk](a-pausing-writer-filled-its-home.md)
 - [A prolog that returns at once stopped backfill](a-quick-prolog-stopped-backfill.md)
 - [An agent's restart at the barrier forgot the prolog](a-restart-lost-the-prolog.md)
 - [A restrained task's children stayed nice](a-restrained-tasks-children-stayed-nice.md)
 - [Without cgroups, a stop missed a process that had just made its own group](a-stop-missed-a-new-group-without-cgroups.md)
+- [A task answered for another's small files](a-task-answered-for-anothers-small-files.md)
 - [A node that was short of process ids failed a job that never ran](aborted-start-failed-the-job.md)
 - [A called-off attempt's epilog ran beside the next attempt](an-epilog-ran-beside-the-next-attempt.md)
 - [A short break in the API ran a failed gang again](api-blip-reran-a-failed-gang.md)
@@ -556,6 +561,7 @@
 
 ## internal/lab/harness
 
+- [Jobs that waited for the corridor started outside it](jobs-that-waited-for-the-corridor-started-outside-it.md)
 - [A simulated node asked for its tasks as an old agent does](simulated-node-asked-as-an-old-one.md)
 - [A simulated node that could not reach the API held its job for ever](simulated-node-without-api-held-job.md)
 
@@ -604,7 +610,9 @@
 - [A restart took a newcomer's floor at once](a-restart-took-a-newcomers-floor-at-once.md)
 - [A sweep that resumes in step still falls through its fill](a-resumed-sweep-falls-through-its-fill.md)
 - [A sealed rack's ramp slowed protected jobs](a-sealed-racks-ramp-slowed-protected-jobs.md)
+- [A sealed site confirmed a cut with no card tested](a-sealed-site-confirmed-a-cut-with-no-card-tested.md)
 - [A sealed site returned from its outage cap at once](a-sealed-site-returned-from-its-outage-cap-at-once.md)
+- [A second order ended the excuse of silent nodes](a-second-order-ended-the-excuse-of-silent-nodes.md)
 - [A wiring lowered a sealed site's ceilings at once](a-wiring-lowered-sealed-ceilings-at-once.md)
 - [A young lender's restart stopped a borrower](a-young-lenders-restart-stopped-a-borrower.md)
 - [An agent's restart stopped a borrower on another node](an-agents-restart-stopped-a-borrower.md)
@@ -635,7 +643,6 @@
 - [Ends of jobs and returning power passed 3 U](falls-and-returns-passed-the-swing.md)
 - [Faults of power that had no test, and are left open](faults-of-power-that-are-left.md)
 - [A job's and the site's figures misled](figures-that-misled.md)
-- [Two figures that were not measured were shown as numbers](figures-that-were-not-measured.md)
 - [The first server to recover from an overload took every feeder](first-server-took-all-feeders.md)
 - [Five tests that had been eased or deleted](five-eased-tests.md)
 - [The floors hid the jobs' swings from new agents](floors-hid-the-swings-from-new-agents.md)
@@ -850,7 +857,6 @@
 - [A workload that was too large kept Kueue's quota](kueue-too-large.md)
 - [The check passed everything when Kueue counted accelerators under another name](kueue-transformed-resource.md)
 - [Kueue workloads stranded each other's pods](kueue-workloads-stranded-each-others-pods.md)
-- [Pods missed the gate while the check restarted](pods-missed-the-gate-while-the-check-restarted.md)
 - [After an election a second job was shed for the same cut](second-job-shed-after-an-election.md)
 - [A job that waited for tomorrow's curtailment kept its nodes idle](slurm-curtailed-job-idles-its-nodes.md)
 - [A wide workload of unequal pods was called too large](unequal-pods-were-called-too-large.md)
@@ -865,15 +871,19 @@
 - [A backup had no history, and showed jobs' environments](a-backup-had-no-history.md)
 - [One dead controller blocked the removal of a dead node](a-dead-controller-blocked-removals.md)
 - [A sealed node that came down after a restore lost its jobs](a-descending-node-lost-its-jobs.md)
+- [A new agent took a sealed node to its floor at once after a restore](a-new-agent-fell-at-once-after-a-restore.md)
+- [A new seat went unlogged, and a stopped controller waited for an election](a-new-seat-went-unlogged.md)
 - [A new machine got the watts of one that a restore had forgotten](a-newcomer-got-the-watts-of-a-forgotten-machine.md)
 - [A restore floored a sealed site at once](a-restore-floored-a-sealed-site-at-once.md)
 - [A restore's confirmation asked the wrong people for the list of machines](a-restore-miscounted-its-machines.md)
-- [A script confirmed a restore without a silent, newer machine (narrowed)](a-script-confirmed-a-restore-blind.md)
+- [A script confirmed a restore without a silent, newer machine](a-script-confirmed-a-restore-blind.md)
 - [A test counted Slurm's own backfill against splay](a-test-counted-slurms-own-backfill.md)
 - [A workload was judged on nodes as they were before a cordon](a-workload-was-judged-before-a-cordon.md)
 - [An adopted job that began and ended in an outage was never listed or billed](adopted-job-in-an-outage-never-listed.md)
 - [The allocation was recorded before the limits had fallen to it](allocation-recorded-before-the-limits-fell.md)
 - [An allocator lost the cluster after a restore](allocator-lost-a-restored-cluster.md)
+- [An empty mode floored a busy node](an-empty-mode-floored-a-busy-node.md)
+- [Applying the manifests opened the webhook](applying-the-manifest-opened-the-webhook.md)
 - [A new backstop left the limits up when its guard died just then](backstop-not-armed.md)
 - [`bench` and `sim` gave false verdicts, or died at the start](bench-false-verdicts.md)
 - [A hung card kept calibration from ending](calibrate-hung-card.md)
@@ -890,7 +900,7 @@
 - [A floor that the agent had not ordered was taken for an exchange](floor-taken-for-an-exchange.md)
 - [A restart forgets that failed cards are at their floors](floored-cards-forgotten-at-restart.md)
 - [Three gaps in the listing of nodes that a restore forgot](forgotten-node-three-gaps.md)
-- [Open: former members run as a second cluster](former-members-ran-as-a-second-cluster.md)
+- [Former members ran as a second cluster](former-members-ran-as-a-second-cluster.md)
 - [Four ways in which a Kueue workload never ran](four-kueue-workloads-that-never-ran.md)
 - [What can still keep a card above its floor](frozen-agent-and-guard.md)
 - [Gaps that fixes left](gaps-that-fixes-left.md)
@@ -946,6 +956,7 @@
 ## test/faults
 
 - [A new machine got the watts of one that a restore had forgotten](a-newcomer-got-the-watts-of-a-forgotten-machine.md)
+- [A task that waited for the corridor was forgotten by the next agent](a-waiting-task-was-forgotten-by-the-next-agent.md)
 - [A tight cap hid the jobs' swings, and one job started a minute](cap-hid-the-swings.md)
 - [A curtailment was answered before the nodes knew of it](curtailment-answered-before-the-nodes-knew.md)
 - [A cut was confirmed before failed cards were counted](cut-confirmed-before-failed-cards-were-noted.md)
@@ -955,11 +966,12 @@
 - [Five tests that had been eased or deleted](five-eased-tests.md)
 - [A floor rose past the cap beside cards that ignore their limits](floors-rose-beside-failed-cards.md)
 - [During a restore a floor rose into the watts of a node that had not reported](floors-rose-into-unreported-peaks.md)
-- [Open: former members run as a second cluster](former-members-ran-as-a-second-cluster.md)
+- [Former members ran as a second cluster](former-members-ran-as-a-second-cluster.md)
 - [A node that kept losing a job was given it until it failed](lost-job-went-back-to-its-node.md)
 - [A node that borrowed for minutes passed its part of the rating](rating-drifted.md)
 - [Running time was wrong across a reboot, a loss or a late start](running-time-across-a-reboot.md)
 - [The fault search lifted a tight swing budget so that its jobs would finish](search-lifted-the-budget.md)
+- [A small source held jobs back while it was down](small-source-that-is-down.md)
 - [A tight budget held a feeder's jobs at their floors for ever](stuck-at-the-floor.md)
 
 ## test/manual
@@ -970,12 +982,16 @@
 
 - [A floor rose past a limit](a-floor-rose-past-a-limit.md)
 - [Open: a job that had grown stayed under the least level](a-grown-job-stayed-under-the-least-level.md)
+- [A Kueue Job that grew was counted twice, and stopped the queue](a-grown-kueue-job-was-counted-twice.md)
 - [A level that chased very quick jobs](a-level-that-chased-quick-jobs.md)
 - [A node's meter that was steadily too high was shown as frozen](a-steady-high-meter-was-shown-as-frozen.md)
 - [A test waited too soon for Kueue's resources](a-test-waited-too-soon-for-kueues-resources.md)
+- [A workload that only just fitted was called too large](a-tight-packing-was-called-too-large.md)
+- [Ambiguous logs were read one way, and the answer given as a fact](ambiguous-logs-were-read-one-way.md)
 - [The status overstated ballast beside quick jobs](ballast-was-overstated.md)
 - [A checkpoint ignored a shorter span](checkpoint-ignored-a-shorter-span.md)
 - [`splay.checkpoint` raised on a deadline that had passed](checkpoint-past-its-deadline.md)
+- [Damaged files went unexplained](damage-went-unexplained.md)
 - [The hook for DDP averaged over the wrong ranks](ddp-hook-wrong-group.md)
 - [The dashboard's tests failed in Firefox 140](firefox-140.md)
 - [A late rank of a gang that began during an upgrade passed the limit](gang-across-an-upgrade.md)
