@@ -136,4 +136,4 @@ Independent testers (models) judged these, most of them by reading alone.
 
 These were judged to be as strict as before: `TestAJobWaitsForTheBallastsDescentWheneverThatCame` (was `TestAJobWaitsForTheBallastsStepWheneverThatCame`), `TestOnlyAnEnrolTokenExpiresUnlessToldOtherwise`, `TestAFollowerDoesNotPassOffItsOwnAnswerAsTheLeaders`, `TestAGreetingGetsAnEmptyAnswerIfItIsGenuine` (in place of `TestAProbeIsNeitherServedNorRefused` and `TestAnAgentOf064e19dGetsNoLease`), `TestEveryFieldOfEveryMessageArrives`, `TestEveryKindIsEncodedAsItWasReleased`, `TestACloseEndsEveryCoverThatRestsOnItsEpoch`, `TestAFaultThatHasPassedOrIsCountedCostsNoWatts`, `TestAPongCarriesOnlyWhatChanged`, `TestUpgradeOfThreeWithALinkCut`, `TestUpgradeOfFiveWithOneDown`, the controller's `upgrade_test.go` and `cluster_test.go`, the two tests of twin loggers that were expected to fail, `TestLogsEveryAcceleratorAndMarksFailedReads`, `TestKubernetesPodsGetTheGateThoughTheCheckRestarts`, `TestNoNewMachineEnrolsWhileARestoreMayLackOthers`, `TestARestoreWithNoWiringKnowsOfASilentNewerNode`, the deleted `TestARestoreNeedsAListUnlessTheNodesAccountForEveryMachine`, `TestABackupFromAHoldHidesNoNewerMachine` and `TestAnOperatorIsAskedForTheMachinesUnlessAWiringListsThem` (the list is now always required), `TestNodesGiveUpTheirAllocationsForASilentPeakThatNoLoansCover` (its check of the cap), `TestEveryCommandLeavesAnEventOrSaysWhyNot` (for `JudgeUnstartable`), `TestASealedSitesCutWaitsForAStallOverTheFloor`, `TestForbiddenBallastGoesOutOnASiteThatWasJustUnsealed`, `TestASealedNodeWhoseAgentRestartsAfterARestoreComesDownInSteps`, `TestASecondOrderDuringAPartitionKeepsAGridsLimit`, `TestASwingBudgetAllowsForAnyFallOfTheBases`, `TestAProgramsDirectoryDoesNotHideTheShellsPython`, `TestAnUnusualUmaskIsPassedToTheJob` (was `TestAStrictUmaskIsPassedToTheJob`), `TestReadingsOfDifferentInstantsMakeNoExcursion`, `TestStaleDataAndALostConnectionAreMarked`, `TestTheTimeThatAJobLostIsNotShownAsMeasured`, `TestOnlyAFreshAndWholeReportOpensTheReserve`, `TestSimulatorCommands`, `TestTheGiantOfASmallPartStartsAgainAndNoPromiseBreaks`, `TestANodeWithNoCgroupsClaimsNoContainment`, `TestANodeIsListedWithTheContainmentThatItLacks`, `TestOnlyATaskWithManySmallFilesAnswersForTheirGrowth`, `TestATaskAnswersForSmallFilesThatItWritesUnderOneNameAndRenames`, `TestStandInCardsThatNeverLeftTheShadowGetTheirLimitsBack`, the helpers `rankScript`, `expectEnd` and `descriptorOf` and those of `restore_sealed_test.go`, the allocator's tests that now call `exposure`, the planted bugs `wiring-allocation-over-ceiling` and `raise-moved-node-is-in-force`, `monitoring/alerts_test.yml`, and the tests that only gained `--swing auto` or `--nodes`.
 
-Two more were changed after those verdicts, and have none. `TestSlurmsJobsOnANodeWithNoModeAreReported` now leaves the mode out, where it gave `""`, which is refused. The filler of `TestOfTwoTasksWithSmallFilesOnlyTheOneThatFillsTheirHomeIsKilled`, a test that is newer than 0.5.0, now runs until it is killed.
+Three more were changed after those verdicts, and have none. `TestDeadNodeSearch` held a curtailment to its watts six seconds after it had ended, on seed 1114, and now judges each promise only for its own span, as the other searches do. `TestSlurmsJobsOnANodeWithNoModeAreReported` now leaves the mode out, where it gave `""`, which is refused. The filler of `TestOfTwoTasksWithSmallFilesOnlyTheOneThatFillsTheirHomeIsKilled`, a test that is newer than 0.5.0, now runs until it is killed.

@@ -115,7 +115,8 @@ func (h *hall) judgeDead() {
 func (h *hall) passedBeside(dead *machine) error {
 	for _, p := range h.promises {
 		judged := slices.Contains([]string{"site", "feeder", "rack"}, p.kind) && !p.changing
-		if !judged || !p.carries(dead) || !h.canCover(p, dead) {
+		holdsNow := p.from <= h.Now() && h.Now() < p.until
+		if !judged || !holdsNow || !p.carries(dead) || !h.canCover(p, dead) {
 			continue
 		}
 		load := float64(machinePeak)
