@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"splay/internal/power/lease"
 	"splay/test/openbug"
 )
 
@@ -54,7 +55,7 @@ func (s *single) addBusySealedNode(window, jobFlags string) *daemon {
 	t := s.T
 	s.token("enrol", "enrol")
 	s.run("swing set 1MW")
-	agent := s.agent("n", "draw_log: draws")
+	agent := s.agent("n", "draw_log: draws", "allocation_log: allocations")
 	s.shows("nodes", "ready")
 	s.run("submit --gpus 8 --work 1h --period 300s --duty 0.99" + jobFlags)
 	s.eventually("the job computes", func() bool { return slices.ContainsFunc(loggedDraws(t, s.dir), loggedDraw.high) })
@@ -65,7 +66,31 @@ func (s *single) addBusySealedNode(window, jobFlags string) *daemon {
 		_, err := fmt.Sscanf(strings.TrimLeft(shown, ": "), "%f kW to %f kW", &low, &high)
 		return err == nil && high-low <= 4
 	})
+	// An agent that has started from the floor keeps no watts as its lease ends, until any pledge of an earlier agent must be over.
+	// If it or its controller were stopped that soon, the node would be at its floor before the restore had begun.
+	s.eventually("the node would keep its watts with no lease", func() bool { return keptFor(t, s.dir) > lease.Term })
 	return agent
+}
+
+// keptFor returns for how long the node's log has said, without a break, that it would keep its whole allocation as its lease ended.
+// The guard has been told so too once that exceeds a lease's term, or it would have run out of orders.
+func keptFor(t *testing.T, dir string) (stretch time.Duration) {
+	log, err := os.ReadFile(filepath.Join(dir, "allocations"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var since int64
+	for line := range strings.Lines(string(log)) {
+		var now, kept, allocation, other int64
+		if _, err := fmt.Sscan(line, &now, &other, &other, &other, &kept, &other, &allocation); err != nil || !strings.HasSuffix(line, "\n") {
+			continue
+		}
+		if since == 0 || allocation == 0 || kept < allocation {
+			since = now
+		}
+		stretch = time.Duration(now - since)
+	}
+	return stretch
 }
 
 // restoreSealed runs some commands on such a site, and returns how long the draw then takes to fall.
@@ -178,8 +203,16 @@ func TestASealedNodeWhoseAgentRestartsAfterARestoreReachesItsFloorAtTheGridsPace
 	t.Parallel()
 	s, agent := busySealedSite(t, "5s", "")
 	agent.stop()
+	before := loggedDraws(t, s.dir)
+	if last := before[len(before)-1]; !last.high() {
+		t.Fatalf("the draw fell to %v W as the agent stopped", last.watts)
+	}
 	s.restoreFromNow()
 	s.agent("n", "draw_log: draws")
+	// Simulated accelerators live in their agent's process, so the new ones are idle until the guard has given them the last one's settings.
+	s.eventually("the node draws as it did before", func() bool {
+		return slices.ContainsFunc(loggedDraws(t, s.dir)[len(before):], loggedDraw.high)
+	})
 	if took := s.timeFall(); took < 5*time.Second {
 		t.Errorf("the draw fell by %d W in %v", sealedHighW-sealedLowW, took)
 	}
