@@ -876,6 +876,7 @@
 - [A new machine got the watts of one that a restore had forgotten](a-newcomer-got-the-watts-of-a-forgotten-machine.md)
 - [A restore floored a sealed site at once](a-restore-floored-a-sealed-site-at-once.md)
 - [A restore's confirmation asked the wrong people for the list of machines](a-restore-miscounted-its-machines.md)
+- [A restore test stopped its agent too soon](a-restore-test-stopped-its-agent-too-soon.md)
 - [A script confirmed a restore without a silent, newer machine](a-script-confirmed-a-restore-blind.md)
 - [A test counted Slurm's own backfill against splay](a-test-counted-slurms-own-backfill.md)
 - [A workload was judged on nodes as they were before a cordon](a-workload-was-judged-before-a-cordon.md)
