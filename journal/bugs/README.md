@@ -717,6 +717,7 @@
 - [A short job was billed next to nothing when its agent was killed](bills-across-an-agents-restart.md)
 - [A cut was in force beside stalled cards, in four more ways](cut-in-force-beside-stalled-cards-in-four-ways.md)
 - [A cut was never confirmed beside a job that had once drawn more](cut-never-confirmed-beside-a-cycling-job.md)
+- [A cut waited for good beside sensors that read low](cut-waited-beside-sensors-that-read-low.md)
 - [A task that ended without an agent was billed for later work](ended-task-billed-for-unlimited-work.md)
 - [A failed card's watts were outside the books](failed-card-watts.md)
 - [A floor that the agent had not ordered was taken for an exchange](floor-taken-for-an-exchange.md)
@@ -962,6 +963,7 @@
 - [A curtailment was answered before the nodes knew of it](curtailment-answered-before-the-nodes-knew.md)
 - [A cut was confirmed before failed cards were counted](cut-confirmed-before-failed-cards-were-noted.md)
 - [A cut was in force beside stalled cards, in four more ways](cut-in-force-beside-stalled-cards-in-four-ways.md)
+- [A cut waited for good beside sensors that read low](cut-waited-beside-sensors-that-read-low.md)
 - [A cap stayed "in force" beside failed cards and another feeder's silent node](failed-cards-and-another-feeders-silent-node.md)
 - [A silent failed card's watts were lent as its feeder began to rest](failed-cards-watts-lent-as-a-feeder-begins-to-rest.md)
 - [Five tests that had been eased or deleted](five-eased-tests.md)

@@ -217,6 +217,15 @@ func (a *Agent) busiest(t *task) (watts float64, shown bool) {
 	return max(a.sensors.cards.Highest(slots), t.watts), slots != 0
 }
 
+// flaggedAtLimit reports whether the throttle flags show that its limit holds a task, in the two cases where no probe can.
+// On a sealed node a least draw may stop the probe too near the job's draw for a fall to show. And sensors that read a fifth
+// low make a job that is held near its floor look like one that rests under it.
+func (a *Agent) flaggedAtLimit(t *task, top float64, limit site.Watts) bool {
+	held := heldPart * float64(limit)
+	readsLow := top < nearPart*float64(limit) && top >= (1-a.hw.SensorError)*held
+	return t.cards.Throttled && (a.sealed() && top >= held || readsLow)
+}
+
 func (w *witness) follow(now mono.Time, reply *wire.Reply) {
 	if reply.CutWaits && !w.waits || reply.Lease.Trial > w.trial {
 		w.cut = now
@@ -254,8 +263,7 @@ func (a *Agent) unseen() site.Watts {
 				card.read = t.read
 			}
 			tested := obeys && shown && card.take(t.read, top, a.hw.Floor, limit)
-			// A least draw may stop a probe too near the job's draw for a fall to show. The throttle flag then tells.
-			throttled := obeys && a.sealed() && t.cards.Throttled && top >= heldPart*float64(limit)
+			throttled := obeys && a.flaggedAtLimit(t, top, limit)
 			if (tested || throttled) && a.sensors.cards.Over(slot, limit) == 0 {
 				card.obeyed, card.least, card.probeEnds = t.read, top, 0
 			}
