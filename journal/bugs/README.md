@@ -711,6 +711,7 @@
 - [A cut waited for a draw that never came back](a-cut-waited-for-a-draw-that-never-came.md)
 - [A job that a new agent took to be stalled overdrew the node's bucket](a-dormant-job-overdrew-the-bucket.md)
 - [A rack forgot its failed cards](a-rack-forgot-its-failed-cards.md)
+- [A task that waited for the corridor was forgotten by the next agent](a-waiting-task-was-forgotten-by-the-next-agent.md)
 - [An adopted job whose members turned over was billed too little](adopted-turnover-lost-energy.md)
 - [An agent that spun, and killed its guard](agent-spins.md)
 - [A gang's bill fell after a change of leader](bill-short-after-a-new-leader.md)

@@ -120,6 +120,7 @@ func (a *Agent) followSchedule(now mono.Time) {
 // A server sends an assignment only if it is later than the node's. So the list counts as the version before its own.
 func (a *Agent) takeUpInherited(now mono.Time) {
 	a.assigned = a.curtailing.inherited
+	a.assigned.Tasks = slices.Clone(a.assigned.Tasks) // Receive writes over them, and the caller may be saving the inherited ones
 	a.assigned.Version = max(a.assigned.Version-1, 1)
 	a.assign(now)
 }

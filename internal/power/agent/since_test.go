@@ -33,10 +33,13 @@ func (n *servedNode) Holding(lease.Entitlement)                      {}
 func (n *servedNode) Run(tasks []wire.Task)                          { n.runs = append(n.runs, len(tasks)) }
 func (n *servedNode) Ended(into []wire.TaskStatus) []wire.TaskStatus { return into }
 
-func newServedNode(since uint64) *servedNode {
+func newServedNode(since uint64) *servedNode { return newHeir(since, agent.Curtailed{}) }
+
+// newHeir returns a node whose last agent left something to this one.
+func newHeir(since uint64, left agent.Curtailed) *servedNode {
 	n := &servedNode{now: mono.Time(time.Hour)}
 	n.agent = agent.New(n.now, agent.Config{
-		Node: 1, Controllers: []site.ControllerID{1}, Boot: 2, Since: since,
+		Node: 1, Controllers: []site.ControllerID{1}, Boot: 2, Since: since, Curtailed: left,
 		Hardware: site.Hardware{Accelerators: 1, Peak: 2000, Floor: 600, Idle: 300, SensorNoise: 0.01},
 	}, n)
 	n.agent.Guarded(n.now, guard.Status{})
@@ -76,6 +79,24 @@ func TestSheddingATaskEndsNoneThatHasNoAccelerator(t *testing.T) {
 	}
 	if left := n.agent.Curtailed().Assignment.Tasks; len(left) != 2 {
 		t.Errorf("the next agent would take up %d of the 2 tasks", len(left))
+	}
+}
+
+// The daemon saves that list on another goroutine.
+func TestAnAgentDoesNotWriteOverTheTasksThatItInherited(t *testing.T) {
+	last := newServedNode(0)
+	last.serve(wire.Assignment{Version: 2, Tasks: []wire.Task{{Job: 1, Attempt: 1, Slots: 1, Nodes: 1, Size: 1, Since: 2, ShedAt: site.Time(4 * time.Second)}}})
+	last.curtailAt(site.Time(time.Second))
+	left := last.agent.Curtailed()
+
+	n := newHeir(0, left)
+	n.now = last.now.Add(2 * time.Second)
+	if n.agent.Tick(n.now); len(n.runs) != 1 {
+		t.Fatal("it has not taken up the list")
+	}
+	n.serve(wire.Assignment{Version: 3, Tasks: []wire.Task{{Job: 2, Attempt: 1, Slots: 1, Nodes: 1, Size: 1, Since: 3}}})
+	if job := left.Assignment.Tasks[0].Job; job != 1 {
+		t.Errorf("the inherited list now has job %d", job)
 	}
 }
 
