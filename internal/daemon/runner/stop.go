@@ -33,9 +33,9 @@ type stopper struct {
 	told map[int]bool // the processes that are known to have had SIGTERM, from anybody
 }
 
-// askToEnd begins to stop the task whose command is child, and goes on in the background until empty is closed.
+// askToEnd begins to stop the task that child enters, and goes on in the background until empty is closed.
 // It reports whether the command was still able to take the signal. A task that has expired is not waited for.
-func askToEnd(child int, ready *os.File, exited, empty, expired <-chan struct{}) (reached bool) {
+func askToEnd(child int, command func() int, ready *os.File, exited, empty, expired <-chan struct{}) (reached bool) {
 	answer := make(chan bool, 2)
 	go func() {
 		if !entered(ready) {
@@ -44,10 +44,11 @@ func askToEnd(child int, ready *os.File, exited, empty, expired <-chan struct{})
 			answer <- true
 			_, _ = io.Copy(io.Discard, ready)
 		}
+		pid := command()
 		processes := descendants(os.Getpid())
 		s := newStopper(processes)
-		if slices.Contains(processes, child) {
-			s.tellCommand(child, processes, answer)
+		if slices.Contains(processes, pid) {
+			s.tellCommand(pid, processes, answer)
 		} else {
 			answer <- false
 		}

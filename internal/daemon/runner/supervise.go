@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"runtime"
+	"sync"
 	"syscall"
 	"time"
 
@@ -97,7 +98,7 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 	if err != nil {
 		return result{}, err
 	}
-	pid, output, err := l.start(told, readyEnd, relay.childEnd)
+	child, output, err := l.start(told, readyEnd, relay.childEnd)
 	readyEnd.Close()
 	relay.childEnd.Close()
 	switch {
@@ -111,8 +112,9 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 		return result{}, err
 	}
 	exited, empty, copied := &exit{done: make(chan struct{})}, make(chan struct{}), make(chan struct{})
+	command := sync.OnceValue(func() int { return l.driver().command(child) })
 	go func() {
-		reap(pid, exited)
+		reap(command(), exited)
 		close(empty)
 	}()
 	verdict := l.police(empty)
@@ -129,7 +131,7 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 	defer l.Attendance.watch()()
 	ended, ordered := await(ctx, exited, told)
 	settled := cmp.Or(ended.At, clock.Now())
-	if ordered && !askToEnd(pid, ready, exited.done, empty, told.expired) {
+	if ordered && !askToEnd(child, command, ready, exited.done, empty, told.expired) {
 		// It came to its own end first. Its exit may still wait for another of the task's processes, so the order holds for those.
 		l.endAll(l.Grace, told.expired, exited.done)
 		ended = ownEnd(ctx, exited.code, told)
@@ -163,7 +165,7 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 		close(drafted)
 	}()
 	if !ordered {
-		askToEnd(pid, ready, exited.done, empty, told.expired)
+		askToEnd(child, command, ready, exited.done, empty, told.expired)
 	}
 	if l.endAll(grace, told.expired, empty); stopped {
 		ended.ExitCode = exited.code
@@ -288,7 +290,7 @@ func dropFavours() {
 	}
 }
 
-// start starts the process that becomes the command, and returns its id and its output.
+// start starts the child that enters the task, and returns its id and its output.
 func (l *launch) start(told orders, ready, relay *os.File) (int, *os.File, error) {
 	input, feed, err := os.Pipe()
 	if err != nil {
@@ -306,10 +308,7 @@ func (l *launch) start(told orders, ready, relay *os.File) (int, *os.File, error
 			return 0, nil, err
 		}
 	}
-	attributes := &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
-	if l.OwnShm {
-		attributes.Cloneflags = shmNamespaces
-	}
+	attributes := &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL, Cloneflags: l.driver().namespaces()}
 	process, err := os.StartProcess("/proc/self/exe", os.Args, &os.ProcAttr{
 		Files: []*os.File{input, sink, sink, readyDescriptor: ready, relayDescriptor: relay},
 		Sys:   attributes,
