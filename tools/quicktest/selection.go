@@ -32,7 +32,7 @@ var samples = map[string][]string{
 		"TestPooledFeedersKeepEveryPromiseThroughACutAndAFailover",
 		"TestPowerReturnsWithinTheSwing",
 		"TestThePromisesHoldOnRoughAndFaultyCards",
-		"TestTwinGiantsAreMovedOutOfStep",
+		"TestTwinGiantsInStepBurnNoMoreThanAnyTwo",
 	},
 	"splay/test/e2e": {
 		"TestAGangsProgramIsFoundAndAllItsOutputIsRead",

@@ -15,7 +15,7 @@ import (
 // its least draws come down just far enough, for just long enough that the old need is forgotten.
 
 const (
-	// A job is hidden once it has not been seen to use its limit for hiddenAfter. The relay hides most jobs in each of their rests.
+	// A job is hidden once it has not been seen to use its limit for hiddenAfter. A high least draw hides most jobs in each of their rests.
 	hiddenAfter = (appetiteSteps - 2) * appetiteStep
 	showEvery   = 5 * time.Minute
 	showFor     = (appetiteSteps + 2) * appetiteStep

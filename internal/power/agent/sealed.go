@@ -56,14 +56,11 @@ func (a *Agent) takeGrant(now mono.Time, reply *wire.Reply) {
 	switch {
 	case grant == nil:
 	case grant.Ticket != 0 && now >= reply.Lease.Sent.Add(reply.Lease.For): // another server may keep the corridor by now
-	case grant.Release && s.node != nil && s.node.InLoan(now): // the server will say so again
-		s.node.Offer(now, nil, 0)
 	case grant.Release:
 		if a.order.Sealed || s.inherited {
 			a.burner.fade(now, grant.Fade)
 		}
 		s.node, s.inherited, a.order.Sealed = nil, false, false
-		a.order.Permit = guard.Permit{}
 		for i := range a.tasks {
 			a.tasks[i].respread = true
 		}
@@ -75,7 +72,6 @@ func (a *Agent) takeGrant(now mono.Time, reply *wire.Reply) {
 		fallthrough
 	default:
 		s.node.Take(now, grant)
-		s.node.Offer(reply.Lease.Sent, grant.Loan, a.permitLead())
 		s.equal, s.shed = grant.Equal, grant.Shed
 		s.restarted = s.restarted && !grant.Shed // the last agent's limits may be over the new allocation
 	}
@@ -127,21 +123,17 @@ func (a *Agent) noteUses(now mono.Time) {
 	for i := range a.tasks {
 		if t := &a.tasks[i]; !t.ended && !t.withdrawn {
 			use := t.use(now, &a.hw, &a.seal.flags)
-			use.First, use.Protected = t.Size >= leastFollowed, t.Protected
+			use.Protected = t.Protected
 			use.Shows = t.shows(now, a.clock.Site(now), &a.hw)
 			for slot := range t.Slots.All {
 				uses[slot] = use
-				if use.First {
-					t.witness(now, &uses[slot], a.seal.node.Standing(slot))
-				}
-				use.First = false
 				a.probeSealed(now, t, slot, &uses[slot])
 			}
 			running |= t.Slots
 		}
 	}
 	for slot := range a.hw.Accelerators {
-		a.seal.node.Use(now, slot, uses[slot], a.seal.adopts || running&(1<<slot) != 0)
+		a.seal.node.Use(slot, uses[slot], a.seal.adopts || running&(1<<slot) != 0)
 	}
 }
 
@@ -201,7 +193,10 @@ func (a *Agent) splitSealed(now mono.Time, held site.Watts, expiry mono.Time) {
 	a.order.Least, a.order.Sealed = a.burner.least, true
 	fade := &a.order.Fade
 	fade.Window, fade.Spare, fade.Widths = s.node.Fade(fade.Widths[:0])
-	s.unsent = a.orderPermit(now) || s.unsent
+	a.order.Standing = a.order.Standing[:0]
+	for slot := range hw.Accelerators {
+		a.order.Standing = append(a.order.Standing, s.node.Standing(slot).Limit)
+	}
 	if expiry > now && (s.unsent || held > a.order.Budget || a.orderIsOld(held, expiry)) {
 		s.unsent = false
 		a.sendOrder(now, held, expiry)
@@ -252,8 +247,6 @@ func (a *Agent) noteWritten(now mono.Time) {
 	}
 	if s := &a.seal; a.order.Sealed && !s.unsent && a.status.Seq == a.order.Seq {
 		s.node.Written(now, a.status.Unwritten)
-		s.node.Guarded(min(a.order.Expiry, a.entitlement.Until).Add(-a.permitLead()), a.order.Fallback.From)
-		a.next = min(a.next, s.node.Next(now))
 	}
 }
 
@@ -281,12 +274,8 @@ const (
 	// A draw of heldBack times the limit says only that the job needs more, and it is tried with triedWith times as much.
 	// Any other needs headroom times itself.
 	heldBack, triedWith, headroom = 0.95, 1.15, 1.08
-	// A job rests while it draws under restingUnder of what it may and needs. Only one of leastFollowed accelerators says so.
-	restingUnder, leastFollowed = 0.7, 16
 	// freeBelow is the part of a job's lowest reading that a least draw may be, and burn nothing.
 	freeBelow = 0.92
-	// restMargin is how many standard deviations of each edge are left out of a foreseen rest.
-	restMargin = 0.5
 )
 
 // appetite is what a task's readings say of the range that it uses, with no model of its rhythm.
@@ -336,29 +325,6 @@ func (t *task) use(now mono.Time, hw *site.Hardware, flags *flagRecord) corridor
 	// Rounding keeps the readings' noise from costing writes.
 	grain := max(hw.Peak/50, 1)
 	return corridor.Use{Job: t.Job, Need: (seen.Most/grain + 1) * grain, Low: site.Watts(freeBelow*float64(seen.Least)) / grain * grain}
-}
-
-// witness adds the job's phase to the use of its first accelerator, which has a setting.
-func (t *task) witness(now mono.Time, use *corridor.Use, setting corridor.Setting) {
-	if t.blind() || now.Sub(t.appetite.first) < newFor {
-		return
-	}
-	use.Resting = t.cards.Watts < restingUnder*float64(min(use.Need, setting.Limit))
-	if setting.Least > 0 {
-		return
-	}
-	f := t.rhythm.Forecast(now, max(t.limit, setting.Limit))
-	if !f.Known || t.Protected { // which lends nothing
-		return
-	}
-	from, until := f.End.Add(scaled(f.EndError, restMargin)), f.Next.Add(-scaled(f.NextError, restMargin))
-	if !f.Started {
-		from, until = min(f.Start.Add(f.End.Sub(f.Next)), now), f.Start.Add(-scaled(f.StartError, restMargin))
-	}
-	use.Rest = corridor.Rest{From: from.Sub(now), Until: until.Sub(now), Limit: max(f.Rest, site.Watts(gangGap*float64(f.RestDraw)))}
-	if !f.Started && t.limit <= setting.Limit {
-		use.Rest.Cycle = f.Next.Sub(f.Start)
-	}
 }
 
 // allocation returns the watts above its floor on which the node's least draws may rest.

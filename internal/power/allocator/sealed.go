@@ -114,7 +114,7 @@ func (h *Host) giveSealed(now mono.Time, n *node, books *level.Books, reply *wir
 	}
 	// Only a Host that a majority vouches for is sure that no successor has begun.
 	if keeper := h.keeper(now, n.feeder); keeper != nil && reply.Lease.For > 0 {
-		if grant := keeper.Serve(now, n.spoke, n.ID, report, h.demand.Excess); grant != nil {
+		if grant := keeper.Serve(now, n.ID, report, h.demand.Excess); grant != nil {
 			grant.Eases = reply.Corridor.Eases
 			reply.Corridor = grant
 		}

@@ -51,7 +51,6 @@ type Keeper struct {
 	terms   Terms
 
 	ledger ledger
-	loans  [sides]loanBook
 	opened bool
 	// partial says that the sums leave out a steady or a pooled node.
 	partial bool
@@ -82,20 +81,12 @@ type member struct {
 	pooled     bool
 	firstWidth site.Watts
 	descent    Descent
-
-	// reported is the earliest that its report can have been made.
-	reported mono.Time
-	accounts [sides]account
-	// loan is its latest, whose permit lasts until loanEnds.
-	loan     Loan
-	loanEnds mono.Time
 }
 
 // proposer says what the accelerators should have. The bounds hold whatever it says, so the tests put a reckless one in its place.
 type proposer interface {
 	plan(now mono.Time, k *Keeper)
 	propose(m *member, group *Group) Setting
-	lend(now mono.Time, k *Keeper, m *member) Loan
 }
 
 // NewKeeper returns a keeper that has heard from no node. Its tickets count from a number that no other keeper's come near.
@@ -238,8 +229,8 @@ func (k *Keeper) count(now mono.Time, m *member, r Range) {
 }
 
 // Serve takes a node's newest report, and returns its grant, which is nil if there is none to send. The caller must be sure
-// that it is still the primary. The report was made no earlier than sent. excess is what the node's accelerators draw over their limits.
-func (k *Keeper) Serve(now, sent mono.Time, id site.NodeID, report *Report, excess site.Watts) *Grant {
+// that it is still the primary. excess is what the node's accelerators draw over their limits.
+func (k *Keeper) Serve(now mono.Time, id site.NodeID, report *Report, excess site.Watts) *Grant {
 	m := k.index[id]
 	if m == nil {
 		return nil
@@ -257,17 +248,13 @@ func (k *Keeper) Serve(now, sent mono.Time, id site.NodeID, report *Report, exce
 	if m.pooled {
 		k.unpool(now, m, report)
 	}
-	k.takePromise(now, sent, m, report.Promise)
-	grant := *k.answer(now, sent, m, report)
+	grant := *k.answer(now, m, report)
 	grant.Widest, grant.Descent = k.pool.widest, new(m.descent)
-	if m.report != nil {
-		grant.Loan = k.lend(now, m)
-	}
 	return &grant
 }
 
 // answer enters a report in the ledger, and returns the grant that follows it.
-func (k *Keeper) answer(now, sent mono.Time, m *member, report *Report) *Grant {
+func (k *Keeper) answer(now mono.Time, m *member, report *Report) *Grant {
 	if m.grant == nil {
 		m.grant = k.newGrant(nil)
 	}
@@ -283,7 +270,7 @@ func (k *Keeper) answer(now, sent mono.Time, m *member, report *Report) *Grant {
 	if m.report == nil {
 		m.firstWidth, k.pool.inherited = report.orderedWidth(m.Hardware), max(k.pool.inherited, report.Widest)
 	}
-	m.report, m.reported, m.pending = report, sent, false
+	m.report, m.pending = report, false
 	if orders := k.order(now, m); orders != nil {
 		m.grant, m.pending = k.newGrant(orders), true
 		return m.grant
@@ -346,10 +333,7 @@ func (k *Keeper) order(now mono.Time, m *member) (orders []Order) {
 
 // Cost returns what a node's limits cost above its floor, once it has taken a grant, which may be nil.
 func Cost(report *Report, grant *Grant, hw *site.Hardware) site.Watts {
-	limits := report.Loaned
-	if grant != nil && grant.Loan != nil && !grant.Loan.Lends && limits >= 0 && grant.Loan.For > hw.Actuation+renewal {
-		limits = max(limits, grant.Loan.By*site.Watts(grant.Loan.Widen.Count()))
-	}
+	var limits site.Watts
 	for i := range report.Groups {
 		group := &report.Groups[i]
 		left := group.Slots

@@ -30,7 +30,7 @@ func newKept() *kept {
 }
 
 func (k *kept) hear(id site.NodeID, least site.Watts) {
-	if grant := k.Serve(k.now, k.now, id, idleReport(k.tickets[id], least), 0); grant.Ticket != 0 {
+	if grant := k.Serve(k.now, id, idleReport(k.tickets[id], least), 0); grant.Ticket != 0 {
 		k.tickets[id] = grant.Ticket
 	}
 }
@@ -144,28 +144,13 @@ func TestARaiseThatWaitsForWattsLowersNoLeastDraw(t *testing.T) {
 	}
 }
 
-func TestABorrowerPromisesNothingBeyondItsLease(t *testing.T) {
-	n, now := NewNode(&testHardware), mono.Time(time.Hour)
-	n.Take(now, &Grant{Ticket: 1, Orders: []Order{{0b11, Setting{testFirm, testFirm, true}}}})
-	n.Offer(now, &Loan{Narrow: 0b11, Until: LongestLoan, Widen: 0b11, By: 300, For: LongestLoan}, 0)
-	n.Step(now, 4000, testFirm, 0)
-	n.Written(now, 0)
-	n.Guarded(now.Add(300*time.Millisecond), mono.Never)
-	if got := n.Report(now).Promise; got.Watts != 0 {
-		t.Errorf("before its least draws have acted: %+v", got)
-	}
-	if got := n.Report(now.Add(250 * time.Millisecond)).Promise; got != (Promise{Watts: 600, For: 50 * time.Millisecond}) {
-		t.Errorf("50 ms before its guard would lower it: %+v", got)
-	}
-}
-
 // Its agent took the last keeper's order, and froze before it had told its guard.
 func TestANodeThatMovesAfterItWasCountedAsSteadyIsASwing(t *testing.T) {
 	k := newKept()
 	k.run(steadyAfter + 10*time.Second)
 	report := idleReport(0, 1400)
 	report.Was.Least = 0
-	k.Serve(k.now, k.now, 2, report, 0)
+	k.Serve(k.now, 2, report, 0)
 	status := k.Status(k.now)
 	if status.Doubt == NoDoubt {
 		t.Errorf("a move of %v is counted as %v", report.Was.Width(), status.Moved[0].Watts)

@@ -46,33 +46,10 @@ type Use struct {
 	// Need is the highest limit that the job is seen to use, and Low a least draw under which it is not seen to fall.
 	Need site.Watts `wire:"2"`
 	Low  site.Watts `wire:"3"`
-	// First marks the first of a large job's accelerators on the node, and Resting says of that one that it draws little.
-	// That shows the job's phase only while it has no least draw.
-	First   bool `wire:"4"`
-	Resting bool `wire:"5"`
-	// Rest is the job's present or next one, if that first accelerator has no least draw and foresees it.
-	Rest Rest `wire:"6"`
 	// Protected says that the job is to have at least what the node is sure to keep.
 	Protected bool `wire:"7"`
 	// Shows, unless it is 0, is the highest least draw that lets the job's own draw be seen, which is now due.
 	Shows site.Watts `wire:"475"`
-}
-
-// Rest is a stretch in which a job is all but sure to rest, counted from the report. Limit is the lowest that does not slow it then.
-type Rest struct {
-	From  time.Duration `wire:"1"`
-	Until time.Duration `wire:"2"`
-	Limit site.Watts    `wire:"3"`
-	// Cycle is the time from one rest to the next with no loan, or 0.
-	Cycle time.Duration `wire:"4"`
-}
-
-// after returns the same rest, counted from some time later.
-func (r Rest) after(d time.Duration) Rest {
-	if r == (Rest{}) {
-		return r
-	}
-	return Rest{r.From - d, r.Until - d, r.Limit, r.Cycle}
 }
 
 // Report is a sealed node's part of a request. Nobody changes one that has been sent.
@@ -93,9 +70,6 @@ type Report struct {
 	Past *Range `wire:"8"`
 	// Widest is the latest Grant.Widest.
 	Widest site.Watts `wire:"9"`
-	// Loaned is what its loan adds to the sum of the limits that it wants. It is under 0 if the node lends.
-	Loaned  site.Watts `wire:"10"`
-	Promise Promise    `wire:"11"`
 	// Allotted says that its allocation covers even the least draws that are being eased down.
 	Allotted bool `wire:"542"`
 }
@@ -139,8 +113,6 @@ type Grant struct {
 	Fade    site.Watts `wire:"8"`
 	// Widest, unless it is 0, is the widest that any of the feeder's nodes has lately been, for each of its accelerators.
 	Widest site.Watts `wire:"9"`
-	// Loan is nil if the node is to have none.
-	Loan *Loan `wire:"10"`
 	// Eases says that nothing waits for the watts of a lower allocation: see easing.go.
 	Eases bool `wire:"310"`
 	// Descent comes with every grant of a keeper's, and is otherwise nil.

@@ -34,10 +34,6 @@ type Node struct {
 	told    *Range
 	strayed mono.Time
 	strays  bool // it has done so since the last Step
-
-	// used and reported are when Use and Report were last called.
-	used, reported mono.Time
-	loans
 }
 
 // card is what a node knows of one accelerator.
@@ -46,17 +42,12 @@ type card struct {
 	fresh   bool
 	use     Use
 	firm    site.Watts // up to where its least draw counts, as of the last Step
-	// wanted is granted's limit under the node's loan.
-	wanted site.Watts
-	// written is granted with that loan, under the ceiling that the node's watts allow. least is its least draw without the loan.
+	// written is granted, under the ceiling that the node's watts allow.
 	written Setting
-	least   site.Watts
-	// bound, unless it is 0, is promised: a lender's limit stays under it, and a borrower's least draw above it.
-	bound site.Watts
+	// least is the least draw that is written, or that the last agent's guard has kept.
+	least site.Watts
 	// probe, unless it is 0, is as in [Node.Probe].
 	probe site.Watts
-	// promisedFirm is the firm that a borrower's promise counts from.
-	promisedFirm site.Watts
 	// settles is when written is sure to have acted, or Never while the guard has yet to write it.
 	settles mono.Time
 	holds   Range
@@ -151,8 +142,7 @@ func (n *Node) Open(slots site.Slots) bool {
 
 // Use says what an accelerator is for, and whether work may be running on it. One on which it may is open,
 // with an order or without. One that no job has or waits for closes.
-func (n *Node) Use(now mono.Time, slot int, use Use, running bool) {
-	n.used = now
+func (n *Node) Use(slot int, use Use, running bool) {
 	c := &n.cards[slot]
 	if running && !c.granted.Open {
 		n.strays = true
@@ -168,6 +158,9 @@ func (n *Node) Probe(slot int, limit site.Watts) { n.cards[slot].probe = limit }
 // Setting returns what an accelerator is to have, as of the last Step.
 func (n *Node) Setting(slot int) Setting { return n.cards[slot].written }
 
+// Standing returns what an accelerator is to have with all the watts that it wants.
+func (n *Node) Standing(slot int) Setting { return n.cards[slot].granted }
+
 // Step works out the settings and what they are sure of. The limits may add up to limits, and firm is as in Report.
 // The lost accelerators may be drawing anything. Step reports whether the guard needs a new order.
 func (n *Node) Step(now mono.Time, limits, firm site.Watts, lost site.Slots) (changed bool) {
@@ -177,12 +170,7 @@ func (n *Node) Step(now mono.Time, limits, firm site.Watts, lost site.Slots) (ch
 	if n.known != mono.Never {
 		n.past.note(now, n.holds(), n.memory/nodeSteps, n.memory)
 	}
-	wasLending := slices.ContainsFunc(n.cards, func(c card) bool { return c.wanted < c.granted.Limit }) && n.loan.Lends
 	n.descend(now)
-	n.adopt(now)
-	for i := range n.cards {
-		n.cards[i].wanted = n.wanted(now, i)
-	}
 	ceiling, spares := n.ceiling(limits)
 	settled := true
 	if n.strays || lost != 0 || !spares {
@@ -210,22 +198,21 @@ func (n *Node) Step(now mono.Time, limits, firm site.Watts, lost site.Slots) (ch
 		if crowded {
 			next.Least = min(next.Least, own)
 		}
-		loaned := n.loaned(now, i, next)
+		written := next
 		if c.probe != 0 {
-			loaned.Limit = min(loaned.Limit, max(c.probe, loaned.Least))
+			written.Limit = min(written.Limit, max(c.probe, written.Least))
 			c.probe = 0
 		}
-		if loaned.Limit != c.written.Limit || loaned.Least != c.written.Least {
+		if written.Limit != c.written.Limit || written.Least != c.written.Least {
 			c.settles, changed = mono.Never, true
 		}
-		c.written, c.least = loaned, next.Least
+		c.written, c.least = written, next.Least
 
 		// The limit may rise to the granted one at any time, as watts come.
 		span := Range{next.span(own, n.hw).Least, c.granted.span(own, n.hw).Most}
-		span = n.keepPromise(c, span)
 		switch {
 		case lost&(1<<i) != 0:
-			c.holds, c.settles, c.bound = anything(n.hw), mono.Never, 0
+			c.holds, c.settles = anything(n.hw), mono.Never
 		case now >= c.settles:
 			c.holds = span
 		default:
@@ -236,11 +223,10 @@ func (n *Node) Step(now mono.Time, limits, firm site.Watts, lost site.Slots) (ch
 	if settled {
 		n.known = min(n.known, now)
 	}
-	n.hurry(now, wasLending)
 	return changed
 }
 
-// ceiling returns the highest ceiling on the wanted limits under which they add up to no more than limits. It spares
+// ceiling returns the highest ceiling on the granted limits under which they add up to no more than limits. It spares
 // the least draws that are in force, if there are watts for those, so a raise that waits for watts takes none from them.
 func (n *Node) ceiling(limits site.Watts) (ceiling site.Watts, spares bool) {
 	fits := func(ceiling site.Watts) bool {
@@ -264,9 +250,9 @@ func (c *card) under(ceiling site.Watts, spares bool, hw *site.Hardware) site.Wa
 	}
 	ceiling = max(ceiling, hw.Floor)
 	if spares {
-		ceiling = max(ceiling, min(c.granted.Least, c.least), min(c.bound, c.written.Least))
+		ceiling = max(ceiling, min(c.granted.Least, c.least))
 	}
-	return min(c.wanted, ceiling)
+	return min(c.granted.Limit, ceiling)
 }
 
 // Written takes the guard's word that it has the latest settings, and has written all but those of some accelerators.
@@ -289,10 +275,6 @@ func (n *Node) holds() (sum Range) {
 func (n *Node) Report(now mono.Time) *Report {
 	report := &Report{Ticket: n.ticket, Firm: n.firm, Widest: n.widest, Was: n.past.hull(n.holds(), now.Add(-n.memory))}
 	report.Allotted = n.Resting() <= n.allotted
-	report.Promise, n.reported = n.promise(now), now
-	if n.asks <= now {
-		n.asks = 0
-	}
 	if n.known != mono.Never {
 		report.Covers = min(now.Sub(n.known)+1, n.memory)
 	}
@@ -302,10 +284,6 @@ func (n *Node) Report(now mono.Time) *Report {
 	for i := range n.cards {
 		c := &n.cards[i]
 		group := Group{Setting: c.granted, Holds: c.holds, Fresh: c.fresh, Use: c.use}
-		group.Rest = c.use.Rest.after(now.Sub(n.used))
-		if !c.fresh && c.wanted != 0 {
-			report.Loaned += c.wanted - c.granted.Limit
-		}
 		at := slices.IndexFunc(report.Groups, func(other Group) bool {
 			other.Slots = 0
 			return other == group

@@ -44,7 +44,6 @@ const gathering = time.Second
 type planner struct {
 	items []item
 	jobs  map[site.JobID]*job
-	beats map[site.JobID]*beat
 	ready bool
 	due   mono.Time
 
@@ -62,8 +61,6 @@ type planner struct {
 	rests, opened bool
 	// yields says that the running jobs are coming down for one that waits.
 	yields bool
-
-	lending
 }
 
 // job is what a feeder's nodes say of one job.
@@ -75,18 +72,6 @@ type job struct {
 	waits  bool
 	start  site.Watts
 	warmTo level
-
-	span site.Watts // its accelerators' range from idle to peak
-	// witness is the node whose first accelerator has no least draw, and so shows whether the job is resting. It may be nil.
-	witness *member
-	resting bool
-	turn    turn
-
-	// cards counts its accelerators that run, and short is the same if its limits hold it back. burns is their ballast while it rests.
-	cards, short, burns site.Watts
-	// rest is as its witness reports. If that is worth a loan, it lends from when the rest begins until it must raise its limits.
-	rest        Rest
-	from, until mono.Time
 }
 
 // item is a group as the planner sees it.
@@ -97,18 +82,17 @@ type item struct {
 	// firm is the limit that it is to keep with no lease. Its least draw counts up to eased, which is no lower.
 	firm, eased site.Watts
 	// open says that work runs or may run on it.
-	open    bool
-	job     *job
-	witness bool
+	open bool
+	job  *job
 }
 
 func (p *planner) item(m *member, group *Group) item {
 	it := item{Group: group, count: site.Watts(group.Slots.Count()), hw: m.Hardware, firm: m.clear().of(group.Protected), open: group.Job != 0 || m.report.Adopts}
 	it.eased = group.eased(m.report.firm(m.Hardware).of(group.Protected), it.hw)
 	if j := p.jobs[group.Job]; j != nil {
-		it.job, it.witness = j, group.First && j.witness == m
+		it.job = j
 	} else {
-		it.job = &job{need: group.Need, low: group.Low, turn: blind}
+		it.job = &job{need: group.Need, low: group.Low}
 	}
 	return it
 }
@@ -119,7 +103,7 @@ func (p *planner) add(it item) {
 	for i := max(len(p.items)-lookBack, 0); i < len(p.items); i++ {
 		other := &p.items[i]
 		if other.Job == it.Job && other.Setting == it.Setting && other.Holds == it.Holds && other.Fresh == it.Fresh && other.Shows == it.Shows &&
-			other.firm == it.firm && other.eased == it.eased && other.open == it.open && other.witness == it.witness && *other.hw == *it.hw {
+			other.firm == it.firm && other.eased == it.eased && other.open == it.open && *other.hw == *it.hw {
 			other.count += it.count
 			return
 		}
@@ -180,7 +164,6 @@ func (p *planner) plan(now mono.Time, k *Keeper) {
 	p.yieldToStarts(k)
 	p.enter(now, k)
 	p.spend(k, width, max(rise, 0))
-	p.tally(now, k, share)
 }
 
 // enter sets the level of the first orders. They put the corridor's top where the draw has lately had its peak.
@@ -226,10 +209,6 @@ func (p *planner) survey(now mono.Time, k *Keeper) (share, frozen site.Watts) {
 				p.jobs[group.Job] = j
 			}
 			j.need, j.low = max(j.need, group.Need), min(j.low, group.Low)
-			j.span += anything(m.Hardware).times(group.Slots.Count()).Most
-			if group.First && j.witness == nil {
-				j.witness, j.resting, j.rest = m, group.Resting, group.Rest
-			}
 			if !group.Open {
 				opened := Setting{Limit: max(min(group.Least, m.report.Firm), m.Hardware.Floor), Open: true}.span(m.report.Firm, m.Hardware)
 				j.start += site.Watts(group.Slots.Count()) * max(opened.Most-group.Holds.Most, 0)
@@ -238,10 +217,8 @@ func (p *planner) survey(now mono.Time, k *Keeper) (share, frozen site.Watts) {
 			if !group.Fresh {
 				j.limit = max(j.limit, group.Limit)
 			}
-			j.count(&group, m.Hardware)
 		}
 	}
-	p.follow(now, k.narrowest())
 	for _, m := range k.members {
 		for i := 0; !m.silent(now) && i < len(m.report.Groups); i++ {
 			it := p.item(m, &m.report.Groups[i])
@@ -314,7 +291,7 @@ func (p *planner) spend(k *Keeper, width, toRise site.Watts) {
 		p.upTo, p.protectedUpTo = 0, 0
 	}
 
-	p.depth = highest(0, level(turns)*fullLevel, func(depth level) bool {
+	p.depth = highest(0, fullLevel, func(depth level) bool {
 		return p.sum(func(it *item) site.Watts {
 			next := p.raised(it)
 			next.Least = it.least(next, depth)
@@ -446,12 +423,12 @@ func (it *item) shut(limit site.Watts) Range {
 // least returns the least draw that the item should come to, with the upper side of a setting and at a depth.
 func (it *item) least(s Setting, depth level) site.Watts {
 	switch {
-	case !it.open, it.witness:
+	case !it.open:
 		return 0
 	case !s.Open:
 		return s.Least
 	}
-	return min(max(s.Limit-depthOf(it.job.turn, depth).of(it.hw), it.job.low, 0), s.Limit, it.firm, cmp.Or(it.Shows, it.firm))
+	return min(max(s.Limit-depth.of(it.hw), it.job.low, 0), s.Limit, it.firm, cmp.Or(it.Shows, it.firm))
 }
 
 func part(part float64, watts site.Watts) site.Watts { return site.Watts(part * float64(watts)) }

@@ -53,23 +53,6 @@ func (r *reckless) propose(m *member, group *Group) Setting {
 	return next
 }
 
-// lend keeps a node in one role and at one amount for a while, so that promises and permits come to rest on each other.
-func (r *reckless) lend(_ mono.Time, _ *Keeper, m *member) Loan {
-	if *r.quiet || r.random.IntN(40) == 0 {
-		return Loan{}
-	}
-	loan := m.loan
-	if loan.Until == 0 || r.random.IntN(25) == 0 {
-		slots := func() site.Slots { return site.Slots(min(1+r.random.IntN(6), 0b11)) }
-		loan = Loan{Lends: r.random.IntN(2) == 0, Narrow: slots(), Widen: slots()}
-	}
-	if loan.By == 0 || r.random.IntN(6) == 0 {
-		loan.By = site.Watts(r.random.IntN(32 << r.random.IntN(5)))
-	}
-	loan.Until = 1 + time.Duration(r.random.Int64N(int64(3*time.Second)))
-	return loan
-}
-
 // machine is a node with its hardware, which the checker alone reads.
 type machine struct {
 	id    site.NodeID
@@ -82,9 +65,7 @@ type machine struct {
 	// It is cut off until cutOff, and its agent is frozen until frozen. Either way it soon has only its allocation.
 	cutOff, frozen mono.Time
 	wrote          mono.Time // when its guard will have written the latest settings
-	// From lapses it has only its allocation. At permitEnds its guard goes back to the standing settings, whatever its agent does.
-	lapses, permitEnds mono.Time
-	overruled          bool // it has done so since the agent last wrote
+	lapses         mono.Time // from when it has only its allocation
 }
 
 type hardware struct {
@@ -92,8 +73,6 @@ type hardware struct {
 	writes  []write
 	job     site.JobID
 	running bool
-	// written is the latest setting, and standing the one with no loan.
-	written, standing Setting
 }
 
 type write struct {
@@ -119,9 +98,7 @@ type world struct {
 	writing time.Duration // the longest that a guard takes to write
 	firm    site.Watts
 	// eases has each allocation fall far under firm every few seconds, while the node keeps those watts.
-	eases bool
-	// loaned counts the ticks in which any accelerator was outside its range on each side.
-	loaned   [sides]int
+	eases    bool
 	machines []*machine
 	keeper   *Keeper // nil between two
 	drawn    Drawn
@@ -141,7 +118,7 @@ func newWorld(seed uint64) *world {
 		w.terms.Bounds = append(w.terms.Bounds, Bound{time.Duration(1+w.random.IntN(6)) * time.Second, site.Watts(700 + w.random.IntN(3000))})
 	}
 	w.slow = time.Duration(1+w.random.IntN(200)) * time.Millisecond
-	if seed%2 == 1 { // quick enough for a lender's permit to fit in a borrower's lease
+	if seed%2 == 1 { // quick hardware, on a low allocation
 		w.hw.Actuation, w.writing, w.slow = 2*tick, tick, w.slow/5
 		w.firm = 800 + site.Watts(w.random.IntN(200))
 	}
@@ -174,16 +151,14 @@ func (w *world) deliver(p packet) {
 	case w.now < m.cutOff:
 	case p.report != nil && w.keeper != nil && p.keeper == w.keeper && p.serial > m.taken[p.keeper]:
 		m.taken[p.keeper] = p.serial
-		if p.grant = p.keeper.Serve(w.now, p.asked, m.id, p.report.Vetted(&w.hw), 0); p.grant != nil {
+		if p.grant = p.keeper.Serve(w.now, m.id, p.report.Vetted(&w.hw), 0); p.grant != nil {
 			p.report, p.grant.Eases = nil, w.eases
 			w.send(p)
 		}
 	case p.report == nil && p.keeper == m.server && p.serial > m.answered && w.now >= m.frozen && w.now.Sub(p.asked) < term:
 		m.answered = p.serial
-		lead := w.hw.Actuation + w.writing + tick
 		m.lapses = p.asked.Add(term - w.hw.Actuation)
 		m.node.Take(w.now, p.grant)
-		m.node.Offer(p.asked, p.grant.Loan, lead)
 	}
 }
 
@@ -230,7 +205,6 @@ func (w *world) run(m *machine) {
 	case w.restarts && w.chance(40*time.Second):
 		m.node, m.answered = NewNode(&w.hw), m.asked
 	}
-	w.guard(m)
 	if w.now < m.frozen {
 		return
 	}
@@ -244,7 +218,7 @@ func (w *world) run(m *machine) {
 			c.job, c.running = 0, false
 		}
 		c.running = c.running || c.job != 0 && w.now >= m.cutOff && m.node.Open(1<<slot)
-		m.node.Use(w.now, slot, Use{Job: c.job, Need: testHardware.Peak}, c.running)
+		m.node.Use(slot, Use{Job: c.job, Need: testHardware.Peak}, c.running)
 	}
 	if !m.node.Ordered() {
 		m.node.Has([]site.Watts{600, 600}, []site.Watts{0, 0}, w.firm)
@@ -253,16 +227,11 @@ func (w *world) run(m *machine) {
 	if w.now >= m.lapses {
 		limits = 2 * w.firm
 	}
-	if m.node.Step(w.now, limits, w.allotted(m), 0) || m.overruled && m.node.Ordered() {
-		w.write(m, m.node.Setting)
-		m.overruled = false
-	}
-	for slot := 0; m.node.Ordered() && slot < len(m.cards); slot++ {
-		m.permitEnds, m.cards[slot].standing = m.node.PermitEnds(w.now), m.node.Standing(slot)
+	if m.node.Step(w.now, limits, w.allotted(m), 0) {
+		w.write(m)
 	}
 	if m.node.Ordered() && w.now >= m.wrote {
 		m.node.Written(w.now, 0)
-		m.node.Guarded(m.lapses, mono.Never)
 	}
 	if w.now >= m.cutOff && w.random.IntN(5) == 0 {
 		if w.keeper != nil && m.server != w.keeper && w.random.IntN(3) == 0 {
@@ -281,27 +250,12 @@ func (w *world) allotted(m *machine) site.Watts {
 	return w.firm
 }
 
-// guard ends a permit that the agent does not.
-func (w *world) guard(m *machine) {
-	if m.permitEnds != 0 && w.now >= m.permitEnds {
-		m.permitEnds = 0
-		if w.now < m.frozen || !m.node.Ordered() {
-			w.write(m, func(slot int) Setting {
-				c := &m.cards[slot]
-				return Setting{Limit: min(c.written.Limit, c.standing.Limit), Least: c.standing.Least}
-			})
-			m.overruled = true
-		}
-	}
-}
-
-// write has a machine's guard write some settings.
-func (w *world) write(m *machine, setting func(slot int) Setting) {
+// write has a machine's guard write its node's settings.
+func (w *world) write(m *machine) {
 	m.wrote = max(m.wrote, w.upTo(w.writing))
 	for slot := range m.cards {
 		c := &m.cards[slot]
-		c.written = setting(slot)
-		c.writes = append(c.writes, write{m.wrote.Add(time.Duration(w.random.Int64N(int64(w.hw.Actuation)))), c.written})
+		c.writes = append(c.writes, write{m.wrote.Add(time.Duration(w.random.Int64N(int64(w.hw.Actuation)))), m.node.Setting(slot)})
 	}
 }
 
@@ -324,11 +278,6 @@ func (w *world) draw(m *machine) (sum Range) {
 		if sum = sum.plus(Range{least, least}); c.running {
 			sum.Most += hw.Cost(limit) - least
 		}
-		if holds := m.node.cards[slot].holds; least-hw.Idle < holds.Least {
-			w.loaned[bottom]++
-		} else if least-hw.Idle > holds.Most {
-			w.loaned[top]++
-		}
 	}
 	return sum
 }
@@ -342,8 +291,8 @@ func (w *world) moved(window time.Duration) site.Watts {
 	return hull.Width()
 }
 
-// checkLoans returns an error if the loans have taken the draw outside the sum of the nodes' ranges.
-func (w *world) checkLoans() error {
+// checkRanges returns an error if the draw could be outside the sum of the nodes' ranges.
+func (w *world) checkRanges() error {
 	var holds Range
 	for _, m := range w.machines {
 		holds = holds.plus(m.node.holds()).plus(Range{w.hw.Idle, w.hw.Idle}.times(len(m.cards)))
@@ -364,7 +313,7 @@ func (w *world) search() (used float64, guaranteed int, err error) {
 	w.quiet = false
 	for range 60 * time.Second / tick {
 		w.step()
-		if err := w.checkLoans(); err != nil {
+		if err := w.checkRanges(); err != nil {
 			return 0, 0, err
 		}
 		var status *Status
@@ -391,7 +340,7 @@ func (w *world) search() (used float64, guaranteed int, err error) {
 
 func TestNoProposerOrFaultCanPassABound(t *testing.T) {
 	t.Parallel()
-	var near, sure, loaned int
+	var near, sure int
 	for seed := range uint64(*seeds) {
 		w := newWorld(seed)
 		used, guaranteed, err := w.search()
@@ -404,13 +353,10 @@ func TestNoProposerOrFaultCanPassABound(t *testing.T) {
 		if guaranteed > 0 {
 			sure++
 		}
-		if w.loaned[top] > 0 && w.loaned[bottom] > 0 {
-			loaned++
-		}
 	}
 	// A ledger that refused everything, or never gave its word, would pass too.
-	if near < *seeds/2 || sure < *seeds/2 || loaned < *seeds/4 {
-		t.Errorf("of %d seeds, %d came within a tenth of a bound, %d were ever guaranteed, and %d had loans on both sides", *seeds, near, sure, loaned)
+	if near < *seeds/2 || sure < *seeds/2 {
+		t.Errorf("of %d seeds, %d came within a tenth of a bound, and %d were ever guaranteed", *seeds, near, sure)
 	}
 }
 

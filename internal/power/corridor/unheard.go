@@ -22,8 +22,8 @@ import (
 // 0 to the lesser of the two widths. They are wider only if the last ledger was past a bound, or if its keeper set a new record
 // and told none of the nodes that are now heard. So a feeder with a pool is never said to be guaranteed.
 
-// widestFor is how far back Grant.Widest looks. The relay has given every job its turn in that time.
-const widestFor = longestPhase
+// widestFor is how far back Grant.Widest looks.
+const widestFor = time.Minute
 
 // pool is what the pooled nodes count for.
 type pool struct {

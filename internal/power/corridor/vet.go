@@ -1,10 +1,6 @@
 package corridor
 
-import (
-	"time"
-
-	"splay/internal/base/site"
-)
+import "splay/internal/base/site"
 
 // Vetted returns a copy of a report, within what a node of some hardware could mean. It returns nil
 // unless the report has each accelerator once.
@@ -17,15 +13,11 @@ func (r *Report) Vetted(hw *site.Hardware) *Report {
 		least := within(r.Least, 0, outer.Most)
 		return Range{least, within(r.Most, least, outer.Most)}
 	}
-	near := func(d time.Duration) time.Duration { return min(max(d, -longestPhase), longestPhase) }
 	vetted := *r
 	vetted.Groups = make([]Group, len(r.Groups))
 	vetted.Firm, vetted.Covers = within(r.Firm, hw.Floor, hw.Peak), max(r.Covers, 0)
 	vetted.Was = confined(r.Was, anything(hw).times(hw.Accelerators))
 	vetted.Widest = within(r.Widest, 0, anything(hw).Most)
-	span := anything(hw).times(hw.Accelerators).Most
-	vetted.Loaned, vetted.Promise.Watts = within(r.Loaned, -span, span), within(r.Promise.Watts, 0, span)
-	vetted.Promise.For = min(max(r.Promise.For, 0), LongestLoan)
 	if r.Past != nil {
 		vetted.Past = new(*r.Past)
 	}
@@ -37,7 +29,6 @@ func (r *Report) Vetted(hw *site.Hardware) *Report {
 		left &^= group.Slots
 		group.Limit, group.Least = within(group.Limit, hw.Floor, hw.Peak), within(group.Least, 0, hw.Peak)
 		group.Need, group.Low = within(group.Need, 0, 2*hw.Peak), within(group.Low, 0, hw.Peak)
-		group.Rest = Rest{near(group.Rest.From), near(group.Rest.Until), within(group.Rest.Limit, 0, hw.Peak), near(group.Rest.Cycle)}
 		group.Holds = confined(group.Holds, anything(hw))
 		vetted.Groups[i] = group
 	}

@@ -22,7 +22,6 @@ type replaced struct {
 type card struct {
 	want, wantLeast site.Watts // as ordered, within the hardware's range
 	standing        site.Watts // what want becomes when the node takes its allocation; 0 if it stays
-	standingLeast   site.Watts // what wantLeast becomes when a permit ends
 
 	// limit is the last one written. If unsure is set, the last write failed or
 	// there has been none, and limit is the highest that the card may have.

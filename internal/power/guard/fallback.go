@@ -30,10 +30,9 @@ func (g *Guard) Legacy() Legacy {
 	legacy := Legacy{Fallback: g.fallback}
 	for i := range g.cards {
 		c := &g.cards[i]
-		limit, least := g.afterPermit(c)
-		legacy.Limits, legacy.Standing = append(legacy.Limits, limit), append(legacy.Standing, cmp.Or(c.standing, c.want))
+		legacy.Limits, legacy.Standing = append(legacy.Limits, c.want), append(legacy.Standing, cmp.Or(c.standing, c.want))
 		if g.sealed && g.fallback.Allocation > 0 {
-			legacy.Least = append(legacy.Least, least)
+			legacy.Least = append(legacy.Least, c.wantLeast)
 		}
 	}
 	if legacy.Least != nil {
@@ -80,12 +79,10 @@ func (g *Guard) rise() {
 	}
 }
 
-// Abandon falls back at once or as a permit ends, and takes no further order. It is for when the agent is known to have gone.
+// Abandon falls back at once, and takes no further order. It is for when the agent is known to have gone.
 func (g *Guard) Abandon(now mono.Time) {
 	g.status.Seq = max(g.status.Seq, math.MaxUint64-1) // Only the order to floor the node is later.
-	if g.permitted != mono.Never {                     // Other nodes count on this one's draw until then.
-		g.cut = min(g.cut, g.permitted)
-	} else if g.cut != mono.Never {
+	if g.cut != mono.Never {
 		g.cut = now
 	}
 	g.Orphan(now)

@@ -22,9 +22,7 @@ type Guard struct {
 	fallback lease.Fallback
 	sealed   bool
 	rises    mono.Time
-	// permitted is when a permit ends, or Never if none runs.
-	permitted mono.Time
-	fading    fading
+	fading   fading
 
 	timing timing
 	// free is when the next write may begin: when the latest is late, or 0 if it
@@ -51,7 +49,7 @@ func New(now mono.Time, hw site.Hardware, ports Ports) *Guard {
 
 // Resume is New for a node whose last guard has left a Legacy. The limits stay as that has them.
 func Resume(now mono.Time, hw site.Hardware, ports Ports, legacy Legacy) *Guard {
-	g := &Guard{hw: hw, ports: ports, cards: make([]card, hw.Accelerators), cut: mono.Never, rises: mono.Never, permitted: mono.Never, audited: now}
+	g := &Guard{hw: hw, ports: ports, cards: make([]card, hw.Accelerators), cut: mono.Never, rises: mono.Never, audited: now}
 	for i := range g.cards {
 		g.cards[i] = card{want: hw.Floor, limit: hw.Peak, unsure: true}
 		if legacy.Floored&(1<<i) != 0 {
@@ -73,7 +71,7 @@ func Resume(now mono.Time, hw site.Hardware, ports Ports, legacy Legacy) *Guard 
 
 // Next returns when Tick is due.
 func (g *Guard) Next() mono.Time {
-	return min(g.cut, g.rises, g.permitted, g.check, g.auditDue(AuditBy))
+	return min(g.cut, g.rises, g.check, g.auditDue(AuditBy))
 }
 
 // auditDue returns when a wait since the last audit is over. A lowering that skips its reads is not held up by the audit's either.
@@ -126,7 +124,6 @@ func (g *Guard) Unfloored() (slots site.Slots) {
 func (g *Guard) take(now mono.Time, order *Order) bool {
 	g.cut = order.Expiry.Add(-g.timing.lead(&g.hw))
 	g.fallback, g.rises = order.Fallback, mono.Never
-	g.takePermit(&order.Permit)
 	if g.roomToWrite(now) {
 		g.starved = 0
 	}
@@ -166,10 +163,6 @@ func (g *Guard) stepAndTell(now mono.Time, changed bool) {
 }
 
 func (g *Guard) step(now mono.Time, changed bool) {
-	if now >= min(g.permitted, g.cut) {
-		g.endPermit()
-		changed = true
-	}
 	if now >= g.cut {
 		g.fallBack()
 		g.lapse(now)

@@ -36,7 +36,6 @@ type Order struct {
 	Standing []site.Watts
 	// Sealed says that the limits and least draws are a corridor's. The guard then keeps the least draws past Expiry.
 	Sealed bool
-	Permit Permit
 	Fade   Fade
 	// Heeded is the Seq of the latest [Stale] that the agent has taken.
 	Heeded uint64

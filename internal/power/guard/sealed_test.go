@@ -28,31 +28,6 @@ func TestTheNextGuardKeepsOnlyASealedNodesLeastDraws(t *testing.T) {
 	}
 }
 
-func TestAGuardUnwindsALoanWithNoAgent(t *testing.T) {
-	for _, gone := range []bool{false, true} {
-		hw := hardware(2)
-		hw.Ballast = true
-		r := floored(hw)
-		r.guard.Order(r.now, &guard.Order{
-			Seq: r.seq + 1, Limits: []site.Watts{1900, 1000}, Least: []site.Watts{1900, 0}, Standing: []site.Watts{1500, 1500}, Sealed: true,
-			Permit: guard.Permit{Ends: r.now.Add(200 * ms), Least: []site.Watts{1500, 1000}},
-			Budget: 1800, Expiry: r.now.Add(500 * ms), Fallback: lease.Fallback{Kept: 1700, Allocation: 1800, From: r.now.Add(1300 * ms)},
-		})
-		if gone {
-			r.guard.Abandon(r.now)
-		}
-		r.run(199 * ms)
-		r.expect(t, 1700, 1900, 1000)
-		r.run(53 * ms)
-		r.expect(t, 1300, 1500, 1000)
-		if r.cards[0].least != 1500 || r.cards[1].least != 1000 {
-			t.Errorf("the permit has ended, and the least draws are %v and %v", r.cards[0].least, r.cards[1].least)
-		}
-		r.run(1100 * ms)
-		r.expect(t, 1800, 1500, 1500)
-	}
-}
-
 func TestAFrozenAgentsLateOrderMovesNoLeastDraw(t *testing.T) {
 	hw := hardware(1)
 	hw.Ballast = true
