@@ -104,7 +104,7 @@ type ClusterEvent struct {
 	Subject string `protobuf:"bytes,14,opt,name=subject,proto3" json:"subject,omitempty"`
 	// A job's accelerators, an outage's nodes, or an election's term.
 	Count uint64 `protobuf:"varint,15,opt,name=count,proto3" json:"count,omitempty"`
-	// Why a job ended early: exited, node_lost, node_gave_up, preempted, shed, time_limit, misfit or dependency.
+	// Why a job ended early: exited, node_lost, node_gave_up, preempted, shed, time_limit, misfit, dependency, hung or requeued.
 	Cause    string `protobuf:"bytes,16,opt,name=cause,proto3" json:"cause,omitempty"`
 	ExitCode int32  `protobuf:"varint,17,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
 	// The accelerators that failed or recovered.

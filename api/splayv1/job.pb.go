@@ -22,6 +22,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// OnLimit is what becomes of a job at its time limit.
+type OnLimit int32
+
+const (
+	// As ON_LIMIT_FAIL.
+	OnLimit_ON_LIMIT_UNSPECIFIED OnLimit = 0
+	OnLimit_ON_LIMIT_FAIL        OnLimit = 1
+	// It is queued again, which uses no retry.
+	OnLimit_ON_LIMIT_REQUEUE OnLimit = 2
+)
+
+// Enum value maps for OnLimit.
+var (
+	OnLimit_name = map[int32]string{
+		0: "ON_LIMIT_UNSPECIFIED",
+		1: "ON_LIMIT_FAIL",
+		2: "ON_LIMIT_REQUEUE",
+	}
+	OnLimit_value = map[string]int32{
+		"ON_LIMIT_UNSPECIFIED": 0,
+		"ON_LIMIT_FAIL":        1,
+		"ON_LIMIT_REQUEUE":     2,
+	}
+)
+
+func (x OnLimit) Enum() *OnLimit {
+	p := new(OnLimit)
+	*p = x
+	return p
+}
+
+func (x OnLimit) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (OnLimit) Descriptor() protoreflect.EnumDescriptor {
+	return file_splay_v1_job_proto_enumTypes[0].Descriptor()
+}
+
+func (OnLimit) Type() protoreflect.EnumType {
+	return &file_splay_v1_job_proto_enumTypes[0]
+}
+
+func (x OnLimit) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use OnLimit.Descriptor instead.
+func (OnLimit) EnumDescriptor() ([]byte, []int) {
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{0}
+}
+
 // Tier is a level of the network, at which the wiring groups the nodes into domains.
 type Tier int32
 
@@ -56,11 +108,11 @@ func (x Tier) String() string {
 }
 
 func (Tier) Descriptor() protoreflect.EnumDescriptor {
-	return file_splay_v1_job_proto_enumTypes[0].Descriptor()
+	return file_splay_v1_job_proto_enumTypes[1].Descriptor()
 }
 
 func (Tier) Type() protoreflect.EnumType {
-	return &file_splay_v1_job_proto_enumTypes[0]
+	return &file_splay_v1_job_proto_enumTypes[1]
 }
 
 func (x Tier) Number() protoreflect.EnumNumber {
@@ -69,7 +121,7 @@ func (x Tier) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Tier.Descriptor instead.
 func (Tier) EnumDescriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{0}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{1}
 }
 
 type JobState int32
@@ -118,11 +170,11 @@ func (x JobState) String() string {
 }
 
 func (JobState) Descriptor() protoreflect.EnumDescriptor {
-	return file_splay_v1_job_proto_enumTypes[1].Descriptor()
+	return file_splay_v1_job_proto_enumTypes[2].Descriptor()
 }
 
 func (JobState) Type() protoreflect.EnumType {
-	return &file_splay_v1_job_proto_enumTypes[1]
+	return &file_splay_v1_job_proto_enumTypes[2]
 }
 
 func (x JobState) Number() protoreflect.EnumNumber {
@@ -131,7 +183,7 @@ func (x JobState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use JobState.Descriptor instead.
 func (JobState) EnumDescriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{1}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{2}
 }
 
 type Condition int32
@@ -174,11 +226,11 @@ func (x Condition) String() string {
 }
 
 func (Condition) Descriptor() protoreflect.EnumDescriptor {
-	return file_splay_v1_job_proto_enumTypes[2].Descriptor()
+	return file_splay_v1_job_proto_enumTypes[3].Descriptor()
 }
 
 func (Condition) Type() protoreflect.EnumType {
-	return &file_splay_v1_job_proto_enumTypes[2]
+	return &file_splay_v1_job_proto_enumTypes[3]
 }
 
 func (x Condition) Number() protoreflect.EnumNumber {
@@ -187,7 +239,7 @@ func (x Condition) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Condition.Descriptor instead.
 func (Condition) EnumDescriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{2}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{3}
 }
 
 type TaskFate int32
@@ -245,11 +297,11 @@ func (x TaskFate) String() string {
 }
 
 func (TaskFate) Descriptor() protoreflect.EnumDescriptor {
-	return file_splay_v1_job_proto_enumTypes[3].Descriptor()
+	return file_splay_v1_job_proto_enumTypes[4].Descriptor()
 }
 
 func (TaskFate) Type() protoreflect.EnumType {
-	return &file_splay_v1_job_proto_enumTypes[3]
+	return &file_splay_v1_job_proto_enumTypes[4]
 }
 
 func (x TaskFate) Number() protoreflect.EnumNumber {
@@ -258,7 +310,7 @@ func (x TaskFate) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TaskFate.Descriptor instead.
 func (TaskFate) EnumDescriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{3}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{4}
 }
 
 // Barrier says whether a task's command may begin. Those of a gang wait until all of its nodes have claimed theirs.
@@ -306,11 +358,11 @@ func (x Barrier) String() string {
 }
 
 func (Barrier) Descriptor() protoreflect.EnumDescriptor {
-	return file_splay_v1_job_proto_enumTypes[4].Descriptor()
+	return file_splay_v1_job_proto_enumTypes[5].Descriptor()
 }
 
 func (Barrier) Type() protoreflect.EnumType {
-	return &file_splay_v1_job_proto_enumTypes[4]
+	return &file_splay_v1_job_proto_enumTypes[5]
 }
 
 func (x Barrier) Number() protoreflect.EnumNumber {
@@ -319,7 +371,7 @@ func (x Barrier) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Barrier.Descriptor instead.
 func (Barrier) EnumDescriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{4}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{5}
 }
 
 // JobSpec is what a user asks for.
@@ -385,7 +437,14 @@ type JobSpec struct {
 	// The job must lie in one domain of this tier.
 	Within Tier `protobuf:"varint,282,opt,name=within,proto3,enum=splay.v1.Tier" json:"within,omitempty"`
 	// Only each run of so many nodes, in order of rank, must. Then within is TIER_NVLINK unless it is set.
-	Segment       uint32 `protobuf:"varint,283,opt,name=segment,proto3" json:"segment,omitempty"`
+	Segment uint32 `protobuf:"varint,283,opt,name=segment,proto3" json:"segment,omitempty"`
+	// End the attempt once no rank has computed for this long, which uses a retry; 0 for never. The least is 10.
+	StallAfterS float64 `protobuf:"fixed64,1750,opt,name=stall_after_s,json=stallAfterS,proto3" json:"stall_after_s,omitempty"`
+	// A signal, such as "USR1", that warns each rank of a stop.
+	Signal string `protobuf:"bytes,1751,opt,name=signal,proto3" json:"signal,omitempty"`
+	// How long before SIGTERM that signal comes, if the stop is known so far ahead. If 0 it is 60 s.
+	NoticeS       float64 `protobuf:"fixed64,1752,opt,name=notice_s,json=noticeS,proto3" json:"notice_s,omitempty"`
+	OnLimit       OnLimit `protobuf:"varint,1753,opt,name=on_limit,json=onLimit,proto3,enum=splay.v1.OnLimit" json:"on_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -635,6 +694,34 @@ func (x *JobSpec) GetSegment() uint32 {
 		return x.Segment
 	}
 	return 0
+}
+
+func (x *JobSpec) GetStallAfterS() float64 {
+	if x != nil {
+		return x.StallAfterS
+	}
+	return 0
+}
+
+func (x *JobSpec) GetSignal() string {
+	if x != nil {
+		return x.Signal
+	}
+	return ""
+}
+
+func (x *JobSpec) GetNoticeS() float64 {
+	if x != nil {
+		return x.NoticeS
+	}
+	return 0
+}
+
+func (x *JobSpec) GetOnLimit() OnLimit {
+	if x != nil {
+		return x.OnLimit
+	}
+	return OnLimit_ON_LIMIT_UNSPECIFIED
 }
 
 // Simulated describes a job for the simulated plant. The scheduler never reads it.
@@ -1853,13 +1940,15 @@ func (x *GetJobRequest) GetId() uint64 {
 }
 
 type GetJobResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Freshness     *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
-	Job           *Job                   `protobuf:"bytes,2,opt,name=job,proto3" json:"job,omitempty"`
-	Placement     []*Placement           `protobuf:"bytes,3,rep,name=placement,proto3" json:"placement,omitempty"`
-	Events        []*Event               `protobuf:"bytes,4,rep,name=events,proto3" json:"events,omitempty"`
-	Rhythm        *Rhythm                `protobuf:"bytes,5,opt,name=rhythm,proto3" json:"rhythm,omitempty"`
-	Offset        *Offset                `protobuf:"bytes,6,opt,name=offset,proto3" json:"offset,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Freshness *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	Job       *Job                   `protobuf:"bytes,2,opt,name=job,proto3" json:"job,omitempty"`
+	Placement []*Placement           `protobuf:"bytes,3,rep,name=placement,proto3" json:"placement,omitempty"`
+	Events    []*Event               `protobuf:"bytes,4,rep,name=events,proto3" json:"events,omitempty"`
+	Rhythm    *Rhythm                `protobuf:"bytes,5,opt,name=rhythm,proto3" json:"rhythm,omitempty"`
+	Offset    *Offset                `protobuf:"bytes,6,opt,name=offset,proto3" json:"offset,omitempty"`
+	// Unset if the job has not started, was submitted before stored format 5, or ended long ago.
+	Attempts      *Attempts `protobuf:"bytes,1750,opt,name=attempts,proto3" json:"attempts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1936,6 +2025,360 @@ func (x *GetJobResponse) GetOffset() *Offset {
 	return nil
 }
 
+func (x *GetJobResponse) GetAttempts() *Attempts {
+	if x != nil {
+		return x.Attempts
+	}
+	return nil
+}
+
+// Attempts are a job's starts, and what its stops have cost.
+type Attempts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last 32 that have ended, and any that is under way. The oldest is first.
+	Latest []*Attempt `protobuf:"bytes,1,rep,name=latest,proto3" json:"latest,omitempty"`
+	// How many came before those.
+	Omitted uint32 `protobuf:"varint,2,opt,name=omitted,proto3" json:"omitted,omitempty"`
+	// The sum over all attempts, omitted ones too.
+	DowntimeS     float64 `protobuf:"fixed64,3,opt,name=downtime_s,json=downtimeS,proto3" json:"downtime_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Attempts) Reset() {
+	*x = Attempts{}
+	mi := &file_splay_v1_job_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Attempts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Attempts) ProtoMessage() {}
+
+func (x *Attempts) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_job_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Attempts.ProtoReflect.Descriptor instead.
+func (*Attempts) Descriptor() ([]byte, []int) {
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Attempts) GetLatest() []*Attempt {
+	if x != nil {
+		return x.Latest
+	}
+	return nil
+}
+
+func (x *Attempts) GetOmitted() uint32 {
+	if x != nil {
+		return x.Omitted
+	}
+	return 0
+}
+
+func (x *Attempts) GetDowntimeS() float64 {
+	if x != nil {
+		return x.DowntimeS
+	}
+	return 0
+}
+
+type Attempt struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Began  *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=began,proto3" json:"began,omitempty"`
+	// When it hung, a task went wrong, it was told to stop, or it finished. Unset until it has ended.
+	Stopped *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// When its last task had ended.
+	Ended *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=ended,proto3" json:"ended,omitempty"`
+	// As in the record of events. It is empty if the attempt finished the job, or the job was cancelled.
+	Cause  string `protobuf:"bytes,5,opt,name=cause,proto3" json:"cause,omitempty"`
+	Reason string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
+	// From stopped until the next attempt began. Unset if none has.
+	DowntimeS     *float64 `protobuf:"fixed64,7,opt,name=downtime_s,json=downtimeS,proto3,oneof" json:"downtime_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Attempt) Reset() {
+	*x = Attempt{}
+	mi := &file_splay_v1_job_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Attempt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Attempt) ProtoMessage() {}
+
+func (x *Attempt) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_job_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
+func (*Attempt) Descriptor() ([]byte, []int) {
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Attempt) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Attempt) GetBegan() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Began
+	}
+	return nil
+}
+
+func (x *Attempt) GetStopped() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Stopped
+	}
+	return nil
+}
+
+func (x *Attempt) GetEnded() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
+func (x *Attempt) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *Attempt) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Attempt) GetDowntimeS() float64 {
+	if x != nil && x.DowntimeS != nil {
+		return *x.DowntimeS
+	}
+	return 0
+}
+
+type SignalJobRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// A name such as "USR1".
+	Signal string `protobuf:"bytes,2,opt,name=signal,proto3" json:"signal,omitempty"`
+	// If set, the call is refused unless this attempt is the one that runs.
+	Attempt       uint32 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignalJobRequest) Reset() {
+	*x = SignalJobRequest{}
+	mi := &file_splay_v1_job_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignalJobRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignalJobRequest) ProtoMessage() {}
+
+func (x *SignalJobRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_job_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignalJobRequest.ProtoReflect.Descriptor instead.
+func (*SignalJobRequest) Descriptor() ([]byte, []int) {
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *SignalJobRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *SignalJobRequest) GetSignal() string {
+	if x != nil {
+		return x.Signal
+	}
+	return ""
+}
+
+func (x *SignalJobRequest) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+type SignalJobResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignalJobResponse) Reset() {
+	*x = SignalJobResponse{}
+	mi := &file_splay_v1_job_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignalJobResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignalJobResponse) ProtoMessage() {}
+
+func (x *SignalJobResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_job_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignalJobResponse.ProtoReflect.Descriptor instead.
+func (*SignalJobResponse) Descriptor() ([]byte, []int) {
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{20}
+}
+
+type RequeueJobRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// If set, the call is refused unless this attempt is the one that runs.
+	Attempt       uint32 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequeueJobRequest) Reset() {
+	*x = RequeueJobRequest{}
+	mi := &file_splay_v1_job_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequeueJobRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequeueJobRequest) ProtoMessage() {}
+
+func (x *RequeueJobRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_job_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequeueJobRequest.ProtoReflect.Descriptor instead.
+func (*RequeueJobRequest) Descriptor() ([]byte, []int) {
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *RequeueJobRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RequeueJobRequest) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+type RequeueJobResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequeueJobResponse) Reset() {
+	*x = RequeueJobResponse{}
+	mi := &file_splay_v1_job_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequeueJobResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequeueJobResponse) ProtoMessage() {}
+
+func (x *RequeueJobResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_job_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequeueJobResponse.ProtoReflect.Descriptor instead.
+func (*RequeueJobResponse) Descriptor() ([]byte, []int) {
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{22}
+}
+
 type CancelJobRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1947,7 +2390,7 @@ type CancelJobRequest struct {
 
 func (x *CancelJobRequest) Reset() {
 	*x = CancelJobRequest{}
-	mi := &file_splay_v1_job_proto_msgTypes[17]
+	mi := &file_splay_v1_job_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1959,7 +2402,7 @@ func (x *CancelJobRequest) String() string {
 func (*CancelJobRequest) ProtoMessage() {}
 
 func (x *CancelJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[17]
+	mi := &file_splay_v1_job_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,7 +2415,7 @@ func (x *CancelJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelJobRequest.ProtoReflect.Descriptor instead.
 func (*CancelJobRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{17}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CancelJobRequest) GetId() uint64 {
@@ -1999,7 +2442,7 @@ type CancelJobResponse struct {
 
 func (x *CancelJobResponse) Reset() {
 	*x = CancelJobResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[18]
+	mi := &file_splay_v1_job_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2011,7 +2454,7 @@ func (x *CancelJobResponse) String() string {
 func (*CancelJobResponse) ProtoMessage() {}
 
 func (x *CancelJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[18]
+	mi := &file_splay_v1_job_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2024,7 +2467,7 @@ func (x *CancelJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelJobResponse.ProtoReflect.Descriptor instead.
 func (*CancelJobResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{18}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CancelJobResponse) GetState() JobState {
@@ -2052,7 +2495,7 @@ type CancelJobsRequest struct {
 
 func (x *CancelJobsRequest) Reset() {
 	*x = CancelJobsRequest{}
-	mi := &file_splay_v1_job_proto_msgTypes[19]
+	mi := &file_splay_v1_job_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2064,7 +2507,7 @@ func (x *CancelJobsRequest) String() string {
 func (*CancelJobsRequest) ProtoMessage() {}
 
 func (x *CancelJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[19]
+	mi := &file_splay_v1_job_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2077,7 +2520,7 @@ func (x *CancelJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelJobsRequest.ProtoReflect.Descriptor instead.
 func (*CancelJobsRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{19}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CancelJobsRequest) GetUser() string {
@@ -2128,7 +2571,7 @@ type JobRanges struct {
 
 func (x *JobRanges) Reset() {
 	*x = JobRanges{}
-	mi := &file_splay_v1_job_proto_msgTypes[20]
+	mi := &file_splay_v1_job_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2583,7 @@ func (x *JobRanges) String() string {
 func (*JobRanges) ProtoMessage() {}
 
 func (x *JobRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[20]
+	mi := &file_splay_v1_job_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2596,7 @@ func (x *JobRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRanges.ProtoReflect.Descriptor instead.
 func (*JobRanges) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{20}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *JobRanges) GetUser() string {
@@ -2188,7 +2631,7 @@ type JobRange struct {
 
 func (x *JobRange) Reset() {
 	*x = JobRange{}
-	mi := &file_splay_v1_job_proto_msgTypes[21]
+	mi := &file_splay_v1_job_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2200,7 +2643,7 @@ func (x *JobRange) String() string {
 func (*JobRange) ProtoMessage() {}
 
 func (x *JobRange) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[21]
+	mi := &file_splay_v1_job_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2213,7 +2656,7 @@ func (x *JobRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRange.ProtoReflect.Descriptor instead.
 func (*JobRange) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{21}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *JobRange) GetFromId() uint64 {
@@ -2242,7 +2685,7 @@ type CancelJobsResponse struct {
 
 func (x *CancelJobsResponse) Reset() {
 	*x = CancelJobsResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[22]
+	mi := &file_splay_v1_job_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2697,7 @@ func (x *CancelJobsResponse) String() string {
 func (*CancelJobsResponse) ProtoMessage() {}
 
 func (x *CancelJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[22]
+	mi := &file_splay_v1_job_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2710,7 @@ func (x *CancelJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelJobsResponse.ProtoReflect.Descriptor instead.
 func (*CancelJobsResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{22}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CancelJobsResponse) GetIds() []uint64 {
@@ -2297,7 +2740,7 @@ type WaitJobRequest struct {
 
 func (x *WaitJobRequest) Reset() {
 	*x = WaitJobRequest{}
-	mi := &file_splay_v1_job_proto_msgTypes[23]
+	mi := &file_splay_v1_job_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2309,7 +2752,7 @@ func (x *WaitJobRequest) String() string {
 func (*WaitJobRequest) ProtoMessage() {}
 
 func (x *WaitJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[23]
+	mi := &file_splay_v1_job_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2322,7 +2765,7 @@ func (x *WaitJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitJobRequest.ProtoReflect.Descriptor instead.
 func (*WaitJobRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{23}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WaitJobRequest) GetId() uint64 {
@@ -2356,7 +2799,7 @@ type WaitJobResponse struct {
 
 func (x *WaitJobResponse) Reset() {
 	*x = WaitJobResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[24]
+	mi := &file_splay_v1_job_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2368,7 +2811,7 @@ func (x *WaitJobResponse) String() string {
 func (*WaitJobResponse) ProtoMessage() {}
 
 func (x *WaitJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[24]
+	mi := &file_splay_v1_job_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2381,7 +2824,7 @@ func (x *WaitJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitJobResponse.ProtoReflect.Descriptor instead.
 func (*WaitJobResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{24}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WaitJobResponse) GetFreshness() *Freshness {
@@ -2416,7 +2859,7 @@ type ReadLogsRequest struct {
 
 func (x *ReadLogsRequest) Reset() {
 	*x = ReadLogsRequest{}
-	mi := &file_splay_v1_job_proto_msgTypes[25]
+	mi := &file_splay_v1_job_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2428,7 +2871,7 @@ func (x *ReadLogsRequest) String() string {
 func (*ReadLogsRequest) ProtoMessage() {}
 
 func (x *ReadLogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[25]
+	mi := &file_splay_v1_job_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2441,7 +2884,7 @@ func (x *ReadLogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogsRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogsRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{25}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReadLogsRequest) GetId() uint64 {
@@ -2509,7 +2952,7 @@ type ReadLogsResponse struct {
 
 func (x *ReadLogsResponse) Reset() {
 	*x = ReadLogsResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[26]
+	mi := &file_splay_v1_job_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2521,7 +2964,7 @@ func (x *ReadLogsResponse) String() string {
 func (*ReadLogsResponse) ProtoMessage() {}
 
 func (x *ReadLogsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[26]
+	mi := &file_splay_v1_job_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2534,7 +2977,7 @@ func (x *ReadLogsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogsResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogsResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{26}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReadLogsResponse) GetData() []byte {
@@ -2613,7 +3056,7 @@ type ListOffsetsRequest struct {
 
 func (x *ListOffsetsRequest) Reset() {
 	*x = ListOffsetsRequest{}
-	mi := &file_splay_v1_job_proto_msgTypes[27]
+	mi := &file_splay_v1_job_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2625,7 +3068,7 @@ func (x *ListOffsetsRequest) String() string {
 func (*ListOffsetsRequest) ProtoMessage() {}
 
 func (x *ListOffsetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[27]
+	mi := &file_splay_v1_job_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2638,7 +3081,7 @@ func (x *ListOffsetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOffsetsRequest.ProtoReflect.Descriptor instead.
 func (*ListOffsetsRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{27}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListOffsetsRequest) GetConsistency() Consistency {
@@ -2681,7 +3124,7 @@ type ListOffsetsResponse struct {
 
 func (x *ListOffsetsResponse) Reset() {
 	*x = ListOffsetsResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[28]
+	mi := &file_splay_v1_job_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2693,7 +3136,7 @@ func (x *ListOffsetsResponse) String() string {
 func (*ListOffsetsResponse) ProtoMessage() {}
 
 func (x *ListOffsetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[28]
+	mi := &file_splay_v1_job_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2706,7 +3149,7 @@ func (x *ListOffsetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOffsetsResponse.ProtoReflect.Descriptor instead.
 func (*ListOffsetsResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{28}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListOffsetsResponse) GetFreshness() *Freshness {
@@ -2741,7 +3184,7 @@ type ListEnergyRequest struct {
 
 func (x *ListEnergyRequest) Reset() {
 	*x = ListEnergyRequest{}
-	mi := &file_splay_v1_job_proto_msgTypes[29]
+	mi := &file_splay_v1_job_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2753,7 +3196,7 @@ func (x *ListEnergyRequest) String() string {
 func (*ListEnergyRequest) ProtoMessage() {}
 
 func (x *ListEnergyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[29]
+	mi := &file_splay_v1_job_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2766,7 +3209,7 @@ func (x *ListEnergyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEnergyRequest.ProtoReflect.Descriptor instead.
 func (*ListEnergyRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{29}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListEnergyRequest) GetConsistency() Consistency {
@@ -2801,7 +3244,7 @@ type ListEnergyResponse struct {
 
 func (x *ListEnergyResponse) Reset() {
 	*x = ListEnergyResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[30]
+	mi := &file_splay_v1_job_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2813,7 +3256,7 @@ func (x *ListEnergyResponse) String() string {
 func (*ListEnergyResponse) ProtoMessage() {}
 
 func (x *ListEnergyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[30]
+	mi := &file_splay_v1_job_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2826,7 +3269,7 @@ func (x *ListEnergyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEnergyResponse.ProtoReflect.Descriptor instead.
 func (*ListEnergyResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{30}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListEnergyResponse) GetFreshness() *Freshness {
@@ -2867,7 +3310,7 @@ type UserEnergy struct {
 
 func (x *UserEnergy) Reset() {
 	*x = UserEnergy{}
-	mi := &file_splay_v1_job_proto_msgTypes[31]
+	mi := &file_splay_v1_job_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2879,7 +3322,7 @@ func (x *UserEnergy) String() string {
 func (*UserEnergy) ProtoMessage() {}
 
 func (x *UserEnergy) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[31]
+	mi := &file_splay_v1_job_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2892,7 +3335,7 @@ func (x *UserEnergy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UserEnergy.ProtoReflect.Descriptor instead.
 func (*UserEnergy) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{31}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *UserEnergy) GetUser() string {
@@ -2965,7 +3408,7 @@ type GetTaskRequest struct {
 
 func (x *GetTaskRequest) Reset() {
 	*x = GetTaskRequest{}
-	mi := &file_splay_v1_job_proto_msgTypes[32]
+	mi := &file_splay_v1_job_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2977,7 +3420,7 @@ func (x *GetTaskRequest) String() string {
 func (*GetTaskRequest) ProtoMessage() {}
 
 func (x *GetTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[32]
+	mi := &file_splay_v1_job_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2990,7 +3433,7 @@ func (x *GetTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTaskRequest.ProtoReflect.Descriptor instead.
 func (*GetTaskRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{32}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetTaskRequest) GetJob() uint64 {
@@ -3087,7 +3530,7 @@ type TaskEnding struct {
 
 func (x *TaskEnding) Reset() {
 	*x = TaskEnding{}
-	mi := &file_splay_v1_job_proto_msgTypes[33]
+	mi := &file_splay_v1_job_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3099,7 +3542,7 @@ func (x *TaskEnding) String() string {
 func (*TaskEnding) ProtoMessage() {}
 
 func (x *TaskEnding) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[33]
+	mi := &file_splay_v1_job_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3112,7 +3555,7 @@ func (x *TaskEnding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskEnding.ProtoReflect.Descriptor instead.
 func (*TaskEnding) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{33}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *TaskEnding) GetFate() TaskFate {
@@ -3179,7 +3622,7 @@ type GetTaskResponse struct {
 
 func (x *GetTaskResponse) Reset() {
 	*x = GetTaskResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[34]
+	mi := &file_splay_v1_job_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3191,7 +3634,7 @@ func (x *GetTaskResponse) String() string {
 func (*GetTaskResponse) ProtoMessage() {}
 
 func (x *GetTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[34]
+	mi := &file_splay_v1_job_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3204,7 +3647,7 @@ func (x *GetTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTaskResponse.ProtoReflect.Descriptor instead.
 func (*GetTaskResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{34}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetTaskResponse) GetUser() string {
@@ -3315,7 +3758,7 @@ type Slowdown struct {
 
 func (x *Slowdown) Reset() {
 	*x = Slowdown{}
-	mi := &file_splay_v1_job_proto_msgTypes[35]
+	mi := &file_splay_v1_job_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3327,7 +3770,7 @@ func (x *Slowdown) String() string {
 func (*Slowdown) ProtoMessage() {}
 
 func (x *Slowdown) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[35]
+	mi := &file_splay_v1_job_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3340,7 +3783,7 @@ func (x *Slowdown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slowdown.ProtoReflect.Descriptor instead.
 func (*Slowdown) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{35}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Slowdown) GetTotalS() float64 {
@@ -3403,7 +3846,7 @@ var File_splay_v1_job_proto protoreflect.FileDescriptor
 
 const file_splay_v1_job_proto_rawDesc = "" +
 	"\n" +
-	"\x12splay/v1/job.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\"\xbd\b\n" +
+	"\x12splay/v1/job.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\"\xc6\t\n" +
 	"\aJobSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04gpus\x18\x02 \x01(\rR\x04gpus\x12\x1a\n" +
@@ -3438,7 +3881,11 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\bnodelist\x18\x98\x02 \x01(\tR\bnodelist\x12\x19\n" +
 	"\aexclude\x18\x99\x02 \x01(\tR\aexclude\x12'\n" +
 	"\x06within\x18\x9a\x02 \x01(\x0e2\x0e.splay.v1.TierR\x06within\x12\x19\n" +
-	"\asegment\x18\x9b\x02 \x01(\rR\asegment\x1a6\n" +
+	"\asegment\x18\x9b\x02 \x01(\rR\asegment\x12#\n" +
+	"\rstall_after_s\x18\xd6\r \x01(\x01R\vstallAfterS\x12\x17\n" +
+	"\x06signal\x18\xd7\r \x01(\tR\x06signal\x12\x1a\n" +
+	"\bnotice_s\x18\xd8\r \x01(\x01R\anoticeS\x12-\n" +
+	"\bon_limit\x18\xd9\r \x01(\x0e2\x11.splay.v1.OnLimitR\aonLimit\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a9\n" +
@@ -3549,14 +3996,39 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\x10labels_forgotten\x18\x04 \x01(\bR\x0flabelsForgotten\"X\n" +
 	"\rGetJobRequest\x127\n" +
 	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x04R\x02id\"\x94\x02\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\"\xc5\x02\n" +
 	"\x0eGetJobResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12\x1f\n" +
 	"\x03job\x18\x02 \x01(\v2\r.splay.v1.JobR\x03job\x121\n" +
 	"\tplacement\x18\x03 \x03(\v2\x13.splay.v1.PlacementR\tplacement\x12'\n" +
 	"\x06events\x18\x04 \x03(\v2\x0f.splay.v1.EventR\x06events\x12(\n" +
 	"\x06rhythm\x18\x05 \x01(\v2\x10.splay.v1.RhythmR\x06rhythm\x12(\n" +
-	"\x06offset\x18\x06 \x01(\v2\x10.splay.v1.OffsetR\x06offset\"4\n" +
+	"\x06offset\x18\x06 \x01(\v2\x10.splay.v1.OffsetR\x06offset\x12/\n" +
+	"\battempts\x18\xd6\r \x01(\v2\x12.splay.v1.AttemptsR\battempts\"n\n" +
+	"\bAttempts\x12)\n" +
+	"\x06latest\x18\x01 \x03(\v2\x11.splay.v1.AttemptR\x06latest\x12\x18\n" +
+	"\aomitted\x18\x02 \x01(\rR\aomitted\x12\x1d\n" +
+	"\n" +
+	"downtime_s\x18\x03 \x01(\x01R\tdowntimeS\"\x9c\x02\n" +
+	"\aAttempt\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x120\n" +
+	"\x05began\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05began\x124\n" +
+	"\astopped\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\astopped\x120\n" +
+	"\x05ended\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05ended\x12\x14\n" +
+	"\x05cause\x18\x05 \x01(\tR\x05cause\x12\x16\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\x12\"\n" +
+	"\n" +
+	"downtime_s\x18\a \x01(\x01H\x00R\tdowntimeS\x88\x01\x01B\r\n" +
+	"\v_downtime_s\"T\n" +
+	"\x10SignalJobRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
+	"\x06signal\x18\x02 \x01(\tR\x06signal\x12\x18\n" +
+	"\aattempt\x18\x03 \x01(\rR\aattempt\"\x13\n" +
+	"\x11SignalJobResponse\"=\n" +
+	"\x11RequeueJobRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
+	"\aattempt\x18\x02 \x01(\rR\aattempt\"\x14\n" +
+	"\x12RequeueJobResponse\"4\n" +
 	"\x10CancelJobRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\bR\x03now\"=\n" +
@@ -3684,7 +4156,11 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\aother_s\x18\x06 \x01(\x01R\x06otherSB\n" +
 	"\n" +
 	"\b_least_sB\t\n" +
-	"\a_most_s*<\n" +
+	"\a_most_s*L\n" +
+	"\aOnLimit\x12\x18\n" +
+	"\x14ON_LIMIT_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rON_LIMIT_FAIL\x10\x01\x12\x14\n" +
+	"\x10ON_LIMIT_REQUEUE\x10\x02*<\n" +
 	"\x04Tier\x12\x14\n" +
 	"\x10TIER_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vTIER_NVLINK\x10\x01\x12\r\n" +
@@ -3730,113 +4206,126 @@ func file_splay_v1_job_proto_rawDescGZIP() []byte {
 	return file_splay_v1_job_proto_rawDescData
 }
 
-var file_splay_v1_job_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_splay_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_splay_v1_job_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_splay_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_splay_v1_job_proto_goTypes = []any{
-	(Tier)(0),                     // 0: splay.v1.Tier
-	(JobState)(0),                 // 1: splay.v1.JobState
-	(Condition)(0),                // 2: splay.v1.Condition
-	(TaskFate)(0),                 // 3: splay.v1.TaskFate
-	(Barrier)(0),                  // 4: splay.v1.Barrier
-	(*JobSpec)(nil),               // 5: splay.v1.JobSpec
-	(*Simulated)(nil),             // 6: splay.v1.Simulated
-	(*Job)(nil),                   // 7: splay.v1.Job
-	(*Placement)(nil),             // 8: splay.v1.Placement
-	(*Event)(nil),                 // 9: splay.v1.Event
-	(*Rhythm)(nil),                // 10: splay.v1.Rhythm
-	(*Offset)(nil),                // 11: splay.v1.Offset
-	(*Dependency)(nil),            // 12: splay.v1.Dependency
-	(*HoldJobsRequest)(nil),       // 13: splay.v1.HoldJobsRequest
-	(*HoldJobsResponse)(nil),      // 14: splay.v1.HoldJobsResponse
-	(*SubmitRequest)(nil),         // 15: splay.v1.SubmitRequest
-	(*SubmitResponse)(nil),        // 16: splay.v1.SubmitResponse
-	(*JobFilter)(nil),             // 17: splay.v1.JobFilter
-	(*ListJobsRequest)(nil),       // 18: splay.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),      // 19: splay.v1.ListJobsResponse
-	(*GetJobRequest)(nil),         // 20: splay.v1.GetJobRequest
-	(*GetJobResponse)(nil),        // 21: splay.v1.GetJobResponse
-	(*CancelJobRequest)(nil),      // 22: splay.v1.CancelJobRequest
-	(*CancelJobResponse)(nil),     // 23: splay.v1.CancelJobResponse
-	(*CancelJobsRequest)(nil),     // 24: splay.v1.CancelJobsRequest
-	(*JobRanges)(nil),             // 25: splay.v1.JobRanges
-	(*JobRange)(nil),              // 26: splay.v1.JobRange
-	(*CancelJobsResponse)(nil),    // 27: splay.v1.CancelJobsResponse
-	(*WaitJobRequest)(nil),        // 28: splay.v1.WaitJobRequest
-	(*WaitJobResponse)(nil),       // 29: splay.v1.WaitJobResponse
-	(*ReadLogsRequest)(nil),       // 30: splay.v1.ReadLogsRequest
-	(*ReadLogsResponse)(nil),      // 31: splay.v1.ReadLogsResponse
-	(*ListOffsetsRequest)(nil),    // 32: splay.v1.ListOffsetsRequest
-	(*ListOffsetsResponse)(nil),   // 33: splay.v1.ListOffsetsResponse
-	(*ListEnergyRequest)(nil),     // 34: splay.v1.ListEnergyRequest
-	(*ListEnergyResponse)(nil),    // 35: splay.v1.ListEnergyResponse
-	(*UserEnergy)(nil),            // 36: splay.v1.UserEnergy
-	(*GetTaskRequest)(nil),        // 37: splay.v1.GetTaskRequest
-	(*TaskEnding)(nil),            // 38: splay.v1.TaskEnding
-	(*GetTaskResponse)(nil),       // 39: splay.v1.GetTaskResponse
-	(*Slowdown)(nil),              // 40: splay.v1.Slowdown
-	nil,                           // 41: splay.v1.JobSpec.EnvEntry
-	nil,                           // 42: splay.v1.JobSpec.LabelsEntry
-	nil,                           // 43: splay.v1.JobFilter.LabelsEntry
-	(*timestamppb.Timestamp)(nil), // 44: google.protobuf.Timestamp
-	(Consistency)(0),              // 45: splay.v1.Consistency
-	(*Freshness)(nil),             // 46: splay.v1.Freshness
+	(OnLimit)(0),                  // 0: splay.v1.OnLimit
+	(Tier)(0),                     // 1: splay.v1.Tier
+	(JobState)(0),                 // 2: splay.v1.JobState
+	(Condition)(0),                // 3: splay.v1.Condition
+	(TaskFate)(0),                 // 4: splay.v1.TaskFate
+	(Barrier)(0),                  // 5: splay.v1.Barrier
+	(*JobSpec)(nil),               // 6: splay.v1.JobSpec
+	(*Simulated)(nil),             // 7: splay.v1.Simulated
+	(*Job)(nil),                   // 8: splay.v1.Job
+	(*Placement)(nil),             // 9: splay.v1.Placement
+	(*Event)(nil),                 // 10: splay.v1.Event
+	(*Rhythm)(nil),                // 11: splay.v1.Rhythm
+	(*Offset)(nil),                // 12: splay.v1.Offset
+	(*Dependency)(nil),            // 13: splay.v1.Dependency
+	(*HoldJobsRequest)(nil),       // 14: splay.v1.HoldJobsRequest
+	(*HoldJobsResponse)(nil),      // 15: splay.v1.HoldJobsResponse
+	(*SubmitRequest)(nil),         // 16: splay.v1.SubmitRequest
+	(*SubmitResponse)(nil),        // 17: splay.v1.SubmitResponse
+	(*JobFilter)(nil),             // 18: splay.v1.JobFilter
+	(*ListJobsRequest)(nil),       // 19: splay.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),      // 20: splay.v1.ListJobsResponse
+	(*GetJobRequest)(nil),         // 21: splay.v1.GetJobRequest
+	(*GetJobResponse)(nil),        // 22: splay.v1.GetJobResponse
+	(*Attempts)(nil),              // 23: splay.v1.Attempts
+	(*Attempt)(nil),               // 24: splay.v1.Attempt
+	(*SignalJobRequest)(nil),      // 25: splay.v1.SignalJobRequest
+	(*SignalJobResponse)(nil),     // 26: splay.v1.SignalJobResponse
+	(*RequeueJobRequest)(nil),     // 27: splay.v1.RequeueJobRequest
+	(*RequeueJobResponse)(nil),    // 28: splay.v1.RequeueJobResponse
+	(*CancelJobRequest)(nil),      // 29: splay.v1.CancelJobRequest
+	(*CancelJobResponse)(nil),     // 30: splay.v1.CancelJobResponse
+	(*CancelJobsRequest)(nil),     // 31: splay.v1.CancelJobsRequest
+	(*JobRanges)(nil),             // 32: splay.v1.JobRanges
+	(*JobRange)(nil),              // 33: splay.v1.JobRange
+	(*CancelJobsResponse)(nil),    // 34: splay.v1.CancelJobsResponse
+	(*WaitJobRequest)(nil),        // 35: splay.v1.WaitJobRequest
+	(*WaitJobResponse)(nil),       // 36: splay.v1.WaitJobResponse
+	(*ReadLogsRequest)(nil),       // 37: splay.v1.ReadLogsRequest
+	(*ReadLogsResponse)(nil),      // 38: splay.v1.ReadLogsResponse
+	(*ListOffsetsRequest)(nil),    // 39: splay.v1.ListOffsetsRequest
+	(*ListOffsetsResponse)(nil),   // 40: splay.v1.ListOffsetsResponse
+	(*ListEnergyRequest)(nil),     // 41: splay.v1.ListEnergyRequest
+	(*ListEnergyResponse)(nil),    // 42: splay.v1.ListEnergyResponse
+	(*UserEnergy)(nil),            // 43: splay.v1.UserEnergy
+	(*GetTaskRequest)(nil),        // 44: splay.v1.GetTaskRequest
+	(*TaskEnding)(nil),            // 45: splay.v1.TaskEnding
+	(*GetTaskResponse)(nil),       // 46: splay.v1.GetTaskResponse
+	(*Slowdown)(nil),              // 47: splay.v1.Slowdown
+	nil,                           // 48: splay.v1.JobSpec.EnvEntry
+	nil,                           // 49: splay.v1.JobSpec.LabelsEntry
+	nil,                           // 50: splay.v1.JobFilter.LabelsEntry
+	(*timestamppb.Timestamp)(nil), // 51: google.protobuf.Timestamp
+	(Consistency)(0),              // 52: splay.v1.Consistency
+	(*Freshness)(nil),             // 53: splay.v1.Freshness
 }
 var file_splay_v1_job_proto_depIdxs = []int32{
-	41, // 0: splay.v1.JobSpec.env:type_name -> splay.v1.JobSpec.EnvEntry
-	12, // 1: splay.v1.JobSpec.after:type_name -> splay.v1.Dependency
-	44, // 2: splay.v1.JobSpec.begin:type_name -> google.protobuf.Timestamp
-	6,  // 3: splay.v1.JobSpec.simulated:type_name -> splay.v1.Simulated
-	42, // 4: splay.v1.JobSpec.labels:type_name -> splay.v1.JobSpec.LabelsEntry
-	0,  // 5: splay.v1.JobSpec.within:type_name -> splay.v1.Tier
-	5,  // 6: splay.v1.Job.spec:type_name -> splay.v1.JobSpec
-	1,  // 7: splay.v1.Job.state:type_name -> splay.v1.JobState
-	44, // 8: splay.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	44, // 9: splay.v1.Job.started:type_name -> google.protobuf.Timestamp
-	44, // 10: splay.v1.Job.ended:type_name -> google.protobuf.Timestamp
-	40, // 11: splay.v1.Job.slowdown:type_name -> splay.v1.Slowdown
-	44, // 12: splay.v1.Job.requeued:type_name -> google.protobuf.Timestamp
-	44, // 13: splay.v1.Event.at:type_name -> google.protobuf.Timestamp
-	44, // 14: splay.v1.Offset.from:type_name -> google.protobuf.Timestamp
-	2,  // 15: splay.v1.Dependency.on:type_name -> splay.v1.Condition
-	5,  // 16: splay.v1.SubmitRequest.spec:type_name -> splay.v1.JobSpec
-	43, // 17: splay.v1.JobFilter.labels:type_name -> splay.v1.JobFilter.LabelsEntry
-	45, // 18: splay.v1.ListJobsRequest.consistency:type_name -> splay.v1.Consistency
-	1,  // 19: splay.v1.ListJobsRequest.states:type_name -> splay.v1.JobState
-	17, // 20: splay.v1.ListJobsRequest.filter:type_name -> splay.v1.JobFilter
-	46, // 21: splay.v1.ListJobsResponse.freshness:type_name -> splay.v1.Freshness
-	7,  // 22: splay.v1.ListJobsResponse.jobs:type_name -> splay.v1.Job
-	45, // 23: splay.v1.GetJobRequest.consistency:type_name -> splay.v1.Consistency
-	46, // 24: splay.v1.GetJobResponse.freshness:type_name -> splay.v1.Freshness
-	7,  // 25: splay.v1.GetJobResponse.job:type_name -> splay.v1.Job
-	8,  // 26: splay.v1.GetJobResponse.placement:type_name -> splay.v1.Placement
-	9,  // 27: splay.v1.GetJobResponse.events:type_name -> splay.v1.Event
-	10, // 28: splay.v1.GetJobResponse.rhythm:type_name -> splay.v1.Rhythm
-	11, // 29: splay.v1.GetJobResponse.offset:type_name -> splay.v1.Offset
-	1,  // 30: splay.v1.CancelJobResponse.state:type_name -> splay.v1.JobState
-	1,  // 31: splay.v1.CancelJobsRequest.states:type_name -> splay.v1.JobState
-	17, // 32: splay.v1.CancelJobsRequest.filter:type_name -> splay.v1.JobFilter
-	25, // 33: splay.v1.CancelJobsRequest.among:type_name -> splay.v1.JobRanges
-	17, // 34: splay.v1.JobRanges.filter:type_name -> splay.v1.JobFilter
-	26, // 35: splay.v1.JobRanges.ranges:type_name -> splay.v1.JobRange
-	1,  // 36: splay.v1.WaitJobRequest.while_state:type_name -> splay.v1.JobState
-	46, // 37: splay.v1.WaitJobResponse.freshness:type_name -> splay.v1.Freshness
-	7,  // 38: splay.v1.WaitJobResponse.job:type_name -> splay.v1.Job
-	46, // 39: splay.v1.ReadLogsResponse.freshness:type_name -> splay.v1.Freshness
-	45, // 40: splay.v1.ListOffsetsRequest.consistency:type_name -> splay.v1.Consistency
-	46, // 41: splay.v1.ListOffsetsResponse.freshness:type_name -> splay.v1.Freshness
-	11, // 42: splay.v1.ListOffsetsResponse.offsets:type_name -> splay.v1.Offset
-	45, // 43: splay.v1.ListEnergyRequest.consistency:type_name -> splay.v1.Consistency
-	46, // 44: splay.v1.ListEnergyResponse.freshness:type_name -> splay.v1.Freshness
-	36, // 45: splay.v1.ListEnergyResponse.users:type_name -> splay.v1.UserEnergy
-	38, // 46: splay.v1.GetTaskRequest.ending:type_name -> splay.v1.TaskEnding
-	3,  // 47: splay.v1.TaskEnding.fate:type_name -> splay.v1.TaskFate
-	5,  // 48: splay.v1.GetTaskResponse.spec:type_name -> splay.v1.JobSpec
-	4,  // 49: splay.v1.GetTaskResponse.barrier:type_name -> splay.v1.Barrier
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	48, // 0: splay.v1.JobSpec.env:type_name -> splay.v1.JobSpec.EnvEntry
+	13, // 1: splay.v1.JobSpec.after:type_name -> splay.v1.Dependency
+	51, // 2: splay.v1.JobSpec.begin:type_name -> google.protobuf.Timestamp
+	7,  // 3: splay.v1.JobSpec.simulated:type_name -> splay.v1.Simulated
+	49, // 4: splay.v1.JobSpec.labels:type_name -> splay.v1.JobSpec.LabelsEntry
+	1,  // 5: splay.v1.JobSpec.within:type_name -> splay.v1.Tier
+	0,  // 6: splay.v1.JobSpec.on_limit:type_name -> splay.v1.OnLimit
+	6,  // 7: splay.v1.Job.spec:type_name -> splay.v1.JobSpec
+	2,  // 8: splay.v1.Job.state:type_name -> splay.v1.JobState
+	51, // 9: splay.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	51, // 10: splay.v1.Job.started:type_name -> google.protobuf.Timestamp
+	51, // 11: splay.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	47, // 12: splay.v1.Job.slowdown:type_name -> splay.v1.Slowdown
+	51, // 13: splay.v1.Job.requeued:type_name -> google.protobuf.Timestamp
+	51, // 14: splay.v1.Event.at:type_name -> google.protobuf.Timestamp
+	51, // 15: splay.v1.Offset.from:type_name -> google.protobuf.Timestamp
+	3,  // 16: splay.v1.Dependency.on:type_name -> splay.v1.Condition
+	6,  // 17: splay.v1.SubmitRequest.spec:type_name -> splay.v1.JobSpec
+	50, // 18: splay.v1.JobFilter.labels:type_name -> splay.v1.JobFilter.LabelsEntry
+	52, // 19: splay.v1.ListJobsRequest.consistency:type_name -> splay.v1.Consistency
+	2,  // 20: splay.v1.ListJobsRequest.states:type_name -> splay.v1.JobState
+	18, // 21: splay.v1.ListJobsRequest.filter:type_name -> splay.v1.JobFilter
+	53, // 22: splay.v1.ListJobsResponse.freshness:type_name -> splay.v1.Freshness
+	8,  // 23: splay.v1.ListJobsResponse.jobs:type_name -> splay.v1.Job
+	52, // 24: splay.v1.GetJobRequest.consistency:type_name -> splay.v1.Consistency
+	53, // 25: splay.v1.GetJobResponse.freshness:type_name -> splay.v1.Freshness
+	8,  // 26: splay.v1.GetJobResponse.job:type_name -> splay.v1.Job
+	9,  // 27: splay.v1.GetJobResponse.placement:type_name -> splay.v1.Placement
+	10, // 28: splay.v1.GetJobResponse.events:type_name -> splay.v1.Event
+	11, // 29: splay.v1.GetJobResponse.rhythm:type_name -> splay.v1.Rhythm
+	12, // 30: splay.v1.GetJobResponse.offset:type_name -> splay.v1.Offset
+	23, // 31: splay.v1.GetJobResponse.attempts:type_name -> splay.v1.Attempts
+	24, // 32: splay.v1.Attempts.latest:type_name -> splay.v1.Attempt
+	51, // 33: splay.v1.Attempt.began:type_name -> google.protobuf.Timestamp
+	51, // 34: splay.v1.Attempt.stopped:type_name -> google.protobuf.Timestamp
+	51, // 35: splay.v1.Attempt.ended:type_name -> google.protobuf.Timestamp
+	2,  // 36: splay.v1.CancelJobResponse.state:type_name -> splay.v1.JobState
+	2,  // 37: splay.v1.CancelJobsRequest.states:type_name -> splay.v1.JobState
+	18, // 38: splay.v1.CancelJobsRequest.filter:type_name -> splay.v1.JobFilter
+	32, // 39: splay.v1.CancelJobsRequest.among:type_name -> splay.v1.JobRanges
+	18, // 40: splay.v1.JobRanges.filter:type_name -> splay.v1.JobFilter
+	33, // 41: splay.v1.JobRanges.ranges:type_name -> splay.v1.JobRange
+	2,  // 42: splay.v1.WaitJobRequest.while_state:type_name -> splay.v1.JobState
+	53, // 43: splay.v1.WaitJobResponse.freshness:type_name -> splay.v1.Freshness
+	8,  // 44: splay.v1.WaitJobResponse.job:type_name -> splay.v1.Job
+	53, // 45: splay.v1.ReadLogsResponse.freshness:type_name -> splay.v1.Freshness
+	52, // 46: splay.v1.ListOffsetsRequest.consistency:type_name -> splay.v1.Consistency
+	53, // 47: splay.v1.ListOffsetsResponse.freshness:type_name -> splay.v1.Freshness
+	12, // 48: splay.v1.ListOffsetsResponse.offsets:type_name -> splay.v1.Offset
+	52, // 49: splay.v1.ListEnergyRequest.consistency:type_name -> splay.v1.Consistency
+	53, // 50: splay.v1.ListEnergyResponse.freshness:type_name -> splay.v1.Freshness
+	43, // 51: splay.v1.ListEnergyResponse.users:type_name -> splay.v1.UserEnergy
+	45, // 52: splay.v1.GetTaskRequest.ending:type_name -> splay.v1.TaskEnding
+	4,  // 53: splay.v1.TaskEnding.fate:type_name -> splay.v1.TaskFate
+	6,  // 54: splay.v1.GetTaskResponse.spec:type_name -> splay.v1.JobSpec
+	5,  // 55: splay.v1.GetTaskResponse.barrier:type_name -> splay.v1.Barrier
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_job_proto_init() }
@@ -3845,14 +4334,15 @@ func file_splay_v1_job_proto_init() {
 		return
 	}
 	file_splay_v1_common_proto_init()
-	file_splay_v1_job_proto_msgTypes[35].OneofWrappers = []any{}
+	file_splay_v1_job_proto_msgTypes[18].OneofWrappers = []any{}
+	file_splay_v1_job_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_job_proto_rawDesc), len(file_splay_v1_job_proto_rawDesc)),
-			NumEnums:      5,
-			NumMessages:   39,
+			NumEnums:      6,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -35,6 +35,10 @@ const (
 	SplayCancelJobsProcedure = "/splay.v1.Splay/CancelJobs"
 	// SplayHoldJobsProcedure is the procedure name of the Splay's HoldJobs RPC.
 	SplayHoldJobsProcedure = "/splay.v1.Splay/HoldJobs"
+	// SplaySignalJobProcedure is the procedure name of the Splay's SignalJob RPC.
+	SplaySignalJobProcedure = "/splay.v1.Splay/SignalJob"
+	// SplayRequeueJobProcedure is the procedure name of the Splay's RequeueJob RPC.
+	SplayRequeueJobProcedure = "/splay.v1.Splay/RequeueJob"
 	// SplayWaitJobProcedure is the procedure name of the Splay's WaitJob RPC.
 	SplayWaitJobProcedure = "/splay.v1.Splay/WaitJob"
 	// SplayReadLogsProcedure is the procedure name of the Splay's ReadLogs RPC.
@@ -208,6 +212,20 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("HoldJobs"),
 			Procedure:  SplayHoldJobsProcedure,
+		}
+	})
+	splaySignalJobSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("SignalJob"),
+			Procedure:  SplaySignalJobProcedure,
+		}
+	})
+	splayRequeueJobSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("RequeueJob"),
+			Procedure:  SplayRequeueJobProcedure,
 		}
 	})
 	splayWaitJobSpec = sync.OnceValue(func() connect.Spec {
@@ -706,6 +724,10 @@ type SplayClient interface {
 	CancelJobs(context.Context, *CancelJobsRequest) (*CancelJobsResponse, error)
 	// Holds or releases queued jobs. A range picks only the caller's own, unless that is an operator.
 	HoldJobs(context.Context, *HoldJobsRequest) (*HoldJobsResponse, error)
+	// SignalJob sends a signal to the command of each rank of a running job.
+	SignalJob(context.Context, *SignalJobRequest) (*SignalJobResponse, error)
+	// RequeueJob stops a running job and queues it again, which uses no retry.
+	RequeueJob(context.Context, *RequeueJobRequest) (*RequeueJobResponse, error)
 	// WaitJob waits for a job to end, or to change state.
 	WaitJob(context.Context, *WaitJobRequest) (*WaitJobResponse, error)
 	// ReadLogs returns a piece of one rank's output.
@@ -876,6 +898,10 @@ type SplayHandler interface {
 	CancelJobs(context.Context, *CancelJobsRequest) (*CancelJobsResponse, error)
 	// Holds or releases queued jobs. A range picks only the caller's own, unless that is an operator.
 	HoldJobs(context.Context, *HoldJobsRequest) (*HoldJobsResponse, error)
+	// SignalJob sends a signal to the command of each rank of a running job.
+	SignalJob(context.Context, *SignalJobRequest) (*SignalJobResponse, error)
+	// RequeueJob stops a running job and queues it again, which uses no retry.
+	RequeueJob(context.Context, *RequeueJobRequest) (*RequeueJobResponse, error)
 	// WaitJob waits for a job to end, or to change state.
 	WaitJob(context.Context, *WaitJobRequest) (*WaitJobResponse, error)
 	// ReadLogs returns a piece of one rank's output.
@@ -1016,6 +1042,8 @@ func RegisterSplayHandler(server *connect.Server, svc SplayHandler) {
 		connect.Method{Spec: splayCancelJobSpec(), Handler: adapter.cancelJob},
 		connect.Method{Spec: splayCancelJobsSpec(), Handler: adapter.cancelJobs},
 		connect.Method{Spec: splayHoldJobsSpec(), Handler: adapter.holdJobs},
+		connect.Method{Spec: splaySignalJobSpec(), Handler: adapter.signalJob},
+		connect.Method{Spec: splayRequeueJobSpec(), Handler: adapter.requeueJob},
 		connect.Method{Spec: splayWaitJobSpec(), Handler: adapter.waitJob},
 		connect.Method{Spec: splayReadLogsSpec(), Handler: adapter.readLogs},
 		connect.Method{Spec: splayListOffsetsSpec(), Handler: adapter.listOffsets},
@@ -1123,6 +1151,14 @@ func (UnimplementedSplayHandler) CancelJobs(context.Context, *CancelJobsRequest)
 
 func (UnimplementedSplayHandler) HoldJobs(context.Context, *HoldJobsRequest) (*HoldJobsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.HoldJobs is not implemented")
+}
+
+func (UnimplementedSplayHandler) SignalJob(context.Context, *SignalJobRequest) (*SignalJobResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.SignalJob is not implemented")
+}
+
+func (UnimplementedSplayHandler) RequeueJob(context.Context, *RequeueJobRequest) (*RequeueJobResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.RequeueJob is not implemented")
 }
 
 func (UnimplementedSplayHandler) WaitJob(context.Context, *WaitJobRequest) (*WaitJobResponse, error) {
@@ -1428,6 +1464,22 @@ func (c *splayClient) CancelJobs(ctx context.Context, req *CancelJobsRequest) (*
 func (c *splayClient) HoldJobs(ctx context.Context, req *HoldJobsRequest) (*HoldJobsResponse, error) {
 	var res HoldJobsResponse
 	if err := c.client.CallUnary(ctx, splayHoldJobsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) SignalJob(ctx context.Context, req *SignalJobRequest) (*SignalJobResponse, error) {
+	var res SignalJobResponse
+	if err := c.client.CallUnary(ctx, splaySignalJobSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) RequeueJob(ctx context.Context, req *RequeueJobRequest) (*RequeueJobResponse, error) {
+	var res RequeueJobResponse
+	if err := c.client.CallUnary(ctx, splayRequeueJobSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -2013,6 +2065,30 @@ func (h splayHandler) holdJobs(ctx context.Context, _ connect.Spec, stream conne
 		return err
 	}
 	res, err := h.svc.HoldJobs(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) signalJob(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req SignalJobRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.SignalJob(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) requeueJob(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req RequeueJobRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.RequeueJob(ctx, &req)
 	if err != nil {
 		return err
 	}

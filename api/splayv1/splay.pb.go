@@ -24,7 +24,7 @@ var File_splay_v1_splay_proto protoreflect.FileDescriptor
 
 const file_splay_v1_splay_proto_rawDesc = "" +
 	"\n" +
-	"\x14splay/v1/splay.proto\x12\bsplay.v1\x1a\x14splay/v1/adopt.proto\x1a\x16splay/v1/barrier.proto\x1a\x16splay/v1/cluster.proto\x1a\x16splay/v1/curtail.proto\x1a\x15splay/v1/events.proto\x1a\x16splay/v1/history.proto\x1a\x12splay/v1/job.proto\x1a\x12splay/v1/key.proto\x1a\x14splay/v1/least.proto\x1a\x13splay/v1/node.proto\x1a\x15splay/v1/outage.proto\x1a\x14splay/v1/quota.proto\x1a\x13splay/v1/site.proto\x1a\x14splay/v1/usage.proto\x1a\x15splay/v1/wiring.proto2\x8b)\n" +
+	"\x14splay/v1/splay.proto\x12\bsplay.v1\x1a\x14splay/v1/adopt.proto\x1a\x16splay/v1/barrier.proto\x1a\x16splay/v1/cluster.proto\x1a\x16splay/v1/curtail.proto\x1a\x15splay/v1/events.proto\x1a\x16splay/v1/history.proto\x1a\x12splay/v1/job.proto\x1a\x12splay/v1/key.proto\x1a\x14splay/v1/least.proto\x1a\x13splay/v1/node.proto\x1a\x15splay/v1/outage.proto\x1a\x14splay/v1/quota.proto\x1a\x13splay/v1/site.proto\x1a\x14splay/v1/usage.proto\x1a\x15splay/v1/wiring.proto2\x9a*\n" +
 	"\x05Splay\x12;\n" +
 	"\x06Submit\x12\x17.splay.v1.SubmitRequest\x1a\x18.splay.v1.SubmitResponse\x12F\n" +
 	"\bListJobs\x12\x19.splay.v1.ListJobsRequest\x1a\x1a.splay.v1.ListJobsResponse\"\x03\x90\x02\x01\x12@\n" +
@@ -32,7 +32,10 @@ const file_splay_v1_splay_proto_rawDesc = "" +
 	"\tCancelJob\x12\x1a.splay.v1.CancelJobRequest\x1a\x1b.splay.v1.CancelJobResponse\x12G\n" +
 	"\n" +
 	"CancelJobs\x12\x1b.splay.v1.CancelJobsRequest\x1a\x1c.splay.v1.CancelJobsResponse\x12A\n" +
-	"\bHoldJobs\x12\x19.splay.v1.HoldJobsRequest\x1a\x1a.splay.v1.HoldJobsResponse\x12C\n" +
+	"\bHoldJobs\x12\x19.splay.v1.HoldJobsRequest\x1a\x1a.splay.v1.HoldJobsResponse\x12D\n" +
+	"\tSignalJob\x12\x1a.splay.v1.SignalJobRequest\x1a\x1b.splay.v1.SignalJobResponse\x12G\n" +
+	"\n" +
+	"RequeueJob\x12\x1b.splay.v1.RequeueJobRequest\x1a\x1c.splay.v1.RequeueJobResponse\x12C\n" +
 	"\aWaitJob\x12\x18.splay.v1.WaitJobRequest\x1a\x19.splay.v1.WaitJobResponse\"\x03\x90\x02\x01\x12F\n" +
 	"\bReadLogs\x12\x19.splay.v1.ReadLogsRequest\x1a\x1a.splay.v1.ReadLogsResponse\"\x03\x90\x02\x01\x12O\n" +
 	"\vListOffsets\x12\x1c.splay.v1.ListOffsetsRequest\x1a\x1d.splay.v1.ListOffsetsResponse\"\x03\x90\x02\x01\x12L\n" +
@@ -117,140 +120,144 @@ var file_splay_v1_splay_proto_goTypes = []any{
 	(*CancelJobRequest)(nil),          // 3: splay.v1.CancelJobRequest
 	(*CancelJobsRequest)(nil),         // 4: splay.v1.CancelJobsRequest
 	(*HoldJobsRequest)(nil),           // 5: splay.v1.HoldJobsRequest
-	(*WaitJobRequest)(nil),            // 6: splay.v1.WaitJobRequest
-	(*ReadLogsRequest)(nil),           // 7: splay.v1.ReadLogsRequest
-	(*ListOffsetsRequest)(nil),        // 8: splay.v1.ListOffsetsRequest
-	(*ListEnergyRequest)(nil),         // 9: splay.v1.ListEnergyRequest
-	(*GetUsageRequest)(nil),           // 10: splay.v1.GetUsageRequest
-	(*SetProjectRequest)(nil),         // 11: splay.v1.SetProjectRequest
-	(*SetDefaultProjectRequest)(nil),  // 12: splay.v1.SetDefaultProjectRequest
-	(*ListProjectsRequest)(nil),       // 13: splay.v1.ListProjectsRequest
-	(*ListEventsRequest)(nil),         // 14: splay.v1.ListEventsRequest
-	(*SetQuotaRequest)(nil),           // 15: splay.v1.SetQuotaRequest
-	(*ListQuotasRequest)(nil),         // 16: splay.v1.ListQuotasRequest
-	(*GetTaskRequest)(nil),            // 17: splay.v1.GetTaskRequest
-	(*AwaitReleaseRequest)(nil),       // 18: splay.v1.AwaitReleaseRequest
-	(*AdoptRequest)(nil),              // 19: splay.v1.AdoptRequest
-	(*ReserveRequest)(nil),            // 20: splay.v1.ReserveRequest
-	(*GetRoomRequest)(nil),            // 21: splay.v1.GetRoomRequest
-	(*ListNodesRequest)(nil),          // 22: splay.v1.ListNodesRequest
-	(*GetNodeRequest)(nil),            // 23: splay.v1.GetNodeRequest
-	(*ListGrantsRequest)(nil),         // 24: splay.v1.ListGrantsRequest
-	(*EnrolRequest)(nil),              // 25: splay.v1.EnrolRequest
-	(*DrainNodeRequest)(nil),          // 26: splay.v1.DrainNodeRequest
-	(*RevokeNodeRequest)(nil),         // 27: splay.v1.RevokeNodeRequest
-	(*RemoveNodeRequest)(nil),         // 28: splay.v1.RemoveNodeRequest
-	(*DeclareOffRequest)(nil),         // 29: splay.v1.DeclareOffRequest
-	(*UnlockNodeRequest)(nil),         // 30: splay.v1.UnlockNodeRequest
-	(*DeclareStoppedRequest)(nil),     // 31: splay.v1.DeclareStoppedRequest
-	(*GetSiteRequest)(nil),            // 32: splay.v1.GetSiteRequest
-	(*GetHistoryRequest)(nil),         // 33: splay.v1.GetHistoryRequest
-	(*ListHistorySeriesRequest)(nil),  // 34: splay.v1.ListHistorySeriesRequest
-	(*GetGridReportRequest)(nil),      // 35: splay.v1.GetGridReportRequest
-	(*GetCoherenceRequest)(nil),       // 36: splay.v1.GetCoherenceRequest
-	(*SetCapRequest)(nil),             // 37: splay.v1.SetCapRequest
-	(*SetLeastLevelRequest)(nil),      // 38: splay.v1.SetLeastLevelRequest
-	(*SetOutageCapRequest)(nil),       // 39: splay.v1.SetOutageCapRequest
-	(*CurtailRequest)(nil),            // 40: splay.v1.CurtailRequest
-	(*EndCurtailmentRequest)(nil),     // 41: splay.v1.EndCurtailmentRequest
-	(*ListCurtailmentsRequest)(nil),   // 42: splay.v1.ListCurtailmentsRequest
-	(*GetFlexRequest)(nil),            // 43: splay.v1.GetFlexRequest
-	(*SetSwingRequest)(nil),           // 44: splay.v1.SetSwingRequest
-	(*SetWiringRequest)(nil),          // 45: splay.v1.SetWiringRequest
-	(*GetWiringRequest)(nil),          // 46: splay.v1.GetWiringRequest
-	(*SetLimitRequest)(nil),           // 47: splay.v1.SetLimitRequest
-	(*ReportSourcesRequest)(nil),      // 48: splay.v1.ReportSourcesRequest
-	(*ReportMetersRequest)(nil),       // 49: splay.v1.ReportMetersRequest
-	(*TryLossesRequest)(nil),          // 50: splay.v1.TryLossesRequest
-	(*ListCapChangesRequest)(nil),     // 51: splay.v1.ListCapChangesRequest
-	(*LockRequest)(nil),               // 52: splay.v1.LockRequest
-	(*StallRequest)(nil),              // 53: splay.v1.StallRequest
-	(*ListControllersRequest)(nil),    // 54: splay.v1.ListControllersRequest
-	(*AddControllerRequest)(nil),      // 55: splay.v1.AddControllerRequest
-	(*RemoveControllerRequest)(nil),   // 56: splay.v1.RemoveControllerRequest
-	(*ListAllocatorsRequest)(nil),     // 57: splay.v1.ListAllocatorsRequest
-	(*AddAllocatorRequest)(nil),       // 58: splay.v1.AddAllocatorRequest
-	(*RemoveAllocatorRequest)(nil),    // 59: splay.v1.RemoveAllocatorRequest
-	(*StepDownRequest)(nil),           // 60: splay.v1.StepDownRequest
-	(*TrustDiskRequest)(nil),          // 61: splay.v1.TrustDiskRequest
-	(*BackupRequest)(nil),             // 62: splay.v1.BackupRequest
-	(*ConfirmCapRequest)(nil),         // 63: splay.v1.ConfirmCapRequest
-	(*ReleaseQueueRequest)(nil),       // 64: splay.v1.ReleaseQueueRequest
-	(*CreateTokenRequest)(nil),        // 65: splay.v1.CreateTokenRequest
-	(*ListTokensRequest)(nil),         // 66: splay.v1.ListTokensRequest
-	(*RevokeTokenRequest)(nil),        // 67: splay.v1.RevokeTokenRequest
-	(*GetKeysRequest)(nil),            // 68: splay.v1.GetKeysRequest
-	(*WhoAmIRequest)(nil),             // 69: splay.v1.WhoAmIRequest
-	(*SubmitResponse)(nil),            // 70: splay.v1.SubmitResponse
-	(*ListJobsResponse)(nil),          // 71: splay.v1.ListJobsResponse
-	(*GetJobResponse)(nil),            // 72: splay.v1.GetJobResponse
-	(*CancelJobResponse)(nil),         // 73: splay.v1.CancelJobResponse
-	(*CancelJobsResponse)(nil),        // 74: splay.v1.CancelJobsResponse
-	(*HoldJobsResponse)(nil),          // 75: splay.v1.HoldJobsResponse
-	(*WaitJobResponse)(nil),           // 76: splay.v1.WaitJobResponse
-	(*ReadLogsResponse)(nil),          // 77: splay.v1.ReadLogsResponse
-	(*ListOffsetsResponse)(nil),       // 78: splay.v1.ListOffsetsResponse
-	(*ListEnergyResponse)(nil),        // 79: splay.v1.ListEnergyResponse
-	(*GetUsageResponse)(nil),          // 80: splay.v1.GetUsageResponse
-	(*SetProjectResponse)(nil),        // 81: splay.v1.SetProjectResponse
-	(*SetDefaultProjectResponse)(nil), // 82: splay.v1.SetDefaultProjectResponse
-	(*ListProjectsResponse)(nil),      // 83: splay.v1.ListProjectsResponse
-	(*ListEventsResponse)(nil),        // 84: splay.v1.ListEventsResponse
-	(*SetQuotaResponse)(nil),          // 85: splay.v1.SetQuotaResponse
-	(*ListQuotasResponse)(nil),        // 86: splay.v1.ListQuotasResponse
-	(*GetTaskResponse)(nil),           // 87: splay.v1.GetTaskResponse
-	(*AwaitReleaseResponse)(nil),      // 88: splay.v1.AwaitReleaseResponse
-	(*AdoptResponse)(nil),             // 89: splay.v1.AdoptResponse
-	(*ReserveResponse)(nil),           // 90: splay.v1.ReserveResponse
-	(*GetRoomResponse)(nil),           // 91: splay.v1.GetRoomResponse
-	(*ListNodesResponse)(nil),         // 92: splay.v1.ListNodesResponse
-	(*GetNodeResponse)(nil),           // 93: splay.v1.GetNodeResponse
-	(*ListGrantsResponse)(nil),        // 94: splay.v1.ListGrantsResponse
-	(*EnrolResponse)(nil),             // 95: splay.v1.EnrolResponse
-	(*DrainNodeResponse)(nil),         // 96: splay.v1.DrainNodeResponse
-	(*RevokeNodeResponse)(nil),        // 97: splay.v1.RevokeNodeResponse
-	(*RemoveNodeResponse)(nil),        // 98: splay.v1.RemoveNodeResponse
-	(*DeclareOffResponse)(nil),        // 99: splay.v1.DeclareOffResponse
-	(*UnlockNodeResponse)(nil),        // 100: splay.v1.UnlockNodeResponse
-	(*DeclareStoppedResponse)(nil),    // 101: splay.v1.DeclareStoppedResponse
-	(*GetSiteResponse)(nil),           // 102: splay.v1.GetSiteResponse
-	(*GetHistoryResponse)(nil),        // 103: splay.v1.GetHistoryResponse
-	(*ListHistorySeriesResponse)(nil), // 104: splay.v1.ListHistorySeriesResponse
-	(*GetGridReportResponse)(nil),     // 105: splay.v1.GetGridReportResponse
-	(*GetCoherenceResponse)(nil),      // 106: splay.v1.GetCoherenceResponse
-	(*SetCapResponse)(nil),            // 107: splay.v1.SetCapResponse
-	(*SetLeastLevelResponse)(nil),     // 108: splay.v1.SetLeastLevelResponse
-	(*SetOutageCapResponse)(nil),      // 109: splay.v1.SetOutageCapResponse
-	(*CurtailResponse)(nil),           // 110: splay.v1.CurtailResponse
-	(*EndCurtailmentResponse)(nil),    // 111: splay.v1.EndCurtailmentResponse
-	(*ListCurtailmentsResponse)(nil),  // 112: splay.v1.ListCurtailmentsResponse
-	(*GetFlexResponse)(nil),           // 113: splay.v1.GetFlexResponse
-	(*SetSwingResponse)(nil),          // 114: splay.v1.SetSwingResponse
-	(*SetWiringResponse)(nil),         // 115: splay.v1.SetWiringResponse
-	(*GetWiringResponse)(nil),         // 116: splay.v1.GetWiringResponse
-	(*SetLimitResponse)(nil),          // 117: splay.v1.SetLimitResponse
-	(*ReportSourcesResponse)(nil),     // 118: splay.v1.ReportSourcesResponse
-	(*ReportMetersResponse)(nil),      // 119: splay.v1.ReportMetersResponse
-	(*TryLossesResponse)(nil),         // 120: splay.v1.TryLossesResponse
-	(*ListCapChangesResponse)(nil),    // 121: splay.v1.ListCapChangesResponse
-	(*LockResponse)(nil),              // 122: splay.v1.LockResponse
-	(*StallResponse)(nil),             // 123: splay.v1.StallResponse
-	(*ListControllersResponse)(nil),   // 124: splay.v1.ListControllersResponse
-	(*AddControllerResponse)(nil),     // 125: splay.v1.AddControllerResponse
-	(*RemoveControllerResponse)(nil),  // 126: splay.v1.RemoveControllerResponse
-	(*ListAllocatorsResponse)(nil),    // 127: splay.v1.ListAllocatorsResponse
-	(*AddAllocatorResponse)(nil),      // 128: splay.v1.AddAllocatorResponse
-	(*RemoveAllocatorResponse)(nil),   // 129: splay.v1.RemoveAllocatorResponse
-	(*StepDownResponse)(nil),          // 130: splay.v1.StepDownResponse
-	(*TrustDiskResponse)(nil),         // 131: splay.v1.TrustDiskResponse
-	(*BackupResponse)(nil),            // 132: splay.v1.BackupResponse
-	(*ConfirmCapResponse)(nil),        // 133: splay.v1.ConfirmCapResponse
-	(*ReleaseQueueResponse)(nil),      // 134: splay.v1.ReleaseQueueResponse
-	(*CreateTokenResponse)(nil),       // 135: splay.v1.CreateTokenResponse
-	(*ListTokensResponse)(nil),        // 136: splay.v1.ListTokensResponse
-	(*RevokeTokenResponse)(nil),       // 137: splay.v1.RevokeTokenResponse
-	(*GetKeysResponse)(nil),           // 138: splay.v1.GetKeysResponse
-	(*WhoAmIResponse)(nil),            // 139: splay.v1.WhoAmIResponse
+	(*SignalJobRequest)(nil),          // 6: splay.v1.SignalJobRequest
+	(*RequeueJobRequest)(nil),         // 7: splay.v1.RequeueJobRequest
+	(*WaitJobRequest)(nil),            // 8: splay.v1.WaitJobRequest
+	(*ReadLogsRequest)(nil),           // 9: splay.v1.ReadLogsRequest
+	(*ListOffsetsRequest)(nil),        // 10: splay.v1.ListOffsetsRequest
+	(*ListEnergyRequest)(nil),         // 11: splay.v1.ListEnergyRequest
+	(*GetUsageRequest)(nil),           // 12: splay.v1.GetUsageRequest
+	(*SetProjectRequest)(nil),         // 13: splay.v1.SetProjectRequest
+	(*SetDefaultProjectRequest)(nil),  // 14: splay.v1.SetDefaultProjectRequest
+	(*ListProjectsRequest)(nil),       // 15: splay.v1.ListProjectsRequest
+	(*ListEventsRequest)(nil),         // 16: splay.v1.ListEventsRequest
+	(*SetQuotaRequest)(nil),           // 17: splay.v1.SetQuotaRequest
+	(*ListQuotasRequest)(nil),         // 18: splay.v1.ListQuotasRequest
+	(*GetTaskRequest)(nil),            // 19: splay.v1.GetTaskRequest
+	(*AwaitReleaseRequest)(nil),       // 20: splay.v1.AwaitReleaseRequest
+	(*AdoptRequest)(nil),              // 21: splay.v1.AdoptRequest
+	(*ReserveRequest)(nil),            // 22: splay.v1.ReserveRequest
+	(*GetRoomRequest)(nil),            // 23: splay.v1.GetRoomRequest
+	(*ListNodesRequest)(nil),          // 24: splay.v1.ListNodesRequest
+	(*GetNodeRequest)(nil),            // 25: splay.v1.GetNodeRequest
+	(*ListGrantsRequest)(nil),         // 26: splay.v1.ListGrantsRequest
+	(*EnrolRequest)(nil),              // 27: splay.v1.EnrolRequest
+	(*DrainNodeRequest)(nil),          // 28: splay.v1.DrainNodeRequest
+	(*RevokeNodeRequest)(nil),         // 29: splay.v1.RevokeNodeRequest
+	(*RemoveNodeRequest)(nil),         // 30: splay.v1.RemoveNodeRequest
+	(*DeclareOffRequest)(nil),         // 31: splay.v1.DeclareOffRequest
+	(*UnlockNodeRequest)(nil),         // 32: splay.v1.UnlockNodeRequest
+	(*DeclareStoppedRequest)(nil),     // 33: splay.v1.DeclareStoppedRequest
+	(*GetSiteRequest)(nil),            // 34: splay.v1.GetSiteRequest
+	(*GetHistoryRequest)(nil),         // 35: splay.v1.GetHistoryRequest
+	(*ListHistorySeriesRequest)(nil),  // 36: splay.v1.ListHistorySeriesRequest
+	(*GetGridReportRequest)(nil),      // 37: splay.v1.GetGridReportRequest
+	(*GetCoherenceRequest)(nil),       // 38: splay.v1.GetCoherenceRequest
+	(*SetCapRequest)(nil),             // 39: splay.v1.SetCapRequest
+	(*SetLeastLevelRequest)(nil),      // 40: splay.v1.SetLeastLevelRequest
+	(*SetOutageCapRequest)(nil),       // 41: splay.v1.SetOutageCapRequest
+	(*CurtailRequest)(nil),            // 42: splay.v1.CurtailRequest
+	(*EndCurtailmentRequest)(nil),     // 43: splay.v1.EndCurtailmentRequest
+	(*ListCurtailmentsRequest)(nil),   // 44: splay.v1.ListCurtailmentsRequest
+	(*GetFlexRequest)(nil),            // 45: splay.v1.GetFlexRequest
+	(*SetSwingRequest)(nil),           // 46: splay.v1.SetSwingRequest
+	(*SetWiringRequest)(nil),          // 47: splay.v1.SetWiringRequest
+	(*GetWiringRequest)(nil),          // 48: splay.v1.GetWiringRequest
+	(*SetLimitRequest)(nil),           // 49: splay.v1.SetLimitRequest
+	(*ReportSourcesRequest)(nil),      // 50: splay.v1.ReportSourcesRequest
+	(*ReportMetersRequest)(nil),       // 51: splay.v1.ReportMetersRequest
+	(*TryLossesRequest)(nil),          // 52: splay.v1.TryLossesRequest
+	(*ListCapChangesRequest)(nil),     // 53: splay.v1.ListCapChangesRequest
+	(*LockRequest)(nil),               // 54: splay.v1.LockRequest
+	(*StallRequest)(nil),              // 55: splay.v1.StallRequest
+	(*ListControllersRequest)(nil),    // 56: splay.v1.ListControllersRequest
+	(*AddControllerRequest)(nil),      // 57: splay.v1.AddControllerRequest
+	(*RemoveControllerRequest)(nil),   // 58: splay.v1.RemoveControllerRequest
+	(*ListAllocatorsRequest)(nil),     // 59: splay.v1.ListAllocatorsRequest
+	(*AddAllocatorRequest)(nil),       // 60: splay.v1.AddAllocatorRequest
+	(*RemoveAllocatorRequest)(nil),    // 61: splay.v1.RemoveAllocatorRequest
+	(*StepDownRequest)(nil),           // 62: splay.v1.StepDownRequest
+	(*TrustDiskRequest)(nil),          // 63: splay.v1.TrustDiskRequest
+	(*BackupRequest)(nil),             // 64: splay.v1.BackupRequest
+	(*ConfirmCapRequest)(nil),         // 65: splay.v1.ConfirmCapRequest
+	(*ReleaseQueueRequest)(nil),       // 66: splay.v1.ReleaseQueueRequest
+	(*CreateTokenRequest)(nil),        // 67: splay.v1.CreateTokenRequest
+	(*ListTokensRequest)(nil),         // 68: splay.v1.ListTokensRequest
+	(*RevokeTokenRequest)(nil),        // 69: splay.v1.RevokeTokenRequest
+	(*GetKeysRequest)(nil),            // 70: splay.v1.GetKeysRequest
+	(*WhoAmIRequest)(nil),             // 71: splay.v1.WhoAmIRequest
+	(*SubmitResponse)(nil),            // 72: splay.v1.SubmitResponse
+	(*ListJobsResponse)(nil),          // 73: splay.v1.ListJobsResponse
+	(*GetJobResponse)(nil),            // 74: splay.v1.GetJobResponse
+	(*CancelJobResponse)(nil),         // 75: splay.v1.CancelJobResponse
+	(*CancelJobsResponse)(nil),        // 76: splay.v1.CancelJobsResponse
+	(*HoldJobsResponse)(nil),          // 77: splay.v1.HoldJobsResponse
+	(*SignalJobResponse)(nil),         // 78: splay.v1.SignalJobResponse
+	(*RequeueJobResponse)(nil),        // 79: splay.v1.RequeueJobResponse
+	(*WaitJobResponse)(nil),           // 80: splay.v1.WaitJobResponse
+	(*ReadLogsResponse)(nil),          // 81: splay.v1.ReadLogsResponse
+	(*ListOffsetsResponse)(nil),       // 82: splay.v1.ListOffsetsResponse
+	(*ListEnergyResponse)(nil),        // 83: splay.v1.ListEnergyResponse
+	(*GetUsageResponse)(nil),          // 84: splay.v1.GetUsageResponse
+	(*SetProjectResponse)(nil),        // 85: splay.v1.SetProjectResponse
+	(*SetDefaultProjectResponse)(nil), // 86: splay.v1.SetDefaultProjectResponse
+	(*ListProjectsResponse)(nil),      // 87: splay.v1.ListProjectsResponse
+	(*ListEventsResponse)(nil),        // 88: splay.v1.ListEventsResponse
+	(*SetQuotaResponse)(nil),          // 89: splay.v1.SetQuotaResponse
+	(*ListQuotasResponse)(nil),        // 90: splay.v1.ListQuotasResponse
+	(*GetTaskResponse)(nil),           // 91: splay.v1.GetTaskResponse
+	(*AwaitReleaseResponse)(nil),      // 92: splay.v1.AwaitReleaseResponse
+	(*AdoptResponse)(nil),             // 93: splay.v1.AdoptResponse
+	(*ReserveResponse)(nil),           // 94: splay.v1.ReserveResponse
+	(*GetRoomResponse)(nil),           // 95: splay.v1.GetRoomResponse
+	(*ListNodesResponse)(nil),         // 96: splay.v1.ListNodesResponse
+	(*GetNodeResponse)(nil),           // 97: splay.v1.GetNodeResponse
+	(*ListGrantsResponse)(nil),        // 98: splay.v1.ListGrantsResponse
+	(*EnrolResponse)(nil),             // 99: splay.v1.EnrolResponse
+	(*DrainNodeResponse)(nil),         // 100: splay.v1.DrainNodeResponse
+	(*RevokeNodeResponse)(nil),        // 101: splay.v1.RevokeNodeResponse
+	(*RemoveNodeResponse)(nil),        // 102: splay.v1.RemoveNodeResponse
+	(*DeclareOffResponse)(nil),        // 103: splay.v1.DeclareOffResponse
+	(*UnlockNodeResponse)(nil),        // 104: splay.v1.UnlockNodeResponse
+	(*DeclareStoppedResponse)(nil),    // 105: splay.v1.DeclareStoppedResponse
+	(*GetSiteResponse)(nil),           // 106: splay.v1.GetSiteResponse
+	(*GetHistoryResponse)(nil),        // 107: splay.v1.GetHistoryResponse
+	(*ListHistorySeriesResponse)(nil), // 108: splay.v1.ListHistorySeriesResponse
+	(*GetGridReportResponse)(nil),     // 109: splay.v1.GetGridReportResponse
+	(*GetCoherenceResponse)(nil),      // 110: splay.v1.GetCoherenceResponse
+	(*SetCapResponse)(nil),            // 111: splay.v1.SetCapResponse
+	(*SetLeastLevelResponse)(nil),     // 112: splay.v1.SetLeastLevelResponse
+	(*SetOutageCapResponse)(nil),      // 113: splay.v1.SetOutageCapResponse
+	(*CurtailResponse)(nil),           // 114: splay.v1.CurtailResponse
+	(*EndCurtailmentResponse)(nil),    // 115: splay.v1.EndCurtailmentResponse
+	(*ListCurtailmentsResponse)(nil),  // 116: splay.v1.ListCurtailmentsResponse
+	(*GetFlexResponse)(nil),           // 117: splay.v1.GetFlexResponse
+	(*SetSwingResponse)(nil),          // 118: splay.v1.SetSwingResponse
+	(*SetWiringResponse)(nil),         // 119: splay.v1.SetWiringResponse
+	(*GetWiringResponse)(nil),         // 120: splay.v1.GetWiringResponse
+	(*SetLimitResponse)(nil),          // 121: splay.v1.SetLimitResponse
+	(*ReportSourcesResponse)(nil),     // 122: splay.v1.ReportSourcesResponse
+	(*ReportMetersResponse)(nil),      // 123: splay.v1.ReportMetersResponse
+	(*TryLossesResponse)(nil),         // 124: splay.v1.TryLossesResponse
+	(*ListCapChangesResponse)(nil),    // 125: splay.v1.ListCapChangesResponse
+	(*LockResponse)(nil),              // 126: splay.v1.LockResponse
+	(*StallResponse)(nil),             // 127: splay.v1.StallResponse
+	(*ListControllersResponse)(nil),   // 128: splay.v1.ListControllersResponse
+	(*AddControllerResponse)(nil),     // 129: splay.v1.AddControllerResponse
+	(*RemoveControllerResponse)(nil),  // 130: splay.v1.RemoveControllerResponse
+	(*ListAllocatorsResponse)(nil),    // 131: splay.v1.ListAllocatorsResponse
+	(*AddAllocatorResponse)(nil),      // 132: splay.v1.AddAllocatorResponse
+	(*RemoveAllocatorResponse)(nil),   // 133: splay.v1.RemoveAllocatorResponse
+	(*StepDownResponse)(nil),          // 134: splay.v1.StepDownResponse
+	(*TrustDiskResponse)(nil),         // 135: splay.v1.TrustDiskResponse
+	(*BackupResponse)(nil),            // 136: splay.v1.BackupResponse
+	(*ConfirmCapResponse)(nil),        // 137: splay.v1.ConfirmCapResponse
+	(*ReleaseQueueResponse)(nil),      // 138: splay.v1.ReleaseQueueResponse
+	(*CreateTokenResponse)(nil),       // 139: splay.v1.CreateTokenResponse
+	(*ListTokensResponse)(nil),        // 140: splay.v1.ListTokensResponse
+	(*RevokeTokenResponse)(nil),       // 141: splay.v1.RevokeTokenResponse
+	(*GetKeysResponse)(nil),           // 142: splay.v1.GetKeysResponse
+	(*WhoAmIResponse)(nil),            // 143: splay.v1.WhoAmIResponse
 }
 var file_splay_v1_splay_proto_depIdxs = []int32{
 	0,   // 0: splay.v1.Splay.Submit:input_type -> splay.v1.SubmitRequest
@@ -259,142 +266,146 @@ var file_splay_v1_splay_proto_depIdxs = []int32{
 	3,   // 3: splay.v1.Splay.CancelJob:input_type -> splay.v1.CancelJobRequest
 	4,   // 4: splay.v1.Splay.CancelJobs:input_type -> splay.v1.CancelJobsRequest
 	5,   // 5: splay.v1.Splay.HoldJobs:input_type -> splay.v1.HoldJobsRequest
-	6,   // 6: splay.v1.Splay.WaitJob:input_type -> splay.v1.WaitJobRequest
-	7,   // 7: splay.v1.Splay.ReadLogs:input_type -> splay.v1.ReadLogsRequest
-	8,   // 8: splay.v1.Splay.ListOffsets:input_type -> splay.v1.ListOffsetsRequest
-	9,   // 9: splay.v1.Splay.ListEnergy:input_type -> splay.v1.ListEnergyRequest
-	10,  // 10: splay.v1.Splay.GetUsage:input_type -> splay.v1.GetUsageRequest
-	11,  // 11: splay.v1.Splay.SetProject:input_type -> splay.v1.SetProjectRequest
-	12,  // 12: splay.v1.Splay.SetDefaultProject:input_type -> splay.v1.SetDefaultProjectRequest
-	13,  // 13: splay.v1.Splay.ListProjects:input_type -> splay.v1.ListProjectsRequest
-	14,  // 14: splay.v1.Splay.ListEvents:input_type -> splay.v1.ListEventsRequest
-	15,  // 15: splay.v1.Splay.SetQuota:input_type -> splay.v1.SetQuotaRequest
-	16,  // 16: splay.v1.Splay.ListQuotas:input_type -> splay.v1.ListQuotasRequest
-	17,  // 17: splay.v1.Splay.GetTask:input_type -> splay.v1.GetTaskRequest
-	18,  // 18: splay.v1.Splay.AwaitRelease:input_type -> splay.v1.AwaitReleaseRequest
-	19,  // 19: splay.v1.Splay.Adopt:input_type -> splay.v1.AdoptRequest
-	20,  // 20: splay.v1.Splay.Reserve:input_type -> splay.v1.ReserveRequest
-	21,  // 21: splay.v1.Splay.GetRoom:input_type -> splay.v1.GetRoomRequest
-	22,  // 22: splay.v1.Splay.ListNodes:input_type -> splay.v1.ListNodesRequest
-	23,  // 23: splay.v1.Splay.GetNode:input_type -> splay.v1.GetNodeRequest
-	24,  // 24: splay.v1.Splay.ListGrants:input_type -> splay.v1.ListGrantsRequest
-	25,  // 25: splay.v1.Splay.Enrol:input_type -> splay.v1.EnrolRequest
-	26,  // 26: splay.v1.Splay.DrainNode:input_type -> splay.v1.DrainNodeRequest
-	27,  // 27: splay.v1.Splay.RevokeNode:input_type -> splay.v1.RevokeNodeRequest
-	28,  // 28: splay.v1.Splay.RemoveNode:input_type -> splay.v1.RemoveNodeRequest
-	29,  // 29: splay.v1.Splay.DeclareOff:input_type -> splay.v1.DeclareOffRequest
-	30,  // 30: splay.v1.Splay.UnlockNode:input_type -> splay.v1.UnlockNodeRequest
-	31,  // 31: splay.v1.Splay.DeclareStopped:input_type -> splay.v1.DeclareStoppedRequest
-	32,  // 32: splay.v1.Splay.GetSite:input_type -> splay.v1.GetSiteRequest
-	33,  // 33: splay.v1.Splay.GetHistory:input_type -> splay.v1.GetHistoryRequest
-	34,  // 34: splay.v1.Splay.ListHistorySeries:input_type -> splay.v1.ListHistorySeriesRequest
-	35,  // 35: splay.v1.Splay.GetGridReport:input_type -> splay.v1.GetGridReportRequest
-	36,  // 36: splay.v1.Splay.GetCoherence:input_type -> splay.v1.GetCoherenceRequest
-	37,  // 37: splay.v1.Splay.SetCap:input_type -> splay.v1.SetCapRequest
-	38,  // 38: splay.v1.Splay.SetLeastLevel:input_type -> splay.v1.SetLeastLevelRequest
-	39,  // 39: splay.v1.Splay.SetOutageCap:input_type -> splay.v1.SetOutageCapRequest
-	40,  // 40: splay.v1.Splay.Curtail:input_type -> splay.v1.CurtailRequest
-	41,  // 41: splay.v1.Splay.EndCurtailment:input_type -> splay.v1.EndCurtailmentRequest
-	42,  // 42: splay.v1.Splay.ListCurtailments:input_type -> splay.v1.ListCurtailmentsRequest
-	43,  // 43: splay.v1.Splay.GetFlex:input_type -> splay.v1.GetFlexRequest
-	44,  // 44: splay.v1.Splay.SetSwing:input_type -> splay.v1.SetSwingRequest
-	45,  // 45: splay.v1.Splay.SetWiring:input_type -> splay.v1.SetWiringRequest
-	46,  // 46: splay.v1.Splay.GetWiring:input_type -> splay.v1.GetWiringRequest
-	47,  // 47: splay.v1.Splay.SetLimit:input_type -> splay.v1.SetLimitRequest
-	48,  // 48: splay.v1.Splay.ReportSources:input_type -> splay.v1.ReportSourcesRequest
-	49,  // 49: splay.v1.Splay.ReportMeters:input_type -> splay.v1.ReportMetersRequest
-	50,  // 50: splay.v1.Splay.TryLosses:input_type -> splay.v1.TryLossesRequest
-	51,  // 51: splay.v1.Splay.ListCapChanges:input_type -> splay.v1.ListCapChangesRequest
-	52,  // 52: splay.v1.Splay.Lock:input_type -> splay.v1.LockRequest
-	53,  // 53: splay.v1.Splay.Stall:input_type -> splay.v1.StallRequest
-	54,  // 54: splay.v1.Splay.ListControllers:input_type -> splay.v1.ListControllersRequest
-	55,  // 55: splay.v1.Splay.AddController:input_type -> splay.v1.AddControllerRequest
-	56,  // 56: splay.v1.Splay.RemoveController:input_type -> splay.v1.RemoveControllerRequest
-	57,  // 57: splay.v1.Splay.ListAllocators:input_type -> splay.v1.ListAllocatorsRequest
-	58,  // 58: splay.v1.Splay.AddAllocator:input_type -> splay.v1.AddAllocatorRequest
-	59,  // 59: splay.v1.Splay.RemoveAllocator:input_type -> splay.v1.RemoveAllocatorRequest
-	60,  // 60: splay.v1.Splay.StepDown:input_type -> splay.v1.StepDownRequest
-	61,  // 61: splay.v1.Splay.TrustDisk:input_type -> splay.v1.TrustDiskRequest
-	62,  // 62: splay.v1.Splay.Backup:input_type -> splay.v1.BackupRequest
-	63,  // 63: splay.v1.Splay.ConfirmCap:input_type -> splay.v1.ConfirmCapRequest
-	64,  // 64: splay.v1.Splay.ReleaseQueue:input_type -> splay.v1.ReleaseQueueRequest
-	65,  // 65: splay.v1.Splay.CreateToken:input_type -> splay.v1.CreateTokenRequest
-	66,  // 66: splay.v1.Splay.ListTokens:input_type -> splay.v1.ListTokensRequest
-	67,  // 67: splay.v1.Splay.RevokeToken:input_type -> splay.v1.RevokeTokenRequest
-	68,  // 68: splay.v1.Splay.GetKeys:input_type -> splay.v1.GetKeysRequest
-	69,  // 69: splay.v1.Splay.WhoAmI:input_type -> splay.v1.WhoAmIRequest
-	70,  // 70: splay.v1.Splay.Submit:output_type -> splay.v1.SubmitResponse
-	71,  // 71: splay.v1.Splay.ListJobs:output_type -> splay.v1.ListJobsResponse
-	72,  // 72: splay.v1.Splay.GetJob:output_type -> splay.v1.GetJobResponse
-	73,  // 73: splay.v1.Splay.CancelJob:output_type -> splay.v1.CancelJobResponse
-	74,  // 74: splay.v1.Splay.CancelJobs:output_type -> splay.v1.CancelJobsResponse
-	75,  // 75: splay.v1.Splay.HoldJobs:output_type -> splay.v1.HoldJobsResponse
-	76,  // 76: splay.v1.Splay.WaitJob:output_type -> splay.v1.WaitJobResponse
-	77,  // 77: splay.v1.Splay.ReadLogs:output_type -> splay.v1.ReadLogsResponse
-	78,  // 78: splay.v1.Splay.ListOffsets:output_type -> splay.v1.ListOffsetsResponse
-	79,  // 79: splay.v1.Splay.ListEnergy:output_type -> splay.v1.ListEnergyResponse
-	80,  // 80: splay.v1.Splay.GetUsage:output_type -> splay.v1.GetUsageResponse
-	81,  // 81: splay.v1.Splay.SetProject:output_type -> splay.v1.SetProjectResponse
-	82,  // 82: splay.v1.Splay.SetDefaultProject:output_type -> splay.v1.SetDefaultProjectResponse
-	83,  // 83: splay.v1.Splay.ListProjects:output_type -> splay.v1.ListProjectsResponse
-	84,  // 84: splay.v1.Splay.ListEvents:output_type -> splay.v1.ListEventsResponse
-	85,  // 85: splay.v1.Splay.SetQuota:output_type -> splay.v1.SetQuotaResponse
-	86,  // 86: splay.v1.Splay.ListQuotas:output_type -> splay.v1.ListQuotasResponse
-	87,  // 87: splay.v1.Splay.GetTask:output_type -> splay.v1.GetTaskResponse
-	88,  // 88: splay.v1.Splay.AwaitRelease:output_type -> splay.v1.AwaitReleaseResponse
-	89,  // 89: splay.v1.Splay.Adopt:output_type -> splay.v1.AdoptResponse
-	90,  // 90: splay.v1.Splay.Reserve:output_type -> splay.v1.ReserveResponse
-	91,  // 91: splay.v1.Splay.GetRoom:output_type -> splay.v1.GetRoomResponse
-	92,  // 92: splay.v1.Splay.ListNodes:output_type -> splay.v1.ListNodesResponse
-	93,  // 93: splay.v1.Splay.GetNode:output_type -> splay.v1.GetNodeResponse
-	94,  // 94: splay.v1.Splay.ListGrants:output_type -> splay.v1.ListGrantsResponse
-	95,  // 95: splay.v1.Splay.Enrol:output_type -> splay.v1.EnrolResponse
-	96,  // 96: splay.v1.Splay.DrainNode:output_type -> splay.v1.DrainNodeResponse
-	97,  // 97: splay.v1.Splay.RevokeNode:output_type -> splay.v1.RevokeNodeResponse
-	98,  // 98: splay.v1.Splay.RemoveNode:output_type -> splay.v1.RemoveNodeResponse
-	99,  // 99: splay.v1.Splay.DeclareOff:output_type -> splay.v1.DeclareOffResponse
-	100, // 100: splay.v1.Splay.UnlockNode:output_type -> splay.v1.UnlockNodeResponse
-	101, // 101: splay.v1.Splay.DeclareStopped:output_type -> splay.v1.DeclareStoppedResponse
-	102, // 102: splay.v1.Splay.GetSite:output_type -> splay.v1.GetSiteResponse
-	103, // 103: splay.v1.Splay.GetHistory:output_type -> splay.v1.GetHistoryResponse
-	104, // 104: splay.v1.Splay.ListHistorySeries:output_type -> splay.v1.ListHistorySeriesResponse
-	105, // 105: splay.v1.Splay.GetGridReport:output_type -> splay.v1.GetGridReportResponse
-	106, // 106: splay.v1.Splay.GetCoherence:output_type -> splay.v1.GetCoherenceResponse
-	107, // 107: splay.v1.Splay.SetCap:output_type -> splay.v1.SetCapResponse
-	108, // 108: splay.v1.Splay.SetLeastLevel:output_type -> splay.v1.SetLeastLevelResponse
-	109, // 109: splay.v1.Splay.SetOutageCap:output_type -> splay.v1.SetOutageCapResponse
-	110, // 110: splay.v1.Splay.Curtail:output_type -> splay.v1.CurtailResponse
-	111, // 111: splay.v1.Splay.EndCurtailment:output_type -> splay.v1.EndCurtailmentResponse
-	112, // 112: splay.v1.Splay.ListCurtailments:output_type -> splay.v1.ListCurtailmentsResponse
-	113, // 113: splay.v1.Splay.GetFlex:output_type -> splay.v1.GetFlexResponse
-	114, // 114: splay.v1.Splay.SetSwing:output_type -> splay.v1.SetSwingResponse
-	115, // 115: splay.v1.Splay.SetWiring:output_type -> splay.v1.SetWiringResponse
-	116, // 116: splay.v1.Splay.GetWiring:output_type -> splay.v1.GetWiringResponse
-	117, // 117: splay.v1.Splay.SetLimit:output_type -> splay.v1.SetLimitResponse
-	118, // 118: splay.v1.Splay.ReportSources:output_type -> splay.v1.ReportSourcesResponse
-	119, // 119: splay.v1.Splay.ReportMeters:output_type -> splay.v1.ReportMetersResponse
-	120, // 120: splay.v1.Splay.TryLosses:output_type -> splay.v1.TryLossesResponse
-	121, // 121: splay.v1.Splay.ListCapChanges:output_type -> splay.v1.ListCapChangesResponse
-	122, // 122: splay.v1.Splay.Lock:output_type -> splay.v1.LockResponse
-	123, // 123: splay.v1.Splay.Stall:output_type -> splay.v1.StallResponse
-	124, // 124: splay.v1.Splay.ListControllers:output_type -> splay.v1.ListControllersResponse
-	125, // 125: splay.v1.Splay.AddController:output_type -> splay.v1.AddControllerResponse
-	126, // 126: splay.v1.Splay.RemoveController:output_type -> splay.v1.RemoveControllerResponse
-	127, // 127: splay.v1.Splay.ListAllocators:output_type -> splay.v1.ListAllocatorsResponse
-	128, // 128: splay.v1.Splay.AddAllocator:output_type -> splay.v1.AddAllocatorResponse
-	129, // 129: splay.v1.Splay.RemoveAllocator:output_type -> splay.v1.RemoveAllocatorResponse
-	130, // 130: splay.v1.Splay.StepDown:output_type -> splay.v1.StepDownResponse
-	131, // 131: splay.v1.Splay.TrustDisk:output_type -> splay.v1.TrustDiskResponse
-	132, // 132: splay.v1.Splay.Backup:output_type -> splay.v1.BackupResponse
-	133, // 133: splay.v1.Splay.ConfirmCap:output_type -> splay.v1.ConfirmCapResponse
-	134, // 134: splay.v1.Splay.ReleaseQueue:output_type -> splay.v1.ReleaseQueueResponse
-	135, // 135: splay.v1.Splay.CreateToken:output_type -> splay.v1.CreateTokenResponse
-	136, // 136: splay.v1.Splay.ListTokens:output_type -> splay.v1.ListTokensResponse
-	137, // 137: splay.v1.Splay.RevokeToken:output_type -> splay.v1.RevokeTokenResponse
-	138, // 138: splay.v1.Splay.GetKeys:output_type -> splay.v1.GetKeysResponse
-	139, // 139: splay.v1.Splay.WhoAmI:output_type -> splay.v1.WhoAmIResponse
-	70,  // [70:140] is the sub-list for method output_type
-	0,   // [0:70] is the sub-list for method input_type
+	6,   // 6: splay.v1.Splay.SignalJob:input_type -> splay.v1.SignalJobRequest
+	7,   // 7: splay.v1.Splay.RequeueJob:input_type -> splay.v1.RequeueJobRequest
+	8,   // 8: splay.v1.Splay.WaitJob:input_type -> splay.v1.WaitJobRequest
+	9,   // 9: splay.v1.Splay.ReadLogs:input_type -> splay.v1.ReadLogsRequest
+	10,  // 10: splay.v1.Splay.ListOffsets:input_type -> splay.v1.ListOffsetsRequest
+	11,  // 11: splay.v1.Splay.ListEnergy:input_type -> splay.v1.ListEnergyRequest
+	12,  // 12: splay.v1.Splay.GetUsage:input_type -> splay.v1.GetUsageRequest
+	13,  // 13: splay.v1.Splay.SetProject:input_type -> splay.v1.SetProjectRequest
+	14,  // 14: splay.v1.Splay.SetDefaultProject:input_type -> splay.v1.SetDefaultProjectRequest
+	15,  // 15: splay.v1.Splay.ListProjects:input_type -> splay.v1.ListProjectsRequest
+	16,  // 16: splay.v1.Splay.ListEvents:input_type -> splay.v1.ListEventsRequest
+	17,  // 17: splay.v1.Splay.SetQuota:input_type -> splay.v1.SetQuotaRequest
+	18,  // 18: splay.v1.Splay.ListQuotas:input_type -> splay.v1.ListQuotasRequest
+	19,  // 19: splay.v1.Splay.GetTask:input_type -> splay.v1.GetTaskRequest
+	20,  // 20: splay.v1.Splay.AwaitRelease:input_type -> splay.v1.AwaitReleaseRequest
+	21,  // 21: splay.v1.Splay.Adopt:input_type -> splay.v1.AdoptRequest
+	22,  // 22: splay.v1.Splay.Reserve:input_type -> splay.v1.ReserveRequest
+	23,  // 23: splay.v1.Splay.GetRoom:input_type -> splay.v1.GetRoomRequest
+	24,  // 24: splay.v1.Splay.ListNodes:input_type -> splay.v1.ListNodesRequest
+	25,  // 25: splay.v1.Splay.GetNode:input_type -> splay.v1.GetNodeRequest
+	26,  // 26: splay.v1.Splay.ListGrants:input_type -> splay.v1.ListGrantsRequest
+	27,  // 27: splay.v1.Splay.Enrol:input_type -> splay.v1.EnrolRequest
+	28,  // 28: splay.v1.Splay.DrainNode:input_type -> splay.v1.DrainNodeRequest
+	29,  // 29: splay.v1.Splay.RevokeNode:input_type -> splay.v1.RevokeNodeRequest
+	30,  // 30: splay.v1.Splay.RemoveNode:input_type -> splay.v1.RemoveNodeRequest
+	31,  // 31: splay.v1.Splay.DeclareOff:input_type -> splay.v1.DeclareOffRequest
+	32,  // 32: splay.v1.Splay.UnlockNode:input_type -> splay.v1.UnlockNodeRequest
+	33,  // 33: splay.v1.Splay.DeclareStopped:input_type -> splay.v1.DeclareStoppedRequest
+	34,  // 34: splay.v1.Splay.GetSite:input_type -> splay.v1.GetSiteRequest
+	35,  // 35: splay.v1.Splay.GetHistory:input_type -> splay.v1.GetHistoryRequest
+	36,  // 36: splay.v1.Splay.ListHistorySeries:input_type -> splay.v1.ListHistorySeriesRequest
+	37,  // 37: splay.v1.Splay.GetGridReport:input_type -> splay.v1.GetGridReportRequest
+	38,  // 38: splay.v1.Splay.GetCoherence:input_type -> splay.v1.GetCoherenceRequest
+	39,  // 39: splay.v1.Splay.SetCap:input_type -> splay.v1.SetCapRequest
+	40,  // 40: splay.v1.Splay.SetLeastLevel:input_type -> splay.v1.SetLeastLevelRequest
+	41,  // 41: splay.v1.Splay.SetOutageCap:input_type -> splay.v1.SetOutageCapRequest
+	42,  // 42: splay.v1.Splay.Curtail:input_type -> splay.v1.CurtailRequest
+	43,  // 43: splay.v1.Splay.EndCurtailment:input_type -> splay.v1.EndCurtailmentRequest
+	44,  // 44: splay.v1.Splay.ListCurtailments:input_type -> splay.v1.ListCurtailmentsRequest
+	45,  // 45: splay.v1.Splay.GetFlex:input_type -> splay.v1.GetFlexRequest
+	46,  // 46: splay.v1.Splay.SetSwing:input_type -> splay.v1.SetSwingRequest
+	47,  // 47: splay.v1.Splay.SetWiring:input_type -> splay.v1.SetWiringRequest
+	48,  // 48: splay.v1.Splay.GetWiring:input_type -> splay.v1.GetWiringRequest
+	49,  // 49: splay.v1.Splay.SetLimit:input_type -> splay.v1.SetLimitRequest
+	50,  // 50: splay.v1.Splay.ReportSources:input_type -> splay.v1.ReportSourcesRequest
+	51,  // 51: splay.v1.Splay.ReportMeters:input_type -> splay.v1.ReportMetersRequest
+	52,  // 52: splay.v1.Splay.TryLosses:input_type -> splay.v1.TryLossesRequest
+	53,  // 53: splay.v1.Splay.ListCapChanges:input_type -> splay.v1.ListCapChangesRequest
+	54,  // 54: splay.v1.Splay.Lock:input_type -> splay.v1.LockRequest
+	55,  // 55: splay.v1.Splay.Stall:input_type -> splay.v1.StallRequest
+	56,  // 56: splay.v1.Splay.ListControllers:input_type -> splay.v1.ListControllersRequest
+	57,  // 57: splay.v1.Splay.AddController:input_type -> splay.v1.AddControllerRequest
+	58,  // 58: splay.v1.Splay.RemoveController:input_type -> splay.v1.RemoveControllerRequest
+	59,  // 59: splay.v1.Splay.ListAllocators:input_type -> splay.v1.ListAllocatorsRequest
+	60,  // 60: splay.v1.Splay.AddAllocator:input_type -> splay.v1.AddAllocatorRequest
+	61,  // 61: splay.v1.Splay.RemoveAllocator:input_type -> splay.v1.RemoveAllocatorRequest
+	62,  // 62: splay.v1.Splay.StepDown:input_type -> splay.v1.StepDownRequest
+	63,  // 63: splay.v1.Splay.TrustDisk:input_type -> splay.v1.TrustDiskRequest
+	64,  // 64: splay.v1.Splay.Backup:input_type -> splay.v1.BackupRequest
+	65,  // 65: splay.v1.Splay.ConfirmCap:input_type -> splay.v1.ConfirmCapRequest
+	66,  // 66: splay.v1.Splay.ReleaseQueue:input_type -> splay.v1.ReleaseQueueRequest
+	67,  // 67: splay.v1.Splay.CreateToken:input_type -> splay.v1.CreateTokenRequest
+	68,  // 68: splay.v1.Splay.ListTokens:input_type -> splay.v1.ListTokensRequest
+	69,  // 69: splay.v1.Splay.RevokeToken:input_type -> splay.v1.RevokeTokenRequest
+	70,  // 70: splay.v1.Splay.GetKeys:input_type -> splay.v1.GetKeysRequest
+	71,  // 71: splay.v1.Splay.WhoAmI:input_type -> splay.v1.WhoAmIRequest
+	72,  // 72: splay.v1.Splay.Submit:output_type -> splay.v1.SubmitResponse
+	73,  // 73: splay.v1.Splay.ListJobs:output_type -> splay.v1.ListJobsResponse
+	74,  // 74: splay.v1.Splay.GetJob:output_type -> splay.v1.GetJobResponse
+	75,  // 75: splay.v1.Splay.CancelJob:output_type -> splay.v1.CancelJobResponse
+	76,  // 76: splay.v1.Splay.CancelJobs:output_type -> splay.v1.CancelJobsResponse
+	77,  // 77: splay.v1.Splay.HoldJobs:output_type -> splay.v1.HoldJobsResponse
+	78,  // 78: splay.v1.Splay.SignalJob:output_type -> splay.v1.SignalJobResponse
+	79,  // 79: splay.v1.Splay.RequeueJob:output_type -> splay.v1.RequeueJobResponse
+	80,  // 80: splay.v1.Splay.WaitJob:output_type -> splay.v1.WaitJobResponse
+	81,  // 81: splay.v1.Splay.ReadLogs:output_type -> splay.v1.ReadLogsResponse
+	82,  // 82: splay.v1.Splay.ListOffsets:output_type -> splay.v1.ListOffsetsResponse
+	83,  // 83: splay.v1.Splay.ListEnergy:output_type -> splay.v1.ListEnergyResponse
+	84,  // 84: splay.v1.Splay.GetUsage:output_type -> splay.v1.GetUsageResponse
+	85,  // 85: splay.v1.Splay.SetProject:output_type -> splay.v1.SetProjectResponse
+	86,  // 86: splay.v1.Splay.SetDefaultProject:output_type -> splay.v1.SetDefaultProjectResponse
+	87,  // 87: splay.v1.Splay.ListProjects:output_type -> splay.v1.ListProjectsResponse
+	88,  // 88: splay.v1.Splay.ListEvents:output_type -> splay.v1.ListEventsResponse
+	89,  // 89: splay.v1.Splay.SetQuota:output_type -> splay.v1.SetQuotaResponse
+	90,  // 90: splay.v1.Splay.ListQuotas:output_type -> splay.v1.ListQuotasResponse
+	91,  // 91: splay.v1.Splay.GetTask:output_type -> splay.v1.GetTaskResponse
+	92,  // 92: splay.v1.Splay.AwaitRelease:output_type -> splay.v1.AwaitReleaseResponse
+	93,  // 93: splay.v1.Splay.Adopt:output_type -> splay.v1.AdoptResponse
+	94,  // 94: splay.v1.Splay.Reserve:output_type -> splay.v1.ReserveResponse
+	95,  // 95: splay.v1.Splay.GetRoom:output_type -> splay.v1.GetRoomResponse
+	96,  // 96: splay.v1.Splay.ListNodes:output_type -> splay.v1.ListNodesResponse
+	97,  // 97: splay.v1.Splay.GetNode:output_type -> splay.v1.GetNodeResponse
+	98,  // 98: splay.v1.Splay.ListGrants:output_type -> splay.v1.ListGrantsResponse
+	99,  // 99: splay.v1.Splay.Enrol:output_type -> splay.v1.EnrolResponse
+	100, // 100: splay.v1.Splay.DrainNode:output_type -> splay.v1.DrainNodeResponse
+	101, // 101: splay.v1.Splay.RevokeNode:output_type -> splay.v1.RevokeNodeResponse
+	102, // 102: splay.v1.Splay.RemoveNode:output_type -> splay.v1.RemoveNodeResponse
+	103, // 103: splay.v1.Splay.DeclareOff:output_type -> splay.v1.DeclareOffResponse
+	104, // 104: splay.v1.Splay.UnlockNode:output_type -> splay.v1.UnlockNodeResponse
+	105, // 105: splay.v1.Splay.DeclareStopped:output_type -> splay.v1.DeclareStoppedResponse
+	106, // 106: splay.v1.Splay.GetSite:output_type -> splay.v1.GetSiteResponse
+	107, // 107: splay.v1.Splay.GetHistory:output_type -> splay.v1.GetHistoryResponse
+	108, // 108: splay.v1.Splay.ListHistorySeries:output_type -> splay.v1.ListHistorySeriesResponse
+	109, // 109: splay.v1.Splay.GetGridReport:output_type -> splay.v1.GetGridReportResponse
+	110, // 110: splay.v1.Splay.GetCoherence:output_type -> splay.v1.GetCoherenceResponse
+	111, // 111: splay.v1.Splay.SetCap:output_type -> splay.v1.SetCapResponse
+	112, // 112: splay.v1.Splay.SetLeastLevel:output_type -> splay.v1.SetLeastLevelResponse
+	113, // 113: splay.v1.Splay.SetOutageCap:output_type -> splay.v1.SetOutageCapResponse
+	114, // 114: splay.v1.Splay.Curtail:output_type -> splay.v1.CurtailResponse
+	115, // 115: splay.v1.Splay.EndCurtailment:output_type -> splay.v1.EndCurtailmentResponse
+	116, // 116: splay.v1.Splay.ListCurtailments:output_type -> splay.v1.ListCurtailmentsResponse
+	117, // 117: splay.v1.Splay.GetFlex:output_type -> splay.v1.GetFlexResponse
+	118, // 118: splay.v1.Splay.SetSwing:output_type -> splay.v1.SetSwingResponse
+	119, // 119: splay.v1.Splay.SetWiring:output_type -> splay.v1.SetWiringResponse
+	120, // 120: splay.v1.Splay.GetWiring:output_type -> splay.v1.GetWiringResponse
+	121, // 121: splay.v1.Splay.SetLimit:output_type -> splay.v1.SetLimitResponse
+	122, // 122: splay.v1.Splay.ReportSources:output_type -> splay.v1.ReportSourcesResponse
+	123, // 123: splay.v1.Splay.ReportMeters:output_type -> splay.v1.ReportMetersResponse
+	124, // 124: splay.v1.Splay.TryLosses:output_type -> splay.v1.TryLossesResponse
+	125, // 125: splay.v1.Splay.ListCapChanges:output_type -> splay.v1.ListCapChangesResponse
+	126, // 126: splay.v1.Splay.Lock:output_type -> splay.v1.LockResponse
+	127, // 127: splay.v1.Splay.Stall:output_type -> splay.v1.StallResponse
+	128, // 128: splay.v1.Splay.ListControllers:output_type -> splay.v1.ListControllersResponse
+	129, // 129: splay.v1.Splay.AddController:output_type -> splay.v1.AddControllerResponse
+	130, // 130: splay.v1.Splay.RemoveController:output_type -> splay.v1.RemoveControllerResponse
+	131, // 131: splay.v1.Splay.ListAllocators:output_type -> splay.v1.ListAllocatorsResponse
+	132, // 132: splay.v1.Splay.AddAllocator:output_type -> splay.v1.AddAllocatorResponse
+	133, // 133: splay.v1.Splay.RemoveAllocator:output_type -> splay.v1.RemoveAllocatorResponse
+	134, // 134: splay.v1.Splay.StepDown:output_type -> splay.v1.StepDownResponse
+	135, // 135: splay.v1.Splay.TrustDisk:output_type -> splay.v1.TrustDiskResponse
+	136, // 136: splay.v1.Splay.Backup:output_type -> splay.v1.BackupResponse
+	137, // 137: splay.v1.Splay.ConfirmCap:output_type -> splay.v1.ConfirmCapResponse
+	138, // 138: splay.v1.Splay.ReleaseQueue:output_type -> splay.v1.ReleaseQueueResponse
+	139, // 139: splay.v1.Splay.CreateToken:output_type -> splay.v1.CreateTokenResponse
+	140, // 140: splay.v1.Splay.ListTokens:output_type -> splay.v1.ListTokensResponse
+	141, // 141: splay.v1.Splay.RevokeToken:output_type -> splay.v1.RevokeTokenResponse
+	142, // 142: splay.v1.Splay.GetKeys:output_type -> splay.v1.GetKeysResponse
+	143, // 143: splay.v1.Splay.WhoAmI:output_type -> splay.v1.WhoAmIResponse
+	72,  // [72:144] is the sub-list for method output_type
+	0,   // [0:72] is the sub-list for method input_type
 	0,   // [0:0] is the sub-list for extension type_name
 	0,   // [0:0] is the sub-list for extension extendee
 	0,   // [0:0] is the sub-list for field type_name

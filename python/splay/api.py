@@ -46,6 +46,7 @@ GetJobResponse = TypedDict("GetJobResponse", {
     "events": "List[Event]",
     "rhythm": "Rhythm",
     "offset": "Offset",
+    "attempts": "Attempts",
 }, total=False)
 CancelJobRequest = TypedDict("CancelJobRequest", {
     "id": "int",
@@ -72,6 +73,19 @@ HoldJobsRequest = TypedDict("HoldJobsRequest", {
 }, total=False)
 HoldJobsResponse = TypedDict("HoldJobsResponse", {
     "jobs": "int",
+}, total=False)
+SignalJobRequest = TypedDict("SignalJobRequest", {
+    "id": "int",
+    "signal": "str",
+    "attempt": "int",
+}, total=False)
+SignalJobResponse = TypedDict("SignalJobResponse", {
+}, total=False)
+RequeueJobRequest = TypedDict("RequeueJobRequest", {
+    "id": "int",
+    "attempt": "int",
+}, total=False)
+RequeueJobResponse = TypedDict("RequeueJobResponse", {
 }, total=False)
 WaitJobRequest = TypedDict("WaitJobRequest", {
     "id": "int",
@@ -792,6 +806,10 @@ JobSpec = TypedDict("JobSpec", {
     "exclude": "str",
     "within": "str",
     "segment": "int",
+    "stall_after_s": "float",
+    "signal": "str",
+    "notice_s": "float",
+    "on_limit": "str",
 }, total=False)
 JobFilter = TypedDict("JobFilter", {
     "labels": "Dict[str, str]",
@@ -861,6 +879,11 @@ Offset = TypedDict("Offset", {
     "delay_s": "float",
     "from": "str",
     "total_s": "float",
+}, total=False)
+Attempts = TypedDict("Attempts", {
+    "latest": "List[Attempt]",
+    "omitted": "int",
+    "downtime_s": "float",
 }, total=False)
 JobRanges = TypedDict("JobRanges", {
     "user": "str",
@@ -1430,6 +1453,15 @@ Slowdown = TypedDict("Slowdown", {
     "outages_s": "float",
     "other_s": "float",
 }, total=False)
+Attempt = TypedDict("Attempt", {
+    "number": "int",
+    "began": "str",
+    "stopped": "str",
+    "ended": "str",
+    "cause": "str",
+    "reason": "str",
+    "downtime_s": "float",
+}, total=False)
 JobRange = TypedDict("JobRange", {
     "from_id": "int",
     "to_id": "int",
@@ -1579,6 +1611,23 @@ class Calls(abc.ABC):
         release: bool | None = None,
     ) -> HoldJobsResponse:
         return self._call("HoldJobs", HoldJobsResponse, True, {"from_id": from_id, "to_id": to_id, "release": release})
+
+    def signal_job(
+        self,
+        *,
+        id: int | None = None,
+        signal: str | None = None,
+        attempt: int | None = None,
+    ) -> SignalJobResponse:
+        return self._call("SignalJob", SignalJobResponse, True, {"id": id, "signal": signal, "attempt": attempt})
+
+    def requeue_job(
+        self,
+        *,
+        id: int | None = None,
+        attempt: int | None = None,
+    ) -> RequeueJobResponse:
+        return self._call("RequeueJob", RequeueJobResponse, True, {"id": id, "attempt": attempt})
 
     def wait_job(
         self,

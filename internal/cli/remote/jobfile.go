@@ -58,6 +58,10 @@ type jobFile struct {
 	Grace         string `yaml:"grace"`
 	RequeueAfter  string `yaml:"requeue_after"`
 
+	StallAfter string `yaml:"stall_after"`
+	Signal     string `yaml:"signal"`
+	OnLimit    string `yaml:"on_limit"`
+
 	// These describe a simulated job.
 	Work   string  `yaml:"work"`
 	Period string  `yaml:"period"`
@@ -189,6 +193,9 @@ func (j *jobFile) request() (request *pb.SubmitRequest, err error) {
 	if request.Array, err = parseArray(j.Array); err != nil {
 		return nil, fmt.Errorf("array: %w", err)
 	}
+	if err := j.notice(request.GetSpec()); err != nil {
+		return nil, err
+	}
 	return request, j.conditions(request.GetSpec())
 }
 
@@ -215,6 +222,7 @@ func (j *jobFile) spec() (*pb.JobSpec, error) {
 		{"time", j.Time, parseTimeLimit, &spec.TimeLimitS},
 		{"grace", j.Grace, parseGrace, &spec.GraceS},
 		{"requeue_after", j.RequeueAfter, parseNonZero, &spec.RequeueAfterS},
+		{"stall_after", j.StallAfter, parseNonZero, &spec.StallAfterS},
 		{"work", j.Work, parseNonZero, &simulated.WorkS},
 		{"period", j.Period, parseNonZero, &simulated.PeriodS},
 	} {

@@ -121,6 +121,9 @@ func describe(out io.Writer, d *pb.GetJobResponse) {
 	t.field("Time limit", when(spec.GetTimeLimitS() > 0, "%s", seconds(spec.GetTimeLimitS())))
 	t.field("Grace", when(spec.GetGraceS() > 0, "%s", seconds(spec.GetGraceS())))
 	t.field("Requeue after", when(spec.GetRequeueAfterS() > 0, "%s", seconds(spec.GetRequeueAfterS())))
+	t.field("Stall after", when(spec.GetStallAfterS() > 0, "%s", seconds(spec.GetStallAfterS())))
+	t.field("Signal", when(spec.GetSignal() != "", "%s, up to %s before a stop", spec.GetSignal(), seconds(spec.GetNoticeS())))
+	t.field("On limit", when(spec.GetOnLimit() == pb.OnLimit_ON_LIMIT_REQUEUE, "requeue"))
 	t.field("After", afterText(spec.GetAfter()))
 	t.field("Begin", instant(spec.GetBegin())+when(spec.GetDelayS() > 0, "%s after its submission", seconds(spec.GetDelayS())))
 	t.field("Retries", when(spec.GetRetries() > 0, "%d", spec.GetRetries()))
@@ -148,6 +151,7 @@ func describe(out io.Writer, d *pb.GetJobResponse) {
 		t.Flush()
 		fmt.Fprint(out, when(len(placement) > most, "and %d more; -o json shows all\n", len(placement)-most))
 	}
+	describeAttempts(out, job, d.GetAttempts())
 	fmt.Fprintln(out)
 	t = newTable(out, "TIME", "EVENT")
 	for _, event := range d.GetEvents() {

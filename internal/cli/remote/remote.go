@@ -33,7 +33,8 @@ var ErrJobFailed = errors.New("did not succeed")
 
 // JobCommands returns the commands for those who run jobs.
 func JobCommands() []*cobra.Command {
-	return []*cobra.Command{submitCommand(), jobsCommand(), describeCommand(), logsCommand(), waitCommand(), cancelCommand(), holdCommand(), quotaCommand(), projectsCommand(), usageCommand()}
+	return []*cobra.Command{submitCommand(), jobsCommand(), describeCommand(), logsCommand(), waitCommand(), cancelCommand(), holdCommand(),
+		signalCommand(), requeueCommand(), quotaCommand(), projectsCommand(), usageCommand()}
 }
 
 // SiteCommands returns the commands that show and steer the site's power.

@@ -93,6 +93,7 @@ func (c *Controller) stranded() bool {
 func (c *Controller) enqueue(p *proposal) {
 	p.command.BeginMetering = len(p.command.Starts) > 0 || p.command.Adopt != nil
 	p.command.Roomy = p.command.Submit != nil || p.command.Enrol != nil
+	p.command.Explain = p.command.Submit != nil
 	p.command.Awakens = c.awakens()
 	command, err := c.readable(&p.command)
 	if err != nil {

@@ -28,7 +28,7 @@ type Event struct {
 	// Subject is the name or number of the node, job, feeder, limit, token, project or server.
 	Subject string `cbor:"11,keyasint,omitempty"`
 
-	// Count is of a job's accelerators or an outage's nodes, or is an election's term.
+	// Count is of a job's accelerators or an outage's nodes, or is an election's term or the rank that hung first.
 	Count    uint64 `cbor:"12,keyasint,omitempty"`
 	Cause    Cause  `cbor:"13,keyasint,omitempty"`
 	ExitCode int32  `cbor:"14,keyasint,omitempty"`
@@ -57,6 +57,8 @@ const (
 	TimeLimit
 	Misfit     // it could no longer ever start
 	Dependency // a job that it waited for did not end as it had to
+	Hung
+	Requeued // by hand
 )
 
 // ordered reports whether the event is a change by an operator or by automation. A user's

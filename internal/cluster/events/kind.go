@@ -65,6 +65,10 @@ const (
 	JobEnded
 	KeysTaken
 	ClockStepped
+	JobHung
+	JobResumed
+	JobSignalled
+	JobRequeueAsked
 )
 
 // Severity is how much attention an event deserves.
@@ -148,6 +152,10 @@ var kinds = [...]struct {
 	JobReleased:       {"job.released", Info, 0, "released {job}"},
 	JobCancelled:      {"job.cancelled", Info, signed, "cancelled {job}"},
 	JobRequeued:       {"job.requeued", Notice, impersonal, "{job} went back to the queue"},
+	JobHung:           {"job.hung", Warning, impersonal, "{job} has hung: no rank has computed for {span}{first}"},
+	JobResumed:        {"job.resumed", Notice, impersonal, "{job} computes again after {span}"},
+	JobSignalled:      {"job.signalled", Info, signed, "signalled {job}"},
+	JobRequeueAsked:   {"job.requeue-asked", Info, signed, "asked to requeue {job}"},
 	JobDone:           {"job.done", Info, impersonal, "{job} succeeded"},
 	JobFailed:         {"job.failed", Notice, impersonal, "{job} failed"},
 	JobEnded:          {"job.ended", Info, impersonal, "{job} ended"},

@@ -70,6 +70,8 @@ func (e *Event) phrase(part string, names []string) string {
 		return e.At.Sub(e.Since).Round(10 * time.Millisecond).String()
 	case "nodes":
 		return e.nodes(names)
+	case "first":
+		return either(len(e.Nodes) == 0, "", fmt.Sprintf(", and rank %d on %s stopped first", e.Count, e.nodes(names)))
 	case "cards":
 		return e.cards()
 	case "job":
@@ -134,6 +136,10 @@ func (e *Event) cause(names []string) string {
 		return "it was shed to cut the draw"
 	case TimeLimit:
 		return "it reached its time limit"
+	case Hung:
+		return "it hung"
+	case Requeued:
+		return "it was requeued by hand"
 	case Misfit:
 		return "it no longer fits the site or its quota"
 	case Dependency:
@@ -143,7 +149,7 @@ func (e *Event) cause(names []string) string {
 }
 
 func (c Cause) String() string {
-	return [...]string{"", "exited", "node_lost", "node_gave_up", "preempted", "shed", "time_limit", "misfit", "dependency"}[c]
+	return [...]string{"", "exited", "node_lost", "node_gave_up", "preempted", "shed", "time_limit", "misfit", "dependency", "hung", "requeued"}[c]
 }
 
 func (e *Event) changes() string {

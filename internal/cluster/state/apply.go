@@ -90,7 +90,7 @@ func (s *State) dispatch(c *Command) Result {
 	switch {
 	case c.DrawTicket:
 		return Result{Ticket: s.drawTicket()}
-	case c.Submit != nil, c.Cancel != nil, c.Hold != nil:
+	case c.Submit != nil, c.Cancel != nil, c.Hold != nil, c.SignalJob != nil, c.RequeueJob != nil:
 		return s.dispatchJob(c)
 	case c.SetQuota != nil:
 		return s.setQuota(c.SetQuota)
@@ -147,6 +147,9 @@ func (s *State) dispatchSetting(c *Command) Result {
 		return s.setDefaultProject(c.SetDefaultProject)
 	case c.SpareDarkLimits != nil:
 		return s.spareDarkLimits()
+	case c.JudgeHangs != nil:
+		s.judgeHangs(c.At, c.JudgeHangs)
+		return Result{}
 	case c.ClockStep != nil:
 		return s.stepClock(c.At, c.ClockStep)
 	case c.SetLeast != nil:
@@ -176,11 +179,15 @@ func (s *State) dispatchJob(c *Command) Result {
 		return s.cancel(c.At, c.By, c.Cancel)
 	case c.Hold != nil:
 		return s.hold(c.By, c.Hold)
+	case c.SignalJob != nil:
+		return s.signalJob(c)
+	case c.RequeueJob != nil:
+		return s.requeueJob(c.At, c.By, c.RequeueJob)
 	}
 	if refusal := first(s.awaitsWitnesses(c.Submit), s.unfair(c.Submit)); refusal != nil {
 		return Result{Refusal: refusal}
 	}
-	return s.submit(c.At, c.By, c.Submit)
+	return s.submit(c.At, c.By, c.Submit, c.Explain)
 }
 
 // dispatchEnrol carries out the kinds of enrolment.

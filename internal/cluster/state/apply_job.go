@@ -10,8 +10,9 @@ import (
 	"splay/internal/power/wire"
 )
 
-func (s *State) submit(at site.Time, by string, c *Submit) Result {
+func (s *State) submit(at site.Time, by string, c *Submit, explain bool) Result {
 	job := Job{ID: s.head.LastJob + 1, Spec: c.Spec, Key: c.Key, State: Queued, Submitted: at}
+	job.Explained = explain || job.RequeueAtLimit
 	if c.Key != "" {
 		job.Digest = c.digest()
 		if known := s.submittedAs(job.User, c.Key); known != nil {
@@ -125,11 +126,9 @@ func (s *State) dismiss(id site.JobID) {
 	}
 	next := *job
 	next.Lingering = false
-	s.editTasks(job, askToStop)
+	s.editTasks(job, job.askToStop)
 	s.putJob(job, &next)
 }
-
-func askToStop(task *wire.Task) { task.Stop = true }
 
 // Place begins an attempt if the job is queued and its accelerators are free,
 // and reports whether it did. It does not look at watts: only a site's founding,
@@ -218,6 +217,7 @@ func (s *State) end(at site.Time, c End) {
 		next.Reason = "its own scheduler knows how it ended"
 	case c.Status.State == wire.TaskDone:
 		s.acquit(node.ID)
+		next.Yielded = cmp.Or(job.Yielded, c.Status.Yielded)
 	case s.factsDecide(job):
 		s.hearLast(at, &next, node, c.Status)
 	case s.reportsDecide(job):
@@ -299,7 +299,7 @@ func (s *State) overrun(at site.Time, c Overrun) {
 		return
 	}
 	next := *job
-	s.order(at, &next, byLimit, Failed, job.overdue())
+	s.order(at, &next, byLimit, job.fate(byLimit), job.overdue())
 	s.settle(at, job, &next)
 }
 
@@ -309,7 +309,7 @@ func (s *State) stop(at site.Time, job *Job, fate JobState, reason string) {
 	if job.State == Running && job.Tasks > 0 {
 		job.enter(at, Stopping, reason)
 		if !job.Lingering {
-			s.editTasks(job, askToStop)
+			s.editTasks(job, job.askToStop)
 		}
 	}
 }
@@ -318,10 +318,14 @@ func (s *State) stop(at site.Time, job *Job, fate JobState, reason string) {
 // job is queued again while any part of it may still be running.
 func (s *State) settle(at site.Time, old, job *Job) {
 	if job.Tasks == 0 {
+		stopped := job.stoppedAt()
 		if job.Facts.Told != 0 {
 			job.conclude()
 		} else if job.Ending != (Ending{}) {
 			job.concludeFormat3()
+		}
+		if old.State.Placed() {
+			job.requeueYielded()
 		}
 		fate := job.Next
 		if fate != Cancelled && (job.Preempted || job.Abandoned) && !job.Interrupted { // it finished before the order reached it
@@ -336,6 +340,7 @@ func (s *State) settle(at site.Time, old, job *Job) {
 			ended, at = job.TasksEnded, max(job.TasksEnded, job.Since()) // the events stay in order
 		}
 		job.enter(at, fate, job.Reason)
+		job.keepAttempt(old, stopped, ended)
 		if fate.Finished() {
 			s.head.Finishes++
 			job.Finish, job.Ended = s.head.Finishes, max(ended, job.Started, job.Submitted)

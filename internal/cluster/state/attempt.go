@@ -5,6 +5,7 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/power/rhythm"
+	"splay/internal/power/wire"
 )
 
 // Attempt is one start of a job: where it runs, how far it has got, and how it ends. A new one keeps nothing of the last.
@@ -71,6 +72,13 @@ type Attempt struct {
 
 	// Shedding is set once it has been chosen to make room for a curtailment.
 	Shedding Shedding `cbor:"260,keyasint,omitzero" since:"3"`
+
+	// Hung is set while none of its ranks has computed for too long, and stays set if it ends so.
+	Hung Hung `cbor:"1753,keyasint,omitzero" since:"5"`
+	// Yielded is the cause of a notice after which one of its tasks exited with 0: see [Job.requeueYielded].
+	Yielded wire.StopCause `cbor:"1754,keyasint,omitempty" since:"5"`
+	// EndedBy is the cause of its outcome, once it is over and if the job is [Job.Explained].
+	EndedBy Cause `cbor:"1755,keyasint,omitempty" since:"5"`
 
 	// Interrupted says that the attempt cannot count as done even if the rest of its tasks are.
 	Interrupted bool `cbor:"31,keyasint,omitempty"`

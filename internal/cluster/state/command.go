@@ -39,6 +39,11 @@ type Command struct {
 	// CancelsNext goes with Cancels, and names the queued jobs that further pages are to end.
 	CancelsNext *Selection `cbor:"640,keyasint,omitempty" since:"4,optional"`
 
+	SignalJob  *SignalJob  `cbor:"1750,keyasint,omitempty" since:"5"`
+	RequeueJob *RequeueJob `cbor:"1751,keyasint,omitempty" since:"5"`
+	// Explain goes with Submit, and makes its jobs [Job.Explained]. The proposing controller sets it.
+	Explain bool `cbor:"1752,keyasint,omitempty" since:"5,optional"`
+
 	// Enrol adds a node. With a known name and the same proof it returns the same
 	// id and updates what the node's floor does not depend on.
 	Enrol *NodeSpec `cbor:"20,keyasint,omitempty"`
@@ -143,6 +148,8 @@ type Command struct {
 	Misfits []site.JobID `cbor:"46,keyasint,omitempty"`
 	// JudgeUnstartable is for queued jobs that fit the site, and yet could not start if every other ended.
 	JudgeUnstartable *JudgeUnstartable `cbor:"1150,keyasint,omitempty" since:"5"`
+	// JudgeHangs is for running jobs that have stopped computing, or have begun again.
+	JudgeHangs *JudgeHangs `cbor:"1753,keyasint,omitempty" since:"5"`
 	// Stops are lingering jobs whose turn to stop has come.
 	Stops []site.JobID `cbor:"47,keyasint,omitempty"`
 	// Each of these two stands alone in a command.

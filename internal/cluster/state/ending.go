@@ -24,6 +24,9 @@ const (
 	byLoss
 	// byNodeStop is a node that ended the task on purpose with no order, as those of `splay up` do when it stops.
 	byNodeStop
+	// These two are orders as well.
+	byHang
+	byRequeue
 )
 
 // order stops a job's unstored copy, which is to meet fate unless its tasks report otherwise.
@@ -50,12 +53,15 @@ func (j *Job) fate(cause Cause) JobState {
 	case byCancel:
 		return Cancelled
 	case byLimit:
+		if j.RequeueAtLimit {
+			return Queued
+		}
 		return Failed
-	case byFailure:
+	case byFailure, byHang:
 		return retry(j.Failures+1, j.Retries)
 	case bySilence, byLoss:
 		return j.fateAfterLoss()
-	case byPreemption, byUnfitNode, byNodeStop:
+	case byPreemption, byUnfitNode, byNodeStop, byRequeue:
 		return Queued
 	}
 	return Done

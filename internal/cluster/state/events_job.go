@@ -3,6 +3,7 @@ package state
 import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/events"
+	"splay/internal/power/wire"
 )
 
 // recordJobs adds the milestones that a command has brought its jobs to. No event holds a job's
@@ -57,6 +58,9 @@ func orderOnJob(c *Command, old, job *Job) events.Event {
 			e.Attempt = job.AttemptNumber
 			e.Compare(nil, setting("kill", job.Killed))
 		}
+	case c.RequeueJob != nil && c.RequeueJob.Job == job.ID && old.State == Running:
+		e.Kind = events.JobRequeueAsked
+		e.Attempt = job.AttemptNumber
 	case c.Hold != nil && job.Held != old.Held && job.State == Queued:
 		e.Kind = events.JobHeld
 		if job.Held == NotHeld {
@@ -118,6 +122,10 @@ func attemptEnd(old, job *Job) events.Event {
 		e.Kind = events.JobFailed
 	}
 	switch {
+	case job.EndedBy == byHang:
+		e.Cause = events.Hung
+	case job.EndedBy == byRequeue:
+		e.Cause = events.Requeued
 	case job.Failures > old.Failures:
 		e.Cause, e.ExitCode = events.Exited, job.ExitCode
 		if job.Phase != NoPhase { // before that, the rank was not stored
@@ -128,9 +136,9 @@ func attemptEnd(old, job *Job) events.Event {
 		if job.LostBy != 0 {
 			e.Nodes = []site.NodeID{job.LostBy}
 		}
-	case job.State == Failed:
+	case job.State == Failed, job.EndedBy == byLimit:
 		e.Cause = events.TimeLimit
-	case job.Shedding != Shedding{}:
+	case job.Shedding != Shedding{}, job.Yielded == wire.ForCurtailment:
 		e.Cause = events.Shed
 	case job.Preempted:
 		e.Cause = events.Preempted

@@ -63,6 +63,14 @@ type Spec struct {
 	Protected bool `cbor:"260,keyasint,omitempty" since:"3"`
 	// Project is what the job is charged to. A job that names none takes its user's default as it is submitted.
 	Project string `cbor:"350,keyasint,omitempty" since:"3"`
+
+	// StallAfter, if set, is how long none of the job's ranks may compute before its attempt fails as hung.
+	StallAfter time.Duration `cbor:"1750,keyasint,omitempty" since:"5"`
+	// Signal, if set, warns the job's tasks of a stop, up to NoticeSpan before their SIGTERM.
+	Signal     site.Signal   `cbor:"1751,keyasint,omitempty" since:"5"`
+	NoticeSpan time.Duration `cbor:"1752,keyasint,omitempty" since:"5"`
+	// RequeueAtLimit queues the job again at its time limit, where it would otherwise fail.
+	RequeueAtLimit bool `cbor:"1753,keyasint,omitempty" since:"5"`
 }
 
 // DefaultGrace is the time from the warning to the kill for a job that sets none.
@@ -156,6 +164,11 @@ type Job struct {
 	Unstartable site.Time `cbor:"1150,keyasint,omitempty" since:"5"`
 	// HeldByHand says that a person has held the job, and not only its failing prologs or epilogs.
 	HeldByHand bool `cbor:"1500,keyasint,omitempty" since:"5"`
+	// Explained says that the job keeps its Past, and that its tasks are told why they stop. One from before format 5 does neither.
+	Explained bool `cbor:"1750,keyasint,omitempty" since:"5"`
+	Past      Past `cbor:"1751,keyasint,omitzero" since:"5"`
+	// LongestPause is the longest that the job has gone without computing, and then gone on by itself, as after a checkpoint.
+	LongestPause time.Duration `cbor:"1752,keyasint,omitempty" since:"5"`
 	// Events are the latest since the submission, the oldest first.
 	Events []Event `cbor:"19,keyasint,omitempty"`
 

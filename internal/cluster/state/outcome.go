@@ -38,7 +38,7 @@ func (j *Job) decide() outcome {
 	stopCode := cmp.Or(overrun.code(), facts.end(endWithCode).code())
 	fault := earliest(facts.end(endLost), facts.end(endUnfit), j.tardyEnd())
 	order := j.firstOrder()
-	if free := order.cause == byPreemption || order.cause == byNodeStop; free && (failure.before(order.at) || overrun.before(order.at) || fault.before(order.at)) {
+	if free := order.cause == byPreemption || order.cause == byNodeStop || order.cause == byRequeue; free && (failure.before(order.at) || overrun.before(order.at) || fault.before(order.at)) {
 		order = stopOrder{} // the attempt was over already
 	}
 	switch {
@@ -164,6 +164,8 @@ func (j *Job) conclude() {
 	j.Facts = Facts{}
 	j.countPrologFailure(o.cause)
 	switch {
+	case o.cause == byHang && j.Hung.First != 0:
+		j.blame(j.Hung.First)
 	case o.by == nil:
 	case o.cause == byFailure || o.cause == byUnfitNode:
 		j.blame(o.by.Node)
@@ -182,8 +184,11 @@ func (j *Job) charge(o outcome) {
 	if o.cause != byFailure {
 		j.FailedRank = 0
 	}
+	if j.Explained {
+		j.EndedBy = o.cause
+	}
 	switch o.cause {
-	case byFailure:
+	case byFailure, byHang:
 		j.Failures++
 	case bySilence, byLoss:
 		j.Losses++

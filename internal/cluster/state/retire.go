@@ -13,7 +13,7 @@ const recordShare = KeepRecordBytes / KeepRecords
 
 // bytes is about the memory that trimming a finished job frees.
 func (j *Job) bytes() int {
-	return j.Spec.bytes() + 16*len(j.Placement) + 16*len(j.Missed) + 24*len(j.Earlier) + 4*countNodes(j.Earlier)
+	return j.Spec.bytes() + 16*len(j.Placement) + 16*len(j.Missed) + 24*len(j.Earlier) + 4*countNodes(j.Earlier) + pastAttemptBytes*len(j.Past.Attempts)
 }
 
 // bulk is the size of one record that is over recordShare, or with no job that of all such records of a user.
@@ -100,6 +100,7 @@ func (s *State) trim(id site.JobID, room int) {
 	job.Command, job.Env, job.Dir, job.Labels, job.Events = nil, nil, "", nil, nil
 	job.Log, job.NodeList, job.Exclude = "", "", ""
 	job.After, job.Lags, job.Trimmed = nil, nil, true
+	job.Past = Past{}
 	if job.bytes() > room {
 		job.Placement, job.Earlier, job.Missed = nil, nil, nil
 	}

@@ -32,6 +32,8 @@ var allowed = map[string][]auth.Role{
 	pb.SplayCancelJobProcedure:  users,
 	pb.SplayCancelJobsProcedure: users,
 	pb.SplayHoldJobsProcedure:   users,
+	pb.SplaySignalJobProcedure:  users,
+	pb.SplayRequeueJobProcedure: users,
 	pb.SplayReadLogsProcedure:   users,
 
 	pb.SplayListJobsProcedure:       viewers,

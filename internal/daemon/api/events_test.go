@@ -40,6 +40,7 @@ func TestEveryChangingCallLeavesItsEventOnce(t *testing.T) {
 	covered := strings.Fields(strings.Join([]string{
 		"GetTask Reserve ReportMeters",                                             // are routine, and change no setting
 		"Enrol Adopt DeclareStopped DeclareOff UnlockNode ConfirmCap ReleaseQueue", // are in the state's tests of events
+		"SignalJob RequeueJob",                                                     // are in the state's tests of notices
 		"Lock Stall TrustDisk RemoveNode",                                          // are in those of test/e2e
 	}, " "))
 	last := must(c.ListEvents(ctx, &pb.ListEventsRequest{})).GetLastId()

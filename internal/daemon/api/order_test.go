@@ -25,6 +25,8 @@ var unordered = map[string]string{
 	"Submit":         "it makes a job that no other change can have named",
 	"CreateToken":    "it makes a token that no other change can have named",
 	"CancelJob":      "nothing brings a job back",
+	"SignalJob":      "it takes nothing back, and its caller can name the attempt",
+	"RequeueJob":     "it takes nothing back, and its caller can name the attempt",
 	"RevokeToken":    "nothing brings a token back",
 	"EndCurtailment": "it names an id, and a later order has a new one",
 	"GetTask":        "it names an attempt, which only moves forward",

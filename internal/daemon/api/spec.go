@@ -88,6 +88,9 @@ func specOf(m *pb.JobSpec, user string) (state.Spec, error) {
 	if err := readConditions(&spec, m); err != nil {
 		return spec, err
 	}
+	if err := readNotice(&spec, m); err != nil {
+		return spec, err
+	}
 	for name := range spec.Labels {
 		if strings.HasPrefix(name, simulatedPrefix) {
 			return spec, invalid("spec.labels: names that begin with %q are reserved", simulatedPrefix)
@@ -111,7 +114,7 @@ func specOf(m *pb.JobSpec, user string) (state.Spec, error) {
 
 // publicSpec is what anyone may see of a job.
 func publicSpec(spec *state.Spec) *pb.JobSpec {
-	return &pb.JobSpec{
+	m := &pb.JobSpec{
 		Name: spec.Name, Project: spec.Project, Gpus: uint32(spec.Accelerators), Priority: spec.Priority,
 		TimeLimitS: spec.TimeLimit.Seconds(), Retries: uint32(spec.Retries),
 		Split: spec.Shape != state.Even, Nodes: uint32(spec.Nodes), Model: spec.Model,
@@ -119,6 +122,8 @@ func publicSpec(spec *state.Spec) *pb.JobSpec {
 		Preemptible: spec.Preemptible, Protected: spec.Protected, GraceS: spec.Grace.Seconds(), RequeueAfterS: spec.RequeueAfter.Seconds(),
 		Within: pb.Tier(spec.Within), Segment: uint32(spec.Segment),
 	}
+	writeNotice(m, spec)
+	return m
 }
 
 // wholeSpec undoes specOf.

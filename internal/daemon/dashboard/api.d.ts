@@ -8,6 +8,8 @@ declare namespace pb {
     CancelJob: [CancelJobRequest, CancelJobResponse];
     CancelJobs: [CancelJobsRequest, CancelJobsResponse];
     HoldJobs: [HoldJobsRequest, HoldJobsResponse];
+    SignalJob: [SignalJobRequest, SignalJobResponse];
+    RequeueJob: [RequeueJobRequest, RequeueJobResponse];
     WaitJob: [WaitJobRequest, WaitJobResponse];
     ReadLogs: [ReadLogsRequest, ReadLogsResponse];
     ListOffsets: [ListOffsetsRequest, ListOffsetsResponse];
@@ -78,13 +80,17 @@ declare namespace pb {
   interface ListJobsRequest { consistency: string; states: Array<string>; user: string; page_size: number; page_token: string; newest_first: boolean; filter?: JobFilter; }
   interface ListJobsResponse { freshness?: Freshness; jobs: Array<Job>; next_page_token: string; labels_forgotten: boolean; }
   interface GetJobRequest { consistency: string; id: string; }
-  interface GetJobResponse { freshness?: Freshness; job?: Job; placement: Array<Placement>; events: Array<Event>; rhythm?: Rhythm; offset?: Offset; }
+  interface GetJobResponse { freshness?: Freshness; job?: Job; placement: Array<Placement>; events: Array<Event>; rhythm?: Rhythm; offset?: Offset; attempts?: Attempts; }
   interface CancelJobRequest { id: string; now: boolean; }
   interface CancelJobResponse { state: string; }
   interface CancelJobsRequest { user: string; states: Array<string>; filter?: JobFilter; now: boolean; among?: JobRanges; }
   interface CancelJobsResponse { ids: Array<string>; more: boolean; }
   interface HoldJobsRequest { from_id: string; to_id: string; release: boolean; }
   interface HoldJobsResponse { jobs: number; }
+  interface SignalJobRequest { id: string; signal: string; attempt: number; }
+  interface SignalJobResponse { }
+  interface RequeueJobRequest { id: string; attempt: number; }
+  interface RequeueJobResponse { }
   interface WaitJobRequest { id: string; while_state: string; timeout_s: number; }
   interface WaitJobResponse { freshness?: Freshness; job?: Job; }
   interface ReadLogsRequest { id: string; rank: number; attempt: number; offset: string; node: number; ranks_only: boolean; }
@@ -213,7 +219,7 @@ declare namespace pb {
   interface GetKeysResponse { newest: string; generation: number; holders: Array<KeyHolder>; old_node_count: number; old_nodes: Array<string>; old_token_count: number; old_tokens: Array<Token>; }
   interface WhoAmIRequest { }
   interface WhoAmIResponse { token?: Token; version: string; }
-  interface JobSpec { name: string; gpus: number; priority: number; command: Array<string>; env: Record<string, string>; dir: string; log: string; after: Array<Dependency>; begin?: string; delay_s: number; array_limit: number; hold: boolean; time_limit_s: number; retries: number; simulated?: Simulated; labels: Record<string, string>; nodes: number; split: boolean; model: string; cpus: number; memory_bytes: string; power_priority: number; preemptible: boolean; grace_s: number; requeue_after_s: number; protected: boolean; project: string; nodelist: string; exclude: string; within: string; segment: number; }
+  interface JobSpec { name: string; gpus: number; priority: number; command: Array<string>; env: Record<string, string>; dir: string; log: string; after: Array<Dependency>; begin?: string; delay_s: number; array_limit: number; hold: boolean; time_limit_s: number; retries: number; simulated?: Simulated; labels: Record<string, string>; nodes: number; split: boolean; model: string; cpus: number; memory_bytes: string; power_priority: number; preemptible: boolean; grace_s: number; requeue_after_s: number; protected: boolean; project: string; nodelist: string; exclude: string; within: string; segment: number; stall_after_s: number; signal: string; notice_s: number; on_limit: string; }
   interface JobFilter { labels: Record<string, string>; array: string; from_id: string; to_id: string; }
   interface Freshness { stale: boolean; age_s?: number; reason: string; controller: number; cut_off: boolean; site_time?: string; }
   interface Job { id: string; user: string; spec?: JobSpec; state: string; reason: string; submitted?: string; started?: string; ended?: string; attempt: number; exit_code: number; nodes: number; energy_j: number; unmeasured_gpu_s: number; slowdown?: Slowdown; end_unseen: boolean; array: string; array_index: number; preemptions: number; gang: string; requeued?: string; failed_rank: number; }
@@ -221,6 +227,7 @@ declare namespace pb {
   interface Event { at?: string; text: string; }
   interface Rhythm { age_s: number; known: boolean; period_s: number; duty: number; phase: number; swing_w: number; draw_w: number; level: number; computing: Array<boolean>; step_s: number; speed: number; stalled_s: number; }
   interface Offset { job: string; seq: number; delay_s: number; from?: string; total_s: number; }
+  interface Attempts { latest: Array<Attempt>; omitted: number; downtime_s: number; }
   interface JobRanges { user: string; filter?: JobFilter; ranges: Array<JobRange>; }
   interface UserEnergy { user: string; energy_j: number; queued_jobs: number; running_jobs: number; gpus: number; unmeasured_gpu_s: number; }
   interface Usage { month: string; user: string; project: string; gpu_hours: number; energy_j: number; unmeasured_gpu_hours: number; estimated_lost_gpu_hours: number; estimated_lost_to_caps_gpu_hours: number; }
@@ -280,6 +287,7 @@ declare namespace pb {
   interface Dependency { id: string; to_id: string; on: string; }
   interface Simulated { period_s: number; duty: number; work_s: number; }
   interface Slowdown { total_s: number; least_s?: number; most_s?: number; caps_s: number; swing_s: number; offsets_s: number; outages_s: number; other_s: number; }
+  interface Attempt { number: number; began?: string; stopped?: string; ended?: string; cause: string; reason: string; downtime_s?: number; }
   interface JobRange { from_id: string; to_id: string; }
   interface SettingChange { of: string; field: string; old: string; new: string; }
   interface Pool { feeder: number; shadow: boolean; }

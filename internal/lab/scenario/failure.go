@@ -26,9 +26,6 @@ func (s *Scenario) Unsupported() []string {
 		if s.Groups[i].Spares > 0 {
 			fields = append(fields, fmt.Sprintf("jobs[%d].spares had no effect: splay cannot keep spare nodes", i))
 		}
-		if s.Groups[i].StallAfterS > 0 {
-			fields = append(fields, fmt.Sprintf("jobs[%d].stall_after_s had no effect: splay cannot end a job that hangs", i))
-		}
 	}
 	return fields
 }
@@ -39,7 +36,9 @@ func (c *checker) recovery(g *Group) {
 	c.within("checkpoint_s", g.CheckpointS, 0, maxSpanS)
 	c.within("retries", float64(g.Retries), 0, state.MaxRetries)
 	c.within("spares", float64(g.Spares), 0, MaxNodes)
-	c.within("stall_after_s", g.StallAfterS, 0, maxSpanS)
+	if g.StallAfterS != 0 {
+		c.within("stall_after_s", g.StallAfterS, state.MinStallAfter.Seconds(), maxSpanS)
+	}
 }
 
 func (s *Scenario) checkJobFault(c *checker, e *Event) {

@@ -33,7 +33,7 @@ func TestFieldsThatHaveNoEffectAreNamed(t *testing.T) {
 		t.Fatal(err)
 	}
 	got := s.Unsupported()
-	if len(got) != 2 || !strings.HasPrefix(got[0], "jobs[0].spares ") || !strings.HasPrefix(got[1], "jobs[0].stall_after_s ") {
+	if len(got) != 1 || !strings.HasPrefix(got[0], "jobs[0].spares ") {
 		t.Errorf("got %q", got)
 	}
 }

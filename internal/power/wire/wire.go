@@ -149,6 +149,9 @@ type Task struct {
 	KillAt site.Time `cbor:"KillAt,omitempty" since:"3" wire:"16"`
 	// GivenUp says that the leader has abandoned the task because its own node was silent.
 	GivenUp bool `cbor:"GivenUp,omitempty" since:"4" wire:"20"`
+	// Cause is why Stop is set, if the leader set it.
+	Cause   StopCause `cbor:"Cause,omitempty" since:"5" wire:"1750"`
+	Signals Signals   `cbor:"Signals,omitzero" since:"5" wire:"1751"`
 }
 
 // MasterPort returns the port on which an attempt meets, unless another on its first node has that one. It lies
@@ -192,6 +195,8 @@ type TaskStatus struct {
 	Aftermath time.Duration `cbor:"Aftermath,omitempty" since:"4,optional" wire:"10"`
 	// OutOfMemory says that the task failed after some or all of it was killed for want of memory.
 	OutOfMemory bool `cbor:"OutOfMemory,omitempty" since:"5,optional" wire:"11"`
+	// Yielded is set on a task that is done, if it had notice of a stop that would have queued its job again.
+	Yielded StopCause `cbor:"Yielded,omitempty" since:"5,optional" wire:"1750"`
 }
 
 // Report is a job's rhythm as one of its nodes sees it.
@@ -228,6 +233,8 @@ type Meter struct {
 	// MeasuredMS is the time that Joules covers, in milliseconds, summed over the task's accelerators.
 	MeasuredMS int64 `wire:"6"`
 	Lost       Lost  `wire:"7"`
+	// Lull is no part of the count. It comes with the meter because every rank sends that.
+	Lull Lull `wire:"1750"`
 }
 
 // SameTask reports whether both meters are of one task.

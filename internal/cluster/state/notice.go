@@ -1,0 +1,162 @@
+package state
+
+import (
+	"cmp"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/events"
+	"splay/internal/power/wire"
+)
+
+// A task's own node gives it notice of a stop, since only the node is sure to be there: see package runner. The state
+// holds what the node needs for that, and what users order by hand.
+
+// MaxNotice is the longest [Spec.NoticeSpan], as in Slurm.
+const MaxNotice = 65535 * time.Second
+
+// SignalJob sends a signal to each task of a running attempt.
+type SignalJob struct {
+	Job     site.JobID  `cbor:"1,keyasint,omitempty" since:"5"`
+	Attempt uint32      `cbor:"2,keyasint,omitempty" since:"5"`
+	Signal  site.Signal `cbor:"3,keyasint,omitempty" since:"5"`
+}
+
+// RequeueJob stops a running attempt and queues its job again. That uses none of the job's retries.
+type RequeueJob struct {
+	Job     site.JobID `cbor:"1,keyasint,omitempty" since:"5"`
+	Attempt uint32     `cbor:"2,keyasint,omitempty" since:"5"`
+}
+
+// checkNotice checks how a job is warned of its stops, and what it asks for at its time limit and if it hangs.
+func (s *Spec) checkNotice() *Refusal {
+	switch {
+	case s.StallAfter != 0 && s.StallAfter < MinStallAfter:
+		return refuse(Invalid, "stall after: %v is under %v", s.StallAfter, MinStallAfter)
+	case s.StallAfter != 0 && s.Accelerators == 0:
+		return refuse(Invalid, "stall after: a hang shows in the draw of a job's accelerators, and this job has none")
+	case s.RequeueAtLimit && s.TimeLimit == 0:
+		return refuse(Invalid, "on limit: the job has no time limit")
+	case s.Signal == 0 && s.NoticeSpan == 0:
+		return nil
+	case !s.Signal.Known():
+		return refuse(Invalid, "signal: name one that a job can be sent, such as USR1")
+	case len(s.Command) == 0:
+		return refuse(Invalid, "signal: the job has no command to send it to")
+	case s.NoticeSpan <= 0 || s.NoticeSpan > MaxNotice:
+		return refuse(Invalid, "signal: a notice of %v is not between 0 and %v", s.NoticeSpan, MaxNotice)
+	case s.TimeLimit > 0 && s.NoticeSpan >= s.WarnAfter():
+		return refuse(Invalid, "signal: the job is stopped after %v, so a notice of %v would come before it had begun", s.WarnAfter(), s.NoticeSpan)
+	}
+	return nil
+}
+
+// refuseOrder says why an attempt cannot be signalled or requeued, or returns nil.
+func (s *State) refuseOrder(id site.JobID, attempt uint32) *Refusal {
+	job := s.Job(id)
+	switch {
+	case job == nil:
+		return refuse(NotFound, "there is no job %d", id)
+	case job.Adopted():
+		return refuse(Conflict, "splay did not start job %d (%s), so ask the scheduler that did", id, job.Name)
+	case !job.State.Placed():
+		return refuse(Conflict, "job %d is %v, and not running", id, job.State)
+	case job.AttemptNumber != attempt:
+		return refuse(Conflict, "job %d is in attempt %d, and not %d", id, job.AttemptNumber, attempt)
+	}
+	return nil
+}
+
+func (s *State) signalJob(command *Command) Result {
+	c := command.SignalJob
+	if refusal := s.refuseOrder(c.Job, c.Attempt); refusal != nil {
+		return Result{Refusal: refusal}
+	}
+	job := s.Job(c.Job)
+	switch {
+	case !c.Signal.Known():
+		return refused(Invalid, "signal: %d is none that a job can be sent", c.Signal)
+	case len(job.Command) == 0:
+		return refused(Conflict, "job %d has no command to signal", job.ID)
+	case job.Phase == Readying:
+		return refused(Conflict, "the command of job %d has yet to begin", job.ID)
+	}
+	s.editTasks(job, func(task *wire.Task) { task.Signals = task.Signals.With(c.Signal) })
+	if s.head.Recording.On {
+		s.record(command, events.Event{Kind: events.JobSignalled, User: job.User, Job: job.ID, Attempt: c.Attempt, Reason: "SIG" + c.Signal.String()})
+	}
+	return Result{Job: job.ID}
+}
+
+func (s *State) requeueJob(at site.Time, by string, c *RequeueJob) Result {
+	if refusal := s.refuseOrder(c.Job, c.Attempt); refusal != nil {
+		return Result{Refusal: refusal}
+	}
+	job := s.Job(c.Job)
+	switch {
+	case job.Facts.Order == byRequeue && job.Next != Cancelled:
+		return Result{Job: job.ID, Duplicate: true}
+	case job.State == Stopping:
+		return refused(Conflict, "job %d is already stopping: %s", job.ID, job.Reason)
+	case !s.factsDecide(job):
+		return refused(Conflict, "job %d was started by a release that is too old to requeue it", job.ID)
+	}
+	next := *job
+	next.Explained = true
+	s.order(at, &next, byRequeue, Queued, "requeued by "+cmp.Or(by, "request"))
+	s.settle(at, job, &next)
+	return Result{Job: job.ID}
+}
+
+// askToStop has one of a stopping job's tasks end, and tells it why.
+func (j *Job) askToStop(task *wire.Task) {
+	task.Stop = true
+	if j.Explained {
+		task.Cause = j.stopCause()
+	}
+}
+
+func (j *Job) stopCause() wire.StopCause {
+	if j.Next == Cancelled {
+		return wire.ForCancel
+	}
+	switch j.decide().cause {
+	case byFailure, byLoss, byUnfitNode:
+		return wire.ForPeer
+	case byLimit:
+		return wire.ForTimeLimit
+	default:
+	}
+	switch order := j.firstOrder(); {
+	case order.cause == byPreemption && order.reason == j.Shedding.reason():
+		return wire.ForCurtailment
+	case order.cause == byPreemption:
+		return wire.ForPreemption
+	case order.cause == byLimit:
+		return wire.ForTimeLimit
+	case order.cause == byHang:
+		return wire.ForHang
+	case order.cause == byRequeue:
+		return wire.ForRequeue
+	}
+	return wire.ForPeer
+}
+
+// requeueYielded queues a job again whose tasks are all done, if one of them had had notice of a stop that would
+// have queued it again. Such a task may only have saved, and a job that has done half of its work must not pass for done.
+func (j *Job) requeueYielded() {
+	if j.Yielded == 0 || j.Next != 0 && j.Next != Done {
+		return
+	}
+	j.Next = Queued
+	j.Interrupted = true
+	if j.Yielded == wire.ForTimeLimit {
+		j.EndedBy = byLimit
+		j.Reason = "ended on notice of its time limit"
+		return
+	}
+	j.EndedBy = byPreemption
+	j.Reason = "ended on notice that it would be shed"
+	j.Preempted = true
+	j.Preemptions++
+}

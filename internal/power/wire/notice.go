@@ -1,0 +1,62 @@
+package wire
+
+import (
+	"time"
+
+	"splay/internal/base/site"
+)
+
+// StopCause is why a task is stopped, as its job is told. The zero StopCause is one that is not known.
+type StopCause uint8
+
+// The causes. Their numbers are stored.
+const (
+	ForCancel StopCause = iota + 1
+	ForPreemption
+	ForCurtailment
+	ForTimeLimit
+	ForHang
+	ForRequeue
+	ForPeer // another of the job's tasks has failed or been lost
+)
+
+// String returns the word by which a job knows the cause.
+func (c StopCause) String() string {
+	words := [...]string{"unknown", "cancelled", "preempted", "shed", "time_limit", "hung", "requeued", "peer_failed"}
+	if int(c) >= len(words) {
+		return words[0]
+	}
+	return words[c]
+}
+
+// KeptSignals is how many of an attempt's latest signals its tasks list.
+const KeptSignals = 8
+
+// Signals are those that have been sent to an attempt by hand. They are a state and not a message, so that a node
+// may be given them any number of times, and still passes each on once.
+type Signals struct {
+	Count uint32 `cbor:"1,keyasint,omitempty" since:"5" wire:"1"`
+	// Latest has a byte for each of the last KeptSignals. The lowest byte is the newest.
+	Latest uint64 `cbor:"2,keyasint,omitempty" since:"5" wire:"2"`
+}
+
+// With returns the signals with one more.
+func (s Signals) With(signal site.Signal) Signals {
+	return Signals{s.Count + 1, s.Latest<<8 | uint64(signal)}
+}
+
+// After returns the signals that followed the first so many, the oldest first, as far as they are still listed.
+func (s Signals) After(count uint32) (signals []site.Signal) {
+	for back := min(int64(s.Count)-int64(count), KeptSignals) - 1; back >= 0; back-- {
+		signals = append(signals, site.Signal(s.Latest>>(8*back)))
+	}
+	return signals
+}
+
+// Lull is a time in which a task has done no work, as far as its node's readings can show. The zero Lull is none.
+type Lull struct {
+	For time.Duration `wire:"1"`
+	// Seen says that the node saw the task work before the lull, and sees it rest now. A node that has only ever
+	// seen it idle, or that has no believable reading, says no more than that nothing keeps the task from working.
+	Seen bool `wire:"2"`
+}
