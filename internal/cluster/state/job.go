@@ -22,6 +22,8 @@ type Spec struct {
 	TimeLimit time.Duration `cbor:"8,keyasint,omitempty"`
 	// Retries is how often the job is run again after it fails by itself.
 	Retries int `cbor:"9,keyasint,omitempty"`
+	// Spares is how many nodes are kept near the job, to replace any of its own that fail.
+	Spares int `cbor:"1600,keyasint,omitempty" since:"5"`
 	// Labels pick jobs. A simulated job's description goes here.
 	Labels map[string]string `cbor:"10,keyasint,omitempty"`
 

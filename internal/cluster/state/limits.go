@@ -137,7 +137,7 @@ func (s *Spec) check() *Refusal {
 		}
 	}
 	return first(checkText("name", s.Name, MaxNameBytes), checkName("user", s.User), checkText("project", s.Project, MaxNameBytes),
-		checkPairs("env", s.Env), checkPairs("labels", s.Labels), s.checkShape(), s.checkPolicy(), s.checkNotice(), s.checkLists(), s.checkTopology())
+		checkPairs("env", s.Env), checkPairs("labels", s.Labels), s.checkShape(), s.checkPolicy(), s.checkNotice(), s.checkLists(), s.checkTopology(), s.checkSpares())
 }
 
 func (s *Spec) checkShape() *Refusal {

@@ -7,6 +7,7 @@ func (j *Job) Spec() state.Spec {
 	g := j.Group
 	spec := state.Spec{Name: j.Name, User: g.User, Priority: g.Priority, Preemptible: g.Preemptible, Protected: g.Protected, Accelerators: g.Accelerators, Shape: state.Split}
 	spec.Retries = g.Retries
+	spec.Spares = g.Spares
 	spec.StallAfter = Seconds(g.StallAfterS)
 	if g.Even {
 		spec.Shape = state.Even
