@@ -9,6 +9,7 @@ import (
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
+	"splay/internal/power/bounds"
 	"splay/internal/power/corridor"
 	"splay/internal/power/lease"
 )
@@ -118,15 +119,17 @@ func (l *leader) nextWeights(fall float64) *state.SetShareWeights {
 	case !l.sealed() || len(book.Feeders) < 2 || book.Held:
 		return nil
 	}
-	uses, watts := make([]corridor.FeederUse, len(l.state.Feeders())), book.Cap-book.Floors()
+	uses, watts := make([]corridor.FeederUse, len(l.state.Feeders())), book.Bound().Room(bounds.ForJobs)
 	bound := float64(corridor.Narrowest(l.bounds())) / float64(max(book.Floors(), 1))
 	for id, tally := range l.state.Feeders() {
 		page := &book.Feeders[id]
 		protected := page.Protection.Now
 		watts -= protected + page.Failed
+		own := page.Bound()
+		own.Present = cmp.Or(page.Cap, book.Cap) // one with no cap may have all of the site's
 		uses[id] = corridor.FeederUse{
 			Range: float64(max(tally.Weights-protected, 0)), Busy: float64(max(tally.Peaks-protected, 0)), Least: float64(tally.Least - protected),
-			Most:  float64(max(cmp.Or(page.Cap, book.Cap)-page.Floors-protected, 0)),
+			Most:  float64(max(own.Room(bounds.ForJobs)-protected, 0)),
 			Bound: bound * float64(page.Floors), Weight: float64(lease.WeightOf(present, site.FeederID(id))) / float64(lease.Whole),
 			Unused: float64(l.admitter.UnusedBySilent()[state.Cap(id)]),
 		}

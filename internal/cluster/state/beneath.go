@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"splay/internal/base/site"
+	"splay/internal/power/bounds"
 )
 
 // This file answers for what is beneath a named limit: its nodes, and the watts that their jobs were admitted on.
@@ -83,9 +84,9 @@ func (s *State) countInPools(node *Node, sign int) {
 		p := &s.pools[at]
 		s.countTight(at, -1)
 		p.nodePeaks += site.Watts(sign) * peak
-		p.Exposure = p.plus(own.Exposure, +1)
+		p.Exposure = p.Plus(own.Exposure, +1)
 		if s.goneFrom(at, node) {
-			p.gone = p.gone.plus(own.Exposure, +1)
+			p.gone = p.gone.Plus(own.Exposure, +1)
 		}
 		if fixed > node.Reserved() {
 			p.countUnsound(unsoundNode{node.ID, peak, node.Reserved(), fixed, s.suspectNeed(node), fixed - s.surelyFixed(node)}, sign)
@@ -106,7 +107,7 @@ func (s *State) countTight(pool, sign int) {
 
 // PoolBinds is [State.CapsBind] for one pool.
 func (s *State) PoolBinds(pool int) bool {
-	return s.PoolRoom(pool).AboveFloors < s.pools[pool].leastFull
+	return s.Bound(PoolCap(pool)).Room(bounds.ForJobs) < s.pools[pool].leastFull
 }
 
 // LimitsBind is [State.CapsBind] for the named limits alone.
@@ -130,15 +131,8 @@ type PoolRoom struct{ AboveFloors, Least, Peaks site.Watts }
 
 // PoolRoom returns that of one of the [State.Tree]'s pools.
 func (s *State) PoolRoom(pool int) PoolRoom {
-	p, share := &s.pools[pool], &s.head.Division.Shares[s.wired.Pools[pool].Limit]
-	// The Part was rounded down, and a limit that is exactly enough must not be a watt short.
-	part := share.Firm + share.Aside + 1
-	room := PoolRoom{part.Of(p.nodePeaks) - p.Floors, p.least, p.peaks}
-	for _, node := range p.unsound { // What one may draw beyond its own slice is out of the Part already.
-		room.AboveFloors -= max(min(node.fixed, part.Of(node.rackPeak)+node.doubted)-node.floor, 0)
-		room.Least -= node.need
-	}
-	return room
+	row := s.Bound(PoolCap(pool))
+	return PoolRoom{row.Room(bounds.ForJobs), row.Sum(bounds.Needs), s.pools[pool].peaks}
 }
 
 // limitsAfford is [State.affords] for the named limits.
@@ -151,7 +145,7 @@ func (s *State) limitsAfford(pieces []Piece, protected bool) bool {
 		}
 		for _, pool := range s.PoolsOf(node) {
 			needs[pool] += site.Watts(pieces[i].Slots.Count()) * s.StartNeed(&node.Hardware, protected)
-			if room := s.PoolRoom(pool); pieces[i].Slots != 0 && room.Least+needs[pool] > room.AboveFloors {
+			if pieces[i].Slots != 0 && needs[pool] > s.HeadroomUnder(PoolCap(pool)) {
 				return false
 			}
 		}
@@ -202,7 +196,7 @@ func (s *State) limitsPower(segments int, segment Parts, tier Tier, protected bo
 		domain := s.Position(node)[tier]
 		count, each, pools := offers(node), s.StartNeed(&node.Hardware, protected), s.PoolsOf(node)
 		for _, pool := range pools {
-			if left := s.PoolRoom(pool).AboveFloors - kept[PoolCap(pool)] - spent[inDomain{domain, pool}]; left < site.Watts(count)*each {
+			if left := s.Bound(PoolCap(pool)).Room(bounds.ForJobs) - kept[PoolCap(pool)] - spent[inDomain{domain, pool}]; left < site.Watts(count)*each {
 				count = int(max(left, 0) / max(each, 1))
 			}
 		}

@@ -1,6 +1,9 @@
 package state
 
-import "splay/internal/base/site"
+import (
+	"splay/internal/base/site"
+	"splay/internal/power/bounds"
+)
 
 // An accelerator that is out of service may be stuck at any limit, or may ignore the one that it has.
 // The leases charge it for that, so those who choose what to start leave it its [Exposure.Suspect] watts.
@@ -29,14 +32,7 @@ func (s *State) FeederSpare(id site.FeederID) site.Watts { return s.SpareUnder(C
 func (s *State) FailedWatts() site.Watts { return s.total.Suspect }
 
 // WhenEmpty returns the lots with the watts that would be spare for them if no job ran.
-func (s *State) WhenEmpty(lots []Lot) Supply {
-	supply := s.whenEmptyAndSound(lots)
-	supply.Site -= s.total.Suspect
-	for id := range s.feeders {
-		supply.Feeders[id] -= s.feeders[id].Suspect
-	}
-	return supply
-}
+func (s *State) WhenEmpty(lots []Lot) Supply { return s.supplyFor(bounds.WhenEmpty, lots) }
 
 // CapsBind reports whether some cap may be too low for every accelerator in service under it to compute at the least level.
 func (s *State) CapsBind() bool { return s.LimitsBind() || s.binds(s.WhenEmpty(nil)) }

@@ -2,6 +2,7 @@ package state
 
 import (
 	"splay/internal/base/site"
+	"splay/internal/power/bounds"
 	"splay/internal/power/lease"
 )
 
@@ -32,12 +33,11 @@ func (n *Node) IdleGap() site.Watts {
 // LendsGaps reports whether the gaps of a feeder's idle nodes can reach its jobs. Those of a sealed site keep them for
 // their least draws. Under an order that is below the floors, the nodes hold ordinary jobs at theirs whatever is lent.
 func (s *State) LendsGaps(id site.FeederID) bool {
-	floored := func(lowering lease.Lowering, watts site.Watts, nodes *Tally) bool {
-		return s.version >= V4 && lowering != lease.Lowering{} && watts <= nodes.Floors+nodes.Shielded
+	floored := func(lowering *lease.Lowering, limit Cap) bool {
+		return s.version >= V4 && *lowering != lease.Lowering{} && s.Bound(limit).Room(bounds.ForOrdinaryJobs) <= 0
 	}
 	book := &s.head.Book
-	page := &book.Feeders[id]
-	return !s.head.Contract.Sealed && !floored(book.Lowering, book.Cap, &s.total) && !floored(page.Lowering, page.Cap, &s.feeders[id])
+	return !s.head.Contract.Sealed && !floored(&book.Lowering, WholeSite) && !floored(&book.Feeders[id].Lowering, Cap(id))
 }
 
 // LentUnder returns what the idle nodes' gaps add to the room under one cap. They stay

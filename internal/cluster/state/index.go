@@ -115,7 +115,7 @@ func (s *State) addNode(t *Tally, node *Node, sign int) {
 	h := &node.Hardware
 	used, each := h.Accelerators-node.Free().Count(), s.LeastWatts(h)
 	t.Nodes += sign
-	t.Exposure = t.plus(node.Exposure(), site.Watts(sign))
+	t.Exposure = t.Plus(node.Exposure(), site.Watts(sign))
 	t.Weights += site.Watts(sign) * node.Weight()
 	t.Gaps += site.Watts(sign) * node.Gap()
 	t.IdleGaps += site.Watts(sign) * node.IdleGap()

@@ -1,9 +1,6 @@
 package state
 
-import (
-	"splay/internal/base/site"
-	"splay/internal/power/curtail"
-)
+import "splay/internal/base/site"
 
 // The Book and the Division prove a cap only for the machines as they are recorded. After a restore those records may be
 // wrong in any way, so whatever says that a cap is in force, or that a curtailment is met, asks here.
@@ -26,11 +23,9 @@ func (s *State) CapsInForce() (whole site.Watts, feeders []site.Watts) {
 		return 0, feeders
 	}
 	for id := range feeders {
-		if confirmed := book.ConfirmedBy(&book.Feeders[id]); confirmed != 0 {
-			feeders[id] = max(confirmed, book.BesideIdle(curtail.OnFeeder(site.FeederID(id))))
-		}
+		feeders[id] = book.FeederBound(site.FeederID(id)).Kept() % NoCap
 	}
-	return max(book.Confirmed(), book.BesideIdle(curtail.Scope{})) % NoCap, feeders
+	return book.Bound().Kept() % NoCap, feeders
 }
 
 // LimitsInForce is the same for each element of the [State.Tree].

@@ -1,13 +1,17 @@
 package state
 
-import "splay/internal/base/site"
+import (
+	"splay/internal/base/site"
+	"splay/internal/power/bounds"
+	"splay/internal/power/lease"
+)
 
 // A Cap names one of the bounds that jobs are admitted under: a feeder's cap by the feeder's id, the site's, or one pool of a named limit.
 // It is never stored, since a new wiring numbers its pools afresh.
 type Cap int32
 
 // WholeSite is the site's Cap. It also stands for any feeder where one would be named.
-const WholeSite = MaxFeeders
+const WholeSite = lease.WholeSite
 
 // PoolCap returns the Cap of one of the [State.Tree]'s pools.
 func PoolCap(pool int) Cap { return WholeSite + 1 + Cap(pool) }
@@ -70,22 +74,7 @@ func (s *State) Under(limit Cap) *Tally {
 }
 
 // HeadroomUnder is [State.Headroom] for any cap.
-func (s *State) HeadroomUnder(limit Cap) site.Watts {
-	switch pool, named := limit.Pool(); {
-	case named:
-		room := s.PoolRoom(pool)
-		return room.AboveFloors - room.Least
-	case limit == WholeSite:
-		return s.Headroom()
-	}
-	return s.FeederHeadroom(site.FeederID(limit))
-}
+func (s *State) HeadroomUnder(limit Cap) site.Watts { return s.Bound(limit).Room(bounds.Headroom) }
 
 // SpareUnder is [State.Spare] for any cap.
-func (s *State) SpareUnder(limit Cap) site.Watts {
-	if _, named := limit.Pool(); named { // a PoolRoom leaves those watts out already
-		return s.HeadroomUnder(limit)
-	}
-	sums := s.Under(limit)
-	return s.HeadroomUnder(limit) + sums.SuspectLeast - sums.Suspect
-}
+func (s *State) SpareUnder(limit Cap) site.Watts { return s.Bound(limit).Room(bounds.ToAdmit) }

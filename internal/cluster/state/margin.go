@@ -1,6 +1,9 @@
 package state
 
-import "splay/internal/base/site"
+import (
+	"splay/internal/base/site"
+	"splay/internal/power/bounds"
+)
 
 // Since a backup, any of its nodes may have gone into the shadow or been given its limits back, and the second
 // leaves no agent to say so. So a node that has not reported by the time that the caps are confirmed has its
@@ -75,11 +78,9 @@ func (s *State) CrowdedMargins() *Refusal {
 		return refuse(Conflict, "the caps have no room for the peaks that are reserved after the restore beside failed accelerators, which may hold %v; "+
 			"reset those, which `splay nodes` lists, start the missing agents, remove nodes that are powered off, or use --force", l.failed)
 	}
-	refusal := judge(total, s.head.Book.Cap-s.total.Floors)
-	for id, page := range s.head.Book.Feeders {
-		if page.Cap != 0 {
-			refusal = first(refusal, judge(feeders[id], page.Cap-page.Floors))
-		}
+	refusal := judge(total, s.Bound(WholeSite).Room(bounds.ForJobs))
+	for id := range feeders {
+		refusal = first(refusal, judge(feeders[id], s.Bound(Cap(id)).Room(bounds.ForJobs)))
 	}
 	return first(refusal, s.crowdedLimit())
 }
@@ -99,9 +100,9 @@ func (s *State) crowdedLimit() *Refusal {
 			continue
 		}
 		for _, i := range s.wired.Above(rack) {
-			if share := s.head.Division.Shares[i]; share.Cap > 0 && share.Least > share.Cap {
+			if row := s.LimitBound(i); !row.Fits(bounds.ForJobs) {
 				return refuse(Conflict, "%s may carry %v, and needs %v with the peak of %q, which has not reported since the restore; %s",
-					s.wired.Elements[i].Title(), share.Cap, share.Least, node.Name, advice)
+					s.wired.Elements[i].Title(), row.Present, row.Load(bounds.ForJobs), node.Name, advice)
 			}
 		}
 	}

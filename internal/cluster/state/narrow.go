@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"splay/internal/base/site"
+	"splay/internal/power/bounds"
 	"splay/internal/power/corridor"
 )
 
@@ -33,20 +34,20 @@ func (s *State) beyondCorridor(d Demand) *Refusal {
 	if s.version < V4 || !s.head.Contract.Sealed || d.Protected || d.Accelerators == 0 {
 		return nil
 	}
-	var bounds []corridor.Bound
+	var widths []corridor.Bound
 	for _, limit := range s.Limits() {
-		bounds = append(bounds, limit.Bound())
+		widths = append(widths, limit.Bound())
 	}
 	// Overshoot takes at most half of a bound that is kept, so most jobs need no look at every node.
-	if len(bounds) == 0 || s.carries(d, s.carriedAlone(corridor.Lendable(bounds, corridor.Narrowest(bounds)/2))) {
+	if len(widths) == 0 || s.carries(d, s.carriedAlone(corridor.Lendable(widths, corridor.Narrowest(widths)/2))) {
 		return nil
 	}
 	narrowest := s.NarrowestCorridor()
-	bounds = slices.DeleteFunc(bounds, func(bound corridor.Bound) bool { return bound.Watts < narrowest })
-	if len(bounds) == 0 {
+	widths = slices.DeleteFunc(widths, func(bound corridor.Bound) bool { return bound.Watts < narrowest })
+	if len(widths) == 0 {
 		return nil
 	}
-	carried := s.carriedAlone(corridor.Lendable(bounds, narrowest/2))
+	carried := s.carriedAlone(corridor.Lendable(widths, narrowest/2))
 	if s.carries(d, carried) || !s.carries(d, s.whenEmptyAndSound(nil)) {
 		return nil
 	}
@@ -102,16 +103,16 @@ func (s *State) carries(d Demand, watts Supply) bool {
 
 // carriedAlone returns the most that a job may need above the floors of an empty site, whose corridor can lend some watts.
 func (s *State) carriedAlone(lendable site.Watts) Supply {
-	under := func(limit Cap, watts site.Watts) site.Watts {
-		tally := s.Under(limit)
-		if watts == 0 || watts-tally.Floors >= tally.LeastFull || tally.LeastFull <= 0 {
-			return tally.LeastFull
+	under := func(limit Cap) site.Watts {
+		forJobs, full := s.Bound(limit).Room(bounds.ForJobs), s.Under(limit).LeastFull
+		if forJobs >= full || full <= 0 {
+			return full
 		}
-		return s.WithinCorridor(limit, lendable, watts-tally.Floors, tally.LeastFull)
+		return s.WithinCorridor(limit, lendable, forJobs, full)
 	}
-	carried := Supply{Site: under(WholeSite, s.head.Book.Cap)}
+	carried := Supply{Site: under(WholeSite)}
 	for id := range s.feeders {
-		carried.Feeders = append(carried.Feeders, under(Cap(id), s.head.Book.Feeders[id].Cap))
+		carried.Feeders = append(carried.Feeders, under(Cap(id)))
 	}
 	return carried
 }

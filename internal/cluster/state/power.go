@@ -22,18 +22,10 @@ func (s *State) Covered(node *Node) bool {
 
 // Headroom returns the watts left under the site's cap with every
 // running job computing at the least level. A cap cut can make it negative.
-func (s *State) Headroom() site.Watts {
-	return s.head.Book.Cap - s.total.Floors - s.total.Least + s.LentUnder(WholeSite)
-}
+func (s *State) Headroom() site.Watts { return s.HeadroomUnder(WholeSite) }
 
 // FeederHeadroom is Headroom for one feeder, and is vast if that has no cap.
-func (s *State) FeederHeadroom(id site.FeederID) site.Watts {
-	limit := s.head.Book.Feeders[id].Cap
-	if limit == 0 {
-		return NoCap
-	}
-	return limit - s.feeders[id].Floors - s.feeders[id].Least + s.LentUnder(id)
-}
+func (s *State) FeederHeadroom(id site.FeederID) site.Watts { return s.HeadroomUnder(Cap(id)) }
 
 // affords reports whether the caps have room for the pieces at the least level, and for the gaps of the idle nodes among them.
 // A job with no accelerator may start under a cap that is short already, if it makes that no worse.

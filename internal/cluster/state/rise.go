@@ -1,27 +1,23 @@
 package state
 
 import (
-	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
 	"splay/internal/base/site"
-	"splay/internal/power/curtail"
-	"splay/internal/power/wiring"
+	"splay/internal/power/bounds"
 )
 
 // A node's floor rises as it enrols, is unlocked, states a higher base, or goes into the shadow, as for a calibration.
-// No grant can take those watts back, so each bound on the draw must have room for them first:
+// No grant can take those watts back, so every bound over the node must have room [bounds.ToRise] first. The floor is not Covered until
 //
-//	                  the rise is refused by        and is not Covered until
-//	a cap             [State.passesCap]             the charges have fallen, and no accelerator that has failed since is in the way
-//	the outage cap    [State.passesOutageCap]       the allocations have fallen
-//	a named limit     [State.passesLimit]           the neighbours have confirmed lower ceilings
-//	a curtailment     [State.passesCurtailment]     that is so for the cap or the limit that it lowers
+//	a cap             the charges have fallen, and no accelerator that has failed since is in the way
+//	the outage cap    the allocations have fallen
+//	a named limit     the neighbours have confirmed lower ceilings
+//	a curtailment     that is so for the cap or the limit that it lowers
 //
 // Like a cut, a rise that takes watts from the others also waits for their resting accelerators: see trials.go.
-//
-// Each counts the other nodes at [Exposure.Always], and during a restore adds what is [State.unrecorded].
 //
 // A node that draws the watts already, or will whatever the answer is, is only counted. To refuse it would hide them.
 
@@ -73,11 +69,8 @@ func (s *State) countUnlimited(node *Node, spec *NodeSpec) {
 	if node == nil || node.Proof != spec.Proof || node.Revoked || node.Absent {
 		return
 	}
-	book, next := &s.head.Book, *node
-	room := book.Ordered() - book.Floors()
-	if page := &book.Feeders[node.Feeder]; page.Ordered() != 0 {
-		room = min(room, page.Ordered()-page.Floors)
-	}
+	next := *node
+	room := s.head.Book.BoundsOver(node.Feeder).KeptBy(bounds.Recounts).Room(bounds.AtFloors)
 	next.Unlimited, next.Off = spec.Hardware.NodeFloor(), false
 	next.Margin += max(min(next.Unlimited-node.Hardware.NodeFloor()-node.Margin, room), 0)
 	if s.reserveAnew(node, &next) == nil {
@@ -128,97 +121,40 @@ func (s *State) noRoom(known *Node, spec *NodeSpec) *Refusal {
 	var rise Exposure
 	if known != nil {
 		next = *known
-		rise = rise.plus(known.Exposure(), -1)
+		rise = rise.Plus(known.Exposure(), -1)
 	}
 	next.NodeSpec, next.Off, next.LockedOut = *spec, false, false
 	next.Stopped = true // its agent has yet to say what runs on it
-	rise = rise.plus(next.Exposure(), +1)
-	refusal := first(s.passesLimit(&next), s.passesOutageCap(rise), s.passesCurtailment(&next, rise),
-		s.passesCap(curtail.Scope{}, rise), s.passesCap(curtail.OnFeeder(spec.Feeder), rise))
-	if refusal == nil {
-		return nil
-	}
-	return refuse(NeverFits, "node %q cannot have a floor of %v: %s%s", spec.Name, spec.Hardware.NodeFloor(), refusal.Reason, s.ifUnheard())
-}
-
-// passesCap refuses a rise that the site's cap or a feeder's has no room for. If the floors alone pass it, [lease.Book.Enrol] says so.
-func (s *State) passesCap(scope curtail.Scope, rise Exposure) *Refusal {
-	bound, nodes := s.head.Book.Ordered(), s.total.Exposure
-	if scope.OnFeeder {
-		if int(scope.Feeder) >= len(s.feeders) {
-			return nil
-		}
-		bound, nodes = cmp.Or(s.head.Book.Feeders[scope.Feeder].Ordered(), NoCap), s.feeders[scope.Feeder].Exposure
-	}
-	nodes = nodes.plus(rise, +1)
-	b := Beneath{scope: scope}
-	load := nodes.Always() + s.sumUnheard(func(node *Node) site.Watts { return s.mayBear(node, &b, s.unrecorded(node)) })
-	switch {
-	case load <= bound || nodes.Floors > bound:
-		return nil
-	case load-nodes.Failed <= bound: // an agent knows this refusal by the words of translate.CrowdedOut
-		return refuse(NeverFits, "the cap of %v has no room for that, since failed accelerators hold up to %v; reset those, which `splay nodes` lists, or raise the cap", scope, nodes.Failed)
-	}
-	return refuse(NeverFits, "%v could draw %v whatever it is granted, and its cap is %v", scope, load, bound)
-}
-
-// passesLimit refuses a node's unstored record, if a named limit above it would have no room even once every node was heard.
-func (s *State) passesLimit(next *Node) *Refusal {
-	onlyFloors := !s.head.Book.Held && s.total.Always() == s.total.Floors
-	if onlyFloors && s.fixedOf(next) <= s.Ceiling(next.Name) || len(s.Above(next)) == 0 {
-		return nil
-	}
-	fixed := s.fixedAt(s.wired, func(node *Node) site.Watts {
-		if node.ID == next.ID {
-			return 0
-		}
-		return node.Exposure().Always() + s.unrecorded(node) // a refusal is final, and a doubt may pass
-	})
-	rack, _ := s.wired.element(next.Name)
-	fixed.Add(rack, next.Exposure().Always())
-	leastLoad := s.leastLoads(fixed)
-	for _, limit := range s.wired.Above(rack) {
-		if load, standing := leastLoad(limit); load > standing {
-			return refuse(NeverFits, "%s is held to %v, and its nodes' floors, their failed accelerators and its other load would come to %v",
-				s.wired.Elements[limit].Title(), standing, load)
+	rise = rise.Plus(next.Exposure(), +1)
+	for _, row := range s.boundsWith(&next, rise).Short(bounds.ToRise) {
+		if reason := s.whyShort(row); reason != "" {
+			return refuse(NeverFits, "node %q cannot have a floor of %v: %s%s", spec.Name, spec.Hardware.NodeFloor(), reason, s.ifUnheard())
 		}
 	}
 	return nil
 }
 
-// leastLoads returns what gives the most that a limit may have to carry with no slices at all, and its cap but for any curtailment.
-func (s *State) leastLoads(fixed wiring.Fixed) func(limit int) (load, standing site.Watts) {
-	lowered, excess := s.limitOrders()
-	return func(limit int) (load, standing site.Watts) {
-		hard := s.wired.Elements[limit].Hard
-		return s.wired.Least(limit, fixed) + excess[limit], min(cmp.Or(lowered[limit].Cap, hard), hard)
+// whyShort words the refusal of a bound that has no room for a rise. It returns "" for a cap that the floors alone pass, since [lease.Book.Enrol] says that.
+func (s *State) whyShort(row bounds.Row) string {
+	load := row.Load(bounds.ToRise)
+	switch row.Kind {
+	case bounds.NamedLimit:
+		return fmt.Sprintf("%s is held to %v, and its nodes' floors, their failed accelerators and its other load would come to %v",
+			s.wired.Elements[row.Place].Title(), row.Ordered, load)
+	case bounds.OutageCap:
+		return fmt.Sprintf("the site could draw %v in an outage, and its outage cap is %v; raise that with `splay cap outage`", load, row.Ordered)
+	case bounds.Curtailment:
+		return fmt.Sprintf("curtailment %d holds %v to %v, which has no room for that; try again once it has ended", row.ID, row.Scope, row.Ordered)
+	default:
 	}
-}
-
-func (s *State) passesOutageCap(rise Exposure) *Refusal {
-	bound, load := s.head.Book.OutageCap, s.total.Always()+rise.Always()+s.sumUnheard(s.unrecorded)
-	if bound == 0 || load <= bound {
-		return nil
+	switch failed := row.Sum(bounds.Failed); {
+	case !row.Fits(bounds.AtFloors):
+		return ""
+	case row.Room(bounds.ToRise)+failed >= 0: // an agent knows this refusal by the words of translate.CrowdedOut
+		return fmt.Sprintf("the %v of %v has no room for that, since failed accelerators hold up to %v; reset those, which `splay nodes` lists, or raise the %[1]v",
+			row.Kind, row.Scope, failed)
 	}
-	return refuse(NeverFits, "the site could draw %v in an outage, and its outage cap is %v; raise that with `splay cap outage`", load, bound)
-}
-
-// passesCurtailment refuses a rise with which a curtailment could be missed, or met only by stopping a job with no notice.
-func (s *State) passesCurtailment(next *Node, rise Exposure) *Refusal {
-	for i := range s.head.Curtailments {
-		c := &s.head.Curtailments[i]
-		if c.Course.Until <= s.changes.At || !s.IsBeneath(next, c.Scope) {
-			continue
-		}
-		for _, b := range s.Cases(c.Scope) {
-			lowest := b.Floors - b.Idle + b.Protected + s.Borne(next, &b, rise.Always()-rise.Undrawn)
-			lowest += s.sumUnheard(func(node *Node) site.Watts { return s.mayBear(node, &b, s.unrecorded(node)+node.Exposure().Undrawn) })
-			if lowest > c.Course.Watts && lowest-s.freedBy(c.Course.Begins(), &b) > c.Course.Watts {
-				return refuse(NeverFits, "curtailment %d holds %v to %v, which has no room for that; try again once it has ended", c.ID, c.Scope, c.Course.Watts)
-			}
-		}
-	}
-	return nil
+	return fmt.Sprintf("%v could draw %v whatever it is granted, and its %v is %v", row.Scope, load, row.Kind, row.Ordered)
 }
 
 // freedBy returns what the jobs that can be shed or will have ended well before some time would leave undrawn.
@@ -295,22 +231,14 @@ func (s *State) setAwaits(node *Node, awaits Awaits) {
 }
 
 // crowdedFeeders returns those beneath a cap that has no room for its floors beside its failed and its unseen accelerators.
-// The leader's note of those may be higher than the record: it comes sooner, and knows of a draw above the peak.
 func (s *State) crowdedFeeders() map[site.FeederID]bool {
-	book := &s.head.Book
-	failedOn := func(id int) site.Watts {
-		return max(s.feeders[id].Failed, book.Feeders[id].Failed) + book.Feeders[id].Unseen.Watts
-	}
-	var failed site.Watts
-	for id := range s.feeders {
-		failed += failedOn(id)
-	}
-	if failed == 0 || s.version < V4 {
+	if s.version < V4 || s.Bound(WholeSite).Sum(bounds.Faults) == 0 {
 		return nil
 	}
+	siteFits := s.withRecords(s.head.Book.SiteBounds()).KeptBy(bounds.Recounts).Room(bounds.BesideFaults) >= 0
 	crowded := map[site.FeederID]bool{}
 	for id := range s.feeders {
-		if s.total.Floors+failed > book.Ordered() || s.feeders[id].Floors+failedOn(id) > cmp.Or(book.Feeders[id].Ordered(), NoCap) {
+		if !siteFits || !s.Bound(Cap(id)).Fits(bounds.BesideFaults) {
 			crowded[site.FeederID(id)] = true
 		}
 	}
@@ -371,12 +299,13 @@ func (s *State) endWaits() {
 // crowdedLimits marks those that are on trial, or have no room for what is fixed beneath them. One that is
 // only curtailed under its floors has, by what idle accelerators leave undrawn, unless it has a holdout.
 func (s *State) crowdedLimits() []bool {
-	shares, leastLoad := s.head.Division.Shares, s.leastLoads(s.fixedAt(s.wired, s.fixedOf))
+	shares, unheld := s.head.Division.Shares, s.limitsAt(s.fixedAt(s.wired, s.fixedOf))
 	crowded := make([]bool, len(shares))
 	for limit, share := range shares {
-		if share.Least > share.Cap {
-			load, standing := leastLoad(limit)
-			crowded[limit] = share.Least > min(load, standing)
+		if !s.LimitBound(limit).Fits(bounds.ForJobs) {
+			row := unheld(limit)
+			hasHoldout := share.Least > row.Sum(bounds.Floors)
+			crowded[limit] = hasHoldout || share.Least > row.Ordered
 		}
 		if _, tried := s.trialOf(limit); tried {
 			crowded[limit] = true

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"splay/internal/base/site"
+	"splay/internal/power/bounds"
 	"splay/internal/power/curtail"
 )
 
@@ -73,11 +74,7 @@ func (s *State) mayBeNew(known *Node, c *Command) bool {
 
 // hasRoomFor reports whether every bound is known to have room for a node that is counted already.
 func (s *State) hasRoomFor(node *Node) bool {
-	book, page := &s.head.Book, &s.head.Book.Feeders[node.Feeder]
-	underFloors := book.Ordered() < book.Floors() || page.Ordered() != 0 && page.Ordered() < page.Floors
-	for _, limit := range s.Above(node) {
-		underFloors = underFloors || s.standingLimit(s.wired.Elements[limit].Name) < s.head.Division.Shares[limit].Least
-	}
+	underFloors := s.boundsOver(node).Room(bounds.AtFloors) < 0
 	return !underFloors && s.unlistedMachines() == nil && s.noRoom(node, &node.NodeSpec) == nil
 }
 

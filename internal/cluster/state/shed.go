@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"splay/internal/base/site"
+	"splay/internal/power/bounds"
 	"splay/internal/power/curtail"
 	"splay/internal/power/lease"
 	"splay/internal/power/wire"
@@ -132,19 +133,9 @@ func (s *State) shed(at site.Time, id site.JobID) {
 
 // CapsUnderFloors returns each such cap as a curtailment with no id, which holds from the beginning of time until the cap is raised.
 func (s *State) CapsUnderFloors() (caps []Curtailment) {
-	add := func(scope curtail.Scope, ordered, floors site.Watts) {
-		if ordered != 0 && ordered < floors {
-			caps = append(caps, Curtailment{Scope: scope, Course: curtail.Course{Watts: ordered, Until: curtail.Forever}})
-		}
-	}
-	book := &s.head.Book
-	add(curtail.Scope{}, book.Lowering.Ordered, s.total.Floors)
-	for id := range book.Feeders {
-		add(curtail.OnFeeder(site.FeederID(id)), book.Feeders[id].Lowering.Ordered, book.Feeders[id].Floors)
-	}
-	for _, order := range s.head.Division.Lowered {
-		if limit, _ := s.Limit(order.Name); order.Cause == ByOperator {
-			add(curtail.Scope{Limit: order.Name}, order.Watts, limit.Floors)
+	for _, row := range s.loweredBounds() {
+		if !row.Fits(bounds.AtFloors) {
+			caps = append(caps, Curtailment{Scope: row.Scope, Course: curtail.Course{Watts: row.Ordered, Until: curtail.Forever}})
 		}
 	}
 	return caps

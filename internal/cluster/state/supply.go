@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"splay/internal/base/site"
+	"splay/internal/power/bounds"
 )
 
 // A Lot is a number of nodes that are alike in all that the caps care about.
@@ -174,10 +175,13 @@ func (s *State) countLot(node *Node, sign int) {
 }
 
 // whenEmptyAndSound returns the lots with the watts that the caps would leave them if no job ran and no accelerator had failed.
-func (s *State) whenEmptyAndSound(lots []Lot) Supply {
-	supply := Supply{Lots: lots, Site: s.Headroom() + s.total.Least - s.LentUnder(WholeSite), Feeders: make([]site.Watts, len(s.feeders))}
+func (s *State) whenEmptyAndSound(lots []Lot) Supply { return s.supplyFor(bounds.ForJobs, lots) }
+
+// supplyFor returns the lots with the room that the site's cap and each feeder's has for a question.
+func (s *State) supplyFor(q bounds.Question, lots []Lot) Supply {
+	supply := Supply{Lots: lots, Site: s.Bound(WholeSite).Room(q), Feeders: make([]site.Watts, len(s.feeders))}
 	for id := range s.feeders {
-		supply.Feeders[id] = s.FeederHeadroom(site.FeederID(id)) + s.feeders[id].Least - s.LentUnder(site.FeederID(id))
+		supply.Feeders[id] = s.Bound(Cap(id)).Room(q)
 	}
 	return supply
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"splay/internal/base/site"
+	"splay/internal/power/bounds"
 	"splay/internal/power/wiring"
 )
 
@@ -63,9 +64,10 @@ func (s *State) watchLimits(names []string) (tryLowered func()) {
 	}
 	stood, inForce := make([]site.Watts, len(names)), make([]site.Watts, len(names))
 	for i, name := range names {
-		limit, _ := s.Limit(name)
-		if stood[i] = s.standingLimit(name); stood[i] < limit.Floors && stood[i] < limit.Hard {
-			stood[i] = limit.Hard
+		limit, named := s.Limit(name)
+		stood[i] = NoCap
+		if element, _ := s.wired.Find(name); named {
+			stood[i] = s.LimitBound(element).Obeyed(limit.Hard)
 		}
 		if limit.InForce != 0 {
 			inForce[i] = max(limit.InForce, stood[i])
@@ -129,7 +131,7 @@ func (s *State) lackingRoom(trials []Trial, unseen func(*Node) bool) []Trial {
 		return nil
 	}
 	floors, peaks := make(wiring.Fixed, len(s.wired.Elements)), make(wiring.Fixed, len(s.wired.Elements))
-	loadAtFloors, loadAtPeaks, summed := s.leastLoads(floors), s.leastLoads(peaks), map[int]bool{}
+	atFloors, atPeaks, summed := s.limitsAt(floors), s.limitsAt(peaks), map[int]bool{}
 	return keepTrials(trials, func(name string) bool {
 		limit, _ := s.wired.Find(name)
 		for rack := range s.wired.Beneath(limit) {
@@ -146,9 +148,8 @@ func (s *State) lackingRoom(trials []Trial, unseen func(*Node) bool) []Trial {
 				peaks.Add(rack, watts)
 			}
 		}
-		least, standing := loadAtFloors(limit)
-		most, _ := loadAtPeaks(limit)
-		return least <= standing && most > max(standing, s.head.Division.Shares[limit].Least)
+		most := atPeaks(limit).Sum(bounds.Floors)
+		return most > s.head.Division.Shares[limit].Least && atFloors(limit).HeldBackBy(most)
 	})
 }
 

@@ -39,9 +39,8 @@ func (s *service) SetOutageCap(ctx context.Context, q *pb.SetOutageCapRequest) (
 	s.forgetLatest()
 	response := &pb.SetOutageCapResponse{}
 	response.InForce = s.until(ctx, capPatience, func(now snapshot) bool {
-		draw := now.State.Book().OutageDraw()
-		response.DrawW = float64(draw)
-		return order.Watts == 0 || draw <= order.Watts && !now.State.Unaccounted()
+		response.DrawW = float64(now.State.Book().OutageDraw())
+		return now.State.OutageBound().IfOrdered(order.Watts).InForce()
 	})
 	return response, nil
 }

@@ -260,17 +260,17 @@ func (s *service) SetCap(ctx context.Context, q *pb.SetCapRequest) (*pb.SetCapRe
 	}
 	response.InForce = s.until(ctx, capPatience, func(now snapshot) bool {
 		book, tallies := now.State.Book(), now.State.Feeders()
-		inForce, feedersInForce := now.State.CapsInForce()
+		keeps := func(limit state.Cap) bool { return now.State.Bound(limit).IfOrdered(order.Watts).InForce() } // a later order may have replaced it
 		if order.Feeder == nil {
 			response.Nodes = uint32(now.State.Total().Nodes)
-			return inForce != 0 && inForce <= order.Watts && book.SurgeInForce().Within(order.Surge)
+			return keeps(state.WholeSite) && book.SurgeInForce().Within(order.Surge)
 		}
 		id := int(*order.Feeder)
 		if id < len(tallies) {
 			response.Nodes = uint32(tallies[id].Nodes)
 		}
 		page := &book.Feeders[id]
-		return order.Watts == 0 || feedersInForce[id] != 0 && feedersInForce[id] <= order.Watts && page.SurgeInForce().Within(order.Surge)
+		return order.Watts == 0 || keeps(state.Cap(id)) && page.SurgeInForce().Within(order.Surge)
 	})
 	if response.GetInForce() {
 		response.SilentFloorsW = s.takenOnTrust(ctx, q.Feeder)

@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"fmt"
 	"math"
 
 	"splay/internal/base/site"
@@ -83,8 +82,8 @@ func (b *Book) Unleased(f *Feeder) site.Watts {
 // SetOutageCap orders the most that the site may draw with no lease, or with 0 leaves that to the caps.
 // If floors that nobody could refuse come to pass it, no node has an allocation.
 func (b *Book) SetOutageCap(watts site.Watts) error {
-	if floors := b.Floors(); watts != 0 && watts < floors {
-		return fmt.Errorf("%w: %v is under %v", ErrBelowFloors, watts, floors)
+	if err := refuseFloors(b.OutageBound().IfOrdered(watts), 0); err != nil {
+		return err
 	}
 	b.OutageCap = watts
 	if b.CoversExactly {
@@ -103,10 +102,10 @@ func (b *Book) CoverExactly() {
 
 // outageHasRoom reports whether the allocations leave the floors all the room under the outage cap that they can.
 func (b *Book) outageHasRoom() bool {
-	if !b.CoversExactly || b.OutageCap == 0 || b.Held || b.Covered == b.Enrolled {
+	if !b.CoversExactly || b.Held || b.Covered == b.Enrolled {
 		return true
 	}
-	return b.OutageDraw() <= b.OutageCap || b.sum(b.Unleased) == 0
+	return b.OutageBound().InForce() || b.sum(b.Unleased) == 0
 }
 
 // Reweigh records that a node's weight has changed, and returns the last epoch of its feeder that does not count the new one.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"splay/internal/base/site"
+	"splay/internal/power/bounds"
 	"splay/internal/power/curtail"
 )
 
@@ -13,7 +14,7 @@ import (
 const MaxFeeders = 512
 
 // NoCap stands for the cap of a site that has not been given one. Every real cap is lower.
-const NoCap = 1e13
+const NoCap = bounds.NoCap
 
 // The reasons for which a Book refuses. Each error wraps one of them.
 var (
@@ -217,8 +218,8 @@ func (b *Book) sum(of func(*Feeder) site.Watts) (total site.Watts) {
 // SetCap orders the site's cap and its rating. They are in force once InForce and
 // SurgeInForce equal them.
 func (b *Book) SetCap(watts site.Watts, surge site.Surge) error {
-	if floors := b.Floors(); watts < floors {
-		return fmt.Errorf("%w: %v is under %v", ErrBelowFloors, watts, floors)
+	if err := refuseFloors(b.siteRow(bounds.SiteCap, watts), 0); err != nil {
+		return err
 	}
 	b.ForceCap(curtail.Scope{}, watts, surge)
 	return nil
@@ -230,8 +231,10 @@ func (b *Book) SetFeederCap(id site.FeederID, watts site.Watts, surge site.Surge
 	if err != nil {
 		return err
 	}
-	if watts != 0 && watts < f.Floors {
-		return fmt.Errorf("%w: on feeder %d, %v is under %v", ErrBelowFloors, id, watts, f.Floors)
+	row := f.Bound().IfOrdered(watts)
+	row.Scope = curtail.OnFeeder(id)
+	if err := refuseFloors(row, 0); err != nil {
+		return err
 	}
 	b.ForceCap(curtail.OnFeeder(id), watts, surge)
 	return nil
@@ -244,13 +247,12 @@ func (b *Book) Enrol(id site.FeederID, floor site.Watts) (ticket uint64, err err
 	if err != nil {
 		return 0, err
 	}
-	if floors := b.Floors() + floor; floors > b.Ordered() {
-		return 0, fmt.Errorf("%w: %v is under %v", ErrBelowFloors, b.Ordered(), floors)
+	for _, row := range b.BoundsOver(id).KeptBy(bounds.Recounts) {
+		if err := refuseFloors(row, floor); err != nil {
+			return 0, err
+		}
 	}
 	f.Floors += floor
-	if f.Ordered() != 0 && f.Floors > f.Ordered() {
-		return 0, fmt.Errorf("%w: on feeder %d, %v is under %v", ErrBelowFloors, id, f.Ordered(), f.Floors)
-	}
 	b.Enrolled++
 	b.write(id, f)
 	return b.Enrolled, nil
@@ -327,11 +329,11 @@ func (b *Book) Apply(c Change) error {
 	f := b.Feeders[c.Feeder]
 	charge := f.Share
 	if c.Step == Keep && c.Share >= f.Share {
-		c.Step, charge = Done, min(c.Share, f.Charge+b.room(&f))
+		c.Step, charge = Done, min(c.Share, f.Charge+b.room(c.Feeder))
 	}
 	switch {
 	case c.Step == Open && c.Epoch == f.Epoch+1:
-		if c.Share < 0 || c.Share > f.Charge+b.room(&f) || b.Held && c.Share > 0 {
+		if c.Share < 0 || c.Share > f.Charge+b.room(c.Feeder) || b.Held && c.Share > 0 {
 			return fmt.Errorf("%w: feeder %d cannot have %v", ErrOverCap, c.Feeder, c.Share)
 		}
 		f.Epoch, f.Primary, f.Share, f.Charge = c.Epoch, c.Primary, c.Share, max(f.Charge, c.Share)
@@ -368,15 +370,11 @@ func (b *Book) Apply(c Change) error {
 }
 
 // room returns how far a feeder's charge may rise under the caps as ordered.
-func (b *Book) room(f *Feeder) site.Watts {
+func (b *Book) room(id site.FeederID) site.Watts {
 	if b.derating() {
 		return 0 // A higher cap must not meet the rating of the one before it.
 	}
-	room := b.Cap - b.Floors() - b.Charges()
-	if f.Cap != 0 {
-		room = min(room, f.Cap-f.Floors-f.Charge)
-	}
-	return max(room, 0)
+	return max(min(b.Bound().Room(bounds.ToLease), b.FeederBound(id).Room(bounds.ToLease)), 0)
 }
 
 // page returns a copy of a feeder's page, which is blank for a new feeder.
@@ -403,22 +401,19 @@ func (b *Book) settle() {
 	b.Version++
 	b.followLowerings()
 	floors := b.Floors()
-	counted := b.cutFloors(curtail.Scope{}, b.Cap)
-	fits := counted+b.Charges() <= b.Cap
-	for i := range b.Feeders {
-		fits = fits && b.allows(&b.Feeders[i], b.Feeders[i].Loosest, floors)
-	}
-	if fits && counted+max(b.sum(b.drawableOnSite), b.sum(func(f *Feeder) site.Watts { return f.Failed })) <= b.Cap {
-		b.InForce = b.Cap
-	}
+	ratingsFit := true
 	for i := range b.Feeders {
 		f := &b.Feeders[i]
-		own := b.cutFloors(curtail.OnFeeder(site.FeederID(i)), f.Cap)
-		if b.allows(f, f.Loosest, floors) && own+max(f.Carries(), b.drawable(f), f.Failed) <= f.Cap {
+		ratingFits := b.allows(f, f.Loosest, floors)
+		if ratingFits && f.Cap != f.InForce && b.FeederBound(site.FeederID(i)).Fits(bounds.ToEndCut) {
 			f.InForce = f.Cap
 		}
+		ratingsFit = ratingsFit && ratingFits
 	}
-	fits = fits && floors+b.Charges() <= b.Cap
+	if ratingsFit && b.Cap != b.InForce && b.Bound().Fits(bounds.ToEndCut) {
+		b.InForce = b.Cap
+	}
+	fits := ratingsFit && b.Bound().Fits(bounds.ToCover)
 	if fits && b.outageHasRoom() {
 		b.cover(floors)
 	}
@@ -426,7 +421,7 @@ func (b *Book) settle() {
 
 // hasRoom reports whether a feeder's floors, its charge and its rating fit its own cap. floors are the site's.
 func (b *Book) hasRoom(f *Feeder, floors site.Watts) bool {
-	return f.Floors+f.Carries() <= f.Cap && b.allows(f, f.Loosest, floors)
+	return f.Bound().Fits(bounds.ToCover) && b.allows(f, f.Loosest, floors)
 }
 
 // cover reserves the floors that their feeders have room for, once the site has room for all.

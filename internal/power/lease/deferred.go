@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"splay/internal/base/site"
+	"splay/internal/power/bounds"
 	"splay/internal/power/curtail"
 )
 
@@ -102,19 +103,19 @@ func (b *Book) pages(scope curtail.Scope) []Feeder {
 	return nil
 }
 
-// cutFloors returns the floors that the site's cap or a feeder's must have room for to be in force.
+// deferred returns the part of the floors that the site's cap or a feeder's needs no room for to be in force.
 // One that is down at the floors allows no share at all.
-func (b *Book) cutFloors(scope curtail.Scope, watts site.Watts) site.Watts {
-	var floors, above, ramped site.Watts
-	pages := b.pages(scope)
+func (b *Book) deferred(row bounds.Row) site.Watts {
+	var above, ramped site.Watts
+	pages := b.pages(row.Scope)
 	for i := range pages {
-		f := &pages[i]
-		floors, above, ramped = floors+f.Floors, above+f.Deferred.Above, ramped+f.Deferred.Ramped
+		above += pages[i].Deferred.Above
+		ramped += pages[i].Deferred.Ramped
 	}
-	if watts <= floors || above+ramped == 0 {
-		return floors
+	if above+ramped == 0 || row.Room(bounds.ForJobs) <= 0 {
+		return 0
 	}
-	return floors - above - b.rampLeft(scope, watts).Of(ramped)
+	return above + b.rampLeft(row.Scope, row.Present).Of(ramped)
 }
 
 // rampLeft returns the least part of its way that any curtailment of a cap has yet to go from some watts, or 0 if there is none.

@@ -5,6 +5,7 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/internal/power/bounds"
 )
 
 // A small feeder has too few jobs for their rests to even out, and its share moves only by recounts. So the small feeders
@@ -47,7 +48,7 @@ func (b *Book) reach(f *Feeder, basis site.Watts) site.Watts {
 	case f.Cap != f.InForce || f.Floors != f.Reserved: // Cuts and newcomers tend to come in runs, and would each wait for a recount.
 		return 0
 	}
-	return max(min(f.Cap-f.Floors, basis), 0)
+	return max(min(f.Bound().Room(bounds.ForJobs), basis), 0)
 }
 
 // openReach gives a page that has just been opened its Reach.
@@ -62,7 +63,7 @@ func (b *Book) openReach(f *Feeder, c *Change) {
 // reachChanges reports whether a feeder should be recounted for its Reach alone.
 func (s *Steward) reachChanges(now mono.Time, book *Book, open *Change) bool {
 	page := &book.Feeders[open.Feeder]
-	if page.Cap != 0 && page.Reached > max(page.Cap-page.Floors, page.Charge) {
+	if page.Reached > max(page.Bound().Room(bounds.ForJobs), page.Charge) {
 		return true
 	}
 	rested := s.settled(now) && lasted(now, s.watches[open.Feeder].opened, reshareEvery)

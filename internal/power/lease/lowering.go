@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"splay/internal/base/site"
+	"splay/internal/power/bounds"
 	"splay/internal/power/curtail"
 )
 
@@ -29,20 +30,22 @@ func (l Lowering) over(watts site.Watts, surge site.Surge) Lowering {
 }
 
 // resolve returns the cap and the rating that it comes to, and what is to be kept of it.
-func (l Lowering) resolve(floors site.Watts) (site.Watts, site.Surge, Lowering) {
-	watts, surge := l.Ordered, l.Rated
+// lowest is the lowest standing bound on the same nodes. If that is not the cap itself, it allows no surge.
+func (l Lowering) resolve(lowest bounds.Row) (site.Watts, site.Surge, Lowering) {
+	isCap := lowest.Ordered >= bounds.OrNone(l.Ordered)
+	if l.To == 0 && isCap && lowest.Fits(bounds.AtFloors) {
+		return l.Ordered, l.Rated, Lowering{}
+	}
+	lowest.Ordered = min(lowest.Ordered, bounds.OrNone(l.To))
 	switch {
-	case l.To == 0 && (watts == 0 || watts >= floors):
-		return watts, surge, Lowering{}
-	case l.To != 0 && watts == 0:
-		watts, surge = l.To, l.Surge
-	case l.To != 0:
-		watts, surge = min(watts, l.To), surge.Min(l.Surge)
+	case !lowest.Fits(bounds.AtFloors):
+		return lowest.Load(bounds.AtFloors), site.Surge{}, l
+	case !isCap:
+		return lowest.Ordered, site.Surge{}, l
+	case l.Ordered == 0:
+		return lowest.Ordered, l.Surge, l
 	}
-	if watts < floors {
-		return floors, site.Surge{}, l
-	}
-	return watts, surge, l
+	return lowest.Ordered, l.Rated.Min(l.Surge), l
 }
 
 // Standing returns the site's cap and rating as the operator ordered them, with what lowers them now.
@@ -96,16 +99,12 @@ func (b *Book) Lowered() bool {
 
 // Unlower puts every cap back as it was ordered, and removes one that is under its floors. It is for a copy that only judges what could ever fit.
 func (b *Book) Unlower() {
-	b.Cap, b.Lowering = b.Ordered(), Lowering{}
-	if b.Cap < b.Floors() {
-		b.Cap = NoCap
-	}
+	b.Cap = b.lowest().Obeyed(NoCap)
+	b.Lowering = Lowering{}
 	for i := range b.Feeders {
 		f := &b.Feeders[i]
-		f.Cap, f.Lowering = f.Ordered(), Lowering{}
-		if f.Cap < f.Floors {
-			f.Cap = 0
-		}
+		f.Cap = f.Bound().Obeyed(NoCap) % NoCap
+		f.Lowering = Lowering{}
 	}
 }
 
@@ -117,9 +116,9 @@ func (b *Book) SetCuts(cuts []curtail.Cut) {
 
 func (b *Book) editLowering(scope curtail.Scope, edit func(*Lowering)) {
 	if !scope.OnFeeder {
-		b.Lowering = b.Standing()
-		edit(&b.Lowering)
-		b.settle()
+		lowering := b.Standing()
+		edit(&lowering)
+		b.followOrders(lowering)
 		return
 	}
 	f, err := b.page(scope.Feeder)
@@ -133,7 +132,7 @@ func (b *Book) editLowering(scope curtail.Scope, edit func(*Lowering)) {
 }
 
 func (f *Feeder) follow(lowering Lowering) {
-	f.Cap, f.Surge, f.Lowering = lowering.resolve(f.Floors)
+	f.Cap, f.Surge, f.Lowering = lowering.resolve(f.Bound().IfOrdered(lowering.Ordered))
 	if f.Cap == 0 || f.InForce != 0 && f.Cap > f.InForce {
 		f.InForce = f.Cap
 	}
@@ -142,7 +141,7 @@ func (f *Feeder) follow(lowering Lowering) {
 // followLowerings brings the caps up to date with their Lowerings and with the floors.
 func (b *Book) followLowerings() {
 	if b.Lowering != (Lowering{}) {
-		b.Cap, b.Surge, b.Lowering = b.Lowering.resolve(b.Floors())
+		b.Cap, b.Surge, b.Lowering = b.Lowering.resolve(b.lowest())
 		b.InForce = max(b.InForce, b.Cap)
 	}
 	for i := range b.Feeders {

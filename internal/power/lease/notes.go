@@ -3,6 +3,7 @@ package lease
 import (
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/internal/power/bounds"
 )
 
 // notes follows what the Book says of one feeder's failed accelerators.
@@ -38,10 +39,7 @@ func (f *Feeder) known() site.Watts { return max(f.Failed, f.Reported) }
 // overflow returns how many of some watts above its floors the feeder's own cap has no room for.
 // No share holds those, and yet the site carries them if they are of failed accelerators.
 func (f *Feeder) overflow(watts site.Watts) site.Watts {
-	if f.Cap == 0 {
-		return 0
-	}
-	return max(watts-max(f.Cap-f.Floors, 0), 0)
+	return max(watts-max(f.Bound().Room(bounds.ForJobs), 0), 0)
 }
 
 // followed reports whether it is time to end a [Feeder.Reported].

@@ -5,6 +5,7 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/internal/power/bounds"
 )
 
 // A feeder is recounted for its allocations alone at most once in reallotEvery, unless they are to fall.
@@ -54,7 +55,7 @@ func (b *Book) outagePart(loads []Load) Part {
 		return Whole
 	}
 	// Each feeder's watts are rounded up twice.
-	room, basis := b.OutageCap-b.Floors()-2*site.Watts(len(b.Feeders)), site.Watts(0)
+	room, basis := b.OutageBound().Room(bounds.AtFloors)-2*site.Watts(len(b.Feeders)), site.Watts(0)
 	for i := range b.Feeders {
 		room, basis = room-b.Feeders[i].Failed, basis+loads[i].Basis
 	}
@@ -74,7 +75,7 @@ func (s *Steward) reallot(now mono.Time, page *Feeder, load *Load, open *Change)
 	// A recount would leave less for the nodes that missed the last, since some are back or the others are to have less.
 	needs := page.needsFor(open, load.away())
 	frees := needs < page.Allocated()
-	overCap := book.OutageCap != 0 && book.OutageDraw() > book.OutageCap
+	overCap := !book.OutageBound().InForce()
 	switch {
 	case frees && (page.Charge > open.Share || overCap), exceeds(site.Watts(page.Part), site.Watts(open.Part)):
 		return PartChanges

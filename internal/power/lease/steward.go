@@ -7,6 +7,7 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/internal/power/bounds"
 )
 
 const (
@@ -209,19 +210,20 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 
 	// Nodes that wait for their floors are likely to be followed by more. Without
 	// room for those too, a stream of enrolments would outrun every recount.
-	spare := max(book.Usable()-book.Floors(), 0)
+	spare := max(book.Shareable(), 0)
 	var waiting, aimed, stuck, least, firm site.Watts
 	var over, short bool
 	claims := make([]claim, len(book.Feeders))
-	for i, f := range book.Feeders {
+	for i := range book.Feeders {
+		f := &book.Feeders[i]
 		pending := f.Floors - f.Reserved
 		if s.pace.Step > 0 { // every watt of that room would lengthen their wait
 			pending = 0
 		}
-		claims[i] = claim{want: float64(loads[i].Want), favour: loads[i].Favour, floors: float64(f.Floors), stuck: loads[i].firm(&f), least: loads[i].Least, limit: math.MaxInt64}
-		claims[i].away = f.Most(loads[i].claimed(book, &f))
+		claims[i] = claim{want: float64(loads[i].Want), favour: loads[i].Favour, floors: float64(f.Floors), stuck: loads[i].firm(f), least: loads[i].Least, limit: math.MaxInt64}
+		claims[i].away = f.Most(loads[i].claimed(book, f))
 		if f.Cap != 0 {
-			own := max(f.Cap-f.Floors, 0)
+			own := max(f.Bound().Room(bounds.ForJobs), 0)
 			claims[i].limit = lessRoom(own, pending, max(claims[i].stuck, claims[i].away))
 			over = over || s.goals[i] > own
 			spare = max(spare-f.overflow(f.Failed), 0)
@@ -269,7 +271,7 @@ func (s *Steward) tend(now mono.Time, book *Book, id site.FeederID, load *Load, 
 	if page.Epoch == 0 && page.Floors == 0 || within(now, w.proposed, repropose) {
 		return Change{}, false
 	}
-	change := Change{Step: Open, Feeder: id, Epoch: page.Epoch + 1, Share: min(s.goals[id], page.Charge+book.room(page))}
+	change := Change{Step: Open, Feeder: id, Epoch: page.Epoch + 1, Share: min(s.goals[id], page.Charge+book.room(id))}
 	if s.allots {
 		change.Allots, change.Basis, change.Part = true, load.Basis, min(load.part(page, change.Share), ceiling)
 		load.favourProtected(page, &change, ceiling)
@@ -327,7 +329,7 @@ func (s *Steward) inPlace(now mono.Time, book *Book, id site.FeederID, load *Loa
 		return RatingChanges
 	case share > page.Share && (share == s.goals[id] || !s.freeing(book)):
 		return ShareRises
-	case book.Held && exceeds(min(load.Stuck, page.Charge+book.room(page)), page.Charge) &&
+	case book.Held && exceeds(min(load.Stuck, page.Charge+book.room(id)), page.Charge) &&
 		(exceeds(load.Stuck, w.stuck) || lasted(now, w.opened, thawLate)): // No recount finds what is drawn over a limit.
 		return ShareRises
 	case lasted(now, w.lots, thawSoon) || lasted(now, w.frozen, thawLate):

@@ -6,6 +6,7 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/internal/power/bounds"
 	"splay/internal/power/curtail"
 )
 
@@ -78,16 +79,14 @@ func (b *Book) WatchCap(scope curtail.Scope, inUse func(site.FeederID) site.Watt
 	for i := first; i < end; i++ {
 		waited = waited || b.cutWaits(&b.Feeders[i])
 	}
+	before := was.Obeyed(NoCap)
 	return func() {
-		now, before, most := b.capOf(scope), site.Watts(NoCap), site.Watts(0)
-		if was.ordered != 0 && was.ordered >= was.floors { // Nothing was seen to obey one that was not.
-			before = was.ordered
-		}
+		now, most := b.capOf(scope), site.Watts(0)
 		for i := first; i < end; i++ {
 			most += b.withAllFloors(&b.Feeders[i], inUse(site.FeederID(i)))
 		}
 		usual := !waited && !was.lowered && now.waits
-		if usual || now.ordered >= before || !holdsBack(most, now.ordered, now.floors) {
+		if usual || now.Ordered >= before || !now.HeldBackBy(most) {
 			return
 		}
 		for i := first; i < end; i++ {
@@ -105,16 +104,16 @@ func (b *Book) WatchCap(scope curtail.Scope, inUse func(site.FeederID) site.Watt
 
 // standingCap is how the site's cap stands, or a feeder's. It is lowered if the grants are to fit another figure, and waits if they do not yet.
 type standingCap struct {
-	ordered, floors site.Watts
-	lowered, waits  bool
+	bounds.Row
+	lowered, waits bool
 }
 
 func (b *Book) capOf(scope curtail.Scope) standingCap {
 	if !scope.OnFeeder {
-		return standingCap{b.Ordered(), b.Floors(), b.Lowering != Lowering{}, b.Cap != b.InForce}
+		return standingCap{b.lowest(), b.Lowering != Lowering{}, b.Cap != b.InForce}
 	}
 	f := &b.Feeders[scope.Feeder]
-	return standingCap{f.Ordered(), f.Floors, f.Lowering != Lowering{}, f.Cap != f.InForce}
+	return standingCap{b.FeederBound(scope.Feeder), f.Lowering != Lowering{}, f.Cap != f.InForce}
 }
 
 // Confirmed is [Book.Kept], but without a cut that waits for unseen accelerators.
@@ -157,11 +156,11 @@ func (s *Steward) noteUnseen(now mono.Time, book *Book, loads []Load) (changes [
 		page := &book.Feeders[i]
 		most += book.withAllFloors(page, loads[i].unseen(book, page))
 	}
-	floors := book.Floors()
+	siteFits := !book.lowest().HeldBackBy(most)
 	for i := range book.Feeders {
 		page, n := &book.Feeders[i], &s.notes[i]
 		noted, watts := page.Unseen.Watts, loads[i].unseen(book, page)
-		fits := !holdsBack(most, book.Ordered(), floors) && !holdsBack(book.withAllFloors(page, watts), page.Ordered(), page.Floors)
+		fits := siteFits && !page.Bound().HeldBackBy(book.withAllFloors(page, watts))
 		if fits || noted == 0 && !book.cutWaits(page) && book.Covered == book.Enrolled {
 			watts = 0
 		}
@@ -175,12 +174,6 @@ func (s *Steward) noteUnseen(now mono.Time, book *Book, loads []Load) (changes [
 		}
 	}
 	return changes
-}
-
-// holdsBack reports whether a possible draw keeps an ordered cap from being confirmed. A cap under
-// the floors never is. Like a curtailment it is met by the grants or by the draw, and waits for nothing here.
-func holdsBack(draw, ordered, floors site.Watts) bool {
-	return ordered != 0 && ordered >= floors && draw > ordered
 }
 
 // CutWaits reports whether a lower cap over a feeder has yet to come into force.

@@ -5,7 +5,7 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
-	"splay/internal/power/curtail"
+	"splay/internal/power/bounds"
 )
 
 // A sealed site's least draws rest on the allocations, and a newcomer can wait for its floor. So the allocations come down
@@ -53,12 +53,12 @@ func (s *Steward) standingShares(book *Book) []site.Watts { return s.sharesBesid
 // sharesBesideIdle lowers the shares until the newcomers' idle draw fits every cap, or only those that are being cut.
 func (s *Steward) sharesBesideIdle(book *Book, every bool) []site.Watts {
 	shares := make([]site.Watts, len(book.Feeders))
-	room, above := book.Cap-book.cutFloors(curtail.Scope{}, book.Cap), site.Watts(0)
+	room, above := book.Bound().Room(bounds.DuringCut), site.Watts(0)
 	for i := range book.Feeders {
 		page := &book.Feeders[i]
 		shares[i] = page.Share
 		if page.Cap != page.InForce || every && page.Cap != 0 {
-			shares[i] = min(page.Share, max(page.Cap-book.cutFloors(curtail.OnFeeder(site.FeederID(i)), page.Cap), 0))
+			shares[i] = min(page.Share, max(book.FeederBound(site.FeederID(i)).Room(bounds.DuringCut), 0))
 		}
 		room, above = room-min(s.goals[i], page.Share), above+max(shares[i]-s.goals[i], 0)
 	}
