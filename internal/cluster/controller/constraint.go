@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"splay/internal/base/site"
+	"splay/internal/power/bounds"
 	"splay/internal/power/curtail"
 	"splay/internal/power/telemetry"
 )
@@ -82,7 +83,7 @@ func (l *leader) ordersThatBind() map[curtail.Scope]order {
 		if lowest, known := orders[o.Scope]; known && lowest.line <= line {
 			continue
 		}
-		floored := o.Course.Holds(now) && o.Course.Watts <= o.Floors
+		floored := o.Course.Holds(now) && o.Row().Room(bounds.ForJobs) <= 0
 		orders[o.Scope] = order{id: o.ID, scope: o.Scope, watts: o.Course.Watts, line: line, floored: floored, ended: now >= o.Course.Until}
 	}
 	l.orders = dated[map[curtail.Scope]order]{orders, l.now}

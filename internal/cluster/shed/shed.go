@@ -20,6 +20,7 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
+	"splay/internal/power/bounds"
 	"splay/internal/power/curtail"
 )
 
@@ -130,7 +131,7 @@ func New(now site.Time, s *state.State, world World) *Plan {
 	victims := map[curtail.Scope][][]victim{}
 	for i := range p.Outlooks {
 		o := &p.Outlooks[i]
-		binds := func(b state.Beneath) bool { return b.Floors+b.Span > o.Course.Watts }
+		binds := func(b state.Beneath) bool { return !o.Bound(&b).Fits(bounds.AtPeaks) }
 		if now >= o.Course.Until || !slices.ContainsFunc(sums[o.Scope], binds) {
 			continue
 		}
@@ -286,7 +287,7 @@ func (p *Plan) cut(o *Outlook) curtail.Cut {
 		if c.Span == 0 { // as beneath a limit that is dark
 			continue
 		}
-		spare := c.Course.Watts - c.Floors
+		spare := c.Row().Room(bounds.ForJobs)
 		cut.Others = min(cut.Others, steps(spare+waitingFloors-cut.Kept, c.Span-waitingSpan-cut.Kept))
 		cut.Protected = min(cut.Protected, steps(spare+c.Idle+c.Freed, cut.Kept))
 		cut.Unaided = min(cut.Unaided, steps(spare, cut.Kept))

@@ -5,8 +5,12 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
+	"splay/internal/power/bounds"
 	"splay/internal/power/curtail"
 )
+
+// Row returns the curtailment's in the table of bounds.
+func (o *Outlook) Row() bounds.Row { return o.Bound(&o.Beneath) }
 
 // Followed reports whether the nodes have been given a curtailment that holds, and the grants are as low as it is going to bring them.
 func Followed(s *state.State, c *state.Curtailment) bool {
@@ -22,7 +26,7 @@ func (o *Outlook) followed() bool { return o.Surging <= max(o.Course.Watts, o.Le
 
 // Proved reports whether the cap in force meets a curtailment.
 func (p *Plan) Proved(o *Outlook) bool {
-	return o.Course.Holds(max(p.now, o.Ordered)) && max(o.Surging, o.Floors-o.Idle) <= o.Course.Watts
+	return o.Course.Holds(max(p.now, o.Ordered)) && o.Row().InForce()
 }
 
 // Reckoned reports whether a curtailment is met as long as the accelerators with no job draw what is stated of them.

@@ -175,7 +175,7 @@ type capSums State
 func (c *capSums) Sum(place int, term bounds.Term) site.Watts {
 	s := (*State)(c)
 	switch nodes := c.tally(place); term {
-	case bounds.Floors, bounds.Always, bounds.Failed, bounds.Suspect, bounds.Shielded, bounds.Undrawn:
+	case bounds.Floors, bounds.Always, bounds.Failed, bounds.Span, bounds.Suspect, bounds.Shielded, bounds.Undrawn:
 		return nodes.Sum(term)
 	case bounds.Needs:
 		return nodes.Least
@@ -279,6 +279,8 @@ func (b *Beneath) Sum(_ int, term bounds.Term) site.Watts {
 	switch term {
 	case bounds.Floors, bounds.Always: // a curtailment's floors count the failed accelerators
 		return b.Floors
+	case bounds.Span:
+		return b.Span
 	case bounds.Shielded:
 		return b.Protected
 	case bounds.Undrawn:

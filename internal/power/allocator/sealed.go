@@ -6,6 +6,7 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/internal/power/bounds"
 	"splay/internal/power/corridor"
 	"splay/internal/power/lease"
 	"splay/internal/power/level"
@@ -231,14 +232,12 @@ func (h *Host) partToClear(f *feeder) lease.Part {
 		return min(part, page.Part)
 	}
 	// A newcomer counts at its peak from when its floor is covered until it is heard.
-	spare, shares := book.Usable()-book.Floors(), site.Watts(1)
+	spare, shares := book.Shareable(), site.Watts(1)
 	for _, other := range h.feeders {
 		spare, shares = spare-other.newWeight(), shares+other.ledger.Page().Share
 	}
 	share := lease.PartOf(spare, shares).Of(page.Share)
-	if page.Cap != 0 {
-		share = min(share, page.Cap-page.Floors-f.newWeight())
-	}
+	share = min(share, page.Bound().Room(bounds.ForJobs)-f.newWeight())
 	return page.Equal(share - share/50 - page.Failed)
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"splay/internal/base/site"
+	"splay/internal/power/bounds"
 	"splay/internal/power/wire"
 )
 
@@ -57,19 +58,19 @@ func (n *node) noteAdmission(next *Node) {
 
 // judgeExemptions brings every feeder's exemption up to date.
 func (h *Host) judgeExemptions() {
-	left, widest := h.voucher.Book().Cap, site.Watts(0)
+	left, widest := h.voucher.Book().Bound().Room(bounds.ForJobs), site.Watts(0)
 	for _, f := range h.feeders {
 		left, widest = left-f.beforeJobs(), max(widest, f.exempt.widest)
 	}
 	for _, f := range h.feeders {
-		e, own := &f.exempt, f.ledger.Page().Cap
+		e, own := &f.exempt, f.ledger.Page().Bound().Room(bounds.ForJobs)
 		e.site = (e.site || e.admits) && left < widest
-		e.own = (e.own || e.admits) && own != 0 && own-f.beforeJobs() < e.widest
+		e.own = (e.own || e.admits) && own-f.beforeJobs() < e.widest
 		e.admits = false
 	}
 }
 
-// beforeJobs returns what the feeder may draw with its silent nodes at their peaks, and no job on the others.
+// beforeJobs returns what the feeder may draw above its floors with its silent nodes at their peaks, and no job on the others.
 func (f *feeder) beforeJobs() site.Watts {
-	return f.ledger.Page().Floors - f.tally.Gaps + f.tally.Recorded + f.loans.Silent
+	return f.tally.Recorded + f.loans.Silent - f.tally.Gaps
 }

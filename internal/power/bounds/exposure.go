@@ -50,6 +50,8 @@ func (e *Exposure) Sum(term Term) site.Watts {
 		return e.Always()
 	case Failed:
 		return e.Failed
+	case Span:
+		return e.Most - e.Floors
 	case Suspect:
 		return e.Suspect
 	case Shielded:

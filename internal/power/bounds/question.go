@@ -17,6 +17,8 @@ const (
 	ForJobs
 	// ForOrdinaryJobs is ForJobs with every protected job at its peak.
 	ForOrdinaryJobs
+	// AtPeaks is ForJobs with every accelerator at its peak. A bound that has such room binds nothing.
+	AtPeaks
 	// WhenEmpty is what jobs could be admitted on if none ran.
 	WhenEmpty
 	// Headroom is what is left with every job at the least level, if no accelerator were suspect. The applier checks a start by it.
@@ -56,6 +58,7 @@ var questions = [...]struct {
 
 	ForJobs:         {present, sum{counts: []Term{Floors}}},
 	ForOrdinaryJobs: {present, sum{counts: []Term{Floors, Shielded}}},
+	AtPeaks:         {present, sum{counts: []Term{Floors, Span}}},
 	WhenEmpty:       {present, sum{counts: []Term{Floors, Suspect}}},
 	Headroom:        {present, sum{counts: []Term{Floors, Needs}, credits: []Term{Lent}}},
 	ToAdmit:         {present, sum{counts: []Term{Floors, Needs, Suspect}, credits: []Term{SuspectNeeds, Lent}}},

@@ -26,6 +26,8 @@ const (
 	// Faults is Failed or the leader's note of it, whichever is higher, with the accelerators that a cut has not seen obey.
 	// The note comes sooner, and knows of a draw above the peak.
 	Faults
+	// Span is what the nodes' peaks add to their floors.
+	Span
 	// Suspect, Shielded and Undrawn are the sums of those fields of [Exposure].
 	Suspect
 	Shielded
