@@ -27,6 +27,8 @@ type meter struct {
 	healed   *lease.Book     // that at the healing
 	most     []site.Watts    // that each feeder's leases have covered since then
 	fullest  float64         // the highest part of the cap that was granted
+
+	baselines baselines
 }
 
 // grant is a node's entitlement in virtual time.
@@ -203,7 +205,7 @@ func (t *trial) checkLimits() {
 }
 
 // checkAdmissions requires that, if a job has started between two states, all the
-// jobs can compute at the least level under some cap ordered in that time.
+// jobs can compute at the least level under some cap ordered in that time, or are no shorter of it than a cut had left them.
 func (t *trial) checkAdmissions(before, after *state.State) {
 	need, started := t.scenario.Floors(), false
 	for job := range after.Jobs(state.Running, state.Stopping) {
@@ -233,6 +235,7 @@ func (t *trial) checkAdmissions(before, after *state.State) {
 			budget = max(budget, order.New)
 		}
 	}
+	budget = max(budget, t.meter.baselines.allow(before, after))
 	if started && need > budget {
 		t.failf("a job was admitted over budget: the jobs need %d W, and the cap is %d W", need, budget)
 	}

@@ -85,6 +85,9 @@ type round struct {
 	// claimable is the state's, once it is needed, and vacated is what [round.vacate] has added to it.
 	claimable, vacated state.Load
 	overspent          state.Load // as the round began: see [Admitter.overspending]
+	// short is [state.State.ShortBaselines], once shortKnown is set.
+	short      []state.Baseline
+	shortKnown bool
 }
 
 // Plan returns the next jobs to start or to preempt. It does not assume that they
@@ -299,6 +302,8 @@ type want struct {
 	request   state.Resources
 	protected bool
 	replaces  bool // see [Admitter.replaces]
+	// overdraft is by how much it may pass the caps that a cut has left short.
+	overdraft state.Load
 	// avoided are whole nodes. The first so many are those that it excludes.
 	avoided  []state.Piece
 	excluded int
@@ -326,6 +331,7 @@ func (r *round) wantOf(e entry) want {
 	excluded := idsIn(r.state, job.Exclude)
 	w := want{job: job, size: e.size, options: r.pool.options(r.state, job.Demand()), request: job.Request(), protected: job.Protected && e.size > 0, excluded: len(excluded)}
 	w.replaces = r.replaces(e)
+	w.overdraft = r.overdraftOf(e)
 	excluded = e.user.withBarred(excluded)
 	if r.yields(r.now, job) {
 		excluded = withOthers(excluded, &r.troubled.nodes)
@@ -347,6 +353,7 @@ func (r *round) place(w want, mostNodes int) ([]state.Piece, obstacle) {
 
 // placePowered is [round.place] by the caps alone.
 func (r *round) placePowered(w want, mostNodes int) ([]state.Piece, obstacle) {
+	defer r.overdraw(w)()
 	if w.protected {
 		return r.placeProtected(w, mostNodes)
 	}

@@ -197,6 +197,11 @@ func (p *pool) setHeadroom(s *state.State, silent state.Load) {
 		f.aboveFloors, f.lends = f.headroom+f.least, s.LendsGaps(id)
 		p.countGaps(f, +1)
 	}
+	for limit, watts := range s.CurtailedOverdraft() {
+		if limit == state.WholeSite || int(limit) < len(p.feeders) {
+			*p.headroomUnder(limit) += watts
+		}
+	}
 }
 
 // headroomUnder returns the site's or a feeder's.

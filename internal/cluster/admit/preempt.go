@@ -167,7 +167,8 @@ func (r *round) preempt(ending []*state.Job) (claims []claim) {
 			r.plan.Preemptions = append(r.plan.Preemptions, state.Preemption{Job: job.ID, Attempt: job.AttemptNumber, For: t.id})
 		}
 		if len(victims) > 0 {
-			r.plan.Nominations = append(r.plan.Nominations, state.Nominate{Job: t.id, Room: state.Nomination{Pieces: pieces, By: h.by}})
+			room := state.Nomination{Pieces: pieces, By: h.by}
+			r.plan.Nominations = append(r.plan.Nominations, state.Nominate{Job: t.id, Room: room, TakesBaselines: r.takesBaselines()})
 		}
 		if hurried || len(victims) > 0 {
 			r.hurried[t.id] = hurry{maps.Clone(h.closed), pieces, h.by}

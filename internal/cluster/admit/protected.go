@@ -21,7 +21,7 @@ func (r *round) protect(w want, pieces []state.Piece, sign site.Watts) {
 // That is what is [state.State.Claimable] unless it may borrow, and for a protected one the rest of the silent nodes' peaks.
 // It is negative where the job may have watts that others may not.
 func (r *round) unborrowable(w want, limit state.Cap) (watts site.Watts) {
-	if r.firm(w) {
+	if _, short := w.overdraft[limit]; r.firm(w) && !short {
 		watts = r.claimableUnder(limit)
 	}
 	switch {

@@ -144,7 +144,18 @@ func (l *leader) hasGiants(queued int) bool {
 	if corridor.Giant(queued, hw, budget) {
 		giants, all = giants+queued, min(all+queued, l.state.Total().Accelerators)
 	}
-	return giants > 0 && 2*giants >= all
+	return giants > 0 && 2*giants >= all && 2*giants >= min(all+l.smallPreempted(hw, budget), l.state.Total().Accelerators)
+}
+
+// smallPreempted returns the accelerators of the jobs that are no giants, and that wait to run again after they were
+// preempted or shed. A seal lasts for minutes, so their absence during a curtailment must not make a site one of giants.
+func (l *leader) smallPreempted(hw *site.Hardware, budget site.Watts) (accelerators int) {
+	for _, job := range l.state.List(state.Query{States: []state.JobState{state.Queued}, Limit: queueLook}) {
+		if job.Preemptions > 0 && !corridor.Giant(job.Accelerators, hw, budget) {
+			accelerators += job.Accelerators
+		}
+	}
+	return accelerators
 }
 
 func (l *leader) rhythmOf(job *state.Job) corridor.Rhythm {

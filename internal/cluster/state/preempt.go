@@ -21,16 +21,26 @@ type Nomination struct {
 	Pieces []Piece `cbor:"1,keyasint,omitempty"`
 	// By is the latest that its victims end.
 	By site.Time `cbor:"2,keyasint,omitempty"`
+	// Baselines are what the jobs needed before its victims had gone: see [Baseline]. The applier sets them.
+	Baselines []Baseline `cbor:"1620,keyasint,omitempty" since:"5"`
 }
 
 // Nominate goes with the Preemptions for a job. It is skipped unless one of those takes effect.
 type Nominate struct {
 	Job  site.JobID `cbor:"1,keyasint"`
 	Room Nomination `cbor:"2,keyasint"`
+	// TakesBaselines has the applier set the room's Baselines.
+	TakesBaselines bool `cbor:"1620,keyasint,omitempty" since:"5,optional"`
 }
 
 // preemptAll carries out a command's preemptions, and stores the room that they are for.
 func (s *State) preemptAll(c *Command) {
+	baselines := map[site.JobID][]Baseline{} // first, since a victim that had yet to begin is gone at once
+	for _, nominate := range c.Nominations {
+		if job := s.Job(nominate.Job); job != nil && nominate.TakesBaselines {
+			baselines[job.ID] = s.preemptionBaselines(job, nominate.Room.Pieces)
+		}
+	}
 	served := map[site.JobID]bool{}
 	for _, preemption := range c.Preemptions {
 		if s.preempt(c.At, preemption) {
@@ -41,6 +51,7 @@ func (s *State) preemptAll(c *Command) {
 		if served[nominate.Job] {
 			job := s.Job(nominate.Job)
 			next := *job
+			nominate.Room.Baselines = baselines[job.ID]
 			next.Nominated = &nominate.Room
 			s.putJob(job, &next)
 		}

@@ -31,7 +31,13 @@ func (s *State) beyondLeast(node *Node) (watts site.Watts) {
 // hasWattsFor reports whether the caps and the named limits have room for a start.
 func (s *State) hasWattsFor(start *Start) bool {
 	job := s.Job(start.Job)
-	return job != nil && s.affords(start.Placement, job) && s.limitsAfford(start.Placement, job.Protected)
+	if job == nil {
+		return false
+	}
+	if view := s.withOverdraft(job); view != nil {
+		s = view
+	}
+	return s.affords(start.Placement, job) && s.limitsAfford(start.Placement, job.Protected)
 }
 
 // unprotectable refuses a protected job that the caps could not power at its peak, even on the cheapest accelerators and with no other job.

@@ -125,6 +125,9 @@ type head struct {
 	SparesDark bool       `cbor:"1051,keyasint,omitempty" since:"5"`
 	ClockSteps ClockSteps `cbor:"1050,keyasint,omitzero" since:"5"`
 
+	// Curtailed has a baseline for the site's cap and each feeder's, while a curtailment holds it down.
+	Curtailed []Baseline `cbor:"1620,keyasint,omitempty" since:"5"`
+
 	// CertifiedFrom is stored by 064e19d, and unused.
 	CertifiedFrom uint64 `cbor:"48,keyasint,omitempty" since:"2"`
 
