@@ -39,6 +39,7 @@ func (h *Host) takeContract(contract *corridor.Contract) {
 	was := h.sealed()
 	h.contract = new(*contract)
 	h.contract.Bounds = slices.Clone(contract.Bounds)
+	h.contract.Lending.Loans = slices.Clone(contract.Lending.Loans)
 	// No node has followed the levellers' offers, so theirs have drifted. New ones start from what the nodes have.
 	for i := 0; was && !h.sealed() && i < len(h.feeders); i++ {
 		h.feeders[i].level = h.newLeveller()
@@ -81,6 +82,7 @@ func (h *Host) keeper(now mono.Time, f *feeder) *corridor.Keeper {
 	s.epoch = page.Epoch
 	if keeps && s.since == 0 {
 		s.since = page.Epoch
+		s.terms.Since = h.voucher.Book().Version
 	}
 	// One recount of its own is enough. A new agent confirms no allocation until it has had orders, so more may follow with no gap.
 	if keeps && s.keeper == nil && page.Minted >= s.since {
@@ -178,6 +180,8 @@ func (h *Host) tendCorridor(now mono.Time, f *feeder, draw, granted site.Watts, 
 		return nil
 	}
 	s.terms.Contract, s.terms.Part = *h.contract, float64(f.ledger.Page().Floors)/float64(max(h.voucher.Book().Floors(), 1))
+	s.terms.Feeder = f.id
+	s.terms.Epoch = uint64(f.ledger.Page().Epoch)
 	s.terms.Slope = h.slope(now, f, s.terms.Part)
 	s.failures = slices.ContainsFunc(h.feeders, func(other *feeder) bool { return other.ledger.Page().Failed > 0 })
 	keeper.Tend(now, s.terms, members)

@@ -109,6 +109,9 @@ type Contract struct {
 	Cleared bool `wire:"510"`
 	// NoBallast says that the operator forbids it.
 	NoBallast bool `wire:"511"`
+	// Lending is as in the leader's state when the version of its lease table was AsOf: see room.go.
+	Lending Lending `wire:"1900"`
+	AsOf    uint64  `wire:"1901"`
 }
 
 // Giant reports whether a job can move the draw by a quarter of a swing budget.

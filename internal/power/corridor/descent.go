@@ -45,8 +45,8 @@ func (k *Keeper) planDescents() {
 	var longest time.Duration
 	slope := float64(span) // in watts a second
 	for _, w := range k.ledger.windows {
-		if w.Watts < span {
-			longest, slope = max(longest, memory(w.Window)), min(slope, float64(w.Watts)/memory(w.Window).Seconds())
+		if w.own < span {
+			longest, slope = max(longest, memory(w.Window)), min(slope, float64(w.own)/memory(w.Window).Seconds())
 		}
 	}
 	for _, m := range k.members {

@@ -23,7 +23,8 @@
 //   - A silent node counts as last entered.
 //
 // To move a corridor of width W under a bound B, the keeper widens one side by B − W, narrows the
-// other, and waits a window for the old sums to pass out of the ledger.
+// other, and waits a window for the old sums to pass out of the ledger. A feeder that has further to go
+// than its own part allows borrows the room that the others do not use: see room.go.
 //
 // # Outages
 //
@@ -36,9 +37,9 @@
 //
 // A new primary keeps the corridor once its recount is done, when no earlier one can grant any more.
 // It believes a node's report only if that answers a ticket of its own. It has no history, so each node
-// tells it the range that it has stayed in for a window, and their sum stands for the past:
+// tells it the ranges that it has had in the last window, and their sums stand for the past: see recall.go.
 //
 //	0.0 s  the primary dies, and the standby extends the leases; no range widens
 //	1.0 s  the recount is done, and the new primary hands out tickets
-//	1.2 s  every node has answered, and the ledger opens; one that has not counts from idle to peak
+//	1.2 s  every node has answered, and the ledger opens; one that has not counts from idle to peak until it does
 package corridor

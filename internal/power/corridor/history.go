@@ -1,6 +1,7 @@
 package corridor
 
 import (
+	"iter"
 	"time"
 
 	"splay/internal/base/mono"
@@ -39,18 +40,31 @@ func (h *history) note(now mono.Time, r Range, stride, keep time.Duration) {
 	for len(h.steps) > 0 && now.Sub(h.steps[0].last) > keep {
 		h.steps = h.steps[1:]
 	}
-	if n := len(h.steps); n > 0 && now.Sub(h.steps[n-1].began) < stride {
+	if n := len(h.steps); n > 0 {
 		latest := &h.steps[n-1]
-		latest.last, latest.Range = now, latest.hull(r)
-		return
+		if latest.Range == r || now.Sub(latest.began) < stride {
+			latest.last, latest.Range = now, latest.hull(r)
+			return
+		}
 	}
 	h.steps = append(h.steps, step{now, now, r})
 }
 
+// since yields the steps that have held since an instant, the latest first.
+func (h *history) since(at mono.Time) iter.Seq[step] {
+	return func(yield func(step) bool) {
+		for i := len(h.steps) - 1; i >= 0 && h.steps[i].last >= at; i-- {
+			if !yield(h.steps[i]) {
+				return
+			}
+		}
+	}
+}
+
 // hull widens a range to cover all that has held since an instant.
 func (h *history) hull(r Range, since mono.Time) Range {
-	for i := len(h.steps) - 1; i >= 0 && h.steps[i].last >= since; i-- {
-		r = r.hull(h.steps[i].Range)
+	for step := range h.since(since) {
+		r = r.hull(step.Range)
 	}
 	return r
 }

@@ -31,7 +31,10 @@ type Member struct {
 // Terms are what a keeper works under.
 type Terms struct {
 	Contract
-	// Part is the feeder's part of each bound.
+	Feeder site.FeederID
+	// Epoch is the feeder's present one. Since is a version of the lease table in which this keeper's server had become the primary.
+	Epoch, Since uint64
+	// Part is the feeder's own part of each bound.
 	Part float64
 	// Share is what the nodes that are heard may hold together, above their floors.
 	Share site.Watts
@@ -51,7 +54,9 @@ type Keeper struct {
 	terms   Terms
 
 	ledger ledger
-	opened bool
+	// lending is the latest that any contract has had.
+	lending Lending
+	opened  bool
 	// partial says that the sums leave out a steady or a pooled node.
 	partial bool
 	pool    pool
@@ -70,6 +75,8 @@ type member struct {
 	counted Range
 	// steady says that it has not been heard, and is left out of the sums because its draw cannot change. That is no swing, whatever it is.
 	steady bool
+	// untold says that it has counted from idle to peak in all the ledger's sums, for want of its past.
+	untold bool
 	// report is its latest. It is nil until the node has answered one of this keeper's tickets.
 	report *Report
 	heard  mono.Time
@@ -87,6 +94,7 @@ type member struct {
 type proposer interface {
 	plan(now mono.Time, k *Keeper)
 	propose(m *member, group *Group) Setting
+	wishes() wishes
 }
 
 // NewKeeper returns a keeper that has heard from no node. Its tickets count from a number that no other keeper's come near.
@@ -104,7 +112,7 @@ func (k *Keeper) Tend(now mono.Time, terms Terms, members []Member) {
 	if Memory(terms.Bounds) > k.ledger.keep { // a longer window reaches back to sums that are forgotten
 		k.proven = max(k.proven, now.Add(-k.ledger.keep))
 	}
-	k.ledger.advance(now, k.ownBounds(now))
+	k.advance(now)
 	k.enrol(now, members)
 	for _, m := range k.members {
 		// A node with no task starts none without an order, and by now it has finished the last keeper's.
@@ -119,7 +127,8 @@ func (k *Keeper) Tend(now mono.Time, terms Terms, members []Member) {
 	k.tendPool(now)
 	k.planDescents()
 	k.partial = k.pool.width > 0 || slices.ContainsFunc(k.members, func(m *member) bool { return m.steady || m.pooled })
-	if !k.opened && (now.Sub(k.began) >= rollCall || !slices.ContainsFunc(k.members, (*member).unsettled)) {
+	called := now.Sub(k.began) >= rollCall || !slices.ContainsFunc(k.members, (*member).unsettled)
+	if !k.opened && called && terms.informed() {
 		k.open(now)
 	}
 	k.proposer.plan(now, k)
@@ -127,6 +136,12 @@ func (k *Keeper) Tend(now mono.Time, terms Terms, members []Member) {
 
 func (m *member) silent(now mono.Time) bool { return m.report == nil || now.Sub(m.heard) > silence }
 func (m *member) unsettled() bool           { return m.report == nil || m.report.Covers == 0 }
+
+// advance brings the ledger up to the present, under the feeder's parts of the bounds and its loans.
+func (k *Keeper) advance(now mono.Time) {
+	k.ledger.advance(now, k.ownBounds(now))
+	k.takeLoans()
+}
 
 // ownBounds returns the feeder's part of the site's bounds.
 func (k *Keeper) ownBounds(now mono.Time) []Bound {
@@ -168,45 +183,6 @@ func (k *Keeper) enrol(now mono.Time, members []Member) {
 	}
 }
 
-// open begins the ledger's history with what the nodes tell of theirs. Where they do not cover a whole window,
-// the site was kept by feedback. Its measured draw then stands for the rest, which can only make the ledger stricter.
-func (k *Keeper) open(now mono.Time) {
-	var was Range
-	covers := k.ledger.keep
-	for _, m := range k.members {
-		if m.report == nil {
-			was = was.plus(m.counted)
-			continue
-		}
-		was, covers = was.plus(m.counted.hull(m.report.Was)), min(covers, m.report.Covers)
-	}
-	// The nodes' ranges add up to far more than the feeder's if they have taken turns. But every widening came
-	// with the feeder's past up to then, so the latest of those covers all, unless a node has strayed since.
-	if told, whole := k.told(); whole {
-		was = Range{max(was.Least, told.Least), min(was.Most, told.Most)}.hull(k.ledger.sums)
-	}
-	if covers < k.ledger.keep {
-		was = k.drawn.widen(now, was, k.rest(), k.narrowest())
-	}
-	k.opened, k.proven, k.ledger.past = true, now.Add(-covers), history{}
-	k.ledger.advance(now, k.ownBounds(now))
-	k.ledger.recall(now, was)
-}
-
-// told returns the hull of what the nodes were last told of the feeder's past, and whether all have been.
-func (k *Keeper) told() (past Range, whole bool) {
-	for i, m := range k.members {
-		if m.report == nil || m.report.Past == nil {
-			return Range{}, false
-		}
-		if i == 0 {
-			past = *m.report.Past
-		}
-		past = past.hull(*m.report.Past)
-	}
-	return past, len(k.members) > 0
-}
-
 // past returns Grant.Past.
 func (k *Keeper) past() *Range {
 	if !k.opened {
@@ -225,6 +201,7 @@ func (k *Keeper) past() *Range {
 // count changes what a node counts for, whether or not that fits.
 func (k *Keeper) count(now mono.Time, m *member, r Range) {
 	k.ledger.enter(now, k.ledger.sums.minus(m.counted).plus(r))
+	m.untold = m.untold && r == m.counted
 	m.counted = r
 }
 
@@ -266,12 +243,23 @@ func (k *Keeper) answer(now mono.Time, m *member, report *Report) *Grant {
 		}
 		return m.grant
 	}
-	k.count(now, m, report.holds())
+	if m.untold && report.Covers > 0 {
+		k.amend(now, m, report)
+	}
+	// A node of which only some accelerators have settled is left alone until all have, so that its past can still be amended.
+	settling := m.untold && report.holds() != m.counted
+	if !settling {
+		k.count(now, m, report.holds())
+	}
 	if m.report == nil {
 		m.firstWidth, k.pool.inherited = report.orderedWidth(m.Hardware), max(k.pool.inherited, report.Widest)
 	}
 	m.report, m.pending = report, false
-	if orders := k.order(now, m); orders != nil {
+	var orders []Order
+	if !settling {
+		orders = k.order(now, m)
+	}
+	if orders != nil {
 		m.grant, m.pending = k.newGrant(orders), true
 		return m.grant
 	}
@@ -356,9 +344,9 @@ func (k *Keeper) rest() (watts site.Watts) {
 	return watts
 }
 
-// narrowest returns the most that the feeder's corridor may be wide.
+// narrowest returns the most that the feeder's corridor may be wide now, which is less while it lends.
 func (k *Keeper) narrowest() site.Watts {
-	narrowest := site.Watts(math.MaxInt64)
+	narrowest := k.ledger.widest()
 	for _, w := range k.ledger.windows {
 		narrowest = min(narrowest, w.Watts)
 	}
@@ -368,7 +356,7 @@ func (k *Keeper) narrowest() site.Watts {
 // Status returns the keeper's account of its feeder.
 func (k *Keeper) Status(now mono.Time) *Status {
 	rest := k.rest()
-	status := &Status{Corridor: k.ledger.sums.plus(Range{rest, rest}), Cleared: k.cleared(now)}
+	status := &Status{Corridor: k.ledger.sums.plus(Range{rest, rest}), Cleared: k.cleared(now), Claims: k.claims()}
 	doubt := func(doubt Doubt, holds bool) {
 		if holds {
 			status.Doubt = max(status.Doubt, doubt)

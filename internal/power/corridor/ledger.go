@@ -22,8 +22,11 @@ type ledger struct {
 
 // window is a bound, and the hull of the sums that count against it.
 type window struct {
+	// The Watts of Bound are what the hull may widen to. They are the feeder's own part, unless it has a [Loan].
 	Bound
 	hull Range
+	// own is that part, and counted is what the hull may fill before the ledger is overdrawn.
+	own, counted site.Watts
 }
 
 // advance takes the bounds that are in force, and forgets the sums that have passed out of each.
@@ -31,7 +34,7 @@ func (l *ledger) advance(now mono.Time, bounds []Bound) {
 	l.keep, l.windows = Memory(bounds), l.windows[:0]
 	l.past.note(now, l.sums, ledgerStride, l.keep)
 	for _, b := range bounds {
-		l.windows = append(l.windows, window{b, l.past.hull(l.sums, now.Add(-memory(b.Window)))})
+		l.windows = append(l.windows, window{Bound: b, hull: l.past.hull(l.sums, now.Add(-memory(b.Window))), own: b.Watts, counted: b.Watts})
 	}
 }
 
@@ -72,8 +75,21 @@ func (l *ledger) deepen(watts site.Watts) {
 	}
 }
 
+// widest returns the most that the corridor may ever be wide. Borrowed room lets it move further, and makes it
+// no wider, so the room always comes back, and a new keeper knows how wide the nodes that it has not heard can be.
+func (l *ledger) widest() site.Watts {
+	widest := site.Watts(math.MaxInt64)
+	for _, w := range l.windows {
+		widest = min(widest, w.own)
+	}
+	return widest
+}
+
 // fits reports whether the sums may become these. A side that does not widen always fits.
 func (l *ledger) fits(sums Range) bool {
+	if sums.Width() > max(l.sums.Width(), l.widest()) {
+		return false
+	}
 	for _, w := range l.windows {
 		hull := w.hull.hull(sums)
 		if sums.Most > l.sums.Most && sums.Most-hull.Least > w.Watts {
@@ -113,5 +129,5 @@ func (l *ledger) roomBeside(slope float64) site.Watts {
 
 // Overdrawn reports whether the ledger is past a bound. Nothing widens until that has passed out of its window.
 func (k *Keeper) Overdrawn() bool {
-	return k.opened && slices.ContainsFunc(k.ledger.windows, func(w window) bool { return w.hull.Width() > w.Watts })
+	return k.opened && slices.ContainsFunc(k.ledger.windows, func(w window) bool { return w.hull.Width() > w.counted })
 }

@@ -62,6 +62,8 @@ type Report struct {
 	// The node has stayed within Was for the last Covers, which is 0 until its first orders hold.
 	Was    Range         `wire:"4"`
 	Covers time.Duration `wire:"5"`
+	// Earlier dates Was, from the latest range to the widest. It is sent only until the keeper's ledger has opened.
+	Earlier []Earlier `wire:"1900"`
 	// Adopts says that work may start on any accelerator at any time.
 	Adopts bool `wire:"6"`
 	// Soft says that its least draws follow a fall late or in part, and so bound nothing for sure.
@@ -147,4 +149,6 @@ type Status struct {
 	Short bool    `wire:"6"`
 	// Cleared is the [Contract.Clearance] that the least draws of all the nodes that are heard keep.
 	Cleared float64 `wire:"475"`
+	// Claims is nil until the ledger has opened.
+	Claims *Claims `wire:"1900"`
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // A node dates its past in this many steps.
-const nodeSteps = 16
+const nodeSteps = 32
 
 // Node is one node's side of the corridor.
 type Node struct {
@@ -34,6 +34,8 @@ type Node struct {
 	told    *Range
 	strayed mono.Time
 	strays  bool // it has done so since the last Step
+	// recalls says that its latest grant was not from an open ledger, so that a keeper may be about to need its past.
+	recalls bool
 }
 
 // card is what a node knows of one accelerator.
@@ -90,6 +92,7 @@ func (n *Node) Take(now mono.Time, grant *Grant) {
 	if grant.Descent != nil {
 		n.descent = *grant.Descent
 	}
+	n.recalls = grant.Past == nil
 	if grant.Past != nil {
 		n.told = new(*grant.Past)
 	}
@@ -275,6 +278,9 @@ func (n *Node) holds() (sum Range) {
 func (n *Node) Report(now mono.Time) *Report {
 	report := &Report{Ticket: n.ticket, Firm: n.firm, Widest: n.widest, Was: n.past.hull(n.holds(), now.Add(-n.memory))}
 	report.Allotted = n.Resting() <= n.allotted
+	if n.recalls {
+		report.Earlier = n.earlier(now)
+	}
 	if n.known != mono.Never {
 		report.Covers = min(now.Sub(n.known)+1, n.memory)
 	}

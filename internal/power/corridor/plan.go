@@ -61,6 +61,7 @@ type planner struct {
 	rests, opened bool
 	// yields says that the running jobs are coming down for one that waits.
 	yields bool
+	wished wishes
 }
 
 // job is what a feeder's nodes say of one job.
@@ -155,6 +156,7 @@ func (p *planner) plan(now mono.Time, k *Keeper) {
 	})
 	rise := p.sum(func(it *item) site.Watts { return it.shut(p.goal(it, p.ceiling)).Most - it.span(it.eased, it.hw).Most })
 	width = min(width, k.width(max(rise, 0))-frozen)
+	p.wished = wishes{starts: p.starts(), rise: rise}
 
 	// No ledger checks the first orders, so they stay near the draw.
 	if _, known := k.drawn.middle(now); known && !k.opened {
@@ -165,6 +167,8 @@ func (p *planner) plan(now mono.Time, k *Keeper) {
 	p.enter(now, k)
 	p.spend(k, width, max(rise, 0))
 }
+
+func (p *planner) wishes() wishes { return p.wished }
 
 // enter sets the level of the first orders. They put the corridor's top where the draw has lately had its peak.
 func (p *planner) enter(now mono.Time, k *Keeper) {
@@ -249,7 +253,8 @@ func (p *planner) way() site.Watts {
 func (k *Keeper) width(way site.Watts) site.Watts {
 	width := k.narrowest()
 	for _, w := range k.ledger.windows {
-		width = min(width, max(part(calmWidth, w.Watts)-way, part(busyWidth, w.Watts)))
+		watts := min(w.Watts, w.own)
+		width = min(width, max(part(calmWidth, watts)-way, part(busyWidth, watts)))
 	}
 	return width
 }

@@ -26,18 +26,29 @@ var testHardware = site.Hardware{Accelerators: 2, Peak: 2000, Floor: 600, Idle: 
 type reckless struct {
 	random  *rand.Rand
 	rising  bool
+	wished  wishes
 	quiet   *bool
+	idles   bool // it stands still unless it wishes to rise
 	careful planner
 }
 
 func (r *reckless) plan(now mono.Time, k *Keeper) {
 	r.careful.plan(now, k)
 	r.rising = r.rising != (r.random.IntN(60) == 0)
+	if r.random.IntN(30) == 0 {
+		r.wished = wishes{starts: site.Watts(max(r.random.IntN(4000)-3000, 0)), rise: site.Watts(max(r.random.IntN(4000)-2200, -200))}
+	}
 }
+
+func (r *reckless) wishes() wishes { return r.wished }
 
 func (r *reckless) propose(m *member, group *Group) Setting {
 	if *r.quiet {
 		return r.careful.propose(m, group)
+	}
+	if r.idles && r.wished.starts == 0 && r.wished.rise <= 0 && !group.Fresh { // It has room to lend.
+		least := min(group.Limit, m.report.Firm)
+		return Setting{least, least, group.Open}
 	}
 	move := func(watts, low site.Watts) site.Watts {
 		by := site.Watts(r.random.IntN(1<<r.random.IntN(10))) - site.Watts(r.random.IntN(8))
@@ -101,8 +112,10 @@ type world struct {
 	eases    bool
 	machines []*machine
 	keeper   *Keeper // nil between two
-	drawn    Drawn
-	packets  []packet
+	// elected is told of each new keeper, if the feeder is one of several.
+	elected func()
+	drawn   Drawn
+	packets []packet
 	// quiet says that nothing fails yet, and restarts that agents may restart, which no bound survives for sure.
 	quiet, restarts bool
 	slow            time.Duration
@@ -168,14 +181,13 @@ func (w *world) step() {
 		w.keeper = nil
 	} else if w.keeper == nil && w.random.IntN(10) == 0 {
 		w.keeper = NewKeeper(w.now, w.random.Uint64(), &w.drawn)
-		w.keeper.proposer = &reckless{random: w.random, quiet: &w.quiet}
+		w.keeper.proposer = &reckless{random: w.random, quiet: &w.quiet, idles: w.elected != nil}
+		if w.elected != nil {
+			w.elected()
+		}
 	}
 	if w.keeper != nil && w.now%mono.Time(5*tick) == 0 {
-		var members []Member
-		for _, m := range w.machines {
-			members = append(members, Member{ID: m.id, Hardware: &w.hw, Busy: slices.ContainsFunc(m.cards, func(c hardware) bool { return c.job != 0 })})
-		}
-		w.keeper.Tend(w.now, w.terms, members)
+		w.keeper.Tend(w.now, w.terms, w.members())
 	}
 	due := w.packets
 	w.packets = nil
@@ -194,6 +206,13 @@ func (w *world) step() {
 	if !w.quiet {
 		w.draws = append(w.draws, draw)
 	}
+}
+
+func (w *world) members() (members []Member) {
+	for _, m := range w.machines {
+		members = append(members, Member{ID: m.id, Hardware: &w.hw, Busy: slices.ContainsFunc(m.cards, func(c hardware) bool { return c.job != 0 })})
+	}
+	return members
 }
 
 func (w *world) run(m *machine) {
@@ -282,10 +301,10 @@ func (w *world) draw(m *machine) (sum Range) {
 	return sum
 }
 
-// moved returns how far the draw could have moved in the latest window.
-func (w *world) moved(window time.Duration) site.Watts {
-	hull := w.draws[len(w.draws)-1]
-	for _, draw := range w.draws[max(len(w.draws)-int(window/tick)-1, 0):] {
+// moved returns how far a draw could have moved in the latest window, given what it could be at each tick.
+func moved(draws []Range, window time.Duration) site.Watts {
+	hull := draws[len(draws)-1]
+	for _, draw := range draws[max(len(draws)-int(window/tick)-1, 0):] {
 		hull = hull.hull(draw)
 	}
 	return hull.Width()
@@ -325,7 +344,7 @@ func (w *world) search() (used float64, guaranteed int, err error) {
 			guaranteed++
 		}
 		for i, b := range w.terms.Bounds {
-			moved := w.moved(b.Window)
+			moved := moved(w.draws, b.Window)
 			used = max(used, float64(moved)/float64(b.Watts))
 			switch {
 			case moved > b.Watts && (sure || !w.restarts):

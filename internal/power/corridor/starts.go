@@ -25,11 +25,7 @@ const shortWait = 10 * time.Second
 func (p *planner) yieldToStarts(k *Keeper) {
 	p.yields = false
 	down, up := k.ledger.roomOver(shortWait)
-	var starts site.Watts
-	for _, j := range p.jobs {
-		starts += j.start
-	}
-	if !k.opened || starts <= up {
+	if !k.opened || p.starts() <= up {
 		return
 	}
 	freed := func(ceiling level) site.Watts {
@@ -50,6 +46,14 @@ func (p *planner) yieldToStarts(k *Keeper) {
 	if p.yields {
 		p.ceiling = highest(lowest, p.ceiling, func(l level) bool { return up+freed(l) >= wanted })
 	}
+}
+
+// starts returns what it would add to the upper sum if all the jobs that wait were to start.
+func (p *planner) starts() (watts site.Watts) {
+	for _, j := range p.jobs {
+		watts += j.start
+	}
+	return watts
 }
 
 // above returns what a running accelerator would take off the upper sum by coming down to a limit.

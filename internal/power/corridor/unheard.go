@@ -62,7 +62,7 @@ func (k *Keeper) tendPool(now mono.Time) {
 
 func (k *Keeper) formPool(now mono.Time) {
 	k.pool.formed = true
-	left := k.narrowest()
+	left := k.ledger.widest()
 	var counted, told site.Watts
 	for _, m := range k.members {
 		left -= m.firstWidth

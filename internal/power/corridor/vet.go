@@ -1,6 +1,11 @@
 package corridor
 
-import "splay/internal/base/site"
+import (
+	"cmp"
+	"slices"
+
+	"splay/internal/base/site"
+)
 
 // Vetted returns a copy of a report, within what a node of some hardware could mean. It returns nil
 // unless the report has each accelerator once.
@@ -18,6 +23,12 @@ func (r *Report) Vetted(hw *site.Hardware) *Report {
 	vetted.Firm, vetted.Covers = within(r.Firm, hw.Floor, hw.Peak), max(r.Covers, 0)
 	vetted.Was = confined(r.Was, anything(hw).times(hw.Accelerators))
 	vetted.Widest = within(r.Widest, 0, anything(hw).Most)
+	vetted.Earlier = nil
+	if datesAll(r.Earlier, r.Was) {
+		for _, earlier := range r.Earlier {
+			vetted.Earlier = append(vetted.Earlier, Earlier{earlier.Ago, confined(earlier.Range, anything(hw).times(hw.Accelerators))})
+		}
+	}
 	if r.Past != nil {
 		vetted.Past = new(*r.Past)
 	}
@@ -36,4 +47,13 @@ func (r *Report) Vetted(hw *site.Hardware) *Report {
 		return nil
 	}
 	return &vetted
+}
+
+// datesAll reports whether some dates are in order, are no more than a node keeps, and leave out nothing of its past.
+func datesAll(dates []Earlier, was Range) bool {
+	if len(dates) == 0 || len(dates) > 2*nodeSteps {
+		return false
+	}
+	ordered := dates[0].Ago >= 0 && slices.IsSortedFunc(dates, func(a, b Earlier) int { return cmp.Compare(a.Ago, b.Ago) })
+	return ordered && dates[len(dates)-1].contains(was)
 }

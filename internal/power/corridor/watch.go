@@ -58,8 +58,20 @@ func (w *Watch) Hear(feeder site.FeederID, at site.Time, status *Status) {
 	if status != nil && at >= w.statuses[feeder].at {
 		own := *status
 		own.Moved = slices.Clone(status.Moved)
+		if status.Claims != nil {
+			own.Claims = new(*status.Claims)
+			own.Claims.Windows = slices.Clone(status.Claims.Windows)
+		}
 		w.statuses[feeder] = heardStatus{&own, at}
 	}
+}
+
+// recent returns a feeder's latest status, or nil if it has none that says anything of the present.
+func (w *Watch) recent(now site.Time, feeder site.FeederID) *Status {
+	if int(feeder) >= len(w.statuses) || now.Sub(w.statuses[feeder].at) > stale {
+		return nil
+	}
+	return w.statuses[feeder].Status
 }
 
 // Waiting reports whether a job waits for a feeder's corridor to rise, by its keeper's last word.
@@ -96,11 +108,11 @@ type View struct {
 func (w *Watch) View(now site.Time, feeders []site.FeederID) *View {
 	view := &View{Keeping: w.Keeping, samples: w.samples, Whole: len(feeders) > 0}
 	for i, id := range feeders {
-		if int(id) >= len(w.statuses) || w.statuses[id].Status == nil || now.Sub(w.statuses[id].at) > stale {
+		status := w.recent(now, id)
+		if status == nil {
 			view.Whole = false
 			continue
 		}
-		status := w.statuses[id]
 		view.Corridor, view.Waiting, view.Doubt = view.Corridor.plus(status.Corridor), view.Waiting+status.Waiting, max(view.Doubt, status.Doubt)
 		view.Cleared = max(view.Cleared, status.Cleared)
 		if i == 0 {
