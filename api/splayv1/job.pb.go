@@ -424,7 +424,7 @@ type JobSpec struct {
 	// time limit. If 0 it is 10 s, from the time limit on. The least is 0.001.
 	GraceS float64 `protobuf:"fixed64,18,opt,name=grace_s,json=graceS,proto3" json:"grace_s,omitempty"`
 	// Queue the job again if one of its nodes is silent for this long; 0 for never.
-	// A task that has no word from the controllers for half of that kills itself.
+	// A task that has no word from its witnesses or the controllers for half of that kills itself.
 	RequeueAfterS float64 `protobuf:"fixed64,19,opt,name=requeue_after_s,json=requeueAfterS,proto3" json:"requeue_after_s,omitempty"`
 	// The job is admitted at full power, and is neither slowed nor delayed while any other can give way. It needs a quota.
 	Protected bool `protobuf:"varint,260,opt,name=protected,proto3" json:"protected,omitempty"`
@@ -823,7 +823,9 @@ type Job struct {
 	// When its latest attempt ended and it went back to the queue, if it did.
 	Requeued *timestamppb.Timestamp `protobuf:"bytes,25,opt,name=requeued,proto3" json:"requeued,omitempty"`
 	// The rank of the task whose failure ended its latest attempt, or else 0.
-	FailedRank    uint32 `protobuf:"varint,60,opt,name=failed_rank,json=failedRank,proto3" json:"failed_rank,omitempty"`
+	FailedRank uint32 `protobuf:"varint,60,opt,name=failed_rank,json=failedRank,proto3" json:"failed_rank,omitempty"`
+	// How many nodes vouch for each task of the latest attempt. With none, an outage of the controllers stops a job that has requeue_after_s.
+	Witnesses     uint32 `protobuf:"varint,1640,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1001,6 +1003,13 @@ func (x *Job) GetRequeued() *timestamppb.Timestamp {
 func (x *Job) GetFailedRank() uint32 {
 	if x != nil {
 		return x.FailedRank
+	}
+	return 0
+}
+
+func (x *Job) GetWitnesses() uint32 {
+	if x != nil {
+		return x.Witnesses
 	}
 	return 0
 }
@@ -3615,7 +3624,9 @@ type GetTaskResponse struct {
 	CountedS float64 `protobuf:"fixed64,10,opt,name=counted_s,json=countedS,proto3" json:"counted_s,omitempty"`
 	Barrier  Barrier `protobuf:"varint,11,opt,name=barrier,proto3,enum=splay.v1.Barrier" json:"barrier,omitempty"`
 	// How long after the gang's release the command may still begin; 0 for any time.
-	StartWindowS  float64 `protobuf:"fixed64,12,opt,name=start_window_s,json=startWindowS,proto3" json:"start_window_s,omitempty"`
+	StartWindowS float64 `protobuf:"fixed64,12,opt,name=start_window_s,json=startWindowS,proto3" json:"start_window_s,omitempty"`
+	// The task's witnesses. It is unset if the attempt has none.
+	Panel         *Panel `protobuf:"bytes,1640,opt,name=panel,proto3" json:"panel,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3734,6 +3745,121 @@ func (x *GetTaskResponse) GetStartWindowS() float64 {
 	return 0
 }
 
+func (x *GetTaskResponse) GetPanel() *Panel {
+	if x != nil {
+		return x.Panel
+	}
+	return nil
+}
+
+// Panel is the nodes that vouch for some of an attempt's tasks, so that those run on while no controller answers.
+type Panel struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its place among the attempt's panels.
+	Index         uint32     `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Witnesses     []*Witness `protobuf:"bytes,2,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Panel) Reset() {
+	*x = Panel{}
+	mi := &file_splay_v1_job_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Panel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Panel) ProtoMessage() {}
+
+func (x *Panel) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_job_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Panel.ProtoReflect.Descriptor instead.
+func (*Panel) Descriptor() ([]byte, []int) {
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *Panel) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Panel) GetWitnesses() []*Witness {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
+// Witness is how the calling node reaches one member of a panel. It is empty if that node is removed or revoked.
+type Witness struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// The key of the datagrams between the two nodes.
+	Key           []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Witness) Reset() {
+	*x = Witness{}
+	mi := &file_splay_v1_job_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Witness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Witness) ProtoMessage() {}
+
+func (x *Witness) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_job_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Witness.ProtoReflect.Descriptor instead.
+func (*Witness) Descriptor() ([]byte, []int) {
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *Witness) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Witness) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
 // Slowdown is how much longer a job has run than it would have with no limit, by cause.
 // It is an estimate, from the job's speed curve as its nodes have learnt it. Show the range, and not one figure.
 type Slowdown struct {
@@ -3758,7 +3884,7 @@ type Slowdown struct {
 
 func (x *Slowdown) Reset() {
 	*x = Slowdown{}
-	mi := &file_splay_v1_job_proto_msgTypes[41]
+	mi := &file_splay_v1_job_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3770,7 +3896,7 @@ func (x *Slowdown) String() string {
 func (*Slowdown) ProtoMessage() {}
 
 func (x *Slowdown) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[41]
+	mi := &file_splay_v1_job_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3783,7 +3909,7 @@ func (x *Slowdown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slowdown.ProtoReflect.Descriptor instead.
 func (*Slowdown) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{41}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Slowdown) GetTotalS() float64 {
@@ -3895,7 +4021,7 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\tSimulated\x12\x19\n" +
 	"\bperiod_s\x18\x01 \x01(\x01R\aperiodS\x12\x12\n" +
 	"\x04duty\x18\x02 \x01(\x01R\x04duty\x12\x15\n" +
-	"\x06work_s\x18\x03 \x01(\x01R\x05workS\"\xdc\x05\n" +
+	"\x06work_s\x18\x03 \x01(\x01R\x05workS\"\xfb\x05\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12%\n" +
@@ -3921,7 +4047,8 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\x04gang\x18\x14 \x01(\tR\x04gang\x126\n" +
 	"\brequeued\x18\x19 \x01(\v2\x1a.google.protobuf.TimestampR\brequeued\x12\x1f\n" +
 	"\vfailed_rank\x18< \x01(\rR\n" +
-	"failedRank\"{\n" +
+	"failedRank\x12\x1d\n" +
+	"\twitnesses\x18\xe8\f \x01(\rR\twitnesses\"{\n" +
 	"\tPlacement\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x1b\n" +
@@ -4124,7 +4251,7 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x13\n" +
 	"\x05ago_s\x18\x03 \x01(\x01R\x04agoS\x12\x13\n" +
 	"\x05ran_s\x18\x04 \x01(\x01R\x04ranS\x12\"\n" +
-	"\rout_of_memory\x18\x05 \x01(\bR\voutOfMemory\"\x9c\x03\n" +
+	"\rout_of_memory\x18\x05 \x01(\bR\voutOfMemory\"\xc4\x03\n" +
 	"\x0fGetTaskResponse\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.splay.v1.JobSpecR\x04spec\x12\x1f\n" +
@@ -4142,7 +4269,14 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\tcounted_s\x18\n" +
 	" \x01(\x01R\bcountedS\x12+\n" +
 	"\abarrier\x18\v \x01(\x0e2\x11.splay.v1.BarrierR\abarrier\x12$\n" +
-	"\x0estart_window_s\x18\f \x01(\x01R\fstartWindowS\"\xf9\x01\n" +
+	"\x0estart_window_s\x18\f \x01(\x01R\fstartWindowS\x12&\n" +
+	"\x05panel\x18\xe8\f \x01(\v2\x0f.splay.v1.PanelR\x05panel\"N\n" +
+	"\x05Panel\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12/\n" +
+	"\twitnesses\x18\x02 \x03(\v2\x11.splay.v1.WitnessR\twitnesses\"5\n" +
+	"\aWitness\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\"\xf9\x01\n" +
 	"\bSlowdown\x12\x17\n" +
 	"\atotal_s\x18\x01 \x01(\x01R\x06totalS\x12\x1d\n" +
 	"\aleast_s\x18\x94\n" +
@@ -4207,7 +4341,7 @@ func file_splay_v1_job_proto_rawDescGZIP() []byte {
 }
 
 var file_splay_v1_job_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_splay_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_splay_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_splay_v1_job_proto_goTypes = []any{
 	(OnLimit)(0),                  // 0: splay.v1.OnLimit
 	(Tier)(0),                     // 1: splay.v1.Tier
@@ -4256,41 +4390,43 @@ var file_splay_v1_job_proto_goTypes = []any{
 	(*GetTaskRequest)(nil),        // 44: splay.v1.GetTaskRequest
 	(*TaskEnding)(nil),            // 45: splay.v1.TaskEnding
 	(*GetTaskResponse)(nil),       // 46: splay.v1.GetTaskResponse
-	(*Slowdown)(nil),              // 47: splay.v1.Slowdown
-	nil,                           // 48: splay.v1.JobSpec.EnvEntry
-	nil,                           // 49: splay.v1.JobSpec.LabelsEntry
-	nil,                           // 50: splay.v1.JobFilter.LabelsEntry
-	(*timestamppb.Timestamp)(nil), // 51: google.protobuf.Timestamp
-	(Consistency)(0),              // 52: splay.v1.Consistency
-	(*Freshness)(nil),             // 53: splay.v1.Freshness
+	(*Panel)(nil),                 // 47: splay.v1.Panel
+	(*Witness)(nil),               // 48: splay.v1.Witness
+	(*Slowdown)(nil),              // 49: splay.v1.Slowdown
+	nil,                           // 50: splay.v1.JobSpec.EnvEntry
+	nil,                           // 51: splay.v1.JobSpec.LabelsEntry
+	nil,                           // 52: splay.v1.JobFilter.LabelsEntry
+	(*timestamppb.Timestamp)(nil), // 53: google.protobuf.Timestamp
+	(Consistency)(0),              // 54: splay.v1.Consistency
+	(*Freshness)(nil),             // 55: splay.v1.Freshness
 }
 var file_splay_v1_job_proto_depIdxs = []int32{
-	48, // 0: splay.v1.JobSpec.env:type_name -> splay.v1.JobSpec.EnvEntry
+	50, // 0: splay.v1.JobSpec.env:type_name -> splay.v1.JobSpec.EnvEntry
 	13, // 1: splay.v1.JobSpec.after:type_name -> splay.v1.Dependency
-	51, // 2: splay.v1.JobSpec.begin:type_name -> google.protobuf.Timestamp
+	53, // 2: splay.v1.JobSpec.begin:type_name -> google.protobuf.Timestamp
 	7,  // 3: splay.v1.JobSpec.simulated:type_name -> splay.v1.Simulated
-	49, // 4: splay.v1.JobSpec.labels:type_name -> splay.v1.JobSpec.LabelsEntry
+	51, // 4: splay.v1.JobSpec.labels:type_name -> splay.v1.JobSpec.LabelsEntry
 	1,  // 5: splay.v1.JobSpec.within:type_name -> splay.v1.Tier
 	0,  // 6: splay.v1.JobSpec.on_limit:type_name -> splay.v1.OnLimit
 	6,  // 7: splay.v1.Job.spec:type_name -> splay.v1.JobSpec
 	2,  // 8: splay.v1.Job.state:type_name -> splay.v1.JobState
-	51, // 9: splay.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	51, // 10: splay.v1.Job.started:type_name -> google.protobuf.Timestamp
-	51, // 11: splay.v1.Job.ended:type_name -> google.protobuf.Timestamp
-	47, // 12: splay.v1.Job.slowdown:type_name -> splay.v1.Slowdown
-	51, // 13: splay.v1.Job.requeued:type_name -> google.protobuf.Timestamp
-	51, // 14: splay.v1.Event.at:type_name -> google.protobuf.Timestamp
-	51, // 15: splay.v1.Offset.from:type_name -> google.protobuf.Timestamp
+	53, // 9: splay.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	53, // 10: splay.v1.Job.started:type_name -> google.protobuf.Timestamp
+	53, // 11: splay.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	49, // 12: splay.v1.Job.slowdown:type_name -> splay.v1.Slowdown
+	53, // 13: splay.v1.Job.requeued:type_name -> google.protobuf.Timestamp
+	53, // 14: splay.v1.Event.at:type_name -> google.protobuf.Timestamp
+	53, // 15: splay.v1.Offset.from:type_name -> google.protobuf.Timestamp
 	3,  // 16: splay.v1.Dependency.on:type_name -> splay.v1.Condition
 	6,  // 17: splay.v1.SubmitRequest.spec:type_name -> splay.v1.JobSpec
-	50, // 18: splay.v1.JobFilter.labels:type_name -> splay.v1.JobFilter.LabelsEntry
-	52, // 19: splay.v1.ListJobsRequest.consistency:type_name -> splay.v1.Consistency
+	52, // 18: splay.v1.JobFilter.labels:type_name -> splay.v1.JobFilter.LabelsEntry
+	54, // 19: splay.v1.ListJobsRequest.consistency:type_name -> splay.v1.Consistency
 	2,  // 20: splay.v1.ListJobsRequest.states:type_name -> splay.v1.JobState
 	18, // 21: splay.v1.ListJobsRequest.filter:type_name -> splay.v1.JobFilter
-	53, // 22: splay.v1.ListJobsResponse.freshness:type_name -> splay.v1.Freshness
+	55, // 22: splay.v1.ListJobsResponse.freshness:type_name -> splay.v1.Freshness
 	8,  // 23: splay.v1.ListJobsResponse.jobs:type_name -> splay.v1.Job
-	52, // 24: splay.v1.GetJobRequest.consistency:type_name -> splay.v1.Consistency
-	53, // 25: splay.v1.GetJobResponse.freshness:type_name -> splay.v1.Freshness
+	54, // 24: splay.v1.GetJobRequest.consistency:type_name -> splay.v1.Consistency
+	55, // 25: splay.v1.GetJobResponse.freshness:type_name -> splay.v1.Freshness
 	8,  // 26: splay.v1.GetJobResponse.job:type_name -> splay.v1.Job
 	9,  // 27: splay.v1.GetJobResponse.placement:type_name -> splay.v1.Placement
 	10, // 28: splay.v1.GetJobResponse.events:type_name -> splay.v1.Event
@@ -4298,9 +4434,9 @@ var file_splay_v1_job_proto_depIdxs = []int32{
 	12, // 30: splay.v1.GetJobResponse.offset:type_name -> splay.v1.Offset
 	23, // 31: splay.v1.GetJobResponse.attempts:type_name -> splay.v1.Attempts
 	24, // 32: splay.v1.Attempts.latest:type_name -> splay.v1.Attempt
-	51, // 33: splay.v1.Attempt.began:type_name -> google.protobuf.Timestamp
-	51, // 34: splay.v1.Attempt.stopped:type_name -> google.protobuf.Timestamp
-	51, // 35: splay.v1.Attempt.ended:type_name -> google.protobuf.Timestamp
+	53, // 33: splay.v1.Attempt.began:type_name -> google.protobuf.Timestamp
+	53, // 34: splay.v1.Attempt.stopped:type_name -> google.protobuf.Timestamp
+	53, // 35: splay.v1.Attempt.ended:type_name -> google.protobuf.Timestamp
 	2,  // 36: splay.v1.CancelJobResponse.state:type_name -> splay.v1.JobState
 	2,  // 37: splay.v1.CancelJobsRequest.states:type_name -> splay.v1.JobState
 	18, // 38: splay.v1.CancelJobsRequest.filter:type_name -> splay.v1.JobFilter
@@ -4308,24 +4444,26 @@ var file_splay_v1_job_proto_depIdxs = []int32{
 	18, // 40: splay.v1.JobRanges.filter:type_name -> splay.v1.JobFilter
 	33, // 41: splay.v1.JobRanges.ranges:type_name -> splay.v1.JobRange
 	2,  // 42: splay.v1.WaitJobRequest.while_state:type_name -> splay.v1.JobState
-	53, // 43: splay.v1.WaitJobResponse.freshness:type_name -> splay.v1.Freshness
+	55, // 43: splay.v1.WaitJobResponse.freshness:type_name -> splay.v1.Freshness
 	8,  // 44: splay.v1.WaitJobResponse.job:type_name -> splay.v1.Job
-	53, // 45: splay.v1.ReadLogsResponse.freshness:type_name -> splay.v1.Freshness
-	52, // 46: splay.v1.ListOffsetsRequest.consistency:type_name -> splay.v1.Consistency
-	53, // 47: splay.v1.ListOffsetsResponse.freshness:type_name -> splay.v1.Freshness
+	55, // 45: splay.v1.ReadLogsResponse.freshness:type_name -> splay.v1.Freshness
+	54, // 46: splay.v1.ListOffsetsRequest.consistency:type_name -> splay.v1.Consistency
+	55, // 47: splay.v1.ListOffsetsResponse.freshness:type_name -> splay.v1.Freshness
 	12, // 48: splay.v1.ListOffsetsResponse.offsets:type_name -> splay.v1.Offset
-	52, // 49: splay.v1.ListEnergyRequest.consistency:type_name -> splay.v1.Consistency
-	53, // 50: splay.v1.ListEnergyResponse.freshness:type_name -> splay.v1.Freshness
+	54, // 49: splay.v1.ListEnergyRequest.consistency:type_name -> splay.v1.Consistency
+	55, // 50: splay.v1.ListEnergyResponse.freshness:type_name -> splay.v1.Freshness
 	43, // 51: splay.v1.ListEnergyResponse.users:type_name -> splay.v1.UserEnergy
 	45, // 52: splay.v1.GetTaskRequest.ending:type_name -> splay.v1.TaskEnding
 	4,  // 53: splay.v1.TaskEnding.fate:type_name -> splay.v1.TaskFate
 	6,  // 54: splay.v1.GetTaskResponse.spec:type_name -> splay.v1.JobSpec
 	5,  // 55: splay.v1.GetTaskResponse.barrier:type_name -> splay.v1.Barrier
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	47, // 56: splay.v1.GetTaskResponse.panel:type_name -> splay.v1.Panel
+	48, // 57: splay.v1.Panel.witnesses:type_name -> splay.v1.Witness
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_job_proto_init() }
@@ -4335,14 +4473,14 @@ func file_splay_v1_job_proto_init() {
 	}
 	file_splay_v1_common_proto_init()
 	file_splay_v1_job_proto_msgTypes[18].OneofWrappers = []any{}
-	file_splay_v1_job_proto_msgTypes[41].OneofWrappers = []any{}
+	file_splay_v1_job_proto_msgTypes[43].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_job_proto_rawDesc), len(file_splay_v1_job_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   45,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1649,7 +1649,9 @@ type EnrolRequest struct {
 	// From a running agent: takes back every DeclareStopped up to this boot number. It is 1 if there was none.
 	Resumes uint64 `protobuf:"varint,200,opt,name=resumes,proto3" json:"resumes,omitempty"`
 	// It is unset on a node that has neither script.
-	Scripts       *Scripts `protobuf:"bytes,620,opt,name=scripts,proto3" json:"scripts,omitempty"`
+	Scripts *Scripts `protobuf:"bytes,620,opt,name=scripts,proto3" json:"scripts,omitempty"`
+	// Its agent can vouch for other nodes' tasks, by UDP on the port of its address.
+	Witness       bool `protobuf:"varint,1640,opt,name=witness,proto3" json:"witness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1843,6 +1845,13 @@ func (x *EnrolRequest) GetScripts() *Scripts {
 		return x.Scripts
 	}
 	return nil
+}
+
+func (x *EnrolRequest) GetWitness() bool {
+	if x != nil {
+		return x.Witness
+	}
+	return false
 }
 
 // Scripts is the longest that a node's prolog and epilog may each take; 0 for one that it does not have.
@@ -2480,7 +2489,7 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\x12ListGrantsResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12'\n" +
 	"\x06grants\x18\x02 \x03(\v2\x0f.splay.v1.GrantR\x06grants\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\x9b\x06\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xb6\x06\n" +
 	"\fEnrolRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -2507,7 +2516,8 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"imposed_on\x18\x9c\x01 \x03(\rR\timposedOn\x122\n" +
 	"\tresources\x18\x98\x02 \x01(\v2\x13.splay.v1.ResourcesR\tresources\x12\x19\n" +
 	"\aresumes\x18\xc8\x01 \x01(\x04R\aresumes\x12,\n" +
-	"\ascripts\x18\xec\x04 \x01(\v2\x11.splay.v1.ScriptsR\ascriptsJ\x06\b\xa0\x06\x10\xa1\x06\"?\n" +
+	"\ascripts\x18\xec\x04 \x01(\v2\x11.splay.v1.ScriptsR\ascripts\x12\x19\n" +
+	"\awitness\x18\xe8\f \x01(\bR\awitnessJ\x06\b\xa0\x06\x10\xa1\x06\"?\n" +
 	"\aScripts\x12\x19\n" +
 	"\bprolog_s\x18\x01 \x01(\rR\aprologS\x12\x19\n" +
 	"\bepilog_s\x18\x02 \x01(\rR\aepilogS\"\xdd\x03\n" +

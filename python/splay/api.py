@@ -248,6 +248,7 @@ GetTaskResponse = TypedDict("GetTaskResponse", {
     "counted_s": "float",
     "barrier": "str",
     "start_window_s": "float",
+    "panel": "Panel",
 }, total=False)
 AwaitReleaseRequest = TypedDict("AwaitReleaseRequest", {
     "job": "int",
@@ -364,6 +365,7 @@ EnrolRequest = TypedDict("EnrolRequest", {
     "resources": "Resources",
     "resumes": "int",
     "scripts": "Scripts",
+    "witness": "bool",
 }, total=False)
 EnrolResponse = TypedDict("EnrolResponse", {
     "node": "int",
@@ -847,6 +849,7 @@ Job = TypedDict("Job", {
     "gang": "str",
     "requeued": "str",
     "failed_rank": "int",
+    "witnesses": "int",
 }, total=False)
 Placement = TypedDict("Placement", {
     "rank": "int",
@@ -959,6 +962,10 @@ TaskEnding = TypedDict("TaskEnding", {
     "ago_s": "float",
     "ran_s": "float",
     "out_of_memory": "bool",
+}, total=False)
+Panel = TypedDict("Panel", {
+    "index": "int",
+    "witnesses": "List[Witness]",
 }, total=False)
 Work = TypedDict("Work", {
     "gang": "str",
@@ -1472,6 +1479,10 @@ SettingChange = TypedDict("SettingChange", {
     "old": "str",
     "new": "str",
 }, total=False)
+Witness = TypedDict("Witness", {
+    "address": "str",
+    "key": "bytes",
+}, total=False)
 Pool = TypedDict("Pool", {
     "feeder": "int",
     "shadow": "bool",
@@ -1867,8 +1878,9 @@ class Calls(abc.ABC):
         resources: Resources | None = None,
         resumes: int | None = None,
         scripts: Scripts | None = None,
+        witness: bool | None = None,
     ) -> EnrolResponse:
-        return self._call("Enrol", EnrolResponse, True, {"name": name, "address": address, "feeder": feeder, "hardware": hardware, "secret": secret, "out_of_service": out_of_service, "floored": floored, "doubtful": doubtful, "unjudged": unjudged, "foreign_gpus": foreign_gpus, "model": model, "mode": mode, "settled_in": settled_in, "by_command": by_command, "lent": lent, "certified": certified, "ungoverned_peak_w": ungoverned_peak_w, "containment": containment, "imposed_limit_w": imposed_limit_w, "imposed_on": imposed_on, "resources": resources, "resumes": resumes, "scripts": scripts})
+        return self._call("Enrol", EnrolResponse, True, {"name": name, "address": address, "feeder": feeder, "hardware": hardware, "secret": secret, "out_of_service": out_of_service, "floored": floored, "doubtful": doubtful, "unjudged": unjudged, "foreign_gpus": foreign_gpus, "model": model, "mode": mode, "settled_in": settled_in, "by_command": by_command, "lent": lent, "certified": certified, "ungoverned_peak_w": ungoverned_peak_w, "containment": containment, "imposed_limit_w": imposed_limit_w, "imposed_on": imposed_on, "resources": resources, "resumes": resumes, "scripts": scripts, "witness": witness})
 
     def drain_node(
         self,

@@ -22,6 +22,9 @@ const patience = controller.Timeout + time.Second
 
 // clients are users and an operator who ask any controller, and write down what they hear.
 type clients struct {
+	// vouched says that some jobs have witnesses, and that a node is stranded for longer than their term.
+	vouched bool
+
 	fenced map[site.JobID]bool // had finished, unreported, on a node that was fenced
 	jobs   []*job
 	grants [][]porcupine.Operation // confirmed reads, by node
@@ -60,6 +63,9 @@ func (t *trial) startClients() {
 	if t.fencing {
 		t.At(stormFrom+ms, func() { t.strandNode(t.upTo(5 * time.Second)) })
 		t.every(50*ms, t.fence)
+	}
+	if t.clients.vouched {
+		t.At(stormFrom+t.upTo(3*time.Second), t.strandForATerm)
 	}
 	t.every(700*ms, t.offsetJob)
 	t.every(150*ms, func() { t.read(pick(t, t.controllers...), func(bool) {}) })
@@ -214,6 +220,7 @@ func (t *trial) readGrants() {
 
 // readAll ends every history with a read from each member.
 func (t *trial) readAll() {
+	t.countWitnessed()
 	served := map[site.ControllerID]bool{}
 	for deadline := t.Now() + 10*time.Second; ; t.RunUntil(t.Now() + 100*ms) {
 		left := slices.DeleteFunc(t.newest.Members.Voters(), func(id site.ControllerID) bool { return served[id] })
@@ -239,7 +246,8 @@ func (t *trial) unfinished() string {
 		switch {
 		case outcome.Overlapped:
 			t.failf("%s ran twice at once, or on another job's accelerators", j.Name)
-		case outcome.Doubled && !t.clients.fenced[stored.ID]: // a node that is fenced cannot say what it had finished
+		// A node that is fenced or given up cannot say what it had finished.
+		case outcome.Doubled && !t.clients.fenced[stored.ID] && (stored.Term() == 0 || stored.Losses == 0):
 			t.failf("%s ran again after it was done", j.Name)
 		case stored == nil && (j.id != 0 || started):
 			t.failf("%s was acknowledged or started, and is lost", j.Name)

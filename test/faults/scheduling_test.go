@@ -33,6 +33,7 @@ func (t *trial) drawSpec(group *scenario.Group) state.Spec {
 	if t.raising && !spec.Preemptible && spec.Accelerators <= 2 {
 		spec.Protected, group.WorkS = true, &scenario.Range{Low: 1, High: 5}
 	}
+	t.consent(&spec, group)
 	if spec.Accelerators == 1 { // the jobs that never end might leave no room for a larger one
 		spec.Shape = state.Even
 	}

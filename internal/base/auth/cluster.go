@@ -72,6 +72,11 @@ type Key [32]byte
 // String hides the key.
 func (Key) String() string { return "(secret)" }
 
+// ForAsker returns the key with which another node asks the node whose key is k to vouch for its tasks.
+func (k Key) ForAsker(asker site.NodeID) Key {
+	return Key(derive(k[:], "asker", binary.BigEndian.AppendUint32(nil, uint32(asker))))
+}
+
 // Cluster is a cluster's certificate authority and secret. It never changes.
 type Cluster struct {
 	id     uint64
@@ -243,7 +248,11 @@ func (c *Cluster) Seal(founding, version uint64) uint64 {
 func (c *Cluster) PeerKey() Key { return Key(c.derive("peer", nil)) }
 
 func (c *Cluster) derive(purpose string, subject []byte) []byte {
-	mac := hmac.New(sha256.New, c.secret[:])
+	return derive(c.secret[:], purpose, subject)
+}
+
+func derive(secret []byte, purpose string, subject []byte) []byte {
+	mac := hmac.New(sha256.New, secret)
 	mac.Write([]byte(purpose + "\x00"))
 	mac.Write(subject)
 	return mac.Sum(nil)

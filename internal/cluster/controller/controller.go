@@ -31,6 +31,8 @@ type Config struct {
 	// Reissues says that the nodes keep the version of the membership, and that the driver passes their word to
 	// [Controller.Witness]. A real controller always sets it. The simulator leaves it off unless its nodes do the same.
 	Reissues bool
+	// StuckAfter is how long a job that cannot start again by itself waits for a silent node, before it gives up its other nodes. 0 is for ever.
+	StuckAfter time.Duration
 }
 
 // Ports is a controller's whole world. No method blocks.

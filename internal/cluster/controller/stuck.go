@@ -176,7 +176,7 @@ func (l *leader) countStuck(now site.Time) {
 
 // watch does the work that keeps bad and dead nodes from holding jobs up, every watchEvery.
 func (l *leader) watch(now site.Time) {
-	l.requeueSilent()
+	l.freeStuck()
 	l.watchFences()
 	l.countStuck(now)
 	if asides, returns := l.admitter.Asides(now); len(asides)+len(returns) > 0 {

@@ -5,11 +5,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/admit"
 	"splay/internal/cluster/state"
+	"splay/internal/cluster/vouch"
 )
 
 // seniority is how long a site's first jobs count as having run, which puts
@@ -81,6 +83,7 @@ func Build(g Site) (*state.State, error) {
 	if len(g.Wiring.Racks) > 0 {
 		apply(g.At, state.Command{SetWiring: &g.Wiring})
 	}
+	appointWitnesses(s)
 	if g.Swing != nil {
 		apply(g.At, state.Command{SetSwing: g.Swing})
 	}
@@ -93,6 +96,17 @@ func Build(g Site) (*state.State, error) {
 		return nil, refusal
 	}
 	return s, nil
+}
+
+// appointWitnesses gives their panels to the first jobs that consent to them.
+func appointWitnesses(s *state.State) {
+	candidates := vouch.Candidates(s, func(site.NodeID) bool { return true })
+	for _, job := range slices.Collect(s.Jobs(state.Running)) {
+		if job.Term() > 0 {
+			start := state.Start{Job: job.ID, Attempt: job.AttemptNumber, Placement: job.Placement}
+			s.Appoint(job.ID, vouch.Choose(s, &start, candidates))
+		}
+	}
 }
 
 // Found returns the founding state of a real site, whose nodes are yet to enrol.

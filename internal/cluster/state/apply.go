@@ -244,6 +244,9 @@ func (s *State) applyBatch(c *Command) {
 	}
 	for i := range c.Starts {
 		started := !s.head.QueueHeld && s.hasWattsFor(&c.Starts[i]) && s.Place(c.At, &c.Starts[i])
+		if started {
+			s.Appoint(c.Starts[i].Job, c.Panels[c.Starts[i].Job])
+		}
 		if started && c.Phased {
 			s.awaitClaims(c.Starts[i].Job)
 		}

@@ -14,6 +14,8 @@ type Attempt struct {
 	AttemptNumber uint32 `cbor:"11,keyasint,omitempty"`
 	// Placement is by rank.
 	Placement []Piece `cbor:"14,keyasint,omitempty"`
+	// Panels are its witnesses, if its job consents to them and the site had enough nodes. They never change.
+	Panels []Panel `cbor:"1640,keyasint,omitempty" since:"5"`
 	// Phase is how far its start has got, and Claims counts the tasks that their nodes have claimed.
 	Phase  Phase `cbor:"140,keyasint,omitempty" since:"3"`
 	Claims int   `cbor:"141,keyasint,omitempty" since:"3"`

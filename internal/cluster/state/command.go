@@ -128,6 +128,8 @@ type Command struct {
 	InOrder bool `cbor:"50,keyasint,omitempty" since:"2,optional"`
 	// Phased has the Starts wait for their claims: see [Phase].
 	Phased bool `cbor:"140,keyasint,omitempty" since:"3,optional"`
+	// Panels goes with Starts, and has the witnesses of those that have any.
+	Panels map[site.JobID][]Panel `cbor:"1640,keyasint,omitempty" since:"5,optional"`
 	// Silent goes with Starts and Draws. It is what the leader keeps under each cap for silent nodes, which the state cannot know.
 	Silent Load `cbor:"562,keyasint,omitempty" since:"4,optional"`
 	// ClosedMeters follow the Energy that they counted.

@@ -46,6 +46,8 @@ type NodeSpec struct {
 	Resources Resources `cbor:"280,keyasint,omitzero" since:"3,optional"`
 	// Scripts is how long it may hold a task's accelerators before and after the command.
 	Scripts Scripts `cbor:"620,keyasint,omitzero" since:"4,optional"`
+	// Witness says that its agent can vouch for other nodes' tasks: see [Panel].
+	Witness bool `cbor:"1640,keyasint,omitempty" since:"5,optional"`
 	// Headcount is no longer set or read. Logs of format 4 have it, and must replay to the same state.
 	Headcount site.NodeID `cbor:"800,keyasint,omitempty" since:"4,optional"`
 	// Key is the generation of the cluster's key that issued the node's credential.

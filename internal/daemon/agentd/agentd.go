@@ -152,6 +152,7 @@ func (r *record) enrol(ctx context.Context, config *Config, hardware site.Hardwa
 	r.Name, r.Feeder, r.Hardware, r.Mode = config.Name, config.Feeder, hardware, config.mode
 	request := r.enrolment(config.Advertise)
 	request.OutOfService = outOfService
+	request.Witness = r.Mode == site.Schedule // its check-in may come after the first job, and says so if the port is taken
 	var enrolled *pb.EnrolResponse
 	if err := persist(ctx, "enrol", func() (err error) { enrolled, err = api.Enrol(ctx, request); return err }); err != nil {
 		if refusal, ok := errors.AsType[*client.Error](err); ok && strings.Contains(refusal.Message, translate.CrowdedOut) {

@@ -102,6 +102,7 @@ func (r *reporter) enrolAgain(ctx context.Context) error {
 	e.UngovernedPeakW = float64(r.machine.ungoverned)
 	e.ImposedLimitW, e.ImposedOn = h.lowestImposed()
 	e.Containment, e.Scripts = r.machine.containment, r.machine.scripts
+	e.Witness = r.machine.witness
 	stored, err := r.enrol(ctx)
 	r.unsettled, r.repeatDue = stored.GetUnsettled(), time.Time{}
 	if r.lacksEra() {

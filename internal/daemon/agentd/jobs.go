@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"net/http"
 	"os"
 	"strings"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"splay/internal/daemon/hook"
 	"splay/internal/daemon/nodelog"
 	"splay/internal/daemon/runner"
+	"splay/internal/daemon/vouchd"
 	"splay/internal/power/wire"
 )
 
@@ -37,6 +39,7 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 	}
 	config.Secret = string(m.record.taskSecret())
 	config.Accelerators = m.record.Hardware.Accelerators
+	self := m.record.credential().Node
 	ask := func(ctx context.Context, q *pb.GetTaskRequest) (runner.Spec, error) {
 		task, err := api.GetTask(ctx, q)
 		spec := task.GetSpec()
@@ -49,6 +52,7 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 			Limits: runner.Limits{MilliCPUs: int64(math.Round(1000 * spec.GetCpus())), MemoryBytes: int64(spec.GetMemoryBytes())},
 			Array:  site.JobID(task.GetArray()), Index: task.GetArrayIndex(),
 			Grace: pb.Duration(spec.GetGraceS()), Timeout: pb.Duration(spec.GetRequeueAfterS()) / 2, Abandoned: task.GetAbandoned(),
+			Panel:     panelOf(self, q, task.GetPanel()),
 			StopAfter: pb.Duration(task.GetStopAfterS()), Counted: pb.Duration(task.GetCountedS()), StartedBefore: task.GetStartedBefore(),
 			Barrier: barriers[task.GetBarrier()], Window: pb.Duration(task.GetStartWindowS()), Format2: task.GetBarrier() == pb.Barrier_BARRIER_UNSPECIFIED,
 		}, m.excuse(err)
@@ -97,7 +101,10 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 	has := c.Containment()
 	m.containment = &pb.Containment{Cgroup: has.Cgroup, Pids: has.Pids, Cpu: has.CPU, Systemd: has.Systemd, Devices: has.Devices, Shm: has.Shm}
 	m.scripts = scriptsOf(&config)
-	go nodelog.Serve(ctx, logs, m.certificate.server.Load, c.ReadLog)
+	served := http.NewServeMux()
+	served.Handle("/", nodelog.Handler(c.ReadLog))
+	served.Handle(vouchd.DismissPattern, m.beWitness(ctx, logs.Addr()))
+	go nodelog.Serve(ctx, logs, m.certificate.server.Load, served)
 	return c, nil
 }
 

@@ -30,6 +30,8 @@ const (
 type nodeKeys struct {
 	datagrams atomic.Pointer[datagram.Keys]
 	era       atomic.Uint64 // that those are derived from
+	// own is the node's latest, from which it derives those of the tasks that it vouches for.
+	own atomic.Pointer[auth.Key]
 	// signing is the generation that the controllers sign with, by their latest roster.
 	signing atomic.Uint32
 }
@@ -37,6 +39,7 @@ type nodeKeys struct {
 // start puts a credential's key in use, unless one is in use already.
 func (k *nodeKeys) start(credential auth.NodeCredential) {
 	k.era.CompareAndSwap(0, credential.Era())
+	k.own.CompareAndSwap(nil, new(auth.Key(credential.Key)))
 	k.datagrams.CompareAndSwap(nil, &datagram.Keys{datagram.NewKey([32]byte(credential.Key))})
 }
 
@@ -45,6 +48,7 @@ func (k *nodeKeys) replace(former, next auth.NodeCredential) {
 	both := datagram.Keys{datagram.NewKey([32]byte(next.Key)), datagram.NewKey([32]byte(former.Key))}
 	k.datagrams.Store(&both)
 	k.era.Store(next.Era())
+	k.own.Store(new(auth.Key(next.Key)))
 	time.AfterFunc(overlap, func() { k.datagrams.CompareAndSwap(&both, new(both[:1])) })
 }
 

@@ -82,6 +82,7 @@ type machine struct {
 
 	containment *pb.Containment // nil unless it runs commands
 	scripts     *pb.Scripts     // nil unless it has any
+	witness     bool            // it answers other nodes' tasks
 }
 
 // serve runs the node's agent until ctx ends, and a new one after each restore of the cluster, or when a rival has gone.

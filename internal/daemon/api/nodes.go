@@ -252,6 +252,7 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 	}
 	spec.Resources, spec.Key = translate.Resources(q.GetResources()), uint32(held)
 	spec.Scripts = storedScripts(q.GetScripts())
+	spec.Witness = q.GetWitness()
 	for _, accelerator := range q.GetImposedOn() {
 		spec.ImposedOn |= 1 << accelerator
 	}
@@ -322,6 +323,7 @@ func keepFacts(spec *state.NodeSpec, known *state.Node, lent bool) {
 	spec.Model, spec.OutOfService, spec.Floored, spec.Certified = known.Model, known.OutOfService, known.Floored, known.Certified
 	spec.Ungoverned, spec.Imposed, spec.ImposedOn = known.Ungoverned, known.Imposed, known.ImposedOn
 	spec.Containment, spec.Resources, spec.Scripts = known.Containment, known.Resources, known.Scripts
+	spec.Witness = known.Witness
 	switch {
 	case !lent || spec.Mode != site.Shadow:
 	case known.Mode == site.Schedule:

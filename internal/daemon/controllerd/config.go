@@ -11,10 +11,12 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"splay/internal/base/auth"
 	"splay/internal/base/site"
 	"splay/internal/cluster/consensus"
+	"splay/internal/cluster/controller"
 )
 
 const (
@@ -37,6 +39,8 @@ type Config struct {
 	// FenceCommand, if set, powers off a node that has tasks and has been silent for FenceAfterS.
 	FenceCommand []string `yaml:"fence_command"`
 	FenceAfterS  int32    `yaml:"fence_after_s"`
+	// StuckAfterS is how long a job waits for a silent node before it gives up its other nodes. 0 is for ever, and nil the default.
+	StuckAfterS *int32 `yaml:"stuck_after_s,omitempty"`
 
 	// Dir is the directory of the file, in which FenceCommand runs.
 	Dir string `yaml:"-"`
@@ -59,7 +63,21 @@ func (c *Config) Complete() error {
 	if _, _, err := splitAddress(c.Listen); err != nil {
 		return fmt.Errorf("listen: %w", err)
 	}
+	if after := c.StuckAfterS; after != nil && *after != 0 && *after < leastStuckAfterS {
+		return fmt.Errorf("stuck_after_s: %d is under %d; 0 has a job wait for ever", *after, leastStuckAfterS)
+	}
 	return c.completeFencing()
+}
+
+// leastStuckAfterS outlasts an election and an agent's restart.
+const leastStuckAfterS = 10
+
+// stuckAfter returns [controller.Config.StuckAfter].
+func (c *Config) stuckAfter() time.Duration {
+	if c.StuckAfterS == nil {
+		return controller.DefaultStuckAfter
+	}
+	return time.Duration(*c.StuckAfterS) * time.Second
 }
 
 func (c *Config) completeFencing() error {

@@ -125,9 +125,10 @@ func (p *process) run(ctx context.Context) (err error) {
 	now, boot, date := p.outside.Clock.Now(), leases.boot, clock.Wall()
 	leases.host = allocator.New(now, allocator.Config{ID: config.ID, Boot: boot, Clock: date}, leases)
 	whole := controller.Config{
-		Consensus: consensus.Config{Self: config.ID, Peers: slices.Sorted(maps.Keys(config.Peers)), Addresses: config.Peers, Boot: boot},
-		Clock:     date,
-		Reissues:  true,
+		Consensus:  consensus.Config{Self: config.ID, Peers: slices.Sorted(maps.Keys(config.Peers)), Addresses: config.Peers, Boot: boot},
+		Clock:      date,
+		Reissues:   true,
+		StuckAfter: config.stuckAfter(),
 	}
 	raft.node, control.controller = controller.NewRaft(now, whole, stored, raft), controller.New(now, whole, control)
 
@@ -154,6 +155,7 @@ func (p *process) run(ctx context.Context) (err error) {
 	go p.directory.resolve(running)
 	go control.explainWaiting(running)
 	go control.watchClocks(running)
+	go control.dismiss(running, handler)
 	if len(config.FenceCommand) > 0 {
 		go control.fence(running)
 	}

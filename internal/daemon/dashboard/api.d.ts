@@ -114,7 +114,7 @@ declare namespace pb {
   interface ListQuotasRequest { consistency: string; page_size: number; page_token: string; }
   interface ListQuotasResponse { freshness?: Freshness; quotas: Array<Quota>; next_page_token: string; }
   interface GetTaskRequest { job: string; attempt: number; claim: string; running: boolean; ran_s: number; held_s: number; unready: boolean; overran: boolean; unfit: string; in_prolog: boolean; ending?: TaskEnding; }
-  interface GetTaskResponse { user: string; spec?: JobSpec; master_addr: string; array: string; array_index: number; abandoned: boolean; started_before: boolean; stop_after_s: number; master_port: number; counted_s: number; barrier: string; start_window_s: number; }
+  interface GetTaskResponse { user: string; spec?: JobSpec; master_addr: string; array: string; array_index: number; abandoned: boolean; started_before: boolean; stop_after_s: number; master_port: number; counted_s: number; barrier: string; start_window_s: number; panel?: Panel; }
   interface AwaitReleaseRequest { job: string; attempt: number; timeout_s: number; }
   interface AwaitReleaseResponse { released: boolean; }
   interface AdoptRequest { work: Array<Work>; overdue: boolean; missed: Array<MissedWork>; }
@@ -129,7 +129,7 @@ declare namespace pb {
   interface GetNodeResponse { freshness?: Freshness; node?: Node; cards: Array<Card>; jobs: Array<NodeJob>; limits: Array<LimitStatus>; ceiling_w: number; feeder_cap_w: number; site_cap_w: number; }
   interface ListGrantsRequest { consistency: string; node: string; page_size: number; page_token: string; }
   interface ListGrantsResponse { freshness?: Freshness; grants: Array<Grant>; next_page_token: string; }
-  interface EnrolRequest { name: string; address: string; feeder: number; hardware?: Hardware; secret: string; out_of_service: Array<number>; floored: Array<number>; doubtful: Array<number>; unjudged: boolean; foreign_gpus: number; model: string; mode: string; settled_in: string; by_command: boolean; lent: boolean; certified: boolean; ungoverned_peak_w: number; containment?: Containment; imposed_limit_w: number; imposed_on: Array<number>; resources?: Resources; resumes: string; scripts?: Scripts; }
+  interface EnrolRequest { name: string; address: string; feeder: number; hardware?: Hardware; secret: string; out_of_service: Array<number>; floored: Array<number>; doubtful: Array<number>; unjudged: boolean; foreign_gpus: number; model: string; mode: string; settled_in: string; by_command: boolean; lent: boolean; certified: boolean; ungoverned_peak_w: number; containment?: Containment; imposed_limit_w: number; imposed_on: Array<number>; resources?: Resources; resumes: string; scripts?: Scripts; witness: boolean; }
   interface EnrolResponse { node: number; token: string; datagram_key: string; certificate: string; ca: string; model: string; partial: boolean; unsettled: boolean; certified: boolean; containment?: Containment; resources?: Resources; scripts?: Scripts; imposed_limit_w: number; last_stop: string; }
   interface DrainNodeRequest { node: string; reason: string; undo: boolean; }
   interface DrainNodeResponse { node?: Node; }
@@ -222,7 +222,7 @@ declare namespace pb {
   interface JobSpec { name: string; gpus: number; priority: number; command: Array<string>; env: Record<string, string>; dir: string; log: string; after: Array<Dependency>; begin?: string; delay_s: number; array_limit: number; hold: boolean; time_limit_s: number; retries: number; simulated?: Simulated; labels: Record<string, string>; nodes: number; split: boolean; model: string; cpus: number; memory_bytes: string; power_priority: number; preemptible: boolean; grace_s: number; requeue_after_s: number; protected: boolean; project: string; nodelist: string; exclude: string; within: string; segment: number; stall_after_s: number; signal: string; notice_s: number; on_limit: string; }
   interface JobFilter { labels: Record<string, string>; array: string; from_id: string; to_id: string; }
   interface Freshness { stale: boolean; age_s?: number; reason: string; controller: number; cut_off: boolean; site_time?: string; }
-  interface Job { id: string; user: string; spec?: JobSpec; state: string; reason: string; submitted?: string; started?: string; ended?: string; attempt: number; exit_code: number; nodes: number; energy_j: number; unmeasured_gpu_s: number; slowdown?: Slowdown; end_unseen: boolean; array: string; array_index: number; preemptions: number; gang: string; requeued?: string; failed_rank: number; }
+  interface Job { id: string; user: string; spec?: JobSpec; state: string; reason: string; submitted?: string; started?: string; ended?: string; attempt: number; exit_code: number; nodes: number; energy_j: number; unmeasured_gpu_s: number; slowdown?: Slowdown; end_unseen: boolean; array: string; array_index: number; preemptions: number; gang: string; requeued?: string; failed_rank: number; witnesses: number; }
   interface Placement { rank: number; node: number; node_name: string; gpus: Array<number>; ended: boolean; }
   interface Event { at?: string; text: string; }
   interface Rhythm { age_s: number; known: boolean; period_s: number; duty: number; phase: number; swing_w: number; draw_w: number; level: number; computing: Array<boolean>; step_s: number; speed: number; stalled_s: number; }
@@ -236,6 +236,7 @@ declare namespace pb {
   interface ClusterEvent { id: string; time?: string; kind: string; severity: string; text: string; by: string; token_id: string; user: string; job: string; last_job: string; attempt: number; nodes: Array<string>; node_count: number; subject: string; count: string; cause: string; exit_code: number; gpus: Array<number>; since?: string; reason: string; changes: Array<SettingChange>; omitted_changes: number; }
   interface Quota { user: string; gpus?: number; priority: number; power_priority: number; held_gpus: number; protected: boolean; unknown_user: boolean; }
   interface TaskEnding { fate: string; exit_code: number; ago_s: number; ran_s: number; out_of_memory: boolean; }
+  interface Panel { index: number; witnesses: Array<Witness>; }
   interface Work { gang: string; name: string; user: string; priority: number; gpu_mask: string; members: number; total: number; project: string; age_s: number; }
   interface MissedWork { work?: Work; run: string; ended_ago_s: number; inherited: boolean; }
   interface AdoptedTask { job: string; gang: string; }
@@ -290,6 +291,7 @@ declare namespace pb {
   interface Attempt { number: number; began?: string; stopped?: string; ended?: string; cause: string; reason: string; downtime_s?: number; }
   interface JobRange { from_id: string; to_id: string; }
   interface SettingChange { of: string; field: string; old: string; new: string; }
+  interface Witness { address: string; key: string; }
   interface Pool { feeder: number; shadow: boolean; }
   interface Supply { hard_w: number; other_w: number; surge?: Surge; overload?: Surge; from: string; cords: Array<Cord>; meter_s: number; other_least_w: number; }
   interface MeterStatus { standing: string; reading_w?: number; other_w: number; stated_w: number; }

@@ -51,6 +51,8 @@ const (
 	Listing                   // the answer, if there is a later one; its body is the Roster
 	Hail                      // from a node that gets no lease to any controller: see [HailBody]
 	Disowning                 // the answer of a restored cluster that has forgotten or revoked the node; its body is the Roster
+	Question                  // from a task's node to one of its witnesses; its body is a vouch.Ask
+	Vouch                     // the answer, if it is yes; its body is the same
 )
 
 // Stamp names one message of one start of its sender. A reply carries the

@@ -30,15 +30,14 @@ const (
 	patience = 5 * time.Second
 )
 
-// Serve answers requests for logs until ctx ends. secure gives the configuration
-// of the moment, which must admit only controllers.
-func Serve(ctx context.Context, listener net.Listener, secure func() *tls.Config, source Source) {
-	logs := Handler(source)
+// Serve answers the controllers' requests until ctx ends, with a [Handler] and whatever is mounted beside it.
+// secure gives the configuration of the moment, which must admit only controllers.
+func Serve(ctx context.Context, listener net.Listener, secure func() *tls.Config, handler http.Handler) {
 	stillTrusted := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !auth.Trusts(secure(), r.TLS) {
 			panic(http.ErrAbortHandler) // the connection is older than the node's credential
 		}
-		logs.ServeHTTP(w, r)
+		handler.ServeHTTP(w, r)
 	})
 	each := &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return secure(), nil }}
 	server := &http.Server{

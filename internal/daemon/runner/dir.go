@@ -17,6 +17,7 @@ import (
 	"splay/internal/base/mono"
 	"splay/internal/base/wait"
 	"splay/internal/daemon/clock"
+	"splay/internal/daemon/vouchd"
 	"splay/internal/power/wire"
 )
 
@@ -28,7 +29,8 @@ const (
 	// and becomes resultFile once no process is left.
 	draftFile  = "result.draft"
 	resultFile = "result.json"
-	heldFile   = "held.json" // see [task.tellHeld]
+	heldFile   = "held.json"  // see [task.tellHeld]
+	panelFile  = "panel.json" // later contacts of the witnesses than startFile has
 	// waitingFile is there from before a gang's task is claimed until its command may begin: see [taskDir.dropIfWaiting].
 	waitingFile = "waiting"
 	lineFile    = "line"   // a FIFO that the supervisor reads: see stopMessage
@@ -44,6 +46,7 @@ type start struct {
 	Since      uint64        `json:"since"`             // as in [wire.Task]
 	User       string        `json:"user,omitempty"`    // who submitted the job
 	Timeout    time.Duration `json:"timeout,omitempty"` // as in [Spec]
+	Panel      vouchd.Panel  `json:"panel,omitzero"`    // likewise
 	// LimitTold says that the supervisor keeps the job's time limit, if it has one. An agent of 064e19d reads it.
 	LimitTold bool `json:"limit_told,omitempty"`
 	// SharedLimit says that the time limit is that of a gang of format 2, and that the supervisor knows a limitMessage.

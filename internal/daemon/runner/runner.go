@@ -19,6 +19,7 @@ import (
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/base/wait"
+	"splay/internal/daemon/vouchd"
 	"splay/internal/power/wire"
 )
 
@@ -40,6 +41,8 @@ type Spec struct {
 	// Timeout, if set, is how long the task may run on without word that it is not Abandoned.
 	Timeout   time.Duration
 	Abandoned bool
+	// Panel is the witnesses whose word will do for that.
+	Panel vouchd.Panel
 	// StopAfter, if set, is how long the command runs before its supervisor stops it, with or without an agent.
 	StopAfter time.Duration
 	// Barrier says whether the command waits for the rest of its gang. Window, if set, is how long after their release it may begin.

@@ -103,7 +103,7 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 	relay.childEnd.Close()
 	switch {
 	case errors.Is(err, errExpired):
-		fmt.Fprintln(log, "splay: not started: this node has had no word from the controllers for half of the job's --requeue-after")
+		fmt.Fprintln(log, "splay: not started: this node has had no word from the controllers for too long, so they may start the job elsewhere")
 		return result{State: wire.TaskLost}, nil
 	case errors.Is(err, errLate):
 		fmt.Fprintln(log, "splay: not started: this node was held up as its gang began, and would not have shared the gang's time limit")
@@ -196,7 +196,7 @@ func (l *launch) lastWord(ctx context.Context, state wire.TaskState, verdict str
 	case state == wire.TaskLost && ctx.Err() != nil:
 		lines += "splay: lost: the node is shutting down, or the task's supervisor was told to end\n"
 	case state == wire.TaskLost:
-		lines += "splay: killed: this node has had no word from the controllers for half of the job's --requeue-after\n"
+		lines += "splay: killed: this node has had no word from the controllers or the job's witnesses for too long, so the job may start elsewhere\n"
 	}
 	if l.Enclosure.Cgroup.ranOutOfMemory() {
 		lines += "splay: the task ran out of memory, and the kernel killed some or all of it\n"

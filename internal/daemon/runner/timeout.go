@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,11 +16,11 @@ import (
 	"splay/internal/base/mono"
 	"splay/internal/base/wait"
 	"splay/internal/daemon/clock"
+	"splay/internal/daemon/vouchd"
 )
 
-// A task with a [Spec.Timeout] runs only until that long after it last asked for its spec and was not told
-// that it is abandoned. Its supervisor sees to that, so it holds with no agent. So once the controllers
-// have abandoned the task, they know a time by which it is dead without hearing from the node.
+// A task with a [Spec.Timeout] runs only until that long after it last asked whether it may, and got a yes
+// from its witnesses or the controllers: see package vouch. Its supervisor sees to that, so it holds with no agent.
 
 // The messages on a task's line.
 const (
@@ -28,24 +29,45 @@ const (
 	limitMessage = 2 // likewise: the time limit of a gang of format 2, which counts only if it is before the task's own
 )
 
-// renewalsPerTimeout is how often a task asks whether it is still wanted.
-const renewalsPerTimeout = 8
-
-// renew keeps putting off the task's deadline, until ctx is done.
-func (t *task) renew(ctx context.Context, timeout time.Duration) {
-	for again := true; again; again = wait.For(ctx, timeout/renewalsPerTimeout) {
-		if deadline := t.askDeadline(ctx, timeout, fetchTimeout); deadline != 0 {
-			_ = t.tellTime(renewMessage, deadline) // the next renewal makes up for it
+// renew keeps putting off the task's deadline, until ctx is done. panel is the one that the task began with.
+func (t *task) renew(ctx context.Context, timeout time.Duration, panel vouchd.Panel) {
+	_ = t.dir.load(panelFile, &panel) // there is none unless a contact has changed
+	held := vouchd.Task{Term: timeout, Panel: panel, Renewed: t.renewed}
+	held.Extend = func(deadline mono.Time) { _ = t.tellTime(renewMessage, deadline) } // the next renewal makes up for it
+	held.Read = func(ctx context.Context) (vouchd.Panel, bool) {
+		spec, wanted := t.askWanted(ctx, min(timeout/2, fetchTimeout))
+		if wanted && !slices.Equal(spec.Panel.Witnesses, panel.Witnesses) {
+			panel = spec.Panel
+			t.runner.workers.Go(func() { t.keepPanel(spec.Panel) }) // a slow disk must not hold up the renewal
+		}
+		return spec.Panel, wanted
+	}
+	for again := true; again; again = wait.For(ctx, pollEvery) {
+		if err := vouchd.Hold(ctx, held); err != nil {
+			t.log.Warn("cannot renew the task's deadline yet", "error", err)
 		}
 	}
 }
 
-// askDeadline returns a new deadline, or 0 unless the controllers say in time that the task is not abandoned.
-func (t *task) askDeadline(ctx context.Context, timeout, patience time.Duration) mono.Time {
-	ctx, done := context.WithTimeout(ctx, min(timeout/2, patience))
+// keepPanel stores the witnesses' contacts for the next agent, which may start while no controller answers.
+func (t *task) keepPanel(panel vouchd.Panel) {
+	if err := t.dir.save(panelFile, panel); err != nil {
+		t.log.Warn("cannot store the task's witnesses", "error", err)
+	}
+}
+
+// askWanted reports whether the controllers say in time that the task is not abandoned.
+func (t *task) askWanted(ctx context.Context, patience time.Duration) (Spec, bool) {
+	ctx, done := context.WithTimeout(ctx, patience)
 	defer done()
+	spec, err := t.runner.config.Fetch(ctx, t.Job, t.Attempt, 0)
+	return spec, err == nil && !spec.Abandoned
+}
+
+// askDeadline returns a new deadline from the controllers, or 0.
+func (t *task) askDeadline(ctx context.Context, timeout, patience time.Duration) mono.Time {
 	deadline := clock.Now().Add(timeout)
-	if spec, err := t.runner.config.Fetch(ctx, t.Job, t.Attempt, 0); err != nil || spec.Abandoned {
+	if _, wanted := t.askWanted(ctx, min(timeout/2, patience)); !wanted {
 		return 0
 	}
 	return deadline
@@ -100,7 +122,7 @@ func takeOrders(line io.Reader, first mono.Time) orders {
 			case binary.Read(messages, binary.BigEndian, &next) != nil:
 			case kind == limitMessage:
 				o.gangEnd.Store(next)
-			default:
+			case clock.Now() < mono.Time(deadline.Load()): // one that has passed is final, for the leader may have acted on it
 				deadline.Store(max(deadline.Load(), next))
 			}
 		}

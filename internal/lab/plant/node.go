@@ -64,6 +64,7 @@ const (
 	applyWrite action = iota
 	beginTask
 	stopTask
+	expireTask
 	powerOff
 	powerOn
 )
@@ -153,6 +154,8 @@ func (n *Node) step() {
 			n.begin(o.task)
 		case stopTask:
 			o.task.leave(wire.TaskStopped)
+		case expireTask:
+			o.task.leave(wire.TaskLost)
 		case powerOff, powerOn:
 			n.off = o.do == powerOff
 			for n.off && len(n.live) > 0 {

@@ -32,7 +32,7 @@ func (w *World) found() (*state.State, error) {
 		plan.Wiring = *w.options.Wiring
 	}
 	for i := range s.Site.Nodes {
-		plan.Nodes = append(plan.Nodes, state.NodeSpec{Name: nodeName(i), Feeder: s.Feeder(i), Hardware: s.HardwareOf(i)})
+		plan.Nodes = append(plan.Nodes, state.NodeSpec{Name: nodeName(i), Feeder: s.Feeder(i), Hardware: s.HardwareOf(i), Witness: true})
 	}
 	for _, job := range w.Jobs {
 		if job.Running {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -104,6 +105,7 @@ func (m *machine) revive() {
 			l.findControllers()
 		} else {
 			whole := controller.Config{Consensus: config, Clock: wall, Behind: m.behind, Reissues: w.options.Witnesses}
+			whole.StuckAfter = cmp.Or(w.options.StuckAfter, controller.DefaultStuckAfter)
 			l.raft, l.controller = controller.NewRaft(now, whole, m.disk.Load(), l), controller.New(now, whole, l)
 		}
 	}
@@ -190,6 +192,7 @@ func (m *machine) tick() {
 		}
 	default:
 		l.controller.Tick(m.local())
+		l.dismiss()
 	}
 	m.schedule(leastSleep)
 }

@@ -25,6 +25,7 @@ type lane struct {
 	// These pass between the lane and the rest of the world, between windows.
 	replies, requests []delivery
 	holds             []hold
+	given             []newTask
 	_                 [64]byte
 }
 
@@ -171,6 +172,10 @@ func (c *crew) collect(until time.Duration) {
 		}
 		c.later = append(c.later, l.holds...)
 		l.requests, l.holds = l.requests[:0], l.holds[:0]
+		for _, task := range l.given {
+			w.claim(task)
+		}
+		l.given = l.given[:0]
 	}
 	later := c.later[:0]
 	c.firstLater = agenda.Never

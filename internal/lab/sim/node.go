@@ -64,6 +64,8 @@ type node struct {
 	// membership is the latest version that a reply has told of. It is on the node's disk.
 	membership uint64
 
+	vouching vouching
+
 	// These count the faults that are in force.
 	killed, paused, unpowered, misread int
 }
@@ -80,6 +82,8 @@ func (n *node) init(w *World, index int, running []wire.Task) {
 	n.setup = Setup{ID: scenario.NodeID(index), Hardware: w.scenario.HardwareOf(index)}
 	n.inbox = n.room[:0]
 	n.sender = sender{process: NodeProcess(index), random: w.scenario.Rand("node", index)}
+	// Its messages are numbered apart from the agent's, since both meet in the controllers' inbox.
+	n.vouching.sender = sender{process: n.process, random: w.scenario.Rand("witness", index), sent: 1 << 39}
 	n.Run(running)
 	n.revive()
 	n.agentDue = n.agentDue.Add(time.Duration(n.random.Int64N(int64(startSpread))))
@@ -123,6 +127,7 @@ func (n *node) revive() {
 			Inherited: n.guard.Legacy(), Curtailed: n.curtailed, Shown: n.shown, Busy: n.Since() > 0,
 		}, n)
 	}
+	n.reviveVouching()
 	n.settle(n.clock.local(n.now))
 }
 
@@ -231,6 +236,11 @@ func (n *node) due() time.Duration {
 
 // Run implements agent.Ports.
 func (n *node) Run(tasks []wire.Task) {
+	for _, task := range tasks {
+		if !task.Stop && !n.Given(task.Job, task.Attempt) {
+			n.lane.given = append(n.lane.given, newTask{n, task})
+		}
+	}
 	n.Node.Run(tasks)
 	n.fetches, n.soonestEnd = 0, 0
 }

@@ -1,0 +1,54 @@
+// Package vouch lets the controllers know that a task on a silent node is over, with no word from that node.
+//
+// The invariant: once the leader records such a task as lost, it has no process and can never have one again.
+//
+// A task of a job that consents runs only until its deadline, which its supervisor keeps. The deadline is one term
+// after the task last asked whether it may go on, and got a yes from either of these:
+//
+//   - most of its witnesses, which are a panel of three or five nodes;
+//   - a controller, by a linearizable read which shows that the task has not been given up.
+//
+// It asks the witnesses first. So the controllers carry no steady traffic, and their outage stops no task. It asks a
+// controller only when the witnesses fail it, so the loss of witnesses stops no task either.
+//
+// The leader ends a silent node's task in three steps:
+//
+//  1. Raft commits that the task is given up, after which no read renews it.
+//  2. The leader dismisses the task's panel. A dismissed witness vouches for none of the panel's tasks.
+//  3. Once most of the panel have refused throughout one same term after step 1, Raft commits that the task is lost.
+//
+// Any majority that vouches shares a witness with the majority that refused. That witness said yes either before the
+// term, which gives a deadline within the term, or after it, when the deadline had passed. A passed deadline is final.
+//
+// So a refusal need not last, and a witness keeps nothing on its disk. One that restarts vouches again at once, as it
+// must during an outage. Its next answer to the leader names a new refusal, whose time counts from nothing. A new
+// leader likewise begins again at step 2. No two clocks are compared, and their rates may differ by a hundredth.
+//
+// An attempt's panels are stored by the entry that starts it, and never change. So any state that has the attempt
+// has its panels, even a restored one. An attempt with no panel has only the reads, and an outage of one term ends it.
+//
+// A [Holder] runs beside each task, a [Witness] on each node, and a [Hearing] at the leader for each dismissed panel.
+// test/model/witnesses.pml is the protocol for a model checker.
+package vouch
+
+import (
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+)
+
+// PanelID names the witnesses of one run of an attempt's ranks.
+type PanelID struct {
+	Job     site.JobID `json:"job" wire:"1"`
+	Attempt uint32     `json:"attempt" wire:"2"`
+	Index   uint32     `json:"index" wire:"3"`
+}
+
+// Ask is a task's question to a witness. The witness vouches by sending it back, and refuses by saying nothing.
+type Ask struct {
+	Panel PanelID `wire:"1"`
+	// Sent is on the asker's clock.
+	Sent mono.Time `wire:"2"`
+}
+
+// Quorum returns how many of a panel are most of it.
+func Quorum(witnesses int) int { return witnesses/2 + 1 }

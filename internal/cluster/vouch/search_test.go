@@ -1,0 +1,284 @@
+package vouch
+
+import (
+	"flag"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"splay/internal/base/mono"
+)
+
+var seeds = flag.Uint64("seeds", 3000, "how many seeds the search tries")
+
+const (
+	term = 5 * time.Second
+	step = 50 * time.Millisecond
+)
+
+// clock drifts by up to a two-hundredth either way.
+type clock struct {
+	offset mono.Time
+	rate   float64
+}
+
+func (c clock) read(at time.Duration) mono.Time {
+	return c.offset.Add(time.Duration(float64(at) * c.rate))
+}
+
+// link is down for some seconds at a time. While it is up, a message is seldom later than its leg makes it.
+type link struct{ downUntil time.Duration }
+
+// legs are the delays of a question and of its answer.
+type legs struct{ out, back time.Duration }
+
+// world is one task whose node has been given up, its panel, and the leaders that follow one another.
+type world struct {
+	random *rand.Rand
+	now    time.Duration
+	due    map[time.Duration][]func()
+
+	nodeClock, leaderClock clock
+	holder                 *Holder
+	deadline               mono.Time // the supervisor's
+
+	witnesses          []*Witness
+	toNode, toLead     []link
+	nodeLegs, leadLegs legs
+	// inTurns has the leader reach one witness at a time, which restarts when its turn is over.
+	inTurns bool
+	turn    int
+	// A link fails in one step of so many, and likewise a witness restarts.
+	failEvery, restartEvery int
+
+	hearing *Hearing
+	givenUp mono.Time
+}
+
+func newWorld(seed uint64) *world {
+	s := &world{random: rand.New(rand.NewPCG(seed, 0)), due: map[time.Duration][]func(){}}
+	s.nodeClock, s.leaderClock = s.newClock(), s.newClock()
+	size := []int{3, 5}[s.random.IntN(2)]
+	for range size {
+		s.witnesses = append(s.witnesses, NewWitness(s.random.Uint64()))
+	}
+	s.toNode, s.toLead = make([]link, size), make([]link, size)
+	s.failEvery, s.restartEvery = 10<<s.random.IntN(6), 40<<s.random.IntN(6)
+	s.nodeLegs, s.leadLegs = s.newLegs(), s.newLegs()
+	s.inTurns = s.random.IntN(4) == 0
+	s.holder = NewHolder(term, size, s.nodeClock.read(0))
+	s.deadline = s.holder.Deadline()
+	s.elect()
+	return s
+}
+
+func (s *world) newClock() clock {
+	return clock{mono.Time(time.Hour) + mono.Time(s.random.Int64N(1e15)), 0.995 + 0.01*s.random.Float64()}
+}
+
+func (s *world) newLegs() legs {
+	slow := step * time.Duration(s.random.IntN(80))
+	return []legs{{}, {}, {out: slow}, {back: slow}}[s.random.IntN(4)]
+}
+
+func (s *world) elect() {
+	s.hearing = NewHearing(PanelID{}, len(s.witnesses), term)
+	s.givenUp = s.leaderClock.read(s.now)
+}
+
+func (s *world) send(over *link, leg time.Duration, arrive func()) {
+	if s.now < over.downUntil {
+		return
+	}
+	at := s.now + step + leg
+	if s.random.IntN(10) == 0 {
+		at += step * time.Duration(s.random.IntN(200))
+	}
+	s.due[at] = append(s.due[at], arrive)
+}
+
+func (s *world) runs() bool { return s.nodeClock.read(s.now) < s.deadline }
+
+func (s *world) strike() {
+	for i := range s.witnesses {
+		// The leader's links fail far more often, or else no task would last.
+		if s.random.IntN(s.failEvery) == 0 {
+			s.toLead[i].downUntil = s.now + step*time.Duration(s.random.IntN(300))
+		}
+		if s.random.IntN(20*s.failEvery) == 0 {
+			s.toNode[i].downUntil = s.now + step*time.Duration(s.random.IntN(100))
+		}
+		if s.random.IntN(s.restartEvery) == 0 {
+			s.witnesses[i] = NewWitness(s.random.Uint64())
+		}
+	}
+	if s.inTurns && s.random.IntN(200) == 0 {
+		s.witnesses[s.turn] = NewWitness(s.random.Uint64())
+		s.turn = s.random.IntN(len(s.witnesses))
+	}
+	if s.random.IntN(1000) == 0 {
+		s.elect()
+	}
+	if s.random.IntN(1000) == 0 {
+		s.holder = NewHolder(term, len(s.witnesses), 0)
+	}
+}
+
+func (s *world) ask() {
+	holder, ask := s.holder, Ask{Sent: s.nodeClock.read(s.now)}
+	places, _ := holder.Tick(ask.Sent)
+	for _, i := range places {
+		take := func() {
+			holder.Vouched(i, ask.Sent)
+			if s.runs() {
+				s.deadline = max(s.deadline, holder.Deadline())
+			}
+		}
+		s.send(&s.toNode[i], s.nodeLegs.out, func() {
+			if s.witnesses[i].Vouches(mono.Time(s.now), ask) {
+				s.send(&s.toNode[i], s.nodeLegs.back, take)
+			}
+		})
+	}
+}
+
+func (s *world) dismiss() {
+	given := s.leaderClock.read(s.now)
+	order, due := s.hearing.Poll(given)
+	if !due {
+		return
+	}
+	for i := range s.witnesses {
+		if s.inTurns && i != s.turn {
+			continue
+		}
+		s.send(&s.toLead[i], s.leadLegs.out, func() {
+			refusal := s.witnesses[i].Dismiss(mono.Time(s.now), order)
+			s.send(&s.toLead[i], s.leadLegs.back, func() { s.hearing.Refused(s.leaderClock.read(s.now), i, given, refusal) })
+		})
+	}
+}
+
+// run goes on until the leader takes the task to be over, and reports whether it did.
+func (s *world) run() (ended bool) {
+	for ; s.now < 2*time.Minute; s.now += step {
+		s.strike()
+		for _, arrive := range s.due[s.now] {
+			arrive()
+		}
+		delete(s.due, s.now)
+		s.ask()
+		s.dismiss()
+		if s.hearing.Over(s.givenUp) {
+			return true
+		}
+	}
+	return false
+}
+
+func TestNoTaskRunsOnceTheLeaderTakesItToBeOver(t *testing.T) {
+	ended, outlived := 0, 0
+	for seed := range *seeds {
+		s := newWorld(seed)
+		if !s.run() {
+			continue
+		}
+		ended++
+		if left := s.deadline.Sub(s.nodeClock.read(s.now - killTime)); left > 0 {
+			t.Fatalf("seed %d: at %v the task's processes may have %v left", seed, s.now, left)
+		}
+		if s.deadline > s.nodeClock.read(3*term) {
+			outlived++
+		}
+	}
+	t.Logf("%d tasks were ended, and %d of them had lasted for three terms", ended, outlived)
+	if *seeds >= 1000 && outlived == 0 {
+		t.Error("no task's witnesses kept it running for long")
+	}
+}
+
+// holdFor drives a Holder whose questions the given witnesses and the controllers answer at once, and counts the questions.
+func holdFor(t *testing.T, span time.Duration, witnesses int, answering []int, controllers bool) (asks, reads int) {
+	t.Helper()
+	began := mono.Time(time.Hour)
+	h := NewHolder(term, witnesses, began)
+	for now := h.Next(); now < began.Add(span); now = h.Next() {
+		if left := h.Deadline().Sub(now); left < term/2 {
+			t.Fatalf("after %v the task has only %v left", now.Sub(began), left)
+		}
+		places, read := h.Tick(now)
+		asks += len(places)
+		for _, place := range places {
+			if slices.Contains(answering, place) {
+				h.Vouched(place, now)
+			}
+		}
+		if read {
+			reads++
+		}
+		if read && controllers {
+			h.Wanted(now)
+		}
+	}
+	return asks, reads
+}
+
+func TestATaskWhoseWitnessesAnswerAsksOnlyAQuorumAndNoController(t *testing.T) {
+	for _, answering := range [][]int{{0, 1, 2, 3, 4}, {2, 3, 4}} {
+		asks, reads := holdFor(t, 100*term, 5, answering, false)
+		if most := 100*roundsPerTerm*3 + 5; asks > most || reads > 0 {
+			t.Errorf("with %v answering, it asked witnesses %d times, of at most %d, and the controllers %d times", answering, asks, most, reads)
+		}
+	}
+}
+
+func TestATaskThatLacksWitnessesRunsOnTheControllersWord(t *testing.T) {
+	for _, witnesses := range []int{0, 5} {
+		if _, reads := holdFor(t, 100*term, witnesses, []int{0, 1}, true); reads > 100*ReadsPerTerm {
+			t.Errorf("with %d witnesses it made %d reads", witnesses, reads)
+		}
+	}
+}
+
+func TestADismissalIsOfOnePanelAndLapses(t *testing.T) {
+	w, now := NewWitness(1), mono.Time(time.Hour)
+	order := Dismissal{Panel: PanelID{Job: 1, Attempt: 1}, For: time.Minute}
+	first := w.Dismiss(now, order)
+	if w.Vouches(now, Ask{Panel: order.Panel}) || !w.Vouches(now, Ask{Panel: PanelID{Job: 1, Attempt: 2}}) {
+		t.Error("it vouches for the dismissed panel, or not for the next attempt's")
+	}
+	now = now.Add(time.Minute)
+	if !w.Vouches(now, Ask{Panel: order.Panel}) || w.Dismiss(now, order) == first {
+		t.Error("a refusal has outlasted its order")
+	}
+}
+
+func TestARemovedWitnessCountsOnlyFromItsRemoval(t *testing.T) {
+	h, now := NewHearing(PanelID{}, 3, term), mono.Time(time.Hour)
+	givenUp := now
+	h.Refused(now, 0, now, 7)
+	for _, stage := range []struct {
+		after time.Duration
+		over  bool
+	}{{time.Minute, false}, {Wait(term) - 1, false}, {1, true}} {
+		now = now.Add(stage.after)
+		h.Refused(now, 0, now, 7)
+		h.Gone(now, 1)
+		if h.Over(givenUp) != stage.over {
+			t.Errorf("%v after it was given up, over is not %v", now.Sub(givenUp), stage.over)
+		}
+	}
+}
+
+// The witnesses may have restarted as soon as they had answered.
+func TestAnAnswerThatComesLateShowsNoLongerRefusal(t *testing.T) {
+	h, began := NewHearing(PanelID{}, 3, term), mono.Time(time.Hour)
+	for witness := range 3 {
+		h.Refused(began, witness, began, 7)
+		h.Refused(began.Add(time.Minute), witness, began.Add(time.Second), 7)
+	}
+	if h.Over(began) {
+		t.Error("refusals that are known to have lasted a second have ended the task")
+	}
+}

@@ -1,0 +1,45 @@
+package api
+
+import (
+	"context"
+
+	pb "splay/api/splayv1"
+	"splay/internal/base/auth"
+	"splay/internal/cluster/controller"
+	"splay/internal/cluster/state"
+	"splay/internal/cluster/vouch"
+	"splay/internal/daemon/vouchd"
+)
+
+// panelFor returns how a node reaches the witnesses of its task in a job, or nil if it has none.
+func (s *service) panelFor(replicated *state.State, asker *state.Node, job *state.Job) *pb.Panel {
+	members, index := job.PanelOf(asker.RankIn(job))
+	if members == nil {
+		return nil
+	}
+	panel := &pb.Panel{Index: index}
+	for _, id := range members {
+		contact := &pb.Witness{}
+		if witness := replicated.Node(id); witness != nil && !witness.Revoked {
+			key := s.keys.Load().heldBy(witness).ForAsker(asker.ID)
+			contact.Address, contact.Key = witness.Address, key[:]
+		}
+		panel.Witnesses = append(panel.Witnesses, contact)
+	}
+	return panel
+}
+
+// heldBy returns the key that a node has. While the cluster's key is rotated, that may be of either generation.
+func (k *keys) heldBy(node *state.Node) auth.Key {
+	for _, key := range k.Keys() {
+		if uint32(key.Generation()) == node.Key {
+			return key.NodeKey(node.ID, node.Era)
+		}
+	}
+	return k.NodeKey(node.ID, node.Era)
+}
+
+// Dismiss takes the leader's order to its witness, and returns the answer.
+func (s *Server) Dismiss(ctx context.Context, order controller.Dismissal) (vouch.Refusal, error) {
+	return vouchd.Dismiss(ctx, s.service.clientFor(order.Witness), order.Witness.Address, order.Dismissal)
+}
