@@ -10,8 +10,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"splay/test/openbug"
 )
 
 // five holds the configurations of five controllers. The first founders of them found a
@@ -351,6 +349,39 @@ listen: "127.0.0.1:%d", hook: "@%s", same_user: true, simulate: true}`, f.addres
 	f.run("backup --stale saved")
 }
 
+// Each change of their members brings the images one version nearer to the node's, and they go past it.
+func TestANodeStopsImagesThatChangedTheirMembershipBeforeItCalled(t *testing.T) {
+	f := newFive(t, 3)
+	f.write("enrol.token", regexp.MustCompile(`splay1\.\S+`).FindString(f.run("token create nodes --role enrol")))
+	f.write("n.yaml", fmt.Sprintf(`{controllers: ["%s"], ca_file: splay/ca.pem, token_file: enrol.token, name: n, data_dir: n,
+listen: "127.0.0.1:%d", hook: "@%s", same_user: true, simulate: true}`, f.addresses[2], freePort(t), filepath.Base(filepath.Dir(f.dir))))
+	agent := f.start("agent --config n.yaml")
+	f.shows("nodes", "ready")
+	f.kill(1, 2, 3)
+	for _, dir := range []string{"c1", "c2", "c3"} {
+		f.copyDir(dir+".image", dir)
+	}
+	record := func() string { return string(must(os.ReadFile(filepath.Join(f.dir, "n", "node.json")))) }
+	count := func() string { return regexp.MustCompile(`"count": *\d+`).FindString(record()) }
+	f.boot(1, 2, 3)
+	f.shows("grants --strict n", " kW")
+	f.run("cap set 40kW")
+	before := count()
+	f.eventually("the node has stored a later reissue", func() bool { return count() != before })
+
+	agent.stop()
+	f.kill(1, 2, 3)
+	for _, dir := range []string{"c1", "c2", "c3"} {
+		f.copyDir(dir, dir+".image")
+	}
+	f.boot(1, 2, 3, 4, 5)
+	f.run("controllers replace 1 4 " + f.addresses[3])
+	f.run("controllers replace 2 5 " + f.addresses[4])
+	f.start("agent --config n.yaml")
+	f.eventually("one says that it has stopped", func() bool { return strings.Contains(f.running[3].output(), "so their disks are old") })
+	f.refuses("status --strict --timeout 1s", "")
+}
+
 const historyWarning = "may lack some or all of the history"
 
 // historyOnADeadController returns a cluster that goes on without controller 3, which has the only copy of the history.
@@ -382,7 +413,8 @@ func TestABackupSaysWhenADeadControllerMayHaveTheOnlyHistory(t *testing.T) {
 
 func TestAReportSaysWhenADeadControllerMayHaveTheOnlyHistory(t *testing.T) {
 	f := historyOnADeadController(t)
-	output, code := f.try("report --strict --timeout 30s")
-	unmarked := code == 0 && !strings.Contains(output, f.addresses[2])
-	openbug.ExpectAtTimes(t, "a strict report passes over a dead controller's history", unmarked, "%s", output)
+	f.shows("report", "its gaps may be recorded at "+f.addresses[2])
+	if output, code := f.try("report --strict --timeout 3s"); code == 0 {
+		t.Errorf("a strict report passes over a dead controller's history: %s", output)
+	}
 }

@@ -36,12 +36,28 @@ func (n *Node) Witness(cluster ClusterID, version uint64) {
 
 // Reissue proposes the membership of this version again under the next, if the node leads and no other change is waiting.
 // Whoever then sees the new version is a witness against every disk from before it, and not only against those of former
-// members. The change promotes a member that already votes, which every release can apply. It may be lost.
+// members. It may be lost.
 func (n *Node) Reissue(version uint64) {
+	how := promote // of a member that already votes, which 0.5.0 can apply; this goes with the upgrade from that release
+	if n.countsReissues {
+		how = reissue
+	}
 	self, _ := n.members.Find(n.config.Self)
 	if n.leading() && self.Voter && n.requested == nil {
-		_ = n.request(change{After: version, Verb: promote, ID: self.ID}) // refused only if the version is past
+		_ = n.request(change{After: version, Verb: how, ID: self.ID}) // refused only if the version is past
 	}
+}
+
+// CountReissues says that every member can apply, and always will, a reissue that is counted in [Membership.Reissues].
+func (n *Node) CountReissues() { n.countsReissues = true }
+
+// Refute takes an outsider's proof that the membership which this node has applied is of another history than the
+// cluster's. The caller must be sure of that, as for [Node.Witness].
+//
+// Old disks that change their own members can reach the version that a witness holds, so that its word of that version
+// does not stop them. The node therefore acts as if it had been shown one past all that it knows of.
+func (n *Node) Refute(cluster ClusterID) {
+	n.Witness(cluster, max(n.nextMembers().Version, n.newest.Version)+1)
 }
 
 // outdated reports whether the log lacks a membership that is known to be committed.

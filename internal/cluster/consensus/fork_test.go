@@ -9,7 +9,6 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/consensus"
 	"splay/internal/daemon/store"
-	"splay/test/openbug"
 )
 
 // replaced returns a cluster in which 4 and 5 have replaced 1 and 2, and the disks of 1 to 3 from before.
@@ -219,8 +218,10 @@ func TestImagesThatChangeTheirMembershipAreStillFoundOut(t *testing.T) {
 	for _, h := range c.hosts {
 		images = append(images, h.disk.Clone())
 	}
+	leader.node.CountReissues()
 	leader.later(0, func() { leader.node.Reissue(1) })
 	c.await(t, time.Second, "the reissue is committed", func() bool { return leader.members.Version == 2 })
+	seen := leader.members
 	for _, h := range c.hosts {
 		h.crash()
 	}
@@ -230,9 +231,14 @@ func TestImagesThatChangeTheirMembershipAreStillFoundOut(t *testing.T) {
 
 	first, third := c.hosts[0], c.hosts[2]
 	insist(t, first, func() error { return first.node.Remove(third.id) }, 1, 2)
-	first.later(0, func() { first.node.Witness(7, 2) })
+	if first.members.Version < seen.Version || first.members.Reissues >= seen.Reissues {
+		t.Fatalf("%+v does not refute the images' %+v", seen, first.members)
+	}
+	first.later(0, func() { first.node.Refute(7) })
 	c.run(2 * time.Second)
-	openbug.Expect(t, "images that change their membership pass for the cluster", leads(c.hosts), "they have a leader after a node has shown the lost version")
+	if leads(c.hosts) || first.standing() != consensus.Superseded {
+		t.Errorf("the images go on after a node has shown the lost version:%s", (&storm{cluster: c}).describe())
+	}
 }
 
 func TestAControllerSaysWhenTheOthersHaveLostWhatItHolds(t *testing.T) {

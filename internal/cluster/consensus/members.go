@@ -40,6 +40,8 @@ type Membership struct {
 	// Version rises by one with each change, which adds or removes at most one voter.
 	Version uint64   `cbor:"Version" json:"Version"`
 	Members []Member `cbor:"Members" json:"Members"`
+	// Reissues counts the versions so far that [Node.Reissue] made after [Node.CountReissues]. It never falls as the version rises.
+	Reissues uint64 `cbor:"Reissues,omitempty" json:"Reissues,omitzero"`
 }
 
 // Voters returns the controllers among which a majority is counted.
@@ -111,6 +113,7 @@ const (
 	readmit verb = 4 // move a member to a new seat, as a learner
 	move    verb = 5 // give a member a new address, and a new seat if it has moved in this one before
 	reseat  verb = 6 // move a member to a new seat, with its vote
+	reissue verb = 7 // change no member, and count one more of the Reissues
 )
 
 // change is one step from a membership to the next. It names the version that it
@@ -142,6 +145,8 @@ func (m Membership) after(c change) (Membership, error) {
 		member = Member{ID: c.ID, Address: c.Address, Seat: version}
 	case !present:
 		return m, fmt.Errorf("controller %d is not a member", c.ID)
+	case c.Verb == reissue:
+		return Membership{Version: version, Members: m.Members, Reissues: m.Reissues + 1}, nil
 	case c.Verb == promote:
 		member.Voter = true
 	case member.Voter && len(m.Voters()) == 1:
@@ -160,5 +165,5 @@ func (m Membership) after(c change) (Membership, error) {
 		members = append(members, member)
 		slices.SortFunc(members, byID)
 	}
-	return Membership{Version: version, Members: members}, nil
+	return Membership{Version: version, Members: members, Reissues: m.Reissues}, nil
 }

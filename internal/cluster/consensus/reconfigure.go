@@ -95,7 +95,7 @@ func (n *Node) check(c change) error {
 	was, _ := n.members.Find(c.ID)
 	patience := leaderSilence
 	switch {
-	case !was.Voter, c.Verb == promote:
+	case !was.Voter, c.Verb == promote, c.Verb == reissue:
 		return nil
 	case c.Verb == add && (was.Address == "" || len(next.Voters()) == 1):
 		return nil

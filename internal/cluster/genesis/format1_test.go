@@ -65,7 +65,7 @@ func TestAReleasedDirectoryAndBackupOpenWhole(t *testing.T) {
 	c := controller.New(0, config, alone{t, raft})
 	raft.Tick(0)
 	c.Tick(0)
-	const members = "{4 [{1 127.0.0.1:8480 true 1 0 false} {2 127.0.0.1:8482 true 1 0 false} {4 127.0.0.1:8486 true 2 0 false}]}"
+	const members = "{4 [{1 127.0.0.1:8480 true 1 0 false} {2 127.0.0.1:8482 true 1 0 false} {4 127.0.0.1:8486 true 2 0 false}] 0}"
 	if got, cluster := fmt.Sprint(c.Members()), c.Status(0).Cluster; got != members || cluster != 3451518758461699799 {
 		t.Errorf("cluster %d has the members %s, want %s", cluster, got, members)
 	}

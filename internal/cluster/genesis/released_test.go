@@ -43,7 +43,7 @@ func openDirectory(t *testing.T, release string, backup []byte) *controller.Cont
 // directory and a backup of the same instant. The cluster had been restored once, and used most options.
 func TestTheLastReleasesDirectoryAndBackupOpenWhole(t *testing.T) {
 	c, backup := openReleased(t, "testdata/c5e4e74")
-	const members = "{1 [{1 127.0.0.1:7600 true 1 0 false} {2 127.0.0.1:7602 true 1 0 false} {3 127.0.0.1:7604 true 1 0 false}]}"
+	const members = "{1 [{1 127.0.0.1:7600 true 1 0 false} {2 127.0.0.1:7602 true 1 0 false} {3 127.0.0.1:7604 true 1 0 false}] 0}"
 	if got, cluster := fmt.Sprint(c.Members()), c.Status(0).Cluster; got != members || cluster != 4669902089739847943 {
 		t.Errorf("cluster %d has the members %s, want %s", cluster, got, members)
 	}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -46,6 +48,7 @@ type historyRead struct {
 	view
 	*history.Reader
 	from, to site.Time
+	strict   bool
 }
 
 // readHistory begins one, whose range has some length unless the request says otherwise.
@@ -59,7 +62,7 @@ func (s *service) readHistory(ctx context.Context, q rangeRequest, length time.D
 	if err != nil {
 		return nil, err
 	}
-	r := &historyRead{view: v, to: v.At}
+	r := &historyRead{view: v, to: v.At, strict: q.GetConsistency() == pb.Consistency_CONSISTENCY_STRICT}
 	if q.GetTo() != nil {
 		r.to = site.Time(q.GetTo().AsTime().UnixNano())
 	}
@@ -74,13 +77,28 @@ func (s *service) readHistory(ctx context.Context, q rangeRequest, length time.D
 		return nil, err
 	}
 	if !v.freshness.GetStale() && !s.Archive.InTouch() {
-		if q.GetConsistency() == pb.Consistency_CONSISTENCY_STRICT {
+		if r.strict {
 			return nil, s.vouchForHistory(errOutOfTouch)
 		}
 		r.freshness.Stale, r.freshness.CutOff, r.freshness.Reason = true, true, errOutOfTouch.Error()
 	}
 	r.Reader = history.NewReader(ctx, s.Archive, v.At, taskOf(ctx))
 	return r, nil
+}
+
+// vouchForGaps marks a read as stale if it shows gaps that a silent controller's copy may fill, or refuses it if it is strict.
+func (s *service) vouchForGaps(r *historyRead, gaps []*pb.Stretch) error {
+	silent := s.Archive.Uncompared()
+	if len(gaps) == 0 || len(silent) == 0 || r.freshness.GetStale() {
+		return nil
+	}
+	doubt := fmt.Errorf("its gaps may be recorded at %s, which this controller has not heard since it opened its copy of the history",
+		strings.Join(silent, " or "))
+	if r.strict {
+		return s.vouchForHistory(doubt)
+	}
+	r.freshness.Stale, r.freshness.Reason = true, doubt.Error()
+	return nil
 }
 
 // vouchForHistory gives a failed read its code. It also fails a read of a copy that lacks
@@ -118,6 +136,9 @@ func (s *service) GetHistory(ctx context.Context, q *pb.GetHistoryRequest) (*pb.
 	if err := s.vouchForHistory(err); err != nil {
 		return nil, err
 	}
+	if err := s.vouchForGaps(r, response.GetGaps()); err != nil {
+		return nil, err
+	}
 	response.Freshness, response.Now = r.freshness, date(r.At)
 	return response, nil
 }
@@ -148,6 +169,9 @@ func (s *service) GetGridReport(ctx context.Context, q *pb.GetGridReportRequest)
 	}
 	report, err := r.Report(r.from, r.to)
 	if err := s.vouchForHistory(err); err != nil {
+		return nil, err
+	}
+	if err := s.vouchForGaps(r, report.GetGaps()); err != nil {
 		return nil, err
 	}
 	report.StaleReason = r.freshness.GetReason()

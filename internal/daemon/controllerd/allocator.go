@@ -114,7 +114,8 @@ func (l *leasePlane) enquire(ctx context.Context, seeds map[site.ControllerID]st
 		for id := range controllers {
 			header := datagram.Header{Kind: datagram.Enquiry, To: uint32(id), Stamp: datagram.Stamp{Boot: l.boot}}
 			l.post(header, &roster.Edition, l.directory.pingAddress(id))
-			if heard := l.membership.hearsay.Load(); heard != nil && heard.Version > roster.Edition.Version {
+			heard := l.membership.hearsay.Load()
+			if heard != nil && (heard.Version > roster.Edition.Version || heard.Refutes(roster.Edition)) {
 				l.post(header, heard, l.directory.pingAddress(id))
 			}
 		}

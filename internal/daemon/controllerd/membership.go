@@ -26,7 +26,7 @@ const (
 type membership struct {
 	// witnessed is the latest version that a node has shown and the control plane has been told of.
 	witnessed atomic.Uint64
-	// hearsay is an allocator's latest edition from a node, of those that were later than its own.
+	// hearsay is an allocator's latest edition from a node, of those that were later than its own or refuted it.
 	hearsay atomic.Pointer[datagram.Edition]
 	// superseded is set once the controller is [consensus.Superseded]. It then heeds no datagram.
 	superseded atomic.Bool
@@ -54,6 +54,7 @@ func (c *controlPlane) followMembers(now mono.Time) {
 	roster := &datagram.Roster{
 		Edition: datagram.Edition{
 			Founding: founding, Version: members.Version, Seal: keys.Seal(founding, members.Version), Allocators: allocators, Key: uint32(keys.Generation()),
+			Count: members.Reissues, CountSeal: keys.SealReissues(founding, members.Version, members.Reissues),
 		},
 		Addresses:  map[site.ControllerID]string{},
 		Allocators: replicated.Allocators(),
@@ -96,9 +97,18 @@ func (p *process) isReissue(roster *datagram.Roster, seen datagram.Edition) bool
 	return roster.Edition.Reissues(seen) && seen.Version >= p.membership.sameSince.Load()
 }
 
-// takeWord tells the control plane of an edition that a node or an allocator has, if that is later than its own.
+// isRefuted reports whether an edition that a node or an allocator has proves this process's own to be of old disks.
+func (p *process) isRefuted(seen datagram.Edition) bool {
+	return seen.Refutes(p.roster.Load().Edition) && p.keys.Load().SealedReissues(seen.Founding, seen.Version, seen.Count, seen.CountSeal)
+}
+
+// takeWord tells the control plane of an edition that a node or an allocator has, if that is later than its own or refutes it.
 // An allocator has no control plane, and passes the edition on with its enquiries. Any goroutine may call it.
 func (p *process) takeWord(seen datagram.Edition) {
+	if p.isRefuted(seen) {
+		p.takeRefutation(seen)
+		return
+	}
 	own := p.roster.Load().Edition
 	news := seen.Founding == own.Founding && seen.Version > max(own.Version, p.membership.witnessed.Load())
 	if !news || !p.keys.Load().Sealed(seen.Founding, seen.Version, seen.Seal) {
@@ -115,6 +125,15 @@ func (p *process) takeWord(seen datagram.Edition) {
 	}
 }
 
+// takeRefutation is takeWord for an edition that refutes this process's own. Its holder keeps calling, so it may be dropped.
+func (p *process) takeRefutation(seen datagram.Edition) {
+	if p.control == nil {
+		p.membership.hearsay.Store(new(seen))
+		return
+	}
+	p.control.inbox.Offer(func(mono.Time) { p.control.controller.Refute(consensus.ClusterID(seen.Founding)) })
+}
+
 // mayServe takes the edition of the roster that a node has, and reports whether this
 // controller may give it a lease. Any goroutine may call it.
 func (p *process) mayServe(seen datagram.Edition) bool {
@@ -123,7 +142,7 @@ func (p *process) mayServe(seen datagram.Edition) bool {
 		return false // watts from before a restore mean nothing here
 	}
 	p.takeWord(seen)
-	return controller.MayServe(own.Version, seen.Version) && !p.membership.superseded.Load()
+	return controller.MayServe(own.Version, seen.Version) && !p.membership.superseded.Load() && !p.isRefuted(seen)
 }
 
 // explainWaiting logs now and then why the controller cannot serve, while it cannot.

@@ -63,15 +63,25 @@ type Edition struct {
 	Allocators uint64 `json:"allocators,omitzero" wire:"4"`
 	// Key is the generation of the cluster's key that gave the Seal. A node whose credential is of an earlier one renews it.
 	Key uint32 `json:"key,omitzero" wire:"5"`
+	// Count is how many of the versions so far were reissues, which a leader makes only while it hears nodes.
+	// CountSeal is to it what Seal is to the version. A node of 0.5.0 keeps neither.
+	Count     uint64 `json:"count,omitzero" wire:"6"`
+	CountSeal uint64 `json:"count_seal,omitzero" wire:"7"`
+}
+
+// Refutes reports whether e and other cannot be of one history, and e's has been reissued more often. Within
+// one history the count never falls as the version rises, and here other has come as far with a lower count.
+func (e Edition) Refutes(other Edition) bool {
+	return e.Founding == other.Founding && e.Version <= other.Version && e.Count > other.Count
 }
 
 // Reissues reports whether e differs from old only in having a later version of the membership.
 func (e Edition) Reissues(old Edition) bool {
-	return e.Founding == old.Founding && e.Version > old.Version && e.Allocators == old.Allocators && e.Key == old.Key
+	return e.Founding == old.Founding && e.Version > old.Version && e.Allocators == old.Allocators && e.Key == old.Key && !old.Refutes(e)
 }
 
 // Supersedes reports whether e is later than old, or of a cluster restored since.
 func (e Edition) Supersedes(old Edition) bool {
-	return e.Founding != 0 && (e.Founding != old.Founding ||
+	return e.Founding != 0 && !old.Refutes(e) && (e.Founding != old.Founding ||
 		cmp.Or(cmp.Compare(e.Version, old.Version), cmp.Compare(e.Allocators, old.Allocators), cmp.Compare(e.Key, old.Key)) > 0)
 }
