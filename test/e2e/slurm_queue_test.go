@@ -6,10 +6,13 @@ import (
 	"cmp"
 	"flag"
 	"fmt"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -78,28 +81,72 @@ func newQueuedSlurmSite(t *testing.T, each time.Duration) *slurmSite {
 	return s
 }
 
+// notedGate runs splay's gate, and notes when that lets Slurm go on.
+const notedGate = `#!/bin/sh
+%[1]s/splay-gate.real
+echo "$SLURM_JOB_ID $(/bin/date +%%s.%%N)" >>%[1]s/passed
+`
+
+// longestPassed returns the longest that a job's gate ended before that of a job with a lower number, and how many have ended.
+func (s *slurmSite) longestPassed() (seconds float64, gates int) {
+	ended := map[int]float64{}
+	for line := range strings.Lines(string(must(os.ReadFile(filepath.Join(s.dir, "passed"))))) {
+		var m moment
+		must(fmt.Sscan(line, &m.job, &m.at))
+		ended[m.job] = m.at
+	}
+	latest := 0.0
+	for _, job := range slices.Sorted(maps.Keys(ended)) {
+		seconds = max(seconds, latest-ended[job])
+		latest = max(latest, ended[job])
+	}
+	return seconds, len(ended)
+}
+
+// The order is judged where splay's part ends. From there Slurm takes a time of its own to launch each job.
 func TestSlurmsThousandJobsStartInOrderWithinTheCap(t *testing.T) {
 	s := newQueuedSlurmSite(t, 2*time.Second)
+	gate := filepath.Join(s.dir, "splay-gate")
+	check(os.Rename(gate, gate+".real"))
+	s.write("splay-gate", fmt.Sprintf(notedGate, s.dir))
+	check(os.Chmod(gate, 0o755))
 	s.tool("scontrol update PartitionName=batch State=UP")
-	running, most, passedFor := 0, 0, 0.0
-	var starts []moment
+	running, most := 0, 0
 	for _, m := range s.drain(queueJobs) {
 		running += m.change
 		most = max(most, running)
-		if m.change < 0 {
-			continue
-		}
-		if i := slices.IndexFunc(starts, func(earlier moment) bool { return earlier.job > m.job }); i >= 0 {
-			passedFor = max(passedFor, m.at-starts[i].at)
-		}
-		starts = append(starts, m)
 	}
 	highestW := s.read().highestW
-	t.Logf("at most %d ran at once, and none started more than %.2f s before an earlier one; limits of %.0f W at most", most, passedFor, highestW)
-	// Jobs that are let through together reach their nodes in any order.
-	if most > queuePowered || highestW > float64(capFor(queueNodes, queuePowered)) || passedFor > 1 {
-		t.Error("jobs started over the budget or out of their order")
+	passedFor, gates := s.longestPassed()
+	t.Logf("at most %d ran at once, and none passed the gate more than %.2f s before an earlier one; limits of %.0f W at most", most, passedFor, highestW)
+	if most > queuePowered || highestW > float64(capFor(queueNodes, queuePowered)) {
+		t.Error("jobs started over the budget")
 	}
+	// Gates that are opened together end in any order.
+	if gates != queueJobs || passedFor > 1 {
+		t.Errorf("%d jobs passed the gate, or some out of their order", gates)
+	}
+	placed := placesInLog(s.slurmctld, `(?:Allocate|Started) JobId=(\d+)`)
+	given := placesInLog(s.holder, `a job may start job=(\d+)`)
+	if len(placed) != queueJobs || len(given) != queueJobs {
+		t.Fatalf("%d jobs were placed, and %d were given their watts", len(placed), len(given))
+	}
+	for job := range given {
+		for later := range given {
+			if job < later && placed[job] < placed[later] && given[later] < given[job] {
+				t.Fatalf("job %d was given its watts before job %d, which was submitted and placed first", later, job)
+			}
+		}
+	}
+}
+
+// placesInLog returns the order in which a daemon has logged some jobs. The pattern's group matches their numbers.
+func placesInLog(d *daemon, pattern string) map[int]int {
+	places := map[int]int{}
+	for i, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(d.output(), -1) {
+		places[must(strconv.Atoi(match[1]))] = i
+	}
+	return places
 }
 
 // The same jobs go to Slurm, and to splay's own queue on a twin site.
