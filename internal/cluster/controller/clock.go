@@ -39,6 +39,9 @@ const (
 	leastStep = 5 * time.Second
 	// clockPatience is how long a start waits for readings that do not come.
 	clockPatience = 1500 * time.Millisecond
+	// lonePatience takes its place while a curtailment rests on one machine's clock and no node has called.
+	// A machine that has just booted may have its network late, and that is also when its clock is most often wrong.
+	lonePatience = 30 * time.Second
 	// warnedOffset is the difference from the site clock at which a wall clock is reported.
 	warnedOffset = 5 * time.Second
 )
@@ -149,9 +152,13 @@ func (c *Controller) seekClock() {
 	if t.waiting == 0 && c.reads.ready && c.role.Leader != 0 {
 		t.waiting = c.now
 	}
-	waited := t.waiting != 0 && c.now.Sub(t.waiting) >= clockPatience
 	evidence := c.evidence()
 	seed, agreed := evidence.seed()
+	patience := clockPatience
+	if evidence.restsOnOneClock() && !t.clocks.Called {
+		patience = lonePatience
+	}
+	waited := t.waiting != 0 && c.now.Sub(t.waiting) >= patience
 	c.clock.Set(c.now, seed)
 
 	// The log shows the time twice a minute, so a seed that follows it closely is wrong by little if at all.
@@ -215,7 +222,7 @@ func (c *Controller) evidence() clockEvidence {
 	clocks, own := &c.time.clocks, c.ownWall()
 	e := clockEvidence{now: c.now, walls: c.walls(), own: own.Site(c.now), voters: clocks.Voters, logged: c.state.LatestChange()}
 	e.restored = c.state.Book().Held
-	e.curtailed = c.state.HeldUntilADate()
+	e.curtailed, e.pending = c.state.HeldUntilADate(), c.state.CurtailmentPending()
 	if len(clocks.Steady) > 0 {
 		steady, _ := site.Medians(c.now, clocks.Steady)
 		e.remembered = steady.Add(c.state.ClockSteps().Shift)

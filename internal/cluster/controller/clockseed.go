@@ -19,6 +19,8 @@ type clockEvidence struct {
 	restored bool
 	// curtailed says that a curtailment with an end held at that time.
 	curtailed bool
+	// pending says that some curtailment had yet to end then, whether or not it had begun.
+	pending bool
 	// remembered is what the last site clock reads by now, as the nodes have counted it; 0 if none has said.
 	remembered site.Time
 }
@@ -49,6 +51,11 @@ func (e *clockEvidence) agreeing(at site.Time) (count int) {
 		}
 	}
 	return count
+}
+
+// restsOnOneClock reports whether only this machine's clock says that a long time has passed in which a curtailment may have been due.
+func (e *clockEvidence) restsOnOneClock() bool {
+	return len(e.walls) == 1 && e.remembered == 0 && e.pending && e.own.Sub(e.logged) > longestStep
 }
 
 func (e *clockEvidence) beforeLog(at site.Time) bool { return e.logged.Sub(at) > leastStep }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -131,6 +132,9 @@ func (s *State) moveCurtailments(at site.Time, r *ClockStep) {
 		case r.Unproven == 0 && !c.Course.Over(min(at, before)):
 			c.move(before, r)
 		}
+		if was := s.head.Curtailments[i]; *c != was {
+			c.Step, c.FirstOrdered = r.Number, cmp.Or(was.FirstOrdered, was.Ordered)
+		}
 		for j, cut := range s.head.Book.Cuts {
 			if cut.Scope == c.Scope && cut.Course == old {
 				cuts[j].Course = c.Course
@@ -149,6 +153,11 @@ func (c *Curtailment) resumes(at site.Time) bool {
 // HeldUntilADate reports whether a curtailment with an end held at the time of the log's last change.
 func (s *State) HeldUntilADate() bool {
 	return slices.ContainsFunc(s.head.Curtailments, func(c Curtailment) bool { return c.resumes(s.LatestChange()) })
+}
+
+// CurtailmentPending reports whether a curtailment had yet to end at the time of the log's last change.
+func (s *State) CurtailmentPending() bool {
+	return slices.ContainsFunc(s.head.Curtailments, func(c Curtailment) bool { return !c.Course.Over(s.LatestChange()) })
 }
 
 // move is for a curtailment that has yet to end by one clock or the other. before is the time by the last site clock.

@@ -48,6 +48,9 @@ type Curtailment struct {
 	Timed bool `cbor:"11,keyasint,omitempty"`
 	// Undated says that the order named no date, so that all its times count from when it was given.
 	Undated bool `cbor:"300,keyasint,omitempty" since:"3"`
+	// Step is the Number of the last [ClockStep] that moved its dates, and FirstOrdered is what Ordered was before any had.
+	Step         uint64    `cbor:"1060,keyasint,omitempty" since:"5"`
+	FirstOrdered site.Time `cbor:"1061,keyasint,omitempty" since:"5"`
 }
 
 // Curtail orders one curtailment for each of its intervals, all or none. Repeating an orderer's Key with the same order

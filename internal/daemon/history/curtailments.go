@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -72,6 +73,23 @@ type recordedOrder struct {
 	state.Curtailment
 	// founded is when that cluster was founded, if that came after the order, and is otherwise 0.
 	founded site.Time
+	// cluster is how many foundings that cluster's own is from the start of the record, or 0 if it is from before.
+	cluster int
+}
+
+// compareOrders returns 0 for two records of one order. Its id may have been given out again after a restore.
+func compareOrders(a, b state.Curtailment) int {
+	return cmp.Or(cmp.Compare(cmp.Or(a.FirstOrdered, a.Ordered), cmp.Or(b.FirstOrdered, b.Ordered)), cmp.Compare(a.ID, b.ID))
+}
+
+// lastMoved keeps one record of each order for each cluster, and puts those of an order together, the earliest cluster's first.
+// Each step of the site's clock gives an order a new record, and only the last has the dates that it was kept by.
+func lastMoved(recorded []recordedOrder) []recordedOrder {
+	compare := func(a, b recordedOrder) int {
+		return cmp.Or(compareOrders(a.Curtailment, b.Curtailment), cmp.Compare(a.cluster, b.cluster))
+	}
+	slices.SortStableFunc(recorded, func(a, b recordedOrder) int { return cmp.Or(compare(a, b), cmp.Compare(b.Step, a.Step)) })
+	return slices.CompactFunc(recorded, func(a, b recordedOrder) bool { return compare(a, b) == 0 })
 }
 
 // curtailments returns those that held at some time in a period, in order of their beginnings.
@@ -80,12 +98,15 @@ func (r *Reader) curtailments(from, to millis) ([]state.Curtailment, error) {
 	if err != nil {
 		return nil, err
 	}
+	for i := range recorded {
+		order := &recorded[i]
+		order.cluster, _ = slices.BinarySearch(foundings, max(order.Ordered, order.founded)+1)
+	}
 	var orders []state.Curtailment
-	for _, order := range recorded {
+	for _, order := range lastMoved(recorded) {
 		// An order ends with the cluster that had it. If the next has it too, that has a record of its own.
-		next, _ := slices.BinarySearch(foundings, max(order.Ordered, order.founded)+1)
-		if next < len(foundings) {
-			order.Course.Until = min(order.Course.Until, foundings[next])
+		if order.cluster < len(foundings) {
+			order.Course.Until = min(order.Course.Until, foundings[order.cluster])
 		}
 		orders = withOrder(orders, order.Curtailment, order.founded)
 	}
@@ -122,7 +143,7 @@ func (r *Reader) recordedOrders() (orders []recordedOrder, foundings []site.Time
 // same order, that is how the cluster before had it. It then either held throughout, or holds again from the restore.
 func withOrder(orders []state.Curtailment, order state.Curtailment, founded site.Time) []state.Curtailment {
 	last := len(orders) - 1
-	if last < 0 || orders[last].ID != order.ID || orders[last].Ordered != order.Ordered {
+	if last < 0 || compareOrders(orders[last], order) != 0 {
 		return append(orders, order)
 	}
 	if orders[last].Course.Until >= founded {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"splay/internal/cluster/state"
-	"splay/test/openbug"
 )
 
 // The order is given after the backup, so the restored cluster does not have it, and nobody can end it.
@@ -45,8 +44,11 @@ func TestACurtailmentThatHeldAcrossAStepOfTheClockIsListedOnce(t *testing.T) {
 	r.kill(2 * hour)
 	moved := r.orders[0] // as a [state.ClockStep] leaves it
 	moved.Ordered, moved.Course.Until = moved.Ordered.Add(step), moved.Course.Until.Add(step)
+	moved.Step, moved.FirstOrdered = 1, r.orders[0].Ordered
 	r.orders = []state.Curtailment{moved}
 	r.draw(10*second, 600_000)
-	listed := len(must(r.reader().Report(midnight.time(), r.now.time())).GetCurtailments())
-	openbug.Expect(t, "a step of the clock doubles a curtailment", listed == 2, "it is listed %d times", listed)
+	listed := must(r.reader().Report(midnight.time(), r.now.time())).GetCurtailments()
+	if len(listed) != 1 || listed[0].GetUntil().AsTime().UnixNano() != int64(moved.Course.Until) {
+		t.Errorf("it is listed as %v", listed)
+	}
 }

@@ -56,6 +56,7 @@ func TestACurtailmentLastsAsOrderedWhateverTheClocksSayAtARestart(t *testing.T) 
 		{hours, 0, 0}, {0, hours, 0}, {0, 0, hours}, {hours, -hours, 0}, {hours, hours, 0}, {hours, hours, hours}, {-hours, -hours, -hours},
 	} {
 		w, ordered := clockSite(t, len(steps))
+		first := leaderState(w).Curtailments()[0].Ordered
 		restartWith(w, time.Second, steps...)
 		for w.Now() < ordered+curtailedFor-time.Second {
 			w.RunUntil(w.Now() + 20*time.Millisecond)
@@ -67,6 +68,9 @@ func TestACurtailmentLastsAsOrderedWhateverTheClocksSayAtARestart(t *testing.T) 
 		status, _ := w.Status(w.Leader())
 		if course := leaderState(w).Curtailments()[0].Course; course.Holds(status.Clocks.Site) {
 			t.Errorf("with steps of %v, it holds for another %v", steps, course.Until.Sub(status.Clocks.Site))
+		}
+		if c := leaderState(w).Curtailments()[0]; c.Ordered != first && (c.FirstOrdered != first || c.Step == 0) {
+			t.Errorf("with steps of %v, the history cannot tell that %+v is the order of %v", steps, c, first)
 		}
 		// The jobs were started in the past, so only what has been added since is compared.
 		job := leaderState(w).Job(1)

@@ -42,6 +42,8 @@ type Clocks struct {
 	Vouched bool
 	// Steady comes with Guess. It has the steady time by each server that knows it, from itself or from its nodes.
 	Steady []site.Clock
+	// Called comes with Guess too. It says that a node has called this Host, whether or not it knew the time.
+	Called bool
 }
 
 // clock is this process's copy of the site clock. A new leader carries on from
@@ -53,6 +55,8 @@ type clock struct {
 	wall    site.Clock
 	// witnesses has the steady time by the nodes that called while the clock was a guess.
 	witnesses map[site.NodeID]site.Clock
+	// called says that some node called meanwhile, even one that did not know the time.
+	called bool
 	// changed says that the controller, which may be waiting, should hear of the clocks at once.
 	changed bool
 }
@@ -96,7 +100,11 @@ func (h *Host) takeWall(now mono.Time, from site.ControllerID, m *Message) {
 // Serve does that itself.
 func (h *Host) TakeWitness(now mono.Time, request *wire.Request) {
 	c := &h.clock
-	if c.running || request.Steady == 0 || !h.Enrolled(request.Node) {
+	if c.running || !h.Enrolled(request.Node) {
+		return
+	}
+	c.called = true
+	if request.Steady == 0 {
 		return
 	}
 	if _, known := c.witnesses[request.Node]; !known && len(c.witnesses) >= mostWitnesses {
@@ -145,7 +153,7 @@ func (h *Host) followClock(asked, now mono.Time, status *Status) {
 // clocks returns what the controller is told.
 func (h *Host) clocks(now mono.Time) *Clocks {
 	voters := h.voucher.Book().Voters
-	clocks := &Clocks{Guess: !h.clock.running, Voters: len(voters), Vouched: h.HearsMajority(now)}
+	clocks := &Clocks{Guess: !h.clock.running, Voters: len(voters), Vouched: h.HearsMajority(now), Called: h.clock.called}
 	clocks.Walls = map[site.ControllerID]site.Clock{h.self.ID: h.clock.wall}
 	for _, p := range h.peers {
 		heard := p.clocks.heard != 0 && now.Sub(p.clocks.heard) < wallLasts
