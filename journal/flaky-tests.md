@@ -58,6 +58,19 @@ Every case now runs with the default hedging, and all but the frozen ones also r
 
 The last two are the product failing safe, and the test still fails if they happen.
 
+## A test that timed Slurm
+
+`TestSlurmsThousandJobsStartInOrderWithinTheCap` failed in CI, since one job's script began 1.02 s before an earlier one's, where 1 s was allowed. One run on three cores then timed each step of the thousand jobs.
+
+| step | median | 99th percentile | longest |
+|---|---|---|---|
+| from splay's verdict until the gate was woken | under 1 ms | 2 ms | 24 ms |
+| from there until the script began | 174 ms | 438 ms | 485 ms |
+
+The verdicts were in exact order. I had guessed at a lost wake, which costs a second if the pipe is listed before it is read, but none showed. Slurm's source has a wait of its own, in steps of one second, when a batch job's launch overtakes its prolog's request. That fits, though the failed run kept no log that could prove it.
+
+The test now applies the same second to the gates' ends, which is all of splay's part, and also wants the verdicts in exact order. It fails if the line is sorted backwards.
+
 ## The order of CI
 
 Compilers, linters, simulations and tests in real time now run one after another, and at most one live test for every eight cores is started at once. Starting all the tests under the race detector together had once left a virtual machine with half of a second's processor time, and leases lapsed as they must. CI ends by the README's own command, which takes one package at a time.

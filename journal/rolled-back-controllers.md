@@ -48,6 +48,19 @@ An independent checker (a model) let both cases stand, given that a power cut wh
 
 The proof first counted a third case, in which the images catch up with the version that a silent node holds. That is an open bug and no limit, since that node knows better and calls. The proof also said that catching up takes most nodes that know no better, or one for ten minutes. In fact any change of the membership counts. On real processes, with images of 15 s and the only node stopped, one `splay controllers replace` was enough: the node then called, and a strict read showed the cap from before a cut. Without the replacement the images stopped.
 
-A version is only a count, so two histories can have the same one. The mend is a random mark in each version, which the table rejects for its new seal and format. To refuse changes of the membership until the nodes call would keep an operator from replacing a dead controller after a power cut. `TestImagesThatChangeTheirMembershipAreStillFoundOut` is expected to fail.
+A version is only a count, so two histories can have the same one. [A second count](#counting-the-reissues) mends that.
 
 The same checker found no wedge on real processes. It tried power cuts of about 100 s with and without the nodes, `splay up`, old, empty and carried disks, `trust-disk` and eight replacements under load, allocators, and an upgrade from 8071972e and back.
+
+## Counting the reissues
+
+| option | verdict |
+|---|---|
+| Refuse changes of the membership until the nodes call. | An operator could not replace a dead controller after a power cut. |
+| A random mark in each version | It shows that two histories differ, but not which is true. A node that had met the images would stop the true cluster. |
+| Let a reissue raise the version by a long stride. | The leases' quorums rest on versions that follow one another by one. |
+| **Count the reissues beside the version.** | Kept. Images reissue only once they hear nodes, and an operator's changes do not move this count. |
+
+Within one history the count never falls as the version rises. So a node with a higher count at the same or a lower version proves that the controllers are of another history, and one that has heard the nodes for less long. The node keeps its edition, is not served, and the controllers stop as they do for a later version. The count has a seal of its own, since agents of 0.5.0 drop the fields that they do not know and must stay witnesses of the version. It begins with format 5.
+
+On real processes, images that had replaced two of their three controllers stopped when the node called. With the comparison taken out they went on. The simulator's nodes keep only the version, so `TestRevertSearch` does not cover this.

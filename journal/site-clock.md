@@ -52,11 +52,26 @@ An independent tester (a model) then tried a restore on real processes. With the
 
 In five restores since, with clocks right, ahead and behind, the curtailment, a token and a job's begin time kept what they had left. Nothing moved when the clocks were right.
 
+## Nodes that are late, and an order that was listed twice
+
+The wait of 1.5 s was too short for the case that matters most. A machine that has just booted may have its network late, and that is also when its clock is wrong. In simulation, with the nodes 10 s late, a lone controller that was two hours ahead skipped a curtailment, and one with a right clock held an ended one again.
+
+| option | verdict |
+|---|---|
+| Move the dates when the first node that remembers calls, however late. | Not built. Whatever was ordered meanwhile must stay, so every date would need the clock that it was given by. |
+| Always wait longer. | Not built. A controller answers nothing until it has the clock, and `splay up` reads before it starts its agents. |
+| **Wait 30 s, if a curtailment had yet to end, over 90 s seem to have passed, no other voter is heard, and no node has called.** | Kept. Both cases are right with the nodes 10 and 25 s late. Any node's call ends the longer wait, so after a power cut only a controller that is up before all of its nodes pays for it. |
+
+A step gave a curtailment a second record in the history, whose key has the time of the order. The key could not stay, since of two records with one key the earlier end wins. The order now carries its first date and the number of the last step, and a reader keeps the last record of each.
+
+## The limit, with its proof
+
+A lone controller decides by its disk, its wall clock and what it hears. Take a restart after one second with a clock that is two hours ahead, and a restart after two hours with a right clock. While no node that remembers has called, all three are the same in both. A design that lets the past curtailment go in the second case skips it in the first, and one that keeps it curtails the site again after every long power cut. To wait for ever would leave a site whose nodes are off with no API. So only the length of the wait is a choice.
+
 ## What is left
 
 - A single controller that hears no node that remembers cannot tell a power cut from a fast clock. So after 125 s with its agent stopped too, a curtailment of 50 s held again, where 0.5.0 takes it to be over. The nodes' wall clocks could vouch for the controller's, but only if they were up within its wait, so that was not built.
 - With no node that remembers, a single controller believes its own clock for tokens, jobs' times and curtailments to come, unless the log contradicts it. So do two or more that agree.
-- After a step, a report lists a curtailment that held across it twice, once by each clock.
 - A date that has been kept by both clocks stays that much longer when the clock is mended. An operator can end the curtailment.
 - A job's `--begin` date goes by the site clock alone while that is wrong. Events and the history do too.
 - `splay recover-token` has no controller to ask, so its hour counts from its own machine's clock. The controllers judge it by the median of theirs, and the refusal gives both times.
