@@ -1,6 +1,10 @@
 package faults
 
 import (
+	"fmt"
+	"slices"
+	"strings"
+
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 )
@@ -18,14 +22,14 @@ func (b *baselines) allow(before, after *state.State) site.Watts {
 		b.preempting = map[site.JobID]site.Watts{}
 	}
 	was := statedNeed(before)
+	for _, urgent := range preemptorsBetween(before, after) {
+		b.preempting[urgent] = max(b.preempting[urgent], was, statedNeed(after))
+	}
 	var allowed site.Watts
 	preemptors := 0
 	started := 0
 	for job := range after.Jobs(state.Queued, state.Running, state.Stopping) {
 		old := before.Job(job.ID)
-		if old != nil && job.Nominated != nil && old.Nominated != job.Nominated {
-			b.preempting[job.ID] = max(b.preempting[job.ID], was, statedNeed(after))
-		}
 		if job.State == state.Queued || old != nil && old.AttemptNumber == job.AttemptNumber {
 			continue
 		}
@@ -53,6 +57,25 @@ func (b *baselines) allow(before, after *state.State) site.Watts {
 		b.curtailed = 0
 	}
 	return allowed
+}
+
+// preemptorsBetween returns the jobs that others were preempted for between two states. It goes by the victims'
+// events, since a victim that had yet to begin is gone at once, and the urgent job may have started by the later state.
+func preemptorsBetween(before, after *state.State) (urgent []site.JobID) {
+	for job := range after.Jobs(state.Queued, state.Running, state.Stopping, state.Done, state.Failed, state.Cancelled) {
+		old := before.Job(job.ID)
+		for _, event := range job.Events {
+			_, named, preempted := strings.Cut(event.Text, "preempted for job ")
+			if !preempted || old != nil && slices.Contains(old.Events, event) {
+				continue
+			}
+			var id site.JobID
+			if _, err := fmt.Sscanf(named, "%d", &id); err == nil {
+				urgent = append(urgent, id)
+			}
+		}
+	}
+	return urgent
 }
 
 // statedNeed returns the floors, and what the tasks need above those if none has been measured.
