@@ -81,3 +81,11 @@ const longestBallastAverage = 200 * time.Millisecond
 // Burns reports whether the node is asked for ballast. A sensor that averages cannot tell
 // ballast from a job, and there it would make the swing wider.
 func (h *Hardware) Burns() bool { return h.Ballast && h.SensorAverage <= longestBallastAverage }
+
+// Stated returns the limit of an accelerator whose job states a power level, which is the peak if the level is 0.
+func (h *Hardware) Stated(level Watts) Watts {
+	if level == 0 {
+		return h.Peak
+	}
+	return min(max(level, h.Floor), h.Peak)
+}

@@ -63,6 +63,8 @@ type Spec struct {
 	RequeueAfter time.Duration `cbor:"19,keyasint,omitempty" since:"1"`
 	// Protected has the job admitted at full power, and neither slowed nor delayed while any other can give way.
 	Protected bool `cbor:"260,keyasint,omitempty" since:"3"`
+	// PowerLevel, unless it is 0, is a protected job's full power: the limit of each of its accelerators, in place of their peak.
+	PowerLevel site.Watts `cbor:"1620,keyasint,omitempty" since:"5"`
 	// Project is what the job is charged to. A job that names none takes its user's default as it is submitted.
 	Project string `cbor:"350,keyasint,omitempty" since:"3"`
 

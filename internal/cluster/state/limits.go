@@ -168,6 +168,10 @@ func (s *Spec) checkPolicy() *Refusal {
 		return refuse(Invalid, "power priority: %d is not between %d and %d", power, -MaxPriority, MaxPriority)
 	case s.Protected && s.Preemptible:
 		return refuse(Invalid, "protected: a job cannot be both protected and preemptible")
+	case s.PowerLevel < 0 || s.PowerLevel > MaxPowerLevel:
+		return refuse(Invalid, "power level: %v is not between 0 and %v for each accelerator", s.PowerLevel, MaxPowerLevel)
+	case s.PowerLevel > 0 && !s.Protected:
+		return refuse(Invalid, "power level: only a protected job can state one")
 	case s.Grace < 0 || s.Grace > MaxGrace:
 		return refuse(Invalid, "grace: %v is not between 0 and %v", s.Grace, MaxGrace)
 	case s.TimeLimit > 0 && s.Grace >= s.TimeLimit:

@@ -2,6 +2,9 @@ package state
 
 import "splay/internal/base/site"
 
+// MaxPowerLevel is far over any accelerator's peak. A higher level is likely to be meant for the whole job.
+const MaxPowerLevel site.Watts = 10_000
+
 // StartNeed returns what each accelerator of a job that is about to start needs above its floor. A protected job is admitted at full power.
 func (s *State) StartNeed(h *site.Hardware, protected bool) site.Watts {
 	if protected {

@@ -10,6 +10,7 @@ import (
 	"unicode"
 
 	"splay/internal/base/site"
+	"splay/internal/cluster/state"
 )
 
 // Limits on a scenario.
@@ -238,6 +239,9 @@ func (s *Scenario) checkGroups(c *checker) {
 			"user", "must be one line of 1 to %d bytes", maxUserBytes)
 		c.within("priority", float64(g.Priority), -maxPriority, maxPriority)
 		c.need(!g.Protected || !g.Preemptible, "protected", "a job cannot be both protected and preemptible")
+		c.need(g.PowerLevelW == 0 || g.Protected, "power_level_w", "only a protected job can state one")
+		c.need(g.PowerLevelW == 0 || g.PowerLevelW >= 1 && g.PowerLevelW <= float64(state.MaxPowerLevel),
+			"power_level_w", "must be from 1 to %d, not %g", state.MaxPowerLevel, g.PowerLevelW)
 		c.count("count", g.Count, MaxJobs)
 		c.count("accelerators", g.Accelerators, MaxNodes*site.MaxAccelerators)
 		c.span("period_s", &g.PeriodS, 0.01, MaxDurationS)

@@ -88,7 +88,8 @@ type Group struct {
 	Priority     int32      `json:"priority"`
 	Preemptible  bool       `json:"preemptible,omitempty"`
 	Protected    bool       `json:"protected,omitempty"`
-	Even         bool       `json:"even,omitempty"` // placed as users' jobs are by default, and not split
+	PowerLevelW  float64    `json:"power_level_w,omitempty"` // of a protected job; 0: the peak
+	Even         bool       `json:"even,omitempty"`          // placed as users' jobs are by default, and not split
 	PeriodS      Range      `json:"period_s"`
 	Duty         Range      `json:"duty"`
 	Jitter       float64    `json:"jitter"`

@@ -163,7 +163,7 @@ func (a *Agent) stopWhere(due func(*wire.Task) (stop, kill bool)) {
 
 // highestLimit returns the highest limit that some ceilings allow a task.
 func (a *Agent) highestLimit(ceilings []curtail.Ceiling, t *wire.Task) site.Watts {
-	limit := a.hw.Peak
+	limit := t.Highest(&a.hw)
 	if len(ceilings) == 0 {
 		return limit
 	}
@@ -172,10 +172,12 @@ func (a *Agent) highestLimit(ceilings []curtail.Ceiling, t *wire.Task) site.Watt
 		usual = min(usual, max(a.evenLimit(), a.curtailing.even))
 	}
 	if t.Protected {
-		usual, since = a.hw.Peak, t.Since
+		usual, since = limit, t.Since
 	}
+	hw := a.hw
+	hw.Peak = limit // a cut keeps a protected task only the watts of its stated level
 	for _, ceiling := range ceilings {
-		limit = min(limit, ceiling.Limit(&a.hw, usual, since))
+		limit = min(limit, ceiling.Limit(&hw, usual, since))
 	}
 	return limit
 }

@@ -65,7 +65,7 @@ func (a *Agent) allottedLimit(protected bool) site.Watts {
 func (a *Agent) protectStanding() {
 	for i := range a.tasks {
 		if t := &a.tasks[i]; t.Protected && !t.ended {
-			limit := a.allottedLimit(true)
+			limit := min(a.allottedLimit(true), t.Highest(&a.hw))
 			for slot := range t.Slots.All {
 				a.order.Standing[slot] = limit
 			}

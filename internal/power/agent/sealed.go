@@ -117,13 +117,16 @@ func (a *Agent) noteUses(now mono.Time) {
 	}
 	for _, waiting := range a.seal.waiting {
 		for slot := range waiting.Slots.All {
-			uses[slot] = corridor.Use{Job: waiting.Job, Need: a.hw.Peak}
+			uses[slot] = corridor.Use{Job: waiting.Job, Need: waiting.Highest(&a.hw)}
 		}
 	}
 	for i := range a.tasks {
 		if t := &a.tasks[i]; !t.ended && !t.withdrawn {
 			use := t.use(now, &a.hw, &a.seal.flags)
 			use.Protected = t.Protected
+			if t.PowerLevel != 0 {
+				use.Need = t.Highest(&a.hw)
+			}
 			use.Shows = t.shows(now, a.clock.Site(now), &a.hw)
 			for slot := range t.Slots.All {
 				uses[slot] = use

@@ -98,7 +98,7 @@ func (a *Agent) wantAllocation() {
 			limit = max(offered, a.hw.Floor)
 		}
 		if t.Protected {
-			limit = a.allottedLimit(true)
+			limit = min(a.allottedLimit(true), t.Highest(&a.hw))
 		}
 		if claim.Ceiling != 0 {
 			limit = min(limit, max(claim.Ceiling, a.hw.Floor))

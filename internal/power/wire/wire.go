@@ -107,12 +107,18 @@ func (a *Assignment) ProtectedSlots() (slots site.Slots) {
 	return slots
 }
 
-// ProtectedWatts returns what those need above their floors to be at their peaks.
+// ProtectedWatts returns what those need above their floors to be at their highest limits.
 func (a *Assignment) ProtectedWatts(hw *site.Hardware) site.Watts {
-	return toPeaks(a.ProtectedSlots(), hw)
+	var above site.Watts
+	for i := range a.Tasks {
+		if task := &a.Tasks[i]; task.Protected {
+			above += site.Watts(task.Slots.Count()) * (task.Highest(hw) - hw.Floor)
+		}
+	}
+	return hw.Cost(above)
 }
 
-// BoostedWatts is the same with the vacated ones, which is what the allocation goes by.
+// BoostedWatts is what the allocation goes by. It counts those accelerators and the vacated ones at their peaks, whatever levels their jobs state.
 func (a *Assignment) BoostedWatts(hw *site.Hardware) site.Watts {
 	return toPeaks(a.ProtectedSlots()|a.Vacated, hw)
 }
@@ -152,7 +158,12 @@ type Task struct {
 	// Cause is why Stop is set, if the leader set it.
 	Cause   StopCause `cbor:"Cause,omitempty" since:"5" wire:"1750"`
 	Signals Signals   `cbor:"Signals,omitzero" since:"5" wire:"1751"`
+	// PowerLevel, unless it is 0, is the most that a protected task's owner asks for each accelerator.
+	PowerLevel site.Watts `cbor:"PowerLevel,omitempty" since:"5" wire:"1620"`
 }
+
+// Highest returns the highest limit that the task is to have.
+func (t *Task) Highest(hw *site.Hardware) site.Watts { return hw.Stated(t.PowerLevel) }
 
 // MasterPort returns the port on which an attempt meets, unless another on its first node has that one. It lies
 // below those that Linux picks for itself. A retry moves far from its neighbours' ports, in case one was taken.
