@@ -73,12 +73,11 @@ func (s *State) hang(at site.Time, c Hang) {
 		next.Hung = Hung{Since: at.Add(-c.For), First: c.First}
 		s.recordHang(at, events.JobHung, &next)
 	}
-	if job.StallAfter == 0 || c.For < job.StallAfter || !s.factsDecide(job) {
+	if job.StallAfter == 0 || c.For < job.StallAfter {
 		s.putJob(job, &next)
 		return
 	}
-	next.Explained = true
-	s.order(at, &next, byHang, job.fate(byHang), s.DescribeHang(&next, c.For))
+	s.orderExplained(at, &next, byHang, s.DescribeHang(&next, c.For))
 	s.settle(at, job, &next)
 }
 

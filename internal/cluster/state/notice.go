@@ -78,6 +78,8 @@ func (s *State) signalJob(command *Command) Result {
 		return refused(Invalid, "signal: %d is none that a job can be sent", c.Signal)
 	case len(job.Command) == 0:
 		return refused(Conflict, "job %d has no command to signal", job.ID)
+	case !job.Explained:
+		return refused(Conflict, "job %d was submitted before the cluster's upgrade ended, so its tasks cannot be signalled", job.ID)
 	case job.Phase == Readying:
 		return refused(Conflict, "the command of job %d has yet to begin", job.ID)
 	}
@@ -98,14 +100,19 @@ func (s *State) requeueJob(at site.Time, by string, c *RequeueJob) Result {
 		return Result{Job: job.ID, Duplicate: true}
 	case job.State == Stopping:
 		return refused(Conflict, "job %d is already stopping: %s", job.ID, job.Reason)
-	case !s.factsDecide(job):
-		return refused(Conflict, "job %d was started by a release that is too old to requeue it", job.ID)
 	}
 	next := *job
-	next.Explained = true
-	s.order(at, &next, byRequeue, Queued, "requeued by "+cmp.Or(by, "request"))
+	s.orderExplained(at, &next, byRequeue, "requeued by "+cmp.Or(by, "request"))
 	s.settle(at, job, &next)
 	return Result{Job: job.ID}
+}
+
+// orderExplained stops the unstored copy of a running job for a cause that format 5 has brought.
+// The older rules know no such cause, so the facts decide the outcome however long ago the job was placed.
+func (s *State) orderExplained(at site.Time, job *Job, cause Cause, reason string) {
+	job.Explained = true
+	job.Facts = Facts{Told: at, Order: cause}
+	s.stop(at, job, job.fate(cause), reason)
 }
 
 // askToStop has one of a stopping job's tasks end, and tells it why.

@@ -71,11 +71,14 @@ func (m *meter) missedEnd(now mono.Time) bool {
 func (a *Agent) appendMeter(meters []wire.Meter, now mono.Time, t *task, ended []wire.TaskStatus) []wire.Meter {
 	m := &t.meter
 	m.stopped = m.stopped || HasEnded(wire.Meter{Job: t.Job, Attempt: t.Attempt}, ended)
-	if !m.stopped && now.Sub(m.sent) < meterEvery {
+	if !m.stopped && now.Sub(m.sent) < t.meterGap() {
 		return meters
 	}
 	m.sent = now
-	return append(meters, a.count(t))
+	count := a.count(t)
+	count.Lull = t.lullNow()
+	t.lull.reported = count.Lull.Seen
+	return append(meters, count)
 }
 
 // HasEnded reports whether a meter's task is among the ended.

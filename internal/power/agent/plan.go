@@ -93,6 +93,7 @@ func (a *Agent) weigh(now mono.Time, t *task, claim *level.Claim, forecast *rhyt
 	}
 	if t.weighed == now || now.Sub(t.valued) >= valueEvery {
 		model := t.rhythm.Model(&a.clock)
+		t.lull.learn(&model)
 		// A limit that holds a job down in both phases is no swing, and the highest of many readings is too high.
 		if t.highest = max(t.highest, model.High); model.Low < model.High {
 			t.rest = model.Rest

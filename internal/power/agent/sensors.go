@@ -130,6 +130,7 @@ func (a *Agent) read(now mono.Time, t *task) {
 		t.watts = min(t.watts, float64(t.rest))
 	}
 	a.readTrial(now, t)
+	a.followLull(now, t)
 	t.recent.add(now, site.Watts(t.drawn()/float64(max(t.Slots.Count(), 1))))
 	// An edge lies anywhere between two readings. They are closer at some edges than at others,
 	// so counting the whole interval at the later one would lengthen one phase at the other's cost.

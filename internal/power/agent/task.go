@@ -71,6 +71,7 @@ type task struct {
 
 	appetite appetite
 	faint    faint
+	lull     lull
 
 	observed
 	delay

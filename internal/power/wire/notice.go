@@ -53,10 +53,14 @@ func (s Signals) After(count uint32) (signals []site.Signal) {
 	return signals
 }
 
-// Lull is a time in which a task has done no work, as far as its node's readings can show. The zero Lull is none.
+// Lull is a time in which a task has shown no work. The zero Lull says that it works.
 type Lull struct {
+	// For is how long it has shown none, while its limit cannot have hidden its gang's.
 	For time.Duration `wire:"1"`
-	// Seen says that the node saw the task work before the lull, and sees it rest now. A node that has only ever
-	// seen it idle, or that has no believable reading, says no more than that nothing keeps the task from working.
+	// Sure is the last part of For, in which the task's own work would have shown, and there was no faint sign of any.
+	Sure time.Duration `wire:"4"`
+	// Seen says that the node saw the task work before the lull, and still has readings to believe.
 	Seen bool `wire:"2"`
+	// Hidden comes alone. It says that the task has not been seen to work of late, but that its limit or its ballast may hide that.
+	Hidden bool `wire:"3"`
 }

@@ -1,0 +1,285 @@
+// Package hang tells which jobs have hung, from the lulls that their ranks report. It is pure, and only the leader runs it.
+//
+// The invariant: an attempt is judged to have hung for some time only if, for all of that time, no rank has worked or been
+// held to a limit that could hide work, and most ranks had readings in which their own work would have shown.
+//
+// One rank's word is not enough. A gang keeps the pace of its slowest rank, so a rank can draw as little as in an
+// exchange merely because splay has slowed another. The slowed rank then says that its readings cannot tell.
+//
+// Three kinds of lull are no hang, however sure:
+//
+//   - One before the attempt's first work, which is its set-up.
+//   - One that the job's rhythm explains, or that is hardly longer than a pause from which the job has come back, such as a checkpoint.
+//   - One that most of the site's jobs share, as when their storage stops. Starting them again would mend nothing.
+//
+// A node times its own lulls, so a new leader need not begin the count again.
+package hang
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+	"splay/internal/power/wire"
+)
+
+const (
+	// ShownAfter is the length from which a hang goes on record, unless its job is to be ended sooner.
+	ShownAfter = time.Minute
+	// longestExcuse bounds what earlier pauses excuse in a job that is never ended. In any other, that is twice its span.
+	longestExcuse = 30 * time.Minute
+	// leastPause is the shortest pause that is worth storing, since no span is shorter than it with its margin.
+	leastPause = 6 * time.Second
+	// pauseSlack is added to a pause that has been seen, for the time between two reports of it.
+	pauseSlack = 2 * time.Second
+	// A rank's word stands for freshFor. A new leader waits as long, to hear whether the other jobs have stalled too.
+	freshFor = 7 * time.Second
+	// A job rests only once most of its ranks have been sure of that for leastSure.
+	leastSure = 2 * time.Second
+	// A rank has stopped first if it did so leastLead before every other. The dates are good to a fifth of that.
+	leastLead = time.Second
+	// mostJudged bounds the items of one command.
+	mostJudged = 1024
+)
+
+// Watch follows the lulls of a site's jobs for one leader's term.
+type Watch struct {
+	began    mono.Time
+	attempts map[site.JobID]*attempt // of the jobs that have a rank in a lull, or are on record as hung
+	// stalled is when most of the site's jobs were last stalled together, or 0.
+	stalled mono.Time
+}
+
+// attempt is what is known of the lull of one attempt.
+type attempt struct {
+	number uint32
+	words  map[uint32]word // by rank; a rank that works has none
+	// length is how long all of its ranks were last known to have rested, or 0 if one has worked since.
+	length time.Duration
+	shared bool // that lull has been part of a stall of the site
+	worked bool // a rank has said that it works, since the last judgement
+}
+
+// word is what a rank last said.
+type word struct {
+	wire.Lull
+	at    site.Time // when its allocator passed it on
+	heard mono.Time
+}
+
+// New returns a Watch that has heard nothing.
+func New(now mono.Time) *Watch {
+	return &Watch{began: now, attempts: map[site.JobID]*attempt{}}
+}
+
+// Hear takes a task's meter, which its allocator passed on at some site time.
+func (w *Watch) Hear(now mono.Time, at site.Time, m *wire.Meter) {
+	a := w.attempts[m.Job]
+	works := m.Lull == wire.Lull{}
+	if a == nil && works || a != nil && m.Attempt < a.number {
+		return
+	}
+	a = w.attempt(m.Job, m.Attempt)
+	if works {
+		delete(a.words, m.Rank)
+		a.worked = true
+		return
+	}
+	a.words[m.Rank] = word{Lull: m.Lull, at: at, heard: now}
+}
+
+// attempt finds or begins the record of a job's latest attempt.
+func (w *Watch) attempt(job site.JobID, number uint32) *attempt {
+	a := w.attempts[job]
+	if a == nil || a.number != number {
+		a = &attempt{number: number, words: map[uint32]word{}}
+		w.attempts[job] = a
+	}
+	return a
+}
+
+// lull is the time in which all of a job's ranks are known to have rested.
+type lull struct {
+	job     *state.Job
+	attempt *attempt
+	length  time.Duration
+}
+
+// Judge returns what is to be entered in the state, or nil. usualRest gives the longest rest that a job's rhythm explains.
+func (w *Watch) Judge(now mono.Time, s *state.State, usualRest func(site.JobID) time.Duration) *state.JudgeHangs {
+	w.forgetEnded(s)
+	var verdict state.JudgeHangs
+	var lulls []lull
+	var jobs census
+	for job := range s.Jobs(state.Running) {
+		onRecord := job.Hung != state.Hung{}
+		if job.Accelerators == 0 {
+			continue
+		}
+		if w.attempts[job.ID] == nil && !onRecord {
+			jobs.count(working, false)
+			continue
+		}
+		a := w.attempt(job.ID, job.AttemptNumber)
+		if resumed, news := a.takeWork(job); news && len(verdict.Resumed) < mostJudged {
+			verdict.Resumed = append(verdict.Resumed, resumed)
+		}
+		length, doing := a.rested(now, job.Tasks)
+		if doing == resting {
+			a.length = length
+			lulls = append(lulls, lull{job, a, length})
+		}
+		if !onRecord { // old hangs must not add up to a stall of the site
+			jobs.count(doing, length > usualRest(job.ID))
+		}
+	}
+	if jobs.most(jobs.stalled) {
+		w.stalled = now
+	}
+	// While most jobs rest, it is too soon to tell whether they have stalled.
+	waits := jobs.most(jobs.resting) || now.Sub(w.began) < freshFor
+	for _, l := range lulls {
+		if w.stalled != 0 && now.Sub(w.stalled) < l.length {
+			l.attempt.shared = true
+			l.length = now.Sub(w.stalled)
+		}
+		if !waits && l.due(usualRest(l.job.ID)) && len(verdict.Hung) < mostJudged {
+			verdict.Hung = append(verdict.Hung, state.Hang{Job: l.job.ID, Attempt: l.attempt.number, For: l.length, First: l.first()})
+		}
+	}
+	if len(verdict.Hung)+len(verdict.Resumed) == 0 {
+		return nil
+	}
+	return &verdict
+}
+
+func (w *Watch) forgetEnded(s *state.State) {
+	for id, a := range w.attempts {
+		job := s.Job(id)
+		over := job == nil || job.State != state.Running || job.AttemptNumber != a.number
+		if over || len(a.words) == 0 && a.length == 0 && job.Hung == (state.Hung{}) {
+			delete(w.attempts, id)
+		}
+	}
+}
+
+// takeWork ends the attempt's lull if a rank has worked, and reports whether the state has to hear of that.
+func (a *attempt) takeWork(job *state.Job) (state.Resumed, bool) {
+	if !a.worked {
+		return state.Resumed{}, false
+	}
+	resumed := state.Resumed{Job: job.ID, Attempt: a.number}
+	if !a.shared && a.length >= max(leastPause, job.LongestPause+time.Second) {
+		resumed.Pause = a.length
+	}
+	*a = attempt{number: a.number, words: a.words}
+	return resumed, resumed.Pause > 0 || job.Hung != state.Hung{}
+}
+
+// activity is what an attempt's ranks together say of it.
+type activity uint8
+
+const (
+	working   activity = iota
+	resting            // every rank does, and one has worked before
+	settingUp          // every rank rests, and none has worked
+	unknown            // no rank is seen to work, and one cannot tell or has fallen silent
+)
+
+// rested returns what an attempt of so many ranks does and, if it is resting, for how long all of them have.
+func (a *attempt) rested(now mono.Time, ranks int) (time.Duration, activity) {
+	if len(a.words) < ranks {
+		return 0, working
+	}
+	var length time.Duration
+	var sure []time.Duration // of the ranks that have worked
+	hidden := false
+	for _, word := range a.words {
+		if now.Sub(word.heard) > freshFor {
+			continue
+		}
+		ranks--
+		length = min(cmp.Or(length, word.For), word.For)
+		if word.Seen {
+			sure = append(sure, word.Sure)
+		}
+		hidden = hidden || word.For <= 0
+	}
+	switch {
+	case ranks > 0 || hidden:
+		return 0, unknown
+	case len(sure) == 0:
+		return 0, settingUp
+	}
+	slices.Sort(sure)
+	mostAreSure := sure[(len(sure)-1)/2]
+	if mostAreSure < leastSure {
+		return 0, unknown
+	}
+	return min(length, mostAreSure), resting
+}
+
+// due reports whether the lull is to go on record as a hang, or to end its attempt.
+func (l *lull) due(usualRest time.Duration) bool {
+	span := l.job.StallAfter
+	pause := l.job.LongestPause
+	excused := min(pause+pause/4+pauseSlack, cmp.Or(2*span, longestExcuse))
+	if l.length < max(excused, usualRest) {
+		return false
+	}
+	ends := span > 0 && l.length >= span
+	return ends || l.length >= ShownAfter && l.job.Hung == state.Hung{}
+}
+
+// first returns the node whose rank stopped clearly before all the others, or 0.
+func (l *lull) first() site.NodeID {
+	var stops []stop
+	for rank, word := range l.attempt.words {
+		if word.Seen && int(rank) < len(l.job.Placement) {
+			stops = append(stops, stop{rank, word.at.Add(-word.For)})
+		}
+	}
+	slices.SortFunc(stops, func(a, b stop) int { return cmp.Compare(a.at, b.at) })
+	if len(stops) < 2 || stops[1].at.Sub(stops[0].at) < leastLead {
+		return 0
+	}
+	return l.job.Placement[stops[0].rank].Node
+}
+
+// stop is when a rank last worked.
+type stop struct {
+	rank uint32
+	at   site.Time
+}
+
+// census counts the jobs that are past their set-up. Those that rest for longer than usual have also stalled.
+type census struct{ working, resting, stalled, unknown int }
+
+func (c *census) count(doing activity, longerThanUsual bool) {
+	switch doing {
+	case working:
+		c.working++
+	case resting:
+		c.resting++
+	case unknown:
+		c.unknown++
+	case settingUp:
+	}
+	if longerThanUsual {
+		c.stalled++
+	}
+}
+
+// most reports whether some resting jobs may be most of the site's. One job is not, even if it is the only one.
+//
+// The ballast that stands in for a stalled site hides its jobs, so those of which nothing is known count as resting.
+// But so does the ballast for one large job, and that is the likelier if no second job is seen to rest and any is seen to work.
+func (c *census) most(jobs int) bool {
+	if jobs > 1 || c.working == 0 {
+		jobs += c.unknown
+	}
+	return jobs > 1 && 2*jobs > c.working+c.resting+c.unknown
+}

@@ -1,0 +1,226 @@
+package agent
+
+import (
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/power/rhythm"
+	"splay/internal/power/sense"
+	"splay/internal/power/wire"
+)
+
+// A job may be ended for a lull, so a lull counts only the time in which work would have shown. Each reading says one of
+// three things: the task works, it rests, or splay's own limit or ballast hides which it does. Only an unbroken run of
+// readings of rest is a lull. Package hang joins the lulls of a job's ranks.
+//
+// The levels by which power is shared out will not do for this. Where they err, a few watts are wasted, so they take
+// the noise on a steady job for a shallow exchange, and ballast on a job that sets up for work. A lull keeps levels of its own.
+
+const (
+	// A lull is reported from leastLull on, and from then on every lullEvery, so that the leader can act within a second.
+	leastLull, lullEvery = 3 * time.Second, time.Second
+	// lullSmoothing is the time over which readings are averaged, so that noise does not pass for work.
+	lullSmoothing = 400 * time.Millisecond
+	// workFades is about how much work it takes to forget a higher draw.
+	workFades = 10 * time.Minute
+	// A task that has worked for less than leastWork is still setting up.
+	leastWork = 2 * time.Second
+	// Work can go unseen between two reads that are unwatchedAfter apart.
+	unwatchedAfter = time.Second
+	// An exchange counts as rest if it draws at most deepExchange of what computing does.
+	deepExchange = 0.8
+	// Any task rests in the lowest idleOfPeak of the range from idle to peak, unless that is over idleOfWork of the range to its work.
+	idleOfPeak, idleOfWork = 0.2, 1.0 / 3
+	// A throttle flag is believed on a draw of nearLimit of the limit.
+	nearLimit = 0.8
+	// A sign of work is plain if it has come in so much of the last moments, or is beyondNoise times what rest explains.
+	// Among a giant's sensors, some reading is always high by chance, and that must not keep its hang from being seen.
+	often, beyondNoise = 0.4, 1.3
+)
+
+// lull follows whether a task works. Its watts are those of one accelerator.
+type lull struct {
+	// These are the latest readings: of plain work, under a limit that may hide the gang's work, and that showed neither work nor rest.
+	worked, hidden, doubted mono.Time
+	looked                  mono.Time
+	work                    time.Duration // in all
+
+	// exchange is the draw between the compute phases of a steady rhythm, or 0 if the task has shown none.
+	exchange float64
+	// computing is the highest draw of late that ballast could not explain.
+	computing float64
+	// wants is a draw that its work has been seen to reach, by its readings or by its flags.
+	wants float64
+	// flagsWork says that its flags have been seen to, and sustained that it computes for long enough at a time to set them.
+	flagsWork, sustained bool
+
+	// These are running means: of its own draw, of that on its busiest accelerator, and of how often it is flagged or shows a sign of work.
+	draw, busiest, flags, signs float64
+	// limit follows a cut at once and a raise slowly, so a flag that comes late is not taken to be of a higher limit.
+	limit    float64
+	reported bool // the last meter had a lull
+}
+
+// learn takes a model of the task's rhythm.
+func (l *lull) learn(model *rhythm.Model) {
+	if !model.Known {
+		return
+	}
+	l.sustained = model.Compute > lullSmoothing
+	l.exchange = 0
+	if float64(model.Rest) <= deepExchange*float64(model.High) {
+		l.exchange = float64(model.Rest)
+	}
+}
+
+// quietUnder returns the draw up to which the task does no work.
+func (l *lull) quietUnder(hw *site.Hardware) float64 {
+	idle := float64(hw.Idle)
+	quiet := idle + idleOfPeak*float64(hw.Peak-hw.Idle)
+	if l.work >= leastWork {
+		quiet = min(quiet, idle+idleOfWork*(l.computing-idle))
+	}
+	if l.exchange > 0 {
+		quiet = min(l.exchange*(1.02+2*hw.SensorNoise), (1+deepExchange)/2*l.computing)
+	}
+	return max(quiet, sense.Distinct(idle, hw))
+}
+
+// cardReadings sums up the believable readings of a task's accelerators.
+type cardReadings struct {
+	// mean and highest leave out what may be ballast, and whole is the mean with it.
+	mean, highest, whole float64
+	// ballast is the highest reading that ballast can explain, on the accelerator that burns the least, and mostBallast on any.
+	ballast, mostBallast float64
+}
+
+// readCards takes an accelerator whose reading may be all ballast to draw no more than masked.
+func (a *Agent) readCards(now mono.Time, t *task, masked float64) cardReadings {
+	believed := t.Slots &^ a.sensors.bad
+	count := float64(believed.Count())
+	r := cardReadings{ballast: float64(2 * a.hw.Peak)}
+	for slot := range believed.All {
+		watts, ballast := a.sensors.cards.Watts(slot), 0.0
+		if now < a.burner.active {
+			ballast = sense.Distinct(a.burner.shown[slot], &a.hw) * (1 + a.hw.SensorError/2)
+		}
+		r.whole += watts / count
+		if watts < ballast {
+			watts = min(watts, masked)
+		}
+		r.mean += watts / count
+		r.highest = max(r.highest, watts)
+		r.ballast = min(r.ballast, ballast)
+		r.mostBallast = max(r.mostBallast, ballast)
+	}
+	return r
+}
+
+// followLull takes the readings that have just been made.
+func (a *Agent) followLull(now mono.Time, t *task) {
+	l, hw := &t.lull, &a.hw
+	elapsed := now.Sub(l.looked)
+	if l.looked == 0 || elapsed > unwatchedAfter {
+		elapsed = 0
+		l.hidden = now
+	}
+	l.looked = now
+	quiet := l.quietUnder(hw)
+	// allowed is the least that a sensor may show of an accelerator that is held to the limit.
+	allowed := float64(t.limit) * (1 - hw.SensorError) * (1 - hw.SensorNoise)
+	if t.onPurpose {
+		l.hidden = now
+	}
+	if t.blind() {
+		l.doubt(now, allowed > sense.Distinct(quiet, hw))
+		return
+	}
+	cards := a.readCards(now, t, max(l.exchange, float64(hw.Idle)))
+	// A slow sensor's mean can be far under a limit that holds a short compute phase.
+	flagged := t.cards.Throttled && (cards.whole > nearLimit*allowed || hw.SensorAverage > lullSmoothing)
+	gain := float64(elapsed) / float64(elapsed+lullSmoothing)
+	l.smooth(gain, cards, flagged, float64(t.limit))
+
+	// One accelerator's work may be all that a job needs for a while, as to evaluate its model.
+	ceiling := min(l.computing, allowed)
+	oneWorksOver := max(sense.Distinct(quiet, hw), (quiet+ceiling)/2)
+	sign := min(l.draw, cards.mean) > quiet || cards.highest > oneWorksOver || flagged && allowed > quiet
+	l.signs += gain * (oneIf(sign) - l.signs)
+	flagsShow := l.flagsWork && l.sustained && allowed > quiet
+	wouldDraw := ceiling > max(sense.Distinct(quiet, hw), cards.ballast)
+	wouldFlag := flagsShow && l.wants > float64(t.limit)
+	switch {
+	case sign && (l.signs > often || cards.highest > beyondNoise*max(quiet, cards.mostBallast)):
+		l.noteWork(now, elapsed, hw)
+		if flagged && l.flags > often {
+			l.noteFlags(min(l.limit, cards.whole))
+		}
+	case sign:
+		l.doubt(now, true)
+	case flagged:
+		l.hidden = now
+	case l.work < leastWork && cards.ballast < quiet && allowed > quiet: // it has only ever been idle
+	case !wouldDraw && !wouldFlag:
+		l.doubt(now, flagsShow || t.limit == hw.Peak)
+	}
+}
+
+// doubt takes a reading that shows neither work nor rest. The gang's other ranks can then speak for this one,
+// but only if its limit is harmless: a limit that holds the gang back can make all of them look at rest.
+func (l *lull) doubt(now mono.Time, harmless bool) {
+	l.doubted = now
+	if !harmless {
+		l.hidden = now
+	}
+}
+
+func oneIf(condition bool) float64 {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+func (l *lull) smooth(gain float64, cards cardReadings, flagged bool, limit float64) {
+	l.draw += gain * (cards.mean - l.draw)
+	l.busiest += gain * (cards.highest - l.busiest)
+	l.flags += gain * (oneIf(flagged) - l.flags)
+	l.limit = min(limit, l.limit+gain*(limit-l.limit))
+}
+
+func (l *lull) noteWork(now mono.Time, elapsed time.Duration, hw *site.Hardware) {
+	l.worked = now
+	l.work += elapsed
+	kept := 1 - float64(elapsed)/float64(workFades)
+	l.computing = max(kept*l.computing, l.busiest/(1+hw.SensorNoise))
+	l.wants = max(kept*l.wants, l.computing/(1+hw.SensorError+hw.SensorNoise))
+}
+
+// noteFlags takes a draw at which the flags show the task's work to be held back.
+func (l *lull) noteFlags(watts float64) {
+	l.flagsWork = true
+	l.wants = max(l.wants, watts)
+	l.computing = max(l.computing, watts)
+}
+
+// lullNow returns what the task's meter is to say of its lull.
+func (t *task) lullNow() wire.Lull {
+	l := &t.lull
+	since := max(l.worked, l.hidden)
+	switch {
+	case t.meter.stopped || l.worked != 0 && l.looked.Sub(l.worked) < leastLull:
+		return wire.Lull{}
+	case l.looked.Sub(since) < leastLull:
+		return wire.Lull{Hidden: true}
+	}
+	return wire.Lull{For: l.looked.Sub(since), Seen: l.work >= leastWork && !t.blind(), Sure: l.looked.Sub(max(since, l.doubted))}
+}
+
+// meterGap returns the time between the task's meters.
+func (t *task) meterGap() time.Duration {
+	if t.lull.reported {
+		return lullEvery
+	}
+	return meterEvery
+}
