@@ -5,10 +5,7 @@ package agentd
 import (
 	"bytes"
 	"context"
-	"errors"
-	"io"
 	"maps"
-	"net"
 	"net/netip"
 	"slices"
 	"sync/atomic"
@@ -39,19 +36,13 @@ type guardian interface {
 	Order(order *guard.Order)
 }
 
-// socket carries one node's datagrams.
-type socket interface {
-	io.ReadCloser
-	SendTo(packet []byte, to netip.AddrPort)
-}
-
 // node drives one agent, and is its ports.
 type node struct {
 	config agent.Config
 	clock  clock.Clock
 	keys   func() *datagram.Keys
 	inbox  *loop.Loop
-	conn   socket
+	conn   driver
 	lookUp func(ctx context.Context, address string) (netip.AddrPort, error)
 
 	device.Sensors
@@ -101,7 +92,7 @@ var release = version.String()
 // inboxSize is ample for the replies that arrive while the loop is held up.
 const inboxSize = 64
 
-func newNode(config agent.Config, c clock.Clock, keys func() *datagram.Keys, conn socket) *node {
+func newNode(config agent.Config, c clock.Clock, keys func() *datagram.Keys, conn driver) *node {
 	return &node{
 		config: config, clock: c, keys: keys, conn: conn, lookUp: datagram.Resolve, inbox: loop.New(c, inboxSize, inboxSize),
 		answered: map[site.ControllerID]*datagram.Window{},
@@ -112,14 +103,14 @@ func newNode(config agent.Config, c clock.Clock, keys func() *datagram.Keys, con
 
 // run drives the agent until ctx ends.
 func (n *node) run(ctx context.Context, roster datagram.Roster, addresses addressBook) {
-	defer func() { _ = n.conn.Close() }()
 	n.edition, n.addresses = roster.Edition, addresses
 	n.config.Controllers = slices.Sorted(maps.Keys(roster.Addresses))
-	n.agent = agent.New(n.clock.Now(), n.config, n)
-	go n.listen()
-	n.inbox.Run(ctx, n, 1)
+	n.conn.drive(ctx, n)
 	n.count()
 }
+
+// begin makes the agent, which may use its ports at once.
+func (n *node) begin() { n.agent = agent.New(n.clock.Now(), n.config, n) }
 
 func (n *node) Next() mono.Time { return min(n.agent.Next(), n.guard.Next()) }
 
@@ -195,29 +186,22 @@ func (n *node) Send(to site.ControllerID, request *wire.Request) {
 	(*n.keys())[0].Seal(n.packet.Bytes(), func(packet []byte) { n.conn.SendTo(packet, address) })
 }
 
-// listen opens replies until the socket is closed.
-func (n *node) listen() {
-	buffer := make([]byte, datagram.MaxSize)
-	var opener datagram.Opener
-	for {
-		size, err := n.conn.Read(buffer)
-		if errors.Is(err, net.ErrClosed) {
-			return
+// open returns the step that takes a datagram, or nil unless that is an answer to this agent.
+func (n *node) open(opener *datagram.Opener, packet []byte) loop.Step {
+	switch header, err := datagram.Peek(packet); {
+	case err != nil || header.Boot != n.config.Boot:
+	case header.Kind == datagram.Reply:
+		var body datagram.ReplyBody
+		if _, err := opener.Open(*n.keys(), packet, &body); err == nil {
+			return func(now mono.Time) { n.receive(now, header, &body) }
 		}
-		switch header, err := datagram.Peek(buffer[:size]); {
-		case err != nil || header.Boot != n.config.Boot:
-		case header.Kind == datagram.Reply:
-			var body datagram.ReplyBody
-			if _, err := opener.Open(*n.keys(), buffer[:size], &body); err == nil {
-				n.inbox.Offer(func(now mono.Time) { n.receive(now, header, &body) })
-			}
-		case header.Kind == datagram.Disowning:
-			var by datagram.Roster
-			if _, err := opener.Open(*n.keys(), buffer[:size], &by); err == nil {
-				n.inbox.Offer(func(mono.Time) { n.disowned(&by) })
-			}
+	case header.Kind == datagram.Disowning:
+		var by datagram.Roster
+		if _, err := opener.Open(*n.keys(), packet, &by); err == nil {
+			return func(mono.Time) { n.disowned(&by) }
 		}
 	}
+	return nil
 }
 
 func (n *node) receive(now mono.Time, header datagram.Header, body *datagram.ReplyBody) {

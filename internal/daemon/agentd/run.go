@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"sync/atomic"
 	"time"
 
@@ -21,7 +20,6 @@ import (
 	"splay/internal/daemon/guardd"
 	"splay/internal/daemon/loop"
 	"splay/internal/daemon/nvml"
-	"splay/internal/daemon/quiet"
 	"splay/internal/power/agent"
 	"splay/internal/power/guard"
 	"splay/internal/power/lease"
@@ -52,6 +50,8 @@ type machine struct {
 	// guard says how to start the guard's process. If its Dir is empty, the guard
 	// shares the agent's loop instead, and so cannot outlive it.
 	guard guardd.Config
+	// crowd, unless it is nil, runs the agent beside others.
+	crowd *Crowd
 	// moved is told where the controllers are now. It may be nil.
 	moved func(datagram.Roster)
 	// addresses are the controllers', from the configuration and the roster. It is nil on a node that calls no API.
@@ -141,7 +141,7 @@ func (m *machine) runAgent(ctx context.Context) error {
 	if config.Busy && config.Hardware.Gap() > 0 && lastBoot != 0 && config.Inherited.Fallback.Allocation == 0 {
 		wait.For(ctx, lease.LongestPledge) // nothing says how much of the floor the last agent lent
 	}
-	conn, err := openSocket()
+	conn, err := m.newDriver()
 	if err != nil {
 		return err
 	}
@@ -202,14 +202,6 @@ func (m *machine) renounce() {
 	if n := m.current.Load(); n != nil {
 		go n.inbox.Must(func(now mono.Time) { n.agent.Renounce(now) })
 	}
-}
-
-func openSocket() (socket, error) {
-	conn, err := net.ListenUDP("udp", nil)
-	if err != nil {
-		return nil, err
-	}
-	return quiet.New(conn)
 }
 
 func (m *machine) keep(roster datagram.Roster) error {

@@ -67,6 +67,8 @@ type GuestConfig struct {
 	Clock    clock.Clock
 	// Dir is the node's own directory. With none the node stores nothing, and its guard shares its process.
 	Dir string
+	// Crowd, unless it is nil, runs the agent.
+	Crowd *Crowd
 }
 
 // Guest is the agent of a node with supplied accelerators, of which one process may hold many.
@@ -84,7 +86,7 @@ func NewGuest(config GuestConfig, supplied *Supplied) (*Guest, error) {
 	}
 	r.Identity, r.given = config.Identity, true
 	m := &machine{
-		record: r, since: config.Since, rosters: make(chan datagram.Roster, 1),
+		record: r, since: config.Since, crowd: config.Crowd, rosters: make(chan datagram.Roster, 1),
 		guard: guardd.Config{Clock: config.Clock, Dir: config.Dir, ExitWithStdin: true},
 	}
 	m.use(supplied)

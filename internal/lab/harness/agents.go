@@ -57,8 +57,12 @@ func RunAgents(ctx context.Context) error {
 	if err := link.Receive(&config); err != nil {
 		return fmt.Errorf("the agent's configuration: %w", err)
 	}
-	if len(config.Nodes) == 1 {
-		runtime.GOMAXPROCS(1) // idle processors cost wake-ups
+	crowds, err := newCrowds(len(config.Nodes))
+	if err != nil {
+		return err
+	}
+	if len(config.Nodes) == 1 || len(crowds) > 0 {
+		runtime.GOMAXPROCS(max(len(crowds), 1)) // idle processors cost wake-ups
 	}
 	board, err := liveplant.OpenBoard(config.Board)
 	if err != nil {
@@ -67,8 +71,11 @@ func RunAgents(ctx context.Context) error {
 	plant := liveplant.NewClient(link, config.First, len(config.Nodes))
 	guests := make([]*agentd.Guest, len(config.Nodes))
 	group, ctx := errgroup.WithContext(ctx)
+	for _, crowd := range crowds {
+		group.Go(func() error { return crowd.Run(ctx) })
+	}
 	for i := range guests {
-		guest, err := config.guest(i, board, plant)
+		guest, err := config.guest(i, board, plant, crowds)
 		if err != nil {
 			return err
 		}
@@ -95,10 +102,14 @@ func (a *Agents) meterOf(node int) *powermeter.Config {
 	return &powermeter.Config{Redfish: liveplant.MeterURL(a.BMC, node), EveryMS: new(int(math.Round(m.EveryMS))), LagMS: new(int(math.Ceil(m.LagMS))), Error: &m.Error}
 }
 
-func (a *Agents) guest(i int, board *liveplant.Board, plant *liveplant.Client) (*agentd.Guest, error) {
+func (a *Agents) guest(i int, board *liveplant.Board, plant *liveplant.Client, crowds []*agentd.Crowd) (*agentd.Guest, error) {
 	node := a.First + i
 	devices := board.Device(node)
-	return agentd.NewGuest(agentd.GuestConfig{Identity: a.Nodes[i], Since: a.Since[i], Clock: a.Clock, Dir: a.Dir}, &agentd.Supplied{
+	config := agentd.GuestConfig{Identity: a.Nodes[i], Since: a.Since[i], Clock: a.Clock, Dir: a.Dir}
+	if len(crowds) > 0 {
+		config.Crowd = crowds[i%len(crowds)]
+	}
+	return agentd.NewGuest(config, &agentd.Supplied{
 		Hardware: a.Nodes[i].Hardware, Devices: devices, Address: guardd.Address{Path: a.Board, Node: node}, Work: work{Jobs: plant.Jobs(node)},
 		RoundTrip: board.CountRoundTrip,
 		Holding: func(entitlement lease.Entitlement) {

@@ -179,17 +179,24 @@ func (p *Plant) Collect() Readout {
 func (p *Plant) Begin(ctx context.Context, zero mono.Time) {
 	p.zero = zero
 	p.step()
-	// Every step refreshes every sensor, so a large plant takes longer steps.
-	const perAccelerator = 500 * time.Nanosecond
-	every := time.Duration(len(p.nodes)*p.scenario.Site.AcceleratorsPerNode) * perAccelerator
 	go func() {
-		ticker := time.NewTicker(min(max(every, 2*time.Millisecond), 10*time.Millisecond))
+		ticker := time.NewTicker(p.stride())
 		defer ticker.Stop()
 		for ctx.Err() == nil {
 			<-ticker.C
 			p.step()
 		}
 	}()
+}
+
+// stride returns the time between two steps. Every step refreshes every sensor, so a large plant takes longer ones.
+// They are longer still where the sensors hold each reading for several steps, as real ones do.
+func (p *Plant) stride() time.Duration {
+	const perAccelerator, stepsPerReading = 500 * time.Nanosecond, 4
+	const shortest, longest, longestIfHeld = 2 * time.Millisecond, 10 * time.Millisecond, 25 * time.Millisecond
+	bySize := time.Duration(len(p.nodes)*p.scenario.Site.AcceleratorsPerNode) * perAccelerator
+	held := min(scenario.Millis(p.scenario.Actual.SensorHoldMS)/stepsPerReading, longestIfHeld)
+	return max(min(bySize, longest), min(10*bySize, held), shortest)
 }
 
 func (p *Plant) step() {
