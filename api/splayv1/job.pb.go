@@ -403,6 +403,9 @@ type JobSpec struct {
 	TimeLimitS float64 `protobuf:"fixed64,7,opt,name=time_limit_s,json=timeLimitS,proto3" json:"time_limit_s,omitempty"`
 	// How many times to start again after a failure.
 	Retries uint32 `protobuf:"varint,8,opt,name=retries,proto3" json:"retries,omitempty"`
+	// How many nodes to keep near the job, to replace any of its own that fail. Meanwhile they run preemptible jobs.
+	// A job with spares also starts again by itself when a node stays silent, as with requeue_after_s.
+	Spares uint32 `protobuf:"varint,1600,opt,name=spares,proto3" json:"spares,omitempty"`
 	// The rhythm of a job with no command, on simulated accelerators.
 	Simulated *Simulated `protobuf:"bytes,9,opt,name=simulated,proto3" json:"simulated,omitempty"`
 	// Stored and shown, and never read by the scheduler.
@@ -573,6 +576,13 @@ func (x *JobSpec) GetTimeLimitS() float64 {
 func (x *JobSpec) GetRetries() uint32 {
 	if x != nil {
 		return x.Retries
+	}
+	return 0
+}
+
+func (x *JobSpec) GetSpares() uint32 {
+	if x != nil {
+		return x.Spares
 	}
 	return 0
 }
@@ -1957,7 +1967,9 @@ type GetJobResponse struct {
 	Rhythm    *Rhythm                `protobuf:"bytes,5,opt,name=rhythm,proto3" json:"rhythm,omitempty"`
 	Offset    *Offset                `protobuf:"bytes,6,opt,name=offset,proto3" json:"offset,omitempty"`
 	// Unset if the job has not started, was submitted before stored format 5, or ended long ago.
-	Attempts      *Attempts `protobuf:"bytes,1750,opt,name=attempts,proto3" json:"attempts,omitempty"`
+	Attempts *Attempts `protobuf:"bytes,1750,opt,name=attempts,proto3" json:"attempts,omitempty"`
+	// The names of the nodes that are kept as its spares now.
+	SpareNodes    []string `protobuf:"bytes,1600,rep,name=spare_nodes,json=spareNodes,proto3" json:"spare_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2037,6 +2049,13 @@ func (x *GetJobResponse) GetOffset() *Offset {
 func (x *GetJobResponse) GetAttempts() *Attempts {
 	if x != nil {
 		return x.Attempts
+	}
+	return nil
+}
+
+func (x *GetJobResponse) GetSpareNodes() []string {
+	if x != nil {
+		return x.SpareNodes
 	}
 	return nil
 }
@@ -3972,7 +3991,7 @@ var File_splay_v1_job_proto protoreflect.FileDescriptor
 
 const file_splay_v1_job_proto_rawDesc = "" +
 	"\n" +
-	"\x12splay/v1/job.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\"\xc6\t\n" +
+	"\x12splay/v1/job.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\"\xdf\t\n" +
 	"\aJobSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04gpus\x18\x02 \x01(\rR\x04gpus\x12\x1a\n" +
@@ -3989,7 +4008,8 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\x04hold\x18\xba\x01 \x01(\bR\x04hold\x12 \n" +
 	"\ftime_limit_s\x18\a \x01(\x01R\n" +
 	"timeLimitS\x12\x18\n" +
-	"\aretries\x18\b \x01(\rR\aretries\x121\n" +
+	"\aretries\x18\b \x01(\rR\aretries\x12\x17\n" +
+	"\x06spares\x18\xc0\f \x01(\rR\x06spares\x121\n" +
 	"\tsimulated\x18\t \x01(\v2\x13.splay.v1.SimulatedR\tsimulated\x125\n" +
 	"\x06labels\x18\n" +
 	" \x03(\v2\x1d.splay.v1.JobSpec.LabelsEntryR\x06labels\x12\x14\n" +
@@ -4123,7 +4143,7 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\x10labels_forgotten\x18\x04 \x01(\bR\x0flabelsForgotten\"X\n" +
 	"\rGetJobRequest\x127\n" +
 	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x04R\x02id\"\xc5\x02\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\"\xe7\x02\n" +
 	"\x0eGetJobResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12\x1f\n" +
 	"\x03job\x18\x02 \x01(\v2\r.splay.v1.JobR\x03job\x121\n" +
@@ -4131,7 +4151,9 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\x06events\x18\x04 \x03(\v2\x0f.splay.v1.EventR\x06events\x12(\n" +
 	"\x06rhythm\x18\x05 \x01(\v2\x10.splay.v1.RhythmR\x06rhythm\x12(\n" +
 	"\x06offset\x18\x06 \x01(\v2\x10.splay.v1.OffsetR\x06offset\x12/\n" +
-	"\battempts\x18\xd6\r \x01(\v2\x12.splay.v1.AttemptsR\battempts\"n\n" +
+	"\battempts\x18\xd6\r \x01(\v2\x12.splay.v1.AttemptsR\battempts\x12 \n" +
+	"\vspare_nodes\x18\xc0\f \x03(\tR\n" +
+	"spareNodes\"n\n" +
 	"\bAttempts\x12)\n" +
 	"\x06latest\x18\x01 \x03(\v2\x11.splay.v1.AttemptR\x06latest\x12\x18\n" +
 	"\aomitted\x18\x02 \x01(\rR\aomitted\x12\x1d\n" +

@@ -47,6 +47,7 @@ GetJobResponse = TypedDict("GetJobResponse", {
     "rhythm": "Rhythm",
     "offset": "Offset",
     "attempts": "Attempts",
+    "spare_nodes": "List[str]",
 }, total=False)
 CancelJobRequest = TypedDict("CancelJobRequest", {
     "id": "int",
@@ -791,6 +792,7 @@ JobSpec = TypedDict("JobSpec", {
     "hold": "bool",
     "time_limit_s": "float",
     "retries": "int",
+    "spares": "int",
     "simulated": "Simulated",
     "labels": "Dict[str, str]",
     "nodes": "int",

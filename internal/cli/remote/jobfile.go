@@ -33,6 +33,7 @@ type jobFile struct {
 	Log      string  `yaml:"log"`
 	Time     string  `yaml:"time"`
 	Retries  uint32  `yaml:"retries"`
+	Spares   uint32  `yaml:"spares"`
 	Labels   pairs   `yaml:"labels"`
 	Array    string  `yaml:"array"`
 
@@ -201,7 +202,7 @@ func (j *jobFile) request() (request *pb.SubmitRequest, err error) {
 
 func (j *jobFile) spec() (*pb.JobSpec, error) {
 	spec := &pb.JobSpec{
-		Name: j.Name, Priority: j.Priority, Command: j.Command, Env: j.Env, Log: j.Log, Retries: j.Retries, Labels: j.Labels,
+		Name: j.Name, Priority: j.Priority, Command: j.Command, Env: j.Env, Log: j.Log, Retries: j.Retries, Spares: j.Spares, Labels: j.Labels,
 		Nodes: j.Nodes, Split: j.Split, Model: j.Model, Cpus: j.CPUs, PowerPriority: j.PowerPriority, Preemptible: j.Preemptible, Protected: j.Protected,
 		Project:  j.Project,
 		Nodelist: string(j.NodeList), Exclude: string(j.Exclude), Within: tiers[j.Within], Segment: j.Segment,

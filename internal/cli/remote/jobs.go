@@ -128,6 +128,8 @@ func describe(out io.Writer, d *pb.GetJobResponse) {
 	t.field("After", afterText(spec.GetAfter()))
 	t.field("Begin", instant(spec.GetBegin())+when(spec.GetDelayS() > 0, "%s after its submission", seconds(spec.GetDelayS())))
 	t.field("Retries", when(spec.GetRetries() > 0, "%d", spec.GetRetries()))
+	spares := d.GetSpareNodes()
+	t.field("Spares", when(spec.GetSpares() > 0, "%d of %d", len(spares), spec.GetSpares())+when(len(spares) > 0, ": %s", strings.Join(spares, ", ")))
 	t.field("Attempt", when(job.GetAttempt() > 1, "%d", job.GetAttempt()))
 	t.field("Exit code", when(job.GetExitCode() != 0 || job.GetState() == pb.JobState_JOB_STATE_DONE, "%d", job.GetExitCode()))
 	t.field("Submitted", instant(job.GetSubmitted()))

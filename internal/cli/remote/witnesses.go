@@ -8,7 +8,7 @@ import (
 
 // witnesses says whether a running job that starts again without a dead node's word would outlive an outage of the controllers.
 func witnesses(job *pb.Job) string {
-	consents := job.GetSpec().GetRequeueAfterS() > 0
+	consents := job.GetSpec().GetRequeueAfterS() > 0 || job.GetSpec().GetSpares() > 0
 	switch {
 	case !consents || job.GetState() != pb.JobState_JOB_STATE_RUNNING:
 		return ""

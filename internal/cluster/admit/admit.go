@@ -71,6 +71,11 @@ type Admitter struct {
 	troubled troubled
 	bars     map[site.NodeID][]*user // who is barred from each
 	losses   map[site.JobID][]loss   // of the jobs that have not finished
+
+	// restarts are the stopping and queued jobs that may hold their room. None of them is in the queue.
+	restarts btree.Map[site.JobID, *restart]
+	// spareSearches has the running jobs that have asked for spares.
+	spareSearches btree.Map[site.JobID, *spareSearch]
 }
 
 // New returns an Admitter that has heard of no node being alive.
@@ -101,6 +106,7 @@ func New(s *state.State) *Admitter {
 		a.followJob(job, +1, job.Started)
 		a.followNomination(job)
 		a.followWindow(job)
+		a.followSpares(job)
 		a.prologs.follow(job)
 	}
 	a.fillWindows()
@@ -123,6 +129,9 @@ func (a *Admitter) Follow(changes state.Changes) {
 	}
 	if changes.Wiring {
 		a.pool.rewire(a.state)
+		for _, search := range a.spareSearches.Values() {
+			search.home = nil
+		}
 		a.unheard = unheard{}
 	}
 	for _, lost := range changes.Losses {
@@ -132,6 +141,7 @@ func (a *Admitter) Follow(changes state.Changes) {
 		a.prologs.followChange(c)
 		a.followNomination(c.New)
 		a.followWindow(c.New)
+		a.followSpares(c.New)
 		sameTimes := c.Old != nil && c.Old.Skipped == c.New.Skipped && c.Old.ClockMoved == c.New.ClockMoved
 		if sameTimes && c.Old.State == c.New.State && c.Old.Withheld() == c.New.Withheld() {
 			continue
@@ -211,6 +221,11 @@ func (a *Admitter) followNode(node *state.Node) {
 
 // followJob enters a job as it stands from a given time, or with sign -1 takes it out.
 func (a *Admitter) followJob(job *state.Job, sign int, at site.Time) {
+	if sign > 0 && job.State == state.Stopping {
+		a.followRestart(job)
+	} else if sign < 0 {
+		a.restarts.Delete(job.ID)
+	}
 	switch e := a.entry(job); {
 	case job.State == state.Queued:
 		a.followQueued(e, job, sign)

@@ -135,7 +135,7 @@ func (r *round) startAny(jobs []turn, allowed func(entry) bool) {
 	type sort struct {
 		*user
 		state.Demand
-		retry bool
+		retry, guest bool
 	}
 	noRoom := map[sort]bool{}
 	for _, t := range jobs {
@@ -146,7 +146,7 @@ func (r *round) startAny(jobs []turn, allowed func(entry) bool) {
 			continue
 		}
 		job := r.state.Job(t.id)
-		if its := (sort{t.user, job.Demand(), len(job.FailedOn) > 0}); !noRoom[its] {
+		if its := (sort{t.user, job.Demand(), len(job.FailedOn) > 0, job.MayUseSpares()}); !noRoom[its] {
 			obstacle := r.start(t.entry)
 			// A curtailment goes by more than a job's demand.
 			noRoom[its], r.refused = obstacle != none && obstacle != curtailment, obstacle == ramp

@@ -42,7 +42,14 @@ func (a *Admitter) offer(job *state.Job) {
 func (a *Admitter) offerOnTime(job *state.Job) {
 	if w := a.windowOf(job); w != nil && !w.open.Contains(job.ID) {
 		w.beyond.Insert(job.ID)
-	} else if until, failed := backoff(job); failed {
+	} else if !a.followRestart(job) {
+		a.offerToQueue(job)
+	}
+}
+
+// offerToQueue queues an eligible job that holds no room, once any back-off is over.
+func (a *Admitter) offerToQueue(job *state.Job) {
+	if until, failed := backoff(job); failed {
 		a.backingOff.Set(until)
 	} else {
 		a.enqueue(a.entry(job))
@@ -97,8 +104,8 @@ func (a *Admitter) narrow(w *window) {
 		id, _ := w.open.GetAt(i)
 		if job := a.state.Job(id); job.State == state.Queued {
 			w.open.Delete(id)
-			a.followQueued(a.entry(job), job, -1)
-			a.followQueued(a.entry(job), job, +1)
+			a.followJob(job, -1, 0)
+			a.followJob(job, +1, 0)
 		}
 	}
 }

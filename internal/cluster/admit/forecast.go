@@ -23,7 +23,9 @@ func (r *round) overdue() time.Duration {
 // ending returns the placed jobs that are sure to end, the soonest first, and leaves out any that is overdue.
 func (r *round) ending() (jobs []*state.Job) {
 	r.ends.Ascend(timed{at: r.now.Add(-r.overdue())}, func(t timed) bool {
-		jobs = append(jobs, r.state.Job(t.id))
+		if !r.holding[t.id] { // which leaves its room to nobody
+			jobs = append(jobs, r.state.Job(t.id))
+		}
 		return true
 	})
 	return jobs
@@ -33,6 +35,9 @@ func (r *round) ending() (jobs []*state.Job) {
 // A silent node cannot say that its task has ended, so that task keeps its watts.
 func (r *round) vacate(sign int, jobs ...*state.Job) {
 	for _, job := range jobs {
+		if job.Spares > 0 {
+			r.gone[job.ID] += sign
+		}
 		for _, piece := range job.Placement {
 			if r.Alive(piece.Node) && (job.Tasks == len(job.Placement) || r.holds(piece.Node, job)) {
 				r.pool.take(piece, -sign)

@@ -13,7 +13,7 @@ type lack struct{ topic, text string }
 
 // describeLack names the first of a job's demands that the free nodes do not meet.
 func (r *round) describeLack(e entry, w want) lack {
-	defer r.pool.withhold(w.avoided)()
+	defer r.pool.withhold(r.closedTo(w))()
 	var o option
 	if len(w.options) > 0 {
 		o = w.options[0]
@@ -24,6 +24,9 @@ func (r *round) describeLack(e entry, w want) lack {
 	}
 	if id, found := r.drained.Min(); found && o.listed == nil {
 		l.text += fmt.Sprintf(", apart from drained nodes such as %s", r.state.Node(id).Name)
+	}
+	if len(r.closedTo(w)) > len(w.avoided) {
+		l.text += ", apart from other jobs' spares, which take only preemptible jobs"
 	}
 	if w.excluded > 0 {
 		l.text += ", apart from the nodes that it excludes"

@@ -17,6 +17,7 @@ type loss struct {
 	node    site.NodeID
 	attempt uint32
 	quick   bool // it was soon after the start
+	tasks   int  // how many the attempt lost in all
 }
 
 // followLoss takes a lost task.
@@ -24,7 +25,9 @@ func (a *Admitter) followLoss(at site.Time, lost state.Loss) {
 	job, earlier := lost.Job, a.losses[lost.Job.ID]
 	quick := lost.Ended.Sub(job.RunningFrom()) < state.QuickFailure
 	if len(earlier) == 0 || earlier[len(earlier)-1].attempt != job.AttemptNumber {
-		a.losses[job.ID] = append(earlier, loss{lost.Node, job.AttemptNumber, quick})
+		a.losses[job.ID] = append(earlier, loss{lost.Node, job.AttemptNumber, quick, 1})
+	} else if last := &earlier[len(earlier)-1]; last.node != lost.Node {
+		last.tasks++
 	}
 	anywhere := slices.ContainsFunc(earlier, func(l loss) bool { return l.node != lost.Node })
 	// The tasks that a node had at one time count as one, since a single restart loses them all.
@@ -46,6 +49,15 @@ func (a *Admitter) followLoss(at site.Time, lost state.Loss) {
 // lostQuickly reports whether a job's latest attempt was lost soon after its start.
 func (a *Admitter) lostQuickly(job *state.Job) bool {
 	return slices.ContainsFunc(a.losses[job.ID], func(l loss) bool { return l.attempt == job.AttemptNumber && l.quick })
+}
+
+// lostTasks returns how many tasks a job's latest attempt has lost.
+func (a *Admitter) lostTasks(job *state.Job) int {
+	losses := a.losses[job.ID]
+	if len(losses) == 0 || losses[len(losses)-1].attempt != job.AttemptNumber {
+		return 0
+	}
+	return losses[len(losses)-1].tasks
 }
 
 // lostOn returns the nodes that have lost a job's attempts.

@@ -32,7 +32,7 @@ func (r *round) keptTimes(e entry) int {
 
 // roomFor returns what is free for a job on so many times the nodes that it needs. For one that may be split, that is all that it could use.
 func (r *round) roomFor(w want, times int) (pieces []state.Piece) {
-	defer r.pool.withhold(w.avoided)()
+	defer r.pool.withhold(r.closedTo(w))()
 	least := 0.0
 	for _, o := range w.options {
 		if o.Nodes == 0 {

@@ -22,6 +22,8 @@ type option struct {
 	packs bool
 	// compact holds the layouts that a job which may be split tries first, if it packs.
 	compact []state.Layout
+	// former, if set, makes this the option to restart in place. Only request is then used beside it.
+	former *former
 }
 
 // confined reports whether the job takes only listed nodes. If they are too few, it takes all of them and some others.

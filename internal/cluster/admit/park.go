@@ -146,19 +146,23 @@ func (a timed) less(b timed) bool { return a.at < b.at || a.at == b.at && a.id <
 
 // backoff returns when a queued job may be tried again, or false if its last attempt did not fail.
 func backoff(job *state.Job) (timed, bool) {
-	var wait time.Duration
+	wait := backoffOf(job)
+	return timed{job.Since().Add(wait), job.ID}, wait > 0
+}
+
+// backoffOf returns how long a job waits after its last attempt. One that failed after running for a good while does not wait.
+func backoffOf(job *state.Job) (wait time.Duration) {
+	_, stumbles := job.Stumbles()
 	epilogLosses := job.EpilogLosses % state.MaxEpilogLosses
 	switch {
 	case job.PrologFailures > 1 && job.PrologFailures < state.MaxPrologFailures:
 		wait = min(firstPrologBackoff<<min(job.PrologFailures-2, 20), longestPrologBackoff)
 	case job.EpilogFailed && epilogLosses > state.MaxLosses:
 		wait = min(firstEpilogBackoff<<(epilogLosses-state.MaxLosses-1), longestEpilogBackoff)
-	case job.ExitCode != 0 && job.Failures > 0:
-		wait = min(firstBackoff<<min(job.Failures-1, 20), longestBackoff)
-	default:
-		return timed{}, false
+	case job.ExitCode != 0 && job.Failures > 0 && stumbles > 0:
+		wait = min(firstBackoff<<min(min(job.Failures, stumbles)-1, 20), longestBackoff)
 	}
-	return timed{job.Since().Add(wait), job.ID}, true
+	return wait
 }
 
 // endBackoffs queues the jobs whose back-off is over, or would be too long because the clock was set back.

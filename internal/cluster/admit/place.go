@@ -60,6 +60,9 @@ func (p *pool) place(size int, options []option, limit int) ([]state.Piece, obst
 }
 
 func (p *pool) placeOn(size int, o option, limit int) ([]state.Piece, obstacle) {
+	if o.former != nil {
+		return p.placeAsBefore(o.former)
+	}
 	sum := p.sum(o.groups)
 	need := p.nodesFor(&sum, size, o.Layout)
 	switch {

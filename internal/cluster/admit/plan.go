@@ -63,10 +63,19 @@ type Plan struct {
 	Starts      []state.Start
 	Preemptions []state.Preemption
 	Nominations []state.Nominate
+	Recovery    state.Recovery
 }
 
 // Empty reports whether there is nothing to do.
-func (p Plan) Empty() bool { return len(p.Starts)+len(p.Preemptions) == 0 }
+func (p Plan) Empty() bool { return len(p.Starts)+len(p.Preemptions) == 0 && p.Recovers() == nil }
+
+// Recovers returns the plan's Recovery, or nil if that is empty.
+func (p Plan) Recovers() *state.Recovery {
+	if len(p.Recovery.Evictions)+len(p.Recovery.Spares) == 0 {
+		return nil
+	}
+	return &p.Recovery
+}
 
 // round is the work of one Plan.
 type round struct {
@@ -85,6 +94,13 @@ type round struct {
 	// claimable is the state's, once it is needed, and vacated is what [round.vacate] has added to it.
 	claimable, vacated state.Load
 	overspent          state.Load // as the round began: see [Admitter.overspending]
+	// holding are the jobs that hold their room in this round.
+	holding map[site.JobID]bool
+	// spareOf says whose spare a node is, and spared how many accelerators each user's jobs have so far been given as spares.
+	spareOf map[site.NodeID]site.JobID
+	spared  map[string]int
+	// gone is above 0 for the jobs with spares that [round.vacate] has taken to have ended.
+	gone map[site.JobID]int
 	// short is [state.State.ShortBaselines], once shortKnown is set.
 	short      []state.Baseline
 	shortKnown bool
@@ -93,7 +109,9 @@ type round struct {
 // Plan returns the next jobs to start or to preempt. It does not assume that they
 // will: apply the plan, or give it up, before planning again.
 func (a *Admitter) Plan(now site.Time, ramp Ramp) Plan {
-	if a.rewind(); !a.awake || a.state.Count(state.Queued) == 0 || a.pool.total.capacity == 0 {
+	a.rewind()
+	idle := a.state.Count(state.Queued)+a.restarts.Len()+a.spareSearches.Len() == 0
+	if !a.awake || idle || a.pool.total.capacity == 0 {
 		return Plan{}
 	}
 	a.awake = false
@@ -103,13 +121,20 @@ func (a *Admitter) Plan(now site.Time, ramp Ramp) Plan {
 		a.queue.renew(now)
 	}
 	r := round{Admitter: a, now: now, ramp: ramp, spread: a.state.Spread(), overspent: a.overspending()}
+	r.spared, r.gone = map[string]int{}, map[site.JobID]int{}
+	r.readSpares()
+	giveBack := r.restartAll()
+	r.tendSpares()
 	r.run()
+	giveBack()
 	for _, start := range r.plan.Starts {
 		job := a.state.Job(start.Job)
 		e := a.entry(job)
 		a.account(e, start.Placement, -1, now)
 		r.unplace(want{request: job.Request(), protected: job.Protected}, start.Placement)
-		a.queue.add(e)
+		if !r.holding[job.ID] {
+			a.queue.add(e)
+		}
 	}
 	return r.plan
 }
@@ -347,7 +372,7 @@ func (r *round) wantOf(e entry) want {
 
 // place takes a job's room out of the pool.
 func (r *round) place(w want, mostNodes int) ([]state.Piece, obstacle) {
-	defer r.pool.withhold(w.avoided)()
+	defer r.pool.withhold(r.closedTo(w))()
 	return r.placeCurtailed(w, mostNodes)
 }
 
@@ -383,6 +408,12 @@ func (r *round) startAs(e entry, w want) obstacle {
 		r.notePacking(e, w)
 		return obstacle
 	}
+	return r.launch(e, w, pieces)
+}
+
+// launch plans the start of a job whose room has been taken out of the pool. If the ramp turns it down, it gives the room back.
+func (r *round) launch(e entry, w want, pieces []state.Piece) obstacle {
+	job := r.state.Job(e.id)
 	if e.size > 0 && !r.ramp(job, pieces) {
 		r.unplace(w, pieces)
 		return ramp
@@ -403,5 +434,8 @@ func (r *round) startAs(e entry, w want) obstacle {
 	r.spread.Fewest += r.state.Fewest(e.size)
 	r.pieces += len(pieces) + (w.excluded+e.user.barred.Len()+len(w.options[0].listed))/listedPerPiece
 	r.plan.Starts = append(r.plan.Starts, start)
+	if job.Spares > 0 { // before the next job can take them
+		r.chooseSpares(r.homeOf(job, pieces), start.Attempt, true)
+	}
 	return none
 }

@@ -137,7 +137,7 @@ func (r *rig) tick() {
 	r.Wake()
 	for plan := r.Plan(r.now, r.ramp); !plan.Empty(); plan = r.Plan(r.now, r.ramp) {
 		r.planned(plan)
-		r.apply(state.Command{Starts: plan.Starts, Phased: true, Preemptions: plan.Preemptions, Nominations: plan.Nominations})
+		r.apply(state.Command{Starts: plan.Starts, Phased: true, Preemptions: plan.Preemptions, Nominations: plan.Nominations, Recovery: plan.Recovers()})
 		for _, p := range plan.Preemptions {
 			if !r.state.Job(p.Job).Preempted {
 				r.Fatalf("the applier turned down %+v", p)

@@ -56,7 +56,7 @@ const (
 	// The ramp counts as holding up the site for this long after it refused a job.
 	pacedFor = 2 * time.Second
 
-	// A job that has failed n times waits min(firstBackoff × 2^(n−1), longestBackoff).
+	// A job that has failed quickly n times in a row waits min(firstBackoff × 2^(n−1), longestBackoff).
 	firstBackoff   = time.Second
 	longestBackoff = 5 * time.Minute
 	// From the second prolog in a row that fails, a job waits too. It waits no longer, since the fault may be the site's.

@@ -54,6 +54,8 @@ func (a *Admitter) whyItself(now site.Time, job *state.Job) string {
 	switch t, failed := backoff(job); {
 	case a.state.InDoubt(job):
 		return a.whyInDoubt()
+	case a.whyRestarting(now, job) != "":
+		return a.whyRestarting(now, job)
 	case a.whyNever(job) != "":
 		return a.whyNever(job)
 	case a.uncovers(a.entry(job), job.Demand()):

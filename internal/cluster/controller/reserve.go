@@ -88,6 +88,9 @@ func (l *leader) reserve() bool {
 	}
 	world := reserve.World{Alive: l.admitter.Alive, Silent: l.admitter.KeptForSilent(), Ramp: l.expect, AwaitsLoans: l.admitter.AwaitsLoans}
 	world.SilentPeaks = l.admitter.SilentPeaks()
+	for limit, watts := range l.admitter.HeldWatts(now) { // which are kept from every gang that has none yet, as those peaks are
+		world.SilentPeaks[limit] += watts
+	}
 	world.Front, world.FrontWatts, world.FrontPaced = l.admitter.AwaitsPower()
 	if shed.Needed(now, l.state) { // the curtailer's plan may lack a gang that has only just begun
 		world.Curtailments = func() *shed.Plan { return shed.New(now, l.state, l.shedWorld()) }

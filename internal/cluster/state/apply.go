@@ -284,6 +284,9 @@ func (s *State) applyBatch(c *Command) {
 		s.closeMeter(closed)
 	}
 	s.preemptAll(c)
+	if c.Recovery != nil {
+		s.applyRecovery(c.At, c.Recovery)
+	}
 	s.applyNodeFaults(c)
 }
 

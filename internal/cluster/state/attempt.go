@@ -16,6 +16,8 @@ type Attempt struct {
 	Placement []Piece `cbor:"14,keyasint,omitempty"`
 	// Panels are its witnesses, if its job consents to them and the site had enough nodes. They never change.
 	Panels []Panel `cbor:"1640,keyasint,omitempty" since:"5"`
+	// SpareNodes are kept for it, in order of id. They take no job but those that [Spec.MayUseSpares].
+	SpareNodes []site.NodeID `cbor:"1600,keyasint,omitempty" since:"5"`
 	// Phase is how far its start has got, and Claims counts the tasks that their nodes have claimed.
 	Phase  Phase `cbor:"140,keyasint,omitempty" since:"3"`
 	Claims int   `cbor:"141,keyasint,omitempty" since:"3"`

@@ -172,6 +172,7 @@ type Command struct {
 	Abandons    []Abandon    `cbor:"71,keyasint,omitempty" since:"1"`
 	Asides      []SetAside   `cbor:"72,keyasint,omitempty" since:"1"`
 	Fences      []SetFence   `cbor:"74,keyasint,omitempty" since:"2"`
+	Recovery    *Recovery    `cbor:"1600,keyasint,omitempty" since:"5"`
 	// Returns are nodes whose time aside is over.
 	Returns []site.NodeID `cbor:"73,keyasint,omitempty" since:"1"`
 }

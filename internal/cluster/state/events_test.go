@@ -45,7 +45,7 @@ func TestEveryCommandLeavesAnEventOrSaysWhyNot(t *testing.T) {
 		"By At Origin Bearer Ticket DrawTicket SentAfter Awakens Member Rebase TakesEra Regardless Called Settles Former Resumes InOrder Phased Panels Silent BeginMetering Roomy CancelsNext",
 		// recordNode and recordJobs see what they do.
 		"Enrol Drain RevokeNode RemoveNode Unlock Down Stop Asides Fences Returns",
-		"Submit Cancel Cancels Hold Adopt Starts Ends Overruns Misfits JudgeUnstartable Ripen Stops Preemptions Abandons Recall",
+		"Submit Cancel Cancels Hold Adopt Starts Ends Overruns Misfits JudgeUnstartable Ripen Stops Preemptions Abandons Recall Recovery",
 		// These record their own, or recordJobs does. Explain only goes with Submit.
 		"SignalJob RequeueJob JudgeHangs Explain",
 		// takeSeen and keepRecords record them.

@@ -32,10 +32,19 @@ func (j *Job) fateAfterLoss() JobState {
 		return Queued
 	case j.LostBy == 0: // the attempt began in format 2, which stores no node
 		return retry(j.Losses+1, MaxLosses)
-	case len(j.nodesThatLost()) > MaxLosses:
+	case len(j.nodesThatLost()) > MaxLosses+j.expectedLosses():
 		return Failed
 	}
-	return retry(j.Losses-j.EpilogLosses+1, MaxRepeatedLosses)
+	return retry(j.Losses-j.EpilogLosses+1, MaxRepeatedLosses+j.expectedLosses())
+}
+
+// expectedLosses returns how many more losses than other jobs a job with spares may have. It is so wide
+// that sound nodes die under it every day, and its user has said how many failures it is to outlast.
+func (s *Spec) expectedLosses() int {
+	if s.Spares == 0 {
+		return 0
+	}
+	return s.Spares + s.Retries
 }
 
 // A fault of the whole site, such as of its file system, fails a job and the epilog on every node. So such losses

@@ -59,7 +59,7 @@ func specOf(m *pb.JobSpec, user string) (state.Spec, error) {
 	spec := state.Spec{
 		Name: m.GetName(), User: user, Project: m.GetProject(), Priority: m.GetPriority(), Accelerators: int(m.GetGpus()),
 		Command: m.GetCommand(), Env: m.GetEnv(), Dir: m.GetDir(), Log: m.GetLog(), Labels: m.GetLabels(),
-		TimeLimit: pb.Duration(m.GetTimeLimitS()), Retries: int(m.GetRetries()),
+		TimeLimit: pb.Duration(m.GetTimeLimitS()), Retries: int(m.GetRetries()), Spares: int(m.GetSpares()),
 		Shape: state.Even, Nodes: int(m.GetNodes()), Model: m.GetModel(),
 		MilliCPUs: int64(math.Round(1000 * m.GetCpus())), MemoryBytes: int64(min(m.GetMemoryBytes(), math.MaxInt64)),
 		Preemptible: m.GetPreemptible(), Protected: m.GetProtected(), Grace: pb.Duration(m.GetGraceS()), RequeueAfter: pb.Duration(m.GetRequeueAfterS()),
@@ -116,7 +116,7 @@ func specOf(m *pb.JobSpec, user string) (state.Spec, error) {
 func publicSpec(spec *state.Spec) *pb.JobSpec {
 	m := &pb.JobSpec{
 		Name: spec.Name, Project: spec.Project, Gpus: uint32(spec.Accelerators), Priority: spec.Priority,
-		TimeLimitS: spec.TimeLimit.Seconds(), Retries: uint32(spec.Retries),
+		TimeLimitS: spec.TimeLimit.Seconds(), Retries: uint32(spec.Retries), Spares: uint32(spec.Spares),
 		Split: spec.Shape != state.Even, Nodes: uint32(spec.Nodes), Model: spec.Model,
 		Cpus: float64(spec.MilliCPUs) / 1000, MemoryBytes: uint64(spec.MemoryBytes), PowerPriority: spec.PriorityForWatts(),
 		Preemptible: spec.Preemptible, Protected: spec.Protected, GraceS: spec.Grace.Seconds(), RequeueAfterS: spec.RequeueAfter.Seconds(),

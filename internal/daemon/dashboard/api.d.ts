@@ -80,7 +80,7 @@ declare namespace pb {
   interface ListJobsRequest { consistency: string; states: Array<string>; user: string; page_size: number; page_token: string; newest_first: boolean; filter?: JobFilter; }
   interface ListJobsResponse { freshness?: Freshness; jobs: Array<Job>; next_page_token: string; labels_forgotten: boolean; }
   interface GetJobRequest { consistency: string; id: string; }
-  interface GetJobResponse { freshness?: Freshness; job?: Job; placement: Array<Placement>; events: Array<Event>; rhythm?: Rhythm; offset?: Offset; attempts?: Attempts; }
+  interface GetJobResponse { freshness?: Freshness; job?: Job; placement: Array<Placement>; events: Array<Event>; rhythm?: Rhythm; offset?: Offset; attempts?: Attempts; spare_nodes: Array<string>; }
   interface CancelJobRequest { id: string; now: boolean; }
   interface CancelJobResponse { state: string; }
   interface CancelJobsRequest { user: string; states: Array<string>; filter?: JobFilter; now: boolean; among?: JobRanges; }
@@ -219,7 +219,7 @@ declare namespace pb {
   interface GetKeysResponse { newest: string; generation: number; holders: Array<KeyHolder>; old_node_count: number; old_nodes: Array<string>; old_token_count: number; old_tokens: Array<Token>; }
   interface WhoAmIRequest { }
   interface WhoAmIResponse { token?: Token; version: string; }
-  interface JobSpec { name: string; gpus: number; priority: number; command: Array<string>; env: Record<string, string>; dir: string; log: string; after: Array<Dependency>; begin?: string; delay_s: number; array_limit: number; hold: boolean; time_limit_s: number; retries: number; simulated?: Simulated; labels: Record<string, string>; nodes: number; split: boolean; model: string; cpus: number; memory_bytes: string; power_priority: number; preemptible: boolean; grace_s: number; requeue_after_s: number; protected: boolean; project: string; nodelist: string; exclude: string; within: string; segment: number; stall_after_s: number; signal: string; notice_s: number; on_limit: string; }
+  interface JobSpec { name: string; gpus: number; priority: number; command: Array<string>; env: Record<string, string>; dir: string; log: string; after: Array<Dependency>; begin?: string; delay_s: number; array_limit: number; hold: boolean; time_limit_s: number; retries: number; spares: number; simulated?: Simulated; labels: Record<string, string>; nodes: number; split: boolean; model: string; cpus: number; memory_bytes: string; power_priority: number; preemptible: boolean; grace_s: number; requeue_after_s: number; protected: boolean; project: string; nodelist: string; exclude: string; within: string; segment: number; stall_after_s: number; signal: string; notice_s: number; on_limit: string; }
   interface JobFilter { labels: Record<string, string>; array: string; from_id: string; to_id: string; }
   interface Freshness { stale: boolean; age_s?: number; reason: string; controller: number; cut_off: boolean; site_time?: string; }
   interface Job { id: string; user: string; spec?: JobSpec; state: string; reason: string; submitted?: string; started?: string; ended?: string; attempt: number; exit_code: number; nodes: number; energy_j: number; unmeasured_gpu_s: number; slowdown?: Slowdown; end_unseen: boolean; array: string; array_index: number; preemptions: number; gang: string; requeued?: string; failed_rank: number; witnesses: number; }

@@ -27,7 +27,9 @@ func TestAJobThatCrashesKeepsItsNodesFromTheQueue(t *testing.T) {
 			{"name": "waiting", "count": 8, "accelerators": 4, "even": true, "submit_s": 5}],
 		"events": [{"at_s": 20, "do": "crash", "group": "giant"}]}`)
 	failure := got.Failures[0]
-	openbug.Expect(t, "a crash gives a job's nodes to the queue", failure.RestartS == 0 || failure.RestartS > 5, "%v", failure)
+	if failure.RestartS == 0 || failure.RestartS > 5 {
+		t.Errorf("%v", failure)
+	}
 }
 
 func TestALostNodeKeepsAGridsLimit(t *testing.T) {

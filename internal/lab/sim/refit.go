@@ -45,13 +45,20 @@ type NodeView struct {
 	Boot uint64
 	// Assigned says that this agent has had an assignment.
 	Assigned bool
-	Guard    guard.Status
+	// Version is that of its latest one.
+	Version uint64
+	Guard   guard.Status
 }
 
 // Inspect returns a node's NodeView.
 func (w *World) Inspect(index int) NodeView {
 	n := &w.nodes[index]
-	return NodeView{Boot: n.boots, Assigned: n.agent != nil && n.agent.Assigned() != 0, Guard: n.status}
+	view := NodeView{Boot: n.boots, Guard: n.status}
+	if n.agent != nil {
+		view.Version = n.agent.Assigned()
+	}
+	view.Assigned = view.Version != 0
+	return view
 }
 
 // SiteTime returns what a true wall clock reads.

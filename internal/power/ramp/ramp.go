@@ -48,6 +48,7 @@ type Governor struct {
 	stopping stopping
 	descent  descent
 	spaced   site.Time // when the starts so far will have had their time
+	respaced site.Time // the same for the restarts
 	started  site.Time // when a job last did
 	paced    site.Time // when one was last kept back for want of room or time
 
