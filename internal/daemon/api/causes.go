@@ -12,7 +12,7 @@ import (
 	"splay/internal/power/telemetry"
 )
 
-var bounds = map[telemetry.Bound]pb.Bound{
+var boundMessages = map[telemetry.Bound]pb.Bound{
 	telemetry.Unbound: pb.Bound_BOUND_NONE, telemetry.ByCap: pb.Bound_BOUND_CAP, telemetry.ByFeederCap: pb.Bound_BOUND_FEEDER_CAP,
 	telemetry.ByPeaks: pb.Bound_BOUND_PEAKS, telemetry.BySwing: pb.Bound_BOUND_SWING_BUDGET,
 	telemetry.ByCurtailment: pb.Bound_BOUND_CURTAILMENT, telemetry.ByRestore: pb.Bound_BOUND_RESTORE,
@@ -37,10 +37,10 @@ func (n news) explain(replicated *state.State, response *pb.GetSiteResponse) {
 	}
 	for _, f := range response.GetFeeders() {
 		if f.AgeS != nil && int(f.GetId()) < len(held.Feeders) {
-			f.Bound = bounds[held.Feeders[f.GetId()].Bound]
+			f.Bound = boundMessages[held.Feeders[f.GetId()].Bound]
 		}
 	}
-	t.Bound = bounds[held.Most.Bound]
+	t.Bound = boundMessages[held.Most.Bound]
 	switch {
 	case held.Most.Bound == telemetry.ByRestore:
 		t.BoundReason = "nodes stay at their floors " + held.Most.Purpose()

@@ -280,7 +280,7 @@ func (m series) site(replicated *state.State, n news) {
 		m.gauge("ballast_watts", "The part of the draw that is burnt to hold it up.", t.GetBallastW())
 		m.counter("ballast_energy_joules", "Energy of ballast under this leader. It is billed to no job.", t.GetBallastJ())
 		m.gauge("power_returning", "Whether a simulated site is rising from its floors at its start, so that the bound on the swing does not apply.", truth(t.GetReturning()))
-		for _, bound := range bounds {
+		for _, bound := range boundMessages {
 			m.with("by", label(bound)).gauge("power_held", "1 for what has held the most limits down in the last seconds.", truth(t.GetBound() == bound))
 		}
 		for _, why := range burnings {

@@ -11,6 +11,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 	"splay/internal/daemon/translate"
+	"splay/internal/power/bounds"
 	"splay/internal/power/lease"
 )
 
@@ -63,15 +64,16 @@ func repeatsShadow(q *pb.EnrolRequest, node *state.Node) bool {
 }
 
 // crowdsOut returns the stuck watts under the feeder's cap or the site's, if they and the floors pass it, or else 0.
+// It goes by the caps as they were ordered: a curtailment ends, so the node can wait for that.
 func crowdsOut(book *lease.Book, feeder site.FeederID, stuck []site.Watts) site.Watts {
-	if f := &book.Feeders[feeder]; int(feeder) < len(stuck) && f.Cap != 0 && f.Floors+stuck[feeder] > f.Cap {
+	if int(feeder) < len(stuck) && stuck[feeder] > book.FeederBound(feeder).Room(bounds.AtFloors) {
 		return stuck[feeder]
 	}
 	var total site.Watts
 	for _, held := range stuck {
 		total += held
 	}
-	if book.Floors()+total > book.Ordered() {
+	if total > book.SiteBounds().KeptBy(bounds.Recounts).Room(bounds.AtFloors) {
 		return total
 	}
 	return 0
