@@ -2,8 +2,10 @@ package state
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 
 	"splay/internal/base/site"
@@ -169,14 +171,15 @@ func TestAdoptionWaitsForEveryControllerToBeUpgraded(t *testing.T) {
 
 func TestBadWorkIsRefused(t *testing.T) {
 	r := newAdoptingRig(t, 1)
-	for words, work := range map[string][]Work{
+	bad := map[string][]Work{
 		"no other has":       {found("a", 3, 1), found("b", 2, 1)},
 		"listed twice":       {found("a", 1, 1), found("a", 2, 1)},
 		"only 8":             {found("a", 1<<8, 1)},
 		"control characters": {found("a\n", 1, 1)},
 		"gang: is empty":     {found("", 1, 1)},
-	} {
-		r.refuses(Command{Adopt: &Adopt{Node: 1, Work: work}}, Invalid, words)
+	}
+	for _, words := range slices.Sorted(maps.Keys(bad)) { // each command has its own time, so the digests need one order
+		r.refuses(Command{Adopt: &Adopt{Node: 1, Work: bad[words]}}, Invalid, words)
 	}
 }
 
