@@ -89,7 +89,7 @@ func (s *State) loweredBounds() (rows bounds.Table) {
 func (s *State) boundsWith(next *Node, rise Exposure) bounds.Table {
 	rows := s.limitsWith(next)
 	for _, row := range s.withRecords(s.head.Book.BoundsOver(next.Feeder)) {
-		if row.Place == WholeSite || row.Place < len(s.feeders) {
+		if row.Place == WholeSite || row.Place < len(s.feeders) { // the first node past the last feeder is judged only by its floor
 			row.Beneath = s.capWith(row, rise)
 			rows = append(rows, row)
 		}

@@ -73,6 +73,9 @@ func (s *State) Encode() []byte {
 	head.Marks, head.SpentKeys = s.marks.Len(), s.spent.byUser.Len()
 	head.Reservations = s.reservations.Len()
 	head.Projects, head.UsageRows, head.Shelves = s.projects.Len(), s.usage.Len(), len(shelves)
+	if count := len(s.feeders); s.version >= V5 && count > 0 && s.feeders[count-1].Nodes == 0 {
+		head.Tallied = site.FeederID(count)
+	}
 	put(contents{Head: head, Users: s.users.Len(), Tokens: s.tokens.Len(), Nodes: s.nodes.Len(), Jobs: s.jobs.Len()})
 	s.users.Scan(func(_ string, user User) bool { return put(user) })
 	s.tokens.Scan(func(_ string, token Token) bool { return put(token) })
@@ -121,6 +124,8 @@ func decode(data []byte) (*State, error) {
 	s.head = c.Head
 	s.head.Marks, s.head.SpentKeys, s.head.Reservations = 0, 0, 0
 	s.head.Projects, s.head.UsageRows, s.head.Shelves = 0, 0, 0
+	s.head.Tallied = 0
+	s.feeders = append(s.feeders, make([]Tally, c.Head.Tallied)...)
 	if s.version = Version(data[0]); s.version == V1 {
 		s.version = V0 // until something shows otherwise
 	}

@@ -156,6 +156,9 @@ type head struct {
 	Projects  int `cbor:"351,keyasint,omitempty" since:"3"`
 	UsageRows int `cbor:"352,keyasint,omitempty" since:"3"`
 	Shelves   int `cbor:"353,keyasint,omitempty" since:"3"`
+	// Tallied is set only in a snapshot, and only if the last feeder that has sums has no node. It counts those
+	// feeders, since the applier treats one that has lost its nodes otherwise than one that never had any.
+	Tallied site.FeederID `cbor:"1460,keyasint,omitempty" since:"5"`
 
 	Recording Recording `cbor:"350,keyasint,omitzero" since:"3"`
 }
