@@ -107,7 +107,7 @@ func (s *State) countTight(pool, sign int) {
 
 // PoolBinds is [State.CapsBind] for one pool.
 func (s *State) PoolBinds(pool int) bool {
-	return s.Bound(PoolCap(pool)).Room(bounds.ForJobs) < s.pools[pool].leastFull
+	return s.RoomUnder(PoolCap(pool), bounds.ForJobs) < s.pools[pool].leastFull
 }
 
 // LimitsBind is [State.CapsBind] for the named limits alone.
@@ -131,8 +131,7 @@ type PoolRoom struct{ AboveFloors, Least, Peaks site.Watts }
 
 // PoolRoom returns that of one of the [State.Tree]'s pools.
 func (s *State) PoolRoom(pool int) PoolRoom {
-	row := s.Bound(PoolCap(pool))
-	return PoolRoom{row.Room(bounds.ForJobs), row.Sum(bounds.Needs), s.pools[pool].peaks}
+	return PoolRoom{s.RoomUnder(PoolCap(pool), bounds.ForJobs), (*poolSums)(s).Sum(pool, bounds.Needs), s.pools[pool].peaks}
 }
 
 // limitsAfford is [State.affords] for the named limits.
@@ -196,7 +195,7 @@ func (s *State) limitsPower(segments int, segment Parts, tier Tier, protected bo
 		domain := s.Position(node)[tier]
 		count, each, pools := offers(node), s.StartNeed(&node.Hardware, protected), s.PoolsOf(node)
 		for _, pool := range pools {
-			if left := s.Bound(PoolCap(pool)).Room(bounds.ForJobs) - kept[PoolCap(pool)] - spent[inDomain{domain, pool}]; left < site.Watts(count)*each {
+			if left := s.RoomUnder(PoolCap(pool), bounds.ForJobs) - kept[PoolCap(pool)] - spent[inDomain{domain, pool}]; left < site.Watts(count)*each {
 				count = int(max(left, 0) / max(each, 1))
 			}
 		}

@@ -28,6 +28,17 @@ func (s *State) Bound(limit Cap) (row bounds.Row) {
 	return row
 }
 
+// RoomUnder is the Room of a [State.Bound], for a question that goes by its present figure. It does not make the row, and so is faster.
+func (s *State) RoomUnder(limit Cap, q bounds.Question) site.Watts {
+	switch pool, named := limit.Pool(); {
+	case named:
+		return bounds.PresentRoom(q, s.poolPart(pool).Of(s.pools[pool].nodePeaks), (*poolSums)(s), pool)
+	case limit == WholeSite:
+		return bounds.PresentRoom(q, s.head.Book.Cap, (*capSums)(s), WholeSite)
+	}
+	return bounds.PresentRoom(q, bounds.OrNone(s.head.Book.Feeders[limit].Cap), (*capSums)(s), int(limit))
+}
+
 // OutageBound returns the row of the outage cap.
 func (s *State) OutageBound() bounds.Row {
 	row := s.head.Book.OutageBound()
@@ -175,7 +186,11 @@ type capSums State
 func (c *capSums) Sum(place int, term bounds.Term) site.Watts {
 	s := (*State)(c)
 	switch nodes := c.tally(place); term {
-	case bounds.Floors, bounds.Always, bounds.Failed, bounds.Span, bounds.Suspect, bounds.Shielded, bounds.Undrawn:
+	case bounds.Floors:
+		return nodes.Floors
+	case bounds.Suspect:
+		return nodes.Suspect
+	case bounds.Always, bounds.Failed, bounds.Span, bounds.Shielded, bounds.Undrawn:
 		return nodes.Sum(term)
 	case bounds.Needs:
 		return nodes.Least

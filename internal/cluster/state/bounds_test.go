@@ -37,6 +37,19 @@ func TestEveryKindOfBoundRefusesARiseInItsOwnWords(t *testing.T) {
 	}
 }
 
+func TestRoomUnderIsTheRowsRoom(t *testing.T) {
+	s, feeder := newWiredSite(t, 24_000), site.FeederID(0)
+	for _, order := range []Command{{SetCap: &SetCap{Watts: 20_000}}, {SetCap: &SetCap{Watts: 15_000, Feeder: &feeder}}, lower(9000),
+		{Curb: &Curb{Lowered: []Lowered{{Watts: 12_000}, {Scope: curtail.OnFeeder(0), Watts: 11_000}}}}} {
+		s.must(order)
+		for _, limit := range s.CapsOver(s.Node(1)) {
+			if short, full := s.RoomUnder(limit, bounds.ToAdmit), s.Bound(limit).Room(bounds.ToAdmit); short != full {
+				t.Errorf("cap %d has room for %v, and its row for %v", limit, short, full)
+			}
+		}
+	}
+}
+
 func TestARowIsInForceOnceItsNodesHaveConfirmedItAndNotAfterARestore(t *testing.T) {
 	s := newWiredSite(t, 24_000)
 	rack, _ := s.Tree().Find("r")

@@ -34,7 +34,7 @@ func (n *Node) IdleGap() site.Watts {
 // their least draws. Under an order that is below the floors, the nodes hold ordinary jobs at theirs whatever is lent.
 func (s *State) LendsGaps(id site.FeederID) bool {
 	floored := func(lowering *lease.Lowering, limit Cap) bool {
-		return s.version >= V4 && *lowering != lease.Lowering{} && s.Bound(limit).Room(bounds.ForOrdinaryJobs) <= 0
+		return s.version >= V4 && *lowering != lease.Lowering{} && s.RoomUnder(limit, bounds.ForOrdinaryJobs) <= 0
 	}
 	book := &s.head.Book
 	return !s.head.Contract.Sealed && !floored(&book.Lowering, WholeSite) && !floored(&book.Feeders[id].Lowering, Cap(id))

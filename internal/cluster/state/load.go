@@ -74,7 +74,7 @@ func (s *State) Under(limit Cap) *Tally {
 }
 
 // HeadroomUnder is [State.Headroom] for any cap.
-func (s *State) HeadroomUnder(limit Cap) site.Watts { return s.Bound(limit).Room(bounds.Headroom) }
+func (s *State) HeadroomUnder(limit Cap) site.Watts { return s.RoomUnder(limit, bounds.Headroom) }
 
 // SpareUnder is [State.Spare] for any cap.
-func (s *State) SpareUnder(limit Cap) site.Watts { return s.Bound(limit).Room(bounds.ToAdmit) }
+func (s *State) SpareUnder(limit Cap) site.Watts { return s.RoomUnder(limit, bounds.ToAdmit) }

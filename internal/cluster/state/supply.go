@@ -179,9 +179,9 @@ func (s *State) whenEmptyAndSound(lots []Lot) Supply { return s.supplyFor(bounds
 
 // supplyFor returns the lots with the room that the site's cap and each feeder's has for a question.
 func (s *State) supplyFor(q bounds.Question, lots []Lot) Supply {
-	supply := Supply{Lots: lots, Site: s.Bound(WholeSite).Room(q), Feeders: make([]site.Watts, len(s.feeders))}
+	supply := Supply{Lots: lots, Site: s.RoomUnder(WholeSite, q), Feeders: make([]site.Watts, len(s.feeders))}
 	for id := range s.feeders {
-		supply.Feeders[id] = s.Bound(Cap(id)).Room(q)
+		supply.Feeders[id] = s.RoomUnder(Cap(id), q)
 	}
 	return supply
 }

@@ -75,7 +75,7 @@ func TestABoundThatIsNotSetAsksNothingOfItsSource(t *testing.T) {
 	}
 }
 
-func TestFitsAgreesWithRoom(t *testing.T) {
+func TestTheShortCutsAgreeWithRoom(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 2000 {
 		sums := terms{}
@@ -84,6 +84,9 @@ func TestFitsAgreesWithRoom(t *testing.T) {
 		}
 		row := Row{Kind: Kind(random.IntN(len(kinds))), Ordered: site.Watts(random.IntN(8)), Present: site.Watts(random.IntN(8)), Beneath: sums}
 		for q := range Question(len(questions)) {
+			if questions[q].figure == present && PresentRoom(q, row.Present, sums, 0) != row.Room(q) {
+				t.Fatalf("PresentRoom differs from Room for question %d of %+v", q, row)
+			}
 			if row.Fits(q) != (row.Room(q) >= 0) {
 				t.Fatalf("%+v has room for %v for question %d, and Fits says %v", row, row.Room(q), q, row.Fits(q))
 			}

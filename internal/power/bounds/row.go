@@ -43,11 +43,29 @@ func (r Row) Sum(term Term) site.Watts { return r.Beneath.Sum(r.Place, term) }
 
 // Room returns what the bound has left for a question. It is negative if the bound is short, and NoCap if the bound is not set.
 func (r Row) Room(q Question) site.Watts {
-	bound := r.figure(q)
-	if bound == None {
+	if r.figure(q) == None {
 		return NoCap
 	}
-	return bound - r.load(q, math.MinInt64)
+	return r.figure(q) - r.load(q, math.MinInt64)
+}
+
+// PresentRoom is [Row.Room] for a question that goes by Present, given that field of the row and its last two.
+// It is for the loops over every feeder or pool, where making the row would cost more than answering.
+func PresentRoom(q Question, watts site.Watts, beneath Source, place int) site.Watts {
+	asked := &questions[q]
+	if asked.figure != present {
+		panic("bounds: the question goes by the order, so ask it of the row")
+	}
+	if watts == None {
+		return NoCap
+	}
+	for _, term := range asked.counts {
+		watts -= beneath.Sum(place, term)
+	}
+	for _, term := range asked.credits {
+		watts += beneath.Sum(place, term)
+	}
+	return watts
 }
 
 // Fits reports whether the Room for a question is not negative.
