@@ -18,6 +18,8 @@ import (
 const (
 	// deadNodeTime is how soon after a node's death its job's attempt must be over. The next may begin at once, and has until 15 s.
 	deadNodeTime = 13500 * ms
+	// stillCalling is how much longer that takes for a node that its witnesses hear.
+	stillCalling = time.Minute
 	// calmTime is how long every task may take to be ended or renewed once all is well again.
 	calmTime = 15 * time.Second
 )
@@ -115,6 +117,11 @@ func (d *deadNodes) run() (err error) {
 	d.submit()
 	d.watch()
 	d.calm()
+	for _, job := range d.consenting() {
+		if job.Witnesses() != 5 {
+			d.failf("on a sound site, job %d has the witnesses %v", job.ID, job.Panels)
+		}
+	}
 	for range 3 {
 		pick(d.trial, d.outage, d.outage, d.death, d.death, d.longStorm, d.longStorm, d.restore)()
 		d.calm()
@@ -222,13 +229,17 @@ func (d *deadNodes) outage() {
 	before := d.consenting()
 	span := 6*time.Second + d.upTo(20*time.Second)
 	controllers := d.servers[:len(d.controllers)]
-	targets := pick(d.trial, d.servers, controllers, controllers[len(controllers)/2:])
+	targets := pick(d.trial, d.servers, controllers, controllers[len(controllers)/2:], d.servers[len(controllers):], d.some(slices.Clone(d.servers)))
 	how := pick(d.trial, scenario.Kill, scenario.Pause, scenario.StallDisk, scenario.Isolate, scenario.Isolate)
 	d.say("outage for %v: %s %v", span, how, targets)
 	if how == scenario.Isolate {
 		d.isolate(span, targets...)
 	} else {
 		d.lasts(span, d.Hit(how, targets...))
+	}
+	// The nodes of a large site are not all served again at once.
+	if d.random.IntN(2) == 0 {
+		d.cut(span+d.upTo(calmTime/2), d.some(slices.Clone(d.nodes)), d.servers)
 	}
 	for at := d.upTo(4 * time.Second); at < span-3*time.Second; at += 3*time.Second + d.upTo(3*time.Second) {
 		node := pick(d.trial, d.nodes...)
@@ -265,19 +276,21 @@ func (d *deadNodes) death() {
 	first := task.node - task.node%d.perRack
 	dead := pick(d.trial, d.nodes[task.node:task.node+1], d.nodes[first:first+d.perRack])
 	d.say("processes %v die", dead)
-	switch d.random.IntN(3) {
-	case 0:
+	within := deadNodeTime
+	switch d.random.IntN(5) {
+	case 0, 1:
 		d.lasts(time.Hour, d.Hit(scenario.PowerOff, dead...))
-	case 1:
+	case 2, 3:
 		d.lasts(time.Hour, d.Isolate(false, dead...))
 	default:
 		d.strandFromServers(time.Hour, dead...)
+		within += stillCalling
 	}
 	panel, _ := job.PanelOf(0)
 	left := slices.DeleteFunc(slices.Clone(panel), func(id site.NodeID) bool { return slices.Contains(dead, d.nodes[id-1]) })
 	// A lost order or answer costs a repeat, and the slowest network a little more.
 	slack := time.Duration(d.scenario.Network.Loss*100)*time.Second + 30*scenario.Millis(d.scenario.Network.DelayMS)
-	d.wait(deadNodeTime + slack)
+	d.wait(within + slack)
 	if len(left) < vouch.Quorum(job.Witnesses()) {
 		return
 	}
@@ -313,11 +326,13 @@ func (d *deadNodes) strandFromServers(span time.Duration, nodes ...sim.Process) 
 func (d *deadNodes) longStorm() {
 	d.tally["storms"]++
 	const length = 30 * time.Second
+	ahead := pick(d.trial, 0, stillCalling)
 	for range 1 + d.random.IntN(3) {
 		node := pick(d.trial, d.nodes...)
 		d.say("strand %v", node)
-		d.strandFromServers(10*time.Second+d.upTo(length), node)
+		d.strandFromServers(ahead+10*time.Second+d.upTo(length), node)
 	}
+	d.wait(ahead)
 	gap := pick(d.trial, time.Second, 3*time.Second, 8*time.Second)
 	for end := d.Now() + length; d.Now() < end; d.wait(d.upTo(2 * gap)) {
 		span, node := d.upTo(pick(d.trial, 300*ms, 3*time.Second, 12*time.Second)), pick(d.trial, d.nodes...)

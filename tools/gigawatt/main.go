@@ -1,7 +1,7 @@
 // Gigawatt prints the scenario of a gigawatt site as it is really built, or of a part of one. Its nodes have 4 rough
 // accelerators, and stand in racks of 18 under five levels of limits. One job takes a quarter of them.
 //
-// The giant job starts, and then loses a node, which stays dead. After that the site loses its leader,
+// The giant job starts, and then loses a node, which stays dead, and starts again on a spare. After that the site loses its leader,
 // an allocator, and the majority of its controllers for 10 s. Run it with allocators.
 package main
 
@@ -91,6 +91,7 @@ func jobs(nodes int, submitted float64) []object {
 	all := []object{{
 		"name": "giant", "count": 1, "accelerators": perNode * (giantNodes * nodes / fullNodes), "even": true,
 		"period_s": 4, "duty": 0.75, "jitter": 0.03, "exchange_w": 500, "submit_s": submitted, "retries": 10, "checkpoint_s": 4,
+		"spares": max(1, nodes*giantNodes/fullNodes/1000),
 	}}
 	// What a size leaves of its part goes to the next smaller, so that a small site is as full as a large one.
 	widths, counts, left := []int{1, 4, 16, 64, 256}, map[int]int{}, 0

@@ -7,7 +7,6 @@ import (
 	"splay/internal/cluster/state"
 	"splay/internal/lab/scenario"
 	"splay/internal/lab/sim"
-	"splay/test/openbug"
 )
 
 func parse(t *testing.T, whole object) *scenario.Scenario {
@@ -33,15 +32,13 @@ func TestTheGiantStartsAgainWithoutItsDeadNode(t *testing.T) {
 		t.Fatalf("the giant was to lose a node: %v", verdict.Failures)
 	}
 	for _, promise := range verdict.Promises {
-		allowed := 0
-		if promise.Name == "jobs" && verdict.Failures[0].RestartS == 0 {
-			allowed = 1
-		}
-		if len(promise.Breaches) > allowed {
+		if len(promise.Breaches) > 0 {
 			t.Errorf("%s: %v", promise.Name, promise.Breaches)
 		}
 	}
-	openbug.Expect(t, "a dead node holds its job", verdict.Failures[0].RestartS == 0, "%v", verdict.Failures[0])
+	if took := verdict.Failures[0].RestartS; took == 0 || took > 15 {
+		t.Errorf("it was to start again within 15 s: %v", verdict.Failures[0])
+	}
 }
 
 func TestTheGiantOfASmallPartStartsAgainAndNoPromiseBreaks(t *testing.T) {

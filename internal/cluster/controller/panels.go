@@ -12,11 +12,13 @@ import (
 	"splay/internal/cluster/vouch"
 )
 
-// This is the leader's part in package vouch: it appoints the panels, and dismisses those of silent nodes.
+// This is the leader's part in package vouch: it appoints the panels, and hears and dismisses those of silent nodes.
 
 const (
-	// DismissEvery is how often a driver calls [Controller.Dismissals].
-	DismissEvery = 50 * time.Millisecond
+	// SummonEvery is how often a driver calls [Controller.Summonses].
+	SummonEvery = 50 * time.Millisecond
+	// mostSummonses bounds one call's, so that a lost hall of small jobs costs the leader about 2,000 requests a second.
+	mostSummonses = 100
 	// A list of over manyCandidates is costly to make, and is used for candidatesKeep.
 	manyCandidates = 1024
 	candidatesKeep = time.Second
@@ -29,15 +31,19 @@ type panels struct {
 	hearings   map[vouch.PanelID]hearing
 }
 
-// hearing is a panel that is being dismissed.
+// hearing is a panel that has a silent node.
 type hearing struct {
 	*vouch.Hearing
+	id      vouch.PanelID
 	members state.Panel
+	// These gather what the present pass over the silent nodes wants of it.
+	dismissing bool
+	suspects   []site.NodeID
 }
 
-// Dismissal is an order for one witness.
-type Dismissal struct {
-	vouch.Dismissal
+// Summons is an order for one witness.
+type Summons struct {
+	vouch.Order
 	// Witness is the node as it was when the order was given.
 	Witness *state.Node
 
@@ -85,52 +91,78 @@ func (l *leader) quorumHeardFor(panel state.Panel) time.Duration {
 	return spans[len(spans)-vouch.Quorum(len(spans))]
 }
 
-// dismiss returns the hearing of the panel that vouches for a task, and adds it to those that go on.
-func (l *leader) dismiss(job *state.Job, rank uint32, goingOn map[vouch.PanelID]hearing) hearing {
+// hearingOf returns the hearing of the panel that vouches for a rank, or a new one.
+func (l *leader) hearingOf(job *state.Job, rank uint32) hearing {
 	members, index := job.PanelOf(rank)
 	id := vouch.PanelID{Job: job.ID, Attempt: job.AttemptNumber, Index: index}
-	h, begun := l.panels.hearings[id]
-	if !begun {
-		h = hearing{vouch.NewHearing(id, len(members), job.Term()), members}
-		l.panels.hearings[id] = h
+	if h, begun := l.panels.hearings[id]; begun {
+		return h
 	}
-	for place, witness := range members {
-		if l.state.Node(witness) == nil {
-			h.Gone(l.now, place)
-		}
-	}
-	goingOn[id] = h
-	return h
+	return hearing{Hearing: vouch.NewHearing(id, len(members), job.Term()), id: id, members: members}
 }
 
-// Dismissals returns the orders that are due. A driver calls it every [DismissEvery],
-// takes each order to its witness, and reports each answer to [Controller.Refused]. Any of them may be lost.
-func (c *Controller) Dismissals(now mono.Time) (orders []Dismissal) {
-	if c.lead == nil {
-		return nil
-	}
-	hearings := c.lead.panels.hearings
-	inOrder := func(a, b vouch.PanelID) int { return cmp.Or(cmp.Compare(a.Job, b.Job), cmp.Compare(a.Index, b.Index)) }
-	for _, id := range slices.SortedFunc(maps.Keys(hearings), inOrder) {
-		order, due := hearings[id].Poll(now)
-		if !due {
+// missed asks the witnesses of a rank about its silent node, and reports whether most of them do not hear it either.
+func (l *leader) missed(job *state.Job, rank uint32, node site.NodeID) bool {
+	h := l.hearingOf(job, rank)
+	h.suspects = append(h.suspects, node)
+	l.panels.hearings[h.id] = h
+	return h.Misses(node)
+}
+
+// dismissed dismisses the witnesses of a rank, and reports whether its task is surely over.
+func (l *leader) dismissed(job *state.Job, rank uint32, givenUp mono.Time) bool {
+	h := l.hearingOf(job, rank)
+	h.dismissing = true
+	l.panels.hearings[h.id] = h
+	return h.Over(givenUp)
+}
+
+// adjourn follows each pass over the silent nodes. It ends the hearings that the pass did not need.
+func (l *leader) adjourn() {
+	for id, h := range l.panels.hearings {
+		if !h.dismissing && h.suspects == nil {
+			delete(l.panels.hearings, id)
 			continue
 		}
-		for place, witness := range hearings[id].members {
-			if node := c.state.Node(witness); node != nil && !node.Revoked {
-				orders = append(orders, Dismissal{Dismissal: order, Witness: node, place: place, given: now})
+		h.Ask(h.dismissing, h.suspects)
+		l.panels.hearings[id] = hearing{Hearing: h.Hearing, id: id, members: h.members}
+		for place, witness := range h.members {
+			if l.state.Node(witness) == nil {
+				h.Gone(l.now, place)
 			}
 		}
 	}
-	return orders
 }
 
-// Refused takes a witness's answer to an order of this controller's.
-func (c *Controller) Refused(now mono.Time, order Dismissal, refusal vouch.Refusal) {
+// Summonses returns the orders that are due, the most overdue first. A driver calls it every [SummonEvery],
+// takes each order to its witness, and reports each answer to [Controller.Testify]. Any of them may be lost.
+func (c *Controller) Summonses(now mono.Time) (due []Summons) {
+	if c.lead == nil {
+		return nil
+	}
+	hearings := slices.SortedFunc(maps.Values(c.lead.panels.hearings), func(a, b hearing) int {
+		return cmp.Or(cmp.Compare(a.Next(), b.Next()), cmp.Compare(a.id.Job, b.id.Job), cmp.Compare(a.id.Index, b.id.Index))
+	})
+	for _, h := range hearings {
+		if now < h.Next() || len(due) >= mostSummonses {
+			break
+		}
+		order := h.Order(now)
+		for place, witness := range h.members {
+			if node := c.state.Node(witness); node != nil && !node.Revoked {
+				due = append(due, Summons{Order: order, Witness: node, place: place, given: now})
+			}
+		}
+	}
+	return due
+}
+
+// Testify takes a witness's answer to a summons of this controller's.
+func (c *Controller) Testify(now mono.Time, summons Summons, answer vouch.Answer) {
 	if c.lead == nil {
 		return
 	}
-	if h, goesOn := c.lead.panels.hearings[order.Panel]; goesOn {
-		h.Refused(now, order.place, order.given, refusal)
+	if h, goesOn := c.lead.panels.hearings[summons.Panel]; goesOn {
+		h.Answered(now, summons.place, summons.given, answer)
 	}
 }

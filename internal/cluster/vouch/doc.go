@@ -24,10 +24,13 @@
 // must during an outage. Its next answer to the leader names a new refusal, whose time counts from nothing. A new
 // leader likewise begins again at step 2. No two clocks are compared, and their rates may differ by a hundredth.
 //
+// Step 1 stops the job, so the leader first asks the panel whether the node still calls it. If it does, the fault lies
+// between the node and the controllers, and is given time to pass.
+//
 // An attempt's panels are stored by the entry that starts it, and never change. So any state that has the attempt
 // has its panels, even a restored one. An attempt with no panel has only the reads, and an outage of one term ends it.
 //
-// A [Holder] runs beside each task, a [Witness] on each node, and a [Hearing] at the leader for each dismissed panel.
+// A [Holder] runs beside each task, a [Witness] on each node, and a [Hearing] at the leader for each panel with a silent node.
 // test/model/witnesses.pml is the protocol for a model checker.
 package vouch
 

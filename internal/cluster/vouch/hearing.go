@@ -2,15 +2,17 @@ package vouch
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"splay/internal/base/mono"
+	"splay/internal/base/site"
 )
 
 const (
 	// killTime is how long a task's processes may take to die once its deadline has passed.
 	killTime = 2 * time.Second
-	// A Dismissal is repeated after 1/ordersPerTerm of a term, but within these bounds.
+	// An Order is repeated after 1/ordersPerTerm of a term, but within these bounds.
 	ordersPerTerm = 20
 	soonestOrder  = 250 * time.Millisecond
 	latestOrder   = 5 * time.Second
@@ -23,12 +25,22 @@ const (
 // Wait returns how long after its last renewal a task is surely over, on another machine's clock.
 func Wait(term time.Duration) time.Duration { return term + term/100 + killTime }
 
-// Hearing is one leader's evidence that a panel has stopped vouching.
+// Hearing is one leader's evidence from a panel: which silent nodes it misses, and that it has stopped vouching.
 type Hearing struct {
-	panel   PanelID
-	term    time.Duration
-	refused []stretch // by place in the panel
-	ordered mono.Time
+	panel     PanelID
+	term      time.Duration
+	witnesses []testimony // by place in the panel
+	ordered   mono.Time
+
+	// These say what the next order is to ask.
+	dismissing bool
+	suspects   []site.NodeID
+}
+
+// testimony is what one witness has said.
+type testimony struct {
+	stretch
+	missed []site.NodeID // by its latest answer
 }
 
 // stretch is a span of the leader's clock throughout which a witness has refused. It is empty until a second answer.
@@ -37,47 +49,81 @@ type stretch struct {
 	from, until mono.Time
 }
 
-// NewHearing begins to dismiss a panel of so many witnesses, whose tasks have that term.
+// NewHearing begins to hear a panel of so many witnesses, whose tasks have that term.
 func NewHearing(panel PanelID, witnesses int, term time.Duration) *Hearing {
-	return &Hearing{panel: panel, term: term, refused: make([]stretch, witnesses)}
+	return &Hearing{panel: panel, term: term, witnesses: make([]testimony, witnesses)}
 }
 
-// Poll returns the order to send to every witness, if one is due.
-func (h *Hearing) Poll(now mono.Time) (Dismissal, bool) {
-	every := min(max(h.term/ordersPerTerm, soonestOrder), latestOrder)
-	if h.ordered != 0 && now.Sub(h.ordered) < every {
-		return Dismissal{}, false
+// Ask sets what the orders say from now on. The first dismissal is due at once.
+func (h *Hearing) Ask(dismissing bool, suspects []site.NodeID) {
+	if dismissing && !h.dismissing {
+		h.ordered = 0
 	}
+	h.dismissing, h.suspects = dismissing, suspects
+}
+
+// Next returns when an order is due. It may be in the past.
+func (h *Hearing) Next() mono.Time {
+	if h.ordered == 0 {
+		return 0
+	}
+	return h.ordered.Add(min(max(h.term/ordersPerTerm, soonestOrder), latestOrder))
+}
+
+// Order returns the order to send to every witness.
+func (h *Hearing) Order(now mono.Time) Order {
 	h.ordered = now
-	return Dismissal{Panel: h.panel, For: orderStands}, true
+	// A live task asks a quorum twice in that time.
+	order := Order{Panel: h.panel, Suspects: h.suspects, Lately: 2 * h.term / roundsPerTerm}
+	if h.dismissing {
+		order.Refuse = orderStands
+	}
+	return order
 }
 
-// Refused takes a witness's answer to an order that was given no earlier than ordered.
+// Answered takes a witness's answer to an order that was given no earlier than ordered.
 // The witness gave the answer at some time between the two instants, so only what lies between two answers is sure.
-func (h *Hearing) Refused(now mono.Time, witness int, ordered mono.Time, refusal Refusal) {
-	s := &h.refused[witness]
-	if s.refusal != refusal {
-		*s = stretch{refusal: refusal, from: now}
+func (h *Hearing) Answered(now mono.Time, witness int, ordered mono.Time, answer Answer) {
+	t := &h.witnesses[witness]
+	t.missed = answer.Missed
+	if answer.Refusal == 0 {
+		return
 	}
-	s.until = max(s.until, ordered)
+	if t.refusal != answer.Refusal {
+		t.stretch = stretch{refusal: answer.Refusal, from: now}
+	}
+	t.until = max(t.until, ordered)
 }
 
 // Gone takes an operator's word that a witness is powered off for good. It may have vouched until now.
-func (h *Hearing) Gone(now mono.Time, witness int) { h.Refused(now, witness, now, poweredOff) }
+func (h *Hearing) Gone(now mono.Time, witness int) {
+	h.Answered(now, witness, now, Answer{Refusal: poweredOff, Missed: h.suspects})
+}
+
+// Misses reports whether most of the panel have not heard from a suspect lately. The invariant does not rest on it.
+func (h *Hearing) Misses(suspect site.NodeID) bool {
+	missing := 0
+	for _, t := range h.witnesses {
+		if slices.Contains(t.missed, suspect) {
+			missing++
+		}
+	}
+	return missing >= Quorum(len(h.witnesses))
+}
 
 // Over reports whether a task of the panel is surely over, if no read has renewed it since givenUp.
 func (h *Hearing) Over(givenUp mono.Time) bool {
 	// If some span has a quorum, then so does one that begins with a refusal, or as the task was given up.
-	for _, first := range h.refused {
+	for _, first := range h.witnesses {
 		from := max(first.from, givenUp)
 		until := from.Add(Wait(h.term))
 		refusing := 0
-		for _, s := range h.refused {
+		for _, s := range h.witnesses {
 			if s.from <= from && until <= s.until {
 				refusing++
 			}
 		}
-		if refusing >= Quorum(len(h.refused)) {
+		if refusing >= Quorum(len(h.witnesses)) {
 			return true
 		}
 	}

@@ -84,6 +84,7 @@ func (s *world) newLegs() legs {
 
 func (s *world) elect() {
 	s.hearing = NewHearing(PanelID{}, len(s.witnesses), term)
+	s.hearing.Ask(true, nil)
 	s.givenUp = s.leaderClock.read(s.now)
 }
 
@@ -136,7 +137,7 @@ func (s *world) ask() {
 			}
 		}
 		s.send(&s.toNode[i], s.nodeLegs.out, func() {
-			if s.witnesses[i].Vouches(mono.Time(s.now), ask) {
+			if s.witnesses[i].Vouches(mono.Time(s.now), 1, ask) {
 				s.send(&s.toNode[i], s.nodeLegs.back, take)
 			}
 		})
@@ -145,17 +146,17 @@ func (s *world) ask() {
 
 func (s *world) dismiss() {
 	given := s.leaderClock.read(s.now)
-	order, due := s.hearing.Poll(given)
-	if !due {
+	if given < s.hearing.Next() {
 		return
 	}
+	order := s.hearing.Order(given)
 	for i := range s.witnesses {
 		if s.inTurns && i != s.turn {
 			continue
 		}
 		s.send(&s.toLead[i], s.leadLegs.out, func() {
-			refusal := s.witnesses[i].Dismiss(mono.Time(s.now), order)
-			s.send(&s.toLead[i], s.leadLegs.back, func() { s.hearing.Refused(s.leaderClock.read(s.now), i, given, refusal) })
+			answer := s.witnesses[i].Obey(mono.Time(s.now), order)
+			s.send(&s.toLead[i], s.leadLegs.back, func() { s.hearing.Answered(s.leaderClock.read(s.now), i, given, answer) })
 		})
 	}
 }
@@ -243,13 +244,13 @@ func TestATaskThatLacksWitnessesRunsOnTheControllersWord(t *testing.T) {
 
 func TestADismissalIsOfOnePanelAndLapses(t *testing.T) {
 	w, now := NewWitness(1), mono.Time(time.Hour)
-	order := Dismissal{Panel: PanelID{Job: 1, Attempt: 1}, For: time.Minute}
-	first := w.Dismiss(now, order)
-	if w.Vouches(now, Ask{Panel: order.Panel}) || !w.Vouches(now, Ask{Panel: PanelID{Job: 1, Attempt: 2}}) {
+	order := Order{Panel: PanelID{Job: 1, Attempt: 1}, Refuse: time.Minute}
+	first := w.Obey(now, order).Refusal
+	if w.Vouches(now, 1, Ask{Panel: order.Panel}) || !w.Vouches(now, 1, Ask{Panel: PanelID{Job: 1, Attempt: 2}}) {
 		t.Error("it vouches for the dismissed panel, or not for the next attempt's")
 	}
 	now = now.Add(time.Minute)
-	if !w.Vouches(now, Ask{Panel: order.Panel}) || w.Dismiss(now, order) == first {
+	if !w.Vouches(now, 1, Ask{Panel: order.Panel}) || w.Obey(now, order).Refusal == first {
 		t.Error("a refusal has outlasted its order")
 	}
 }
@@ -257,13 +258,13 @@ func TestADismissalIsOfOnePanelAndLapses(t *testing.T) {
 func TestARemovedWitnessCountsOnlyFromItsRemoval(t *testing.T) {
 	h, now := NewHearing(PanelID{}, 3, term), mono.Time(time.Hour)
 	givenUp := now
-	h.Refused(now, 0, now, 7)
+	h.Answered(now, 0, now, Answer{Refusal: 7})
 	for _, stage := range []struct {
 		after time.Duration
 		over  bool
 	}{{time.Minute, false}, {Wait(term) - 1, false}, {1, true}} {
 		now = now.Add(stage.after)
-		h.Refused(now, 0, now, 7)
+		h.Answered(now, 0, now, Answer{Refusal: 7})
 		h.Gone(now, 1)
 		if h.Over(givenUp) != stage.over {
 			t.Errorf("%v after it was given up, over is not %v", now.Sub(givenUp), stage.over)
@@ -275,8 +276,8 @@ func TestARemovedWitnessCountsOnlyFromItsRemoval(t *testing.T) {
 func TestAnAnswerThatComesLateShowsNoLongerRefusal(t *testing.T) {
 	h, began := NewHearing(PanelID{}, 3, term), mono.Time(time.Hour)
 	for witness := range 3 {
-		h.Refused(began, witness, began, 7)
-		h.Refused(began.Add(time.Minute), witness, began.Add(time.Second), 7)
+		h.Answered(began, witness, began, Answer{Refusal: 7})
+		h.Answered(began.Add(time.Minute), witness, began.Add(time.Second), Answer{Refusal: 7})
 	}
 	if h.Over(began) {
 		t.Error("refusals that are known to have lasted a second have ended the task")

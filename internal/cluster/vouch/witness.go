@@ -5,22 +5,35 @@ import (
 	"time"
 
 	"splay/internal/base/mono"
+	"splay/internal/base/site"
 )
 
-// Dismissal is the leader's order that a witness vouch for none of a panel's tasks.
-type Dismissal struct {
+// Order is what the leader sends to each witness of a panel that has a silent node.
+type Order struct {
 	Panel PanelID `json:"panel"`
-	// For is how long the order stands unless it is repeated.
-	For time.Duration `json:"for_ns"`
+	// Refuse, unless it is 0, dismisses the panel: the witness vouches for none of its tasks for this long.
+	Refuse time.Duration `json:"refuse_ns"`
+	// Suspects are silent nodes that have yet to be given up. The leader asks which have not called within Lately.
+	Suspects []site.NodeID `json:"suspects"`
+	Lately   time.Duration `json:"lately_ns"`
 }
 
-// Refusal names one unbroken stretch of time in which a witness has vouched for none of a panel's tasks. It is never 0.
+// Answer is a witness's reply to an Order.
+type Answer struct {
+	// Refusal is 0 unless the order was a dismissal.
+	Refusal Refusal `json:"refusal"`
+	// Missed are the suspects that have not called.
+	Missed []site.NodeID `json:"missed"`
+}
+
+// Refusal names one unbroken stretch of time in which a witness has vouched for none of a panel's tasks.
 type Refusal uint64
 
 // Witness is one run of a node's agent as a member of panels. It need not know which.
 type Witness struct {
 	last      Refusal
 	dismissed map[PanelID]dismissed
+	called    map[site.NodeID]mono.Time
 }
 
 type dismissed struct {
@@ -30,21 +43,37 @@ type dismissed struct {
 
 // NewWitness returns a Witness that vouches for every task. luck must be random, so that no two runs name a refusal alike.
 func NewWitness(luck uint64) *Witness {
-	return &Witness{last: Refusal(luck >> 1), dismissed: map[PanelID]dismissed{}}
+	return &Witness{last: Refusal(luck >> 1), dismissed: map[PanelID]dismissed{}, called: map[site.NodeID]mono.Time{}}
 }
 
-// Vouches reports whether an Ask is to be sent back.
-func (w *Witness) Vouches(now mono.Time, ask Ask) bool { return now >= w.dismissed[ask.Panel].until }
+// Vouches takes a node's Ask, and reports whether it is to be sent back.
+func (w *Witness) Vouches(now mono.Time, from site.NodeID, ask Ask) bool {
+	w.called[from] = now
+	return now >= w.dismissed[ask.Panel].until
+}
 
-// Dismiss takes the leader's order. It returns the same Refusal as before only if the witness has refused ever since.
-func (w *Witness) Dismiss(now mono.Time, order Dismissal) Refusal {
+// Obey takes the leader's order.
+func (w *Witness) Obey(now mono.Time, order Order) (answer Answer) {
+	for _, suspect := range order.Suspects {
+		if called, ever := w.called[suspect]; !ever || now.Sub(called) >= order.Lately {
+			answer.Missed = append(answer.Missed, suspect)
+		}
+	}
+	if order.Refuse > 0 {
+		answer.Refusal = w.refuse(now, order.Panel, order.Refuse)
+	}
+	return answer
+}
+
+// refuse returns the same Refusal as before only if the witness has refused ever since.
+func (w *Witness) refuse(now mono.Time, panel PanelID, span time.Duration) Refusal {
 	maps.DeleteFunc(w.dismissed, func(_ PanelID, d dismissed) bool { return now >= d.until })
-	d, stands := w.dismissed[order.Panel]
+	d, stands := w.dismissed[panel]
 	if !stands {
 		w.last++
 		d.refusal = w.last
 	}
-	d.until = max(d.until, now.Add(order.For))
-	w.dismissed[order.Panel] = d
+	d.until = max(d.until, now.Add(span))
+	w.dismissed[panel] = d
 	return d.refusal
 }

@@ -103,7 +103,7 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 	m.scripts = scriptsOf(&config)
 	served := http.NewServeMux()
 	served.Handle("/", nodelog.Handler(c.ReadLog))
-	served.Handle(vouchd.DismissPattern, m.beWitness(ctx, logs.Addr()))
+	served.Handle(vouchd.OrderPattern, m.beWitness(ctx, logs.Addr()))
 	go nodelog.Serve(ctx, logs, m.certificate.server.Load, served)
 	return c, nil
 }

@@ -39,7 +39,7 @@ func (k *keys) heldBy(node *state.Node) auth.Key {
 	return k.NodeKey(node.ID, node.Era)
 }
 
-// Dismiss takes the leader's order to its witness, and returns the answer.
-func (s *Server) Dismiss(ctx context.Context, order controller.Dismissal) (vouch.Refusal, error) {
-	return vouchd.Dismiss(ctx, s.service.clientFor(order.Witness), order.Witness.Address, order.Dismissal)
+// Summon takes the leader's order to its witness, and returns the answer.
+func (s *Server) Summon(ctx context.Context, summons controller.Summons) (vouch.Answer, error) {
+	return vouchd.Summon(ctx, s.service.clientFor(summons.Witness), summons.Witness.Address, summons.Order)
 }

@@ -155,7 +155,7 @@ func (p *process) run(ctx context.Context) (err error) {
 	go p.directory.resolve(running)
 	go control.explainWaiting(running)
 	go control.watchClocks(running)
-	go control.dismiss(running, handler)
+	go control.summon(running, handler)
 	if len(config.FenceCommand) > 0 {
 		go control.fence(running)
 	}

@@ -26,11 +26,11 @@ import (
 )
 
 const (
-	dismissPath = "/v1/dismiss"
-	// DismissPattern is where a node's log server is to mount its [Witness].
-	DismissPattern = "POST " + dismissPath
+	orderPath = "/v1/witness"
+	// OrderPattern is where a node's log server is to mount its [Witness].
+	OrderPattern = "POST " + orderPath
 	// maxBody is far more than an order or its answer takes.
-	maxBody = 1 << 10
+	maxBody = 16 << 10
 )
 
 // Witness is a node as a member of panels. It is safe for concurrent use.
@@ -57,10 +57,11 @@ func (w *Witness) Serve(ctx context.Context, conn *net.UDPConn, ownKey func() au
 		if err != nil || header.Kind != datagram.Question {
 			continue
 		}
-		key := datagram.NewKey(ownKey().ForAsker(site.NodeID(header.From)))
+		asker := site.NodeID(header.From)
+		key := datagram.NewKey(ownKey().ForAsker(asker))
 		var ask vouch.Ask
 		_, err = opener.Open(datagram.Keys{key}, buffer[:size], &ask)
-		if err != nil || !w.vouches(ask) {
+		if err != nil || !w.vouches(asker, ask) {
 			continue
 		}
 		datagram.Plain(&answer, datagram.Header{Kind: datagram.Vouch, From: header.To, To: header.From}, &ask)
@@ -68,49 +69,48 @@ func (w *Witness) Serve(ctx context.Context, conn *net.UDPConn, ownKey func() au
 	}
 }
 
-func (w *Witness) vouches(ask vouch.Ask) bool {
+func (w *Witness) vouches(asker site.NodeID, ask vouch.Ask) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.machine.Vouches(clock.Now(), ask)
+	return w.machine.Vouches(clock.Now(), asker, ask)
 }
 
 // ServeHTTP takes the leader's order. The server must admit only controllers.
 func (w *Witness) ServeHTTP(out http.ResponseWriter, r *http.Request) {
-	var order vouch.Dismissal
+	var order vouch.Order
 	err := json.NewDecoder(io.LimitReader(r.Body, maxBody)).Decode(&order)
 	if err != nil {
-		http.Error(out, "want a dismissal: "+err.Error(), http.StatusBadRequest)
+		http.Error(out, "want an order: "+err.Error(), http.StatusBadRequest)
 		return
 	}
 	w.mu.Lock()
-	refusal := w.machine.Dismiss(clock.Now(), order)
+	answer := w.machine.Obey(clock.Now(), order)
 	w.mu.Unlock()
-	_ = json.NewEncoder(out).Encode(refusal) // the leader notices a short answer
+	_ = json.NewEncoder(out).Encode(answer) // the leader notices a short answer
 }
 
-// Dismiss takes an order to the witness whose log server is at address.
-func Dismiss(ctx context.Context, client *http.Client, address string, order vouch.Dismissal) (vouch.Refusal, error) {
+// Summon takes an order to the witness whose log server is at address.
+func Summon(ctx context.Context, client *http.Client, address string, order vouch.Order) (answer vouch.Answer, _ error) {
 	body, err := json.Marshal(order)
 	if err != nil {
-		return 0, err
+		return answer, err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+dismissPath, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+orderPath, bytes.NewReader(body))
 	if err != nil {
-		return 0, err
+		return answer, err
 	}
 	response, err := client.Do(request)
 	if err != nil {
-		return 0, err
+		return answer, err
 	}
 	defer response.Body.Close()
 	text, err := io.ReadAll(io.LimitReader(response.Body, maxBody))
 	if err != nil {
-		return 0, err
+		return answer, err
 	}
 	if response.StatusCode != http.StatusOK {
-		return 0, fmt.Errorf("%s: %q", response.Status, bytes.TrimSpace(text))
+		return answer, fmt.Errorf("%s: %q", response.Status, bytes.TrimSpace(text))
 	}
-	var refusal vouch.Refusal
-	err = json.Unmarshal(text, &refusal)
-	return refusal, err
+	err = json.Unmarshal(text, &answer)
+	return answer, err
 }

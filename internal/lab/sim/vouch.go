@@ -152,7 +152,7 @@ func (t *timedTask) ask(holder *vouch.Holder, place int, ask vouch.Ask) {
 	w := t.node.world
 	witness := w.nodeByID(t.members[place])
 	w.tellNode(&t.node.vouching.sender, witness, func(now mono.Time) {
-		if witness.vouching.witness.Vouches(now, ask) {
+		if witness.vouching.witness.Vouches(now, t.node.setup.ID, ask) {
 			t.answer(&witness.vouching.sender, holder, func() { holder.Vouched(place, ask.Sent) })
 		}
 	})
@@ -190,12 +190,12 @@ func (t *timedTask) answer(from *sender, holder *vouch.Holder, take func()) {
 // dismiss takes a leader's orders to the witnesses, and their answers back.
 func (l *life) dismiss() {
 	w := l.world
-	for _, order := range l.controller.Dismissals(l.local()) {
-		witness := w.nodeByID(order.Witness.ID)
+	for _, summons := range l.controller.Summonses(l.local()) {
+		witness := w.nodeByID(summons.Witness.ID)
 		w.tellNode(&l.sender, witness, func(now mono.Time) {
-			refusal := witness.vouching.witness.Dismiss(now, order.Dismissal)
+			answer := witness.vouching.witness.Obey(now, summons.Order)
 			w.send(&witness.vouching.sender, l.process, func() {
-				l.do(func(*life) { l.controller.Refused(l.local(), order, refusal) })
+				l.do(func(*life) { l.controller.Testify(l.local(), summons, answer) })
 			})
 		})
 	}

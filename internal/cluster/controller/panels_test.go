@@ -1,0 +1,126 @@
+package controller
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+	"splay/internal/cluster/vouch"
+	"splay/internal/power/allocator"
+)
+
+// witnessCluster has six nodes that can be witnesses.
+func witnessCluster(t *testing.T) *cluster {
+	plan := testSite(6)
+	for i := range plan.Nodes {
+		plan.Nodes[i].Witness = true
+	}
+	return newCluster(t, 1, plan)
+}
+
+func (c *cluster) silence(nodes ...site.NodeID) {
+	for _, node := range nodes {
+		c.silent[node] = true
+	}
+	c.leader().News(c.now, allocator.News{Silent: nodes})
+}
+
+// summon has the witnesses that are heard obey the leader for a span. If caller is not 0, that node calls them all the while.
+func (c *cluster) summon(span time.Duration, witnesses map[site.NodeID]*vouch.Witness, caller site.NodeID) {
+	for range span / SummonEvery {
+		c.run(SummonEvery)
+		for _, summons := range c.leader().Summonses(c.now) {
+			id := summons.Witness.ID
+			if witnesses[id] == nil {
+				witnesses[id] = vouch.NewWitness(uint64(c.now))
+			}
+			witnesses[id].Vouches(c.now, caller, vouch.Ask{})
+			if !c.silent[id] {
+				c.leader().Testify(c.now, summons, witnesses[id].Obey(c.now, summons.Order))
+			}
+		}
+	}
+}
+
+func TestAJobWithSparesWaitsUntilItsWitnessesHaveRefusedForATerm(t *testing.T) {
+	c := witnessCluster(t)
+	id, node := gangLosesANode(c, state.Spec{Spares: 1})
+	holds := func() bool { return c.leader().State().Node(node).Holds(id, 1) }
+	witnesses := map[site.NodeID]*vouch.Witness{}
+	c.summon(4*time.Second, witnesses, 0)
+	if job := c.leader().State().Job(id); job.State != state.Stopping {
+		t.Fatalf("the job is %v", job.State)
+	}
+	c.run(30 * time.Second)
+	clear(witnesses)
+	c.summon(vouch.Wait(5*time.Second)-time.Second, witnesses, 0)
+	if !holds() {
+		t.Fatal("its task was ended though the witnesses had restarted")
+	}
+	c.summon(2*time.Second, witnesses, 0)
+	if holds() {
+		t.Error("its task was not ended")
+	}
+}
+
+func TestANodeThatItsWitnessesHearIsGivenAMinuteMore(t *testing.T) {
+	c := witnessCluster(t)
+	id, node := gangLosesANode(c, state.Spec{Spares: 1})
+	witnesses := map[site.NodeID]*vouch.Witness{}
+	for _, stage := range []struct {
+		span time.Duration
+		want state.JobState
+	}{{stillCalling, state.Running}, {5 * time.Second, state.Stopping}} {
+		c.summon(stage.span, witnesses, node)
+		if job := c.leader().State().Job(id); job.State != stage.want {
+			t.Fatalf("the job is %v, not %v", job.State, stage.want)
+		}
+	}
+}
+
+func TestAJobWhoseWitnessesAreSilentTooRunsOnAndSaysSo(t *testing.T) {
+	c := witnessCluster(t)
+	id, _ := gangLosesANode(c, state.Spec{Spares: 1})
+	c.silence(c.leader().State().Job(id).Panels[0][:3]...)
+	c.summon(2*stillCalling, map[site.NodeID]*vouch.Witness{}, 0)
+	why := c.leader().JobNews(id).Why
+	if c.leader().State().Job(id).State != state.Running || !strings.Contains(why, "most of the witnesses") || !strings.Contains(why, "--powered-off") {
+		t.Errorf("the job is %v: %s", c.leader().State().Job(id).State, why)
+	}
+}
+
+func TestAJobThatHasNotConsentedSaysThatItIsStuckAndThenFreesItsSoundNode(t *testing.T) {
+	const after = 3 * time.Minute
+	c := witnessCluster(t)
+	c.leader().config.StuckAfter = after
+	id, node := gangLosesANode(c, state.Spec{})
+	c.run(after - time.Second)
+	if why := c.leader().JobNews(id).Why; !strings.HasPrefix(why, "stuck: ") || !strings.Contains(why, "--powered-off") {
+		t.Errorf("its reason is %q", why)
+	}
+	if took := c.await(id, state.Stopping); took < 500*time.Millisecond || took > 2*time.Second {
+		t.Errorf("it was stopped after %v", after-time.Second+took)
+	}
+	c.run(time.Hour / 6)
+	if !c.leader().State().Node(node).Holds(id, 1) {
+		t.Error("its task on the silent node was ended with no proof")
+	}
+}
+
+func TestNoJobIsStuckWhileOnlyTheControllersAreCutOff(t *testing.T) {
+	c := witnessCluster(t)
+	c.leader().config.StuckAfter = time.Minute
+	id, _ := gangLosesANode(c, state.Spec{})
+	first := c.leader().State().Job(id).Placement[0].Node
+	c.silence(first)
+	c.run(2 * time.Minute)
+	// One node is heard again a little before the other.
+	c.silent[first] = false
+	c.leader().News(c.now, allocator.News{Alive: []site.NodeID{first}})
+	c.run(roundUp / 2)
+	if job := c.leader().State().Job(id); job.State != state.Running {
+		t.Errorf("the job is %v", job.State)
+	}
+}
