@@ -1,0 +1,123 @@
+package image
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+
+	"splay/internal/base/bounded"
+)
+
+// mostReserve bounds the twentieth of its disk that the cache leaves free, for the tasks' records and logs.
+const mostReserve = 16 << 30
+
+// room counts what the cache holds during one pull, and removes what it must. Its owner has the lock at changingByte.
+type room struct {
+	Cache
+	// limit is the cache's size, or less if the disk has too little left.
+	limit, used int64
+	// taken is what this pull has added.
+	taken int64
+	// layers has the size of each whole layer.
+	layers map[string]int64
+	// wanted are the layers of the image that is being pulled.
+	wanted []string
+}
+
+func (c Cache) measure(wanted []string) (*room, error) {
+	r := &room{Cache: c, layers: map[string]int64{}, wanted: wanted}
+	entries, err := os.ReadDir(c.path(layersDir))
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
+		text, _ := bounded.ReadFile(c.path(layersDir, entry.Name(), bytesFile), bounded.Small) // a stray file counts for nothing
+		bytes, _ := strconv.ParseInt(string(text), 10, 64)
+		r.layers[entry.Name()] = bytes
+		r.used += bytes
+	}
+	var disk unix.Statfs_t
+	if err := unix.Statfs(c.Dir, &disk); err != nil {
+		return nil, err
+	}
+	reserve := min(int64(disk.Blocks)*disk.Bsize/20, mostReserve)
+	r.limit = min(c.Bytes, r.used+int64(disk.Bavail)*disk.Bsize-reserve)
+	return r, nil
+}
+
+// take counts some bytes that are about to be written.
+func (r *room) take(bytes int64) error {
+	if bytes > r.limit {
+		return r.tooLarge()
+	}
+	for r.used+bytes > r.limit {
+		freed, err := r.dropUnusedLayer()
+		if err != nil {
+			return fmt.Errorf("%w: %w", Unstored, err)
+		}
+		if !freed && !r.forgetOldestImage() {
+			return r.tooLarge()
+		}
+	}
+	r.used += bytes
+	r.taken += bytes
+	return nil
+}
+
+func (r *room) tooLarge() error {
+	return fmt.Errorf("%w: images.cache_gib and the disk allow %d MiB, which it shares with the images that are in use", TooLarge, max(r.limit, 0)>>20)
+}
+
+// records returns the files of the cache's images, from the one that was used longest ago.
+func (r *room) records() (files []fs.FileInfo) {
+	entries, _ := os.ReadDir(r.path(imagesDir)) // Pull has just made it
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil {
+			files = append(files, info)
+		}
+	}
+	slices.SortFunc(files, func(a, b fs.FileInfo) int { return a.ModTime().Compare(b.ModTime()) })
+	return files
+}
+
+// forgetOldestImage removes the record of the image that was used longest ago, among those that nobody holds.
+func (r *room) forgetOldestImage() (forgot bool) {
+	for _, record := range r.records() {
+		lock, err := r.lock(byteOf(record.Name()), unix.F_WRLCK, unix.F_OFD_SETLK)
+		if err != nil {
+			continue
+		}
+		err = os.Remove(r.path(imagesDir, record.Name()))
+		lock.Close()
+		if err == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// dropUnusedLayer removes a layer that no image has, if there is one.
+func (r *room) dropUnusedLayer() (dropped bool, err error) {
+	inUse := slices.Clone(r.wanted)
+	for _, record := range r.records() {
+		listed, _ := r.read(record.Name()) // one that cannot be read is not found either
+		inUse = append(inUse, listed.Layers...)
+	}
+	for key, bytes := range r.layers {
+		if slices.Contains(inUse, key) {
+			continue
+		}
+		// It first loses its name, so that no layer is ever found half removed.
+		if err := os.Rename(r.path(layersDir, key), r.path(scratchDir, key)); err != nil {
+			return false, err
+		}
+		delete(r.layers, key)
+		r.used -= bytes
+		return true, os.RemoveAll(r.path(scratchDir, key))
+	}
+	return false, nil
+}
