@@ -13,8 +13,24 @@ import (
 
 // needsUpgrade reports whether a request means something else without the fields that the last release, 18f9e967, lacks.
 func needsUpgrade(request any) bool {
-	q, confirms := request.(*pb.ConfirmCapRequest)
-	return confirms && q.Nodes != nil
+	switch q := request.(type) {
+	case *pb.ConfirmCapRequest:
+		return q.Nodes != nil
+	case *pb.SubmitRequest:
+		return hasNewOption(q.GetSpec())
+	}
+	return false
+}
+
+// hasNewOption reports whether a job sets a field that the last release lacks. Without its image, say, it would run on the bare node.
+func hasNewOption(spec *pb.JobSpec) bool {
+	const lastReleased = 350
+	for field := range spec.ProtoReflect().Range {
+		if field.Number() > lastReleased {
+			return true
+		}
+	}
+	return false
 }
 
 // awaitUpgrade makes the refusal of an unknown field a temporary one, so that the other controllers are asked.
