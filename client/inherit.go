@@ -14,7 +14,8 @@ import (
 )
 
 // inherit gives a job what it takes from the process that submits it: the directories in which its program and
-// Python are found, and the umask. Whatever the job states itself is kept, and a relative directory is made absolute.
+// Python are found, and the umask. A job with an image takes no directories.
+// Whatever the job states itself is kept, and a relative directory is made absolute.
 // A job with no directory is given none, and so runs in its account's home: the nodes seldom have the directory of
 // a portal or of a laptop. A simulated job, which has no command, is left as it is.
 //
@@ -30,7 +31,7 @@ func inherit(spec *pb.JobSpec) error {
 		}
 		spec.Dir = dir
 	}
-	if _, wholePath := spec.GetEnv()["PATH"]; !wholePath {
+	if _, wholePath := spec.GetEnv()["PATH"]; !wholePath && spec.GetImage() == "" {
 		setDefault(spec, site.PathVariable, programDirs(spec.GetCommand()[0]))
 	}
 	setDefault(spec, site.UmaskVariable, passedUmask(ownUmask))

@@ -441,6 +441,12 @@ type JobSpec struct {
 	Within Tier `protobuf:"varint,282,opt,name=within,proto3,enum=splay.v1.Tier" json:"within,omitempty"`
 	// Only each run of so many nodes, in order of rank, must. Then within is TIER_NVLINK unless it is set.
 	Segment uint32 `protobuf:"varint,283,opt,name=segment,proto3" json:"segment,omitempty"`
+	// The OCI image that the command runs in: HOST/REPOSITORY, with :TAG or @DIGEST. Then dir is in it, and is its own if empty.
+	Image string `protobuf:"bytes,2100,opt,name=image,proto3" json:"image,omitempty"`
+	// Paths of the nodes to show in the image, each SOURCE:TARGET or SOURCE:TARGET:ro.
+	Mounts []string `protobuf:"bytes,2101,rep,name=mounts,proto3" json:"mounts,omitempty"`
+	// The names of the user's secrets that the command gets as variables: see SetSecret.
+	Secrets []string `protobuf:"bytes,2102,rep,name=secrets,proto3" json:"secrets,omitempty"`
 	// End the attempt once no rank has computed for this long, which uses a retry; 0 for never. The least is 10.
 	StallAfterS float64 `protobuf:"fixed64,1750,opt,name=stall_after_s,json=stallAfterS,proto3" json:"stall_after_s,omitempty"`
 	// A signal, such as "USR1", that warns each rank of a stop.
@@ -706,6 +712,27 @@ func (x *JobSpec) GetSegment() uint32 {
 	return 0
 }
 
+func (x *JobSpec) GetImage() string {
+	if x != nil {
+		return x.Image
+	}
+	return ""
+}
+
+func (x *JobSpec) GetMounts() []string {
+	if x != nil {
+		return x.Mounts
+	}
+	return nil
+}
+
+func (x *JobSpec) GetSecrets() []string {
+	if x != nil {
+		return x.Secrets
+	}
+	return nil
+}
+
 func (x *JobSpec) GetStallAfterS() float64 {
 	if x != nil {
 		return x.StallAfterS
@@ -801,7 +828,7 @@ type Job struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	User  string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
-	// Command, env, dir, labels, nodelist and exclude are in GetJob only, and for the owner and operators only.
+	// Command, env, dir, labels, image, mounts, secrets, nodelist and exclude are in GetJob only, and for the owner and operators only.
 	Spec  *JobSpec `protobuf:"bytes,3,opt,name=spec,proto3" json:"spec,omitempty"`
 	State JobState `protobuf:"varint,4,opt,name=state,proto3,enum=splay.v1.JobState" json:"state,omitempty"`
 	// Why the job waits, is slow, or ended. For one that has not ended this is the
@@ -832,6 +859,8 @@ type Job struct {
 	Gang string `protobuf:"bytes,20,opt,name=gang,proto3" json:"gang,omitempty"`
 	// When its latest attempt ended and it went back to the queue, if it did.
 	Requeued *timestamppb.Timestamp `protobuf:"bytes,25,opt,name=requeued,proto3" json:"requeued,omitempty"`
+	// What all its ranks and attempts run, once a node has resolved its image. It is shown only with the image.
+	ImageDigest string `protobuf:"bytes,2100,opt,name=image_digest,json=imageDigest,proto3" json:"image_digest,omitempty"`
 	// The rank of the task whose failure ended its latest attempt, or else 0.
 	FailedRank uint32 `protobuf:"varint,60,opt,name=failed_rank,json=failedRank,proto3" json:"failed_rank,omitempty"`
 	// How many nodes vouch for each task of the latest attempt. With none, an outage of the controllers stops a job that has requeue_after_s.
@@ -1008,6 +1037,13 @@ func (x *Job) GetRequeued() *timestamppb.Timestamp {
 		return x.Requeued
 	}
 	return nil
+}
+
+func (x *Job) GetImageDigest() string {
+	if x != nil {
+		return x.ImageDigest
+	}
+	return ""
 }
 
 func (x *Job) GetFailedRank() uint32 {
@@ -3429,7 +3465,11 @@ type GetTaskRequest struct {
 	// It was the prolog.
 	InProlog bool `protobuf:"varint,10,opt,name=in_prolog,json=inProlog,proto3" json:"in_prolog,omitempty"`
 	// How the task has gone wrong, while its other processes or its epilog have yet to end. The rest of its gang is stopped.
-	Ending        *TaskEnding `protobuf:"bytes,11,opt,name=ending,proto3" json:"ending,omitempty"`
+	Ending *TaskEnding `protobuf:"bytes,11,opt,name=ending,proto3" json:"ending,omitempty"`
+	// The node's agent knows of images and secrets.
+	KnowsImages bool `protobuf:"varint,2100,opt,name=knows_images,json=knowsImages,proto3" json:"knows_images,omitempty"`
+	// The node is readying the task's image. The answer then has only image_digest and pull_turn.
+	Pull          *PullStep `protobuf:"bytes,2101,opt,name=pull,proto3" json:"pull,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3541,6 +3581,102 @@ func (x *GetTaskRequest) GetEnding() *TaskEnding {
 	return nil
 }
 
+func (x *GetTaskRequest) GetKnowsImages() bool {
+	if x != nil {
+		return x.KnowsImages
+	}
+	return false
+}
+
+func (x *GetTaskRequest) GetPull() *PullStep {
+	if x != nil {
+		return x.Pull
+	}
+	return nil
+}
+
+// PullStep is what a node says as it readies an image.
+type PullStep struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It asks for a turn at the registry, or keeps the one that it has. Without this, it gives any turn back.
+	WantsTurn bool `protobuf:"varint,1,opt,name=wants_turn,json=wantsTurn,proto3" json:"wants_turn,omitempty"`
+	// It is given a turn only while the job's user has fewer than this at the registry.
+	AtOnce uint32 `protobuf:"varint,2,opt,name=at_once,json=atOnce,proto3" json:"at_once,omitempty"`
+	// What the registry has shown the job's user for the image's name. Only a job's first counts.
+	Digest string `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Why the task is about to fail.
+	Fault string `protobuf:"bytes,4,opt,name=fault,proto3" json:"fault,omitempty"`
+	// The node has the image.
+	Done          bool `protobuf:"varint,5,opt,name=done,proto3" json:"done,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PullStep) Reset() {
+	*x = PullStep{}
+	mi := &file_splay_v1_job_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PullStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PullStep) ProtoMessage() {}
+
+func (x *PullStep) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_job_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PullStep.ProtoReflect.Descriptor instead.
+func (*PullStep) Descriptor() ([]byte, []int) {
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *PullStep) GetWantsTurn() bool {
+	if x != nil {
+		return x.WantsTurn
+	}
+	return false
+}
+
+func (x *PullStep) GetAtOnce() uint32 {
+	if x != nil {
+		return x.AtOnce
+	}
+	return 0
+}
+
+func (x *PullStep) GetDigest() string {
+	if x != nil {
+		return x.Digest
+	}
+	return ""
+}
+
+func (x *PullStep) GetFault() string {
+	if x != nil {
+		return x.Fault
+	}
+	return ""
+}
+
+func (x *PullStep) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
+
 // TaskEnding is how a task has gone wrong.
 type TaskEnding struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -3558,7 +3694,7 @@ type TaskEnding struct {
 
 func (x *TaskEnding) Reset() {
 	*x = TaskEnding{}
-	mi := &file_splay_v1_job_proto_msgTypes[39]
+	mi := &file_splay_v1_job_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3570,7 +3706,7 @@ func (x *TaskEnding) String() string {
 func (*TaskEnding) ProtoMessage() {}
 
 func (x *TaskEnding) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[39]
+	mi := &file_splay_v1_job_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3583,7 +3719,7 @@ func (x *TaskEnding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskEnding.ProtoReflect.Descriptor instead.
 func (*TaskEnding) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{39}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *TaskEnding) GetFate() TaskFate {
@@ -3644,6 +3780,13 @@ type GetTaskResponse struct {
 	Barrier  Barrier `protobuf:"varint,11,opt,name=barrier,proto3,enum=splay.v1.Barrier" json:"barrier,omitempty"`
 	// How long after the gang's release the command may still begin; 0 for any time.
 	StartWindowS float64 `protobuf:"fixed64,12,opt,name=start_window_s,json=startWindowS,proto3" json:"start_window_s,omitempty"`
+	// As in Job.
+	ImageDigest string `protobuf:"bytes,2100,opt,name=image_digest,json=imageDigest,proto3" json:"image_digest,omitempty"`
+	// The node may call the image's registry.
+	PullTurn bool `protobuf:"varint,2101,opt,name=pull_turn,json=pullTurn,proto3" json:"pull_turn,omitempty"`
+	// The job's secrets by name, and its user's USER:PASSWORD for the image's registry. Only a node that is unready gets them.
+	Secrets       map[string]string `protobuf:"bytes,2102,rep,name=secrets,proto3" json:"secrets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	RegistryLogin string            `protobuf:"bytes,2103,opt,name=registry_login,json=registryLogin,proto3" json:"registry_login,omitempty"`
 	// The task's witnesses. It is unset if the attempt has none.
 	Panel         *Panel `protobuf:"bytes,1640,opt,name=panel,proto3" json:"panel,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3652,7 +3795,7 @@ type GetTaskResponse struct {
 
 func (x *GetTaskResponse) Reset() {
 	*x = GetTaskResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[40]
+	mi := &file_splay_v1_job_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3664,7 +3807,7 @@ func (x *GetTaskResponse) String() string {
 func (*GetTaskResponse) ProtoMessage() {}
 
 func (x *GetTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[40]
+	mi := &file_splay_v1_job_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3677,7 +3820,7 @@ func (x *GetTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTaskResponse.ProtoReflect.Descriptor instead.
 func (*GetTaskResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{40}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetTaskResponse) GetUser() string {
@@ -3764,6 +3907,34 @@ func (x *GetTaskResponse) GetStartWindowS() float64 {
 	return 0
 }
 
+func (x *GetTaskResponse) GetImageDigest() string {
+	if x != nil {
+		return x.ImageDigest
+	}
+	return ""
+}
+
+func (x *GetTaskResponse) GetPullTurn() bool {
+	if x != nil {
+		return x.PullTurn
+	}
+	return false
+}
+
+func (x *GetTaskResponse) GetSecrets() map[string]string {
+	if x != nil {
+		return x.Secrets
+	}
+	return nil
+}
+
+func (x *GetTaskResponse) GetRegistryLogin() string {
+	if x != nil {
+		return x.RegistryLogin
+	}
+	return ""
+}
+
 func (x *GetTaskResponse) GetPanel() *Panel {
 	if x != nil {
 		return x.Panel
@@ -3783,7 +3954,7 @@ type Panel struct {
 
 func (x *Panel) Reset() {
 	*x = Panel{}
-	mi := &file_splay_v1_job_proto_msgTypes[41]
+	mi := &file_splay_v1_job_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3795,7 +3966,7 @@ func (x *Panel) String() string {
 func (*Panel) ProtoMessage() {}
 
 func (x *Panel) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[41]
+	mi := &file_splay_v1_job_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3808,7 +3979,7 @@ func (x *Panel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Panel.ProtoReflect.Descriptor instead.
 func (*Panel) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{41}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Panel) GetIndex() uint32 {
@@ -3837,7 +4008,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_splay_v1_job_proto_msgTypes[42]
+	mi := &file_splay_v1_job_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3849,7 +4020,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[42]
+	mi := &file_splay_v1_job_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3862,7 +4033,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{42}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Witness) GetAddress() string {
@@ -3903,7 +4074,7 @@ type Slowdown struct {
 
 func (x *Slowdown) Reset() {
 	*x = Slowdown{}
-	mi := &file_splay_v1_job_proto_msgTypes[43]
+	mi := &file_splay_v1_job_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3915,7 +4086,7 @@ func (x *Slowdown) String() string {
 func (*Slowdown) ProtoMessage() {}
 
 func (x *Slowdown) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[43]
+	mi := &file_splay_v1_job_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3928,7 +4099,7 @@ func (x *Slowdown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slowdown.ProtoReflect.Descriptor instead.
 func (*Slowdown) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{43}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Slowdown) GetTotalS() float64 {
@@ -3991,7 +4162,8 @@ var File_splay_v1_job_proto protoreflect.FileDescriptor
 
 const file_splay_v1_job_proto_rawDesc = "" +
 	"\n" +
-	"\x12splay/v1/job.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\"\xdf\t\n" +
+	"\x12splay/v1/job.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\"\xaa\n" +
+	"\n" +
 	"\aJobSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04gpus\x18\x02 \x01(\rR\x04gpus\x12\x1a\n" +
@@ -4027,7 +4199,10 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\bnodelist\x18\x98\x02 \x01(\tR\bnodelist\x12\x19\n" +
 	"\aexclude\x18\x99\x02 \x01(\tR\aexclude\x12'\n" +
 	"\x06within\x18\x9a\x02 \x01(\x0e2\x0e.splay.v1.TierR\x06within\x12\x19\n" +
-	"\asegment\x18\x9b\x02 \x01(\rR\asegment\x12#\n" +
+	"\asegment\x18\x9b\x02 \x01(\rR\asegment\x12\x15\n" +
+	"\x05image\x18\xb4\x10 \x01(\tR\x05image\x12\x17\n" +
+	"\x06mounts\x18\xb5\x10 \x03(\tR\x06mounts\x12\x19\n" +
+	"\asecrets\x18\xb6\x10 \x03(\tR\asecrets\x12#\n" +
 	"\rstall_after_s\x18\xd6\r \x01(\x01R\vstallAfterS\x12\x17\n" +
 	"\x06signal\x18\xd7\r \x01(\tR\x06signal\x12\x1a\n" +
 	"\bnotice_s\x18\xd8\r \x01(\x01R\anoticeS\x12-\n" +
@@ -4041,7 +4216,7 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\tSimulated\x12\x19\n" +
 	"\bperiod_s\x18\x01 \x01(\x01R\aperiodS\x12\x12\n" +
 	"\x04duty\x18\x02 \x01(\x01R\x04duty\x12\x15\n" +
-	"\x06work_s\x18\x03 \x01(\x01R\x05workS\"\xfb\x05\n" +
+	"\x06work_s\x18\x03 \x01(\x01R\x05workS\"\x9f\x06\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12%\n" +
@@ -4065,7 +4240,8 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"arrayIndex\x12 \n" +
 	"\vpreemptions\x18\x0f \x01(\rR\vpreemptions\x12\x12\n" +
 	"\x04gang\x18\x14 \x01(\tR\x04gang\x126\n" +
-	"\brequeued\x18\x19 \x01(\v2\x1a.google.protobuf.TimestampR\brequeued\x12\x1f\n" +
+	"\brequeued\x18\x19 \x01(\v2\x1a.google.protobuf.TimestampR\brequeued\x12\"\n" +
+	"\fimage_digest\x18\xb4\x10 \x01(\tR\vimageDigest\x12\x1f\n" +
 	"\vfailed_rank\x18< \x01(\rR\n" +
 	"failedRank\x12\x1d\n" +
 	"\twitnesses\x18\xe8\f \x01(\rR\twitnesses\"{\n" +
@@ -4253,7 +4429,7 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"queuedJobs\x12!\n" +
 	"\frunning_jobs\x18\x04 \x01(\rR\vrunningJobs\x12\x12\n" +
 	"\x04gpus\x18\x05 \x01(\rR\x04gpus\x12(\n" +
-	"\x10unmeasured_gpu_s\x18\x06 \x01(\x01R\x0eunmeasuredGpuS\"\xad\x02\n" +
+	"\x10unmeasured_gpu_s\x18\x06 \x01(\x01R\x0eunmeasuredGpuS\"\xfa\x02\n" +
 	"\x0eGetTaskRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
@@ -4266,14 +4442,23 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\x05unfit\x18\t \x01(\tR\x05unfit\x12\x1b\n" +
 	"\tin_prolog\x18\n" +
 	" \x01(\bR\binProlog\x12,\n" +
-	"\x06ending\x18\v \x01(\v2\x14.splay.v1.TaskEndingR\x06ending\"\x9f\x01\n" +
+	"\x06ending\x18\v \x01(\v2\x14.splay.v1.TaskEndingR\x06ending\x12\"\n" +
+	"\fknows_images\x18\xb4\x10 \x01(\bR\vknowsImages\x12'\n" +
+	"\x04pull\x18\xb5\x10 \x01(\v2\x12.splay.v1.PullStepR\x04pull\"\x84\x01\n" +
+	"\bPullStep\x12\x1d\n" +
+	"\n" +
+	"wants_turn\x18\x01 \x01(\bR\twantsTurn\x12\x17\n" +
+	"\aat_once\x18\x02 \x01(\rR\x06atOnce\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\tR\x06digest\x12\x14\n" +
+	"\x05fault\x18\x04 \x01(\tR\x05fault\x12\x12\n" +
+	"\x04done\x18\x05 \x01(\bR\x04done\"\x9f\x01\n" +
 	"\n" +
 	"TaskEnding\x12&\n" +
 	"\x04fate\x18\x01 \x01(\x0e2\x12.splay.v1.TaskFateR\x04fate\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x13\n" +
 	"\x05ago_s\x18\x03 \x01(\x01R\x04agoS\x12\x13\n" +
 	"\x05ran_s\x18\x04 \x01(\x01R\x04ranS\x12\"\n" +
-	"\rout_of_memory\x18\x05 \x01(\bR\voutOfMemory\"\xc4\x03\n" +
+	"\rout_of_memory\x18\x05 \x01(\bR\voutOfMemory\"\xad\x05\n" +
 	"\x0fGetTaskResponse\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.splay.v1.JobSpecR\x04spec\x12\x1f\n" +
@@ -4291,8 +4476,15 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\tcounted_s\x18\n" +
 	" \x01(\x01R\bcountedS\x12+\n" +
 	"\abarrier\x18\v \x01(\x0e2\x11.splay.v1.BarrierR\abarrier\x12$\n" +
-	"\x0estart_window_s\x18\f \x01(\x01R\fstartWindowS\x12&\n" +
-	"\x05panel\x18\xe8\f \x01(\v2\x0f.splay.v1.PanelR\x05panel\"N\n" +
+	"\x0estart_window_s\x18\f \x01(\x01R\fstartWindowS\x12\"\n" +
+	"\fimage_digest\x18\xb4\x10 \x01(\tR\vimageDigest\x12\x1c\n" +
+	"\tpull_turn\x18\xb5\x10 \x01(\bR\bpullTurn\x12A\n" +
+	"\asecrets\x18\xb6\x10 \x03(\v2&.splay.v1.GetTaskResponse.SecretsEntryR\asecrets\x12&\n" +
+	"\x0eregistry_login\x18\xb7\x10 \x01(\tR\rregistryLogin\x12&\n" +
+	"\x05panel\x18\xe8\f \x01(\v2\x0f.splay.v1.PanelR\x05panel\x1a:\n" +
+	"\fSecretsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"N\n" +
 	"\x05Panel\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12/\n" +
 	"\twitnesses\x18\x02 \x03(\v2\x11.splay.v1.WitnessR\twitnesses\"5\n" +
@@ -4363,7 +4555,7 @@ func file_splay_v1_job_proto_rawDescGZIP() []byte {
 }
 
 var file_splay_v1_job_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_splay_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_splay_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_splay_v1_job_proto_goTypes = []any{
 	(OnLimit)(0),                  // 0: splay.v1.OnLimit
 	(Tier)(0),                     // 1: splay.v1.Tier
@@ -4410,45 +4602,47 @@ var file_splay_v1_job_proto_goTypes = []any{
 	(*ListEnergyResponse)(nil),    // 42: splay.v1.ListEnergyResponse
 	(*UserEnergy)(nil),            // 43: splay.v1.UserEnergy
 	(*GetTaskRequest)(nil),        // 44: splay.v1.GetTaskRequest
-	(*TaskEnding)(nil),            // 45: splay.v1.TaskEnding
-	(*GetTaskResponse)(nil),       // 46: splay.v1.GetTaskResponse
-	(*Panel)(nil),                 // 47: splay.v1.Panel
-	(*Witness)(nil),               // 48: splay.v1.Witness
-	(*Slowdown)(nil),              // 49: splay.v1.Slowdown
-	nil,                           // 50: splay.v1.JobSpec.EnvEntry
-	nil,                           // 51: splay.v1.JobSpec.LabelsEntry
-	nil,                           // 52: splay.v1.JobFilter.LabelsEntry
-	(*timestamppb.Timestamp)(nil), // 53: google.protobuf.Timestamp
-	(Consistency)(0),              // 54: splay.v1.Consistency
-	(*Freshness)(nil),             // 55: splay.v1.Freshness
+	(*PullStep)(nil),              // 45: splay.v1.PullStep
+	(*TaskEnding)(nil),            // 46: splay.v1.TaskEnding
+	(*GetTaskResponse)(nil),       // 47: splay.v1.GetTaskResponse
+	(*Panel)(nil),                 // 48: splay.v1.Panel
+	(*Witness)(nil),               // 49: splay.v1.Witness
+	(*Slowdown)(nil),              // 50: splay.v1.Slowdown
+	nil,                           // 51: splay.v1.JobSpec.EnvEntry
+	nil,                           // 52: splay.v1.JobSpec.LabelsEntry
+	nil,                           // 53: splay.v1.JobFilter.LabelsEntry
+	nil,                           // 54: splay.v1.GetTaskResponse.SecretsEntry
+	(*timestamppb.Timestamp)(nil), // 55: google.protobuf.Timestamp
+	(Consistency)(0),              // 56: splay.v1.Consistency
+	(*Freshness)(nil),             // 57: splay.v1.Freshness
 }
 var file_splay_v1_job_proto_depIdxs = []int32{
-	50, // 0: splay.v1.JobSpec.env:type_name -> splay.v1.JobSpec.EnvEntry
+	51, // 0: splay.v1.JobSpec.env:type_name -> splay.v1.JobSpec.EnvEntry
 	13, // 1: splay.v1.JobSpec.after:type_name -> splay.v1.Dependency
-	53, // 2: splay.v1.JobSpec.begin:type_name -> google.protobuf.Timestamp
+	55, // 2: splay.v1.JobSpec.begin:type_name -> google.protobuf.Timestamp
 	7,  // 3: splay.v1.JobSpec.simulated:type_name -> splay.v1.Simulated
-	51, // 4: splay.v1.JobSpec.labels:type_name -> splay.v1.JobSpec.LabelsEntry
+	52, // 4: splay.v1.JobSpec.labels:type_name -> splay.v1.JobSpec.LabelsEntry
 	1,  // 5: splay.v1.JobSpec.within:type_name -> splay.v1.Tier
 	0,  // 6: splay.v1.JobSpec.on_limit:type_name -> splay.v1.OnLimit
 	6,  // 7: splay.v1.Job.spec:type_name -> splay.v1.JobSpec
 	2,  // 8: splay.v1.Job.state:type_name -> splay.v1.JobState
-	53, // 9: splay.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	53, // 10: splay.v1.Job.started:type_name -> google.protobuf.Timestamp
-	53, // 11: splay.v1.Job.ended:type_name -> google.protobuf.Timestamp
-	49, // 12: splay.v1.Job.slowdown:type_name -> splay.v1.Slowdown
-	53, // 13: splay.v1.Job.requeued:type_name -> google.protobuf.Timestamp
-	53, // 14: splay.v1.Event.at:type_name -> google.protobuf.Timestamp
-	53, // 15: splay.v1.Offset.from:type_name -> google.protobuf.Timestamp
+	55, // 9: splay.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	55, // 10: splay.v1.Job.started:type_name -> google.protobuf.Timestamp
+	55, // 11: splay.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	50, // 12: splay.v1.Job.slowdown:type_name -> splay.v1.Slowdown
+	55, // 13: splay.v1.Job.requeued:type_name -> google.protobuf.Timestamp
+	55, // 14: splay.v1.Event.at:type_name -> google.protobuf.Timestamp
+	55, // 15: splay.v1.Offset.from:type_name -> google.protobuf.Timestamp
 	3,  // 16: splay.v1.Dependency.on:type_name -> splay.v1.Condition
 	6,  // 17: splay.v1.SubmitRequest.spec:type_name -> splay.v1.JobSpec
-	52, // 18: splay.v1.JobFilter.labels:type_name -> splay.v1.JobFilter.LabelsEntry
-	54, // 19: splay.v1.ListJobsRequest.consistency:type_name -> splay.v1.Consistency
+	53, // 18: splay.v1.JobFilter.labels:type_name -> splay.v1.JobFilter.LabelsEntry
+	56, // 19: splay.v1.ListJobsRequest.consistency:type_name -> splay.v1.Consistency
 	2,  // 20: splay.v1.ListJobsRequest.states:type_name -> splay.v1.JobState
 	18, // 21: splay.v1.ListJobsRequest.filter:type_name -> splay.v1.JobFilter
-	55, // 22: splay.v1.ListJobsResponse.freshness:type_name -> splay.v1.Freshness
+	57, // 22: splay.v1.ListJobsResponse.freshness:type_name -> splay.v1.Freshness
 	8,  // 23: splay.v1.ListJobsResponse.jobs:type_name -> splay.v1.Job
-	54, // 24: splay.v1.GetJobRequest.consistency:type_name -> splay.v1.Consistency
-	55, // 25: splay.v1.GetJobResponse.freshness:type_name -> splay.v1.Freshness
+	56, // 24: splay.v1.GetJobRequest.consistency:type_name -> splay.v1.Consistency
+	57, // 25: splay.v1.GetJobResponse.freshness:type_name -> splay.v1.Freshness
 	8,  // 26: splay.v1.GetJobResponse.job:type_name -> splay.v1.Job
 	9,  // 27: splay.v1.GetJobResponse.placement:type_name -> splay.v1.Placement
 	10, // 28: splay.v1.GetJobResponse.events:type_name -> splay.v1.Event
@@ -4456,9 +4650,9 @@ var file_splay_v1_job_proto_depIdxs = []int32{
 	12, // 30: splay.v1.GetJobResponse.offset:type_name -> splay.v1.Offset
 	23, // 31: splay.v1.GetJobResponse.attempts:type_name -> splay.v1.Attempts
 	24, // 32: splay.v1.Attempts.latest:type_name -> splay.v1.Attempt
-	53, // 33: splay.v1.Attempt.began:type_name -> google.protobuf.Timestamp
-	53, // 34: splay.v1.Attempt.stopped:type_name -> google.protobuf.Timestamp
-	53, // 35: splay.v1.Attempt.ended:type_name -> google.protobuf.Timestamp
+	55, // 33: splay.v1.Attempt.began:type_name -> google.protobuf.Timestamp
+	55, // 34: splay.v1.Attempt.stopped:type_name -> google.protobuf.Timestamp
+	55, // 35: splay.v1.Attempt.ended:type_name -> google.protobuf.Timestamp
 	2,  // 36: splay.v1.CancelJobResponse.state:type_name -> splay.v1.JobState
 	2,  // 37: splay.v1.CancelJobsRequest.states:type_name -> splay.v1.JobState
 	18, // 38: splay.v1.CancelJobsRequest.filter:type_name -> splay.v1.JobFilter
@@ -4466,26 +4660,28 @@ var file_splay_v1_job_proto_depIdxs = []int32{
 	18, // 40: splay.v1.JobRanges.filter:type_name -> splay.v1.JobFilter
 	33, // 41: splay.v1.JobRanges.ranges:type_name -> splay.v1.JobRange
 	2,  // 42: splay.v1.WaitJobRequest.while_state:type_name -> splay.v1.JobState
-	55, // 43: splay.v1.WaitJobResponse.freshness:type_name -> splay.v1.Freshness
+	57, // 43: splay.v1.WaitJobResponse.freshness:type_name -> splay.v1.Freshness
 	8,  // 44: splay.v1.WaitJobResponse.job:type_name -> splay.v1.Job
-	55, // 45: splay.v1.ReadLogsResponse.freshness:type_name -> splay.v1.Freshness
-	54, // 46: splay.v1.ListOffsetsRequest.consistency:type_name -> splay.v1.Consistency
-	55, // 47: splay.v1.ListOffsetsResponse.freshness:type_name -> splay.v1.Freshness
+	57, // 45: splay.v1.ReadLogsResponse.freshness:type_name -> splay.v1.Freshness
+	56, // 46: splay.v1.ListOffsetsRequest.consistency:type_name -> splay.v1.Consistency
+	57, // 47: splay.v1.ListOffsetsResponse.freshness:type_name -> splay.v1.Freshness
 	12, // 48: splay.v1.ListOffsetsResponse.offsets:type_name -> splay.v1.Offset
-	54, // 49: splay.v1.ListEnergyRequest.consistency:type_name -> splay.v1.Consistency
-	55, // 50: splay.v1.ListEnergyResponse.freshness:type_name -> splay.v1.Freshness
+	56, // 49: splay.v1.ListEnergyRequest.consistency:type_name -> splay.v1.Consistency
+	57, // 50: splay.v1.ListEnergyResponse.freshness:type_name -> splay.v1.Freshness
 	43, // 51: splay.v1.ListEnergyResponse.users:type_name -> splay.v1.UserEnergy
-	45, // 52: splay.v1.GetTaskRequest.ending:type_name -> splay.v1.TaskEnding
-	4,  // 53: splay.v1.TaskEnding.fate:type_name -> splay.v1.TaskFate
-	6,  // 54: splay.v1.GetTaskResponse.spec:type_name -> splay.v1.JobSpec
-	5,  // 55: splay.v1.GetTaskResponse.barrier:type_name -> splay.v1.Barrier
-	47, // 56: splay.v1.GetTaskResponse.panel:type_name -> splay.v1.Panel
-	48, // 57: splay.v1.Panel.witnesses:type_name -> splay.v1.Witness
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	46, // 52: splay.v1.GetTaskRequest.ending:type_name -> splay.v1.TaskEnding
+	45, // 53: splay.v1.GetTaskRequest.pull:type_name -> splay.v1.PullStep
+	4,  // 54: splay.v1.TaskEnding.fate:type_name -> splay.v1.TaskFate
+	6,  // 55: splay.v1.GetTaskResponse.spec:type_name -> splay.v1.JobSpec
+	5,  // 56: splay.v1.GetTaskResponse.barrier:type_name -> splay.v1.Barrier
+	54, // 57: splay.v1.GetTaskResponse.secrets:type_name -> splay.v1.GetTaskResponse.SecretsEntry
+	48, // 58: splay.v1.GetTaskResponse.panel:type_name -> splay.v1.Panel
+	49, // 59: splay.v1.Panel.witnesses:type_name -> splay.v1.Witness
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_job_proto_init() }
@@ -4495,14 +4691,14 @@ func file_splay_v1_job_proto_init() {
 	}
 	file_splay_v1_common_proto_init()
 	file_splay_v1_job_proto_msgTypes[18].OneofWrappers = []any{}
-	file_splay_v1_job_proto_msgTypes[43].OneofWrappers = []any{}
+	file_splay_v1_job_proto_msgTypes[44].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_job_proto_rawDesc), len(file_splay_v1_job_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   47,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

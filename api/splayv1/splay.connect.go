@@ -49,6 +49,10 @@ const (
 	SplayListEnergyProcedure = "/splay.v1.Splay/ListEnergy"
 	// SplayGetUsageProcedure is the procedure name of the Splay's GetUsage RPC.
 	SplayGetUsageProcedure = "/splay.v1.Splay/GetUsage"
+	// SplaySetSecretProcedure is the procedure name of the Splay's SetSecret RPC.
+	SplaySetSecretProcedure = "/splay.v1.Splay/SetSecret"
+	// SplayListSecretsProcedure is the procedure name of the Splay's ListSecrets RPC.
+	SplayListSecretsProcedure = "/splay.v1.Splay/ListSecrets"
 	// SplaySetProjectProcedure is the procedure name of the Splay's SetProject RPC.
 	SplaySetProjectProcedure = "/splay.v1.Splay/SetProject"
 	// SplaySetDefaultProjectProcedure is the procedure name of the Splay's SetDefaultProject RPC.
@@ -265,6 +269,21 @@ var (
 			StreamType:       connect.StreamTypeUnary,
 			Schema:           File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("GetUsage"),
 			Procedure:        SplayGetUsageProcedure,
+			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+		}
+	})
+	splaySetSecretSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("SetSecret"),
+			Procedure:  SplaySetSecretProcedure,
+		}
+	})
+	splayListSecretsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("ListSecrets"),
+			Procedure:        SplayListSecretsProcedure,
 			IdempotencyLevel: connect.IdempotencyNoSideEffects,
 		}
 	})
@@ -738,6 +757,10 @@ type SplayClient interface {
 	ListEnergy(context.Context, *ListEnergyRequest) (*ListEnergyResponse, error)
 	// GetUsage sums up what jobs have used, by month, user and project.
 	GetUsage(context.Context, *GetUsageRequest) (*GetUsageResponse, error)
+	// SetSecret sets or deletes one of a user's secrets. No call but a node's gives its value back.
+	SetSecret(context.Context, *SetSecretRequest) (*SetSecretResponse, error)
+	// ListSecrets names a user's secrets.
+	ListSecrets(context.Context, *ListSecretsRequest) (*ListSecretsResponse, error)
 	// SetProject creates, changes or deletes a project.
 	SetProject(context.Context, *SetProjectRequest) (*SetProjectResponse, error)
 	// SetDefaultProject names the project of a user's jobs that name none.
@@ -912,6 +935,10 @@ type SplayHandler interface {
 	ListEnergy(context.Context, *ListEnergyRequest) (*ListEnergyResponse, error)
 	// GetUsage sums up what jobs have used, by month, user and project.
 	GetUsage(context.Context, *GetUsageRequest) (*GetUsageResponse, error)
+	// SetSecret sets or deletes one of a user's secrets. No call but a node's gives its value back.
+	SetSecret(context.Context, *SetSecretRequest) (*SetSecretResponse, error)
+	// ListSecrets names a user's secrets.
+	ListSecrets(context.Context, *ListSecretsRequest) (*ListSecretsResponse, error)
 	// SetProject creates, changes or deletes a project.
 	SetProject(context.Context, *SetProjectRequest) (*SetProjectResponse, error)
 	// SetDefaultProject names the project of a user's jobs that name none.
@@ -1049,6 +1076,8 @@ func RegisterSplayHandler(server *connect.Server, svc SplayHandler) {
 		connect.Method{Spec: splayListOffsetsSpec(), Handler: adapter.listOffsets},
 		connect.Method{Spec: splayListEnergySpec(), Handler: adapter.listEnergy},
 		connect.Method{Spec: splayGetUsageSpec(), Handler: adapter.getUsage},
+		connect.Method{Spec: splaySetSecretSpec(), Handler: adapter.setSecret},
+		connect.Method{Spec: splayListSecretsSpec(), Handler: adapter.listSecrets},
 		connect.Method{Spec: splaySetProjectSpec(), Handler: adapter.setProject},
 		connect.Method{Spec: splaySetDefaultProjectSpec(), Handler: adapter.setDefaultProject},
 		connect.Method{Spec: splayListProjectsSpec(), Handler: adapter.listProjects},
@@ -1179,6 +1208,14 @@ func (UnimplementedSplayHandler) ListEnergy(context.Context, *ListEnergyRequest)
 
 func (UnimplementedSplayHandler) GetUsage(context.Context, *GetUsageRequest) (*GetUsageResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.GetUsage is not implemented")
+}
+
+func (UnimplementedSplayHandler) SetSecret(context.Context, *SetSecretRequest) (*SetSecretResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.SetSecret is not implemented")
+}
+
+func (UnimplementedSplayHandler) ListSecrets(context.Context, *ListSecretsRequest) (*ListSecretsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.ListSecrets is not implemented")
 }
 
 func (UnimplementedSplayHandler) SetProject(context.Context, *SetProjectRequest) (*SetProjectResponse, error) {
@@ -1520,6 +1557,22 @@ func (c *splayClient) ListEnergy(ctx context.Context, req *ListEnergyRequest) (*
 func (c *splayClient) GetUsage(ctx context.Context, req *GetUsageRequest) (*GetUsageResponse, error) {
 	var res GetUsageResponse
 	if err := c.client.CallUnary(ctx, splayGetUsageSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) SetSecret(ctx context.Context, req *SetSecretRequest) (*SetSecretResponse, error) {
+	var res SetSecretResponse
+	if err := c.client.CallUnary(ctx, splaySetSecretSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) ListSecrets(ctx context.Context, req *ListSecretsRequest) (*ListSecretsResponse, error) {
+	var res ListSecretsResponse
+	if err := c.client.CallUnary(ctx, splayListSecretsSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -2149,6 +2202,30 @@ func (h splayHandler) getUsage(ctx context.Context, _ connect.Spec, stream conne
 		return err
 	}
 	res, err := h.svc.GetUsage(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) setSecret(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req SetSecretRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.SetSecret(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) listSecrets(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req ListSecretsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ListSecrets(ctx, &req)
 	if err != nil {
 		return err
 	}

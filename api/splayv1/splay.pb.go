@@ -24,7 +24,7 @@ var File_splay_v1_splay_proto protoreflect.FileDescriptor
 
 const file_splay_v1_splay_proto_rawDesc = "" +
 	"\n" +
-	"\x14splay/v1/splay.proto\x12\bsplay.v1\x1a\x14splay/v1/adopt.proto\x1a\x16splay/v1/barrier.proto\x1a\x16splay/v1/cluster.proto\x1a\x16splay/v1/curtail.proto\x1a\x15splay/v1/events.proto\x1a\x16splay/v1/history.proto\x1a\x12splay/v1/job.proto\x1a\x12splay/v1/key.proto\x1a\x14splay/v1/least.proto\x1a\x13splay/v1/node.proto\x1a\x15splay/v1/outage.proto\x1a\x14splay/v1/quota.proto\x1a\x13splay/v1/site.proto\x1a\x14splay/v1/usage.proto\x1a\x15splay/v1/wiring.proto2\x9a*\n" +
+	"\x14splay/v1/splay.proto\x12\bsplay.v1\x1a\x14splay/v1/adopt.proto\x1a\x16splay/v1/barrier.proto\x1a\x16splay/v1/cluster.proto\x1a\x16splay/v1/curtail.proto\x1a\x15splay/v1/events.proto\x1a\x16splay/v1/history.proto\x1a\x12splay/v1/job.proto\x1a\x12splay/v1/key.proto\x1a\x14splay/v1/least.proto\x1a\x13splay/v1/node.proto\x1a\x15splay/v1/outage.proto\x1a\x14splay/v1/quota.proto\x1a\x15splay/v1/secret.proto\x1a\x13splay/v1/site.proto\x1a\x14splay/v1/usage.proto\x1a\x15splay/v1/wiring.proto2\xb1+\n" +
 	"\x05Splay\x12;\n" +
 	"\x06Submit\x12\x17.splay.v1.SubmitRequest\x1a\x18.splay.v1.SubmitResponse\x12F\n" +
 	"\bListJobs\x12\x19.splay.v1.ListJobsRequest\x1a\x1a.splay.v1.ListJobsResponse\"\x03\x90\x02\x01\x12@\n" +
@@ -41,7 +41,9 @@ const file_splay_v1_splay_proto_rawDesc = "" +
 	"\vListOffsets\x12\x1c.splay.v1.ListOffsetsRequest\x1a\x1d.splay.v1.ListOffsetsResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\n" +
 	"ListEnergy\x12\x1b.splay.v1.ListEnergyRequest\x1a\x1c.splay.v1.ListEnergyResponse\"\x03\x90\x02\x01\x12F\n" +
-	"\bGetUsage\x12\x19.splay.v1.GetUsageRequest\x1a\x1a.splay.v1.GetUsageResponse\"\x03\x90\x02\x01\x12G\n" +
+	"\bGetUsage\x12\x19.splay.v1.GetUsageRequest\x1a\x1a.splay.v1.GetUsageResponse\"\x03\x90\x02\x01\x12D\n" +
+	"\tSetSecret\x12\x1a.splay.v1.SetSecretRequest\x1a\x1b.splay.v1.SetSecretResponse\x12O\n" +
+	"\vListSecrets\x12\x1c.splay.v1.ListSecretsRequest\x1a\x1d.splay.v1.ListSecretsResponse\"\x03\x90\x02\x01\x12G\n" +
 	"\n" +
 	"SetProject\x12\x1b.splay.v1.SetProjectRequest\x1a\x1c.splay.v1.SetProjectResponse\x12\\\n" +
 	"\x11SetDefaultProject\x12\".splay.v1.SetDefaultProjectRequest\x1a#.splay.v1.SetDefaultProjectResponse\x12R\n" +
@@ -127,137 +129,141 @@ var file_splay_v1_splay_proto_goTypes = []any{
 	(*ListOffsetsRequest)(nil),        // 10: splay.v1.ListOffsetsRequest
 	(*ListEnergyRequest)(nil),         // 11: splay.v1.ListEnergyRequest
 	(*GetUsageRequest)(nil),           // 12: splay.v1.GetUsageRequest
-	(*SetProjectRequest)(nil),         // 13: splay.v1.SetProjectRequest
-	(*SetDefaultProjectRequest)(nil),  // 14: splay.v1.SetDefaultProjectRequest
-	(*ListProjectsRequest)(nil),       // 15: splay.v1.ListProjectsRequest
-	(*ListEventsRequest)(nil),         // 16: splay.v1.ListEventsRequest
-	(*SetQuotaRequest)(nil),           // 17: splay.v1.SetQuotaRequest
-	(*ListQuotasRequest)(nil),         // 18: splay.v1.ListQuotasRequest
-	(*GetTaskRequest)(nil),            // 19: splay.v1.GetTaskRequest
-	(*AwaitReleaseRequest)(nil),       // 20: splay.v1.AwaitReleaseRequest
-	(*AdoptRequest)(nil),              // 21: splay.v1.AdoptRequest
-	(*ReserveRequest)(nil),            // 22: splay.v1.ReserveRequest
-	(*GetRoomRequest)(nil),            // 23: splay.v1.GetRoomRequest
-	(*ListNodesRequest)(nil),          // 24: splay.v1.ListNodesRequest
-	(*GetNodeRequest)(nil),            // 25: splay.v1.GetNodeRequest
-	(*ListGrantsRequest)(nil),         // 26: splay.v1.ListGrantsRequest
-	(*EnrolRequest)(nil),              // 27: splay.v1.EnrolRequest
-	(*DrainNodeRequest)(nil),          // 28: splay.v1.DrainNodeRequest
-	(*RevokeNodeRequest)(nil),         // 29: splay.v1.RevokeNodeRequest
-	(*RemoveNodeRequest)(nil),         // 30: splay.v1.RemoveNodeRequest
-	(*DeclareOffRequest)(nil),         // 31: splay.v1.DeclareOffRequest
-	(*UnlockNodeRequest)(nil),         // 32: splay.v1.UnlockNodeRequest
-	(*DeclareStoppedRequest)(nil),     // 33: splay.v1.DeclareStoppedRequest
-	(*GetSiteRequest)(nil),            // 34: splay.v1.GetSiteRequest
-	(*GetHistoryRequest)(nil),         // 35: splay.v1.GetHistoryRequest
-	(*ListHistorySeriesRequest)(nil),  // 36: splay.v1.ListHistorySeriesRequest
-	(*GetGridReportRequest)(nil),      // 37: splay.v1.GetGridReportRequest
-	(*GetCoherenceRequest)(nil),       // 38: splay.v1.GetCoherenceRequest
-	(*SetCapRequest)(nil),             // 39: splay.v1.SetCapRequest
-	(*SetLeastLevelRequest)(nil),      // 40: splay.v1.SetLeastLevelRequest
-	(*SetOutageCapRequest)(nil),       // 41: splay.v1.SetOutageCapRequest
-	(*CurtailRequest)(nil),            // 42: splay.v1.CurtailRequest
-	(*EndCurtailmentRequest)(nil),     // 43: splay.v1.EndCurtailmentRequest
-	(*ListCurtailmentsRequest)(nil),   // 44: splay.v1.ListCurtailmentsRequest
-	(*GetFlexRequest)(nil),            // 45: splay.v1.GetFlexRequest
-	(*SetSwingRequest)(nil),           // 46: splay.v1.SetSwingRequest
-	(*SetWiringRequest)(nil),          // 47: splay.v1.SetWiringRequest
-	(*GetWiringRequest)(nil),          // 48: splay.v1.GetWiringRequest
-	(*SetLimitRequest)(nil),           // 49: splay.v1.SetLimitRequest
-	(*ReportSourcesRequest)(nil),      // 50: splay.v1.ReportSourcesRequest
-	(*ReportMetersRequest)(nil),       // 51: splay.v1.ReportMetersRequest
-	(*TryLossesRequest)(nil),          // 52: splay.v1.TryLossesRequest
-	(*ListCapChangesRequest)(nil),     // 53: splay.v1.ListCapChangesRequest
-	(*LockRequest)(nil),               // 54: splay.v1.LockRequest
-	(*StallRequest)(nil),              // 55: splay.v1.StallRequest
-	(*ListControllersRequest)(nil),    // 56: splay.v1.ListControllersRequest
-	(*AddControllerRequest)(nil),      // 57: splay.v1.AddControllerRequest
-	(*RemoveControllerRequest)(nil),   // 58: splay.v1.RemoveControllerRequest
-	(*ListAllocatorsRequest)(nil),     // 59: splay.v1.ListAllocatorsRequest
-	(*AddAllocatorRequest)(nil),       // 60: splay.v1.AddAllocatorRequest
-	(*RemoveAllocatorRequest)(nil),    // 61: splay.v1.RemoveAllocatorRequest
-	(*StepDownRequest)(nil),           // 62: splay.v1.StepDownRequest
-	(*TrustDiskRequest)(nil),          // 63: splay.v1.TrustDiskRequest
-	(*BackupRequest)(nil),             // 64: splay.v1.BackupRequest
-	(*ConfirmCapRequest)(nil),         // 65: splay.v1.ConfirmCapRequest
-	(*ReleaseQueueRequest)(nil),       // 66: splay.v1.ReleaseQueueRequest
-	(*CreateTokenRequest)(nil),        // 67: splay.v1.CreateTokenRequest
-	(*ListTokensRequest)(nil),         // 68: splay.v1.ListTokensRequest
-	(*RevokeTokenRequest)(nil),        // 69: splay.v1.RevokeTokenRequest
-	(*GetKeysRequest)(nil),            // 70: splay.v1.GetKeysRequest
-	(*WhoAmIRequest)(nil),             // 71: splay.v1.WhoAmIRequest
-	(*SubmitResponse)(nil),            // 72: splay.v1.SubmitResponse
-	(*ListJobsResponse)(nil),          // 73: splay.v1.ListJobsResponse
-	(*GetJobResponse)(nil),            // 74: splay.v1.GetJobResponse
-	(*CancelJobResponse)(nil),         // 75: splay.v1.CancelJobResponse
-	(*CancelJobsResponse)(nil),        // 76: splay.v1.CancelJobsResponse
-	(*HoldJobsResponse)(nil),          // 77: splay.v1.HoldJobsResponse
-	(*SignalJobResponse)(nil),         // 78: splay.v1.SignalJobResponse
-	(*RequeueJobResponse)(nil),        // 79: splay.v1.RequeueJobResponse
-	(*WaitJobResponse)(nil),           // 80: splay.v1.WaitJobResponse
-	(*ReadLogsResponse)(nil),          // 81: splay.v1.ReadLogsResponse
-	(*ListOffsetsResponse)(nil),       // 82: splay.v1.ListOffsetsResponse
-	(*ListEnergyResponse)(nil),        // 83: splay.v1.ListEnergyResponse
-	(*GetUsageResponse)(nil),          // 84: splay.v1.GetUsageResponse
-	(*SetProjectResponse)(nil),        // 85: splay.v1.SetProjectResponse
-	(*SetDefaultProjectResponse)(nil), // 86: splay.v1.SetDefaultProjectResponse
-	(*ListProjectsResponse)(nil),      // 87: splay.v1.ListProjectsResponse
-	(*ListEventsResponse)(nil),        // 88: splay.v1.ListEventsResponse
-	(*SetQuotaResponse)(nil),          // 89: splay.v1.SetQuotaResponse
-	(*ListQuotasResponse)(nil),        // 90: splay.v1.ListQuotasResponse
-	(*GetTaskResponse)(nil),           // 91: splay.v1.GetTaskResponse
-	(*AwaitReleaseResponse)(nil),      // 92: splay.v1.AwaitReleaseResponse
-	(*AdoptResponse)(nil),             // 93: splay.v1.AdoptResponse
-	(*ReserveResponse)(nil),           // 94: splay.v1.ReserveResponse
-	(*GetRoomResponse)(nil),           // 95: splay.v1.GetRoomResponse
-	(*ListNodesResponse)(nil),         // 96: splay.v1.ListNodesResponse
-	(*GetNodeResponse)(nil),           // 97: splay.v1.GetNodeResponse
-	(*ListGrantsResponse)(nil),        // 98: splay.v1.ListGrantsResponse
-	(*EnrolResponse)(nil),             // 99: splay.v1.EnrolResponse
-	(*DrainNodeResponse)(nil),         // 100: splay.v1.DrainNodeResponse
-	(*RevokeNodeResponse)(nil),        // 101: splay.v1.RevokeNodeResponse
-	(*RemoveNodeResponse)(nil),        // 102: splay.v1.RemoveNodeResponse
-	(*DeclareOffResponse)(nil),        // 103: splay.v1.DeclareOffResponse
-	(*UnlockNodeResponse)(nil),        // 104: splay.v1.UnlockNodeResponse
-	(*DeclareStoppedResponse)(nil),    // 105: splay.v1.DeclareStoppedResponse
-	(*GetSiteResponse)(nil),           // 106: splay.v1.GetSiteResponse
-	(*GetHistoryResponse)(nil),        // 107: splay.v1.GetHistoryResponse
-	(*ListHistorySeriesResponse)(nil), // 108: splay.v1.ListHistorySeriesResponse
-	(*GetGridReportResponse)(nil),     // 109: splay.v1.GetGridReportResponse
-	(*GetCoherenceResponse)(nil),      // 110: splay.v1.GetCoherenceResponse
-	(*SetCapResponse)(nil),            // 111: splay.v1.SetCapResponse
-	(*SetLeastLevelResponse)(nil),     // 112: splay.v1.SetLeastLevelResponse
-	(*SetOutageCapResponse)(nil),      // 113: splay.v1.SetOutageCapResponse
-	(*CurtailResponse)(nil),           // 114: splay.v1.CurtailResponse
-	(*EndCurtailmentResponse)(nil),    // 115: splay.v1.EndCurtailmentResponse
-	(*ListCurtailmentsResponse)(nil),  // 116: splay.v1.ListCurtailmentsResponse
-	(*GetFlexResponse)(nil),           // 117: splay.v1.GetFlexResponse
-	(*SetSwingResponse)(nil),          // 118: splay.v1.SetSwingResponse
-	(*SetWiringResponse)(nil),         // 119: splay.v1.SetWiringResponse
-	(*GetWiringResponse)(nil),         // 120: splay.v1.GetWiringResponse
-	(*SetLimitResponse)(nil),          // 121: splay.v1.SetLimitResponse
-	(*ReportSourcesResponse)(nil),     // 122: splay.v1.ReportSourcesResponse
-	(*ReportMetersResponse)(nil),      // 123: splay.v1.ReportMetersResponse
-	(*TryLossesResponse)(nil),         // 124: splay.v1.TryLossesResponse
-	(*ListCapChangesResponse)(nil),    // 125: splay.v1.ListCapChangesResponse
-	(*LockResponse)(nil),              // 126: splay.v1.LockResponse
-	(*StallResponse)(nil),             // 127: splay.v1.StallResponse
-	(*ListControllersResponse)(nil),   // 128: splay.v1.ListControllersResponse
-	(*AddControllerResponse)(nil),     // 129: splay.v1.AddControllerResponse
-	(*RemoveControllerResponse)(nil),  // 130: splay.v1.RemoveControllerResponse
-	(*ListAllocatorsResponse)(nil),    // 131: splay.v1.ListAllocatorsResponse
-	(*AddAllocatorResponse)(nil),      // 132: splay.v1.AddAllocatorResponse
-	(*RemoveAllocatorResponse)(nil),   // 133: splay.v1.RemoveAllocatorResponse
-	(*StepDownResponse)(nil),          // 134: splay.v1.StepDownResponse
-	(*TrustDiskResponse)(nil),         // 135: splay.v1.TrustDiskResponse
-	(*BackupResponse)(nil),            // 136: splay.v1.BackupResponse
-	(*ConfirmCapResponse)(nil),        // 137: splay.v1.ConfirmCapResponse
-	(*ReleaseQueueResponse)(nil),      // 138: splay.v1.ReleaseQueueResponse
-	(*CreateTokenResponse)(nil),       // 139: splay.v1.CreateTokenResponse
-	(*ListTokensResponse)(nil),        // 140: splay.v1.ListTokensResponse
-	(*RevokeTokenResponse)(nil),       // 141: splay.v1.RevokeTokenResponse
-	(*GetKeysResponse)(nil),           // 142: splay.v1.GetKeysResponse
-	(*WhoAmIResponse)(nil),            // 143: splay.v1.WhoAmIResponse
+	(*SetSecretRequest)(nil),          // 13: splay.v1.SetSecretRequest
+	(*ListSecretsRequest)(nil),        // 14: splay.v1.ListSecretsRequest
+	(*SetProjectRequest)(nil),         // 15: splay.v1.SetProjectRequest
+	(*SetDefaultProjectRequest)(nil),  // 16: splay.v1.SetDefaultProjectRequest
+	(*ListProjectsRequest)(nil),       // 17: splay.v1.ListProjectsRequest
+	(*ListEventsRequest)(nil),         // 18: splay.v1.ListEventsRequest
+	(*SetQuotaRequest)(nil),           // 19: splay.v1.SetQuotaRequest
+	(*ListQuotasRequest)(nil),         // 20: splay.v1.ListQuotasRequest
+	(*GetTaskRequest)(nil),            // 21: splay.v1.GetTaskRequest
+	(*AwaitReleaseRequest)(nil),       // 22: splay.v1.AwaitReleaseRequest
+	(*AdoptRequest)(nil),              // 23: splay.v1.AdoptRequest
+	(*ReserveRequest)(nil),            // 24: splay.v1.ReserveRequest
+	(*GetRoomRequest)(nil),            // 25: splay.v1.GetRoomRequest
+	(*ListNodesRequest)(nil),          // 26: splay.v1.ListNodesRequest
+	(*GetNodeRequest)(nil),            // 27: splay.v1.GetNodeRequest
+	(*ListGrantsRequest)(nil),         // 28: splay.v1.ListGrantsRequest
+	(*EnrolRequest)(nil),              // 29: splay.v1.EnrolRequest
+	(*DrainNodeRequest)(nil),          // 30: splay.v1.DrainNodeRequest
+	(*RevokeNodeRequest)(nil),         // 31: splay.v1.RevokeNodeRequest
+	(*RemoveNodeRequest)(nil),         // 32: splay.v1.RemoveNodeRequest
+	(*DeclareOffRequest)(nil),         // 33: splay.v1.DeclareOffRequest
+	(*UnlockNodeRequest)(nil),         // 34: splay.v1.UnlockNodeRequest
+	(*DeclareStoppedRequest)(nil),     // 35: splay.v1.DeclareStoppedRequest
+	(*GetSiteRequest)(nil),            // 36: splay.v1.GetSiteRequest
+	(*GetHistoryRequest)(nil),         // 37: splay.v1.GetHistoryRequest
+	(*ListHistorySeriesRequest)(nil),  // 38: splay.v1.ListHistorySeriesRequest
+	(*GetGridReportRequest)(nil),      // 39: splay.v1.GetGridReportRequest
+	(*GetCoherenceRequest)(nil),       // 40: splay.v1.GetCoherenceRequest
+	(*SetCapRequest)(nil),             // 41: splay.v1.SetCapRequest
+	(*SetLeastLevelRequest)(nil),      // 42: splay.v1.SetLeastLevelRequest
+	(*SetOutageCapRequest)(nil),       // 43: splay.v1.SetOutageCapRequest
+	(*CurtailRequest)(nil),            // 44: splay.v1.CurtailRequest
+	(*EndCurtailmentRequest)(nil),     // 45: splay.v1.EndCurtailmentRequest
+	(*ListCurtailmentsRequest)(nil),   // 46: splay.v1.ListCurtailmentsRequest
+	(*GetFlexRequest)(nil),            // 47: splay.v1.GetFlexRequest
+	(*SetSwingRequest)(nil),           // 48: splay.v1.SetSwingRequest
+	(*SetWiringRequest)(nil),          // 49: splay.v1.SetWiringRequest
+	(*GetWiringRequest)(nil),          // 50: splay.v1.GetWiringRequest
+	(*SetLimitRequest)(nil),           // 51: splay.v1.SetLimitRequest
+	(*ReportSourcesRequest)(nil),      // 52: splay.v1.ReportSourcesRequest
+	(*ReportMetersRequest)(nil),       // 53: splay.v1.ReportMetersRequest
+	(*TryLossesRequest)(nil),          // 54: splay.v1.TryLossesRequest
+	(*ListCapChangesRequest)(nil),     // 55: splay.v1.ListCapChangesRequest
+	(*LockRequest)(nil),               // 56: splay.v1.LockRequest
+	(*StallRequest)(nil),              // 57: splay.v1.StallRequest
+	(*ListControllersRequest)(nil),    // 58: splay.v1.ListControllersRequest
+	(*AddControllerRequest)(nil),      // 59: splay.v1.AddControllerRequest
+	(*RemoveControllerRequest)(nil),   // 60: splay.v1.RemoveControllerRequest
+	(*ListAllocatorsRequest)(nil),     // 61: splay.v1.ListAllocatorsRequest
+	(*AddAllocatorRequest)(nil),       // 62: splay.v1.AddAllocatorRequest
+	(*RemoveAllocatorRequest)(nil),    // 63: splay.v1.RemoveAllocatorRequest
+	(*StepDownRequest)(nil),           // 64: splay.v1.StepDownRequest
+	(*TrustDiskRequest)(nil),          // 65: splay.v1.TrustDiskRequest
+	(*BackupRequest)(nil),             // 66: splay.v1.BackupRequest
+	(*ConfirmCapRequest)(nil),         // 67: splay.v1.ConfirmCapRequest
+	(*ReleaseQueueRequest)(nil),       // 68: splay.v1.ReleaseQueueRequest
+	(*CreateTokenRequest)(nil),        // 69: splay.v1.CreateTokenRequest
+	(*ListTokensRequest)(nil),         // 70: splay.v1.ListTokensRequest
+	(*RevokeTokenRequest)(nil),        // 71: splay.v1.RevokeTokenRequest
+	(*GetKeysRequest)(nil),            // 72: splay.v1.GetKeysRequest
+	(*WhoAmIRequest)(nil),             // 73: splay.v1.WhoAmIRequest
+	(*SubmitResponse)(nil),            // 74: splay.v1.SubmitResponse
+	(*ListJobsResponse)(nil),          // 75: splay.v1.ListJobsResponse
+	(*GetJobResponse)(nil),            // 76: splay.v1.GetJobResponse
+	(*CancelJobResponse)(nil),         // 77: splay.v1.CancelJobResponse
+	(*CancelJobsResponse)(nil),        // 78: splay.v1.CancelJobsResponse
+	(*HoldJobsResponse)(nil),          // 79: splay.v1.HoldJobsResponse
+	(*SignalJobResponse)(nil),         // 80: splay.v1.SignalJobResponse
+	(*RequeueJobResponse)(nil),        // 81: splay.v1.RequeueJobResponse
+	(*WaitJobResponse)(nil),           // 82: splay.v1.WaitJobResponse
+	(*ReadLogsResponse)(nil),          // 83: splay.v1.ReadLogsResponse
+	(*ListOffsetsResponse)(nil),       // 84: splay.v1.ListOffsetsResponse
+	(*ListEnergyResponse)(nil),        // 85: splay.v1.ListEnergyResponse
+	(*GetUsageResponse)(nil),          // 86: splay.v1.GetUsageResponse
+	(*SetSecretResponse)(nil),         // 87: splay.v1.SetSecretResponse
+	(*ListSecretsResponse)(nil),       // 88: splay.v1.ListSecretsResponse
+	(*SetProjectResponse)(nil),        // 89: splay.v1.SetProjectResponse
+	(*SetDefaultProjectResponse)(nil), // 90: splay.v1.SetDefaultProjectResponse
+	(*ListProjectsResponse)(nil),      // 91: splay.v1.ListProjectsResponse
+	(*ListEventsResponse)(nil),        // 92: splay.v1.ListEventsResponse
+	(*SetQuotaResponse)(nil),          // 93: splay.v1.SetQuotaResponse
+	(*ListQuotasResponse)(nil),        // 94: splay.v1.ListQuotasResponse
+	(*GetTaskResponse)(nil),           // 95: splay.v1.GetTaskResponse
+	(*AwaitReleaseResponse)(nil),      // 96: splay.v1.AwaitReleaseResponse
+	(*AdoptResponse)(nil),             // 97: splay.v1.AdoptResponse
+	(*ReserveResponse)(nil),           // 98: splay.v1.ReserveResponse
+	(*GetRoomResponse)(nil),           // 99: splay.v1.GetRoomResponse
+	(*ListNodesResponse)(nil),         // 100: splay.v1.ListNodesResponse
+	(*GetNodeResponse)(nil),           // 101: splay.v1.GetNodeResponse
+	(*ListGrantsResponse)(nil),        // 102: splay.v1.ListGrantsResponse
+	(*EnrolResponse)(nil),             // 103: splay.v1.EnrolResponse
+	(*DrainNodeResponse)(nil),         // 104: splay.v1.DrainNodeResponse
+	(*RevokeNodeResponse)(nil),        // 105: splay.v1.RevokeNodeResponse
+	(*RemoveNodeResponse)(nil),        // 106: splay.v1.RemoveNodeResponse
+	(*DeclareOffResponse)(nil),        // 107: splay.v1.DeclareOffResponse
+	(*UnlockNodeResponse)(nil),        // 108: splay.v1.UnlockNodeResponse
+	(*DeclareStoppedResponse)(nil),    // 109: splay.v1.DeclareStoppedResponse
+	(*GetSiteResponse)(nil),           // 110: splay.v1.GetSiteResponse
+	(*GetHistoryResponse)(nil),        // 111: splay.v1.GetHistoryResponse
+	(*ListHistorySeriesResponse)(nil), // 112: splay.v1.ListHistorySeriesResponse
+	(*GetGridReportResponse)(nil),     // 113: splay.v1.GetGridReportResponse
+	(*GetCoherenceResponse)(nil),      // 114: splay.v1.GetCoherenceResponse
+	(*SetCapResponse)(nil),            // 115: splay.v1.SetCapResponse
+	(*SetLeastLevelResponse)(nil),     // 116: splay.v1.SetLeastLevelResponse
+	(*SetOutageCapResponse)(nil),      // 117: splay.v1.SetOutageCapResponse
+	(*CurtailResponse)(nil),           // 118: splay.v1.CurtailResponse
+	(*EndCurtailmentResponse)(nil),    // 119: splay.v1.EndCurtailmentResponse
+	(*ListCurtailmentsResponse)(nil),  // 120: splay.v1.ListCurtailmentsResponse
+	(*GetFlexResponse)(nil),           // 121: splay.v1.GetFlexResponse
+	(*SetSwingResponse)(nil),          // 122: splay.v1.SetSwingResponse
+	(*SetWiringResponse)(nil),         // 123: splay.v1.SetWiringResponse
+	(*GetWiringResponse)(nil),         // 124: splay.v1.GetWiringResponse
+	(*SetLimitResponse)(nil),          // 125: splay.v1.SetLimitResponse
+	(*ReportSourcesResponse)(nil),     // 126: splay.v1.ReportSourcesResponse
+	(*ReportMetersResponse)(nil),      // 127: splay.v1.ReportMetersResponse
+	(*TryLossesResponse)(nil),         // 128: splay.v1.TryLossesResponse
+	(*ListCapChangesResponse)(nil),    // 129: splay.v1.ListCapChangesResponse
+	(*LockResponse)(nil),              // 130: splay.v1.LockResponse
+	(*StallResponse)(nil),             // 131: splay.v1.StallResponse
+	(*ListControllersResponse)(nil),   // 132: splay.v1.ListControllersResponse
+	(*AddControllerResponse)(nil),     // 133: splay.v1.AddControllerResponse
+	(*RemoveControllerResponse)(nil),  // 134: splay.v1.RemoveControllerResponse
+	(*ListAllocatorsResponse)(nil),    // 135: splay.v1.ListAllocatorsResponse
+	(*AddAllocatorResponse)(nil),      // 136: splay.v1.AddAllocatorResponse
+	(*RemoveAllocatorResponse)(nil),   // 137: splay.v1.RemoveAllocatorResponse
+	(*StepDownResponse)(nil),          // 138: splay.v1.StepDownResponse
+	(*TrustDiskResponse)(nil),         // 139: splay.v1.TrustDiskResponse
+	(*BackupResponse)(nil),            // 140: splay.v1.BackupResponse
+	(*ConfirmCapResponse)(nil),        // 141: splay.v1.ConfirmCapResponse
+	(*ReleaseQueueResponse)(nil),      // 142: splay.v1.ReleaseQueueResponse
+	(*CreateTokenResponse)(nil),       // 143: splay.v1.CreateTokenResponse
+	(*ListTokensResponse)(nil),        // 144: splay.v1.ListTokensResponse
+	(*RevokeTokenResponse)(nil),       // 145: splay.v1.RevokeTokenResponse
+	(*GetKeysResponse)(nil),           // 146: splay.v1.GetKeysResponse
+	(*WhoAmIResponse)(nil),            // 147: splay.v1.WhoAmIResponse
 }
 var file_splay_v1_splay_proto_depIdxs = []int32{
 	0,   // 0: splay.v1.Splay.Submit:input_type -> splay.v1.SubmitRequest
@@ -273,139 +279,143 @@ var file_splay_v1_splay_proto_depIdxs = []int32{
 	10,  // 10: splay.v1.Splay.ListOffsets:input_type -> splay.v1.ListOffsetsRequest
 	11,  // 11: splay.v1.Splay.ListEnergy:input_type -> splay.v1.ListEnergyRequest
 	12,  // 12: splay.v1.Splay.GetUsage:input_type -> splay.v1.GetUsageRequest
-	13,  // 13: splay.v1.Splay.SetProject:input_type -> splay.v1.SetProjectRequest
-	14,  // 14: splay.v1.Splay.SetDefaultProject:input_type -> splay.v1.SetDefaultProjectRequest
-	15,  // 15: splay.v1.Splay.ListProjects:input_type -> splay.v1.ListProjectsRequest
-	16,  // 16: splay.v1.Splay.ListEvents:input_type -> splay.v1.ListEventsRequest
-	17,  // 17: splay.v1.Splay.SetQuota:input_type -> splay.v1.SetQuotaRequest
-	18,  // 18: splay.v1.Splay.ListQuotas:input_type -> splay.v1.ListQuotasRequest
-	19,  // 19: splay.v1.Splay.GetTask:input_type -> splay.v1.GetTaskRequest
-	20,  // 20: splay.v1.Splay.AwaitRelease:input_type -> splay.v1.AwaitReleaseRequest
-	21,  // 21: splay.v1.Splay.Adopt:input_type -> splay.v1.AdoptRequest
-	22,  // 22: splay.v1.Splay.Reserve:input_type -> splay.v1.ReserveRequest
-	23,  // 23: splay.v1.Splay.GetRoom:input_type -> splay.v1.GetRoomRequest
-	24,  // 24: splay.v1.Splay.ListNodes:input_type -> splay.v1.ListNodesRequest
-	25,  // 25: splay.v1.Splay.GetNode:input_type -> splay.v1.GetNodeRequest
-	26,  // 26: splay.v1.Splay.ListGrants:input_type -> splay.v1.ListGrantsRequest
-	27,  // 27: splay.v1.Splay.Enrol:input_type -> splay.v1.EnrolRequest
-	28,  // 28: splay.v1.Splay.DrainNode:input_type -> splay.v1.DrainNodeRequest
-	29,  // 29: splay.v1.Splay.RevokeNode:input_type -> splay.v1.RevokeNodeRequest
-	30,  // 30: splay.v1.Splay.RemoveNode:input_type -> splay.v1.RemoveNodeRequest
-	31,  // 31: splay.v1.Splay.DeclareOff:input_type -> splay.v1.DeclareOffRequest
-	32,  // 32: splay.v1.Splay.UnlockNode:input_type -> splay.v1.UnlockNodeRequest
-	33,  // 33: splay.v1.Splay.DeclareStopped:input_type -> splay.v1.DeclareStoppedRequest
-	34,  // 34: splay.v1.Splay.GetSite:input_type -> splay.v1.GetSiteRequest
-	35,  // 35: splay.v1.Splay.GetHistory:input_type -> splay.v1.GetHistoryRequest
-	36,  // 36: splay.v1.Splay.ListHistorySeries:input_type -> splay.v1.ListHistorySeriesRequest
-	37,  // 37: splay.v1.Splay.GetGridReport:input_type -> splay.v1.GetGridReportRequest
-	38,  // 38: splay.v1.Splay.GetCoherence:input_type -> splay.v1.GetCoherenceRequest
-	39,  // 39: splay.v1.Splay.SetCap:input_type -> splay.v1.SetCapRequest
-	40,  // 40: splay.v1.Splay.SetLeastLevel:input_type -> splay.v1.SetLeastLevelRequest
-	41,  // 41: splay.v1.Splay.SetOutageCap:input_type -> splay.v1.SetOutageCapRequest
-	42,  // 42: splay.v1.Splay.Curtail:input_type -> splay.v1.CurtailRequest
-	43,  // 43: splay.v1.Splay.EndCurtailment:input_type -> splay.v1.EndCurtailmentRequest
-	44,  // 44: splay.v1.Splay.ListCurtailments:input_type -> splay.v1.ListCurtailmentsRequest
-	45,  // 45: splay.v1.Splay.GetFlex:input_type -> splay.v1.GetFlexRequest
-	46,  // 46: splay.v1.Splay.SetSwing:input_type -> splay.v1.SetSwingRequest
-	47,  // 47: splay.v1.Splay.SetWiring:input_type -> splay.v1.SetWiringRequest
-	48,  // 48: splay.v1.Splay.GetWiring:input_type -> splay.v1.GetWiringRequest
-	49,  // 49: splay.v1.Splay.SetLimit:input_type -> splay.v1.SetLimitRequest
-	50,  // 50: splay.v1.Splay.ReportSources:input_type -> splay.v1.ReportSourcesRequest
-	51,  // 51: splay.v1.Splay.ReportMeters:input_type -> splay.v1.ReportMetersRequest
-	52,  // 52: splay.v1.Splay.TryLosses:input_type -> splay.v1.TryLossesRequest
-	53,  // 53: splay.v1.Splay.ListCapChanges:input_type -> splay.v1.ListCapChangesRequest
-	54,  // 54: splay.v1.Splay.Lock:input_type -> splay.v1.LockRequest
-	55,  // 55: splay.v1.Splay.Stall:input_type -> splay.v1.StallRequest
-	56,  // 56: splay.v1.Splay.ListControllers:input_type -> splay.v1.ListControllersRequest
-	57,  // 57: splay.v1.Splay.AddController:input_type -> splay.v1.AddControllerRequest
-	58,  // 58: splay.v1.Splay.RemoveController:input_type -> splay.v1.RemoveControllerRequest
-	59,  // 59: splay.v1.Splay.ListAllocators:input_type -> splay.v1.ListAllocatorsRequest
-	60,  // 60: splay.v1.Splay.AddAllocator:input_type -> splay.v1.AddAllocatorRequest
-	61,  // 61: splay.v1.Splay.RemoveAllocator:input_type -> splay.v1.RemoveAllocatorRequest
-	62,  // 62: splay.v1.Splay.StepDown:input_type -> splay.v1.StepDownRequest
-	63,  // 63: splay.v1.Splay.TrustDisk:input_type -> splay.v1.TrustDiskRequest
-	64,  // 64: splay.v1.Splay.Backup:input_type -> splay.v1.BackupRequest
-	65,  // 65: splay.v1.Splay.ConfirmCap:input_type -> splay.v1.ConfirmCapRequest
-	66,  // 66: splay.v1.Splay.ReleaseQueue:input_type -> splay.v1.ReleaseQueueRequest
-	67,  // 67: splay.v1.Splay.CreateToken:input_type -> splay.v1.CreateTokenRequest
-	68,  // 68: splay.v1.Splay.ListTokens:input_type -> splay.v1.ListTokensRequest
-	69,  // 69: splay.v1.Splay.RevokeToken:input_type -> splay.v1.RevokeTokenRequest
-	70,  // 70: splay.v1.Splay.GetKeys:input_type -> splay.v1.GetKeysRequest
-	71,  // 71: splay.v1.Splay.WhoAmI:input_type -> splay.v1.WhoAmIRequest
-	72,  // 72: splay.v1.Splay.Submit:output_type -> splay.v1.SubmitResponse
-	73,  // 73: splay.v1.Splay.ListJobs:output_type -> splay.v1.ListJobsResponse
-	74,  // 74: splay.v1.Splay.GetJob:output_type -> splay.v1.GetJobResponse
-	75,  // 75: splay.v1.Splay.CancelJob:output_type -> splay.v1.CancelJobResponse
-	76,  // 76: splay.v1.Splay.CancelJobs:output_type -> splay.v1.CancelJobsResponse
-	77,  // 77: splay.v1.Splay.HoldJobs:output_type -> splay.v1.HoldJobsResponse
-	78,  // 78: splay.v1.Splay.SignalJob:output_type -> splay.v1.SignalJobResponse
-	79,  // 79: splay.v1.Splay.RequeueJob:output_type -> splay.v1.RequeueJobResponse
-	80,  // 80: splay.v1.Splay.WaitJob:output_type -> splay.v1.WaitJobResponse
-	81,  // 81: splay.v1.Splay.ReadLogs:output_type -> splay.v1.ReadLogsResponse
-	82,  // 82: splay.v1.Splay.ListOffsets:output_type -> splay.v1.ListOffsetsResponse
-	83,  // 83: splay.v1.Splay.ListEnergy:output_type -> splay.v1.ListEnergyResponse
-	84,  // 84: splay.v1.Splay.GetUsage:output_type -> splay.v1.GetUsageResponse
-	85,  // 85: splay.v1.Splay.SetProject:output_type -> splay.v1.SetProjectResponse
-	86,  // 86: splay.v1.Splay.SetDefaultProject:output_type -> splay.v1.SetDefaultProjectResponse
-	87,  // 87: splay.v1.Splay.ListProjects:output_type -> splay.v1.ListProjectsResponse
-	88,  // 88: splay.v1.Splay.ListEvents:output_type -> splay.v1.ListEventsResponse
-	89,  // 89: splay.v1.Splay.SetQuota:output_type -> splay.v1.SetQuotaResponse
-	90,  // 90: splay.v1.Splay.ListQuotas:output_type -> splay.v1.ListQuotasResponse
-	91,  // 91: splay.v1.Splay.GetTask:output_type -> splay.v1.GetTaskResponse
-	92,  // 92: splay.v1.Splay.AwaitRelease:output_type -> splay.v1.AwaitReleaseResponse
-	93,  // 93: splay.v1.Splay.Adopt:output_type -> splay.v1.AdoptResponse
-	94,  // 94: splay.v1.Splay.Reserve:output_type -> splay.v1.ReserveResponse
-	95,  // 95: splay.v1.Splay.GetRoom:output_type -> splay.v1.GetRoomResponse
-	96,  // 96: splay.v1.Splay.ListNodes:output_type -> splay.v1.ListNodesResponse
-	97,  // 97: splay.v1.Splay.GetNode:output_type -> splay.v1.GetNodeResponse
-	98,  // 98: splay.v1.Splay.ListGrants:output_type -> splay.v1.ListGrantsResponse
-	99,  // 99: splay.v1.Splay.Enrol:output_type -> splay.v1.EnrolResponse
-	100, // 100: splay.v1.Splay.DrainNode:output_type -> splay.v1.DrainNodeResponse
-	101, // 101: splay.v1.Splay.RevokeNode:output_type -> splay.v1.RevokeNodeResponse
-	102, // 102: splay.v1.Splay.RemoveNode:output_type -> splay.v1.RemoveNodeResponse
-	103, // 103: splay.v1.Splay.DeclareOff:output_type -> splay.v1.DeclareOffResponse
-	104, // 104: splay.v1.Splay.UnlockNode:output_type -> splay.v1.UnlockNodeResponse
-	105, // 105: splay.v1.Splay.DeclareStopped:output_type -> splay.v1.DeclareStoppedResponse
-	106, // 106: splay.v1.Splay.GetSite:output_type -> splay.v1.GetSiteResponse
-	107, // 107: splay.v1.Splay.GetHistory:output_type -> splay.v1.GetHistoryResponse
-	108, // 108: splay.v1.Splay.ListHistorySeries:output_type -> splay.v1.ListHistorySeriesResponse
-	109, // 109: splay.v1.Splay.GetGridReport:output_type -> splay.v1.GetGridReportResponse
-	110, // 110: splay.v1.Splay.GetCoherence:output_type -> splay.v1.GetCoherenceResponse
-	111, // 111: splay.v1.Splay.SetCap:output_type -> splay.v1.SetCapResponse
-	112, // 112: splay.v1.Splay.SetLeastLevel:output_type -> splay.v1.SetLeastLevelResponse
-	113, // 113: splay.v1.Splay.SetOutageCap:output_type -> splay.v1.SetOutageCapResponse
-	114, // 114: splay.v1.Splay.Curtail:output_type -> splay.v1.CurtailResponse
-	115, // 115: splay.v1.Splay.EndCurtailment:output_type -> splay.v1.EndCurtailmentResponse
-	116, // 116: splay.v1.Splay.ListCurtailments:output_type -> splay.v1.ListCurtailmentsResponse
-	117, // 117: splay.v1.Splay.GetFlex:output_type -> splay.v1.GetFlexResponse
-	118, // 118: splay.v1.Splay.SetSwing:output_type -> splay.v1.SetSwingResponse
-	119, // 119: splay.v1.Splay.SetWiring:output_type -> splay.v1.SetWiringResponse
-	120, // 120: splay.v1.Splay.GetWiring:output_type -> splay.v1.GetWiringResponse
-	121, // 121: splay.v1.Splay.SetLimit:output_type -> splay.v1.SetLimitResponse
-	122, // 122: splay.v1.Splay.ReportSources:output_type -> splay.v1.ReportSourcesResponse
-	123, // 123: splay.v1.Splay.ReportMeters:output_type -> splay.v1.ReportMetersResponse
-	124, // 124: splay.v1.Splay.TryLosses:output_type -> splay.v1.TryLossesResponse
-	125, // 125: splay.v1.Splay.ListCapChanges:output_type -> splay.v1.ListCapChangesResponse
-	126, // 126: splay.v1.Splay.Lock:output_type -> splay.v1.LockResponse
-	127, // 127: splay.v1.Splay.Stall:output_type -> splay.v1.StallResponse
-	128, // 128: splay.v1.Splay.ListControllers:output_type -> splay.v1.ListControllersResponse
-	129, // 129: splay.v1.Splay.AddController:output_type -> splay.v1.AddControllerResponse
-	130, // 130: splay.v1.Splay.RemoveController:output_type -> splay.v1.RemoveControllerResponse
-	131, // 131: splay.v1.Splay.ListAllocators:output_type -> splay.v1.ListAllocatorsResponse
-	132, // 132: splay.v1.Splay.AddAllocator:output_type -> splay.v1.AddAllocatorResponse
-	133, // 133: splay.v1.Splay.RemoveAllocator:output_type -> splay.v1.RemoveAllocatorResponse
-	134, // 134: splay.v1.Splay.StepDown:output_type -> splay.v1.StepDownResponse
-	135, // 135: splay.v1.Splay.TrustDisk:output_type -> splay.v1.TrustDiskResponse
-	136, // 136: splay.v1.Splay.Backup:output_type -> splay.v1.BackupResponse
-	137, // 137: splay.v1.Splay.ConfirmCap:output_type -> splay.v1.ConfirmCapResponse
-	138, // 138: splay.v1.Splay.ReleaseQueue:output_type -> splay.v1.ReleaseQueueResponse
-	139, // 139: splay.v1.Splay.CreateToken:output_type -> splay.v1.CreateTokenResponse
-	140, // 140: splay.v1.Splay.ListTokens:output_type -> splay.v1.ListTokensResponse
-	141, // 141: splay.v1.Splay.RevokeToken:output_type -> splay.v1.RevokeTokenResponse
-	142, // 142: splay.v1.Splay.GetKeys:output_type -> splay.v1.GetKeysResponse
-	143, // 143: splay.v1.Splay.WhoAmI:output_type -> splay.v1.WhoAmIResponse
-	72,  // [72:144] is the sub-list for method output_type
-	0,   // [0:72] is the sub-list for method input_type
+	13,  // 13: splay.v1.Splay.SetSecret:input_type -> splay.v1.SetSecretRequest
+	14,  // 14: splay.v1.Splay.ListSecrets:input_type -> splay.v1.ListSecretsRequest
+	15,  // 15: splay.v1.Splay.SetProject:input_type -> splay.v1.SetProjectRequest
+	16,  // 16: splay.v1.Splay.SetDefaultProject:input_type -> splay.v1.SetDefaultProjectRequest
+	17,  // 17: splay.v1.Splay.ListProjects:input_type -> splay.v1.ListProjectsRequest
+	18,  // 18: splay.v1.Splay.ListEvents:input_type -> splay.v1.ListEventsRequest
+	19,  // 19: splay.v1.Splay.SetQuota:input_type -> splay.v1.SetQuotaRequest
+	20,  // 20: splay.v1.Splay.ListQuotas:input_type -> splay.v1.ListQuotasRequest
+	21,  // 21: splay.v1.Splay.GetTask:input_type -> splay.v1.GetTaskRequest
+	22,  // 22: splay.v1.Splay.AwaitRelease:input_type -> splay.v1.AwaitReleaseRequest
+	23,  // 23: splay.v1.Splay.Adopt:input_type -> splay.v1.AdoptRequest
+	24,  // 24: splay.v1.Splay.Reserve:input_type -> splay.v1.ReserveRequest
+	25,  // 25: splay.v1.Splay.GetRoom:input_type -> splay.v1.GetRoomRequest
+	26,  // 26: splay.v1.Splay.ListNodes:input_type -> splay.v1.ListNodesRequest
+	27,  // 27: splay.v1.Splay.GetNode:input_type -> splay.v1.GetNodeRequest
+	28,  // 28: splay.v1.Splay.ListGrants:input_type -> splay.v1.ListGrantsRequest
+	29,  // 29: splay.v1.Splay.Enrol:input_type -> splay.v1.EnrolRequest
+	30,  // 30: splay.v1.Splay.DrainNode:input_type -> splay.v1.DrainNodeRequest
+	31,  // 31: splay.v1.Splay.RevokeNode:input_type -> splay.v1.RevokeNodeRequest
+	32,  // 32: splay.v1.Splay.RemoveNode:input_type -> splay.v1.RemoveNodeRequest
+	33,  // 33: splay.v1.Splay.DeclareOff:input_type -> splay.v1.DeclareOffRequest
+	34,  // 34: splay.v1.Splay.UnlockNode:input_type -> splay.v1.UnlockNodeRequest
+	35,  // 35: splay.v1.Splay.DeclareStopped:input_type -> splay.v1.DeclareStoppedRequest
+	36,  // 36: splay.v1.Splay.GetSite:input_type -> splay.v1.GetSiteRequest
+	37,  // 37: splay.v1.Splay.GetHistory:input_type -> splay.v1.GetHistoryRequest
+	38,  // 38: splay.v1.Splay.ListHistorySeries:input_type -> splay.v1.ListHistorySeriesRequest
+	39,  // 39: splay.v1.Splay.GetGridReport:input_type -> splay.v1.GetGridReportRequest
+	40,  // 40: splay.v1.Splay.GetCoherence:input_type -> splay.v1.GetCoherenceRequest
+	41,  // 41: splay.v1.Splay.SetCap:input_type -> splay.v1.SetCapRequest
+	42,  // 42: splay.v1.Splay.SetLeastLevel:input_type -> splay.v1.SetLeastLevelRequest
+	43,  // 43: splay.v1.Splay.SetOutageCap:input_type -> splay.v1.SetOutageCapRequest
+	44,  // 44: splay.v1.Splay.Curtail:input_type -> splay.v1.CurtailRequest
+	45,  // 45: splay.v1.Splay.EndCurtailment:input_type -> splay.v1.EndCurtailmentRequest
+	46,  // 46: splay.v1.Splay.ListCurtailments:input_type -> splay.v1.ListCurtailmentsRequest
+	47,  // 47: splay.v1.Splay.GetFlex:input_type -> splay.v1.GetFlexRequest
+	48,  // 48: splay.v1.Splay.SetSwing:input_type -> splay.v1.SetSwingRequest
+	49,  // 49: splay.v1.Splay.SetWiring:input_type -> splay.v1.SetWiringRequest
+	50,  // 50: splay.v1.Splay.GetWiring:input_type -> splay.v1.GetWiringRequest
+	51,  // 51: splay.v1.Splay.SetLimit:input_type -> splay.v1.SetLimitRequest
+	52,  // 52: splay.v1.Splay.ReportSources:input_type -> splay.v1.ReportSourcesRequest
+	53,  // 53: splay.v1.Splay.ReportMeters:input_type -> splay.v1.ReportMetersRequest
+	54,  // 54: splay.v1.Splay.TryLosses:input_type -> splay.v1.TryLossesRequest
+	55,  // 55: splay.v1.Splay.ListCapChanges:input_type -> splay.v1.ListCapChangesRequest
+	56,  // 56: splay.v1.Splay.Lock:input_type -> splay.v1.LockRequest
+	57,  // 57: splay.v1.Splay.Stall:input_type -> splay.v1.StallRequest
+	58,  // 58: splay.v1.Splay.ListControllers:input_type -> splay.v1.ListControllersRequest
+	59,  // 59: splay.v1.Splay.AddController:input_type -> splay.v1.AddControllerRequest
+	60,  // 60: splay.v1.Splay.RemoveController:input_type -> splay.v1.RemoveControllerRequest
+	61,  // 61: splay.v1.Splay.ListAllocators:input_type -> splay.v1.ListAllocatorsRequest
+	62,  // 62: splay.v1.Splay.AddAllocator:input_type -> splay.v1.AddAllocatorRequest
+	63,  // 63: splay.v1.Splay.RemoveAllocator:input_type -> splay.v1.RemoveAllocatorRequest
+	64,  // 64: splay.v1.Splay.StepDown:input_type -> splay.v1.StepDownRequest
+	65,  // 65: splay.v1.Splay.TrustDisk:input_type -> splay.v1.TrustDiskRequest
+	66,  // 66: splay.v1.Splay.Backup:input_type -> splay.v1.BackupRequest
+	67,  // 67: splay.v1.Splay.ConfirmCap:input_type -> splay.v1.ConfirmCapRequest
+	68,  // 68: splay.v1.Splay.ReleaseQueue:input_type -> splay.v1.ReleaseQueueRequest
+	69,  // 69: splay.v1.Splay.CreateToken:input_type -> splay.v1.CreateTokenRequest
+	70,  // 70: splay.v1.Splay.ListTokens:input_type -> splay.v1.ListTokensRequest
+	71,  // 71: splay.v1.Splay.RevokeToken:input_type -> splay.v1.RevokeTokenRequest
+	72,  // 72: splay.v1.Splay.GetKeys:input_type -> splay.v1.GetKeysRequest
+	73,  // 73: splay.v1.Splay.WhoAmI:input_type -> splay.v1.WhoAmIRequest
+	74,  // 74: splay.v1.Splay.Submit:output_type -> splay.v1.SubmitResponse
+	75,  // 75: splay.v1.Splay.ListJobs:output_type -> splay.v1.ListJobsResponse
+	76,  // 76: splay.v1.Splay.GetJob:output_type -> splay.v1.GetJobResponse
+	77,  // 77: splay.v1.Splay.CancelJob:output_type -> splay.v1.CancelJobResponse
+	78,  // 78: splay.v1.Splay.CancelJobs:output_type -> splay.v1.CancelJobsResponse
+	79,  // 79: splay.v1.Splay.HoldJobs:output_type -> splay.v1.HoldJobsResponse
+	80,  // 80: splay.v1.Splay.SignalJob:output_type -> splay.v1.SignalJobResponse
+	81,  // 81: splay.v1.Splay.RequeueJob:output_type -> splay.v1.RequeueJobResponse
+	82,  // 82: splay.v1.Splay.WaitJob:output_type -> splay.v1.WaitJobResponse
+	83,  // 83: splay.v1.Splay.ReadLogs:output_type -> splay.v1.ReadLogsResponse
+	84,  // 84: splay.v1.Splay.ListOffsets:output_type -> splay.v1.ListOffsetsResponse
+	85,  // 85: splay.v1.Splay.ListEnergy:output_type -> splay.v1.ListEnergyResponse
+	86,  // 86: splay.v1.Splay.GetUsage:output_type -> splay.v1.GetUsageResponse
+	87,  // 87: splay.v1.Splay.SetSecret:output_type -> splay.v1.SetSecretResponse
+	88,  // 88: splay.v1.Splay.ListSecrets:output_type -> splay.v1.ListSecretsResponse
+	89,  // 89: splay.v1.Splay.SetProject:output_type -> splay.v1.SetProjectResponse
+	90,  // 90: splay.v1.Splay.SetDefaultProject:output_type -> splay.v1.SetDefaultProjectResponse
+	91,  // 91: splay.v1.Splay.ListProjects:output_type -> splay.v1.ListProjectsResponse
+	92,  // 92: splay.v1.Splay.ListEvents:output_type -> splay.v1.ListEventsResponse
+	93,  // 93: splay.v1.Splay.SetQuota:output_type -> splay.v1.SetQuotaResponse
+	94,  // 94: splay.v1.Splay.ListQuotas:output_type -> splay.v1.ListQuotasResponse
+	95,  // 95: splay.v1.Splay.GetTask:output_type -> splay.v1.GetTaskResponse
+	96,  // 96: splay.v1.Splay.AwaitRelease:output_type -> splay.v1.AwaitReleaseResponse
+	97,  // 97: splay.v1.Splay.Adopt:output_type -> splay.v1.AdoptResponse
+	98,  // 98: splay.v1.Splay.Reserve:output_type -> splay.v1.ReserveResponse
+	99,  // 99: splay.v1.Splay.GetRoom:output_type -> splay.v1.GetRoomResponse
+	100, // 100: splay.v1.Splay.ListNodes:output_type -> splay.v1.ListNodesResponse
+	101, // 101: splay.v1.Splay.GetNode:output_type -> splay.v1.GetNodeResponse
+	102, // 102: splay.v1.Splay.ListGrants:output_type -> splay.v1.ListGrantsResponse
+	103, // 103: splay.v1.Splay.Enrol:output_type -> splay.v1.EnrolResponse
+	104, // 104: splay.v1.Splay.DrainNode:output_type -> splay.v1.DrainNodeResponse
+	105, // 105: splay.v1.Splay.RevokeNode:output_type -> splay.v1.RevokeNodeResponse
+	106, // 106: splay.v1.Splay.RemoveNode:output_type -> splay.v1.RemoveNodeResponse
+	107, // 107: splay.v1.Splay.DeclareOff:output_type -> splay.v1.DeclareOffResponse
+	108, // 108: splay.v1.Splay.UnlockNode:output_type -> splay.v1.UnlockNodeResponse
+	109, // 109: splay.v1.Splay.DeclareStopped:output_type -> splay.v1.DeclareStoppedResponse
+	110, // 110: splay.v1.Splay.GetSite:output_type -> splay.v1.GetSiteResponse
+	111, // 111: splay.v1.Splay.GetHistory:output_type -> splay.v1.GetHistoryResponse
+	112, // 112: splay.v1.Splay.ListHistorySeries:output_type -> splay.v1.ListHistorySeriesResponse
+	113, // 113: splay.v1.Splay.GetGridReport:output_type -> splay.v1.GetGridReportResponse
+	114, // 114: splay.v1.Splay.GetCoherence:output_type -> splay.v1.GetCoherenceResponse
+	115, // 115: splay.v1.Splay.SetCap:output_type -> splay.v1.SetCapResponse
+	116, // 116: splay.v1.Splay.SetLeastLevel:output_type -> splay.v1.SetLeastLevelResponse
+	117, // 117: splay.v1.Splay.SetOutageCap:output_type -> splay.v1.SetOutageCapResponse
+	118, // 118: splay.v1.Splay.Curtail:output_type -> splay.v1.CurtailResponse
+	119, // 119: splay.v1.Splay.EndCurtailment:output_type -> splay.v1.EndCurtailmentResponse
+	120, // 120: splay.v1.Splay.ListCurtailments:output_type -> splay.v1.ListCurtailmentsResponse
+	121, // 121: splay.v1.Splay.GetFlex:output_type -> splay.v1.GetFlexResponse
+	122, // 122: splay.v1.Splay.SetSwing:output_type -> splay.v1.SetSwingResponse
+	123, // 123: splay.v1.Splay.SetWiring:output_type -> splay.v1.SetWiringResponse
+	124, // 124: splay.v1.Splay.GetWiring:output_type -> splay.v1.GetWiringResponse
+	125, // 125: splay.v1.Splay.SetLimit:output_type -> splay.v1.SetLimitResponse
+	126, // 126: splay.v1.Splay.ReportSources:output_type -> splay.v1.ReportSourcesResponse
+	127, // 127: splay.v1.Splay.ReportMeters:output_type -> splay.v1.ReportMetersResponse
+	128, // 128: splay.v1.Splay.TryLosses:output_type -> splay.v1.TryLossesResponse
+	129, // 129: splay.v1.Splay.ListCapChanges:output_type -> splay.v1.ListCapChangesResponse
+	130, // 130: splay.v1.Splay.Lock:output_type -> splay.v1.LockResponse
+	131, // 131: splay.v1.Splay.Stall:output_type -> splay.v1.StallResponse
+	132, // 132: splay.v1.Splay.ListControllers:output_type -> splay.v1.ListControllersResponse
+	133, // 133: splay.v1.Splay.AddController:output_type -> splay.v1.AddControllerResponse
+	134, // 134: splay.v1.Splay.RemoveController:output_type -> splay.v1.RemoveControllerResponse
+	135, // 135: splay.v1.Splay.ListAllocators:output_type -> splay.v1.ListAllocatorsResponse
+	136, // 136: splay.v1.Splay.AddAllocator:output_type -> splay.v1.AddAllocatorResponse
+	137, // 137: splay.v1.Splay.RemoveAllocator:output_type -> splay.v1.RemoveAllocatorResponse
+	138, // 138: splay.v1.Splay.StepDown:output_type -> splay.v1.StepDownResponse
+	139, // 139: splay.v1.Splay.TrustDisk:output_type -> splay.v1.TrustDiskResponse
+	140, // 140: splay.v1.Splay.Backup:output_type -> splay.v1.BackupResponse
+	141, // 141: splay.v1.Splay.ConfirmCap:output_type -> splay.v1.ConfirmCapResponse
+	142, // 142: splay.v1.Splay.ReleaseQueue:output_type -> splay.v1.ReleaseQueueResponse
+	143, // 143: splay.v1.Splay.CreateToken:output_type -> splay.v1.CreateTokenResponse
+	144, // 144: splay.v1.Splay.ListTokens:output_type -> splay.v1.ListTokensResponse
+	145, // 145: splay.v1.Splay.RevokeToken:output_type -> splay.v1.RevokeTokenResponse
+	146, // 146: splay.v1.Splay.GetKeys:output_type -> splay.v1.GetKeysResponse
+	147, // 147: splay.v1.Splay.WhoAmI:output_type -> splay.v1.WhoAmIResponse
+	74,  // [74:148] is the sub-list for method output_type
+	0,   // [0:74] is the sub-list for method input_type
 	0,   // [0:0] is the sub-list for extension type_name
 	0,   // [0:0] is the sub-list for extension extendee
 	0,   // [0:0] is the sub-list for field type_name
@@ -428,6 +438,7 @@ func file_splay_v1_splay_proto_init() {
 	file_splay_v1_node_proto_init()
 	file_splay_v1_outage_proto_init()
 	file_splay_v1_quota_proto_init()
+	file_splay_v1_secret_proto_init()
 	file_splay_v1_site_proto_init()
 	file_splay_v1_usage_proto_init()
 	file_splay_v1_wiring_proto_init()

@@ -90,7 +90,8 @@ func TestAUsersDay(t *testing.T) {
 		t.Errorf("--parsable printed %q", id)
 	}
 	sh.expect("submit - --gpus 32 -e A=flag --time 90m --key k", 0, "job 6 was already submitted")
-	sh.expect("describe 6", 0, "State: queued Reason:", "GPUs: 32", "A=flag", "B=file", "1h30m0s")
+	sh.expect("describe 6", 0, "A=(hidden)")
+	sh.expect("describe 6 --show-env", 0, "State: queued Reason:", "GPUs: 32", "A=flag", "B=file", "1h30m0s")
 	sh.expect("jobs --state queued,done -u ada", 0, "6 big ada queued 32", "ada done 1")
 	sh.expect("logs 6", 0, "job 6 has not started")
 	sh.expect("jobs --limit 1", 0, "there are more")

@@ -18,7 +18,7 @@ def inherit(spec: Any) -> Any:
         return spec
     env = dict(spec.get("env") or {})
     defaults = {
-        "SPLAY_PATH": "" if "PATH" in env else _program_dirs(spec["command"][0]),
+        "SPLAY_PATH": "" if "PATH" in env or spec.get("image") else _program_dirs(spec["command"][0]),
         "SPLAY_UMASK": _passed_umask(),
     }
     for name, value in defaults.items():

@@ -155,6 +155,22 @@ GetUsageResponse = TypedDict("GetUsageResponse", {
     "total": "Usage",
     "gaps": "List[RecordGap]",
 }, total=False)
+SetSecretRequest = TypedDict("SetSecretRequest", {
+    "name": "str",
+    "value": "str",
+    "delete": "bool",
+    "user": "str",
+}, total=False)
+SetSecretResponse = TypedDict("SetSecretResponse", {
+}, total=False)
+ListSecretsRequest = TypedDict("ListSecretsRequest", {
+    "consistency": "str",
+    "user": "str",
+}, total=False)
+ListSecretsResponse = TypedDict("ListSecretsResponse", {
+    "freshness": "Freshness",
+    "secrets": "List[Secret]",
+}, total=False)
 SetProjectRequest = TypedDict("SetProjectRequest", {
     "name": "str",
     "add_users": "List[str]",
@@ -235,6 +251,8 @@ GetTaskRequest = TypedDict("GetTaskRequest", {
     "unfit": "str",
     "in_prolog": "bool",
     "ending": "TaskEnding",
+    "knows_images": "bool",
+    "pull": "PullStep",
 }, total=False)
 GetTaskResponse = TypedDict("GetTaskResponse", {
     "user": "str",
@@ -249,6 +267,10 @@ GetTaskResponse = TypedDict("GetTaskResponse", {
     "counted_s": "float",
     "barrier": "str",
     "start_window_s": "float",
+    "image_digest": "str",
+    "pull_turn": "bool",
+    "secrets": "Dict[str, str]",
+    "registry_login": "str",
     "panel": "Panel",
 }, total=False)
 AwaitReleaseRequest = TypedDict("AwaitReleaseRequest", {
@@ -810,6 +832,9 @@ JobSpec = TypedDict("JobSpec", {
     "exclude": "str",
     "within": "str",
     "segment": "int",
+    "image": "str",
+    "mounts": "List[str]",
+    "secrets": "List[str]",
     "stall_after_s": "float",
     "signal": "str",
     "notice_s": "float",
@@ -850,6 +875,7 @@ Job = TypedDict("Job", {
     "preemptions": "int",
     "gang": "str",
     "requeued": "str",
+    "image_digest": "str",
     "failed_rank": "int",
     "witnesses": "int",
 }, total=False)
@@ -919,6 +945,10 @@ RecordGap = TypedDict("RecordGap", {
     "cause": "str",
     "text": "str",
 }, total=False)
+Secret = TypedDict("Secret", {
+    "name": "str",
+    "set": "str",
+}, total=False)
 Project = TypedDict("Project", {
     "name": "str",
     "users": "List[str]",
@@ -964,6 +994,13 @@ TaskEnding = TypedDict("TaskEnding", {
     "ago_s": "float",
     "ran_s": "float",
     "out_of_memory": "bool",
+}, total=False)
+PullStep = TypedDict("PullStep", {
+    "wants_turn": "bool",
+    "at_once": "int",
+    "digest": "str",
+    "fault": "str",
+    "done": "bool",
 }, total=False)
 Panel = TypedDict("Panel", {
     "index": "int",
@@ -1697,6 +1734,24 @@ class Calls(abc.ABC):
     ) -> GetUsageResponse:
         return self._call("GetUsage", GetUsageResponse, False, {"consistency": consistency, "page_size": page_size, "page_token": page_token, "first_month": first_month, "last_month": last_month, "all_months": all_months, "by": by, "user": user, "project": project})
 
+    def set_secret(
+        self,
+        *,
+        name: str | None = None,
+        value: str | None = None,
+        delete: bool | None = None,
+        user: str | None = None,
+    ) -> SetSecretResponse:
+        return self._call("SetSecret", SetSecretResponse, True, {"name": name, "value": value, "delete": delete, "user": user})
+
+    def list_secrets(
+        self,
+        *,
+        consistency: str | None = None,
+        user: str | None = None,
+    ) -> ListSecretsResponse:
+        return self._call("ListSecrets", ListSecretsResponse, False, {"consistency": consistency, "user": user})
+
     def set_project(
         self,
         *,
@@ -1779,8 +1834,10 @@ class Calls(abc.ABC):
         unfit: str | None = None,
         in_prolog: bool | None = None,
         ending: TaskEnding | None = None,
+        knows_images: bool | None = None,
+        pull: PullStep | None = None,
     ) -> GetTaskResponse:
-        return self._call("GetTask", GetTaskResponse, True, {"job": job, "attempt": attempt, "claim": claim, "running": running, "ran_s": ran_s, "held_s": held_s, "unready": unready, "overran": overran, "unfit": unfit, "in_prolog": in_prolog, "ending": ending})
+        return self._call("GetTask", GetTaskResponse, True, {"job": job, "attempt": attempt, "claim": claim, "running": running, "ran_s": ran_s, "held_s": held_s, "unready": unready, "overran": overran, "unfit": unfit, "in_prolog": in_prolog, "ending": ending, "knows_images": knows_images, "pull": pull})
 
     def await_release(
         self,

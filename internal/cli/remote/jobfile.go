@@ -37,6 +37,10 @@ type jobFile struct {
 	Labels   pairs   `yaml:"labels"`
 	Array    string  `yaml:"array"`
 
+	Image   string `yaml:"image"`
+	Mounts  texts  `yaml:"mounts"`
+	Secrets texts  `yaml:"secrets"`
+
 	After texts  `yaml:"after"`
 	Begin string `yaml:"begin"`
 	Hold  bool   `yaml:"hold"`
@@ -204,7 +208,8 @@ func (j *jobFile) spec() (*pb.JobSpec, error) {
 	spec := &pb.JobSpec{
 		Name: j.Name, Priority: j.Priority, Command: j.Command, Env: j.Env, Log: j.Log, Retries: j.Retries, Spares: j.Spares, Labels: j.Labels,
 		Nodes: j.Nodes, Split: j.Split, Model: j.Model, Cpus: j.CPUs, PowerPriority: j.PowerPriority, Preemptible: j.Preemptible, Protected: j.Protected,
-		Project:  j.Project,
+		Project: j.Project,
+		Image:   j.Image, Mounts: j.Mounts, Secrets: j.Secrets,
 		Nodelist: string(j.NodeList), Exclude: string(j.Exclude), Within: tiers[j.Within], Segment: j.Segment,
 	}
 	if j.GPUs == nil || *j.GPUs == 0 && len(j.Command) == 0 {
@@ -242,7 +247,8 @@ func (j *jobFile) spec() (*pb.JobSpec, error) {
 		return nil, errors.New("command: give one after --, or describe a simulated job, as in --work 30s")
 	}
 	var err error
-	if len(j.Command) > 0 {
+	imagesOwn := j.Image != "" && j.Dir == ""
+	if len(j.Command) > 0 && !imagesOwn {
 		spec.Dir, err = client.AbsoluteDir(j.Dir)
 	}
 	return spec, err

@@ -76,12 +76,17 @@ func elapsed(job *pb.Job, freshness *pb.Freshness) string {
 
 func describeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "describe JOB", Short: "Show a job, its events, and why it waits or is slow", Args: cobra.ExactArgs(1)}
+	showEnv := cmd.Flags().Bool("show-env", false, "show the values of the job's variables too")
 	return view(cmd, func(ctx context.Context, r reading) (*pb.GetJobResponse, error) {
 		id, err := parseID[uint64]("job", r.args[0])
 		if err != nil {
 			return nil, err
 		}
-		return r.GetJob(ctx, &pb.GetJobRequest{Consistency: r.consistency, Id: id})
+		job, err := r.GetJob(ctx, &pb.GetJobRequest{Consistency: r.consistency, Id: id})
+		if !*showEnv {
+			hideValues(job.GetJob().GetSpec().GetEnv())
+		}
+		return job, err
 	}, describe)
 }
 
@@ -110,8 +115,14 @@ func describe(out io.Writer, d *pb.GetJobResponse) {
 	t.field("Protected", when(spec.GetProtected(), "yes"))
 	t.field("Preemptible", when(spec.GetPreemptible(), "yes")+when(job.GetPreemptions() > 0, "; preemptions so far: %d", job.GetPreemptions()))
 	t.field("Command", commandLine(spec.GetCommand()))
+	t.field("Image", spec.GetImage())
+	t.field("Digest", job.GetImageDigest())
+	for _, mount := range spec.GetMounts() {
+		t.field("Mount", mount)
+	}
 	t.field("Directory", spec.GetDir())
 	t.field("Log", spec.GetLog())
+	t.field("Secrets", strings.Join(spec.GetSecrets(), ", "))
 	for _, name := range slices.Sorted(maps.Keys(spec.GetEnv())) {
 		t.field("Env", name+"="+spec.GetEnv()[name])
 	}

@@ -27,7 +27,7 @@ func submitCommand() *cobra.Command {
 		Use:   "submit [FILE | -] [-- COMMAND...]",
 		Short: "Queue a job",
 		Long: `Queue a job from flags, or from a YAML or JSON file with the same names; a flag beats the file.
-The command runs once on each of the job's nodes, in this directory unless --dir says otherwise.`,
+The command runs once on each of the job's nodes, in this directory or its image's, unless --dir says otherwise.`,
 		Example: `  splay submit --gpus 16 --time 2h -- python train.py
   splay submit --gpus 72 --within nvlink --cpus 128 --mem 800G -- python train.py
   splay submit job.yaml --wait
@@ -71,6 +71,9 @@ The command runs once on each of the job's nodes, in this directory unless --dir
 	f.Uint32Var(&o.job.Retries, "retries", 0, "`number` of times to start again after a failure")
 	f.Uint32Var(&o.job.Spares, "spares", 0, "`number` of nodes to keep near the job, to replace any that fail")
 	f.StringArrayVarP(&o.env, "env", "e", nil, "set `NAME=VALUE`, or pass on NAME from here; repeatable")
+	f.StringArrayVar((*[]string)(&o.job.Secrets), "secret", nil, "give the job your secret of this `name` as a variable; repeatable")
+	f.StringVar(&o.job.Image, "image", "", "run the command in this OCI image: `HOST/REPOSITORY:TAG`")
+	f.StringArrayVar((*[]string)(&o.job.Mounts), "mount", nil, "show a path of the nodes in the image: `SOURCE:TARGET`, or with :ro; repeatable")
 	f.StringVarP(&o.job.Dir, "dir", "D", "", "working `directory` on the nodes")
 	f.StringVar(&o.job.Log, "log", "", "append the output to this `file` on the nodes: %j is the job, %n the rank, %a the index")
 	f.StringArrayVar(&o.labels, "label", nil, "attach `NAME=VALUE`; repeatable")
@@ -163,6 +166,9 @@ func (o *submitFlags) read(cmd *cobra.Command, args []string) (*jobFile, error) 
 	override(&job.StallAfter, o.job.StallAfter, given("stall-after"))
 	override(&job.Signal, o.job.Signal, given("signal"))
 	override(&job.OnLimit, o.job.OnLimit, given("on-limit"))
+	override(&job.Image, o.job.Image, given("image"))
+	override(&job.Mounts, o.job.Mounts, given("mount"))
+	override(&job.Secrets, o.job.Secrets, given("secret"))
 	override(&job.Dir, o.job.Dir, given("dir"))
 	override(&job.Log, o.job.Log, given("log"))
 	override(&job.Work, o.job.Work, given("work"))

@@ -40,6 +40,7 @@ func (a *Admitter) followAttempt(at site.Time, old, job *state.Job) {
 	quick := neverRan || ended.Sub(job.RunningFrom()) < state.QuickFailure
 	switch {
 	case a.lostQuickly(job): // however late that is heard, it is no success of its nodes'
+	case job.ImageFault != "": // it says nothing of its nodes
 	case job.State == state.Done || !quick:
 		a.followSuccess(job)
 	case slices.Equal(old.FailedOn, job.FailedOn):
@@ -73,7 +74,8 @@ func (a *Admitter) followSuccess(job *state.Job) {
 
 // alike reports whether two of a user's jobs run the same program in the same way.
 func alike(a, b *state.Job) bool {
-	return a.Array != 0 && a.Array == b.Array || slices.Equal(a.Command, b.Command) && maps.Equal(a.Env, b.Env)
+	sameFiles := a.ImageDigest == b.ImageDigest && slices.Equal(a.Mounts, b.Mounts)
+	return a.Array != 0 && a.Array == b.Array || slices.Equal(a.Command, b.Command) && maps.Equal(a.Env, b.Env) && sameFiles
 }
 
 func (a *Admitter) clear(id site.NodeID) {

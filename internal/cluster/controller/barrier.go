@@ -12,9 +12,9 @@ import (
 // agent. A node that is heard needs no such bound, since it gives up by itself a task that it cannot ready.
 const barrierSilence = 10 * time.Second
 
-// waitsAtBarrier reports whether some of a gang's ranks are ready, and wait for the rest.
+// waitsAtBarrier reports whether some of a gang's ranks are ready and wait for the rest, or may be pulling its image.
 func waitsAtBarrier(job *state.Job) bool {
-	return job.State == state.Running && job.Phase == state.Readying && job.Claims > 0
+	return job.State == state.Running && job.Phase == state.Readying && (job.Claims > 0 || job.MayBePulling())
 }
 
 // callOffBarriers abandons the gangs that wait for a silent node, which frees the accelerators of their other nodes.
@@ -39,6 +39,9 @@ func (l *leader) callOffBarriers() {
 
 // whyAtBarrier names a node for which a gang waits, if it does.
 func (l *leader) whyAtBarrier(job *state.Job) string {
+	if job.MayBePulling() && job.Pulling > 0 {
+		return fmt.Sprintf("its nodes are pulling its image; %d of %d have it", len(job.Placement)-job.Pulling, len(job.Placement))
+	}
 	if !waitsAtBarrier(job) {
 		return ""
 	}

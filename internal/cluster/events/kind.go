@@ -69,6 +69,7 @@ const (
 	JobResumed
 	JobSignalled
 	JobRequeueAsked
+	SecretSet
 )
 
 // Severity is how much attention an event deserves.
@@ -111,6 +112,7 @@ var kinds = [...]struct {
 	QuotaSet:          {"quota.set", Notice, order, "changed {quota}"},
 	ProjectSet:        {"project.set", Notice, order, "changed project {subject}"},
 	DefaultProjectSet: {"project.default", Notice, order, "changed the default project of {user}"},
+	SecretSet:         {"secret.set", Notice, order | private, "changed secret {subject} of {user}"},
 	TokenIssued:       {"token.created", Notice, order | private, "created token {subject} for {user}"},
 	TokenRevoked:      {"token.revoked", Notice, order | private, "revoked token {subject}"},
 	QueueReleased:     {"queue.released", Notice, order | siteWide, "released the queue after a restore"},

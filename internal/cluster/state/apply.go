@@ -90,7 +90,7 @@ func (s *State) dispatch(c *Command) Result {
 	switch {
 	case c.DrawTicket:
 		return Result{Ticket: s.drawTicket()}
-	case c.Submit != nil, c.Cancel != nil, c.Hold != nil, c.SignalJob != nil, c.RequeueJob != nil:
+	case c.Submit != nil, c.Pulled != nil, c.Cancel != nil, c.Hold != nil, c.SignalJob != nil, c.RequeueJob != nil:
 		return s.dispatchJob(c)
 	case c.SetQuota != nil:
 		return s.setQuota(c.SetQuota)
@@ -141,6 +141,8 @@ func (s *State) dispatch(c *Command) Result {
 // dispatchSetting carries out the changes of the site's policy, servers and credentials, or else a command's lists.
 func (s *State) dispatchSetting(c *Command) Result {
 	switch {
+	case c.SetSecret != nil:
+		return s.setSecret(c.At, c.SetSecret)
 	case c.SetProject != nil:
 		return s.setProject(c.SetProject)
 	case c.SetDefaultProject != nil:
@@ -172,11 +174,13 @@ func (s *State) dispatchSetting(c *Command) Result {
 	return Result{}
 }
 
-// dispatchJob carries out what users ask for their jobs.
+// dispatchJob carries out what users ask for their jobs, and what nodes say of their images.
 func (s *State) dispatchJob(c *Command) Result {
 	switch {
 	case c.Cancel != nil:
 		return s.cancel(c.At, c.By, c.Cancel)
+	case c.Pulled != nil:
+		return s.pulled(c.Pulled)
 	case c.Hold != nil:
 		return s.hold(c.By, c.Hold)
 	case c.SignalJob != nil:

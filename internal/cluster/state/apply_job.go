@@ -22,7 +22,7 @@ func (s *State) submit(at site.Time, by string, c *Submit, explain bool) Result 
 			return Result{Job: known.ID, Duplicate: true}
 		}
 	}
-	if refusal := first(s.mayCharge(job.User, job.Project), s.misnamed(&job.Spec), s.refusedAtOnce(job.Demand()), s.overQuota(&job.Spec), s.queueFull(c, s.changes.extent)); refusal != nil {
+	if refusal := first(s.mayCharge(job.User, job.Project), s.lacksSecret(&job.Spec), s.misnamed(&job.Spec), s.refusedAtOnce(job.Demand()), s.overQuota(&job.Spec), s.queueFull(c, s.changes.extent)); refusal != nil {
 		return Result{Refusal: refusal}
 	}
 	awaits, refusal := s.awaitsOf(c)
@@ -148,12 +148,13 @@ func (s *State) Place(at site.Time, c *Start) bool {
 // begin gives a queued job its tasks. It is the one way in which a job comes to run,
 // whether it waited its turn or was adopted.
 func (s *State) begin(at site.Time, job *Job, c *Start, event string) {
+	pull := pullOf(job, c.Placement)
 	for rank, piece := range c.Placement {
 		node := s.Node(piece.Node)
 		s.assign(node, slices.Concat(node.Assignment.Tasks, []wire.Task{{
 			Job: job.ID, Attempt: c.Attempt, Slots: piece.Slots, Priority: job.PriorityForWatts(),
 			Rank: uint32(rank), Nodes: uint32(len(c.Placement)), Size: uint32(job.Accelerators),
-			Since: s.head.Revision + 1, Protected: job.Protected, PowerLevel: job.PowerLevel,
+			Since: s.head.Revision + 1, Pull: pull, Protected: job.Protected, PowerLevel: job.PowerLevel,
 		}}))
 	}
 	next := *job
@@ -161,6 +162,9 @@ func (s *State) begin(at site.Time, job *Job, c *Start, event string) {
 		next.Earlier = job.withLatest()
 	}
 	next.Attempt = Attempt{AttemptNumber: c.Attempt, Placement: c.Placement, Tasks: len(c.Placement), Started: max(at, job.Submitted)}
+	if pull == wire.Pulling {
+		next.Pulling = len(c.Placement)
+	}
 	next.Reason = ""
 	next.Unstartable = 0
 	if s.Version() >= V2 {

@@ -23,6 +23,10 @@ type Attempt struct {
 	Claims int   `cbor:"141,keyasint,omitempty" since:"3"`
 	// Assumed says that it is Released only because a restore could not tell: see [Job.assumeReleased].
 	Assumed bool `cbor:"610,keyasint,omitempty" since:"4"`
+	// Pulling counts the tasks that are marked [wire.Pulling].
+	Pulling int `cbor:"2102,keyasint,omitempty" since:"5"`
+	// ImageFault is why some node could not get the job's image. That is held against no node.
+	ImageFault string `cbor:"2101,keyasint,omitempty" since:"5"`
 	// Port is set if the usual port was taken: see [Job.MasterPort].
 	Port uint16 `cbor:"34,keyasint,omitempty" since:"2"`
 	// Offset is the latest order to fall back.

@@ -21,7 +21,8 @@ import (
 // Rank 0 knows that the release came after it asked the question which was last answered "closed", since that answer
 // is a linearizable read. It counts the window from there, as a node counts a lease from its request.
 //
-// An attempt on one node has nobody to agree with. Its node claims first, and may begin however much later.
+// An attempt on one node has nobody to agree with. Its node claims first, and may begin however much later. But a pull
+// may take minutes, which are no running time, so one with an image has a barrier all the same.
 
 // Phase is how far an attempt's start has got.
 type Phase uint8
@@ -45,8 +46,8 @@ const (
 	widestWindow = time.Minute
 )
 
-// HasBarrier reports whether the attempt's commands wait for each other.
-func (a *Attempt) HasBarrier() bool { return a.Phase != NoPhase && len(a.Placement) > 1 }
+// HasBarrier reports whether the attempt's nodes claim their tasks only once they are ready, and then wait for each other.
+func (j *Job) HasBarrier() bool { return j.Phase != NoPhase && (len(j.Placement) > 1 || j.Image != "") }
 
 // promptStart returns how long after its release a sound node takes to begin its command.
 func (a *Attempt) promptStart() time.Duration {

@@ -66,9 +66,12 @@ type Command struct {
 	// the node, which may also be a revoked one.
 	Former Former `cbor:"63,keyasint,omitzero" since:"2"`
 
-	// Claim and Progress are a node's own, as Adopt is.
+	// Claim, Progress and Pulled are a node's own, as Adopt is.
 	Claim    *Claim    `cbor:"24,keyasint,omitempty" since:"2"`
 	Progress *Progress `cbor:"25,keyasint,omitempty" since:"2"`
+	Pulled   *Pulled   `cbor:"2100,keyasint,omitempty" since:"5"`
+
+	SetSecret *SetSecret `cbor:"2101,keyasint,omitempty" since:"5"`
 
 	SetOutageCap *SetOutageCap `cbor:"100,keyasint,omitempty" since:"3"`
 	Unlock       *Unlock       `cbor:"213,keyasint,omitempty" since:"3"`

@@ -101,6 +101,8 @@ func (s *State) accessSettingsOf(c *Command) (events.Event, func() events.Settin
 	case c.SetDefaultProject != nil:
 		user := c.SetDefaultProject.User
 		return events.Event{Kind: events.DefaultProjectSet, User: user}, func() events.Settings { return setting("project", s.User(user).Project) }
+	case c.SetSecret != nil:
+		return s.secretSettings(c.SetSecret)
 	case c.IssueToken != nil:
 		id := c.IssueToken.ID
 		return events.Event{Kind: events.TokenIssued, Subject: id, User: c.IssueToken.Name}, func() events.Settings { return s.tokenSettings(id) }

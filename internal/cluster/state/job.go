@@ -68,6 +68,12 @@ type Spec struct {
 	// Project is what the job is charged to. A job that names none takes its user's default as it is submitted.
 	Project string `cbor:"350,keyasint,omitempty" since:"3"`
 
+	// Image, if set, is what the command runs in, as [site.ParseImage] reads it. Mounts are as [site.ParseMount] reads them.
+	Image  string   `cbor:"2100,keyasint,omitempty" since:"5"`
+	Mounts []string `cbor:"2101,keyasint,omitempty" since:"5"`
+	// Secrets name those of the user's that the command gets as variables.
+	Secrets []string `cbor:"2102,keyasint,omitempty" since:"5"`
+
 	// StallAfter, if set, is how long none of the job's ranks may compute before its attempt fails as hung.
 	StallAfter time.Duration `cbor:"1750,keyasint,omitempty" since:"5"`
 	// Signal, if set, warns the job's tasks of a stop, up to NoticeSpan before their SIGTERM.
@@ -173,6 +179,8 @@ type Job struct {
 	Past      Past `cbor:"1751,keyasint,omitzero" since:"5"`
 	// LongestPause is the longest that the job has gone without computing, and then gone on by itself, as after a checkpoint.
 	LongestPause time.Duration `cbor:"1752,keyasint,omitempty" since:"5"`
+	// ImageDigest is what all its ranks and attempts run, from when a node has first resolved its Image: see [Pulled].
+	ImageDigest string `cbor:"2100,keyasint,omitempty" since:"5"`
 	// Events are the latest since the submission, the oldest first.
 	Events []Event `cbor:"19,keyasint,omitempty"`
 

@@ -69,6 +69,10 @@ func (c *Command) Check() *Refusal {
 		own = first(c.Submit.Spec.check(), c.Submit.Spec.checkDependencies(), c.Submit.checkArray(), checkText("key", c.Submit.Key, MaxNameBytes))
 	case c.Hold != nil:
 		own = c.Hold.check()
+	case c.Pulled != nil:
+		own = c.Pulled.check()
+	case c.SetSecret != nil:
+		own = c.SetSecret.check()
 	case c.SetProject != nil:
 		own = c.SetProject.check()
 	case c.SetDefaultProject != nil:
@@ -137,7 +141,8 @@ func (s *Spec) check() *Refusal {
 		}
 	}
 	return first(checkText("name", s.Name, MaxNameBytes), checkName("user", s.User), checkText("project", s.Project, MaxNameBytes),
-		checkPairs("env", s.Env), checkPairs("labels", s.Labels), s.checkShape(), s.checkPolicy(), s.checkNotice(), s.checkLists(), s.checkTopology(), s.checkSpares())
+		checkPairs("env", s.Env), checkPairs("labels", s.Labels), s.checkShape(), s.checkPolicy(), s.checkNotice(), s.checkLists(), s.checkTopology(),
+		s.checkImage(), s.checkSecrets(), s.checkSpares())
 }
 
 func (s *Spec) checkShape() *Refusal {
@@ -202,9 +207,11 @@ func (c *Submit) checkArray() *Refusal {
 // bytes is about the memory that the parts of a spec with no fixed size take.
 func (s *Spec) bytes() int {
 	const header = 16
-	n := len(s.Dir) + len(s.Log) + len(s.NodeList) + len(s.Exclude) + 2*header*len(s.After)
-	for _, word := range s.Command {
-		n += header + len(word)
+	n := len(s.Dir) + len(s.Log) + len(s.Image) + len(s.NodeList) + len(s.Exclude) + 2*header*len(s.After)
+	for _, words := range [][]string{s.Command, s.Mounts, s.Secrets} {
+		for _, word := range words {
+			n += header + len(word)
+		}
 	}
 	for _, pairs := range []map[string]string{s.Env, s.Labels} {
 		for name, value := range pairs {

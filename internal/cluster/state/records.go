@@ -76,6 +76,8 @@ type User struct {
 	KeepsAside []site.NodeID `cbor:"620,keyasint,omitempty" since:"4"`
 	// ScriptFailed is when one last did.
 	ScriptFailed site.Time `cbor:"621,keyasint,omitempty" since:"4"`
+	// Secrets are in the order of their names. The slice is replaced, never changed.
+	Secrets []Secret `cbor:"2100,keyasint,omitempty" since:"5"`
 	// Queued and Running count jobs, and Accelerators what the running ones hold.
 	Queued       int `cbor:"-"`
 	Running      int `cbor:"-"`

@@ -99,6 +99,7 @@ func (s *State) trim(id site.JobID, room int) {
 	s.countRecord(&job, -1)
 	job.Command, job.Env, job.Dir, job.Labels, job.Events = nil, nil, "", nil, nil
 	job.Log, job.NodeList, job.Exclude = "", "", ""
+	job.Image, job.ImageDigest, job.Mounts, job.Secrets = "", "", nil, nil
 	job.After, job.Lags, job.Trimmed = nil, nil, true
 	job.Past = Past{}
 	if job.bytes() > room {

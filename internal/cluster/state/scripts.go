@@ -107,6 +107,9 @@ func (j *Job) countPrologFailure(cause Cause) {
 // SureEnd is [Job.LatestEnd] with the time that a prolog may yet take. A time limit counts from the command.
 func (s *State) SureEnd(job *Job) (site.Time, bool) {
 	end, sure := job.LatestEnd()
+	if job.MayBePulling() {
+		return end, false
+	}
 	if job.State == Running && job.Begun < job.Started {
 		end = end.Add(s.LongestScripts().Prolog)
 	}

@@ -36,6 +36,9 @@ var allowed = map[string][]auth.Role{
 	pb.SplayRequeueJobProcedure: users,
 	pb.SplayReadLogsProcedure:   users,
 
+	pb.SplaySetSecretProcedure:   users,
+	pb.SplayListSecretsProcedure: users,
+
 	pb.SplayListJobsProcedure:       viewers,
 	pb.SplayGetJobProcedure:         viewers,
 	pb.SplayWaitJobProcedure:        viewers,

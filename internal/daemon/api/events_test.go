@@ -69,6 +69,7 @@ func TestEveryChangingCallLeavesItsEventOnce(t *testing.T) {
 	leaves("SetQuota", errOf(c.SetQuota(ctx, &pb.SetQuotaRequest{User: "ada", Gpus: new(uint32(8))})), "changed the quota of ada: gpus 8")
 	leaves("SetProject", errOf(c.SetProject(ctx, &pb.SetProjectRequest{Name: "llm", AddUsers: []string{"ada"}})), "changed project llm: exists from false to true, ada may charge true")
 	leaves("SetDefaultProject", errOf(c.SetDefaultProject(ctx, &pb.SetDefaultProjectRequest{User: "ada", Project: "llm"})), "changed the default project of ada: project llm")
+	leaves("SetSecret", errOf(c.SetSecret(ctx, &pb.SetSecretRequest{User: "ada", Name: "KEY", Value: "hers"})), "changed secret KEY of ada")
 	token, err := c.CreateToken(ctx, &pb.CreateTokenRequest{Role: "user", Name: "ada"})
 	leaves("CreateToken", err, "created token "+token.GetToken().GetId()+" for ada: role user")
 	leaves("RevokeToken", errOf(c.RevokeToken(ctx, &pb.RevokeTokenRequest{Id: token.GetToken().GetId()})), "revoked token")

@@ -171,6 +171,12 @@ var duels = map[string]func(duel){
 			must(d.c.SetDefaultProject(d.Context(), &pb.SetDefaultProjectRequest{User: "ada", Project: "llm"}))
 		})
 	},
+	"SetSecret": func(d duel) {
+		set, remove := &pb.SetSecretRequest{Name: "KEY", Value: "old"}, &pb.SetSecretRequest{Name: "KEY", Delete: true}
+		reverse(d, pb.SplayClient.SetSecret, set, &pb.SetSecretRequest{Name: "KEY", Value: "new"})
+		reverse(d, pb.SplayClient.SetSecret, set, remove)
+		reverse(d, pb.SplayClient.SetSecret, remove, set)
+	},
 	"SetDefaultProject": func(d duel) {
 		must(d.c.SetProject(d.Context(), &pb.SetProjectRequest{Name: "llm", Everyone: new(true)}))
 		reverse(d, pb.SplayClient.SetDefaultProject, &pb.SetDefaultProjectRequest{User: "ada", Project: "llm"}, &pb.SetDefaultProjectRequest{User: "ada"})

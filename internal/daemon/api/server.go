@@ -73,15 +73,16 @@ type Server struct {
 // service implements the calls.
 type service struct {
 	Config
-	recent   recent
-	watchers watchers
-	gate     gate
-	shares   shares
-	hails    hails
-	calls    callMetrics
-	keys     atomic.Pointer[keys]
-	recorder *history.Recorder
-	bounds   timeline // what the recorder judges by
+	recent    recent
+	watchers  watchers
+	gate      gate
+	pullTurns pullTurns
+	shares    shares
+	hails     hails
+	calls     callMetrics
+	keys      atomic.Pointer[keys]
+	recorder  *history.Recorder
+	bounds    timeline // what the recorder judges by
 }
 
 // New returns a Server. It starts no goroutine.

@@ -66,6 +66,7 @@ func specOf(m *pb.JobSpec, user string) (state.Spec, error) {
 		Reserves: m.GetCpus() != 0 || m.GetMemoryBytes() != 0 || m.GetGpus() == 0,
 		NodeList: m.GetNodelist(), Exclude: m.GetExclude(), Within: state.Tier(m.GetWithin()), Segment: int(m.GetSegment()),
 	}
+	spec.Image, spec.Mounts, spec.Secrets = m.GetImage(), m.GetMounts(), m.GetSecrets()
 	if spec.Segment > 0 && spec.Within == state.NoTier {
 		spec.Within = state.NVLink
 	}
@@ -131,6 +132,7 @@ func wholeSpec(spec *state.Spec) *pb.JobSpec {
 	m := publicSpec(spec)
 	m.Command, m.Env, m.Dir, m.Labels = spec.Command, spec.Env, spec.Dir, maps.Clone(spec.Labels)
 	m.Log = spec.Log
+	m.Image, m.Mounts, m.Secrets = spec.Image, spec.Mounts, spec.Secrets
 	writeConditions(m, spec)
 	m.Nodelist, m.Exclude = spec.NodeList, spec.Exclude
 	simulated := new(pb.Simulated)

@@ -15,6 +15,8 @@ declare namespace pb {
     ListOffsets: [ListOffsetsRequest, ListOffsetsResponse];
     ListEnergy: [ListEnergyRequest, ListEnergyResponse];
     GetUsage: [GetUsageRequest, GetUsageResponse];
+    SetSecret: [SetSecretRequest, SetSecretResponse];
+    ListSecrets: [ListSecretsRequest, ListSecretsResponse];
     SetProject: [SetProjectRequest, SetProjectResponse];
     SetDefaultProject: [SetDefaultProjectRequest, SetDefaultProjectResponse];
     ListProjects: [ListProjectsRequest, ListProjectsResponse];
@@ -101,6 +103,10 @@ declare namespace pb {
   interface ListEnergyResponse { freshness?: Freshness; users: Array<UserEnergy>; next_page_token: string; }
   interface GetUsageRequest { consistency: string; page_size: number; page_token: string; first_month: string; last_month: string; all_months: boolean; by: Array<string>; user: string; project: string; }
   interface GetUsageResponse { freshness?: Freshness; rows: Array<Usage>; next_page_token: string; total?: Usage; gaps: Array<RecordGap>; }
+  interface SetSecretRequest { name: string; value: string; delete: boolean; user: string; }
+  interface SetSecretResponse { }
+  interface ListSecretsRequest { consistency: string; user: string; }
+  interface ListSecretsResponse { freshness?: Freshness; secrets: Array<Secret>; }
   interface SetProjectRequest { name: string; add_users: Array<string>; remove_users: Array<string>; everyone?: boolean; delete: boolean; }
   interface SetProjectResponse { }
   interface SetDefaultProjectRequest { user: string; project: string; }
@@ -113,8 +119,8 @@ declare namespace pb {
   interface SetQuotaResponse { quota?: Quota; }
   interface ListQuotasRequest { consistency: string; page_size: number; page_token: string; }
   interface ListQuotasResponse { freshness?: Freshness; quotas: Array<Quota>; next_page_token: string; }
-  interface GetTaskRequest { job: string; attempt: number; claim: string; running: boolean; ran_s: number; held_s: number; unready: boolean; overran: boolean; unfit: string; in_prolog: boolean; ending?: TaskEnding; }
-  interface GetTaskResponse { user: string; spec?: JobSpec; master_addr: string; array: string; array_index: number; abandoned: boolean; started_before: boolean; stop_after_s: number; master_port: number; counted_s: number; barrier: string; start_window_s: number; panel?: Panel; }
+  interface GetTaskRequest { job: string; attempt: number; claim: string; running: boolean; ran_s: number; held_s: number; unready: boolean; overran: boolean; unfit: string; in_prolog: boolean; ending?: TaskEnding; knows_images: boolean; pull?: PullStep; }
+  interface GetTaskResponse { user: string; spec?: JobSpec; master_addr: string; array: string; array_index: number; abandoned: boolean; started_before: boolean; stop_after_s: number; master_port: number; counted_s: number; barrier: string; start_window_s: number; image_digest: string; pull_turn: boolean; secrets: Record<string, string>; registry_login: string; panel?: Panel; }
   interface AwaitReleaseRequest { job: string; attempt: number; timeout_s: number; }
   interface AwaitReleaseResponse { released: boolean; }
   interface AdoptRequest { work: Array<Work>; overdue: boolean; missed: Array<MissedWork>; }
@@ -219,10 +225,10 @@ declare namespace pb {
   interface GetKeysResponse { newest: string; generation: number; holders: Array<KeyHolder>; old_node_count: number; old_nodes: Array<string>; old_token_count: number; old_tokens: Array<Token>; }
   interface WhoAmIRequest { }
   interface WhoAmIResponse { token?: Token; version: string; }
-  interface JobSpec { name: string; gpus: number; priority: number; command: Array<string>; env: Record<string, string>; dir: string; log: string; after: Array<Dependency>; begin?: string; delay_s: number; array_limit: number; hold: boolean; time_limit_s: number; retries: number; spares: number; simulated?: Simulated; labels: Record<string, string>; nodes: number; split: boolean; model: string; cpus: number; memory_bytes: string; power_priority: number; preemptible: boolean; grace_s: number; requeue_after_s: number; protected: boolean; project: string; nodelist: string; exclude: string; within: string; segment: number; stall_after_s: number; signal: string; notice_s: number; on_limit: string; }
+  interface JobSpec { name: string; gpus: number; priority: number; command: Array<string>; env: Record<string, string>; dir: string; log: string; after: Array<Dependency>; begin?: string; delay_s: number; array_limit: number; hold: boolean; time_limit_s: number; retries: number; spares: number; simulated?: Simulated; labels: Record<string, string>; nodes: number; split: boolean; model: string; cpus: number; memory_bytes: string; power_priority: number; preemptible: boolean; grace_s: number; requeue_after_s: number; protected: boolean; project: string; nodelist: string; exclude: string; within: string; segment: number; image: string; mounts: Array<string>; secrets: Array<string>; stall_after_s: number; signal: string; notice_s: number; on_limit: string; }
   interface JobFilter { labels: Record<string, string>; array: string; from_id: string; to_id: string; }
   interface Freshness { stale: boolean; age_s?: number; reason: string; controller: number; cut_off: boolean; site_time?: string; }
-  interface Job { id: string; user: string; spec?: JobSpec; state: string; reason: string; submitted?: string; started?: string; ended?: string; attempt: number; exit_code: number; nodes: number; energy_j: number; unmeasured_gpu_s: number; slowdown?: Slowdown; end_unseen: boolean; array: string; array_index: number; preemptions: number; gang: string; requeued?: string; failed_rank: number; witnesses: number; }
+  interface Job { id: string; user: string; spec?: JobSpec; state: string; reason: string; submitted?: string; started?: string; ended?: string; attempt: number; exit_code: number; nodes: number; energy_j: number; unmeasured_gpu_s: number; slowdown?: Slowdown; end_unseen: boolean; array: string; array_index: number; preemptions: number; gang: string; requeued?: string; image_digest: string; failed_rank: number; witnesses: number; }
   interface Placement { rank: number; node: number; node_name: string; gpus: Array<number>; ended: boolean; }
   interface Event { at?: string; text: string; }
   interface Rhythm { age_s: number; known: boolean; period_s: number; duty: number; phase: number; swing_w: number; draw_w: number; level: number; computing: Array<boolean>; step_s: number; speed: number; stalled_s: number; }
@@ -232,10 +238,12 @@ declare namespace pb {
   interface UserEnergy { user: string; energy_j: number; queued_jobs: number; running_jobs: number; gpus: number; unmeasured_gpu_s: number; }
   interface Usage { month: string; user: string; project: string; gpu_hours: number; energy_j: number; unmeasured_gpu_hours: number; estimated_lost_gpu_hours: number; estimated_lost_to_caps_gpu_hours: number; }
   interface RecordGap { from?: string; to?: string; cause: string; text: string; }
+  interface Secret { name: string; set?: string; }
   interface Project { name: string; users: Array<string>; everyone: boolean; default_for: Array<string>; }
   interface ClusterEvent { id: string; time?: string; kind: string; severity: string; text: string; by: string; token_id: string; user: string; job: string; last_job: string; attempt: number; nodes: Array<string>; node_count: number; subject: string; count: string; cause: string; exit_code: number; gpus: Array<number>; since?: string; reason: string; changes: Array<SettingChange>; omitted_changes: number; }
   interface Quota { user: string; gpus?: number; priority: number; power_priority: number; held_gpus: number; protected: boolean; unknown_user: boolean; }
   interface TaskEnding { fate: string; exit_code: number; ago_s: number; ran_s: number; out_of_memory: boolean; }
+  interface PullStep { wants_turn: boolean; at_once: number; digest: string; fault: string; done: boolean; }
   interface Panel { index: number; witnesses: Array<Witness>; }
   interface Work { gang: string; name: string; user: string; priority: number; gpu_mask: string; members: number; total: number; project: string; age_s: number; }
   interface MissedWork { work?: Work; run: string; ended_ago_s: number; inherited: boolean; }

@@ -153,6 +153,8 @@ type Task struct {
 	// ShedAt and KillAt, unless they are 0, are when the node is to set Stop and Kill by itself, for a curtailment.
 	ShedAt site.Time `cbor:"ShedAt,omitempty" since:"3" wire:"15"`
 	KillAt site.Time `cbor:"KillAt,omitempty" since:"3" wire:"16"`
+	// Pull, while it is set, keeps the task from starting.
+	Pull Pull `cbor:"Pull,omitempty" since:"5" wire:"2100"`
 	// GivenUp says that the leader has abandoned the task because its own node was silent.
 	GivenUp bool `cbor:"GivenUp,omitempty" since:"4" wire:"20"`
 	// Cause is why Stop is set, if the leader set it.
