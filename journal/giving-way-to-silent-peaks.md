@@ -22,7 +22,7 @@ The watts are taken from idle accelerators first, then from what jobs have over 
 
 I first had the pool's level aim at the slices less the dead peaks. That failed 11 of 240 seeds, by up to 1,352 W: a job that began to compute was raised within its own slice before its neighbours had come down. **The server now narrows the slices in its own account**, so the ordinary rules of lending keep the smaller sum. No seed of 450 failed.
 
-Only a feeder's server knows that. When it fails, the slices are whole for about a second, until its successor has heard the nodes.
+At first only a feeder's server knew that. When it failed, the slices were whole for 0.9 s and the room was 4.1 kW short. And a limit on several feeders had only the dead node's own to give way, which was nobody if it was alone there. One change mended both. **Each primary now tells every server what its dead nodes lack beneath a limit, and what its other nodes could give up**, as it did already for the caps. All come to the same concession, so a standby states narrowed slices too. A slice names its limit and its weights for this, without the feeder. Nodes that weigh differently on a limit still do not give way for each other, and the status shows that as exposed.
 
 ## Sealed sites
 
@@ -47,8 +47,8 @@ The first rule held only while more than a few were silent. In a rolling restart
 | A feeder that began to rest stopped withholding the peak about a second before its nodes were on their lowered allocations: 564 W over 15,600 W. | It withholds until they are. |
 | Two feeders' servers saw each other's loans a round late: 6 W over. | They give up a twentieth more than the site lacks. That first took a protected job to 1,778 W of its 2,000 W, so it now spares protected jobs, and any job that would otherwise keep the least level. |
 | After a deep cut the dead node's old allocation was in the feeder's charge and not its share. It was counted twice, so the peak seemed uncoverable: 1,115 W over 9,097 W. | It is counted once. |
-| A job that started took its watts before the others had given up more, by up to 1,032 W of 15,600 W. | None. The search allows half a second for it. To close it, a start would have to wait for the others' word. |
-| A rack lay on two feeders, and the dead node was alone on its own. | None. Slices are lent and narrowed within a feeder, and the status shows the rest as exposed. |
+| A job that started took its watts before the others had given up more, by up to 1,032 W of 15,600 W. | [The start waits for the others.](#when-watts-change-hands) |
+| A rack lay on two feeders, and the dead node was alone on its own. | [The feeders add up their shortages.](#named-limits) |
 
 ## What an independent tester found
 
@@ -57,7 +57,21 @@ An independent tester (a model) killed nodes on real processes with mock cards, 
 - **A sound feeder gave way for nothing.** The dead node's feeder made all the room under its own cap, and the site's lack was then spread over every feeder as if it had not. On six nodes, the sound feeder's limits fell from 21.0 kW to 19.4 kW. What a feeder gives up for its own cap now counts first, and the others give up only the margin. In simulation they had fallen from 47.2 kW to 44.7 kW.
 - **A step of the site clock used up a queued job's patience**, and the day of a job that no longer fits. A clock that was put forward by some days failed such jobs at once. `ClockStep` now moves both notes.
 
-In simulation, a start left the room 2.7 kW short for 40 ms, and the loss of a rack's server left it 4.1 kW short for 0.9 s. Those two gaps and the rack on several feeders are now known issues, with tests. `TestDeadNodeSearch` had not judged curtailments. It now does, and 500 trials passed.
+In simulation, a start left the room 2.7 kW short for 40 ms, and the loss of a rack's server left it 4.1 kW short for 0.9 s. Both have since been mended, as has the rack on several feeders. `TestDeadNodeSearch` had not judged curtailments. It now does, and 500 trials passed.
+
+## When watts change hands
+
+An idle node gives up everything, and a busy one only a part. So at a start, one node was to give up less at once, and the others more after a round of messages and a fall of their limits. **What a node or a feeder gives up now rises at once, and falls only after 0.7 s and once no node has watts that it has been told to give up.** The wait ends after 5 s in any case. The job has its watts about a second late, and only while some node is dead.
+
+The searches had allowed half a second for any gap, and four seconds after the leader's death. Without those allowances they showed two more faults, and one gap that stays.
+
+| fault | fix |
+|---|---|
+| On two feeders, a start left the room 1,840 W short for 20 ms. I had held only the concession, and a lending feeder's spare loans fall at a start too. | It holds all that it withholds. |
+| In 5 seeds of 300 the room was up to 2.1 kW short for 0.2 s after the leader died. My first guess was that the new primary lent the room before all nodes had come, and counting those changed nothing. It was the *old* primary, alive and replaced, which ceased to withhold and lent its pool to the nodes that had yet to move. | It goes on withholding for 0.7 s. |
+| In 4 trials of 250 a cut was in force before the others had given up more, by up to 700 W of 14 kW. | None. A cut promises room for a silent node's allocation, and is due within 2 s. The search allows half a second after a cut, and no other gap. |
+
+400 seeds of the small search and 500 trials of the mixed one then passed.
 
 ## What it costs
 

@@ -14,9 +14,8 @@ import (
 const (
 	// givesWayWithin is how long a sound cluster may take to make room for the peak of a machine that has been cut off.
 	givesWayWithin = 5 * time.Second
-	// changesHandsWithin is how long that room may be short while watts change hands, as when a job starts.
-	// That gap, and those that onlyDead and canCover leave out, are known issues with their own tests in package sim.
-	changesHandsWithin = 500 * ms
+	// followsCutWithin is how long it may take to do so beneath a cut, which is in force once it has room for that machine's allocation.
+	followsCutWithin = 500 * ms
 )
 
 // TestDeadNodeSearch cuts one machine off at a time, among changes of every kind of limit, new jobs, elections, outages and restores.
@@ -51,8 +50,6 @@ func (a actor) directDeaths() {
 type deadWatch struct {
 	dead  *machine
 	since time.Duration
-	// covered is when every bound last had room for its peak.
-	covered time.Duration
 }
 
 // onlyDead returns the machine that is cut off, if the controllers are sound and every other machine is heard and obeys.
@@ -74,8 +71,7 @@ func (h *hall) onlyDead() (dead *machine) {
 }
 
 // canCover reports whether a bound has room for a dead machine's peak beside the others' floors.
-// Beneath a rack, only machines of the dead one's feeder give way.
-func (h *hall) canCover(p promise, dead *machine) bool {
+func (h *hall) canCover(p promise) bool {
 	leader := h.Controller(h.Leader())
 	if leader == nil {
 		return false
@@ -86,10 +82,6 @@ func (h *hall) canCover(p promise, dead *machine) bool {
 		watts = min(watts, float64(book.Cap))
 	case "feeder":
 		watts = min(watts, float64(cmp.Or(book.Feeders[p.number].Cap, state.NoCap)))
-	default:
-		if slices.ContainsFunc(h.machines, func(m *machine) bool { return p.carries(m) && m.feeder != dead.feeder }) {
-			return false
-		}
 	}
 	return machinePeak+(h.beneath(p.bound)-1)*machineFloor < watts
 }
@@ -100,13 +92,10 @@ func (h *hall) judgeDead() {
 	if dead != w.dead {
 		*w = deadWatch{dead: dead, since: h.Now()}
 	}
-	var err error
-	if dead != nil && h.Now()-w.since >= givesWayWithin {
-		err = h.passedBeside(dead)
+	if dead == nil || h.Now()-w.since < givesWayWithin {
+		return
 	}
-	if err == nil {
-		w.covered = h.Now()
-	} else if h.Now()-w.covered > changesHandsWithin {
+	if err := h.passedBeside(dead); err != nil {
 		h.fail(err)
 	}
 }
@@ -115,8 +104,8 @@ func (h *hall) judgeDead() {
 func (h *hall) passedBeside(dead *machine) error {
 	for _, p := range h.promises {
 		judged := slices.Contains([]string{"site", "feeder", "rack"}, p.kind) && !p.changing
-		holdsNow := p.from <= h.Now() && h.Now() < p.until
-		if !judged || !holdsNow || !p.carries(dead) || !h.canCover(p, dead) {
+		holdsNow := p.from+followsCutWithin <= h.Now() && h.Now() < p.until
+		if !judged || !holdsNow || !p.carries(dead) || !h.canCover(p) {
 			continue
 		}
 		load := float64(machinePeak)

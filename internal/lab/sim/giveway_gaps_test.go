@@ -1,11 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"splay/internal/base/site"
 	"splay/internal/lab/scenario"
-	"splay/test/openbug"
 )
 
 // gapLimitW is the limit of these tests. It has room for one node's peak beside 5.6 kW above the floor on each of three others.
@@ -37,48 +38,71 @@ func (w *World) giveWayToFirstNode(t *testing.T) {
 
 // busyRack returns a site at 10 s whose four full nodes share one rack of gapLimitW.
 func busyRack(t *testing.T, feeders int) *World {
-	return begin(t, 10, `{"duration_s": 40,
+	return begin(t, 10, `{"duration_s": 60,
 		"site": {"cap_w": 64000, "swing_w": 1000000, "swing_seal": "off", "nodes": 4, "feeders": %d, "accelerators_per_node": 8,
 			"wiring": [{"name": "rack", "nodes": 4, "hard_w": %d}]},
 		"jobs": [{"name": "a", "count": 4, "accelerators": 8, "duty": 0.99, "exchange_w": 1500}]}`, feeders, gapLimitW)
 }
 
-// The idle node has given up its allocation. It has that back with its job, a little before the others give up more.
-func TestAJobsStartLeavesRoomForADeadNodesPeak(t *testing.T) {
-	t.Parallel()
-	w := begin(t, 10, `{"duration_s": 40, "site": {"cap_w": %d, "swing_w": 1000000, "swing_seal": "off", "nodes": 4, "accelerators_per_node": 8},
-		"jobs": [{"name": "a", "count": 3, "accelerators": 8, "duty": 0.99, "exchange_w": 1500},
-			{"name": "late", "count": 1, "accelerators": 8, "submit_s": 25, "duty": 0.99, "exchange_w": 1500}]}`, gapLimitW)
-	w.giveWayToFirstNode(t)
-	over, lasted := w.shortage(35 * time.Second)
-	if lasted > 500*time.Millisecond {
-		t.Fatalf("the room was short for %v, which is longer than the known issue says", lasted)
+// keepsRoom fails a test if the first node's peak would pass gapLimitW before a time.
+func (w *World) keepsRoom(t *testing.T, until time.Duration) {
+	t.Helper()
+	if over, lasted := w.shortage(until); over > 0 {
+		t.Errorf("the peak lacked up to %.0f W for %v", over, lasted)
 	}
-	openbug.Expect(t, "a start takes its watts before the others have given way", over > 0, "the peak lacked up to %.0f W for %v", over, lasted)
 }
 
-// Only the feeder's server knows that the slices have been narrowed.
-func TestARackKeepsRoomForADeadNodesPeakWhenItsServerFails(t *testing.T) {
-	t.Parallel()
-	w := busyRack(t, 1)
-	w.giveWayToFirstNode(t)
-	w.Hit(scenario.Kill, ControllerProcess(w.Leader()))
-	over, lasted := w.shortage(35 * time.Second)
-	if lasted > 2*time.Second {
-		t.Fatalf("the room was short for %v, which is longer than the known issue says", lasted)
+// The idle node has given up its allocation, and must not have that back with its job before the others have given up more.
+func TestAJobsStartLeavesRoomForADeadNodesPeak(t *testing.T) {
+	for name, limits := range map[string]string{
+		"the site's cap": `"cap_w": %d`,
+		"a rack":         `"cap_w": 64000, "wiring": [{"name": "rack", "nodes": 4, "hard_w": %d}]`,
+	} {
+		for _, feeders := range []int{1, 2, 4} {
+			t.Run(fmt.Sprint(name, " on ", feeders, " feeders"), func(t *testing.T) {
+				t.Parallel()
+				w := begin(t, 10, `{"duration_s": 40, "site": {%s, "swing_w": 1000000, "swing_seal": "off", "nodes": 4, "feeders": %d, "accelerators_per_node": 8},
+					"jobs": [{"name": "a", "count": 3, "accelerators": 8, "duty": 0.99, "exchange_w": 1500},
+						{"name": "late", "count": 1, "accelerators": 8, "submit_s": 25, "duty": 0.99, "exchange_w": 1500}]}`, fmt.Sprintf(limits, gapLimitW), feeders)
+				w.giveWayToFirstNode(t)
+				w.keepsRoom(t, 35*time.Second)
+				if draw := nodePeakW + w.highestDraw(38*time.Second, 1, 2, 3); draw < 0.95*gapLimitW {
+					t.Errorf("with the dead node at its peak the site draws only %.0f W", draw)
+				}
+			})
+		}
 	}
-	openbug.Expect(t, "a new server starts from whole slices", over > 0, "the peak lacked up to %.0f W for %v", over, lasted)
+}
+
+func TestARackKeepsRoomForADeadNodesPeakWhenItsServerFails(t *testing.T) {
+	for _, feeders := range []int{1, 2, 4} {
+		t.Run(fmt.Sprint(feeders, " feeders"), func(t *testing.T) {
+			t.Parallel()
+			w := busyRack(t, feeders)
+			w.giveWayToFirstNode(t)
+			for id := range site.ControllerID(3) {
+				restart := w.Hit(scenario.Kill, ControllerProcess(id+1))
+				w.keepsRoom(t, w.Now()+3*time.Second)
+				restart()
+				w.keepsRoom(t, w.Now()+5*time.Second)
+			}
+		})
+	}
 }
 
 // The dead node is alone on its feeder.
 func TestARackOnSeveralFeedersMakesRoomForADeadNodesPeak(t *testing.T) {
 	t.Parallel()
 	w := busyRack(t, 4)
-	w.Isolate(false, NodeProcess(0))
-	w.RunUntil(20 * time.Second)
-	over, _ := w.shortage(25 * time.Second)
-	if e := w.exposure(); float64(e.BeneathLimits) < over {
-		t.Fatalf("the peak lacks %.0f W, and the status has %+v", over, e)
+	heal := w.Isolate(false, NodeProcess(0))
+	w.RunUntil(15 * time.Second)
+	w.keepsRoom(t, 25*time.Second)
+	if e := w.exposure(); e.BeneathLimits != 0 || e.GivenWay < 4000 {
+		t.Errorf("the status has %+v", e)
 	}
-	openbug.Expect(t, "only a dead node's own feeder gives way beneath a named limit", over > 0, "the peak lacks %.0f W", over)
+	heal()
+	w.RunUntil(30 * time.Second)
+	if draw := w.highestDraw(35*time.Second, 1, 2, 3); draw < 0.97*gapLimitW*3/4 {
+		t.Errorf("the others draw only %.0f W once the node is heard again", draw)
+	}
 }

@@ -232,7 +232,7 @@ func drawDeadSite(seed int, random *rand.Rand) deadSite {
 		s.groupSize, feeders = 4, s.nodes/4
 		limits = fmt.Sprintf(`"cap_w": %d, "feeder_cap_w": %d`, s.nodes*nodePeakW, 4*each)
 	case 2:
-		s.groupSize, feeders = 4, oneOf(random, 1, s.nodes/4)
+		s.groupSize, feeders = 4, oneOf(random, 1, s.nodes/4, s.nodes/2)
 		limits = fmt.Sprintf(`"cap_w": %d, "wiring": [{"name": "rack", "nodes": 4, "hard_w": %d}]`, s.nodes*nodePeakW, 4*each)
 	}
 	s.limitW = float64(s.groupSize * each)
@@ -273,7 +273,9 @@ func TestSearchForALimitThatAFewDeadNodesPass(t *testing.T) {
 			w.RunUntil(26 * time.Second)
 			s.check(t, w, dead, 34*time.Second)
 			w.Hit(scenario.Kill, ControllerProcess(w.Leader()))
-			w.RunUntil(38 * time.Second)
+			if s.paced { // Its check goes by the next leader's status.
+				w.RunUntil(38 * time.Second)
+			}
 			s.check(t, w, dead, 44*time.Second)
 		})
 	}

@@ -100,6 +100,7 @@ func (h *Host) stateCeiling(now mono.Time, n *node, grant *lease.Grant) {
 	}
 	limits, ceiling := &n.feeder.limits, n.outlet.Ceiling()
 	limits.Review(now, h.soundUntil())
+	n.narrowSlices(now, &h.way)
 	if h.listedOn(n.feeder) < h.voucher.Book().Wiring.Changed {
 		limits.Doubt(now, now.Add(lease.Term))
 	}

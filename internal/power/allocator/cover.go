@@ -59,10 +59,14 @@ type lending struct {
 	slowed   bool
 	exempt   exemption
 	handover handover
-	// conceded is how far the nodes give way for dead nodes under the site's cap or the feeder's, and shortages has the same for its named limits.
+	// conceded is how far the nodes give way for dead nodes under the site's cap or the feeder's.
 	// sealedConceded is as in [Host.fitSealedAllocations].
 	conceded, sealedConceded concession
-	shortages                map[*lease.Pool]*poolShortage
+	// givenUp follows what is withheld from the loans meanwhile.
+	givenUp givenUp
+	// shortages are as its primary last judged them. narrowed says that this Host has narrowed some node's slices as its server.
+	shortages []Shortage
+	narrowed  bool
 }
 
 // counted returns the node's weight if the feeder's Basis has it, and otherwise 0.
@@ -95,7 +99,7 @@ func (n *node) takePledge(now mono.Time, ask *lease.Ask, demand *level.Demand) {
 func (h *Host) allot(now mono.Time, n *node, ask *lease.Ask, grant *lease.Grant) {
 	f, page := n.feeder, n.feeder.ledger.Page()
 	grant.Allocation, grant.Raises = page.Allocation(n.Weight, n.protected), page.Raises && n.counted() > 0 && h.weighs(f)
-	grant.Allocation = n.left(grant.Allocation, f.concession())
+	grant.Allocation = n.allocationLeft(now, grant.Allocation, &h.way)
 	stray := f.strays() && ask.Server == h.self
 	grant.Lend = (!f.loans.Resting || f.handover.overdue(now) && !f.stands) && !stray
 	grant.Gaps = page.MostGaps > 0
@@ -155,21 +159,21 @@ func (h *Host) cover(now mono.Time) {
 		f.slowed, f.deficit = slowed, 0
 		if !h.serves(f) {
 			f.ledger.Save(now, 0)
-			f.ledger.Withhold(0, 0)
+			f.ceaseToWithhold(now)
 			f.withheld, f.spared, f.recalled, f.stands = 0, 0, 0, false
 			f.handover = handover{}
 			f.sealedConceded = 0
-			f.narrowSlices(now, nil)
 			continue
 		}
 		roll := f.callNodes(now, h.voucher.Lag(), lendable)
 		was := f.loans
 		if f.ledger.Primary() {
 			f.judgeLoans(now, &roll, h.way.dead)
+			f.judgeShortages(now, &h.way)
 		}
-		f.giveWayBeneathLimits(now, &h.way)
+		f.narrowSlices(now, &h.way)
 		f.handOver(now, &roll, was, recalling)
-		f.withhold(&roll, pressure, h.way.due)
+		f.withhold(now, &roll, pressure, &h.way)
 		h.fitSealedAllocations(now, f)
 		f.spared, f.recalled = roll.spared, roll.recalled
 		page := f.ledger.Page()

@@ -3,11 +3,12 @@ package allocator
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
-	"splay/internal/power/lease"
+	"splay/internal/power/wiring"
 )
 
 // Loans cover the silent nodes' peaks first: see silent.go. Where the loans are too few, the nodes that are heard give way below their
@@ -26,6 +27,8 @@ import (
 // like any others, and they last through an outage. The Book does not change, so the watts return with the next answer once they are
 // not needed. A sealed node's limits fall to its least draws at once. Those follow as fast as the corridor allows, since a grid's limit
 // that is broken is a certain harm and a dead node's failure only a possible one. What has yet to be given up counts as exposed.
+//
+// shortage.go has the part for named limits.
 //
 // Many silent nodes are far more likely to be cut off than to have failed together, and to make room for all of their peaks would
 // floor the rest of the site. So nobody gives way for them, and the limits rest on their accelerators obeying. [Exposure] says so.
@@ -131,6 +134,42 @@ type givingWay struct {
 	// held says that many nodes beside the dead ones have only just fallen silent, as in a blip of the network or a rolling restart.
 	// Every concession then stays as it is.
 	held bool
+	// awaited says that some node still has watts that it has been told to give up.
+	awaited bool
+	// beneath sums the feeders' shortages beneath each named limit that has a dead node.
+	beneath map[wiring.LimitID]limitShortage
+	// most is scratch space for [node.narrowSlices].
+	most []site.Watts
+}
+
+// givenUp is what a node or a feeder gives up. A job's start moves its node's watts to a later stake, so that node is to give up
+// less and all the others more. The others hear of that later, and take time to come down. So what is given up rises at once,
+// and falls only when they have had that time, as in handover.go.
+type givenUp struct {
+	watts site.Watts
+	// next is the most that has been asked for since the instant since, when less than watts first was. Both are 0 until then.
+	next  site.Watts
+	since mono.Time
+}
+
+// follow takes what is asked for now, and returns what is to be given up.
+func (g *givenUp) follow(now mono.Time, asked site.Watts, w *givingWay) site.Watts {
+	if asked >= g.watts || !w.due {
+		*g = givenUp{watts: asked}
+		return asked
+	}
+	g.next = max(g.next, asked)
+	g.since = cmp.Or(g.since, now)
+	if !awaitsOthers(now, g.since, w.awaited) {
+		*g = givenUp{watts: g.next}
+	}
+	return g.watts
+}
+
+// allocationLeft returns what the node keeps of its whole allocation.
+func (n *node) allocationLeft(now mono.Time, whole site.Watts, w *givingWay) site.Watts {
+	asked := whole - n.left(whole, n.feeder.concession())
+	return max(whole-n.givenUp.follow(now, asked, w), min(whole, n.failed))
 }
 
 // mayDrawUnseen reports whether a node is silent, and may have work on accelerators that no longer obey.
@@ -215,13 +254,16 @@ func (f *feeder) stakes(p pressure) Stakes {
 // judgeGivingWay decides whether nodes give way, and how far each feeder does under its own cap and the site's.
 func (h *Host) judgeGivingWay(now mono.Time, p pressure) {
 	var nodes, silent, dead int
+	awaited := h.recalling()
 	for _, f := range h.feeders {
+		awaited = awaited || f.stillHolds()
 		nodes += len(f.nodes)
 		silent += f.loans.SilentNodes
 		dead += f.loans.DeadNodes
 	}
 	w, few := &h.way, fewOf(nodes)
 	w.dead = dead > 0
+	w.awaited = awaited
 	w.held = w.dead && dead <= few && silent > min(few, 2*dead)
 	if w.held {
 		return
@@ -232,6 +274,7 @@ func (h *Host) judgeGivingWay(now mono.Time, p pressure) {
 		w.fewSince = 0
 	}
 	w.due = w.fewSince != 0 && now.Sub(w.fewSince) >= giveWayAfter
+	h.concedeBeneathLimits()
 	if !w.due {
 		for _, f := range h.feeders {
 			f.conceded = 0
@@ -242,6 +285,11 @@ func (h *Host) judgeGivingWay(now mono.Time, p pressure) {
 	for _, f := range h.feeders {
 		f.conceded = max(onSite, f.concedeForOwn(p))
 	}
+}
+
+// stillHolds reports whether the feeder's nodes have yet to give up some of what they have been told to.
+func (f *feeder) stillHolds() bool {
+	return f.loans.NotYetGiven > 0 || slices.ContainsFunc(f.shortages, func(s Shortage) bool { return s.Awaited > 0 })
 }
 
 // concedeForOwn returns how far the feeder gives way under its own cap.
@@ -324,8 +372,10 @@ func (h *Host) exposure() (e Exposure) {
 		forCaps += f.givenWay(p)
 		overOwnCaps += max(f.exposedOnOwn(p)-f.givenWay(p), 0)
 		uncoverable += max(f.lackingOnOwn(p)-f.stakes(p).total(), 0)
-		e.BeneathLimits = max(e.BeneathLimits, f.loans.ExposedBeneath)
-		e.GivenWay += max(f.givenWay(p), f.loans.GivenBeneath)
+		e.GivenWay += max(f.givenWay(p), h.way.givenBeneath(f))
+	}
+	for _, s := range h.way.beneath {
+		e.BeneathLimits = max(e.BeneathLimits, s.exposed())
 	}
 	e.Exposed = max(h.exposedOnSite(p)-forCaps, overOwnCaps) + awaited
 	stakesReported := h.way.due || h.way.dead && h.way.fewSince == 0
@@ -334,89 +384,4 @@ func (h *Host) exposure() (e Exposure) {
 		e.Uncoverable = min(max(lacking-stakes.total(), uncoverable), e.Exposed)
 	}
 	return e
-}
-
-// poolShortage is what the dead nodes beneath one pool of a named limit could draw beyond their slices, and what the others could give up.
-type poolShortage struct {
-	lacking  site.Watts
-	stakes   Stakes
-	conceded concession
-	// awaited is what the others have been told to give up, and still have.
-	awaited site.Watts
-}
-
-// giveWayBeneathLimits narrows the slices of the dead nodes' neighbours. Only the server that hears those can.
-func (f *feeder) giveWayBeneathLimits(now mono.Time, w *givingWay) {
-	// A new server has yet to hear its nodes, and would take them all for dead.
-	if settled := now.Sub(f.unsettled) >= silentAfter; settled && !w.held {
-		f.narrowSlices(now, f.poolShortages(now, w.due))
-	}
-	for pool, s := range f.shortages {
-		f.loans.GivenBeneath = max(f.loans.GivenBeneath, pool.GivenWay)
-		f.loans.ExposedBeneath = max(f.loans.ExposedBeneath, s.lacking-pool.GivenWay+s.awaited)
-	}
-}
-
-// poolShortages returns that of each pool which has a dead node. due says that the other nodes are to give way.
-func (f *feeder) poolShortages(now mono.Time, due bool) map[*lease.Pool]*poolShortage {
-	if f.loans.DeadNodes == 0 || !f.limits.Any() {
-		return nil
-	}
-	shortages := map[*lease.Pool]*poolShortage{}
-	for _, n := range f.nodes {
-		if !n.dead(now) {
-			continue
-		}
-		for i, pool := range n.outlet.Pools {
-			if shortages[pool] == nil {
-				shortages[pool] = &poolShortage{}
-			}
-			shortages[pool].lacking += max(n.span-f.limits.WholeSlice(&n.outlet, i), 0)
-		}
-	}
-	if !due {
-		return shortages
-	}
-	for _, n := range f.nodes {
-		for i, pool := range n.outlet.Pools {
-			if s := shortages[pool]; s != nil && n.answers(now) {
-				s.stakes = s.stakes.plus(n.stakes(f.limits.WholeSlice(&n.outlet, i)))
-			}
-		}
-	}
-	for _, s := range shortages {
-		s.conceded = s.stakes.concede(s.lacking)
-	}
-	return shortages
-}
-
-// narrowSlices replaces the feeder's shortages, and tells the account of its named limits.
-func (f *feeder) narrowSlices(now mono.Time, shortages map[*lease.Pool]*poolShortage) {
-	if len(shortages)+len(f.shortages) == 0 {
-		return
-	}
-	for pool := range f.shortages {
-		pool.GivenWay = 0
-	}
-	for pool, s := range shortages {
-		if s.conceded > 0 {
-			pool.GivenWay = s.lacking
-		}
-	}
-	f.shortages = shortages
-
-	var most []site.Watts
-	for _, n := range f.nodes {
-		most = most[:0]
-		for i := 0; len(shortages) > 0 && n.answers(now) && i < len(n.outlet.Pools); i++ {
-			left := site.Watts(lease.NoCap)
-			if s := shortages[n.outlet.Pools[i]]; s != nil && s.conceded > 0 {
-				whole := f.limits.WholeSlice(&n.outlet, i)
-				left = n.left(whole, s.conceded)
-				s.awaited += n.keepsBeyond(left, whole)
-			}
-			most = append(most, left)
-		}
-		f.limits.Narrow(&n.outlet, most)
-	}
 }

@@ -90,6 +90,8 @@ type Load struct {
 	Unseen site.Watts `wire:"560"`
 	// UnheardInUse is as in [lease.Load], for the others.
 	UnheardInUse site.Watts `wire:"870"`
+	// Shortages come with Loans.
+	Shortages []Shortage `wire:"1150"`
 }
 
 // Heard marks the nodes lately served: bit i of the whole stands for node First + i.

@@ -112,6 +112,7 @@ func (h *Host) survey(now mono.Time, f *feeder) Load {
 	}
 	if f.ledger.Primary() {
 		load.Loans = new(f.loans)
+		load.Shortages = f.shortages
 	}
 
 	telemetry := wire.Telemetry{

@@ -45,6 +45,10 @@ type node struct {
 	gap, spare site.Watts
 
 	protected site.Watts // the part of span that protected jobs have
+	// givenUp is what it gives up of its allocation for dead nodes' peaks, and givenBeneath has the same for each of its slices.
+	givenUp      givenUp
+	givenBeneath []givenUp
+
 	importer  lease.Importer
 	importing bool // it is among its pool's importers
 
@@ -215,7 +219,7 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 	switch outcome {
 	case lease.Opened:
 		h.counters.Sessions++
-		n.welcome(now)
+		n.welcome(now, &h.way)
 		fallthrough
 	case lease.Served:
 		h.listen(now, n, request)

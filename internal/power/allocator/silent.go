@@ -73,9 +73,6 @@ type Loans struct {
 	DeadNodes   int `wire:"1151"`
 	// Stakes is what the other nodes could give up beyond their loans. It is reported only while some node of the site is dead.
 	Stakes Stakes `wire:"1152"`
-	// GivenBeneath is the most that has been given up for dead nodes beneath any one named limit, and ExposedBeneath the most that has not.
-	GivenBeneath   site.Watts `wire:"1153"`
-	ExposedBeneath site.Watts `wire:"1154"`
 	// NotYetGiven is what the nodes still have of the allocations that they are to give up under the site's cap or the feeder's.
 	NotYetGiven site.Watts `wire:"1155"`
 }
@@ -141,9 +138,10 @@ func (n *node) answers(now mono.Time) bool {
 	return n.pledge.echo != 0 && now.Sub(n.pledge.echo) <= silentAfter
 }
 
-// welcome counts a node that has opened a session as heard, since only an answer has it do that. Its peak is released at once.
-func (n *node) welcome(now mono.Time) {
-	if f := n.feeder; !n.answers(now) && f.loans.Uncovered == 0 && f.ledger.Page().Failed == 0 {
+// welcome counts a node that has opened a session as heard, since only an answer has it do that. Its peak is released at once,
+// unless nodes give way: what is withheld is then for a dead one, and all the others open sessions after a failover.
+func (n *node) welcome(now mono.Time, way *givingWay) {
+	if f := n.feeder; !n.answers(now) && f.loans.Uncovered == 0 && f.ledger.Page().Failed == 0 && !way.due {
 		released := min(n.counted(), f.withheld)
 		f.withheld -= released
 		f.ledger.Release(released)
@@ -323,6 +321,7 @@ func (f *feeder) gangsWait(now mono.Time) bool {
 func (f *feeder) takeLoans(load *Load) {
 	if load.Loans != nil {
 		f.loans = *load.Loans
+		f.shortages = load.Shortages
 	}
 }
 
@@ -409,13 +408,13 @@ func (h *Host) exposedOnSite(p pressure) site.Watts {
 func (f *feeder) exposedOnOwn(p pressure) site.Watts { return max(f.underOwnCap()-f.beyondSpare(p), 0) }
 
 // withhold keeps the nodes that are heard from holding more than the share leaves beside the silent ones' peaks.
-// givingWay says that the silent nodes are a few dead ones.
-func (f *feeder) withhold(r *roll, p pressure, givingWay bool) {
+func (f *feeder) withhold(now mono.Time, r *roll, p pressure, way *givingWay) {
 	page, was := f.ledger.Page(), f.withheld
 	f.withheld, f.stands = 0, f.loans.Resting && r.taken
 	if page.Basis > 0 && !f.loans.Resting {
 		f.withheld = f.loans.Silent - f.loans.Uncovered + site.Watts(math.Ceil(p.spare*float64(f.loans.Spare))) + f.beyondSpare(p)
 		f.withheld += f.givenWay(p)
+		f.withheld = f.givenUp.follow(now, f.withheld, way)
 		// The silent nodes keep their allocations whatever the others need.
 		f.withheld = max(f.withheld, r.mostOfSilent(page, f.loans.Silent))
 	}
@@ -425,7 +424,7 @@ func (f *feeder) withhold(r *roll, p pressure, givingWay bool) {
 	}
 	if f.loans.Resting && !f.stands { // No ceiling keeps the others from those watts yet.
 		f.withheld = unheard
-		if givingWay { // Nor from the dead nodes' peaks, until they are on their lowered allocations.
+		if way.due { // Nor from the dead nodes' peaks, until they are on their lowered allocations.
 			f.withheld = max(unheard, was)
 		}
 	}
@@ -438,6 +437,14 @@ func (f *feeder) withhold(r *roll, p pressure, givingWay bool) {
 		pooled = max(f.ledger.Pools()+r.held+r.unheld-f.lendable(), 0)
 	}
 	f.ledger.Withhold(pooled, unheard+r.uncharged)
+}
+
+// ceaseToWithhold is for a Host that does not serve the feeder. A primary that has just been replaced still has the room
+// for the dead nodes' peaks in its pools, and must not lend that to the nodes which have yet to move.
+func (f *feeder) ceaseToWithhold(now mono.Time) {
+	if f.conceded == 0 || now.Sub(f.unsettled) >= silentAfter {
+		f.ledger.Withhold(0, 0)
+	}
 }
 
 // lendable returns what the nodes that are heard may hold together.

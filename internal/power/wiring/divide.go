@@ -233,6 +233,8 @@ type Slice struct {
 	Pool  PoolID     `wire:"1"`
 	Firm  site.Watts `wire:"2"`
 	Sound site.Watts `wire:"3"`
+	// Across is as in [Pool]. An earlier release sends none.
+	Across LimitID `wire:"1150"`
 }
 
 // Outlet is all that the limits above a rack mean for one of its nodes.
@@ -261,7 +263,7 @@ func (t *Tree) Outlet(rack int, shares []Share) (o Outlet) {
 		if o.Slices != nil {
 			surge = surge.Min(o.Surge)
 		}
-		o.Slices, o.Surge = append(o.Slices, Slice{pool.ID, share.Firm.Of(peak), share.Sound.Of(peak)}), surge
+		o.Slices, o.Surge = append(o.Slices, Slice{pool.ID, share.Firm.Of(peak), share.Sound.Of(peak), pool.Across}), surge
 	}
 	return o
 }

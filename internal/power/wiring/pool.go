@@ -11,10 +11,15 @@ import (
 // PoolID names a pool by its limit, its feeder and its weights. So it outlasts any change of the wiring that leaves those alone.
 type PoolID uint64
 
+// LimitID names a limit and some weights on it. The pools of different feeders that have the same one can give watts up for each other.
+type LimitID uint64
+
 // Pool is the loads on one feeder that weigh the same on a limit, whatever is lost.
 type Pool struct {
 	ID    PoolID
 	Limit int
+	// Across is the same for the pools of other feeders that weigh as much on the limit.
+	Across LimitID
 	// Members are the racks, and the limits that have some other load.
 	Members []int
 
@@ -78,7 +83,8 @@ func (t *Tree) pool() *Error {
 			return t.blame(i, fmt.Errorf("more than %d of the losses to survive touch it", MaxLosses))
 		}
 		for _, pool := range t.poolsOf(i, sound, flows, touching) {
-			pool.ID = t.identify(&pool, &t.Elements[i], labels)
+			pool.ID = PoolID(t.identify(&pool, uint64(t.Elements[i].Feeder), labels))
+			pool.Across = LimitID(t.identify(&pool, 0, labels))
 			t.join(i, pool, known)
 		}
 	}
@@ -119,13 +125,13 @@ func (t *Tree) poolsOf(i int, sound *flow, flows []*flow, touching []int) []Pool
 	return slices.DeleteFunc(pools, func(p Pool) bool { return t.Elements[p.Limit].Hard == 0 || p.sound == 0 && p.after == nil })
 }
 
-func (t *Tree) identify(pool *Pool, member *Element, labels []uint64) PoolID {
+func (t *Tree) identify(pool *Pool, feeder uint64, labels []uint64) uint64 {
 	key := append([]byte(t.Elements[pool.Limit].Name), 0)
-	key = binary.AppendVarint(binary.AppendUvarint(key, uint64(member.Feeder)), pool.sound)
+	key = binary.AppendVarint(binary.AppendUvarint(key, feeder), pool.sound)
 	for _, s := range pool.after {
 		key = binary.AppendVarint(binary.AppendUvarint(key, labels[s.when]), s.weight)
 	}
-	return PoolID(digest(key))
+	return digest(key)
 }
 
 // join puts an element in a pool, which is added unless it is known.
