@@ -24,6 +24,10 @@ The limits come down at once in every case. Only the answer waits.
 
 **Wrong guess.** We first expected the simulator to refuse the cut for good beside deaf cards. It is the daemon that records such a card as failed, so the test asserts that the card is found before the cut is confirmed. A simulated deaf card also ignores its least draw, so no simulation shows the false answer that the third part prevents.
 
-**What is left.** An independent tester (a model) ran this on real processes, with mock cards that have a power floor. A node's cards stalled and then ignored their limits, and a cut lowered those from 456 W to 357 W. With a stall at 130 W or 270 W the cut waited, as it should. At 330 W or 370 W it was confirmed, and the draw then came to 18.8 kW under a cap of 16.5 kW. Ballast had hidden the stall, so its draw looked like a fall to the limit. A site that is not sealed makes the same mistake if the stall has only just begun. To ask for a throttle flag wherever the flags work might mend both, and has not been tried. With sound cards and steady jobs, cuts were confirmed in 1 to 3 s, and once in about 20 s.
+**A stall at about the new limit.** An independent tester (a model) ran this on real processes, with mock cards that have a power floor. A node's cards stalled and then ignored their limits, and a cut lowered those from 456 W to 357 W. With a stall at 130 W or 270 W the cut waited, as it should. At 330 W or 370 W it was confirmed, and the draw then came to 18.8 kW under a cap of 16.5 kW. Ballast had hidden the stall, so its draw looked like a fall to the limit. A site that is not sealed makes the same mistake if the stall has only just begun. With sound cards and steady jobs, cuts were confirmed in 1 to 3 s, and once in about 20 s.
 
-**Tests.** `TestASealedSitesCutWaitsForAStallOverTheFloor` and `TestASealedSiteConfirmsACutBesideAStallOnlyOnceTheCardsAreTested`, which both fail without the fix.
+A job that has drawn more than its limit would be throttled if it worked. So on a node whose flags have been seen to work, only a flag now shows that it computes, or that a probe has held it down. On a node that has shown none, as where no limit has ever bitten, a reading at the limit counts only if the draw has moved since the cut. A draw that stays is probed. In simulation eight deaf cards of eight were then found before the answer, where none had been. Sound cards that stall there have the answer after 2.2 to 2.5 s.
+
+To ask for such a move on a sealed site with no flags held a sound site's cut back for over six minutes: ballast hides the job's rests, and it is shown for too short a time to be probed as well. So there a hidden reading counts as a move, and a card with no flags that stalls at just its new limit is taken to obey. The sealed case is tested on the agent's rule alone, since a simulated deaf card burns no ballast.
+
+**Tests.** `TestACutWaitsForDeafCardsThatStallAtTheirNewLimits`, `TestAFallToAProbesLimitNeedsAFlagWhereFlagsWork`, `TestASealedSitesCutWaitsForAStallOverTheFloor` and `TestASealedSiteConfirmsACutBesideAStallOnlyOnceTheCardsAreTested`, which each fail without their fixes.

@@ -8,7 +8,6 @@ import (
 	"splay/internal/cluster/state"
 	"splay/internal/lab/scenario"
 	"splay/internal/power/curtail"
-	"splay/test/openbug"
 )
 
 // The floors are 19.2 kW, and the accelerators that go deaf can draw 11.2 kW more. The cut comes at 23 s.
@@ -281,30 +280,48 @@ func TestASealedSiteConfirmsACutBesideAStallOnlyOnceTheCardsAreTested(t *testing
 // The jobs stall from 31 s to 45 s at 1,320 W each, which is about the limit that the cut at 33 s sets. So their draw looks like a fall
 // to the new limit. A sealed site's ballast can hide such a stall for any length of time, which the simulated deaf cards cannot show.
 func TestACutWaitsForDeafCardsThatStallAtTheirNewLimits(t *testing.T) {
-	t.Parallel()
-	const cut = 11_000
-	w := begin(t, 29, `{"duration_s": 60,
-		"site": {"cap_w": 15000, "swing_w": 1000000, "swing_seal": "off", "nodes": 8, "accelerators_per_node": 1},
-		"jobs": [{"name": "a", "count": 8, "accelerators": 1, "exchange_w": 1320, "period_s": 1, "duty": 0.9}],
-		"events": [{"at_s": 31, "do": "stall", "for_s": 14}]}`)
-	for node := range 8 {
-		w.Hit(scenario.DeafenCard, NodeProcess(node))
-	}
-	w.RunUntil(33 * time.Second)
-	w.Propose(state.Command{SetCap: &state.SetCap{Watts: cut}}, func(state.Result) {})
-	found, inForce := map[int]bool{}, site.Watts(0)
-	for inForce != cut && w.Now() < 44*time.Second {
-		w.RunUntil(w.Now() + 20*time.Millisecond)
-		inForce, _ = w.Controller(w.Leader()).State().CapsInForce()
-		for node := range 8 {
-			if w.nodes[node].agent.Overdrawing() != 0 {
-				found[node] = true
+	for name, c := range map[string]struct {
+		capW, flagMissed int
+		deaf             bool
+	}{
+		"flags have been seen":     {15_000, 0, true},
+		"no limit has ever bitten": {17_000, 0, true},
+		"there are no flags":       {15_000, 1, true},
+		"sound cards":              {15_000, 0, false},
+		"sound cards and no flags": {15_000, 1, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const cut = 11_000
+			w := begin(t, 29, `{"duration_s": 60, "actual": {"flag_missed": %d},
+				"site": {"cap_w": %d, "swing_w": 1000000, "swing_seal": "off", "nodes": 8, "accelerators_per_node": 1},
+				"jobs": [{"name": "a", "count": 8, "accelerators": 1, "exchange_w": 1320, "period_s": 1, "duty": 0.9}],
+				"events": [{"at_s": 31, "do": "stall", "for_s": 14}]}`, c.flagMissed, c.capW)
+			for node := 0; c.deaf && node < 8; node++ {
+				w.Hit(scenario.DeafenCard, NodeProcess(node))
 			}
-		}
+			w.RunUntil(33 * time.Second)
+			w.Propose(state.Command{SetCap: &state.SetCap{Watts: cut}}, func(state.Result) {})
+			found, inForce := map[int]bool{}, site.Watts(0)
+			for inForce != cut && w.Now() < 44*time.Second {
+				w.RunUntil(w.Now() + 20*time.Millisecond)
+				inForce, _ = w.Controller(w.Leader()).State().CapsInForce()
+				for node := range 8 {
+					if w.nodes[node].agent.Overdrawing() != 0 {
+						found[node] = true
+					}
+				}
+			}
+			t.Logf("%v is in force at %v, with %d deaf cards found", inForce, w.Now(), len(found))
+			// The cut has room for four peaks beside the floors. A daemon would count each card that is found at its peak.
+			if c.deaf && inForce == cut && len(found) <= 4 {
+				t.Error("the cut is confirmed beside deaf cards")
+			}
+			if !c.deaf && inForce != cut {
+				t.Error("sound cards hold the cut back until the stall ends")
+			}
+		})
 	}
-	// The cut has room for four peaks beside the floors. A daemon would count each card that is found at its peak.
-	wrong := inForce == cut && len(found) <= 4
-	openbug.Expect(t, "a stall at about the limit passes for work that obeys", wrong, "%v is in force at %v, with %d of 8 deaf cards found", inForce, w.Now(), len(found))
 }
 
 // The node's peak is 5.6 kW above its floor, and the cap has 6 kW above the floors.

@@ -70,6 +70,7 @@ type witness struct {
 
 	probes bool       // as in the latest wire.Reply
 	unseen site.Slots // as of the latest request
+	flags  flagRecord
 }
 
 const beforeAnyCut mono.Time = -1
@@ -94,7 +95,19 @@ type witnessed struct {
 	// top is the latest reading of the job's busiest card, and steadyTop is what that drew when the job was found to be steady.
 	top, steadyTop float64
 	probeEnds      mono.Time // of the latest probe since it was seen, or 0
+	// lowest and highest are the extremes of its readings since the node heard of the latest cut. hidden says that ballast has hidden some.
+	lowest, highest float64
+	hidden          bool
 }
+
+// flagging is what the throttle flags say of a job.
+type flagging uint8
+
+const (
+	flagsUnknown flagging = iota // none has been seen to work on the node
+	flagsClear
+	flagsSet
+)
 
 // A draw of overFloor times a limit can be told from one at that limit.
 const overFloor = 1.07
@@ -105,8 +118,18 @@ const probeFor, probesApart = 3 * time.Second, 15 * time.Second
 // A job that has enoughCycles is no stalled one.
 const enoughCycles = 2
 
-func (c *witnessed) computes(watts, limit float64) bool {
-	return watts >= min(nearPart*c.most, heldPart*limit, max(nearPart*limit, risenBy*c.least))
+// computes reports whether a reading shows the job at work.
+//
+// A job may stall at about the limit that a cut then sets, and a deaf card reads just as one does that its limit holds back.
+// A job that has drawn more than its limit would be throttled if it worked, so only a flag shows that it does. With no flags, its draw
+// must have moved since the cut. One that stays where it was is probed, unless its limit is too near the floor for that.
+func (c *witnessed) computes(watts, limit, floor float64, flags flagging) bool {
+	if flags == flagsClear && c.most > overFloor*limit {
+		return false
+	}
+	moved := c.hidden || c.highest >= risenBy*c.lowest
+	held := watts >= heldPart*limit && (flags == flagsSet || moved || limit < overFloor*floor)
+	return held || watts >= min(nearPart*c.most, max(nearPart*limit, risenBy*c.least))
 }
 
 // works takes a reading, and reports whether the job computes. It may never again draw what it once did. So if it has spent
@@ -136,15 +159,18 @@ func (c *witnessed) countCycles(watts float64) {
 }
 
 // take takes a reading, and reports whether the job then tested its limit.
-func (c *witnessed) take(read mono.Time, watts float64, floor, limit site.Watts) bool {
+func (c *witnessed) take(read mono.Time, watts float64, floor, limit site.Watts, flags flagging) bool {
 	if watts > 0 {
 		c.most, c.least = max(c.most, watts), min(c.least, watts)
+		c.highest = max(c.highest, watts)
+		c.lowest = min(cmp.Or(c.lowest, watts), watts)
 	}
-	probed := c.steady != 0 && c.fellTo(max(c.top, watts), float64(limit))
+	// A stall that ballast has hidden looks like a fall to the probe's limit when that ballast goes, but it sets no flag.
+	probed := c.steady != 0 && flags != flagsClear && c.fellTo(max(c.top, watts), float64(limit))
 	if !probed && watts < heldPart*float64(limit) {
 		c.countCycles(watts)
 	}
-	if !c.works(read, watts, floor) && !c.computes(watts, float64(limit)) && !probed {
+	if !c.works(read, watts, floor) && !c.computes(watts, float64(limit), float64(floor), flags) && !probed {
 		return false
 	}
 	c.worked, c.lately = 0, 0
@@ -226,9 +252,31 @@ func (a *Agent) flaggedAtLimit(t *task, top float64, limit site.Watts) bool {
 	return t.cards.Throttled && (a.sealed() && top >= held || readsLow)
 }
 
+func (c *witnessed) forgetExtremes() {
+	c.lowest, c.highest = 0, 0
+	c.hidden = false
+}
+
+// flagging takes whether a task's cards are flagged as throttled, with the reading of its busiest.
+func (w *witness) flagging(t *task, top float64) flagging {
+	if top >= heldPart*float64(t.limit) {
+		w.flags.note(t.cards.Throttled)
+	}
+	switch {
+	case t.cards.Throttled:
+		return flagsSet
+	case w.flags.work:
+		return flagsClear
+	}
+	return flagsUnknown
+}
+
 func (w *witness) follow(now mono.Time, reply *wire.Reply) {
 	if reply.CutWaits && !w.waits || reply.Lease.Trial > w.trial {
 		w.cut = now
+		for i := range w.cards {
+			w.cards[i].forgetExtremes()
+		}
 	}
 	w.waits, w.trial, w.probes = reply.CutWaits, max(w.trial, reply.Lease.Trial), reply.Probes
 }
@@ -247,6 +295,7 @@ func (a *Agent) unseen() site.Watts {
 			continue
 		}
 		top, shown := a.busiest(t)
+		flags := w.flagging(t, top)
 		unlimited := t.Protected && t.limit == a.hw.Peak // For as long as that lasts, it has no limit to obey and is not to be probed.
 		for slot := range (t.Slots &^ (a.status.Bad | a.sensors.bad&^a.sensors.disobedient)).All {
 			card, limit := &w.cards[slot], max(a.order.Limits[slot], a.hw.Floor)
@@ -261,8 +310,9 @@ func (a *Agent) unseen() site.Watts {
 			obeys := a.sensors.disobedient&(1<<slot) == 0
 			if obeys && !shown {
 				card.read = t.read
+				card.hidden = true
 			}
-			tested := obeys && shown && card.take(t.read, top, a.hw.Floor, limit)
+			tested := obeys && shown && card.take(t.read, top, a.hw.Floor, limit, flags)
 			throttled := obeys && a.flaggedAtLimit(t, top, limit)
 			if (tested || throttled) && a.sensors.cards.Over(slot, limit) == 0 {
 				card.obeyed, card.least, card.probeEnds = t.read, top, 0

@@ -10,7 +10,7 @@ import (
 func TestAJobThatWorksUnderItsHighestDrawDoesNotRest(t *testing.T) {
 	for watts, want := range map[float64]bool{380: true, 210: false} {
 		card := witnessed{most: 700, least: watts}
-		if got := card.works(mono.Time(5*time.Second), watts, 200) || card.computes(watts, 574); got != want {
+		if got := card.works(mono.Time(5*time.Second), watts, 200) || card.computes(watts, 574, 200, flagsUnknown); got != want {
 			t.Errorf("at %v W, that it works is %v", watts, got)
 		}
 	}
@@ -26,7 +26,7 @@ func TestAJobThatCyclesUnderItsHighestDrawComputesInEveryCycle(t *testing.T) {
 			if computes {
 				watts = high
 			}
-			if got := card.take(mono.Time(at), watts, 200, 574); got != computes && at > 3*cycle {
+			if got := card.take(mono.Time(at), watts, 200, 574, flagsUnknown); got != computes && at > 3*cycle {
 				t.Fatalf("at %v it draws %v W, and that it computes is %v", at, watts, got)
 			}
 		}
@@ -37,17 +37,17 @@ func TestAJobThatCyclesUnderItsHighestDrawComputesInEveryCycle(t *testing.T) {
 func TestAStallAtASteadyDrawTestsNoHigherLimit(t *testing.T) {
 	for _, stalled := range []float64{200, 280, 320} {
 		card := witnessed{most: 700, least: 700}
-		card.take(0, 120, 229, 415)
+		card.take(0, 120, 229, 415, flagsUnknown)
 		at := time.Duration(0)
 		for ; at < time.Minute; at += 100 * time.Millisecond {
-			if card.take(mono.Time(at), stalled, 229, 415) {
+			if card.take(mono.Time(at), stalled, 229, 415, flagsUnknown) {
 				t.Fatalf("at %v a stall at %v W is taken to show that the card obeys", at, stalled)
 			}
 		}
-		if stalled > 229 && card.take(mono.Time(at), stalled, 229, 229) {
+		if stalled > 229 && card.take(mono.Time(at), stalled, 229, 229, flagsUnknown) {
 			t.Errorf("it goes on at %v W under a lower limit, and is taken to obey", stalled)
 		}
-		if !card.take(mono.Time(at), 229, 229, 229) {
+		if !card.take(mono.Time(at), 229, 229, 229, flagsUnknown) {
 			t.Errorf("a limit that holds it down from %v W shows nothing", stalled)
 		}
 	}
@@ -58,9 +58,24 @@ func TestAProbeGoesByAJobsBusiestCard(t *testing.T) {
 	card := witnessed{most: 700, least: 700, top: 500}
 	at := time.Duration(0)
 	for ; at < 5*time.Second; at += 100 * time.Millisecond {
-		card.take(mono.Time(at), (6*500+2*70)/8, 229, 574)
+		card.take(mono.Time(at), (6*500+2*70)/8, 229, 574, flagsUnknown)
 	}
-	if card.top = 400; !card.take(mono.Time(at), (6*400+2*70)/8, 229, 400) {
+	if card.top = 400; !card.take(mono.Time(at), (6*400+2*70)/8, 229, 400, flagsUnknown) {
 		t.Error("its busy cards have fallen to a limit of 400 W, and that shows nothing")
+	}
+}
+
+// The job is steady at 456 W, and stalls at 350 W under ballast that hides this. The ballast then goes, as a probe sets 357 W.
+func TestAFallToAProbesLimitNeedsAFlagWhereFlagsWork(t *testing.T) {
+	for flags, want := range map[flagging]bool{flagsSet: true, flagsClear: false} {
+		card := witnessed{most: 700, least: 700, top: 456}
+		at := time.Duration(0)
+		for ; at < 5*time.Second; at += 100 * time.Millisecond {
+			card.take(mono.Time(at), 456, 229, 600, flagsClear)
+		}
+		card.top = 350
+		if got := card.take(mono.Time(at), 350, 229, 357, flags); got != want {
+			t.Errorf("with flags of %d, that the card has been tested is %t", flags, got)
+		}
 	}
 }
