@@ -8,8 +8,8 @@
 
 **Wrong guess.** The wait first began with any rise. A wobble too small to be stored then used it up before the restart.
 
-**Cost.** A job that grows unseen, or stops resting under a surge rating, shares its watts with the borrowers for that long, and both may be under the least level meanwhile.
+**Cost.** A job that stops resting under a surge rating shares its watts with the borrowers for that long, and both may be under the least level meanwhile.
 
 **Test.** `TestARestartOfTheLendersAgentsStopsNoBorrower`, whose three cases were seen to fail without the fix.
 
-**What is left.** With failed sensors, nothing tells a lender that has grown from one that has not. To stop the borrowers at once would keep the least level, but would lose their work for every passing fault of a sensor. `TestAJobThatGrowsAsItsSensorsFailKeepsTheLeastLevel` shows the wait.
+**Failed sensors.** Nothing then tells a lender that has grown from one that has not. To stop the borrowers at once would lose their work for every passing fault, and to wait left a simulated lender at 898 W where the least level is 1,000 W. The borrowers now give way for the wait, which loses no work, and have their watts back when the sensors do. They do not give way for a restart, which is common and after which readings show a higher draw at once. If the sensors stay failed, the borrowers are queued again as before. The tests are `TestAJobThatGrowsAsItsSensorsFailKeepsTheLeastLevel` and `TestAPassingFaultOfALendersSensorsStopsNoBorrower`.

@@ -167,10 +167,32 @@ func (l *leader) recall(now site.Time) {
 	}
 }
 
+// unseenGrowth returns how much more the jobs whose sensors have failed may need than is stored of them. To stop the borrowers for
+// a passing fault would lose their work. To have them give way loses none, and keeps the least level for a lender that has grown.
+func (l *leader) unseenGrowth() state.Load {
+	growth := state.Load{}
+	for id := range l.measurer.unshown {
+		job := l.state.Job(id)
+		report, _ := l.site.Report(id)
+		if !placed(job) || report.Need != 0 {
+			continue
+		}
+		for _, piece := range job.Placement {
+			node := l.state.Node(piece.Node)
+			if node == nil || !node.Holds(id, job.AttemptNumber) {
+				continue
+			}
+			each := l.state.LeastWatts(&node.Hardware) - l.state.Need(&node.Hardware, node.DrawOf(id))
+			growth.Add(node.Feeder, site.Watts(piece.Slots.Count())*each)
+		}
+	}
+	return growth
+}
+
 // giveWay has the newest borrowers give way, as many as it takes for the other jobs' needs to fit every cap.
 func (l *leader) giveWay() {
 	l.recall(l.Time(l.now))
-	short := l.state.Shortage(nil)
+	short := l.state.Shortage(l.unseenGrowth())
 	if len(short) == 0 && !l.measurer.givingWay {
 		return
 	}

@@ -9,7 +9,6 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 	"splay/internal/lab/scenario"
-	"splay/test/openbug"
 )
 
 // tightSite is a site of four nodes whose cap powers 20 accelerators at the least level, which is 1,000 W.
@@ -312,14 +311,45 @@ func TestTheEndOfADeepCutStopsNoBorrower(t *testing.T) {
 	}
 }
 
+// failLendersSensors returns what mends them.
+func (w *World) failLendersSensors() (mend []func()) {
+	for id := site.JobID(1); id < laterJob; id++ {
+		node := w.Controller(w.Leader()).State().Job(id).Placement[0].Node
+		mend = append(mend, w.Hit(scenario.BadSensor, NodeProcess(int(node)-1)))
+	}
+	return mend
+}
+
 func TestAJobThatGrowsAsItsSensorsFailKeepsTheLeastLevel(t *testing.T) {
 	t.Parallel()
 	w := tightSite(t, "", growing, true)
 	if !w.laterRuns(198 * time.Second) {
 		t.Fatal("the third job waits")
 	}
-	for id := site.JobID(1); id < laterJob; id++ {
-		w.Hit(scenario.BadSensor, NodeProcess(int(w.Controller(w.Leader()).State().Job(id).Placement[0].Node)-1))
+	w.failLendersSensors()
+	for w.RunUntil(204 * time.Second); w.Now() < 260*time.Second; w.RunUntil(w.Now() + time.Second) {
+		for id := site.JobID(1); id < laterJob; id++ {
+			node := w.Controller(w.Leader()).State().Job(id).Placement[0].Node
+			if limit := w.Plant.Node(int(node) - 1).LimitInEffect(0); limit < 1000 {
+				t.Fatalf("at %v job %d computes under %.0f W", w.Now(), id, limit)
+			}
+		}
 	}
-	openbug.Expect(t, "growth that no reading shows is counted only after 30 s", w.laterRuns(215*time.Second), "the borrower still runs")
+}
+
+func TestAPassingFaultOfALendersSensorsStopsNoBorrower(t *testing.T) {
+	t.Parallel()
+	w := tightSite(t, "", growing, true)
+	if !w.laterRuns(140 * time.Second) {
+		t.Fatal("the third job waits")
+	}
+	mends := w.failLendersSensors()
+	w.RunUntil(150 * time.Second)
+	if !w.Controller(w.Leader()).State().Job(laterJob).GivesWay {
+		t.Error("the third job does not give way")
+	}
+	for _, mend := range mends {
+		mend()
+	}
+	w.wantFirstAttemptAt(t, 165*time.Second)
 }
