@@ -22,6 +22,7 @@ var wallClockReaders = map[string]string{
 	"internal/daemon/observe/observe.go":         "dates the rows of a log of this machine's power",
 	"internal/daemon/datagram/reader.go":         "measures a datagram's wait from the kernel's stamp, which is on the same clock",
 	"internal/daemon/filler/filler.go":           "only lines up its own ticks",
+	"internal/daemon/runner/notice_herald.go":    "dates a notice, which the job compares with this same clock",
 	"internal/cli/found.go":                      "dates the founding, before any controller runs",
 	"internal/cli/recover.go":                    "has no controller to ask, and the controllers judge its token by most of their clocks",
 	"internal/cli/firsttoken.go":                 "names a file",

@@ -263,6 +263,7 @@ func (m *machine) serveJobs(ctx context.Context, config jobsConfig) error {
 	defer commands.Close()
 	m.since, m.strays = max(m.since, commands.Since()), commands.Strays
 	m.tellBegun = commands.TellBegun
+	m.setSiteTime = commands.SetSiteTime
 	m.vacated, m.waiting, m.runs = commands.Vacated, commands.Waiting, commands.Runs
 	edge := Edge(m.edge)
 	if m.tasks = commands; m.work != nil {

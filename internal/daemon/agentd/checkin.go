@@ -28,6 +28,9 @@ const (
 
 // Run implements [agent.Ports], and notes which founding of the cluster the assignment came from.
 func (n *node) Run(tasks []wire.Task) {
+	if n.setSiteTime != nil && n.agent != nil {
+		n.setSiteTime(n.agent.LatestSiteTime(n.clock.Now()))
+	}
 	n.Tasks.Run(tasks)
 	n.hailing.assigned = append(n.hailing.assigned[:0], tasks...)
 	n.assignedIn.Store(n.edition.Founding)

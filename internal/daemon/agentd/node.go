@@ -51,9 +51,10 @@ type node struct {
 	ceilings ceilings
 	health   *health
 	counts   *counts
-	// assignedIn and vacated are the machine's.
-	assignedIn *atomic.Uint64
-	vacated    func(job site.JobID, attempt uint32) bool
+	// assignedIn, vacated and setSiteTime are the machine's.
+	assignedIn  *atomic.Uint64
+	vacated     func(job site.JobID, attempt uint32) bool
+	setSiteTime func(site.Time)
 	// meter takes what Holding is told; it may be nil.
 	meter func(lease.Entitlement)
 	// timed takes the round trip of each reply; it may be nil.

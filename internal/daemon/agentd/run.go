@@ -64,6 +64,8 @@ type machine struct {
 	tellBegun func()
 	// vacated reports whether a task's processes have all gone. It too is nil on a node that starts none.
 	vacated func(job site.JobID, attempt uint32) bool
+	// setSiteTime is told the time by which the tasks are shed. It is nil likewise.
+	setSiteTime func(site.Time)
 	// These are as in agent.Config.
 	waiting, runs func(job site.JobID, attempt uint32) bool
 	counters      device.Counters
@@ -152,6 +154,7 @@ func (m *machine) runAgent(ctx context.Context) error {
 		n.Tasks = polledTasks{m.tasks, m.polled}
 	}
 	n.hailing.strays, n.vacated = m.strays, m.vacated
+	n.setSiteTime = m.setSiteTime
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	n.outlived = func() { end(errRivalGone) }

@@ -49,6 +49,8 @@ type start struct {
 	Panel      vouchd.Panel  `json:"panel,omitzero"`    // likewise
 	// LimitTold says that the supervisor keeps the job's time limit, if it has one. An agent of 064e19d reads it.
 	LimitTold bool `json:"limit_told,omitempty"`
+	// TakesNews says that the supervisor knows a newsMessage, which one of 8071972e would misread.
+	TakesNews bool `json:"takes_news,omitempty"`
 	// SharedLimit says that the time limit is that of a gang of format 2, and that the supervisor knows a limitMessage.
 	SharedLimit bool `json:"shared_limit,omitempty"`
 }
@@ -69,6 +71,8 @@ type result struct {
 	Aftermath time.Duration `json:"aftermath,omitempty"`
 	// OutOfMemory says that the task failed after some or all of it was killed for want of memory.
 	OutOfMemory bool `json:"out_of_memory,omitempty"`
+	// Yielded is as in [wire.TaskStatus].
+	Yielded wire.StopCause `json:"yielded,omitempty"`
 }
 
 // bootID names the kernel's present boot. It is empty if that cannot be read.
@@ -88,6 +92,7 @@ func (r result) status(k key) wire.TaskStatus {
 	ago, ran := r.timing()
 	status := wire.TaskStatus{Job: k.job, Attempt: k.attempt, State: r.State, ExitCode: r.ExitCode, Ago: ago, Ran: ran, Aftermath: r.Aftermath}
 	status.OutOfMemory = r.OutOfMemory
+	status.Yielded = r.Yielded
 	if ago > 0 {
 		status.Lasted = r.Ran
 	}

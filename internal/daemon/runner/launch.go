@@ -31,6 +31,9 @@ type launch struct {
 	Bounds          bounds
 	// Grace is for a task that is stopped, and Cleanup for what a command leaves behind when it exits.
 	Grace, Cleanup time.Duration
+	// NoticeFile, if set, is where the task is told of its stop.
+	NoticeFile string
+	Notice     Notice
 	// Deadline, if set, is when the task is killed unless the agent has put that off.
 	Deadline mono.Time
 	// StartBy, if set, is the last time at which the command may begin.
@@ -78,6 +81,7 @@ func (c *Config) launch(task wire.Task, spec Spec, account account) (launch, err
 	l.Home, l.LogFile = account.home, logFile
 	l.Cleanup, l.EndPatience = min(l.Grace, c.Grace), c.endPatience
 	l.Deadline, l.StopAfter = spec.deadline(), spec.StopAfter
+	l.Notice = spec.Notice
 	if task.Slots != 0 {
 		l.Attendance = c.Attendance
 	}

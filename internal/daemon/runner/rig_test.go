@@ -125,7 +125,7 @@ func (r *rig) expectEnd(state wire.TaskState, code int32) {
 	r.t.Helper()
 	r.await("the end", func() bool { return len(r.Ended(nil)) > 0 })
 	got := r.Ended(nil)[0]
-	if want := (wire.TaskStatus{Job: r.task.Job, Attempt: r.task.Attempt, State: state, ExitCode: code, Ago: got.Ago, Ran: got.Ran, Lasted: got.Lasted, Aftermath: got.Aftermath, OutOfMemory: got.OutOfMemory}); got != want {
+	if want := (wire.TaskStatus{Job: r.task.Job, Attempt: r.task.Attempt, State: state, ExitCode: code, Ago: got.Ago, Ran: got.Ran, Lasted: got.Lasted, Aftermath: got.Aftermath, OutOfMemory: got.OutOfMemory, Yielded: got.Yielded}); got != want {
 		r.t.Fatalf("ended as %+v; want %+v; the log is %q", got, want, r.output())
 	}
 }

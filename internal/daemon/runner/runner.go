@@ -45,6 +45,7 @@ type Spec struct {
 	Panel vouchd.Panel
 	// StopAfter, if set, is how long the command runs before its supervisor stops it, with or without an agent.
 	StopAfter time.Duration
+	Notice    Notice
 	// Barrier says whether the command waits for the rest of its gang. Window, if set, is how long after their release it may begin.
 	Barrier Barrier
 	Window  time.Duration
@@ -167,8 +168,9 @@ type Runner struct {
 	logEnds    map[key]int64 // of spent attempts that are no longer in tasks, since a stalled disk may lack their results
 	owed       []key         // the attempts whose prolog an earlier agent began, and that have no directory, until the first Run
 	listed     []key
-	told       bool  // Run has been called
-	endedBytes int64 // of output, since the last early tidy
+	told       bool       // Run has been called
+	siteClock  site.Clock // see [Runner.SetSiteTime]
+	endedBytes int64      // of output, since the last early tidy
 }
 
 // key names an attempt at a job.
@@ -266,6 +268,7 @@ func (r *Runner) Run(tasks []wire.Task) {
 			t = r.add(assigned)
 			added = append(added, t)
 		}
+		t.news = r.newsOf(&assigned)
 		if assigned.Stop {
 			t.stop()
 			t.killed.Store(assigned.Kill)
@@ -409,6 +412,9 @@ func (r *Runner) add(assigned wire.Task) *task {
 	r.workers.Go(func() {
 		ended := t.epilog(r.ctx, t.live(r.ctx))
 		t.end(ended, t.dir.logBytes())
+		if ended.State != 0 {
+			t.dropNotice()
+		}
 	})
 	return t
 }

@@ -31,7 +31,7 @@ const (
 	// After the command exits, a supervisor looks shutdownLooks times, lookEvery apart, for a SIGTERM of its own.
 	shutdownLooks, lookEvery = 5, 10 * time.Millisecond
 	// supervisorThreads is one for each goroutine of a supervisor that can block, and some to spare.
-	supervisorThreads = 18
+	supervisorThreads = 19
 	// strayOutputPatience is how long the output of a task that has ended is still copied, since it may have passed its pipe to a process outside itself.
 	strayOutputPatience = 5 * time.Second
 )
@@ -124,14 +124,21 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 	}()
 
 	began := clock.Now()
+	herald := &herald{launch: &l, command: command, ready: ready}
 	if l.StopAfter > 0 {
-		go told.keepLimit(began.Add(l.StopAfter))
+		herald.limitAt = began.Add(l.StopAfter)
+		go told.keepLimit(herald.limitAt)
 	}
 	stopCounting := here.keepCount(began)
 	defer l.Attendance.watch()()
-	ended, ordered := await(ctx, exited, told)
+	ended, ordered := await(ctx, exited, told, herald)
 	settled := cmp.Or(ended.At, clock.Now())
-	if ordered && !askToEnd(child, command, ready, exited.done, empty, told.expired) {
+	var noticeTook time.Duration
+	var warned bool
+	if ordered && ended.State != wire.TaskLost {
+		noticeTook, warned = herald.beforeSIGTERM(ended.State, exited.done, told.expired)
+	}
+	if ordered && !askToEnd(child, command, ready, exited.done, empty, told.expired) && !warned {
 		// It came to its own end first. Its exit may still wait for another of the task's processes, so the order holds for those.
 		l.endAll(l.Grace, told.expired, exited.done)
 		ended = ownEnd(ctx, exited.code, told)
@@ -151,10 +158,10 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 	drafted, draft, grace := make(chan struct{}), ended, l.Cleanup
 	stopped := ended.State == wire.TaskStopped || ended.State == wire.TaskOverran
 	if stopped {
-		grace, draft.ExitCode = l.Grace, 128+int32(unix.SIGKILL)
+		grace, draft.ExitCode = l.Grace-noticeTook, 128+int32(unix.SIGKILL)
 	}
 	if ended.State == wire.TaskOverran { // a SIGTERM that was late does not move the limit
-		grace -= clock.Now().Sub(settled)
+		grace = l.Grace - clock.Now().Sub(settled)
 	}
 	go func() {
 		// The result stands even if this process dies while it clears up. A failure
@@ -175,7 +182,7 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 	ended.Ran, ended.Aftermath = ended.At.Sub(began), ended.At.Sub(settled)
 	go here.offerAfter(l.EndPatience, ended, func() int64 { return counted.bytes.Load() + unread(output) })
 	_ = output.SetReadDeadline(time.Now().Add(strayOutputPatience))
-	lastWord := l.lastWord(ctx, ended.State, verdict())
+	lastWord := herald.lastWord() + l.lastWord(ctx, ended.State, verdict())
 	relay.finish(lastWord)
 	<-copied
 	<-drafted
@@ -212,21 +219,30 @@ type exit struct {
 
 // await returns once the command has exited, the supervisor is told to end, or an order has come
 // to end the task. The result has an exit code and a time only in the first case, and ordered reports the last.
-func await(ctx context.Context, exited *exit, told orders) (ended result, ordered bool) {
-	select {
-	case <-exited.done:
-		at := clock.Now()
-		ended = ownEnd(ctx, exited.code, told)
-		ended.At = at
-		return ended, false
-	case <-told.stopped:
-		return result{State: wire.TaskStopped}, true
-	case <-told.overran:
-		return result{State: wire.TaskOverran}, true
-	case <-told.expired:
-		return result{State: wire.TaskLost}, true
-	case <-ctx.Done():
-		return result{State: wire.TaskLost}, false
+// Until then it gives the herald its news and its turns.
+func await(ctx context.Context, exited *exit, told orders, herald *herald) (ended result, ordered bool) {
+	for {
+		select {
+		case herald.news = <-told.news:
+		case <-herald.tend():
+		case <-exited.done:
+			at := clock.Now()
+			ended = herald.afterOwnEnd(ownEnd(ctx, exited.code, told))
+			ended.At = at
+			return ended, false
+		case <-told.stopped:
+			select {
+			case herald.news = <-told.news: // the cause comes just before the stop
+			default:
+			}
+			return result{State: wire.TaskStopped}, true
+		case <-told.overran:
+			return result{State: wire.TaskOverran}, true
+		case <-told.expired:
+			return result{State: wire.TaskLost}, true
+		case <-ctx.Done():
+			return result{State: wire.TaskLost}, false
+		}
 	}
 }
 

@@ -28,7 +28,7 @@ func TestACommandThatAShutdownEndsIsLost(t *testing.T) {
 	for range 100 { // a select takes either of two events that are both there
 		exited := &exit{done: make(chan struct{})}
 		close(exited.done)
-		if ended, _ := await(ctx, exited, orders{}); ended.State != wire.TaskLost {
+		if ended, _ := await(ctx, exited, orders{}, &herald{launch: &launch{}}); ended.State != wire.TaskLost {
 			t.Fatalf("it ended as %+v", ended)
 		}
 	}

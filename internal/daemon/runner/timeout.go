@@ -27,6 +27,7 @@ const (
 	stopMessage  = 0
 	renewMessage = 1 // which eight bytes of a mono.Time follow
 	limitMessage = 2 // likewise: the time limit of a gang of format 2, which counts only if it is before the task's own
+	newsMessage  = 3 // which a [news] follows
 )
 
 // renew keeps putting off the task's deadline, until ctx is done. panel is the one that the task began with.
@@ -98,6 +99,7 @@ type orders struct {
 	stopped, expired, overran chan struct{}
 	deadline                  *atomic.Int64 // nil if there is none
 	gangEnd                   *atomic.Int64 // by the latest limitMessage
+	news                      chan news     // holds the latest that has yet to be taken
 }
 
 // overdue reports whether the deadline has passed, which expired shows only once another goroutine has run.
@@ -110,6 +112,7 @@ func takeOrders(line io.Reader, first mono.Time) orders {
 	o := orders{stopped: make(chan struct{}), expired: make(chan struct{}), overran: make(chan struct{})}
 	var deadline atomic.Int64
 	o.gangEnd = new(atomic.Int64)
+	o.news = make(chan news, 1)
 	o.gangEnd.Store(int64(mono.Never))
 	deadline.Store(int64(first))
 	go func() {
@@ -119,6 +122,8 @@ func takeOrders(line io.Reader, first mono.Time) orders {
 			switch {
 			case kind == stopMessage:
 				stop()
+			case kind == newsMessage:
+				o.takeNews(messages)
 			case binary.Read(messages, binary.BigEndian, &next) != nil:
 			case kind == limitMessage:
 				o.gangEnd.Store(next)
@@ -135,6 +140,19 @@ func takeOrders(line io.Reader, first mono.Time) orders {
 		}()
 	}
 	return o
+}
+
+// takeNews reads some news, which replaces any that the supervisor has yet to take.
+func (o orders) takeNews(line io.Reader) {
+	var latest news
+	if binary.Read(line, binary.BigEndian, &latest) != nil {
+		return
+	}
+	select {
+	case <-o.news:
+	default:
+	}
+	o.news <- latest
 }
 
 // keepLimit closes overran at the end of the task's time limit.

@@ -27,3 +27,9 @@ func (s *steadyClock) report(now mono.Time) site.Time {
 	}
 	return s.clock.Site(now)
 }
+
+// LatestSiteTime returns the latest that the site clock can show, which is the time by which the node sheds its tasks.
+func (a *Agent) LatestSiteTime(now mono.Time) site.Time {
+	_, latest := a.curtailing.clock.Bounds(now)
+	return latest
+}
