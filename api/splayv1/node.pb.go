@@ -216,7 +216,9 @@ type Hardware struct {
 	// The accelerators take a least draw.
 	Ballast bool `protobuf:"varint,12,opt,name=ballast,proto3" json:"ballast,omitempty"`
 	// The most that the whole node draws with no job and no ballast, or 0 if that is not stated.
-	NodeIdleW     float64 `protobuf:"fixed64,210,opt,name=node_idle_w,json=nodeIdleW,proto3" json:"node_idle_w,omitempty"`
+	NodeIdleW float64 `protobuf:"fixed64,210,opt,name=node_idle_w,json=nodeIdleW,proto3" json:"node_idle_w,omitempty"`
+	// The least draw is kept by a filler kernel, which gives way to jobs and so fills no exchange.
+	Filler        bool `protobuf:"varint,1620,opt,name=filler,proto3" json:"filler,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,6 +342,13 @@ func (x *Hardware) GetNodeIdleW() float64 {
 		return x.NodeIdleW
 	}
 	return 0
+}
+
+func (x *Hardware) GetFiller() bool {
+	if x != nil {
+		return x.Filler
+	}
+	return false
 }
 
 type Node struct {
@@ -2352,7 +2361,7 @@ var File_splay_v1_node_proto protoreflect.FileDescriptor
 
 const file_splay_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x13splay/v1/node.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\x1a\x15splay/v1/wiring.proto\"\x8e\x03\n" +
+	"\x13splay/v1/node.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\x1a\x15splay/v1/wiring.proto\"\xa7\x03\n" +
 	"\bHardware\x12\x12\n" +
 	"\x04gpus\x18\x01 \x01(\rR\x04gpus\x12\x15\n" +
 	"\x06base_w\x18\x02 \x01(\x01R\x05baseW\x12\x15\n" +
@@ -2367,7 +2376,8 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	" \x01(\x01R\vsensorNoise\x12!\n" +
 	"\fsensor_error\x18\v \x01(\x01R\vsensorError\x12\x18\n" +
 	"\aballast\x18\f \x01(\bR\aballast\x12\x1f\n" +
-	"\vnode_idle_w\x18\xd2\x01 \x01(\x01R\tnodeIdleW\"\x8e\x06\n" +
+	"\vnode_idle_w\x18\xd2\x01 \x01(\x01R\tnodeIdleW\x12\x17\n" +
+	"\x06filler\x18\xd4\f \x01(\bR\x06filler\"\x8e\x06\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +

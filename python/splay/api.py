@@ -1165,6 +1165,7 @@ Hardware = TypedDict("Hardware", {
     "sensor_error": "float",
     "ballast": "bool",
     "node_idle_w": "float",
+    "filler": "bool",
 }, total=False)
 Containment = TypedDict("Containment", {
     "cgroup": "bool",

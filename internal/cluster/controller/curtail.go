@@ -68,6 +68,7 @@ func (l *leader) curtail(now site.Time) {
 	c.plan, c.silent = shed.New(now, l.state, world), len(world.Silent)
 	l.admitter.SetCurtailments(now, c.plan)
 	if curb := c.plan.Curb(); curb != nil {
+		curb.TakesBaselines = true
 		l.post(&state.Command{Curb: curb})
 	}
 }

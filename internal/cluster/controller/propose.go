@@ -94,6 +94,11 @@ func (c *Controller) enqueue(p *proposal) {
 	p.command.BeginMetering = len(p.command.Starts) > 0 || p.command.Adopt != nil
 	p.command.Roomy = p.command.Submit != nil || p.command.Enrol != nil
 	p.command.Explain = p.command.Submit != nil
+	if p.command.Curtail != nil {
+		order := *p.command.Curtail // the caller's is not ours to change
+		order.Brisk = true
+		p.command.Curtail = &order
+	}
 	p.command.Awakens = c.awakens()
 	command, err := c.readable(&p.command)
 	if err != nil {

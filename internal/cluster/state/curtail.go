@@ -51,6 +51,8 @@ type Curtailment struct {
 	// Step is the Number of the last [ClockStep] that moved its dates, and FirstOrdered is what Ordered was before any had.
 	Step         uint64    `cbor:"1060,keyasint,omitempty" since:"5"`
 	FirstOrdered site.Time `cbor:"1061,keyasint,omitempty" since:"5"`
+	// Brisk is the order's.
+	Brisk bool `cbor:"1620,keyasint,omitempty" since:"5"`
 }
 
 // Curtail orders one curtailment for each of its intervals, all or none. Repeating an orderer's Key with the same order
@@ -69,6 +71,8 @@ type Curtail struct {
 	// Skew is how far the site clock is ahead of most of the controllers' wall clocks.
 	// Nobody can tell which is right, so a curtailment covers its dates by both.
 	Skew time.Duration `cbor:"8,keyasint,omitempty"`
+	// Brisk gives the ramps the lengths of [State.ramps] that use most of a swing budget. The proposing controller sets it.
+	Brisk bool `cbor:"1620,keyasint,omitempty" since:"5,optional"`
 }
 
 // Interval is one stretch of an order.
@@ -150,6 +154,7 @@ func (i Interval) course(at site.Time, skew time.Duration, event bool) (curtail.
 func (s *State) curtail(at site.Time, name string, c *Curtail) Result {
 	plain := *c
 	plain.Skew = 0 // A repeat may reach another controller.
+	plain.Brisk = false
 	order := Curtailment{Scope: c.Scope, Orderer: Orderer{name, c.Operator}, Ordered: at, Reason: c.Reason, Key: c.Key, Revision: c.Revision, Digest: digest(&plain)}
 	plain.Operator = !plain.Operator
 	withdraws := len(c.Intervals) == 0 && (c.Operator || s.endsOwn(&order)) // which another's order of one scope cannot have done
@@ -240,11 +245,11 @@ func (c *Curtailment) notYours() *Refusal {
 
 // curtailmentsOf returns a copy of an order's record for each of its intervals that has not passed.
 func (s *State) curtailmentsOf(order *Curtailment, c *Curtail) (added []Curtailment, refusal *Refusal) {
-	sums, wobble := s.Beneath(c.Scope), s.wobble()
+	sums := s.Beneath(c.Scope)
 	if s.version < V4 {
 		sums.Top = s.topFormat3(c.Scope)
 	}
-	top := sums.ratedTop()
+	top := s.fallsFrom(&sums, c.Brisk)
 	for _, interval := range c.Intervals {
 		next := *order
 		next.Course, refusal = interval.course(order.Ordered, c.Skew, s.isEvent(order))
@@ -256,8 +261,10 @@ func (s *State) curtailmentsOf(order *Curtailment, c *Curtail) (added []Curtailm
 		}
 		next.Timed = interval.By != 0 || interval.In != 0
 		next.Undated = interval.By == 0 && interval.Until == 0
-		next.Course.Up = max(c.Ramp, s.gentlestRamp(top-interval.Watts, wobble))
-		next.Course.Down = min(next.Course.Up, next.Course.By.Sub(order.Ordered))
+		next.Brisk = c.Brisk
+		down, up := s.ramps(top-interval.Watts, c.Brisk)
+		next.Course.Up = max(c.Ramp, up)
+		next.Course.Down = min(max(c.Ramp, down), next.Course.By.Sub(order.Ordered))
 		added = append(added, next)
 	}
 	return added, nil

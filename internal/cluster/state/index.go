@@ -142,6 +142,9 @@ func (s *State) addNode(t *Tally, node *Node, sign int) {
 	t.OutOfService += sign * node.OutOfService.Count()
 	t.Doubtful += sign * node.Doubtful.Count()
 	t.Foreign += sign * int(node.Foreign)
+	if h.ByFiller {
+		t.WithFiller += sign * h.Accelerators
+	}
 	if !h.Burns() {
 		t.WithoutBallast += sign * h.Accelerators
 	}

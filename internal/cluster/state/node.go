@@ -170,6 +170,8 @@ type Tally struct {
 	Foreign int
 	// WithoutBallast counts those that take no least draw.
 	WithoutBallast int
+	// WithFiller counts those whose least draw fills no exchange.
+	WithFiller int
 	// Adopting counts those of the nodes that take no job from the queue.
 	Adopting int
 	// Least is what the admitted and the reserved accelerators need above the floors to compute at the least

@@ -120,6 +120,30 @@ func (s *State) loadOfBaselines(baselines []Baseline) Load {
 	return load
 }
 
+// followCurtailed follows a command that has moved the caps which curtailments hold down. before is [State.Lowerings] as they were.
+// The named limits have no such baseline, since the state does not work out what room one would have with no curtailment.
+func (s *State) followCurtailed(before []Lowered) {
+	var kept []Baseline
+	var fallen []Cap
+	for _, now := range s.Lowerings() {
+		if now.Scope.Limit != "" {
+			continue
+		}
+		limit := Cap(WholeSite)
+		if now.Scope.OnFeeder {
+			limit = Cap(now.Scope.Feeder)
+		}
+		noLower := slices.ContainsFunc(before, func(was Lowered) bool { return was.Scope == now.Scope && was.Watts <= now.Watts })
+		baseline := slices.IndexFunc(s.head.Curtailed, func(baseline Baseline) bool { return baseline.Under == limit })
+		if noLower && baseline >= 0 {
+			kept = append(kept, s.head.Curtailed[baseline])
+		} else {
+			fallen = append(fallen, limit)
+		}
+	}
+	s.head.Curtailed = append(kept, s.baselines(fallen)...)
+}
+
 // beyondHeadroom returns by how much the needs under a cap would pass it if they were at a baseline.
 func (s *State) beyondHeadroom(limit Cap, baseline site.Watts) site.Watts {
 	return baseline - s.netNeed(limit) - s.HeadroomUnder(limit)

@@ -62,8 +62,9 @@ func (s *State) hastensRamp(known *Node, spec *NodeSpec) *Refusal {
 		if !above || at >= min(c.Course.By, c.Course.Until) {
 			continue
 		}
-		fall := s.rampTop(c.Scope) + idleDraw(spec) - c.Course.Watts
-		if c.Course.By.Sub(at) < max(c.Course.Down, s.gentlestRamp(site.Watts(float64(fall)/s.partOfSwing(c.Scope)), 0)) {
+		fall := s.rampTop(&c) + idleDraw(spec) - c.Course.Watts
+		down, _ := s.ramps(site.Watts(float64(fall)/s.partOfSwing(c.Scope)), c.Brisk)
+		if c.Course.By.Sub(at) < max(c.Course.Down, down) {
 			return refuse(Full, "node %q must wait for the ramp of curtailment %d to end, since its floor would take the draw past the site's limits on its swing",
 				spec.Name, c.ID)
 		}

@@ -14,6 +14,12 @@ const (
 	leastRampUse, rampUse, sealedRampUse = 0.25, 0.65, 0.5
 	// wobbleUnits is about the swing, in U, of scattered jobs that a cap holds down.
 	wobbleUnits = 1.3
+
+	// A brisk ramp has an operator's budget to keep, and no grid's limit. On its way down it uses filledRampUse
+	// if ballast can fill the jobs' dips, or on a sealed site narrowedRampUse, for which the corridor narrows.
+	filledRampUse, narrowedRampUse = 0.7, 0.78
+	// On its way up it uses risingRampUse. A higher cap forces no draw, and the band or the corridor paces the rise.
+	risingRampUse = 0.96
 )
 
 // RatingAdds is about the most that a surge rating adds to the draw, as a part of the cap. A curtailment takes that away too.
@@ -24,10 +30,46 @@ func (b *Beneath) ratedTop() site.Watts {
 	return site.Watts(float64(b.Top) * min(max(b.Rated.Ratio, 1), 1+RatingAdds))
 }
 
-// rampTop is [Beneath.ratedTop] with the idle draw of the machines that wait for their floors.
-func (s *State) rampTop(scope curtail.Scope) site.Watts {
-	sums := s.Beneath(scope)
-	return sums.ratedTop() + s.head.Book.Ramped(scope)
+// fallsFrom returns the draw from which a ramp's depth counts. Ballast can make up what a rating had added.
+func (s *State) fallsFrom(b *Beneath, brisk bool) site.Watts {
+	if brisk && s.fillsRamps() {
+		return b.Top
+	}
+	return b.ratedTop()
+}
+
+// rampTop is [State.fallsFrom] with the idle draw of the machines that wait for their floors.
+func (s *State) rampTop(c *Curtailment) site.Watts {
+	sums := s.Beneath(c.Scope)
+	return s.fallsFrom(&sums, c.Brisk) + s.head.Book.Ramped(c.Scope)
+}
+
+// fillsRamps reports whether feedback keeps the site's swing, and ballast can fill every accelerator's exchanges.
+func (s *State) fillsRamps() bool {
+	return !s.keepsCorridor() && !s.head.Swing.NoBallast && s.total.WithoutBallast+s.total.WithFiller == 0
+}
+
+// ramps returns how long a line must take over some watts, each way, to keep the site's limits on its swing.
+// A grid's limits hold through an outage too, when the nodes follow the line alone, so no ramp is brisk under one.
+func (s *State) ramps(watts site.Watts, brisk bool) (down, up time.Duration) {
+	budget, gentlest := s.head.Swing.Budget, s.gentlestRamp(watts, s.wobble())
+	if !brisk || gentlest == 0 || len(s.head.Contract.Limits) > 0 {
+		return gentlest, gentlest
+	}
+	// A fall that fits one window is a ramp all the same, since only along a ramp are the dips filled or the corridor narrowed.
+	using := func(part float64) time.Duration {
+		minutes := float64(watts) / (part * float64(budget))
+		return min(gentlest, time.Duration(min(minutes*float64(time.Minute), float64(MaxRamp))).Round(time.Second))
+	}
+	switch {
+	case s.keepsCorridor():
+		down = using(narrowedRampUse)
+	case s.fillsRamps():
+		down = using(filledRampUse)
+	default:
+		down = gentlest
+	}
+	return down, using(risingRampUse)
 }
 
 // shareRamps lengthens the ramps that have yet to begin, so that the curtailments keep the limits on the swing together. Orders that
@@ -45,18 +87,18 @@ func (s *State) shareRamps(at site.Time) {
 		if c.Course.Over(at) {
 			continue
 		}
-		if scopes[c.Scope] == nil {
-			scopes[c.Scope] = &rampedScope{len(scopes), s.rampTop(c.Scope), s.partOfSwing(c.Scope)}
+		if scopes[c.Scope] == nil { // the oldest order speaks for its scope, so one from before an upgrade keeps its deeper fall
+			scopes[c.Scope] = &rampedScope{len(scopes), s.rampTop(c), s.partOfSwing(c.Scope)}
 		}
 		standing = append(standing, standingOrder{c, scopes[c.Scope]})
 	}
-	wobble, deepest := s.wobble(), make([]site.Watts, len(scopes))
+	deepest := make([]site.Watts, len(scopes))
 	for longer := true; longer; { // a longer ramp may reach another order
 		longer = false
 		for _, c := range standing {
 			alone := site.Watts(float64(c.top-c.Course.Watts) / c.part)
-			ramp := s.gentlestRamp(max(c.fallsWith(standing, deepest), alone), wobble)
-			longer = c.lengthen(at, ramp) || longer
+			down, up := s.ramps(max(c.fallsWith(standing, deepest), alone), c.Brisk)
+			longer = c.lengthen(at, down, up) || longer
 		}
 	}
 	s.head.Curtailments = orders
@@ -92,14 +134,14 @@ func (c standingOrder) fallsWith(standing []standingOrder, deepest []site.Watts)
 }
 
 // lengthen makes each ramp that has yet to begin take at least so long, as far as the notice allows. It reports whether either has changed.
-func (c *Curtailment) lengthen(at site.Time, ramp time.Duration) bool {
+func (c *Curtailment) lengthen(at site.Time, down, up time.Duration) bool {
 	before := c.Course
 	if at >= before.Until {
 		return false
 	}
-	c.Course.Up = max(before.Up, ramp)
+	c.Course.Up = max(before.Up, up)
 	if at <= before.Begins() {
-		c.Course.Down = max(before.Down, min(ramp, before.By.Sub(at)))
+		c.Course.Down = max(before.Down, min(down, before.By.Sub(at)))
 	}
 	return c.Course != before
 }
@@ -131,7 +173,6 @@ func (s *State) keepsCorridor() bool {
 }
 
 // gentlestRamp returns how long a line must take over some watts, beside some wobble, to keep the site's limits on its swing.
-// Feedback cannot take that wobble away, since under a cap that binds ballast has no watts to fill a dip.
 func (s *State) gentlestRamp(watts site.Watts, wobble float64) (ramp time.Duration) {
 	for _, limit := range s.Limits() {
 		bound := limit.Bound()

@@ -18,6 +18,8 @@ type Curb struct {
 	// Cuts replace the Book's.
 	Cuts  []curtail.Cut `cbor:"2,keyasint,omitempty"`
 	Sheds []Shed        `cbor:"3,keyasint,omitempty"`
+	// TakesBaselines has the applier keep a [Baseline] for each cap that is held down.
+	TakesBaselines bool `cbor:"1620,keyasint,omitempty" since:"5,optional"`
 }
 
 // Lowered holds a cap down to some watts and a rating, or with 0 lets it go.
@@ -77,12 +79,19 @@ func (s *State) curb(at site.Time, c *Curb) {
 	s.redateCurtailments(at)
 	s.head.Book.SetCuts(c.Cuts) // first, since they say what a lower cap must have room for
 	var limits []LimitCap
+	var before []Lowered
+	if c.TakesBaselines {
+		before = s.Lowerings()
+	}
 	for _, lowered := range c.Lowered {
 		if lowered.Scope.Limit == "" {
 			s.head.Book.Lower(lowered.Scope, lowered.Watts, lowered.Surge)
 		} else if s.CheckScope(lowered.Scope) == nil {
 			limits = append(limits, LimitCap{lowered.Scope.Limit, ByCurtailment, lowered.Watts})
 		}
+	}
+	if c.TakesBaselines {
+		s.followCurtailed(before)
 	}
 	if len(limits) > 0 {
 		s.pinAhead(limits)

@@ -52,6 +52,7 @@ func (m *machine) openNVML(ctx context.Context, config *Config, jobs *jobsConfig
 	case !hardware.Ballast:
 		m.guard.Ballast = ""
 	}
+	hardware.ByFiller = m.guard.Ballast == nvml.Filler
 	for _, card := range found.Cards {
 		m.record.Model = cmp.Or(m.record.Model, card.Model)
 		jobs.runner.MinorsAreGuesses = jobs.runner.MinorsAreGuesses || card.MinorIsGuess

@@ -258,7 +258,7 @@ declare namespace pb {
   interface NodeJob { id: string; name: string; user: string; rank: number; nodes: number; gpus: Array<number>; stopping: boolean; }
   interface LimitStatus { name: string; supply?: Supply; depth: number; nodes: number; cap_w: number; in_force_w: number; draw_w?: number; granted_w?: number; binding: number; level: number; down: boolean; meter?: MeterStatus; }
   interface Grant { node: number; node_name: string; feeder: number; watts: number; floor_w: number; draw_w: number; stale: boolean; age_s?: number; controller: number; bad_sensors: Array<number>; bad_limits: Array<number>; called_s?: number; allocation_w: number; }
-  interface Hardware { gpus: number; base_w: number; peak_w: number; floor_w: number; idle_w: number; overshoot: number; actuation_ms: number; sensor_lag_ms: number; sensor_average_ms: number; sensor_noise: number; sensor_error: number; ballast: boolean; node_idle_w: number; }
+  interface Hardware { gpus: number; base_w: number; peak_w: number; floor_w: number; idle_w: number; overshoot: number; actuation_ms: number; sensor_lag_ms: number; sensor_average_ms: number; sensor_noise: number; sensor_error: number; ballast: boolean; node_idle_w: number; filler: boolean; }
   interface Containment { cgroup: boolean; pids: boolean; cpu: boolean; systemd: boolean; devices: boolean; shm: boolean; }
   interface Resources { cpus: number; memory_bytes: string; }
   interface Scripts { prolog_s: number; epilog_s: number; }

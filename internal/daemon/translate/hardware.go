@@ -25,6 +25,7 @@ func HardwareMessage(h site.Hardware) *pb.Hardware {
 		SensorError:     h.SensorError,
 		Ballast:         h.Ballast,
 		NodeIdleW:       float64(h.NodeIdle),
+		Filler:          h.ByFiller,
 	}
 }
 
@@ -44,5 +45,6 @@ func Hardware(h *pb.Hardware) site.Hardware {
 		SensorError:   h.GetSensorError(),
 		Ballast:       h.GetBallast(),
 		NodeIdle:      site.Watts(h.GetNodeIdleW()),
+		ByFiller:      h.GetFiller(),
 	}
 }

@@ -63,7 +63,7 @@ func (s *Scenario) HardwareOf(node int) site.Hardware {
 	if kind := s.KindOf(node); kind > 0 {
 		return s.HardwareOfKind(&s.Kinds[kind-1])
 	}
-	return s.HardwareOfKind(&Kind{NodeBaseW: s.Site.NodeBaseW, Accelerator: s.Accelerator})
+	return s.HardwareOfKind(&Kind{NodeBaseW: s.Site.NodeBaseW, Accelerator: s.Accelerator, Actual: s.Actual})
 }
 
 // HardwareOfKind returns what the scheduler is told about each node of a kind.
@@ -83,6 +83,7 @@ func (s *Scenario) HardwareOfKind(k *Kind) site.Hardware {
 		SensorError:   a.SensorError,
 		Ballast:       a.Ballast,
 		NodeIdle:      site.Watts(math.Ceil(s.Site.NodeIdleW)),
+		ByFiller:      a.Ballast && k.Actual.Filler == Yielding,
 	}
 }
 

@@ -248,12 +248,20 @@ func (b *band) moveEdges(r *round, highest float64) (middle float64) {
 	top := b.allowForBases(r, b.review(r, lift))
 
 	b.bottom += b.ends.margin(r)
-	// Ballast must not take watts that the cap has left the jobs short of.
-	b.bottom = min(b.bottom, r.limit-r.use*r.width/2)
+	b.bottom = min(b.bottom, r.limit-r.use*r.width*r.roomUnderLimit())
 	middle = b.bottom + r.use*r.width/2
 	b.top = min(top, max(highest, middle), b.top+max(steepestRise*r.use*b.widest*r.elapsed+b.admitted, lift))
 	b.gathering, b.admitted = b.gathering*(1-weight(r.elapsed, 2*startTakes.Seconds()))+b.admitted, 0
 	return middle
+}
+
+// roomUnderLimit returns the part of the band that stays under the limit, since ballast must not take watts that the cap
+// has left the jobs short of. A ramp's fall uses up most of an operator's budget, and leaves their dips only the rest.
+func (r *round) roomUnderLimit() float64 {
+	if r.Ramping && r.Limit > 0 {
+		return 0.1
+	}
+	return 0.5
 }
 
 // window returns the edges to hold now. They are the band's, widened by what cancels between the feeders.
