@@ -23,6 +23,7 @@ func (r Range) minus(s Range) Range { return Range{r.Least - s.Least, r.Most - s
 func (r Range) times(count int) Range {
 	return Range{r.Least * site.Watts(count), r.Most * site.Watts(count)}
 }
+func (r Range) within(s Range) Range  { return Range{max(r.Least, s.Least), min(r.Most, s.Most)} }
 func (r Range) contains(s Range) bool { return r.hull(s) == r }
 
 // A history remembers the ranges that have held, in steps of time. It errs only toward remembering for longer.

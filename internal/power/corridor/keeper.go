@@ -57,6 +57,8 @@ type Keeper struct {
 	// lending is the latest that any contract has had.
 	lending Lending
 	opened  bool
+	// opening is the hull of the past with which the ledger opened.
+	opening Range
 	// partial says that the sums leave out a steady or a pooled node.
 	partial bool
 	pool    pool

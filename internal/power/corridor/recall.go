@@ -52,7 +52,7 @@ func (k *Keeper) open(now mono.Time) {
 		// The nodes' ranges add up to far more than the feeder's if watts have passed between them. But every widening came
 		// with the feeder's past up to then, so the latest of those covers all, unless a node has strayed since.
 		if whole {
-			was = Range{max(was.Least, told.Least), min(was.Most, told.Most)}.hull(k.ledger.sums)
+			was = was.within(told).hull(k.ledger.sums)
 		}
 		if covers < k.ledger.keep && covers < ago+stride {
 			was = k.drawn.widen(now, was, rest, k.narrowest())
@@ -61,6 +61,7 @@ func (k *Keeper) open(now mono.Time) {
 	}
 	k.opened, k.proven = true, now.Add(-covers)
 	k.advance(now)
+	k.opening = k.ledger.past.hull(k.ledger.sums, now.Add(-k.ledger.keep))
 }
 
 // hullsByAge returns, for each number of strides, the sum of the ranges that the nodes have stayed in for that long and for a stride more.
@@ -113,7 +114,9 @@ func (k *Keeper) amend(now mono.Time, m *member, report *Report) {
 	m.counted, m.untold = was, false
 	if report.Covers < k.ledger.keep {
 		k.proven = max(k.proven, now.Add(-report.Covers))
-		k.ledger.recall(now, k.drawn.widen(now, k.ledger.sums, k.rest(), k.narrowest()))
+		// The measured draw stands for the rest of its past. That misses nodes that were not heard, so it counts for no more than they did.
+		drawn := k.drawn.widen(now, k.ledger.sums, k.rest(), k.narrowest())
+		k.ledger.recall(now, drawn.within(k.opening).hull(k.ledger.sums))
 	}
 }
 
