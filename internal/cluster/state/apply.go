@@ -239,6 +239,7 @@ func (s *State) applyBatch(c *Command) {
 	if c.SetShareWeights != nil {
 		s.head.ShareWeights = c.SetShareWeights.Weights
 	}
+	s.lendRoom(c.LendRoom)
 	if c.Curb != nil {
 		s.curb(c.At, c.Curb)
 	}

@@ -97,6 +97,8 @@ type Command struct {
 	SetRaises   *SetRaises `cbor:"475,keyasint,omitempty" since:"3"`
 
 	SetShareWeights *SetShareWeights `cbor:"476,keyasint,omitempty" since:"3"`
+	// LendRoom is the leader's, and replaces [State.Lending].
+	LendRoom *corridor.Lending `cbor:"1900,keyasint,omitempty" since:"5"`
 
 	// Curb is the leader's, and may go with the slices.
 	Curtail        *Curtail        `cbor:"260,keyasint,omitempty" since:"3"`

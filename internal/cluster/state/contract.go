@@ -31,6 +31,8 @@ type Contract struct {
 	Sealing Sealing          `cbor:"116,keyasint,omitempty"`
 	// Sealed is the leader's decision.
 	Sealed bool `cbor:"117,keyasint,omitempty"`
+	// Lending is the leader's too: see [State.Lending].
+	Lending corridor.Lending `cbor:"1900,keyasint,omitzero" since:"5"`
 }
 
 // Contract returns the contract. The caller must not change its limits.
