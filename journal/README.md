@@ -99,7 +99,8 @@ Each entry records one design decision: the problem, every option that was tried
 | [A job of 16 accelerators was spread over three empty racks](packing-into-racks.md) | Yes. |
 | [`--cpus 4000 --mem 900T` was accepted and placed](demands-of-a-job.md) | Yes. |
 | [A dependency is split into jobs and arrays, and its outcome is passed on in bounded steps](dependencies.md) | Yes. |
-| [Bad nodes eat the queue, and dead ones hold it](bad-and-dead-nodes.md) | Yes. |
+| [Bad nodes eat the queue, and dead ones hold it](bad-and-dead-nodes.md) | In part. [Witnesses](witnesses.md) now renew a task's deadline. |
+| [Witnesses let a job outlive both a dead node and dead controllers](witnesses.md) | Yes. |
 | [The watts that are really there for a new job](watts-that-are-really-there.md) | Yes, but for silent nodes, which the next entry has. |
 | [The cap comes before the least level](the-cap-comes-before-the-least-level.md) | Yes. |
 
