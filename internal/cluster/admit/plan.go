@@ -379,6 +379,7 @@ func (r *round) place(w want, mostNodes int) ([]state.Piece, obstacle) {
 // placePowered is [round.place] by the caps alone.
 func (r *round) placePowered(w want, mostNodes int) ([]state.Piece, obstacle) {
 	defer r.overdraw(w)()
+	defer r.overdraw(want{overdraft: r.besideSpares(w)})() // which is negative
 	if w.protected {
 		return r.placeProtected(w, mostNodes)
 	}

@@ -358,7 +358,7 @@ func (a *Admitter) whyRestarting(now site.Time, job *state.Job) string {
 	stopped, _ := job.Stumbles()
 	keeps := fmt.Sprintf("it keeps its other nodes for up to %v more", roundUp(stopped.Add(job.GracePeriod()+holdFor).Sub(now)))
 	switch {
-	case status.obstacle == none:
+	case status.obstacle == none, status.lacking == len(job.Placement) && a.whyNever(job) != "":
 		return ""
 	case status.obstacle == ramp:
 		return "ramp: it has room to restart, but that would now raise the site's draw faster than the swing budget allows (see `splay swing`)"

@@ -50,9 +50,6 @@ func newSiege(t *testing.T, seed uint64, seen map[string]int) *siege {
 	nodes := 10 + random.IntN(8)
 	s := &siege{rig: newRig(t, nodes, 8, 1+random.IntN(3)), seen: seen, owed: map[site.JobID]owedRoom{}}
 	s.random, s.shape, s.planned = random, state.Even, s.judge
-	if random.IntN(3) == 0 { // the watts run out before the nodes do
-		s.setCap(site.Watts(nodes*8*600 + (nodes-2)*8*400))
-	}
 	for i := range 2 {
 		spec := state.Spec{
 			User: fmt.Sprint("owner", i), Accelerators: []int{12, 16, 24, 32}[random.IntN(4)], Priority: random.Int32N(2),
@@ -60,6 +57,9 @@ func newSiege(t *testing.T, seed uint64, seen map[string]int) *siege {
 		}
 		s.gangs = append(s.gangs, s.add(spec, 0))
 		s.await(s.gangs[i], time.Second, nil)
+	}
+	if random.IntN(3) == 0 { // the watts run out before the nodes do
+		s.setCap(site.Watts(nodes*8*600 + (nodes-2)*8*400))
 	}
 	return s
 }

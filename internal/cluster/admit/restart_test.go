@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -254,6 +255,17 @@ func TestASpareRunsOnlyPreemptibleWorkAndIsMadeGood(t *testing.T) {
 	}
 }
 
+func TestASpareKeepsTheWattsThatADeadNodeWillHoldBack(t *testing.T) {
+	r := newRig(t, 12, 8, 1)
+	r.setCap(96*600 + 80*400) // for ten nodes at the least level
+	gang := r.crowd(state.Spec{Accelerators: 24, Spares: 1})
+	if used := r.state.Total().Used; used != 48 {
+		t.Errorf("%d accelerators are in use beside a spare whose peak is 28 of theirs", used)
+	}
+	r.killNode(gang, 0)
+	r.awaitRestart(gang, promptly)
+}
+
 func TestABadCardIsReplacedFromASpare(t *testing.T) {
 	r, gang := crowded(t, 5, state.Spec{Accelerators: 24, Retries: 1, Spares: 1})
 	job := r.state.Job(gang)
@@ -303,5 +315,27 @@ func TestAGangWithSparesOutlastsAsManyDeadNodesAsItHasAskedFor(t *testing.T) {
 	r.run(promptly, nil)
 	if job := r.state.Job(gang); job.State != state.Failed {
 		t.Errorf("a job that kills its nodes is %v", job.State)
+	}
+}
+
+// BenchmarkRestart times the plan that restarts a wide gang on a spare, and a plan while the gang waits for a node.
+func BenchmarkRestart(b *testing.B) {
+	for _, nodes := range []int{4096, 32768} {
+		for _, spares := range []int{nodes / 100, 0} {
+			b.Run(fmt.Sprintf("nodes=%d/spares=%d", nodes, spares), func(b *testing.B) {
+				r := newRig(b, nodes+spares, 4, 16)
+				gang := r.add(state.Spec{Accelerators: 4 * nodes, Shape: state.Even, Spares: spares}, 0)
+				r.await(gang, time.Second, nil)
+				r.submit("other", 0, 4, 0)
+				r.killNode(gang, 1)
+				r.end(state.Start{Job: gang, Attempt: 1})
+				for b.Loop() {
+					r.Wake()
+					if plan := r.Plan(r.now, r.ramp); len(plan.Starts) != min(spares, 1) {
+						b.Fatalf("%d jobs start", len(plan.Starts))
+					}
+				}
+			})
+		}
 	}
 }

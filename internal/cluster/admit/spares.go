@@ -15,7 +15,9 @@ import (
 //
 // Those are its guests. A spare is ready while it has no other job. A job that is short of ready spares takes the
 // nearest nodes that are ready, before the queue can. Failing that, it takes the emptiest, which are ready once their jobs have ended.
-// No watts are kept for a spare, since the job that needs it has those of the node that it replaces.
+//
+// A job that moves to a spare brings the watts of the node that it has lost. But the leases withhold that node's whole peak
+// for as long as it is silent, and under a cap that binds the job could not restart beside that. So there a spare keeps a node's peak.
 
 // spareSearch is what the leader remembers of an attempt at a job that has asked for spares.
 type spareSearch struct {
@@ -110,6 +112,21 @@ func (r *round) closedTo(w want) []state.Piece {
 	}
 	slices.Sort(spares)
 	return slices.Concat(w.avoided, wholeNodes(spares))
+}
+
+// besideSpares returns the change in each cap's headroom that other jobs' spares make for a job. What their guests need is part of what they keep.
+func (r *round) besideSpares(w want) state.Load {
+	capsBind := r.state.CapsBind() || r.state.Total().Protected > 0
+	if len(r.spareOf) == 0 || !capsBind || w.size == 0 || r.holding[w.job.ID] {
+		return nil
+	}
+	change := state.Load{}
+	for id, owner := range r.spareOf {
+		if node := r.state.Node(id); node != nil && r.gone[owner] == 0 {
+			change.Add(node.Feeder, min(r.state.NodeNeed(node)-node.Weight(), 0))
+		}
+	}
+	return change
 }
 
 // tendSpares makes good the spares of the running jobs. Each round searches the nodes that are in use for one job at most.

@@ -1,0 +1,30 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"splay/internal/lab/scenario"
+)
+
+// The site is sealed and its queue is full. The giant's spare has a preemptible job when the node dies.
+func TestAGiantIsTrainingAgainInSecondsWhileTheFeedStandsStill(t *testing.T) {
+	run, err := Run(t.Context(), parse(t, `{"duration_s": 250, "settle_s": 70,
+		"site": {"cap_w": 112000, "nodes": 14, "accelerators_per_node": 4, "node_base_w": 2400, "swing_w": 40000, "swing_seal": "on"},
+		"accelerator": {"floor_w": 654, "idle_w": 200},
+		"jobs": [{"name": "giant", "count": 1, "accelerators": 40, "period_s": 5, "duty": 0.75, "even": true, "retries": 3, "spares": 1, "setup_s": 10, "checkpoint_s": 5},
+			{"name": "waiting", "count": 10, "accelerators": 4, "even": true, "submit_s": 5},
+			{"name": "filler", "count": 1, "accelerators": 4, "even": true, "preemptible": true, "submit_s": 20}],
+		"events": [{"at_s": 100, "do": "crash", "group": "giant"}, {"at_s": 180, "do": "lose_node", "group": "giant"}]}`), Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	got := run.Judge()
+	crash, death := got.RestartS[scenario.Crash], got.RestartS[scenario.LoseNode]
+	if !got.Held() || crash == 0 || crash > 5 || death == 0 || death > 15 {
+		t.Errorf("broke %v; %v", got.Broken(), got.Failures)
+	}
+	if filler := run.Jobs[len(run.Jobs)-1].Attempts; len(filler) != 1 || filler[0].Ended < 180*time.Second {
+		t.Errorf("the job on the spare had the attempts %+v", filler)
+	}
+}
