@@ -24,7 +24,7 @@ func (b *Batch) Compare(ctx context.Context, s *scenario.Scenario) (*Report, err
 	if err := b.run(ctx, slices.Concat(groups...)); err != nil {
 		return nil, err
 	}
-	report := &Report{Unsupported: s.Unsupported()}
+	report := &Report{}
 	for _, t := range groups[0] {
 		report.Physical, report.Granted = max(report.Physical, t.bounds.Physical), max(report.Granted, t.bounds.Granted)
 	}

@@ -20,8 +20,6 @@ type Report struct {
 	Swept   bool
 	// Physical and Granted are the highest [roofline.Bounds] of any seed. A sweep has none.
 	Physical, Granted float64
-	// Unsupported names the scenario's fields that had no effect.
-	Unsupported []string
 }
 
 // Print writes the report as a table.
@@ -55,9 +53,6 @@ func (r *Report) Print(w io.Writer) error {
 		if x.KeptGoodput < x.Goodput && !r.Swept {
 			fmt.Fprintf(table, "%s: faults undid work, which leaves a kept goodput of %.4f\n", x.Policy, x.KeptGoodput)
 		}
-	}
-	for _, field := range r.Unsupported {
-		fmt.Fprintln(table, field)
 	}
 	if i := slices.IndexFunc(r.Results, func(x Result) bool { return x.FixedLimit > 0 }); i >= 0 && !r.Swept {
 		fmt.Fprintf(table, "fixed: the highest limit for all cards that kept the draw within bounds was %v, which only hindsight can tell\n", r.Results[i].FixedLimit)

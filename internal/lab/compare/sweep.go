@@ -70,7 +70,7 @@ func (b *Batch) Sweep(ctx context.Context, s *scenario.Scenario, lag *Lag, value
 	if err := b.run(ctx, slices.Concat(groups...)); err != nil {
 		return nil, err
 	}
-	report := &Report{Swept: true, Unsupported: s.Unsupported()}
+	report := &Report{Swept: true}
 	for i, trials := range groups {
 		result := worstOf(trials)
 		result.LagS = values[i%len(values)]

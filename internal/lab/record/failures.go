@@ -58,7 +58,6 @@ func (r *Run) measureFailures(s *Summary) {
 		}
 	}
 	s.KeptGoodput = s.Goodput - lost/float64(sc.Accelerators())/(sc.Duration()-settled).Seconds()
-	s.Unsupported = sc.Unsupported()
 	s.RestartS = map[scenario.Action]float64{}
 	s.Struck = map[string]StruckJob{}
 	for _, step := range sc.Steps() {

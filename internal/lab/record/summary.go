@@ -44,8 +44,6 @@ type Summary struct {
 	// Struck has the jobs at which faults were aimed, by their groups' names. The site's goodput can hide
 	// their loss, since other jobs may take their place.
 	Struck map[string]StruckJob `json:"struck,omitempty"`
-	// Unsupported names the scenario's fields that had no effect on the run.
-	Unsupported []string `json:"unsupported,omitempty"`
 	// SlowestJob is the lowest mean speed of a job that ran for a minute, if one did.
 	SlowestJob float64 `json:"slowest_job_speed,omitzero"`
 
@@ -199,9 +197,6 @@ func (s *Summary) Print(w io.Writer) error {
 	}
 	for _, group := range slices.Sorted(maps.Keys(s.Struck)) {
 		fmt.Fprintf(&text, "  job    %s kept %.1f s of work; attempts: %d\n", group, s.Struck[group].KeptWorkS, s.Struck[group].Attempts)
-	}
-	for _, field := range s.Unsupported {
-		fmt.Fprintf(&text, "  note   %s\n", field)
 	}
 	_, err := io.WriteString(w, text.String())
 	return err

@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"fmt"
 	"slices"
 
 	"splay/internal/cluster/state"
@@ -16,18 +15,6 @@ type JobFault struct {
 	Group string // which has one job
 	// Pick is a random number that chooses the rank which crashes, or whose node is lost.
 	Pick uint32
-}
-
-// Unsupported returns a sentence for each field that asks for something that no policy can do yet.
-// A run goes ahead without those fields, and reports them.
-func (s *Scenario) Unsupported() []string {
-	var fields []string
-	for i := range s.Groups {
-		if s.Groups[i].Spares > 0 {
-			fields = append(fields, fmt.Sprintf("jobs[%d].spares had no effect: splay cannot keep spare nodes", i))
-		}
-	}
-	return fields
 }
 
 // recovery checks the fields that say how a group's jobs meet a failure.

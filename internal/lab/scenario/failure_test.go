@@ -26,14 +26,3 @@ func TestBadFailuresAreRefused(t *testing.T) {
 		}
 	}
 }
-
-func TestFieldsThatHaveNoEffectAreNamed(t *testing.T) {
-	s, err := parseFailing(`, "spares": 1, "stall_after_s": 60`, "")
-	if err != nil {
-		t.Fatal(err)
-	}
-	got := s.Unsupported()
-	if len(got) != 1 || !strings.HasPrefix(got[0], "jobs[0].spares ") {
-		t.Errorf("got %q", got)
-	}
-}

@@ -108,7 +108,6 @@ type Group struct {
 	// CheckpointS is the full-speed work between two saves. With 0, a fault loses no work.
 	CheckpointS float64 `json:"checkpoint_s,omitzero"`
 	Retries     int     `json:"retries,omitzero"`
-	// Spares and StallAfterS have no effect yet, and [Scenario.Unsupported] says so.
 	Spares      int     `json:"spares,omitzero"`
 	StallAfterS float64 `json:"stall_after_s,omitzero"`
 }
