@@ -73,7 +73,7 @@ A lone controller decides by its disk, its wall clock and what it hears. Take a 
 - A single controller that hears no node that remembers cannot tell a power cut from a fast clock. So after 125 s with its agent stopped too, a curtailment of 50 s held again, where 0.5.0 takes it to be over. The nodes' wall clocks could vouch for the controller's, but only if they were up within its wait, so that was not built.
 - With no node that remembers, a single controller believes its own clock for tokens, jobs' times and curtailments to come, unless the log contradicts it. So do two or more that agree.
 - A date that has been kept by both clocks stays that much longer when the clock is mended. An operator can end the curtailment.
-- A job's `--begin` date goes by the site clock alone while that is wrong. Events and the history do too.
+- Events and the history go by the site clock alone while that is wrong. A job's `--begin` date waits for most of the wall clocks too, so it is late if either is behind.
 - `splay recover-token` has no controller to ask, so its hour counts from its own machine's clock. The controllers judge it by the median of theirs, and the refusal gives both times.
 - The dashboard's lists of jobs give running and waiting times by the browser's clock.
 - A node goes by its own clock for the age of another scheduler's note, and for when to delete the logs of tasks that ended long ago.

@@ -94,6 +94,7 @@ func New(s *state.State) *Admitter {
 		suspects: suspects{map[site.NodeID]*streak{}, map[site.NodeID]*streak{}, map[site.NodeID]bool{}, map[site.NodeID]bool{}},
 	}
 	a.early, a.arrays = newTree(timed.less), map[site.JobID]*window{}
+	a.dated = newTree(timed.less)
 	a.held = newTree(heldJob.less)
 	a.pool.rewire(s)
 	for node := range s.Nodes(0) {
@@ -256,6 +257,7 @@ func (a *Admitter) followQueued(e entry, job *state.Job, sign int) {
 		a.inDoubt.Delete(job.ID)
 		a.deferred.remove(job.ID)
 		a.early.Delete(timed{job.EarliestStart(), job.ID})
+		a.dated.Delete(beginDate(job))
 		a.queue.remove(e)
 		a.parked.Delete(parking{e, job.Demand()})
 		a.held.Delete(heldJobOf(e, job))

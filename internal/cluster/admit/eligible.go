@@ -2,6 +2,7 @@ package admit
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/tidwall/btree"
 
@@ -12,11 +13,15 @@ import (
 // A queued job competes for a start only once it is eligible. Until then no room is kept for it, no ballast holds its
 // place, and it costs a round nothing. It passes these stages in order:
 //
-//	held or dependent (in no index) → early → beyond its array's limit → backing off → the queue
+//	held or dependent (in no index) → early → dated → beyond its array's limit → backing off → the queue
 
 // eligibility holds the queued jobs that wait for a time, or for others of their array.
 type eligibility struct {
-	early  *btree.BTreeG[timed]
+	early *btree.BTreeG[timed]
+	// dated holds the jobs whose date has come by the site clock alone, and dateAhead is how far the wall clocks are ahead of that.
+	dated     *btree.BTreeG[timed]
+	dateAhead time.Duration
+
 	arrays map[site.JobID]*window
 	// stirred are the arrays that may have room for more of their jobs.
 	stirred btree.Set[site.JobID]
@@ -110,10 +115,37 @@ func (a *Admitter) narrow(w *window) {
 	}
 }
 
+// SetDateAhead says how far most of the controllers' wall clocks are ahead of the site clock. Either may be right,
+// so a job that was given a date waits for both. Wall clocks that are over [state.MostDoubt] behind hold no job back.
+func (a *Admitter) SetDateAhead(ahead time.Duration) {
+	a.dateAhead = ahead
+	if ahead < -state.MostDoubt {
+		a.dateAhead = 0
+	}
+}
+
+// date returns the time by the wall clocks.
+func (a *Admitter) date(now site.Time) site.Time { return now.Add(a.dateAhead) }
+
+// beginDate returns the date that the wall clocks must reach for a job. A step back by years takes the date with it.
+func beginDate(job *state.Job) timed { return timed{min(job.Begin, job.EarliestStart()), job.ID} }
+
+// untilBegin returns how long a job has yet to wait for the time that it was told to begin. It is not positive once that has come.
+func (a *Admitter) untilBegin(now site.Time, job *state.Job) time.Duration {
+	if job.AttemptNumber > 0 {
+		return 0
+	}
+	return max(job.EarliestStart().Sub(now), beginDate(job).at.Sub(a.date(now)))
+}
+
 // endEarliness lets the jobs compete whose time to begin has come.
 func (r *round) endEarliness() {
 	for t, some := r.early.Min(); some && t.at <= r.now; t, some = r.early.Min() {
 		r.early.Delete(t)
+		r.dated.Set(beginDate(r.state.Job(t.id)))
+	}
+	for t, some := r.dated.Min(); some && t.at <= r.date(r.now); t, some = r.dated.Min() {
+		r.dated.Delete(t)
 		r.offerOnTime(r.state.Job(t.id))
 		r.changed = true
 	}
@@ -138,8 +170,8 @@ func (a *Admitter) whyIneligible(now site.Time, job *state.Job) string {
 			text += fmt.Sprintf(", and for %d more", len(job.Awaits)-1)
 		}
 		return text
-	case job.AttemptNumber == 0 && now < job.EarliestStart():
-		return fmt.Sprintf("begin: it may start in %v", roundUp(job.EarliestStart().Sub(now)))
+	case a.untilBegin(now, job) > 0:
+		return fmt.Sprintf("begin: it may start in %v", roundUp(a.untilBegin(now, job)))
 	case w != nil && w.beyond.Contains(job.ID):
 		return fmt.Sprintf("array: only %d of its array's jobs may run at once", w.limit)
 	}

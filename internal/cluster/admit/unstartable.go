@@ -109,7 +109,7 @@ func (a *Admitter) whyUnstartable(now site.Time, job *state.Job, reasons map[req
 		return ""
 	case heldForScripts:
 		return "held: its prologs or epilogs kept failing, and nobody released it"
-	case job.Withheld() || job.AttemptNumber == 0 && now < job.EarliestStart():
+	case job.Withheld() || a.untilBegin(now, job) > 0:
 		return ""
 	case a.state.InDoubt(job):
 		return a.whyInDoubt()

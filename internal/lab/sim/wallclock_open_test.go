@@ -69,9 +69,15 @@ func TestAJobDoesNotBeginBeforeItsDateUnderAFastSiteClock(t *testing.T) {
 	restartWith(w, time.Second, fast)
 	w.RunUntil(w.Now() + 5*time.Second)
 	w.StepWallClock(1, -fast) // as NTP does, once the controller has started
-	w.Propose(state.Command{Submit: &state.Submit{Spec: state.Spec{User: "ada", Accelerators: 1, Begin: w.SiteTime().Add(time.Hour)}}}, func(state.Result) {})
-	w.RunUntil(w.Now() + time.Second)
-	status, _ := w.Status(1)
-	due := leaderState(w).Job(5).EarliestStart() <= status.Clocks.Site
-	openbug.Expect(t, "a begin date goes by a wrong site clock", due, "a job may start an hour before its date")
+	w.Propose(state.Command{Cancel: &state.Cancel{Job: 1}}, func(state.Result) {})
+	w.RunUntil(w.Now() + curtailedFor)
+	w.Propose(state.Command{Submit: &state.Submit{Spec: state.Spec{User: "ada", Accelerators: 1, Begin: w.SiteTime().Add(time.Minute)}}}, func(state.Result) {})
+	w.RunUntil(w.Now() + 59*time.Second)
+	if leaderState(w).Job(5).AttemptNumber > 0 {
+		t.Fatal("the job started before its date")
+	}
+	w.RunUntil(w.Now() + time.Minute)
+	if leaderState(w).Job(5).AttemptNumber == 0 {
+		t.Error("the job has not started a minute after its date")
+	}
 }
