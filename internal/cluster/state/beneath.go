@@ -48,7 +48,10 @@ func (p *poolTally) countUnsound(node unsoundNode, sign int) {
 func (s *State) tallyPools() {
 	s.pools, s.tightPools = make([]poolTally, len(s.wired.Pools)), 0
 	for node := range s.Nodes(0) {
-		s.countInPools(node, +1)
+		s.addToPools(node, s.PoolsOf(node), +1)
+	}
+	for pool := range s.pools {
+		s.countTight(pool, +1)
 	}
 	for r := range s.Reservations("") {
 		s.reserveInPools(r, +1)
@@ -73,6 +76,17 @@ func (s *State) forgetSharesOn(node *Node) {
 
 func (s *State) countInPools(node *Node, sign int) {
 	pools := s.PoolsOf(node)
+	for _, pool := range pools {
+		s.countTight(pool, -1)
+	}
+	s.addToPools(node, pools, sign)
+	for _, pool := range pools {
+		s.countTight(pool, +1)
+	}
+}
+
+// addToPools enters a node in the sums of its pools, or with sign -1 takes it out. It leaves tightPools to the caller.
+func (s *State) addToPools(node *Node, pools []int, sign int) {
 	if len(pools) == 0 {
 		return
 	}
@@ -82,7 +96,6 @@ func (s *State) countInPools(node *Node, sign int) {
 	peak, fixed := s.RackOf(node.Name).NodePeak, s.possiblyFixed(node)
 	for _, at := range pools {
 		p := &s.pools[at]
-		s.countTight(at, -1)
 		p.nodePeaks += site.Watts(sign) * peak
 		p.Exposure = p.Plus(own.Exposure, +1)
 		if s.goneFrom(at, node) {
@@ -95,7 +108,6 @@ func (s *State) countInPools(node *Node, sign int) {
 		p.leastFull += own.LeastFull + own.Protected
 		p.peaks += own.Peaks
 		p.waiting += own.Waiting
-		s.countTight(at, +1)
 	}
 }
 
