@@ -10,6 +10,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"splay/internal/base/site"
+	"splay/internal/cluster/usage"
 )
 
 // Format returns the first byte of a command or a snapshot of this version, which is also the number that
@@ -85,7 +86,7 @@ func (s *State) Encode() []byte {
 	s.spent.byUser.Scan(func(key *spentKey) bool { return put(key) })
 	s.reservations.Scan(func(_ string, r *Reservation) bool { return put(r) })
 	s.projects.Scan(func(_ string, project *Project) bool { return put(project) })
-	s.usage.Scan(func(row UsageRow) bool { return put(row) })
+	s.usage.Scan(func(row usage.Row) bool { return put(row) })
 	for _, shelf := range shelves {
 		put(shelf)
 	}
@@ -139,7 +140,7 @@ func decode(data []byte) (*State, error) {
 	rest, err = each(s, rest, err, c.Head.SpentKeys, s.spent.put)
 	rest, err = each(s, rest, err, c.Head.Reservations, func(r *Reservation) { s.putReservation(nil, r) })
 	rest, err = each(s, rest, err, c.Head.Projects, s.putProject)
-	rest, err = each(s, rest, err, c.Head.UsageRows, func(row *UsageRow) { s.usage.Load(*row) })
+	rest, err = each(s, rest, err, c.Head.UsageRows, func(row *usage.Row) { s.usage.Load(*row) })
 	_, err = each(s, rest, err, c.Head.Shelves, s.events.Load)
 	if err != nil {
 		return nil, err

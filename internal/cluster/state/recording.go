@@ -6,6 +6,7 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/events"
+	"splay/internal/cluster/usage"
 )
 
 // Events and usage follow from the commands, in the same step, and the applier decides nothing by them.
@@ -18,10 +19,7 @@ const (
 )
 
 // Period is the time from From up to To.
-type Period struct {
-	_        struct{} `cbor:",toarray"`
-	From, To site.Time
-}
+type Period = usage.Period
 
 // Recording says for what time the events and the usage are known, and holds what the next events are told from.
 type Recording struct {
@@ -32,8 +30,8 @@ type Recording struct {
 	// Latest is the time of the last command, and Restores are the times from that of a backup to its restore.
 	Latest   site.Time `cbor:"4,keyasint,omitempty"`
 	Restores []Period  `cbor:"5,keyasint,omitempty"`
-	// Folded is the latest month of which some usage has lost its date: see [MaxUsageRows].
-	Folded Month `cbor:"6,keyasint,omitempty"`
+	// Folded is the latest month of which some usage has lost its date: see [usage.MaxRows].
+	Folded usage.Month `cbor:"6,keyasint,omitempty"`
 
 	// Term is that of the last election on record, and Silent are the nodes on record as silent, in order.
 	Term   uint64        `cbor:"7,keyasint,omitempty"`

@@ -16,6 +16,7 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/events"
+	"splay/internal/cluster/usage"
 	"splay/internal/power/lease"
 	"splay/internal/power/wiring"
 )
@@ -39,7 +40,7 @@ type State struct {
 	reservations *btree.Map[string, *Reservation] // by gang
 
 	projects *btree.Map[string, *Project]
-	usage    *btree.BTreeG[UsageRow]
+	usage    usage.Table
 	events   events.Log
 	// addresses are the members', which Raft stores. The map is replaced, never changed.
 	addresses map[site.ControllerID]string
@@ -197,7 +198,7 @@ func New(least float64) *State {
 
 		reservations: new(btree.Map[string, *Reservation]),
 		projects:     new(btree.Map[string, *Project]),
-		usage:        newUsage(),
+		usage:        usage.NewTable(),
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"splay/internal/cluster/usage"
 	"splay/internal/power/wire"
 )
 
@@ -23,10 +24,10 @@ func TestASilentNodesEnergyGoesToTheMonthThatUsedIt(t *testing.T) {
 	at("2027-01-31 20", Command{Starts: []Start{{Job: 1, Attempt: 1, Placement: []Piece{{Node: 1, Slots: 0xff}, {Node: 2, Slots: 0xff}}}}, BeginMetering: true})
 	bill("2027-02-01 01", 5)
 	bill("2027-02-01 02", 1+6)
-	january := monthAt(dateOf("2027-01-31 20"))
-	want := []UsageRow{
-		{UsageKey{january, "ada", ""}, Amount{HeldMS: 8 * hour, Joules: 800}},
-		{UsageKey{january + 1, "ada", ""}, Amount{HeldMS: 4 * hour, Joules: 400}},
+	january := usage.MonthOf(time.Unix(0, int64(dateOf("2027-01-31 20"))))
+	want := []usage.Row{
+		{Key: usage.Key{Month: january, User: "ada"}, Amount: usage.Amount{HeldMS: 8 * hour, Joules: 800}},
+		{Key: usage.Key{Month: january + 1, User: "ada"}, Amount: usage.Amount{HeldMS: 4 * hour, Joules: 400}},
 	}
 	if got := r.allUsage(); !slices.Equal(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"splay/internal/base/site"
+	"splay/internal/cluster/usage"
 	"splay/internal/power/wire"
 )
 
@@ -18,13 +19,13 @@ func dateOf(text string) site.Time {
 	return site.Time(must(time.Parse("2006-01-02 15", text)).UnixNano())
 }
 
-func (r *rig) allUsage() []UsageRow {
-	return r.Usage(UsageQuery{Last: math.MaxInt32, ByMonth: true, ByUser: true, ByProject: true, Now: r.now})
+func (r *rig) allUsage() []usage.Row {
+	return r.Usage(usage.Query{Last: math.MaxInt32, ByMonth: true, ByUser: true, ByProject: true, Now: r.now})
 }
 
 // usageModel works out the usage from outside, an hour at a time, from what the nodes are assigned and what is billed.
 type usageModel struct {
-	rows     map[UsageKey]Amount
+	rows     map[usage.Key]usage.Amount
 	projects map[site.JobID]string
 }
 
@@ -36,11 +37,11 @@ func (m *usageModel) passHour(r *rig) (bill Command) {
 	for node := range r.Nodes(0) {
 		for _, task := range node.Assignment.Tasks {
 			job := r.Job(task.Job)
-			key := UsageKey{MonthOf(from), job.User, m.projects[job.ID]}
+			key := usage.Key{Month: usage.MonthOf(from), User: job.User, Project: m.projects[job.ID]}
 			lost := int64(job.Accelerators) * 1000
-			amount := Amount{HeldMS: int64(task.Slots.Count()) * span.Milliseconds(), Joules: 1000, LostMS: 3 * lost, LostToCapsMS: lost}
+			amount := usage.Amount{HeldMS: int64(task.Slots.Count()) * span.Milliseconds(), Joules: 1000, LostMS: 3 * lost, LostToCapsMS: lost}
 			if r.Version() < V3 {
-				key, amount = UsageKey{User: job.User}, Amount{Joules: amount.Joules}
+				key, amount = usage.Key{User: job.User}, usage.Amount{Joules: amount.Joules}
 			}
 			m.rows[key] = m.rows[key].Plus(amount)
 			bill.Energy = append(bill.Energy, Energy{Job: job.ID, Joules: amount.Joules})
@@ -57,8 +58,8 @@ func (m *usageModel) check(r *rig) error {
 		unmeasured[row.User] += row.UnmeasuredMS
 		got := row.Amount
 		got.UnmeasuredMS = 0
-		if got != m.rows[row.UsageKey] || row.UnmeasuredMS < 0 {
-			return fmt.Errorf("%v has %+v, want %+v", row.UsageKey, row.Amount, m.rows[row.UsageKey])
+		if got != m.rows[row.Key] || row.UnmeasuredMS < 0 {
+			return fmt.Errorf("%v has %+v, want %+v", row.Key, row.Amount, m.rows[row.Key])
 		}
 	}
 	if len(rows) < len(m.rows) {
@@ -83,7 +84,7 @@ func TestUsageIsWhatJobsHeldAndWereBilledWhateverHappens(t *testing.T) {
 		if seed%3 == 0 {
 			r.SetVersion(V2)
 		}
-		model := usageModel{map[UsageKey]Amount{}, map[site.JobID]string{}}
+		model := usageModel{map[usage.Key]usage.Amount{}, map[site.JobID]string{}}
 		defaults := map[string]string{}
 		apply := func(c Command) Result {
 			c.At, c.BeginMetering = r.now, true
@@ -149,17 +150,17 @@ func TestABillAcrossMidnightIsSplitAndAGapStaysInItsMonth(t *testing.T) {
 	at("2027-03-01 04", Command{
 		Ends: []End{{Node: 1, Status: status}}, Energy: []Energy{{Job: 1, Joules: 100}}, Measured: []Measured{{Job: 1, Attempt: 1, MS: hour, ClosedMS: 6 * hour}},
 	})
-	january := monthAt(dateOf("2027-01-31 20"))
-	want := []UsageRow{
-		{UsageKey{january, "ada", ""}, Amount{HeldMS: 4 * hour, Joules: 200, UnmeasuredMS: 2 * hour}},
-		{UsageKey{january + 1, "ada", ""}, Amount{HeldMS: 4 * hour, Joules: 400}},
+	january := usage.MonthOf(time.Unix(0, int64(dateOf("2027-01-31 20"))))
+	want := []usage.Row{
+		{Key: usage.Key{Month: january, User: "ada"}, Amount: usage.Amount{HeldMS: 4 * hour, Joules: 200, UnmeasuredMS: 2 * hour}},
+		{Key: usage.Key{Month: january + 1, User: "ada"}, Amount: usage.Amount{HeldMS: 4 * hour, Joules: 400}},
 	}
 	if got := r.allUsage(); !slices.Equal(got, want) || january.String() != "2027-01" {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 
-	r.foldUsage(1)
-	if got := r.allUsage(); !slices.Equal(got, []UsageRow{{UsageKey{User: "ada"}, want[0].Plus(want[1].Amount)}}) || r.Recording().Folded != january+1 {
+	folded := r.usage.Fold(1)
+	if got := r.allUsage(); !slices.Equal(got, []usage.Row{{Key: usage.Key{User: "ada"}, Amount: want[0].Plus(want[1].Amount)}}) || folded != january+1 {
 		t.Errorf("with room for one row, got %+v", got)
 	}
 }
@@ -173,7 +174,7 @@ func TestUsageOutlastsTheRecordOfItsJob(t *testing.T) {
 		result, _ := r.Apply(new(submission(1)))
 		r.Apply(&Command{Cancel: &Cancel{Job: result.Job}})
 	}
-	if got := r.allUsage(); len(got) != 1 || got[0].Amount != (Amount{HeldMS: 16_000, Joules: 7}) {
+	if got := r.allUsage(); len(got) != 1 || got[0].Amount != (usage.Amount{HeldMS: 16_000, Joules: 7}) {
 		t.Errorf("got %+v", got)
 	}
 }
@@ -181,10 +182,10 @@ func TestUsageOutlastsTheRecordOfItsJob(t *testing.T) {
 func TestTheEnergyOfAnEarlierFormatIsUndated(t *testing.T) {
 	r := &rig{TB: t, State: must(Decode(must(os.ReadFile("testdata/format1.snapshot")))), now: dateOf("2027-01-08 00")}
 	r.SkipAhead(r.now, 1)
-	var want []UsageRow
+	var want []usage.Row
 	for user := range r.Users("") {
 		if user.Joules > 0 {
-			want = append(want, UsageRow{UsageKey{User: user.Name}, Amount{Joules: user.Joules}})
+			want = append(want, usage.Row{Key: usage.Key{User: user.Name}, Amount: usage.Amount{Joules: user.Joules}})
 		}
 	}
 	if got := r.allUsage(); len(want) == 0 || !slices.Equal(got, want) || r.Recording().Began != r.now {

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"splay/internal/base/site"
+	"splay/internal/cluster/usage"
 )
 
 // storedField is a field as the encoding knows it: by the keys that lead to it, and by its kind.
@@ -59,7 +60,11 @@ func storedFields() map[string]storedField {
 		}
 	}
 	for _, root := range storedTypes {
-		walk(root.Name(), root, V0)
+		name := root.Name()
+		if root == reflect.TypeFor[usage.Row]() {
+			name = "UsageRow" // as the last release called it
+		}
+		walk(name, root, V0)
 	}
 	return fields
 }

@@ -1,4 +1,4 @@
-package state
+package usage
 
 import (
 	"iter"
@@ -34,6 +34,12 @@ func (m Month) String() string {
 		return ""
 	}
 	return m.Start().Format("2006-01")
+}
+
+// Period is the time from From up to To.
+type Period struct {
+	_        struct{} `cbor:",toarray"`
+	From, To site.Time
 }
 
 // split shares an amount among the months of a period, by the time that each has of it. The shares add up

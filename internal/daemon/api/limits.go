@@ -74,7 +74,7 @@ func kindOf(spec connect.Spec) kind {
 // callers with a signed token, so its size is bounded by the tokens and nodes that there have been.
 type gate struct {
 	sync.Mutex
-	pools   map[pool]*usage
+	pools   map[pool]*underWay
 	callers map[account]*allowance
 }
 
@@ -89,19 +89,19 @@ type account struct {
 	name string
 }
 
-// usage sums up calls that are under way.
-type usage struct{ places, bytes int }
+// underWay sums up calls that are under way.
+type underWay struct{ places, bytes int }
 
 type allowance struct {
 	*rate.Limiter
-	usage
+	underWay
 }
 
 // pass is one call's part of a pool.
 type pass struct {
 	gate      *gate
 	account   account
-	own, pool *usage
+	own, pool *underWay
 	bytes     int
 }
 
@@ -119,10 +119,10 @@ func (g *gate) enter(who auth.Claims, kind kind) (*pass, error) {
 	g.Lock()
 	defer g.Unlock()
 	if g.pools == nil {
-		g.pools, g.callers = map[pool]*usage{}, map[account]*allowance{}
+		g.pools, g.callers = map[pool]*underWay{}, map[account]*allowance{}
 	}
 	if g.pools[key.pool] == nil {
-		g.pools[key.pool] = new(usage)
+		g.pools[key.pool] = new(underWay)
 	}
 	if g.callers[key] == nil {
 		g.callers[key] = &allowance{Limiter: rate.NewLimiter(rate.Limit(limit.perSecond), limit.perSecond)}
@@ -138,7 +138,7 @@ func (g *gate) enter(who auth.Claims, kind kind) (*pass, error) {
 	}
 	own.places++
 	all.places++
-	return &pass{gate: g, account: key, own: &own.usage, pool: all}, nil
+	return &pass{gate: g, account: key, own: &own.underWay, pool: all}, nil
 }
 
 // weigh raises the call's weight to so many bytes, or refuses. A caller's only call may
@@ -164,7 +164,7 @@ func (p *pass) weigh(bytes int) error {
 func (p *pass) leave() {
 	p.gate.Lock()
 	defer p.gate.Unlock()
-	for _, u := range [...]*usage{p.own, p.pool} {
+	for _, u := range [...]*underWay{p.own, p.pool} {
 		u.places--
 		u.bytes -= p.bytes
 	}

@@ -13,6 +13,7 @@ import (
 	pb "splay/api/splayv1"
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
+	"splay/internal/cluster/usage"
 )
 
 // maxUsagePage is far over [MaxPage], since each page costs a whole report.
@@ -31,7 +32,7 @@ func reportUsage(ctx context.Context, v view, q *pb.GetUsageRequest) (*pb.GetUsa
 	if err != nil {
 		return nil, err
 	}
-	var from state.UsageKey
+	var from usage.Key
 	if token := q.GetPageToken(); token != "" && json.Unmarshal([]byte(token), &from) != nil {
 		return nil, invalid("page_token: %.40q is not one that this call returned", token)
 	}
@@ -39,24 +40,24 @@ func reportUsage(ctx context.Context, v view, q *pb.GetUsageRequest) (*pb.GetUsa
 	rows := v.State.Usage(query)
 	response := &pb.GetUsageResponse{Freshness: v.freshness}
 	if q.GetPageToken() == "" {
-		var total state.UsageRow
+		var total usage.Row
 		for _, row := range rows {
 			total.Amount = total.Plus(row.Amount)
 		}
 		response.Total, response.Gaps = usageOf(total), usageGaps(v.State.Recording(), query)
 	}
-	first, _ := slices.BinarySearchFunc(rows, from, state.UsageRow.Compare)
+	first, _ := slices.BinarySearchFunc(rows, from, usage.Row.Compare)
 	rows = rows[first:]
 	if size := int(min(cmp.Or(q.GetPageSize(), maxUsagePage), maxUsagePage)); len(rows) > size {
-		token, _ := json.Marshal(rows[size].UsageKey) // a number and two strings cannot fail
+		token, _ := json.Marshal(rows[size].Key) // a number and two strings cannot fail
 		response.NextPageToken, rows = string(token), rows[:size]
 	}
 	response.Rows = each(rows, usageOf)
 	return response, nil
 }
 
-func usageQuery(q *pb.GetUsageRequest, now site.Time) (query state.UsageQuery, err error) {
-	query = state.UsageQuery{User: q.GetUser(), Project: q.GetProject(), Now: now}
+func usageQuery(q *pb.GetUsageRequest, now site.Time) (query usage.Query, err error) {
+	query = usage.Query{User: q.GetUser(), Project: q.GetProject(), Now: now}
 	parts := map[string]*bool{"month": &query.ByMonth, "user": &query.ByUser, "project": &query.ByProject}
 	for _, name := range q.GetBy() {
 		if parts[name] == nil {
@@ -70,10 +71,10 @@ func usageQuery(q *pb.GetUsageRequest, now site.Time) (query state.UsageQuery, e
 		if q.GetFirstMonth() != "" || q.GetLastMonth() != "" {
 			return query, invalid("all_months: it cannot go with a first or a last month")
 		}
-		query.First, query.Last = state.Undated, state.MonthOf(time.Unix(0, math.MaxInt64))
+		query.First, query.Last = usage.Undated, usage.MonthOf(time.Unix(0, math.MaxInt64))
 		return query, nil
 	}
-	query.Last, err = parseMonth("last_month", q.GetLastMonth(), state.MonthOf(instant(now).AsTime()))
+	query.Last, err = parseMonth("last_month", q.GetLastMonth(), usage.MonthOf(instant(now).AsTime()))
 	if err != nil {
 		return query, err
 	}
@@ -84,7 +85,7 @@ func usageQuery(q *pb.GetUsageRequest, now site.Time) (query state.UsageQuery, e
 	return query, err
 }
 
-func parseMonth(field, text string, unstated state.Month) (state.Month, error) {
+func parseMonth(field, text string, unstated usage.Month) (usage.Month, error) {
 	if text == "" {
 		return unstated, nil
 	}
@@ -92,10 +93,10 @@ func parseMonth(field, text string, unstated state.Month) (state.Month, error) {
 	if err != nil || start.Unix() < 0 {
 		return 0, invalid("%s: %.40q is not a month such as 2027-01", field, text)
 	}
-	return state.MonthOf(start), nil
+	return usage.MonthOf(start), nil
 }
 
-func usageOf(row state.UsageRow) *pb.Usage {
+func usageOf(row usage.Row) *pb.Usage {
 	hours := func(ms int64) float64 { return float64(ms) / float64(time.Hour.Milliseconds()) }
 	return &pb.Usage{
 		Month: row.Month.String(), User: row.User, Project: row.Project,
@@ -104,10 +105,10 @@ func usageOf(row state.UsageRow) *pb.Usage {
 	}
 }
 
-func usageGaps(r *state.Recording, q state.UsageQuery) []*pb.RecordGap {
-	start := func(m state.Month) *timestamppb.Timestamp { return timestamppb.New(m.Start()) }
+func usageGaps(r *state.Recording, q usage.Query) []*pb.RecordGap {
+	start := func(m usage.Month) *timestamppb.Timestamp { return timestamppb.New(m.Start()) }
 	gaps := unrecorded(r, state.Period{From: eventBound(start(q.First)), To: eventBound(start(q.Last + 1))}, "usage, but for each user's total energy,")
-	if r.Folded != state.Undated && q.First <= r.Folded {
+	if r.Folded != usage.Undated && q.First <= r.Folded {
 		gaps = append(gaps, &pb.RecordGap{To: start(r.Folded + 1), Cause: "dropped", Text: "to make room, some usage has lost its month and project, and counts as undated"})
 	}
 	return gaps
