@@ -6,6 +6,7 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/internal/power/bounds"
 	"splay/internal/power/guard"
 	"splay/internal/power/lease"
 	"splay/internal/power/level"
@@ -165,8 +166,7 @@ func uses(d *level.Demand, hw *site.Hardware, part lease.Part) float64 {
 
 // besideSilent returns the most that the site's jobs could have by loans, with every silent node at its peak.
 func (h *Host) besideSilent() site.Watts {
-	book := h.voucher.Book()
-	watts := book.Cap - book.Floors()
+	watts := h.voucher.Book().Bound().Room(bounds.ForJobs)
 	for _, f := range h.feeders {
 		watts += f.tally.Gaps - f.loans.Silent
 	}
@@ -331,7 +331,7 @@ func (h *Host) shortfall() (uncovered, spare site.Watts) {
 		uncovered, spare = uncovered+f.loans.Uncovered, spare+f.loans.Spare
 	}
 	if book := h.voucher.Book(); uncovered > 0 {
-		uncovered = max(uncovered-max(book.Cap-book.Floors()-book.Charges(), 0), 0)
+		uncovered = max(uncovered-max(book.Bound().Room(bounds.ToLease), 0), 0)
 	}
 	return uncovered, spare
 }
@@ -367,11 +367,7 @@ func (h *Host) pressure() pressure {
 
 // underOwnCap returns what is uncovered under the feeder's own cap.
 func (f *feeder) underOwnCap() site.Watts {
-	page := f.ledger.Page()
-	if page.Cap == 0 {
-		return 0
-	}
-	return max(f.loans.Uncovered-max(page.Cap-page.Floors-page.Charge, 0), 0)
+	return max(f.loans.Uncovered-max(f.ledger.Page().Bound().Room(bounds.ToLease), 0), 0)
 }
 
 // pressed returns the parts of its Slack and Needed that the feeder withholds, for the site's cap or its own.

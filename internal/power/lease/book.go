@@ -415,19 +415,15 @@ func (b *Book) settle() {
 	}
 	fits := ratingsFit && b.Bound().Fits(bounds.ToCover)
 	if fits && b.outageHasRoom() {
-		b.cover(floors)
+		b.cover()
 	}
 }
 
-// hasRoom reports whether a feeder's floors, its charge and its rating fit its own cap. floors are the site's.
-func (b *Book) hasRoom(f *Feeder, floors site.Watts) bool {
-	return f.Bound().Fits(bounds.ToCover) && b.allows(f, f.Loosest, floors)
-}
-
-// cover reserves the floors that their feeders have room for, once the site has room for all.
-func (b *Book) cover(floors site.Watts) {
+// cover reserves the floors that their feeders have room for, once the site has room for all and every rating fits.
+func (b *Book) cover() {
 	waits := func(f *Feeder) bool {
-		return f.Cap != 0 && !b.hasRoom(f, floors) && (f.Reserved < f.Floors || !b.CoversExactly)
+		hasNew := f.Reserved < f.Floors || !b.CoversExactly
+		return hasNew && !f.Bound().Fits(bounds.ToCover)
 	}
 	all := true
 	for i := range b.Feeders {
