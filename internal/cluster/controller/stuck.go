@@ -104,7 +104,20 @@ func (p pulse) hung() time.Duration {
 	return 0
 }
 
+// judgeHangs puts hangs on record, and ends those of the jobs that have asked for that.
+func (l *leader) judgeHangs() {
+	usualRest := func(id site.JobID) time.Duration { return l.pulses[id].longestRest }
+	if verdict := l.hangs.Judge(l.now, l.state, usualRest); verdict != nil {
+		l.post(&state.Command{JudgeHangs: verdict})
+	}
+}
+
+// whyHung gives the reason of a job that is on record as hung. It also names one that has long drawn little
+// where no hang can be proved, as when most jobs have stalled, since somebody should look at that too.
 func (l *leader) whyHung(job *state.Job, report *wire.Report) string {
+	if job.Hung != (state.Hung{}) {
+		return l.state.DescribeHang(job, l.Time(l.now).Sub(job.Hung.Since))
+	}
 	if quiet := l.pulses[job.ID].hung(); quiet > 0 {
 		return fmt.Sprintf("possibly hung: its rhythm stopped %v ago, and it draws only %v an accelerator", quiet.Round(time.Second), report.Draw)
 	}
@@ -179,6 +192,7 @@ func (l *leader) watch(now site.Time) {
 	l.freeStuck()
 	l.watchFences()
 	l.countStuck(now)
+	l.judgeHangs()
 	if asides, returns := l.admitter.Asides(now); len(asides)+len(returns) > 0 {
 		l.post(&state.Command{Asides: asides[:min(len(asides), maxBatch)], Returns: returns[:min(len(returns), maxBatch)]})
 	}

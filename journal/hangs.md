@@ -1,0 +1,43 @@
+# A hang is a lull in which work would have shown
+
+## The problem
+
+Hangs are a tenth of the incidents that one large site has published (ByteRobust, arXiv:2509.16293, read second-hand). splay said "possibly hung" after five minutes, recorded no event, and ended nothing. In a simulated site whose giant hangs, the giant lost all of the rest of the run.
+
+Ending a job that works is worse than missing a hang. The invariant is: **an attempt is judged hung for some time only if, for all of that time, no rank has worked or been held to a limit that could hide work, and most ranks had readings in which their own work would have shown.**
+
+All figures here are simulated. `TestHangSearch` draws a site of six nodes that is plain, has a swing budget or is sealed. Half have rough sensors. Four jobs ask to be ended after 10 to 30 s, and one truly hangs, among up to three faults: caps at the floors, curtailments, elections, outages, bad sensors, loss, late telemetry and stalls.
+
+## Options
+
+| design | result |
+|---|---|
+| The leader's existing pulse, from rank 0's report every 3 s | Not built. A gang keeps its slowest rank's pace, so rank 0 looks at rest when splay holds another node at its floor. A new leader would also begin the count again, and no rank could be named. |
+| Each rank times a lull, by the levels that the agent uses to share out power | 15 false hangs in 80 trials. Those levels take a steady job's noise for an exchange of 1%, and ballast on a job that sets up for work. For sharing power, such errors cost only a few watts. |
+| Levels of its own, and trust in the throttle flags once they have been seen | 14 false in 120. Flags that were seen at a low limit say nothing at a limit over the job's need. |
+| Trust in the flags only where the job was seen to want more than the limit | 2 false in 120. A flag that came late was dated to a raised limit. **The giant's hang was missed**: one rank of 42 took a reading of ballast for work, once, and began the count again. |
+| **The same, but a faint sign of work only makes that rank unsure, and most ranks must be sure** | Chosen. 1 false in 200, from sensors with no noise at all that froze. Such a reading is just what a hung job gives, so the search now freezes only noisy sensors. The giant is ended 1.2 s after its span. |
+
+The fourth row matters most at scale. Among 131,072 cards some reading is always high by chance, so no rule that one reading can break will ever see a giant hang.
+
+## What it finds
+
+Of 200 trials, these hangs were ended within 30 s of the span. The median was 1 s late.
+
+| site | exact sensors, no fault | rough sensors | with faults |
+|---|---|---|---|
+| default budget | 12 of 12 | 10 of 10 | 50 of 52 |
+| an operator's budget, not sealed | 9 of 11 | 7 of 13 | 33 of 53 |
+| sealed | 5 of 12, with either kind of sensor | | 17 of 36 |
+
+The misses that were traced are ballast's. It takes the hung job's place at nearly the job's own draw, and a job that was not held back by its limit sets no flag. The mend would be for one card of one rank to burn less for a moment, so that work would show. That changes the draw that the corridor promises, and was not tried.
+
+## Wrong guesses
+
+- That a job of which nothing is known should not count in "most of the site's jobs". In a stall of the site one job was ended as a lone hang, probably because ballast hid the others. But counting such jobs as stalled missed the hang of a large job, whose ballast hides its neighbours. They now count if a second job is seen to rest, or if none is seen to work.
+- That the search could demand that a stall of the site be told in every trial. A job that draws as much when it waits as when it works shows no stall, so trials with a stall now give every job a deep exchange.
+- That the first pause could be excused. Nothing tells it from a hang, so the span must be longer than it. Later pauses are stored with the job, and outlast leaders and attempts.
+
+## What is left
+
+An agent that restarts during a hang has not seen the job work, so a job on that one node is shown as idle and is not ended. Neither is a job that hangs in its set-up. No real accelerator has been tried: what a rank draws as it spins in a collective is taken to be no more than in an exchange.
