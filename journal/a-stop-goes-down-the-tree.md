@@ -55,11 +55,22 @@ An independent tester (a model) ran 24 more wrappers on real processes, with a t
 | a trap behind `loss=$(./train)` | The shell sleeps in `read`, which did not count as waiting. | It counts. |
 | `timeout 4h ./train` | It signals its whole group, and so the loader. | splay signals its command in its place. |
 
+## Wrappers that hide what they do
+
+Four forms were left, which `TestATrainerGetsOneSignalFromAWrapperThatHidesWhatItDoes` has. A script that notes the signal and polls, and a launcher that ignores it, gave the trainer none. A launcher that passes it on and exits, and a script with `set -m`, gave it two.
+
+No look at the wrapper can mend that. A script that polls may pass the signal on at its next turn, or never, and the two are alike until it does. So splay must be free to send the signal itself, and to take back a second one.
+
+| option | what it loses |
+|---|---|
+| Hold the children of every launcher, as those of a shell are | A wrapper that is slower than the hold, and job control, which sees a held child. Ruled out on paper. |
+| Freeze them by cgroup | The same slow wrapper, and nodes with no cgroups. Ruled out on paper. |
+| Send the doubtful signal at half of the grace | A save that takes longer than that still gets two. Ruled out on paper. |
+| **Trace the programs beneath such a wrapper, and drop any second SIGTERM** | Chosen. All four forms save, and so does one that passes the signal on after splay has sent its own. |
+
+`PTRACE_SEIZE` stops nothing, and the parent cannot see it. The supervisor's one wait for its children takes the kernel's notices of stops, so the tracer polls its threads every 5 ms. Only programs that have a handler and were launched by a doubtful wrapper are traced, and only during a stop. The command, a loader's forked workers and torchrun's workers are not.
+
 ## What is left
 
-`TestATrainerGetsOneSignalFromAWrapperThatHidesWhatItDoes` shows each of these.
-
-- A launcher that is no shell, passes the signal on and exits at once, leaves an orphan that splay signals again, unless the orphan has dropped its handler.
-- A shell with job control (`set -m`) would notice a held child, so its children are not held, and one that its trap signals can get two.
-- A trap that keeps starting commands and never passes the signal on leaves its program unsignalled until the shell exits.
-- A launcher that is no shell and ignores the signal does the same. Signalling its children would kill the loaders of a trainer that ignores the signal in order to finish.
+- Where `ptrace` is forbidden, or a debugger is attached, the four forms fail as before.
+- A launcher that ignores the signal, and runs the same executable as its trainer, gives it none. It looks just like a trainer that ignores the signal in order to finish, whose loaders must be spared.

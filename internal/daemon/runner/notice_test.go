@@ -2,6 +2,7 @@ package runner
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -211,7 +212,7 @@ func TestAnExitAfterANoticeIsTheJobsEndOnlyIfTheStopWouldHaveBeen(t *testing.T) 
 		"an error, to requeue": {3, true, wire.TaskOverran, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			spec := shell(`until [ -e "$SPLAY_NOTICE" ]; do sleep 0.05; done; exit ` + string(rune('0'+c.code)))
+			spec := shell(`until [ -e "$SPLAY_NOTICE" ]; do sleep 0.05; done; exit ` + fmt.Sprint(c.code))
 			spec.StopAfter = time.Hour
 			spec.Notice = Notice{Signal: 28, Span: time.Hour - time.Second, RequeueAtLimit: c.requeue}
 			r := noticeRig(t, spec)

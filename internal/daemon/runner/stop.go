@@ -19,8 +19,8 @@ import (
 // No process is therefore missed, and nothing needs to be frozen. No process is sent SIGTERM twice.
 // SIGKILL follows for all of them when the grace is over: see [launch.endAll].
 //
-// Three kinds of process would defeat that rule, and each has a file: shells that trap the signal (stop_shell.go),
-// torchrun (stop_torchrun.go), and filters such as tee (stop_filter.go).
+// Four kinds of process would defeat that rule, and each has a file: shells that trap the signal (stop_shell.go),
+// torchrun (stop_torchrun.go), filters such as tee (stop_filter.go), and wrappers that hide what they do (stop_trace.go).
 
 // stopper sends SIGTERM to the processes of one task.
 type stopper struct {
@@ -28,6 +28,7 @@ type stopper struct {
 	handlers map[int]bool
 	// hadParent are the processes that had a parent in the task when the stop began.
 	hadParent map[int]bool
+	tracer    tracer
 
 	mu   sync.Mutex
 	told map[int]bool // the processes that are known to have had SIGTERM, from anybody
@@ -47,6 +48,7 @@ func askToEnd(child int, command func() int, ready *os.File, exited, empty, expi
 		pid := command()
 		processes := descendants(os.Getpid())
 		s := newStopper(processes)
+		s.tracer.empty = empty
 		if slices.Contains(processes, pid) {
 			s.tellCommand(pid, processes, answer)
 		} else {
@@ -129,6 +131,7 @@ func (s *stopper) tell(pid int, justBefore func()) {
 		justBefore()
 		s.tellEach(childrenOf(pid))
 	default:
+		s.traceBeneath(pid)
 		justBefore()
 		_ = unix.Kill(pid, unix.SIGTERM) // it may have just ended
 	}

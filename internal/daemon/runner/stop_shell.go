@@ -16,7 +16,7 @@ import (
 //
 // The kernel does not say which signals a process has had, but a stopped process shows those that wait for it. So the
 // shell's children are held with SIGSTOP while the shell reacts. If it has signalled none of them, and only waits for
-// them again, the supervisor passes the signal on in its place. A shell that is busy with its trap is left to it.
+// them again, the supervisor passes the signal on in its place. A shell that is busy with its trap is left to it for a while.
 
 // shellPatience is the longest that a shell's children are held.
 const shellPatience = 500 * time.Millisecond
@@ -44,6 +44,9 @@ func (s *stopper) tellShell(shell int, justBefore func()) {
 	// A trap may signal a program behind a subshell too, by its name or its group.
 	held := holdChildren(shell, slices.Compact(slices.Sorted(slices.Values(append(withHandlers(family), family...)))))
 	defer func() { s.release(held) }()
+	isHeld := func(pid int) bool { return slices.Contains(held, pid) }
+	programs := withHandlers(family)
+	s.tracer.trace(slices.DeleteFunc(slices.Clone(programs), isHeld), time.Time{})
 	justBefore()
 	_ = unix.Kill(shell, unix.SIGTERM) // it may have just ended
 
@@ -73,6 +76,10 @@ func (s *stopper) tellShell(shell int, justBefore func()) {
 		if len(held) == 0 {
 			return
 		}
+	}
+	// The shell is still busy, with its trap or with whatever it did before. A held signal shows to the tracer on release.
+	if running(shell) {
+		s.tracer.trace(slices.DeleteFunc(programs, s.wasTold), time.Now().Add(wrapperPatience))
 	}
 }
 
@@ -133,11 +140,11 @@ func (s *stopper) release(held []int) {
 	}
 }
 
-// wasSignalled reports whether a held process has been sent a signal that a script would use to have it save or end.
-func wasSignalled(pid int) bool {
-	orders := []unix.Signal{unix.SIGTERM, unix.SIGINT, unix.SIGHUP, unix.SIGQUIT, unix.SIGUSR1, unix.SIGUSR2}
-	return slices.ContainsFunc(orders, pendingSignals(pid).has)
-}
+// orderSignals are those that a script would use to have a program save or end.
+var orderSignals = []unix.Signal{unix.SIGTERM, unix.SIGINT, unix.SIGHUP, unix.SIGQUIT, unix.SIGUSR1, unix.SIGUSR2}
+
+// wasSignalled reports whether a held process has been sent one of those.
+func wasSignalled(pid int) bool { return slices.ContainsFunc(orderSignals, pendingSignals(pid).has) }
 
 // waitsForChild reports whether a shell has taken its SIGTERM, and sleeps until a child ends or, as in `loss=$(./train)`,
 // writes. Where the kernel hides what it sleeps in, as from root in some containers, any sleep counts.

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"splay/internal/power/wire"
-	"splay/test/openbug"
 )
 
 // train is a command that saves on SIGTERM or SIGUSR1, which takes a while and needs its loader and its output. A second
@@ -134,15 +133,20 @@ func TestATrainerGetsOneSignalFromAWrapperThatHidesWhatItDoes(t *testing.T) {
 		"a trap that only notes the signal":   `trap 'stopped=yes' TERM; $0 train & while :; do sleep 0.01; done`,
 		"a launcher that ignores it":          `exec env --ignore-signal=TERM xargs env --default-signal $0 train`,
 		"a launcher that passes on and exits": `exec -a launcher bash -c 'trap "kill \$!; sleep 0.5" TERM; $0 train & wait' $0`,
+		"a trap that passes on much later":    `trap 'sleep 3; kill $!; wait' TERM; $0 train & wait`,
 		"job control":                         `set -m; trap 'kill $!; sleep 0.5' TERM; $0 train & wait`,
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := newRig(t, Spec{Command: []string{"bash", "-c", script, program}, Grace: 3 * time.Second})
+			r := newRig(t, Spec{Command: []string{"bash", "-c", script, program}, Grace: time.Hour})
 			r.pids(1)
 			r.task.Stop = true
 			r.assign()
-			r.await("the end", func() bool { return len(r.Ended(nil)) > 0 })
-			openbug.ExpectAtTimes(t, "a wrapper hides whether it passes a stop on", !strings.Contains(r.output(), "saved\n"), "the log is %q", r.output())
+			defer func() { // Some of these wrappers never end.
+				r.task.Kill = true
+				r.assign()
+			}()
+			r.await("the save", func() bool { return strings.Contains(r.output(), "saved\n") || strings.Contains(r.output(), "quit") })
+			r.expectOutput("saved\n")
 		})
 	}
 }

@@ -1,0 +1,169 @@
+package runner
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Some wrappers hide whether they will pass SIGTERM on: a script that notes it and goes on polling, a launcher that ignores
+// it, or one that passes it on and exits. No look at them can tell, since any of them may do so a moment later. So the
+// programs beneath such a wrapper are traced for the rest of the stop, and the kernel shows the supervisor each signal
+// before the program has it. The supervisor lets the first SIGTERM through, from whomever, and drops any other.
+// It can then send its own without knowing what the wrapper does.
+//
+// Tracing stops nothing by itself, and a parent cannot see it. A process that cannot be traced is left to its wrapper.
+
+const (
+	// traceEvery is the longest that a signal waits for the supervisor.
+	traceEvery = 5 * time.Millisecond
+	// wrapperPatience is how long a wrapper that goes on as before has to pass the stop on in its own way.
+	wrapperPatience = 2 * time.Second
+)
+
+// tracer has each of some processes get one SIGTERM at the most.
+type tracer struct {
+	once     sync.Once
+	requests chan traceRequest
+	empty    <-chan struct{} // closed once the task has no process
+}
+
+type traceRequest struct {
+	pids []int
+	// due, unless it is zero, is when those that have had no order to save or end are sent SIGTERM.
+	due  time.Time
+	done chan struct{}
+}
+
+// tracee is one traced process.
+type tracee struct {
+	threads []int
+	due     time.Time
+	// termed says that it has had SIGTERM, and ordered that it has had that or another of orderSignals.
+	termed, ordered bool
+}
+
+// trace returns once some processes are traced, as far as they can be.
+func (t *tracer) trace(pids []int, due time.Time) {
+	if len(pids) == 0 {
+		return
+	}
+	t.once.Do(func() {
+		t.requests = make(chan traceRequest)
+		go t.run()
+	})
+	request := traceRequest{pids, due, make(chan struct{})}
+	select {
+	case t.requests <- request:
+		<-request.done
+	case <-t.empty:
+	}
+}
+
+// run polls the tracees, since the supervisor's wait for its children takes the kernel's notices of their stops.
+func (t *tracer) run() {
+	runtime.LockOSThread() // the kernel takes requests only from the thread that began the tracing
+	tracees := map[int]*tracee{}
+	for {
+		select {
+		case <-t.empty:
+			return
+		case request := <-t.requests:
+			for _, pid := range request.pids {
+				if tracees[pid] == nil {
+					tracees[pid] = &tracee{}
+				}
+				tracees[pid].due = request.due
+				tracees[pid].seize(pid)
+			}
+			close(request.done)
+		case <-time.After(traceEvery):
+		}
+		for pid, tracee := range tracees {
+			if !running(pid) {
+				delete(tracees, pid)
+				continue
+			}
+			tracee.tend(pid)
+		}
+	}
+}
+
+// seize traces the threads that are new. Any thread may take a signal that is sent to the process.
+func (p *tracee) seize(pid int) {
+	untraceable := func(thread int) bool { return !slices.Contains(p.threads, thread) && unix.PtraceSeize(thread) != nil }
+	p.threads = slices.DeleteFunc(numbered(fmt.Sprintf("/proc/%d/task", pid)), untraceable)
+}
+
+func (p *tracee) tend(pid int) {
+	p.seize(pid)
+	for _, thread := range p.threads {
+		p.resume(thread)
+	}
+	if !p.due.IsZero() && time.Now().After(p.due) && !p.ordered && len(p.threads) > 0 {
+		p.due = time.Time{}
+		_ = unix.Kill(pid, unix.SIGTERM) // it may have just ended
+	}
+}
+
+// resume lets a thread go on if it has stopped for the tracer, with its signal unless that is a second SIGTERM.
+func (p *tracee) resume(thread int) {
+	var info unix.Siginfo
+	_, _, notStopped := unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_GETSIGINFO, uintptr(thread), 0, uintptr(unsafe.Pointer(&info)), 0, 0)
+	if notStopped != 0 {
+		return
+	}
+	signal := unix.Signal(info.Signo)
+	groupEvent := info.Code>>8 == unix.PTRACE_EVENT_STOP
+	switch {
+	case groupEvent && signal != unix.SIGTRAP: // The process has been stopped, and must stay so until SIGCONT.
+		_, _, _ = unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_LISTEN, uintptr(thread), 0, 0, 0, 0)
+		return
+	case groupEvent, signal == unix.SIGTERM && p.termed:
+		signal = 0
+	}
+	p.termed = p.termed || signal == unix.SIGTERM
+	p.ordered = p.ordered || slices.Contains(orderSignals, signal)
+	_ = unix.PtraceCont(thread, int(signal)) // it may have been killed
+}
+
+// launchedBy returns the programs with a handler for SIGTERM that a process has started, directly or through scripts.
+// It leaves out mere forks of the process, such as a data loader's workers.
+func launchedBy(pid int) []int {
+	return slices.DeleteFunc(withHandlers(childrenOf(pid)), isFork)
+}
+
+// isFork reports whether a process has run no program since it was forked.
+func isFork(pid int) bool {
+	const flagsField, forkedWithNoExec = 6, 0x40
+	fields := status(pid)
+	if len(fields) <= flagsField {
+		return false
+	}
+	flags, _ := strconv.ParseUint(string(fields[flagsField]), 10, 64)
+	return flags&forkedWithNoExec != 0
+}
+
+// traceBeneath traces what a process that is no shell has launched, just before that process is sent SIGTERM.
+func (s *stopper) traceBeneath(pid int) {
+	switch {
+	case ignores(pid, unix.SIGTERM):
+		// A trainer that ignores the signal in order to finish needs its loaders, which run the same program as it does.
+		runsTheSame := func(child int) bool { return executableOf(child) == executableOf(pid) }
+		s.tracer.trace(slices.DeleteFunc(launchedBy(pid), runsTheSame), time.Now().Add(wrapperPatience))
+	case hasHandler(pid) && !isTorchrun(pid): // torchrun waits for its workers, so they never become orphans
+		s.tracer.trace(launchedBy(pid), time.Time{})
+	}
+}
+
+func executableOf(pid int) string {
+	path, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", pid))
+	return path
+}
