@@ -2,7 +2,7 @@
 
 import { call, Failure, Feed } from "./api.js";
 import { html, show } from "./dom.js";
-import { count, energy, moment, percent, seconds, several, span, stateOf, watts } from "./format.js";
+import { between, count, energy, moment, percent, seconds, several, span, stateOf, watts } from "./format.js";
 import { duration, stateTag } from "./jobs.js";
 import { empty, markStale, meter, nodeLink, table, tag, tile, usersText } from "./parts.js";
 import { Plot } from "./plot.js";
@@ -62,6 +62,26 @@ function rhythmTiles({ rhythm: r, offset }, stale) {
   ];
 }
 
+/** @type {(job: pb.Job, attempts: pb.Attempts | undefined) => void} */
+function showAttempts(job, attempts) {
+  const latest = attempts?.latest ?? [];
+  const panel = /** @type {HTMLElement} */ (document.getElementById("attempts-panel"));
+  panel.hidden = latest.length < (stateOf(job) === "queued" ? 1 : 2);
+  if (!attempts || panel.hidden) return;
+  const earlier = attempts.omitted > 0 ? `, with ${several(attempts.omitted, "earlier one")}` : "";
+  show(
+    "attempts",
+    table(latest, [
+      ["Attempt", (a) => a.number],
+      ["Began", (a) => a.began && moment(Date.parse(a.began))],
+      ["Worked", (a) => between(a.began, a.stopped)],
+      ["Until next", (a) => (a.downtime_s === undefined ? "" : seconds(a.downtime_s))],
+      ["Cause", (a) => a.reason || (a.ended ? "done" : "running"), "wide"],
+    ]),
+    latest.length > 1 && empty(`${seconds(attempts.downtime_s)} between attempts in all${earlier}`),
+  );
+}
+
 /** @type {(id: string) => import("./main.js").Page} */
 export function jobPage(id) {
   const feed = new Feed(0.5, async () => {
@@ -100,7 +120,8 @@ export function jobPage(id) {
     );
     showPhases(rhythm, feed.age);
     markStale("phases-panel", heardAge);
-    for (const part of ["job-head", "events-panel", "placement-panel"]) markStale(part, stale);
+    for (const part of ["job-head", "attempts-panel", "events-panel", "placement-panel"]) markStale(part, stale);
+    showAttempts(job, answer.attempts);
     show(
       "events",
       table(events, [
