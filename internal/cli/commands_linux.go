@@ -25,5 +25,6 @@ func linuxCommands() []*cobra.Command {
 		wardCommand(),
 		superviseCommand(),
 		errandCommand(),
+		pullCommand(),
 	}
 }

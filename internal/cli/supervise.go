@@ -28,6 +28,16 @@ func superviseCommand() *cobra.Command {
 	}
 }
 
+func pullCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    "pull",
+		Short:  "Resolve or pull one image on behalf of an agent",
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE:   func(cmd *cobra.Command, _ []string) error { return runner.Pull(cmd.Context()) },
+	}
+}
+
 func errandCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:    "errand",

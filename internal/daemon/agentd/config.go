@@ -51,6 +51,8 @@ type Config struct {
 	Epilog         []string `yaml:"epilog"`
 	ScriptTimeoutS *int     `yaml:"script_timeout_s"`
 
+	Images Images `yaml:"images"`
+
 	Simulate bool   `yaml:"simulate"`
 	GrantLog string `yaml:"grant_log"`
 	// AllocationLog is like GrantLog, and each of its lines also has the node's pledge and allocation.
@@ -141,7 +143,7 @@ func (c *Config) Complete() error {
 	if c.Hardware.BaseW == nil && !c.Simulate {
 		return errors.New("hardware.base_w: required: the most that the node draws beside its accelerators, which the cap must cover too")
 	}
-	return errors.Join(c.completeScripts(), c.checkRunWithout(), c.Hardware.check())
+	return errors.Join(c.completeScripts(), c.completeImages(), c.checkRunWithout(), c.Hardware.check())
 }
 
 // mostSensorMS bounds a sensor's lag and the time over which it averages.

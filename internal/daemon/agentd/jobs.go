@@ -41,6 +41,7 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 	config.Accelerators = m.record.Hardware.Accelerators
 	self := m.record.credential().Node
 	ask := func(ctx context.Context, q *pb.GetTaskRequest) (runner.Spec, error) {
+		q.KnowsImages = true
 		task, err := api.GetTask(ctx, q)
 		spec := task.GetSpec()
 		if err == nil && m.work != nil && len(spec.GetCommand()) == 0 { // it was given to the runner while nobody could tell
@@ -48,6 +49,8 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 		}
 		return runner.Spec{
 			User: task.GetUser(), Command: spec.GetCommand(), Env: spec.GetEnv(), Dir: spec.GetDir(), LogFile: spec.GetLog(),
+			Image: spec.GetImage(), ImageDigest: task.GetImageDigest(), Mounts: spec.GetMounts(), Login: task.GetRegistryLogin(),
+			SecretNames: spec.GetSecrets(), Secrets: task.GetSecrets(),
 			MasterAddr: task.GetMasterAddr(), MasterPort: uint16(task.GetMasterPort()),
 			Limits: runner.Limits{MilliCPUs: int64(math.Round(1000 * spec.GetCpus())), MemoryBytes: int64(spec.GetMemoryBytes())},
 			Array:  site.JobID(task.GetArray()), Index: task.GetArrayIndex(),
@@ -62,6 +65,11 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 	}
 	config.Ready = func(ctx context.Context, job site.JobID, attempt uint32, claim uint64) (runner.Spec, error) {
 		return ask(ctx, &pb.GetTaskRequest{Job: uint64(job), Attempt: attempt, Claim: claim})
+	}
+	config.Images.Ask = func(ctx context.Context, job site.JobID, attempt uint32, step runner.PullStep) (runner.Spec, error) {
+		pull := &pb.PullStep{WantsTurn: step.WantsTurn, AtOnce: config.Images.PullsAtOnce, Digest: step.Digest, Fault: string(step.Fault), Done: step.Done}
+		task, err := api.GetTask(ctx, &pb.GetTaskRequest{Job: uint64(job), Attempt: attempt, Pull: pull})
+		return runner.Spec{ImageDigest: task.GetImageDigest(), PullTurn: task.GetPullTurn()}, m.excuse(err)
 	}
 	config.AwaitRelease = func(ctx context.Context, job site.JobID, attempt uint32, within time.Duration) (bool, error) {
 		answer, err := api.AwaitRelease(ctx, &pb.AwaitReleaseRequest{Job: uint64(job), Attempt: attempt, TimeoutS: within.Seconds()})
@@ -98,6 +106,7 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 	if c.Runner, err = runner.Open(config); err != nil {
 		return nil, errors.Join(err, c.hook.Close())
 	}
+	m.puller = c
 	has := c.Containment()
 	m.containment = &pb.Containment{Cgroup: has.Cgroup, Pids: has.Pids, Cpu: has.CPU, Systemd: has.Systemd, Devices: has.Devices, Shm: has.Shm}
 	m.scripts = scriptsOf(&config)

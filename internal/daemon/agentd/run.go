@@ -69,6 +69,7 @@ type machine struct {
 	// These are as in agent.Config.
 	waiting, runs func(job site.JobID, attempt uint32) bool
 	counters      device.Counters
+	puller        agent.Puller
 	nodeMeter     *device.Meter
 	// assignedIn is the founding of the cluster that the latest assignment came from, or 0.
 	assignedIn atomic.Uint64
@@ -125,6 +126,7 @@ func (m *machine) runAgent(ctx context.Context) error {
 	config.Shown = counts.now().Shown
 	config.Marks, config.Counters, config.Waiting, config.Runs = counts.now().Marks, m.counters, m.waiting, m.runs
 	config.Given = m.given
+	config.Puller = m.puller
 	config.Staged = m.work != nil && lastBoot == 0 // only simulated accelerators have work
 	config.ReadsIdle, config.LastStop = m.polled != nil, r.LastStop
 	config.NodeMeter = m.nodeMeter

@@ -57,7 +57,7 @@ func (c *Config) tasksDir() string { return filepath.Join(c.DataDir, "tasks") }
 func (c *Config) runner() runner.Config {
 	return runner.Config{
 		Dir: c.tasksDir(), User: c.JobUser, SameUser: c.SameUser, Hook: c.Hook, Homes: c.Homes, Node: c.Name,
-		NeedsCgroup: c.needs("cgroup"), NeedsCPU: c.needs("cpu"),
+		NeedsCgroup: c.needs("cgroup"), NeedsCPU: c.needs("cpu"), Images: c.Images.runner(),
 		Prolog: c.Prolog, Epilog: c.Epilog, ScriptTimeout: time.Duration(*c.ScriptTimeoutS) * time.Second,
 	}
 }

@@ -20,4 +20,9 @@ type driver interface {
 	command(child int) int
 }
 
-func (l *launch) driver() driver { return hostDriver{l} }
+func (l *launch) driver() driver {
+	if l.Container != nil {
+		return imageDriver{l}
+	}
+	return hostDriver{l}
+}

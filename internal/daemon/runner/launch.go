@@ -23,10 +23,15 @@ type launch struct {
 	Dir     string
 	LogFile string
 	Notes   []string // with which the log begins
+	// Secrets are the variables whose values are kept out of the log.
+	Secrets map[string]string
+	// Container is nil unless the command runs in an image.
+	Container *container
 	// Home is the account's, for which SpareHome stands in if it is not there. AtHome says that Dir is Home.
 	Home, SpareHome string
 	AtHome          bool
 	Account         *ids // nil to stay the same user
+	AccountName     string
 	Enclosure       enclosure
 	Bounds          bounds
 	// Grace is for a task that is stopped, and Cleanup for what a command leaves behind when it exits.
@@ -79,13 +84,15 @@ func (c *Config) launch(task wire.Task, spec Spec, account account) (launch, err
 	}
 	l := launch{Command: spec.Command, Env: env, Dir: dir, AtHome: spec.Dir == "", Account: account.ids, Grace: grace, LogBytes: c.LogBytes}
 	l.Home, l.LogFile = account.home, logFile
+	l.AccountName = account.name
 	l.Cleanup, l.EndPatience = min(l.Grace, c.Grace), c.endPatience
 	l.Deadline, l.StopAfter = spec.deadline(), spec.StopAfter
 	l.Notice = spec.Notice
 	if task.Slots != 0 {
 		l.Attendance = c.Attendance
 	}
-	return l, nil
+	err = l.addSecrets(spec)
+	return l, err
 }
 
 // pathWith returns the agent's PATH, with some directories put first.

@@ -20,19 +20,24 @@ func (c *Config) logFile(task wire.Task, spec Spec) (string, error) {
 	return name.Expand(spec.LogFile)
 }
 
-// redirect sends this process's output to the job's own file, if it has one. It is called with the job's own rights, in its
-// directory. The file is appended to, since other ranks may share it, and a retry must not erase the cause of a failure.
-func (l *launch) redirect() error {
-	if l.LogFile == "" {
-		return nil
-	}
+// openLogFile opens the job's own file. It is called with the job's own rights, in its directory.
+// The file is appended to, since other ranks may share it, and a retry must not erase the cause of a failure.
+func (l *launch) openLogFile() (*os.File, error) {
 	if rest, atHome := strings.CutPrefix(l.LogFile, "~/"); atHome { // no shell has expanded it in a job file, or after "--log="
 		l.LogFile = filepath.Join(l.Env["HOME"], rest)
 	}
 	if err := os.MkdirAll(filepath.Dir(l.LogFile), 0o777); err != nil { //nolint:gosec // the umask applies, as in a shell
-		return err
+		return nil, err
 	}
-	file, err := os.OpenFile(l.LogFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o666) //nolint:gosec // likewise
+	return os.OpenFile(l.LogFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o666) //nolint:gosec // likewise
+}
+
+// redirect sends this process's output to the job's own file, if it has one.
+func (l *launch) redirect() error {
+	if l.LogFile == "" {
+		return nil
+	}
+	file, err := l.openLogFile()
 	if err != nil {
 		return err
 	}

@@ -23,7 +23,12 @@ func handOverLog(file *os.File) (sink int, err error) {
 	if err := unix.Pipe2(pipe[:], unix.O_CLOEXEC); err != nil {
 		return 0, err
 	}
-	return pipe[1], unix.Sendmsg(relayDescriptor, []byte{1}, unix.UnixRights(int(file.Fd()), pipe[0]), nil, 0)
+	return pipe[1], sendLog(file, pipe[0])
+}
+
+// sendLog has the supervisor copy a pipe to a file.
+func sendLog(file *os.File, output int) error {
+	return unix.Sendmsg(relayDescriptor, []byte{1}, unix.UnixRights(int(file.Fd()), output), nil, 0)
 }
 
 // logRelay is the supervisor's side.
@@ -35,7 +40,7 @@ type logRelay struct {
 }
 
 // relayLog copies the task's output to its own file, if it hands one over. What the file refuses goes to nodeLog.
-func relayLog(account *ids, nodeLog io.Writer) (*logRelay, error) {
+func relayLog(account *ids, secrets map[string]string, nodeLog io.Writer) (*logRelay, error) {
 	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, err
@@ -45,7 +50,7 @@ func relayLog(account *ids, nodeLog io.Writer) (*logRelay, error) {
 		defer close(r.done)
 		file, output := receiveLog(sockets[0])
 		if file != nil {
-			r.copy(&userLog{file: file, account: account, instead: nodeLog}, output)
+			r.copy(&userLog{file: file, account: account, instead: nodeLog}, output, secrets)
 		}
 	}()
 	return r, nil
@@ -72,13 +77,13 @@ func receiveLog(socket int) (file, output *os.File) {
 	return os.NewFile(uintptr(descriptors[0]), "the job's log"), os.NewFile(uintptr(descriptors[1]), "output")
 }
 
-func (r *logRelay) copy(log *userLog, output *os.File) {
+func (r *logRelay) copy(log *userLog, output *os.File, secrets map[string]string) {
 	go func() {
 		<-r.ended
 		_ = output.SetReadDeadline(time.Now().Add(strayOutputPatience))
 	}()
 	log.open()
-	copyOutput(log, output)
+	copyMasked(log, output, secrets)
 	<-r.ended
 	log.close(r.lastWord)
 }

@@ -21,7 +21,7 @@ import (
 // TestMain lets the test binary be its own supervisor.
 func TestMain(m *testing.M) {
 	roles := map[string]func(context.Context) error{
-		"ward": func(context.Context) error { return Ward() }, "supervise": Supervise, "errand": SuperviseErrand, "call-errand": callErrand,
+		"ward": func(context.Context) error { return Ward() }, "supervise": Supervise, "errand": SuperviseErrand, "pull": Pull, "call-errand": callErrand,
 		"finish": finishWhenTold, "ward-in-keyring": wardInKeyring, "use-keyring": useKeyring,
 		"train": train, "torchrun": launchLikeTorchrun,
 	}

@@ -33,6 +33,15 @@ type Spec struct {
 	MasterAddr string // the host of rank 0
 	MasterPort uint16 // [wire.MasterPort] if zero
 	Limits     Limits
+	// Image, if set, is what the command runs in, with Mounts. ImageDigest is what the job is pinned to, if it is yet.
+	Image, ImageDigest string
+	Mounts             []string
+	// Login is the user's for the image's registry, and PullTurn answers [Images.Ask].
+	Login    string
+	PullTurn bool
+	// SecretNames are the secrets that the job asks for, and Secrets those of them that its user still has.
+	SecretNames []string
+	Secrets     map[string]string
 	// Array is the id of the first job of the task's array, or 0, and Index is its job's number there.
 	Array site.JobID
 	Index uint32
@@ -85,6 +94,8 @@ type Config struct {
 	ScriptTimeout  time.Duration
 	// Unfit, if set, has the node set aside because one of those has failed.
 	Unfit func(ctx context.Context, job site.JobID, attempt uint32, why string, inProlog bool) error
+	// Images says how tasks are run from images.
+	Images Images
 	// Homes, if set, is where an account that has no home is given one. Only root may be able to write there.
 	Homes string
 	// Node is the node's name.
@@ -167,6 +178,7 @@ type Runner struct {
 	inherited  map[key]bool  // those of them that an earlier agent made
 	logEnds    map[key]int64 // of spent attempts that are no longer in tasks, since a stalled disk may lack their results
 	owed       []key         // the attempts whose prolog an earlier agent began, and that have no directory, until the first Run
+	prefetches map[key]*prefetch
 	listed     []key
 	told       bool       // Run has been called
 	siteClock  site.Clock // see [Runner.SetSiteTime]
@@ -211,6 +223,7 @@ func Open(config Config) (*Runner, error) {
 		return nil, fmt.Errorf("task directory: %w", err)
 	}
 	r := &Runner{config: config, tasks: map[key]*task{}, spent: map[key]bool{}, logEnds: map[key]int64{}, untidy: make(chan struct{}, 1)}
+	r.prefetches = map[key]*prefetch{}
 	r.contain()
 	known, err := r.onDisk()
 	if err != nil {

@@ -94,7 +94,7 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 	}
 	defer ready.Close()
 	counted := &tally{Writer: log}
-	relay, err := relayLog(l.Account, counted)
+	relay, err := relayLog(l.Account, l.Secrets, counted)
 	if err != nil {
 		return result{}, err
 	}
@@ -119,7 +119,7 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 	}()
 	verdict := l.police(empty)
 	go func() {
-		copyOutput(counted, output)
+		copyMasked(counted, output, l.Secrets)
 		close(copied)
 	}()
 

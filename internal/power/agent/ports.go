@@ -48,6 +48,8 @@ type Config struct {
 	// Given likewise reports whether a task has been given to Ports.Run, by this agent or an earlier one. Tasks can start
 	// out of order, so Since cannot tell. If it is nil, all those up to Since are taken to have been.
 	Given func(job site.JobID, attempt uint32) bool
+	// Puller is nil unless the node can run images.
+	Puller Puller
 	// Busy says that an earlier agent's tasks may be running. Occupied reports whether the node has any work that is not
 	// assigned to it. It may be nil, and must not block. Either keeps the node from lending any of its floor.
 	Busy     bool

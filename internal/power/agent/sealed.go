@@ -94,7 +94,7 @@ func (a *Agent) mayStart(task wire.Task) bool {
 // does not wait, because Ports.Run must report its end. It never starts: see task.withdrawn.
 func (a *Agent) admitted() (tasks []wire.Task) {
 	a.seal.waiting = nil
-	for _, assigned := range a.assigned.Tasks {
+	for _, assigned := range a.pulls.sift(a.assigned.Tasks) {
 		runs := slices.ContainsFunc(a.tasks, func(t task) bool { return t.Job == assigned.Job && t.Attempt == assigned.Attempt })
 		if runs || assigned.Stop || a.mayStart(assigned) {
 			tasks = append(tasks, assigned)
@@ -106,7 +106,9 @@ func (a *Agent) admitted() (tasks []wire.Task) {
 }
 
 // startDue reports whether a task that has waited may now be started.
-func (a *Agent) startDue() bool { return slices.ContainsFunc(a.seal.waiting, a.mayStart) }
+func (a *Agent) startDue() bool {
+	return slices.ContainsFunc(a.seal.waiting, a.mayStart) || a.pulls.due()
+}
 
 // noteUses tells the corridor what runs on each accelerator, and what waits for it.
 func (a *Agent) noteUses(now mono.Time) {
