@@ -89,6 +89,10 @@ func (r *room) addLayer(ctx context.Context, from *remote.Repository, layer ocis
 	if err := errors.Join(err, unix.Unmount(root, 0)); err != nil {
 		return err
 	}
+	// A hard link to a file of a lower layer has copied that file, which the archive did not show.
+	if err := r.take(max(roomOf(filepath.Join(staging, upperDir))-(r.taken-before), 0)); err != nil {
+		return err
+	}
 	bytes, whole := r.taken-before, filepath.Join(staging, "layer")
 	err = errors.Join(
 		os.Mkdir(whole, 0o700),

@@ -302,6 +302,8 @@ func TestAnImageThatUnpacksToTooMuchIsRefused(t *testing.T) {
 		n.push("a:1", n.Layer(entries...))
 		n.expectFault("a:1", image.TooLarge)
 	}
+	n.push("a:1", n.Layer(file("zeros", strings.Repeat("\x00", 600<<10))), n.Layer(hardLink("copy", "zeros")))
+	n.expectFault("a:1", image.TooLarge)
 	n.cache.Bytes = 1 << 30 // and so the disk is the limit
 	n.push("a:1", n.Layer(file("zeros", strings.Repeat("\x00", 62<<20))))
 	n.expectFault("a:1", image.TooLarge)

@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -66,6 +68,19 @@ func (r *room) take(bytes int64) error {
 	r.used += bytes
 	r.taken += bytes
 	return nil
+}
+
+// roomOf returns the room that the files in a directory take. Each counts once, however many names it has.
+func roomOf(dir string) (bytes int64) {
+	const statBlockBytes = 512
+	_ = filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil && info.Mode().IsRegular() {
+			stat := info.Sys().(*syscall.Stat_t)
+			bytes += stat.Blocks * statBlockBytes / int64(stat.Nlink)
+		}
+		return nil
+	})
+	return bytes
 }
 
 func (r *room) tooLarge() error {
