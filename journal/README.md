@@ -116,6 +116,7 @@ Each entry records one design decision: the problem, every option that was tried
 | [An attempt's outcome is one function of its dated ends](outcome-from-facts.md) | Yes. |
 | [Tasks are contained by cgroups, and a node says what it lacks](containment-by-cgroups.md) | Yes. |
 | [A task has its own cards, shared memory and variables](a-task-has-its-own-cards-and-memory.md) | Yes. |
+| [Jobs from images](images.md) | Yes. |
 | [The kernel kills a task whose keepers all die](dead-mans-switch.md) | Yes. |
 | [Holding a task's processes, and keeping users apart](task-containment.md) | In part. [A later one](containment-by-cgroups.md) changed it. |
 | [Health checks hold a task's end back, and a job gets a home, its program and its logs](prolog-home-and-logs.md) | Yes. |
@@ -163,6 +164,7 @@ Each entry records one design decision: the problem, every option that was tried
 |---|---|
 | [The operator names the nodes, the founding makes the first token, and a raise needs a ticket](credentials.md) | In part. [A later one](limits-under-challenge.md) changed it. |
 | [Rotating the cluster's key](key-rotation.md) | Yes. |
+| [Users' secrets](secrets.md) | Yes. |
 
 ## The API and its clients
 
