@@ -139,6 +139,9 @@ func (t *trial) covered(node int) site.Watts {
 func (t *trial) checkDraw() {
 	d, book, now := &t.draws, t.meter.book, t.Now()
 	floors := float64(new(t.scenario.Hardware()).NodeFloor())
+	if t.sealed && t.newest.State != nil && len(t.newest.State.Lending().Loans) > 0 {
+		t.tally["looks at lent room"]++
+	}
 	var siteW, siteExcessJ float64
 	feederExcessJ := make([]float64, len(d.feeders))
 	for node := range d.nodes {

@@ -45,7 +45,7 @@ func TestRatedSearch(t *testing.T) {
 
 // Its trials are longer, so it tries an eighth as many.
 func TestSealedSearch(t *testing.T) {
-	searchSome(t, (*seeds+7)/8, []string{"lapses", "caps lowered", "stalls", "looks at ballast"}, func(t *trial) { t.rated, t.sealed = true, true })
+	searchSome(t, (*seeds+7)/8, []string{"lapses", "caps lowered", "stalls", "looks at ballast", "looks at lent room"}, func(t *trial) { t.rated, t.sealed = true, true })
 }
 
 func TestUpgradeSearch(t *testing.T) { search(t, mustHappenInUpgrades, (*trial).startOld) }

@@ -208,10 +208,10 @@ func (l *leader) tendSeal() *corridor.Contract {
 		lendable = corridor.Lendable(bounds, l.state.NarrowestCorridor()/2)
 	}
 	l.admitter.SetLendable(lendable)
-	return &corridor.Contract{
+	return l.lendRoom(&corridor.Contract{
 		Bounds: bounds, Sealed: contract.Sealed, Adopting: l.state.Total().Adopting > 0, NoBallast: l.state.Swing().NoBallast,
 		Clearance: l.reslicer.clearance, Cleared: l.reslicer.clearance > 0 && l.cleared() && !l.rampIsNear(),
-	}
+	})
 }
 
 // sealed reports whether the nodes keep to a corridor.

@@ -22,7 +22,7 @@ type ledger struct {
 
 // window is a bound, and the hull of the sums that count against it.
 type window struct {
-	// The Watts of Bound are what the hull may widen to. They are the feeder's own part, unless it has a [Loan].
+	// The Watts of Bound are what the hull may widen to. They are the feeder's own part, unless it has a [RoomLoan].
 	Bound
 	hull Range
 	// own is that part, and counted is what the hull may fill before the ledger is overdrawn.
@@ -102,10 +102,14 @@ func (l *ledger) fits(sums Range) bool {
 	return true
 }
 
-// room returns how far the lower sum may fall, or else the upper one rise.
-func (l *ledger) room() (down, up site.Watts) { return l.roomOver(0) }
+// room returns how far the lower sum may fall, or else the upper one rise, in one step. Until a step has acted, the corridor is wider by all of it.
+func (l *ledger) room() (down, up site.Watts) {
+	down, up = l.roomOver(0)
+	step := max(l.widest()-l.sums.Width(), 0)
+	return min(down, step), min(up, step)
+}
 
-// roomOver is room in the windows that are longer than some time.
+// roomOver returns how far the windows that are longer than some time let the lower sum fall, or else the upper one rise.
 func (l *ledger) roomOver(length time.Duration) (down, up site.Watts) {
 	down, up = math.MaxInt64, math.MaxInt64
 	for _, w := range l.windows {

@@ -20,7 +20,7 @@ type FeederEpoch struct {
 
 // account is one feeder's loan in one window, as the leader works out the next.
 type account struct {
-	Loan
+	RoomLoan
 	// claim is nil if the feeder's keeper has made none that can be believed. Its loan then stands.
 	claim *Claim
 	goal  site.Watts
@@ -42,7 +42,7 @@ func (w *Watch) Lend(now site.Time, present *Lending, bounds []Bound, feeders []
 		for _, a := range accounts {
 			due = due || a.differsFrom(present.Of(window, a.Feeder))
 			if a.Given != 0 || a.Counted != 0 {
-				next.Loans = append(next.Loans, a.Loan)
+				next.Loans = append(next.Loans, a.RoomLoan)
 			}
 		}
 	}
@@ -50,11 +50,11 @@ func (w *Watch) Lend(now site.Time, present *Lending, bounds []Bound, feeders []
 	if !due && !repaid {
 		return nil
 	}
-	slices.SortFunc(next.Loans, Loan.compare)
+	slices.SortFunc(next.Loans, RoomLoan.compare)
 	return next
 }
 
-func (a *account) differsFrom(was Loan) bool {
+func (a *account) differsFrom(was RoomLoan) bool {
 	change := max(a.Given-was.Given, was.Given-a.Given, was.Counted-a.Counted)
 	return a.claim != nil && change > part(worthLending, a.claim.Own)
 }
@@ -64,11 +64,11 @@ func (w *Watch) accounts(now site.Time, present *Lending, window time.Duration, 
 	listed := map[site.FeederID]bool{}
 	for _, f := range feeders {
 		listed[f.Feeder] = true
-		accounts = append(accounts, account{Loan: present.Of(window, f.Feeder), claim: w.claim(now, f, present.Serial, window)})
+		accounts = append(accounts, account{RoomLoan: present.Of(window, f.Feeder), claim: w.claim(now, f, present.Serial, window)})
 	}
 	for _, loan := range present.Loans {
 		if loan.Window == window && !listed[loan.Feeder] { // It has lost its last node, and so has no part and no hull.
-			accounts = append(accounts, account{Loan: loan, claim: &Claim{}})
+			accounts = append(accounts, account{RoomLoan: loan, claim: &Claim{}})
 		}
 	}
 	for i := range accounts {

@@ -11,7 +11,7 @@ import (
 // Feeders lend each other the room that they do not use. The site's swing in a window is at most the sum of the feeders' hulls in
 // that same window, so a feeder can give up at once whatever of its part its hull does not fill. The invariant is that, in each window,
 //
-//	no feeder's hull widens past its part plus its [Loan.Counted], and the Counted add up to no more than 0
+//	no feeder's hull widens past its part plus its [RoomLoan.Counted], and the Counted add up to no more than 0
 //
 // A borrower's hull stays wide for a window, which outlasts keepers and leaders. So the loans are in the replicated state,
 // and room moves in two commands. With parts of 100 kW:
@@ -27,8 +27,8 @@ import (
 // A keeper's word must bind its successors. So the leader believes a claim only if it is of the feeder's present epoch and of the
 // latest loans, and a new keeper opens its ledger only under a contract that was made since it became the primary.
 
-// Loan is how far a feeder's room in one window differs from its own part. It is under 0 for a lender.
-type Loan struct {
+// RoomLoan is how far a feeder's room in one window differs from its own part. It is under 0 for a lender.
+type RoomLoan struct {
 	Window time.Duration `cbor:"1900,keyasint,omitempty" wire:"1"`
 	Feeder site.FeederID `cbor:"1901,keyasint,omitempty" wire:"2"`
 	// Given is what its keeper may widen to. Counted, which is no lower, is what its hull may already fill.
@@ -36,7 +36,7 @@ type Loan struct {
 	Counted site.Watts `cbor:"1903,keyasint,omitempty" wire:"4"`
 }
 
-func (l Loan) compare(other Loan) int {
+func (l RoomLoan) compare(other RoomLoan) int {
 	return cmp.Or(cmp.Compare(l.Window, other.Window), cmp.Compare(l.Feeder, other.Feeder))
 }
 
@@ -45,13 +45,13 @@ type Lending struct {
 	// Serial counts the changes.
 	Serial uint64 `cbor:"1904,keyasint,omitempty" wire:"1"`
 	// Loans are in the order of their windows and then of their feeders. A feeder with just its own part has none.
-	Loans []Loan `cbor:"1905,keyasint,omitempty" wire:"2"`
+	Loans []RoomLoan `cbor:"1905,keyasint,omitempty" wire:"2"`
 }
 
 // Of returns a feeder's loan in a window, which is of no watts if it has none.
-func (l *Lending) Of(window time.Duration, feeder site.FeederID) Loan {
-	loan := Loan{Window: window, Feeder: feeder}
-	if at, found := slices.BinarySearchFunc(l.Loans, loan, Loan.compare); found {
+func (l *Lending) Of(window time.Duration, feeder site.FeederID) RoomLoan {
+	loan := RoomLoan{Window: window, Feeder: feeder}
+	if at, found := slices.BinarySearchFunc(l.Loans, loan, RoomLoan.compare); found {
 		return l.Loans[at]
 	}
 	return loan
