@@ -264,6 +264,7 @@ func (h *Host) give(now mono.Time, n *node, ask *lease.Ask, demand *level.Demand
 	if reply.Lease.For > 0 {
 		books.Pool = ledger.Pool(&n.session)
 	}
+	books.Sealed = h.sealed() && n.corridor != nil && !n.corridor.Fresh()
 	var watts site.Watts
 	watts, reply.Offer = n.feeder.level.Serve(now, n.ID, &n.Hardware, demand, books)
 	if n.feeder.slowed && n.feeder.loans.Resting {

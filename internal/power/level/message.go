@@ -143,6 +143,8 @@ type Books struct {
 	// Every accelerator may then have that limit whatever its node holds, and none may have more.
 	Ceiling float64
 	Limits  Limits
+	// Sealed says that a corridor has given all of the node's accelerators their limits.
+	Sealed bool
 
 	// Common is nil unless the feeder pools its watts with others. Imported is what its nodes hold of theirs, less what
 	// those hold of its own. Importable is what more the node could get, and MostImports is all that its cap has room for.
