@@ -30,6 +30,9 @@ func main() {
 	apart := flag.Float64("apart", 30, "the seconds from then to the first fault, and between the faults")
 	loss := flag.Float64("loss", 0, "the part of the packets that is lost")
 	live := flag.Bool("live", false, "add no delay to the network's own, as suits splay bench")
+	lift := flag.Float64("lift", 0, "more seconds for the site to rise to its level before it is sealed, beyond 20; a large live site needs them")
+	feeders := flag.Int("feeders", 0, "feeders; the default is one for each hall of 864 nodes")
+	drained := flag.Bool("drained", false, "leave the giant whole feeders, in place of a quarter of each")
 	flag.Parse()
 
 	whole, network := describe(*nodes, *faults, *ramp, *apart), object{"loss": *loss}
@@ -37,6 +40,8 @@ func main() {
 		network["delay_ms"], network["jitter_ms"], network["telemetry_lag_ms"] = 0, 0, 0
 	}
 	whole["network"] = network
+	delay(whole, *lift)
+	divide(whole["site"].(object), *feeders, *drained)
 	if err := json.NewEncoder(os.Stdout).Encode(whole); err != nil {
 		log.Fatal(err)
 	}
@@ -67,6 +72,35 @@ func describe(nodes int, faults bool, ramp, apart float64) object {
 			"overshoot": 0.02, "sensor_lag_ms": 50, "sensor_hold_ms": 100, "sensor_bias": 0.03, "flag_late_ms": 100, "flag_missed": 0.2,
 			"flag_false": 0.01, "write_ms": []int{2, 10}, "actuation_ms": []int{20, 90}, "settle_ms": 60, "raise_extra_ms": 100, "card_spread": 0.05,
 		},
+	}
+}
+
+// delay puts off the seal, the giant and all that follows by some seconds.
+func delay(whole object, seconds float64) {
+	if seconds == 0 {
+		return
+	}
+	const sealed = 20
+	later := func(o object, key string) { o[key] = o[key].(float64) + seconds }
+	whole["site"].(object)["limits_from_s"] = sealed + seconds
+	later(whole, "settle_s")
+	later(whole, "duration_s")
+	later(whole["jobs"].([]object)[0], "submit_s")
+	for _, event := range whole["events"].([]object) {
+		later(event, "at_s")
+	}
+}
+
+// divide gives a site some feeders, unless that is 0, and drops the limits that would span two. If the site is drained,
+// as many whole feeders as the giant would fill have no other job.
+func divide(building object, feeders int, drained bool) {
+	if feeders > 0 {
+		nodes := building["nodes"].(int) / feeders
+		building["feeders"] = feeders
+		building["wiring"] = slices.DeleteFunc(building["wiring"].([]object), func(level object) bool { return level["nodes"].(int) > nodes })
+	}
+	if drained {
+		building["idle_feeders"] = building["feeders"].(int) * giantNodes / fullNodes
 	}
 }
 

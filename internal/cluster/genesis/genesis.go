@@ -36,6 +36,8 @@ type Site struct {
 	Allocators []state.Allocator
 	// Jobs[i] has id i+1, and is already running, whatever the watts.
 	Jobs []state.Spec
+	// IdleFeeders is how many feeders, the last ones, get none of the Jobs.
+	IdleFeeders int
 	// Demo has the Jobs show the founding as their start, as a person would expect.
 	Demo bool
 	// Wiring lists the nodes that may enrol.
@@ -73,9 +75,21 @@ func Build(g Site) (*state.State, error) {
 	if refusal != nil {
 		return nil, refusal
 	}
+	drainIdleFeeders := func(undo bool) {
+		for i, node := range g.Nodes {
+			if int(node.Feeder) >= len(s.Feeders())-g.IdleFeeders {
+				apply(since, state.Command{Drain: &state.Drain{Node: site.NodeID(i + 1), Reason: "kept idle at the founding", Undo: undo}})
+			}
+		}
+	}
+	drainIdleFeeders(false)
 	if err := admit.Fill(s, since); err != nil {
+		if g.IdleFeeders > 0 {
+			err = fmt.Errorf("%w, less those of its idle feeders", err)
+		}
 		return nil, err
 	}
+	drainIdleFeeders(true)
 	if g.Demo {
 		s.Redate(g.At)
 	}

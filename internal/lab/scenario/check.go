@@ -171,6 +171,8 @@ func (s *Scenario) checkFields(c *checker) {
 	}
 	c.within("controllers", float64(s.Site.Controllers), 1, MaxControllers)
 	c.within("feeders", float64(s.Site.Feeders), 1, float64(min(MaxFeeders, max(1, s.Site.Nodes))))
+	c.within("idle_feeders", float64(s.Site.IdleFeeders), 0, float64(max(s.Site.Feeders-1, 0)))
+	c.need(s.Site.LimitsFromS >= 0 && s.Site.LimitsFromS <= s.SettleS, "limits_from_s", "must be from 0 to settle_s, since the limits are judged from then")
 	c.within("feeder_cap_w", s.Site.FeederCapW, 0, maxWatts)
 	c.within("swing_w", s.Site.SwingW, 0, maxWatts)
 	c.surge(s.Site.Surge)

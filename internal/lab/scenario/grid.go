@@ -59,6 +59,9 @@ func (s *Scenario) LimitsFrom() time.Duration {
 	if !running || !s.Sealable() {
 		return 0
 	}
+	if s.Site.LimitsFromS > 0 {
+		return Seconds(s.Site.LimitsFromS)
+	}
 	return max(min(liftFor, Seconds(s.SettleS)-liftMargin), 0)
 }
 

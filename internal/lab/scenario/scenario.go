@@ -44,6 +44,11 @@ type Site struct {
 	Grid                []GridLimit `json:"grid,omitzero"`
 	NodeMeter           *NodeMeter  `json:"node_meter,omitzero"` // nil: the nodes have none
 
+	// LimitsFromS, unless it is 0, is when the limits on the swing are set, on a site whose jobs run from time 0.
+	LimitsFromS float64 `json:"limits_from_s,omitzero"`
+	// IdleFeeders is how many feeders, the last ones, have none of those jobs.
+	IdleFeeders int `json:"idle_feeders,omitzero"`
+
 	Wiring  []Level  `json:"wiring,omitzero"` // from the top
 	Sources *Sources `json:"sources,omitzero"`
 }

@@ -160,7 +160,7 @@ func (s *Site) genesis() (*state.State, error) {
 	sc := s.config.Scenario
 	plan := genesis.Site{
 		At: site.Time(time.Now().UnixNano()), Cap: site.Watts(sc.Site.CapW), FeederCap: site.Watts(sc.Site.FeederCapW),
-		Surge: sc.Rating(), Swing: sc.SwingPolicy(),
+		Surge: sc.Rating(), Swing: sc.SwingPolicy(), IdleFeeders: sc.Site.IdleFeeders,
 		Demo: s.config.Demo, Wiring: sc.Wiring(func(node int) string { return Name{Agent, node}.String() }),
 	}
 	if s.config.LimitsLater {

@@ -1,0 +1,24 @@
+package main
+
+import (
+	"testing"
+	"time"
+)
+
+func TestALongerLiftPutsOffTheSealTheGiantAndTheFaults(t *testing.T) {
+	plain, lifted := parse(t, describe(216, true, 0, 15)), describe(216, true, 0, 15)
+	delay(lifted, 40)
+	s := parse(t, lifted)
+	later := s.SettleS == plain.SettleS+40 && s.DurationS == plain.DurationS+40 && s.Events[0].AtS == plain.Events[0].AtS+40
+	if s.LimitsFrom() != time.Minute || s.Groups[0].SubmitS.Low != 65 || !later {
+		t.Errorf("it is sealed at %v: %+v", s.LimitsFrom(), s)
+	}
+}
+
+func TestADrainedSiteLeavesTheGiantAQuarterOfItsFeeders(t *testing.T) {
+	whole := describe(864, false, 0, 15)
+	divide(whole["site"].(object), 8, true)
+	if s := parse(t, whole); s.Site.Feeders != 8 || s.Site.IdleFeeders != 2 || s.Site.Wiring[0].Nodes != 108 {
+		t.Errorf("%+v", s.Site)
+	}
+}
