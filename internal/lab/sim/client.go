@@ -65,7 +65,7 @@ func Call[T any](w *World, id site.ControllerID, timeout time.Duration,
 	}
 	if trip, fate := w.route(&w.clients.sender, ControllerProcess(id)); !fate.Drop {
 		do := func() { w.control.machine(id).receive(arrive) }
-		w.control.inbox.push(delivery{at: w.now + trip + fate.Delay, order: w.clients.order(), do: do})
+		w.control.deskOf(id).inbox.push(delivery{at: w.now + trip + fate.Delay, order: w.clients.order(), do: do})
 	}
 }
 
@@ -215,7 +215,10 @@ func (w *World) audit() {
 	w.Read(func(view controller.View) { final = view.State })
 	for end := w.now + auditTime; final == nil && w.now < end; w.runTasks() {
 		w.now = min(w.now+w.network.delay, w.tasks.first())
-		w.control.run(w.now)
+		for _, d := range w.control.desks {
+			d.run(w.now)
+		}
+		w.control.handOver()
 	}
 	w.Jobs = jobs
 	w.users.Audit(func(id site.JobID) rig.Memory {

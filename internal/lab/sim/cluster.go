@@ -25,7 +25,7 @@ func (w *World) found() (*state.State, error) {
 	}
 	plan := genesis.Site{
 		At: epoch.Add(w.now), Cap: site.Watts(s.Site.CapW), FeederCap: site.Watts(s.Site.FeederCapW),
-		Surge: s.Rating(), Swing: s.FoundingSwingPolicy(),
+		Surge: s.Rating(), Swing: s.FoundingSwingPolicy(), IdleFeeders: s.Site.IdleFeeders,
 		Behind: w.options.Behind, Wiring: s.Wiring(nodeName),
 	}
 	if w.options.Wiring != nil {
@@ -50,7 +50,7 @@ func (w *World) found() (*state.State, error) {
 		return nil, fmt.Errorf("%w: %w", ErrRefused, err)
 	}
 	for range s.Site.Controllers {
-		m := w.newMachine()
+		m := w.newMachine(false)
 		w.control.members, m.behind = append(w.control.members, m.id), plan.Behind
 	}
 	batch := consensus.Found(clusterID, consensus.Founders(w.control.members...), 0, founded.Encode())
@@ -60,7 +60,7 @@ func (w *World) found() (*state.State, error) {
 		}
 	}
 	for range plan.Allocators {
-		w.newMachine().allocator = true
+		w.newMachine(true)
 	}
 	w.control.leader = 1
 	for _, m := range w.control.all {
@@ -111,7 +111,7 @@ func (w *World) SetMembers(members []site.ControllerID) {
 
 // Spawn starts one more controller, with an empty disk. Making it a member is up to the caller.
 func (w *World) Spawn() site.ControllerID {
-	m := w.newMachine()
+	m := w.newMachine(false)
 	m.revive()
 	return m.id
 }

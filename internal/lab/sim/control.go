@@ -13,7 +13,6 @@ import (
 	"splay/internal/cluster/state"
 	"splay/internal/daemon/store"
 	"splay/internal/lab/agenda"
-	"splay/internal/lab/footprint"
 	"splay/internal/power/allocator"
 	"splay/internal/power/wire"
 )
@@ -28,14 +27,15 @@ const (
 	controlBuffer = 4096                  // messages that wait for a paused controller
 )
 
-// control is the controllers' machines, which all run on one goroutine.
+// control is the controllers' and allocators' machines.
 type control struct {
 	all     []*machine // controller i+1, whether it runs or not
 	members []site.ControllerID
 	leader  site.ControllerID
 	term    uint64
-	inbox   inbox
-	now     time.Duration
+	// desk is the controllers', and is the first of desks.
+	desk
+	desks []*desk
 }
 
 // machine is where one controller or allocator runs.
@@ -43,6 +43,7 @@ type machine struct {
 	world     *World
 	id        site.ControllerID
 	allocator bool
+	desk      *desk
 	sender
 	processor
 	clock  clock
@@ -80,19 +81,26 @@ func (c *control) machine(id site.ControllerID) *machine {
 	return c.all[id-1]
 }
 
-func (w *World) newMachine() *machine {
+func (w *World) newMachine(allocator bool) *machine {
 	id := site.ControllerID(len(w.control.all) + 1)
-	m := &machine{world: w, id: id, streams: map[site.ControllerID]time.Duration{}}
+	m := &machine{world: w, id: id, allocator: allocator, streams: map[site.ControllerID]time.Duration{}}
 	m.sender = sender{process: ControllerProcess(id), random: w.scenario.Rand("controller", int(id))}
 	m.clock = w.newClock(m.random)
 	w.control.all = append(w.control.all, m)
+	// With witnesses, an allocator looks into the controllers.
+	m.desk = &w.control.desk
+	if allocator && w.options.Workers > 1 && !w.options.Witnesses {
+		m.desk = &desk{}
+		w.control.desks = append(w.control.desks, m.desk)
+	}
+	m.desk.machines = append(m.desk.machines, m)
 	return m
 }
 
 // revive starts or stops the process, as the faults in force demand.
 func (m *machine) revive() {
 	w := m.world
-	w.control.now = w.now
+	w.control.now, m.desk.now = w.now, w.now
 	if m.killed > 0 {
 		m.life, m.backlog, m.stalled = nil, nil, nil
 	} else if m.life == nil {
@@ -128,13 +136,13 @@ func (l *life) findControllers() {
 	l.host.Update(l.local(), allocator.Update{Controllers: l.world.control.members})
 }
 
-func (m *machine) local() mono.Time { return m.clock.local(m.world.control.now) }
+func (m *machine) local() mono.Time { return m.clock.local(m.desk.now) }
 
 // schedule sets the timers, to no sooner than rest from now.
 func (m *machine) schedule(rest time.Duration) {
 	m.raftDue, m.controlDue, m.hostDue = agenda.Never, agenda.Never, agenda.Never
 	if l := m.life; l != nil && m.paused == 0 {
-		soonest := m.world.control.now + rest
+		soonest := m.desk.now + rest
 		if !m.allocator {
 			m.raftDue = max(soonest, m.clock.virtual(l.raft.Next()))
 		}
@@ -143,43 +151,6 @@ func (m *machine) schedule(rest time.Duration) {
 		}
 		m.hostDue = max(soonest, m.clock.virtual(l.host.Next()))
 	}
-}
-
-// next returns when a controller next has something to do.
-func (c *control) next() time.Duration {
-	_, due := c.timer()
-	return min(due, c.inbox.first())
-}
-
-func (c *control) timer() (first *machine, due time.Duration) {
-	due = agenda.Never
-	for _, m := range c.all {
-		if at := min(m.raftDue, m.controlDue, m.hostDue); at < due {
-			first, due = m, at
-		}
-	}
-	return first, due
-}
-
-func (c *control) run(end time.Duration) {
-	for m, due := c.timer(); min(due, c.inbox.first()) < end; {
-		if due < c.inbox.first() {
-			c.now = due
-			m.tick()
-		} else if d := c.inbox.pop(); d.packet != nil {
-			c.now = d.at
-			if len(c.inbox) > 0 {
-				footprint.FetchOne(c.inbox[0].packet)
-			}
-			c.serve(d.packet)
-			continue // serving moves no timer
-		} else {
-			c.now = d.at
-			d.do()
-		}
-		m, due = c.timer()
-	}
-	c.now = end
 }
 
 func (m *machine) tick() {
@@ -217,8 +188,11 @@ func (l *life) do(act func(*life)) {
 }
 
 func (m *machine) after(delay time.Duration, do func()) {
-	c := &m.world.control
-	c.inbox.push(delivery{at: c.now + delay, order: m.order(), do: do})
+	m.send(m.desk, delay, do)
+}
+
+func (m *machine) send(to *desk, delay time.Duration, do func()) {
+	m.desk.send(to, delivery{at: m.desk.now + delay, order: m.order(), do: do})
 }
 
 func (l *life) later(delay time.Duration, act func(*life)) { l.after(delay, func() { l.do(act) }) }
@@ -235,10 +209,11 @@ func (m *machine) transmit(to site.ControllerID, least time.Duration, take func(
 // deliver has another controller take something after a trip, as often as its fate says.
 func (m *machine) deliver(to site.ControllerID, trip time.Duration, fate Fate, take func(*life)) {
 	arrive := func() { m.world.control.machine(to).receive(take) }
+	desk := m.world.control.deskOf(to)
 	if !fate.Drop {
-		m.after(trip+fate.Delay, arrive)
+		m.send(desk, trip+fate.Delay, arrive)
 		if fate.Repeat > 0 {
-			m.after(trip+fate.Delay+fate.Repeat, arrive)
+			m.send(desk, trip+fate.Delay+fate.Repeat, arrive)
 		}
 	}
 }
@@ -246,7 +221,7 @@ func (m *machine) deliver(to site.ControllerID, trip time.Duration, fate Fate, t
 // Send implements consensus.Ports. Raft's messages travel on streams, so jitter
 // alone does not reorder them.
 func (l *life) Send(message *consensus.Message) {
-	now := l.world.control.now
+	now := l.desk.now
 	behind := time.Duration(0)
 	if last, used := l.streams[message.To]; used {
 		behind = last - now

@@ -3,8 +3,8 @@
 //
 // No message arrives sooner than the network's delay, so time moves in windows
 // of that length, within which processes cannot affect one another. The nodes
-// are split into lanes that may run side by side. Each process has its own
-// random stream and inbox, so the records do not depend on how many lanes there are.
+// are split into lanes, which may run side by side with each allocator and with the controllers. Each process
+// has its own random stream and its own order of messages, so the records do not depend on how many workers there are.
 //
 // # What is modelled
 //

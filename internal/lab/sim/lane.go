@@ -12,11 +12,22 @@ import (
 	"splay/internal/power/lease"
 )
 
-// lane is a run of nodes that one goroutine takes through a window.
-type lane struct {
+// turns says which windows a lane or a desk has been taken through.
+type turns struct {
 	claimed, finished atomic.Uint64 // the latest window taken, and done
 	_                 [48]byte      // keeps the polling of those off the cache line of the rest
+}
 
+// claim reports whether the caller is the first to take a window.
+func (t *turns) claim(window uint64) bool {
+	return t.claimed.Load() == window-1 && t.claimed.CompareAndSwap(window-1, window)
+}
+
+// lane is a run of nodes that one goroutine takes through a window.
+type lane struct {
+	turns
+
+	index int
 	nodes []node
 	queue agenda.Queue
 	due   []int // in this window
@@ -78,14 +89,12 @@ func (l *lane) packet() *packet {
 	return p
 }
 
-// crew takes the lanes and the controllers through one window after another.
+// crew takes the lanes and the desks through one window after another.
 type crew struct {
 	world   *World
 	lanes   []lane
-	helpers int // goroutines beside the caller's, for the first lanes
-	// replies is what the controllers send in this window, by lane.
-	replies [][]delivery
-	soonest time.Duration // of those sent in the last
+	helpers int           // goroutines beside the caller's, for the first lanes
+	soonest time.Duration // of the replies that were sent in the last window
 	// holds are the reports that are being handed on, and later those whose time has yet to come.
 	holds, later []hold
 	firstLater   time.Duration
@@ -109,15 +118,19 @@ func (c *crew) init(w *World) {
 	if workers <= 3 {
 		count = workers
 	}
-	c.world, c.lanes, c.replies, c.soonest = w, make([]lane, count), make([][]delivery, count), agenda.Never
+	c.world, c.lanes, c.soonest = w, make([]lane, count), agenda.Never
+	for _, d := range w.control.desks {
+		d.replies = make([][]delivery, count)
+	}
 	c.firstLater = agenda.Never
 	c.begun.wake.L, c.ended.wake.L = new(sync.Mutex), new(sync.Mutex)
 	for i := range c.lanes {
 		l := &c.lanes[i]
 		l.nodes = w.nodes[i*len(w.nodes)/count : (i+1)*len(w.nodes)/count]
+		l.index = i
 		l.claimed.Store(c.window.Load())
 		for place := range l.nodes {
-			l.nodes[place].lane, l.nodes[place].place, l.nodes[place].replies = l, place, &c.replies[i]
+			l.nodes[place].lane, l.nodes[place].place = l, place
 		}
 	}
 }
@@ -132,6 +145,10 @@ func (c *crew) hire() (dismiss func()) {
 				c.begun.await(func() bool { return c.window.Load() != seen || dismissed.Load() })
 				seen = c.window.Load()
 				c.take(&c.lanes[i], seen)
+				allocators := c.world.control.desks[1:]
+				for next := range allocators {
+					c.takeDesk(allocators[(i+next)%len(allocators)], seen)
+				}
 				c.ended.ring()
 			}
 		})
@@ -145,9 +162,16 @@ func (c *crew) hire() (dismiss func()) {
 
 // take runs a lane through a window unless somebody else has begun to.
 func (c *crew) take(l *lane, window uint64) {
-	if l.claimed.CompareAndSwap(window-1, window) {
+	if l.claim(window) {
 		l.run(c.end, c.horizon)
 		l.finished.Store(window)
+	}
+}
+
+func (c *crew) takeDesk(d *desk, window uint64) {
+	if d.claim(window) {
+		d.run(c.end)
+		d.finished.Store(window)
 	}
 }
 
@@ -168,7 +192,7 @@ func (c *crew) collect(until time.Duration) {
 	for i := range c.lanes {
 		l := &c.lanes[i]
 		for _, d := range l.requests {
-			w.control.inbox.push(d)
+			w.control.deskOf(d.packet.controller).inbox.push(d)
 		}
 		c.later = append(c.later, l.holds...)
 		l.requests, l.holds = l.requests[:0], l.holds[:0]
@@ -197,20 +221,30 @@ func (c *crew) collect(until time.Duration) {
 	c.holds = c.holds[:0]
 }
 
-// run takes the lanes, and meanwhile the controllers, up to end. A node that nothing can disturb goes on toward horizon.
+// run takes the lanes, and meanwhile the desks, up to end. A node that nothing can disturb goes on toward horizon.
 func (c *crew) run(control *control, end, horizon time.Duration) {
 	c.end, c.horizon = end, horizon
 	window := c.window.Add(1)
 	c.begun.ring()
 	control.run(end)
+	allocators := control.desks[1:]
+	for _, d := range slices.Backward(allocators) {
+		c.takeDesk(d, window)
+	}
 	for i := len(c.lanes) - 1; i >= 0; i-- {
 		c.take(&c.lanes[i], window)
+	}
+	for _, d := range allocators {
+		c.ended.await(func() bool { return d.finished.Load() == window })
 	}
 	c.soonest = agenda.Never
 	for i := range c.lanes {
 		l := &c.lanes[i]
 		c.ended.await(func() bool { return l.finished.Load() == window })
-		l.replies, c.replies[i] = c.replies[i], l.replies
+		for _, d := range control.desks {
+			l.replies = append(l.replies, d.replies[i]...)
+			d.replies[i] = d.replies[i][:0]
+		}
 		for _, d := range l.replies {
 			c.soonest = min(c.soonest, d.at)
 		}

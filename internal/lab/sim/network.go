@@ -140,11 +140,6 @@ func (w *World) post(out *[]delivery, now time.Duration, from *sender, to Proces
 	return true
 }
 
-// drop tells a request's lane that it will get no reply.
-func (p *packet) drop() {
-	*p.node.replies = append(*p.node.replies, delivery{at: agenda.Never, packet: p})
-}
-
 // clock is a machine's monotonic clock, which drifts from an arbitrary offset.
 type clock struct {
 	offset mono.Time

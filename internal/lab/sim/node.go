@@ -56,11 +56,10 @@ type node struct {
 
 	sender
 	processor
-	lane    *lane
-	place   int         // in the lane
-	replies *[]delivery // where controllers put what they send to the lane
-	index   int
-	boots   uint64
+	lane  *lane
+	place int // in the lane
+	index int
+	boots uint64
 	// membership is the latest version that a reply has told of. It is on the node's disk.
 	membership uint64
 

@@ -39,17 +39,20 @@ func (w *World) Starve(cost time.Duration, targets ...Process) (undo func()) {
 }
 
 // serve puts a request into its Host's socket.
-func (c *control) serve(p *packet) {
-	m := c.machine(p.controller)
+func (d *desk) serve(p *packet) {
+	m := p.node.world.control.machine(p.controller)
 	if m == nil || m.life == nil || len(m.life.requests) >= requestBuffer {
-		p.drop()
+		d.drop(p)
 		return
 	}
 	l := m.life
-	if len(l.requests) == 0 && m.paused == 0 && m.free <= c.now {
-		l.answer(delivery{at: c.now, packet: p})
-	} else if l.requests = append(l.requests, delivery{at: c.now, packet: p}); len(l.requests) == 1 {
-		l.later(max(m.free-c.now, 0), (*life).drain)
+	if len(l.requests) == 0 && m.paused == 0 && m.free <= d.now {
+		l.answer(delivery{at: d.now, packet: p})
+		return
+	}
+	l.requests = append(l.requests, delivery{at: d.now, packet: p})
+	if len(l.requests) == 1 {
+		l.later(max(m.free-d.now, 0), (*life).drain)
 	}
 }
 
@@ -57,27 +60,27 @@ func (c *control) serve(p *packet) {
 func (l *life) drain() {
 	l.answer(l.requests[0])
 	if l.requests = l.requests[1:]; len(l.requests) > 0 {
-		l.later(l.free-l.world.control.now, (*life).drain)
+		l.later(l.free-l.desk.now, (*life).drain)
 	}
 }
 
 func (l *life) answer(request delivery) {
 	w, p, now := l.world, request.packet, l.local()
-	if !l.host.Admit(now, p.request.Node, w.control.now-request.at) {
-		l.free = w.control.now + l.cost/shedsPerAnswer
-		p.drop()
+	if !l.host.Admit(now, p.request.Node, l.desk.now-request.at) {
+		l.free = l.desk.now + l.cost/shedsPerAnswer
+		l.desk.drop(p)
 		return
 	}
-	l.free = w.control.now + l.cost
+	l.free = l.desk.now + l.cost
 	if w.options.Witnesses && !l.exchangeMemberships(p) {
-		p.drop()
+		l.desk.drop(p)
 		return
 	}
 	reply := l.host.Serve(now, &p.request)
 	if reply != nil {
 		p.setReply(reply)
 	}
-	if reply == nil || !w.post(p.node.replies, l.free, &l.sender, p.node.process, p) {
-		p.drop()
+	if reply == nil || !w.post(l.desk.repliesTo(p.node), l.free, &l.sender, p.node.process, p) {
+		l.desk.drop(p)
 	}
 }

@@ -27,8 +27,13 @@ func parse(t testing.TB, text string, args ...any) *scenario.Scenario {
 // records runs a scenario and returns all its files as one.
 func records(t *testing.T, s *scenario.Scenario, workers int) []byte {
 	t.Helper()
+	return recordsWith(t, s, Options{Workers: workers})
+}
+
+func recordsWith(t *testing.T, s *scenario.Scenario, options Options) []byte {
+	t.Helper()
 	var all bytes.Buffer
-	options, dir := Options{Workers: workers}, t.TempDir()
+	dir := t.TempDir()
 	options.Grants = &all
 	run, err := Run(t.Context(), s, options)
 	if err != nil {
@@ -54,6 +59,9 @@ func TestASeedReplaysWhateverTheWorkers(t *testing.T) {
 	first := records(t, s, 1)
 	if !bytes.Equal(first, records(t, s, 4)) {
 		t.Error("the records differ between 1 worker and 4")
+	}
+	if !bytes.Equal(recordsWith(t, s, Options{Allocators: 3}), recordsWith(t, s, Options{Allocators: 3, Workers: 4})) {
+		t.Error("with allocators, the records differ between 1 worker and 4")
 	}
 	if s.Seed++; bytes.Equal(first, records(t, s, 1)) {
 		t.Error("another seed gave the same records")

@@ -105,6 +105,7 @@ func New(s *scenario.Scenario, options Options) (*World, error) {
 	w := &World{scenario: s, options: options, now: -warmUp, nextStride: -warmUp}
 	w.Rig = rig.New(plant.Config{Scenario: s, Lookup: w.lookup, Edge: w.edge, Turn: w.turn}, options.Options)
 	w.stride = min(plantStride, w.Plant.Slack())
+	w.control.desks = []*desk{&w.control.desk}
 	w.network.set(s.Network)
 	w.clients.init(w)
 	founded, err := w.found()
@@ -150,6 +151,7 @@ func (w *World) RunUntil(until time.Duration) {
 			w.advancePlant()
 		}
 		w.runTasks()
+		w.control.handOver()
 		w.crew.collect(w.now)
 		from := max(w.now, min(w.control.next(), w.crew.next()))
 		if w.stride == 0 {
