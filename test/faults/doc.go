@@ -6,6 +6,7 @@
 // does it while the controllers go from an earlier release to this one. TestLimitSearch judges the
 // true draw against what the API calls in force or met, while nodes change their states and backups are restored.
 // TestWitnessSearch has long outages and dead nodes, and judges the jobs that start again with no word from a node.
+// TestRestartSearch strikes gangs on a site with a full queue, and judges the room that they hold and their spares.
 //
 //	go test ./test/faults -v -run Search -timeout 0 -seeds 100000
 //

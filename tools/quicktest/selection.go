@@ -61,6 +61,7 @@ var slow = []string{
 	"TestJobsStartOnlyOnTheirConditionsAndNoneIsStranded",
 	"TestAMixedQueueDrainsAndJobsThatPreemptStartInTime",
 	"TestNoJobStarvesThatFitsBesideTheEndlessOnes",
+	"TestRestartSearch",
 	// internal/cluster/consensus
 	"TestKeptVotesAmongFaults",
 	"TestKeptVotesAmongMoves",

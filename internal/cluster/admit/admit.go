@@ -130,9 +130,7 @@ func (a *Admitter) Follow(changes state.Changes) {
 	}
 	if changes.Wiring {
 		a.pool.rewire(a.state)
-		for _, search := range a.spareSearches.Values() {
-			search.home = nil
-		}
+		a.forgetHomes()
 		a.unheard = unheard{}
 	}
 	for _, lost := range changes.Losses {

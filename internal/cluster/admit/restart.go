@@ -237,7 +237,8 @@ func (r *round) wantAgain(job *state.Job) want {
 // to fail, so one failure says little of its node. Two in a row do, whether they were this job's or not.
 func (a *Admitter) trusts(job *state.Job, id site.NodeID) bool {
 	failures := job.FailedOn[max(len(job.FailedOn)-2, 0):]
-	twice := len(failures) == 2 && failures[0] == id && failures[1] == id && job.ExitCode != 0
+	failed := job.ExitCode != 0 || job.Hung != state.Hung{}
+	twice := failed && slices.Equal(failures, []site.NodeID{id, id})
 	if run := a.suspects.streaks[id]; twice || run != nil && run.count >= 2 {
 		return false
 	}

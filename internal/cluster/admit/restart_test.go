@@ -30,8 +30,8 @@ func (r *rig) crowd(spec state.Spec) site.JobID {
 	return gang
 }
 
-// strike ends one rank's task, and returns its node. The other ranks take their whole grace period.
-func (r *rig) strike(id site.JobID, rank int, how wire.TaskState) site.NodeID {
+// strike ends one rank's task. The other ranks take their whole grace period.
+func (r *rig) strike(id site.JobID, rank int, how wire.TaskState) {
 	job := r.state.Job(id)
 	node := job.Placement[rank].Node
 	status := wire.TaskStatus{Job: id, Attempt: job.AttemptNumber, State: how}
@@ -39,16 +39,15 @@ func (r *rig) strike(id site.JobID, rank int, how wire.TaskState) site.NodeID {
 		status.ExitCode = 1
 	}
 	r.apply(state.Command{Ends: []state.End{{Node: node, Status: status}}})
-	return node
 }
 
-func (r *rig) killNode(id site.JobID, rank int) site.NodeID {
+func (r *rig) killNode(id site.JobID, rank int) {
 	r.SetAlive(r.state.Job(id).Placement[rank].Node, false)
-	return r.strike(id, rank, wire.TaskLost)
+	r.strike(id, rank, wire.TaskLost)
 }
 
-// awaitRestart returns how long a job that has been struck takes to start again, and fails if that is over limit.
-func (r *rig) awaitRestart(id site.JobID, limit time.Duration) time.Duration {
+// awaitRestart fails unless a job that has been struck starts again within limit.
+func (r *rig) awaitRestart(id site.JobID, limit time.Duration) {
 	r.Helper()
 	began, attempt := r.now, r.state.Job(id).AttemptNumber
 	for r.state.Job(id).AttemptNumber == attempt {
@@ -57,7 +56,6 @@ func (r *rig) awaitRestart(id site.JobID, limit time.Duration) time.Duration {
 			r.Fatalf("job %d is still %v after %v: %s", id, r.state.Job(id).State, limit, r.why(id))
 		}
 	}
-	return r.now.Sub(began)
 }
 
 // elect replaces the Admitter by a new leader's, which knows only the state and who is alive.
@@ -276,6 +274,26 @@ func TestABadCardIsReplacedFromASpare(t *testing.T) {
 	r.awaitRestart(gang, promptly)
 	if got := r.state.Job(gang).Placement[0].Node; got != job.SpareNodes[0] {
 		t.Errorf("rank 0 is on node %d, and the spare was %v", got, job.SpareNodes)
+	}
+}
+
+func TestSparesAndStandInsAreInTheDomainsOfTheirJob(t *testing.T) {
+	for _, spec := range []state.Spec{{Accelerators: 32}, {Accelerators: 32, Within: state.NVLink, Segment: 4}} {
+		r := rackedRig(t, 8, 5, 2)
+		spec.Spares = 2
+		gang := r.add(spec, 0)
+		r.await(gang, time.Second, nil)
+		before, racks := r.state.Job(gang), r.domains(gang, state.NVLink)
+		for _, id := range before.SpareNodes {
+			if rack := r.state.Position(r.state.Node(id))[state.NVLink]; spec.Segment > 0 && !slices.Contains(racks, rack) {
+				t.Errorf("a job in the racks %v has a spare in rack %s", racks, rack)
+			}
+		}
+		r.killNode(gang, 7)
+		r.awaitRestart(gang, promptly)
+		if moved, now := r.moved(gang, before.Placement), r.domains(gang, state.NVLink); len(moved) != 1 || !slices.Equal(now, racks) {
+			t.Errorf("with segments of %d, ranks %v moved, and it went from the racks %v to %v", spec.Segment, moved, racks, now)
+		}
 	}
 }
 

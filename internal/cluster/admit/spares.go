@@ -77,6 +77,13 @@ func (a *Admitter) followSpares(job *state.Job) {
 	}
 }
 
+// forgetHomes takes a change of the wiring, which may have moved any node to other domains.
+func (a *Admitter) forgetHomes() {
+	for _, search := range a.spareSearches.Values() {
+		search.home = nil
+	}
+}
+
 // readSpares takes note of whose spare each node is. A job keeps its spares while it runs or holds its room.
 func (r *round) readSpares() {
 	r.spareOf = map[site.NodeID]site.JobID{}

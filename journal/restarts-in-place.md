@@ -1,0 +1,72 @@
+# A failed job keeps its room, and has spares
+
+All figures are simulated, and of one seed, unless they say otherwise.
+
+## The problem
+
+A job of 100,000 accelerators fails about every 18 minutes, so each 11 s of a restart costs it a point of goodput. ByteRobust (arXiv:2509.16293) reports 768 s for a restart by requeueing and 65 s in place, at 16,384 accelerators, with 4 spares for 1,024 machines. Slurm has had an expedited requeue since 25.11.
+
+splay requeued. A gang's ranks end one by one, and the queue took each node as it came free, before the gang was even queued. In `scenarios/failures/giant-fails.json` the giant never ran again after its first crash, and [kept 17% of its work](measuring-failures.md). Three smaller costs hid behind that one:
+
+- The back-off doubled with every failure in a job's life, so a tenth crash waited five minutes however long the job had run.
+- A restart waited for the ramp as a new job does. After a gap of 180 s, a giant lost 27 s more than under an equal cap.
+- A job failed for good once six different nodes had died under it. For a giant that is a matter of hours.
+
+## The options
+
+None but the last was built, so the first three have no figures.
+
+| option | why not, or why |
+|---|---|
+| Keep the ended tasks assigned, as placeholders | Every sum of watts would be right for nothing. But agents, bills, restores and the old formats all take an assigned task to be one that may run. |
+| Store a reservation in the state | Each way of ending a job would have to release it, and one that forgot would idle nodes for ever. |
+| Put the job at the front of the queue | There is one front, and a feeder's fault stops many jobs. The front also begins only once the job is queued, and by then its nodes have gone. |
+| **Work the hold out in each round, from the job's record** | The record already has the last placement and the dates. A new leader holds the same room, a hold ends by the clock alone, and the applier checks the restart as it checks any start. |
+
+The price is that each round takes the held room out of the pool and gives it back. `BenchmarkRestart` measures a round at 6 to 7 ms for a gang of 4,096 nodes, and 52 to 68 ms for 32,768, on four busy cores. The leader pays that in every round while such a gang waits. Keeping the room out between rounds would end that cost, and has not been tried.
+
+Spares are stored, since users ask where they are, and since the applier must know whom it may evict.
+
+## The rules, and why
+
+- **Ten minutes** outlasts a reboot. A hold that ends too soon costs a giant hours, and one that ends too late idles its nodes for minutes. The held nodes are not lent meanwhile.
+- **One crash does not accuse a node.** Some rank is always the first to fail. Moving it would cost a guest's grace period and any checkpoint on the node. Two failures in a row do accuse it, but the job goes back to it after a minute if there is no other.
+- **A job of one node holds nothing if that node is in doubt.** It would hold only the suspect, and a sweep with one retry would spend that on the same bad node.
+- **Guests are evicted while the job is still stopping.** A dead node's task is known to be over about 7 s after the job is told to stop. A guest's grace period passes beside that wait, and not after it.
+- **A guest is evicted whatever its priority.** By default all priorities are 0, so spares would otherwise stand empty.
+- **A restart skips the ramp's room, and not its spacing.** Jobs that one fault has stopped together would otherwise restart in step.
+
+## What each change gains
+
+The giant has 42 of 54 nodes, on a sealed site with a full queue. A rank crashes at 600 s, a node dies at 1,680 s, and the job hangs at 2,760 s. Each attempt sets up for 45 s. With no fault the giant does 3,183 s of work.
+
+| build | restart after the crash, the death, the hang | the giant keeps | kept goodput | swing | ballast | slowest job |
+|---|---|---|---|---|---|---|
+| no fault | | 100% | 0.931 | 39 kW | 8.7% | 0.92 |
+| before | never | 17% | 0.933 | 40 kW | 9.4% | 0.16 |
+| the hold and spares | 1.6 s, never | 48% | 0.531 | 48 kW | 21.0% | 0.44 |
+| and witnesses | 1.6 s, 13.7 s, never | 77% | 0.748 | 69 kW | 14.2% | 0.45 |
+| and `--stall-after 60s` | 1.6 s, 13.5 s, 62.5 s | **93.4%** | 0.871 | 69 kW | 10.5% | 0.45 |
+
+The site's kept goodput is lower than before, since small jobs that never fail used to take the giant's nodes. The last row loses 135 s to set-up and 60 s to the stall's span, which leaves about 30 s that are splay's or rolled back. The slowest job is the guest that is evicted and finds no other room.
+
+The feed is flat to 3 kW of 432 through the crash and the hang. After the death it falls by the dead node's 8 kW, and by about 23 kW more for the last 3 s before the restart. That is within the site's limits, and we have not found its cause. With no spare and a node that is back after 100 s, the giant restarts 1.2 s later, and loses nothing to the corridor.
+
+In `giant-fails-in-a-storm.json` the giant has three attempts. The first restart takes 17.0 s, since the leader dies too. The limit for 5 s is passed by 7% in the instant that the first node dies, because the corridor keeps no room for a lost node.
+
+## Wrong guesses
+
+- **"A restart never needs the ramp."** Two older tests showed otherwise. When a feeder's nodes lose power, no ballast burns there, the draw really falls, and restarting all at once swung it by 6.9 U. A job that has lost half of its nodes now waits for the ramp, with its room held.
+- **"A spare needs no watts, since the job brings those of the node that it has lost."** The leases withhold a dead node's whole peak. On cards with a floor of 600 W and a peak of 2,000 W, that is what 3.5 nodes need for the least level. So on a site that was full by its watts, a job had a spare and could not use it. Where the caps bind, a spare now keeps a node's peak, and so may stand empty.
+- **"Any node that is partly free can become a spare."** The search made one gang's half-used node another's spare, and then neither could restart on it.
+- Backfill remembers that a kind of job has found no room. It took a guest for the same kind as a job whose grace period was too long, and left the spare empty.
+
+## What is left
+
+- Under a standing cap that is too low for all running jobs, a restart must fit as any start must. The job then waits for others to end, although it ran a moment ago.
+- A spare keeps no watts under named limits, or from Slurm's and Kueue's jobs.
+- Nothing has restarted 4,096 live nodes, and no real `torchrun` job has been timed beside Slurm.
+
+## How it is checked
+
+`TestRestartSearch` in `admit` judges every plan under crashes, deaths, bad cards and new leaders. The one in `test/faults` runs whole sites through partitions, elections, outages, restores, curtailments and seals. Five planted bugs are caught by one of the two, and a sixth by a plain test. `test/e2e/restart_test.go` crashes a rank and kills an agent on real processes, with a full queue.
