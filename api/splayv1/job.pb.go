@@ -431,6 +431,8 @@ type JobSpec struct {
 	RequeueAfterS float64 `protobuf:"fixed64,19,opt,name=requeue_after_s,json=requeueAfterS,proto3" json:"requeue_after_s,omitempty"`
 	// The job is admitted at full power, and is neither slowed nor delayed while any other can give way. It needs a quota.
 	Protected bool `protobuf:"varint,260,opt,name=protected,proto3" json:"protected,omitempty"`
+	// The power limit of each accelerator of a protected job, in place of their peak. The other jobs get the rest. 0 is the peak.
+	PowerLevelW float64 `protobuf:"fixed64,1620,opt,name=power_level_w,json=powerLevelW,proto3" json:"power_level_w,omitempty"`
 	// What the job is charged to. If it is empty, the job takes its user's default.
 	Project string `protobuf:"bytes,350,opt,name=project,proto3" json:"project,omitempty"`
 	// Nodes by name, as in "gpu[01-04],gpu09". The job takes only these, or if they are too few, all of them and others.
@@ -675,6 +677,13 @@ func (x *JobSpec) GetProtected() bool {
 		return x.Protected
 	}
 	return false
+}
+
+func (x *JobSpec) GetPowerLevelW() float64 {
+	if x != nil {
+		return x.PowerLevelW
+	}
+	return 0
 }
 
 func (x *JobSpec) GetProject() string {
@@ -4162,7 +4171,7 @@ var File_splay_v1_job_proto protoreflect.FileDescriptor
 
 const file_splay_v1_job_proto_rawDesc = "" +
 	"\n" +
-	"\x12splay/v1/job.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\"\xaa\n" +
+	"\x12splay/v1/job.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\"\xcf\n" +
 	"\n" +
 	"\aJobSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -4194,7 +4203,8 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\vpreemptible\x18\x11 \x01(\bR\vpreemptible\x12\x17\n" +
 	"\agrace_s\x18\x12 \x01(\x01R\x06graceS\x12&\n" +
 	"\x0frequeue_after_s\x18\x13 \x01(\x01R\rrequeueAfterS\x12\x1d\n" +
-	"\tprotected\x18\x84\x02 \x01(\bR\tprotected\x12\x19\n" +
+	"\tprotected\x18\x84\x02 \x01(\bR\tprotected\x12#\n" +
+	"\rpower_level_w\x18\xd4\f \x01(\x01R\vpowerLevelW\x12\x19\n" +
 	"\aproject\x18\xde\x02 \x01(\tR\aproject\x12\x1b\n" +
 	"\bnodelist\x18\x98\x02 \x01(\tR\bnodelist\x12\x19\n" +
 	"\aexclude\x18\x99\x02 \x01(\tR\aexclude\x12'\n" +

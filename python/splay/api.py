@@ -827,6 +827,7 @@ JobSpec = TypedDict("JobSpec", {
     "grace_s": "float",
     "requeue_after_s": "float",
     "protected": "bool",
+    "power_level_w": "float",
     "project": "str",
     "nodelist": "str",
     "exclude": "str",

@@ -60,6 +60,7 @@ type jobFile struct {
 	Preemptible   bool   `yaml:"preemptible"`
 	Project       string `yaml:"project"`
 	Protected     bool   `yaml:"protected"`
+	PowerLevel    string `yaml:"power_level"`
 	Grace         string `yaml:"grace"`
 	RequeueAfter  string `yaml:"requeue_after"`
 
@@ -195,6 +196,10 @@ func (j *jobFile) request() (request *pb.SubmitRequest, err error) {
 	if request.Spec.MemoryBytes, err = parseBytes(j.Mem); err != nil {
 		return nil, fmt.Errorf("mem: %w", err)
 	}
+	request.Spec.PowerLevelW, err = parsePowerLevel(j.PowerLevel)
+	if err != nil {
+		return nil, fmt.Errorf("power_level: %w", err)
+	}
 	if request.Array, err = parseArray(j.Array); err != nil {
 		return nil, fmt.Errorf("array: %w", err)
 	}
@@ -255,6 +260,18 @@ func (j *jobFile) spec() (*pb.JobSpec, error) {
 }
 
 // The API takes a span of 0 for one that was left out, so none that was given may be sent as that.
+
+// parsePowerLevel returns 0, which is the peak, only for a level that was left out.
+func parsePowerLevel(text string) (float64, error) {
+	if text == "" {
+		return 0, nil
+	}
+	watts, err := units.ParseWatts(text)
+	if err == nil && watts == 0 {
+		return 0, errors.New("it must be over 0 W; leave it out for the accelerators' peak")
+	}
+	return watts, err
+}
 
 // parseGrace makes a grace period of 0 the shortest that there is.
 func parseGrace(text string) (time.Duration, error) {

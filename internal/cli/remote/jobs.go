@@ -112,7 +112,7 @@ func describe(out io.Writer, d *pb.GetJobResponse) {
 	t.field("Priority", fmt.Sprint(spec.GetPriority()))
 	t.field("Power priority", when(spec.GetPowerPriority() != 0, "%d", spec.GetPowerPriority()))
 	t.field("Project", spec.GetProject())
-	t.field("Protected", when(spec.GetProtected(), "yes"))
+	t.field("Protected", when(spec.GetProtected(), "yes")+when(spec.GetPowerLevelW() > 0, ", at %s for each accelerator", watts(spec.GetPowerLevelW())))
 	t.field("Preemptible", when(spec.GetPreemptible(), "yes")+when(job.GetPreemptions() > 0, "; preemptions so far: %d", job.GetPreemptions()))
 	t.field("Command", commandLine(spec.GetCommand()))
 	t.field("Image", spec.GetImage())

@@ -80,12 +80,14 @@ func specOf(m *pb.JobSpec, user string) (state.Spec, error) {
 		{"spec.time_limit_s", &m.TimeLimitS, 0.001, 100 * year},
 		{"spec.grace_s", &m.GraceS, 0.001, state.MaxGrace.Seconds()},
 		{"spec.requeue_after_s", &m.RequeueAfterS, state.MinRequeueAfter.Seconds(), year},
+		{"spec.power_level_w", &m.PowerLevelW, 1, float64(state.MaxPowerLevel)},
 		{"spec.cpus", &m.Cpus, state.MinMilliCPUs / 1000.0, 100_000},
 	} {
 		if err := field.check(); err != nil {
 			return spec, err
 		}
 	}
+	spec.PowerLevel = site.Watts(math.Ceil(m.GetPowerLevelW()))
 	if err := readConditions(&spec, m); err != nil {
 		return spec, err
 	}
@@ -121,7 +123,7 @@ func publicSpec(spec *state.Spec) *pb.JobSpec {
 		Split: spec.Shape != state.Even, Nodes: uint32(spec.Nodes), Model: spec.Model,
 		Cpus: float64(spec.MilliCPUs) / 1000, MemoryBytes: uint64(spec.MemoryBytes), PowerPriority: spec.PriorityForWatts(),
 		Preemptible: spec.Preemptible, Protected: spec.Protected, GraceS: spec.Grace.Seconds(), RequeueAfterS: spec.RequeueAfter.Seconds(),
-		Within: pb.Tier(spec.Within), Segment: uint32(spec.Segment),
+		Within: pb.Tier(spec.Within), Segment: uint32(spec.Segment), PowerLevelW: float64(spec.PowerLevel),
 	}
 	writeNotice(m, spec)
 	return m

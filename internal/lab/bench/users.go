@@ -141,7 +141,7 @@ func (u *users) submit(api *client.Client, job *scenario.Job) {
 	response, err := insist(u.ctx, submit, &pb.SubmitRequest{
 		Spec: &pb.JobSpec{
 			Name: job.Name, Gpus: uint32(g.Accelerators), Priority: g.Priority, PowerPriority: g.Priority, Preemptible: g.Preemptible, Protected: g.Protected, Split: !g.Even,
-			Retries: uint32(g.Retries), Spares: uint32(g.Spares), StallAfterS: g.StallAfterS,
+			Retries: uint32(g.Retries), Spares: uint32(g.Spares), StallAfterS: g.StallAfterS, PowerLevelW: g.PowerLevelW,
 		},
 		User: g.User, IdempotencyKey: job.Name,
 	})
