@@ -31,7 +31,8 @@ type Hardware struct {
 	// NodeIdle is the most that the whole node draws with no job and no ballast, or 0 if that is not stated.
 	NodeIdle Watts `cbor:"210,keyasint,omitempty" json:"NodeIdle,omitzero" since:"3,optional" wire:"13"`
 	// ByFiller is true if the least draw is kept by a kernel that gives way to jobs, and so fills no exchange.
-	ByFiller bool `cbor:"1620,keyasint,omitempty" json:"ByFiller,omitzero" since:"5,optional" wire:"1620"`
+	// An agent finds that out at each start, and leaves it out of its files, which the last release must be able to read.
+	ByFiller bool `cbor:"1620,keyasint,omitempty" json:"-" since:"5,optional" wire:"1620"`
 }
 
 // IdleAfter is how long after its last job a node is down to [Hardware.NodeIdle].
