@@ -78,7 +78,7 @@ func TestEveryOptionThatTheLastReleaseLacksWaitsForTheUpgrade(t *testing.T) {
 	fields := new(pb.JobSpec).ProtoReflect().Descriptor().Fields()
 	for i := range fields.Len() {
 		field, spec := fields.Get(i), new(pb.JobSpec)
-		for _, value := range []string{`"1"`, `true`, `[{}]`, `"2027-01-01T00:00:00Z"`, `1`} {
+		for _, value := range []string{`"1"`, `true`, `["1"]`, `[{}]`, `"2027-01-01T00:00:00Z"`, `1`} {
 			if protojson.Unmarshal([]byte(`{"`+field.JSONName()+`": `+value+`}`), spec) == nil {
 				break
 			}
