@@ -14,16 +14,16 @@ import (
 // Fault is why an image cannot be had. Its text names nothing, so anybody may be shown it.
 type Fault string //nolint:errname // it is a cause first, and an error so that it can be wrapped
 
-// The faults. Only [Unreachable] may pass by itself.
+// The faults. Only [ErrUnreachable] may pass by itself.
 const (
-	NotAllowed  Fault = "the node may not pull from the image's registry"
-	Missing     Fault = "the registry has no such image"
-	Refused     Fault = "the registry refuses the user this image"
-	Unreachable Fault = "the image's registry does not answer"
-	Damaged     Fault = "the image is damaged"
-	Foreign     Fault = "the image is for another architecture or system"
-	TooLarge    Fault = "the image does not fit in the node's cache"
-	Unstored    Fault = "the node cannot store the image"
+	ErrNotAllowed  Fault = "the node may not pull from the image's registry"
+	ErrMissing     Fault = "the registry has no such image"
+	ErrRefused     Fault = "the registry refuses the user this image"
+	ErrUnreachable Fault = "the image's registry does not answer"
+	ErrDamaged     Fault = "the image is damaged"
+	ErrForeign     Fault = "the image is for another architecture or system"
+	ErrTooLarge    Fault = "the image does not fit in the node's cache"
+	ErrUnstored    Fault = "the node cannot store the image"
 )
 
 func (f Fault) Error() string { return string(f) }
@@ -33,7 +33,7 @@ func FaultOf(err error) Fault {
 	if fault, named := errors.AsType[Fault](err); named {
 		return fault
 	}
-	return Unstored
+	return ErrUnstored
 }
 
 // registryFault sorts the error of a call to a registry, or of reading its answer.
@@ -45,11 +45,11 @@ func registryFault(err error) Fault {
 	_, network := errors.AsType[net.Error](err)
 	switch {
 	case errors.Is(err, errdef.ErrNotFound), status == http.StatusNotFound:
-		return Missing
+		return ErrMissing
 	case errors.Is(err, auth.ErrBasicCredentialNotFound), status == http.StatusUnauthorized, status == http.StatusForbidden:
-		return Refused
+		return ErrRefused
 	case status != 0, network, errors.Is(err, io.ErrUnexpectedEOF):
-		return Unreachable
+		return ErrUnreachable
 	}
-	return Damaged
+	return ErrDamaged
 }

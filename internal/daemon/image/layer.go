@@ -58,11 +58,11 @@ func (r *room) fetchLayer(ctx context.Context, from *remote.Repository, layer oc
 	case err == nil, named:
 		return err
 	case errors.Is(err, unix.ENOSPC), errors.Is(err, unix.EDQUOT):
-		return fmt.Errorf("%w: %w", TooLarge, err)
+		return fmt.Errorf("%w: %w", ErrTooLarge, err)
 	case errors.Is(err, unix.EIO), errors.Is(err, unix.EROFS):
-		return fmt.Errorf("%w: %w", Unstored, err)
+		return fmt.Errorf("%w: %w", ErrUnstored, err)
 	}
-	return fmt.Errorf("%w: %w", Damaged, err)
+	return fmt.Errorf("%w: %w", ErrDamaged, err)
 }
 
 // transfer is an answer's body. Its errors are the network's, which a decompressor would pass off as damage.
@@ -71,7 +71,7 @@ type transfer struct{ io.Reader }
 func (t transfer) Read(into []byte) (int, error) {
 	n, err := t.Reader.Read(into)
 	if err != nil && !errors.Is(err, io.EOF) {
-		err = fmt.Errorf("%w: %w", Unreachable, err)
+		err = fmt.Errorf("%w: %w", ErrUnreachable, err)
 	}
 	return n, err
 }

@@ -38,7 +38,7 @@ func (c Cache) Pull(ctx context.Context, source Source, digest string) error {
 	key, packed := source.Name.Place(), int64(0)
 	for _, layer := range layers {
 		if layer.Digest.Validate() != nil || layer.Size < 0 {
-			return fmt.Errorf("%w: it names a layer of %d bytes with the digest %.80q", Damaged, layer.Size, layer.Digest)
+			return fmt.Errorf("%w: it names a layer of %d bytes with the digest %.80q", ErrDamaged, layer.Size, layer.Digest)
 		}
 		key = keyOf(key, layer.Digest.String()+" "+packingOf(layer.MediaType))
 		pulled.Layers = append(pulled.Layers, key)

@@ -157,7 +157,7 @@ func TestAnImageMayHaveAsManyLayersAsDockerBuilds(t *testing.T) {
 	n.push("deep:1", layers[:127]...)
 	n.expectFiles("deep:1", map[string]string{"top": "126"})
 	n.push("deep:2", layers...)
-	n.expectFault("deep:2", image.Damaged)
+	n.expectFault("deep:2", image.ErrDamaged)
 }
 
 // A random archive of names and links that point outside may be refused, but may change nothing there.
@@ -193,7 +193,7 @@ func TestNoEntryOfALayerReachesOutsideItsRoot(t *testing.T) {
 		pulled, err := n.pull("odd:1")
 		if err == nil && !slices.Contains(slices.Collect(maps.Values(n.files(pulled))), "-rw-------") {
 			taken++
-		} else if image.FaultOf(err) != image.Damaged {
+		} else if image.FaultOf(err) != image.ErrDamaged {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
 		if after := look(); after != before {
@@ -216,7 +216,7 @@ func TestDamageIsFoundAndLeavesNothingThatIsUsed(t *testing.T) {
 		sound, err := os.ReadFile(n.File(*what))
 		n.must(err)
 		n.must(os.WriteFile(n.File(*what), []byte(strings.Replace(string(sound), swap[0], swap[1], 1)), 0o600))
-		n.expectFault("a:1", image.Damaged)
+		n.expectFault("a:1", image.ErrDamaged)
 		n.must(os.WriteFile(n.File(*what), sound, 0o600))
 	}
 	n.expectFiles("a:1", map[string]string{"f": "right"})
@@ -224,10 +224,10 @@ func TestDamageIsFoundAndLeavesNothingThatIsUsed(t *testing.T) {
 	text := func(w io.Writer) error { _, err := io.WriteString(w, strings.Repeat("no archive", 100)); return err }
 	for _, mediaType := range []string{ocispec.MediaTypeImageLayer, ocispec.MediaTypeImageLayerGzip, ocispec.MediaTypeImageLayerZstd, "application/x-weights"} {
 		n.push("b:1", n.Store(mediaType, text))
-		n.expectFault("b:1", image.Damaged)
+		n.expectFault("b:1", image.ErrDamaged)
 	}
 	n.push("c:1")
-	n.expectFault("c:1", image.Damaged)
+	n.expectFault("c:1", image.ErrDamaged)
 }
 
 func TestAnIndexGivesThisMachinesImage(t *testing.T) {
@@ -236,8 +236,8 @@ func TestAnIndexGivesThisMachinesImage(t *testing.T) {
 	n.PushIndex("a:1", other, n.push("a:own", n.Layer(file("f", "own"))))
 	n.expectFiles("a:1", map[string]string{"f": "own"})
 	n.PushIndex("a:2", other)
-	n.expectFault("a:2", image.Foreign)
-	n.expectFault("a:other", image.Foreign)
+	n.expectFault("a:2", image.ErrForeign)
+	n.expectFault("a:other", image.ErrForeign)
 }
 
 func TestAManifestCannotBorrowACachedLayerOfAnotherRepository(t *testing.T) {
@@ -253,7 +253,7 @@ func TestAManifestCannotBorrowACachedLayerOfAnotherRepository(t *testing.T) {
 		}
 		return lacks
 	})
-	n.expectFault("theirs:1", image.Missing)
+	n.expectFault("theirs:1", image.ErrMissing)
 }
 
 func TestALoginIsExchangedForAToken(t *testing.T) {
@@ -275,7 +275,7 @@ func TestALoginIsExchangedForAToken(t *testing.T) {
 		return stranger
 	})
 	want := n.push("a:1", n.Layer(file("f", "1"))).Digest.String()
-	n.expectFault("a:1", image.Refused)
+	n.expectFault("a:1", image.ErrRefused)
 	source := n.source("a:1")
 	source.Login = "ada:with:colon"
 	n.must(n.cache.Pull(t.Context(), source, want))
@@ -300,13 +300,13 @@ func TestAnImageThatUnpacksToTooMuchIsRefused(t *testing.T) {
 	}
 	for _, entries := range [][]imagetest.Entry{{file("zeros", strings.Repeat("\x00", 2<<20))}, empties, deep[:50]} {
 		n.push("a:1", n.Layer(entries...))
-		n.expectFault("a:1", image.TooLarge)
+		n.expectFault("a:1", image.ErrTooLarge)
 	}
 	n.push("a:1", n.Layer(file("zeros", strings.Repeat("\x00", 600<<10))), n.Layer(hardLink("copy", "zeros")))
-	n.expectFault("a:1", image.TooLarge)
+	n.expectFault("a:1", image.ErrTooLarge)
 	n.cache.Bytes = 1 << 30 // and so the disk is the limit
 	n.push("a:1", n.Layer(file("zeros", strings.Repeat("\x00", 62<<20))))
-	n.expectFault("a:1", image.TooLarge)
+	n.expectFault("a:1", image.ErrTooLarge)
 }
 
 // Through any run of pulls, holds and releases, the cache stays within its size, and every image that is held stays whole.
@@ -331,7 +331,7 @@ func TestTheCacheStaysWithinItsSizeAndKeepsWhatIsHeld(t *testing.T) {
 		switch _, err := n.pull(fmt.Sprint("a:", i)); {
 		case err == nil:
 			held[i] = hold
-		case errors.Is(err, image.TooLarge) && len(held) >= 5: // which is how many fit
+		case errors.Is(err, image.ErrTooLarge) && len(held) >= 5: // which is how many fit
 			hold.Close()
 		default:
 			t.Fatalf("step %d: with %d images held: %v", step, len(held), err)

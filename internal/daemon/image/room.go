@@ -59,7 +59,7 @@ func (r *room) take(bytes int64) error {
 	for r.used+bytes > r.limit {
 		freed, err := r.dropUnusedLayer()
 		if err != nil {
-			return fmt.Errorf("%w: %w", Unstored, err)
+			return fmt.Errorf("%w: %w", ErrUnstored, err)
 		}
 		if !freed && !r.forgetOldestImage() {
 			return r.tooLarge()
@@ -84,7 +84,7 @@ func roomOf(dir string) (bytes int64) {
 }
 
 func (r *room) tooLarge() error {
-	return fmt.Errorf("%w: images.cache_gib and the disk allow %d MiB, which it shares with the images that are in use", TooLarge, max(r.limit, 0)>>20)
+	return fmt.Errorf("%w: images.cache_gib and the disk allow %d MiB, which it shares with the images that are in use", ErrTooLarge, max(r.limit, 0)>>20)
 }
 
 // records returns the files of the cache's images, from the one that was used longest ago.

@@ -49,7 +49,7 @@ func SourceOf(reference string, registries []string) (Source, error) {
 	}
 	plain := slices.Contains(registries, plainPrefix+name.Registry)
 	if !plain && !slices.Contains(registries, name.Registry) {
-		return Source{}, fmt.Errorf("%w: its agent.yaml does not have %s in images.registries", NotAllowed, name.Registry)
+		return Source{}, fmt.Errorf("%w: its agent.yaml does not have %s in images.registries", ErrNotAllowed, name.Registry)
 	}
 	return Source{Name: name, Plain: plain}, nil
 }
@@ -67,7 +67,7 @@ func (s Source) Resolve(ctx context.Context) (digest string, err error) {
 		return "", fmt.Errorf("%w: %w", registryFault(err), err)
 	}
 	if err := site.CheckDigest(found.Digest.String()); err != nil {
-		return "", fmt.Errorf("%w: %w", Damaged, err)
+		return "", fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return found.Digest.String(), nil
 }
@@ -120,9 +120,9 @@ func describe(ctx context.Context, from *remote.Repository, digest string) ([]oc
 	}
 	switch {
 	case !runsHere(&config.Platform):
-		err = fmt.Errorf("%w: it is for %.32q, and the node is linux/%s", Foreign, config.OS+"/"+config.Architecture, runtime.GOARCH)
+		err = fmt.Errorf("%w: it is for %.32q, and the node is linux/%s", ErrForeign, config.OS+"/"+config.Architecture, runtime.GOARCH)
 	case len(manifest.Layers) == 0 || len(manifest.Layers) > mostLayers:
-		err = fmt.Errorf("%w: it has %d layers, and may have from 1 to %d", Damaged, len(manifest.Layers), mostLayers)
+		err = fmt.Errorf("%w: it has %d layers, and may have from 1 to %d", ErrDamaged, len(manifest.Layers), mostLayers)
 	}
 	return manifest.Layers, config.Config, err
 }
@@ -144,11 +144,11 @@ func manifestOf(ctx context.Context, from *remote.Repository, digest string) (do
 		}
 		i := slices.IndexFunc(got.Manifests, func(m ocispec.Descriptor) bool { return m.Platform == nil || runsHere(m.Platform) })
 		if i < 0 {
-			return document{}, fmt.Errorf("%w: its index has nothing for linux/%s", Foreign, runtime.GOARCH)
+			return document{}, fmt.Errorf("%w: its index has nothing for linux/%s", ErrForeign, runtime.GOARCH)
 		}
 		found = got.Manifests[i]
 	}
-	return document{}, fmt.Errorf("%w: its indexes are nested over %d deep", Damaged, mostNesting)
+	return document{}, fmt.Errorf("%w: its indexes are nested over %d deep", ErrDamaged, mostNesting)
 }
 
 func runsHere(platform *ocispec.Platform) bool {
@@ -158,14 +158,14 @@ func runsHere(platform *ocispec.Platform) bool {
 // fetchDocument reads some JSON, and checks it against its digest.
 func fetchDocument(ctx context.Context, from *remote.Repository, what ocispec.Descriptor, into any) error {
 	if what.Digest.Validate() != nil || what.Size > mostDocumentBytes {
-		return fmt.Errorf("%w: it names a document of %d bytes with the digest %.80q", Damaged, what.Size, what.Digest)
+		return fmt.Errorf("%w: it names a document of %d bytes with the digest %.80q", ErrDamaged, what.Size, what.Digest)
 	}
 	data, err := content.FetchAll(ctx, from, what)
 	if err != nil {
 		return fmt.Errorf("%w: %w", registryFault(err), err)
 	}
 	if err := json.Unmarshal(data, into); err != nil {
-		return fmt.Errorf("%w: %s: %w", Damaged, what.Digest, err)
+		return fmt.Errorf("%w: %s: %w", ErrDamaged, what.Digest, err)
 	}
 	return nil
 }

@@ -260,9 +260,9 @@ func TestABadImageFailsItsJobWithTheCause(t *testing.T) {
 	unlisted := r.in("base:1", "true")
 	unlisted.Image = "127.0.0.1:1/base:1"
 	for fault, spec := range map[image.Fault]Spec{
-		image.Missing: r.in("base:2", "true"), image.Foreign: r.in("foreign:1", "true"), image.TooLarge: r.in("large:1", "true"),
-		image.Damaged: r.in("escaping:1", "true"), image.Refused: r.in("private:1", "true"), image.Unreachable: r.in("down:1", "true"),
-		image.NotAllowed: unlisted,
+		image.ErrMissing: r.in("base:2", "true"), image.ErrForeign: r.in("foreign:1", "true"), image.ErrTooLarge: r.in("large:1", "true"),
+		image.ErrDamaged: r.in("escaping:1", "true"), image.ErrRefused: r.in("private:1", "true"), image.ErrUnreachable: r.in("down:1", "true"),
+		image.ErrNotAllowed: unlisted,
 	} {
 		r.cannotStart(spec, string(fault))
 		if told := r.faults[r.task.Job]; told != fault {
@@ -282,7 +282,7 @@ func TestACachedImageServesOnlyAUserWhoCouldPullIt(t *testing.T) {
 		for _, login := range []string{"", "bob:guess"} {
 			his := r.in(name, "cat /weights")
 			his.User, his.Login = "bob", login
-			r.cannotStart(his, string(image.Refused))
+			r.cannotStart(his, string(image.ErrRefused))
 		}
 	}
 }
@@ -371,7 +371,7 @@ func TestTheCacheKeepsTheImageOfATaskThatAnEarlierAgentStarted(t *testing.T) {
 	r.open()
 	r.start(r.in("two:1", "cat /name"), running)
 	r.expectEnd(wire.TaskFailed, cannotStart)
-	r.expectOutput(string(image.TooLarge))
+	r.expectOutput(string(image.ErrTooLarge))
 	must(t, r.Stop(t.Context()))
 	r.succeeds(r.in("two:1", "cat /name"), "two")
 }

@@ -157,7 +157,7 @@ func (t *task) holdCached(name site.ImageName, digest string) (cached bool, err 
 		t.image.release()
 		hold, err := cache.Hold(name, digest)
 		if err != nil {
-			return false, fmt.Errorf("%w: %w", image.Unstored, err)
+			return false, fmt.Errorf("%w: %w", image.ErrUnstored, err)
 		}
 		t.image = heldImage{digest: digest, hold: hold}
 	}

@@ -65,7 +65,7 @@ func (c *Images) runPuller(ctx context.Context, order pullOrder) (digest string,
 	said, err := cmd.Output()
 	var outcome pullOutcome
 	if err := cmp.Or(err, json.Unmarshal(said, &outcome)); err != nil {
-		return "", fmt.Errorf("%w: the process that pulls it has failed: %w", image.Unstored, err)
+		return "", fmt.Errorf("%w: the process that pulls it has failed: %w", image.ErrUnstored, err)
 	}
 	if outcome.Fault != "" {
 		return "", pullError{outcome}
@@ -110,7 +110,7 @@ func (o *pullOrder) carryOut(ctx context.Context) (digest string, err error) {
 			err = o.Cache.Pull(ctx, o.Source, o.Digest)
 		}
 		left -= pause
-		if err == nil || image.FaultOf(err) != image.Unreachable || left < 0 || !wait.For(ctx, pause/2+rand.N(pause)) {
+		if err == nil || image.FaultOf(err) != image.ErrUnreachable || left < 0 || !wait.For(ctx, pause/2+rand.N(pause)) {
 			return digest, err
 		}
 	}

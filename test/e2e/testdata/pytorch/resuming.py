@@ -1,4 +1,4 @@
-"""Trains with its gang on /data/samples, saves in /out on SIGTERM, and resumes from there until /out/enough exists."""
+"""Trains with its gang, saves in /out on SIGTERM, and resumes from there until /out/enough exists."""
 
 import os
 import signal
