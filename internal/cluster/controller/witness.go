@@ -8,6 +8,7 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/internal/cluster/events"
 	"splay/internal/cluster/state"
 	"splay/internal/power/allocator"
 	"splay/internal/power/lease"
@@ -74,7 +75,7 @@ func (c *Controller) noteConfirmed(began mono.Time) {
 		return
 	}
 	w := &c.lead.witness
-	if began.Sub(w.confirmed) > state.LongElection+probeEvery {
+	if began.Sub(w.confirmed) > events.LongElection+probeEvery {
 		w.heldUp = cmp.Or(w.heldUp, w.confirmed)
 	}
 	w.confirmed = max(w.confirmed, began)

@@ -45,7 +45,7 @@ func (s *State) recordNode(c *Command, old, node *Node) {
 	}
 	if node.Removed {
 		add(true, events.Event{Kind: events.NodeRemoved})
-		s.forgetSilent(node.ID)
+		s.head.Recording.ForgetSilent(node.ID)
 		return
 	}
 	if old == nil {

@@ -281,7 +281,7 @@ func TestNodesThatAreReportedOneByOneAreStillAnOutage(t *testing.T) {
 	r.leaves(lapse(2), "2 nodes lost their leases together", "the lease of node n2 lapsed")
 	r.leaves(lapse(3), "the lease of node n3 lapsed")
 	r.leaves(Command{Contact: &Contact{Silent: []site.NodeID{3}}}, "node n3 fell silent")
-	r.now = r.now.Add(together)
+	r.now = r.now.Add(events.Together)
 	r.leaves(lapse(4), "the lease of node n4 lapsed")
 }
 
