@@ -240,3 +240,15 @@ func TestOnlyTheOperatorDecidesWhoChargesToAProject(t *testing.T) {
 		t.Errorf("%d memberships are left", r.memberships)
 	}
 }
+
+func TestABillThatPassesTheLimitOfRowsFoldsTheOldestAndSaysSo(t *testing.T) {
+	r := newRig(t, 1)
+	r.start(r.ok(submission(8)).Job, 1)
+	for i := range usage.MaxRows {
+		r.usage.Load(usage.Row{Key: usage.Key{Month: usage.Month(1 + i/100), User: "bo", Project: fmt.Sprintf("%02d", i%100)}, Amount: usage.Amount{Joules: 1}})
+	}
+	r.ok(Command{Energy: []Energy{{Job: 1, Joules: 7}}})
+	if r.usage.Len() != usage.MaxRows || r.Recording().Folded != 1 {
+		t.Errorf("there are %d rows, and they are folded up to month %d", r.usage.Len(), r.Recording().Folded)
+	}
+}
