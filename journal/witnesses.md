@@ -67,6 +67,7 @@ On a site of 125,000, listing the candidates takes 17 ms, and is done at most on
 - **The first model proved nothing.** With a term of one tick, every task died at the first tick, and all 6.9 million states held. Only its planted bugs showed that, since just one of them was caught.
 - **The random search missed three of seven planted bugs** until it had links that are always slow one way, and a leader that reaches one witness at a time. One bug then escaped it again, and has a scripted test.
 - **A removed witness was first counted as having always refused.** It may have vouched until the operator cut its power, so it counts from when the leader sees it gone.
+- **A witness that had just started said that it missed every node.** With the two that a task was not asking, that made a quorum, and a live node lost its job in 1 trial of 300. A witness now counts from its own start.
 - **A node's word that it can be a witness was lost in an upgrade.** Agents are upgraded first, and a controller of 0.5.0 drops the field with no sign. The answer now says whether it was stored.
 
 ## What is left

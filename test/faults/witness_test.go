@@ -30,6 +30,15 @@ func TestWitnessSearch(t *testing.T) {
 	searchSome(t, (*seeds+9)/10, mustHappen, func(t *trial) { t.instead = (&deadNodes{trial: t}).run })
 }
 
+// Two witnesses that were not being asked, and a third that had just restarted, all missed a node that was in touch.
+func TestAWitnessThatHasJustStartedCostsNoJobAnAttempt(t *testing.T) {
+	trial := newTrial(5220)
+	trial.instead = (&deadNodes{trial: trial}).run
+	if err := trial.run(); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // This one has jobs with witnesses meet all else that the other searches have.
 func TestVouchedSearch(t *testing.T) {
 	searchSome(t, (*seeds+3)/4, []string{"lapses", "attempts with witnesses", "attempts lost with witnesses"}, func(t *trial) {

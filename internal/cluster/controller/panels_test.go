@@ -34,7 +34,7 @@ func (c *cluster) summon(span time.Duration, witnesses map[site.NodeID]*vouch.Wi
 		for _, summons := range c.leader().Summonses(c.now) {
 			id := summons.Witness.ID
 			if witnesses[id] == nil {
-				witnesses[id] = vouch.NewWitness(uint64(c.now))
+				witnesses[id] = vouch.NewWitness(c.now.Add(-time.Minute), uint64(c.now))
 			}
 			witnesses[id].Vouches(c.now, caller, vouch.Ask{})
 			if !c.silent[id] {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"splay/internal/base/mono"
+	"splay/internal/base/site"
 )
 
 var seeds = flag.Uint64("seeds", 3000, "how many seeds the search tries")
@@ -61,7 +62,7 @@ func newWorld(seed uint64) *world {
 	s.nodeClock, s.leaderClock = s.newClock(), s.newClock()
 	size := []int{3, 5}[s.random.IntN(2)]
 	for range size {
-		s.witnesses = append(s.witnesses, NewWitness(s.random.Uint64()))
+		s.witnesses = append(s.witnesses, NewWitness(mono.Time(s.now), s.random.Uint64()))
 	}
 	s.toNode, s.toLead = make([]link, size), make([]link, size)
 	s.failEvery, s.restartEvery = 10<<s.random.IntN(6), 40<<s.random.IntN(6)
@@ -111,11 +112,11 @@ func (s *world) strike() {
 			s.toNode[i].downUntil = s.now + step*time.Duration(s.random.IntN(100))
 		}
 		if s.random.IntN(s.restartEvery) == 0 {
-			s.witnesses[i] = NewWitness(s.random.Uint64())
+			s.witnesses[i] = NewWitness(mono.Time(s.now), s.random.Uint64())
 		}
 	}
 	if s.inTurns && s.random.IntN(200) == 0 {
-		s.witnesses[s.turn] = NewWitness(s.random.Uint64())
+		s.witnesses[s.turn] = NewWitness(mono.Time(s.now), s.random.Uint64())
 		s.turn = s.random.IntN(len(s.witnesses))
 	}
 	if s.random.IntN(1000) == 0 {
@@ -243,7 +244,7 @@ func TestATaskThatLacksWitnessesRunsOnTheControllersWord(t *testing.T) {
 }
 
 func TestADismissalIsOfOnePanelAndLapses(t *testing.T) {
-	w, now := NewWitness(1), mono.Time(time.Hour)
+	w, now := NewWitness(0, 1), mono.Time(time.Hour)
 	order := Order{Panel: PanelID{Job: 1, Attempt: 1}, Refuse: time.Minute}
 	first := w.Obey(now, order).Refusal
 	if w.Vouches(now, 1, Ask{Panel: order.Panel}) || !w.Vouches(now, 1, Ask{Panel: PanelID{Job: 1, Attempt: 2}}) {
@@ -281,5 +282,16 @@ func TestAnAnswerThatComesLateShowsNoLongerRefusal(t *testing.T) {
 	}
 	if h.Over(began) {
 		t.Error("refusals that are known to have lasted a second have ended the task")
+	}
+}
+
+func TestAWitnessMissesOnlyANodeThatHasHadTimeToCallIt(t *testing.T) {
+	started := mono.Time(time.Hour)
+	w, order := NewWitness(started, 1), Order{Suspects: []site.NodeID{7, 8}, Lately: term / 2}
+	w.Vouches(started.Add(time.Second), 7, Ask{})
+	for after, want := range map[time.Duration][]site.NodeID{time.Second: nil, term / 2: {8}, term: {7, 8}} {
+		if missed := w.Obey(started.Add(after), order).Missed; !slices.Equal(missed, want) {
+			t.Errorf("after %v it misses %v", after, missed)
+		}
 	}
 }

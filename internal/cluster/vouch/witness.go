@@ -31,6 +31,7 @@ type Refusal uint64
 
 // Witness is one run of a node's agent as a member of panels. It need not know which.
 type Witness struct {
+	started   mono.Time
 	last      Refusal
 	dismissed map[PanelID]dismissed
 	called    map[site.NodeID]mono.Time
@@ -42,8 +43,8 @@ type dismissed struct {
 }
 
 // NewWitness returns a Witness that vouches for every task. luck must be random, so that no two runs name a refusal alike.
-func NewWitness(luck uint64) *Witness {
-	return &Witness{last: Refusal(luck >> 1), dismissed: map[PanelID]dismissed{}, called: map[site.NodeID]mono.Time{}}
+func NewWitness(now mono.Time, luck uint64) *Witness {
+	return &Witness{started: now, last: Refusal(luck >> 1), dismissed: map[PanelID]dismissed{}, called: map[site.NodeID]mono.Time{}}
 }
 
 // Vouches takes a node's Ask, and reports whether it is to be sent back.
@@ -55,7 +56,8 @@ func (w *Witness) Vouches(now mono.Time, from site.NodeID, ask Ask) bool {
 // Obey takes the leader's order.
 func (w *Witness) Obey(now mono.Time, order Order) (answer Answer) {
 	for _, suspect := range order.Suspects {
-		if called, ever := w.called[suspect]; !ever || now.Sub(called) >= order.Lately {
+		// The suspect may have called the last run of this witness.
+		if now.Sub(max(w.called[suspect], w.started)) >= order.Lately {
 			answer.Missed = append(answer.Missed, suspect)
 		}
 	}

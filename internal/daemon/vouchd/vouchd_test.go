@@ -96,12 +96,12 @@ func (p *panel) order(witness int, order vouch.Order) vouch.Answer {
 func TestATaskIsRenewedUntilMostOfItsWitnessesAreDismissed(t *testing.T) {
 	p := newPanel(t)
 	p.hold(p.Panel, 0)
-	dismissal := vouch.Order{Panel: p.ID, Refuse: time.Hour, Suspects: []site.NodeID{asker, 7}, Lately: time.Hour}
+	dismissal := vouch.Order{Panel: p.ID, Refuse: time.Hour, Suspects: []site.NodeID{7}}
 	p.awaitRenewal()
 	first := p.order(0, dismissal)
 	p.awaitRenewal()
 	if answer := p.order(1, dismissal); len(answer.Missed) != 1 || answer.Missed[0] != 7 {
-		t.Errorf("a witness that the task has called misses %v", answer.Missed)
+		t.Errorf("a witness misses %v", answer.Missed)
 	}
 	p.expectNoRenewal()
 	if again := p.order(0, dismissal); first.Refusal == 0 || again.Refusal != first.Refusal {

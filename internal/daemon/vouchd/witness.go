@@ -40,7 +40,7 @@ type Witness struct {
 }
 
 // NewWitness returns a Witness that vouches for every task.
-func NewWitness() *Witness { return &Witness{machine: vouch.NewWitness(rand.Uint64())} }
+func NewWitness() *Witness { return &Witness{machine: vouch.NewWitness(clock.Now(), rand.Uint64())} }
 
 // Serve answers tasks' questions until ctx ends, and then closes conn. ownKey gives the node's key of the moment.
 func (w *Witness) Serve(ctx context.Context, conn *net.UDPConn, ownKey func() auth.Key) {

@@ -52,7 +52,7 @@ func (n *node) reviveVouching() {
 			t.over = t.over || n.unpowered > 0
 		}
 	case v.witness == nil:
-		v.witness = vouch.NewWitness(v.random.Uint64())
+		v.witness = vouch.NewWitness(n.clock.local(n.now), v.random.Uint64())
 		for _, t := range v.timed {
 			t.hold(0)
 		}
