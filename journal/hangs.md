@@ -20,6 +20,8 @@ All figures here are simulated. `TestHangSearch` draws a site of six nodes that 
 
 The fourth row matters most at scale. Among 131,072 cards some reading is always high by chance, so no rule that one reading can break will ever see a giant hang.
 
+A search on fresh seeds then found one more false hang in 100 trials. A job computed for 45 ms in each 300, and its readings, 100 ms apart, fell between its bursts for over 20 s. A real sensor has such a fixed beat of its own, so reading at random times would not help. A rank is now never sure of a lull unless it has lately seen work last for 150 ms.
+
 ## What it finds
 
 Of 200 trials, these hangs were ended within 30 s of the span. The median was 1 s late.

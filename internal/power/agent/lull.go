@@ -28,6 +28,10 @@ const (
 	leastWork = 2 * time.Second
 	// Work can go unseen between two reads that are unwatchedAfter apart.
 	unwatchedAfter = time.Second
+	// Bursts of work that are shorter than leastBurst can keep step with the readings, and fall between them for a long time.
+	leastBurst = 150 * time.Millisecond
+	// burstsKept is about how many bursts it takes to forget a longer one.
+	burstsKept = 8
 	// An exchange counts as rest if it draws at most deepExchange of what computing does.
 	deepExchange = 0.8
 	// Any task rests in the lowest idleOfPeak of the range from idle to peak, unless that is over idleOfWork of the range to its work.
@@ -45,6 +49,9 @@ type lull struct {
 	worked, hidden, doubted mono.Time
 	looked                  mono.Time
 	work                    time.Duration // in all
+	// burst is the first reading of the present signs of work, or 0. longestBurst is the longest that they have lasted of late.
+	burst        mono.Time
+	longestBurst time.Duration
 
 	// exchange is the draw between the compute phases of a steady rhythm, or 0 if the task has shown none.
 	exchange float64
@@ -146,7 +153,7 @@ func (a *Agent) followLull(now mono.Time, t *task) {
 	ceiling := min(l.computing, allowed)
 	oneWorksOver := max(sense.Distinct(quiet, hw), (quiet+ceiling)/2)
 	sign := min(l.draw, cards.mean) > quiet || cards.highest > oneWorksOver || flagged && allowed > quiet
-	l.signs += gain * (oneIf(sign) - l.signs)
+	l.takeSign(now, gain, sign)
 	flagsShow := l.flagsWork && l.sustained && allowed > quiet
 	wouldDraw := ceiling > max(sense.Distinct(quiet, hw), cards.ballast)
 	wouldFlag := flagsShow && l.wants > float64(t.limit)
@@ -161,6 +168,8 @@ func (a *Agent) followLull(now mono.Time, t *task) {
 	case flagged:
 		l.hidden = now
 	case l.work < leastWork && cards.ballast < quiet && allowed > quiet: // it has only ever been idle
+	case l.longestBurst < leastBurst:
+		l.doubt(now, wouldDraw)
 	case !wouldDraw && !wouldFlag:
 		l.doubt(now, flagsShow || t.limit == hw.Peak)
 	}
@@ -189,7 +198,22 @@ func (l *lull) smooth(gain float64, cards cardReadings, flagged bool, limit floa
 	l.limit = min(limit, l.limit+gain*(limit-l.limit))
 }
 
+func (l *lull) takeSign(now mono.Time, gain float64, sign bool) {
+	l.signs += gain * (oneIf(sign) - l.signs)
+	switch {
+	case !sign:
+		l.burst = 0
+	case l.burst == 0:
+		l.burst = now
+	default:
+		l.longestBurst = max(l.longestBurst, now.Sub(l.burst))
+	}
+}
+
 func (l *lull) noteWork(now mono.Time, elapsed time.Duration, hw *site.Hardware) {
+	if l.worked < l.burst { // An old burst may have been long only because the limit was low then.
+		l.longestBurst -= l.longestBurst / burstsKept
+	}
 	l.worked = now
 	l.work += elapsed
 	kept := 1 - float64(elapsed)/float64(workFades)
