@@ -92,3 +92,15 @@ func TestPyTorchLightningStartsItsOwnWorkersOnTwoNodes(t *testing.T) {
 	}
 	s.shows("describe 1", "done")
 }
+
+// torchrun has no handler for USR1, and each loader has its worker's. Only the workers may get it.
+func TestPyTorchSavesOnNoticeUnderTorchrunAndResumes(t *testing.T) {
+	s := newPyTorchSite(t)
+	s.train(4, "--gpus 4 --time 12h --signal USR1@5m --grace 5m", "torchrun", "resumer.py")
+	s.run("requeue 1")
+	for rank := range 4 {
+		s.shows("logs 1 --all --attempt 1", fmt.Sprintf("rank %d has saved for requeued, after 1 SIGUSR1", rank))
+		s.shows("logs 1 --all --attempt 2", fmt.Sprintf("rank %d has resumed", rank))
+	}
+	s.run("wait 1")
+}

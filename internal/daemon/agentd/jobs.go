@@ -56,6 +56,7 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 			Array:  site.JobID(task.GetArray()), Index: task.GetArrayIndex(),
 			Grace: pb.Duration(spec.GetGraceS()), Timeout: pb.Duration(spec.GetRequeueAfterS()) / 2, Abandoned: task.GetAbandoned(),
 			Panel:     panelOf(self, q, task.GetPanel()),
+			Notice:    noticeOf(spec),
 			StopAfter: pb.Duration(task.GetStopAfterS()), Counted: pb.Duration(task.GetCountedS()), StartedBefore: task.GetStartedBefore(),
 			Barrier: barriers[task.GetBarrier()], Window: pb.Duration(task.GetStartWindowS()), Format2: task.GetBarrier() == pb.Barrier_BARRIER_UNSPECIFIED,
 		}, m.excuse(err)
