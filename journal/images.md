@@ -50,6 +50,10 @@ These are of real processes on three shared cores, with one controller, one node
 
 The cold start of 107 s ran beside a compiler that filled the three cores. A pull runs at a niceness of 10, so on a busy node it gives way to jobs, as it is meant to. The other cold runs met some such load too. A cached image adds 0.1 to 0.2 s, which includes asking the registry whether the user may have it. The same PyTorch job in CI, with two pulls, a preemption and an agent's restart, takes 41 s on those cores.
 
+On a sealed site of one simulated node with eight accelerators, the corridor stayed at the idle 2.4 kW through 14 s of a pull that hung. For a job with no image, its top had risen to 5.4 kW by then.
+
+The runner's tests of images pass with runc 1.1.5 and 1.4.1, both where the machine has both versions of cgroups and where only version 2 is mounted. That machine's version 2 had no controllers.
+
 ## Not done
 
 - No real accelerator or NVIDIA's own CDI file has been tried, and no registry with TLS or a token service but the tests' own.
