@@ -1939,7 +1939,9 @@ type EnrolResponse struct {
 	// As it is stored.
 	ImposedLimitW uint32 `protobuf:"varint,155,opt,name=imposed_limit_w,json=imposedLimitW,proto3" json:"imposed_limit_w,omitempty"`
 	// The highest boot number of a DeclareStopped that is stored or taken back.
-	LastStop      uint64 `protobuf:"varint,200,opt,name=last_stop,json=lastStop,proto3" json:"last_stop,omitempty"`
+	LastStop uint64 `protobuf:"varint,200,opt,name=last_stop,json=lastStop,proto3" json:"last_stop,omitempty"`
+	// As it is stored. It is false until every controller is upgraded.
+	Witness       bool `protobuf:"varint,1640,opt,name=witness,proto3" json:"witness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2070,6 +2072,13 @@ func (x *EnrolResponse) GetLastStop() uint64 {
 		return x.LastStop
 	}
 	return 0
+}
+
+func (x *EnrolResponse) GetWitness() bool {
+	if x != nil {
+		return x.Witness
+	}
+	return false
 }
 
 type DrainNodeRequest struct {
@@ -2530,7 +2539,7 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\awitness\x18\xe8\f \x01(\bR\awitnessJ\x06\b\xa0\x06\x10\xa1\x06\"?\n" +
 	"\aScripts\x12\x19\n" +
 	"\bprolog_s\x18\x01 \x01(\rR\aprologS\x12\x19\n" +
-	"\bepilog_s\x18\x02 \x01(\rR\aepilogS\"\xdd\x03\n" +
+	"\bepilog_s\x18\x02 \x01(\rR\aepilogS\"\xf8\x03\n" +
 	"\rEnrolResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12!\n" +
@@ -2545,7 +2554,8 @@ const file_splay_v1_node_proto_rawDesc = "" +
 	"\tresources\x18\x98\x02 \x01(\v2\x13.splay.v1.ResourcesR\tresources\x12,\n" +
 	"\ascripts\x18\xec\x04 \x01(\v2\x11.splay.v1.ScriptsR\ascripts\x12'\n" +
 	"\x0fimposed_limit_w\x18\x9b\x01 \x01(\rR\rimposedLimitW\x12\x1c\n" +
-	"\tlast_stop\x18\xc8\x01 \x01(\x04R\blastStop\"R\n" +
+	"\tlast_stop\x18\xc8\x01 \x01(\x04R\blastStop\x12\x19\n" +
+	"\awitness\x18\xe8\f \x01(\bR\awitness\"R\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +

@@ -405,6 +405,7 @@ EnrolResponse = TypedDict("EnrolResponse", {
     "scripts": "Scripts",
     "imposed_limit_w": "int",
     "last_stop": "int",
+    "witness": "bool",
 }, total=False)
 DrainNodeRequest = TypedDict("DrainNodeRequest", {
     "node": "str",

@@ -22,7 +22,7 @@ const (
 	// repeatEvery is how often the enrolment is repeated to controllers that have refused it, or that are
 	// not all upgraded and so drop part of it.
 	repeatEvery = 10 * time.Second
-	// certifyEvery is the same for the word that its certificate names its era. It is long, since every node repeats that during an upgrade.
+	// certifyEvery is the same for the word that its certificate names its era, or that it can be a witness. It is long, since every node repeats those during an upgrade.
 	certifyEvery = 5 * time.Minute
 )
 
@@ -108,7 +108,8 @@ func (r *reporter) enrolAgain(ctx context.Context) error {
 	e.Witness = r.machine.witness
 	stored, err := r.enrol(ctx)
 	r.unsettled, r.repeatDue = stored.GetUnsettled(), time.Time{}
-	if r.lacksEra() {
+	witnessDropped := e.GetWitness() && !stored.GetWitness()
+	if r.lacksEra() || witnessDropped {
 		r.repeatDue = time.Now().Add(certifyEvery)
 	}
 	// A restored cluster takes this report to mean that the node has forgotten the old one's allocation.

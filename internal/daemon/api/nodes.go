@@ -302,7 +302,9 @@ func (s *service) Enrol(ctx context.Context, q *pb.EnrolRequest) (*pb.EnrolRespo
 		return state.Node{}
 	})
 	spec.Certified, spec.Containment, spec.Resources, spec.Scripts = stored.Certified, stored.Containment, stored.Resources, stored.Scripts
+	spec.Witness = stored.Witness
 	response := credentialOf(credential)
+	response.Witness = stored.Witness
 	response.Model, response.Partial, response.Unsettled, response.Certified = stored.Model, stored.NodeSpec != spec, stored.Unsettled, stored.Certified
 	response.Containment, response.Resources = containmentOf(stored.Containment), translate.ResourcesMessage(stored.Resources)
 	response.Scripts = scriptsOf(stored.Scripts)

@@ -136,7 +136,7 @@ declare namespace pb {
   interface ListGrantsRequest { consistency: string; node: string; page_size: number; page_token: string; }
   interface ListGrantsResponse { freshness?: Freshness; grants: Array<Grant>; next_page_token: string; }
   interface EnrolRequest { name: string; address: string; feeder: number; hardware?: Hardware; secret: string; out_of_service: Array<number>; floored: Array<number>; doubtful: Array<number>; unjudged: boolean; foreign_gpus: number; model: string; mode: string; settled_in: string; by_command: boolean; lent: boolean; certified: boolean; ungoverned_peak_w: number; containment?: Containment; imposed_limit_w: number; imposed_on: Array<number>; resources?: Resources; resumes: string; scripts?: Scripts; witness: boolean; }
-  interface EnrolResponse { node: number; token: string; datagram_key: string; certificate: string; ca: string; model: string; partial: boolean; unsettled: boolean; certified: boolean; containment?: Containment; resources?: Resources; scripts?: Scripts; imposed_limit_w: number; last_stop: string; }
+  interface EnrolResponse { node: number; token: string; datagram_key: string; certificate: string; ca: string; model: string; partial: boolean; unsettled: boolean; certified: boolean; containment?: Containment; resources?: Resources; scripts?: Scripts; imposed_limit_w: number; last_stop: string; witness: boolean; }
   interface DrainNodeRequest { node: string; reason: string; undo: boolean; }
   interface DrainNodeResponse { node?: Node; }
   interface RevokeNodeRequest { node: string; }
