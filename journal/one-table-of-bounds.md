@@ -70,11 +70,21 @@ That is the bound. An operator's order for it needs what every order needs, what
 
 **A wrong guess:** that making a row would cost nothing. It is 72 bytes, copied three times on its way out, and every submission asks of every feeder. Spare watts under a feeder went from 14 ns to 104, and making rows took 4% of the admitter's benchmarks. `PresentRoom` reads the same list of questions with no row.
 
-| one answer, in ns on a busy machine | 0.5.0 | by a row | now |
+| one answer, in ns on a busy machine | before | by a row | now |
 |---|---|---|---|
 | spare watts under a feeder with no cap | 12 | 67 | 9 |
 | under one with a cap, which has five terms | 14 | 104 | 43 |
 | whether a pool binds | 11 | 42 | 18 |
+
+On the largest wired site, of 125,000 nodes and 12,000 limits, applying the wiring was then 10% slower. It asked twice for each node and pool whether the pool binds, and now asks once for each pool. These are three alternate runs on one core of a busy machine:
+
+| in ms | before | after |
+|---|---|---|
+| apply the wiring | 778 to 818 | 692 to 861 |
+| lose a source | 481 to 574 | 534 to 602 |
+| lower a hall | 153 to 182 | 176 to 198 |
+
+The last is still about a tenth slower. Its profile has the difference in looking nodes up and reading them, and the table is not among its costly calls. The cause was not found.
 
 ## What the test cannot see
 

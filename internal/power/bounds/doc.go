@@ -29,8 +29,9 @@
 //  1. Add a [Kind] to kind.go, with [Recounts] as its enforcer.
 //  2. Store its figure in a field of lease.Book.
 //  3. Add its row to SiteBounds in lease/bounds.go, and a method that stores the figure and calls followOrders.
-//  4. Add a command to state.Command, and have state/apply.go call that method.
+//  4. Add a command to state.Command, and have state/apply.go call that method inside a WatchCap, as setCap does.
 //
 // The grants then come down to it, jobs are admitted under it, floors that it has no room for are refused, jobs are shed if it is
-// under the floors, and its row says when it is in force. A bound on some racks needs no code: it is a named limit of the wiring.
+// under the floors, and its row says when it is in force. Like any order, the command then needs an event and a call of the API.
+// A bound on some racks needs no code: it is a named limit of the wiring.
 package bounds
