@@ -46,13 +46,13 @@ The giant has 42 of 54 nodes, on a sealed site with a full queue. A rank crashes
 | before | never | 17% | 0.933 | 40 kW | 9.4% | 0.16 |
 | the hold and spares | 1.6 s, never | 48% | 0.531 | 48 kW | 21.0% | 0.44 |
 | and witnesses | 1.6 s, 13.7 s, never | 77% | 0.748 | 69 kW | 14.2% | 0.45 |
-| and `--stall-after 60s` | 1.6 s, 13.5 s, 62.5 s | **93.4%** | 0.871 | 69 kW | 10.5% | 0.45 |
+| and `--stall-after 60s` | 1.6 s, 13.7 s, 62.8 s | **93.4%** | 0.871 | 69 kW | 10.5% | 0.45 |
 
 The site's kept goodput is lower than before, since small jobs that never fail used to take the giant's nodes. The last row loses 135 s to set-up and 60 s to the stall's span, which leaves about 30 s that are splay's or rolled back. The slowest job is the guest that is evicted and finds no other room.
 
 The feed is flat to 3 kW of 432 through the crash and the hang. After the death it falls by the dead node's 8 kW, and by about 23 kW more for the last 3 s before the restart. That is within the site's limits, and we have not found its cause. With no spare and a node that is back after 100 s, the giant restarts 1.2 s later, and loses nothing to the corridor.
 
-In `giant-fails-in-a-storm.json` the giant has three attempts. The first restart takes 17.0 s, since the leader dies too. The limit for 5 s is passed by 7% in the instant that the first node dies, because the corridor keeps no room for a lost node.
+In `giant-fails-in-a-storm.json` the giant has three attempts. The first restart takes 17 to 19 s in different builds, since the leader dies too. The limit for 5 s is passed by 7% in the instant that the first node dies, because the corridor keeps no room for a lost node.
 
 ## Wrong guesses
 
@@ -65,7 +65,7 @@ In `giant-fails-in-a-storm.json` the giant has three attempts. The first restart
 
 - Under a standing cap that is too low for all running jobs, a restart must fit as any start must. The job then waits for others to end, although it ran a moment ago.
 - A spare keeps no watts under named limits, or from Slurm's and Kueue's jobs.
-- Nothing has restarted 4,096 live nodes, and no real `torchrun` job has been timed beside Slurm.
+- A gang of 4,096 nodes restarts 0.6 s after a crash and 12.5 s after a death, in simulation. No live gang of that size has been restarted, and no real `torchrun` job has been timed beside Slurm.
 
 ## How it is checked
 
