@@ -97,6 +97,9 @@ func (i *Images) check() error {
 }
 
 func (i *Images) runner() runner.Images {
+	if len(i.Registries) == 0 {
+		return runner.Images{}
+	}
 	return runner.Images{
 		Cache:      image.Cache{Dir: i.CacheDir, Bytes: int64(*i.CacheGiB * (1 << 30))},
 		Registries: i.Registries, Mountable: i.Mounts, Runc: i.Runc, PullsAtOnce: *i.PullsAtOnce,
