@@ -88,7 +88,9 @@ func TestOneSmallJobDoesNotSlowALargeOneThatSwingsWidely(t *testing.T) {
 			{"name": "big", "count": 1, "accelerators": 64, "compute_w": 2000, "exchange_w": 900, "submit_s": 45}]}`, twentyNodes, beside).Goodput
 	}
 	alone, beside := goodput(""), goodput(`{"name": "small", "count": 1, "accelerators": 1},`)
-	openbug.Expect(t, "one small job slows a large newcomer", beside < 0.9*alone, "the goodput is %.2f, and %.2f with the large job alone", beside, alone)
+	if beside < 0.9*alone {
+		t.Errorf("the goodput is %.2f, and %.2f with the large job alone", beside, alone)
+	}
 }
 
 const largeEnds = `{"duration_s": 110, "settle_s": 45,

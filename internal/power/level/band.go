@@ -248,26 +248,21 @@ func (b *band) moveEdges(r *round, highest float64) (middle float64) {
 	top := b.allowForBases(r, b.review(r, lift))
 
 	b.bottom += b.ends.margin(r)
-	b.bottom = min(b.bottom, r.limit-r.use*r.width*r.roomUnderLimit())
+	room := 0.5 // of the band, since ballast must not take watts that the cap has left the jobs short of
+	if r.Ramping && r.Limit > 0 {
+		room = 0.1 // the ramp's fall uses up the rest of the budget
+	}
+	b.bottom = min(b.bottom, r.limit-room*r.use*r.width)
 	middle = b.bottom + r.use*r.width/2
 	b.top = min(top, max(highest, middle), b.top+max(steepestRise*r.use*b.widest*r.elapsed+b.admitted, lift))
 	b.gathering, b.admitted = b.gathering*(1-weight(r.elapsed, 2*startTakes.Seconds()))+b.admitted, 0
 	return middle
 }
 
-// roomUnderLimit returns the part of the band that stays under the limit, since ballast must not take watts that the cap
-// has left the jobs short of. A ramp's fall uses up most of an operator's budget, and leaves their dips only the rest.
-func (r *round) roomUnderLimit() float64 {
-	if r.Ramping && r.Limit > 0 {
-		return 0.1
-	}
-	return 0.5
-}
-
 // window returns the edges to hold now. They are the band's, widened by what cancels between the feeders.
 func (b *band) window(r *round, a *anchor, middle, apart float64) window {
 	// The leader's advice may be older than the latest starts, so the jobs are counted here too.
-	if r.Free && r.recovering == 0 && r.running*r.budget <= r.width*Budget(r.Limit, r.startSquares(r.Shown)+r.Squares) {
+	if r.Free && r.recovering == 0 && r.running*r.budget <= r.width*Budget(r.Limit, r.startSquares(r.Steering)+r.Squares) {
 		return window{b.bottom, math.Inf(1), middle}
 	}
 	// A band can rise only as its lows do, so one that holds the jobs down has those filled.
@@ -367,11 +362,12 @@ func (b *band) record(r *round, w *wobble, apart float64) {
 	if b.admitted > 0 {
 		b.sinceStart, b.startedFree = 0, r.Free && r.Limit == 0
 	}
-	// What came before a start joins the second before, since only that has the start's budget.
+	// What came before a start joins the second before, since only that has the start's budget. A sensor's mean goes on showing it.
 	now.startBudget = 0
-	if b.sinceStart += r.elapsed; b.starting() || b.startedFree && b.sinceStart < 2*startTakes.Seconds() {
+	b.sinceStart += r.elapsed
+	if b.sinceStart < (startTakes+2*r.mean(r.averaging)).Seconds() || b.startedFree && b.sinceStart < 2*startTakes.Seconds() {
 		b.divide(low, high)
-		now.startBudget = Budget(r.Limit, r.startSquares(r.Shown)+r.Squares)
+		now.startBudget = Budget(r.Limit, r.startSquares(r.Steering)+r.Squares)
 		b.started(0, now.startBudget)
 	}
 }

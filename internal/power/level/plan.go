@@ -119,7 +119,10 @@ func (f *Feeder) newRound(elapsed float64, books Books) round {
 		r.idleBallast = r.held
 	}
 	r.width = cmp.Or(steering.Part, 1) * r.budget
-	r.use = bandUse - quickMargin*s.draw.quickness() - averageMargin*min(s.mean(s.averaging).Seconds(), 1)
+	r.use = bandUse - quickMargin*s.draw.quickness()
+	if !f.band.climbing || r.Limit == 0 && f.band.sinceStart >= Window.Seconds() { // a mean hides the swings that 3 U alone goes by
+		r.use -= averageMargin * min(s.mean(s.averaging).Seconds(), 1)
+	}
 	// A band moves by its width in a minute, so one that is climbing or putting ballast out keeps all of it.
 	// An operator's budget may be less than one job's swing, and narrowing would then hold the jobs down for good.
 	if !f.band.climbing && r.idleBallast == 0 {
@@ -339,7 +342,7 @@ func (f *Feeder) summarize(elapsed float64, d decision) {
 		Undrawn:   site.Watts(s.undrawn),
 		Turnover:  f.turnover,
 		Swings:    site.Watts(s.swings),
-		Squares:   s.squares, Spans: s.spans, StartSquares: s.startSquares(f.steering.Shown),
+		Squares:   s.squares, Spans: s.spans, StartSquares: s.startSquares(&f.steering),
 		Jobs: s.jobs, ShownJobs: s.shownJobs, Swinging: s.swinging, PlainlySwinging: s.plainlySwinging,
 		Lag:    s.mean(s.lead) + lease.Renewal/2,
 		Lowest: site.Watts(f.band.lowest - f.band.unseenRise), Highest: site.Watts(f.band.highest),

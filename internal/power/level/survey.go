@@ -225,9 +225,13 @@ func (f *fleet) addSizes(b *bid) {
 	}
 }
 
-// startSquares returns Summary.StartSquares, given Steering.Shown. By their sizes alone, one large newcomer would
-// outweigh all the jobs that are known, and the site would pass for one that is filling from empty.
-func (f *fleet) startSquares(shown float64) float64 {
+// startSquares returns Summary.StartSquares. The jobs that are known count by their number too, or one large newcomer would make the
+// site pass for one that is filling from empty. But they say nothing of a newcomer whose faintest swing would be over twice their U.
+func (f *fleet) startSquares(s *Steering) float64 {
+	shown := s.Shown
+	if faintestSwing*faintestSwing*(f.spans-f.shownSpans) > 4*(f.squares+s.Squares)*(f.jobs-f.shownJobs) {
+		shown = 0
+	}
 	known := clamp((max(f.shownSpans/max(f.spans, 1), shown)-fewShown)/(mostShown-fewShown), 0, 1)
 	return max(f.squares+f.hiddenSquares, f.spans*mix(cmp.Or(f.assumed, 1), faintestSwing*faintestSwing, known))
 }

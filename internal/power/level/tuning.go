@@ -21,9 +21,8 @@ const (
 
 // What a claim may add to the level, as parts of peak.
 const (
-	// mostBonus is for priority. Speed falls slowly over the top fifth of the
-	// range, so that much costs the site little.
-	mostBonus = 0.2
+	// mostBonus is for priority, and a priority of halfBonusAt has half of it. Small ones are mostly meant for the queue.
+	mostBonus, halfBonusAt = 0.2, 10
 	// MostShift is for the work that a watt buys, and bounds Claim.Probe too.
 	MostShift = 0.45
 	// probeBonus lifts a claim to its peak from any level at which jobs are admitted.
