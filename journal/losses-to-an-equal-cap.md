@@ -60,6 +60,8 @@ I guessed that any ballast would do. With a filler, which fills no exchange, fiv
 
 The way up is still short of 0.65. The band rises only as its lows do, and stops filling those as it nears the jobs' own draw. A corridor must first narrow, which takes a minute.
 
+**Site 3 passes its budget on two seeds of eight, as 0.5.0 does on two others.** In the ramp's last seconds, as the last of the rating goes, the draw dips by about 20 kW for a tenth of a second. That is about the wide job's way to its floor. The cause is not traced, and it is a known issue.
+
 ## A protected job's level
 
 A protected job held its peak, for a burst that was never seen. To give it only what it had drawn scored 0.95 on site 4, and gave up that guarantee. A level that the owner states keeps both, and scores 0.958, with a slowest job of 0.90, a swing of 0.7 to 0.9 U and no ballast. The level is the job's limit, and is what a curtailment keeps for it. Admission and the node's allocation still count its peak, which is safe and wastes room on a site whose cap holds starts back.

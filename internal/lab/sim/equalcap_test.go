@@ -56,11 +56,3 @@ func TestASmallPriorityInTheQueueDoesNotFloorLightJobs(t *testing.T) {
 		}
 	}
 }
-
-func TestStartsOnSmallIdleFeedersKeepAnOperatorsBudget(t *testing.T) {
-	stillBreaksOnSomeSeed(t, "starts on idle feeders pass a set budget", fromSeed(18, `{"duration_s": 155, "settle_s": 60,
-		"site": {"cap_w": 41760, "nodes": 8, "accelerators_per_node": 8, "feeders": 4, "swing_w": 64000},
-		"jobs": [{"name": "old", "count": 1, "accelerators": 2, "exchange_w": 1100},
-			{"name": "new", "count": 7, "accelerators": 8, "exchange_w": 1100, "submit_s": 60}],
-		"events": [{"at_s": 90, "do": "set_cap", "cap_w": 128000}]}`))
-}

@@ -321,3 +321,20 @@ func TestJobsThatExchangeInStepKeepTheSwingWithAFiller(t *testing.T) {
 		"jobs": [{"name": "a", "count": 100, "accelerators": 4, "compute_w": 680, "exchange_w": 180, "period_s": [0.8, 1.5]}],
 		"events": [{"at_s": 90, "do": "stall", "for_s": 10}]}`)
 }
+
+func TestStartsOnSmallIdleFeedersKeepAnOperatorsBudget(t *testing.T) {
+	stillBreaksOnSomeSeed(t, "starts on idle feeders pass a set budget", fromSeed(18, `{"duration_s": 155, "settle_s": 60,
+		"site": {"cap_w": 41760, "nodes": 8, "accelerators_per_node": 8, "feeders": 4, "swing_w": 64000},
+		"jobs": [{"name": "old", "count": 1, "accelerators": 2, "exchange_w": 1100},
+			{"name": "new", "count": 7, "accelerators": 8, "exchange_w": 1100, "submit_s": 60}],
+		"events": [{"at_s": 90, "do": "set_cap", "cap_w": 128000}]}`))
+}
+
+// The limits hold every job down in both phases by then. The dip is of one or two tenths of a second.
+func TestTheLastStepsOfARampBesideAWideJobKeepTheBudget(t *testing.T) {
+	stillBreaksOnSomeSeed(t, "a brief dip at the end of a ramp", seeded(`{"duration_s": 215, "settle_s": 40,
+		"site": {"cap_w": 230000, "nodes": 16, "accelerators_per_node": 8, "feeders": 2, "swing_w": 50000, "surge": {"ratio": 1.2, "seconds": 8}},
+		"jobs": [{"name": "wide", "count": 1, "accelerators": 32, "period_s": 4, "exchange_w": 1500},
+			{"name": "batch", "count": 24, "accelerators": 4, "exchange_w": 1100}],
+		"events": [{"at_s": 200, "do": "curtail", "cap_w": 140000, "ramp_s": 30, "notice_s": 160, "for_s": 60}]}`))
+}
