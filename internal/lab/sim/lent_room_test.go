@@ -73,3 +73,19 @@ func TestNodesThatMissAFailoverFreezeNoFeederOnceTheyAreBack(t *testing.T) {
 		t.Errorf("the giant waited for %v, and the verdict is %+v", wait, got.Promises)
 	}
 }
+
+func TestACutOrARampWhileRoomIsLentKeepsEveryPromise(t *testing.T) {
+	t.Parallel()
+	for seconds, event := range map[int]string{
+		120: `{"at_s": 106, "do": "set_cap", "cap_w": 410000}`,
+		240: `{"at_s": 230, "do": "curtail", "cap_w": 400000, "ramp_s": 120, "notice_s": 125, "for_s": 30}`,
+	} {
+		w := begin(t, 104, drainedSite, seconds, event)
+		if len(w.Controller(w.Leader()).State().Lending().Loans) == 0 {
+			t.Fatal("nothing is lent as the order comes")
+		}
+		if got := recordOf(t, w).Judge(); !got.Held() {
+			t.Errorf("after %s: %+v", event, got.Promises)
+		}
+	}
+}
