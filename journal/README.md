@@ -54,8 +54,9 @@ Each entry records one design decision: the problem, every option that was tried
 | [The descent of an emptied site](the-descent-of-an-emptied-site.md) | Yes. |
 | [Less ballast on generated sites, and a narrower swing under a slack cap](less-ballast-and-a-slack-cap.md) | Yes. |
 | [Every figure called the swing is the whole swing](the-whole-swing.md) | Yes. |
-| [Keeping the swing by construction](corridor.md) | Yes. |
-| [Loans between giants](loans-between-giants.md) | Yes. |
+| [Keeping the swing by construction](corridor.md) | Yes, but for the relay, which is deleted. |
+| [Loans between giants](loans-between-giants.md) | No. They are deleted. |
+| [Feeders lend each other room, and a new keeper dates its past](lent-room.md) | Yes. |
 | [What follows from the formula of the swing](limits-of-three-u.md) | In part. [A later one](limits-under-challenge.md) changed it. |
 | [What it would cost to mend each open bug of the swing](price-of-each-open-swing.md) | Yes. |
 | [Why the other bugs of the swing are open](swings-that-stay-open.md) | No. [A later one](price-of-each-open-swing.md) replaced it. |
@@ -200,6 +201,8 @@ Each entry records one design decision: the problem, every option that was tried
 |---|---|
 | [From 2,000 nodes to 50,000](scale.md) | Yes. |
 | [Does a gigawatt site work as it is really built?](a-gigawatt-site.md) | Yes. |
+| [What a sealed feeder no longer does, and a cheaper lab](a-sealed-feeder-does-less.md) | Yes. |
+| [Standing nodes](standing-nodes.md) | It is a design, and is not built. |
 | [The full site on one machine, and stalls that were seen once](the-full-site-on-one-machine.md) | Yes. |
 | [Where does the time go at scale, and what would meet the targets?](what-leases-cost-at-scale.md) | The profiles of a request and of an agent are flat. The state's loop needs only one tally. |
 | [Fewer messages, or a tier of allocators](allocator-tier.md) | Yes. |
