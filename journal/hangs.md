@@ -22,6 +22,8 @@ The fourth row matters most at scale. Among 131,072 cards some reading is always
 
 A search on fresh seeds then found one more false hang in 100 trials. A job computed for 45 ms in each 300, and its readings, 100 ms apart, fell between its bursts for over 20 s. A real sensor has such a fixed beat of its own, so reading at random times would not help. A rank is now never sure of a lull unless it has lately seen work last for 150 ms.
 
+Another 200 trials found one false hang. A broken sensor was believed for a moment, and taught a job of 900 W a draw of 1,700 W, so ballast at 1,100 W seemed to hide nothing. A rank now forgets its working draw when it goes blind, and learns nothing for 3 s afterwards. Each new batch of seeds has found a new kind, so more are likely.
+
 ## What it finds
 
 Of 200 trials, these hangs were ended within 30 s of the span. The median was 1 s late.

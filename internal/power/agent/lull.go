@@ -47,6 +47,7 @@ const (
 type lull struct {
 	// These are the latest readings: of plain work, under a limit that may hide the gang's work, and that showed neither work nor rest.
 	worked, hidden, doubted mono.Time
+	blind                   mono.Time // when it last had no believable reading, or 0
 	looked                  mono.Time
 	work                    time.Duration // in all
 	// burst is the first reading of the present signs of work, or 0. longestBurst is the longest that they have lasted of late.
@@ -140,6 +141,12 @@ func (a *Agent) followLull(now mono.Time, t *task) {
 		l.hidden = now
 	}
 	if t.blind() {
+		// A broken sensor can be believed for a moment on either side of this, and would teach levels that the job never had.
+		l.blind = now
+		l.computing = 0
+		l.wants = 0
+	}
+	if l.blind != 0 && now.Sub(l.blind) < leastLull {
 		l.doubt(now, allowed > sense.Distinct(quiet, hw))
 		return
 	}
