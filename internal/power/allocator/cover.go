@@ -59,6 +59,7 @@ type lending struct {
 	slowed   bool
 	exempt   exemption
 	handover handover
+	wave     wave
 	// conceded is how far the nodes give way for dead nodes under the site's cap or the feeder's.
 	// sealedConceded is as in [Host.fitSealedAllocations].
 	conceded, sealedConceded concession

@@ -28,6 +28,22 @@ type handover struct {
 	since mono.Time
 }
 
+// A wave is nodes that fall silent together. They are found so over several rounds, since each has its own moment to ask. What a feeder
+// begins to withhold for the first of them is no cover that it must keep: to add it to all that they hold would floor the other nodes.
+type wave struct {
+	last mono.Time // when the latest node fell silent
+	// silent is the weight of the nodes that were silent before the wave, and covered is what was withheld for those.
+	silent, covered site.Watts
+}
+
+// follow notes that more nodes are silent than by the judgement was.
+func (w *wave) follow(now mono.Time, was Loans) {
+	if now.Sub(w.last) > lately {
+		w.silent, w.covered = was.Silent, was.Silent-was.Uncovered
+	}
+	w.last = now
+}
+
 // overdue reports whether the other feeders have had time to answer, so that the nodes' pledges must be extended.
 func (o handover) overdue(now mono.Time) bool { return o.watts > 0 && now.Sub(o.since) > silentAfter }
 
@@ -47,9 +63,12 @@ func (f *feeder) handOver(now mono.Time, r *roll, was Loans, recalling bool) {
 	page := f.ledger.Page()
 	lacking := min(r.drawable+f.loans.Silent-page.Share, was.Uncovered+was.Awaited, f.loans.Silent)
 	f.loans.Awaited = max(lacking-f.loans.Uncovered, 0)
+	if f.loans.Silent > was.Silent {
+		f.wave.follow(now, was)
+	}
 	switch {
-	case f.loans.Silent > was.Silent && f.loans.Uncovered > 0 && r.frozen > r.mostOfSilent(page, f.loans.Silent-was.Silent):
-		f.handover = handover{r.frozen + was.Silent - was.Uncovered, now}
+	case f.loans.Silent > was.Silent && f.loans.Uncovered > 0 && r.frozen > r.mostOfSilent(page, f.loans.Silent-f.wave.silent):
+		f.handover = handover{r.frozen + f.wave.covered, now}
 	case f.loans.Uncovered == 0 || !awaitsOthers(now, f.handover.since, recalling):
 		f.handover = handover{}
 	}
