@@ -96,7 +96,7 @@ func (b *band) join(watts float64) { b.shift(watts, watts, 0) }
 // more than they were given, a node whose lease comes and goes would move the band each time.
 // Its jobs leave too, or their draw would be let through a second time, as that of jobs that have ended.
 func (b *band) leave(m *member, ago time.Duration) {
-	b.shift(-m.draw, -m.joinedWith, ago)
+	b.shift(-m.draw, -m.stood, ago)
 	for i := range b.seconds {
 		b.seconds[i].running -= m.running
 	}

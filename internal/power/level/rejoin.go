@@ -16,8 +16,8 @@ import "splay/internal/base/site"
 //
 //	every low ≥ Σ mean draw − unwatchedDip × width
 
-// rejoining reports whether most of the feeder has just come back from its allocations, and much of it may not follow the offers yet.
-func (f *fleet) rejoining() bool { return f.rejoined > f.running/2 && f.unsettled > f.running/10 }
+// rejoining reports whether a tenth of the feeder has just come back from its allocations, and may not follow the offers yet.
+func (f *fleet) rejoining() bool { return f.unsettled > f.running/10 }
 
 // meanDraw returns what a node draws over its jobs' cycles, under the offer that it says it follows.
 func (m *member) meanDraw() float64 {
