@@ -12,4 +12,4 @@ The published scenarios were simulated again at 304de1c2, on seed 4101. None bro
 | `first-checkpoint` | 0.9791 to 0.9958 | 1.76% to 2.31% | 2.54 U to 2.37 |
 | `cold-start` | 0.7921 to 0.8161 | none | 2.92 U to 2.53 |
 
-No cost was traced to one fix. Each fix had been measured on `halvard` and `rough` alone, and those showed nothing. The first two rows had kept the promise before, so their cost bought nothing there. My guess is [the rule for jobs with two lows](bugs/a-deep-dip-was-taken-for-the-exchange.md), which poor sensors may set off. That is untested.
+No cost was traced to one fix. Each fix had been measured on `halvard` and `rough` alone, and those showed nothing. I guessed that the first two rows came from [the rule for jobs with two lows](bugs/a-deep-dip-was-taken-for-the-exchange.md), and that their cost bought nothing. Both guesses were wrong. It is [the standing fill](wide-faults-and-twins.md#not-mended), which a stall needs, and neither scenario has a stall.

@@ -139,6 +139,9 @@ func (a *Agent) fallBack(now mono.Time, t *task, claim *level.Claim, f *rhythm.F
 	// A large job's fall from there would be a dip of its own.
 	lower := compute.from.Add(-notice - startError)
 	if a.offer.Fill > 0 && timed && compute.from > t.from && !t.begun && swing(claim) <= a.offer.Steepest {
+		if !f.Started && !t.quick() { // They may all be late. A quick job could be resting again once its start was seen.
+			return
+		}
 		lower = compute.from.Add(startError + afterStart + scaled(spreadOver, t.Job.Fraction()) - notice)
 	}
 	if now < lower {

@@ -67,10 +67,8 @@ func (f *Feeder) prepare(r *round, o *outlook, w *window) (b ballast) {
 	b.standIn = max(b.standIn, f.stall.alarm)
 	o.below = max(o.below, max(-f.observer.surprise, 0)+f.stall.alarm*r.draw.part(min(b.fall, r.draw.onset.fall)))
 
-	// Jobs that resume together do so under limits that are new to them, so they may end together sooner than foreseen.
-	if f.stall.bunched > bunchedFrom {
-		o.below = max(o.below, f.stall.bunched)
-	}
+	// Jobs that are in step have new limits or delays, so they may all end sooner than foreseen, or start later.
+	o.below = max(o.below, f.stall.bunched)
 
 	// A full fill hides the surprises that called for it, and one dip costs a climb a minute. So a coarse feeder stays ready for an unforeseen edge.
 	// Ballast also hides a start, so a level that rose during a filled rest would come down too late.

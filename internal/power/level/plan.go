@@ -282,8 +282,8 @@ func (f *Feeder) look(r *round) outlook {
 	e, d := &f.observer, &r.draw
 	e.compare(r, f.calm(), f.stall.stuck)
 	f.wobble.add(r)
-	f.stall.watch(r, max(-e.surprise*d.all-r.chance()-f.band.gathering, 0))
 	rise, fall := e.foreseen(r)
+	f.stall.watch(r, max(-e.surprise*d.all-r.chance()-f.band.gathering, 0), fall)
 	// Where the grants keep the draw under the top, they make room for a striped job's start. To
 	// lower the level for it again would make a dip, since no watts are left for the fill.
 	if a := &f.anchor; r.hold.relief == 0 && a.afforded < min(a.unlimited-r.width, f.band.top) {

@@ -12,7 +12,7 @@ type stallWatch struct {
 	paused float64
 	// alarm goes from 0 to 1 as the missing draw passes what chance explains, and fades slowly.
 	alarm float64
-	// bunched is the part of the jobs' swing that a stall has lately put in step.
+	// bunched is the part of the jobs' swing that has lately been in step beyond chance, as after a stall.
 	bunched float64
 	// stuck is the part that has been paused ever since a stall began, beyond the part that was usual before.
 	// A long stall comes to pass for the usual, and its jobs still resume together.
@@ -32,8 +32,8 @@ func (w *stallWatch) lasts(d *drawing) bool {
 	return w.alarm > troubled || max(d.part(w.paused), w.stuck) > stallPart
 }
 
-// watch takes the draw that is missing without any job's saying so.
-func (w *stallWatch) watch(r *round, unexplained float64) {
+// watch takes the draw that is missing without any job's saying so, and the part of the swing that is about to end together.
+func (w *stallWatch) watch(r *round, unexplained, ending float64) {
 	off := r.draw.paused - w.usual
 	excess := off - stallDeviations*w.spread
 	memory := min(r.age/2, biasMemoryS)
@@ -45,7 +45,7 @@ func (w *stallWatch) watch(r *round, unexplained float64) {
 	w.spread += (min(math.Abs(off), r.chance()/stallDeviations) - w.spread) * gain
 	w.paused = max(excess, 0)
 	w.alarm = clamp((w.paused+unexplained)/max(stallPart*r.width, stallAlone*r.many()*r.chanceDip(), 1), w.alarm*(1-weight(r.elapsed, alarmMemoryS)), 1)
-	w.bunched = max(w.bunched*(1-weight(r.elapsed, bunchedMemoryS)), w.alarm*r.draw.part(w.paused))
+	w.bunched = max(w.bunched*(1-weight(r.elapsed, bunchedMemoryS)), w.alarm*r.draw.part(w.paused), ending-r.draw.part(r.chance()))
 	if w.stuck == 0 {
 		w.before = r.draw.part(w.usual)
 	}

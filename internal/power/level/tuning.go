@@ -173,7 +173,7 @@ const (
 	togetherRiseS = 1.3
 	// onsetRate is how far the level may fall in a second as a stall begins.
 	onsetRate = 0.7
-	// A stall's bunch fades over bunchedMemoryS, and is expected to fall unforeseen while it is over bunchedFrom of the swing.
+	// A stall's bunch fades over bunchedMemoryS, and its onset is over once it is bunchedFrom of the swing.
 	bunchedMemoryS, bunchedFrom = 10, 0.4
 	// resumeMargin is the part of the budget that is kept under the top while all jobs are stalled.
 	resumeMargin = 0.12
