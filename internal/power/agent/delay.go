@@ -139,7 +139,7 @@ func (a *Agent) fallBack(now mono.Time, t *task, claim *level.Claim, f *rhythm.F
 	// A large job's fall from there would be a dip of its own.
 	lower := compute.from.Add(-notice - startError)
 	if a.offer.Fill > 0 && timed && compute.from > t.from && !t.begun && swing(claim) <= a.offer.Steepest {
-		if !f.Started && !t.quick() { // They may all be late. A quick job could be resting again once its start was seen.
+		if t.awaitsStart(f) {
 			return
 		}
 		lower = compute.from.Add(startError + afterStart + scaled(spreadOver, t.Job.Fraction()) - notice)
@@ -158,6 +158,10 @@ func (a *Agent) fallBack(now mono.Time, t *task, claim *level.Claim, f *rhythm.F
 		t.due = min(t.due, repaid.Add(-notice))
 	}
 }
+
+// awaitsStart reports whether a delay is to wait until the job is seen to start, since jobs that are in step may all be late.
+// A quick job could be resting again by then.
+func (t *task) awaitsStart(f *rhythm.Forecast) bool { return !f.Started && !t.quick() }
 
 // wait plans for a job that is waiting in its hook.
 func (t *task) wait(now mono.Time, claim *level.Claim, notice time.Duration) {
