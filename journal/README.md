@@ -14,6 +14,7 @@ Each entry records one design decision: the problem, every option that was tried
 | [Jobs that cannot start](jobs-that-cannot-start.md) | They fail with the cause and the way out after three days, or fourteen in a wide outage. |
 | [Resting feeders](resting-feeders.md) | Yes. |
 | [Power returns from an outage by the budget](returning-power.md) | Yes. |
+| [Wide faults, and twins that resume from a stall](wide-faults-and-twins.md) | Yes. |
 | [Idle nodes lend their floors](idle-floors.md) | Yes. |
 | [Keeping a cover where nodes lend their floors](covers-beside-lent-floors.md) | Yes. |
 | [Small feeders pool their watts](pooling-small-feeders.md) | Yes. |
