@@ -138,7 +138,7 @@ func (a *Agent) fallBack(now mono.Time, t *task, claim *level.Claim, f *rhythm.F
 	// But it ends the job's ballast, so under a fill it waits until the jobs that are in step have started.
 	// A large job's fall from there would be a dip of its own.
 	lower := compute.from.Add(-notice - startError)
-	if a.offer.Fill > 0 && timed && compute.from > t.from && !t.begun && swing(claim) <= a.offer.Steepest {
+	if timed && compute.from > t.from && a.beginsUnderFill(t, claim) {
 		if t.awaitsStart(f) {
 			return
 		}
@@ -157,6 +157,11 @@ func (a *Agent) fallBack(now mono.Time, t *task, claim *level.Claim, f *rhythm.F
 		repaid := t.slowed.from.Add(time.Duration(t.owed / t.rate * float64(time.Second)))
 		t.due = min(t.due, repaid.Add(-notice))
 	}
+}
+
+// beginsUnderFill reports whether a delay would begin by ending the ballast of a job that is not large.
+func (a *Agent) beginsUnderFill(t *task, claim *level.Claim) bool {
+	return a.offer.Fill > 0 && !t.begun && swing(claim) <= a.offer.Steepest
 }
 
 // awaitsStart reports whether a delay is to wait until the job is seen to start, since jobs that are in step may all be late.
