@@ -35,11 +35,16 @@ The leveller planned every 10 ms for nodes that followed none of its offers. The
 
 These are live runs of 864 sealed and wired nodes with one allocator, on four cores of a busy machine, 11 s after the giant's submission. Costs are in µs for each node and second. No lease lapsed.
 
-| one run each | asks a second | allocator | packed agent | plant |
-|---|---|---|---|---|
-| commit 32630efe | 14.3 | 444 | 1,532 | 220 |
-| with no relay and no loans | 10.0 | 346 | 1,302 | 230 |
-| and one loop, and longer steps of the plant | 10.0 | 323 | 650 | 93 |
+| | runs | asks a second | allocator | packed agent | plant | p99.9 in the server |
+|---|---|---|---|---|---|---|
+| commit 32630efe | 3 | 14 | 426 to 447 | 1,417 to 1,532 | 212 to 228 | 12 to 14 ms |
+| with no relay and no loans | 1 | 10 | 346 | 1,302 | 230 | 4.7 ms |
+| and one loop, and longer steps of the plant | 2 | 10 | 323, 334 | 650, 657 | 87, 93 | 4.4, 6.1 ms |
+| and no leveller | 3 | 10 | 244 to 286 | 586 to 697 | 79 to 100 | 3.8 to 4.3 ms |
+
+So an allocator's core serves 3,500 to 4,100 sealed nodes, where it served 2,300, and the target is 40,000. The runs were of 20 s in the giant's first ramp. Their goodput was 0.74 to 0.76 in the first row and 0.74 to 0.75 in the last, with 11 to 12% ballast. One run of the third row scored 0.72, since its giant waited 8 s and not 4.
+
+With 2,592 nodes on the same four cores, once each, the first program had over 5,000 lapses and the last had none. Its allocator shared one core with the controller, and its p99.9 was 60 ms.
 
 The simulator ran 8 s of 12,960 nodes that were sealed from the start, with five allocators and four workers, once each. Its founding takes 3 s of these.
 
