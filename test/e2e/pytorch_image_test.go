@@ -30,7 +30,7 @@ func (s imageSite) pushPyTorch() string {
 	// conda-forge's programs bring all their libraries but the C library's.
 	var system []imagetest.Entry
 	libc := regexp.MustCompile(`/\S+/libc\.so\.6`).Find(must(exec.Command("ldd", "/bin/sh").Output()))
-	for _, name := range strings.Fields("libm.so.6 libdl.so.2 librt.so.1 libpthread.so.0 libutil.so.1 libresolv.so.2") {
+	for name := range strings.FieldsSeq("libm.so.6 libdl.so.2 librt.so.1 libpthread.so.0 libutil.so.1 libresolv.so.2") {
 		library := filepath.Join(filepath.Dir(string(libc)), name)
 		system = append(system, imagetest.File(library, string(must(os.ReadFile(library)))))
 	}

@@ -13,7 +13,8 @@ import (
 // The Host never sees its feeder between two recounts.
 func TestAKeeperBeginsAfterItsPrimarysFirstRecount(t *testing.T) {
 	self := lease.Incarnation{ID: 1, Boot: 1}
-	h := &Host{self: self, contract: &corridor.Contract{Sealed: true, Bounds: []corridor.Bound{{Window: time.Minute, Watts: 1000}}}}
+	h := New(1, Config{ID: self.ID, Boot: self.Boot}, deaf{})
+	h.contract = &corridor.Contract{Sealed: true, Bounds: []corridor.Bound{{Window: time.Minute, Watts: 1000}}}
 	f := &feeder{ledger: lease.NewLedger(self, 0)}
 	for _, step := range []struct {
 		epoch, minted lease.Epoch
