@@ -84,3 +84,5 @@ A thousand rated trials of the fault search were given the tightest budget and t
 | three times the room for edges | 13 | 255 s |
 
 The claims are as blind as the readings, so neither was kept. The anchor needs a mean draw that a fill cannot hide.
+
+Two later commits each had one or two of the curtailed search's 500 trials fail by this climb, on different seeds. To fill a climbing coarse band to 0.05 of its budget under its top, or to the top itself, passed all 500. But each took a single job under a budget of a sixth of its swing to 2.7 or 2.9 budgets on one seed of three, so the fill stays at 0.1. That break was not traced.
