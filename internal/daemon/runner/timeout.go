@@ -30,10 +30,13 @@ const (
 	newsMessage  = 3 // which a [news] follows
 )
 
+// refreshPanel is about how often a task reads its witnesses' contacts. A job of 32,768 nodes then makes 270 reads a second.
+const refreshPanel = 2 * time.Minute
+
 // renew keeps putting off the task's deadline, until ctx is done. panel is the one that the task began with.
 func (t *task) renew(ctx context.Context, timeout time.Duration, panel vouchd.Panel) {
 	_ = t.dir.load(panelFile, &panel) // there is none unless a contact has changed
-	held := vouchd.Task{Term: timeout, Panel: panel, Renewed: t.renewed}
+	held := vouchd.Task{Term: timeout, Panel: panel, Renewed: t.renewed, Refresh: refreshPanel}
 	held.Extend = func(deadline mono.Time) { _ = t.tellTime(renewMessage, deadline) } // the next renewal makes up for it
 	held.Read = func(ctx context.Context) (vouchd.Panel, bool) {
 		spec, wanted := t.askWanted(ctx, min(timeout/2, fetchTimeout))

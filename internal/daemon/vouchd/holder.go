@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"sync"
@@ -39,6 +40,8 @@ type Task struct {
 	Renewed mono.Time
 	// Read asks the controllers whether the task is still wanted, and for the present contacts of the same witnesses.
 	Read func(ctx context.Context) (panel Panel, wanted bool)
+	// Refresh is about how often Read is called even while the witnesses answer.
+	Refresh time.Duration
 	// Extend takes each later deadline. It must not block.
 	Extend func(deadline mono.Time)
 }
@@ -53,6 +56,7 @@ type holder struct {
 	machine   *vouch.Holder
 	witnesses []witness
 	reading   bool
+	stale     mono.Time // when the contacts are next to be read
 	told      mono.Time // the latest deadline that Extend has had
 }
 
@@ -71,6 +75,7 @@ func Hold(ctx context.Context, task Task) error {
 		return err
 	}
 	h := &holder{Task: task, conn: conn, machine: vouch.NewHolder(task.Term, 0, task.Renewed)}
+	h.putOffRefresh(clock.Now())
 	defer h.workers.Wait()
 	defer conn.Close()
 	h.mu.Lock()
@@ -97,12 +102,20 @@ func (h *holder) tick(ctx context.Context) mono.Time {
 	for _, place := range places {
 		h.ask(ctx, place, now)
 	}
+	// A quorum's answers hide that another witness has a new key or address, until that one is needed in an outage.
+	if now >= h.stale {
+		h.putOffRefresh(now)
+		read = true
+	}
 	if read && !h.reading {
 		h.reading = true
 		h.workers.Go(func() { h.read(ctx) })
 	}
-	return h.machine.Next()
+	return min(h.machine.Next(), h.stale)
 }
+
+// putOffRefresh takes a random span, so that the tasks of a large job do not all read at once.
+func (h *holder) putOffRefresh(now mono.Time) { h.stale = now.Add(h.Refresh/2 + rand.N(h.Refresh)) }
 
 func (h *holder) ask(ctx context.Context, place int, now mono.Time) {
 	w := &h.witnesses[place]

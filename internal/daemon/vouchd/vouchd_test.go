@@ -46,8 +46,12 @@ func newPanel(t *testing.T) *panel {
 
 // hold runs a task that begins with some contacts. The controllers want it as often as they are given.
 func (p *panel) hold(first Panel, wanted int64) {
-	task := Task{Term: time.Second, Panel: first, Extend: func(deadline mono.Time) { p.deadline.Store(int64(deadline)) }}
+	task := Task{Term: time.Second, Panel: first, Refresh: time.Hour, Extend: func(deadline mono.Time) { p.deadline.Store(int64(deadline)) }}
 	task.Read = func(context.Context) (Panel, bool) { return p.Panel, p.reads.Add(1) <= wanted }
+	p.run(task)
+}
+
+func (p *panel) run(task Task) {
 	done := make(chan error)
 	go func() { done <- Hold(p.Context(), task) }()
 	p.Cleanup(func() {
@@ -130,4 +134,14 @@ func TestATaskLearnsItsWitnessesOrTheirNewKeysFromOneRead(t *testing.T) {
 			p.awaitRenewal()
 		})
 	}
+}
+
+// A witness that the task does not need yet may have a new key or address.
+func TestATaskReadsItsContactsAgainThoughItsWitnessesHaveNotFailedIt(t *testing.T) {
+	p := newPanel(t)
+	// The term is so long that only a refresh can cause a read.
+	task := Task{Term: time.Hour, Panel: p.Panel, Renewed: clock.Now(), Refresh: 50 * time.Millisecond, Extend: func(mono.Time) {}}
+	task.Read = func(context.Context) (Panel, bool) { return p.Panel, p.reads.Add(1) > 0 }
+	p.run(task)
+	p.await("the task reads its contacts again and again", func() bool { return p.reads.Load() > 2 })
 }
