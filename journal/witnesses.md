@@ -21,7 +21,7 @@ Each run of 256 ranks has a panel of five other nodes. A task runs for one term 
 Two observations made it small:
 
 - **A refusal need not last.** A task whose deadline has passed is dead for good, so one gap of a term is enough. A witness therefore stores nothing, and can vouch again as soon as it restarts, as it must during an outage. The leader only needs to know that a refusal was unbroken, which a number in each answer shows.
-- **The witnesses come first, and the controllers second.** The existing read stays as the fallback. Nothing in the lease plane changed, and the controllers' steady load fell to nothing.
+- **The witnesses come first, and the controllers second.** The existing read stays as the fallback. Nothing in the lease plane changed, and the controllers' steady load fell to one read from each task in two minutes, which [keeps its contacts fresh](bugs/witnesses-that-came-back-or-changed.md).
 
 ## Options that lost
 
@@ -35,7 +35,7 @@ The figures are arithmetic, for one job of 32,768 nodes and a term of 5 s. Only 
 | Refusals on the witness's disk | | A disk that is full, stalled or rolled back would block a restart or break the invariant. |
 | A restarted witness vouches for nobody for a term. | | With `--requeue-after 1h`, a rolling restart of the agents would leave no witness for half an hour. |
 | Panels that are replaced as their members die | | A restored backup may lack the latest panel, and the leader would dismiss the wrong one. Curing that ties each task's panel to the restore's check-in. |
-| **A fixed panel for each 256 ranks, asked first** | 2.4 questions a second from each task, 614 at a witness at most for one panel, and none at a controller | kept |
+| **A fixed panel for each 256 ranks, asked first** | 2.4 questions a second from each task, 614 at a witness at most for one panel, and 270 at the controllers | kept |
 
 With 2.3% of the nodes out, which is a public trace's mean, a panel has lost three of five about once in 8,500. A panel starts with five nodes that are heard, and each attempt gets new ones, so the real figure is lower.
 
@@ -66,14 +66,15 @@ On a site of 125,000, listing the candidates takes 17 ms, and is done at most on
 
 - **The first model proved nothing.** With a term of one tick, every task died at the first tick, and all 6.9 million states held. Only its planted bugs showed that, since just one of them was caught.
 - **The random search missed three of seven planted bugs** until it had links that are always slow one way, and a leader that reaches one witness at a time. One bug then escaped it again, and has a scripted test.
-- **A removed witness was first counted as having always refused.** It may have vouched until the operator cut its power, so it counts from when the leader sees it gone.
+- **A removed witness was counted as refusing,** at first always, and then from when the leader saw it gone. Both were wrong, since [it can be switched on again](bugs/witnesses-that-came-back-or-changed.md). It now counts as a silent one does.
 - **A witness that had just started said that it missed every node.** With the two that a task was not asking, that made a quorum, and a live node lost its job in 1 trial of 300. A witness now counts from its own start.
 - **A node's word that it can be a witness was lost in an upgrade.** Agents are upgraded first, and a controller of 0.5.0 drops the field with no sign. The answer now says whether it was stored.
 
 ## What is left
 
-- An attempt that starts while fewer than three able nodes are heard has no witnesses until it next starts. So has one that began under 0.5.0. `splay describe` says so.
+- An attempt that starts while fewer than three able nodes are heard has no witnesses until it next starts. So has one that began under 0.5.0, and so may one that begins within five minutes of the upgrade's end. `splay describe` says so.
 - If a node and most of its panel are silent together, its job waits for one of them or for a person. That is the price of the design: they may be running on behind a partition. Before, such a job was queued again.
+- A panel only shrinks, so the risk grows with an attempt's age. If each node is out or has been enrolled anew with a chance of 2.3%, a panel has lost three once in 8,500. At 10% that is once in 117, at 25% once in 10, and at 50% every other time. A giant's attempts are too short for that. A small job that runs for weeks meets it on a site that is reinstalling its nodes, and is then exposed both ways: an outage of the controllers ends its attempt, and its node's death needs a person.
 - A frozen machine's task still [runs for a moment beside the next attempt](containment-by-cgroups.md#two-limits-with-their-proofs).
 - The simulator has no claims, so a task's first deadline there comes from the controller that is furthest ahead. Jobs that the live lab only plays keep no deadline.
 - No giant's witnesses have been run live.

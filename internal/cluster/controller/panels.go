@@ -78,14 +78,11 @@ func (l *leader) listCandidates() {
 }
 
 // quorumHeardFor returns for how long most of a panel have been heard without a break, or 0 if they are not heard.
-// A witness that has been removed can no longer vouch, so nobody needs to hear it.
+// A witness that has been removed is not heard, and still counts: its machine may come back with its key, and vouch.
 func (l *leader) quorumHeardFor(panel state.Panel) time.Duration {
 	spans := make([]time.Duration, len(panel))
 	for i, id := range panel {
 		spans[i] = l.silence.heardFor(id, l.now)
-		if l.state.Node(id) == nil {
-			spans[i] = l.now.Sub(l.elected)
-		}
 	}
 	slices.Sort(spans)
 	return spans[len(spans)-vouch.Quorum(len(spans))]
@@ -126,11 +123,6 @@ func (l *leader) adjourn() {
 		}
 		h.Ask(h.dismissing, h.suspects)
 		l.panels.hearings[id] = hearing{Hearing: h.Hearing, id: id, members: h.members}
-		for place, witness := range h.members {
-			if l.state.Node(witness) == nil {
-				h.Gone(l.now, place)
-			}
-		}
 	}
 }
 

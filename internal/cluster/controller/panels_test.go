@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,11 +10,14 @@ import (
 	"splay/internal/cluster/state"
 	"splay/internal/cluster/vouch"
 	"splay/internal/power/allocator"
+	"splay/test/openbug"
 )
 
 // witnessCluster has six nodes that can be witnesses.
-func witnessCluster(t *testing.T) *cluster {
-	plan := testSite(6)
+func witnessCluster(t *testing.T) *cluster { return witnessClusterOf(t, 6) }
+
+func witnessClusterOf(t *testing.T, nodes int) *cluster {
+	plan := testSite(nodes)
 	for i := range plan.Nodes {
 		plan.Nodes[i].Witness = true
 	}
@@ -89,6 +93,74 @@ func TestAJobWhoseWitnessesAreSilentTooRunsOnAndSaysSo(t *testing.T) {
 	if c.leader().State().Job(id).State != state.Running || !strings.Contains(why, "most of the witnesses") || !strings.Contains(why, "--powered-off") {
 		t.Errorf("the job is %v: %s", c.leader().State().Job(id).State, why)
 	}
+}
+
+// A machine that was removed as powered off may be switched on again. It still has its key, and so vouches.
+func TestARemovedWitnessIsNotTakenToRefuse(t *testing.T) {
+	c := witnessClusterOf(t, 12)
+	id, node := gangLosesANode(c, state.Spec{Spares: 1})
+	others := otherWitnesses(c, id)
+	c.silence(others[:2]...)
+	c.do(state.Command{RemoveNode: &state.RemoveNode{Node: others[2]}})
+	c.silence(others[2])
+	c.summon(2*stillCalling, map[site.NodeID]*vouch.Witness{}, 0)
+	if !c.leader().State().Node(node).Holds(id, 1) {
+		t.Error("its task was recorded as lost, though three of its five witnesses may vouch for it")
+	}
+	if why := c.leader().JobNews(id).Why; !strings.HasPrefix(why, "stuck: ") {
+		t.Errorf("its reason is %q", why)
+	}
+}
+
+// otherWitnesses returns those of a job's witnesses that run none of its tasks.
+func otherWitnesses(c *cluster, id site.JobID) []site.NodeID {
+	s := c.leader().State()
+	return slices.DeleteFunc(slices.Clone(s.Job(id).Panels[0]), func(node site.NodeID) bool { return s.Node(node).Holds(id, 1) })
+}
+
+func TestAJobWhoseWitnessesGetNoOrdersSaysThatItIsStuck(t *testing.T) {
+	c := witnessCluster(t)
+	id, _ := gangLosesANode(c, state.Spec{Spares: 1})
+	for _, span := range []time.Duration{stillCalling / 2, stillCalling} { // before the node is given up, and after
+		for range span / SummonEvery {
+			c.run(SummonEvery)
+			c.leader().Summonses(c.now)
+		}
+		if why := c.leader().JobNews(id).Why; !strings.Contains(why, "cannot reach most of the witnesses") || !strings.Contains(why, "--powered-off") {
+			t.Errorf("its reason is %q", why)
+		}
+	}
+	c.summon(time.Second, map[site.NodeID]*vouch.Witness{}, 0)
+	if why := c.leader().JobNews(id).Why; strings.HasPrefix(why, "stuck: ") {
+		t.Errorf("once they answer, its reason is %q", why)
+	}
+}
+
+func TestAJobOutlivesItsNodeLongAfterMostOfItsWitnessesHaveGone(t *testing.T) {
+	c := witnessClusterOf(t, 12)
+	id := c.do(state.Command{Submit: &state.Submit{Spec: state.Spec{User: "ada", Accelerators: 8, Spares: 1}}}).Job
+	c.await(id, state.Running)
+	witnesses := map[site.NodeID]*vouch.Witness{}
+	for _, witness := range otherWitnesses(c, id)[:3] {
+		c.silence(witness)
+		c.summon(stillCalling, witnesses, 0)
+	}
+	node := c.leader().State().Job(id).Placement[0].Node
+	c.silence(node)
+	c.summon(2*stillCalling, witnesses, 0)
+	openbug.Expect(t, "witnesses that have gone are not replaced", c.leader().State().Node(node).Holds(id, 1), "%s", c.leader().JobNews(id).Why)
+}
+
+func TestAJobThatStartsOnTheFirstNodesToCallGetsWitnessesOnceTheOthersHave(t *testing.T) {
+	c := witnessClusterOf(t, 3)
+	late := []site.NodeID{3}
+	c.silence(late...)
+	id := c.do(state.Command{Submit: &state.Submit{Spec: state.Spec{User: "ada", Accelerators: 1, Spares: 1}}}).Job
+	c.await(id, state.Running)
+	clear(c.silent)
+	c.leader().News(c.now, allocator.News{Alive: late})
+	c.run(2 * time.Minute)
+	openbug.Expect(t, "an attempt that began with no witnesses never gets any", c.leader().State().Job(id).Witnesses() == 0, "it has none on a site of three sound nodes")
 }
 
 func TestAJobThatHasNotConsentedSaysThatItIsStuckAndThenFreesItsSoundNode(t *testing.T) {

@@ -24,6 +24,8 @@
 // must during an outage. Its next answer to the leader names a new refusal, whose time counts from nothing. A new
 // leader likewise begins again at step 2. No two clocks are compared, and their rates may differ by a hundredth.
 //
+// Only a witness's own answers count as its refusal. One that has been removed may be switched on again, and vouches then.
+//
 // Step 1 stops the job, so the leader first asks the panel whether the node still calls it. If it does, the fault lies
 // between the node and the controllers, and is given time to pass.
 //

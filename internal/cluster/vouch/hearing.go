@@ -1,7 +1,7 @@
 package vouch
 
 import (
-	"math"
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,8 +18,8 @@ const (
 	latestOrder   = 5 * time.Second
 	// orderStands outlasts many orders, and an election.
 	orderStands = time.Minute
-	// poweredOff is the Refusal of a witness that is gone. A [Witness] gives only lower ones.
-	poweredOff Refusal = math.MaxUint64
+	// answerPatience outlasts a few orders of any term.
+	answerPatience = 3 * latestOrder
 )
 
 // Wait returns how long after its last renewal a task is surely over, on another machine's clock.
@@ -30,7 +30,8 @@ type Hearing struct {
 	panel     PanelID
 	term      time.Duration
 	witnesses []testimony // by place in the panel
-	ordered   mono.Time
+	// began and ordered are when the first order and the latest were given.
+	began, ordered mono.Time
 
 	// These say what the next order is to ask.
 	dismissing bool
@@ -40,7 +41,9 @@ type Hearing struct {
 // testimony is what one witness has said.
 type testimony struct {
 	stretch
-	missed []site.NodeID // by its latest answer
+	// answered is when its latest answer came, and missed is what that said.
+	answered mono.Time
+	missed   []site.NodeID
 }
 
 // stretch is a span of the leader's clock throughout which a witness has refused. It is empty until a second answer.
@@ -72,6 +75,7 @@ func (h *Hearing) Next() mono.Time {
 
 // Order returns the order to send to every witness.
 func (h *Hearing) Order(now mono.Time) Order {
+	h.began = cmp.Or(h.began, now)
 	h.ordered = now
 	// A live task asks a quorum twice in that time.
 	order := Order{Panel: h.panel, Suspects: h.suspects, Lately: 2 * h.term / roundsPerTerm}
@@ -85,7 +89,7 @@ func (h *Hearing) Order(now mono.Time) Order {
 // The witness gave the answer at some time between the two instants, so only what lies between two answers is sure.
 func (h *Hearing) Answered(now mono.Time, witness int, ordered mono.Time, answer Answer) {
 	t := &h.witnesses[witness]
-	t.missed = answer.Missed
+	t.answered, t.missed = now, answer.Missed
 	if answer.Refusal == 0 {
 		return
 	}
@@ -95,9 +99,15 @@ func (h *Hearing) Answered(now mono.Time, witness int, ordered mono.Time, answer
 	t.until = max(t.until, ordered)
 }
 
-// Gone takes an operator's word that a witness is powered off for good. It may have vouched until now.
-func (h *Hearing) Gone(now mono.Time, witness int) {
-	h.Answered(now, witness, now, Answer{Refusal: poweredOff, Missed: h.suspects})
+// Unanswered reports whether the orders have long been failing to reach most of the panel.
+func (h *Hearing) Unanswered() bool {
+	unreached := 0
+	for _, t := range h.witnesses {
+		if h.began != 0 && h.ordered.Sub(max(t.answered, h.began)) >= answerPatience {
+			unreached++
+		}
+	}
+	return unreached >= Quorum(len(h.witnesses))
 }
 
 // Misses reports whether most of the panel have not heard from a suspect lately. The invariant does not rest on it.

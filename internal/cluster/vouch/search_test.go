@@ -256,23 +256,6 @@ func TestADismissalIsOfOnePanelAndLapses(t *testing.T) {
 	}
 }
 
-func TestARemovedWitnessCountsOnlyFromItsRemoval(t *testing.T) {
-	h, now := NewHearing(PanelID{}, 3, term), mono.Time(time.Hour)
-	givenUp := now
-	h.Answered(now, 0, now, Answer{Refusal: 7})
-	for _, stage := range []struct {
-		after time.Duration
-		over  bool
-	}{{time.Minute, false}, {Wait(term) - 1, false}, {1, true}} {
-		now = now.Add(stage.after)
-		h.Answered(now, 0, now, Answer{Refusal: 7})
-		h.Gone(now, 1)
-		if h.Over(givenUp) != stage.over {
-			t.Errorf("%v after it was given up, over is not %v", now.Sub(givenUp), stage.over)
-		}
-	}
-}
-
 // The witnesses may have restarted as soon as they had answered.
 func TestAnAnswerThatComesLateShowsNoLongerRefusal(t *testing.T) {
 	h, began := NewHearing(PanelID{}, 3, term), mono.Time(time.Hour)
