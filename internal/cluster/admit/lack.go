@@ -28,6 +28,9 @@ func (r *round) describeLack(e entry, w want) lack {
 	if len(r.closedTo(w)) > len(w.avoided) {
 		l.text += ", apart from other jobs' spares, which take only preemptible jobs"
 	}
+	if r.keeper != 0 {
+		l.text += fmt.Sprintf(", apart from the room that job %d keeps for its restart", r.keeper)
+	}
 	if w.excluded > 0 {
 		l.text += ", apart from the nodes that it excludes"
 	}

@@ -96,6 +96,8 @@ type round struct {
 	overspent          state.Load // as the round began: see [Admitter.overspending]
 	// holding are the jobs that hold their room in this round.
 	holding map[site.JobID]bool
+	// keeper is the first of those that waits and keeps some room idle, or 0.
+	keeper site.JobID
 	// spareOf says whose spare a node is, and spared how many accelerators each user's jobs have so far been given as spares.
 	spareOf map[site.NodeID]site.JobID
 	spared  map[string]int

@@ -209,8 +209,12 @@ func (r *round) restart(job *state.Job) (undo func()) {
 		return func() {}
 	}
 	standIns := r.seekStandIns(w, status)
+	free := r.pool.total.free
 	giveBack := r.holdRoom(job)
 	reopen := r.pool.withhold(standIns)
+	if r.pool.total.free < free {
+		r.keeper = cmp.Or(r.keeper, job.ID)
+	}
 	return func() {
 		reopen()
 		giveBack()
@@ -233,16 +237,26 @@ func (r *round) wantAgain(job *state.Job) want {
 	return w
 }
 
-// trusts reports whether a node is one of a job's own, and does not seem to be at fault. Some rank is always the first
-// to fail, so one failure says little of its node. Two in a row do, whether they were this job's or not.
+// trusts reports whether a node is one of a job's own, and does not seem to be at fault.
 func (a *Admitter) trusts(job *state.Job, id site.NodeID) bool {
+	return !a.accuses(job, id) && slices.ContainsFunc(job.Placement, func(piece state.Piece) bool { return piece.Node == id })
+}
+
+// accuses reports whether a node seems to be at fault. Some rank is always the first to fail,
+// so one failure says little of its node. Two in a row do, whether they were this job's or not.
+func (a *Admitter) accuses(job *state.Job, id site.NodeID) bool {
 	failures := job.FailedOn[max(len(job.FailedOn)-2, 0):]
 	failed := job.ExitCode != 0 || job.Hung != state.Hung{}
 	twice := failed && slices.Equal(failures, []site.NodeID{id, id})
-	if run := a.suspects.streaks[id]; twice || run != nil && run.count >= 2 {
-		return false
-	}
-	return slices.ContainsFunc(job.Placement, func(piece state.Piece) bool { return piece.Node == id })
+	run := a.suspects.streaks[id]
+	return twice || run != nil && run.count >= 2
+}
+
+// accused returns those of a job's nodes that are up, and that it keeps off for [swapPatience] since they seem to be at fault.
+func (a *Admitter) accused(job *state.Job) []site.NodeID {
+	return slices.DeleteFunc(nodesOf(job.Placement), func(id site.NodeID) bool {
+		return !a.accuses(job, id) || !a.pool.known(id) || !a.pool.nodes[id].usable()
+	})
 }
 
 // doubted returns the nodes that a job leaves if others are free at once: those that have lost it, and one on which it has just failed quickly.
@@ -357,7 +371,13 @@ func (a *Admitter) whyRestarting(now site.Time, job *state.Job) string {
 	}
 	status, _ := a.restarts.Get(job.ID)
 	stopped, _ := job.Stumbles()
-	keeps := fmt.Sprintf("it keeps its other nodes for up to %v more", roundUp(stopped.Add(job.GracePeriod()+holdFor).Sub(now)))
+	left := roundUp(stopped.Add(job.GracePeriod() + holdFor).Sub(now))
+	keeps := fmt.Sprintf("it keeps its other nodes for up to %v more", left)
+	if status.lacking == len(job.Placement) {
+		keeps = fmt.Sprintf("it goes before the queue for up to %v more", left)
+	}
+	accused := a.accused(job)
+	patience := job.Since().Add(swapPatience).Sub(now)
 	switch {
 	case status.obstacle == none, status.lacking == len(job.Placement) && a.whyNever(job) != "":
 		return ""
@@ -367,6 +387,9 @@ func (a *Admitter) whyRestarting(now site.Time, job *state.Job) string {
 		return fmt.Sprintf("power: the caps have too few watts left for it to restart%s; %s", a.besideFailed()+a.besideSilent(), keeps)
 	case len(status.awaited) > 0:
 		return fmt.Sprintf("restart: %d of its nodes must be replaced, and the jobs on their stand-ins are stopping", status.lacking)
+	case len(accused) > 0 && len(accused) == status.lacking && patience > 0:
+		return fmt.Sprintf("restart: node %s has failed twice in a row; the job goes back to it in %v, unless another node comes free",
+			a.state.Node(accused[0]).Name, roundUp(patience))
 	}
 	return fmt.Sprintf("restart: %d of its nodes must be replaced, and it takes the first that suit it; %s", max(status.lacking, 1), keeps)
 }

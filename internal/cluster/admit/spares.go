@@ -185,7 +185,8 @@ func (a spareChoice) compare(b spareChoice) int {
 func (r *round) chooseSpares(h *home, attempt uint32, thorough bool) {
 	job := h.job
 	current := r.state.Job(job.ID).SpareNodes
-	wanted := r.sparesAllowed(h)
+	unused := r.unusedQuota(job)
+	wanted := min(job.Spares, len(h.nodes), unused/r.smallestSpare(h))
 	closed := setOf(slices.Concat(r.entry(job).user.withBarred(idsIn(r.state, job.Exclude)), r.nominatedNodes()))
 	choices := map[site.NodeID]spareChoice{}
 	ready := 0
@@ -206,7 +207,7 @@ func (r *round) chooseSpares(h *home, attempt uint32, thorough bool) {
 	if ready < wanted {
 		r.searchSpares(h, thorough, consider, func() bool { return len(choices) >= wanted+enoughChoices })
 	}
-	chosen := r.bestSpares(slices.Collect(maps.Values(choices)), wanted)
+	chosen := r.bestSpares(slices.Collect(maps.Values(choices)), wanted, unused)
 
 	for _, id := range current {
 		if r.spareOf[id] == job.ID {
@@ -215,8 +216,8 @@ func (r *round) chooseSpares(h *home, attempt uint32, thorough bool) {
 	}
 	for _, id := range chosen {
 		r.spareOf[id] = job.ID
+		r.spared[job.User] += r.pool.nodes[id].group.size
 	}
-	r.spared[job.User] += len(chosen) * h.widest
 	if attempt != job.AttemptNumber {
 		current = nil // a new attempt begins with none
 	}
@@ -225,11 +226,22 @@ func (r *round) chooseSpares(h *home, attempt uint32, thorough bool) {
 	}
 }
 
-// sparesAllowed returns how many spares a job may have. They are no more than its own nodes, and fit what its user's jobs leave of the quota.
-func (r *round) sparesAllowed(h *home) int {
-	user := r.entry(h.job).user
-	unused := max(user.quota-user.held-r.spared[user.name], 0)
-	return min(h.job.Spares, len(h.nodes), unused/h.widest)
+// unusedQuota returns how many accelerators a job's spares may have: what its user's jobs and their spares leave of the quota.
+// A spare counts as its whole node, however little of one the job uses, since other jobs are kept off all of it.
+func (r *round) unusedQuota(job *state.Job) int {
+	user := r.entry(job).user
+	return max(user.quota-user.held-r.spared[user.name], 0)
+}
+
+// smallestSpare returns the fewest accelerators that a spare of an attempt can have.
+func (r *round) smallestSpare(h *home) int {
+	smallest := max(r.pool.widest, h.widest)
+	for _, g := range r.pool.groups {
+		if g.size >= h.widest && h.runsOn(g) {
+			smallest = min(smallest, g.size)
+		}
+	}
+	return smallest
 }
 
 // nominatedNodes returns those that queued jobs have preempted others for.
@@ -298,10 +310,11 @@ func (r *round) asSpare(h *home, id site.NodeID) (spareChoice, bool) {
 	return choice, yielding != 0
 }
 
-// bestSpares returns the best so many of the choices, in order of id. Equal ones are spread over the NVLink domains, since any may need one.
-func (r *round) bestSpares(choices []spareChoice, count int) (ids []site.NodeID) {
+// bestSpares returns the best so many of the choices that have no more accelerators than a budget, in order of id.
+// Equal ones are spread over the NVLink domains, since any may need one.
+func (r *round) bestSpares(choices []spareChoice, count, budget int) (ids []site.NodeID) {
+	slices.SortFunc(choices, spareChoice.compare)
 	if len(choices) > count {
-		slices.SortFunc(choices, spareChoice.compare)
 		crowds := map[string]int{}
 		for i := range choices {
 			domain := r.state.Position(r.state.Node(choices[i].id))[state.NVLink]
@@ -310,8 +323,12 @@ func (r *round) bestSpares(choices []spareChoice, count int) (ids []site.NodeID)
 		}
 		slices.SortFunc(choices, spareChoice.compare)
 	}
-	for _, choice := range choices[:min(count, len(choices))] {
-		ids = append(ids, choice.id)
+	for _, choice := range choices {
+		size := r.pool.nodes[choice.id].group.size
+		if len(ids) < count && size <= budget {
+			ids = append(ids, choice.id)
+			budget -= size
+		}
 	}
 	slices.Sort(ids)
 	return ids
