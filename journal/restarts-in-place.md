@@ -65,7 +65,10 @@ In `giant-fails-in-a-storm.json` the giant has three attempts. The first restart
 
 - Under a standing cap that is too low for all running jobs, a restart must fit as any start must. The job then waits for others to end, although it ran a moment ago.
 - A spare keeps no watts under named limits, or from Slurm's and Kueue's jobs.
-- A gang of 4,096 nodes restarts 0.6 s after a crash and 12.5 s after a death, in simulation. No live gang of that size has been restarted, and no real `torchrun` job has been timed beside Slurm.
+- A gang of 4,096 nodes restarts 0.6 s after a crash and 12.5 s after a death, in simulation. No live gang of that size has been restarted.
+- We aimed to be twice as quick as Slurm. [A real `torchrun` job](../docs/results/failures.md#a-real-jobs-restarts-beside-slurm) meets that against a requeue after a crash. It misses it after a death, at 13 s against 21 s, and a loop of `srun` in one allocation is about as quick as splay after both.
+- A job that crashes on the same rank just after each minute waits a minute for another node each time. On a full site its nodes then idle for half of the time, until its retries are spent.
+- A preemptible job that crashes while an urgent job waits for its nodes is restarted first, and preempted at once. That cost the urgent job 1 s on real processes.
 
 ## How it is checked
 
