@@ -28,3 +28,11 @@ func TestTextThatIsNotUTF8IsRefusedByItsField(t *testing.T) {
 		t.Errorf("UTF-8 is answered with %v, and %d requests were sent", err, len(controller.seen()))
 	}
 }
+
+func TestASecretThatIsNotUTF8IsRefusedUnseen(t *testing.T) {
+	c := dial(t, 10*time.Second, (&fake{behave: works}).start(t, cluster))
+	_, err := c.SetSecret(t.Context(), &pb.SetSecretRequest{Name: "KEY", Value: "hunter\xe9"})
+	if Code(err) != connect.CodeInvalidArgument || !strings.HasPrefix(err.Error(), "value is not valid UTF-8") {
+		t.Errorf("got %v", err)
+	}
+}
