@@ -34,7 +34,7 @@ A `driver` decides what a command sees, and nothing else. The supervisor stays o
 
 **Turns.** The leader lets 64 nodes call a registry at once for each user. The turns are in its memory, since a wrong count costs only load on the registry.
 
-**A bad image is no evidence against a node.** A run of quick failures of two users sets a node aside, and a missing image fails quickly. The node therefore names the image's fault to the controllers, which also gives the job its reason.
+**A bad image is no evidence against a node.** A run of quick failures of two users sets a node aside, and a missing image fails quickly. The node therefore names the image's fault to the controllers, which also gives the job its reason. Ignoring such failures altogether [let one node swallow the queue](bugs/a-node-that-could-pull-nothing-swallowed-the-queue.md).
 
 ## Figures
 

@@ -63,14 +63,15 @@ type Admitter struct {
 
 	ballastWait time.Duration // as in SetBallastWait
 
-	unheard  unheard
-	misfits  misfits
-	walk     walk
-	suspects suspects
-	prologs  prologs
-	troubled troubled
-	bars     map[site.NodeID][]*user // who is barred from each
-	losses   map[site.JobID][]loss   // of the jobs that have not finished
+	unheard     unheard
+	misfits     misfits
+	walk        walk
+	suspects    suspects
+	failedPulls map[site.NodeID]*failedPulls
+	prologs     prologs
+	troubled    troubled
+	bars        map[site.NodeID][]*user // who is barred from each
+	losses      map[site.JobID][]loss   // of the jobs that have not finished
 
 	// restarts are the stopping and queued jobs that may hold their room. None of them is in the queue.
 	restarts btree.Map[site.JobID, *restart]
@@ -94,6 +95,7 @@ func New(s *state.State) *Admitter {
 		suspects: suspects{map[site.NodeID]*streak{}, map[site.NodeID]*streak{}, map[site.NodeID]bool{}, map[site.NodeID]bool{}},
 	}
 	a.early, a.arrays = newTree(timed.less), map[site.JobID]*window{}
+	a.failedPulls = map[site.NodeID]*failedPulls{}
 	a.dated = newTree(timed.less)
 	a.held = newTree(heldJob.less)
 	a.pool.rewire(s)

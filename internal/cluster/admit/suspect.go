@@ -40,11 +40,13 @@ func (a *Admitter) followAttempt(at site.Time, old, job *state.Job) {
 	quick := neverRan || ended.Sub(job.RunningFrom()) < state.QuickFailure
 	switch {
 	case a.lostQuickly(job): // however late that is heard, it is no success of its nodes'
-	case job.ImageFault != "": // it says nothing of its nodes
-	case job.State == state.Done || !quick:
+	case job.ImageFault == "" && (job.State == state.Done || !quick):
 		a.followSuccess(job)
+		a.followGoodPull(job)
 	case slices.Equal(old.FailedOn, job.FailedOn):
 	case slices.ContainsFunc(job.FailedOn, func(id site.NodeID) bool { return id != job.FailedOn[0] }): // it fails anywhere
+	case job.ImageFault != "":
+		a.followFailedPull(at, job, job.FailedOn[0])
 	default:
 		a.followFailure(at, job, job.FailedOn[0])
 	}
@@ -102,13 +104,18 @@ func (a *Admitter) followFailure(at site.Time, job *state.Job, id site.NodeID) {
 	run.confirmed = run.confirmed || run.job.User != job.User
 	run.count, run.last, run.job = run.count+1, at, job
 	a.accuse(id)
-	if u := a.entry(job).user; run.count >= suspectAfter {
-		maps.DeleteFunc(u.avoid, func(other site.NodeID, until site.Time) bool { return until <= at || s.aside[other] })
-		if u.avoid == nil || len(u.avoid) >= min(a.mostSuspects(), maxAvoided) && u.avoid[id] == 0 {
-			u.avoid = map[site.NodeID]site.Time{}
-		}
-		u.avoid[id] = at.Add(avoidFor)
+	if run.count >= suspectAfter {
+		a.keepOff(at, a.entry(job).user, id)
 	}
+}
+
+// keepOff has a user's jobs avoid a node for a while.
+func (a *Admitter) keepOff(at site.Time, u *user, id site.NodeID) {
+	maps.DeleteFunc(u.avoid, func(other site.NodeID, until site.Time) bool { return until <= at || a.suspects.aside[other] })
+	if u.avoid == nil || len(u.avoid) >= min(a.mostSuspects(), maxAvoided) && u.avoid[id] == 0 {
+		u.avoid = map[site.NodeID]site.Time{}
+	}
+	u.avoid[id] = at.Add(avoidFor)
 }
 
 // outlived reports whether a job that started on the node since a given time has run far longer than one that has just failed.
@@ -187,5 +194,6 @@ func (a *Admitter) Asides(now site.Time) (asides []state.SetAside, returns []sit
 		}
 	}
 	maps.DeleteFunc(s.streaks, func(id site.NodeID, run *streak) bool { return now.Sub(run.last).Abs() > state.Probation && !s.due[id] })
+	a.forgetFailedPulls(now)
 	return asides, returns
 }

@@ -25,7 +25,7 @@ type Attempt struct {
 	Assumed bool `cbor:"610,keyasint,omitempty" since:"4"`
 	// Pulling counts the tasks that are marked [wire.Pulling].
 	Pulling int `cbor:"2102,keyasint,omitempty" since:"5"`
-	// ImageFault is why some node could not get the job's image. That is held against no node.
+	// ImageFault is why some node could not get the job's image. That sets no node aside.
 	ImageFault string `cbor:"2101,keyasint,omitempty" since:"5"`
 	// Port is set if the usual port was taken: see [Job.MasterPort].
 	Port uint16 `cbor:"34,keyasint,omitempty" since:"2"`

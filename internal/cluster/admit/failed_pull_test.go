@@ -1,0 +1,66 @@
+package admit
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+)
+
+// failPulls makes a task fail for want of its image wherever `when` holds.
+func (r *rig) failPulls(when func(*state.Job, site.NodeID) bool) {
+	r.fails = func(job *state.Job, node site.NodeID) bool {
+		if !when(job, node) {
+			return false
+		}
+		r.apply(state.Command{Pulled: &state.Pulled{Node: node, Job: job.ID, Attempt: job.AttemptNumber, Fault: "no image"}})
+		return true
+	}
+}
+
+func (r *rig) addInImage(user, image string, count int) {
+	for range count {
+		r.add(state.Spec{User: user, Accelerators: 8, Image: "r.example/" + image, Command: []string{"true"}}, 20*time.Second)
+	}
+}
+
+func TestANodeThatCanPullNoImageDoesNotSwallowTheQueue(t *testing.T) {
+	const users, each = 3, 20
+	r := newRig(t, 4, 8, 1)
+	r.failPulls(func(_ *state.Job, node site.NodeID) bool { return node == 4 })
+	for user := range users {
+		r.addInImage(fmt.Sprint(user), "torch", each)
+	}
+	r.run(9*time.Minute, nil)
+	failed, done := r.state.Count(state.Failed), r.state.Count(state.Done)
+	if failed > suspectAfter+users-1 || failed+done != users*each {
+		t.Errorf("of %d jobs, %d have failed and %d are done", users*each, failed, done)
+	}
+}
+
+func TestMissingImagesSetNoNodeAsideAndCostOthersNone(t *testing.T) {
+	r := newRig(t, 4, 8, 1)
+	r.failPulls(func(job *state.Job, _ site.NodeID) bool { return job.Image == "r.example/typo" })
+	r.addInImage("ada", "typo", 40)
+	r.addInImage("bob", "typo", 40)
+	r.run(time.Minute, func() {
+		if r.Aside() > 0 {
+			t.Fatal("a node was set aside")
+		}
+	})
+	r.addInImage("eve", "torch", 4)
+	r.run(30*time.Second, nil)
+	if failed, done := r.state.Count(state.Failed), r.state.Count(state.Done); failed != 80 || done != 4 {
+		t.Errorf("%d jobs have failed and %d are done", failed, done)
+	}
+	// Those successes have cleared the nodes for the users who kept off them.
+	for _, user := range []string{"ada", "bob"} {
+		r.addInImage(user, "torch", 4)
+		if r.run(5*time.Second, nil); r.state.Count(state.Running) != 4 {
+			t.Errorf("%d of %s's 4 jobs run", r.state.Count(state.Running), user)
+		}
+		r.run(time.Minute, nil)
+	}
+}
