@@ -1,6 +1,7 @@
 package image
 
 import (
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -20,6 +21,7 @@ const (
 	ErrMissing     Fault = "the registry has no such image"
 	ErrRefused     Fault = "the registry refuses the user this image"
 	ErrUnreachable Fault = "the image's registry does not answer"
+	ErrUntrusted   Fault = "the node has no trusted connection to the image's registry"
 	ErrDamaged     Fault = "the image is damaged"
 	ErrForeign     Fault = "the image is for another architecture or system"
 	ErrTooLarge    Fault = "the image does not fit in the node's cache"
@@ -43,7 +45,10 @@ func registryFault(err error) Fault {
 		status = answer.StatusCode
 	}
 	_, network := errors.AsType[net.Error](err)
+	_, unverified := errors.AsType[*tls.CertificateVerificationError](err)
 	switch {
+	case unverified, errors.Is(err, http.ErrSchemeMismatch):
+		return ErrUntrusted
 	case errors.Is(err, errdef.ErrNotFound), status == http.StatusNotFound:
 		return ErrMissing
 	case errors.Is(err, auth.ErrBasicCredentialNotFound), status == http.StatusUnauthorized, status == http.StatusForbidden:

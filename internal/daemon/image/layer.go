@@ -118,6 +118,7 @@ func decompress(packed io.Reader, mediaType string) (io.ReadCloser, error) {
 func (r *room) sift(from *tar.Reader, sink io.Writer) error {
 	buffered := bufio.NewWriterSize(sink, bufferBytes)
 	to, seen, buffer := tar.NewWriter(buffered), directories{}, make([]byte, bufferBytes)
+	dropped := droppedNames{}
 	for {
 		entry, err := from.Next()
 		if errors.Is(err, io.EOF) {
@@ -131,16 +132,15 @@ func (r *room) sift(from *tar.Reader, sink io.Writer) error {
 			Typeflag: entry.Typeflag, Name: entry.Name, Linkname: entry.Linkname,
 			Mode: entry.Mode & permissionsAndSticky, Uid: entry.Uid, Gid: entry.Gid, ModTime: entry.ModTime,
 		}
-		switch entry.Typeflag {
-		case tar.TypeReg, tar.TypeGNUSparse:
+		if entry.Typeflag == tar.TypeReg || entry.Typeflag == tar.TypeGNUSparse {
 			kept.Typeflag = tar.TypeReg
 			kept.Size = entry.Size
-		case tar.TypeDir, tar.TypeSymlink, tar.TypeLink:
-		default:
-			continue
 		}
 		if len(entry.Name) > unix.PathMax {
 			return fmt.Errorf("the name %.64q has %d bytes", entry.Name, len(entry.Name))
+		}
+		if dropped.add(entry) {
+			continue
 		}
 		blocks := max((min(kept.Size, r.Bytes+1)+blockBytes-1)/blockBytes, 1) + seen.add(entry)
 		if err := r.take(blocks * blockBytes); err != nil {
@@ -153,6 +153,29 @@ func (r *room) sift(from *tar.Reader, sink io.Writer) error {
 			return err
 		}
 	}
+}
+
+// droppedNames are those of an archive's entries that are left out.
+type droppedNames map[string]bool
+
+// mostDropped bounds their memory, since they take no room in the cache. A hard link to one beyond that is damage.
+const mostDropped = 4096
+
+// add reports whether an entry is left out: all but a file, a directory or a link is, and so is a hard link to such a one.
+func (d droppedNames) add(entry *tar.Header) (dropped bool) {
+	switch entry.Typeflag {
+	case tar.TypeReg, tar.TypeGNUSparse, tar.TypeDir, tar.TypeSymlink:
+	case tar.TypeLink:
+		dropped = d[path.Clean("/"+entry.Linkname)]
+	default:
+		dropped = true
+	}
+	name := path.Clean("/" + entry.Name)
+	delete(d, name)
+	if dropped && len(d) < mostDropped {
+		d[name] = true
+	}
+	return dropped
 }
 
 // directories are those that an archive has listed or implied so far.

@@ -291,6 +291,28 @@ func TestARegistryIsReachedWithoutTLSOnlyIfTheOperatorSaysSo(t *testing.T) {
 	}
 }
 
+func TestARegistryThatFailsTLSIsNotSaidToBeSilent(t *testing.T) {
+	for name, start := range map[string]func(http.Handler) *httptest.Server{"unknown authority": httptest.NewTLSServer, "no TLS": httptest.NewServer} {
+		server := start(http.NotFoundHandler())
+		t.Cleanup(server.Close)
+		host := server.Listener.Addr().String()
+		source, err := image.SourceOf(host+"/a:1", []string{host})
+		if err == nil {
+			_, err = source.Resolve(t.Context())
+		}
+		if image.FaultOf(err) != image.ErrUntrusted {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestAHardLinkToAFIFOIsDroppedWithIt(t *testing.T) {
+	n := newNode(t)
+	fifo := imagetest.Entry{Header: tar.Header{Typeflag: tar.TypeFifo, Name: "./pipe", Mode: 0o666}}
+	n.push("a:1", n.Layer(fifo, hardLink("again", "pipe"), file("pipe", "1"), hardLink("kept", "pipe")))
+	n.expectFiles("a:1", map[string]string{"pipe": "1", "kept": "1"})
+}
+
 func TestAnImageThatUnpacksToTooMuchIsRefused(t *testing.T) {
 	n := newNode(t)
 	var empties, deep []imagetest.Entry
