@@ -146,3 +146,19 @@ The other two prove less than their four rows say, so those stay open.
 An independent tester (a model) could not refute that a protected job must be slowed where its rack has no room for its peak beside a silent node's. Its measurements agreed with the proof.
 
 It found the other row wider than its proof. A hung machine cannot floor its cards, but where only splay's processes freeze, a watcher in a unit of its own could. So that row is an open bug.
+
+## A lone controller's clock, and a second logger
+
+An independent checker (a model) tried two more, by reasoning alone. **Neither stood**, so both rows are among the wrong answers again. None of these designs is built.
+
+**[A lone controller that restarts with a fast clock](site-clock.md#the-limit-with-its-proof).** The proof is right for a machine that has rebooted, has no other source of time, and never hears a node that remembers. The row and its test are wider.
+
+| what the proof leaves out | a design that would mend it | its cost |
+|---|---|---|
+| A controller also has its machine's boot clock, and the row includes a restart of the process alone. | Store the site clock beside the boot's id and clock. One second and two hours then differ. The entry's own table of options calls that exact. | One more file. It does nothing after a reboot. |
+| The row includes nodes that call late. In its test they call after 35 s, and the skipped curtailment is still half an hour away. | Move the dates when the first node that remembers calls. The proof takes the choice to be final once the wait is over. | Each date must say which clock it was given by. |
+| Keeping the curtailment is a delay, where skipping it passes a limit. | While no second opinion has come, keep an order that is still to come by both clocks, as is done for one that held. | A site can be curtailed needlessly after a long power cut, until the operator ends that. |
+
+**[A second slow logger among cards that all draw alike](bugs/logs-that-allow-two-readings.md#the-limit-that-is-left).** It is true that no rule can tell the two sets of files apart. But the row is that `splay analyze` then gives a wrong count, and it need not choose. It can refuse both sets until the user gives `--node` or `--separate`, as it does for other files that allow two readings. That costs one flag to the honest owner of such logs, and a step for the operator is no impossibility.
+
+**The row on a frozen machine now names `--spares` too, and it stands**, since the manual says that such a job starts again by itself after a silence. A flag that only kept spare nodes, and waited for a fence, would not have the fault.

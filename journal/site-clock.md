@@ -68,6 +68,8 @@ A step gave a curtailment a second record in the history, whose key has the time
 
 A lone controller decides by its disk, its wall clock and what it hears. Take a restart after one second with a clock that is two hours ahead, and a restart after two hours with a right clock. While no node that remembers has called, all three are the same in both. A design that lets the past curtailment go in the second case skips it in the first, and one that keeps it curtails the site again after every long power cut. To wait for ever would leave a site whose nodes are off with no API. So only the length of the wait is a choice.
 
+An independent checker (a model) has since [refuted this](limits-under-challenge.md#a-lone-controllers-clock-and-a-second-logger) for a restart with no reboot, and for nodes that call late. So the bug is open.
+
 ## What is left
 
 - A single controller that hears no node that remembers cannot tell a power cut from a fast clock. So after 125 s with its agent stopped too, a curtailment of 50 s held again, where 0.5.0 takes it to be over. The nodes' wall clocks could vouch for the controller's, but only if they were up within its wait, so that was not built.

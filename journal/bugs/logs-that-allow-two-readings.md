@@ -15,3 +15,5 @@ No range for a rating or from a pilot has been judged against a true figure yet,
 ## The limit that is left
 
 A slow logger with no uuids records only times and watts. Take a job whose cards all draw the same, and a further log that shares no reading with any other. Its watts are the job's draw at its own instants plus the sensor's noise, whether it ran on a node that is logged already or on another. Both give the same distribution of files, so any rule that refuses the second logger refuses the honest node just as often. `TestSlowLogsOfAJobsManyNodesAreNotTakenForTwins` has the honest case, and makes its logs by the same function.
+
+An independent checker (a model) has since [refuted this](../limits-under-challenge.md#a-lone-controllers-clock-and-a-second-logger) as a limit, since the command could refuse both and ask. So the bug is open.
