@@ -68,7 +68,14 @@ No look at the wrapper can mend that. A script that polls may pass the signal on
 | Send the doubtful signal at half of the grace | A save that takes longer than that still gets two. Ruled out on paper. |
 | **Trace the programs beneath such a wrapper, and drop any second SIGTERM** | Chosen. All four forms save, and so does one that passes the signal on after splay has sent its own. |
 
-`PTRACE_SEIZE` stops nothing, and the parent cannot see it. The supervisor's one wait for its children takes the kernel's notices of stops, so the tracer polls its threads every 5 ms. Only programs that have a handler and were launched by a doubtful wrapper are traced, and only during a stop. The command, a loader's forked workers and torchrun's workers are not.
+`PTRACE_SEIZE` stops nothing, and the parent cannot see it. The supervisor's one wait for its children takes the kernel's notices of stops, so the tracer asks each thread whether it has stopped. Only programs that have a handler and were launched by a doubtful wrapper are traced, and only during a stop. The command, a loader's forked workers and torchrun's workers are not.
+
+An independent tester (a model) found two faults in the first version, on real processes.
+
+| trainer | what happened | change |
+|---|---|---|
+| It saves, restores the default action, and sends itself SIGTERM. | That was dropped as a second signal, so it trained on until SIGKILL. | A program's own SIGTERM is let through. |
+| It has signals often. | Each waited for a poll of 5 ms. A Go program's save took 4.5 s in place of 1.9 s, and Python under a timer of 1 ms never saved. | SIGCHLD wakes the tracer. |
 
 ## What is left
 

@@ -23,7 +23,7 @@ func TestMain(m *testing.M) {
 	roles := map[string]func(context.Context) error{
 		"ward": func(context.Context) error { return Ward() }, "supervise": Supervise, "errand": SuperviseErrand, "pull": Pull, "call-errand": callErrand,
 		"finish": finishWhenTold, "ward-in-keyring": wardInKeyring, "use-keyring": useKeyring,
-		"train": train, "torchrun": launchLikeTorchrun,
+		"train": train, "torchrun": launchLikeTorchrun, "debug": debugProcess,
 	}
 	if len(os.Args) > 1 && roles[os.Args[1]] != nil {
 		abortIfAsked()

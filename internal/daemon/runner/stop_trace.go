@@ -1,8 +1,10 @@
 package runner
 
 import (
+	"bytes"
 	"fmt"
 	"os"
+	"os/signal"
 	"runtime"
 	"slices"
 	"strconv"
@@ -16,13 +18,13 @@ import (
 // Some wrappers hide whether they will pass SIGTERM on: a script that notes it and goes on polling, a launcher that ignores
 // it, or one that passes it on and exits. No look at them can tell, since any of them may do so a moment later. So the
 // programs beneath such a wrapper are traced for the rest of the stop, and the kernel shows the supervisor each signal
-// before the program has it. The supervisor lets the first SIGTERM through, from whomever, and drops any other.
-// It can then send its own without knowing what the wrapper does.
+// before the program has it. The supervisor lets the first SIGTERM through, from whomever, and drops any other
+// but the program's own. It can then send its own without knowing what the wrapper does.
 //
 // Tracing stops nothing by itself, and a parent cannot see it. A process that cannot be traced is left to its wrapper.
 
 const (
-	// traceEvery is the longest that a signal waits for the supervisor.
+	// traceEvery is how often the supervisor looks for new threads, and for signals that it is due to send.
 	traceEvery = 5 * time.Millisecond
 	// wrapperPatience is how long a wrapper that goes on as before has to pass the stop on in its own way.
 	wrapperPatience = 2 * time.Second
@@ -67,10 +69,16 @@ func (t *tracer) trace(pids []int, due time.Time) {
 	}
 }
 
-// run polls the tracees, since the supervisor's wait for its children takes the kernel's notices of their stops.
+// run asks every thread whether it has stopped, since the supervisor's wait for its children takes the kernel's notices of that.
+// It does so at each SIGCHLD. A program that has signals often, as from Go's runtime or a profiler, would crawl if each waited for a poll.
 func (t *tracer) run() {
 	runtime.LockOSThread() // the kernel takes requests only from the thread that began the tracing
 	tracees := map[int]*tracee{}
+	stops := make(chan os.Signal, 1)
+	signal.Notify(stops, unix.SIGCHLD)
+	defer signal.Stop(stops)
+	poll := time.NewTicker(traceEvery)
+	defer poll.Stop()
 	for {
 		select {
 		case <-t.empty:
@@ -84,7 +92,12 @@ func (t *tracer) run() {
 				tracees[pid].seize(pid)
 			}
 			close(request.done)
-		case <-time.After(traceEvery):
+		case <-stops:
+			for pid, tracee := range tracees {
+				tracee.resumeAll(pid)
+			}
+			continue
+		case <-poll.C:
 		}
 		for pid, tracee := range tracees {
 			if !running(pid) {
@@ -104,17 +117,21 @@ func (p *tracee) seize(pid int) {
 
 func (p *tracee) tend(pid int) {
 	p.seize(pid)
-	for _, thread := range p.threads {
-		p.resume(thread)
-	}
+	p.resumeAll(pid)
 	if !p.due.IsZero() && time.Now().After(p.due) && !p.ordered && len(p.threads) > 0 {
 		p.due = time.Time{}
 		_ = unix.Kill(pid, unix.SIGTERM) // it may have just ended
 	}
 }
 
-// resume lets a thread go on if it has stopped for the tracer, with its signal unless that is a second SIGTERM.
-func (p *tracee) resume(thread int) {
+func (p *tracee) resumeAll(pid int) {
+	for _, thread := range p.threads {
+		p.resume(pid, thread)
+	}
+}
+
+// resume lets a thread go on if it has stopped for the tracer, with its signal unless that is a second SIGTERM from another process.
+func (p *tracee) resume(pid, thread int) {
 	var info unix.Siginfo
 	_, _, notStopped := unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_GETSIGINFO, uintptr(thread), 0, uintptr(unsafe.Pointer(&info)), 0, 0)
 	if notStopped != 0 {
@@ -126,12 +143,26 @@ func (p *tracee) resume(thread int) {
 	case groupEvent && signal != unix.SIGTRAP: // The process has been stopped, and must stay so until SIGCONT.
 		_, _, _ = unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_LISTEN, uintptr(thread), 0, 0, 0, 0)
 		return
-	case groupEvent, signal == unix.SIGTERM && p.termed:
+	case groupEvent, signal == unix.SIGTERM && p.termed && !sentByItself(pid, &info):
 		signal = 0
 	}
 	p.termed = p.termed || signal == unix.SIGTERM
 	p.ordered = p.ordered || slices.Contains(orderSignals, signal)
 	_ = unix.PtraceCont(thread, int(signal)) // it may have been killed
+}
+
+// sentByItself reports whether a process has sent itself a signal, as many do with SIGTERM in order to end once they have saved.
+func sentByItself(pid int, info *unix.Siginfo) bool {
+	// These are the first fields of a siginfo_t of kill or tgkill. The sender is in a union that is aligned like a pointer.
+	type killInfo struct {
+		_, _, _ int32
+		_       [0]uintptr
+		sender  int32
+	}
+	// The sender's id is that in the receiver's namespace, which is the last on this line.
+	_, rest, _ := bytes.Cut(procFile(pid, "status"), []byte("\nNSpid:"))
+	ids, _, _ := bytes.Cut(rest, []byte("\n"))
+	return bytes.HasSuffix(ids, fmt.Appendf(nil, "\t%d", (*killInfo)(unsafe.Pointer(info)).sender))
 }
 
 // launchedBy returns the programs with a handler for SIGTERM that a process has started, directly or through scripts.
