@@ -448,6 +448,12 @@ func (p *pool) rank(pieces []state.Piece, within state.Tier) {
 		return
 	}
 	p.resurvey()
+	// A forecast can free accelerators on a node that is withheld for another job. If no survey has seen it offered, it has no domains yet.
+	for _, piece := range pieces {
+		if p.survey.nodes[piece.Node].block == nil {
+			p.survey.locate(piece.Node, p.nodes[piece.Node].group)
+		}
+	}
 	leafOf := func(n *surveyed) int {
 		leaf := n.block.leaf
 		if within == state.Leaf {
