@@ -56,3 +56,13 @@ Lending it the parts of the other feeders was not tried. It would not help where
 ## A band that still stops climbing
 
 At commit d4c8ad8a, seed 1198 of the curtailed search left a feeder at 1.58 kW of a possible 2.30 kW, five minutes after healing. Its part of the budget was 1,095 W, and one job's edge about 1,115 W. The band climbed until it met its anchor, which had fallen from 8.9 to 7.7 kW meanwhile. It then still bound the jobs 98% of the time, while its shortfall was at most 250 W, so it took the climb for done. Our guess is that `withRoomForAnEdge` leaves too little room when several jobs compute together. More room, growing with the root of the number of jobs, is untried. The seed passes on later commits, though none of them was meant to mend it, so we count the bug as open.
+
+## A climb that only seemed to be over
+
+Seed 1277 of the curtailed search climbed by 147 W where 207 W were due. A trace showed this order of events.
+
+1. The full fill hid a job's edges, so it passed for resting. Its feeder looked sated with a share of 672 W, while the other had 3,568 W.
+2. When the job was seen to compute, the anchor sank from 7.4 to 5.1 kW in 20 s, since that share afforded no more. The climb seemed over, and the fill went down to 0.71.
+3. The share then rose to 1,460 W. But the dip had taken the top from 5,549 to 5,251 W, where it stayed for a minute.
+
+A coarse band now keeps the height of its last fill for a minute after a climb, unless there is a cut, a ramp or a job's end. That costs at most a minute of ballast for each climb. Seed 1277 and the other 499 trials of its batch then pass. On 1,500 fresh trials neither the old build nor the new one failed, so those show no gain, and the mend rests on the one trace. The wrong reading in the first step is not mended, and the slow climb stays a known issue. Filling nearer to the top had also passed that batch, but this feeder was filled to the top already, so that was luck.
