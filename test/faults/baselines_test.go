@@ -23,7 +23,11 @@ func (b *baselines) allow(before, after *state.State) site.Watts {
 	}
 	was := statedNeed(before)
 	for _, urgent := range preemptorsBetween(before, after) {
-		b.preempting[urgent] = max(b.preempting[urgent], was, statedNeed(after))
+		b.preempting[urgent] = max(b.preempting[urgent], was)
+		// Other jobs may have started just before the preemption. The later needs include those, but would excuse any start that is among them.
+		if job := after.Job(urgent); job != nil && job.State == state.Queued {
+			b.preempting[urgent] = max(b.preempting[urgent], statedNeed(after))
+		}
 	}
 	var allowed site.Watts
 	preemptors := 0

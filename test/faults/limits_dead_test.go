@@ -9,6 +9,7 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
+	"splay/test/openbug"
 )
 
 const (
@@ -24,6 +25,18 @@ func TestDeadNodeSearch(t *testing.T) {
 	searchSome(t, (*seeds+3)/4, []string{"looks at a full limit beside a dead peak", "elections", "outages"}, func(trial *trial) {
 		trial.instead = func() error { return runHallWith(t, trial, actor.directDeaths) }
 	})
+}
+
+// The search allows followsCutWithin after a cut. These trials allow nothing, and a few of them show why it must.
+func TestACutLeavesRoomForADeadNodesPeakAsSoonAsItIsInForce(t *testing.T) {
+	var passed error
+	for _, seed := range []int64{1002, 1213, 1218, 1226} {
+		trial := newTrial(seed)
+		trial.cutsCountAtOnce = true
+		trial.instead = func() error { return runHallWith(t, trial, actor.directDeaths) }
+		passed = cmp.Or(passed, trial.run())
+	}
+	openbug.ExpectAtTimes(t, "a cut is in force before nodes have given way for a dead peak", passed != nil, "%.200v", passed)
 }
 
 func (a actor) directDeaths() {
@@ -104,7 +117,11 @@ func (h *hall) judgeDead() {
 func (h *hall) passedBeside(dead *machine) error {
 	for _, p := range h.promises {
 		judged := slices.Contains([]string{"site", "feeder", "rack"}, p.kind) && !p.changing
-		holdsNow := p.from+followsCutWithin <= h.Now() && h.Now() < p.until
+		due := p.from + followsCutWithin
+		if h.cutsCountAtOnce {
+			due = p.from
+		}
+		holdsNow := due <= h.Now() && h.Now() < p.until
 		if !judged || !holdsNow || !p.carries(dead) || !h.canCover(p) {
 			continue
 		}

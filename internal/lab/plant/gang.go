@@ -100,7 +100,7 @@ func (g *gang) start() bool {
 	o.Overlapped = o.Overlapped || o.Ended < 0 || g.intruder
 	o.Doubled = o.Doubled || o.Overlapped || o.Done
 	o.Nodes, o.Attempt, o.Ended = len(g.ceilings), g.key.nth, -1
-	o.Stints = append(o.Stints, Stint{o.Attempt, o.WorkS})
+	o.Stints = append(o.Stints, Stint{o.Attempt, o.WorkS, g.size})
 	clear(o.Cards[:])
 	o.On = make([]scenario.Part, 0, len(g.tasks))
 
