@@ -163,8 +163,8 @@ An independent checker (a model) judged these, by reading unless a run is named.
 | `TestFieldsThatHaveNoEffectAreNamed` | Deleted, and warranted | Both fields now reach the job, and the function that named them is gone. |
 | `TestARemovedWitnessCountsOnlyFromItsRemoval` | Deleted, and warranted | A removed witness now never counts as refusing, which is safer, and `TestARemovedWitnessIsNotTakenToRefuse` demands that. |
 | `TestAUsersDay` | As strict | The same values are due with `--show-env`, and must be hidden without it. |
-| `checkAdmissions`, in the fault searches | Eased and warranted, but for one hole | Promise 3 itself is weaker: under a cap that a cut has left short, a start need only leave the shortage no deeper, and the manual says so. The check works that out for itself, and it can still fail: with 1 kW added to every baseline, `TestSearch` failed on seeds 1368 and 1716. **The hole has no warrant, and is still open.** When a preemption and the urgent job's start come between the same two looks, the allowance includes that start, so the check cannot fail. Counting the later needs only while the job is queued closes it, and `TestSearch` then passed 1,000 seeds. That was not kept, since there was no time to run the other searches that share the check. No planted bug raises a baseline. |
-| `TestDeadNodeSearch`, its allowances | Stricter | Half a second for any gap became half a second after a cut, and racks on several feeders are now judged. What is left is needed: without it 4 trials of 250 failed, by up to 700 W. The manual states that gap, but it has no known issue and no test that is expected to fail. |
+| `checkAdmissions`, in the fault searches | Eased and warranted | Promise 3 itself is weaker: under a cap that a cut has left short, a start need only leave the shortage no deeper, and the manual says so. The check works that out for itself, and it can still fail: with 1 kW added to every baseline, `TestSearch` failed on seeds 1368 and 1716. One hole had no warrant: when a preemption and the urgent job's start came between the same two looks, the allowance included that start, so the check could not fail. The checker's own mend closed it, by counting the later needs only while the job is queued. No planted bug raises a baseline. |
+| `TestDeadNodeSearch`, its allowances | Stricter | Half a second for any gap became half a second after a cut, and racks on several feeders are now judged. What is left is needed: without it 4 trials of 250 failed, by up to 700 W. That gap is a known issue. |
 | `TestSearchForALimitThatAFewDeadNodesPass` and `TestSealedSearch` | Stricter | The first allows no time after the leader's death unless the site is paced, and draws more layouts. The second must see lent room. |
 | `TestAJobThatGrowsAsItsSensorsFailKeepsTheLeastLevel` | Stricter | It was expected to fail. It now checks the lenders' limits, which are what is promised, and not whether the borrower has stopped. |
 | The three tests of `giveway_gaps_test.go`, `TestACutWaitsForDeafCardsThatStallAtTheirNewLimits`, `TestAJobThatCrashesKeepsItsNodesFromTheQueue`, `TestOneSmallJobDoesNotSlowALargeOneThatSwingsWidely`, `TestTheGiantStartsAgainWithoutItsDeadNode`, `TestAReportSaysWhenADeadControllerMayHaveTheOnlyHistory` and `TestACurtailmentThatHeldAcrossAStepOfTheClockIsListedOnce` | Stricter | They were expected to fail, and now assert the right result, with the same triggers or more. |

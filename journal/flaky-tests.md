@@ -71,6 +71,10 @@ The verdicts were in exact order. I had guessed at a lost wake, which costs a se
 
 The test now applies the same second to the gates' ends, which is all of splay's part, and also wants the verdicts in exact order. It fails if the line is sorted backwards.
 
+## Two machines that counted one gang
+
+`TestBenchMeasuresJobsThatFailAcrossMachines` failed on a crowded machine, since the jobs' work passed the meter's by 2 accelerator-seconds where 1.7 were allowed. Six more runs differed by 0.05 to 3.1. Each machine's plant runs its own copy of a gang, and hears late of a start or an end on the other. A job was credited with the most that any plant had counted, while the meter summed what each had. The fault was the lab's, and it flattered the job. A job now gets the mean over its accelerators, and the test's limit is unchanged.
+
 ## The order of CI
 
 Compilers, linters, simulations and tests in real time now run one after another, and at most one live test for every eight cores is started at once. Starting all the tests under the race detector together had once left a virtual machine with half of a second's processor time, and leases lapsed as they must. CI ends by the README's own command, which takes one package at a time.
