@@ -24,6 +24,13 @@ A search on fresh seeds then found one more false hang in 100 trials. A job comp
 
 Another 200 trials found one false hang. A broken sensor was believed for a moment, and taught a job of 900 W a draw of 1,700 W, so ballast at 1,100 W seemed to hide nothing. A rank now forgets its working draw when it goes blind, and learns nothing for 3 s afterwards. Each new batch of seeds has found a new kind, so more are likely.
 
+An independent tester (a model) then ran about 710 fresh trials, and seven failed. Those that were traced had one cause: in a stall of the site, only one job was seen to rest, and it was ended as a lone hang. Two rules mended six of the seven.
+
+- A job counts as working only if a rank has lately said so. Ranks on silent nodes report no lull, and had passed for working. A new leader waits 7 s for that word. Without the wait, each election passed for a stall and began the count again.
+- One job's ballast explains the jobs that are hidden only if that job has more accelerators than all of them. Otherwise they count as stalled too.
+
+The price is a few more misses: on the same 241 seeds, 175 hangs were ended where 180 had been. The table below is from before these rules. Seed 50307 still fails. Its job hangs just as a stall of 20 s ends, and is ended 12 s later though its span is 15 s.
+
 ## What it finds
 
 Of 200 trials, these hangs were ended within 30 s of the span. The median was 1 s late.

@@ -17,6 +17,7 @@ package hang
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -48,7 +49,8 @@ const (
 // Watch follows the lulls of a site's jobs for one leader's term.
 type Watch struct {
 	began    mono.Time
-	attempts map[site.JobID]*attempt // of the jobs that have a rank in a lull, or are on record as hung
+	attempts map[site.JobID]*attempt  // of the jobs that have a rank in a lull, or are on record as hung
+	worked   map[site.JobID]mono.Time // when a rank of a job last said that it works, if that is fresh
 	// stalled is when most of the site's jobs were last stalled together, or 0.
 	stalled mono.Time
 }
@@ -72,13 +74,16 @@ type word struct {
 
 // New returns a Watch that has heard nothing.
 func New(now mono.Time) *Watch {
-	return &Watch{began: now, attempts: map[site.JobID]*attempt{}}
+	return &Watch{began: now, attempts: map[site.JobID]*attempt{}, worked: map[site.JobID]mono.Time{}}
 }
 
 // Hear takes a task's meter, which its allocator passed on at some site time.
 func (w *Watch) Hear(now mono.Time, at site.Time, m *wire.Meter) {
 	a := w.attempts[m.Job]
 	works := m.Lull == wire.Lull{}
+	if works {
+		w.worked[m.Job] = now
+	}
 	if a == nil && works || a != nil && m.Attempt < a.number {
 		return
 	}
@@ -110,7 +115,7 @@ type lull struct {
 
 // Judge returns what is to be entered in the state, or nil. usualRest gives the longest rest that a job's rhythm explains.
 func (w *Watch) Judge(now mono.Time, s *state.State, usualRest func(site.JobID) time.Duration) *state.JudgeHangs {
-	w.forgetEnded(s)
+	w.forgetEnded(now, s)
 	var verdict state.JudgeHangs
 	var lulls []lull
 	var jobs census
@@ -120,7 +125,7 @@ func (w *Watch) Judge(now mono.Time, s *state.State, usualRest func(site.JobID) 
 			continue
 		}
 		if w.attempts[job.ID] == nil && !onRecord {
-			jobs.count(working, false)
+			jobs.count(job, w.unlessSilent(now, job, working), false)
 			continue
 		}
 		a := w.attempt(job.ID, job.AttemptNumber)
@@ -133,7 +138,7 @@ func (w *Watch) Judge(now mono.Time, s *state.State, usualRest func(site.JobID) 
 			lulls = append(lulls, lull{job, a, length})
 		}
 		if !onRecord { // old hangs must not add up to a stall of the site
-			jobs.count(doing, length > usualRest(job.ID))
+			jobs.count(job, w.unlessSilent(now, job, doing), length > usualRest(job.ID))
 		}
 	}
 	if jobs.most(jobs.stalled) {
@@ -156,7 +161,17 @@ func (w *Watch) Judge(now mono.Time, s *state.State, usualRest func(site.JobID) 
 	return &verdict
 }
 
-func (w *Watch) forgetEnded(s *state.State) {
+// unlessSilent takes a job to work only on a fresh word. Ranks that are not heard report no lull either.
+// A new leader first waits for that word, or each election would pass for a stall of the site.
+func (w *Watch) unlessSilent(now mono.Time, job *state.Job, doing activity) activity {
+	if doing == working && now.Sub(max(w.began, w.worked[job.ID])) > freshFor {
+		return unknown
+	}
+	return doing
+}
+
+func (w *Watch) forgetEnded(now mono.Time, s *state.State) {
+	maps.DeleteFunc(w.worked, func(_ site.JobID, at mono.Time) bool { return now.Sub(at) > freshFor })
 	for id, a := range w.attempts {
 		job := s.Job(id)
 		over := job == nil || job.State != state.Running || job.AttemptNumber != a.number
@@ -256,16 +271,21 @@ type stop struct {
 }
 
 // census counts the jobs that are past their set-up. Those that rest for longer than usual have also stalled.
-type census struct{ working, resting, stalled, unknown int }
+type census struct {
+	working, resting, stalled, unknown int
+	restingCards, unknownCards         int
+}
 
-func (c *census) count(doing activity, longerThanUsual bool) {
+func (c *census) count(job *state.Job, doing activity, longerThanUsual bool) {
 	switch doing {
 	case working:
 		c.working++
 	case resting:
 		c.resting++
+		c.restingCards += job.Accelerators
 	case unknown:
 		c.unknown++
+		c.unknownCards += job.Accelerators
 	case settingUp:
 	}
 	if longerThanUsual {
@@ -277,8 +297,9 @@ func (c *census) count(doing activity, longerThanUsual bool) {
 //
 // The ballast that stands in for a stalled site hides its jobs, so those of which nothing is known count as resting.
 // But so does the ballast for one large job, and that is the likelier if no second job is seen to rest and any is seen to work.
+// A job is large enough for that only if it has more accelerators than all those that are hidden.
 func (c *census) most(jobs int) bool {
-	if jobs > 1 || c.working == 0 {
+	if jobs > 1 || c.working == 0 || jobs == 1 && c.restingCards <= c.unknownCards {
 		jobs += c.unknown
 	}
 	return jobs > 1 && 2*jobs > c.working+c.resting+c.unknown
