@@ -15,10 +15,10 @@ const (
 	// wobbleUnits is about the swing, in U, of scattered jobs that a cap holds down.
 	wobbleUnits = 1.3
 
-	// A brisk ramp has an operator's budget to keep, and no grid's limit. On its way down it uses filledRampUse
-	// if ballast can fill the jobs' dips, or on a sealed site narrowedRampUse, for which the corridor narrows.
-	filledRampUse, narrowedRampUse = 0.7, 0.78
-	// On its way up it uses risingRampUse. A higher cap forces no draw, and the band or the corridor paces the rise.
+	// A brisk ramp has an operator's budget to keep, on a site that is not sealed.
+	// On its way down it uses filledRampUse if ballast can fill the jobs' dips.
+	filledRampUse = 0.7
+	// On its way up it uses risingRampUse. A higher cap forces no draw, and the band paces the rise.
 	risingRampUse = 0.96
 )
 
@@ -50,26 +50,21 @@ func (s *State) fillsRamps() bool {
 }
 
 // ramps returns how long a line must take over some watts, each way, to keep the site's limits on its swing.
-// A grid's limits hold through an outage too, when the nodes follow the line alone, so no ramp is brisk under one.
+// A sealed site's limits hold through an outage too, when the nodes follow the line alone, so no ramp is brisk there.
 func (s *State) ramps(watts site.Watts, brisk bool) (down, up time.Duration) {
 	budget, gentlest := s.head.Swing.Budget, s.gentlestRamp(watts, s.wobble())
-	if !brisk || gentlest == 0 || len(s.head.Contract.Limits) > 0 {
+	if !brisk || gentlest == 0 || s.keepsCorridor() {
 		return gentlest, gentlest
 	}
-	// A fall that fits one window is a ramp all the same, since only along a ramp are the dips filled or the corridor narrowed.
+	// A fall that fits one window is a ramp all the same, since only along a ramp are the dips filled.
 	using := func(part float64) time.Duration {
 		minutes := float64(watts) / (part * float64(budget))
 		return min(gentlest, time.Duration(min(minutes*float64(time.Minute), float64(MaxRamp))).Round(time.Second))
 	}
-	switch {
-	case s.keepsCorridor():
-		down = using(narrowedRampUse)
-	case s.fillsRamps():
-		down = using(filledRampUse)
-	default:
-		down = gentlest
+	if s.fillsRamps() {
+		return using(filledRampUse), using(risingRampUse)
 	}
-	return down, using(risingRampUse)
+	return gentlest, using(risingRampUse)
 }
 
 // shareRamps lengthens the ramps that have yet to begin, so that the curtailments keep the limits on the swing together. Orders that

@@ -15,8 +15,9 @@ func TestAnOutageInASealedSitesRampKeepsTheBudget(t *testing.T) {
 			{"name": "small", "count": 4, "accelerators": 4, "even": true}],
 		"events": [{"at_s": 250, "do": "kill", "target": "controllers:2", "for_s": 10},
 			{"at_s": 270, "do": "curtail", "cap_w": 92500, "ramp_s": 5, "notice_s": 220, "for_s": 20}]}`, budget)
-	openbug.Expect(t, "a brisk ramp leaves a sealed site no room for an outage", got.SwingWithFaultsW > budget,
-		"the draw swung by %.0f W", got.SwingWithFaultsW)
+	if got.SwingWithFaultsW > budget {
+		t.Errorf("the draw swung by %.0f W", got.SwingWithFaultsW)
+	}
 }
 
 func TestAStallInARampKeepsTheBudget(t *testing.T) {
@@ -27,7 +28,7 @@ func TestAStallInARampKeepsTheBudget(t *testing.T) {
 		"jobs": [{"name": "small", "count": 32, "accelerators": 2, "exchange_w": 1200}],
 		"events": [{"at_s": 155, "do": "stall", "for_s": 15},
 			{"at_s": 190, "do": "curtail", "cap_w": 85000, "ramp_s": 5, "notice_s": 145, "for_s": 20}]}`, budget)
-	openbug.Expect(t, "a brisk ramp leaves no room for the onset of a stall", got.SwingW > budget, "the draw swung by %.0f W", got.SwingW)
+	openbug.Expect(t, "the ballast of stalled jobs dips at a ramp's steps", got.SwingW > budget, "the draw swung by %.0f W", got.SwingW)
 }
 
 func TestAgentsThatDieInARampKeepAGridsLimit(t *testing.T) {
