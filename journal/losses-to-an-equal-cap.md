@@ -56,11 +56,41 @@ I guessed that any ballast would do. With a filler, which fills no exchange, fiv
 |---|---|---|---|---|
 | small jobs | 0.24 | 0.67 | 0.23 | 0.63 |
 | rated, with one wider job | 0.20 | 0.70 | 0.18 | 0.48 |
-| one giant, sealed | 0.43 | 0.66 | 0.47 | 0.58 |
+| one giant, sealed (since taken back) | 0.43 | 0.66 | 0.47 | 0.58 |
 
-The way up is still short of 0.65. The band rises only as its lows do, and stops filling those as it nears the jobs' own draw. A corridor must first narrow, which takes a minute.
+The way up is still short of 0.65. The band rises only as its lows do, and stops filling those as it nears the jobs' own draw.
 
 **Site 3 passes its budget on two seeds of eight, as 0.5.0 does on two others.** In the ramp's last seconds, as the last of the rating goes, the draw dips by about 20 kW for a tenth of a second. That is about the wide job's way to its floor. The cause is not traced, and it is a known issue.
+
+### Faults during a ramp
+
+An independent tester (a model) found two faults that passed the budget in a ramp, and had not at 32630efe.
+
+**A sealed site has its former ramps again.** It had been given 0.78 of the budget on the way down and 0.96 on the way up, and the corridor narrowed to make room. In an outage the nodes follow the line alone. These are four runs of one giant and four small jobs, with two controllers down for 10 s at different times of the way down.
+
+| the way down, of the budget | swing, of the budget | goodput | ballast |
+|---|---|---|---|
+| 0.78 | 0.93 to 1.10 | 0.736 | 14.1% |
+| 0.68 | 0.88 to 1.03 | 0.736 | 14.5% |
+| 0.6 | 0.85 to 0.99 | 0.735 | 14.5% |
+| **0.5, chosen** | 0.77 to 0.90 | 0.733 | 14.4% |
+
+Four runs that reach 0.99 are no ground for a guarantee, and the gain was 0.002. An outage on the way up gave 0.95 and 1.06, against 0.94 and 0.98 at 32630efe, so that way went back too.
+
+**A stall of every job is not mended, and the ramp's pace is not its cause.** Both the tester and I guessed that it was. These are eight runs of two unsealed sites, each with a stall of 15 s.
+
+| change | swing, of the budget |
+|---|---|
+| 32630efe | 0.76 to 1.00 |
+| the way down at 0.7, and the band's bottom half a band under the limit | 1.30 to 1.45 |
+| the former pace | 1.16 to 1.28 |
+| the former pace and the former bottom | 1.14 to 1.32 |
+| at 0.7, with `agent/cut.go` as it was before it asked for a throttle flag | 0.63 to 0.94 |
+| at 0.7, with no probes | 0.63 to 0.93 |
+
+A stalled job's reading at its limit no longer shows that its card obeys, so the node probes the card with a lower limit. In a ramp the site's draw then dips about once a second, by 10 kW of 85 kW in one trace. Both of the last two rows take away a check that guards the cap, so neither was kept. To hold the probes back while a ramp falls, or to spread them over time, has not been tried. The pace stays at 0.7, since a slower one keeps no promise here.
+
+Site 3 passed its budget on one seed of eight at 0.7, by 2%, and on three at the former pace and bottom, by up to 14%. It passed on none at 0.6, but its notice then cuts the ramp to 160 s, against 154 s at 0.7. That is too small a change to count as a mend.
 
 ## A protected job's level
 
