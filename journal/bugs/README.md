@@ -11,6 +11,7 @@
 - [Late reports, holds, resets, revisions and releases undid later changes](late-calls-undid-later-ones.md)
 - [A stale backup took the oldest state](stale-backup.md)
 - [The clients misjudged their own waits and repeats](the-clients-misjudged-their-own-repeats.md)
+- [Three wrong errors of images and secrets](three-wrong-errors-of-images-and-secrets.md)
 - [A new agent could not report to the controllers of c5e4e74](upgrade-hid-bad-cards.md)
 - [`wait` stuck to controllers that could not answer](wait-sticks.md)
 
@@ -86,6 +87,7 @@
 - [A job started between the pages of a cancellation, and others lost their turn](a-job-started-between-a-cancellations-pages.md)
 - [A large cancellation gave away the room that was kept for another job](a-large-cancellation-gave-away-kept-room.md)
 - [A long fault of every epilog failed jobs](a-long-fault-of-the-epilog-failed-jobs.md)
+- [A node that could pull no image swallowed the queue](a-node-that-could-pull-nothing-swallowed-the-queue.md)
 - [A passing fault of the epilog failed most of the queue](a-passing-fault-of-the-epilog-failed-the-queue.md)
 - [A passing fault of the prolog held the queue](a-passing-fault-of-the-prolog-held-the-queue.md)
 - [A prolog that returns at once stopped backfill](a-quick-prolog-stopped-backfill.md)
@@ -110,6 +112,7 @@
 - [A restore believed what the backup said of its nodes](restore-unheard-nodes.md)
 - [A job that ended in an outage was said to have run until the end of it](running-time-counted-an-outage.md)
 - [A short job failed unrun on a node that could not reach the API](short-job-died-on-node-without-api.md)
+- [Spares passed the quota, and holds went unnamed](spares-passed-the-quota-and-holds-went-unnamed.md)
 - [Jobs were admitted on watts that failed cards held](start-beside-failed-cards.md)
 - [The queue ignored the time of prologs and epilogs](the-queue-ignored-scripts.md)
 - [Two users whose jobs failed every script had every node set aside](two-users-set-every-node-aside.md)
@@ -175,6 +178,7 @@
 - [A restart from a snapshot gave jobs more time](time-limit-after-a-snapshot.md)
 - [Two attempts at once under `--requeue-after`](timeouts-that-are-not-kept.md)
 - [A feeder whose telemetry was late was throttled to its floor](unheard-feeder-was-floored.md)
+- [Witnesses that came back, changed their keys or got no orders](witnesses-that-came-back-or-changed.md)
 
 ## internal/cluster/genesis
 
@@ -250,6 +254,7 @@
 - [A cut stayed pending during a restore's hold](cut-pending-during-a-hold.md)
 - [A cut was said to be in force with no room for failed cards](cut-with-no-room-for-failed-cards.md)
 - [A report that was held up gave a gang's late ranks more time](delayed-report-gave-a-rank-time.md)
+- [Controllers could disagree on a node for a feeder that had been emptied](emptied-feeder-split-the-controllers.md)
 - [One user's failed epilogs set every node aside](failed-epilogs-set-every-node-aside.md)
 - [Two figures that were not measured were shown as numbers](figures-that-were-not-measured.md)
 - [A floor rose past the cap beside cards that ignore their limits](floors-rose-beside-failed-cards.md)
@@ -359,6 +364,7 @@
 - [Cancelling jobs started some of them](cancelling-started-jobs.md)
 - [A command began after its job had been told to stop](command-after-its-stop.md)
 - [A flood of connections used up a controller's descriptors](connection-flood.md)
+- [A curtailment of a feeder turned a new node away for good](curtailed-feeder-turned-a-node-away.md)
 - [The status counted a down node's accelerators as free](down-nodes-counted-free.md)
 - [A running job's energy fell at a change of leader](energy-fell-at-an-election.md)
 - [An enrolment was called refused after it was made](enrolment-refused-after-it-was-made.md)
@@ -463,6 +469,10 @@
 - [A flood of hook lines still floored a crowded node](hook-flood-wakes-the-agent.md)
 - [One user's hook lines floored a node](hook-flood.md)
 
+## internal/daemon/image
+
+- [Three wrong errors of images and secrets](three-wrong-errors-of-images-and-secrets.md)
+
 ## internal/daemon/loop
 
 - [Listing jobs held up every change](listing-jobs-stalled-changes.md)
@@ -553,6 +563,10 @@
 
 - [A lost log passed for a new disk](a-lost-log-passed-for-a-new-disk.md)
 - [A full disk stopped reads, an election and a restore](full-disk-stopped-a-controller.md)
+
+## internal/daemon/vouchd
+
+- [Witnesses that came back, changed their keys or got no orders](witnesses-that-came-back-or-changed.md)
 
 ## internal/lab/bench
 
@@ -711,6 +725,7 @@
 - [A cut waited for a draw that never came back](a-cut-waited-for-a-draw-that-never-came.md)
 - [A job that a new agent took to be stalled overdrew the node's bucket](a-dormant-job-overdrew-the-bucket.md)
 - [A rack forgot its failed cards](a-rack-forgot-its-failed-cards.md)
+- [A sealed site confirmed a cut with no card tested](a-sealed-site-confirmed-a-cut-with-no-card-tested.md)
 - [A task that waited for the corridor was forgotten by the next agent](a-waiting-task-was-forgotten-by-the-next-agent.md)
 - [An adopted job whose members turned over was billed too little](adopted-turnover-lost-energy.md)
 - [An agent that spun, and killed its guard](agent-spins.md)
