@@ -138,8 +138,8 @@ func (b *bench) expect(limits ...site.Watts) {
 }
 
 func TestWhoGetsTheWatts(t *testing.T) {
-	modest, urgent, delayed := computing(), computing(), computing()
-	modest.Need, urgent.Priority, delayed.Ceiling = 1200, 1, 600
+	modest, urgent, ahead, delayed := computing(), computing(), computing(), computing()
+	modest.Need, urgent.Priority, ahead.Priority, delayed.Ceiling = 1200, 10, 1, 600
 	for name, c := range map[string]struct {
 		share  site.Watts
 		claims []Claim
@@ -150,6 +150,7 @@ func TestWhoGetsTheWatts(t *testing.T) {
 		"what one job cannot use goes to another":    {1500, []Claim{computing(), modest}, []site.Watts{1800, 1200}},
 		"a delayed job's watts go to another":        {1200, []Claim{computing(), delayed}, []site.Watts{1800, 600}},
 		"a higher priority is slowed less":           {1500, []Claim{computing(), urgent}, []site.Watts{1400, 1600}},
+		"a priority of 1 moves few watts":            {1500, []Claim{computing(), ahead}, []site.Watts{1482, 1518}},
 		"resting jobs keep watts that are plentiful": {2200, []Claim{computing(), resting()}, []site.Watts{2000, 2000}},
 	} {
 		t.Run(name, func(t *testing.T) {
