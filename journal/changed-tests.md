@@ -171,3 +171,13 @@ An independent checker (a model) judged these, by reading unless a run is named.
 | `TestASeedReplaysWhateverTheWorkers` and `TestACurtailmentLastsAsOrderedWhateverTheClocksSayAtARestart` | Stricter | Each gains a check. |
 
 These are as strict as before: the tests of usage, of the stored fields and of released directories, the lists of calls, commands, roles and readers of the wall clock, `TestBadWorkIsRefused`, `TestEveryOptionThatTheLastReleaseLacksWaitsForTheUpgrade`, the agent's `works_test.go`, the storms of `consensus`, the rigs of `admit` and `runner`, and the planted bugs that followed their code. No existing test of `level`, `ramp` or `shed` changed. The test of a trainer behind a wrapper, and the searches' rule for a job that consents to run again, were left to other testers.
+
+Other independent checkers (models) judged these.
+
+| test | verdict | reason |
+|---|---|---|
+| `TestWhoGetsTheWatts` | Stricter | A priority of 10 now gives what 1 gave, so that case keeps its watts and its tolerance. A new case tells a priority of 1 from none. |
+| `TestARemovedWitnessIsNotTakenToRefuse`, in place of `TestARemovedWitnessCountsOnlyFromItsRemoval` | Stricter | The old test asserted the rule that let two attempts run at once. |
+| The check of records, in a live run on several machines | Eased and warranted | Its limit is the same, and it still catches lost, doubled or invented work. But a gang now counts by the mean of its plants, so it no longer catches two plants that disagree on one gang's progress. |
+| The fault searches' rule that a finished job never runs again | Eased and warranted | A job that consents may run again if it has lost a node, which could not report that it had finished. Overlaps still fail. The exemption is wider than it need be, and 1,050 trials never used it. |
+| `TestATrainerGetsOneSignalFromAWrapperThatHidesWhatItDoes` | Eased and warranted | Its grace went from 3 s to an hour, which a new case needs, and it must now pass. It no longer shows that the signal comes promptly. That can take 2.5 s. |
