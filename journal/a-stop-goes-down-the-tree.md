@@ -77,7 +77,20 @@ An independent tester (a model) found two faults in the first version, on real p
 | It saves, restores the default action, and sends itself SIGTERM. | That was dropped as a second signal, so it trained on until SIGKILL. | A program's own SIGTERM is let through. |
 | It has signals often. | Each waited for a poll of 5 ms. A Go program's save took 4.5 s in place of 1.9 s, and Python under a timer of 1 ms never saved. | SIGCHLD wakes the tracer. |
 
+## Where tracing is refused, and workers that look like trainers
+
+Two kinds were left. With `ptrace` forbidden or a debugger attached, the four forms failed as before. And a launcher that ignores the signal, and runs the same executable as its trainer, gave it none.
+
+| option | result |
+|---|---|
+| Send the doubtful signal at half of the grace, always | A script that polls would cost its trainer half of the grace, and one that passes the signal on after 3 s would give a long save two. Kept only where nothing better is known. |
+| Send it after 2 s, as under tracing | `trap 'sleep 2.5; kill $!; wait' TERM` would give two, where it had given one. Ruled out on paper. |
+| **Hold the program for those 2 s, then signal it and stop the script** | Chosen. A held program shows any signal that the script sends, and a stopped script sends no second one. |
+| **Tell a trainer from a worker by how it was started** | Chosen. The executable was the wrong test. A loader's worker is a fork, or has `--multiprocessing-fork` among its arguments, and a launched trainer is neither. |
+| **Tell a forked trainer from a loader by `SigCgt`** | Chosen. PyTorch's and Paddle's loaders catch SIGBUS and SIGSEGV, and not SIGILL, as their sources show. Any other worker with a handler is signalled at half of the grace. |
+
+With a debugger attached, the trainer now saves after one signal under all seven wrappers that are tested, on real processes.
+
 ## What is left
 
-- Where `ptrace` is forbidden, or a debugger is attached, the four forms fail as before.
-- A launcher that ignores the signal, and runs the same executable as its trainer, gives it none. It looks just like a trainer that ignores the signal in order to finish, whose loaders must be spared.
+A program that cannot be traced, whose wrapper passed the signal on and exited, gets a second one if its save outlasts half of the grace. Nothing but a tracer can tell it from a program whose wrapper only exited.

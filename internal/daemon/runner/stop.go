@@ -21,6 +21,7 @@ import (
 //
 // Four kinds of process would defeat that rule, and each has a file: shells that trap the signal (stop_shell.go),
 // torchrun (stop_torchrun.go), filters such as tee (stop_filter.go), and wrappers that hide what they do (stop_trace.go).
+// A process of which nothing can be learnt gets its signal late (stop_doubt.go).
 
 // stopper sends SIGTERM to the processes of one task.
 type stopper struct {
@@ -29,14 +30,19 @@ type stopper struct {
 	// hadParent are the processes that had a parent in the task when the stop began.
 	hadParent map[int]bool
 	tracer    tracer
+	// halfway is when half of the grace is over.
+	halfway time.Time
 
 	mu   sync.Mutex
 	told map[int]bool // the processes that are known to have had SIGTERM, from anybody
+	// doubtful are the processes that may have had it, and get none as orphans before halfway.
+	doubtful map[int]bool
 }
 
 // askToEnd begins to stop the task that child enters, and goes on in the background until empty is closed.
 // It reports whether the command was still able to take the signal. A task that has expired is not waited for.
-func askToEnd(child int, command func() int, ready *os.File, exited, empty, expired <-chan struct{}) (reached bool) {
+func askToEnd(child int, command func() int, ready *os.File, grace time.Duration, exited, empty, expired <-chan struct{}) (reached bool) {
+	halfway := time.Now().Add(grace / 2)
 	answer := make(chan bool, 2)
 	go func() {
 		if !entered(ready) {
@@ -49,6 +55,7 @@ func askToEnd(child int, command func() int, ready *os.File, exited, empty, expi
 		processes := descendants(os.Getpid())
 		s := newStopper(processes)
 		s.tracer.empty = empty
+		s.halfway = halfway
 		if slices.Contains(processes, pid) {
 			s.tellCommand(pid, processes, answer)
 		} else {
@@ -65,7 +72,7 @@ func askToEnd(child int, command func() int, ready *os.File, exited, empty, expi
 }
 
 func newStopper(processes []int) *stopper {
-	s := &stopper{handlers: map[int]bool{}, hadParent: map[int]bool{}, told: map[int]bool{}}
+	s := &stopper{handlers: map[int]bool{}, hadParent: map[int]bool{}, told: map[int]bool{}, doubtful: map[int]bool{}}
 	for _, pid := range processes {
 		s.handlers[pid] = hasHandler(pid) && !isShell(pid)
 		s.hadParent[pid] = parentOf(pid) != os.Getpid()
@@ -92,7 +99,10 @@ func (s *stopper) tellCommand(command int, processes []int, answer chan<- bool) 
 // Until exited is closed, it leaves out those that the command may still need.
 func (s *stopper) tellOrphans(exited, empty <-chan struct{}) {
 	filters, commandRuns := filterWatch{}, true
-	spared := func(pid int) bool { return commandRuns && !s.hadParent[pid] || s.wasTold(pid) || filters.spares(pid) }
+	spared := func(pid int) bool {
+		mayBeNeeded := commandRuns && !s.hadParent[pid]
+		return mayBeNeeded || s.wasTold(pid) || s.isPutOff(pid) || filters.spares(pid)
+	}
 	for {
 		s.tellEach(slices.DeleteFunc(children(), spared))
 		select {

@@ -46,7 +46,7 @@ func (s *stopper) tellShell(shell int, justBefore func()) {
 	defer func() { s.release(held) }()
 	isHeld := func(pid int) bool { return slices.Contains(held, pid) }
 	programs := withHandlers(family)
-	s.tracer.trace(slices.DeleteFunc(slices.Clone(programs), isHeld), time.Time{})
+	s.putOff(s.tracer.trace(slices.DeleteFunc(slices.Clone(programs), isHeld), time.Time{}))
 	justBefore()
 	_ = unix.Kill(shell, unix.SIGTERM) // it may have just ended
 
@@ -79,7 +79,9 @@ func (s *stopper) tellShell(shell int, justBefore func()) {
 	}
 	// The shell is still busy, with its trap or with whatever it did before. A held signal shows to the tracer on release.
 	if running(shell) {
-		s.tracer.trace(slices.DeleteFunc(programs, s.wasTold), time.Now().Add(wrapperPatience))
+		untraced := s.tracer.trace(slices.DeleteFunc(programs, s.wasTold), time.Now().Add(wrapperPatience))
+		s.tellLate(slices.DeleteFunc(slices.Clone(untraced), isHeld))
+		s.takeOver(shell, slices.DeleteFunc(untraced, func(pid int) bool { return !isHeld(pid) }))
 	}
 }
 

@@ -21,7 +21,7 @@ import (
 // before the program has it. The supervisor lets the first SIGTERM through, from whomever, and drops any other
 // but the program's own. It can then send its own without knowing what the wrapper does.
 //
-// Tracing stops nothing by itself, and a parent cannot see it. A process that cannot be traced is left to its wrapper.
+// Tracing stops nothing by itself, and a parent cannot see it. stop_doubt.go deals with a process that cannot be traced.
 
 const (
 	// traceEvery is how often the supervisor looks for new threads, and for signals that it is due to send.
@@ -40,8 +40,9 @@ type tracer struct {
 type traceRequest struct {
 	pids []int
 	// due, unless it is zero, is when those that have had no order to save or end are sent SIGTERM.
-	due  time.Time
-	done chan struct{}
+	due time.Time
+	// untraced is given those that the kernel refuses.
+	untraced chan []int
 }
 
 // tracee is one traced process.
@@ -52,20 +53,21 @@ type tracee struct {
 	termed, ordered bool
 }
 
-// trace returns once some processes are traced, as far as they can be.
-func (t *tracer) trace(pids []int, due time.Time) {
+// trace traces some processes, and returns those that cannot be traced.
+func (t *tracer) trace(pids []int, due time.Time) (untraced []int) {
 	if len(pids) == 0 {
-		return
+		return nil
 	}
 	t.once.Do(func() {
 		t.requests = make(chan traceRequest)
 		go t.run()
 	})
-	request := traceRequest{pids, due, make(chan struct{})}
+	request := traceRequest{pids, due, make(chan []int)}
 	select {
 	case t.requests <- request:
-		<-request.done
+		return <-request.untraced
 	case <-t.empty:
+		return nil
 	}
 }
 
@@ -84,14 +86,19 @@ func (t *tracer) run() {
 		case <-t.empty:
 			return
 		case request := <-t.requests:
+			var untraced []int
 			for _, pid := range request.pids {
 				if tracees[pid] == nil {
 					tracees[pid] = &tracee{}
 				}
 				tracees[pid].due = request.due
 				tracees[pid].seize(pid)
+				if len(tracees[pid].threads) == 0 {
+					delete(tracees, pid)
+					untraced = append(untraced, pid)
+				}
 			}
-			close(request.done)
+			request.untraced <- untraced
 		case <-stops:
 			for pid, tracee := range tracees {
 				tracee.resumeAll(pid)
@@ -186,15 +193,12 @@ func isFork(pid int) bool {
 func (s *stopper) traceBeneath(pid int) {
 	switch {
 	case ignores(pid, unix.SIGTERM):
-		// A trainer that ignores the signal in order to finish needs its loaders, which run the same program as it does.
-		runsTheSame := func(child int) bool { return executableOf(child) == executableOf(pid) }
-		s.tracer.trace(slices.DeleteFunc(launchedBy(pid), runsTheSame), time.Now().Add(wrapperPatience))
+		// This is a launcher, or a trainer that means to finish and needs its workers for that.
+		untraced := s.tracer.trace(slices.DeleteFunc(launchedBy(pid), isWorker), time.Now().Add(wrapperPatience))
+		isTrainer := func(child int) bool { return isWorker(child) && !isLoader(child) }
+		s.tellLate(slices.DeleteFunc(withHandlers(childrenOf(pid)), func(child int) bool { return !isTrainer(child) }))
+		s.tellEach(untraced) // a launcher that ignores the signal cannot pass it on
 	case hasHandler(pid) && !isTorchrun(pid): // torchrun waits for its workers, so they never become orphans
-		s.tracer.trace(launchedBy(pid), time.Time{})
+		s.putOff(s.tracer.trace(launchedBy(pid), time.Time{}))
 	}
-}
-
-func executableOf(pid int) string {
-	path, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", pid))
-	return path
 }

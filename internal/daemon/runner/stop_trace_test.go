@@ -10,23 +10,33 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"splay/test/openbug"
 )
 
-// stopAndAwaitAnswer stops a task, and reports whether its trainer had the signal well after splay should have sent it.
-// The task is killed afterwards.
-func (r *rig) stopAndAwaitAnswer() (signalled bool) {
+// stopAndExpectOneSignal stops a task whose wrapper may never end, and waits for its trainer's last line. The task is killed afterwards.
+func (r *rig) stopAndExpectOneSignal(line string) {
+	r.t.Helper()
 	r.task.Stop = true
 	r.assign()
 	defer func() {
 		r.task.Kill = true
 		r.assign()
 	}()
-	for end := time.Now().Add(2 * wrapperPatience); !signalled && time.Now().Before(end); time.Sleep(pollEvery) {
-		signalled = strings.Contains(r.output(), "saving\n")
-	}
-	return signalled
+	r.await("the save", func() bool { return strings.Contains(r.output(), line) || strings.Contains(r.output(), "quit") })
+	r.expectOutput(line)
+}
+
+// attachDebugger has another process trace the trainer until the test ends.
+func (r *rig) attachDebugger(program string) {
+	r.t.Helper()
+	debugger := exec.Command(program, "debug", strconv.Itoa(r.pids(1)[0]))
+	attached, err := debugger.StdoutPipe()
+	must(r.t, err)
+	must(r.t, debugger.Start())
+	r.t.Cleanup(func() {
+		_ = debugger.Process.Kill()
+		_ = debugger.Wait()
+	})
+	_, _ = io.ReadAll(attached)
 }
 
 // debugProcess is a command that traces a process, closes its output once it has attached, and passes on its signals.
@@ -47,17 +57,8 @@ func TestATrainerThatCannotBeTracedGetsTheSignalThatItsWrapperKeeps(t *testing.T
 	const script = `trap 'stopped=yes' TERM; $0 train & while :; do sleep 0.01; done`
 	program := reachableCopy(t)
 	r := newRig(t, Spec{Command: []string{"bash", "-c", script, program}, Grace: time.Hour})
-	debugger := exec.Command(program, "debug", strconv.Itoa(r.pids(1)[0]))
-	attached, err := debugger.StdoutPipe()
-	must(t, err)
-	must(t, debugger.Start())
-	defer func() {
-		_ = debugger.Process.Kill()
-		_ = debugger.Wait()
-	}()
-	_, _ = io.ReadAll(attached)
-	signalled := r.stopAndAwaitAnswer()
-	openbug.ExpectAtTimes(t, "a trainer that cannot be traced gets no signal", !signalled, "the log is %q", r.output())
+	r.attachDebugger(program)
+	r.stopAndExpectOneSignal("saved\n")
 }
 
 func TestATrainerGetsTheSignalThatALauncherOfItsOwnExecutableIgnores(t *testing.T) {
@@ -65,8 +66,7 @@ func TestATrainerGetsTheSignalThatALauncherOfItsOwnExecutableIgnores(t *testing.
 	const script = `exec -a launcher bash -c 'trap "" TERM; env --default-signal bash -c "$0"; :' "$0"`
 	r := newRig(t, Spec{Command: []string{"bash", "-c", script, trainer}, Grace: time.Hour})
 	r.pids(1)
-	signalled := r.stopAndAwaitAnswer()
-	openbug.ExpectAtTimes(t, "a launcher that ignores the signal passes for a trainer", !signalled, "the log is %q", r.output())
+	r.stopAndExpectOneSignal("saving\n")
 }
 
 // underAPatientLauncher is a job whose launcher is no shell, passes SIGTERM on, and waits for a trainer of some arguments.

@@ -138,7 +138,7 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 	if ordered && ended.State != wire.TaskLost {
 		noticeTook, warned = herald.beforeSIGTERM(ended.State, exited.done, told.expired)
 	}
-	if ordered && !askToEnd(child, command, ready, exited.done, empty, told.expired) && !warned {
+	if ordered && !askToEnd(child, command, ready, l.Grace-noticeTook, exited.done, empty, told.expired) && !warned {
 		// It came to its own end first. Its exit may still wait for another of the task's processes, so the order holds for those.
 		l.endAll(l.Grace, told.expired, exited.done)
 		ended = ownEnd(ctx, exited.code, told)
@@ -172,7 +172,7 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 		close(drafted)
 	}()
 	if !ordered {
-		askToEnd(child, command, ready, exited.done, empty, told.expired)
+		askToEnd(child, command, ready, grace, exited.done, empty, told.expired)
 	}
 	if l.endAll(grace, told.expired, empty); stopped {
 		ended.ExitCode = exited.code

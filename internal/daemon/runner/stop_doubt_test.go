@@ -1,0 +1,45 @@
+package runner
+
+import (
+	"os/exec"
+	"testing"
+	"time"
+)
+
+func TestATrainerThatCannotBeTracedGetsOneSignalFromEveryWrapper(t *testing.T) {
+	t.Parallel()
+	program := reachableCopy(t)
+	for name, c := range map[string]struct {
+		script string
+		grace  time.Duration
+	}{
+		"a launcher that ignores it":          {`exec env --ignore-signal=TERM xargs env --default-signal $0 train`, time.Hour},
+		"a launcher that passes on and exits": {`exec -a launcher bash -c 'trap "kill \$!; sleep 0.5" TERM; $0 train & wait' $0`, time.Hour},
+		"a trap that passes on late":          {`trap 'sleep 1; kill $!; wait' TERM; $0 train & wait`, time.Hour},
+		"a trap that passes on much later":    {`trap 'sleep 2.5; kill $!; wait' TERM; $0 train & wait`, time.Hour},
+		"job control":                         {`set -m; trap 'kill $!; sleep 0.5' TERM; $0 train & wait`, time.Hour},
+		"job control that keeps it":           {`set -m; trap 'stopped=yes' TERM; $0 train & while :; do read -rt 1 <> <(:); done`, 16 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, Spec{Command: []string{"bash", "-c", c.script, program}, Grace: c.grace})
+			r.attachDebugger(program)
+			r.stopAndExpectOneSignal("saved\n")
+		})
+	}
+}
+
+// Of the two forks, one has a loader's handlers and the other is a trainer that needs it.
+func TestAForkedTrainerIsSignalledLateAndItsLoaderNever(t *testing.T) {
+	perl, err := exec.LookPath("perl")
+	if err != nil {
+		t.Skip(err)
+	}
+	const script = `$| = 1; $SIG{TERM} = "IGNORE"; pipe $ready, $set;
+		if (!($loader = fork)) { $SIG{$_} = sub { print "the loader quit\n"; exit } for qw(TERM BUS SEGV); close $set; sleep 600 }
+		close $set; <$ready>;
+		if (!fork) { $SIG{TERM} = sub { sleep 1; print "saved\n"; exit }; print "$$\n"; sleep 600 }
+		sleep 600`
+	r := newRig(t, Spec{Command: []string{perl, "-e", script}, Grace: 16 * time.Second})
+	r.pids(1)
+	r.stopAndExpectOneSignal("saved\n")
+}
