@@ -1379,7 +1379,9 @@ type Token struct {
 	// The key that signed it has been dropped, so it is refused.
 	KeyDropped bool `protobuf:"varint,7,opt,name=key_dropped,json=keyDropped,proto3" json:"key_dropped,omitempty"`
 	// It has expired by the site's clock.
-	Expired       bool `protobuf:"varint,1050,opt,name=expired,proto3" json:"expired,omitempty"`
+	Expired bool `protobuf:"varint,1050,opt,name=expired,proto3" json:"expired,omitempty"`
+	// The projects that it makes its bearer a member of.
+	Projects      []string `protobuf:"bytes,150,rep,name=projects,proto3" json:"projects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1470,6 +1472,13 @@ func (x *Token) GetExpired() bool {
 	return false
 }
 
+func (x *Token) GetProjects() []string {
+	if x != nil {
+		return x.Projects
+	}
+	return nil
+}
+
 type CreateTokenRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// viewer, user, operator, scheduler, facility or enrol.
@@ -1478,7 +1487,9 @@ type CreateTokenRequest struct {
 	// If 0, a token of the role enrol expires after a day, and any other never does.
 	TtlS float64 `protobuf:"fixed64,3,opt,name=ttl_s,json=ttlS,proto3" json:"ttl_s,omitempty"`
 	// Set this in place of ttl_s for an enrol token that never expires.
-	NeverExpires  bool `protobuf:"varint,4,opt,name=never_expires,json=neverExpires,proto3" json:"never_expires,omitempty"`
+	NeverExpires bool `protobuf:"varint,4,opt,name=never_expires,json=neverExpires,proto3" json:"never_expires,omitempty"`
+	// Up to 32 projects that its bearer is a member of, beside any that list the name. They need not exist yet.
+	Projects      []string `protobuf:"bytes,150,rep,name=projects,proto3" json:"projects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1539,6 +1550,13 @@ func (x *CreateTokenRequest) GetNeverExpires() bool {
 		return x.NeverExpires
 	}
 	return false
+}
+
+func (x *CreateTokenRequest) GetProjects() []string {
+	if x != nil {
+		return x.Projects
+	}
+	return nil
 }
 
 type CreateTokenResponse struct {
@@ -1974,7 +1992,7 @@ const file_splay_v1_cluster_proto_rawDesc = "" +
 	"\x12ConfirmCapResponse\"+\n" +
 	"\x13ReleaseQueueRequest\x12\x14\n" +
 	"\x05force\x18\x01 \x01(\bR\x05force\"\x16\n" +
-	"\x14ReleaseQueueResponse\"\xe8\x01\n" +
+	"\x14ReleaseQueueResponse\"\x85\x02\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -1984,12 +2002,14 @@ const file_splay_v1_cluster_proto_rawDesc = "" +
 	"\arevoked\x18\x06 \x01(\bR\arevoked\x12\x1f\n" +
 	"\vkey_dropped\x18\a \x01(\bR\n" +
 	"keyDropped\x12\x19\n" +
-	"\aexpired\x18\x9a\b \x01(\bR\aexpired\"v\n" +
+	"\aexpired\x18\x9a\b \x01(\bR\aexpired\x12\x1b\n" +
+	"\bprojects\x18\x96\x01 \x03(\tR\bprojects\"\x93\x01\n" +
 	"\x12CreateTokenRequest\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x13\n" +
 	"\x05ttl_s\x18\x03 \x01(\x01R\x04ttlS\x12#\n" +
-	"\rnever_expires\x18\x04 \x01(\bR\fneverExpires\"T\n" +
+	"\rnever_expires\x18\x04 \x01(\bR\fneverExpires\x12\x1b\n" +
+	"\bprojects\x18\x96\x01 \x03(\tR\bprojects\"T\n" +
 	"\x13CreateTokenResponse\x12%\n" +
 	"\x05token\x18\x01 \x01(\v2\x0f.splay.v1.TokenR\x05token\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\"\x88\x01\n" +

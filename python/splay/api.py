@@ -763,6 +763,7 @@ CreateTokenRequest = TypedDict("CreateTokenRequest", {
     "name": "str",
     "ttl_s": "float",
     "never_expires": "bool",
+    "projects": "List[str]",
 }, total=False)
 CreateTokenResponse = TypedDict("CreateTokenResponse", {
     "token": "Token",
@@ -1473,6 +1474,7 @@ Token = TypedDict("Token", {
     "revoked": "bool",
     "key_dropped": "bool",
     "expired": "bool",
+    "projects": "List[str]",
 }, total=False)
 KeyHolder = TypedDict("KeyHolder", {
     "id": "int",
@@ -2272,8 +2274,9 @@ class Calls(abc.ABC):
         name: str | None = None,
         ttl_s: float | None = None,
         never_expires: bool | None = None,
+        projects: List[str] | None = None,
     ) -> CreateTokenResponse:
-        return self._call("CreateToken", CreateTokenResponse, True, {"role": role, "name": name, "ttl_s": ttl_s, "never_expires": never_expires})
+        return self._call("CreateToken", CreateTokenResponse, True, {"role": role, "name": name, "ttl_s": ttl_s, "never_expires": never_expires, "projects": projects})
 
     def list_tokens(
         self,

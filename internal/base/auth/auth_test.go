@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -28,7 +29,7 @@ func TestALoadedClusterIsTheOneCreated(t *testing.T) {
 		t.Error("the loaded cluster differs")
 	}
 	token := strings.TrimSpace(string(must(os.ReadFile(filepath.Join(dir, TokenFile)))))
-	if claims, err := loaded.Verify(token); err != nil || claims != Founder {
+	if claims, err := loaded.Verify(token); err != nil || !reflect.DeepEqual(claims, Founder) {
 		t.Errorf("the founder's token gives %+v, %v", claims, err)
 	}
 	for _, name := range []string{KeyFile, TokenFile} {
@@ -78,7 +79,7 @@ func TestVerify(t *testing.T) {
 	claims := NewClaims(User, "ada")
 	claims.Expires = now.Unix() + 1
 	token := c.Sign(claims)
-	if got, err := c.Verify(token); err != nil || got != claims {
+	if got, err := c.Verify(token); err != nil || !reflect.DeepEqual(got, claims) {
 		t.Fatalf("got %+v, %v", got, err)
 	}
 	if _, err := must(New()).Verify(token); !errors.Is(err, ErrForeign) {

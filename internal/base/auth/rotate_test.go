@@ -7,6 +7,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 )
@@ -134,7 +135,7 @@ func TestARotationKeepsTheFirstTokensEra(t *testing.T) {
 		t.Fatal(err)
 	}
 	claims, err := must(inUse.Drop()).Verify(strings.TrimSpace(string(must(os.ReadFile(path)))))
-	if err != nil || claims != FounderOf(7) {
+	if err != nil || !reflect.DeepEqual(claims, FounderOf(7)) {
 		t.Errorf("the renewed token claims %+v, %v", claims, err)
 	}
 }

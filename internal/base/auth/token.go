@@ -37,6 +37,8 @@ type Claims struct {
 	Node    site.NodeID `json:"node,omitempty"`
 	Era     uint64      `json:"era,omitempty"` // of the node, as in [Cluster.NodeKey], or as in [FounderOf]
 	Expires int64       `json:"exp,omitempty"` // Unix seconds; 0 for never
+	// Projects, in order, are those that the bearer belongs to, beside any that list the bearer's name.
+	Projects []string `json:"projects,omitempty"`
 	// Direct marks a token that a holder of the cluster's key signed without asking the
 	// controllers, which therefore have no record of it.
 	Direct bool `json:"direct,omitempty"`

@@ -3,6 +3,7 @@ package remote
 import (
 	"context"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -21,7 +22,7 @@ func tokensCommand() *cobra.Command {
 }
 
 func tokens(out io.Writer, list ...*pb.Token) {
-	t := newTable(out, "ID", "NAME", "ROLE", "ISSUED BY", "EXPIRES", "STATE")
+	t := newTable(out, "ID", "NAME", "ROLE", "ISSUED BY", "EXPIRES", "STATE", "PROJECTS")
 	for _, token := range list {
 		state := "valid"
 		switch {
@@ -32,7 +33,7 @@ func tokens(out io.Writer, list ...*pb.Token) {
 		case token.GetKeyDropped():
 			state = "key dropped"
 		}
-		t.row(token.GetId(), token.GetName(), token.GetRole(), token.GetIssuedBy(), instant(token.GetExpires()), state)
+		t.row(token.GetId(), token.GetName(), token.GetRole(), token.GetIssuedBy(), instant(token.GetExpires()), state, strings.Join(token.GetProjects(), ","))
 	}
 	t.Flush()
 }
@@ -46,9 +47,10 @@ func createTokenCommand() *cobra.Command {
 	}
 	role := cmd.Flags().String("role", "user", "viewer, user, operator, scheduler, facility or enrol")
 	ttl := cmd.Flags().String("ttl", "", "the `span` until it expires, or never (default 1d for the role enrol, and otherwise never)")
+	projects := cmd.Flags().StringSlice("projects", nil, "make its bearer a member of these `projects`")
 	complete(cmd, "role", "viewer", "user", "operator", "scheduler", "enrol")
 	return action(cmd, func(ctx context.Context, s *session) error {
-		request := &pb.CreateTokenRequest{Name: s.args[0], Role: *role, NeverExpires: *ttl == "never"}
+		request := &pb.CreateTokenRequest{Name: s.args[0], Role: *role, Projects: *projects, NeverExpires: *ttl == "never"}
 		if cmd.Flags().Changed("ttl") && !request.GetNeverExpires() {
 			span, err := parseNonZero(*ttl)
 			if err != nil {

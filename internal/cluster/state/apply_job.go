@@ -22,7 +22,7 @@ func (s *State) submit(at site.Time, by string, c *Submit, explain bool) Result 
 			return Result{Job: known.ID, Duplicate: true}
 		}
 	}
-	if refusal := first(s.mayCharge(job.User, job.Project), s.lacksSecret(&job.Spec), s.misnamed(&job.Spec), s.refusedAtOnce(job.Demand()), s.overQuota(&job.Spec), s.queueFull(c, s.changes.extent)); refusal != nil {
+	if refusal := first(s.mayChargeAs(job.User, c.MemberOf, job.Project), s.lacksSecret(&job.Spec), s.misnamed(&job.Spec), s.refusedAtOnce(job.Demand()), s.overQuota(&job.Spec), s.queueFull(c, s.changes.extent)); refusal != nil {
 		return Result{Refusal: refusal}
 	}
 	awaits, refusal := s.awaitsOf(c)
@@ -31,6 +31,9 @@ func (s *State) submit(at site.Time, by string, c *Submit, explain bool) Result 
 	}
 	job.Awaits = awaits
 	job.Project = cmp.Or(job.Project, s.User(job.User).Project)
+	if job.Project == "" && s.Project(c.MemberOf) != nil {
+		job.Project = c.MemberOf
+	}
 	if job.Hold {
 		job.Held = HeldByUser
 		if s.version >= V4 && by != "" && by != job.User { // only an operator submits for somebody else

@@ -200,6 +200,9 @@ type Submit struct {
 	Array []uint32 `cbor:"3,keyasint,omitempty" since:"1"`
 	// From, if set, has the applier check [State.OverShare].
 	From Submitter `cbor:"4,keyasint,omitempty" since:"2,optional"`
+	// MemberOf, if set, is a project that the user's token makes them a member of. The job may
+	// be charged to it, and is if it names none and the user has no default.
+	MemberOf string `cbor:"2100,keyasint,omitempty" since:"5,optional"`
 }
 
 // count returns how many jobs the submission makes.

@@ -290,5 +290,8 @@ func (s *State) tokenSettings(id string) (all events.Settings) {
 	all.Add("", "role", token.Role)
 	all.Add("", "expires", token.Expires)
 	all.Add("", "revoked", token.Revoked)
+	for _, project := range token.Projects {
+		all.Add(project, "member", true)
+	}
 	return all
 }

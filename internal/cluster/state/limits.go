@@ -104,7 +104,7 @@ func (c *Command) Check() *Refusal {
 		}
 	case c.IssueToken != nil:
 		t := c.IssueToken
-		own = first(checkName("id", t.ID), checkName("role", t.Role), checkText("name", t.Name, MaxNameBytes))
+		own = first(checkName("id", t.ID), checkName("role", t.Role), checkText("name", t.Name, MaxNameBytes), checkTokenProjects(t.Projects))
 	case c.RevokeToken != nil:
 		own = checkName("id", c.RevokeToken.ID)
 	}

@@ -10,6 +10,8 @@ const (
 	MaxProjects     = 10_000
 	MaxProjectUsers = 10_000
 	MaxMemberships  = 500_000
+	// MaxTokenProjects keeps a token small enough for a request's header.
+	MaxTokenProjects = 32
 )
 
 // Project is something that jobs are charged to. It is never changed once the State shows it.
@@ -181,6 +183,27 @@ func (s *State) mayCharge(user, name string) *Refusal {
 		return noProject(name)
 	case !project.Admits(user):
 		return refuse(Forbidden, "project: user %q may not charge to %q; an operator can change that with `splay projects set`", user, name)
+	}
+	return nil
+}
+
+// mayChargeAs is mayCharge for a user whose token makes them a member of a project.
+func (s *State) mayChargeAs(user, memberOf, name string) *Refusal {
+	if name == memberOf && s.Project(name) != nil {
+		return nil
+	}
+	return s.mayCharge(user, name)
+}
+
+// checkTokenProjects refuses a list of projects that a token could not carry.
+func checkTokenProjects(names []string) *Refusal {
+	if len(names) > MaxTokenProjects {
+		return refuse(Invalid, "projects: a token may name %d, and this one names %d", MaxTokenProjects, len(names))
+	}
+	for _, name := range names {
+		if refusal := checkName("project", name); refusal != nil {
+			return refusal
+		}
 	}
 	return nil
 }

@@ -12,6 +12,8 @@ type Token struct {
 	Key uint32 `cbor:"380,keyasint,omitempty" since:"3,optional"`
 	// Signer is that key's fingerprint, since a rotation that is given up leaves its generation to another key.
 	Signer string `cbor:"381,keyasint,omitempty" since:"4,optional"`
+	// Projects are those that it makes its bearer a member of.
+	Projects []string `cbor:"2100,keyasint,omitempty" since:"5"`
 
 	// The applier sets these.
 	By      string    `cbor:"5,keyasint,omitempty"`

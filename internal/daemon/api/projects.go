@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -40,4 +41,16 @@ func (s *service) ListProjects(ctx context.Context, q *pb.ListProjectsRequest) (
 		bytes += proto.Size(row)
 	}
 	return response, nil
+}
+
+// tokenProject returns the project that the caller's token vouches for in a job that names one, or "".
+// For a job that names none, that is the token's project if it has only one.
+func (c caller) tokenProject(named string) string {
+	switch {
+	case slices.Contains(c.Projects, named):
+		return named
+	case named == "" && len(c.Projects) == 1:
+		return c.Projects[0]
+	}
+	return ""
 }

@@ -35,6 +35,7 @@ func (s *service) CreateToken(ctx context.Context, q *pb.CreateTokenRequest) (*p
 	case claims.Name == "":
 		return nil, invalid("name: is empty")
 	}
+	claims.Projects = slices.Compact(slices.Sorted(slices.Values(q.GetProjects())))
 	if err := (number{"ttl_s", &q.TtlS, 1, 100 * year}).check(); err != nil {
 		return nil, err
 	}
@@ -137,9 +138,9 @@ func (s *service) WhoAmI(ctx context.Context, _ *pb.WhoAmIRequest) (*pb.WhoAmIRe
 }
 
 func recordOf(c auth.Claims) state.Token {
-	return state.Token{ID: c.ID, Role: string(c.Role), Name: c.Name, Expires: site.Time(c.Expires * int64(time.Second))}
+	return state.Token{ID: c.ID, Role: string(c.Role), Name: c.Name, Projects: c.Projects, Expires: site.Time(c.Expires * int64(time.Second))}
 }
 
 func tokenOf(t state.Token) *pb.Token {
-	return &pb.Token{Id: t.ID, Role: t.Role, Name: t.Name, Expires: date(t.Expires), IssuedBy: t.By, Revoked: t.Revoked}
+	return &pb.Token{Id: t.ID, Role: t.Role, Name: t.Name, Projects: t.Projects, Expires: date(t.Expires), IssuedBy: t.By, Revoked: t.Revoked}
 }

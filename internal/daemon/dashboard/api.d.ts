@@ -215,7 +215,7 @@ declare namespace pb {
   interface ConfirmCapResponse { }
   interface ReleaseQueueRequest { force: boolean; }
   interface ReleaseQueueResponse { }
-  interface CreateTokenRequest { role: string; name: string; ttl_s: number; never_expires: boolean; }
+  interface CreateTokenRequest { role: string; name: string; ttl_s: number; never_expires: boolean; projects: Array<string>; }
   interface CreateTokenResponse { token?: Token; secret: string; }
   interface ListTokensRequest { consistency: string; page_size: number; page_token: string; }
   interface ListTokensResponse { freshness?: Freshness; tokens: Array<Token>; next_page_token: string; }
@@ -291,7 +291,7 @@ declare namespace pb {
   interface Controller { id: number; address: string; leader: boolean; voter: boolean; reachable: boolean; applied: string; problem: string; version: string; needs_trust: boolean; waits_for: Array<number>; }
   interface ForgottenNode { node: number; era: string; enrolment?: EnrolRequest; }
   interface Allocator { id: number; address: string; feeders: Array<number>; up: boolean; nodes: number; overloaded: boolean; version: string; }
-  interface Token { id: string; role: string; name: string; expires?: string; issued_by: string; revoked: boolean; key_dropped: boolean; expired: boolean; }
+  interface Token { id: string; role: string; name: string; expires?: string; issued_by: string; revoked: boolean; key_dropped: boolean; expired: boolean; projects: Array<string>; }
   interface KeyHolder { id: number; allocator: boolean; address: string; heard: boolean; signs_with: string; also_accepts: string; }
   interface Dependency { id: string; to_id: string; on: string; }
   interface Simulated { period_s: number; duty: number; work_s: number; }
