@@ -149,7 +149,7 @@ It found the other row wider than its proof. A hung machine cannot floor its car
 
 ## A lone controller's clock, and a second logger
 
-An independent checker (a model) tried two more, by reasoning alone. **Neither stood**, so both rows are among the wrong answers again. None of these designs is built.
+An independent checker (a model) tried two more, by reasoning alone. **Neither stood**, so both rows are among the wrong answers again. The clock's first two designs [have since been built](site-clock.md#a-lone-controllers-boot-clock-and-a-late-step).
 
 **[A lone controller that restarts with a fast clock](site-clock.md#the-limit-with-its-proof).** The proof is right for a machine that has rebooted, has no other source of time, and never hears a node that remembers. The row and its test are wider.
 

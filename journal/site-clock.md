@@ -68,12 +68,30 @@ A step gave a curtailment a second record in the history, whose key has the time
 
 A lone controller decides by its disk, its wall clock and what it hears. Take a restart after one second with a clock that is two hours ahead, and a restart after two hours with a right clock. While no node that remembers has called, all three are the same in both. A design that lets the past curtailment go in the second case skips it in the first, and one that keeps it curtails the site again after every long power cut. To wait for ever would leave a site whose nodes are off with no API. So only the length of the wait is a choice.
 
-An independent checker (a model) has since [refuted this](limits-under-challenge.md#a-lone-controllers-clock-and-a-second-logger) for a restart with no reboot, and for nodes that call late. So the bug is open.
+An independent checker (a model) has since [refuted this](limits-under-challenge.md#a-lone-controllers-clock-and-a-second-logger) for a restart with no reboot, and for nodes that call late. So the bug was opened again.
+
+## A lone controller's boot clock, and a late step
+
+Both of the checker's designs were built, since neither covers the other's case.
+
+| a lone controller's clock is two hours fast, and a curtailment, a token and a job are due in half an hour | before | the boot clock | the late step |
+|---|---|---|---|
+| The process restarts, and the agents do too. | wrong | **right** | wrong |
+| The machine reboots, and the nodes call after 40 s. | wrong | wrong | **right**, 1.5 s after they call |
+| The machine reboots, and the agents restart. | wrong | wrong | wrong |
+
+**The boot clock** counts only where no node has spoken, and only for a sole voter. With more voters, the others may have started a newer site clock while this one was stopped. The note is not written while the clock is in doubt, or a second start would take the wrong clock as confirmed.
+
+**The late step** had been set aside because every date would need the clock that it was given by. That guess was wrong. Only a step forward can go unseen for long, and after one, whatever was ordered by the old clock is dated no later than the log's last change, and all else is dated later. Curtailments, tokens and jobs already store when they were ordered, so the step carries one more time, `GivenBy`. The site clock itself does not move. A server keeps the steady time of any node that is over 5 s behind it, and an allocator passes that on in its pongs. The leader starts no job between the first such word and the step.
+
+The last row is the limit that the checker left standing: a reboot, no other source of time, and no node that remembers.
 
 ## What is left
 
 - A single controller that hears no node that remembers cannot tell a power cut from a fast clock. So after 125 s with its agent stopped too, a curtailment of 50 s held again, where 0.5.0 takes it to be over. The nodes' wall clocks could vouch for the controller's, but only if they were up within its wait, so that was not built.
-- With no node that remembers, a single controller believes its own clock for tokens, jobs' times and curtailments to come, unless the log contradicts it. So do two or more that agree.
+- The doubt is not stored. If a lone controller restarts a second time before any node has called, the nodes must call within that start's wait.
+- A late step does not undo what was decided by the wrong clock meanwhile: a token was refused, and a running job is billed for the step.
+- With no node that remembers, a single controller that has rebooted believes its own clock for tokens, jobs' times and curtailments to come, unless the log contradicts it. So do two or more that agree.
 - A date that has been kept by both clocks stays that much longer when the clock is mended. An operator can end the curtailment.
 - Events and the history go by the site clock alone while that is wrong. A job's `--begin` date waits for most of the wall clocks too, so it is late if either is behind.
 - `splay recover-token` has no controller to ask, so its hour counts from its own machine's clock. The controllers judge it by the median of theirs, and the refusal gives both times.

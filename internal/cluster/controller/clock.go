@@ -57,6 +57,8 @@ type timekeeping struct {
 	// step is what this leader has yet to see applied, if anything. proposed is when it last proposed that.
 	step     *state.ClockStep
 	proposed mono.Time
+	// doubt is nil unless the site clock began from one wall clock alone.
+	doubt *clockDoubt
 }
 
 // ClockStatus is how a controller's clocks stand.
@@ -136,6 +138,7 @@ func (c *Controller) setClock() {
 		return
 	}
 	c.time.set, c.due = true, true
+	c.time.step = nil
 	c.takeLead()
 }
 
@@ -195,9 +198,13 @@ func (c *Controller) startClock(evidence *clockEvidence, agreed, waited bool) {
 	switch {
 	case atStake && c.state.Total().Nodes > 0 && !confirmed && !waited:
 		// The first node to call may be one that has long been cut off, so a step waits for the others.
-	case step == nil || c.state.Version() < state.V5:
+	case c.state.Version() < state.V5:
+		c.setClock()
+	case step == nil:
+		c.time.doubt = evidence.doubt()
 		c.setClock()
 	default:
+		c.time.doubt = evidence.doubt()
 		step.Number = c.state.ClockSteps().Count + 1
 		c.time.step = step
 		c.finishStep()
@@ -212,7 +219,14 @@ func (c *Controller) finishStep() {
 		t.step, t.proposed = nil, 0
 	case c.state.ClockSteps().Count >= t.step.Number:
 		c.setClock()
-	case t.proposed == 0 || c.now.Sub(t.proposed) >= resendAfter:
+	default:
+		c.proposeStep()
+	}
+}
+
+func (c *Controller) proposeStep() {
+	t := &c.time
+	if t.proposed == 0 || c.now.Sub(t.proposed) >= resendAfter {
 		t.proposed = c.now
 		c.post(&state.Command{ClockStep: t.step}, true)
 	}
@@ -223,9 +237,12 @@ func (c *Controller) evidence() clockEvidence {
 	e := clockEvidence{now: c.now, walls: c.walls(), own: own.Site(c.now), voters: clocks.Voters, logged: c.state.LatestChange()}
 	e.restored = c.state.Book().Held
 	e.curtailed, e.pending = c.state.HeldUntilADate(), c.state.CurtailmentPending()
-	if len(clocks.Steady) > 0 {
+	switch shift := c.state.ClockSteps().Shift; {
+	case len(clocks.Steady) > 0:
 		steady, _ := site.Medians(c.now, clocks.Steady)
-		e.remembered = steady.Add(c.state.ClockSteps().Shift)
+		e.remembered = steady.Add(shift)
+	case clocks.Voters == 1 && c.config.Steady != 0: // Other voters might have started a newer clock meanwhile.
+		e.remembered = c.config.Steady.Add(c.now.Sub(c.time.started) + shift)
 	}
 	return e
 }

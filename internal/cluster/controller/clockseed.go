@@ -21,7 +21,7 @@ type clockEvidence struct {
 	curtailed bool
 	// pending says that some curtailment had yet to end then, whether or not it had begun.
 	pending bool
-	// remembered is what the last site clock reads by now, as the nodes have counted it; 0 if none has said.
+	// remembered is what the last site clock reads by now, as the nodes or this machine's boot clock have counted it; 0 if unknown.
 	remembered site.Time
 }
 

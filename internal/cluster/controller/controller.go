@@ -26,6 +26,9 @@ type Config struct {
 	Consensus consensus.Config
 	// Clock is what the machine's wall clock reads, in Unix nanoseconds. It is one opinion among those that the site clock starts from.
 	Clock site.Time
+	// Steady is the last [Controller.Steady] that the process was sure of, counted on by the machine's boot clock.
+	// It is 0 if there was none, or if the machine has rebooted since.
+	Steady site.Time
 	// Behind makes a simulated controller stand for a release that many versions before [state.Newest].
 	Behind state.Version
 	// Reissues says that the nodes keep the version of the membership, and that the driver passes their word to
@@ -121,6 +124,7 @@ func (c *Controller) Tick(now mono.Time) {
 		return
 	}
 	c.seekClock()
+	c.settleDoubt()
 	if now >= c.chores {
 		if c.chores = c.chores.Add(telemetry.Interval); c.chores <= now {
 			c.chores = now.Add(telemetry.Interval)
@@ -135,7 +139,7 @@ func (c *Controller) Tick(now mono.Time) {
 			c.led.keep(c.clock)
 		}
 	}
-	if c.lead != nil {
+	if c.lead != nil && !c.datesDisputed() {
 		c.lead.admit()
 	}
 	c.updateHost()

@@ -11,7 +11,7 @@ import (
 )
 
 // ClockStep moves the stored dates after a step of the site clock, so that what was ordered keeps its meaning. A leader
-// proposes it as it starts a new site clock, and before anything has gone by that.
+// proposes it as it starts a new site clock, and before anything has gone by that, or else with GivenBy.
 //
 // The step is known to be between Least and Most. Each date moves by whichever is safe: a curtailment begins and a token
 // expires by the Least, and a curtailment ends and a job begins by the Most.
@@ -26,7 +26,13 @@ type ClockStep struct {
 	// Unproven stands alone. It is a time that only one wall clock says has passed since the log's last change.
 	// A curtailment that held before it keeps what it then had left.
 	Unproven time.Duration `cbor:"5,keyasint,omitempty"`
+	// GivenBy is set if the step was found only after the new clock had started. It is the time of the log's last change by
+	// the old clock, and only what was ordered by then moves. Running attempts stay, since they have been billed by the new one.
+	GivenBy site.Time `cbor:"2020,keyasint,omitempty"`
 }
+
+// spares reports whether something that was ordered at a time has its dates by the new clock already.
+func (r *ClockStep) spares(ordered site.Time) bool { return r.GivenBy != 0 && ordered > r.GivenBy }
 
 // MostDoubt is the widest difference of two clocks that a date is kept across, and allows for any mistake of zone.
 // Keeping a date by two clocks that are years apart would curtail a site for years.
@@ -84,12 +90,15 @@ func (s *State) stepClock(at site.Time, r *ClockStep) Result {
 	s.head.ClockSteps = ClockSteps{Count: r.Number, Shift: s.head.ClockSteps.Shift + r.Most}
 	s.moveCurtailments(at, r)
 	for _, token := range s.tokens.Values() {
-		if token.Expires != 0 {
+		if token.Expires != 0 && !r.spares(token.Issued) {
 			token.Expires = max(token.Expires.Add(r.Least), 1)
 			s.tokens.Set(token.ID, token)
 		}
 	}
 	for _, job := range slices.Collect(s.Jobs(Queued, Running, Stopping)) {
+		if r.spares(job.Submitted) || r.GivenBy != 0 && job.AttemptNumber > 0 {
+			continue
+		}
 		next := *job
 		noted := next.moveNotes(r.Most)
 		switch {
@@ -126,6 +135,7 @@ func (s *State) moveCurtailments(at site.Time, r *ClockStep) {
 		c := &orders[i]
 		old := c.Course
 		switch {
+		case r.spares(c.Ordered), c.EndedBy != "" && r.spares(c.Course.Until):
 		case c.resumes(at.Add(-r.Unproven)) && r.Unproven > 0:
 			c.Course.Until = c.Course.Until.Add(r.Unproven)
 			c.Ordered = at // which gives it a new record in the history

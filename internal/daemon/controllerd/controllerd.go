@@ -127,6 +127,7 @@ func (p *process) run(ctx context.Context) (err error) {
 	whole := controller.Config{
 		Consensus:  consensus.Config{Self: config.ID, Peers: slices.Sorted(maps.Keys(config.Peers)), Addresses: config.Peers, Boot: boot},
 		Clock:      date,
+		Steady:     recallSteady(config.DataDir, now),
 		Reissues:   true,
 		StuckAfter: config.stuckAfter(),
 	}
@@ -154,7 +155,7 @@ func (p *process) run(ctx context.Context) (err error) {
 	planes.Go(func() { keepHistory(running, handler) })
 	go p.directory.resolve(running)
 	go control.explainWaiting(running)
-	go control.watchClocks(running)
+	planes.Go(func() { control.watchClocks(running) })
 	go control.summon(running, handler)
 	if len(config.FenceCommand) > 0 {
 		go control.fence(running)

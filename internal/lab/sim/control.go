@@ -48,6 +48,7 @@ type machine struct {
 	processor
 	clock  clock
 	wall   time.Duration // how far its wall clock is off
+	steady *site.Clock   // what the last run of the process noted in this boot, if anything
 	behind state.Version // as in controller.Config, for its next start
 
 	disk, first store.Memory // now, and at time 0
@@ -113,6 +114,9 @@ func (m *machine) revive() {
 			l.findControllers()
 		} else {
 			whole := controller.Config{Consensus: config, Clock: wall, Behind: m.behind, Reissues: w.options.Witnesses}
+			if m.steady != nil {
+				whole.Steady = m.steady.Site(now)
+			}
 			whole.StuckAfter = cmp.Or(w.options.StuckAfter, controller.DefaultStuckAfter)
 			l.raft, l.controller = controller.NewRaft(now, whole, m.disk.Load(), l), controller.New(now, whole, l)
 		}
@@ -130,6 +134,17 @@ func (m *machine) revive() {
 		m.backlog = nil
 	}
 	m.schedule(0)
+}
+
+// noteSteady keeps the steady time for the next run of the process, as a real controller does in a file.
+func (m *machine) noteSteady() {
+	if m.life == nil || m.allocator {
+		return
+	}
+	now := m.clock.local(m.world.now)
+	if steady, sure := m.life.controller.Steady(now); sure {
+		m.steady = new(site.ClockAt(now, steady))
+	}
 }
 
 func (l *life) findControllers() {

@@ -131,7 +131,11 @@ func (m *machine) suffer(fault scenario.Action, by int) {
 		m.full += by
 	case Busy:
 		m.busy += by
+	case scenario.Kill:
+		m.noteSteady()
+		m.killed += by
 	default:
+		m.steady = nil
 		m.killed += by
 	}
 	if by > 0 && fault == scenario.Wipe {

@@ -18,6 +18,11 @@ const curtailedFor, curtailedTo = 40 * time.Second, 20_000
 // clockSite returns a site whose jobs want well over curtailedTo, 10 s after it has been curtailed. It also returns when that was ordered.
 func clockSite(t *testing.T, controllers int) (*World, time.Duration) {
 	t.Helper()
+	return clockSiteWith(t, controllers, Options{})
+}
+
+func clockSiteWith(t *testing.T, controllers int, options Options) (*World, time.Duration) {
+	t.Helper()
 	parsed, err := scenario.Parse(fmt.Appendf(nil, `{
 		"duration_s": 3600,
 		"site": {"cap_w": 40000, "nodes": 2, "accelerators_per_node": 8, "controllers": %d},
@@ -26,7 +31,7 @@ func clockSite(t *testing.T, controllers int) (*World, time.Duration) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	w, err := New(parsed, Options{})
+	w, err := New(parsed, options)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -37,11 +42,11 @@ func clockSite(t *testing.T, controllers int) (*World, time.Duration) {
 	return w, ordered
 }
 
-// restartWith stops all the controllers for a while, and sets their wall clocks meanwhile.
+// restartWith switches off all the controllers' machines for a while, and sets their wall clocks meanwhile.
 func restartWith(w *World, outage time.Duration, steps ...time.Duration) {
 	for i, step := range steps {
 		id := site.ControllerID(i + 1)
-		w.At(w.Now()+outage, w.Hit(scenario.Kill, ControllerProcess(id)))
+		w.At(w.Now()+outage, w.Hit(scenario.PowerOff, ControllerProcess(id)))
 		w.StepWallClock(id, step)
 	}
 }

@@ -20,6 +20,8 @@ const (
 	wallLasts = 2 * time.Second
 	// mostWitnesses is how many nodes' memories of the last site clock a Host keeps.
 	mostWitnesses = 15
+	// leastLag is how far behind a node's steady time must be for a Host with a running clock to keep it.
+	leastLag = 5 * time.Second
 )
 
 // Seed is the site clock that a controller has chosen, in case no other has one running.
@@ -28,6 +30,8 @@ type Seed struct {
 	// Shift is the sum of all the steps that the stored dates have been moved by. The site time less its
 	// Shift is the steady time, which runs on with no step from one site clock to the next.
 	Shift time.Duration
+	// Late says that the clock runs already, and that only its Shift has changed.
+	Late bool
 }
 
 // Clocks is what a Host knows of the time, beside its copy of the site clock.
@@ -44,6 +48,8 @@ type Clocks struct {
 	Steady []site.Clock
 	// Called comes with Guess too. It says that a node has called this Host, whether or not it knew the time.
 	Called bool
+	// Behind comes without Guess. It has the steady time by each server whose nodes have counted less of it than has passed here.
+	Behind []site.Clock
 }
 
 // clock is this process's copy of the site clock. A new leader carries on from
@@ -55,6 +61,8 @@ type clock struct {
 	wall    site.Clock
 	// witnesses has the steady time by the nodes that called while the clock was a guess.
 	witnesses map[site.NodeID]site.Clock
+	// behind has the steady time by the nodes that called later, and were behind by leastLag.
+	behind map[site.NodeID]site.Clock
 	// called says that some node called meanwhile, even one that did not know the time.
 	called bool
 	// changed says that the controller, which may be waiting, should hear of the clocks at once.
@@ -69,7 +77,7 @@ type peerClocks struct {
 	boot uint64
 	sent mono.Time
 
-	steady *site.Clock
+	steady, behind *site.Clock
 }
 
 // SetWall takes a reading of this machine's wall clock, which may have been set since the last.
@@ -100,20 +108,38 @@ func (h *Host) takeWall(now mono.Time, from site.ControllerID, m *Message) {
 // Serve does that itself.
 func (h *Host) TakeWitness(now mono.Time, request *wire.Request) {
 	c := &h.clock
-	if c.running || !h.Enrolled(request.Node) {
+	if c.running && request.Steady == 0 || !h.Enrolled(request.Node) {
 		return
 	}
-	c.called = true
-	if request.Steady == 0 {
-		return
+	if !c.running {
+		c.called = true
+		c.witnesses = withWitness(c.witnesses, now, request)
+	} else if c.steady(now).Sub(request.Steady) > leastLag {
+		c.changed = c.changed || len(c.behind) == 0
+		c.behind = withWitness(c.behind, now, request)
 	}
-	if _, known := c.witnesses[request.Node]; !known && len(c.witnesses) >= mostWitnesses {
-		return
+}
+
+// withWitness adds a node's steady time to some others', if it knows that and there is room.
+func withWitness(witnesses map[site.NodeID]site.Clock, now mono.Time, request *wire.Request) map[site.NodeID]site.Clock {
+	_, known := witnesses[request.Node]
+	if request.Steady == 0 || !known && len(witnesses) >= mostWitnesses {
+		return witnesses
 	}
-	if c.witnesses == nil {
-		c.witnesses = map[site.NodeID]site.Clock{}
+	if witnesses == nil {
+		witnesses = map[site.NodeID]site.Clock{}
 	}
-	c.witnesses[request.Node] = site.ClockAt(now, request.Steady)
+	witnesses[request.Node] = site.ClockAt(now, request.Steady)
+	return witnesses
+}
+
+// medianWitness returns the steady time by some nodes, or 0 if there are none.
+func medianWitness(now mono.Time, witnesses map[site.NodeID]site.Clock) site.Time {
+	if len(witnesses) == 0 {
+		return 0
+	}
+	earlier, _ := site.Medians(now, slices.Collect(maps.Values(witnesses)))
+	return earlier
 }
 
 // steady returns the steady time as far as this Host knows it, or else 0.
@@ -121,17 +147,19 @@ func (c *clock) steady(now mono.Time) site.Time {
 	if c.running {
 		return c.Site(now).Add(-c.shift)
 	}
-	if len(c.witnesses) == 0 {
-		return 0
-	}
-	earlier, _ := site.Medians(now, slices.Collect(maps.Values(c.witnesses)))
-	return earlier
+	return medianWitness(now, c.witnesses)
 }
 
 // takeSteady takes the steady time from a pong.
 func (h *Host) takeSteady(now mono.Time, from site.ControllerID, status *Status) {
 	if !h.clock.running && status.Steady != 0 {
 		h.peer(from).clocks.steady = new(site.ClockAt(now, status.Steady))
+	}
+	known := &h.peer(from).clocks
+	h.clock.changed = h.clock.changed || known.behind == nil && status.Behind != 0
+	known.behind = nil
+	if status.Behind != 0 {
+		known.behind = new(site.ClockAt(now, status.Behind))
 	}
 }
 
@@ -140,13 +168,24 @@ func (c *clock) takeSeed(seed *Seed) {
 	if !c.running {
 		c.Clock, c.shift = seed.Clock, seed.Shift
 	}
+	if seed.Late {
+		c.setShift(seed.Shift)
+	}
+}
+
+// setShift also forgets the nodes that were behind, since the step has allowed for them.
+func (c *clock) setShift(shift time.Duration) {
+	if shift != c.shift {
+		c.behind = nil
+	}
+	c.shift = shift
 }
 
 // followClock takes a controller's reading of the site clock, which was made between asked and now.
 func (h *Host) followClock(asked, now mono.Time, status *Status) {
 	c := &h.clock
 	c.changed = c.changed || !c.running
-	c.shift = status.Shift
+	c.setShift(status.Shift)
 	c.follow(asked, now, status.Clock)
 }
 
@@ -163,6 +202,12 @@ func (h *Host) clocks(now mono.Time) *Clocks {
 		if clocks.Guess && p.clocks.steady != nil {
 			clocks.Steady = append(clocks.Steady, *p.clocks.steady)
 		}
+		if p.clocks.behind != nil {
+			clocks.Behind = append(clocks.Behind, *p.clocks.behind)
+		}
+	}
+	if own := medianWitness(now, h.clock.behind); own != 0 {
+		clocks.Behind = append(clocks.Behind, site.ClockAt(now, own))
 	}
 	if own := h.clock.steady(now); clocks.Guess && own != 0 {
 		clocks.Steady = append(clocks.Steady, site.ClockAt(now, own))

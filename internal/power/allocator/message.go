@@ -69,6 +69,8 @@ type Status struct {
 	// Shift is the [Seed.Shift] of Clock. Steady is the steady time, or 0 if the sender does not know it.
 	Shift  time.Duration `wire:"1050"`
 	Steady site.Time     `wire:"1051"`
+	// Behind is the sender's part of [Clocks.Behind], or 0.
+	Behind site.Time `wire:"70"`
 }
 
 // Load is one Host's account of one feeder.

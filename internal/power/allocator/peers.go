@@ -44,7 +44,7 @@ func (p *peer) advance(boot uint64, sent mono.Time) bool {
 func (h *Host) status(now mono.Time) *Status {
 	return &Status{
 		Role: h.role, Applied: h.keptUp(), Pace: h.gate.pace, Version: h.release, Covers: h.covers(now), Sound: h.soundAge(now),
-		Clock: h.clock.reading(now), Shift: h.clock.shift, Steady: h.clock.steady(now),
+		Clock: h.clock.reading(now), Shift: h.clock.shift, Steady: h.clock.steady(now), Behind: medianWitness(now, h.clock.behind),
 	}
 }
 
