@@ -77,6 +77,10 @@ func (r *Run) judgeDrawAgainstCaps(p *Promise) {
 // a rating by its energy.
 func (r *Run) judgeDrawAgainstGrants(p *Promise, s *Summary) {
 	excused, surge := r.excuses(false), r.Scenario.Site.Surge
+	if surge == nil && r.Scenario.Site.Store != nil { // a store's power is known only as a mean
+		r.everyRow(p, "draw over the grants", func(i int, row *Row) bool { return exceeds(row.DrawW-excused[i], row.paidW()) })
+		return
+	}
 	if surge == nil {
 		r.everyRow(p, "draw over the grants", func(i int, row *Row) bool { return exceeds(row.PeakW-excused[i], float64(row.GrantedW)) })
 		return
@@ -88,7 +92,7 @@ func (r *Run) judgeDrawAgainstGrants(p *Promise, s *Summary) {
 		if math.IsInf(excused[i], 1) {
 			return false
 		}
-		excess := row.DrawW - excused[i] - float64(row.GrantedW)
+		excess := row.DrawW - excused[i] - row.paidW()
 		debt = max(0, debt+excess*Interval.Seconds()/((surge.Ratio-1)*float64(row.CapW)*surge.Seconds))
 		s.SurgeUsed = max(s.SurgeUsed, debt)
 		return exceeds(debt, 1)

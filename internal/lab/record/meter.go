@@ -23,6 +23,8 @@ type Row struct {
 	BallastW, LapsedOverFloorW     float64
 	FeederPeakW, FeederDebtJ       float64
 	Writes, LapsedNodes            int
+	// StoreW is the mean power that a store gave, and StoreJ its charge at the end. DrawW and PeakW are after the store.
+	StoreW, StoreJ float64
 	// AbsentNodes have not yet had a lease when the row begins. They are not in power.csv.
 	AbsentNodes int
 }
@@ -52,6 +54,7 @@ type Meter struct {
 
 	levels  []levelMeter
 	sources *sourceMeter // nil if the site has none
+	store   *plant.Store // nil if the site has none
 }
 
 // NewMeter returns a meter at time 0. If grants is not nil, grants.csv is written
@@ -70,6 +73,9 @@ func NewMeter(s *scenario.Scenario, grants io.Writer) *Meter {
 		m.feeders[i].excessJ = make([]float64, len(m.rows))
 	}
 	m.levels, m.sources = newLevelMeters(s, len(m.rows)), newSourceMeter(s, len(m.rows))
+	if s.Site.Store != nil {
+		m.store = plant.NewStore(s, m.feed)
+	}
 	if grants != nil {
 		m.grants = bufio.NewWriterSize(grants, 1<<16)
 		_, _ = m.grants.WriteString("node,from_s,until_s,watts,standing\n") // Finish reports a failed write
@@ -98,10 +104,16 @@ func (m *Meter) Flow(next *plant.Flow) {
 	f, at := &m.flow, max(next.At, m.flow.At)
 	for i, seconds := range m.spans(f.At, at) {
 		row, share := &m.rows[i], seconds/Interval.Seconds()
-		row.DrawW += f.DrawW * share
 		row.BallastW += f.BallastW * share
 		row.Work += f.Work * seconds
-		row.PeakW, row.LapsedOverFloorW = max(row.PeakW, f.DrawW), max(row.LapsedOverFloorW, f.OverFloorW)
+		row.LapsedOverFloorW = max(row.LapsedOverFloorW, f.OverFloorW)
+		if m.store == nil {
+			row.DrawW += f.DrawW * share
+			row.PeakW = max(row.PeakW, f.DrawW)
+		}
+	}
+	if m.store != nil {
+		m.store.Load(at, next.DrawW)
 	}
 	if at < m.end {
 		m.rows[at/Interval].Writes += next.Writes
@@ -202,9 +214,11 @@ func (m *Meter) Finish() (*Run, error) {
 	if last, part := &m.rows[len(m.rows)-1], m.end%Interval; part > 0 {
 		last.DrawW *= float64(Interval) / float64(part)
 		last.BallastW *= float64(Interval) / float64(part)
+		last.StoreW *= float64(Interval) / float64(part)
 	}
 	run := &Run{Scenario: m.scenario, Policy: "splay", Power: m.rows, LongestGrant: m.longest}
 	m.addWiring(run)
+	m.addStore(run)
 	if m.grants == nil {
 		return run, nil
 	}

@@ -74,6 +74,8 @@ type Summary struct {
 	SettledSecondsOverCap float64 `json:"settled_seconds_over_cap"`
 	BallastShare          float64 `json:"ballast_share"`
 	Writes                float64 `json:"writes_per_accelerator_s"`
+	// Store is nil on a site that has none.
+	Store *StoreUse `json:",inline"`
 
 	FixedLimitW  site.Watts `json:"fixed_limit_w,omitzero"`
 	LongestWaitS float64    `json:"longest_wait_s"`
@@ -100,6 +102,7 @@ func (r *Run) Judge() *Summary {
 		}
 	}
 	r.measureDraw(s)
+	s.Store = r.measureStore()
 	r.measureFailures(s)
 	s.Promises = []Promise{r.judgeCap(s), r.judgeLeases(s), r.judgeJobs(s), r.judgeSwing(s)}
 	if len(sc.Site.Grid) > 0 {
@@ -191,6 +194,9 @@ func (s *Summary) Print(w io.Writer) error {
 			verdict = "excused"
 		}
 		fmt.Fprintf(&text, "  %-5s  %-7s %s\n", promise.Name, verdict, why)
+	}
+	if s.Store != nil {
+		fmt.Fprintf(&text, "  store  %v\n", s.Store)
 	}
 	for _, failure := range s.Failures {
 		fmt.Fprintf(&text, "  fault  %v\n", failure)

@@ -179,6 +179,7 @@ func (s *Scenario) checkFields(c *checker) {
 	c.grid(&s.Site)
 	c.wiring(&s.Site)
 	c.nodeMeter(s.Site.NodeMeter)
+	c.store(s.Site.Store)
 
 	c.cards("", &s.Accelerator, &s.Actual)
 
@@ -287,7 +288,7 @@ var takes = map[Action][]string{
 	Kill: {"target"}, Pause: {"target"}, StallDisk: {"target"}, Wipe: {"target"}, Rollback: {"target"},
 	PowerOff: {"target"}, BadSensor: {"target"}, FreezeMeter: {"target"}, ResetLimits: {"target"}, LoseSource: {"source"},
 	HangCard: {"target"}, LoseCard: {"target"}, DeafenCard: {"target"},
-	Crash: {"group"}, Hang: {"group"}, LoseNode: {"group"},
+	Crash: {"group"}, Hang: {"group"}, LoseNode: {"group"}, LoseStore: {"units"}, MuteStore: {},
 }
 
 func (s *Scenario) checkEvents(c *checker) {
@@ -309,7 +310,7 @@ func (s *Scenario) checkEvents(c *checker) {
 			{"cap_w", e.CapW != 0, true}, {"lag_ms", e.LagMS != nil, true}, {"group", e.Group != "", e.Do != Stall},
 			{"target", e.Target != Target{}, true}, {"clusters", e.Clusters != 0, false}, {"one_way", e.OneWay, false}, {"source", e.Source != nil, true},
 			{"delay_ms", e.DelayMS != nil, false}, {"jitter_ms", e.JitterMS != nil, false}, {"loss", e.Loss != nil, false},
-			{"ramp_s", e.RampS != 0, false}, {"notice_s", e.NoticeS != 0, false},
+			{"ramp_s", e.RampS != 0, false}, {"notice_s", e.NoticeS != 0, false}, {"units", e.Units != 0, false},
 		} {
 			taken := slices.Contains(fields, field.name)
 			c.need(taken || !field.given, field.name, "%s takes no such field", e.Do)
@@ -333,6 +334,7 @@ func (s *Scenario) checkEvents(c *checker) {
 		s.checkTarget(c, e)
 		s.checkSource(c, e)
 		s.checkJobFault(c, e)
+		s.checkStoreFault(c, e)
 	}
 }
 

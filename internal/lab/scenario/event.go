@@ -36,6 +36,8 @@ const (
 	Crash           Action = "crash"
 	Hang            Action = "hang"
 	LoseNode        Action = "lose_node"
+	LoseStore       Action = "lose_store"
+	MuteStore       Action = "mute_store"
 )
 
 // HitsOneCard reports whether the action is a fault of one card on each of its nodes.
@@ -66,6 +68,7 @@ type Event struct {
 	Target   Target   `json:"target,omitzero"`
 	OneWay   bool     `json:"one_way,omitzero"`
 	Source   *int     `json:"source,omitzero"`
+	Units    int      `json:"units,omitzero"` // 0: one
 }
 
 // TargetKind is the word with which a target begins.

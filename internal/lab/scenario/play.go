@@ -59,6 +59,7 @@ func (p *Player) Take(step Step) {
 		conditions, _ := s.Conditions(step.At)
 		p.stage.SetNetwork(conditions)
 	case e.Do == LoseSource: // The meter and the building both go by [Scenario.Lost].
+	case e.Do == LoseStore || e.Do == MuteStore: // They act by [Scenario.WorkingUnits] and [Scenario.StoreMuted].
 	case step.Undo:
 		if undo := p.undo[step.Event]; undo != nil {
 			undo()

@@ -80,6 +80,7 @@ func decode(data []byte, like *Scenario) (*Scenario, error) {
 		json.UnmarshalFromFunc(keepOnNull[Accelerator]),
 		json.UnmarshalFromFunc(keepOnNull[Network]),
 		json.UnmarshalFromFunc(func(_ *jsontext.Decoder, g *Group) error { *g = DefaultGroup(missing); return json.SkipFunc }),
+		json.UnmarshalFromFunc(func(_ *jsontext.Decoder, s *Store) error { *s = defaultStore; return json.SkipFunc }),
 		json.UnmarshalFromFunc(func(_ *jsontext.Decoder, e *Event) error { e.AtS, e.ForS = missing, missing; return json.SkipFunc }),
 		json.UnmarshalFromFunc(func(_ *jsontext.Decoder, k *Kind) error {
 			k.NodeBaseW, k.Accelerator = like.Site.NodeBaseW, like.Accelerator

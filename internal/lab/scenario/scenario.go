@@ -43,6 +43,7 @@ type Site struct {
 	SwingSeal           string      `json:"swing_seal,omitzero"`   // as `splay swing seal`; "": auto
 	Grid                []GridLimit `json:"grid,omitzero"`
 	NodeMeter           *NodeMeter  `json:"node_meter,omitzero"` // nil: the nodes have none
+	Store               *Store      `json:"store,omitzero"`      // nil: the feed has none
 
 	// LimitsFromS, unless it is 0, is when the limits on the swing are set, on a site whose jobs run from time 0.
 	LimitsFromS float64 `json:"limits_from_s,omitzero"`
