@@ -69,9 +69,17 @@ The searches had allowed half a second for any gap, and four seconds after the l
 |---|---|
 | On two feeders, a start left the room 1,840 W short for 20 ms. I had held only the concession, and a lending feeder's spare loans fall at a start too. | It holds all that it withholds. |
 | In 5 seeds of 300 the room was up to 2.1 kW short for 0.2 s after the leader died. My first guess was that the new primary lent the room before all nodes had come, and counting those changed nothing. It was the *old* primary, alive and replaced, which ceased to withhold and lent its pool to the nodes that had yet to move. | It goes on withholding for 0.7 s. |
-| In 4 trials of 250 a cut was in force before the others had given up more, by up to 700 W of 14 kW. | None. A cut promises room for a silent node's allocation, and is due within 2 s. The search allows half a second after a cut, and no other gap. |
+| In 4 trials of 250 a cut was in force before the others had given up more, by up to 700 W of 14 kW. | [The cut waits for them.](#a-cut-beside-a-dead-node) |
 
 400 seeds of the small search and 500 trials of the mixed one then passed.
+
+## A cut beside a dead node
+
+There were two causes. During a recount a feeder's charge is still its old share, and the servers took all of that as room for the dead peak. So they began to give way only as the cut came into force. **They now count only the charge that the recount will leave**, and give way while it runs.
+
+That wins a race, and proves nothing. A cut that the charges already fit has no recount, and was in force at once. **So while a few nodes are dead, the Book notes the lowest cap that the others have given way for, and no lower one is confirmed.** The leader lowers the note once the shares have fitted the cut for 0.4 s, and no node has watts that it was told to give up. With no dead node there is no note, so an ordinary cut is untouched. To hold back the recount's last step would have needed no stored field, but misses the cut that has no recount.
+
+`TestDeadNodeSearch` no longer allows half a second after a cut, and passed 250 trials. On a sealed site with a narrow budget, the cut is confirmed only once the least draws have come down. A curtailment's "met" does not wait for the note.
 
 ## What it costs
 

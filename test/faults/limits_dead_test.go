@@ -9,15 +9,10 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
-	"splay/test/openbug"
 )
 
-const (
-	// givesWayWithin is how long a sound cluster may take to make room for the peak of a machine that has been cut off.
-	givesWayWithin = 5 * time.Second
-	// followsCutWithin is how long it may take to do so beneath a cut, which is in force once it has room for that machine's allocation.
-	followsCutWithin = 500 * ms
-)
+// givesWayWithin is how long a sound cluster may take to make room for the peak of a machine that has been cut off.
+const givesWayWithin = 5 * time.Second
 
 // TestDeadNodeSearch cuts one machine off at a time, among changes of every kind of limit, new jobs, elections, outages and restores.
 // TestLimitSearch has the same judge, but seldom only one machine amiss.
@@ -27,16 +22,15 @@ func TestDeadNodeSearch(t *testing.T) {
 	})
 }
 
-// The search allows followsCutWithin after a cut. These trials allow nothing, and a few of them show why it must.
+// In each of these trials a cut was once in force before the other machines had given way.
 func TestACutLeavesRoomForADeadNodesPeakAsSoonAsItIsInForce(t *testing.T) {
-	var passed error
 	for _, seed := range []int64{1002, 1213, 1218, 1226} {
 		trial := newTrial(seed)
-		trial.cutsCountAtOnce = true
 		trial.instead = func() error { return runHallWith(t, trial, actor.directDeaths) }
-		passed = cmp.Or(passed, trial.run())
+		if err := trial.run(); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
 	}
-	openbug.ExpectAtTimes(t, "a cut is in force before nodes have given way for a dead peak", passed != nil, "%.200v", passed)
 }
 
 func (a actor) directDeaths() {
@@ -117,11 +111,7 @@ func (h *hall) judgeDead() {
 func (h *hall) passedBeside(dead *machine) error {
 	for _, p := range h.promises {
 		judged := slices.Contains([]string{"site", "feeder", "rack"}, p.kind) && !p.changing
-		due := p.from + followsCutWithin
-		if h.cutsCountAtOnce {
-			due = p.from
-		}
-		holdsNow := due <= h.Now() && h.Now() < p.until
+		holdsNow := p.from <= h.Now() && h.Now() < p.until
 		if !judged || !holdsNow || !p.carries(dead) || !h.canCover(p) {
 			continue
 		}

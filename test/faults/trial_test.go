@@ -45,8 +45,6 @@ type trial struct {
 	tally    tally
 	// gentle trials hit one controller at a time on a sound network, and no node may notice.
 	gentle bool
-	// cutsCountAtOnce judges a cut beside a dead machine from the instant that it is in force.
-	cutsCountAtOnce bool
 	// rated trials have a short-time rating and ballast, and faults of those too.
 	rated bool
 	// metered trials are rated ones whose nodes have meters of their own.

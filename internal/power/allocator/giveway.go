@@ -8,6 +8,7 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/internal/power/lease"
 	"splay/internal/power/wiring"
 )
 
@@ -140,6 +141,11 @@ type givingWay struct {
 	beneath map[wiring.LimitID]limitShortage
 	// most is scratch space for [node.narrowSlices].
 	most []site.Watts
+}
+
+// deaths returns what the leader's notes are to follow.
+func (w *givingWay) deaths() lease.Deaths {
+	return lease.Deaths{Few: w.fewSince != 0, GivenWay: w.due && !w.awaited}
 }
 
 // givenUp is what a node or a feeder gives up. A job's start moves its node's watts to a later stake, so that node is to give up
@@ -334,10 +340,10 @@ func (h *Host) lackingOnSite(p pressure) (lacking site.Watts, stakes Stakes) {
 }
 
 // chargedBeyondShare returns what the site's cap keeps for the feeder's silent nodes outside its share. A cut leaves that
-// when it lowers the share under the allocations that they may still have.
+// when it lowers the share under the allocations that they may still have. The rest of a charge ends with the recount, so it is no room.
 func (f *feeder) chargedBeyondShare() site.Watts {
 	page := f.ledger.Page()
-	return max(min(page.Charge-page.Share, f.loans.Uncovered), 0)
+	return max(min(page.ChargeBeside(f.loans.Silent)-page.Share, f.loans.Uncovered), 0)
 }
 
 // lackingOnOwn returns what the feeder's nodes must give up under its own cap.

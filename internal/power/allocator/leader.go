@@ -77,6 +77,7 @@ func (h *Host) lead(now mono.Time) {
 		}
 		load.Gaps = f.tally.Gaps
 		load.Silent, load.Stopped, load.Excused = min(f.loans.Silent, load.Basis), f.stopped, f.excused()
+		load.HasDead = f.loans.DeadNodes > 0
 		load.Pools = h.pools(f)
 		page := f.ledger.Page()
 		primary := f.load(page.Primary, now)
@@ -94,6 +95,9 @@ func (h *Host) lead(now mono.Time) {
 	l.steward.Allot(h.allots)
 	l.steward.SetPace(h.pace())
 	h.news.Changes = append(h.news.Changes, l.steward.Plan(now, l.loads, &l.health)...)
+	if h.notesDeaths {
+		h.news.Changes = append(h.news.Changes, l.steward.NoteDeaths(now, l.loads, h.way.deaths())...)
+	}
 }
 
 // takeForLeader takes the parts of a message that are for the leader.

@@ -53,6 +53,14 @@ func (f *Feeder) Allocated() site.Watts {
 	return min(f.needs(f.Part, f.Away), f.Charge)
 }
 
+// ChargeBeside returns the charge that is left once any recount has ended, if nodes of some weight miss it.
+func (f *Feeder) ChargeBeside(away site.Watts) site.Watts {
+	if !f.Counting() {
+		return f.Charge
+	}
+	return max(f.Share, min(f.needs(f.Part, min(away, f.Basis)), f.Charge))
+}
+
 // needs returns what the allocations come to with a Part, if nodes of some weight have not heard of it.
 func (f *Feeder) needs(part Part, away site.Watts) site.Watts {
 	watts := part.Over(f.Basis)

@@ -71,6 +71,8 @@ type Book struct {
 	// Trial is the Version at which every accelerator last became unseen, and LimitsWait says that some named limit waits for those: see unseen.go.
 	Trial      uint64 `cbor:"870,keyasint,omitempty" since:"4" wire:"870"`
 	LimitsWait bool   `cbor:"871,keyasint,omitempty" since:"4" wire:"871"`
+	// BesideDead is the lowest cap that is known to have room for the dead nodes' peaks, or 0 if no node gives way for any: see dead.go.
+	BesideDead site.Watts `cbor:"2000,keyasint,omitempty" since:"5" wire:"60"`
 
 	Wiring Wiring `cbor:"240,keyasint,omitzero" since:"3" wire:"17"`
 	// Lowering is set while Cap is not the one that was ordered. Cuts are the next curtailments, for the nodes; the slice is replaced, never changed.
@@ -117,6 +119,8 @@ type Feeder struct {
 	Silent site.Watts `cbor:"560,keyasint,omitempty" since:"4" wire:"560"`
 	// Unseen is noted while a cut has no room for it: see unseen.go.
 	Unseen Unseen `cbor:"561,keyasint,omitzero" since:"4" wire:"561"`
+	// BesideDead is the same for the feeder's own cap as [Book.BesideDead] is for the site's.
+	BesideDead site.Watts `cbor:"2000,keyasint,omitempty" since:"5" wire:"60"`
 
 	// Part is Epoch's, and Raises says that the nodes may go up to it. Highest is the most that any may still have.
 	Part    Part `cbor:"100,keyasint,omitempty" since:"3" wire:"16"`
@@ -160,7 +164,9 @@ const (
 	NoteUnheard
 	NoteSilent
 	NoteUnseen
-	NoteFollowed // ends a [Feeder.Reported] that still has the note's watts
+	NoteFollowed   // ends a [Feeder.Reported] that still has the note's watts
+	NoteSiteRoom   // sets [Book.BesideDead]
+	NoteFeederRoom // sets [Feeder.BesideDead]
 )
 
 // Change is a step of a recount or a note, as proposed to Raft. Applying a step twice, or
@@ -362,6 +368,10 @@ func (b *Book) Apply(c Change) error {
 		f.Unseen = b.unseen(&f, c.Share)
 	case c.Step == NoteFollowed && c.Share == f.Reported:
 		f.Reported = 0
+	case c.Step == NoteSiteRoom:
+		b.BesideDead = c.Share
+	case c.Step == NoteFeederRoom:
+		f.BesideDead = c.Share
 	default:
 		return ErrSuperseded
 	}
@@ -400,6 +410,7 @@ func (b *Book) write(id site.FeederID, f Feeder) {
 func (b *Book) settle() {
 	b.Version++
 	b.followLowerings()
+	b.keepRoomNotes()
 	floors := b.Floors()
 	ratingsFit := true
 	for i := range b.Feeders {

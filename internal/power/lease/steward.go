@@ -59,6 +59,8 @@ type Load struct {
 	UnheardInUse site.Watts
 	// Basis is the sum of its nodes' weights, and Silent that of the nodes which its primary does not hear.
 	Basis, Silent site.Watts
+	// HasDead says that some of the silent nodes count as dead.
+	HasDead bool
 	// Stopped is the weight of those that are known to have no allocation.
 	Stopped site.Watts
 	// Excused is the weight of the silent nodes that the others need make no room for yet, since nothing waits for it or they keep a ramp by themselves.
@@ -91,6 +93,8 @@ type Steward struct {
 	watches  []watch
 	freed    []freed
 	notes    []notes
+	rooms    []roomWatch // by feeder
+	siteRoom roomWatch
 	firsts   []site.FeederID // of each feeder's group
 	allots   bool
 	reshares bool                            // as Reshare asked

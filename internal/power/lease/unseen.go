@@ -116,14 +116,14 @@ func (b *Book) capOf(scope curtail.Scope) standingCap {
 	return standingCap{b.FeederBound(scope.Feeder), f.Lowering != Lowering{}, f.Cap != f.InForce}
 }
 
-// Confirmed is [Book.Kept], but without a cut that waits for unseen accelerators.
+// Confirmed is [Book.Kept], but without a cut that waits for unseen accelerators, or for room beside dead nodes.
 func (b *Book) Confirmed() site.Watts {
 	var before, most site.Watts
 	for i := range b.Feeders {
 		f := &b.Feeders[i]
 		before, most = max(before, f.Unseen.Site), most+b.besideUnseen(f, f.Unseen.Watts)
 	}
-	return max(b.Kept(), min(before, most))
+	return max(b.Kept(), min(before, most), b.BesideDead)
 }
 
 // ConfirmedBy is Confirmed for one feeder, or 0 if that has no cap in force.
@@ -131,7 +131,7 @@ func (b *Book) ConfirmedBy(f *Feeder) site.Watts {
 	if f.InForce == 0 {
 		return 0
 	}
-	return max(b.KeptBy(f), min(f.Unseen.Own, b.besideUnseen(f, f.Unseen.Watts)))
+	return max(b.KeptBy(f), min(f.Unseen.Own, b.besideUnseen(f, f.Unseen.Watts)), f.BesideDead)
 }
 
 func (b *Book) besideUnseen(f *Feeder, unseen site.Watts) site.Watts {
