@@ -828,7 +828,9 @@ type GridReport struct {
 	// The times that no reading covers, of each meter that has some in the period.
 	MeterGaps []*Stretch `protobuf:"bytes,420,rep,name=meter_gaps,json=meterGaps,proto3" json:"meter_gaps,omitempty"`
 	// Why the controller that made the report may lack some of the records, if it may.
-	StaleReason   string `protobuf:"bytes,421,opt,name=stale_reason,json=staleReason,proto3" json:"stale_reason,omitempty"`
+	StaleReason string `protobuf:"bytes,421,opt,name=stale_reason,json=staleReason,proto3" json:"stale_reason,omitempty"`
+	// Unset if no store was read in the period.
+	Store         *StoreReport `protobuf:"bytes,130,opt,name=store,proto3" json:"store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -931,6 +933,13 @@ func (x *GridReport) GetStaleReason() string {
 		return x.StaleReason
 	}
 	return ""
+}
+
+func (x *GridReport) GetStore() *StoreReport {
+	if x != nil {
+		return x.Store
+	}
+	return nil
 }
 
 // Finding is how one limit was kept.
@@ -1223,7 +1232,7 @@ var File_splay_v1_history_proto protoreflect.FileDescriptor
 
 const file_splay_v1_history_proto_rawDesc = "" +
 	"\n" +
-	"\x16splay/v1/history.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\"\x89\x02\n" +
+	"\x16splay/v1/history.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\x1a\x14splay/v1/store.proto\"\x89\x02\n" +
 	"\x11GetHistoryRequest\x127\n" +
 	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
@@ -1278,7 +1287,7 @@ const file_splay_v1_history_proto_rawDesc = "" +
 	"\x15GetGridReportResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12,\n" +
 	"\x06report\x18\x02 \x01(\v2\x14.splay.v1.GridReportR\x06report\x12\x1a\n" +
-	"\bdocument\x18\x03 \x01(\tR\bdocument\"\xef\x03\n" +
+	"\bdocument\x18\x03 \x01(\tR\bdocument\"\x9d\x04\n" +
 	"\n" +
 	"GridReport\x12.\n" +
 	"\x04from\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
@@ -1293,7 +1302,8 @@ const file_splay_v1_history_proto_rawDesc = "" +
 	"\fcurtailments\x18\b \x03(\v2\x1c.splay.v1.CurtailmentOutcomeR\fcurtailments\x121\n" +
 	"\n" +
 	"meter_gaps\x18\xa4\x03 \x03(\v2\x11.splay.v1.StretchR\tmeterGaps\x12\"\n" +
-	"\fstale_reason\x18\xa5\x03 \x01(\tR\vstaleReason\"\x8a\x04\n" +
+	"\fstale_reason\x18\xa5\x03 \x01(\tR\vstaleReason\x12,\n" +
+	"\x05store\x18\x82\x01 \x01(\v2\x15.splay.v1.StoreReportR\x05store\"\x8a\x04\n" +
 	"\aFinding\x12\x16\n" +
 	"\x06series\x18\x01 \x01(\tR\x06series\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x124\n" +
@@ -1370,6 +1380,7 @@ var file_splay_v1_history_proto_goTypes = []any{
 	(Consistency)(0),                  // 13: splay.v1.Consistency
 	(*timestamppb.Timestamp)(nil),     // 14: google.protobuf.Timestamp
 	(*Freshness)(nil),                 // 15: splay.v1.Freshness
+	(*StoreReport)(nil),               // 16: splay.v1.StoreReport
 }
 var file_splay_v1_history_proto_depIdxs = []int32{
 	13, // 0: splay.v1.GetHistoryRequest.consistency:type_name -> splay.v1.Consistency
@@ -1405,18 +1416,19 @@ var file_splay_v1_history_proto_depIdxs = []int32{
 	7,  // 30: splay.v1.GridReport.overlaps:type_name -> splay.v1.Stretch
 	12, // 31: splay.v1.GridReport.curtailments:type_name -> splay.v1.CurtailmentOutcome
 	7,  // 32: splay.v1.GridReport.meter_gaps:type_name -> splay.v1.Stretch
-	1,  // 33: splay.v1.Finding.compliance:type_name -> splay.v1.Compliance
-	14, // 34: splay.v1.Finding.worst_at:type_name -> google.protobuf.Timestamp
-	14, // 35: splay.v1.Finding.from:type_name -> google.protobuf.Timestamp
-	14, // 36: splay.v1.Finding.to:type_name -> google.protobuf.Timestamp
-	14, // 37: splay.v1.CurtailmentOutcome.by:type_name -> google.protobuf.Timestamp
-	14, // 38: splay.v1.CurtailmentOutcome.until:type_name -> google.protobuf.Timestamp
-	11, // 39: splay.v1.CurtailmentOutcome.finding:type_name -> splay.v1.Finding
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	16, // 33: splay.v1.GridReport.store:type_name -> splay.v1.StoreReport
+	1,  // 34: splay.v1.Finding.compliance:type_name -> splay.v1.Compliance
+	14, // 35: splay.v1.Finding.worst_at:type_name -> google.protobuf.Timestamp
+	14, // 36: splay.v1.Finding.from:type_name -> google.protobuf.Timestamp
+	14, // 37: splay.v1.Finding.to:type_name -> google.protobuf.Timestamp
+	14, // 38: splay.v1.CurtailmentOutcome.by:type_name -> google.protobuf.Timestamp
+	14, // 39: splay.v1.CurtailmentOutcome.until:type_name -> google.protobuf.Timestamp
+	11, // 40: splay.v1.CurtailmentOutcome.finding:type_name -> splay.v1.Finding
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_history_proto_init() }
@@ -1425,6 +1437,7 @@ func file_splay_v1_history_proto_init() {
 		return
 	}
 	file_splay_v1_common_proto_init()
+	file_splay_v1_store_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

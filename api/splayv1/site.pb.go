@@ -334,7 +334,9 @@ type GetSiteResponse struct {
 	// What the figures above come to.
 	Standing *Standing `protobuf:"bytes,1300,opt,name=standing,proto3" json:"standing,omitempty"`
 	// Which controllers' wall clocks differ from the site's clock, and what to do about it; empty if none does.
-	ClockWarning  string `protobuf:"bytes,1050,opt,name=clock_warning,json=clockWarning,proto3" json:"clock_warning,omitempty"`
+	ClockWarning string `protobuf:"bytes,1050,opt,name=clock_warning,json=clockWarning,proto3" json:"clock_warning,omitempty"`
+	// Unset for a site with no store.
+	Store         *StoreStatus `protobuf:"bytes,130,opt,name=store,proto3" json:"store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -605,6 +607,13 @@ func (x *GetSiteResponse) GetClockWarning() string {
 		return x.ClockWarning
 	}
 	return ""
+}
+
+func (x *GetSiteResponse) GetStore() *StoreStatus {
+	if x != nil {
+		return x.Store
+	}
+	return nil
 }
 
 // Standing says how the site stands against its cap and its curtailments.
@@ -2958,10 +2967,10 @@ var File_splay_v1_site_proto protoreflect.FileDescriptor
 
 const file_splay_v1_site_proto_rawDesc = "" +
 	"\n" +
-	"\x13splay/v1/site.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\x1a\x16splay/v1/curtail.proto\x1a\x16splay/v1/history.proto\x1a\x14splay/v1/least.proto\x1a\x15splay/v1/outage.proto\"f\n" +
+	"\x13splay/v1/site.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\x1a\x16splay/v1/curtail.proto\x1a\x16splay/v1/history.proto\x1a\x14splay/v1/least.proto\x1a\x15splay/v1/outage.proto\x1a\x14splay/v1/store.proto\"f\n" +
 	"\x0eGetSiteRequest\x127\n" +
 	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\x12\x1b\n" +
-	"\thistory_s\x18\x02 \x01(\x01R\bhistoryS\"\xac\n" +
+	"\thistory_s\x18\x02 \x01(\x01R\bhistoryS\"\xda\n" +
 	"\n" +
 	"\x0fGetSiteResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12\x13\n" +
@@ -3003,7 +3012,8 @@ const file_splay_v1_site_proto_rawDesc = "" +
 	"\x0eimposed_limits\x18\xdc\x01 \x01(\v2\x17.splay.v1.ImposedLimitsR\rimposedLimits\x12/\n" +
 	"\bstanding\x18\x94\n" +
 	" \x01(\v2\x12.splay.v1.StandingR\bstanding\x12$\n" +
-	"\rclock_warning\x18\x9a\b \x01(\tR\fclockWarning\"\xbe\x01\n" +
+	"\rclock_warning\x18\x9a\b \x01(\tR\fclockWarning\x12,\n" +
+	"\x05store\x18\x82\x01 \x01(\v2\x15.splay.v1.StoreStatusR\x05store\"\xbe\x01\n" +
 	"\bStanding\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\tR\averdict\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x124\n" +
@@ -3310,8 +3320,9 @@ var file_splay_v1_site_proto_goTypes = []any{
 	(*Outage)(nil),                 // 34: splay.v1.Outage
 	(*LeastLevel)(nil),             // 35: splay.v1.LeastLevel
 	(*Curtailment)(nil),            // 36: splay.v1.Curtailment
-	(Compliance)(0),                // 37: splay.v1.Compliance
-	(*timestamppb.Timestamp)(nil),  // 38: google.protobuf.Timestamp
+	(*StoreStatus)(nil),            // 37: splay.v1.StoreStatus
+	(Compliance)(0),                // 38: splay.v1.Compliance
+	(*timestamppb.Timestamp)(nil),  // 39: google.protobuf.Timestamp
 }
 var file_splay_v1_site_proto_depIdxs = []int32{
 	32, // 0: splay.v1.GetSiteRequest.consistency:type_name -> splay.v1.Consistency
@@ -3328,35 +3339,36 @@ var file_splay_v1_site_proto_depIdxs = []int32{
 	8,  // 11: splay.v1.GetSiteResponse.wiring:type_name -> splay.v1.WiringSummary
 	6,  // 12: splay.v1.GetSiteResponse.imposed_limits:type_name -> splay.v1.ImposedLimits
 	5,  // 13: splay.v1.GetSiteResponse.standing:type_name -> splay.v1.Standing
-	37, // 14: splay.v1.Standing.compliance:type_name -> splay.v1.Compliance
-	0,  // 15: splay.v1.Telemetry.bound:type_name -> splay.v1.Bound
-	1,  // 16: splay.v1.Telemetry.burning:type_name -> splay.v1.Burning
-	16, // 17: splay.v1.Feeder.surge:type_name -> splay.v1.Surge
-	16, // 18: splay.v1.Feeder.surge_in_force:type_name -> splay.v1.Surge
-	0,  // 19: splay.v1.Feeder.bound:type_name -> splay.v1.Bound
-	12, // 20: splay.v1.GetCoherenceResponse.cohorts:type_name -> splay.v1.Cohort
-	13, // 21: splay.v1.GetCoherenceResponse.spectrum:type_name -> splay.v1.Spectrum
-	15, // 22: splay.v1.GetCoherenceResponse.loops:type_name -> splay.v1.Loop
-	14, // 23: splay.v1.Spectrum.lines:type_name -> splay.v1.Line
-	2,  // 24: splay.v1.Contract.sealing:type_name -> splay.v1.Sealing
-	20, // 25: splay.v1.Contract.margins:type_name -> splay.v1.Margin
-	18, // 26: splay.v1.Margin.limit:type_name -> splay.v1.GridLimit
-	17, // 27: splay.v1.SetSwingRequest.band:type_name -> splay.v1.Band
-	18, // 28: splay.v1.SetSwingRequest.limits:type_name -> splay.v1.GridLimit
-	2,  // 29: splay.v1.SetSwingRequest.sealing:type_name -> splay.v1.Sealing
-	16, // 30: splay.v1.SetCapRequest.surge:type_name -> splay.v1.Surge
-	16, // 31: splay.v1.SetCapResponse.surge_removed:type_name -> splay.v1.Surge
-	36, // 32: splay.v1.SetCapResponse.shedding:type_name -> splay.v1.Curtailment
-	32, // 33: splay.v1.ListCapChangesRequest.consistency:type_name -> splay.v1.Consistency
-	33, // 34: splay.v1.ListCapChangesResponse.freshness:type_name -> splay.v1.Freshness
-	27, // 35: splay.v1.ListCapChangesResponse.changes:type_name -> splay.v1.CapChange
-	38, // 36: splay.v1.CapChange.at:type_name -> google.protobuf.Timestamp
-	16, // 37: splay.v1.CapChange.surge:type_name -> splay.v1.Surge
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	37, // 14: splay.v1.GetSiteResponse.store:type_name -> splay.v1.StoreStatus
+	38, // 15: splay.v1.Standing.compliance:type_name -> splay.v1.Compliance
+	0,  // 16: splay.v1.Telemetry.bound:type_name -> splay.v1.Bound
+	1,  // 17: splay.v1.Telemetry.burning:type_name -> splay.v1.Burning
+	16, // 18: splay.v1.Feeder.surge:type_name -> splay.v1.Surge
+	16, // 19: splay.v1.Feeder.surge_in_force:type_name -> splay.v1.Surge
+	0,  // 20: splay.v1.Feeder.bound:type_name -> splay.v1.Bound
+	12, // 21: splay.v1.GetCoherenceResponse.cohorts:type_name -> splay.v1.Cohort
+	13, // 22: splay.v1.GetCoherenceResponse.spectrum:type_name -> splay.v1.Spectrum
+	15, // 23: splay.v1.GetCoherenceResponse.loops:type_name -> splay.v1.Loop
+	14, // 24: splay.v1.Spectrum.lines:type_name -> splay.v1.Line
+	2,  // 25: splay.v1.Contract.sealing:type_name -> splay.v1.Sealing
+	20, // 26: splay.v1.Contract.margins:type_name -> splay.v1.Margin
+	18, // 27: splay.v1.Margin.limit:type_name -> splay.v1.GridLimit
+	17, // 28: splay.v1.SetSwingRequest.band:type_name -> splay.v1.Band
+	18, // 29: splay.v1.SetSwingRequest.limits:type_name -> splay.v1.GridLimit
+	2,  // 30: splay.v1.SetSwingRequest.sealing:type_name -> splay.v1.Sealing
+	16, // 31: splay.v1.SetCapRequest.surge:type_name -> splay.v1.Surge
+	16, // 32: splay.v1.SetCapResponse.surge_removed:type_name -> splay.v1.Surge
+	36, // 33: splay.v1.SetCapResponse.shedding:type_name -> splay.v1.Curtailment
+	32, // 34: splay.v1.ListCapChangesRequest.consistency:type_name -> splay.v1.Consistency
+	33, // 35: splay.v1.ListCapChangesResponse.freshness:type_name -> splay.v1.Freshness
+	27, // 36: splay.v1.ListCapChangesResponse.changes:type_name -> splay.v1.CapChange
+	39, // 37: splay.v1.CapChange.at:type_name -> google.protobuf.Timestamp
+	16, // 38: splay.v1.CapChange.surge:type_name -> splay.v1.Surge
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_site_proto_init() }
@@ -3369,6 +3381,7 @@ func file_splay_v1_site_proto_init() {
 	file_splay_v1_history_proto_init()
 	file_splay_v1_least_proto_init()
 	file_splay_v1_outage_proto_init()
+	file_splay_v1_store_proto_init()
 	file_splay_v1_site_proto_msgTypes[2].OneofWrappers = []any{}
 	file_splay_v1_site_proto_msgTypes[4].OneofWrappers = []any{}
 	file_splay_v1_site_proto_msgTypes[6].OneofWrappers = []any{}

@@ -455,7 +455,9 @@ type SetWiringRequest struct {
 	DryRun bool          `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	Limits []*NamedLimit `protobuf:"bytes,3,rep,name=limits,proto3" json:"limits,omitempty"`
 	// The losses after which every limit must still hold.
-	Survive       []*Loss `protobuf:"bytes,4,rep,name=survive,proto3" json:"survive,omitempty"`
+	Survive []*Loss `protobuf:"bytes,4,rep,name=survive,proto3" json:"survive,omitempty"`
+	// Unset for a site with no store.
+	Store         *Store `protobuf:"bytes,130,opt,name=store,proto3" json:"store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -514,6 +516,13 @@ func (x *SetWiringRequest) GetLimits() []*NamedLimit {
 func (x *SetWiringRequest) GetSurvive() []*Loss {
 	if x != nil {
 		return x.Survive
+	}
+	return nil
+}
+
+func (x *SetWiringRequest) GetStore() *Store {
+	if x != nil {
+		return x.Store
 	}
 	return nil
 }
@@ -651,7 +660,9 @@ type GetWiringResponse struct {
 	// The limits that carry nothing.
 	Down []string `protobuf:"bytes,9,rep,name=down,proto3" json:"down,omitempty"`
 	// How many silent nodes have missed a lower ceiling, and count at their old ones.
-	Holdouts      uint32 `protobuf:"varint,10,opt,name=holdouts,proto3" json:"holdouts,omitempty"`
+	Holdouts uint32 `protobuf:"varint,10,opt,name=holdouts,proto3" json:"holdouts,omitempty"`
+	// Unset for a site with no store.
+	Store         *Store `protobuf:"bytes,130,opt,name=store,proto3" json:"store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -754,6 +765,13 @@ func (x *GetWiringResponse) GetHoldouts() uint32 {
 		return x.Holdouts
 	}
 	return 0
+}
+
+func (x *GetWiringResponse) GetStore() *Store {
+	if x != nil {
+		return x.Store
+	}
+	return nil
 }
 
 // RackStatus is a rack, and how many of its nodes there are.
@@ -1683,7 +1701,7 @@ var File_splay_v1_wiring_proto protoreflect.FileDescriptor
 
 const file_splay_v1_wiring_proto_rawDesc = "" +
 	"\n" +
-	"\x15splay/v1/wiring.proto\x12\bsplay.v1\x1a\x15splay/v1/common.proto\x1a\x13splay/v1/site.proto\"\xbe\x01\n" +
+	"\x15splay/v1/wiring.proto\x12\bsplay.v1\x1a\x15splay/v1/common.proto\x1a\x13splay/v1/site.proto\x1a\x14splay/v1/store.proto\"\xbe\x01\n" +
 	"\x04Rack\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x16\n" +
@@ -1709,19 +1727,20 @@ const file_splay_v1_wiring_proto_rawDesc = "" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\rR\x06weight\"\x1e\n" +
 	"\x04Loss\x12\x16\n" +
-	"\x06limits\x18\x01 \x03(\tR\x06limits\"\xa9\x01\n" +
+	"\x06limits\x18\x01 \x03(\tR\x06limits\"\xd1\x01\n" +
 	"\x10SetWiringRequest\x12$\n" +
 	"\x05racks\x18\x01 \x03(\v2\x0e.splay.v1.RackR\x05racks\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12,\n" +
 	"\x06limits\x18\x03 \x03(\v2\x14.splay.v1.NamedLimitR\x06limits\x12(\n" +
-	"\asurvive\x18\x04 \x03(\v2\x0e.splay.v1.LossR\asurvive\"C\n" +
+	"\asurvive\x18\x04 \x03(\v2\x0e.splay.v1.LossR\asurvive\x12&\n" +
+	"\x05store\x18\x82\x01 \x01(\v2\x0f.splay.v1.StoreR\x05store\"C\n" +
 	"\x11SetWiringResponse\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\rR\x05nodes\x12\x18\n" +
 	"\apending\x18\x02 \x01(\tR\apending\"s\n" +
 	"\x10GetWiringRequest\x127\n" +
 	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
-	"\x04most\x18\x03 \x01(\rR\x04most\"\xfc\x02\n" +
+	"\x04most\x18\x03 \x01(\rR\x04most\"\xa4\x03\n" +
 	"\x11GetWiringResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12*\n" +
 	"\x05racks\x18\x02 \x03(\v2\x14.splay.v1.RackStatusR\x05racks\x12-\n" +
@@ -1733,7 +1752,8 @@ const file_splay_v1_wiring_proto_rawDesc = "" +
 	"\x0ereport_lasts_s\x18\b \x01(\x01R\freportLastsS\x12\x12\n" +
 	"\x04down\x18\t \x03(\tR\x04down\x12\x1a\n" +
 	"\bholdouts\x18\n" +
-	" \x01(\rR\bholdouts\"d\n" +
+	" \x01(\rR\bholdouts\x12&\n" +
+	"\x05store\x18\x82\x01 \x01(\v2\x0f.splay.v1.StoreR\x05store\"d\n" +
 	"\n" +
 	"RackStatus\x12\"\n" +
 	"\x04rack\x18\x01 \x01(\v2\x0e.splay.v1.RackR\x04rack\x12\x16\n" +
@@ -1856,8 +1876,9 @@ var file_splay_v1_wiring_proto_goTypes = []any{
 	(*LossOutcome)(nil),           // 22: splay.v1.LossOutcome
 	(*LimitLoad)(nil),             // 23: splay.v1.LimitLoad
 	(*Surge)(nil),                 // 24: splay.v1.Surge
-	(Consistency)(0),              // 25: splay.v1.Consistency
-	(*Freshness)(nil),             // 26: splay.v1.Freshness
+	(*Store)(nil),                 // 25: splay.v1.Store
+	(Consistency)(0),              // 26: splay.v1.Consistency
+	(*Freshness)(nil),             // 27: splay.v1.Freshness
 }
 var file_splay_v1_wiring_proto_depIdxs = []int32{
 	3,  // 0: splay.v1.Rack.supply:type_name -> splay.v1.Supply
@@ -1868,28 +1889,30 @@ var file_splay_v1_wiring_proto_depIdxs = []int32{
 	1,  // 5: splay.v1.SetWiringRequest.racks:type_name -> splay.v1.Rack
 	2,  // 6: splay.v1.SetWiringRequest.limits:type_name -> splay.v1.NamedLimit
 	5,  // 7: splay.v1.SetWiringRequest.survive:type_name -> splay.v1.Loss
-	25, // 8: splay.v1.GetWiringRequest.consistency:type_name -> splay.v1.Consistency
-	26, // 9: splay.v1.GetWiringResponse.freshness:type_name -> splay.v1.Freshness
-	10, // 10: splay.v1.GetWiringResponse.racks:type_name -> splay.v1.RackStatus
-	11, // 11: splay.v1.GetWiringResponse.limits:type_name -> splay.v1.LimitStatus
-	5,  // 12: splay.v1.GetWiringResponse.survive:type_name -> splay.v1.Loss
-	1,  // 13: splay.v1.RackStatus.rack:type_name -> splay.v1.Rack
-	3,  // 14: splay.v1.LimitStatus.supply:type_name -> splay.v1.Supply
-	12, // 15: splay.v1.LimitStatus.meter:type_name -> splay.v1.MeterStatus
-	0,  // 16: splay.v1.MeterStatus.standing:type_name -> splay.v1.MeterStanding
-	13, // 17: splay.v1.ReportMetersRequest.readings:type_name -> splay.v1.MeterReading
-	25, // 18: splay.v1.TryLossesRequest.consistency:type_name -> splay.v1.Consistency
-	5,  // 19: splay.v1.TryLossesRequest.loss:type_name -> splay.v1.Loss
-	26, // 20: splay.v1.TryLossesResponse.freshness:type_name -> splay.v1.Freshness
-	22, // 21: splay.v1.TryLossesResponse.outcomes:type_name -> splay.v1.LossOutcome
-	5,  // 22: splay.v1.LossOutcome.loss:type_name -> splay.v1.Loss
-	23, // 23: splay.v1.LossOutcome.limits:type_name -> splay.v1.LimitLoad
-	24, // 24: splay.v1.LimitLoad.overload:type_name -> splay.v1.Surge
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	25, // 8: splay.v1.SetWiringRequest.store:type_name -> splay.v1.Store
+	26, // 9: splay.v1.GetWiringRequest.consistency:type_name -> splay.v1.Consistency
+	27, // 10: splay.v1.GetWiringResponse.freshness:type_name -> splay.v1.Freshness
+	10, // 11: splay.v1.GetWiringResponse.racks:type_name -> splay.v1.RackStatus
+	11, // 12: splay.v1.GetWiringResponse.limits:type_name -> splay.v1.LimitStatus
+	5,  // 13: splay.v1.GetWiringResponse.survive:type_name -> splay.v1.Loss
+	25, // 14: splay.v1.GetWiringResponse.store:type_name -> splay.v1.Store
+	1,  // 15: splay.v1.RackStatus.rack:type_name -> splay.v1.Rack
+	3,  // 16: splay.v1.LimitStatus.supply:type_name -> splay.v1.Supply
+	12, // 17: splay.v1.LimitStatus.meter:type_name -> splay.v1.MeterStatus
+	0,  // 18: splay.v1.MeterStatus.standing:type_name -> splay.v1.MeterStanding
+	13, // 19: splay.v1.ReportMetersRequest.readings:type_name -> splay.v1.MeterReading
+	26, // 20: splay.v1.TryLossesRequest.consistency:type_name -> splay.v1.Consistency
+	5,  // 21: splay.v1.TryLossesRequest.loss:type_name -> splay.v1.Loss
+	27, // 22: splay.v1.TryLossesResponse.freshness:type_name -> splay.v1.Freshness
+	22, // 23: splay.v1.TryLossesResponse.outcomes:type_name -> splay.v1.LossOutcome
+	5,  // 24: splay.v1.LossOutcome.loss:type_name -> splay.v1.Loss
+	23, // 25: splay.v1.LossOutcome.limits:type_name -> splay.v1.LimitLoad
+	24, // 26: splay.v1.LimitLoad.overload:type_name -> splay.v1.Surge
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_wiring_proto_init() }
@@ -1899,6 +1922,7 @@ func file_splay_v1_wiring_proto_init() {
 	}
 	file_splay_v1_common_proto_init()
 	file_splay_v1_site_proto_init()
+	file_splay_v1_store_proto_init()
 	file_splay_v1_wiring_proto_msgTypes[10].OneofWrappers = []any{}
 	file_splay_v1_wiring_proto_msgTypes[11].OneofWrappers = []any{}
 	file_splay_v1_wiring_proto_msgTypes[22].OneofWrappers = []any{}

@@ -484,6 +484,7 @@ GetSiteResponse = TypedDict("GetSiteResponse", {
     "imposed_limits": "ImposedLimits",
     "standing": "Standing",
     "clock_warning": "str",
+    "store": "StoreStatus",
 }, total=False)
 GetHistoryRequest = TypedDict("GetHistoryRequest", {
     "consistency": "str",
@@ -624,6 +625,7 @@ SetWiringRequest = TypedDict("SetWiringRequest", {
     "dry_run": "bool",
     "limits": "List[NamedLimit]",
     "survive": "List[Loss]",
+    "store": "Store",
 }, total=False)
 SetWiringResponse = TypedDict("SetWiringResponse", {
     "nodes": "int",
@@ -645,6 +647,7 @@ GetWiringResponse = TypedDict("GetWiringResponse", {
     "report_lasts_s": "float",
     "down": "List[str]",
     "holdouts": "int",
+    "store": "Store",
 }, total=False)
 SetLimitRequest = TypedDict("SetLimitRequest", {
     "name": "str",
@@ -1325,6 +1328,18 @@ Standing = TypedDict("Standing", {
     "bound_w": "float",
     "headroom_w": "float",
 }, total=False)
+StoreStatus = TypedDict("StoreStatus", {
+    "units": "int",
+    "power_w": "float",
+    "energy_j": "float",
+    "use": "str",
+    "reason": "str",
+    "reading": "StoreReading",
+    "take_w": "float",
+    "give_w": "float",
+    "given_j": "float",
+    "lost_j": "float",
+}, total=False)
 HistoryPoint = TypedDict("HistoryPoint", {
     "at": "str",
     "low_w": "float",
@@ -1357,6 +1372,7 @@ GridReport = TypedDict("GridReport", {
     "curtailments": "List[CurtailmentOutcome]",
     "meter_gaps": "List[Stretch]",
     "stale_reason": "str",
+    "store": "StoreReport",
 }, total=False)
 Cohort = TypedDict("Cohort", {
     "period_s": "float",
@@ -1413,6 +1429,19 @@ NamedLimit = TypedDict("NamedLimit", {
 }, total=False)
 Loss = TypedDict("Loss", {
     "limits": "List[str]",
+}, total=False)
+Store = TypedDict("Store", {
+    "units": "int",
+    "power_w": "float",
+    "energy_j": "float",
+    "efficiency": "float",
+    "lag_s": "float",
+    "stops_at_once": "bool",
+    "charge_error": "float",
+    "read_only": "bool",
+    "address": "str",
+    "unit_id": "int",
+    "registers": "List[StoreRegister]",
 }, total=False)
 RackStatus = TypedDict("RackStatus", {
     "rack": "Rack",
@@ -1553,6 +1582,15 @@ Margin = TypedDict("Margin", {
     "measured_w": "float",
     "at_most_w": "float",
 }, total=False)
+StoreReading = TypedDict("StoreReading", {
+    "units": "int",
+    "charge": "float",
+    "giving_w": "float",
+    "feed_w": "float",
+    "health": "float",
+    "low_w": "float",
+    "high_w": "float",
+}, total=False)
 Finding = TypedDict("Finding", {
     "series": "str",
     "title": "str",
@@ -1582,10 +1620,29 @@ CurtailmentOutcome = TypedDict("CurtailmentOutcome", {
     "due_s": "float",
     "finding": "Finding",
 }, total=False)
+StoreReport = TypedDict("StoreReport", {
+    "measured_s": "float",
+    "metered_s": "float",
+    "lowest_j": "float",
+    "highest_j": "float",
+    "given_j": "float",
+    "lost_j": "float",
+    "cycles": "float",
+    "mean_take_w": "float",
+    "mean_give_w": "float",
+}, total=False)
 Line = TypedDict("Line", {
     "period_s": "float",
     "amplitude_w": "float",
     "chance_w": "float",
+}, total=False)
+StoreRegister = TypedDict("StoreRegister", {
+    "point": "str",
+    "address": "int",
+    "type": "str",
+    "scale": "float",
+    "input": "bool",
+    "low_word_first": "bool",
 }, total=False)
 LimitLoad = TypedDict("LimitLoad", {
     "name": "str",
@@ -2126,8 +2183,9 @@ class Calls(abc.ABC):
         dry_run: bool | None = None,
         limits: List[NamedLimit] | None = None,
         survive: List[Loss] | None = None,
+        store: Store | None = None,
     ) -> SetWiringResponse:
-        return self._call("SetWiring", SetWiringResponse, True, {"racks": racks, "dry_run": dry_run, "limits": limits, "survive": survive})
+        return self._call("SetWiring", SetWiringResponse, True, {"racks": racks, "dry_run": dry_run, "limits": limits, "survive": survive, "store": store})
 
     def get_wiring(
         self,

@@ -81,12 +81,13 @@ func applyWiringCommand() *cobra.Command {
 		request.DryRun = *dryRun
 		response, err := s.SetWiring(ctx, request)
 		size := fmt.Sprintf("racks: %d, nodes: %d", len(file.Racks), response.GetNodes()) + when(len(file.Limits) > 0, ", limits above them: %d", len(file.Limits))
+		size += when(file.Store != nil, "; `splay status` says whether its store is in use")
 		switch {
 		case err != nil:
 			return file.Locate(err)
 		case *dryRun:
 			return s.report(response, "the wiring would be taken; %s", size)
-		case len(file.Racks) == 0:
+		case len(file.Racks) == 0 && file.Store == nil:
 			return s.report(response, unwired)
 		case response.GetPending() != "":
 			return errors.Join(s.report(response, "the wiring is stored; %s", size), notYetHeld(response.GetPending()))

@@ -64,11 +64,16 @@ func (t text) watts(field string) (site.Watts, error) {
 	if t.line == 0 {
 		return 0, nil
 	}
-	watts, err := units.ParseWatts(t.value)
+	watts, err := parseWatts(t.value)
 	if err != nil {
 		return 0, fmt.Errorf("%s: %w", field, err)
 	}
-	return site.Watts(min(watts, state.NoCap)), nil
+	return watts, nil
+}
+
+func parseWatts(value string) (site.Watts, error) {
+	watts, err := units.ParseWatts(value)
+	return site.Watts(min(watts, state.NoCap)), err
 }
 
 // rating reads a field that is none if it is left out.

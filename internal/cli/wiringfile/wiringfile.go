@@ -1,4 +1,4 @@
-// Package wiringfile reads the YAML file in which an operator describes a site's nodes and named limits.
+// Package wiringfile reads the YAML file in which an operator describes a site's nodes, named limits and store.
 package wiringfile
 
 import (
@@ -23,6 +23,7 @@ type document struct {
 	Racks   *[]rack `yaml:"racks"`
 	Limits  []limit `yaml:"limits"`
 	Survive []names `yaml:"survive"`
+	Store   *store  `yaml:"store"`
 }
 
 type rack struct {
@@ -75,7 +76,7 @@ func firstLine(fields ...text) int {
 type File struct {
 	*state.Wiring
 	path string
-	// lines has that of each rack, limit and loss, in that order, or 0 for one that has no field.
+	// lines has that of each rack, limit and loss, and of the store, in that order, or 0 for one that has no field.
 	lines []int
 }
 
@@ -156,6 +157,13 @@ func parse(data []byte) (*File, error) {
 	}
 	for _, loss := range written.Survive {
 		f.lines, f.Survive = append(f.lines, loss.line), append(f.Survive, loss.values)
+	}
+	if written.Store != nil {
+		f.lines = append(f.lines, written.Store.line())
+		f.Store, f.StoreLink, err = written.Store.parse()
+		if err != nil {
+			return nil, err
+		}
 	}
 	if wrong := f.Check(); wrong != nil {
 		return nil, f.at(wrong.Index, wrong)

@@ -94,7 +94,7 @@ func Build(g Site) (*state.State, error) {
 		s.Redate(g.At)
 	}
 	apply(g.At, state.Command{SetCap: &state.SetCap{Watts: g.Cap, Surge: g.Surge}})
-	if len(g.Wiring.Racks) > 0 {
+	if len(g.Wiring.Racks) > 0 || g.Wiring.Store != nil {
 		apply(g.At, state.Command{SetWiring: &g.Wiring})
 	}
 	appointWitnesses(s)

@@ -190,6 +190,7 @@ func (s *State) wiringSettings(skipped map[string]bool) (all events.Settings) {
 		all.Add(rack.Name, "leaf", rack.Leaf)
 		addSupply(&all, rack.Name, &rack.Supply)
 	}
+	w.addStore(&all)
 	return append(all, s.limitSettings()...)
 }
 

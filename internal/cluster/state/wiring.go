@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"splay/internal/base/site"
+	"splay/internal/power/battery"
+	"splay/internal/power/registers"
 	"splay/internal/power/wiring"
 )
 
@@ -33,6 +35,9 @@ type Wiring struct {
 	// Limits are the named limits above the racks, and Survive the losses after which each must still hold.
 	Limits  []wiring.Limit `cbor:"240,keyasint,omitempty" since:"3"`
 	Survive []wiring.Loss  `cbor:"241,keyasint,omitempty" since:"3"`
+	// Store is the store of energy at the feed, or nil. StoreLink is how the leader reaches it.
+	Store     *battery.Description `cbor:"2060,keyasint,omitempty" since:"5"`
+	StoreLink registers.Link       `cbor:"2061,keyasint,omitzero" since:"5"`
 }
 
 // Rack is some nodes that are wired alike.
@@ -118,7 +123,7 @@ func (w *wired) hard(name string) site.Watts {
 	return 0
 }
 
-// Check returns what is wrong with the wiring by itself, or nil. The error's Index counts the racks, the limits and the losses.
+// Check returns what is wrong with the wiring by itself, or nil. The error's Index counts the racks, the limits, the losses and the store.
 func (w *Wiring) Check() *wiring.Error {
 	index, wrong := w.index(nil)
 	if wrong != nil {
@@ -135,6 +140,9 @@ func (w *Wiring) Check() *wiring.Error {
 func (w *Wiring) index(down []string) (*wired, *wiring.Error) {
 	if over := w.overflows(); over >= 0 {
 		return nil, &wiring.Error{Index: over, Err: refuse(Invalid, "the wiring is over its limit of %d KiB; write the nodes as ranges, such as gpu[001-016]", MaxWiringBytes>>10)}
+	}
+	if err := w.checkStore(); err != nil {
+		return nil, &wiring.Error{Index: len(w.Racks) + len(w.Limits) + len(w.Survive), Err: refuse(Invalid, "store: %v", err)}
 	}
 	index := &wired{racks: w.Racks, listed: map[string]int{}, names: make([][]string, len(w.Racks)+len(w.Limits))}
 	var elements []wiring.Element

@@ -131,6 +131,7 @@ func (s *service) GetWiring(ctx context.Context, q *pb.GetWiringRequest) (*pb.Ge
 	}
 	written := t.State.Wiring()
 	response := &pb.GetWiringResponse{Freshness: t.freshness, Down: t.division.Down, Holdouts: uint32(len(t.division.Holdouts))}
+	response.Store = translate.StoreMessage(&written)
 	for i := 0; q.GetMost() == 0 && i < len(written.Racks); i++ {
 		if !named || slices.Contains(t.Above(i), top) {
 			rack := translate.RackMessage(&written.Racks[i])

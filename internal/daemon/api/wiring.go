@@ -28,6 +28,9 @@ func requestLimit(procedure string) int {
 }
 
 func (s *service) SetWiring(ctx context.Context, q *pb.SetWiringRequest) (*pb.SetWiringResponse, error) {
+	if err := translate.CheckStore(q.GetStore()); err != nil {
+		return nil, invalid("store: %v", err)
+	}
 	wiring := translate.Wiring(q)
 	if wrong := wiring.Check(); wrong != nil {
 		return nil, invalid("%v", wrong)

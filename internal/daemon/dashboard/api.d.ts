@@ -150,7 +150,7 @@ declare namespace pb {
   interface DeclareStoppedRequest { boot: string; }
   interface DeclareStoppedResponse { }
   interface GetSiteRequest { consistency: string; history_s: number; }
-  interface GetSiteResponse { freshness?: Freshness; cap_w: number; cap_in_force_w: number; floors_w: number; stopping_jobs: number; nodes: number; gpus: number; free_gpus: number; queued_jobs: number; running_jobs: number; leader: number; telemetry?: Telemetry; feeders: Array<Feeder>; demo: boolean; power_held: boolean; queue_held: boolean; surge?: Surge; surge_in_force?: Surge; swing_budget_w: number; ballast: boolean; ready: boolean; gpus_without_ballast: number; gpus_out_of_service: number; foreign_gpus: number; outage?: Outage; least_level?: LeastLevel; second_limit_w: number; band?: Band; contract?: Contract; curtailments: Array<Curtailment>; wiring?: WiringSummary; imposed_limits?: ImposedLimits; standing?: Standing; clock_warning: string; }
+  interface GetSiteResponse { freshness?: Freshness; cap_w: number; cap_in_force_w: number; floors_w: number; stopping_jobs: number; nodes: number; gpus: number; free_gpus: number; queued_jobs: number; running_jobs: number; leader: number; telemetry?: Telemetry; feeders: Array<Feeder>; demo: boolean; power_held: boolean; queue_held: boolean; surge?: Surge; surge_in_force?: Surge; swing_budget_w: number; ballast: boolean; ready: boolean; gpus_without_ballast: number; gpus_out_of_service: number; foreign_gpus: number; outage?: Outage; least_level?: LeastLevel; second_limit_w: number; band?: Band; contract?: Contract; curtailments: Array<Curtailment>; wiring?: WiringSummary; imposed_limits?: ImposedLimits; standing?: Standing; clock_warning: string; store?: StoreStatus; }
   interface GetHistoryRequest { consistency: string; from?: string; to?: string; series: string; points: number; step_s: number; samples: boolean; }
   interface GetHistoryResponse { freshness?: Freshness; from?: string; to?: string; step_s: number; points: Array<HistoryPoint>; gaps: Array<Stretch>; next?: string; oldest?: string; now?: string; }
   interface ListHistorySeriesRequest { consistency: string; from?: string; to?: string; }
@@ -175,10 +175,10 @@ declare namespace pb {
   interface GetFlexResponse { freshness?: Freshness; draw_w?: number; flex: Array<Flex>; }
   interface SetSwingRequest { budget_w?: number; ballast?: boolean; second_limit_w?: number; band?: Band; ready?: boolean; limits: Array<GridLimit>; sealing: string; }
   interface SetSwingResponse { }
-  interface SetWiringRequest { racks: Array<Rack>; dry_run: boolean; limits: Array<NamedLimit>; survive: Array<Loss>; }
+  interface SetWiringRequest { racks: Array<Rack>; dry_run: boolean; limits: Array<NamedLimit>; survive: Array<Loss>; store?: Store; }
   interface SetWiringResponse { nodes: number; pending: string; }
   interface GetWiringRequest { consistency: string; name: string; most: number; }
-  interface GetWiringResponse { freshness?: Freshness; racks: Array<RackStatus>; limits: Array<LimitStatus>; omitted: number; survive: Array<Loss>; reserve_w: number; reserve_for_s: number; report_lasts_s: number; down: Array<string>; holdouts: number; }
+  interface GetWiringResponse { freshness?: Freshness; racks: Array<RackStatus>; limits: Array<LimitStatus>; omitted: number; survive: Array<Loss>; reserve_w: number; reserve_for_s: number; report_lasts_s: number; down: Array<string>; holdouts: number; store?: Store; }
   interface SetLimitRequest { name: string; cap_w: number; }
   interface SetLimitResponse { pending: string; }
   interface ReportSourcesRequest { sound: Array<string>; down: Array<string>; stamp: string; age_s: number; }
@@ -273,9 +273,10 @@ declare namespace pb {
   interface WiringSummary { binding: number; not_in_force: number; down: number; reserve_unreported: boolean; }
   interface ImposedLimits { nodes: number; lowest_w: number; lowest_node: string; }
   interface Standing { verdict: string; detail: string; compliance: string; bound_w: number; headroom_w?: number; }
+  interface StoreStatus { units: number; power_w: number; energy_j: number; use: string; reason: string; reading?: StoreReading; take_w: number; give_w: number; given_j: number; lost_j: number; }
   interface HistoryPoint { at?: string; low_w: number; mean_w: number; high_w: number; limit_w: number; silent_nodes: number; unheard_w: number; measured_s: number; well_heard_s: number; }
   interface Stretch { series: string; from?: string; to?: string; lasted_s: number; worst_w: number; limit_w: number; silent_nodes: number; unheard_w: number; }
-  interface GridReport { from?: string; to?: string; findings: Array<Finding>; excursions: Array<Stretch>; gaps: Array<Stretch>; partly_heard: Array<Stretch>; overlaps: Array<Stretch>; curtailments: Array<CurtailmentOutcome>; meter_gaps: Array<Stretch>; stale_reason: string; }
+  interface GridReport { from?: string; to?: string; findings: Array<Finding>; excursions: Array<Stretch>; gaps: Array<Stretch>; partly_heard: Array<Stretch>; overlaps: Array<Stretch>; curtailments: Array<CurtailmentOutcome>; meter_gaps: Array<Stretch>; stale_reason: string; store?: StoreReport; }
   interface Cohort { period_s: number; cycles: number; jobs: number; swing_w: number; ripple_w: number; order: Array<number>; chance: number; locked: boolean; scattering: boolean; wheel: Array<number>; }
   interface Spectrum { step_hz: number; amplitude_w: Array<number>; chance_w: Array<number>; lines: Array<Line>; }
   interface Loop { name: string; lag_s: number; period_s: number; attractive_s: Array<number>; compensated: boolean; backed_off: boolean; lag_source: string; corrected: number; }
@@ -284,6 +285,7 @@ declare namespace pb {
   interface Rack { name: string; nodes: string; feeder: number; node_peak_w: number; nvlink: string; leaf: string; supply?: Supply; }
   interface NamedLimit { name: string; supply?: Supply; }
   interface Loss { limits: Array<string>; }
+  interface Store { units: number; power_w: number; energy_j: number; efficiency: number; lag_s: number; stops_at_once: boolean; charge_error: number; read_only: boolean; address: string; unit_id: number; registers: Array<StoreRegister>; }
   interface RackStatus { rack?: Rack; listed: number; enrolled: number; }
   interface MeterReading { limit: string; watts: number; age_s: number; }
   interface LossOutcome { loss?: Loss; stated: boolean; dark_nodes: number; limits: Array<LimitLoad>; }
@@ -304,9 +306,12 @@ declare namespace pb {
   interface Supply { hard_w: number; other_w: number; surge?: Surge; overload?: Surge; from: string; cords: Array<Cord>; meter_s: number; other_least_w: number; }
   interface MeterStatus { standing: string; reading_w?: number; other_w: number; stated_w: number; }
   interface Margin { limit?: GridLimit; budget: boolean; measured_w?: number; at_most_w: number; }
+  interface StoreReading { units: number; charge: number; giving_w: number; feed_w?: number; health?: number; low_w: number; high_w: number; }
   interface Finding { series: string; title: string; compliance: string; worst_w: number; worst_at?: string; limit_w: number; low_w: number; mean_w: number; high_w: number; from?: string; to?: string; measured_s: number; over_s: number; unproven_s: number; silent_nodes: number; unheard_w: number; }
   interface CurtailmentOutcome { id: string; scope: string; target_w: number; by?: string; until?: string; reason: string; idempotency_key: string; due_s: number; finding?: Finding; }
+  interface StoreReport { measured_s: number; metered_s: number; lowest_j: number; highest_j: number; given_j: number; lost_j: number; cycles: number; mean_take_w: number; mean_give_w: number; }
   interface Line { period_s: number; amplitude_w: number; chance_w: number; }
+  interface StoreRegister { point: string; address: number; type: string; scale: number; input: boolean; low_word_first: boolean; }
   interface LimitLoad { name: string; cap_w: number; overload?: Surge; draw_w?: number; at_once_w: number; settled_w: number; floors_w: number; }
   interface Cord { to: string; weight: number; }
 }

@@ -12,7 +12,7 @@ import (
 
 // WiringMessage describes a wiring.
 func WiringMessage(w *state.Wiring) *pb.SetWiringRequest {
-	m := &pb.SetWiringRequest{Survive: LossMessages(w.Survive)}
+	m := &pb.SetWiringRequest{Survive: LossMessages(w.Survive), Store: StoreMessage(w)}
 	for i := range w.Racks {
 		m.Racks = append(m.Racks, RackMessage(&w.Racks[i]))
 	}
@@ -50,6 +50,7 @@ func SupplyMessage(s *wiring.Supply) *pb.Supply {
 // Wiring is the inverse of [WiringMessage]. A number that is out of range stays so, for [state.Wiring.Check] to refuse.
 func Wiring(m *pb.SetWiringRequest) *state.Wiring {
 	w := &state.Wiring{}
+	w.Store, w.StoreLink = store(m.GetStore())
 	for _, r := range m.GetRacks() {
 		w.Racks = append(w.Racks, state.Rack{
 			Name: r.GetName(), Nodes: r.GetNodes(), Feeder: site.FeederID(min(r.GetFeeder(), math.MaxUint16)), NodePeak: wholeWatts(r.GetNodePeakW()),

@@ -40,7 +40,7 @@ type Description struct {
 // Check returns an error unless the description could be of a store that splay can use.
 func (d *Description) Check() error {
 	switch {
-	case d.Units < 2:
+	case d.Units < 1 || d.Units < 2 && !d.ReadOnly:
 		return fmt.Errorf("a store needs at least 2 units, since one is kept spare, and this has %d", d.Units)
 	case d.Power <= 0 || d.Power >= 1e13:
 		return fmt.Errorf("a store's power must be between 0 and 10 TW, not %v", d.Power)
