@@ -1222,7 +1222,10 @@ type Rhythm struct {
 	// Its speed under that limit, as a part of its speed with none, as its first node estimates it. 0 if unknown, or if it has stalled.
 	Speed float64 `protobuf:"fixed64,11,opt,name=speed,proto3" json:"speed,omitempty"`
 	// For how long it has not computed, if that is longer than its usual rests; otherwise 0.
-	StalledS      float64 `protobuf:"fixed64,1300,opt,name=stalled_s,json=stalledS,proto3" json:"stalled_s,omitempty"`
+	StalledS float64 `protobuf:"fixed64,1300,opt,name=stalled_s,json=stalledS,proto3" json:"stalled_s,omitempty"`
+	// The ballast on its accelerators, which draw_w leaves out. While there is any, both are estimates and only
+	// their sum is measured, since a dip in the job's own draw can read just as ballast does.
+	BallastW      float64 `protobuf:"fixed64,170,opt,name=ballast_w,json=ballastW,proto3" json:"ballast_w,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1337,6 +1340,13 @@ func (x *Rhythm) GetSpeed() float64 {
 func (x *Rhythm) GetStalledS() float64 {
 	if x != nil {
 		return x.StalledS
+	}
+	return 0
+}
+
+func (x *Rhythm) GetBallastW() float64 {
+	if x != nil {
+		return x.BallastW
 	}
 	return 0
 }
@@ -4264,7 +4274,7 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	" \x01(\bR\x05ended\"G\n" +
 	"\x05Event\x12*\n" +
 	"\x02at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\tR\x04text\"\xa7\x02\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\"\xc5\x02\n" +
 	"\x06Rhythm\x12\x13\n" +
 	"\x05age_s\x18\x01 \x01(\x01R\x04ageS\x12\x14\n" +
 	"\x05known\x18\x02 \x01(\bR\x05known\x12\x19\n" +
@@ -4279,7 +4289,8 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	" \x01(\x01R\x05stepS\x12\x14\n" +
 	"\x05speed\x18\v \x01(\x01R\x05speed\x12\x1c\n" +
 	"\tstalled_s\x18\x94\n" +
-	" \x01(\x01R\bstalledS\"\x8e\x01\n" +
+	" \x01(\x01R\bstalledS\x12\x1c\n" +
+	"\tballast_w\x18\xaa\x01 \x01(\x01R\bballastW\"\x8e\x01\n" +
 	"\x06Offset\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\rR\x03seq\x12\x17\n" +

@@ -909,6 +909,7 @@ Rhythm = TypedDict("Rhythm", {
     "step_s": "float",
     "speed": "float",
     "stalled_s": "float",
+    "ballast_w": "float",
 }, total=False)
 Offset = TypedDict("Offset", {
     "job": "int",

@@ -179,7 +179,8 @@ func jobPower(r *pb.Rhythm) string {
 	if r == nil {
 		return ""
 	}
-	return fmt.Sprintf("%s, under a limit of %s of peak%s (%s old)", watts(r.GetDrawW()), percent(r.GetLevel()),
+	ballast := when(r.GetBallastW() >= 1, " beside %s of ballast (the split is an estimate)", watts(r.GetBallastW()))
+	return fmt.Sprintf("%s%s, under a limit of %s of peak%s (%s old)", watts(r.GetDrawW()), ballast, percent(r.GetLevel()),
 		when(r.GetStalledS() > 0, "; it has drawn little for %s", seconds(r.GetStalledS())), seconds(r.GetAgeS()))
 }
 

@@ -231,7 +231,7 @@ declare namespace pb {
   interface Job { id: string; user: string; spec?: JobSpec; state: string; reason: string; submitted?: string; started?: string; ended?: string; attempt: number; exit_code: number; nodes: number; energy_j: number; unmeasured_gpu_s: number; slowdown?: Slowdown; end_unseen: boolean; array: string; array_index: number; preemptions: number; gang: string; requeued?: string; image_digest: string; failed_rank: number; witnesses: number; }
   interface Placement { rank: number; node: number; node_name: string; gpus: Array<number>; ended: boolean; }
   interface Event { at?: string; text: string; }
-  interface Rhythm { age_s: number; known: boolean; period_s: number; duty: number; phase: number; swing_w: number; draw_w: number; level: number; computing: Array<boolean>; step_s: number; speed: number; stalled_s: number; }
+  interface Rhythm { age_s: number; known: boolean; period_s: number; duty: number; phase: number; swing_w: number; draw_w: number; level: number; computing: Array<boolean>; step_s: number; speed: number; stalled_s: number; ballast_w: number; }
   interface Offset { job: string; seq: number; delay_s: number; from?: string; total_s: number; }
   interface Attempts { latest: Array<Attempt>; omitted: number; downtime_s: number; }
   interface JobRanges { user: string; filter?: JobFilter; ranges: Array<JobRange>; }

@@ -57,6 +57,8 @@ const slowRaises = `"actuation_ms": [20, 85], "sensor_lag_ms": 100, "sensor_hold
 // The dips between these jobs' micro-batches draw just what a stand-in would, and the first of them opens the compute phase.
 const veryQuickDips = `"period_s": [0.5, 0.6], "duty": 0.65, "jitter": 0.035, "shape": [[0.125, 0.8], [0.375, 1], [0.125, 0.8], [0.375, 1]]`
 
+const openingDip = `"period_s": [0.5, 0.6], "duty": 0.65, "jitter": 0.035, "shape": [[0.25, 0.75], [0.75, 1]]`
+
 const quickAndFlat = `"period_s": [0.6, 1.1], "duty": 0.75, "jitter": 0.005`
 
 // Nodes stand in for such jobs before every start, so a least draw is coming or going for much of each cycle.
@@ -88,6 +90,31 @@ func TestTheDrawsOfVeryQuickJobsThatDipAreShownAsTheyAre(t *testing.T) {
 
 // No accelerator is spared to show these jobs' own draw, and the ballast that keeps them ready for a stall is as high as their dips.
 func TestBallastIsToldFromTheOpeningDipsOfJobsOfOneAccelerator(t *testing.T) {
-	_, _, draws := misreported(t, 1, slowRaises, `"period_s": [0.5, 0.6], "duty": 0.65, "jitter": 0.035, "shape": [[0.25, 0.75], [0.75, 1]]`)
+	_, _, draws := misreported(t, 1, slowRaises, openingDip)
 	openbug.Expect(t, "a job's opening dip is taken for ballast", draws > mostMisreported, "the draws are understated by %.2f%% of the energy", 100*draws)
+}
+
+// The split is wrong for those jobs, so each must be shown with its ballast, and the two must add up to what was drawn.
+func TestAJobsDrawAndItsBallastAddUpToWhatWasDrawn(t *testing.T) {
+	t.Parallel()
+	const nodes, jobs = 20, 160
+	w := watch(t, `{"duration_s": 60, %s, "accelerator": {"actuation_ms": 150, "sensor_lag_ms": 100, "sensor_noise": 0.02}, "actual": {%s},
+		"jobs": [{"name": "a", "count": %d, "accelerators": 1, "exchange_w": 1000, %s}]}`, twentyNodes, slowRaises, jobs, openingDip)
+	var drawn, saidUsed, saidBurnt float64
+	for at := 40 * time.Second; at < 60*time.Second; at += 37 * time.Millisecond {
+		w.RunUntil(at)
+		for node := range nodes {
+			watts, _ := w.Plant.Node(node).Draw()
+			drawn += watts
+		}
+		for job := range jobs {
+			report := w.job(job).Report
+			saidUsed += float64(report.Draw)
+			saidBurnt += float64(report.Ballast)
+		}
+	}
+	t.Logf("the jobs were said to draw %.2f%% of the energy, and to burn %.2f%%", 100*saidUsed/drawn, 100*saidBurnt/drawn)
+	if math.Abs(saidUsed+saidBurnt-drawn) > mostMisreported*drawn {
+		t.Error("those do not add up")
+	}
 }

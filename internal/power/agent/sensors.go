@@ -77,6 +77,11 @@ func (t *task) weight(slot int) float64 { return t.cards.Weight(t.Slots, slot) }
 // drawn returns what all of the task's accelerators were last read to draw, ballast included.
 func (t *task) drawn() float64 { return float64(t.Slots.Count())*t.cards.Watts + t.cards.Burnt }
 
+// ballast returns the part of one accelerator's last reading that is likely to be ballast.
+func (t *task) ballast() float64 {
+	return (t.cards.Burnt - t.cards.Mistaken) / float64(max(t.cards.Believed, 1))
+}
+
 // read reads the task's accelerators, and learns what it can from them.
 func (a *Agent) read(now mono.Time, t *task) {
 	s := &a.sensors
@@ -89,6 +94,7 @@ func (a *Agent) read(now mono.Time, t *task) {
 		limits.Ballast.Rest = float64(a.hw.Idle)
 	}
 	before, wasBlind, measured := t.drawn(), t.blind(), t.cards.Measured
+	ballast := t.ballast()
 	sample, fresh := t.cards.Read(now, s.cards, a.ports, t.Slots, limits)
 	a.timeLeasts(now, t)
 	if !wasBlind && !t.blind() {
@@ -141,6 +147,7 @@ func (a *Agent) read(now mono.Time, t *task) {
 	a.countEnergy(now, t, mean)
 	if !t.blind() {
 		t.energy, t.seconds = t.energy+mean*elapsed, t.seconds+elapsed
+		t.burnt += (ballast + t.ballast()) / 2 * elapsed
 		t.limits, t.computing = t.limits+t.busy*float64(t.limit)*elapsed, t.computing+t.busy*elapsed
 	}
 }

@@ -190,6 +190,8 @@ type account struct {
 	// The sums of the draws and of the compute limits since then, each weighted
 	// by seconds, and of those seconds.
 	energy, seconds, limits, computing float64
+	// burnt is the sum of one accelerator's ballast over the same seconds, which energy leaves out.
+	burnt float64
 }
 
 // Reports are sent once a cycle, but within these bounds.
@@ -211,6 +213,7 @@ func (t *task) report(reports []wire.Report, now mono.Time, clock *site.Clock) [
 		Rhythm:  t.rhythm.Model(clock),
 		Applied: t.applied,
 		Draw:    site.Watts(t.energy / t.seconds),
+		Ballast: site.Watts(t.burnt / t.seconds),
 		Limit:   t.limit,
 		Trail:   t.rhythm.Trail(now),
 

@@ -233,6 +233,9 @@ type Report struct {
 	Deferred bool `wire:"11"`
 	// Need is the highest limit that the job can use, which is the peak until that has shown. It is 0 if the readings cannot be believed.
 	Need site.Watts `wire:"12"`
+	// Ballast is the part of one accelerator's mean draw that was taken for ballast, and so is not in Draw.
+	// A reading can be either, so only their sum is measured.
+	Ballast site.Watts `wire:"13"`
 }
 
 // Meter is the energy that one task's accelerators have used.

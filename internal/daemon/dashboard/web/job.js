@@ -48,6 +48,7 @@ function lossOf({ least_s: least, most_s: most, caps_s }) {
 function rhythmTiles({ rhythm: r, offset }, stale) {
   if (!r) return [];
   const compute = r.period_s * r.duty;
+  const ballast = r.ballast_w >= 1 ? `, beside ${watts(r.ballast_w)} of ballast (the split is an estimate)` : "";
   return [
     tile({
       title: "Period",
@@ -56,7 +57,7 @@ function rhythmTiles({ rhythm: r, offset }, stale) {
       note: r.known ? `compute ${seconds(compute)}, exchange ${seconds(r.period_s - compute)}` : "no steady rhythm",
       stale,
     }),
-    tile({ title: "Draw", value: watts(r.draw_w), note: `swings by ${watts(r.swing_w)}`, stale }),
+    tile({ title: "Draw", value: watts(r.draw_w), note: `swings by ${watts(r.swing_w)}${ballast}`, stale }),
     tile({ title: "Speed", ...speedOf(r), stale }),
     tile({ title: "Delayed to scatter", value: seconds(offset?.total_s ?? 0), note: `in ${several(offset?.seq ?? 0, "order")}`, stale }),
   ];
