@@ -28,7 +28,9 @@ func TestAStallInARampKeepsTheBudget(t *testing.T) {
 		"jobs": [{"name": "small", "count": 32, "accelerators": 2, "exchange_w": 1200}],
 		"events": [{"at_s": 155, "do": "stall", "for_s": 15},
 			{"at_s": 190, "do": "curtail", "cap_w": 85000, "ramp_s": 5, "notice_s": 145, "for_s": 20}]}`, budget)
-	openbug.Expect(t, "probes of stalled jobs make the draw dip in a ramp", got.SwingW > budget, "the draw swung by %.0f W", got.SwingW)
+	if got.SwingW > budget {
+		t.Errorf("the draw swung by %.0f W", got.SwingW)
+	}
 }
 
 func TestAgentsThatDieInARampKeepAGridsLimit(t *testing.T) {

@@ -114,6 +114,14 @@ func (a *Agent) followSchedule(now mono.Time) {
 	a.shed(latest)
 }
 
+// falls reports whether any curtailment is on its way down.
+func (c *curtailing) falls(at site.Time) bool {
+	return slices.ContainsFunc(c.schedule.Entries, func(e curtail.Entry) bool {
+		course := &e.Cut.Course
+		return course.Begins() <= at && at < min(course.By, course.Until)
+	})
+}
+
 // takeUpInherited runs the last agent's tasks, with no word from a server.
 //
 // That list lacks any task which was waiting for the corridor, since such a task must not start unless a server lets it.

@@ -68,9 +68,9 @@ type witness struct {
 	cut   mono.Time // when the node heard of the latest of either
 	cards []witnessed
 
-	probes bool       // as in the latest wire.Reply
-	unseen site.Slots // as of the latest request
-	flags  flagRecord
+	probes, inTurn bool       // as in the latest wire.Reply
+	unseen         site.Slots // as of the latest request
+	flags          flagRecord
 }
 
 const beforeAnyCut mono.Time = -1
@@ -203,9 +203,28 @@ func (a *Agent) probe(now mono.Time, t *task, slot int) (limit site.Watts, due b
 	return max(site.Watts(nearPart*card.steadyTop), a.hw.Floor), now < card.probeEnds
 }
 
+// Nodes that probe in turn do so in witnessTurns groups, for witnessTurn each.
+const witnessTurns, witnessTurn = 16, 1500 * time.Millisecond
+
+// awaitsTurn reports whether the node must leave the probing to others for now. Each step of a curtailment's ramp is a cut, and
+// a budget that the operator has set does not excuse it. If every node probed a stall at each, the draw would dip by a fifth.
+// So none probes while the ramp falls, which takes most of the budget, and they then take turns.
+func (a *Agent) awaitsTurn(now mono.Time) bool {
+	budgeted := a.offer.Deepest > 0
+	if !a.witness.inTurn || !budgeted {
+		return false
+	}
+	at := a.clock.Site(now)
+	turn := uint64(at) / uint64(witnessTurn)
+	return a.curtailing.falls(at) || (turn+uint64(a.request.Node))%witnessTurns != 0
+}
+
 // wantProbed lowers the limits of the tasks that are due for a probe.
 func (a *Agent) wantProbed(now mono.Time) {
-	for i := 0; a.witness.probes && i < len(a.tasks); i++ {
+	if !a.witness.probes || a.awaitsTurn(now) {
+		return
+	}
+	for i := range a.tasks {
 		t := &a.tasks[i]
 		for slot := range t.Slots.All {
 			if limit, due := a.probe(now, t, slot); due {
@@ -279,6 +298,7 @@ func (w *witness) follow(now mono.Time, reply *wire.Reply) {
 		}
 	}
 	w.waits, w.trial, w.probes = reply.CutWaits, max(w.trial, reply.Lease.Trial), reply.Probes
+	w.inTurn = reply.ProbesInTurn
 }
 
 // unseen takes the latest readings, and returns [wire.Request.Unseen]. A card whose job has never computed is like an idle one,

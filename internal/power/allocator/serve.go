@@ -238,6 +238,7 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 		h.give(now, n, &ask, &h.demand, reply)
 		reply.Cutting, reply.CutWaits = f.ledger.Cutting() || f.ledger.MakesRoom(), h.voucher.Book().CutWaits(f.id)
 		reply.Probes = h.voucher.Book().AwaitsUnseen(f.id)
+		reply.ProbesInTurn = reply.Probes && h.voucher.Book().OnlyCurtailmentAwaits(f.id)
 		reply.Lease.Session, reply.Lease.Given = ask.Session, n.session.Given()
 		reply.Lease.Again = n.spoke < n.wanted && now.Sub(n.wanted) < ReadTimeout
 	case lease.Refused: // This is no extension.

@@ -85,6 +85,8 @@ type Reply struct {
 	CutWaits bool `wire:"560"`
 	// Probes is [lease.Book.AwaitsUnseen].
 	Probes bool `wire:"870"`
+	// ProbesInTurn is [lease.Book.OnlyCurtailmentAwaits].
+	ProbesInTurn bool `wire:"105"`
 	// Schedule is set when the server has another than Request.Scheduled.
 	Schedule *curtail.Schedule `wire:"7"`
 }
