@@ -77,7 +77,7 @@ An independent tester (a model) found two faults that passed the budget in a ram
 
 Four runs that reach 0.99 are no ground for a guarantee, and the gain was 0.002. An outage on the way up gave 0.95 and 1.06, against 0.94 and 0.98 at 32630efe, so that way went back too.
 
-**A stall of every job is not mended, and the ramp's pace is not its cause.** Both the tester and I guessed that it was. These are eight runs of two unsealed sites, each with a stall of 15 s.
+**The ramp's pace is not why a stall of every job passed the budget.** Both the tester and I guessed that it was. These are eight runs of two unsealed sites, each with a stall of 15 s.
 
 | change | swing, of the budget |
 |---|---|
@@ -88,7 +88,17 @@ Four runs that reach 0.99 are no ground for a guarantee, and the gain was 0.002.
 | at 0.7, with `agent/cut.go` as it was before it asked for a throttle flag | 0.63 to 0.94 |
 | at 0.7, with no probes | 0.63 to 0.93 |
 
-A stalled job's reading at its limit no longer shows that its card obeys, so the node probes the card with a lower limit. In a ramp the site's draw then dips about once a second, by 10 kW of 85 kW in one trace. Both of the last two rows take away a check that guards the cap, so neither was kept. To hold the probes back while a ramp falls, or to spread them over time, has not been tried. The pace stays at 0.7, since a slower one keeps no promise here.
+A stalled job's reading at its limit no longer shows that its card obeys, so the node probes the card with a lower limit. In a ramp the site's draw then dips about once a second, by 10 kW of 85 kW in one trace. Both of the last two rows take away a check that guards the cap, so neither was kept. The pace stays at 0.7, since a slower one keeps no promise here.
+
+Each step of a ramp is a new cut, which forgets what the last probe showed. So no probe in a ramp is of use, unless some other order waits. These are sixteen runs: sites of 8 and 32 nodes, two seeds, and a stall of 15 s at four times of the way down.
+
+| while only a curtailment waits, under a set budget | swing, of the budget | runs over it |
+|---|---|---|
+| every node probes at each step | 0.86 to 1.36 | 12 |
+| one node in 16 probes at a time | 0.85 to 1.01 | 2, both of 8 nodes |
+| **chosen:** none probes until the ramp has ended, and then one in 16 | 0.86 to 0.95 | 0 |
+
+Goodput is 0.873 to 0.884 in every row. The slowest job has 0.84 to 0.87, and the ballast is 0.4% to 2.9%. The price is that a curtailment which falls due in a stall is shown as in force up to 24 s later. A cut that the operator orders in a ramp is probed at once, as is a named limit's curtailment, so those can still dip.
 
 Site 3 passed its budget on one seed of eight at 0.7, by 2%, and on three at the former pace and bottom, by up to 14%. It passed on none at 0.6, but its notice then cuts the ramp to 160 s, against 154 s at 0.7. That is too small a change to count as a mend.
 

@@ -63,3 +63,5 @@ A job of one accelerator has no card that is spared from the fill, so no reading
 | only if the rest has grown by a quarter | 0.8, 2.0, 0.9 | −0.2, −0.6, −0.4 |
 
 The second and third rows pass the test, by billing other jobs for ballast: the shortest of many noisy rests is too short. No row is right in all six cells, and each would need the job to have been seen before any fill. So none was kept. The status and the dashboard now mark ballast as an estimate, and the error stays in the user's favour.
+
+**A job's own draw is now marked too.** It was still shown as a plain figure. Each report now carries the ballast on the job's accelerators, and `splay describe` and the dashboard show both and call the split an estimate. On the test's site the jobs are said to draw 86.2% of the energy and to burn 14.2%, so the sum is right to 0.4 points, which `TestAJobsDrawAndItsBallastAddUpToWhatWasDrawn` checks. The split is no better than it was, and its test is still expected to fail. To spare a job from the fill in one cycle of many would show its opening. That was not tried, since it would give up readiness for a stall to improve a figure.
