@@ -37,6 +37,7 @@ func (f *bedFlags) add(cmd *cobra.Command) {
 	flags.StringSliceVar(&c.AllocatorMachines, "allocator-machines", nil, "run the allocators on the `host:port` of these instead")
 	flags.StringVar(&c.Credentials, "credentials", "", "the `directory` of credentials that those machines have")
 	flags.IntVar(&c.AgentsPerProcess, "agents-per-process", 1, "with more than 1, agents run their guards themselves, unless an event may end or pause them")
+	flags.DurationVar(&c.StartOver, "start-over", 0, "start the agents a feeder at a time, over this long")
 	flags.IntVar(&c.Port, "port", 0, "the first controller's `port`; each takes two (default: any that are free)")
 }
 
@@ -50,6 +51,8 @@ func (f *bedFlags) check() error {
 	switch {
 	case c.AgentsPerProcess < 1:
 		return badInput(fmt.Errorf("--agents-per-process: must be at least 1, not %d", c.AgentsPerProcess))
+	case c.StartOver < 0:
+		return badInput(fmt.Errorf("--start-over: must not be negative, as %v is", c.StartOver))
 	case c.Port < 0 || c.Port > maxPort:
 		return badInput(fmt.Errorf("--port: must be from 1 to %d, not %d", maxPort, c.Port))
 	case len(c.ControllerMachines) > 0 && len(c.Machines) == 0:

@@ -27,7 +27,14 @@ const failing = `{
   ]
 }`
 
-func TestBenchMeasuresJobsThatFailAcrossMachines(t *testing.T) {
+func TestBenchMeasuresJobsThatFailAcrossMachines(t *testing.T) { benchFailures(t, "") }
+
+// The lost node's agent ends, and starts again, in a process whose other agents run on.
+func TestBenchMeasuresJobsThatFailAmongPackedAgents(t *testing.T) {
+	benchFailures(t, " --agents-per-process 3 --start-over 100ms")
+}
+
+func benchFailures(t *testing.T, flags string) {
 	sh := newShell(t)
 	sh.write("s.json", failing)
 	sh.run("init keys")
@@ -38,7 +45,7 @@ func TestBenchMeasuresJobsThatFailAcrossMachines(t *testing.T) {
 		sh.eventually("the plant listens", func() bool { return strings.Contains(plant.output(), "waiting") })
 		machines = append(machines, address)
 	}
-	t.Log(sh.run("bench s.json --out run --credentials keys --machines " + strings.Join(machines, ",")))
+	t.Log(sh.run("bench s.json --out run --credentials keys --machines " + strings.Join(machines, ",") + flags))
 	data, err := os.ReadFile(filepath.Join(sh.dir, "run", "summary.json"))
 	if err != nil {
 		t.Fatal(err)

@@ -31,6 +31,7 @@ func main() {
 	loss := flag.Float64("loss", 0, "the part of the packets that is lost")
 	live := flag.Bool("live", false, "add no delay to the network's own, as suits splay bench")
 	lift := flag.Float64("lift", 0, "more seconds for the site to rise to its level before it is sealed, beyond 20; a large live site needs them")
+	sealed := flag.Bool("sealed", false, "seal the site from its start, so that its nodes never ask at the pace of an unsealed one; it then rises from its floors as the grid allows, in about 240 s of -lift")
 	feeders := flag.Int("feeders", 0, "feeders; the default is one for each hall of 864 nodes")
 	drained := flag.Bool("drained", false, "leave the giant whole feeders, in place of a quarter of each")
 	flag.Parse()
@@ -41,6 +42,9 @@ func main() {
 	}
 	whole["network"] = network
 	delay(whole, *lift)
+	if *sealed {
+		whole["site"].(object)["limits_from_s"] = 0.1
+	}
 	divide(whole["site"].(object), *feeders, *drained)
 	if err := json.NewEncoder(os.Stdout).Encode(whole); err != nil {
 		log.Fatal(err)

@@ -96,6 +96,9 @@ func (e *events) strike(key int, h hit) error {
 		return e.bed.Act(testbed.Act{Do: h.Do, Nodes: indexes(h.names)})
 	default:
 	}
+	if e.hitsPacked(h) {
+		return e.bed.SwitchPacked(h.names[0], false)
+	}
 	if err := e.bed.Signal(syscall.SIGKILL, h.names...); err != nil {
 		return err
 	}
@@ -113,6 +116,11 @@ func (e *events) strike(key int, h hit) error {
 		}
 	}
 	return err
+}
+
+// hitsPacked reports whether a fault is a job's loss of a node whose agent shares a process. No other fault ends such an agent.
+func (e *events) hitsPacked(h hit) bool {
+	return h.Do == scenario.PowerOff && len(h.names) == 1 && e.bed.Packed(h.names[0])
 }
 
 func (e *events) undo(key int) error {
@@ -133,6 +141,9 @@ func (e *events) undo(key int) error {
 	case scenario.FreezeMeter, scenario.HangCard, scenario.LoseCard, scenario.DeafenCard:
 		return e.bed.Act(testbed.Act{Do: h.Do, Undo: true, Nodes: indexes(h.names)}) // the plant counts overlaps
 	case scenario.PowerOff:
+		if e.hitsPacked(h) {
+			return e.bed.SwitchPacked(h.names[0], true)
+		}
 		if err := e.bed.Act(testbed.Act{Do: h.Do, Undo: true, Nodes: indexes(free)}); err != nil {
 			return err
 		}

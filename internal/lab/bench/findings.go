@@ -145,7 +145,7 @@ func (r *Result) describeUsage(line printer) {
 			}
 		}
 		if count > 0 {
-			line(kind.label, "%.1f%% of a core on average, at most %.1f%% and %.0f MB", 100*cores/count, 100*mostCores, mostMB)
+			line(kind.label, "%.1f%% of a core on average, at most %.1f%% and %.0f MB; %.2f cores in all", 100*cores/count, 100*mostCores, mostMB, cores)
 		}
 	}
 }

@@ -31,7 +31,9 @@ type Agents struct {
 	First int    // the index in the site of Nodes[0]
 	Nodes []agentd.Identity
 	Since []uint64 // by node, as in agent.Config
-	Clock clock.Clock
+	// Delays says, by node, how long after the process its agent starts.
+	Delays []time.Duration
+	Clock  clock.Clock
 	// Dir is the node's own directory. A process with several nodes has none, and
 	// runs their guards itself.
 	Dir string
@@ -69,27 +71,31 @@ func RunAgents(ctx context.Context) error {
 		return err
 	}
 	plant := liveplant.NewClient(link, config.First, len(config.Nodes))
-	guests := make([]*agentd.Guest, len(config.Nodes))
 	group, ctx := errgroup.WithContext(ctx)
 	for _, crowd := range crowds {
 		group.Go(func() error { return crowd.Run(ctx) })
 	}
-	for i := range guests {
-		guest, err := config.guest(i, board, plant, crowds)
-		if err != nil {
-			return err
+	tenants := make([]*tenant, len(config.Nodes))
+	for i := range tenants {
+		t := &tenant{ctx: ctx, group: group}
+		t.newGuest = func(ctx context.Context, since uint64) (*agentd.Guest, error) {
+			guest, err := config.guest(i, since, board, plant, crowds)
+			if err != nil {
+				return nil, err
+			}
+			return guest, guest.PollMeter(ctx, config.meterOf(config.First+i))
 		}
-		if err := guest.PollMeter(ctx, config.meterOf(config.First+i)); err != nil {
-			return err
+		t.serve = func(ctx context.Context, guest *agentd.Guest) error {
+			if config.Commands {
+				return config.serveCommands(ctx, guest, &config.Nodes[i])
+			}
+			return guest.Serve(ctx)
 		}
-		guests[i] = guest
-		if config.Commands {
-			group.Go(func() error { return config.serveCommands(ctx, guest, &config.Nodes[i]) })
-		} else {
-			group.Go(func() error { return guest.Serve(ctx) })
-		}
+		t.start(config.Since[i], config.Delays[i])
+		tenants[i] = t
 	}
-	go plant.Listen(func(node int) liveplant.Agent { return guests[node-config.First] })
+	go plant.Listen(func(node int) liveplant.Agent { return tenants[node-config.First] })
+	<-ctx.Done() // The process outlives its agents, which may start again.
 	return group.Wait()
 }
 
@@ -102,10 +108,10 @@ func (a *Agents) meterOf(node int) *powermeter.Config {
 	return &powermeter.Config{Redfish: liveplant.MeterURL(a.BMC, node), EveryMS: new(int(math.Round(m.EveryMS))), LagMS: new(int(math.Ceil(m.LagMS))), Error: &m.Error}
 }
 
-func (a *Agents) guest(i int, board *liveplant.Board, plant *liveplant.Client, crowds []*agentd.Crowd) (*agentd.Guest, error) {
+func (a *Agents) guest(i int, since uint64, board *liveplant.Board, plant *liveplant.Client, crowds []*agentd.Crowd) (*agentd.Guest, error) {
 	node := a.First + i
 	devices := board.Device(node)
-	config := agentd.GuestConfig{Identity: a.Nodes[i], Since: a.Since[i], Clock: a.Clock, Dir: a.Dir}
+	config := agentd.GuestConfig{Identity: a.Nodes[i], Since: since, Clock: a.Clock, Dir: a.Dir}
 	if len(crowds) > 0 {
 		config.Crowd = crowds[i%len(crowds)]
 	}

@@ -30,10 +30,13 @@ func NewClient(link *child.Link, first, count int) *Client {
 // Jobs returns one node's simulated jobs, by the node's index in the site.
 func (c *Client) Jobs(node int) *Jobs { return &c.nodes[node-c.first] }
 
-// Agent answers a simulated job's calls of the hook, as in [splay/internal/daemon/hook.Server].
+// Agent is a node's. It answers a simulated job's calls of the hook, as in [splay/internal/daemon/hook.Server].
 type Agent interface {
 	Edge(job site.JobID, compute bool) (wait time.Duration)
 	Turn(job site.JobID, within time.Duration) (until time.Duration)
+	// Stop ends the agent, since its node has lost power, and returns once it has gone. Start starts the next.
+	Stop()
+	Start(since uint64)
 }
 
 // Listen takes the plant's word until the plant has gone, and passes the calls
@@ -47,6 +50,14 @@ func (c *Client) Listen(agentOf func(node int) Agent) {
 			}
 		case m.Turn != nil:
 			c.link.Send(&toPlant{Node: m.Node, Turn: &wait{m.Turn.Job, agentOf(m.Node).Turn(m.Turn.Job, m.Turn.For)}})
+		case m.Stop:
+			agentOf(m.Node).Stop()
+			jobs.forget()
+			for !c.link.Send(&toPlant{Node: m.Node, Stopped: true}) {
+				time.Sleep(time.Millisecond)
+			}
+		case m.Start != nil:
+			agentOf(m.Node).Start(m.Start.Since)
 		default:
 			jobs.mu.Lock()
 			defer jobs.mu.Unlock()
@@ -64,6 +75,13 @@ type Jobs struct {
 	run    toPlant
 	unsent bool
 	ended  []wire.TaskStatus
+}
+
+// forget leaves what the process of a new agent would know.
+func (j *Jobs) forget() {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.run, j.unsent, j.ended = toPlant{}, false, nil
 }
 
 // Run is as in [splay/internal/power/agent.Ports], for jobs that the plant has been told of.

@@ -2,6 +2,8 @@ package liveplant
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"time"
 
 	"splay/internal/base/site"
@@ -10,7 +12,7 @@ import (
 	"splay/internal/power/wire"
 )
 
-// toPlant is an agent's word: Wait, Turn or Drive if one is set, and otherwise the node's tasks.
+// toPlant is an agent's word: Wait, Turn, Drive or Stopped if one is set, and otherwise the node's tasks.
 type toPlant struct {
 	Node     int
 	Tasks    []wire.Task
@@ -18,15 +20,20 @@ type toPlant struct {
 	Wait     *wait
 	Turn     *wait
 	Drive    *edge
+	Stopped  bool // the answer to a Stop
 }
 
-// toAgent is a plant's word: an Edge or a Turn if one is set, and otherwise the node's ended tasks.
+// toAgent is a plant's word: an Edge, a Turn, a Stop or a Start if one is set, and otherwise the node's ended tasks.
 type toAgent struct {
 	Node  int
 	Ended []wire.TaskStatus
 	Edge  *edge
 	Turn  *wait // for how long at most
+	Stop  bool
+	Start *start
 }
+
+type start struct{ Since uint64 }
 
 type edge struct {
 	Job     site.JobID
@@ -64,6 +71,39 @@ func (p *Plant) attach(first, count int, old, link *child.Link) {
 	}
 }
 
+// StopAgent ends a node's agent and no other of the same process. It returns once that has gone.
+func (p *Plant) StopAgent(ctx context.Context, index int) error {
+	stopped := make(chan struct{})
+	p.mu.Lock()
+	n := &p.nodes[index-p.first]
+	n.stopped = stopped
+	told := n.tell(&toAgent{Node: index, Stop: true})
+	p.mu.Unlock()
+	if !told {
+		return errNotListening
+	}
+	select {
+	case <-stopped:
+		return nil
+	case <-ctx.Done():
+		return errNotListening
+	}
+}
+
+// StartAgent undoes [Plant.StopAgent].
+func (p *Plant) StartAgent(index int) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	n := &p.nodes[index-p.first]
+	n.ended = nil
+	if !n.tell(&toAgent{Node: index, Start: &start{Since: n.Since()}}) {
+		return errNotListening
+	}
+	return nil
+}
+
+var errNotListening = errors.New("the process of the node's agent is not listening")
+
 func (p *Plant) take(m *toPlant) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -73,6 +113,8 @@ func (p *Plant) take(m *toPlant) {
 		n.Wait(m.Wait.Job, p.now+m.Wait.For)
 	case m.Turn != nil:
 		n.Turn(m.Turn.Job, p.now+m.Turn.For)
+	case m.Stopped:
+		close(n.stopped)
 	case m.Drive != nil:
 		n.Drive(m.Drive.Job, m.Drive.Compute)
 	default:

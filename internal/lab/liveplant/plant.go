@@ -77,6 +77,7 @@ type node struct {
 	*plant.Node
 	device  *Device
 	link    *child.Link       // to its agent; nil while it has none
+	stopped chan struct{}     // is closed when the agent has obeyed [Plant.StopAgent]
 	ended   []wire.TaskStatus // as last told to the agent
 	limits  []site.Watts      // as the physics reads them back, by accelerator
 	floor   float64           // of one accelerator

@@ -1,21 +1,19 @@
 package testbed
 
 import (
+	"context"
+	"math"
 	"slices"
+	"time"
 
 	"splay/internal/lab/scenario"
 )
 
 // struckNodes returns the nodes whose agents an event ends or pauses. Each needs a process of its own.
-// The node that a job loses is not known until then, so it may be any.
+// The node that a job loses is not known until then, so it is not among them: see [Site.SwitchPacked].
 func struckNodes(s *scenario.Scenario) map[int]bool {
 	struck := map[int]bool{}
 	for i, e := range s.Events {
-		if e.Do == scenario.LoseNode {
-			for node := range s.Site.Nodes {
-				struck[node] = true
-			}
-		}
 		if slices.Contains([]scenario.Action{scenario.Kill, scenario.Pause, scenario.Wipe, scenario.Rollback, scenario.PowerOff}, e.Do) {
 			for _, node := range s.TargetNodes(i) {
 				struck[node] = true
@@ -38,4 +36,47 @@ func (s *Site) sharers(m *remote, first int) int {
 		end++
 	}
 	return end - first
+}
+
+// Packed reports whether a name is that of an agent which shares its process with others.
+func (s *Site) Packed(name Name) bool {
+	if name.Role != Agent {
+		return false
+	}
+	m, _ := s.place(name)
+	return s.sharers(m, name.N) != 1
+}
+
+// SwitchPacked switches a [Site.Packed] node off, which ends its agent and guard, or on again, which starts them.
+func (s *Site) SwitchPacked(name Name, on bool) error {
+	m, _ := s.place(name)
+	return m.call("SwitchPacked", Switch{Node: name.N, On: on}, nil)
+}
+
+// Switch is the order of [Site.SwitchPacked].
+type Switch struct {
+	Node int
+	On   bool
+}
+
+// SwitchPacked is the machine's part of [Site.SwitchPacked].
+func (m *Machine) SwitchPacked(order Switch, _ *None) error {
+	if order.On {
+		m.plant.SetPower(order.Node, true)
+		return m.plant.StartAgent(order.Node)
+	}
+	ctx, cancel := context.WithTimeout(m.ctx, stopWithin)
+	defer cancel()
+	if err := m.plant.StopAgent(ctx, order.Node); err != nil {
+		return err
+	}
+	m.plant.SetPower(order.Node, false)
+	return nil
+}
+
+// startDelay returns how long after time 0 a node's first agent starts. The nodes of a feeder start together.
+// Steps of the golden ratio spread any run of feeders evenly, and so each machine's and each server's.
+func (s *Site) startDelay(node int) time.Duration {
+	_, part := math.Modf(float64(s.config.Scenario.Feeder(node)) * math.Phi)
+	return time.Duration(part * float64(s.config.StartOver))
 }

@@ -49,6 +49,8 @@ type Config struct {
 	Allocators                                      int
 	// AgentsPerProcess is 1 if zero. With more, guards have no process of their own, except on nodes whose agents an event strikes.
 	AgentsPerProcess int
+	// StartOver spreads the first starts of the agents over so long.
+	StartOver time.Duration
 	// Port is the first controller's; each takes two, and so do the allocators, from
 	// AllocatorPorts above it. If it is zero, free ones are found.
 	Port int
@@ -395,6 +397,11 @@ func (s *Site) startAgents(nodes []int, hold bool) error {
 				if err != nil {
 					return err
 				}
+				var delay time.Duration
+				if hold {
+					delay = s.startDelay(node)
+				}
+				start.Delays = append(start.Delays, delay)
 				start.Nodes = append(start.Nodes, agentd.Identity{
 					Name: Name{Agent, node}.String(), Feeder: sc.Feeder(node), Hardware: sc.HardwareOf(node),
 					Secret: s.secret(node), Credential: credential, Roster: roster,
