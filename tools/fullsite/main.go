@@ -26,12 +26,13 @@ import (
 )
 
 var (
-	copies     = flag.Int("copies", 145, "copies of the scenario's site, at least 2")
-	allocators = flag.Int("allocators", 8, "allocators")
-	plain      = flag.Bool("plain", false, "leave out the wiring, the swing budget and the grid's limits, so that the site is not sealed")
-	killAt     = flag.Float64("kill", 100, "the second at which the leader is killed, for 3 s")
-	port       = flag.Int("port", 7400, "the first controller's port; the stand-in has the two below it")
-	out        = flag.String("out", "run", "a new directory for the run's records, logs and disks")
+	copies      = flag.Int("copies", 145, "copies of the scenario's site, at least 2")
+	allocators  = flag.Int("allocators", 8, "allocators")
+	plain       = flag.Bool("plain", false, "leave out the wiring, the swing budget and the grid's limits, so that the site is not sealed")
+	submissions = flag.Bool("submissions", false, "time submissions from 64 clients, for 8 s")
+	killAt      = flag.Float64("kill", 100, "the second at which the leader is killed, for 3 s")
+	port        = flag.Int("port", 7400, "the first controller's port; the stand-in has the two below it")
+	out         = flag.String("out", "run", "a new directory for the run's records, logs and disks")
 )
 
 func main() {

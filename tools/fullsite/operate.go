@@ -45,6 +45,7 @@ func operate(ctx context.Context, cluster *auth.Cluster, w *whole, s *standIn) e
 	}{
 		{15 * time.Second, "every live node has an allocation", o.checkAllocations},
 		{20 * time.Second, "the stand-ins' gang is placed", o.placeGang},
+		{35 * time.Second, "any submissions are made", o.submit},
 		{45 * time.Second, "a node enrols", o.enrol},
 		{65 * time.Second, "a rack is declared off", o.declareOff},
 		{85 * time.Second, "a limit is cut", o.cut},
