@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -67,12 +68,32 @@ func (p Profile) Over(base Profile) Profile {
 	return p
 }
 
+// SignInFile returns where `splay login` keeps the user's token for the profile's cluster, unless the profile names a file.
+// The name comes from the cluster's CA, so no cluster is shown another's token.
+func (p Profile) SignInFile() (string, error) {
+	ca, err := bounded.ReadFile(p.CAFile, bounded.Small)
+	if err != nil {
+		return "", fmt.Errorf("ca_file: %w", err)
+	}
+	dir, err := os.UserConfigDir()
+	return filepath.Join(dir, "splay", fmt.Sprintf("%.8x.token", sha256.Sum256(ca))), err
+}
+
+// ErrNoToken says that a profile names no token, and that the user has not signed in to its cluster.
+var ErrNoToken = errors.New("no token is configured: run `splay login`, set SPLAY_TOKEN, or give --token-file")
+
 // Config reads the files that the profile names. A client that is made from it takes up later changes of those files.
 func (p Profile) Config() (Config, error) {
 	config := Config{Controllers: p.Controllers, Token: p.Token}
 	var err error
 	if config.CA, err = bounded.ReadText(p.CAFile); err != nil {
 		return config, fmt.Errorf("ca_file: %w", err)
+	}
+	if p.Token == "" && p.TokenFile == "" {
+		p.TokenFile, err = p.SignInFile()
+		if _, missing := os.Stat(p.TokenFile); err != nil || missing != nil {
+			return config, ErrNoToken
+		}
 	}
 	if p.Token == "" {
 		token, err := bounded.ReadText(p.TokenFile)

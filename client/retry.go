@@ -41,6 +41,10 @@ func (p *pool) patience(procedure string, request any) (wait time.Duration, repe
 	switch procedure {
 	case pb.SplayStepDownProcedure, pb.SplayLockProcedure, pb.SplayStallProcedure:
 		return time.Hour, false
+	case pb.SplayFinishSignInProcedure: // a provider takes a second use of a code for a theft
+		return time.Hour, false
+	case pb.SplayBeginSignInProcedure, pb.SplaySetProviderProcedure: // they wait for the provider
+		return 3 * time.Second, true
 	case pb.SplayAddControllerProcedure, pb.SplayRemoveControllerProcedure, pb.SplayRemoveNodeProcedure, pb.SplaySetCapProcedure:
 		return time.Second, true
 	case pb.SplaySetOutageCapProcedure, pb.SplayDeclareOffProcedure, pb.SplayUnlockNodeProcedure, pb.SplaySetLimitProcedure:

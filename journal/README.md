@@ -169,6 +169,7 @@ Each entry records one design decision: the problem, every option that was tried
 | [The operator names the nodes, the founding makes the first token, and a raise needs a ticket](credentials.md) | In part. [A later one](limits-under-challenge.md) changed it. |
 | [Rotating the cluster's key](key-rotation.md) | Yes. |
 | [Users' secrets](secrets.md) | Yes. |
+| [Who renews a sign-in](sign-in.md) | Yes. |
 
 ## The API and its clients
 

@@ -1380,6 +1380,8 @@ type Token struct {
 	KeyDropped bool `protobuf:"varint,7,opt,name=key_dropped,json=keyDropped,proto3" json:"key_dropped,omitempty"`
 	// It has expired by the site's clock.
 	Expired bool `protobuf:"varint,1050,opt,name=expired,proto3" json:"expired,omitempty"`
+	// It came from a sign-in, and is renewed while the provider vouches for its bearer.
+	Renewed bool `protobuf:"varint,180,opt,name=renewed,proto3" json:"renewed,omitempty"`
 	// The projects that it makes its bearer a member of.
 	Projects      []string `protobuf:"bytes,150,rep,name=projects,proto3" json:"projects,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1468,6 +1470,13 @@ func (x *Token) GetKeyDropped() bool {
 func (x *Token) GetExpired() bool {
 	if x != nil {
 		return x.Expired
+	}
+	return false
+}
+
+func (x *Token) GetRenewed() bool {
+	if x != nil {
+		return x.Renewed
 	}
 	return false
 }
@@ -1992,7 +2001,7 @@ const file_splay_v1_cluster_proto_rawDesc = "" +
 	"\x12ConfirmCapResponse\"+\n" +
 	"\x13ReleaseQueueRequest\x12\x14\n" +
 	"\x05force\x18\x01 \x01(\bR\x05force\"\x16\n" +
-	"\x14ReleaseQueueResponse\"\x85\x02\n" +
+	"\x14ReleaseQueueResponse\"\xa0\x02\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -2002,7 +2011,8 @@ const file_splay_v1_cluster_proto_rawDesc = "" +
 	"\arevoked\x18\x06 \x01(\bR\arevoked\x12\x1f\n" +
 	"\vkey_dropped\x18\a \x01(\bR\n" +
 	"keyDropped\x12\x19\n" +
-	"\aexpired\x18\x9a\b \x01(\bR\aexpired\x12\x1b\n" +
+	"\aexpired\x18\x9a\b \x01(\bR\aexpired\x12\x19\n" +
+	"\arenewed\x18\xb4\x01 \x01(\bR\arenewed\x12\x1b\n" +
 	"\bprojects\x18\x96\x01 \x03(\tR\bprojects\"\x93\x01\n" +
 	"\x12CreateTokenRequest\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +

@@ -169,6 +169,18 @@ const (
 	SplayRevokeTokenProcedure = "/splay.v1.Splay/RevokeToken"
 	// SplayGetKeysProcedure is the procedure name of the Splay's GetKeys RPC.
 	SplayGetKeysProcedure = "/splay.v1.Splay/GetKeys"
+	// SplaySetProviderProcedure is the procedure name of the Splay's SetProvider RPC.
+	SplaySetProviderProcedure = "/splay.v1.Splay/SetProvider"
+	// SplayGetProviderProcedure is the procedure name of the Splay's GetProvider RPC.
+	SplayGetProviderProcedure = "/splay.v1.Splay/GetProvider"
+	// SplayGetIssuerProcedure is the procedure name of the Splay's GetIssuer RPC.
+	SplayGetIssuerProcedure = "/splay.v1.Splay/GetIssuer"
+	// SplayBeginSignInProcedure is the procedure name of the Splay's BeginSignIn RPC.
+	SplayBeginSignInProcedure = "/splay.v1.Splay/BeginSignIn"
+	// SplayFinishSignInProcedure is the procedure name of the Splay's FinishSignIn RPC.
+	SplayFinishSignInProcedure = "/splay.v1.Splay/FinishSignIn"
+	// SplaySignOutProcedure is the procedure name of the Splay's SignOut RPC.
+	SplaySignOutProcedure = "/splay.v1.Splay/SignOut"
 	// SplayWhoAmIProcedure is the procedure name of the Splay's WhoAmI RPC.
 	SplayWhoAmIProcedure = "/splay.v1.Splay/WhoAmI"
 )
@@ -719,6 +731,51 @@ var (
 			IdempotencyLevel: connect.IdempotencyNoSideEffects,
 		}
 	})
+	splaySetProviderSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("SetProvider"),
+			Procedure:  SplaySetProviderProcedure,
+		}
+	})
+	splayGetProviderSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("GetProvider"),
+			Procedure:        SplayGetProviderProcedure,
+			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+		}
+	})
+	splayGetIssuerSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("GetIssuer"),
+			Procedure:        SplayGetIssuerProcedure,
+			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+		}
+	})
+	splayBeginSignInSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("BeginSignIn"),
+			Procedure:        SplayBeginSignInProcedure,
+			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+		}
+	})
+	splayFinishSignInSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("FinishSignIn"),
+			Procedure:  SplayFinishSignInProcedure,
+		}
+	})
+	splaySignOutSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("SignOut"),
+			Procedure:  SplaySignOutProcedure,
+		}
+	})
 	splayWhoAmISpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType:       connect.StreamTypeUnary,
@@ -877,6 +934,18 @@ type SplayClient interface {
 	RevokeToken(context.Context, *RevokeTokenRequest) (*RevokeTokenResponse, error)
 	// GetKeys says who holds which of the cluster's keys, and what still rests on an old one.
 	GetKeys(context.Context, *GetKeysRequest) (*GetKeysResponse, error)
+	// SetProvider describes the OpenID Connect provider that people sign in with, or ends sign-in.
+	SetProvider(context.Context, *SetProviderRequest) (*SetProviderResponse, error)
+	// GetProvider returns that description.
+	GetProvider(context.Context, *GetProviderRequest) (*GetProviderResponse, error)
+	// GetIssuer says where people sign in. It needs no token.
+	GetIssuer(context.Context, *GetIssuerRequest) (*GetIssuerResponse, error)
+	// BeginSignIn gets a code for a person to approve at the provider. It needs no token.
+	BeginSignIn(context.Context, *BeginSignInRequest) (*BeginSignInResponse, error)
+	// FinishSignIn gives a token, once, when that code has been approved. It needs no token.
+	FinishSignIn(context.Context, *FinishSignInRequest) (*FinishSignInResponse, error)
+	// SignOut ends the caller's sign-in.
+	SignOut(context.Context, *SignOutRequest) (*SignOutResponse, error)
 	// WhoAmI describes the caller's token.
 	WhoAmI(context.Context, *WhoAmIRequest) (*WhoAmIResponse, error)
 }
@@ -1055,6 +1124,18 @@ type SplayHandler interface {
 	RevokeToken(context.Context, *RevokeTokenRequest) (*RevokeTokenResponse, error)
 	// GetKeys says who holds which of the cluster's keys, and what still rests on an old one.
 	GetKeys(context.Context, *GetKeysRequest) (*GetKeysResponse, error)
+	// SetProvider describes the OpenID Connect provider that people sign in with, or ends sign-in.
+	SetProvider(context.Context, *SetProviderRequest) (*SetProviderResponse, error)
+	// GetProvider returns that description.
+	GetProvider(context.Context, *GetProviderRequest) (*GetProviderResponse, error)
+	// GetIssuer says where people sign in. It needs no token.
+	GetIssuer(context.Context, *GetIssuerRequest) (*GetIssuerResponse, error)
+	// BeginSignIn gets a code for a person to approve at the provider. It needs no token.
+	BeginSignIn(context.Context, *BeginSignInRequest) (*BeginSignInResponse, error)
+	// FinishSignIn gives a token, once, when that code has been approved. It needs no token.
+	FinishSignIn(context.Context, *FinishSignInRequest) (*FinishSignInResponse, error)
+	// SignOut ends the caller's sign-in.
+	SignOut(context.Context, *SignOutRequest) (*SignOutResponse, error)
 	// WhoAmI describes the caller's token.
 	WhoAmI(context.Context, *WhoAmIRequest) (*WhoAmIResponse, error)
 }
@@ -1136,6 +1217,12 @@ func RegisterSplayHandler(server *connect.Server, svc SplayHandler) {
 		connect.Method{Spec: splayListTokensSpec(), Handler: adapter.listTokens},
 		connect.Method{Spec: splayRevokeTokenSpec(), Handler: adapter.revokeToken},
 		connect.Method{Spec: splayGetKeysSpec(), Handler: adapter.getKeys},
+		connect.Method{Spec: splaySetProviderSpec(), Handler: adapter.setProvider},
+		connect.Method{Spec: splayGetProviderSpec(), Handler: adapter.getProvider},
+		connect.Method{Spec: splayGetIssuerSpec(), Handler: adapter.getIssuer},
+		connect.Method{Spec: splayBeginSignInSpec(), Handler: adapter.beginSignIn},
+		connect.Method{Spec: splayFinishSignInSpec(), Handler: adapter.finishSignIn},
+		connect.Method{Spec: splaySignOutSpec(), Handler: adapter.signOut},
 		connect.Method{Spec: splayWhoAmISpec(), Handler: adapter.whoAmI},
 	)
 }
@@ -1448,6 +1535,30 @@ func (UnimplementedSplayHandler) RevokeToken(context.Context, *RevokeTokenReques
 
 func (UnimplementedSplayHandler) GetKeys(context.Context, *GetKeysRequest) (*GetKeysResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.GetKeys is not implemented")
+}
+
+func (UnimplementedSplayHandler) SetProvider(context.Context, *SetProviderRequest) (*SetProviderResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.SetProvider is not implemented")
+}
+
+func (UnimplementedSplayHandler) GetProvider(context.Context, *GetProviderRequest) (*GetProviderResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.GetProvider is not implemented")
+}
+
+func (UnimplementedSplayHandler) GetIssuer(context.Context, *GetIssuerRequest) (*GetIssuerResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.GetIssuer is not implemented")
+}
+
+func (UnimplementedSplayHandler) BeginSignIn(context.Context, *BeginSignInRequest) (*BeginSignInResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.BeginSignIn is not implemented")
+}
+
+func (UnimplementedSplayHandler) FinishSignIn(context.Context, *FinishSignInRequest) (*FinishSignInResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.FinishSignIn is not implemented")
+}
+
+func (UnimplementedSplayHandler) SignOut(context.Context, *SignOutRequest) (*SignOutResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.SignOut is not implemented")
 }
 
 func (UnimplementedSplayHandler) WhoAmI(context.Context, *WhoAmIRequest) (*WhoAmIResponse, error) {
@@ -2037,6 +2148,54 @@ func (c *splayClient) RevokeToken(ctx context.Context, req *RevokeTokenRequest) 
 func (c *splayClient) GetKeys(ctx context.Context, req *GetKeysRequest) (*GetKeysResponse, error) {
 	var res GetKeysResponse
 	if err := c.client.CallUnary(ctx, splayGetKeysSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) SetProvider(ctx context.Context, req *SetProviderRequest) (*SetProviderResponse, error) {
+	var res SetProviderResponse
+	if err := c.client.CallUnary(ctx, splaySetProviderSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) GetProvider(ctx context.Context, req *GetProviderRequest) (*GetProviderResponse, error) {
+	var res GetProviderResponse
+	if err := c.client.CallUnary(ctx, splayGetProviderSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) GetIssuer(ctx context.Context, req *GetIssuerRequest) (*GetIssuerResponse, error) {
+	var res GetIssuerResponse
+	if err := c.client.CallUnary(ctx, splayGetIssuerSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) BeginSignIn(ctx context.Context, req *BeginSignInRequest) (*BeginSignInResponse, error) {
+	var res BeginSignInResponse
+	if err := c.client.CallUnary(ctx, splayBeginSignInSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) FinishSignIn(ctx context.Context, req *FinishSignInRequest) (*FinishSignInResponse, error) {
+	var res FinishSignInResponse
+	if err := c.client.CallUnary(ctx, splayFinishSignInSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) SignOut(ctx context.Context, req *SignOutRequest) (*SignOutResponse, error) {
+	var res SignOutResponse
+	if err := c.client.CallUnary(ctx, splaySignOutSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -2918,6 +3077,78 @@ func (h splayHandler) getKeys(ctx context.Context, _ connect.Spec, stream connec
 		return err
 	}
 	res, err := h.svc.GetKeys(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) setProvider(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req SetProviderRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.SetProvider(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) getProvider(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req GetProviderRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetProvider(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) getIssuer(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req GetIssuerRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetIssuer(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) beginSignIn(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req BeginSignInRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.BeginSignIn(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) finishSignIn(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req FinishSignInRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.FinishSignIn(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) signOut(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req SignOutRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.SignOut(ctx, &req)
 	if err != nil {
 		return err
 	}

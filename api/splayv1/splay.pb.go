@@ -24,7 +24,7 @@ var File_splay_v1_splay_proto protoreflect.FileDescriptor
 
 const file_splay_v1_splay_proto_rawDesc = "" +
 	"\n" +
-	"\x14splay/v1/splay.proto\x12\bsplay.v1\x1a\x14splay/v1/adopt.proto\x1a\x16splay/v1/barrier.proto\x1a\x16splay/v1/cluster.proto\x1a\x16splay/v1/curtail.proto\x1a\x15splay/v1/events.proto\x1a\x16splay/v1/history.proto\x1a\x12splay/v1/job.proto\x1a\x12splay/v1/key.proto\x1a\x14splay/v1/least.proto\x1a\x13splay/v1/node.proto\x1a\x15splay/v1/outage.proto\x1a\x14splay/v1/quota.proto\x1a\x15splay/v1/secret.proto\x1a\x13splay/v1/site.proto\x1a\x14splay/v1/usage.proto\x1a\x15splay/v1/wiring.proto2\xb1+\n" +
+	"\x14splay/v1/splay.proto\x12\bsplay.v1\x1a\x14splay/v1/adopt.proto\x1a\x16splay/v1/barrier.proto\x1a\x16splay/v1/cluster.proto\x1a\x16splay/v1/curtail.proto\x1a\x15splay/v1/events.proto\x1a\x16splay/v1/history.proto\x1a\x12splay/v1/job.proto\x1a\x12splay/v1/key.proto\x1a\x14splay/v1/least.proto\x1a\x13splay/v1/node.proto\x1a\x15splay/v1/outage.proto\x1a\x14splay/v1/quota.proto\x1a\x15splay/v1/secret.proto\x1a\x15splay/v1/signin.proto\x1a\x13splay/v1/site.proto\x1a\x14splay/v1/usage.proto\x1a\x15splay/v1/wiring.proto2\xf9.\n" +
 	"\x05Splay\x12;\n" +
 	"\x06Submit\x12\x17.splay.v1.SubmitRequest\x1a\x18.splay.v1.SubmitResponse\x12F\n" +
 	"\bListJobs\x12\x19.splay.v1.ListJobsRequest\x1a\x1a.splay.v1.ListJobsResponse\"\x03\x90\x02\x01\x12@\n" +
@@ -112,7 +112,13 @@ const file_splay_v1_splay_proto_rawDesc = "" +
 	"\n" +
 	"ListTokens\x12\x1b.splay.v1.ListTokensRequest\x1a\x1c.splay.v1.ListTokensResponse\"\x03\x90\x02\x01\x12J\n" +
 	"\vRevokeToken\x12\x1c.splay.v1.RevokeTokenRequest\x1a\x1d.splay.v1.RevokeTokenResponse\x12C\n" +
-	"\aGetKeys\x12\x18.splay.v1.GetKeysRequest\x1a\x19.splay.v1.GetKeysResponse\"\x03\x90\x02\x01\x12@\n" +
+	"\aGetKeys\x12\x18.splay.v1.GetKeysRequest\x1a\x19.splay.v1.GetKeysResponse\"\x03\x90\x02\x01\x12J\n" +
+	"\vSetProvider\x12\x1c.splay.v1.SetProviderRequest\x1a\x1d.splay.v1.SetProviderResponse\x12O\n" +
+	"\vGetProvider\x12\x1c.splay.v1.GetProviderRequest\x1a\x1d.splay.v1.GetProviderResponse\"\x03\x90\x02\x01\x12I\n" +
+	"\tGetIssuer\x12\x1a.splay.v1.GetIssuerRequest\x1a\x1b.splay.v1.GetIssuerResponse\"\x03\x90\x02\x01\x12O\n" +
+	"\vBeginSignIn\x12\x1c.splay.v1.BeginSignInRequest\x1a\x1d.splay.v1.BeginSignInResponse\"\x03\x90\x02\x01\x12M\n" +
+	"\fFinishSignIn\x12\x1d.splay.v1.FinishSignInRequest\x1a\x1e.splay.v1.FinishSignInResponse\x12>\n" +
+	"\aSignOut\x12\x18.splay.v1.SignOutRequest\x1a\x19.splay.v1.SignOutResponse\x12@\n" +
 	"\x06WhoAmI\x12\x17.splay.v1.WhoAmIRequest\x1a\x18.splay.v1.WhoAmIResponse\"\x03\x90\x02\x01B\x13Z\x11splay/api/splayv1b\x06proto3"
 
 var file_splay_v1_splay_proto_goTypes = []any{
@@ -189,81 +195,93 @@ var file_splay_v1_splay_proto_goTypes = []any{
 	(*ListTokensRequest)(nil),         // 70: splay.v1.ListTokensRequest
 	(*RevokeTokenRequest)(nil),        // 71: splay.v1.RevokeTokenRequest
 	(*GetKeysRequest)(nil),            // 72: splay.v1.GetKeysRequest
-	(*WhoAmIRequest)(nil),             // 73: splay.v1.WhoAmIRequest
-	(*SubmitResponse)(nil),            // 74: splay.v1.SubmitResponse
-	(*ListJobsResponse)(nil),          // 75: splay.v1.ListJobsResponse
-	(*GetJobResponse)(nil),            // 76: splay.v1.GetJobResponse
-	(*CancelJobResponse)(nil),         // 77: splay.v1.CancelJobResponse
-	(*CancelJobsResponse)(nil),        // 78: splay.v1.CancelJobsResponse
-	(*HoldJobsResponse)(nil),          // 79: splay.v1.HoldJobsResponse
-	(*SignalJobResponse)(nil),         // 80: splay.v1.SignalJobResponse
-	(*RequeueJobResponse)(nil),        // 81: splay.v1.RequeueJobResponse
-	(*WaitJobResponse)(nil),           // 82: splay.v1.WaitJobResponse
-	(*ReadLogsResponse)(nil),          // 83: splay.v1.ReadLogsResponse
-	(*ListOffsetsResponse)(nil),       // 84: splay.v1.ListOffsetsResponse
-	(*ListEnergyResponse)(nil),        // 85: splay.v1.ListEnergyResponse
-	(*GetUsageResponse)(nil),          // 86: splay.v1.GetUsageResponse
-	(*SetSecretResponse)(nil),         // 87: splay.v1.SetSecretResponse
-	(*ListSecretsResponse)(nil),       // 88: splay.v1.ListSecretsResponse
-	(*SetProjectResponse)(nil),        // 89: splay.v1.SetProjectResponse
-	(*SetDefaultProjectResponse)(nil), // 90: splay.v1.SetDefaultProjectResponse
-	(*ListProjectsResponse)(nil),      // 91: splay.v1.ListProjectsResponse
-	(*ListEventsResponse)(nil),        // 92: splay.v1.ListEventsResponse
-	(*SetQuotaResponse)(nil),          // 93: splay.v1.SetQuotaResponse
-	(*ListQuotasResponse)(nil),        // 94: splay.v1.ListQuotasResponse
-	(*GetTaskResponse)(nil),           // 95: splay.v1.GetTaskResponse
-	(*AwaitReleaseResponse)(nil),      // 96: splay.v1.AwaitReleaseResponse
-	(*AdoptResponse)(nil),             // 97: splay.v1.AdoptResponse
-	(*ReserveResponse)(nil),           // 98: splay.v1.ReserveResponse
-	(*GetRoomResponse)(nil),           // 99: splay.v1.GetRoomResponse
-	(*ListNodesResponse)(nil),         // 100: splay.v1.ListNodesResponse
-	(*GetNodeResponse)(nil),           // 101: splay.v1.GetNodeResponse
-	(*ListGrantsResponse)(nil),        // 102: splay.v1.ListGrantsResponse
-	(*EnrolResponse)(nil),             // 103: splay.v1.EnrolResponse
-	(*DrainNodeResponse)(nil),         // 104: splay.v1.DrainNodeResponse
-	(*RevokeNodeResponse)(nil),        // 105: splay.v1.RevokeNodeResponse
-	(*RemoveNodeResponse)(nil),        // 106: splay.v1.RemoveNodeResponse
-	(*DeclareOffResponse)(nil),        // 107: splay.v1.DeclareOffResponse
-	(*UnlockNodeResponse)(nil),        // 108: splay.v1.UnlockNodeResponse
-	(*DeclareStoppedResponse)(nil),    // 109: splay.v1.DeclareStoppedResponse
-	(*GetSiteResponse)(nil),           // 110: splay.v1.GetSiteResponse
-	(*GetHistoryResponse)(nil),        // 111: splay.v1.GetHistoryResponse
-	(*ListHistorySeriesResponse)(nil), // 112: splay.v1.ListHistorySeriesResponse
-	(*GetGridReportResponse)(nil),     // 113: splay.v1.GetGridReportResponse
-	(*GetCoherenceResponse)(nil),      // 114: splay.v1.GetCoherenceResponse
-	(*SetCapResponse)(nil),            // 115: splay.v1.SetCapResponse
-	(*SetLeastLevelResponse)(nil),     // 116: splay.v1.SetLeastLevelResponse
-	(*SetOutageCapResponse)(nil),      // 117: splay.v1.SetOutageCapResponse
-	(*CurtailResponse)(nil),           // 118: splay.v1.CurtailResponse
-	(*EndCurtailmentResponse)(nil),    // 119: splay.v1.EndCurtailmentResponse
-	(*ListCurtailmentsResponse)(nil),  // 120: splay.v1.ListCurtailmentsResponse
-	(*GetFlexResponse)(nil),           // 121: splay.v1.GetFlexResponse
-	(*SetSwingResponse)(nil),          // 122: splay.v1.SetSwingResponse
-	(*SetWiringResponse)(nil),         // 123: splay.v1.SetWiringResponse
-	(*GetWiringResponse)(nil),         // 124: splay.v1.GetWiringResponse
-	(*SetLimitResponse)(nil),          // 125: splay.v1.SetLimitResponse
-	(*ReportSourcesResponse)(nil),     // 126: splay.v1.ReportSourcesResponse
-	(*ReportMetersResponse)(nil),      // 127: splay.v1.ReportMetersResponse
-	(*TryLossesResponse)(nil),         // 128: splay.v1.TryLossesResponse
-	(*ListCapChangesResponse)(nil),    // 129: splay.v1.ListCapChangesResponse
-	(*LockResponse)(nil),              // 130: splay.v1.LockResponse
-	(*StallResponse)(nil),             // 131: splay.v1.StallResponse
-	(*ListControllersResponse)(nil),   // 132: splay.v1.ListControllersResponse
-	(*AddControllerResponse)(nil),     // 133: splay.v1.AddControllerResponse
-	(*RemoveControllerResponse)(nil),  // 134: splay.v1.RemoveControllerResponse
-	(*ListAllocatorsResponse)(nil),    // 135: splay.v1.ListAllocatorsResponse
-	(*AddAllocatorResponse)(nil),      // 136: splay.v1.AddAllocatorResponse
-	(*RemoveAllocatorResponse)(nil),   // 137: splay.v1.RemoveAllocatorResponse
-	(*StepDownResponse)(nil),          // 138: splay.v1.StepDownResponse
-	(*TrustDiskResponse)(nil),         // 139: splay.v1.TrustDiskResponse
-	(*BackupResponse)(nil),            // 140: splay.v1.BackupResponse
-	(*ConfirmCapResponse)(nil),        // 141: splay.v1.ConfirmCapResponse
-	(*ReleaseQueueResponse)(nil),      // 142: splay.v1.ReleaseQueueResponse
-	(*CreateTokenResponse)(nil),       // 143: splay.v1.CreateTokenResponse
-	(*ListTokensResponse)(nil),        // 144: splay.v1.ListTokensResponse
-	(*RevokeTokenResponse)(nil),       // 145: splay.v1.RevokeTokenResponse
-	(*GetKeysResponse)(nil),           // 146: splay.v1.GetKeysResponse
-	(*WhoAmIResponse)(nil),            // 147: splay.v1.WhoAmIResponse
+	(*SetProviderRequest)(nil),        // 73: splay.v1.SetProviderRequest
+	(*GetProviderRequest)(nil),        // 74: splay.v1.GetProviderRequest
+	(*GetIssuerRequest)(nil),          // 75: splay.v1.GetIssuerRequest
+	(*BeginSignInRequest)(nil),        // 76: splay.v1.BeginSignInRequest
+	(*FinishSignInRequest)(nil),       // 77: splay.v1.FinishSignInRequest
+	(*SignOutRequest)(nil),            // 78: splay.v1.SignOutRequest
+	(*WhoAmIRequest)(nil),             // 79: splay.v1.WhoAmIRequest
+	(*SubmitResponse)(nil),            // 80: splay.v1.SubmitResponse
+	(*ListJobsResponse)(nil),          // 81: splay.v1.ListJobsResponse
+	(*GetJobResponse)(nil),            // 82: splay.v1.GetJobResponse
+	(*CancelJobResponse)(nil),         // 83: splay.v1.CancelJobResponse
+	(*CancelJobsResponse)(nil),        // 84: splay.v1.CancelJobsResponse
+	(*HoldJobsResponse)(nil),          // 85: splay.v1.HoldJobsResponse
+	(*SignalJobResponse)(nil),         // 86: splay.v1.SignalJobResponse
+	(*RequeueJobResponse)(nil),        // 87: splay.v1.RequeueJobResponse
+	(*WaitJobResponse)(nil),           // 88: splay.v1.WaitJobResponse
+	(*ReadLogsResponse)(nil),          // 89: splay.v1.ReadLogsResponse
+	(*ListOffsetsResponse)(nil),       // 90: splay.v1.ListOffsetsResponse
+	(*ListEnergyResponse)(nil),        // 91: splay.v1.ListEnergyResponse
+	(*GetUsageResponse)(nil),          // 92: splay.v1.GetUsageResponse
+	(*SetSecretResponse)(nil),         // 93: splay.v1.SetSecretResponse
+	(*ListSecretsResponse)(nil),       // 94: splay.v1.ListSecretsResponse
+	(*SetProjectResponse)(nil),        // 95: splay.v1.SetProjectResponse
+	(*SetDefaultProjectResponse)(nil), // 96: splay.v1.SetDefaultProjectResponse
+	(*ListProjectsResponse)(nil),      // 97: splay.v1.ListProjectsResponse
+	(*ListEventsResponse)(nil),        // 98: splay.v1.ListEventsResponse
+	(*SetQuotaResponse)(nil),          // 99: splay.v1.SetQuotaResponse
+	(*ListQuotasResponse)(nil),        // 100: splay.v1.ListQuotasResponse
+	(*GetTaskResponse)(nil),           // 101: splay.v1.GetTaskResponse
+	(*AwaitReleaseResponse)(nil),      // 102: splay.v1.AwaitReleaseResponse
+	(*AdoptResponse)(nil),             // 103: splay.v1.AdoptResponse
+	(*ReserveResponse)(nil),           // 104: splay.v1.ReserveResponse
+	(*GetRoomResponse)(nil),           // 105: splay.v1.GetRoomResponse
+	(*ListNodesResponse)(nil),         // 106: splay.v1.ListNodesResponse
+	(*GetNodeResponse)(nil),           // 107: splay.v1.GetNodeResponse
+	(*ListGrantsResponse)(nil),        // 108: splay.v1.ListGrantsResponse
+	(*EnrolResponse)(nil),             // 109: splay.v1.EnrolResponse
+	(*DrainNodeResponse)(nil),         // 110: splay.v1.DrainNodeResponse
+	(*RevokeNodeResponse)(nil),        // 111: splay.v1.RevokeNodeResponse
+	(*RemoveNodeResponse)(nil),        // 112: splay.v1.RemoveNodeResponse
+	(*DeclareOffResponse)(nil),        // 113: splay.v1.DeclareOffResponse
+	(*UnlockNodeResponse)(nil),        // 114: splay.v1.UnlockNodeResponse
+	(*DeclareStoppedResponse)(nil),    // 115: splay.v1.DeclareStoppedResponse
+	(*GetSiteResponse)(nil),           // 116: splay.v1.GetSiteResponse
+	(*GetHistoryResponse)(nil),        // 117: splay.v1.GetHistoryResponse
+	(*ListHistorySeriesResponse)(nil), // 118: splay.v1.ListHistorySeriesResponse
+	(*GetGridReportResponse)(nil),     // 119: splay.v1.GetGridReportResponse
+	(*GetCoherenceResponse)(nil),      // 120: splay.v1.GetCoherenceResponse
+	(*SetCapResponse)(nil),            // 121: splay.v1.SetCapResponse
+	(*SetLeastLevelResponse)(nil),     // 122: splay.v1.SetLeastLevelResponse
+	(*SetOutageCapResponse)(nil),      // 123: splay.v1.SetOutageCapResponse
+	(*CurtailResponse)(nil),           // 124: splay.v1.CurtailResponse
+	(*EndCurtailmentResponse)(nil),    // 125: splay.v1.EndCurtailmentResponse
+	(*ListCurtailmentsResponse)(nil),  // 126: splay.v1.ListCurtailmentsResponse
+	(*GetFlexResponse)(nil),           // 127: splay.v1.GetFlexResponse
+	(*SetSwingResponse)(nil),          // 128: splay.v1.SetSwingResponse
+	(*SetWiringResponse)(nil),         // 129: splay.v1.SetWiringResponse
+	(*GetWiringResponse)(nil),         // 130: splay.v1.GetWiringResponse
+	(*SetLimitResponse)(nil),          // 131: splay.v1.SetLimitResponse
+	(*ReportSourcesResponse)(nil),     // 132: splay.v1.ReportSourcesResponse
+	(*ReportMetersResponse)(nil),      // 133: splay.v1.ReportMetersResponse
+	(*TryLossesResponse)(nil),         // 134: splay.v1.TryLossesResponse
+	(*ListCapChangesResponse)(nil),    // 135: splay.v1.ListCapChangesResponse
+	(*LockResponse)(nil),              // 136: splay.v1.LockResponse
+	(*StallResponse)(nil),             // 137: splay.v1.StallResponse
+	(*ListControllersResponse)(nil),   // 138: splay.v1.ListControllersResponse
+	(*AddControllerResponse)(nil),     // 139: splay.v1.AddControllerResponse
+	(*RemoveControllerResponse)(nil),  // 140: splay.v1.RemoveControllerResponse
+	(*ListAllocatorsResponse)(nil),    // 141: splay.v1.ListAllocatorsResponse
+	(*AddAllocatorResponse)(nil),      // 142: splay.v1.AddAllocatorResponse
+	(*RemoveAllocatorResponse)(nil),   // 143: splay.v1.RemoveAllocatorResponse
+	(*StepDownResponse)(nil),          // 144: splay.v1.StepDownResponse
+	(*TrustDiskResponse)(nil),         // 145: splay.v1.TrustDiskResponse
+	(*BackupResponse)(nil),            // 146: splay.v1.BackupResponse
+	(*ConfirmCapResponse)(nil),        // 147: splay.v1.ConfirmCapResponse
+	(*ReleaseQueueResponse)(nil),      // 148: splay.v1.ReleaseQueueResponse
+	(*CreateTokenResponse)(nil),       // 149: splay.v1.CreateTokenResponse
+	(*ListTokensResponse)(nil),        // 150: splay.v1.ListTokensResponse
+	(*RevokeTokenResponse)(nil),       // 151: splay.v1.RevokeTokenResponse
+	(*GetKeysResponse)(nil),           // 152: splay.v1.GetKeysResponse
+	(*SetProviderResponse)(nil),       // 153: splay.v1.SetProviderResponse
+	(*GetProviderResponse)(nil),       // 154: splay.v1.GetProviderResponse
+	(*GetIssuerResponse)(nil),         // 155: splay.v1.GetIssuerResponse
+	(*BeginSignInResponse)(nil),       // 156: splay.v1.BeginSignInResponse
+	(*FinishSignInResponse)(nil),      // 157: splay.v1.FinishSignInResponse
+	(*SignOutResponse)(nil),           // 158: splay.v1.SignOutResponse
+	(*WhoAmIResponse)(nil),            // 159: splay.v1.WhoAmIResponse
 }
 var file_splay_v1_splay_proto_depIdxs = []int32{
 	0,   // 0: splay.v1.Splay.Submit:input_type -> splay.v1.SubmitRequest
@@ -339,83 +357,95 @@ var file_splay_v1_splay_proto_depIdxs = []int32{
 	70,  // 70: splay.v1.Splay.ListTokens:input_type -> splay.v1.ListTokensRequest
 	71,  // 71: splay.v1.Splay.RevokeToken:input_type -> splay.v1.RevokeTokenRequest
 	72,  // 72: splay.v1.Splay.GetKeys:input_type -> splay.v1.GetKeysRequest
-	73,  // 73: splay.v1.Splay.WhoAmI:input_type -> splay.v1.WhoAmIRequest
-	74,  // 74: splay.v1.Splay.Submit:output_type -> splay.v1.SubmitResponse
-	75,  // 75: splay.v1.Splay.ListJobs:output_type -> splay.v1.ListJobsResponse
-	76,  // 76: splay.v1.Splay.GetJob:output_type -> splay.v1.GetJobResponse
-	77,  // 77: splay.v1.Splay.CancelJob:output_type -> splay.v1.CancelJobResponse
-	78,  // 78: splay.v1.Splay.CancelJobs:output_type -> splay.v1.CancelJobsResponse
-	79,  // 79: splay.v1.Splay.HoldJobs:output_type -> splay.v1.HoldJobsResponse
-	80,  // 80: splay.v1.Splay.SignalJob:output_type -> splay.v1.SignalJobResponse
-	81,  // 81: splay.v1.Splay.RequeueJob:output_type -> splay.v1.RequeueJobResponse
-	82,  // 82: splay.v1.Splay.WaitJob:output_type -> splay.v1.WaitJobResponse
-	83,  // 83: splay.v1.Splay.ReadLogs:output_type -> splay.v1.ReadLogsResponse
-	84,  // 84: splay.v1.Splay.ListOffsets:output_type -> splay.v1.ListOffsetsResponse
-	85,  // 85: splay.v1.Splay.ListEnergy:output_type -> splay.v1.ListEnergyResponse
-	86,  // 86: splay.v1.Splay.GetUsage:output_type -> splay.v1.GetUsageResponse
-	87,  // 87: splay.v1.Splay.SetSecret:output_type -> splay.v1.SetSecretResponse
-	88,  // 88: splay.v1.Splay.ListSecrets:output_type -> splay.v1.ListSecretsResponse
-	89,  // 89: splay.v1.Splay.SetProject:output_type -> splay.v1.SetProjectResponse
-	90,  // 90: splay.v1.Splay.SetDefaultProject:output_type -> splay.v1.SetDefaultProjectResponse
-	91,  // 91: splay.v1.Splay.ListProjects:output_type -> splay.v1.ListProjectsResponse
-	92,  // 92: splay.v1.Splay.ListEvents:output_type -> splay.v1.ListEventsResponse
-	93,  // 93: splay.v1.Splay.SetQuota:output_type -> splay.v1.SetQuotaResponse
-	94,  // 94: splay.v1.Splay.ListQuotas:output_type -> splay.v1.ListQuotasResponse
-	95,  // 95: splay.v1.Splay.GetTask:output_type -> splay.v1.GetTaskResponse
-	96,  // 96: splay.v1.Splay.AwaitRelease:output_type -> splay.v1.AwaitReleaseResponse
-	97,  // 97: splay.v1.Splay.Adopt:output_type -> splay.v1.AdoptResponse
-	98,  // 98: splay.v1.Splay.Reserve:output_type -> splay.v1.ReserveResponse
-	99,  // 99: splay.v1.Splay.GetRoom:output_type -> splay.v1.GetRoomResponse
-	100, // 100: splay.v1.Splay.ListNodes:output_type -> splay.v1.ListNodesResponse
-	101, // 101: splay.v1.Splay.GetNode:output_type -> splay.v1.GetNodeResponse
-	102, // 102: splay.v1.Splay.ListGrants:output_type -> splay.v1.ListGrantsResponse
-	103, // 103: splay.v1.Splay.Enrol:output_type -> splay.v1.EnrolResponse
-	104, // 104: splay.v1.Splay.DrainNode:output_type -> splay.v1.DrainNodeResponse
-	105, // 105: splay.v1.Splay.RevokeNode:output_type -> splay.v1.RevokeNodeResponse
-	106, // 106: splay.v1.Splay.RemoveNode:output_type -> splay.v1.RemoveNodeResponse
-	107, // 107: splay.v1.Splay.DeclareOff:output_type -> splay.v1.DeclareOffResponse
-	108, // 108: splay.v1.Splay.UnlockNode:output_type -> splay.v1.UnlockNodeResponse
-	109, // 109: splay.v1.Splay.DeclareStopped:output_type -> splay.v1.DeclareStoppedResponse
-	110, // 110: splay.v1.Splay.GetSite:output_type -> splay.v1.GetSiteResponse
-	111, // 111: splay.v1.Splay.GetHistory:output_type -> splay.v1.GetHistoryResponse
-	112, // 112: splay.v1.Splay.ListHistorySeries:output_type -> splay.v1.ListHistorySeriesResponse
-	113, // 113: splay.v1.Splay.GetGridReport:output_type -> splay.v1.GetGridReportResponse
-	114, // 114: splay.v1.Splay.GetCoherence:output_type -> splay.v1.GetCoherenceResponse
-	115, // 115: splay.v1.Splay.SetCap:output_type -> splay.v1.SetCapResponse
-	116, // 116: splay.v1.Splay.SetLeastLevel:output_type -> splay.v1.SetLeastLevelResponse
-	117, // 117: splay.v1.Splay.SetOutageCap:output_type -> splay.v1.SetOutageCapResponse
-	118, // 118: splay.v1.Splay.Curtail:output_type -> splay.v1.CurtailResponse
-	119, // 119: splay.v1.Splay.EndCurtailment:output_type -> splay.v1.EndCurtailmentResponse
-	120, // 120: splay.v1.Splay.ListCurtailments:output_type -> splay.v1.ListCurtailmentsResponse
-	121, // 121: splay.v1.Splay.GetFlex:output_type -> splay.v1.GetFlexResponse
-	122, // 122: splay.v1.Splay.SetSwing:output_type -> splay.v1.SetSwingResponse
-	123, // 123: splay.v1.Splay.SetWiring:output_type -> splay.v1.SetWiringResponse
-	124, // 124: splay.v1.Splay.GetWiring:output_type -> splay.v1.GetWiringResponse
-	125, // 125: splay.v1.Splay.SetLimit:output_type -> splay.v1.SetLimitResponse
-	126, // 126: splay.v1.Splay.ReportSources:output_type -> splay.v1.ReportSourcesResponse
-	127, // 127: splay.v1.Splay.ReportMeters:output_type -> splay.v1.ReportMetersResponse
-	128, // 128: splay.v1.Splay.TryLosses:output_type -> splay.v1.TryLossesResponse
-	129, // 129: splay.v1.Splay.ListCapChanges:output_type -> splay.v1.ListCapChangesResponse
-	130, // 130: splay.v1.Splay.Lock:output_type -> splay.v1.LockResponse
-	131, // 131: splay.v1.Splay.Stall:output_type -> splay.v1.StallResponse
-	132, // 132: splay.v1.Splay.ListControllers:output_type -> splay.v1.ListControllersResponse
-	133, // 133: splay.v1.Splay.AddController:output_type -> splay.v1.AddControllerResponse
-	134, // 134: splay.v1.Splay.RemoveController:output_type -> splay.v1.RemoveControllerResponse
-	135, // 135: splay.v1.Splay.ListAllocators:output_type -> splay.v1.ListAllocatorsResponse
-	136, // 136: splay.v1.Splay.AddAllocator:output_type -> splay.v1.AddAllocatorResponse
-	137, // 137: splay.v1.Splay.RemoveAllocator:output_type -> splay.v1.RemoveAllocatorResponse
-	138, // 138: splay.v1.Splay.StepDown:output_type -> splay.v1.StepDownResponse
-	139, // 139: splay.v1.Splay.TrustDisk:output_type -> splay.v1.TrustDiskResponse
-	140, // 140: splay.v1.Splay.Backup:output_type -> splay.v1.BackupResponse
-	141, // 141: splay.v1.Splay.ConfirmCap:output_type -> splay.v1.ConfirmCapResponse
-	142, // 142: splay.v1.Splay.ReleaseQueue:output_type -> splay.v1.ReleaseQueueResponse
-	143, // 143: splay.v1.Splay.CreateToken:output_type -> splay.v1.CreateTokenResponse
-	144, // 144: splay.v1.Splay.ListTokens:output_type -> splay.v1.ListTokensResponse
-	145, // 145: splay.v1.Splay.RevokeToken:output_type -> splay.v1.RevokeTokenResponse
-	146, // 146: splay.v1.Splay.GetKeys:output_type -> splay.v1.GetKeysResponse
-	147, // 147: splay.v1.Splay.WhoAmI:output_type -> splay.v1.WhoAmIResponse
-	74,  // [74:148] is the sub-list for method output_type
-	0,   // [0:74] is the sub-list for method input_type
+	73,  // 73: splay.v1.Splay.SetProvider:input_type -> splay.v1.SetProviderRequest
+	74,  // 74: splay.v1.Splay.GetProvider:input_type -> splay.v1.GetProviderRequest
+	75,  // 75: splay.v1.Splay.GetIssuer:input_type -> splay.v1.GetIssuerRequest
+	76,  // 76: splay.v1.Splay.BeginSignIn:input_type -> splay.v1.BeginSignInRequest
+	77,  // 77: splay.v1.Splay.FinishSignIn:input_type -> splay.v1.FinishSignInRequest
+	78,  // 78: splay.v1.Splay.SignOut:input_type -> splay.v1.SignOutRequest
+	79,  // 79: splay.v1.Splay.WhoAmI:input_type -> splay.v1.WhoAmIRequest
+	80,  // 80: splay.v1.Splay.Submit:output_type -> splay.v1.SubmitResponse
+	81,  // 81: splay.v1.Splay.ListJobs:output_type -> splay.v1.ListJobsResponse
+	82,  // 82: splay.v1.Splay.GetJob:output_type -> splay.v1.GetJobResponse
+	83,  // 83: splay.v1.Splay.CancelJob:output_type -> splay.v1.CancelJobResponse
+	84,  // 84: splay.v1.Splay.CancelJobs:output_type -> splay.v1.CancelJobsResponse
+	85,  // 85: splay.v1.Splay.HoldJobs:output_type -> splay.v1.HoldJobsResponse
+	86,  // 86: splay.v1.Splay.SignalJob:output_type -> splay.v1.SignalJobResponse
+	87,  // 87: splay.v1.Splay.RequeueJob:output_type -> splay.v1.RequeueJobResponse
+	88,  // 88: splay.v1.Splay.WaitJob:output_type -> splay.v1.WaitJobResponse
+	89,  // 89: splay.v1.Splay.ReadLogs:output_type -> splay.v1.ReadLogsResponse
+	90,  // 90: splay.v1.Splay.ListOffsets:output_type -> splay.v1.ListOffsetsResponse
+	91,  // 91: splay.v1.Splay.ListEnergy:output_type -> splay.v1.ListEnergyResponse
+	92,  // 92: splay.v1.Splay.GetUsage:output_type -> splay.v1.GetUsageResponse
+	93,  // 93: splay.v1.Splay.SetSecret:output_type -> splay.v1.SetSecretResponse
+	94,  // 94: splay.v1.Splay.ListSecrets:output_type -> splay.v1.ListSecretsResponse
+	95,  // 95: splay.v1.Splay.SetProject:output_type -> splay.v1.SetProjectResponse
+	96,  // 96: splay.v1.Splay.SetDefaultProject:output_type -> splay.v1.SetDefaultProjectResponse
+	97,  // 97: splay.v1.Splay.ListProjects:output_type -> splay.v1.ListProjectsResponse
+	98,  // 98: splay.v1.Splay.ListEvents:output_type -> splay.v1.ListEventsResponse
+	99,  // 99: splay.v1.Splay.SetQuota:output_type -> splay.v1.SetQuotaResponse
+	100, // 100: splay.v1.Splay.ListQuotas:output_type -> splay.v1.ListQuotasResponse
+	101, // 101: splay.v1.Splay.GetTask:output_type -> splay.v1.GetTaskResponse
+	102, // 102: splay.v1.Splay.AwaitRelease:output_type -> splay.v1.AwaitReleaseResponse
+	103, // 103: splay.v1.Splay.Adopt:output_type -> splay.v1.AdoptResponse
+	104, // 104: splay.v1.Splay.Reserve:output_type -> splay.v1.ReserveResponse
+	105, // 105: splay.v1.Splay.GetRoom:output_type -> splay.v1.GetRoomResponse
+	106, // 106: splay.v1.Splay.ListNodes:output_type -> splay.v1.ListNodesResponse
+	107, // 107: splay.v1.Splay.GetNode:output_type -> splay.v1.GetNodeResponse
+	108, // 108: splay.v1.Splay.ListGrants:output_type -> splay.v1.ListGrantsResponse
+	109, // 109: splay.v1.Splay.Enrol:output_type -> splay.v1.EnrolResponse
+	110, // 110: splay.v1.Splay.DrainNode:output_type -> splay.v1.DrainNodeResponse
+	111, // 111: splay.v1.Splay.RevokeNode:output_type -> splay.v1.RevokeNodeResponse
+	112, // 112: splay.v1.Splay.RemoveNode:output_type -> splay.v1.RemoveNodeResponse
+	113, // 113: splay.v1.Splay.DeclareOff:output_type -> splay.v1.DeclareOffResponse
+	114, // 114: splay.v1.Splay.UnlockNode:output_type -> splay.v1.UnlockNodeResponse
+	115, // 115: splay.v1.Splay.DeclareStopped:output_type -> splay.v1.DeclareStoppedResponse
+	116, // 116: splay.v1.Splay.GetSite:output_type -> splay.v1.GetSiteResponse
+	117, // 117: splay.v1.Splay.GetHistory:output_type -> splay.v1.GetHistoryResponse
+	118, // 118: splay.v1.Splay.ListHistorySeries:output_type -> splay.v1.ListHistorySeriesResponse
+	119, // 119: splay.v1.Splay.GetGridReport:output_type -> splay.v1.GetGridReportResponse
+	120, // 120: splay.v1.Splay.GetCoherence:output_type -> splay.v1.GetCoherenceResponse
+	121, // 121: splay.v1.Splay.SetCap:output_type -> splay.v1.SetCapResponse
+	122, // 122: splay.v1.Splay.SetLeastLevel:output_type -> splay.v1.SetLeastLevelResponse
+	123, // 123: splay.v1.Splay.SetOutageCap:output_type -> splay.v1.SetOutageCapResponse
+	124, // 124: splay.v1.Splay.Curtail:output_type -> splay.v1.CurtailResponse
+	125, // 125: splay.v1.Splay.EndCurtailment:output_type -> splay.v1.EndCurtailmentResponse
+	126, // 126: splay.v1.Splay.ListCurtailments:output_type -> splay.v1.ListCurtailmentsResponse
+	127, // 127: splay.v1.Splay.GetFlex:output_type -> splay.v1.GetFlexResponse
+	128, // 128: splay.v1.Splay.SetSwing:output_type -> splay.v1.SetSwingResponse
+	129, // 129: splay.v1.Splay.SetWiring:output_type -> splay.v1.SetWiringResponse
+	130, // 130: splay.v1.Splay.GetWiring:output_type -> splay.v1.GetWiringResponse
+	131, // 131: splay.v1.Splay.SetLimit:output_type -> splay.v1.SetLimitResponse
+	132, // 132: splay.v1.Splay.ReportSources:output_type -> splay.v1.ReportSourcesResponse
+	133, // 133: splay.v1.Splay.ReportMeters:output_type -> splay.v1.ReportMetersResponse
+	134, // 134: splay.v1.Splay.TryLosses:output_type -> splay.v1.TryLossesResponse
+	135, // 135: splay.v1.Splay.ListCapChanges:output_type -> splay.v1.ListCapChangesResponse
+	136, // 136: splay.v1.Splay.Lock:output_type -> splay.v1.LockResponse
+	137, // 137: splay.v1.Splay.Stall:output_type -> splay.v1.StallResponse
+	138, // 138: splay.v1.Splay.ListControllers:output_type -> splay.v1.ListControllersResponse
+	139, // 139: splay.v1.Splay.AddController:output_type -> splay.v1.AddControllerResponse
+	140, // 140: splay.v1.Splay.RemoveController:output_type -> splay.v1.RemoveControllerResponse
+	141, // 141: splay.v1.Splay.ListAllocators:output_type -> splay.v1.ListAllocatorsResponse
+	142, // 142: splay.v1.Splay.AddAllocator:output_type -> splay.v1.AddAllocatorResponse
+	143, // 143: splay.v1.Splay.RemoveAllocator:output_type -> splay.v1.RemoveAllocatorResponse
+	144, // 144: splay.v1.Splay.StepDown:output_type -> splay.v1.StepDownResponse
+	145, // 145: splay.v1.Splay.TrustDisk:output_type -> splay.v1.TrustDiskResponse
+	146, // 146: splay.v1.Splay.Backup:output_type -> splay.v1.BackupResponse
+	147, // 147: splay.v1.Splay.ConfirmCap:output_type -> splay.v1.ConfirmCapResponse
+	148, // 148: splay.v1.Splay.ReleaseQueue:output_type -> splay.v1.ReleaseQueueResponse
+	149, // 149: splay.v1.Splay.CreateToken:output_type -> splay.v1.CreateTokenResponse
+	150, // 150: splay.v1.Splay.ListTokens:output_type -> splay.v1.ListTokensResponse
+	151, // 151: splay.v1.Splay.RevokeToken:output_type -> splay.v1.RevokeTokenResponse
+	152, // 152: splay.v1.Splay.GetKeys:output_type -> splay.v1.GetKeysResponse
+	153, // 153: splay.v1.Splay.SetProvider:output_type -> splay.v1.SetProviderResponse
+	154, // 154: splay.v1.Splay.GetProvider:output_type -> splay.v1.GetProviderResponse
+	155, // 155: splay.v1.Splay.GetIssuer:output_type -> splay.v1.GetIssuerResponse
+	156, // 156: splay.v1.Splay.BeginSignIn:output_type -> splay.v1.BeginSignInResponse
+	157, // 157: splay.v1.Splay.FinishSignIn:output_type -> splay.v1.FinishSignInResponse
+	158, // 158: splay.v1.Splay.SignOut:output_type -> splay.v1.SignOutResponse
+	159, // 159: splay.v1.Splay.WhoAmI:output_type -> splay.v1.WhoAmIResponse
+	80,  // [80:160] is the sub-list for method output_type
+	0,   // [0:80] is the sub-list for method input_type
 	0,   // [0:0] is the sub-list for extension type_name
 	0,   // [0:0] is the sub-list for extension extendee
 	0,   // [0:0] is the sub-list for field type_name
@@ -439,6 +469,7 @@ func file_splay_v1_splay_proto_init() {
 	file_splay_v1_outage_proto_init()
 	file_splay_v1_quota_proto_init()
 	file_splay_v1_secret_proto_init()
+	file_splay_v1_signin_proto_init()
 	file_splay_v1_site_proto_init()
 	file_splay_v1_usage_proto_init()
 	file_splay_v1_wiring_proto_init()

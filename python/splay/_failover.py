@@ -32,7 +32,7 @@ _HOPE_S = 1.0
 # refused, since whoever made the later change may be relying on it by now.
 _RACING_S = 1.0
 
-_UNREPEATABLE = ("StepDown", "Lock", "Stall")
+_UNREPEATABLE = ("StepDown", "Lock", "Stall", "FinishSignIn")
 
 
 class Pool:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import hashlib
 import os
 import re
 import sys
@@ -54,6 +55,8 @@ def complete(given: Profile, config: str) -> Profile:
     path = config or os.environ.get("SPLAY_CONFIG") or _default_path()
     if path and profile.lacks():
         profile = profile.over(_read(Path(path)))
+    if profile.lacks() == "token":
+        profile = profile.over(_signed_in(Path(profile.ca_file)))
     if profile.lacks():
         raise ValueError(f"{profile.lacks()}: none is configured; give it, or config, or run `splay up`")
     for address in profile.controllers:
@@ -102,11 +105,22 @@ def _read(path: Path) -> Profile:
     return Profile(**settings)
 
 
+def _signed_in(ca_file: Path) -> Profile:
+    """Return the token's file that `splay login` wrote for the cluster of this CA, if there is one."""
+    name = hashlib.sha256(_read_bytes(ca_file)).hexdigest()[:16]
+    path = _config_dir() / f"{name}.token"
+    return Profile(token_file=str(path) if path.exists() else "")
+
+
+def _config_dir() -> Path:
+    return _user_dir("XDG_CONFIG_HOME", ".config", "Library/Application Support") / "splay"
+
+
 def _default_path() -> Path | None:
     """Return the file of a `splay up` that is running, or the user's, or the machine's."""
     paths = [
         *_announced(),
-        _user_dir("XDG_CONFIG_HOME", ".config", "Library/Application Support") / "splay/client.yaml",
+        _config_dir() / "client.yaml",
         Path("/etc/splay/client.yaml"),
     ]
     return next((path for path in paths if os.path.exists(path)), None)

@@ -798,6 +798,44 @@ GetKeysResponse = TypedDict("GetKeysResponse", {
     "old_token_count": "int",
     "old_tokens": "List[Token]",
 }, total=False)
+SetProviderRequest = TypedDict("SetProviderRequest", {
+    "provider": "Provider",
+    "off": "bool",
+}, total=False)
+SetProviderResponse = TypedDict("SetProviderResponse", {
+}, total=False)
+GetProviderRequest = TypedDict("GetProviderRequest", {
+    "consistency": "str",
+}, total=False)
+GetProviderResponse = TypedDict("GetProviderResponse", {
+    "freshness": "Freshness",
+    "provider": "Provider",
+}, total=False)
+GetIssuerRequest = TypedDict("GetIssuerRequest", {
+}, total=False)
+GetIssuerResponse = TypedDict("GetIssuerResponse", {
+    "issuer": "str",
+}, total=False)
+BeginSignInRequest = TypedDict("BeginSignInRequest", {
+}, total=False)
+BeginSignInResponse = TypedDict("BeginSignInResponse", {
+    "link": "str",
+    "user_code": "str",
+    "device_code": "str",
+    "interval_s": "float",
+}, total=False)
+FinishSignInRequest = TypedDict("FinishSignInRequest", {
+    "device_code": "str",
+}, total=False)
+FinishSignInResponse = TypedDict("FinishSignInResponse", {
+    "token": "Token",
+    "secret": "str",
+    "slow_down": "bool",
+}, total=False)
+SignOutRequest = TypedDict("SignOutRequest", {
+}, total=False)
+SignOutResponse = TypedDict("SignOutResponse", {
+}, total=False)
 WhoAmIRequest = TypedDict("WhoAmIRequest", {
 }, total=False)
 WhoAmIResponse = TypedDict("WhoAmIResponse", {
@@ -1504,6 +1542,7 @@ Token = TypedDict("Token", {
     "revoked": "bool",
     "key_dropped": "bool",
     "expired": "bool",
+    "renewed": "bool",
     "projects": "List[str]",
 }, total=False)
 KeyHolder = TypedDict("KeyHolder", {
@@ -1513,6 +1552,17 @@ KeyHolder = TypedDict("KeyHolder", {
     "heard": "bool",
     "signs_with": "str",
     "also_accepts": "str",
+}, total=False)
+Provider = TypedDict("Provider", {
+    "issuer": "str",
+    "client_id": "str",
+    "ca": "str",
+    "scopes": "List[str]",
+    "name_claim": "str",
+    "groups_claim": "str",
+    "groups": "List[ProviderGroup]",
+    "ttl_s": "float",
+    "max_age_s": "float",
 }, total=False)
 Dependency = TypedDict("Dependency", {
     "id": "int",
@@ -1653,6 +1703,11 @@ LimitLoad = TypedDict("LimitLoad", {
     "at_once_w": "float",
     "settled_w": "float",
     "floors_w": "float",
+}, total=False)
+ProviderGroup = TypedDict("ProviderGroup", {
+    "name": "str",
+    "role": "str",
+    "projects": "List[str]",
 }, total=False)
 Cord = TypedDict("Cord", {
     "to": "str",
@@ -2357,6 +2412,43 @@ class Calls(abc.ABC):
         self,
     ) -> GetKeysResponse:
         return self._call("GetKeys", GetKeysResponse, False, {})
+
+    def set_provider(
+        self,
+        *,
+        provider: Provider | None = None,
+        off: bool | None = None,
+    ) -> SetProviderResponse:
+        return self._call("SetProvider", SetProviderResponse, True, {"provider": provider, "off": off})
+
+    def get_provider(
+        self,
+        *,
+        consistency: str | None = None,
+    ) -> GetProviderResponse:
+        return self._call("GetProvider", GetProviderResponse, False, {"consistency": consistency})
+
+    def get_issuer(
+        self,
+    ) -> GetIssuerResponse:
+        return self._call("GetIssuer", GetIssuerResponse, False, {})
+
+    def begin_sign_in(
+        self,
+    ) -> BeginSignInResponse:
+        return self._call("BeginSignIn", BeginSignInResponse, False, {})
+
+    def finish_sign_in(
+        self,
+        *,
+        device_code: str | None = None,
+    ) -> FinishSignInResponse:
+        return self._call("FinishSignIn", FinishSignInResponse, True, {"device_code": device_code})
+
+    def sign_out(
+        self,
+    ) -> SignOutResponse:
+        return self._call("SignOut", SignOutResponse, True, {})
 
     def who_am_i(
         self,

@@ -148,6 +148,19 @@ class Settings(unittest.TestCase):
             want = _profile.Profile(["e:1", "e:2"], str(self.path.parent / "ca.pem"), "", "mine")
             self.assertEqual(profile, want)
 
+    def test_the_token_of_a_sign_in_is_found_only_for_its_own_cluster(self):
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        os.environ.update(XDG_CONFIG_HOME=str(folder))
+        config = f"{{controllers: [f:1], ca_file: {folder}/ca.pem}}".encode()
+        token = folder / "splay/ba7816bf8f01cfea.token"  # after the SHA-256 of "abc"
+        token.parent.mkdir()
+        token.write_text("mine")
+        (folder / "ca.pem").write_text("abc")
+        self.assertEqual(self.read(config).read_token(), "mine")
+        (folder / "ca.pem").write_text("another")
+        with self.assertRaisesRegex(ValueError, "token: none is configured"):
+            self.read(config)
+
     def test_a_bad_file_is_refused_with_its_cause_and_no_secret(self):
         for text, cause in [
             ("controlers: [a:1]", "no setting 'controlers'"),

@@ -72,6 +72,9 @@ var slow = []string{
 	"TestNoStartPassesTheNeedsWhateverChangesThem",
 	"TestSearchForADivisionThatDiffersFromAWholeOne",
 	// internal/daemon/api
+	"TestASignInRunsOutWhileTheProviderIsDownAndComesBackWithIt",
+	"TestAnInvalidRenewalExtendsNothingAndLosesNoRefreshToken",
+	"TestEachWayToEndASignInIsForGood",
 	"TestANodeThatCallsOnlyAControllerWhichIsCutOffIsNotRemoved",
 	"TestAlertLevelsAreReplicatedAndMeasuredAgainst",
 	"TestAnIsolatedControllerSaysThatItIsStale",

@@ -42,6 +42,8 @@ type Claims struct {
 	// Direct marks a token that a holder of the cluster's key signed without asking the
 	// controllers, which therefore have no record of it.
 	Direct bool `json:"direct,omitempty"`
+	// SignedIn marks a token that came from a sign-in. Its record has its present rights and expiry, and these are only its first.
+	SignedIn bool `json:"signed_in,omitempty"`
 	// Seconded marks a controller's copy of a token that it has on record, for another controller that may not.
 	Seconded bool `json:"seconded,omitempty"`
 }
@@ -96,12 +98,15 @@ func (c *Cluster) Sign(claims Claims) string {
 }
 
 // Era returns the era that the node's own token names.
-func (n NodeCredential) Era() uint64 {
-	text, _, _ := strings.Cut(strings.TrimPrefix(n.Token, tokenPrefix), ".")
+func (n NodeCredential) Era() uint64 { return Unverified(n.Token).Era }
+
+// Unverified returns what a token says of itself, for its own bearer. A damaged token says nothing.
+func Unverified(token string) Claims {
+	text, _, _ := strings.Cut(strings.TrimPrefix(token, tokenPrefix), ".")
 	body, _ := tokenEncoding.DecodeString(text)
 	var claims Claims
 	_ = json.Unmarshal(body, &claims) // a damaged token is refused wherever it is shown
-	return claims.Era
+	return claims
 }
 
 // Whole reports whether a text has the form of a token, and has not been cut short.

@@ -33,7 +33,7 @@ var ErrJobFailed = errors.New("did not succeed")
 
 // JobCommands returns the commands for those who run jobs.
 func JobCommands() []*cobra.Command {
-	return []*cobra.Command{submitCommand(), jobsCommand(), describeCommand(), logsCommand(), waitCommand(), cancelCommand(), holdCommand(),
+	return []*cobra.Command{loginCommand(), logoutCommand(), submitCommand(), jobsCommand(), describeCommand(), logsCommand(), waitCommand(), cancelCommand(), holdCommand(),
 		signalCommand(), requeueCommand(), secretsCommand(), quotaCommand(), projectsCommand(), usageCommand()}
 }
 
@@ -47,7 +47,7 @@ func SiteCommands() []*cobra.Command {
 
 // ClusterCommands returns the commands that manage machines and credentials.
 func ClusterCommands() []*cobra.Command {
-	return []*cobra.Command{nodesCommand(), wiringCommand(), drainCommand(), controllersCommand(), allocatorsCommand(), backupCommand(), releaseCommand(), tokensCommand(), keyCommand(), whoamiCommand()}
+	return []*cobra.Command{nodesCommand(), wiringCommand(), drainCommand(), controllersCommand(), allocatorsCommand(), backupCommand(), releaseCommand(), tokensCommand(), providerCommand(), keyCommand(), whoamiCommand()}
 }
 
 // session is one run of a command.
@@ -67,6 +67,8 @@ type options struct {
 	config  string
 	timeout time.Duration
 	output  string
+	// withoutToken says that the command makes only calls that need no token.
+	withoutToken bool
 }
 
 // moreOutput is the annotation that names a command's formats besides text and JSON.
@@ -92,6 +94,7 @@ func action(cmd *cobra.Command, act func(context.Context, *session) error) *cobr
 		if !slices.Contains(formats, o.output) {
 			return wrong("--output: %q is neither %s", o.output, strings.Join(formats, " nor "))
 		}
+		o.withoutToken = cmd.Annotations[withoutToken] != ""
 		c, err := o.connect()
 		if err != nil {
 			return InputError{err}
@@ -132,8 +135,8 @@ func (o *options) connect() (*client.Client, error) {
 		return nil, errors.New("no cluster is configured: start one with `splay up`, or give --config or --controllers")
 	case profile.CAFile == "":
 		return nil, errors.New("no CA file is configured: give --ca-file, or set ca_file in the configuration")
-	case profile.Token == "" && profile.TokenFile == "":
-		return nil, errors.New("no token is configured: set SPLAY_TOKEN, or give --token-file")
+	case o.withoutToken:
+		profile.Token = "none"
 	}
 	config, err := profile.Config()
 	if err != nil {

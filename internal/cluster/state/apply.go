@@ -166,6 +166,11 @@ func (s *State) dispatchSetting(c *Command) Result {
 		return s.releaseQueue()
 	case c.IssueToken != nil:
 		return s.issueToken(c.At, c.By, *c.IssueToken)
+	case c.SetProvider != nil:
+		s.head.Provider = c.SetProvider.Provider
+		return Result{}
+	case c.RenewSignIn != nil:
+		return c.RenewSignIn.apply(s, c.At)
 	case c.RevokeToken != nil:
 		return s.revokeToken(c.At, c.By, c.RevokeToken.ID)
 	}
@@ -338,6 +343,7 @@ func (s *State) revokeToken(at site.Time, by, id string) Result {
 	}
 	was := token.Revoked
 	token.Revoked = true
+	token.Session = nil
 	s.tokens.Set(id, token)
 	return Result{Duplicate: was}
 }

@@ -73,6 +73,9 @@ type Command struct {
 
 	SetSecret *SetSecret `cbor:"2101,keyasint,omitempty" since:"5"`
 
+	SetProvider *SetProvider `cbor:"2160,keyasint,omitempty" since:"5"`
+	RenewSignIn *RenewSignIn `cbor:"2161,keyasint,omitempty" since:"5"`
+
 	SetOutageCap *SetOutageCap `cbor:"100,keyasint,omitempty" since:"3"`
 	Unlock       *Unlock       `cbor:"213,keyasint,omitempty" since:"3"`
 	SetLeast     *SetLeast     `cbor:"210,keyasint,omitempty" since:"3"`

@@ -106,6 +106,10 @@ func (s *State) accessSettingsOf(c *Command) (events.Event, func() events.Settin
 	case c.IssueToken != nil:
 		id := c.IssueToken.ID
 		return events.Event{Kind: events.TokenIssued, Subject: id, User: c.IssueToken.Name}, func() events.Settings { return s.tokenSettings(id) }
+	case c.SetProvider != nil:
+		return events.Event{Kind: events.ProviderSet}, func() events.Settings { return providerSettings(s.head.Provider) }
+	case c.RenewSignIn != nil:
+		return c.RenewSignIn.settings(s)
 	case c.RevokeToken != nil:
 		id := c.RevokeToken.ID
 		return events.Event{Kind: events.TokenRevoked, Subject: id, User: s.Token(id).Name}, func() events.Settings { return s.tokenSettings(id) }

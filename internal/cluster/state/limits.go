@@ -104,7 +104,11 @@ func (c *Command) Check() *Refusal {
 		}
 	case c.IssueToken != nil:
 		t := c.IssueToken
-		own = first(checkName("id", t.ID), checkName("role", t.Role), checkText("name", t.Name, MaxNameBytes), checkTokenProjects(t.Projects))
+		own = first(checkName("id", t.ID), checkName("role", t.Role), checkText("name", t.Name, MaxNameBytes), checkTokenProjects(t.Projects), checkSession(t.Session))
+	case c.SetProvider != nil:
+		own = c.SetProvider.check()
+	case c.RenewSignIn != nil:
+		own = c.RenewSignIn.check()
 	case c.RevokeToken != nil:
 		own = checkName("id", c.RevokeToken.ID)
 	}

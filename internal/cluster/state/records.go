@@ -1,6 +1,9 @@
 package state
 
-import "splay/internal/base/site"
+import (
+	"splay/internal/base/site"
+	"splay/internal/cluster/signin"
+)
 
 // Token describes a signed credential. It holds no secret.
 type Token struct {
@@ -14,6 +17,8 @@ type Token struct {
 	Signer string `cbor:"381,keyasint,omitempty" since:"4,optional"`
 	// Projects are those that it makes its bearer a member of.
 	Projects []string `cbor:"2100,keyasint,omitempty" since:"5"`
+	// Session is set while the token is that of a sign-in, and has not been revoked.
+	Session *signin.Session `cbor:"2160,keyasint,omitempty" since:"5"`
 
 	// The applier sets these.
 	By      string    `cbor:"5,keyasint,omitempty"`

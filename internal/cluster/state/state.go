@@ -16,6 +16,7 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/events"
+	"splay/internal/cluster/signin"
 	"splay/internal/cluster/usage"
 	"splay/internal/power/lease"
 	"splay/internal/power/wiring"
@@ -125,6 +126,9 @@ type head struct {
 	// SparesDark says that [SpareDarkLimits] has been applied.
 	SparesDark bool       `cbor:"1051,keyasint,omitempty" since:"5"`
 	ClockSteps ClockSteps `cbor:"1050,keyasint,omitzero" since:"5"`
+
+	// Provider is the site's OpenID Connect provider, if it has one. It is replaced, never changed.
+	Provider *signin.Provider `cbor:"2160,keyasint,omitempty" since:"5"`
 
 	// Curtailed has a baseline for the site's cap and each feeder's, while a curtailment holds it down.
 	Curtailed []Baseline `cbor:"1620,keyasint,omitempty" since:"5"`

@@ -29,6 +29,7 @@ func (c *Command) NeedsTicket(v Version) bool {
 	case c.Submit != nil: // it makes a job that no other change can have named
 	case c.Cancel != nil, c.RevokeToken != nil: // nothing is the opposite of these
 	case c.Claim != nil, c.Pulled != nil, c.Progress != nil: // they name an attempt, which only moves forward
+	case c.RenewSignIn != nil: // it names the renewal that it follows
 	case c.Stop != nil: // it names a run of the agent, and a later run takes it back
 	case v < V4 && (c.Sources != nil || c.Curtail != nil || c.EndCurtailment != nil): // format 3 has no subjects for these
 	default:
@@ -56,6 +57,8 @@ func (s *State) reachOf(c *Command) reach {
 	case s.version < V4:
 	case c.Hold != nil:
 		return reach{own: s.holdSubjects(c)}
+	case c.SetProvider != nil:
+		return reach{own: []string{"provider"}}
 	case c.SetSecret != nil:
 		return c.SetSecret.reach()
 	case c.Sources != nil:

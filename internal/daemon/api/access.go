@@ -39,6 +39,8 @@ var allowed = map[string][]auth.Role{
 	pb.SplaySetSecretProcedure:   users,
 	pb.SplayListSecretsProcedure: users,
 
+	pb.SplaySignOutProcedure: viewers,
+
 	pb.SplayListJobsProcedure:       viewers,
 	pb.SplayGetJobProcedure:         viewers,
 	pb.SplayWaitJobProcedure:        viewers,
@@ -120,6 +122,9 @@ func denied(format string, args ...any) error {
 // admit checks a call's token, role and rate before its request is even read.
 func (s *service) admit(next connect.ServerFunc) connect.ServerFunc {
 	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
+		if slices.Contains(anonymous, spec.Procedure) {
+			return s.admitStranger(ctx, next, spec, stream)
+		}
 		info, _ := connect.CallInfoForServerContext(ctx)
 		who, err := s.identify(ctx, info.RequestHeader().Get("Authorization"))
 		if err != nil {
@@ -190,6 +195,13 @@ func (s *service) identify(ctx context.Context, authorization string) (caller, e
 	if err != nil {
 		return caller{}, connect.NewError(connect.CodeUnauthenticated, err.Error()).WithCause(err)
 	}
+	if claims.SignedIn {
+		now, err := s.latest(ctx)
+		if err != nil {
+			return caller{}, err
+		}
+		claims = current(claims, now.State)
+	}
 	return caller{Claims: claims, key: key, authorization: authorization}, s.checkExpiry(ctx, claims)
 }
 
@@ -252,7 +264,7 @@ func (s *service) askAfterToken(ctx context.Context, now snapshot) error {
 		asking.Go(func() {
 			list, err := forward(ctx, s, member, pb.SplayClient.ListControllers, &pb.ListControllersRequest{Consistency: pb.Consistency_CONSISTENCY_STALE})
 			if err != nil {
-				if _, message := pb.Status(err); message == tokenRevoked {
+				if _, message := pb.Status(err); strings.HasPrefix(message, tokenRevoked) {
 					revoked.Store(true)
 				}
 				silence.CompareAndSwap(false, member.Voter)
@@ -310,6 +322,8 @@ func unheardOf(claims auth.Claims, replicated *state.State) bool {
 func standing(claims auth.Claims, replicated *state.State) error {
 	const forgotten = "after the backup that this cluster was restored from, or by an earlier cluster"
 	switch unknown, node := unheardOf(claims, replicated), claims.Role == auth.Node; {
+	case claims.SignedIn:
+		return signInStanding(claims, replicated)
 	case unknown && node:
 		return connect.Errorf(connect.CodeUnauthenticated,
 			"node %d has been removed, or was enrolled %s; to enrol it again, delete its node.json", claims.Node, forgotten)

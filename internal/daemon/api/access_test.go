@@ -44,13 +44,14 @@ func fetch(t *testing.T, s *apitest.Site, of site.ControllerID, token, path, bod
 func TestEachRoleMayMakeOnlyItsOwnCalls(t *testing.T) {
 	s := start(t)
 	const (
-		anyone = "ListControllers WhoAmI"
-		seeing = anyone + " ListJobs GetJob WaitJob ListOffsets ListQuotas ListEnergy ListEvents GetUsage ListProjects ListNodes GetNode ListGrants GetSite GetHistory ListHistorySeries GetGridReport GetRoom GetCoherence ListCapChanges ListAllocators GetWiring TryLosses ListCurtailments GetFlex"
+		strangers = "GetIssuer BeginSignIn FinishSignIn"
+		anyone    = strangers + " ListControllers WhoAmI"
+		seeing    = anyone + " SignOut ListJobs GetJob WaitJob ListOffsets ListQuotas ListEnergy ListEvents GetUsage ListProjects ListNodes GetNode ListGrants GetSite GetHistory ListHistorySeries GetGridReport GetRoom GetCoherence ListCapChanges ListAllocators GetWiring TryLosses ListCurtailments GetFlex"
 	)
 	methods := pb.File_splay_v1_splay_proto.Services().Get(0).Methods()
 	for token, calls := range map[string]string{
-		"":                                  "",
-		must(auth.New()).Sign(auth.Founder): "",
+		"":                                  strangers,
+		must(auth.New()).Sign(auth.Founder): strangers,
 		s.Cluster.Sign(auth.NewClaims(auth.Viewer, "v")):    seeing,
 		s.Cluster.Sign(auth.NewClaims(auth.User, "u")):      seeing + " Submit CancelJob CancelJobs HoldJobs SignalJob RequeueJob ReadLogs SetSecret ListSecrets",
 		s.Cluster.Sign(auth.NewClaims(auth.Enroller, "e")):  anyone + " Enrol",

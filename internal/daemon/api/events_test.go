@@ -41,6 +41,7 @@ func TestEveryChangingCallLeavesItsEventOnce(t *testing.T) {
 		"GetTask Reserve ReportMeters",                                             // are routine, and change no setting
 		"Enrol Adopt DeclareStopped DeclareOff UnlockNode ConfirmCap ReleaseQueue", // are in the state's tests of events
 		"SignalJob RequeueJob",                                                     // are in the state's tests of notices
+		"FinishSignIn SignOut",                                                     // leave those of CreateToken and RevokeToken
 		"Lock Stall TrustDisk RemoveNode",                                          // are in those of test/e2e
 	}, " "))
 	last := must(c.ListEvents(ctx, &pb.ListEventsRequest{})).GetLastId()
@@ -70,6 +71,7 @@ func TestEveryChangingCallLeavesItsEventOnce(t *testing.T) {
 	leaves("SetProject", errOf(c.SetProject(ctx, &pb.SetProjectRequest{Name: "llm", AddUsers: []string{"ada"}})), "changed project llm: exists from false to true, ada may charge true")
 	leaves("SetDefaultProject", errOf(c.SetDefaultProject(ctx, &pb.SetDefaultProjectRequest{User: "ada", Project: "llm"})), "changed the default project of ada: project llm")
 	leaves("SetSecret", errOf(c.SetSecret(ctx, &pb.SetSecretRequest{User: "ada", Name: "KEY", Value: "hers"})), "changed secret KEY of ada")
+	leaves("SetProvider", errOf(c.SetProvider(ctx, &pb.SetProviderRequest{Provider: apitest.StartProvider(t, nil).Described(0)})), "changed the sign-in provider: issuer")
 	token, err := c.CreateToken(ctx, &pb.CreateTokenRequest{Role: "user", Name: "ada"})
 	leaves("CreateToken", err, "created token "+token.GetToken().GetId()+" for ada: role user")
 	leaves("RevokeToken", errOf(c.RevokeToken(ctx, &pb.RevokeTokenRequest{Id: token.GetToken().GetId()})), "revoked token")

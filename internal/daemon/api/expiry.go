@@ -29,6 +29,8 @@ func (s *service) checkExpiry(ctx context.Context, claims auth.Claims) error {
 		return nil
 	case !now.status.Clocks.Set: // The client then tries another controller.
 		return connect.Errorf(connect.CodeUnavailable, "controller %d does not have the site's clock yet, and by its best guess the token has expired", s.ID)
+	case claims.SignedIn:
+		return s.signInExpired(claims, now)
 	}
 	return connect.Errorf(connect.CodeUnauthenticated, "the token has expired: it lasted until %s, and the controllers' time is %s", utc(expires), utc(at))
 }

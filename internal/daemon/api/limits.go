@@ -115,6 +115,9 @@ func (g *gate) enter(who auth.Claims, kind kind) (*pass, error) {
 	if who.Role == auth.Node {
 		limit.perSecond = nodePerSecond
 	}
+	if who.Role == stranger.Role {
+		limit.perSecond = strangerPerSecond
+	}
 	key := account{pool{who.Role, kind}, cmp.Or(who.Name, who.ID)}
 	g.Lock()
 	defer g.Unlock()

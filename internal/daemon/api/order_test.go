@@ -27,6 +27,8 @@ var unordered = map[string]string{
 	"CancelJob":      "nothing brings a job back",
 	"SignalJob":      "it takes nothing back, and its caller can name the attempt",
 	"RequeueJob":     "it takes nothing back, and its caller can name the attempt",
+	"FinishSignIn":   "it makes a token that no other change can have named",
+	"SignOut":        "nothing brings a token back",
 	"RevokeToken":    "nothing brings a token back",
 	"EndCurtailment": "it names an id, and a later order has a new one",
 	"GetTask":        "it names an attempt, which only moves forward",
@@ -170,6 +172,11 @@ var duels = map[string]func(duel){
 		holdUp(d, pb.SplayClient.SetProject, remove, func() {
 			must(d.c.SetDefaultProject(d.Context(), &pb.SetDefaultProjectRequest{User: "ada", Project: "llm"}))
 		})
+	},
+	"SetProvider": func(d duel) {
+		set, off := &pb.SetProviderRequest{Provider: apitest.StartProvider(d, nil).Described(0)}, &pb.SetProviderRequest{Off: true}
+		reverse(d, pb.SplayClient.SetProvider, set, off)
+		reverse(d, pb.SplayClient.SetProvider, off, set)
 	},
 	"SetSecret": func(d duel) {
 		set, remove := &pb.SetSecretRequest{Name: "KEY", Value: "old"}, &pb.SetSecretRequest{Name: "KEY", Delete: true}

@@ -134,7 +134,17 @@ func (s *service) RevokeToken(ctx context.Context, q *pb.RevokeTokenRequest) (*p
 }
 
 func (s *service) WhoAmI(ctx context.Context, _ *pb.WhoAmIRequest) (*pb.WhoAmIResponse, error) {
-	return &pb.WhoAmIResponse{Token: tokenOf(recordOf(callerOf(ctx).Claims)), Version: version.String()}, nil
+	who := callerOf(ctx)
+	record := recordOf(who.Claims)
+	if who.SignedIn {
+		now, err := s.latest(ctx)
+		if err != nil {
+			return nil, err
+		}
+		record.By = stranger.Name
+		record.Session = now.State.Token(who.ID).Session
+	}
+	return &pb.WhoAmIResponse{Token: tokenOf(record), Version: version.String()}, nil
 }
 
 func recordOf(c auth.Claims) state.Token {
@@ -142,5 +152,8 @@ func recordOf(c auth.Claims) state.Token {
 }
 
 func tokenOf(t state.Token) *pb.Token {
-	return &pb.Token{Id: t.ID, Role: t.Role, Name: t.Name, Projects: t.Projects, Expires: date(t.Expires), IssuedBy: t.By, Revoked: t.Revoked}
+	return &pb.Token{
+		Id: t.ID, Role: t.Role, Name: t.Name, Projects: t.Projects, Expires: date(t.Expires), IssuedBy: t.By, Revoked: t.Revoked,
+		Renewed: t.Session != nil && len(t.Session.Refresh) > 0,
+	}
 }

@@ -153,6 +153,7 @@ func (p *process) run(ctx context.Context) (err error) {
 	planes.Go(func() { raft.inbox.Run(running, raft, raftBatch) })
 	planes.Go(func() { control.inbox.Run(running, control, controlBatch) })
 	planes.Go(func() { keepHistory(running, handler) })
+	go handler.RenewSignIns(running)
 	go p.directory.resolve(running)
 	go control.explainWaiting(running)
 	planes.Go(func() { control.watchClocks(running) })

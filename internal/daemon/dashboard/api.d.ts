@@ -75,6 +75,12 @@ declare namespace pb {
     ListTokens: [ListTokensRequest, ListTokensResponse];
     RevokeToken: [RevokeTokenRequest, RevokeTokenResponse];
     GetKeys: [GetKeysRequest, GetKeysResponse];
+    SetProvider: [SetProviderRequest, SetProviderResponse];
+    GetProvider: [GetProviderRequest, GetProviderResponse];
+    GetIssuer: [GetIssuerRequest, GetIssuerResponse];
+    BeginSignIn: [BeginSignInRequest, BeginSignInResponse];
+    FinishSignIn: [FinishSignInRequest, FinishSignInResponse];
+    SignOut: [SignOutRequest, SignOutResponse];
     WhoAmI: [WhoAmIRequest, WhoAmIResponse];
   }
   interface SubmitRequest { spec?: JobSpec; idempotency_key: string; user: string; array: Array<number>; }
@@ -223,6 +229,18 @@ declare namespace pb {
   interface RevokeTokenResponse { }
   interface GetKeysRequest { }
   interface GetKeysResponse { newest: string; generation: number; holders: Array<KeyHolder>; old_node_count: number; old_nodes: Array<string>; old_token_count: number; old_tokens: Array<Token>; }
+  interface SetProviderRequest { provider?: Provider; off: boolean; }
+  interface SetProviderResponse { }
+  interface GetProviderRequest { consistency: string; }
+  interface GetProviderResponse { freshness?: Freshness; provider?: Provider; }
+  interface GetIssuerRequest { }
+  interface GetIssuerResponse { issuer: string; }
+  interface BeginSignInRequest { }
+  interface BeginSignInResponse { link: string; user_code: string; device_code: string; interval_s: number; }
+  interface FinishSignInRequest { device_code: string; }
+  interface FinishSignInResponse { token?: Token; secret: string; slow_down: boolean; }
+  interface SignOutRequest { }
+  interface SignOutResponse { }
   interface WhoAmIRequest { }
   interface WhoAmIResponse { token?: Token; version: string; }
   interface JobSpec { name: string; gpus: number; priority: number; command: Array<string>; env: Record<string, string>; dir: string; log: string; after: Array<Dependency>; begin?: string; delay_s: number; array_limit: number; hold: boolean; time_limit_s: number; retries: number; spares: number; simulated?: Simulated; labels: Record<string, string>; nodes: number; split: boolean; model: string; cpus: number; memory_bytes: string; power_priority: number; preemptible: boolean; grace_s: number; requeue_after_s: number; protected: boolean; power_level_w: number; project: string; nodelist: string; exclude: string; within: string; segment: number; image: string; mounts: Array<string>; secrets: Array<string>; stall_after_s: number; signal: string; notice_s: number; on_limit: string; }
@@ -293,8 +311,9 @@ declare namespace pb {
   interface Controller { id: number; address: string; leader: boolean; voter: boolean; reachable: boolean; applied: string; problem: string; version: string; needs_trust: boolean; waits_for: Array<number>; }
   interface ForgottenNode { node: number; era: string; enrolment?: EnrolRequest; }
   interface Allocator { id: number; address: string; feeders: Array<number>; up: boolean; nodes: number; overloaded: boolean; version: string; }
-  interface Token { id: string; role: string; name: string; expires?: string; issued_by: string; revoked: boolean; key_dropped: boolean; expired: boolean; projects: Array<string>; }
+  interface Token { id: string; role: string; name: string; expires?: string; issued_by: string; revoked: boolean; key_dropped: boolean; expired: boolean; renewed: boolean; projects: Array<string>; }
   interface KeyHolder { id: number; allocator: boolean; address: string; heard: boolean; signs_with: string; also_accepts: string; }
+  interface Provider { issuer: string; client_id: string; ca: string; scopes: Array<string>; name_claim: string; groups_claim: string; groups: Array<ProviderGroup>; ttl_s: number; max_age_s: number; }
   interface Dependency { id: string; to_id: string; on: string; }
   interface Simulated { period_s: number; duty: number; work_s: number; }
   interface Slowdown { total_s: number; least_s?: number; most_s?: number; caps_s: number; swing_s: number; offsets_s: number; outages_s: number; other_s: number; }
@@ -313,5 +332,6 @@ declare namespace pb {
   interface Line { period_s: number; amplitude_w: number; chance_w: number; }
   interface StoreRegister { point: string; address: number; type: string; scale: number; input: boolean; low_word_first: boolean; }
   interface LimitLoad { name: string; cap_w: number; overload?: Surge; draw_w?: number; at_once_w: number; settled_w: number; floors_w: number; }
+  interface ProviderGroup { name: string; role: string; projects: Array<string>; }
   interface Cord { to: string; weight: number; }
 }

@@ -11,6 +11,7 @@ import { nodesPage, typedNodesLink } from "./nodes.js";
 import { tag } from "./parts.js";
 import { leavePlace, restorePlace } from "./place.js";
 import { forget, keep, leave, share, token, viaGateway } from "./session.js";
+import { offerSignIn, signIn } from "./signin.js";
 import { sitePage } from "./site.js";
 import { usagePage } from "./usage.js";
 
@@ -70,6 +71,7 @@ function route() {
   leavePlace(page?.keepsScroll === true && page.id === last?.id);
   reader = page && new Feed(10, () => call("WhoAmI", {}));
   if (page) complaint = "";
+  else if (!viaGateway) offerSignIn();
 
   document.title = `${page?.title ?? "Sign in"} · splay`;
   for (const link of document.querySelectorAll("header nav a")) {
@@ -191,7 +193,22 @@ onSubmit("nodes-form", () => location.assign(typedNodesLink()));
 onPlay("lock", "Lock", "Thrown: watch the draw", "thrown into step");
 onPlay("stall", "Stall", "Stalled for 20 s", "stalled");
 byId("theme").addEventListener("click", switchTheme);
-byId("leave").addEventListener("click", leave);
+byId("provider-begin").addEventListener("click", async () => {
+  try {
+    const secret = await signIn();
+    if (!secret) return;
+    keep(secret);
+    route();
+  } catch (error) {
+    if (!(error instanceof Failure)) throw error;
+    signOut(`Not signed in: ${error.message}.`);
+  }
+});
+byId("leave").addEventListener("click", async () => {
+  // The browser forgets the token even if no controller answers.
+  if (!viaGateway && reader?.value?.token?.renewed) await call("SignOut", {}).catch(() => undefined);
+  leave();
+});
 byId("user").addEventListener("input", redraw); // the links to other states carry what is typed
 if (viaGateway) {
   show("token-name", "Link");

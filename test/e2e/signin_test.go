@@ -1,0 +1,42 @@
+package e2e
+
+import (
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+
+	"splay/internal/lab/apitest"
+)
+
+func TestASignInIsRenewedThroughTheLeadersDeath(t *testing.T) {
+	provider := apitest.StartProvider(t, map[string][]string{"ada": {"ml"}})
+	f := newFive(t, 3)
+	f.awaitVoters(3)
+	f.write("sign-in/idp.pem", provider.Described(0).GetCa())
+	f.write("sign-in/provider.yaml", fmt.Sprintf("issuer: %s\nclient_id: splay\nca_file: idp.pem\nttl: 8s\ngroups:\n  ml: {projects: [llm]}\n", provider.URL))
+	f.run("provider set sign-in/provider.yaml")
+	f.shows("provider", "ml     user  llm")
+	f.refuses("login", "did not come from a sign-in")
+
+	f.write("ada.yaml", fmt.Sprintf("controllers: [%s]\nca_file: splay/ca.pem\n", strings.Join(f.addresses[:3], ", ")))
+	f.refuses("whoami --config ada.yaml", "splay login")
+	login := f.start("login --config ada.yaml")
+	asks := regexp.MustCompile(`approve the code (\w+): `)
+	f.eventually("it asks for approval", func() bool { return asks.MatchString(login.output()) })
+	provider.Approve(asks.FindStringSubmatch(login.output())[1], "ada")
+	if err := login.cmd.Wait(); err != nil || !strings.Contains(login.output(), "signed in as ada@example.com, with the role user, in llm") {
+		t.Fatalf("%v\n%s", err, login.output())
+	}
+
+	// The token runs out under one leader, so only a renewal by the next can bring it back.
+	leader := must(strconv.Atoi(regexp.MustCompile(`(?m)^(\d) .*leader`).FindStringSubmatch(f.run("controllers"))[1]))
+	provider.Change(func(b *apitest.Behaviour) { b.Hangs = true })
+	f.shows("whoami --config ada.yaml", "the provider has not renewed it")
+	f.kill(leader)
+	provider.Change(func(b *apitest.Behaviour) { b.Hangs = false })
+	f.shows("whoami --config ada.yaml", "valid")
+	f.shows("logout --config ada.yaml", "signed out")
+	f.shows("whoami --config ada.yaml", "run `splay login`")
+}
