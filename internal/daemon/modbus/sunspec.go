@@ -1,0 +1,173 @@
+package modbus
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	gridx "github.com/grid-x/modbus"
+
+	"splay/internal/power/registers"
+)
+
+// A SunSpec device has a marker at one of three addresses, and after it a chain of models. Each model begins with its
+// number and its length, and has its points at fixed offsets from that number. A point that the device does not
+// implement holds a value that is kept for the purpose, and most points are scaled by a power of ten in another register.
+
+const (
+	marker     = "SunS"
+	endOfChain = 0xFFFF
+	// mostModels bounds the walk along a chain that never ends.
+	mostModels = 100
+	// mostFactor is the largest power of ten that a scale factor may be, either way.
+	mostFactor = 10
+)
+
+var markerAddresses = []int{40000, 0, 50000}
+
+// sunspecPoint is one of splay's points in one of SunSpec's models.
+type sunspecPoint struct {
+	point  registers.Point
+	model  int
+	name   string // SunSpec's own
+	offset int
+	kind   registers.Type
+	// factor is the offset of its scale factor, or 0 if it has none.
+	factor int
+	// faults are the values of a state that put the plant out of service. Only [registers.Fault] has them.
+	faults []float64
+}
+
+// sunspecPoints are of the models for AC measurements (701), storage capacity (713) and control (715). No model has a band for a feed.
+var sunspecPoints = []sunspecPoint{
+	{point: registers.Fault, model: 701, name: "InvSt", offset: 4, kind: registers.Uint16, faults: []float64{0, 5, 6}}, // off, shutting down, fault
+	{point: registers.Fault, model: 701, name: "ConnSt", offset: 5, kind: registers.Uint16, faults: []float64{0}},      // disconnected
+	{point: registers.Power, model: 701, name: "W", offset: 10, kind: registers.Int16, factor: 116},
+	{point: registers.Charge, model: 713, name: "SoC", offset: 4, kind: registers.Uint16, factor: 8},
+	{point: registers.Health, model: 713, name: "SoH", offset: 5, kind: registers.Uint16, factor: 8},
+	{point: registers.Fault, model: 713, name: "Sta", offset: 6, kind: registers.Uint16, faults: []float64{2}}, // error
+	{point: registers.Heartbeat, model: 715, name: "DERHb", offset: 3, kind: registers.Uint32},
+}
+
+var unimplemented = map[registers.Type]float64{registers.Uint16: math.MaxUint16, registers.Int16: math.MinInt16, registers.Uint32: math.MaxUint32}
+
+func (s *sunspecPoint) String() string {
+	return fmt.Sprintf("%s of SunSpec's model %d", s.name, s.model)
+}
+
+// end returns the offset after the last register that the point needs.
+func (s *sunspecPoint) end() int { return max(s.offset+s.kind.Words(), s.factor+1) }
+
+// decode takes the point from its model's registers. The scale factor comes from the same answer, since a device may change it.
+func (s *sunspecPoint) decode(model []byte, into figures) error {
+	figure := registers.Register{Type: s.kind, Scale: 1}.Decode(model[2*s.offset:])
+	factor := 0
+	if s.factor != 0 {
+		factor = int(int16(binary.BigEndian.Uint16(model[2*s.factor:])))
+	}
+	given := figure != unimplemented[s.kind] && -mostFactor <= factor && factor <= mostFactor
+	switch {
+	case !given && slices.Contains(registers.Essential, s.point):
+		return fmt.Errorf("the plant gives no %v; map %s under registers in the wiring file", s, s.point)
+	case !given:
+	case s.point != registers.Fault:
+		into[s.point] = figure * math.Pow10(factor)
+	case slices.Contains(s.faults, figure):
+		into[s.point] = 1
+	}
+	return nil
+}
+
+// findInSunSpec returns the blocks of the points that the map leaves out. It asks nothing of a plant whose map has all the essential ones.
+func (p *plant) findInSunSpec(ctx context.Context) (blocks []block, err error) {
+	needed := p.link.Map.Lacks(registers.Essential)
+	if len(needed) == 0 {
+		return nil, nil
+	}
+	models, err := p.walkModels(ctx)
+	if err != nil {
+		return nil, err
+	}
+	byModel := map[int][]sunspecPoint{}
+	for _, s := range sunspecPoints {
+		_, mapped := p.link.Map.Find(s.point)
+		switch {
+		case mapped:
+		case models[s.model].words >= s.end():
+			byModel[s.model] = append(byModel[s.model], s)
+		case slices.Contains(needed, s.point):
+			return nil, fmt.Errorf("the plant has no %v; map %s under registers in the wiring file", &s, s.point)
+		}
+	}
+	for model, points := range byModel {
+		b := block{address: models[model].address}
+		for _, s := range points {
+			b.words = max(b.words, s.end())
+		}
+		b.decode = func(data []byte, into figures) (err error) {
+			for _, s := range points {
+				err = errors.Join(err, s.decode(data, into))
+			}
+			return err
+		}
+		blocks = append(blocks, b)
+	}
+	return blocks, nil
+}
+
+// extent is where a model lies, with its number and its length.
+type extent struct{ address, words int }
+
+// walkModels returns the first model of each number.
+func (p *plant) walkModels(ctx context.Context) (map[int]extent, error) {
+	address, err := p.findMarker(ctx)
+	if err != nil {
+		return nil, err
+	}
+	models := map[int]extent{}
+	for range mostModels {
+		if address+2 > 1<<16 {
+			break
+		}
+		head, err := p.fetch(ctx, false, address, 2)
+		if isException(err) { // some devices leave out the end of the chain
+			break
+		}
+		if err != nil {
+			return nil, err
+		}
+		number, words := int(binary.BigEndian.Uint16(head)), 2+int(binary.BigEndian.Uint16(head[2:]))
+		if number == endOfChain {
+			break
+		}
+		if _, again := models[number]; !again {
+			models[number] = extent{address, words}
+		}
+		address += words
+	}
+	return models, nil
+}
+
+// findMarker returns the address of the first model.
+func (p *plant) findMarker(ctx context.Context) (int, error) {
+	for _, address := range markerAddresses {
+		data, err := p.fetch(ctx, false, address, 2)
+		if err != nil && !isException(err) {
+			return 0, err
+		}
+		if string(data) == marker {
+			return address + 2, nil
+		}
+	}
+	return 0, fmt.Errorf("unit %d has no SunSpec marker at any of the addresses %v; correct unit_id, or map %v under registers in the wiring file",
+		p.link.Unit, markerAddresses, p.link.Map.Lacks(registers.Essential))
+}
+
+// isException reports whether the plant answered, and refused.
+func isException(err error) bool {
+	_, refused := errors.AsType[*gridx.Error](err)
+	return refused
+}
