@@ -12,6 +12,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"splay/internal/base/mono"
@@ -31,6 +32,7 @@ type Readout struct {
 	Flows   []plant.Flow
 	Holds   []Hold
 	Floors  []Floor
+	Orders  []StoreOrder
 	News    []plant.News // for the other machines' plants
 	// Stall is the longest that the sensors went without a refresh.
 	Stall time.Duration
@@ -60,9 +62,11 @@ type Plant struct {
 	scenario *scenario.Scenario
 	board    *Board
 	first    int
+	begun    atomic.Bool
 
 	mu      sync.Mutex
 	physics *plant.Plant
+	store   *plant.Store // nil if the site has none
 	nodes   []node
 	jobs    map[site.JobID]*scenario.Job
 	zero    mono.Time
@@ -109,7 +113,13 @@ func New(s *scenario.Scenario, first, count int) (*Plant, error) {
 			kept := *flow
 			kept.Feeders = slices.Clone(flow.Feeders)
 			p.readout.Flows = append(p.readout.Flows, kept)
+			if p.store != nil {
+				p.store.Load(flow.At, flow.DrawW)
+			}
 		},
+	}
+	if s.Site.Store != nil {
+		p.store = plant.NewStore(s, nil)
 	}
 	if count < s.Site.Nodes {
 		config.Forward = func(news plant.News) { p.readout.News = append(p.readout.News, news) }
@@ -180,6 +190,7 @@ func (p *Plant) Collect() Readout {
 func (p *Plant) Begin(ctx context.Context, zero mono.Time) {
 	p.zero = zero
 	p.step()
+	p.begun.Store(true)
 	go func() {
 		ticker := time.NewTicker(p.stride())
 		defer ticker.Stop()

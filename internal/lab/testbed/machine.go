@@ -66,6 +66,8 @@ type Plan struct {
 	Running []int
 	// Metered asks for Readings, and ListGrants for the rows of grants.csv in them.
 	Metered, ListGrants bool
+	// StoreAddress is where to serve the scenario's store, if it has one.
+	StoreAddress string
 
 	temporary bool
 }
@@ -127,6 +129,11 @@ func (m *Machine) Setup(plan Plan, _ *None) error {
 		m.bmc, err = m.plant.ServeMeters(m.ctx)
 		if err != nil {
 			return err
+		}
+	}
+	if plan.StoreAddress != "" {
+		if err := m.plant.ServeStore(m.ctx, plan.StoreAddress); err != nil {
+			return fmt.Errorf("the store's port: %w", err)
 		}
 	}
 	if plan.Metered {

@@ -111,7 +111,8 @@ type merger struct {
 	through      []time.Duration // by machine
 	overFloor    []int64         // by machine
 	flows, steps interleaver
-	flow         plant.Flow // the site's latest
+	flow         plant.Flow             // the site's latest
+	orders       []liveplant.StoreOrder // that the meter has yet to come to
 }
 
 func newMerger(meter Meter, machines []*remote) *merger {
@@ -132,6 +133,7 @@ func (m *merger) add(machine int, readings *Readings) {
 	m.through[machine] = readings.Through
 	m.flows.add(machine, readings.Flows)
 	m.steps.add(machine, readings.Steps)
+	m.orders = append(m.orders, readings.Orders...)
 	m.meter.List(readings.Grants)
 	for _, floor := range readings.Floors {
 		m.meter.Floor(floor)
@@ -142,6 +144,7 @@ func (m *merger) add(machine int, readings *Readings) {
 func (m *merger) flush() time.Duration {
 	through := slices.Min(m.through)
 	m.flows.take(through, m.takeFlow)
+	m.orderStore(through)
 	m.steps.take(through, func(_ int, at time.Duration, n *numbers) {
 		m.meter.Step(record.Step{
 			At: at, Feeder: site.FeederID(n[stepFeeder]), Node: int(n[stepNode]), Watts: site.Watts(n[stepWatts]),
@@ -152,6 +155,7 @@ func (m *merger) flush() time.Duration {
 }
 
 func (m *merger) takeFlow(machine int, at time.Duration, n *numbers) {
+	m.orderStore(at)
 	f := &m.flow
 	f.At, f.Writes, f.Feeders = at, int(n[flowWrites]), f.Feeders[:0]
 	f.DrawW += float64(n[flowDraw]) / perWatt

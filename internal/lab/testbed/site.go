@@ -26,6 +26,7 @@ import (
 	"splay/internal/daemon/controllerd"
 	"splay/internal/daemon/datagram"
 	"splay/internal/lab/harness"
+	"splay/internal/lab/liveplant"
 	"splay/internal/lab/scenario"
 )
 
@@ -82,6 +83,7 @@ type Site struct {
 	Failed chan error
 
 	config   Config
+	store    string       // the address of the scenario's store, if it has one
 	struck   map[int]bool // the nodes that share no process
 	cluster  *auth.Cluster
 	founding controllerd.Founding
@@ -134,6 +136,10 @@ func Start(ctx context.Context, config Config) (_ *Site, err error) {
 	if s.cluster, err = auth.LoadOrCreate(config.Credentials); err != nil {
 		return nil, err
 	}
+	s.store, err = config.placeStore()
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrRefused, err)
+	}
 	first, err := s.genesis()
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrRefused, err)
@@ -164,6 +170,9 @@ func (s *Site) genesis() (*state.State, error) {
 		At: site.Time(time.Now().UnixNano()), Cap: site.Watts(sc.Site.CapW), FeederCap: site.Watts(sc.Site.FeederCapW),
 		Surge: sc.Rating(), Swing: sc.SwingPolicy(), IdleFeeders: sc.Site.IdleFeeders,
 		Demo: s.config.Demo, Wiring: sc.Wiring(func(node int) string { return Name{Agent, node}.String() }),
+	}
+	if s.store != "" {
+		plan.Wiring.Store, plan.Wiring.StoreLink = sc.Site.Store.Description(), liveplant.StoreLink(s.store)
 	}
 	if s.config.LimitsLater {
 		plan.Swing = sc.FoundingSwingPolicy()
@@ -214,7 +223,7 @@ func (s *Site) setUp(ctx context.Context, first *state.State) error {
 		plan := Plan{Name: rand.Uint64(), Scenario: text, First: m.first, Count: m.count, Running: s.Running}
 		plan.Metered, plan.ListGrants = s.config.Meter != nil, s.config.ListGrants
 		if address == "" {
-			plan.Dir = s.config.Dir
+			plan.Dir, plan.StoreAddress = s.config.Dir, s.store
 		}
 		for node := m.first; node < m.first+m.count && !s.config.Resume; node++ {
 			plan.Tasks = append(plan.Tasks, first.Node(scenario.NodeID(node)).Assignment.Tasks)

@@ -26,6 +26,7 @@ type Readings struct {
 	Flows, Steps []byte        // the next chunk of each packed stream
 	Grants       []byte        // rows of grants.csv
 	Floors       []liveplant.Floor
+	Orders       []liveplant.StoreOrder
 	Renewals     int
 	Lapses       int
 	Stall        time.Duration
@@ -95,6 +96,10 @@ func (t *tally) sum(readout *liveplant.Readout, clock Correction) Readings {
 	readings := Readings{Stall: readout.Stall}
 	for i := range readout.Flows {
 		t.packFlow(max(readout.Flows[i].At+clock.Shift, t.through), &readout.Flows[i])
+	}
+	for _, order := range readout.Orders {
+		order.At += clock.Shift
+		readings.Orders = append(readings.Orders, order)
 	}
 	for _, hold := range readout.Holds {
 		latest := &t.latest[hold.Node-t.first]
