@@ -125,7 +125,7 @@ func (s *session) printHistory(ctx context.Context, request *pb.GetHistoryReques
 	if s.json {
 		return printJSON(out, all)
 	} else if s.output == "text" {
-		writeHistory(out, all)
+		writeHistory(out, all, request.GetSeries())
 	}
 	return nil
 }
@@ -153,13 +153,14 @@ func silence(nodes uint32, unheardW float64) string {
 	return when(nodes > 0, "silent nodes, at most %d, may add %s", nodes, watts(unheardW))
 }
 
-func writeHistory(out io.Writer, h *pb.GetHistoryResponse) {
+func writeHistory(out io.Writer, h *pb.GetHistoryResponse, series string) {
+	amount := func(value float64) string { return watts(value) + when(series == history.StoreCharge, "h") }
 	t, moment := newTable(out, "TIME", "LOW", "MEAN", "HIGH", "LIMIT", "NOTE"), instant
 	if pb.Duration(h.GetStepS())%time.Second != 0 || h.GetStepS() == 0 {
 		moment = fineInstant
 	}
 	inOrder(h, func(p *pb.HistoryPoint) {
-		t.row(moment(p.GetAt()), watts(p.GetLowW()), watts(p.GetMeanW()), watts(p.GetHighW()), when(p.GetLimitW() > 0, "%s", watts(p.GetLimitW())),
+		t.row(moment(p.GetAt()), amount(p.GetLowW()), amount(p.GetMeanW()), amount(p.GetHighW()), when(p.GetLimitW() > 0, "%s", amount(p.GetLimitW())),
 			when(p.GetSilentNodes() > 0, "silent nodes, at most %d; with them the high was at most %s", p.GetSilentNodes(), watts(p.GetHighW()+p.GetUnheardW())))
 	}, func(gap *pb.Stretch) {
 		t.row(moment(gap.GetFrom()), "", "", "", "", "a gap of "+seconds(gap.GetLastedS()))

@@ -63,6 +63,7 @@ func status(out io.Writer, site *pb.GetSiteResponse) {
 	leastLevelField(t, site)
 	outageFields(t, site)
 	wiringField(t, site.GetWiring())
+	storeFields(t, site.GetStore())
 	swingFields(t, site)
 	t.field("Nodes", fmt.Sprint(site.GetNodes(), when(site.GetTelemetry() != nil, ", %d reporting", site.GetTelemetry().GetNodes())))
 	t.field("GPUs", fmt.Sprintf("%d, %d free%s%s", site.GetGpus(), site.GetFreeGpus(),

@@ -99,6 +99,9 @@ func (r *Reader) CSV(report *pb.GridReport) (string, error) {
 	for _, finding := range report.GetFindings() {
 		write(findingCells(finding))
 	}
+	if store := report.GetStore(); store != nil {
+		write(storeCells(store))
+	}
 	for _, c := range report.GetCurtailments() {
 		row := findingCells(c.GetFinding())
 		row["record"], row["from"], row["to"] = "curtailment", Stamp(c.GetBy()), Stamp(c.GetUntil())

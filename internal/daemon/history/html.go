@@ -134,6 +134,7 @@ func Summary(report *pb.GridReport) []string {
 	if len(report.GetMeterGaps()) > 0 {
 		lines = append(lines, fmt.Sprintf("The meters have gaps of %v in all.", lasted(report.GetMeterGaps())))
 	}
+	lines = append(lines, storeSummary(report.GetStore())...)
 	if slices.ContainsFunc(report.GetFindings(), func(f *pb.Finding) bool { return reachesOutside(f, report) }) {
 		lines = append(lines, "Some limits are kept only by whole minutes or longer, so their lows, means and highs may be from just outside the period. Their outcomes are of the period alone.")
 	}

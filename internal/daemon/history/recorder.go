@@ -53,6 +53,8 @@ type Sample struct {
 	At      site.Time
 	Cap     Cap
 	Feeders []Load
+	// Feed is the site's draw by its store's meter, which then stands in place of the feeders' sum.
+	Feed telemetry.Feed
 	// NodePeak is the most that any one node can draw.
 	NodePeak site.Watts
 	// Limits are the swing budget and the grid's limits. Alerts are the levels that are only watched.
@@ -69,6 +71,8 @@ type Recorder struct {
 	binder *binder
 	ledger *ledger
 	window window
+	// sampled is the time of the latest sample, or 0.
+	sampled millis
 	// began is the time of the first sample. behind says that the store then lacked some of the others' records.
 	began  millis
 	behind bool
@@ -94,7 +98,7 @@ func (r *Recorder) Lead(now, founded site.Time, orders []state.Curtailment) {
 	defer r.mu.Unlock()
 	if r.binder == nil {
 		r.binder, r.ledger, r.window, r.stored, r.inherited = newBinder(), newLedger(millisOf(now)), window{}, nil, nil
-		r.meters = nil
+		r.meters, r.sampled = nil, 0
 		r.noteFounding(founded)
 	}
 	r.binder.setTime(millisOf(now))
@@ -122,12 +126,13 @@ func (r *Recorder) Sample(sample *Sample) {
 	if r.binder == nil {
 		return
 	}
-	at, latest := millisOf(sample.At), r.binder.seriesOf(Site).latest.at
+	at, latest := millisOf(sample.At), r.sampled
 	if latest == 0 {
 		r.inherit(at)
 	} else if at < latest+leastApart && at > latest-slowPatience { // further back, the clock has been set
 		return
 	}
+	r.sampled = at
 	if r.behind && r.store.CaughtUp() {
 		r.askForLegacy(at)
 	}
@@ -147,6 +152,12 @@ func (r *Recorder) Sample(sample *Sample) {
 		whole.Silent += feeder.Silent
 	}
 	r.binder.fileGathered()
+	if sample.Feed.Hidden {
+		return
+	}
+	if sample.Feed.Watts > 0 { // the meter sees silent nodes too
+		whole = Load{Cap: sample.Cap, Draw: sample.Feed.Watts, Nodes: whole.Nodes + whole.Silent}
+	}
 	r.window.add(r.load(at, whole))
 	r.judgeGrid(sample)
 }

@@ -49,6 +49,7 @@ func (r *Reader) Report(begins, ends site.Time) (*pb.GridReport, error) {
 		From: from.stamp(), To: to.stamp(), Gaps: stretchMessages(Site, covered.gaps(from, to)), Overlaps: stretchMessages(Site, covered.overlaps()),
 		PartlyHeard: stretchMessages(Site, joined(totals[Site].stretches[partlyHeard], apart[partlyHeard])),
 	}
+	report.Store = takeStore(totals)
 	if err := r.joinExcursions(totals); err != nil {
 		return nil, err
 	}

@@ -23,6 +23,7 @@ const (
 	limitPrefix       = "limit/"
 	meterPrefix       = "meter/"
 	curtailmentPrefix = "curtailment/"
+	storePrefix       = "store/"
 	swingPrefix       = "swing/"
 	bandPrefix        = "band/"
 	ratingPrefix      = "rating/"
@@ -64,6 +65,8 @@ func Title(series string) string {
 		return kind + " " + rest
 	case meterPrefix:
 		return "the meter on " + rest
+	case storePrefix:
+		return storeTitles[series]
 	case swingPrefix:
 		return "the swing in " + spaced(rest)
 	case bandPrefix:
@@ -83,7 +86,7 @@ type class int
 
 const (
 	siteClass  class = iota
-	meterClass       // and the curtailments
+	meterClass       // and the curtailments and the store
 	limitClass       // and the feeders
 	classes
 )
@@ -95,7 +98,7 @@ func classOf(series string) class {
 		return classOf(rest)
 	case feederPrefix, limitPrefix:
 		return limitClass
-	case meterPrefix, curtailmentPrefix:
+	case meterPrefix, curtailmentPrefix, storePrefix:
 		return meterClass
 	}
 	return siteClass

@@ -9,7 +9,7 @@ import { asTyped, historyLink, iso, rangeIn, scaled, setSiteNow, shifted } from 
 import { Timeline } from "./timeline.js";
 
 /** @import { Range } from "./range.js" */
-/** An answer, with the range that was asked for. @typedef {pb.GetHistoryResponse & {range: Range}} History */
+/** An answer, with the range that was asked for and its unit. @typedef {pb.GetHistoryResponse & {range: Range, amount: import("./timeline.js").Amount}} History */
 
 const presets = { "10m": "10 min", "1h": "1 hour", "24h": "24 hours", "7d": "7 days", "30d": "30 days" };
 const mostEvents = 200;
@@ -39,6 +39,9 @@ function requireRange(query) {
 /** @type {(range: Range) => {from: string, to: string}} */
 const asSent = ({ from, to }) => ({ from: iso(from), to: iso(to) });
 
+/** @type {(value: number) => string} */
+const wattHours = (value) => `${watts(value)}h`;
+
 /** @type {(query: URLSearchParams, series: string) => Promise<History>} */
 async function readHistory(query, series) {
   const points = Math.min(600, Math.round(innerWidth / 2));
@@ -47,7 +50,7 @@ async function readHistory(query, series) {
   // "The last hour" is by the site's clock, which only an answer tells. If that is not this browser's, the page begins again.
   const corrected = setSiteNow(answer.now);
   if (corrected) dispatchEvent(new HashChangeEvent("hashchange"));
-  return { ...answer, range };
+  return { ...answer, range, amount: series === "store/charge" ? wattHours : watts };
 }
 
 /** Saves the grid's report for the range in the address. @param {"html" | "csv"} format */
@@ -69,7 +72,7 @@ async function saveReport(format) {
 }
 
 /** @type {(history: History, stale: number) => Element[]} */
-function summaryTiles({ points, gaps, from = "", to = "", now = "", oldest, step_s: step }, stale) {
+function summaryTiles({ points, gaps, from = "", to = "", now = "", oldest, step_s: step, amount }, stale) {
   const measured = points.reduce((sum, point) => sum + point.measured_s, 0);
   const elapsed = (Math.min(Date.parse(to), Date.parse(now)) - Date.parse(from)) / 1000;
   const recorded = tile({
@@ -93,9 +96,9 @@ function summaryTiles({ points, gaps, from = "", to = "", now = "", oldest, step
   const when = (/** @type {pb.HistoryPoint} */ { at = "", silent_nodes: silent }) =>
     `${step > 1 ? `in the ${span(step)} from` : "at"} ${moment(Date.parse(at))}${silent > 0 ? ", with some nodes silent" : ""}`;
   return [
-    tile({ title: "Highest", value: watts(highest.high_w), note: when(highest), stale }),
-    tile({ title: "Mean", value: measured > 0 ? watts(mean) : "–", note: `of what was recorded${lacks}`, stale }),
-    tile({ title: "Lowest", value: watts(lowest.low_w), note: when(lowest), stale }),
+    tile({ title: "Highest", value: amount(highest.high_w), note: when(highest), stale }),
+    tile({ title: "Mean", value: measured > 0 ? amount(mean) : "–", note: `of what was recorded${lacks}`, stale }),
+    tile({ title: "Lowest", value: amount(lowest.low_w), note: when(lowest), stale }),
     recorded,
   ];
 }
@@ -205,7 +208,13 @@ export function historyPage(query) {
     feeds.forEach((feed, i) => {
       markStale(`${charts[i].id}-panel`, feed.staleness(feed.value));
       if (!feed.value) charts[i].clear(pending(feed));
-      else charts[i].show({ range: (history ?? feed.value).range, answer: feed.value, events: events.value?.events ?? [] });
+      else
+        charts[i].show({
+          range: (history ?? feed.value).range,
+          answer: feed.value,
+          amount: feed.value.amount,
+          events: events.value?.events ?? [],
+        });
     });
     showEvents("past-events", events, "Choose a shorter range to see the earlier ones, here and on the charts.", query);
   }

@@ -10,6 +10,7 @@ import { nodesLink } from "./nodes.js";
 import { gridLimits, silentPeaks, slowRamp, warning, wrongClocks } from "./notices.js";
 import { empty, jobLink, markStale, meter, nodeLink, table, tag, tile, usersText } from "./parts.js";
 import { needed, showFeeders, showPower } from "./power.js";
+import { storeTiles } from "./store.js";
 import { wiringPanel } from "./wiring.js";
 
 const queueRows = 20;
@@ -209,6 +210,7 @@ export function sitePage() {
     show(
       "tiles",
       limitTiles(s, heardAge, site.failure !== undefined || site.age > site.lasts),
+      storeTiles(s, heardAge),
       tile({ title: "The fleet is", ...verdict(coherence, s.running_jobs), stale: coherenceAge }),
       countTiles(s, stateAge, heardAge),
       controllersTile(controllers.value?.controllers ?? [], controllers.staleness(controllers.value)),

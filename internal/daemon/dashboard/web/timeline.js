@@ -2,13 +2,14 @@
 
 import { byId, html, show } from "./dom.js";
 import { toneOf } from "./events.js";
-import { moment, seconds, several, span, watts } from "./format.js";
+import { moment, seconds, several, span } from "./format.js";
 import { linear, Plot } from "./plot.js";
 import { around, scaled, ticks } from "./range.js";
 
 /** @import { Range } from "./range.js" */
 /** One step of a series. @typedef {pb.HistoryPoint & Range} Interval */
-/** @typedef {{range: Range, answer: pb.GetHistoryResponse, events: pb.ClusterEvent[]}} Content */
+/** Gives a figure of the series with its unit. @typedef {(value: number) => string} Amount */
+/** @typedef {{range: Range, answer: pb.GetHistoryResponse, events: pb.ClusterEvent[], amount: Amount}} Content */
 
 /** The latest readings may not have been stored yet, which is no gap. */
 const storingMs = 5000;
@@ -149,7 +150,7 @@ export class Timeline {
 
   #draw() {
     if (!this.#content) return;
-    const { range, events } = this.#content;
+    const { range, events, amount } = this.#content;
     const intervals = this.#intervals;
     const plot = new Plot(this.id);
     plot.top += 1.2 * plot.rem; // for the events' markers
@@ -161,7 +162,7 @@ export class Timeline {
     const gaps = gapsOf(this.#content, intervals);
     plot.horizontal(x, ...ticks(range, Math.max(2, (plot.right - plot.left) / (5 * plot.rem))));
     drawGaps(plot, x, gaps);
-    if (intervals.length > 0) drawIntervals(plot, x, intervals);
+    if (intervals.length > 0) drawIntervals(plot, x, intervals, amount);
     drawEvents(plot, x, events);
     if (this.#cursor !== undefined) {
       const edges = [x(this.#anchor ?? this.#cursor), x(this.#cursor)];
@@ -169,29 +170,29 @@ export class Timeline {
     }
     const [low, high] = [Math.min(...intervals.map((i) => i.low_w)), Math.max(...intervals.map((i) => i.high_w))];
     const figures =
-      intervals.length > 0 ? `${watts(low)} to ${watts(high)}${gaps.length > 0 ? ", with gaps" : ""}` : "nothing was recorded";
+      intervals.length > 0 ? `${amount(low)} to ${amount(high)}${gaps.length > 0 ? ", with gaps" : ""}` : "nothing was recorded";
     plot.show(`From ${moment(range.from)} to ${moment(range.to)}: ${figures}.`);
-    show(`${this.id}-reading`, this.#cursor !== undefined && this.#reading(this.#cursor, events));
+    show(`${this.id}-reading`, this.#cursor !== undefined && this.#reading(this.#cursor, events, amount));
   }
 
-  /** Says in words what the chart has at a time. @param {number} time @param {pb.ClusterEvent[]} events */
-  #reading(time, events) {
+  /** Says in words what the chart has at a time. @param {number} time @param {pb.ClusterEvent[]} events @param {Amount} amount */
+  #reading(time, events, amount) {
     const near = events.filter((event) => Math.abs(parse(event.time) - time) <= this.#near);
     const interval = this.#intervals.find(({ from, to }) => from <= time && time < to);
     return [
-      html("span", {}, interval ? describe(interval) : `${moment(time)}: not recorded`),
+      html("span", {}, interval ? describe(interval, amount) : `${moment(time)}: not recorded`),
       ...near.slice(0, eventsRead).map((event) => html("bdi", { class: `said ${toneOf(event)}` }, event.text)),
       near.length > eventsRead && html("span", {}, `and ${several(near.length - eventsRead, "more event")}`),
     ];
   }
 }
 
-/** @type {(interval: Interval) => string} */
-function describe({ from, to, low_w, mean_w, high_w, limit_w, silent_nodes, unheard_w }) {
+/** @type {(interval: Interval, amount: Amount) => string} */
+function describe({ from, to, low_w, mean_w, high_w, limit_w, silent_nodes, unheard_w }, amount) {
   const length = (to - from) / 1000;
-  const limit = limit_w > 0 ? `; limit ${watts(limit_w)}` : "";
-  const silent = silent_nodes > 0 ? `; with ${several(silent_nodes, "silent node")}, up to ${watts(high_w + unheard_w)}` : "";
-  return `${moment(from)}, for ${length < 1 ? seconds(length) : span(length)}: ${watts(low_w)} to ${watts(high_w)}, mean ${watts(mean_w)}${limit}${silent}`;
+  const limit = limit_w > 0 ? `; limit ${amount(limit_w)}` : "";
+  const silent = silent_nodes > 0 ? `; with ${several(silent_nodes, "silent node")}, up to ${amount(high_w + unheard_w)}` : "";
+  return `${moment(from)}, for ${length < 1 ? seconds(length) : span(length)}: ${amount(low_w)} to ${amount(high_w)}, mean ${amount(mean_w)}${limit}${silent}`;
 }
 
 /** Shades each gap. However short one is, it is drawn wide enough to see. @type {(plot: Plot, x: import("./plot.js").Scale, gaps: Range[]) => void} */
@@ -205,11 +206,11 @@ function drawGaps(plot, x, gaps) {
   plot.add("text", { class: "middle", x: middle, y: (plot.top + plot.bottom) / 2 }, "not recorded");
 }
 
-/** Draws each interval level across its own time, so that no line crosses a time that has no record. @type {(plot: Plot, x: import("./plot.js").Scale, intervals: Interval[]) => void} */
-function drawIntervals(plot, x, intervals) {
+/** Draws each interval level across its own time, so that no line crosses a time that has no record. @type {(plot: Plot, x: import("./plot.js").Scale, intervals: Interval[], amount: Amount) => void} */
+function drawIntervals(plot, x, intervals, amount) {
   const most = Math.max(...intervals.map((i) => Math.max(i.high_w + i.unheard_w, i.limit_w)));
   const least = Math.min(...intervals.map((i) => Math.min(i.low_w, i.limit_w || Infinity)));
-  const y = plot.vertical(1.04 * most, watts, Math.max(0, least - 0.12 * most));
+  const y = plot.vertical(1.04 * most, amount, Math.max(0, least - 0.12 * most));
   /** @type {(run: Interval[], pick: (interval: Interval) => number) => string[]} */
   const corners = (run, pick) => run.flatMap((i) => [i.from, i.to].map((time) => `${x(time).toFixed(1)} ${y(pick(i)).toFixed(1)}`));
   /** @type {(kind: string, some: Interval[], outline: (run: Interval[]) => string[]) => void} */
