@@ -11,12 +11,12 @@ import (
 )
 
 func TestARenewalIsBoundedAndALateOneUndoesNothing(t *testing.T) {
-	at := func(minutes time.Duration) site.Time { return site.Time(minutes * time.Minute) }
+	at := func(minutes site.Time) site.Time { return minutes * site.Time(time.Minute) }
 	s := new(State)
 	s.tokens = new(btree.Map[string, Token])
 	s.issueToken(at(0), "sign-in", Token{ID: "t", Role: "operator", Expires: at(60), Session: &signin.Session{Subject: "ada", Left: 30 * time.Minute}})
 	first := s.Token("t")
-	renew := func(minutes time.Duration, after uint64, role string) bool {
+	renew := func(minutes site.Time, after uint64, role string) bool {
 		return (&RenewSignIn{ID: "t", After: after, TTL: time.Hour, Role: role}).apply(s, at(minutes)).Refusal == nil
 	}
 	if !renew(15, 0, "user") || s.Token("t").Expires != at(75) || first.Session.Renewals != 0 {
