@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"splay/internal/base/auth"
+	"splay/internal/cluster/controller"
 	"splay/internal/lab/bench"
 	"splay/internal/lab/harness"
 	"splay/internal/lab/testbed"
@@ -29,11 +30,14 @@ type bedFlags struct {
 	config testbed.Config
 }
 
+const standFromUsage = "have the nodes of a sealed site stand if it has this many"
+
 func (f *bedFlags) add(cmd *cobra.Command) {
 	flags, c := cmd.Flags(), &f.config
 	flags.StringSliceVar(&c.Machines, "machines", nil, "spread the nodes over the `host:port` of these \"splay plant\" processes")
 	flags.StringSliceVar(&c.ControllerMachines, "controller-machines", nil, "run the controllers on the `host:port` of these instead")
 	flags.IntVar(&c.Allocators, "allocators", 0, allocatorsUsage)
+	flags.IntVar(&c.StandFrom, "stand-from", controller.DefaultStandFrom, standFromUsage)
 	flags.StringSliceVar(&c.AllocatorMachines, "allocator-machines", nil, "run the allocators on the `host:port` of these instead")
 	flags.StringVar(&c.Credentials, "credentials", "", "the `directory` of credentials that those machines have")
 	flags.IntVar(&c.AgentsPerProcess, "agents-per-process", 1, "with more than 1, agents run their guards themselves, unless an event may end or pause them")

@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
+	"splay/internal/cluster/controller"
 	"splay/internal/lab/policy"
 	"splay/internal/lab/record"
 	"splay/internal/lab/scenario"
@@ -83,6 +84,7 @@ type simFlags struct {
 	policy, profile     string
 	grants              bool
 	workers, allocators int
+	standFrom           int
 }
 
 func simCommand() *cobra.Command {
@@ -103,6 +105,7 @@ Exits 0 if every promise held, 1 if one broke, and 2 on bad input.`,
 	cmd.Flags().BoolVar(&f.grants, "record-grants", false, "also write grants.csv, a row for each renewal")
 	cmd.Flags().IntVar(&f.workers, "workers", min(max(runtime.GOMAXPROCS(0)/4, 1), 8), "cores to use, best idle ones; the records do not depend on it")
 	cmd.Flags().IntVar(&f.allocators, "allocators", 0, allocatorsUsage)
+	cmd.Flags().IntVar(&f.standFrom, "stand-from", controller.DefaultStandFrom, standFromUsage)
 	cmd.Flags().StringVar(&f.profile, "cpu-profile", "", "write a CPU profile to this `file`")
 	return cmd
 }
@@ -159,7 +162,7 @@ func verdict(cmd *cobra.Command, summary *record.Summary) error {
 func (f *simFlags) simulate(cmd *cobra.Command, s *scenario.Scenario) (*record.Run, error) {
 	began, line := time.Now(), newProgressLine(cmd)
 	defer line.clear()
-	options := sim.Options{Workers: min(f.workers, runtime.GOMAXPROCS(0)), Allocators: f.allocators}
+	options := sim.Options{Workers: min(f.workers, runtime.GOMAXPROCS(0)), Allocators: f.allocators, StandFrom: f.standFrom}
 	options.Progress = func(now time.Duration) {
 		line.show("%.0f of %g s, at %.1f× real time", now.Seconds(), s.DurationS, now.Seconds()/time.Since(began).Seconds())
 	}

@@ -36,6 +36,8 @@ type Config struct {
 	Reissues bool
 	// StuckAfter is how long a job that cannot start again by itself waits for a silent node, before it gives up its other nodes. 0 is for ever.
 	StuckAfter time.Duration
+	// StandFrom is how many nodes a sealed site must have for them to stand. 0 means [DefaultStandFrom].
+	StandFrom int
 }
 
 // Ports is a controller's whole world. No method blocks.

@@ -120,10 +120,11 @@ func (c *Controller) updateHost() {
 			if c.state.RackOf(node.Name) == nil {
 				rack = len(c.state.Wiring().Racks) // a restore's wiring may leave a node out
 			}
+			above := c.state.Above(node)
 			u.Nodes = append(u.Nodes, allocator.Node{
 				ID: id, Feeder: node.Feeder, Hardware: node.Hardware, Assignment: node.Assignment, Era: node.Era,
 				Weight: node.Weight(), Weighed: node.Weighed, Stopped: node.Stopped, LastStop: node.LastStop, Fenced: node.BeingFenced(), Outlet: outlet, Rack: uint32(rack),
-				Above: c.state.Above(node), Need: c.state.NodeNeed(node), NextEra: node.NextEra(),
+				Above: above, Metered: c.metered(above), Need: c.state.NodeNeed(node), NextEra: node.NextEra(),
 			})
 		}
 	}

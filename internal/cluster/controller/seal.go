@@ -211,6 +211,7 @@ func (l *leader) tendSeal() *corridor.Contract {
 	return l.lendRoom(&corridor.Contract{
 		Bounds: bounds, Sealed: contract.Sealed, Adopting: l.state.Total().Adopting > 0, NoBallast: l.state.Swing().NoBallast,
 		Clearance: l.reslicer.clearance, Cleared: l.reslicer.clearance > 0 && l.cleared() && !l.rampIsNear(),
+		Stands: l.stands(),
 	})
 }
 

@@ -38,7 +38,8 @@ func (n *node) hail(ctx context.Context, self datagram.HailBody, era *atomic.Uin
 	resolved, due := map[string]netip.AddrPort{}, map[string]time.Time{}
 	for wait.For(ctx, hailEvery) {
 		all := known.Load()
-		if n.hailing.served.Swap(false) || all == nil || len(*all) == 0 {
+		stands := n.clock.Now() < mono.Time(n.expiry.Load()) // Its heartbeat may be only just due.
+		if n.hailing.served.Swap(false) || stands || all == nil || len(*all) == 0 {
 			continue
 		}
 		addresses := slices.Clone(*all)

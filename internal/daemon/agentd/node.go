@@ -68,7 +68,7 @@ type node struct {
 	descended atomic.Bool
 	// descending says that it is on that way.
 	descending atomic.Bool
-	// expiry is the mono.Time at which the node's lease ends.
+	// expiry is the mono.Time at which the node's lease ends, or it no longer counts as standing.
 	expiry atomic.Int64
 
 	hailing hailing
@@ -150,7 +150,7 @@ func (n *node) Order(order *guard.Order) {
 }
 
 func (n *node) Holding(entitlement lease.Entitlement) {
-	n.expiry.Store(int64(entitlement.Expiry))
+	n.expiry.Store(int64(max(entitlement.Expiry, entitlement.Stands)))
 	if n.meter != nil {
 		n.meter(entitlement)
 	}
@@ -196,6 +196,10 @@ func (n *node) open(opener *datagram.Opener, packet []byte) loop.Step {
 		if _, err := opener.Open(*n.keys(), packet, &body); err == nil {
 			return func(now mono.Time) { n.receive(now, header, &body) }
 		}
+	case header.Kind == datagram.Call:
+		if _, err := opener.Open(*n.keys(), packet, new(datagram.CallBody)); err == nil {
+			return func(now mono.Time) { n.called(now, header.Stamp) }
+		}
 	case header.Kind == datagram.Disowning:
 		var by datagram.Roster
 		if _, err := opener.Open(*n.keys(), packet, &by); err == nil {
@@ -203,6 +207,16 @@ func (n *node) open(opener *datagram.Opener, packet []byte) loop.Step {
 		}
 	}
 	return nil
+}
+
+// callLasts is for how many more datagrams of the node's a call counts. One ask may go to several servers.
+const callLasts = 8
+
+// called takes a call that bears the stamp of one of the node's requests.
+func (n *node) called(now mono.Time, stamp datagram.Stamp) {
+	if n.stamp.Seq-stamp.Seq <= callLasts {
+		n.agent.Called(now)
+	}
 }
 
 func (n *node) receive(now mono.Time, header datagram.Header, body *datagram.ReplyBody) {

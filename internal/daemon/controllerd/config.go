@@ -41,6 +41,8 @@ type Config struct {
 	FenceAfterS  int32    `yaml:"fence_after_s"`
 	// StuckAfterS is how long a job waits for a silent node before it gives up its other nodes. 0 is for ever, and nil the default.
 	StuckAfterS *int32 `yaml:"stuck_after_s,omitempty"`
+	// StandFromNodes is how many nodes a sealed site must have for them to stand. 0 is the default.
+	StandFromNodes int `yaml:"stand_from_nodes,omitempty"`
 
 	// Dir is the directory of the file, in which FenceCommand runs.
 	Dir string `yaml:"-"`
@@ -65,6 +67,9 @@ func (c *Config) Complete() error {
 	}
 	if after := c.StuckAfterS; after != nil && *after != 0 && *after < leastStuckAfterS {
 		return fmt.Errorf("stuck_after_s: %d is under %d; 0 has a job wait for ever", *after, leastStuckAfterS)
+	}
+	if c.StandFromNodes < 0 {
+		return fmt.Errorf("stand_from_nodes: %d is negative", c.StandFromNodes)
 	}
 	return c.completeFencing()
 }

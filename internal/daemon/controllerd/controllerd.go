@@ -130,6 +130,7 @@ func (p *process) run(ctx context.Context) (err error) {
 		Steady:     recallSteady(config.DataDir, now),
 		Reissues:   true,
 		StuckAfter: config.stuckAfter(),
+		StandFrom:  config.StandFromNodes,
 	}
 	raft.node, control.controller = controller.NewRaft(now, whole, stored, raft), controller.New(now, whole, control)
 

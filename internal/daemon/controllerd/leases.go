@@ -46,6 +46,7 @@ type leasePlane struct {
 	host     *allocator.Host
 	sessions map[site.NodeID]*session // of the nodes that have proved their key
 	outbox   *outbox                  // what the holder of mu has posted, if anything
+	calls    []callee                 // likewise, for the nodes
 
 	rejected, dropped atomic.Uint64
 	refusals          *rate.Limiter // of the lines in the log
@@ -94,11 +95,14 @@ func (l *leasePlane) lock() mono.Time {
 
 // unlock releases mu, and only then sends what has been posted.
 func (l *leasePlane) unlock() {
-	posted := l.outbox
-	l.outbox = nil
+	posted, calls := l.outbox, l.calls
+	l.outbox, l.calls = nil, nil
 	if l.mu.Unlock(); posted != nil {
 		posted.send(l.keys.Load().peer[0])
 		l.outboxes.Put(posted)
+	}
+	if len(calls) > 0 {
+		l.sendCalls(calls)
 	}
 }
 

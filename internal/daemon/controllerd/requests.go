@@ -38,6 +38,7 @@ type session struct {
 	nextEra uint64
 	window  datagram.Window
 	heard   mono.Time // when the window last accepted a request
+	callee  callee
 }
 
 // exchange is one request on its way to a reply. Its memory is used again for the next.
@@ -187,7 +188,7 @@ func (l *leasePlane) serve(now mono.Time, x *exchange) bool {
 	}
 	accepted := s.window.Accept(x.header.Stamp)
 	if accepted {
-		s.heard = now
+		s.heard, s.callee = now, callee{node, x.key, x.arrival.From, x.header.Stamp}
 	} else if l.rejected.Add(1); x.header.Boot == s.window.Boot() {
 		return false
 	}
@@ -234,13 +235,17 @@ func (x *exchange) write(reply *datagram.ReplyBody) {
 
 // queue seals the reply, for sender to send.
 func (l *leasePlane) queue(x *exchange, sender *quiet.Sender) {
-	to := x.arrival.From
-	switch delay, arrives := l.cross(l.self(), Party{Node: x.node()}); {
+	l.sealFor(x.node(), x.key, x.packet.Bytes(), x.arrival.From, sender)
+}
+
+// sealFor seals a datagram to a node, for sender to send.
+func (l *leasePlane) sealFor(node site.NodeID, key datagram.Key, plain []byte, to netip.AddrPort, sender *quiet.Sender) {
+	switch delay, arrives := l.cross(l.self(), Party{Node: node}); {
 	case !arrives:
 	case delay == 0:
-		x.key.Seal(x.packet.Bytes(), func(packet []byte) { sender.Queue(packet, to) })
+		key.Seal(plain, func(packet []byte) { sender.Queue(packet, to) })
 	default:
-		x.key.Seal(x.packet.Bytes(), func(packet []byte) {
+		key.Seal(plain, func(packet []byte) {
 			own := bytes.Clone(packet)
 			time.AfterFunc(delay, func() { l.leases.NewSender().SendTo(own, to) })
 		})

@@ -53,6 +53,7 @@ const (
 	Disowning                 // the answer of a restored cluster that has forgotten or revoked the node; its body is the Roster
 	Question                  // from a task's node to one of its witnesses; its body is a vouch.Ask
 	Vouch                     // the answer, if it is yes; its body is the same
+	Call                      // from a server to a standing node: see [CallBody]
 )
 
 // Stamp names one message of one start of its sender. A reply carries the

@@ -36,6 +36,10 @@ type ReplyBody struct {
 	Reissued *Edition `wire:"1100"`
 }
 
+// CallBody is the body of a [Call], which says only that the node is to ask. Its header has the stamp
+// of the node's latest request, so a copy is of no use once the node has asked a few times more.
+type CallBody struct{}
+
 // Roster says where the controllers and the allocators are.
 type Roster struct {
 	Edition   Edition                      `json:"edition" wire:"1"`

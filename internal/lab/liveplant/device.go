@@ -95,13 +95,13 @@ func (d *Device) Blocks(accelerator int, write bool) bool {
 
 // Holding tells the meter what the node may draw from now on, by the machine's clock. It reports whether there was room.
 func (d *Device) Holding(e lease.Entitlement) bool {
-	return d.holds.push(int64(e.Watts), int64(e.Until), int64(e.Expiry), int64(e.Kept), int64(e.Allocation), int64(e.From), d.reporter)
+	return d.holds.push(int64(e.Watts), int64(e.Until), int64(e.Expiry), int64(e.Kept), int64(e.Allocation), int64(e.From), int64(e.Stands), d.reporter)
 }
 
 // entitlementOf undoes what Holding has pushed.
 func entitlementOf(n [holdWidth]int64) lease.Entitlement {
 	return lease.Entitlement{
-		Watts: site.Watts(n[0]), Until: mono.Time(n[1]), Expiry: mono.Time(n[2]),
+		Watts: site.Watts(n[0]), Until: mono.Time(n[1]), Expiry: mono.Time(n[2]), Stands: mono.Time(n[6]),
 		Fallback: lease.Fallback{Kept: site.Watts(n[3]), Allocation: site.Watts(n[4]), From: mono.Time(n[5])},
 	}
 }

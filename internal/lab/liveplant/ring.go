@@ -24,7 +24,7 @@ const (
 // The widths of the rings.
 const (
 	writeWidth = 2
-	holdWidth  = 7
+	holdWidth  = 8
 )
 
 func ringWords(entries, width int) int { return ringHeader + entries*(1+width) }

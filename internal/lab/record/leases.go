@@ -21,6 +21,8 @@ type Step struct {
 	// Lapsed is added to the nodes that have lost their lease, and Counted to the
 	// lapses of the row that is under way, which counts each node once.
 	Lapsed, Counted int
+	// Standing is added to the nodes that hold no lease by choice. Those do not count as lapsed.
+	Standing int
 	// Joined is added to the nodes that have ever had a lease.
 	Joined int
 	// Longest, unless it is 0, is how long a grant was good for, which is longer than any before.
@@ -52,13 +54,14 @@ type holding struct {
 	feeder       site.FeederID
 	leased       bool
 	lapsed       bool
+	standing     bool
 	counted      int // rows before this one have counted its lapses
 }
 
 // changes returns when the node's watts or its lease next change with no news, after an instant.
 func (h *holding) changes(after time.Duration) time.Duration {
 	e, next := &h.entitlement, agenda.Never
-	for _, at := range [...]mono.Time{e.Until, e.Expiry, e.From, h.orphan.Until, h.orphan.Expiry} {
+	for _, at := range [...]mono.Time{e.Until, e.Expiry, e.From, e.Stands, h.orphan.Until, h.orphan.Expiry} {
 		if time.Duration(at) > after {
 			next = min(next, time.Duration(at))
 		}
@@ -75,6 +78,9 @@ func (h *holding) at(at time.Duration) (leased bool, watts site.Watts) {
 	}
 	return now < max(h.entitlement.Expiry, h.orphan.Expiry), watts
 }
+
+// stands reports whether a node with no lease has none by choice at an instant.
+func (h *holding) stands(at time.Duration) bool { return mono.Time(at) < h.entitlement.Stands }
 
 // Orphan takes it that a node's agent has died. Its lease stays in force until it expires, whatever less the next agent
 // holds meanwhile: the guard goes on under it, and so it counts toward the cap.
@@ -141,7 +147,7 @@ func (l *Leases) Follow(to time.Duration) {
 	}
 	for i, at := l.expiries.First(); at < to; i, at = l.expiries.First() {
 		h := &l.nodes[i]
-		if leased, watts := h.at(at); watts != h.watts || h.leased && !leased {
+		if leased, watts := h.at(at); watts != h.watts || h.leased && !leased || h.standing && !h.stands(at) {
 			l.now = max(l.now, at)
 			l.set(i, Step{})
 		}
@@ -163,12 +169,20 @@ func (l *Leases) set(i int, step Step) {
 	l.list(i)
 	h := &l.nodes[i]
 	leased, watts := h.at(l.now)
+	standing := !leased && h.stands(l.now)
+	served, wasServed := leased || standing, h.leased || h.standing
+	if standing && !h.standing {
+		step.Standing = 1
+	} else if h.standing && !standing {
+		step.Standing = -1
+	}
+	h.standing = standing
 	switch {
-	case leased && h.lapsed:
+	case served && h.lapsed:
 		h.lapsed, h.counted, step.Lapsed = false, max(h.counted, rowsBefore(l.now)), -1
-	case leased && !h.leased:
+	case served && !wasServed:
 		step.Joined = 1
-	case !leased && h.leased:
+	case !served && wasServed:
 		h.lapsed, step.Lapsed = true, 1
 		if l.now%Interval != 0 && h.counted < rowsBefore(l.now) {
 			step.Counted = 1

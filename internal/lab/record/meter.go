@@ -25,6 +25,8 @@ type Row struct {
 	Writes, LapsedNodes            int
 	// StoreW is the mean power that a store gave, and StoreJ its charge at the end. DrawW and PeakW are after the store.
 	StoreW, StoreJ float64
+	// StandingNodes hold no lease by choice when the row begins.
+	StandingNodes int
 	// AbsentNodes have not yet had a lease when the row begins. They are not in power.csv.
 	AbsentNodes int
 }
@@ -42,15 +44,16 @@ type Meter struct {
 	capped time.Duration
 	cap    site.Watts
 
-	held    time.Duration // the instant that the grants have been followed to
-	granted site.Watts
-	feeders []feeder
-	raised  []site.FeederID // feeders whose grants rose at this instant
-	opened  int             // rows that the grants have reached
-	lapsed  int
-	longest time.Duration
-	leases  *Leases
-	grants  *bufio.Writer
+	held     time.Duration // the instant that the grants have been followed to
+	granted  site.Watts
+	feeders  []feeder
+	raised   []site.FeederID // feeders whose grants rose at this instant
+	opened   int             // rows that the grants have reached
+	lapsed   int
+	standing int
+	longest  time.Duration
+	leases   *Leases
+	grants   *bufio.Writer
 
 	levels  []levelMeter
 	sources *sourceMeter // nil if the site has none
@@ -152,8 +155,11 @@ func (m *Meter) Step(step Step) {
 	m.moveTo(step.At)
 	m.lapsed, m.longest = m.lapsed+step.Lapsed, max(m.longest, step.Longest)
 	m.joined += step.Joined
+	m.standing += step.Standing
 	if step.Counted > 0 {
-		m.rows[step.At/Interval].LapsedNodes += step.Counted
+		row := &m.rows[step.At/Interval]
+		row.LapsedNodes += step.Counted
+		row.StandingNodes = min(row.StandingNodes, m.scenario.Site.Nodes-row.LapsedNodes)
 	}
 	for i := range m.levels {
 		m.levels[i].step(&step)
@@ -194,6 +200,7 @@ func (m *Meter) moveTo(at time.Duration) {
 	for ; startOf(m.opened) < at; m.opened++ {
 		row := &m.rows[m.opened]
 		row.GrantedW, row.LapsedNodes, row.AbsentNodes = m.granted, m.lapsed, m.scenario.Site.Nodes-m.joined
+		row.StandingNodes = m.standing
 		for i := range m.feeders {
 			row.FeederGrantedW = max(row.FeederGrantedW, m.feeders[i].granted)
 		}

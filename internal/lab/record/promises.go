@@ -8,6 +8,7 @@ import (
 
 	"splay/internal/lab/agenda"
 	"splay/internal/lab/scenario"
+	"splay/internal/power/lease"
 )
 
 const (
@@ -158,7 +159,8 @@ func (r *Run) judgeLeases(s *Summary) Promise {
 	r.everyRow(&p, "nodes without a lease and no fault to explain it", func(i int, row *Row) bool {
 		return row.LapsedNodes > 0 && !explained[i] && row.LapsedNodes > r.nodesLost(stretch{startOf(i) - relapse, startOf(i + 1)})
 	})
-	cutOff := make([]int, len(r.Power))
+	// A standing node has no lease to keep, and counts as lapsed once it has gone unanswered for long enough.
+	cutOff, longCutOff := make([]int, len(r.Power)), make([]int, len(r.Power))
 	for e, when := range r.events {
 		if !r.hasProcesses() || e.Do != scenario.Isolate && e.Do != scenario.Kill && e.Do != scenario.Pause {
 			continue
@@ -170,8 +172,14 @@ func (r *Run) judgeLeases(s *Summary) Promise {
 		for i := r.rowAt(when.from + leaseLength + Interval); i < r.rowAt(when.to); i++ {
 			cutOff[i] = max(cutOff[i], nodes)
 		}
+		for i := r.rowAt(when.from + leaseLength + Interval + lease.StandsFor); i < r.rowAt(when.to); i++ {
+			longCutOff[i] = max(longCutOff[i], nodes)
+		}
 	}
-	r.everyRow(&p, "nodes that were cut off kept their leases", func(i int, row *Row) bool { return row.LapsedNodes+row.AbsentNodes < cutOff[i] })
+	r.everyRow(&p, "nodes that were cut off kept their leases", func(i int, row *Row) bool {
+		unserved := row.LapsedNodes + row.AbsentNodes
+		return unserved+row.StandingNodes < cutOff[i] || unserved < longCutOff[i]
+	})
 	return p
 }
 

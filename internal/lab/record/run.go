@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -116,6 +117,10 @@ func (r *Run) powerTable() [][]string {
 		"t_s", "draw_w", "peak_w", "granted_w", "cap_w", "feeder_granted_w", "work", "lapsed_nodes",
 		"ballast_w", "lapsed_over_floor_w", "feeder_peak_w", "feeder_debt_j", "writes",
 	}
+	stands := slices.ContainsFunc(r.Power, func(row Row) bool { return row.StandingNodes > 0 })
+	if stands {
+		header = append(header, "standing_nodes")
+	}
 	for _, column := range r.Extra {
 		header = append(header, column.Name)
 	}
@@ -126,6 +131,9 @@ func (r *Run) powerTable() [][]string {
 			Number(float64(row.GrantedW), 0), Number(float64(row.CapW), 0), Number(float64(row.FeederGrantedW), 0),
 			Number(row.Work, 5), strconv.Itoa(row.LapsedNodes),
 			Number(row.BallastW, 3), Number(row.LapsedOverFloorW, 3), Number(row.FeederPeakW, 4), Number(row.FeederDebtJ, 3), strconv.Itoa(row.Writes),
+		}
+		if stands {
+			cells = append(cells, strconv.Itoa(row.StandingNodes))
 		}
 		for _, column := range r.Extra {
 			cells = append(cells, Number(column.Values[i], 4))

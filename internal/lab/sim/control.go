@@ -65,6 +65,9 @@ type machine struct {
 
 // life is one run of a controller's process. It is the ports of all its loops.
 type life struct {
+	// callees are the nodes that have been given leave to stand, by the ids that they asked under.
+	callees map[site.NodeID]*node
+
 	*machine
 	raft       *consensus.Node        // nil in an allocator
 	controller *controller.Controller // likewise
@@ -117,6 +120,7 @@ func (m *machine) revive() {
 			if m.steady != nil {
 				whole.Steady = m.steady.Site(now)
 			}
+			whole.StandFrom = w.options.StandFrom
 			whole.StuckAfter = cmp.Or(w.options.StuckAfter, controller.DefaultStuckAfter)
 			l.raft, l.controller = controller.NewRaft(now, whole, m.disk.Load(), l), controller.New(now, whole, l)
 		}
@@ -317,6 +321,23 @@ func (h hostPorts) Telemetry(to site.ControllerID, telemetry *wire.Telemetry) {
 		h.after(lag, func() { h.receive(take) })
 	} else {
 		h.transmit(to, lag, take)
+	}
+}
+
+// Call implements allocator.Ports.
+func (h hostPorts) Call(id site.NodeID) {
+	n := h.callees[id]
+	if n == nil {
+		return
+	}
+	trip, fate := h.world.route(&h.sender, n.process)
+	if fate.Drop {
+		return
+	}
+	replies, at := h.desk.repliesTo(n), h.desk.now+trip+fate.Delay
+	*replies = append(*replies, delivery{at: at, order: h.sender.order(), packet: &packet{node: n, call: true}})
+	if fate.Repeat > 0 {
+		*replies = append(*replies, delivery{at: at + fate.Repeat, order: h.sender.order(), packet: &packet{node: n, call: true}})
 	}
 }
 

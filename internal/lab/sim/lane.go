@@ -53,7 +53,10 @@ func (l *lane) run(end, horizon time.Duration) {
 	}
 	for _, d := range l.replies {
 		n := d.packet.node
-		if n.awaited--; d.at == agenda.Never {
+		if !d.packet.call {
+			n.awaited--
+		}
+		if d.at == agenda.Never {
 			l.spare = append(l.spare, d.packet)
 			continue
 		}

@@ -92,6 +92,7 @@ func (w *World) route(from *sender, to Process) (time.Duration, Fate) {
 type packet struct {
 	node       *node
 	controller site.ControllerID
+	call       bool // it is only a server's call, which is not used again
 	request    wire.Request
 	reply      wire.Reply
 	membership uint64         // the version that its sender has, with [Options.Witnesses]
@@ -106,7 +107,9 @@ func (p *packet) setRequest(r *wire.Request) {
 	claims := append(old.Demand.Claims[:0], r.Demand.Claims...)
 	tasks, reports := append(old.Tasks[:0], r.Tasks...), append(old.Reports[:0], r.Reports...)
 	meters := append(old.Meters[:0], r.Meters...)
+	draws := append(old.Draws[:0], r.Draws...)
 	p.request = *r
+	p.request.Draws = draws
 	p.request.Demand.Claims, p.request.Tasks, p.request.Reports, p.request.Meters = claims, tasks, reports, meters
 }
 

@@ -48,6 +48,7 @@ type node struct {
 	unread             bool // the agent has yet to get status
 	inbox              inbox
 	awaited            int                 // requests that the controllers have yet to answer or drop
+	stands             bool                // by its latest entitlement
 	soonestEnd         time.Duration       // as in plant.Node, when last asked
 	footprint          footprint.Footprint // of the hardware, the guard and the agent
 	fetches            int                 // since they last started, or took new tasks
@@ -145,6 +146,9 @@ func (n *node) awake() bool { return n.agent != nil && n.paused == 0 }
 
 // undisturbed reports whether no reply and no end of a task can come before an instant, beside what is in the inbox.
 func (n *node) undisturbed(at time.Duration) bool {
+	if n.stands { // It may be called.
+		return false
+	}
 	if n.awaited == 0 && n.soonestEnd <= at {
 		n.soonestEnd = n.SoonestEnd()
 	}
@@ -178,6 +182,10 @@ func (n *node) step(at time.Duration) time.Duration {
 	// A paused agent's socket keeps the first datagrams for it.
 	for n.inbox.first() <= at && n.paused == 0 && n.free <= at {
 		p := n.inbox.pop().packet
+		if p.call {
+			n.takeCall(now)
+			continue
+		}
 		if n.agent != nil {
 			n.membership = max(n.membership, p.membership)
 			n.agent.Receive(now, p.controller, &p.reply)
@@ -191,6 +199,13 @@ func (n *node) step(at time.Duration) time.Duration {
 	}
 	n.setTimers(now)
 	return n.due()
+}
+
+func (n *node) takeCall(now mono.Time) {
+	if n.agent != nil {
+		n.agent.Called(now)
+		n.agentDue = n.agent.Next()
+	}
 }
 
 // settle follows a call to the agent or the guard that was not made in a step.
@@ -277,6 +292,7 @@ func (n *node) Status(status guard.Status) { n.status, n.unread = status, true }
 
 // Holding implements agent.Ports.
 func (n *node) Holding(entitlement lease.Entitlement) {
+	n.stands = entitlement.Stands != 0
 	virtual := entitlement.On(func(t mono.Time) mono.Time { return mono.Time(n.clock.virtual(t)) })
 	n.lane.holds = append(n.lane.holds, hold{at: n.now, node: n.index, entitlement: virtual})
 }

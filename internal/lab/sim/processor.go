@@ -80,6 +80,12 @@ func (l *life) answer(request delivery) {
 	if reply != nil {
 		p.setReply(reply)
 	}
+	if reply != nil && reply.Lease.Leave > 0 {
+		if l.callees == nil {
+			l.callees = map[site.NodeID]*node{}
+		}
+		l.callees[p.request.Node] = p.node
+	}
 	if reply == nil || !w.post(l.desk.repliesTo(p.node), l.free, &l.sender, p.node.process, p) {
 		l.desk.drop(p)
 	}

@@ -40,6 +40,8 @@ type Options struct {
 	Witnesses bool
 	// StuckAfter is as in controller.Config, but 0 means the default.
 	StuckAfter time.Duration
+	// StandFrom is as in controller.Config.
+	StandFrom int
 	// Cold has the site rise from its floors by the swing budget, as a real one would.
 	Cold bool
 	// Wiring, if it is not nil, replaces the scenario's.

@@ -99,7 +99,7 @@ func (s *Site) place(name Name) (*remote, controllerd.Config) {
 	if !name.seated() {
 		return s.machines[slices.IndexFunc(s.machines, func(m *remote) bool { return name.N < m.first+m.count })], controllerd.Config{}
 	}
-	config := controllerd.Config{ID: site.ControllerID(name.N), Peers: s.Addresses()}
+	config := controllerd.Config{ID: site.ControllerID(name.N), Peers: s.Addresses(), StandFromNodes: s.config.StandFrom}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	m := s.seats[config.ID].machine

@@ -147,7 +147,7 @@ func (m *merger) flush() time.Duration {
 	m.orderStore(through)
 	m.steps.take(through, func(_ int, at time.Duration, n *numbers) {
 		m.meter.Step(record.Step{
-			At: at, Feeder: site.FeederID(n[stepFeeder]), Node: int(n[stepNode]), Watts: site.Watts(n[stepWatts]),
+			At: at, Feeder: site.FeederID(n[stepFeeder]), Node: int(n[stepNode]), Watts: site.Watts(n[stepWatts]), Standing: int(n[stepStanding]),
 			Lapsed: int(n[stepLapsed]), Counted: int(n[stepCounted]), Longest: time.Duration(n[stepLongest]), Joined: int(n[stepJoined]),
 		})
 	})

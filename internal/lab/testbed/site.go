@@ -48,6 +48,8 @@ type Config struct {
 	// ControllerMachines, and allocators on AllocatorMachines, or else on the same ones.
 	Machines, ControllerMachines, AllocatorMachines []string
 	Allocators                                      int
+	// StandFrom is the controllers' stand_from_nodes.
+	StandFrom int
 	// AgentsPerProcess is 1 if zero. With more, guards have no process of their own, except on nodes whose agents an event strikes.
 	AgentsPerProcess int
 	// StartOver spreads the first starts of the agents over so long.

@@ -53,6 +53,7 @@ const (
 	stepLongest
 	stepJoined
 	stepNode
+	stepStanding
 )
 
 // tally sums one machine's readings. It follows each node's lease, so that the caller, which
@@ -84,7 +85,7 @@ func newTally(s *scenario.Scenario, first, count int, listGrants bool) *tally {
 	t.leases = record.NewLeases(s, first, count, grants, func(step record.Step) {
 		t.lapses += max(step.Lapsed, 0)
 		t.steps.add(step.At, &numbers{
-			stepFeeder: int64(step.Feeder), stepNode: int64(step.Node), stepWatts: int64(step.Watts),
+			stepFeeder: int64(step.Feeder), stepNode: int64(step.Node), stepWatts: int64(step.Watts), stepStanding: int64(step.Standing),
 			stepLapsed: int64(step.Lapsed), stepCounted: int64(step.Counted), stepLongest: int64(step.Longest), stepJoined: int64(step.Joined),
 		})
 	})

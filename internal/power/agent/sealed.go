@@ -149,7 +149,7 @@ func (a *Agent) splitSealed(now mono.Time, held site.Watts, expiry mono.Time) {
 		return
 	}
 	a.noteUses(now)
-	if !s.node.Ordered() {
+	if !s.node.Ordered() || a.awaitsFloor(now) {
 		return
 	}
 	// A bucket that ran dry would lower the limits under the least draws, so a sealed node uses no surge rating.
@@ -206,6 +206,20 @@ func (a *Agent) splitSealed(now mono.Time, held site.Watts, expiry mono.Time) {
 		s.unsent = false
 		a.sendOrder(now, held, expiry)
 	}
+}
+
+// awaitsFloor reports whether an idle node has been ordered ballast, and would lack its floor if it heard nothing more.
+// A new agent's does until any pledge of the last one's has ended. Its accelerators count as unsettled meanwhile.
+func (a *Agent) awaitsFloor(now mono.Time) bool {
+	if a.hw.Gap() == 0 || len(a.tasks) > 0 || a.holder.HasFloor(now) {
+		return false
+	}
+	for slot := range a.hw.Accelerators {
+		if a.seal.node.Standing(slot).Least > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // follow tells a task's model of its rhythm, and its sensors, of the limit that the corridor has given it.

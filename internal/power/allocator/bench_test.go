@@ -24,6 +24,7 @@ type lone struct {
 }
 
 func (*lone) Send(site.ControllerID, *Message) {}
+func (*lone) Call(site.NodeID)                 {}
 
 func (l *lone) Telemetry(_ site.ControllerID, told *wire.Telemetry) {
 	if l.telemetry != nil {

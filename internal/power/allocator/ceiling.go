@@ -81,6 +81,12 @@ func (h *Host) followWiring(now mono.Time) {
 	}
 }
 
+// fitsCount reports whether an ask that is sent now can confirm the latest change of the slices, and the leader waits for that.
+func (h *Host) fitsCount(now mono.Time) bool {
+	book := &h.voucher.Book().Wiring
+	return book.Fitting() && h.wired.sealing == book.Changed && now >= h.wired.sealed
+}
+
 // connect gives a node the slices in its record.
 func (n *node) connect() {
 	n.feeder.limits.Connect(&n.outlet, n.Outlet, n.floor, n.span)

@@ -21,7 +21,7 @@ type pledge struct {
 	allocation site.Watts
 	// confirmed is the latest epoch in which it is known to have no more than the Part.
 	confirmed lease.Epoch
-	// echo is when this Host sent the latest answer that the node has had.
+	// echo is when this Host sent the latest answer that the node has had, or when the node had stood on that.
 	echo mono.Time
 	// uses is the part of an equal share that its jobs hold, on average.
 	uses float64
@@ -89,7 +89,8 @@ func (n *node) takePledge(now mono.Time, ask *lease.Ask, demand *level.Demand) {
 	p, page, asked := &n.pledge, n.feeder.ledger.Page(), min(ask.Earliest(), now)
 	p.until, p.epoch, p.taken, p.allocation = asked.Add(lease.Shrunk(ask.Pledge)), ask.Epoch, ask.Taken, min(max(ask.Allocation, 0), n.span)
 	p.gap, p.taken = ask.Gap, p.taken-ask.Gap
-	p.echo, p.uses = min(ask.Echo, now), uses(demand, &n.Hardware, page.Equal(page.Share))
+	stood := min(max(ask.Stood, 0), lease.Heartbeat)
+	p.echo, p.uses = min(ask.Echo.Add(stood), now), uses(demand, &n.Hardware, page.Equal(page.Share))
 	// Until the seal, an agent that restarted could still get the Part of an older epoch from a server that lags.
 	if ask.Epoch == page.Epoch && p.allocation <= page.Allocation(n.Weight, n.protected) && asked >= n.feeder.ledger.Sealed() {
 		p.confirmed = ask.Epoch
@@ -158,6 +159,9 @@ func (h *Host) cover(now mono.Time) {
 			f.level = h.newLeveller()
 		}
 		f.slowed, f.deficit = slowed, 0
+		if !h.attend(now, f) {
+			continue
+		}
 		if !h.serves(f) {
 			f.ledger.Save(now, 0)
 			f.ceaseToWithhold(now)

@@ -19,10 +19,24 @@ type scheduled struct {
 
 // tellSchedule adds the node's schedule to a reply, unless the node has it. Only a Host that a majority vouches for is sure to have the latest.
 func (h *Host) tellSchedule(n *node, request *wire.Request, reply *wire.Reply) {
-	book, s := h.voucher.Book(), &n.feeder.scheduled
-	if reply.Lease.For == 0 || len(book.Cuts) == 0 && request.Scheduled == 0 {
+	if reply.Lease.For == 0 || len(h.voucher.Book().Cuts) == 0 && request.Scheduled == 0 {
 		return
 	}
+	if schedule := h.scheduleOf(n); schedule.Digest != request.Scheduled {
+		reply.Schedule = schedule
+	}
+}
+
+// scheduleDigest returns the [wire.Request.Scheduled] of a node that has the latest schedule.
+func (h *Host) scheduleDigest(n *node) uint64 {
+	if len(h.voucher.Book().Cuts) == 0 {
+		return 0
+	}
+	return h.scheduleOf(n).Digest
+}
+
+func (h *Host) scheduleOf(n *node) *curtail.Schedule {
+	book, s := h.voucher.Book(), &n.feeder.scheduled
 	if s.racks == nil || s.version != book.Version {
 		*s = scheduled{book.Version, map[uint32]*curtail.Schedule{}}
 	}
@@ -33,9 +47,7 @@ func (h *Host) tellSchedule(n *node, request *wire.Request, reply *wire.Reply) {
 	if s.racks[rack] == nil {
 		s.racks[rack] = new(n.schedule(book))
 	}
-	if s.racks[rack].Digest != request.Scheduled {
-		reply.Schedule = s.racks[rack]
-	}
+	return s.racks[rack]
 }
 
 func (n *node) schedule(book *lease.Book) curtail.Schedule {

@@ -214,7 +214,7 @@ func (f *feeder) excused() site.Watts { return max(f.away()-site.Watts(f.excuse.
 // spares reports whether a node has just returned to a Part that was lowered to make room for its own silence. That is
 // about to rise again, so the node keeps its least draws meanwhile. Its own ceilings hold it to any curtailment.
 func (h *Host) spares(now mono.Time, n *node) bool {
-	if now.Sub(n.granted) > silentAfter {
+	if n.late(now, n.granted) > silentAfter {
 		n.returned = now
 	}
 	n.granted = now

@@ -135,6 +135,8 @@ type givingWay struct {
 	// held says that many nodes beside the dead ones have only just fallen silent, as in a blip of the network or a rolling restart.
 	// Every concession then stays as it is.
 	held bool
+	// unhurried says that a multitude is dead, and that this is not the round in which their shortages are judged.
+	unhurried bool
 	// awaited says that some node still has watts that it has been told to give up.
 	awaited bool
 	// beneath sums the feeders' shortages beneath each named limit that has a dead node.
@@ -271,6 +273,7 @@ func (h *Host) judgeGivingWay(now mono.Time, p pressure) {
 	w.dead = dead > 0
 	w.awaited = awaited
 	w.held = w.dead && dead <= few && silent > min(few, 2*dead)
+	w.unhurried = dead > max(few, multitude) && !w.due && h.round%roundsPerSecond != 0
 	if w.held {
 		return
 	}

@@ -68,6 +68,7 @@ type Host struct {
 	primaries int // the feeders that this Host is the primary of
 	entrusted int // their nodes
 	ended     []Ended
+	calls     []*node // that are to be called until they ask
 	counters  Counters
 	news      News
 	demand    level.Demand
@@ -115,6 +116,12 @@ type feeder struct {
 	limits   lease.Limits
 
 	scheduled scheduled
+
+	// heartbeat is [Host.heartbeat] as of the last round, and metered counts the nodes that are [Node.Metered].
+	heartbeat time.Duration
+	metered   int
+	attention attention
+	draws     drawTally
 
 	pages  replica // an allocator's passes over this feeder alone
 	listed uint64  // the Book.Version that the last of those reflects
@@ -188,6 +195,7 @@ func (h *Host) Tick(now mono.Time) {
 		h.lead(now)
 	}
 	h.pollReads(now)
+	h.sendCalls(now)
 
 	if h.round%roundsPerReport == 0 {
 		h.news.Clock, h.news.Clocks = new(h.clock.Clock), h.clocks(now)
@@ -320,7 +328,7 @@ func (h *Host) sendSteering(now mono.Time, whole *wire.Steering) {
 
 // takeSteering takes the leader's advice, and passes on what this controller would need as the next leader.
 func (h *Host) takeSteering(now mono.Time, s *wire.Steering) {
-	h.takeContract(s.Contract)
+	h.takeContract(now, s.Contract)
 	if len(s.Minute) > 0 && h.replica == nil {
 		h.news.Minute = slices.Clone(s.Minute)
 	}

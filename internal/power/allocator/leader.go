@@ -49,7 +49,7 @@ func (h *Host) lead(now mono.Time) {
 		l.marks = [2]uint64{l.marks[1], h.applied}
 	}
 	if h.round%roundsPerRoll == 0 {
-		h.callRoll()
+		h.callRoll(now)
 	}
 	h.callFits()
 	if h.awaitsContract() {
@@ -133,14 +133,18 @@ func (h *Host) takeForLeader(now mono.Time, m *Message) {
 	}
 }
 
-// callRoll reports the nodes that have fallen silent.
-func (h *Host) callRoll() {
+// callRoll reports the nodes that have fallen silent. Those of a primary that has died can stand for a while before they find the next.
+func (h *Host) callRoll(now mono.Time) {
 	l := h.leader
 	for _, n := range h.nodes {
 		if n == nil {
 			continue
 		}
-		if p := l.presence(n.ID); !p.silent && l.ran-p.heard >= Silence {
+		p := l.presence(n.ID)
+		if p.silent || l.ran-p.heard < Silence {
+			continue
+		}
+		if !n.feeder.gathers(now) || l.ran-p.heard >= Silence+h.heartbeat() {
 			p.alive, p.silent = false, true
 			h.news.Silent = append(h.news.Silent, n.ID)
 		}

@@ -92,6 +92,8 @@ type Load struct {
 	Unseen site.Watts `wire:"560"`
 	// UnheardInUse is as in [lease.Load], for the others.
 	UnheardInUse site.Watts `wire:"870"`
+	// Standing counts those of the nodes that it serves which have leave to stand.
+	Standing int `wire:"60"`
 	// Shortages come with Loans.
 	Shortages []Shortage `wire:"1150"`
 }

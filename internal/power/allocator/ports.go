@@ -37,6 +37,8 @@ type Ports interface {
 	// Telemetry sends to the leader's controller, which may be this process's. It
 	// copies or encodes the telemetry before it returns.
 	Telemetry(to site.ControllerID, telemetry *wire.Telemetry)
+	// Call sends a call to the address that a node last asked from: see stand.go.
+	Call(node site.NodeID)
 	// Tell queues news for this process's controller, in order and without loss.
 	// The receiver owns it.
 	Tell(news News)
@@ -113,6 +115,8 @@ type Node struct {
 	Above []int `wire:"14"`
 	// Need is what its tasks need above the floor for the least level.
 	Need site.Watts `wire:"300"`
+	// Metered says that one of the limits above it has a meter.
+	Metered bool `wire:"60"`
 }
 
 // News is what a Host tells its controller. Every field is optional. Changes,
@@ -225,6 +229,7 @@ type Counters struct {
 	Shed       uint64 // dropped unopened, because of an overload
 	Extensions uint64 // answered for a session that another controller keeps
 	Unvouched  uint64 // answered with no lease, for want of a majority
+	Calls      uint64 // made to standing nodes
 	Sessions   uint64 // opened
 	Recounts   uint64 // finished as primary
 
@@ -237,6 +242,7 @@ type Counters struct {
 	Deaf       bool          // it is ready, and no majority answers its pings
 	Allocators []Allocator   // as in the Book
 	Resting    int           // feeders of the site whose nodes are left on their allocations
+	Standing   int           // nodes of the site that hold no lease by choice
 	Stuck      []site.Watts  // by feeder, as in [lease.Load]; nil unless this Host's controller leads
 	ReserveFor time.Duration // how much longer leases may use the reserve, with no further report
 	Exposure

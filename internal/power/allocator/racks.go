@@ -77,14 +77,28 @@ func (r *rackLoads) sample(now mono.Time, at site.Time, nodes []*node) {
 	}
 }
 
+// repeat adds to each rack its last sample again.
+func (r *rackLoads) repeat(at site.Time) {
+	r.surveyed = append(r.surveyed, at)
+	for i := range r.loads {
+		samples := r.loads[i].Samples
+		r.loads[i].Samples = append(samples, samples[len(samples)-1])
+	}
+}
+
 // sendLoads samples a feeder's racks. In the feeder's turn, which comes once a second, it sends the leader those samples, and which of its pools hold jobs back.
+// A calm feeder's racks are summed up once in that second.
 func (h *Host) sendLoads(now mono.Time, f *feeder, telemetry *wire.Telemetry) {
 	const turns = roundsPerSecond / roundsPerReport
 	if h.voucher.Book().Wiring.Changed == 0 || h.role.Leader == 0 || !f.ledger.Primary() {
 		f.racks = rackLoads{}
 		return
 	}
-	f.racks.sample(now, telemetry.At, f.nodes)
+	if f.calm(now) && len(f.racks.surveyed) > 0 {
+		f.racks.repeat(telemetry.At)
+	} else {
+		f.racks.sample(now, telemetry.At, f.nodes)
+	}
 	if (h.round/roundsPerReport+uint64(f.id))%turns != 0 {
 		return
 	}

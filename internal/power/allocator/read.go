@@ -91,6 +91,7 @@ func (h *Host) answerQuery(now mono.Time, from site.ControllerID, query *Query) 
 		n := h.node(id)
 		if n != nil && query.Hurry {
 			n.wanted = now + 1
+			h.call(now, n)
 		}
 		if called := h.sinceCall(now, id); n != nil && n.spoke != 0 {
 			rows = append(rows, Row{Echo: n.spoke, Grant: NodeGrant{

@@ -17,6 +17,7 @@ import (
 type deaf struct{}
 
 func (deaf) Send(site.ControllerID, *Message)             {}
+func (deaf) Call(site.NodeID)                             {}
 func (deaf) Telemetry(site.ControllerID, *wire.Telemetry) {}
 func (deaf) Tell(News)                                    {}
 

@@ -7,6 +7,7 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/internal/power/corridor"
 	"splay/internal/power/lease"
 	"splay/internal/power/wire"
 )
@@ -75,8 +76,8 @@ func (h *Host) sendMemories(now mono.Time) {
 	}
 }
 
-// survey sums up a feeder's nodes, and sends the leader its telemetry.
-func (h *Host) survey(now mono.Time, f *feeder) Load {
+// sumUp surveys a feeder's nodes and tends its corridor. It returns the keeper's status, if this Host has the keeper.
+func (h *Host) sumUp(now mono.Time, f *feeder) *corridor.Status {
 	page := f.ledger.Page()
 	load := Load{Feeder: f.id, Epoch: page.Epoch, Total: FeederTotal{Pool: f.ledger.Pools()}, Want: -1}
 	total, accounted := &load.Total, load.Total.Pool
@@ -84,6 +85,9 @@ func (h *Host) survey(now mono.Time, f *feeder) Load {
 	for _, n := range f.nodes {
 		if n.served(now) {
 			total.Nodes++
+			if n.leave > 0 {
+				load.Standing++
+			}
 			total.Granted += n.floor + max(n.held(), n.pledge.taken)
 			total.Draw += n.draw
 			unread = unread.Plus(n.unread)
@@ -96,11 +100,13 @@ func (h *Host) survey(now mono.Time, f *feeder) Load {
 			load.UnheardInUse += n.inUse(n.Weight)
 		}
 	}
+	f.draws.latest = total.Draw
 	summary := f.level.Summary(now)
-	kept := h.tendCorridor(now, f, total.Draw, total.Granted, &summary)
+	kept := h.tendCorridor(now, f, f.draw(now), total.Granted, &summary)
 	load.Overdrawn = kept != nil && f.sealing.keeper.Overdrawn()
-	measured := total.Draw
-	total.Draw = f.sealing.correct(now, total.Draw)
+	if h.callForOrders(now, f) || kept != nil && h.contract.Clearance > 0 {
+		f.move(now)
+	}
 	if f.ledger.Primary() && !page.Counting() {
 		load.Frozen = max(page.Mint()-accounted, 0)
 	}
@@ -110,6 +116,30 @@ func (h *Host) survey(now mono.Time, f *feeder) Load {
 	if f.serving >= settling {
 		load.Want = h.curtailedWant(now, f, f.wantOfAll(summary.Want))
 	}
+	f.attention.surveyed = surveyed{load, summary, unread, f.sealing.edges(now)}
+	return kept
+}
+
+// draw returns what the nodes that are served are measured to draw together.
+func (f *feeder) draw(now mono.Time) site.Watts {
+	if f.heartbeat == 0 {
+		return f.draws.latest
+	}
+	return f.draws.at(now.Add(-drawLag))
+}
+
+// survey returns this Host's account of a feeder, and sends the leader its telemetry.
+func (h *Host) survey(now mono.Time, f *feeder) Load {
+	var kept *corridor.Status
+	if f.surveyDue(now) {
+		kept = h.sumUp(now, f)
+	} else {
+		f.sealing.drawn.Note(now, f.draw(now), true)
+	}
+	last, measured := &f.attention.surveyed, f.draw(now)
+	load := last.load
+	total := &load.Total
+	total.Draw = last.edges.Correct(measured)
 	if f.ledger.Primary() {
 		load.Loans = new(f.loans)
 		load.Shortages = f.shortages
@@ -117,8 +147,8 @@ func (h *Host) survey(now mono.Time, f *feeder) Load {
 
 	telemetry := wire.Telemetry{
 		From: h.self.ID, Feeder: f.id, At: h.clock.Site(now),
-		Nodes: total.Nodes, Draw: total.Draw, Granted: total.Granted, Level: summary, Corridor: kept,
-		Correction: total.Draw - measured, Unread: unread,
+		Nodes: total.Nodes, Draw: total.Draw, Granted: total.Granted, Level: last.summary, Corridor: kept,
+		Correction: total.Draw - measured, Unread: last.unread,
 	}
 	reports, meters := f.reports, f.meters
 	for more := h.role.Leader != 0; more; more = len(reports)+len(meters)+len(f.lapsed) > 0 {
@@ -139,7 +169,7 @@ func (h *Host) survey(now mono.Time, f *feeder) Load {
 // over a lossy link, and it leaves a new leader nothing to ask for.
 func (h *Host) sendRoll(now mono.Time) {
 	h.newcomer = false
-	for heard := range h.roll(func(n *node) bool { return inRoll(now, n.heard) }) {
+	for heard := range h.roll(func(n *node) bool { return n.inRoll(now) }) {
 		h.send(now, h.role.Leader, Message{Heard: heard})
 	}
 }
@@ -164,8 +194,10 @@ func (h *Host) roll(marked func(*node) bool) iter.Seq[*Heard] {
 	}
 }
 
-// inRoll reports whether an instant is recent enough for a roll that is sent now.
-func inRoll(now, at mono.Time) bool { return at != 0 && now.Sub(at) <= roundsPerRoll*lease.PingEvery }
+// inRoll reports whether the node has been heard since the last roll, or is not yet due.
+func (n *node) inRoll(now mono.Time) bool {
+	return n.heard != 0 && now.Sub(n.heard) <= max(n.leave, roundsPerRoll*lease.PingEvery)
+}
 
 func (f *feeder) takeLoad(now mono.Time, from lease.Incarnation, sent mono.Time, load Load) {
 	i := slices.IndexFunc(f.loads, func(l heardLoad) bool { return l.from.ID == from.ID })
@@ -247,6 +279,7 @@ func (h *Host) count(now mono.Time) *Counters {
 		if f.ledger.Primary() {
 			counters.Primaries++
 		}
+		counters.Standing += f.load(f.ledger.Page().Primary, now).Standing
 		if f.loans.Resting {
 			counters.Resting++
 		}

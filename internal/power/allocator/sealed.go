@@ -32,10 +32,11 @@ type sealing struct {
 }
 
 // takeContract takes the leader's contract, which is nil from a leader whose cluster has yet to finish its upgrade.
-func (h *Host) takeContract(contract *corridor.Contract) {
+func (h *Host) takeContract(now mono.Time, contract *corridor.Contract) {
 	if contract == nil {
 		return
 	}
+	h.moveFor(now, contract)
 	was := h.sealed()
 	h.contract = new(*contract)
 	h.contract.Bounds = slices.Clone(contract.Bounds)
@@ -265,12 +266,12 @@ func (h *Host) outageCapped() bool {
 	return book.OutageCap != 0 && book.OutageCap < book.Cap
 }
 
-// correct is as [corridor.Keeper.Correct], if this Host keeps the corridor.
-func (s *sealing) correct(now mono.Time, measured site.Watts) site.Watts {
+// edges is as [corridor.Keeper.Edges], if this Host keeps the corridor.
+func (s *sealing) edges(now mono.Time) corridor.Edges {
 	if s.keeper == nil {
-		return measured
+		return corridor.Edges{}
 	}
-	return s.keeper.Correct(now, measured)
+	return s.keeper.Edges(now)
 }
 
 // pace returns how the allocations give way to new floors.

@@ -79,6 +79,8 @@ type node struct {
 	spoke mono.Time
 	said  site.Watts
 
+	onLeave
+
 	version string
 	wanted  mono.Time    // when a read last asked it to confirm
 	former  []wire.Meter // name the latest tasks that it no longer has
@@ -142,6 +144,7 @@ func (h *Host) setNode(told *Node) {
 	n.keepFormer(told.Assignment.Tasks)
 	n.noteAdmission(told)
 	n.feeder.stopped += told.stoppedWeight() - n.stoppedWeight()
+	n.feeder.metered += told.meters() - n.meters()
 	n.Node = *told
 	n.feeder.standing.add(&n.Node, +1)
 	n.feeder.weighed = max(n.feeder.weighed, n.Weighed)
@@ -151,12 +154,24 @@ func (h *Host) setNode(told *Node) {
 	n.floor = n.Hardware.NodeFloor()
 	n.span = n.Hardware.NodePeak() - n.floor
 	n.connect()
+	if n.leave > 0 && h.awaits(h.next, n) {
+		h.call(h.next, n)
+	}
+}
+
+// meters returns the node's part of its feeder's count of the nodes that are [Node.Metered].
+func (n *Node) meters() int {
+	if n.Metered {
+		return 1
+	}
+	return 0
 }
 
 func (h *Host) removeNode(id site.NodeID) {
 	if n := h.node(id); n != nil {
 		n.feeder.ledger.Forget(&n.session)
 		n.feeder.stopped -= n.stoppedWeight()
+		n.feeder.metered -= n.meters()
 		n.feeder.limits.Disconnect(&n.outlet)
 		n.feeder.standing.add(&n.Node, -1)
 		n.feeder.nodes = slices.DeleteFunc(n.feeder.nodes, func(other *node) bool { return other == n })
@@ -170,7 +185,7 @@ func (n *node) served(now mono.Time) bool {
 	if n.feeder.slowed {
 		within = lease.Term
 	}
-	return now.Sub(n.heard) <= within && n.feeder.ledger.Keeps(&n.session)
+	return n.late(now, n.heard) <= within && n.feeder.ledger.Keeps(&n.session)
 }
 
 // Serve answers a node, or returns nil if no answer is due. The driver has
@@ -193,6 +208,7 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 		return nil
 	}
 
+	wasHeard, hadFailed := n.answers(now) && n.served(now), n.failed
 	reply := &h.reply
 	*reply = wire.Reply{
 		Clock: h.clock.Site(now), Shift: h.clock.shift, Guess: !h.clock.running,
@@ -241,8 +257,14 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 		reply.ProbesInTurn = reply.Probes && h.voucher.Book().OnlyCurtailmentAwaits(f.id)
 		reply.Lease.Session, reply.Lease.Given = ask.Session, n.session.Given()
 		reply.Lease.Again = n.spoke < n.wanted && now.Sub(n.wanted) < ReadTimeout
+		h.giveLeave(now, n, request, &reply.Lease)
+		if !wasHeard || n.failed != hadFailed {
+			f.stir(now)
+		}
 	case lease.Refused: // This is no extension.
+		n.setLeave(0)
 	default:
+		n.setLeave(0)
 		h.counters.Extensions++
 	}
 	return reply
@@ -266,6 +288,7 @@ func (h *Host) give(now mono.Time, n *node, ask *lease.Ask, demand *level.Demand
 		books.Pool = ledger.Pool(&n.session)
 	}
 	books.Sealed = h.sealed() && n.corridor != nil && !n.corridor.Fresh()
+	books.Heartbeat = n.feeder.heartbeat
 	var watts site.Watts
 	watts, reply.Offer = n.feeder.level.Serve(now, n.ID, &n.Hardware, demand, books)
 	if n.feeder.slowed && n.feeder.loans.Resting {
@@ -291,7 +314,8 @@ func (h *Host) give(now mono.Time, n *node, ask *lease.Ask, demand *level.Demand
 // listen keeps what a request says beside the lease.
 func (h *Host) listen(now mono.Time, n *node, request *wire.Request) {
 	ask := &request.Lease
-	h.newcomer = h.newcomer || n.heard == 0 || now.Sub(n.heard) > Silence/2
+	h.newcomer = h.newcomer || n.heard == 0 || n.late(now, n.heard) > Silence/2
+	tallied, was := n.feeder.heartbeat > 0 && n.served(now), n.draw
 	n.heard, n.epoch = now, ask.Epoch
 	if ask.Echo != 0 {
 		n.spoke, n.said = min(ask.Earliest(), now), ask.Held
@@ -299,6 +323,9 @@ func (h *Host) listen(now mono.Time, n *node, request *wire.Request) {
 	n.draw, n.roundTrip = request.Draw, request.RoundTrip
 	confine(&n.draw, 0, n.mostDraw())
 	n.takeDoubts(request)
+	if tallied {
+		n.tallyDraws(now, was, request)
+	}
 	n.feeder.visited = true
 	n.corridor = request.Corridor.Vetted(&n.Hardware)
 	n.badSensors, n.badLimits = request.BadSensors, request.BadLimits

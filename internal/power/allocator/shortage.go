@@ -16,6 +16,9 @@ import (
 // nodes lack beneath a limit and what its other nodes could give up there. Every Host adds those up, and comes to the same concession.
 // A standby therefore states narrowed slices too, and a new primary goes on from its predecessor's word.
 
+// Nobody gives way for a multitude of dead nodes, so their shortages are only shown. Those are judged once a second.
+const multitude = 64
+
 // Shortage is a primary's account of its feeder's nodes beneath a named limit that has a dead node, on any feeder.
 type Shortage struct {
 	Limit wiring.LimitID `wire:"1"`
@@ -49,6 +52,9 @@ func (n *node) limitOf(i int) wiring.LimitID {
 // concedeBeneathLimits adds up the feeders' shortages, and decides how far the nodes give way beneath each limit.
 func (h *Host) concedeBeneathLimits() {
 	w := &h.way
+	if w.unhurried {
+		return
+	}
 	clear(w.beneath)
 	for _, f := range h.feeders {
 		for _, s := range f.shortages {
@@ -82,7 +88,7 @@ func (w *givingWay) givenBeneath(f *feeder) (most site.Watts) {
 
 // judgeShortages replaces the feeder's shortages, as its primary. A new one has yet to hear its nodes, and would take them all for dead.
 func (f *feeder) judgeShortages(now mono.Time, w *givingWay) {
-	if now.Sub(f.unsettled) < silentAfter || w.held {
+	if f.gathers(now) || w.held || w.unhurried {
 		return
 	}
 	f.shortages = nil // The last list may be in a message that has yet to be sent.
@@ -131,7 +137,7 @@ func compareLimit(s Shortage, limit wiring.LimitID) int { return cmp.Compare(s.L
 
 // narrowSlices brings the server's account of the named limits up to date with the concessions, for all of the feeder's nodes at once.
 func (f *feeder) narrowSlices(now mono.Time, w *givingWay) {
-	if len(f.shortages) == 0 && !f.narrowed {
+	if (len(f.shortages) == 0 || !w.due) && !f.narrowed {
 		return
 	}
 	f.narrowed = false
@@ -140,6 +146,7 @@ func (f *feeder) narrowSlices(now mono.Time, w *givingWay) {
 		f.narrowed = f.narrowed || len(n.givenBeneath) > 0
 		for i, pool := range n.outlet.Pools {
 			pool.GivenWay = f.covered(n.limitOf(i), w)
+			f.narrowed = f.narrowed || pool.GivenWay > 0
 		}
 	}
 }

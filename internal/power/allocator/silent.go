@@ -136,7 +136,7 @@ func (r *roll) countJobs(n *node, weight, protected site.Watts) {
 
 // answers reports whether the node has lately shown that it hears this Host.
 func (n *node) answers(now mono.Time) bool {
-	return n.pledge.echo != 0 && now.Sub(n.pledge.echo) <= silentAfter
+	return n.pledge.echo != 0 && n.late(now, n.pledge.echo) <= silentAfter
 }
 
 // welcome counts a node that has opened a session as heard, since only an answer has it do that. Its peak is released at once,
@@ -251,7 +251,7 @@ func (f *feeder) callNodes(now mono.Time, lag time.Duration, lendable site.Watts
 // siteHasDead says that some node of the site is dead.
 func (f *feeder) judgeLoans(now mono.Time, r *roll, siteHasDead bool) {
 	page, was := f.ledger.Page(), f.loans
-	if now.Sub(f.unsettled) < silentAfter && r.silent > was.Silent {
+	if f.gathers(now) && r.silent > was.Silent {
 		return
 	}
 	if change := r.silent - was.Silent; max(change, -change) > page.Basis/remeasure || was.Resting {
@@ -276,7 +276,8 @@ func (f *feeder) judgeLoans(now mono.Time, r *roll, siteHasDead bool) {
 		f.restsUntil = max(f.restsUntil, now.Add(slowRest))
 	}
 	equal := page.Equal(page.Share - page.Failed)
-	wanted := kept > 0 && float64(kept) > room && !r.onLoans || now < f.restsUntil
+	crowded := kept > 0 && float64(kept) > room
+	wanted := (crowded || f.wouldStand()) && !r.onLoans || now < f.restsUntil
 	f.loans.Resting = wanted && page.Allots() && float64(page.Part) >= nearlyEqual*float64(equal)
 	f.loans.Unlending = f.loans.Resting && now < f.restsUntil
 
@@ -293,6 +294,9 @@ func (f *feeder) judgeLoans(now mono.Time, r *roll, siteHasDead bool) {
 		f.loans.NotYetGiven = f.notYetGiven(now)
 	}
 }
+
+// gathers reports whether the feeder's primary is so new that some of its nodes may have yet to come to it.
+func (f *feeder) gathers(now mono.Time) bool { return now.Sub(f.unsettled) < f.heartbeat+silentAfter }
 
 // gangsWait reports whether a few silent nodes hold most of the others down. A gang moves at the speed of its slowest
 // member, so it gains nothing by borrowing. And a member that falls silent while it lends holds it far under an equal share
@@ -438,7 +442,7 @@ func (f *feeder) withhold(now mono.Time, r *roll, p pressure, way *givingWay) {
 // ceaseToWithhold is for a Host that does not serve the feeder. A primary that has just been replaced still has the room
 // for the dead nodes' peaks in its pools, and must not lend that to the nodes which have yet to move.
 func (f *feeder) ceaseToWithhold(now mono.Time) {
-	if f.conceded == 0 || now.Sub(f.unsettled) >= silentAfter {
+	if f.conceded == 0 || !f.gathers(now) {
 		f.ledger.Withhold(0, 0)
 	}
 }

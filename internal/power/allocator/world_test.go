@@ -437,6 +437,8 @@ func (p *process) Send(to site.ControllerID, message *Message) {
 	})
 }
 
+func (*process) Call(site.NodeID) {}
+
 func (p *process) Telemetry(to site.ControllerID, telemetry *wire.Telemetry) {
 	if p.w.telemetry != nil {
 		p.w.telemetry(to, telemetry)

@@ -109,6 +109,8 @@ type Contract struct {
 	Cleared bool `wire:"510"`
 	// NoBallast says that the operator forbids it.
 	NoBallast bool `wire:"511"`
+	// Stands says that the site is so large that its feeders are to rest, and its nodes to stand: see standing.go.
+	Stands bool `wire:"60"`
 	// Lending is as in the leader's state when the version of its lease table was AsOf: see room.go.
 	Lending Lending `wire:"1900"`
 	AsOf    uint64  `wire:"1901"`

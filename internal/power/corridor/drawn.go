@@ -51,14 +51,19 @@ func (d *Drawn) widen(now mono.Time, r Range, rest, width site.Watts) Range {
 	return r
 }
 
-// Correct returns the best estimate of the feeder's draw, from the sum of its nodes' readings. A sum that is outside the corridor by
-// no more than the sensors may err is taken to be at its edge. One that is further out stands, and can contradict the ledger.
-func (k *Keeper) Correct(now mono.Time, measured site.Watts) site.Watts {
+// Edges are what a feeder's draw is known to lie between, and by how much its sensors may err. The zero Edges know nothing.
+type Edges struct {
+	Range
+	tolerance site.Watts
+}
+
+// Edges returns those of the last moment.
+func (k *Keeper) Edges(now mono.Time) Edges {
 	const deviations = 5
 	var bias, variance float64
 	for _, m := range k.members {
-		if m.silent(now) || m.report.Soft {
-			return measured
+		if k.partial || m.silent(now) || m.report.Soft {
+			return Edges{}
 		}
 		for _, group := range m.report.Groups {
 			count, most := float64(group.Slots.Count()), float64(group.Holds.Most+m.Hardware.Idle)
@@ -67,9 +72,14 @@ func (k *Keeper) Correct(now mono.Time, measured site.Watts) site.Watts {
 		}
 	}
 	rest, tolerance := k.rest(), site.Watts(bias+deviations*math.Sqrt(variance))
-	edges := k.ledger.past.hull(k.ledger.sums, now.Add(-silence)).plus(Range{rest, rest})
-	if k.partial || measured < edges.Least-tolerance || measured > edges.Most+tolerance {
+	return Edges{k.ledger.past.hull(k.ledger.sums, now.Add(-silence)).plus(Range{rest, rest}), tolerance}
+}
+
+// Correct returns the best estimate of the feeder's draw, from the sum of its nodes' readings. A sum that is outside the corridor by
+// no more than the sensors may err is taken to be at its edge. One that is further out stands, and can contradict the ledger.
+func (e Edges) Correct(measured site.Watts) site.Watts {
+	if measured < e.Least-e.tolerance || measured > e.Most+e.tolerance {
 		return measured
 	}
-	return min(max(measured, edges.Least), edges.Most)
+	return min(max(measured, e.Least), e.Most)
 }

@@ -82,6 +82,8 @@ type member struct {
 	// report is its latest. It is nil until the node has answered one of this keeper's tickets.
 	report *Report
 	heard  mono.Time
+	// leave is as in [Keeper.Excuse].
+	leave time.Duration
 	// grant is its latest, and pending says that the node is not known to have taken it.
 	grant   *Grant
 	pending bool
@@ -136,8 +138,10 @@ func (k *Keeper) Tend(now mono.Time, terms Terms, members []Member) {
 	k.proposer.plan(now, k)
 }
 
-func (m *member) silent(now mono.Time) bool { return m.report == nil || now.Sub(m.heard) > silence }
-func (m *member) unsettled() bool           { return m.report == nil || m.report.Covers == 0 }
+func (m *member) silent(now mono.Time) bool {
+	return m.report == nil || now.Sub(m.heard) > m.leave+silence
+}
+func (m *member) unsettled() bool { return m.report == nil || m.report.Covers == 0 }
 
 // advance brings the ledger up to the present, under the feeder's parts of the bounds and its loans.
 func (k *Keeper) advance(now mono.Time) {
@@ -284,8 +288,17 @@ func (k *Keeper) newGrant(orders []Order) *Grant {
 	return &Grant{Ticket: k.ticket, Orders: orders, Memory: k.ledger.keep, Past: k.past()}
 }
 
-// order enters and returns as much of the proposal as fits: all of it, or its widenings on one side, or none of those.
-func (k *Keeper) order(now mono.Time, m *member) (orders []Order) {
+// order enters and returns as much of the proposal as fits.
+func (k *Keeper) order(now mono.Time, m *member) []Order {
+	orders, counted, fits := k.fitting(m)
+	if fits {
+		k.count(now, m, counted)
+	}
+	return orders
+}
+
+// fitting returns the orders for all of the proposal, or for its widenings on one side, or for none of those, and what the node then counts for.
+func (k *Keeper) fitting(m *member) (orders []Order, counted Range, fits bool) {
 	report, firm := m.report, m.report.firm(m.Hardware)
 	proposed := make([]Setting, len(report.Groups))
 	for i := range report.Groups {
@@ -297,8 +310,7 @@ func (k *Keeper) order(now mono.Time, m *member) (orders []Order) {
 		}
 	}
 	for _, may := range [...]struct{ rise, fall bool }{{true, true}, {true, false}, {false, true}, {false, false}} {
-		var counted Range
-		orders = nil
+		orders, counted = nil, Range{}
 		for i := range report.Groups {
 			group, next := &report.Groups[i], proposed[i]
 			if next == (Setting{}) {
@@ -314,11 +326,10 @@ func (k *Keeper) order(now mono.Time, m *member) (orders []Order) {
 			counted = counted.plus(group.Holds.hull(span).times(group.Slots.Count()))
 		}
 		if m.counted.contains(counted) || k.opened && k.ledger.fits(k.ledger.sums.minus(m.counted).plus(counted)) {
-			k.count(now, m, counted)
-			return orders
+			return orders, counted, true
 		}
 	}
-	return nil
+	return nil, Range{}, false
 }
 
 // Cost returns what a node's limits cost above its floor, once it has taken a grant, which may be nil.

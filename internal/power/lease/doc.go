@@ -65,6 +65,10 @@
 // a lease, under a pledge (pledge.go), and may hold more only while a server keeps the others' in its pools (reserve.go).
 // An idle node lends part of its floor in the same way (gap.go).
 //
+// # Standing
+//
+// On a large sealed site a node gives up its lease, and asks once a second or when it is called (stand.go).
+//
 // # Imports
 //
 // Small feeders that have one primary lend each other the watts in their pools (imports.go).

@@ -86,6 +86,7 @@ type Holder struct {
 	to        []site.ControllerID
 
 	lender
+	stander
 	outlet outlet
 }
 
@@ -116,6 +117,9 @@ func (h *Holder) SetControllers(controllers []site.ControllerID) {
 func (h *Holder) Next() mono.Time {
 	if h.backOff != 0 {
 		return h.resume
+	}
+	if h.stands != 0 {
+		return h.nextHeartbeat()
 	}
 	due := h.ask.Sent.Add(h.pace)
 	if !h.hurried {
@@ -159,8 +163,8 @@ func (h *Holder) lowersAt() mono.Time {
 }
 
 // Hurry makes Poll due at once: ahead of an edge, or after Return. An overloaded
-// server's pace holds that back, and so does the back-off of a node with no lease.
-func (h *Holder) Hurry() { h.hurried = true }
+// server's pace holds that back, and so does the back-off of a node with no lease. A standing node has no watts to ask for.
+func (h *Holder) Hurry() { h.hurried = h.hurried || h.stands == 0 }
 
 // Poll returns an ask and the controllers to send it to, which are none if
 // nothing is due. The slice is valid until the next Poll.
@@ -189,6 +193,7 @@ func (h *Holder) Poll(now mono.Time) (Ask, []site.ControllerID) {
 	h.pledge(now)
 	h.ask.Imported = h.importedFrom(h.ask.Server)
 	h.ask.Lag = now.Sub(h.echoed)
+	h.ask.CanStand, h.ask.Stood = h.canStand(now), min(h.leave, h.ask.Lag)
 	h.ask.Lapsed = h.lapses.recent(now)
 	return h.ask, h.to
 }
@@ -202,6 +207,8 @@ func (h *Holder) address(now mono.Time) {
 		h.include(h.route.Primary.ID)
 	}
 	switch {
+	case h.Standing(now):
+		h.addressHeartbeat()
 	case now >= h.lowAt() && now < h.expiry:
 		h.include(h.route.Standby.ID)
 		switch last := h.lowAt().Add(retry); {
@@ -267,6 +274,7 @@ func (h *Holder) Receive(now mono.Time, from site.ControllerID, grant *Grant) bo
 		h.takeImport(now, grant)
 		h.given, h.epoch = max(h.given, grant.Given), h.ask.Epoch
 		h.served, h.ask.Echo, h.echoed, h.waiting = grant.Serial.Seq, grant.Stamp, now, 0
+		h.leave = 0
 		if h.served < h.ask.Serial.Seq {
 			h.waiting = h.ask.Sent
 		}
@@ -280,16 +288,24 @@ func (h *Holder) Receive(now mono.Time, from site.ControllerID, grant *Grant) bo
 	if grant.For <= 0 {
 		return newest // Without a majority, the sender's route is no better than ours.
 	}
+	stood := h.Standing(now)
 	if now < grant.Sent.Add(grant.For) {
 		h.backOff = 0
 		h.covered = max(h.covered, grant.Sent.Add(min(grant.For-max(grant.Uncovered, 0), Term-Drift)))
 		h.allot(now, grant)
+		if h.takeLeave(now, grant, newest) {
+			h.follow(now, sender, &grant.Route)
+			return true
+		}
 	}
 	// A lease that has ended is not begun again by one who does not know its epoch.
 	if h.epoch != 0 && h.epoch >= grant.Oldest && (now < h.expiry || h.epoch <= grant.Route.Epoch) {
 		h.expiry = max(h.expiry, grant.Sent.Add(min(grant.For, Term-Drift)))
-		h.lapses.follow(now, h.leased, now < h.expiry)
+		h.lapses.follow(now, h.leased || stood, now < h.expiry)
 		h.leased = now < h.expiry
+	}
+	if h.leased {
+		h.stands = 0
 	}
 	// An answer from before the session knows nothing of it, but news of a later epoch is news.
 	if grant.Serial.Seq >= h.opened || grant.Route.Epoch > h.route.Epoch {

@@ -318,6 +318,12 @@ func (l *Limits) Review(now, soundUntil mono.Time) {
 	}
 }
 
+// ReviewUntil reviews the outlets now, and puts the next review off until an instant. It is for nodes that neither promise nor borrow.
+func (l *Limits) ReviewUntil(now, until mono.Time) {
+	l.review(now)
+	l.reviewed = until.Add(-Review)
+}
+
 func (l *Limits) review(now mono.Time) {
 	l.reviewed = now
 	for _, o := range l.outlets {

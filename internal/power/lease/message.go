@@ -83,6 +83,9 @@ type Ask struct {
 	Imported site.Watts `wire:"20"`
 	// Lapsed says that the lease came back from a lapse within the last [LapseTold]. It is only for the record of events.
 	Lapsed bool `wire:"350"`
+	// CanStand says that the node would stand if it had leave, and Stood is how much of Lag it had leave for: see stand.go.
+	CanStand bool          `wire:"60"`
+	Stood    time.Duration `wire:"61"`
 }
 
 // Earliest returns an instant on the server's clock that is no later than the
@@ -132,6 +135,8 @@ type Grant struct {
 	Import Import `wire:"19"`
 	// Trial is the Book's, while anything waits for floors, ceilings or unseen accelerators.
 	Trial uint64 `wire:"870"`
+	// Leave, unless it is 0, lets the node stand, and wait so long before it asks again.
+	Leave time.Duration `wire:"60"`
 }
 
 // Route tells a node where its watts belong. It is advice: no choice of server

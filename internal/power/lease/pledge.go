@@ -55,6 +55,8 @@ type Entitlement struct {
 	// Watts last until Until, which is no later than the lease's Expiry.
 	Watts         site.Watts
 	Until, Expiry mono.Time
+	// Stands is until when the node holds no lease by choice, or 0.
+	Stands mono.Time
 	Fallback
 }
 
@@ -69,6 +71,9 @@ func (e Entitlement) At(now mono.Time) site.Watts {
 // On returns the same on another clock.
 func (e Entitlement) On(clock func(mono.Time) mono.Time) Entitlement {
 	e.Until, e.Expiry, e.From = clock(e.Until), clock(e.Expiry), clock(e.From)
+	if e.Stands != 0 {
+		e.Stands = clock(e.Stands)
+	}
 	return e
 }
 
@@ -206,7 +211,7 @@ func (h *Holder) pledge(now mono.Time) {
 func (h *Holder) Entitlement(now mono.Time) Entitlement {
 	held, expiry := h.Held(now)
 	kept := min(max(h.keepable(now, held), h.taken), h.highest)
-	return Entitlement{Watts: held, Until: h.until(), Expiry: expiry, Fallback: Fallback{kept, h.highest, h.pledged}}
+	return Entitlement{Watts: held, Until: h.until(), Expiry: expiry, Stands: h.stands, Fallback: Fallback{kept, h.highest, h.pledged}}
 }
 
 // Usable is what the agent may order.

@@ -145,6 +145,8 @@ type Books struct {
 	Limits  Limits
 	// Sealed says that a corridor has given all of the node's accelerators their limits.
 	Sealed bool
+	// Heartbeat is how much longer than usual the feeder's nodes may go without asking.
+	Heartbeat time.Duration
 
 	// Common is nil unless the feeder pools its watts with others. Imported is what its nodes hold of theirs, less what
 	// those hold of its own. Importable is what more the node could get, and MostImports is all that its cap has room for.

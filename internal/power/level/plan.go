@@ -42,7 +42,7 @@ type round struct {
 func (f *Feeder) plan(now mono.Time, books Books) {
 	f.forgetSilent(now)
 	elapsed := replan.Seconds()
-	if since := now.Sub(f.planned); since <= silence {
+	if since := now.Sub(f.planned); since <= silence+f.heartbeat {
 		elapsed = since.Seconds()
 	}
 	f.planned = now

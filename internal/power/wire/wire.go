@@ -61,7 +61,12 @@ type Request struct {
 	// Steady is the last site time that the node was told, less its [Reply.Shift], and counted on by the node's own clock.
 	// It is sent only while the node is told no site time, so that restarted controllers can tell an outage from a wrong clock.
 	Steady site.Time `wire:"1050"`
+	// Draws are what a standing node's Draw has been at each renewal since its last request, the oldest first.
+	Draws []site.Watts `wire:"60"`
 }
+
+// MostDraws bounds [Request.Draws].
+const MostDraws = int(lease.Heartbeat / lease.Renewal)
 
 // Reply answers one Request.
 type Reply struct {

@@ -1,0 +1,22 @@
+package controller
+
+import (
+	"cmp"
+	"slices"
+
+	"splay/internal/cluster/state"
+)
+
+// DefaultStandFrom is about as many sealed nodes as one core can renew the leases of. Standing nodes take a tenth of that, but
+// lend nothing, and a dead one is noticed later. So a smaller site goes on renewing: see journal/standing-nodes.md.
+const DefaultStandFrom = 4000
+
+// stands returns [corridor.Contract.Stands]. A leader of an earlier release would take a standing node for a silent one.
+func (l *leader) stands() bool {
+	return l.state.Version() >= state.V5 && l.state.Total().Nodes >= cmp.Or(l.config.StandFrom, DefaultStandFrom)
+}
+
+// metered returns [allocator.Node.Metered], given the limits above the node.
+func (c *Controller) metered(above []int) bool {
+	return slices.ContainsFunc(above, func(element int) bool { return c.state.Tree().Elements[element].Meter != 0 })
+}

@@ -1,0 +1,79 @@
+package agent
+
+import (
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/power/lease"
+	"splay/internal/power/wire"
+)
+
+// A standing node goes on looking at its accelerators and its tasks at every renewal, and sends nothing. It keeps the draws for
+// its next heartbeat, and asks early only if it has news that somebody waits for. lease/stand.go has the protocol.
+
+// heartbeat is what a standing node keeps between two requests.
+type heartbeat struct {
+	// looked is when it last looked or asked.
+	looked mono.Time
+	draws  []site.Watts
+	ended  []wire.TaskStatus // scratch space
+}
+
+// attended reports whether a server is known to attend to the node, whose lease ends at expiry.
+func (a *Agent) attended(now, expiry mono.Time) bool { return expiry > now || a.holder.Standing(now) }
+
+// nextLook returns when a standing node is next to look. A request that is about to go does that too.
+func (a *Agent) nextLook(now mono.Time) mono.Time {
+	if !a.holder.Standing(now) {
+		return mono.Never
+	}
+	return a.heartbeat.looked.Add(lease.Renewal)
+}
+
+// look does a standing node's duties between two heartbeats.
+func (a *Agent) look(now mono.Time) {
+	if !a.holder.Standing(now) {
+		return
+	}
+	if a.needsLease(now) {
+		a.holder.Call()
+	}
+	if now < a.nextLook(now) || now >= a.holder.Next() {
+		return
+	}
+	b := &a.heartbeat
+	b.looked = now
+	inJobs, idle := a.burning(now)
+	draw := a.draw(inJobs-a.mistaken(now)+idle, a.measureIdle(now))
+	if len(b.draws) < wire.MostDraws {
+		b.draws = append(b.draws, draw)
+	}
+	b.ended = a.ports.Ended(b.ended[:0])
+	toldSensors := a.sensors.bad == a.request.BadSensors
+	seen := a.unseen() == 0 && a.request.Unseen > 0 && a.witness.probes
+	if len(b.ended) > 0 || !toldSensors || seen || a.seal.node.HasNews(now, a.request.Corridor) {
+		a.holder.Call()
+	}
+}
+
+// needsLease reports whether the node has something to do that takes a lease, or a fault that its server must follow.
+func (a *Agent) needsLease(now mono.Time) bool {
+	s := &a.seal
+	if s.node == nil || a.request.Corridor == nil || !s.node.Ordered() {
+		return true
+	}
+	return a.running != a.assigned.Version || a.startDue() || a.lost(now) != 0
+}
+
+// Called takes a server's call, which has a standing node ask at once.
+func (a *Agent) Called(now mono.Time) {
+	a.holder.Call()
+	a.next = min(a.next, max(a.holder.Next(), now))
+}
+
+// completeHeartbeat adds to a request what the node has kept for it, and whether it could stand.
+func (a *Agent) completeHeartbeat(now mono.Time, r *wire.Request) {
+	b := &a.heartbeat
+	r.Draws = append(r.Draws[:0], b.draws...)
+	b.looked, b.draws = now, b.draws[:0]
+	r.Lease.CanStand = r.Lease.CanStand && len(r.Tasks) == 0 && !a.needsLease(now)
+}
