@@ -1,8 +1,8 @@
 // Package admit decides which queued job starts next, and where. It only
 // proposes: package state checks each start again.
 //
-// The front of the queue is the job of the highest priority whose user has used the
-// least, except that the oldest job gets a turn once enough others have passed it.
+// Jobs within their project's guarantee go first. Apart from that, the front of the queue is the job of the highest
+// priority whose project borrows least and whose user has used the least, except that the oldest job gets a turn once enough others have passed it.
 // If the front job does not fit, it preempts what it may. Otherwise what comes free
 // is kept for it, and lent only to jobs that will not delay it, until it seems that it may never fit.
 package admit
@@ -82,7 +82,7 @@ type Admitter struct {
 // New returns an Admitter that has heard of no node being alive.
 func New(s *state.State) *Admitter {
 	a := &Admitter{
-		state: s, pool: pool{classes: map[class]*group{}}, queue: newQueue(), covered: s.Book().Covered, version: s.Version(),
+		state: s, pool: pool{classes: map[class]*group{}}, queue: newQueue(s), covered: s.Book().Covered, version: s.Version(),
 		waits: map[site.JobID]*wait{}, hurried: map[site.JobID]hurry{}, arrivals: map[site.JobID]int{}, placed: newTree(timed.less),
 		parked: newTree(parking.less), backingOff: newTree(timed.less), ends: newTree(timed.less), victims: newTree(victim.less),
 		behind:   map[site.JobID]lack{},
@@ -173,6 +173,7 @@ func (a *Admitter) Follow(changes state.Changes) {
 	if changes.Quotas {
 		a.followQuotas()
 	}
+	a.followGuarantees(changes.Guarantee)
 	if len(a.young) > 0 && a.state.Book().Coverings() != a.covered {
 		young := a.young
 		a.covered, a.young = a.state.Book().Coverings(), nil
@@ -243,7 +244,7 @@ func (a *Admitter) followJob(job *state.Job, sign int, at site.Time) {
 }
 
 func (a *Admitter) followQueued(e entry, job *state.Job, sign int) {
-	a.misfits.count(job, sign)
+	a.misfits.count(a.requestOf(job), sign)
 	a.arrivals[e.id] = a.tally.started
 	switch {
 	case sign > 0 && a.state.InDoubt(job):
@@ -286,7 +287,7 @@ func (a *Admitter) account(e entry, pieces []state.Piece, sign int, at site.Time
 	if e.size == 0 {
 		e.user.bare += sign * len(pieces)
 	}
-	a.queue.charge(e.user, sign*e.size, at)
+	a.queue.charge(e, sign, at)
 	a.pool.count(e.size, pieces, sign)
 	a.running.Nodes += sign * len(pieces)
 	a.running.Fewest += sign * a.state.Fewest(e.size)

@@ -14,7 +14,7 @@ import (
 // is as nearest.go guesses. Jobs may then take that only on the terms that lend.go sets out.
 func (r *round) backfill(claims []claim) {
 	f, w := &r.front, r.wantOf(r.front.entry)
-	if r.pool.total.free < r.queue.firstFrom(0).size {
+	if r.pool.total.free < r.queue.bySize.firstFrom(0).size {
 		return
 	}
 	r.startClaims(claims, w)
@@ -33,7 +33,7 @@ func (r *round) backfill(claims []claim) {
 		others = slices.DeleteFunc(others, func(t turn) bool { return t.preemptible && t.priority >= elder.priority })
 	}
 	pass := func(jobs []turn, allowed func(entry) bool) {
-		r.startAny(jobs, func(e entry) bool { return allowed(e) && r.leavesQuota(e, ahead) })
+		r.startAny(jobs, func(e entry) bool { return allowed(e) && r.leavesQuota(e, ahead) && r.leavesLimits(e, ahead) })
 	}
 
 	spare := r.now.Sub(f.since) / lendDivisor
@@ -87,7 +87,8 @@ func (r *round) frontRoom(w want) []state.Piece {
 
 // startClaims starts the jobs behind the front job whose victims have left them room. One that must still wait keeps its claim from the later ones.
 func (r *round) startClaims(claims []claim, front want) {
-	if r.front.due != 0 {
+	reclaiming := slices.ContainsFunc(claims, func(c claim) bool { return c.guaranteed() }) // which the front job's room does not hold up
+	if r.front.due != 0 && !reclaiming {
 		defer r.keep(front, r.front.room)()
 	}
 	for _, c := range claims {
@@ -114,7 +115,7 @@ func (r *round) endsWithin(e entry, d time.Duration) bool {
 // leavesQuota reports whether a job fits its user's quota beside the user's next job, and those of theirs that it passes.
 func (r *round) leavesQuota(e entry, passed []entry) bool {
 	need := e.size
-	if next, _ := e.user.jobs.Min(); next != e && !slices.Contains(passed, next) {
+	if next, _ := e.lane.jobs.Min(); next != e && !slices.Contains(passed, next) {
 		need += next.size
 	}
 	for _, other := range passed {

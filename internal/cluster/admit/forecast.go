@@ -118,7 +118,7 @@ func (r *round) foresee(w want, ending []*state.Job) {
 	}
 	f.due, f.room = look(ending)
 	f.thenPreempts = false
-	victims := r.below(f.priority, nil)
+	victims := r.preemptable(f.entry, f.guaranteed(), nil)
 	if len(victims) == 0 {
 		return
 	}

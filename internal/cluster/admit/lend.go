@@ -41,8 +41,8 @@ func (r *round) awaitsItsLike() (found bool) {
 // wait on a site where jobs end so often that as much room comes free again within seconds.
 func (r *round) soonRepaid(e entry) bool {
 	f := &r.front
-	if e.priority < f.priority {
-		return e.preemptible
+	if e.standing() < f.standing() {
+		return e.preemptible && r.couldTakeBack(e)
 	}
 	return r.now.Sub(r.waits[f.id].began) < briskFor && r.turnover.at(r.now).held >= float64(briskTimes*f.size) &&
 		r.pool.total.free*idleDivisor > r.pool.total.capacity
@@ -143,7 +143,7 @@ func (f *front) stalled(now site.Time) bool { return f.lendFrom != 0 && now > f.
 
 // lendStalled lets any of the jobs take the lendable part of a stalled front job's room.
 func (r *round) lendStalled(jobs []turn) {
-	if !r.front.stalled(r.now) {
+	if !r.front.stalled(r.now) || r.firstReclaimer() == r.front.entry { // it would reclaim whatever it lent
 		return
 	}
 	waiting := r.waits[r.front.id]

@@ -86,7 +86,7 @@ func (r *round) byStanding(line []turn) []turn {
 		return 0
 	}
 	return slices.SortedStableFunc(slices.Values(line), func(a, b turn) int {
-		return cmp.Or(cmp.Compare(b.priority, a.priority), cmp.Compare(kept(b), kept(a)))
+		return cmp.Or(cmp.Compare(b.standing(), a.standing()), cmp.Compare(kept(b), kept(a)))
 	})
 }
 

@@ -20,7 +20,7 @@ type parking struct {
 
 // kindOrder keeps together the parked jobs that can leave together.
 func kindOrder(a, b parking) int {
-	return cmp.Or(a.demand.Compare(b.demand), cmp.Compare(a.user.name, b.user.name))
+	return cmp.Or(a.demand.Compare(b.demand), cmp.Compare(a.user.name, b.user.name), a.lane.subqueue.compare(b.lane.subqueue))
 }
 
 func (a parking) less(b parking) bool { return cmp.Or(kindOrder(a, b), cmp.Compare(a.id, b.id)) < 0 }
@@ -35,7 +35,7 @@ type outlook struct {
 // possible reports whether a job could start if every other job ended.
 func (r *round) possible(p parking) bool {
 	without := p.user.withBarred(idsIn(r.state, p.demand.Exclude))
-	return p.size <= p.user.quota && r.couldRun(p.demand, r.pool.options(r.state, p.demand), without) &&
+	return p.permitted() && r.couldRun(p.demand, r.pool.options(r.state, p.demand), without) &&
 		!r.unpoweredThere(p.demand) && !r.uncovers(p.entry, p.demand)
 }
 
@@ -99,8 +99,10 @@ func (a *Admitter) followQuotas() {
 			continue
 		}
 		u.quota = most
-		for _, e := range slices.DeleteFunc(u.jobs.Items(), func(e entry) bool { return e.size <= most }) {
-			a.park(e)
+		for _, l := range u.lanes {
+			for _, e := range slices.DeleteFunc(l.jobs.Items(), func(e entry) bool { return e.size <= most }) {
+				a.park(e)
+			}
 		}
 		a.queue.rank(u)
 	}
@@ -115,7 +117,7 @@ func (a *Admitter) park(e entry) {
 
 // enqueue lets a job compete for a start.
 func (a *Admitter) enqueue(e entry) {
-	if e.size > e.user.quota || a.parksAlike(e) && !a.replaces(e) {
+	if !e.permitted() || a.parksAlike(e) && !a.replaces(e) {
 		a.park(e)
 	} else {
 		a.queue.add(e)

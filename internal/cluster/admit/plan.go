@@ -101,6 +101,8 @@ type round struct {
 	// spareOf says whose spare a node is, and spared how many accelerators each user's jobs have so far been given as spares.
 	spareOf map[site.NodeID]site.JobID
 	spared  map[string]int
+	// teamSpared is the same for each team.
+	teamSpared map[*team]int
 	// gone is above 0 for the jobs with spares that [round.vacate] has taken to have ended.
 	gone map[site.JobID]int
 	// short is [state.State.ShortBaselines], once shortKnown is set.
@@ -124,6 +126,8 @@ func (a *Admitter) Plan(now site.Time, ramp Ramp) Plan {
 	}
 	r := round{Admitter: a, now: now, ramp: ramp, spread: a.state.Spread(), overspent: a.overspending()}
 	r.spared, r.gone = map[string]int{}, map[site.JobID]int{}
+	r.teamSpared = map[*team]int{}
+	r.keepGuaranteesForPreemptors()
 	r.readSpares()
 	giveBack := r.restartAll()
 	r.tendSpares()
@@ -230,16 +234,18 @@ func (r *round) lookAhead() {
 func (r *round) choose() {
 	f, next := &r.front, r.queue.fairest()
 	senior, waiting := false, r.queue.ready(f.entry)
-	switch oldest := r.elder(); {
-	case waiting && f.senior && (next.priority <= f.priority || !r.preempts(next)):
+	switch oldest, reclaimer := r.elder(), r.firstReclaimer(); {
+	case reclaimer.id != 0:
+		next = reclaimer
+	case waiting && f.senior && !r.passesSenior(next, f.entry):
 		return
-	case waiting && (next.id == 0 || f.priority >= next.priority):
+	case waiting && (next.id == 0 || f.standing() >= next.standing()):
 		next = f.entry
-	case !waiting && oldest.id != 0 && (next.priority <= oldest.priority || !r.preempts(next)):
+	case !waiting && oldest.id != 0 && !r.passesSenior(next, oldest):
 		next, senior = oldest, true
 	}
-	if !senior && next.id != 0 && r.filling() {
-		if largest := r.queue.largest(r.pool.total.free/2, next.priority); largest.size > next.size {
+	if !senior && next.id != 0 && !next.guaranteed() && r.filling() {
+		if largest := r.queue.largest(r.queue.bySize, r.pool.total.free/2, next.priority); largest.size > next.size {
 			next = largest
 		}
 	}
@@ -249,12 +255,17 @@ func (r *round) choose() {
 	}
 }
 
+// passesSenior reports whether a job goes before one that is at the front by its age.
+func (r *round) passesSenior(e, senior entry) bool {
+	return e.standing() > senior.standing() && (e.guaranteed() && !senior.guaranteed() || r.preempts(e))
+}
+
 // restorePlace has the front chosen again if it was chosen while a victim that goes before it was still stopping.
 // That costs the front job no turn of long standing, since the victim's preemptor was ahead of it.
 func (a *Admitter) restorePlace(victim entry) {
 	f := &a.front
 	if f.id != 0 && !f.senior && f.priority == victim.priority && a.queue.ready(victim) &&
-		fairness(turn{victim, victim.user.use()}, turn{f.entry, f.user.use()}) < 0 {
+		fairness(victim.turnAt(victim.user.use()), f.turnAt(f.user.use())) < 0 {
 		*f = front{}
 	}
 }
@@ -299,7 +310,7 @@ func (r *round) mostNodes(e entry) int {
 	waited := r.now.Sub(cmp.Or(r.front.scattered, r.now))
 	limit := allowed(r.spread, mostSpread)
 	switch {
-	case r.hasPreempted(e) || waited >= scatteredFor || r.vain.from != 0 && r.state.Job(e.id).Since() <= r.vain.from:
+	case r.hasPreempted(e) || e.guaranteed() || waited >= scatteredFor || r.vain.from != 0 && r.state.Job(e.id).Since() <= r.vain.from:
 		return e.size
 	case r.front.stalled(r.now.Add(-scatteredFor)): // those behind it may never come to the front, where that wait is counted
 		return e.size
@@ -396,7 +407,7 @@ func (r *round) placePowered(w want, mostNodes int) ([]state.Piece, obstacle) {
 func (r *round) start(e entry) obstacle { return r.startAs(e, r.wantOf(e)) }
 
 func (r *round) startAs(e entry, w want) obstacle {
-	if !e.user.affords(e.size) {
+	if !e.withinLimits() {
 		return quota
 	}
 	if r.holdBehind(e) {
@@ -432,6 +443,7 @@ func (r *round) launch(e entry, w want, pieces []state.Piece) obstacle {
 	}
 	r.noteSpread(e, len(pieces))
 	r.queue.remove(e)
+	e.lane.subqueue.notePassing(e)
 	r.account(e, pieces, +1, r.now)
 	r.spread.Nodes += len(pieces)
 	r.spread.Fewest += r.state.Fewest(e.size)

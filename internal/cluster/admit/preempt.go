@@ -22,7 +22,7 @@ func (a victim) less(b victim) bool {
 // urgent reports whether a queued job may preempt some job, or has done so.
 func (a *Admitter) urgent(e entry) bool {
 	lowest, ok := a.victims.Min()
-	return e.id != 0 && (ok && lowest.priority < e.priority || a.hasPreempted(e))
+	return e.id != 0 && (ok && lowest.priority < e.priority || e.guaranteed() || a.hasPreempted(e))
 }
 
 // preempts reports whether a queued job has preempted others, or would do so at the front:
@@ -37,7 +37,7 @@ func (r *round) preempts(e entry) bool {
 	gone := r.leaving(r.ending())
 	r.vacate(+1, gone...)
 	defer r.vacate(-1, gone...)
-	if count, pieces := r.forecast(r.wantOf(e), r.below(e.priority, gone)); count > 0 && pieces != nil {
+	if count, pieces := r.forecast(r.wantOf(e), r.preemptable(e, e.guaranteed(), gone)); count > 0 && pieces != nil {
 		return true
 	}
 	r.harmless = timed{r.now, e.id}
@@ -100,7 +100,7 @@ type claim struct {
 // It returns the claims of the front job, of those that have preempted, and of those that have the right to their room first.
 func (r *round) preempt(ending []*state.Job) (claims []claim) {
 	f := &r.front
-	if !r.urgent(f.entry) && !r.urgent(r.queue.fairest()) && len(r.hurried) == 0 {
+	if !r.urgent(f.entry) && !r.urgent(r.queue.fairest()) && len(r.hurried) == 0 && len(r.queue.teams) == 0 {
 		return nil
 	}
 	gone := r.leaving(slices.Clone(ending))
@@ -110,10 +110,11 @@ func (r *round) preempt(ending []*state.Job) (claims []claim) {
 		r.pool.release(taken)
 		r.vacate(-1, gone...)
 	}()
-	line := r.line()
+	line := r.withReclaimersFirst(r.line())
 	entitled := r.aheadOfPreemptors(line)
 	line = slices.DeleteFunc(line, func(t turn) bool { return t.id == f.id || !r.urgent(t.entry) && !entitled[t.id] })
 	promised, closed, tried := map[*user]int{}, fence{}, 0
+	reclaims := newReclaims()
 	var blocked []want
 	var awaited []state.Piece // nodes that are closed as by a fence, for jobs that take no others
 	var behindSenior []*group // closed only to the jobs that do not outrank it
@@ -122,9 +123,16 @@ func (r *round) preempt(ending []*state.Job) (claims []claim) {
 		if t.priority <= f.priority {
 			closed.add(behindSenior)
 		}
+		admitted, reclaiming := reclaims.judge(t.entry)
+		if !admitted {
+			continue
+		}
 		h.closed = r.fenceFor(t.entry, h, closed)
+		if reclaiming { // no job that waits ahead of it may keep it from its guarantee
+			h.closed = fence{}
+		}
 		w := r.wantOf(t.entry).outside(h.closed)
-		if !hurried {
+		if !hurried && !reclaiming {
 			w.avoided = slices.Concat(w.avoided, awaited)
 		}
 		if t.id != f.id && !r.urgent(t.entry) && r.try(w) == nil {
@@ -133,10 +141,14 @@ func (r *round) preempt(ending []*state.Job) (claims []claim) {
 		if promised[t.user] += t.size; !t.user.affords(promised[t.user]) || len(w.options) == 0 {
 			continue
 		}
+		if reclaiming && !hurried && reclaims.vain[w.job.Demand()] {
+			continue
+		}
 		if tried++; tried > maxUrgent {
 			break
 		}
-		victims, enough := r.victimsFor(w, r.below(t.priority, gone))
+		victims, enough := r.victimsOf(t.entry, w, reclaiming, gone)
+		reclaims.note(t.entry, w, reclaiming, enough)
 		if !enough {
 			switch {
 			case f.stalled(r.now):
@@ -173,7 +185,7 @@ func (r *round) preempt(ending []*state.Job) (claims []claim) {
 		if hurried || len(victims) > 0 {
 			r.hurried[t.id] = hurry{maps.Clone(h.closed), pieces, h.by}
 		}
-		if hurried || t.id == f.id || entitled[t.id] {
+		if hurried || reclaiming || t.id == f.id || entitled[t.id] {
 			claims = append(claims, claim{t.entry, w, pieces, r.firstEnd(pieces, gone), blocked})
 		}
 	}
@@ -227,7 +239,7 @@ func (r *round) aheadOfPreemptors(line []turn) map[site.JobID]bool {
 	return ahead
 }
 
-// below returns the jobs that one of this priority may preempt, the cheapest
+// below returns the preemptible jobs under a priority, the cheapest
 // first. It leaves out those that are gone, and those whose nodes are all silent.
 func (r *round) below(priority int32, gone []*state.Job) (jobs []*state.Job) {
 	r.victims.Scan(func(v victim) bool {

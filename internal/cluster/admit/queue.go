@@ -17,22 +17,36 @@ type entry struct {
 	size        int
 	priority    int32
 	preemptible bool
+	adopted     bool // which is never in the queue, and counts toward no guarantee
 	user        *user
+	lane        *lane
 }
 
-// turn is a user's claim to the next start.
+// turn is a job's claim to the next start.
 type turn struct {
 	entry
 	use float64
+	// guaranteed and share are those of its team when the turn was made. They are left out within a subqueue.
+	guaranteed bool
+	share      float64
 }
 
 // queue orders the waiting jobs in three ways. Every operation takes time logarithmic in its length.
-// A user whose next job would pass their quota has no place in turns or elders until it would not: see [user.competing].
+//
+// The jobs stand in lanes, one for each user in each subqueue. A lane puts its first job forward in its subqueue, and a
+// subqueue puts the fairest of those forward here. Neither does so while a quota or a project's limit holds that job
+// back, so the jobs behind it cannot starve it. A site with no guarantees has one subqueue, and one lane for each user.
 type queue struct {
 	users  map[string]*user
-	turns  *btree.BTreeG[turn]
-	elders *btree.BTreeG[entry] // each user's oldest
-	bySize *btree.BTreeG[entry]
+	turns  *btree.BTreeG[turn]  // each subqueue's fairest
+	elders *btree.BTreeG[entry] // each subqueue's oldest
+	bySize sizeIndex
+
+	// teams are the projects that have a guarantee, and common has all other jobs.
+	teams  map[string]*team
+	common *team
+	// raised are the teams whose lowest is set.
+	raised []*team
 
 	suspended []*user
 }
@@ -45,73 +59,102 @@ func sooner(a, b entry) bool {
 
 func smaller(a, b entry) bool { return a.size < b.size || a.size == b.size && sooner(a, b) }
 
-// fairness puts the higher priority first, then the user who uses less, then the older job.
+// fairness puts first the job that is within its project's guarantee, then the higher priority, then the
+// project that borrows less for its weight, then the user who uses less, and then the older job.
 func fairness(a, b turn) int {
-	return cmp.Or(cmp.Compare(b.priority, a.priority), cmp.Compare(a.use, b.use), cmp.Compare(a.id, b.id))
+	return cmp.Or(cmp.Compare(standingOf(b.guaranteed, b.priority), standingOf(a.guaranteed, a.priority)),
+		cmp.Compare(a.share, b.share), cmp.Compare(a.use, b.use), cmp.Compare(a.id, b.id))
 }
+
+func fairer(a, b turn) bool { return fairness(a, b) < 0 }
 
 func newTree[T any](less func(a, b T) bool) *btree.BTreeG[T] {
 	return btree.NewBTreeGOptions(less, btree.Options{NoLocks: true})
 }
 
-func newQueue() queue {
-	return queue{map[string]*user{}, newTree(func(a, b turn) bool { return fairness(a, b) < 0 }), newTree(older), newTree(smaller), nil}
+func newQueue(s *state.State) queue {
+	q := queue{users: map[string]*user{}, turns: newTree(fairer), elders: newTree(older), bySize: sizeIndex{newTree(smaller)}, teams: map[string]*team{}}
+	q.common = newTeam(s.Account(""))
+	for project := range s.Projects("") {
+		if project.Guarantee != nil {
+			q.teams[project.Name] = newTeam(s.Account(project.Name))
+		}
+	}
+	return q
 }
 
 func (q *queue) user(s *state.State, name string) *user {
 	if q.users[name] == nil {
-		q.users[name] = &user{name: name, quota: s.Allowance(name).Accelerators, jobs: newTree(sooner), bareJobs: newTree(sooner), byAge: newTree(older)}
+		q.users[name] = &user{name: name, quota: s.Allowance(name).Accelerators, lanes: map[*subqueue]*lane{}}
 	}
 	return q.users[name]
 }
 
 func (q *queue) entry(s *state.State, job *state.Job) entry {
-	return entry{job.ID, job.Accelerators, job.Priority, job.Preemptible, q.user(s, job.User)}
+	u := q.user(s, job.User)
+	return entry{job.ID, job.Accelerators, job.Priority, job.Preemptible, job.Adopted(), u, u.laneIn(q.subqueueOf(job))}
 }
 
 func (q *queue) add(e entry) {
 	if !e.preemptible { // one that came to the front by age alone would be preempted at once
-		e.user.byAge.Set(e)
+		e.lane.byAge.Set(e)
 	}
 	if e.size == 0 {
-		e.user.bareJobs.Set(e)
+		e.lane.bareJobs.Set(e)
+	}
+	if e.team().Project != "" {
+		e.lane.subqueue.bySize.Set(e)
 	}
 	q.bySize.Set(e)
-	e.user.jobs.Set(e)
-	q.rank(e.user)
+	e.lane.jobs.Set(e)
+	q.rankLane(e.lane)
 }
 
 func (q *queue) remove(e entry) {
 	q.bySize.Delete(e)
-	e.user.byAge.Delete(e)
-	e.user.jobs.Delete(e)
-	e.user.bareJobs.Delete(e)
-	q.rank(e.user)
+	e.lane.subqueue.bySize.Delete(e)
+	e.lane.byAge.Delete(e)
+	e.lane.jobs.Delete(e)
+	e.lane.bareJobs.Delete(e)
+	q.rankLane(e.lane)
 }
 
-// ready reports whether a job is queued, and within its user's quota.
+// ready reports whether a job is queued, and within its user's quota and its project's limits.
 func (q *queue) ready(e entry) bool {
-	return q.has(e) && e.user.affords(e.size) && !e.user.suspended
+	return q.has(e) && e.withinLimits() && !e.user.suspended
 }
 
 func (q *queue) has(e entry) bool {
 	if e.id == 0 {
 		return false
 	}
-	_, found := e.user.jobs.Get(e)
+	_, found := e.lane.jobs.Get(e)
 	return found
 }
 
-// charge adds to the accelerators that a user holds, from a given time.
-func (q *queue) charge(u *user, accelerators int, at site.Time) {
-	u.charge(accelerators, at)
-	q.rank(u)
+// charge adds a job's accelerators to what its user and its team hold from a given time, or with sign -1 takes them off.
+//
+// A user may have a lane in a thousand projects. Unless a quota could hold those back, they learn of the new use at the next renewal.
+func (q *queue) charge(e entry, sign int, at site.Time) {
+	e.user.charge(sign*e.size, at)
+	if !e.adopted {
+		e.team().Held.Add(e.ask(), sign)
+		q.rankTeam(e.team())
+	}
+	if e.user.quota == state.NoQuota {
+		q.rankLane(e.lane)
+	} else {
+		q.rank(e.user)
+	}
 }
 
 // renew brings the users' recent use up to date.
 func (q *queue) renew(now site.Time) {
-	for _, t := range q.turns.Items() {
-		q.charge(t.user, 0, now)
+	for _, lead := range q.turns.Items() {
+		for _, t := range lead.lane.subqueue.turns.Items() {
+			t.user.charge(0, now)
+			q.rankLane(t.lane)
+		}
 	}
 }
 
@@ -131,16 +174,23 @@ func (q *queue) resume() {
 }
 
 func (q *queue) rank(u *user) {
-	var next turn
-	if first, waiting := u.competing().Min(); waiting && !u.suspended {
-		next = turn{first, u.use()}
+	for _, l := range u.lanes {
+		q.rankLane(l)
 	}
-	elder, _ := u.byAge.Min()
-	if !u.affords(elder.size) || u.suspended {
+}
+
+func (q *queue) rankLane(l *lane) {
+	var next turn
+	if first, waiting := l.competing().Min(); waiting && !l.user.suspended {
+		next = turn{entry: first, use: l.user.use()}
+	}
+	elder, _ := l.byAge.Min()
+	if !l.user.affords(elder.size) || l.user.suspended {
 		elder = entry{}
 	}
-	replace(q.turns, &u.turn, next)
-	replace(q.elders, &u.elder, elder)
+	replace(l.subqueue.turns, &l.turn, next)
+	replace(l.subqueue.elders, &l.elder, elder)
+	q.rankSubqueue(l.subqueue)
 }
 
 // replace swaps one item of a tree for another. The zero item is none.
@@ -167,19 +217,27 @@ func (q *queue) oldest() entry {
 	return e
 }
 
-// first returns the first few jobs of each user, the fairest first.
+// first returns the first few jobs of each lane, the fairest first. Each subqueue has an equal part of them.
 func (q *queue) first() (first []turn) {
-	depth := max(1, lookDepth/max(1, q.turns.Len()))
-	q.turns.Scan(func(t turn) bool {
-		end := len(first) + depth
-		t.user.competing().Scan(func(e entry) bool {
-			first = append(first, turn{e, t.use})
-			return len(first) < end
+	part := max(1, lookDepth/max(1, q.turns.Len()))
+	q.turns.Scan(func(lead turn) bool {
+		turns := lead.lane.subqueue.turns
+		depth, full := max(1, part/turns.Len()), len(first)+part
+		if head, _ := turns.Min(); head.id != lead.id {
+			first = append(first, lead)
+		}
+		turns.Scan(func(t turn) bool {
+			end := len(first) + depth
+			t.lane.competing().Scan(func(e entry) bool {
+				first = append(first, e.turnAt(t.use))
+				return len(first) < end
+			})
+			return len(first) < full
 		})
 		return len(first) < lookDepth
 	})
 	slices.SortFunc(first, fairness)
-	return first
+	return slices.CompactFunc(first, func(a, b turn) bool { return a.id == b.id })
 }
 
 // maxSizes bounds how many sizes of job one search looks at.
@@ -187,17 +245,17 @@ const maxSizes = 64
 
 // largest returns the first job of the largest size up to most that has one of
 // at least the given priority.
-func (q *queue) largest(most int, priority int32) entry {
+func (q *queue) largest(bySize sizeIndex, most int, priority int32) entry {
 	for range maxSizes {
 		var last entry
-		q.bySize.Descend(entry{size: most + 1, priority: math.MaxInt32}, func(e entry) bool {
+		bySize.Descend(entry{size: most + 1, priority: math.MaxInt32}, func(e entry) bool {
 			last = e
 			return false
 		})
 		if last.id == 0 {
 			break
 		}
-		if first := q.firstFrom(last.size); first.priority >= priority && q.ready(first) {
+		if first := bySize.firstFrom(last.size); first.priority >= priority && q.ready(first) {
 			return first
 		}
 		most = last.size - 1
@@ -205,9 +263,12 @@ func (q *queue) largest(most int, priority int32) entry {
 	return entry{}
 }
 
+// sizeIndex holds jobs in the order of [smaller].
+type sizeIndex struct{ *btree.BTreeG[entry] }
+
 // firstFrom returns the first job of the smallest size that is at least size.
-func (q *queue) firstFrom(size int) (first entry) {
-	q.bySize.Ascend(entry{size: size, priority: math.MaxInt32}, func(e entry) bool {
+func (bySize sizeIndex) firstFrom(size int) (first entry) {
+	bySize.Ascend(entry{size: size, priority: math.MaxInt32}, func(e entry) bool {
 		first = e
 		return false
 	})

@@ -131,6 +131,7 @@ func (a *Admitter) HeldWatts(now site.Time) state.Load {
 // restartAll starts the jobs that hold their room and can start. It keeps the others' room from the rest of the round, and returns a function that gives it back.
 func (r *round) restartAll() (undo func()) {
 	jobs := slices.DeleteFunc(r.holders(r.now), r.runsOnASpare)
+	jobs = slices.DeleteFunc(jobs, r.owesItsRoom)
 	r.holding = make(map[site.JobID]bool, len(jobs))
 	giveBack := make([]func(), len(jobs))
 	for i, job := range jobs { // all come first, so that none is given another's node as a stand-in
@@ -155,7 +156,7 @@ func (r *round) restartAll() (undo func()) {
 	}
 }
 
-// holdRoom takes out of the pool all that a job has left: its accelerators, its processors and memory, its watts, and its part of its user's quota.
+// holdRoom takes out of the pool all that a job has left: its accelerators, its processors and memory, its watts, and its part of its user's quota and its project's limits.
 func (r *round) holdRoom(job *state.Job) (undo func()) {
 	w := want{request: job.Request(), protected: job.Protected}
 	var kept []state.Piece
@@ -176,13 +177,13 @@ func (r *round) holdRoom(job *state.Job) (undo func()) {
 	r.pool.reserve(kept, w.request, +1)
 	r.protect(w, kept, +1)
 	r.pool.headroom -= homeless
-	user, quota := r.entry(job).user, 0
+	e, sign := r.entry(job), 0 // a job that is stopping is charged already
 	if job.State == state.Queued {
-		quota = job.Accelerators
+		sign = +1
 	}
-	r.queue.charge(user, quota, r.now)
+	r.queue.charge(e, sign, r.now)
 	return func() {
-		r.queue.charge(user, -quota, r.now)
+		r.queue.charge(e, -sign, r.now)
 		r.pool.headroom += homeless
 		r.unplace(w, kept)
 	}
@@ -270,7 +271,7 @@ func (a *Admitter) doubted(job *state.Job) []site.NodeID {
 
 // startAgain is [round.startAs] for a job that holds its room.
 func (r *round) startAgain(e entry, w want) obstacle {
-	if !e.user.affords(e.size) {
+	if !e.withinLimits() {
 		return quota
 	}
 	if doubted := r.doubted(w.job); len(doubted) > 0 {
@@ -351,9 +352,10 @@ func (r *round) evictFor(w want) []site.NodeID {
 func (r *round) evictable(job *state.Job) []*state.Job {
 	var guests, others []*state.Job
 	onSpares := onNodesOf(wholeNodes(job.SpareNodes))
+	displaced := r.displacedBy(job)
 	r.victims.Scan(func(v victim) bool {
 		switch other := r.state.Job(v.id); {
-		case !r.heard(other) || !job.MayEvict(other):
+		case !r.heard(other) || !job.Recalls(other) && !displaced[other.ID]:
 		case onSpares(other):
 			guests = append(guests, other)
 		default:

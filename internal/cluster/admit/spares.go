@@ -185,7 +185,7 @@ func (a spareChoice) compare(b spareChoice) int {
 func (r *round) chooseSpares(h *home, attempt uint32, thorough bool) {
 	job := h.job
 	current := r.state.Job(job.ID).SpareNodes
-	unused := r.unusedQuota(job)
+	unused := min(r.unusedQuota(job), r.unusedGuarantee(job))
 	wanted := min(job.Spares, len(h.nodes), unused/r.smallestSpare(h))
 	closed := setOf(slices.Concat(r.entry(job).user.withBarred(idsIn(r.state, job.Exclude)), r.nominatedNodes()))
 	choices := map[site.NodeID]spareChoice{}
@@ -217,6 +217,7 @@ func (r *round) chooseSpares(h *home, attempt uint32, thorough bool) {
 	for _, id := range chosen {
 		r.spareOf[id] = job.ID
 		r.spared[job.User] += r.pool.nodes[id].group.size
+		r.teamSpared[r.entry(job).team()] += r.pool.nodes[id].group.size
 	}
 	if attempt != job.AttemptNumber {
 		current = nil // a new attempt begins with none

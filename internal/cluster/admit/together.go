@@ -78,7 +78,7 @@ func (r *round) hurryPacking() {
 		r.packing[f.id] = max(r.packing[f.id], min(r.now, h.by.Add(r.overdue()-packPatience)))
 		return
 	}
-	victims := r.below(f.priority, nil)
+	victims := r.preemptable(f.entry, f.guaranteed(), nil)
 	if r.tryWithout(w, victims...) == nil && r.tryWithout(w.loosened(), victims...) != nil {
 		r.endPacking(f.entry)
 	}

@@ -22,6 +22,8 @@ const (
 	// maxUrgent is how many jobs one search preempts for, and maxPruned how many running jobs it tries one by one.
 	maxUrgent = 64
 	maxPruned = 64
+	// maxReclaimTries is how many choices of victims a reclaim tries when the cheapest borrowers do not make room.
+	maxReclaimTries = 8
 
 	// The oldest job goes next once it has waited for seniority and passedBy times its size has started ahead of it.
 	seniority = time.Minute

@@ -116,13 +116,13 @@ func (a *Admitter) whyUnstartable(now site.Time, job *state.Job, reasons map[req
 	case a.whyHeld(job) != "":
 		return a.whyHeld(job)
 	}
-	why, known := reasons[requestOf(job)]
+	why, known := reasons[a.requestOf(job)]
 	if !known {
 		why = a.whyNever(job)
 		if why == "" {
 			why = a.whyBarred(job)
 		}
-		reasons[requestOf(job)] = why
+		reasons[a.requestOf(job)] = why
 	}
 	if why == "" && a.uncovers(a.entry(job), job.Demand()) {
 		return a.whyUncovers(job.Demand())

@@ -14,11 +14,7 @@ type user struct {
 	// bare counts the user's tasks that hold no accelerator.
 	bare int
 
-	// bareJobs are those of jobs that need no accelerator.
-	jobs, bareJobs, byAge *btree.BTreeG[entry]
-	// turn and elder are as they stand in the queue's trees of those names.
-	turn  turn
-	elder entry
+	lanes map[*subqueue]*lane
 
 	// suspended says that the user has no turn for the rest of a plan.
 	suspended bool
@@ -38,13 +34,31 @@ func (u *user) affords(accelerators int) bool {
 	return accelerators == 0 || u.held+accelerators <= u.quota
 }
 
-// competing returns the user's jobs that take part in the queue. While the next of them
-// waits for the quota, those are only the ones that count toward none, and so cannot delay it.
-func (u *user) competing() *btree.BTreeG[entry] {
-	if next, _ := u.jobs.Min(); !u.affords(next.size) {
-		return u.bareJobs
+// lane holds one user's jobs in one subqueue.
+type lane struct {
+	user     *user
+	subqueue *subqueue
+	// bareJobs are those of jobs that need no accelerator.
+	jobs, bareJobs, byAge *btree.BTreeG[entry]
+	// turn and elder are as they stand in the subqueue's trees of those names.
+	turn  turn
+	elder entry
+}
+
+func (u *user) laneIn(s *subqueue) *lane {
+	if u.lanes[s] == nil {
+		u.lanes[s] = &lane{user: u, subqueue: s, jobs: newTree(sooner), bareJobs: newTree(sooner), byAge: newTree(older)}
 	}
-	return u.jobs
+	return u.lanes[s]
+}
+
+// competing returns the lane's jobs that take part in the queue. While the next of them
+// waits for the quota, those are only the ones that count toward none, and so cannot delay it.
+func (l *lane) competing() *btree.BTreeG[entry] {
+	if next, _ := l.jobs.Min(); !l.user.affords(next.size) {
+		return l.bareJobs
+	}
+	return l.jobs
 }
 
 // charge adds to held from a given time on. Charges may come in any order.

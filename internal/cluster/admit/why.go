@@ -29,6 +29,8 @@ func (a *Admitter) Why(now site.Time, job *state.Job) string {
 	switch {
 	case f.id == job.ID:
 		return topic + ": it " + text
+	case f.guaranteed() && !a.entry(job).guaranteed():
+		return fmt.Sprintf("guarantee: %s, and job %d is within its own; that %s", a.entry(job).beyondGuarantee(), f.id, text)
 	case f.senior:
 		return fmt.Sprintf("queue: job %d has waited longest; that %s", f.id, text)
 	case f.priority > job.Priority:
@@ -48,8 +50,9 @@ func (a *Admitter) WhyAtFirst(now site.Time, job *state.Job) string {
 
 // whyItself says what would keep a job waiting even if nobody else's were queued, or returns "".
 func (a *Admitter) whyItself(now site.Time, job *state.Job) string {
-	size, u := job.Accelerators, a.entry(job).user
-	next, _ := u.jobs.Min()
+	e := a.entry(job)
+	size, u := e.size, e.user
+	next, _ := e.lane.jobs.Min()
 	_, deferred := a.deferral(now, job)
 	switch t, failed := backoff(job); {
 	case a.state.InDoubt(job):
@@ -75,7 +78,7 @@ func (a *Admitter) whyItself(now site.Time, job *state.Job) string {
 	case size > 0 && !u.affords(next.size) && job.ID != a.front.id:
 		return fmt.Sprintf("quota: job %d is ahead; that needs %d accelerators, and user %s holds %d of the %d allowed", next.id, next.size, u.name, u.held, u.quota)
 	}
-	return ""
+	return a.whyLimited(e)
 }
 
 // whyInDoubt says why a job that a restore has left in doubt waits.

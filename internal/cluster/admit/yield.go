@@ -48,7 +48,7 @@ func (a *Admitter) yieldsItsTurn(now site.Time, job *state.Job) bool {
 		return false
 	}
 	e := a.entry(job)
-	next, some := e.user.jobs.Min()
+	next, some := e.lane.jobs.Min()
 	return some && sooner(next, e) || a.needsTroubled(job.Demand())
 }
 

@@ -203,6 +203,13 @@ func (l *leader) giveWay() {
 	}
 }
 
+// markBorrowers has the watts follow the guarantees.
+func (l *leader) markBorrowers() {
+	if marks := l.admitter.BorrowerMarks(maxBatch); len(marks) > 0 {
+		l.post(&state.Command{Borrowers: marks})
+	}
+}
+
 func whyGivingWay(job *state.Job) string {
 	if !job.GivesWay || job.State != state.Running {
 		return ""

@@ -124,8 +124,14 @@ func (p *Plan) victims(scope curtail.Scope, b *state.Beneath) (victims []victim)
 		}
 		return 1
 	}
+	guaranteed := func(v victim) int {
+		if v.OverGuarantee {
+			return 0
+		}
+		return 1
+	}
 	slices.SortFunc(victims, func(a, b victim) int {
-		return cmp.Or(cmp.Compare(a.ends, b.ends), cmp.Compare(settled(a), settled(b)),
+		return cmp.Or(cmp.Compare(a.ends, b.ends), cmp.Compare(settled(a), settled(b)), cmp.Compare(guaranteed(a), guaranteed(b)),
 			cmp.Compare(a.Priority, b.Priority), cmp.Compare(b.Started, a.Started), cmp.Compare(b.ID, a.ID))
 	})
 	p.countClearedNodes(b, victims)

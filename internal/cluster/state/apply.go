@@ -19,6 +19,8 @@ type Changes struct {
 	Losses []Loss
 	// Quotas reports that some quota may have changed.
 	Quotas bool
+	// Guarantee names the project whose terms may have changed, if any have.
+	Guarantee string
 	// Wiring reports that the wiring was replaced.
 	Wiring bool
 	// Slices reports that any node's slices of the named limits may have changed.
@@ -249,6 +251,9 @@ func (s *State) applyBatch(c *Command) {
 		s.curb(c.At, c.Curb)
 	}
 	s.applyNeeds(c)
+	for _, mark := range c.Borrowers {
+		s.markBorrower(mark)
+	}
 	if c.Admission != nil {
 		s.applyAdmission(c.Admission)
 	}

@@ -34,6 +34,9 @@ func (s *State) submit(at site.Time, by string, c *Submit, explain bool) Result 
 	if job.Project == "" && s.Project(c.MemberOf) != nil {
 		job.Project = c.MemberOf
 	}
+	if refusal := OverLimits(s.Account(job.Project), job.Ask()); refusal != nil {
+		return Result{Refusal: refusal}
+	}
 	if job.Hold {
 		job.Held = HeldByUser
 		if s.version >= V4 && by != "" && by != job.User { // only an operator submits for somebody else
@@ -140,6 +143,9 @@ func (s *State) Place(at site.Time, c *Start) bool {
 	job := s.Job(c.Job)
 	if job == nil || job.State != Queued || c.Attempt != job.NextAttempt() || s.InDoubt(job) || !s.mayStart(job) ||
 		!s.vacant(c.Placement, job.Accelerators) || !s.meets(c.Placement, job.Demand()) || !s.withinQuota(job) {
+		return false
+	}
+	if !s.Account(job.Project).Admits(job.Ask()) {
 		return false
 	}
 	s.head.Spread.Nodes += len(c.Placement)

@@ -35,6 +35,8 @@ type Attempt struct {
 	// Borrows says that it fitted only because other jobs had been measured, and GivesWay that those need the watts back: see [GiveWay].
 	Borrows  bool `cbor:"210,keyasint,omitempty" since:"3"`
 	GivesWay bool `cbor:"211,keyasint,omitempty" since:"3"`
+	// OverGuarantee says that it runs, at least in part, on accelerators that its project has borrowed. It is slowed and shed first.
+	OverGuarantee bool `cbor:"2110,keyasint,omitempty" since:"5"`
 	// Grown is by how much its need has risen during a shortage, with no loan recalled for that yet: see [State.RecallDue].
 	Grown site.Watts `cbor:"214,keyasint,omitempty" since:"4"`
 

@@ -119,7 +119,7 @@ func (s *State) relieve(short Load, job *Job) (helps bool) {
 func (s *State) borrowers() []*Job {
 	borrowers := slices.DeleteFunc(slices.Collect(s.Jobs(Running)), func(job *Job) bool { return !job.Borrows })
 	slices.SortFunc(borrowers, func(a, b *Job) int {
-		return cmp.Or(cmp.Compare(a.PriorityForWatts(), b.PriorityForWatts()), cmp.Compare(b.Started, a.Started), cmp.Compare(b.ID, a.ID))
+		return cmp.Or(cmp.Compare(a.claimToWatts(), b.claimToWatts()), cmp.Compare(b.Started, a.Started), cmp.Compare(b.ID, a.ID))
 	})
 	return borrowers
 }
@@ -164,12 +164,9 @@ func (s *State) giveWay(c GiveWay) {
 	if job == nil || !job.State.Placed() || job.AttemptNumber != c.Attempt {
 		return
 	}
-	next, priority := *job, int32(-MaxPriority)
+	next := *job
 	next.GivesWay = !c.Undo
-	if c.Undo {
-		priority = job.PriorityForWatts()
-	}
-	s.editTasks(job, func(task *wire.Task) { task.Priority = priority })
+	s.editTasks(job, func(task *wire.Task) { task.Priority = next.TaskPriority() })
 	s.putJob(job, &next)
 }
 

@@ -170,6 +170,8 @@ type Command struct {
 
 	Draws    []Draw    `cbor:"211,keyasint,omitempty" since:"3"`
 	GiveWays []GiveWay `cbor:"212,keyasint,omitempty" since:"3"`
+	// Borrowers keep the jobs' marks in step with their projects' use.
+	Borrowers []MarkBorrower `cbor:"2110,keyasint,omitempty" since:"5"`
 	// Recall does what [State.RecallDue] finds to be due.
 	Recall bool `cbor:"214,keyasint,omitempty" since:"4"`
 

@@ -283,6 +283,7 @@ func (s *State) projectSettings(name string) (all events.Settings) {
 	all.Add("", "exists", new(project != nil))
 	if project != nil {
 		all.Add("", "everyone", project.Everyone)
+		addTerms(&all, project.Guarantee)
 		for _, user := range project.Users {
 			all.Add(user, "may_charge", true)
 		}

@@ -48,6 +48,7 @@ func (s *State) indexJob(job *Job, sign int) {
 		return
 	}
 	s.indexAwaits(job, job.Awaits, sign)
+	s.ledger.Count(job.Project, job.use(), sign)
 	s.activeBytes += sign * job.Spec.bytes()
 	user := s.User(job.User)
 	user.ActiveBytes += sign * job.Spec.bytes()

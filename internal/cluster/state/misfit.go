@@ -27,7 +27,7 @@ func (s *State) judgeMisfit(at site.Time, id site.JobID) {
 	}
 	refusal, next := s.NeverFits(job.Demand()), *job
 	if s.version >= V2 {
-		refusal = first(refusal, s.overQuota(&job.Spec))
+		refusal = first(refusal, s.overQuota(&job.Spec), OverLimits(s.Account(job.Project), job.Ask()))
 	}
 	switch {
 	case !job.MisfitDue(at, refusal == nil):

@@ -7,7 +7,7 @@ import (
 	"splay/internal/base/site"
 )
 
-// Preemption stops an attempt to make room for a job of a higher priority.
+// Preemption stops an attempt to make room for a job of a higher priority, or for one that reclaims what was borrowed.
 type Preemption struct {
 	_       struct{} `cbor:",toarray"`
 	Job     site.JobID
@@ -72,10 +72,10 @@ func (j *Job) PreemptedFor() (urgent site.JobID) {
 func (s *State) preempt(at site.Time, c Preemption) (stopped bool) {
 	job, urgent := s.Job(c.Job), s.Job(c.For)
 	if job == nil || job.State != Running || job.AttemptNumber != c.Attempt || !job.Preemptible ||
-		urgent == nil || urgent.State != Queued || urgent.Priority <= job.Priority || s.head.QueueHeld {
+		urgent == nil || urgent.State != Queued || !s.mayDisplace(urgent, job) || s.head.QueueHeld {
 		return false
 	}
-	s.requeue(at, job, fmt.Sprintf(preemptedFor, urgent.ID))
+	s.requeue(at, job, s.whyPreempted(job, urgent))
 	return true
 }
 

@@ -3,6 +3,8 @@ package state
 import (
 	"iter"
 	"slices"
+
+	"splay/internal/cluster/guarantee"
 )
 
 // Limits on projects. MaxMemberships bounds the users of all projects together.
@@ -20,6 +22,8 @@ type Project struct {
 	// Users, in order, may charge to it. With Everyone, so may all others.
 	Users    []string `cbor:"2,keyasint,omitempty" since:"3"`
 	Everyone bool     `cbor:"3,keyasint,omitempty" since:"3"`
+	// Guarantee is nil if it has none.
+	Guarantee *guarantee.Terms `cbor:"2100,keyasint,omitempty" since:"5"`
 }
 
 // Admits reports whether the project exists, and a user may charge to it.
@@ -39,6 +43,8 @@ type SetProject struct {
 	Remove   []string `cbor:"3,keyasint,omitempty"`
 	Everyone *bool    `cbor:"4,keyasint,omitempty"`
 	Delete   bool     `cbor:"5,keyasint,omitempty"`
+
+	Guarantee *SetGuarantee `cbor:"2100,keyasint,omitempty" since:"5"`
 }
 
 // SetDefaultProject names the project of a user's jobs that name none. An empty Project is none.
@@ -57,7 +63,7 @@ func (s *State) Project(name string) *Project {
 func (s *State) Projects(after string) iter.Seq[*Project] { return valuesAfter(s.projects, after) }
 
 func (c *SetProject) check() *Refusal {
-	if c.Delete && (len(c.Add)+len(c.Remove) > 0 || c.Everyone != nil) {
+	if c.Delete && (len(c.Add)+len(c.Remove) > 0 || c.Everyone != nil || c.Guarantee != nil) {
 		return refuse(Invalid, "delete: a project cannot be both deleted and changed")
 	}
 	removed := slices.Sorted(slices.Values(c.Remove))
@@ -69,7 +75,7 @@ func (c *SetProject) check() *Refusal {
 			return refuse(Invalid, "user: %q is both added and removed", user)
 		}
 	}
-	return checkName("project", c.Name)
+	return first(checkName("project", c.Name), c.Guarantee.check())
 }
 
 func (c *SetDefaultProject) check() *Refusal {
@@ -100,6 +106,9 @@ func (s *State) setProject(c *SetProject) Result {
 		s.projects.Delete(c.Name)
 		s.memberships -= len(old.Users)
 		s.dropDefaults(c.Name)
+		if old.Guarantee != nil {
+			s.setTerms(c.Name, nil)
+		}
 		return Result{}
 	}
 	removed := Project{Users: slices.Sorted(slices.Values(c.Remove))}
@@ -116,6 +125,11 @@ func (s *State) setProject(c *SetProject) Result {
 	if len(next.Users) > MaxProjectUsers || s.memberships+len(next.Users)-len(old.Users) > MaxMemberships {
 		return refused(Conflict, "a project may list %d users, and all together %d; open it to everyone instead", MaxProjectUsers, MaxMemberships)
 	}
+	terms, refusal := c.Guarantee.appliedTo(s, old)
+	if refusal != nil {
+		return Result{Refusal: refusal}
+	}
+	next.Guarantee = terms
 	s.putProject(&next)
 	if len(c.Remove) > 0 || old.Everyone && !next.Everyone {
 		s.dropDefaults(c.Name)
@@ -142,6 +156,9 @@ func (s *State) putProject(project *Project) {
 		s.memberships -= len(old.Users)
 	}
 	s.memberships += len(project.Users)
+	if project.Guarantee != nil || replaced && old.Guarantee != nil {
+		s.setTerms(project.Name, project.Guarantee)
+	}
 }
 
 // dropDefaults takes a project from the users whose default it is, and who may no longer charge to it.

@@ -69,7 +69,7 @@ func (s *State) applyRecovery(at site.Time, c *Recovery) {
 		if victim == nil || restarting == nil || victim.AttemptNumber != eviction.Attempt || s.head.QueueHeld {
 			continue
 		}
-		if restarting.MayEvict(victim) {
+		if s.mayEvict(restarting, victim) {
 			s.requeue(at, victim, fmt.Sprintf("preempted for the restart of job %d", restarting.ID))
 		}
 	}
@@ -84,12 +84,17 @@ func (s *State) applyRecovery(at site.Time, c *Recovery) {
 	}
 }
 
-// MayEvict reports whether another job may be stopped so that this one can restart. That one must be preemptible. It must also
-// have a lower priority, or run on one of this job's spares, or run on watts that measured jobs had left.
-func (j *Job) MayEvict(victim *Job) bool {
-	if !j.Restarting() || victim.State != Running || !victim.Preemptible {
+// mayEvict reports whether a job may be stopped so that another can restart. It must be preemptible.
+func (s *State) mayEvict(restarting, victim *Job) bool {
+	if !restarting.Restarting() || victim.State != Running || !victim.Preemptible {
 		return false
 	}
+	return restarting.Recalls(victim) || s.mayDisplace(restarting, victim)
+}
+
+// Recalls reports whether a preemptible job gives way to this one's restart whatever their priorities and
+// projects. It does if it runs on one of this job's spares, or on watts that measured jobs had left.
+func (j *Job) Recalls(victim *Job) bool {
 	onSpare := func(piece Piece) bool { return slices.Contains(j.SpareNodes, piece.Node) }
-	return victim.Priority < j.Priority || victim.Borrows && !j.Borrows || slices.ContainsFunc(victim.Placement, onSpare)
+	return victim.Borrows && !j.Borrows || slices.ContainsFunc(victim.Placement, onSpare)
 }

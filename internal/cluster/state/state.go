@@ -16,6 +16,7 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/events"
+	"splay/internal/cluster/guarantee"
 	"splay/internal/cluster/signin"
 	"splay/internal/cluster/usage"
 	"splay/internal/power/lease"
@@ -51,6 +52,7 @@ type State struct {
 	keys       *btree.Map[string, site.JobID] // by userKey
 	finished   *btree.Map[uint64, site.JobID] // by Job.Finish
 	dependents dependents
+	ledger     guarantee.Ledger
 	// placedOfArray counts the placed jobs of each array that has a limit.
 	placedOfArray *btree.Map[site.JobID, int]
 	names         *btree.Map[string, site.NodeID]
@@ -203,6 +205,7 @@ func New(least float64) *State {
 		reservations: new(btree.Map[string, *Reservation]),
 		projects:     new(btree.Map[string, *Project]),
 		usage:        usage.NewTable(),
+		ledger:       guarantee.NewLedger(),
 	}
 }
 
@@ -219,6 +222,7 @@ func (s *State) Clone() *State {
 	c.lots, c.pools = slices.Clone(s.lots), slices.Clone(s.pools)
 	c.dependents, c.placedOfArray = s.dependents.clone(), s.placedOfArray.Copy()
 	c.projects, c.usage, c.events = s.projects.Copy(), s.usage.Copy(), s.events.Clone()
+	c.ledger = s.ledger.Clone()
 	c.head.Book = *s.head.Book.Clone()
 	c.changes, c.divider = Changes{}, nil
 	s.divider.disown()
