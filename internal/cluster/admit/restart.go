@@ -291,7 +291,8 @@ func (r *round) startAgain(e entry, w want) obstacle {
 // seekStandIns returns the room to keep for the ranks of a job that need other nodes, and evicts jobs if that makes enough.
 // It does so while the job is still stopping, so that their grace periods pass meanwhile.
 func (r *round) seekStandIns(w want, status *restart) (room []state.Piece) {
-	reopen := r.pool.withhold(r.closedTo(w))
+	// Even a guest keeps no room on a spare. Its owner would choose another, and the guest might follow it there in the next round.
+	reopen := r.pool.withhold(r.avoidedAndSpares(w))
 	k := r.pool.newRefit(w.options[0].former)
 	unmet := slices.DeleteFunc(slices.Clone(k.lacking), k.replace)
 	for _, rank := range k.lacking {

@@ -111,6 +111,11 @@ func (r *round) closedTo(w want) []state.Piece {
 	if len(r.spareOf) == 0 || w.job.MayUseSpares() {
 		return w.avoided
 	}
+	return r.avoidedAndSpares(w)
+}
+
+// avoidedAndSpares is closedTo for a job that may not be a guest.
+func (r *round) avoidedAndSpares(w want) []state.Piece {
 	var spares []site.NodeID
 	for node, owner := range r.spareOf {
 		if owner != w.job.ID && r.gone[owner] == 0 {
