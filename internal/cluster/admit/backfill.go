@@ -169,7 +169,8 @@ func (r *round) keepFree(w want) (undo func()) {
 // not known which of the feeders that it could use will be asked for them, so all are.
 func (r *round) setAside(w want, pieces []state.Piece, part func(need, left site.Watts) site.Watts) (undo func()) {
 	taken := map[*site.Watts]site.Watts{}
-	if w.protected || r.state.CapsBind() || r.state.Total().Protected > 0 {
+	// Silent nodes can leave even a loose cap short, and a job within its guarantee would then reclaim its watts again and again.
+	if w.protected || r.state.CapsBind() || r.state.Total().Protected > 0 || r.entry(w.job).guaranteed() {
 		for _, g := range w.groups() {
 			for _, limit := range [...]state.Cap{state.WholeSite, state.Cap(g.feeder)} {
 				left, need := r.pool.headroomUnder(limit), site.Watts(w.size)*g.need(w.protected)

@@ -143,7 +143,7 @@ func (f *front) stalled(now site.Time) bool { return f.lendFrom != 0 && now > f.
 
 // lendStalled lets any of the jobs take the lendable part of a stalled front job's room.
 func (r *round) lendStalled(jobs []turn) {
-	if !r.front.stalled(r.now) || r.firstReclaimer() == r.front.entry { // it would reclaim whatever it lent
+	if !r.front.stalled(r.now) {
 		return
 	}
 	waiting := r.waits[r.front.id]
