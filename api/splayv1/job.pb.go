@@ -873,7 +873,9 @@ type Job struct {
 	// The rank of the task whose failure ended its latest attempt, or else 0.
 	FailedRank uint32 `protobuf:"varint,60,opt,name=failed_rank,json=failedRank,proto3" json:"failed_rank,omitempty"`
 	// How many nodes vouch for each task of the latest attempt. With none, an outage of the controllers stops a job that has requeue_after_s.
-	Witnesses     uint32 `protobuf:"varint,1640,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
+	Witnesses uint32 `protobuf:"varint,1640,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
+	// It runs on accelerators that its project has borrowed, so it is slowed, shed and preempted first.
+	Borrows       bool `protobuf:"varint,150,opt,name=borrows,proto3" json:"borrows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1067,6 +1069,13 @@ func (x *Job) GetWitnesses() uint32 {
 		return x.Witnesses
 	}
 	return 0
+}
+
+func (x *Job) GetBorrows() bool {
+	if x != nil {
+		return x.Borrows
+	}
+	return false
 }
 
 // Placement is one node's part of a job.
@@ -1804,10 +1813,12 @@ type ListJobsRequest struct {
 	States []JobState `protobuf:"varint,2,rep,packed,name=states,proto3,enum=splay.v1.JobState" json:"states,omitempty"`
 	User   string     `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
 	// 100 if unset, and at most 1,000.
-	PageSize      uint32     `protobuf:"varint,4,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
-	PageToken     string     `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	NewestFirst   bool       `protobuf:"varint,6,opt,name=newest_first,json=newestFirst,proto3" json:"newest_first,omitempty"`
-	Filter        *JobFilter `protobuf:"bytes,7,opt,name=filter,proto3" json:"filter,omitempty"`
+	PageSize    uint32     `protobuf:"varint,4,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken   string     `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	NewestFirst bool       `protobuf:"varint,6,opt,name=newest_first,json=newestFirst,proto3" json:"newest_first,omitempty"`
+	Filter      *JobFilter `protobuf:"bytes,7,opt,name=filter,proto3" json:"filter,omitempty"`
+	// Only the jobs that are charged to this project.
+	Project       string `protobuf:"bytes,150,opt,name=project,proto3" json:"project,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1889,6 +1900,13 @@ func (x *ListJobsRequest) GetFilter() *JobFilter {
 		return x.Filter
 	}
 	return nil
+}
+
+func (x *ListJobsRequest) GetProject() string {
+	if x != nil {
+		return x.Project
+	}
+	return ""
 }
 
 type ListJobsResponse struct {
@@ -2462,6 +2480,114 @@ func (*RequeueJobResponse) Descriptor() ([]byte, []int) {
 	return file_splay_v1_job_proto_rawDescGZIP(), []int{22}
 }
 
+// UpdateJobRequest changes what it sets. A job that is not queued can change only its priority.
+type UpdateJobRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// 0 is none.
+	TimeLimitS *float64 `protobuf:"fixed64,2,opt,name=time_limit_s,json=timeLimitS,proto3,oneof" json:"time_limit_s,omitempty"`
+	// The job's power priority stays as it is.
+	Priority *int32 `protobuf:"varint,3,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
+	// Empty is none.
+	Project       *string `protobuf:"bytes,4,opt,name=project,proto3,oneof" json:"project,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateJobRequest) Reset() {
+	*x = UpdateJobRequest{}
+	mi := &file_splay_v1_job_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateJobRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateJobRequest) ProtoMessage() {}
+
+func (x *UpdateJobRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_job_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateJobRequest.ProtoReflect.Descriptor instead.
+func (*UpdateJobRequest) Descriptor() ([]byte, []int) {
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *UpdateJobRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *UpdateJobRequest) GetTimeLimitS() float64 {
+	if x != nil && x.TimeLimitS != nil {
+		return *x.TimeLimitS
+	}
+	return 0
+}
+
+func (x *UpdateJobRequest) GetPriority() int32 {
+	if x != nil && x.Priority != nil {
+		return *x.Priority
+	}
+	return 0
+}
+
+func (x *UpdateJobRequest) GetProject() string {
+	if x != nil && x.Project != nil {
+		return *x.Project
+	}
+	return ""
+}
+
+type UpdateJobResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateJobResponse) Reset() {
+	*x = UpdateJobResponse{}
+	mi := &file_splay_v1_job_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateJobResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateJobResponse) ProtoMessage() {}
+
+func (x *UpdateJobResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_job_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateJobResponse.ProtoReflect.Descriptor instead.
+func (*UpdateJobResponse) Descriptor() ([]byte, []int) {
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{24}
+}
+
 type CancelJobRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -2473,7 +2599,7 @@ type CancelJobRequest struct {
 
 func (x *CancelJobRequest) Reset() {
 	*x = CancelJobRequest{}
-	mi := &file_splay_v1_job_proto_msgTypes[23]
+	mi := &file_splay_v1_job_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2485,7 +2611,7 @@ func (x *CancelJobRequest) String() string {
 func (*CancelJobRequest) ProtoMessage() {}
 
 func (x *CancelJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[23]
+	mi := &file_splay_v1_job_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2498,7 +2624,7 @@ func (x *CancelJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelJobRequest.ProtoReflect.Descriptor instead.
 func (*CancelJobRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{23}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CancelJobRequest) GetId() uint64 {
@@ -2525,7 +2651,7 @@ type CancelJobResponse struct {
 
 func (x *CancelJobResponse) Reset() {
 	*x = CancelJobResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[24]
+	mi := &file_splay_v1_job_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2663,7 @@ func (x *CancelJobResponse) String() string {
 func (*CancelJobResponse) ProtoMessage() {}
 
 func (x *CancelJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[24]
+	mi := &file_splay_v1_job_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2676,7 @@ func (x *CancelJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelJobResponse.ProtoReflect.Descriptor instead.
 func (*CancelJobResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{24}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CancelJobResponse) GetState() JobState {
@@ -2578,7 +2704,7 @@ type CancelJobsRequest struct {
 
 func (x *CancelJobsRequest) Reset() {
 	*x = CancelJobsRequest{}
-	mi := &file_splay_v1_job_proto_msgTypes[25]
+	mi := &file_splay_v1_job_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2590,7 +2716,7 @@ func (x *CancelJobsRequest) String() string {
 func (*CancelJobsRequest) ProtoMessage() {}
 
 func (x *CancelJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[25]
+	mi := &file_splay_v1_job_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2603,7 +2729,7 @@ func (x *CancelJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelJobsRequest.ProtoReflect.Descriptor instead.
 func (*CancelJobsRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{25}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CancelJobsRequest) GetUser() string {
@@ -2654,7 +2780,7 @@ type JobRanges struct {
 
 func (x *JobRanges) Reset() {
 	*x = JobRanges{}
-	mi := &file_splay_v1_job_proto_msgTypes[26]
+	mi := &file_splay_v1_job_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2666,7 +2792,7 @@ func (x *JobRanges) String() string {
 func (*JobRanges) ProtoMessage() {}
 
 func (x *JobRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[26]
+	mi := &file_splay_v1_job_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2679,7 +2805,7 @@ func (x *JobRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRanges.ProtoReflect.Descriptor instead.
 func (*JobRanges) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{26}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *JobRanges) GetUser() string {
@@ -2714,7 +2840,7 @@ type JobRange struct {
 
 func (x *JobRange) Reset() {
 	*x = JobRange{}
-	mi := &file_splay_v1_job_proto_msgTypes[27]
+	mi := &file_splay_v1_job_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2726,7 +2852,7 @@ func (x *JobRange) String() string {
 func (*JobRange) ProtoMessage() {}
 
 func (x *JobRange) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[27]
+	mi := &file_splay_v1_job_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2739,7 +2865,7 @@ func (x *JobRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRange.ProtoReflect.Descriptor instead.
 func (*JobRange) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{27}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *JobRange) GetFromId() uint64 {
@@ -2768,7 +2894,7 @@ type CancelJobsResponse struct {
 
 func (x *CancelJobsResponse) Reset() {
 	*x = CancelJobsResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[28]
+	mi := &file_splay_v1_job_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2780,7 +2906,7 @@ func (x *CancelJobsResponse) String() string {
 func (*CancelJobsResponse) ProtoMessage() {}
 
 func (x *CancelJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[28]
+	mi := &file_splay_v1_job_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2793,7 +2919,7 @@ func (x *CancelJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelJobsResponse.ProtoReflect.Descriptor instead.
 func (*CancelJobsResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{28}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CancelJobsResponse) GetIds() []uint64 {
@@ -2823,7 +2949,7 @@ type WaitJobRequest struct {
 
 func (x *WaitJobRequest) Reset() {
 	*x = WaitJobRequest{}
-	mi := &file_splay_v1_job_proto_msgTypes[29]
+	mi := &file_splay_v1_job_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2835,7 +2961,7 @@ func (x *WaitJobRequest) String() string {
 func (*WaitJobRequest) ProtoMessage() {}
 
 func (x *WaitJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[29]
+	mi := &file_splay_v1_job_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2848,7 +2974,7 @@ func (x *WaitJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitJobRequest.ProtoReflect.Descriptor instead.
 func (*WaitJobRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{29}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WaitJobRequest) GetId() uint64 {
@@ -2882,7 +3008,7 @@ type WaitJobResponse struct {
 
 func (x *WaitJobResponse) Reset() {
 	*x = WaitJobResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[30]
+	mi := &file_splay_v1_job_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2894,7 +3020,7 @@ func (x *WaitJobResponse) String() string {
 func (*WaitJobResponse) ProtoMessage() {}
 
 func (x *WaitJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[30]
+	mi := &file_splay_v1_job_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2907,7 +3033,7 @@ func (x *WaitJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitJobResponse.ProtoReflect.Descriptor instead.
 func (*WaitJobResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{30}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WaitJobResponse) GetFreshness() *Freshness {
@@ -2942,7 +3068,7 @@ type ReadLogsRequest struct {
 
 func (x *ReadLogsRequest) Reset() {
 	*x = ReadLogsRequest{}
-	mi := &file_splay_v1_job_proto_msgTypes[31]
+	mi := &file_splay_v1_job_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2954,7 +3080,7 @@ func (x *ReadLogsRequest) String() string {
 func (*ReadLogsRequest) ProtoMessage() {}
 
 func (x *ReadLogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[31]
+	mi := &file_splay_v1_job_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2967,7 +3093,7 @@ func (x *ReadLogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogsRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogsRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{31}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReadLogsRequest) GetId() uint64 {
@@ -3035,7 +3161,7 @@ type ReadLogsResponse struct {
 
 func (x *ReadLogsResponse) Reset() {
 	*x = ReadLogsResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[32]
+	mi := &file_splay_v1_job_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3047,7 +3173,7 @@ func (x *ReadLogsResponse) String() string {
 func (*ReadLogsResponse) ProtoMessage() {}
 
 func (x *ReadLogsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[32]
+	mi := &file_splay_v1_job_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3060,7 +3186,7 @@ func (x *ReadLogsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogsResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogsResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{32}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReadLogsResponse) GetData() []byte {
@@ -3139,7 +3265,7 @@ type ListOffsetsRequest struct {
 
 func (x *ListOffsetsRequest) Reset() {
 	*x = ListOffsetsRequest{}
-	mi := &file_splay_v1_job_proto_msgTypes[33]
+	mi := &file_splay_v1_job_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3151,7 +3277,7 @@ func (x *ListOffsetsRequest) String() string {
 func (*ListOffsetsRequest) ProtoMessage() {}
 
 func (x *ListOffsetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[33]
+	mi := &file_splay_v1_job_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3164,7 +3290,7 @@ func (x *ListOffsetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOffsetsRequest.ProtoReflect.Descriptor instead.
 func (*ListOffsetsRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{33}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListOffsetsRequest) GetConsistency() Consistency {
@@ -3207,7 +3333,7 @@ type ListOffsetsResponse struct {
 
 func (x *ListOffsetsResponse) Reset() {
 	*x = ListOffsetsResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[34]
+	mi := &file_splay_v1_job_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3219,7 +3345,7 @@ func (x *ListOffsetsResponse) String() string {
 func (*ListOffsetsResponse) ProtoMessage() {}
 
 func (x *ListOffsetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[34]
+	mi := &file_splay_v1_job_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3232,7 +3358,7 @@ func (x *ListOffsetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOffsetsResponse.ProtoReflect.Descriptor instead.
 func (*ListOffsetsResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{34}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListOffsetsResponse) GetFreshness() *Freshness {
@@ -3267,7 +3393,7 @@ type ListEnergyRequest struct {
 
 func (x *ListEnergyRequest) Reset() {
 	*x = ListEnergyRequest{}
-	mi := &file_splay_v1_job_proto_msgTypes[35]
+	mi := &file_splay_v1_job_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3279,7 +3405,7 @@ func (x *ListEnergyRequest) String() string {
 func (*ListEnergyRequest) ProtoMessage() {}
 
 func (x *ListEnergyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[35]
+	mi := &file_splay_v1_job_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3292,7 +3418,7 @@ func (x *ListEnergyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEnergyRequest.ProtoReflect.Descriptor instead.
 func (*ListEnergyRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{35}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListEnergyRequest) GetConsistency() Consistency {
@@ -3327,7 +3453,7 @@ type ListEnergyResponse struct {
 
 func (x *ListEnergyResponse) Reset() {
 	*x = ListEnergyResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[36]
+	mi := &file_splay_v1_job_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3339,7 +3465,7 @@ func (x *ListEnergyResponse) String() string {
 func (*ListEnergyResponse) ProtoMessage() {}
 
 func (x *ListEnergyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[36]
+	mi := &file_splay_v1_job_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3352,7 +3478,7 @@ func (x *ListEnergyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEnergyResponse.ProtoReflect.Descriptor instead.
 func (*ListEnergyResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{36}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListEnergyResponse) GetFreshness() *Freshness {
@@ -3393,7 +3519,7 @@ type UserEnergy struct {
 
 func (x *UserEnergy) Reset() {
 	*x = UserEnergy{}
-	mi := &file_splay_v1_job_proto_msgTypes[37]
+	mi := &file_splay_v1_job_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3405,7 +3531,7 @@ func (x *UserEnergy) String() string {
 func (*UserEnergy) ProtoMessage() {}
 
 func (x *UserEnergy) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[37]
+	mi := &file_splay_v1_job_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3418,7 +3544,7 @@ func (x *UserEnergy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UserEnergy.ProtoReflect.Descriptor instead.
 func (*UserEnergy) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{37}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *UserEnergy) GetUser() string {
@@ -3495,7 +3621,7 @@ type GetTaskRequest struct {
 
 func (x *GetTaskRequest) Reset() {
 	*x = GetTaskRequest{}
-	mi := &file_splay_v1_job_proto_msgTypes[38]
+	mi := &file_splay_v1_job_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3507,7 +3633,7 @@ func (x *GetTaskRequest) String() string {
 func (*GetTaskRequest) ProtoMessage() {}
 
 func (x *GetTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[38]
+	mi := &file_splay_v1_job_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3520,7 +3646,7 @@ func (x *GetTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTaskRequest.ProtoReflect.Descriptor instead.
 func (*GetTaskRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{38}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetTaskRequest) GetJob() uint64 {
@@ -3633,7 +3759,7 @@ type PullStep struct {
 
 func (x *PullStep) Reset() {
 	*x = PullStep{}
-	mi := &file_splay_v1_job_proto_msgTypes[39]
+	mi := &file_splay_v1_job_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3645,7 +3771,7 @@ func (x *PullStep) String() string {
 func (*PullStep) ProtoMessage() {}
 
 func (x *PullStep) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[39]
+	mi := &file_splay_v1_job_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3658,7 +3784,7 @@ func (x *PullStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullStep.ProtoReflect.Descriptor instead.
 func (*PullStep) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{39}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PullStep) GetWantsTurn() bool {
@@ -3713,7 +3839,7 @@ type TaskEnding struct {
 
 func (x *TaskEnding) Reset() {
 	*x = TaskEnding{}
-	mi := &file_splay_v1_job_proto_msgTypes[40]
+	mi := &file_splay_v1_job_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3725,7 +3851,7 @@ func (x *TaskEnding) String() string {
 func (*TaskEnding) ProtoMessage() {}
 
 func (x *TaskEnding) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[40]
+	mi := &file_splay_v1_job_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3738,7 +3864,7 @@ func (x *TaskEnding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskEnding.ProtoReflect.Descriptor instead.
 func (*TaskEnding) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{40}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *TaskEnding) GetFate() TaskFate {
@@ -3814,7 +3940,7 @@ type GetTaskResponse struct {
 
 func (x *GetTaskResponse) Reset() {
 	*x = GetTaskResponse{}
-	mi := &file_splay_v1_job_proto_msgTypes[41]
+	mi := &file_splay_v1_job_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3826,7 +3952,7 @@ func (x *GetTaskResponse) String() string {
 func (*GetTaskResponse) ProtoMessage() {}
 
 func (x *GetTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[41]
+	mi := &file_splay_v1_job_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3839,7 +3965,7 @@ func (x *GetTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTaskResponse.ProtoReflect.Descriptor instead.
 func (*GetTaskResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{41}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetTaskResponse) GetUser() string {
@@ -3973,7 +4099,7 @@ type Panel struct {
 
 func (x *Panel) Reset() {
 	*x = Panel{}
-	mi := &file_splay_v1_job_proto_msgTypes[42]
+	mi := &file_splay_v1_job_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3985,7 +4111,7 @@ func (x *Panel) String() string {
 func (*Panel) ProtoMessage() {}
 
 func (x *Panel) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[42]
+	mi := &file_splay_v1_job_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3998,7 +4124,7 @@ func (x *Panel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Panel.ProtoReflect.Descriptor instead.
 func (*Panel) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{42}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Panel) GetIndex() uint32 {
@@ -4027,7 +4153,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_splay_v1_job_proto_msgTypes[43]
+	mi := &file_splay_v1_job_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4039,7 +4165,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[43]
+	mi := &file_splay_v1_job_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4052,7 +4178,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{43}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Witness) GetAddress() string {
@@ -4093,7 +4219,7 @@ type Slowdown struct {
 
 func (x *Slowdown) Reset() {
 	*x = Slowdown{}
-	mi := &file_splay_v1_job_proto_msgTypes[44]
+	mi := &file_splay_v1_job_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4105,7 +4231,7 @@ func (x *Slowdown) String() string {
 func (*Slowdown) ProtoMessage() {}
 
 func (x *Slowdown) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[44]
+	mi := &file_splay_v1_job_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4118,7 +4244,7 @@ func (x *Slowdown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slowdown.ProtoReflect.Descriptor instead.
 func (*Slowdown) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{44}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Slowdown) GetTotalS() float64 {
@@ -4236,7 +4362,7 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\tSimulated\x12\x19\n" +
 	"\bperiod_s\x18\x01 \x01(\x01R\aperiodS\x12\x12\n" +
 	"\x04duty\x18\x02 \x01(\x01R\x04duty\x12\x15\n" +
-	"\x06work_s\x18\x03 \x01(\x01R\x05workS\"\x9f\x06\n" +
+	"\x06work_s\x18\x03 \x01(\x01R\x05workS\"\xba\x06\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12%\n" +
@@ -4264,7 +4390,8 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\fimage_digest\x18\xb4\x10 \x01(\tR\vimageDigest\x12\x1f\n" +
 	"\vfailed_rank\x18< \x01(\rR\n" +
 	"failedRank\x12\x1d\n" +
-	"\twitnesses\x18\xe8\f \x01(\rR\twitnesses\"{\n" +
+	"\twitnesses\x18\xe8\f \x01(\rR\twitnesses\x12\x19\n" +
+	"\aborrows\x18\x96\x01 \x01(\bR\aborrows\"{\n" +
 	"\tPlacement\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x1b\n" +
@@ -4323,7 +4450,7 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\x05to_id\x18\x04 \x01(\x04R\x04toId\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x96\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb1\x02\n" +
 	"\x0fListJobsRequest\x127\n" +
 	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\x12*\n" +
 	"\x06states\x18\x02 \x03(\x0e2\x12.splay.v1.JobStateR\x06states\x12\x12\n" +
@@ -4332,7 +4459,8 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\n" +
 	"page_token\x18\x05 \x01(\tR\tpageToken\x12!\n" +
 	"\fnewest_first\x18\x06 \x01(\bR\vnewestFirst\x12+\n" +
-	"\x06filter\x18\a \x01(\v2\x13.splay.v1.JobFilterR\x06filter\"\xbb\x01\n" +
+	"\x06filter\x18\a \x01(\v2\x13.splay.v1.JobFilterR\x06filter\x12\x19\n" +
+	"\aproject\x18\x96\x01 \x01(\tR\aproject\"\xbb\x01\n" +
 	"\x10ListJobsResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12!\n" +
 	"\x04jobs\x18\x02 \x03(\v2\r.splay.v1.JobR\x04jobs\x12&\n" +
@@ -4374,7 +4502,18 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\x11RequeueJobRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\"\x14\n" +
-	"\x12RequeueJobResponse\"4\n" +
+	"\x12RequeueJobResponse\"\xb3\x01\n" +
+	"\x10UpdateJobRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
+	"\ftime_limit_s\x18\x02 \x01(\x01H\x00R\n" +
+	"timeLimitS\x88\x01\x01\x12\x1f\n" +
+	"\bpriority\x18\x03 \x01(\x05H\x01R\bpriority\x88\x01\x01\x12\x1d\n" +
+	"\aproject\x18\x04 \x01(\tH\x02R\aproject\x88\x01\x01B\x0f\n" +
+	"\r_time_limit_sB\v\n" +
+	"\t_priorityB\n" +
+	"\n" +
+	"\b_project\"\x13\n" +
+	"\x11UpdateJobResponse\"4\n" +
 	"\x10CancelJobRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\bR\x03now\"=\n" +
@@ -4576,7 +4715,7 @@ func file_splay_v1_job_proto_rawDescGZIP() []byte {
 }
 
 var file_splay_v1_job_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_splay_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_splay_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_splay_v1_job_proto_goTypes = []any{
 	(OnLimit)(0),                  // 0: splay.v1.OnLimit
 	(Tier)(0),                     // 1: splay.v1.Tier
@@ -4607,63 +4746,65 @@ var file_splay_v1_job_proto_goTypes = []any{
 	(*SignalJobResponse)(nil),     // 26: splay.v1.SignalJobResponse
 	(*RequeueJobRequest)(nil),     // 27: splay.v1.RequeueJobRequest
 	(*RequeueJobResponse)(nil),    // 28: splay.v1.RequeueJobResponse
-	(*CancelJobRequest)(nil),      // 29: splay.v1.CancelJobRequest
-	(*CancelJobResponse)(nil),     // 30: splay.v1.CancelJobResponse
-	(*CancelJobsRequest)(nil),     // 31: splay.v1.CancelJobsRequest
-	(*JobRanges)(nil),             // 32: splay.v1.JobRanges
-	(*JobRange)(nil),              // 33: splay.v1.JobRange
-	(*CancelJobsResponse)(nil),    // 34: splay.v1.CancelJobsResponse
-	(*WaitJobRequest)(nil),        // 35: splay.v1.WaitJobRequest
-	(*WaitJobResponse)(nil),       // 36: splay.v1.WaitJobResponse
-	(*ReadLogsRequest)(nil),       // 37: splay.v1.ReadLogsRequest
-	(*ReadLogsResponse)(nil),      // 38: splay.v1.ReadLogsResponse
-	(*ListOffsetsRequest)(nil),    // 39: splay.v1.ListOffsetsRequest
-	(*ListOffsetsResponse)(nil),   // 40: splay.v1.ListOffsetsResponse
-	(*ListEnergyRequest)(nil),     // 41: splay.v1.ListEnergyRequest
-	(*ListEnergyResponse)(nil),    // 42: splay.v1.ListEnergyResponse
-	(*UserEnergy)(nil),            // 43: splay.v1.UserEnergy
-	(*GetTaskRequest)(nil),        // 44: splay.v1.GetTaskRequest
-	(*PullStep)(nil),              // 45: splay.v1.PullStep
-	(*TaskEnding)(nil),            // 46: splay.v1.TaskEnding
-	(*GetTaskResponse)(nil),       // 47: splay.v1.GetTaskResponse
-	(*Panel)(nil),                 // 48: splay.v1.Panel
-	(*Witness)(nil),               // 49: splay.v1.Witness
-	(*Slowdown)(nil),              // 50: splay.v1.Slowdown
-	nil,                           // 51: splay.v1.JobSpec.EnvEntry
-	nil,                           // 52: splay.v1.JobSpec.LabelsEntry
-	nil,                           // 53: splay.v1.JobFilter.LabelsEntry
-	nil,                           // 54: splay.v1.GetTaskResponse.SecretsEntry
-	(*timestamppb.Timestamp)(nil), // 55: google.protobuf.Timestamp
-	(Consistency)(0),              // 56: splay.v1.Consistency
-	(*Freshness)(nil),             // 57: splay.v1.Freshness
+	(*UpdateJobRequest)(nil),      // 29: splay.v1.UpdateJobRequest
+	(*UpdateJobResponse)(nil),     // 30: splay.v1.UpdateJobResponse
+	(*CancelJobRequest)(nil),      // 31: splay.v1.CancelJobRequest
+	(*CancelJobResponse)(nil),     // 32: splay.v1.CancelJobResponse
+	(*CancelJobsRequest)(nil),     // 33: splay.v1.CancelJobsRequest
+	(*JobRanges)(nil),             // 34: splay.v1.JobRanges
+	(*JobRange)(nil),              // 35: splay.v1.JobRange
+	(*CancelJobsResponse)(nil),    // 36: splay.v1.CancelJobsResponse
+	(*WaitJobRequest)(nil),        // 37: splay.v1.WaitJobRequest
+	(*WaitJobResponse)(nil),       // 38: splay.v1.WaitJobResponse
+	(*ReadLogsRequest)(nil),       // 39: splay.v1.ReadLogsRequest
+	(*ReadLogsResponse)(nil),      // 40: splay.v1.ReadLogsResponse
+	(*ListOffsetsRequest)(nil),    // 41: splay.v1.ListOffsetsRequest
+	(*ListOffsetsResponse)(nil),   // 42: splay.v1.ListOffsetsResponse
+	(*ListEnergyRequest)(nil),     // 43: splay.v1.ListEnergyRequest
+	(*ListEnergyResponse)(nil),    // 44: splay.v1.ListEnergyResponse
+	(*UserEnergy)(nil),            // 45: splay.v1.UserEnergy
+	(*GetTaskRequest)(nil),        // 46: splay.v1.GetTaskRequest
+	(*PullStep)(nil),              // 47: splay.v1.PullStep
+	(*TaskEnding)(nil),            // 48: splay.v1.TaskEnding
+	(*GetTaskResponse)(nil),       // 49: splay.v1.GetTaskResponse
+	(*Panel)(nil),                 // 50: splay.v1.Panel
+	(*Witness)(nil),               // 51: splay.v1.Witness
+	(*Slowdown)(nil),              // 52: splay.v1.Slowdown
+	nil,                           // 53: splay.v1.JobSpec.EnvEntry
+	nil,                           // 54: splay.v1.JobSpec.LabelsEntry
+	nil,                           // 55: splay.v1.JobFilter.LabelsEntry
+	nil,                           // 56: splay.v1.GetTaskResponse.SecretsEntry
+	(*timestamppb.Timestamp)(nil), // 57: google.protobuf.Timestamp
+	(Consistency)(0),              // 58: splay.v1.Consistency
+	(*Freshness)(nil),             // 59: splay.v1.Freshness
 }
 var file_splay_v1_job_proto_depIdxs = []int32{
-	51, // 0: splay.v1.JobSpec.env:type_name -> splay.v1.JobSpec.EnvEntry
+	53, // 0: splay.v1.JobSpec.env:type_name -> splay.v1.JobSpec.EnvEntry
 	13, // 1: splay.v1.JobSpec.after:type_name -> splay.v1.Dependency
-	55, // 2: splay.v1.JobSpec.begin:type_name -> google.protobuf.Timestamp
+	57, // 2: splay.v1.JobSpec.begin:type_name -> google.protobuf.Timestamp
 	7,  // 3: splay.v1.JobSpec.simulated:type_name -> splay.v1.Simulated
-	52, // 4: splay.v1.JobSpec.labels:type_name -> splay.v1.JobSpec.LabelsEntry
+	54, // 4: splay.v1.JobSpec.labels:type_name -> splay.v1.JobSpec.LabelsEntry
 	1,  // 5: splay.v1.JobSpec.within:type_name -> splay.v1.Tier
 	0,  // 6: splay.v1.JobSpec.on_limit:type_name -> splay.v1.OnLimit
 	6,  // 7: splay.v1.Job.spec:type_name -> splay.v1.JobSpec
 	2,  // 8: splay.v1.Job.state:type_name -> splay.v1.JobState
-	55, // 9: splay.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	55, // 10: splay.v1.Job.started:type_name -> google.protobuf.Timestamp
-	55, // 11: splay.v1.Job.ended:type_name -> google.protobuf.Timestamp
-	50, // 12: splay.v1.Job.slowdown:type_name -> splay.v1.Slowdown
-	55, // 13: splay.v1.Job.requeued:type_name -> google.protobuf.Timestamp
-	55, // 14: splay.v1.Event.at:type_name -> google.protobuf.Timestamp
-	55, // 15: splay.v1.Offset.from:type_name -> google.protobuf.Timestamp
+	57, // 9: splay.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	57, // 10: splay.v1.Job.started:type_name -> google.protobuf.Timestamp
+	57, // 11: splay.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	52, // 12: splay.v1.Job.slowdown:type_name -> splay.v1.Slowdown
+	57, // 13: splay.v1.Job.requeued:type_name -> google.protobuf.Timestamp
+	57, // 14: splay.v1.Event.at:type_name -> google.protobuf.Timestamp
+	57, // 15: splay.v1.Offset.from:type_name -> google.protobuf.Timestamp
 	3,  // 16: splay.v1.Dependency.on:type_name -> splay.v1.Condition
 	6,  // 17: splay.v1.SubmitRequest.spec:type_name -> splay.v1.JobSpec
-	53, // 18: splay.v1.JobFilter.labels:type_name -> splay.v1.JobFilter.LabelsEntry
-	56, // 19: splay.v1.ListJobsRequest.consistency:type_name -> splay.v1.Consistency
+	55, // 18: splay.v1.JobFilter.labels:type_name -> splay.v1.JobFilter.LabelsEntry
+	58, // 19: splay.v1.ListJobsRequest.consistency:type_name -> splay.v1.Consistency
 	2,  // 20: splay.v1.ListJobsRequest.states:type_name -> splay.v1.JobState
 	18, // 21: splay.v1.ListJobsRequest.filter:type_name -> splay.v1.JobFilter
-	57, // 22: splay.v1.ListJobsResponse.freshness:type_name -> splay.v1.Freshness
+	59, // 22: splay.v1.ListJobsResponse.freshness:type_name -> splay.v1.Freshness
 	8,  // 23: splay.v1.ListJobsResponse.jobs:type_name -> splay.v1.Job
-	56, // 24: splay.v1.GetJobRequest.consistency:type_name -> splay.v1.Consistency
-	57, // 25: splay.v1.GetJobResponse.freshness:type_name -> splay.v1.Freshness
+	58, // 24: splay.v1.GetJobRequest.consistency:type_name -> splay.v1.Consistency
+	59, // 25: splay.v1.GetJobResponse.freshness:type_name -> splay.v1.Freshness
 	8,  // 26: splay.v1.GetJobResponse.job:type_name -> splay.v1.Job
 	9,  // 27: splay.v1.GetJobResponse.placement:type_name -> splay.v1.Placement
 	10, // 28: splay.v1.GetJobResponse.events:type_name -> splay.v1.Event
@@ -4671,33 +4812,33 @@ var file_splay_v1_job_proto_depIdxs = []int32{
 	12, // 30: splay.v1.GetJobResponse.offset:type_name -> splay.v1.Offset
 	23, // 31: splay.v1.GetJobResponse.attempts:type_name -> splay.v1.Attempts
 	24, // 32: splay.v1.Attempts.latest:type_name -> splay.v1.Attempt
-	55, // 33: splay.v1.Attempt.began:type_name -> google.protobuf.Timestamp
-	55, // 34: splay.v1.Attempt.stopped:type_name -> google.protobuf.Timestamp
-	55, // 35: splay.v1.Attempt.ended:type_name -> google.protobuf.Timestamp
+	57, // 33: splay.v1.Attempt.began:type_name -> google.protobuf.Timestamp
+	57, // 34: splay.v1.Attempt.stopped:type_name -> google.protobuf.Timestamp
+	57, // 35: splay.v1.Attempt.ended:type_name -> google.protobuf.Timestamp
 	2,  // 36: splay.v1.CancelJobResponse.state:type_name -> splay.v1.JobState
 	2,  // 37: splay.v1.CancelJobsRequest.states:type_name -> splay.v1.JobState
 	18, // 38: splay.v1.CancelJobsRequest.filter:type_name -> splay.v1.JobFilter
-	32, // 39: splay.v1.CancelJobsRequest.among:type_name -> splay.v1.JobRanges
+	34, // 39: splay.v1.CancelJobsRequest.among:type_name -> splay.v1.JobRanges
 	18, // 40: splay.v1.JobRanges.filter:type_name -> splay.v1.JobFilter
-	33, // 41: splay.v1.JobRanges.ranges:type_name -> splay.v1.JobRange
+	35, // 41: splay.v1.JobRanges.ranges:type_name -> splay.v1.JobRange
 	2,  // 42: splay.v1.WaitJobRequest.while_state:type_name -> splay.v1.JobState
-	57, // 43: splay.v1.WaitJobResponse.freshness:type_name -> splay.v1.Freshness
+	59, // 43: splay.v1.WaitJobResponse.freshness:type_name -> splay.v1.Freshness
 	8,  // 44: splay.v1.WaitJobResponse.job:type_name -> splay.v1.Job
-	57, // 45: splay.v1.ReadLogsResponse.freshness:type_name -> splay.v1.Freshness
-	56, // 46: splay.v1.ListOffsetsRequest.consistency:type_name -> splay.v1.Consistency
-	57, // 47: splay.v1.ListOffsetsResponse.freshness:type_name -> splay.v1.Freshness
+	59, // 45: splay.v1.ReadLogsResponse.freshness:type_name -> splay.v1.Freshness
+	58, // 46: splay.v1.ListOffsetsRequest.consistency:type_name -> splay.v1.Consistency
+	59, // 47: splay.v1.ListOffsetsResponse.freshness:type_name -> splay.v1.Freshness
 	12, // 48: splay.v1.ListOffsetsResponse.offsets:type_name -> splay.v1.Offset
-	56, // 49: splay.v1.ListEnergyRequest.consistency:type_name -> splay.v1.Consistency
-	57, // 50: splay.v1.ListEnergyResponse.freshness:type_name -> splay.v1.Freshness
-	43, // 51: splay.v1.ListEnergyResponse.users:type_name -> splay.v1.UserEnergy
-	46, // 52: splay.v1.GetTaskRequest.ending:type_name -> splay.v1.TaskEnding
-	45, // 53: splay.v1.GetTaskRequest.pull:type_name -> splay.v1.PullStep
+	58, // 49: splay.v1.ListEnergyRequest.consistency:type_name -> splay.v1.Consistency
+	59, // 50: splay.v1.ListEnergyResponse.freshness:type_name -> splay.v1.Freshness
+	45, // 51: splay.v1.ListEnergyResponse.users:type_name -> splay.v1.UserEnergy
+	48, // 52: splay.v1.GetTaskRequest.ending:type_name -> splay.v1.TaskEnding
+	47, // 53: splay.v1.GetTaskRequest.pull:type_name -> splay.v1.PullStep
 	4,  // 54: splay.v1.TaskEnding.fate:type_name -> splay.v1.TaskFate
 	6,  // 55: splay.v1.GetTaskResponse.spec:type_name -> splay.v1.JobSpec
 	5,  // 56: splay.v1.GetTaskResponse.barrier:type_name -> splay.v1.Barrier
-	54, // 57: splay.v1.GetTaskResponse.secrets:type_name -> splay.v1.GetTaskResponse.SecretsEntry
-	48, // 58: splay.v1.GetTaskResponse.panel:type_name -> splay.v1.Panel
-	49, // 59: splay.v1.Panel.witnesses:type_name -> splay.v1.Witness
+	56, // 57: splay.v1.GetTaskResponse.secrets:type_name -> splay.v1.GetTaskResponse.SecretsEntry
+	50, // 58: splay.v1.GetTaskResponse.panel:type_name -> splay.v1.Panel
+	51, // 59: splay.v1.Panel.witnesses:type_name -> splay.v1.Witness
 	60, // [60:60] is the sub-list for method output_type
 	60, // [60:60] is the sub-list for method input_type
 	60, // [60:60] is the sub-list for extension type_name
@@ -4712,14 +4853,15 @@ func file_splay_v1_job_proto_init() {
 	}
 	file_splay_v1_common_proto_init()
 	file_splay_v1_job_proto_msgTypes[18].OneofWrappers = []any{}
-	file_splay_v1_job_proto_msgTypes[44].OneofWrappers = []any{}
+	file_splay_v1_job_proto_msgTypes[23].OneofWrappers = []any{}
+	file_splay_v1_job_proto_msgTypes[46].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_job_proto_rawDesc), len(file_splay_v1_job_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   49,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -39,6 +39,8 @@ const (
 	SplaySignalJobProcedure = "/splay.v1.Splay/SignalJob"
 	// SplayRequeueJobProcedure is the procedure name of the Splay's RequeueJob RPC.
 	SplayRequeueJobProcedure = "/splay.v1.Splay/RequeueJob"
+	// SplayUpdateJobProcedure is the procedure name of the Splay's UpdateJob RPC.
+	SplayUpdateJobProcedure = "/splay.v1.Splay/UpdateJob"
 	// SplayWaitJobProcedure is the procedure name of the Splay's WaitJob RPC.
 	SplayWaitJobProcedure = "/splay.v1.Splay/WaitJob"
 	// SplayReadLogsProcedure is the procedure name of the Splay's ReadLogs RPC.
@@ -57,6 +59,8 @@ const (
 	SplaySetProjectProcedure = "/splay.v1.Splay/SetProject"
 	// SplaySetDefaultProjectProcedure is the procedure name of the Splay's SetDefaultProject RPC.
 	SplaySetDefaultProjectProcedure = "/splay.v1.Splay/SetDefaultProject"
+	// SplaySetPrivacyProcedure is the procedure name of the Splay's SetPrivacy RPC.
+	SplaySetPrivacyProcedure = "/splay.v1.Splay/SetPrivacy"
 	// SplayListProjectsProcedure is the procedure name of the Splay's ListProjects RPC.
 	SplayListProjectsProcedure = "/splay.v1.Splay/ListProjects"
 	// SplayListEventsProcedure is the procedure name of the Splay's ListEvents RPC.
@@ -244,6 +248,13 @@ var (
 			Procedure:  SplayRequeueJobProcedure,
 		}
 	})
+	splayUpdateJobSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("UpdateJob"),
+			Procedure:  SplayUpdateJobProcedure,
+		}
+	})
 	splayWaitJobSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType:       connect.StreamTypeUnary,
@@ -311,6 +322,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("SetDefaultProject"),
 			Procedure:  SplaySetDefaultProjectProcedure,
+		}
+	})
+	splaySetPrivacySpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("SetPrivacy"),
+			Procedure:  SplaySetPrivacyProcedure,
 		}
 	})
 	splayListProjectsSpec = sync.OnceValue(func() connect.Spec {
@@ -804,6 +822,8 @@ type SplayClient interface {
 	SignalJob(context.Context, *SignalJobRequest) (*SignalJobResponse, error)
 	// RequeueJob stops a running job and queues it again, which uses no retry.
 	RequeueJob(context.Context, *RequeueJobRequest) (*RequeueJobResponse, error)
+	// UpdateJob changes a job's time limit, priority or project.
+	UpdateJob(context.Context, *UpdateJobRequest) (*UpdateJobResponse, error)
 	// WaitJob waits for a job to end, or to change state.
 	WaitJob(context.Context, *WaitJobRequest) (*WaitJobResponse, error)
 	// ReadLogs returns a piece of one rank's output.
@@ -822,6 +842,8 @@ type SplayClient interface {
 	SetProject(context.Context, *SetProjectRequest) (*SetProjectResponse, error)
 	// SetDefaultProject names the project of a user's jobs that name none.
 	SetDefaultProject(context.Context, *SetDefaultProjectRequest) (*SetDefaultProjectResponse, error)
+	// SetPrivacy says whether users see only their own projects' jobs and usage.
+	SetPrivacy(context.Context, *SetPrivacyRequest) (*SetPrivacyResponse, error)
 	// ListProjects pages through the projects.
 	ListProjects(context.Context, *ListProjectsRequest) (*ListProjectsResponse, error)
 	// ListEvents pages through what has happened, and who changed what.
@@ -994,6 +1016,8 @@ type SplayHandler interface {
 	SignalJob(context.Context, *SignalJobRequest) (*SignalJobResponse, error)
 	// RequeueJob stops a running job and queues it again, which uses no retry.
 	RequeueJob(context.Context, *RequeueJobRequest) (*RequeueJobResponse, error)
+	// UpdateJob changes a job's time limit, priority or project.
+	UpdateJob(context.Context, *UpdateJobRequest) (*UpdateJobResponse, error)
 	// WaitJob waits for a job to end, or to change state.
 	WaitJob(context.Context, *WaitJobRequest) (*WaitJobResponse, error)
 	// ReadLogs returns a piece of one rank's output.
@@ -1012,6 +1036,8 @@ type SplayHandler interface {
 	SetProject(context.Context, *SetProjectRequest) (*SetProjectResponse, error)
 	// SetDefaultProject names the project of a user's jobs that name none.
 	SetDefaultProject(context.Context, *SetDefaultProjectRequest) (*SetDefaultProjectResponse, error)
+	// SetPrivacy says whether users see only their own projects' jobs and usage.
+	SetPrivacy(context.Context, *SetPrivacyRequest) (*SetPrivacyResponse, error)
 	// ListProjects pages through the projects.
 	ListProjects(context.Context, *ListProjectsRequest) (*ListProjectsResponse, error)
 	// ListEvents pages through what has happened, and who changed what.
@@ -1152,6 +1178,7 @@ func RegisterSplayHandler(server *connect.Server, svc SplayHandler) {
 		connect.Method{Spec: splayHoldJobsSpec(), Handler: adapter.holdJobs},
 		connect.Method{Spec: splaySignalJobSpec(), Handler: adapter.signalJob},
 		connect.Method{Spec: splayRequeueJobSpec(), Handler: adapter.requeueJob},
+		connect.Method{Spec: splayUpdateJobSpec(), Handler: adapter.updateJob},
 		connect.Method{Spec: splayWaitJobSpec(), Handler: adapter.waitJob},
 		connect.Method{Spec: splayReadLogsSpec(), Handler: adapter.readLogs},
 		connect.Method{Spec: splayListOffsetsSpec(), Handler: adapter.listOffsets},
@@ -1161,6 +1188,7 @@ func RegisterSplayHandler(server *connect.Server, svc SplayHandler) {
 		connect.Method{Spec: splayListSecretsSpec(), Handler: adapter.listSecrets},
 		connect.Method{Spec: splaySetProjectSpec(), Handler: adapter.setProject},
 		connect.Method{Spec: splaySetDefaultProjectSpec(), Handler: adapter.setDefaultProject},
+		connect.Method{Spec: splaySetPrivacySpec(), Handler: adapter.setPrivacy},
 		connect.Method{Spec: splayListProjectsSpec(), Handler: adapter.listProjects},
 		connect.Method{Spec: splayListEventsSpec(), Handler: adapter.listEvents},
 		connect.Method{Spec: splaySetQuotaSpec(), Handler: adapter.setQuota},
@@ -1277,6 +1305,10 @@ func (UnimplementedSplayHandler) RequeueJob(context.Context, *RequeueJobRequest)
 	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.RequeueJob is not implemented")
 }
 
+func (UnimplementedSplayHandler) UpdateJob(context.Context, *UpdateJobRequest) (*UpdateJobResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.UpdateJob is not implemented")
+}
+
 func (UnimplementedSplayHandler) WaitJob(context.Context, *WaitJobRequest) (*WaitJobResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.WaitJob is not implemented")
 }
@@ -1311,6 +1343,10 @@ func (UnimplementedSplayHandler) SetProject(context.Context, *SetProjectRequest)
 
 func (UnimplementedSplayHandler) SetDefaultProject(context.Context, *SetDefaultProjectRequest) (*SetDefaultProjectResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.SetDefaultProject is not implemented")
+}
+
+func (UnimplementedSplayHandler) SetPrivacy(context.Context, *SetPrivacyRequest) (*SetPrivacyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.SetPrivacy is not implemented")
 }
 
 func (UnimplementedSplayHandler) ListProjects(context.Context, *ListProjectsRequest) (*ListProjectsResponse, error) {
@@ -1633,6 +1669,14 @@ func (c *splayClient) RequeueJob(ctx context.Context, req *RequeueJobRequest) (*
 	return &res, nil
 }
 
+func (c *splayClient) UpdateJob(ctx context.Context, req *UpdateJobRequest) (*UpdateJobResponse, error) {
+	var res UpdateJobResponse
+	if err := c.client.CallUnary(ctx, splayUpdateJobSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
 func (c *splayClient) WaitJob(ctx context.Context, req *WaitJobRequest) (*WaitJobResponse, error) {
 	var res WaitJobResponse
 	if err := c.client.CallUnary(ctx, splayWaitJobSpec(), req, &res); err != nil {
@@ -1700,6 +1744,14 @@ func (c *splayClient) SetProject(ctx context.Context, req *SetProjectRequest) (*
 func (c *splayClient) SetDefaultProject(ctx context.Context, req *SetDefaultProjectRequest) (*SetDefaultProjectResponse, error) {
 	var res SetDefaultProjectResponse
 	if err := c.client.CallUnary(ctx, splaySetDefaultProjectSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) SetPrivacy(ctx context.Context, req *SetPrivacyRequest) (*SetPrivacyResponse, error) {
+	var res SetPrivacyResponse
+	if err := c.client.CallUnary(ctx, splaySetPrivacySpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -2307,6 +2359,18 @@ func (h splayHandler) requeueJob(ctx context.Context, _ connect.Spec, stream con
 	return stream.Send(res)
 }
 
+func (h splayHandler) updateJob(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req UpdateJobRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.UpdateJob(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
 func (h splayHandler) waitJob(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
 	var req WaitJobRequest
 	if err := stream.Receive(&req); err != nil {
@@ -2409,6 +2473,18 @@ func (h splayHandler) setDefaultProject(ctx context.Context, _ connect.Spec, str
 		return err
 	}
 	res, err := h.svc.SetDefaultProject(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) setPrivacy(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req SetPrivacyRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.SetPrivacy(ctx, &req)
 	if err != nil {
 		return err
 	}

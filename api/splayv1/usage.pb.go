@@ -248,8 +248,10 @@ type GetUsageResponse struct {
 	Rows          []*Usage `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
 	NextPageToken string   `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	// On the first page, the sum of the rows of all pages, and what they lack.
-	Total         *Usage       `protobuf:"bytes,4,opt,name=total,proto3" json:"total,omitempty"`
-	Gaps          []*RecordGap `protobuf:"bytes,5,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	Total *Usage       `protobuf:"bytes,4,opt,name=total,proto3" json:"total,omitempty"`
+	Gaps  []*RecordGap `protobuf:"bytes,5,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// Set on the first page if privacy hides other projects from the caller. It is the whole site's use in those months.
+	SiteTotal     *Usage `protobuf:"bytes,150,opt,name=site_total,json=siteTotal,proto3" json:"site_total,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -319,6 +321,13 @@ func (x *GetUsageResponse) GetGaps() []*RecordGap {
 	return nil
 }
 
+func (x *GetUsageResponse) GetSiteTotal() *Usage {
+	if x != nil {
+		return x.SiteTotal
+	}
+	return nil
+}
+
 // Project is something that jobs are charged to.
 type Project struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -327,7 +336,13 @@ type Project struct {
 	Users    []string `protobuf:"bytes,2,rep,name=users,proto3" json:"users,omitempty"`
 	Everyone bool     `protobuf:"varint,3,opt,name=everyone,proto3" json:"everyone,omitempty"`
 	// Those whose jobs are charged to it unless they name another.
-	DefaultFor    []string `protobuf:"bytes,4,rep,name=default_for,json=defaultFor,proto3" json:"default_for,omitempty"`
+	DefaultFor []string `protobuf:"bytes,4,rep,name=default_for,json=defaultFor,proto3" json:"default_for,omitempty"`
+	// Unset if it has none.
+	Guarantee *Guarantee `protobuf:"bytes,150,opt,name=guarantee,proto3" json:"guarantee,omitempty"`
+	// What its jobs in splay's own queue hold, how much of that others could reclaim, and what its queued jobs ask for.
+	HeldGpus      uint32 `protobuf:"varint,151,opt,name=held_gpus,json=heldGpus,proto3" json:"held_gpus,omitempty"`
+	BorrowedGpus  uint32 `protobuf:"varint,152,opt,name=borrowed_gpus,json=borrowedGpus,proto3" json:"borrowed_gpus,omitempty"`
+	WaitingGpus   uint64 `protobuf:"varint,153,opt,name=waiting_gpus,json=waitingGpus,proto3" json:"waiting_gpus,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -390,6 +405,98 @@ func (x *Project) GetDefaultFor() []string {
 	return nil
 }
 
+func (x *Project) GetGuarantee() *Guarantee {
+	if x != nil {
+		return x.Guarantee
+	}
+	return nil
+}
+
+func (x *Project) GetHeldGpus() uint32 {
+	if x != nil {
+		return x.HeldGpus
+	}
+	return 0
+}
+
+func (x *Project) GetBorrowedGpus() uint32 {
+	if x != nil {
+		return x.BorrowedGpus
+	}
+	return 0
+}
+
+func (x *Project) GetWaitingGpus() uint64 {
+	if x != nil {
+		return x.WaitingGpus
+	}
+	return 0
+}
+
+// Guarantee is a project's claim to the site's accelerators.
+type Guarantee struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It reclaims up to so many from borrowers. Its jobs that are not preemptible hold no more.
+	Gpus uint32 `protobuf:"varint,1,opt,name=gpus,proto3" json:"gpus,omitempty"`
+	// How many more its preemptible jobs may borrow. Unset is any number.
+	BorrowGpus *uint32 `protobuf:"varint,2,opt,name=borrow_gpus,json=borrowGpus,proto3,oneof" json:"borrow_gpus,omitempty"`
+	// Its part, beside the other borrowers' weights, of what there is to borrow.
+	Weight        uint32 `protobuf:"varint,3,opt,name=weight,proto3" json:"weight,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Guarantee) Reset() {
+	*x = Guarantee{}
+	mi := &file_splay_v1_usage_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Guarantee) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Guarantee) ProtoMessage() {}
+
+func (x *Guarantee) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_usage_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Guarantee.ProtoReflect.Descriptor instead.
+func (*Guarantee) Descriptor() ([]byte, []int) {
+	return file_splay_v1_usage_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Guarantee) GetGpus() uint32 {
+	if x != nil {
+		return x.Gpus
+	}
+	return 0
+}
+
+func (x *Guarantee) GetBorrowGpus() uint32 {
+	if x != nil && x.BorrowGpus != nil {
+		return *x.BorrowGpus
+	}
+	return 0
+}
+
+func (x *Guarantee) GetWeight() uint32 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
 // SetProjectRequest creates a project, changes it or deletes it. Jobs that have been submitted keep their project.
 type SetProjectRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -398,14 +505,22 @@ type SetProjectRequest struct {
 	RemoveUsers []string               `protobuf:"bytes,3,rep,name=remove_users,json=removeUsers,proto3" json:"remove_users,omitempty"`
 	Everyone    *bool                  `protobuf:"varint,4,opt,name=everyone,proto3,oneof" json:"everyone,omitempty"`
 	// Its usage is kept.
-	Delete        bool `protobuf:"varint,5,opt,name=delete,proto3" json:"delete,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Delete bool `protobuf:"varint,5,opt,name=delete,proto3" json:"delete,omitempty"`
+	// Each of these that is set changes that part of its guarantee. A new one needs gpus, has a weight of 1, and may borrow any number.
+	Gpus       *uint32 `protobuf:"varint,150,opt,name=gpus,proto3,oneof" json:"gpus,omitempty"`
+	BorrowGpus *uint32 `protobuf:"varint,151,opt,name=borrow_gpus,json=borrowGpus,proto3,oneof" json:"borrow_gpus,omitempty"`
+	// From 1 to 1,000.
+	Weight *uint32 `protobuf:"varint,152,opt,name=weight,proto3,oneof" json:"weight,omitempty"`
+	// Set this in place of borrow_gpus to lift the limit.
+	BorrowAny       bool `protobuf:"varint,153,opt,name=borrow_any,json=borrowAny,proto3" json:"borrow_any,omitempty"`
+	RemoveGuarantee bool `protobuf:"varint,154,opt,name=remove_guarantee,json=removeGuarantee,proto3" json:"remove_guarantee,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SetProjectRequest) Reset() {
 	*x = SetProjectRequest{}
-	mi := &file_splay_v1_usage_proto_msgTypes[4]
+	mi := &file_splay_v1_usage_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +532,7 @@ func (x *SetProjectRequest) String() string {
 func (*SetProjectRequest) ProtoMessage() {}
 
 func (x *SetProjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_usage_proto_msgTypes[4]
+	mi := &file_splay_v1_usage_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +545,7 @@ func (x *SetProjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProjectRequest.ProtoReflect.Descriptor instead.
 func (*SetProjectRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_usage_proto_rawDescGZIP(), []int{4}
+	return file_splay_v1_usage_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SetProjectRequest) GetName() string {
@@ -468,6 +583,41 @@ func (x *SetProjectRequest) GetDelete() bool {
 	return false
 }
 
+func (x *SetProjectRequest) GetGpus() uint32 {
+	if x != nil && x.Gpus != nil {
+		return *x.Gpus
+	}
+	return 0
+}
+
+func (x *SetProjectRequest) GetBorrowGpus() uint32 {
+	if x != nil && x.BorrowGpus != nil {
+		return *x.BorrowGpus
+	}
+	return 0
+}
+
+func (x *SetProjectRequest) GetWeight() uint32 {
+	if x != nil && x.Weight != nil {
+		return *x.Weight
+	}
+	return 0
+}
+
+func (x *SetProjectRequest) GetBorrowAny() bool {
+	if x != nil {
+		return x.BorrowAny
+	}
+	return false
+}
+
+func (x *SetProjectRequest) GetRemoveGuarantee() bool {
+	if x != nil {
+		return x.RemoveGuarantee
+	}
+	return false
+}
+
 type SetProjectResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -476,7 +626,7 @@ type SetProjectResponse struct {
 
 func (x *SetProjectResponse) Reset() {
 	*x = SetProjectResponse{}
-	mi := &file_splay_v1_usage_proto_msgTypes[5]
+	mi := &file_splay_v1_usage_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +638,7 @@ func (x *SetProjectResponse) String() string {
 func (*SetProjectResponse) ProtoMessage() {}
 
 func (x *SetProjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_usage_proto_msgTypes[5]
+	mi := &file_splay_v1_usage_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +651,7 @@ func (x *SetProjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProjectResponse.ProtoReflect.Descriptor instead.
 func (*SetProjectResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_usage_proto_rawDescGZIP(), []int{5}
+	return file_splay_v1_usage_proto_rawDescGZIP(), []int{6}
 }
 
 type SetDefaultProjectRequest struct {
@@ -515,7 +665,7 @@ type SetDefaultProjectRequest struct {
 
 func (x *SetDefaultProjectRequest) Reset() {
 	*x = SetDefaultProjectRequest{}
-	mi := &file_splay_v1_usage_proto_msgTypes[6]
+	mi := &file_splay_v1_usage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +677,7 @@ func (x *SetDefaultProjectRequest) String() string {
 func (*SetDefaultProjectRequest) ProtoMessage() {}
 
 func (x *SetDefaultProjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_usage_proto_msgTypes[6]
+	mi := &file_splay_v1_usage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +690,7 @@ func (x *SetDefaultProjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDefaultProjectRequest.ProtoReflect.Descriptor instead.
 func (*SetDefaultProjectRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_usage_proto_rawDescGZIP(), []int{6}
+	return file_splay_v1_usage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SetDefaultProjectRequest) GetUser() string {
@@ -565,7 +715,7 @@ type SetDefaultProjectResponse struct {
 
 func (x *SetDefaultProjectResponse) Reset() {
 	*x = SetDefaultProjectResponse{}
-	mi := &file_splay_v1_usage_proto_msgTypes[7]
+	mi := &file_splay_v1_usage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +727,7 @@ func (x *SetDefaultProjectResponse) String() string {
 func (*SetDefaultProjectResponse) ProtoMessage() {}
 
 func (x *SetDefaultProjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_usage_proto_msgTypes[7]
+	mi := &file_splay_v1_usage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +740,7 @@ func (x *SetDefaultProjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDefaultProjectResponse.ProtoReflect.Descriptor instead.
 func (*SetDefaultProjectResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_usage_proto_rawDescGZIP(), []int{7}
+	return file_splay_v1_usage_proto_rawDescGZIP(), []int{8}
 }
 
 type ListProjectsRequest struct {
@@ -604,7 +754,7 @@ type ListProjectsRequest struct {
 
 func (x *ListProjectsRequest) Reset() {
 	*x = ListProjectsRequest{}
-	mi := &file_splay_v1_usage_proto_msgTypes[8]
+	mi := &file_splay_v1_usage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +766,7 @@ func (x *ListProjectsRequest) String() string {
 func (*ListProjectsRequest) ProtoMessage() {}
 
 func (x *ListProjectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_usage_proto_msgTypes[8]
+	mi := &file_splay_v1_usage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +779,7 @@ func (x *ListProjectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListProjectsRequest.ProtoReflect.Descriptor instead.
 func (*ListProjectsRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_usage_proto_rawDescGZIP(), []int{8}
+	return file_splay_v1_usage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListProjectsRequest) GetConsistency() Consistency {
@@ -658,13 +808,18 @@ type ListProjectsResponse struct {
 	Freshness     *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
 	Projects      []*Project             `protobuf:"bytes,2,rep,name=projects,proto3" json:"projects,omitempty"`
 	NextPageToken string                 `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// The accelerators of the nodes that take jobs from the queue, and the sum of all guarantees.
+	Gpus           uint32 `protobuf:"varint,150,opt,name=gpus,proto3" json:"gpus,omitempty"`
+	GuaranteedGpus uint32 `protobuf:"varint,151,opt,name=guaranteed_gpus,json=guaranteedGpus,proto3" json:"guaranteed_gpus,omitempty"`
+	// Users see the jobs and usage of their own projects only.
+	Private       bool `protobuf:"varint,152,opt,name=private,proto3" json:"private,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListProjectsResponse) Reset() {
 	*x = ListProjectsResponse{}
-	mi := &file_splay_v1_usage_proto_msgTypes[9]
+	mi := &file_splay_v1_usage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +831,7 @@ func (x *ListProjectsResponse) String() string {
 func (*ListProjectsResponse) ProtoMessage() {}
 
 func (x *ListProjectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_usage_proto_msgTypes[9]
+	mi := &file_splay_v1_usage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +844,7 @@ func (x *ListProjectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListProjectsResponse.ProtoReflect.Descriptor instead.
 func (*ListProjectsResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_usage_proto_rawDescGZIP(), []int{9}
+	return file_splay_v1_usage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListProjectsResponse) GetFreshness() *Freshness {
@@ -711,6 +866,107 @@ func (x *ListProjectsResponse) GetNextPageToken() string {
 		return x.NextPageToken
 	}
 	return ""
+}
+
+func (x *ListProjectsResponse) GetGpus() uint32 {
+	if x != nil {
+		return x.Gpus
+	}
+	return 0
+}
+
+func (x *ListProjectsResponse) GetGuaranteedGpus() uint32 {
+	if x != nil {
+		return x.GuaranteedGpus
+	}
+	return 0
+}
+
+func (x *ListProjectsResponse) GetPrivate() bool {
+	if x != nil {
+		return x.Private
+	}
+	return false
+}
+
+type SetPrivacyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Private       bool                   `protobuf:"varint,1,opt,name=private,proto3" json:"private,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetPrivacyRequest) Reset() {
+	*x = SetPrivacyRequest{}
+	mi := &file_splay_v1_usage_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetPrivacyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetPrivacyRequest) ProtoMessage() {}
+
+func (x *SetPrivacyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_usage_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetPrivacyRequest.ProtoReflect.Descriptor instead.
+func (*SetPrivacyRequest) Descriptor() ([]byte, []int) {
+	return file_splay_v1_usage_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SetPrivacyRequest) GetPrivate() bool {
+	if x != nil {
+		return x.Private
+	}
+	return false
+}
+
+type SetPrivacyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetPrivacyResponse) Reset() {
+	*x = SetPrivacyResponse{}
+	mi := &file_splay_v1_usage_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetPrivacyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetPrivacyResponse) ProtoMessage() {}
+
+func (x *SetPrivacyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_usage_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetPrivacyResponse.ProtoReflect.Descriptor instead.
+func (*SetPrivacyResponse) Descriptor() ([]byte, []int) {
+	return file_splay_v1_usage_proto_rawDescGZIP(), []int{12}
 }
 
 var File_splay_v1_usage_proto protoreflect.FileDescriptor
@@ -740,26 +996,48 @@ const file_splay_v1_usage_proto_rawDesc = "" +
 	"all_months\x18\x06 \x01(\bR\tallMonths\x12\x0e\n" +
 	"\x02by\x18\a \x03(\tR\x02by\x12\x12\n" +
 	"\x04user\x18\b \x01(\tR\x04user\x12\x18\n" +
-	"\aproject\x18\t \x01(\tR\aproject\"\xe2\x01\n" +
+	"\aproject\x18\t \x01(\tR\aproject\"\x93\x02\n" +
 	"\x10GetUsageResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12#\n" +
 	"\x04rows\x18\x02 \x03(\v2\x0f.splay.v1.UsageR\x04rows\x12&\n" +
 	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x12%\n" +
 	"\x05total\x18\x04 \x01(\v2\x0f.splay.v1.UsageR\x05total\x12'\n" +
-	"\x04gaps\x18\x05 \x03(\v2\x13.splay.v1.RecordGapR\x04gaps\"p\n" +
+	"\x04gaps\x18\x05 \x03(\v2\x13.splay.v1.RecordGapR\x04gaps\x12/\n" +
+	"\n" +
+	"site_total\x18\x96\x01 \x01(\v2\x0f.splay.v1.UsageR\tsiteTotal\"\x8c\x02\n" +
 	"\aProject\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05users\x18\x02 \x03(\tR\x05users\x12\x1a\n" +
 	"\beveryone\x18\x03 \x01(\bR\beveryone\x12\x1f\n" +
 	"\vdefault_for\x18\x04 \x03(\tR\n" +
-	"defaultFor\"\xad\x01\n" +
+	"defaultFor\x122\n" +
+	"\tguarantee\x18\x96\x01 \x01(\v2\x13.splay.v1.GuaranteeR\tguarantee\x12\x1c\n" +
+	"\theld_gpus\x18\x97\x01 \x01(\rR\bheldGpus\x12$\n" +
+	"\rborrowed_gpus\x18\x98\x01 \x01(\rR\fborrowedGpus\x12\"\n" +
+	"\fwaiting_gpus\x18\x99\x01 \x01(\x04R\vwaitingGpus\"m\n" +
+	"\tGuarantee\x12\x12\n" +
+	"\x04gpus\x18\x01 \x01(\rR\x04gpus\x12$\n" +
+	"\vborrow_gpus\x18\x02 \x01(\rH\x00R\n" +
+	"borrowGpus\x88\x01\x01\x12\x16\n" +
+	"\x06weight\x18\x03 \x01(\rR\x06weightB\x0e\n" +
+	"\f_borrow_gpus\"\xfc\x02\n" +
 	"\x11SetProjectRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tadd_users\x18\x02 \x03(\tR\baddUsers\x12!\n" +
 	"\fremove_users\x18\x03 \x03(\tR\vremoveUsers\x12\x1f\n" +
 	"\beveryone\x18\x04 \x01(\bH\x00R\beveryone\x88\x01\x01\x12\x16\n" +
-	"\x06delete\x18\x05 \x01(\bR\x06deleteB\v\n" +
-	"\t_everyone\"\x14\n" +
+	"\x06delete\x18\x05 \x01(\bR\x06delete\x12\x18\n" +
+	"\x04gpus\x18\x96\x01 \x01(\rH\x01R\x04gpus\x88\x01\x01\x12%\n" +
+	"\vborrow_gpus\x18\x97\x01 \x01(\rH\x02R\n" +
+	"borrowGpus\x88\x01\x01\x12\x1c\n" +
+	"\x06weight\x18\x98\x01 \x01(\rH\x03R\x06weight\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"borrow_any\x18\x99\x01 \x01(\bR\tborrowAny\x12*\n" +
+	"\x10remove_guarantee\x18\x9a\x01 \x01(\bR\x0fremoveGuaranteeB\v\n" +
+	"\t_everyoneB\a\n" +
+	"\x05_gpusB\x0e\n" +
+	"\f_borrow_gpusB\t\n" +
+	"\a_weight\"\x14\n" +
 	"\x12SetProjectResponse\"H\n" +
 	"\x18SetDefaultProjectRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x18\n" +
@@ -769,11 +1047,17 @@ const file_splay_v1_usage_proto_rawDesc = "" +
 	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\tR\tpageToken\"\xa0\x01\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\"\xfa\x01\n" +
 	"\x14ListProjectsResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12-\n" +
 	"\bprojects\x18\x02 \x03(\v2\x11.splay.v1.ProjectR\bprojects\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageTokenB\x13Z\x11splay/api/splayv1b\x06proto3"
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x12\x13\n" +
+	"\x04gpus\x18\x96\x01 \x01(\rR\x04gpus\x12(\n" +
+	"\x0fguaranteed_gpus\x18\x97\x01 \x01(\rR\x0eguaranteedGpus\x12\x19\n" +
+	"\aprivate\x18\x98\x01 \x01(\bR\aprivate\"-\n" +
+	"\x11SetPrivacyRequest\x12\x18\n" +
+	"\aprivate\x18\x01 \x01(\bR\aprivate\"\x14\n" +
+	"\x12SetPrivacyResponseB\x13Z\x11splay/api/splayv1b\x06proto3"
 
 var (
 	file_splay_v1_usage_proto_rawDescOnce sync.Once
@@ -787,36 +1071,41 @@ func file_splay_v1_usage_proto_rawDescGZIP() []byte {
 	return file_splay_v1_usage_proto_rawDescData
 }
 
-var file_splay_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_splay_v1_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_splay_v1_usage_proto_goTypes = []any{
 	(*Usage)(nil),                     // 0: splay.v1.Usage
 	(*GetUsageRequest)(nil),           // 1: splay.v1.GetUsageRequest
 	(*GetUsageResponse)(nil),          // 2: splay.v1.GetUsageResponse
 	(*Project)(nil),                   // 3: splay.v1.Project
-	(*SetProjectRequest)(nil),         // 4: splay.v1.SetProjectRequest
-	(*SetProjectResponse)(nil),        // 5: splay.v1.SetProjectResponse
-	(*SetDefaultProjectRequest)(nil),  // 6: splay.v1.SetDefaultProjectRequest
-	(*SetDefaultProjectResponse)(nil), // 7: splay.v1.SetDefaultProjectResponse
-	(*ListProjectsRequest)(nil),       // 8: splay.v1.ListProjectsRequest
-	(*ListProjectsResponse)(nil),      // 9: splay.v1.ListProjectsResponse
-	(Consistency)(0),                  // 10: splay.v1.Consistency
-	(*Freshness)(nil),                 // 11: splay.v1.Freshness
-	(*RecordGap)(nil),                 // 12: splay.v1.RecordGap
+	(*Guarantee)(nil),                 // 4: splay.v1.Guarantee
+	(*SetProjectRequest)(nil),         // 5: splay.v1.SetProjectRequest
+	(*SetProjectResponse)(nil),        // 6: splay.v1.SetProjectResponse
+	(*SetDefaultProjectRequest)(nil),  // 7: splay.v1.SetDefaultProjectRequest
+	(*SetDefaultProjectResponse)(nil), // 8: splay.v1.SetDefaultProjectResponse
+	(*ListProjectsRequest)(nil),       // 9: splay.v1.ListProjectsRequest
+	(*ListProjectsResponse)(nil),      // 10: splay.v1.ListProjectsResponse
+	(*SetPrivacyRequest)(nil),         // 11: splay.v1.SetPrivacyRequest
+	(*SetPrivacyResponse)(nil),        // 12: splay.v1.SetPrivacyResponse
+	(Consistency)(0),                  // 13: splay.v1.Consistency
+	(*Freshness)(nil),                 // 14: splay.v1.Freshness
+	(*RecordGap)(nil),                 // 15: splay.v1.RecordGap
 }
 var file_splay_v1_usage_proto_depIdxs = []int32{
-	10, // 0: splay.v1.GetUsageRequest.consistency:type_name -> splay.v1.Consistency
-	11, // 1: splay.v1.GetUsageResponse.freshness:type_name -> splay.v1.Freshness
+	13, // 0: splay.v1.GetUsageRequest.consistency:type_name -> splay.v1.Consistency
+	14, // 1: splay.v1.GetUsageResponse.freshness:type_name -> splay.v1.Freshness
 	0,  // 2: splay.v1.GetUsageResponse.rows:type_name -> splay.v1.Usage
 	0,  // 3: splay.v1.GetUsageResponse.total:type_name -> splay.v1.Usage
-	12, // 4: splay.v1.GetUsageResponse.gaps:type_name -> splay.v1.RecordGap
-	10, // 5: splay.v1.ListProjectsRequest.consistency:type_name -> splay.v1.Consistency
-	11, // 6: splay.v1.ListProjectsResponse.freshness:type_name -> splay.v1.Freshness
-	3,  // 7: splay.v1.ListProjectsResponse.projects:type_name -> splay.v1.Project
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	15, // 4: splay.v1.GetUsageResponse.gaps:type_name -> splay.v1.RecordGap
+	0,  // 5: splay.v1.GetUsageResponse.site_total:type_name -> splay.v1.Usage
+	4,  // 6: splay.v1.Project.guarantee:type_name -> splay.v1.Guarantee
+	13, // 7: splay.v1.ListProjectsRequest.consistency:type_name -> splay.v1.Consistency
+	14, // 8: splay.v1.ListProjectsResponse.freshness:type_name -> splay.v1.Freshness
+	3,  // 9: splay.v1.ListProjectsResponse.projects:type_name -> splay.v1.Project
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_usage_proto_init() }
@@ -827,13 +1116,14 @@ func file_splay_v1_usage_proto_init() {
 	file_splay_v1_common_proto_init()
 	file_splay_v1_events_proto_init()
 	file_splay_v1_usage_proto_msgTypes[4].OneofWrappers = []any{}
+	file_splay_v1_usage_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_usage_proto_rawDesc), len(file_splay_v1_usage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,6 +28,7 @@ ListJobsRequest = TypedDict("ListJobsRequest", {
     "page_token": "str",
     "newest_first": "bool",
     "filter": "JobFilter",
+    "project": "str",
 }, total=False)
 ListJobsResponse = TypedDict("ListJobsResponse", {
     "freshness": "Freshness",
@@ -87,6 +88,14 @@ RequeueJobRequest = TypedDict("RequeueJobRequest", {
     "attempt": "int",
 }, total=False)
 RequeueJobResponse = TypedDict("RequeueJobResponse", {
+}, total=False)
+UpdateJobRequest = TypedDict("UpdateJobRequest", {
+    "id": "int",
+    "time_limit_s": "float",
+    "priority": "int",
+    "project": "str",
+}, total=False)
+UpdateJobResponse = TypedDict("UpdateJobResponse", {
 }, total=False)
 WaitJobRequest = TypedDict("WaitJobRequest", {
     "id": "int",
@@ -154,6 +163,7 @@ GetUsageResponse = TypedDict("GetUsageResponse", {
     "next_page_token": "str",
     "total": "Usage",
     "gaps": "List[RecordGap]",
+    "site_total": "Usage",
 }, total=False)
 SetSecretRequest = TypedDict("SetSecretRequest", {
     "name": "str",
@@ -177,6 +187,11 @@ SetProjectRequest = TypedDict("SetProjectRequest", {
     "remove_users": "List[str]",
     "everyone": "bool",
     "delete": "bool",
+    "gpus": "int",
+    "borrow_gpus": "int",
+    "weight": "int",
+    "borrow_any": "bool",
+    "remove_guarantee": "bool",
 }, total=False)
 SetProjectResponse = TypedDict("SetProjectResponse", {
 }, total=False)
@@ -185,6 +200,11 @@ SetDefaultProjectRequest = TypedDict("SetDefaultProjectRequest", {
     "project": "str",
 }, total=False)
 SetDefaultProjectResponse = TypedDict("SetDefaultProjectResponse", {
+}, total=False)
+SetPrivacyRequest = TypedDict("SetPrivacyRequest", {
+    "private": "bool",
+}, total=False)
+SetPrivacyResponse = TypedDict("SetPrivacyResponse", {
 }, total=False)
 ListProjectsRequest = TypedDict("ListProjectsRequest", {
     "consistency": "str",
@@ -195,6 +215,9 @@ ListProjectsResponse = TypedDict("ListProjectsResponse", {
     "freshness": "Freshness",
     "projects": "List[Project]",
     "next_page_token": "str",
+    "gpus": "int",
+    "guaranteed_gpus": "int",
+    "private": "bool",
 }, total=False)
 ListEventsRequest = TypedDict("ListEventsRequest", {
     "consistency": "str",
@@ -922,6 +945,7 @@ Job = TypedDict("Job", {
     "image_digest": "str",
     "failed_rank": "int",
     "witnesses": "int",
+    "borrows": "bool",
 }, total=False)
 Placement = TypedDict("Placement", {
     "rank": "int",
@@ -999,6 +1023,10 @@ Project = TypedDict("Project", {
     "users": "List[str]",
     "everyone": "bool",
     "default_for": "List[str]",
+    "guarantee": "Guarantee",
+    "held_gpus": "int",
+    "borrowed_gpus": "int",
+    "waiting_gpus": "int",
 }, total=False)
 ClusterEvent = TypedDict("ClusterEvent", {
     "id": "int",
@@ -1597,6 +1625,11 @@ JobRange = TypedDict("JobRange", {
     "from_id": "int",
     "to_id": "int",
 }, total=False)
+Guarantee = TypedDict("Guarantee", {
+    "gpus": "int",
+    "borrow_gpus": "int",
+    "weight": "int",
+}, total=False)
 SettingChange = TypedDict("SettingChange", {
     "of": "str",
     "field": "str",
@@ -1741,8 +1774,9 @@ class Calls(abc.ABC):
         page_token: str | None = None,
         newest_first: bool | None = None,
         filter: JobFilter | None = None,
+        project: str | None = None,
     ) -> ListJobsResponse:
-        return self._call("ListJobs", ListJobsResponse, False, {"consistency": consistency, "states": states, "user": user, "page_size": page_size, "page_token": page_token, "newest_first": newest_first, "filter": filter})
+        return self._call("ListJobs", ListJobsResponse, False, {"consistency": consistency, "states": states, "user": user, "page_size": page_size, "page_token": page_token, "newest_first": newest_first, "filter": filter, "project": project})
 
     def get_job(
         self,
@@ -1796,6 +1830,16 @@ class Calls(abc.ABC):
         attempt: int | None = None,
     ) -> RequeueJobResponse:
         return self._call("RequeueJob", RequeueJobResponse, True, {"id": id, "attempt": attempt})
+
+    def update_job(
+        self,
+        *,
+        id: int | None = None,
+        time_limit_s: float | None = None,
+        priority: int | None = None,
+        project: str | None = None,
+    ) -> UpdateJobResponse:
+        return self._call("UpdateJob", UpdateJobResponse, True, {"id": id, "time_limit_s": time_limit_s, "priority": priority, "project": project})
 
     def wait_job(
         self,
@@ -1878,8 +1922,13 @@ class Calls(abc.ABC):
         remove_users: List[str] | None = None,
         everyone: bool | None = None,
         delete: bool | None = None,
+        gpus: int | None = None,
+        borrow_gpus: int | None = None,
+        weight: int | None = None,
+        borrow_any: bool | None = None,
+        remove_guarantee: bool | None = None,
     ) -> SetProjectResponse:
-        return self._call("SetProject", SetProjectResponse, True, {"name": name, "add_users": add_users, "remove_users": remove_users, "everyone": everyone, "delete": delete})
+        return self._call("SetProject", SetProjectResponse, True, {"name": name, "add_users": add_users, "remove_users": remove_users, "everyone": everyone, "delete": delete, "gpus": gpus, "borrow_gpus": borrow_gpus, "weight": weight, "borrow_any": borrow_any, "remove_guarantee": remove_guarantee})
 
     def set_default_project(
         self,
@@ -1888,6 +1937,13 @@ class Calls(abc.ABC):
         project: str | None = None,
     ) -> SetDefaultProjectResponse:
         return self._call("SetDefaultProject", SetDefaultProjectResponse, True, {"user": user, "project": project})
+
+    def set_privacy(
+        self,
+        *,
+        private: bool | None = None,
+    ) -> SetPrivacyResponse:
+        return self._call("SetPrivacy", SetPrivacyResponse, True, {"private": private})
 
     def list_projects(
         self,

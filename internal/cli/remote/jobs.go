@@ -20,6 +20,7 @@ import (
 func jobsCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "jobs [ARRAY | FIRST-LAST]", Aliases: []string{"list", "ls"}, Short: "List jobs, the newest first", Args: cobra.MaximumNArgs(1)}
 	picked := selectorFlags(cmd)
+	project := cmd.Flags().String("project", "", "only the jobs of the project of this `name`")
 	limit := limitFlag(cmd, 50)
 	return view(cmd, func(ctx context.Context, r reading) (*pb.ListJobsResponse, error) {
 		ids, err := r.parseJobsOrArrays(ctx, r.consistency)
@@ -32,7 +33,7 @@ func jobsCommand() *cobra.Command {
 		}
 		list, err := pages(*limit, func(size uint32, token string) (*pb.ListJobsResponse, error) {
 			return r.ListJobs(ctx, &pb.ListJobsRequest{
-				Consistency: r.consistency, States: states, User: picked.user, Filter: filter, NewestFirst: true, PageSize: size, PageToken: token,
+				Consistency: r.consistency, States: states, User: picked.user, Project: *project, Filter: filter, NewestFirst: true, PageSize: size, PageToken: token,
 			})
 		})
 		if list.GetLabelsForgotten() {
@@ -112,6 +113,7 @@ func describe(out io.Writer, d *pb.GetJobResponse) {
 	t.field("Priority", fmt.Sprint(spec.GetPriority()))
 	t.field("Power priority", when(spec.GetPowerPriority() != 0, "%d", spec.GetPowerPriority()))
 	t.field("Project", spec.GetProject())
+	t.field("Borrows", when(job.GetBorrows(), "yes, so it is slowed, shed and preempted before jobs within their guarantees"))
 	t.field("Protected", when(spec.GetProtected(), "yes")+when(spec.GetPowerLevelW() > 0, ", at %s for each accelerator", watts(spec.GetPowerLevelW())))
 	t.field("Preemptible", when(spec.GetPreemptible(), "yes")+when(job.GetPreemptions() > 0, "; preemptions so far: %d", job.GetPreemptions()))
 	t.field("Command", commandLine(spec.GetCommand()))

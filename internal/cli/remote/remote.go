@@ -34,7 +34,7 @@ var ErrJobFailed = errors.New("did not succeed")
 // JobCommands returns the commands for those who run jobs.
 func JobCommands() []*cobra.Command {
 	return []*cobra.Command{loginCommand(), logoutCommand(), submitCommand(), jobsCommand(), describeCommand(), logsCommand(), waitCommand(), cancelCommand(), holdCommand(),
-		signalCommand(), requeueCommand(), secretsCommand(), quotaCommand(), projectsCommand(), usageCommand()}
+		signalCommand(), requeueCommand(), updateCommand(), secretsCommand(), quotaCommand(), projectsCommand(), usageCommand()}
 }
 
 // SiteCommands returns the commands that show and steer the site's power.

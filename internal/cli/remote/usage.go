@@ -57,6 +57,7 @@ func usageCommand() *cobra.Command {
 			writeUsageCSV(out, columns, report)
 		} else {
 			writeUsage(out, columns, report)
+			writeSiteTotal(out, report.GetSiteTotal())
 		}
 	})
 }
@@ -105,4 +106,11 @@ func writeUsageCSV(out io.Writer, columns []string, report *pb.GetUsageResponse)
 		rows = append(rows, append(row, gaps))
 	}
 	_ = csv.NewWriter(out).WriteAll(rows) // out is a buffer
+}
+
+// writeSiteTotal ends a report from which privacy has kept the other projects.
+func writeSiteTotal(out io.Writer, total *pb.Usage) {
+	if total != nil {
+		fmt.Fprintf(out, "\nOnly your projects are shown. The whole site used %.1f GPU-hours and %s.\n", total.GetGpuHours(), energy(total.GetEnergyJ()))
+	}
 }

@@ -144,7 +144,7 @@ func (a *Admitter) Follow(changes state.Changes) {
 		a.followWindow(c.New)
 		a.followSpares(c.New)
 		sameTimes := c.Old != nil && c.Old.Skipped == c.New.Skipped && c.Old.ClockMoved == c.New.ClockMoved
-		if sameTimes && c.Old.State == c.New.State && c.Old.Withheld() == c.New.Withheld() {
+		if sameTimes && c.Old.SameTerms(&c.New.Spec) && c.Old.State == c.New.State && c.Old.Withheld() == c.New.Withheld() {
 			continue
 		}
 		if c.Old != nil {

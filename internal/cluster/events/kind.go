@@ -72,6 +72,8 @@ const (
 	SecretSet
 	ProviderSet
 	TokenRightsChanged
+	JobUpdated
+	PrivacySet
 )
 
 // Severity is how much attention an event deserves.
@@ -114,6 +116,7 @@ var kinds = [...]struct {
 	QuotaSet:           {"quota.set", Notice, order, "changed {quota}"},
 	ProjectSet:         {"project.set", Notice, order, "changed project {subject}"},
 	DefaultProjectSet:  {"project.default", Notice, order, "changed the default project of {user}"},
+	PrivacySet:         {"project.privacy", Notice, order, "changed what users see of other projects"},
 	SecretSet:          {"secret.set", Notice, order | private, "changed secret {subject} of {user}"},
 	TokenIssued:        {"token.created", Notice, order | private, "created token {subject} for {user}"},
 	TokenRevoked:       {"token.revoked", Notice, order | private, "revoked token {subject}"},
@@ -154,6 +157,7 @@ var kinds = [...]struct {
 	JobSubmitted:       {"job.submitted", Info, signed, "submitted {job}"},
 	JobAdopted:         {"job.adopted", Info, impersonal, "{job} was adopted with {gpus} on {nodes}"},
 	JobStarted:         {"job.started", Info, impersonal, "{job} began attempt {attempt} with {gpus} on {nodes}"},
+	JobUpdated:         {"job.updated", Info, signed, "updated {job}"},
 	JobHeld:            {"job.held", Info, 0, "held {job}"},
 	JobReleased:        {"job.released", Info, 0, "released {job}"},
 	JobCancelled:       {"job.cancelled", Info, signed, "cancelled {job}"},

@@ -123,12 +123,15 @@ func appointWitnesses(s *state.State) {
 	}
 }
 
-// Found returns the founding state of a real site, whose nodes are yet to enrol.
+// Found returns the founding state of a real site, whose nodes are yet to enrol. It is private.
 // keyID identifies the cluster's key, which an earlier cluster may have had too.
 func Found(g Site, keyID uint64) (*state.State, error) {
 	s, err := Build(g)
 	if err != nil {
 		return nil, err
+	}
+	if result, _ := s.Apply(&state.Command{At: g.At, By: "founding", SetPrivacy: &state.SetPrivacy{On: true}}); result.Refusal != nil {
+		return nil, result.Refusal
 	}
 	s.SetKeyID(keyID)
 	s.BeginEra(g.At)

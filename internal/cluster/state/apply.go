@@ -92,7 +92,7 @@ func (s *State) dispatch(c *Command) Result {
 	switch {
 	case c.DrawTicket:
 		return Result{Ticket: s.drawTicket()}
-	case c.Submit != nil, c.Pulled != nil, c.Cancel != nil, c.Hold != nil, c.SignalJob != nil, c.RequeueJob != nil:
+	case c.Submit != nil, c.Pulled != nil, c.Cancel != nil, c.Hold != nil, c.SignalJob != nil, c.RequeueJob != nil, c.UpdateJob != nil:
 		return s.dispatchJob(c)
 	case c.SetQuota != nil:
 		return s.setQuota(c.SetQuota)
@@ -147,6 +147,9 @@ func (s *State) dispatchSetting(c *Command) Result {
 		return s.setSecret(c.At, c.SetSecret)
 	case c.SetProject != nil:
 		return s.setProject(c.SetProject)
+	case c.SetPrivacy != nil:
+		s.head.Private = c.SetPrivacy.On
+		return Result{}
 	case c.SetDefaultProject != nil:
 		return s.setDefaultProject(c.SetDefaultProject)
 	case c.SpareDarkLimits != nil:
@@ -190,6 +193,8 @@ func (s *State) dispatchJob(c *Command) Result {
 		return s.pulled(c.Pulled)
 	case c.Hold != nil:
 		return s.hold(c.By, c.Hold)
+	case c.UpdateJob != nil:
+		return c.UpdateJob.apply(s)
 	case c.SignalJob != nil:
 		return s.signalJob(c)
 	case c.RequeueJob != nil:

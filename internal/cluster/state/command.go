@@ -41,6 +41,7 @@ type Command struct {
 
 	SignalJob  *SignalJob  `cbor:"1750,keyasint,omitempty" since:"5"`
 	RequeueJob *RequeueJob `cbor:"1751,keyasint,omitempty" since:"5"`
+	UpdateJob  *UpdateJob  `cbor:"2111,keyasint,omitempty" since:"5"`
 	// Explain goes with Submit, and makes its jobs [Job.Explained]. The proposing controller sets it.
 	Explain bool `cbor:"1752,keyasint,omitempty" since:"5,optional"`
 
@@ -110,6 +111,8 @@ type Command struct {
 
 	SetProject        *SetProject        `cbor:"350,keyasint,omitempty" since:"3"`
 	SetDefaultProject *SetDefaultProject `cbor:"351,keyasint,omitempty" since:"3"`
+
+	SetPrivacy *SetPrivacy `cbor:"2112,keyasint,omitempty" since:"5"`
 
 	// These are only for the record of events.
 	Election *Election `cbor:"352,keyasint,omitempty" since:"3"`

@@ -61,6 +61,9 @@ func orderOnJob(c *Command, old, job *Job) events.Event {
 	case c.RequeueJob != nil && c.RequeueJob.Job == job.ID && old.State == Running:
 		e.Kind = events.JobRequeueAsked
 		e.Attempt = job.AttemptNumber
+	case c.UpdateJob != nil && !old.SameTerms(&job.Spec):
+		e.Kind = events.JobUpdated
+		e.Compare(old.updatableSettings(), job.updatableSettings())
 	case c.Hold != nil && job.Held != old.Held && job.State == Queued:
 		e.Kind = events.JobHeld
 		if job.Held == NotHeld {

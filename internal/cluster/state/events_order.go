@@ -98,6 +98,8 @@ func (s *State) accessSettingsOf(c *Command) (events.Event, func() events.Settin
 		return events.Event{Kind: events.QuotaSet, User: c.SetQuota.User}, func() events.Settings { return s.quotaSettings(c.SetQuota.User) }
 	case c.SetProject != nil:
 		return events.Event{Kind: events.ProjectSet, Subject: c.SetProject.Name}, func() events.Settings { return s.projectSettings(c.SetProject.Name) }
+	case c.SetPrivacy != nil:
+		return events.Event{Kind: events.PrivacySet}, func() events.Settings { return setting("private", &s.head.Private) }
 	case c.SetDefaultProject != nil:
 		user := c.SetDefaultProject.User
 		return events.Event{Kind: events.DefaultProjectSet, User: user}, func() events.Settings { return setting("project", s.User(user).Project) }

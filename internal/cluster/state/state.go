@@ -120,6 +120,8 @@ type head struct {
 	SpentCapKeys []uint64 `cbor:"22,keyasint,omitempty"`
 	// Pauses are of the cancellations that have pages to come.
 	Pauses []pause `cbor:"640,keyasint,omitempty" since:"4"`
+	// Private confines each user to their own projects' jobs and usage.
+	Private bool `cbor:"2110,keyasint,omitempty" since:"5"`
 	// Quota is the default for every user.
 	Quota Quota `cbor:"30,keyasint,omitzero"`
 

@@ -59,6 +59,10 @@ func (s *State) reachOf(c *Command) reach {
 		return reach{own: s.holdSubjects(c)}
 	case c.SetProvider != nil:
 		return reach{own: []string{"provider"}}
+	case c.UpdateJob != nil:
+		return c.UpdateJob.reach(s)
+	case c.SetPrivacy != nil:
+		return reach{own: []string{"privacy"}}
 	case c.SetSecret != nil:
 		return c.SetSecret.reach()
 	case c.Sources != nil:

@@ -12,6 +12,8 @@ type Query struct {
 	First, Last Month
 	// User and Project, if set, are the only ones wanted.
 	User, Project string
+	// Shows, if set, picks the usage that the reader may see.
+	Shows func(user, project string) bool
 	// These say which parts of the key the rows are told apart by. The others are left empty.
 	ByMonth, ByUser, ByProject bool
 	// Now is up to when running tasks count.
@@ -42,6 +44,9 @@ func (r *Report) step() {
 func (r *Report) add(key Key, amount Amount) {
 	r.step()
 	if key.Month < r.First || key.Month > r.Last || r.User != "" && key.User != r.User || r.Project != "" && key.Project != r.Project {
+		return
+	}
+	if r.Shows != nil && !r.Shows(key.User, key.Project) {
 		return
 	}
 	if !r.ByMonth {

@@ -34,6 +34,7 @@ var allowed = map[string][]auth.Role{
 	pb.SplayHoldJobsProcedure:   users,
 	pb.SplaySignalJobProcedure:  users,
 	pb.SplayRequeueJobProcedure: users,
+	pb.SplayUpdateJobProcedure:  users,
 	pb.SplayReadLogsProcedure:   users,
 
 	pb.SplaySetSecretProcedure:   users,

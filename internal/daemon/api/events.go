@@ -58,8 +58,11 @@ func listEvents(ctx context.Context, v view, q *pb.ListEventsRequest) (*pb.ListE
 	if q.GetPageToken() == "" {
 		response.Gaps = eventGaps(v.State, query)
 	}
-	bytes := 0
+	bytes, seen := 0, sightOf(ctx, v.State)
 	for e := range v.State.Events().Find(query) {
+		if !seen.seesEvent(e) {
+			continue
+		}
 		if taken := len(response.Events); taken == pageSize(q) || bytes >= fullPageBytes {
 			response.NextPageToken = strconv.FormatUint(response.Events[taken-1].GetId(), 10)
 			break

@@ -70,6 +70,8 @@ func TestEveryChangingCallLeavesItsEventOnce(t *testing.T) {
 	leaves("SetQuota", errOf(c.SetQuota(ctx, &pb.SetQuotaRequest{User: "ada", Gpus: new(uint32(8))})), "changed the quota of ada: gpus 8")
 	leaves("SetProject", errOf(c.SetProject(ctx, &pb.SetProjectRequest{Name: "llm", AddUsers: []string{"ada"}})), "changed project llm: exists from false to true, ada may charge true")
 	leaves("SetDefaultProject", errOf(c.SetDefaultProject(ctx, &pb.SetDefaultProjectRequest{User: "ada", Project: "llm"})), "changed the default project of ada: project llm")
+	leaves("SetProject", errOf(c.SetProject(ctx, &pb.SetProjectRequest{Name: "llm", Gpus: new(uint32(8))})), "changed project llm: gpus 8, weight 1")
+	leaves("SetPrivacy", errOf(c.SetPrivacy(ctx, &pb.SetPrivacyRequest{Private: true})), "changed what users see of other projects: private from false to true")
 	leaves("SetSecret", errOf(c.SetSecret(ctx, &pb.SetSecretRequest{User: "ada", Name: "KEY", Value: "hers"})), "changed secret KEY of ada")
 	leaves("SetProvider", errOf(c.SetProvider(ctx, &pb.SetProviderRequest{Provider: apitest.StartProvider(t, nil).Described(0)})), "changed the sign-in provider: issuer")
 	token, err := c.CreateToken(ctx, &pb.CreateTokenRequest{Role: "user", Name: "ada"})
@@ -78,6 +80,7 @@ func TestEveryChangingCallLeavesItsEventOnce(t *testing.T) {
 
 	job, err := c.Submit(ctx, &pb.SubmitRequest{User: "ada", Array: []uint32{0, 1, 2}, Spec: &pb.JobSpec{Gpus: 1, DelayS: 3600}})
 	leaves("Submit", err, "submitted jobs")
+	leaves("UpdateJob", errOf(c.UpdateJob(ctx, &pb.UpdateJobRequest{Id: job.GetId(), Priority: new(int32(2))})), "updated job")
 	leaves("HoldJobs", errOf(c.HoldJobs(ctx, &pb.HoldJobsRequest{FromId: job.GetId(), ToId: job.GetId() + 2})), "held jobs")
 	leaves("CancelJob", errOf(c.CancelJob(ctx, &pb.CancelJobRequest{Id: job.GetId()})), fmt.Sprintf("cancelled job %d of ada", job.GetId()))
 	leaves("CancelJobs", errOf(c.CancelJobs(ctx, &pb.CancelJobsRequest{User: "ada"})), "cancelled jobs")

@@ -18,7 +18,21 @@ func (s *service) HoldJobs(ctx context.Context, q *pb.HoldJobsRequest) (*pb.Hold
 		Release: q.GetRelease(), Operator: callerOf(ctx).Role == auth.Operator,
 	}
 	result, err := s.propose(ctx, state.Command{Hold: hold})
+	if result.Refusal != nil && result.Refusal.Code == state.Forbidden && s.namesHiddenJob(ctx, hold) { // whose user the refusal may name
+		return nil, denied("none of those jobs is one of yours that you may hold or release")
+	}
 	return &pb.HoldJobsResponse{Jobs: uint32(result.Job)}, err
+}
+
+// namesHiddenJob reports whether a hold covers a job that the caller may not see, or may do so.
+func (s *service) namesHiddenJob(ctx context.Context, hold *state.Hold) bool {
+	v, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT)
+	if err != nil {
+		return true
+	}
+	seen := sightOf(ctx, v.State)
+	unseen := func(job *state.Job) bool { return !seen.seesJob(job) }
+	return seen.confined && len(v.State.List(state.Query{From: hold.First, To: hold.Last, Limit: 1, Match: unseen})) > 0
 }
 
 // readConditions copies when a job may start.

@@ -73,9 +73,8 @@ func (s *service) registry() *prometheus.Registry {
 
 // metrics serves the registry to those who may see the site.
 func (s *service) metrics(registry *prometheus.Registry) http.Handler {
-	serve := promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		err := s.scrape(w, r, serve)
+		err := s.scrape(w, r, registry)
 		if err == nil {
 			return
 		}
@@ -86,7 +85,7 @@ func (s *service) metrics(registry *prometheus.Registry) http.Handler {
 }
 
 // scrape admits a scrape and serves it, or returns why not.
-func (s *service) scrape(w http.ResponseWriter, r *http.Request, serve http.Handler) error {
+func (s *service) scrape(w http.ResponseWriter, r *http.Request, shown prometheus.Gatherer) error {
 	who, err := s.identify(r.Context(), r.Header.Get("Authorization"))
 	if err != nil {
 		return err
@@ -113,7 +112,11 @@ func (s *service) scrape(w http.ResponseWriter, r *http.Request, serve http.Hand
 	patient, cancel := context.WithTimeout(ctx, healthPatience)
 	defer cancel()
 	_, _ = lookAfterRollCall(patient, s, func(mono.Time, *controller.Controller) bool { return true })
-	serve.ServeHTTP(w, r)
+	now, err := s.latest(patient)
+	if err != nil || sightOf(ctx, now.State).confined {
+		shown = withoutUsers(shown)
+	}
+	promhttp.HandlerFor(shown, promhttp.HandlerOpts{}).ServeHTTP(w, r)
 	return nil
 }
 

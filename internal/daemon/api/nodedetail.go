@@ -28,7 +28,7 @@ func (s *service) GetNode(ctx context.Context, q *pb.GetNodeRequest) (*pb.GetNod
 	}
 	response := &pb.GetNodeResponse{
 		Freshness: v.freshness, Node: described[0], Cards: cardsOf(node, described[0].GetGrant()),
-		Jobs: each(node.Assignment.Tasks, func(task wire.Task) *pb.NodeJob { return nodeJobOf(v.State, task) }),
+		Jobs: each(node.Assignment.Tasks, func(task wire.Task) *pb.NodeJob { return nodeJobOf(sightOf(ctx, v.State), task) }),
 	}
 	book := v.State.Book()
 	response.SiteCapW = float64(book.Ordered() % state.NoCap)
@@ -65,9 +65,9 @@ func cardsOf(node *state.Node, grant *pb.Grant) []*pb.Card {
 	return cards
 }
 
-func nodeJobOf(replicated *state.State, task wire.Task) *pb.NodeJob {
+func nodeJobOf(seen sight, task wire.Task) *pb.NodeJob {
 	m := &pb.NodeJob{Id: uint64(task.Job), Rank: task.Rank, Nodes: task.Nodes, Gpus: indexes(task.Slots), Stopping: task.Stop}
-	if job := replicated.Job(task.Job); job != nil {
+	if job := seen.replicated.Job(task.Job); job != nil && seen.seesJob(job) {
 		m.Name, m.User = job.Name, job.User
 	}
 	return m

@@ -178,6 +178,13 @@ var duels = map[string]func(duel){
 		reverse(d, pb.SplayClient.SetProvider, set, off)
 		reverse(d, pb.SplayClient.SetProvider, off, set)
 	},
+	"SetPrivacy": func(d duel) {
+		reverse(d, pb.SplayClient.SetPrivacy, &pb.SetPrivacyRequest{}, &pb.SetPrivacyRequest{Private: true})
+	},
+	"UpdateJob": func(d duel) {
+		id := d.submitHeld("ada")
+		reverse(d, pb.SplayClient.UpdateJob, &pb.UpdateJobRequest{Id: id, Priority: new(int32(1))}, &pb.UpdateJobRequest{Id: id, Priority: new(int32(2))})
+	},
 	"SetSecret": func(d duel) {
 		set, remove := &pb.SetSecretRequest{Name: "KEY", Value: "old"}, &pb.SetSecretRequest{Name: "KEY", Delete: true}
 		reverse(d, pb.SplayClient.SetSecret, set, &pb.SetSecretRequest{Name: "KEY", Value: "new"})

@@ -28,7 +28,7 @@ func (s *service) SetQuota(ctx context.Context, q *pb.SetQuotaRequest) (*pb.SetQ
 	limits := order.Quota != state.Quota{}
 	if limits && v.State.Project(order.User) != nil && !isUser(v.State, holders, order.User) {
 		return nil, connect.Errorf(connect.CodeFailedPrecondition,
-			"user: %s is a project, and a quota binds only a user; set one for each user that `splay projects` lists", order.User)
+			"user: %s is a project, and a quota binds only a user; set one for each user that `splay projects` lists, or give it a guarantee with `splay projects set`", order.User)
 	}
 	if _, err := s.propose(ctx, state.Command{SetQuota: order}); err != nil {
 		return nil, err
@@ -45,12 +45,13 @@ func (s *service) ListQuotas(ctx context.Context, q *pb.ListQuotasRequest) (*pb.
 	}
 	// A token is the last user's name after one character, since the default's name is empty.
 	token := q.GetPageToken()
+	seen := sightOf(ctx, v.State)
 	names := func(yield func(string) bool) {
 		if token == "" && !yield("") {
 			return
 		}
 		for user := range v.State.Users(token[min(1, len(token)):]) {
-			if user.Quota != (state.Quota{}) && !yield(user.Name) {
+			if user.Quota != (state.Quota{}) && seen.seesUser(user.Name) && !yield(user.Name) {
 				return
 			}
 		}

@@ -14,6 +14,8 @@ const jobsPerYield = 256
 type search struct {
 	state.Query
 	byLabel bool
+	// project, if set, is the only one wanted. It has no index either.
+	project string
 	// named is what a filter asks for.
 	named *state.Selection
 	// unlabelled is set once a search by label has passed over a job whose labels are no longer kept.
@@ -23,6 +25,15 @@ type search struct {
 // list returns the jobs that a search finds.
 func (s *service) list(ctx context.Context, replicated *state.State, q search) ([]*state.Job, error) {
 	who := callerOf(ctx)
+	if seen := sightOf(ctx, replicated); q.project != "" || !seen.seesUser(q.User) {
+		named := q.Match
+		q.Match = func(job *state.Job) bool {
+			return (q.project == "" || job.Project == q.project) && seen.seesJob(job) && (named == nil || named(job))
+		}
+		if !q.byLabel {
+			return s.scan(ctx, replicated, q.Query)
+		}
+	}
 	switch {
 	case !q.byLabel:
 		return replicated.List(q.Query), nil

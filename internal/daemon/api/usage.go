@@ -37,14 +37,17 @@ func reportUsage(ctx context.Context, v view, q *pb.GetUsageRequest) (*pb.GetUsa
 		return nil, invalid("page_token: %.40q is not one that this call returned", token)
 	}
 	query.Pause = taskOf(ctx).Yield
+	seen := sightOf(ctx, v.State)
+	if seen.confined {
+		query.Shows = seen.sees
+	}
 	rows := v.State.Usage(query)
 	response := &pb.GetUsageResponse{Freshness: v.freshness}
 	if q.GetPageToken() == "" {
-		var total usage.Row
-		for _, row := range rows {
-			total.Amount = total.Plus(row.Amount)
-		}
-		response.Total, response.Gaps = usageOf(total), usageGaps(v.State.Recording(), query)
+		response.Total, response.Gaps = totalOf(rows), usageGaps(v.State.Recording(), query)
+	}
+	if q.GetPageToken() == "" && seen.confined {
+		response.SiteTotal = totalOf(v.State.Usage(usage.Query{First: query.First, Last: query.Last, Now: query.Now, Pause: query.Pause}))
 	}
 	first, _ := slices.BinarySearchFunc(rows, from, usage.Row.Compare)
 	rows = rows[first:]
@@ -54,6 +57,14 @@ func reportUsage(ctx context.Context, v view, q *pb.GetUsageRequest) (*pb.GetUsa
 	}
 	response.Rows = each(rows, usageOf)
 	return response, nil
+}
+
+func totalOf(rows []usage.Row) *pb.Usage {
+	var total usage.Row
+	for _, row := range rows {
+		total.Amount = total.Plus(row.Amount)
+	}
+	return usageOf(total)
 }
 
 func usageQuery(q *pb.GetUsageRequest, now site.Time) (query usage.Query, err error) {

@@ -10,6 +10,7 @@ declare namespace pb {
     HoldJobs: [HoldJobsRequest, HoldJobsResponse];
     SignalJob: [SignalJobRequest, SignalJobResponse];
     RequeueJob: [RequeueJobRequest, RequeueJobResponse];
+    UpdateJob: [UpdateJobRequest, UpdateJobResponse];
     WaitJob: [WaitJobRequest, WaitJobResponse];
     ReadLogs: [ReadLogsRequest, ReadLogsResponse];
     ListOffsets: [ListOffsetsRequest, ListOffsetsResponse];
@@ -19,6 +20,7 @@ declare namespace pb {
     ListSecrets: [ListSecretsRequest, ListSecretsResponse];
     SetProject: [SetProjectRequest, SetProjectResponse];
     SetDefaultProject: [SetDefaultProjectRequest, SetDefaultProjectResponse];
+    SetPrivacy: [SetPrivacyRequest, SetPrivacyResponse];
     ListProjects: [ListProjectsRequest, ListProjectsResponse];
     ListEvents: [ListEventsRequest, ListEventsResponse];
     SetQuota: [SetQuotaRequest, SetQuotaResponse];
@@ -85,7 +87,7 @@ declare namespace pb {
   }
   interface SubmitRequest { spec?: JobSpec; idempotency_key: string; user: string; array: Array<number>; }
   interface SubmitResponse { id: string; duplicate: boolean; }
-  interface ListJobsRequest { consistency: string; states: Array<string>; user: string; page_size: number; page_token: string; newest_first: boolean; filter?: JobFilter; }
+  interface ListJobsRequest { consistency: string; states: Array<string>; user: string; page_size: number; page_token: string; newest_first: boolean; filter?: JobFilter; project: string; }
   interface ListJobsResponse { freshness?: Freshness; jobs: Array<Job>; next_page_token: string; labels_forgotten: boolean; }
   interface GetJobRequest { consistency: string; id: string; }
   interface GetJobResponse { freshness?: Freshness; job?: Job; placement: Array<Placement>; events: Array<Event>; rhythm?: Rhythm; offset?: Offset; attempts?: Attempts; spare_nodes: Array<string>; }
@@ -99,6 +101,8 @@ declare namespace pb {
   interface SignalJobResponse { }
   interface RequeueJobRequest { id: string; attempt: number; }
   interface RequeueJobResponse { }
+  interface UpdateJobRequest { id: string; time_limit_s?: number; priority?: number; project?: string; }
+  interface UpdateJobResponse { }
   interface WaitJobRequest { id: string; while_state: string; timeout_s: number; }
   interface WaitJobResponse { freshness?: Freshness; job?: Job; }
   interface ReadLogsRequest { id: string; rank: number; attempt: number; offset: string; node: number; ranks_only: boolean; }
@@ -108,17 +112,19 @@ declare namespace pb {
   interface ListEnergyRequest { consistency: string; page_size: number; page_token: string; }
   interface ListEnergyResponse { freshness?: Freshness; users: Array<UserEnergy>; next_page_token: string; }
   interface GetUsageRequest { consistency: string; page_size: number; page_token: string; first_month: string; last_month: string; all_months: boolean; by: Array<string>; user: string; project: string; }
-  interface GetUsageResponse { freshness?: Freshness; rows: Array<Usage>; next_page_token: string; total?: Usage; gaps: Array<RecordGap>; }
+  interface GetUsageResponse { freshness?: Freshness; rows: Array<Usage>; next_page_token: string; total?: Usage; gaps: Array<RecordGap>; site_total?: Usage; }
   interface SetSecretRequest { name: string; value: string; delete: boolean; user: string; }
   interface SetSecretResponse { }
   interface ListSecretsRequest { consistency: string; user: string; }
   interface ListSecretsResponse { freshness?: Freshness; secrets: Array<Secret>; }
-  interface SetProjectRequest { name: string; add_users: Array<string>; remove_users: Array<string>; everyone?: boolean; delete: boolean; }
+  interface SetProjectRequest { name: string; add_users: Array<string>; remove_users: Array<string>; everyone?: boolean; delete: boolean; gpus?: number; borrow_gpus?: number; weight?: number; borrow_any: boolean; remove_guarantee: boolean; }
   interface SetProjectResponse { }
   interface SetDefaultProjectRequest { user: string; project: string; }
   interface SetDefaultProjectResponse { }
+  interface SetPrivacyRequest { private: boolean; }
+  interface SetPrivacyResponse { }
   interface ListProjectsRequest { consistency: string; page_size: number; page_token: string; }
-  interface ListProjectsResponse { freshness?: Freshness; projects: Array<Project>; next_page_token: string; }
+  interface ListProjectsResponse { freshness?: Freshness; projects: Array<Project>; next_page_token: string; gpus: number; guaranteed_gpus: number; private: boolean; }
   interface ListEventsRequest { consistency: string; page_size: number; page_token: string; from?: string; to?: string; node: string; job: string; user: string; kinds: Array<string>; site_wide: boolean; oldest_first: boolean; after_id: string; all_nodes: boolean; }
   interface ListEventsResponse { freshness?: Freshness; events: Array<ClusterEvent>; next_page_token: string; gaps: Array<RecordGap>; last_id: string; }
   interface SetQuotaRequest { user: string; gpus?: number; priority?: number; power_priority?: number; reset_others: boolean; protected?: boolean; }
@@ -246,7 +252,7 @@ declare namespace pb {
   interface JobSpec { name: string; gpus: number; priority: number; command: Array<string>; env: Record<string, string>; dir: string; log: string; after: Array<Dependency>; begin?: string; delay_s: number; array_limit: number; hold: boolean; time_limit_s: number; retries: number; spares: number; simulated?: Simulated; labels: Record<string, string>; nodes: number; split: boolean; model: string; cpus: number; memory_bytes: string; power_priority: number; preemptible: boolean; grace_s: number; requeue_after_s: number; protected: boolean; power_level_w: number; project: string; nodelist: string; exclude: string; within: string; segment: number; image: string; mounts: Array<string>; secrets: Array<string>; stall_after_s: number; signal: string; notice_s: number; on_limit: string; }
   interface JobFilter { labels: Record<string, string>; array: string; from_id: string; to_id: string; }
   interface Freshness { stale: boolean; age_s?: number; reason: string; controller: number; cut_off: boolean; site_time?: string; }
-  interface Job { id: string; user: string; spec?: JobSpec; state: string; reason: string; submitted?: string; started?: string; ended?: string; attempt: number; exit_code: number; nodes: number; energy_j: number; unmeasured_gpu_s: number; slowdown?: Slowdown; end_unseen: boolean; array: string; array_index: number; preemptions: number; gang: string; requeued?: string; image_digest: string; failed_rank: number; witnesses: number; }
+  interface Job { id: string; user: string; spec?: JobSpec; state: string; reason: string; submitted?: string; started?: string; ended?: string; attempt: number; exit_code: number; nodes: number; energy_j: number; unmeasured_gpu_s: number; slowdown?: Slowdown; end_unseen: boolean; array: string; array_index: number; preemptions: number; gang: string; requeued?: string; image_digest: string; failed_rank: number; witnesses: number; borrows: boolean; }
   interface Placement { rank: number; node: number; node_name: string; gpus: Array<number>; ended: boolean; }
   interface Event { at?: string; text: string; }
   interface Rhythm { age_s: number; known: boolean; period_s: number; duty: number; phase: number; swing_w: number; draw_w: number; level: number; computing: Array<boolean>; step_s: number; speed: number; stalled_s: number; ballast_w: number; }
@@ -257,7 +263,7 @@ declare namespace pb {
   interface Usage { month: string; user: string; project: string; gpu_hours: number; energy_j: number; unmeasured_gpu_hours: number; estimated_lost_gpu_hours: number; estimated_lost_to_caps_gpu_hours: number; }
   interface RecordGap { from?: string; to?: string; cause: string; text: string; }
   interface Secret { name: string; set?: string; }
-  interface Project { name: string; users: Array<string>; everyone: boolean; default_for: Array<string>; }
+  interface Project { name: string; users: Array<string>; everyone: boolean; default_for: Array<string>; guarantee?: Guarantee; held_gpus: number; borrowed_gpus: number; waiting_gpus: string; }
   interface ClusterEvent { id: string; time?: string; kind: string; severity: string; text: string; by: string; token_id: string; user: string; job: string; last_job: string; attempt: number; nodes: Array<string>; node_count: number; subject: string; count: string; cause: string; exit_code: number; gpus: Array<number>; since?: string; reason: string; changes: Array<SettingChange>; omitted_changes: number; }
   interface Quota { user: string; gpus?: number; priority: number; power_priority: number; held_gpus: number; protected: boolean; unknown_user: boolean; }
   interface TaskEnding { fate: string; exit_code: number; ago_s: number; ran_s: number; out_of_memory: boolean; }
@@ -319,6 +325,7 @@ declare namespace pb {
   interface Slowdown { total_s: number; least_s?: number; most_s?: number; caps_s: number; swing_s: number; offsets_s: number; outages_s: number; other_s: number; }
   interface Attempt { number: number; began?: string; stopped?: string; ended?: string; cause: string; reason: string; downtime_s?: number; }
   interface JobRange { from_id: string; to_id: string; }
+  interface Guarantee { gpus: number; borrow_gpus?: number; weight: number; }
   interface SettingChange { of: string; field: string; old: string; new: string; }
   interface Witness { address: string; key: string; }
   interface Pool { feeder: number; shadow: boolean; }

@@ -65,6 +65,7 @@ func Open(cluster pb.SplayClient, port int) (*Gateway, error) {
 		pb.SplayGetHistoryProcedure:        relay(cluster.GetHistory),
 		pb.SplayListHistorySeriesProcedure: relay(cluster.ListHistorySeries),
 		pb.SplayListEventsProcedure:        relay(cluster.ListEvents),
+		pb.SplayListProjectsProcedure:      relay(cluster.ListProjects),
 		pb.SplayGetUsageProcedure:          relay(cluster.GetUsage),
 	} {
 		mux.Handle("POST "+procedure, call.behind(key, patience))

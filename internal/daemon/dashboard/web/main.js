@@ -13,6 +13,7 @@ import { leavePlace, restorePlace } from "./place.js";
 import { forget, keep, leave, share, token, viaGateway } from "./session.js";
 import { offerSignIn, signIn } from "./signin.js";
 import { sitePage } from "./site.js";
+import { projectsPage } from "./projects.js";
 import { usagePage } from "./usage.js";
 
 /**
@@ -54,6 +55,7 @@ function pageAt(address) {
   if (path.startsWith("#/node/")) return nodePage(path.slice("#/node/".length));
   if (path === "#/nodes") return nodesPage(new URLSearchParams(query));
   if (path === "#/history") return historyPage(new URLSearchParams(query));
+  if (path === "#/projects") return projectsPage(new URLSearchParams(query));
   if (path === "#/usage") return usagePage(new URLSearchParams(query));
   if (path === "" || path === "#/") return sitePage();
   const missing = new Failure("not_found", `there is no page at ${path.slice(0, 40)}`);
