@@ -34,6 +34,9 @@ func (t *trial) drawSpec(group *scenario.Group) state.Spec {
 		spec.Protected, group.WorkS = true, &scenario.Range{Low: 1, High: 5}
 	}
 	t.consent(&spec, group)
+	if t.teams {
+		t.joinTeam(&spec)
+	}
 	if spec.Accelerators == 1 { // the jobs that never end might leave no room for a larger one
 		spec.Shape = state.Even
 	}

@@ -80,6 +80,7 @@ type trial struct {
 	climb       climb
 	storm       storm
 	clients     clients
+	teams       bool // the users' jobs are those of two projects with guarantees
 	curtailing  bool // some jobs are protected, and half of the cuts are curtailments
 }
 
@@ -187,6 +188,9 @@ func (t *trial) run() (err error) {
 	t.startMeter()
 	t.look()
 	t.startClients()
+	if t.teams {
+		t.startTeams()
+	}
 	if t.wired != nil {
 		t.startWiring()
 	}
@@ -225,6 +229,9 @@ func (t *trial) look() {
 	}
 	if t.timed != nil {
 		t.lookAtClocks()
+	}
+	if t.teams {
+		t.lookAtTeams()
 	}
 	t.checkFloors()
 	if *story && t.Now()%time.Second < lookEvery && t.Now() < 3*stormUntil {
