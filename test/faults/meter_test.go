@@ -36,6 +36,8 @@ type grant struct {
 	lease.Entitlement
 	// expiry is the lease's, until its end has been counted.
 	expiry time.Duration
+	// stands is the same for the time in which the node has none by choice.
+	stands time.Duration
 }
 
 func (g grant) at(now time.Duration) site.Watts { return g.At(mono.Time(now)) }
@@ -100,19 +102,31 @@ func (t *trial) closeUntil(node int, at time.Duration) {
 		}
 		last.expiry = 0
 	}
+	if last.stands > 0 && last.stands <= at {
+		t.tally["standing nodes that lapsed"]++
+		if t.gentle {
+			t.failf("standing node %d went unanswered until %v, with only one controller at fault", node, last.stands)
+		}
+		last.stands = 0
+	}
 }
 
 // checkGrant runs at every change or renewal of a grant.
 func (t *trial) checkGrant(at time.Duration, node int, e lease.Entitlement) {
 	m, expiry := &t.meter, time.Duration(e.Expiry)
 	t.closeUntil(node, at)
-	if expiry <= at {
+	t.checkStanding(at, node, e)
+	var stands time.Duration
+	switch {
+	case time.Duration(e.Stands) > at:
+		expiry, stands = 0, time.Duration(e.Stands)
+	case expiry <= at:
 		expiry = min(m.held[node].expiry, at)
 	}
 	if o := &m.orphaned[node]; o.ends == never {
 		o.ends = max(time.Duration(o.Until), at+t.scenario.HardwareOf(node).Actuation+guard.Margin)
 	}
-	m.held[node] = grant{e, expiry}
+	m.held[node] = grant{e, expiry, stands}
 	m.record(node, at, m.held[node].at(at))
 	t.tally["grants checked"]++
 	if expiry-at > 500*ms {
@@ -260,7 +274,7 @@ func (t *trial) unpowered() string {
 		return "the caps are not as last ordered"
 	}
 	for node, held := range t.meter.held {
-		if held.expiry <= t.Now() {
+		if max(held.expiry, held.stands) <= t.Now() {
 			return fmt.Sprintf("node %d has no lease", node)
 		}
 	}

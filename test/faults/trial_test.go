@@ -51,6 +51,8 @@ type trial struct {
 	metered bool
 	// sealed trials are rated ones whose swing a corridor keeps. Power then returns only by the budget in a minute.
 	sealed bool
+	// standFrom is as in sim.Options.
+	standFrom int
 	// raising trials are sealed and wired, and have protected jobs that need more than their nodes' slices.
 	raising bool
 	// vacant trials have nodes with no job, which lend part of their floors.
@@ -176,7 +178,7 @@ func (t *trial) run() (err error) {
 	if t.vacant {
 		text += t.vacateSite()
 	}
-	options := sim.Options{SnapshotBytes: pick(t, 2<<10, 8<<10, 1<<20), Allocators: t.allocators, Behind: t.upgrade.behind, Witnesses: t.reverting}
+	options := sim.Options{SnapshotBytes: pick(t, 2<<10, 8<<10, 1<<20), Allocators: t.allocators, Behind: t.upgrade.behind, Witnesses: t.reverting, StandFrom: t.standFrom}
 	if t.wired != nil {
 		options.Wiring = t.wireSite()
 	}

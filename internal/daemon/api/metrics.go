@@ -195,6 +195,8 @@ func (m series) controller(now snapshot, leading bool) {
 	m.counter("lease_requests", "Nodes' requests answered.", float64(counters.Requests))
 	m.counter("lease_ignored", "Requests that were repeated, late or from an unknown node.", float64(counters.Ignored))
 	m.counter("lease_extensions", "Requests answered for a session that another controller keeps.", float64(counters.Extensions))
+	m.counter("lease_calls", "Calls made to standing nodes.", float64(counters.Calls))
+	m.gauge("nodes_standing", "Nodes of the site that hold no lease by choice.", float64(counters.Standing))
 	m.counter("lease_unvouched", "Requests answered with no lease, for want of a majority.", float64(counters.Unvouched))
 	m.counter("lease_sessions", "Sessions opened.", float64(counters.Sessions))
 	m.counter("lease_recounts", "Recounts finished as a feeder's primary.", float64(counters.Recounts))
