@@ -16,6 +16,7 @@ import (
 	"splay/internal/cluster/consensus"
 	"splay/internal/cluster/state"
 	"splay/internal/power/allocator"
+	"splay/internal/power/battery"
 	"splay/internal/power/ramp"
 	"splay/internal/power/telemetry"
 	"splay/internal/power/wire"
@@ -38,6 +39,8 @@ type Config struct {
 	StuckAfter time.Duration
 	// StandFrom is how many nodes a sealed site must have for them to stand. 0 means [DefaultStandFrom].
 	StandFrom int
+	// Store begins an exchange with the site's store, and does not block. Its reading goes to [Controller.HearStore]. It may be nil.
+	Store func(battery.Exchange)
 }
 
 // Ports is a controller's whole world. No method blocks.

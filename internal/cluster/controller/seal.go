@@ -34,6 +34,8 @@ type sealer struct {
 	// harmless is the size of the largest job that has been found, since the last look, to start with no need of the corridor.
 	harmless int
 	watch    corridor.Watch
+	// On a site with a store, narrowest is the least bound that a corridor can keep, and largest the widest range of any one job.
+	narrowest, largest site.Watts
 }
 
 func newSealer(c *Controller) sealer {
@@ -203,16 +205,18 @@ func (l *leader) tendSeal() *corridor.Contract {
 		s.sealed = 0
 	}
 	s.watch.Keeping, s.harmless = keeping, 0
-	bounds, lendable := l.bounds(), site.Watts(0)
-	if contract.Sealed && len(bounds) > 0 {
-		lendable = corridor.Lendable(bounds, l.state.NarrowestCorridor()/2)
-	}
-	l.admitter.SetLendable(lendable)
-	return l.lendRoom(&corridor.Contract{
-		Bounds: bounds, Sealed: contract.Sealed, Adopting: l.state.Total().Adopting > 0, NoBallast: l.state.Swing().NoBallast,
+	next := &corridor.Contract{
+		Bounds: l.bounds(), Sealed: contract.Sealed, Adopting: l.state.Total().Adopting > 0, NoBallast: l.state.Swing().NoBallast,
 		Clearance: l.reslicer.clearance, Cleared: l.reslicer.clearance > 0 && l.cleared() && !l.rampIsNear(),
 		Stands: l.stands(),
-	})
+	}
+	l.amendForStore(next)
+	var lendable site.Watts
+	if next.Sealed && len(next.Bounds) > 0 {
+		lendable = corridor.Lendable(next.Bounds, l.state.NarrowestCorridor()/2)
+	}
+	l.admitter.SetLendable(lendable)
+	return l.lendRoom(next)
 }
 
 // sealed reports whether the nodes keep to a corridor.
@@ -269,11 +273,14 @@ func (c *Controller) stops(now site.Time, jobs []site.JobID) int {
 
 // viewCorridor sums up the feeders that have nodes.
 func (l *leader) viewCorridor() *corridor.View {
-	var feeders []site.FeederID
+	return l.sealer.watch.View(l.Time(l.now), l.feedersWithNodes())
+}
+
+func (l *leader) feedersWithNodes() (feeders []site.FeederID) {
 	for id, tally := range l.state.Feeders() {
 		if tally.Nodes > 0 {
 			feeders = append(feeders, site.FeederID(id))
 		}
 	}
-	return l.sealer.watch.View(l.Time(l.now), feeders)
+	return feeders
 }

@@ -84,6 +84,7 @@ func (k *Keeper) Order(order *guard.Order) {
 	k.latest = *order
 	k.latest.Limits, k.latest.Least = slices.Clone(order.Limits), slices.Clone(order.Least)
 	k.latest.Standing, k.latest.Fade.Widths = slices.Clone(order.Standing), slices.Clone(order.Fade.Widths)
+	k.latest.Unaided = slices.Clone(order.Unaided)
 	if k.process != nil {
 		k.link.Supersede(order)
 	}

@@ -87,7 +87,8 @@ func (l *Level) nameAt(node int) string { return fmt.Sprint(l.Name, "-", node/l.
 // Wiring returns the site's as its operator would write it, given each node's name. It is empty if the scenario states none.
 func (s *Scenario) Wiring(name func(node int) string) (w state.Wiring) {
 	levels, sources := s.Site.Wiring, s.Site.Sources
-	if len(levels) == 0 && sources == nil {
+	w.Store = s.Site.Store.Description()
+	if len(levels) == 0 && sources == nil && w.Store == nil {
 		return w
 	}
 	for i, level := range levels {

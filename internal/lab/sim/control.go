@@ -121,6 +121,7 @@ func (m *machine) revive() {
 				whole.Steady = m.steady.Site(now)
 			}
 			whole.StandFrom = w.options.StandFrom
+			whole.Store = l.visitStore
 			whole.StuckAfter = cmp.Or(w.options.StuckAfter, controller.DefaultStuckAfter)
 			l.raft, l.controller = controller.NewRaft(now, whole, m.disk.Load(), l), controller.New(now, whole, l)
 		}

@@ -36,10 +36,11 @@ type seal struct {
 	// waiting are the assigned tasks that have not been started, because their accelerators are not open yet.
 	waiting []wire.Task
 	// unsent says that the guard has yet to be told of the latest settings.
-	unsent bool
-	flags  flagRecord
-	leased mono.Time // when the node last had a lease
-	called mono.Time // when Descend first was, or 0
+	unsent    bool
+	flags     flagRecord
+	allowance allowance
+	leased    mono.Time // when the node last had a lease
+	called    mono.Time // when Descend first was, or 0
 }
 
 // sealed reports whether the corridor, and not the leveller's offer, sets the limits.
@@ -61,6 +62,7 @@ func (a *Agent) takeGrant(now mono.Time, reply *wire.Reply) {
 			a.burner.fade(now, grant.Fade)
 		}
 		s.node, s.inherited, a.order.Sealed = nil, false, false
+		a.order.Unaided = nil
 		for i := range a.tasks {
 			a.tasks[i].respread = true
 		}
@@ -75,6 +77,7 @@ func (a *Agent) takeGrant(now mono.Time, reply *wire.Reply) {
 		s.equal, s.shed = grant.Equal, grant.Shed
 		s.restarted = s.restarted && !grant.Shed // the last agent's limits may be over the new allocation
 	}
+	a.takeAllowance(reply)
 	if reply.NoBallast {
 		a.burner.leftover = leftover{}
 	}
@@ -154,9 +157,8 @@ func (a *Agent) splitSealed(now mono.Time, held site.Watts, expiry mono.Time) {
 	}
 	// A bucket that ran dry would lower the limits under the least draws, so a sealed node uses no surge rating.
 	a.demand.Cover, a.demand.IdleLimit = level.Cover{}, 0
-	a.holder.Charged(a.status.Charged)
 
-	limits := func(watts site.Watts) site.Watts { return hw.Afford(hw.NodeFloor() - hw.Base + max(watts, 0)) }
+	limits := a.limitsFor
 	firm := limits(a.allocation()-a.excess()) / site.Watts(hw.Accelerators)
 	usable := held
 	if s.shed {
@@ -172,11 +174,14 @@ func (a *Agent) splitSealed(now mono.Time, held site.Watts, expiry mono.Time) {
 	firm = min(firm, curtailed/site.Watts(hw.Accelerators))
 	s.unsent = s.node.Step(now, min(limits(usable-a.excess()), curtailed), firm, a.lost(now)) || s.unsent
 	a.retain()
+	a.demand.Cover = a.aid(expiry, usable, curtailed)
+	a.holder.Charged(a.grantFor(a.status.Charged, 0))
+	budget := a.demand.Cover.Limits(held, hw.NodeFloor())
 
 	a.burner.leftover = leftover{}
 	var sum site.Watts
 	for slot := range hw.Accelerators {
-		sum += s.node.Setting(slot).Limit
+		sum += s.node.Aided(slot).Limit
 	}
 	a.orderedCost = hw.Base + hw.Cost(sum) - hw.NodeFloor()
 	highest := hw.Floor
@@ -188,11 +193,8 @@ func (a *Agent) splitSealed(now mono.Time, held site.Watts, expiry mono.Time) {
 	has := float32(highest) / float32(hw.Peak)
 	a.offer = level.Offer{Level: has, Wide: has, Rest: has, Mean: has, Static: has, Line: has}
 	for slot := range hw.Accelerators {
-		setting := s.node.Setting(slot)
+		setting := a.asWritten(slot, s.node.Aided(slot))
 		a.order.Limits[slot] = setting.Limit
-		if a.burner.cards[slot].idle {
-			setting.Least = a.highestBallast(setting.Least)
-		}
 		a.burner.set(now, slot, setting.Least, hw)
 	}
 	a.order.Least, a.order.Sealed = a.burner.least, true
@@ -202,9 +204,9 @@ func (a *Agent) splitSealed(now mono.Time, held site.Watts, expiry mono.Time) {
 	for slot := range hw.Accelerators {
 		a.order.Standing = append(a.order.Standing, s.node.Standing(slot).Limit)
 	}
-	if expiry > now && (s.unsent || held > a.order.Budget || a.orderIsOld(held, expiry)) {
+	if expiry > now && (s.unsent || budget > a.order.Budget || a.orderIsOld(budget, expiry)) {
 		s.unsent = false
-		a.sendOrder(now, held, expiry)
+		a.sendOrder(now, budget, expiry)
 	}
 }
 
@@ -230,7 +232,7 @@ func (a *Agent) follow(now mono.Time, i int) {
 	}
 	limit := a.hw.Peak
 	for slot := range t.Slots.All {
-		limit = min(limit, a.seal.node.Setting(slot).Limit)
+		limit = min(limit, a.seal.node.Aided(slot).Limit)
 	}
 	t.could = [tiers]site.Watts{wanted: limit}
 	t.computingDraw = float64(min(limit, a.demand.Claims[i].Need))

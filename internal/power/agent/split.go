@@ -95,7 +95,7 @@ func (a *Agent) sendOrder(now mono.Time, budget site.Watts, expiry mono.Time) {
 	}
 	a.order.Seq++
 	a.order.Budget, a.order.Expiry = budget, expiry
-	a.order.Fallback = a.holder.Fallback(now, a.demand.Cover.Planned().Grant(a.orderedCost, a.hw.NodeFloor(), 0)+a.excess())
+	a.order.Fallback = a.holder.Fallback(now, a.plannedCover().Grant(a.orderedCost, a.hw.NodeFloor(), 0)+a.excess())
 	a.orderStanding()
 	a.unheeded = cmp.Or(a.unheeded, now)
 	a.ports.Order(&a.order)
@@ -195,7 +195,7 @@ func (a *Agent) handBack(now mono.Time) bool {
 	if a.retry != mono.Never || a.cost(essential) > limits {
 		limits = max(limits, a.cost(essential))
 	}
-	free := held - a.holder.Needs(a.demand.Cover.Planned().Grant(limits, a.hw.NodeFloor(), a.offer.Spare)+a.excess())
+	free := held - a.holder.Needs(a.plannedCover().Grant(limits, a.hw.NodeFloor(), a.offer.Spare)+a.excess())
 	// Watts sent to an allocator that has stopped answering are frozen with it.
 	// The node's own jobs can use them in the meantime.
 	unanswered := a.asked != 0 && now.Sub(a.asked) > 2*a.holder.RoundTrip()+10*time.Millisecond

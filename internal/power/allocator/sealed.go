@@ -41,6 +41,10 @@ func (h *Host) takeContract(now mono.Time, contract *corridor.Contract) {
 	h.contract = new(*contract)
 	h.contract.Bounds = slices.Clone(contract.Bounds)
 	h.contract.Lending.Loans = slices.Clone(contract.Lending.Loans)
+	if store := contract.Store; store != nil {
+		h.contract.Store = new(*store)
+		h.contract.Store.Stamps = slices.Clone(store.Stamps)
+	}
 	// No node has followed the levellers' offers, so theirs have drifted. New ones start from what the nodes have.
 	for i := 0; was && !h.sealed() && i < len(h.feeders); i++ {
 		h.feeders[i].level = h.newLeveller()
@@ -111,7 +115,7 @@ func (h *Host) giveSealed(now mono.Time, n *node, books *level.Books, reply *wir
 	} else {
 		terms := &n.feeder.sealing.terms
 		terms.Share, terms.Rests = books.Share, books.Ceiling > 0
-		reply.Corridor = &corridor.Grant{Memory: corridor.Memory(h.contract.Bounds), Eases: h.spares(now, n) || h.eases(n.feeder)}
+		reply.Corridor = &corridor.Grant{Memory: h.contract.Memory(), Eases: h.spares(now, n) || h.eases(n.feeder)}
 	}
 	if report == nil {
 		return proposed
@@ -139,6 +143,9 @@ func (h *Host) giveSealed(now mono.Time, n *node, books *level.Books, reply *wir
 		return proposed
 	}
 	cost := corridor.Cost(report, reply.Corridor, &n.Hardware)
+	if grant := reply.Corridor; grant != nil && grant.Allowance != nil {
+		cost = corridor.AidedCost(cost, report, grant.Allowance, reply.Lease.Route.Rating.Surge.Ratio, &n.Hardware)
+	}
 	return max(cost+h.demand.Excess-books.Held, 0)
 }
 
@@ -182,11 +189,15 @@ func (h *Host) tendCorridor(now mono.Time, f *feeder, draw, granted site.Watts, 
 	}
 	s.terms.Contract, s.terms.Part = *h.contract, float64(f.ledger.Page().Floors)/float64(max(h.voucher.Book().Floors(), 1))
 	s.terms.Feeder = f.id
+	s.terms.Ratio = f.route.Rating.Surge.Ratio
 	s.terms.Epoch = uint64(f.ledger.Page().Epoch)
 	s.terms.Slope = h.slope(now, f, s.terms.Part)
 	s.failures = slices.ContainsFunc(h.feeders, func(other *feeder) bool { return other.ledger.Page().Failed > 0 })
 	keeper.Tend(now, s.terms, members)
 	status := keeper.Status(now)
+	if status.Band != nil {
+		status.Band.Granted = granted
+	}
 	summary.Level, summary.Offered, summary.Line = status.Level, status.Level, status.Corridor.Most
 	// The jobs are held by the share if they have nearly all of it, and otherwise by the corridor.
 	switch page := f.ledger.Page(); {

@@ -114,6 +114,8 @@ type Contract struct {
 	// Lending is as in the leader's state when the version of its lease table was AsOf: see room.go.
 	Lending Lending `wire:"1900"`
 	AsOf    uint64  `wire:"1901"`
+	// Store is nil unless the site has one that a corridor can use: see allowance.go.
+	Store *StoreTerms `wire:"75"`
 }
 
 // Giant reports whether a job can move the draw by a quarter of a swing budget.

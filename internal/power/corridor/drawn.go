@@ -14,8 +14,9 @@ const drawnFor = time.Minute
 // Drawn is what a feeder has lately been measured to draw. A site that feedback has kept
 // so far is sealed about that draw, so that sealing is no step. The zero Drawn is ready for use.
 type Drawn struct {
-	latest site.Watts
-	past   history
+	latest  site.Watts
+	past    history
+	average average
 	// bound is since when the site has had any limit, or 0 if it has none.
 	bound mono.Time
 }
@@ -23,6 +24,7 @@ type Drawn struct {
 // Note takes the draw, and whether the site has any limit.
 func (d *Drawn) Note(now mono.Time, watts site.Watts, bounded bool) {
 	d.latest = watts
+	d.average.note(now, float64(watts), meanOver)
 	d.past.note(now, Range{watts, watts}, time.Second, drawnFor)
 	if !bounded {
 		d.bound = 0

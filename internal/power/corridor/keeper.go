@@ -42,6 +42,8 @@ type Terms struct {
 	Rests bool
 	// Slope is the watts a second by which a ramp lowers the allocations, now or within a window.
 	Slope float64
+	// Ratio is that of the surge rating that the nodes may use, or 0.
+	Ratio float64
 }
 
 // Keeper keeps one feeder's corridor. There is one for each unbroken stretch in which a server is the
@@ -52,6 +54,9 @@ type Keeper struct {
 	ticket  uint64
 	began   mono.Time
 	terms   Terms
+	// id names the keeper in its stamps, and offer is the one from which the store's offer counts.
+	id    uint64
+	offer Stamp
 
 	ledger ledger
 	// lending is the latest that any contract has had.
@@ -92,6 +97,10 @@ type member struct {
 	pooled     bool
 	firstWidth site.Watts
 	descent    Descent
+	// enrolled is when the keeper first had it.
+	enrolled mono.Time
+	// unknown is as in [Report.unknown], by its latest word.
+	unknown site.Watts
 }
 
 // proposer says what the accelerators should have. The bounds hold whatever it says, so the tests put a reckless one in its place.
@@ -105,7 +114,7 @@ type proposer interface {
 // drawn is what the feeder has been measured to draw.
 func NewKeeper(now mono.Time, firstTicket uint64, drawn *Drawn) *Keeper {
 	return &Keeper{
-		index: map[site.NodeID]*member{}, ticket: firstTicket | 1, began: now,
+		index: map[site.NodeID]*member{}, id: firstTicket | 1, ticket: firstTicket | 1, began: now,
 		drawn: drawn, proposer: &planner{},
 	}
 }
@@ -113,7 +122,8 @@ func NewKeeper(now mono.Time, firstTicket uint64, drawn *Drawn) *Keeper {
 // Tend takes the terms and the feeder's nodes, and plans the next orders. It is called ten times a second.
 func (k *Keeper) Tend(now mono.Time, terms Terms, members []Member) {
 	k.terms = terms
-	if Memory(terms.Bounds) > k.ledger.keep { // a longer window reaches back to sums that are forgotten
+	k.offer = terms.offered(k.id)
+	if terms.Memory() > k.ledger.keep { // a longer window reaches back to sums that are forgotten
 		k.proven = max(k.proven, now.Add(-k.ledger.keep))
 	}
 	k.advance(now)
@@ -145,6 +155,7 @@ func (m *member) unsettled() bool { return m.report == nil || m.report.Covers ==
 
 // advance brings the ledger up to the present, under the feeder's parts of the bounds and its loans.
 func (k *Keeper) advance(now mono.Time) {
+	k.ledger.overhang = k.terms.overhang()
 	k.ledger.advance(now, k.ownBounds(now))
 	k.takeLoans()
 }
@@ -152,7 +163,7 @@ func (k *Keeper) advance(now mono.Time) {
 // ownBounds returns the feeder's part of the site's bounds.
 func (k *Keeper) ownBounds(now mono.Time) []Bound {
 	const whole = 1e6
-	part, keep := site.Watts(k.terms.Part*whole), Memory(k.terms.Bounds)
+	part, keep := site.Watts(k.terms.Part*whole), k.terms.Memory()
 	k.parts.note(now, Range{part, part}, time.Second, keep)
 	least := float64(k.parts.hull(Range{part, part}, now.Add(-keep)).Least) / whole * (1 - k.fadingPart(now))
 	bounds := slices.Clone(k.terms.Bounds)
@@ -169,7 +180,7 @@ func (k *Keeper) enrol(now mono.Time, members []Member) {
 	for i, told := range members {
 		m := k.index[told.ID]
 		if m == nil {
-			m = &member{}
+			m = &member{enrolled: now}
 			k.index[told.ID] = m
 			m.steady = !first && !told.Busy && !k.terms.Adopting
 			if !m.steady {
@@ -223,6 +234,7 @@ func (k *Keeper) Serve(now mono.Time, id site.NodeID, report *Report, excess sit
 		k.ledger.deepen(fell)
 	}
 	m.heard, m.excess = now, excess
+	m.unknown = report.unknown(m.Hardware)
 	if m.steady {
 		m.steady, m.counted = false, report.holds()
 		k.ledger.rebase(m.counted)
@@ -233,6 +245,7 @@ func (k *Keeper) Serve(now mono.Time, id site.NodeID, report *Report, excess sit
 	}
 	grant := *k.answer(now, m, report)
 	grant.Widest, grant.Descent = k.pool.widest, new(m.descent)
+	grant.Allowance = k.allowance(now, m)
 	return &grant
 }
 
@@ -369,7 +382,7 @@ func (k *Keeper) narrowest() site.Watts {
 // Status returns the keeper's account of its feeder.
 func (k *Keeper) Status(now mono.Time) *Status {
 	rest := k.rest()
-	status := &Status{Corridor: k.ledger.sums.plus(Range{rest, rest}), Cleared: k.cleared(now), Claims: k.claims()}
+	status := &Status{Corridor: k.ledger.sums.plus(Range{rest, rest}), Cleared: k.cleared(now), Claims: k.claims(), Band: k.band(now)}
 	doubt := func(doubt Doubt, holds bool) {
 		if holds {
 			status.Doubt = max(status.Doubt, doubt)

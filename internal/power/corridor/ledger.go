@@ -18,6 +18,8 @@ type ledger struct {
 	past    history
 	windows []window
 	keep    time.Duration
+	// overhang is by how much longer than its window a sum counts.
+	overhang time.Duration
 }
 
 // window is a bound, and the hull of the sums that count against it.
@@ -31,10 +33,10 @@ type window struct {
 
 // advance takes the bounds that are in force, and forgets the sums that have passed out of each.
 func (l *ledger) advance(now mono.Time, bounds []Bound) {
-	l.keep, l.windows = Memory(bounds), l.windows[:0]
+	l.keep, l.windows = Memory(bounds)+l.overhang, l.windows[:0]
 	l.past.note(now, l.sums, ledgerStride, l.keep)
 	for _, b := range bounds {
-		l.windows = append(l.windows, window{Bound: b, hull: l.past.hull(l.sums, now.Add(-memory(b.Window))), own: b.Watts, counted: b.Watts})
+		l.windows = append(l.windows, window{Bound: b, hull: l.past.hull(l.sums, now.Add(-memory(b.Window)-l.overhang)), own: b.Watts, counted: b.Watts})
 	}
 }
 

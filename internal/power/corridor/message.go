@@ -119,6 +119,8 @@ type Grant struct {
 	Eases bool `wire:"310"`
 	// Descent comes with every grant of a keeper's, and is otherwise nil.
 	Descent *Descent `wire:"541"`
+	// Allowance is nil unless a store gives one.
+	Allowance *Allowance `wire:"75"`
 }
 
 // Doubt is a reason why a sealed site's limits are not guaranteed.
@@ -151,4 +153,6 @@ type Status struct {
 	Cleared float64 `wire:"475"`
 	// Claims is nil until the ledger has opened.
 	Claims *Claims `wire:"1900"`
+	// Band is nil until then too, and unless the contract has a store.
+	Band *Band `wire:"75"`
 }

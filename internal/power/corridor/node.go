@@ -46,6 +46,8 @@ type card struct {
 	firm    site.Watts // up to where its least draw counts, as of the last Step
 	// written is granted, under the ceiling that the node's watts allow.
 	written Setting
+	// widened is how far a store's allowance takes the least draw under written, and the limit over it.
+	widened Range
 	// least is the least draw that is written, or that the last agent's guard has kept.
 	least site.Watts
 	// probe, unless it is 0, is as in [Node.Probe].

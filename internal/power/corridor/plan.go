@@ -150,13 +150,14 @@ func (p *planner) plan(now mono.Time, k *Keeper) {
 		cost := p.sum(func(it *item) site.Watts { return it.hw.Cost(max(p.goal(it, l), it.held())) - it.hw.Cost(it.hw.Floor) })
 		return cost <= share && p.sum(func(it *item) site.Watts { return it.shut(p.goal(it, l)).Width() }) <= max(calm, narrowest/2)
 	})
+	p.lean(now, k)
 	width := k.width(p.way()) - frozen
 	p.ceiling = highest(0, p.ceiling, func(l level) bool {
 		return p.sum(func(it *item) site.Watts { return max(p.goal(it, l)-it.firm, 0) }) <= max(width, 0)
 	})
 	rise := p.sum(func(it *item) site.Watts { return it.shut(p.goal(it, p.ceiling)).Most - it.span(it.eased, it.hw).Most })
 	width = min(width, k.width(max(rise, 0))-frozen)
-	p.wished = wishes{starts: p.starts(), rise: rise}
+	p.wished = wishes{starts: p.starts(), rise: rise, give: p.raise(now, k, share)}
 
 	// No ledger checks the first orders, so they stay near the draw.
 	if _, known := k.drawn.middle(now); known && !k.opened {

@@ -97,8 +97,13 @@ type Claim struct {
 	Rises  site.Watts `wire:"6"`
 }
 
-// wishes are how far a proposer would move the upper sum: for the jobs that wait, and in all. The second is under 0 for a fall.
-type wishes struct{ starts, rise site.Watts }
+// wishes are what a proposer would have.
+type wishes struct {
+	// starts and rise are how far it would move the upper sum: for the jobs that wait, and in all. The second is under 0 for a fall.
+	starts, rise site.Watts
+	// give is the most of [StoreTerms.Give] that the feeder has the watts for.
+	give float64
+}
 
 const (
 	// A lender keeps keptSpare of its part beside its hull, so that small jobs start there at once.

@@ -35,6 +35,8 @@ const (
 // Watch is the leader's view of how the site keeps its limits. The zero Watch is ready for use.
 type Watch struct {
 	Keeping Keeping
+	// Spill is what a store's lag can add to the swing that the ledgers keep.
+	Spill site.Watts
 
 	statuses []heardStatus // by feeder
 	samples  []Sample      // the oldest first; they never change
@@ -61,6 +63,9 @@ func (w *Watch) Hear(feeder site.FeederID, at site.Time, status *Status) {
 		if status.Claims != nil {
 			own.Claims = new(*status.Claims)
 			own.Claims.Windows = slices.Clone(status.Claims.Windows)
+		}
+		if status.Band != nil {
+			own.Band = new(*status.Band)
 		}
 		w.statuses[feeder] = heardStatus{&own, at}
 	}
@@ -124,6 +129,9 @@ func (w *Watch) View(now site.Time, feeders []site.FeederID) *View {
 		for i := range view.Moved {
 			view.Moved[i].Watts += status.moved(view.Moved[i].Window)
 		}
+	}
+	for i := range view.Moved {
+		view.Moved[i].Watts += w.Spill
 	}
 	if !view.Whole {
 		view.Doubt = max(view.Doubt, Unproven)

@@ -29,10 +29,10 @@ type Legacy struct {
 func (g *Guard) Legacy() Legacy {
 	legacy := Legacy{Fallback: g.fallback}
 	for i := range g.cards {
-		c := &g.cards[i]
-		legacy.Limits, legacy.Standing = append(legacy.Limits, c.want), append(legacy.Standing, cmp.Or(c.standing, c.want))
+		limit, least := g.unaidedWant(i)
+		legacy.Limits, legacy.Standing = append(legacy.Limits, limit), append(legacy.Standing, cmp.Or(g.cards[i].standing, limit))
 		if g.sealed && g.fallback.Allocation > 0 {
-			legacy.Least = append(legacy.Least, c.wantLeast)
+			legacy.Least = append(legacy.Least, least)
 		}
 	}
 	if legacy.Least != nil {
@@ -45,6 +45,7 @@ func (g *Guard) Legacy() Legacy {
 // fallBack lowers the limits under one ceiling, to fit the watts that the node keeps as its lease ends. A node with a bad
 // accelerator goes to its floor and stays there, since nobody will hear what that one draws.
 func (g *Guard) fallBack() {
+	g.endAllowance()
 	if slices.ContainsFunc(g.cards, func(c card) bool { return c.bad() }) {
 		g.fallback = lease.Fallback{}
 	}

@@ -23,6 +23,8 @@ type Guard struct {
 	sealed   bool
 	rises    mono.Time
 	fading   fading
+	// unaided is as in the latest order, until the cut.
+	unaided []Setting
 
 	timing timing
 	// free is when the next write may begin: when the latest is late, or 0 if it
@@ -132,6 +134,7 @@ func (g *Guard) take(now mono.Time, order *Order) bool {
 		return true
 	}
 	leasts := g.leastOf(now, order)
+	g.takeUnaided(order)
 	g.fading.take(&order.Fade)
 	changed := g.budget != order.Budget || g.sealed != order.Sealed
 	g.budget, g.sealed = order.Budget, order.Sealed

@@ -39,6 +39,8 @@ type Order struct {
 	Fade   Fade
 	// Heeded is the Seq of the latest [Stale] that the agent has taken.
 	Heeded uint64
+	// Unaided, unless it is empty, says that Limits and Least use a store's allowance. It has what the accelerators go back to by Expiry.
+	Unaided []Setting
 }
 
 // Status is the guard's answer: sent for each order, and whenever more than
