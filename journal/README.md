@@ -121,6 +121,7 @@ Each entry records one design decision: the problem, every option that was tried
 | [Tasks are contained by cgroups, and a node says what it lacks](containment-by-cgroups.md) | Yes. |
 | [A task has its own cards, shared memory and variables](a-task-has-its-own-cards-and-memory.md) | Yes. |
 | [Jobs from images](images.md) | Yes. |
+| [Shells, ports and MPI go through the task's supervisor](sessions.md) | Yes. |
 | [The kernel kills a task whose keepers all die](dead-mans-switch.md) | Yes. |
 | [Holding a task's processes, and keeping users apart](task-containment.md) | In part. [A later one](containment-by-cgroups.md) changed it. |
 | [Health checks hold a task's end back, and a job gets a home, its program and its logs](prolog-home-and-logs.md) | Yes. |

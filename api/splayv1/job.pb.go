@@ -454,8 +454,12 @@ type JobSpec struct {
 	// A signal, such as "USR1", that warns each rank of a stop.
 	Signal string `protobuf:"bytes,1751,opt,name=signal,proto3" json:"signal,omitempty"`
 	// How long before SIGTERM that signal comes, if the stop is known so far ahead. If 0 it is 60 s.
-	NoticeS       float64 `protobuf:"fixed64,1752,opt,name=notice_s,json=noticeS,proto3" json:"notice_s,omitempty"`
-	OnLimit       OnLimit `protobuf:"varint,1753,opt,name=on_limit,json=onLimit,proto3,enum=splay.v1.OnLimit" json:"on_limit,omitempty"`
+	NoticeS float64 `protobuf:"fixed64,1752,opt,name=notice_s,json=noticeS,proto3" json:"notice_s,omitempty"`
+	OnLimit OnLimit `protobuf:"varint,1753,opt,name=on_limit,json=onLimit,proto3,enum=splay.v1.OnLimit" json:"on_limit,omitempty"`
+	// Run the command on rank 0 alone, where mpirun can start the other ranks. The job ends with that command.
+	Mpi bool `protobuf:"varint,140,opt,name=mpi,proto3" json:"mpi,omitempty"`
+	// End an mpi job once rank 0 has had no typing, output or work for this long; 0 for never. The least is 1.
+	IdleS         float64 `protobuf:"fixed64,141,opt,name=idle_s,json=idleS,proto3" json:"idle_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -768,6 +772,20 @@ func (x *JobSpec) GetOnLimit() OnLimit {
 		return x.OnLimit
 	}
 	return OnLimit_ON_LIMIT_UNSPECIFIED
+}
+
+func (x *JobSpec) GetMpi() bool {
+	if x != nil {
+		return x.Mpi
+	}
+	return false
+}
+
+func (x *JobSpec) GetIdleS() float64 {
+	if x != nil {
+		return x.IdleS
+	}
+	return 0
 }
 
 // Simulated describes a job for the simulated plant. The scheduler never reads it.
@@ -3933,7 +3951,9 @@ type GetTaskResponse struct {
 	Secrets       map[string]string `protobuf:"bytes,2102,rep,name=secrets,proto3" json:"secrets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	RegistryLogin string            `protobuf:"bytes,2103,opt,name=registry_login,json=registryLogin,proto3" json:"registry_login,omitempty"`
 	// The task's witnesses. It is unset if the attempt has none.
-	Panel         *Panel `protobuf:"bytes,1640,opt,name=panel,proto3" json:"panel,omitempty"`
+	Panel *Panel `protobuf:"bytes,1640,opt,name=panel,proto3" json:"panel,omitempty"`
+	// The job's nodes, by rank. Only a node that is unready gets them, and of a job of over 256 nodes only rank 0.
+	Hosts         []*Host `protobuf:"bytes,140,rep,name=hosts,proto3" json:"hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4087,6 +4107,66 @@ func (x *GetTaskResponse) GetPanel() *Panel {
 	return nil
 }
 
+func (x *GetTaskResponse) GetHosts() []*Host {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+// Host is one line of a job's host file.
+type Host struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Gpus          uint32                 `protobuf:"varint,2,opt,name=gpus,proto3" json:"gpus,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Host) Reset() {
+	*x = Host{}
+	mi := &file_splay_v1_job_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Host) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Host) ProtoMessage() {}
+
+func (x *Host) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_job_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Host.ProtoReflect.Descriptor instead.
+func (*Host) Descriptor() ([]byte, []int) {
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *Host) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Host) GetGpus() uint32 {
+	if x != nil {
+		return x.Gpus
+	}
+	return 0
+}
+
 // Panel is the nodes that vouch for some of an attempt's tasks, so that those run on while no controller answers.
 type Panel struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4099,7 +4179,7 @@ type Panel struct {
 
 func (x *Panel) Reset() {
 	*x = Panel{}
-	mi := &file_splay_v1_job_proto_msgTypes[44]
+	mi := &file_splay_v1_job_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4111,7 +4191,7 @@ func (x *Panel) String() string {
 func (*Panel) ProtoMessage() {}
 
 func (x *Panel) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[44]
+	mi := &file_splay_v1_job_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4124,7 +4204,7 @@ func (x *Panel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Panel.ProtoReflect.Descriptor instead.
 func (*Panel) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{44}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Panel) GetIndex() uint32 {
@@ -4153,7 +4233,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_splay_v1_job_proto_msgTypes[45]
+	mi := &file_splay_v1_job_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4165,7 +4245,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[45]
+	mi := &file_splay_v1_job_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4178,7 +4258,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{45}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Witness) GetAddress() string {
@@ -4219,7 +4299,7 @@ type Slowdown struct {
 
 func (x *Slowdown) Reset() {
 	*x = Slowdown{}
-	mi := &file_splay_v1_job_proto_msgTypes[46]
+	mi := &file_splay_v1_job_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4231,7 +4311,7 @@ func (x *Slowdown) String() string {
 func (*Slowdown) ProtoMessage() {}
 
 func (x *Slowdown) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_job_proto_msgTypes[46]
+	mi := &file_splay_v1_job_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4244,7 +4324,7 @@ func (x *Slowdown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slowdown.ProtoReflect.Descriptor instead.
 func (*Slowdown) Descriptor() ([]byte, []int) {
-	return file_splay_v1_job_proto_rawDescGZIP(), []int{46}
+	return file_splay_v1_job_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Slowdown) GetTotalS() float64 {
@@ -4307,7 +4387,7 @@ var File_splay_v1_job_proto protoreflect.FileDescriptor
 
 const file_splay_v1_job_proto_rawDesc = "" +
 	"\n" +
-	"\x12splay/v1/job.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\"\xcf\n" +
+	"\x12splay/v1/job.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\"\xfa\n" +
 	"\n" +
 	"\aJobSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -4352,7 +4432,9 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\rstall_after_s\x18\xd6\r \x01(\x01R\vstallAfterS\x12\x17\n" +
 	"\x06signal\x18\xd7\r \x01(\tR\x06signal\x12\x1a\n" +
 	"\bnotice_s\x18\xd8\r \x01(\x01R\anoticeS\x12-\n" +
-	"\bon_limit\x18\xd9\r \x01(\x0e2\x11.splay.v1.OnLimitR\aonLimit\x1a6\n" +
+	"\bon_limit\x18\xd9\r \x01(\x0e2\x11.splay.v1.OnLimitR\aonLimit\x12\x11\n" +
+	"\x03mpi\x18\x8c\x01 \x01(\bR\x03mpi\x12\x16\n" +
+	"\x06idle_s\x18\x8d\x01 \x01(\x01R\x05idleS\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a9\n" +
@@ -4618,7 +4700,7 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x13\n" +
 	"\x05ago_s\x18\x03 \x01(\x01R\x04agoS\x12\x13\n" +
 	"\x05ran_s\x18\x04 \x01(\x01R\x04ranS\x12\"\n" +
-	"\rout_of_memory\x18\x05 \x01(\bR\voutOfMemory\"\xad\x05\n" +
+	"\rout_of_memory\x18\x05 \x01(\bR\voutOfMemory\"\xd4\x05\n" +
 	"\x0fGetTaskResponse\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.splay.v1.JobSpecR\x04spec\x12\x1f\n" +
@@ -4641,10 +4723,14 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\tpull_turn\x18\xb5\x10 \x01(\bR\bpullTurn\x12A\n" +
 	"\asecrets\x18\xb6\x10 \x03(\v2&.splay.v1.GetTaskResponse.SecretsEntryR\asecrets\x12&\n" +
 	"\x0eregistry_login\x18\xb7\x10 \x01(\tR\rregistryLogin\x12&\n" +
-	"\x05panel\x18\xe8\f \x01(\v2\x0f.splay.v1.PanelR\x05panel\x1a:\n" +
+	"\x05panel\x18\xe8\f \x01(\v2\x0f.splay.v1.PanelR\x05panel\x12%\n" +
+	"\x05hosts\x18\x8c\x01 \x03(\v2\x0e.splay.v1.HostR\x05hosts\x1a:\n" +
 	"\fSecretsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"N\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\".\n" +
+	"\x04Host\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04gpus\x18\x02 \x01(\rR\x04gpus\"N\n" +
 	"\x05Panel\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12/\n" +
 	"\twitnesses\x18\x02 \x03(\v2\x11.splay.v1.WitnessR\twitnesses\"5\n" +
@@ -4715,7 +4801,7 @@ func file_splay_v1_job_proto_rawDescGZIP() []byte {
 }
 
 var file_splay_v1_job_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_splay_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_splay_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_splay_v1_job_proto_goTypes = []any{
 	(OnLimit)(0),                  // 0: splay.v1.OnLimit
 	(Tier)(0),                     // 1: splay.v1.Tier
@@ -4767,44 +4853,45 @@ var file_splay_v1_job_proto_goTypes = []any{
 	(*PullStep)(nil),              // 47: splay.v1.PullStep
 	(*TaskEnding)(nil),            // 48: splay.v1.TaskEnding
 	(*GetTaskResponse)(nil),       // 49: splay.v1.GetTaskResponse
-	(*Panel)(nil),                 // 50: splay.v1.Panel
-	(*Witness)(nil),               // 51: splay.v1.Witness
-	(*Slowdown)(nil),              // 52: splay.v1.Slowdown
-	nil,                           // 53: splay.v1.JobSpec.EnvEntry
-	nil,                           // 54: splay.v1.JobSpec.LabelsEntry
-	nil,                           // 55: splay.v1.JobFilter.LabelsEntry
-	nil,                           // 56: splay.v1.GetTaskResponse.SecretsEntry
-	(*timestamppb.Timestamp)(nil), // 57: google.protobuf.Timestamp
-	(Consistency)(0),              // 58: splay.v1.Consistency
-	(*Freshness)(nil),             // 59: splay.v1.Freshness
+	(*Host)(nil),                  // 50: splay.v1.Host
+	(*Panel)(nil),                 // 51: splay.v1.Panel
+	(*Witness)(nil),               // 52: splay.v1.Witness
+	(*Slowdown)(nil),              // 53: splay.v1.Slowdown
+	nil,                           // 54: splay.v1.JobSpec.EnvEntry
+	nil,                           // 55: splay.v1.JobSpec.LabelsEntry
+	nil,                           // 56: splay.v1.JobFilter.LabelsEntry
+	nil,                           // 57: splay.v1.GetTaskResponse.SecretsEntry
+	(*timestamppb.Timestamp)(nil), // 58: google.protobuf.Timestamp
+	(Consistency)(0),              // 59: splay.v1.Consistency
+	(*Freshness)(nil),             // 60: splay.v1.Freshness
 }
 var file_splay_v1_job_proto_depIdxs = []int32{
-	53, // 0: splay.v1.JobSpec.env:type_name -> splay.v1.JobSpec.EnvEntry
+	54, // 0: splay.v1.JobSpec.env:type_name -> splay.v1.JobSpec.EnvEntry
 	13, // 1: splay.v1.JobSpec.after:type_name -> splay.v1.Dependency
-	57, // 2: splay.v1.JobSpec.begin:type_name -> google.protobuf.Timestamp
+	58, // 2: splay.v1.JobSpec.begin:type_name -> google.protobuf.Timestamp
 	7,  // 3: splay.v1.JobSpec.simulated:type_name -> splay.v1.Simulated
-	54, // 4: splay.v1.JobSpec.labels:type_name -> splay.v1.JobSpec.LabelsEntry
+	55, // 4: splay.v1.JobSpec.labels:type_name -> splay.v1.JobSpec.LabelsEntry
 	1,  // 5: splay.v1.JobSpec.within:type_name -> splay.v1.Tier
 	0,  // 6: splay.v1.JobSpec.on_limit:type_name -> splay.v1.OnLimit
 	6,  // 7: splay.v1.Job.spec:type_name -> splay.v1.JobSpec
 	2,  // 8: splay.v1.Job.state:type_name -> splay.v1.JobState
-	57, // 9: splay.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	57, // 10: splay.v1.Job.started:type_name -> google.protobuf.Timestamp
-	57, // 11: splay.v1.Job.ended:type_name -> google.protobuf.Timestamp
-	52, // 12: splay.v1.Job.slowdown:type_name -> splay.v1.Slowdown
-	57, // 13: splay.v1.Job.requeued:type_name -> google.protobuf.Timestamp
-	57, // 14: splay.v1.Event.at:type_name -> google.protobuf.Timestamp
-	57, // 15: splay.v1.Offset.from:type_name -> google.protobuf.Timestamp
+	58, // 9: splay.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	58, // 10: splay.v1.Job.started:type_name -> google.protobuf.Timestamp
+	58, // 11: splay.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	53, // 12: splay.v1.Job.slowdown:type_name -> splay.v1.Slowdown
+	58, // 13: splay.v1.Job.requeued:type_name -> google.protobuf.Timestamp
+	58, // 14: splay.v1.Event.at:type_name -> google.protobuf.Timestamp
+	58, // 15: splay.v1.Offset.from:type_name -> google.protobuf.Timestamp
 	3,  // 16: splay.v1.Dependency.on:type_name -> splay.v1.Condition
 	6,  // 17: splay.v1.SubmitRequest.spec:type_name -> splay.v1.JobSpec
-	55, // 18: splay.v1.JobFilter.labels:type_name -> splay.v1.JobFilter.LabelsEntry
-	58, // 19: splay.v1.ListJobsRequest.consistency:type_name -> splay.v1.Consistency
+	56, // 18: splay.v1.JobFilter.labels:type_name -> splay.v1.JobFilter.LabelsEntry
+	59, // 19: splay.v1.ListJobsRequest.consistency:type_name -> splay.v1.Consistency
 	2,  // 20: splay.v1.ListJobsRequest.states:type_name -> splay.v1.JobState
 	18, // 21: splay.v1.ListJobsRequest.filter:type_name -> splay.v1.JobFilter
-	59, // 22: splay.v1.ListJobsResponse.freshness:type_name -> splay.v1.Freshness
+	60, // 22: splay.v1.ListJobsResponse.freshness:type_name -> splay.v1.Freshness
 	8,  // 23: splay.v1.ListJobsResponse.jobs:type_name -> splay.v1.Job
-	58, // 24: splay.v1.GetJobRequest.consistency:type_name -> splay.v1.Consistency
-	59, // 25: splay.v1.GetJobResponse.freshness:type_name -> splay.v1.Freshness
+	59, // 24: splay.v1.GetJobRequest.consistency:type_name -> splay.v1.Consistency
+	60, // 25: splay.v1.GetJobResponse.freshness:type_name -> splay.v1.Freshness
 	8,  // 26: splay.v1.GetJobResponse.job:type_name -> splay.v1.Job
 	9,  // 27: splay.v1.GetJobResponse.placement:type_name -> splay.v1.Placement
 	10, // 28: splay.v1.GetJobResponse.events:type_name -> splay.v1.Event
@@ -4812,9 +4899,9 @@ var file_splay_v1_job_proto_depIdxs = []int32{
 	12, // 30: splay.v1.GetJobResponse.offset:type_name -> splay.v1.Offset
 	23, // 31: splay.v1.GetJobResponse.attempts:type_name -> splay.v1.Attempts
 	24, // 32: splay.v1.Attempts.latest:type_name -> splay.v1.Attempt
-	57, // 33: splay.v1.Attempt.began:type_name -> google.protobuf.Timestamp
-	57, // 34: splay.v1.Attempt.stopped:type_name -> google.protobuf.Timestamp
-	57, // 35: splay.v1.Attempt.ended:type_name -> google.protobuf.Timestamp
+	58, // 33: splay.v1.Attempt.began:type_name -> google.protobuf.Timestamp
+	58, // 34: splay.v1.Attempt.stopped:type_name -> google.protobuf.Timestamp
+	58, // 35: splay.v1.Attempt.ended:type_name -> google.protobuf.Timestamp
 	2,  // 36: splay.v1.CancelJobResponse.state:type_name -> splay.v1.JobState
 	2,  // 37: splay.v1.CancelJobsRequest.states:type_name -> splay.v1.JobState
 	18, // 38: splay.v1.CancelJobsRequest.filter:type_name -> splay.v1.JobFilter
@@ -4822,28 +4909,29 @@ var file_splay_v1_job_proto_depIdxs = []int32{
 	18, // 40: splay.v1.JobRanges.filter:type_name -> splay.v1.JobFilter
 	35, // 41: splay.v1.JobRanges.ranges:type_name -> splay.v1.JobRange
 	2,  // 42: splay.v1.WaitJobRequest.while_state:type_name -> splay.v1.JobState
-	59, // 43: splay.v1.WaitJobResponse.freshness:type_name -> splay.v1.Freshness
+	60, // 43: splay.v1.WaitJobResponse.freshness:type_name -> splay.v1.Freshness
 	8,  // 44: splay.v1.WaitJobResponse.job:type_name -> splay.v1.Job
-	59, // 45: splay.v1.ReadLogsResponse.freshness:type_name -> splay.v1.Freshness
-	58, // 46: splay.v1.ListOffsetsRequest.consistency:type_name -> splay.v1.Consistency
-	59, // 47: splay.v1.ListOffsetsResponse.freshness:type_name -> splay.v1.Freshness
+	60, // 45: splay.v1.ReadLogsResponse.freshness:type_name -> splay.v1.Freshness
+	59, // 46: splay.v1.ListOffsetsRequest.consistency:type_name -> splay.v1.Consistency
+	60, // 47: splay.v1.ListOffsetsResponse.freshness:type_name -> splay.v1.Freshness
 	12, // 48: splay.v1.ListOffsetsResponse.offsets:type_name -> splay.v1.Offset
-	58, // 49: splay.v1.ListEnergyRequest.consistency:type_name -> splay.v1.Consistency
-	59, // 50: splay.v1.ListEnergyResponse.freshness:type_name -> splay.v1.Freshness
+	59, // 49: splay.v1.ListEnergyRequest.consistency:type_name -> splay.v1.Consistency
+	60, // 50: splay.v1.ListEnergyResponse.freshness:type_name -> splay.v1.Freshness
 	45, // 51: splay.v1.ListEnergyResponse.users:type_name -> splay.v1.UserEnergy
 	48, // 52: splay.v1.GetTaskRequest.ending:type_name -> splay.v1.TaskEnding
 	47, // 53: splay.v1.GetTaskRequest.pull:type_name -> splay.v1.PullStep
 	4,  // 54: splay.v1.TaskEnding.fate:type_name -> splay.v1.TaskFate
 	6,  // 55: splay.v1.GetTaskResponse.spec:type_name -> splay.v1.JobSpec
 	5,  // 56: splay.v1.GetTaskResponse.barrier:type_name -> splay.v1.Barrier
-	56, // 57: splay.v1.GetTaskResponse.secrets:type_name -> splay.v1.GetTaskResponse.SecretsEntry
-	50, // 58: splay.v1.GetTaskResponse.panel:type_name -> splay.v1.Panel
-	51, // 59: splay.v1.Panel.witnesses:type_name -> splay.v1.Witness
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	57, // 57: splay.v1.GetTaskResponse.secrets:type_name -> splay.v1.GetTaskResponse.SecretsEntry
+	51, // 58: splay.v1.GetTaskResponse.panel:type_name -> splay.v1.Panel
+	50, // 59: splay.v1.GetTaskResponse.hosts:type_name -> splay.v1.Host
+	52, // 60: splay.v1.Panel.witnesses:type_name -> splay.v1.Witness
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_job_proto_init() }
@@ -4854,14 +4942,14 @@ func file_splay_v1_job_proto_init() {
 	file_splay_v1_common_proto_init()
 	file_splay_v1_job_proto_msgTypes[18].OneofWrappers = []any{}
 	file_splay_v1_job_proto_msgTypes[23].OneofWrappers = []any{}
-	file_splay_v1_job_proto_msgTypes[46].OneofWrappers = []any{}
+	file_splay_v1_job_proto_msgTypes[47].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_job_proto_rawDesc), len(file_splay_v1_job_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   51,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

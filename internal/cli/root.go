@@ -86,6 +86,9 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	if err == nil {
 		return 0
 	}
+	if exit, isCommands := errors.AsType[remote.ExitError](err); isCommands {
+		return int(exit)
+	}
 	text := strings.ReplaceAll(err.Error(), context.Canceled.Error(), "interrupted")
 	for i, line := range strings.Split(strings.TrimSpace(text), "\n") {
 		if i == 0 {

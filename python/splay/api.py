@@ -295,6 +295,7 @@ GetTaskResponse = TypedDict("GetTaskResponse", {
     "secrets": "Dict[str, str]",
     "registry_login": "str",
     "panel": "Panel",
+    "hosts": "List[Host]",
 }, total=False)
 AwaitReleaseRequest = TypedDict("AwaitReleaseRequest", {
     "job": "int",
@@ -906,6 +907,8 @@ JobSpec = TypedDict("JobSpec", {
     "signal": "str",
     "notice_s": "float",
     "on_limit": "str",
+    "mpi": "bool",
+    "idle_s": "float",
 }, total=False)
 JobFilter = TypedDict("JobFilter", {
     "labels": "Dict[str, str]",
@@ -1078,6 +1081,10 @@ PullStep = TypedDict("PullStep", {
 Panel = TypedDict("Panel", {
     "index": "int",
     "witnesses": "List[Witness]",
+}, total=False)
+Host = TypedDict("Host", {
+    "name": "str",
+    "gpus": "int",
 }, total=False)
 Work = TypedDict("Work", {
     "gang": "str",

@@ -37,6 +37,8 @@ type jobFile struct {
 	Labels   pairs   `yaml:"labels"`
 	Array    string  `yaml:"array"`
 
+	MPI bool `yaml:"mpi"`
+
 	Image   string `yaml:"image"`
 	Mounts  texts  `yaml:"mounts"`
 	Secrets texts  `yaml:"secrets"`
@@ -153,6 +155,8 @@ func readJobFile(path string, stdin io.Reader) (job jobFile, err error) {
 		return job, fmt.Errorf("%s: no such job file; to run a command, put it after --", path)
 	case err != nil:
 		return job, err
+	case len(batchOptions(data)) > 0:
+		return job, batchRefusal(name, batchOptions(data))
 	case bytes.HasPrefix(data, []byte("#!")):
 		return job, fmt.Errorf("%s: is a script, not a job file; to run it, put it after --gpus N --", name)
 	}
@@ -214,6 +218,7 @@ func (j *jobFile) spec() (*pb.JobSpec, error) {
 		Name: j.Name, Priority: j.Priority, Command: j.Command, Env: j.Env, Log: j.Log, Retries: j.Retries, Spares: j.Spares, Labels: j.Labels,
 		Nodes: j.Nodes, Split: j.Split, Model: j.Model, Cpus: j.CPUs, PowerPriority: j.PowerPriority, Preemptible: j.Preemptible, Protected: j.Protected,
 		Project: j.Project,
+		Mpi:     j.MPI,
 		Image:   j.Image, Mounts: j.Mounts, Secrets: j.Secrets,
 		Nodelist: string(j.NodeList), Exclude: string(j.Exclude), Within: tiers[j.Within], Segment: j.Segment,
 	}

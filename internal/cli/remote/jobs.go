@@ -135,6 +135,8 @@ func describe(out io.Writer, d *pb.GetJobResponse) {
 	t.field("Grace", when(spec.GetGraceS() > 0, "%s", seconds(spec.GetGraceS())))
 	t.field("Requeue after", when(spec.GetRequeueAfterS() > 0, "%s", seconds(spec.GetRequeueAfterS())))
 	t.field("Witnesses", witnesses(job))
+	t.field("MPI", when(spec.GetMpi(), "the command runs on rank 0 alone"))
+	t.field("Idle limit", when(spec.GetIdleS() > 0, "%s", seconds(spec.GetIdleS())))
 	t.field("Stall after", when(spec.GetStallAfterS() > 0, "%s", seconds(spec.GetStallAfterS())))
 	t.field("Signal", when(spec.GetSignal() != "", "%s, up to %s before a stop", spec.GetSignal(), seconds(spec.GetNoticeS())))
 	t.field("On limit", when(spec.GetOnLimit() == pb.OnLimit_ON_LIMIT_REQUEUE, "requeue"))

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"splay/client"
 )
@@ -41,7 +42,11 @@ The command runs once on each of the job's nodes, in this directory or its image
 		},
 	}
 	var o submitFlags
-	f := cmd.Flags()
+	o.define(cmd.Flags())
+	return action(cmd, o.submit)
+}
+
+func (o *submitFlags) define(f *pflag.FlagSet) {
 	o.job.GPUs = f.Uint32P("gpus", "G", 0, "`number` of accelerators in all: of one model, in equal parts on few nodes; may be 0")
 	f.Uint32VarP(&o.job.Nodes, "nodes", "N", 0, "exactly this `number` of nodes")
 	f.BoolVar(&o.job.Split, "split", false, "take any accelerators, in unequal parts and of mixed models, to start sooner")
@@ -71,6 +76,7 @@ The command runs once on each of the job's nodes, in this directory or its image
 	f.StringVar(&o.job.OnLimit, "on-limit", "", "the `action` at the time limit: fail (the default) or requeue")
 	f.Uint32Var(&o.job.Retries, "retries", 0, "`number` of times to start again after a failure")
 	f.Uint32Var(&o.job.Spares, "spares", 0, "`number` of nodes to keep near the job, to replace any that fail")
+	f.BoolVar(&o.job.MPI, "mpi", false, "run the command on rank 0 alone, where mpirun can start the other ranks")
 	f.StringArrayVarP(&o.env, "env", "e", nil, "set `NAME=VALUE`, or pass on NAME from here; repeatable")
 	f.StringArrayVar((*[]string)(&o.job.Secrets), "secret", nil, "give the job your secret of this `name` as a variable; repeatable")
 	f.StringVar(&o.job.Image, "image", "", "run the command in this OCI image: `HOST/REPOSITORY:TAG`")
@@ -85,12 +91,14 @@ The command runs once on each of the job's nodes, in this directory or its image
 	f.StringVar(&o.user, "user", "", "submit for someone else (operators only)")
 	f.BoolVarP(&o.wait, "wait", "W", false, "wait for the job to end, and fail if it does")
 	f.BoolVar(&o.parsable, "parsable", false, "print only the job's id, or an array's FIRST-LAST")
-	return action(cmd, o.submit)
 }
 
 func (o *submitFlags) submit(ctx context.Context, s *session) error {
 	job, err := o.read(s.cmd, s.args)
 	if err != nil {
+		return InputError{err}
+	}
+	if err := job.refuseBatchScript(); err != nil {
 		return InputError{err}
 	}
 	request, err := job.request()
@@ -168,6 +176,7 @@ func (o *submitFlags) read(cmd *cobra.Command, args []string) (*jobFile, error) 
 	override(&job.StallAfter, o.job.StallAfter, given("stall-after"))
 	override(&job.Signal, o.job.Signal, given("signal"))
 	override(&job.OnLimit, o.job.OnLimit, given("on-limit"))
+	override(&job.MPI, o.job.MPI, given("mpi"))
 	override(&job.Image, o.job.Image, given("image"))
 	override(&job.Mounts, o.job.Mounts, given("mount"))
 	override(&job.Secrets, o.job.Secrets, given("secret"))

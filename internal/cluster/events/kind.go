@@ -74,6 +74,7 @@ const (
 	TokenRightsChanged
 	JobUpdated
 	PrivacySet
+	JobEntered
 )
 
 // Severity is how much attention an event deserves.
@@ -165,6 +166,7 @@ var kinds = [...]struct {
 	JobHung:            {"job.hung", Warning, impersonal, "{job} has hung: no rank has computed for {span}{first}"},
 	JobResumed:         {"job.resumed", Notice, impersonal, "{job} computes again after {span}"},
 	JobSignalled:       {"job.signalled", Info, signed, "signalled {job}"},
+	JobEntered:         {"job.entered", Info, private, "entered {job} on {nodes}"},
 	JobRequeueAsked:    {"job.requeue-asked", Info, signed, "asked to requeue {job}"},
 	JobDone:            {"job.done", Info, impersonal, "{job} succeeded"},
 	JobFailed:          {"job.failed", Notice, impersonal, "{job} failed"},

@@ -92,7 +92,7 @@ func (s *State) dispatch(c *Command) Result {
 	switch {
 	case c.DrawTicket:
 		return Result{Ticket: s.drawTicket()}
-	case c.Submit != nil, c.Pulled != nil, c.Cancel != nil, c.Hold != nil, c.SignalJob != nil, c.RequeueJob != nil, c.UpdateJob != nil:
+	case c.Submit != nil, c.Pulled != nil, c.Cancel != nil, c.Hold != nil, c.SignalJob != nil, c.RequeueJob != nil, c.UpdateJob != nil, c.OpenSession != nil:
 		return s.dispatchJob(c)
 	case c.SetQuota != nil:
 		return s.setQuota(c.SetQuota)
@@ -197,6 +197,8 @@ func (s *State) dispatchJob(c *Command) Result {
 		return c.UpdateJob.apply(s)
 	case c.SignalJob != nil:
 		return s.signalJob(c)
+	case c.OpenSession != nil:
+		return s.openSession(c)
 	case c.RequeueJob != nil:
 		return s.requeueJob(c.At, c.By, c.RequeueJob)
 	}

@@ -218,6 +218,7 @@ func (s *State) end(at site.Time, c End) {
 	job := s.Job(c.Status.Job)
 	next := *job
 	next.Tasks--
+	c.Status = job.countAsDone(c.Status)
 	if s.Version() >= V2 {
 		next.TasksEnded = max(job.TasksEnded, job.RunningFrom(), node.endOf(at, job, c.Status))
 	}
@@ -231,6 +232,7 @@ func (s *State) end(at site.Time, c End) {
 	case c.Status.State == wire.TaskDone:
 		s.acquit(node.ID)
 		next.Yielded = cmp.Or(job.Yielded, c.Status.Yielded)
+		s.followLauncher(at, &next, node.ID)
 	case s.factsDecide(job):
 		s.hearLast(at, &next, node, c.Status)
 	case s.reportsDecide(job):

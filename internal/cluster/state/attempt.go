@@ -27,6 +27,8 @@ type Attempt struct {
 	Pulling int `cbor:"2102,keyasint,omitempty" since:"5"`
 	// ImageFault is why some node could not get the job's image. That sets no node aside.
 	ImageFault string `cbor:"2101,keyasint,omitempty" since:"5"`
+	// LauncherDone says that the command of an MPI job has succeeded.
+	LauncherDone bool `cbor:"2080,keyasint,omitempty" since:"5"`
 	// Port is set if the usual port was taken: see [Job.MasterPort].
 	Port uint16 `cbor:"34,keyasint,omitempty" since:"2"`
 	// Offset is the latest order to fall back.

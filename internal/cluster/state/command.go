@@ -42,6 +42,8 @@ type Command struct {
 	SignalJob  *SignalJob  `cbor:"1750,keyasint,omitempty" since:"5"`
 	RequeueJob *RequeueJob `cbor:"1751,keyasint,omitempty" since:"5"`
 	UpdateJob  *UpdateJob  `cbor:"2111,keyasint,omitempty" since:"5"`
+	// OpenSession is only for the record.
+	OpenSession *OpenSession `cbor:"2080,keyasint,omitempty" since:"5"`
 	// Explain goes with Submit, and makes its jobs [Job.Explained]. The proposing controller sets it.
 	Explain bool `cbor:"1752,keyasint,omitempty" since:"5,optional"`
 

@@ -47,7 +47,7 @@ func TestEveryCommandLeavesAnEventOrSaysWhyNot(t *testing.T) {
 		"Enrol Drain RevokeNode RemoveNode Unlock Down Stop Asides Fences Returns",
 		"Submit Cancel Cancels Hold Adopt Starts Ends Overruns Misfits JudgeUnstartable Ripen Stops Preemptions Abandons Recall Recovery",
 		// These record their own, or recordJobs does. Explain only goes with Submit.
-		"SignalJob RequeueJob UpdateJob JudgeHangs Explain",
+		"SignalJob RequeueJob UpdateJob OpenSession JudgeHangs Explain",
 		// takeSeen and keepRecords record them.
 		"Election Contact Note Reform Upgrade",
 		// They are the controllers' own bookkeeping, or steps towards an order that has its event.

@@ -81,6 +81,11 @@ type Spec struct {
 	NoticeSpan time.Duration `cbor:"1752,keyasint,omitempty" since:"5"`
 	// RequeueAtLimit queues the job again at its time limit, where it would otherwise fail.
 	RequeueAtLimit bool `cbor:"1753,keyasint,omitempty" since:"5"`
+
+	// MPI runs the command on rank 0 alone, and lets it start processes in the other ranks' tasks.
+	MPI bool `cbor:"2080,keyasint,omitempty" since:"5"`
+	// Idle, if set, ends such a job once rank 0 has had no typing, output or work for this long.
+	Idle time.Duration `cbor:"2081,keyasint,omitempty" since:"5"`
 }
 
 // DefaultGrace is the time from the warning to the kill for a job that sets none.

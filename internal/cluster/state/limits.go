@@ -146,7 +146,7 @@ func (s *Spec) check() *Refusal {
 	}
 	return first(checkText("name", s.Name, MaxNameBytes), checkName("user", s.User), checkText("project", s.Project, MaxNameBytes),
 		checkPairs("env", s.Env), checkPairs("labels", s.Labels), s.checkShape(), s.checkPolicy(), s.checkNotice(), s.checkLists(), s.checkTopology(),
-		s.checkImage(), s.checkSecrets(), s.checkSpares())
+		s.checkImage(), s.checkSecrets(), s.checkMPI(), s.checkSpares())
 }
 
 func (s *Spec) checkShape() *Refusal {

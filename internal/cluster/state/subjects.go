@@ -28,7 +28,7 @@ func (c *Command) NeedsTicket(v Version) bool {
 	switch {
 	case c.Submit != nil: // it makes a job that no other change can have named
 	case c.Cancel != nil, c.RevokeToken != nil: // nothing is the opposite of these
-	case c.Claim != nil, c.Pulled != nil, c.Progress != nil: // they name an attempt, which only moves forward
+	case c.Claim != nil, c.Pulled != nil, c.Progress != nil, c.OpenSession != nil: // they name an attempt, which only moves forward
 	case c.RenewSignIn != nil: // it names the renewal that it follows
 	case c.Stop != nil: // it names a run of the agent, and a later run takes it back
 	case v < V4 && (c.Sources != nil || c.Curtail != nil || c.EndCurtailment != nil): // format 3 has no subjects for these

@@ -13,6 +13,7 @@ import (
 
 	pb "splay/api/splayv1"
 	"splay/client"
+	"splay/internal/base/session"
 	"splay/internal/base/site"
 	"splay/internal/daemon/hook"
 	"splay/internal/daemon/nodelog"
@@ -25,6 +26,7 @@ import (
 type commands struct {
 	*runner.Runner
 	hook *net.UnixListener
+	pace session.Pace
 }
 
 var barriers = map[pb.Barrier]runner.Barrier{
@@ -51,6 +53,7 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 			User: task.GetUser(), Command: spec.GetCommand(), Env: spec.GetEnv(), Dir: spec.GetDir(), LogFile: spec.GetLog(),
 			Image: spec.GetImage(), ImageDigest: task.GetImageDigest(), Mounts: spec.GetMounts(), Login: task.GetRegistryLogin(),
 			SecretNames: spec.GetSecrets(), Secrets: task.GetSecrets(),
+			Hosts: hostsOf(task), MPI: spec.GetMpi(), Idle: pb.Duration(spec.GetIdleS()),
 			MasterAddr: task.GetMasterAddr(), MasterPort: uint16(task.GetMasterPort()),
 			Limits: runner.Limits{MilliCPUs: int64(math.Round(1000 * spec.GetCpus())), MemoryBytes: int64(spec.GetMemoryBytes())},
 			Array:  site.JobID(task.GetArray()), Index: task.GetArrayIndex(),
@@ -100,7 +103,7 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 		}
 		return m.excuse(err)
 	}
-	c := &commands{}
+	c := &commands{pace: session.NewPace(sessionBytesPerSecond)}
 	if c.hook, err = hook.Listen(config.Hook); err != nil {
 		return nil, err
 	}
@@ -114,6 +117,8 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 	served := http.NewServeMux()
 	served.Handle("/", nodelog.Handler(c.ReadLog))
 	served.Handle(vouchd.OrderPattern, m.beWitness(ctx, logs.Addr()))
+	served.Handle(session.Pattern, c.serveSession(ctx))
+	go c.servePeers(ctx, runner.PeersAddress(config.Hook), api)
 	go nodelog.Serve(ctx, logs, m.certificate.server.Load, served)
 	return c, nil
 }

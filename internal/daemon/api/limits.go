@@ -28,6 +28,7 @@ const (
 	reading
 	waiting  // WaitJob and AwaitRelease, which are cheap and long
 	scraping // /metrics
+	relaying // sessions
 	kinds
 )
 
@@ -42,6 +43,7 @@ var limits = [kinds]struct {
 	reading:    {"reads", 2000, 4096},
 	waiting:    {"waits", 2000, 16384},
 	scraping:   {"scrapes", 2000, 16},
+	relaying:   {"sessions", 200, 4096},
 }
 
 const (

@@ -106,14 +106,14 @@ func (s *service) answerPull(ctx context.Context, q *pb.GetTaskRequest) (*pb.Get
 	return response, nil
 }
 
-// tooOldAgent is the command that an agent of 0.5.0 gets for a job with an image or a secret. It would ignore both, and run the job's own on the bare node.
-var tooOldAgent = []string{"/bin/sh", "-c", `echo "splay: cannot start: this node's agent knows of no images or secrets; it must be upgraded" >&2; exit 126`}
+// tooOldAgent is the command that an agent of 0.5.0 gets for a job with an image, a secret or MPI. It would ignore those, and run the job's own on every bare node.
+var tooOldAgent = []string{"/bin/sh", "-c", `echo "splay: cannot start: this node's agent knows of no images, secrets or --mpi; it must be upgraded" >&2; exit 126`}
 
 // addImageAndSecrets completes the answer for one of a job's nodes. Only a node that has yet to ready its task is given secrets.
 func (s *service) addImageAndSecrets(replicated *state.State, job *state.Job, q *pb.GetTaskRequest, response *pb.GetTaskResponse) {
 	response.ImageDigest = job.ImageDigest
 	switch {
-	case job.Image == "" && len(job.Secrets) == 0:
+	case job.Image == "" && len(job.Secrets) == 0 && !job.MPI:
 	case !q.GetKnowsImages():
 		response.Spec.Command, response.Spec.Dir, response.Spec.Log = tooOldAgent, "/", ""
 	case q.GetUnready() && job.State == state.Running:

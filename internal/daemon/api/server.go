@@ -20,6 +20,7 @@ import (
 	pb "splay/api/splayv1"
 	"splay/internal/base/auth"
 	"splay/internal/base/mono"
+	"splay/internal/base/session"
 	"splay/internal/base/site"
 	"splay/internal/cluster/controller"
 	"splay/internal/cluster/state"
@@ -73,22 +74,25 @@ type Server struct {
 // service implements the calls.
 type service struct {
 	Config
-	recent    recent
-	watchers  watchers
-	gate      gate
-	pullTurns pullTurns
-	shares    shares
-	hails     hails
-	calls     callMetrics
-	keys      atomic.Pointer[keys]
-	recorder  *history.Recorder
-	bounds    timeline // what the recorder judges by
+	recent      recent
+	watchers    watchers
+	gate        gate
+	pullTurns   pullTurns
+	shares      shares
+	hails       hails
+	calls       callMetrics
+	keys        atomic.Pointer[keys]
+	sessionPace session.Pace
+	forwards    forwardRecords
+	recorder    *history.Recorder
+	bounds      timeline // what the recorder judges by
 }
 
 // New returns a Server. It starts no goroutine.
 func New(config Config) *Server {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	s := &service{Config: config, calls: newCallMetrics(), shares: newShares()}
+	s.sessionPace = session.NewPace(sessionBytesPerSecond)
 	rpc := connect.NewServer(s.measure, s.blameDisk, s.admit)
 	pb.RegisterSplayHandler(rpc, s)
 
@@ -103,6 +107,7 @@ func New(config Config) *Server {
 	server.HandleFunc("GET /healthz", s.health)
 	server.HandleFunc("GET /readyz", s.readiness)
 	server.Handle("GET /metrics", s.metrics(server.Registry))
+	server.HandleFunc(session.Pattern, s.serveSession)
 	server.mountHistory()
 	files := http.NewServeMux()
 	dashboard.Mount(files)

@@ -67,6 +67,8 @@ func specOf(m *pb.JobSpec, user string) (state.Spec, error) {
 		NodeList: m.GetNodelist(), Exclude: m.GetExclude(), Within: state.Tier(m.GetWithin()), Segment: int(m.GetSegment()),
 	}
 	spec.Image, spec.Mounts, spec.Secrets = m.GetImage(), m.GetMounts(), m.GetSecrets()
+	spec.MPI = m.GetMpi()
+	spec.Idle = pb.Duration(m.GetIdleS())
 	if spec.Segment > 0 && spec.Within == state.NoTier {
 		spec.Within = state.NVLink
 	}
@@ -81,6 +83,7 @@ func specOf(m *pb.JobSpec, user string) (state.Spec, error) {
 		{"spec.grace_s", &m.GraceS, 0.001, state.MaxGrace.Seconds()},
 		{"spec.requeue_after_s", &m.RequeueAfterS, state.MinRequeueAfter.Seconds(), year},
 		{"spec.power_level_w", &m.PowerLevelW, 1, float64(state.MaxPowerLevel)},
+		{"spec.idle_s", &m.IdleS, state.MinIdle.Seconds(), year},
 		{"spec.cpus", &m.Cpus, state.MinMilliCPUs / 1000.0, 100_000},
 	} {
 		if err := field.check(); err != nil {
@@ -125,6 +128,8 @@ func publicSpec(spec *state.Spec) *pb.JobSpec {
 		Preemptible: spec.Preemptible, Protected: spec.Protected, GraceS: spec.Grace.Seconds(), RequeueAfterS: spec.RequeueAfter.Seconds(),
 		Within: pb.Tier(spec.Within), Segment: uint32(spec.Segment), PowerLevelW: float64(spec.PowerLevel),
 	}
+	m.Mpi = spec.MPI
+	m.IdleS = spec.Idle.Seconds()
 	writeNotice(m, spec)
 	return m
 }

@@ -132,7 +132,7 @@ declare namespace pb {
   interface ListQuotasRequest { consistency: string; page_size: number; page_token: string; }
   interface ListQuotasResponse { freshness?: Freshness; quotas: Array<Quota>; next_page_token: string; }
   interface GetTaskRequest { job: string; attempt: number; claim: string; running: boolean; ran_s: number; held_s: number; unready: boolean; overran: boolean; unfit: string; in_prolog: boolean; ending?: TaskEnding; knows_images: boolean; pull?: PullStep; }
-  interface GetTaskResponse { user: string; spec?: JobSpec; master_addr: string; array: string; array_index: number; abandoned: boolean; started_before: boolean; stop_after_s: number; master_port: number; counted_s: number; barrier: string; start_window_s: number; image_digest: string; pull_turn: boolean; secrets: Record<string, string>; registry_login: string; panel?: Panel; }
+  interface GetTaskResponse { user: string; spec?: JobSpec; master_addr: string; array: string; array_index: number; abandoned: boolean; started_before: boolean; stop_after_s: number; master_port: number; counted_s: number; barrier: string; start_window_s: number; image_digest: string; pull_turn: boolean; secrets: Record<string, string>; registry_login: string; panel?: Panel; hosts: Array<Host>; }
   interface AwaitReleaseRequest { job: string; attempt: number; timeout_s: number; }
   interface AwaitReleaseResponse { released: boolean; }
   interface AdoptRequest { work: Array<Work>; overdue: boolean; missed: Array<MissedWork>; }
@@ -249,7 +249,7 @@ declare namespace pb {
   interface SignOutResponse { }
   interface WhoAmIRequest { }
   interface WhoAmIResponse { token?: Token; version: string; }
-  interface JobSpec { name: string; gpus: number; priority: number; command: Array<string>; env: Record<string, string>; dir: string; log: string; after: Array<Dependency>; begin?: string; delay_s: number; array_limit: number; hold: boolean; time_limit_s: number; retries: number; spares: number; simulated?: Simulated; labels: Record<string, string>; nodes: number; split: boolean; model: string; cpus: number; memory_bytes: string; power_priority: number; preemptible: boolean; grace_s: number; requeue_after_s: number; protected: boolean; power_level_w: number; project: string; nodelist: string; exclude: string; within: string; segment: number; image: string; mounts: Array<string>; secrets: Array<string>; stall_after_s: number; signal: string; notice_s: number; on_limit: string; }
+  interface JobSpec { name: string; gpus: number; priority: number; command: Array<string>; env: Record<string, string>; dir: string; log: string; after: Array<Dependency>; begin?: string; delay_s: number; array_limit: number; hold: boolean; time_limit_s: number; retries: number; spares: number; simulated?: Simulated; labels: Record<string, string>; nodes: number; split: boolean; model: string; cpus: number; memory_bytes: string; power_priority: number; preemptible: boolean; grace_s: number; requeue_after_s: number; protected: boolean; power_level_w: number; project: string; nodelist: string; exclude: string; within: string; segment: number; image: string; mounts: Array<string>; secrets: Array<string>; stall_after_s: number; signal: string; notice_s: number; on_limit: string; mpi: boolean; idle_s: number; }
   interface JobFilter { labels: Record<string, string>; array: string; from_id: string; to_id: string; }
   interface Freshness { stale: boolean; age_s?: number; reason: string; controller: number; cut_off: boolean; site_time?: string; }
   interface Job { id: string; user: string; spec?: JobSpec; state: string; reason: string; submitted?: string; started?: string; ended?: string; attempt: number; exit_code: number; nodes: number; energy_j: number; unmeasured_gpu_s: number; slowdown?: Slowdown; end_unseen: boolean; array: string; array_index: number; preemptions: number; gang: string; requeued?: string; image_digest: string; failed_rank: number; witnesses: number; borrows: boolean; }
@@ -269,6 +269,7 @@ declare namespace pb {
   interface TaskEnding { fate: string; exit_code: number; ago_s: number; ran_s: number; out_of_memory: boolean; }
   interface PullStep { wants_turn: boolean; at_once: number; digest: string; fault: string; done: boolean; }
   interface Panel { index: number; witnesses: Array<Witness>; }
+  interface Host { name: string; gpus: number; }
   interface Work { gang: string; name: string; user: string; priority: number; gpu_mask: string; members: number; total: number; project: string; age_s: number; }
   interface MissedWork { work?: Work; run: string; ended_ago_s: number; inherited: boolean; }
   interface AdoptedTask { job: string; gang: string; }

@@ -130,7 +130,7 @@ func (s *Server) Serve(ctx context.Context, listener *net.UnixListener) {
 
 // join returns the caller's job, or nil if it has none or too many connections.
 func (s *Server) join(conn *net.UnixConn) *job {
-	id, ok := s.JobOf(peerProcess(conn))
+	id, ok := s.JobOf(PeerProcess(conn))
 	if !ok {
 		return nil
 	}
@@ -159,8 +159,8 @@ func (s *Server) leave(j *job) {
 	maps.DeleteFunc(s.jobs, func(_ site.JobID, other *job) bool { return other.connections == 0 && other.rested() })
 }
 
-// peerProcess returns 0 if the kernel does not say.
-func peerProcess(conn *net.UnixConn) (pid int) {
+// PeerProcess returns the id of the process that has connected, or 0 if the kernel does not say.
+func PeerProcess(conn *net.UnixConn) (pid int) {
 	if raw, err := conn.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) {
 			if peer, err := unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED); err == nil {

@@ -29,8 +29,11 @@ func (d hostDriver) enter() error {
 	if err := d.takeAccount(); err != nil {
 		return fmt.Errorf("cannot start: %w", err)
 	}
-	// From here on, all is done with the job's own rights. A file server that
-	// does not answer holds up only this process, which can be killed.
+	return d.become()
+}
+
+// become is called with the job's own rights. A file server that does not answer holds up only this process, which can be killed.
+func (d hostDriver) become() error {
 	if err := d.setUmask(); err != nil {
 		return fmt.Errorf("cannot start: %w", err)
 	}

@@ -28,8 +28,6 @@ import (
 // The container has its own files, and shares all else with the task. With the node's process ids, the command is no
 // process 1, which would ignore SIGTERM and take its helpers with it. runc is shown only read-only cgroups, so the command
 // stays in the task's enclosure, under the task's limits.
-//
-// To run a further command in the container, join the enclosure and the namespaces of the process in commandFile.
 type imageDriver struct{ *launch }
 
 // These are in a task's directory.

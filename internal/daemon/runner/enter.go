@@ -54,16 +54,12 @@ func entered(ready *os.File) bool {
 // enter has this process, a supervisor's only child, start the task's command or become it. If enter returns,
 // it returns this process's exit code, and has said on standard error why that is not 0.
 func (l *launch) enter(ctx context.Context) int {
-	// A task that is already stopped need not begin. A signal that is missed here is repeated: see [askToEnd].
+	// A task that is already stopped need not begin. A signal that is missed here is repeated: see [launch.askToEnd].
 	if signal.Reset(); ctx.Err() != nil {
 		return 128 + int(unix.SIGTERM)
 	}
 	threads.Reserve(enteringThreads)
-	if err := l.confine(); err != nil {
-		fmt.Fprintln(os.Stderr, "splay: cannot start:", err)
-		return cannotStart
-	}
-	err := l.driver().enter()
+	err := l.enterTask()
 	if err == nil {
 		return 0
 	}
@@ -72,6 +68,16 @@ func (l *launch) enter(ctx context.Context) int {
 		return notFound
 	}
 	return cannotStart
+}
+
+func (l *launch) enterTask() error {
+	if l.Guest != nil {
+		return l.enterAsGuest()
+	}
+	if err := l.confine(); err != nil {
+		return fmt.Errorf("cannot start: %w", err)
+	}
+	return l.driver().enter()
 }
 
 // confine moves this process into the task's enclosure, and takes away all that it has inherited but its output and its account.

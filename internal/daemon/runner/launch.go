@@ -54,6 +54,13 @@ type launch struct {
 	OwnShm bool
 	// Attendance is as in [Config].
 	Attendance *Attendance
+	// Idle is as in [Spec], and is set only for rank 0. Waits says that the task is one of an MPI job's other ranks.
+	Idle  time.Duration
+	Waits bool
+	// Guest is set in the copy for a session's child.
+	Guest *guestLaunch
+	// namespaces are the task's own, which its supervisor holds for sessions.
+	namespaces []*os.File
 	// Enter is set in the copy that a supervisor hands to its child.
 	Enter bool
 }

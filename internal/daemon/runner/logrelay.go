@@ -65,16 +65,22 @@ func receiveLog(socket int) (file, output *os.File) {
 	if err != nil {
 		return nil, nil
 	}
-	messages, err := unix.ParseSocketControlMessage(control[:size])
-	if err != nil || len(messages) != 1 {
-		return nil, nil
-	}
-	descriptors, err := unix.ParseUnixRights(&messages[0])
-	if err != nil || len(descriptors) != 2 {
+	descriptors := descriptorsIn(control[:size])
+	if len(descriptors) != 2 {
 		return nil, nil
 	}
 	_ = unix.SetNonblock(descriptors[1], true) // which gives it deadlines, and cannot fail for a pipe
 	return os.NewFile(uintptr(descriptors[0]), "the job's log"), os.NewFile(uintptr(descriptors[1]), "output")
+}
+
+// descriptorsIn returns those that came with a message on a socket.
+func descriptorsIn(control []byte) []int {
+	messages, err := unix.ParseSocketControlMessage(control)
+	if err != nil || len(messages) != 1 {
+		return nil
+	}
+	descriptors, _ := unix.ParseUnixRights(&messages[0]) // any other message has none
+	return descriptors
 }
 
 func (r *logRelay) copy(log *userLog, output *os.File, secrets map[string]string) {

@@ -71,7 +71,7 @@ func (h *herald) tend() <-chan time.Time {
 		return time.After(pollEvery)
 	}
 	for _, signal := range h.news.Signals.After(h.passed) {
-		if !signalHandlers(h.command(), unix.Signal(signal)) {
+		if !h.Waits && !signalHandlers(h.command(), unix.Signal(signal)) {
 			_ = unix.Kill(h.command(), unix.Signal(signal)) // it may have just ended
 		}
 	}

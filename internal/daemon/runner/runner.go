@@ -42,6 +42,11 @@ type Spec struct {
 	// SecretNames are the secrets that the job asks for, and Secrets those of them that its user still has.
 	SecretNames []string
 	Secrets     map[string]string
+	// Hosts are the job's nodes by rank, if this one is told them.
+	Hosts []Host
+	// MPI says that only rank 0 runs the command. Idle, if set, is how long that rank may have no traffic and no work.
+	MPI  bool
+	Idle time.Duration
 	// Array is the id of the first job of the task's array, or 0, and Index is its job's number there.
 	Array site.JobID
 	Index uint32

@@ -41,7 +41,7 @@ type stopper struct {
 
 // askToEnd begins to stop the task that child enters, and goes on in the background until empty is closed.
 // It reports whether the command was still able to take the signal. A task that has expired is not waited for.
-func askToEnd(child int, command func() int, ready *os.File, grace time.Duration, exited, empty, expired <-chan struct{}) (reached bool) {
+func (l *launch) askToEnd(child int, command func() int, ready *os.File, grace time.Duration, exited, empty, expired <-chan struct{}) (reached bool) {
 	halfway := time.Now().Add(grace / 2)
 	answer := make(chan bool, 2)
 	go func() {
@@ -61,7 +61,9 @@ func askToEnd(child int, command func() int, ready *os.File, grace time.Duration
 		} else {
 			answer <- false
 		}
-		s.tellOrphans(exited, empty)
+		if !l.Waits { // mpirun, on rank 0, stops what it has started here. Its daemon would take SIGTERM as an order to kill them.
+			s.tellOrphans(exited, empty)
+		}
 	}()
 	select {
 	case reached = <-answer:

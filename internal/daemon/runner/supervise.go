@@ -113,8 +113,11 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 	}
 	exited, empty, copied := &exit{done: make(chan struct{})}, make(chan struct{}), make(chan struct{})
 	command := sync.OnceValue(func() int { return l.driver().command(child) })
+	sessions := newSessions(&l, counted)
+	exited.needless = sessions.finished
+	sessions.open(command, ready)
 	go func() {
-		reap(command(), exited)
+		reap(command(), exited, &sessions.guests)
 		close(empty)
 	}()
 	verdict := l.police(empty)
@@ -138,7 +141,7 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 	if ordered && ended.State != wire.TaskLost {
 		noticeTook, warned = herald.beforeSIGTERM(ended.State, exited.done, told.expired)
 	}
-	if ordered && !askToEnd(child, command, ready, l.Grace-noticeTook, exited.done, empty, told.expired) && !warned {
+	if ordered && !l.askToEnd(child, command, ready, l.Grace-noticeTook, exited.done, empty, told.expired) && !warned {
 		// It came to its own end first. Its exit may still wait for another of the task's processes, so the order holds for those.
 		l.endAll(l.Grace, told.expired, exited.done)
 		ended = ownEnd(ctx, exited.code, told)
@@ -172,7 +175,7 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 		close(drafted)
 	}()
 	if !ordered {
-		askToEnd(child, command, ready, grace, exited.done, empty, told.expired)
+		l.askToEnd(child, command, ready, grace, exited.done, empty, told.expired)
 	}
 	if l.endAll(grace, told.expired, empty); stopped {
 		ended.ExitCode = exited.code
@@ -182,6 +185,7 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 	ended.Ran, ended.Aftermath = ended.At.Sub(began), ended.At.Sub(settled)
 	go here.offerAfter(l.EndPatience, ended, func() int64 { return counted.bytes.Load() + unread(output) })
 	_ = output.SetReadDeadline(time.Now().Add(strayOutputPatience))
+	sessions.close()
 	lastWord := herald.lastWord() + l.lastWord(ctx, ended.State, verdict())
 	relay.finish(lastWord)
 	<-copied
@@ -215,10 +219,12 @@ func (l *launch) lastWord(ctx context.Context, state wire.TaskState, verdict str
 type exit struct {
 	done chan struct{}
 	code int32
+	// needless is closed if the task is to succeed without that end, as when its shell has exited.
+	needless <-chan struct{}
 }
 
-// await returns once the command has exited, the supervisor is told to end, or an order has come
-// to end the task. The result has an exit code and a time only in the first case, and ordered reports the last.
+// await returns once the command has exited, its shell is over, the supervisor is told to end, or an order
+// has come to end the task. The result has a time only in the first two cases, and ordered reports the last.
 // Until then it gives the herald its news and its turns.
 func await(ctx context.Context, exited *exit, told orders, herald *herald) (ended result, ordered bool) {
 	for {
@@ -230,6 +236,8 @@ func await(ctx context.Context, exited *exit, told orders, herald *herald) (ende
 			ended = herald.afterOwnEnd(ownEnd(ctx, exited.code, told))
 			ended.At = at
 			return ended, false
+		case <-exited.needless:
+			return result{State: wire.TaskDone, At: clock.Now()}, false
 		case <-told.stopped:
 			select {
 			case herald.news = <-told.news: // the cause comes just before the stop
@@ -332,6 +340,7 @@ func (l *launch) start(told orders, ready, relay *os.File) (int, *os.File, error
 	if err != nil {
 		return 0, nil, err
 	}
+	l.keepNamespaces(process.Pid)
 	if !l.HasReaper {
 		armSwitches(process.Pid)
 	}
@@ -353,22 +362,25 @@ func (l *launch) start(told orders, ready, relay *os.File) (int, *os.File, error
 	return process.Pid, output, nil
 }
 
-// reap collects children until there are none, and records the exit of one.
-func reap(pid int, exited *exit) {
+// reap collects children until there are none, and records the exits of the command and of the guests.
+func reap(pid int, exited *exit, guests *guests) {
 	for {
 		var status unix.WaitStatus
 		child, err := unix.Wait4(-1, &status, unix.WALL, nil)
-		switch {
-		case errors.Is(err, unix.ECHILD):
+		if errors.Is(err, unix.ECHILD) {
 			return
-		case child != pid:
+		}
+		code := int32(status.ExitStatus())
+		if status.Signaled() {
+			code = 128 + int32(status.Signal())
+		}
+		if child != pid {
+			guests.collected(child, code)
 			continue
-		case status.Signaled():
-			exited.code = 128 + int32(status.Signal())
-		default:
-			exited.code = int32(status.ExitStatus())
 		}
 		pid = 0
+		exited.code = code
+		guests.close()
 		close(exited.done)
 	}
 }

@@ -1,0 +1,202 @@
+package runner
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"splay/internal/base/session"
+	"splay/internal/base/site"
+	"splay/internal/base/wait"
+)
+
+// A supervisor serves its task's sessions on a socket in the task's directory, which only the agent's account can reach.
+//
+// The invariant: a session's command is a child of the supervisor, and is in all that the task's own command was put in. So
+// it has the task's account, limits, cards, variables and files, counts as the job's for the hook, and ends with the task.
+
+const (
+	sessionSocket = "sessions"
+	// mostSessions bounds one task's, and so the descriptors and memory that they take of its supervisor.
+	mostSessions = 256
+	// requestPatience is how long a controller has to record a session and send its request.
+	requestPatience = 30 * time.Second
+	// farewellPatience is how long a task that has no process left waits for its sessions' last frames to be taken.
+	farewellPatience = 2 * time.Second
+)
+
+// DialTask links to the supervisor of a task, which waits for a session's request.
+func (r *Runner) DialTask(ctx context.Context, job site.JobID, attempt uint32) (*session.Conn, error) {
+	errClosed := errors.New("its command has yet to begin, has ended, or was started by release 0.5.0")
+	// The socket's own path may be too long for an address.
+	dir, err := os.Open(string(r.dir(key{job, attempt})))
+	if err != nil {
+		return nil, errClosed
+	}
+	defer dir.Close()
+	link, err := new(net.Dialer).DialContext(ctx, "unix", linkTo(dir)+"/"+sessionSocket)
+	if err != nil {
+		return nil, errClosed
+	}
+	return session.NewConn(link), nil
+}
+
+// sessions are those of one task.
+type sessions struct {
+	*launch
+	log    io.Writer
+	guests guests
+	// exited is done once the task's command has exited.
+	exited  context.Context
+	serving sync.WaitGroup
+	count   atomic.Int32
+	// traffic says that some session has had input or output since the last look.
+	traffic atomic.Bool
+	// finished is closed once the task is to succeed without its command's own end.
+	finished  chan struct{}
+	finishing sync.Once
+}
+
+func newSessions(l *launch, log io.Writer) *sessions {
+	s := &sessions{launch: l, log: log, finished: make(chan struct{})}
+	s.exited, s.guests.stop = context.WithCancel(context.Background())
+	s.guests.exits = map[int]chan<- int32{}
+	return s
+}
+
+// open serves sessions in the background, from when the command has begun until it has exited.
+func (s *sessions) open(command func() int, ready *os.File) {
+	s.serving.Go(func() {
+		pid := command()
+		if s.Container != nil { // runc has made further namespaces
+			s.keepNamespaces(pid)
+		}
+		for !entered(ready) && wait.For(s.exited, lookEvery) {
+			continue
+		}
+		listener, err := net.Listen("unix", here.path(sessionSocket))
+		if err != nil { // A full disk must not cost the job more than its sessions.
+			return
+		}
+		context.AfterFunc(s.exited, func() { listener.Close() })
+		for s.exited.Err() == nil {
+			link, err := listener.Accept()
+			if err != nil { // closed, or out of descriptors for now
+				wait.For(s.exited, pollEvery)
+				continue
+			}
+			s.serving.Go(func() { s.serve(session.NewConn(link)) })
+		}
+	})
+	if s.Idle > 0 {
+		go s.endWhenIdle()
+	}
+}
+
+// close waits briefly for the sessions of a task that has no process left.
+func (s *sessions) close() {
+	done := make(chan struct{})
+	go func() {
+		s.serving.Wait()
+		close(done)
+	}()
+	select {
+	case <-done:
+	case <-time.After(farewellPatience):
+	}
+}
+
+func (s *sessions) finish(logLine string) {
+	s.finishing.Do(func() {
+		fmt.Fprint(s.log, logLine)
+		close(s.finished)
+	})
+}
+
+func (s *sessions) serve(conn *session.Conn) {
+	defer conn.Close()
+	defer s.count.Add(-1)
+	crowded := s.count.Add(1) > mostSessions
+	request, err := conn.ReceiveRequest(requestPatience)
+	code := 0
+	switch {
+	case err != nil:
+	case crowded:
+		err = fmt.Errorf("the task already has %d sessions", mostSessions)
+	case request.Port != 0:
+		err = s.forward(conn, request.Port)
+	default:
+		code, err = s.execute(conn, request)
+	}
+	if err != nil {
+		conn.Abort(err.Error())
+		return
+	}
+	conn.Finish(session.Ending{ExitCode: code})
+}
+
+// attend tells the user that a session has started, and then gives each of the user's frames to take.
+// The context that it returns is done once the link has failed or been closed.
+func (s *sessions) attend(conn *session.Conn, take func(session.Kind, []byte)) context.Context {
+	linked, lose := context.WithCancel(context.Background())
+	_ = conn.Send(session.Beat, nil) // before any output; a failure shows at the next
+	go func() {
+		defer lose()
+		for wait.For(linked, session.BeatEvery) && conn.Send(session.Beat, nil) == nil {
+			continue
+		}
+	}()
+	go func() {
+		defer lose()
+		for {
+			kind, payload, err := conn.Receive()
+			if err != nil {
+				return
+			}
+			s.traffic.Store(true)
+			take(kind, payload)
+		}
+	}()
+	return linked
+}
+
+// noted is a writer whose use shows that the task is not idle.
+type noted struct {
+	io.Writer
+	traffic *atomic.Bool
+}
+
+func (n noted) Write(data []byte) (int, error) {
+	n.traffic.Store(true)
+	return n.Writer.Write(data)
+}
+
+// endWhenIdle ends the task once it has had no traffic, and has used next to no processor time, for [launch.Idle].
+// So a program that computes in a detached tmux keeps its job.
+func (s *sessions) endWhenIdle() {
+	const looks, longestPause, busyPart = 4, 10 * time.Second, 20
+	pause := min(s.Idle/looks, longestPause)
+	active, used := time.Now(), processorTime()
+	for wait.For(s.exited, pause) {
+		total := settled(used, processorTime)
+		busy := total-used > pause/busyPart
+		used = total
+		if s.traffic.Swap(false) || busy {
+			active = time.Now()
+		}
+		if time.Since(active) >= s.Idle {
+			s.finish(fmt.Sprintf("splay: ended: it has been idle for %v\n", s.Idle))
+			return
+		}
+	}
+}
+
+// terminalName returns the TERM of a session's command.
+func terminalName(terminal *session.Terminal) string { return cmp.Or(terminal.Name, "xterm") }

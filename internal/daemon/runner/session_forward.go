@@ -1,0 +1,81 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"splay/internal/base/session"
+)
+
+// forward connects a session to a port of the task, until the task's side closes.
+func (s *sessions) forward(conn *session.Conn, port uint16) error {
+	host := ownListener(port)
+	if host == nil {
+		return fmt.Errorf("no process of the task listens on port %d", port)
+	}
+	dialer := net.Dialer{Timeout: 10 * time.Second}
+	link, err := dialer.DialContext(s.exited, "tcp", net.JoinHostPort(host.String(), strconv.Itoa(int(port))))
+	if err != nil {
+		return err
+	}
+	defer link.Close()
+	linked := s.attend(conn, func(kind session.Kind, payload []byte) {
+		// A server that has closed its input may still answer.
+		switch kind {
+		case session.Input:
+			_, _ = link.Write(payload)
+		case session.InputEnd:
+			_ = link.(*net.TCPConn).CloseWrite()
+		default:
+		}
+	})
+	context.AfterFunc(linked, func() { link.Close() })
+	_, err = io.Copy(noted{conn.Writer(session.Output), &s.traffic}, link)
+	return err
+}
+
+// ownListener returns the address at which one of the task's processes listens on a port, or nil. The node's network is
+// shared, and the supervisor connects as root, so it must not reach another job's port or the node's own services.
+func ownListener(port uint16) net.IP {
+	const listening = 0x0A
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return nil
+	}
+	// A node may lack either family.
+	four, _ := proc.NetTCP() //nolint:staticcheck // netlink would be quicker, and takes another library
+	six, _ := proc.NetTCP6() //nolint:staticcheck // likewise
+	own := socketsOf(descendants(os.Getpid()))
+	for _, socket := range slices.Concat(four, six) {
+		if socket.St != listening || socket.LocalPort != uint64(port) || !own[fmt.Sprintf("socket:[%d]", socket.Inode)] {
+			continue
+		}
+		switch {
+		case socket.LocalAddr.Equal(net.IPv4zero):
+			return net.IPv4(127, 0, 0, 1)
+		case socket.LocalAddr.IsUnspecified():
+			return net.IPv6loopback
+		}
+		return socket.LocalAddr
+	}
+	return nil
+}
+
+// socketsOf returns the names of all that some processes have open.
+func socketsOf(pids []int) map[string]bool {
+	names := map[string]bool{}
+	for _, pid := range pids {
+		for _, descriptor := range numbered(fmt.Sprintf("/proc/%d/fd", pid)) {
+			names[openFile(pid, descriptor)] = true
+		}
+	}
+	return names
+}
