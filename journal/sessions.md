@@ -66,6 +66,14 @@ The other ranks' tasks run `sleep`. When rank 0 succeeds they are stopped, and w
 
 A shell's job is an MPI job whose rank 0 waits too. That gave it several nodes and its end for nothing. Idleness counts processor time as well as traffic, or a run in a detached tmux would be ended.
 
+## What each rank uses
+
+`splay top` and the job's page needed watts, limits, utilisation and memory by accelerator. The telemetry has only a job's watts. To add the rest would cost every heartbeat of 125,000 nodes, for figures that are seldom looked at. So a controller asks the nodes when somebody looks, 64 at a time, on the connections that carry logs.
+
+A node has one look at its cards under way at the most, and keeps it for half a second. So readers cannot crowd the guard out of the driver, and a hung card holds one thread. It was tested against the stand-in for the driver.
+
+A link from `splay dashboard` could read no job's output, and a test holds it to that. Links are passed around, so the output and the button come only with `--manage`.
+
 ## What is left
 
 - A session ends with its agent or its controller. It is not resumed.

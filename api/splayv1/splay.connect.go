@@ -45,6 +45,8 @@ const (
 	SplayWaitJobProcedure = "/splay.v1.Splay/WaitJob"
 	// SplayReadLogsProcedure is the procedure name of the Splay's ReadLogs RPC.
 	SplayReadLogsProcedure = "/splay.v1.Splay/ReadLogs"
+	// SplayListRanksProcedure is the procedure name of the Splay's ListRanks RPC.
+	SplayListRanksProcedure = "/splay.v1.Splay/ListRanks"
 	// SplayListOffsetsProcedure is the procedure name of the Splay's ListOffsets RPC.
 	SplayListOffsetsProcedure = "/splay.v1.Splay/ListOffsets"
 	// SplayListEnergyProcedure is the procedure name of the Splay's ListEnergy RPC.
@@ -268,6 +270,14 @@ var (
 			StreamType:       connect.StreamTypeUnary,
 			Schema:           File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("ReadLogs"),
 			Procedure:        SplayReadLogsProcedure,
+			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+		}
+	})
+	splayListRanksSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("ListRanks"),
+			Procedure:        SplayListRanksProcedure,
 			IdempotencyLevel: connect.IdempotencyNoSideEffects,
 		}
 	})
@@ -828,6 +838,8 @@ type SplayClient interface {
 	WaitJob(context.Context, *WaitJobRequest) (*WaitJobResponse, error)
 	// ReadLogs returns a piece of one rank's output.
 	ReadLogs(context.Context, *ReadLogsRequest) (*ReadLogsResponse, error)
+	// What each accelerator of a running job draws and uses, for its owner and for operators.
+	ListRanks(context.Context, *ListRanksRequest) (*ListRanksResponse, error)
 	// ListOffsets pages through the running jobs' phase offsets.
 	ListOffsets(context.Context, *ListOffsetsRequest) (*ListOffsetsResponse, error)
 	// ListEnergy pages through the users' energy.
@@ -1022,6 +1034,8 @@ type SplayHandler interface {
 	WaitJob(context.Context, *WaitJobRequest) (*WaitJobResponse, error)
 	// ReadLogs returns a piece of one rank's output.
 	ReadLogs(context.Context, *ReadLogsRequest) (*ReadLogsResponse, error)
+	// What each accelerator of a running job draws and uses, for its owner and for operators.
+	ListRanks(context.Context, *ListRanksRequest) (*ListRanksResponse, error)
 	// ListOffsets pages through the running jobs' phase offsets.
 	ListOffsets(context.Context, *ListOffsetsRequest) (*ListOffsetsResponse, error)
 	// ListEnergy pages through the users' energy.
@@ -1181,6 +1195,7 @@ func RegisterSplayHandler(server *connect.Server, svc SplayHandler) {
 		connect.Method{Spec: splayUpdateJobSpec(), Handler: adapter.updateJob},
 		connect.Method{Spec: splayWaitJobSpec(), Handler: adapter.waitJob},
 		connect.Method{Spec: splayReadLogsSpec(), Handler: adapter.readLogs},
+		connect.Method{Spec: splayListRanksSpec(), Handler: adapter.listRanks},
 		connect.Method{Spec: splayListOffsetsSpec(), Handler: adapter.listOffsets},
 		connect.Method{Spec: splayListEnergySpec(), Handler: adapter.listEnergy},
 		connect.Method{Spec: splayGetUsageSpec(), Handler: adapter.getUsage},
@@ -1315,6 +1330,10 @@ func (UnimplementedSplayHandler) WaitJob(context.Context, *WaitJobRequest) (*Wai
 
 func (UnimplementedSplayHandler) ReadLogs(context.Context, *ReadLogsRequest) (*ReadLogsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.ReadLogs is not implemented")
+}
+
+func (UnimplementedSplayHandler) ListRanks(context.Context, *ListRanksRequest) (*ListRanksResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.ListRanks is not implemented")
 }
 
 func (UnimplementedSplayHandler) ListOffsets(context.Context, *ListOffsetsRequest) (*ListOffsetsResponse, error) {
@@ -1688,6 +1707,14 @@ func (c *splayClient) WaitJob(ctx context.Context, req *WaitJobRequest) (*WaitJo
 func (c *splayClient) ReadLogs(ctx context.Context, req *ReadLogsRequest) (*ReadLogsResponse, error) {
 	var res ReadLogsResponse
 	if err := c.client.CallUnary(ctx, splayReadLogsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) ListRanks(ctx context.Context, req *ListRanksRequest) (*ListRanksResponse, error) {
+	var res ListRanksResponse
+	if err := c.client.CallUnary(ctx, splayListRanksSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -2389,6 +2416,18 @@ func (h splayHandler) readLogs(ctx context.Context, _ connect.Spec, stream conne
 		return err
 	}
 	res, err := h.svc.ReadLogs(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) listRanks(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req ListRanksRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ListRanks(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -24,7 +24,7 @@ var File_splay_v1_splay_proto protoreflect.FileDescriptor
 
 const file_splay_v1_splay_proto_rawDesc = "" +
 	"\n" +
-	"\x14splay/v1/splay.proto\x12\bsplay.v1\x1a\x14splay/v1/adopt.proto\x1a\x16splay/v1/barrier.proto\x1a\x16splay/v1/cluster.proto\x1a\x16splay/v1/curtail.proto\x1a\x15splay/v1/events.proto\x1a\x16splay/v1/history.proto\x1a\x12splay/v1/job.proto\x1a\x12splay/v1/key.proto\x1a\x14splay/v1/least.proto\x1a\x13splay/v1/node.proto\x1a\x15splay/v1/outage.proto\x1a\x14splay/v1/quota.proto\x1a\x15splay/v1/secret.proto\x1a\x15splay/v1/signin.proto\x1a\x13splay/v1/site.proto\x1a\x14splay/v1/usage.proto\x1a\x15splay/v1/wiring.proto2\x880\n" +
+	"\x14splay/v1/splay.proto\x12\bsplay.v1\x1a\x14splay/v1/adopt.proto\x1a\x16splay/v1/barrier.proto\x1a\x16splay/v1/cluster.proto\x1a\x16splay/v1/curtail.proto\x1a\x15splay/v1/events.proto\x1a\x16splay/v1/history.proto\x1a\x12splay/v1/job.proto\x1a\x12splay/v1/key.proto\x1a\x14splay/v1/least.proto\x1a\x13splay/v1/node.proto\x1a\x15splay/v1/outage.proto\x1a\x14splay/v1/quota.proto\x1a\x14splay/v1/ranks.proto\x1a\x15splay/v1/secret.proto\x1a\x15splay/v1/signin.proto\x1a\x13splay/v1/site.proto\x1a\x14splay/v1/usage.proto\x1a\x15splay/v1/wiring.proto2\xd30\n" +
 	"\x05Splay\x12;\n" +
 	"\x06Submit\x12\x17.splay.v1.SubmitRequest\x1a\x18.splay.v1.SubmitResponse\x12F\n" +
 	"\bListJobs\x12\x19.splay.v1.ListJobsRequest\x1a\x1a.splay.v1.ListJobsResponse\"\x03\x90\x02\x01\x12@\n" +
@@ -38,7 +38,8 @@ const file_splay_v1_splay_proto_rawDesc = "" +
 	"RequeueJob\x12\x1b.splay.v1.RequeueJobRequest\x1a\x1c.splay.v1.RequeueJobResponse\x12D\n" +
 	"\tUpdateJob\x12\x1a.splay.v1.UpdateJobRequest\x1a\x1b.splay.v1.UpdateJobResponse\x12C\n" +
 	"\aWaitJob\x12\x18.splay.v1.WaitJobRequest\x1a\x19.splay.v1.WaitJobResponse\"\x03\x90\x02\x01\x12F\n" +
-	"\bReadLogs\x12\x19.splay.v1.ReadLogsRequest\x1a\x1a.splay.v1.ReadLogsResponse\"\x03\x90\x02\x01\x12O\n" +
+	"\bReadLogs\x12\x19.splay.v1.ReadLogsRequest\x1a\x1a.splay.v1.ReadLogsResponse\"\x03\x90\x02\x01\x12I\n" +
+	"\tListRanks\x12\x1a.splay.v1.ListRanksRequest\x1a\x1b.splay.v1.ListRanksResponse\"\x03\x90\x02\x01\x12O\n" +
 	"\vListOffsets\x12\x1c.splay.v1.ListOffsetsRequest\x1a\x1d.splay.v1.ListOffsetsResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\n" +
 	"ListEnergy\x12\x1b.splay.v1.ListEnergyRequest\x1a\x1c.splay.v1.ListEnergyResponse\"\x03\x90\x02\x01\x12F\n" +
@@ -136,159 +137,161 @@ var file_splay_v1_splay_proto_goTypes = []any{
 	(*UpdateJobRequest)(nil),          // 8: splay.v1.UpdateJobRequest
 	(*WaitJobRequest)(nil),            // 9: splay.v1.WaitJobRequest
 	(*ReadLogsRequest)(nil),           // 10: splay.v1.ReadLogsRequest
-	(*ListOffsetsRequest)(nil),        // 11: splay.v1.ListOffsetsRequest
-	(*ListEnergyRequest)(nil),         // 12: splay.v1.ListEnergyRequest
-	(*GetUsageRequest)(nil),           // 13: splay.v1.GetUsageRequest
-	(*SetSecretRequest)(nil),          // 14: splay.v1.SetSecretRequest
-	(*ListSecretsRequest)(nil),        // 15: splay.v1.ListSecretsRequest
-	(*SetProjectRequest)(nil),         // 16: splay.v1.SetProjectRequest
-	(*SetDefaultProjectRequest)(nil),  // 17: splay.v1.SetDefaultProjectRequest
-	(*SetPrivacyRequest)(nil),         // 18: splay.v1.SetPrivacyRequest
-	(*ListProjectsRequest)(nil),       // 19: splay.v1.ListProjectsRequest
-	(*ListEventsRequest)(nil),         // 20: splay.v1.ListEventsRequest
-	(*SetQuotaRequest)(nil),           // 21: splay.v1.SetQuotaRequest
-	(*ListQuotasRequest)(nil),         // 22: splay.v1.ListQuotasRequest
-	(*GetTaskRequest)(nil),            // 23: splay.v1.GetTaskRequest
-	(*AwaitReleaseRequest)(nil),       // 24: splay.v1.AwaitReleaseRequest
-	(*AdoptRequest)(nil),              // 25: splay.v1.AdoptRequest
-	(*ReserveRequest)(nil),            // 26: splay.v1.ReserveRequest
-	(*GetRoomRequest)(nil),            // 27: splay.v1.GetRoomRequest
-	(*ListNodesRequest)(nil),          // 28: splay.v1.ListNodesRequest
-	(*GetNodeRequest)(nil),            // 29: splay.v1.GetNodeRequest
-	(*ListGrantsRequest)(nil),         // 30: splay.v1.ListGrantsRequest
-	(*EnrolRequest)(nil),              // 31: splay.v1.EnrolRequest
-	(*DrainNodeRequest)(nil),          // 32: splay.v1.DrainNodeRequest
-	(*RevokeNodeRequest)(nil),         // 33: splay.v1.RevokeNodeRequest
-	(*RemoveNodeRequest)(nil),         // 34: splay.v1.RemoveNodeRequest
-	(*DeclareOffRequest)(nil),         // 35: splay.v1.DeclareOffRequest
-	(*UnlockNodeRequest)(nil),         // 36: splay.v1.UnlockNodeRequest
-	(*DeclareStoppedRequest)(nil),     // 37: splay.v1.DeclareStoppedRequest
-	(*GetSiteRequest)(nil),            // 38: splay.v1.GetSiteRequest
-	(*GetHistoryRequest)(nil),         // 39: splay.v1.GetHistoryRequest
-	(*ListHistorySeriesRequest)(nil),  // 40: splay.v1.ListHistorySeriesRequest
-	(*GetGridReportRequest)(nil),      // 41: splay.v1.GetGridReportRequest
-	(*GetCoherenceRequest)(nil),       // 42: splay.v1.GetCoherenceRequest
-	(*SetCapRequest)(nil),             // 43: splay.v1.SetCapRequest
-	(*SetLeastLevelRequest)(nil),      // 44: splay.v1.SetLeastLevelRequest
-	(*SetOutageCapRequest)(nil),       // 45: splay.v1.SetOutageCapRequest
-	(*CurtailRequest)(nil),            // 46: splay.v1.CurtailRequest
-	(*EndCurtailmentRequest)(nil),     // 47: splay.v1.EndCurtailmentRequest
-	(*ListCurtailmentsRequest)(nil),   // 48: splay.v1.ListCurtailmentsRequest
-	(*GetFlexRequest)(nil),            // 49: splay.v1.GetFlexRequest
-	(*SetSwingRequest)(nil),           // 50: splay.v1.SetSwingRequest
-	(*SetWiringRequest)(nil),          // 51: splay.v1.SetWiringRequest
-	(*GetWiringRequest)(nil),          // 52: splay.v1.GetWiringRequest
-	(*SetLimitRequest)(nil),           // 53: splay.v1.SetLimitRequest
-	(*ReportSourcesRequest)(nil),      // 54: splay.v1.ReportSourcesRequest
-	(*ReportMetersRequest)(nil),       // 55: splay.v1.ReportMetersRequest
-	(*TryLossesRequest)(nil),          // 56: splay.v1.TryLossesRequest
-	(*ListCapChangesRequest)(nil),     // 57: splay.v1.ListCapChangesRequest
-	(*LockRequest)(nil),               // 58: splay.v1.LockRequest
-	(*StallRequest)(nil),              // 59: splay.v1.StallRequest
-	(*ListControllersRequest)(nil),    // 60: splay.v1.ListControllersRequest
-	(*AddControllerRequest)(nil),      // 61: splay.v1.AddControllerRequest
-	(*RemoveControllerRequest)(nil),   // 62: splay.v1.RemoveControllerRequest
-	(*ListAllocatorsRequest)(nil),     // 63: splay.v1.ListAllocatorsRequest
-	(*AddAllocatorRequest)(nil),       // 64: splay.v1.AddAllocatorRequest
-	(*RemoveAllocatorRequest)(nil),    // 65: splay.v1.RemoveAllocatorRequest
-	(*StepDownRequest)(nil),           // 66: splay.v1.StepDownRequest
-	(*TrustDiskRequest)(nil),          // 67: splay.v1.TrustDiskRequest
-	(*BackupRequest)(nil),             // 68: splay.v1.BackupRequest
-	(*ConfirmCapRequest)(nil),         // 69: splay.v1.ConfirmCapRequest
-	(*ReleaseQueueRequest)(nil),       // 70: splay.v1.ReleaseQueueRequest
-	(*CreateTokenRequest)(nil),        // 71: splay.v1.CreateTokenRequest
-	(*ListTokensRequest)(nil),         // 72: splay.v1.ListTokensRequest
-	(*RevokeTokenRequest)(nil),        // 73: splay.v1.RevokeTokenRequest
-	(*GetKeysRequest)(nil),            // 74: splay.v1.GetKeysRequest
-	(*SetProviderRequest)(nil),        // 75: splay.v1.SetProviderRequest
-	(*GetProviderRequest)(nil),        // 76: splay.v1.GetProviderRequest
-	(*GetIssuerRequest)(nil),          // 77: splay.v1.GetIssuerRequest
-	(*BeginSignInRequest)(nil),        // 78: splay.v1.BeginSignInRequest
-	(*FinishSignInRequest)(nil),       // 79: splay.v1.FinishSignInRequest
-	(*SignOutRequest)(nil),            // 80: splay.v1.SignOutRequest
-	(*WhoAmIRequest)(nil),             // 81: splay.v1.WhoAmIRequest
-	(*SubmitResponse)(nil),            // 82: splay.v1.SubmitResponse
-	(*ListJobsResponse)(nil),          // 83: splay.v1.ListJobsResponse
-	(*GetJobResponse)(nil),            // 84: splay.v1.GetJobResponse
-	(*CancelJobResponse)(nil),         // 85: splay.v1.CancelJobResponse
-	(*CancelJobsResponse)(nil),        // 86: splay.v1.CancelJobsResponse
-	(*HoldJobsResponse)(nil),          // 87: splay.v1.HoldJobsResponse
-	(*SignalJobResponse)(nil),         // 88: splay.v1.SignalJobResponse
-	(*RequeueJobResponse)(nil),        // 89: splay.v1.RequeueJobResponse
-	(*UpdateJobResponse)(nil),         // 90: splay.v1.UpdateJobResponse
-	(*WaitJobResponse)(nil),           // 91: splay.v1.WaitJobResponse
-	(*ReadLogsResponse)(nil),          // 92: splay.v1.ReadLogsResponse
-	(*ListOffsetsResponse)(nil),       // 93: splay.v1.ListOffsetsResponse
-	(*ListEnergyResponse)(nil),        // 94: splay.v1.ListEnergyResponse
-	(*GetUsageResponse)(nil),          // 95: splay.v1.GetUsageResponse
-	(*SetSecretResponse)(nil),         // 96: splay.v1.SetSecretResponse
-	(*ListSecretsResponse)(nil),       // 97: splay.v1.ListSecretsResponse
-	(*SetProjectResponse)(nil),        // 98: splay.v1.SetProjectResponse
-	(*SetDefaultProjectResponse)(nil), // 99: splay.v1.SetDefaultProjectResponse
-	(*SetPrivacyResponse)(nil),        // 100: splay.v1.SetPrivacyResponse
-	(*ListProjectsResponse)(nil),      // 101: splay.v1.ListProjectsResponse
-	(*ListEventsResponse)(nil),        // 102: splay.v1.ListEventsResponse
-	(*SetQuotaResponse)(nil),          // 103: splay.v1.SetQuotaResponse
-	(*ListQuotasResponse)(nil),        // 104: splay.v1.ListQuotasResponse
-	(*GetTaskResponse)(nil),           // 105: splay.v1.GetTaskResponse
-	(*AwaitReleaseResponse)(nil),      // 106: splay.v1.AwaitReleaseResponse
-	(*AdoptResponse)(nil),             // 107: splay.v1.AdoptResponse
-	(*ReserveResponse)(nil),           // 108: splay.v1.ReserveResponse
-	(*GetRoomResponse)(nil),           // 109: splay.v1.GetRoomResponse
-	(*ListNodesResponse)(nil),         // 110: splay.v1.ListNodesResponse
-	(*GetNodeResponse)(nil),           // 111: splay.v1.GetNodeResponse
-	(*ListGrantsResponse)(nil),        // 112: splay.v1.ListGrantsResponse
-	(*EnrolResponse)(nil),             // 113: splay.v1.EnrolResponse
-	(*DrainNodeResponse)(nil),         // 114: splay.v1.DrainNodeResponse
-	(*RevokeNodeResponse)(nil),        // 115: splay.v1.RevokeNodeResponse
-	(*RemoveNodeResponse)(nil),        // 116: splay.v1.RemoveNodeResponse
-	(*DeclareOffResponse)(nil),        // 117: splay.v1.DeclareOffResponse
-	(*UnlockNodeResponse)(nil),        // 118: splay.v1.UnlockNodeResponse
-	(*DeclareStoppedResponse)(nil),    // 119: splay.v1.DeclareStoppedResponse
-	(*GetSiteResponse)(nil),           // 120: splay.v1.GetSiteResponse
-	(*GetHistoryResponse)(nil),        // 121: splay.v1.GetHistoryResponse
-	(*ListHistorySeriesResponse)(nil), // 122: splay.v1.ListHistorySeriesResponse
-	(*GetGridReportResponse)(nil),     // 123: splay.v1.GetGridReportResponse
-	(*GetCoherenceResponse)(nil),      // 124: splay.v1.GetCoherenceResponse
-	(*SetCapResponse)(nil),            // 125: splay.v1.SetCapResponse
-	(*SetLeastLevelResponse)(nil),     // 126: splay.v1.SetLeastLevelResponse
-	(*SetOutageCapResponse)(nil),      // 127: splay.v1.SetOutageCapResponse
-	(*CurtailResponse)(nil),           // 128: splay.v1.CurtailResponse
-	(*EndCurtailmentResponse)(nil),    // 129: splay.v1.EndCurtailmentResponse
-	(*ListCurtailmentsResponse)(nil),  // 130: splay.v1.ListCurtailmentsResponse
-	(*GetFlexResponse)(nil),           // 131: splay.v1.GetFlexResponse
-	(*SetSwingResponse)(nil),          // 132: splay.v1.SetSwingResponse
-	(*SetWiringResponse)(nil),         // 133: splay.v1.SetWiringResponse
-	(*GetWiringResponse)(nil),         // 134: splay.v1.GetWiringResponse
-	(*SetLimitResponse)(nil),          // 135: splay.v1.SetLimitResponse
-	(*ReportSourcesResponse)(nil),     // 136: splay.v1.ReportSourcesResponse
-	(*ReportMetersResponse)(nil),      // 137: splay.v1.ReportMetersResponse
-	(*TryLossesResponse)(nil),         // 138: splay.v1.TryLossesResponse
-	(*ListCapChangesResponse)(nil),    // 139: splay.v1.ListCapChangesResponse
-	(*LockResponse)(nil),              // 140: splay.v1.LockResponse
-	(*StallResponse)(nil),             // 141: splay.v1.StallResponse
-	(*ListControllersResponse)(nil),   // 142: splay.v1.ListControllersResponse
-	(*AddControllerResponse)(nil),     // 143: splay.v1.AddControllerResponse
-	(*RemoveControllerResponse)(nil),  // 144: splay.v1.RemoveControllerResponse
-	(*ListAllocatorsResponse)(nil),    // 145: splay.v1.ListAllocatorsResponse
-	(*AddAllocatorResponse)(nil),      // 146: splay.v1.AddAllocatorResponse
-	(*RemoveAllocatorResponse)(nil),   // 147: splay.v1.RemoveAllocatorResponse
-	(*StepDownResponse)(nil),          // 148: splay.v1.StepDownResponse
-	(*TrustDiskResponse)(nil),         // 149: splay.v1.TrustDiskResponse
-	(*BackupResponse)(nil),            // 150: splay.v1.BackupResponse
-	(*ConfirmCapResponse)(nil),        // 151: splay.v1.ConfirmCapResponse
-	(*ReleaseQueueResponse)(nil),      // 152: splay.v1.ReleaseQueueResponse
-	(*CreateTokenResponse)(nil),       // 153: splay.v1.CreateTokenResponse
-	(*ListTokensResponse)(nil),        // 154: splay.v1.ListTokensResponse
-	(*RevokeTokenResponse)(nil),       // 155: splay.v1.RevokeTokenResponse
-	(*GetKeysResponse)(nil),           // 156: splay.v1.GetKeysResponse
-	(*SetProviderResponse)(nil),       // 157: splay.v1.SetProviderResponse
-	(*GetProviderResponse)(nil),       // 158: splay.v1.GetProviderResponse
-	(*GetIssuerResponse)(nil),         // 159: splay.v1.GetIssuerResponse
-	(*BeginSignInResponse)(nil),       // 160: splay.v1.BeginSignInResponse
-	(*FinishSignInResponse)(nil),      // 161: splay.v1.FinishSignInResponse
-	(*SignOutResponse)(nil),           // 162: splay.v1.SignOutResponse
-	(*WhoAmIResponse)(nil),            // 163: splay.v1.WhoAmIResponse
+	(*ListRanksRequest)(nil),          // 11: splay.v1.ListRanksRequest
+	(*ListOffsetsRequest)(nil),        // 12: splay.v1.ListOffsetsRequest
+	(*ListEnergyRequest)(nil),         // 13: splay.v1.ListEnergyRequest
+	(*GetUsageRequest)(nil),           // 14: splay.v1.GetUsageRequest
+	(*SetSecretRequest)(nil),          // 15: splay.v1.SetSecretRequest
+	(*ListSecretsRequest)(nil),        // 16: splay.v1.ListSecretsRequest
+	(*SetProjectRequest)(nil),         // 17: splay.v1.SetProjectRequest
+	(*SetDefaultProjectRequest)(nil),  // 18: splay.v1.SetDefaultProjectRequest
+	(*SetPrivacyRequest)(nil),         // 19: splay.v1.SetPrivacyRequest
+	(*ListProjectsRequest)(nil),       // 20: splay.v1.ListProjectsRequest
+	(*ListEventsRequest)(nil),         // 21: splay.v1.ListEventsRequest
+	(*SetQuotaRequest)(nil),           // 22: splay.v1.SetQuotaRequest
+	(*ListQuotasRequest)(nil),         // 23: splay.v1.ListQuotasRequest
+	(*GetTaskRequest)(nil),            // 24: splay.v1.GetTaskRequest
+	(*AwaitReleaseRequest)(nil),       // 25: splay.v1.AwaitReleaseRequest
+	(*AdoptRequest)(nil),              // 26: splay.v1.AdoptRequest
+	(*ReserveRequest)(nil),            // 27: splay.v1.ReserveRequest
+	(*GetRoomRequest)(nil),            // 28: splay.v1.GetRoomRequest
+	(*ListNodesRequest)(nil),          // 29: splay.v1.ListNodesRequest
+	(*GetNodeRequest)(nil),            // 30: splay.v1.GetNodeRequest
+	(*ListGrantsRequest)(nil),         // 31: splay.v1.ListGrantsRequest
+	(*EnrolRequest)(nil),              // 32: splay.v1.EnrolRequest
+	(*DrainNodeRequest)(nil),          // 33: splay.v1.DrainNodeRequest
+	(*RevokeNodeRequest)(nil),         // 34: splay.v1.RevokeNodeRequest
+	(*RemoveNodeRequest)(nil),         // 35: splay.v1.RemoveNodeRequest
+	(*DeclareOffRequest)(nil),         // 36: splay.v1.DeclareOffRequest
+	(*UnlockNodeRequest)(nil),         // 37: splay.v1.UnlockNodeRequest
+	(*DeclareStoppedRequest)(nil),     // 38: splay.v1.DeclareStoppedRequest
+	(*GetSiteRequest)(nil),            // 39: splay.v1.GetSiteRequest
+	(*GetHistoryRequest)(nil),         // 40: splay.v1.GetHistoryRequest
+	(*ListHistorySeriesRequest)(nil),  // 41: splay.v1.ListHistorySeriesRequest
+	(*GetGridReportRequest)(nil),      // 42: splay.v1.GetGridReportRequest
+	(*GetCoherenceRequest)(nil),       // 43: splay.v1.GetCoherenceRequest
+	(*SetCapRequest)(nil),             // 44: splay.v1.SetCapRequest
+	(*SetLeastLevelRequest)(nil),      // 45: splay.v1.SetLeastLevelRequest
+	(*SetOutageCapRequest)(nil),       // 46: splay.v1.SetOutageCapRequest
+	(*CurtailRequest)(nil),            // 47: splay.v1.CurtailRequest
+	(*EndCurtailmentRequest)(nil),     // 48: splay.v1.EndCurtailmentRequest
+	(*ListCurtailmentsRequest)(nil),   // 49: splay.v1.ListCurtailmentsRequest
+	(*GetFlexRequest)(nil),            // 50: splay.v1.GetFlexRequest
+	(*SetSwingRequest)(nil),           // 51: splay.v1.SetSwingRequest
+	(*SetWiringRequest)(nil),          // 52: splay.v1.SetWiringRequest
+	(*GetWiringRequest)(nil),          // 53: splay.v1.GetWiringRequest
+	(*SetLimitRequest)(nil),           // 54: splay.v1.SetLimitRequest
+	(*ReportSourcesRequest)(nil),      // 55: splay.v1.ReportSourcesRequest
+	(*ReportMetersRequest)(nil),       // 56: splay.v1.ReportMetersRequest
+	(*TryLossesRequest)(nil),          // 57: splay.v1.TryLossesRequest
+	(*ListCapChangesRequest)(nil),     // 58: splay.v1.ListCapChangesRequest
+	(*LockRequest)(nil),               // 59: splay.v1.LockRequest
+	(*StallRequest)(nil),              // 60: splay.v1.StallRequest
+	(*ListControllersRequest)(nil),    // 61: splay.v1.ListControllersRequest
+	(*AddControllerRequest)(nil),      // 62: splay.v1.AddControllerRequest
+	(*RemoveControllerRequest)(nil),   // 63: splay.v1.RemoveControllerRequest
+	(*ListAllocatorsRequest)(nil),     // 64: splay.v1.ListAllocatorsRequest
+	(*AddAllocatorRequest)(nil),       // 65: splay.v1.AddAllocatorRequest
+	(*RemoveAllocatorRequest)(nil),    // 66: splay.v1.RemoveAllocatorRequest
+	(*StepDownRequest)(nil),           // 67: splay.v1.StepDownRequest
+	(*TrustDiskRequest)(nil),          // 68: splay.v1.TrustDiskRequest
+	(*BackupRequest)(nil),             // 69: splay.v1.BackupRequest
+	(*ConfirmCapRequest)(nil),         // 70: splay.v1.ConfirmCapRequest
+	(*ReleaseQueueRequest)(nil),       // 71: splay.v1.ReleaseQueueRequest
+	(*CreateTokenRequest)(nil),        // 72: splay.v1.CreateTokenRequest
+	(*ListTokensRequest)(nil),         // 73: splay.v1.ListTokensRequest
+	(*RevokeTokenRequest)(nil),        // 74: splay.v1.RevokeTokenRequest
+	(*GetKeysRequest)(nil),            // 75: splay.v1.GetKeysRequest
+	(*SetProviderRequest)(nil),        // 76: splay.v1.SetProviderRequest
+	(*GetProviderRequest)(nil),        // 77: splay.v1.GetProviderRequest
+	(*GetIssuerRequest)(nil),          // 78: splay.v1.GetIssuerRequest
+	(*BeginSignInRequest)(nil),        // 79: splay.v1.BeginSignInRequest
+	(*FinishSignInRequest)(nil),       // 80: splay.v1.FinishSignInRequest
+	(*SignOutRequest)(nil),            // 81: splay.v1.SignOutRequest
+	(*WhoAmIRequest)(nil),             // 82: splay.v1.WhoAmIRequest
+	(*SubmitResponse)(nil),            // 83: splay.v1.SubmitResponse
+	(*ListJobsResponse)(nil),          // 84: splay.v1.ListJobsResponse
+	(*GetJobResponse)(nil),            // 85: splay.v1.GetJobResponse
+	(*CancelJobResponse)(nil),         // 86: splay.v1.CancelJobResponse
+	(*CancelJobsResponse)(nil),        // 87: splay.v1.CancelJobsResponse
+	(*HoldJobsResponse)(nil),          // 88: splay.v1.HoldJobsResponse
+	(*SignalJobResponse)(nil),         // 89: splay.v1.SignalJobResponse
+	(*RequeueJobResponse)(nil),        // 90: splay.v1.RequeueJobResponse
+	(*UpdateJobResponse)(nil),         // 91: splay.v1.UpdateJobResponse
+	(*WaitJobResponse)(nil),           // 92: splay.v1.WaitJobResponse
+	(*ReadLogsResponse)(nil),          // 93: splay.v1.ReadLogsResponse
+	(*ListRanksResponse)(nil),         // 94: splay.v1.ListRanksResponse
+	(*ListOffsetsResponse)(nil),       // 95: splay.v1.ListOffsetsResponse
+	(*ListEnergyResponse)(nil),        // 96: splay.v1.ListEnergyResponse
+	(*GetUsageResponse)(nil),          // 97: splay.v1.GetUsageResponse
+	(*SetSecretResponse)(nil),         // 98: splay.v1.SetSecretResponse
+	(*ListSecretsResponse)(nil),       // 99: splay.v1.ListSecretsResponse
+	(*SetProjectResponse)(nil),        // 100: splay.v1.SetProjectResponse
+	(*SetDefaultProjectResponse)(nil), // 101: splay.v1.SetDefaultProjectResponse
+	(*SetPrivacyResponse)(nil),        // 102: splay.v1.SetPrivacyResponse
+	(*ListProjectsResponse)(nil),      // 103: splay.v1.ListProjectsResponse
+	(*ListEventsResponse)(nil),        // 104: splay.v1.ListEventsResponse
+	(*SetQuotaResponse)(nil),          // 105: splay.v1.SetQuotaResponse
+	(*ListQuotasResponse)(nil),        // 106: splay.v1.ListQuotasResponse
+	(*GetTaskResponse)(nil),           // 107: splay.v1.GetTaskResponse
+	(*AwaitReleaseResponse)(nil),      // 108: splay.v1.AwaitReleaseResponse
+	(*AdoptResponse)(nil),             // 109: splay.v1.AdoptResponse
+	(*ReserveResponse)(nil),           // 110: splay.v1.ReserveResponse
+	(*GetRoomResponse)(nil),           // 111: splay.v1.GetRoomResponse
+	(*ListNodesResponse)(nil),         // 112: splay.v1.ListNodesResponse
+	(*GetNodeResponse)(nil),           // 113: splay.v1.GetNodeResponse
+	(*ListGrantsResponse)(nil),        // 114: splay.v1.ListGrantsResponse
+	(*EnrolResponse)(nil),             // 115: splay.v1.EnrolResponse
+	(*DrainNodeResponse)(nil),         // 116: splay.v1.DrainNodeResponse
+	(*RevokeNodeResponse)(nil),        // 117: splay.v1.RevokeNodeResponse
+	(*RemoveNodeResponse)(nil),        // 118: splay.v1.RemoveNodeResponse
+	(*DeclareOffResponse)(nil),        // 119: splay.v1.DeclareOffResponse
+	(*UnlockNodeResponse)(nil),        // 120: splay.v1.UnlockNodeResponse
+	(*DeclareStoppedResponse)(nil),    // 121: splay.v1.DeclareStoppedResponse
+	(*GetSiteResponse)(nil),           // 122: splay.v1.GetSiteResponse
+	(*GetHistoryResponse)(nil),        // 123: splay.v1.GetHistoryResponse
+	(*ListHistorySeriesResponse)(nil), // 124: splay.v1.ListHistorySeriesResponse
+	(*GetGridReportResponse)(nil),     // 125: splay.v1.GetGridReportResponse
+	(*GetCoherenceResponse)(nil),      // 126: splay.v1.GetCoherenceResponse
+	(*SetCapResponse)(nil),            // 127: splay.v1.SetCapResponse
+	(*SetLeastLevelResponse)(nil),     // 128: splay.v1.SetLeastLevelResponse
+	(*SetOutageCapResponse)(nil),      // 129: splay.v1.SetOutageCapResponse
+	(*CurtailResponse)(nil),           // 130: splay.v1.CurtailResponse
+	(*EndCurtailmentResponse)(nil),    // 131: splay.v1.EndCurtailmentResponse
+	(*ListCurtailmentsResponse)(nil),  // 132: splay.v1.ListCurtailmentsResponse
+	(*GetFlexResponse)(nil),           // 133: splay.v1.GetFlexResponse
+	(*SetSwingResponse)(nil),          // 134: splay.v1.SetSwingResponse
+	(*SetWiringResponse)(nil),         // 135: splay.v1.SetWiringResponse
+	(*GetWiringResponse)(nil),         // 136: splay.v1.GetWiringResponse
+	(*SetLimitResponse)(nil),          // 137: splay.v1.SetLimitResponse
+	(*ReportSourcesResponse)(nil),     // 138: splay.v1.ReportSourcesResponse
+	(*ReportMetersResponse)(nil),      // 139: splay.v1.ReportMetersResponse
+	(*TryLossesResponse)(nil),         // 140: splay.v1.TryLossesResponse
+	(*ListCapChangesResponse)(nil),    // 141: splay.v1.ListCapChangesResponse
+	(*LockResponse)(nil),              // 142: splay.v1.LockResponse
+	(*StallResponse)(nil),             // 143: splay.v1.StallResponse
+	(*ListControllersResponse)(nil),   // 144: splay.v1.ListControllersResponse
+	(*AddControllerResponse)(nil),     // 145: splay.v1.AddControllerResponse
+	(*RemoveControllerResponse)(nil),  // 146: splay.v1.RemoveControllerResponse
+	(*ListAllocatorsResponse)(nil),    // 147: splay.v1.ListAllocatorsResponse
+	(*AddAllocatorResponse)(nil),      // 148: splay.v1.AddAllocatorResponse
+	(*RemoveAllocatorResponse)(nil),   // 149: splay.v1.RemoveAllocatorResponse
+	(*StepDownResponse)(nil),          // 150: splay.v1.StepDownResponse
+	(*TrustDiskResponse)(nil),         // 151: splay.v1.TrustDiskResponse
+	(*BackupResponse)(nil),            // 152: splay.v1.BackupResponse
+	(*ConfirmCapResponse)(nil),        // 153: splay.v1.ConfirmCapResponse
+	(*ReleaseQueueResponse)(nil),      // 154: splay.v1.ReleaseQueueResponse
+	(*CreateTokenResponse)(nil),       // 155: splay.v1.CreateTokenResponse
+	(*ListTokensResponse)(nil),        // 156: splay.v1.ListTokensResponse
+	(*RevokeTokenResponse)(nil),       // 157: splay.v1.RevokeTokenResponse
+	(*GetKeysResponse)(nil),           // 158: splay.v1.GetKeysResponse
+	(*SetProviderResponse)(nil),       // 159: splay.v1.SetProviderResponse
+	(*GetProviderResponse)(nil),       // 160: splay.v1.GetProviderResponse
+	(*GetIssuerResponse)(nil),         // 161: splay.v1.GetIssuerResponse
+	(*BeginSignInResponse)(nil),       // 162: splay.v1.BeginSignInResponse
+	(*FinishSignInResponse)(nil),      // 163: splay.v1.FinishSignInResponse
+	(*SignOutResponse)(nil),           // 164: splay.v1.SignOutResponse
+	(*WhoAmIResponse)(nil),            // 165: splay.v1.WhoAmIResponse
 }
 var file_splay_v1_splay_proto_depIdxs = []int32{
 	0,   // 0: splay.v1.Splay.Submit:input_type -> splay.v1.SubmitRequest
@@ -302,161 +305,163 @@ var file_splay_v1_splay_proto_depIdxs = []int32{
 	8,   // 8: splay.v1.Splay.UpdateJob:input_type -> splay.v1.UpdateJobRequest
 	9,   // 9: splay.v1.Splay.WaitJob:input_type -> splay.v1.WaitJobRequest
 	10,  // 10: splay.v1.Splay.ReadLogs:input_type -> splay.v1.ReadLogsRequest
-	11,  // 11: splay.v1.Splay.ListOffsets:input_type -> splay.v1.ListOffsetsRequest
-	12,  // 12: splay.v1.Splay.ListEnergy:input_type -> splay.v1.ListEnergyRequest
-	13,  // 13: splay.v1.Splay.GetUsage:input_type -> splay.v1.GetUsageRequest
-	14,  // 14: splay.v1.Splay.SetSecret:input_type -> splay.v1.SetSecretRequest
-	15,  // 15: splay.v1.Splay.ListSecrets:input_type -> splay.v1.ListSecretsRequest
-	16,  // 16: splay.v1.Splay.SetProject:input_type -> splay.v1.SetProjectRequest
-	17,  // 17: splay.v1.Splay.SetDefaultProject:input_type -> splay.v1.SetDefaultProjectRequest
-	18,  // 18: splay.v1.Splay.SetPrivacy:input_type -> splay.v1.SetPrivacyRequest
-	19,  // 19: splay.v1.Splay.ListProjects:input_type -> splay.v1.ListProjectsRequest
-	20,  // 20: splay.v1.Splay.ListEvents:input_type -> splay.v1.ListEventsRequest
-	21,  // 21: splay.v1.Splay.SetQuota:input_type -> splay.v1.SetQuotaRequest
-	22,  // 22: splay.v1.Splay.ListQuotas:input_type -> splay.v1.ListQuotasRequest
-	23,  // 23: splay.v1.Splay.GetTask:input_type -> splay.v1.GetTaskRequest
-	24,  // 24: splay.v1.Splay.AwaitRelease:input_type -> splay.v1.AwaitReleaseRequest
-	25,  // 25: splay.v1.Splay.Adopt:input_type -> splay.v1.AdoptRequest
-	26,  // 26: splay.v1.Splay.Reserve:input_type -> splay.v1.ReserveRequest
-	27,  // 27: splay.v1.Splay.GetRoom:input_type -> splay.v1.GetRoomRequest
-	28,  // 28: splay.v1.Splay.ListNodes:input_type -> splay.v1.ListNodesRequest
-	29,  // 29: splay.v1.Splay.GetNode:input_type -> splay.v1.GetNodeRequest
-	30,  // 30: splay.v1.Splay.ListGrants:input_type -> splay.v1.ListGrantsRequest
-	31,  // 31: splay.v1.Splay.Enrol:input_type -> splay.v1.EnrolRequest
-	32,  // 32: splay.v1.Splay.DrainNode:input_type -> splay.v1.DrainNodeRequest
-	33,  // 33: splay.v1.Splay.RevokeNode:input_type -> splay.v1.RevokeNodeRequest
-	34,  // 34: splay.v1.Splay.RemoveNode:input_type -> splay.v1.RemoveNodeRequest
-	35,  // 35: splay.v1.Splay.DeclareOff:input_type -> splay.v1.DeclareOffRequest
-	36,  // 36: splay.v1.Splay.UnlockNode:input_type -> splay.v1.UnlockNodeRequest
-	37,  // 37: splay.v1.Splay.DeclareStopped:input_type -> splay.v1.DeclareStoppedRequest
-	38,  // 38: splay.v1.Splay.GetSite:input_type -> splay.v1.GetSiteRequest
-	39,  // 39: splay.v1.Splay.GetHistory:input_type -> splay.v1.GetHistoryRequest
-	40,  // 40: splay.v1.Splay.ListHistorySeries:input_type -> splay.v1.ListHistorySeriesRequest
-	41,  // 41: splay.v1.Splay.GetGridReport:input_type -> splay.v1.GetGridReportRequest
-	42,  // 42: splay.v1.Splay.GetCoherence:input_type -> splay.v1.GetCoherenceRequest
-	43,  // 43: splay.v1.Splay.SetCap:input_type -> splay.v1.SetCapRequest
-	44,  // 44: splay.v1.Splay.SetLeastLevel:input_type -> splay.v1.SetLeastLevelRequest
-	45,  // 45: splay.v1.Splay.SetOutageCap:input_type -> splay.v1.SetOutageCapRequest
-	46,  // 46: splay.v1.Splay.Curtail:input_type -> splay.v1.CurtailRequest
-	47,  // 47: splay.v1.Splay.EndCurtailment:input_type -> splay.v1.EndCurtailmentRequest
-	48,  // 48: splay.v1.Splay.ListCurtailments:input_type -> splay.v1.ListCurtailmentsRequest
-	49,  // 49: splay.v1.Splay.GetFlex:input_type -> splay.v1.GetFlexRequest
-	50,  // 50: splay.v1.Splay.SetSwing:input_type -> splay.v1.SetSwingRequest
-	51,  // 51: splay.v1.Splay.SetWiring:input_type -> splay.v1.SetWiringRequest
-	52,  // 52: splay.v1.Splay.GetWiring:input_type -> splay.v1.GetWiringRequest
-	53,  // 53: splay.v1.Splay.SetLimit:input_type -> splay.v1.SetLimitRequest
-	54,  // 54: splay.v1.Splay.ReportSources:input_type -> splay.v1.ReportSourcesRequest
-	55,  // 55: splay.v1.Splay.ReportMeters:input_type -> splay.v1.ReportMetersRequest
-	56,  // 56: splay.v1.Splay.TryLosses:input_type -> splay.v1.TryLossesRequest
-	57,  // 57: splay.v1.Splay.ListCapChanges:input_type -> splay.v1.ListCapChangesRequest
-	58,  // 58: splay.v1.Splay.Lock:input_type -> splay.v1.LockRequest
-	59,  // 59: splay.v1.Splay.Stall:input_type -> splay.v1.StallRequest
-	60,  // 60: splay.v1.Splay.ListControllers:input_type -> splay.v1.ListControllersRequest
-	61,  // 61: splay.v1.Splay.AddController:input_type -> splay.v1.AddControllerRequest
-	62,  // 62: splay.v1.Splay.RemoveController:input_type -> splay.v1.RemoveControllerRequest
-	63,  // 63: splay.v1.Splay.ListAllocators:input_type -> splay.v1.ListAllocatorsRequest
-	64,  // 64: splay.v1.Splay.AddAllocator:input_type -> splay.v1.AddAllocatorRequest
-	65,  // 65: splay.v1.Splay.RemoveAllocator:input_type -> splay.v1.RemoveAllocatorRequest
-	66,  // 66: splay.v1.Splay.StepDown:input_type -> splay.v1.StepDownRequest
-	67,  // 67: splay.v1.Splay.TrustDisk:input_type -> splay.v1.TrustDiskRequest
-	68,  // 68: splay.v1.Splay.Backup:input_type -> splay.v1.BackupRequest
-	69,  // 69: splay.v1.Splay.ConfirmCap:input_type -> splay.v1.ConfirmCapRequest
-	70,  // 70: splay.v1.Splay.ReleaseQueue:input_type -> splay.v1.ReleaseQueueRequest
-	71,  // 71: splay.v1.Splay.CreateToken:input_type -> splay.v1.CreateTokenRequest
-	72,  // 72: splay.v1.Splay.ListTokens:input_type -> splay.v1.ListTokensRequest
-	73,  // 73: splay.v1.Splay.RevokeToken:input_type -> splay.v1.RevokeTokenRequest
-	74,  // 74: splay.v1.Splay.GetKeys:input_type -> splay.v1.GetKeysRequest
-	75,  // 75: splay.v1.Splay.SetProvider:input_type -> splay.v1.SetProviderRequest
-	76,  // 76: splay.v1.Splay.GetProvider:input_type -> splay.v1.GetProviderRequest
-	77,  // 77: splay.v1.Splay.GetIssuer:input_type -> splay.v1.GetIssuerRequest
-	78,  // 78: splay.v1.Splay.BeginSignIn:input_type -> splay.v1.BeginSignInRequest
-	79,  // 79: splay.v1.Splay.FinishSignIn:input_type -> splay.v1.FinishSignInRequest
-	80,  // 80: splay.v1.Splay.SignOut:input_type -> splay.v1.SignOutRequest
-	81,  // 81: splay.v1.Splay.WhoAmI:input_type -> splay.v1.WhoAmIRequest
-	82,  // 82: splay.v1.Splay.Submit:output_type -> splay.v1.SubmitResponse
-	83,  // 83: splay.v1.Splay.ListJobs:output_type -> splay.v1.ListJobsResponse
-	84,  // 84: splay.v1.Splay.GetJob:output_type -> splay.v1.GetJobResponse
-	85,  // 85: splay.v1.Splay.CancelJob:output_type -> splay.v1.CancelJobResponse
-	86,  // 86: splay.v1.Splay.CancelJobs:output_type -> splay.v1.CancelJobsResponse
-	87,  // 87: splay.v1.Splay.HoldJobs:output_type -> splay.v1.HoldJobsResponse
-	88,  // 88: splay.v1.Splay.SignalJob:output_type -> splay.v1.SignalJobResponse
-	89,  // 89: splay.v1.Splay.RequeueJob:output_type -> splay.v1.RequeueJobResponse
-	90,  // 90: splay.v1.Splay.UpdateJob:output_type -> splay.v1.UpdateJobResponse
-	91,  // 91: splay.v1.Splay.WaitJob:output_type -> splay.v1.WaitJobResponse
-	92,  // 92: splay.v1.Splay.ReadLogs:output_type -> splay.v1.ReadLogsResponse
-	93,  // 93: splay.v1.Splay.ListOffsets:output_type -> splay.v1.ListOffsetsResponse
-	94,  // 94: splay.v1.Splay.ListEnergy:output_type -> splay.v1.ListEnergyResponse
-	95,  // 95: splay.v1.Splay.GetUsage:output_type -> splay.v1.GetUsageResponse
-	96,  // 96: splay.v1.Splay.SetSecret:output_type -> splay.v1.SetSecretResponse
-	97,  // 97: splay.v1.Splay.ListSecrets:output_type -> splay.v1.ListSecretsResponse
-	98,  // 98: splay.v1.Splay.SetProject:output_type -> splay.v1.SetProjectResponse
-	99,  // 99: splay.v1.Splay.SetDefaultProject:output_type -> splay.v1.SetDefaultProjectResponse
-	100, // 100: splay.v1.Splay.SetPrivacy:output_type -> splay.v1.SetPrivacyResponse
-	101, // 101: splay.v1.Splay.ListProjects:output_type -> splay.v1.ListProjectsResponse
-	102, // 102: splay.v1.Splay.ListEvents:output_type -> splay.v1.ListEventsResponse
-	103, // 103: splay.v1.Splay.SetQuota:output_type -> splay.v1.SetQuotaResponse
-	104, // 104: splay.v1.Splay.ListQuotas:output_type -> splay.v1.ListQuotasResponse
-	105, // 105: splay.v1.Splay.GetTask:output_type -> splay.v1.GetTaskResponse
-	106, // 106: splay.v1.Splay.AwaitRelease:output_type -> splay.v1.AwaitReleaseResponse
-	107, // 107: splay.v1.Splay.Adopt:output_type -> splay.v1.AdoptResponse
-	108, // 108: splay.v1.Splay.Reserve:output_type -> splay.v1.ReserveResponse
-	109, // 109: splay.v1.Splay.GetRoom:output_type -> splay.v1.GetRoomResponse
-	110, // 110: splay.v1.Splay.ListNodes:output_type -> splay.v1.ListNodesResponse
-	111, // 111: splay.v1.Splay.GetNode:output_type -> splay.v1.GetNodeResponse
-	112, // 112: splay.v1.Splay.ListGrants:output_type -> splay.v1.ListGrantsResponse
-	113, // 113: splay.v1.Splay.Enrol:output_type -> splay.v1.EnrolResponse
-	114, // 114: splay.v1.Splay.DrainNode:output_type -> splay.v1.DrainNodeResponse
-	115, // 115: splay.v1.Splay.RevokeNode:output_type -> splay.v1.RevokeNodeResponse
-	116, // 116: splay.v1.Splay.RemoveNode:output_type -> splay.v1.RemoveNodeResponse
-	117, // 117: splay.v1.Splay.DeclareOff:output_type -> splay.v1.DeclareOffResponse
-	118, // 118: splay.v1.Splay.UnlockNode:output_type -> splay.v1.UnlockNodeResponse
-	119, // 119: splay.v1.Splay.DeclareStopped:output_type -> splay.v1.DeclareStoppedResponse
-	120, // 120: splay.v1.Splay.GetSite:output_type -> splay.v1.GetSiteResponse
-	121, // 121: splay.v1.Splay.GetHistory:output_type -> splay.v1.GetHistoryResponse
-	122, // 122: splay.v1.Splay.ListHistorySeries:output_type -> splay.v1.ListHistorySeriesResponse
-	123, // 123: splay.v1.Splay.GetGridReport:output_type -> splay.v1.GetGridReportResponse
-	124, // 124: splay.v1.Splay.GetCoherence:output_type -> splay.v1.GetCoherenceResponse
-	125, // 125: splay.v1.Splay.SetCap:output_type -> splay.v1.SetCapResponse
-	126, // 126: splay.v1.Splay.SetLeastLevel:output_type -> splay.v1.SetLeastLevelResponse
-	127, // 127: splay.v1.Splay.SetOutageCap:output_type -> splay.v1.SetOutageCapResponse
-	128, // 128: splay.v1.Splay.Curtail:output_type -> splay.v1.CurtailResponse
-	129, // 129: splay.v1.Splay.EndCurtailment:output_type -> splay.v1.EndCurtailmentResponse
-	130, // 130: splay.v1.Splay.ListCurtailments:output_type -> splay.v1.ListCurtailmentsResponse
-	131, // 131: splay.v1.Splay.GetFlex:output_type -> splay.v1.GetFlexResponse
-	132, // 132: splay.v1.Splay.SetSwing:output_type -> splay.v1.SetSwingResponse
-	133, // 133: splay.v1.Splay.SetWiring:output_type -> splay.v1.SetWiringResponse
-	134, // 134: splay.v1.Splay.GetWiring:output_type -> splay.v1.GetWiringResponse
-	135, // 135: splay.v1.Splay.SetLimit:output_type -> splay.v1.SetLimitResponse
-	136, // 136: splay.v1.Splay.ReportSources:output_type -> splay.v1.ReportSourcesResponse
-	137, // 137: splay.v1.Splay.ReportMeters:output_type -> splay.v1.ReportMetersResponse
-	138, // 138: splay.v1.Splay.TryLosses:output_type -> splay.v1.TryLossesResponse
-	139, // 139: splay.v1.Splay.ListCapChanges:output_type -> splay.v1.ListCapChangesResponse
-	140, // 140: splay.v1.Splay.Lock:output_type -> splay.v1.LockResponse
-	141, // 141: splay.v1.Splay.Stall:output_type -> splay.v1.StallResponse
-	142, // 142: splay.v1.Splay.ListControllers:output_type -> splay.v1.ListControllersResponse
-	143, // 143: splay.v1.Splay.AddController:output_type -> splay.v1.AddControllerResponse
-	144, // 144: splay.v1.Splay.RemoveController:output_type -> splay.v1.RemoveControllerResponse
-	145, // 145: splay.v1.Splay.ListAllocators:output_type -> splay.v1.ListAllocatorsResponse
-	146, // 146: splay.v1.Splay.AddAllocator:output_type -> splay.v1.AddAllocatorResponse
-	147, // 147: splay.v1.Splay.RemoveAllocator:output_type -> splay.v1.RemoveAllocatorResponse
-	148, // 148: splay.v1.Splay.StepDown:output_type -> splay.v1.StepDownResponse
-	149, // 149: splay.v1.Splay.TrustDisk:output_type -> splay.v1.TrustDiskResponse
-	150, // 150: splay.v1.Splay.Backup:output_type -> splay.v1.BackupResponse
-	151, // 151: splay.v1.Splay.ConfirmCap:output_type -> splay.v1.ConfirmCapResponse
-	152, // 152: splay.v1.Splay.ReleaseQueue:output_type -> splay.v1.ReleaseQueueResponse
-	153, // 153: splay.v1.Splay.CreateToken:output_type -> splay.v1.CreateTokenResponse
-	154, // 154: splay.v1.Splay.ListTokens:output_type -> splay.v1.ListTokensResponse
-	155, // 155: splay.v1.Splay.RevokeToken:output_type -> splay.v1.RevokeTokenResponse
-	156, // 156: splay.v1.Splay.GetKeys:output_type -> splay.v1.GetKeysResponse
-	157, // 157: splay.v1.Splay.SetProvider:output_type -> splay.v1.SetProviderResponse
-	158, // 158: splay.v1.Splay.GetProvider:output_type -> splay.v1.GetProviderResponse
-	159, // 159: splay.v1.Splay.GetIssuer:output_type -> splay.v1.GetIssuerResponse
-	160, // 160: splay.v1.Splay.BeginSignIn:output_type -> splay.v1.BeginSignInResponse
-	161, // 161: splay.v1.Splay.FinishSignIn:output_type -> splay.v1.FinishSignInResponse
-	162, // 162: splay.v1.Splay.SignOut:output_type -> splay.v1.SignOutResponse
-	163, // 163: splay.v1.Splay.WhoAmI:output_type -> splay.v1.WhoAmIResponse
-	82,  // [82:164] is the sub-list for method output_type
-	0,   // [0:82] is the sub-list for method input_type
+	11,  // 11: splay.v1.Splay.ListRanks:input_type -> splay.v1.ListRanksRequest
+	12,  // 12: splay.v1.Splay.ListOffsets:input_type -> splay.v1.ListOffsetsRequest
+	13,  // 13: splay.v1.Splay.ListEnergy:input_type -> splay.v1.ListEnergyRequest
+	14,  // 14: splay.v1.Splay.GetUsage:input_type -> splay.v1.GetUsageRequest
+	15,  // 15: splay.v1.Splay.SetSecret:input_type -> splay.v1.SetSecretRequest
+	16,  // 16: splay.v1.Splay.ListSecrets:input_type -> splay.v1.ListSecretsRequest
+	17,  // 17: splay.v1.Splay.SetProject:input_type -> splay.v1.SetProjectRequest
+	18,  // 18: splay.v1.Splay.SetDefaultProject:input_type -> splay.v1.SetDefaultProjectRequest
+	19,  // 19: splay.v1.Splay.SetPrivacy:input_type -> splay.v1.SetPrivacyRequest
+	20,  // 20: splay.v1.Splay.ListProjects:input_type -> splay.v1.ListProjectsRequest
+	21,  // 21: splay.v1.Splay.ListEvents:input_type -> splay.v1.ListEventsRequest
+	22,  // 22: splay.v1.Splay.SetQuota:input_type -> splay.v1.SetQuotaRequest
+	23,  // 23: splay.v1.Splay.ListQuotas:input_type -> splay.v1.ListQuotasRequest
+	24,  // 24: splay.v1.Splay.GetTask:input_type -> splay.v1.GetTaskRequest
+	25,  // 25: splay.v1.Splay.AwaitRelease:input_type -> splay.v1.AwaitReleaseRequest
+	26,  // 26: splay.v1.Splay.Adopt:input_type -> splay.v1.AdoptRequest
+	27,  // 27: splay.v1.Splay.Reserve:input_type -> splay.v1.ReserveRequest
+	28,  // 28: splay.v1.Splay.GetRoom:input_type -> splay.v1.GetRoomRequest
+	29,  // 29: splay.v1.Splay.ListNodes:input_type -> splay.v1.ListNodesRequest
+	30,  // 30: splay.v1.Splay.GetNode:input_type -> splay.v1.GetNodeRequest
+	31,  // 31: splay.v1.Splay.ListGrants:input_type -> splay.v1.ListGrantsRequest
+	32,  // 32: splay.v1.Splay.Enrol:input_type -> splay.v1.EnrolRequest
+	33,  // 33: splay.v1.Splay.DrainNode:input_type -> splay.v1.DrainNodeRequest
+	34,  // 34: splay.v1.Splay.RevokeNode:input_type -> splay.v1.RevokeNodeRequest
+	35,  // 35: splay.v1.Splay.RemoveNode:input_type -> splay.v1.RemoveNodeRequest
+	36,  // 36: splay.v1.Splay.DeclareOff:input_type -> splay.v1.DeclareOffRequest
+	37,  // 37: splay.v1.Splay.UnlockNode:input_type -> splay.v1.UnlockNodeRequest
+	38,  // 38: splay.v1.Splay.DeclareStopped:input_type -> splay.v1.DeclareStoppedRequest
+	39,  // 39: splay.v1.Splay.GetSite:input_type -> splay.v1.GetSiteRequest
+	40,  // 40: splay.v1.Splay.GetHistory:input_type -> splay.v1.GetHistoryRequest
+	41,  // 41: splay.v1.Splay.ListHistorySeries:input_type -> splay.v1.ListHistorySeriesRequest
+	42,  // 42: splay.v1.Splay.GetGridReport:input_type -> splay.v1.GetGridReportRequest
+	43,  // 43: splay.v1.Splay.GetCoherence:input_type -> splay.v1.GetCoherenceRequest
+	44,  // 44: splay.v1.Splay.SetCap:input_type -> splay.v1.SetCapRequest
+	45,  // 45: splay.v1.Splay.SetLeastLevel:input_type -> splay.v1.SetLeastLevelRequest
+	46,  // 46: splay.v1.Splay.SetOutageCap:input_type -> splay.v1.SetOutageCapRequest
+	47,  // 47: splay.v1.Splay.Curtail:input_type -> splay.v1.CurtailRequest
+	48,  // 48: splay.v1.Splay.EndCurtailment:input_type -> splay.v1.EndCurtailmentRequest
+	49,  // 49: splay.v1.Splay.ListCurtailments:input_type -> splay.v1.ListCurtailmentsRequest
+	50,  // 50: splay.v1.Splay.GetFlex:input_type -> splay.v1.GetFlexRequest
+	51,  // 51: splay.v1.Splay.SetSwing:input_type -> splay.v1.SetSwingRequest
+	52,  // 52: splay.v1.Splay.SetWiring:input_type -> splay.v1.SetWiringRequest
+	53,  // 53: splay.v1.Splay.GetWiring:input_type -> splay.v1.GetWiringRequest
+	54,  // 54: splay.v1.Splay.SetLimit:input_type -> splay.v1.SetLimitRequest
+	55,  // 55: splay.v1.Splay.ReportSources:input_type -> splay.v1.ReportSourcesRequest
+	56,  // 56: splay.v1.Splay.ReportMeters:input_type -> splay.v1.ReportMetersRequest
+	57,  // 57: splay.v1.Splay.TryLosses:input_type -> splay.v1.TryLossesRequest
+	58,  // 58: splay.v1.Splay.ListCapChanges:input_type -> splay.v1.ListCapChangesRequest
+	59,  // 59: splay.v1.Splay.Lock:input_type -> splay.v1.LockRequest
+	60,  // 60: splay.v1.Splay.Stall:input_type -> splay.v1.StallRequest
+	61,  // 61: splay.v1.Splay.ListControllers:input_type -> splay.v1.ListControllersRequest
+	62,  // 62: splay.v1.Splay.AddController:input_type -> splay.v1.AddControllerRequest
+	63,  // 63: splay.v1.Splay.RemoveController:input_type -> splay.v1.RemoveControllerRequest
+	64,  // 64: splay.v1.Splay.ListAllocators:input_type -> splay.v1.ListAllocatorsRequest
+	65,  // 65: splay.v1.Splay.AddAllocator:input_type -> splay.v1.AddAllocatorRequest
+	66,  // 66: splay.v1.Splay.RemoveAllocator:input_type -> splay.v1.RemoveAllocatorRequest
+	67,  // 67: splay.v1.Splay.StepDown:input_type -> splay.v1.StepDownRequest
+	68,  // 68: splay.v1.Splay.TrustDisk:input_type -> splay.v1.TrustDiskRequest
+	69,  // 69: splay.v1.Splay.Backup:input_type -> splay.v1.BackupRequest
+	70,  // 70: splay.v1.Splay.ConfirmCap:input_type -> splay.v1.ConfirmCapRequest
+	71,  // 71: splay.v1.Splay.ReleaseQueue:input_type -> splay.v1.ReleaseQueueRequest
+	72,  // 72: splay.v1.Splay.CreateToken:input_type -> splay.v1.CreateTokenRequest
+	73,  // 73: splay.v1.Splay.ListTokens:input_type -> splay.v1.ListTokensRequest
+	74,  // 74: splay.v1.Splay.RevokeToken:input_type -> splay.v1.RevokeTokenRequest
+	75,  // 75: splay.v1.Splay.GetKeys:input_type -> splay.v1.GetKeysRequest
+	76,  // 76: splay.v1.Splay.SetProvider:input_type -> splay.v1.SetProviderRequest
+	77,  // 77: splay.v1.Splay.GetProvider:input_type -> splay.v1.GetProviderRequest
+	78,  // 78: splay.v1.Splay.GetIssuer:input_type -> splay.v1.GetIssuerRequest
+	79,  // 79: splay.v1.Splay.BeginSignIn:input_type -> splay.v1.BeginSignInRequest
+	80,  // 80: splay.v1.Splay.FinishSignIn:input_type -> splay.v1.FinishSignInRequest
+	81,  // 81: splay.v1.Splay.SignOut:input_type -> splay.v1.SignOutRequest
+	82,  // 82: splay.v1.Splay.WhoAmI:input_type -> splay.v1.WhoAmIRequest
+	83,  // 83: splay.v1.Splay.Submit:output_type -> splay.v1.SubmitResponse
+	84,  // 84: splay.v1.Splay.ListJobs:output_type -> splay.v1.ListJobsResponse
+	85,  // 85: splay.v1.Splay.GetJob:output_type -> splay.v1.GetJobResponse
+	86,  // 86: splay.v1.Splay.CancelJob:output_type -> splay.v1.CancelJobResponse
+	87,  // 87: splay.v1.Splay.CancelJobs:output_type -> splay.v1.CancelJobsResponse
+	88,  // 88: splay.v1.Splay.HoldJobs:output_type -> splay.v1.HoldJobsResponse
+	89,  // 89: splay.v1.Splay.SignalJob:output_type -> splay.v1.SignalJobResponse
+	90,  // 90: splay.v1.Splay.RequeueJob:output_type -> splay.v1.RequeueJobResponse
+	91,  // 91: splay.v1.Splay.UpdateJob:output_type -> splay.v1.UpdateJobResponse
+	92,  // 92: splay.v1.Splay.WaitJob:output_type -> splay.v1.WaitJobResponse
+	93,  // 93: splay.v1.Splay.ReadLogs:output_type -> splay.v1.ReadLogsResponse
+	94,  // 94: splay.v1.Splay.ListRanks:output_type -> splay.v1.ListRanksResponse
+	95,  // 95: splay.v1.Splay.ListOffsets:output_type -> splay.v1.ListOffsetsResponse
+	96,  // 96: splay.v1.Splay.ListEnergy:output_type -> splay.v1.ListEnergyResponse
+	97,  // 97: splay.v1.Splay.GetUsage:output_type -> splay.v1.GetUsageResponse
+	98,  // 98: splay.v1.Splay.SetSecret:output_type -> splay.v1.SetSecretResponse
+	99,  // 99: splay.v1.Splay.ListSecrets:output_type -> splay.v1.ListSecretsResponse
+	100, // 100: splay.v1.Splay.SetProject:output_type -> splay.v1.SetProjectResponse
+	101, // 101: splay.v1.Splay.SetDefaultProject:output_type -> splay.v1.SetDefaultProjectResponse
+	102, // 102: splay.v1.Splay.SetPrivacy:output_type -> splay.v1.SetPrivacyResponse
+	103, // 103: splay.v1.Splay.ListProjects:output_type -> splay.v1.ListProjectsResponse
+	104, // 104: splay.v1.Splay.ListEvents:output_type -> splay.v1.ListEventsResponse
+	105, // 105: splay.v1.Splay.SetQuota:output_type -> splay.v1.SetQuotaResponse
+	106, // 106: splay.v1.Splay.ListQuotas:output_type -> splay.v1.ListQuotasResponse
+	107, // 107: splay.v1.Splay.GetTask:output_type -> splay.v1.GetTaskResponse
+	108, // 108: splay.v1.Splay.AwaitRelease:output_type -> splay.v1.AwaitReleaseResponse
+	109, // 109: splay.v1.Splay.Adopt:output_type -> splay.v1.AdoptResponse
+	110, // 110: splay.v1.Splay.Reserve:output_type -> splay.v1.ReserveResponse
+	111, // 111: splay.v1.Splay.GetRoom:output_type -> splay.v1.GetRoomResponse
+	112, // 112: splay.v1.Splay.ListNodes:output_type -> splay.v1.ListNodesResponse
+	113, // 113: splay.v1.Splay.GetNode:output_type -> splay.v1.GetNodeResponse
+	114, // 114: splay.v1.Splay.ListGrants:output_type -> splay.v1.ListGrantsResponse
+	115, // 115: splay.v1.Splay.Enrol:output_type -> splay.v1.EnrolResponse
+	116, // 116: splay.v1.Splay.DrainNode:output_type -> splay.v1.DrainNodeResponse
+	117, // 117: splay.v1.Splay.RevokeNode:output_type -> splay.v1.RevokeNodeResponse
+	118, // 118: splay.v1.Splay.RemoveNode:output_type -> splay.v1.RemoveNodeResponse
+	119, // 119: splay.v1.Splay.DeclareOff:output_type -> splay.v1.DeclareOffResponse
+	120, // 120: splay.v1.Splay.UnlockNode:output_type -> splay.v1.UnlockNodeResponse
+	121, // 121: splay.v1.Splay.DeclareStopped:output_type -> splay.v1.DeclareStoppedResponse
+	122, // 122: splay.v1.Splay.GetSite:output_type -> splay.v1.GetSiteResponse
+	123, // 123: splay.v1.Splay.GetHistory:output_type -> splay.v1.GetHistoryResponse
+	124, // 124: splay.v1.Splay.ListHistorySeries:output_type -> splay.v1.ListHistorySeriesResponse
+	125, // 125: splay.v1.Splay.GetGridReport:output_type -> splay.v1.GetGridReportResponse
+	126, // 126: splay.v1.Splay.GetCoherence:output_type -> splay.v1.GetCoherenceResponse
+	127, // 127: splay.v1.Splay.SetCap:output_type -> splay.v1.SetCapResponse
+	128, // 128: splay.v1.Splay.SetLeastLevel:output_type -> splay.v1.SetLeastLevelResponse
+	129, // 129: splay.v1.Splay.SetOutageCap:output_type -> splay.v1.SetOutageCapResponse
+	130, // 130: splay.v1.Splay.Curtail:output_type -> splay.v1.CurtailResponse
+	131, // 131: splay.v1.Splay.EndCurtailment:output_type -> splay.v1.EndCurtailmentResponse
+	132, // 132: splay.v1.Splay.ListCurtailments:output_type -> splay.v1.ListCurtailmentsResponse
+	133, // 133: splay.v1.Splay.GetFlex:output_type -> splay.v1.GetFlexResponse
+	134, // 134: splay.v1.Splay.SetSwing:output_type -> splay.v1.SetSwingResponse
+	135, // 135: splay.v1.Splay.SetWiring:output_type -> splay.v1.SetWiringResponse
+	136, // 136: splay.v1.Splay.GetWiring:output_type -> splay.v1.GetWiringResponse
+	137, // 137: splay.v1.Splay.SetLimit:output_type -> splay.v1.SetLimitResponse
+	138, // 138: splay.v1.Splay.ReportSources:output_type -> splay.v1.ReportSourcesResponse
+	139, // 139: splay.v1.Splay.ReportMeters:output_type -> splay.v1.ReportMetersResponse
+	140, // 140: splay.v1.Splay.TryLosses:output_type -> splay.v1.TryLossesResponse
+	141, // 141: splay.v1.Splay.ListCapChanges:output_type -> splay.v1.ListCapChangesResponse
+	142, // 142: splay.v1.Splay.Lock:output_type -> splay.v1.LockResponse
+	143, // 143: splay.v1.Splay.Stall:output_type -> splay.v1.StallResponse
+	144, // 144: splay.v1.Splay.ListControllers:output_type -> splay.v1.ListControllersResponse
+	145, // 145: splay.v1.Splay.AddController:output_type -> splay.v1.AddControllerResponse
+	146, // 146: splay.v1.Splay.RemoveController:output_type -> splay.v1.RemoveControllerResponse
+	147, // 147: splay.v1.Splay.ListAllocators:output_type -> splay.v1.ListAllocatorsResponse
+	148, // 148: splay.v1.Splay.AddAllocator:output_type -> splay.v1.AddAllocatorResponse
+	149, // 149: splay.v1.Splay.RemoveAllocator:output_type -> splay.v1.RemoveAllocatorResponse
+	150, // 150: splay.v1.Splay.StepDown:output_type -> splay.v1.StepDownResponse
+	151, // 151: splay.v1.Splay.TrustDisk:output_type -> splay.v1.TrustDiskResponse
+	152, // 152: splay.v1.Splay.Backup:output_type -> splay.v1.BackupResponse
+	153, // 153: splay.v1.Splay.ConfirmCap:output_type -> splay.v1.ConfirmCapResponse
+	154, // 154: splay.v1.Splay.ReleaseQueue:output_type -> splay.v1.ReleaseQueueResponse
+	155, // 155: splay.v1.Splay.CreateToken:output_type -> splay.v1.CreateTokenResponse
+	156, // 156: splay.v1.Splay.ListTokens:output_type -> splay.v1.ListTokensResponse
+	157, // 157: splay.v1.Splay.RevokeToken:output_type -> splay.v1.RevokeTokenResponse
+	158, // 158: splay.v1.Splay.GetKeys:output_type -> splay.v1.GetKeysResponse
+	159, // 159: splay.v1.Splay.SetProvider:output_type -> splay.v1.SetProviderResponse
+	160, // 160: splay.v1.Splay.GetProvider:output_type -> splay.v1.GetProviderResponse
+	161, // 161: splay.v1.Splay.GetIssuer:output_type -> splay.v1.GetIssuerResponse
+	162, // 162: splay.v1.Splay.BeginSignIn:output_type -> splay.v1.BeginSignInResponse
+	163, // 163: splay.v1.Splay.FinishSignIn:output_type -> splay.v1.FinishSignInResponse
+	164, // 164: splay.v1.Splay.SignOut:output_type -> splay.v1.SignOutResponse
+	165, // 165: splay.v1.Splay.WhoAmI:output_type -> splay.v1.WhoAmIResponse
+	83,  // [83:166] is the sub-list for method output_type
+	0,   // [0:83] is the sub-list for method input_type
 	0,   // [0:0] is the sub-list for extension type_name
 	0,   // [0:0] is the sub-list for extension extendee
 	0,   // [0:0] is the sub-list for field type_name
@@ -479,6 +484,7 @@ func file_splay_v1_splay_proto_init() {
 	file_splay_v1_node_proto_init()
 	file_splay_v1_outage_proto_init()
 	file_splay_v1_quota_proto_init()
+	file_splay_v1_ranks_proto_init()
 	file_splay_v1_secret_proto_init()
 	file_splay_v1_signin_proto_init()
 	file_splay_v1_site_proto_init()

@@ -125,6 +125,16 @@ ReadLogsResponse = TypedDict("ReadLogsResponse", {
     "written": "int",
     "ranks": "int",
 }, total=False)
+ListRanksRequest = TypedDict("ListRanksRequest", {
+    "id": "int",
+    "from_rank": "int",
+    "page_size": "int",
+}, total=False)
+ListRanksResponse = TypedDict("ListRanksResponse", {
+    "ranks": "List[Rank]",
+    "total": "int",
+    "attempt": "int",
+}, total=False)
 ListOffsetsRequest = TypedDict("ListOffsetsRequest", {
     "consistency": "str",
     "job": "int",
@@ -993,6 +1003,12 @@ JobRanges = TypedDict("JobRanges", {
     "filter": "JobFilter",
     "ranges": "List[JobRange]",
 }, total=False)
+Rank = TypedDict("Rank", {
+    "rank": "int",
+    "node_name": "str",
+    "problem": "str",
+    "cards": "List[RankCard]",
+}, total=False)
 UserEnergy = TypedDict("UserEnergy", {
     "user": "str",
     "energy_j": "float",
@@ -1632,6 +1648,14 @@ JobRange = TypedDict("JobRange", {
     "from_id": "int",
     "to_id": "int",
 }, total=False)
+RankCard = TypedDict("RankCard", {
+    "gpu": "int",
+    "draw_w": "float",
+    "limit_w": "float",
+    "utilisation": "float",
+    "memory_used_bytes": "int",
+    "memory_bytes": "int",
+}, total=False)
 Guarantee = TypedDict("Guarantee", {
     "gpus": "int",
     "borrow_gpus": "int",
@@ -1868,6 +1892,15 @@ class Calls(abc.ABC):
         ranks_only: bool | None = None,
     ) -> ReadLogsResponse:
         return self._call("ReadLogs", ReadLogsResponse, False, {"id": id, "rank": rank, "attempt": attempt, "offset": offset, "node": node, "ranks_only": ranks_only})
+
+    def list_ranks(
+        self,
+        *,
+        id: int | None = None,
+        from_rank: int | None = None,
+        page_size: int | None = None,
+    ) -> ListRanksResponse:
+        return self._call("ListRanks", ListRanksResponse, False, {"id": id, "from_rank": from_rank, "page_size": page_size})
 
     def list_offsets(
         self,

@@ -377,3 +377,15 @@ func TestMPIRanksAreWarnedOnceAndAFailedLaunchFailsTheJob(t *testing.T) {
 	s.refuses("submit --wait --gpus 4 --mpi"+mpiOnOneMachine+"-- mpirun --launch-agent /absent/orted true", "did not succeed")
 	s.shows("logs 2", "exited with code 127")
 }
+
+func TestTopShowsEachRankAndNamesOneThatIsSilent(t *testing.T) {
+	s := newSessionSite(t)
+	s.run("submit --gpus 4" + as("ada") + "-- sleep 600")
+	s.matches("top 1"+as("ada"), `(?:\n[01] +[ab] +[01] +\d+ W +\d+ W +- +- *){4}\n$`)
+	s.matches("top 1 --from-rank 1 --limit 1", `MEMORY *\n1 .*\n1 .*\n1 of 2 ranks`)
+	s.agents["b"].stop()
+	s.matches("top 1", `b +- +- +- +- +its node does not answer`)
+	s.startAgent("b")
+	s.run("cancel 1")
+	s.shows("top 1", "the job is not running")
+}

@@ -20,6 +20,7 @@ certificate and never sees your token, and the page outlives any one controller.
 	}
 	port := cmd.Flags().Uint16("port", 0, "`port` to listen on; any free one if 0")
 	at := cmd.Flags().String("at", "", "open the history of the ten minutes around this `time`, or around an age such as 2h")
+	manage := cmd.Flags().Bool("manage", false, "let the link also show your jobs' output and ranks, and cancel them")
 	return action(cmd, func(ctx context.Context, s *session) error {
 		now, err := s.nowFor(ctx, *at)
 		if err != nil {
@@ -37,6 +38,9 @@ certificate and never sees your token, and the page outlives any one controller.
 			return wrong("--port: %w", err)
 		}
 		defer gateway.Close()
+		if *manage {
+			gateway.LetManage(s.Client)
+		}
 		link := gateway.Link
 		if middle != nil {
 			link = gateway.HistoryLink(middle.AsTime().Add(-5*time.Minute), middle.AsTime().Add(5*time.Minute))

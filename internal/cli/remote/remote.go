@@ -34,7 +34,7 @@ var ErrJobFailed = errors.New("did not succeed")
 // JobCommands returns the commands for those who run jobs.
 func JobCommands() []*cobra.Command {
 	return []*cobra.Command{loginCommand(), logoutCommand(), submitCommand(), jobsCommand(), describeCommand(), logsCommand(), waitCommand(), cancelCommand(), holdCommand(),
-		shellCommand(), execCommand(), forwardCommand(), rshCommand(),
+		topCommand(), shellCommand(), execCommand(), forwardCommand(), rshCommand(),
 		signalCommand(), requeueCommand(), updateCommand(), secretsCommand(), quotaCommand(), projectsCommand(), usageCommand()}
 }
 

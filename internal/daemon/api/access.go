@@ -36,6 +36,7 @@ var allowed = map[string][]auth.Role{
 	pb.SplayRequeueJobProcedure: users,
 	pb.SplayUpdateJobProcedure:  users,
 	pb.SplayReadLogsProcedure:   users,
+	pb.SplayListRanksProcedure:  users,
 
 	pb.SplaySetSecretProcedure:   users,
 	pb.SplayListSecretsProcedure: users,

@@ -53,7 +53,7 @@ func TestEachRoleMayMakeOnlyItsOwnCalls(t *testing.T) {
 		"":                                  strangers,
 		must(auth.New()).Sign(auth.Founder): strangers,
 		s.Cluster.Sign(auth.NewClaims(auth.Viewer, "v")):    seeing,
-		s.Cluster.Sign(auth.NewClaims(auth.User, "u")):      seeing + " Submit CancelJob CancelJobs HoldJobs SignalJob RequeueJob UpdateJob ReadLogs SetSecret ListSecrets",
+		s.Cluster.Sign(auth.NewClaims(auth.User, "u")):      seeing + " Submit CancelJob CancelJobs HoldJobs SignalJob RequeueJob UpdateJob ReadLogs ListRanks SetSecret ListSecrets",
 		s.Cluster.Sign(auth.NewClaims(auth.Enroller, "e")):  anyone + " Enrol",
 		s.Cluster.Sign(auth.NodeClaims(1)):                  anyone + " Enrol GetTask AwaitRelease Adopt DeclareStopped",
 		s.Cluster.Sign(auth.NewClaims(auth.Scheduler, "s")): seeing + " Reserve",

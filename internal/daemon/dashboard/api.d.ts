@@ -13,6 +13,7 @@ declare namespace pb {
     UpdateJob: [UpdateJobRequest, UpdateJobResponse];
     WaitJob: [WaitJobRequest, WaitJobResponse];
     ReadLogs: [ReadLogsRequest, ReadLogsResponse];
+    ListRanks: [ListRanksRequest, ListRanksResponse];
     ListOffsets: [ListOffsetsRequest, ListOffsetsResponse];
     ListEnergy: [ListEnergyRequest, ListEnergyResponse];
     GetUsage: [GetUsageRequest, GetUsageResponse];
@@ -107,6 +108,8 @@ declare namespace pb {
   interface WaitJobResponse { freshness?: Freshness; job?: Job; }
   interface ReadLogsRequest { id: string; rank: number; attempt: number; offset: string; node: number; ranks_only: boolean; }
   interface ReadLogsResponse { data: string; next_offset: string; attempt: number; end: boolean; retried: boolean; node: number; freshness?: Freshness; written: string; ranks: number; }
+  interface ListRanksRequest { id: string; from_rank: number; page_size: number; }
+  interface ListRanksResponse { ranks: Array<Rank>; total: number; attempt: number; }
   interface ListOffsetsRequest { consistency: string; job: string; page_size: number; page_token: string; }
   interface ListOffsetsResponse { freshness?: Freshness; offsets: Array<Offset>; next_page_token: string; }
   interface ListEnergyRequest { consistency: string; page_size: number; page_token: string; }
@@ -259,6 +262,7 @@ declare namespace pb {
   interface Offset { job: string; seq: number; delay_s: number; from?: string; total_s: number; }
   interface Attempts { latest: Array<Attempt>; omitted: number; downtime_s: number; }
   interface JobRanges { user: string; filter?: JobFilter; ranges: Array<JobRange>; }
+  interface Rank { rank: number; node_name: string; problem: string; cards: Array<RankCard>; }
   interface UserEnergy { user: string; energy_j: number; queued_jobs: number; running_jobs: number; gpus: number; unmeasured_gpu_s: number; }
   interface Usage { month: string; user: string; project: string; gpu_hours: number; energy_j: number; unmeasured_gpu_hours: number; estimated_lost_gpu_hours: number; estimated_lost_to_caps_gpu_hours: number; }
   interface RecordGap { from?: string; to?: string; cause: string; text: string; }
@@ -326,6 +330,7 @@ declare namespace pb {
   interface Slowdown { total_s: number; least_s?: number; most_s?: number; caps_s: number; swing_s: number; offsets_s: number; outages_s: number; other_s: number; }
   interface Attempt { number: number; began?: string; stopped?: string; ended?: string; cause: string; reason: string; downtime_s?: number; }
   interface JobRange { from_id: string; to_id: string; }
+  interface RankCard { gpu: number; draw_w?: number; limit_w?: number; utilisation?: number; memory_used_bytes?: string; memory_bytes?: string; }
   interface Guarantee { gpus: number; borrow_gpus?: number; weight: number; }
   interface SettingChange { of: string; field: string; old: string; new: string; }
   interface Witness { address: string; key: string; }

@@ -37,6 +37,8 @@ type Gateway struct {
 	// until the gateway closes.
 	Link   string
 	server *http.Server
+	mux    *http.ServeMux
+	key    string
 }
 
 // Open starts a Gateway on a port of 127.0.0.1, or on any free one if port is 0.
@@ -73,8 +75,22 @@ func Open(cluster pb.SplayClient, port int) (*Gateway, error) {
 	mux.Handle("POST "+pb.SplayGetGridReportProcedure, relay(cluster.GetGridReport).behind(key, reportPatience))
 	// The key is in the fragment, which a browser sends to nobody.
 	g := &Gateway{Link: "http://" + listener.Addr().String() + "/#key=" + key, server: &http.Server{Handler: mux, ReadTimeout: 10 * time.Second}}
+	g.mux = mux
+	g.key = key
 	go func() { _ = g.server.Serve(listener) }()
 	return g, nil
+}
+
+// LetManage has the key also read jobs' output and ranks, and cancel jobs, as far as the client's token may.
+// A link is often passed on, so it does none of that unless it is asked to.
+func (g *Gateway) LetManage(cluster pb.SplayClient) {
+	for procedure, call := range map[string]relayed{
+		pb.SplayReadLogsProcedure:  relay(cluster.ReadLogs),
+		pb.SplayListRanksProcedure: relay(cluster.ListRanks),
+		pb.SplayCancelJobProcedure: relay(cluster.CancelJob),
+	} {
+		g.mux.Handle("POST "+procedure, call.behind(g.key, patience))
+	}
 }
 
 // HistoryLink is Link for the history of a range of time.

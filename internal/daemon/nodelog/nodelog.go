@@ -1,5 +1,5 @@
-// Package nodelog carries a task's output from its node to a controller. Both
-// ends are here; TLS, which admits only controllers, is the caller's to set up.
+// Package nodelog carries a task's output, and its accelerators' readings, from its node to a controller.
+// Both ends are here; TLS, which admits only controllers, is the caller's to set up.
 package nodelog
 
 import (

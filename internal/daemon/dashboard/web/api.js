@@ -38,6 +38,7 @@ export async function call(name, request, patienceMs = usualPatienceMs) {
     });
     body = await response.json();
   } catch {
+    if (response?.status === 404) throw new Failure("unimplemented", `${location.host} does not serve ${name}`);
     throw new Failure("unavailable", `${location.host} does not answer`);
   }
   if (!response.ok) throw new Failure(body.code, body.message);

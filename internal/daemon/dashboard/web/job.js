@@ -4,6 +4,7 @@ import { call, Failure, Feed } from "./api.js";
 import { html, show } from "./dom.js";
 import { between, count, energy, moment, percent, seconds, several, span, stateOf, watts } from "./format.js";
 import { duration, stateTag } from "./jobs.js";
+import { ownersParts } from "./owner.js";
 import { empty, markStale, meter, nodeLink, table, tag, tile, usersText } from "./parts.js";
 import { Plot } from "./plot.js";
 
@@ -89,6 +90,7 @@ export function jobPage(id) {
     if (!/^[1-9]\d{0,17}$/.test(id)) throw new Failure("invalid_argument", `“${id.slice(0, 40)}” is not a job's number`);
     return call("GetJob", { id });
   });
+  const owners = ownersParts(id, feed);
 
   function draw() {
     const answer = feed.value;
@@ -122,6 +124,7 @@ export function jobPage(id) {
     showPhases(rhythm, feed.age);
     markStale("phases-panel", heardAge);
     for (const part of ["job-head", "attempts-panel", "events-panel", "placement-panel"]) markStale(part, stale);
+    owners.draw();
     showAttempts(job, answer.attempts);
     show(
       "events",
@@ -142,5 +145,5 @@ export function jobPage(id) {
       placement.length > mostRanks && empty(`and ${several(placement.length - mostRanks, "more node")}`),
     );
   }
-  return { id: "job", section: "#/jobs", title: `Job ${id}`, main: feed, others: [], draw };
+  return { id: "job", section: "#/jobs", title: `Job ${id}`, main: feed, others: owners.feeds, draw };
 }

@@ -124,6 +124,21 @@ nvmlReturn_t nvmlDeviceGetMigMode(nvmlDevice_t device, unsigned *current, unsign
 	return NVML_SUCCESS;
 }
 
+// A card that wants more than its idle draw is busy, and has a GiB in use for each 10 W.
+nvmlReturn_t nvmlDeviceGetUtilizationRates(nvmlDevice_t device, nvmlUtilization_t *rates) {
+	ENTER(device);
+	rates->gpu = rates->memory = natural_mw(c) > 1000 * IDLE_W ? 97 : 0;
+	return NVML_SUCCESS;
+}
+
+nvmlReturn_t nvmlDeviceGetMemoryInfo(nvmlDevice_t device, nvmlMemory_t *memory) {
+	ENTER(device);
+	memory->total = 80ULL << 30;
+	memory->used = (unsigned long long)(natural_mw(c) / 10000) << 30;
+	memory->free = memory->total - memory->used;
+	return NVML_SUCCESS;
+}
+
 nvmlReturn_t nvmlDeviceSetPersistenceMode(nvmlDevice_t device, nvmlEnableState_t mode) {
 	ENTER(device);
 	c->persistent = mode == NVML_FEATURE_ENABLED;
