@@ -34,6 +34,8 @@ A `driver` decides what a command sees, and nothing else. The supervisor stays o
 
 **Turns.** The leader lets 64 nodes call a registry at once for each user. The turns are in its memory, since a wrong count costs only load on the registry.
 
+**Spares pull ahead.** A spare that pulled only when it was needed would add 19 s or more to a restart with the PyTorch image below. A field in the spare's assignment would have put an entry in the log and a change on the lease plane, for what only fills a cache. So the leader tells each spare every 2 s, on the connection that carries logs, and an order that is not repeated lapses. A spare takes its turn like any node, but only after the job's own nodes have pulled. The test restarts a gang onto its spare while the registry refuses everything.
+
 **A bad image is no evidence against a node.** A run of quick failures of two users sets a node aside, and a missing image fails quickly. The node therefore names the image's fault to the controllers, which also gives the job its reason. Ignoring such failures altogether [let one node swallow the queue](bugs/a-node-that-could-pull-nothing-swallowed-the-queue.md).
 
 ## Figures
@@ -57,8 +59,7 @@ The runner's tests of images pass with runc 1.1.5 and 1.4.1, both where the mach
 ## Not done
 
 - No real accelerator or NVIDIA's own CDI file has been tried, and no registry with TLS or a token service but the tests' own.
-- A spare does not pull ahead. It pulls at the barrier when it is needed.
 - Placement ignores which nodes have an image, or may pull it. Backfill does not allow for a pull, so a job with a cold image can delay the front of the queue by as long as that takes.
-- A job keeps its admission under the cap while it pulls, and the pace of starts counts it from its placement.
+- A job keeps its admission under the cap while it pulls, and the pace of starts counts it from its placement. It is granted no watts, so running jobs use them. To give the admission up too would let small jobs take it during each pull, and a wide job might then never start.
 - The CDI's hooks for after a container's end are not run.
 - The simulator plays no pulls, so the marks are in a search of their own, and not in the mixed searches.

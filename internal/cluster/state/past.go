@@ -56,6 +56,9 @@ func (j *Job) keepAttempt(old *Job, stopped, ended site.Time) {
 		Number: j.AttemptNumber, Began: began, Stopped: min(max(cmp.Or(stopped, ended), began), ended), Ended: ended,
 		Cause: attemptEnd(old, j).Cause, Reason: j.Reason,
 	}
+	if j.ImageFault != "" && attempt.Cause == events.Exited {
+		attempt.Reason += ": " + j.ImageFault
+	}
 	if len(j.Past.Attempts) == KeepAttempts {
 		downtime, _ := j.Downtime(0)
 		j.Past.Dropped++

@@ -118,6 +118,7 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 	served.Handle("/", nodelog.Handler(c.ReadLog))
 	served.Handle(vouchd.OrderPattern, m.beWitness(ctx, logs.Addr()))
 	served.Handle(nodelog.CardsPattern, nodelog.CardsHandler(m.gauges().read))
+	served.Handle(nodelog.AheadPattern, nodelog.AheadHandler(c.PullAhead))
 	served.Handle(session.Pattern, c.serveSession(ctx))
 	go c.servePeers(ctx, runner.PeersAddress(config.Hook), api)
 	go nodelog.Serve(ctx, logs, m.certificate.server.Load, served)

@@ -12,6 +12,7 @@ import (
 )
 
 // The invariant: a secret's value leaves a controller only for a node that is about to start a task of its user's which needs it.
+// A registry's login also goes to a spare of such a job, which is about to pull its image.
 
 // maxSecretBytes bounds one value. A cloud's key file for a registry has about 3 KiB.
 const maxSecretBytes = 32 << 10
@@ -69,18 +70,25 @@ func (s *service) ListSecrets(ctx context.Context, q *pb.ListSecretsRequest) (*p
 // giveSecrets adds a job's secrets and its registry's login to the answer for one of its nodes. It leaves
 // out one that has been deleted or cannot be read, and the node then fails the task with that cause.
 func (s *service) giveSecrets(replicated *state.State, job *state.Job, response *pb.GetTaskResponse) {
-	user, keys := replicated.User(job.User), s.keys.Load()
-	open := func(name string) (string, error) {
-		secret, _ := user.Secret(name)
-		return keys.OpenSecret(job.User, name, secret.Sealed)
-	}
 	response.Secrets = map[string]string{}
 	for _, name := range job.Secrets {
-		if value, err := open(name); err == nil {
+		if value, err := s.openSecret(replicated, job.User, name); err == nil {
 			response.Secrets[name] = value
 		}
 	}
+	response.RegistryLogin = s.registryLogin(replicated, job)
+}
+
+func (s *service) openSecret(replicated *state.State, user, name string) (string, error) {
+	owner := replicated.User(user)
+	secret, _ := owner.Secret(name)
+	return s.keys.Load().OpenSecret(user, name, secret.Sealed)
+}
+
+// registryLogin returns the user's for a job's image. With "", a node pulls as anybody can.
+func (s *service) registryLogin(replicated *state.State, job *state.Job) (login string) {
 	if image, err := site.ParseImage(job.Image); job.Image != "" && err == nil {
-		response.RegistryLogin, _ = open(site.LoginPrefix + image.Registry) // with none, the node pulls as anybody can
+		login, _ = s.openSecret(replicated, job.User, site.LoginPrefix+image.Registry)
 	}
+	return login
 }

@@ -155,6 +155,7 @@ func (p *process) run(ctx context.Context) (err error) {
 	planes.Go(func() { control.inbox.Run(running, control, controlBatch) })
 	planes.Go(func() { keepHistory(running, handler) })
 	go handler.RenewSignIns(running)
+	go handler.WarmSpares(running)
 	go p.directory.resolve(running)
 	go control.explainWaiting(running)
 	planes.Go(func() { control.watchClocks(running) })

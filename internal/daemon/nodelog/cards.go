@@ -37,18 +37,23 @@ func CardsHandler(read func() []Card) http.Handler {
 
 // ReadCards fetches them from the node at address.
 func ReadCards(ctx context.Context, client *http.Client, address string) (cards []Card, err error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+cardsPath, nil)
+	err = exchange(ctx, client, http.MethodGet, "https://"+address+cardsPath, nil, &cards)
+	return cards, err
+}
+
+// exchange makes a request whose answer is a little JSON.
+func exchange(ctx context.Context, client *http.Client, method, url string, body io.Reader, answer any) error {
+	request, err := http.NewRequestWithContext(ctx, method, url, body)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	response, err := client.Do(request)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("its agent answered %s", response.Status)
+		return fmt.Errorf("its agent answered %s", response.Status)
 	}
-	err = json.NewDecoder(io.LimitReader(response.Body, bounded.Small)).Decode(&cards)
-	return cards, err
+	return json.NewDecoder(io.LimitReader(response.Body, bounded.Small)).Decode(answer)
 }

@@ -1,5 +1,5 @@
-// Package nodelog carries a task's output, and its accelerators' readings, from its node to a controller.
-// Both ends are here; TLS, which admits only controllers, is the caller's to set up.
+// Package nodelog carries what a controller asks of a node: a task's output, its accelerators' readings, and a
+// spare's pull of an image. Both ends are here; TLS, which admits only controllers, is the caller's to set up.
 package nodelog
 
 import (

@@ -184,6 +184,7 @@ type Runner struct {
 	logEnds    map[key]int64 // of spent attempts that are no longer in tasks, since a stalled disk may lack their results
 	owed       []key         // the attempts whose prolog an earlier agent began, and that have no directory, until the first Run
 	prefetches map[key]*prefetch
+	aheads     map[site.JobID]*ahead
 	listed     []key
 	told       bool       // Run has been called
 	siteClock  site.Clock // see [Runner.SetSiteTime]
@@ -229,6 +230,7 @@ func Open(config Config) (*Runner, error) {
 	}
 	r := &Runner{config: config, tasks: map[key]*task{}, spent: map[key]bool{}, logEnds: map[key]int64{}, untidy: make(chan struct{}, 1)}
 	r.prefetches = map[key]*prefetch{}
+	r.aheads = map[site.JobID]*ahead{}
 	r.contain()
 	known, err := r.onDisk()
 	if err != nil {
