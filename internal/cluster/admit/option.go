@@ -54,8 +54,9 @@ func (o option) in(layout state.Layout) option {
 // options returns the ways in which a job could run if the nodes were free and up. They leave its Exclude aside.
 func (p *pool) options(s *state.State, d state.Demand) (options []option) {
 	all := option{request: d.Request, listed: idsIn(s, d.NodeList), within: d.Within}
+	allows := d.Allower()
 	all.groups = slices.DeleteFunc(slices.Clone(p.groups), func(g *group) bool {
-		return g.usable == 0 || g.size == 0 && d.Accelerators > 0 || g.unlent && borrows(d) || !d.Allows(g.model) || !d.RunsOn(g.resources)
+		return g.usable == 0 || g.size == 0 && d.Accelerators > 0 || g.unlent && borrows(d) || !allows(g.model) || !d.RunsOn(g.resources)
 	})
 	if d.Shape != state.Even {
 		all.packs = len(p.survey.named) > 0

@@ -117,7 +117,7 @@ func (c *Controller) updateHost() {
 			u.Removed = append(u.Removed, id)
 		} else {
 			outlet, rack := c.state.Outlet(node)
-			if c.state.RackOf(node.Name) == nil {
+			if !c.state.Lists(node) {
 				rack = len(c.state.Wiring().Racks) // a restore's wiring may leave a node out
 			}
 			above := c.state.Above(node)

@@ -108,3 +108,20 @@ func BenchmarkLongestWiredTurn(b *testing.B) {
 		b.ReportMetric(turn.Seconds()*1e3, "ms-state-"+name)
 	}
 }
+
+// BenchmarkWiredSubmission applies one submission to the state of that site, under a grid's limit.
+func BenchmarkWiredSubmission(b *testing.B) {
+	g := sealedAndWired(10_417)
+	g.Jobs, g.Swing.Sealed = nil, new(true)
+	g.Swing.Limits = []corridor.Limit{{Window: 5 * time.Second, Watts: g.Cap / 10}}
+	s, err := genesis.Build(g)
+	if err != nil {
+		b.Fatal(err)
+	}
+	for b.Loop() {
+		spec := state.Spec{User: "ada", Accelerators: 8, Model: "kind1", Shape: state.Even}
+		if result, _ := s.Apply(&state.Command{Submit: &state.Submit{Spec: spec}}); result.Refusal != nil {
+			b.Fatal(result.Refusal)
+		}
+	}
+}

@@ -28,8 +28,8 @@ func (c *Controller) touchRewired(racks map[int]bool) {
 		}
 	}
 	for _, rack := range slices.Sorted(maps.Keys(racks)) {
-		for node := range c.state.NodesOfRack(rack) {
-			c.host.touch(node.ID)
+		for id := range c.state.IDsOfRack(rack) {
+			c.host.touch(id)
 		}
 	}
 }
@@ -79,7 +79,7 @@ func (l *leader) observeWiring(t *wire.Telemetry) {
 	w := l.watchedWiring()
 	w.keepReport(l.now, t)
 	for _, load := range t.Racks {
-		if node := l.state.Node(load.Node); load.Nodes > 0 && node != nil && l.state.RackOf(node.Name) != nil {
+		if node := l.state.Node(load.Node); load.Nodes > 0 && node != nil && l.state.Lists(node) {
 			_, rack := l.state.Outlet(node)
 			w.racks[rack] = dated[wire.RackLoad]{load, l.now}
 		}

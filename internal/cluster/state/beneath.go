@@ -93,7 +93,7 @@ func (s *State) addToPools(node *Node, pools []int, sign int) {
 	var own Tally
 	s.addNode(&own, node, sign)
 	own.Waiting = site.Watts(sign) * s.WaitingWatts(node)
-	peak, fixed := s.RackOf(node.Name).NodePeak, s.possiblyFixed(node)
+	peak, fixed := s.wired.racks[s.RackNumber(node)].NodePeak, s.possiblyFixed(node)
 	for _, at := range pools {
 		p := &s.pools[at]
 		p.nodePeaks += site.Watts(sign) * peak
@@ -130,7 +130,7 @@ func (s *State) PoolsOf(node *Node) []int {
 	if !s.wired.limited {
 		return nil
 	}
-	rack, listed := s.wired.element(node.Name)
+	rack, listed := s.RackIndex(node)
 	if !listed {
 		return nil
 	}
@@ -310,7 +310,7 @@ func (s *State) NodesBeneath(name string) iter.Seq[*Node] {
 			return
 		}
 		for node := range s.Nodes(0) {
-			rack, listed := s.wired.element(node.Name)
+			rack, listed := s.RackIndex(node)
 			if listed && slices.Contains(s.wired.Above(rack), limit) && !yield(node) {
 				return
 			}

@@ -2,7 +2,6 @@ package state
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 	"strings"
 
@@ -77,7 +76,7 @@ func (s *State) Division() *Division { return &s.head.Division }
 
 // Outlet returns a node's slices, and its rack's place in the [State.Tree]. One that is not listed has none.
 func (s *State) Outlet(node *Node) (_ wiring.Outlet, rack int) {
-	rack, listed := s.wired.element(node.Name)
+	rack, listed := s.RackIndex(node)
 	if !listed || !s.wired.limited {
 		return wiring.Outlet{}, 0
 	}
@@ -88,8 +87,15 @@ func (s *State) Outlet(node *Node) (_ wiring.Outlet, rack int) {
 
 // Ceiling returns the most that the named limits let a node draw on its own slices with no raise, floor included. It is NoCap if none binds.
 func (s *State) Ceiling(name string) site.Watts {
+	return s.ceilingIn(s.wired.element(name))
+}
+
+// ceilingOf is [State.Ceiling] for a node that has a record.
+func (s *State) ceilingOf(node *Node) site.Watts { return s.ceilingIn(s.RackIndex(node)) }
+
+func (s *State) ceilingIn(rack int, listed bool) site.Watts {
 	ceiling := site.Watts(NoCap)
-	if rack, listed := s.wired.element(name); listed && s.wired.limited {
+	if listed && s.wired.limited {
 		for _, slice := range s.outlets[rack].Slices {
 			ceiling = min(ceiling, slice.Firm)
 		}
@@ -190,7 +196,7 @@ func (s *State) followFloor(old, node *Node) {
 		before = s.surelyFixed(old)
 		after = max(s.surelyFixed(node), before)
 	}
-	s.redivide = s.redivide || before != after && max(before, after) > s.Ceiling(node.Name)
+	s.redivide = s.redivide || before != after && max(before, after) > s.ceilingOf(node)
 }
 
 // followFloors ends a command.
@@ -229,23 +235,6 @@ func (s *State) limitOrders() (map[int]wiring.Lowering, map[int]site.Watts) {
 	return lowered, excess
 }
 
-// RackNumber returns the place of a node's rack in the [State.Tree], or 0 if it is not listed.
-func (s *State) RackNumber(node *Node) int {
-	rack, _ := s.wired.element(node.Name)
-	return rack
-}
-
-// NodesOfRack yields the enrolled nodes of an element of the [State.Tree].
-func (s *State) NodesOfRack(rack int) iter.Seq[*Node] {
-	return func(yield func(*Node) bool) {
-		for _, name := range s.wired.names[rack] {
-			if node := s.NodeByName(name); node != nil && !yield(node) {
-				return
-			}
-		}
-	}
-}
-
 // sameShare reports whether a limit needs no new Fit. One that is over its cap does whenever its least load changes, since that is what is in force.
 func (s *State) sameShare(a, b wiring.Share) bool {
 	sameBound := max(a.Cap, a.Least) == max(b.Cap, b.Least) || s.version < V4
@@ -265,6 +254,7 @@ func (s *State) rewire(next *wired, had []Raise) {
 	old, was := s.wired, s.head.Division
 	s.wired, s.head.Division, s.outlets, s.census = next, Division{}, nil, nil
 	s.pools = nil
+	s.seatAll()
 	defer s.tallyPools()
 	if !next.limited {
 		if s.head.Book.Wiring.Changed != 0 {
@@ -367,7 +357,7 @@ func (s *State) highestCeiling(node *Node) site.Watts {
 		return node.Hardware.NodePeak()
 	}
 	d, id := &s.head.Division, node.ID
-	rack, _ := s.wired.element(node.Name)
+	rack, _ := s.RackIndex(node)
 	return min(max(d.Highest[rack], heldBy(d.Holdouts, id), raiseOf(d.Raises, id).Highest), node.Hardware.NodePeak())
 }
 

@@ -240,15 +240,27 @@ func (s *State) powersUnequal(d Demand, layout Layout, required []Lot) bool {
 
 // lotsFor returns the nodes that a job could use, as if no accelerator needed less than each.
 func (s *State) lotsFor(d Demand, layout Layout, each site.Watts) []Lot {
-	return s.lotsOf(slices.Concat(slices.Collect(s.domainsFor(d, NoTier))...), d, layout, each)
+	lots, allows := make([]Lot, 0, len(s.feeders)), d.Allower()
+	for kinds := range s.domainsFor(d, NoTier) {
+		lots = s.appendLots(lots, kinds, &d, allows, layout, each)
+	}
+	slices.SortFunc(lots, Cheaper)
+	return lots
 }
 
-func (s *State) lotsOf(kinds []feederKind, d Demand, layout Layout, each site.Watts) (lots []Lot) {
-	for _, kind := range kinds {
-		if d.Allows(kind.Model) && d.RunsOn(kind.Resources) && (d.Shape != Even || kind.Model == layout.Model) {
+// lotsOf is [State.lotsFor] among some nodes.
+func (s *State) lotsOf(kinds []feederKind, d Demand, layout Layout, each site.Watts) []Lot {
+	lots := s.appendLots(nil, kinds, &d, d.Allower(), layout, each)
+	slices.SortFunc(lots, Cheaper)
+	return lots
+}
+
+func (s *State) appendLots(lots []Lot, kinds []feederKind, d *Demand, allows func(model string) bool, layout Layout, each site.Watts) []Lot {
+	for i := range kinds {
+		kind := &kinds[i]
+		if (d.Shape != Even || kind.Model == layout.Model) && d.RunsOn(kind.Resources) && allows(kind.Model) {
 			lots = append(lots, Lot{Feeder: kind.feeder, Model: kind.Model, Size: kind.Size, Each: max(each, s.LeastWatts(&kind.hardware)), Nodes: kind.Nodes})
 		}
 	}
-	slices.SortFunc(lots, Cheaper)
 	return lots
 }

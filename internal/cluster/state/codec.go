@@ -80,7 +80,7 @@ func (s *State) Encode() []byte {
 	put(contents{Head: head, Users: s.users.Len(), Tokens: s.tokens.Len(), Nodes: s.nodes.Len(), Jobs: s.jobs.Len()})
 	s.users.Scan(func(_ string, user User) bool { return put(user) })
 	s.tokens.Scan(func(_ string, token Token) bool { return put(token) })
-	s.nodes.Scan(func(_ site.NodeID, node *Node) bool { return put(node) })
+	s.Nodes(0)(func(node *Node) bool { return put(node) })
 	s.jobs.Scan(func(_ site.JobID, job *Job) bool { return put(job) })
 	s.marks.Scan(func(_ string, m mark) bool { return put(m) })
 	s.spent.byUser.Scan(func(key *spentKey) bool { return put(key) })
@@ -150,6 +150,7 @@ func decode(data []byte) (*State, error) {
 		return nil, wrong
 	}
 	s.wired, s.changes = wired, Changes{}
+	s.seatAll()
 	s.findOutlets()
 	s.tallyPools()
 	return s, s.head.Book.Check()

@@ -340,7 +340,10 @@ func TestALargeSnapshotIsWrittenInPiecesAndReadWhole(t *testing.T) {
 // BenchmarkFloodsOfEvents times what the largest commands cost the state's loop, and what a full log costs a snapshot.
 func BenchmarkFloodsOfEvents(b *testing.B) {
 	r := newRig(b, 125_000)
-	all := r.nodes.Keys()
+	var all []site.NodeID
+	for node := range r.Nodes(0) {
+		all = append(all, node.ID)
+	}
 	b.Run("125,000 nodes fall silent and come back", func(b *testing.B) {
 		for b.Loop() {
 			r.Apply(&Command{Contact: &Contact{Silent: all}})

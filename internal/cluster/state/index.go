@@ -70,6 +70,7 @@ func (s *State) putNode(old, node *Node) {
 	s.followFloor(old, node)
 	if old == nil {
 		s.names.Set(node.Name, node.ID)
+		s.seat(node)
 	} else {
 		s.reweigh(old, node)
 		s.tally(old, -1)
@@ -85,8 +86,9 @@ func (s *State) putNode(old, node *Node) {
 		}
 	}
 	if node.Removed {
-		s.nodes.Delete(node.ID)
+		s.nodes.Set(node.ID, nil)
 		s.names.Delete(node.Name)
+		s.seat(node)
 		s.forgetSharesOn(node)
 		return
 	}
@@ -116,6 +118,7 @@ func (s *State) addNode(t *Tally, node *Node, sign int) {
 	h := &node.Hardware
 	used, each := h.Accelerators-node.Free().Count(), s.LeastWatts(h)
 	t.Nodes += sign
+	t.overshoot += site.Watts(sign) * overshootAtFloor(h)
 	t.Exposure = t.Plus(node.Exposure(), site.Watts(sign))
 	t.Weights += site.Watts(sign) * node.Weight()
 	t.Gaps += site.Watts(sign) * node.Gap()

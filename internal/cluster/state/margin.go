@@ -95,7 +95,7 @@ func (s *State) crowdedLimit() *Refusal {
 		return refuse(Conflict, "%s, with each node that has not reported since the restore at its peak; %s", refusal.Reason, advice)
 	}
 	for node := range s.Nodes(0) {
-		rack, listed := s.wired.element(node.Name)
+		rack, listed := s.RackIndex(node)
 		if node.Margin == 0 || !listed {
 			continue
 		}

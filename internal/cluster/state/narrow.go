@@ -20,13 +20,12 @@ func (s *State) WithinCorridor(limit Cap, lendable, forJobs, full site.Watts) si
 }
 
 // NarrowestCorridor returns the least bound under which a job can start. Even a card whose least draw is its limit may overshoot.
-func (s *State) NarrowestCorridor() site.Watts {
-	var overshoot site.Watts
-	for node := range s.Nodes(0) {
-		floors := site.Watts(node.Hardware.Accelerators) * node.Hardware.Floor
-		overshoot += node.Hardware.Cost(floors) - floors + site.Watts(node.Hardware.Accelerators)
-	}
-	return 2 * overshoot
+func (s *State) NarrowestCorridor() site.Watts { return 2 * s.total.overshoot }
+
+// overshootAtFloor returns by how much a node's accelerators may pass their floors, with a watt each for rounding.
+func overshootAtFloor(h *site.Hardware) site.Watts {
+	floors := site.Watts(h.Accelerators) * h.Floor
+	return h.Cost(floors) - floors + site.Watts(h.Accelerators)
 }
 
 // beyondCorridor refuses a job whose loans the operator's limits on the swing have no width for, even with no other job.
@@ -38,7 +37,7 @@ func (s *State) beyondCorridor(d Demand) *Refusal {
 	for _, limit := range s.Limits() {
 		widths = append(widths, limit.Bound())
 	}
-	// Overshoot takes at most half of a bound that is kept, so most jobs need no look at every node.
+	// Overshoot takes at most half of a bound that is kept, and most jobs fit even then.
 	if len(widths) == 0 || s.carries(d, s.carriedAlone(corridor.Lendable(widths, corridor.Narrowest(widths)/2))) {
 		return nil
 	}
@@ -110,9 +109,9 @@ func (s *State) carriedAlone(lendable site.Watts) Supply {
 		}
 		return s.WithinCorridor(limit, lendable, forJobs, full)
 	}
-	carried := Supply{Site: under(WholeSite)}
+	carried := Supply{Site: under(WholeSite), Feeders: make([]site.Watts, len(s.feeders))}
 	for id := range s.feeders {
-		carried.Feeders = append(carried.Feeders, under(Cap(id)))
+		carried.Feeders[id] = under(Cap(id))
 	}
 	return carried
 }

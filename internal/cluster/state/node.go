@@ -161,6 +161,8 @@ type Tally struct {
 	Passing int
 	// awaiting counts those whose floors wait for the named limits, and revoked those whose credentials are void.
 	awaiting, revoked int
+	// overshoot sums [overshootAtFloor].
+	overshoot site.Watts
 	// Used counts the accelerators that tasks hold, UsedPeaks sums their peaks, and UsedSpans what they may cost above their floors.
 	Used                 int
 	UsedPeaks, UsedSpans site.Watts

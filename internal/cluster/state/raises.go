@@ -54,7 +54,7 @@ func (r Raise) falls() bool { return r.Highest > r.Ceiling }
 
 // RaisedCeiling is [State.Ceiling] with the node's raise.
 func (s *State) RaisedCeiling(node *Node) site.Watts {
-	return max(s.Ceiling(node.Name), raiseOf(s.head.Division.Raises, node.ID).Ceiling)
+	return max(s.ceilingOf(node), raiseOf(s.head.Division.Raises, node.ID).Ceiling)
 }
 
 // FixedWithRaises is [State.Fixed] with all that the raises take.
@@ -94,7 +94,7 @@ func (s *State) shrinkRaises(raises []Raise, parts map[int]wiring.Part) (shrunk 
 		if node == nil {
 			continue
 		}
-		rack, listed := s.wired.element(node.Name)
+		rack, listed := s.RackIndex(node)
 		if part, short := parts[rack]; listed && short {
 			has := min(s.held(node), raise.Watts)
 			raise.Watts = has + part.Of(raise.Watts-has)

@@ -144,15 +144,17 @@ func (c *Curtailment) lengthen(at site.Time, down, up time.Duration) bool {
 // partOfSwing returns the part of each limit on the swing that a scope's nodes may use. Each feeder of a sealed site
 // keeps to its own part, which goes by its floors, and the other feeders' jobs may be using all of theirs.
 func (s *State) partOfSwing(scope curtail.Scope) float64 {
-	feeders := map[site.FeederID]bool{scope.Feeder: scope.OnFeeder}
+	var feeders []site.FeederID
 	if limit, named := s.wired.Find(scope.Limit); named {
-		for _, feeder := range s.wired.Feeders(limit) {
-			feeders[feeder] = true
-		}
+		feeders = s.wired.Feeders(limit)
 	}
+	if scope.OnFeeder {
+		feeders = append(feeders, scope.Feeder)
+	}
+	slices.Sort(feeders)
 	var floors site.Watts
-	for id := range s.feeders {
-		if feeders[site.FeederID(id)] {
+	for _, id := range slices.Compact(feeders) {
+		if int(id) < len(s.feeders) {
 			floors += s.feeders[id].Floors
 		}
 	}

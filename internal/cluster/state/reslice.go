@@ -24,7 +24,7 @@ func (s *State) Needs(counts func(*Node) bool) (needs Needs, uneven bool) {
 	}
 	needs = Needs{}
 	for node := range s.Nodes(0) {
-		rack, listed := s.wired.element(node.Name)
+		rack, listed := s.RackIndex(node)
 		pinned := s.pinned(node) > 0
 		if !listed || len(node.Assignment.Tasks) == 0 || len(s.outlets[rack].Slices) == 0 && !pinned {
 			continue
@@ -42,7 +42,7 @@ func (s *State) pinned(node *Node) site.Watts {
 	if !s.curtailsALimit() || node.ProtectedWatts() == 0 {
 		return 0
 	}
-	rack, listed := s.wired.element(node.Name)
+	rack, listed := s.RackIndex(node)
 	for _, cut := range s.head.Book.Cuts {
 		limit, known := s.wired.Find(cut.Scope.Limit)
 		if listed && known && slices.Contains(s.wired.Above(rack), limit) {
@@ -110,7 +110,7 @@ func (s *State) Reslice(needs Needs, silent func(site.NodeID) bool) *Reslicing {
 	unheard := func(node *Node) bool { return silent(node.ID) && node.Weight() > 0 && !node.Stopped }
 	r.crowded = d.Kept && s.crowdsListed(unheard) != nil
 	for node := range s.Nodes(0) {
-		rack, listed := s.wired.element(node.Name)
+		rack, listed := s.RackIndex(node)
 		if !listed {
 			continue
 		}

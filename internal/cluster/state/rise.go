@@ -201,7 +201,7 @@ func (s *State) awaitRoom(node *Node, isNew bool) {
 	if !s.Covered(node) && s.total.Used > 0 {
 		s.head.Book.BeginTrial()
 	}
-	if node.Reserved() <= s.Ceiling(node.Name) {
+	if node.Reserved() <= s.ceilingOf(node) {
 		if s.crowdedFeeders()[node.Feeder] {
 			s.awaitHigherFloor(node)
 		}
@@ -281,7 +281,7 @@ func (s *State) endWaits() {
 	}
 	var crowded []bool
 	for _, node := range s.withRoom(waiting) {
-		if node.Reserved() > s.Ceiling(node.Name) {
+		if node.Reserved() > s.ceilingOf(node) {
 			if s.head.Book.Wiring.Fitting() {
 				continue
 			}

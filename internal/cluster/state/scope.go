@@ -58,7 +58,7 @@ func (s *State) Borne(node *Node, b *Beneath, watts site.Watts) site.Watts {
 
 // Above returns the named limits that a node's load can reach, by their places in the [State.Tree]. The caller must not change them.
 func (s *State) Above(node *Node) []int {
-	if rack, listed := s.wired.element(node.Name); listed && s.wired.limited {
+	if rack, listed := s.RackIndex(node); listed && s.wired.limited {
 		return s.wired.Above(rack)
 	}
 	return nil

@@ -56,11 +56,27 @@ func (d Demand) Compare(e Demand) int {
 // Allows reports whether the job may use a model of accelerator. Each word of the job's choice must
 // be a word of the model's name, so "h100" allows "NVIDIA H100 PCIe", and "a10" does not allow "A100".
 func (d Demand) Allows(model string) bool {
-	if d.Model == "" {
+	if d.Model == "" || d.Model == model {
 		return true
 	}
 	has := words(model)
 	return !slices.ContainsFunc(words(d.Model), func(word string) bool { return !slices.Contains(has, word) })
+}
+
+// Allower returns [Demand.Allows] for many calls. A site has few models, so it judges each once.
+func (d Demand) Allower() func(model string) bool {
+	if d.Model == "" {
+		return func(string) bool { return true }
+	}
+	judged := map[string]bool{}
+	return func(model string) bool {
+		allowed, known := judged[model]
+		if !known {
+			allowed = d.Allows(model)
+			judged[model] = allowed
+		}
+		return allowed
+	}
 }
 
 func words(name string) []string {

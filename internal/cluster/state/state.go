@@ -2,7 +2,7 @@
 // credentials, and the one applier that changes them. Cleverer code elsewhere
 // only proposes; the applier checks everything again.
 //
-// Records never change once stored, and the tables are copy-on-write trees. So
+// Records never change once stored, and the tables are copy-on-write. So
 // [State.Clone] costs next to nothing, and snapshots and API reads work on a
 // clone, away from the controller's loop.
 package state
@@ -33,7 +33,7 @@ type State struct {
 	version Version
 
 	jobs   *btree.Map[site.JobID, *Job]
-	nodes  *btree.Map[site.NodeID, *Node]
+	nodes  *nodeTable
 	users  *btree.Map[string, User]
 	tokens *btree.Map[string, Token]
 	marks  *btree.Map[string, mark]
@@ -57,6 +57,7 @@ type State struct {
 	placedOfArray *btree.Map[site.JobID, int]
 	names         *btree.Map[string, site.NodeID]
 	wired         *wired
+	seating       seating
 	outlets       []wiring.Outlet // by rack
 	divider       *divider
 	pools         []poolTally
@@ -187,7 +188,7 @@ func New(least float64) *State {
 		wired:    noWiring,
 		head:     head{Least: least, Book: lease.Book{Cap: NoCap, InForce: NoCap, CoversExactly: true}},
 		jobs:     new(btree.Map[site.JobID, *Job]),
-		nodes:    new(btree.Map[site.NodeID, *Node]),
+		nodes:    new(nodeTable),
 		users:    new(btree.Map[string, User]),
 		tokens:   new(btree.Map[string, Token]),
 		marks:    new(btree.Map[string, mark]),
@@ -212,8 +213,9 @@ func New(least float64) *State {
 }
 
 // Clone returns a copy that later changes to either do not reach. Its cost
-// does not depend on the number of jobs or nodes.
+// does not depend on the number of jobs, and is a word for every 256 nodes.
 func (s *State) Clone() *State {
+	s.seating.shared = true
 	c := *s
 	c.jobs, c.nodes, c.users, c.tokens = s.jobs.Copy(), s.nodes.Copy(), s.users.Copy(), s.tokens.Copy()
 	c.listed, c.keys, c.finished, c.names = s.listed.Copy(), s.keys.Copy(), s.finished.Copy(), s.names.Copy()
@@ -256,10 +258,7 @@ func (s *State) Count(state JobState) int { return s.counts[state] }
 func (s *State) Spread() Spread { return s.head.Spread }
 
 // Node returns a node, or nil.
-func (s *State) Node(id site.NodeID) *Node {
-	node, _ := s.nodes.Get(id)
-	return node
-}
+func (s *State) Node(id site.NodeID) *Node { return s.nodes.Get(id) }
 
 // NodeByName returns a node, or nil.
 func (s *State) NodeByName(name string) *Node {
@@ -268,11 +267,7 @@ func (s *State) NodeByName(name string) *Node {
 }
 
 // Nodes yields the nodes whose ids follow after, in order.
-func (s *State) Nodes(after site.NodeID) iter.Seq[*Node] {
-	return func(yield func(*Node) bool) {
-		s.nodes.Ascend(after, func(id site.NodeID, node *Node) bool { return id == after || yield(node) })
-	}
-}
+func (s *State) Nodes(after site.NodeID) iter.Seq[*Node] { return s.nodes.After(after) }
 
 // Total sums up the site.
 func (s *State) Total() Tally { return s.total }

@@ -22,10 +22,11 @@ type Position [Leaf + 1]string
 
 // Position returns where the wiring puts a node.
 func (s *State) Position(node *Node) Position {
-	rack := s.RackOf(node.Name)
-	if rack == nil {
+	index, listed := s.RackIndex(node)
+	if !listed {
 		return Position{}
 	}
+	rack := &s.wired.racks[index]
 	return Position{NVLink: rack.NVLink, Leaf: rack.Leaf}
 }
 

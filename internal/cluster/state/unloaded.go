@@ -11,7 +11,7 @@ func (s *State) runsOn(node *Node) bool {
 	if node == nil || node.Off || node.Removed || len(s.wired.Down) == 0 {
 		return false
 	}
-	rack, listed := s.wired.element(node.Name)
+	rack, listed := s.RackIndex(node)
 	return listed && s.wired.Stranded(rack)
 }
 

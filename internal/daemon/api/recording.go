@@ -98,8 +98,7 @@ func takeCensus(replicated *state.State) *census {
 	c := &census{replicated.Total().Nodes, make([]expected, state.MaxFeeders), make([]expected, len(replicated.Tree().Elements))}
 	for node := range replicated.Nodes(0) {
 		c.feeders[node.Feeder].add(node)
-		if replicated.RackOf(node.Name) != nil {
-			_, rack := replicated.Outlet(node)
+		if rack, listed := replicated.RackIndex(node); listed {
 			c.racks[rack].add(node)
 		}
 	}

@@ -34,6 +34,7 @@ type rackSample struct {
 // rackSamples has those that are yet to be added up.
 type rackSamples struct {
 	tree    *wiring.Tree
+	paths   *wiring.Paths  // of the tree that was last added up
 	waiting [][]rackSample // by element
 	added   site.Time      // the latest instant that has been
 }
@@ -55,10 +56,10 @@ func (r *rackSamples) take(now site.Time, replicated *state.State, reports []con
 	for _, report := range reports {
 		for _, load := range report.Racks {
 			node := replicated.Node(load.Node)
-			if node == nil || replicated.RackOf(node.Name) == nil || len(load.Samples) != len(report.Surveyed) {
+			if node == nil || !replicated.Lists(node) || len(load.Samples) != len(report.Surveyed) {
 				continue
 			}
-			_, rack := replicated.Outlet(node)
+			rack := replicated.RackNumber(node)
 			for k, sample := range load.Samples {
 				r.waiting[rack] = append(r.waiting[rack], rackSample{report.Surveyed[k], telemetry.Heard(sample)})
 			}
@@ -97,6 +98,9 @@ func (r *rackSamples) heardAt(rack int, at site.Time) telemetry.Heard {
 // loadsAt returns what each named limit carried.
 func (r *rackSamples) loadsAt(at site.Time, then *limitsThen, counted *census) []history.Load {
 	tree := then.tree
+	if r.paths == nil || r.paths.Tree != tree {
+		r.paths = tree.Paths(tree.Down)
+	}
 	own, silent := make([]history.Load, len(tree.Elements)), make([]int, len(tree.Elements))
 	variance := make([]float64, len(own))
 	for i := range own {
@@ -109,8 +113,7 @@ func (r *rackSamples) loadsAt(at site.Time, then *limitsThen, counted *census) [
 	carried := func(part func(int) site.Watts) []site.Watts {
 		for i := range own {
 			if part(i) != 0 { // most parts are nothing on most sites, and a large tree is slow to add up
-				sums, _ := tree.Carried(tree.Down, part)
-				return sums
+				return r.paths.Carried(part)
 			}
 		}
 		return make([]site.Watts, len(own))

@@ -333,20 +333,45 @@ func (t *Tree) ReportLasts(shares []Share) (lasts time.Duration) {
 
 // Carried returns what each element carries while some are lost, given each one's own load. It also returns those that have no power.
 func (t *Tree) Carried(lost []int, own func(i int) site.Watts) (carried []site.Watts, dark []int) {
-	f, sums := t.flow(lost), make([]weight, len(t.Elements))
-	for i := range t.Elements {
-		weights, watts := f.of(i), weight(own(i))
+	paths := t.Paths(lost)
+	for i, weights := range paths.weights {
 		if weights == nil {
 			dark = append(dark, i)
 		}
+	}
+	return paths.Carried(own), dark
+}
+
+// Paths is where each element's load goes while some limits are lost. To find that takes most of the time of [Tree.Carried].
+type Paths struct {
+	Tree *Tree
+	// weights has each element's on each of [Tree.Above], or nil if it has no power.
+	weights [][]weight
+}
+
+// Paths returns those with some limits lost.
+func (t *Tree) Paths(lost []int) *Paths {
+	f, paths := t.flow(lost), &Paths{Tree: t, weights: make([][]weight, len(t.Elements))}
+	for i := range t.Elements {
+		paths.weights[i] = f.of(i)
+	}
+	return paths
+}
+
+// Carried returns what each element carries, given each one's own load.
+func (p *Paths) Carried(own func(i int) site.Watts) []site.Watts {
+	sums := make([]weight, len(p.weights))
+	for i, weights := range p.weights {
+		watts, above := weight(own(i)), p.Tree.Above(i)
 		for at, w := range weights {
-			sums[t.Above(i)[at]] += w * watts
+			sums[above[at]] += w * watts
 		}
 	}
-	for _, sum := range sums {
-		carried = append(carried, roundUp(sum))
+	carried := make([]site.Watts, len(sums))
+	for i, sum := range sums {
+		carried[i] = roundUp(sum)
 	}
-	return carried, dark
+	return carried
 }
 
 // Borne returns how much of a pool's load its limit carries at present.
