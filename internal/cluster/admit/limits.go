@@ -23,24 +23,35 @@ type limit struct {
 type limits struct {
 	state *state.State
 	read  map[int]*limit
+	// aboveRack has those of read that are above each rack.
+	aboveRack map[int][]*limit
 	// silent is what is withheld for silent nodes, under any cap.
 	silent state.Load
 	// protecting says that this round has counted a protected job, which can fill a limit that the least level never could.
 	protecting bool
 }
 
-// above yields those above a node.
-func (l *limits) above(id site.NodeID) func(func(*limit) bool) {
-	return func(yield func(*limit) bool) {
-		if l.state == nil || len(l.state.Tree().Pools) == 0 || l.state.Node(id) == nil {
-			return
-		}
-		for _, pool := range l.state.PoolsOf(l.state.Node(id)) {
-			if !yield(l.of(pool)) {
-				return
-			}
-		}
+// above returns those above a node.
+func (l *limits) above(id site.NodeID) []*limit {
+	if l.state == nil || len(l.state.Tree().Pools) == 0 || l.state.Node(id) == nil {
+		return nil
 	}
+	node := l.state.Node(id)
+	rack, listed := l.state.RackIndex(node)
+	if !listed {
+		return nil
+	}
+	above, known := l.aboveRack[rack]
+	if !known {
+		for _, pool := range l.state.PoolsOf(node) {
+			above = append(above, l.of(pool))
+		}
+		if l.aboveRack == nil {
+			l.aboveRack = map[int][]*limit{}
+		}
+		l.aboveRack[rack] = above
+	}
+	return above
 }
 
 func (l *limits) of(pool int) *limit {
@@ -61,7 +72,7 @@ func (l *limits) bind() bool { return l.protecting || l.state != nil && l.state.
 func (l *limits) headroom(id site.NodeID) site.Watts {
 	headroom := site.Watts(state.NoCap)
 	if l.bind() {
-		for above := range l.above(id) {
+		for _, above := range l.above(id) {
 			headroom = min(headroom, above.headroom)
 		}
 	}
@@ -70,7 +81,7 @@ func (l *limits) headroom(id site.NodeID) site.Watts {
 
 // take uses up what some accelerators need at the least level, and could use at their peak.
 func (l *limits) take(id site.NodeID, least, peak site.Watts) {
-	for above := range l.above(id) {
+	for _, above := range l.above(id) {
 		above.headroom -= least
 		above.peaks += peak
 	}
@@ -78,7 +89,7 @@ func (l *limits) take(id site.NodeID, least, peak site.Watts) {
 
 // strain is [pool.strain] for the limits above a node, whose jobs could use so many watts more.
 func (l *limits) strain(id site.NodeID, more site.Watts) (steps int) {
-	for above := range l.above(id) {
+	for _, above := range l.above(id) {
 		steps = max(steps, strainOf(above.peaks+more, above.aboveFloors))
 	}
 	return steps
@@ -151,7 +162,7 @@ func (p *pool) limitsNeeded(w want, pieces []state.Piece) map[*site.Watts]site.W
 	for i := 0; p.limits.bind() && i < len(pieces); i++ {
 		g := p.nodes[pieces[i].Node].group
 		watts := site.Watts(min(pieces[i].Slots.Count(), g.size)) * g.need(w.protected)
-		for above := range p.limits.above(pieces[i].Node) {
+		for _, above := range p.limits.above(pieces[i].Node) {
 			needs[&above.headroom] = min(needs[&above.headroom]+watts, site.Watts(w.size)*g.need(w.protected))
 		}
 	}

@@ -204,8 +204,11 @@ func (s *State) limitsPower(segments int, segment Parts, tier Tier, protected bo
 	}
 	begun, spent := map[string]Parts{}, map[inDomain]site.Watts{}
 	for node := range s.Nodes(0) {
-		domain := s.Position(node)[tier]
-		count, each, pools := offers(node), s.StartNeed(&node.Hardware, protected), s.PoolsOf(node)
+		count := offers(node)
+		if count == 0 {
+			continue
+		}
+		domain, each, pools := s.Position(node)[tier], s.StartNeed(&node.Hardware, protected), s.PoolsOf(node)
 		for _, pool := range pools {
 			if left := s.RoomUnder(PoolCap(pool), bounds.ForJobs) - kept[PoolCap(pool)] - spent[inDomain{domain, pool}]; left < site.Watts(count)*each {
 				count = int(max(left, 0) / max(each, 1))
@@ -243,8 +246,9 @@ func (s *State) BeyondLimits(d Demand) bool {
 	}
 	return !slices.ContainsFunc(layouts, func(layout Layout) bool {
 		confined := len(listed) >= max(layout.Nodes, 1)
+		allows := d.Allower()
 		offers := func(node *Node) int {
-			suits := d.Allows(node.ModelName()) && (layout.Nodes == 0 || node.ModelName() == layout.Model)
+			suits := allows(node.ModelName()) && (layout.Nodes == 0 || node.ModelName() == layout.Model)
 			if node.Mode != site.Schedule || !suits || confined && !listed[node.ID] {
 				return 0
 			}
