@@ -248,7 +248,9 @@ func (s *Site) setUp(ctx context.Context, first *state.State) error {
 		if err != nil {
 			return err
 		}
-		if result, _ := first.Apply(&state.Command{SetAllocator: &state.Allocator{ID: firstAllocator + i, Address: address}}); result.Refusal != nil {
+		// With no date, the controllers would seem to wake after a long outage, and give out no watts until most nodes had called.
+		listing := &state.Command{At: site.Time(time.Now().UnixNano()), SetAllocator: &state.Allocator{ID: firstAllocator + i, Address: address}}
+		if result, _ := first.Apply(listing); result.Refusal != nil {
 			return fmt.Errorf("%w: %w", ErrRefused, result.Refusal)
 		}
 	}
