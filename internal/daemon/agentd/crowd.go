@@ -20,6 +20,8 @@ const (
 	crowdBeat = 2 * time.Millisecond
 	// ticksPerTurn is how many ticks in a row an agent and its guard may have, to answer each other.
 	ticksPerTurn = 4
+	// turnsPerRead is how many agents have a turn between two reads of the socket.
+	turnsPerRead = 32
 )
 
 // Crowd runs many [Guest] agents on one goroutine and one socket. Each still has its own identity, keys, state and guard.
@@ -70,27 +72,41 @@ func (c *Crowd) Run(ctx context.Context) error {
 	return c.socket.Close()
 }
 
-// beat takes about one datagram for each agent at most, so that no flood can hold up the timers.
+// beat gives a turn to each agent that is due, and takes the replies that have come after every few turns.
+//
+// A Crowd that is short of processor time thus asks late, but has each answer soon after it asked. If it asked for
+// all its agents first, every answer would be too old to use, and the agents would ask ever more often and never recover.
 func (c *Crowd) beat(reader *datagram.Reader) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.takeReplies(reader)
+	now, turns := clock.Now(), 0
+	for _, s := range c.seats {
+		if s.due > now && s.inbox.Waiting() == 0 {
+			continue
+		}
+		s.warm()
+		s.turn(nil)
+		turns++
+		if turns%turnsPerRead == 0 {
+			c.flush()
+			c.takeReplies(reader)
+		}
+	}
+	c.flush()
+}
+
+// takeReplies takes about one datagram for each agent at most, so that no flood can hold up the timers.
+func (c *Crowd) takeReplies(reader *datagram.Reader) {
 	for range 1 + len(c.seats)/datagram.BatchSize {
 		batch := reader.Read()
 		for _, arrival := range batch {
 			c.deliver(arrival.Packet)
 		}
 		if len(batch) < datagram.BatchSize {
-			break
+			return
 		}
 	}
-	now := clock.Now()
-	for _, s := range c.seats {
-		if s.due <= now || s.inbox.Waiting() > 0 {
-			s.warm()
-			s.turn(nil)
-		}
-	}
-	c.flush()
 }
 
 func (c *Crowd) deliver(packet []byte) {
