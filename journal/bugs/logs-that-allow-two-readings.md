@@ -16,4 +16,16 @@ No range for a rating or from a pilot has been judged against a true figure yet,
 
 A slow logger with no uuids records only times and watts. Take a job whose cards all draw the same, and a further log that shares no reading with any other. Its watts are the job's draw at its own instants plus the sensor's noise, whether it ran on a node that is logged already or on another. Both give the same distribution of files, so any rule that refuses the second logger refuses the honest node just as often. `TestSlowLogsOfAJobsManyNodesAreNotTakenForTwins` has the honest case, and makes its logs by the same function.
 
-An independent checker (a model) has since [refuted this](../limits-under-challenge.md#a-lone-controllers-clock-and-a-second-logger) as a limit, since the command could refuse both and ask. So the bug is open.
+An independent checker (a model) has since [refuted this](../limits-under-challenge.md#a-lone-controllers-clock-and-a-second-logger) as a limit, since the command could refuse both and ask. It now does, whenever two such logs keep time and every card's high and low agree within four standard errors.
+
+These are of 40 made-up jobs in each row, with a noise of 0.5% and readings twice a second. No honest job was refused before.
+
+| cards in a node | they differ by | second loggers missed, of 3 nodes and of 16 | missed now | honest jobs refused now |
+|---|---|---|---|---|
+| 8 | 2% | 0, 0 | 0, 0 | 0, 0 |
+| 8 | 0.3% | 3, 17 | 0, 0 | 0, 4 |
+| 8 | nothing | 40, 40 | 0, 0 | 40, 40 |
+| 1 | 2% | 40, 40 | 0, 0 | 1, 34 |
+| 1 | 0.3% | 40, 40 | 0, 0 | 31, 40 |
+
+So the bug was wider than its row: on nodes of one card, no second logger had been found among a job's nodes. The cost is `--separate` for such jobs. Logs with uuids, with host names, from one collector, or at the manual's ten readings a second are never asked about.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"splay/internal/cli/smilog"
-	"splay/test/openbug"
 )
 
 func TestTwoSlowLoggersOfOneNodeAreNotTakenForTwoNodes(t *testing.T) {
@@ -54,12 +53,22 @@ func slowLogs(nodes uint64, gpus int, spread float64) (logs []Source) {
 	return logs
 }
 
+// Logs are refused only where the cards are so few or so alike that a second logger would have written the same.
 func TestSlowLogsOfAJobsManyNodesAreNotTakenForTwins(t *testing.T) {
 	for _, nodes := range []uint64{3, 16} {
 		for _, gpus := range []int{1, 8} {
 			for _, spread := range []float64{0, 0.003, 0.02} {
-				if _, err := Analyze(slowLogs(nodes, gpus, spread)); err != nil {
+				logs := slowLogs(nodes, gpus, spread)
+				_, err := Analyze(logs)
+				toldApart := gpus == 8 && spread > 0 || nodes == 3 && spread == 0.02
+				if err != nil && (toldApart || !strings.Contains(err.Error(), "--separate")) {
 					t.Errorf("%d nodes of %d cards that differ by %v: %v", nodes, gpus, spread, err)
+				}
+				for i := range logs {
+					logs[i].Node = logs[i].Name // as --separate does
+				}
+				if _, err := Analyze(logs); err != nil {
+					t.Errorf("%d separate nodes of %d cards that differ by %v: %v", nodes, gpus, spread, err)
 				}
 			}
 		}
@@ -74,8 +83,16 @@ func TestASecondLoggerIsFoundAmongAJobsManyNodes(t *testing.T) {
 }
 
 func TestASecondLoggerIsFoundAmongNodesWhoseCardsAllDrawAlike(t *testing.T) {
-	_, err := Analyze(append(slowLogs(3, 8, 0), slowLog(1, 1, 8, 0)))
-	openbug.Expect(t, "a second logger passes for another node of the job", err == nil, "the refusal is %v", err)
+	for _, gpus := range []int{1, 8} {
+		for _, spread := range []float64{0, 0.001, 0.003, 0.02} {
+			for node := range uint64(3) {
+				_, err := Analyze(append(slowLogs(3, gpus, spread), slowLog(node, 1, gpus, spread)))
+				if err == nil || !strings.Contains(err.Error(), "--node") {
+					t.Errorf("node %d, of %d cards that differ by %v, is counted twice, or the refusal is %v", node, gpus, spread, err)
+				}
+			}
+		}
+	}
 }
 
 func TestHeldReadingsWithNoNoiseAreNotTakenForFreshOnes(t *testing.T) {

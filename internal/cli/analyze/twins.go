@@ -11,7 +11,8 @@ import (
 // Two loggers that are slower than a card's sensor never read the same value, so readsSensorOf cannot tell that they
 // are on one node. What is left to go by is that each GPU keeps time with its namesake, and draws just as much.
 // Two nodes of one job keep time too, and their cards agree as closely if they are held at one limit. Among many
-// nodes some two always do. So where other logs have the same rhythm, the two must agree far better than with those.
+// nodes some two always do. So where other logs have the same rhythm, the two must agree far better than with those,
+// or else so well that only their noise parts them. Nothing tells two such logs from one node's, so the user must.
 
 const (
 	// sameLevel is how closely two loggers' typical readings of one card agree, as a part of the higher.
@@ -20,6 +21,10 @@ const (
 	finestLevel = 0.001
 	// rareChance is how unlikely it must be that two of a job's nodes agree as well as two sources do.
 	rareChance = 0.001
+	// noiseErrors is how many standard errors two loggers' typical readings of one card may be apart.
+	noiseErrors = 4
+	// wholeWatt is how far they may be apart with no noise at all, since some logs are rounded.
+	wholeWatt = 1.0
 )
 
 // twinFinder finds the sources that may be second loggers of a node. It examines each source at most once.
@@ -34,7 +39,44 @@ func (f *twinFinder) twins(i, j int) bool {
 	if min(one.gap(), other.gap()) < 2*sensorRefresh || !one.hasGPUsOf(other) || one.hasOtherCardsThan(other) {
 		return false
 	}
-	return f.difference(i, j) <= sameLevel && !sharesRounds(one, other) && f.standOut(i, j) && f.keepTime(i, j)
+	if f.difference(i, j) > sameLevel || sharesRounds(one, other) {
+		return false
+	}
+	return (f.differOnlyByNoise(i, j) || f.standOut(i, j)) && f.keepTime(i, j)
+}
+
+// differOnlyByNoise reports whether no GPU's typical draws can be told from its namesake's.
+func (f *twinFinder) differOnlyByNoise(i, j int) bool {
+	for t, namesake := range f.namesakes(i, j) {
+		if !t.sharesLevel(namesake, t.high, namesake.high) || !t.sharesLevel(namesake, t.low, namesake.low) {
+			return false
+		}
+	}
+	return true
+}
+
+// sharesLevel reports whether a typical draw of the track and one of another may be readings of the same draw.
+func (t *track) sharesLevel(other *track, own, others float64) bool {
+	noise := math.Hypot(t.standardError(own), other.standardError(others))
+	return math.Abs(own-others) <= max(noiseErrors*noise, wholeWatt)
+}
+
+// standardError returns that of the track's high or low, which is a median of the readings that are nearer to it.
+func (t *track) standardError(level float64) float64 {
+	// For normal noise, the median deviation is 0.67 of the standard one, and a median is 1.25 times as unsure as a mean.
+	const perMedianDeviation = 1.25 / 0.67
+	var deviations []float64
+	for _, sample := range t.busy {
+		deviation := math.Abs(sample.Watts - level)
+		if t.high == t.low || deviation <= (t.high-t.low)/2 {
+			deviations = append(deviations, deviation)
+		}
+	}
+	if len(deviations) == 0 {
+		return 0
+	}
+	slices.Sort(deviations)
+	return perMedianDeviation * median(deviations) / math.Sqrt(float64(len(deviations)))
 }
 
 // difference returns the most by which a GPU's typical draws differ from its namesake's, as a part of the higher draw.
