@@ -55,9 +55,9 @@ func newSessionSite(t *testing.T, programs ...string) *sessionSite {
 	s.addUser("bob", "")
 	t.Cleanup(func() {
 		if t.Failed() {
-			job, _ := s.try("describe 1")
-			output, _ := s.try("logs 1 --all")
-			t.Log(job, output)
+			job, _ := s.command(context.Background(), "describe 1 --timeout 2s").CombinedOutput()
+			output, _ := s.command(context.Background(), "logs 1 --all --timeout 2s").CombinedOutput()
+			t.Logf("%s%s", job, output)
 		}
 		s.endJobs()
 	})
@@ -329,15 +329,23 @@ func TestJupyterRunsACellThroughForwardForItsOwnerAlone(t *testing.T) {
 	s.eventually("it says why", func() bool { return strings.Contains(beside.output(), "no process of the task listens") })
 }
 
-// The nodes share one machine, so Open MPI is kept to its loopback, and off its shared memory.
-const mpiOnOneMachine = " --env OMPI_MCA_btl=self,tcp --env OMPI_MCA_btl_tcp_if_include=lo --env OMPI_MCA_oob_tcp_if_include=lo --env OMPI_MCA_pml=ob1 "
+// mpiFlags keep Open MPI to the loopback and off shared memory, since the nodes share one machine. Its
+// daemons would also race to make the same temporary directory, so each is given its own.
+func (s *sessionSite) mpiFlags() (flags string) {
+	orted := filepath.Join(s.dir, "own-tmp")
+	s.check(os.WriteFile(orted, []byte("#!/bin/sh\nTMPDIR=$(mktemp -d) exec orted \"$@\"\n"), 0o755))
+	for _, setting := range []string{"btl=self,tcp", "btl_tcp_if_include=lo", "oob_tcp_if_include=lo", "pml=ob1", "orte_launch_agent=" + orted} {
+		flags += " --env OMPI_MCA_" + setting
+	}
+	return flags + " --env TMPDIR=" + s.dir + " "
+}
 
 func TestMPIAllReducesAcrossNodesAndOutlivesTheDaemons(t *testing.T) {
 	s := newSessionSite(t, "mpicc", "mpirun")
 	if output, err := exec.Command("mpicc", "-o", filepath.Join(s.dir, "allreduce"), "testdata/allreduce.c").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
-	s.run("submit --gpus 4 --mpi" + mpiOnOneMachine + as("ada") + "-- mpirun ./allreduce")
+	s.run("submit --gpus 4 --mpi" + s.mpiFlags() + as("ada") + "-- mpirun ./allreduce")
 	s.eventually("all ranks have the sum", func() bool { return strings.Count(s.run("logs 1"), "before:") == 4 })
 	s.refuses("exec 1 --rank 1"+as("bob")+"-- true", "job 1 is not yours")
 	outsider := s.command(t.Context(), "rsh b true")
@@ -365,7 +373,7 @@ func TestMPIAllReducesAcrossNodesAndOutlivesTheDaemons(t *testing.T) {
 func TestMPIRanksAreWarnedOnceAndAFailedLaunchFailsTheJob(t *testing.T) {
 	s := newSessionSite(t, "mpirun")
 	const rank = `trap 'sleep 1; echo saved; exit 0' USR1; echo begun; while :; do sleep 0.1; done`
-	s.run("submit --gpus 4 --mpi --signal USR1@1m --grace 5m"+mpiOnOneMachine+"-- mpirun sh -c", rank)
+	s.run("submit --gpus 4 --mpi --signal USR1@1m --grace 5m"+s.mpiFlags()+"-- mpirun sh -c", rank)
 	s.eventually("all ranks have begun", func() bool { return strings.Count(s.run("logs 1"), "begun") == 4 })
 	s.run("requeue 1")
 	s.matches("describe 1", `Attempt:? +2`)
@@ -374,14 +382,14 @@ func TestMPIRanksAreWarnedOnceAndAFailedLaunchFailsTheJob(t *testing.T) {
 	}
 	s.eventually("all ranks have begun again", func() bool { return strings.Count(s.run("logs 1"), "begun") == 4 })
 	s.run("cancel 1")
-	s.refuses("submit --wait --gpus 4 --mpi"+mpiOnOneMachine+"-- mpirun --launch-agent /absent/orted true", "did not succeed")
+	s.refuses("submit --wait --gpus 4 --mpi"+s.mpiFlags()+"--env OMPI_MCA_orte_launch_agent=/absent/orted -- mpirun true", "did not succeed")
 	s.shows("logs 2", "exited with code 127")
 }
 
 func TestTopShowsEachRankAndNamesOneThatIsSilent(t *testing.T) {
 	s := newSessionSite(t)
 	s.run("submit --gpus 4" + as("ada") + "-- sleep 600")
-	s.matches("top 1"+as("ada"), `(?:\n[01] +[ab] +[01] +\d+ W +\d+ W +- +- *){4}\n$`)
+	s.matches("top 1"+as("ada"), `(?:\n[01] +[ab] +[01] +[\d.]+ k?W +[\d.]+ k?W +- +- *){4}\n$`)
 	s.matches("top 1 --from-rank 1 --limit 1", `MEMORY *\n1 .*\n1 .*\n1 of 2 ranks`)
 	s.agents["b"].stop()
 	s.matches("top 1", `b +- +- +- +- +its node does not answer`)
