@@ -69,6 +69,30 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The site is sealed, and has lost the guarantee of its swing. `splay swing` says why.
+      - alert: SplayStoreNotRead
+        expr: max without (instance) (splay_store_read) == 0
+        for: 1m # a new leader needs a few seconds
+        labels: {severity: warning}
+        annotations:
+          summary: The store does not answer, or its readings are not believed. The site runs as if it had none. `splay status` says why.
+      - alert: SplayStoreNotCountedOn
+        expr: max without (instance) (splay_store_counted_on == 0 and splay_store_read == 1)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The store is read, but the site cannot count on it, so ballast burns in its place. `splay status` says why.
+      - alert: SplayStoreUnitsOut
+        expr: max without (instance) (splay_store_units - splay_store_units_working) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $value }} of the store''s units do not work, so it is counted on for less.'
+      - alert: SplayStoreWorn
+        expr: max without (instance) (splay_store_health_ratio) < 0.8
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: The store can hold only {{ $value | humanizePercentage }} of its rated energy.
       - alert: SplayBallastBurning
         expr: avg_over_time(splay_ballast_watts[15m]) > 0.05 * avg_over_time(splay_draw_watts[15m]) unless splay_swing_sealed == 1
         for: 15m

@@ -359,3 +359,20 @@ tests:
       - expr: count by (feeder) (ALERTS{alertstate="firing", alertname="SplayCapNotInForce"})
         eval_time: 7m
         exp_samples: []
+  - name: a store that is not read warns through an election, and one that is only read is never missed
+    interval: 1m
+    input_series:
+      - {series: 'splay_store_read{instance="c1"}', values: '1x4 0 stale'}
+      - {series: 'splay_store_read{instance="c2"}', values: '_x6 0x3 1x30'}
+      - {series: 'splay_store_units{instance="c2"}', values: '_x10 4x30'}
+      - {series: 'splay_store_units_working{instance="c2"}', values: '_x10 4x9 3x20'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", alertname=~"SplayStore.*"})
+        eval_time: 6m
+        exp_samples: [{labels: '{alertname="SplayStoreNotRead"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{alertstate="firing", alertname=~"SplayStore.*"})
+        eval_time: 19m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing", alertname=~"SplayStore.*"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="SplayStoreUnitsOut"}', value: 1}]

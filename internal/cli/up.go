@@ -27,12 +27,16 @@ other commands find it by themselves. Its state survives a restart.`,
 	cmd.Flags().IntVar(&options.Port, "port", 0, fmt.Sprintf("first of the controllers' ports; %d if that is free", up.DefaultPort))
 	cmd.Flags().IntVar(&options.Allocators, "allocators", 0, allocatorsUsage)
 	file := cmd.Flags().String("scenario", "", "take the site, the jobs running at time 0, and any lock or stall from this `file`")
+	cmd.Flags().BoolVar(&options.Store, "store", false, "demonstrate a giant job, whose swing a simulated battery takes behind a real Modbus socket")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if options.Port < 0 || options.Port > 65500 {
 			return badInput(fmt.Errorf("--port: must be from 1 to 65500, not %d", options.Port))
 		}
 		if err := checkAllocators(options.Allocators); err != nil {
 			return err
+		}
+		if *file != "" && options.Store {
+			return badInput(errors.New("--store and --scenario contradict each other; give the scenario a site.store"))
 		}
 		if *file != "" {
 			if options.Scenario, err = scenario.Load(*file); err != nil {

@@ -241,6 +241,7 @@ func (m series) site(replicated *state.State, n news) {
 	m.gauge("swing_ready", "Whether the operator lets any amount of ballast be burnt to be ready for a stall.", truth(site.GetReady()))
 	m.gauge("gpus_without_ballast", "Accelerators that cannot burn ballast.", float64(site.GetGpusWithoutBallast()))
 	outageMetrics(m, site.GetOutage())
+	storeMetrics(m, replicated.Store(), site.GetStore())
 	curtailmentMetrics(m, site.GetCurtailments())
 	wiringMetrics(m, site.GetWiring())
 	m.gauge("floors_watts", "The sum of the enrolled nodes' floors.", site.GetFloorsW())

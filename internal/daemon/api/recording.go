@@ -52,6 +52,7 @@ type recording struct {
 	*service
 	census atomic.Pointer[census]
 	racks  rackSamples
+	store  storeRecording
 }
 
 // census counts the nodes that should be heard. It is taken once a second, and whenever there are more or fewer.
@@ -109,11 +110,12 @@ func (r *recording) sample(ctx context.Context) {
 	var (
 		v       controller.View
 		instant telemetry.Instant
+		store   storeView
 	)
 	err := r.Backend.Do(ctx, func(now mono.Time, c *controller.Controller) {
 		v.At, v.Members = c.Time(now), c.Members()
 		if c.Leading() {
-			v, instant = c.Stale(now), c.Instant(now)
+			v, instant, store = c.Stale(now), c.Instant(now), r.viewStore(now, c)
 		}
 	})
 	if err != nil {
@@ -130,6 +132,9 @@ func (r *recording) sample(ctx context.Context) {
 	}
 	r.bounds.note(v.At, v.State)
 	r.recorder.Lead(v.At, site.Time(v.State.Era())*site.Time(time.Microsecond), v.State.Curtailments())
+	if sample := r.store.sample(v.At, v.State.Store(), &store); sample != nil {
+		r.recorder.Store(sample)
+	}
 	if instant.At == 0 {
 		return
 	}
@@ -138,7 +143,9 @@ func (r *recording) sample(ctx context.Context) {
 		counted = takeCensus(v.State)
 		r.census.Store(counted)
 	}
-	r.recorder.Sample(sampleOf(v.State, r.bounds.at(instant.At), counted, instant))
+	sample := sampleOf(v.State, r.bounds.at(instant.At), counted, instant)
+	sample.Feed = store.feed
+	r.recorder.Sample(sample)
 }
 
 func sampleOf(replicated *state.State, then *limitsThen, counted *census, instant telemetry.Instant) *history.Sample {

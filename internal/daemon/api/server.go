@@ -59,6 +59,8 @@ type Config struct {
 	KeepNote func(state.Note) error
 	// Archive has the history, once [Server.KeepHistory] runs. It may be nil.
 	Archive *archive.Store
+	// Store returns what the driver of the site's store knows, without blocking. It may be nil.
+	Store func() StoreNews
 }
 
 // Server is one controller's API, as an [http.Handler] to be served over TLS.

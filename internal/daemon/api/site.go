@@ -40,12 +40,13 @@ type news struct {
 	world   shed.World
 	wiring  controller.WiringNews
 	clocks  string // a warning
+	store   storeView
 }
 
 func (s *service) news(ctx context.Context) (news, error) {
 	return lookAfterRollCall(ctx, s, func(now mono.Time, c *controller.Controller) news {
 		known, leading := c.SiteNews()
-		return news{known, leading, c.Leader(), c.Time(now), c.State().Count(state.Running), c.Down(), c.Status(now).Counters, c.ShedWorld(), c.WiringNews(), c.ClockWarning(now)}
+		return news{known, leading, c.Leader(), c.Time(now), c.State().Count(state.Running), c.Down(), c.Status(now).Counters, c.ShedWorld(), c.WiringNews(), c.ClockWarning(now), s.viewStore(now, c)}
 	})
 }
 
@@ -159,6 +160,7 @@ func siteOf(replicated *state.State, n news, historyS float64) *pb.GetSiteRespon
 		response.Telemetry = telemetry
 	}
 	n.explain(replicated, response)
+	n.showStore(replicated, response)
 	response.ImposedLimits = imposedLimits(replicated)
 	response.Contract = contractOf(replicated, n.Corridor)
 	explainSeal(response)

@@ -25,11 +25,13 @@ type controlPlane struct {
 	inbox      *loop.Loop
 	raft       *raftPlane
 	stir       *loop.Signal // wakes Raft's loop
+	store      *storeLoop
 	halt       context.CancelCauseFunc
 
 	// These belong to the loop.
 	standing Standing
-	owed     bool // Raft has been given work, and its loop has yet to be woken
+	ticked   mono.Time // when the latest tick began
+	owed     bool      // Raft has been given work, and its loop has yet to be woken
 }
 
 // Standing is what a controller believes of itself and its leader.
@@ -54,6 +56,7 @@ func (c *controlPlane) Next() mono.Time {
 
 // Tick implements [loop.Machine].
 func (c *controlPlane) Tick(now mono.Time) {
+	c.ticked = now
 	c.stirRaft()
 	c.controller.Tick(now)
 	c.followMembers(now)

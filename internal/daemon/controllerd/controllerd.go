@@ -107,6 +107,7 @@ func (p *process) run(ctx context.Context) (err error) {
 		raft.disk = p.outside.Disk(disk)
 	}
 	control := &controlPlane{process: p, inbox: loop.New(p.outside.Clock, controlBacklog, controlBacklog), raft: raft, halt: halt}
+	control.store = newStoreLoop(control)
 	control.stir = loop.NewSignal(raft.inbox, func(mono.Time) {})
 	raft.called = loop.NewSignal(control.inbox, func(mono.Time) { control.controller.Wake() })
 	leases := newLeasePlane(p)
@@ -131,6 +132,7 @@ func (p *process) run(ctx context.Context) (err error) {
 		Reissues:   true,
 		StuckAfter: config.stuckAfter(),
 		StandFrom:  config.StandFromNodes,
+		Store:      control.store.begin,
 	}
 	raft.node, control.controller = controller.NewRaft(now, whole, stored, raft), controller.New(now, whole, control)
 
@@ -158,6 +160,7 @@ func (p *process) run(ctx context.Context) (err error) {
 	go handler.WarmSpares(running)
 	go p.directory.resolve(running)
 	go control.explainWaiting(running)
+	go control.store.run(running)
 	planes.Go(func() { control.watchClocks(running) })
 	go control.summon(running, handler)
 	if len(config.FenceCommand) > 0 {
@@ -181,7 +184,7 @@ func (p *process) run(ctx context.Context) (err error) {
 func (p *process) api(identity *auth.Identity, leases *leasePlane) *api.Server {
 	handler := api.New(api.Config{
 		ID: p.config.ID, Identity: identity, HeldKeys: p.others.held, Backend: p.control, Lock: p.outside.Lock, Stall: p.outside.Stall, Log: slog.Default(),
-		Resolved: p.directory.host, Archive: p.config.archive(), KeepNote: p.keepNote,
+		Resolved: p.directory.host, Archive: p.config.archive(), KeepNote: p.keepNote, Store: p.control.store.latest,
 	})
 	counter := func(name, help string, value *atomic.Uint64) {
 		handler.Registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(value.Load()) }))

@@ -105,7 +105,7 @@ func (d *Driver) answerOf(read figures, age time.Duration) Answer {
 		answer.Units = int(units)
 	}
 	if health, told := read[registers.Health]; told {
-		answer.Health = new(health / 100)
+		answer.Health, answer.Worn = new(health/100), max(1-health/100, 0)
 	}
 	return answer
 }

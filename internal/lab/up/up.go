@@ -33,6 +33,9 @@ import (
 //go:embed fleet.json
 var fleet []byte
 
+//go:embed stored.json
+var storedFleet []byte
+
 // DefaultPort is the first controller's, if it is free.
 const DefaultPort = 7600
 
@@ -45,6 +48,8 @@ type Options struct {
 	// These count only for a new cluster. If they are zero there are defaults.
 	Port, Allocators int
 	Scenario         *scenario.Scenario
+	// Store has the demonstration be of a site with a store, in place of the usual fleet.
+	Store bool
 }
 
 // ErrOptions marks options that cannot work.
@@ -213,6 +218,9 @@ func configure(dir string, options Options) (testbed.Config, error) {
 	if config.Scenario, err = scenario.Parse(p.Scenario); err != nil {
 		return config, fmt.Errorf("%s: %w", path, err)
 	}
+	if options.Store && config.Scenario.Site.Store == nil {
+		return config, fmt.Errorf("%s already holds a cluster with no store; delete it or choose another --dir", dir)
+	}
 	config.Port, config.Allocators = p.Port, p.Allocators
 	for id := range site.ControllerID(config.Scenario.Site.Controllers) {
 		_, err := os.Stat(filepath.Join(dir, testbed.ControllerName(id+1).String()))
@@ -229,12 +237,15 @@ func newPlan(dir string, options Options) (p plan, err error) {
 		return p, fmt.Errorf("%s is not empty, and holds no cluster of splay up's; choose another --dir", dir)
 	}
 	p = plan{Version: planVersion, Port: cmp.Or(options.Port, DefaultPort), Allocators: options.Allocators, Scenario: fleet}
+	if options.Store {
+		p.Scenario = storedFleet
+	}
 	if options.Scenario != nil {
 		if p.Scenario, err = options.Scenario.JSON(); err != nil {
 			return p, err
 		}
 	}
-	ports := testbed.AllocatorPorts + 2*p.Allocators
+	ports := testbed.StorePort(0, p.Allocators) + 1
 	for testbed.FreePorts(p.Port, ports) != nil && options.Port == 0 && p.Port < DefaultPort+1000 {
 		p.Port += 20
 	}

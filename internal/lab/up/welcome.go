@@ -26,6 +26,8 @@ Or, in another terminal:
   {{.Splay}} submit --gpus 8 --dir /tmp --wait -- sh -c 'echo hello from rank $NODE_RANK'
   {{.Splay}} lock && {{.Splay}} coherence --watch    # throw the fleet into step, and see it scatter
   {{.Splay}} stall && {{.Splay}} status --watch      # stop every job for 20 s, and see ballast hold the draw up
+{{- if .Site.Store}}
+  {{.Splay}} history store/charge --since 1m      # see the store take the jobs' swing{{end}}
 
   curl --cacert {{.CA}} -H "Authorization: Bearer $(cat {{.Token}})" \
     -H 'Content-Type: application/json' -d '{"spec": {"gpus": 8, "simulated": {"work_s": 10}}}' \

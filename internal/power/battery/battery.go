@@ -82,6 +82,8 @@ type Reading struct {
 	// Units is how many work, and Charge is the part of their energy that they hold.
 	Units  int
 	Charge float64
+	// Worn is the part of [Description.Joules] that they can no longer hold. It is 0 if the store does not tell it.
+	Worn float64
 	// Giving is its power, which is under 0 while it charges.
 	Giving site.Watts
 	// Feed is the site's draw after the store, by the meter that the store steers by. It is 0 if the store does not tell it.

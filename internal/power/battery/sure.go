@@ -28,7 +28,7 @@ func (d *Description) Believes(r *Reading) bool {
 
 // Left returns the joules that the working units are sure to have room for, and to hold.
 func (d *Description) Left(r *Reading) (room, held float64) {
-	joules := d.Joules * float64(r.Units) / float64(d.Units)
+	joules := (1 - r.Worn) * d.Joules * float64(r.Units) / float64(d.Units)
 	return max(1-r.Charge-d.ChargeError, 0) * joules, max(r.Charge-d.ChargeError, 0) * joules
 }
 

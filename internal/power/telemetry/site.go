@@ -41,17 +41,19 @@ type Site struct {
 	ballastJoules float64
 }
 
-// Sample is the whole site at one instant, as measured by its nodes.
+// Sample is the whole site at one instant, as measured by its nodes, or by its store's meter.
 type Sample struct {
 	At            site.Time
 	Nodes         int // that it covers
 	Draw, Granted site.Watts
+	Load          site.Watts // the nodes' own draw, which is Draw unless a store's meter is heard
 	Line          site.Watts // the sum of the feeders' lines
 	Ballast       site.Watts // the part of Draw that does no work
 	// Unused is the part of Draw and Line that the nodes' own meters show them not to draw. It is known
 	// only as a mean over many seconds, so the swing goes by baseMoved instead, which is the sum of the feeders'.
 	Unused    site.Watts
 	baseMoved site.Watts
+	metered   bool // Draw is by a store's meter, which sees the nodes' bases too
 	// Returning reports that a simulated site is rising from its floors at its start.
 	Returning bool
 	// Cap is the one in force; 0 if none is.
@@ -171,13 +173,17 @@ func (s *Site) Sample(feeders []site.FeederID, alive int, limits Limits) (Sample
 		sample.Ballast += f.Ballast
 		returning, sample.load = returning+f.Returning, sample.load.plus(f.load)
 	}
+	sample.Load = sample.Draw
+	if limits.Feed.Watts > 0 {
+		sample.Draw, sample.Unused, sample.metered = limits.Feed.Watts, 0, true
+	}
 	sample.Returning = returning > sample.load.peak/10
 	// The feeders speak at different moments, so their sum is of the mean one.
 	sample.At = latest
 	for _, id := range feeders {
 		sample.At = sample.At.Add(-min(latest.Sub(s.Feeder(id).At), Interval) / time.Duration(len(feeders)))
 	}
-	if latest == 0 || !alike(sample.Nodes, alive) || len(s.history) > 0 && sample.At <= s.history[len(s.history)-1].At {
+	if latest == 0 || limits.Feed.Hidden || !alike(sample.Nodes, alive) || len(s.history) > 0 && sample.At <= s.history[len(s.history)-1].At {
 		return Sample{}, false
 	}
 	for len(s.history) > 0 && sample.At.Sub(s.history[0].At) > History {

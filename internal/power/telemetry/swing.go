@@ -43,6 +43,8 @@ type Limits struct {
 	LastBudget site.Watts
 	// NodePeak is the most that any one node can draw.
 	NodePeak site.Watts
+	// Feed is what a store's meter says of the draw.
+	Feed Feed
 }
 
 // FeederLimits are a feeder's cap, or 0, and the sum of its nodes' floors.
@@ -237,7 +239,12 @@ func measure(history []Sample, limit site.Watts, split bool) (swing, budget site
 
 // drawBeside returns the sample's draw as it compares with a later one's. Both count the nodes' whole
 // stated bases, so it is less by what their meters have shown the true ones to rise since.
-func (s *Sample) drawBeside(later *Sample) site.Watts { return s.Draw + s.baseMoved - later.baseMoved }
+func (s *Sample) drawBeside(later *Sample) site.Watts {
+	if s.metered || later.metered {
+		return s.Draw - s.Unused + later.Unused
+	}
+	return s.Draw + s.baseMoved - later.baseMoved
+}
 
 // window returns the samples from which the swing is taken, with an earlier leader's before this one's.
 func (s *Site) window() []Sample {
