@@ -68,7 +68,7 @@ Logs do not show all that matters, so they give a range. A file of - is standard
 	f.ofLogs = ofLogs.Flags()
 	f.ofLogs.SortFlags = false
 	flags.AddFlagSet(f.ofLogs)
-	cmd.AddCommand(planShadowCommand())
+	cmd.AddCommand(planShadowCommand(), planStoreCommand())
 	return interruptible(cmd)[0]
 }
 
@@ -190,7 +190,7 @@ func (f *planFlags) answer(cmd *cobra.Command, q *plan.Question, assumed []strin
 		err = errors.Join(err, os.WriteFile(f.plot, p.SVG(), 0o666))
 	}
 	if f.save != "" {
-		err = errors.Join(err, saveScenario(f.save, p))
+		err = errors.Join(err, saveScenario(f.save, p.Scenario))
 	}
 	return err
 }

@@ -152,8 +152,8 @@ func fromWorkloads(cmd *cobra.Command, q *plan.Question, quick, slow *analyze.Wo
 }
 
 // saveScenario writes the first case, with as many nodes as splay fits.
-func saveScenario(path string, p *plan.Plan) error {
-	text, err := p.Scenario.JSON()
+func saveScenario(path string, s *scenario.Scenario) error {
+	text, err := s.JSON()
 	if err != nil {
 		return err
 	}

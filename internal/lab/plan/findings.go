@@ -25,7 +25,7 @@ func (p *Plan) findings(q *Question, guess *guessed) []string {
 	if q.Rating.Rated() {
 		found = append(found, p.verdict(p.Option(SplayRated), guess, fmt.Sprintf("If the feed is rated %v", q.Rating)))
 	}
-	found = append(found, p.steadier(), p.swingBudget(q), p.ownLimit(), p.tunedLimit(), p.workPeak(), p.leastLevel(), p.brokenPromises())
+	found = append(found, p.steadier(), p.swingBudget(q), p.store(), p.ownLimit(), p.tunedLimit(), p.workPeak(), p.leastLevel(), p.brokenPromises())
 	if q.Guess != nil {
 		found = append(found, fmt.Sprintf("%s, splay fits about %s with no rating, and an equal cap %s. That is only a guess.",
 			q.Guess.About, count(float64(guess.splay.Accelerators)), count(float64(guess.equal.Accelerators))))
@@ -97,6 +97,16 @@ func (p *Plan) swingBudget(q *Question) string {
 	budget := ramp.SuggestedBudget(site.Watts(p.CapW), site.Watts(site.Unit(squares)))
 	return fmt.Sprintf("If your grid operator names no limit on the ramp, found this site with `--swing %s`. "+
 		"`--swing auto` keeps 3 U, under which a site can take an hour to fill, and burn ballast for hours as it drains.", units.Argument(budget))
+}
+
+// store points to a plan of one if splay burns much.
+func (p *Plan) store() string {
+	const much = 0.02
+	_, most := p.Option(Splay).span(func(o *Outcome) float64 { return o.Ballast })
+	if most < much {
+		return ""
+	}
+	return fmt.Sprintf("splay burns up to %s of the energy here. `splay plan store`, on the scenario that --save writes, says what a battery would save.", percent(most))
 }
 
 func (p *Plan) ownLimit() string {
@@ -174,6 +184,9 @@ func (st *study) assumed(from *scenario.Scenario) []string {
 	}
 	if slices.ContainsFunc(from.Groups, func(g scenario.Group) bool { return g.Start != 0 }) {
 		all = append(all, "Jobs that begin in step each lose up to a cycle while splay pulls them apart. That happens once, and is left out.")
+	}
+	if from.Site.Store != nil {
+		all = append(all, "The scenario's store is left out.")
 	}
 	if len(from.Events) > 0 {
 		all = append(all, "The scenario's events are left out.")

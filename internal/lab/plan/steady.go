@@ -19,12 +19,12 @@ import (
 const shortestS, longestS = 70, 120
 
 // steady returns the site with its busiest mix of jobs running for ever. It leaves out the events, and
-// every limit but the cap and those on the swing, since a scenario does not say how its wiring would grow.
+// every limit but the cap and those on the swing, since a scenario does not say how its wiring or its store would grow.
 func steady(ctx context.Context, from *scenario.Scenario) (*scenario.Scenario, error) {
 	s := *from
 	s.Events = nil
 	s.Site.FeederCapW, s.Site.Wiring, s.Site.Sources, s.Site.Surge = 0, nil, nil, nil
-	s.Site.Feeders, s.Site.Controllers = 1, 1
+	s.Site.Feeders, s.Site.Controllers, s.Site.Store = 1, 1, nil
 	counts, err := busiest(ctx, &s)
 	if err != nil {
 		return nil, err
