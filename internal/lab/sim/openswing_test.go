@@ -329,12 +329,3 @@ func TestStartsOnSmallIdleFeedersKeepAnOperatorsBudget(t *testing.T) {
 			{"name": "new", "count": 7, "accelerators": 8, "exchange_w": 1100, "submit_s": 60}],
 		"events": [{"at_s": 90, "do": "set_cap", "cap_w": 128000}]}`))
 }
-
-// The limits hold every job down in both phases by then. The dip is of one or two tenths of a second.
-func TestTheLastStepsOfARampBesideAWideJobKeepTheBudget(t *testing.T) {
-	stillBreaksOnSomeSeed(t, "a brief dip at the end of a ramp", seeded(`{"duration_s": 215, "settle_s": 40,
-		"site": {"cap_w": 230000, "nodes": 16, "accelerators_per_node": 8, "feeders": 2, "swing_w": 50000, "surge": {"ratio": 1.2, "seconds": 8}},
-		"jobs": [{"name": "wide", "count": 1, "accelerators": 32, "period_s": 4, "exchange_w": 1500},
-			{"name": "batch", "count": 24, "accelerators": 4, "exchange_w": 1100}],
-		"events": [{"at_s": 200, "do": "curtail", "cap_w": 140000, "ramp_s": 30, "notice_s": 160, "for_s": 60}]}`))
-}

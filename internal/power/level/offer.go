@@ -53,7 +53,8 @@ func divide(r *round, o *outlook, hold *curve, even, calm float64) (l levels) {
 	striped.draw = total(&r.draw.striped)
 	local := jobs{total(&r.hold.local), total(&r.draw.local)}
 	beside := func(these, others *jobs, level float64) float64 {
-		return min(these.hold.fill(hold.watts(even)-others.hold.watts(level)), these.draw.fill(o.busy.watts(even)-others.draw.watts(level)))
+		busy := max(o.busy.watts(even)-others.draw.watts(level), 0) // Under the jobs' rests, what they hold is what they draw.
+		return min(these.hold.fill(hold.watts(even)-others.hold.watts(level)), these.draw.fill(busy))
 	}
 	leeway := calm * wideLeeway * max(1-2*striped.hold.watts(highest)/hold.watts(highest), 0)
 	l.striped = clamp(r.Level, min(even, 1)-leeway, even+leeway)
