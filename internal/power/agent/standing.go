@@ -49,6 +49,7 @@ func (a *Agent) stand(now mono.Time) lease.Usable {
 		if a.offer.Level > 0 {
 			s.level, s.last = float64(max(a.offer.Level, a.offer.Mean)), a.offer
 		}
+		s.landing.leave(now, &a.offer)
 		return usable
 	}
 	// Jobs are known only with a lease. Until then the limits of the last agent's are better than any that this one could order.
@@ -72,7 +73,7 @@ func (a *Agent) stand(now mono.Time) lease.Usable {
 			a.tasks[i].standing = false
 		}
 	}
-	s.landing.hold(now, &a.offer, usable.Watts < a.holder.Allocation())
+	s.landing.hold(now, &a.offer, usable.Watts < a.holder.Allocation(), a.entitlement.From)
 	return usable
 }
 
