@@ -29,6 +29,8 @@ const (
 type causes struct {
 	at      site.Time
 	seconds float64                         // for which the feeder has been heard
+	idle    bool                            // it had no job at its last word
+	busy    float64                         // the seconds that bounds is a mean of
 	bounds  [level.ByBand + 1]float64       // the part of the time for which each has held
 	burnt   [level.ForEndedJobs + 1]float64 // the watts of ballast for each reason
 	unready float64                         // as in level.Summary
@@ -38,7 +40,13 @@ func (c *causes) add(at site.Time, s *level.Summary) {
 	elapsed := min(max(at.Sub(c.at), time.Millisecond), longestBridge).Seconds()
 	c.at, c.seconds = at, c.seconds+elapsed
 	gain := elapsed / min(c.seconds, causeMemory.Seconds())
-	tally(c.bounds[:], int(s.Bound), 1, gain)
+	// Nothing holds an idle feeder down, and that says nothing of the jobs that then start on it.
+	if c.idle && s.Running > 0 {
+		c.busy = 0
+	}
+	c.idle = s.Running == 0
+	c.busy += elapsed
+	tally(c.bounds[:], int(s.Bound), 1, elapsed/min(c.busy, causeMemory.Seconds()))
 	tally(c.burnt[:], int(s.Burning), float64(s.Ballast), gain)
 	// A large burn that is over must not lend its reason to the small one that follows.
 	for i := range c.burnt {

@@ -32,3 +32,17 @@ func TestTheBoundThatHasHeldMostIsShownAndDoesNotFlicker(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatHoldsAFeedersFirstJobDownIsShownAtOnce(t *testing.T) {
+	s, at := New(), epoch
+	for range 200 {
+		at = at.Add(Interval)
+		s.Record(at, &wire.Telemetry{At: at, Nodes: 1})
+	}
+	at = at.Add(Interval)
+	s.Record(at, &wire.Telemetry{At: at, Nodes: 1, Level: level.Summary{Running: 1000, Line: 500, Bound: level.ByBand}})
+	p := s.Picture()
+	if got, _, _ := p.Bound([]lease.Feeder{{Charge: 1000}}); got != BySwing {
+		t.Errorf("the bound is %d", got)
+	}
+}
