@@ -54,7 +54,6 @@ type band struct {
 	undershoot undershoot
 	// climbing says that the top is holding the jobs under their mean draw, and has to rise.
 	climbing bool
-	foothold foothold
 
 	// limit is the feeder's floors and share, and steered is what that was when the last advice came.
 	limit, steered float64
@@ -272,7 +271,6 @@ func (b *band) window(r *round, a *anchor, middle, apart float64) window {
 	forDips := coarse * (b.undershoot.watts + shortfallGain*b.shortfall(r, a))
 	climbing := min(enough+forDips, underTop+b.undershoot.watts, b.top)
 	b.climbing = underTop < enough
-	climbing = b.foothold.keep(r, b, climbing)
 	if b.fall.largestEnded(r) { // the top has yet to learn of the dip
 		climbing = 0
 	}

@@ -57,30 +57,3 @@ func (r *round) withRoomForAnEdge(mean, crest float64) float64 {
 func (b *band) shortfall(r *round, a *anchor) float64 {
 	return max(a.afforded+topOverAnchor*r.width-b.top, 0)
 }
-
-// A foothold is the height to which a coarse band was last filled as it climbed.
-//
-// Such a climb often seems to be over when it is not. The fill hides a job's edges, so that it passes for stalled and its
-// feeder is given no share for it, and the anchor sinks until that is put right. To let the fill down meanwhile would put
-// a dip into the history, and the top would fall back and stay there for a whole Window.
-type foothold struct {
-	watts, running float64
-	// left is for how many more seconds it is kept.
-	left float64
-}
-
-// keep returns the height to fill the band to, given the height that its anchor calls for.
-func (h *foothold) keep(r *round, b *band, fill float64) float64 {
-	h.left -= r.elapsed
-	if b.climbing {
-		*h = foothold{watts: fill, running: r.running, left: Window.Seconds()}
-	}
-	// Nothing is burnt to undo a cut or a job's end.
-	if b.releasedFor > 0 || r.Ramping || r.running < h.running {
-		h.left = 0
-	}
-	if h.left <= 0 {
-		return fill
-	}
-	return max(fill, mix(fill, min(h.watts, b.top), r.coarseness()))
-}

@@ -239,7 +239,10 @@ func (f *Feeder) decide(r *round) (d decision) {
 	f.offer.LeastRoom = r.roomToEnd(f.leastRoom)
 
 	unlimited := o.draw(envelope{highest, f.envelope.fill}, 0)
-	d.want = max(hold.watts(highest)-r.hold.relief, unlimited-r.floors-r.refunded)
+	// A filled rest holds its watts too. A coarse feeder's fill can hide a job's edges for minutes, and it must not pass for sated.
+	lent := total(&r.hold.lent)
+	filled := r.coarseness() * f.envelope.fill * lent.watts(highest)
+	d.want = max(hold.watts(highest)+filled-r.hold.relief, unlimited-r.floors-r.refunded)
 	d.line = min(target, w.top, unlimited+site.Unit(r.squares), r.limit-r.unleased)
 	d.bound, d.burning, d.unready = bound, burn.reason(r, f.envelope.fill, &f.stall), max(burn.short, 0)
 	d.held = r.held + r.beneath
