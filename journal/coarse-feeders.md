@@ -66,3 +66,19 @@ Seed 1277 of the curtailed search climbed by 147 W where 207 W were due. A trace
 3. The share then rose to 1,460 W. But the dip had taken the top from 5,549 to 5,251 W, where it stayed for a minute.
 
 A coarse band now keeps the height of its last fill for a minute after a climb, unless there is a cut, a ramp or a job's end. That costs at most a minute of ballast for each climb. Seed 1277 and the other 499 trials of its batch then pass. On 1,500 fresh trials neither the old build nor the new one failed, so those show no gain, and the mend rests on the one trace. The wrong reading in the first step is not mended, and the slow climb stays a known issue. Filling nearer to the top had also passed that batch, but this feeder was filled to the top already, so that was luck.
+
+## The share was the cause, and the foothold is gone
+
+That minute of fill, called the foothold, covered the fault up. The feeder had so small a share because its want left out what a filled rest holds. A want is the larger of what the jobs would hold and what they would draw. A job that passes for paused holds only its resting limit, and the draw counts the idle accelerators far under their floors. So a feeder of two jobs that could use 4,400 W asked for 1,421 W for two minutes. A coarse feeder's want now has its filled rests in it.
+
+The table gives when seed 1277's feeder was fed. Each of six runs widens the band by a further thousandth of the budget, which is enough to change all that follows.
+
+| rule | fed after |
+|---|---|
+| neither | one run failed; 200 to 235 s in the others |
+| the foothold | 205 to 265 s |
+| **chosen:** the want counts filled rests | 200 to 205 s |
+
+Seed 1198 climbed for long in one of its six runs, which took 280, 255 and 265 s. So the slow climb stays a known issue. The rule goes by the feeder's coarseness, so nothing changes under the default budget. To apply it to every feeder was not tried.
+
+Seed 1168 failed for another reason. A job started on an idle feeder about a second before the search asked what held that feeder down, and the leader's mean over 4 s still said that nothing did. That mean now begins again with a feeder's first job.

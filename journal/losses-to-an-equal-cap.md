@@ -58,9 +58,14 @@ I guessed that any ballast would do. With a filler, which fills no exchange, fiv
 | rated, with one wider job | 0.20 | 0.70 | 0.18 | 0.48 |
 | one giant, sealed (since taken back) | 0.43 | 0.66 | 0.47 | 0.58 |
 
-The way up is still short of 0.65. The band rises only as its lows do, and stops filling those as it nears the jobs' own draw.
+The way up is still short of 0.65. The band rises only as its lows do, and stops filling those as it nears the jobs' own draw. Read from means over 20 s, the steepest 80 s of the way up now take 0.70 and 0.65 of the budget on the first two sites, and 0.45 on the sealed one. A raised cap is used by 0.8 in the first minutes and by 0.6 in the last, and a giant climbs by 0.66.
 
-**Site 3 passes its budget on two seeds of eight, as 0.5.0 does on two others.** In the ramp's last seconds, as the last of the rating goes, the draw dips by about 20 kW for a tenth of a second. That is about the wide job's way to its floor. The cause is not traced, and it is a known issue.
+**Site 3 passed its budget on two seeds of eight, as 0.5.0 does on two others.** In the ramp's last seconds the draw dipped by 16 to 20 kW for a tenth of a second. I guessed that the wide job went to its floor as the last of the rating went, and a trace showed that the small jobs did. A striped job gets the site's level, and the local jobs make up the difference in what they hold and in what they draw over their rests. Where the limits are under the rests, they draw nothing over them. So a striped level a little over the feeder's asked them for less than nothing, and their level went to its lowest. That bound now stops at their rests.
+
+| site 3 | seeds over the budget | widest swing, of the budget | goodput | slowest job | ballast |
+|---|---|---|---|---|---|
+| before | 1 of 12 | 1.02 | 0.934 to 0.940 | 0.915 to 0.928 | 0.2 to 0.3% |
+| now | 0 of 16 | 0.95 | 0.933 to 0.940 | 0.914 to 0.924 | 0.2 to 0.3% |
 
 ### Faults during a ramp
 

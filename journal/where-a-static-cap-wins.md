@@ -104,3 +104,14 @@ Each cell is goodput and slowest job. No run burnt 0.01%, or swung by over 1.8 U
 The product has the fourth row, at 0.06, with which the market's test of two kinds of job keeps its optimum. Against fa28a8c2, the slowest job gains 0.04 on average over 12 runs of mixed sites. Over 8 runs of sites where every card trains it is 0.01 lower, and goodput is 0.0003 lower. The whole of `rough` is unchanged on two seeds.
 
 The rule holds a job at the feeder's level, and not at the jobs' mean limit. So it does little if a quarter of the jobs misjudge their gain, since the others' shifts then lower that level. Holding it at the mean was not tried.
+
+## 167 more sites
+
+Of 167 sites from seed 930001, at commit 65879c1b, the static cap held on 122. splay gained 0.002 of goodput on average, and burnt 0.39%. It was over 0.01 under a static cap that had held on three, had a job that was over 0.05 slower on five, and broke the swing on one. None of these was mended, and the causes are read from the scenarios and the draws, with no trace.
+
+| seed (930...) | miss | likely cause |
+|---|---|---|
+| 039 | 3.07 U | A slow sweep in step rests beside large jobs with cycles of a second. The high and the low each last two tenths of a second at most. |
+| 059, 076 | 0.016 and 0.002 of goodput; a job by 0.07 and 0.05 | A sweep with a cycle of half a second arrives. On the first site the draw then takes three minutes to climb. |
+| 063 | 0.013 of goodput; a job by 0.07 | A sweep with a cycle of 9 s begins in step beside three large, slow jobs. |
+| 083, 107, 124 | 0.012 of goodput; a job by 0.05; a job by 0.06 | These were not examined. |

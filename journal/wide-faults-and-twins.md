@@ -18,7 +18,7 @@ All figures are simulated, and are of one run unless a count is given. Draws are
 
 During the fault the site now works at 0.94 to 0.95. The last row was not kept. One feeder had taken the loss of its nodes' floors for a cut, and so burnt nothing for 4 s, and I expected that to be the rest of the step. It burnt more, and the draw fell just as far.
 
-**What is left.** The aim was a step of under a sixth. The nodes that are heard come down to a level of 0.63 for about a second, since their grants afford no more until the pledges end.
+**What is left.** The aim was a step of under a sixth. The nodes that are heard come down to a level of 0.63 for about a second, since their grants afford no more until the pledges end. A later trace of the levellers agreed. The lower feeder's grants afforded 0.51 for half a second, its fill was full, and it drew all that it was granted. So the leveller has nothing left to give, and the mend would be to free a silent node's expired lease sooner.
 
 ## A quarter of the agents restart
 
@@ -67,4 +67,28 @@ No slowest job lost more than 0.0012. `small`, `small-site-sweep`, `sweep/rough-
 
 **The standing fill** is what took `rough-twins` from 0.963 and 2.2% of ballast to 0.951 and 7.0%, and `rough-slow-writes` from 0.985 and 0.4% to 0.973 and 4.4%. Without it a stall of the second swings by 3.2 to 3.5 U, and with it by 2.6. A lighter fill, of 1 − 0.33 ÷ onset, gave 0.963 and 4.1%, and 0.981 and 1.8%. But it let very quick jobs reach 3.12 U on one seed of two, so the fill is as it was. Those figures are of 8071972e.
 
-**The loss of the controllers** moves the draw too quickly in two places. On a tenth of the brief's site it rose by 0.07 in 0.2 s as the pledges ended and every node took its allocation. As the controllers came back it dipped by 0.07 and rose by 0.08, since each node puts out its landing's ballast in one step. To rise by under 0.05 in a second, both must be spread over some seconds. Neither was tried.
+## The loss of the controllers
+
+**The problem.** In `blackout` the draw rose by 4.8 MW in a second, where the aim is 3, or 0.05 of the cap. It rose by 0.07 in 0.2 s as the pledges ended and every node took its allocation. As the controllers came back it dipped and then rose by 0.08, since each node put out its landing's ballast in one step, before the higher limits had acted.
+
+**As the pledges end,** the jobs' own draw on their allocations is about what the site drew while the pledges held it down. So the whole rise is ballast, and can be put off at no cost in work. A node now burns a quarter of its fill then, and all of it 4 s later. To take the allocation slowly would have cost about a ninth of the work for as long as it took, and was not built.
+
+**As the nodes may borrow again,** each goes from its allocation's level and its landing's fill to the offer's over 1.5 s.
+
+These are the steepest rises in a second, on sites of 200 nodes whose network is lost for 12 s, with the widest move in 5 s after them. Goodput moved by under 0.001, the slowest job by 0.001 at most, and the ballast by under 0.3 points.
+
+| site | before | now |
+|---|---|---|
+| the brief's density | 0.129, 0.146 | 0.083, 0.145 |
+| a cap a sixth lower | 0.104, 0.112 | 0.063, 0.112 |
+| a cap a tenth higher | 0.158, 0.165 | 0.133, 0.173 |
+| rated | 0.080, 0.104 | 0.065, 0.104 |
+| an outage of 0.6 s | 0.175, 0.189 | 0.161, 0.175 |
+
+Sites so small wobble by 0.05 in a second with no fault. BLACKOUT
+
+**What failed.**
+
+- Only the nodes that had lent their allocations eased their ballast at first. Those are resting as the outage begins, and computing by the time that their pledges end, so that gained only 0.005 on the first site. Every node now goes by the end of its pledge.
+- To let the fill alone fade took the rated site to 1.10 of its cap for half a second. A fill is a part of the draw at the new level, so the level must rise as slowly.
+- On the rated site the pledges hardly hold the draw down, and the eased ballast made a dip of 0.07. So it is not eased under a rating.
