@@ -85,7 +85,7 @@ These are the steepest rises in a second, on sites of 200 nodes whose network is
 | rated | 0.080, 0.104 | 0.065, 0.104 |
 | an outage of 0.6 s | 0.175, 0.189 | 0.161, 0.175 |
 
-Sites so small wobble by 0.05 in a second with no fault. BLACKOUT
+Sites so small wobble by 0.05 in a second with no fault. On `blackout` itself the steepest rise in any second is now 2.8 MW, with a goodput of 0.902, a swing of 1.52 U, 0.35% of ballast and a slowest job of 0.90. That is one run. A full site whose nodes all have jobs came to 3.5 MW when the first fill was 0.4 and not a quarter, and was not run again.
 
 **What failed.**
 
