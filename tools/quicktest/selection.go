@@ -58,6 +58,7 @@ var slow = []string{
 	"TestAJobThatFitsAnOtherwiseIdleSiteStarts",
 	"TestAJobWhoseRoomWasLentStartsOnceTheBorrowersHaveEnded",
 	"TestAllJobsFinishThoughOneNodeInFourFailsEveryJob",
+	"TestGuaranteeSearch",
 	"TestJobsStartOnlyOnTheirConditionsAndNoneIsStranded",
 	"TestAMixedQueueDrainsAndJobsThatPreemptStartInTime",
 	"TestNoJobStarvesThatFitsBesideTheEndlessOnes",

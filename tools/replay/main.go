@@ -18,6 +18,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"splay/internal/base/site"
@@ -59,12 +60,29 @@ func main() {
 	flag.IntVar(&o.nodes, "nodes", 0, "give the site this many nodes, and lay the trace's weeks over each other until they make the load; 0 sizes the site to the week")
 	flag.IntVar(&o.rack, "rack", 0, "nodes in an NVLink rack; 0 is no racks")
 	flag.BoolVar(&o.blind, "blind", false, "do not tell splay of the racks")
+	var teams []*team
+	flag.Func("guarantees", "make each file a team, with these `parts` of the site, such as 0.6,0.4; the replay then ends with the week", func(list string) error {
+		for i, text := range strings.Split(list, ",") {
+			part, err := strconv.ParseFloat(text, 64)
+			if err != nil {
+				return err
+			}
+			teams = append(teams, &team{name: fmt.Sprint("team-", i+1), part: part})
+		}
+		return nil
+	})
+	firm := flag.Float64("firm", 0, "with guarantees, the part of the jobs that are not preemptible")
 	flag.Parse()
+	if teams != nil && len(teams) != flag.NArg() {
+		log.Fatal("need one guarantee for each file")
+	}
 
 	var jobs []*job
-	for _, path := range flag.Args() {
+	for i, path := range flag.Args() {
 		user := "all"
-		if *users {
+		if teams != nil {
+			user = teams[i].name
+		} else if *users {
 			user = path
 		}
 		more, err := read(path, user)
@@ -90,6 +108,10 @@ func main() {
 		work, largest = work+float64(j.size)*j.length.Seconds(), max(largest, j.size)
 	}
 	o.nodes = max(cmp.Or(o.nodes, int(work/week.Seconds() / *load / float64(o.width))), (largest+o.width-1)/o.width)
+	if teams != nil {
+		reportTeams(os.Stdout, jobs, o, teams, *firm)
+		return
+	}
 	report(os.Stdout, jobs, o, replay(jobs, o))
 }
 

@@ -9,6 +9,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/guarantee"
 	"splay/internal/cluster/state"
+	"splay/test/openbug"
 )
 
 const unlimited = guarantee.Unlimited
@@ -144,6 +145,29 @@ func TestAJobThatCannotReclaimKeepsNoOtherProjectWaiting(t *testing.T) {
 	r.await(r.addFor("vision", 2, state.Spec{Accelerators: 4}), reclaimTime, nil)
 }
 
+func TestAGuaranteeIsReclaimedFromBorrowersThatShareEveryNode(t *testing.T) {
+	r := newRig(t, 2, 8, 1)
+	r.guarantee("llm", 8, 0, 1)
+	r.guarantee("vision", 8, 0, 1)
+	for range 2 {
+		r.await(r.addFor("llm", 1, state.Spec{Accelerators: 4}), time.Second, nil)
+		r.await(r.addFor("", 1, state.Spec{User: "ada", Accelerators: 4, Preemptible: true}), time.Second, nil)
+	}
+	id := r.addFor("vision", 1, state.Spec{Accelerators: 8})
+	r.run(time.Hour, nil)
+	openbug.Expect(t, "a guarantee waits while its borrowers share nodes with other jobs", !r.started(id), "after an hour, the job says %q", r.why(id))
+}
+
+func TestARestartAndASpareDoNotChaseEachOther(t *testing.T) {
+	for _, seed := range []uint64{83, 133} {
+		newRivalry(t, seed, map[string]int{}).run()
+	}
+}
+
+func TestBorrowersKeepOffTheWattsThatAReclaimWaitsFor(t *testing.T) {
+	newRivalry(t, 203, map[string]int{}).run()
+}
+
 func TestALargeJobIsNotStarvedAtItsProjectsLimit(t *testing.T) {
 	r := newRig(t, 8, 8, 1)
 	r.guarantee("llm", 16, 0, 1)
@@ -225,4 +249,32 @@ func TestBorrowersAreToldALowerPowerPriorityForAsLongAsTheyBorrow(t *testing.T) 
 	require(ids[1], -498)
 	r.apply(state.Command{SetProject: &state.SetProject{Name: "llm", Delete: true}})
 	require(ids[1], 8)
+}
+
+// BenchmarkTurnoverOfProjects is BenchmarkTurnover with 100,000 queued jobs, each user in a project of their own, and three jobs in four preemptible.
+func BenchmarkTurnoverOfProjects(b *testing.B) {
+	for _, guaranteed := range []bool{false, true} {
+		b.Run(fmt.Sprint("guaranteed=", guaranteed), func(b *testing.B) {
+			r := newRig(b, 50_000, 8, 64)
+			for i := range 1000 {
+				r.apply(state.Command{SetProject: &state.SetProject{Name: fmt.Sprint(i), Everyone: new(true)}})
+				if guaranteed {
+					r.guarantee(fmt.Sprint(i), 300, unlimited, 1+i%3)
+				}
+			}
+			fill := func() {
+				for r.state.Count(state.Queued) < 100_000 {
+					name := fmt.Sprint(r.random.IntN(1 + r.random.IntN(1000)))
+					r.add(state.Spec{User: name, Project: name, Accelerators: 4 << r.random.IntN(4), Preemptible: r.random.IntN(4) > 0}, r.about(time.Minute))
+				}
+			}
+			r.run(time.Minute, fill)
+			before := r.state.Count(state.Done)
+			b.ResetTimer()
+			for r.state.Count(state.Done)-before < b.N {
+				r.run(step, fill)
+			}
+			b.ReportMetric(float64(r.preemptions()), "preemptions")
+		})
+	}
 }

@@ -103,6 +103,8 @@ type round struct {
 	spared  map[string]int
 	// teamSpared is the same for each team.
 	teamSpared map[*team]int
+	// loans are as in [round.allLoans], or nil.
+	loans []loan
 	// gone is above 0 for the jobs with spares that [round.vacate] has taken to have ended.
 	gone map[site.JobID]int
 	// short is [state.State.ShortBaselines], once shortKnown is set.

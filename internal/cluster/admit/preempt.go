@@ -100,7 +100,7 @@ type claim struct {
 // It returns the claims of the front job, of those that have preempted, and of those that have the right to their room first.
 func (r *round) preempt(ending []*state.Job) (claims []claim) {
 	f := &r.front
-	if !r.urgent(f.entry) && !r.urgent(r.queue.fairest()) && len(r.hurried) == 0 && len(r.queue.teams) == 0 {
+	if !r.urgent(f.entry) && !r.urgent(r.queue.fairest()) && len(r.hurried) == 0 {
 		return nil
 	}
 	gone := r.leaving(slices.Clone(ending))

@@ -62,8 +62,15 @@ func smaller(a, b entry) bool { return a.size < b.size || a.size == b.size && so
 // fairness puts first the job that is within its project's guarantee, then the higher priority, then the
 // project that borrows less for its weight, then the user who uses less, and then the older job.
 func fairness(a, b turn) int {
-	return cmp.Or(cmp.Compare(standingOf(b.guaranteed, b.priority), standingOf(a.guaranteed, a.priority)),
-		cmp.Compare(a.share, b.share), cmp.Compare(a.use, b.use), cmp.Compare(a.id, b.id))
+	switch { // cmp.Or would work out every part, in the queue's hottest code
+	case a.guaranteed != b.guaranteed || a.priority != b.priority:
+		return cmp.Compare(standingOf(b.guaranteed, b.priority), standingOf(a.guaranteed, a.priority))
+	case a.share != b.share:
+		return cmp.Compare(a.share, b.share)
+	case a.use != b.use:
+		return cmp.Compare(a.use, b.use)
+	}
+	return cmp.Compare(a.id, b.id)
 }
 
 func fairer(a, b turn) bool { return fairness(a, b) < 0 }
@@ -139,7 +146,9 @@ func (q *queue) charge(e entry, sign int, at site.Time) {
 	e.user.charge(sign*e.size, at)
 	if !e.adopted {
 		e.team().Held.Add(e.ask(), sign)
-		q.rankTeam(e.team())
+	}
+	if len(q.teams) > 0 {
+		q.rankSubqueue(e.lane.subqueue.sibling())
 	}
 	if e.user.quota == state.NoQuota {
 		q.rankLane(e.lane)

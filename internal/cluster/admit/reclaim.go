@@ -151,38 +151,62 @@ func (r *round) preemptable(e entry, reclaiming bool, gone []*state.Job) []*stat
 	if len(r.queue.teams) == 0 {
 		return r.below(e.priority, gone)
 	}
+	if reclaiming {
+		own := slices.DeleteFunc(r.below(e.priority, gone), func(job *state.Job) bool { return r.queue.teamOf(job) != e.team() })
+		return append(r.firstBorrowers(math.MaxInt, gone), own...)
+	}
 	l := r.lendersWithout(gone)
-	if !reclaiming {
-		return slices.DeleteFunc(r.below(e.priority, gone), func(job *state.Job) bool {
-			return r.queue.teamOf(job) != e.team() && !l.take(job, false)
-		})
+	return slices.DeleteFunc(r.below(e.priority, gone), func(job *state.Job) bool {
+		return r.queue.teamOf(job) != e.team() && !l.take(job, false)
+	})
+}
+
+// firstBorrowers returns up to so many of the borrowers that can still be reclaimed from once some jobs are gone.
+func (r *round) firstBorrowers(count int, gone []*state.Job) (jobs []*state.Job) {
+	l, isGone := r.lendersWithout(gone), map[site.JobID]bool{}
+	for _, job := range gone {
+		isGone[job.ID] = true
 	}
-	type loan struct {
-		job   *state.Job
-		share float64 // its team's, until it is stopped
-	}
-	var loans []loan
-	var own []*state.Job
-	for _, job := range r.below(state.MaxPriority+1, gone) {
-		share := l.accountOf(job).Share()
-		if r.queue.teamOf(job) == e.team() {
-			if job.Priority < e.priority {
-				own = append(own, job)
-			}
-		} else if l.take(job, true) {
-			loans = append(loans, loan{job, share})
+	for _, loan := range r.allLoans() {
+		if len(jobs) == count {
+			break
+		}
+		if !isGone[loan.job.ID] && l.take(loan.job, true) {
+			jobs = append(jobs, loan.job)
 		}
 	}
-	slices.SortStableFunc(loans, func(a, b loan) int { return cmp.Compare(b.share, a.share) })
-	jobs := make([]*state.Job, len(loans))
-	for i := range loans {
-		jobs[i] = loans[i].job
+	return jobs
+}
+
+// loan is a borrower, and its team's share until it is stopped.
+type loan struct {
+	job   *state.Job
+	share float64
+}
+
+// allLoans returns the borrowers that are heard from, in the order in which they give back. It works them out once in a round.
+func (r *round) allLoans() []loan {
+	if r.loans != nil {
+		return r.loans
 	}
-	return append(jobs, own...)
+	r.loans = []loan{}
+	l := r.lendersWithout(nil)
+	for _, job := range r.below(state.MaxPriority+1, nil) {
+		if share := l.accountOf(job).Share(); l.take(job, true) {
+			r.loans = append(r.loans, loan{job, share})
+		}
+	}
+	slices.SortStableFunc(r.loans, func(a, b loan) int { return cmp.Compare(b.share, a.share) })
+	return r.loans
 }
 
 // victimsOf is [round.victimsFor] among the jobs that a queued job may preempt.
 func (r *round) victimsOf(e entry, w want, reclaiming bool, gone []*state.Job) (victims []*state.Job, enough bool) {
+	if reclaiming { // the first few nearly always do, and a large site has tens of thousands
+		if victims, enough = r.victimsFor(w, r.firstBorrowers(e.size+maxPruned, gone)); enough {
+			return victims, true
+		}
+	}
 	cheapest := r.preemptable(e, reclaiming, gone)
 	victims, enough = r.victimsFor(w, cheapest)
 	if enough || !reclaiming {

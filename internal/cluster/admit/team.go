@@ -74,6 +74,14 @@ func (s *subqueue) compare(other *subqueue) int {
 	return -1
 }
 
+// sibling returns the team's other subqueue.
+func (s *subqueue) sibling() *subqueue {
+	if s.preemptible {
+		return s.team.firm
+	}
+	return s.team.preemptible
+}
+
 // most returns how many accelerators the subqueue's jobs may hold.
 func (s *subqueue) most() int {
 	if s.preemptible {
