@@ -133,10 +133,10 @@ func (w *teamsWorld) countOwed() {
 		}
 		t.owed += time.Second
 		t.longest = max(t.longest, t.owed)
-		switch t.owed {
-		case time.Second:
+		if t.owed == time.Second {
 			t.spells++
-		case promptly + time.Second:
+		}
+		if t.owed == promptly+time.Second {
 			t.late++
 		}
 	}

@@ -143,8 +143,7 @@ func (a *Admitter) Follow(changes state.Changes) {
 		a.followNomination(c.New)
 		a.followWindow(c.New)
 		a.followSpares(c.New)
-		sameTimes := c.Old != nil && c.Old.Skipped == c.New.Skipped && c.Old.ClockMoved == c.New.ClockMoved
-		if sameTimes && c.Old.SameTerms(&c.New.Spec) && c.Old.State == c.New.State && c.Old.Withheld() == c.New.Withheld() {
+		if c.Old != nil && indexedAlike(c.Old, c.New) {
 			continue
 		}
 		if c.Old != nil {
@@ -183,6 +182,12 @@ func (a *Admitter) Follow(changes state.Changes) {
 			}
 		}
 	}
+}
+
+// indexedAlike reports whether two records of a job have the same places in the Admitter's queues and sums.
+func indexedAlike(old, job *state.Job) bool {
+	sameTimes := old.Skipped == job.Skipped && old.ClockMoved == job.ClockMoved
+	return sameTimes && old.SameTerms(&job.Spec) && old.State == job.State && old.Withheld() == job.Withheld()
 }
 
 // followVersion takes an upgrade, after which the nodes that have stated no resources may offer none.

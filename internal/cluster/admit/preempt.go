@@ -127,14 +127,8 @@ func (r *round) preempt(ending []*state.Job) (claims []claim) {
 		if !admitted {
 			continue
 		}
-		h.closed = r.fenceFor(t.entry, h, closed)
-		if reclaiming { // no job that waits ahead of it may keep it from its guarantee
-			h.closed = fence{}
-		}
-		w := r.wantOf(t.entry).outside(h.closed)
-		if !hurried && !reclaiming {
-			w.avoided = slices.Concat(w.avoided, awaited)
-		}
+		var w want
+		w, h.closed = r.wantInLine(t.entry, reclaiming, closed, awaited)
 		if t.id != f.id && !r.urgent(t.entry) && r.try(w) == nil {
 			continue // it can make no room, so it fences none
 		}
@@ -174,22 +168,42 @@ func (r *round) preempt(ending []*state.Job) (claims []claim) {
 		taken = append(taken, pieces...)
 		defer r.pool.reserve(pieces, w.request, -1)
 		defer r.protect(w, pieces, -1)
-		for _, job := range victims {
-			h.by = max(h.by, r.now.Add(job.GracePeriod()))
-			r.plan.Preemptions = append(r.plan.Preemptions, state.Preemption{Job: job.ID, Attempt: job.AttemptNumber, For: t.id})
-		}
-		if len(victims) > 0 {
-			room := state.Nomination{Pieces: pieces, By: h.by}
-			r.plan.Nominations = append(r.plan.Nominations, state.Nominate{Job: t.id, Room: room, TakesBaselines: r.takesBaselines()})
-		}
-		if hurried || len(victims) > 0 {
-			r.hurried[t.id] = hurry{maps.Clone(h.closed), pieces, h.by}
-		}
+		h.pieces = pieces
+		r.nominate(t.id, h, victims)
 		if hurried || reclaiming || t.id == f.id || entitled[t.id] {
 			claims = append(claims, claim{t.entry, w, pieces, r.firstEnd(pieces, gone), blocked})
 		}
 	}
 	return claims
+}
+
+// wantInLine returns where a job may make room, and the fence that it is held to, given what the jobs ahead of it have closed.
+func (r *round) wantInLine(e entry, reclaiming bool, closed fence, awaited []state.Piece) (want, fence) {
+	h, hurried := r.hurried[e.id]
+	own := r.fenceFor(e, h, closed)
+	if reclaiming { // no job that waits ahead of it may keep it from its guarantee
+		own = fence{}
+	}
+	w := r.wantOf(e).outside(own)
+	if !hurried && !reclaiming {
+		w.avoided = slices.Concat(w.avoided, awaited)
+	}
+	return w, own
+}
+
+// nominate plans the preemption of a job's victims, if it has any, and remembers the room that they and any earlier ones leave it.
+func (r *round) nominate(id site.JobID, h hurry, victims []*state.Job) {
+	for _, job := range victims {
+		h.by = max(h.by, r.now.Add(job.GracePeriod()))
+		r.plan.Preemptions = append(r.plan.Preemptions, state.Preemption{Job: job.ID, Attempt: job.AttemptNumber, For: id})
+	}
+	if len(victims) > 0 {
+		room := state.Nomination{Pieces: h.pieces, By: h.by}
+		r.plan.Nominations = append(r.plan.Nominations, state.Nominate{Job: id, Room: room, TakesBaselines: r.takesBaselines()})
+	}
+	if _, hurried := r.hurried[id]; hurried || len(victims) > 0 {
+		r.hurried[id] = hurry{maps.Clone(h.closed), h.pieces, h.by}
+	}
 }
 
 // firstEnd returns the latest that the first of the jobs on the pieces' nodes ends, or now if there is none.

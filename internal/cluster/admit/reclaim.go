@@ -97,9 +97,9 @@ func (r *round) firstReclaimer() entry {
 
 func (r *round) withReclaimersFirst(line []turn) []turn {
 	reclaimers := r.reclaimers()
-	first := make([]turn, len(reclaimers))
-	for i, e := range reclaimers {
-		first[i] = e.turnAt(e.user.use())
+	var first []turn
+	for _, e := range reclaimers {
+		first = append(first, e.turnAt(e.user.use()))
 	}
 	return append(first, slices.DeleteFunc(line, func(t turn) bool { return slices.Contains(reclaimers, t.entry) })...)
 }
