@@ -17,8 +17,7 @@
 #define ORDER_IN_A_CALL 3
 #define CUT_WITH_NO_CALL 4
 #define CALLS_ONCE 5
-#define LEAVE_BEFORE_CONFIRMING 6
-#define STANDS_ON_AN_OLD_ANSWER 7
+#define AN_ASK_ENDS_THE_CALLS 6
 
 #define ASKS 4
 
@@ -31,7 +30,7 @@ byte heard, keeper;
 bit cut, confirmed, leave, calling;
 
 /* The messages on their way. An answer is timely while its keeper cannot have been replaced. */
-typedef Ask { bit sent, allocation }
+typedef Ask { bit sent, allocation, willing }
 typedef Answer { bit sent, leave, allocation, timely; byte keeper }
 Ask asks[ASKS + 1];
 Answer answers[ASKS + 1];
@@ -46,12 +45,12 @@ inline serve(i) {
 	:: i > heard ->
 		heard = i;
 		confirmed = confirmed || cut && !asks[i].allocation;
-		leave = !AWAITED || BUG == LEAVE_BEFORE_CONFIRMING;
-		calling = 0;
+		leave = asks[i].willing;
+		calling = leave && AWAITED && BUG != AN_ASK_ENDS_THE_CALLS;
 		answers[i].sent = 1; answers[i].leave = leave; answers[i].allocation = !cut; answers[i].timely = 1; answers[i].keeper = keeper
 	:: else
 	fi;
-	asks[i].allocation = 0
+	asks[i].allocation = 0; asks[i].willing = 0
 }
 
 inline receive(i) {
@@ -60,7 +59,7 @@ inline receive(i) {
 		strayOrder = strayOrder || answers[i].keeper != keeper;
 		allocation = allocation && answers[i].allocation;
 		owed = owed && i != seq;
-		stands = answers[i].leave && CAN_STAND && (i == seq || BUG == STANDS_ON_AN_OLD_ANSWER)
+		stands = answers[i].leave && CAN_STAND
 	:: else
 	fi;
 	lose(i)
@@ -77,7 +76,7 @@ inline takeCall(from) {
 
 #define MESSAGES(i) \
 	:: d_step { asks[i].sent -> serve(i) } \
-	:: d_step { asks[i].sent -> asks[i].sent = 0; asks[i].allocation = 0 } \
+	:: d_step { asks[i].sent -> asks[i].sent = 0; asks[i].allocation = 0; asks[i].willing = 0 } \
 	:: d_step { answers[i].sent -> receive(i) } \
 	:: d_step { answers[i].sent -> lose(i) } \
 	:: answers[i].timely = 0
@@ -86,7 +85,7 @@ active proctype site() {
 	byte sum;
 	do
 	/* A node that stands asks at its heartbeat too, which may come at any time. */
-	:: d_step { seq < ASKS -> seq++; asks[seq].sent = 1; asks[seq].allocation = allocation; owed = 1; called = 0 }
+	:: d_step { seq < ASKS -> seq++; asks[seq].sent = 1; asks[seq].allocation = allocation; asks[seq].willing = CAN_STAND; owed = 1; called = 0 }
 	MESSAGES(1)
 	MESSAGES(2)
 	MESSAGES(3)

@@ -229,3 +229,21 @@ func TestTheLeaderSeesAStandingSitesQuickSwing(t *testing.T) {
 		t.Errorf("the leader sees a swing of %v with renewals, and of %v with heartbeats", renewing, standing)
 	}
 }
+
+// Each server can answer a node about three times a second, as one core can for 10,000 nodes.
+func TestOverloadedServersCallMoreSlowlyAndEveryNodeGoesOnStanding(t *testing.T) {
+	t.Parallel()
+	const text = `{"duration_s": 75, "settle_s": 30, "jobs": [{"name": "a", "count": 1, "accelerators": 400, "period_s": 5, "duty": 0.75}],
+		"site": {"cap_w": 600000, "nodes": 400, "accelerators_per_node": 1, "feeders": 3, "swing_w": 100000, "swing_seal": "on"},
+		"events": [{"at_s": 40, "do": "set_cap", "cap_w": 500000}]}`
+	w, err := New(parse(t, text), Options{StandFrom: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := &standingSite{World: w, t: t}
+	w.RunUntil(35 * time.Second)
+	w.Starve(2500*time.Microsecond, ControllerProcess(1), ControllerProcess(2), ControllerProcess(3))
+	if _, summary := s.finish(); summary.MostLapsedNodes != 0 {
+		t.Errorf("%d nodes lapsed", summary.MostLapsedNodes)
+	}
+}

@@ -36,6 +36,8 @@ func (a *Agent) look(now mono.Time) {
 	}
 	if a.needsLease(now) {
 		a.holder.Call()
+		a.heartbeat.looked = now
+		return
 	}
 	if now < a.nextLook(now) || now >= a.holder.Next() {
 		return
@@ -50,15 +52,14 @@ func (a *Agent) look(now mono.Time) {
 	b.ended = a.ports.Ended(b.ended[:0])
 	toldSensors := a.sensors.bad == a.request.BadSensors
 	seen := a.unseen() == 0 && a.request.Unseen > 0 && a.witness.probes
-	if len(b.ended) > 0 || !toldSensors || seen || a.seal.node.HasNews(now, a.request.Corridor) {
+	if len(b.ended) > len(a.request.Tasks) || !toldSensors || seen || a.seal.node.HasNews(now, a.request.Corridor) {
 		a.holder.Call()
 	}
 }
 
 // needsLease reports whether the node has something to do that takes a lease, or a fault that its server must follow.
 func (a *Agent) needsLease(now mono.Time) bool {
-	s := &a.seal
-	if s.node == nil || a.request.Corridor == nil || !s.node.Ordered() {
+	if a.seal.node == nil || a.request.Corridor == nil {
 		return true
 	}
 	return a.running != a.assigned.Version || a.startDue() || a.lost(now) != 0
@@ -75,5 +76,5 @@ func (a *Agent) completeHeartbeat(now mono.Time, r *wire.Request) {
 	b := &a.heartbeat
 	r.Draws = append(r.Draws[:0], b.draws...)
 	b.looked, b.draws = now, b.draws[:0]
-	r.Lease.CanStand = r.Lease.CanStand && len(r.Tasks) == 0 && !a.needsLease(now)
+	r.Lease.CanStand = r.Lease.CanStand && !a.needsLease(now)
 }

@@ -68,7 +68,7 @@ type Host struct {
 	primaries int // the feeders that this Host is the primary of
 	entrusted int // their nodes
 	ended     []Ended
-	calls     []*node // that are to be called until they ask
+	calls     calls
 	counters  Counters
 	news      News
 	demand    level.Demand

@@ -11,12 +11,14 @@ import (
 
 // This file says which nodes stand, and calls them. lease/stand.go has the protocol, and calm.go what a standing feeder is spared.
 //
-// The feeders of a large sealed site rest, so that none of their nodes lends or borrows. A node is then given leave to stand
-// unless its primary awaits something from it. The invariant is that
+// The feeders of a large sealed site rest, so that none of their nodes lends or borrows, and any node that can is given leave to stand.
+// The invariant is that
 //
-//	A standing node is called as soon as it would no longer be given leave.
+//	A standing node that its server awaits anything from is among that server's calls.
 //
-// One function, [Host.awaits], decides both. So standing can hold up nothing that a renewal would have brought.
+// One function, [Host.awaits], decides that. A node that is still awaited after its answer is called again a renewal later. So standing holds
+// up nothing that a renewal would have brought, and a server that is overloaded need only call more slowly. Nodes that renewed by themselves
+// meanwhile would keep it overloaded: they would find its answers late, and wander between it and the standby.
 //
 // # One rule of silence
 //
@@ -25,10 +27,18 @@ import (
 const (
 	// callAgain is the time between two calls of a node that has not asked.
 	callAgain = 2 * lease.PingEvery
-	// A feeder's calls are spread over spreadRounds. A Host makes at most mostCalls in a round, which is about what one core answers.
-	spreadRounds = 4
-	mostCalls    = 1024
+	// A Host makes up to firstCalls in a round. It doubles that while its queue of requests is short, up to mostCalls,
+	// which is about what one core answers, and halves it while the queue is long.
+	firstCalls, mostCalls = 32, 1024
 )
+
+// calls are the nodes that a Host is to call until they ask, in turn.
+type calls struct {
+	nodes []*node
+	made  []*node // scratch space
+	// most is how many it may make in the next round.
+	most int
+}
 
 // onLeave is what a Host keeps of a node that it may have let stand.
 type onLeave struct {
@@ -60,13 +70,14 @@ func (h *Host) heartbeat() time.Duration {
 // of the same instant, so a feeder beneath one does not.
 func (f *feeder) wouldStand() bool { return f.heartbeat > 0 && f.metered == 0 }
 
-// feederStands reports whether this Host may give any of a feeder's nodes leave. A cut waits for what the nodes overdraw, so they renew meanwhile.
+// givesLeave reports whether this Host lets a feeder's nodes stand.
+func (h *Host) givesLeave(f *feeder) bool { return f.wouldStand() && f.loans.Resting && h.serves(f) }
+
+// feederStands reports whether it does so, and awaits nothing from all of them at once. A cut waits for what the nodes overdraw.
 func (h *Host) feederStands(f *feeder) bool {
 	keeper := f.sealing.keeper
-	if !f.wouldStand() || !f.ledger.Primary() || !f.loans.Resting || keeper == nil || !keeper.Opened() {
-		return false
-	}
-	return !f.ledger.Cutting() && !f.ledger.MakesRoom()
+	kept := f.ledger.Primary() && keeper != nil && keeper.Opened()
+	return kept && h.givesLeave(f) && !f.ledger.Cutting() && !f.ledger.MakesRoom()
 }
 
 // awaits reports whether the primary of a standing feeder has something to tell a node, or waits to hear something from it.
@@ -94,14 +105,18 @@ func (h *Host) giveLeave(now mono.Time, n *node, request *wire.Request, grant *l
 		n.feeder.move(now)
 	}
 	n.assigned, n.scheduled, n.allotted = request.Assigned, request.Scheduled, grant.Allocation
-	hearsUs := request.Lease.Echo != 0 && now.Sub(n.pledge.echo) <= lately
-	willing := request.Lease.CanStand && hearsUs && n.badLimits == 0
-	var leave time.Duration
-	if willing && grant.For > 0 && !grant.Lend && h.feederStands(n.feeder) && !h.awaits(now, n) {
-		leave = lease.Heartbeat
+	willing := request.Lease.CanStand && n.badLimits == 0
+	if !willing || grant.For == 0 || grant.Lend || !h.givesLeave(n.feeder) {
+		n.setLeave(0)
+		return
 	}
-	grant.Leave = leave
-	n.setLeave(leave)
+	grant.Leave = lease.Heartbeat
+	n.setLeave(grant.Leave)
+	// A session's first ask cannot be dated, and a task's end is repeated until the log has it.
+	unfinished := request.Lease.Echo == 0 || len(request.Tasks) > 0
+	if unfinished || !h.feederStands(n.feeder) || h.awaits(now, n) {
+		h.call(now.Add(lease.Renewal-lease.PingEvery), n)
+	}
 }
 
 // setLeave ends any call, and tells all who time the node when it is due.
@@ -116,60 +131,69 @@ func (n *node) setLeave(leave time.Duration) {
 	}
 }
 
-// call has a standing node called in a round or so.
-func (h *Host) call(now mono.Time, n *node) {
-	if n.leave == 0 || n.callAt != 0 {
+// call has a standing node called from an instant on, in its turn.
+func (h *Host) call(from mono.Time, n *node) {
+	if n.leave == 0 || n.callAt != 0 && n.callAt <= from {
 		return
 	}
-	n.callAt = now
+	n.callAt = from
 	if !n.queued {
-		n.queued, h.calls = true, append(h.calls, n)
+		n.queued, h.calls.nodes = true, append(h.calls.nodes, n)
 	}
 }
 
-// callAwaited calls those of a feeder's standing nodes that may no longer stand.
+// callAwaited calls those of a feeder's standing nodes that it awaits something from.
 func (h *Host) callAwaited(now mono.Time, f *feeder) {
 	stands := h.feederStands(f)
-	for i, n := range f.nodes {
-		if n.leave > 0 && n.answers(now) && (!stands || h.awaits(now, n)) {
-			h.call(now.Add(time.Duration(i%spreadRounds)*lease.PingEvery), n)
+	for _, n := range f.nodes {
+		if n.leave > 0 && n.callAt == 0 && n.answers(now) && (!stands || h.awaits(now, n)) {
+			h.call(now, n)
 		}
 	}
 }
 
 // callForOrders calls the nodes that a feeder's keeper has orders for, and reports whether there are any.
-// Orders can wait for the heartbeats, so they do while this Host is overloaded.
 func (h *Host) callForOrders(now mono.Time, f *feeder) (some bool) {
 	keeper := f.sealing.keeper
-	if keeper == nil || !h.feederStands(f) || h.gate.pace > 0 || len(h.calls) >= mostCalls {
+	if keeper == nil || !h.feederStands(f) {
 		return false
 	}
 	for id := range keeper.Awaited(now) {
-		if n := h.node(id); n != nil {
+		some = true
+		if n := h.node(id); n != nil && n.callAt == 0 {
 			h.call(now, n)
-			some = true
 		}
 	}
 	return some
 }
 
-// sendCalls makes the calls that are due. It gives up on a node that has come to count as silent.
+// sendCalls makes the calls that are due, and puts those nodes last. It gives up on a node that has come to count as silent.
 func (h *Host) sendCalls(now mono.Time) {
-	waiting, made := h.calls[:0], 0
-	for _, n := range h.calls {
-		if n.callAt == 0 || !n.answers(now) || h.node(n.ID) != n {
+	c := &h.calls
+	waiting, made := c.nodes[:0], c.made[:0]
+	for _, n := range c.nodes {
+		switch {
+		case n.callAt == 0 || !n.answers(now) || h.node(n.ID) != n:
 			n.queued, n.callAt = false, 0
-			continue
+		case now < n.callAt || len(made) >= c.most:
+			waiting = append(waiting, n)
+		default:
+			n.callAt = now.Add(max(callAgain, h.gate.pace))
+			if h.gate.pace == 0 { // or its ask may be turned away
+				n.leave = min(n.leave, max(now.Sub(n.heard), 1))
+			}
+			made = append(made, n)
+			h.ports.Call(n.ID)
 		}
-		waiting = append(waiting, n)
-		if now < n.callAt || made == mostCalls {
-			continue
-		}
-		n.leave, n.callAt = min(n.leave, max(now.Sub(n.heard), 1)), now.Add(max(callAgain, h.gate.pace))
-		made++
-		h.ports.Call(n.ID)
 	}
-	h.counters.Calls += uint64(made)
-	clear(h.calls[len(waiting):])
-	h.calls = waiting
+	c.nodes, c.made = append(waiting, made...), made
+	h.counters.Calls += uint64(len(made))
+	switch {
+	case h.gate.behind:
+		c.most = max(c.most/2, 1)
+	case h.gate.pace > 0:
+		c.most = min(c.most+c.most/8+1, len(made)+firstCalls, mostCalls)
+	default:
+		c.most = min(max(2*len(made), firstCalls), mostCalls)
+	}
 }

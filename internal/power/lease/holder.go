@@ -115,11 +115,11 @@ func (h *Holder) SetControllers(controllers []site.ControllerID) {
 
 // Next returns when Poll is due. It may be in the past, and any call may change it.
 func (h *Holder) Next() mono.Time {
-	if h.backOff != 0 {
-		return h.resume
-	}
 	if h.stands != 0 {
 		return h.nextHeartbeat()
+	}
+	if h.backOff != 0 {
+		return h.resume
 	}
 	due := h.ask.Sent.Add(h.pace)
 	if !h.hurried {
@@ -172,6 +172,9 @@ func (h *Holder) Poll(now mono.Time) (Ask, []site.ControllerID) {
 	if now < h.Next() {
 		return Ask{}, nil
 	}
+	if !h.Standing(now) {
+		h.stands = 0
+	}
 	entitlement := h.Entitlement(now)
 	h.address(now)
 	if h.renewal <= now {
@@ -182,6 +185,9 @@ func (h *Holder) Poll(now mono.Time) (Ask, []site.ControllerID) {
 	}
 	if !h.leased {
 		h.backOff = min(max(2*h.backOff, Renewal), longestBackOff)
+		if h.Standing(now) {
+			h.backOff = askAgain + h.pace
+		}
 		h.resume = now.Add(h.backOff - time.Duration(h.random.Int64N(int64(h.backOff/2))))
 	}
 	if h.waiting == 0 {
@@ -208,7 +214,7 @@ func (h *Holder) address(now mono.Time) {
 	}
 	switch {
 	case h.Standing(now):
-		h.addressHeartbeat()
+		h.addressHeartbeat(now)
 	case now >= h.lowAt() && now < h.expiry:
 		h.include(h.route.Standby.ID)
 		switch last := h.lowAt().Add(retry); {
@@ -256,6 +262,9 @@ func (h *Holder) includeNext() {
 // the allocator that serves this node, whose offer therefore applies.
 func (h *Holder) Receive(now mono.Time, from site.ControllerID, grant *Grant) bool {
 	if grant.Serial.Boot != h.ask.Serial.Boot || grant.Serial.Seq > h.ask.Serial.Seq || grant.Sent > now {
+		return false
+	}
+	if h.awaitsServer(now, Incarnation{from, grant.Boot}, &grant.Route) {
 		return false
 	}
 	h.lapse(now)
