@@ -52,3 +52,14 @@ func (t *trial) checkStanding(at time.Duration, node int, e lease.Entitlement) {
 		t.failf("node %d stands and may draw %v, with an allocation of %v", node, e.At(soon), e.Allocation)
 	}
 }
+
+// An order once told the guard of a lower allocation while its limits still needed the higher.
+func TestAnEasedAllocationFallsOnlyWithItsLimits(t *testing.T) {
+	for seed := int64(1052); seed < 1052+3*7; seed += 7 {
+		trial := newTrial(seed)
+		trial.rated, trial.sealed, trial.curtailing, trial.standFrom = true, true, true, 1
+		if err := trial.run(); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}

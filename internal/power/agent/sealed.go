@@ -173,7 +173,8 @@ func (a *Agent) splitSealed(now mono.Time, held site.Watts, expiry mono.Time) {
 	curtailed := a.curtailedLimits()
 	firm = min(firm, curtailed/site.Watts(hw.Accelerators))
 	s.unsent = s.node.Step(now, min(limits(usable-a.excess()), curtailed), firm, a.lost(now)) || s.unsent
-	a.retain()
+	// The limits rest on the allocation as it was, so the order must not tell the guard of a lower one.
+	defer a.retain()
 	a.demand.Cover = a.aid(expiry, usable, curtailed)
 	a.holder.Charged(a.grantFor(a.status.Charged, 0))
 	budget := a.demand.Cover.Limits(held, hw.NodeFloor())
