@@ -247,3 +247,20 @@ func TestOverloadedServersCallMoreSlowlyAndEveryNodeGoesOnStanding(t *testing.T)
 		t.Errorf("%d nodes lapsed", summary.MostLapsedNodes)
 	}
 }
+
+// A recount calls every node of its feeder, which would make more of them late.
+func TestALateStandingNodeStartsNoRecount(t *testing.T) {
+	t.Parallel()
+	s := newStandingSite(t, 1, twoGiants, `{"at_s": 45, "do": "pause", "target": "nodes:2", "for_s": 2.8}`)
+	epochs := func() (sum lease.Epoch) {
+		for _, page := range s.Controller(s.Leader()).State().Book().Feeders {
+			sum += page.Epoch
+		}
+		return sum
+	}
+	before := epochs()
+	s.RunUntil(65 * time.Second)
+	if after := epochs(); after != before || s.standing() != 16 {
+		t.Errorf("there were %d recounts, and %d nodes stand", after-before, s.standing())
+	}
+}

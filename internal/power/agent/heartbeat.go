@@ -34,7 +34,7 @@ func (a *Agent) look(now mono.Time) {
 	if !a.holder.Standing(now) {
 		return
 	}
-	if a.needsLease(now) {
+	if a.needsLease(now) || a.running != a.assigned.Version || a.startDue() {
 		a.holder.Call()
 		a.heartbeat.looked = now
 		return
@@ -57,12 +57,9 @@ func (a *Agent) look(now mono.Time) {
 	}
 }
 
-// needsLease reports whether the node has something to do that takes a lease, or a fault that its server must follow.
+// needsLease reports whether the node is not sealed, or has a fault that its server must follow.
 func (a *Agent) needsLease(now mono.Time) bool {
-	if a.seal.node == nil || a.request.Corridor == nil {
-		return true
-	}
-	return a.running != a.assigned.Version || a.startDue() || a.lost(now) != 0
+	return a.seal.node == nil || a.request.Corridor == nil || a.lost(now) != 0
 }
 
 // Called takes a server's call, which has a standing node ask at once.

@@ -107,7 +107,8 @@ func (h *Host) sumUp(now mono.Time, f *feeder) *corridor.Status {
 	if h.callForOrders(now, f) || kept != nil && h.contract.Clearance > 0 {
 		f.move(now)
 	}
-	if f.ledger.Primary() && !page.Counting() {
+	// A standing feeder has no use for its pools, and a recount to thaw a late node's watts would call all the others.
+	if f.ledger.Primary() && !page.Counting() && !h.givesLeave(f) {
 		load.Frozen = max(page.Mint()-accounted, 0)
 	}
 	if empty := total.Nodes == 0; empty != f.empty {

@@ -55,8 +55,8 @@ type onLeave struct {
 // late returns for how long the node has been due, counted from some instant of its latest request.
 func (n *node) late(now, since mono.Time) time.Duration { return now.Sub(since) - n.leave }
 
-// siteStands reports whether the leader would have the site's nodes stand.
-func (h *Host) siteStands() bool { return h.sealed() && h.contract.Stands }
+// siteStands reports whether the leader would have the site's nodes stand. What a store allows them is mostly a loan.
+func (h *Host) siteStands() bool { return h.sealed() && h.contract.Stands && h.contract.Store == nil }
 
 // heartbeat returns how much longer than a renewal any of the site's nodes may take to come to a Host that cannot call it.
 func (h *Host) heartbeat() time.Duration {
@@ -112,8 +112,8 @@ func (h *Host) giveLeave(now mono.Time, n *node, request *wire.Request, grant *l
 	}
 	grant.Leave = lease.Heartbeat
 	n.setLeave(grant.Leave)
-	// A session's first ask cannot be dated, and a task's end is repeated until the log has it.
-	unfinished := request.Lease.Echo == 0 || len(request.Tasks) > 0
+	// A session's first ask cannot be dated, and a task's end is repeated until the log has it. In a flood the heartbeats do that.
+	unfinished := request.Lease.Echo == 0 || len(request.Tasks) > 0 && len(h.calls.nodes) < firstCalls
 	if unfinished || !h.feederStands(n.feeder) || h.awaits(now, n) {
 		h.call(now.Add(lease.Renewal-lease.PingEvery), n)
 	}

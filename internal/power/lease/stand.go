@@ -38,10 +38,15 @@ type stander struct {
 	// heartbeat is when it is to ask next, and leave is how long the latest answer of its server let it wait.
 	heartbeat mono.Time
 	leave     time.Duration
+	// declined is when the lease would have ended that it last did without.
+	declined mono.Time
 }
 
 // Standing reports whether the node holds no lease by choice.
 func (h *Holder) Standing(now mono.Time) bool { return now < h.stands }
+
+// Vouched reports whether the node has a lease, or has just been offered one. Either shows that a majority of the controllers is there.
+func (h *Holder) Vouched(now mono.Time) bool { return now < max(h.expiry, h.declined) }
 
 // Call has a standing node ask at once. Any other asks soon enough by itself.
 func (h *Holder) Call() { h.hurried = h.hurried || h.stands != 0 }
@@ -72,6 +77,7 @@ func (h *Holder) takeLeave(now mono.Time, grant *Grant, newest bool) bool {
 	if h.waiting != 0 { // The server may take back the leave in its answer to the later ask.
 		h.heartbeat = h.ask.Sent.Add(2 * Renewal)
 	}
+	h.declined = grant.Sent.Add(min(grant.For, Term-Drift))
 	h.expiry = min(h.expiry, now)
 	h.lapse(now)
 	return true
