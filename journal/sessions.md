@@ -64,6 +64,8 @@ A command that is only detached has a fault of its own: if the daemon is not fou
 
 The other ranks' tasks run `sleep`. When rank 0 succeeds they are stopped, and whatever they report counts as done. Their supervisors signal nothing but that `sleep`, because Open MPI's daemon kills its processes on SIGTERM, which would cut short the time that `--signal` gives them.
 
+The first tests failed in 2 runs of 61, because two of Open MPI's daemons on one machine raced to make the same temporary directory. With one each, 112 runs of 112 passed.
+
 A shell's job is an MPI job whose rank 0 waits too. That gave it several nodes and its end for nothing. Idleness counts processor time as well as traffic, or a run in a detached tmux would be ended.
 
 ## What each rank uses
@@ -78,5 +80,5 @@ A link from `splay dashboard` could read no job's output, and a test holds it to
 
 - A session ends with its agent or its controller. It is not resumed.
 - Only rank 0 is watched for idleness.
-- Open MPI 5's variables are set and were not tried. Nor was MPICH, or MPI from an image with a real network.
+- Open MPI 5's variables are set and were not tried. Nor was MPICH, or a real network. From an image, only the launch on another node was tested.
 - The Python client has no sessions.

@@ -397,3 +397,49 @@ func TestTopShowsEachRankAndNamesOneThatIsSilent(t *testing.T) {
 	s.run("cancel 1")
 	s.shows("top 1", "the job is not running")
 }
+
+func TestEveryControllerRelaysASessionUntilItLosesTheMajority(t *testing.T) {
+	sh := newShell(t)
+	addresses, flags := sh.prepareControllers()
+	sh.run("controller found --swing 1MW --cap 20kW" + flags(1))
+	controllers := []*daemon{sh.start("controller" + flags(1)), sh.start("controller" + flags(2)), sh.start("controller" + flags(3))}
+	sh.shows("status", "20 kW")
+	sh.write("enrol.token", regexp.MustCompile(`splay1\.\S+`).FindString(sh.run("token create nodes --role enrol")))
+	sh.configureNode(addresses[0], "a", "simulate: true, hardware: {gpus: 1}")
+	sh.start("agent --config a.yaml")
+	sh.shows("nodes", "ready")
+	sh.run("submit --gpus 1 -- sh -c", "until [ -e end ]; do sleep 0.1; done")
+	defer sh.write("end", "")
+	sh.shows("exec 1 -- echo in", "in\n")
+	var sessions []*daemon
+	for _, address := range addresses {
+		// This outlasts the time for which a controller may be out of touch.
+		cmd := sh.command(t.Context(), "exec 1 --timeout 1m --controllers "+address+" -- sh -c", "sleep 11; echo alive; exec sleep 600")
+		sessions = append(sessions, sh.launch(cmd))
+	}
+	for _, session := range sessions {
+		sh.eventually("the session lasts", func() bool { return session.output() == "alive\n" })
+	}
+	controllers[0].stop()
+	controllers[1].stop()
+	sh.eventually("the last session ends", func() bool { return strings.Contains(sessions[2].output(), "cannot tell that your token still stands") })
+	sh.refuses("exec 1 --timeout 2s --controllers "+addresses[2]+" -- true", "majority")
+}
+
+func TestAnMPIJobStartsACommandOnAnotherNodeFromItsImage(t *testing.T) {
+	s := newImageSite(t, "a", "b")
+	program := filepath.Join(s.dir, "program")
+	s.check(exec.Command("cp", must(os.Executable()), program).Run())
+	for _, node := range []string{"a", "b"} { // The job's account must be able to reach the agent's program.
+		s.agents[node].stop()
+		cmd := s.command(context.Background(), "agent --config "+node+".yaml")
+		cmd.Path = program
+		s.launch(cmd)
+	}
+	name, _ := s.push("train:1", "first")
+	s.run("submit --wait --gpus 2 --mpi --image "+name+" -- sh -c",
+		`while read node slots; do $OMPI_MCA_plm_rsh_agent $node 'echo $NODE_RANK has $(cat /version)' || exit; done <$SPLAY_HOSTFILE`)
+	for rank := range 2 {
+		s.shows(fmt.Sprint("logs 1 --rank ", rank), fmt.Sprint(rank, " has first\n"))
+	}
+}
