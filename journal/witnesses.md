@@ -34,10 +34,28 @@ The figures are arithmetic, for one job of 32,768 nodes and a term of 5 s. Only 
 | A panel for each rank | 2.4 questions a second at each witness | It stores 164,000 ids for each attempt. |
 | Refusals on the witness's disk | | A disk that is full, stalled or rolled back would block a restart or break the invariant. |
 | A restarted witness vouches for nobody for a term. | | With `--requeue-after 1h`, a rolling restart of the agents would leave no witness for half an hour. |
-| Panels that are replaced as their members die | | A restored backup may lack the latest panel, and the leader would dismiss the wrong one. Curing that ties each task's panel to the restore's check-in. |
-| **A fixed panel for each 256 ranks, asked first** | 2.4 questions a second from each task, 614 at a witness at most for one panel, and 270 at the controllers | kept |
+| **A panel for each 256 ranks, asked first** | 2.4 questions a second from each task, 614 at a witness at most for one panel, and 270 at the controllers | kept |
 
-With 2.3% of the nodes out, which is a public trace's mean, a panel has lost three of five about once in 8,500. A panel starts with five nodes that are heard, and each attempt gets new ones, so the real figure is lower.
+With 2.3% of the nodes out, which is a public trace's mean, a panel has lost three of five about once in 8,500. A panel starts with five nodes that are heard, and those that go are replaced, so the real figure is lower.
+
+## Replacing witnesses
+
+At first a panel never changed, because a restored backup may lack the latest one, and the leader would then dismiss the wrong nodes. So a panel only shrank. If each node is out or has been enrolled anew with a chance of 10%, it has lost three of five once in 117, at 25% once in 10, and at 50% every other time. A small job that ran for weeks then needed a person when its node died, which it had not in 0.5.0. An attempt that began on the first two nodes to call had no witnesses at all.
+
+| option | why not, or why |
+|---|---|
+| Change one member at a time, as Raft does, with no word from the task | A task that is cut off may be any number of changes behind. |
+| A panel expires some hours after the read that named it. | It needs no word from the task, but an outage of that length would stop every job. |
+| Keep every former panel, and dismiss them all. | The oldest is the one that has died. |
+| **Keep the former panel until each task confirms the new one** | It costs one entry of Raft for each task of a changed panel, spread over the two minutes in which they read anyway. |
+
+One rule says when to change: the new panel could lose more members than the old one still can. That replaces a dead witness, gives a first panel, grows three to five, and shrinks five to three on a site that has lost nodes. A panel is left alone while one of its tasks is silent, since that task would then need both panels to refuse.
+
+The restore turned out to be cheap. It marks every task as unconfirmed, with no former panel that would do, and an agent reads again as it checks in. A node that never checks in keeps its job waiting for a person. It did so before, since no job from a backup starts while any node is unsettled.
+
+Three rules were easy to miss, and each is a planted bug of `test/model/handover.pml`. The word must follow the write to disk, or a restarted agent goes back to the former panel. It counts only before the task is given up, since the leader times the last term from then. And both panels must refuse through the same term.
+
+`TestAttritionSearch` has most of a job's witnesses go on a whole simulated site, and then kills its node or the controllers, strands it in the handover, or restores a backup that has the old panel.
 
 ## What each part gains
 
@@ -72,9 +90,9 @@ On a site of 125,000, listing the candidates takes 17 ms, and is done at most on
 
 ## What is left
 
-- An attempt that starts while fewer than three able nodes are heard has no witnesses until it next starts. So has one that began under 0.5.0, and so may one that begins within five minutes of the upgrade's end. `splay describe` says so.
+- An attempt has no witnesses while fewer than three able nodes are heard. It has none either until five minutes after an upgrade from 0.5.0 at the worst. `splay describe` says so.
 - If a node and most of its panel are silent together, its job waits for one of them or for a person. That is the price of the design: they may be running on behind a partition. Before, such a job was queued again.
-- A panel only shrinks, so the risk grows with an attempt's age. If each node is out or has been enrolled anew with a chance of 2.3%, a panel has lost three once in 8,500. At 10% that is once in 117, at 25% once in 10, and at 50% every other time. A giant's attempts are too short for that. A small job that runs for weeks meets it on a site that is reinstalling its nodes, and is then exposed both ways: an outage of the controllers ends its attempt, and its node's death needs a person.
+- Most of a panel can still go within the three and a half minutes that a replacement may take. A panel that was mended while most racks were out is not spread again when they return.
 - A frozen machine's task still [runs for a moment beside the next attempt](containment-by-cgroups.md#two-limits-with-their-proofs).
 - The simulator has no claims, so a task's first deadline there comes from the controller that is furthest ahead. Jobs that the live lab only plays keep no deadline.
 - No giant's witnesses have been run live.

@@ -3632,7 +3632,9 @@ type GetTaskRequest struct {
 	// The node's agent knows of images and secrets.
 	KnowsImages bool `protobuf:"varint,2100,opt,name=knows_images,json=knowsImages,proto3" json:"knows_images,omitempty"`
 	// The node is readying the task's image. The answer then has only image_digest and pull_turn.
-	Pull          *PullStep `protobuf:"bytes,2101,opt,name=pull,proto3" json:"pull,omitempty"`
+	Pull *PullStep `protobuf:"bytes,2101,opt,name=pull,proto3" json:"pull,omitempty"`
+	// The serial of the panel that the running task asks. The node has stored it, and will never ask an earlier one.
+	StoredPanel   uint64 `protobuf:"varint,160,opt,name=stored_panel,json=storedPanel,proto3" json:"stored_panel,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3756,6 +3758,13 @@ func (x *GetTaskRequest) GetPull() *PullStep {
 		return x.Pull
 	}
 	return nil
+}
+
+func (x *GetTaskRequest) GetStoredPanel() uint64 {
+	if x != nil {
+		return x.StoredPanel
+	}
+	return 0
 }
 
 // PullStep is what a node says as it readies an image.
@@ -4171,8 +4180,12 @@ func (x *Host) GetGpus() uint32 {
 type Panel struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its place among the attempt's panels.
-	Index         uint32     `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Witnesses     []*Witness `protobuf:"bytes,2,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	Index     uint32     `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Witnesses []*Witness `protobuf:"bytes,2,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	// It rises whenever the witnesses change. A task never goes back to a panel with a lower one.
+	Serial uint64 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`
+	// The controllers await the node's word that it has stored this panel: see GetTaskRequest.stored_panel.
+	Unconfirmed   bool `protobuf:"varint,4,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4219,6 +4232,20 @@ func (x *Panel) GetWitnesses() []*Witness {
 		return x.Witnesses
 	}
 	return nil
+}
+
+func (x *Panel) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Panel) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
 }
 
 // Witness is how the calling node reaches one member of a panel. It is empty if that node is removed or revoked.
@@ -4671,7 +4698,7 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"queuedJobs\x12!\n" +
 	"\frunning_jobs\x18\x04 \x01(\rR\vrunningJobs\x12\x12\n" +
 	"\x04gpus\x18\x05 \x01(\rR\x04gpus\x12(\n" +
-	"\x10unmeasured_gpu_s\x18\x06 \x01(\x01R\x0eunmeasuredGpuS\"\xfa\x02\n" +
+	"\x10unmeasured_gpu_s\x18\x06 \x01(\x01R\x0eunmeasuredGpuS\"\x9e\x03\n" +
 	"\x0eGetTaskRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
@@ -4686,7 +4713,8 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	" \x01(\bR\binProlog\x12,\n" +
 	"\x06ending\x18\v \x01(\v2\x14.splay.v1.TaskEndingR\x06ending\x12\"\n" +
 	"\fknows_images\x18\xb4\x10 \x01(\bR\vknowsImages\x12'\n" +
-	"\x04pull\x18\xb5\x10 \x01(\v2\x12.splay.v1.PullStepR\x04pull\"\x84\x01\n" +
+	"\x04pull\x18\xb5\x10 \x01(\v2\x12.splay.v1.PullStepR\x04pull\x12\"\n" +
+	"\fstored_panel\x18\xa0\x01 \x01(\x04R\vstoredPanel\"\x84\x01\n" +
 	"\bPullStep\x12\x1d\n" +
 	"\n" +
 	"wants_turn\x18\x01 \x01(\bR\twantsTurn\x12\x17\n" +
@@ -4730,10 +4758,12 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\".\n" +
 	"\x04Host\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04gpus\x18\x02 \x01(\rR\x04gpus\"N\n" +
+	"\x04gpus\x18\x02 \x01(\rR\x04gpus\"\x88\x01\n" +
 	"\x05Panel\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12/\n" +
-	"\twitnesses\x18\x02 \x03(\v2\x11.splay.v1.WitnessR\twitnesses\"5\n" +
+	"\twitnesses\x18\x02 \x03(\v2\x11.splay.v1.WitnessR\twitnesses\x12\x16\n" +
+	"\x06serial\x18\x03 \x01(\x04R\x06serial\x12 \n" +
+	"\vunconfirmed\x18\x04 \x01(\bR\vunconfirmed\"5\n" +
 	"\aWitness\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\"\xf9\x01\n" +

@@ -286,6 +286,7 @@ GetTaskRequest = TypedDict("GetTaskRequest", {
     "ending": "TaskEnding",
     "knows_images": "bool",
     "pull": "PullStep",
+    "stored_panel": "int",
 }, total=False)
 GetTaskResponse = TypedDict("GetTaskResponse", {
     "user": "str",
@@ -1097,6 +1098,8 @@ PullStep = TypedDict("PullStep", {
 Panel = TypedDict("Panel", {
     "index": "int",
     "witnesses": "List[Witness]",
+    "serial": "int",
+    "unconfirmed": "bool",
 }, total=False)
 Host = TypedDict("Host", {
     "name": "str",
@@ -2050,8 +2053,9 @@ class Calls(abc.ABC):
         ending: TaskEnding | None = None,
         knows_images: bool | None = None,
         pull: PullStep | None = None,
+        stored_panel: int | None = None,
     ) -> GetTaskResponse:
-        return self._call("GetTask", GetTaskResponse, True, {"job": job, "attempt": attempt, "claim": claim, "running": running, "ran_s": ran_s, "held_s": held_s, "unready": unready, "overran": overran, "unfit": unfit, "in_prolog": in_prolog, "ending": ending, "knows_images": knows_images, "pull": pull})
+        return self._call("GetTask", GetTaskResponse, True, {"job": job, "attempt": attempt, "claim": claim, "running": running, "ran_s": ran_s, "held_s": held_s, "unready": unready, "overran": overran, "unfit": unfit, "in_prolog": in_prolog, "ending": ending, "knows_images": knows_images, "pull": pull, "stored_panel": stored_panel})
 
     def await_release(
         self,

@@ -123,6 +123,31 @@ func TestATaskThatReachesOnlyItsWitnessesEndsBeforeTheNextAttempt(t *testing.T) 
 	}
 }
 
+// The job begins with no witnesses, then gets three, and then five. It loses two of the first three, one of them its own node.
+func TestAJobGetsWitnessesAsItsSiteGrowsAndOutlivesMostOfItsFirst(t *testing.T) {
+	s := newBeating(t, 2, "", "--gpus 1 --requeue-after 16s")
+	first := s.beats()[0]
+	s.agents["node2"] = s.agent("node2")
+	s.shows("describe 1", "3 nodes vouch for each task")
+	s.agents["node3"] = s.agent("node3")
+	s.agents["node4"] = s.agent("node4")
+	s.shows("describe 1", "5 nodes vouch for each task")
+	// A new agent reads its task's panel at once, where this one might wait for minutes.
+	s.kill(first.node)
+	s.revive(first.node)
+	s.eventually("the task confirms its panel", func() bool { return strings.Contains(s.agents[first.node].output(), "confirmed the task's witnesses") })
+
+	s.kill("node2")
+	s.kill(first.node)
+	s.eventually("the job runs again", func() bool { return len(slices.Compact(s.beats())) > 1 })
+	s.revive("node2")
+	s.revive(first.node)
+	s.awaitReady()
+	if attempts := slices.Compact(s.beats()); len(attempts) != 2 {
+		t.Errorf("the job has run as %v", attempts)
+	}
+}
+
 func TestASiteOfTwoNodesSaysThatItHasNoWitnesses(t *testing.T) {
 	s := newBeating(t, 2, "", "--gpus 1 --requeue-after 1h")
 	s.shows("describe 1", "none, so an outage of the controllers restarts it")

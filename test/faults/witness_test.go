@@ -99,8 +99,19 @@ type placedTask struct {
 	attempt uint32
 }
 
-func (d *deadNodes) run() (err error) {
-	nodes := pick(d.trial, 6, 8, 10)
+func (d *deadNodes) run() error {
+	if err := d.begin(pick(d.trial, 6, 8, 10)); err != nil {
+		return err
+	}
+	for range 3 {
+		pick(d.trial, d.outage, d.outage, d.death, d.death, d.longStorm, d.longStorm, d.restore)()
+		d.calm()
+	}
+	return d.Err()
+}
+
+// begin makes a site of so many nodes, and waits until its jobs run.
+func (d *deadNodes) begin(nodes int) (err error) {
 	d.perRack, d.allocators = 2, pick(d.trial, 0, 0, 2)
 	delay := pick(d.trial, 0.5, 2, 10)
 	text := fmt.Sprintf(`{"name": "dead-nodes", "seed": %d, "duration_s": 3600, "settle_s": 0,
@@ -131,11 +142,7 @@ func (d *deadNodes) run() (err error) {
 			d.failf("on a sound site, job %d has the witnesses %v", job.ID, job.Panels)
 		}
 	}
-	for range 3 {
-		pick(d.trial, d.outage, d.outage, d.death, d.death, d.longStorm, d.longStorm, d.restore)()
-		d.calm()
-	}
-	return d.Err()
+	return nil
 }
 
 // submit adds jobs of one node, whose tasks the plant lets run on behind a partition, and a gang.
@@ -274,13 +281,14 @@ func (d *deadNodes) idleNodes() []sim.Process {
 	})
 }
 
-// death takes away a job's node or its whole rack, by its power or its network.
 func (d *deadNodes) death() {
-	jobs := d.consenting()
-	if len(jobs) == 0 {
-		return
+	if jobs := d.consenting(); len(jobs) > 0 {
+		d.kill(pick(d.trial, jobs...))
 	}
-	job := pick(d.trial, jobs...)
+}
+
+// kill takes away a job's node or its whole rack, by its power or its network.
+func (d *deadNodes) kill(job *state.Job) {
 	task := pick(d.trial, tasksOf(job)...)
 	first := task.node - task.node%d.perRack
 	dead := pick(d.trial, d.nodes[task.node:task.node+1], d.nodes[first:first+d.perRack])
@@ -378,7 +386,11 @@ func (d *deadNodes) restore() {
 		return
 	}
 	d.tally["restores"]++
-	late := pick(d.trial, tasksOf(pick(d.trial, jobs...))...).node
+	d.restoreWithout(backup, pick(d.trial, tasksOf(pick(d.trial, jobs...))...).node)
+}
+
+// restoreWithout founds a new cluster, which one node does not reach until the site is next calm.
+func (d *deadNodes) restoreWithout(backup []byte, late int) {
 	d.say("restore, without node %d", late)
 	d.strandFromServers(time.Hour, d.nodes[late])
 	restart := d.Hit(scenario.Kill, d.servers...)
@@ -416,6 +428,7 @@ func (d *deadNodes) checkIn(node int) {
 			return
 		}
 		d.Propose(state.Command{Enrol: &spec, Settles: true}, func(state.Result) {})
+		d.RereadPanels(node)
 	}
 	d.after(500*ms, settle)
 }

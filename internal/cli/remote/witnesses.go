@@ -13,7 +13,7 @@ func witnesses(job *pb.Job) string {
 	case !consents || job.GetState() != pb.JobState_JOB_STATE_RUNNING:
 		return ""
 	case job.GetWitnesses() == 0:
-		return "none, so an outage of the controllers restarts it; fewer than 3 nodes could be witnesses when it started"
+		return "none, so an outage of the controllers restarts it; it gets them once 3 nodes that can be witnesses are up"
 	}
 	return fmt.Sprintf("%d nodes vouch for each task", job.GetWitnesses())
 }

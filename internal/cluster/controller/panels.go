@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -28,6 +29,7 @@ const (
 type panels struct {
 	candidates []site.NodeID
 	listed     mono.Time
+	reviewed   mono.Time // when it last looked for witnesses to replace
 	hearings   map[vouch.PanelID]hearing
 }
 
@@ -35,7 +37,7 @@ type panels struct {
 type hearing struct {
 	*vouch.Hearing
 	id      vouch.PanelID
-	members state.Panel
+	members []site.NodeID // of the panel, and of its former self during a handover
 	// These gather what the present pass over the silent nodes wants of it.
 	dismissing bool
 	suspects   []site.NodeID
@@ -47,7 +49,6 @@ type Summons struct {
 	// Witness is the node as it was when the order was given.
 	Witness *state.Node
 
-	place int
 	given mono.Time
 }
 
@@ -77,41 +78,61 @@ func (l *leader) listCandidates() {
 	}
 }
 
-// quorumHeardFor returns for how long most of a panel have been heard without a break, or 0 if they are not heard.
+// quorumHeardFor returns for how long most of each panel have been heard without a break, or 0 if they are not heard.
 // A witness that has been removed is not heard, and still counts: its machine may come back with its key, and vouch.
-func (l *leader) quorumHeardFor(panel state.Panel) time.Duration {
-	spans := make([]time.Duration, len(panel))
-	for i, id := range panel {
-		spans[i] = l.silence.heardFor(id, l.now)
+func (l *leader) quorumHeardFor(panels []state.Panel) time.Duration {
+	least := time.Duration(math.MaxInt64)
+	for _, panel := range panels {
+		spans := make([]time.Duration, len(panel))
+		for i, id := range panel {
+			spans[i] = l.silence.heardFor(id, l.now)
+		}
+		slices.Sort(spans)
+		least = min(least, spans[len(spans)-vouch.Quorum(len(spans))])
 	}
-	slices.Sort(spans)
-	return spans[len(spans)-vouch.Quorum(len(spans))]
+	return least
 }
 
-// hearingOf returns the hearing of the panel that vouches for a rank, or a new one.
-func (l *leader) hearingOf(job *state.Job, rank uint32) hearing {
-	members, index := job.PanelOf(rank)
+// hearingOf returns the hearing of the panel that vouches for a rank, or a new one, and the panels that the rank may be asking.
+func (l *leader) hearingOf(job *state.Job, rank uint32) (hearing, []state.Panel) {
+	_, index := job.PanelOf(rank)
 	id := vouch.PanelID{Job: job.ID, Attempt: job.AttemptNumber, Index: index}
-	if h, begun := l.panels.hearings[id]; begun {
-		return h
+	h, begun := l.panels.hearings[id]
+	if !begun {
+		h = hearing{Hearing: vouch.NewHearing(id, job.Term()), id: id}
 	}
-	return hearing{Hearing: vouch.NewHearing(id, len(members), job.Term()), id: id, members: members}
+	asked, _ := job.PanelsAskedBy(rank)
+	for _, witness := range slices.Concat(asked...) {
+		if !slices.Contains(h.members, witness) {
+			h.members = append(slices.Clip(h.members), witness)
+		}
+	}
+	return h, asked
 }
 
 // missed asks the witnesses of a rank about its silent node, and reports whether most of them do not hear it either.
 func (l *leader) missed(job *state.Job, rank uint32, node site.NodeID) bool {
-	h := l.hearingOf(job, rank)
+	h, asked := l.hearingOf(job, rank)
 	h.suspects = append(h.suspects, node)
 	l.panels.hearings[h.id] = h
-	return h.Misses(node)
+	return h.Misses(asked, node)
 }
 
-// dismissed dismisses the witnesses of a rank, and reports whether its task is surely over.
-func (l *leader) dismissed(job *state.Job, rank uint32, givenUp mono.Time) bool {
-	h := l.hearingOf(job, rank)
+// timedOut dismisses any witnesses of a rank whose task has been given up, and reports whether the task is surely over.
+func (l *leader) timedOut(job *state.Job, rank uint32, givenUp mono.Time) bool {
+	if asked, known := job.PanelsAskedBy(rank); len(asked) == 0 {
+		return known && l.now.Sub(givenUp) >= vouch.Wait(job.Term())
+	}
+	h, asked := l.hearingOf(job, rank)
 	h.dismissing = true
 	l.panels.hearings[h.id] = h
-	return h.Over(givenUp)
+	return h.Over(asked, givenUp)
+}
+
+// unanswered reports whether the orders about a rank have long been failing to reach its witnesses.
+func (l *leader) unanswered(job *state.Job, rank uint32) bool {
+	h, asked := l.hearingOf(job, rank)
+	return h.Unanswered(asked)
 }
 
 // adjourn follows each pass over the silent nodes. It ends the hearings that the pass did not need.
@@ -140,9 +161,9 @@ func (c *Controller) Summonses(now mono.Time) (due []Summons) {
 			break
 		}
 		order := h.Order(now)
-		for place, witness := range h.members {
+		for _, witness := range h.members {
 			if node := c.state.Node(witness); node != nil && !node.Revoked {
-				due = append(due, Summons{Order: order, Witness: node, place: place, given: now})
+				due = append(due, Summons{Order: order, Witness: node, given: now})
 			}
 		}
 	}
@@ -155,6 +176,6 @@ func (c *Controller) Testify(now mono.Time, summons Summons, answer vouch.Answer
 		return
 	}
 	if h, goesOn := c.lead.panels.hearings[summons.Panel]; goesOn {
-		h.Answered(now, summons.place, summons.given, answer)
+		h.Answered(now, summons.Witness.ID, summons.given, answer)
 	}
 }

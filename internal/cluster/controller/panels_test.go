@@ -10,7 +10,6 @@ import (
 	"splay/internal/cluster/state"
 	"splay/internal/cluster/vouch"
 	"splay/internal/power/allocator"
-	"splay/test/openbug"
 )
 
 // witnessCluster has six nodes that can be witnesses.
@@ -134,33 +133,6 @@ func TestAJobWhoseWitnessesGetNoOrdersSaysThatItIsStuck(t *testing.T) {
 	if why := c.leader().JobNews(id).Why; strings.HasPrefix(why, "stuck: ") {
 		t.Errorf("once they answer, its reason is %q", why)
 	}
-}
-
-func TestAJobOutlivesItsNodeLongAfterMostOfItsWitnessesHaveGone(t *testing.T) {
-	c := witnessClusterOf(t, 12)
-	id := c.do(state.Command{Submit: &state.Submit{Spec: state.Spec{User: "ada", Accelerators: 8, Spares: 1}}}).Job
-	c.await(id, state.Running)
-	witnesses := map[site.NodeID]*vouch.Witness{}
-	for _, witness := range otherWitnesses(c, id)[:3] {
-		c.silence(witness)
-		c.summon(stillCalling, witnesses, 0)
-	}
-	node := c.leader().State().Job(id).Placement[0].Node
-	c.silence(node)
-	c.summon(2*stillCalling, witnesses, 0)
-	openbug.Expect(t, "witnesses that have gone are not replaced", c.leader().State().Node(node).Holds(id, 1), "%s", c.leader().JobNews(id).Why)
-}
-
-func TestAJobThatStartsOnTheFirstNodesToCallGetsWitnessesOnceTheOthersHave(t *testing.T) {
-	c := witnessClusterOf(t, 3)
-	late := []site.NodeID{3}
-	c.silence(late...)
-	id := c.do(state.Command{Submit: &state.Submit{Spec: state.Spec{User: "ada", Accelerators: 1, Spares: 1}}}).Job
-	c.await(id, state.Running)
-	clear(c.silent)
-	c.leader().News(c.now, allocator.News{Alive: late})
-	c.run(2 * time.Minute)
-	openbug.Expect(t, "an attempt that began with no witnesses never gets any", c.leader().State().Job(id).Witnesses() == 0, "it has none on a site of three sound nodes")
 }
 
 func TestAJobThatHasNotConsentedSaysThatItIsStuckAndThenFreesItsSoundNode(t *testing.T) {

@@ -190,6 +190,7 @@ func (l *leader) countStuck(now site.Time) {
 // watch does the work that keeps bad and dead nodes from holding jobs up, every watchEvery.
 func (l *leader) watch(now site.Time) {
 	l.freeStuck()
+	l.replaceWitnesses()
 	l.watchFences()
 	l.countStuck(now)
 	l.judgeHangs()

@@ -154,6 +154,12 @@ func (s *State) dispatchSetting(c *Command) Result {
 		return s.setDefaultProject(c.SetDefaultProject)
 	case c.SpareDarkLimits != nil:
 		return s.spareDarkLimits()
+	case c.ReplacePanels != nil:
+		s.replacePanels(c.ReplacePanels)
+		return Result{}
+	case c.ConfirmPanel != nil:
+		s.confirmPanel(c.ConfirmPanel)
+		return Result{}
 	case c.JudgeHangs != nil:
 		s.judgeHangs(c.At, c.JudgeHangs)
 		return Result{}

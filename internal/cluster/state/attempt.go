@@ -14,8 +14,10 @@ type Attempt struct {
 	AttemptNumber uint32 `cbor:"11,keyasint,omitempty"`
 	// Placement is by rank.
 	Placement []Piece `cbor:"14,keyasint,omitempty"`
-	// Panels are its witnesses, if its job consents to them and the site had enough nodes. They never change.
+	// Panels are its witnesses, if its job consents to them and the site has enough nodes.
 	Panels []Panel `cbor:"1640,keyasint,omitempty" since:"5"`
+	// Handovers has the latest change of each panel, or is empty if none has changed.
+	Handovers []Handover `cbor:"2120,keyasint,omitempty" since:"5"`
 	// SpareNodes are kept for it, in order of id. They take no job but those that [Spec.MayUseSpares].
 	SpareNodes []site.NodeID `cbor:"1600,keyasint,omitempty" since:"5"`
 	// Phase is how far its start has got, and Claims counts the tasks that their nodes have claimed.

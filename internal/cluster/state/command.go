@@ -165,6 +165,9 @@ type Command struct {
 	JudgeUnstartable *JudgeUnstartable `cbor:"1150,keyasint,omitempty" since:"5"`
 	// JudgeHangs is for running jobs that have stopped computing, or have begun again.
 	JudgeHangs *JudgeHangs `cbor:"1753,keyasint,omitempty" since:"5"`
+	// Each of these two stands alone in a command: see [Handover].
+	ReplacePanels *ReplacePanels `cbor:"2120,keyasint,omitempty" since:"5"`
+	ConfirmPanel  *ConfirmPanel  `cbor:"2121,keyasint,omitempty" since:"5"`
 	// Stops are lingering jobs whose turn to stop has come.
 	Stops []site.JobID `cbor:"47,keyasint,omitempty"`
 	// Each of these two stands alone in a command.

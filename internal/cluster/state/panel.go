@@ -24,11 +24,11 @@ func (s *Spec) SilenceSpan() time.Duration {
 // Term returns how long a task of the job runs on with no word that it may, or 0 if it needs none.
 func (s *Spec) Term() time.Duration { return s.SilenceSpan() / 2 }
 
-// PanelOf returns the witnesses of a rank and their index among the attempt's, or nil if the attempt has none.
+// PanelOf returns the witnesses of a rank, or nil if the attempt has none, and their index among the attempt's.
 func (a *Attempt) PanelOf(rank uint32) (Panel, uint32) {
 	index := rank / RanksPerPanel
 	if int(index) >= len(a.Panels) {
-		return nil, 0
+		return nil, index
 	}
 	return a.Panels[index], index
 }

@@ -82,6 +82,7 @@ func (s *State) SkipAhead(now site.Time, luck uint64) {
 		if !job.Adopted() {
 			next = job.skipping(1000 * uint32(1+luck%attemptsAtRandom))
 			next.assumeReleased()
+			s.doubtPanels(next)
 		}
 		if job.State == Running { // its curtailment may have been withdrawn
 			next.Shedding = Shedding{}

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// A panel has fullPanel witnesses, and so outlives two. A site that lacks so many nodes gets smallPanel.
-	fullPanel  = 5
+	// FullPanel is how many witnesses a panel has, which so outlives two. A site that lacks so many nodes gets smallPanel.
+	FullPanel  = 5
 	smallPanel = 3
 	// sampled is how many candidates are weighed for one panel, so that the choice costs no more on a large site.
 	sampled = 64
@@ -42,13 +42,32 @@ func Choose(s *state.State, start *state.Start, candidates []site.NodeID) (panel
 	}
 	random := rand.New(rand.NewPCG(uint64(start.Job), uint64(start.Attempt)))
 	for ranks := range slices.Chunk(start.Placement, state.RanksPerPanel) {
-		panel := choosePanel(s, ranks, sample(random, candidates))
+		panel := choosePanel(s, ranks, nil, sample(random, candidates))
 		if panel == nil {
 			return nil
 		}
 		panels = append(panels, panel)
 	}
 	return panels
+}
+
+// Mend returns a panel to take the place of one of a job's, of which only some witnesses are worth keeping.
+// It returns nil unless the new panel could lose more witnesses than the old one still can.
+func Mend(s *state.State, job *state.Job, index int, kept, candidates []site.NodeID) state.Panel {
+	random := rand.New(rand.NewPCG(uint64(job.ID), uint64(job.AttemptNumber)<<32|uint64(index)))
+	others := slices.DeleteFunc(sample(random, candidates), func(id site.NodeID) bool { return slices.Contains(kept, id) })
+	mended := choosePanel(s, RanksOf(job.Placement, index), kept, others)
+	old, _ := job.PanelOf(uint32(index * state.RanksPerPanel))
+	if len(mended)-Quorum(len(mended)) <= len(kept)-Quorum(len(old)) || mended == nil {
+		return nil
+	}
+	return mended
+}
+
+// RanksOf returns the part of a placement that one panel vouches for.
+func RanksOf(placement []state.Piece, index int) []state.Piece {
+	first := index * state.RanksPerPanel
+	return placement[first:min(first+state.RanksPerPanel, len(placement))]
 }
 
 // sample returns some different candidates in a random order, or all of them if they are few.
@@ -71,17 +90,21 @@ type candidate struct {
 	cost int
 }
 
-func choosePanel(s *state.State, ranks []state.Piece, drawn []site.NodeID) (panel state.Panel) {
-	left := weigh(s, ranks, drawn)
-	size := fullPanel
-	if len(left) < fullPanel {
+// choosePanel takes the kept nodes first, and then the best of the drawn ones.
+func choosePanel(s *state.State, ranks []state.Piece, kept, drawn []site.NodeID) (panel state.Panel) {
+	left := weigh(s, ranks, slices.Concat(kept, drawn))
+	size := FullPanel
+	if len(left) < FullPanel {
 		size = smallPanel
 	}
 	if len(left) < size {
 		return nil
 	}
 	for range size {
-		best := slices.MinFunc(left, func(a, b candidate) int { return a.cost - b.cost })
+		best := left[0]
+		if !slices.Contains(kept, best.node.ID) {
+			best = slices.MinFunc(left, func(a, b candidate) int { return a.cost - b.cost })
+		}
 		panel = append(panel, best.node.ID)
 		left = slices.DeleteFunc(left, func(c candidate) bool { return c.node == best.node })
 		for i := range left {

@@ -29,11 +29,15 @@
 // Step 1 stops the job, so the leader first asks the panel whether the node still calls it. If it does, the fault lies
 // between the node and the controllers, and is given time to pass.
 //
-// An attempt's panels are stored by the entry that starts it, and never change. So any state that has the attempt
-// has its panels, even a restored one. An attempt with no panel has only the reads, and an outage of one term ends it.
+// The leader replaces witnesses that have gone. A task asks one panel at a time, and takes a new one from a read. Until
+// Raft has its word that it has stored the new panel, step 3 needs most of the former panel too, in the same term.
+// That word counts only before step 1, and a panel does not change again until all of its tasks have given it.
+// A backup may lack the latest panel, so a restored cluster ends no task that has yet to give that word to it.
+//
+// An attempt with no panel has only the reads, and an outage of one term ends it.
 //
 // A [Holder] runs beside each task, a [Witness] on each node, and a [Hearing] at the leader for each panel with a silent node.
-// test/model/witnesses.pml is the protocol for a model checker.
+// test/model/witnesses.pml and handover.pml are the protocol for a model checker.
 package vouch
 
 import (

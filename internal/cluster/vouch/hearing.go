@@ -7,6 +7,7 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/internal/cluster/state"
 )
 
 const (
@@ -26,10 +27,11 @@ const (
 func Wait(term time.Duration) time.Duration { return term + term/100 + killTime }
 
 // Hearing is one leader's evidence from a panel: which silent nodes it misses, and that it has stopped vouching.
+// During a [state.Handover] it hears the former panel too, and a task is judged by all the panels that it may be asking.
 type Hearing struct {
 	panel     PanelID
 	term      time.Duration
-	witnesses []testimony // by place in the panel
+	witnesses map[site.NodeID]testimony
 	// began and ordered are when the first order and the latest were given.
 	began, ordered mono.Time
 
@@ -52,9 +54,9 @@ type stretch struct {
 	from, until mono.Time
 }
 
-// NewHearing begins to hear a panel of so many witnesses, whose tasks have that term.
-func NewHearing(panel PanelID, witnesses int, term time.Duration) *Hearing {
-	return &Hearing{panel: panel, term: term, witnesses: make([]testimony, witnesses)}
+// NewHearing begins to hear a panel whose tasks have that term.
+func NewHearing(panel PanelID, term time.Duration) *Hearing {
+	return &Hearing{panel: panel, term: term, witnesses: map[site.NodeID]testimony{}}
 }
 
 // Ask sets what the orders say from now on. The first dismissal is due at once.
@@ -87,53 +89,53 @@ func (h *Hearing) Order(now mono.Time) Order {
 
 // Answered takes a witness's answer to an order that was given no earlier than ordered.
 // The witness gave the answer at some time between the two instants, so only what lies between two answers is sure.
-func (h *Hearing) Answered(now mono.Time, witness int, ordered mono.Time, answer Answer) {
-	t := &h.witnesses[witness]
+func (h *Hearing) Answered(now mono.Time, witness site.NodeID, ordered mono.Time, answer Answer) {
+	t := h.witnesses[witness]
 	t.answered, t.missed = now, answer.Missed
-	if answer.Refusal == 0 {
-		return
+	if answer.Refusal != 0 {
+		if t.refusal != answer.Refusal {
+			t.stretch = stretch{refusal: answer.Refusal, from: now}
+		}
+		t.until = max(t.until, ordered)
 	}
-	if t.refusal != answer.Refusal {
-		t.stretch = stretch{refusal: answer.Refusal, from: now}
-	}
-	t.until = max(t.until, ordered)
+	h.witnesses[witness] = t
 }
 
-// Unanswered reports whether the orders have long been failing to reach most of the panel.
-func (h *Hearing) Unanswered() bool {
-	unreached := 0
-	for _, t := range h.witnesses {
-		if h.began != 0 && h.ordered.Sub(max(t.answered, h.began)) >= answerPatience {
-			unreached++
+// mostOfEach reports whether something is true of the testimony of most of each panel.
+func (h *Hearing) mostOfEach(panels []state.Panel, holds func(testimony) bool) bool {
+	for _, panel := range panels {
+		count := 0
+		for _, witness := range panel {
+			if holds(h.witnesses[witness]) {
+				count++
+			}
+		}
+		if count < Quorum(len(panel)) {
+			return false
 		}
 	}
-	return unreached >= Quorum(len(h.witnesses))
+	return true
 }
 
-// Misses reports whether most of the panel have not heard from a suspect lately. The invariant does not rest on it.
-func (h *Hearing) Misses(suspect site.NodeID) bool {
-	missing := 0
-	for _, t := range h.witnesses {
-		if slices.Contains(t.missed, suspect) {
-			missing++
-		}
-	}
-	return missing >= Quorum(len(h.witnesses))
+// Unanswered reports whether the orders have long been failing to reach most of some panel.
+func (h *Hearing) Unanswered(panels []state.Panel) bool {
+	return h.began != 0 && !h.mostOfEach(panels, func(t testimony) bool { return h.ordered.Sub(max(t.answered, h.began)) < answerPatience })
 }
 
-// Over reports whether a task of the panel is surely over, if no read has renewed it since givenUp.
-func (h *Hearing) Over(givenUp mono.Time) bool {
-	// If some span has a quorum, then so does one that begins with a refusal, or as the task was given up.
+// Misses reports whether most of each panel have not heard from a suspect lately. The invariant does not rest on it.
+func (h *Hearing) Misses(panels []state.Panel, suspect site.NodeID) bool {
+	return h.mostOfEach(panels, func(t testimony) bool { return slices.Contains(t.missed, suspect) })
+}
+
+// Over reports whether a task is surely over, if it asks no other panels and no read has renewed it since givenUp.
+// All of them must refuse through the same term, since the task may go from one to the other at any time.
+func (h *Hearing) Over(panels []state.Panel, givenUp mono.Time) bool {
+	// If some span has its quorums, then so does one that begins with a refusal, or as the task was given up.
 	for _, first := range h.witnesses {
 		from := max(first.from, givenUp)
 		until := from.Add(Wait(h.term))
-		refusing := 0
-		for _, s := range h.witnesses {
-			if s.from <= from && until <= s.until {
-				refusing++
-			}
-		}
-		if refusing >= Quorum(len(h.witnesses)) {
+		refused := func(s testimony) bool { return s.from <= from && until <= s.until }
+		if len(panels) > 0 && h.mostOfEach(panels, refused) {
 			return true
 		}
 	}

@@ -9,6 +9,10 @@ import (
 )
 
 const (
+	// Refresh is about how often a task reads its panel while the witnesses answer. A job of 32,768 nodes then makes 270 reads a second.
+	Refresh = 2 * time.Minute
+	// RefreshUnconfirmed is how soon it reads again after a read that brought a panel to store or confirm.
+	RefreshUnconfirmed = 10 * time.Second
 	// roundsPerTerm is how often a task asks its witnesses while they answer.
 	roundsPerTerm = 4
 	// ReadsPerTerm is how often it asks the controllers while it has no witnesses, or they do not answer.

@@ -9,6 +9,7 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/internal/cluster/state"
 )
 
 var seeds = flag.Uint64("seeds", 3000, "how many seeds the search tries")
@@ -44,7 +45,11 @@ type world struct {
 	holder                 *Holder
 	deadline               mono.Time // the supervisor's
 
-	witnesses          []*Witness
+	// panels has the task's first panel, and any that it is being handed over to. asks is the one that it asks now.
+	panels []state.Panel
+	asks   state.Panel
+
+	witnesses          []*Witness // by id
 	toNode, toLead     []link
 	nodeLegs, leadLegs legs
 	// inTurns has the leader reach one witness at a time, which restarts when its turn is over.
@@ -62,16 +67,40 @@ func newWorld(seed uint64) *world {
 	s.nodeClock, s.leaderClock = s.newClock(), s.newClock()
 	size := []int{3, 5}[s.random.IntN(2)]
 	for range size {
-		s.witnesses = append(s.witnesses, NewWitness(mono.Time(s.now), s.random.Uint64()))
+		s.addWitness()
 	}
-	s.toNode, s.toLead = make([]link, size), make([]link, size)
 	s.failEvery, s.restartEvery = 10<<s.random.IntN(6), 40<<s.random.IntN(6)
 	s.nodeLegs, s.leadLegs = s.newLegs(), s.newLegs()
 	s.inTurns = s.random.IntN(4) == 0
+	s.asks = state.Panel{0, 1, 2, 3, 4}[:size]
+	s.panels = []state.Panel{s.asks}
 	s.holder = NewHolder(term, size, s.nodeClock.read(0))
 	s.deadline = s.holder.Deadline()
 	s.elect()
 	return s
+}
+
+func (s *world) addWitness() site.NodeID {
+	s.witnesses = append(s.witnesses, NewWitness(mono.Time(s.now), s.random.Uint64()))
+	s.toNode = append(s.toNode, link{})
+	s.toLead = append(s.toLead, link{})
+	return site.NodeID(len(s.witnesses) - 1)
+}
+
+// handOver replaces some of the witnesses. The task hears of that at any time or never, and may forget it again.
+func (s *world) handOver() {
+	next := slices.Clone(s.asks)
+	for i := range 1 + s.random.IntN(len(next)) {
+		next[i] = s.addWitness()
+	}
+	s.panels = append(s.panels, next)
+	for range s.random.IntN(4) {
+		at, panel := step*time.Duration(s.random.IntN(600)), s.panels[s.random.IntN(2)]
+		s.due[at] = append(s.due[at], func() {
+			s.asks = panel
+			s.holder = NewHolder(term, len(panel), 0)
+		})
+	}
 }
 
 func (s *world) newClock() clock {
@@ -84,7 +113,7 @@ func (s *world) newLegs() legs {
 }
 
 func (s *world) elect() {
-	s.hearing = NewHearing(PanelID{}, len(s.witnesses), term)
+	s.hearing = NewHearing(PanelID{}, term)
 	s.hearing.Ask(true, nil)
 	s.givenUp = s.leaderClock.read(s.now)
 }
@@ -123,16 +152,17 @@ func (s *world) strike() {
 		s.elect()
 	}
 	if s.random.IntN(1000) == 0 {
-		s.holder = NewHolder(term, len(s.witnesses), 0)
+		s.holder = NewHolder(term, len(s.asks), 0)
 	}
 }
 
 func (s *world) ask() {
 	holder, ask := s.holder, Ask{Sent: s.nodeClock.read(s.now)}
 	places, _ := holder.Tick(ask.Sent)
-	for _, i := range places {
+	for _, place := range places {
+		i := s.asks[place]
 		take := func() {
-			holder.Vouched(i, ask.Sent)
+			holder.Vouched(place, ask.Sent)
 			if s.runs() {
 				s.deadline = max(s.deadline, holder.Deadline())
 			}
@@ -157,7 +187,7 @@ func (s *world) dismiss() {
 		}
 		s.send(&s.toLead[i], s.leadLegs.out, func() {
 			answer := s.witnesses[i].Obey(mono.Time(s.now), order)
-			s.send(&s.toLead[i], s.leadLegs.back, func() { s.hearing.Answered(s.leaderClock.read(s.now), i, given, answer) })
+			s.send(&s.toLead[i], s.leadLegs.back, func() { s.hearing.Answered(s.leaderClock.read(s.now), site.NodeID(i), given, answer) })
 		})
 	}
 }
@@ -172,17 +202,25 @@ func (s *world) run() (ended bool) {
 		delete(s.due, s.now)
 		s.ask()
 		s.dismiss()
-		if s.hearing.Over(s.givenUp) {
+		if s.hearing.Over(s.panels, s.givenUp) {
 			return true
 		}
 	}
 	return false
 }
 
-func TestNoTaskRunsOnceTheLeaderTakesItToBeOver(t *testing.T) {
+func TestNoTaskRunsOnceTheLeaderTakesItToBeOver(t *testing.T) { search(t, func(*world) {}) }
+
+func TestNoTaskThatIsBeingHandedOverRunsOnceItIsTakenToBeOver(t *testing.T) {
+	search(t, (*world).handOver)
+}
+
+func search(t *testing.T, prepare func(*world)) {
+	t.Helper()
 	ended, outlived := 0, 0
 	for seed := range *seeds {
 		s := newWorld(seed)
+		prepare(s)
 		if !s.run() {
 			continue
 		}
@@ -258,12 +296,12 @@ func TestADismissalIsOfOnePanelAndLapses(t *testing.T) {
 
 // The witnesses may have restarted as soon as they had answered.
 func TestAnAnswerThatComesLateShowsNoLongerRefusal(t *testing.T) {
-	h, began := NewHearing(PanelID{}, 3, term), mono.Time(time.Hour)
-	for witness := range 3 {
+	h, began := NewHearing(PanelID{}, term), mono.Time(time.Hour)
+	for witness := range site.NodeID(3) {
 		h.Answered(began, witness, began, Answer{Refusal: 7})
 		h.Answered(began.Add(time.Minute), witness, began.Add(time.Second), Answer{Refusal: 7})
 	}
-	if h.Over(began) {
+	if h.Over([]state.Panel{{0, 1, 2}}, began) {
 		t.Error("refusals that are known to have lasted a second have ended the task")
 	}
 }

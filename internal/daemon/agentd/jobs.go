@@ -83,6 +83,10 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 		_, err := api.GetTask(ctx, &pb.GetTaskRequest{Job: uint64(job), Attempt: attempt, Running: true, Overran: true})
 		return err
 	}
+	config.ConfirmPanel = func(ctx context.Context, job site.JobID, attempt uint32, serial uint64) error {
+		_, err := api.GetTask(ctx, &pb.GetTaskRequest{Job: uint64(job), Attempt: attempt, Running: true, StoredPanel: serial})
+		return err
+	}
 	config.Report = func(ctx context.Context, job site.JobID, attempt uint32, ran time.Duration) (runner.Spec, error) {
 		return ask(ctx, &pb.GetTaskRequest{Job: uint64(job), Attempt: attempt, Running: true, RanS: ran.Seconds()})
 	}

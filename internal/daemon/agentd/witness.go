@@ -30,6 +30,8 @@ func (m *machine) beWitness(ctx context.Context, logs net.Addr) *vouchd.Witness 
 // panelOf returns the witnesses that an answer names for a node's task.
 func panelOf(asker site.NodeID, q *pb.GetTaskRequest, named *pb.Panel) vouchd.Panel {
 	panel := vouchd.Panel{Asker: asker, ID: vouch.PanelID{Job: site.JobID(q.GetJob()), Attempt: q.GetAttempt(), Index: named.GetIndex()}}
+	panel.Serial = named.GetSerial()
+	panel.Unconfirmed = named.GetUnconfirmed()
 	for _, witness := range named.GetWitnesses() {
 		contact := vouchd.Contact{Address: witness.GetAddress()}
 		copy(contact.Key[:], witness.GetKey())

@@ -11,13 +11,15 @@ import (
 	"splay/internal/daemon/vouchd"
 )
 
-// panelFor returns how a node reaches the witnesses of its task in a job, or nil if it has none.
+// panelFor returns how a node reaches the witnesses of its task in a job, or nil if there is nothing to say of them.
 func (s *service) panelFor(replicated *state.State, asker *state.Node, job *state.Job) *pb.Panel {
-	members, index := job.PanelOf(asker.RankIn(job))
-	if members == nil {
+	rank := asker.RankIn(job)
+	members, index := job.PanelOf(rank)
+	handover, awaited := job.HandoverOf(rank)
+	if members == nil && handover.Serial == 0 {
 		return nil
 	}
-	panel := &pb.Panel{Index: index}
+	panel := &pb.Panel{Index: index, Serial: handover.Serial, Unconfirmed: awaited}
 	for _, id := range members {
 		contact := &pb.Witness{}
 		if witness := replicated.Node(id); witness != nil && !witness.Revoked {
@@ -27,6 +29,16 @@ func (s *service) panelFor(replicated *state.State, asker *state.Node, job *stat
 		panel.Witnesses = append(panel.Witnesses, contact)
 	}
 	return panel
+}
+
+// confirmPanel enters a node's word that its task has stored a panel, if that word is awaited.
+func (s *service) confirmPanel(ctx context.Context, node *state.Node, job *state.Job, serial uint64) error {
+	handover, awaited := job.HandoverOf(node.RankIn(job))
+	if !awaited || handover.Serial != serial {
+		return nil
+	}
+	_, err := s.propose(ctx, state.Command{ConfirmPanel: &state.ConfirmPanel{Node: node.ID, Job: job.ID, Attempt: job.AttemptNumber, Serial: serial}})
+	return err
 }
 
 // heldBy returns the key that a node has. While the cluster's key is rotated, that may be of either generation.

@@ -134,7 +134,7 @@ declare namespace pb {
   interface SetQuotaResponse { quota?: Quota; }
   interface ListQuotasRequest { consistency: string; page_size: number; page_token: string; }
   interface ListQuotasResponse { freshness?: Freshness; quotas: Array<Quota>; next_page_token: string; }
-  interface GetTaskRequest { job: string; attempt: number; claim: string; running: boolean; ran_s: number; held_s: number; unready: boolean; overran: boolean; unfit: string; in_prolog: boolean; ending?: TaskEnding; knows_images: boolean; pull?: PullStep; }
+  interface GetTaskRequest { job: string; attempt: number; claim: string; running: boolean; ran_s: number; held_s: number; unready: boolean; overran: boolean; unfit: string; in_prolog: boolean; ending?: TaskEnding; knows_images: boolean; pull?: PullStep; stored_panel: string; }
   interface GetTaskResponse { user: string; spec?: JobSpec; master_addr: string; array: string; array_index: number; abandoned: boolean; started_before: boolean; stop_after_s: number; master_port: number; counted_s: number; barrier: string; start_window_s: number; image_digest: string; pull_turn: boolean; secrets: Record<string, string>; registry_login: string; panel?: Panel; hosts: Array<Host>; }
   interface AwaitReleaseRequest { job: string; attempt: number; timeout_s: number; }
   interface AwaitReleaseResponse { released: boolean; }
@@ -272,7 +272,7 @@ declare namespace pb {
   interface Quota { user: string; gpus?: number; priority: number; power_priority: number; held_gpus: number; protected: boolean; unknown_user: boolean; }
   interface TaskEnding { fate: string; exit_code: number; ago_s: number; ran_s: number; out_of_memory: boolean; }
   interface PullStep { wants_turn: boolean; at_once: number; digest: string; fault: string; done: boolean; }
-  interface Panel { index: number; witnesses: Array<Witness>; }
+  interface Panel { index: number; witnesses: Array<Witness>; serial: string; unconfirmed: boolean; }
   interface Host { name: string; gpus: number; }
   interface Work { gang: string; name: string; user: string; priority: number; gpu_mask: string; members: number; total: number; project: string; age_s: number; }
   interface MissedWork { work?: Work; run: string; ended_ago_s: number; inherited: boolean; }

@@ -15,6 +15,10 @@ func (r *Runner) TellBegun() {
 		if r.config.Held != nil && begun && t.listed && t.gang && t.result.State == 0 {
 			t.keepTelling(r.ctx, t.tellBegun)
 		}
+		// Such a cluster also awaits each task's word on its witnesses.
+		if begun {
+			t.rereadPanel()
+		}
 	}
 }
 

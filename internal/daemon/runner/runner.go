@@ -87,6 +87,8 @@ type Config struct {
 	AwaitRelease func(ctx context.Context, job site.JobID, attempt uint32, within time.Duration) (released bool, err error)
 	// Overran, if set, says that a supervisor is stopping its task for the time limit. It is called until it succeeds.
 	Overran func(ctx context.Context, job site.JobID, attempt uint32) error
+	// ConfirmPanel says that a task has stored the panel which it asks. It is called for one that is [vouchd.Panel.Unconfirmed].
+	ConfirmPanel func(ctx context.Context, job site.JobID, attempt uint32, serial uint64) error
 	// Report, if set, is a Fetch for a running rank of a gang of format 2 with a time limit, which says how long its command has run.
 	Report func(ctx context.Context, job site.JobID, attempt uint32, ran time.Duration) (Spec, error)
 	// Ending, if set, says how a rank of a gang has gone wrong, if its other processes or its epilog
@@ -424,6 +426,7 @@ func (r *Runner) JobOf(pid int) (site.JobID, bool) {
 func (r *Runner) add(assigned wire.Task) *task {
 	k := key{assigned.Job, assigned.Attempt}
 	t := &task{Task: assigned, runner: r, dir: r.dir(k), log: r.config.Log.With("job", k.job, "attempt", k.attempt)}
+	t.reread = make(chan struct{}, 1)
 	t.wanted, t.stop = context.WithCancel(context.Background())
 	if assigned.Stop {
 		t.stop()

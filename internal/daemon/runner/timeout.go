@@ -6,7 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"slices"
+	"io/fs"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +15,7 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/wait"
+	"splay/internal/cluster/vouch"
 	"splay/internal/daemon/clock"
 	"splay/internal/daemon/vouchd"
 )
@@ -30,20 +31,19 @@ const (
 	newsMessage  = 3 // which a [news] follows
 )
 
-// refreshPanel is about how often a task reads its witnesses' contacts. A job of 32,768 nodes then makes 270 reads a second.
-const refreshPanel = 2 * time.Minute
-
 // renew keeps putting off the task's deadline, until ctx is done. panel is the one that the task began with.
 func (t *task) renew(ctx context.Context, timeout time.Duration, panel vouchd.Panel) {
-	_ = t.dir.load(panelFile, &panel) // there is none unless a contact has changed
-	held := vouchd.Task{Term: timeout, Panel: panel, Renewed: t.renewed, Refresh: refreshPanel}
+	// There is no file unless the panel has changed. If it is damaged, the task may have promised to ask its first panel no more.
+	var stored vouchd.Panel
+	if err := t.dir.load(panelFile, &stored); err == nil {
+		panel = stored
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		panel = vouchd.Panel{}
+	}
+	held := vouchd.Task{Term: timeout, Panel: panel, Renewed: t.renewed, Refresh: vouch.Refresh, Reread: t.reread, Keep: t.keepPanel}
 	held.Extend = func(deadline mono.Time) { _ = t.tellTime(renewMessage, deadline) } // the next renewal makes up for it
 	held.Read = func(ctx context.Context) (vouchd.Panel, bool) {
 		spec, wanted := t.askWanted(ctx, min(timeout/2, fetchTimeout))
-		if wanted && !slices.Equal(spec.Panel.Witnesses, panel.Witnesses) {
-			panel = spec.Panel
-			t.runner.workers.Go(func() { t.keepPanel(spec.Panel) }) // a slow disk must not hold up the renewal
-		}
 		return spec.Panel, wanted
 	}
 	for again := true; again; again = wait.For(ctx, pollEvery) {
@@ -53,10 +53,29 @@ func (t *task) renew(ctx context.Context, timeout time.Duration, panel vouchd.Pa
 	}
 }
 
-// keepPanel stores the witnesses' contacts for the next agent, which may start while no controller answers.
-func (t *task) keepPanel(panel vouchd.Panel) {
+// keepPanel stores a panel for the next agent, which may start while no controller answers, and then says so if that is awaited.
+func (t *task) keepPanel(ctx context.Context, panel vouchd.Panel) error {
 	if err := t.dir.save(panelFile, panel); err != nil {
 		t.log.Warn("cannot store the task's witnesses", "error", err)
+		return err
+	}
+	if !panel.Unconfirmed {
+		return nil
+	}
+	ctx, done := context.WithTimeout(ctx, fetchTimeout)
+	defer done()
+	if err := t.runner.config.ConfirmPanel(ctx, t.Job, t.Attempt, panel.Serial); err != nil {
+		return err
+	}
+	t.log.Info("confirmed the task's witnesses", "witnesses", len(panel.Witnesses))
+	return nil
+}
+
+// rereadPanel has the task read its panel at once, if it keeps a deadline.
+func (t *task) rereadPanel() {
+	select {
+	case t.reread <- struct{}{}:
+	default:
 	}
 }
 

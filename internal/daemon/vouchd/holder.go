@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,6 +25,9 @@ type Panel struct {
 	// Asker is the task's node.
 	Asker     site.NodeID `json:"asker"`
 	Witnesses []Contact   `json:"witnesses"`
+	// Serial rises whenever the witnesses change, and Unconfirmed says that the controllers wait to hear that this one is stored.
+	Serial      uint64 `json:"serial,omitzero"`
+	Unconfirmed bool   `json:"unconfirmed,omitzero"`
 }
 
 // Contact is how one witness is reached. Its Address is empty if it has been removed or revoked.
@@ -38,10 +42,15 @@ type Task struct {
 	Panel Panel
 	// Renewed is as in [vouch.NewHolder].
 	Renewed mono.Time
-	// Read asks the controllers whether the task is still wanted, and for the present contacts of the same witnesses.
+	// Read asks the controllers whether the task is still wanted, and for its present panel.
 	Read func(ctx context.Context) (panel Panel, wanted bool)
 	// Refresh is about how often Read is called even while the witnesses answer.
 	Refresh time.Duration
+	// Reread, which may be nil, has Read called at once.
+	Reread <-chan struct{}
+	// Keep is given each panel that is new or unconfirmed, one at a time, once no earlier panel will be asked again.
+	// If it fails, it is called again after another Read.
+	Keep func(ctx context.Context, panel Panel) error
 	// Extend takes each later deadline. It must not block.
 	Extend func(deadline mono.Time)
 }
@@ -51,11 +60,14 @@ type holder struct {
 	Task
 	conn    *net.UDPConn
 	workers sync.WaitGroup
+	woken   chan struct{}
 
 	mu        sync.Mutex
 	machine   *vouch.Holder
 	witnesses []witness
 	reading   bool
+	keeping   bool
+	kept      Panel     // the latest that Keep has stored, or the first
 	stale     mono.Time // when the contacts are next to be read
 	told      mono.Time // the latest deadline that Extend has had
 }
@@ -74,7 +86,7 @@ func Hold(ctx context.Context, task Task) error {
 	if err != nil {
 		return err
 	}
-	h := &holder{Task: task, conn: conn, machine: vouch.NewHolder(task.Term, 0, task.Renewed)}
+	h := &holder{Task: task, conn: conn, woken: make(chan struct{}, 1), kept: task.Panel, machine: vouch.NewHolder(task.Term, 0, task.Renewed)}
 	h.putOffRefresh(clock.Now())
 	defer h.workers.Wait()
 	defer conn.Close()
@@ -82,12 +94,16 @@ func Hold(ctx context.Context, task Task) error {
 	h.meet(ctx, task.Panel, task.Renewed)
 	h.mu.Unlock()
 	h.workers.Go(h.listen)
-	// An answer only makes the next tick later, so none needs to cut a sleep short.
 	for {
 		next := h.tick(ctx)
 		select {
 		case <-ctx.Done():
 			return nil
+		case <-h.woken:
+		case <-task.Reread:
+			h.mu.Lock()
+			h.stale = 0
+			h.mu.Unlock()
 		case <-time.After(clock.Sleep(clock.Now(), next)):
 		}
 	}
@@ -129,23 +145,48 @@ func (h *holder) ask(ctx context.Context, place int, now mono.Time) {
 	w.key.Seal(question.Bytes(), func(packet []byte) { _, _ = h.conn.WriteToUDPAddrPort(packet, w.at) }) // it is asked again
 }
 
-// meet takes the witnesses' contacts, as of a renewal, and looks their addresses up again.
+// meet takes a panel as of a renewal, and looks its addresses up again. The vouches of other witnesses count no more.
 // A task that an agent of 0.5.0 began learns only from a later read that it has witnesses.
 func (h *holder) meet(ctx context.Context, panel Panel, renewed mono.Time) {
-	if h.witnesses == nil && len(panel.Witnesses) > 0 {
-		h.Panel = panel
+	if panel.Serial < h.Panel.Serial { // only a cluster that has been replaced says so
+		return
+	}
+	if panel.Serial > h.Panel.Serial || len(panel.Witnesses) != len(h.witnesses) {
 		h.witnesses = make([]witness, len(panel.Witnesses))
 		h.machine = vouch.NewHolder(h.Term, len(panel.Witnesses), renewed)
 	}
-	if len(panel.Witnesses) != len(h.witnesses) { // no controller says so, since an attempt's panels never change
-		return
-	}
+	h.Panel = panel
+	h.keep(ctx)
 	for place, contact := range panel.Witnesses {
 		w := &h.witnesses[place]
 		w.Contact = contact
 		w.key = datagram.NewKey(contact.Key)
 		h.seek(ctx, place)
 	}
+}
+
+// keep begins to have the present panel kept, if it needs to be. A slow disk holds up no renewal.
+func (h *holder) keep(ctx context.Context) {
+	panel := h.Panel
+	same := panel.Serial == h.kept.Serial && slices.Equal(panel.Witnesses, h.kept.Witnesses)
+	if same && !panel.Unconfirmed {
+		return
+	}
+	// Should this attempt fail or be passed over, the next read brings another.
+	h.stale = min(h.stale, clock.Now().Add(vouch.RefreshUnconfirmed))
+	if h.keeping {
+		return
+	}
+	h.keeping = true
+	h.workers.Go(func() {
+		err := h.Keep(ctx, panel)
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.keeping = false
+		if err == nil {
+			h.kept = panel
+		}
+	})
 }
 
 // seek begins to look a witness up. If that fails, it stays where it was last found.
@@ -179,6 +220,11 @@ func (h *holder) read(ctx context.Context) {
 	h.machine.Wanted(asked)
 	h.extend()
 	h.meet(ctx, panel, asked)
+	// A new panel can make the next tick sooner. A witness's answer only makes it later.
+	select {
+	case h.woken <- struct{}{}:
+	default:
+	}
 }
 
 // listen takes the witnesses' answers until the socket is closed.

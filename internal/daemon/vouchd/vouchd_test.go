@@ -52,6 +52,9 @@ func (p *panel) hold(first Panel, wanted int64) {
 }
 
 func (p *panel) run(task Task) {
+	if task.Keep == nil {
+		task.Keep = func(context.Context, Panel) error { return nil }
+	}
 	done := make(chan error)
 	go func() { done <- Hold(p.Context(), task) }()
 	p.Cleanup(func() {
@@ -144,4 +147,34 @@ func TestATaskReadsItsContactsAgainThoughItsWitnessesHaveNotFailedIt(t *testing.
 	task.Read = func(context.Context) (Panel, bool) { return p.Panel, p.reads.Add(1) > 0 }
 	p.run(task)
 	p.await("the task reads its contacts again and again", func() bool { return p.reads.Load() > 2 })
+}
+
+func TestATaskAsksOnlyItsLatestPanelAndHasItKept(t *testing.T) {
+	former, p := newPanel(t), newPanel(t)
+	p.Serial = 7
+	p.Unconfirmed = true
+	var kept atomic.Uint64
+	reread := make(chan struct{})
+	task := Task{Term: time.Second, Panel: former.Panel, Refresh: time.Hour, Reread: reread}
+	task.Extend = func(deadline mono.Time) { p.deadline.Store(int64(deadline)) }
+	task.Keep = func(_ context.Context, panel Panel) error {
+		kept.Store(panel.Serial)
+		return nil
+	}
+	// The first answer names the new panel, and the second the former one again.
+	task.Read = func(context.Context) (Panel, bool) {
+		if reads := p.reads.Add(1); reads > 1 {
+			return former.Panel, reads == 2
+		}
+		return p.Panel, true
+	}
+	p.run(task)
+	p.await("the new panel is kept", func() bool { return kept.Load() == 7 })
+	reread <- struct{}{}
+	p.await("the task reads again", func() bool { return p.reads.Load() > 1 })
+	p.awaitRenewal()
+	for witness := range 2 {
+		p.order(witness, vouch.Order{Panel: p.ID, Refuse: time.Hour})
+	}
+	p.expectNoRenewal()
 }

@@ -27,12 +27,14 @@ type timedTask struct {
 	node     *node
 	panel    vouch.PanelID
 	members  state.Panel
+	serial   uint64 // of its members
 	term     time.Duration
 	deadline mono.Time
 	over     bool
 
 	holder *vouch.Holder // nil while the agent is dead
 	reads  int           // how many it has begun
+	stale  time.Duration // when it next reads though its witnesses answer
 }
 
 // newTask is a task that a node has just been given.
@@ -75,6 +77,9 @@ func (w *World) claim(task newTask) {
 	n.vouching.timed = append(n.vouching.timed, t)
 	if now := n.clock.local(w.now); t.wantedIn(latest) {
 		t.members, t.panel.Index = job.PanelOf(task.Rank)
+		handover, _ := job.HandoverOf(task.Rank)
+		t.serial = handover.Serial
+		t.stale = w.now + vouch.Refresh
 		t.deadline = now.Add(t.term)
 		t.hold(now)
 	}
@@ -141,6 +146,10 @@ func (t *timedTask) tickAt(at time.Duration, holder *vouch.Holder) {
 		for _, place := range places {
 			t.ask(holder, place, vouch.Ask{Panel: t.panel, Sent: now})
 		}
+		if at >= t.stale {
+			t.stale = at + vouch.Refresh
+			read = true
+		}
 		if read {
 			t.read(holder, now)
 		}
@@ -166,12 +175,52 @@ func (t *timedTask) read(holder *vouch.Holder, asked mono.Time) {
 	w.send(from, ControllerProcess(id), func() {
 		w.control.machine(id).receive(func(l *life) {
 			l.controller.Read(l.local(), func(view controller.View, err error) {
-				if err == nil && t.wantedIn(view.State) {
-					t.answer(&l.sender, holder, func() { holder.Wanted(asked) })
+				if err != nil || !t.wantedIn(view.State) {
+					return
 				}
+				job := view.State.Job(t.panel.Job)
+				rank := view.State.Node(t.node.setup.ID).RankIn(job)
+				members, _ := job.PanelOf(rank)
+				handover, awaited := job.HandoverOf(rank)
+				t.answer(&l.sender, holder, func() {
+					holder.Wanted(asked)
+					t.meet(members, handover.Serial, asked)
+					if awaited {
+						t.confirm(id)
+					}
+				})
 			})
 		})
 	})
+}
+
+// meet takes a panel from a read, if it is a later one.
+func (t *timedTask) meet(members state.Panel, serial uint64, asked mono.Time) {
+	if serial > t.serial {
+		t.members = members
+		t.serial = serial
+		t.holder = vouch.NewHolder(t.term, len(members), asked)
+		t.tickAt(t.node.world.control.now, t.holder)
+	}
+}
+
+// confirm tells a controller which panel the task asks, and has it read again soon, in case that is lost.
+func (t *timedTask) confirm(to site.ControllerID) {
+	w := t.node.world
+	t.stale = min(t.stale, w.control.now+vouch.RefreshUnconfirmed)
+	word := &state.ConfirmPanel{Node: t.node.setup.ID, Job: t.panel.Job, Attempt: t.panel.Attempt, Serial: t.serial}
+	w.send(&t.node.vouching.sender, ControllerProcess(to), func() {
+		w.control.machine(to).receive(func(l *life) {
+			l.controller.Propose(l.local(), &state.Command{ConfirmPanel: word}, func(state.Result, error) {})
+		})
+	})
+}
+
+// RereadPanels has a node's tasks read their panels at once, as its agent does when it checks in with a restored cluster.
+func (w *World) RereadPanels(node int) {
+	for _, t := range w.nodes[node].vouching.timed {
+		t.stale = 0
+	}
 }
 
 // answer has the holder that asked take a yes, and tell the supervisor.
