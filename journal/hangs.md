@@ -29,7 +29,9 @@ An independent tester (a model) then ran about 710 fresh trials, and seven faile
 - A job counts as working only if a rank has lately said so. Ranks on silent nodes report no lull, and had passed for working. A new leader waits 7 s for that word. Without the wait, each election passed for a stall and began the count again.
 - One job's ballast explains the jobs that are hidden only if that job has more accelerators than all of them. Otherwise they count as stalled too.
 
-The price is a few more misses: on the same 241 seeds, 175 hangs were ended where 180 had been. The table below is from before these rules. Seed 50307 still fails. Its job hangs just as a stall of 20 s ends, and is ended 12 s later though its span is 15 s.
+The price is a few more misses: on the same 241 seeds, 175 hangs were ended where 180 had been. The table below is from before these rules. Seed 50307 was left: its job hung just as a stall ended, and was ended 3 s early. Ballast had begun the other jobs' counts again, so the stall seemed to be over while all of them still rested. A stall now lasts for as long as most jobs rest.
+
+Seed 1109 showed one more false hang. Under a low limit a job's bursts lasted over 150 ms, and the limit then rose. A burst now counts by what it would last at full speed.
 
 ## What it finds
 
@@ -41,7 +43,33 @@ Of 200 trials, these hangs were ended within 30 s of the span. The median was 1 
 | an operator's budget, not sealed | 9 of 11 | 7 of 13 | 33 of 53 |
 | sealed | 5 of 12, with either kind of sensor | | 17 of 36 |
 
-The misses that were traced are ballast's. It takes the hung job's place at nearly the job's own draw, and a job that was not held back by its limit sets no flag. The mend would be for one card of one rank to burn less for a moment, so that work would show. That changes the draw that the corridor promises, and was not tried.
+The misses that were traced are ballast's. It takes the hung job's place at nearly the job's own draw, and a job that was not held back by its limit sets no flag.
+
+## Peeking beneath the ballast
+
+So one accelerator of up to five ranks now burns just so much less that work would show, and most of those ranks speak for the job. Five bounds the cost for a giant. Only a job with `--stall-after` peeks, so no other site's draw has changed. On a sealed site the node only asks, and the ledger decides. On any other, the rank's other accelerators burn the difference, and the job's draw may fall by 0.5% at most, since every job of a stalled site peeks at once.
+
+These are the hangs that were ended within 30 s of their span, in the same 150 trials. The 47 under the default budget were all ended throughout.
+
+| build | sealed, of 46 | an operator's budget, of 57 |
+|---|---|---|
+| no peeks | 26 | 33 |
+| peeks just under the job's draw | 36 | 35 |
+| and the 0.5%, and peeks by a job that has yet to be seen at work | 35 | 40 |
+| peeks down to the draw of an exchange | 35 | 35 |
+| shallow again, first in line for the corridor's room, and with the job's limit held up | 38, and one false hang | 40 |
+| **and a peek goes under the latest burst's draw, and stays for five minutes** | 40 | 39 |
+
+- **A deep peek hides the neighbours.** Its width comes out of theirs. With no other job seen to work, the hang then passed for a stall of the site.
+- **A shallow peek trusts the job's known draw.** In the false hang, that had been learnt from ballast in the first seconds, so the peek stayed over the job's real work.
+- **A peek that ended at the first sign of work was 20 s late the next time.** The corridor had given its room to others, and gets room back only as its window passes.
+- **The corridor itself hid some hangs.** It takes a resting job's limit down to the floor, where an exchange looks like work that is held back. Such a job now asks for a limit a little over that.
+
+## A hang in the set-up, and agents that restart
+
+A set-up that hangs draws what one does that loads data. It also draws what a small model does as it trains, under a fifth of the range, so a fixed bound such as half an hour would have ended working jobs. But a job that has once been seen to compute has shown both that its work can be seen and how long it sets up. A later attempt gets three times as long, and at least five minutes, since it may load a checkpoint that the first did not. That covers the restarts, which are nearly all of a giant's set-ups.
+
+An agent now leaves the next one what it has learnt of each task's work, in the file that already carries the meters.
 
 ## Wrong guesses
 
@@ -51,4 +79,4 @@ The misses that were traced are ballast's. It takes the hung job's place at near
 
 ## What is left
 
-An agent that restarts during a hang has not seen the job work, so a job on that one node is shown as idle and is not ended. Neither is a job that hangs in its set-up. No real accelerator has been tried: what a rank draws as it spins in a collective is taken to be no more than in an exchange.
+A job that hangs in its first set-up is not ended. A small job on a site that is not sealed may have no room to peek. The leader could share out such room, as it alone knows how many jobs rest. No real accelerator has been tried: what a rank draws as it spins in a collective is taken to be no more than in an exchange.

@@ -30,6 +30,18 @@ func TestHangSearch(t *testing.T) {
 	}
 }
 
+func TestHangsThatWereMisjudged(t *testing.T) {
+	for name, seed := range map[string]int64{
+		"a raised limit makes a job's bursts too short to be seen": 1109,
+		"ballast hides some jobs at the end of a stall":            50307,
+		"a peek goes only under a draw that was ballast's":         1145,
+	} {
+		if err := drawHangTrial(seed).run(t); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
 type object = map[string]any
 
 // hangTrial is a scenario whose first job hangs at some time.

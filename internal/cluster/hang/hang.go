@@ -1,14 +1,16 @@
 // Package hang tells which jobs have hung, from the lulls that their ranks report. It is pure, and only the leader runs it.
 //
 // The invariant: an attempt is judged to have hung for some time only if, for all of that time, no rank has worked or been
-// held to a limit that could hide work, and most ranks had readings in which their own work would have shown.
+// held to a limit that could hide work, and most ranks had readings in which their own work would have shown. Where ballast
+// hides the ranks, most of the few that peek beneath it will do: see [wire.Peeks].
 //
 // One rank's word is not enough. A gang keeps the pace of its slowest rank, so a rank can draw as little as in an
 // exchange merely because splay has slowed another. The slowed rank then says that its readings cannot tell.
 //
 // Three kinds of lull are no hang, however sure:
 //
-//   - One before the attempt's first work, which is its set-up.
+//   - One before the attempt's first work, which is its set-up, unless that takes far longer than an earlier attempt's did.
+//     With no earlier attempt, nothing shows that the job's work would be seen at all.
 //   - One that the job's rhythm explains, or that is hardly longer than a pause from which the job has come back, such as a checkpoint.
 //   - One that most of the site's jobs share, as when their storage stops. Starting them again would mend nothing.
 //
@@ -30,6 +32,8 @@ import (
 const (
 	// ShownAfter is the length from which a hang goes on record, unless its job is to be ended sooner.
 	ShownAfter = time.Minute
+	// LeastSetUp is the time for which any attempt may set up before it can be taken to hang.
+	LeastSetUp = 5 * time.Minute
 	// longestExcuse bounds what earlier pauses excuse in a job that is never ended. In any other, that is twice its span.
 	longestExcuse = 30 * time.Minute
 	// leastPause is the shortest pause that is worth storing, since no span is shorter than it with its margin.
@@ -42,6 +46,8 @@ const (
 	leastSure = 2 * time.Second
 	// A rank has stopped first if it did so leastLead before every other. The dates are good to a fifth of that.
 	leastLead = time.Second
+	// An attempt may take setUpsExcused times as long to set up as the job has before, and LeastSetUp in any case.
+	setUpsExcused = 3
 	// mostJudged bounds the items of one command.
 	mostJudged = 1024
 )
@@ -49,10 +55,12 @@ const (
 // Watch follows the lulls of a site's jobs for one leader's term.
 type Watch struct {
 	began    mono.Time
-	attempts map[site.JobID]*attempt  // of the jobs that have a rank in a lull, or are on record as hung
-	worked   map[site.JobID]mono.Time // when a rank of a job last said that it works, if that is fresh
-	// stalled is when most of the site's jobs were last stalled together, or 0.
-	stalled mono.Time
+	attempts map[site.JobID]*attempt      // of the jobs that have a rank in a lull, or are on record as hung
+	worked   map[site.JobID]mono.Time     // when a rank of a job last said that it works, if that is fresh
+	setUps   map[site.JobID]time.Duration // the longest that ranks have told of since the last judgement
+	// stalled is when most of the site's jobs were last stalled together, or 0. stalling says that they still are.
+	stalled  mono.Time
+	stalling bool
 }
 
 // attempt is what is known of the lull of one attempt.
@@ -74,12 +82,15 @@ type word struct {
 
 // New returns a Watch that has heard nothing.
 func New(now mono.Time) *Watch {
-	return &Watch{began: now, attempts: map[site.JobID]*attempt{}, worked: map[site.JobID]mono.Time{}}
+	return &Watch{began: now, attempts: map[site.JobID]*attempt{}, worked: map[site.JobID]mono.Time{}, setUps: map[site.JobID]time.Duration{}}
 }
 
 // Hear takes a task's meter, which its allocator passed on at some site time.
 func (w *Watch) Hear(now mono.Time, at site.Time, m *wire.Meter) {
 	a := w.attempts[m.Job]
+	if m.SetUp > 0 {
+		w.setUps[m.Job] = max(w.setUps[m.Job], m.SetUp)
+	}
 	works := m.Lull == wire.Lull{}
 	if works {
 		w.worked[m.Job] = now
@@ -124,6 +135,9 @@ func (w *Watch) Judge(now mono.Time, s *state.State, usualRest func(site.JobID) 
 		if job.Accelerators == 0 {
 			continue
 		}
+		if took := w.setUps[job.ID]; took > job.LongestSetUp+job.LongestSetUp/4 && len(verdict.SetUps) < mostJudged {
+			verdict.SetUps = append(verdict.SetUps, state.SetUp{Job: job.ID, Took: took})
+		}
 		if w.attempts[job.ID] == nil && !onRecord {
 			jobs.count(job, w.unlessSilent(now, job, working), false)
 			continue
@@ -132,16 +146,21 @@ func (w *Watch) Judge(now mono.Time, s *state.State, usualRest func(site.JobID) 
 		if resumed, news := a.takeWork(job); news && len(verdict.Resumed) < mostJudged {
 			verdict.Resumed = append(verdict.Resumed, resumed)
 		}
-		length, doing := a.rested(now, job.Tasks)
+		length, doing := a.rested(now, job)
 		if doing == resting {
 			a.length = length
+		}
+		if length > 0 {
 			lulls = append(lulls, lull{job, a, length})
 		}
 		if !onRecord { // old hangs must not add up to a stall of the site
-			jobs.count(job, w.unlessSilent(now, job, doing), length > usualRest(job.ID))
+			jobs.count(job, w.unlessSilent(now, job, doing), doing == resting && length > usualRest(job.ID))
 		}
 	}
-	if jobs.most(jobs.stalled) {
+	clear(w.setUps)
+	// A stall lasts while most jobs rest, even if ballast has begun the count of some of them again.
+	w.stalling = jobs.most(jobs.stalled) || w.stalling && jobs.most(jobs.resting)
+	if w.stalling {
 		w.stalled = now
 	}
 	// While most jobs rest, it is too soon to tell whether they have stalled.
@@ -155,7 +174,7 @@ func (w *Watch) Judge(now mono.Time, s *state.State, usualRest func(site.JobID) 
 			verdict.Hung = append(verdict.Hung, state.Hang{Job: l.job.ID, Attempt: l.attempt.number, For: l.length, First: l.first()})
 		}
 	}
-	if len(verdict.Hung)+len(verdict.Resumed) == 0 {
+	if len(verdict.Hung)+len(verdict.Resumed)+len(verdict.SetUps) == 0 {
 		return nil
 	}
 	return &verdict
@@ -204,37 +223,62 @@ const (
 	unknown            // no rank is seen to work, and one cannot tell or has fallen silent
 )
 
-// rested returns what an attempt of so many ranks does and, if it is resting, for how long all of them have.
-func (a *attempt) rested(now mono.Time, ranks int) (time.Duration, activity) {
-	if len(a.words) < ranks {
+// rested returns what a job's attempt does. If it is resting, it also returns for how long all of its ranks have.
+// If it is setting up, it returns for how long they have surely done so beyond what is excused.
+func (a *attempt) rested(now mono.Time, job *state.Job) (time.Duration, activity) {
+	if len(a.words) < job.Tasks {
 		return 0, working
 	}
 	var length time.Duration
-	var sure []time.Duration // of the ranks that have worked
-	hidden := false
-	for _, word := range a.words {
+	var worked, idle certainty
+	fresh, hidden := 0, false
+	for rank, word := range a.words {
 		if now.Sub(word.heard) > freshFor {
 			continue
 		}
-		ranks--
+		fresh++
 		length = min(cmp.Or(length, word.For), word.For)
+		peeks := wire.Peeks(rank, uint32(len(job.Placement)))
 		if word.Seen {
-			sure = append(sure, word.Sure)
+			worked.add(word.Sure, peeks)
+		} else {
+			idle.add(word.Sure, peeks)
 		}
 		hidden = hidden || word.For <= 0
 	}
 	switch {
-	case ranks > 0 || hidden:
+	case fresh < job.Tasks || hidden:
 		return 0, unknown
-	case len(sure) == 0:
+	case len(worked.all) == 0 && job.LongestSetUp == 0:
 		return 0, settingUp
-	}
-	slices.Sort(sure)
-	mostAreSure := sure[(len(sure)-1)/2]
-	if mostAreSure < leastSure {
+	case len(worked.all) == 0:
+		excused := max(setUpsExcused*job.LongestSetUp, LeastSetUp)
+		return max(min(length-excused, idle.ofMost()), 0), settingUp
+	case worked.ofMost() < leastSure:
 		return 0, unknown
 	}
-	return min(length, mostAreSure), resting
+	return min(length, worked.ofMost()), resting
+}
+
+// certainty has for how long each of some ranks has been sure of its lull, and the same of those among them that peek.
+type certainty struct{ all, peeking []time.Duration }
+
+func (c *certainty) add(sure time.Duration, peeks bool) {
+	c.all = append(c.all, sure)
+	if peeks {
+		c.peeking = append(c.peeking, sure)
+	}
+}
+
+// ofMost returns for how long most of the ranks have been sure, or most of those that peek if that is longer.
+func (c *certainty) ofMost() (longest time.Duration) {
+	for _, sure := range [][]time.Duration{c.all, c.peeking} {
+		if len(sure) > 0 {
+			slices.Sort(sure)
+			longest = max(longest, sure[(len(sure)-1)/2])
+		}
+	}
+	return longest
 }
 
 // due reports whether the lull is to go on record as a hang, or to end its attempt.

@@ -189,3 +189,25 @@ func TestANewLeaderDoesNotBeginTheCountAgain(t *testing.T) {
 		return only(1)(job, rank, into+20*time.Second)
 	}), 10*time.Second)
 }
+
+func TestASetUpIsAHangOnlyFarBeyondAnEarlierOne(t *testing.T) {
+	for earlier, excused := range map[time.Duration]time.Duration{0: time.Hour, time.Minute: LeastSetUp, 10 * time.Minute: 30 * time.Minute} {
+		r := newRig(t, 1, span)
+		r.watch.Hear(r.now, site.Time(r.now), &wire.Meter{Job: 1, Attempt: 1, SetUp: earlier})
+		began := r.now
+		for r.state.Job(1).State == state.Running && r.now.Sub(began) < time.Hour+span {
+			r.now = r.now.Add(time.Second)
+			idle := wire.Lull{For: r.now.Sub(began), Sure: r.now.Sub(began)}
+			for rank := range uint32(ranks) {
+				r.watch.Hear(r.now, site.Time(r.now), &wire.Meter{Job: 1, Attempt: 1, Rank: rank, Lull: idle})
+			}
+			if verdict := r.watch.Judge(r.now, r.state, func(site.JobID) time.Duration { return 0 }); verdict != nil {
+				r.apply(state.Command{JudgeHangs: verdict})
+			}
+		}
+		ended := r.state.Job(1).State != state.Running
+		if took := r.now.Sub(began); took != excused+span || ended != (earlier > 0) {
+			t.Errorf("after a set-up of %v, the next is %v after %v", earlier, r.state.Job(1).State, took)
+		}
+	}
+}

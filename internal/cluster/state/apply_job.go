@@ -163,7 +163,7 @@ func (s *State) begin(at site.Time, job *Job, c *Start, event string) {
 		s.assign(node, slices.Concat(node.Assignment.Tasks, []wire.Task{{
 			Job: job.ID, Attempt: c.Attempt, Slots: piece.Slots, Priority: job.PriorityForWatts(),
 			Rank: uint32(rank), Nodes: uint32(len(c.Placement)), Size: uint32(job.Accelerators),
-			Since: s.head.Revision + 1, Pull: pull, Protected: job.Protected, PowerLevel: job.PowerLevel,
+			Since: s.head.Revision + 1, Pull: pull, Protected: job.Protected, PowerLevel: job.PowerLevel, StallAfter: job.StallAfter,
 		}}))
 	}
 	next := *job

@@ -9,7 +9,7 @@ import (
 )
 
 // Only the leader hears whether jobs compute: see package hang. It enters here what must outlast its term, which is
-// that an attempt has hung, and the longest pause that a job has come back from.
+// that an attempt has hung, the longest pause that a job has come back from, and its longest set-up.
 
 // MinStallAfter is the shortest [Spec.StallAfter]. A node takes some seconds to tell a lull from an exchange.
 const MinStallAfter = 10 * time.Second
@@ -18,6 +18,13 @@ const MinStallAfter = 10 * time.Second
 type JudgeHangs struct {
 	Hung    []Hang    `cbor:"1,keyasint,omitempty" since:"5"`
 	Resumed []Resumed `cbor:"2,keyasint,omitempty" since:"5"`
+	SetUps  []SetUp   `cbor:"3,keyasint,omitempty" since:"5"`
+}
+
+// SetUp says how long an attempt of a running job took to begin its work.
+type SetUp struct {
+	Job  site.JobID    `cbor:"1,keyasint,omitempty" since:"5"`
+	Took time.Duration `cbor:"2,keyasint,omitempty" since:"5"`
 }
 
 // Hang says that none of an attempt's ranks has computed for so long.
@@ -54,6 +61,13 @@ func (s *State) runningAttempt(id site.JobID, attempt uint32) *Job {
 }
 
 func (s *State) judgeHangs(at site.Time, c *JudgeHangs) {
+	for _, setUp := range c.SetUps {
+		if job := s.Job(setUp.Job); job != nil && job.State == Running && setUp.Took > job.LongestSetUp {
+			next := *job
+			next.LongestSetUp = setUp.Took
+			s.putJob(job, &next)
+		}
+	}
 	for _, resumed := range c.Resumed {
 		s.computeAgain(at, resumed)
 	}

@@ -184,6 +184,8 @@ type Job struct {
 	Past      Past `cbor:"1751,keyasint,omitzero" since:"5"`
 	// LongestPause is the longest that the job has gone without computing, and then gone on by itself, as after a checkpoint.
 	LongestPause time.Duration `cbor:"1752,keyasint,omitempty" since:"5"`
+	// LongestSetUp is about the longest that an attempt of a job with a StallAfter has taken to begin its work, or 0 if none has.
+	LongestSetUp time.Duration `cbor:"2121,keyasint,omitempty" since:"5"`
 	// ImageDigest is what all its ranks and attempts run, from when a node has first resolved its Image: see [Pulled].
 	ImageDigest string `cbor:"2100,keyasint,omitempty" since:"5"`
 	// Events are the latest since the submission, the oldest first.

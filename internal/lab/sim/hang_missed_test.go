@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"splay/internal/cluster/hang"
 	"splay/test/openbug"
 )
 
@@ -28,7 +29,9 @@ func TestAHangIsEndedThoughBallastDrawsWhatTheJobDid(t *testing.T) {
 		"jobs": [{"name": "hangs", "count": 1, "accelerators": 16, "compute_w": 1400, "retries": 1, "stall_after_s": 10},
 			{"name": "works", "count": 2, "accelerators": 4}],
 		"events": [{"at_s": 140, "do": "hang", "group": "hangs"}]}`)
-	openbug.Expect(t, "ballast hides a hang", missed, "the attempt outlasts three times its span: %t", missed)
+	if missed {
+		t.Error("the attempt outlasts three times its span")
+	}
 }
 
 // hangOnAPlainSite is a scenario of 100 s with a job that is to be ended after 10 s. It takes that job's set-up, and the events.
@@ -47,12 +50,46 @@ func TestAHangOnAPlainSiteIsEnded(t *testing.T) {
 func TestAHangDuringSetUpIsEnded(t *testing.T) {
 	t.Parallel()
 	missed := hangIsMissed(t, 100*time.Second, hangOnAPlainSite, 60, `{"at_s": 50, "do": "hang", "group": "hangs"}`)
-	openbug.Expect(t, "a hang during set-up is not ended", missed, "the attempt outlasts five times its span: %t", missed)
+	openbug.Expect(t, "a hang during a first set-up is not ended", missed, "the attempt outlasts five times its span: %t", missed)
 }
 
 func TestAHangIsEndedAfterAllOfItsAgentsRestart(t *testing.T) {
 	t.Parallel()
 	const events = `{"at_s": 50, "do": "hang", "group": "hangs"}, {"at_s": 53, "do": "kill", "target": "nodes:3", "for_s": 1}`
-	missed := hangIsMissed(t, 100*time.Second, hangOnAPlainSite, 5, events)
-	openbug.Expect(t, "restarted agents forget that a job has worked", missed, "the attempt outlasts five times its span: %t", missed)
+	if hangIsMissed(t, 100*time.Second, hangOnAPlainSite, 5, events) {
+		t.Error("the attempt outlasts five times its span")
+	}
+}
+
+// The first attempt has shown how long a set-up takes, and that the job's work can be seen.
+func TestAHangDuringALaterSetUpIsEnded(t *testing.T) {
+	for name, swing := range map[string]string{"plain": ``, "sealed": `, "swing_w": 8000, "swing_seal": "on"`} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const crash = 100 * time.Second
+			w := watch(t, `{"duration_s": 500, "site": {"cap_w": 48000, "nodes": 3, "accelerators_per_node": 8%s},
+				"jobs": [{"name": "hangs", "count": 1, "accelerators": 16, "setup_s": 30, "retries": 2, "stall_after_s": 10},
+					{"name": "works", "count": 2, "accelerators": 4}],
+				"events": [{"at_s": 100, "do": "crash", "group": "hangs"}, {"at_s": 115, "do": "hang", "group": "hangs"}]}`, swing)
+			for at, want := range []uint32{2, 3} {
+				w.RunUntil(crash + hang.LeastSetUp + time.Duration(at)*40*time.Second)
+				if job := w.Controller(w.Leader()).State().Job(w.JobID(0)); job.AttemptNumber != want {
+					t.Fatalf("at %v the job is in attempt %d, not %d", w.Now(), job.AttemptNumber, want)
+				}
+			}
+		})
+	}
+}
+
+// The other accelerators are at their limits, and so cannot burn what one that peeks would not.
+func TestASmallJobsHangIsEndedUnderABudgetThatIsNotSealed(t *testing.T) {
+	t.Parallel()
+	missed := hangIsMissed(t, 170*time.Second, `{"duration_s": 170,
+		"site": {"cap_w": 56000, "nodes": 6, "accelerators_per_node": 4, "node_base_w": 1000, "swing_w": 1500, "swing_seal": "off"},
+		"accelerator": {"peak_w": 2000, "floor_w": 654, "idle_w": 200, "sensor_noise": 0.02},
+		"actual": {"flag_missed": 1},
+		"jobs": [{"name": "hangs", "count": 1, "accelerators": 16, "retries": 1, "stall_after_s": 10},
+			{"name": "works", "count": 2, "accelerators": 4}],
+		"events": [{"at_s": 140, "do": "hang", "group": "hangs"}]}`)
+	openbug.Expect(t, "ballast hides a small job's hang", missed, "the attempt outlasts three times its span: %t", missed)
 }

@@ -157,13 +157,16 @@ func (a *Agent) burnIn(now mono.Time, t *task, claim *level.Claim) (changed bool
 	// A least draw does nothing while its job computes, and can wait until the end is near.
 	waits := t.started && !t.standing && t.predicted && t.ownLeast == 0 && t.compute.until.Sub(now) > a.hw.Actuation+3*lease.Renewal+scaled(t.cycle, earliestEnd)
 	waits = waits && (!a.offer.Held || a.offer.Fill < 1) // or it may end at any moment, and is to leave no step
-	fill := witness
-	for slot := range t.Slots.All {
-		least, was := site.Watts(0), a.burner.least[slot]
+	leastFor := func(fill float64) site.Watts {
+		least := site.Watts(0)
 		if fill > 0 {
 			least = site.Watts(rest + fill*swing)
 		}
-		least = max(least, forEnd, a.brace(t, claim))
+		return max(least, forEnd, a.brace(t, claim))
+	}
+	next, later := t.peekUnsealed(leastFor(witness), leastFor(others), &a.hw)
+	for slot := range t.Slots.All {
+		least, was := next, a.burner.least[slot]
 		// A pause may be deeper than an exchange, which ballast hides. So its least draw goes a step at a time, until the job's own draw shows.
 		if least == 0 && claim.Paused && was > a.hw.Idle && t.watts < sense.Distinct(float64(was), &a.hw) {
 			if least = was; now >= a.burner.cards[slot].fades {
@@ -175,7 +178,7 @@ func (a *Agent) burnIn(now mono.Time, t *task, claim *level.Claim) (changed bool
 		}
 		changed = a.burner.set(now, slot, min(least, a.hw.Peak), &a.hw) || changed
 		a.burner.cards[slot].follow(now, t)
-		fill = others
+		next = later
 	}
 	return changed
 }

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"time"
 
 	"splay/internal/base/mono"
@@ -48,9 +49,13 @@ type lull struct {
 	// These are the latest readings: of plain work, under a limit that may hide the gang's work, and that showed neither work nor rest.
 	worked, hidden, doubted mono.Time
 	blind                   mono.Time // when it last had no believable reading, or 0
-	looked                  mono.Time
-	work                    time.Duration // in all
-	// burst is the first reading of the present signs of work, or 0. longestBurst is the longest that they have lasted of late.
+	// masked is since when ballast may have hidden its work, and showed is when a peek first gave a sign of any. Either may be 0.
+	masked, showed mono.Time
+	first, looked  mono.Time
+	setUp          time.Duration // as in [wire.Meter]
+	work           time.Duration // in all
+	// burst is the first reading of the present signs of work, or 0. longestBurst is the longest that they have lasted
+	// of late, as it would be at full speed: a low limit draws out a burst that a higher one makes too short to be seen.
 	burst        mono.Time
 	longestBurst time.Duration
 
@@ -58,6 +63,8 @@ type lull struct {
 	exchange float64
 	// computing is the highest draw of late that ballast could not explain.
 	computing float64
+	// latest is the same for its last burst of work alone.
+	latest float64
 	// wants is a draw that its work has been seen to reach, by its readings or by its flags.
 	wants float64
 	// flagsWork says that its flags have been seen to, and sustained that it computes for long enough at a time to set them.
@@ -111,7 +118,7 @@ func (a *Agent) readCards(now mono.Time, t *task, masked float64) cardReadings {
 	for slot := range believed.All {
 		watts, ballast := a.sensors.cards.Watts(slot), 0.0
 		if now < a.burner.active {
-			ballast = sense.Distinct(a.burner.shown[slot], &a.hw) * (1 + a.hw.SensorError/2)
+			ballast = explainedBy(a.burner.shown[slot], &a.hw)
 		}
 		r.whole += watts / count
 		if watts < ballast {
@@ -133,10 +140,10 @@ func (a *Agent) followLull(now mono.Time, t *task) {
 		elapsed = 0
 		l.hidden = now
 	}
+	l.first = cmp.Or(l.first, now)
 	l.looked = now
 	quiet := l.quietUnder(hw)
-	// allowed is the least that a sensor may show of an accelerator that is held to the limit.
-	allowed := float64(t.limit) * (1 - hw.SensorError) * (1 - hw.SensorNoise)
+	allowed := allowedUnder(t.limit, hw)
 	if t.onPurpose {
 		l.hidden = now
 	}
@@ -160,10 +167,13 @@ func (a *Agent) followLull(now mono.Time, t *task) {
 	ceiling := min(l.computing, allowed)
 	oneWorksOver := max(sense.Distinct(quiet, hw), (quiet+ceiling)/2)
 	sign := min(l.draw, cards.mean) > quiet || cards.highest > oneWorksOver || flagged && allowed > quiet
-	l.takeSign(now, gain, sign)
+	l.takeSign(now, gain, sign, float64(t.limit-hw.Idle)/float64(hw.Peak-hw.Idle))
 	flagsShow := l.flagsWork && l.sustained && allowed > quiet
-	wouldDraw := ceiling > max(sense.Distinct(quiet, hw), cards.ballast)
+	shows := min(l.workDraw(), allowed)
+	wouldDraw := shows > max(sense.Distinct(quiet, hw), cards.ballast)
 	wouldFlag := flagsShow && l.wants > float64(t.limit)
+	settingUp := l.work < leastWork
+	t.followMask(now, !wouldFlag && cards.ballast >= max(shows, quiet), sign, hw)
 	switch {
 	case sign && (l.signs > often || cards.highest > beyondNoise*max(quiet, cards.mostBallast)):
 		l.noteWork(now, elapsed, hw)
@@ -174,11 +184,13 @@ func (a *Agent) followLull(now mono.Time, t *task) {
 		l.doubt(now, true)
 	case flagged:
 		l.hidden = now
-	case l.work < leastWork && cards.ballast < quiet && allowed > quiet: // it has only ever been idle
+	case settingUp && cards.ballast < quiet && allowed > quiet: // it has only ever been idle
+	case settingUp && t.StallAfter != 0 && l.masked != 0: // the ranks that peek can speak for this one
+		l.doubt(now, allowed > quiet)
 	case l.longestBurst < leastBurst:
 		l.doubt(now, wouldDraw)
 	case !wouldDraw && !wouldFlag:
-		l.doubt(now, flagsShow || t.limit == hw.Peak)
+		l.doubt(now, flagsShow || t.limit == hw.Peak || t.StallAfter != 0 && ceiling > sense.Distinct(quiet, hw))
 	}
 }
 
@@ -205,7 +217,8 @@ func (l *lull) smooth(gain float64, cards cardReadings, flagged bool, limit floa
 	l.limit = min(limit, l.limit+gain*(limit-l.limit))
 }
 
-func (l *lull) takeSign(now mono.Time, gain float64, sign bool) {
+// takeSign takes whether a reading is a sign of work. pace is the least part of its full speed that the task's limit leaves it.
+func (l *lull) takeSign(now mono.Time, gain float64, sign bool, pace float64) {
 	l.signs += gain * (oneIf(sign) - l.signs)
 	switch {
 	case !sign:
@@ -213,18 +226,23 @@ func (l *lull) takeSign(now mono.Time, gain float64, sign bool) {
 	case l.burst == 0:
 		l.burst = now
 	default:
-		l.longestBurst = max(l.longestBurst, now.Sub(l.burst))
+		l.longestBurst = max(l.longestBurst, scaled(now.Sub(l.burst), pace))
 	}
 }
 
 func (l *lull) noteWork(now mono.Time, elapsed time.Duration, hw *site.Hardware) {
 	if l.worked < l.burst { // An old burst may have been long only because the limit was low then.
 		l.longestBurst -= l.longestBurst / burstsKept
+		l.latest = 0
 	}
 	l.worked = now
+	if l.work < leastWork && l.work+elapsed >= leastWork {
+		l.setUp = now.Sub(l.first)
+	}
 	l.work += elapsed
 	kept := 1 - float64(elapsed)/float64(workFades)
 	l.computing = max(kept*l.computing, l.busiest/(1+hw.SensorNoise))
+	l.latest = max(l.latest, l.busiest/(1+hw.SensorNoise))
 	l.wants = max(kept*l.wants, l.computing/(1+hw.SensorError+hw.SensorNoise))
 }
 
@@ -233,7 +251,11 @@ func (l *lull) noteFlags(watts float64) {
 	l.flagsWork = true
 	l.wants = max(l.wants, watts)
 	l.computing = max(l.computing, watts)
+	l.latest = max(l.latest, watts)
 }
+
+// workDraw returns a draw that the task's next work should reach. Its highest alone will not do, since that may have been ballast.
+func (l *lull) workDraw() float64 { return min(l.computing, l.latest) }
 
 // lullNow returns what the task's meter is to say of its lull.
 func (t *task) lullNow() wire.Lull {

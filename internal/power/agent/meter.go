@@ -77,6 +77,9 @@ func (a *Agent) appendMeter(meters []wire.Meter, now mono.Time, t *task, ended [
 	m.sent = now
 	count := a.count(t)
 	count.Lull = t.lullNow()
+	if t.StallAfter != 0 {
+		count.SetUp = t.lull.setUp
+	}
 	t.lull.reported = count.Lull.Seen
 	return append(meters, count)
 }

@@ -128,13 +128,20 @@ func (a *Agent) noteUses(now mono.Time) {
 	for i := range a.tasks {
 		if t := &a.tasks[i]; !t.ended && !t.withdrawn {
 			use := t.use(now, &a.hw, &a.seal.flags)
+			use.Need = max(use.Need, t.leastNeed(&a.hw))
 			use.Protected = t.Protected
 			if t.PowerLevel != 0 {
 				use.Need = t.Highest(&a.hw)
 			}
 			use.Shows = t.shows(now, a.clock.Site(now), &a.hw)
+			peek := t.peekLeast(&a.hw)
 			for slot := range t.Slots.All {
 				uses[slot] = use
+				if peek != 0 {
+					uses[slot].Shows = min(cmp.Or(use.Shows, peek), peek)
+					uses[slot].Peeks = true
+					peek = 0
+				}
 				a.probeSealed(now, t, slot, &uses[slot])
 			}
 			running |= t.Slots

@@ -21,6 +21,7 @@ type Shown struct {
 	Duty float64
 	// Most is its highest reading. A job that has shown no Rest has nothing else to recall.
 	Most float64
+	Work Work
 }
 
 // Shown returns what the running tasks have shown, for the next agent's Config.
@@ -30,7 +31,7 @@ func (a *Agent) Shown() (shown []Shown) {
 	}
 	for i := range a.tasks {
 		if t := &a.tasks[i]; (t.rest > 0 || t.most > 0) && !t.ended {
-			shown = append(shown, Shown{t.Job, t.Attempt, t.highest, t.rest, a.demand.Claims[i].Swing, t.duty, t.most})
+			shown = append(shown, Shown{t.Job, t.Attempt, t.highest, t.rest, a.demand.Claims[i].Swing, t.duty, t.most, t.lull.known()})
 		}
 	}
 	return shown
@@ -41,6 +42,7 @@ func (a *Agent) recall(now mono.Time, t *task, claim *level.Claim) {
 	if i := slices.IndexFunc(a.shown, func(s Shown) bool { return s.Job == t.Job && s.Attempt == t.Attempt }); i >= 0 {
 		s := &a.shown[i]
 		t.most = s.Most
+		t.lull.recall(s.Work)
 		if s.Rest == 0 {
 			return
 		}

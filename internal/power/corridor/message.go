@@ -50,6 +50,8 @@ type Use struct {
 	Protected bool `wire:"7"`
 	// Shows, unless it is 0, is the highest least draw that lets the job's own draw be seen, which is now due.
 	Shows site.Watts `wire:"475"`
+	// Peeks says that it is one of a few accelerators which are to show whether their job has hung, and so come down first.
+	Peeks bool `wire:"100"`
 }
 
 // Report is a sealed node's part of a request. Nobody changes one that has been sent.

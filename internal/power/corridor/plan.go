@@ -56,6 +56,8 @@ type planner struct {
 	upTo, downTo level
 	// protectedUpTo stands for upTo in the protected jobs, which have the room first.
 	protectedUpTo level
+	// peekDownTo stands for downTo in the accelerators that peek, which likewise have the room first.
+	peekDownTo level
 	// step is the least widening that is worth a write.
 	step          level
 	rests, opened bool
@@ -103,7 +105,7 @@ func (p *planner) add(it item) {
 	const lookBack = 4
 	for i := max(len(p.items)-lookBack, 0); i < len(p.items); i++ {
 		other := &p.items[i]
-		if other.Job == it.Job && other.Setting == it.Setting && other.Holds == it.Holds && other.Fresh == it.Fresh && other.Shows == it.Shows &&
+		if other.Job == it.Job && other.Setting == it.Setting && other.Holds == it.Holds && other.Fresh == it.Fresh && other.Shows == it.Shows && other.Peeks == it.Peeks &&
 			other.firm == it.firm && other.eased == it.eased && other.open == it.open && *other.hw == *it.hw {
 			other.count += it.count
 			return
@@ -304,8 +306,9 @@ func (p *planner) spend(k *Keeper, width, toRise site.Watts) {
 			return next.span(it.eased, it.hw).Width()
 		}) <= width
 	})
+	p.downTo = fullLevel
+	p.peekDownTo = fullLevel
 	if !k.opened {
-		p.downTo = fullLevel
 		return
 	}
 	// A fall that took all the room would leave none for a window, for starts or for the way up.
@@ -315,9 +318,17 @@ func (p *planner) spend(k *Keeper, width, toRise site.Watts) {
 	}
 	down = min(down, k.ledger.roomBeside(k.terms.Slope)) // a ramp lowers the least draws with no order
 	down = max(min(down-kept, k.narrowest()-k.ledger.sums.Width()-up), 0)
-	p.downTo = fullLevel - highest(0, fullLevel, func(l level) bool {
-		p.downTo = fullLevel - l
-		return p.sum(func(it *item) site.Watts { return max(it.from().Least-p.next(it).span(it.eased, it.hw).Least, 0) }) <= down
+	if slices.ContainsFunc(p.items, func(it item) bool { return it.Peeks }) {
+		p.lower(&p.peekDownTo, down)
+	}
+	p.lower(&p.downTo, down)
+}
+
+// lower takes one of the planner's levels as far down as lets the lower sum fall by no more than some watts.
+func (p *planner) lower(downTo *level, watts site.Watts) {
+	*downTo = fullLevel - highest(0, fullLevel, func(l level) bool {
+		*downTo = fullLevel - l
+		return p.sum(func(it *item) site.Watts { return max(it.from().Least-p.next(it).span(it.eased, it.hw).Least, 0) }) <= watts
 	})
 }
 
@@ -395,7 +406,11 @@ func (p *planner) next(it *item) Setting {
 	if p.yields && it.Open && !it.Fresh {
 		least = min(max(least, next.Least), p.goal(it, p.ceiling)) // just so far that its limit can follow
 	}
-	if lower := max(least, p.downTo.of(it.hw)); least >= next.Least || it.Fresh && it.Open {
+	downTo := p.downTo
+	if it.Peeks {
+		downTo = min(downTo, p.peekDownTo)
+	}
+	if lower := max(least, downTo.of(it.hw)); least >= next.Least || it.Fresh && it.Open {
 		next.Least = least
 	} else if lower < next.Least-p.step.of(it.hw) || lower <= it.hw.Idle || lower <= it.firm && it.firm < next.Least {
 		next.Least = lower

@@ -64,3 +64,10 @@ type Lull struct {
 	// Hidden comes alone. It says that the task has not been seen to work of late, but that its limit or its ballast may hide that.
 	Hidden bool `wire:"3"`
 }
+
+// PeekingRanks bounds the draw that one job's peeks move, however wide it is.
+const PeekingRanks = 5
+
+// Peeks reports whether a rank is one of the few that burn less ballast on one accelerator, to see whether their job works.
+// They are spread evenly over the job, and the first rank is one.
+func Peeks(rank, ranks uint32) bool { return rank%max((ranks+PeekingRanks-1)/PeekingRanks, 1) == 0 }

@@ -169,6 +169,8 @@ type Task struct {
 	Signals Signals   `cbor:"Signals,omitzero" since:"5" wire:"1751"`
 	// PowerLevel, unless it is 0, is the most that a protected task's owner asks for each accelerator.
 	PowerLevel site.Watts `cbor:"PowerLevel,omitempty" since:"5" wire:"1620"`
+	// StallAfter, unless it is 0, is how long the task's job may hang before it is ended.
+	StallAfter time.Duration `cbor:"StallAfter,omitempty" since:"5" wire:"100"`
 }
 
 // Highest returns the highest limit that the task is to have.
@@ -258,6 +260,8 @@ type Meter struct {
 	Lost       Lost  `wire:"7"`
 	// Lull is no part of the count. It comes with the meter because every rank sends that.
 	Lull Lull `wire:"1750"`
+	// SetUp is how long the agent watched a task with a StallAfter before it had surely worked, or 0 until then.
+	SetUp time.Duration `wire:"100"`
 }
 
 // SameTask reports whether both meters are of one task.
