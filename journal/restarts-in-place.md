@@ -30,10 +30,12 @@ Spares are stored, since users ask where they are, and since the applier must kn
 ## The rules, and why
 
 - **Ten minutes** outlasts a reboot. A hold that ends too soon costs a giant hours, and one that ends too late idles its nodes for minutes. The held nodes are not lent meanwhile.
-- **One crash does not accuse a node.** Some rank is always the first to fail. Moving it would cost a guest's grace period and any checkpoint on the node. Two failures in a row do accuse it, but the job goes back to it after a minute if there is no other.
+- **One crash does not accuse a node.** Some rank is always the first to fail. Moving it would cost a guest's grace period and any checkpoint on the node. Two failures in a row do accuse it, but the job goes back to it after a minute if there is no other. It waits so only once. At first it waited each time, so a job that crashed just after each minute idled its nodes for half of the time.
 - **A job of one node holds nothing if that node is in doubt.** It would hold only the suspect, and a sweep with one retry would spend that on the same bad node.
 - **Guests are evicted while the job is still stopping.** A dead node's task is known to be over about 7 s after the job is told to stop. A guest's grace period passes beside that wait, and not after it.
 - **A guest is evicted whatever its priority.** By default all priorities are 0, so spares would otherwise stand empty.
+- **A restart may pass a cap that a cut has left short, by what the job has left.** At first it had to fit as any start must, so one crash cost it ten idle minutes and then its place. The site is then no shorter than if the job had not failed. Nothing is stored for that, since the hold has kept others from its watts. Jobs that fail together each count the others' holds as running, or each would wait for the rest. A job that ran on borrowed watts gets no such right.
+- **A preemptible job does not restart on room that an urgent job needs.** It used to restart and be preempted at once, which cost the urgent job a grace period.
 - **A restart skips the ramp's room, and not its spacing.** Jobs that one fault has stopped together would otherwise restart in step.
 
 ## What each change gains
@@ -63,12 +65,9 @@ In `giant-fails-in-a-storm.json` the giant has three attempts. The first restart
 
 ## What is left
 
-- Under a standing cap that is too low for all running jobs, a restart must fit as any start must. The job then waits for others to end, although it ran a moment ago.
 - A spare keeps no watts under named limits, or from Slurm's and Kueue's jobs.
 - A gang of 4,096 nodes restarts 0.6 s after a crash and 12.5 s after a death, in simulation. No live gang of that size has been restarted.
 - We aimed to be twice as quick as Slurm. [A real `torchrun` job](../docs/results/failures.md#a-real-jobs-restarts-beside-slurm) meets that against a requeue after a crash. It misses it after a death, at 13 s against 21 s, and a loop of `srun` in one allocation is about as quick as splay after both.
-- A job that crashes on the same rank just after each minute waits a minute for another node each time. On a full site its nodes then idle for half of the time, until its retries are spent.
-- A preemptible job that crashes while an urgent job waits for its nodes is restarted first, and preempted at once. That cost the urgent job 1 s on real processes.
 
 ## How it is checked
 

@@ -114,15 +114,8 @@ func (a *Admitter) HeldAccelerators(now site.Time) (accelerators int) {
 func (a *Admitter) HeldWatts(now site.Time) state.Load {
 	load := state.Load{}
 	for _, job := range a.holders(now) {
-		for _, piece := range job.Placement {
-			node := a.state.Node(piece.Node)
-			if node == nil || node.Holds(job.ID, job.AttemptNumber) {
-				continue
-			}
-			need := site.Watts(piece.Slots.Count()) * a.state.StartNeed(&node.Hardware, job.Protected)
-			for _, limit := range a.state.CapsOver(node) {
-				load[limit] += need
-			}
+		for limit, need := range a.state.NeedLeftBy(job) {
+			load[limit] += need
 		}
 	}
 	return load
@@ -139,8 +132,9 @@ func (r *round) restartAll() (undo func()) {
 		giveBack[i] = r.holdRoom(job)
 	}
 	for i, job := range jobs {
+		short := r.shortUnder(job)
 		giveBack[i]()
-		giveBack[i] = r.restart(job)
+		giveBack[i] = r.restart(job, short)
 	}
 	for _, id := range r.restarts.Keys() {
 		if job := r.state.Job(id); job.State == state.Queued && !r.holding[id] {
@@ -190,22 +184,31 @@ func (r *round) holdRoom(job *state.Job) (undo func()) {
 }
 
 // restart starts a job that holds its room if it can, and otherwise makes room for the ranks that need other nodes.
-// It returns a function that gives back all that it has kept for the job.
-func (r *round) restart(job *state.Job) (undo func()) {
+// It returns a function that gives back all that it has kept for the job. short is as in [round.shortUnder].
+func (r *round) restart(job *state.Job, short bool) (undo func()) {
 	status, _ := r.restarts.Get(job.ID)
 	e, w := r.entry(job), r.wantAgain(job)
+	if short {
+		w.overdraft = r.restartOverdraft(job)
+	}
 	status.obstacle = none
+	if r.wouldBePreempted(job) {
+		delete(r.holding, job.ID)
+		return func() {}
+	}
 	if job.State == state.Stopping && job.Abandoned && job.SilenceSpan() == 0 && !job.CalledOff() {
 		status.stuck = cmp.Or(status.stuck, r.now)
 	}
 	if job.State == state.Queued && r.now.Sub(job.Since()).Abs() >= backoffOf(job) && !r.spent() {
 		status.obstacle = r.startAgain(e, w)
 		if status.obstacle == none {
+			if len(w.overdraft) > 0 {
+				r.plan.Recovery.Overdrawn = append(r.plan.Recovery.Overdrawn, job.ID)
+			}
 			return func() {}
 		}
 	}
-	outranked := job.Preemptible && r.queue.fairest().id != 0 && r.queue.fairest().priority > job.Priority
-	if status.obstacle == curtailment || status.obstacle == quota || status.obstacle != none && outranked {
+	if status.obstacle == curtailment || status.obstacle == quota || status.obstacle != none && r.outranked(job) {
 		delete(r.holding, job.ID) // its room is of no use to it, or would be taken from it if it ran
 		return func() {}
 	}
@@ -222,6 +225,25 @@ func (r *round) restart(job *state.Job) (undo func()) {
 	}
 }
 
+// outranked reports whether a waiting job could preempt this one if it ran.
+func (r *round) outranked(job *state.Job) bool {
+	first := r.queue.fairest()
+	return job.Preemptible && first.id != 0 && first.priority > job.Priority
+}
+
+// wouldBePreempted reports whether a job that outranks a queued one needs the room that this one has left. That room must be in the pool.
+func (r *round) wouldBePreempted(job *state.Job) bool {
+	first := r.queue.fairest()
+	if job.State != state.Queued || !r.outranked(job) || !first.user.affords(first.size) {
+		return false
+	}
+	urgent := r.wantOf(first)
+	giveBack := r.holdRoom(job)
+	fitsBeside := r.try(urgent) != nil
+	giveBack()
+	return !fitsBeside && r.try(urgent) != nil
+}
+
 // wantAgain is [round.wantOf] for a job that holds its room. It may be placed afresh only if it cannot restart in place.
 func (r *round) wantAgain(job *state.Job) want {
 	e := r.entry(job)
@@ -230,7 +252,7 @@ func (r *round) wantAgain(job *state.Job) want {
 	w := want{job: job, size: e.size, options: append([]option{inPlace}, afresh...), request: job.Request(), protected: job.Protected && e.size > 0}
 	w.replaces = len(r.silent().uncovering) > 0
 	avoided := e.user.withBarred(idsIn(r.state, job.Exclude))
-	if job.State == state.Stopping || r.now.Sub(job.Since()).Abs() < swapPatience {
+	if job.State == state.Stopping || r.now.Sub(job.Since()).Abs() < swapPatience && !wentBack(job) {
 		suspects := slices.DeleteFunc(r.avoided(r.now, job, afresh, avoided), func(id site.NodeID) bool { return r.trusts(job, id) })
 		avoided = slices.Concat(avoided, suspects)
 	}
@@ -253,6 +275,13 @@ func (a *Admitter) accuses(job *state.Job, id site.NodeID) bool {
 	return twice || run != nil && run.count >= 2
 }
 
+// wentBack reports whether a job has failed again on a node that it went back to for want of another. To wait each time would idle its other nodes.
+func wentBack(job *state.Job) bool {
+	const inARow = 3
+	failures := job.FailedOn[max(len(job.FailedOn)-inARow, 0):]
+	return len(failures) == inARow && len(slices.Compact(slices.Clone(failures))) == 1
+}
+
 // accused returns those of a job's nodes that are up, and that it keeps off for [swapPatience] since they seem to be at fault.
 func (a *Admitter) accused(job *state.Job) []site.NodeID {
 	return slices.DeleteFunc(nodesOf(job.Placement), func(id site.NodeID) bool {
@@ -260,10 +289,10 @@ func (a *Admitter) accused(job *state.Job) []site.NodeID {
 	})
 }
 
-// doubted returns the nodes that a job leaves if others are free at once: those that have lost it, and one on which it has just failed quickly.
+// doubted returns the nodes that a job leaves if others are free at once: those that have lost it, and one on which it has just failed quickly or yet again.
 func (a *Admitter) doubted(job *state.Job) []site.NodeID {
 	nodes := a.lostOn(job)
-	if _, stumbles := job.Stumbles(); stumbles > 0 && job.ExitCode != 0 && len(job.FailedOn) > 0 {
+	if _, stumbles := job.Stumbles(); stumbles > 0 && job.ExitCode != 0 && len(job.FailedOn) > 0 || wentBack(job) {
 		nodes = append(nodes, job.FailedOn[len(job.FailedOn)-1])
 	}
 	return slices.DeleteFunc(nodes, func(id site.NodeID) bool { return !a.pool.known(id) || !a.pool.nodes[id].usable() })

@@ -1,6 +1,10 @@
 package state
 
-import "splay/internal/base/site"
+import (
+	"slices"
+
+	"splay/internal/base/site"
+)
 
 // MaxPowerLevel is far over any accelerator's peak. A higher level is likely to be meant for the whole job.
 const MaxPowerLevel site.Watts = 10_000
@@ -32,12 +36,16 @@ func (s *State) beyondLeast(node *Node) (watts site.Watts) {
 }
 
 // hasWattsFor reports whether the caps and the named limits have room for a start.
-func (s *State) hasWattsFor(start *Start) bool {
+func (s *State) hasWattsFor(start *Start, recovery *Recovery) bool {
 	job := s.Job(start.Job)
 	if job == nil {
 		return false
 	}
-	if view := s.withOverdraft(job); view != nil {
+	var baselines []Baseline
+	if recovery != nil && slices.Contains(recovery.Overdrawn, job.ID) {
+		baselines = s.RestartBaselines(job)
+	}
+	if view := s.withOverdraft(job, baselines); view != nil {
 		s = view
 	}
 	return s.affords(start.Placement, job) && s.limitsAfford(start.Placement, job.Protected)
