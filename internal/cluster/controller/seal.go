@@ -61,12 +61,34 @@ func (l *leader) setBounds() (bounds []corridor.Bound) {
 	if l.sealed() && l.keepsAGridsLimit() {
 		narrowest = l.state.NarrowestCorridor()
 	}
-	for _, limit := range l.state.Limits() {
-		if bound := limit.Bound(); bound.Watts >= narrowest {
-			bounds = append(bounds, bound)
+	limits := l.state.Limits()
+	firstOfGrid := len(limits) - len(l.state.Contract().Limits)
+	for i, limit := range limits {
+		bound := limit.Bound()
+		if bound.Watts < narrowest {
+			continue
 		}
+		if i >= firstOfGrid && narrowest > 0 {
+			bound.Watts -= l.roomForALostNode(bound.Watts - narrowest)
+		}
+		bounds = append(bounds, bound)
 	}
 	return bounds
+}
+
+// roomForALostNode returns the part of a grid's limit that the corridor leaves unused, given what it can spare at all.
+// A node that loses power takes its whole draw away, and no least draw can hold that.
+// Where one node is so much of the limit that the corridor would crawl, it leaves nothing.
+func (l *leader) roomForALostNode(spare site.Watts) site.Watts {
+	const mostOfSpare = 2
+	var peak site.Watts
+	for node := range l.state.Nodes(0) {
+		peak = max(peak, node.Hardware.Base+site.Watts(node.Hardware.Accelerators)*node.Hardware.Peak)
+	}
+	if mostOfSpare*peak > spare {
+		return 0
+	}
+	return peak
 }
 
 // obstacle returns why the site cannot be sealed, or corridor.Sealed if it can.

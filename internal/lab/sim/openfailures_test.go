@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"splay/internal/lab/record"
+
 	"splay/test/openbug"
 )
 
@@ -39,6 +40,18 @@ func TestALostNodeKeepsAGridsLimit(t *testing.T) {
 		"jobs": [{"name": "giant", "count": 1, "accelerators": 168, "period_s": 5, "duty": 0.75, "even": true},
 			{"name": "small", "count": 10, "accelerators": 4, "even": true}],
 		"events": [{"at_s": 90, "do": "lose_node", "group": "giant"}]}`)
+	if share := got.GridShares[0]; share > 1 {
+		t.Errorf("the swing in 5 s was %.3f of its limit", share)
+	}
+}
+
+func TestALostNodeKeepsTheGridsLimitOfAVerySmallSite(t *testing.T) {
+	got := struckOnce(t, `{"duration_s": 100, "settle_s": 60,
+		"site": {"cap_w": 64000, "nodes": 8, "accelerators_per_node": 4, "node_base_w": 2400, "swing_w": 20000, "grid": [{"window_s": 5, "swing_w": 10000}]},
+		"accelerator": {"floor_w": 654, "idle_w": 200},
+		"jobs": [{"name": "giant", "count": 1, "accelerators": 24, "period_s": 5, "duty": 0.75, "even": true},
+			{"name": "small", "count": 2, "accelerators": 4, "even": true}],
+		"events": [{"at_s": 90, "do": "lose_node", "group": "giant"}]}`)
 	share := got.GridShares[0]
-	openbug.Expect(t, "the corridor has no room for a lost node", share > 1, "the swing in 5 s was %.3f of its limit", share)
+	openbug.Expect(t, "a very small site's corridor has no room for a lost node", share > 1, "the swing in 5 s was %.3f of its limit", share)
 }
