@@ -24,6 +24,8 @@ type Answer struct {
 	Refusal Refusal `json:"refusal"`
 	// Missed are the suspects that have not called.
 	Missed []site.NodeID `json:"missed"`
+	// Gone are those of them that have not called for twice as long, which is a term.
+	Gone []site.NodeID `json:"gone"`
 }
 
 // Refusal names one unbroken stretch of time in which a witness has vouched for none of a panel's tasks.
@@ -57,8 +59,12 @@ func (w *Witness) Vouches(now mono.Time, from site.NodeID, ask Ask) bool {
 func (w *Witness) Obey(now mono.Time, order Order) (answer Answer) {
 	for _, suspect := range order.Suspects {
 		// The suspect may have called the last run of this witness.
-		if now.Sub(max(w.called[suspect], w.started)) >= order.Lately {
+		unheard := now.Sub(max(w.called[suspect], w.started))
+		if unheard >= order.Lately {
 			answer.Missed = append(answer.Missed, suspect)
+		}
+		if unheard >= 2*order.Lately {
+			answer.Gone = append(answer.Gone, suspect)
 		}
 	}
 	if order.Refuse > 0 {
