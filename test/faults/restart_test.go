@@ -45,6 +45,8 @@ type yard struct {
 	calm, restoring bool
 	// excused says that a curtailment or a restore has come, after which a gang may have to give up its room.
 	excused bool
+	// stops is nil but in [TestStopSearch].
+	stops *stops
 }
 
 func (y *yard) run() error {
@@ -61,12 +63,19 @@ func (y *yard) run() error {
 		pick(y.trial, 0, 1), pick(y.trial, 0, 1, 2), pick(y.trial, 0, 1), pick(y.trial, 2, 4))
 	y.say("%s", text)
 	y.scenario = must(scenario.Parse([]byte(text)))
-	y.World = must(sim.New(y.scenario, sim.Options{}))
+	y.World = must(sim.New(y.scenario, sim.Options{Images: y.stops != nil}))
 
 	upsets := []func(time.Duration){y.elect, y.blackOut, y.isolateControllers}
 	if !y.calm {
 		others := []func(time.Duration){y.elect, y.blackOut, y.partition, y.restore, y.curtail, y.seal}
 		upsets = []func(time.Duration){y.strike, y.strike, y.strike, pick(y.trial, others...), pick(y.trial, others...), pick(y.trial, others...)}
+	}
+	if y.stops != nil {
+		y.submitThird()
+		upsets = append(upsets, y.order, y.order)
+	}
+	if y.stops != nil && !y.calm {
+		upsets = append(upsets, y.hang)
 	}
 	y.pass(10 * time.Second)
 	y.backup = y.last.Encode()
@@ -111,6 +120,9 @@ func (y *yard) await(what string, limit time.Duration, done func() bool) {
 }
 
 func (y *yard) judge(before, after *state.State) {
+	if y.stops != nil {
+		y.judgeStops(before, after)
+	}
 	for index := range 2 {
 		was, gang := before.Job(y.JobID(index)), after.Job(y.JobID(index))
 		if y.calm && gang.AttemptNumber > 1 {
@@ -156,8 +168,13 @@ func (y *yard) judgeSpare(before, after *state.Node, s *state.State) {
 }
 
 func (y *yard) finish() {
-	for index := range y.Jobs[2:] {
-		y.Cancel(2 + index)
+	for index, job := range y.Jobs[2:] {
+		if job.Name != "third" {
+			y.Cancel(2 + index)
+		}
+	}
+	if y.stops != nil {
+		y.finishStops()
 	}
 	y.await("both gangs running", 20*time.Minute, func() bool {
 		return y.last.Job(y.JobID(0)).State == state.Running && y.last.Job(y.JobID(1)).State == state.Running || y.outOfTries()
@@ -196,10 +213,17 @@ func (y *yard) lasts(span time.Duration, undo func()) {
 }
 
 func (y *yard) strike(span time.Duration) {
-	fault := scenario.JobFault{Do: pick(y.trial, scenario.Crash, scenario.Crash, scenario.LoseNode, scenario.LoseNode, scenario.Hang), Pick: y.random.Uint32()}
+	y.strikeWith(pick(y.trial, scenario.Crash, scenario.Crash, scenario.LoseNode, scenario.LoseNode, scenario.Hang), span)
+}
+
+func (y *yard) strikeWith(do scenario.Action, span time.Duration) {
+	fault := scenario.JobFault{Do: do, Pick: y.random.Uint32()}
 	fault.Group = pick(y.trial, "giant", "giant", "pair")
 	node, picked := y.Plant.Break(fault)
 	y.say("%s of %s, on node %d: %v", fault.Do, fault.Group, node, picked)
+	if y.stops != nil {
+		y.noteStrike(fault)
+	}
 	if picked && fault.Do == scenario.LoseNode {
 		y.lasts(pick(y.trial, span, yardStorm), y.Hit(scenario.PowerOff, sim.NodeProcess(node)))
 	}
@@ -289,6 +313,7 @@ func (y *yard) checkIn() {
 	}
 	for node := range y.last.Nodes(0) {
 		if node.Unsettled && y.Inspect(int(node.ID)-1).Version >= node.Assignment.Version {
+			y.RereadPanels(int(node.ID) - 1)
 			y.after(2*time.Second, func() { y.Propose(state.Command{Enrol: &node.NodeSpec, Settles: true}, func(state.Result) {}) })
 		}
 	}

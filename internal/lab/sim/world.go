@@ -38,6 +38,8 @@ type Options struct {
 	// Witnesses has the nodes keep the version of the membership and show it in their requests, as real ones do, and
 	// the leader issue new ones. It matters only where most disks are rolled back, and costs a little time elsewhere.
 	Witnesses bool
+	// Images has the nodes wait for their tasks' images: see [patientPuller].
+	Images bool
 	// StuckAfter is as in controller.Config, but 0 means the default.
 	StuckAfter time.Duration
 	// StandFrom is as in controller.Config.

@@ -236,14 +236,24 @@ func (l *lull) noteWork(now mono.Time, elapsed time.Duration, hw *site.Hardware)
 		l.latest = 0
 	}
 	l.worked = now
-	if l.work < leastWork && l.work+elapsed >= leastWork {
-		l.setUp = now.Sub(l.first)
-	}
-	l.work += elapsed
+	l.countWork(now, elapsed, hw)
 	kept := 1 - float64(elapsed)/float64(workFades)
 	l.computing = max(kept*l.computing, l.busiest/(1+hw.SensorNoise))
 	l.latest = max(l.latest, l.busiest/(1+hw.SensorNoise))
 	l.wants = max(kept*l.wants, l.computing/(1+hw.SensorError+hw.SensorNoise))
+}
+
+// countWork adds to the task's work. Until its set-up is over, only a draw over the quiet one counts. Stray readings
+// would otherwise add up, and a set-up that hangs would come to be taken for a very gentle job.
+func (l *lull) countWork(now mono.Time, elapsed time.Duration, hw *site.Hardware) {
+	settingUp := l.work < leastWork
+	if settingUp && l.latest <= l.quietUnder(hw) {
+		return
+	}
+	l.work += elapsed
+	if settingUp && l.work >= leastWork {
+		l.setUp = now.Sub(l.first)
+	}
 }
 
 // noteFlags takes a draw at which the flags show the task's work to be held back.
