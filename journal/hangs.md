@@ -69,6 +69,8 @@ These are the hangs that were ended within 30 s of their span, in the same 150 t
 
 A set-up that hangs draws what one does that loads data. It also draws what a small model does as it trains, under a fifth of the range, so a fixed bound such as half an hour would have ended working jobs. But a job that has once been seen to compute has shown both that its work can be seen and how long it sets up. A later attempt gets three times as long, and at least five minutes, since it may load a checkpoint that the first did not. That covers the restarts, which are nearly all of a giant's set-ups.
 
+`TestStopSearch`, which mixes hangs with restarts and all the other faults, found one more miss in its first 100 trials. A gang hung 3 s after a restart, while its limit was still 790 W. A third of the way up to that draw is under the 500 W of its exchange, so the hang passed for work for ever. A draw that a limit held back no longer lowers that threshold.
+
 An agent now leaves the next one what it has learnt of each task's work, in the file that already carries the meters.
 
 ## Wrong guesses

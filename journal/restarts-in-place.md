@@ -54,7 +54,7 @@ The site's kept goodput is lower than before, since small jobs that never fail u
 
 The feed is flat to 3 kW of 432 through the crash and the hang. After the death it falls by the dead node's 8 kW, and by about 23 kW more for the last 3 s before the restart. That is within the site's limits, and we have not found its cause. With no spare and a node that is back after 100 s, the giant restarts 1.2 s later, and loses nothing to the corridor.
 
-In `giant-fails-in-a-storm.json` the giant has three attempts. The first restart takes 17 to 19 s in different builds, since the leader dies too. The limit for 5 s is passed by 7% in the instant that the first node dies, because the corridor keeps no room for a lost node.
+In `giant-fails-in-a-storm.json` the giant has three attempts. At first the limit for 5 s was passed by 3 to 7% as the first node died, because the corridor used all of it. It now leaves one node's peak unused under each of a grid's limits, unless that is over half of what it can spare. Here that is 10.4 kW of 43.2, and on a large site it is next to nothing. The storm then uses 83% of the limit, where it used 103%. In `giant-fails` the ballast rises from 10.5% to 11.1%, and the giant keeps 2,971 s of work where it kept 2,972. The storm's second restart takes 18.6 s, since the spare's rank then waits 5.7 s for the corridor. We have not traced why.
 
 ## Wrong guesses
 
@@ -67,8 +67,8 @@ In `giant-fails-in-a-storm.json` the giant has three attempts. The first restart
 
 - A spare keeps no watts under named limits, or from Slurm's and Kueue's jobs.
 - A gang of 4,096 nodes restarts 0.6 s after a crash and 12.5 s after a death, in simulation. No live gang of that size has been restarted.
-- We aimed to be twice as quick as Slurm. [A real `torchrun` job](../docs/results/failures.md#a-real-jobs-restarts-beside-slurm) meets that against a requeue after a crash. It misses it after a death, at 13 s against 21 s, and a loop of `srun` in one allocation is about as quick as splay after both.
+- We aimed to be twice as quick as Slurm. [A real `torchrun` job](../docs/results/failures.md#a-real-jobs-restarts-beside-slurm) meets that against a requeue after a crash. It misses it after a death, at 13 s against 21 s, and a loop of `srun` in one allocation is about as quick as splay after both. Of the 13 s, two terms of 5 s pass one after the other: one lets an agent restart, and one ends the task. They could overlap if the leader stopped the task's reads and dismissed its panel at the first 2 s of silence, and took that back if the node called in time. That would come to about 10 s. It is not built, since the model rests on a task that is given up staying so.
 
 ## How it is checked
 
-`TestRestartSearch` in `admit` judges every plan under crashes, deaths, bad cards and new leaders. The one in `test/faults` runs whole sites through partitions, elections, outages, restores, curtailments and seals. Five planted bugs are caught by one of the two, and a sixth by a plain test. `test/e2e/restart_test.go` crashes a rank and kills an agent on real processes, with a full queue.
+`TestRestartSearch` in `admit` judges every plan under crashes, deaths, bad cards and new leaders. The one in `test/faults` runs whole sites through partitions, elections, outages, restores, curtailments and seals. `TestStopSearch` adds hangs, signals, requeues, time limits and a gang that waits for its image. Five planted bugs are caught by one of the two, and a sixth by a plain test. `test/e2e/restart_test.go` crashes a rank and kills an agent on real processes, with a full queue.

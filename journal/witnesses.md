@@ -68,6 +68,8 @@ Three rules were easy to miss, and each is a planted bug of `test/model/handover
 | A silence counts only while most of the panel are heard. | Controllers that were cut off from all nodes gave up every job, which stopped when the network healed. | They give up none. |
 | The leader first asks whether the panel still hears the node. | A node that was served 3 s later than its witnesses after an outage cost its job an attempt. | It has a minute. A node that has lost only its path to the controllers holds its job for that much longer. |
 
+A new leader used to count a node's silence from its own election. It now asks the witnesses of a node that it has never heard whether they have missed it for a whole term. With the leader killed 3 s after a death, the restart then takes 13.8 s where it took 17.0 s. A leader that dies during the dismissal still costs up to 7 s.
+
 On real processes with simulated accelerators, the next attempt began 18.7 s after an agent was killed, under a span of 16 s. Under a span of 10 s, it began 10.5 s after a node was revoked, which leaves the task in touch with its witnesses.
 
 Of the 13.7 s, 5 s let an agent restart, 5 s are the term, and 2 s let killed processes die. A shorter term would gain twice its cut, and would kill a giant whenever one of its 32,768 agents was held up for three quarters of it.

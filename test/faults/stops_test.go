@@ -24,6 +24,15 @@ func TestStopSearch(t *testing.T) {
 	searchSome(t, (*seeds+49)/50, mustHappen, func(t *trial) { t.instead = (&yard{trial: t, stops: &stops{}}).run })
 }
 
+// Its work had only been seen under a low limit, so the draw of its exchange passed for work.
+func TestAGangThatHangsSecondsAfterARestartIsEnded(t *testing.T) {
+	trial := newTrial(5007)
+	trial.instead = (&yard{trial: trial, stops: &stops{}}).run
+	if err := trial.run(); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // stops is what that search adds to a yard.
 type stops struct {
 	third site.JobID

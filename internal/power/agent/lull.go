@@ -67,6 +67,8 @@ type lull struct {
 	latest float64
 	// wants is a draw that its work has been seen to reach, by its readings or by its flags.
 	wants float64
+	// heldAt is the highest draw at which its flags have shown it to be held back, or 0.
+	heldAt float64
 	// flagsWork says that its flags have been seen to, and sustained that it computes for long enough at a time to set them.
 	flagsWork, sustained bool
 
@@ -93,7 +95,9 @@ func (l *lull) learn(model *rhythm.Model) {
 func (l *lull) quietUnder(hw *site.Hardware) float64 {
 	idle := float64(hw.Idle)
 	quiet := idle + idleOfPeak*float64(hw.Peak-hw.Idle)
-	if l.work >= leastWork {
+	// Work that has only been seen under a limit that held it back may draw far more, and so may its exchange.
+	onlyHeld := l.heldAt > 0 && l.computing <= sense.Distinct(l.heldAt, hw)
+	if l.work >= leastWork && !onlyHeld {
 		quiet = min(quiet, idle+idleOfWork*(l.computing-idle))
 	}
 	if l.exchange > 0 {
@@ -152,6 +156,7 @@ func (a *Agent) followLull(now mono.Time, t *task) {
 		l.blind = now
 		l.computing = 0
 		l.wants = 0
+		l.heldAt = 0
 	}
 	if l.blind != 0 && now.Sub(l.blind) < leastLull {
 		l.doubt(now, allowed > sense.Distinct(quiet, hw))
@@ -236,29 +241,20 @@ func (l *lull) noteWork(now mono.Time, elapsed time.Duration, hw *site.Hardware)
 		l.latest = 0
 	}
 	l.worked = now
-	l.countWork(now, elapsed, hw)
+	if l.work < leastWork && l.work+elapsed >= leastWork {
+		l.setUp = now.Sub(l.first)
+	}
+	l.work += elapsed
 	kept := 1 - float64(elapsed)/float64(workFades)
 	l.computing = max(kept*l.computing, l.busiest/(1+hw.SensorNoise))
 	l.latest = max(l.latest, l.busiest/(1+hw.SensorNoise))
 	l.wants = max(kept*l.wants, l.computing/(1+hw.SensorError+hw.SensorNoise))
 }
 
-// countWork adds to the task's work. Until its set-up is over, only a draw over the quiet one counts. Stray readings
-// would otherwise add up, and a set-up that hangs would come to be taken for a very gentle job.
-func (l *lull) countWork(now mono.Time, elapsed time.Duration, hw *site.Hardware) {
-	settingUp := l.work < leastWork
-	if settingUp && l.latest <= l.quietUnder(hw) {
-		return
-	}
-	l.work += elapsed
-	if settingUp && l.work >= leastWork {
-		l.setUp = now.Sub(l.first)
-	}
-}
-
 // noteFlags takes a draw at which the flags show the task's work to be held back.
 func (l *lull) noteFlags(watts float64) {
 	l.flagsWork = true
+	l.heldAt = max(l.heldAt, watts)
 	l.wants = max(l.wants, watts)
 	l.computing = max(l.computing, watts)
 	l.latest = max(l.latest, watts)

@@ -106,9 +106,9 @@ func allowedUnder(limit site.Watts, hw *site.Hardware) float64 {
 
 // Work is what a lull knows of a task's work. The next agent gets it, or a job that hung would seem to be setting up.
 type Work struct {
-	Computing, Latest, Wants, Exchange float64
-	LongestBurst                       time.Duration
-	FlagsWork, Sustained               bool
+	Computing, Latest, Wants, HeldAt, Exchange float64
+	LongestBurst                               time.Duration
+	FlagsWork, Sustained                       bool
 }
 
 // known returns the zero Work while the task is setting up.
@@ -116,11 +116,14 @@ func (l *lull) known() Work {
 	if l.work < leastWork {
 		return Work{}
 	}
-	return Work{l.computing, l.latest, l.wants, l.exchange, l.longestBurst, l.flagsWork, l.sustained}
+	return Work{l.computing, l.latest, l.wants, l.heldAt, l.exchange, l.longestBurst, l.flagsWork, l.sustained}
 }
 
 func (l *lull) recall(w Work) {
 	if w != (Work{}) {
-		*l = lull{work: leastWork, computing: w.Computing, latest: w.Latest, wants: w.Wants, exchange: w.Exchange, longestBurst: w.LongestBurst, flagsWork: w.FlagsWork, sustained: w.Sustained}
+		*l = lull{
+			work: leastWork, computing: w.Computing, latest: w.Latest, wants: w.Wants, heldAt: w.HeldAt,
+			exchange: w.Exchange, longestBurst: w.LongestBurst, flagsWork: w.FlagsWork, sustained: w.Sustained,
+		}
 	}
 }
