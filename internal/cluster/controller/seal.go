@@ -77,18 +77,25 @@ func (l *leader) setBounds() (bounds []corridor.Bound) {
 }
 
 // roomForALostNode returns the part of a grid's limit that the corridor leaves unused, given what it can spare at all.
-// A node that loses power takes its whole draw away, and no least draw can hold that.
+// A node that loses power takes its base and its least draws away. Those lie within its allocation, and the corridor's width covers the rest.
 // Where one node is so much of the limit that the corridor would crawl, it leaves nothing.
 func (l *leader) roomForALostNode(spare site.Watts) site.Watts {
 	const mostOfSpare = 2
-	var peak site.Watts
+	var floor, span, spans site.Watts
 	for node := range l.state.Nodes(0) {
-		peak = max(peak, node.Hardware.Base+site.Watts(node.Hardware.Accelerators)*node.Hardware.Peak)
+		hw := &node.Hardware
+		own := site.Watts(hw.Accelerators) * (hw.Peak - hw.Floor)
+		floor = max(floor, hw.NodeFloor())
+		span = max(span, own)
+		spans += own
 	}
-	if mostOfSpare*peak > spare {
+	// The standing cap is used, since a bound that moved with each step of a curtailment would disturb its ramp.
+	allocated := min(float64(l.state.Book().Ordered()-l.state.Total().Floors)/float64(max(spans, 1)), 1)
+	room := floor + site.Watts(max(allocated, 0)*float64(span))
+	if mostOfSpare*room > spare {
 		return 0
 	}
-	return peak
+	return room
 }
 
 // obstacle returns why the site cannot be sealed, or corridor.Sealed if it can.
