@@ -8,6 +8,7 @@ import (
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
+	rows "splay/internal/power/bounds"
 	"splay/internal/power/corridor"
 	"splay/internal/power/wire"
 )
@@ -69,18 +70,18 @@ func (l *leader) setBounds() (bounds []corridor.Bound) {
 			continue
 		}
 		if i >= firstOfGrid && narrowest > 0 {
-			bound.Watts -= l.roomForALostNode(bound.Watts - narrowest)
+			bound.Watts -= l.roomForALostNode(bound.Watts, narrowest)
 		}
 		bounds = append(bounds, bound)
 	}
 	return bounds
 }
 
-// roomForALostNode returns the part of a grid's limit that the corridor leaves unused, given what it can spare at all.
+// roomForALostNode returns the part of a grid's limit that the corridor leaves unused.
 // A node that loses power takes its base and its least draws away. Those lie within its allocation, and the corridor's width covers the rest.
-// Where one node is so much of the limit that the corridor would crawl, it leaves nothing.
-func (l *leader) roomForALostNode(spare site.Watts) site.Watts {
-	const mostOfSpare = 2
+// Where that is over a fifth of the limit it leaves nothing, since so narrow a corridor slows the jobs all the time.
+func (l *leader) roomForALostNode(bound, narrowest site.Watts) site.Watts {
+	const nodesPerBound = 5
 	var floor, span, spans site.Watts
 	for node := range l.state.Nodes(0) {
 		hw := &node.Hardware
@@ -89,10 +90,10 @@ func (l *leader) roomForALostNode(spare site.Watts) site.Watts {
 		span = max(span, own)
 		spans += own
 	}
-	// The standing cap is used, since a bound that moved with each step of a curtailment would disturb its ramp.
-	allocated := min(float64(l.state.Book().Ordered()-l.state.Total().Floors)/float64(max(spans, 1)), 1)
+	// The cap as ordered is used, since a bound that moved with each step of a curtailment would disturb its ramp.
+	allocated := min(float64(l.state.RoomUnder(state.WholeSite, rows.AtFloors))/float64(max(spans, 1)), 1)
 	room := floor + site.Watts(max(allocated, 0)*float64(span))
-	if mostOfSpare*room > spare {
+	if nodesPerBound*room > bound || bound-room < narrowest {
 		return 0
 	}
 	return room
