@@ -10,10 +10,10 @@ import { nodePage } from "./node.js";
 import { nodesPage, typedNodesLink } from "./nodes.js";
 import { tag } from "./parts.js";
 import { leavePlace, restorePlace } from "./place.js";
+import { projectsPage } from "./projects.js";
 import { forget, keep, leave, share, token, viaGateway } from "./session.js";
 import { offerSignIn, signIn } from "./signin.js";
 import { sitePage } from "./site.js";
-import { projectsPage } from "./projects.js";
 import { usagePage } from "./usage.js";
 
 /**

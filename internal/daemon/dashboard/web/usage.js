@@ -51,7 +51,9 @@ function usageTable({ rows: used }, by) {
 
 /** What is said where privacy hides the other projects. @type {(total?: pb.Usage) => string} */
 const siteNote = (total) =>
-  total ? ` Only your projects are shown. The whole site used ${tenths.format(total.gpu_hours)} GPU-hours and ${energy(total.energy_j)}.` : "";
+  total
+    ? ` Only your projects are shown. The whole site used ${tenths.format(total.gpu_hours)} GPU-hours and ${energy(total.energy_j)}.`
+    : "";
 
 /** @type {(query: URLSearchParams) => import("./main.js").Page} */
 export function usagePage(query) {
@@ -83,7 +85,9 @@ export function usagePage(query) {
       "usage-list",
       gapRemarks(feed.value.gaps),
       feed.value.rows.length > 0 ? usageTable(feed.value, by) : empty("No use was recorded"),
-      pager(`Months are in UTC.${siteNote(feed.value.site_total)}`, after, feed.value.next_page_token, (token) => usageLink(by, month, token)),
+      pager(`Months are in UTC.${siteNote(feed.value.site_total)}`, after, feed.value.next_page_token, (token) =>
+        usageLink(by, month, token),
+      ),
     );
   }
   return { id: "usage", section: "#/usage", title: "Usage", main: feed, others: [], hasControls: true, draw };
