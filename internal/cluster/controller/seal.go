@@ -91,7 +91,7 @@ func (l *leader) roomForALostNode(bound, narrowest site.Watts) site.Watts {
 		spans += own
 	}
 	// The cap as ordered is used, since a bound that moved with each step of a curtailment would disturb its ramp.
-	allocated := min(float64(l.state.RoomUnder(state.WholeSite, rows.AtFloors))/float64(max(spans, 1)), 1)
+	allocated := min(float64(l.state.Bound(state.WholeSite).Room(rows.AtFloors))/float64(max(spans, 1)), 1)
 	room := floor + site.Watts(max(allocated, 0)*float64(span))
 	if nodesPerBound*room > bound || bound-room < narrowest {
 		return 0
