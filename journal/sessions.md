@@ -25,6 +25,8 @@ The first plan was to enter the namespaces that the command has now. But a job m
 
 The terminal is opened by the child, once it has the job's account and files. One from the node has no name in an image, and tmux needs one.
 
+The supervisor first made its socket once the command had begun. A test that removes a running task's directory then failed at times, and hung in its clean-up. The socket is now made before the start.
+
 ## The link
 
 | option | what it loses |

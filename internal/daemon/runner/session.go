@@ -51,8 +51,9 @@ func (r *Runner) DialTask(ctx context.Context, job site.JobID, attempt uint32) (
 // sessions are those of one task.
 type sessions struct {
 	*launch
-	log    io.Writer
-	guests guests
+	log      io.Writer
+	guests   guests
+	listener *net.UnixListener // nil if the disk has refused it, which must cost the job only its sessions
 	// exited is done once the task's command has exited.
 	exited  context.Context
 	serving sync.WaitGroup
@@ -64,10 +65,15 @@ type sessions struct {
 	finishing sync.Once
 }
 
+// newSessions is called before the task starts, so that all its files are there once it runs. A session that comes early waits.
 func newSessions(l *launch, log io.Writer) *sessions {
 	s := &sessions{launch: l, log: log, finished: make(chan struct{})}
 	s.exited, s.guests.stop = context.WithCancel(context.Background())
 	s.guests.exits = map[int]chan<- int32{}
+	if listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: here.path(sessionSocket)}); err == nil {
+		listener.SetUnlinkOnClose(false) // no stop waits for the disk
+		s.listener = listener
+	}
 	return s
 }
 
@@ -81,8 +87,8 @@ func (s *sessions) open(command func() int, ready *os.File) {
 		for !entered(ready) && wait.For(s.exited, lookEvery) {
 			continue
 		}
-		listener, err := net.Listen("unix", here.path(sessionSocket))
-		if err != nil { // A full disk must not cost the job more than its sessions.
+		listener := s.listener
+		if listener == nil {
 			return
 		}
 		context.AfterFunc(s.exited, func() { listener.Close() })

@@ -98,6 +98,7 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 	if err != nil {
 		return result{}, err
 	}
+	sessions := newSessions(&l, counted)
 	child, output, err := l.start(told, readyEnd, relay.childEnd)
 	readyEnd.Close()
 	relay.childEnd.Close()
@@ -113,7 +114,6 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 	}
 	exited, empty, copied := &exit{done: make(chan struct{})}, make(chan struct{}), make(chan struct{})
 	command := sync.OnceValue(func() int { return l.driver().command(child) })
-	sessions := newSessions(&l, counted)
 	exited.needless = sessions.finished
 	sessions.open(command, ready)
 	go func() {
