@@ -26,7 +26,7 @@ var (
 )
 
 // A store is large enough if no other wastes less of the energy, or gives more goodput, by these.
-const nearWaste, nearGoodput = 0.005, 0.003
+const nearWaste, nearGoodput = 0.01, 0.003
 
 // StoreQuestion is a site, and the kind of store to try on it.
 type StoreQuestion struct {
