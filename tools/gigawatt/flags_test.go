@@ -22,3 +22,12 @@ func TestADrainedSiteLeavesTheGiantAQuarterOfItsFeeders(t *testing.T) {
 		t.Errorf("%+v", s.Site)
 	}
 }
+
+func TestASiteThatIsSealedAtOnceStillPutsOffItsGiant(t *testing.T) {
+	whole := describe(216, false, 0, 15)
+	delay(whole, 240)
+	sealAtOnce(whole)
+	if s := parse(t, whole); s.LimitsFrom() > time.Second || s.Groups[0].SubmitS.Low != 265 {
+		t.Errorf("it is sealed at %v, and the giant comes at %v s", s.LimitsFrom(), s.Groups[0].SubmitS.Low)
+	}
+}

@@ -43,7 +43,7 @@ func main() {
 	whole["network"] = network
 	delay(whole, *lift)
 	if *sealed {
-		whole["site"].(object)["limits_from_s"] = 0.1
+		sealAtOnce(whole)
 	}
 	divide(whole["site"].(object), *feeders, *drained)
 	if err := json.NewEncoder(os.Stdout).Encode(whole); err != nil {
@@ -94,6 +94,9 @@ func delay(whole object, seconds float64) {
 		later(event, "at_s")
 	}
 }
+
+// sealAtOnce has the limits set before the site has left its floors. A time of 0 would stand for the default.
+func sealAtOnce(whole object) { whole["site"].(object)["limits_from_s"] = 0.1 }
 
 // divide gives a site some feeders, unless that is 0, and drops the limits that would span two. If the site is drained,
 // as many whole feeders as the giant would fill have no other job.

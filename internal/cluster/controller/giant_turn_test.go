@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 	"splay/internal/power/allocator"
 	"splay/internal/power/wire"
@@ -37,11 +39,7 @@ func BenchmarkAGiantsRestart(b *testing.B) {
 			}
 		}
 		end := func(pieces []state.Piece) {
-			var news allocator.News
-			for _, piece := range pieces {
-				status := wire.TaskStatus{Job: job.ID, Attempt: 1, State: wire.TaskFailed, ExitCode: 1}
-				news.Ended = append(news.Ended, allocator.Ended{Node: piece.Node, Status: status})
-			}
+			news := failed(job.ID, pieces)
 			c.time(stateLoop, func() { c.leader().News(c.now, news) })
 			c.run(10 * time.Millisecond)
 		}
@@ -64,4 +62,42 @@ func BenchmarkAGiantsRestart(b *testing.B) {
 		})
 	}
 	b.ReportMetric(0, "ns/op")
+}
+
+func TestAWideGangsEndsWaitForFewRoundsAndItsRestartForNone(t *testing.T) {
+	const nodes, reports = 4096, 256
+	c := newCluster(t, 1, testSite(nodes+1))
+	c.run(3 * time.Second)
+	command := submit("", 8*nodes)
+	command.Submit.Spec.Retries = 1
+	id := c.do(command).Job
+	c.await(id, state.Running)
+	c.run(2 * time.Minute) // A job that fails sooner backs off.
+	placement := c.leader().state.Job(id).Placement
+	rounds := map[mono.Time]bool{}
+	for pieces := range slices.Chunk(placement[1:], nodes/reports) {
+		c.leader().News(c.now, failed(id, pieces))
+		c.run(time.Millisecond)
+		rounds[c.leader().lead.restUntil] = true
+	}
+	if len(rounds) > reports/16 {
+		t.Errorf("%d reports of ends took %d rounds", reports, len(rounds))
+	}
+	other := c.do(submit("", 8)).Job
+	if wait := c.await(other, state.Running); wait > 200*time.Millisecond {
+		t.Errorf("another job waited %v for a free node", wait)
+	}
+	c.leader().News(c.now, failed(id, placement[:1]))
+	if wait := c.until("the gang restarts", func() bool { return c.leader().state.Job(id).AttemptNumber == 2 }); wait > 25*time.Millisecond {
+		t.Errorf("the gang restarted %v after its last end", wait)
+	}
+}
+
+// failed returns the news that some tasks of a job's first attempt have failed.
+func failed(job site.JobID, pieces []state.Piece) (news allocator.News) {
+	for _, piece := range pieces {
+		status := wire.TaskStatus{Job: job, Attempt: 1, State: wire.TaskFailed, ExitCode: 1}
+		news.Ended = append(news.Ended, allocator.Ended{Node: piece.Node, Status: status})
+	}
+	return news
 }

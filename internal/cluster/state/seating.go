@@ -34,6 +34,13 @@ func (s *State) seatAll() {
 	}
 }
 
+// share comes before a clone is made. It does not write to a clone, which others may be reading.
+func (t *seating) share() {
+	if !t.shared {
+		t.shared = true
+	}
+}
+
 func (t *seating) enter(id site.NodeID, rack int) {
 	t.racks = append(t.racks, make([]int32, max(int(id)+1-len(t.racks), 0))...)
 	t.racks[id] = int32(rack) + 1

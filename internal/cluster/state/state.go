@@ -215,7 +215,7 @@ func New(least float64) *State {
 // Clone returns a copy that later changes to either do not reach. Its cost
 // does not depend on the number of jobs, and is a word for every 256 nodes.
 func (s *State) Clone() *State {
-	s.seating.shared = true
+	s.seating.share()
 	c := *s
 	c.jobs, c.nodes, c.users, c.tokens = s.jobs.Copy(), s.nodes.Copy(), s.users.Copy(), s.tokens.Copy()
 	c.listed, c.keys, c.finished, c.names = s.listed.Copy(), s.keys.Copy(), s.finished.Copy(), s.names.Copy()
