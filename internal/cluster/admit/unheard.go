@@ -59,6 +59,17 @@ func (s silence) plus(t silence) silence {
 // silences returns that under each cap.
 func (a *Admitter) silences() map[state.Cap]silence {
 	under, book := map[state.Cap]silence{}, a.state.Book()
+	// Nodes of one rack and feeder are under the same caps, and mostly follow each other. So each run of them is entered once.
+	var run silence
+	var opener *state.Node
+	endRun := func() {
+		if opener == nil {
+			return
+		}
+		for _, limit := range a.state.CapsOver(opener) {
+			under[limit] = under[limit].plus(run)
+		}
+	}
 	for _, id := range a.Down() {
 		node := a.state.Node(id)
 		if node == nil || !a.state.Covered(node) || node.Weight() == 0 {
@@ -73,10 +84,13 @@ func (a *Admitter) silences() map[state.Cap]silence {
 			own.stopped = own.peaks
 		}
 		own.unneeded = max(own.allocations-own.needs, 0)
-		for _, limit := range a.state.CapsOver(node) {
-			under[limit] = under[limit].plus(own)
+		if opener == nil || !a.state.UnderSameCaps(opener, node) {
+			endRun()
+			run, opener = silence{}, node
 		}
+		run = run.plus(own)
 	}
+	endRun()
 	// The lease book cannot tell which nodes the protected jobs' allocations went to, so it keeps those for the silent ones too.
 	for id := range book.Feeders {
 		s := under[state.Cap(id)]

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -123,5 +124,36 @@ func BenchmarkWiredSubmission(b *testing.B) {
 		if result, _ := s.Apply(&state.Command{Submit: &state.Submit{Spec: spec}}); result.Refusal != nil {
 			b.Fatal(result.Refusal)
 		}
+	}
+}
+
+// BenchmarkAWiredSiteComesUp times three controllers for 5 s of that site, in which its silent nodes are heard at 1,000 a second. Use -benchtime 1x.
+func BenchmarkAWiredSiteComesUp(b *testing.B) {
+	g := sealedAndWired(10_417)
+	for i := range g.Wiring.Racks { // so that no ceiling needs a raise
+		g.Wiring.Racks[i].Supply.Hard = 180_000
+	}
+	for i := range g.Wiring.Limits {
+		g.Wiring.Limits[i].Supply.Hard *= 2
+	}
+	c := newCluster(b, 1, g)
+	c.runConfirming(time.Second)
+	var silent []site.NodeID
+	for node := range c.leader().state.Nodes(10_000) {
+		silent = append(silent, node.ID)
+	}
+	c.leader().News(c.now, allocator.News{Silent: silent})
+	c.run(11 * time.Second)
+	for b.Loop() {
+		c.stopwatch = stopwatch{}
+		comeUp(c, silent[:5000])
+	}
+	b.ReportMetric(c.longest[stateLoop].Seconds()*1e3, "ms-turn")
+}
+
+func comeUp(c *cluster, nodes []site.NodeID) {
+	for alive := range slices.Chunk(nodes, 50) {
+		c.time(stateLoop, func() { c.leader().News(c.now, allocator.News{Alive: alive}) })
+		c.run(50 * time.Millisecond)
 	}
 }

@@ -405,3 +405,8 @@ func less(load, other state.Load) state.Load {
 	}
 	return rest
 }
+
+// Idle reports whether no other scheduler is known and no node takes its work. A plan then reads none of its [World]'s watts.
+func (p *Planner) Idle(s *state.State) bool {
+	return len(p.schedulers) == 0 && s.Total().Adopting == 0 && s.Total().Waiting == 0
+}

@@ -2,7 +2,9 @@ package state
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"splay/internal/base/site"
@@ -78,14 +80,16 @@ func TestARetryKeepsItsDigestAndWaitsForAPullOnlyOnNewNodes(t *testing.T) {
 
 func TestAWrongImageOrMountIsRefused(t *testing.T) {
 	r := newRig(t, 1)
-	for words, spec := range map[string]Spec{
+	wrong := map[string]Spec{
 		"names no registry":        {Image: "torch", Command: []string{"x"}},
 		"give a command":           {Image: "r.example/torch"},
 		"only a job with an image": {Mounts: []string{"/a:/a"}},
 		"two have the target /b":   {Image: "r.example/torch", Command: []string{"x"}, Mounts: []string{"/a:/b", "/c:/b/"}},
 		"is in env too":            {Secrets: []string{"A"}, Env: map[string]string{"A": "b"}},
 		"has no value beside it":   {Secrets: []string{"A=b"}},
-	} {
+	}
+	for _, words := range slices.Sorted(maps.Keys(wrong)) { // in one order, for the digests
+		spec := wrong[words]
 		spec.User, spec.Accelerators = "ada", 1
 		r.refuses(Command{Submit: &Submit{Spec: spec}}, Invalid, words)
 	}

@@ -37,6 +37,11 @@ func (s *State) CapsOver(node *Node) []Cap {
 	return caps
 }
 
+// UnderSameCaps reports whether two nodes are on one feeder and in one rack, and so have the same [State.CapsOver].
+func (s *State) UnderSameCaps(a, b *Node) bool {
+	return a.Feeder == b.Feeder && s.RackNumber(a) == s.RackNumber(b) && s.Lists(a) == s.Lists(b)
+}
+
 // A Load is what some accelerators need above their floors to compute at the least level, under each cap that is over them.
 type Load map[Cap]site.Watts
 
