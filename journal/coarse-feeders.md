@@ -82,3 +82,5 @@ The table gives when seed 1277's feeder was fed. Each of six runs widens the ban
 Seed 1198 climbed for long in one of its six runs, which took 280, 255 and 265 s. So the slow climb stays a known issue. The rule goes by the feeder's coarseness, so nothing changes under the default budget. To apply it to every feeder was not tried.
 
 Seed 1168 failed for another reason. A job started on an idle feeder about a second before the search asked what held that feeder down, and the leader's mean over 4 s still said that nothing did. That mean now begins again with a feeder's first job.
+
+**Rated seed 1938 is not mended.** It fails with the foothold and without it, since a change elsewhere moved the simulator's random stream. Its feeder has 270 W of the budget, gets a second job after two minutes, and then climbs by about 0.6 of its 496 W in a minute. It has leased 746 W of the 836 W that are due when the search's five minutes end. In the same trace an empty feeder's ballast stays at 2,008 W for four minutes, and keeps 251 W of the budget from the others. Its least draws move in steps of 320 W, which is more than its band is wide, and that is the likely cause.
