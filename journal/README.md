@@ -209,6 +209,8 @@ Each entry records one design decision: the problem, every option that was tried
 | [Does a gigawatt site work as it is really built?](a-gigawatt-site.md) | Yes. |
 | [What a sealed feeder no longer does, and a cheaper lab](a-sealed-feeder-does-less.md) | Yes. |
 | [Standing nodes](standing-nodes.md) | It is a design, and is not built. |
+| [Tallies in place of scans, in the leader and the state](running-tallies.md) | Yes. |
+| [What the lab lacked for the full site](rehearsing-the-full-site.md) | Yes. |
 | [The full site on one machine, and stalls that were seen once](the-full-site-on-one-machine.md) | Yes. |
 | [Where does the time go at scale, and what would meet the targets?](what-leases-cost-at-scale.md) | The profiles of a request and of an agent are flat. The state's loop needs only one tally. |
 | [Fewer messages, or a tier of allocators](allocator-tier.md) | Yes. |
