@@ -30,7 +30,7 @@ Spares are stored, since users ask where they are, and since the applier must kn
 ## The rules, and why
 
 - **Ten minutes** outlasts a reboot. A hold that ends too soon costs a giant hours, and one that ends too late idles its nodes for minutes. The held nodes are not lent meanwhile.
-- **One crash does not accuse a node.** Some rank is always the first to fail. Moving it would cost a guest's grace period and any checkpoint on the node. Two failures in a row do accuse it, but the job goes back to it after a minute if there is no other. It waits so only once. At first it waited each time, so a job that crashed just after each minute idled its nodes for half of the time.
+- **One crash does not accuse a node.** Some rank is always the first to fail. Moving it would cost a guest's grace period and any checkpoint on the node. Two failures in a row do accuse it, but the job goes back to it after a minute if there is no other. Unless it fails within a minute, it waits so only once. At first it waited each time, so a job that crashed just after each minute idled its nodes for half of the time.
 - **A job of one node holds nothing if that node is in doubt.** It would hold only the suspect, and a sweep with one retry would spend that on the same bad node.
 - **Guests are evicted while the job is still stopping.** A dead node's task is known to be over about 7 s after the job is told to stop. A guest's grace period passes beside that wait, and not after it.
 - **A guest is evicted whatever its priority.** By default all priorities are 0, so spares would otherwise stand empty.
@@ -54,7 +54,7 @@ The site's kept goodput is lower than before, since small jobs that never fail u
 
 The feed is flat to 3 kW of 432 through the crash and the hang. After the death it falls by the dead node's 8 kW, and by about 23 kW more for the last 3 s before the restart. That is within the site's limits, and we have not found its cause. With no spare and a node that is back after 100 s, the giant restarts 1.2 s later, and loses nothing to the corridor.
 
-In `giant-fails-in-a-storm.json` the giant has three attempts. At first the limit for 5 s was passed by 3 to 7% as the first node died, because the corridor used all of it. It now leaves one node's base and allocation unused under each of a grid's limits, unless that is over a fifth of the limit. At 28% of it, on accelerators with no throttle flags, the narrower corridor hid a job and slowed it to 0.73. Here that is 8 kW of 43.2, and on a large site it is next to nothing. A node's whole peak, 10.4 kW, was tried first, and made a giant's start wait for 17.8 s where it now waits 12.2 s. The figures that follow are of that first build. The storm then uses 83% of the limit, where it used 103%. In `giant-fails` the ballast rises from 10.5% to 11.1%, and the giant keeps 2,971 s of work where it kept 2,972. The storm's second restart takes 18.6 s, since the spare's rank then waits 5.7 s for the corridor. We have not traced why.
+In `giant-fails-in-a-storm.json` the giant has three attempts. At first the limit for 5 s was passed by 3 to 7% as the first node died, because the corridor used all of it. It now leaves one node's base and allocation unused under each of a grid's limits, unless that is over a fifth of the limit. At 28% of it, on accelerators with no throttle flags, the narrower corridor hid a job and slowed it to 0.73. Here that is 8 kW of 43.2, and on a large site it is next to nothing. A node's whole peak, 10.4 kW, was tried first, and made a giant's start wait for 17.8 s where it now waits 12.2 s. The storm then uses 88% of the limit, where it used 103%. In `giant-fails` the ballast rises from 10.5% to 11.0%, and the giant still keeps 2,972 s of work. The storm's second restart takes 18.6 s, since the spare's rank then waits 5.7 s for the corridor. We have not traced why.
 
 ## Wrong guesses
 

@@ -276,10 +276,12 @@ func (a *Admitter) accuses(job *state.Job, id site.NodeID) bool {
 }
 
 // wentBack reports whether a job has failed again on a node that it went back to for want of another. To wait each time would idle its other nodes.
+// That is not so after a quick failure, since a node that fails every job at once would use up the job's retries.
 func wentBack(job *state.Job) bool {
 	const inARow = 3
 	failures := job.FailedOn[max(len(job.FailedOn)-inARow, 0):]
-	return len(failures) == inARow && len(slices.Compact(slices.Clone(failures))) == 1
+	_, stumbles := job.Stumbles()
+	return stumbles == 0 && len(failures) == inARow && len(slices.Compact(slices.Clone(failures))) == 1
 }
 
 // accused returns those of a job's nodes that are up, and that it keeps off for [swapPatience] since they seem to be at fault.
