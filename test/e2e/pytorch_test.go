@@ -104,3 +104,14 @@ func TestPyTorchSavesOnNoticeUnderTorchrunAndResumes(t *testing.T) {
 	}
 	s.run("wait 1")
 }
+
+func TestPyTorchLightningSavesOnNoticeAndResumes(t *testing.T) {
+	s := newPyTorchSite(t)
+	s.train(4, "--gpus 4 --time 12h --signal USR1@5m --grace 5m", "python", "lightning_resumer.py")
+	s.run("requeue 1")
+	for rank, signals := range []int{1, 0, 1, 0} {
+		s.shows("logs 1 --all --attempt 1", fmt.Sprintf("rank %d has saved, after %d SIGUSR1", rank, signals))
+		s.shows("logs 1 --all --attempt 2", fmt.Sprintf("rank %d has resumed", rank))
+	}
+	s.run("wait 1")
+}

@@ -46,8 +46,8 @@ func TestAJobThatCrashesOnOneRankAfterEachMinuteWaitsForAnotherNodeOnlyOnce(t *t
 		r.run(r.state.Job(gang).GracePeriod()+2*time.Second, nil)
 		if r.state.Job(gang).State != state.Running {
 			waits++
+			r.run(swapPatience, nil)
 		}
-		r.await(gang, 2*swapPatience, nil)
 		r.run(state.QuickFailure+time.Second, nil)
 	}
 	if waits != 1 {

@@ -139,13 +139,7 @@ func (a *Agent) readCards(now mono.Time, t *task, masked float64) cardReadings {
 // followLull takes the readings that have just been made.
 func (a *Agent) followLull(now mono.Time, t *task) {
 	l, hw := &t.lull, &a.hw
-	elapsed := now.Sub(l.looked)
-	if l.looked == 0 || elapsed > unwatchedAfter {
-		elapsed = 0
-		l.hidden = now
-	}
-	l.first = cmp.Or(l.first, now)
-	l.looked = now
+	elapsed := l.look(now)
 	quiet := l.quietUnder(hw)
 	allowed := allowedUnder(t.limit, hw)
 	if t.onPurpose {
@@ -163,8 +157,7 @@ func (a *Agent) followLull(now mono.Time, t *task) {
 		return
 	}
 	cards := a.readCards(now, t, max(l.exchange, float64(hw.Idle)))
-	// A slow sensor's mean can be far under a limit that holds a short compute phase.
-	flagged := t.cards.Throttled && (cards.whole > nearLimit*allowed || hw.SensorAverage > lullSmoothing)
+	flagged := t.cards.Throttled && cards.bearOutFlag(allowed, hw)
 	gain := float64(elapsed) / float64(elapsed+lullSmoothing)
 	l.smooth(gain, cards, flagged, float64(t.limit))
 
@@ -173,7 +166,7 @@ func (a *Agent) followLull(now mono.Time, t *task) {
 	oneWorksOver := max(sense.Distinct(quiet, hw), (quiet+ceiling)/2)
 	sign := min(l.draw, cards.mean) > quiet || cards.highest > oneWorksOver || flagged && allowed > quiet
 	l.takeSign(now, gain, sign, float64(t.limit-hw.Idle)/float64(hw.Peak-hw.Idle))
-	flagsShow := l.flagsWork && l.sustained && allowed > quiet
+	flagsShow := l.flagsShow(allowed, quiet)
 	shows := min(l.workDraw(), allowed)
 	wouldDraw := shows > max(sense.Distinct(quiet, hw), cards.ballast)
 	wouldFlag := flagsShow && l.wants > float64(t.limit)
@@ -197,6 +190,28 @@ func (a *Agent) followLull(now mono.Time, t *task) {
 	case !wouldDraw && !wouldFlag:
 		l.doubt(now, flagsShow || t.limit == hw.Peak || t.StallAfter != 0 && ceiling > sense.Distinct(quiet, hw))
 	}
+}
+
+// look takes the time of a reading, and returns for how long the task has been watched since the last.
+func (l *lull) look(now mono.Time) time.Duration {
+	elapsed := now.Sub(l.looked)
+	if l.looked == 0 || elapsed > unwatchedAfter {
+		elapsed = 0
+		l.hidden = now
+	}
+	l.first = cmp.Or(l.first, now)
+	l.looked = now
+	return elapsed
+}
+
+// bearOutFlag reports whether a throttle flag can be believed. A slow sensor's mean can be far under a limit that holds a short compute phase.
+func (r cardReadings) bearOutFlag(allowed float64, hw *site.Hardware) bool {
+	return r.whole > nearLimit*allowed || hw.SensorAverage > lullSmoothing
+}
+
+// flagsShow reports whether the throttle flags would show work that the limit held back.
+func (l *lull) flagsShow(allowed, quiet float64) bool {
+	return l.flagsWork && l.sustained && allowed > quiet
 }
 
 // doubt takes a reading that shows neither work nor rest. The gang's other ranks can then speak for this one,
