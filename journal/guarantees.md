@@ -47,11 +47,13 @@ The first run failed 4 seeds of 60. With the mends, 700 pass, with 3,668 reclaim
 
 | version | microseconds a job |
 |---|---|
-| before | 200, 206, 259 |
-| with no guarantee set | 215, 235, 251 |
-| with 1,000 guarantees | 266, 268, 310 |
+| before | 198, 222, 226 |
+| with no guarantee set | 203, 242, 251 |
+| with 1,000 guarantees | 249, 253, 265 |
 
-By the medians, 1,000 guarantees leave 77% of the old rate, just short of the target of four fifths. The first version took 260 and 342 where the old took 172, and 52% of its whole run went on listing victims: each of up to 64 reclaims in a round sorted every preemptible job. The list is now made once in a round, which takes 2%.
+By the medians, 1,000 guarantees leave 88% of the old rate, against a target of four fifths. The worst of the three pairs had 78%. The first version took 260 and 342 where the old took 172, and 52% of its whole run went on listing victims: each of up to 64 reclaims in a round sorted every preemptible job. Making the list once in a round brought the rate to 77%. The rest is within the noise, or came from no longer searching for victims while no job is urgent.
+
+**A site with no guarantee.** Of the 1,484 digests from before the feature, all but one were the same after it. That one is of a test that ranges over a map.
 
 ## Changing a job
 
