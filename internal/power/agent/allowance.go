@@ -8,6 +8,7 @@ import (
 	"splay/internal/power/battery"
 	"splay/internal/power/corridor"
 	"splay/internal/power/guard"
+	"splay/internal/power/lease"
 	"splay/internal/power/level"
 	"splay/internal/power/wire"
 )
@@ -17,6 +18,8 @@ type allowance struct {
 	corridor.Allowance
 	// until is when the accelerators must be back at their settings.
 	until mono.Time
+	// called says that a standing node has been made to ask for the next.
+	called bool
 }
 
 // takeAllowance takes that of a reply. One with none leaves the last to run out, since a standby's has none.
@@ -27,7 +30,8 @@ func (a *Agent) takeAllowance(reply *wire.Reply) {
 		a.seal.allowance = allowance{}
 	case grant != nil && grant.Allowance != nil:
 		lasts := min(grant.Allowance.For, battery.Term)
-		a.seal.allowance = allowance{*grant.Allowance, reply.Lease.Sent.Add(lasts - lasts/200)}
+		a.seal.allowance = allowance{Allowance: *grant.Allowance, until: reply.Lease.Sent.Add(lasts - lasts/200)}
+		a.seal.allowance.called = lasts < lease.Heartbeat // To ask again would bring no later one.
 	}
 }
 
@@ -42,21 +46,30 @@ func (a *Agent) aid(expiry mono.Time, usable, most site.Watts) (cover level.Cove
 	if expiry.Add(hw.Actuation) <= s.allowance.until {
 		allowed = s.allowance.Allowance.Allowance
 	}
+	// A standing node's heartbeat usually comes in time. If it would not, the node asks early.
+	if ends := expiry.Add(hw.Actuation + 2*lease.Renewal); allowed.Take > 0 && ends > s.allowance.until && !s.allowance.called {
+		s.allowance.called = true
+		a.holder.Call()
+	}
+	if s.relief.allowed {
+		allowed.Give = 0
+	}
 	if surge := a.holder.Surge(); allowed.Give > 0 && s.allowance.Beyond && surge.Rated() && !a.standing.uncovered {
 		cover = level.Cover{Ratio: math.Nextafter32(float32(surge.Ratio-1), 0), Credit: hw.NodePeak()}
 	}
 	budget := cover.Limits(usable, hw.NodeFloor()) - a.excess()
 	s.unsent = s.node.Aid(allowed, min(a.limitsFor(budget), most)) || s.unsent
 
-	var raised site.Watts
+	var settings, aided site.Watts
 	a.order.Unaided = a.order.Unaided[:0]
 	for slot := 0; allowed != (battery.Allowance{}) && slot < hw.Accelerators; slot++ {
 		setting := a.asWritten(slot, s.node.Setting(slot))
 		a.order.Unaided = append(a.order.Unaided, guard.Setting{Limit: setting.Limit, Least: setting.Least})
-		raised += s.node.Aided(slot).Limit - setting.Limit
+		settings += setting.Limit
+		aided += s.node.Aided(slot).Limit
 	}
 	// The settings themselves are always granted, so the node passes its grant by no more than the store gives.
-	cover.Credit = min(cover.Credit, hw.Cost(raised)+1)
+	cover.Credit = min(cover.Credit, hw.Cost(aided)-hw.Cost(settings))
 	return cover
 }
 
@@ -73,11 +86,15 @@ func (a *Agent) asWritten(slot int, setting corridor.Setting) corridor.Setting {
 	return setting
 }
 
-// plannedCover returns the cover that may be counted on until the next request. A store's credit does not run down as a bucket's does.
-// A node that kept a margin for it would hold watts that another needs for its settings.
+// plannedCover returns the cover that may be counted on until the next request. A sealed node keeps just what its keeper has planned
+// for it. One that kept a margin would hold watts that another needs for its settings.
 func (a *Agent) plannedCover() level.Cover {
-	if len(a.order.Unaided) > 0 {
-		return a.demand.Cover
+	switch cover := a.demand.Cover; {
+	case !a.order.Sealed:
+		return cover.Planned()
+	case a.seal.relief.allowed:
+		return level.Cover{Ratio: cover.Ratio, Credit: min(a.seal.relief.watts, cover.Credit)}
+	default:
+		return cover
 	}
-	return a.demand.Cover.Planned()
 }

@@ -101,6 +101,9 @@ func (a *Agent) account(now mono.Time) {
 	}
 	if b.sizeJ > 0 {
 		b.drawW = a.chargedDraw(now) - float64(hw.NodeFloor())
+		if len(a.order.Unaided) > 0 {
+			b.drawW = max(b.drawW, a.heldUp())
+		}
 		a.holder.Charged(a.grantFor(a.charged(), 0))
 	}
 }

@@ -39,6 +39,7 @@ type seal struct {
 	unsent    bool
 	flags     flagRecord
 	allowance allowance
+	relief    relief
 	leased    mono.Time // when the node last had a lease
 	called    mono.Time // when Descend first was, or 0
 }
@@ -75,6 +76,7 @@ func (a *Agent) takeGrant(now mono.Time, reply *wire.Reply) {
 	default:
 		s.node.Take(now, grant)
 		s.equal, s.shed = grant.Equal, grant.Shed
+		s.relief.allowed = grant.Surges
 		s.restarted = s.restarted && !grant.Shed // the last agent's limits may be over the new allocation
 	}
 	a.takeAllowance(reply)
@@ -162,8 +164,8 @@ func (a *Agent) splitSealed(now mono.Time, held site.Watts, expiry mono.Time) {
 	if !s.node.Ordered() || a.awaitsFloor(now) {
 		return
 	}
-	// A bucket that ran dry would lower the limits under the least draws, so a sealed node uses no surge rating.
-	a.demand.Cover, a.demand.IdleLimit = level.Cover{}, 0
+	a.demand.IdleLimit = 0
+	cover := a.relieve(now, a.demand.Cover)
 
 	limits := a.limitsFor
 	firm := limits(a.allocation()-a.excess()) / site.Watts(hw.Accelerators)
@@ -179,10 +181,13 @@ func (a *Agent) splitSealed(now mono.Time, held site.Watts, expiry mono.Time) {
 	s.node.Allotted(limits(a.allocation() + a.holder.Retained()))
 	curtailed := a.curtailedLimits()
 	firm = min(firm, curtailed/site.Watts(hw.Accelerators))
-	s.unsent = s.node.Step(now, min(limits(usable-a.excess()), curtailed), firm, a.lost(now)) || s.unsent
+	s.unsent = s.node.Step(now, min(limits(cover.Limits(usable, hw.NodeFloor())-a.excess()), curtailed), firm, a.lost(now)) || s.unsent
 	// The limits rest on the allocation as it was, so the order must not tell the guard of a lower one.
 	defer a.retain()
 	a.demand.Cover = a.aid(expiry, usable, curtailed)
+	if cover.Ratio > 0 { // The store then gives nothing.
+		a.demand.Cover = cover
+	}
 	a.holder.Charged(a.grantFor(a.status.Charged, 0))
 	budget := a.demand.Cover.Limits(held, hw.NodeFloor())
 
@@ -290,6 +295,7 @@ func (a *Agent) sealReport(now mono.Time) *corridor.Report {
 		s.node.Has(a.order.Limits, a.burner.least, a.hw.Afford(a.hw.NodeFloor()-a.hw.Base+a.allocation())/site.Watts(a.hw.Accelerators))
 	}
 	report := s.node.Report(now)
+	report.Relief = s.relief.watts
 	report.Adopts, report.Soft = s.adopts, s.soft || !a.hw.Ballast
 	return report
 }

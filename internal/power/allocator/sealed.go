@@ -44,6 +44,11 @@ func (h *Host) takeContract(now mono.Time, contract *corridor.Contract) {
 	if store := contract.Store; store != nil {
 		h.contract.Store = new(*store)
 		h.contract.Store.Stamps = slices.Clone(store.Stamps)
+		for _, f := range h.feeders {
+			if keeper := f.sealing.keeper; keeper != nil {
+				keeper.TakeOffer(h.contract.Store)
+			}
+		}
 	}
 	// No node has followed the levellers' offers, so theirs have drifted. New ones start from what the nodes have.
 	for i := 0; was && !h.sealed() && i < len(h.feeders); i++ {
@@ -116,6 +121,7 @@ func (h *Host) giveSealed(now mono.Time, n *node, books *level.Books, reply *wir
 		terms := &n.feeder.sealing.terms
 		terms.Share, terms.Rests = books.Share, books.Ceiling > 0
 		reply.Corridor = &corridor.Grant{Memory: h.contract.Memory(), Eases: h.spares(now, n) || h.eases(n.feeder)}
+		reply.Corridor.Surges = h.contract.Surges() && n.feeder.route.Rating.Surge.Rated()
 	}
 	if report == nil {
 		return proposed
@@ -123,7 +129,7 @@ func (h *Host) giveSealed(now mono.Time, n *node, books *level.Books, reply *wir
 	// Only a Host that a majority vouches for is sure that no successor has begun.
 	if keeper := h.keeper(now, n.feeder); keeper != nil && reply.Lease.For > 0 {
 		if grant := keeper.Serve(now, n.ID, report, h.demand.Excess); grant != nil {
-			grant.Eases = reply.Corridor.Eases
+			grant.Eases, grant.Surges = reply.Corridor.Eases, reply.Corridor.Surges
 			reply.Corridor = grant
 		}
 	}
@@ -142,7 +148,7 @@ func (h *Host) giveSealed(now mono.Time, n *node, books *level.Books, reply *wir
 	if report.Fresh() && (reply.Corridor == nil || reply.Corridor.Orders == nil) {
 		return proposed
 	}
-	cost := corridor.Cost(report, reply.Corridor, &n.Hardware)
+	cost := max(corridor.Cost(report, reply.Corridor, &n.Hardware)-report.Relief, 0)
 	if grant := reply.Corridor; grant != nil && grant.Allowance != nil {
 		cost = corridor.AidedCost(cost, report, grant.Allowance, reply.Lease.Route.Rating.Surge.Ratio, &n.Hardware)
 	}

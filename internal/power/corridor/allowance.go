@@ -57,6 +57,8 @@ type StoreTerms struct {
 	Beyond bool `wire:"6"`
 	// Ending is the part of the draw that is about to end, and that the corridor is to come down ahead of.
 	Ending float64 `wire:"7"`
+	// Gives says that the store can raise the limits at all. The surge rating is then kept for its lag.
+	Gives bool `wire:"8"`
 }
 
 // Allowance is a store's part of a [Grant].
@@ -76,6 +78,9 @@ func (c *Contract) overhang() time.Duration {
 	}
 	return c.Store.Overhang
 }
+
+// Surges reports whether the nodes may use the feed's surge rating.
+func (c *Contract) Surges() bool { return c.Store == nil || !c.Store.Gives }
 
 // Memory returns for how long sums count against any of the bounds.
 func (c *Contract) Memory() time.Duration { return Memory(c.Bounds) + c.overhang() }
@@ -114,6 +119,14 @@ func (r *Report) unknown(hw *site.Hardware) (width site.Watts) {
 		}
 	}
 	return width
+}
+
+// TakeOffer takes a store's latest terms ahead of the next Tend, since their term is running. It leaves it to Tend to add a store or drop one.
+func (k *Keeper) TakeOffer(store *StoreTerms) {
+	if store != nil && k.terms.Store != nil && store.Overhang == k.terms.Store.Overhang {
+		k.terms.Store = store
+		k.offer = k.terms.offered(k.id)
+	}
 }
 
 // offered returns the stamp from which the store's offer counts. It is the zero Stamp unless the offer is to this keeper.

@@ -172,6 +172,7 @@ func (d *Dispatcher) Exchange(now mono.Time, feed Feed, watch *Watch, at site.Ti
 	d.serial++
 	d.due = now.Add(battery.Poll - Interval/2)
 	v := &visit{Exchange: battery.Exchange{Serial: d.serial}, sent: now, feed: feed}
+	unanswered := d.asked != nil
 	d.asked = v
 	if feed.InForce < d.inForce {
 		d.cut = now
@@ -184,6 +185,10 @@ func (d *Dispatcher) Exchange(now mono.Time, feed Feed, watch *Watch, at site.Ti
 	} else {
 		d.offset = offset{}
 		d.follow(now, v)
+	}
+	// Each order that is sent may hold, and a cut would have to wait for it. So a store that has not answered is only read.
+	if unanswered && !d.HoldsCut(now, feed.Ordered, feed.InForce) {
+		v.Order, v.reason = battery.Order{}, cmp.Or(v.reason, battery.Silent)
 	}
 	if v.Order != (battery.Order{}) {
 		d.tops.note(now, Range{Most: cmp.Or(v.needs, v.Order.High)}, 0, orderLife)
@@ -340,13 +345,15 @@ func (d *Dispatcher) spill(now mono.Time, feed *Feed) site.Watts {
 // Amend adds the store to a contract that has the site's bounds, and returns what it has taken off each of those for the store's lag.
 func (d *Dispatcher) Amend(now mono.Time, contract *Contract, feed *Feed) (spill site.Watts) {
 	spill = d.spill(now, feed)
-	if most, _ := feed.lagged(); most.Take == 0 && spill == 0 {
+	most, _ := feed.lagged()
+	if most.Take == 0 && spill == 0 {
 		return 0
 	}
 	for i := range contract.Bounds {
 		contract.Bounds[i].Watts -= spill
 	}
 	terms := d.offer
+	terms.Gives = most.Give > 0
 	terms.Overhang = oldestBand + orderLife
 	if feed.Store.StopsLate() { // Its band rises only as the earlier allowances end.
 		terms.Overhang += orderLife

@@ -33,6 +33,10 @@
 // nothing out of the corridor. A cut of the cap lowers the allocations. That, lost power and failed
 // accelerators are entered whether or not they fit. Nothing widens further until they have passed out.
 //
+// # A store
+//
+// A battery at the feed lets the nodes leave the corridor for a few seconds at a time: see allowance.go. A [Dispatcher] runs at the leader, and orders it.
+//
 // # Failover
 //
 // A new primary keeps the corridor once its recount is done, when no earlier one can grant any more.

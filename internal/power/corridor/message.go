@@ -76,6 +76,8 @@ type Report struct {
 	Widest site.Watts `wire:"9"`
 	// Allotted says that its allocation covers even the least draws that are being eased down.
 	Allotted bool `wire:"542"`
+	// Relief is how much of its limits' cost the surge rating covers, so that it needs no grant for that.
+	Relief site.Watts `wire:"75"`
 }
 
 // Fresh reports whether any accelerator has had no order yet.
@@ -123,6 +125,8 @@ type Grant struct {
 	Descent *Descent `wire:"541"`
 	// Allowance is nil unless a store gives one.
 	Allowance *Allowance `wire:"75"`
+	// Surges lets the node use the feed's surge rating.
+	Surges bool `wire:"76"`
 }
 
 // Doubt is a reason why a sealed site's limits are not guaranteed.

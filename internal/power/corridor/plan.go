@@ -205,7 +205,7 @@ func (p *planner) survey(now mono.Time, k *Keeper) (share, frozen site.Watts) {
 			frozen, everyone = frozen+m.counted.Width(), false
 			continue
 		}
-		share -= m.excess
+		share += m.report.Relief - m.excess
 		for _, group := range m.report.Groups {
 			if group.Job == 0 {
 				continue

@@ -23,6 +23,7 @@ func (r *Report) Vetted(hw *site.Hardware) *Report {
 	vetted.Firm, vetted.Covers = within(r.Firm, hw.Floor, hw.Peak), max(r.Covers, 0)
 	vetted.Was = confined(r.Was, anything(hw).times(hw.Accelerators))
 	vetted.Widest = within(r.Widest, 0, anything(hw).Most)
+	vetted.Relief = within(r.Relief, 0, hw.NodePeak()-hw.NodeFloor())
 	vetted.Earlier = nil
 	if datesAll(r.Earlier, r.Was) {
 		for _, earlier := range r.Earlier {
