@@ -34,7 +34,7 @@ Spares are stored, since users ask where they are, and since the applier must kn
 - **A job of one node holds nothing if that node is in doubt.** It would hold only the suspect, and a sweep with one retry would spend that on the same bad node.
 - **Guests are evicted while the job is still stopping.** A dead node's task is known to be over about 7 s after the job is told to stop. A guest's grace period passes beside that wait, and not after it.
 - **A guest is evicted whatever its priority.** By default all priorities are 0, so spares would otherwise stand empty.
-- **A restart may pass a cap that a cut has left short, by what the job has left.** At first it had to fit as any start must, so one crash cost it ten idle minutes and then its place. The site is then no shorter than if the job had not failed. Nothing is stored for that, since the hold has kept others from its watts. Jobs that fail together each count the others' holds as running, or each would wait for the rest. A job that ran on borrowed watts gets no such right.
+- **A restart must fit as any start must**, so under a cap that a cut has left short, one crash costs a job ten idle minutes and then its place. 181af827 let a restart pass such a cap by what the job had left, since the site is then no shorter than if the job had not failed. The fault search called that an admission over budget on 3 of 250 seeds, and it was taken out again. Whether promise 3 should allow it is a choice for the promise, and not for a test. A narrower rule would allow only a job that failed after the cut, and would have the checker keep a baseline for it.
 - **A preemptible job does not restart on room that an urgent job needs.** It used to restart and be preempted at once, which cost the urgent job a grace period.
 - **A restart skips the ramp's room, and not its spacing.** Jobs that one fault has stopped together would otherwise restart in step.
 

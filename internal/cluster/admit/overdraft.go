@@ -1,8 +1,6 @@
 package admit
 
 import (
-	"slices"
-
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 )
@@ -39,29 +37,4 @@ func (r *round) overdraw(w want) (undo func()) {
 	}
 	add(+1)
 	return func() { add(-1) }
-}
-
-// shortUnder reports whether some cap over a job's last placement is passed, with the room of every job that holds any taken out.
-func (r *round) shortUnder(job *state.Job) bool {
-	short := func(piece state.Piece) bool { return r.pool.known(piece.Node) && r.pool.affordable(piece.Node, 0) < 0 }
-	return job.Accelerators > 0 && (r.pool.headroom < 0 || slices.ContainsFunc(job.Placement, short))
-}
-
-// restartOverdraft returns by how much a job that holds its room may pass each short cap, so that it can take back what it has left.
-// The other holders' watts are out of the pool, and not out of the state. Each has the same right, so none waits for another.
-func (r *round) restartOverdraft(job *state.Job) state.Load {
-	baselines := r.state.RestartBaselines(job)
-	held := state.Load{}
-	for _, id := range r.restarts.Keys() {
-		if id == job.ID || !r.holding[id] {
-			continue
-		}
-		for limit, watts := range r.state.NeedLeftBy(r.state.Job(id)) {
-			held[limit] += watts
-		}
-	}
-	for i := range baselines {
-		baselines[i].Watts += held[baselines[i].Under]
-	}
-	return r.state.Overdraft(job, baselines)
 }

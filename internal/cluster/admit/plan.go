@@ -71,7 +71,7 @@ func (p Plan) Empty() bool { return len(p.Starts)+len(p.Preemptions) == 0 && p.R
 
 // Recovers returns the plan's Recovery, or nil if that is empty.
 func (p Plan) Recovers() *state.Recovery {
-	if len(p.Recovery.Evictions)+len(p.Recovery.Spares)+len(p.Recovery.Overdrawn) == 0 {
+	if len(p.Recovery.Evictions)+len(p.Recovery.Spares) == 0 {
 		return nil
 	}
 	return &p.Recovery

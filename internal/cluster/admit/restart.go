@@ -114,8 +114,15 @@ func (a *Admitter) HeldAccelerators(now site.Time) (accelerators int) {
 func (a *Admitter) HeldWatts(now site.Time) state.Load {
 	load := state.Load{}
 	for _, job := range a.holders(now) {
-		for limit, need := range a.state.NeedLeftBy(job) {
-			load[limit] += need
+		for _, piece := range job.Placement {
+			node := a.state.Node(piece.Node)
+			if node == nil || node.Holds(job.ID, job.AttemptNumber) {
+				continue
+			}
+			need := site.Watts(piece.Slots.Count()) * a.state.StartNeed(&node.Hardware, job.Protected)
+			for _, limit := range a.state.CapsOver(node) {
+				load[limit] += need
+			}
 		}
 	}
 	return load
@@ -132,9 +139,8 @@ func (r *round) restartAll() (undo func()) {
 		giveBack[i] = r.holdRoom(job)
 	}
 	for i, job := range jobs {
-		short := r.shortUnder(job)
 		giveBack[i]()
-		giveBack[i] = r.restart(job, short)
+		giveBack[i] = r.restart(job)
 	}
 	for _, id := range r.restarts.Keys() {
 		if job := r.state.Job(id); job.State == state.Queued && !r.holding[id] {
@@ -184,13 +190,10 @@ func (r *round) holdRoom(job *state.Job) (undo func()) {
 }
 
 // restart starts a job that holds its room if it can, and otherwise makes room for the ranks that need other nodes.
-// It returns a function that gives back all that it has kept for the job. short is as in [round.shortUnder].
-func (r *round) restart(job *state.Job, short bool) (undo func()) {
+// It returns a function that gives back all that it has kept for the job.
+func (r *round) restart(job *state.Job) (undo func()) {
 	status, _ := r.restarts.Get(job.ID)
 	e, w := r.entry(job), r.wantAgain(job)
-	if short {
-		w.overdraft = r.restartOverdraft(job)
-	}
 	status.obstacle = none
 	if r.wouldBePreempted(job) {
 		delete(r.holding, job.ID)
@@ -202,9 +205,6 @@ func (r *round) restart(job *state.Job, short bool) (undo func()) {
 	if job.State == state.Queued && r.now.Sub(job.Since()).Abs() >= backoffOf(job) && !r.spent() {
 		status.obstacle = r.startAgain(e, w)
 		if status.obstacle == none {
-			if len(w.overdraft) > 0 {
-				r.plan.Recovery.Overdrawn = append(r.plan.Recovery.Overdrawn, job.ID)
-			}
 			return func() {}
 		}
 	}

@@ -66,6 +66,16 @@ func TestAGangThatAvoidsASuspectNodeNamesItAndItsWait(t *testing.T) {
 	}
 }
 
+func TestAGangRestartsUnderACapThatWasCutWhileItRan(t *testing.T) {
+	r, gang := crowded(t, 4, state.Spec{Accelerators: 16, Retries: 1})
+	r.setCap(32*600 + 24*400) // for three nodes of the four at the least level
+	r.run(time.Minute, nil)
+	r.strike(gang, 0, wire.TaskFailed)
+	r.run(5*time.Minute, nil)
+	waits := r.state.Job(gang).State == state.Queued && strings.HasPrefix(r.why(gang), "power:")
+	openbug.Expect(t, "a restart under an overcommitted cap waits for other jobs to end", waits, "after five minutes: %s", r.why(gang))
+}
+
 // Bytes stand for time here, since they do not depend on how busy the machine is.
 func TestARoundCostsNoMoreWhileAWiderGangWaitsToRestart(t *testing.T) {
 	bytesOfARound := func(nodes int) uint64 {

@@ -271,7 +271,7 @@ func (s *State) applyBatch(c *Command) {
 		s.applyAdmission(c.Admission)
 	}
 	for i := range c.Starts {
-		started := !s.head.QueueHeld && s.hasWattsFor(&c.Starts[i], c.Recovery) && s.Place(c.At, &c.Starts[i])
+		started := !s.head.QueueHeld && s.hasWattsFor(&c.Starts[i]) && s.Place(c.At, &c.Starts[i])
 		if started {
 			s.Appoint(c.Starts[i].Job, c.Panels[c.Starts[i].Job])
 		}

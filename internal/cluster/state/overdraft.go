@@ -1,7 +1,6 @@
 package state
 
 import (
-	"maps"
 	"slices"
 
 	"splay/internal/base/site"
@@ -13,12 +12,11 @@ import (
 //
 //	A start leaves a short cap no shorter than the cut had left it.
 //
-// A [Baseline] records what the jobs needed, and a start may bring the needs back up to a baseline. There are three kinds:
+// A [Baseline] records what the jobs needed, and a start may bring the needs back up to a baseline. There are two kinds:
 //
 //   - A curtailment gets a baseline at each step down, and any job may use that baseline until the curtailment is lifted.
 //   - A preemption gets one before its victims have gone, and only the urgent job may use that baseline.
 //     No other job replaces one under a standing cap that is short, so the site returns to the least level as jobs end.
-//   - A job that restarts after a fault has the needs as they would be if it still ran. It has held its watts meanwhile.
 //
 // Take 39 jobs that each need 1.6 kW, under a cap that has been cut to 29 kW above the floors. They are 33.4 kW short.
 // An urgent job that needs 0.8 kW preempts one of them, and not 22.
@@ -104,36 +102,6 @@ func (s *State) preemptionBaselines(job *Job, pieces []Piece) []Baseline {
 	return baselines
 }
 
-// RestartBaselines returns the needs under the caps over a restarting job's last placement, as they would be if it still ran there.
-// A job that ran on what others had left unused has none.
-func (s *State) RestartBaselines(job *Job) []Baseline {
-	if !job.Restarting() || job.Borrows {
-		return nil
-	}
-	left := s.NeedLeftBy(job)
-	baselines := s.baselines(slices.Sorted(maps.Keys(left)))
-	for i := range baselines {
-		baselines[i].Watts += left[baselines[i].Under]
-	}
-	return baselines
-}
-
-// NeedLeftBy returns what those of a job's last tasks that have ended would need to start again.
-func (s *State) NeedLeftBy(job *Job) Load {
-	load := Load{}
-	for _, piece := range job.Placement {
-		node := s.Node(piece.Node)
-		if node == nil || node.Holds(job.ID, job.AttemptNumber) {
-			continue
-		}
-		need := site.Watts(piece.Slots.Count()) * s.StartNeed(&node.Hardware, job.Protected)
-		for _, limit := range s.CapsOver(node) {
-			load[limit] += need
-		}
-	}
-	return load
-}
-
 func (j *Job) baselines() []Baseline {
 	if j.Nominated == nil {
 		return nil
@@ -200,7 +168,7 @@ func (s *State) CurtailedOverdraft() Load {
 	return overdraft
 }
 
-// Overdraft returns by how much more than the [State.CurtailedOverdraft] a job may pass the caps, by its own baselines and some more.
+// Overdraft returns by how much more than the [State.CurtailedOverdraft] an urgent job may pass the caps, by its own baselines and some more.
 // It has a key for each cap that is short at those baselines. No job has the least level there, so this one need not fit beside what is [State.Claimable].
 func (s *State) Overdraft(job *Job, more []Baseline) Load {
 	if len(job.baselines())+len(more) == 0 {
@@ -233,8 +201,8 @@ func (s *State) mostStartNeed(job *Job) site.Watts {
 
 // withOverdraft returns a view of the State, not to be changed, in which the caps have as much more room as a job may pass them by.
 // It returns nil if the job may pass none.
-func (s *State) withOverdraft(job *Job, more []Baseline) *State {
-	overdraft, own := s.CurtailedOverdraft(), s.Overdraft(job, more)
+func (s *State) withOverdraft(job *Job) *State {
+	overdraft, own := s.CurtailedOverdraft(), s.Overdraft(job, nil)
 	var claimable Load
 	if len(own) > 0 && !s.MayBorrow(job) {
 		claimable = s.Claimable()

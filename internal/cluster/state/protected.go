@@ -1,10 +1,6 @@
 package state
 
-import (
-	"slices"
-
-	"splay/internal/base/site"
-)
+import "splay/internal/base/site"
 
 // MaxPowerLevel is far over any accelerator's peak. A higher level is likely to be meant for the whole job.
 const MaxPowerLevel site.Watts = 10_000
@@ -36,16 +32,12 @@ func (s *State) beyondLeast(node *Node) (watts site.Watts) {
 }
 
 // hasWattsFor reports whether the caps and the named limits have room for a start.
-func (s *State) hasWattsFor(start *Start, recovery *Recovery) bool {
+func (s *State) hasWattsFor(start *Start) bool {
 	job := s.Job(start.Job)
 	if job == nil {
 		return false
 	}
-	var baselines []Baseline
-	if recovery != nil && slices.Contains(recovery.Overdrawn, job.ID) {
-		baselines = s.RestartBaselines(job)
-	}
-	if view := s.withOverdraft(job, baselines); view != nil {
+	if view := s.withOverdraft(job); view != nil {
 		s = view
 	}
 	return s.affords(start.Placement, job) && s.limitsAfford(start.Placement, job.Protected)

@@ -54,8 +54,6 @@ type Recovery struct {
 	// Evictions make room for a job that is [Job.Restarting].
 	Evictions []Preemption `cbor:"1,keyasint,omitempty"`
 	Spares    []SetSpares  `cbor:"2,keyasint,omitempty"`
-	// Overdrawn are those of the command's starts that may use their [State.RestartBaselines].
-	Overdrawn []site.JobID `cbor:"3,keyasint,omitempty"`
 }
 
 // SetSpares replaces the [Attempt.SpareNodes] of a running attempt.
