@@ -1,6 +1,6 @@
-# Standing nodes: a design that is not built yet
+# Standing nodes
 
-A steady sealed node asks its server ten times a second or more, to change nothing. This entry has what a study of release 8071972e measured, and the design that follows from it. [What a sealed feeder no longer does](a-sealed-feeder-does-less.md) cleared the way.
+A steady sealed node asked its server ten times a second or more, to change nothing. On a sealed site of 4,000 nodes or more it now gives up its lease, asks once a second, and is called when something waits for it. The first two sections are from a study of release 8071972e. [What a sealed feeder no longer does](a-sealed-feeder-does-less.md) cleared the way. Figures are simulated unless they say live, and are of one run each.
 
 ## The roofline
 
@@ -25,26 +25,92 @@ Every sealed feeder rested, and a node asked once a second, or after 340 ms if i
 | goodput, four faults in the first ramp | 0.772 | | 0.756 | **0.712** |
 | a cut by a fifth comes into force | 0.9 s | | | **2.1 s** |
 
-Three asks a second while orders flowed brought 0.712 to 0.744. At one ask in 3 s the cut took 4.1 s, and broke its promise. So standing is not safe to ship without a call from the server, and costs goodput without better allocations. That is why no part of it is in the product.
+Three asks a second while orders flowed brought 0.712 to 0.744. At one ask in 3 s the cut took 4.1 s, and broke its promise. So standing is not safe to ship without a call from the server, and costs goodput without better allocations.
 
-## The design
+## What was built
 
-**The invariant: a standing node holds no more than its allocation, and takes an order only in the answer to its own ask, within that answer's term.** So the cap's proof and the corridor's stay as they are. Standing is a lapse that both sides have agreed to, and all its risks are of delay.
+**A standing node holds no more than its allocation, and takes an order only in the answer to its own ask.** So the cap's proof and the corridor's stay as they are, and all that standing can cost is time. A second invariant bounds that: **a standing node that its server awaits anything from is among that server's calls.**
 
-1. **Who stands.** The primary sets a new field of `lease.Grant`, the time to the next ask, to 1 s. It does so only if the keeper's ledger is open, no recount or trial is under way, the node has no order or task pending, and `corridor.Cost` of its report is within its allocation and its ceilings. The node obeys only if it has pledged none of its allocation, and has taken all of it. It draws each wait from 0.8 to 1 of that time. An agent of 0.5.0 skips the field, and goes on renewing.
-2. **No pledges there.** A node that is to stand is first told not to lend, and stands once its last pledge has ended. So no cover is kept for it. This is for each node, where the trial rested whole feeders, so a job that needs a loan goes on renewing.
-3. **The call.** It is a new kind of datagram, sealed with the node's key, which has only the server's boot and a counter. It makes the node ask at once, and at most once in 20 ms, so a replay or a deposed server can cost only an ask. It goes to the address of the last heartbeat, and is repeated every 50 ms until the node has asked. `agentd`'s `node.open` is where it arrives.
-4. **When to call.** For a new epoch, a lower part or ceiling, an assignment, a schedule, a trial, a linearizable read, and a plan that would change the node's setting. The last needs the keeper to run `propose` over the stored reports after each plan, but only when the plan's levels have changed. A new primary has no addresses, so each heartbeat also goes to the standby, which does not answer. A node whose heartbeat is unanswered for 100 ms renews as it does today.
-5. **Pacing.** A server spreads a feeder's calls over 100 ms. A cut then still has 1.9 s of its 2. A call to the whole site is 125,000 asks, which is what the servers' cores must be sized for, and not the heartbeat.
-6. **One rule of silence.** The trial added the heartbeat's length to ten thresholds by hand: in `allocator`'s `served`, `answers`, `spares`, `listen`, `callRoll`, `judgeLoans` and `takeBounds`, in `lease`'s recount and gaps, and in the keeper's `silent`. Give each node one instant by which it is next due, and count them all from that. A call brings that instant forward, so a recount waits no longer than today. A dead node is otherwise noticed up to 1 s later, which the restart of a giant must allow for.
-7. **Telemetry.** A heartbeat carries the node's ten samples of draw. The leader's sum of a sealed site is then a second late, which only its reports and its check of the ledgers use. A meter on a limit subtracts the nodes' draw of the same instant, so nodes beneath one do not stand.
-8. **Allocations by jobs.** On a feeder with idle nodes, a busy one's limit is above an equal allocation, so it would borrow for ever. Weigh allocations as protected jobs' are, and move them by the clearance. Resting without that cost 0.008.
-9. **The records.** `standing_nodes` counts the nodes that hold no lease by choice, and that a server in office has answered in the last 2 s. All others with no lease are lapsed, and only those earn the swing an allowance.
+| part | as built |
+|---|---|
+| who stands | The leader says in the contract that the site stands. Its feeders then rest, and any node whose pledge has ended has leave for 1 s. An agent of 0.5.0 never says that it can stand, and goes on renewing. |
+| the call | An empty sealed datagram with the stamp of the node's last request, repeated every 50 ms. One function says who is awaited. The keeper adds the nodes whose setting its plan would move by 1% of the peak. |
+| silence | Every wait for a node counts from the end of its leave, and a call ends the leave at once. |
+| telemetry | A heartbeat has the last ten draws. Each feeder keeps a running tally of their changes, and tells the sum of 1.1 s ago. |
+| the records | `standing_nodes` in `power.csv`. |
+| the scans | A calm standing feeder is summed up once a second, where it was 40 times for the loans and 10 for the corridor. A new epoch, a cut, a fault or a node's return stirs it. |
 
-## How to check it
+`TestStandingSearch` runs the mixed trials with standing forced on, and `test/model/standing.pml` has the call.
 
-- The spin model gains a node that stops asking at any time, which it nearly has, and a call that is lost, late or repeated. Its new property is that a recount ends, given fair calls.
-- The search's planted bugs are a node that stands on a loan, one that stands while pledged, an order in a call, a cut with no call, a new primary with no addresses, and a standing node that is counted as silent.
-- Build in the order 6, 3 with 4, 1 with 2, 7, 9, 8. The first two change nothing that a user sees, so the digests check them.
+## What it gains
 
-After standing, the allocators' scans are the bottleneck: with no requests at all, `callNodes` and `survey` took 21 µs for each node and second, and the target of 40,000 nodes to a core allows 25 in all.
+These are live runs of `tools/gigawatt` with one allocator, on four cores of a busy machine. Each figure is of 5 s with the giant running.
+
+| nodes | asks a second, each | allocator, µs for each node and second | so nodes to a core | packed agent, µs |
+|---|---|---|---|---|
+| 1,728, renewing | 10.0 | 292 | 3,400 | 796 |
+| 1,728, standing | 1.1 | 70 | 14,000 | 410 |
+| 3,456, standing (the first version) | 1.1 | 47 | 21,000 | 455 |
+| 5,184, standing | 1.1 | 35 | 29,000 | 350 |
+
+About 0.09 of a core is fixed, and each further node costs about 17 µs. That puts 40,000 nodes within one core, but **the most that was measured is 29,000 to a core**, since the agents filled the machine. The largest run lost leases for 3.9 s as it started, before it was sealed, and none once its nodes stood. At 1,728 nodes goodput fell from 0.723 to 0.714, with the slowest job at 0.82 and ballast at 12% in both.
+
+| simulated, 16 nodes | with renewals | with calls |
+|---|---|---|
+| a cut comes into force | 860 ms | 810 ms |
+| a linearizable read of eight nodes | 105 ms | 30 ms |
+| a cancelled job has ended | 210 ms | 160 ms |
+
+## What it costs, and why small sites do not stand
+
+| published scenario | goodput, renewing; standing | slowest job | swing, kW | ballast |
+|---|---|---|---|---|
+| one giant | 0.9466; 0.9465 | 0.931; 0.931 | 913; 909 | 12.5%; 12.5% |
+| two giants, rough cards | 0.9351; 0.9351 | 0.910; 0.910 | 138; 138 | 8.5%; 8.5% |
+| a giant's life | 0.7867; 0.7848 | 0.919; 0.914 | 968; 968 | 25.6%; 25.4% |
+| a giant starts | 0.7658; 0.7617 | 0.863; 0.859 | 30; 30 | 5.7%; 5.6% |
+| a giant fails in a storm (both break the grid's limit) | 0.7952; 0.7889 | 0.239; 0.236 | 74; 76 | 13.1%; 13.3% |
+| one of two giants ends | 0.6332; **0.6177** | 0.923; 0.923 | 959; 959 | 17.6%; 19.6% |
+| `tools/gigawatt`, 864 nodes, no fault | 0.7948; 0.7890 | 0.643; 0.673 | 782; 762 | 11.0%; 10.8% |
+| the same, four faults | 0.7694; 0.7635 | 0.546; 0.569 | 768; 759 | 12.4%; 11.5% |
+
+Of 17 published scenarios, 11 lost at most 0.0002. The rest have idle nodes or a changing cap, and lost 0.002 to 0.016, since a resting feeder lends nothing. With a quarter of its nodes idle, the gigawatt site's level was 0.666 where loans gave 0.734. Its giant ran 6.6 s after its submission where it had taken 3.7, and 20.3 s after a node's death where it had taken 18.7. These are of the first version.
+
+Under 4,000 nodes one core renews every lease, so standing would buy nothing for that price. Those sites go on lending, and `stand_from_nodes` moves the line. The price of the line is a path that small sites never take, so the searches force it on.
+
+## Overload: the first version failed
+
+At first a node that was awaited got no leave, and renewed by itself until it was not. That passed every search, whose servers take no time. These runs of 864 nodes on nine servers give each request 1.7 ms. For a server with three feeders of 72 nodes, that is as 10,500 nodes on one core.
+
+| version | nodes that stand, 40 s after the seal | a cut by a fifth is in force |
+|---|---|---|
+| An awaited node renews by itself. | 432 | 6.1 s |
+| Every node that can has leave, and an awaited one is called again. A server makes fewer calls while its queue is long. | 864 | 1.9 s |
+
+Late answers had sent the nodes to the standby and back, at three asks a move, and the leader moved their feeders too. A pace cannot stop that, since it reaches only the nodes that are answered. **The calls are now the flow control.** Three more changes came from overload.
+
+- **A standing node waits 200 to 400 ms before it asks again**, and disregards a standby that finds nothing wrong with its primary. With the usual 50 to 100 ms it repeated its ask while the first was still in the queue. On 400 nodes, with each server at three asks a node and second, a cut was not in force after 6 s. It now takes under 2 s.
+- **A standing feeder is not recounted for a late node's watts.** On 8,640 live nodes such recounts called every node, which made more of them late, for 20 s.
+- **An answer with leave lets a job start**, as a lease does. A giant's start or end had put a quarter of the site on leases.
+
+A site that is not sealed yet still renews. At 10,500 nodes to a core the lab's lift therefore failed, and the site was sealed near its floors: goodput was 0.48, where 3,700 nodes to a core gave 0.75.
+
+## Where the design was wrong, or was left
+
+- **Allocations by jobs are not built.** A protected job's allocation moves by a recount, and a recount calls the whole feeder. To do that at every job's start and end would cost more asks than standing saves. That is reasoning, and no trial. So a large site with many idle nodes loses what their loans gave.
+- **A feeder stands as a whole.** A cover keeps all the allocation of a node that has not pledged, so a borrower needs its idle neighbours renewing too. And the planner gives every job one level, so nearly all the busy nodes would borrow a little.
+- **No heartbeat goes to the standby.** That would double the steady load, and the standby is not always the next primary. A new primary waits one heartbeat longer before it takes a node for silent.
+- **A standing node declines the lease** that comes with each answer. It would otherwise have one for half of every second, and the records would flicker.
+- **The loans' sums are no running tallies.** They have some twenty terms, of which several change with the time alone. One look a second left all the scans at 6% of an allocator, so only the draw has a tally.
+- A site with a store, and a feeder beneath a meter, do not stand.
+
+## What the search found
+
+Both faults were older than standing, which only makes a sealed node live on its allocation more often.
+
+- A new agent on an idle node burnt ballast while it was not yet sure of its floor.
+- An order told the guard of an allocation that had just been eased down, while its limits still needed the higher one. They were up to 100 ms late.
+
+## What is left
+
+A heartbeat is still a whole request. Of an allocator's time, the kernel has 22%, the codec 17%, the leveller's record of the node 10%, Go's scheduler 10% and the keeper 5%. A short heartbeat with no claims would save most of the second and third. A site of 125,000 silent nodes also spent half of a server's time on their shortages, which are now judged once a second. That gain was not measured.

@@ -7,7 +7,7 @@ import (
 	"splay/internal/cluster/state"
 )
 
-// DefaultStandFrom is about as many sealed nodes as one core can renew the leases of. Standing nodes take a tenth of that, but
+// DefaultStandFrom is about as many sealed nodes as one core can renew the leases of. Standing nodes take an eighth of that, but
 // lend nothing, and a dead one is noticed later. So a smaller site goes on renewing: see journal/standing-nodes.md.
 const DefaultStandFrom = 4000
 
