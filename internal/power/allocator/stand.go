@@ -55,8 +55,12 @@ type onLeave struct {
 // late returns for how long the node has been due, counted from some instant of its latest request.
 func (n *node) late(now, since mono.Time) time.Duration { return now.Sub(since) - n.leave }
 
-// siteStands reports whether the leader would have the site's nodes stand. What a store allows them is mostly a loan.
-func (h *Host) siteStands() bool { return h.sealed() && h.contract.Stands && h.contract.Store == nil }
+// siteStands reports whether the leader would have the site's nodes stand. What a store gives them is mostly a loan,
+// but what it takes is none, and their heartbeats renew that.
+func (h *Host) siteStands() bool {
+	gives := h.sealed() && h.contract.Store != nil && h.contract.Store.Gives
+	return h.sealed() && h.contract.Stands && !gives
+}
 
 // heartbeat returns how much longer than a renewal any of the site's nodes may take to come to a Host that cannot call it.
 func (h *Host) heartbeat() time.Duration {
