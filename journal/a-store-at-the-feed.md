@@ -45,7 +45,7 @@ The rating needed little. A sealed node uses its bucket as any other does, and t
 
 ## Results
 
-Each cell is goodput and ballast, and then the store's losses, the slowest job, and the swing as a part of its budget. All are of seed 1, and no run with a store broke a promise. None spent over 0.6% of its energy from the store. The ten seeds that were asked for were not run. On seed 2, `two-giants-rough-store` gave 0.934, 4.1% with a late stop and 0.955, 1.2% without, and the first two rows were as here. `halvard-store` was not measured. On three seeds, `real-grid` burnt 1.1 to 2.0%, and `rough-twins-stall-store` 6.9% each time. The figures for `rough-store` and `rough-twins-stall-store` with no store are the study's.
+Each cell is goodput and ballast, and then the store's losses, the slowest job, and the swing as a part of its budget. All are of seed 1, and no run with a store broke a promise. None spent over 0.6% of its energy from the store. The ten seeds that were asked for were not run. On seed 2, `two-giants-rough-store` gave 0.934, 4.1% with a late stop and 0.955, 1.2% without, and the first two rows were as here. `halvard-store` gave 0.986 with no ballast, losses of 0.02%, a slowest job of 0.96 and a swing of 0.76 U. On three seeds, `real-grid` burnt 1.1 to 2.0%, and `rough-twins-stall-store` 6.9% each time. The figures for `rough-store` and `rough-twins-stall-store` with no store are the study's.
 
 | scenario | no store | stops late, as written | stops at once | target |
 |---|---|---|---|---|
