@@ -81,6 +81,8 @@ That wins a race, and proves nothing. A cut that the charges already fit has no 
 
 `TestDeadNodeSearch` no longer allows half a second after a cut, and passed 250 trials. On a sealed site with a narrow budget, the cut is confirmed only once the least draws have come down. A curtailment's "met" does not wait for the note.
 
+The first version also wrote the note as a healthy site started, and withdrew it 150 ms later. A new primary takes the nodes that have yet to come for dead, and the last of them are few. The note now waits until the others are due to give way, which is a second later, unless a cut is waiting. So a cut that needs no recount is not held back in that second, in which the standing cap has no room for the peak either.
+
 ## What it costs
 
 Nothing changes until a node has been dead for a second beside too few loans. Each scenario of outages that was run before and after gave the same records, byte for byte. Among them, on sites of 500 to 2,048 nodes:

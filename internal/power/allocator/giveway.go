@@ -147,7 +147,7 @@ type givingWay struct {
 
 // deaths returns what the leader's notes are to follow.
 func (w *givingWay) deaths() lease.Deaths {
-	return lease.Deaths{Few: w.fewSince != 0, GivenWay: w.due && !w.awaited}
+	return lease.Deaths{Few: w.fewSince != 0, Due: w.due, GivenWay: w.due && !w.awaited}
 }
 
 // givenUp is what a node or a feeder gives up. A job's start moves its node's watts to a later stake, so that node is to give up

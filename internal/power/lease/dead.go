@@ -15,7 +15,7 @@ import (
 //
 // The note is made ahead of any cut, so it also holds back one that needs no recount. With no dead node there is none.
 //
-//	0       a node counts as dead, and the leader notes the cap of 28 kW
+//	0       a node has counted as dead for a second, and the leader notes the cap of 28 kW
 //	9 s     a cut to 20 kW is ordered; the shares fall, and the servers begin to take more from the other nodes
 //	9.6 s   no node has watts that it was told to give up, and the leader notes 20 kW
 //	9.9 s   the recounts end, and the cut is in force
@@ -27,7 +27,9 @@ const judgedWithin = 400 * time.Millisecond
 type Deaths struct {
 	// Few says that some nodes are dead, and so few that the others give way for them.
 	Few bool
-	// GivenWay says that they have begun to, and that no node still has watts which it is to give up.
+	// Due says that this has lasted, so that they have begun to. The last nodes to come to a new primary are a few dead ones for a moment.
+	Due bool
+	// GivenWay says also that no node still has watts which it is to give up.
 	GivenWay bool
 }
 
@@ -80,6 +82,8 @@ func (w *roomWatch) next(now mono.Time, row bounds.Row, shares, inForce, noted s
 	switch {
 	case !deaths.Few:
 		watts = 0
+	case noted == 0 && !deaths.Due && inForce <= row.Present:
+		watts = 0 // The nodes may only be late, and no cut is waiting.
 	case noted == 0:
 		watts = inForce
 	case deaths.GivenWay && lasted(now, w.fitted, judgedWithin):

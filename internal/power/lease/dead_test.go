@@ -43,3 +43,26 @@ func TestACutThatNeedsNoRecountWaitsForRoomBesideDeadNodes(t *testing.T) {
 	notes(0, 0)
 	expect("with no dead node", 7000, 6000)
 }
+
+func TestNodesThatMayOnlyBeLateAreNotedOnlyForACut(t *testing.T) {
+	const inForce = 1000
+	for name, c := range map[string]struct {
+		deaths             Deaths
+		cap, noted, wanted site.Watts
+	}{
+		"late":                 {Deaths{Few: true}, inForce, 0, 0},
+		"late during a cut":    {Deaths{Few: true}, 800, 0, inForce},
+		"dead":                 {Deaths{Few: true, Due: true}, inForce, 0, inForce},
+		"late to a new leader": {Deaths{Few: true}, inForce, inForce, inForce},
+	} {
+		var watch roomWatch
+		book := Book{Cap: c.cap, InForce: inForce}
+		got := c.noted
+		if watts, due := watch.next(1, book.Bound(), inForce, inForce, c.noted, c.deaths); due {
+			got = watts
+		}
+		if got != c.wanted {
+			t.Errorf("%s: %v is noted, and not %v", name, got, c.wanted)
+		}
+	}
+}
