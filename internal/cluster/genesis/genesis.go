@@ -42,6 +42,9 @@ type Site struct {
 	Demo bool
 	// Wiring lists the nodes that may enrol.
 	Wiring state.Wiring
+	// Unstarted puts the Wiring in force at once, since none of the Nodes has run yet. Otherwise it is as if they had been running
+	// before it was set: each counts at its peak until it is heard, and its neighbours have only what that leaves.
+	Unstarted bool
 	// Behind founds a simulated site as a release would that is that many versions before [state.Newest].
 	Behind state.Version
 }
@@ -96,6 +99,9 @@ func Build(g Site) (*state.State, error) {
 	apply(g.At, state.Command{SetCap: &state.SetCap{Watts: g.Cap, Surge: g.Surge}})
 	if len(g.Wiring.Racks) > 0 || g.Wiring.Store != nil {
 		apply(g.At, state.Command{SetWiring: &g.Wiring})
+	}
+	if wiring := s.Book().Wiring; g.Unstarted && wiring.Fitting() {
+		apply(g.At, state.Command{Fit: &state.Fit{Changed: wiring.Changed}})
 	}
 	appointWitnesses(s)
 	if g.Swing != nil {
