@@ -89,7 +89,7 @@ The last row is the limit that the checker left standing: a reboot, no other sou
 ## What is left
 
 - A single controller that hears no node that remembers cannot tell a power cut from a fast clock. So after 125 s with its agent stopped too, a curtailment of 50 s held again, where 0.5.0 takes it to be over. The nodes' wall clocks could vouch for the controller's, but only if they were up within its wait, so that was not built.
-- The doubt is not stored. If a lone controller restarts a second time before any node has called, the nodes must call within that start's wait.
+- The doubt is not stored. If a lone controller restarts a second time before any node has called, the nodes must call within that start's wait. An independent reader (a model) showed it in simulation: with nodes that called 40 s after the second start, a curtailment and a token stayed two hours early, and a job began early. It is a known issue.
 - A late step does not undo what was decided by the wrong clock meanwhile: a token was refused, and a running job is billed for the step.
 - With no node that remembers, a single controller that has rebooted believes its own clock for tokens, jobs' times and curtailments to come, unless the log contradicts it. So do two or more that agree.
 - A date that has been kept by both clocks stays that much longer when the clock is mended. An operator can end the curtailment.

@@ -177,3 +177,14 @@ func TestAJobDoesNotBeginBeforeItsDateUnderAFastSiteClock(t *testing.T) {
 		t.Error("the job has not started a minute after its date")
 	}
 }
+
+// The nodes remember the time, and one start fewer would let them correct it: see TestALateNodeMovesOnlyTheDatesOfBeforeTheReboot.
+func TestALateNodeMovesTheDatesThoughTheControllerHasRestartedAgain(t *testing.T) {
+	w, due, heal := restartFast(t, scenario.PowerOff, 0, false)
+	w.At(w.Now()+time.Second, w.Hit(scenario.Kill, ControllerProcess(1)))
+	w.RunUntil(w.Now() + 40*time.Second)
+	heal()
+	w.RunUntil(w.Now() + 10*time.Second)
+	wrong := misdated(w, "before", due)
+	openbug.Expect(t, "a lone controller's doubt about its clock is not stored", wrong != nil, "%v", wrong)
+}
