@@ -181,3 +181,17 @@ Other independent checkers (models) judged these.
 | The check of records, in a live run on several machines | Eased and warranted | Its limit is the same, and it still catches lost, doubled or invented work. But a gang now counts by the mean of its plants, so it no longer catches two plants that disagree on one gang's progress. |
 | The fault searches' rule that a finished job never runs again | Eased and warranted | A job that consents may run again if it has lost a node, which could not report that it had finished. Overlaps still fail. The exemption is wider than it need be, and 1,050 trials never used it. |
 | `TestATrainerGetsOneSignalFromAWrapperThatHidesWhatItDoes` | Eased and warranted | Its grace went from 3 s to an hour, which a new case needs, and it must now pass. It no longer shows that the signal comes promptly. That can take 2.5 s. |
+
+An independent reader (a model) judged the existing tests that seven more commits changed, by reading unless a run is named. 6147e37d and efba4552 changed no test.
+
+| test | verdict | reason |
+|---|---|---|
+| `TestOneFastClockSkipsNoCurtailmentThatIsStillToCome` (79840f79) | Stricter | It was expected to fail. It keeps its trigger, adds a reboot, and asserts the right result. |
+| The six tests of `wallclock_test.go` that use `restartWith` (79840f79) | As strict | They now switch the machine off, which loses the boot clock as a kill used to. No assertion changed, and all six also passed when run with the former kill. |
+| `TestALoneControllerWaitsForNodesThatAreLateToTellTheTime` and `TestACurtailmentThatEndedInAPowerCutStaysOver` (79840f79) | As strict | They too switch the machine off. With the wait of 30 s taken out, the first still failed, though only by its second check, since the late step now mends the other case. |
+| The planted bug `clock-seeded-by-one-machine` (79840f79) | As strict | It disables the same branch, which is now a case of a switch. |
+| `TestBenchMeasuresJobsThatFailAcrossMachines` (538186df) | As strict | Its body moved to a function that a new test shares, with the same command and checks. |
+| `BenchmarkFloodsOfEvents` (0c0eba6a) | As strict | It lists the same nodes by another call. |
+| `TestAWrongImageOrMountIsRefused` (78bc0558) | As strict | It has the same six cases, in a fixed order. |
+| `TestAGangRestartsUnderACapThatWasCutWhileItRan` (97e0659a) | Eased and warranted | It is expected to fail again, exactly as before 181af827, and has its row in the known issues. The mend was withdrawn because it failed the check of promise 3, and that check was rightly left alone. Users lose the restart. |
+| `TestGangsThatFailTogetherAllRestartUnderACapThatWasCut` (deleted in 97e0659a) | Eased and warranted | It came with the withdrawn mend, and is a case of the same open bug. But no test keeps its trigger, so the next mend should bring it back. |
