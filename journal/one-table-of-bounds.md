@@ -62,7 +62,7 @@ The 1,366 digests were equal across the switch, but for one whose test sent its 
 
 ## A new kind
 
-On a scratch branch, its author added a second cap on the site, for a cooling plant. It took 16 lines in five files: the kind, a stored field, the row with its setter, the command, and its case in the applier. The grants came down to it, its row was in force after the recount and not before, a floor and a job that it had no room for were refused, and under the floors it was handed to the planner of shedding. No reader who wrote none of this has tried it yet.
+On a scratch branch, its author added a second cap on the site, for a cooling plant. It took 16 lines in five files: the kind, a stored field, the row with its setter, the command, and its case in the applier. The grants came down to it, its row was in force after the recount and not before, a floor and a job that it had no room for were refused, and under the floors it was handed to the planner of shedding. An independent reader (a model) has since [needed a sixth](a-strangers-reading.md), for admission beside a curtailment.
 
 That is the bound. An operator's order for it needs what every order needs, whatever it orders: an event, which a test insists on, a subject for tickets, a call of the API and a command. And only the whole site can have a second figure that recounts keep. A bound on some racks is a named limit.
 

@@ -27,11 +27,15 @@
 // For a second figure on the whole site, such as the rating of its cooling plant:
 //
 //  1. Add a [Kind] to kind.go, with [Recounts] as its enforcer.
-//  2. Store its figure in a field of lease.Book.
+//  2. Store its figure in a field of lease.Book, which is the part of the state that allocators see. Give it cbor, since and wire tags.
 //  3. Add its row to SiteBounds in lease/bounds.go, and a method that stores the figure and calls followOrders.
-//  4. Add a command to state.Command, and have state/apply.go call that method inside a WatchCap, as setCap does.
+//  4. Add a command to state.Command, and have state/apply.go call that method. Call Book.WatchCap before it, and
+//     the function which that returns after it, as setCap does in state/power.go.
+//  5. Look at the callers of Book.Ordered, which is the cap alone. CurtailedOverdraft in state/overdraft.go must go by the lowest
+//     standing bound, or a curtailment lets jobs start over the new one. Book.Hurries, countIdle and beneathCap also know only the cap.
 //
-// The grants then come down to it, jobs are admitted under it, floors that it has no room for are refused, jobs are shed if it is
+// The Book folds the lowest such bound into its Cap, which both the leases and admission read.
+// So the grants come down to it, jobs are admitted under it, floors that it has no room for are refused, jobs are shed if it is
 // under the floors, and its row says when it is in force. Like any order, the command then needs an event and a call of the API.
 // A bound on some racks needs no code: it is a named limit of the wiring.
 package bounds

@@ -59,6 +59,17 @@
 // No lease bounds a failed accelerator. So the leader notes in the Book what each feeder's may
 // cost, and a lower cap also waits until it has room for those watts.
 //
+// # The figures of a cap
+//
+// A cut reaches these in turn:
+//
+//	[Book.Ordered]    what the operator ordered; the API's orders come through [Book.ForceCap]
+//	Book.Cap          what grants and admission go by: the lowest of that, any other bound that
+//	                  recounts keep, and a curtailment, but never under the floors
+//	Book.InForce      what the grants are known to fit
+//	[Book.Confirmed]  what also has room for unseen accelerators and for dead nodes;
+//	                  an operator is told that a cap is in force only by this
+//
 // # Allocations
 //
 // A node with no lease may draw its allocation, which allocation.go keeps within the charge. It lends that while it has
