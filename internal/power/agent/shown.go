@@ -22,6 +22,9 @@ type Shown struct {
 	// Most is its highest reading. A job that has shown no Rest has nothing else to recall.
 	Most float64
 	Work Work
+	// Watched is when an agent first read it. A set-up that was timed from a later agent's start would seem
+	// short, and the next attempt would be ended as hung for taking just as long.
+	Watched mono.Time
 }
 
 // Shown returns what the running tasks have shown, for the next agent's Config.
@@ -31,7 +34,7 @@ func (a *Agent) Shown() (shown []Shown) {
 	}
 	for i := range a.tasks {
 		if t := &a.tasks[i]; (t.rest > 0 || t.most > 0) && !t.ended {
-			shown = append(shown, Shown{t.Job, t.Attempt, t.highest, t.rest, a.demand.Claims[i].Swing, t.duty, t.most, t.lull.known()})
+			shown = append(shown, Shown{t.Job, t.Attempt, t.highest, t.rest, a.demand.Claims[i].Swing, t.duty, t.most, t.lull.known(), t.lull.first})
 		}
 	}
 	return shown
@@ -43,6 +46,7 @@ func (a *Agent) recall(now mono.Time, t *task, claim *level.Claim) {
 		s := &a.shown[i]
 		t.most = s.Most
 		t.lull.recall(s.Work)
+		t.lull.first = s.Watched
 		if s.Rest == 0 {
 			return
 		}
