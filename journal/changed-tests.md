@@ -195,3 +195,13 @@ An independent reader (a model) judged the existing tests that seven more commit
 | `TestAWrongImageOrMountIsRefused` (78bc0558) | As strict | It has the same six cases, in a fixed order. |
 | `TestAGangRestartsUnderACapThatWasCutWhileItRan` (97e0659a) | Eased and warranted | It is expected to fail again, exactly as before 181af827, and has its row in the known issues. The mend was withdrawn because it failed the check of promise 3, and that check was rightly left alone. Users lose the restart. |
 | `TestGangsThatFailTogetherAllRestartUnderACapThatWasCut` (deleted in 97e0659a) | Eased and warranted | It came with the withdrawn mend, and is a case of the same open bug. But no test keeps its trigger, so the next mend should bring it back. |
+
+Another independent tester (a model) judged the tests that changed with the replacement of witnesses, the peek and the second slow logger.
+
+| test | verdict | reason |
+|---|---|---|
+| `TestSlowLogsOfAJobsManyNodesAreNotTakenForTwins` | Eased and warranted | Seven of its twelve honest jobs may now be refused. Their logs could as well hold a second logger, so the choice is between asking and counting a node twice with no word. The refusal must name `--separate`, and every job must then pass. Logs made by the manual's command are never asked about. Those made once a second with no uuids [often are](bugs/logs-that-allow-two-readings.md), on nodes of up to four cards. |
+| `TestAJobThatCrashesOnOneRankAfterEachMinuteWaitsForAnotherNodeOnlyOnce` | As strict | Its wait for the restart returned at once, so an attempt that had waited crashed within its minute. It now has the trigger that its name gives, and still demands exactly one wait. |
+| `TestAJobOutlivesItsNodeLongAfterMostOfItsWitnessesHaveGone` and `TestAJobThatStartsOnTheFirstNodesToCallGetsWitnessesOnceTheOthersHave` | Stricter | They were expected to fail. The first now loses all of its other witnesses, and has 15 s and not two minutes, though the test itself confirms each new panel. The second demands three witnesses and then five. |
+| `TestASecondLoggerIsFoundAmongNodesWhoseCardsAllDrawAlike`, `TestAHangIsEndedThoughBallastDrawsWhatTheJobDid`, `TestAHangIsEndedAfterAllOfItsAgentsRestart` and `TestALostNodeKeepsAGridsLimit` | Stricter | They were expected to fail, and now assert the right result with the same triggers or more. |
+| The searches of `vouch`, of witnesses and of restarts, and the planted bugs that followed their code | As strict | Their checks stand. After a restore the searches now have each task read its panel, as a real agent does. |

@@ -54,7 +54,9 @@ The site's kept goodput is lower than before, since small jobs that never fail u
 
 The feed is flat to 3 kW of 432 through the crash and the hang. After the death it falls by the dead node's 8 kW, and by about 23 kW more for the last 3 s before the restart. That is within the site's limits, and we have not found its cause. With no spare and a node that is back after 100 s, the giant restarts 1.2 s later, and loses nothing to the corridor.
 
-In `giant-fails-in-a-storm.json` the giant has three attempts. At first the limit for 5 s was passed by 3 to 7% as the first node died, because the corridor used all of it. It now leaves one node's base and allocation unused under each of a grid's limits, unless that is over a fifth of the limit. At 28% of it, on accelerators with no throttle flags, the narrower corridor hid a job and slowed it to 0.73. Here that is 8 kW of 43.2, and on a large site it is next to nothing. A node's whole peak, 10.4 kW, was tried first, and made a giant's start wait for 17.8 s where it now waits 12.2 s. The storm then uses 88% of the limit, where it used 103%. In `giant-fails` the ballast rises from 10.5% to 11.0%, and the giant still keeps 2,972 s of work. The storm's second restart takes 18.6 s, since the spare's rank then waits 5.7 s for the corridor. We have not traced why.
+In `giant-fails-in-a-storm.json` the giant has three attempts. At first the limit for 5 s was passed by 3 to 7% as the first node died, because the corridor used all of it. It now leaves one node's base and allocation unused under each of a grid's limits, unless that is over a fifth of the limit. At 28% of it, on accelerators with no throttle flags, the narrower corridor hid a job and slowed it to 0.73. Here that is 8 kW of 43.2, and on a large site it is next to nothing. A node's whole peak, 10.4 kW, was tried first, and made a giant's start wait for 17.8 s where it now waits 12.2 s. The storm then uses 88% of the limit, where it used 103%. In `giant-fails` the ballast rises from 10.5% to 11.0%, and the giant still keeps 2,972 s of work. The storm's second restart takes 18.6 s, since the spare's rank then waits 5.7 s for the corridor.
+
+An independent tester (a model) traced that wait in the ledger. In the 8 s between the attempts, the corridor's lower sum falls by 27 kW, and the last 12 kW of that come 2 s before the restart. Opening the giant's accelerators then takes the upper sum to 34.9 kW above that low point, where the window of 5 s now allows 35.2. The last 1.9 kW of the start do not fit until the low point has left the window. The 8 kW that are kept for a lost node would have covered them. So the wait is one window, and the mend would be to hold the least draws of a gang that is about to restart. That has not been tried.
 
 ## Wrong guesses
 

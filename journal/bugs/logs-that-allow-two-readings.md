@@ -29,3 +29,15 @@ These are of 40 made-up jobs in each row, with a noise of 0.5% and readings twic
 | 1 | 0.3% | 40, 40 | 0, 0 | 31, 40 |
 
 So the bug was wider than its row: on nodes of one card, no second logger had been found among a job's nodes. The cost is `--separate` for such jobs. Logs with uuids, with host names, from one collector, or at the manual's ten readings a second are never asked about.
+
+An independent tester (a model) found that the cost is wider where a limit holds all cards at one draw. These made-up logs were read once a second for three minutes, with three jobs in each case. The idle draws differed by 2%, and so did the busy ones of cards that were not held.
+
+| honest job | refused at a noise of 0.5% | at 2% |
+|---|---|---|
+| 16 nodes of 8 cards | 0 | 0 |
+| 16 nodes of 8 cards, held | 0 | 1 |
+| 16 nodes of 4 cards, held | 1 | 3 |
+| 8 nodes of 2 cards, held | 3 | 3 |
+| 4 nodes of one card | 1 | 1 |
+| 16 nodes of one card | 3 | 3 |
+| 4 nodes of one card, held, all alike, and read ten times a second | 0 | 0 |
