@@ -205,3 +205,14 @@ Another independent tester (a model) judged the tests that changed with the repl
 | `TestAJobOutlivesItsNodeLongAfterMostOfItsWitnessesHaveGone` and `TestAJobThatStartsOnTheFirstNodesToCallGetsWitnessesOnceTheOthersHave` | Stricter | They were expected to fail. The first now loses all of its other witnesses, and has 15 s and not two minutes, though the test itself confirms each new panel. The second demands three witnesses and then five. |
 | `TestASecondLoggerIsFoundAmongNodesWhoseCardsAllDrawAlike`, `TestAHangIsEndedThoughBallastDrawsWhatTheJobDid`, `TestAHangIsEndedAfterAllOfItsAgentsRestart` and `TestALostNodeKeepsAGridsLimit` | Stricter | They were expected to fail, and now assert the right result with the same triggers or more. |
 | The searches of `vouch`, of witnesses and of restarts, and the planted bugs that followed their code | As strict | Their checks stand. After a restore the searches now have each task read its panel, as a real agent does. |
+
+Another independent tester (a model) judged the changes to probes, ramps, dead nodes, ballast and a lone controller's clock.
+
+| test | verdict | reason |
+|---|---|---|
+| `TestAStallInARampKeepsTheBudget`, `TestALostNodeKeepsAGridsLimit` and `TestOneFastClockSkipsNoCurtailmentThatIsStillToCome` | Stricter | They were expected to fail, and now assert the right result on the same triggers. The last adds a power cut. What is left of the second and the third has new tests that are expected to fail. |
+| `TestTheLastStepsOfARampBesideAWideJobKeepTheBudget` | Stricter, on fewer seeds | It looked for a break in up to 200 seeds, and now demands none in three, with a bound on the dip too. Seed 2 fails on the earlier code, with a dip of 19 kW. Seeds 1 to 11 dip by 2.7 kW at most. |
+| `TestDeadNodeSearch` and `TestACutLeavesRoomForADeadNodesPeakAsSoonAsItIsInForce` | Stricter | The half second after a cut is gone, and the four seeds must now pass. |
+| The tests of the wall clock that call `restartWith` or `restartUnheard` | As strict | They now cut the machine's power where they killed the process. That loses the new boot clock, so they still test the wall clock alone. The planted bug only follows its code. |
+| `TestALandingPutsItsLeastDrawOut` and `TestBallastIsToldFromTheOpeningDipsOfJobsOfOneAccelerator` | As strict | One passes a new argument, and the other names its shape. |
+| The known issue of opening dips, moved from the wrong answers to the assumptions | Eased without warrant, and moved back | A job's draw is now marked as an estimate, but its bill is not. `splay jobs`, `splay describe` and `splay usage` show a plain energy that is up to 5% too low, and no part has failed. |
