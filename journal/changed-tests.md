@@ -172,6 +172,14 @@ An independent checker (a model) judged these, by reading unless a run is named.
 
 These are as strict as before: the tests of usage, of the stored fields and of released directories, the lists of calls, commands, roles and readers of the wall clock, `TestBadWorkIsRefused`, `TestEveryOptionThatTheLastReleaseLacksWaitsForTheUpgrade`, the agent's `works_test.go`, the storms of `consensus`, the rigs of `admit` and `runner`, and the planted bugs that followed their code. No existing test of `level`, `ramp` or `shed` changed. The test of a trainer behind a wrapper, and the searches' rule for a job that consents to run again, were left to other testers.
 
+An independent tester (a model) judged those that sign-in and the late signal changed.
+
+| test | verdict | reason |
+|---|---|---|
+| `TestATrainerThatCannotBeTracedGetsTheSignalThatItsWrapperKeeps` and `TestATrainerGetsTheSignalThatALauncherOfItsOwnExecutableIgnores` | Stricter | They were expected to fail, and must now pass with the same triggers. They wait a minute and not 4 s, which a grace of an hour still tells from a late signal. The first claimed to see a second signal, but [its debugger dropped that](bugs/sessions-and-sign-ins-under-a-tester.md). The tester mended the debugger, and it still passes. |
+| `TestEachRoleMayMakeOnlyItsOwnCalls` | As strict | Callers with no token gain only the three calls of a sign-in, and `SignOut` needs a token. Every older call keeps its roles. |
+| `TestEveryChangingCallLeavesItsEventOnce`, and the lists in `order_test.go` | As strict | `SetProvider` gains a check in each. `FinishSignIn` and `SignOut` are exempt, and each left one event on real processes. Neither can undo a later change. |
+
 Other independent checkers (models) judged these.
 
 | test | verdict | reason |

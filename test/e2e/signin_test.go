@@ -40,3 +40,31 @@ func TestASignInIsRenewedThroughTheLeadersDeath(t *testing.T) {
 	f.shows("logout --config ada.yaml", "signed out")
 	f.shows("whoami --config ada.yaml", "run `splay login`")
 }
+
+func TestASessionOutlastsAChangeOfGroupsUntilItsUserMayOnlyLook(t *testing.T) {
+	provider := apitest.StartProvider(t, map[string][]string{"eve": {"ml"}})
+	s := newSessionSite(t)
+	s.write("idp.pem", provider.Described(0).GetCa())
+	const groups = "{ml: {projects: [llm]}, sre: {role: operator}, finance: {role: viewer}}"
+	s.write("provider.yaml", fmt.Sprintf("issuer: %s\nclient_id: splay\nca_file: idp.pem\nttl: 20s\ngroups: %s\n", provider.URL, groups))
+	s.run("provider set provider.yaml")
+	s.run("projects set llm")
+	login := s.start("login" + as("eve"))
+	asks := regexp.MustCompile(`approve the code (\w+): `)
+	s.eventually("it asks for approval", func() bool { return asks.MatchString(login.output()) })
+	provider.Approve(asks.FindStringSubmatch(login.output())[1], "eve")
+	s.check(login.cmd.Wait())
+
+	s.run("submit --gpus 1" + as("eve") + "-- sleep 600")
+	s.shows("exec 1"+as("eve")+"-- echo in", "in\n")
+	entered := s.launch(s.command(t.Context(), "exec 1"+as("eve")+"-- sh -c", "echo entered; exec sleep 600"))
+	s.eventually("the command runs", func() bool { return strings.Contains(entered.output(), "entered") })
+	for _, move := range []struct{ group, role string }{{"sre", "operator"}, {"finance", "viewer"}} {
+		provider.Change(func(b *apitest.Behaviour) { b.Groups = map[string][]string{"eve": {move.group}} })
+		s.shows("whoami"+as("eve"), move.role)
+	}
+	s.eventually("the session ends", func() bool { return strings.Contains(entered.output(), "the session has ended") })
+	if !strings.Contains(entered.output(), "the role viewer may not enter a job") {
+		t.Error(entered.output())
+	}
+}

@@ -21,14 +21,15 @@ type Kind byte
 
 // The kinds. Their numbers are sent.
 const (
-	Start    Kind = iota + 1 // a [Request]
-	Input                    // bytes for the command or the port
-	InputEnd                 // there will be no more of those
-	Resize                   // a [Terminal]
-	Output                   // bytes from the command or the port
-	Errors                   // bytes of the command's standard error
-	Beat                     // nothing; from a task, it says that the command has started and that the link is alive
-	End                      // an [Ending]
+	Start     Kind = iota + 1 // a [Request]
+	Input                     // bytes for the command or the port
+	InputEnd                  // there will be no more of those
+	Resize                    // a [Terminal]
+	Output                    // bytes from the command or the port
+	Errors                    // bytes of the command's standard error
+	Beat                      // nothing; from a task, it says that the command has started and that the link is alive
+	End                       // an [Ending]
+	OutputEnd                 // a port will send no more, but takes Input until an InputEnd
 )
 
 const (

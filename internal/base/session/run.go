@@ -21,6 +21,8 @@ func (c *Conn) Resize(rows, columns uint16) error {
 
 // Run is the user's end of a session. It copies until the command has exited, and returns its exit code, or until
 // the port's connection has closed. It closes the session. A read of stdin may outlast it.
+//
+// If a port closes only its output, so does a stdout that has a CloseWrite, and the copying of stdin goes on.
 func (c *Conn) Run(ctx context.Context, stdin io.Reader, stdout, stderr io.Writer) (exitCode int, err error) {
 	defer c.Close()
 	defer context.AfterFunc(ctx, func() { c.Close() })()
@@ -48,6 +50,8 @@ func (c *Conn) Run(ctx context.Context, stdin io.Reader, stdout, stderr io.Write
 			_, err = stdout.Write(payload)
 		case kind == Errors:
 			_, err = stderr.Write(payload)
+		case kind == OutputEnd:
+			c.endOutput(stdout)
 		case kind == End:
 			var ending Ending
 			err = json.Unmarshal(payload, &ending)
@@ -59,5 +63,12 @@ func (c *Conn) Run(ctx context.Context, stdin io.Reader, stdout, stderr io.Write
 		if err != nil {
 			return 0, err
 		}
+	}
+}
+
+// endOutput passes on the end of a port's output. A user who cannot be told of it could wait for ever, so their session ends.
+func (c *Conn) endOutput(stdout io.Writer) {
+	if socket, isSocket := stdout.(interface{ CloseWrite() error }); !isSocket || socket.CloseWrite() != nil {
+		go func() { _ = c.Send(InputEnd, nil) }() // It may have to wait behind input. A link that fails shows at the next frame.
 	}
 }

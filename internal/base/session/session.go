@@ -13,7 +13,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"unicode/utf8"
 )
 
 // Request says what a session is for.
@@ -58,6 +60,8 @@ func (r *Request) Check() error {
 		return errors.New("command: its first word is empty")
 	case strings.ContainsRune(words, 0):
 		return errors.New("command: has a NUL")
+	case slices.ContainsFunc(r.Command, func(word string) bool { return !utf8.ValidString(word) }): // JSON would alter it
+		return errors.New("command: has a word that is not valid UTF-8")
 	}
 	if size := len(encode(r)); size > MaxPayload {
 		return fmt.Errorf("command: takes %d bytes; the limit is %d", size, MaxPayload)

@@ -82,6 +82,7 @@ func TestBadRequestsAreRefused(t *testing.T) {
 		"no terminal":  {Detach: true, Terminal: &Terminal{}},
 		"is empty":     {Command: []string{""}},
 		"NUL":          {Terminal: &Terminal{Name: "x\x00"}},
+		"UTF-8":        {Command: []string{"rm", "caf\xe9"}},
 		"the limit is": {Command: []string{strings.Repeat("x", MaxPayload)}},
 	} {
 		if err := request.Check(); err == nil || !strings.Contains(err.Error(), cause) {

@@ -129,7 +129,9 @@ func (s *service) admit(next connect.ServerFunc) connect.ServerFunc {
 		}
 		info, _ := connect.CallInfoForServerContext(ctx)
 		who, err := s.identify(ctx, info.RequestHeader().Get("Authorization"))
-		if err != nil {
+		// A sign-in that has expired comes back once the provider does, so its bearer must still be able to end it.
+		signsOut := who.SignedIn && spec.Procedure == pb.SplaySignOutProcedure
+		if err != nil && !signsOut {
 			return s.doubt(ctx, err)
 		}
 		countConnection(ctx, who)
@@ -167,7 +169,7 @@ func (s *service) admit(next connect.ServerFunc) connect.ServerFunc {
 		if err := s.vouchFor(ctx, who.Claims, spec.Procedure, kind == submitting || kind == managing); err != nil {
 			return err
 		}
-		if err := s.checkExpiry(ctx, who.Claims); err != nil { // It may have waited for this controller to learn the time.
+		if err := s.checkExpiry(ctx, who.Claims); err != nil && !signsOut { // It may have waited for this controller to learn the time.
 			return err
 		}
 		stream = weighedBy(ctx, who.pass, spec.Procedure, stream)
@@ -188,6 +190,7 @@ func (s *service) admit(next connect.ServerFunc) connect.ServerFunc {
 	}
 }
 
+// identify returns who bears a token. If only its expiry is in question, it returns both the caller and an error.
 func (s *service) identify(ctx context.Context, authorization string) (caller, error) {
 	scheme, token, _ := strings.Cut(authorization, " ")
 	if !strings.EqualFold(scheme, "Bearer") {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -100,12 +101,19 @@ func (s *service) admitSession(ctx context.Context, authorization string) (calle
 		return who, s.doubt(ctx, err)
 	}
 	countConnection(ctx, who)
-	if !slices.Contains(users, who.Role) && who.Role != auth.Node {
-		return who, denied("a token with the role %s may not enter a job", who.Role)
+	if err := checkSessionRole(who.Role); err != nil {
+		return who, err
 	}
 	who.showsReads = who.Role != auth.Node
 	who.pass, err = s.gate.enter(who.Claims, relaying)
 	return who, err
+}
+
+func checkSessionRole(role auth.Role) error {
+	if !slices.Contains(users, role) && role != auth.Node {
+		return denied("a token with the role %s may not enter a job", role)
+	}
+	return nil
 }
 
 // reachTask checks a request, links to its task and records it, in that order. It fills in the request's attempt.
@@ -240,7 +248,9 @@ func (s *service) awaitLossOfStanding(ctx context.Context, who caller) string {
 			_, err = s.identify(ctx, who.authorization) // its key may have been dropped, or its time may be up
 		}
 		if err == nil {
-			err = standing(who.Claims, now.State)
+			// A sign-in's rights change with its groups. The job is still its bearer's own, whatever their projects are.
+			claims := current(who.Claims, now.State)
+			err = cmp.Or(standing(claims, now.State), checkSessionRole(claims.Role))
 		}
 		switch {
 		case ctx.Err() != nil:

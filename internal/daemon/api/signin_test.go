@@ -12,6 +12,7 @@ import (
 	pb "splay/api/splayv1"
 	"splay/client"
 	"splay/internal/base/auth"
+	"splay/internal/cluster/signin"
 	"splay/internal/lab/apitest"
 	"splay/internal/lab/sim"
 )
@@ -216,4 +217,14 @@ func TestAWrongProviderIsRefusedWithItsCause(t *testing.T) {
 	if kept.GetIssuer() != c.provider.URL || !slices.Contains(kept.GetScopes(), "offline_access") {
 		t.Errorf("the site has %v", kept)
 	}
+}
+
+func TestASignInCanBeEndedWhileTheProviderIsDown(t *testing.T) {
+	c := startCompany(t, signin.MinTTL)
+	ada := c.signIn("ada")
+	c.provider.Change(func(b *apitest.Behaviour) { b.Hangs = true })
+	c.await(ada, "provider has not renewed it")
+	must(ada.SignOut(t.Context(), &pb.SignOutRequest{}))
+	c.provider.Change(func(b *apitest.Behaviour) { b.Hangs = false })
+	c.await(ada, "sign-in has ended")
 }

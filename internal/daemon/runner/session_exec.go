@@ -170,9 +170,13 @@ func (s *sessions) execute(conn *session.Conn, request *session.Request) (int, e
 	}
 	select {
 	case code := <-g.exit:
-		// What it has left in the background may hold its output open.
-		_ = g.output.SetReadDeadline(time.Now().Add(drainTime))
-		_ = g.errors.SetReadDeadline(time.Now().Add(drainTime))
+		// What it has left in the background may hold its output open. With no terminal that may be a filter,
+		// such as gzip, which has yet to write the rest. So the session then waits for it, as ssh does.
+		if g.hasTerminal || request.EndsTask {
+			g.drain()
+		}
+		defer context.AfterFunc(s.exited, g.drain)()
+		defer context.AfterFunc(linked, g.drain)()
 		copying.Wait()
 		if request.EndsTask {
 			s.finish("")
@@ -185,6 +189,12 @@ func (s *sessions) execute(conn *session.Conn, request *session.Request) (int, e
 		s.hangUp(g)
 		return 0, errors.New("its link was lost")
 	}
+}
+
+// drain has the copying of the command's output end soon, even if some process still holds it open.
+func (g *guest) drain() {
+	_ = g.output.SetReadDeadline(time.Now().Add(drainTime))
+	_ = g.errors.SetReadDeadline(time.Now().Add(drainTime))
 }
 
 // copyOutput copies the command's output. A terminal holds more than it says, so at the deadline it is read until it is empty.

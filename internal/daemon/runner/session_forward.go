@@ -15,7 +15,7 @@ import (
 	"splay/internal/base/session"
 )
 
-// forward connects a session to a port of the task, until the task's side closes.
+// forward connects a session to a port of the task, until both sides have no more to send.
 func (s *sessions) forward(conn *session.Conn, port uint16) error {
 	host := ownListener(port)
 	if host == nil {
@@ -27,19 +27,34 @@ func (s *sessions) forward(conn *session.Conn, port uint16) error {
 		return err
 	}
 	defer link.Close()
+	uploading, endUpload := context.WithCancel(s.exited)
+	defer endUpload()
 	linked := s.attend(conn, func(kind session.Kind, payload []byte) {
 		// A server that has closed its input may still answer.
 		switch kind {
 		case session.Input:
-			_, _ = link.Write(payload)
+			if _, err := link.Write(payload); err != nil {
+				endUpload()
+			}
 		case session.InputEnd:
 			_ = link.(*net.TCPConn).CloseWrite()
+			endUpload()
 		default:
 		}
 	})
 	context.AfterFunc(linked, func() { link.Close() })
-	_, err = io.Copy(noted{conn.Writer(session.Output), &s.traffic}, link)
-	return err
+	if _, err := io.Copy(noted{conn.Writer(session.Output), &s.traffic}, link); err != nil {
+		return err
+	}
+	// A server that has closed its output may still read.
+	if err := conn.Send(session.OutputEnd, nil); err != nil {
+		return err
+	}
+	select {
+	case <-uploading.Done():
+	case <-linked.Done():
+	}
+	return nil
 }
 
 // ownListener returns the address at which one of the task's processes listens on a port, or nil. The node's network is

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"os/exec"
 	"strconv"
 	"strings"
 	"testing"
@@ -96,4 +97,45 @@ func TestADetachedCommandOutlivesItsSessionAndKeepsSecretsOutOfTheLog(t *testing
 	must(t, errors.Join(err, conn.Close()))
 	r.touch("go")
 	r.await("its output", func() bool { return strings.Contains(r.output(), "[secret TOKEN]\n") })
+}
+
+func TestASessionWithNoTerminalWaitsForItsCommandsFilter(t *testing.T) {
+	r := newRig(t, shell("exec sleep 600"))
+	conn := r.enter(session.Request{Command: []string{"bash", "-c", "exec > >(sleep 1; cat); echo whole"}})
+	var output bytes.Buffer
+	if code, err := conn.Run(t.Context(), strings.NewReader(""), &output, &output); code != 0 || err != nil || output.String() != "whole\n" {
+		t.Errorf("it ended with %d, %v and %q", code, err, &output)
+	}
+}
+
+// The server closes its output at once, and logs all that it is sent afterwards.
+func TestAPortThatHasClosedItsOutputStillTakesInput(t *testing.T) {
+	perl, err := exec.LookPath("perl")
+	if err != nil {
+		t.Skip(err)
+	}
+	const server = `use IO::Socket::INET; $| = 1; $port = IO::Socket::INET->new(Listen => 1, LocalAddr => "127.0.0.1"); print $port->sockport, "\n";
+		$peer = $port->accept; $peer->shutdown(1); print "got ", <$peer>, ".\n"; sleep 600`
+	r := newRig(t, Spec{Command: []string{perl, "-e", server}})
+	conn := r.enter(session.Request{Port: uint16(r.pids(1)[0])})
+	input, upload := io.Pipe()
+	defer input.Close()
+	if _, err := conn.Run(t.Context(), input, answerAtEnd{upload, "late"}, io.Discard); err != nil {
+		t.Error(err)
+	}
+	r.await("the server's line", func() bool { return strings.Contains(r.output(), ".\n") })
+	r.expectOutput("got late.\n")
+}
+
+// answerAtEnd is a client that sends its words only once the server has no more.
+type answerAtEnd struct {
+	upload *io.PipeWriter
+	words  string
+}
+
+func (answerAtEnd) Write(data []byte) (int, error) { return len(data), nil }
+
+func (a answerAtEnd) CloseWrite() error {
+	_, err := io.WriteString(a.upload, a.words)
+	return errors.Join(err, a.upload.Close())
 }

@@ -73,8 +73,12 @@ func isWorker(pid int) bool {
 }
 
 // isLoader reports whether a process has the handlers that a data loader's workers install, in PyTorch and in Paddle.
-// Runtimes and debugging aids that catch those faults catch SIGILL too.
+// Runtimes and debugging aids that catch those faults catch SIGILL too. A worker inherits that from a trainer
+// which uses Python's faulthandler, so the name that PyTorch gives its workers counts first.
 func isLoader(pid int) bool {
+	if string(procFile(pid, "comm")) == "pt_data_worker\n" {
+		return true
+	}
 	caught := signalsOf(pid, "SigCgt")
 	return caught.has(unix.SIGBUS) && caught.has(unix.SIGSEGV) && !caught.has(unix.SIGILL)
 }

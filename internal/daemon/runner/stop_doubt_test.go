@@ -2,8 +2,11 @@ package runner
 
 import (
 	"os/exec"
+	"strings"
 	"testing"
 	"time"
+
+	"splay/test/openbug"
 )
 
 func TestATrainerThatCannotBeTracedGetsOneSignalFromEveryWrapper(t *testing.T) {
@@ -42,4 +45,39 @@ func TestAForkedTrainerIsSignalledLateAndItsLoaderNever(t *testing.T) {
 	r := newRig(t, Spec{Command: []string{perl, "-e", script}, Grace: 16 * time.Second})
 	r.pids(1)
 	r.stopAndExpectOneSignal("saved\n")
+}
+
+// Python's faulthandler catches SIGILL too, and a loader's workers inherit that. The other fork shows when the late signal has gone out.
+func TestANamedLoaderIsSparedWhateverFaultsItCatches(t *testing.T) {
+	perl, err := exec.LookPath("perl")
+	if err != nil {
+		t.Skip(err)
+	}
+	const script = `$| = 1; $SIG{TERM} = "IGNORE"; pipe $ready, $set;
+		if (!fork) { $0 = "pt_data_worker"; $SIG{$_} = sub { print "the loader quit\n"; exit } for qw(TERM BUS SEGV ILL); close $set; sleep 600 }
+		close $set; <$ready>;
+		if (!fork) { $SIG{TERM} = sub { sleep 1; print "saved\n"; exit }; print "$$\n"; sleep 600 }
+		sleep 600`
+	r := newRig(t, Spec{Command: []string{perl, "-e", script}, Grace: 16 * time.Second})
+	r.pids(1)
+	r.stopAndExpectOneSignal("saved\n")
+}
+
+func TestALongSaveThatCannotBeTracedGetsNoSecondSignal(t *testing.T) {
+	perl, err := exec.LookPath("perl")
+	if err != nil {
+		t.Skip(err)
+	}
+	const launcher = `exec -a launcher bash -c 'trap "kill \$!; sleep 0.5" TERM; "$@" & wait' launcher "$@"`
+	const trainer = `$| = 1; $SIG{TERM} = sub { if ($signals++) { print "quit\n"; exit } }; print "$$\n";
+		sleep 1 until $signals; sleep 8; print "saved\n"`
+	r := newRig(t, Spec{Command: []string{"bash", "-c", launcher, "bash", perl, "-e", trainer}, Grace: 10 * time.Second})
+	r.attachDebugger(reachableCopy(t))
+	r.task.Stop = true
+	r.assign()
+	// On a busy machine, SIGKILL may come before either line.
+	for end := time.Now().Add(10 * time.Second); time.Now().Before(end) && strings.Count(r.output(), "\n") < 2; {
+		time.Sleep(pollEvery)
+	}
+	openbug.ExpectAtTimes(t, "a long save that cannot be traced gets a second signal", strings.Contains(r.output(), "quit\n"), "the log is %q", r.output())
 }

@@ -6,10 +6,13 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"runtime"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
+
+	"splay/internal/base/wait"
 )
 
 // stopAndExpectOneSignal stops a task whose wrapper may never end, and waits for its trainer's last line. The task is killed afterwards.
@@ -45,10 +48,17 @@ func debugProcess(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("read the process's id: %w", err)
 	}
-	debugger := tracer{empty: ctx.Done()}
-	debugger.trace([]int{pid}, time.Time{})
+	runtime.LockOSThread()
+	var traced tracee
+	traced.seize(pid)
 	os.Stdout.Close()
-	<-ctx.Done()
+	for wait.For(ctx, time.Millisecond) {
+		traced.seize(pid)
+		for _, thread := range traced.threads {
+			traced.termed = false // or it would drop a second SIGTERM, which the tests must see
+			traced.resume(pid, thread)
+		}
+	}
 	return nil
 }
 
