@@ -74,8 +74,12 @@ func (h *Host) heartbeat() time.Duration {
 // of the same instant, so a feeder beneath one does not.
 func (f *feeder) wouldStand() bool { return f.heartbeat > 0 && f.metered == 0 }
 
-// givesLeave reports whether this Host lets a feeder's nodes stand.
-func (h *Host) givesLeave(f *feeder) bool { return f.wouldStand() && f.loans.Resting && h.serves(f) }
+// rests reports whether it does. Every Host then gives leave to the feeder's nodes that have strayed to it. With a lease from there, a node
+// would ask both that Host and its primary ten times a second, and a primary that had once been overloaded would stay so.
+func (f *feeder) rests() bool { return f.wouldStand() && f.loans.Resting }
+
+// givesLeave reports whether this Host serves such a feeder.
+func (h *Host) givesLeave(f *feeder) bool { return f.rests() && h.serves(f) }
 
 // feederStands reports whether it does so, and awaits nothing from all of them at once. A cut waits for what the nodes overdraw.
 func (h *Host) feederStands(f *feeder) bool {
@@ -110,7 +114,7 @@ func (h *Host) giveLeave(now mono.Time, n *node, request *wire.Request, grant *l
 	}
 	n.assigned, n.scheduled, n.allotted = request.Assigned, request.Scheduled, grant.Allocation
 	willing := request.Lease.CanStand && n.badLimits == 0
-	if !willing || grant.For == 0 || grant.Lend || !h.givesLeave(n.feeder) {
+	if !willing || grant.For == 0 || grant.Lend || !n.feeder.rests() {
 		n.setLeave(0)
 		return
 	}
@@ -118,7 +122,8 @@ func (h *Host) giveLeave(now mono.Time, n *node, request *wire.Request, grant *l
 	n.setLeave(grant.Leave)
 	// A session's first ask cannot be dated, and a task's end is repeated until the log has it. In a flood the heartbeats do that.
 	unfinished := request.Lease.Echo == 0 || len(request.Tasks) > 0 && len(h.calls.nodes) < firstCalls
-	if unfinished || !h.feederStands(n.feeder) || h.awaits(now, n) {
+	awaitsAll := h.serves(n.feeder) && !h.feederStands(n.feeder)
+	if unfinished || awaitsAll || h.awaits(now, n) {
 		h.call(now.Add(lease.Renewal-lease.PingEvery), n)
 	}
 }
