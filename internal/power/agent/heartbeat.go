@@ -57,9 +57,10 @@ func (a *Agent) look(now mono.Time) {
 	}
 }
 
-// needsLease reports whether the node is not sealed, or has a fault that its server must follow.
+// needsLease reports whether the node is not sealed, has a fault that its server must follow, or may use the surge rating.
+// That ends with the lease, so the limits must have come off it before the node stands.
 func (a *Agent) needsLease(now mono.Time) bool {
-	return a.seal.node == nil || a.request.Corridor == nil || a.lost(now) != 0
+	return a.seal.node == nil || a.request.Corridor == nil || a.lost(now) != 0 || a.seal.relief.allowed
 }
 
 // Called takes a server's call, which has a standing node ask at once.

@@ -121,7 +121,7 @@ func (h *Host) giveSealed(now mono.Time, n *node, books *level.Books, reply *wir
 		terms := &n.feeder.sealing.terms
 		terms.Share, terms.Rests = books.Share, books.Ceiling > 0
 		reply.Corridor = &corridor.Grant{Memory: h.contract.Memory(), Eases: h.spares(now, n) || h.eases(n.feeder)}
-		reply.Corridor.Surges = h.contract.Surges() && n.feeder.route.Rating.Surge.Rated()
+		reply.Corridor.Surges = h.contract.Surges() && n.feeder.route.Rating.Surge.Rated() && !n.feeder.rests() // A rating needs a lease.
 	}
 	if report == nil {
 		return proposed
