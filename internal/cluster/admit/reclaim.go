@@ -146,14 +146,16 @@ func (l lenders) take(job *state.Job, toReclaim bool) bool {
 }
 
 // preemptable returns the jobs that a queued job may preempt all together, the cheapest first. For a reclaim those are the
-// borrowers, from the team with the highest share down, and then its own team's jobs of a lower priority.
+// borrowers, from the team with the highest share down, and then the jobs of a lower priority that are its own team's or have no accelerators.
 func (r *round) preemptable(e entry, reclaiming bool, gone []*state.Job) []*state.Job {
 	if len(r.queue.teams) == 0 {
 		return r.below(e.priority, gone)
 	}
 	if reclaiming {
-		own := slices.DeleteFunc(r.below(e.priority, gone), func(job *state.Job) bool { return r.queue.teamOf(job) != e.team() })
-		return append(r.firstBorrowers(math.MaxInt, gone), own...)
+		lower := slices.DeleteFunc(r.below(e.priority, gone), func(job *state.Job) bool {
+			return r.queue.teamOf(job) != e.team() && job.Accelerators > 0
+		})
+		return append(r.firstBorrowers(math.MaxInt, gone), lower...)
 	}
 	l := r.lendersWithout(gone)
 	return slices.DeleteFunc(r.below(e.priority, gone), func(job *state.Job) bool {
@@ -252,19 +254,23 @@ func (r *round) couldTakeBack(e entry) bool {
 	return t.Held.All >= t.Guaranteed
 }
 
+// restartsWithinGuarantee reports whether a job's next attempt would borrow nothing. Its hold must not be charged to its team.
+func (r *round) restartsWithinGuarantee(job *state.Job) bool {
+	account := r.queue.teamOf(job).Account
+	if job.State == state.Stopping {
+		account.Held.Add(job.Ask(), -1)
+	}
+	return account.Covers(job.Accelerators)
+}
+
 // displacedBy returns the jobs that a restart may preempt by its priority or its guarantee.
 func (r *round) displacedBy(job *state.Job) map[site.JobID]bool {
-	e := r.entry(job)
-	account := e.team().Account
-	if job.State == state.Stopping {
-		account.Held.Add(e.ask(), -1)
-	}
 	var gone []*state.Job // the jobs that it recalls may go too, and leave their teams less to yield
 	if len(r.queue.teams) > 0 {
 		gone = slices.DeleteFunc(r.below(state.MaxPriority+1, nil), func(other *state.Job) bool { return !job.Recalls(other) })
 	}
 	displaced := map[site.JobID]bool{}
-	for _, other := range r.preemptable(e, account.Covers(e.size), gone) {
+	for _, other := range r.preemptable(r.entry(job), r.restartsWithinGuarantee(job), gone) {
 		displaced[other.ID] = true
 	}
 	return displaced

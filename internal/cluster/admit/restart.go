@@ -225,10 +225,13 @@ func (r *round) restart(job *state.Job) (undo func()) {
 	}
 }
 
-// outranked reports whether a waiting job could preempt this one if it ran.
+// outranked reports whether a waiting job could preempt this one if it ran. No other project's could, if it ran within its guarantee.
 func (r *round) outranked(job *state.Job) bool {
 	first := r.queue.fairest()
-	return job.Preemptible && first.id != 0 && first.priority > job.Priority
+	if !job.Preemptible || first.id == 0 || first.priority <= job.Priority {
+		return false
+	}
+	return first.team() == r.queue.teamOf(job) || !r.restartsWithinGuarantee(job)
 }
 
 // wouldBePreempted reports whether a job that outranks a queued one needs the room that this one has left. That room must be in the pool.

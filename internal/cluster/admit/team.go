@@ -269,9 +269,11 @@ func (r *round) leavesLimits(e entry, passed []entry) bool {
 }
 
 // unusedGuarantee is [round.unusedQuota] for the job's team. A spare keeps firm jobs off its node, and so counts as a firm job does.
+// A project's preemptible jobs count against its spares too, since nobody can reclaim what those hold within its guarantee.
 func (r *round) unusedGuarantee(job *state.Job) int {
 	t := r.queue.teamOf(job)
-	return max(t.Most.Firm-t.Held.Firm-r.teamSpared[t], 0)
+	held := max(t.Held.Firm, min(t.Held.All, t.Guaranteed))
+	return max(t.Most.Firm-held-r.teamSpared[t], 0)
 }
 
 // whyLimited says how its project's limits keep a job waiting, or returns "".
