@@ -19,7 +19,7 @@ func updateCommand() *cobra.Command {
 	f := cmd.Flags()
 	limit := f.StringP("time", "t", "", "the new time `limit`, as for submit, or none")
 	priority := f.Int32P("priority", "p", 0, "the new priority in the queue, up to your quota's")
-	project := f.String("project", "", "the `name` of the project to charge it to, or \"\" for none")
+	project := f.String("project", "", "the `name` of the project to charge it to")
 	return action(cmd, func(ctx context.Context, s *session) error {
 		request := new(pb.UpdateJobRequest)
 		override(&request.Priority, priority, f.Changed("priority"))

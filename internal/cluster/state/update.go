@@ -14,7 +14,7 @@ type UpdateJob struct {
 	TimeLimit *time.Duration `cbor:"2,keyasint,omitempty"`
 	Priority  *int32         `cbor:"3,keyasint,omitempty"`
 	Project   *string        `cbor:"4,keyasint,omitempty"`
-	// MemberOf is as in [Submit]. Operator lifts the quota on the priority.
+	// MemberOf is as in [Submit]. Operator lifts the quota on the priority, and allows an empty Project.
 	MemberOf string `cbor:"5,keyasint,omitempty"`
 	Operator bool   `cbor:"6,keyasint,omitempty"`
 }
@@ -69,6 +69,8 @@ func (c *UpdateJob) judge(s *State, job *Job, next *Spec) *Refusal {
 		return refuse(Conflict, "splay did not start job %d (%s); change it where it was started", job.ID, job.Name)
 	case job.State != Queued && (moves || next.TimeLimit != job.TimeLimit):
 		return refuse(Conflict, "job %d is %v, and only a queued job's time limit or project can be changed", job.ID, job.State)
+	case moves && next.Project == "" && !c.Operator: // a submission that names none gets its user's default, with its limits and its bill
+		return refuse(Forbidden, "project: only an operator can leave a job with no project; name another")
 	}
 	if next.Priority > job.Priority && !c.Operator {
 		if refusal := s.overPriority(&Spec{User: job.User, Priority: next.Priority, PowerPriority: new(int32)}); refusal != nil {

@@ -67,6 +67,7 @@ func TestAJobIsUpdatedWithinItsUsersRights(t *testing.T) {
 		{&pb.UpdateJobRequest{Id: id, Priority: new(int32(-5000))}, connect.CodeInvalidArgument, "priority"},
 		{&pb.UpdateJobRequest{Id: id, TimeLimitS: new(30.0)}, connect.CodeInvalidArgument, "grace"},
 		{&pb.UpdateJobRequest{Id: id, Project: new("closed")}, connect.CodePermissionDenied, "may not charge"},
+		{&pb.UpdateJobRequest{Id: id, Project: new("")}, connect.CodePermissionDenied, "only an operator"},
 		{&pb.UpdateJobRequest{Id: id, Project: new("tiny")}, connect.CodeFailedPrecondition, "is guaranteed 1"},
 		{&pb.UpdateJobRequest{Id: running, TimeLimitS: new(3600.0)}, connect.CodeFailedPrecondition, "only a queued job"},
 	} {
