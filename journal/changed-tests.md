@@ -224,3 +224,14 @@ Another independent tester (a model) judged the changes to probes, ramps, dead n
 | The tests of the wall clock that call `restartWith` or `restartUnheard` | As strict | They now cut the machine's power where they killed the process. That loses the new boot clock, so they still test the wall clock alone. The planted bug only follows its code. |
 | `TestALandingPutsItsLeastDrawOut` and `TestBallastIsToldFromTheOpeningDipsOfJobsOfOneAccelerator` | As strict | One passes a new argument, and the other names its shape. |
 | The known issue of opening dips, moved from the wrong answers to the assumptions | Eased without warrant, and moved back | A job's draw is now marked as an estimate, but its bill is not. `splay jobs`, `splay describe` and `splay usage` show a plain energy that is up to 5% too low, and no part has failed. |
+
+An independent tester (a model) judged those that guarantees, updates of jobs and privacy changed. No limit, tolerance or seed changed, and no test was deleted.
+
+| test | verdict | reason |
+|---|---|---|
+| `TestALoadedClusterIsTheOneCreated`, `TestVerify` and `TestARotationKeepsTheFirstTokensEra` | As strict | The claims now hold a list, so they are compared deeply, and still in every field. |
+| `TestEveryCommandLeavesAnEventOrSaysWhyNot` | As strict | It lists two new commands. `UpdateJob` has its event checked through the API. A borrower's mark leaves none, like the mark of a job that gives way. |
+| `TestEachRoleMayMakeOnlyItsOwnCalls` | As strict | A user may call `UpdateJob`, and another test refuses that for somebody else's job. |
+| `TestEveryChangingCallLeavesItsEventOnce`, and the duels of late calls | Stricter | They gain the new calls, and lose nothing. |
+| The fault searches' trials | As strict | Teams are drawn and judged in the new search alone, so the others draw what they did. |
+| The planted bugs `guest-is-never-evicted` and `need-borrower-keeps-watts` | As strict | They followed their code, plant the same mistakes, and were both caught in a run. |
