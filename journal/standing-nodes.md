@@ -95,6 +95,33 @@ Late answers had sent the nodes to the standby and back, at three asks a move, a
 
 A site that is not sealed yet still renews. At 10,500 nodes to a core the lab's lift therefore failed, and the site was sealed near its floors: goodput was 0.48, where 3,700 nodes to a core gave 0.75.
 
+## The cold start
+
+The first live run of 125,000 nodes collapsed in its start, although it was sealed from the first. An independent tester (a model) counted in simulation why each ask got no leave. The first guesses were an unopened ledger, a recount and lost telemetry. None of those held the nodes up, and there were two other causes.
+
+**The lab founded the site as if its nodes had run before it had a wiring.** Each node that had yet to start was then a holdout at its peak. That left its neighbours ceilings of 0, and a node with no allocation does not stand. Each feeder's arrival also changed the slices, which every node of the site must then confirm. A real site that is founded with its wiring has it before its nodes enrol, and `--start-over` now founds one with its wiring in force. On 1,728 nodes that started over 60 s, the slices had changed until after the last start, and now do not change at all.
+
+**A node that strayed from an overloaded primary got a lease elsewhere, and no leave.** It then asked that server, its primary and one more at every renewal, so the primary never recovered. Now every server gives leave to the nodes of a feeder that rests. The primary counts such a node as silent until it has come back, as it did before. These runs are of 864 nodes and five allocators, of which each can answer its nodes 2.2 times a second.
+
+| trigger | before | after |
+|---|---|---|
+| All nodes start within a second. | After 39 s, 349 stand, and a node asks 18 times a second. | All stand after 9 s, and ask 1.2 times a second after 12 s. |
+| The same, with controllers that are as slow. | not run | All stand after 12 s. |
+| Three of five controllers are dead for 10 s. | not run | A node asks 2.7 times a second, and all stand within 2 s of their return. |
+| All the allocators are paused for 4 s. | not run | A node asks up to 6.1 times a second. All stand again after 30 s and 58 recounts. |
+
+| phase | requests from a node in a second |
+|---|---|
+| the first 1.84 s of a new agent, in which it keeps any pledge of the last one's | about 12 |
+| with a ceiling of 0 | about 10 |
+| standing, while the corridor rises; once it is calm | 1.3 to 1.7; 1.1 |
+| astray from an overloaded primary, before the change | 28 |
+| answered by no majority | 2.7 |
+
+Live, 5,184 nodes started over 20 s on six crowded cores. Each feeder stood within 4 s of its start, no lease lapsed and no feeder was recounted. The nodes then got 1.14 answers a second. The overload has been shown only in simulation.
+
+Four things are left. **A node does not yet cost one ask a second from its first**, since its first two seconds take about 25. A node whose ceiling is 0 still renews, as when a wiring is first set while most of a hall is down. A node that nobody answers also hails every controller once a second, which a restore depends on. And a site that is not sealed renews, so it must be sealed before its nodes start.
+
 ## Where the design was wrong, or was left
 
 - **Allocations by jobs are not built.** A protected job's allocation moves by a recount, and a recount calls the whole feeder. To do that at every job's start and end would cost more asks than standing saves. That is reasoning, and no trial. So a large site with many idle nodes loses what their loans gave.
@@ -106,10 +133,12 @@ A site that is not sealed yet still renews. At 10,500 nodes to a core the lab's 
 
 ## What the search found
 
-Both faults were older than standing, which only makes a sealed node live on its allocation more often.
+Two faults were older than standing, which only makes a sealed node live on its allocation more often.
 
 - A new agent on an idle node burnt ballast while it was not yet sure of its floor.
 - An order told the guard of an allocation that had just been eased down, while its limits still needed the higher one. They were up to 100 ms late.
+
+A third came when sealed sites began to use the surge rating. A node gave up its lease, and so the rating, while its limits still rested on that. They were over its allocation until they had fallen, by 28 and 108 W on two seeds of 84. A feeder that rests now offers no rating, and a node asks to stand only once it has heard so.
 
 ## What is left
 
