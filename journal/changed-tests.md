@@ -235,3 +235,11 @@ An independent tester (a model) judged those that guarantees, updates of jobs an
 | `TestEveryChangingCallLeavesItsEventOnce`, and the duels of late calls | Stricter | They gain the new calls, and lose nothing. |
 | The fault searches' trials | As strict | Teams are drawn and judged in the new search alone, so the others draw what they did. |
 | The planted bugs `guest-is-never-evicted` and `need-borrower-keeps-watts` | As strict | They followed their code, plant the same mistakes, and were both caught in a run. |
+
+Another independent tester (a model) judged the changes for standing nodes.
+
+| test | verdict | reason |
+|---|---|---|
+| The check that a node which is cut off loses its lease, in `record/promises.go` | Eased and warranted | A standing node has no lease, and the format counts it as lapsed only after 2 s unanswered. A site where none stands is judged as before. With nodes made to stand for 30 s, the check failed. It counts nodes and does not name them, so where most nodes stand it says nothing for the first 2.6 s. The referee is a little stricter there, since it excuses no more nodes than stood before the fault. |
+| The same in the fault searches' `meter_test.go` | Eased and warranted, with new checks | A standing node now counts as served. In return it must hold no lease and exactly its allocation, for at most 2 s, and may not lapse under a single controller's fault. The checks of the limits, the sums and the 500 ms stand. The same planted fault failed it. Both judges take the 2 s from the product's `StandsFor`, and `TestAStandingNodeThatIsCutOffCountsAsLapsedAndThenAsDead` pins that figure. |
+| The planted bug `start-unleased` | As strict | It follows its code, and is still caught. Its test has no standing node, and `TestStandingSearch` missed a node that may start jobs for 2 s on one answer. `TestLeaveVouchesForAMajorityNoLongerThanALease` and the planted bug `standing-vouches` close that. |
