@@ -71,6 +71,8 @@ A set-up that hangs draws what one does that loads data. It also draws what a sm
 
 `TestStopSearch`, which mixes hangs with restarts and all the other faults, found one more miss in its first 100 trials. A gang hung 3 s after a restart, while its limit was still 790 W. A third of the way up to that draw is under the 500 W of its exchange, so the hang passed for work for ever. A draw that a limit held back no longer lowers that threshold.
 
+An independent tester (a model) found the rest of that kind in seed 13. One rank was held to 1,050 W, so the others drew as much under higher limits, with no flag. The gang hung after two cycles, and their threshold of 483 W was under the exchange. For its first 20 s of work, a gang's rank now takes half of the way up and not a third. To lower nothing in that time would cover every pace, but would end a light job that begins with a burst. So a gang that is paced to about 800 W or less, and hangs before its rhythm is known, can still be missed.
+
 An agent now leaves the next one what it has learnt of each task's work, in the file that already carries the meters.
 
 ## Wrong guesses

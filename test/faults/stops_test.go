@@ -33,6 +33,15 @@ func TestAGangThatHangsSecondsAfterARestartIsEnded(t *testing.T) {
 	}
 }
 
+// Some ranks had only kept the pace of one that was held back, so the draw of their exchange passed for work.
+func TestAGangThatHangsSoonAfterOneRankHasSlowedItIsEnded(t *testing.T) {
+	trial := newTrial(13)
+	trial.instead = (&yard{trial: trial, stops: &stops{}}).run
+	if err := trial.run(); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // stops is what that search adds to a yard.
 type stops struct {
 	third site.JobID

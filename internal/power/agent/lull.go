@@ -37,6 +37,9 @@ const (
 	deepExchange = 0.8
 	// Any task rests in the lowest idleOfPeak of the range from idle to peak, unless that is over idleOfWork of the range to its work.
 	idleOfPeak, idleOfWork = 0.2, 1.0 / 3
+	// A gang's rank keeps the pace of one that a limit holds back, and so draws less with no flag of its own. Its exchange does not
+	// fall with that. So until it has worked for youngFor, in which its rhythm can show the exchange, idleOfPaced stands for idleOfWork.
+	youngFor, idleOfPaced = 20 * time.Second, 0.5
 	// A throttle flag is believed on a draw of nearLimit of the limit.
 	nearLimit = 0.8
 	// A sign of work is plain if it has come in so much of the last moments, or is beyondNoise times what rest explains.
@@ -77,6 +80,7 @@ type lull struct {
 	// limit follows a cut at once and a raise slowly, so a flag that comes late is not taken to be of a higher limit.
 	limit    float64
 	reported bool // the last meter had a lull
+	inGang   bool
 }
 
 // learn takes a model of the task's rhythm.
@@ -98,7 +102,11 @@ func (l *lull) quietUnder(hw *site.Hardware) float64 {
 	// Work that has only been seen under a limit that held it back may draw far more, and so may its exchange.
 	onlyHeld := l.heldAt > 0 && l.computing <= sense.Distinct(l.heldAt, hw)
 	if l.work >= leastWork && !onlyHeld {
-		quiet = min(quiet, idle+idleOfWork*(l.computing-idle))
+		part := idleOfWork
+		if l.inGang && l.work < youngFor {
+			part = idleOfPaced
+		}
+		quiet = min(quiet, idle+part*(l.computing-idle))
 	}
 	if l.exchange > 0 {
 		quiet = min(l.exchange*(1.02+2*hw.SensorNoise), (1+deepExchange)/2*l.computing)
@@ -139,6 +147,7 @@ func (a *Agent) readCards(now mono.Time, t *task, masked float64) cardReadings {
 // followLull takes the readings that have just been made.
 func (a *Agent) followLull(now mono.Time, t *task) {
 	l, hw := &t.lull, &a.hw
+	l.inGang = t.Nodes > 1
 	elapsed := l.look(now)
 	quiet := l.quietUnder(hw)
 	allowed := allowedUnder(t.limit, hw)
