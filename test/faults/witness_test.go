@@ -91,6 +91,8 @@ type deadNodes struct {
 	placed   map[placedTask]bool
 	stranded map[int]bool
 	founding consensus.ClusterID
+	// handing has when each job that is changing its witnesses began to.
+	handing map[site.JobID]time.Duration
 }
 
 type placedTask struct {
@@ -134,6 +136,7 @@ func (d *deadNodes) begin(nodes int) (err error) {
 	d.storm.cuts = map[[2]sim.Process]int{}
 	d.Link = d.storm.link
 	d.placed, d.stranded, d.founding = map[placedTask]bool{}, map[int]bool{}, 1
+	d.handing = map[site.JobID]time.Duration{}
 	d.submit()
 	d.watch()
 	d.calm()
@@ -190,6 +193,12 @@ func (d *deadNodes) watch() {
 		}
 	}
 	for _, job := range d.consenting() {
+		if !d.newest.State.HandingOver(job, 0) {
+			delete(d.handing, job.ID)
+		} else if d.handing[job.ID] == 0 {
+			d.handing[job.ID] = d.Now()
+			d.say("job %d is changing its witnesses to %v", job.ID, job.Panels)
+		}
 		for _, task := range tasksOf(job) {
 			if job.State == state.Running && !d.placed[task] {
 				d.placed[task] = true
@@ -303,12 +312,25 @@ func (d *deadNodes) kill(job *state.Job) {
 		d.strandFromServers(time.Hour, dead...)
 		within += stillCalling
 	}
+	mostAreLeft := func(panel state.Panel) bool {
+		left := slices.DeleteFunc(slices.Clone(panel), func(id site.NodeID) bool { return slices.Contains(dead, d.nodes[id-1]) })
+		return len(left) >= vouch.Quorum(len(panel))
+	}
 	panel, _ := job.PanelOf(0)
-	left := slices.DeleteFunc(slices.Clone(panel), func(id site.NodeID) bool { return slices.Contains(dead, d.nodes[id-1]) })
+	endable := mostAreLeft(panel)
+	// A dead task that had yet to confirm a new panel may still be asking the former one, so that needs a majority too.
+	// It excuses nothing once the task has had time to confirm.
+	for rank, task := range tasksOf(job) {
+		handover, awaited := job.HandoverOf(uint32(rank))
+		recent := d.Now()-d.handing[job.ID] < handoverTime
+		if awaited && recent && len(handover.Former) > 0 && slices.Contains(dead, d.nodes[task.node]) {
+			endable = endable && mostAreLeft(handover.Former)
+		}
+	}
 	// A lost order or answer costs a repeat, and the slowest network a little more.
 	slack := time.Duration(d.scenario.Network.Loss*100)*time.Second + 30*scenario.Millis(d.scenario.Network.DelayMS)
 	d.wait(within + slack)
-	if len(left) < vouch.Quorum(job.Witnesses()) {
+	if !endable {
 		return
 	}
 	d.tally["deaths"]++
