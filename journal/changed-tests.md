@@ -243,3 +243,12 @@ Another independent tester (a model) judged the changes for standing nodes.
 | The check that a node which is cut off loses its lease, in `record/promises.go` | Eased and warranted | A standing node has no lease, and the format counts it as lapsed only after 2 s unanswered. A site where none stands is judged as before. With nodes made to stand for 30 s, the check failed. It counts nodes and does not name them, so where most nodes stand it says nothing for the first 2.6 s. The referee is a little stricter there, since it excuses no more nodes than stood before the fault. |
 | The same in the fault searches' `meter_test.go` | Eased and warranted, with new checks | A standing node now counts as served. In return it must hold no lease and exactly its allocation, for at most 2 s, and may not lapse under a single controller's fault. The checks of the limits, the sums and the 500 ms stand. The same planted fault failed it. Both judges take the 2 s from the product's `StandsFor`, and `TestAStandingNodeThatIsCutOffCountsAsLapsedAndThenAsDead` pins that figure. |
 | The planted bug `start-unleased` | As strict | It follows its code, and is still caught. Its test has no standing node, and `TestStandingSearch` missed a node that may start jobs for 2 s on one answer. `TestLeaveVouchesForAMajorityNoLongerThanALease` and the planted bug `standing-vouches` close that. |
+
+An independent checker (a model) judged these, by reading unless a run is named.
+
+| test | verdict | reason |
+|---|---|---|
+| `kill` in `TestWitnessSearch` (4e550cce) | Eased and warranted | The test was wrong, and not the product. A task that has yet to confirm a new panel may still be asking the former one, so ending it without most of those could run the job twice. The manual has said so since 837f7729. It is not quite as strict as at 65879c1b, which had one panel: for up to three minutes of a handover, the loss of most of either panel now excuses a late restart. The checks that no job runs twice, and that all run once healed, stand. `witnesses-never-dismissed` and `witnesses-not-asked` were both caught in a run. Seed 1033 was not run again. |
+| The planted bug `witnesses-not-appointed` | Now missed, and open | In runs, `TestWitnessSearch` caught it at 65879c1b, and missed it both at 4e550cce and at its parent. So that commit is not the cause. The likely one is 837f7729, since a running attempt now gets its first witnesses later. Some test should catch it by demanding witnesses as an attempt starts. |
+| The helper `debugProcess` in `runner` (bfde1a19) | Stricter | It used the product's tracer, which drops a second SIGTERM, so its tests could not see one. It still holds every thread against tracing, and now passes each signal on. |
+| `TestAJobIsUpdatedWithinItsUsersRights` (50e964fa) | Stricter | It gains the refusal of a user who leaves a job with no project, and loses nothing. It does not check that an operator may do so. |
