@@ -37,7 +37,11 @@ func (l *leader) tendStore(now site.Time) {
 	if l.state.Store() == nil || l.config.Store == nil || !l.dispatcher.Due(l.now) {
 		return
 	}
-	l.config.Store(l.dispatcher.Exchange(l.now, l.feed(now), &l.sealer.watch, now, l.feedersWithNodes()))
+	feed, feeders := l.feed(now), l.feedersWithNodes()
+	for _, id := range feeders {
+		feed.Drawn += l.site.Feeder(id).Draw
+	}
+	l.config.Store(l.dispatcher.Exchange(l.now, feed, &l.sealer.watch, now, feeders))
 }
 
 // feed returns what the dispatcher needs to know of the site.
@@ -128,5 +132,8 @@ func (l *leader) widenForStore(feeders []level.Steering) {
 // storeHoldsCut reports whether a lower cap must wait, because an order of the store's may still draw the feed over it.
 func (l *leader) storeHoldsCut() bool {
 	book, store := l.state.Book(), l.state.Store()
-	return store != nil && !store.ReadOnly && l.dispatcher.HoldsCut(l.now, book.Cap, book.InForce)
+	if store == nil || store.ReadOnly { // An order outlasts the wiring that it was sent under.
+		return book.Cap < book.InForce && l.dispatcher.Needs(l.now) > book.Cap
+	}
+	return l.dispatcher.HoldsCut(l.now, book.Cap, book.InForce)
 }

@@ -16,6 +16,9 @@ func (l *life) visitStore(exchange battery.Exchange) {
 		}
 		w.Meter.Store().Order(w.now, exchange.Order)
 		reading := w.Meter.Store().Read(w.now)
+		if w.Misread != nil {
+			w.Misread(&reading)
+		}
 		back, fate := w.route(&w.clients.sender, l.process)
 		if fate.Drop {
 			return

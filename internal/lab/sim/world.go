@@ -10,6 +10,7 @@ import (
 	"splay/internal/lab/record"
 	"splay/internal/lab/rig"
 	"splay/internal/lab/scenario"
+	"splay/internal/power/battery"
 	"splay/internal/power/lease"
 )
 
@@ -63,6 +64,8 @@ type World struct {
 	// Held, if set, is called after the Meter has taken each change or renewal of
 	// a grant, in time order. It must not change the World. The entitlement's instants are in virtual time.
 	Held func(at time.Duration, node int, entitlement lease.Entitlement)
+	// Misread, if set, may change each reading of the store as that is taken.
+	Misread func(*battery.Reading)
 
 	scenario *scenario.Scenario
 	options  Options

@@ -122,6 +122,7 @@ const (
 	Empty             // it has too little charge left for a rise
 	Overhangs         // it stops late, and the feed's rating has little room for that: see [Description.StopsAtOnce]
 	TakingOver        // an earlier leader's allowances may still be in use
+	Mismetered        // its meter cannot be of the nodes' draw
 )
 
 // String says the reason in words, or nothing for InUse.
@@ -130,7 +131,7 @@ func (r Reason) String() string {
 		InUse: "", Silent: "it does not answer", Impossible: "its reading is old or impossible", NoSpare: "fewer than two units work",
 		Disobeys: "it holds another order", NoBand: "the site has no band for it to hold", Full: "it is nearly full",
 		Empty: "it is nearly empty", Overhangs: "it stops late, and the surge rating has little room for that",
-		TakingOver: "a new leader is taking it over",
+		TakingOver: "a new leader is taking it over", Mismetered: "its meter is far from what the nodes draw",
 	}[r]
 }
 

@@ -46,8 +46,17 @@ type Feed struct {
 	Largest site.Watts
 	// Floors is the sum of the nodes' floors.
 	Floors site.Watts
+	// Drawn is what the nodes that are heard last said that they draw.
+	Drawn site.Watts
 	// Ending returns about what the jobs draw that must end within some time, and that none is waiting to replace.
 	Ending func(within time.Duration) site.Watts
+}
+
+// plausible reports whether the store's meter may be of this feed, and in watts. One that is read in kilowatts would have
+// the band follow it toward 0, and the store would carry the whole site until it was empty.
+func (f *Feed) plausible(r *battery.Reading) bool {
+	const outBy = 50 // far more than lies between a site's idle draw and its peak
+	return r.Feed == 0 || f.Floors == 0 || r.Feed >= f.Drawn/outBy && r.Feed <= outBy*f.Floors
 }
 
 // slope returns the watts a second by which the feed may go on moving.
@@ -172,7 +181,7 @@ func (d *Dispatcher) Exchange(now mono.Time, feed Feed, watch *Watch, at site.Ti
 	d.serial++
 	d.due = now.Add(battery.Poll - Interval/2)
 	v := &visit{Exchange: battery.Exchange{Serial: d.serial}, sent: now, feed: feed}
-	unanswered := d.asked != nil
+	unanswered := d.asked != nil || !d.status.Heard
 	d.asked = v
 	if feed.InForce < d.inForce {
 		d.cut = now
@@ -186,7 +195,7 @@ func (d *Dispatcher) Exchange(now mono.Time, feed Feed, watch *Watch, at site.Ti
 		d.offset = offset{}
 		d.follow(now, v)
 	}
-	// Each order that is sent may hold, and a cut would have to wait for it. So a store that has not answered is only read.
+	// Each order that is sent may hold, and a cut would have to wait for it. So a store that has not answered, or is not believed, is only read.
 	if unanswered && !d.HoldsCut(now, feed.Ordered, feed.InForce) {
 		v.Order, v.reason = battery.Order{}, cmp.Or(v.reason, battery.Silent)
 	}
@@ -204,7 +213,7 @@ func (d *Dispatcher) holdCorridor(now mono.Time, v *visit) {
 	case feed.Store.ReadOnly:
 		v.reason = battery.NoBand
 		return
-	case v.most.Take == 0:
+	case v.most.Take == 0 && d.Needs(now) <= feed.Ordered: // A cut may take the rating with it, and the last order must still be replaced.
 		v.reason = battery.Overhangs
 		return
 	case v.band == nil:
@@ -272,6 +281,10 @@ func (d *Dispatcher) Hear(now mono.Time, serial uint64, reading battery.Reading)
 	d.status.Heard = store.Believes(&reading)
 	if !d.status.Heard {
 		d.status.Reason = battery.Impossible
+		return
+	}
+	if !v.feed.plausible(&reading) {
+		d.status.Heard, d.status.Reason = false, battery.Mismetered
 		return
 	}
 	d.status.Reading = reading
@@ -365,7 +378,12 @@ func (d *Dispatcher) Amend(now mono.Time, contract *Contract, feed *Feed) (spill
 // HoldsCut reports whether an ordered cap must not yet be said to be in force, because an order of the store's may still draw the feed over it.
 func (d *Dispatcher) HoldsCut(now mono.Time, ordered, inForce site.Watts) bool {
 	unknown := d.inherits && now.Sub(d.began) <= orderLife
-	return ordered < inForce && (unknown || d.tops.hull(Range{}, now.Add(-orderLife)).Most > ordered)
+	return ordered < inForce && (unknown || d.Needs(now) > ordered)
+}
+
+// Needs returns the least cap under which this leader's orders may hold, or 0 if all have lapsed.
+func (d *Dispatcher) Needs(now mono.Time) site.Watts {
+	return d.tops.hull(Range{}, now.Add(-orderLife)).Most
 }
 
 // Status returns the account of the store.

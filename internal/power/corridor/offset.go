@@ -26,6 +26,8 @@ const (
 	watchFor = 8 * time.Second
 	// The watch begins again once the readings are out by outBy of the narrowest bound, or the silent nodes' floors have changed by silentBy of it.
 	outBy, silentBy = 0.05, 0.1
+	// mostBias is the part of the draw by which the meter may differ from all that the nodes could draw, and still be followed.
+	mostBias = 0.1
 )
 
 // offset is what is known of how far the true corridor lies above the stated one.
@@ -57,6 +59,9 @@ func (o *offset) band(now mono.Time, stated *siteBand, narrowest site.Watts) (ba
 	possible := stated.offsets
 	if o.read {
 		possible = possible.within(o.seen)
+		if -possible.Width() > part(mostBias, stated.corridor.Most) { // It is misread, and the band would lie far from the load.
+			return Range{}, false
+		}
 		if possible.Width() < 0 { // The meter is biased, or sees other loads.
 			possible = o.seen
 		}
