@@ -252,3 +252,8 @@ An independent checker (a model) judged these, by reading unless a run is named.
 | The planted bug `witnesses-not-appointed` | Now missed, and open | In runs, `TestWitnessSearch` caught it at 65879c1b, and missed it both at 4e550cce and at its parent. So that commit is not the cause. The likely one is 837f7729, since a running attempt now gets its first witnesses later. Some test should catch it by demanding witnesses as an attempt starts. |
 | The helper `debugProcess` in `runner` (bfde1a19) | Stricter | It used the product's tracer, which drops a second SIGTERM, so its tests could not see one. It still holds every thread against tracing, and now passes each signal on. |
 | `TestAJobIsUpdatedWithinItsUsersRights` (50e964fa) | Stricter | It gains the refusal of a user who leaves a job with no project, and loses nothing. It does not check that an operator may do so. |
+Another independent tester (a model) judged the change to the store's live test.
+
+| test | verdict | reason |
+|---|---|---|
+| `TestAStoreBehindModbusOutlastsItsLeaderAndRestsWhenItIsCutOff` | Eased and warranted, but more widely than it need be | It now bears lapsed leases, and takes 5 kW either way as the store's work. The checker found no way for the driver to delay a lease: it has its own goroutine, and the leader only leaves it an errand, without waiting. The store was muted 40 times in two live runs, on cores that were 95% busy. No lease lapsed, and the slowest reply took 28 ms. A low corridor leaves a store little to take, and either direction shows that an order holds. Every limit and the final rest are still judged. But any number of lapses now passes, so this test would no longer catch a driver that did block the leader, and it does not show that ballast is saved. |

@@ -15,3 +15,5 @@ A meter that freezes, or is wrong by less on a site that is not sealed, is a [kn
 ## What held
 
 About 120 random sites were run with and without a store. They had 5% to 200% of the cap's power, 3 s to 30 minutes of energy, lags up to 45 ms, any charge, and jobs' periods from 0.15 to 30 s. Their faults were lost units, silence, stalls, cuts, curtailments, cancellations, and controllers that were killed, paused or cut off. Beside the curtailment above, none broke a promise that it kept with no store. None lost over 0.012 of its goodput to the store, or burnt 2 points more.
+
+In 48 more runs the leader was paused or cut off for 1 to 3.5 s as the cap was cut, and the feed kept its rating. One live run had a paused leader, an isolated one, an outage of all controllers, a lost unit, a cut and a cancellation, and the independent referee found no promise broken. No restore was tried.
