@@ -91,6 +91,8 @@ type deadNodes struct {
 	placed   map[placedTask]bool
 	stranded map[int]bool
 	founding consensus.ClusterID
+	// sound says that no fault has come yet.
+	sound bool
 	// handing has when each job that is changing its witnesses began to.
 	handing map[site.JobID]time.Duration
 }
@@ -138,8 +140,10 @@ func (d *deadNodes) begin(nodes int) (err error) {
 	d.placed, d.stranded, d.founding = map[placedTask]bool{}, map[int]bool{}, 1
 	d.handing = map[site.JobID]time.Duration{}
 	d.submit()
+	d.sound = true
 	d.watch()
 	d.calm()
+	d.sound = false
 	for _, job := range d.consenting() {
 		if job.Witnesses() != 5 {
 			d.failf("on a sound site, job %d has the witnesses %v", job.ID, job.Panels)
@@ -203,6 +207,9 @@ func (d *deadNodes) watch() {
 			if job.State == state.Running && !d.placed[task] {
 				d.placed[task] = true
 				d.say("job %d, attempt %d, is on node %d, with the witnesses %v", task.job, task.attempt, task.node, job.Panels)
+				if d.sound && job.Witnesses() != 5 { // those that it is given later would hide this
+					d.failf("on a sound site, job %d began with the witnesses %v", job.ID, job.Panels)
+				}
 				d.tally["attempts begun again"] += min(int(task.attempt)-1, 1)
 			}
 		}
