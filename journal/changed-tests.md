@@ -249,9 +249,10 @@ An independent checker (a model) judged these, by reading unless a run is named.
 | test | verdict | reason |
 |---|---|---|
 | `kill` in `TestWitnessSearch` (4e550cce) | Eased and warranted | The test was wrong, and not the product. A task that has yet to confirm a new panel may still be asking the former one, so ending it without most of those could run the job twice. The manual has said so since 837f7729. It is not quite as strict as at 65879c1b, which had one panel: for up to three minutes of a handover, the loss of most of either panel now excuses a late restart. The checks that no job runs twice, and that all run once healed, stand. `witnesses-never-dismissed` and `witnesses-not-asked` were both caught in a run. Seed 1033 was not run again. |
-| The planted bug `witnesses-not-appointed` | Now missed, and open | In runs, `TestWitnessSearch` caught it at 65879c1b, and missed it both at 4e550cce and at its parent. So that commit is not the cause. The likely one is 837f7729, since a running attempt now gets its first witnesses later. Some test should catch it by demanding witnesses as an attempt starts. |
+| The planted bug `witnesses-not-appointed` | Was missed, and is caught again | In runs, `TestWitnessSearch` caught it at 65879c1b, and missed it both at 4e550cce and at its parent. So that commit is not the cause. The likely one is 837f7729, since a running attempt now gets its first witnesses later. The search now demands witnesses as an attempt starts on a sound site, which catches it. |
 | The helper `debugProcess` in `runner` (bfde1a19) | Stricter | It used the product's tracer, which drops a second SIGTERM, so its tests could not see one. It still holds every thread against tracing, and now passes each signal on. |
 | `TestAJobIsUpdatedWithinItsUsersRights` (50e964fa) | Stricter | It gains the refusal of a user who leaves a job with no project, and loses nothing. It does not check that an operator may do so. |
+
 Another independent tester (a model) judged the change to the store's live test.
 
 | test | verdict | reason |

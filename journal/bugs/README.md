@@ -26,6 +26,10 @@
 - [Some of a node's records did not outlast a power cut](node-records-not-synced.md)
 - [A node with a full disk lost what it had to remember](records-lost-to-a-full-disk.md)
 
+## internal/base/session
+
+- [Sessions, sign-ins and the late signal, under a tester](sessions-and-sign-ins-under-a-tester.md)
+
 ## internal/base/yamlfile
 
 - [A job file lost words that begin with `!` or `&`](yaml-dropped-words.md)
@@ -395,6 +399,7 @@
 - [A revoked token read jobs' output, and a recovery token could not be revoked](revoked-token-read-output.md)
 - [A job's running time counted its wait, and its wait its run](running-time-counted-the-queue.md)
 - [Former members ran as a second cluster, and lost jobs went unreported](second-clusters-and-lost-history.md)
+- [Sessions, sign-ins and the late signal, under a tester](sessions-and-sign-ins-under-a-tester.md)
 - [A starved controller refused every `trust-disk`](starved-controller-refuses-trust.md)
 - [The report hid a dead meter](the-report-hid-a-dead-meter.md)
 - [The status granted watts to a node that had no key](the-status-granted-watts-to-a-node-with-no-key.md)
@@ -533,6 +538,7 @@
 - [A job that only used a pipe was killed when another filled their home](pipe-blamed-for-a-full-home.md)
 - [Running time was wrong across a reboot, a loss or a late start](running-time-across-a-reboot.md)
 - [A job that ended in an outage was said to have run until the end of it](running-time-counted-an-outage.md)
+- [Sessions, sign-ins and the late signal, under a tester](sessions-and-sign-ins-under-a-tester.md)
 - [A short gang failed beside a node that could not reach the API](short-gang-fails-beside-node-without-api.md)
 - [A clean reboot made tasks done or failed](shutdown-race.md)
 - [A slow disk failed a job with `--requeue-after` on a node that was in touch](slow-start-spent-the-deadline.md)
@@ -627,6 +633,8 @@
 - [A sealed site confirmed a cut with no card tested](a-sealed-site-confirmed-a-cut-with-no-card-tested.md)
 - [A sealed site returned from its outage cap at once](a-sealed-site-returned-from-its-outage-cap-at-once.md)
 - [A second order ended the excuse of silent nodes](a-second-order-ended-the-excuse-of-silent-nodes.md)
+- [A set-up was timed from an agent's restart](a-set-up-was-timed-from-an-agents-restart.md)
+- [A store's last order outlived a cut, and its meter was always believed](a-stores-last-order-and-its-meter.md)
 - [A wiring lowered a sealed site's ceilings at once](a-wiring-lowered-sealed-ceilings-at-once.md)
 - [A young lender's restart stopped a borrower](a-young-lenders-restart-stopped-a-borrower.md)
 - [An agent's restart stopped a borrower on another node](an-agents-restart-stopped-a-borrower.md)
@@ -637,6 +645,7 @@
 - [Ballast went out in one step beside a few jobs](ballast-flickered-beside-few-jobs.md)
 - [Ballast held the place of a job that could not start, and then went out at once](ballast-for-a-waiting-job.md)
 - [Three ways in which ballast still goes out in one step](ballast-goes-out-in-one-step.md)
+- [The status overstated ballast beside quick jobs](ballast-was-overstated.md)
 - [`bench` and `sim` gave false verdicts, or died at the start](bench-false-verdicts.md)
 - [Brief dips of large jobs pass the band](brief-dips-pass-the-band.md)
 - [An operator's budget was passed as one sweep followed another](budget-passed-between-sweeps.md)
@@ -954,6 +963,7 @@
 - [A revoked token trusted a disk while those that knew were silent](revoked-token-trusted-beside-a-silent-controller.md)
 - [A second `splay unlimit` told the controllers nothing](second-unlimit-told-nobody.md)
 - [A lagging controller seconded a revoked token](seconded-token-was-revoked.md)
+- [Sessions, sign-ins and the late signal, under a tester](sessions-and-sign-ins-under-a-tester.md)
 - [A Slurm job that was cancelled came back and ran](slurm-cancelled-job-ran.md)
 - [splay's drains mixed with Slurm's own](slurm-drains.md)
 - [Slurm's jobs took the wrong number of licences](slurm-licence-counts.md)
@@ -999,6 +1009,7 @@
 
 ## with no test named
 
+- [A curtailment is said to be met beside deaf cards that rest](a-curtailment-is-met-beside-deaf-cards.md)
 - [A floor rose past a limit](a-floor-rose-past-a-limit.md)
 - [Open: a job that had grown stayed under the least level](a-grown-job-stayed-under-the-least-level.md)
 - [A Kueue Job that grew was counted twice, and stopped the queue](a-grown-kueue-job-was-counted-twice.md)
@@ -1007,7 +1018,6 @@
 - [A test waited too soon for Kueue's resources](a-test-waited-too-soon-for-kueues-resources.md)
 - [A workload that only just fitted was called too large](a-tight-packing-was-called-too-large.md)
 - [Ambiguous logs were read one way, and the answer given as a fact](ambiguous-logs-were-read-one-way.md)
-- [The status overstated ballast beside quick jobs](ballast-was-overstated.md)
 - [A checkpoint ignored a shorter span](checkpoint-ignored-a-shorter-span.md)
 - [`splay.checkpoint` raised on a deadline that had passed](checkpoint-past-its-deadline.md)
 - [Damaged files went unexplained](damage-went-unexplained.md)
@@ -1057,3 +1067,4 @@
 - [A node's report waited for the upgrade](ungoverned-peak-delayed-a-report.md)
 - [No job burnt ballast during an upgrade](upgrade-dropped-ballast.md)
 - [The way back to 18f9e967 locked out the nodes of a cluster with no era](way-back-locked-out-old-nodes.md)
+- [Where guarantees met spares, restarts, processors and updates](where-guarantees-met-other-features.md)
