@@ -107,3 +107,11 @@ It takes about four minutes on 32 cores.
 
 The goodput is the range of three runs, in which the two sites differed by 0.0012 at most. In each, the limits stayed under the cap, a start was held until the cap was raised, and killing every process of splay's ended no job.
 Other tests show that Slurm is told of bad nodes and lost time, that small jobs do not starve a large one, and that a Job outlives one of its pods.
+
+## The rules in full
+
+The manual gives only what a reader needs in order to act. These are the rules of 0.6.0 with their special cases.
+
+- A job that starts when the caps have no room for it is listed and billed, but is not admitted. It gets only the watts that the admitted jobs could not use even at their peaks, so on a busy site it stays at its floor. `splay jobs` says so. Such jobs are admitted by priority and then by age, ahead of any job that has yet to start. If a running job grows, only its new part waits. Where the caps cannot power every accelerator, even a job that fits waits about a tenth of a second to be admitted.
+- In mode `schedule`, work that splay did not start is held at the floor. That mode is the default only on a node that is idle when it enrols. A node can change to or from `schedule` only while splay lists no job on it.
+- In an emergency, run `splay unlimit` on the node as root. It stops the agent, waits up to 5 s for the controllers to reserve the node's peak, and restores the old limits whether they do or not, and it lasts through reboots. If the controllers cannot reserve the node's peak, it warns that **the cap no longer holds for that node**. If they heard the request, they still count the node at its peak, and slow the others for it. To govern the node again, run `splay unlimit --undo` and start the agent.

@@ -55,3 +55,9 @@ At 125,000 nodes the meter, one goroutine for the whole site, ran at under half 
 
 An allocator costs nearly the same at 15,000 requests a second as at 27,000 (0.85 and 0.99 of a core), so most of that is waking up. Sleeping briefly between batches should cut it, but Go's poller wakes for every packet
 of a socket that it knows, so the socket would have to be kept from it. That was built [later](lease-beat.md).
+
+## The rules in full
+
+The manual gives only what a reader needs in order to act. These are the rules of 0.6.0 with their special cases.
+
+- Add allocators when there are more than about 1,500 nodes to a controller. Plan one machine of 6 cores for every 3,000 nodes, as in the largest runs, with at least as many allocators as controllers, and at most 64. Plan one for every 2,000 nodes if their accelerators take over 200 ms to obey, since those ask more often. A sealed site whose nodes stand needs far less while nothing changes, but keep one core for every 4,000 nodes so that a cut is in force in about a second. One process serves a whole feeder, so aim for 250 to 1,000 nodes to a feeder, and two or more feeders to an allocator. An allocator runs in real time while it uses under half of a processor, and otherwise at a niceness of -10.

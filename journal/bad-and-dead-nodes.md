@@ -39,3 +39,10 @@ The controller itself kept the minute, so a leader that was killed left the comm
 So the command runs under a small process that adopts its orphans, keeps the deadline, and kills all of them if the controller's end of a socket closes.
 
 Its output goes to a file in memory. With a pipe, a helper that was left to power the node on again held the pipe open and made the success look like a failure, and closing the pipe would have killed the helper at its next write.
+
+## The rules in full
+
+The manual gives only what a reader needs in order to act. These are the rules of 0.6.0 with their special cases.
+
+- **The command must exit with 0 only after the node has been without power**, or a job may run twice at once. It may power the node on again. If it fails or runs for a minute, it is killed with all that it started, and tried again each minute. A node that comes back while the command runs may still be powered off, so it takes no job until the command has succeeded or its minute is over.
+- Nothing is fenced while over a quarter of the nodes are silent, since the network is then the likelier cause, nor for `fence_after_s` after that. Idle nodes count too, so drain those that you switch off. An idle node that is drained, revoked, fenced or missing from a restored backup counts neither as silent nor in the whole.

@@ -34,3 +34,10 @@ Memory is reported in whole GiB, so that like machines stay one class.
 A job with no accelerator waited for "power" whenever the headroom was negative. That is so after a cut, and also for as long as watts are kept for a gang, so on a site whose cap binds, preparation waited behind training. The searches had missed it. To exempt such a job in `State.affords`, `pool.affordable` and `pool.pack` mended all three triggers, but was not kept: a task on an idle node ends that node's loan of its gap, and so does cost watts. Only one that wakes no node can be exempt. It is a known issue.
 
 Two live runs of 332 random jobs, with all the flags, through killed and frozen leaders and restarted agents, broke no list, domain, request, hold, limit or dependency, by the jobs' own records.
+
+## The rules in full
+
+The manual gives only what a reader needs in order to act. These are the rules of 0.6.0 with their special cases.
+
+- A queued job keeps its age, and the change is refused if a job like that would be. Only an operator can leave a job with no project, through the API. A running job can change only its priority. Neither changes its power priority.
+- A job file is YAML or JSON, and is run with `splay submit job.yaml`. Its fields are the flags in `splay submit --help` that describe the job, with `_` in place of `-`, and `labels`, `mounts` and `secrets` for `--label`, `--mount` and `--secret`. A flag overrides the file. A `dir` is relative to the file, or after `~/` to your home, and may use your variables, such as `$USER`. A field with no value is refused, except `env` and `labels`.

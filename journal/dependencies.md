@@ -32,3 +32,10 @@ The time to begin is the one condition that the applier leaves to the leader. If
 With 100,000 jobs queued on 50,000 nodes, half of them dependent, one job's submission, start and end cost the applier and the admitter 99 to 131 µs (`BenchmarkTurnoverWithDependencies`). With no dependencies, 064e19d takes 188 to 235 µs. Those are three runs each, in turn, on a quiet machine. The gain is that of the new placement.
 
 A preparation, a sweep of six under `torchrun` with a limit of two, and an evaluation ran on real processes. The leader was killed in the sweep, and each step ran once.
+
+## The rules in full
+
+The manual gives only what a reader needs in order to act. These are the rules of 0.6.0 with their special cases.
+
+- Slurm's `afterok:41:42,afterany:43` works too, and all that you give must hold. Of a whole array, `notok` needs only one failure. A range names each array and each other job in it. If a condition can no longer be met, the job is cancelled, and its reason names the job at fault.
+- `--begin 16:00`, `--begin 2027-03-01T16:00` and `--begin now+2h` set an earliest start, in your own time zone. `--hold` or `splay hold JOB` keeps a queued job from starting until `splay release JOB`. Only an operator can release a job that an operator has held, or has submitted for you with `--hold`.

@@ -47,3 +47,12 @@ On real processes, each of 977 acknowledged changes of the cap had exactly one e
 | A backup with 128 MiB of events cost the leader its term. | 5 of 16, on three cores of a busy machine | Go cannot interrupt a copy, so the growth of one buffer held other goroutines up for as much as 0.4 s. A snapshot is now written in pieces of 1 MiB. The longest of 9 waits is then 10 ms, and none of 6 backups cost a term. |
 | A controller that was killed as its key file came had no `controller.keys`. | 8 of 9 | It now compares its keys with the record as it starts. |
 | `controller.trusted` was lost in a restart. | 1 of 1 | It now waits in a file. Only the loss of that very disk loses it, and then there is nothing left that was trusted. |
+
+## The rules in full
+
+The manual gives only what a reader needs in order to act. These are the rules of 0.6.0 with their special cases.
+
+- A change lists each setting before and after it. It lists up to 256 of them, and counts the rest. A call that is refused or changes nothing leaves no event. Nor do meters' readings, or another scheduler's reservations.
+- An event is stored in the same step as its change, so an acknowledged change has exactly one, on a majority of the controllers and in every later backup. Two kinds may have to wait for a majority. `controller.trusted` waits on the disk that was vouched for. `controller.keys` tells how a controller's keys differ from those last recorded, so the files that it was given while it was down or had no majority count as one.
+- Changes by operators and automation have 32 MiB to themselves, which is about 400,000 changes of a cap. All other events share 96 MiB, which is about 500,000 jobs. So 30 days are kept unless the cap changes every few seconds, or over 16,000 jobs run a day. When either part is full, events over 31 days old go first, and then the oldest of the kind that takes the most room. So a flood pushes out only its own kind.
+- Events are listed in the order in which they were recorded. A job's end bears the time at which it really ended, and a lapse that at which the lease came back. Silences and lapses are what the leader learns, so those that begin and end while there is none show only as `outage.controllers`. A node's lapses count as one until it has had none for 4 s. If every controller restarted, an outage counts from the last entry in the log, which on an idle site may be long before it began.

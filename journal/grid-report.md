@@ -80,3 +80,17 @@ Only the site's debt was carried on, from its last stored reading. A feeder or a
 - A legacy that came late was added to the count, which overstated it if the draw had been under the cap meanwhile. The count that would have been is the greater of the new count, and the legacy plus all excesses since. That can be applied twice, so a leader whose store was behind reads the legacy again when it has caught up.
 - Named limits lack about three seconds around an election, which is a third of a usual rating. If a debt was open when a gap began, its upper bound now grows as if the rating had been used in full. So 5 s, a gap of 2 s and 5 s more at a rating of 10 s is unproven, where it was kept.
 - No gap used to pay anything back, so 8 s at the rating on each side of an outage of 30 s was called exceeded. The strict lower bound has nothing drawn in a gap. But a usual rating is only 2.5 s of the cap, so every election would then wipe the debt. The first 5 s therefore count as drawn at the cap, and only the rest as nothing.
+
+## The rules in full
+
+The manual gives only what a reader needs in order to act. These are the rules of 0.6.0 with their special cases.
+
+- `rating/…`: The energy over a cap that has a surge rating, divided by the rating's duration. It is carried from one leader to the next. The first five seconds of a gap count as drawn at the cap. The rating is unproven if it could have run out in a gap, and its count begins again after one of over a minute. the same
+- **Nothing is excused.** A cap's limit includes its surge rating, and that is all. So a cut shows under `ordered/` for as long as it took, and a new limit on the swing judges the window that ends as it is set.
+- **Only a meter is evidence of what the feed carried.** The other figures are the cards' sensors and each node's base load. A draw that is held at a limit is often read just over it. That is an excursion only if one reading is six standard deviations of the stated noise over, or if a smaller excess lasts, as one deviation does for 4 s. Nodes are read at slightly different instants, so an excess of under 0.3 s and 5% is also unproven if the draw was moving by that much. They understate a spike of under 0.3 s.
+- **A gap** is over half a second with no sample, and is never filled in. An amplitude is not measured in a window that has one. A meter has gaps of its own, where its readings are over 1.5 times its `meter` apart, and is listed as not measured if it sent nothing. Named limits also lack about three seconds around an election or a change of the racks.
+- **What is only stated proves nothing.** A figure leaves out the base load that nodes' meters have lately shown unused, and the other load of a limit that has a meter. A limit that has no room for those is unproven.
+- **A silent node's draw is in no figure**, nor is that of an accelerator whose sensor has failed. Each figure says how many there were, and what they may add. They make no swing, and a low or a mean leaves out the samples to which they could add over 2%. To stop counting a node that is powered off, declare it so.
+- **Rows are joined** if they are under a second apart, or are very many. A joined row has the first start, the last end, the worst figure, and how long they lasted in all.
+- **An outcome is of the period alone.** So are the figures, while single readings are kept. Feeders and named limits are kept by the minute, and old records by longer intervals. Where a period takes a part of one, the report says so, and the low, the mean and the high are of the whole interval. If its worst reading lies outside the period, the worst is given as "at most", with no time, and with no limit if that changed in the interval. If its excursions were too many to keep apart, the outcome may be unproven.
+- A late reading is judged by the limits of its own time, as far back as the leader's election or its last 128 changes.

@@ -66,3 +66,15 @@ The worst came at rest, so the machine's other work is the likelier cause.
 ## What is left
 
 A controller reads its whole file before it answers, which took 14 s for 1.15 GB. Catching up is paced, and ran at 6 MB/s. Even so, with three controllers on one busy disk, the slowest change meanwhile took 0.17 s in one run and 0.36 s in the other, against 0.03 s at rest. That is why there is a `history_dir`. A disk that hangs was tested only by holding the store's connection, and a full one only through the bound on free space.
+
+## The rules in full
+
+The manual gives only what a reader needs in order to act. These are the rules of 0.6.0 with their special cases.
+
+- The records take about 2 GB at most, and the file about a tenth more. Each kind has a part of that to itself, so no number of meters or limits shortens the site's month. The first to be kept for less are the minutes, and then the intervals of ten minutes, of over 200 feeders and named limits, and the readings of meters that send over 15 a second between them. The results have the figures for the largest site.
+- A disk is lost or comes back old, or a controller was cut off: That controller copies what it lacks, and until then the others answer. It waits up to a minute for one that is still reading its file.
+- A controller that is down may have the only copy of some time: A read with gaps is marked stale and names that controller, and a strict one is refused, until it is back or removed.
+- You replace a controller: `splay controllers` shows a problem until the new one has its copy. A controller that runs is not removed while it alone has some of the history.
+- A disk is slow, or has under 512 MiB free: That controller holds the latest 32 MiB in memory, leaves the answers to the others, and catches up later. A full disk raises `SplayHistoryFailing`.
+- The file is damaged: The controller carries on. It renames the file to `history.db.damaged`, which you may delete, and makes another from what it can read and from the others. If there is no room for both files and another controller has a whole copy, it deletes the damaged one. It checks the whole file at each start, and daily.
+- You upgrade from a release without it: It begins when an upgraded controller first leads.

@@ -51,3 +51,16 @@ With periods of their own, U came to 0.97 to 1.00 of the truth, where it had bee
 - Comparing a row only with the first of each family split a job whose lag to that one was just at the limit. A row now joins the row that it starts nearest to. That compares all pairs: 1,000 logs take 3.3 s where they took 0.9.
 - A limit on each cycle's lag alone joined jobs that drift slowly, and U ranged from 0.62 to 1.48. A limit on the drift of the lag's mean, with a limit on a job's width, gave the figures above.
 - Asking nine tenths of a family to be at one phase before calling it a lock removed no false alarm, and missed 3 more locks.
+
+## The rules in full
+
+The manual gives only what a reader needs in order to act. These are the rules of 0.6.0 with their special cases.
+
+- The logs are added up over the time in which more than half of the GPUs, or seven jobs with a rhythm, have readings. A GPU that has none then counts at its mean draw, and a note says for how long.
+- A card is known by the label `UUID`, or by `gpu` with `Hostname` or `instance`. Its series are joined, so a new pod or a MIG instance does not count it twice. Name another exporter's metric with `--column`. Prefer `DCGM_FI_DEV_POWER_USAGE_INSTANT` if you export it, since the usual metric is a mean over a second on many GPUs.
+- In Grafana, open the panel's Inspect and Data, choose "Series joined by time", and download the CSV. The values may be formatted, as in `650 W` and `1.02 kW`, or not. A legend must be the series' labels, or else name the GPU and its host, as `{{Hostname}} - GPU {{gpu}}` does. If legends repeat, the second of each is taken for a second node's.
+- splay also reads `nvidia-smi dmon`, `dcgmi dmon` and CSV files from your own scripts or a spreadsheet, in UTF-8 or UTF-16. Unreadable rows are skipped and counted, and so is a last row with no end of line, which may have been cut short. A log is refused if its first row is unreadable, or more than one row for every hundred readings.
+- One file may hold several nodes, with a `hostname` column or joined with `cat`. If their rows are mixed, it needs that column. A log is refused if one host's times go back and overlap, if another column such as `server` seems to tell mixed rows apart, or if a `node_id` column may number the GPUs of one machine.
+- A node's log may be in several files, as after a rotation: a file that has the same GPUs as another, and begins within a minute after that one ends, is taken to continue it. If several do, it is the one whose name is most alike. Files that overlap by over a second, or hold less than a second, are joined if a `uuid` column shows the same cards, and a file that lies within another of the same uuids is left out.
+- Without uuids, a file that begins shortly before another ends may be of the same node or of another, and so may `gpu1.csv` beside `gpu1.csv.1`. So may two files whose readings, or whose rhythms and draws, agree as two loggers' on one node do. The command refuses to guess. Name one node's files with `--node gpu1='gpu1.csv*'`, and give `--separate` if every other file is a node of its own.
+- It tells GPUs apart by `index`, `gpu`, `uuid`, `pci.bus_id` or `serial`, and by `hostname`. A column for each GPU works too. With none of these, it takes a node's rows that come in bursts to be its GPUs in turn, and says so.

@@ -66,3 +66,11 @@ The nodes' sum now comes from each rack once a second, where it came ten times a
 | the meter silent for 20 s | 180 kW |
 
 The jobs' order stayed within three times chance from 20 s on. The scenarios have no meter, so the swing of this run was not judged.
+
+## The rules in full
+
+The manual gives only what a reader needs in order to act. These are the rules of 0.6.0 with their special cases.
+
+- splay does not throttle jobs by a meter, because a late throttle pulls them into step. It averages the meter less the nodes' own draw over a minute or more, and keeps that and a small margin. An idle node draws less than its `base_w`, so unless it has a meter of its own, whatever its base does draw counts as other load, up to the stated figure. The result takes the place of all the `other` on the limit and beneath it, and changes no other limit.
+- What is kept follows a large rise within about ten readings, even past the stated figure. A fall takes a few minutes, or ten if the end of jobs could explain it and more than `other` is kept. **Until it has caught up with a rise, the limit can be over by that much**, and with no majority of the controllers it stands still. So set `other_least` no further under `other` than the equipment can bear for that long. A busy node with no meter whose base comes up to `base_w` is such a rise too. With no `other_least`, all of the stated load is always kept.
+- A reading is ignored if it repeats the last one, is far under the nodes' own draw, or is over twice the limit. After three times `meter` with no good reading, the stated figure is kept again, or more if more was. The same goes while any limit is reported down. A load over the stated figure is also kept through a restore and through later files, and a file that leaves its limit out is refused. To forget it, apply a file in which the limit has no `meter`.

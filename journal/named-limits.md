@@ -65,3 +65,13 @@ After those, 48,000 seeds passed. Three rules have scripted tests, because no se
 - A limit over several feeders is divided among them by their peaks, and never follows their demand.
 - Slurm's and Kueue's jobs are not admitted by the named limits, since their nodes are not known when watts are reserved.
 - A change is known to be in force only after 1.7 s, of which 1 s lets a lagging allocator fetch its records with no loan ending.
+
+## The rules in full
+
+The manual gives only what a reader needs in order to act. These are the rules of 0.6.0 with their special cases.
+
+- What a file loosens holds at once. Nodes follow what it tightens within a second, and the command returns once they have confirmed that, after about two seconds. A limit that has no room for the peaks of stalled jobs also waits until those compute again. If that takes over 6 s it exits with 3, and the order still stands. To move a node to another supply, apply the new file while the node is powered off.
+- A silent node cannot confirm, so it counts at what it had, and its neighbours get less until it is heard or declared off with `splay nodes down`. Under a first wiring, that is its peak.
+- A job from splay's queue starts only where every limit could power it at the least level, after any stated loss. Among places that fit alike, a gang takes the one whose limits have watts to spare.
+- Beneath a named limit that binds, a protected job borrows its neighbours' slices. In an outage of the controllers its nodes have only their ceilings. A silent neighbour's peak comes before those loans too. On a sealed site their ceilings are raised instead.
+- It can be applied once every controller has been upgraded to this release, and its limits come into force once every allocator has.

@@ -187,3 +187,17 @@ Five new sites were chosen, and their truths found, before any plan of them was 
 The miss was by one node. Those sweeps have a jitter of 0.3%, so they had not drifted apart in five minutes, and were read as jobs of up to 220 accelerators at both ends. The hopeful case now splits any large job that is that steady, which gives 1,140. That figure is tuned on this site.
 
 The ranges for a tuned limit were then set beside the plans from the scenarios. On `dense-mixed` it was 952 to 1,008, for 1,112, which flattered splay. Those nodes draw about 2.3 kW of their stated base of 3 kW, and a limit with no guarantee gets the rest. The hopeful case now draws half of the base, unless `--usual-base` says otherwise. The half is our assumption, since we have measured no real node.
+
+## The rules in full
+
+The manual gives only what a reader needs in order to act. These are the rules of 0.6.0 with their special cases.
+
+- The sentences beneath the table say when splay would not help, which is when it fits under 2% more than an equal cap, and whether it still halves the swing. They begin with any warnings about your logs. They also warn of the size beyond which more accelerators do less work in all.
+- A plan is of a steady site under one cap. It keeps a scenario's limits on the swing, its node meters and its `node_idle_w`. It leaves out events, the cost of starting jobs and of first pulling them out of step, and the limits of feeders and wiring. It ends with a list of what it assumed. `splay plan store` says what a battery would save.
+- Record a spread of nodes for five minutes at a busy time, all at once and with no power limits set. Include idle nodes in their true share, since the logged nodes stand for the site. Plan each kind of node from its own logs, since readings cannot tell a smaller card from a lighter job. With no `--peak`, the ranges for fixed limits span both. Give `--peak` once for each kind to narrow them.
+- What the rest of a node draws: Half as much as its accelerators' peaks. **This guess can move the answer by more than the whole range.** Give `--base`, which is `base_w`.
+- How much of that it really draws: From half to all of it. That changes how many fit only under your limit and a tuned one, which guarantee nothing. Read a busy node's meter, take off its accelerators, and give `--usual-base`.
+- The accelerators' rating: The common rating that suits the highest readings. None is guessed if every draw is steady, since the cards may be idle. Give `--peak`.
+- How the cards take a limit: A floor of a third of the peak, and an agent's defaults. Calibrate a node, and give `--floor`, `--overshoot` and `--actuation`.
+- A job is timed only if it shows a rhythm in both recordings, with at least four readings to a cycle. The others keep the widest range, since they are often those that the limit slowed most. A trial is refused if over about 3% of the accelerators changed jobs between the recordings. If many of your jobs have no rhythm, or end within minutes, measure their throughput under the limit yourself, and give the mean as in `--measured 490W=93%`.
+- Readings that are over 2.5 s apart, as dcgm-exporter's usually are, show each accelerator's levels but no rhythm. The range then runs from jobs whose changes splay cannot foresee to jobs with a slow and steady rhythm, and the swing is given as unknown. Give quick logs of a few nodes as well to narrow it. The levels then come from the slow logs, and the periods from the quick ones. Slow logs take `--measured`, but not `--trial`.

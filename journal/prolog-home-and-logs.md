@@ -43,3 +43,14 @@ The task opens the file itself, with its own rights, just before it becomes the 
 | An agent or a calibration that made `/var/lib/splay` closed it to jobs, which then had no home. | Only the data directory is closed. |
 | With a program from conda and Python from a virtual environment, the job got conda's Python. | The two keep the shell's order, and always come before the agent's. |
 | One command with one `--key` was "a different job" from a shell with another `PATH`, or after the command line was upgraded. | The API looks again without `SPLAY_PATH`. To leave it out of the digest would have made old and new controllers apply one log differently. |
+
+## The rules in full
+
+The manual gives only what a reader needs in order to act. These are the rules of 0.6.0 with their special cases.
+
+- The prolog runs before each of splay's own tasks, and the epilog after the task's last process has gone. The job keeps its accelerators until the epilog ends. If it was given up while the node was silent, the node's next tasks wait for that epilog. Both run as the agent, with the variables that splay sets for the task's place, `SPLAY_USER` and `SPLAY_UID`, and none of the job's own. `CUDA_VISIBLE_DEVICES` has the node's own numbers. The epilog also gets `SPLAY_EXIT_CODE`. Several can run at once beside other jobs, and one that an agent's restart interrupts is run again.
+- If either exits with an error or passes `script_timeout_s`, the node is set aside, and `splay nodes` shows everybody the end of the script's output. After a failed prolog the job is queued again, and uses no retry. After a failed epilog a task that succeeded stands, and one that failed counts as lost, which uses no retry. So does a rank that was stopped there before its time limit, since its peers may have failed because it hung.
+- A script may fail because of one job. So one user's jobs keep at most a third of the open nodes aside, or one node on a small site, and never more than 256. The last open node is set aside only for a user's first failure in an hour. Any further failure sets the node aside for that user alone, and for at most a minute after a prolog. If it fails another user meanwhile, it is set aside for everybody, or for that user too if they are past their own bound. From its second failed prolog in a row a job waits from 15 s to a minute, and may leave the nodes that come back to its user's other jobs. After 1,440 of them, which take about a day, it is held until `splay release`.
+- Backfill allows each job half as much again as the slowest prolog of late, or the whole `script_timeout_s` until it has seen one end.
+- A job on several nodes waits for all their prologs. If that takes longer than both its time limit and a minute, the attempt counts as lost.
+- Each node keeps the last 64 MiB of its task's output, for up to a week. To keep all of it, name a file, as with `--log out/%j.%n`. The output then goes there instead, except for what the file refuses. The job makes the file and its directory with its own rights, relative to its own directory or after `~/` to its home, and always appends. As in Slurm, `%j` is the job, `%A` its array, `%a` its index, `%n` the rank, `%N` the node and `%u` the user, and `%4a` pads with zeros. Give each rank its own file on NFS, which can lose lines that two nodes append at once.

@@ -38,3 +38,10 @@ never holds the last copy unknowingly. It costs one round trip at each change, a
 
 Starting above the leader's term deposes the leader. It stands again at once and its followers release it, so submissions pause for two round trips and a sync. With one of
 three dead, a restart of another cannot be told from a rollback, and needs the operator.
+
+## The rules in full
+
+The manual gives only what a reader needs in order to act. These are the rules of 0.6.0 with their special cases.
+
+- A removal or a move is refused unless most of the remaining voters answer and can write. So one of only two voters can be replaced, but not moved. It also waits until another controller has all of the old one's history, so leave the old one running until it is removed.
+- A silent controller may be the only one that knows of a token's revocation, so `trust-disk` then takes the cluster's key. If most controllers answer with their logs, it is enough that `cluster.key` lies beside your CA file. Otherwise, as in step 3, use a token from `splay recover-token`. The command says so when it is refused.

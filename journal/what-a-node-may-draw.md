@@ -15,3 +15,10 @@
 The rejected designs were ruled out by reasoning, and not built.
 
 **What is kept for format 3.** Its slices count only floors, and `format3_ramp.go` has the sum that its ramps follow. So the mends to the slices and to rising floors take effect when an upgrade ends.
+
+## The rules in full
+
+The manual gives only what a reader needs in order to act. These are the rules of 0.6.0 with their special cases.
+
+- A node asks for a higher floor when it enrols, is unlocked, states a higher `base_w`, goes into the shadow or is calibrated. That is refused unless every cap and named limit above it, the outage cap and each curtailment that has not ended have room for the floor. The refusal names the one that has none. An accelerator that is out of service counts at its peak, unless it is known to be at its floor. Until a restore is confirmed, so does each node that has not reported, and with no wiring no floor can rise at all. A machine that enrols then is listed, and its agent waits for `splay cap confirm`, unless it has called under its old credential.
+- The node then waits until the others have handed back the watts, which a silent neighbour can prevent until it is heard or declared off. So can accelerators that are found meanwhile to ignore their limits, until they are reset, and those of stalled jobs, until they compute again. On a sealed site they do so within the limits on the swing, which can take minutes if the site is small.

@@ -31,7 +31,7 @@ func (sh shell) scrape(address string) []byte {
 	return must(io.ReadAll(response.Body))
 }
 
-// TestAnOperatorAddsAllocatorsAndARating follows docs/tasks/operating.md and caps.md on one machine.
+// TestAnOperatorAddsAllocatorsAndARating follows docs/tasks/controllers.md and caps.md on one machine.
 func TestAnOperatorAddsAllocatorsAndARating(t *testing.T) {
 	sh := newShell(t)
 	addresses, flags := sh.prepareControllers()

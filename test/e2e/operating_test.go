@@ -24,7 +24,7 @@ func (sh shell) prepareControllers() (addresses []string, flags func(id int) str
 	}
 }
 
-// TestFromNothingToRestore follows docs/tasks/install.md, operating.md and backup.md on one machine.
+// TestFromNothingToRestore follows docs/tasks/install.md, operating.md, controllers.md and backup.md on one machine.
 func TestFromNothingToRestore(t *testing.T) {
 	sh := newShell(t)
 	addresses, flags := sh.prepareControllers()

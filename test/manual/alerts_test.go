@@ -24,7 +24,7 @@ func names(t *testing.T, file, pattern string) []string {
 }
 
 func TestEveryAlertHasItsAdvice(t *testing.T) {
-	const page = "docs/tasks/alerts.md"
+	const page = "docs/reference/alerts.md"
 	rules, advised := names(t, "monitoring/alerts.yml", `- alert: (\w+)`), names(t, page, `(?m)^### (\w+)$`)
 	if len(rules) == 0 || !slices.Equal(rules, advised) {
 		t.Errorf("the rules are\n%v\nbut %s has headings for\n%v", rules, page, advised)
@@ -32,7 +32,7 @@ func TestEveryAlertHasItsAdvice(t *testing.T) {
 }
 
 func TestTheManualSaysWhichAlertsPage(t *testing.T) {
-	const page = "docs/tasks/alerts.md"
+	const page = "docs/reference/alerts.md"
 	section := names(t, page, `(?s)## Alerts that page(.*)## Warnings`)[0]
 	pages := names(t, "monitoring/alerts.yml", `- alert: (\w+)\n(?: {8}.*\n)*? {8}labels: \{severity: page\}`)
 	for _, alert := range names(t, page, `(?m)^### (\w+)$`) {
