@@ -40,6 +40,10 @@ An earlier run, at 1155fdc0, had no standing nodes. It gave the agents 64 machin
 
 My wrong guesses were that the sizing could go by the steady cost with a margin of two, and that the first failure was all the product's.
 
+## The second question
+
+Where does the time go at 125,000 nodes, and does the site come up, and recover, once slow servers lower its load? One machine cannot hold the agents, and no run has yet been calm enough to time its phases. So one run is made before the mends, with twice the allocators and agents' cores, and others after them.
+
 ## What to try next
 
 1. Pause each simulated server at random for tenths of a second, at 10,000 nodes each, until the collapse shows on one machine.

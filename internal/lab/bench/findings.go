@@ -52,6 +52,7 @@ func (r *Result) Findings() string {
 		line.spread(kind, r.Reads[kind])
 	}
 	r.describeSubmissions(line)
+	describeWidestJob(line, r.Jobs)
 	return text.String()
 }
 

@@ -107,7 +107,7 @@ func New(s *scenario.Scenario, first, count int) (*Plant, error) {
 	}
 	p := &Plant{scenario: s, board: board, first: first, nodes: make([]node, count), jobs: map[site.JobID]*scenario.Job{}}
 	config := plant.Config{
-		Scenario: s, First: first, Count: count, Edge: p.edge, Turn: p.turn, WritesReturned: true,
+		Scenario: s, First: first, Count: count, Edge: p.edge, Turn: p.turn, WritesReturned: true, TimeRanks: true,
 		Lookup: func(id site.JobID) *scenario.Job { return p.jobs[id] },
 		Flow: func(flow *plant.Flow) {
 			kept := *flow

@@ -14,16 +14,27 @@ type Attempt struct {
 	Started, Running, Ended time.Duration
 	// LostS is the full-speed work that it had not saved when a fault struck it.
 	LostS float64
+	// Ranks is nil unless Config.TimeRanks is set.
+	Ranks *RankTimes
 
 	live int // its ranks on this plant that have begun and not ended
 }
+
+// RankTimes has the instants at which an attempt's ranks began and stopped, in no order.
+type RankTimes struct{ Began, Left []time.Duration }
 
 // noteBegun counts a rank that begins. A rank whose node heard late may begin after the others have ended.
 func (p *Plant) noteBegun(key attempt) {
 	a := p.attempts[key]
 	if a == nil {
 		a = &Attempt{Number: key.nth, Started: p.now, Running: -1}
+		if p.config.TimeRanks {
+			a.Ranks = &RankTimes{}
+		}
 		p.attempts[key] = a
+	}
+	if a.Ranks != nil {
+		a.Ranks.Began = append(a.Ranks.Began, p.now)
 	}
 	a.live++
 	a.Ended = -1
@@ -32,6 +43,9 @@ func (p *Plant) noteBegun(key attempt) {
 // noteLeft counts a rank that had begun, and has ended.
 func (p *Plant) noteLeft(key attempt) {
 	a := p.attempts[key]
+	if a.Ranks != nil {
+		a.Ranks.Left = append(a.Ranks.Left, p.now)
+	}
 	a.live--
 	if a.live == 0 {
 		a.Ended = p.now
@@ -43,7 +57,11 @@ func (p *Plant) Attempts() map[int][]Attempt {
 	byJob := map[int][]Attempt{}
 	for key, a := range p.attempts {
 		if job := p.config.Lookup(key.job); job != nil {
-			byJob[job.Index] = MergeAttempt(byJob[job.Index], *a)
+			copied := *a
+			if a.Ranks != nil {
+				copied.Ranks = new(*a.Ranks) // The plant only appends, so the copy's slices never change.
+			}
+			byJob[job.Index] = MergeAttempt(byJob[job.Index], copied)
 		}
 	}
 	return byJob
@@ -65,5 +83,8 @@ func MergeAttempt(list []Attempt, a Attempt) []Attempt {
 		whole.Ended = a.Ended
 	}
 	whole.LostS = max(whole.LostS, a.LostS)
+	if a.Ranks != nil {
+		whole.Ranks = &RankTimes{slices.Concat(whole.Ranks.Began, a.Ranks.Began), slices.Concat(whole.Ranks.Left, a.Ranks.Left)}
+	}
 	return list
 }

@@ -39,6 +39,8 @@ type Config struct {
 	// WritesReturned says that the driver has itself spent the time for which each
 	// write blocks, before it hands the write to a node.
 	WritesReturned bool
+	// TimeRanks keeps the instant at which each rank begins and stops, in [Attempt.Ranks].
+	TimeRanks bool
 }
 
 // Plant is the physics of some or all of a site's nodes.
