@@ -94,3 +94,17 @@ With a debugger attached, the trainer now saves after one signal under all seven
 ## What is left
 
 A program that cannot be traced, whose wrapper passed the signal on and exited, gets a second one if its save outlasts half of the grace. Nothing but a tracer can tell it from a program whose wrapper only exited.
+
+## The rules in detail, as of 0.6.0
+
+| process | how it gets SIGTERM |
+|---|---|
+| A child of a shell that traps the signal | From the trap. If the shell signals no child and only goes on waiting, splay signals its foreground command, or else its background programs that have a handler. The children are paused for up to half a second while the shell reacts. |
+| A worker of `torchrun` | From `torchrun`, which signals the worker's whole process group. If that would kill a data loader or a worker's script, splay signals the workers itself, and the command once they have exited. They should then exit with 0 or together, since `torchrun` gives the others only 30 s after one fails. |
+| The command of `timeout` | From splay, since `timeout` would signal its whole process group. |
+| A program with a handler, beneath a launcher or a script that hides what it does | From the wrapper, or from splay after about 2 s if the wrapper ignores the signal or is a script that stays busy. splay traces the program until it ends and drops any second SIGTERM, so no debugger can attach meanwhile. |
+| Such a program, where `ptrace` is forbidden or a debugger is attached | Likewise, but a busy script is paused until the program has exited. If its wrapper exits, or is a script with job control, splay sends the signal at half of the grace, which may be the program's second. |
+| A fork or a `multiprocessing` worker with a handler, whose parent ignores the signal | From splay at half of the grace, unless it is a data loader's worker. Under Python's `faulthandler`, splay knows one only by the name `pt_data_worker`, which an old PyTorch does not give. |
+| A filter with no handler, such as `tee` | Only after the processes that write to it have exited. |
+
+A daemon, or a process that starts during the stop, also waits until the command has exited.

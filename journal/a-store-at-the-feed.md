@@ -106,3 +106,17 @@ The test of the cut then found what the search had not. The leader went on sendi
 - On an unsealed site, only feedback's budget is widened. Its stand-ins and the ramp's pace know nothing of the store.
 - The lower half does not make real accelerators' late ballast a guarantee, since the store is not counted on for the time that their ballast takes to return.
 - A base that changes with the jobs moves the true corridor, as it does with no store.
+
+## The rules in detail, as of 0.6.0
+
+The store is counted on with one unit lost, and with its charge wrong by its stated error. It must have the energy to run at full power for a whole order, so the allowance shrinks as it fills or empties.
+
+Every accelerator gets the same part of its peak, so the part of an idle one goes unused. Nodes that stand renew their allowance by their heartbeats. None stands beside a store that raises limits. There is no allowance while a cut comes into force, or under an outage cap.
+
+A store that is 2 ms late leaves 2% of each step in a tenth of a second. The corridor is narrower by that much, up to three tenths of the narrowest limit. A store that would cost more width than it adds is not used.
+
+splay aims to keep the charge that the largest rise could use, and room for the largest fall. A full site therefore keeps less charge than an empty one. Higher limits use only what the feed brings on average, but for a drain of at most 0.2% of the cap toward that aim.
+
+When a large job nears its time limit and none waits for its place, the band comes down ahead of it, and the store makes up the difference. The store is then nearly empty as the job ends, and has room for the rest of the fall. On a sealed site that needs a store that stops at once.
+
+On a site that is not sealed, a store that stops late is used only if the rating has room for all its power, or for the largest job.

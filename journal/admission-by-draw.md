@@ -17,3 +17,9 @@ No run burnt ballast.
 **A draw that grows.** Somebody must then be under the level unless a job is killed, and splay stops no job that has not agreed to that. Slowing all alike takes from jobs that the old rule protected. Holding the grown job down punishes it for loading its data. So the jobs that fitted only by a measurement are marked as they start, and the newest go last in line for watts. A priority does that better than a ceiling, since they still get what the others leave. In the test the grown job computes at over 1,000 W with this, and at 889 W without.
 
 **Left cautious.** Admission takes no credit for what a node's meter shows of its base. A job is accepted only if it fits beside all the whole floors.
+
+## The rules in detail, as of 0.6.0
+
+A new job counts at the least level on all of its accelerators at once. It counts as measured after 30 s if it has a steady cycle, and otherwise after two minutes. It then needs no higher limit than it can use. Under a surge rating it needs only its mean draw at that limit, as far as the rating carries its compute phases.
+
+A job's draw may grow, as when it has been loading data for minutes. It counts at the higher figure within a few seconds. If its node has only lost sight of its draw or its cycle, as when the agent restarts, the last measurement stands for 30 s and four cycles. If the node's sensors have failed, the jobs that started on its watts give way meanwhile. Only a `--preemptible` job starts on what measured jobs leave, and Slurm's and Kueue's jobs do not. If the jobs come to need more than a cap has, those that fitted only because of a measurement are queued again, the lowest power priority first and then the newest. After a cut they give way instead. They then run near their floors until there is room, and `splay jobs` says so. If a job grew during the cut, they are queued again 30 s after the cap would have had room but for that.

@@ -21,3 +21,11 @@ Three builds side by side, 8 nodes for 15 s, one run each, all with `GOMAXPROCS`
 The clock alone looked like the cause, being read at every wake-up, and gained nothing: one ordinary call in a wake-up is as bad as ten.
 
 A hand-written `poll` loop was not tried. It would need a second driver for benchmarks that pack agents into a process.
+
+## The rules in detail, as of 0.6.0
+
+On real accelerators, outside mode `shadow`, the guard and the backstop run in real time (`SCHED_RR`, at priorities 1 and 2), so that jobs cannot make the floor late. One that uses over half of a processor for a second runs at a niceness of -10 until it uses less, so it cannot lock up the machine.
+
+On real accelerators, the agent, the guard and the backstop each make about 45 threads for eight accelerators when they start, so they go on while the machine has no process id left.
+
+An accelerator with no job is read ten times a second, and one with a job forty times.

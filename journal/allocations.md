@@ -57,3 +57,7 @@ A node with a bad accelerator falls to the hardware's floor as its lease ends. N
 
 An outage sheds about 14% of the load where it shed 60%, and no cut can be ordered meanwhile. The outage cap is for sites that cannot have that.
 A cut under a silent node's allocation waits for the node, or for word that it is off.
+
+## The rules in detail, as of 0.6.0
+
+Jobs draw less on their allocations than while they borrow. So a node that can burn ballast burns the difference at first, and puts it out at a pace that takes half of the swing budget. When it may borrow again, it goes from its allocation to the new limits over 1.5 s.

@@ -61,3 +61,7 @@ of a socket that it knows, so the socket would have to be kept from it. That was
 The manual gives only what a reader needs in order to act. These are the rules of 0.6.0 with their special cases.
 
 - Add allocators when there are more than about 1,500 nodes to a controller. Plan one machine of 6 cores for every 3,000 nodes, as in the largest runs, with at least as many allocators as controllers, and at most 64. Plan one for every 2,000 nodes if their accelerators take over 200 ms to obey, since those ask more often. A sealed site whose nodes stand needs far less while nothing changes, but keep one core for every 4,000 nodes so that a cut is in force in about a second. One process serves a whole feeder, so aim for 250 to 1,000 nodes to a feeder, and two or more feeders to an allocator. An allocator runs in real time while it uses under half of a processor, and otherwise at a niceness of -10.
+
+## The rules in detail, as of 0.6.0
+
+When a node cannot reach its feeder's server, the feeder moves to a server that works for all of its nodes. If no allocator does, a controller serves it, though on a site of over 2,000 nodes only if no node reaches the allocator.

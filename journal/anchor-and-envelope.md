@@ -175,3 +175,19 @@ gave back 0.003, and so did lowering the highs only after a cut. But the first b
 
 **Tried and dropped.** Stairs for every job whose swing is over a fifth of 3 √N mean swings took `giants` from 6.3 to 5.3 MW over two minutes, which is far from 3.29, and changed nothing at a quarter of its size. Letting the shaving go
 a quarter of the band lower, and starting it afresh after an outage, moved `halvard-surge` by less than its noise, which is 0.1 U. Letting the fill down twice as fast saved a sixth of `giants-limit4`'s ballast and widened the twins' swing.
+
+## The rules in detail, as of 0.6.0
+
+Each feeder acts on its own nodes' readings, so no feedback waits for the leader's telemetry. While that is over 4 s late, the feeders do not count on their wobbles to cancel, and more ballast burns. Nor do they count on that after they have dipped together, as under a slow sweep in step. Every allocator keeps a copy of each feeder's last minute, so one that takes a feeder over holds the same band.
+
+The leader shares the budget among the feeders by their running jobs. A feeder whose telemetry does not reach it has its part by the jobs that are placed there, and counts with the swings that were last seen of it.
+
+A feeder's band is narrower than its part of the budget, to leave room for dips that are quicker than ballast. It narrows further for about a minute after such a dip has gone well under it. Under a budget that you set, the feeders also stop counting on their wobbles to cancel as the site's swing nears that budget.
+
+A budget that you set can be less than one job's swing. Ballast then fills the jobs' exchanges, so that they can compute as fast as the cap allows. Where a feeder's jobs each swing by over half of the budget, it serves no delays, since one would break the budget. Those jobs may stay in step, at the cost of more ballast.
+
+A job with no hook may have two lows that could each be its exchange. Its swing then goes by the shallower, if its draw comes down to that once in a cycle and stays for a good while.
+
+splay burns up to 0.7% of the energy to be ready for a stall, where that is enough. Where a stall would take over a third of the default budget before any answer acts, it fills up to 70% of every exchange at all times.
+
+New agents cannot see the swing of a job that is at its floor, so they lift a few jobs at a time above the others, and the budget grows as those show theirs.

@@ -46,3 +46,9 @@ The manual gives only what a reader needs in order to act. These are the rules o
 
 - **The command must exit with 0 only after the node has been without power**, or a job may run twice at once. It may power the node on again. If it fails or runs for a minute, it is killed with all that it started, and tried again each minute. A node that comes back while the command runs may still be powered off, so it takes no job until the command has succeeded or its minute is over.
 - Nothing is fenced while over a quarter of the nodes are silent, since the network is then the likelier cause, nor for `fence_after_s` after that. Idle nodes count too, so drain those that you switch off. An idle node that is drained, revoked, fenced or missing from a restored backup counts neither as silent nor in the whole.
+
+## The rules in detail, as of 0.6.0
+
+A job that fails within a minute pauses before its retry, and avoids the nodes that failed it. A job whose task was lost, as in a reboot, goes to another node if one has room. Three jobs that are lost quickly on a node set it aside as three failures do, and all the tasks that one reboot loses count as one job.
+
+`splay nodes remove` is refused while a controller does not answer, unless that controller's machine refuses the connection or `--dead-controller` names it.

@@ -32,3 +32,7 @@ A task that ends while its agent is down is no longer billed for any of that gap
 ## The evidence
 
 All simulated. `TestNoGapInABillIsSilent` gives every job a known draw, kills, freezes and powers off nodes and leaders, and requires billed <= drawn <= billed + 500 W x unmeasured, to 2%. Faults that cost no measurement must show no gap. It passed 100 seeds, and catches three planted bugs.
+
+## The rules in detail, as of 0.6.0
+
+Up to a tenth of each task is taken for its start and end, and not for a gap, but at least 0.25 s and at most 2 s. A gap shows in full when its task ends. Until then, only what passes 150 s for each of the job's accelerators shows. Attempts that began under 0.3.0 or earlier have no such figure, and all the time under an agent of that release counts as not measured.

@@ -50,3 +50,9 @@ The invariant: on a node whose containment is `full`, nothing that one task does
 | the death of a PID namespace's first process | It needs root or user namespaces, so it does nothing for an agent in an unprivileged container. Where it can be had, a job's process ids would no longer be the host's, which its scripts and the driver's lists rely on. |
 
 So this limit is absolute only for an agent with no privileges, given that jobs may be debugged. For a root agent without systemd it rests on the choice that jobs see the host's process ids.
+
+## The rules in detail, as of 0.6.0
+
+Without systemd, the kernel kills the task's process groups when its supervisor dies. The supervisor looks for those four times a second, and keeps track of one for every four files that it may open. If the warden and the agent are dead too, a group that it has missed runs on until an agent starts.
+
+Without the `cpu` controller, the supervisor makes a task nicer where eight or more of its threads want one processor, so that they weigh about as much as one. The kernel allows that for up to 68 on each processor.

@@ -91,3 +91,17 @@ These were mended later:
 ## Not shown
 
 No real accelerator has run under a corridor. A filler follows a fall late, and neither it nor a power floor reaches over nine tenths of the limit. So real nodes report their ballast as soft, and the status then never says guaranteed.
+
+## The rules in detail, as of 0.6.0
+
+A job is a giant if it can move the draw by a quarter of the budget, from idle to peak. Jobs with cycles of under a second count as giants too, since they all stop before feedback can answer a stall. So does a sweep of jobs with one size and one cycle that together draw more than the budget, but only if sealing would slow none of them and burn about 7% or less. The site is sealed once giants hold half of the accelerators in use, or would if the largest queued job started. A site that could not pass its budget even from idle to peak is not sealed. One that is stays so until that has not been true for ten minutes. Feedback then takes over, and the least draws that are left fall by half of the narrowest limit in a minute.
+
+If you have set only a grid's limit, the corridor keeps the default budget too, unless the jobs are too few to pass it. Its width in a minute is then 0.93 of the 3 U that the nodes have seen.
+
+A limit on an amplitude counts as a limit on the swing of about 1.5 times as much, or of as much if its band reaches above 1 Hz or down to one cycle a window.
+
+Each feeder's allocator keeps the sums of its least draws and of its limits for as long as the longest window. For every limit, the highest upper sum less the lowest lower sum in its window stays within the feeder's part of the limit. A feeder's part goes by its nodes' floors. No reading enters this ledger.
+
+While a ledger is past a limit, the corridor only narrows, and no job starts on that feeder. That lasts for one window after agents restart, and for up to two beside dead ones, unless the other feeders can lend all that is lacking. An agent that is only late costs nothing, since its guard keeps the least draws.
+
+A node whose agent is dead or frozen keeps its least draws until an accelerator has had no job for a minute, or for the longest window. Its guard then lowers them in each window by the width that they had, and by 2% of the node's part of the limits. That takes minutes if the agent died during a job, and can take hours if it died after one.

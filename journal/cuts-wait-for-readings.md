@@ -39,3 +39,7 @@ So it waits for deaf cards, as it should. On ideal cards it took those 56 s from
 - If it stops or freezes the resting jobs, a cut no longer leaves jobs running, which is what the operator asked of it.
 
 Freezing a job only once its card is seen to overdraw comes after the draw has passed the cap. Testing the cards before a job starts misses those that go deaf later. So the answer must rest on the cards' obeying, as promise 1 says that it does. The proof does not cover sites with ballast, where the trial above is the last word. An independent tester (a model) [found a design for those sites](limits-under-challenge.md#three-later-proofs), so the row stays open.
+
+## The rules in detail, as of 0.6.0
+
+A cut also waits until every accelerator reads within its new limit, unless its readings are more than 1.2 s old. One whose job rests shows nothing, so it counts at its peak until the job computes again or ends. A lower named limit and a higher floor wait for that too. A job that draws steadily, and less than it once did, may have stalled, so its limit is lowered under that draw for a moment to see it obeyed. Under a swing budget that you set, a curtailment of the site or a feeder puts that off until its ramp has ended, and the nodes then take turns over 24 s. A reading at the limit counts only with a throttle flag, or, on a node that has shown no flags, if the draw has moved since the cut. On a sealed site, a reading that ballast explains shows nothing. So there, accelerators with no flags can hold the answer back for minutes, and are taken to obey if their job has stalled at just their new limit. A steady draw of about the floor or less counts as a rest, so an idle session that once computed can hold the answer back until you end it. One that has had no load yet is taken to obey. If accelerators fail after a cut and leave it no room, `splay cap` stops calling it in force, and shows the cap that has room for them.

@@ -41,3 +41,7 @@ The manual gives only what a reader needs in order to act. These are the rules o
 
 - A queued job keeps its age, and the change is refused if a job like that would be. Only an operator can leave a job with no project, through the API. A running job can change only its priority. Neither changes its power priority.
 - A job file is YAML or JSON, and is run with `splay submit job.yaml`. Its fields are the flags in `splay submit --help` that describe the job, with `_` in place of `-`, and `labels`, `mounts` and `secrets` for `--label`, `--mount` and `--secret`. A flag overrides the file. A `dir` is relative to the file, or after `~/` to your home, and may use your variables, such as `$USER`. A field with no value is refused, except `env` and `labels`.
+
+## The rules in detail, as of 0.6.0
+
+A job with `--gpus 0` reserves at least one processor on each of its `--nodes`, and goes where the fewest accelerators are free. It waits for watts only if it would wake an idle node whose unused floor other jobs count on. It passes its user's jobs that wait for their quota. It counts toward no quota, and toward its user's use as one accelerator on each node while it runs.

@@ -77,3 +77,9 @@ At 32,768 nodes a rank asks once in 8.4 s, so the ranks began over that long. Th
 To ask three times as often would have cost 12,000 linearizable reads a second for the whole of a ramp. So the call that waits came back, without the fault for which it was turned down above. It is a call of its own, in the pool of 16,384 waits, and cannot shut out a claim. It only ends a rank's pause. The rank still asks before it begins, so the invariant rests on nothing new, and a wait that is refused or lost costs only the old pause.
 
 Ranks that are woken ask at 20,000 a second, which takes 1.6 s for 32,768. With 2,048 clients on TLS connections of their own and no such spreading, all were woken and answered 0.27 to 0.34 s after the last claim, in three runs on 8 cores. That took 0.6 to 0.8 ms of processor time for each rank, with the clients and the simulated site included. No gang of 32,768 real commands has been run.
+
+## The rules in detail, as of 0.6.0
+
+A job with an image has a barrier even on one node. Its nodes first pull the image, and none of its accelerators is given more watts than an idle one until all have it. It keeps its place under the cap meanwhile. An attempt on mostly the same nodes as the last skips that step, and a new node then pulls at the barrier.
+
+If a job that starts at a barrier has a time limit, all its commands begin within one window. That is a twentieth of the time until its SIGTERM, but at least 3 s and half a millisecond more for each node. It doubles with each attempt that is lost, and is at most a minute. A node that is held up for longer just then, or that cannot reach the controllers, does not begin its command, and counts as having lost its task. So the ranks agree on the limit to within the window, though each keeps it by its own clock, and the first to reach it has the others stopped. An attempt that was placed before an upgrade from format 2 ended has no barrier, and keeps its limit as it did.

@@ -58,3 +58,9 @@ By the medians, 1,000 guarantees leave 88% of the old rate, against a target of 
 ## Changing a job
 
 `splay update` cannot change a running job's time limit. Each node keeps that limit itself, so that it holds through an outage of the controllers, and the rules for an attempt's outcome compare each task's run with it. A change would have to reach every rank before the old limit passed.
+
+## The rules in detail, as of 0.6.0
+
+A job within its guarantee reclaims: it preempts borrowers whatever their priority, from the project that borrows most for its weight. Each has its notice and grace period, and no more are stopped than the job needs. If those jobs are in the wrong places, other preemptible jobs of their projects go instead.
+
+Spares must fit what all of the project's jobs leave of its guarantee. A borrower that fails keeps no room for its restart while another project waits within its guarantee.

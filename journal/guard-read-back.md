@@ -58,3 +58,9 @@ by write (`lag.go`), and any other is treated exactly as before, so no simulated
 | keep the written limit, mark the card bad, and write it again | passes 60,000 seeds of misbehaving cards and 10,000 of healthy ones; kept |
 
 Waiting for the sensor before freeing any watts would cover NVML's cards too. It was not built: it adds the sensor's lag and refresh, about 200 ms, to every hand-back.
+
+## The rules in detail, as of 0.6.0
+
+A limit that is set out of band, as by the BMC, stays in force under splay's. The agent finds it within seconds of giving the accelerator a higher one, and names it in its log. `splay nodes` names the node's lowest, and so does the reason of a job that it holds back. It cannot be seen while splay's limit is lower, and is no longer named after half a minute of that. splay frees no watts for such a limit, since it may be lifted at any time.
+
+If the disk takes not even an empty file, `splay floor` leaves your limit on a node that splay has never governed, and says so.

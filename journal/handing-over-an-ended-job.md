@@ -62,3 +62,13 @@ This section describes commit b31243fc. It was reverted for want of a tester, an
 That commit uses the middle one, but only under `splay swing ready on`. It is free in the simulator, and not on real cards: it would keep every smoothing circuit running down its life, or a filler's context in every job's memory, on any site with a queue. The last costs two more writes a cycle, and is no better.
 
 No least draw that burns nothing can mend the whole kind. At the instant of the ends the draw falls to the sum of the least draws, so each job's must always be within 3 s ÷ √N of its draw. For 3,000 jobs that is a twentieth of the swing, and the doubt about a job's edges alone leaves more. [Sealing](corridor.md) does it by burning.
+
+## The rules in detail, as of 0.6.0
+
+The budget falls when a large job ends, so the draw falls at once by that job's part of the old budget, and ballast holds the rest. Its accelerators go on burning that, or hand it over to the other idle ones within about 3 s if it is little. To be ready for that, the largest jobs keep a least draw just under that of their exchanges. Every job does so where all could fall by more than the budget from there to idle, as when a sweep ends in one instant. That burns almost nothing, but keeps each accelerator's smoothing circuit or filler in use all the time.
+
+When the jobs that make up most of U end within seconds, splay fills the others' exchanges in full and moves nothing for up to a minute, so that no write acts after the last of them has ended. A large job also has a least draw while it computes, if the draw has lately been too near the bottom of its range for that job's fall. All of its draw is then held as it ends.
+
+A job can start on accelerators that burn such ballast. That stays beneath the job until it is seen to draw more, or until idle accelerators have taken the ballast over. Its own draw cannot be measured meanwhile, and is not billed.
+
+The draw can dip for a moment as a large job ends, since no write acts at once. Under a budget that you set, such a job therefore has a least draw while it computes, which lets it fall by 0.7 of the budget, or by a quarter to a half as much where most of the work is in such jobs. Its accelerators take 9 s to hand that over. For a minute afterwards, ballast holds the draw higher by a quarter of the budget, in case more end.

@@ -45,3 +45,9 @@ With 267 starts under a cap that binds, the median wait went from 59 to 62 ms, a
 `TestVacantSearch` failed on 11 of its first 12 seeds, because a node that moved to another server forgot where its watts counted from. It also found ballast that stayed on when an agent took no step for longer than a reading lasts, which had been harmless inside a whole floor. It did not find that the API raised every grant to the floor. The first run on real processes did.
 
 An independent tester (a model) then found that agents with simulated cards started jobs before they held the gap, which took a site 5% over its cap for up to 54 ms. Their stand-in for the runner said of any job that it did not know that it was waiting to begin, and the agent lets such a task through as one that it was given before. The simulator has no such stand-in, and my test on real processes had read only the grants. `TestAJobWaitsUntilItsIdleNodeHasItsFloorBack` now checks the start itself.
+
+## The rules in detail, as of 0.6.0
+
+Under a surge rating of more than about 3 s, a node whose idle draw is stated also lends while its jobs are light, as much as the rating covers. It keeps enough of the rating unspent to draw its whole floor until it has that back.
+
+A node that has lent its floor burns ballast only where the jobs have all the watts that they can use.

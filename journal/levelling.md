@@ -91,3 +91,9 @@ expecting less of a giant's last steps did nothing for that. Running the giants 
 | goodput | 0.9710 | 0.9707 | 0.9701 | 0.9687 |
 
 On a site a tenth of the size the same rule left 9% of the draw spare, so it now applies only where it is cheap.
+
+## The rules in detail, as of 0.6.0
+
+Each feeder first gets what its jobs need for the least level, unless another's have a higher power priority.
+
+A job that is found to be 0.06 slower than the mean gets no less than the level.

@@ -65,3 +65,11 @@ Within one feeder every accelerator has the same allocation. Where that is under
 On accelerators with no throttle flags, a hidden job was taken to rest, and sank to its floor. It now keeps the need that it was last seen to have, and the slowest job of that test runs at 0.858. A job that had really stopped would then burn for ever. So for 40 s in every five minutes its least draws come down about a fifth, which shows it. A node whose flags work is treated as before.
 
 At first any one hidden reading counted. That added 0.14 points of ballast to `two-giants`, since the relay hides most jobs in each rest. Judging the flags by node and not by task did not help. A job now counts as hidden only after 20 s in which it was never seen to use its limit.
+
+## The rules in detail, as of 0.6.0
+
+A new node waits while the corridor makes room for its floor. The first steps make room for its idle draw, and a cap is not shown as in force until they have. Meanwhile a lower cap counts it at that draw, and a curtailment's ramp is lengthened to make room for that. A curtailment that already holds takes that draw from the other nodes at once. If it is too late to lengthen a ramp, the node is enrolled only once the ramp has ended, and an unlock is refused until then. No cap counts a machine that has not enrolled, so switch none on during a ramp.
+
+A wiring lowers the nodes' ceilings at once only as far as a limit has no room for what they have, which is a cut. The rest of the way is taken in steps. Until those are done, `splay wiring apply` exits with 3 if the file lists a machine that has not enrolled, and `splay wiring` shows the limits above it as not in force. On any site, both do so while silent nodes or raised ceilings leave such a machine less than a floor like theirs. Switch the machine on after that. One that enrols sooner takes its idle draw from the others at once.
+
+Protected jobs do not change a ramp. One that is submitted in a curtailment's ramp waits for its end. The watts of one that ends then, or in the two minutes before, go to the other jobs only afterwards.

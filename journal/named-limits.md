@@ -75,3 +75,9 @@ The manual gives only what a reader needs in order to act. These are the rules o
 - A job from splay's queue starts only where every limit could power it at the least level, after any stated loss. Among places that fit alike, a gang takes the one whose limits have watts to spare.
 - Beneath a named limit that binds, a protected job borrows its neighbours' slices. In an outage of the controllers its nodes have only their ceilings. A silent neighbour's peak comes before those loans too. On a sealed site their ceilings are raised instead.
 - It can be applied once every controller has been upgraded to this release, and its limits come into force once every allocator has.
+
+## The rules in detail, as of 0.6.0
+
+If a node's floor and its bad accelerators come to more than its slice, its neighbours' slices shrink to make room.
+
+On a sealed site, and on a resting feeder, neighbours lend each other no slices. Nor does a node that is off. There the leader raises the ceiling of a node whose jobs were admitted on more than its slice, and lowers its neighbours'. The raise takes effect about 3 s later, once they have confirmed, and lasts through an outage. A sealed site moves ceilings in steps of that length, so that no least draw falls with them, and a narrow corridor can need dozens. No ceiling can rise while a named limit follows a curtailment's ramp, so protected jobs keep the ceilings that they have. A ramp that begins at once takes its first step from them too.

@@ -20,3 +20,7 @@ The search is `TestNoChangeOfLeaderWastesAPreemption`, which changes the leader 
 In 1 of the first 150 seeds a victim was preempted twice for one job. A claimant had started on another node than it claimed, which a later claim counted on, and backfill gave away the node that it had left. I first took that for a fault of the new record. The flaw is in the round itself, and a new leader only changed the order of free nodes. A round that starts a claimant now does no backfill.
 
 Format 2 stores no room, so the event's text is still read for a preemption that was made before an upgrade ended.
+
+## The rules in detail, as of 0.6.0
+
+If an urgent job must also wait for jobs with time limits, it preempts once those have ended, and its room is lent only until then. When several jobs wait for victims, the room goes to them in the order of the queue, whichever of them stopped the job that left it. A preempted job is queued again in its old place, even if room was kept for a later job while it was stopping, and uses no retry.

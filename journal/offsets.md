@@ -108,3 +108,11 @@ All on simulated accelerators. The results have the scenarios' goodput and swing
 4. P. S. Skardal, [Stability Diagram, Hysteresis, and Critical Time Delay and Frequency for the Kuramoto Model with Heterogeneous Interaction Delays](https://arxiv.org/abs/1707.02249).
 
 Each is cited for what its abstract states.
+
+## The rules in detail, as of 0.6.0
+
+A stall is never taken for a rhythm, however often it recurs, if it caught the jobs at different times.
+
+While ballast holds the draw up, jobs take turns at computing slowly, so that the others can make up for them. A lock of thousands of jobs can then take a minute to break.
+
+Jobs that take a rare pause together, such as a checkpoint, are put in shifts. Each shift waits one pause longer than the last, as far as the swing needs. That can be more than the credit only once the swing has passed its budget. Until then, ballast fills the pauses that the credit cannot part. Jobs that take turns lose nothing.

@@ -19,3 +19,7 @@ Hearing an end only adds it to the attempt's `Facts`, and `Job.decide` reads tho
 ## What is left
 
 A report cannot say whether its node stopped the task unasked. Within a start window of the order, that is still told by whether it was heard first. A rank that fails within 250 ms before its peers are shed counts as shed. A failure in the last window before the limit is still taken for the limit if its node reboots, and a rank that is held up past its window still costs the attempt.
+
+## The rules in detail, as of 0.6.0
+
+A failure is dated by the exit of its command, and stops the other ranks without waiting for its remaining processes or its epilog. The earliest failure gives the exit code. So a command that ended by itself while its node was unheard keeps its result, even if the job had meanwhile been told to stop for its time limit or a preemption. Its running time, and its user's recent use, end when its last task did. A task that was lost counts for as long as its node recorded it running, which a power cut can leave half a minute short. One whose node never reports counts until the job is queued again. If no command begins within 3 s of the placement, the job's start time moves to when the first one does.

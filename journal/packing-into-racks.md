@@ -59,3 +59,11 @@ I expected packing to raise the swing. It does not, since each feeder still keep
 ## Feeders as racks
 
 The customer had no way to name racks but as feeders. So where the wiring names no domain, feeders of up to 72 accelerators are taken for racks. That is a guess, and can cost the two points above. So it never makes a job wait, never applies to a job that may be split, and never satisfies `--within`.
+
+## The rules in detail, as of 0.6.0
+
+A job that fits one NVLink domain is packed into the one that it fills best. A larger one takes as few as it can, and keeps to one leaf if that takes no more. Nodes that have only a leaf are packed by leaf. Where a feeder's cap would slow the job, a domain with watts to spare comes first. Ranks are numbered leaf by leaf and domain by domain.
+
+If no single domain has room for a job that would fit one, it waits for up to 90 minutes, and then takes the fewest that have. It stops waiting once no job on the site has ended for 5 minutes, or if it can preempt its way onto scattered nodes only. A job with `--split` or `--nodelist` is packed if there is room, and does not wait for it.
+
+If the caps could power a job only just, one that uses `--within`, `--segment`, `--nodelist` or `--exclude` may be refused although some choice of nodes would do. It is judged by its largest part, on the nodes of its model that need most.

@@ -53,3 +53,9 @@ On real processes, 24 nodes on 12 feeders scored 0.935 with room under their cap
 ## Not built
 
 A feeder with a named limit that can bind takes no part, since the limits count only the watts of sessions. Under a rating each feeder still aims its draw at its own share.
+
+## The rules in detail, as of 0.6.0
+
+Each feeder has a share of the site's cap, which follows its demand over some seconds. A small feeder has too few jobs for their rests to even out in that time. So feeders of up to 100 nodes that have the same server pool their watts: their jobs run at one level, and a node can borrow from any of them. On a site with ten feeders or more and no allocators, the leader keeps neighbouring small ones on one server, up to 256 nodes together.
+
+A feeder never passes its own cap. It takes no part if that cap leaves it under an eighth more than its share above the floors, if a named limit can bind one of its nodes, or if the site is sealed. When the server fails, what was borrowed from other feeders ends within 500 ms, and the rest of each lease goes on.

@@ -56,3 +56,7 @@ Changes and nodes' calls take no turns. A follower whose leader is slow answers 
 ## Allocators
 
 An allocator has no API, so only other processes can hold it up. Beside four busy processes on two cores, its p99.9 inside the server was 26 to 32 ms, 10 to 11 ms at a niceness of −15, and 3.8 ms in `SCHED_RR`. Those figures are from an earlier trial with 3,200 nodes, and were not measured again. It now takes the guard's rule: real time while it uses under half of a processor, which is up to about 2,500 nodes, and otherwise a niceness of −10. A controller stays out of real time, since its readers would be in it too.
+
+## The rules in detail, as of 0.6.0
+
+All reads together get half of a controller's processors, so no number of readers can cost a lease or an election. That includes waits, logs, backups, scrapes and searches by label, but not changes or the calls of nodes, which have a quarter of their own to be decoded in. The time is shared equally among the roles, and then among each role's callers. A call that cannot begin within 2 s gets `resource_exhausted`. TLS handshakes, the dashboard's files, health checks and refusals share another quarter by source address, and a handshake that cannot begin within 2 s fails.

@@ -74,3 +74,11 @@ An independent tester (a model) traced that wait in the ledger. In the 8 s betwe
 ## How it is checked
 
 `TestRestartSearch` in `admit` judges every plan under crashes, deaths, bad cards and new leaders. The one in `test/faults` runs whole sites through partitions, elections, outages, restores, curtailments and seals. `TestStopSearch` adds hangs, signals, requeues, time limits and a gang that waits for its image. Five planted bugs are caught by one of the two, and a sixth by a plain test. `test/e2e/restart_test.go` crashes a rank and kills an agent on real processes, with a full queue.
+
+## The rules in detail, as of 0.6.0
+
+A rank moves if its node is silent, drained or short of accelerators. It takes a spare, or else the first node that suits it, and the job may preempt for that. A rank also moves off a node that has failed two attempts or jobs in a row, unless no other is found in a minute. After a single quick failure or a reboot, it moves only if another node is free.
+
+`--spares N` keeps N whole nodes for a running job, as near to it as can be had: in one of its NVLink domains, or else on one of its leaves or feeders.
+
+A job does not wait for its spares. One that has too few takes the next nodes that are empty, or that run only such jobs, before the queue can. It has no more spares than it has nodes, and only as many as fit what its user's jobs leave of the quota, with each counted as a whole node. Where the caps cannot power every accelerator at the least level, each spare also keeps one node's peak, since a dead node holds back that much.

@@ -43,3 +43,9 @@ Until its pledge ended, a landing node burnt all that it could. On a site of 400
 | a tenth of `rough`, the same | 96 kW | 95 kW |
 
 Goodput differed by at most 0.0001. No other factor was tried. An independent checker (a model) showed that no test failed if a landing never ended, and `TestTheBallastOfALandingFallsAndGoesOut` now does.
+
+## The rules in detail, as of 0.6.0
+
+A controller or allocator that cannot keep up first tells its nodes to ask less often, which slows their jobs a little. If most of the others have room, they renew its leases and take over its feeders, so one slow machine costs no lease. If that is not enough, it rests one feeder after another, and their nodes ask less often still, until it has kept up for as long as the overload has lasted, between 8 s and two minutes. If even that is too much for it, leases lapse, which delays starts but slows no job further.
+
+A feeder rests if its own loans do not cover its silent nodes' peaks, unless its jobs need loans for the least level and the site has some left for them.

@@ -98,3 +98,7 @@ The last row is the limit that the checker left standing: a reboot, no other sou
 - The dashboard's lists of jobs give running and waiting times by the browser's clock.
 - A node goes by its own clock for the age of another scheduler's note, and for when to delete the logs of tasks that ended long ago.
 - systemd's `time-sync.target` waits for nothing unless a service such as `systemd-time-wait-sync` is enabled. The unit does not pull one in, since a time server that is down would then stop the site. The installation's page names it.
+
+## The rules in detail, as of 0.6.0
+
+If no node remembers the time either, as after a power cut of the whole site, the wall clocks are believed. A site's only controller also counts the time by its machine's boot clock, in `clock.json`. After a reboot it goes by the wall clock, unless that is earlier than the last change in the log. If a curtailment is at stake, it first waits up to 30 s for a node to call. A node that calls later and shows that the clock was fast still moves what was ordered before the reboot. After over 90 s, a curtailment that held as the controller stopped goes on for as long as it had left, so end it if it is over.

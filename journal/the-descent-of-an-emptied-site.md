@@ -97,3 +97,11 @@ I first took the fill's rate to be 0.65 of 3 U, from four larger sites that gave
 ## What is left
 
 A node whose agent is dead puts its ballast out, as it puts its jobs at their floors. That is excused as a fault of those nodes. During an outage of the controllers, nodes let their ballast fall by about 40% a minute, which on a large site is more than the last full budget.
+
+## The rules in detail, as of 0.6.0
+
+Ballast holds every fall, whether or not any job waits, unless no job has swung for a minute. It then holds only the places of queued jobs. It holds no place for a job that could not start even if all others ended, or for more of a user's jobs than their quota allows. Once lit, it comes down within the budget, and a cut of the cap takes only the ballast that does not fit under it.
+
+Under the default budget, the ballast that holds a fall comes down by a quarter of the 3 U of the jobs that are left, in each minute.
+
+A minute after the last job has ended, or five minutes after the last that swings, the ballast comes down by three quarters of the last full budget in each minute. That is the highest 3 U since a minute before the ballast was lit. It stops at what the queued jobs will draw, and they start a minute later, or at once if it had not begun. On a site of one or two feeders, it also leaves what their own budget will bring down in about a quarter of an hour. So a large queue takes its place, and a small job waits for it, for about 20 minutes at most. That job's reason says for how long. Controllers that have all restarted have forgotten that budget, and take about a quarter of an hour. A swing counts as none only if about 40 s of readings cannot tell it from the sensors' noise.

@@ -40,3 +40,7 @@ Jobs that are already in step when a stall catches them cannot be told from jobs
 **A return to `auto`** judged the minute before it by 3 U. The budget of a minute is now the widest that was in force in it, whichever kind is in force now.
 
 **A start hid an end.** [An earlier attempt](bugs/a-start-hid-an-end.md) counted the ends, and excused a broken swing. I repeated that attempt before I read its entry, and the test of a tight cap caught it. Each allocator now counts the turnover: what newcomers come to draw in their first minute, less what ended jobs drew. Jobs that are replaced cancel in that count, and a running job's changes do not enter it. The count alone allowed 62 kW for a fall of 44 kW under a tight cap, where the other jobs take up the watts. So it is bounded by the fall in all jobs' highest draws from just before the end.
+
+## The rules in detail, as of 0.6.0
+
+A live site knows U only from what its nodes have seen. So `splay swing` also allows for noise, and for jobs that start before most have shown a swing. It takes an ended job's draw to be the most that the job drew over idle in its last minute, or its accelerators' peak if their sensors had failed.

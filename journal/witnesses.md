@@ -102,3 +102,7 @@ On a site of 125,000, listing the candidates takes 17 ms, and is done at most on
 ## Jobs that do not consent
 
 Such a job's task has no deadline, so nothing can end it safely. It now says that it is stuck after a minute. After `stuck_after_s` its attempt is abandoned, which frees its other nodes, and it stays stopping until the node is back, fenced or removed. The default of 30 minutes is a guess at how long a broken agent takes to mend, during which the job may be training well. A job with no node that is heard has nothing to free, and is left alone. That rule also keeps an outage of the controllers from ending any.
+
+## The rules in detail, as of 0.6.0
+
+A witness that is removed, or silent for 30 s, is replaced. Each task takes up to three minutes to confirm that, and until then most of its former witnesses must be heard too.
