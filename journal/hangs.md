@@ -84,3 +84,13 @@ An agent now leaves the next one what it has learnt of each task's work, in the 
 ## What is left
 
 A job that hangs in its first set-up is not ended. A small job on a site that is not sealed may have no room to peek. The leader could share out such room, as it alone knows how many jobs rest. No real accelerator has been tried: what a rank draws as it spins in a collective is taken to be no more than in an exchange.
+
+## The rules in full
+
+The manual gives only what a reader needs in order to act. These are the rules of 0.6.0 with their special cases.
+
+- The set-up of an attempt, until it has computed for 2 s. The job's reason is `idle`. But once an attempt has computed, a later one is ended if it sets up for three times as long, or five minutes if that is more, and then for its span.
+- A pause that is at most a quarter longer than one from which the job has come back. That excuses at most twice the span.
+- A stall of most of the site's jobs. The span counts from the end of that stall.
+- Time in which splay's own limits or ballast could hide the job's work, or in which one of its nodes is silent.
+- Where ballast draws nearly what a job with `--stall-after` did, up to five of its accelerators burn a little less, so that work would show. That adds 3 s or a twentieth of the span, and on a narrow corridor up to a minute. On a site that is not sealed, a small job may have no room for it. A hang is then found late or never, as it is on a site that is held at its floors. A hang that keeps the accelerators as busy as training does is never found.

@@ -63,3 +63,12 @@ The runner's tests of images pass with runc 1.1.5 and 1.4.1, both where the mach
 - A job keeps its admission under the cap while it pulls, and the pace of starts counts it from its placement. It is granted no watts, so running jobs use them. To give the admission up too would let small jobs take it during each pull, and a wide job might then never start.
 - The CDI's hooks for after a container's end are not run.
 - The simulator plays no pulls, so the marks are in a search of their own, and not in the mixed searches.
+
+## The rules in full
+
+The manual gives only what a reader needs in order to act. These are the rules of 0.6.0 with their special cases.
+
+- The first node to start the job resolves the tag. All ranks and attempts then run that digest, which `splay describe` shows. Each job of an array resolves the tag for itself, so name a digest, as in `REPOSITORY@sha256:...`, if the tag may move meanwhile. A job is `running` while its nodes pull, but its time limit and its bill begin with its command. Meanwhile it keeps its nodes and its admission under the cap, so other jobs may wait for those.
+- A spare pulls the image once the job has begun, and keeps it. A restart onto any other new node waits for its pull, and may hold the job's watts meanwhile.
+- A node keeps unpacked layers, and removes the image that was used longest ago when it needs room. It never removes one that a task is using. Images of one repository share the layers that they begin with. A node pulls one image at a time, so a slow pull delays the others there, for up to two hours.
+- No node is set aside for failing to get images, so look for such failures in `splay jobs`. After three on one node, each user whose job fails there keeps off it for ten minutes, or until a job with an image succeeds there.

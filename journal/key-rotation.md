@@ -98,3 +98,11 @@ A rotation was given up after `use` had reached one controller. That controller 
 | `drop` leaves `ca.pem` alone, and a fourth step trims it | An operator who forgets that step sees no error, and goes on handing out the leaked authority. |
 | A controller shows the new certificate from `use` on | Every `curl` with the first `ca.pem` fails from then, which is more of them and for longer. |
 | `drop` tells the controllers to show the new certificate | It would mend the row for those that answer. It needs a new call and a stored fact, and the key file would no longer be the one truth. |
+
+## The rules in full
+
+The manual gives only what a reader needs in order to act. These are the rules of 0.6.0 with their special cases.
+
+- A running process logs an error and keeps its keys if the file is damaged, brings back a dropped key, or lacks the newest key that has signed. A controller refuses to start with such a file, by what it has noted in `rotation.json` in its data directory. An allocator stores nothing, so one that starts with an old file serves nobody until it gets the latest.
+- `splay key add site` makes a new key, which is accepted but signs nothing. Its authority is limited to the same hosts as the old one, and those by which the command reaches the controllers.
+- `splay key drop site` removes the old key, and takes the old authority out of `site/ca.pem`. Any client can use that file at once. If 0.4.0 or earlier made the old key, the command tells each controller to show `curl` and browsers the new key's certificate. One that it cannot reach, or that restarts, does so once it has its copy of the key.

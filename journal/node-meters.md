@@ -65,3 +65,9 @@ The agent reads one resource that the operator names, and searches for none: a n
 On real processes, 12 nodes read a Redfish mock for 150 s while six meters froze and three nodes' sensors broke. They drew 93.5% of the cap and used 2% of the rating, where a simulation with no meters drew 86.5%.
 
 A base changes by the enrolment that an agent repeats at each start. A lower floor is released, and a higher one waits for its ticket as a new node's does.
+
+## The rules in full
+
+The manual gives only what a reader needs in order to act. These are the rules of 0.6.0 with their special cases.
+
+- A slow or late meter needs a longer rating to be of use. The node keeps back as much energy as its accelerators can draw in `lag_ms`, half of `every_ms` and their own sensors' lag. That is about 5 kJ for eight 700 W accelerators and the settings above, where `1.25x10s` gives the node about 15 kJ. A reading that is the same as the one before earns nothing, so a coarse meter on a steady node gains less.

@@ -31,3 +31,12 @@ A job that is queued again at its limit keeps its place in the queue, as a preem
 ## The list of attempts
 
 A job's 16 events hold five attempts, and the site's log of events is shared with every other job. So each job keeps its last 32 attempts, at about 110 bytes each, and the sum of the older ones. The proposing controller marks each new job for that, so that no old command tests the format.
+
+## The rules in full
+
+The manual gives only what a reader needs in order to act. These are the rules of 0.6.0 with their special cases.
+
+- `--signal` works as in Slurm. Each rank gets the signal that long before its SIGTERM, or 60 s before if you give no span. The node sends it, so it comes even while the agent or the controllers are down.
+- The signal goes to the highest process that has a handler for it, on each branch of the task's tree of processes. So it passes over `sh -c` and `torchrun`, which it would kill, and does not reach a data loader's workers. Where Lightning starts its own workers, only each node's first gets it, so have the ranks agree with `reduce_boolean_decision`. If no process has a handler, it is not sent, and the log says so. A bash script with a trap on `EXIT` is passed over too, if a program beneath it has a handler.
+- After it has saved, your job may go on or exit. If the stop would have queued it again, so does its exit, with any code, and that uses no retry. Exit with 0, since an error stops the other ranks while they may still be saving. A job that truly finishes during its notice is therefore started once more, and should then exit at once.
+- A node that is cut off gets the last eight signals when it returns.

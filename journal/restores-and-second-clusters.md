@@ -45,3 +45,9 @@ And an agent that restarted took the API's list of controllers and forgot its ve
 
 The fault search now tells a random controller of the newest membership at every step. In 6,000 seeds no true cluster was stopped
 (`go test ./internal/cluster/consensus -run TestFaults -seeds 6000`).
+
+## The rules in full
+
+The manual gives only what a reader needs in order to act. These are the rules of 0.6.0 with their special cases.
+
+- The nodes of a sealed site come down to their floors within its limits, and report only then. Until then their state is unknown, and a job that you cancel is stopped but shown as stopping. They wait for the longest window, and then fall by half of what the limits allow, which can take many minutes. They fall at once if you set any cap, lower a limit, order a curtailment, give a wiring other than the backup's, report a source as down, force the confirmation, release the queue or run `splay swing seal off` or `splay swing ballast off`. So do they if a limit's meter shows more other load.

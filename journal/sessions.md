@@ -84,3 +84,10 @@ A link from `splay dashboard` could read no job's output, and a test holds it to
 - Only rank 0 is watched for idleness.
 - Open MPI 5's variables are set and were not tried. Nor was MPICH, or a real network. From an image, only the launch on another node was tested.
 - The Python client has no sessions.
+
+## The rules in full
+
+The manual gives only what a reader needs in order to act. These are the rules of 0.6.0 with their special cases.
+
+- The job ends when that shell exits. It also ends after an hour in which its first node has had no typing, no output to you, no forwarded traffic, and under a twentieth of a processor's work. `--idle` changes that span.
+- The command has the task's account, directory, variables, secrets, limits, accelerators and image. It gets a terminal if your input and output are one, and splay exits with its code. With no terminal, splay first waits until nothing holds the command's output open, so redirect that of a program which is to stay in the background. The command ends with the task. Its output does not go to the job's log, and secrets in it are not masked.

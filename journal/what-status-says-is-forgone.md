@@ -22,3 +22,10 @@ So the status names a figure only from 1%, in whole percent.
 **What failed.** Taking the rating's relief as a tenth of the cap said 9.3 on mixed work, where the truth was 4.4: idle and resting nodes use none. Worked out for each node it said 6.8. It was still a fifth to four fifths too high wherever the cap was tight, so it is now multiplied by 0.75, which is fitted to the first rows. On a small site with a tight budget the estimate was 0 and the truth 1.3. Counting brief dips of the level made that 0.3, and counting the delays 0.8.
 
 **Not covered.** On a sealed site no node follows the leveller, whose figure was 11.7 where the truth was 4.8. It says nothing there. Nor does it count jobs that wait for the ramp.
+
+## The rules in full
+
+The manual gives only what a reader needs in order to act. These are the rules of 0.6.0 with their special cases.
+
+- While the cap holds jobs down and has no rating, `splay status` estimates how much more work they would do under `1.1x10s`. With a rating, the nodes' own meters gain more still.
+- While the budget holds running jobs down, `splay status` estimates how much work that costs. The figure leaves out jobs that wait to start, and a sealed site has none.
