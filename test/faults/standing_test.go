@@ -61,3 +61,12 @@ func TestAnEasedAllocationFallsOnlyWithItsLimits(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// The corridor orders ballast for a task that waits for the node's floor. The task is then told to stop, and so is taken.
+func TestAnIdleNodeThatHasLentItsFloorDrawsAsAnIdleOneAsItsSiteStarts(t *testing.T) {
+	trial := newTrial(242)
+	trial.rated, trial.sealed, trial.vacant, trial.standFrom = true, true, true, 1
+	if err := trial.run(); err != nil {
+		t.Error(err)
+	}
+}

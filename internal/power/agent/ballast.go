@@ -116,7 +116,7 @@ func (a *Agent) burn(now mono.Time) (changed bool) {
 	}
 	for i := range a.tasks {
 		// A node that lacks its floor may have a task that was told to stop before it could start.
-		changed = !a.tasks[i].ended && a.vacancy.working && a.burnIn(now, &a.tasks[i], &a.demand.Claims[i]) || changed
+		changed = !a.tasks[i].ended && a.mayBurn(now) && a.burnIn(now, &a.tasks[i], &a.demand.Claims[i]) || changed
 	}
 	for slot := range b.cards {
 		if b.cards[slot].idle {
@@ -245,7 +245,7 @@ func (a *Agent) idleLeast(now mono.Time, slot int) site.Watts {
 		least = max(least, level.IdleLeast(a.request.Node, &a.offer, &a.hw))
 	}
 	least = a.highestBallast(least)
-	if least <= a.hw.Idle || !a.vacancy.working {
+	if least <= a.hw.Idle || !a.mayBurn(now) {
 		return 0
 	}
 	return least

@@ -226,7 +226,7 @@ func (a *Agent) splitSealed(now mono.Time, held site.Watts, expiry mono.Time) {
 // awaitsFloor reports whether an idle node has been ordered ballast, and would lack its floor if it heard nothing more.
 // A new agent's does until any pledge of the last one's has ended. Its accelerators count as unsettled meanwhile.
 func (a *Agent) awaitsFloor(now mono.Time) bool {
-	if a.hw.Gap() == 0 || len(a.tasks) > 0 || a.holder.HasFloor(now) {
+	if a.hw.Gap() == 0 || a.holder.HasFloor(now) || len(a.tasks) > 0 && !a.idlesOnLentFloor(now) {
 		return false
 	}
 	for slot := range a.hw.Accelerators {

@@ -15,6 +15,8 @@ type vacancy struct {
 	// hasFloor says that the node may start a job. working says that it may draw more than an
 	// idle one, because it has had its floor since it last lent as one.
 	hasFloor, working bool
+	// presumed says that working rests only on Config.Busy, which a task that never started also sets.
+	presumed bool
 }
 
 // followVacancy tells the holder whether the node needs its floor, and notes whether it has that.
@@ -34,6 +36,7 @@ func (a *Agent) followVacancy(now mono.Time) {
 	burns := a.sealed() || a.burner.shows(1<<a.hw.Accelerators-1) || hasFloor && a.offer.Least > 0
 	var spare site.Watts
 	v.working = v.working || hasFloor
+	v.presumed = v.presumed && !hasFloor
 	switch {
 	case !sound || burns:
 	case idle:
@@ -43,6 +46,25 @@ func (a *Agent) followVacancy(now mono.Time) {
 	}
 	a.holder.Spare(spare, v.working)
 	v.hasFloor = hasFloor && spare == 0
+}
+
+// idlesOnLentFloor reports whether the node has lent some of its floor, and has no task to show that it did so as a working node.
+// A task that is to stop shows nothing, since it is taken with or without the floor: see [Agent.admitted].
+func (a *Agent) idlesOnLentFloor(now mono.Time) bool {
+	for i := range a.tasks {
+		if !a.tasks[i].Stop {
+			return false
+		}
+	}
+	return a.holder.Entitlement(now).Fallback.At(now) < 0
+}
+
+// mayBurn reports whether a node that is not sealed has the floor for any ballast. [Agent.awaitsFloor] decides that for one that is.
+func (a *Agent) mayBurn(now mono.Time) bool {
+	if a.vacancy.presumed {
+		return a.vacancy.working && !a.idlesOnLentFloor(now)
+	}
+	return a.vacancy.working
 }
 
 // coveredByRating returns how much of its floor a node with light jobs can lend, because its rating covers its limits without that.
@@ -67,7 +89,7 @@ func (a *Agent) coveredByRating() site.Watts {
 }
 
 func newVacancy(now mono.Time, config *Config) vacancy {
-	v := vacancy{occupied: config.Occupied, working: config.Busy}
+	v := vacancy{occupied: config.Occupied, working: config.Busy, presumed: config.Busy}
 	if config.Busy {
 		v.worked = now
 	}
