@@ -258,3 +258,5 @@ Another independent tester (a model) judged the change to the store's live test.
 | test | verdict | reason |
 |---|---|---|
 | `TestAStoreBehindModbusOutlastsItsLeaderAndRestsWhenItIsCutOff` | Eased and warranted, but more widely than it need be | It now bears lapsed leases, and takes 5 kW either way as the store's work. The checker found no way for the driver to delay a lease: it has its own goroutine, and the leader only leaves it an errand, without waiting. The store was muted 40 times in two live runs, on cores that were 95% busy. No lease lapsed, and the slowest reply took 28 ms. A low corridor leaves a store little to take, and either direction shows that an order holds. Every limit and the final rest are still judged. But any number of lapses now passes, so this test would no longer catch a driver that did block the leader, and it does not show that ballast is saved. |
+
+`TestEveryAlertHasItsAdvice` and `TestTheManualSaysWhichAlertsPage` now read `docs/reference/alerts.md`, to which the advice has moved. Their assertions are the same. This awaits a verdict.
