@@ -167,4 +167,10 @@ func TestACutWaitsForTheStoresOrder(t *testing.T) {
 	t.Parallel()
 	kept(t, storeSite, `, "store": {"units": 4, "power_w": 90000, "energy_j": 1800000}`,
 		`{"at_s": 70, "do": "mute_store", "for_s": 10}, {"at_s": 72, "do": "set_cap", "cap_w": 80000}`)
+
+	// That order lapses about when the nodes have come down in any case. This one has most of its term left.
+	got := judged(t, storeSite, withStore(true), `{"at_s": 70, "do": "mute_store", "for_s": 10}, {"at_s": 70.2, "do": "set_cap", "cap_w": 65000}`)
+	if got.HighestDrawShare > 1.25 || got.SlowestCapCutS > 4 {
+		t.Errorf("the feed carried %.2f of the cap in force, and the cut took %.1f s", got.HighestDrawShare, got.SlowestCapCutS)
+	}
 }
