@@ -113,4 +113,4 @@ At first they also waited where the peak alone passes the cap, as the queue does
 
 A silent node's peak is withheld from the loans, first on the node's own feeder and then on the others, which takes about a second. What the node had borrowed goes to nobody until then. The loans that jobs need for the least level are the last to be withheld. They are not withheld on a feeder where a job has started beside peaks that nothing could cover.
 
-Where the loans are too few, the other nodes give way below their allocations, about 4 s after the silence began. That holds under the site's cap, feeders' caps and named limits. On a sealed site the limits fall to the least draws at once, and further as fast as the corridor allows. Idle accelerators give up their watts first, then jobs down to the least level, then jobs down to their floors, and protected jobs last. A job that starts meanwhile has its watts about a second late, once the others have given up more. A cut can be in force for up to half a second before they have done so.
+Where the loans are too few, the other nodes give way below their allocations, about 4 s after the silence began. That holds under the site's cap, feeders' caps and named limits. On a sealed site the limits fall to the least draws at once, and further as fast as the corridor allows. Idle accelerators give up their watts first, then jobs down to the least level, then jobs down to their floors, and protected jobs last. A job that starts meanwhile has its watts about a second late, once the others have given up more.
