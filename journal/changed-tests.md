@@ -259,4 +259,13 @@ Another independent tester (a model) judged the change to the store's live test.
 |---|---|---|
 | `TestAStoreBehindModbusOutlastsItsLeaderAndRestsWhenItIsCutOff` | Eased and warranted, but more widely than it need be | It now bears lapsed leases, and takes 5 kW either way as the store's work. The checker found no way for the driver to delay a lease: it has its own goroutine, and the leader only leaves it an errand, without waiting. The store was muted 40 times in two live runs, on cores that were 95% busy. No lease lapsed, and the slowest reply took 28 ms. A low corridor leaves a store little to take, and either direction shows that an order holds. Every limit and the final rest are still judged. But any number of lapses now passes, so this test would no longer catch a driver that did block the leader, and it does not show that ballast is saved. |
 
-`TestEveryAlertHasItsAdvice` and `TestTheManualSaysWhichAlertsPage` now read `docs/reference/alerts.md`, to which the advice has moved. Their assertions are the same. This awaits a verdict.
+An independent checker (a model) set this page against every test that has gone or changed its numbers since 0.5.0, and judged what was left, by reading unless a run is named.
+
+| test | verdict | reason |
+|---|---|---|
+| `TestLoansLeaveTheGuaranteeStanding`, `TestLoansUnwindWithinTheBudgetWhoeverFallsSilent` and `TestTheSealCanBeTurnedOffInTheMiddleOfALoan` (bba7a9a7) | As strict | Only their names changed, to `TestTwinGiantsLeaveTheGuaranteeStanding`, `TestTwinGiantsKeepTheBudgetWhoeverFallsSilent` and `TestTheSealCanBeTurnedOffAtAnyPointOfTheGiantsCycle`. Their loads, faults, seeds and limits are the same, and all three passed in a run. |
+| The planted bug `store-cut-does-not-wait` (368a7cd9) | Eased without warrant, and since restored | In a run, `TestACutWaitsForTheStoresOrder` passed with the bug planted, since the order lapses about when its nodes have come down in any case. The second test that the bug was given covers only a store that the wiring has dropped. With just the wait for a store in the wiring taken out, both passed, though `TestACutIsOnTimeBesideAStoreThatHasJustFallenSilent` failed. The checker gave the first test a cut 0.2 s after the store falls silent, and it now catches the bug alone. The product passes, and without the wait the feed carries 1.82 of the cap. |
+| `TestWitnessSearch`, its demand for witnesses as an attempt starts (33406054) | Stricter | It only adds a check, which draws nothing at random, and the later check of five witnesses stands. It caught `witnesses-not-appointed` in a run, on seed 9. It covers only the attempts that start before the first fault. |
+| `TestARestartOfEveryControllerDuringAPartitionKeepsAGridsLimit` | Not eased | This is the new test with the 80 s that a verdict above mentions. |
+| `TestAnIdleNodeThatHasLentItsFloorDrawsAsAnIdleOneAsItsSiteStarts` (3860c263) | Stricter | It was expected to fail, and must now pass on the same seed. |
+| `TestEveryAlertHasItsAdvice` and `TestTheManualSaysWhichAlertsPage` (797856cd) | As strict | They read the advice on the page to which it has moved, with the same assertions. |
