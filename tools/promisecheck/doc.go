@@ -18,6 +18,21 @@
 // The exit code is 0 if no promise broke, 1 if one did, and 2 if the run could not be completed.
 // A check that had nothing to go on says "untested".
 //
+// # The scenes
+//
+// The above is the scene power. The others give each controller and node a network namespace, so they need root and
+// a network of their own. They deal the blows of storm.go in an order that --seed gives: processes are killed and
+// frozen, links are cut both ways and one way, a node loses its power, and a controller gets an old or an empty disk.
+//
+//		unshare --net promisecheck --scene gangs --seed 2 --duration 6m --rate 150 --allocators 2 --falsify
+//
+//	  - gangs: gangs with spares, with witnesses and with neither, which crash, are requeued and are warned of their stops.
+//	  - standing: the load of power, with its cuts and wirings, on a sealed site whose nodes stand.
+//	  - corridor: the load of gangs on such a site, under a grid's limit and curtailments.
+//	  - teams: four projects that borrow and reclaim, whose users have secrets and pry into each other's jobs.
+//
+// A run needs about a processor and a half. Every directory above --out must let any account pass.
+//
 // # The checks
 //
 // Each is named after its promise, and says what would break it.
@@ -43,8 +58,26 @@
 //   - 5 grants: a node did not hold the grant that was read at any instant of the read.
 //   - 5 marks: a strict read is stale, a stale one is not marked, or a page hides a stale row.
 //
-// It does not check the swing, nor admission against a feeder's cap. Its load uses little of a
-// rating, so the search in test/faults is the stronger test of that.
+// The scenes add these:
+//
+//   - cards: two tasks have one accelerator at once.
+//   - stops: an attempt ends for no cause that the documents name. An outage of the controllers is none.
+//   - notices: a SIGTERM comes with no file of notice, or one that was foreseen comes with no warning or a late one.
+//   - restarts: after a crash a sound rank moves, or another job gets its node.
+//   - recovery: a gang with a spare does not start again within 24 s of a node's silence.
+//   - in force: the grants pass a cap that a fresh read says is in force.
+//   - standing: a node still has a lease once the site is calm.
+//   - grid, curtailed: the true draw passes the grid's limit, or a curtailment.
+//   - projects: a project's tasks pass its guarantee or what it may borrow.
+//   - reclaim: a job within its guarantee waits for long while nothing fails.
+//   - privacy: an answer or an error names another project's user or job.
+//   - secrets: a task gets an old secret or another user's, or an answer or a file has one in the clear.
+//   - trespass: somebody else cancels, signals, requeues or enters a job, or reads its output.
+//   - revoked: a revoked token makes a change, or keeps its session.
+//
+// It does not check the swing of a site that is not sealed, a store, images, sign-in, wrong clocks,
+// whether a hang is found, nor admission against a feeder's cap.
+// Its load uses little of a rating, so the search in test/faults is the stronger test of that.
 //
 // Given one of splay's commands in place of flags it is splay, which is how it
 // starts agents and controllers.

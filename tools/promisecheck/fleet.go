@@ -26,6 +26,7 @@ import (
 // process is one of splay's commands, run by this same program.
 type process struct {
 	run  *run
+	host host
 	log  string
 	args []string
 	cmd  *exec.Cmd // nil while it is not running
@@ -41,7 +42,7 @@ func (p *process) start() error {
 		return err
 	}
 	defer log.Close()
-	cmd := exec.Command(program, p.args...)
+	cmd := p.run.network.command(p.host, program, p.args...)
 	cmd.Stdout, cmd.Stderr = log, log
 	if err := cmd.Start(); err != nil {
 		return err
@@ -125,11 +126,12 @@ func (r *run) startAgents(ctx context.Context) (*fleet, error) {
 	}
 	port := freePorts(r.nodes)
 	for i := range r.nodes {
-		agent := &process{run: r, log: f.path(i, ".log"), args: []string{"agent", "--config", f.path(i, ".json")}}
+		agent := &process{run: r, host: nodeHost(i), log: f.path(i, ".log"), args: []string{"agent", "--config", f.path(i, ".json")}}
 		f.agents = append(f.agents, agent)
+		address := r.address(agent.host, port+i)
 		if err := errors.Join(writeJSON(f.path(i, ".json"), map[string]any{
 			"controllers": r.cluster.Controllers, "ca_file": r.cluster.CAFile, "token_file": tokenFile,
-			"name": nodeName(i), "feeder": i % feeders, "data_dir": f.path(i, ""), "listen": fmt.Sprint("127.0.0.1:", port+i),
+			"name": nodeName(i), "feeder": i % feeders, "data_dir": f.path(i, ""), "listen": address, "advertise": address,
 			"hook": fmt.Sprintf("@splay-check-%d-%d", os.Getpid(), i), "same_user": true, "simulate": true,
 			"allocation_log": f.path(i, ".grants"), "draw_log": f.path(i, ".draws"),
 		}), agent.start()); err != nil {

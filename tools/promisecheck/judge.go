@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"splay/internal/base/mono"
@@ -26,11 +27,14 @@ func (v *verdict) saw(format string, first int, more ...any) {
 	v.evidence, v.untested = fmt.Sprintf(format, append([]any{first}, more...)...), first == 0
 }
 
-// checks are named by the promise that each belongs to.
-var checks = []struct {
+// A check judges a record against one promise.
+type check struct {
 	name  string
 	judge func(*record, *verdict)
-}{
+}
+
+// checks apply to every scene, and are named by the promise that each belongs to.
+var checks = []check{
 	{"1 cap", checkCaps},
 	{"1 wiring", checkWiring},
 	{"1 lease", checkLeases},
@@ -49,6 +53,9 @@ var checks = []struct {
 	{"processes", checkProcesses},
 }
 
+// checks returns all that apply to the record's scene.
+func (r *record) checks() []check { return slices.Concat(checks, sceneNamed(r.Scene).checks) }
+
 func checkProcesses(r *record, v *verdict) {
 	v.broken = r.Troubles
 	v.saw("%d faults, and no other end of a process that the check started", len(r.Faults))
@@ -58,7 +65,7 @@ func checkProcesses(r *record, v *verdict) {
 func report(w io.Writer, r *record) bool {
 	const shown = 5
 	held := true
-	for _, check := range checks {
+	for _, check := range r.checks() {
 		var v verdict
 		check.judge(r, &v)
 		word := "held"
@@ -72,17 +79,26 @@ func report(w io.Writer, r *record) bool {
 			fmt.Fprintln(w, "   ", breach)
 		}
 		if len(v.broken) > shown {
-			fmt.Fprintln(w, "    and", len(v.broken)-shown, "more")
+			starved := strings.Count(strings.Join(v.broken[shown:], "\n"), starvedWords)
+			fmt.Fprintf(w, "    and %d more, %d of them on saturated processors\n", len(v.broken)-shown, starved)
 		}
 	}
 	faults := map[string]int{}
-	for _, f := range r.Faults {
-		faults[f.What]++
+	for i, f := range r.Faults {
+		// A blow that hits several nodes has a row for each.
+		if i == 0 || r.Faults[i-1].What != f.What || !r.Faults[i-1].overlaps(f.span) {
+			faults[f.What]++
+		}
 	}
 	fmt.Fprintln(w, "Faults known to the check:")
 	for _, what := range slices.Sorted(maps.Keys(faults)) {
 		fmt.Fprintf(w, "    %d × %s\n", faults[what], what)
 	}
+	var saturated time.Duration
+	for _, s := range r.Saturated {
+		saturated += s.length()
+	}
+	fmt.Fprintln(w, "The processors were saturated for", saturated.Round(time.Second))
 	fmt.Fprintln(w, "The longest wait between acknowledgements, outside outages:", r.longestSilence())
 	return held
 }
@@ -105,6 +121,10 @@ func checkLapses(r *record, v *verdict) {
 		v.saw("%d leases, since --outages has not said when there was no majority", 0)
 		return
 	}
+	if r.GridW > 0 {
+		v.saw("%d leases, since standing nodes hold none by choice", 0)
+		return
+	}
 	leases := 0
 	for node, holds := range r.Holds {
 		var leased instant // until
@@ -114,7 +134,7 @@ func checkLapses(r *record, v *verdict) {
 			}
 			gap := span{leased, h.From}
 			if leased > r.Load.From && leased < h.From && !r.excused(gap, node) && !r.Freezes.Explain(mono.Time(leased)) {
-				v.breach("node %d had no lease during %v", node, gap)
+				v.breach("node %d had no lease during %v%s", node, gap, r.starved(gap))
 			}
 			leased, leases = h.Until, leases+1
 		}

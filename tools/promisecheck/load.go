@@ -107,8 +107,9 @@ type job struct {
 	id      uint64
 }
 
-func (r *run) newJob(spec *pb.JobSpec) *job {
-	user := skewed(users)
+func (r *run) newJob(spec *pb.JobSpec) *job { return r.newJobOf(skewed(users), spec) }
+
+func (r *run) newJobOf(user int, spec *pb.JobSpec) *job {
 	s := &submission{User: userName(user), GPUs: int(spec.GetGpus()), Command: spec.GetSimulated() == nil}
 	r.note(func() {
 		s.Key = fmt.Sprint("check-", len(r.Submissions))
@@ -200,11 +201,13 @@ func (r *run) changeCaps(ctx, loading context.Context) {
 		}
 		r.orderCap(ctx, feeder, float64(nodes)*(ampleW-(ampleW-tightW)*math.Sqrt(rand.Float64())))
 		// A tight swing budget now and then has the nodes burn ballast when jobs end.
-		if turn%8 >= 6 {
+		if turn%8 >= 6 && !r.scene.stands {
 			r.orderSwing(ctx, float64(7-turn%8)*floorW)
 		}
 	}
-	r.orderSwing(ctx, 0)
+	if !r.scene.stands {
+		r.orderSwing(ctx, 0)
+	}
 	r.orderCap(ctx, wholeSite, ampleW*float64(r.nodes))
 	r.orderCap(ctx, 0, ampleW*float64(onFeeder))
 }

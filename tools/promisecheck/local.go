@@ -17,10 +17,11 @@ import (
 	"splay/client"
 )
 
-// localCluster is three `splay controller` processes on this machine.
+// localCluster is three `splay controller` processes on this machine, and any allocators.
 type localCluster struct {
 	*run
 	controllers []*process // by id, from 1
+	allocators  []*process
 }
 
 func (c *localCluster) path(index int, suffix string) string {
@@ -36,26 +37,33 @@ func (r *run) startControllers() (*localCluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.fences = true
+	r.fences = r.scene.storm == nil
 	port := freePorts(2 * count)
 	var peers []string
 	for i := range count {
-		r.cluster.Controllers = append(r.cluster.Controllers, fmt.Sprint("127.0.0.1:", port+2*i))
+		r.cluster.Controllers = append(r.cluster.Controllers, r.address(controllerHost(i), port+2*i))
 		peers = append(peers, fmt.Sprintf("%d: %q", i+1, r.cluster.Controllers[i]))
 	}
+	var settings string
+	if r.fences {
+		settings = fmt.Sprintf(", fence_command: [%q, %s, %q], fence_after_s: %d", program, fenceWord, r.dir, fenceAfterS)
+	}
+	if r.scene.stands {
+		settings += ", stand_from_nodes: 1"
+	}
 	for i, address := range r.cluster.Controllers {
-		config := fmt.Sprintf("{id: %d, listen: %q, data_dir: %q, credentials: %q, peers: {%s}, fence_command: [%q, %s, %q], fence_after_s: %d}",
-			i+1, address, c.path(i, ""), credentials, strings.Join(peers, ", "), program, fenceWord, r.dir, fenceAfterS)
+		config := fmt.Sprintf("{id: %d, listen: %q, data_dir: %q, credentials: %q, peers: {%s}%s}",
+			i+1, address, c.path(i, ""), credentials, strings.Join(peers, ", "), settings)
 		if err := os.WriteFile(c.path(i, ".yaml"), []byte(config), 0o600); err != nil {
 			return nil, err
 		}
-		c.controllers = append(c.controllers, &process{run: r, log: c.path(i, ".log"), args: []string{"controller", "--config", c.path(i, ".yaml")}})
+		c.controllers = append(c.controllers, &process{run: r, host: controllerHost(i), log: c.path(i, ".log"), args: []string{"controller", "--config", c.path(i, ".yaml")}})
 	}
 	for _, args := range [][]string{
 		{"init", credentials, "--controllers", strings.Join(r.cluster.Controllers, ",")},
 		{"controller", "found", "--cap", "1kW", "--swing", "auto", "--config", c.path(0, ".yaml")},
 	} {
-		step := &process{log: c.path(0, ".log"), args: args}
+		step := &process{run: r, host: controllerHost(0), log: c.path(0, ".log"), args: args}
 		if err := step.start(); err != nil {
 			return nil, err
 		}
@@ -73,8 +81,8 @@ func (r *run) startControllers() (*localCluster, error) {
 }
 
 func (c *localCluster) stop() {
-	for _, controller := range c.controllers {
-		controller.kill()
+	for _, server := range slices.Concat(c.controllers, c.allocators) {
+		server.kill()
 	}
 }
 

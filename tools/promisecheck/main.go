@@ -19,13 +19,21 @@ import (
 func main() {
 	beSplay()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	lie := pflag.Bool("falsify", false, "after the verdicts, show that each check fails on a falsified copy of the record")
 	r, err := obtain(ctx)
 	stop()
+	passed := err == nil && report(os.Stdout, r)
+	if err == nil && *lie {
+		fmt.Println("With the record falsified:")
+		var caught bool
+		caught, err = falsify(os.Stdout, r)
+		passed = passed && caught
+	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "promisecheck:", err)
 		os.Exit(2)
 	}
-	if !report(os.Stdout, r) {
+	if !passed {
 		os.Exit(1)
 	}
 }
@@ -52,6 +60,9 @@ func obtain(ctx context.Context) (*record, error) {
 	pflag.IntVar(&o.nodes, "nodes", 8, "agents to run on this machine")
 	pflag.IntVar(&o.rate, "rate", 500, "calls a second, roughly")
 	pflag.DurationVar(&o.duration, "duration", time.Minute, "how long the load lasts")
+	pflag.StringVar(&o.sceneName, "scene", scenes[0].name, "the site, its load and its faults: power, gangs, standing, corridor or teams")
+	pflag.IntVar(&o.allocatorCount, "allocators", 0, "allocators to run, in any scene but power")
+	pflag.Uint64Var(&o.seed, "seed", 1, "gives the order and the lengths of the faults, in every scene but power")
 	saved := pflag.String("judge", "", "run nothing, and judge this record `file` again")
 	outages := pflag.Float64Slice("outages", nil, "with --judge: `from,until,…` in Unix seconds, the spans in which no majority could reach each other")
 	pflag.Parse()
@@ -61,6 +72,12 @@ func obtain(ctx context.Context) (*record, error) {
 		return rejudge(*saved, *outages)
 	case len(*outages) > 0:
 		return nil, errors.New("--outages: only with --judge")
+	case sceneNamed(o.sceneName) == nil:
+		return nil, fmt.Errorf("--scene: there is no %q", o.sceneName)
+	case sceneNamed(o.sceneName).storm != nil && (len(o.cluster.Controllers) > 0 || o.nodes < 8 || o.rate < 25):
+		return nil, fmt.Errorf("--scene: %s starts its own controllers, and needs at least 8 nodes and a rate of 25", o.sceneName)
+	case o.allocatorCount < 0 || o.allocatorCount > 8 || o.allocatorCount > 0 && sceneNamed(o.sceneName).storm == nil:
+		return nil, errors.New("--allocators: at most 8, and none in the scene power")
 	case o.nodes < 4 || o.nodes > 100:
 		return nil, fmt.Errorf("--nodes: %d is not from 4 to 100", o.nodes)
 	case o.rate < 10 || float64(o.rate)*o.duration.Seconds() > 2e6:

@@ -111,7 +111,10 @@ func (r *run) readOffsets(ctx context.Context, c *client.Client) {
 func (r *run) readCap(ctx context.Context, c *client.Client) {
 	begun := r.beginRead()
 	answer, err := c.GetSite(ctx, &pb.GetSiteRequest{Consistency: begun.Asked})
-	r.endRead(begun, answer.GetFreshness(), err, func(answered read) { r.CapReads = append(r.CapReads, capRead{answered, answer.GetCapW()}) })
+	r.endRead(begun, answer.GetFreshness(), err, func(answered read) {
+		r.CapReads = append(r.CapReads, capRead{answered, answer.GetCapW()})
+		r.InForceReads = append(r.InForceReads, capRead{answered, answer.GetCapInForceW()})
+	})
 }
 
 func (r *run) readGrants(ctx context.Context, c *client.Client) {

@@ -88,6 +88,17 @@ type submission struct {
 	Command   bool // it leaves a trace of each task
 	Submit    change
 	Cancel    change
+	Requeue   change `json:",omitempty"`
+	Terms     terms  `json:",omitzero"`
+}
+
+// terms are what a job with the steady command has asked for, and so what may stop it.
+type terms struct {
+	Project           string
+	Preemptible       bool
+	Guaranteed        bool // all of its project's jobs together fit the guarantee
+	Witnessed, Spares bool
+	Limit             time.Duration // or 0
 }
 
 // capOrder is one change of a cap. Each is acknowledged before the next is sent.
@@ -199,6 +210,58 @@ type task struct {
 	Finished            bool // it was not stopped
 }
 
+// stint is a task of the steady command, which says more of itself.
+type stint struct {
+	task
+	Node, Ranks int // Ranks is the attempt's number of tasks
+	Cards       []string
+	Secret      string
+	// Warned and Told are when it got its notice and its SIGTERM, or 0. Cause is what the file of the notice said at SIGTERM.
+	Warned, Told instant
+	Cause        string
+	Crashed      bool
+}
+
+// silence is a span in which a node may have reached neither a majority of the controllers nor its witnesses.
+type silence struct {
+	span
+	Node       int
+	PoweredOff bool // which killed its tasks
+}
+
+// curtailment is one order for the site's draw. Holds and ShortW are as it was answered.
+type curtailment struct {
+	Watts, ShortW float64
+	Tries         change
+	Holds         span
+}
+
+// secretOrder is one change of a user's secret. Each is acknowledged before the next is sent.
+type secretOrder struct {
+	User, Value string
+	Tries       change
+}
+
+// glimpse is the names of users and jobs, and the values of secrets, that one call showed to a user.
+type glimpse struct {
+	span
+	User, Call string
+	Marks      []string `json:",omitempty"`
+}
+
+// trespass is a try at something that only the job's own user may do.
+type trespass struct {
+	By, Deed string
+	Job      uint64
+	Allowed  bool
+}
+
+// revocation is the life of a token: changes that were asked for with it, and a session, which is empty if none began.
+type revocation struct {
+	Revoke, Uses change
+	Session      span
+}
+
 // finalJob is a job in the strict listing that ends the run.
 type finalJob struct {
 	jobView
@@ -219,7 +282,9 @@ const noNode = -1
 type record struct {
 	Format int
 	Began  time.Time
+	Scene  string
 	Load   span
+	Ended  instant // when the last job had ended and the last fault was undone, or on a sealed site a calm later
 
 	Submissions []*submission
 	Caps        []*capOrder
@@ -231,6 +296,19 @@ type record struct {
 	FailedReads int
 	Preemptions int // of all the jobs in Final
 
+	InForceReads []capRead // of the cap that was said to be in force
+	GridW        float64   // the grid's limit, on a sealed site
+	Curtailments []*curtailment
+	Secrets      []*secretOrder
+	Glimpses     []glimpse
+	Trespasses   []trespass
+	Revocations  []*revocation
+	// Spills are those of the FilesSearched that had a secret in the clear.
+	Spills        []string
+	FilesSearched int
+
+	Stints   []stint // each is in Tasks too
+	Silences []silence
 	Holds    [][]hold // by node
 	Draws    [][]draw // by node; a killed agent takes its hardware with it, which leaves a gap
 	Tasks    []task
@@ -240,6 +318,7 @@ type record struct {
 	// OutagesKnown says that Faults has every outage, and Freezes are the times for which this machine stood still.
 	OutagesKnown bool
 	Freezes      freeze.Spans
+	Saturated    []span // in which the processors had next to no idle time
 	// Troubles are the processes that ended by themselves, or did not recover from a fault.
 	Troubles []string
 }
@@ -253,6 +332,16 @@ func (r *record) save(path string) error {
 	}
 	packed := gzip.NewWriter(file)
 	return errors.Join(json.NewEncoder(packed).Encode(r), packed.Close(), file.Close())
+}
+
+// clone returns a copy that shares nothing with the record.
+func (r *record) clone() (*record, error) {
+	text, err := json.Marshal(r)
+	if err != nil {
+		return nil, err
+	}
+	copied := new(record)
+	return copied, json.Unmarshal(text, copied)
 }
 
 func loadRecord(path string) (*record, error) {
@@ -271,6 +360,9 @@ func loadRecord(path string) (*record, error) {
 	}
 	if r.Format != recordFormat {
 		return nil, errors.New("the record is of another format")
+	}
+	if sceneNamed(r.Scene) == nil {
+		return nil, errors.New("the record is of an unknown scene")
 	}
 	return r, nil
 }

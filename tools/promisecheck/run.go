@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -18,11 +21,14 @@ import (
 
 // options are a run's settings.
 type options struct {
-	cluster  client.Profile // with no controllers, the run starts its own
-	dir      string
-	nodes    int
-	rate     int
-	duration time.Duration
+	cluster        client.Profile // with no controllers, the run starts its own
+	dir            string
+	nodes          int
+	rate           int
+	duration       time.Duration
+	sceneName      string
+	allocatorCount int
+	seed           uint64
 }
 
 const (
@@ -36,15 +42,21 @@ const (
 // run is one run of the load against a cluster.
 type run struct {
 	options
-	zero   mono.Time
-	fences bool   // the controllers can fence a node
-	traces string // the file that jobs' commands write to
+	scene   *scene
+	network *network // nil if all processes share this one's
+	zero    mono.Time
+	fences  bool   // the controllers can fence a node
+	traces  string // the file that jobs' commands write to
 
 	operator caller
 	users    [users]caller
 	// residents are the jobs that run throughout, and newest is the latest to be acknowledged.
 	residents []uint64
 	newest    uint64
+	spared    uint64 // the gang that has spares, or 0
+
+	// sparing is held while a blow tests that gang's recovery, so that its user does not cancel it meanwhile.
+	sparing sync.Mutex
 
 	mu sync.Mutex
 	record
@@ -73,6 +85,12 @@ func newCaller(config client.Config) (caller, error) {
 
 func (c caller) any() *client.Client { return c[rand.N(len(c))] }
 
+func (c caller) close() {
+	for _, one := range c {
+		one.Close()
+	}
+}
+
 func (r *run) now() instant { return clock.Now().Sub(r.zero) }
 
 // note changes the record.
@@ -88,7 +106,19 @@ func (r *run) trouble(format string, args ...any) {
 
 // execute drives the load and returns its record.
 func execute(ctx context.Context, o options) (*record, error) {
-	r := &run{options: o, zero: clock.Now(), record: record{Format: recordFormat, Began: time.Now()}}
+	r := &run{options: o, zero: clock.Now(), record: record{Format: recordFormat, Began: time.Now(), Scene: o.sceneName}}
+	if r.scene = sceneNamed(o.sceneName); r.scene.storm != nil {
+		var err error
+		r.network, err = newNetwork(r.hosts())
+		defer r.network.close()
+		if err != nil {
+			return nil, err
+		}
+	}
+	// Jobs run under accounts of their own, and must reach their hosts and notices beneath it.
+	if err := os.Chmod(o.dir, 0o711); err != nil {
+		return nil, err
+	}
 	var own *localCluster
 	if len(o.cluster.Controllers) == 0 {
 		var err error
@@ -102,8 +132,16 @@ func execute(ctx context.Context, o options) (*record, error) {
 	if err := r.signIn(starting); err != nil {
 		return nil, err
 	}
+	if own != nil {
+		if err := own.startAllocators(starting); err != nil {
+			return nil, err
+		}
+	}
 	fleet, err := r.startAgents(starting)
 	defer fleet.stop()
+	if err == nil && r.scene.prepare != nil {
+		err = r.scene.prepare(r, starting)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -117,12 +155,22 @@ func execute(ctx context.Context, o options) (*record, error) {
 	r.Load = span{r.now(), r.now() + o.duration}
 	freezes := freeze.Watch(ctx)
 	var faults sync.WaitGroup
-	faults.Go(func() { fleet.disturb(loading) })
-	if own != nil {
-		faults.Go(func() { own.disturb(ctx, loading) })
+	faults.Go(func() { r.watchProcessors(loading) })
+	if r.scene.storm != nil {
+		s := &storm{run: r, cluster: own, fleet: fleet, random: rand.New(rand.NewPCG(o.seed, 0))}
+		faults.Go(func() { s.rage(ctx, loading) })
+	} else {
+		faults.Go(func() { fleet.disturb(loading) })
+		if own != nil {
+			faults.Go(func() { own.disturb(ctx, loading) })
+		}
 	}
-	r.load(ctx, loading)
+	r.scene.load(r, ctx, loading)
 	faults.Wait()
+	if r.scene.stands {
+		pause(ctx, calm)
+	}
+	r.Ended = r.now()
 
 	if err := r.listFinal(context.WithoutCancel(ctx)); err != nil {
 		r.Final, r.Unlisted = nil, true
@@ -186,6 +234,11 @@ func (r *run) signIn(ctx context.Context) error {
 }
 
 func userName(i int) string { return fmt.Sprint("user-", i) }
+
+func userIndex(name string) int {
+	i, _ := strconv.Atoi(strings.TrimPrefix(name, "user-")) // the site has no other users
+	return i
+}
 
 func (r *run) createToken(ctx context.Context, role, name string) (string, error) {
 	token, err := persist(ctx, r.operator[0].CreateToken, &pb.CreateTokenRequest{Role: role, Name: name, TtlS: (r.duration + time.Hour).Seconds()})

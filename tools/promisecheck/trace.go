@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -18,6 +19,31 @@ say "$@" began; sleep "$3"; say "$@" finished`
 	lastingScript = sayScript + `trap '' TERM
 say "$@" began; i=0; while [ $((i += 1)) -le $(($3 * 10)) ]; do sleep .1; say "$@" lives; done; say "$@" finished`
 )
+
+// The steady command says that it lives at every tick, is warned so long before its SIGTERM, and then has a grace.
+const (
+	tick   = 100 * time.Millisecond
+	notice = time.Second
+	grace  = 2 * time.Second
+)
+
+// steadyScript takes a file, a key, a number of ticks to last, and one after which to crash. It says where it runs, prints its
+// secret, notes its signals and goes on through them. It starts no process, so that it is cheap and splay has only it to signal.
+const steadyScript = `file=$1 key=$2
+say() { echo "$key/0 $SPLAY_ATTEMPT $NODE_RANK $NPROC_PER_NODE $$ ${EPOCHREALTIME/./}000 $*" >> "$file"; }
+told() { local text; read -r -d '' text < "$SPLAY_NOTICE"; [[ $text =~ \"cause\":\ *\"([a-z_]+) ]]; say told "${BASH_REMATCH[1]:-none}"; }
+trap 'say warned' USR1
+trap told TERM
+exec 9<> <(:)
+mapfile -t hosts < "$SPLAY_HOSTFILE"
+say began "${hosts[NODE_RANK]%% *}" "$NNODES" "$SPLAY_NODE_GPUS" "${CHECK_SECRET:-none}"
+echo "my secret is $CHECK_SECRET"
+for ((i = 1; i <= $3; i++)); do
+	read -r -t .1 -u 9
+	say lives
+	if ((i == $4 && NODE_RANK == 0 && SPLAY_ATTEMPT == 1)); then say crashed; exit 1; fi
+done
+say finished`
 
 func (r *run) lastingCommand(key string, seconds int) []string {
 	return []string{"sh", "-c", lastingScript, "sh", r.traces, key, fmt.Sprint(seconds)}
@@ -43,7 +69,8 @@ func (r *run) readTraces() error {
 	if err != nil {
 		return err
 	}
-	latest := map[int]int{} // by process id, an index in Tasks
+	var all []stint
+	latest := map[int]int{} // by process id, an index in all
 	for line := range strings.Lines(string(text)) {
 		var (
 			t    task
@@ -56,13 +83,36 @@ func (r *run) readTraces() error {
 		}
 		t.Key = strings.TrimSuffix(t.Key, "/0") // as memberKey has it
 		at := time.Unix(0, unix).Sub(r.Began)
-		if i, known := latest[pid]; known && what != "began" && r.Tasks[i].Key == t.Key {
-			r.Tasks[i].Until = at
-			r.Tasks[i].Finished = r.Tasks[i].Finished || what == "finished"
-			continue
+		if i, known := latest[pid]; !known || all[i].Key != t.Key || all[i].Attempt != t.Attempt || all[i].Rank != t.Rank {
+			t.From = at
+			latest[pid] = len(all)
+			all = append(all, stint{task: t})
 		}
-		t.span, latest[pid] = span{at, at}, len(r.Tasks)
-		r.Tasks = append(r.Tasks, t)
+		all[latest[pid]].hear(at, what, strings.Fields(line)[7:])
+	}
+	for _, s := range all {
+		r.Tasks = append(r.Tasks, s.task)
+		if s.Ranks > 0 {
+			r.Stints = append(r.Stints, s)
+		}
 	}
 	return nil
+}
+
+// hear takes in one line of the task's trace.
+func (s *stint) hear(at instant, what string, details []string) {
+	s.Until = max(s.Until, at)
+	switch {
+	case what == "finished":
+		s.Finished = true
+	case what == "crashed":
+		s.Crashed = true
+	case what == "warned" && s.Warned == 0:
+		s.Warned = at
+	case what == "told" && s.Told == 0:
+		s.Told, s.Cause = at, details[0]
+	case what == "began" && len(details) == 4:
+		s.Ranks, _ = strconv.Atoi(details[1]) // with none it is no stint
+		s.Node, s.Cards, s.Secret = nodeIndex(details[0]), strings.Split(details[2], ","), details[3]
+	}
 }
