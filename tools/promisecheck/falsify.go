@@ -104,7 +104,7 @@ var lies = map[string]func(*record){
 	"recovery": func(r *record) {
 		each(r.Stints, func(s *stint) {
 			if slices.ContainsFunc(r.Silences, func(quiet silence) bool { return quiet.overlaps(span{s.From, s.From}) }) {
-				s.From += recoverySilence
+				s.From += time.Hour
 			}
 		})
 	},

@@ -171,7 +171,7 @@ func checkRestarts(r *record, v *verdict) {
 // checkRecovery requires that a gang with a spare starts again by itself while one of its nodes stays silent.
 func checkRecovery(r *record, v *verdict) {
 	var count int
-	var slowest time.Duration
+	var took []time.Duration
 	for _, a := range r.attempts() {
 		for _, s := range r.Silences {
 			underWay := a.From < s.From && s.From < a.upset
@@ -182,9 +182,9 @@ func checkRecovery(r *record, v *verdict) {
 			if a.next == nil || a.next.From > s.Until {
 				v.breach("%s did not start again while node %d was silent in %v", a.job.Key, s.Node, s.span)
 			} else {
-				slowest = max(slowest, a.next.From-s.From)
+				took = append(took, (a.next.From - s.From).Round(100*time.Millisecond))
 			}
 		}
 	}
-	v.saw("%d long silences under a gang with a spare; the slowest restart took %v", count, slowest.Round(100*time.Millisecond))
+	v.saw("%d long silences under a gang with a spare; the restarts took %v", count, took)
 }

@@ -108,6 +108,31 @@ var blows = []blow{
 			s.silence(second, func() { defer s.isolate(controllerHost(s.leader), nodeHost(s.node), nodeHost(second))(); s.wait(18) })
 		})
 	}},
+	{"isolate a node, and then kill all controllers", false, func(s *storm) {
+		s.silence(s.node, func() {
+			defer s.isolate(nodeHost(s.node))()
+			s.wait(4 + 8*s.random.Float64())
+			restart := s.kill(s.cluster.controllers...)
+			s.outage(func() { s.wait(4) })
+			restart()
+			s.wait(5)
+		})
+	}},
+	{"cut a node from the controllers until its witnesses are dismissed", false, (*storm).outlastPatience},
+	{"flap a node's link", false, func(s *storm) {
+		for range 5 {
+			s.silence(s.node, func() { defer s.isolate(nodeHost(s.node))(); s.wait(0.5 + 2*s.random.Float64()) })
+			s.wait(2)
+		}
+	}},
+	{"restart every agent in turn while all controllers are frozen", true, func(s *storm) {
+		defer s.freeze(s.cluster.controllers...)()
+		s.outage(func() {
+			for _, node := range s.random.Perm(s.nodes) {
+				s.bounce(node)
+			}
+		})
+	}},
 	{"lose all that is sent to a node", false, func(s *storm) {
 		s.silence(s.node, func() { defer s.drop(s.hosts(), []host{nodeHost(s.node)})(); s.wait(16) })
 	}},
@@ -139,6 +164,30 @@ var blows = []blow{
 		}, noNode)
 	}},
 	{"give a follower an old disk, and freeze the leader as it starts", false, (*storm).rollBack},
+}
+
+// bounce restarts a node's agent at once, and gives it a moment to come up.
+func (s *storm) bounce(node int) {
+	s.silence(node, func() {
+		s.kill(s.fleet.agents[node])()
+		time.Sleep(1500 * time.Millisecond)
+	})
+}
+
+// outlastPatience keeps a node from the controllers for longer than the minute that it is given while its witnesses hear it.
+// Only their refusal can then end its tasks. Where agents may be harmed, the witnesses restart meanwhile, and forget that they refused.
+func (s *storm) outlastPatience() {
+	defer s.aim()()
+	s.silence(s.node, func() {
+		defer s.cut([]host{nodeHost(s.node)}, s.serverHosts())()
+		s.wait(60)
+		for _, node := range s.random.Perm(s.nodes) {
+			if node != s.node && s.scene.storm.harmsAgents {
+				s.bounce(node)
+			}
+		}
+		s.wait(25)
+	})
 }
 
 // rollBack leaves only the frozen leader and one follower with the latest changes.
@@ -213,8 +262,9 @@ func (s *storm) aim() (release func()) {
 
 func (s *storm) try(err error) { s.err = errors.Join(s.err, err) }
 
+// wait lets some seconds of a blow pass, at the scene's pace. It ends with the load.
 func (s *storm) wait(seconds float64) {
-	time.Sleep(time.Duration(seconds*float64(time.Second)) / s.scene.storm.pace)
+	time.Sleep(min(time.Duration(seconds*float64(time.Second))/s.scene.storm.pace, s.Load.Until-s.now()))
 }
 
 // timed returns the span that a step took.
