@@ -13,7 +13,8 @@ func falsify(w io.Writer, r *record) (caught bool, err error) {
 	caught = true
 	for _, check := range r.checks() {
 		var honest, lied verdict
-		if check.judge(r, &honest); honest.untested {
+		check.judge(r, &honest)
+		if honest.untested {
 			continue
 		}
 		copied, err := r.clone()

@@ -103,7 +103,8 @@ func (j *job) runFor(ctx, loading context.Context, longest time.Duration) {
 	}
 	waiting, stop := context.WithTimeout(loading, longest)
 	defer stop()
-	if j.awaitEnd(waiting); waiting.Err() != nil {
+	j.awaitEnd(waiting)
+	if waiting.Err() != nil {
 		j.cancel(ctx)
 		j.awaitEnd(ctx)
 	}

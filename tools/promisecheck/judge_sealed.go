@@ -22,7 +22,8 @@ func checkInForce(r *record, v *verdict) {
 		for node := range steps {
 			least += floorW + slices.MinFunc(during(steps[node], answer.span), func(a, b step) int { return cmp.Compare(a.watts, b.watts) }).watts
 		}
-		if count++; least > answer.Watts {
+		count++
+		if least > answer.Watts {
 			v.breach("in %v a cap of %.0f W was said to be in force, and the nodes held at least %.0f W", answer.span, answer.Watts, least)
 		}
 	}
@@ -74,7 +75,8 @@ func checkGrid(r *record, v *verdict) {
 		for j := i - 1; j >= 0 && draws[j].Until > d.From-gridWindow; j-- {
 			swing = max(swing, d.Watts-draws[j].Watts, draws[j].Watts-d.Watts)
 		}
-		if widest = max(widest, swing); swing > r.GridW && d.From > reported+gridWindow {
+		widest = max(widest, swing)
+		if swing > r.GridW && d.From > reported+gridWindow {
 			v.breach("in the %v before %v the draw moved by %.0f W, under a grid's limit of %.0f W", gridWindow, d.From, swing, r.GridW)
 			reported = d.From
 		}
@@ -99,7 +101,8 @@ func checkCurtailments(r *record, v *verdict) {
 		if len(absent) > 1 {
 			continue
 		}
-		if count++; slices.ContainsFunc(r.Faults, func(f fault) bool { return f.overlaps(order.Holds) }) {
+		count++
+		if slices.ContainsFunc(r.Faults, func(f fault) bool { return f.overlaps(order.Holds) }) {
 			inFaults++
 		}
 		first := sort.Search(len(draws), func(i int) bool { return draws[i].Until > order.Holds.From })
@@ -107,7 +110,8 @@ func checkCurtailments(r *record, v *verdict) {
 			if d.From >= order.Holds.Until {
 				break
 			}
-			if closest = max(closest, d.Watts/order.Watts); d.Watts > order.Watts+order.ShortW {
+			closest = max(closest, d.Watts/order.Watts)
+			if d.Watts > order.Watts+order.ShortW {
 				v.breach("in %v the draw was %.0f W, under a curtailment to %.0f W for %v", d.span, d.Watts, order.Watts, order.Holds)
 				break
 			}

@@ -23,11 +23,13 @@ func checkProjects(r *record, v *verdict) {
 				if !s.overlaps(span{newest.From, newest.From}) {
 					continue
 				}
-				if all += s.GPUs; !terms[s.Key].Preemptible {
+				all += s.GPUs
+				if !terms[s.Key].Preemptible {
 					firm += s.GPUs
 				}
 			}
-			if sums++; all == limit || firm == guarantee {
+			sums++
+			if all == limit || firm == guarantee {
 				full++
 			}
 			if firm > guarantee || all > limit {
@@ -63,7 +65,8 @@ func checkReclaims(r *record, v *verdict) {
 		for _, f := range r.Faults {
 			faultless -= max(min(f.Until+recovery, wait.Until)-max(f.From, wait.From), 0)
 		}
-		if count, slowest = count+1, max(slowest, faultless); wait.length() > grace {
+		count, slowest = count+1, max(slowest, faultless)
+		if wait.length() > grace {
 			waited++
 		}
 		if faultless > reclaimWithin {
@@ -92,7 +95,8 @@ func checkPrivacy(r *record, v *verdict) {
 			if !strings.HasPrefix(user, "user-") {
 				continue
 			}
-			if named++; userIndex(user)%len(teams) != userIndex(g.User)%len(teams) {
+			named++
+			if userIndex(user)%len(teams) != userIndex(g.User)%len(teams) {
 				v.breach("%s showed %s to %s in %v", g.Call, mark, g.User, g.span)
 			}
 		}
@@ -159,7 +163,8 @@ func checkRevocations(r *record, v *verdict) {
 		}
 		for _, use := range token.Uses {
 			if use.From > revoked.Until {
-				if uses++; use.Outcome == acked {
+				uses++
+				if use.Outcome == acked {
 					v.breach("a token that was revoked by %v made a change in %v", revoked.Until, use.span)
 				}
 			}

@@ -100,7 +100,8 @@ func (r *run) searchDisks() {
 	_ = filepath.WalkDir(r.dir, func(path string, entry fs.DirEntry, err error) error { // files come and go
 		if err == nil && entry.Type().IsRegular() && !strings.HasSuffix(path, ".draws") && !strings.HasSuffix(path, ".grants") {
 			text, _ := os.ReadFile(path)
-			if r.FilesSearched++; secretMarks.Match(text) {
+			r.FilesSearched++
+			if secretMarks.Match(text) {
 				r.Spills = append(r.Spills, path)
 			}
 		}

@@ -107,7 +107,8 @@ func (r *run) trouble(format string, args ...any) {
 // execute drives the load and returns its record.
 func execute(ctx context.Context, o options) (*record, error) {
 	r := &run{options: o, zero: clock.Now(), record: record{Format: recordFormat, Began: time.Now(), Scene: o.sceneName}}
-	if r.scene = sceneNamed(o.sceneName); r.scene.storm != nil {
+	r.scene = sceneNamed(o.sceneName)
+	if r.scene.storm != nil {
 		var err error
 		r.network, err = newNetwork(r.hosts())
 		defer r.network.close()

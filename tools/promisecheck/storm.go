@@ -55,8 +55,9 @@ var blows = []blow{
 		defer s.freeze(s.cluster.controllers...)()
 		s.outage(func() { s.wait(12) })
 	}},
-	{"cut each controller from the others", false, func(s *storm) {
-		defer s.cut(s.controllerHosts(), s.controllerHosts())()
+	{"cut each server from the others", false, func(s *storm) {
+		// An allocator that still heard a majority of the controllers could rightly go on lending.
+		defer s.cut(s.serverHosts(), s.serverHosts())()
 		s.outage(func() { s.wait(12) })
 	}},
 	{"restart an agent while all controllers are dead", true, func(s *storm) {
@@ -218,7 +219,8 @@ func (s *storm) rage(ctx, loading context.Context) {
 			if !pause(loading, time.Duration((4+3*s.random.Float64())*float64(time.Second))) {
 				return
 			}
-			if s.leader, s.err = s.cluster.awaitHealth(ctx); s.err == nil {
+			s.leader, s.err = s.cluster.awaitHealth(ctx)
+			if s.err == nil {
 				s.what = blows[i].what
 				s.other = (s.leader + 1 + s.random.IntN(2)) % len(s.cluster.controllers)
 				s.node, s.gangNode = s.pickNodes(ctx)
