@@ -75,7 +75,7 @@ func (c *Controller) News(now mono.Time, news allocator.News) {
 	if c.lead != nil {
 		c.lead.admitter.SetUnlending(c.host.unlending)
 		if c.lead.hear(&news); news.Clock != nil {
-			c.lead.silence.pass(now, news.Unsure)
+			c.lead.silence.unsure.pass(now, &news)
 		}
 	}
 }

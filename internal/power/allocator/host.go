@@ -199,7 +199,7 @@ func (h *Host) Tick(now mono.Time) {
 
 	if h.round%roundsPerReport == 0 {
 		h.news.Clock, h.news.Clocks = new(h.clock.Clock), h.clocks(now)
-		h.news.Unsure = h.leader != nil && (ran == 0 || h.anyShedding())
+		h.tellUnsure(ran)
 	}
 	if h.round%roundsPerSecond == 0 {
 		h.news.Counters = h.count(now)
@@ -208,14 +208,6 @@ func (h *Host) Tick(now mono.Time) {
 	}
 	h.round++
 	h.tell()
-}
-
-// anyShedding reports whether the leader hears of a server that may be turning nodes away.
-func (h *Host) anyShedding() bool {
-	return slices.ContainsFunc(h.leader.health.Overloaded, func(id site.ControllerID) bool {
-		_, heard := h.voucher.Hears(id)
-		return heard || id == h.self.ID
-	})
 }
 
 // recount advances the recounts, whether as primary or by giving up old pools.

@@ -133,6 +133,8 @@ type News struct {
 	Alive, Silent []site.NodeID
 	// Unsure, which comes with Clock, says that a node may at present be Silent through no fault of its own.
 	Unsure bool
+	// Unaffected, which comes with Unsure, are the feeders of whose nodes that is not so.
+	Unaffected []site.FeederID
 	// Witnessed is a Book.Version that a majority of its voters have. The voters
 	// must not change again until it has reached Book.VotersSince.
 	Witnessed uint64
