@@ -220,6 +220,7 @@ Each entry records one design decision: the problem, every option that was tried
 | [Fitting an agent and its guard into 2% of a core](agent-cpu.md) | Yes. |
 | [What goes on the wire, and who watches the guard](live-transport.md) | In part. [A later one](datagrams-under-1400-bytes.md) changed it. |
 | [The full site, live](the-full-site-live.md) | Yes. |
+| [Where the time goes at full size](where-the-time-goes.md) | Yes. |
 
 ## Testing and shipping
 
