@@ -16,6 +16,12 @@ func (l *leader) stands() bool {
 	return l.state.Version() >= state.V5 && l.state.Total().Nodes >= cmp.Or(l.config.StandFrom, DefaultStandFrom)
 }
 
+// MayStand reports whether the site is so large that its nodes may be standing. It allows for a state from a backup of a much smaller site.
+func (c *Controller) MayStand() bool {
+	const growth = 4
+	return growth*c.state.Total().Nodes >= cmp.Or(c.config.StandFrom, DefaultStandFrom)
+}
+
 // metered returns [allocator.Node.Metered], given the limits above the node.
 func (c *Controller) metered(above []int) bool {
 	return slices.ContainsFunc(above, func(element int) bool { return c.state.Tree().Elements[element].Meter != 0 })

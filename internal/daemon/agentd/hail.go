@@ -19,7 +19,12 @@ import (
 // nobody serves hails every controller that it knows of. If one disowns it, it gives up its allocation and stops its tasks, which that cluster may
 // start again elsewhere, and from then on hails that cluster's too, so that none overlooks it or its tasks.
 
-const hailEvery = time.Second
+const (
+	hailEvery = time.Second
+	// A standing site has too many nodes for each to hail every controller whenever its server is slow. Until it is disowned,
+	// such a node takes hailTurns to go round them, and the cluster listens for longer than that.
+	hailTurns = 5
+)
 
 // forgotten is what the node's log says once it is disowned.
 const forgotten = "the cluster was restored from a backup, and has forgotten or revoked this node; to enrol it again, delete " + recordFile + " and restart the agent with a new enrol token"
@@ -27,6 +32,7 @@ const forgotten = "the cluster was restored from a backup, and has forgotten or 
 // hailing is what a node's loop shares with [node.hail].
 type hailing struct {
 	served atomic.Bool                     // since the last look
+	rests  atomic.Bool                     // as of the last reply
 	by     atomic.Pointer[datagram.Roster] // the cluster that has disowned the node, or nil
 	strays func() bool                     // the machine's
 	// assigned belongs to the loop. It has the tasks of the latest Run.
@@ -36,17 +42,22 @@ type hailing struct {
 // hail hails the controllers at the addresses that known has, while the node is not served, until ctx ends.
 func (n *node) hail(ctx context.Context, self datagram.HailBody, era *atomic.Uint64, known *atomic.Pointer[[]string]) {
 	resolved, due := map[string]netip.AddrPort{}, map[string]time.Time{}
-	for wait.For(ctx, hailEvery) {
+	for turn := int(n.config.Node); wait.For(ctx, hailEvery); turn++ {
 		all := known.Load()
 		stands := n.clock.Now() < mono.Time(n.expiry.Load()) // Its heartbeat may be only just due.
 		if n.hailing.served.Swap(false) || stands || all == nil || len(*all) == 0 {
 			continue
 		}
 		addresses := slices.Clone(*all)
-		if by := n.hailing.by.Load(); by != nil {
+		by := n.hailing.by.Load()
+		if by != nil {
 			addresses = slices.AppendSeq(addresses, maps.Values(by.Addresses))
 		}
-		for _, address := range slices.Compact(slices.Sorted(slices.Values(addresses))) {
+		inTurn := by == nil && n.hailing.rests.Load()
+		for i, address := range slices.Compact(slices.Sorted(slices.Values(addresses))) {
+			if inTurn && (i+turn)%hailTurns != 0 {
+				continue
+			}
 			if time.Now().After(due[address]) {
 				to, err := n.lookUp(ctx, address) // follow says so if it fails
 				if err == nil {

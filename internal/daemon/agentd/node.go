@@ -255,6 +255,7 @@ func (n *node) receive(now mono.Time, header datagram.Header, body *datagram.Rep
 	if body.Reply != nil {
 		n.served()
 		n.agent.Receive(now, from, body.Reply)
+		n.hailing.rests.Store(n.agent.Rests())
 		if n.timed != nil {
 			n.timed(now.Sub(body.Reply.Lease.Sent))
 		}

@@ -128,14 +128,14 @@ func (s *Server) Hailed(ctx context.Context, who state.Former, spec state.NodeSp
 	}()
 }
 
-// hearForgotten returns the forgotten nodes that call any controller within listenFor, in the order of their names.
+// hearForgotten returns the forgotten nodes that call any controller within [service.listening], in the order of their names.
 // It fails unless a majority of the voters say whom they have heard.
 func (s *service) hearForgotten(ctx context.Context) ([]hail, error) {
 	if err := s.takeTicket(ctx); err != nil {
 		return nil, err
 	}
 	began := time.Now()
-	if !wait.For(ctx, listenFor) {
+	if !wait.For(ctx, s.listening(ctx)) {
 		return nil, errNotServing.WithCause(ctx.Err())
 	}
 	calls := s.hails.since(began)

@@ -13,18 +13,32 @@ import (
 	"connectrpc.com/connect/v2"
 
 	pb "splay/api/splayv1"
+	"splay/internal/base/mono"
 	"splay/internal/base/wait"
 	"splay/internal/cluster/consensus"
+	"splay/internal/cluster/controller"
 	"splay/internal/cluster/state"
+	"splay/internal/power/lease"
 )
 
 const (
 	// listenFor is how long a node must go unheard before it is removed. An agent with no lease calls at least once a second.
 	listenFor   = 2500 * time.Millisecond
 	listenEvery = 100 * time.Millisecond
+	// A standing node that is not answered calls less often, and hails the controllers in turn over 5 s.
+	listenForStanding = max(6*time.Second, lease.LongestUnheard+2*time.Second)
 )
 
-// confirmOff fails unless the node says nothing for listenFor, by the word of every voter. A majority's would
+// listening returns how long a node of this site must go unheard to count as off.
+func (s *service) listening(ctx context.Context) time.Duration {
+	stands, err := look(ctx, s, func(_ mono.Time, c *controller.Controller) bool { return c.MayStand() })
+	if stands || err != nil {
+		return listenForStanding
+	}
+	return listenFor
+}
+
+// confirmOff fails unless the node says nothing for [service.listening], by the word of every voter. A majority's would
 // show that it has no lease, but not that it is off: it may still call the others, and run its tasks.
 // A voter that is not running need not answer. Its machine says so by refusing the connection, or else the operator names it as dead.
 func (s *service) confirmOff(ctx context.Context, members consensus.Membership, node *state.Node, dead []uint32) error {
@@ -69,8 +83,9 @@ func errNotOff(node *state.Node) error {
 	return connect.Errorf(connect.CodeFailedPrecondition, "%s is not powered off: its agent has just called", node.Name)
 }
 
-// listen reports whether a controller learns of any word from the node within listenFor.
+// listen reports whether a controller learns of any word from the node within [service.listening].
 func (s *service) listen(ctx context.Context, member consensus.Member, node *state.Node) (bool, error) {
+	enough := s.listening(ctx)
 	for began := time.Now(); ; {
 		listened := time.Since(began)
 		grant, err := s.lastWord(ctx, member, node)
@@ -78,7 +93,7 @@ func (s *service) listen(ctx context.Context, member consensus.Member, node *sta
 		switch {
 		case grant != nil && (during(grant.CalledS) || during(grant.AgeS)): // a server of an earlier release gives only the age
 			return true, nil
-		case listened >= listenFor:
+		case listened >= enough:
 			return false, err
 		case !wait.For(ctx, listenEvery):
 			return false, ctx.Err()

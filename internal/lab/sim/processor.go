@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"splay/internal/base/site"
@@ -17,6 +18,18 @@ const (
 type processor struct {
 	cost time.Duration // of a Host's answer, or of one of an agent's steps
 	free time.Duration // when the work begun so far is done
+	// read is the cost of taking a request from the socket, and socket is how many that holds, unless it is 0.
+	read   time.Duration
+	socket int
+}
+
+// NarrowSocket has some servers' sockets hold only so many requests, each of which takes some time to read, even if it is then shed.
+// With [World.Starve], it scales the servers of a large site down to a small one.
+func (w *World) NarrowSocket(requests int, read time.Duration, servers ...Process) {
+	for _, server := range servers {
+		m := w.control.machine(site.ControllerID(server))
+		m.socket, m.read = requests, read
+	}
 }
 
 // Starve adds cost to each request that the targets answer or, if they are agents, to each of their steps.
@@ -41,7 +54,7 @@ func (w *World) Starve(cost time.Duration, targets ...Process) (undo func()) {
 // serve puts a request into its Host's socket.
 func (d *desk) serve(p *packet) {
 	m := p.node.world.control.machine(p.controller)
-	if m == nil || m.life == nil || len(m.life.requests) >= requestBuffer {
+	if m == nil || m.life == nil || len(m.life.requests) >= cmp.Or(m.socket, requestBuffer) {
 		d.drop(p)
 		return
 	}
@@ -67,11 +80,11 @@ func (l *life) drain() {
 func (l *life) answer(request delivery) {
 	w, p, now := l.world, request.packet, l.local()
 	if !l.host.Admit(now, p.request.Node, l.desk.now-request.at) {
-		l.free = l.desk.now + l.cost/shedsPerAnswer
+		l.free = l.desk.now + l.read + l.cost/shedsPerAnswer
 		l.desk.drop(p)
 		return
 	}
-	l.free = l.desk.now + l.cost
+	l.free = l.desk.now + l.read + l.cost
 	if w.options.Witnesses && !l.exchangeMemberships(p) {
 		l.desk.drop(p)
 		return

@@ -69,6 +69,9 @@ func (a *Agent) Called(now mono.Time) {
 	a.next = min(a.next, max(a.holder.Next(), now))
 }
 
+// Rests is [lease.Holder.Rests].
+func (a *Agent) Rests() bool { return a.holder.Rests() }
+
 // completeHeartbeat adds to a request what the node has kept for it, and whether it could stand.
 func (a *Agent) completeHeartbeat(now mono.Time, r *wire.Request) {
 	b := &a.heartbeat

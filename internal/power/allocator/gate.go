@@ -32,6 +32,8 @@ const (
 	// While there is a pace, a request is dropped after pacedPatience. An answer any
 	// later would leave the node too little of its lease to ask again.
 	pacedPatience = 120 * time.Millisecond
+	// A standing node has no lease to lose, and can use any answer that comes within the term of one.
+	standingPatience = 350 * time.Millisecond
 
 	// While an overload stands, a request that came too late or the slowest pace has one more feeder slowed.
 	// Feeders are let go only after easedChecks in a row with no queue, since a server that is near
@@ -80,7 +82,7 @@ func (h *Host) Admit(now mono.Time, id site.NodeID, waited time.Duration) bool {
 	switch {
 	case g.behind && n != nil && h.spare(now, n, waited):
 	case g.pace > 0 && (n == nil || !h.lets(now, n)):
-	case waited > g.patience():
+	case waited > g.patience(n):
 		g.late++
 	default:
 		g.served++
@@ -124,6 +126,8 @@ func (h *Host) lets(now mono.Time, n *node) bool {
 	switch {
 	case primary == h.self, h.helps(primary):
 		return true
+	case !g.behind && n.feeder.rests() && now.Sub(n.answered) > lease.LongestUnheard:
+		return true // It may be new, and need its route. One answer cannot make it stay.
 	case holds && unsettled:
 		return true // Its feeder may have just left this Host, and it must learn where to.
 	case !g.easy() && (g.meanPace >= doorPace || h.voucher.Strained(primary.ID)):
@@ -137,7 +141,10 @@ func (h *Host) lets(now mono.Time, n *node) bool {
 // easy reports whether the pace is only being held, and the queue has long been gone.
 func (g *gate) easy() bool { return g.least > 0 && g.calm == calmChecks }
 
-func (g *gate) patience() time.Duration {
+func (g *gate) patience(n *node) time.Duration {
+	if n != nil && n.feeder.rests() {
+		return standingPatience
+	}
 	if g.pace == 0 {
 		return lease.Renewal // The node has asked again since.
 	}

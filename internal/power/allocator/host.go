@@ -166,6 +166,7 @@ func (h *Host) Tick(now mono.Time) {
 		ran = lease.PingEvery
 	}
 
+	h.voucher.SetStanding(h.siteStands())
 	ping := h.voucher.Ping(now)
 	for _, id := range h.voucher.Due() {
 		h.send(now, id, Message{Ping: &ping, Wall: h.wallReading(now)})

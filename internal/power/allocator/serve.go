@@ -216,6 +216,7 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 			Serial: ask.Serial, Sent: ask.Sent, Boot: h.self.Boot, Stamp: now,
 			Oldest: f.ledger.Page().Oldest, For: h.voucher.Vouch(now), Route: f.route, Pace: h.gate.tell(),
 			Sparing: h.entrusted >= h.spareFrom && !f.route.Rating.Surge.Rated(),
+			Rests:   f.rests(),
 		},
 	}
 	h.allot(now, n, &ask, &reply.Lease)

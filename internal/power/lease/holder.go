@@ -87,6 +87,7 @@ type Holder struct {
 
 	lender
 	stander
+	waiter
 	outlet outlet
 }
 
@@ -190,6 +191,7 @@ func (h *Holder) Poll(now mono.Time) (Ask, []site.ControllerID) {
 		}
 		h.resume = now.Add(h.backOff - time.Duration(h.random.Int64N(int64(h.backOff/2))))
 	}
+	h.waitLonger(now)
 	if h.waiting == 0 {
 		h.waiting = now
 	}
@@ -213,6 +215,8 @@ func (h *Holder) address(now mono.Time) {
 		h.include(h.route.Primary.ID)
 	}
 	switch {
+	case h.patient(now):
+		h.addressPatiently(now)
 	case h.Standing(now):
 		h.addressHeartbeat(now)
 	case now >= h.lowAt() && now < h.expiry:
@@ -265,11 +269,13 @@ func (h *Holder) Receive(now mono.Time, from site.ControllerID, grant *Grant) bo
 		return false
 	}
 	if h.awaitsServer(now, Incarnation{from, grant.Boot}, &grant.Route) {
+		h.route.Strain = grant.Route.Strain
 		return false
 	}
 	h.lapse(now)
 	h.measure(now.Sub(grant.Sent))
 	h.answered = true
+	h.takeRest(grant)
 
 	if grant.Gaps {
 		h.countFromGap()
@@ -299,7 +305,7 @@ func (h *Holder) Receive(now mono.Time, from site.ControllerID, grant *Grant) bo
 	}
 	stood := h.Standing(now)
 	if now < grant.Sent.Add(grant.For) {
-		h.backOff = 0
+		h.backOff, h.tries, h.others = 0, 0, 0
 		h.covered = max(h.covered, grant.Sent.Add(min(grant.For-max(grant.Uncovered, 0), Term-Drift)))
 		h.allot(now, grant)
 		if h.takeLeave(now, grant, newest) {
@@ -308,7 +314,7 @@ func (h *Holder) Receive(now mono.Time, from site.ControllerID, grant *Grant) bo
 		}
 	}
 	// A lease that has ended is not begun again by one who does not know its epoch.
-	if h.epoch != 0 && h.epoch >= grant.Oldest && (now < h.expiry || h.epoch <= grant.Route.Epoch) {
+	if h.epoch != 0 && h.epoch >= grant.Oldest && (now < h.expiry || h.epoch <= grant.Route.Epoch) && !h.keepsLeave(now, grant, newest) {
 		h.expiry = max(h.expiry, grant.Sent.Add(min(grant.For, Term-Drift)))
 		h.lapses.follow(now, h.leased || stood, now < h.expiry)
 		h.leased = now < h.expiry

@@ -137,6 +137,8 @@ type Grant struct {
 	Trial uint64 `wire:"870"`
 	// Leave, unless it is 0, lets the node stand, and wait so long before it asks again.
 	Leave time.Duration `wire:"60"`
+	// Rests says that the node's feeder rests so that its nodes can stand. The node then waits for a slow server: see backoff.go.
+	Rests bool `wire:"61"`
 }
 
 // Route tells a node where its watts belong. It is advice: no choice of server
@@ -150,4 +152,17 @@ type Route struct {
 	Standby Incarnation `wire:"4"`
 	// Rating is Epoch's.
 	Rating Rating `wire:"5"`
+	// Strain is the primary's, if it is up. Only a standing site tells it.
+	Strain Strain `wire:"60"`
 }
+
+// Strain says why a primary that is up may be late with its answers.
+type Strain uint8
+
+// The degrees of Strain.
+const (
+	Steady     Strain = iota
+	Unsteady          // the site's machines stall often
+	Slow              // it has just stalled, or most servers are strained
+	Overloaded        // it has lately had to pace its nodes
+)

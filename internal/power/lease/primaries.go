@@ -51,7 +51,21 @@ func (s *Steward) primary(now mono.Time, book *Book, id site.FeederID, load *Loa
 		}
 		return standby, PrimaryDown
 	}
+	if s.voucher.Swamped() || s.copes(book, page.Primary.ID, load) {
+		return page.Primary, ""
+	}
 	return s.better(now, book, id, load, health)
+}
+
+// copes reports whether a standing feeder's primary is slow, and still hears nearly all of its nodes. Calls go as fast as a
+// server can answer, so any that has many to make is strained for a while. One with over its part of the feeders is still relieved.
+func (s *Steward) copes(book *Book, primary site.ControllerID, load *Load) bool {
+	v := s.voucher
+	if !v.stalls.stands || !v.slow(primary) {
+		return false
+	}
+	laden := !slices.Contains(v.Servers(), primary) || (s.served(book, primary)-1)*len(v.Servers()) > len(book.Feeders)
+	return !laden && load.Silent*4 < load.Basis
 }
 
 // better returns who should serve a feeder whose primary is up and, if that is a change, why.
@@ -121,7 +135,9 @@ func (s *Steward) withinReach(now mono.Time, book *Book, id site.FeederID, load 
 	many, strained := lasted(now, w.straying, astrayFor), s.voucher.Strained(primary)
 	// When most servers are strained, nodes stray from all of them, and the first to recover would get every feeder.
 	driven := strained && s.voucher.Crowded() && load.Reached > 0
-	if driven || !many && (strained || !lasted(now, w.stray, strayFor)) {
+	// Where machines stall, some node or other is nearly always on its way back from the standby.
+	passing := s.voucher.stalls.frequent && !lasted(now, w.straying, longestStall)
+	if driven || passing || !many && (strained || !lasted(now, w.stray, strayFor)) {
 		return Incarnation{}
 	}
 	if w.missed[primary] = now; many {

@@ -64,7 +64,7 @@ func (v *Voucher) Crowded() bool { return v.crowded }
 func (v *Voucher) judgeCrowding() {
 	servers, strained := v.Servers(), 0
 	for _, id := range servers {
-		if v.Strained(id) {
+		if v.slow(id) {
 			strained++
 		}
 	}
@@ -80,6 +80,9 @@ func (v *Voucher) Route(feeder site.FeederID) Route {
 	page := &v.book.Feeders[feeder]
 	heard, up := v.Hears(page.Primary.ID)
 	route := Route{Epoch: page.Epoch, Primary: page.Primary, Up: up && heard == page.Primary, Rating: page.Rating}
+	if route.Up {
+		route.Strain = v.strain(page.Primary.ID)
+	}
 	if route.Standby = v.standby(feeder, v.Servers()); route.Standby.ID == 0 {
 		route.Standby = v.standby(feeder, v.ids)
 	}

@@ -61,7 +61,17 @@ func (h *Holder) canStand(now mono.Time) bool {
 // That one is then likely to be slow, and a lease from this one would have the node ask both of them ten times a second.
 func (h *Holder) awaitsServer(now mono.Time, sender Incarnation, route *Route) bool {
 	same := route.Up && route.Primary == h.ask.Server && route.Epoch == h.ask.Epoch
-	return same && sender.ID != h.ask.Server.ID && now.Add(Term) < h.stands
+	if !same || sender.ID == h.ask.Server.ID {
+		return false
+	}
+	late := route.Strain >= Slow || route.Strain == Unsteady && !lasted(now, h.waiting, longestPatience)
+	return now.Add(Term) < h.stands || late && h.canWait(route.Strain)
+}
+
+// keepsLeave reports whether a standing node does without the lease in an answer that is not its session's newest, as when a recount
+// overtakes an ask. That lease would be short, and the node would ask many times to keep it.
+func (h *Holder) keepsLeave(now mono.Time, grant *Grant, newest bool) bool {
+	return !newest && grant.Rests && now.Add(Term) < h.stands && h.canStand(now)
 }
 
 // takeLeave takes a timely answer from a server with a majority, and reports whether the node stands on it.

@@ -321,7 +321,7 @@ func (s *Steward) inPlace(now mono.Time, book *Book, id site.FeederID, load *Loa
 			// A node whose protected job has ended counts twice in a cover until the next epoch, and the loans would not
 			// outlast this recount. It starts over only once, so that no stream of such jobs can keep it from ending.
 			return NodesChange
-		case lasted(now, w.opened, stuck):
+		case lasted(now, w.opened, stuck) && !s.voucher.Swamped():
 			return Stuck
 		}
 		return ""

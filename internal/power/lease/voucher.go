@@ -69,6 +69,7 @@ type Voucher struct {
 	lag       time.Duration
 	witnessed uint64
 	crowded   bool // as of the latest round
+	stalls    stalls
 	scratch   []uint64
 }
 
@@ -80,6 +81,8 @@ type peer struct {
 	idle     int // rounds for which it need not be pinged
 	adrift   int // answers in a row that said so
 	strained int // rounds for which it has yet to count as strained
+	stalled  int // the same, after a stall on a standing site
+	excused  int // rounds that it may miss beyond the usual: see stalls.go
 }
 
 // NewVoucher returns a Voucher that is not ready.
@@ -162,6 +165,7 @@ func (v *Voucher) Ping(now mono.Time) Ping {
 	for i := range v.allocators {
 		v.call(&v.allocators[i], rest)
 	}
+	v.excuseStalls(now)
 	v.judgeCrowding()
 	v.named.remember(v.book)
 	return Ping{Boot: v.self.Boot, Sent: now, Version: v.book.Version}
@@ -169,6 +173,7 @@ func (v *Voucher) Ping(now mono.Time) Ping {
 
 // call is a peer's part in a round. If it is pinged and answers, it rests for so many rounds.
 func (v *Voucher) call(p *peer, rest int) {
+	p.stalled = max(p.stalled-1, 0)
 	switch p.strained = max(p.strained-1, 0); {
 	case p.ID == v.self.ID:
 	case p.idle > 0 && p.missed == 0:
@@ -221,6 +226,7 @@ func (v *Voucher) Receive(now mono.Time, from site.ControllerID, pong *Pong) boo
 	if peer == nil || pong.Ping.Sent <= peer.answered || pong.Version > v.book.Version && !pong.Voteless {
 		return false
 	}
+	v.noteStall(now, peer, pong.Boot)
 	peer.Boot, peer.answered, peer.missed = pong.Boot, pong.Ping.Sent, 0
 	peer.version = max(peer.version, pong.Version)
 	if peer.adrift++; !pong.Adrift || v.adrift() {
@@ -276,10 +282,12 @@ func (v *Voucher) Hears(id site.ControllerID) (Incarnation, bool) {
 	return peer.Incarnation, peer.up()
 }
 
-func (p *peer) up() bool { return p.Boot != 0 && p.missed < missedQuiet && p.adrift < adriftAfter }
+func (p *peer) up() bool {
+	return p.Boot != 0 && p.missed < missedQuiet+p.excused && p.adrift < adriftAfter
+}
 
 // lost reports whether the peer has long been silent, or unable to extend a lease.
-func (p *peer) lost() bool { return p.missed >= missedDown || p.adrift >= adriftAfter }
+func (p *peer) lost() bool { return p.missed >= missedDown+p.excused || p.adrift >= adriftAfter }
 
 // Down reports whether an incarnation should be given up: it has been replaced,
 // has been removed, or is lost.
