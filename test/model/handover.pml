@@ -6,7 +6,7 @@
  * witness, and the leader knows for how long it has refused without a break. A panel is named by its serial.
  * Reads and confirmations may be lost or held for any time, the agent restarts from its disk, and the cluster is
  * restored once from a backup of any age. A panel that does not refuse may vouch at any instant.
- * A refusal that the leader would not count can only end the task sooner, and is left out.
+ * The time in which the task does not call counts as a refusal, so one may begin at any instant.
  */
 #define TERM 2
 #define SERIALS 4
@@ -22,6 +22,7 @@
 #define ANY_SERIAL_CONFIRMS 6
 #define PANELS_REFUSE_IN_TURN 7
 #define GOES_BACK_TO_EARLIER_PANEL 8
+#define CONFIRMATION_IS_NO_READ 9
 
 #define NONE 9
 #define UNKNOWN 8
@@ -40,7 +41,7 @@ bit lasted[SERIALS]; /* only for PANELS_REFUSE_IN_TURN */
 /* The replicated state. former is NONE unless the task's word is awaited. */
 byte present, former = NONE, latest;
 bit givenUp, nextAttempt;
-byte known;
+byte known; /* the age of the last read, which a confirmation is too */
 /* A backup of the running attempt. */
 byte backupPresent = NONE, backupFormer;
 bit restored;
@@ -66,7 +67,7 @@ inline restore() {
 }
 
 #define EACH(p) \
-	:: d_step { givenUp && (p == present || p == former) && refused[p] == NONE -> refused[p] = 0 } \
+	:: d_step { (p == present || p == former) && refused[p] == NONE -> refused[p] = 0 } \
 	:: d_step { refused[p] != NONE -> refused[p] = NONE }
 
 active proctype site() {
@@ -77,7 +78,7 @@ active proctype site() {
 	EACH(2)
 	EACH(3)
 	:: d_step { RUNS && refused[asks] == NONE -> renewed = 0 }
-	:: d_step { !givenUp && named == NONE -> named = present }
+	:: d_step { !givenUp && named == NONE -> named = present; known = 0 }
 	:: d_step { named != NONE -> named = NONE; readAge = 0 }
 	/* The answer stays, and may come again: a cluster that has been replaced can still give it. */
 	:: d_step {
@@ -88,7 +89,7 @@ active proctype site() {
 	:: d_step { !givenUp && present > asks -> asks = present }
 	:: d_step { stored != asks -> stored = asks }
 	:: d_step { stored != asks -> asks = stored }
-	:: d_step { confirmation == NONE -> confirmation = (BUG == CONFIRMS_BEFORE_STORING -> asks : stored) }
+	:: d_step { confirmation == NONE -> confirmation = (BUG == CONFIRMS_BEFORE_STORING -> asks : stored); known = (BUG == CONFIRMATION_IS_NO_READ || givenUp -> known : 0) }
 	:: d_step { confirmation != NONE -> confirmation = NONE }
 	:: d_step {
 		confirmation != NONE && (confirmation == present || BUG == ANY_SERIAL_CONFIRMS) && (!givenUp || BUG == CONFIRMS_AFTER_GIVING_UP) ->
@@ -103,7 +104,7 @@ active proctype site() {
 	:: d_step { !givenUp -> givenUp = 1 }
 	:: d_step { givenUp && OVER -> nextAttempt = 1 }
 	:: d_step {
-		renewed = OLDER(renewed); readAge = (named != NONE -> OLDER(readAge) : 0); known = (givenUp -> OLDER(known) : 0);
+		renewed = OLDER(renewed); readAge = (named != NONE -> OLDER(readAge) : 0); known = OLDER(known);
 		grow(0); grow(1); grow(2); grow(3)
 	}
 	:: d_step { nextAttempt -> sum = nextAttempt + RUNS; assert(sum <= 1); sum = 0 }

@@ -27,6 +27,9 @@
 #define STALE_READ_RENEWS 8
 #define REFUSAL_DATED_BY_ORDER 9
 #define COUNTS_FROM_BEFORE_GIVING_UP 10
+#define READ_GOES_UNNOTED 11
+#define NEW_LEADER_KNOWS_NO_READ 12
+#define RESTART_FORGETS_CALLS 13
 
 /* An age stops at OLD. NONE is no message, or no evidence. */
 #define OLD TERM
@@ -43,13 +46,14 @@ byte vouched[WITNESSES]; /* the latest that each witness has answered */
 byte sender = NONE, yes;
 
 bit refusing[WITNESSES];
+byte uncalled[WITNESSES]; /* the age of its last yes. One that has restarted reports less, which is only safer. */
 
-/* The replicated state, and how long the leader has known of it. */
+/* The replicated state, and the age of the last read that the leader has confirmed, or of its election. */
 bit givenUp, nextAttempt;
 byte known;
 
 /* One order at a time is under way. Its answer names the refusal that the leader knows, or a new one. */
-byte called = NONE, orderAge;
+byte called = NONE, orderAge, unheard;
 bit answered, sameRefusal;
 bit unbroken[WITNESSES];        /* the witness's refusal is the one that the leader knows */
 byte from[WITNESSES] = NONE;    /* ages of the stretch that the leader is sure of */
@@ -85,7 +89,8 @@ inline forget(w) {
 }
 
 inline takeOrder() {
-	refusing[called] = 1; answered = 1; sameRefusal = unbroken[called]; unbroken[called] = 1
+	refusing[called] = 1; answered = 1; sameRefusal = unbroken[called]; unbroken[called] = 1;
+	unheard = uncalled[called]
 }
 
 inline takeRefusal() {
@@ -93,6 +98,7 @@ inline takeRefusal() {
 	:: !sameRefusal || from[called] == NONE -> from[called] = (BUG == REFUSAL_DATED_BY_ORDER -> orderAge : 0)
 	:: else
 	fi;
+	from[called] = MAX(from[called], unheard);
 	until[called] = (BUG == REFUSAL_DATED_ON_ARRIVAL -> 0 : orderAge);
 	until[called] = (until[called] <= MIN(from[called], TERM) -> until[called] : NONE);
 	hangUp()
@@ -107,23 +113,25 @@ inline loseCall() {
 	hangUp()
 }
 
-inline hangUp() { called = NONE; orderAge = 0; answered = 0; sameRefusal = 0 }
+inline hangUp() { called = NONE; orderAge = 0; unheard = 0; answered = 0; sameRefusal = 0 }
 
 /* The stretches' ages go further than the others, so that two can be told apart which do not meet. */
 #define FAR (2 * TERM)
 inline grow(w) {
 	vouched[w] = OLDER(vouched[w]);
+	uncalled[w] = OLDER(uncalled[w]);
 	from[w] = (from[w] < FAR -> from[w] + 1 : from[w]);
 	until[w] = (until[w] < TERM -> until[w] + 1 : NONE) /* an older one can show no whole term */
 }
 
 inline dropEvidence(w) { from[w] = NONE; until[w] = NONE; unbroken[w] = 0 }
 
-inline elect() { known = 0; hangUp(); dropEvidence(0); dropEvidence(1) }
+inline elect() { known = (BUG == NEW_LEADER_KNOWS_NO_READ -> FAR : 0); hangUp(); dropEvidence(0); dropEvidence(1) }
 
 #define EACH(w) \
-	:: d_step { !refusing[w] -> takeVouch(w, 0) } \
-	:: d_step { !refusing[w] && sender == NONE -> sender = w } \
+	:: d_step { !refusing[w] -> uncalled[w] = 0; takeVouch(w, 0) } \
+	:: d_step { !refusing[w] && sender == NONE -> uncalled[w] = 0; sender = w } \
+	:: d_step { BUG == RESTART_FORGETS_CALLS -> uncalled[w] = OLD; forget(w) } \
 	:: d_step { refusing[w] -> forget(w) } \
 	:: d_step { called == NONE && !nextAttempt && (givenUp || BUG == COUNTS_FROM_BEFORE_GIVING_UP) -> called = w }
 
@@ -132,7 +140,7 @@ active proctype site() {
 	do
 	EACH(0)
 	EACH(1)
-	:: d_step { (!givenUp || BUG == STALE_READ_RENEWS) && sender == NONE -> sender = CONTROLLER }
+	:: d_step { (!givenUp || BUG == STALE_READ_RENEWS) && sender == NONE -> sender = CONTROLLER; known = (givenUp || BUG == READ_GOES_UNNOTED -> known : 0) }
 	:: d_step { sender != NONE -> takeLateYes() }
 	:: d_step { !givenUp -> givenUp = 1 }
 	:: d_step { called != NONE && !answered -> takeOrder() }
@@ -143,7 +151,7 @@ active proctype site() {
 	:: d_step {
 		HEEDS ->
 		renewed = OLDER(renewed); yes = (sender != NONE -> OLDER(yes) : 0); grow(0); grow(1);
-		known = (givenUp && !nextAttempt && known < FAR -> known + 1 : known);
+		known = (!nextAttempt && known < FAR -> known + 1 : known);
 		orderAge = (called != NONE && orderAge < FAR -> orderAge + 1 : orderAge)
 	}
 	:: d_step { nextAttempt -> sum = nextAttempt + RUNS; assert(sum <= 1); sum = 0 }

@@ -3,19 +3,26 @@ package consensus
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"splay/internal/base/mono"
+	"splay/internal/base/site"
 )
 
 const (
 	maxQueued      = 1 << 16  // commands between two ticks
 	maxUncommitted = 64 << 20 // bytes
 	rereadAfter    = 100 * time.Millisecond
+	maxReaders     = 256 // that one round of reads names
+	roundHeader    = 16  // bytes of a round's context, before its readers
 )
+
+// AnyNode stands for the readers of a round that has too many to name.
+const AnyNode site.NodeID = 0
 
 // Refusals: after one of these, nothing was proposed.
 var (
@@ -93,6 +100,12 @@ type reads struct {
 
 	retry   mono.Time
 	waiting []confirmedRead // for their index to be applied
+	readers []reader        // of the tickets that are not confirmed
+}
+
+type reader struct {
+	ticket uint64
+	node   site.NodeID
 }
 
 type confirmedRead struct{ ticket, index uint64 }
@@ -104,6 +117,17 @@ func (n *Node) Read() uint64 {
 	return n.reads.wanted
 }
 
+// ReadFor is [Node.Read] on behalf of one of the site's nodes, which the leader learns of by [Machine.Sought].
+func (n *Node) ReadFor(node site.NodeID) uint64 {
+	r, ticket := &n.reads, n.Read()
+	if len(r.readers) == maxReaders {
+		r.readers = r.readers[:0]
+		node = AnyNode
+	}
+	r.readers = append(r.readers, reader{ticket, node})
+	return ticket
+}
+
 func (n *Node) readsPending() bool { return n.reads.confirmed < n.reads.wanted && n.announced != 0 }
 
 func (n *Node) askReads() {
@@ -112,7 +136,24 @@ func (n *Node) askReads() {
 		return
 	}
 	r.asked, r.retry = r.wanted, n.now.Add(rereadAfter)
-	n.raft.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, n.config.Boot), r.asked))
+	round := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, n.config.Boot), r.asked)
+	// A round confirms the earlier ones too, and those may have been lost, so it names their readers again.
+	for _, reader := range r.readers {
+		round = binary.BigEndian.AppendUint32(round, uint32(reader.node))
+	}
+	n.tellReaders(round)
+	n.raft.ReadIndex(round)
+}
+
+// tellReaders tells the machine of the readers that a round of reads names, if there are any.
+func (n *Node) tellReaders(round []byte) {
+	var readers []site.NodeID
+	for at := roundHeader; at+4 <= len(round); at += 4 {
+		readers = append(readers, site.NodeID(binary.BigEndian.Uint32(round[at:])))
+	}
+	if readers != nil {
+		n.outbox.add(func(m Machine) { m.Sought(readers) })
+	}
 }
 
 func (n *Node) confirmRead(state raft.ReadState) {
@@ -120,6 +161,7 @@ func (n *Node) confirmRead(state raft.ReadState) {
 	boot, ticket := binary.BigEndian.Uint64(state.RequestCtx), binary.BigEndian.Uint64(state.RequestCtx[8:])
 	if boot == n.config.Boot && ticket > r.confirmed {
 		r.confirmed = ticket
+		r.readers = slices.DeleteFunc(r.readers, func(reader reader) bool { return reader.ticket <= ticket })
 		r.waiting = append(r.waiting, confirmedRead{ticket: ticket, index: state.Index})
 	}
 }

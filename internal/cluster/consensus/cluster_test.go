@@ -197,6 +197,7 @@ type host struct {
 	leader  site.ControllerID
 	members consensus.Membership
 	reads   []read
+	sought  []site.NodeID
 	served  int
 }
 
@@ -334,6 +335,8 @@ func (h *host) Capture(index uint64) {
 	snapshot := h.snapshot()
 	h.later(h.upTo(20*ms), func() { h.node.Captured(index, snapshot) })
 }
+
+func (h *host) Sought(readers []site.NodeID) { h.sought = append(h.sought, readers...) }
 
 func (h *host) Readable(ticket uint64) {
 	for ; len(h.reads) > 0 && h.reads[0].ticket <= ticket; h.reads = h.reads[1:] {

@@ -123,6 +123,23 @@ func TestACutOffLeaderServesNoRead(t *testing.T) {
 	c.await(t, time.Second, "the read is served after healing", func() bool { return leader.served == 1 })
 }
 
+func TestTheLeaderLearnsOfAReaderWhoseOwnRoundWasLost(t *testing.T) {
+	c, leader := running(t, 1, 3)
+	follower := c.others(leader)[0]
+	c.separate(leader, follower, true)
+	follower.later(0, func() { follower.node.ReadFor(7) })
+	c.run(20 * ms)
+	clear(c.cut)
+	follower.read()
+	c.await(t, time.Second, "the later read is served", func() bool { return follower.served == 1 })
+	c.run(100 * ms)
+	follower.read()
+	c.run(time.Second)
+	if !slices.Equal(leader.sought, []site.NodeID{7}) {
+		t.Errorf("the leader was told of the readers %v", leader.sought)
+	}
+}
+
 // Two of three hold a command, and one of those loses its disk. It must not help
 // the third, which lacks the command, to lead.
 func TestALostDiskLosesNoCommand(t *testing.T) {

@@ -53,6 +53,9 @@ type Machine interface {
 	// Readable says that the state now reflects everything committed before
 	// [Node.Read] returned ticket, and so serves all reads up to that ticket.
 	Readable(ticket uint64)
+	// Sought names the nodes that a read is for, as in [Node.ReadFor]. The leader that confirms
+	// the read is told before it applies any command that the read may miss.
+	Sought(readers []site.NodeID)
 	// Reconfigured gives the membership after each Restore and each change. The
 	// machine calls [Node.Settle] once all who count majorities have taken it.
 	Reconfigured(members Membership)

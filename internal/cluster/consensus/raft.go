@@ -80,6 +80,9 @@ func (n *Node) step(m *raftpb.Message, e *envelope) {
 		if !n.leading() || len(n.members.Voters()) == 1 && !n.established() {
 			return
 		}
+		for _, entry := range m.GetEntries() {
+			n.tellReaders(entry.GetData())
+		}
 	case raftpb.MsgHeartbeat, raftpb.MsgApp, raftpb.MsgSnap:
 		if current && !n.leading() {
 			n.election.due = n.now.Add(leaderSilence)

@@ -125,6 +125,9 @@ func (c *Controller) Tick(now mono.Time) {
 		return
 	}
 	c.now, c.due = now, false
+	if c.lead != nil {
+		c.lead.renewals.date(now, c.state.Version())
+	}
 	if c.followRaft(); c.halted {
 		return
 	}

@@ -112,6 +112,12 @@ func (m machine) Readable(ticket uint64) {
 	}
 }
 
+func (m machine) Sought(readers []site.NodeID) {
+	for _, node := range readers {
+		m.NoteRead(node)
+	}
+}
+
 func (m machine) Reconfigured(members consensus.Membership) {
 	m.members, m.frozen = members, nil
 	m.issued = issue{at: m.now, applied: m.applied}

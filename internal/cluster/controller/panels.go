@@ -39,8 +39,7 @@ type hearing struct {
 	id      vouch.PanelID
 	members []site.NodeID // of the panel, and of its former self during a handover
 	// These gather what the present pass over the silent nodes wants of it.
-	dismissing bool
-	suspects   []site.NodeID
+	givenUp, suspects []site.NodeID
 }
 
 // Summons is an order for one witness.
@@ -125,14 +124,15 @@ func (l *leader) gone(job *state.Job, rank uint32, node site.NodeID) bool {
 }
 
 // timedOut dismisses any witnesses of a rank whose task has been given up, and reports whether the task is surely over.
-func (l *leader) timedOut(job *state.Job, rank uint32, givenUp mono.Time) bool {
+// No read has renewed it since the given time.
+func (l *leader) timedOut(job *state.Job, rank uint32, node site.NodeID, since mono.Time) bool {
 	if asked, known := job.PanelsAskedBy(rank); len(asked) == 0 {
-		return known && l.now.Sub(givenUp) >= vouch.Wait(job.Term())
+		return known && l.now.Sub(since) >= vouch.Wait(job.Term())
 	}
 	h, asked := l.hearingOf(job, rank)
-	h.dismissing = true
+	h.givenUp = append(h.givenUp, node)
 	l.panels.hearings[h.id] = h
-	return h.Over(asked, givenUp)
+	return h.Over(asked, node, since)
 }
 
 // unanswered reports whether the orders about a rank have long been failing to reach its witnesses.
@@ -144,11 +144,11 @@ func (l *leader) unanswered(job *state.Job, rank uint32) bool {
 // adjourn follows each pass over the silent nodes. It ends the hearings that the pass did not need.
 func (l *leader) adjourn() {
 	for id, h := range l.panels.hearings {
-		if !h.dismissing && h.suspects == nil {
+		if h.givenUp == nil && h.suspects == nil {
 			delete(l.panels.hearings, id)
 			continue
 		}
-		h.Ask(h.dismissing, h.suspects)
+		h.Ask(h.givenUp, h.suspects)
 		l.panels.hearings[id] = hearing{Hearing: h.Hearing, id: id, members: h.members}
 	}
 }

@@ -57,7 +57,9 @@ func TestAJobWithSparesWaitsUntilItsWitnessesHaveRefusedForATerm(t *testing.T) {
 		t.Fatalf("the job is %v", job.State)
 	}
 	c.run(30 * time.Second)
-	clear(witnesses)
+	for id := range witnesses {
+		witnesses[id] = vouch.NewWitness(c.now, uint64(c.now))
+	}
 	c.summon(vouch.Wait(5*time.Second)-time.Second, witnesses, 0)
 	if !holds() {
 		t.Fatal("its task was ended though the witnesses had restarted")

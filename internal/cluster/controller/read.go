@@ -51,12 +51,21 @@ type read struct {
 // Read makes a linearizable read, on any controller. It calls done exactly once
 // within Timeout. With an error, the view is the stale one.
 func (c *Controller) Read(now mono.Time, done func(View, error)) {
+	c.read(now, (*consensus.Node).Read, done)
+}
+
+// ReadFor is [Controller.Read] for a node's call. Every read whose answer can put off a task's deadline must be made so.
+func (c *Controller) ReadFor(now mono.Time, node site.NodeID, done func(View, error)) {
+	c.read(now, func(n *consensus.Node) uint64 { return n.ReadFor(node) }, done)
+}
+
+func (c *Controller) read(now mono.Time, begin func(*consensus.Node) uint64, done func(View, error)) {
 	c.now = now
 	if len(c.reads.pending) >= MaxPending {
 		done(c.Stale(now), ErrBusy)
 		return
 	}
-	c.reads.pending = append(c.reads.pending, read{fromRaft(c, (*consensus.Node).Read), now, done})
+	c.reads.pending = append(c.reads.pending, read{fromRaft(c, begin), now, done})
 }
 
 // Stale returns the state as it is here, at once.

@@ -9,6 +9,7 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
+	"splay/internal/cluster/vouch"
 	"splay/internal/power/allocator"
 	"splay/internal/power/rhythm"
 	"splay/internal/power/wire"
@@ -66,8 +67,8 @@ func TestNoNodeIsFencedWhileManyAreSilent(t *testing.T) {
 func TestAJobThatAsksIsQueuedAgainOnceItsTaskHasTimedOut(t *testing.T) {
 	for _, failover := range []bool{false, true} {
 		c := newCluster(t, 1, testSite(4))
-		id, _ := gangLosesANode(c, state.Spec{RequeueAfter: time.Minute})
-		stopped := c.await(id, state.Stopping)
+		id, node := gangLosesANode(c, state.Spec{RequeueAfter: time.Minute})
+		stopped := c.readUntilStopped(id, node)
 		c.endAll(wire.TaskStopped)
 		if c.run(time.Second); failover {
 			c.leader().Controller = nil
@@ -76,6 +77,70 @@ func TestAJobThatAsksIsQueuedAgainOnceItsTaskHasTimedOut(t *testing.T) {
 		if stopped < 30*time.Second || again < 32*time.Second || stopped+again > 66*time.Second {
 			t.Errorf("it was stopped after %v, and ran again %v later", stopped, again)
 		}
+	}
+}
+
+// readUntilStopped has nodes read at a follower until a job is stopping, and returns how long that took.
+func (c *cluster) readUntilStopped(id site.JobID, nodes ...site.NodeID) time.Duration {
+	began := c.now
+	for c.leader().State().Job(id).State == state.Running && c.now.Sub(began) < time.Hour {
+		for _, node := range nodes {
+			c.follower().ReadFor(c.now, node, func(View, error) {})
+		}
+		c.run(time.Millisecond)
+	}
+	return c.now.Sub(began)
+}
+
+func TestAJobWhoseNodeHasDiedRunsAgainAsItsSpanEnds(t *testing.T) {
+	const span, overdue = 10 * time.Second, 2300 * time.Millisecond
+	c := newCluster(t, 1, testSite(4))
+	id, node := gangLosesANode(c, state.Spec{RequeueAfter: span})
+	c.leader().News(c.now, allocator.News{Silent: []site.NodeID{node}, Overdue: []time.Duration{overdue}})
+	stopped := c.readUntilStopped(id, c.leader().State().Job(id).Placement[0].Node)
+	c.endAll(wire.TaskStopped)
+	if took := overdue + stopped + c.await(id, state.Running); took < span || took > span+300*time.Millisecond {
+		t.Errorf("it ran again %v after its node was due", took)
+	}
+}
+
+func TestAReadAmongTooManyToNameStillPutsOffTheNextAttempt(t *testing.T) {
+	c := newCluster(t, 1, testSite(4))
+	id, node := gangLosesANode(c, state.Spec{RequeueAfter: 10 * time.Second})
+	c.run(4900 * time.Millisecond)
+	c.follower().ReadFor(c.now, node, func(View, error) {})
+	for other := range site.NodeID(300) {
+		c.follower().ReadFor(c.now, 100+other, func(View, error) {})
+	}
+	stopped := c.await(id, state.Stopping)
+	c.endAll(wire.TaskStopped)
+	if took := stopped + c.await(id, state.Running); took < vouch.Wait(5*time.Second) {
+		t.Errorf("it ran again %v after its node's last read", took)
+	}
+}
+
+func TestANewLeaderCountsATaskAsRenewedAtItsElection(t *testing.T) {
+	c := newCluster(t, 1, testSite(4))
+	id, node := gangLosesANode(c, state.Spec{RequeueAfter: 10 * time.Second})
+	c.readUntilStopped(id, node)
+	c.leader().Controller = nil
+	began := c.now
+	c.await(id, state.Stopping)
+	c.endAll(wire.TaskStopped)
+	c.leader().News(c.now, allocator.News{Silent: []site.NodeID{node}, Overdue: []time.Duration{time.Minute}})
+	c.await(id, state.Running)
+	if took := c.now.Sub(began); took < vouch.Wait(5*time.Second) {
+		t.Errorf("it ran again %v after its node's last read", took)
+	}
+}
+
+func TestAControllerThatNamesNoReaderMayHaveRenewedAnyTask(t *testing.T) {
+	r := newRenewals()
+	r.date(1, state.V4)
+	r.date(2, state.V5)
+	r.date(3, state.V5)
+	if last := r.last(7); last != 2 {
+		t.Errorf("the last read is dated %v", last)
 	}
 }
 

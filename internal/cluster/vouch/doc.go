@@ -15,7 +15,10 @@
 //
 //  1. Raft commits that the task is given up, after which no read renews it.
 //  2. The leader dismisses the task's panel. A dismissed witness vouches for none of the panel's tasks.
-//  3. Once most of the panel have refused throughout one same term after step 1, Raft commits that the task is lost.
+//  3. Once most of the panel have refused throughout one same term after its last read, Raft commits that the task is lost.
+//
+// A witness that the node does not call gives it no yes, so that time counts as part of the refusal that follows it.
+// Every read passes the leader, which therefore knows of the node's last. A dead node's term thus runs from its death.
 //
 // Any majority that vouches shares a witness with the majority that refused. That witness said yes either before the
 // term, which gives a deadline within the term, or after it, when the deadline had passed. A passed deadline is final.

@@ -36,8 +36,7 @@ type Hearing struct {
 	began, ordered mono.Time
 
 	// These say what the next order is to ask.
-	dismissing bool
-	suspects   []site.NodeID
+	givenUp, suspects []site.NodeID
 }
 
 // testimony is what one witness has said.
@@ -52,6 +51,16 @@ type testimony struct {
 type stretch struct {
 	refusal     Refusal
 	from, until mono.Time
+	// uncalled has, by node, a time between which and the refusal the node did not call the witness.
+	uncalled map[site.NodeID]mono.Time
+}
+
+// began returns from when the witness has given a node no yes.
+func (s *stretch) began(node site.NodeID) mono.Time {
+	if uncalled, known := s.uncalled[node]; known {
+		return uncalled
+	}
+	return s.from
 }
 
 // NewHearing begins to hear a panel whose tasks have that term.
@@ -59,12 +68,12 @@ func NewHearing(panel PanelID, term time.Duration) *Hearing {
 	return &Hearing{panel: panel, term: term, witnesses: map[site.NodeID]testimony{}}
 }
 
-// Ask sets what the orders say from now on. The first dismissal is due at once.
-func (h *Hearing) Ask(dismissing bool, suspects []site.NodeID) {
-	if dismissing && !h.dismissing {
+// Ask sets what the orders say from now on. They dismiss the panel if any node is given up, and the first dismissal is due at once.
+func (h *Hearing) Ask(givenUp, suspects []site.NodeID) {
+	if len(givenUp) > 0 && len(h.givenUp) == 0 {
 		h.ordered = 0
 	}
-	h.dismissing, h.suspects = dismissing, suspects
+	h.givenUp, h.suspects = givenUp, suspects
 }
 
 // Next returns when an order is due. It may be in the past.
@@ -80,8 +89,8 @@ func (h *Hearing) Order(now mono.Time) Order {
 	h.began = cmp.Or(h.began, now)
 	h.ordered = now
 	// A live task asks a quorum twice in that time.
-	order := Order{Panel: h.panel, Suspects: h.suspects, Lately: 2 * h.term / roundsPerTerm}
-	if h.dismissing {
+	order := Order{Panel: h.panel, GivenUp: h.givenUp, Suspects: h.suspects, Lately: 2 * h.term / roundsPerTerm}
+	if len(h.givenUp) > 0 {
 		order.Refuse = orderStands
 	}
 	return order
@@ -96,9 +105,12 @@ func (h *Hearing) Answered(now mono.Time, witness site.NodeID, ordered mono.Time
 	t.gone = answer.Gone
 	if answer.Refusal != 0 {
 		if t.refusal != answer.Refusal {
-			t.stretch = stretch{refusal: answer.Refusal, from: now}
+			t.stretch = stretch{refusal: answer.Refusal, from: now, uncalled: map[site.NodeID]mono.Time{}}
 		}
 		t.until = max(t.until, ordered)
+		for node, unheard := range answer.Unheard {
+			t.uncalled[node] = min(t.began(node), now.Add(-unheard))
+		}
 	}
 	h.witnesses[witness] = t
 }
@@ -134,14 +146,14 @@ func (h *Hearing) Gone(panels []state.Panel, suspect site.NodeID) bool {
 	return h.mostOfEach(panels, func(t testimony) bool { return slices.Contains(t.gone, suspect) })
 }
 
-// Over reports whether a task is surely over, if it asks no other panels and no read has renewed it since givenUp.
+// Over reports whether a node's task is surely over, if it asks no other panels and no read has renewed it since some time.
 // All of them must refuse through the same term, since the task may go from one to the other at any time.
-func (h *Hearing) Over(panels []state.Panel, givenUp mono.Time) bool {
-	// If some span has its quorums, then so does one that begins with a refusal, or as the task was given up.
+func (h *Hearing) Over(panels []state.Panel, node site.NodeID, since mono.Time) bool {
+	// If some span has its quorums, then so does one that begins with a refusal, or with the last read.
 	for _, first := range h.witnesses {
-		from := max(first.from, givenUp)
+		from := max(first.began(node), since)
 		until := from.Add(Wait(h.term))
-		refused := func(s testimony) bool { return s.from <= from && until <= s.until }
+		refused := func(s testimony) bool { return s.began(node) <= from && until <= s.until }
 		if len(panels) > 0 && h.mostOfEach(panels, refused) {
 			return true
 		}

@@ -17,6 +17,8 @@ var seeds = flag.Uint64("seeds", 3000, "how many seeds the search tries")
 const (
 	term = 5 * time.Second
 	step = 50 * time.Millisecond
+	// asker is the node of the task.
+	asker site.NodeID = 1
 )
 
 // clock drifts by up to a two-hundredth either way.
@@ -60,6 +62,8 @@ type world struct {
 
 	hearing *Hearing
 	givenUp mono.Time
+	// firstOrder is how long after the task's last read the leader begins to dismiss its panel.
+	firstOrder time.Duration
 }
 
 func newWorld(seed uint64) *world {
@@ -103,6 +107,16 @@ func (s *world) handOver() {
 	}
 }
 
+// fallSilent has the task stop calling each witness at some time before the dismissal, and perhaps begin again.
+func (s *world) fallSilent() {
+	s.firstOrder = step * time.Duration(s.random.IntN(600))
+	for i := range s.toNode {
+		at := max(s.firstOrder-step*time.Duration(s.random.IntN(200)), 0)
+		span := step * time.Duration(s.random.IntN(200))
+		s.due[at] = append(s.due[at], func() { s.toNode[i].downUntil = at + span })
+	}
+}
+
 func (s *world) newClock() clock {
 	return clock{mono.Time(time.Hour) + mono.Time(s.random.Int64N(1e15)), 0.995 + 0.01*s.random.Float64()}
 }
@@ -114,7 +128,7 @@ func (s *world) newLegs() legs {
 
 func (s *world) elect() {
 	s.hearing = NewHearing(PanelID{}, term)
-	s.hearing.Ask(true, nil)
+	s.hearing.Ask([]site.NodeID{asker}, nil)
 	s.givenUp = s.leaderClock.read(s.now)
 }
 
@@ -168,7 +182,7 @@ func (s *world) ask() {
 			}
 		}
 		s.send(&s.toNode[i], s.nodeLegs.out, func() {
-			if s.witnesses[i].Vouches(mono.Time(s.now), 1, ask) {
+			if s.witnesses[i].Vouches(mono.Time(s.now), asker, ask) {
 				s.send(&s.toNode[i], s.nodeLegs.back, take)
 			}
 		})
@@ -177,7 +191,7 @@ func (s *world) ask() {
 
 func (s *world) dismiss() {
 	given := s.leaderClock.read(s.now)
-	if given < s.hearing.Next() {
+	if given < s.hearing.Next() || s.now < s.firstOrder {
 		return
 	}
 	order := s.hearing.Order(given)
@@ -202,7 +216,7 @@ func (s *world) run() (ended bool) {
 		delete(s.due, s.now)
 		s.ask()
 		s.dismiss()
-		if s.hearing.Over(s.panels, s.givenUp) {
+		if s.hearing.Over(s.panels, asker, s.givenUp) {
 			return true
 		}
 	}
@@ -213,6 +227,28 @@ func TestNoTaskRunsOnceTheLeaderTakesItToBeOver(t *testing.T) { search(t, func(*
 
 func TestNoTaskThatIsBeingHandedOverRunsOnceItIsTakenToBeOver(t *testing.T) {
 	search(t, (*world).handOver)
+}
+
+func TestNoTaskRunsOnceItsSilenceAndARefusalHaveMadeUpATerm(t *testing.T) {
+	search(t, (*world).fallSilent)
+}
+
+func TestATermInWhichANodeCalledNobodyNeedsNoMoreRefusing(t *testing.T) {
+	began := mono.Time(time.Hour)
+	now, h := began.Add(Wait(term)), NewHearing(PanelID{}, term)
+	h.Ask([]site.NodeID{7, 8}, nil)
+	for id := range site.NodeID(2) {
+		w := NewWitness(began, 1)
+		w.Vouches(began.Add(step), 8, Ask{})
+		h.Answered(now, id, now, w.Obey(now, h.Order(now)))
+	}
+	panels := []state.Panel{{0, 1, 2}}
+	if !h.Over(panels, 7, began) {
+		t.Error("the task of a node that has called nobody is not over")
+	}
+	if h.Over(panels, 8, began) || h.Over(panels, 7, began.Add(step)) {
+		t.Error("a task is over within a term of its last call or read")
+	}
 }
 
 func search(t *testing.T, prepare func(*world)) {
@@ -301,7 +337,7 @@ func TestAnAnswerThatComesLateShowsNoLongerRefusal(t *testing.T) {
 		h.Answered(began, witness, began, Answer{Refusal: 7})
 		h.Answered(began.Add(time.Minute), witness, began.Add(time.Second), Answer{Refusal: 7})
 	}
-	if h.Over([]state.Panel{{0, 1, 2}}, began) {
+	if h.Over([]state.Panel{{0, 1, 2}}, asker, began) {
 		t.Error("refusals that are known to have lasted a second have ended the task")
 	}
 }

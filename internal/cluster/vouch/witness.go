@@ -13,6 +13,8 @@ type Order struct {
 	Panel PanelID `json:"panel"`
 	// Refuse, unless it is 0, dismisses the panel: the witness vouches for none of its tasks for this long.
 	Refuse time.Duration `json:"refuse_ns"`
+	// GivenUp are the nodes that a dismissal is for.
+	GivenUp []site.NodeID `json:"given_up,omitempty"`
 	// Suspects are silent nodes that have yet to be given up. The leader asks which have not called within Lately.
 	Suspects []site.NodeID `json:"suspects"`
 	Lately   time.Duration `json:"lately_ns"`
@@ -22,6 +24,8 @@ type Order struct {
 type Answer struct {
 	// Refusal is 0 unless the order was a dismissal.
 	Refusal Refusal `json:"refusal"`
+	// Unheard has, for each node that is given up, for how long it has surely not called.
+	Unheard map[site.NodeID]time.Duration `json:"unheard_ns,omitempty"`
 	// Missed are the suspects that have not called.
 	Missed []site.NodeID `json:"missed"`
 	// Gone are those of them that have not called for twice as long, which is a term.
@@ -58,8 +62,7 @@ func (w *Witness) Vouches(now mono.Time, from site.NodeID, ask Ask) bool {
 // Obey takes the leader's order.
 func (w *Witness) Obey(now mono.Time, order Order) (answer Answer) {
 	for _, suspect := range order.Suspects {
-		// The suspect may have called the last run of this witness.
-		unheard := now.Sub(max(w.called[suspect], w.started))
+		unheard := w.unheard(now, suspect)
 		if unheard >= order.Lately {
 			answer.Missed = append(answer.Missed, suspect)
 		}
@@ -69,8 +72,17 @@ func (w *Witness) Obey(now mono.Time, order Order) (answer Answer) {
 	}
 	if order.Refuse > 0 {
 		answer.Refusal = w.refuse(now, order.Panel, order.Refuse)
+		answer.Unheard = map[site.NodeID]time.Duration{}
+		for _, node := range order.GivenUp {
+			answer.Unheard[node] = w.unheard(now, node)
+		}
 	}
 	return answer
+}
+
+// unheard counts from the witness's start at the earliest, since the node may have called its last run.
+func (w *Witness) unheard(now mono.Time, node site.NodeID) time.Duration {
+	return now.Sub(max(w.called[node], w.started))
 }
 
 // refuse returns the same Refusal as before only if the witness has refused ever since.

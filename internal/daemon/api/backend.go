@@ -189,8 +189,13 @@ func (s *service) readAnyAge(ctx context.Context, consistency pb.Consistency) (v
 	}
 	patient, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()
+	node := callerOf(ctx).Node
 	fresh, err := await(patient, s, func(now mono.Time, c *controller.Controller, done func(controller.View, error)) {
-		c.Read(now, done)
+		if node == 0 {
+			c.Read(now, done)
+		} else {
+			c.ReadFor(now, node, done)
+		}
 	})
 	if err == nil {
 		v := view{View: fresh, freshness: &pb.Freshness{Controller: uint32(s.ID), SiteTime: date(fresh.At)}}

@@ -79,6 +79,7 @@ func (r *replica) Write(b *consensus.Batch) {
 func (r *replica) Restore(uint64, []byte)            {}
 func (r *replica) Apply(_ uint64, command []byte)    { r.applied(command) }
 func (r *replica) Capture(index uint64)              { r.node.Captured(index, r.snapshot) }
+func (r *replica) Sought([]site.NodeID)              {}
 func (r *replica) Readable(uint64)                   {}
 func (r *replica) Reconfigured(consensus.Membership) {}
 func (r *replica) Led(id site.ControllerID, _ uint64) {

@@ -82,8 +82,18 @@ func (w *World) claim(task newTask) {
 		t.stale = w.now + vouch.Refresh
 		t.deadline = now.Add(t.term)
 		t.hold(now)
+		w.noteRead(n.setup.ID)
 	}
 	t.supervise()
+}
+
+// noteRead stands for the read with which a real node's claim or confirmation begins.
+func (w *World) noteRead(id site.NodeID) {
+	for _, m := range w.control.all {
+		if m.life != nil && !m.allocator {
+			m.life.controller.NoteRead(id)
+		}
+	}
 }
 
 // latestStateOf returns the state that has a node's latest assignment, or nil if no controller runs.
@@ -174,7 +184,7 @@ func (t *timedTask) read(holder *vouch.Holder, asked mono.Time) {
 	id := w.control.members[(t.node.index+t.reads)%len(w.control.members)]
 	w.send(from, ControllerProcess(id), func() {
 		w.control.machine(id).receive(func(l *life) {
-			l.controller.Read(l.local(), func(view controller.View, err error) {
+			l.controller.ReadFor(l.local(), t.node.setup.ID, func(view controller.View, err error) {
 				if err != nil || !t.wantedIn(view.State) {
 					return
 				}
@@ -211,6 +221,7 @@ func (t *timedTask) confirm(to site.ControllerID) {
 	word := &state.ConfirmPanel{Node: t.node.setup.ID, Job: t.panel.Job, Attempt: t.panel.Attempt, Serial: t.serial}
 	w.send(&t.node.vouching.sender, ControllerProcess(to), func() {
 		w.control.machine(to).receive(func(l *life) {
+			w.noteRead(word.Node)
 			l.controller.Propose(l.local(), &state.Command{ConfirmPanel: word}, func(state.Result, error) {})
 		})
 	})

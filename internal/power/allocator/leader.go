@@ -147,8 +147,17 @@ func (h *Host) callRoll(now mono.Time) {
 		if !n.feeder.gathers(now) || l.ran-p.heard >= Silence+h.heartbeat() {
 			p.alive, p.silent = false, true
 			h.news.Silent = append(h.news.Silent, n.ID)
+			h.news.Overdue = append(h.news.Overdue, l.ran-p.heard-h.dueAfterRoll())
 		}
 	}
+}
+
+// dueAfterRoll returns how long after the last roll that has it a node is due at the latest. One that stands is in the rolls until then.
+func (h *Host) dueAfterRoll() time.Duration {
+	if h.siteStands() {
+		return roundsPerRoll * lease.PingEvery
+	}
+	return lease.SparingRenewal
 }
 
 // presence returns a node's entry. Silence counts from when it is first looked for.

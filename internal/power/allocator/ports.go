@@ -131,6 +131,8 @@ type News struct {
 	// that none has heard for Silence. A new leader is told of every node: at once
 	// if it is alive, and after Silence if it is not.
 	Alive, Silent []site.NodeID
+	// Overdue has, for each of Silent, the least time since the node should have asked again.
+	Overdue []time.Duration
 	// Unsure, which comes with Clock, says that a node may at present be Silent through no fault of its own.
 	Unsure bool
 	// Unaffected, which comes with Unsure, are the feeders of whose nodes that is not so.
