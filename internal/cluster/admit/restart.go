@@ -91,6 +91,14 @@ func (a *Admitter) Bridges(now site.Time, job *state.Job, gap time.Duration) boo
 	return a.holdsRoom(now, job) && !wentDark && now.Sub(job.Since()).Abs() < gap
 }
 
+// Bridging returns the jobs that stopped less than a gap ago, and of which [Admitter.Bridges] holds.
+func (a *Admitter) Bridging(now site.Time, gap time.Duration) []*state.Job {
+	return slices.DeleteFunc(a.holders(now), func(job *state.Job) bool {
+		stopped, _ := job.Stumbles()
+		return now.Sub(stopped).Abs() >= gap || !a.Bridges(now, job, gap)
+	})
+}
+
 // holders returns the jobs that hold their room, in the order in which they get nodes that come free.
 func (a *Admitter) holders(now site.Time) (jobs []*state.Job) {
 	for _, id := range a.restarts.Keys() {

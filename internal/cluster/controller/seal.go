@@ -22,6 +22,8 @@ const (
 	ordersTake = 4 * time.Second
 	// A site that was sealed for its giants stays so until it has had none for keepSealed.
 	keepSealed = 10 * time.Minute
+	// bridgeFor is how long ballast keeps the place of a giant that is to restart. It outlasts a node's death and a long grace period.
+	bridgeFor = 45 * time.Second
 )
 
 // sealer is what the leader knows of whether the site should be sealed.
@@ -244,9 +246,32 @@ func (l *leader) tendSeal() *corridor.Contract {
 	var lendable site.Watts
 	if next.Sealed && len(next.Bounds) > 0 {
 		lendable = corridor.Lendable(next.Bounds, l.state.NarrowestCorridor()/2)
+		next.Bridged = l.bridged(corridor.Narrowest(next.Bounds))
 	}
 	l.admitter.SetLendable(lendable)
 	return l.lendRoom(next)
+}
+
+// bridged returns [corridor.Contract.Bridged]. A giant is listed while it runs, since its first ranks stop before any feeder
+// could be told. A curtailment needs the draw to fall, and has no use for such ballast.
+func (l *leader) bridged(narrowest site.Watts) (giants []site.JobID) {
+	if len(l.state.Curtailments()) > 0 {
+		return nil
+	}
+	now := l.Time(l.now)
+	jobs := l.admitter.Bridging(now, bridgeFor)
+	for job := range l.state.Jobs(state.Running) {
+		if len(job.Placement) > 1 && (job.Retries > 0 || job.SilenceSpan() > 0) {
+			jobs = append(jobs, job)
+		}
+	}
+	for _, job := range jobs {
+		if corridor.Giant(job.Accelerators, l.rampJob(job, job.Placement).Hardware, narrowest) {
+			giants = append(giants, job.ID)
+		}
+	}
+	slices.Sort(giants)
+	return giants
 }
 
 // sealed reports whether the nodes keep to a corridor.

@@ -1,6 +1,7 @@
 package allocator
 
 import (
+	"slices"
 	"time"
 
 	"splay/internal/base/mono"
@@ -134,7 +135,8 @@ func (f *feeder) surveyDue(now mono.Time) bool {
 // moveFor has the corridors tended at once if the leader's next contract asks something new of them.
 func (h *Host) moveFor(now mono.Time, next *corridor.Contract) {
 	was := h.contract
-	if was != nil && was.Lending.Serial == next.Lending.Serial && next.Clearance == 0 && corridor.Narrowest(was.Bounds) == corridor.Narrowest(next.Bounds) {
+	same := was != nil && was.Lending.Serial == next.Lending.Serial && slices.Equal(was.Bridged, next.Bridged)
+	if same && next.Clearance == 0 && corridor.Narrowest(was.Bounds) == corridor.Narrowest(next.Bounds) {
 		return
 	}
 	for _, f := range h.feeders {

@@ -40,6 +40,7 @@ func (h *Host) takeContract(now mono.Time, contract *corridor.Contract) {
 	was := h.sealed()
 	h.contract = new(*contract)
 	h.contract.Bounds = slices.Clone(contract.Bounds)
+	h.contract.Bridged = slices.Clone(contract.Bridged)
 	h.contract.Lending.Loans = slices.Clone(contract.Lending.Loans)
 	if store := contract.Store; store != nil {
 		h.contract.Store = new(*store)

@@ -116,6 +116,8 @@ type Contract struct {
 	AsOf    uint64  `wire:"1901"`
 	// Store is nil unless the site has one that a corridor can use: see allowance.go.
 	Store *StoreTerms `wire:"75"`
+	// Bridged are the giants whose accelerators keep their place in the corridor between two attempts: see restart.go.
+	Bridged []site.JobID `wire:"1902"`
 }
 
 // Giant reports whether a job can move the draw by a quarter of a swing budget.

@@ -101,6 +101,8 @@ type member struct {
 	enrolled mono.Time
 	// unknown is as in [Report.unknown], by its latest word.
 	unknown site.Watts
+	// lastJobs has, by slot, the latest job that it has reported.
+	lastJobs []site.JobID
 }
 
 // proposer says what the accelerators should have. The bounds hold whatever it says, so the tests put a reckless one in its place.
@@ -274,6 +276,7 @@ func (k *Keeper) answer(now mono.Time, m *member, report *Report) *Grant {
 		m.firstWidth, k.pool.inherited = report.orderedWidth(m.Hardware), max(k.pool.inherited, report.Widest)
 	}
 	m.report, m.pending = report, false
+	m.noteJobs()
 	var orders []Order
 	if !settling {
 		orders = k.order(now, m)

@@ -64,6 +64,8 @@ type planner struct {
 	// yields says that the running jobs are coming down for one that waits.
 	yields bool
 	wished wishes
+	// bridged are the giants that keep their place between two attempts.
+	bridged []site.JobID
 }
 
 // job is what a feeder's nodes say of one job.
@@ -86,12 +88,15 @@ type item struct {
 	firm, eased site.Watts
 	// open says that work runs or may run on it.
 	open bool
+	// kept says that it is idle, and keeps its least draw for a job that is about to restart.
+	kept bool
 	job  *job
 }
 
 func (p *planner) item(m *member, group *Group) item {
 	it := item{Group: group, count: site.Watts(group.Slots.Count()), hw: m.Hardware, firm: m.clear().of(group.Protected), open: group.Job != 0 || m.report.Adopts}
 	it.eased = group.eased(m.report.firm(m.Hardware).of(group.Protected), it.hw)
+	it.kept = !it.open && m.keptFor(p.bridged, group)
 	if j := p.jobs[group.Job]; j != nil {
 		it.job = j
 	} else {
@@ -106,7 +111,7 @@ func (p *planner) add(it item) {
 	for i := max(len(p.items)-lookBack, 0); i < len(p.items); i++ {
 		other := &p.items[i]
 		if other.Job == it.Job && other.Setting == it.Setting && other.Holds == it.Holds && other.Fresh == it.Fresh && other.Shows == it.Shows && other.Peeks == it.Peeks &&
-			other.firm == it.firm && other.eased == it.eased && other.open == it.open && *other.hw == *it.hw {
+			other.firm == it.firm && other.eased == it.eased && other.open == it.open && other.kept == it.kept && *other.hw == *it.hw {
 			other.count += it.count
 			return
 		}
@@ -136,6 +141,7 @@ func (p *planner) plan(now mono.Time, k *Keeper) {
 		return
 	}
 	defer func() { p.due = now.Add(time.Duration(len(p.items)/itemsPerInterval) * Interval) }()
+	p.bridged = k.terms.Bridged
 	share, frozen := p.survey(now, k)
 	narrowest := k.narrowest()
 	// Whatever is withheld from the loans, a node that is heard keeps its allocation.
@@ -217,8 +223,7 @@ func (p *planner) survey(now mono.Time, k *Keeper) (share, frozen site.Watts) {
 			}
 			j.need, j.low = max(j.need, group.Need), min(j.low, group.Low)
 			if !group.Open {
-				opened := Setting{Limit: max(min(group.Least, m.report.Firm), m.Hardware.Floor), Open: true}.span(m.report.Firm, m.Hardware)
-				j.start += site.Watts(group.Slots.Count()) * max(opened.Most-group.Holds.Most, 0)
+				j.start += site.Watts(group.Slots.Count()) * group.opening(m.report.Firm, m.Hardware)
 				j.waits = true
 			}
 			if !group.Fresh {
@@ -237,6 +242,12 @@ func (p *planner) survey(now mono.Time, k *Keeper) (share, frozen site.Watts) {
 	}
 	p.ready = everyone || now.Sub(k.began) >= gathering
 	return share, frozen
+}
+
+// opening returns what opening one of a group's closed accelerators adds to the upper sum.
+func (g *Group) opening(firm site.Watts, hw *site.Hardware) site.Watts {
+	opened := Setting{Limit: max(min(g.Least, firm), hw.Floor), Open: true}.span(firm, hw)
+	return max(opened.Most-g.Holds.Most, 0)
 }
 
 // way returns how far the corridor has yet to go, up or down. Limits above the floor allocation move no least draw, and do not count.
@@ -286,7 +297,8 @@ func (p *planner) spend(k *Keeper, width, toRise site.Watts) {
 			return rise(0) <= up
 		})
 	}
-	up = max(up-part(startReserve, k.narrowest()), rise(0))
+	reserve := part(startReserve, k.narrowest()) + p.roomToRestart()
+	up = max(up-reserve, rise(0))
 	if slices.ContainsFunc(p.items, func(it item) bool { return it.Protected }) {
 		p.protectedUpTo = highest(0, 2*fullLevel, func(l level) bool {
 			p.protectedUpTo = l
@@ -312,7 +324,7 @@ func (p *planner) spend(k *Keeper, width, toRise site.Watts) {
 		return
 	}
 	// A fall that took all the room would leave none for a window, for starts or for the way up.
-	kept := part(startReserve, k.narrowest()) + min(toRise, part(calmWidth-busyWidth, k.narrowest()))
+	kept := reserve + min(toRise, part(calmWidth-busyWidth, k.narrowest()))
 	if p.yields { // the job that waits takes up what the others let fall
 		kept = 0
 	}
@@ -436,7 +448,8 @@ func (it *item) held() site.Watts { return min(it.Least, it.eased) }
 // shut returns the item's range with a limit, and the highest least draw that it should have under that.
 func (it *item) shut(limit site.Watts) Range {
 	if !it.open {
-		return Range{}
+		least := it.least(it.Setting, 0)
+		return Setting{Limit: least, Least: least}.span(it.eased, it.hw)
 	}
 	return Setting{limit, limit, true}.span(it.eased, it.hw)
 }
@@ -444,6 +457,8 @@ func (it *item) shut(limit site.Watts) Range {
 // least returns the least draw that the item should come to, with the upper side of a setting and at a depth.
 func (it *item) least(s Setting, depth level) site.Watts {
 	switch {
+	case it.kept:
+		return min(s.Least, it.firm)
 	case !it.open:
 		return 0
 	case !s.Open:
