@@ -123,14 +123,15 @@ func TestANewLeaderCountsATaskAsRenewedAtItsElection(t *testing.T) {
 	c := newCluster(t, 1, testSite(4))
 	id, node := gangLosesANode(c, state.Spec{RequeueAfter: 10 * time.Second})
 	c.readUntilStopped(id, node)
+	c.run(100 * time.Millisecond)
 	c.leader().Controller = nil
 	began := c.now
 	c.await(id, state.Stopping)
 	c.endAll(wire.TaskStopped)
 	c.leader().News(c.now, allocator.News{Silent: []site.NodeID{node}, Overdue: []time.Duration{time.Minute}})
-	c.await(id, state.Running)
+	c.until("the task to be lost", func() bool { return !c.leader().State().Node(node).Holds(id, 1) })
 	if took := c.now.Sub(began); took < vouch.Wait(5*time.Second) {
-		t.Errorf("it ran again %v after its node's last read", took)
+		t.Errorf("the task was lost %v after its node's last read", took)
 	}
 }
 

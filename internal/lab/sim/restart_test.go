@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -32,14 +31,14 @@ func TestAGiantIsTrainingAgainInSecondsWhileTheFeedStandsStill(t *testing.T) {
 
 // The site is still rising to its level, so the corridor has next to no room when a rank crashes.
 func TestAGiantThatCrashesDuringARiseKeepsItsPlaceInTheCorridor(t *testing.T) {
-	for _, at := range []int{70, 130} {
-		run, err := Run(t.Context(), parse(t, fmt.Sprintf(`{"duration_s": %d, "settle_s": 60,
-			"site": {"cap_w": 432000, "nodes": 54, "accelerators_per_node": 4, "node_base_w": 2400, "feeders": 2,
-				"swing_w": 72000, "grid": [{"window_s": 5, "swing_w": 43200}], "limits_from_s": 0.1},
+	for _, at := range []int{66, 72} {
+		run, err := Run(t.Context(), parse(t, `{"duration_s": %d, "settle_s": 60,
+			"site": {"cap_w": 1080000, "nodes": 135, "accelerators_per_node": 4, "node_base_w": 2400, "feeders": 5,
+				"swing_w": 180000, "grid": [{"window_s": 5, "swing_w": 108000}], "limits_from_s": 0.1},
 			"accelerator": {"floor_w": 654, "idle_w": 200, "actuation_ms": 230, "overshoot": 0.05},
-			"jobs": [{"name": "giant", "count": 1, "accelerators": 192, "period_s": 4, "duty": 0.75, "even": true, "retries": 3},
-				{"name": "small", "count": 5, "accelerators": 4, "even": true}],
-			"events": [{"at_s": %d, "do": "crash", "group": "giant"}]}`, at+15, at)), Options{StandFrom: 50})
+			"jobs": [{"name": "giant", "count": 1, "accelerators": 480, "period_s": 4, "duty": 0.75, "even": true, "retries": 3},
+				{"name": "small", "count": 11, "accelerators": 4, "even": true}],
+			"events": [{"at_s": %d, "do": "crash", "group": "giant"}]}`, at+10, at), Options{StandFrom: 50})
 		if err != nil {
 			t.Fatal(err)
 		}
