@@ -107,6 +107,7 @@ Each entry records one design decision: the problem, every option that was tried
 | [Bad nodes eat the queue, and dead ones hold it](bad-and-dead-nodes.md) | In part. [Witnesses](witnesses.md) now renew a task's deadline. |
 | [Witnesses let a job outlive both a dead node and dead controllers](witnesses.md) | Yes. |
 | [A failed job keeps its room, and has spares](restarts-in-place.md) | Yes. |
+| [Where a restart's time goes](where-a-restarts-time-goes.md) | Yes. |
 | [Teams have guarantees, and borrowed work is slowed first](guarantees.md) | Yes. |
 | [A user sees their own projects](privacy.md) | Yes. |
 | [The watts that are really there for a new job](watts-that-are-really-there.md) | Yes, but for silent nodes, which the next entry has. |

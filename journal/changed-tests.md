@@ -269,3 +269,11 @@ An independent checker (a model) set this page against every test that has gone 
 | `TestARestartOfEveryControllerDuringAPartitionKeepsAGridsLimit` | Not eased | This is the new test with the 80 s that a verdict above mentions. |
 | `TestAnIdleNodeThatHasLentItsFloorDrawsAsAnIdleOneAsItsSiteStarts` (3860c263) | Stricter | It was expected to fail, and must now pass on the same seed. |
 | `TestEveryAlertHasItsAdvice` and `TestTheManualSaysWhichAlertsPage` (797856cd) | As strict | They read the advice on the page to which it has moved, with the same assertions. |
+
+These changed when [a dead node's term began to count from its death](where-a-restarts-time-goes.md).
+
+| test | verdict | reason |
+|---|---|---|
+| `TestAJobThatAsksIsQueuedAgainOnceItsTaskHasTimedOut` | Awaiting a verdict | Its limits stand. Its silent node now reads at a follower until the job is stopping, since the wait of a whole term from then is owed only to a node that does. A new test has the node that does not. |
+| `TestAJobWithSparesWaitsUntilItsWitnessesHaveRefusedForATerm` | Awaiting a verdict | Its limits stand. Its restarted witnesses claimed to have run for a minute with no call, which now rightly ends the task. They start at the restart. |
+| `witnesses.pml` and `handover.pml` | Awaiting a verdict | They follow the new protocol, with the same invariant. All their planted bugs are still caught, and so are four more. |
