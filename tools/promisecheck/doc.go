@@ -27,7 +27,7 @@
 //		unshare --net promisecheck --scene gangs --seed 2 --duration 6m --rate 150 --allocators 2 --falsify
 //
 //	  - gangs: gangs with spares, with witnesses and with neither, which crash, are requeued and are warned of their stops.
-//	  - standing: the load of power, with its cuts and wirings, on a sealed site whose nodes stand.
+//	  - standing: the load of power, with its cuts and wirings, on a sealed site whose nodes stand. The seal is off at times.
 //	  - corridor: the load of gangs on such a site, under a grid's limit and curtailments.
 //	  - teams: four projects that borrow and reclaim, whose users have secrets and pry into each other's jobs.
 //
@@ -50,7 +50,7 @@
 //   - 2 ran: a job never ends, ends for no cause, is done though a rank never finished,
 //     or runs twice at once.
 //   - 3 budget: a job starts, and the running ones could not all compute at the least
-//     level under the site's cap.
+//     level under the site's cap. After a cut, an urgent job may take the place of its victims.
 //   - 3 majority: within an outage a change is acknowledged, a read is not marked stale,
 //     or after the first second a command begins.
 //   - 5 jobs, offsets, caps: an object's history is not linearizable. A stale read counts

@@ -129,6 +129,7 @@ func checkLeases(r *record, v *verdict) {
 
 // checkBudget compares linearizable lists of the running jobs. If one has a job that an
 // earlier one lacks, then its last job to start did so between the two, beside all the rest.
+// Where a cut has left the jobs short, urgent ones may take the place of their victims, but of no more.
 func checkBudget(r *record, v *verdict) {
 	var lists []jobRead
 	for _, list := range r.JobReads {
@@ -137,26 +138,43 @@ func checkBudget(r *record, v *verdict) {
 		}
 	}
 	slices.SortFunc(lists, func(a, b jobRead) int { return cmp.Compare(a.Until, b.Until) })
-	var count int
+	var count, replaced int
 	var closest float64
 	inUse := r.usage()
-	for _, list := range lists {
+	submissions := groupBy(r.Submissions, func(s *submission) uint64 { return s.Submit.ack().Job })
+	ordinary := func(j jobView) bool { return len(submissions[j.ID]) == 0 || submissions[j.ID][0].Priority <= 0 }
+	needs := make([]float64, len(lists))
+	for i, list := range lists {
+		needs[i] = floorW * float64(len(r.Holds))
+		for _, j := range list.Jobs {
+			needs[i] += leastW * float64(inUse(j, list.Until))
+		}
 		before := sort.Search(len(lists), func(i int) bool { return lists[i].Until >= list.From }) - 1
-		if before < 0 || !slices.ContainsFunc(list.Jobs, func(j jobView) bool { return !slices.Contains(lists[before].Jobs, j) }) {
+		if before < 0 {
 			continue
 		}
-		need := floorW * float64(len(r.Holds))
-		for _, j := range list.Jobs {
-			need += leastW * float64(inUse(j, list.Until))
+		started := slices.DeleteFunc(slices.Clone(list.Jobs), func(j jobView) bool { return slices.Contains(lists[before].Jobs, j) })
+		if len(started) == 0 {
+			continue
 		}
+		count++
 		between := span{lists[before].From, list.Until}
 		limit := r.highestCap(wholeSite, between, func(try) bool { return true })
-		if count, closest = count+1, max(closest, need/limit); need > limit {
-			v.breach("in %v a job started, and the running ones then needed %.0f W under a cap of %.0f W", between, need, limit)
+		recent := sort.Search(before, func(i int) bool { return lists[i].Until >= between.From-preemptionTime })
+		switch {
+		case needs[i] <= limit:
+			closest = max(closest, needs[i]/limit)
+		case !slices.ContainsFunc(started, ordinary) && needs[i] <= slices.Max(needs[recent:i]):
+			replaced++
+		default:
+			v.breach("in %v a job started, and the running ones then needed %.0f W under a cap of %.0f W", between, needs[i], limit)
 		}
 	}
-	v.saw("%d lists with a newly started job; the fullest needed %.2f%% of its cap", count, 100*closest)
+	v.saw("%d lists with a newly started job; the fullest needed %.2f%% of its cap, but for %d urgent starts that left a cut's shortage no deeper", count, 100*closest, replaced)
 }
+
+// preemptionTime is how long before an urgent job's start its victims may last have been seen running: their grace, and a fault.
+const preemptionTime = 10 * time.Second
 
 // usage returns how many of a running job's accelerators it still had at an instant:
 // a gang's task that ends gives back its own at once, and its trace says when.

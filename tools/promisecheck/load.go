@@ -110,7 +110,7 @@ type job struct {
 func (r *run) newJob(spec *pb.JobSpec) *job { return r.newJobOf(skewed(users), spec) }
 
 func (r *run) newJobOf(user int, spec *pb.JobSpec) *job {
-	s := &submission{User: userName(user), GPUs: int(spec.GetGpus()), Command: spec.GetSimulated() == nil}
+	s := &submission{User: userName(user), GPUs: int(spec.GetGpus()), Priority: spec.GetPriority(), Command: spec.GetSimulated() == nil}
 	r.note(func() {
 		s.Key = fmt.Sprint("check-", len(r.Submissions))
 		r.Submissions = append(r.Submissions, s)
@@ -200,12 +200,18 @@ func (r *run) changeCaps(ctx, loading context.Context) {
 			feeder, nodes = 0, onFeeder
 		}
 		r.orderCap(ctx, feeder, float64(nodes)*(ampleW-(ampleW-tightW)*math.Sqrt(rand.Float64())))
-		// A tight swing budget now and then has the nodes burn ballast when jobs end.
-		if turn%8 >= 6 && !r.scene.stands {
+		switch {
+		case r.scene.stands:
+			// The seal is off for two turns in twelve, so that the nodes go from standing to lending and back.
+			r.orderSeal(ctx, turn%12 < 10)
+		case turn%8 >= 6:
+			// A tight swing budget now and then has the nodes burn ballast when jobs end.
 			r.orderSwing(ctx, float64(7-turn%8)*floorW)
 		}
 	}
-	if !r.scene.stands {
+	if r.scene.stands {
+		r.orderSeal(ctx, true)
+	} else {
 		r.orderSwing(ctx, 0)
 	}
 	r.orderCap(ctx, wholeSite, ampleW*float64(r.nodes))

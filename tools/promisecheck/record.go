@@ -85,7 +85,8 @@ func (c change) ack() try {
 type submission struct {
 	Key, User string
 	GPUs      int
-	Command   bool // it leaves a trace of each task
+	Priority  int32 `json:",omitempty"`
+	Command   bool  // it leaves a trace of each task
 	Submit    change
 	Cancel    change
 	Requeue   change `json:",omitempty"`

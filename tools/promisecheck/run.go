@@ -230,6 +230,12 @@ func (r *run) signIn(ctx context.Context) error {
 	if _, err := persist(ctx, r.operator[0].SetQuota, &pb.SetQuotaRequest{Priority: new(int32(residentPriority)), PowerPriority: new(int32(residentPriority))}); err != nil {
 		return err
 	}
+	// On a private site a user's list of the running jobs would be only their own, and could show no start over the budget.
+	if !r.scene.private {
+		if _, err := persist(ctx, r.operator[0].SetPrivacy, &pb.SetPrivacyRequest{Private: false}); err != nil {
+			return err
+		}
+	}
 	r.orderCap(ctx, wholeSite, ampleW*float64(r.nodes))
 	return ctx.Err()
 }

@@ -16,6 +16,8 @@ type scene struct {
 	storm *stormPlan
 	// stands says that the site is sealed, and that its nodes hold no lease by choice.
 	stands bool
+	// private leaves the site as a new one is, where users see only their own projects' jobs.
+	private bool
 	// checks are judged beside the common ones.
 	checks []check
 }
@@ -36,7 +38,7 @@ var scenes = []*scene{
 		checks: slices.Concat(attemptChecks, []check{{"notices", checkNotices}, {"standing", checkStanding}, {"grid", checkGrid}, {"curtailed", checkCurtailments}}),
 	},
 	{
-		name: "teams", prepare: (*run).foundTeams, load: (*run).loadTeams, storm: &stormPlan{pace: 4, harmsAgents: true},
+		name: "teams", prepare: (*run).foundTeams, load: (*run).loadTeams, storm: &stormPlan{pace: 4, harmsAgents: true}, private: true,
 		checks: slices.Concat(attemptChecks, []check{
 			{"notices", checkNotices}, {"projects", checkProjects}, {"reclaim", checkReclaims},
 			{"privacy", checkPrivacy}, {"secrets", checkSecrets}, {"trespass", checkTrespasses}, {"revoked", checkRevocations},

@@ -164,3 +164,21 @@ func TestEachLieIsCaughtInASoundRecord(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnUrgentJobMayReplaceItsVictimAfterACut(t *testing.T) {
+	for _, c := range []struct {
+		priority int32
+		gpus     int
+		allowed  bool
+	}{{urgentPriority, 8, true}, {urgentPriority, 9, false}, {0, 8, false}} {
+		r := sound()
+		r.Submissions = append(r.Submissions, &submission{Priority: c.priority, Submit: change{{span: at(6, 6.1), Outcome: acked, Job: 3}}})
+		stays := jobView{1, running, 1, 8, 2}
+		r.JobReads = append(r.JobReads,
+			jobRead{fresh(6.2, 6.3), true, []jobView{stays}},
+			jobRead{fresh(6.4, 6.5), true, []jobView{stays, {3, running, 1, c.gpus, 1}}})
+		if v := breaches(t, "3 budget", r); c.allowed != (len(v.broken) == 0) {
+			t.Errorf("%+v: %q", c, v.broken)
+		}
+	}
+}

@@ -47,7 +47,7 @@ func (r *run) runUrgent(ctx context.Context) {
 	submitted := first.submit(ctx)
 	members := []*job{first}
 	for _, index := range first.request.GetArray()[1:] {
-		s := &submission{Key: memberKey(first.Key, index), User: first.User, GPUs: first.GPUs, Command: true, Submit: slices.Clone(first.Submit)}
+		s := &submission{Key: memberKey(first.Key, index), User: first.User, GPUs: first.GPUs, Priority: first.Priority, Command: true, Submit: slices.Clone(first.Submit)}
 		for i := range s.Submit {
 			if s.Submit[i].Outcome == acked {
 				s.Submit[i].Job += uint64(index)

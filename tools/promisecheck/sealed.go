@@ -32,6 +32,17 @@ func (r *run) seal(ctx context.Context) error {
 	return err
 }
 
+// orderSeal turns the seal on or off.
+func (r *run) orderSeal(ctx context.Context, on bool) {
+	request := &pb.SetSwingRequest{Sealing: pb.Sealing_SEALING_OFF}
+	if on {
+		request.Sealing = pb.Sealing_SEALING_ON
+	}
+	if _, err := persist(ctx, r.operator[0].SetSwing, request); err != nil {
+		r.trouble("the seal could not be set: %v", err)
+	}
+}
+
 // guarantee seals the site, and returns once the corridor is said to be guaranteed. That takes the budget's window of a minute.
 func (r *run) guarantee(ctx context.Context) error {
 	if err := r.seal(ctx); err != nil {
