@@ -277,3 +277,9 @@ These changed when [a dead node's term began to count from its death](where-a-re
 | `TestAJobThatAsksIsQueuedAgainOnceItsTaskHasTimedOut` | Awaiting a verdict | Its limits stand. Its silent node now reads at a follower until the job is stopping, since the wait of a whole term from then is owed only to a node that does. A new test has the node that does not. |
 | `TestAJobWithSparesWaitsUntilItsWitnessesHaveRefusedForATerm` | Awaiting a verdict | Its limits stand. Its restarted witnesses claimed to have run for a minute with no call, which now rightly ends the task. They start at the restart. |
 | `witnesses.pml` and `handover.pml` | Awaiting a verdict | They follow the new protocol, with the same invariant. All their planted bugs are still caught, and so are four more. |
+
+This change to the check of the promises awaits an independent verdict.
+
+| test | verdict | reason |
+|---|---|---|
+| The check `3 budget` of `tools/promisecheck`, which `TestPromisesHoldThroughTheDeathOfEveryController` runs | Awaiting a verdict | It is stricter in one way and eased in another. Since new sites became private, each list that it summed held only one user's jobs, so the run now turns privacy off. With whole lists it met a start that promise 3 allows: an urgent job that takes the place of its victims under a cut. It now passes a start over the cap only if every newly started job is urgent, and the jobs need no more than they did at some time in the last 10 s. All of its planted faults are still caught, and `TestOnlyAnUrgentJobMayReplaceItsVictimAfterACut` bounds the exception. |

@@ -155,8 +155,9 @@ func execute(ctx context.Context, o options) (*record, error) {
 	slog.Info("the load begins", "for", o.duration, "unix", time.Now().Unix())
 	r.Load = span{r.now(), r.now() + o.duration}
 	freezes := freeze.Watch(ctx)
-	var faults sync.WaitGroup
-	faults.Go(func() { r.watchProcessors(loading) })
+	watching, stopWatching := context.WithCancel(ctx)
+	var watcher, faults sync.WaitGroup
+	watcher.Go(func() { r.watchProcessors(watching) })
 	if r.scene.storm != nil {
 		s := &storm{run: r, cluster: own, fleet: fleet, random: rand.New(rand.NewPCG(o.seed, 0))}
 		faults.Go(func() { s.rage(ctx, loading) })
@@ -172,6 +173,8 @@ func execute(ctx context.Context, o options) (*record, error) {
 		pause(ctx, calm)
 	}
 	r.Ended = r.now()
+	stopWatching()
+	watcher.Wait()
 
 	if err := r.listFinal(context.WithoutCancel(ctx)); err != nil {
 		r.Final, r.Unlisted = nil, true
