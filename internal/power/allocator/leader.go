@@ -141,7 +141,7 @@ func (h *Host) callRoll(now mono.Time) {
 			continue
 		}
 		p := l.presence(n.ID)
-		if p.silent || l.ran-p.heard < Silence {
+		if p.silent || l.ran-p.heard < Silence || h.voucher.Awaited(n.feeder.route.Primary.ID) {
 			continue
 		}
 		if !n.feeder.gathers(now) || l.ran-p.heard >= Silence+h.heartbeat() {

@@ -12,20 +12,28 @@ import (
 // A node asks its feeder's primary, and then the standby, so the load on any other server says nothing of it.
 // If half of the servers are overloaded, though, the cause may be one that they all share.
 func (h *Host) tellUnsure(ran time.Duration) {
-	h.news.Unsure = h.leader != nil && (ran == 0 || slices.ContainsFunc(h.leader.health.Overloaded, h.sheds))
+	h.news.Unsure = h.leader != nil && (ran == 0 || slices.ContainsFunc(h.voucher.Servers(), h.sheds))
 	h.news.Unaffected = nil
-	if !h.news.Unsure || ran == 0 || h.voucher.Crowded() {
+	if !h.news.Unsure || ran == 0 {
 		return
 	}
 	for _, f := range h.feeders {
-		if f.route.Up && !h.sheds(f.route.Primary.ID) && !h.sheds(f.route.Standby.ID) {
+		unloaded := !h.voucher.Crowded() && !h.sheds(f.route.Primary.ID) && !h.sheds(f.route.Standby.ID)
+		if f.route.Up && (unloaded || h.hearsNearlyAll(f)) {
 			h.news.Unaffected = append(h.news.Unaffected, f.id)
 		}
 	}
 }
 
-// sheds reports whether the leader hears that a server may be turning nodes away.
+// hearsNearlyAll reports whether a standing feeder's primary, however slow, hears all but a twentieth of its nodes, or all but one.
+// A large site nearly always has slow servers, and would otherwise never give up a node.
+func (h *Host) hearsNearlyAll(f *feeder) bool {
+	const part = 20
+	return f.rests() && !h.voucher.Awaited(f.route.Primary.ID) && f.loans.SilentNodes <= max(len(f.nodes)/part, 1)
+}
+
+// sheds reports whether the leader hears that a server may be turning nodes away, or waits for one that has stalled.
 func (h *Host) sheds(id site.ControllerID) bool {
 	_, heard := h.voucher.Hears(id)
-	return (heard || id == h.self.ID) && slices.Contains(h.leader.health.Overloaded, id)
+	return (heard || id == h.self.ID) && slices.Contains(h.leader.health.Overloaded, id) || h.voucher.Awaited(id)
 }

@@ -51,21 +51,23 @@ func (s *Steward) primary(now mono.Time, book *Book, id site.FeederID, load *Loa
 		}
 		return standby, PrimaryDown
 	}
-	if s.voucher.Swamped() || s.copes(book, page.Primary.ID, load) {
+	if s.stays(book, page.Primary.ID, load) {
 		return page.Primary, ""
 	}
 	return s.better(now, book, id, load, health)
 }
 
-// copes reports whether a standing feeder's primary is slow, and still hears nearly all of its nodes. Calls go as fast as a
-// server can answer, so any that has many to make is strained for a while. One with over its part of the feeders is still relieved.
-func (s *Steward) copes(book *Book, primary site.ControllerID, load *Load) bool {
+// stays reports whether a standing feeder keeps a primary that is up, whatever else is wrong. It does while most servers are slow,
+// and while its own is slow and still hears most of its nodes. Calls go as fast as a server can answer, so any that has many to make
+// is strained for a while. A primary with well over its part of the feeders is still relieved.
+func (s *Steward) stays(book *Book, primary site.ControllerID, load *Load) bool {
 	v := s.voucher
-	if !v.stalls.stands || !v.slow(primary) {
+	copes := v.stalls.stands && v.slow(primary) && load.Silent*4 < load.Basis
+	if !copes && !v.Swamped() {
 		return false
 	}
-	laden := !slices.Contains(v.Servers(), primary) || (s.served(book, primary)-1)*len(v.Servers()) > len(book.Feeders)
-	return !laden && load.Silent*4 < load.Basis
+	laden := (s.served(book, primary)-1)*len(v.Servers()) > len(book.Feeders)
+	return !laden && slices.Contains(v.Servers(), primary)
 }
 
 // better returns who should serve a feeder whose primary is up and, if that is a change, why.

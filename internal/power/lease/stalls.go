@@ -63,8 +63,16 @@ func (v *Voucher) strain(id site.ControllerID) Strain {
 // slow reports whether a server is strained, has just stalled, or is late and still excused.
 func (v *Voucher) slow(id site.ControllerID) bool {
 	p := v.peer(id)
-	return p != nil && (p.strained > 0 || p.stalled > 0 || p.missed >= missedQuiet && p.up())
+	return p != nil && (p.strained > 0 || p.stalled > 0 || p.awaited())
 }
+
+// Awaited reports whether a server is silent, and would have been given up had servers not lately stalled.
+func (v *Voucher) Awaited(id site.ControllerID) bool {
+	p := v.peer(id)
+	return p != nil && p.awaited()
+}
+
+func (p *peer) awaited() bool { return p.missed >= missedQuiet && p.up() }
 
 // noteStall takes the first answer of a peer after those that it has missed. One that has restarted did not stall.
 func (v *Voucher) noteStall(now mono.Time, p *peer, boot uint64) {
