@@ -22,8 +22,16 @@ func rshCommand() *cobra.Command {
 		Short:              "Start a command in this MPI job's task on another node, with its output in that task's log",
 		Hidden:             true,
 		DisableFlagParsing: true,
-		Args:               cobra.MinimumNArgs(2),
+		Args: func(cmd *cobra.Command, args []string) error {
+			if asksForHelp(args) {
+				return nil
+			}
+			return cobra.MinimumNArgs(2)(cmd, args)
+		},
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if asksForHelp(args) {
+				return cmd.Help()
+			}
 			address := os.Getenv(site.PeersVariable)
 			if address == "" {
 				return wrong("this works only inside a job that has --mpi")
@@ -50,4 +58,9 @@ func rshCommand() *cobra.Command {
 			return err
 		},
 	}
+}
+
+// asksForHelp reports whether a flag for help stands in the node's place. Any later flag belongs to the node's command.
+func asksForHelp(args []string) bool {
+	return len(args) > 0 && (args[0] == "--help" || args[0] == "-h")
 }
