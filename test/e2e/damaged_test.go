@@ -88,3 +88,17 @@ func TestAControllerWithADamagedKeyDoesNotBlameTheNetwork(t *testing.T) {
 	f.boot(3)
 	f.eventually("it names its key", func() bool { return strings.Contains(f.running[3].output(), "cluster.key or theirs is damaged") })
 }
+
+// A running agent saves node.json every few seconds, so advice to delete that file must say to stop the agent first.
+func TestARemovedNodeEnrolsAgainAsItsAgentAdvises(t *testing.T) {
+	f, _ := stoppedNode(t)
+	f.run("nodes remove n --powered-off")
+	agent := f.start("agent --config n.yaml")
+	f.eventually("it advises", func() bool { return strings.Contains(agent.output(), "stop its agent, delete its node.json") })
+	agent.stop()
+	if err := os.Remove(filepath.Join(f.dir, "n", "node.json")); err != nil {
+		t.Fatal(err)
+	}
+	f.start("agent --config n.yaml")
+	f.shows("nodes --node n", "ready")
+}

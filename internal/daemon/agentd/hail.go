@@ -27,7 +27,7 @@ const (
 )
 
 // forgotten is what the node's log says once it is disowned.
-const forgotten = "the cluster was restored from a backup, and has forgotten or revoked this node; to enrol it again, delete " + recordFile + " and restart the agent with a new enrol token"
+const forgotten = "the cluster was restored from a backup, and has forgotten or revoked this node; to enrol it again, stop the agent, delete " + recordFile + " and start the agent with a new enrol token"
 
 // hailing is what a node's loop shares with [node.hail].
 type hailing struct {

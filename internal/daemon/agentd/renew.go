@@ -133,7 +133,7 @@ func (r *record) renew(next auth.NodeCredential) error {
 	defer r.mu.Unlock()
 	former := r.Credential
 	if next.Node != former.Node || len(next.Key) != len(former.Key) {
-		return fmt.Errorf("the controllers take this for node %d, and it was enrolled as node %d; delete %s to enrol it anew", next.Node, former.Node, r.path)
+		return fmt.Errorf("the controllers take this for node %d, and it was enrolled as node %d; stop the agent and delete %s to enrol it anew", next.Node, former.Node, r.path)
 	}
 	r.FirstKey = r.taskSecret()
 	r.setCredential(next)

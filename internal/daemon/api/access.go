@@ -331,7 +331,7 @@ func standing(claims auth.Claims, replicated *state.State) error {
 		return signInStanding(claims, replicated)
 	case unknown && node:
 		return connect.Errorf(connect.CodeUnauthenticated,
-			"node %d has been removed, or was enrolled %s; to enrol it again, delete its node.json", claims.Node, forgotten)
+			"node %d has been removed, or was enrolled %s; to enrol it again, stop its agent, delete its node.json and start the agent with a new enrol token", claims.Node, forgotten)
 	case unknown:
 		return connect.Errorf(connect.CodeUnauthenticated, "the token is not on record: it was issued %s; ask for a new one", forgotten)
 	case node && replicated.Node(claims.Node).Revoked:

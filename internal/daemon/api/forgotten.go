@@ -261,7 +261,7 @@ func unlisted(calls []hail, results []*state.Refusal, also *state.Refusal) error
 	}
 	return connect.Errorf(connect.CodeFailedPrecondition,
 		"nodes that the backup does not list are running, and their floors cannot be reserved: %s; "+
-			"correct the caps, power the nodes off, or delete their node.json and restart their agents with a new enrol token%s", strings.Join(refusals, ", "), besides)
+			"correct the caps, power the nodes off, or stop their agents, delete their node.json and start them with a new enrol token%s", strings.Join(refusals, ", "), besides)
 }
 
 // stillCalls reports whether a node that the backup lacks calls with its former credential. Its record must then neither

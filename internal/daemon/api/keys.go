@@ -100,7 +100,7 @@ func (s *service) renewCredential(ctx context.Context, name, proof string) (*pb.
 	node := v.State.NodeByName(name)
 	if node == nil || node.Proof != proof || node.Revoked {
 		return nil, connect.Errorf(connect.CodeFailedPrecondition,
-			"this machine is not enrolled as %.64q, or has been revoked; to enrol it anew, remove any node of that name and delete its node.json", name)
+			"this machine is not enrolled as %.64q, or has been revoked; to enrol it anew, remove any node of that name, stop its agent and delete its node.json", name)
 	}
 	credential, err := s.keys.Load().CertifiedNode(node.ID, node.Era, auth.CertifiedEra(node.Era, proof))
 	if err != nil {

@@ -148,7 +148,7 @@ func absentNodeOf(node *state.Node) *pb.Node {
 	}
 	m := &pb.Node{Id: uint32(node.ID), Name: node.Name, Feeder: uint32(node.Feeder), FloorW: float64(node.Reserved())}
 	m.Reason = fmt.Sprintf("restore: the wiring lists it and the backup does not; its peak of %v %s, and the backup's jobs wait for it; "+
-		"delete its node.json and start its agent with a new enrol token, or remove it if it is off", node.Hardware.NodePeak(), reserved)
+		"stop its agent, delete its node.json and start the agent with a new enrol token, or remove it if it is off", node.Hardware.NodePeak(), reserved)
 	if node.Revoked {
 		m.State = pb.NodeState_NODE_STATE_REVOKED
 	}
