@@ -93,7 +93,8 @@ func nodesDownCommand() *cobra.Command {
 		Use:   "down NODE... --powered-off",
 		Short: "Say that silent nodes are powered off, so that the others get their watts",
 		Long: "Say that silent nodes are powered off, so that the others get their watts. A silent node otherwise counts at\n" +
-			"its peak. The nodes stay enrolled, and each counts again once its agent is heard.",
+			"its peak. The nodes stay enrolled, and each counts again once its agent is heard.\n" +
+			"Their jobs still wait for them. To have those start elsewhere, use `splay nodes remove`.",
 		Example: `  splay nodes down 'gpu[01-16]' --powered-off`,
 		Args:    cobra.MinimumNArgs(1),
 	}
