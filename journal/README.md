@@ -251,6 +251,7 @@ Each entry records one design decision: the problem, every option that was tried
 | [Keeping the simulation out of the daemons](layers.md) | Yes. |
 | [One table of bounds](one-table-of-bounds.md) | Yes. |
 | [A stranger's reading](a-strangers-reading.md) | Yes. A new bound took six files, where the aim is five. |
+| [A newcomer's trial](a-newcomers-trial.md) | Yes. A site was installed from the manual alone, with seven stumbles. |
 | [How far the state can be split](splitting-the-state.md) | Yes. |
 | [The baseline: v0.1.0](baseline.md) | Yes. |
 | [Packages for Debian, and a release for arm64](packages.md) | Yes. |
