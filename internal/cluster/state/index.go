@@ -136,6 +136,10 @@ func (s *State) addNode(t *Tally, node *Node, sign int) {
 	if node.passing() {
 		t.Passing += sign
 	}
+	if node.ImposedOn != 0 {
+		t.Imposed += sign
+	}
+	t.Offered += sign * node.Offered()
 	if node.Absent { // its accelerators are not known
 		return
 	}

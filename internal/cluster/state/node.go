@@ -148,6 +148,14 @@ func (n *Node) Free() site.Slots {
 // Usable returns the accelerators that a job may be placed on.
 func (n *Node) Usable() site.Slots { return n.Free() &^ n.OutOfService }
 
+// Offered counts the usable accelerators, unless the node is out of use.
+func (n *Node) Offered() int {
+	if n.Drained || n.Revoked || n.Removed || n.BeingFenced() || n.Unsettled {
+		return 0
+	}
+	return n.Usable().Count()
+}
+
 // ProtectedWatts returns what the accelerators of protected jobs need above their floors to be at their peaks.
 func (n *Node) ProtectedWatts() site.Watts { return n.Assignment.ProtectedWatts(&n.Hardware) }
 
@@ -166,7 +174,11 @@ type Tally struct {
 	// Used counts the accelerators that tasks hold, UsedPeaks sums their peaks, and UsedSpans what they may cost above their floors.
 	Used                 int
 	UsedPeaks, UsedSpans site.Watts
-	// OutOfService counts those that their nodes have found bad, and Doubtful those that may be.
+	// Offered is the sum of [Node.Offered].
+	Offered int
+	// Imposed counts the nodes on which some limit was set out of band.
+	Imposed int
+	// OutOfService counts the accelerators that their nodes have found bad, and Doubtful those that may be.
 	OutOfService, Doubtful int
 	// Foreign counts those with work that splay neither started nor adopts.
 	Foreign int

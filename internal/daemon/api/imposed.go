@@ -7,6 +7,9 @@ import (
 
 // imposedLimits sums up the limits that were set out of band, or returns nil if there are none.
 func imposedLimits(replicated *state.State) *pb.ImposedLimits {
+	if replicated.Total().Imposed == 0 {
+		return nil
+	}
 	var sum pb.ImposedLimits
 	for node := range replicated.Nodes(0) {
 		if node.ImposedOn == 0 {
@@ -16,9 +19,6 @@ func imposedLimits(replicated *state.State) *pb.ImposedLimits {
 			sum.LowestW, sum.LowestNode = float64(node.Imposed), node.Name
 		}
 		sum.Nodes++
-	}
-	if sum.GetNodes() == 0 {
-		return nil
 	}
 	return &sum
 }

@@ -16,30 +16,31 @@ import (
 // so those that are off, stopped or waiting for their floors are taken to be missing, and then those that may draw most.
 func silentNodes(replicated *state.State, heard []telemetry.Feeder) []site.Watts {
 	tallies, pages := replicated.Feeders(), replicated.Book().Feeders
-	sums, missing := make([]site.Watts, len(tallies)), map[site.FeederID]int{}
+	sums, missing := make([]site.Watts, len(tallies)), make([]int, len(tallies))
 	for id, tally := range tallies {
-		count := tally.Nodes
+		missing[id] = tally.Nodes
 		if id < len(heard) {
-			count -= heard[id].Nodes
-		}
-		if count > 0 {
-			missing[site.FeederID(id)] = count
+			missing[id] -= heard[id].Nodes
 		}
 	}
-	if len(missing) == 0 {
+	if !slices.ContainsFunc(missing, func(count int) bool { return count > 0 }) {
 		return sums
 	}
-	nodes := make([][]site.Watts, len(tallies))
+	left, nodes := slices.Clone(missing), make([][]site.Watts, len(tallies))
 	for node := range replicated.Nodes(0) {
-		most := replicated.Unleased(node)
-		if (node.Off || node.Stopped || !replicated.Covered(node)) && missing[node.Feeder] > 0 {
-			sums[node.Feeder] += most
-			missing[node.Feeder]--
+		switch id := node.Feeder; {
+		case left[id] <= 0:
+		case node.Off || node.Stopped || !replicated.Covered(node):
+			sums[id] += replicated.Unleased(node)
+			left[id]--
+		default:
+			nodes[id] = append(nodes[id], replicated.Unleased(node))
+		}
+	}
+	for id, count := range left {
+		if missing[id] <= 0 {
 			continue
 		}
-		nodes[node.Feeder] = append(nodes[node.Feeder], most)
-	}
-	for id, count := range missing {
 		slices.SortFunc(nodes[id], func(a, b site.Watts) int { return cmp.Compare(b, a) })
 		for _, most := range nodes[id][:count] {
 			sums[id] += most

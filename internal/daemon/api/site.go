@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"math"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -90,11 +89,11 @@ func (s *service) GetSite(ctx context.Context, q *pb.GetSiteRequest) (*pb.GetSit
 }
 
 // freeAccelerators counts those that no task holds, apart from bad ones and those of nodes that are down or out of use.
-func freeAccelerators(replicated *state.State, down []site.NodeID) (free int) {
-	for node := range replicated.Nodes(0) {
-		_, isDown := slices.BinarySearch(down, node.ID)
-		if !isDown && !node.Drained && !node.Revoked && !node.Removed && !node.BeingFenced() && !node.Unsettled {
-			free += node.Usable().Count()
+func freeAccelerators(replicated *state.State, down []site.NodeID) int {
+	free := replicated.Total().Offered
+	for _, id := range down {
+		if node := replicated.Node(id); node != nil {
+			free -= node.Offered()
 		}
 	}
 	return free
