@@ -69,11 +69,7 @@ func (s *raiseSearch) unlentNeeds() state.Needs {
 	if !s.sealed && len(s.resting)+len(s.stranded) == 0 {
 		return nil
 	}
-	needs, uneven := s.state.Needs(s.borrowsNoSlices)
-	if !uneven {
-		return nil
-	}
-	return needs
+	return s.state.Needs(s.borrowsNoSlices)
 }
 
 func (s *raiseSearch) borrowsNoSlices(node *state.Node) bool {

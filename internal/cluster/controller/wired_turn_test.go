@@ -157,3 +157,23 @@ func comeUp(c *cluster, nodes []site.NodeID) {
 		c.run(50 * time.Millisecond)
 	}
 }
+
+// BenchmarkTheLeadersSums times what the leader of 125,004 sealed nodes works out at least once a second.
+func BenchmarkTheLeadersSums(b *testing.B) {
+	g := sealedAndWired(10_417)
+	s, err := genesis.Build(g)
+	if err != nil {
+		b.Fatal(err)
+	}
+	l := &leader{Controller: &Controller{state: s}}
+	for name, sum := range map[string]func(){
+		"needs":     func() { s.Needs(func(*state.Node) bool { return false }) },
+		"lost node": func() { l.roomForALostNode(g.Cap/10, s.NarrowestCorridor()) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				sum()
+			}
+		})
+	}
+}

@@ -17,24 +17,42 @@ const resliceSteps = 1 << 14
 // Needs has what each node's jobs were admitted on beneath the named limits, floor included. It lists only nodes that have jobs.
 type Needs map[site.NodeID]site.Watts
 
-// Needs returns the present ones, and whether any that counts is pinned or over its node's even slice.
-func (s *State) Needs(counts func(*Node) bool) (needs Needs, uneven bool) {
-	if !s.wired.limited {
-		return nil, false
+// Needs returns the present ones, or nil if none that counts is pinned or over its node's even slice.
+func (s *State) Needs(counts func(*Node) bool) Needs {
+	if !s.wired.limited || !s.needsAreUneven(counts) {
+		return nil
 	}
-	needs = Needs{}
+	needs := Needs{}
+	for node, need := range s.eachNeed {
+		needs[node.ID] = need
+	}
+	return needs
+}
+
+func (s *State) needsAreUneven(counts func(*Node) bool) bool {
+	for node, need := range s.eachNeed {
+		even := s.wired.EvenCeiling(s.RackNumber(node), s.head.Division.Shares)
+		uneven := s.pinned(node) > 0 || need > even+1 && need > s.fixedOf(node)
+		if uneven && counts(node) {
+			return true
+		}
+	}
+	return false
+}
+
+// eachNeed yields the entries of [Needs].
+func (s *State) eachNeed(yield func(*Node, site.Watts) bool) {
 	for node := range s.Nodes(0) {
 		rack, listed := s.RackIndex(node)
-		pinned := s.pinned(node) > 0
-		if !listed || len(node.Assignment.Tasks) == 0 || len(s.outlets[rack].Slices) == 0 && !pinned {
+		if !listed || len(node.Assignment.Tasks) == 0 || len(s.outlets[rack].Slices) == 0 && s.pinned(node) == 0 {
 			continue
 		}
 		least := max(s.fixedOf(node)-s.suspectNeed(node), node.Reserved())
 		need := min(least+s.NodeNeed(node)+s.Saved(node, ^site.Slots(0)), node.Hardware.NodePeak())
-		needs[node.ID] = need
-		uneven = uneven || counts(node) && (pinned || need > max(s.wired.EvenCeiling(rack, s.head.Division.Shares)+1, s.fixedOf(node)))
+		if !yield(node, need) {
+			return
+		}
 	}
-	return needs, uneven
 }
 
 // pinned returns the raise that a node keeps for its protected jobs while a limit above it has a curtailment, or 0.
