@@ -85,12 +85,10 @@ func (l *leader) setBounds() (bounds []corridor.Bound) {
 func (l *leader) roomForALostNode(bound, narrowest site.Watts) site.Watts {
 	const nodesPerBound = 5
 	var floor, span, spans site.Watts
-	for node := range l.state.Nodes(0) {
-		hw := &node.Hardware
-		own := site.Watts(hw.Accelerators) * (hw.Peak - hw.Floor)
-		floor = max(floor, hw.NodeFloor())
-		span = max(span, own)
-		spans += own
+	for _, extent := range l.state.Extents() {
+		floor = max(floor, extent.Floor)
+		span = max(span, extent.Span)
+		spans += site.Watts(extent.Nodes) * extent.Span
 	}
 	// The cap as ordered is used, since a bound that moved with each step of a curtailment would disturb its ramp.
 	allocated := min(float64(l.state.Bound(state.WholeSite).Room(rows.AtFloors))/float64(max(spans, 1)), 1)

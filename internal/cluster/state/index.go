@@ -79,10 +79,12 @@ func (s *State) putNode(old, node *Node) {
 		if old != nil {
 			s.countKind(old, -1)
 			s.countLot(old, -1)
+			s.countExtent(old, -1)
 		}
 		if !node.Removed {
 			s.countKind(node, +1)
 			s.countLot(node, +1)
+			s.countExtent(node, +1)
 		}
 	}
 	if node.Removed {

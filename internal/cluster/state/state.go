@@ -74,6 +74,7 @@ type State struct {
 	census        *census
 	wobbles       *float64  // the [State.wobble], or nil if a node or a running job has changed since
 	lots          []stocked // in the order of Cheaper
+	extents       []Extent
 	counts        [Cancelled + 1]int
 	activeBytes   int // of unfinished jobs' specs
 	recordBytes   int // of finished jobs' specs
@@ -224,6 +225,7 @@ func (s *State) Clone() *State {
 	c.marks, c.spent, c.bulky = s.marks.Copy(), s.spent.clone(), s.bulky.clone()
 	c.reservations, c.waiting = s.reservations.Copy(), s.waiting.Copy()
 	c.lots, c.pools = slices.Clone(s.lots), slices.Clone(s.pools)
+	c.extents = slices.Clone(s.extents)
 	c.dependents, c.placedOfArray = s.dependents.clone(), s.placedOfArray.Copy()
 	c.projects, c.usage, c.events = s.projects.Copy(), s.usage.Copy(), s.events.Clone()
 	c.ledger = s.ledger.Clone()
