@@ -131,6 +131,34 @@ func BenchmarkTend(b *testing.B) {
 	}
 }
 
+// BenchmarkSpend times the searches of a keeper of 1,000 unlike nodes, of which one in ten has far to rise and the ledger little room.
+func BenchmarkSpend(b *testing.B) {
+	k := newKept()
+	k.terms.Bounds[0].Watts, k.terms.Share = 3e5, 1e7
+	var members []Member
+	for id := range site.NodeID(1000) {
+		members = append(members, Member{ID: id, Hardware: &testHardware, Busy: true})
+	}
+	k.Tend(k.now, k.terms, members)
+	for i, m := range k.members {
+		limit := site.Watts(1200 + i%200)
+		setting, use := Setting{limit, limit - 100, true}, Use{Job: site.JobID(1 + i), Need: limit}
+		if i%10 == 0 {
+			use.Need = 2000
+		}
+		m.report = &Report{Firm: testFirm, Covers: time.Hour, Groups: []Group{{Slots: 0b11, Setting: setting, Holds: setting.span(testFirm, &testHardware), Use: use}}}
+		m.heard = k.now.Add(time.Second)
+		k.count(k.now, m, m.report.holds())
+	}
+	k.Tend(k.now.Add(time.Second), k.terms, members)
+	p := k.proposer.(*planner)
+	p.ceiling = fullLevel
+	for b.Loop() {
+		p.spend(k.Keeper, 1.5e5, 0)
+	}
+	b.Logf("of %d items: up to %d, depth %d, down to %d", len(p.items), p.upTo, p.depth, p.downTo)
+}
+
 func TestARaiseThatWaitsForWattsLowersNoLeastDraw(t *testing.T) {
 	n, now := NewNode(&testHardware), mono.Time(time.Hour)
 	n.Take(now, &Grant{Ticket: 1, Orders: []Order{{0b01, Setting{Limit: 1400, Least: 1400}}, {0b10, Setting{Limit: 600}}}})

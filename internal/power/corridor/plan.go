@@ -46,6 +46,7 @@ type planner struct {
 	jobs  map[site.JobID]*job
 	ready bool
 	due   mono.Time
+	terms []addend // scratch space
 
 	// ceiling is the level of the limits, and entry that of the accelerators that have had no order.
 	ceiling, entry level
@@ -86,6 +87,8 @@ type item struct {
 	hw    *site.Hardware
 	// firm is the limit that it is to keep with no lease. Its least draw counts up to eased, which is no lower.
 	firm, eased site.Watts
+	// upper is [planner.raised], once the plan has shared out the room to rise.
+	upper Setting
 	// open says that work runs or may run on it.
 	open bool
 	// kept says that it is idle, and keeps its least draw for a job that is about to restart.
@@ -124,6 +127,44 @@ func (p *planner) sum(of func(*item) site.Watts) (watts site.Watts) {
 		watts += p.items[i].count * of(&p.items[i])
 	}
 	return watts
+}
+
+// addend is an item's part in a sum.
+type addend struct {
+	*item
+	watts site.Watts
+}
+
+// highestWithin returns the highest level up to top at which a sum is within some watts, or 0. set puts a level in place for the sum.
+// No item's part may fall as the level rises. So one that is the same at both ends is left out of the search, and most are.
+func (p *planner) highestWithin(top level, watts site.Watts, set func(level), of func(*item) site.Watts) level {
+	set(top)
+	terms, fixed := p.terms[:0], site.Watts(0)
+	for i := range p.items {
+		it := &p.items[i]
+		terms = append(terms, addend{it, it.count * of(it)})
+		fixed += terms[i].watts
+	}
+	p.terms = terms
+	if fixed <= watts {
+		return top
+	}
+	set(0)
+	varying := terms[:0]
+	for _, t := range terms {
+		if t.count*of(t.item) != t.watts {
+			varying = append(varying, t)
+			fixed -= t.watts
+		}
+	}
+	return highest(0, top-1, func(l level) bool {
+		set(l)
+		sum := fixed
+		for _, t := range varying {
+			sum += t.count * of(t.item)
+		}
+		return sum <= watts
+	})
 }
 
 // assured returns how much of an item's allocation a plan can count on, above its floor. What an idle accelerator does not burn is a loan,
@@ -277,9 +318,14 @@ func (k *Keeper) width(way site.Watts) site.Watts {
 func (p *planner) spend(k *Keeper, width, toRise site.Watts) {
 	down, up := k.ledger.room()
 	p.protectedUpTo = 0
+	rises := func(it *item) site.Watts { return max(p.raised(it).span(it.eased, it.hw).Most-it.from().Most, 0) }
 	rise := func(l level) site.Watts {
 		p.upTo = l
-		return p.sum(func(it *item) site.Watts { return max(p.raised(it).span(it.eased, it.hw).Most-it.from().Most, 0) })
+		return p.sum(rises)
+	}
+	raise := func(upTo *level) {
+		p.upTo = 0
+		*upTo = p.highestWithin(2*fullLevel, up, func(l level) { *upTo = l }, rises)
 	}
 	// Starts come first, the oldest first. The oldest job that does not fit has the rest of the room to warm its accelerators.
 	var warming *job
@@ -292,31 +338,27 @@ func (p *planner) spend(k *Keeper, width, toRise site.Watts) {
 		}
 	}
 	if warming != nil {
-		warming.warmTo = highest(0, 2*fullLevel, func(l level) bool {
-			warming.warmTo = l
-			return rise(0) <= up
-		})
+		raise(&warming.warmTo)
 	}
 	reserve := part(startReserve, k.narrowest()) + p.roomToRestart()
 	up = max(up-reserve, rise(0))
 	if slices.ContainsFunc(p.items, func(it item) bool { return it.Protected }) {
-		p.protectedUpTo = highest(0, 2*fullLevel, func(l level) bool {
-			p.protectedUpTo = l
-			return rise(0) <= up
-		})
+		raise(&p.protectedUpTo)
 	}
-	up = rise(highest(0, 2*fullLevel, func(l level) bool { return rise(l) <= up }))
+	raise(&p.upTo)
+	up = p.sum(rises)
 
 	if !k.opened {
 		p.upTo, p.protectedUpTo = 0, 0
 	}
 
-	p.depth = highest(0, fullLevel, func(depth level) bool {
-		return p.sum(func(it *item) site.Watts {
-			next := p.raised(it)
-			next.Least = it.least(next, depth)
-			return next.span(it.eased, it.hw).Width()
-		}) <= width
+	for i := range p.items {
+		p.items[i].upper = p.raised(&p.items[i])
+	}
+	p.depth = p.highestWithin(fullLevel, width, func(l level) { p.depth = l }, func(it *item) site.Watts {
+		next := it.upper
+		next.Least = it.least(next, p.depth)
+		return next.span(it.eased, it.hw).Width()
 	})
 	p.downTo = fullLevel
 	p.peekDownTo = fullLevel
@@ -338,10 +380,8 @@ func (p *planner) spend(k *Keeper, width, toRise site.Watts) {
 
 // lower takes one of the planner's levels as far down as lets the lower sum fall by no more than some watts.
 func (p *planner) lower(downTo *level, watts site.Watts) {
-	*downTo = fullLevel - highest(0, fullLevel, func(l level) bool {
-		*downTo = fullLevel - l
-		return p.sum(func(it *item) site.Watts { return max(it.from().Least-p.next(it).span(it.eased, it.hw).Least, 0) }) <= watts
-	})
+	falls := func(it *item) site.Watts { return max(it.from().Least-p.next(it).span(it.eased, it.hw).Least, 0) }
+	*downTo = fullLevel - p.highestWithin(fullLevel, watts, func(l level) { *downTo = fullLevel - l }, falls)
 }
 
 func (p *planner) propose(m *member, group *Group) Setting {
@@ -349,6 +389,7 @@ func (p *planner) propose(m *member, group *Group) Setting {
 		return Setting{}
 	}
 	it := p.item(m, group)
+	it.upper = p.raised(&it)
 	next := p.next(&it)
 	// The ledger would let an accelerator that counts for anything go anywhere, and the plan may be older than its node's return.
 	if group.Holds == anything(it.hw) && (!group.Fresh || !group.Open) {
@@ -407,9 +448,9 @@ func (p *planner) raised(it *item) Setting {
 	return next
 }
 
-// next returns the setting that an item should have now.
+// next returns the setting that an item should have now, given its upper side.
 func (p *planner) next(it *item) Setting {
-	next := p.raised(it)
+	next := it.upper
 	least := it.least(next, p.depth)
 	// Once the ledger is open, a new agent's accelerators may have had any least draw. Only the highest is sure to be no fall.
 	if it.Fresh && it.Open && p.opened {
