@@ -68,6 +68,14 @@ type lending struct {
 	// shortages are as its primary last judged them. narrowed says that this Host has narrowed some node's slices as its server.
 	shortages []Shortage
 	narrowed  bool
+	// calledOver is when its loans last had a round.
+	calledOver occasion
+}
+
+// occasion is a round, named by when it ends, and a feeder's page in that round.
+type occasion struct {
+	ends mono.Time
+	page lease.Feeder
 }
 
 // counted returns the node's weight if the feeder's Basis has it, and otherwise 0.
@@ -159,9 +167,13 @@ func (h *Host) cover(now mono.Time) {
 			f.level = h.newLeveller()
 		}
 		f.slowed, f.deficit = slowed, 0
-		if !h.attend(now, f) {
+		// A large site's Book changes in most rounds. A feeder that rests for standing's sake withholds nothing for the others.
+		occasion := occasion{h.next, *f.ledger.Page()}
+		repeated := f.rests() && f.calledOver == occasion
+		if repeated || !h.attend(now, f) {
 			continue
 		}
+		f.calledOver = occasion
 		if !h.serves(f) {
 			f.ledger.Save(now, 0)
 			f.ceaseToWithhold(now)
