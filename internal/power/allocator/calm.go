@@ -32,6 +32,11 @@ type attention struct {
 	// rollDue and surveyDue are when a calm feeder's nodes are next called over, and surveyed.
 	rollDue, surveyDue mono.Time
 	surveyed           surveyed
+	// turn is the round between two reports in which it is surveyed, and unsent is the account that awaits the next report.
+	turn   uint64
+	unsent *Load
+	// visited is no earlier than when any of its nodes was served, as of the last survey.
+	visited mono.Time
 }
 
 // surveyed is what the latest survey found.

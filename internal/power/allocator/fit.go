@@ -43,7 +43,7 @@ func (h *Host) sendFits(now mono.Time) {
 	if book.Changed == 0 || !h.fitsDue() {
 		return
 	}
-	for heard := range h.roll(func(n *node) bool { return n.fitted == book.Changed }) {
+	for heard := range h.roll(anyFeeder, func(n *node) bool { return n.fitted == book.Changed }) {
 		heard.Fitted = book.Changed
 		h.send(now, h.role.Leader, Message{Heard: heard})
 	}
@@ -51,7 +51,7 @@ func (h *Host) sendFits(now mono.Time) {
 		return
 	}
 	trial := h.voucher.Book().Trial
-	for heard := range h.roll(func(n *node) bool { return n.fitted == book.Changed && n.sighting.seen == trial && n.served(now) }) {
+	for heard := range h.roll(anyFeeder, func(n *node) bool { return n.fitted == book.Changed && n.sighting.seen == trial && n.served(now) }) {
 		heard.Fitted, heard.Seen = book.Changed, trial
 		h.send(now, h.role.Leader, Message{Heard: heard})
 	}

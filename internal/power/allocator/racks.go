@@ -99,7 +99,8 @@ func (h *Host) sendLoads(now mono.Time, f *feeder, telemetry *wire.Telemetry) {
 	} else {
 		f.racks.sample(now, telemetry.At, f.nodes)
 	}
-	if (h.round/roundsPerReport+uint64(f.id))%turns != 0 {
+	nextReport := (h.round + roundsPerReport - 1) / roundsPerReport
+	if (nextReport+uint64(f.id))%turns != 0 {
 		return
 	}
 	telemetry.Reports, telemetry.Meters, telemetry.Surveyed = nil, nil, f.racks.surveyed

@@ -37,22 +37,46 @@ func (h *Host) report(now mono.Time) {
 	}
 	h.sendFits(now)
 	h.sendMemories(now)
+	h.surveyInTurn(now)
 	if h.round%roundsPerReport != 0 {
 		return
 	}
-
 	var loads []Load
 	for _, f := range h.feeders {
-		// A Host that has just lost its last node says so once.
-		if !f.ledger.Primary() && !f.visited && f.load(h.self, now).Total.Nodes == 0 {
-			continue
+		if a := &f.attention; a.unsent != nil {
+			loads, a.unsent = append(loads, *a.unsent), nil
 		}
-		f.visited = false
-		loads = append(loads, h.survey(now, f))
 	}
 	for chunk := range chunks(loads) {
 		h.broadcast(now, Message{Loads: chunk})
 		h.send(now, h.self.ID, Message{Loads: chunk})
+	}
+}
+
+// surveyInTurn surveys each feeder once between two reports. No node is answered meanwhile, so on a standing site, where a Host
+// has thousands, its own feeders take turns in the rounds. All others are surveyed in the round of the report.
+func (h *Host) surveyInTurn(now mono.Time) {
+	var own uint64
+	for _, f := range h.feeders {
+		a := &f.attention
+		if h.round%roundsPerReport == 1 {
+			a.turn = 0
+			if f.heartbeat > 0 && f.ledger.Primary() {
+				a.turn = own % roundsPerReport
+				own++
+			}
+		}
+		if a.turn != h.round%roundsPerReport {
+			continue
+		}
+		// A Host that has just lost its last node says so once.
+		if !f.ledger.Primary() && !f.visited && f.load(h.self, now).Total.Nodes == 0 {
+			continue
+		}
+		if f.visited {
+			f.visited, a.visited = false, now
+		}
+		a.unsent = new(h.survey(now, f))
 	}
 }
 
@@ -170,30 +194,39 @@ func (h *Host) survey(now mono.Time, f *feeder) Load {
 // over a lossy link, and it leaves a new leader nothing to ask for.
 func (h *Host) sendRoll(now mono.Time) {
 	h.newcomer = false
-	for heard := range h.roll(func(n *node) bool { return n.inRoll(now) }) {
+	asked := func(f *feeder) bool { return f.visited || now.Sub(f.attention.visited) <= lease.Heartbeat }
+	for heard := range h.roll(asked, func(n *node) bool { return n.inRoll(now) }) {
 		h.send(now, h.role.Leader, Message{Heard: heard})
 	}
 }
 
-// roll yields the nodes that are to be marked, in pieces that fit a Message.
-func (h *Host) roll(marked func(*node) bool) iter.Seq[*Heard] {
+// roll yields the nodes of some feeders that are to be marked, in pieces that fit a Message.
+func (h *Host) roll(among func(*feeder) bool, marked func(*node) bool) iter.Seq[*Heard] {
 	return func(yield func(*Heard) bool) {
-		const span = perMessage * 64
-		for first := 0; first < len(h.nodes); first += span {
-			var bits []uint64
-			for i, n := range h.nodes[first:min(first+span, len(h.nodes))] {
-				if n == nil || !marked(n) {
-					continue
-				}
-				bits = append(bits, make([]uint64, i/64+1-len(bits))...)
-				bits[i/64] |= 1 << (i % 64)
+		all := make([]uint64, len(h.nodes)/64+1)
+		for _, f := range h.feeders {
+			if !among(f) {
+				continue
 			}
-			if bits != nil && !yield(&Heard{First: site.NodeID(first), Bits: bits}) {
+			for _, n := range f.nodes {
+				if marked(n) {
+					all[n.ID/64] |= 1 << (n.ID % 64)
+				}
+			}
+		}
+		for first := 0; first < len(all); first += perMessage {
+			bits := all[first:min(first+perMessage, len(all))]
+			for len(bits) > 0 && bits[len(bits)-1] == 0 {
+				bits = bits[:len(bits)-1]
+			}
+			if len(bits) > 0 && !yield(&Heard{First: site.NodeID(64 * first), Bits: bits}) {
 				return
 			}
 		}
 	}
 }
+
+func anyFeeder(*feeder) bool { return true }
 
 // inRoll reports whether the node has been heard since the last roll, or is not yet due.
 func (n *node) inRoll(now mono.Time) bool {
