@@ -24,6 +24,7 @@ type scaledSite struct {
 
 const (
 	scaledNodes       = 480
+	scaledJobs        = 48
 	scaledControllers = 3
 	scaledAllocators  = 4
 )
@@ -31,10 +32,10 @@ const (
 // newScaledSite returns such a site, all of whose nodes start together after a second.
 func newScaledSite(t *testing.T) *scaledSite {
 	t.Helper()
-	const text = `{"duration_s": 60, "settle_s": 30, "jobs": [{"name": "a", "count": 48, "accelerators": 8, "period_s": 5, "duty": 0.75}],
+	const text = `{"duration_s": 60, "settle_s": 30, "jobs": [{"name": "a", "count": %d, "accelerators": 8, "period_s": 5, "duty": 0.75, "spares": 1, "retries": 3}],
 		"site": {"cap_w": 720000, "nodes": %d, "accelerators_per_node": 1, "controllers": %d, "feeders": 16, "swing_w": 120000,
 			"swing_seal": "on", "limits_from_s": 0.1}}`
-	w, err := New(parse(t, text, scaledNodes, scaledControllers), Options{StandFrom: 1, Allocators: scaledAllocators, Cold: true})
+	w, err := New(parse(t, text, scaledJobs, scaledNodes, scaledControllers), Options{StandFrom: 1, Allocators: scaledAllocators, Cold: true})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -51,8 +52,8 @@ func newScaledSite(t *testing.T) *scaledSite {
 	w.NarrowSocket(72, 1500*time.Microsecond, servers...)
 	w.At(time.Second, w.Hit(scenario.Kill, everyNode...))
 	w.Held = func(_ time.Duration, node int, e lease.Entitlement) { s.stands[node] = e.Stands }
-	w.Link = func(from, _ Process, _ *rand.Rand) Fate {
-		if _, isNode := from.Node(); isNode {
+	w.Link = func(from, to Process, _ *rand.Rand) Fate {
+		if from >= firstNode && to < firstNode { // and not to a witness
 			s.asks.Add(1)
 		}
 		return Fate{}
@@ -113,6 +114,45 @@ func TestAStandingSiteWhoseServersStallAsksLittleMoreAndRecovers(t *testing.T) {
 	}
 	s.run(4 * time.Second)
 	s.wantAllStanding("4 s after the stalls")
+}
+
+// A cut recounts every feeder and calls every node. The nodes that are late for that must not bring on more recounts for ever.
+func TestACutAmongStallsComesIntoForceAndTheSiteRecovers(t *testing.T) {
+	t.Parallel()
+	s := newScaledSite(t)
+	s.run(10 * time.Second)
+	s.stall(25 * time.Second)
+	s.run(5 * time.Second)
+	s.SetCap(650_000)
+	asks, recounts := s.run(20 * time.Second)
+	book := s.Controller(s.Leader()).State().Book()
+	t.Logf("a node sends %.2f datagrams a second, there are %d recounts, and %v is in force", asks, recounts, book.InForce)
+	if book.InForce != 650_000 {
+		t.Error("the cut is not in force")
+	}
+	s.run(20 * time.Second)
+	s.wantAllStanding("20 s after the stalls")
+	if asks, recounts := s.run(4 * time.Second); asks > 1.5 || recounts > 0 {
+		t.Errorf("a node still sends %.2f datagrams a second, and there are %d more recounts", asks, recounts)
+	}
+}
+
+// Some server of a large site is nearly always slow, and a job's restart cannot wait until none is.
+func TestADeadNodesJobStartsAgainAmongStalls(t *testing.T) {
+	t.Parallel()
+	s := newScaledSite(t)
+	s.run(15 * time.Second)
+	s.stall(40 * time.Second)
+	s.run(5 * time.Second)
+	attempts := func(job int) uint32 { return s.Controller(s.Leader()).State().Job(s.JobID(job)).AttemptNumber }
+	node := s.Controller(s.Leader()).State().Job(s.JobID(0)).Placement[0].Node
+	s.Hit(scenario.PowerOff, NodeProcess(int(node)-1))
+	s.run(25 * time.Second)
+	for job := range scaledJobs {
+		if restarted := attempts(job) > 1; restarted != (job == 0) {
+			t.Errorf("job %d is in attempt %d", job, attempts(job))
+		}
+	}
 }
 
 func TestNodesThatStartWhileTheirServersStallComeToStand(t *testing.T) {

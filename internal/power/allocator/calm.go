@@ -72,6 +72,7 @@ func (f *feeder) move(now mono.Time) { f.attention.moving = now.Add(stillAfter) 
 func (h *Host) attend(now mono.Time, f *feeder) (due bool) {
 	a := &f.attention
 	f.heartbeat = h.heartbeat()
+	f.labours = f.wouldStand() && f.route.Strain >= lease.Slow && !h.outageCapped()
 	if f.heartbeat == 0 && !a.cue.stands {
 		return true
 	}

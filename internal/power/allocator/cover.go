@@ -13,6 +13,10 @@ import (
 // A recount that lowers the allocations waits for up to confirmWithin after its seal for the nodes that are heard to confirm.
 const confirmWithin = 800 * time.Millisecond
 
+// A standing feeder's slow primary waits for up to confirmSlowly, and for any node that has asked within stillAsks. Each node that
+// it left out would lower the others' allocations, and take another recount, which calls them all again.
+const confirmSlowly, stillAsks = 5 * time.Second, 2500 * time.Millisecond
+
 // pledge is a node's latest word on its allocation that this Host could date. Only the server of its session can.
 type pledge struct {
 	until      mono.Time
@@ -275,9 +279,12 @@ func (f *feeder) confirm(now mono.Time, change *lease.Change) bool {
 	for _, n := range f.nodes {
 		if n.confirmed() {
 			change.Confirmed += n.counted()
-		} else if n.counted() > 0 && n.answers(now) {
+		} else if n.counted() > 0 && (n.answers(now) || f.labours && now.Sub(n.called) < stillAsks) {
 			awaited = true
 		}
+	}
+	if f.labours {
+		return !awaited || now.Sub(f.ledger.Sealed()) > confirmSlowly
 	}
 	return !awaited || now.Sub(f.ledger.Sealed()) > confirmWithin
 }

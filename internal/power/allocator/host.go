@@ -120,6 +120,8 @@ type feeder struct {
 	// heartbeat is [Host.heartbeat] as of the last round, and metered counts the nodes that are [Node.Metered].
 	heartbeat time.Duration
 	metered   int
+	// labours says that it would stand, and that its primary or most servers are slow.
+	labours   bool
 	attention attention
 	draws     drawTally
 

@@ -278,7 +278,9 @@ func (f *feeder) judgeLoans(now mono.Time, r *roll, siteHasDead bool) {
 	equal := page.Equal(page.Share - page.Failed)
 	crowded := kept > 0 && float64(kept) > room
 	wanted := (crowded || f.wouldStand()) && !r.onLoans || now < f.restsUntil
-	f.loans.Resting = wanted && page.Allots() && float64(page.Part) >= nearlyEqual*float64(equal)
+	// Late nodes lower a Part as silent ones do. To lend then would have all the others renew, and make more of them late.
+	enough := float64(page.Part) >= nearlyEqual*float64(equal) || was.Resting && f.labours
+	f.loans.Resting = wanted && page.Allots() && enough
 	f.loans.Unlending = f.loans.Resting && now < f.restsUntil
 
 	covered := max(r.room, 0)

@@ -59,6 +59,9 @@ func (h *Holder) takeRest(grant *Grant) {
 // waitLonger sets when a patient node is to repeat the ask that it is making.
 func (h *Holder) waitLonger(now mono.Time) {
 	if !h.patient(now) {
+		if h.leased { // Its last wait would otherwise stay due.
+			h.backOff = 0
+		}
 		return
 	}
 	wait, spread := askAgain+h.pace, 2
@@ -67,6 +70,16 @@ func (h *Holder) waitLonger(now mono.Time) {
 	}
 	h.tries++
 	h.backOff, h.resume = wait, now.Add(wait-time.Duration(h.random.Int64N(int64(wait)/int64(spread))))
+}
+
+// repeatGap returns the least time from an unanswered ask of a standing node to one that a call or its own news brings forward.
+// News lasts until it is answered, so the gap doubles.
+func (h *Holder) repeatGap() time.Duration {
+	gap := h.ask.Sent.Sub(h.waiting)
+	if h.route.Strain >= Slow {
+		return max(gap, askAgain/2)
+	}
+	return gap
 }
 
 // addressPatiently adds to the server whom else a patient node asks: nobody at first, then the standby and a controller in turn.

@@ -103,7 +103,7 @@ func (h *Holder) nextHeartbeat() mono.Time {
 	case !h.hurried:
 		return next
 	case h.waiting != 0:
-		return min(next, h.ask.Sent.Add(max(retry, h.roundTrip*3/2, 2*h.pace)))
+		return min(next, h.ask.Sent.Add(max(retry, h.roundTrip*3/2, 2*h.pace, h.repeatGap())))
 	}
 	return min(next, h.ask.Sent.Add(max(callGap, h.pace)))
 }
