@@ -62,6 +62,7 @@ func obtain(ctx context.Context) (*record, error) {
 	pflag.DurationVar(&o.duration, "duration", time.Minute, "how long the load lasts")
 	pflag.StringVar(&o.sceneName, "scene", scenes[0].name, "the site, its load and its faults: power, gangs, standing, corridor or teams")
 	pflag.IntVar(&o.allocatorCount, "allocators", 0, "allocators to run, in any scene but power")
+	pflag.StringVar(&o.only, "only", "", "deal only the faults whose names have these `words`, in any scene but power")
 	pflag.Uint64Var(&o.seed, "seed", 1, "gives the order and the lengths of the faults, in every scene but power")
 	saved := pflag.String("judge", "", "run nothing, and judge this record `file` again")
 	outages := pflag.Float64Slice("outages", nil, "with --judge: `from,until,…` in Unix seconds, the spans in which no majority could reach each other")
@@ -78,6 +79,8 @@ func obtain(ctx context.Context) (*record, error) {
 		return nil, fmt.Errorf("--scene: %s starts its own controllers, and needs at least 8 nodes and a rate of 25", o.sceneName)
 	case o.allocatorCount < 0 || o.allocatorCount > 8 || o.allocatorCount > 0 && sceneNamed(o.sceneName).storm == nil:
 		return nil, errors.New("--allocators: at most 8, and none in the scene power")
+	case o.only != "" && (sceneNamed(o.sceneName).storm == nil || len(o.blows()) == 0):
+		return nil, fmt.Errorf("--only: the scene has no fault with %q in its name", o.only)
 	case o.nodes < 4 || o.nodes > 100:
 		return nil, fmt.Errorf("--nodes: %d is not from 4 to 100", o.nodes)
 	case o.rate < 10 || float64(o.rate)*o.duration.Seconds() > 2e6:

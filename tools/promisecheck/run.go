@@ -28,6 +28,7 @@ type options struct {
 	duration       time.Duration
 	sceneName      string
 	allocatorCount int
+	only           string // is in the name of every blow
 	seed           uint64
 }
 

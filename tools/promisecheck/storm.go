@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -120,6 +121,37 @@ var blows = []blow{
 		})
 	}},
 	{"cut a node from the controllers until its witnesses are dismissed", false, (*storm).outlastPatience},
+	// With no datagrams a node is silent and has no witnesses, but its tasks live on by their reads.
+	{"lose a node's datagrams", false, func(s *storm) {
+		defer s.aim()()
+		s.silence(s.node, func() { defer s.dropDatagrams(nodeHost(s.node))(); s.wait(17) })
+	}},
+	{"lose a node's datagrams, and its link to the leader", false, func(s *storm) {
+		defer s.aim()()
+		s.silence(s.node, func() {
+			defer s.dropDatagrams(nodeHost(s.node))()
+			defer s.cut([]host{nodeHost(s.node)}, []host{controllerHost(s.leader)})()
+			s.wait(17)
+		})
+	}},
+	{"lose a node's datagrams, and then isolate it as the leader dies", false, func(s *storm) {
+		defer s.aim()()
+		s.silence(s.node, func() {
+			defer s.dropDatagrams(nodeHost(s.node))()
+			s.wait(4 + 6*s.random.Float64())
+			defer s.isolate(nodeHost(s.node))()
+			defer s.kill(s.cluster.controllers[s.leader])()
+			s.wait(12)
+		})
+	}},
+	{"cut a node from the controllers and from half of the nodes", false, func(s *storm) {
+		defer s.aim()()
+		lost := s.serverHosts()
+		for _, node := range s.random.Perm(s.nodes)[:s.nodes/2] {
+			lost = append(lost, nodeHost(node))
+		}
+		s.silence(s.node, func() { defer s.cut([]host{nodeHost(s.node)}, lost)(); s.wait(17) })
+	}},
 	{"flap a node's link", false, func(s *storm) {
 		for range 5 {
 			s.silence(s.node, func() { defer s.isolate(nodeHost(s.node))(); s.wait(0.5 + 2*s.random.Float64()) })
@@ -205,17 +237,22 @@ func (s *storm) rollBack() {
 	s.outage(func() { restart(); s.wait(6) })
 }
 
+// blows returns those that a run deals.
+func (o options) blows() []blow {
+	all := slices.Clone(blows)
+	if o.allocatorCount > 0 {
+		all = append(all, allocatorBlows...)
+	}
+	return slices.DeleteFunc(all, func(b blow) bool {
+		return b.harmsAgents && !sceneNamed(o.sceneName).storm.harmsAgents || !strings.Contains(b.what, o.only)
+	})
+}
+
 // rage deals blows until loading ends.
 func (s *storm) rage(ctx, loading context.Context) {
-	blows := blows
-	if s.allocatorCount > 0 {
-		blows = slices.Concat(blows, allocatorBlows)
-	}
+	blows := s.blows()
 	for {
 		for _, i := range s.random.Perm(len(blows)) {
-			if blows[i].harmsAgents && !s.scene.storm.harmsAgents {
-				continue
-			}
 			if !pause(loading, time.Duration((4+3*s.random.Float64())*float64(time.Second))) {
 				return
 			}
@@ -299,7 +336,7 @@ func (s *storm) silence(node int, step func()) {
 	s.note(func() { s.Silences = append(s.Silences, silence{span: took, Node: node}) })
 }
 
-// kill, freeze, drop, cut and isolate each return what undoes them.
+// This and the faults that follow it each return what undoes them.
 func (s *storm) kill(processes ...*process) (undo func()) {
 	for _, p := range processes {
 		p.kill()
@@ -325,6 +362,11 @@ func (s *storm) freeze(processes ...*process) (undo func()) {
 func (s *storm) drop(senders, receivers []host) (undo func()) {
 	s.try(s.network.drop(senders, receivers))
 	return func() { s.try(s.network.heal(senders)) }
+}
+
+func (s *storm) dropDatagrams(from host) (undo func()) {
+	s.try(s.network.ip(from, "rule add ipproto udp blackhole"))
+	return func() { s.try(s.network.ip(from, "rule delete ipproto udp blackhole")) }
 }
 
 func (s *storm) cut(some, others []host) (undo func()) {
