@@ -122,7 +122,7 @@ func checkFloors(r *record, v *verdict) {
 			bare.Until = max(bare.From, bare.Until-1)
 			allowed := during(steps, bare)
 			if slices.ContainsFunc(allowed, func(s step) bool { return d.Watts > floorW+s.watts }) {
-				v.breach("%s drew %.0f W in %v, with no lease and no allocation for that", nodeName(node), d.Watts, d.span)
+				v.breach("%s drew %.0f W in %v, with no lease and no allocation for that%s", nodeName(node), d.Watts, d.span, r.starved(d.span))
 			} else if d.BallastW > 0 && d.Until > leasedUntil+leaseTime && !r.allocated(node, d.span) {
 				v.breach("%s burnt %.0f W of ballast in %v, long after its lease", nodeName(node), d.BallastW, d.span)
 			}
