@@ -169,8 +169,10 @@ func (a *Agent) cost(tier int) site.Watts {
 // ordered returns the watts above the floor that the latest order costs.
 func (a *Agent) ordered() site.Watts { return a.orderedCost }
 
-// excess returns the watts that no order can free: those of accelerators that draw over their limits, or are stuck at higher ones.
-func (a *Agent) excess() site.Watts { return a.sensors.excess + a.status.Stuck }
+// excess returns the watts that no order can free: those of accelerators that draw over their limits or will again, or are stuck at higher ones.
+func (a *Agent) excess() site.Watts {
+	return a.sensors.excess + a.sensors.cards.Latent(a.order.Limits) + a.status.Stuck
+}
 
 // falling returns the watts that are tied up in limits on their way down to the ordered ones.
 func (a *Agent) falling(now mono.Time) site.Watts {

@@ -73,6 +73,7 @@ type record struct {
 	most            float64 // the highest of their readings
 	// excused is until when no reading is an offence.
 	excused mono.Time
+	deaf    deafness
 }
 
 // unwatched returns the obedience of a card that nothing has been reading. Its first

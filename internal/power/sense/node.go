@@ -26,6 +26,7 @@ type Node struct {
 	cards    []card
 	refresh  refresh
 	flag     flagErrors
+	flagged  bool   // some card has been throttled
 	up, down median // from an order until a sample shows it
 }
 
@@ -53,7 +54,7 @@ func (n *Node) blame(now mono.Time, slot int) {
 	c, bit := &n.cards[slot], site.Slots(1)<<slot
 	n.Disobedient &^= bit
 	n.Overdrawing &^= bit
-	if !c.disobedient(now) {
+	if c.deaf.draws == 0 && !c.disobedient(now) {
 		return
 	}
 	n.Disobedient |= bit

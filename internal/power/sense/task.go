@@ -144,7 +144,10 @@ func (t *Task) poll(now mono.Time, gap time.Duration, n *Node, sensors device.Se
 				t.fresh = append(t.fresh, own/m.share.value)
 			}
 			c.take(reading.Limited, &n.flag)
+			n.flagged = n.flagged || c.throttled()
+			sinceJudged := now.Sub(c.judged)
 			n.judge(now, c)
+			c.followDeafness(now, sinceJudged, n.flagged, hw)
 		}
 		likely := limits.Ballast.likelyOwn(m.slot, c, max(own, likelyWitness), float64(limits.Cards[m.slot]), hw)
 		likely = t.opened.follow(&limits.Ballast, c.watts, likely, changed, hw)

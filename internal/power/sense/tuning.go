@@ -35,6 +35,10 @@ const (
 	longOffence = time.Second
 	// Once its offences add up to habitual, it counts as overdrawing between them too.
 	habitual = 5 * time.Second
+	// Once they add up to longOffence, it counts at its highest draw until a limit has held it lower for heldLong in all,
+	// or it has not drawn nearDraw of that for deafFor.
+	heldLong, deafFor = time.Second, 10 * time.Minute
+	nearDraw          = 0.9
 )
 
 // The throttle flag.
