@@ -109,11 +109,14 @@ type Curtailment struct {
 	// By how much the draw may still be over cap_w when all has been shed that may be.
 	ShortW float64 `protobuf:"fixed64,15,opt,name=short_w,json=shortW,proto3" json:"short_w,omitempty"`
 	// Nodes beneath it that are not heard. One that has been silent since before the order does not know of it.
-	SilentNodes    uint32 `protobuf:"varint,16,opt,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
-	OrderedBy      string `protobuf:"bytes,17,opt,name=ordered_by,json=orderedBy,proto3" json:"ordered_by,omitempty"`
-	Reason         string `protobuf:"bytes,18,opt,name=reason,proto3" json:"reason,omitempty"`
-	IdempotencyKey string `protobuf:"bytes,19,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	EndedBy        string `protobuf:"bytes,20,opt,name=ended_by,json=endedBy,proto3" json:"ended_by,omitempty"`
+	SilentNodes uint32 `protobuf:"varint,16,opt,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
+	// What accelerators that have not been seen to obey their limits could draw above their floors, if cap_w has no room for that.
+	// Their jobs rest, so they show nothing. met waits for them for five minutes from by, and then takes them to obey.
+	UntestedW      float64 `protobuf:"fixed64,21,opt,name=untested_w,json=untestedW,proto3" json:"untested_w,omitempty"`
+	OrderedBy      string  `protobuf:"bytes,17,opt,name=ordered_by,json=orderedBy,proto3" json:"ordered_by,omitempty"`
+	Reason         string  `protobuf:"bytes,18,opt,name=reason,proto3" json:"reason,omitempty"`
+	IdempotencyKey string  `protobuf:"bytes,19,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	EndedBy        string  `protobuf:"bytes,20,opt,name=ended_by,json=endedBy,proto3" json:"ended_by,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -256,6 +259,13 @@ func (x *Curtailment) GetShortW() float64 {
 func (x *Curtailment) GetSilentNodes() uint32 {
 	if x != nil {
 		return x.SilentNodes
+	}
+	return 0
+}
+
+func (x *Curtailment) GetUntestedW() float64 {
+	if x != nil {
+		return x.UntestedW
 	}
 	return 0
 }
@@ -873,7 +883,7 @@ var File_splay_v1_curtail_proto protoreflect.FileDescriptor
 
 const file_splay_v1_curtail_proto_rawDesc = "" +
 	"\n" +
-	"\x16splay/v1/curtail.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\"\xf2\x04\n" +
+	"\x16splay/v1/curtail.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\"\x91\x05\n" +
 	"\vCurtailment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
 	"\x06feeder\x18\x02 \x01(\rH\x00R\x06feeder\x88\x01\x01\x12\x14\n" +
@@ -892,6 +902,8 @@ const file_splay_v1_curtail_proto_rawDesc = "" +
 	"\x0fprotected_cut_w\x18\x0e \x01(\x01R\rprotectedCutW\x12\x17\n" +
 	"\ashort_w\x18\x0f \x01(\x01R\x06shortW\x12!\n" +
 	"\fsilent_nodes\x18\x10 \x01(\rR\vsilentNodes\x12\x1d\n" +
+	"\n" +
+	"untested_w\x18\x15 \x01(\x01R\tuntestedW\x12\x1d\n" +
 	"\n" +
 	"ordered_by\x18\x11 \x01(\tR\torderedBy\x12\x16\n" +
 	"\x06reason\x18\x12 \x01(\tR\x06reason\x12'\n" +

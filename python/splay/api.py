@@ -1398,6 +1398,7 @@ Curtailment = TypedDict("Curtailment", {
     "protected_cut_w": "float",
     "short_w": "float",
     "silent_nodes": "int",
+    "untested_w": "float",
     "ordered_by": "str",
     "reason": "str",
     "idempotency_key": "str",

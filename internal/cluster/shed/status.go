@@ -2,6 +2,7 @@ package shed
 
 import (
 	"slices"
+	"time"
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
@@ -12,21 +13,38 @@ import (
 // Row returns the curtailment's in the table of bounds.
 func (o *Outlook) Row() bounds.Row { return o.Bound(&o.Beneath) }
 
-// Followed reports whether the nodes have been given a curtailment that holds, and the grants are as low as it is going to bring them.
-func Followed(s *state.State, c *state.Curtailment) bool {
+// testedWithin is the longest that a curtailment waits for resting accelerators to show that they obey. A job may rest for
+// hours, and nothing can test its cards meanwhile. After this they are taken to obey, as those with no job are.
+const testedWithin = 5 * time.Minute
+
+// Untested returns [state.Beneath.Unseen] if the curtailment has no room for that, and otherwise 0.
+func (o *Outlook) Untested() site.Watts {
+	if o.ID == 0 || o.Floors-o.Idle+o.Unseen <= o.Course.Watts {
+		return 0
+	}
+	return o.Unseen
+}
+
+func (o *Outlook) awaitsTests(now site.Time) bool {
+	return o.Untested() > 0 && now.Sub(max(o.Course.By, o.Ordered)) < testedWithin
+}
+
+// Followed reports whether the nodes have been given a curtailment that holds, the grants are as low as it is going to bring them,
+// and it waits for no accelerator to be tested.
+func Followed(now site.Time, s *state.State, c *state.Curtailment) bool {
 	told := slices.ContainsFunc(s.Book().Cuts, func(cut curtail.Cut) bool { return cut.Scope == c.Scope && cut.Course == c.Course })
 	if !told {
 		return false
 	}
 	o := Outlook{Curtailment: *c, Beneath: s.Beneath(c.Scope)}
-	return o.followed()
+	return o.followed() && !o.awaitsTests(now)
 }
 
 func (o *Outlook) followed() bool { return o.Surging <= max(o.Course.Watts, o.Least+o.kept()) }
 
 // Proved reports whether the cap in force meets a curtailment.
 func (p *Plan) Proved(o *Outlook) bool {
-	return o.Course.Holds(max(p.now, o.Ordered)) && o.Row().InForce()
+	return o.Course.Holds(max(p.now, o.Ordered)) && o.Row().InForce() && !o.awaitsTests(p.now)
 }
 
 // Reckoned reports whether a curtailment is met as long as the accelerators with no job draw what is stated of them.
@@ -36,7 +54,7 @@ func (p *Plan) Reckoned(o *Outlook) bool {
 			return false
 		}
 	}
-	return o.Course.Holds(p.now) && o.Jobs == 0 && o.Short == 0 && p.Silent(o.Scope) == 0 && Followed(p.state, &o.Curtailment)
+	return o.Course.Holds(p.now) && o.Jobs == 0 && o.Short == 0 && p.Silent(o.Scope) == 0 && Followed(p.now, p.state, &o.Curtailment)
 }
 
 // Silent counts the nodes beneath the scope of an Outlook that are not heard, and are not known to be off.

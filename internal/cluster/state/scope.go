@@ -26,6 +26,9 @@ type Beneath struct {
 	Surging, Least site.Watts
 	// InForce is what the grants are known to fit.
 	InForce site.Watts
+	// Unseen is what the accelerators may draw above their floors that have yet to be seen to obey their limits.
+	// It is known only while some order has no room for it.
+	Unseen site.Watts
 
 	scope   curtail.Scope
 	bearing wiring.Bearing // of a named limit
@@ -124,6 +127,7 @@ func (s *State) beneathCap(scope curtail.Scope) Beneath {
 	b.InForce, b.Surging = book.Beneath(scope)
 	b.InForce = min(b.InForce, book.Kept()) + nodes.Lifted
 	b.Surging += nodes.Lifted
+	b.Unseen = book.UnseenBeneath(scope)
 	return b
 }
 

@@ -133,7 +133,7 @@ func (s *service) awaitCurtailments(ctx context.Context, picks func(*state.Curta
 		for _, c := range slices.Concat(now.State.CapsUnderFloors(), now.State.Curtailments()) {
 			if picks(&c) {
 				picked = append(picked, name{c.ID, c.Scope})
-				followed = followed && (!c.Course.Holds(max(n.at, c.Ordered)) || shed.Followed(now.State, &c))
+				followed = followed && (!c.Course.Holds(max(n.at, c.Ordered)) || shed.Followed(n.at, now.State, &c))
 			}
 		}
 		return followed
@@ -197,6 +197,7 @@ func (n news) curtailments(replicated *state.State) []*pb.Curtailment {
 		m := curtailmentOf(&o.Curtailment, n.at)
 		m.ShedJobs, m.ShortW, m.ProtectedCutW = uint32(o.Jobs), float64(o.Short), float64(o.ProtectedCut())
 		m.DrawW, m.SilentNodes = draw(o.Scope), uint32(plan.Silent(o.Scope))
+		m.UntestedW = float64(o.Untested())
 		// Under the floors no grant proves it, so the leader must hear every node, and their readings must agree.
 		m.Met = plan.Proved(&o) || plan.Reckoned(&o) && n.leading && m.DrawW != nil && max(m.GetDrawW(), drawAfterLoss(tree, o.Scope)) <= m.GetCapW()*(1+readingsError)
 		return m

@@ -298,7 +298,7 @@ declare namespace pb {
   interface LeastLevel { level: number; needed_w: number; saved_w: number; spare_w?: number; }
   interface Band { low_hz: number; high_hz: number; limit_w: number; }
   interface Contract { sealing: string; sealed: boolean; guaranteed: boolean; reason: string; lowest_w: number; highest_w: number; waiting_gpus: number; margins: Array<Margin>; }
-  interface Curtailment { id: string; feeder?: number; limit: string; cap_w: number; state: string; by?: string; until?: string; in_s: number; down_s: number; up_s: number; met: boolean; draw_w?: number; shed_jobs: number; protected_cut_w: number; short_w: number; silent_nodes: number; ordered_by: string; reason: string; idempotency_key: string; ended_by: string; }
+  interface Curtailment { id: string; feeder?: number; limit: string; cap_w: number; state: string; by?: string; until?: string; in_s: number; down_s: number; up_s: number; met: boolean; draw_w?: number; shed_jobs: number; protected_cut_w: number; short_w: number; silent_nodes: number; untested_w: number; ordered_by: string; reason: string; idempotency_key: string; ended_by: string; }
   interface WiringSummary { binding: number; not_in_force: number; down: number; reserve_unreported: boolean; }
   interface ImposedLimits { nodes: number; lowest_w: number; lowest_node: string; }
   interface Standing { verdict: string; detail: string; compliance: string; bound_w: number; headroom_w?: number; }

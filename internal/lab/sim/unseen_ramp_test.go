@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"splay/internal/base/site"
 	"splay/internal/cluster/shed"
+	"splay/internal/cluster/state"
+	"splay/internal/power/curtail"
 	"splay/test/openbug"
 )
 
@@ -26,6 +29,12 @@ func deafInARamp(t *testing.T, stalled int) *World {
 	return w
 }
 
+// mayBeMet reports whether the first curtailment is said to be met, as long as the measured draw is under it.
+func mayBeMet(w *World) bool {
+	plan := shed.New(w.SiteTime(), leaderState(w), shed.World{})
+	return plan.Proved(&plan.Outlooks[0]) || plan.Reckoned(&plan.Outlooks[0])
+}
+
 // runUntilCardsFail runs until some card is noted as failed, and reports whether a curtailment was said to be met before that.
 func runUntilCardsFail(t *testing.T, w *World) (met bool) {
 	t.Helper()
@@ -33,8 +42,7 @@ func runUntilCardsFail(t *testing.T, w *World) (met bool) {
 		if w.Now() > 140*time.Second {
 			t.Fatal("the cards have not been found")
 		}
-		plan := shed.New(w.SiteTime(), leaderState(w), shed.World{})
-		met = met || plan.Proved(&plan.Outlooks[0])
+		met = met || mayBeMet(w)
 	}
 	return met
 }
@@ -50,10 +58,71 @@ func TestCardsThatGoDeafInARampAreFoundBeforeItIsSaidToBeMet(t *testing.T) {
 func TestACurtailmentIsNotSaidToBeMetBesideDeafCardsThatRest(t *testing.T) {
 	t.Parallel()
 	w := deafInARamp(t, 600)
-	met := runUntilCardsFail(t, w)
+	if runUntilCardsFail(t, w) {
+		t.Error("it was said to be met before they were found")
+	}
+	for !mayBeMet(w) && w.Now() < 140*time.Second {
+		w.RunUntil(w.Now() + 50*time.Millisecond)
+	}
+	met := w.Now()
 	var most float64
-	for _, row := range finish(t, w).Power[1000:1500] {
+	for _, row := range finish(t, w).Power[met/(100*time.Millisecond):] {
 		most = max(most, row.DrawW)
 	}
-	openbug.Expect(t, "a curtailment does not wait for unseen cards", met && most > rampsTo, "it was said to be met, and the draw then came to %.0f W", most)
+	if met >= 140*time.Second || most > rampsTo {
+		t.Errorf("it was said to be met at %v, and the draw then came to %.0f W", met, most)
+	}
+}
+
+// whenMet orders a curtailment for at once at 23 s, and returns the second at which it may first be said to be met.
+// The cap has room for every peak. The floors are 19.2 kW, and the eight idle accelerators leave some of that undrawn.
+func whenMet(t *testing.T, scope curtail.Scope, watts site.Watts, events string) float64 {
+	t.Helper()
+	const end = 340 * time.Second
+	w := begin(t, 23, `{"duration_s": 350,
+		"site": {"cap_w": 80000, "swing_w": 1000000, "swing_seal": "off", "nodes": 8, "accelerators_per_node": 4, "wiring": [{"name": "row", "nodes": 8, "hard_w": 80000}]},
+		"jobs": [{"name": "a", "count": 24, "accelerators": 1, "exchange_w": 500}], "events": [%s]}`, events)
+	order := &state.Curtail{Scope: scope, Intervals: []state.Interval{{Watts: watts}}}
+	w.Propose(state.Command{Curtail: order}, func(result state.Result) {
+		if result.Refusal != nil {
+			t.Error(result.Refusal)
+		}
+	})
+	w.RunUntil(w.Now() + 200*time.Millisecond)
+	for w.Now() < end && !mayBeMet(w) {
+		w.RunUntil(w.Now() + 100*time.Millisecond)
+	}
+	return w.Now().Seconds()
+}
+
+func TestACurtailmentWaitsSomeMinutesForStalledJobs(t *testing.T) {
+	for name, c := range map[string]struct {
+		scope      curtail.Scope
+		watts      site.Watts
+		events     string
+		fromS, byS float64
+	}{
+		"the jobs work":                      {curtail.Scope{}, 38_000, "", 23, 25},
+		"they work, and it is deep":          {curtail.Scope{}, 24_000, "", 23, 27},
+		"they work, and it is under floors":  {curtail.Scope{}, 18_000, "", 23, 27},
+		"they stall":                         {curtail.Scope{}, 24_000, stallAt15, 35, 38},
+		"they stall beneath a feeder":        {curtail.OnFeeder(0), 24_000, stallAt15, 35, 38},
+		"they stall, and it is under floors": {curtail.Scope{}, 18_000, stallAt15, 35, 38},
+		"they stall, and their peaks fit":    {curtail.Scope{}, 54_000, stallAt15, 23, 25},
+		"they stall for good":                {curtail.Scope{}, 24_000, `{"at_s": 15, "do": "stall", "for_s": 335}`, 322, 324},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			at := whenMet(t, c.scope, c.watts, c.events)
+			if t.Logf("it is met at %.1f s", at); at < c.fromS || at > c.byS {
+				t.Fail()
+			}
+		})
+	}
+}
+
+func TestANamedLimitsCurtailmentWaitsForStalledJobs(t *testing.T) {
+	t.Parallel()
+	at := whenMet(t, curtail.Scope{Limit: "row-0"}, 24_000, stallAt15)
+	openbug.Expect(t, "a named limit's curtailment does not wait for unseen cards", at < 35, "it was met at %.1f s, and the jobs rest until 35 s", at)
 }

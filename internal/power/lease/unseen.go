@@ -15,7 +15,7 @@ import (
 //
 //	A cut is confirmed only once it has room for the accelerators that are unseen, as if they had all failed.
 //
-// To the other nodes a higher floor is a cut, so it waits for the same note.
+// To the other nodes a higher floor is a cut, so it waits for the same note. So does a curtailment, for some minutes: see package shed.
 // The grants fall as soon as ever, and nothing is withheld for this. On most sites few jobs rest at once, so there is room at once.
 //
 //	0       all jobs stall
@@ -26,6 +26,10 @@ import (
 // seenFor is for how long a cut must have had room before its note is withdrawn. In that time a card that ignores its
 // limit is noted as failed, and the nodes that a new primary has yet to hear come to count as silent.
 const seenFor = time.Second
+
+// curtailmentSeenFor is the same for a curtailment, which need not be answered within 2 s. It leaves time for
+// a card that is first tested as its neighbours are, and is blamed only after a whole second over its limit.
+const curtailmentSeenFor = 1500 * time.Millisecond
 
 // Unseen is a note of what a feeder's unseen accelerators may draw above their floors.
 // Site and Own are the highest caps that were in force as it was made.
@@ -156,11 +160,12 @@ func (s *Steward) noteUnseen(now mono.Time, book *Book, loads []Load) (changes [
 		page := &book.Feeders[i]
 		most += book.withAllFloors(page, loads[i].unseen(book, page))
 	}
-	siteFits := !book.lowest().HeldBackBy(most)
+	siteFits := !book.lowest().HeldBackBy(most) && book.Lowering.fits(most)
 	for i := range book.Feeders {
 		page, n := &book.Feeders[i], &s.notes[i]
 		noted, watts := page.Unseen.Watts, loads[i].unseen(book, page)
-		fits := siteFits && !page.Bound().HeldBackBy(book.withAllFloors(page, watts))
+		own := book.withAllFloors(page, watts)
+		fits := siteFits && !page.Bound().HeldBackBy(own) && page.Lowering.fits(own)
 		if fits || noted == 0 && !book.cutWaits(page) && book.Covered == book.Enrolled {
 			watts = 0
 		}
@@ -168,12 +173,30 @@ func (s *Steward) noteUnseen(now mono.Time, book *Book, loads []Load) (changes [
 			n.trial, n.seen = book.Trial, 0
 		}
 		note(&n.seen, now, exceeds(noted, watts))
-		if (watts > noted || lasted(now, n.seen, seenFor)) && !within(now, n.proposedUnseen, repropose) {
+		wait := seenFor
+		if book.OnlyCurtailmentAwaits(site.FeederID(i)) {
+			wait = curtailmentSeenFor
+		}
+		if (watts > noted || lasted(now, n.seen, wait)) && !within(now, n.proposedUnseen, repropose) {
 			changes = append(changes, Change{Step: NoteUnseen, Feeder: site.FeederID(i), Share: watts, Trial: book.Trial})
 			n.proposedUnseen = now
 		}
 	}
 	return changes
+}
+
+// fits reports whether the present step of any curtailment has room for a draw.
+func (l Lowering) fits(draw site.Watts) bool { return l.To == 0 || draw <= l.To }
+
+// UnseenBeneath returns the sum of the notes beneath the site or a feeder.
+func (b *Book) UnseenBeneath(scope curtail.Scope) site.Watts {
+	switch {
+	case !scope.OnFeeder:
+		return b.sum(func(f *Feeder) site.Watts { return f.Unseen.Watts })
+	case int(scope.Feeder) < len(b.Feeders):
+		return b.Feeders[scope.Feeder].Unseen.Watts
+	}
+	return 0
 }
 
 // CutWaits reports whether a lower cap over a feeder has yet to come into force.

@@ -14,6 +14,7 @@ function progress(c) {
   const holding = c.met ? "met" : "not yet known to be met";
   return [
     c.state === "CURTAILMENT_STATE_HOLDING" ? holding : coming,
+    c.state === "CURTAILMENT_STATE_HOLDING" && c.untested_w > 0 && `${watts(c.untested_w)} of resting accelerators untested`,
     c.shed_jobs > 0 && `${several(c.shed_jobs, "preemptible job")} to stop`,
     c.protected_cut_w > 0 && `takes ${watts(c.protected_cut_w)} from protected jobs`,
     c.short_w > 0 && `up to ${watts(c.short_w)} cannot be shed`,
