@@ -142,7 +142,7 @@ func TestACutIsOnTimeBesideAStoreThatHasJustFallenSilent(t *testing.T) {
 	openbug.Expect(t, "a cut waits for a silent store's order to lapse", got.SlowestCapCutS > 2, "it was in force after %.1f s", got.SlowestCapCutS)
 }
 
-// The store's search found this, and it needs no store.
+// The store's search found this, and it needs no store. A node that returns is first answered by a Host that does not serve it.
 func TestNodesThatAreCutOffBeneathRacksKeepAGridsLimit(t *testing.T) {
 	t.Parallel()
 	got := judged(t, `{"seed": 151, "duration_s": 120, "settle_s": 30,
@@ -152,7 +152,9 @@ func TestNodesThatAreCutOffBeneathRacksKeepAGridsLimit(t *testing.T) {
 		"jobs": [{"name": "giant", "count": 1, "accelerators": 20, "period_s": 3, "duty": 0.95, "exchange_w": 300, "work_s": 55},
 			{"name": "small", "count": 2, "accelerators": 2}, {"name": "next", "count": 1, "accelerators": 20, "submit_s": 58}],
 		"events": [{"at_s": 80.627, "do": "isolate", "target": "nodes:2", "for_s": 10}]}`)
-	openbug.Expect(t, "nodes that are cut off beneath racks pass a grid's limit", !got.Held(), "its limits came to %.2f", got.GridShares)
+	if !got.Held() {
+		t.Errorf("its limits came to %.2f", got.GridShares)
+	}
 }
 
 func TestASlowStoreKeepsTheBudget(t *testing.T) {

@@ -94,7 +94,7 @@ func (n *node) connect() {
 }
 
 // stateCeiling adds the node's ceiling to an answer, and lowers its allocation and its rating to that.
-func (h *Host) stateCeiling(now mono.Time, n *node, grant *lease.Grant) {
+func (h *Host) stateCeiling(now mono.Time, n *node, ask *lease.Ask, grant *lease.Grant) {
 	if book := h.voucher.Book(); book.Wiring.Fitting() || book.Covered < book.Enrolled || book.AwaitsUnseen(n.feeder.id) {
 		grant.Trial = book.Trial
 	}
@@ -114,7 +114,11 @@ func (h *Host) stateCeiling(now mono.Time, n *node, grant *lease.Grant) {
 	// its allocation down, which a sealed node lowers only as its least draws fall.
 	own := limits.Own(&n.outlet)
 	grant.Allocation, grant.Route.Rating = min(grant.Allocation, ceiling, own), n.outlet.Rating(grant.Route.Rating)
-	ceiling = min(ceiling, max(own, n.pledge.allocation))
+	has := n.pledge.allocation
+	if h.sealed() || h.awaitsContract() { // A Host that does not serve the node has no pledge of it, and may answer first.
+		has = max(has, ask.Allocation)
+	}
+	ceiling = min(ceiling, max(own, has))
 	if grant.Ceiling.Kind != lease.CeilingUnknown {
 		grant.Ceiling = lease.Ceiling{Kind: lease.CeilingStated, Watts: ceiling, Loan: max(own, ceiling)}
 	}

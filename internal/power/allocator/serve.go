@@ -222,7 +222,7 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 	h.allot(now, n, &ask, &reply.Lease)
 	// A machine that boots before its fence is recorded must get no allocation, since that record frees its watts.
 	reply.Lease.Raises = reply.Lease.Raises && n.resumed(request) && !n.Fenced
-	h.stateCeiling(now, n, &reply.Lease)
+	h.stateCeiling(now, n, &ask, &reply.Lease)
 	h.tellSchedule(n, request, reply)
 	if n.Assignment.Version > request.Assigned {
 		reply.Assignment = &n.Assignment
