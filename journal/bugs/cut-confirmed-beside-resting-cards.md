@@ -4,7 +4,7 @@
 
 **Cause.** A resting card draws under any limit, so it shows nothing.
 
-**Fix.** From when a cut is ordered, each node reports the peaks of the cards whose jobs have computed before and have not since. The answer waits until the cut has room for those as if they had failed, which is what it already needs for cards that have. [The earlier trials](../cuts-wait-for-readings.md) charged such cards to the leases, which slowed every cut. Here the grants, the recounts and the curtailments do not wait, and nothing is withheld.
+**Fix.** From when a cut is ordered, each node reports the peaks of the cards whose jobs have computed before and have not since. The answer waits until the cut has room for those as if they had failed, which is what it already needs for cards that have. [The earlier trials](../cuts-wait-for-readings.md) charged such cards to the leases, which slowed every cut. Here the grants and the recounts do not wait, and nothing is withheld. Nor did curtailments, [until later](a-curtailment-is-met-beside-deaf-cards.md).
 
 **Wrong guess.** A draw of 0.8 of the limit was first taken for work. Jobs that rest at 500 W passed that under a floor of 600 W.
 

@@ -43,7 +43,7 @@ func TestAgentsThatDieInARampKeepAGridsLimit(t *testing.T) {
 		"events": [{"at_s": 138, "do": "kill", "target": "feeder:1"},
 			{"at_s": 252, "do": "curtail", "cap_w": 118400, "ramp_s": 120, "notice_s": 121, "for_s": 20}]}`)
 	share := got.GridShares[0]
-	openbug.Expect(t, "a sealed site gives way to silent nodes in one step during a ramp", share > 1, "the swing in 5 s was %.3f of its limit", share)
+	openbug.Expect(t, "a dead agent's guard goes to the end of a ramp in one step", share > 1, "the swing in 5 s was %.3f of its limit", share)
 }
 
 func TestAgentsThatRestartInAGiantsClimbKeepAGridsLimit(t *testing.T) {
