@@ -19,7 +19,7 @@ const testedWithin = 5 * time.Minute
 
 // Untested returns [state.Beneath.Unseen] if the curtailment has no room for that, and otherwise 0.
 func (o *Outlook) Untested() site.Watts {
-	if o.ID == 0 || o.Floors-o.Idle+o.Unseen <= o.Course.Watts {
+	if o.ID == 0 || o.Row().Fits(bounds.DrawnBesideFaults) {
 		return 0
 	}
 	return o.Unseen

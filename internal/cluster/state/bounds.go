@@ -300,6 +300,8 @@ func (b *Beneath) Sum(_ int, term bounds.Term) site.Watts {
 		return b.Protected
 	case bounds.Undrawn:
 		return b.Idle
+	case bounds.Faults: // its floors have the rest
+		return b.Unseen
 	case bounds.Drawn:
 		return max(b.Surging, b.Floors-b.Idle)
 	default:

@@ -22,7 +22,7 @@ var beneath = terms{
 
 func TestEachQuestionOfACap(t *testing.T) {
 	want := map[Question]site.Watts{
-		AtFloors: 50_000, ToRise: 45_998, BesideFaults: 45_000,
+		AtFloors: 50_000, ToRise: 45_998, BesideFaults: 45_000, DrawnBesideFaults: 53_000,
 		ForJobs: 30_000, ForOrdinaryJobs: 29_300, AtPeaks: -60_000, WhenEmpty: 24_000, Headroom: 10_050, ToAdmit: 4450,
 		ToLease: 5000, ToCover: 4970, DuringCut: 30_001, ToEndCut: 4001,
 	}

@@ -12,6 +12,8 @@ const (
 	ToRise
 	// BesideFaults is the room of the floors that wait to be covered. Unlike ToRise it counts what may soon pass, so it only delays them.
 	BesideFaults
+	// DrawnBesideFaults is BesideFaults for a bound on the draw, which idle accelerators help to keep.
+	DrawnBesideFaults
 
 	// ForJobs is what the present figure leaves above the floors.
 	ForJobs
@@ -55,6 +57,8 @@ var questions = [...]struct {
 	AtFloors:     {ordered, sum{counts: []Term{Floors}}},
 	ToRise:       {ordered, sum{counts: []Term{Always, Unrecorded}}},
 	BesideFaults: {ordered, sum{counts: []Term{Floors, Faults}}},
+
+	DrawnBesideFaults: {ordered, sum{counts: []Term{Floors, Faults}, credits: []Term{Undrawn}}},
 
 	ForJobs:         {present, sum{counts: []Term{Floors}}},
 	ForOrdinaryJobs: {present, sum{counts: []Term{Floors, Shielded}}},
