@@ -9,6 +9,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/genesis"
 	"splay/internal/cluster/state"
+	"splay/internal/cluster/vouch"
 	"splay/internal/power/allocator"
 	"splay/internal/power/corridor"
 	"splay/internal/power/curtail"
@@ -161,13 +162,22 @@ func comeUp(c *cluster, nodes []site.NodeID) {
 // BenchmarkTheLeadersSums times what the leader of 125,004 sealed nodes works out at least once a second.
 func BenchmarkTheLeadersSums(b *testing.B) {
 	g := sealedAndWired(10_417)
+	for i := range g.Nodes {
+		g.Nodes[i].Witness = true
+	}
 	s, err := genesis.Build(g)
 	if err != nil {
 		b.Fatal(err)
 	}
 	l := &leader{Controller: &Controller{state: s}}
+	for node := range s.Nodes(0) {
+		l.silence.begin(node, 1)
+		l.silence.end(node.ID)
+	}
 	for name, sum := range map[string]func(){
 		"needs":     func() { s.Needs(func(*state.Node) bool { return false }) },
+		"witnesses": func() { vouch.Candidates(s, func(site.NodeID) bool { return true }) },
+		"silent":    func() { l.silentWithTasks(0) },
 		"lost node": func() { l.roomForALostNode(g.Cap/10, s.NarrowestCorridor()) },
 	} {
 		b.Run(name, func(b *testing.B) {

@@ -20,7 +20,11 @@ type nodeTable struct {
 	count int
 }
 
-type nodePage [nodesPerPage]*Node
+type nodePage struct {
+	nodes [nodesPerPage]*Node
+	// witnesses marks the nodes that may be made witnesses. To read that from each record takes 30 ms on the largest site.
+	witnesses [nodesPerPage]bool
+}
 
 // Copy returns a table that later changes to either do not reach.
 func (t *nodeTable) Copy() *nodeTable {
@@ -37,7 +41,7 @@ func (t *nodeTable) Get(id site.NodeID) *Node {
 	if at >= len(t.pages) || t.pages[at] == nil {
 		return nil
 	}
-	return t.pages[at][id%nodesPerPage]
+	return t.pages[at].nodes[id%nodesPerPage]
 }
 
 // Set stores a node's record, or with nil deletes it.
@@ -53,7 +57,8 @@ func (t *nodeTable) Set(id site.NodeID, node *Node) {
 		}
 		t.pages[at], t.owned[at] = own, true
 	}
-	place := &t.pages[at][id%nodesPerPage]
+	t.pages[at].witnesses[id%nodesPerPage] = node != nil && node.Witness && node.Open()
+	place := &t.pages[at].nodes[id%nodesPerPage]
 	if *place != nil {
 		t.count--
 	}
@@ -71,7 +76,7 @@ func (t *nodeTable) After(after site.NodeID) iter.Seq[*Node] {
 				continue
 			}
 			first := max(int(after)+1-at*nodesPerPage, 0)
-			for _, node := range t.pages[at][first:] {
+			for _, node := range t.pages[at].nodes[first:] {
 				if node != nil && !yield(node) {
 					return
 				}
@@ -82,3 +87,16 @@ func (t *nodeTable) After(after site.NodeID) iter.Seq[*Node] {
 
 // Values returns all the nodes, in order.
 func (t *nodeTable) Values() []*Node { return slices.AppendSeq(make([]*Node, 0, t.count), t.After(0)) }
+
+// PossibleWitnesses yields the open nodes whose agents can vouch for other nodes' tasks, in order.
+func (s *State) PossibleWitnesses() iter.Seq[site.NodeID] {
+	return func(yield func(site.NodeID) bool) {
+		for at, page := range s.nodes.pages {
+			for i := 0; page != nil && i < nodesPerPage; i++ {
+				if page.witnesses[i] && !yield(site.NodeID(at*nodesPerPage+i)) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -26,9 +26,9 @@ const (
 
 // Candidates returns the nodes that may be made witnesses, in order of id.
 func Candidates(s *state.State, heard func(site.NodeID) bool) (ids []site.NodeID) {
-	for node := range s.Nodes(0) {
-		if node.Witness && node.Open() && heard(node.ID) {
-			ids = append(ids, node.ID)
+	for id := range s.PossibleWitnesses() {
+		if heard(id) {
+			ids = append(ids, id)
 		}
 	}
 	return ids
