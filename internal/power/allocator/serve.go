@@ -41,6 +41,7 @@ type node struct {
 	feeder  *feeder
 	floor   site.Watts
 	span    site.Watts // from its floor to its peak
+	used    int        // counts the accelerators that its tasks hold
 	// gap and spare are as in its latest [lease.Ask].
 	gap, spare site.Watts
 
@@ -151,6 +152,11 @@ func (h *Host) setNode(told *Node) {
 	if protected := n.Assignment.BoostedWatts(&n.Hardware); protected != n.protected {
 		n.protected, n.pledge.confirmed = protected, 0
 	}
+	var slots site.Slots
+	for i := range n.Assignment.Tasks {
+		slots |= n.Assignment.Tasks[i].Slots
+	}
+	n.used = slots.Count()
 	n.floor = n.Hardware.NodeFloor()
 	n.span = n.Hardware.NodePeak() - n.floor
 	n.connect()

@@ -119,11 +119,7 @@ func (r *roll) mostOfSilent(page *lease.Feeder, weight site.Watts) site.Watts {
 
 // inUse returns the part of a weight that stands for the accelerators which the node's tasks hold.
 func (n *node) inUse(weight site.Watts) site.Watts {
-	var slots site.Slots
-	for i := range n.Assignment.Tasks {
-		slots |= n.Assignment.Tasks[i].Slots
-	}
-	return weight * site.Watts(slots.Count()) / site.Watts(max(n.Hardware.Accelerators, 1))
+	return weight * site.Watts(n.used) / site.Watts(max(n.Hardware.Accelerators, 1))
 }
 
 // countJobs enters the jobs of a node that is heard, of whose weight some is protected.
