@@ -235,6 +235,7 @@ Each entry records one design decision: the problem, every option that was tried
 | [The record at c311bf92](the-record-at-c311bf92.md) | No. A later tester found three of its eased checks unwarranted. |
 | [The record at f390a6ce](the-record-at-f390a6ce.md) | Yes. |
 | [What the fixes since 11724a18 cost](what-the-last-fixes-cost.md) | Yes. |
+| [Figures of earlier commits](figures-of-earlier-commits.md) | It keeps what left the results pages when they were measured again. |
 | [The record at 710191cf](the-record-at-710191cf.md) | Yes. The bugs under P45 and P141 have been mended since. |
 | [Fixes that were built and set aside](fixes-that-await-their-tests.md) | Yes. |
 | [The tests that the fixes since 18f9e967 eased](changed-tests.md) | Yes. |
