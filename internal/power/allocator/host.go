@@ -202,7 +202,7 @@ func (h *Host) Tick(now mono.Time) {
 
 	if h.round%roundsPerReport == 0 {
 		h.news.Clock, h.news.Clocks = new(h.clock.Clock), h.clocks(now)
-		h.tellUnsure(ran)
+		h.tellUnsure(now, ran)
 	}
 	if h.round%roundsPerSecond == 0 {
 		h.news.Counters = h.count(now)

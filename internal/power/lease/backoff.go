@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"splay/internal/base/mono"
+	"splay/internal/base/site"
 )
 
 // A node of a standing feeder has no lease to save by asking again. A large site's servers have room for only a few asks of each
@@ -22,6 +23,8 @@ const (
 	longestPatience = 6 * time.Second
 	// LongestUnheard is the longest that a running agent asks no server but one that may be dead.
 	LongestUnheard = otherGap + longestWait
+	// Regroup is the time in which all of a standing feeder's nodes find its new primary.
+	Regroup = LongestUnheard + Heartbeat
 )
 
 // waiter is the part of a Holder that waits for a slow server.
@@ -53,6 +56,15 @@ func (h *Holder) Rests() bool { return h.rests }
 func (h *Holder) takeRest(grant *Grant) {
 	if grant.For > 0 {
 		h.rests = grant.Rests
+	}
+}
+
+// takeWord takes another server's word that the node's own is up. A standby with the time to say so is asked
+// again with the next repeat, since a primary that seems to have stalled may be dead.
+func (h *Holder) takeWord(from site.ControllerID, route *Route) {
+	h.route.Strain = route.Strain
+	if from == route.Standby.ID && route.Strain != Overloaded {
+		h.others = 0
 	}
 }
 

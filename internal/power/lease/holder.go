@@ -269,7 +269,7 @@ func (h *Holder) Receive(now mono.Time, from site.ControllerID, grant *Grant) bo
 		return false
 	}
 	if h.awaitsServer(now, Incarnation{from, grant.Boot}, &grant.Route) {
-		h.route.Strain = grant.Route.Strain
+		h.takeWord(from, &grant.Route)
 		return false
 	}
 	h.lapse(now)

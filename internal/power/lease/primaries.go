@@ -51,7 +51,9 @@ func (s *Steward) primary(now mono.Time, book *Book, id site.FeederID, load *Loa
 		}
 		return standby, PrimaryDown
 	}
-	if s.stays(book, page.Primary.ID, load) {
+	// Standing nodes count as strays at their last primary until their next heartbeats.
+	regroups := s.voucher.stalls.stands && within(now, s.watches[id].moved, Regroup)
+	if regroups || s.stays(book, page.Primary.ID, load) {
 		return page.Primary, ""
 	}
 	return s.better(now, book, id, load, health)

@@ -123,6 +123,9 @@ type watch struct {
 	straying, stray mono.Time
 	// missed has when each server was last found to be out of some node's reach. It outlasts an epoch.
 	missed map[site.ControllerID]mono.Time
+	// moved is when it was last seen to have changed its primary, to this one. Both outlast an epoch.
+	moved   mono.Time
+	primary Incarnation
 }
 
 // freed follows one feeder's floors. They fall when a node whose peak was reserved reports,
@@ -368,7 +371,10 @@ func (s *Steward) freeing(book *Book) bool {
 
 func (w *watch) observe(now mono.Time, page *Feeder, load *Load) {
 	if w.epoch != page.Epoch {
-		*w = watch{epoch: page.Epoch, opened: now, stuck: load.Stuck, missed: w.missed}
+		if w.primary.ID != 0 && w.primary != page.Primary {
+			w.moved = now
+		}
+		*w = watch{epoch: page.Epoch, opened: now, stuck: load.Stuck, missed: w.missed, moved: w.moved, primary: page.Primary}
 	}
 	frozen := !page.Counting() && load.Frozen > 0
 	note(&w.frozen, now, frozen)
