@@ -10,7 +10,7 @@
 
 Our first guess for the last was that curtailments lacked the rule that cuts have, and we wrote one. It changed nothing, since a curtailment is a cut in the lease table, and it was taken out.
 
-A meter that freezes, or is wrong by less on a site that is not sealed, is a [known issue](../../docs/reference/known-issues.md). A store holds the feed steady, so a reading that stays the same proves nothing. It would have to be compared with the nodes' readings over some seconds, allowing for their bases, their errors and silent nodes. By the code, a new leader also does not wait for its predecessor's order if the wiring has just dropped the store. That needs a wiring, an election and a cut within 3 s, and was not tried.
+A meter that freezes, or is wrong by less, is now [checked against the nodes' readings](../checking-a-stores-meter.md). By the code, a new leader also does not wait for its predecessor's order if the wiring has just dropped the store. That needs a wiring, an election and a cut within 3 s, and was not tried.
 
 ## What held
 

@@ -1,17 +1,21 @@
 package faults
 
 import (
-	"context"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"splay/internal/base/mono"
+	"splay/internal/cluster/controller"
 	"splay/internal/lab/record"
 	"splay/internal/lab/scenario"
 	"splay/internal/lab/sim"
+	"splay/internal/power/battery"
 )
 
 // The feed of a sealed site passes no limit, whatever befalls its store: units fail, it falls silent, and it lies about its charge
@@ -135,6 +139,28 @@ func drawStoreFaults(random *rand.Rand, capW, budgetW float64, wired bool) (faul
 	return faults
 }
 
+// runBesideMeter runs a scenario. It also returns when a leader was first seen to refuse the store's meter, or 0.
+func runBesideMeter(s *scenario.Scenario) (run *record.Run, refused time.Duration, err error) {
+	w, err := sim.New(s, sim.Options{})
+	if err != nil {
+		return nil, 0, err
+	}
+	for at := time.Second; at < scenario.Seconds(s.DurationS); at += time.Second {
+		w.At(at, func() {
+			if w.Leader() == 0 {
+				return
+			}
+			w.Visit(w.Leader(), func(now mono.Time, c *controller.Controller) {
+				if status, _ := c.StoreStatus(now); status.Reason == battery.Mismetered {
+					refused = cmp.Or(refused, at)
+				}
+			})
+		})
+	}
+	run, err = w.Finish()
+	return run, refused, err
+}
+
 // runStoreTrial runs a scenario, and returns its summary, and an error if it broke a promise.
 func runStoreTrial(file object) (*record.Summary, error) {
 	text, err := json.Marshal(file)
@@ -148,7 +174,7 @@ func runStoreTrial(file object) (*record.Summary, error) {
 	if err != nil {
 		return nil, err
 	}
-	run, err := sim.Run(context.Background(), s, sim.Options{})
+	run, refused, err := runBesideMeter(s)
 	if err != nil {
 		return nil, err
 	}
@@ -157,6 +183,9 @@ func runStoreTrial(file object) (*record.Summary, error) {
 		fmt.Printf("goodput %.3f, ballast %.3f, grid %.2f, store %v\n", summary.Goodput, summary.BallastShare, summary.GridShares, summary.Store)
 	}
 	var breaches []string
+	if refused != 0 {
+		breaches = append(breaches, fmt.Sprint("an honest meter was refused at ", refused))
+	}
 	for _, promise := range summary.Promises {
 		breaches = append(breaches, promise.Breaches...)
 	}

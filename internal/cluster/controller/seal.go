@@ -39,6 +39,7 @@ type sealer struct {
 	watch    corridor.Watch
 	// On a site with a store, narrowest is the least bound that a corridor can keep, and largest the widest range of any one job.
 	narrowest, largest site.Watts
+	hardware           hardwareSum
 }
 
 func newSealer(c *Controller) sealer {

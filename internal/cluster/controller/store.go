@@ -12,6 +12,7 @@ import (
 	"splay/internal/power/curtail"
 	"splay/internal/power/lease"
 	"splay/internal/power/level"
+	"splay/internal/power/telemetry"
 )
 
 // This file is the leader's part in a store at the feed: see allowance.go and follow.go in package corridor.
@@ -38,10 +39,48 @@ func (l *leader) tendStore(now site.Time) {
 		return
 	}
 	feed, feeders := l.feed(now), l.feedersWithNodes()
-	for _, id := range feeders {
-		feed.Drawn += l.site.Feeder(id).Draw
-	}
+	feed.Nodes = l.nodesDraw(now, feeders)
 	l.config.Store(l.dispatcher.Exchange(l.now, feed, &l.sealer.watch, now, feeders))
+}
+
+// hardwareSum sums up the nodes' hardware. It is made again when their number or the sum of their floors changes.
+type hardwareSum struct {
+	nodes         int
+	floors, bases site.Watts
+	// peak and sensorError are the highest of any node.
+	peak        site.Watts
+	sensorError float64
+}
+
+func (l *leader) sumHardware() *hardwareSum {
+	sum := &l.sealer.hardware
+	nodes, floors := l.state.Total().Nodes, l.state.Book().Floors()
+	if sum.nodes == nodes && sum.floors == floors {
+		return sum
+	}
+	*sum = hardwareSum{nodes: nodes, floors: floors}
+	for node := range l.state.Nodes(0) {
+		sum.bases += node.Hardware.Base
+		sum.peak = max(sum.peak, node.Hardware.NodePeak())
+		sum.sensorError = max(sum.sensorError, node.Hardware.SensorError)
+	}
+	return sum
+}
+
+// nodesDraw returns what the nodes' own readings say, for the store's meter to be checked against.
+func (l *leader) nodesDraw(now site.Time, feeders []site.FeederID) corridor.Nodes {
+	hardware, tallies := l.sumHardware(), l.state.Feeders()
+	nodes := corridor.Nodes{Bases: hardware.bases, Error: hardware.sensorError}
+	for _, id := range feeders {
+		heard, all := l.site.Feeder(id), tallies[id].Nodes
+		if now.Sub(heard.At) > corridor.OldestDraw || heard.Nodes > all { // A node that changes allocators may be counted twice.
+			heard = telemetry.Feeder{}
+		}
+		read := heard.Draw - heard.Unread.Assumed
+		nodes.Draw.Least += read
+		nodes.Draw.Most += read + heard.Unread.Peak + site.Watts(all-heard.Nodes)*hardware.peak
+	}
+	return nodes
 }
 
 // feed returns what the dispatcher needs to know of the site.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -58,8 +59,50 @@ func TestAFrozenMeterIsNotTakenForTheSitesDraw(t *testing.T) {
 		t.Fatal(got.Promises)
 	}
 	drawW := run.Power[1290].DrawW
-	wrong := said != 0 && math.Abs(float64(said)-drawW) > 0.05*drawW
-	openbug.Expect(t, "a store's frozen meter is taken for the site's draw", wrong, "the leader gave %.0f W as %v", drawW, said)
+	if said != 0 && math.Abs(float64(said)-drawW) > 0.05*drawW {
+		t.Errorf("the leader gave %.0f W as %v", drawW, said)
+	}
+}
+
+const unsealed = `, "swing_seal": "off"`
+
+func TestAMeterThatIsOutByAQuarterOrMoreIsRefused(t *testing.T) {
+	t.Parallel()
+	for _, seal := range []string{"", unsealed} {
+		for _, scale := range []float64{0.1, 0.75, 1.33, 10} {
+			t.Run(fmt.Sprint(scale, seal), func(t *testing.T) {
+				t.Parallel()
+				_, said := misread(t, seal+withStore(true), func(_, now site.Watts) site.Watts { return site.Watts(scale * float64(now)) })
+				if said != 0 {
+					t.Errorf("the leader gave the draw as %v", said)
+				}
+			})
+		}
+	}
+}
+
+func TestAMeterThatIsOutByATenthIsRefused(t *testing.T) {
+	t.Parallel()
+	run, said := misread(t, unsealed+withStore(true), func(_, now site.Watts) site.Watts { return now * 9 / 10 })
+	openbug.Expect(t, "a store's meter is believed within the nodes' own error", said != 0, "the leader gave %.0f W as %v", run.Power[1290].DrawW, said)
+}
+
+// A new leader knows nothing of the last one's refusal.
+func TestANewLeaderDoesNotShowAMeterThatWasRefused(t *testing.T) {
+	t.Parallel()
+	w, err := New(parse(t, storeSite, withStore(true), `{"at_s": 30, "do": "kill", "target": "leader"}`), Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.Misread = func(r *battery.Reading) { r.Feed /= 10 }
+	for at := 33 * time.Second; at < 50*time.Second; at += battery.Poll {
+		w.RunUntil(at)
+		w.Visit(w.Leader(), func(now mono.Time, c *controller.Controller) {
+			if said := c.StoreFeed(now).Watts; said != 0 {
+				t.Errorf("at %v the leader gave the draw as %v", at, said)
+			}
+		})
+	}
 }
 
 func tenth(_, now site.Watts) site.Watts { return now / 10 }
@@ -74,7 +117,29 @@ func TestAMeterThatReadsATenthKeepsASealedSitesSwing(t *testing.T) {
 
 func TestAMeterThatReadsATenthKeepsAnUnsealedSitesSwing(t *testing.T) {
 	t.Parallel()
-	run, _ := misread(t, `, "swing_seal": "off"`+withStore(true), tenth)
-	got := run.Judge()
-	openbug.Expect(t, "an unsealed site's band follows a meter that reads far too little", !got.Held(), "the feed swung by %.0f W", got.SwingW)
+	run, _ := misread(t, unsealed+withStore(true), tenth)
+	if got := run.Judge(); !got.Held() {
+		t.Error(got.Promises)
+	}
+}
+
+// The polls then find the job at one point of its cycle for many seconds on end, and their readings are far from its mean draw.
+func TestAnHonestMeterIsBelievedBesideAJobThatKeepsTimeWithThePolls(t *testing.T) {
+	t.Parallel()
+	w, err := New(parse(t, `{"duration_s": 90, "accelerator": {"sensor_average_ms": 1000},
+		"site": {"cap_w": 120000, "nodes": 10, "accelerators_per_node": 8, "swing_w": 20000 %s},
+		"jobs": [{"name": "giant", "count": 1, "accelerators": 64, "period_s": 0.2, "duty": 0.5, "jitter": 0.001}]}`,
+		unsealed+withStore(true)), Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	refused := false
+	for at := time.Second; at < 90*time.Second && !refused; at += time.Second {
+		w.RunUntil(at)
+		w.Visit(w.Leader(), func(now mono.Time, c *controller.Controller) {
+			status, _ := c.StoreStatus(now)
+			refused = status.Reason == battery.Mismetered
+		})
+	}
+	openbug.Expect(t, "a meter is refused beside a job that keeps time with the polls", refused, "at %v", w.Now())
 }

@@ -123,6 +123,7 @@ const (
 	Overhangs         // it stops late, and the feed's rating has little room for that: see [Description.StopsAtOnce]
 	TakingOver        // an earlier leader's allowances may still be in use
 	Mismetered        // its meter cannot be of the nodes' draw
+	Unchecked         // its meter has yet to agree with the nodes' readings
 )
 
 // String says the reason in words, or nothing for InUse.
@@ -132,6 +133,7 @@ func (r Reason) String() string {
 		Disobeys: "it holds another order", NoBand: "the site has no band for it to hold", Full: "it is nearly full",
 		Empty: "it is nearly empty", Overhangs: "it stops late, and the surge rating has little room for that",
 		TakingOver: "a new leader is taking it over", Mismetered: "its meter is far from what the nodes draw",
+		Unchecked: "its meter is being checked",
 	}[r]
 }
 

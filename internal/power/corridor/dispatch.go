@@ -46,8 +46,7 @@ type Feed struct {
 	Largest site.Watts
 	// Floors is the sum of the nodes' floors.
 	Floors site.Watts
-	// Drawn is what the nodes that are heard last said that they draw.
-	Drawn site.Watts
+	Nodes  Nodes
 	// Ending returns about what the jobs draw that must end within some time, and that none is waiting to replace.
 	Ending func(within time.Duration) site.Watts
 }
@@ -56,7 +55,9 @@ type Feed struct {
 // the band follow it toward 0, and the store would carry the whole site until it was empty.
 func (f *Feed) plausible(r *battery.Reading) bool {
 	const outBy = 50 // far more than lies between a site's idle draw and its peak
-	return r.Feed == 0 || f.Floors == 0 || r.Feed >= f.Drawn/outBy && r.Feed <= outBy*f.Floors
+	// A store that stops late can carry all of a load that has just fallen.
+	load := r.Feed + max(r.Giving, 0)
+	return r.Feed == 0 || f.Floors == 0 || load >= f.Nodes.Draw.Least/outBy && r.Feed <= outBy*f.Floors
 }
 
 // slope returns the watts a second by which the feed may go on moving.
@@ -118,6 +119,7 @@ type Dispatcher struct {
 	// lapses is when the latest offer does.
 	lapses mono.Time
 
+	meter    meterCheck
 	charge   charging
 	offset   offset
 	follower follower
@@ -283,15 +285,22 @@ func (d *Dispatcher) Hear(now mono.Time, serial uint64, reading battery.Reading)
 		d.status.Reason = battery.Impossible
 		return
 	}
-	if !v.feed.plausible(&reading) {
+	if reading.Feed != 0 {
+		d.meter.take(now, &v.feed, &reading)
+	}
+	if !v.feed.plausible(&reading) || now < d.meter.refused {
 		d.status.Heard, d.status.Reason = false, battery.Mismetered
+		return
+	}
+	if reading.Feed != 0 && d.meter.doubtful() {
+		d.status.Heard, d.status.Reason = false, battery.Unchecked
 		return
 	}
 	d.status.Reading = reading
 	d.charge.take(now, v, &reading)
 	if v.feed.Sealed {
 		d.offset.take(now, v, &reading, d.inUse(v.sent.Add(-reading.Age), &v.feed))
-	} else {
+	} else if d.meter.leads(now, &reading) {
 		d.follower.take(now, &reading)
 	}
 

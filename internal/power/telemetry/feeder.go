@@ -22,6 +22,8 @@ type Feeder struct {
 	At            site.Time // 0 if none has come
 	Nodes         int       // that are being served
 	Draw, Granted site.Watts
+	// Unread is the part of Draw that no sensor gave.
+	Unread wire.Unread
 	// Level is the limit of a computing accelerator, as a part of its peak.
 	Level float64
 	// Lag is that of the loop between the nodes and their allocator.
@@ -119,6 +121,7 @@ func (f *feeder) sum() Feeder {
 		sum.Nodes += w.nodes
 		sum.Draw += w.draw
 		sum.Granted += w.granted
+		sum.Unread = sum.Unread.Plus(w.unread)
 		if w != main && f.moving() {
 			continue
 		}
