@@ -91,20 +91,19 @@ Two kinds were left. With `ptrace` forbidden or a debugger attached, the four fo
 
 With a debugger attached, the trainer now saves after one signal under all seven wrappers that are tested, on real processes.
 
+## A launcher that exits, with no tracer
+
+A program that could not be traced, and whose launcher exited at SIGTERM, was signalled at half of the grace. That was its second signal if the launcher had passed the first on, and too late if not. We had written that nothing but a tracer could tell the two apart. That was wrong, since a held program shows a pending signal beneath any parent, and not only a shell.
+
+| option | result |
+|---|---|
+| A seccomp filter that reports each `kill` to the supervisor | It needs `no_new_privs` or root at the launch, takes the one listener that container runtimes use, and fails every `kill` once the supervisor is gone. Ruled out on paper. |
+| The kernel's tracepoint for signals | It needs more privilege than `ptrace`, which is already refused. Ruled out on paper. |
+| Hold the program until its launcher acts | A trainer that needs a launched helper in order to save would never do so. Ruled out on paper. |
+| **Hold it for up to 2 s** | Chosen. A save of 8 s in a grace of 10 s gets no second signal, and the trainer of a launcher that only exits is signalled at once. A trainer loses up to 2 s if it needs a helper that cannot be traced. |
+
+Two kinds of launcher see the hold. One such as `su` stops itself when its child stops, so the hold then ends and both are continued. And the kernel sends SIGHUP to a process group that has a stopped member as its last parent in the session exits. With a trainer in a group of its own, that killed the save in the one run that was made, so such a trainer is not held.
+
 ## What is left
 
-A program that cannot be traced, whose wrapper passed the signal on and exited, gets a second one if its save outlasts half of the grace. Nothing but a tracer can tell it from a program whose wrapper only exited.
-
-## The rules in detail, as of 0.6.0
-
-| process | how it gets SIGTERM |
-|---|---|
-| A child of a shell that traps the signal | From the trap. If the shell signals no child and only goes on waiting, splay signals its foreground command, or else its background programs that have a handler. The children are paused for up to half a second while the shell reacts. |
-| A worker of `torchrun` | From `torchrun`, which signals the worker's whole process group. If that would kill a data loader or a worker's script, splay signals the workers itself, and the command once they have exited. They should then exit with 0 or together, since `torchrun` gives the others only 30 s after one fails. |
-| The command of `timeout` | From splay, since `timeout` would signal its whole process group. |
-| A program with a handler, beneath a launcher or a script that hides what it does | From the wrapper, or from splay after about 2 s if the wrapper ignores the signal or is a script that stays busy. splay traces the program until it ends and drops any second SIGTERM, so no debugger can attach meanwhile. |
-| Such a program, where `ptrace` is forbidden or a debugger is attached | Likewise, but a busy script is paused until the program has exited. If its wrapper exits, or is a script with job control, splay sends the signal at half of the grace, which may be the program's second. |
-| A fork or a `multiprocessing` worker with a handler, whose parent ignores the signal | From splay at half of the grace, unless it is a data loader's worker. Under Python's `faulthandler`, splay knows one only by the name `pt_data_worker`, which an old PyTorch does not give. |
-| A filter with no handler, such as `tee` | Only after the processes that write to it have exited. |
-
-A daemon, or a process that starts during the stop, also waits until the command has exited.
+A wrapper may take longer than the hold, or have put its program where it cannot be held. Take one that waits, passes the signal on and exits, and one that waits as long and only exits. A running program takes a signal within microseconds, and the kernel keeps no count of that. If its handler only sets a flag, all that an untracing supervisor can read is the same in both. So it either signals the first twice, or the second never. A longer hold moves that line, and costs every trainer that needs its helper as much of its grace. Half of the grace keeps any save that takes under half, in both cases. Nobody else has yet tried to refute this, so it stays a known issue.

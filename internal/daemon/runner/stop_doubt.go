@@ -13,7 +13,8 @@ import (
 // And a worker of a process that ignores the signal may be a trainer, or a helper that the process needs in order to finish.
 //
 // Such a process gets its signal late, at half of the grace. Whichever it is, a save that takes under half of the grace
-// is then kept. The one doubt that can be ended sooner is that of a script's program: see [stopper.takeOver].
+// is then kept. A wrapper that acts within wrapperPatience leaves no doubt, since its programs are held meanwhile:
+// see [stopper.takeOver] for a script, and [stopper.watchLauncher] for any other.
 
 // putOff has some processes left alone until half of the grace is over.
 func (s *stopper) putOff(pids []int) {
@@ -65,6 +66,65 @@ func (s *stopper) takeOver(shell int, programs []int) {
 		}
 		s.release(stopped)
 	}()
+}
+
+// holdPrograms stops those of a launcher's programs that are safe to stop, and returns them. Those of a shell with job control are not.
+func holdPrograms(programs []int) (held []int) {
+	for _, pid := range programs {
+		if mayBeHungUp(pid) {
+			continue
+		}
+		leader := pid
+		if parent := parentOf(pid); isShell(parent) {
+			leader = parent
+		}
+		held = append(held, holdChildren(leader, []int{pid})...)
+	}
+	return held
+}
+
+// mayBeHungUp reports whether a process's group can become an orphan, at which the kernel sends SIGHUP to all of it if any member is stopped.
+// The group of a session's leader is an orphan already.
+func mayBeHungUp(pid int) bool {
+	session, _ := unix.Getsid(pid)
+	return session != groupOf(pid)
+}
+
+// watchLauncher holds each of a launcher's programs until the launcher signals it, exits, or has had wrapperPatience.
+// A program that shows SIGTERM gets no other. One that has been held throughout and shows none as the launcher exits
+// has surely had none, and gets it at once as an orphan.
+func (s *stopper) watchLauncher(launcher int, held []int) {
+	freezing.RLock() // A launcher that is paused for its --cpus could not react.
+	defer freezing.RUnlock()
+	end := time.Now().Add(min(wrapperPatience, time.Until(s.halfway)/2))
+	// A launcher such as su stops itself when its program stops.
+	for len(held) > 0 && time.Now().Before(end) && !inState(launcher, "T") {
+		exited := !running(launcher) // It is looked at first, so that all that it did shows in what follows.
+		var kept []int
+		for _, pid := range held {
+			switch {
+			case wasSignalled(pid) || !inState(pid, "Tt"):
+				s.release([]int{pid})
+			case exited:
+				s.release([]int{pid})
+				s.endDoubt(pid)
+			default:
+				kept = append(kept, pid)
+			}
+		}
+		held = kept
+		time.Sleep(time.Millisecond)
+	}
+	s.release(held)
+	if inState(launcher, "T") {
+		_ = unix.Kill(launcher, unix.SIGCONT) // it may have been killed
+	}
+}
+
+func (s *stopper) endDoubt(pid int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.doubtful, pid)
 }
 
 // isWorker reports whether a process is a copy of its parent's program: a fork, or one that Python's multiprocessing has spawned.

@@ -63,12 +63,14 @@ func TestANamedLoaderIsSparedWhateverFaultsItCatches(t *testing.T) {
 	r.stopAndExpectOneSignal("saved\n")
 }
 
-func TestALongSaveThatCannotBeTracedGetsNoSecondSignal(t *testing.T) {
+// stopLongSave stops a trainer that cannot be traced, and whose save takes 8 s of a grace of 10 s. Its launcher runs a trap, and exits.
+// stopLongSave returns the log once the trainer has saved or quit.
+func stopLongSave(t *testing.T, trap string) string {
 	perl, err := exec.LookPath("perl")
 	if err != nil {
 		t.Skip(err)
 	}
-	const launcher = `exec -a launcher bash -c 'trap "kill \$!; sleep 0.5" TERM; "$@" & wait' launcher "$@"`
+	launcher := `exec -a launcher bash -c 'trap "` + trap + `" TERM; "$@" & wait' launcher "$@"`
 	const trainer = `$| = 1; $SIG{TERM} = sub { if ($signals++) { print "quit\n"; exit } }; print "$$\n";
 		sleep 1 until $signals; sleep 8; print "saved\n"`
 	r := newRig(t, Spec{Command: []string{"bash", "-c", launcher, "bash", perl, "-e", trainer}, Grace: 10 * time.Second})
@@ -79,5 +81,52 @@ func TestALongSaveThatCannotBeTracedGetsNoSecondSignal(t *testing.T) {
 	for end := time.Now().Add(10 * time.Second); time.Now().Before(end) && strings.Count(r.output(), "\n") < 2; {
 		time.Sleep(pollEvery)
 	}
-	openbug.ExpectAtTimes(t, "a long save that cannot be traced gets a second signal", strings.Contains(r.output(), "quit\n"), "the log is %q", r.output())
+	return r.output()
+}
+
+func TestALongSaveThatCannotBeTracedGetsNoSecondSignal(t *testing.T) {
+	if log := stopLongSave(t, `kill \$!; sleep 0.5`); strings.Contains(log, "quit\n") {
+		t.Errorf("the log is %q", log)
+	}
+}
+
+// The late signal would come after half an hour.
+func TestATrainerThatCannotBeTracedIsSignalledAsItsLauncherExits(t *testing.T) {
+	const launcher = `exec -a launcher bash -c 'trap "exit" TERM; $0 train & wait' $0`
+	program := reachableCopy(t)
+	r := newRig(t, Spec{Command: []string{"bash", "-c", launcher, program}, Grace: time.Hour})
+	r.attachDebugger(program)
+	r.stopAndExpectOneSignal("saved\n")
+}
+
+// The launcher stops itself when its program stops, as su does.
+func TestALauncherThatStopsWithItsProgramStillPassesTheSignalOn(t *testing.T) {
+	perl, err := exec.LookPath("perl")
+	if err != nil {
+		t.Skip(err)
+	}
+	const launcher = `use POSIX; $child = fork or exec $ARGV[0], "train"; $SIG{TERM} = sub { kill TERM => $child };
+		while (waitpid($child, WUNTRACED) > 0) { kill STOP => $$ if WIFSTOPPED(${^CHILD_ERROR_NATIVE}) }`
+	program := reachableCopy(t)
+	r := newRig(t, Spec{Command: []string{perl, "-e", launcher, program}, Grace: time.Hour})
+	r.attachDebugger(program)
+	r.stopAndExpectOneSignal("saved\n")
+}
+
+// The kernel hangs up on a stopped process group whose last parent in its session exits.
+func TestATrainerInAGroupOfItsOwnIsNotHungUpOn(t *testing.T) {
+	perl, err := exec.LookPath("perl")
+	if err != nil {
+		t.Skip(err)
+	}
+	const launcher = `$child = fork or setpgrp, exec $ARGV[0], "train"; $SIG{TERM} = sub { kill TERM => $child; exit }; sleep 600`
+	program := reachableCopy(t)
+	r := newRig(t, Spec{Command: []string{perl, "-e", launcher, program}, Grace: 16 * time.Second})
+	r.attachDebugger(program)
+	r.stopAndExpectOneSignal("saved\n")
+}
+
+func TestALongSaveUnderASlowLauncherThatCannotBeTracedGetsNoSecondSignal(t *testing.T) {
+	log := stopLongSave(t, `sleep 3; kill \$!`)
+	openbug.ExpectAtTimes(t, "a slow launcher hides that it passed the signal on", strings.Contains(log, "quit\n"), "the log is %q", log)
 }

@@ -199,6 +199,10 @@ func (s *stopper) traceBeneath(pid int) {
 		s.tellLate(slices.DeleteFunc(withHandlers(childrenOf(pid)), func(child int) bool { return !isTrainer(child) }))
 		s.tellEach(untraced) // a launcher that ignores the signal cannot pass it on
 	case hasHandler(pid) && !isTorchrun(pid): // torchrun waits for its workers, so they never become orphans
-		s.putOff(s.tracer.trace(launchedBy(pid), time.Time{}))
+		untraced := s.tracer.trace(launchedBy(pid), time.Time{})
+		s.putOff(untraced)
+		if held := holdPrograms(untraced); len(held) > 0 {
+			go s.watchLauncher(pid, held)
+		}
 	}
 }
