@@ -10,11 +10,9 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-	"time"
 
 	"splay/internal/base/auth"
 	"splay/internal/daemon/datagram"
-	"splay/test/openbug"
 )
 
 // stoppedNode returns a cluster whose node n has had a lease and been stopped, and the text of that node's record.
@@ -59,11 +57,7 @@ func TestANodeNamesADamagedVersionOfTheMembership(t *testing.T) {
 	f.write("n/node.json", string(must(json.Marshal(record))))
 
 	agent := f.start("agent --config n.yaml")
-	f.eventually("the agent is up", func() bool { return strings.Contains(agent.output(), "agent is up") })
-	time.Sleep(3 * time.Second) // The bug is that nothing happens.
-	nodes := f.run("nodes")
-	unnoticed := strings.Contains(nodes, "down") && !strings.Contains(agent.output(), "damaged")
-	openbug.ExpectAtTimes(t, "a damaged version leaves a node down with no explanation", unnoticed, "%s", nodes)
+	f.eventually("it names the damage", func() bool { return strings.Contains(agent.output(), "version in its node.json is damaged") })
 }
 
 func TestAControllerWithADamagedKeyDoesNotBlameTheNetwork(t *testing.T) {

@@ -145,6 +145,14 @@ func (p *process) mayServe(seen datagram.Edition) bool {
 	return controller.MayServe(own.Version, seen.Version) && !p.membership.superseded.Load() && !p.isRefuted(seen)
 }
 
+// isDamaged reports whether a node's edition is too late to be served, and lacks the seal that this process's own key would have given it.
+// Any goroutine may call it.
+func (p *process) isDamaged(seen datagram.Edition) bool {
+	own := p.roster.Load().Edition
+	judged := seen.Founding == own.Founding && seen.Key == own.Key && seen.Seal != 0
+	return judged && !controller.MayServe(own.Version, seen.Version) && !p.keys.Load().Sealed(seen.Founding, seen.Version, seen.Seal)
+}
+
 // explainWaiting logs now and then why the controller cannot serve, while it cannot.
 func (c *controlPlane) explainWaiting(ctx context.Context) {
 	for pause := explainAfter; wait.For(ctx, pause); pause = explainEvery {

@@ -210,6 +210,9 @@ func (l *leasePlane) serve(now mono.Time, x *exchange) bool {
 	case !l.mayServe(request.Roster) || !l.host.Ready():
 		// An agent starts afresh when it learns of a restore, and forgets the time. So this may be its only chance to tell it.
 		l.host.TakeWitness(now, request.Request)
+		if l.isDamaged(request.Roster) {
+			reply.Refusal = "the controllers' version in its node.json is damaged, since no controller gave it out; stop the agent, and set that number to 1"
+		}
 	case !l.host.Enrolled(node) || s.era != l.host.Era(node):
 		reply.Refusal = "the node is not enrolled: it has been revoked or removed, or was enrolled after the backup that the site was restored from"
 		if l.refusals.Allow() {
