@@ -44,8 +44,10 @@ func TestAStoreBehindModbusOutlastsItsLeaderAndRestsWhenItIsCutOff(t *testing.T)
 	}
 	for _, promise := range summary.Promises {
 		for _, breach := range promise.Breaches {
-			// A crowded machine lets a lease lapse now and then. That passes no limit, and other tests count lapses.
-			if !strings.HasPrefix(breach, "nodes without a lease and no fault") {
+			// A crowded machine lets a lease lapse for a moment. A driver that held up the leader would cost seconds once the store is silent.
+			var lapsedS float64
+			_, err := fmt.Sscanf(breach, "nodes without a lease and no fault to explain it for %f s", &lapsedS)
+			if err != nil || lapsedS > 1 {
 				t.Errorf("%s: %s", promise.Name, breach)
 			}
 		}
