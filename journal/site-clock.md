@@ -86,10 +86,22 @@ Both of the checker's designs were built, since neither covers the other's case.
 
 The last row is the limit that the checker left standing: a reboot, no other source of time, and no node that remembers.
 
+## The doubt outlasts a restart
+
+The doubt was kept in memory. An independent reader (a model) showed in simulation that a second restart lost it: with nodes that called 40 s after that start, a curtailment and a token stayed two hours early, and a job began early. Reading the code showed two more faults of the kind. Nodes that did call within the second start's wait moved every date, even those that the fast clock had given. And if the clock was mended before the second start, those dates stayed two hours late.
+
+| where to keep it | verdict |
+|---|---|
+| Beside the boot clock's note | Not built. That file is written in the background, so a command could be logged ahead of it. |
+| A command of its own, or an empty `ClockStep` | Not built. Each start would wait for one more commit, and an empty step would leave an event of no step. |
+| **A field that rides on any command while the state lacks it** | Kept. No command is dated by the new clock ahead of the doubt, and a start that logs nothing needs no record. |
+
+The nodes tell only the sum of the steps, and each start adds an outage that may hold one. What was ordered before the first outage moves by the sum. What was ordered between two moves by a range, since no outage took less than no time. A curtailment's start and a token go by the least of it, and a curtailment's end and a job by the most. `TestOrdersBetweenTwoStartsInDoubtKeepTheirDates` has the clock still fast or mended, and the nodes prompt or late. The older orders are right to 2 s in all four, and the others to within a minute.
+
 ## What is left
 
 - A single controller that hears no node that remembers cannot tell a power cut from a fast clock. So after 125 s with its agent stopped too, a curtailment of 50 s held again, where 0.5.0 takes it to be over. The nodes' wall clocks could vouch for the controller's, but only if they were up within its wait, so that was not built.
-- The doubt is not stored. If a lone controller restarts a second time before any node has called, the nodes must call within that start's wait. An independent reader (a model) showed it in simulation: with nodes that called 40 s after the second start, a curtailment and a token stayed two hours early, and a job began early. It is a known issue.
+- A stored doubt is dropped once most nodes are heard. A node that alone remembers the time, and first calls after that and after another restart, moves nothing.
 - A late step does not undo what was decided by the wrong clock meanwhile: a token was refused, and a running job is billed for the step.
 - With no node that remembers, a single controller that has rebooted believes its own clock for tokens, jobs' times and curtailments to come, unless the log contradicts it. So do two or more that agree.
 - A date that has been kept by both clocks stays that much longer when the clock is mended. An operator can end the curtailment.

@@ -871,6 +871,8 @@ type Job struct {
 	Nodes uint32 `protobuf:"varint,11,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	// What its accelerators were measured to use.
 	EnergyJ float64 `protobuf:"fixed64,12,opt,name=energy_j,json=energyJ,proto3" json:"energy_j,omitempty"`
+	// The part of energy_j that was used beside ballast. No sensor tells the two apart, so this part is an estimate.
+	EstimatedEnergyJ float64 `protobuf:"fixed64,2180,opt,name=estimated_energy_j,json=estimatedEnergyJ,proto3" json:"estimated_energy_j,omitempty"`
 	// The time for which it held accelerators that energy_j leaves out, in seconds summed over the accelerators.
 	UnmeasuredGpuS float64 `protobuf:"fixed64,40,opt,name=unmeasured_gpu_s,json=unmeasuredGpuS,proto3" json:"unmeasured_gpu_s,omitempty"`
 	// What power control has cost it, over all its attempts. For a running job it may be a minute behind.
@@ -1008,6 +1010,13 @@ func (x *Job) GetNodes() uint32 {
 func (x *Job) GetEnergyJ() float64 {
 	if x != nil {
 		return x.EnergyJ
+	}
+	return 0
+}
+
+func (x *Job) GetEstimatedEnergyJ() float64 {
+	if x != nil {
+		return x.EstimatedEnergyJ
 	}
 	return 0
 }
@@ -3522,11 +3531,13 @@ func (x *ListEnergyResponse) GetNextPageToken() string {
 
 // UserEnergy is what the accelerators of all a user's jobs have drawn.
 type UserEnergy struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	User        string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
-	EnergyJ     float64                `protobuf:"fixed64,2,opt,name=energy_j,json=energyJ,proto3" json:"energy_j,omitempty"`
-	QueuedJobs  uint32                 `protobuf:"varint,3,opt,name=queued_jobs,json=queuedJobs,proto3" json:"queued_jobs,omitempty"`
-	RunningJobs uint32                 `protobuf:"varint,4,opt,name=running_jobs,json=runningJobs,proto3" json:"running_jobs,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	User    string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	EnergyJ float64                `protobuf:"fixed64,2,opt,name=energy_j,json=energyJ,proto3" json:"energy_j,omitempty"`
+	// The part of energy_j that was used beside ballast. No sensor tells the two apart, so this part is an estimate.
+	EstimatedEnergyJ float64 `protobuf:"fixed64,2180,opt,name=estimated_energy_j,json=estimatedEnergyJ,proto3" json:"estimated_energy_j,omitempty"`
+	QueuedJobs       uint32  `protobuf:"varint,3,opt,name=queued_jobs,json=queuedJobs,proto3" json:"queued_jobs,omitempty"`
+	RunningJobs      uint32  `protobuf:"varint,4,opt,name=running_jobs,json=runningJobs,proto3" json:"running_jobs,omitempty"`
 	// What the running jobs hold.
 	Gpus uint32 `protobuf:"varint,5,opt,name=gpus,proto3" json:"gpus,omitempty"`
 	// The time of their ended tasks that energy_j leaves out, in seconds summed over the accelerators.
@@ -3575,6 +3586,13 @@ func (x *UserEnergy) GetUser() string {
 func (x *UserEnergy) GetEnergyJ() float64 {
 	if x != nil {
 		return x.EnergyJ
+	}
+	return 0
+}
+
+func (x *UserEnergy) GetEstimatedEnergyJ() float64 {
+	if x != nil {
+		return x.EstimatedEnergyJ
 	}
 	return 0
 }
@@ -4471,7 +4489,7 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\tSimulated\x12\x19\n" +
 	"\bperiod_s\x18\x01 \x01(\x01R\aperiodS\x12\x12\n" +
 	"\x04duty\x18\x02 \x01(\x01R\x04duty\x12\x15\n" +
-	"\x06work_s\x18\x03 \x01(\x01R\x05workS\"\xba\x06\n" +
+	"\x06work_s\x18\x03 \x01(\x01R\x05workS\"\xe9\x06\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12%\n" +
@@ -4485,7 +4503,8 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\texit_code\x18\n" +
 	" \x01(\x05R\bexitCode\x12\x14\n" +
 	"\x05nodes\x18\v \x01(\rR\x05nodes\x12\x19\n" +
-	"\benergy_j\x18\f \x01(\x01R\aenergyJ\x12(\n" +
+	"\benergy_j\x18\f \x01(\x01R\aenergyJ\x12-\n" +
+	"\x12estimated_energy_j\x18\x84\x11 \x01(\x01R\x10estimatedEnergyJ\x12(\n" +
 	"\x10unmeasured_gpu_s\x18( \x01(\x01R\x0eunmeasuredGpuS\x12/\n" +
 	"\bslowdown\x18\xb5\x01 \x01(\v2\x12.splay.v1.SlowdownR\bslowdown\x12\x1d\n" +
 	"\n" +
@@ -4689,11 +4708,12 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\x12ListEnergyResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12*\n" +
 	"\x05users\x18\x02 \x03(\v2\x14.splay.v1.UserEnergyR\x05users\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xbd\x01\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xec\x01\n" +
 	"\n" +
 	"UserEnergy\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x19\n" +
-	"\benergy_j\x18\x02 \x01(\x01R\aenergyJ\x12\x1f\n" +
+	"\benergy_j\x18\x02 \x01(\x01R\aenergyJ\x12-\n" +
+	"\x12estimated_energy_j\x18\x84\x11 \x01(\x01R\x10estimatedEnergyJ\x12\x1f\n" +
 	"\vqueued_jobs\x18\x03 \x01(\rR\n" +
 	"queuedJobs\x12!\n" +
 	"\frunning_jobs\x18\x04 \x01(\rR\vrunningJobs\x12\x12\n" +

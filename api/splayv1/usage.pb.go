@@ -33,6 +33,8 @@ type Usage struct {
 	GpuHours float64 `protobuf:"fixed64,4,opt,name=gpu_hours,json=gpuHours,proto3" json:"gpu_hours,omitempty"`
 	// What the accelerators were measured to use. A running job's is up to a minute behind.
 	EnergyJ float64 `protobuf:"fixed64,5,opt,name=energy_j,json=energyJ,proto3" json:"energy_j,omitempty"`
+	// The part of energy_j that was used beside ballast. No sensor tells the two apart, so this part is an estimate.
+	EstimatedEnergyJ float64 `protobuf:"fixed64,2180,opt,name=estimated_energy_j,json=estimatedEnergyJ,proto3" json:"estimated_energy_j,omitempty"`
 	// The part of gpu_hours that energy_j does not cover.
 	UnmeasuredGpuHours float64 `protobuf:"fixed64,6,opt,name=unmeasured_gpu_hours,json=unmeasuredGpuHours,proto3" json:"unmeasured_gpu_hours,omitempty"`
 	// An estimate of the part of gpu_hours that was lost to power control, and of the caps' part of that.
@@ -103,6 +105,13 @@ func (x *Usage) GetGpuHours() float64 {
 func (x *Usage) GetEnergyJ() float64 {
 	if x != nil {
 		return x.EnergyJ
+	}
+	return 0
+}
+
+func (x *Usage) GetEstimatedEnergyJ() float64 {
+	if x != nil {
+		return x.EstimatedEnergyJ
 	}
 	return 0
 }
@@ -973,13 +982,14 @@ var File_splay_v1_usage_proto protoreflect.FileDescriptor
 
 const file_splay_v1_usage_proto_rawDesc = "" +
 	"\n" +
-	"\x14splay/v1/usage.proto\x12\bsplay.v1\x1a\x15splay/v1/common.proto\x1a\x15splay/v1/events.proto\"\xb5\x02\n" +
+	"\x14splay/v1/usage.proto\x12\bsplay.v1\x1a\x15splay/v1/common.proto\x1a\x15splay/v1/events.proto\"\xe4\x02\n" +
 	"\x05Usage\x12\x14\n" +
 	"\x05month\x18\x01 \x01(\tR\x05month\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
 	"\aproject\x18\x03 \x01(\tR\aproject\x12\x1b\n" +
 	"\tgpu_hours\x18\x04 \x01(\x01R\bgpuHours\x12\x19\n" +
-	"\benergy_j\x18\x05 \x01(\x01R\aenergyJ\x120\n" +
+	"\benergy_j\x18\x05 \x01(\x01R\aenergyJ\x12-\n" +
+	"\x12estimated_energy_j\x18\x84\x11 \x01(\x01R\x10estimatedEnergyJ\x120\n" +
 	"\x14unmeasured_gpu_hours\x18\x06 \x01(\x01R\x12unmeasuredGpuHours\x127\n" +
 	"\x18estimated_lost_gpu_hours\x18\a \x01(\x01R\x15estimatedLostGpuHours\x12E\n" +
 	" estimated_lost_to_caps_gpu_hours\x18\b \x01(\x01R\x1bestimatedLostToCapsGpuHours\"\xa3\x02\n" +

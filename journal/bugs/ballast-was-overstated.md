@@ -65,3 +65,5 @@ A job of one accelerator has no card that is spared from the fill, so no reading
 The second and third rows pass the test, by billing other jobs for ballast: the shortest of many noisy rests is too short. No row is right in all six cells, and each would need the job to have been seen before any fill. So none was kept. The status and the dashboard now mark ballast as an estimate, and the error stays in the user's favour.
 
 **A job's own draw is now marked too.** It was still shown as a plain figure. Each report now carries the ballast on the job's accelerators, and `splay describe` and the dashboard show both and call the split an estimate. On the test's site the jobs are said to draw 86.2% of the energy and to burn 14.2%, so the sum is right to 0.4 points, which `TestAJobsDrawAndItsBallastAddUpToWhatWasDrawn` checks. The split is no better than it was, and its test is still expected to fail. To spare a job from the fill in one cycle of many would show its opening. That was not tried, since it would give up readiness for a stall to improve a figure.
+
+**Bills are now marked too.** A fixed footnote would have called every bill an estimate, though most sites burn nothing. So each task's meter also counts what it took for ballast, and the leader marks the energy of every 3 s in which that count rose. The job, its user and the rows of usage each keep the marked part. The ballast's own joules would have bounded the error, but each new leader would then have to set them against what is stored, as it does the energy, and that was not built. `TestABillBesideBallastIsMarkedAsAnEstimate` has over nine tenths marked beside ballast, and nothing on cards that take no least draw. Energy from before format 5, or from an agent of 0.5.0, has no mark. The split itself is no better.

@@ -948,6 +948,7 @@ Job = TypedDict("Job", {
     "exit_code": "int",
     "nodes": "int",
     "energy_j": "float",
+    "estimated_energy_j": "float",
     "unmeasured_gpu_s": "float",
     "slowdown": "Slowdown",
     "end_unseen": "bool",
@@ -1013,6 +1014,7 @@ Rank = TypedDict("Rank", {
 UserEnergy = TypedDict("UserEnergy", {
     "user": "str",
     "energy_j": "float",
+    "estimated_energy_j": "float",
     "queued_jobs": "int",
     "running_jobs": "int",
     "gpus": "int",
@@ -1024,6 +1026,7 @@ Usage = TypedDict("Usage", {
     "project": "str",
     "gpu_hours": "float",
     "energy_j": "float",
+    "estimated_energy_j": "float",
     "unmeasured_gpu_hours": "float",
     "estimated_lost_gpu_hours": "float",
     "estimated_lost_to_caps_gpu_hours": "float",

@@ -45,15 +45,32 @@ func jobsCommand() *cobra.Command {
 		for _, job := range list.GetJobs() {
 			t.row(job.GetId(), job.GetSpec().GetName()+when(job.GetArray() != 0, "[%d]", job.GetArrayIndex()), job.GetUser(), word(job.GetState()), job.GetSpec().GetGpus(),
 				when(job.GetNodes() > 0, "%d", job.GetNodes()), when(job.GetEndUnseen() && elapsed(job, list.GetFreshness()) != "", "<=")+elapsed(job, list.GetFreshness()),
-				shortBill(job.GetEnergyJ(), job.GetUnmeasuredGpuS()), job.GetReason())
+				shortBill(job), job.GetReason())
 		}
 		t.Flush()
 	})
 }
 
 // shortBill is a job's energy in a list. A plus sign marks one that leaves out some time which was not measured.
-func shortBill(joules, unmeasured float64) string {
-	return when(joules > 0 || unmeasured > 0, "%s", energy(joules)) + when(unmeasured > 0, "+")
+func shortBill(job *pb.Job) string {
+	unmeasured := job.GetUnmeasuredGpuS() > 0
+	return when(job.GetEnergyJ() > 0 || unmeasured, "%s", billed(job)) + when(unmeasured, "+")
+}
+
+// bill is the energy of a job, a user or a row of usage.
+type bill interface {
+	GetEnergyJ() float64
+	GetEstimatedEnergyJ() float64
+}
+
+// billed spells a bill's energy, after a tilde if any of it is an estimate.
+func billed(b bill) string { return when(b.GetEstimatedEnergyJ() > 0, "~") + energy(b.GetEnergyJ()) }
+
+// explainTilde ends a table that has such a tilde.
+func explainTilde[B bill](out io.Writer, bills ...B) {
+	if slices.ContainsFunc(bills, func(b B) bool { return b.GetEstimatedEnergyJ() > 0 }) {
+		fmt.Fprintln(out, "~ Partly an estimate, since ballast burnt beside the work and is left out.")
+	}
 }
 
 func gpuTime(seconds float64) string {
@@ -150,7 +167,8 @@ func describe(out io.Writer, d *pb.GetJobResponse) {
 	t.field("Submitted", instant(job.GetSubmitted()))
 	t.field("Ran for", elapsed(job, d.GetFreshness())+when(job.GetEndUnseen() && elapsed(job, d.GetFreshness()) != "", " at most, since nobody saw it end"))
 	t.field("Time lost", slowdown(job.GetSlowdown()))
-	t.field("Energy", when(job.GetEnergyJ() > 0, "%s", energy(job.GetEnergyJ())))
+	t.field("Energy", when(job.GetEnergyJ() > 0, "%s", energy(job.GetEnergyJ()))+
+		when(job.GetEstimatedEnergyJ() > 0, ", of which %s is an estimate, since ballast burnt beside it", energy(job.GetEstimatedEnergyJ())))
 	t.field("Not measured", when(job.GetUnmeasuredGpuS() > 0, "%s, whose energy is left out", gpuTime(job.GetUnmeasuredGpuS())))
 	t.field("Power", jobPower(rhythm))
 	t.field("Rhythm", when(rhythm.GetKnown() && rhythm.GetStalledS() == 0, "every %s, computing %s of it, swinging %s",

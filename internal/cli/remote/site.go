@@ -237,8 +237,9 @@ func energyCommand() *cobra.Command {
 	}, func(out io.Writer, list *pb.ListEnergyResponse) {
 		t := newTable(out, "USER", "QUEUED", "RUNNING", "GPUS", "ENERGY", "NOT MEASURED")
 		for _, u := range list.GetUsers() {
-			t.row(u.GetUser(), u.GetQueuedJobs(), u.GetRunningJobs(), u.GetGpus(), energy(u.GetEnergyJ()), when(u.GetUnmeasuredGpuS() > 0, "%s", gpuTime(u.GetUnmeasuredGpuS())))
+			t.row(u.GetUser(), u.GetQueuedJobs(), u.GetRunningJobs(), u.GetGpus(), billed(u), when(u.GetUnmeasuredGpuS() > 0, "%s", gpuTime(u.GetUnmeasuredGpuS())))
 		}
 		t.Flush()
+		explainTilde(out, list.GetUsers()...)
 	})
 }

@@ -77,7 +77,7 @@ func writeUsage(out io.Writer, columns []string, report *pb.GetUsageResponse) {
 	}
 	figures := func(u *pb.Usage) []any {
 		hours := func(h float64) string { return fmt.Sprintf("%.2f", h) }
-		return []any{hours(u.GetGpuHours()), energy(u.GetEnergyJ()), hours(u.GetUnmeasuredGpuHours()), hours(u.GetEstimatedLostGpuHours()), hours(u.GetEstimatedLostToCapsGpuHours())}
+		return []any{hours(u.GetGpuHours()), billed(u), hours(u.GetUnmeasuredGpuHours()), hours(u.GetEstimatedLostGpuHours()), hours(u.GetEstimatedLostToCapsGpuHours())}
 	}
 	row(strings.ToUpper, "GPU-HOURS", "ENERGY", "NOT MEASURED", "LOST*", "TO CAPS*")
 	for _, u := range report.GetRows() {
@@ -86,10 +86,11 @@ func writeUsage(out io.Writer, columns []string, report *pb.GetUsageResponse) {
 	row(func(column string) string { return when(column == columns[0], "(total)") }, figures(report.GetTotal())...)
 	t.Flush()
 	fmt.Fprintln(out, "* An estimate of the GPU-hours lost to power control, and of the caps' part of them.")
+	explainTilde(out, report.GetTotal())
 }
 
 func writeUsageCSV(out io.Writer, columns []string, report *pb.GetUsageResponse) {
-	rows := [][]string{slices.Concat(columns, []string{"gpu_hours", "energy_kwh", "unmeasured_gpu_hours", "estimated_lost_gpu_hours", "estimated_lost_to_caps_gpu_hours", "gaps"})}
+	rows := [][]string{slices.Concat(columns, []string{"gpu_hours", "energy_kwh", "unmeasured_gpu_hours", "estimated_lost_gpu_hours", "estimated_lost_to_caps_gpu_hours", "gaps", "estimated_energy_kwh"})}
 	var causes []string
 	for _, gap := range report.GetGaps() {
 		causes = append(causes, gap.GetCause())
@@ -103,7 +104,7 @@ func writeUsageCSV(out io.Writer, columns []string, report *pb.GetUsageResponse)
 		for _, figure := range []float64{u.GetGpuHours(), u.GetEnergyJ() / joulesPerKWh, u.GetUnmeasuredGpuHours(), u.GetEstimatedLostGpuHours(), u.GetEstimatedLostToCapsGpuHours()} {
 			row = append(row, fmt.Sprintf("%.6f", figure))
 		}
-		rows = append(rows, append(row, gaps))
+		rows = append(rows, append(row, gaps, fmt.Sprintf("%.6f", u.GetEstimatedEnergyJ()/joulesPerKWh)))
 	}
 	_ = csv.NewWriter(out).WriteAll(rows) // out is a buffer
 }
@@ -111,6 +112,6 @@ func writeUsageCSV(out io.Writer, columns []string, report *pb.GetUsageResponse)
 // writeSiteTotal ends a report from which privacy has kept the other projects.
 func writeSiteTotal(out io.Writer, total *pb.Usage) {
 	if total != nil {
-		fmt.Fprintf(out, "\nOnly your projects are shown. The whole site used %.1f GPU-hours and %s.\n", total.GetGpuHours(), energy(total.GetEnergyJ()))
+		fmt.Fprintf(out, "\nOnly your projects are shown. The whole site used %.1f GPU-hours and %s.\n", total.GetGpuHours(), billed(total))
 	}
 }

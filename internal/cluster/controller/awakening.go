@@ -74,12 +74,20 @@ func (l *leader) reissue() {
 
 // countWitnesses ends [state.State.Unwitnessed] once most nodes are heard. Otherwise it has the log show that the cluster is awake.
 func (l *leader) countWitnesses() {
+	l.outliveDoubt()
 	if !l.state.Unwitnessed() {
 		if l.state.SeemsAsleep(l.Time(l.now)) {
 			l.post(&state.Command{Ripen: true})
 		}
 		return
 	}
+	if l.hearsMostNodes() {
+		l.post(&state.Command{Witnessed: true})
+	}
+}
+
+// hearsMostNodes reports whether most of the nodes that are expected to ask for leases are alive.
+func (l *leader) hearsMostNodes() bool {
 	var expected, heard int
 	for node := range l.state.Nodes(0) {
 		if !node.CanWitness() {
@@ -90,9 +98,7 @@ func (l *leader) countWitnesses() {
 			heard++
 		}
 	}
-	if 2*heard > expected || expected == 0 {
-		l.post(&state.Command{Witnessed: true})
-	}
+	return 2*heard > expected || expected == 0
 }
 
 // MayServe reports whether a server that has one version of the membership may give a lease to a node that has seen another.

@@ -18,6 +18,7 @@ type biller struct {
 	turns float64    // how many jobs are owed one
 
 	energy    []state.Energy
+	estimated []state.Energy
 	closed    []state.ClosedMeter
 	measured  []state.Measured
 	slowdowns []state.Slowdown
@@ -27,6 +28,9 @@ type biller struct {
 func (b *biller) add(id site.JobID, attempt uint32, used, closed telemetry.Usage) {
 	if used.Joules > 0 {
 		b.energy = append(b.energy, state.Energy{Job: id, Joules: used.Joules})
+	}
+	if used.EstimatedJoules > 0 {
+		b.estimated = append(b.estimated, state.Energy{Job: id, Joules: used.EstimatedJoules})
 	}
 	if closed.Joules > 0 {
 		b.closed = append(b.closed, state.ClosedMeter{Job: id, Attempt: attempt, Joules: closed.Joules})
@@ -40,12 +44,14 @@ func (b *biller) add(id site.JobID, attempt uint32, used, closed telemetry.Usage
 func (b *biller) moveTo(command *state.Command) {
 	command.Energy, command.ClosedMeters, command.Measured = b.energy, b.closed, b.measured
 	b.energy, b.closed, b.measured = nil, nil, nil
+	command.Estimated, b.estimated = b.estimated, nil
 	command.Slowdowns, b.slowdowns = b.slowdowns, nil
 }
 
 // takeBack undoes moveTo, for a command that is known not to be in the log.
 func (b *biller) takeBack(command *state.Command) {
 	b.energy = append(b.energy, command.Energy...)
+	b.estimated = append(b.estimated, command.Estimated...)
 	b.closed = append(b.closed, command.ClosedMeters...)
 	b.measured = append(b.measured, command.Measured...)
 	b.slowdowns = append(b.slowdowns, command.Slowdowns...)

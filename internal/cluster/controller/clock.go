@@ -236,6 +236,9 @@ func (c *Controller) evidence() clockEvidence {
 	clocks, own := &c.time.clocks, c.ownWall()
 	e := clockEvidence{now: c.now, walls: c.walls(), own: own.Site(c.now), voters: clocks.Voters, logged: c.state.LatestChange()}
 	e.restored = c.state.Book().Held
+	if e.voters == 1 && !e.restored {
+		e.doubted = c.state.ClockDoubt()
+	}
 	e.curtailed, e.pending = c.state.HeldUntilADate(), c.state.CurtailmentPending()
 	switch shift := c.state.ClockSteps().Shift; {
 	case len(clocks.Steady) > 0:

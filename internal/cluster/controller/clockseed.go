@@ -23,6 +23,8 @@ type clockEvidence struct {
 	pending bool
 	// remembered is what the last site clock reads by now, as the nodes or this machine's boot clock have counted it; 0 if unknown.
 	remembered site.Time
+	// doubted is what an earlier start of a site's only controller left in doubt, if anything.
+	doubted state.ClockDoubt
 }
 
 // seed returns the time from which the site clock is to start, and whether most of the voters' wall clocks, and at least two, agree with that.
@@ -63,6 +65,9 @@ func (e *clockEvidence) beforeLog(at site.Time) bool { return e.logged.Sub(at) >
 // step returns how the stored dates must move if the site clock starts from the seed, or nil if they can stay.
 func (e *clockEvidence) step() *state.ClockStep {
 	seed, _ := e.seed()
+	if step := e.stepInDoubt(seed); step != nil {
+		return step
+	}
 	earlier, later := site.Medians(e.now, e.walls)
 	// If every voter's clock says the same, it was the last site clock that was wrong.
 	step := &state.ClockStep{DatesStand: e.voters >= 2 && e.agreeing(seed) == e.voters}

@@ -100,6 +100,7 @@ func (c *Controller) enqueue(p *proposal) {
 		p.command.Curtail = &order
 	}
 	p.command.Awakens = c.awakens()
+	p.command.ClockDoubt = c.doubtToStore()
 	command, err := c.readable(&p.command)
 	if err != nil {
 		p.done(state.Result{}, err)
@@ -133,6 +134,7 @@ func (c *Controller) offer(p *proposal) {
 // One that the cluster's version rules out is dropped.
 func (c *Controller) post(command *state.Command, duty bool) {
 	command.Awakens = c.awakens()
+	command.ClockDoubt = c.doubtToStore()
 	if command, err := c.readable(command); err == nil {
 		command.At = c.Time(c.now)
 		_ = c.send(command.Encode(), duty)

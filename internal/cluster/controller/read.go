@@ -126,6 +126,8 @@ type JobNews struct {
 	Phases telemetry.Phases
 	// Joules is the energy used beyond what the job's record shows. It goes with the lead: see [Controller.StoreEnergy].
 	Joules int64
+	// EstimatedJoules is the part of that which was used beside ballast.
+	EstimatedJoules int64
 	// UnmeasuredMS is [state.Job.UnmeasuredMS] at this instant.
 	UnmeasuredMS int64
 	// Draw is that of all its nodes. It means nothing until there is a Report.
@@ -154,6 +156,7 @@ func (c *Controller) JobNews(id site.JobID) JobNews {
 	return JobNews{
 		Why: c.lead.why(job, &report), Report: report, Phases: c.lead.site.Phases(id), Draw: c.lead.drawOf(job, &report, cycle),
 		Joules: c.lead.site.Joules(id), UnmeasuredMS: job.UnmeasuredMS(c.Time(c.now)), Stalled: stalled,
+		EstimatedJoules: c.lead.site.EstimatedJoules(id),
 	}
 }
 

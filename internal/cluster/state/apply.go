@@ -66,6 +66,7 @@ func (s *State) Apply(c *Command) (Result, Changes) {
 		s.head.Origins = appendLatest(others, c.Origin, keepOrigins)
 	}
 	s.noteAwakening(c)
+	s.noteClockDoubt(c)
 	if refusal := c.Check(); refusal != nil {
 		return Result{Refusal: refusal}, s.changes
 	}
@@ -307,6 +308,9 @@ func (s *State) applyBatch(c *Command) {
 	}
 	for _, energy := range c.Energy {
 		s.addEnergy(energy)
+	}
+	for _, energy := range c.Estimated {
+		s.markEstimated(energy)
 	}
 	for _, closed := range c.ClosedMeters {
 		s.closeMeter(closed)

@@ -397,6 +397,19 @@ func (s *State) addEnergy(c Energy) {
 	s.users.Set(user.Name, user)
 }
 
+func (s *State) markEstimated(c Energy) {
+	job := s.Job(c.Job)
+	if job == nil || c.Joules <= 0 {
+		return
+	}
+	next := *job
+	next.EstimatedJoules += c.Joules
+	s.jobs.Set(job.ID, &next)
+	user := s.User(job.User)
+	user.EstimatedJoules += c.Joules
+	s.users.Set(user.Name, user)
+}
+
 func (s *State) closeMeter(c ClosedMeter) {
 	if job := s.Job(c.Job); job != nil && job.AttemptNumber == c.Attempt && job.State.Placed() && c.Joules > 0 {
 		next := *job

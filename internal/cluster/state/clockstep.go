@@ -29,10 +29,52 @@ type ClockStep struct {
 	// GivenBy is set if the step was found only after the new clock had started. It is the time of the log's last change by
 	// the old clock, and only what was ordered by then moves. Running attempts stay, since they have been billed by the new one.
 	GivenBy site.Time `cbor:"2020,keyasint,omitempty"`
+	// Between comes only with GivenBy, and only if the clock started more than once before the step was found.
+	Between StepBetween `cbor:"2180,keyasint,omitzero"`
 }
 
-// spares reports whether something that was ordered at a time has its dates by the new clock already.
+// StepBetween is the part of a [ClockStep] that may have come after its first outage. It moves what was ordered after
+// [ClockStep.GivenBy], and no later than Until.
+type StepBetween struct {
+	Until site.Time     `cbor:"2181,keyasint,omitempty"`
+	Least time.Duration `cbor:"2182,keyasint,omitempty"`
+	Most  time.Duration `cbor:"2183,keyasint,omitempty"`
+}
+
+// ClockDoubt is the outages of a site's only controller whose lengths nothing but its wall clock has told. It is stored,
+// since a node that remembers the time may not call until the controller has restarted again.
+type ClockDoubt struct {
+	// From is the time of the log's last change before the first outage, and First is how long that outage seemed.
+	From  site.Time     `cbor:"2184,keyasint,omitempty"`
+	First time.Duration `cbor:"2185,keyasint,omitempty"`
+	// LastFrom is the time of the log's last change before the latest outage, and Later is how long all but the first seemed.
+	LastFrom site.Time     `cbor:"2186,keyasint,omitempty"`
+	Later    time.Duration `cbor:"2187,keyasint,omitempty"`
+}
+
+// ClockDoubt returns the stored doubt, which is zero if there is none.
+func (s *State) ClockDoubt() ClockDoubt { return s.head.ClockDoubt }
+
+// noteClockDoubt is for every command.
+func (s *State) noteClockDoubt(c *Command) {
+	if c.ClockDoubt != nil {
+		s.head.ClockDoubt = *c.ClockDoubt
+	}
+}
+
+// spares reports whether a time is by a later clock than the one that the whole step began from.
 func (r *ClockStep) spares(ordered site.Time) bool { return r.GivenBy != 0 && ordered > r.GivenBy }
+
+// since returns the part of the step that came after something was ordered, or nil if its dates are by the present clock already.
+func (r *ClockStep) since(ordered site.Time) *ClockStep {
+	switch {
+	case !r.spares(ordered):
+		return r
+	case ordered <= r.Between.Until:
+		return &ClockStep{Number: r.Number, Least: r.Between.Least, Most: r.Between.Most}
+	}
+	return nil
+}
 
 // MostDoubt is the widest difference of two clocks that a date is kept across, and allows for any mistake of zone.
 // Keeping a date by two clocks that are years apart would curtail a site for years.
@@ -88,24 +130,28 @@ func (s *State) stepClock(at site.Time, r *ClockStep) Result {
 		return Result{Duplicate: true}
 	}
 	s.head.ClockSteps = ClockSteps{Count: r.Number, Shift: s.head.ClockSteps.Shift + r.Most}
+	if r.GivenBy != 0 {
+		s.head.ClockDoubt = ClockDoubt{}
+	}
 	s.moveCurtailments(at, r)
 	for _, token := range s.tokens.Values() {
-		if token.Expires != 0 && !r.spares(token.Issued) {
-			token.Expires = max(token.Expires.Add(r.Least), 1)
+		if part := r.since(token.Issued); token.Expires != 0 && part != nil {
+			token.Expires = max(token.Expires.Add(part.Least), 1)
 			s.tokens.Set(token.ID, token)
 		}
 	}
 	for _, job := range slices.Collect(s.Jobs(Queued, Running, Stopping)) {
-		if r.spares(job.Submitted) || r.GivenBy != 0 && job.AttemptNumber > 0 {
+		part := r.since(job.Submitted)
+		if part == nil || r.GivenBy != 0 && job.AttemptNumber > 0 {
 			continue
 		}
 		next := *job
-		noted := next.moveNotes(r.Most)
+		noted := next.moveNotes(part.Most)
 		switch {
 		case job.State.Placed() && r.Least == r.Most:
 			next.moveAttempt(r.Most)
 		case job.AttemptNumber == 0 && job.EarliestStart() != 0:
-			_, late := r.moves(job.Begin != 0 && job.ClockMoved.Abs() <= MostDoubt)
+			_, late := part.moves(job.Begin != 0 && job.ClockMoved.Abs() <= MostDoubt)
 			next.ClockMoved += late
 		case !noted:
 			continue
@@ -129,18 +175,20 @@ func (j *Job) moveNotes(by time.Duration) (noted bool) {
 
 // moveCurtailments also moves the nodes' copies, so that no node has the new clock with the old dates.
 func (s *State) moveCurtailments(at site.Time, r *ClockStep) {
-	before := at.Add(-r.Most) // the earliest that the last site clock can read by now
 	orders, cuts := slices.Clone(s.head.Curtailments), slices.Clone(s.head.Book.Cuts)
 	for i := range orders {
 		c := &orders[i]
-		old := c.Course
+		old, part := c.Course, r.since(c.Ordered)
 		switch {
-		case r.spares(c.Ordered), c.EndedBy != "" && r.spares(c.Course.Until):
+		case part == nil, c.EndedBy != "" && r.spares(c.Course.Until):
 		case c.resumes(at.Add(-r.Unproven)) && r.Unproven > 0:
 			c.Course.Until = c.Course.Until.Add(r.Unproven)
 			c.Ordered = at // which gives it a new record in the history
-		case r.Unproven == 0 && !c.Course.Over(min(at, before)):
-			c.move(before, r)
+		case r.Unproven == 0:
+			before := at.Add(-part.Most) // the earliest that its site clock can read by now
+			if !c.Course.Over(min(at, before)) {
+				c.move(before, part)
+			}
 		}
 		if was := s.head.Curtailments[i]; *c != was {
 			c.Step, c.FirstOrdered = r.Number, cmp.Or(was.FirstOrdered, was.Ordered)

@@ -151,8 +151,12 @@ type Command struct {
 	Measured  []Measured `cbor:"175,keyasint,omitempty" since:"3,optional"`
 	Slowdowns []Slowdown `cbor:"181,keyasint,omitempty" since:"3,optional"`
 	Hold      *Hold      `cbor:"182,keyasint,omitempty" since:"3"`
+	// Estimated is the part of Energy that was used beside ballast.
+	Estimated []Energy `cbor:"2181,keyasint,omitempty" since:"5,optional"`
 	// Awakens says that the proposing controller has seen no change since long before it started. That controller sets it.
 	Awakens bool `cbor:"612,keyasint,omitempty" since:"4,optional"`
+	// ClockDoubt replaces [State.ClockDoubt]. It rides on any command, so that none is dated by a new site clock ahead of it.
+	ClockDoubt *ClockDoubt `cbor:"2180,keyasint,omitempty" since:"5,optional"`
 	// Witnessed ends [State.Unwitnessed].
 	Witnessed bool `cbor:"611,keyasint,omitempty" since:"4"`
 	// Ripen asks for nothing but what follows every command: see [State.Ripe].

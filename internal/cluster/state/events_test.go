@@ -42,7 +42,7 @@ func (r *rig) leaves(c Command, want ...string) {
 func TestEveryCommandLeavesAnEventOrSaysWhyNot(t *testing.T) {
 	listed := strings.Fields(strings.Join([]string{
 		// They only go with another field.
-		"By At Origin Bearer Ticket DrawTicket SentAfter Awakens Member Rebase TakesEra Regardless Called Settles Former Resumes InOrder Phased Panels Silent BeginMetering Roomy CancelsNext",
+		"By At Origin Bearer Ticket DrawTicket SentAfter Awakens ClockDoubt Member Rebase TakesEra Regardless Called Settles Former Resumes InOrder Phased Panels Silent BeginMetering Roomy CancelsNext",
 		// recordNode and recordJobs see what they do.
 		"Enrol Drain RevokeNode RemoveNode Unlock Down Stop Asides Fences Returns",
 		"Submit Cancel Cancels Hold Adopt Starts Ends Overruns Misfits JudgeUnstartable Ripen Stops Preemptions Abandons Recall Recovery",
@@ -51,7 +51,7 @@ func TestEveryCommandLeavesAnEventOrSaysWhyNot(t *testing.T) {
 		// takeSeen and keepRecords record them.
 		"Election Contact Note Reform Upgrade",
 		// They are the controllers' own bookkeeping, or steps towards an order that has its event.
-		"ReplacePanels ConfirmPanel Witnessed Claim Pulled Progress Fit SpareDarkLimits SetRaises SetShareWeights LendRoom Metered Curb Offsets Energy Recounts ClosedMeters Measured Slowdowns Skip Draws GiveWays Borrowers Admission Nominations",
+		"ReplacePanels ConfirmPanel Witnessed Claim Pulled Progress Fit SpareDarkLimits SetRaises SetShareWeights LendRoom Metered Curb Offsets Energy Estimated Recounts ClosedMeters Measured Slowdowns Skip Draws GiveWays Borrowers Admission Nominations",
 	}, " "))
 	for field := range reflect.TypeFor[Command]().Fields() {
 		var c Command

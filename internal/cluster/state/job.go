@@ -161,6 +161,8 @@ type Job struct {
 	// Delayed is the sum of all the orders to fall back.
 	Delayed time.Duration `cbor:"17,keyasint,omitempty"`
 	Joules  int64         `cbor:"18,keyasint,omitempty"`
+	// EstimatedJoules is the part of Joules that was used beside ballast, and so rests on an estimate of that.
+	EstimatedJoules int64 `cbor:"2180,keyasint,omitempty" since:"5"`
 	// ClosedJoules is the part of Joules that no running task's meter shows. A new leader bills what those show beyond the rest.
 	ClosedJoules int64    `cbor:"70,keyasint,omitempty" since:"2"`
 	Metering     Metering `cbor:"175,keyasint,omitzero" since:"3"`

@@ -73,6 +73,8 @@ type User struct {
 	Name   string `cbor:"1,keyasint"`
 	Joules int64  `cbor:"2,keyasint,omitempty"`
 	Quota  Quota  `cbor:"3,keyasint,omitzero"`
+	// EstimatedJoules is the part of Joules that was used beside ballast, and so rests on an estimate of that.
+	EstimatedJoules int64 `cbor:"2180,keyasint,omitempty" since:"5"`
 	// Use counts the attempts that have ended.
 	Use Use `cbor:"4,keyasint,omitzero" since:"2"`
 	// UnmeasuredMS is the sum of [Metering.GapMS] over the user's jobs.

@@ -132,6 +132,7 @@ type head struct {
 	// SparesDark says that [SpareDarkLimits] has been applied.
 	SparesDark bool       `cbor:"1051,keyasint,omitempty" since:"5"`
 	ClockSteps ClockSteps `cbor:"1050,keyasint,omitzero" since:"5"`
+	ClockDoubt ClockDoubt `cbor:"2180,keyasint,omitzero" since:"5"`
 
 	// Provider is the site's OpenID Connect provider, if it has one. It is replaced, never changed.
 	Provider *signin.Provider `cbor:"2160,keyasint,omitempty" since:"5"`

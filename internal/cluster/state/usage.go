@@ -34,6 +34,9 @@ func (s *State) keepUsage(c *Command) {
 	for _, energy := range c.Energy {
 		entries.Bill(energy.Job, energy.Joules)
 	}
+	for _, energy := range c.Estimated {
+		entries.Estimate(energy.Job, energy.Joules)
+	}
 	for _, measured := range c.Measured {
 		entries.Measure(measured.Job, measured.MS)
 	}

@@ -57,8 +57,8 @@ type account struct {
 	job *Job
 	Billing
 	enter func(Key, Amount)
-	// freshJoules and freshMS are what this command's bill has entered for the last month that it covers.
-	freshJoules, freshMS int64
+	// freshJoules, freshEstimated and freshMS are what this command's bill has entered for the last month that it covers.
+	freshJoules, freshEstimated, freshMS int64
 }
 
 func newAccount(job *Job, enter func(Key, Amount)) *account {
@@ -137,8 +137,9 @@ func (a *account) carryBack(now site.Time) {
 			continue
 		}
 		joules := proportion(a.freshJoules, ms, a.freshMS)
-		a.add(last, Amount{Joules: -joules})
-		a.add(m.Month, Amount{Joules: joules})
+		estimated := proportion(a.freshEstimated, ms, a.freshMS)
+		a.add(last, Amount{Joules: -joules, EstimatedJoules: -estimated})
+		a.add(m.Month, Amount{Joules: joules, EstimatedJoules: estimated})
 		a.month(last).MeasuredMS -= ms
 		a.month(m.Month).MeasuredMS += ms
 		excess -= ms

@@ -61,6 +61,19 @@ func (e *Entries) Bill(id site.JobID, energy int64) {
 	})
 }
 
+// Estimate enters the part of such a bill that was used beside ballast.
+func (e *Entries) Estimate(id site.JobID, energy int64) {
+	e.with(id, func(a *account) {
+		billed := a.job.billed()
+		for month, joules := range billed.split(energy) {
+			a.add(month, Amount{EstimatedJoules: joules})
+			if month == monthAt(billed.To) {
+				a.freshEstimated += joules
+			}
+		}
+	})
+}
+
 // Measure enters the time that such a bill covers, summed over the accelerators.
 func (e *Entries) Measure(id site.JobID, measuredMS int64) {
 	e.with(id, func(a *account) {

@@ -19,11 +19,16 @@ type Amount struct {
 	// LostMS estimates the part of HeldMS that was lost to power control, and LostToCapsMS the caps' part of that.
 	LostMS       int64 `cbor:"4,keyasint,omitempty"`
 	LostToCapsMS int64 `cbor:"5,keyasint,omitempty"`
+	// EstimatedJoules is the part of Joules that was used beside ballast, and so rests on an estimate of that.
+	EstimatedJoules int64 `cbor:"2180,keyasint,omitempty" since:"5"`
 }
 
 // Plus adds two amounts.
 func (a Amount) Plus(b Amount) Amount {
-	return Amount{a.HeldMS + b.HeldMS, a.Joules + b.Joules, a.UnmeasuredMS + b.UnmeasuredMS, a.LostMS + b.LostMS, a.LostToCapsMS + b.LostToCapsMS}
+	return Amount{
+		a.HeldMS + b.HeldMS, a.Joules + b.Joules, a.UnmeasuredMS + b.UnmeasuredMS,
+		a.LostMS + b.LostMS, a.LostToCapsMS + b.LostToCapsMS, a.EstimatedJoules + b.EstimatedJoules,
+	}
 }
 
 // Key names a row.

@@ -112,7 +112,7 @@ func usageOf(row usage.Row) *pb.Usage {
 	return &pb.Usage{
 		Month: row.Month.String(), User: row.User, Project: row.Project,
 		GpuHours: hours(row.HeldMS), EnergyJ: float64(row.Joules), UnmeasuredGpuHours: hours(row.UnmeasuredMS),
-		EstimatedLostGpuHours: hours(row.LostMS), EstimatedLostToCapsGpuHours: hours(row.LostToCapsMS),
+		EstimatedLostGpuHours: hours(row.LostMS), EstimatedLostToCapsGpuHours: hours(row.LostToCapsMS), EstimatedEnergyJ: float64(row.EstimatedJoules),
 	}
 }
 

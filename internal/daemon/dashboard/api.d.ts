@@ -255,7 +255,7 @@ declare namespace pb {
   interface JobSpec { name: string; gpus: number; priority: number; command: Array<string>; env: Record<string, string>; dir: string; log: string; after: Array<Dependency>; begin?: string; delay_s: number; array_limit: number; hold: boolean; time_limit_s: number; retries: number; spares: number; simulated?: Simulated; labels: Record<string, string>; nodes: number; split: boolean; model: string; cpus: number; memory_bytes: string; power_priority: number; preemptible: boolean; grace_s: number; requeue_after_s: number; protected: boolean; power_level_w: number; project: string; nodelist: string; exclude: string; within: string; segment: number; image: string; mounts: Array<string>; secrets: Array<string>; stall_after_s: number; signal: string; notice_s: number; on_limit: string; mpi: boolean; idle_s: number; }
   interface JobFilter { labels: Record<string, string>; array: string; from_id: string; to_id: string; }
   interface Freshness { stale: boolean; age_s?: number; reason: string; controller: number; cut_off: boolean; site_time?: string; }
-  interface Job { id: string; user: string; spec?: JobSpec; state: string; reason: string; submitted?: string; started?: string; ended?: string; attempt: number; exit_code: number; nodes: number; energy_j: number; unmeasured_gpu_s: number; slowdown?: Slowdown; end_unseen: boolean; array: string; array_index: number; preemptions: number; gang: string; requeued?: string; image_digest: string; failed_rank: number; witnesses: number; borrows: boolean; }
+  interface Job { id: string; user: string; spec?: JobSpec; state: string; reason: string; submitted?: string; started?: string; ended?: string; attempt: number; exit_code: number; nodes: number; energy_j: number; estimated_energy_j: number; unmeasured_gpu_s: number; slowdown?: Slowdown; end_unseen: boolean; array: string; array_index: number; preemptions: number; gang: string; requeued?: string; image_digest: string; failed_rank: number; witnesses: number; borrows: boolean; }
   interface Placement { rank: number; node: number; node_name: string; gpus: Array<number>; ended: boolean; }
   interface Event { at?: string; text: string; }
   interface Rhythm { age_s: number; known: boolean; period_s: number; duty: number; phase: number; swing_w: number; draw_w: number; level: number; computing: Array<boolean>; step_s: number; speed: number; stalled_s: number; ballast_w: number; }
@@ -263,8 +263,8 @@ declare namespace pb {
   interface Attempts { latest: Array<Attempt>; omitted: number; downtime_s: number; }
   interface JobRanges { user: string; filter?: JobFilter; ranges: Array<JobRange>; }
   interface Rank { rank: number; node_name: string; problem: string; cards: Array<RankCard>; }
-  interface UserEnergy { user: string; energy_j: number; queued_jobs: number; running_jobs: number; gpus: number; unmeasured_gpu_s: number; }
-  interface Usage { month: string; user: string; project: string; gpu_hours: number; energy_j: number; unmeasured_gpu_hours: number; estimated_lost_gpu_hours: number; estimated_lost_to_caps_gpu_hours: number; }
+  interface UserEnergy { user: string; energy_j: number; estimated_energy_j: number; queued_jobs: number; running_jobs: number; gpus: number; unmeasured_gpu_s: number; }
+  interface Usage { month: string; user: string; project: string; gpu_hours: number; energy_j: number; estimated_energy_j: number; unmeasured_gpu_hours: number; estimated_lost_gpu_hours: number; estimated_lost_to_caps_gpu_hours: number; }
   interface RecordGap { from?: string; to?: string; cause: string; text: string; }
   interface Secret { name: string; set?: string; }
   interface Project { name: string; users: Array<string>; everyone: boolean; default_for: Array<string>; guarantee?: Guarantee; held_gpus: number; borrowed_gpus: number; waiting_gpus: string; }

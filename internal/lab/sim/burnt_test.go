@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"splay/internal/cluster/state"
+	"splay/internal/cluster/usage"
 	"splay/test/openbug"
 )
 
@@ -116,5 +118,38 @@ func TestAJobsDrawAndItsBallastAddUpToWhatWasDrawn(t *testing.T) {
 	t.Logf("the jobs were said to draw %.2f%% of the energy, and to burn %.2f%%", 100*saidUsed/drawn, 100*saidBurnt/drawn)
 	if math.Abs(saidUsed+saidBurnt-drawn) > mostMisreported*drawn {
 		t.Error("those do not add up")
+	}
+}
+
+// A bill may be wrong only in the part of it that is marked, and a site that burns no ballast has no such part.
+func TestABillBesideBallastIsMarkedAsAnEstimate(t *testing.T) {
+	t.Parallel()
+	marked := func(ballast bool) float64 {
+		w := watch(t, `{"duration_s": 140, "site": {"cap_w": 1000000, "nodes": 5, "accelerators_per_node": 8, "swing_w": 3000},
+			"accelerator": {"ballast": %t, "actuation_ms": 150, "sensor_lag_ms": 100, "sensor_noise": 0.02}, "actual": {%s},
+			"jobs": [{"name": "a", "count": 40, "accelerators": 1, "exchange_w": 1000, %s}]}`, ballast, slowRaises, openingDip)
+		w.RunUntil(135 * time.Second)
+		s := leaderState(w.World)
+		var all, estimated, ofUsers, ofRows int64
+		for job := range s.Jobs(state.Running) {
+			all += job.Joules
+			estimated += job.EstimatedJoules
+		}
+		for user := range s.Users("") {
+			ofUsers += user.EstimatedJoules
+		}
+		for _, row := range s.Usage(usage.Query{Last: usage.MonthOf(time.Unix(0, int64(w.SiteTime()))), Now: w.SiteTime()}) {
+			ofRows += row.EstimatedJoules
+		}
+		if all == 0 || estimated > all || ofUsers != estimated || ofRows != estimated {
+			t.Fatalf("of %d J, the jobs have %d J marked, the users %d J and the rows %d J", all, estimated, ofUsers, ofRows)
+		}
+		return float64(estimated) / float64(all)
+	}
+	if part := marked(true); part < 0.9 {
+		t.Errorf("%.2f of the energy is marked beside ballast", part)
+	}
+	if part := marked(false); part != 0 {
+		t.Errorf("%.2f of the energy is marked with no ballast", part)
 	}
 }

@@ -100,7 +100,11 @@ func orderDates(w *World, name string, now site.Time) {
 }
 
 // misdated returns those of the orders of a name that are not due at a true time.
-func misdated(w *World, name string, due time.Duration) (wrong []string) {
+func misdated(w *World, name string, due time.Duration) []string {
+	return misdatedBy(w, name, due, 2*time.Second)
+}
+
+func misdatedBy(w *World, name string, due, slack time.Duration) (wrong []string) {
 	s := leaderState(w)
 	dates := map[string]site.Time{"the curtailment": 0, "the job": 0, "the token": s.Token(name).Expires}
 	for _, c := range s.Curtailments() {
@@ -115,7 +119,7 @@ func misdated(w *World, name string, due time.Duration) (wrong []string) {
 	}
 	status, _ := w.Status(1)
 	for what, date := range dates {
-		if off := date.Sub(status.Clocks.Site) - (due - w.Now()); off.Abs() > 2*time.Second {
+		if off := date.Sub(status.Clocks.Site) - (due - w.Now()); off.Abs() > slack {
 			wrong = append(wrong, fmt.Sprintf("%s is %v out", what, off))
 		}
 	}
@@ -185,6 +189,54 @@ func TestALateNodeMovesTheDatesThoughTheControllerHasRestartedAgain(t *testing.T
 	w.RunUntil(w.Now() + 40*time.Second)
 	heal()
 	w.RunUntil(w.Now() + 10*time.Second)
-	wrong := misdated(w, "before", due)
-	openbug.Expect(t, "a lone controller's doubt about its clock is not stored", wrong != nil, "%v", wrong)
+	if wrong := misdated(w, "before", due); wrong != nil {
+		t.Error(wrong)
+	}
+}
+
+// Each order was given by another site clock than the other. The nodes call during the second start's wait, or after it.
+func TestOrdersBetweenTwoStartsInDoubtKeepTheirDates(t *testing.T) {
+	for name, c := range map[string]struct {
+		mend  time.Duration
+		calls time.Duration
+	}{
+		"still fast, and the nodes are prompt": {0, 2 * time.Second},
+		"still fast, and the nodes are late":   {0, 40 * time.Second},
+		"mended, and the nodes are prompt":     {-2 * time.Hour, 2 * time.Second},
+		"mended, and the nodes are late":       {-2 * time.Hour, 40 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, due, heal := restartFast(t, scenario.PowerOff, 0, false)
+			status, _ := w.Status(1)
+			later := w.Now() + dueIn
+			orderDates(w, "between", status.Clocks.Site)
+			w.At(w.Now()+time.Second, w.Hit(scenario.Kill, ControllerProcess(1)))
+			w.StepWallClock(1, c.mend)
+			w.RunUntil(w.Now() + c.calls)
+			heal()
+			w.RunUntil(w.Now() + time.Minute)
+			if wrong := misdated(w, "before", due); wrong != nil {
+				t.Error("before the reboot:", wrong)
+			}
+			// Nobody knows how the step is shared among the outages, which took under a minute.
+			if wrong := misdatedBy(w, "between", later, time.Minute); wrong != nil {
+				t.Error("between the starts:", wrong)
+			}
+			if doubt := leaderState(w).ClockDoubt(); doubt.From != 0 {
+				t.Errorf("%+v is still in doubt", doubt)
+			}
+		})
+	}
+}
+
+func TestADoubtIsDroppedOnceTheNodesAgree(t *testing.T) {
+	w, _, heal := restartFast(t, scenario.PowerOff, 0, true)
+	if leaderState(w).ClockDoubt().From == 0 {
+		t.Fatal("no doubt is stored")
+	}
+	heal()
+	w.RunUntil(w.Now() + time.Minute)
+	if doubt := leaderState(w).ClockDoubt(); doubt.From != 0 {
+		t.Errorf("%+v is still in doubt", doubt)
+	}
 }

@@ -23,6 +23,7 @@ const bridgeFor = 3 * time.Second
 type meter struct {
 	accelerators float64
 	joules       float64
+	ballast      float64   // the joules that were taken for ballast, and so left out
 	seconds      float64   // that joules covers, summed over the accelerators
 	until        mono.Time // how far it has counted
 	watched      mono.Time // since when it has counted with no gap
@@ -56,6 +57,7 @@ func (a *Agent) countEnergy(now mono.Time, t *task, watts float64) {
 	if !m.stopped {
 		seconds := billed * min(now.Sub(m.until), lease.Term).Seconds()
 		m.joules += watts * seconds
+		m.ballast += max(t.ballast(), 0) * seconds
 		m.seconds += seconds
 		m.until = now
 	}
@@ -95,6 +97,7 @@ func (a *Agent) count(t *task) wire.Meter {
 		count = a.carried[i]
 	}
 	count.Joules += int64(t.meter.joules)
+	count.BallastJoules += int64(t.meter.ballast)
 	count.MeasuredMS += int64(1000 * t.meter.seconds)
 	count.Lost = count.Lost.Plus(t.lost())
 	return count

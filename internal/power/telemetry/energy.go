@@ -6,13 +6,18 @@ import (
 )
 
 // Usage is energy, and the time that it was measured over, in milliseconds summed over the accelerators.
-type Usage struct{ Joules, MeasuredMS int64 }
+type Usage struct {
+	Joules, MeasuredMS int64
+	// EstimatedJoules is the part of Joules that was used beside ballast, which no sensor tells from a job's own draw.
+	EstimatedJoules int64
+}
 
 // bill adds up the meters of one attempt at a job, one for each of its nodes.
 type bill struct {
 	attempt          uint32
 	meters           []reading // the highest heard, by rank
 	joules, measured total
+	estimated        int64 // the part of joules.owed that is as in Usage
 }
 
 // total adds up one figure of an attempt's meters.
@@ -28,6 +33,7 @@ type reading struct {
 	heard            bool
 	boot             uint64
 	joules, measured register
+	ballast          int64 // as in wire.Meter
 }
 
 // register is one figure of one meter.
@@ -60,7 +66,8 @@ func (b *bill) close(r *reading) {
 
 // take returns what the meters have shown since it was last called, and the counts of those that have stopped.
 func (b *bill) take() (used, closed Usage) {
-	used, closed = Usage{b.joules.owed, b.measured.owed}, Usage{b.joules.closed, b.measured.closed}
+	used, closed = Usage{b.joules.owed, b.measured.owed, b.estimated}, Usage{Joules: b.joules.closed, MeasuredMS: b.measured.closed}
+	b.estimated = 0
 	b.joules.owed, b.measured.owed, b.joules.closed, b.measured.closed = 0, 0, 0, 0
 	return used, closed
 }
@@ -86,6 +93,10 @@ func (s *Site) Meter(m wire.Meter) {
 		*last = reading{}
 	}
 	last.heard, last.boot = true, m.Boot
+	if m.BallastJoules > last.ballast {
+		last.ballast = m.BallastJoules
+		b.estimated += max(m.Joules-last.joules.count, 0)
+	}
 	b.joules.advance(&last.joules, m.Joules)
 	b.measured.advance(&last.measured, m.MeasuredMS)
 }
@@ -101,6 +112,14 @@ func (s *Site) CloseMeter(id site.JobID, rank int) {
 func (s *Site) Joules(id site.JobID) int64 {
 	if j := s.jobs[id]; j != nil {
 		return j.bill.joules.owed
+	}
+	return 0
+}
+
+// EstimatedJoules returns the part of [Site.Joules] that was used beside ballast.
+func (s *Site) EstimatedJoules(id site.JobID) int64 {
+	if j := s.jobs[id]; j != nil {
+		return j.bill.estimated
 	}
 	return 0
 }

@@ -258,6 +258,8 @@ type Meter struct {
 	// MeasuredMS is the time that Joules covers, in milliseconds, summed over the task's accelerators.
 	MeasuredMS int64 `wire:"6"`
 	Lost       Lost  `wire:"7"`
+	// BallastJoules is what Joules leaves out as ballast. While it rises, Joules rests on an estimate of that.
+	BallastJoules int64 `json:",omitzero" wire:"2180"`
 	// Lull is no part of the count. It comes with the meter because every rank sends that.
 	Lull Lull `wire:"1750"`
 	// SetUp is how long the agent watched a task with a StallAfter before it had surely worked, or 0 until then.

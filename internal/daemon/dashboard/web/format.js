@@ -15,6 +15,12 @@ export const watts = (value) => prefixed(value, "W");
 /** @type {(joules: number) => string} */
 export const energy = (joules) => prefixed(joules / 3600, "Wh");
 
+/**
+ * The energy of a bill, after a tilde if any of it is an estimate.
+ * @type {(bill: {energy_j: number, estimated_energy_j: number}) => string}
+ */
+export const billed = (bill) => `${bill.estimated_energy_j > 0 ? "~" : ""}${energy(bill.energy_j)}`;
+
 /** @type {(value: number) => string} */
 export const count = (value) => whole.format(value);
 

@@ -2,7 +2,7 @@
 
 import { call, Failure, Feed } from "./api.js";
 import { html, show } from "./dom.js";
-import { between, count, energy, moment, percent, seconds, several, span, stateOf, watts } from "./format.js";
+import { between, billed, count, moment, percent, seconds, several, span, stateOf, watts } from "./format.js";
 import { duration, stateTag } from "./jobs.js";
 import { ownersParts } from "./owner.js";
 import { empty, markStale, meter, nodeLink, table, tag, tile, usersText } from "./parts.js";
@@ -115,7 +115,7 @@ export function jobPage(id) {
       tile({
         title: stateOf(job) === "queued" ? "Waiting for" : "Running time",
         value: duration(job) || "–",
-        note: `${energy(job.energy_j)} used${job.unmeasured_gpu_s > 0 ? `, and ${seconds(job.unmeasured_gpu_s)} of GPU time not measured` : ""}`,
+        note: `${billed(job)} used${job.unmeasured_gpu_s > 0 ? `, and ${seconds(job.unmeasured_gpu_s)} of GPU time not measured` : ""}`,
         stale,
       }),
       job.slowdown && job.slowdown.total_s >= 0.5 && tile({ title: "Time lost", ...lossOf(job.slowdown), stale }),

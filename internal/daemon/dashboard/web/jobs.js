@@ -2,7 +2,7 @@
 
 import { call, Feed } from "./api.js";
 import { input, show } from "./dom.js";
-import { between, count, energy, stateOf } from "./format.js";
+import { between, billed, count, stateOf } from "./format.js";
 import { empty, jobLink, markStale, pager, table, tag, usersText, viewLink } from "./parts.js";
 
 const rows = 50;
@@ -95,7 +95,7 @@ export function jobsPage(query) {
               ["GPUs", (job) => count(job.spec?.gpus ?? 0), "number"],
               ["Priority", (job) => job.spec?.priority, "number"],
               ["For", duration, "number"],
-              ["Energy", (job) => `${energy(job.energy_j)}${job.unmeasured_gpu_s > 0 ? "+" : ""}`, "number"],
+              ["Energy", (job) => `${billed(job)}${job.unmeasured_gpu_s > 0 ? "+" : ""}`, "number"],
               ["Why it waits, is slow, or ended", (job) => job.reason, "wide"],
             ],
             (job) => job.id,

@@ -2,7 +2,7 @@
 
 import { call, Feed } from "./api.js";
 import { html, show } from "./dom.js";
-import { energy } from "./format.js";
+import { billed } from "./format.js";
 import { empty, gapRemarks, markStale, meter, pager, pending, table, tile, usersText, viewLink } from "./parts.js";
 import { iso, siteNow } from "./range.js";
 
@@ -26,7 +26,12 @@ const usageLink = (by, month, after) => `#/usage?${new URLSearchParams({ by, mon
 /** @type {(total: pb.Usage, stale: number) => Element[]} */
 const totalTiles = (total, stale) => [
   tile({ title: "GPU-hours", value: tenths.format(total.gpu_hours), note: "running jobs count up to now", stale }),
-  tile({ title: "Energy", value: energy(total.energy_j), note: "of the GPUs alone", stale }),
+  tile({
+    title: "Energy",
+    value: billed(total),
+    note: `of the GPUs alone${total.estimated_energy_j > 0 ? "; an estimate beside ballast" : ""}`,
+    stale,
+  }),
   tile({ title: "GPU-hours lost to caps", value: tenths.format(total.estimated_lost_to_caps_gpu_hours), note: "an estimate", stale }),
   tile({ title: "GPU-hours not measured", value: tenths.format(total.unmeasured_gpu_hours), note: "the energy leaves these out", stale }),
 ];
@@ -43,7 +48,7 @@ function usageTable({ rows: used }, by) {
     [heading, name],
     ["Use", (row) => meter(["draw", row.gpu_hours / most]), "wide"],
     ["GPU-hours", (row) => tenths.format(row.gpu_hours), "number labelled"],
-    ["Energy", (row) => energy(row.energy_j), "number labelled"],
+    ["Energy", (row) => billed(row), "number labelled"],
     ["Lost to caps", (row) => tenths.format(row.estimated_lost_to_caps_gpu_hours), "number labelled"],
     ["Not measured", (row) => tenths.format(row.unmeasured_gpu_hours), "number labelled"],
   ]);
@@ -52,7 +57,7 @@ function usageTable({ rows: used }, by) {
 /** What is said where privacy hides the other projects. @type {(total?: pb.Usage) => string} */
 const siteNote = (total) =>
   total
-    ? ` Only your projects are shown. The whole site used ${tenths.format(total.gpu_hours)} GPU-hours and ${energy(total.energy_j)}.`
+    ? ` Only your projects are shown. The whole site used ${tenths.format(total.gpu_hours)} GPU-hours and ${billed(total)}.`
     : "";
 
 /** @type {(query: URLSearchParams) => import("./main.js").Page} */
