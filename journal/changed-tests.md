@@ -284,3 +284,7 @@ This change to the check of the promises awaits an independent verdict.
 |---|---|---|
 | The check `3 budget` of `tools/promisecheck`, which `TestPromisesHoldThroughTheDeathOfEveryController` runs | Awaiting a verdict | It is stricter in one way and eased in another. Since new sites became private, each list that it summed held only one user's jobs, so the run now turns privacy off. With whole lists it met a start that promise 3 allows: an urgent job that takes the place of its victims under a cut. It now passes a start over the cap only if every newly started job is urgent, and the jobs need no more than they did at some time in the last 10 s. All of its planted faults are still caught, and `TestOnlyAnUrgentJobMayReplaceItsVictimAfterACut` bounds the exception. |
 | `TestACurtailmentIsNotSaidToBeMetBesideDeafCardsThatRest` and `TestNodesThatAreCutOffBeneathRacksKeepAGridsLimit` | Awaiting a verdict | Each was expected to fail, and must now pass on the same scenario. The first also counts a curtailment that is met by its readings, and bounds the draw from when it is met. |
+| `TestAFrozenMeterIsNotTakenForTheSitesDraw`, `TestAMeterThatReadsATenthKeepsAnUnsealedSitesSwing`, `TestALateNodeMovesTheDatesThoughTheControllerHasRestartedAgain` and `TestALongSaveThatCannotBeTracedGetsNoSecondSignal` | Awaiting a verdict | Each was expected to fail, and must now pass on the same trigger. |
+| `TestANodeNamesADamagedVersionOfTheMembership` | Awaiting a verdict | It was expected to fail. It now waits for the agent to name the damage, which takes 5 s, where it looked after 3 s. |
+| `TestAStoreBehindModbusOutlastsItsLeaderAndRestsWhenItIsCutOff` | Awaiting a verdict | It bore any number of lapses, and now bears 1 s of them in all. |
+| `TestStoreSearch` and `TestEveryCommandLeavesAnEventOrSaysWhyNot` | Awaiting a verdict | The search also fails if a leader refuses its honest meter. The other lists two new fields that go with another. |
