@@ -309,9 +309,7 @@ func (s *State) applyBatch(c *Command) {
 	for _, energy := range c.Energy {
 		s.addEnergy(energy)
 	}
-	for _, energy := range c.Estimated {
-		s.markEstimated(energy)
-	}
+	s.markEstimated(c.Estimated)
 	for _, closed := range c.ClosedMeters {
 		s.closeMeter(closed)
 	}

@@ -397,17 +397,19 @@ func (s *State) addEnergy(c Energy) {
 	s.users.Set(user.Name, user)
 }
 
-func (s *State) markEstimated(c Energy) {
-	job := s.Job(c.Job)
-	if job == nil || c.Joules <= 0 {
-		return
+func (s *State) markEstimated(energies []Energy) {
+	for _, c := range energies {
+		job := s.Job(c.Job)
+		if job == nil || c.Joules <= 0 {
+			continue
+		}
+		next := *job
+		next.EstimatedJoules += c.Joules
+		s.jobs.Set(job.ID, &next)
+		user := s.User(job.User)
+		user.EstimatedJoules += c.Joules
+		s.users.Set(user.Name, user)
 	}
-	next := *job
-	next.EstimatedJoules += c.Joules
-	s.jobs.Set(job.ID, &next)
-	user := s.User(job.User)
-	user.EstimatedJoules += c.Joules
-	s.users.Set(user.Name, user)
 }
 
 func (s *State) closeMeter(c ClosedMeter) {

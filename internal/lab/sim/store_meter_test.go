@@ -87,6 +87,13 @@ func TestAMeterThatIsOutByATenthIsRefused(t *testing.T) {
 	openbug.Expect(t, "a store's meter is believed within the nodes' own error", said != 0, "the leader gave %.0f W as %v", run.Power[1290].DrawW, said)
 }
 
+func TestARefusedMeterKeepsAnUnsealedSitesSwing(t *testing.T) {
+	t.Parallel()
+	run, _ := misread(t, unsealed+withStore(true), func(_, now site.Watts) site.Watts { return 2 * now })
+	got := run.Judge()
+	openbug.Expect(t, "a store whose meter is refused stops at once", !got.Held(), "the feed swung by %.0f W", got.SwingW)
+}
+
 // A new leader knows nothing of the last one's refusal.
 func TestANewLeaderDoesNotShowAMeterThatWasRefused(t *testing.T) {
 	t.Parallel()
