@@ -278,7 +278,7 @@ These changed when [a dead node's term began to count from its death](where-a-re
 | `TestAJobWithSparesWaitsUntilItsWitnessesHaveRefusedForATerm` | Awaiting a verdict | Its limits stand. Its restarted witnesses claimed to have run for a minute with no call, which now rightly ends the task. They start at the restart. |
 | `witnesses.pml` and `handover.pml` | Awaiting a verdict | They follow the new protocol, with the same invariant. All their planted bugs are still caught, and so are four more. |
 
-This change to the check of the promises awaits an independent verdict.
+These changes await an independent verdict.
 
 | test | verdict | reason |
 |---|---|---|
