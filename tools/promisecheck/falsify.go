@@ -104,8 +104,10 @@ var lies = map[string]func(*record){
 	"restarts": func(r *record) { each(r.Stints, func(s *stint) { s.Node += s.Attempt - 1 }) },
 	"recovery": func(r *record) {
 		each(r.Stints, func(s *stint) {
-			if slices.ContainsFunc(r.Silences, func(quiet silence) bool { return quiet.overlaps(span{s.From, s.From}) }) {
-				s.From += time.Hour
+			for _, quiet := range r.Silences {
+				if quiet.overlaps(span{s.From, s.From}) {
+					s.From = quiet.Until + 1
+				}
 			}
 		})
 	},
