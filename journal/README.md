@@ -239,6 +239,7 @@ Each entry records one design decision: the problem, every option that was tried
 | [What the fixes since 11724a18 cost](what-the-last-fixes-cost.md) | Yes. |
 | [Figures of earlier commits](figures-of-earlier-commits.md) | It keeps what left the results pages when they were measured again. |
 | [The record at 710191cf](the-record-at-710191cf.md) | Yes. The bugs under P45 and P141 have been mended since. |
+| [The record at 496e398e](the-record-at-496e398e.md) | Yes. |
 | [Fixes that were built and set aside](fixes-that-await-their-tests.md) | Yes. |
 | [The tests that the fixes since 18f9e967 eased](changed-tests.md) | Yes. |
 | [Four proofs stood, and eighteen did not](limits-under-challenge.md) | Yes. |
