@@ -56,9 +56,7 @@ function usageTable({ rows: used }, by) {
 
 /** What is said where privacy hides the other projects. @type {(total?: pb.Usage) => string} */
 const siteNote = (total) =>
-  total
-    ? ` Only your projects are shown. The whole site used ${tenths.format(total.gpu_hours)} GPU-hours and ${billed(total)}.`
-    : "";
+  total ? ` Only your projects are shown. The whole site used ${tenths.format(total.gpu_hours)} GPU-hours and ${billed(total)}.` : "";
 
 /** @type {(query: URLSearchParams) => import("./main.js").Page} */
 export function usagePage(query) {
