@@ -46,7 +46,7 @@ The other scenes are `power`, `standing`, `corridor` and `teams`. A seed gives t
 | Only a job's user may enter it. No other user may cancel, signal or requeue it, or read its output. | Other users tried each, and an operator tried to enter. | 1,095 tries | 0 |
 | A revoked token changes nothing, and its shell ends. | Each token was used before and after. 93 shells were open at the time. | 520 changes | 0 |
 
-Fourteen earlier runs, on the code from 5d95604c to 7ae15fd7, had 277 faults and 39,486 acknowledged jobs. They showed 13 lapses and the alarms that are listed below, and nothing else. Three of those lapses came when the processors were not being watched. They had four more restarts beside a silent node, and 42 more times that a job with witnesses outlasted a long outage.
+Fourteen earlier runs, on the code from 5d95604c to 7ae15fd7, had 277 faults and 39,486 acknowledged jobs. They showed 13 lapses and the alarms that are listed below, and nothing else. Three of those lapses came when the processors were not being watched. They had four more restarts beside a silent node, and 42 more times that a job with witnesses outlasted a long outage. Five first trials are not counted. Four of them filled the cores, lapsed 57 leases, and could not yet read where tasks ran.
 
 Two of the twelve runs were aimed at [the new count of a dead node's term](where-a-restarts-time-goes.md), with nodes that kept only their reads or half of their witnesses. A job restarted during the silence 8 times, and the next attempt began at least 2.5 s after the silent task's last sign of life.
 
@@ -80,4 +80,5 @@ In one run a node drew 1,973 W over its allocation for 20 ms after its lease had
 - **That check lacked a rule of promise 3.** Twice it flagged urgent jobs that had replaced their victims under a cut: 16 accelerators for 17, and 10 for 11. It now allows that, which [awaits a verdict](changed-tests.md).
 - **Controllers that are cut from each other are no outage for an allocator** that still hears them all. Leases went on, and the grants fitted. That fault now cuts the allocators off too.
 - **A job that ended between its notice and its SIGTERM** was taken for one that was stopped with no cause.
+- **A frozen controller died of SIGHUP** in one of the earlier runs, as the shell that had started the tool exited.
 - **Cutting a node off wholly hardly tests the witnesses,** since its tasks then end themselves. The faults that leave it its witnesses or its reads were added for that reason.
