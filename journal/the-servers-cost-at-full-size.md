@@ -49,7 +49,7 @@ The last row shows no gain above the noise. It stays because the live profile ha
 
 Two changes move a standing site's timing. A feeder's load reaches the other servers up to 75 ms after its survey, and a change to another feeder's page reaches a resting feeder's sums up to 25 ms later. The loads still leave together, since a message in each round would add 600 datagrams a second to each allocator.
 
-All 1,585 digests were the same after the first nine changes, which are all but the witnesses, the heard nodes and the used accelerators. The shorter search is exact only if no group's part of a sum falls as the level rises. A build that ran both searches, and stopped at any difference, passed the corridor's tests and the standing tests of the simulator and of the fault search.
+All 1,585 digests were the same after the first nine changes, which are all but the witnesses, the heard nodes and the used accelerators. For those three, the 637 digests of the fault searches and of two scenarios were compared, and were the same. The shorter search is exact only if no group's part of a sum falls as the level rises. A build that ran both searches, and stopped at any difference, passed the corridor's tests and the standing tests of the simulator and of the fault search.
 
 ## Wrong guesses
 
