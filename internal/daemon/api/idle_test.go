@@ -18,3 +18,15 @@ func TestAnOrderThatRestsOnIdleNodesStatedDrawIsMet(t *testing.T) {
 		return must(operator.ListCurtailments(t.Context(), &pb.ListCurtailmentsRequest{})).GetCurtailments()[0].GetMet()
 	})
 }
+
+// The job has computed, and has stalled by the time of the order. Its eight accelerators could each add 1.4 kW.
+func TestAnOrderGivesTheWattsOfTheRestingAcceleratorsThatItWaitsFor(t *testing.T) {
+	operator := apitest.StartScenario(t, `{"duration_s": 3600,
+		"site": {"cap_w": 20000, "swing_w": 1000000, "swing_seal": "off", "nodes": 1, "accelerators_per_node": 8},
+		"jobs": [{"name": "a", "count": 1, "accelerators": 8, "period_s": 1, "exchange_w": 500}],
+		"events": [{"at_s": 15, "do": "stall", "for_s": 3000}]}`, 1).Client(auth.Founder)
+	got := must(operator.Curtail(t.Context(), &pb.CurtailRequest{CapW: 8000})).GetCurtailments()[0]
+	if got.GetMet() || got.GetUntestedW() != 11_200 {
+		t.Errorf("the answer is %v", got)
+	}
+}
