@@ -213,6 +213,7 @@ Each entry records one design decision: the problem, every option that was tried
 | [What a sealed feeder no longer does, and a cheaper lab](a-sealed-feeder-does-less.md) | Yes. |
 | [Standing nodes](standing-nodes.md) | Yes, on sealed sites of 4,000 nodes or more. Allocations by jobs are not built. |
 | [What the servers cost at 125,000 nodes](the-servers-cost-at-full-size.md) | Yes. An allocator is still far from 40,000 nodes a core. |
+| [Backing off on a standing site](backing-off.md) | Yes. |
 | [Tallies in place of scans, in the leader and the state](running-tallies.md) | Yes. |
 | [What the lab lacked for the full site](rehearsing-the-full-site.md) | Yes. |
 | [The full site on one machine, and stalls that were seen once](the-full-site-on-one-machine.md) | Yes. |

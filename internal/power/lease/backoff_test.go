@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -58,5 +59,22 @@ func TestAStandingNodeRepeatsItsNewsEverMoreSlowly(t *testing.T) {
 	}
 	if asks > 12 {
 		t.Errorf("it asks %d times before its leave ends", asks)
+	}
+}
+
+func TestANodeAsksAStandbyThatAnswersWithEachRepeat(t *testing.T) {
+	n := newRestingNode()
+	for !n.Standing(n.now) {
+		n.answer(n.asks(), Steady, Heartbeat)
+	}
+	route := Route{Epoch: 1, Primary: n.route.Primary, Standby: Incarnation{ID: 2, Boot: 1}, Up: true, Strain: Slow}
+	n.route = route
+	n.asks()
+	for range 8 {
+		ask := n.asks()
+		if !slices.Contains(n.to, route.Standby.ID) {
+			t.Fatalf("ask %d goes to %v", ask.Serial.Seq, n.to)
+		}
+		n.Receive(n.now, route.Standby.ID, &Grant{Serial: ask.Serial, Sent: ask.Sent, Boot: 1, Oldest: 1, For: Term, Rests: true, Route: route})
 	}
 }
