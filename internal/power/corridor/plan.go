@@ -264,7 +264,10 @@ func (p *planner) survey(now mono.Time, k *Keeper) (share, frozen site.Watts) {
 			}
 			j.need, j.low = max(j.need, group.Need), min(j.low, group.Low)
 			if !group.Open {
-				j.start += site.Watts(group.Slots.Count()) * group.opening(m.report.Firm, m.Hardware)
+				// The ledger already has an order that is on its way, and a giant's ranks would otherwise seem not to fit.
+				if !m.pending || !slices.Contains(p.bridged, group.Job) {
+					j.start += site.Watts(group.Slots.Count()) * group.opening(m.report.Firm, m.Hardware)
+				}
 				j.waits = true
 			}
 			if !group.Fresh {
@@ -350,6 +353,9 @@ func (p *planner) spend(k *Keeper, width, toRise site.Watts) {
 
 	if !k.opened {
 		p.upTo, p.protectedUpTo = 0, 0
+	}
+	if p.giantOpens() {
+		p.upTo = 0
 	}
 
 	for i := range p.items {

@@ -27,6 +27,12 @@ func (p *planner) roomToRestart() site.Watts {
 	})
 }
 
+// giantOpens reports whether a bridged giant waits for some of its accelerators. No limit rises meanwhile, because its nodes
+// call between two plans, and the first would take a rise that no plan had counted out of the room for the last.
+func (p *planner) giantOpens() bool {
+	return slices.ContainsFunc(p.bridged, func(id site.JobID) bool { return p.jobs[id] != nil && p.jobs[id].waits })
+}
+
 // noteJobs records which job each of the node's accelerators has, if it has any.
 func (m *member) noteJobs() {
 	if len(m.lastJobs) != m.Hardware.Accelerators {
