@@ -68,8 +68,8 @@ An independent tester (a model) traced that wait in the ledger. In the 8 s betwe
 ## What is left
 
 - A spare keeps no watts under named limits, or from Slurm's and Kueue's jobs.
-- A gang of 4,096 nodes restarts 0.6 s after a crash and 12.5 s after a death, in simulation. No live gang of that size has been restarted.
-- We aimed to be twice as quick as Slurm. [A real `torchrun` job](../docs/results/failures.md#a-real-jobs-restarts-beside-slurm) meets that against a requeue after a crash. It misses it after a death, at 13 s against 21 s, and a loop of `srun` in one allocation is about as quick as splay after both. Of the 13 s, two terms of 5 s pass one after the other: one lets an agent restart, and one ends the task. They could overlap if the leader stopped the task's reads and dismissed its panel at the first 2 s of silence, and took that back if the node called in time. That would come to about 10 s. It is not built, since the model rests on a task that is given up staying so.
+- A gang of 4,096 nodes restarts 0.6 s after a crash and 12.5 s after a death, in simulation. [A live one](where-a-restarts-time-goes.md) has been restarted since.
+- We aimed to be twice as quick as Slurm. [A real `torchrun` job](../docs/results/failures.md#a-real-jobs-restarts-beside-slurm) meets that against a requeue after a crash. It misses it after a death, at 13 s against 21 s, and a loop of `srun` in one allocation is about as quick as splay after both. Of the 13 s, two terms of 5 s pass one after the other: one lets an agent restart, and one ends the task. They could overlap if the leader stopped the task's reads and dismissed its panel at the first 2 s of silence, and took that back if the node called in time. That would come to about 10 s. It is not built, since the model rests on a task that is given up staying so. [Another way](where-a-restarts-time-goes.md) has been built since.
 
 ## How it is checked
 

@@ -74,6 +74,8 @@ On real processes with simulated accelerators, the next attempt began 18.7 s aft
 
 Of the 13.7 s, 5 s let an agent restart, 5 s are the term, and 2 s let killed processes die. A shorter term would gain twice its cut, and would kill a giant whenever one of its 32,768 agents was held up for three quarters of it.
 
+**Since then.** [The term counts from the death](where-a-restarts-time-goes.md), and the next attempt begins as the span ends.
+
 On a site of 125,000, listing the candidates takes 17 ms, and is done at most once a second. Choosing a giant's 128 panels takes 39 ms, and one job's 0.1 ms.
 
 ## How it is checked
