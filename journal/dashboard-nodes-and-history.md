@@ -26,7 +26,7 @@ The report is a download. Its inline styles would need a looser policy than the 
 
 ## What it costs
 
-[The results](../docs/results/scale.md#the-dashboard) have the present figures. The first run missed the target of 2 s twice, and the causes that we mended were both in the page:
+[Another entry](figures-of-earlier-commits.md#the-dashboard) has the last figures. The first run missed the target of 2 s twice, and the causes that we mended were both in the page:
 
 | page | first run | change | second run |
 |---|---|---|---|

@@ -8,18 +8,22 @@ No simulated scenario broke a promise under splay with a power floor in hardware
 
 | figure | before | at 5d95604c | cause |
 |---|---|---|---|
-| `twins-locked`: ballast | 0.42% | 1.07%, and 1.06% on the old seed | The code. It was not traced. |
-| `many-small`: swing after allowances | 1.41 U | 2.84 U | Not traced. |
+| `twins-locked`: ballast | 0.42% | 1.07%, and 1.06% on the old seed | Commit f0f77e33, which keeps the fill until jobs in step have started. Its parent burns 0.42%. |
+| `many-small`: swing after allowances | 1.41 U | 2.84 U, and 2.88 on the old seed | The same commit. The minute of the cut swings by 1.65 MW at its parent, and 1.86 MW at it. |
 | `two-giants-rough-store`: goodput | 0.946 | 0.934 | The seed. It still scores 0.946 on seed 1. |
 | A sharing filler on `dominant`: goodput; ballast; swing | 0.825; 14%; 1.35 MW | 0.761; 21%; 0.91 MW | Not traced. The old figures were of 0.5.0. |
 | A rated site's time over its cap | "about half" | 0.1% on `rough-surge` | Not traced. |
-| Lapses at 150% of the servers' capacity | 835 | 8,168 | Not traced. |
-| The longest steady turn, on 125,000 nodes; on 250,000 | 21 ms; 7 ms | 64 ms; 98 ms | Not traced. |
+| Lapses at 150% of the servers' capacity | 835 | 8,168 | Not traced. Each is of one run. |
+| The longest steady turn, on 125,000 nodes; on 250,000 | 21 ms; 7 ms | 64 to 83 ms; 98 to 121 ms | The code, though no commit was found. Side by side on three cores of a quieter machine, the smaller site took 15, 16 and 30 ms under 0.5.0, and 50, 48 and 39 ms at 5d95604c. |
 | A controller's memory at 125,000 nodes | 3.7 GB | 4.6 GB | Not traced. Each is of one run. |
+| Elections while two controllers catch up on a month of history | none | 12 | Not traced. Each is of one run. |
+| Generated sites: mean ballast | 0.20% | 0.39% | Not traced. There were 96 sites, from seed 970001, where there had been 1,000. |
 | Submissions a second | 6,900 to 10,700 | 5,400 to 6,400 | These had 8 cores, and the old ones 32. |
 | Placing a gang of 16,384 nodes and taking its claims | 0.15 s | 0.31 s | Not traced. This was one run on two cores. |
 
-The timings had cores of their own on a machine of 32, whose load average was 40 to 110. A compiler also shared those cores during the later ones, which are the history's and the dashboard's. So a timing that has doubled is a reason to look, and no proof. `halvard` took 395 s of processor time there beside seven other simulations, which cannot be set beside the idle figure below.
+The timings had cores of their own on a machine of 32, whose load average was 40 to 110. A compiler also shared those cores during the later ones, which include the month of history. So a timing that has doubled is a reason to look, and no proof. `halvard` took 395 s of processor time there beside seven other simulations, which cannot be set beside the idle figure below.
+
+I first took the swing of `many-small` for the new seed's doing, and the old seed showed that it was not. The commit was a fix of the swing after a stall, and it left that site 4% under its limit.
 
 The referee disagreed with splay's verdict on one of splay's runs. It found ballast on `two-kinds`, whose first kind of accelerator takes none, because it does not read a scenario's other kinds.
 
@@ -312,3 +316,9 @@ splay plan free/*.csv --trial 1472W='first/*.csv' --trial 1346W='second/*.csv' -
 This was recorded at 581b4101.
 
 A gain of a half is the best with fresh telemetry. With a gain of a tenth, `twins-lag` swings by only about 4 MW.
+
+### A brief excursion in the history
+
+This was recorded at a6284eca.
+
+An excursion of 0.15 s, from resetting the limits only once, was found too, and read 7% low.
