@@ -270,21 +270,32 @@ An independent checker (a model) set this page against every test that has gone 
 | `TestAnIdleNodeThatHasLentItsFloorDrawsAsAnIdleOneAsItsSiteStarts` (3860c263) | Stricter | It was expected to fail, and must now pass on the same seed. |
 | `TestEveryAlertHasItsAdvice` and `TestTheManualSaysWhichAlertsPage` (797856cd) | As strict | They read the advice on the page to which it has moved, with the same assertions. |
 
-These changed when [a dead node's term began to count from its death](where-a-restarts-time-goes.md).
+These changed when [a dead node's term began to count from its death](where-a-restarts-time-goes.md). An independent tester (a model) gave the verdicts from here on, by reading unless a run is named. In the next two tables, each reason begins with the author's account.
 
 | test | verdict | reason |
 |---|---|---|
-| `TestAJobThatAsksIsQueuedAgainOnceItsTaskHasTimedOut` | Awaiting a verdict | Its limits stand. Its silent node now reads at a follower until the job is stopping, since the wait of a whole term from then is owed only to a node that does. A new test has the node that does not. |
-| `TestAJobWithSparesWaitsUntilItsWitnessesHaveRefusedForATerm` | Awaiting a verdict | Its limits stand. Its restarted witnesses claimed to have run for a minute with no call, which now rightly ends the task. They start at the restart. |
-| `witnesses.pml` and `handover.pml` | Awaiting a verdict | They follow the new protocol, with the same invariant. All their planted bugs are still caught, and so are four more. |
+| `TestAJobThatAsksIsQueuedAgainOnceItsTaskHasTimedOut` | Eased and warranted | Its limits stand. Its silent node now reads at a follower until the job is stopping, since the wait of a whole term from then is owed only to a node that does. A new test has the node that does not. It no longer demands that wait of a node that has made no read, which is what the change set out to save. In a run it caught `requeue-before-the-timeout` and `followers-read-goes-unnoted`. |
+| `TestAJobWithSparesWaitsUntilItsWitnessesHaveRefusedForATerm` | As strict | Its limits stand. Its restarted witnesses claimed to have run for a minute with no call, which now rightly ends the task. They start at the restart. A real witness counts from its own start, so the old ones told a lie that the product does not. |
+| `witnesses.pml` and `handover.pml` | As strict | They follow the new protocol, with the same invariant. All their planted bugs are still caught, and so are four more. In a run both held, and all 22 of their planted bugs were caught. |
 
-These changes await an independent verdict.
+These changed with the fixes that followed.
 
 | test | verdict | reason |
 |---|---|---|
-| The check `3 budget` of `tools/promisecheck`, which `TestPromisesHoldThroughTheDeathOfEveryController` runs | Awaiting a verdict | It is stricter in one way and eased in another. Since new sites became private, each list that it summed held only one user's jobs, so the run now turns privacy off. With whole lists it met a start that promise 3 allows: an urgent job that takes the place of its victims under a cut. It now passes a start over the cap only if every newly started job is urgent, and the jobs need no more than they did at some time in the last 10 s. All of its planted faults are still caught, and `TestOnlyAnUrgentJobMayReplaceItsVictimAfterACut` bounds the exception. |
-| `TestACurtailmentIsNotSaidToBeMetBesideDeafCardsThatRest` and `TestNodesThatAreCutOffBeneathRacksKeepAGridsLimit` | Awaiting a verdict | Each was expected to fail, and must now pass on the same scenario. The first also counts a curtailment that is met by its readings, and bounds the draw from when it is met. |
-| `TestAFrozenMeterIsNotTakenForTheSitesDraw`, `TestAMeterThatReadsATenthKeepsAnUnsealedSitesSwing`, `TestALateNodeMovesTheDatesThoughTheControllerHasRestartedAgain` and `TestALongSaveThatCannotBeTracedGetsNoSecondSignal` | Awaiting a verdict | Each was expected to fail, and must now pass on the same trigger. |
-| `TestANodeNamesADamagedVersionOfTheMembership` | Awaiting a verdict | It was expected to fail. It now waits for the agent to name the damage, which takes 5 s, where it looked after 3 s. |
-| `TestAStoreBehindModbusOutlastsItsLeaderAndRestsWhenItIsCutOff` | Awaiting a verdict | It bore any number of lapses, and now bears 1 s of them in all. |
-| `TestStoreSearch` and `TestEveryCommandLeavesAnEventOrSaysWhyNot` | Awaiting a verdict | The search also fails if a leader refuses its honest meter. The other lists two new fields that go with another. |
+| The check `3 budget` of `tools/promisecheck`, which `TestPromisesHoldThroughTheDeathOfEveryController` runs | Stricter on the whole; its exception is eased and warranted | It is stricter in one way and eased in another. Since new sites became private, each list that it summed held only one user's jobs, so the run now turns privacy off. With whole lists it met a start that promise 3 allows: an urgent job that takes the place of its victims under a cut. It now passes a start over the cap only if every newly started job is urgent, and the jobs need no more than they did at some time in the last 10 s. All of its planted faults are still caught, and `TestOnlyAnUrgentJobMayReplaceItsVictimAfterACut` bounds the exception. The exception is wider than the promise, since it does not ask that any job was preempted. An urgent job that took the place of one that had just ended by itself would pass. |
+| `TestACurtailmentIsNotSaidToBeMetBesideDeafCardsThatRest` and `TestNodesThatAreCutOffBeneathRacksKeepAGridsLimit` | Stricter | Each was expected to fail, and must now pass on the same scenario. The first also counts a curtailment that is met by its readings, and bounds the draw from when it is met. Both passed in a run. The first now fails on either half of the old bug. |
+| `TestAFrozenMeterIsNotTakenForTheSitesDraw`, `TestAMeterThatReadsATenthKeepsAnUnsealedSitesSwing`, `TestALateNodeMovesTheDatesThoughTheControllerHasRestartedAgain` and `TestALongSaveThatCannotBeTracedGetsNoSecondSignal` | Stricter | Each was expected to fail, and must now pass on the same trigger. Their triggers and limits are the same, and all four passed in a run. |
+| `TestANodeNamesADamagedVersionOfTheMembership` | Stricter | It was expected to fail. It now waits for the agent to name the damage, which takes 5 s, where it looked after 3 s. The old test could not fail on the bug. This one allows a minute, so it does not hold the agent to the 5 s. |
+| `TestAStoreBehindModbusOutlastsItsLeaderAndRestsWhenItIsCutOff` | Stricter | It bore any number of lapses, and now bears 1 s of them in all. The record gives the lapses as one sum, and a breach in any other words fails the test. |
+| `TestStoreSearch` and `TestEveryCommandLeavesAnEventOrSaysWhyNot` | The first is stricter, and the second as strict | The search also fails if a leader refuses its honest meter. The other lists two new fields that go with another. The search looks at the leader once a second, and draws nothing more at random. |
+
+The same tester found these other changes among the same commits.
+
+| test | verdict | reason |
+|---|---|---|
+| `TestCardsThatGoDeafInARampAreFoundBeforeItIsSaidToBeMet` | Stricter | It also counts a curtailment that is met by its readings, and passed in a run. |
+| `TestAgentsThatDieInARampKeepAGridsLimit` | As strict | Only the name of the bug that it expects has changed. |
+| `TestEachQuestionOfACap` | Stricter | It asks one more question, and the other answers stand. |
+| The witnesses' searches in `internal/cluster/vouch`, and `TestAnAnswerThatComesLateShowsNoLongerRefusal` | As strict | They name the node that asks, with the same seeds and limits. A new search has the node fall silent before the dismissal. |
+| The planted bugs `requeue-before-the-timeout`, `terms-need-not-meet`, `clock-step-moves-no-token`, `stack-local-read` and `vacant-burns-without-floor` | As strict | They follow code that has moved, and name the same tests. All five were caught in a run. |
+| The checks `1 lapses` and `1 floor` of `tools/promisecheck` | As strict | A breach now says whether the processors were saturated, and is still a breach. |
