@@ -107,3 +107,13 @@ func (a *Agent) mistaken(now mono.Time) (watts site.Watts) {
 	}
 	return watts
 }
+
+// overlooked returns the sum of sense.Task.Overlooked over the node's tasks.
+func (a *Agent) overlooked() (watts site.Watts) {
+	for i := range a.tasks {
+		if t := &a.tasks[i]; !t.ended {
+			watts += site.Watts(t.cards.Overlooked)
+		}
+	}
+	return watts
+}

@@ -133,7 +133,7 @@ func (a *Agent) closeMeters(now mono.Time) {
 	for i := range a.tasks {
 		t := &a.tasks[i]
 		if !t.meter.stopped && !slices.ContainsFunc(a.assigned.Tasks, func(next wire.Task) bool { return next.Job == t.Job && next.Attempt == t.Attempt }) {
-			a.countEnergy(now, t, t.cards.Measured)
+			a.countEnergy(now, t, t.cards.Own)
 			a.closed = append(a.closed, closedMeter{Meter: a.count(t)})
 		}
 	}

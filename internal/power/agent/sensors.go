@@ -79,7 +79,7 @@ func (t *task) drawn() float64 { return float64(t.Slots.Count())*t.cards.Watts +
 
 // ballast returns the part of one accelerator's last reading that is likely to be ballast.
 func (t *task) ballast() float64 {
-	return (t.cards.Burnt - t.cards.Mistaken) / float64(max(t.cards.Believed, 1))
+	return (t.cards.Burnt - t.cards.Mistaken - t.cards.Overlooked) / float64(max(t.cards.Believed, 1))
 }
 
 // read reads the task's accelerators, and learns what it can from them.
@@ -88,12 +88,15 @@ func (a *Agent) read(now mono.Time, t *task) {
 	// t.written must be when t.limit was ordered: a.usual is timed from it.
 	limits := sense.Limits{Job: t.limit, Ordered: t.written, Cards: a.order.Limits, Replaced: t.replaced, Quiet: t.rhythm.Quiet()}
 	if now < a.burner.active {
-		limits.Ballast = sense.Ballast{Least: a.burner.shown, Likely: a.likelyLeasts(now), Rest: float64(t.naturalRest), Computing: t.computingDraw, Awaiting: t.standing && !t.overdue, Working: now < t.worksUntil}
+		limits.Ballast = sense.Ballast{
+			Least: a.burner.shown, Likely: a.likelyLeasts(now), Rest: float64(t.naturalRest), Computing: t.computingDraw,
+			Awaiting: t.standing && !t.overdue, Working: now < t.worksUntil, Sealed: a.sealed(),
+		}
 	}
 	if t.veiled {
 		limits.Ballast.Rest = float64(a.hw.Idle)
 	}
-	before, wasBlind, measured := t.drawn(), t.blind(), t.cards.Measured
+	before, wasBlind, measured := t.drawn(), t.blind(), t.cards.Own
 	ballast := t.ballast()
 	sample, fresh := t.cards.Read(now, s.cards, a.ports, t.Slots, limits)
 	a.timeLeasts(now, t)
@@ -140,7 +143,7 @@ func (a *Agent) read(now mono.Time, t *task) {
 	t.recent.add(now, site.Watts(t.drawn()/float64(max(t.Slots.Count(), 1))))
 	// An edge lies anywhere between two readings. They are closer at some edges than at others,
 	// so counting the whole interval at the later one would lengthen one phase at the other's cost.
-	mean := t.cards.Measured
+	mean := t.cards.Own
 	if measured > 0 && !wasBlind {
 		mean = (measured + mean) / 2
 	}

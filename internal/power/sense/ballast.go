@@ -1,6 +1,8 @@
 package sense
 
 import (
+	"math"
+
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 )
@@ -20,6 +22,10 @@ type Ballast struct {
 	Awaiting bool
 	// Working says that the reading is of a time before the compute phase can have ended, so that a low one is a dip.
 	Working bool
+	// Sealed says that a corridor sets the least draws, so the witness burns as much as the other cards and may show nothing.
+	// A task's cards compute together, but a limit holds back only the one that needs the most watts. So all of the
+	// readings are likely the job's own while any card is throttled, or while together they are over their least draws.
+	Sealed bool
 }
 
 // Likely is a least draw that a reading is likely to show, if it was taken no sooner than From.
@@ -78,6 +84,22 @@ func (b *Ballast) likelyOwn(slot int, c *card, own, limit float64, hw *site.Hard
 		}
 	}
 	return watts
+}
+
+// overLeasts reports whether the task's cards together read more than their least draws and the job's rest explain.
+// The errors of several sensors partly cancel, so this shows work that no single reading does.
+func (t *Task) overLeasts(n *Node, b *Ballast) bool {
+	var drawn, explained, believed float64
+	for i := range t.members {
+		slot := t.members[i].slot
+		if c := &n.cards[slot]; c.believed() {
+			drawn += c.watts
+			explained += max(b.Least[slot], b.Rest)
+			believed++
+		}
+	}
+	margin := max(usualGain, (Distinct(1, n.hw)-1)/math.Sqrt(max(believed, 1)))
+	return drawn > explained*(1+margin)
 }
 
 // opened is the draw at which a job has been seen at work while its start is awaited, or 0. A compute phase can open with a dip

@@ -21,6 +21,10 @@ type Task struct {
 	Burnt float64
 	// Mistaken is the part of Burnt that is more likely the job's own draw.
 	Mistaken float64
+	// Overlooked is the further part of Burnt that only the cards together show to be the job's: see Ballast.Sealed.
+	Overlooked float64
+	// Own is Measured with Overlooked in it. It is what the job is shown to draw, and is billed for.
+	Own float64
 	// Throttled is as in the latest [Sample].
 	Throttled bool
 	// Believed counts the cards whose readings are believed.
@@ -158,9 +162,14 @@ func (t *Task) poll(now mono.Time, gap time.Duration, n *Node, sensors device.Se
 		n.blame(now, m.slot)
 		throttled = throttled || c.throttled()
 	}
+	t.Overlooked = 0
+	if limits.Ballast.Sealed && (throttled || t.overLeasts(n, &limits.Ballast)) {
+		t.Overlooked = t.Burnt - t.Mistaken
+	}
 	t.Watts, t.Blind = (measured+assumed)/float64(len(t.members)), believed == 0
 	if t.Believed = believed; !t.Blind {
 		t.Measured = (measured + t.Mistaken) / float64(believed)
+		t.Own = t.Measured + t.Overlooked/float64(believed)
 		n.flag.weigh()
 	}
 	if stale > 0 {
