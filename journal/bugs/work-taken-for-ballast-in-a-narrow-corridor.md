@@ -29,6 +29,8 @@ The error that is left for a working job of one node has the other sign. A card 
 - The first version put the correction into `Mistaken`. The node's reported draw is the sum of its jobs' draws and its ballast, each rounded, so it moved by a few watts and changed the records' digests. `Overlooked` is kept out of that sum.
 - A gang has one flagged card among all its nodes, so its other nodes have no evidence at all. We tried having such a node assume that the job computes for three quarters of the time. For working gangs that gave 18.3 kW against a true 19.3 kW, where the product gives 70 kW. For stalled gangs it gave 15.5 kW against a true 62.2 kW. That bills a stalled job for ballast, and hides the burning just when the operator needs to see it, so it was dropped.
 
+**The records.** Six simulated runs kept every byte of their records, three published scenarios among them. A seventh, of 108 standing nodes, kept all but `leader_expected_w`, which moved by under 1% for a minute. We did not trace that. The likely route is that the leader compares a gang's meters before it stores the gang's measured need, so a truer meter can change what is stored.
+
 **Still open.**
 
 - A gang's work is taken for ballast while the corridor is narrower than about a tenth of the limit. That is most of the live run's error. The flagged node knows when the gang computes, so the remedy is for each meter to carry the energy that it could not attribute and the time that it saw work, and for the leader to join the ranks as it does for hangs. That needs new fields on the wire, and was not tried.
