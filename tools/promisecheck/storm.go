@@ -315,7 +315,13 @@ func (r *run) timed(step func()) span {
 
 // outage records that no majority of the controllers can reach each other throughout a step.
 func (s *storm) outage(step func()) {
-	f := fault{s.timed(step), s.what, noNode, true}
+	// The end of the load cuts a step short. Leases would then lapse only after the outage had been recorded as over.
+	whole := func() {
+		least := time.After(time.Second)
+		step()
+		<-least
+	}
+	f := fault{s.timed(whole), s.what, noNode, true}
 	s.note(func() { s.Faults = append(s.Faults, f) })
 }
 
