@@ -611,9 +611,11 @@
 - [A blip ended with allocations of nothing](a-blip-ended-with-allocations-of-nothing.md)
 - [Beside a silent node a borrower was never queued again](a-borrower-beside-a-silent-node.md)
 - [A broken swing was excused, and a grid's limit switched 3 U off](a-broken-swing-was-excused.md)
+- [A curtailment was said to be met beside deaf cards that rest](a-curtailment-is-met-beside-deaf-cards.md)
 - [A curtailment was accepted, and missed](a-curtailment-was-accepted-and-missed.md)
 - [Open: a cut after a drain takes too much ballast](a-cut-after-a-drain-takes-too-much-ballast.md)
 - [A dead agent's ballast burnt without end](a-dead-agents-ballast-burnt-without-end.md)
+- [A deaf card's watts were lent while it rested](a-deaf-cards-watts-were-lent-while-it-rested.md)
 - [A deep dip in the compute phase was taken for the exchange](a-deep-dip-was-taken-for-the-exchange.md)
 - [A dip of all the feeders seemed to cancel](a-dip-of-all-feeders-seemed-to-cancel.md)
 - [A job that started on another's watts ran under the least level](a-job-ran-at-its-floor-on-anothers-watts.md)
@@ -629,6 +631,7 @@
 - [A ramp took a newcomer's floor at once](a-ramp-took-a-newcomers-floor-at-once.md)
 - [A restart took a newcomer's floor at once](a-restart-took-a-newcomers-floor-at-once.md)
 - [A sweep that resumes in step still falls through its fill](a-resumed-sweep-falls-through-its-fill.md)
+- [A returning node lost its least draws beneath a rack](a-returning-node-lost-its-least-draws-beneath-a-rack.md)
 - [A sealed rack's ramp slowed protected jobs](a-sealed-racks-ramp-slowed-protected-jobs.md)
 - [A sealed site confirmed a cut with no card tested](a-sealed-site-confirmed-a-cut-with-no-card-tested.md)
 - [A sealed site returned from its outage cap at once](a-sealed-site-returned-from-its-outage-cap-at-once.md)
@@ -637,6 +640,7 @@
 - [A store's last order outlived a cut, and its meter was always believed](a-stores-last-order-and-its-meter.md)
 - [A wiring lowered a sealed site's ceilings at once](a-wiring-lowered-sealed-ceilings-at-once.md)
 - [A young lender's restart stopped a borrower](a-young-lenders-restart-stopped-a-borrower.md)
+- [Agents that die in a ramp pass a grid's limit](agents-that-die-in-a-ramp-pass-a-grids-limit.md)
 - [An agent's restart stopped a borrower on another node](an-agents-restart-stopped-a-borrower.md)
 - [An overload in bursts lapsed leases again and again](an-overload-in-bursts-lapsed-leases.md)
 - [An overload took a sealed site's allocations](an-overload-took-a-sealed-sites-allocations.md)
@@ -690,6 +694,7 @@
 - [Least draws rested on leases after a protected job's start or end](least-draws-rested-on-leases.md)
 - [After a long stall, the jobs resumed in one step](long-stall.md)
 - [Named limits and floors did not wait for resting cards](named-limits-and-floors-beside-resting-cards.md)
+- [One late server held up the restart of every job](one-late-server-held-up-every-restart.md)
 - [One node unsealed a whole site](one-node-unsealed-a-whole-site.md)
 - [One job that swings by six budgets sometimes passes the budget](one-wide-job-passes-a-tight-budget.md)
 - [The onset of a stall was underestimated for jobs with brief rests](onset-of-unseen-rests.md)
@@ -720,6 +725,7 @@
 - [A run's verdict called a right refusal a broken promise](verdict-blind-to-watts.md)
 - [The verdict called a broken swing "held"](verdict-excused-too-much.md)
 - [What the waits for stalled cards and for room broke](what-the-waits-for-stalled-cards-broke.md)
+- [A job's work was taken for ballast in a narrow corridor](work-taken-for-ballast-in-a-narrow-corridor.md)
 
 ## internal/lab/testbed
 
@@ -735,6 +741,7 @@
 - [A job that a new agent took to be stalled overdrew the node's bucket](a-dormant-job-overdrew-the-bucket.md)
 - [A rack forgot its failed cards](a-rack-forgot-its-failed-cards.md)
 - [A sealed site confirmed a cut with no card tested](a-sealed-site-confirmed-a-cut-with-no-card-tested.md)
+- [A task that never started lit ballast on a lent floor](a-task-that-never-started-lit-ballast-on-a-lent-floor.md)
 - [A task that waited for the corridor was forgotten by the next agent](a-waiting-task-was-forgotten-by-the-next-agent.md)
 - [An adopted job whose members turned over was billed too little](adopted-turnover-lost-energy.md)
 - [An agent that spun, and killed its guard](agent-spins.md)
@@ -846,6 +853,7 @@
 
 ## internal/power/sense
 
+- [A deaf card's watts were lent while it rested](a-deaf-cards-watts-were-lent-while-it-rested.md)
 - [Cards that were known to be deaf let a cut in](known-deaf-cards-let-a-cut-in.md)
 - [Healthy cards barred after a reset of their limits](reset-bars-cards.md)
 
@@ -984,6 +992,8 @@
 ## test/faults
 
 - [A new machine got the watts of one that a restore had forgotten](a-newcomer-got-the-watts-of-a-forgotten-machine.md)
+- [A returning node lost its least draws beneath a rack](a-returning-node-lost-its-least-draws-beneath-a-rack.md)
+- [A task that never started lit ballast on a lent floor](a-task-that-never-started-lit-ballast-on-a-lent-floor.md)
 - [A task that waited for the corridor was forgotten by the next agent](a-waiting-task-was-forgotten-by-the-next-agent.md)
 - [A tight cap hid the jobs' swings, and one job started a minute](cap-hid-the-swings.md)
 - [A curtailment was answered before the nodes knew of it](curtailment-answered-before-the-nodes-knew.md)
@@ -1009,7 +1019,6 @@
 
 ## with no test named
 
-- [A curtailment is said to be met beside deaf cards that rest](a-curtailment-is-met-beside-deaf-cards.md)
 - [A floor rose past a limit](a-floor-rose-past-a-limit.md)
 - [Open: a job that had grown stayed under the least level](a-grown-job-stayed-under-the-least-level.md)
 - [A Kueue Job that grew was counted twice, and stopped the queue](a-grown-kueue-job-was-counted-twice.md)
