@@ -258,6 +258,9 @@ func (s *Steward) aim(now mono.Time, book *Book, loads []Load) {
 	}
 	drifted := (short || float64(off)*float64(len(shares)) > deadband*float64(total)) && now >= s.reshareAt
 	if over || s.reshares || aimed > spare || drifted || total > aimed && (s.settled(now) || aimed == 0) {
+		if s.tolerates(book) {
+			shares = withFewMoves(s.goals, shares, claims)
+		}
 		s.goals, s.reshareAt, s.reshares = shares, now.Add(reshareEvery), false
 	}
 }

@@ -1,0 +1,47 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/lab/scenario"
+	"splay/internal/power/lease"
+)
+
+// A recount calls every node of its feeder. Some accelerator of a large site is always failing, so that must not recount the whole site.
+func TestFailedSensorsRecountFewFeedersOfAStandingSite(t *testing.T) {
+	t.Parallel()
+	const feeders = 48
+	w, err := New(parse(t, `{"duration_s": 90, "settle_s": 30, "jobs": [{"name": "a", "count": 60, "accelerators": 8, "period_s": 5, "duty": 0.75}],
+		"site": {"cap_w": 720000, "nodes": 480, "accelerators_per_node": 1, "controllers": 3, "feeders": %d, "swing_w": 120000,
+			"swing_seal": "on", "limits_from_s": 0.1}}`, feeders), Options{StandFrom: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	recounts := func() (sum lease.Epoch) {
+		for _, page := range w.Controller(w.Leader()).State().Book().Feeders {
+			sum += page.Epoch
+		}
+		return sum
+	}
+	share := func() site.Watts { return w.Controller(w.Leader()).State().Book().Feeders[3].Share }
+	var mostOfFeeder3 []Process
+	for node := 30; node < 37; node++ {
+		mostOfFeeder3 = append(mostOfFeeder3, NodeProcess(node))
+	}
+	w.RunUntil(20 * time.Second)
+	before, usual := recounts(), share()
+	for at := 20 * time.Second; at < 60*time.Second; at += 20 * time.Second {
+		mend := w.Hit(scenario.BadSensor, mostOfFeeder3...)
+		w.RunUntil(at + 8*time.Second)
+		if share() <= usual {
+			t.Errorf("at %v the feeder's share is still %v", w.Now(), share())
+		}
+		mend()
+		w.RunUntil(at + 20*time.Second)
+	}
+	if got := recounts() - before; got > feeders/2 {
+		t.Errorf("there were %d recounts among %d feeders", got, feeders)
+	}
+}
