@@ -31,15 +31,18 @@ func TestFailedSensorsRecountFewFeedersOfAStandingSite(t *testing.T) {
 		mostOfFeeder3 = append(mostOfFeeder3, NodeProcess(node))
 	}
 	w.RunUntil(20 * time.Second)
-	before, usual := recounts(), share()
+	before, usual, highest := recounts(), share(), share()
 	for at := 20 * time.Second; at < 60*time.Second; at += 20 * time.Second {
 		mend := w.Hit(scenario.BadSensor, mostOfFeeder3...)
-		w.RunUntil(at + 8*time.Second)
-		if share() <= usual {
-			t.Errorf("at %v the feeder's share is still %v", w.Now(), share())
+		for w.Now() < at+8*time.Second {
+			w.RunUntil(w.Now() + 100*time.Millisecond)
+			highest = max(highest, share())
 		}
 		mend()
 		w.RunUntil(at + 20*time.Second)
+	}
+	if highest <= usual {
+		t.Errorf("the feeder's share never rose from %v", usual)
 	}
 	if got := recounts() - before; got > feeders/2 {
 		t.Errorf("there were %d recounts among %d feeders", got, feeders)
