@@ -103,7 +103,7 @@ func (s *stopper) watchLauncher(launcher int, held []int) {
 		var kept []int
 		for _, pid := range held {
 			switch {
-			case wasSignalled(pid) || !inState(pid, "Tt"):
+			case wasSignalled(pid) || !inState(pid, "Tt") || canTakeSignals(pid):
 				s.release([]int{pid})
 			case exited:
 				s.release([]int{pid})

@@ -2,6 +2,7 @@ package runner
 
 import (
 	"bytes"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -125,8 +126,7 @@ func holdChildren(shell int, children []int) (held []int) {
 			held = append(held, pid)
 		}
 	}
-	goesOn := func(pid int) bool { return inState(pid, "RS") }
-	for end := time.Now().Add(shellPatience); slices.ContainsFunc(held, goesOn) && time.Now().Before(end); {
+	for end := time.Now().Add(shellPatience); slices.ContainsFunc(held, canTakeSignals) && time.Now().Before(end); {
 		time.Sleep(time.Millisecond)
 	}
 	return held
@@ -140,6 +140,12 @@ func (s *stopper) release(held []int) {
 		}
 		_ = unix.Kill(pid, unix.SIGCONT) // it may have been killed
 	}
+}
+
+// canTakeSignals reports whether any thread of a process still runs or sleeps. Under a debugger, SIGSTOP first stops
+// only the thread that takes it. The others go on until the debugger passes it on, and would take a SIGTERM unseen.
+func canTakeSignals(pid int) bool {
+	return slices.ContainsFunc(numbered(fmt.Sprintf("/proc/%d/task", pid)), func(thread int) bool { return inState(thread, "RS") })
 }
 
 // orderSignals are those that a script would use to have a program save or end.
