@@ -104,6 +104,8 @@ A program that could not be traced, and whose launcher exited at SIGTERM, was si
 
 Two kinds of launcher see the hold. One such as `su` stops itself when its child stops, so the hold then ends and both are continued. And the kernel sends SIGHUP to a process group that has a stopped member as its last parent in the session exits. With a trainer in a group of its own, that killed the save in the one run that was made, so such a trainer is not held.
 
+The first version looked only at a program's main thread. Under a debugger, SIGSTOP stops only the thread that takes it until the debugger passes it on, so another thread took the launcher's SIGTERM unseen. The trainer then got a second one, in 74 of 180 trials on two crowded cores and in none of 30 on idle ones. A program now counts as held only once all of its threads have stopped, and none of 180 failed. The test is `TestATrainerThatCannotBeTracedGetsOneSignalFromEveryWrapper`.
+
 ## What is left
 
 A wrapper may take longer than the hold, or have put its program where it cannot be held. Take one that waits, passes the signal on and exits, and one that waits as long and only exits. A running program takes a signal within microseconds, and the kernel keeps no count of that. If its handler only sets a flag, all that an untracing supervisor can read is the same in both. So it either signals the first twice, or the second never. A longer hold moves that line, and costs every trainer that needs its helper as much of its grace. Half of the grace keeps any save that takes under half, in both cases. Nobody else has yet tried to refute this, so it stays a known issue.

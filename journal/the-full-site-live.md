@@ -8,9 +8,9 @@ One machine of 32 cores cannot answer it. A packed agent and its simulated cards
 
 The smallest set-up that answers it has 13 machines of 8 cores for the agents, one for the bench, and 12 of 4 cores for five controllers and seven allocators. Each server needs a machine of its own to lose power alone, and its cores are counted by what it uses.
 
-## The answer so far is no
+## The first answer was no
 
-Three runs with [standing nodes](standing-nodes.md) all collapsed before the first planned fault, and each was then stopped. So none has a referee's verdict, and no loss of power was tried. Each was `tools/gigawatt -nodes 125000 -live -sealed -lift 240` under `splay bench --start-over 100s`, with 1,024 agents to a process. The machines were virtual, and their traffic went through tunnels that took about as much processor time as the server beside them.
+[Later runs](where-the-time-goes.md#every-run) have come through, after [the nodes learnt to back off](backing-off.md). Three earlier runs with [standing nodes](standing-nodes.md) all collapsed before the first planned fault, and each was then stopped. So none has a referee's verdict, and no loss of power was tried. Each was `tools/gigawatt -nodes 125000 -live -sealed -lift 240` under `splay bench --start-over 100s`, with 1,024 agents to a process. The machines were virtual, and their traffic went through tunnels that took about as much processor time as the server beside them.
 
 | run | commit | allocators | most nodes heard at once | what happened |
 |---|---|---|---|---|
@@ -44,9 +44,4 @@ My wrong guesses were that the sizing could go by the steady cost with a margin 
 
 Where does the time go at 125,000 nodes, and does the site come up, and recover, once slow servers lower its load? One machine cannot hold the agents, and no run has yet been calm enough to time its phases. So one run is made before the mends, with twice the allocators and agents' cores, and others after them.
 
-## What to try next
-
-1. Pause each simulated server at random for tenths of a second, at 10,000 nodes each, until the collapse shows on one machine.
-2. Let an unanswered standing node back off to less than one ask a second, and probe one controller and not five.
-3. Order no recount and move no feeder of a standing site while most servers are late, as is already so for a late node's watts.
-4. Only then run it on many machines again.
+The three steps that were proposed then have been taken: a simulation with servers that stall, a node that backs off, and no moves while most servers are late. One guess above was wrong. Only the leader has the telemetry, and the status may then have been asked of any controller, so some of the "lost telemetry" may have been no loss.
