@@ -51,6 +51,7 @@
 //     or runs twice at once.
 //   - 3 budget: a job starts, and the running ones could not all compute at the least
 //     level under the site's cap. After a cut, an urgent job may take the place of its victims.
+//     Only a preemptible job may start on the watts that measured jobs are said to leave.
 //   - 3 majority: within an outage a change is acknowledged, a read is not marked stale,
 //     or after the first second a command begins.
 //   - 5 jobs, offsets, caps: an object's history is not linearizable. A stale read counts

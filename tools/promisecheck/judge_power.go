@@ -130,6 +130,7 @@ func checkLeases(r *record, v *verdict) {
 // checkBudget compares linearizable lists of the running jobs. If one has a job that an
 // earlier one lacks, then its last job to start did so between the two, beside all the rest.
 // Where a cut has left the jobs short, urgent ones may take the place of their victims, but of no more.
+// A preemptible job may start on the watts that measured jobs leave. Any other must fit at the whole level beside all but those borrowers.
 func checkBudget(r *record, v *verdict) {
 	var lists []jobRead
 	for _, list := range r.JobReads {
@@ -138,11 +139,13 @@ func checkBudget(r *record, v *verdict) {
 		}
 	}
 	slices.SortFunc(lists, func(a, b jobRead) int { return cmp.Compare(a.Until, b.Until) })
-	var count, replaced int
+	var count, replaced, borrowed int
 	var closest float64
 	inUse := r.usage()
 	submissions := groupBy(r.Submissions, func(s *submission) uint64 { return s.Submit.ack().Job })
 	ordinary := func(j jobView) bool { return len(submissions[j.ID]) == 0 || submissions[j.ID][0].Priority <= 0 }
+	firm := func(j jobView) bool { return len(submissions[j.ID]) == 0 || !submissions[j.ID][0].MayBorrow }
+	borrows := map[jobView]bool{}
 	needs := make([]float64, len(lists))
 	for i, list := range lists {
 		needs[i] = floorW * float64(len(r.Holds))
@@ -161,16 +164,44 @@ func checkBudget(r *record, v *verdict) {
 		between := span{lists[before].From, list.Until}
 		limit := r.highestCap(wholeSite, between, func(try) bool { return true })
 		recent := sort.Search(before, func(i int) bool { return lists[i].Until >= between.From-preemptionTime })
+		for _, j := range started {
+			borrows[j] = !firm(j) && needs[i] > limit
+		}
+		withoutBorrowers := needs[i]
+		for _, j := range list.Jobs {
+			if borrows[j] {
+				withoutBorrowers -= leastW * float64(inUse(j, list.Until))
+			}
+		}
 		switch {
 		case needs[i] <= limit:
 			closest = max(closest, needs[i]/limit)
+		case needs[i]-r.mostSaved(between) <= limit && (withoutBorrowers <= limit || !slices.ContainsFunc(started, firm)):
+			borrowed++
 		case !slices.ContainsFunc(started, ordinary) && needs[i] <= slices.Max(needs[recent:i]):
 			replaced++
 		default:
 			v.breach("in %v a job started, and the running ones then needed %.0f W under a cap of %.0f W", between, needs[i], limit)
 		}
 	}
-	v.saw("%d lists with a newly started job; the fullest needed %.2f%% of its cap, but for %d urgent starts that left a cut's shortage no deeper", count, 100*closest, replaced)
+	v.saw("%d lists with a newly started job; the fullest needed %.2f%% of its cap, but for %d urgent starts that left a cut's shortage no deeper and %d starts beside measured jobs", count, 100*closest, replaced, borrowed)
+}
+
+// mostSaved returns the most that the measured jobs were said to leave, by the fresh reads during a span and the nearest on each side.
+func (r *record) mostSaved(s span) (most float64) {
+	last, next := capRead{}, capRead{read: read{span: span{never, never}}}
+	for _, saved := range r.SavedReads {
+		switch {
+		case saved.Stale:
+		case saved.overlaps(s):
+			most = max(most, saved.Watts)
+		case saved.Until < s.From && saved.From > last.From:
+			last = saved
+		case saved.From > s.Until && saved.Until < next.Until:
+			next = saved
+		}
+	}
+	return max(most, last.Watts, next.Watts)
 }
 
 // preemptionTime is how long before an urgent job's start its victims may last have been seen running: their grace, and a fault.

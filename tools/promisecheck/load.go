@@ -110,7 +110,7 @@ type job struct {
 func (r *run) newJob(spec *pb.JobSpec) *job { return r.newJobOf(skewed(users), spec) }
 
 func (r *run) newJobOf(user int, spec *pb.JobSpec) *job {
-	s := &submission{User: userName(user), GPUs: int(spec.GetGpus()), Priority: spec.GetPriority(), Command: spec.GetSimulated() == nil}
+	s := &submission{User: userName(user), GPUs: int(spec.GetGpus()), Priority: spec.GetPriority(), MayBorrow: spec.GetPreemptible(), Command: spec.GetSimulated() == nil}
 	r.note(func() {
 		s.Key = fmt.Sprint("check-", len(r.Submissions))
 		r.Submissions = append(r.Submissions, s)

@@ -114,6 +114,7 @@ func (r *run) readCap(ctx context.Context, c *client.Client) {
 	r.endRead(begun, answer.GetFreshness(), err, func(answered read) {
 		r.CapReads = append(r.CapReads, capRead{answered, answer.GetCapW()})
 		r.InForceReads = append(r.InForceReads, capRead{answered, answer.GetCapInForceW()})
+		r.SavedReads = append(r.SavedReads, capRead{answered, answer.GetLeastLevel().GetSavedW()})
 	})
 }
 

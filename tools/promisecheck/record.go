@@ -86,6 +86,7 @@ type submission struct {
 	Key, User string
 	GPUs      int
 	Priority  int32 `json:",omitempty"`
+	MayBorrow bool  `json:",omitempty"` // it is preemptible, and so may start on the watts that measured jobs leave
 	Command   bool  // it leaves a trace of each task
 	Submit    change
 	Cancel    change
@@ -298,6 +299,7 @@ type record struct {
 	Preemptions int // of all the jobs in Final
 
 	InForceReads []capRead // of the cap that was said to be in force
+	SavedReads   []capRead // of how much less than the whole least level the measured jobs need
 	GridW        float64   // the grid's limit, on a sealed site
 	Curtailments []*curtailment
 	Secrets      []*secretOrder
