@@ -299,3 +299,10 @@ The same tester found these other changes among the same commits.
 | The witnesses' searches in `internal/cluster/vouch`, and `TestAnAnswerThatComesLateShowsNoLongerRefusal` | As strict | They name the node that asks, with the same seeds and limits. A new search has the node fall silent before the dismissal. |
 | The planted bugs `requeue-before-the-timeout`, `terms-need-not-meet`, `clock-step-moves-no-token`, `stack-local-read` and `vacant-burns-without-floor` | As strict | They follow code that has moved, and name the same tests. All five were caught in a run. |
 | The checks `1 lapses` and `1 floor` of `tools/promisecheck` | As strict | A breach now says whether the processors were saturated, and is still a breach. |
+
+These two changes came last.
+
+| test | verdict | reason |
+|---|---|---|
+| An outage in `tools/promisecheck` lasts at least a second | As strict, by an independent tester (a model) that read it | The controllers really are down for that second. The end of the load had cut one outage to nothing, and its lapses then had no cause. |
+| The check `3 budget` of `tools/promisecheck` | Eased and warranted, by a maintainer (a model) who did not write it | Promise 3 lets a preemptible job start on what measured jobs leave, and the check did not. An independent tester replayed the log of the one alarm, and wrote the change. Its test still catches one watt too many, and a job that is not preemptible. It trusts the status's `saved_w`, so it cannot catch a wrong measurement. |

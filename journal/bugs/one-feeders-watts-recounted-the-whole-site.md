@@ -13,6 +13,6 @@ It began on two feeders whose agents' machine was starved by its host. Their sen
 
 It applies to a standing site of at least 16 feeders, and not while a cut or a newcomer waits. The price is that a feeder may have 1% less than its part of the watts above the floors, and a gang runs at the speed of its slowest feeder. That was not measured.
 
-My first trials failed three sensors, and then all ten of a feeder, and neither moved a share. No later live run met the trigger, although one paused a machine of agents for 0.6 s. **So the mend is shown only in simulation**, where the servers are quick and the loop does not close.
+My first trials failed three sensors, and then all ten of a feeder, and neither moved a share. In simulation the servers are quick, so the loop does not close there. Of two later live runs, one moved no share, although a machine of agents was paused for 0.6 s. In the other, shares moved by themselves. That took 104 recounts, and was over within about a minute.
 
 The mend is in `internal/power/lease/fewmoves.go`. The tests are `TestFailedSensorsRecountFewFeedersOfAStandingSite` and `TestFewMovesKeepTheSumAndEveryClaim`.
