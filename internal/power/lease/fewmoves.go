@@ -22,7 +22,7 @@ const (
 // tolerates reports whether shares may be off. All are exact while a cut or a newcomer waits, since that calls every feeder anyway.
 func (s *Steward) tolerates(book *Book) bool {
 	waits := book.Held || book.cutsWait() || book.Covered != book.Enrolled
-	return s.voucher.stalls.stands && len(book.Feeders) >= manyFeeders && !waits && !s.reshares
+	return len(book.Feeders) >= manyFeeders && s.voucher.stalls.stands && !waits && !s.reshares
 }
 
 // withFewMoves returns goals that have the same sum as the exact shares, are each near one, and of which few differ from the old.
