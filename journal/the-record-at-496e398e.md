@@ -82,3 +82,27 @@ In one run a node drew 1,973 W over its allocation for 20 ms after its lease had
 - **A job that ended between its notice and its SIGTERM** was taken for one that was stopped with no cause.
 - **A frozen controller died of SIGHUP** in one of the earlier runs, as the shell that had started the tool exited.
 - **Cutting a node off wholly hardly tests the witnesses,** since its tasks then end themselves. The faults that leave it its witnesses or its reads were added for that reason.
+
+## Repeated after the last fix
+
+The tester's runs were repeated three times, and all three are here. The product was that of ef83c1bc in each, but for the order of two conditions in the last. The first two gave each run two cores, which it saturated for minutes. The third was made to tell starvation from faults, with the seeds that had shown the most, six cores each and a shorter load.
+
+| | first | second | third |
+|---|---|---|---|
+| runs; faults | 5; 234 | 8; 355 | 4; 211 |
+| acknowledged jobs | 20,893 | 38,767 | 13,355 |
+| grants over a cap or a named limit, lost jobs, overlapping attempts, wrong reads, or a breach of privacy | none | none | none |
+| lapses with no cause | 624, all while saturated | 195, all while saturated | 1 |
+| stretches of draw or ballast with no lease | 20, of which 19 while saturated | 14, of which 11 while saturated | none |
+| starts over the budget | 1, a false alarm | none | none |
+| restarts that moved a rank with no cause | 1 | none | none |
+| lies that were caught | not tried | not tried | 73 of 73 |
+
+Two other independent testers (models) traced the first repeat's alarms.
+
+- **The start over the budget was the check's fault.** The controllers' log shows a preemptible job that started on 186 W which measured jobs had left, as promise 3 allows. [The check now knows that](changed-tests.md). One of those jobs' compute phase was measured at 0.38 s where it was 1.4 s, which may overstate what it left. That was not traced.
+- **The ballast long after a lease was the check's fault too**, and is not mended. It counts its grace from the lease's end, so it gives none to an allocation that ends later. The second repeat's three alarms that came with no saturation were not traced, and the one that was printed is of this form.
+- **The draw with no lease outlasted it by 7 to 50 ms.** So the guard ran 32 to 75 ms late, where the promise assumes 25. The record cannot show why. It did not happen with six cores.
+- **The moved rank is probably splay's fault.** The controllers came back at 87.6 s, and the restart was placed by 88.8 s. The rank's node was sound, but was not answered until 89.1 s, and a new leader seems to take a node that it has not heard for dead after 200 ms. No test shows it yet.
+
+The third repeat's one lapse lasted 6 ms, on a node whose link was being flapped at that moment. It was not traced further.

@@ -694,6 +694,7 @@
 - [Least draws rested on leases after a protected job's start or end](least-draws-rested-on-leases.md)
 - [After a long stall, the jobs resumed in one step](long-stall.md)
 - [Named limits and floors did not wait for resting cards](named-limits-and-floors-beside-resting-cards.md)
+- [One feeder's few watts recounted the whole site, again and again](one-feeders-watts-recounted-the-whole-site.md)
 - [One late server held up the restart of every job](one-late-server-held-up-every-restart.md)
 - [One node unsealed a whole site](one-node-unsealed-a-whole-site.md)
 - [One job that swings by six budgets sometimes passes the budget](one-wide-job-passes-a-tight-budget.md)
@@ -819,6 +820,7 @@
 - [A floor rose past the cap beside cards that ignore their limits](floors-rose-beside-failed-cards.md)
 - [Idle feeders held the watts that a job was admitted on](idle-feeders-and-admitted-watts.md)
 - [Jobs under the least level were given watts that might be stuck](least-level-took-freed-watts.md)
+- [One feeder's few watts recounted the whole site, again and again](one-feeders-watts-recounted-the-whole-site.md)
 - [A reserved peak was freed before the node's failed cards were charged](peak-freed-before-failed-cards.md)
 - [A run of removals kept all the freed watts back](removals-kept-freed-watts.md)
 - [A node that returned with failed cards floored its feeder](returning-node-floored-its-feeder.md)
