@@ -12,9 +12,10 @@ import (
 // agent. A node that is heard needs no such bound, since it gives up by itself a task that it cannot ready.
 const barrierSilence = 10 * time.Second
 
-// waitsAtBarrier reports whether some of a gang's ranks are ready and wait for the rest, or may be pulling its image.
+// waitsAtBarrier reports whether a gang has yet to be released, even if none of its ranks is ready.
+// One that simulated accelerators play has no command and makes no claims, and so only seems to.
 func waitsAtBarrier(job *state.Job) bool {
-	return job.State == state.Running && job.Phase == state.Readying && (job.Claims > 0 || job.MayBePulling())
+	return job.State == state.Running && job.Phase == state.Readying && (job.Claims > 0 || job.HasBarrier() && len(job.Command) > 0)
 }
 
 // callOffBarriers abandons the gangs that wait for a silent node, which frees the accelerators of their other nodes.
@@ -42,7 +43,7 @@ func (l *leader) whyAtBarrier(job *state.Job) string {
 	if job.MayBePulling() && job.Pulling > 0 {
 		return fmt.Sprintf("its nodes are pulling its image; %d of %d have it", len(job.Placement)-job.Pulling, len(job.Placement))
 	}
-	if !waitsAtBarrier(job) {
+	if !waitsAtBarrier(job) || job.Claims == 0 && !job.MayBePulling() {
 		return ""
 	}
 	for _, piece := range job.Placement {

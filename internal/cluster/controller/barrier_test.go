@@ -145,3 +145,13 @@ func (c *cluster) proposeForEach(nodes int, command func(site.NodeID) state.Comm
 	}
 	return time.Since(began)
 }
+
+func TestAGangWhoseNodesAllDieBeforeAnyIsReadyIsQueuedAgain(t *testing.T) {
+	c := newCluster(t, 1, testSite(2))
+	id := c.placeCommand(2, 0)
+	c.silence(1, 2)
+	c.run(barrierSilence + 3*time.Second)
+	if job := c.leader().State().Job(id); job.State != state.Queued {
+		t.Errorf("the job is %v: %s", job.State, c.leader().JobNews(id).Why)
+	}
+}
