@@ -146,10 +146,13 @@ func (h *holder) ask(ctx context.Context, place int, now mono.Time) {
 }
 
 // meet takes a panel as of a renewal, and looks its addresses up again. The vouches of other witnesses count no more.
-// A task that an agent of 0.5.0 began learns only from a later read that it has witnesses.
 func (h *holder) meet(ctx context.Context, panel Panel, renewed mono.Time) {
-	if panel.Serial < h.Panel.Serial { // only a cluster that has been replaced says so
-		return
+	if panel.Serial < h.Panel.Serial {
+		if len(panel.Witnesses) > 0 { // only a cluster that has been replaced says so
+			return
+		}
+		// A cluster that knows of no witnesses dismisses none before it starts the next attempt, so the task must ask none.
+		panel.Serial = h.Panel.Serial
 	}
 	if panel.Serial > h.Panel.Serial || len(panel.Witnesses) != len(h.witnesses) {
 		h.witnesses = make([]witness, len(panel.Witnesses))

@@ -178,3 +178,30 @@ func TestATaskAsksOnlyItsLatestPanelAndHasItKept(t *testing.T) {
 	}
 	p.expectNoRenewal()
 }
+
+// The cluster has gone back to a backup from before the task had witnesses, so no leader will ever dismiss them.
+func TestATaskDropsWitnessesThatItsClusterDoesNotKnow(t *testing.T) {
+	p := newPanel(t)
+	p.Serial = 7
+	var dropped atomic.Bool
+	reread := make(chan struct{})
+	var goneBack atomic.Bool
+	task := Task{Term: time.Second, Panel: p.Panel, Refresh: time.Hour, Reread: reread}
+	task.Extend = func(deadline mono.Time) { p.deadline.Store(int64(deadline)) }
+	task.Keep = func(_ context.Context, panel Panel) error {
+		dropped.Store(len(panel.Witnesses) == 0)
+		return nil
+	}
+	task.Read = func(context.Context) (Panel, bool) {
+		p.reads.Add(1)
+		return Panel{ID: p.ID, Asker: asker}, goneBack.Swap(false)
+	}
+	p.run(task)
+	p.awaitRenewal()
+	goneBack.Store(true)
+	p.await("the task stores that it has no witnesses", func() bool {
+		reread <- struct{}{}
+		return dropped.Load()
+	})
+	p.expectNoRenewal()
+}
