@@ -117,12 +117,6 @@ func (l *leader) missed(job *state.Job, rank uint32, node site.NodeID) bool {
 	return h.Misses(asked, node)
 }
 
-// gone is [leader.missed] for a whole term.
-func (l *leader) gone(job *state.Job, rank uint32, node site.NodeID) bool {
-	h, asked := l.hearingOf(job, rank)
-	return l.missed(job, rank, node) && h.Gone(asked, node)
-}
-
 // timedOut dismisses any witnesses of a rank whose task has been given up, and reports whether the task is surely over.
 // No read has renewed it since the given time.
 func (l *leader) timedOut(job *state.Job, rank uint32, node site.NodeID, since mono.Time) bool {

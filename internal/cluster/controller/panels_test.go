@@ -170,3 +170,39 @@ func TestNoJobIsStuckWhileOnlyTheControllersAreCutOff(t *testing.T) {
 		t.Errorf("the job is %v", job.State)
 	}
 }
+
+// The task is too young to have called its witnesses, or has lived on reads, so they have never heard from it.
+func TestANewLeaderGivesASilentNodeAWholeTerm(t *testing.T) {
+	const span = time.Minute
+	c := witnessCluster(t)
+	id, _ := gangLosesANode(c, state.Spec{RequeueAfter: span})
+	c.leader().Controller = nil
+	c.until("a leader", func() bool { return c.leader() != nil })
+	witnesses := map[site.NodeID]*vouch.Witness{}
+	for _, stage := range []struct {
+		span time.Duration
+		want state.JobState
+	}{{span/2 - allocator.Silence - time.Second, state.Running}, {5 * time.Second, state.Stopping}} {
+		c.summon(stage.span, witnesses, 0)
+		if job := c.leader().State().Job(id); job.State != stage.want {
+			t.Fatalf("the job is %v, not %v", job.State, stage.want)
+		}
+	}
+}
+
+func TestATaskThatIsSavingHasItsMinuteToo(t *testing.T) {
+	c := witnessCluster(t)
+	id, node := gangLosesANode(c, state.Spec{Spares: 1, Grace: 5 * time.Minute})
+	c.do(state.Command{Cancel: &state.Cancel{Job: id}})
+	witnesses := map[site.NodeID]*vouch.Witness{}
+	for _, stage := range []struct {
+		span    time.Duration
+		givenUp bool
+	}{{stillCalling, false}, {5 * time.Second, true}} {
+		c.summon(stage.span, witnesses, node)
+		s := c.leader().State()
+		if job := s.Job(id); job.State != state.Stopping || s.GivenUp(s.Node(node), job) != stage.givenUp {
+			t.Fatalf("the job is %v, and that its task is given up is not %t", job.State, stage.givenUp)
+		}
+	}
+}

@@ -42,9 +42,9 @@ type Hearing struct {
 // testimony is what one witness has said.
 type testimony struct {
 	stretch
-	// answered is when its latest answer came, and missed and gone are what that said.
-	answered     mono.Time
-	missed, gone []site.NodeID
+	// answered is when its latest answer came, and missed is what that said.
+	answered mono.Time
+	missed   []site.NodeID
 }
 
 // stretch is a span of the leader's clock throughout which a witness has refused. It is empty until a second answer.
@@ -102,7 +102,6 @@ func (h *Hearing) Answered(now mono.Time, witness site.NodeID, ordered mono.Time
 	t := h.witnesses[witness]
 	t.answered = now
 	t.missed = answer.Missed
-	t.gone = answer.Gone
 	if answer.Refusal != 0 {
 		if t.refusal != answer.Refusal {
 			t.stretch = stretch{refusal: answer.Refusal, from: now, uncalled: map[site.NodeID]mono.Time{}}
@@ -139,11 +138,6 @@ func (h *Hearing) Unanswered(panels []state.Panel) bool {
 // Misses reports whether most of each panel have not heard from a suspect lately. The invariant does not rest on it.
 func (h *Hearing) Misses(panels []state.Panel, suspect site.NodeID) bool {
 	return h.mostOfEach(panels, func(t testimony) bool { return slices.Contains(t.missed, suspect) })
-}
-
-// Gone is [Hearing.Misses] for a whole term. The suspect's task has then ended, unless it has reached a controller.
-func (h *Hearing) Gone(panels []state.Panel, suspect site.NodeID) bool {
-	return h.mostOfEach(panels, func(t testimony) bool { return slices.Contains(t.gone, suspect) })
 }
 
 // Over reports whether a node's task is surely over, if it asks no other panels and no read has renewed it since some time.

@@ -31,6 +31,8 @@ type Holder struct {
 	vouched []mono.Time
 	// renewed is when the latest question was sent that a quorum or a controller answered, or 0.
 	renewed mono.Time
+	// quorum is the same for the witnesses alone.
+	quorum mono.Time
 	// asked and read are when the witnesses and the controllers were last asked.
 	asked, read mono.Time
 }
@@ -57,7 +59,7 @@ func (h *Holder) Tick(now mono.Time) (witnesses []int, read bool) {
 	if now >= h.askDue() {
 		witnesses = h.byLatestAnswer()
 		// While all is well, the quorum that answered last is enough.
-		if answered := h.renewed != 0 && h.asked <= h.renewed; answered {
+		if answered := h.quorum != 0 && h.asked <= h.quorum; answered {
 			witnesses = witnesses[:Quorum(len(witnesses))]
 		}
 		h.asked = now
@@ -76,17 +78,22 @@ func (h *Holder) Vouched(witness int, sent mono.Time) {
 	}
 	h.vouched[witness] = max(h.vouched[witness], sent)
 	lastOfQuorum := h.byLatestAnswer()[Quorum(len(h.vouched))-1]
-	h.renewed = max(h.renewed, h.vouched[lastOfQuorum])
+	h.quorum = max(h.quorum, h.vouched[lastOfQuorum])
+	h.renewed = max(h.renewed, h.quorum)
 }
 
 // Wanted takes a controller's word that the task is not given up, from a linearizable read that was asked for at an instant.
 func (h *Holder) Wanted(asked mono.Time) { h.renewed = max(h.renewed, asked) }
 
+// askDue lets no read put the next question off for more than a round. The leader takes a task that has not called its
+// witnesses for two rounds to be out of their reach, and under a long term the reads come more often than the rounds.
 func (h *Holder) askDue() mono.Time {
 	if len(h.vouched) == 0 {
 		return mono.Never
 	}
-	return max(h.afterRenewal(h.term/roundsPerTerm), h.asked.Add(h.retry()))
+	round := h.term / roundsPerTerm
+	due := max(h.afterRenewal(round), h.asked.Add(h.retry()))
+	return min(due, h.asked.Add(round))
 }
 
 func (h *Holder) readDue() mono.Time {

@@ -352,3 +352,25 @@ func TestAWitnessMissesOnlyANodeThatHasHadTimeToCallIt(t *testing.T) {
 		}
 	}
 }
+
+// Under a long term a task reads its contacts more often than it asks its witnesses, and each read renews it.
+func TestReadsDoNotKeepATaskFromItsWitnesses(t *testing.T) {
+	const long = time.Hour
+	began := mono.Time(time.Hour)
+	h := NewHolder(long, 5, began)
+	called := []mono.Time{0, began, began, began, began} // the first witness is dead
+	for now := began; now.Sub(began) < 10*long; now = now.Add(Refresh) {
+		h.Wanted(now)
+		places, _ := h.Tick(now)
+		for _, place := range places {
+			if place != 0 {
+				called[place] = now
+				h.Vouched(place, now)
+			}
+		}
+		missing := slices.DeleteFunc(slices.Clone(called), func(at mono.Time) bool { return now.Sub(at) < long/2 })
+		if len(missing) >= Quorum(5) {
+			t.Fatalf("after %v, %d of its witnesses have not heard from it for two rounds", now.Sub(began), len(missing))
+		}
+	}
+}

@@ -28,8 +28,6 @@ type Answer struct {
 	Unheard map[site.NodeID]time.Duration `json:"unheard_ns,omitempty"`
 	// Missed are the suspects that have not called.
 	Missed []site.NodeID `json:"missed"`
-	// Gone are those of them that have not called for twice as long, which is a term.
-	Gone []site.NodeID `json:"gone"`
 }
 
 // Refusal names one unbroken stretch of time in which a witness has vouched for none of a panel's tasks.
@@ -62,12 +60,8 @@ func (w *Witness) Vouches(now mono.Time, from site.NodeID, ask Ask) bool {
 // Obey takes the leader's order.
 func (w *Witness) Obey(now mono.Time, order Order) (answer Answer) {
 	for _, suspect := range order.Suspects {
-		unheard := w.unheard(now, suspect)
-		if unheard >= order.Lately {
+		if w.unheard(now, suspect) >= order.Lately {
 			answer.Missed = append(answer.Missed, suspect)
-		}
-		if unheard >= 2*order.Lately {
-			answer.Gone = append(answer.Gone, suspect)
 		}
 	}
 	if order.Refuse > 0 {
