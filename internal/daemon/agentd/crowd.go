@@ -36,9 +36,7 @@ type Crowd struct {
 	byNode map[site.NodeID]*seat
 	opener datagram.Opener
 	sender *quiet.Sender
-	// outgoing has the bytes of the queued datagrams.
-	outgoing []byte
-	queued   int
+	queued int
 }
 
 // Warmer returns a function that brings some objects into the processor's cache.
@@ -137,9 +135,7 @@ func (c *Crowd) SendTo(packet []byte, to netip.AddrPort) {
 	if c.queued == datagram.BatchSize {
 		c.flush()
 	}
-	first := len(c.outgoing)
-	c.outgoing = append(c.outgoing, packet...)
-	c.sender.Queue(c.outgoing[first:], to)
+	c.sender.Queue(packet, to)
 	c.queued++
 }
 
@@ -147,7 +143,7 @@ func (c *Crowd) flush() {
 	if c.queued > 0 {
 		c.sender.Flush()
 	}
-	c.outgoing, c.queued = c.outgoing[:0], 0
+	c.queued = 0
 }
 
 // drive implements driver.

@@ -23,6 +23,7 @@ type Sender struct {
 	ipv4    bool // the socket has no IPv6
 	send    func(fd uintptr)
 	queued  []queued
+	packets []byte // the queued datagrams, end to end
 	headers []Header
 }
 
@@ -54,14 +55,17 @@ func (s *Sender) SendTo(packet []byte, to netip.AddrPort) {
 	s.Flush()
 }
 
-// Queue adds a datagram for Flush to send, until when packet must not change.
+// Queue copies a datagram for Flush to send, so the caller may use packet again at once.
 func (s *Sender) Queue(packet []byte, to netip.AddrPort) {
 	if !to.IsValid() || s.ipv4 && !to.Addr().Is4() {
 		return
 	}
 	port := [2]byte{byte(to.Port() >> 8), byte(to.Port())}
 	bigEndian := *(*uint16)(unsafe.Pointer(&port))
-	q := queued{unix.Iovec{Base: unsafe.SliceData(packet)}, unix.RawSockaddrInet6{Family: unix.AF_INET6, Port: bigEndian, Addr: to.Addr().As16()}}
+	// If packets grows, the earlier datagrams stay in its old array, which their vectors keep alive.
+	first := len(s.packets)
+	s.packets = append(s.packets, packet...)
+	q := queued{unix.Iovec{Base: unsafe.SliceData(s.packets[first:])}, unix.RawSockaddrInet6{Family: unix.AF_INET6, Port: bigEndian, Addr: to.Addr().As16()}}
 	if q.vector.SetLen(len(packet)); s.ipv4 {
 		*(*unix.RawSockaddrInet4)(unsafe.Pointer(&q.address)) = unix.RawSockaddrInet4{Family: unix.AF_INET, Port: bigEndian, Addr: to.Addr().As4()}
 	}
@@ -78,4 +82,5 @@ func (s *Sender) Flush() {
 	}
 	_ = s.raw.Control(s.send) // It fails only if the socket is closed.
 	s.queued, s.headers = s.queued[:0], s.headers[:0]
+	s.packets = s.packets[:0]
 }
