@@ -11,11 +11,8 @@ import (
 
 // This machine's clock may be wrong. So "two hours ago" and "today" go by the site's clock, and only the zone is this machine's.
 
-// siteTime returns what the site's clock read as an answer was made. A controller of release 8071972e does not say.
+// siteTime returns what the site's clock read as an answer was made.
 func siteTime(freshness *pb.Freshness) time.Time {
-	if freshness.GetSiteTime() == nil {
-		return time.Now()
-	}
 	return freshness.GetSiteTime().AsTime().Local()
 }
 

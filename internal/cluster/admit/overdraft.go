@@ -7,13 +7,10 @@ import (
 
 // Under a cap that a cut has left short, an urgent job's victims free only what the job itself needs: see [state.Baseline].
 
-// takesBaselines reports whether the cluster's format can store the baselines of a preemption.
-func (a *Admitter) takesBaselines() bool { return a.state.Version() >= state.V5 }
-
 // overdraftOf returns by how much a queued job may pass each short cap. Until the job has preempted others,
 // that only brings the headroom up to nothing, so its victims must free all that it needs.
 func (r *round) overdraftOf(e entry) state.Load {
-	if e.size == 0 || !r.urgent(e) || !r.takesBaselines() {
+	if e.size == 0 || !r.urgent(e) {
 		return nil
 	}
 	if !r.shortKnown {

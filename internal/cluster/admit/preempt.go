@@ -199,7 +199,7 @@ func (r *round) nominate(id site.JobID, h hurry, victims []*state.Job) {
 	}
 	if len(victims) > 0 {
 		room := state.Nomination{Pieces: h.pieces, By: h.by}
-		r.plan.Nominations = append(r.plan.Nominations, state.Nominate{Job: id, Room: room, TakesBaselines: r.takesBaselines()})
+		r.plan.Nominations = append(r.plan.Nominations, state.Nominate{Job: id, Room: room, TakesBaselines: true})
 	}
 	if _, hurried := r.hurried[id]; hurried || len(victims) > 0 {
 		r.hurried[id] = hurry{maps.Clone(h.closed), h.pieces, h.by}

@@ -50,7 +50,7 @@ type restart struct {
 
 // followRestart enters a job that is stopping or queued among those that may hold their room, and reports whether it did.
 func (a *Admitter) followRestart(job *state.Job) bool {
-	if job.AttemptNumber == 0 || job.Preempted || job.Next == state.Cancelled || a.state.Version() < state.V5 {
+	if job.AttemptNumber == 0 || job.Preempted || job.Next == state.Cancelled {
 		return false
 	}
 	a.restarts.Set(job.ID, &restart{})

@@ -229,12 +229,7 @@ func runStorm(seed uint64, encode, moves, keepVotes, reissues bool) (c *cluster,
 		told, version := s.hosts[int(s.now)%len(s.hosts)], s.members().Version
 		told.later(0, func() { told.node.Witness(7, version) })
 		if reissues {
-			told.later(0, func() {
-				if version%2 == 0 { // so that both kinds are made
-					told.node.CountReissues()
-				}
-				told.node.Reissue(version)
-			})
+			told.later(0, func() { told.node.Reissue(version) })
 		}
 		if s.upTo(gap) < step {
 			s.strike()

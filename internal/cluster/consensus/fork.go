@@ -38,18 +38,11 @@ func (n *Node) Witness(cluster ClusterID, version uint64) {
 // Whoever then sees the new version is a witness against every disk from before it, and not only against those of former
 // members. It may be lost.
 func (n *Node) Reissue(version uint64) {
-	how := promote // of a member that already votes, which 0.5.0 can apply; this goes with the upgrade from that release
-	if n.countsReissues {
-		how = reissue
-	}
 	self, _ := n.members.Find(n.config.Self)
 	if n.leading() && self.Voter && n.requested == nil {
-		_ = n.request(change{After: version, Verb: how, ID: self.ID}) // refused only if the version is past
+		_ = n.request(change{After: version, Verb: reissue, ID: self.ID}) // refused only if the version is past
 	}
 }
-
-// CountReissues says that every member can apply, and always will, a reissue that is counted in [Membership.Reissues].
-func (n *Node) CountReissues() { n.countsReissues = true }
 
 // Refute takes an outsider's proof that the membership which this node has applied is of another history than the
 // cluster's. The caller must be sure of that, as for [Node.Witness].

@@ -218,7 +218,6 @@ func TestImagesThatChangeTheirMembershipAreStillFoundOut(t *testing.T) {
 	for _, h := range c.hosts {
 		images = append(images, h.disk.Clone())
 	}
-	leader.node.CountReissues()
 	leader.later(0, func() { leader.node.Reissue(1) })
 	c.await(t, time.Second, "the reissue is committed", func() bool { return leader.members.Version == 2 })
 	seen := leader.members

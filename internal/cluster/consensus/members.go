@@ -40,7 +40,7 @@ type Membership struct {
 	// Version rises by one with each change, which adds or removes at most one voter.
 	Version uint64   `cbor:"Version" json:"Version"`
 	Members []Member `cbor:"Members" json:"Members"`
-	// Reissues counts the versions so far that [Node.Reissue] made after [Node.CountReissues]. It never falls as the version rises.
+	// Reissues counts the versions so far that [Node.Reissue] has made since format 5. It never falls as the version rises.
 	Reissues uint64 `cbor:"Reissues,omitempty" json:"Reissues,omitzero"`
 }
 

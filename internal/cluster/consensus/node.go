@@ -37,8 +37,6 @@ type Node struct {
 	requested *change
 	changing  bool // this leader has proposed a change, and not applied it
 	settled   uint64
-	// countsReissues is set by [Node.CountReissues].
-	countsReissues bool
 	// keepsVotes is set by [Node.KeepVotes].
 	keepsVotes bool
 	reseated   position // see [Node.commitReseat]

@@ -65,9 +65,6 @@ func (l *leader) reissue() {
 	mostHeard := 2*heard > l.state.Total().Nodes
 	settled := l.now.Sub(l.reads.readyAt) >= reissueUnheardAfter
 	if mostHeard || heard > 0 && settled {
-		if l.state.Version() >= state.V5 {
-			l.ports.Raft((*consensus.Node).CountReissues)
-		}
 		l.ports.Raft(func(n *consensus.Node) { n.Reissue(l.members.Version) })
 	}
 }

@@ -79,9 +79,6 @@ func (l *leader) bill(job *state.Job) {
 	used, closed := l.site.Take(job.ID)
 	l.biller.add(job.ID, job.AttemptNumber, used, closed)
 	lost := l.site.TakeSlowdown(job.ID)
-	if l.state.Version() < state.V5 {
-		lost.Doubt = 0
-	}
 	if lost.Total() > 0 {
 		l.biller.slowdowns = append(l.biller.slowdowns, state.Slowdown{Job: job.ID, Attempt: job.AttemptNumber, By: lost})
 	}

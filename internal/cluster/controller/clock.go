@@ -198,8 +198,6 @@ func (c *Controller) startClock(evidence *clockEvidence, agreed, waited bool) {
 	switch {
 	case atStake && c.state.Total().Nodes > 0 && !confirmed && !waited:
 		// The first node to call may be one that has long been cut off, so a step waits for the others.
-	case c.state.Version() < state.V5:
-		c.setClock()
 	case step == nil:
 		c.time.doubt = evidence.doubt()
 		c.setClock()

@@ -126,7 +126,7 @@ func (c *Controller) Tick(now mono.Time) {
 	}
 	c.now, c.due = now, false
 	if c.lead != nil {
-		c.lead.renewals.date(now, c.state.Version())
+		c.lead.renewals.date(now)
 	}
 	if c.followRaft(); c.halted {
 		return

@@ -12,9 +12,6 @@ func (l *leader) lendRoom(contract *corridor.Contract) *corridor.Contract {
 	book := l.state.Book()
 	contract.Lending = *l.state.Lending()
 	contract.AsOf = book.Version
-	if l.state.Version() < state.V5 {
-		return contract
-	}
 	var bounds []corridor.Bound
 	if contract.Sealed {
 		bounds = contract.Bounds

@@ -4,7 +4,6 @@ import (
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/cluster/consensus"
-	"splay/internal/cluster/state"
 )
 
 // renewals is what the leader knows of the reads that may have put off a task's deadline.
@@ -29,15 +28,12 @@ func (r *renewals) note(node site.NodeID) {
 	r.undated = append(r.undated, node)
 }
 
-// date takes a time that is later than every note so far, and the cluster's format as of the last tick.
-func (r *renewals) date(now mono.Time, format state.Version) {
+// date takes a time that is later than every note so far.
+func (r *renewals) date(now mono.Time) {
 	for _, node := range r.undated {
 		r.latest[node] = now
 	}
 	r.undated = r.undated[:0]
-	if format < state.V5 { // A controller of 0.5.0 names no reader. This goes with format 4.
-		r.note(consensus.AnyNode)
-	}
 }
 
 // last returns a time since which no read has renewed a node's tasks. It holds for those that the state shows as given up.

@@ -135,16 +135,6 @@ func TestANewLeaderCountsATaskAsRenewedAtItsElection(t *testing.T) {
 	}
 }
 
-func TestAControllerThatNamesNoReaderMayHaveRenewedAnyTask(t *testing.T) {
-	r := newRenewals()
-	r.date(1, state.V4)
-	r.date(2, state.V5)
-	r.date(3, state.V5)
-	if last := r.last(7); last != 2 {
-		t.Errorf("the last read is dated %v", last)
-	}
-}
-
 func TestALeaderThatHearsNothingGivesUpOnNoJob(t *testing.T) {
 	c := newCluster(t, 1, testSite(1))
 	command := submit("", 8)

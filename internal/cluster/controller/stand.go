@@ -3,17 +3,15 @@ package controller
 import (
 	"cmp"
 	"slices"
-
-	"splay/internal/cluster/state"
 )
 
 // DefaultStandFrom is about as many sealed nodes as one core can renew the leases of. Standing nodes take an eighth of that, but
 // lend nothing, and a dead one is noticed later. So a smaller site goes on renewing: see journal/standing-nodes.md.
 const DefaultStandFrom = 4000
 
-// stands returns [corridor.Contract.Stands]. A leader of an earlier release would take a standing node for a silent one.
+// stands returns [corridor.Contract.Stands].
 func (l *leader) stands() bool {
-	return l.state.Version() >= state.V5 && l.state.Total().Nodes >= cmp.Or(l.config.StandFrom, DefaultStandFrom)
+	return l.state.Total().Nodes >= cmp.Or(l.config.StandFrom, DefaultStandFrom)
 }
 
 // MayStand reports whether the site is so large that its nodes may be standing. It allows for a state from a backup of a much smaller site.

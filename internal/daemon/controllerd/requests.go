@@ -51,7 +51,6 @@ type exchange struct {
 	ready   bool         // the Host has caught up since it started
 	session *session     // nil if the node has none yet
 	key     datagram.Key // that the node used
-	greets  bool         // it is only a greeting: see [datagram.ErrGreeting]
 	request datagram.RequestBody
 	reply   datagram.ReplyBody
 	packet  bytes.Buffer // the reply, not yet sealed
@@ -124,10 +123,6 @@ func (l *leasePlane) open(x *exchange) bool {
 	}
 	var err error
 	x.key, err = l.fromNodes.Open(x.session.keys, x.arrival.Packet, &x.request)
-	x.greets = errors.Is(err, datagram.ErrGreeting)
-	if x.greets {
-		return true
-	}
 	if err != nil || x.request.Request == nil || x.request.Request.Node != x.node() {
 		switch {
 		case errors.Is(err, datagram.ErrPartial):
@@ -171,10 +166,6 @@ func (l *leasePlane) reject(from netip.AddrPort, claimed datagram.Header, err er
 // serve reports whether a genuine request is due a reply, and writes it. The caller holds mu.
 func (l *leasePlane) serve(now mono.Time, x *exchange) bool {
 	node, s, request, reply := x.node(), x.session, &x.request, &x.reply
-	if x.greets {
-		x.write(new(datagram.ReplyBody))
-		return true
-	}
 	// Two requests may each have made the node's first session, and only one can count.
 	switch known := l.sessions[node]; {
 	case known != nil && known.era == s.era && known.from == s.from && known.nextEra == s.nextEra:

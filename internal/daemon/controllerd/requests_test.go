@@ -2,16 +2,10 @@ package controllerd
 
 import (
 	"bytes"
-	"cmp"
-	"encoding/hex"
 	"testing"
-	"time"
-
-	"golang.org/x/crypto/chacha20poly1305"
 
 	"splay/internal/base/auth"
 	"splay/internal/base/mono"
-	"splay/internal/base/site"
 	"splay/internal/daemon/datagram"
 	"splay/internal/power/allocator"
 	"splay/internal/power/lease"
@@ -43,68 +37,5 @@ func TestARequestIsNotCalledForgedBeforeTheControllerHasCaughtUp(t *testing.T) {
 	l.host.Update(now, allocator.Update{Ready: true, Book: &lease.Book{}})
 	if send(); l.rejected.Load() != 1 {
 		t.Error("once the controller has caught up, an unknown node's request is not counted as refused")
-	}
-}
-
-// The body of a greeting is in an encoding that nothing reads any more. So no agent gets a lease by one, whatever its release.
-func TestAGreetingGetsAnEmptyAnswerIfItIsGenuine(t *testing.T) {
-	cluster, err := auth.New()
-	if err != nil {
-		t.Fatal(err)
-	}
-	// Version 2, a request from node 5 to controller 1 with the stamp 3 and 9, and 8 random bytes.
-	head, _ := hex.DecodeString("02" + "01" + "00000005" + "00000001" + "0000000000000003" + "0000000000000009" + "0123456789abcdef")
-	for sealer, genuine := range map[site.NodeID]bool{5: true, 6: false} {
-		l := newLeasePlane(founded())
-		l.keys.Store(&keys{Cluster: cluster})
-		secret := cluster.NodeKey(sealer, 0)
-		aead, err := chacha20poly1305.NewX(secret[:])
-		if err != nil {
-			t.Fatal(err)
-		}
-		packet := aead.Seal(bytes.Clone(head), head[len(head)-aead.NonceSize():], []byte("a request"), head)
-		x := new(exchange)
-		answered := l.peek(x, &datagram.Arrival{Packet: packet}) && l.open(x) && l.serve(0, x)
-		if answered != genuine {
-			t.Fatalf("with the key of node %d, it is answered: %v", sealer, answered)
-		}
-		if !answered {
-			continue
-		}
-		var want bytes.Buffer
-		datagram.Plain(&want, datagram.Header{Kind: datagram.Reply, From: 1, To: 5, Stamp: datagram.Stamp{Boot: 3, Seq: 9}}, new(datagram.ReplyBody))
-		if !bytes.Equal(x.packet.Bytes(), want.Bytes()) || len(l.sessions) > 0 {
-			t.Errorf("the answer is %x, and there are %d sessions", x.packet.Bytes(), len(l.sessions))
-		}
-	}
-}
-
-// clockNews keeps what a Host last told its controller of the clocks.
-type clockNews struct {
-	*leasePlane
-	clocks *allocator.Clocks
-}
-
-func (c *clockNews) Tell(news allocator.News) { c.clocks = cmp.Or(news.Clocks, c.clocks) }
-
-// The answer makes the agent start afresh, so no later request of that node has the time.
-func TestARestoredControllerTakesTheTimeFromANodeOfTheOldCluster(t *testing.T) {
-	const now, remembered = mono.Time(time.Hour), site.Time(24 * time.Hour)
-	l, book := newLeasePlane(founded()), &lease.Book{}
-	book.SetVoters([]site.ControllerID{1})
-	told := &clockNews{leasePlane: l}
-	l.host = allocator.New(now, allocator.Config{ID: 1, Boot: 1}, told)
-	l.host.Update(now, allocator.Update{Ready: true, Book: book, Applied: 1, Nodes: []allocator.Node{{ID: 5}}})
-
-	x := &exchange{header: datagram.Header{Kind: datagram.Request, From: 5, To: 1, Stamp: datagram.Stamp{Boot: 3, Seq: 1}}, session: new(session)}
-	x.request = datagram.RequestBody{Request: &wire.Request{Node: 5, Steady: remembered}, Roster: datagram.Edition{Founding: 6, Version: 1}}
-	if l.serve(now, x); x.reply.Reply != nil || x.reply.Roster == nil {
-		t.Fatalf("the answer is %+v, and not the new roster alone", x.reply)
-	}
-	for l.host.Next() < now.Add(time.Second) {
-		l.host.Tick(l.host.Next())
-	}
-	if steady := told.clocks.Steady; len(steady) != 1 || steady[0].Site(now) != remembered {
-		t.Errorf("the controller is told that the nodes remember %v", steady)
 	}
 }

@@ -72,10 +72,10 @@ var ErrForged = errors.New("datagram: wrong key, or changed on the way")
 
 // Peek returns a datagram's header, which is only a claim until Open succeeds.
 func Peek(packet []byte) (Header, error) {
-	if len(packet) == 0 || len(packet) < headerSizeOf(packet[0])+chacha20poly1305.Overhead {
+	if len(packet) < headerSize+chacha20poly1305.Overhead {
 		return Header{}, fmt.Errorf("datagram: %d bytes are too few", len(packet))
 	}
-	if packet[0] < greetingVersion || packet[0] > partVersion {
+	if packet[0] < wholeVersion || packet[0] > partVersion {
 		return Header{}, fmt.Errorf("datagram: version %d, but this program speaks %d to %d", packet[0], wholeVersion, partVersion)
 	}
 	be := binary.BigEndian
@@ -135,7 +135,7 @@ func (k Key) seal(plain []byte) []byte {
 
 // unseal decrypts a datagram's body in place.
 func (k Key) unseal(packet []byte) (body []byte, genuine bool) {
-	head := packet[:headerSizeOf(packet[0])]
+	head := packet[:headerSize]
 	sealed := packet[len(head):]
 	body, err := k.aead.Open(sealed[:0], nonce(head), sealed, head)
 	return body, err == nil

@@ -32,8 +32,6 @@ func (o *Opener) Open(keys Keys, packet []byte, message any) (Key, error) {
 	switch {
 	case !genuine:
 		return Key{}, ErrForged
-	case packet[0] == greetingVersion:
-		return key, ErrGreeting
 	case packet[0] == partVersion:
 		body = o.join(header.From, body)
 		if body == nil {

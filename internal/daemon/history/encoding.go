@@ -50,7 +50,7 @@ type tallyRow struct {
 	underHigh int64 // how far the worst value is
 	lengths   [lists]int64
 	// silence has the count of silent nodes in its low silentBits, and above them how far the ceiling is under high + unheard.
-	// The layout has no column for the ceiling, and 8071972e, which must read these pages during an upgrade, shows only the low bits.
+	// The layout has no column for the ceiling.
 	silence int64
 }
 
