@@ -26,7 +26,6 @@ var wallClockReaders = map[string]string{
 	"internal/cli/found.go":                      "dates the founding, before any controller runs",
 	"internal/cli/recover.go":                    "has no controller to ask, and the controllers judge its token by most of their clocks",
 	"internal/cli/firsttoken.go":                 "names a file",
-	"internal/cli/remote/sitetime.go":            "stands in for a controller of the last release, which does not give the time",
 	"internal/cli/remote/wiring.go":              "measures the age of a report",
 }
 
