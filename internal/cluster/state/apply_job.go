@@ -226,13 +226,14 @@ func (s *State) end(at site.Time, c End) {
 	if c.Status.State == wire.TaskUnfit && !job.Adopted() && !job.PrologFailed {
 		s.closeUnfit(at, job, node)
 	}
+	if c.Status.State == wire.TaskDone && !job.Adopted() {
+		s.acquit(node.ID)
+	}
 	switch {
 	case job.Adopted():
 		next.Reason = "its own scheduler knows how it ended"
-	case c.Status.State == wire.TaskDone:
-		s.acquit(node.ID)
-		next.Yielded = cmp.Or(job.Yielded, c.Status.Yielded)
-		s.followLauncher(at, &next, node.ID)
+	case c.Status.State == wire.TaskDone && !s.hearsEveryEnd(job):
+		s.doneFormat5(at, &next, node.ID, c.Status)
 	case s.factsDecide(job):
 		s.hearLast(at, &next, node, c.Status)
 	case s.reportsDecide(job):
@@ -334,7 +335,7 @@ func (s *State) stop(at site.Time, job *Job, fate JobState, reason string) {
 func (s *State) settle(at site.Time, old, job *Job) {
 	if job.Tasks == 0 {
 		stopped := job.stoppedAt()
-		if job.Facts.Told != 0 {
+		if job.Facts.Told != 0 || len(job.Facts.Ends) > 0 {
 			job.conclude()
 		} else if job.Ending != (Ending{}) {
 			job.concludeFormat3()

@@ -29,7 +29,7 @@ type Attempt struct {
 	Pulling int `cbor:"2102,keyasint,omitempty" since:"5"`
 	// ImageFault is why some node could not get the job's image. That sets no node aside.
 	ImageFault string `cbor:"2101,keyasint,omitempty" since:"5"`
-	// LauncherDone says that the command of an MPI job has succeeded.
+	// LauncherDone says that the command of an MPI job has succeeded. Only format 5 sets it.
 	LauncherDone bool `cbor:"2080,keyasint,omitempty" since:"5"`
 	// Port is set if the usual port was taken: see [Job.MasterPort].
 	Port uint16 `cbor:"34,keyasint,omitempty" since:"2"`
@@ -89,7 +89,7 @@ type Attempt struct {
 
 	// Hung is set while none of its ranks has computed for too long, and stays set if it ends so.
 	Hung Hung `cbor:"1753,keyasint,omitzero" since:"5"`
-	// Yielded is the cause of a notice after which one of its tasks exited with 0: see [Job.requeueYielded].
+	// Yielded is the cause of the notice on which it has ended. Format 5 set it as soon as one task had: see [Job.requeueYielded].
 	Yielded wire.StopCause `cbor:"1754,keyasint,omitempty" since:"5"`
 	// EndedBy is the cause of its outcome, once it is over and if the job is [Job.Explained].
 	EndedBy Cause `cbor:"1755,keyasint,omitempty" since:"5"`

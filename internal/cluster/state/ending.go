@@ -34,7 +34,8 @@ func (s *State) order(at site.Time, job *Job, cause Cause, fate JobState, reason
 	switch {
 	case job.State != Running:
 	case s.factsDecide(job):
-		job.Facts = Facts{Told: at, Order: cause}
+		job.Facts.Told = at
+		job.Facts.Order = cause
 	case s.reportsDecide(job):
 		job.Ending.Ordered = cause
 	}

@@ -9,10 +9,10 @@ import (
 	"splay/internal/power/wire"
 )
 
-// Facts are the dated order and ends of an attempt that is stopping. Hearing of an end only adds to them, and hearing
+// Facts are the dated order, notices and ends of an attempt. Hearing of an end only adds to them, and hearing
 // of it twice adds nothing. [Job.decide] alone says what they come to.
 type Facts struct {
-	// Told is when the tasks were told to stop. Order is why, or 0 if that was for the end of one of them.
+	// Told is when the tasks were told to stop, or 0. Order is why, or 0 if that was for the end of one of them.
 	Told  site.Time `cbor:"1,keyasint"`
 	Order Cause     `cbor:"2,keyasint,omitempty"`
 	// Ends has one end of each kind that has been heard of, in the order of the kinds. So a wide gang costs no more than a narrow one.
@@ -22,7 +22,7 @@ type Facts struct {
 // EndKind sorts the ends of tasks. One end may be of several kinds.
 type EndKind uint8
 
-// The kinds. Of each the earliest end is kept, but for the last, of which the latest is.
+// The kinds. Of each the earliest end is kept, but for endUnready, of which the latest is.
 const (
 	endFailed      EndKind = iota + 1
 	endFailedShort         // its length alone shows that it failed before the time limit
@@ -33,6 +33,14 @@ const (
 	endWithCode // it was stopped, and did not exit with 0
 	endUnasked  // its node stopped it before it was told to
 	endUnready  // it never began, and was not waiting for its peers
+
+	// The rest are entered from format 6: see [State.hearsEveryEnd].
+
+	endYielded     // it exited with 0 after a notice, and so may only have saved
+	endWarned      // it exited or was stopped after a notice
+	endOutlived    // it came to its own end, and may still have run when its job was requeued by hand
+	endLauncher    // it was the command of an MPI job, and exited with 0
+	endLostUndated // it was lost, and nobody knows when
 )
 
 // TaskEnd is when, where and how a task's fate was settled. Its last process, and its epilog, may have ended much later.
@@ -49,6 +57,8 @@ type TaskEnd struct {
 	Code int32         `cbor:"8,keyasint,omitempty"`
 	// OutOfMemory says that the task failed for want of memory.
 	OutOfMemory bool `cbor:"1250,keyasint,omitempty" since:"5"`
+	// Notice is the cause of a stop that the task had been told of, and that would have queued its job again.
+	Notice wire.StopCause `cbor:"2600,keyasint,omitempty" since:"6"`
 }
 
 // killedCode is the exit code of a command that got SIGKILL.
@@ -104,23 +114,66 @@ func (s *State) factsDecide(job *Job) bool {
 	return s.version >= V4 && job.Phase != NoPhase && job.State == Running || job.Facts.Told != 0
 }
 
+// hearsEveryEnd reports whether a task's notice and its exit with 0 are facts of the job's attempt too. Format 5 kept
+// those beside the facts, and an attempt that has one there ends by that format's rules: see format5_ending.go.
+func (s *State) hearsEveryEnd(job *Job) bool {
+	return s.version >= V6 && s.factsDecide(job) && job.Yielded == 0 && !job.LauncherDone
+}
+
 // hear enters in a job's unstored copy how its task on a node has ended, or is ending, and stops the gang if it is still running.
+// An exit with 0 stops no peer, which may be working or saving, unless the peers only wait for that task.
 func (s *State) hear(at site.Time, job *Job, node *Node, status wire.TaskStatus) {
-	facts, running := &job.Facts, job.State == Running
-	if running {
+	facts := &job.Facts
+	stops := job.State == Running && (status.State != wire.TaskDone || job.launchesOn(node.ID))
+	if stops {
 		facts.Told = at
 	}
 	end := node.dateEnd(at, job, status)
 	for _, kind := range job.kindsOf(status.State, &end, node) {
 		facts.add(kind, end)
 	}
-	if !running {
+	if s.hearsEveryEnd(job) {
+		job.hearCircumstances(at, status, end)
+	}
+	if !stops {
 		return
 	}
 	expected := job.decide()
 	job.Preempted = expected.cause == byPreemption
 	job.ExitCode = expected.code
-	s.stop(at, job, job.fate(expected.cause), expected.reason)
+	s.stop(at, job, job.fate(expected.cause), cmp.Or(expected.reason, launcherSucceeded))
+}
+
+// hearCircumstances enters the facts which say whether a task's own result can be taken at its word.
+func (j *Job) hearCircumstances(at site.Time, status wire.TaskStatus, end TaskEnd) {
+	facts := &j.Facts
+	done := status.State == wire.TaskDone
+	ownEnd := done || status.State == wire.TaskFailed || status.State == wire.TaskOverran
+	onlyWaits := j.MPI && !j.launchesOn(end.Node)
+	end.Notice = status.Yielded
+	end.Margin = min(end.Margin, max(at.Sub(end.At), 0)) // it had ended when it was heard
+	if end.Notice != 0 {
+		facts.add(endWarned, end)
+	}
+	if end.Notice != 0 && done {
+		facts.add(endYielded, end)
+	}
+	if ownEnd && !onlyWaits && facts.Order == byRequeue && !j.beforeRequeue(&end) {
+		facts.add(endOutlived, end)
+	}
+	if done && j.launchesOn(end.Node) {
+		facts.add(endLauncher, end)
+	}
+	if status.State == wire.TaskLost && status.Ago <= 0 && status.Ran <= 0 {
+		facts.add(endLostUndated, end)
+	}
+}
+
+// beforeRequeue reports whether a task had ended when its job was requeued by hand. A job that requeues itself exits within
+// milliseconds of the order, which is closer than two dates can be told apart. So the order has the benefit of the doubt.
+func (j *Job) beforeRequeue(end *TaskEnd) bool {
+	told := j.Facts.Told
+	return end.before(told.Add(-clockSlack)) && j.RunningFrom().Add(end.Ran) < told
 }
 
 // hearLast is [State.hear] for the report that frees the task's accelerators. It lets the admitter know of a loss.
@@ -156,13 +209,15 @@ func (j *Job) beforeTold(end *TaskEnd) bool {
 	return end.Margin == 0 && end.before(told.Add(-clockSlack)) && j.RunningFrom().Add(j.startDelay()+end.Ran) < told
 }
 
-// kindsOf sorts the end of a task that is not done.
+// kindsOf sorts the end of a task by what went wrong.
 func (j *Job) kindsOf(how wire.TaskState, end *TaskEnd, node *Node) (kinds []EndKind) {
 	killAt := j.Shedding.KillAt
 	if how == wire.TaskFailed && end.Code == killedCode && killAt != 0 && !end.before(killAt.Add(-clockSlack)) {
 		how = wire.TaskStopped // its node killed it before its supervisor had heard of the stop
 	}
 	switch how {
+	case wire.TaskDone:
+		return nil
 	case wire.TaskFailed:
 		if j.ranShort(end) {
 			kinds = append(kinds, endFailedShort)

@@ -4,11 +4,11 @@ import (
 	"time"
 
 	"splay/internal/base/site"
-	"splay/internal/power/wire"
 )
 
 // An MPI job runs its command on rank 0 alone. Its other tasks only wait, as places in which that command starts processes.
-// The invariant: once the command has succeeded, the other tasks are stopped, and nothing that they report changes the outcome.
+// The invariant: once the command has exited with 0, the other tasks are stopped. Nothing that befalls them after that exit changes
+// the outcome, whenever it is heard. What befell them before it does, since the command may have taken a lost worker for a finished one.
 
 // MinIdle is the shortest [Spec.Idle].
 const MinIdle = time.Second
@@ -25,23 +25,35 @@ func (s *Spec) checkMPI() *Refusal {
 	return nil
 }
 
-// countAsDone returns a task's report as it is to be entered.
-func (j *Job) countAsDone(status wire.TaskStatus) wire.TaskStatus {
-	if j.LauncherDone {
-		status.State = wire.TaskDone
-		status.ExitCode = 0
-		status.Yielded = 0
-	}
-	return status
-}
+// launcherSucceeded is the reason of an MPI job whose waiting tasks are stopped because its command has exited with 0.
+const launcherSucceeded = "its command has succeeded"
 
-// followLauncher stops the unstored copy of an MPI job, if the task that is done on a node was its rank 0.
-func (s *State) followLauncher(at site.Time, job *Job, node site.NodeID) {
-	if !job.MPI || job.Placement[0].Node != node {
-		return
+// launchesOn reports whether the job is an MPI job whose command runs on the node.
+func (j *Job) launchesOn(node site.NodeID) bool { return j.MPI && j.Placement[0].Node == node }
+
+// launcherStands reports whether an MPI job's command has exited with 0 while all of its other tasks were still there.
+// A launcher that has lost a worker may exit with 0 within milliseconds, so an end that close to its own counts as before it.
+// That doubt does not arise for the tasks that were stopped because the command had ended.
+func (j *Job) launcherStands() bool {
+	facts := &j.Facts
+	launcher := facts.end(endLauncher)
+	if launcher == nil || facts.end(endLostUndated) != nil {
+		return false
 	}
-	job.LauncherDone = true
-	if job.State == Running && job.Tasks > 0 {
-		s.order(at, job, 0, Done, "its command has succeeded")
+	for _, kind := range []EndKind{endFailed, endOverran, endLost, endUnfit, endCutShort} {
+		end := facts.end(kind)
+		if end == nil {
+			continue
+		}
+		datedEarly := end.Margin > 0 // by the last count of its running time
+		stoppedForLauncher := kind == endCutShort && j.firstOrder().cause == 0
+		slack := peerSlack
+		if datedEarly || stoppedForLauncher {
+			slack = 0
+		}
+		if end.At < launcher.latest().Add(slack) {
+			return false
+		}
 	}
+	return true
 }

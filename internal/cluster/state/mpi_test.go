@@ -2,6 +2,7 @@ package state
 
 import (
 	"testing"
+	"time"
 
 	"splay/internal/power/wire"
 )
@@ -15,10 +16,35 @@ func TestAnMPIJobSucceedsWithRankZeroHoweverTheOthersEnd(t *testing.T) {
 		if task := r.Node(2).Assignment.Tasks[0]; !task.Stop || r.Job(1).State != Stopping {
 			t.Fatalf("the job is %v, and its other task is %+v", r.Job(1).State, task)
 		}
-		r.end(1, 2, how, 143)
+		r.ok(Command{Ends: []End{{Node: 2, Status: wire.TaskStatus{Job: 1, Attempt: 1, State: how, ExitCode: 143, Ago: time.Millisecond}}}})
 		if job := r.Job(1); job.State != Done || job.ExitCode != 0 || job.Reason != "" {
 			t.Errorf("after %v, the job is %v with code %d: %s", how, job.State, job.ExitCode, job.Reason)
 		}
+	}
+}
+
+// A launcher may take a worker that it has lost for one that has finished.
+func TestAnMPIJobRunsAgainUnlessItsLostTaskOutlivedTheCommand(t *testing.T) {
+	const commandRan = 20 * time.Second
+	for name, c := range map[string]struct {
+		lost wire.TaskStatus
+		want JobState
+	}{
+		"nobody knows when":                   {wire.TaskStatus{}, Queued},
+		"its last count was before that exit": {wire.TaskStatus{Ran: commandRan - time.Second}, Queued},
+		"its last count was after it":         {wire.TaskStatus{Ran: commandRan + time.Second}, Done},
+		"it is dated too close to tell":       {wire.TaskStatus{Ago: time.Minute - commandRan - peerSlack/2}, Queued},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newStoryGang(t, true)
+			g.hears(commandRan+time.Second, 0, datedEnd{how: wire.TaskDone, at: commandRan})
+			g.hears(commandRan+2*time.Second, 2, datedEnd{how: wire.TaskStopped, at: commandRan + time.Second})
+			c.lost.Job = 1
+			c.lost.Attempt = 1
+			c.lost.State = wire.TaskLost
+			g.do(time.Minute, Command{Ends: []End{{Node: 2, Status: c.lost}}})
+			g.want(1, c.want, "")
+		})
 	}
 }
 

@@ -80,7 +80,7 @@ func (s *State) signalJob(command *Command) Result {
 		return refused(Conflict, "job %d has no command to signal", job.ID)
 	case !job.Explained:
 		return refused(Conflict, "job %d was submitted before the cluster's upgrade ended, so its tasks cannot be signalled", job.ID)
-	case job.Phase == Readying:
+	case job.Phase == Readying, s.version >= V6 && s.inProlog(job):
 		return refused(Conflict, "the command of job %d has yet to begin", job.ID)
 	}
 	s.editTasks(job, func(task *wire.Task) { task.Signals = task.Signals.With(c.Signal) })
@@ -88,6 +88,12 @@ func (s *State) signalJob(command *Command) Result {
 		s.record(command, events.Event{Kind: events.JobSignalled, User: job.User, Job: job.ID, Attempt: c.Attempt, Reason: "SIG" + c.Signal.String()})
 	}
 	return Result{Job: job.ID}
+}
+
+// inProlog reports whether a job with no barrier still waits for its node's prolog, which comes after its claim.
+func (s *State) inProlog(job *Job) bool {
+	node := s.Node(job.Placement[0].Node)
+	return job.Phase == Released && !job.HasBarrier() && job.Begun < job.Started && node != nil && node.Scripts.Prolog > 0
 }
 
 func (s *State) requeueJob(at site.Time, by string, c *RequeueJob) Result {
@@ -111,7 +117,8 @@ func (s *State) requeueJob(at site.Time, by string, c *RequeueJob) Result {
 // The older rules know no such cause, so the facts decide the outcome however long ago the job was placed.
 func (s *State) orderExplained(at site.Time, job *Job, cause Cause, reason string) {
 	job.Explained = true
-	job.Facts = Facts{Told: at, Order: cause}
+	job.Facts.Told = at
+	job.Facts.Order = cause
 	s.stop(at, job, job.fate(cause), reason)
 }
 
@@ -147,23 +154,4 @@ func (j *Job) stopCause() wire.StopCause {
 		return wire.ForRequeue
 	}
 	return wire.ForPeer
-}
-
-// requeueYielded queues a job again whose tasks are all done, if one of them had had notice of a stop that would
-// have queued it again. Such a task may only have saved, and a job that has done half of its work must not pass for done.
-func (j *Job) requeueYielded() {
-	if j.Yielded == 0 || j.Next != 0 && j.Next != Done {
-		return
-	}
-	j.Next = Queued
-	j.Interrupted = true
-	if j.Yielded == wire.ForTimeLimit {
-		j.EndedBy = byLimit
-		j.Reason = "ended on notice of its time limit"
-		return
-	}
-	j.EndedBy = byPreemption
-	j.Reason = "ended on notice that it would be shed"
-	j.Preempted = true
-	j.Preemptions++
 }

@@ -104,6 +104,23 @@ func TestASignalIsListedOnceForEachOrder(t *testing.T) {
 	}
 }
 
+func TestASignalIsRefusedDuringTheProlog(t *testing.T) {
+	r := newRig(t, 1)
+	node := *r.Node(1)
+	node.Scripts.Prolog = time.Minute
+	r.putNode(r.Node(1), &node)
+	c := submission(8)
+	c.Explain = true
+	c.Submit.Spec.Command = []string{"train"}
+	r.ok(c)
+	r.start(1, 1)
+	r.claims(1)
+	usr1 := Command{SignalJob: &SignalJob{Job: 1, Attempt: 1, Signal: 10}}
+	r.refuses(usr1, Conflict, "has yet to begin")
+	r.ok(Command{Progress: &Progress{Node: 1, Job: 1, Attempt: 1, Held: time.Millisecond}})
+	r.ok(usr1)
+}
+
 func TestAJobIsQueuedAgainAtItsLimitIfItAsks(t *testing.T) {
 	yield := func(r *rig) {
 		r.ok(Command{Ends: []End{{Node: 1, Status: wire.TaskStatus{Job: 1, Attempt: 1, State: wire.TaskDone, Yielded: wire.ForTimeLimit}}}})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"splay/internal/base/site"
+	"splay/internal/power/wire"
 )
 
 // An order to stop says what the leader meant to happen, and a node may be unheard for any length of time. So no order and
@@ -32,7 +33,64 @@ type stopOrder struct {
 }
 
 // decide returns the outcome of the job's attempt, if no more were to be heard. It changes nothing.
+//
+// The first of these that applies is the outcome:
+//
+//  1. A cancellation.
+//  2. What went wrong: see [Job.explainEnds]. An MPI job's waiting tasks do not count once its command has succeeded.
+//  3. A requeue by hand, or a notice, that a task may have acted on by exiting.
+//  4. Every task is done.
+//
+// But the third comes before the second where it explains that too, as when a rank fails because its peer has saved and left.
 func (j *Job) decide() outcome {
+	o := j.explainEnds()
+	if o.cause == byCancel {
+		return o
+	}
+	if j.launcherStands() {
+		o = outcome{}
+	}
+	facts := &j.Facts
+	yielded, warned := facts.end(endYielded), facts.end(endWarned)
+	switch {
+	case facts.end(endOutlived) != nil && o.mayFollowExit(facts.Told.Add(-clockSlack)):
+		return outcome{byRequeue, j.Reason, 0, nil}
+	case yielded != nil && o.mayFollowExit(j.earliestNotice(yielded)):
+		return yielded.onNotice()
+	case warned != nil && (o.cause == byFailure || o.cause == byNodeStop) && o.mayFollowExit(j.earliestNotice(warned)):
+		return warned.onNotice()
+	}
+	return o
+}
+
+// mayFollowExit reports whether the outcome is what could come of a rank's leaving its gang on purpose, at or after some time.
+// The peers of such a rank exit too, fail, or wait for it until they are stopped as hung or at the time limit.
+func (o outcome) mayFollowExit(from site.Time) bool {
+	switch o.cause {
+	case 0, byHang, byLimit, byNodeStop:
+		return true
+	case byFailure:
+		return !o.by.before(from)
+	default:
+		return false
+	}
+}
+
+// earliestNotice returns when a task may have begun to act on its notice. Nodes do not date that, but a save fits the job's span and grace.
+func (j *Job) earliestNotice(end *TaskEnd) site.Time {
+	return end.At.Add(-j.NoticeSpan - j.GracePeriod())
+}
+
+// onNotice returns the outcome of an attempt that this task has left on its notice.
+func (e *TaskEnd) onNotice() outcome {
+	if e.Notice == wire.ForTimeLimit {
+		return outcome{byLimit, "ended on notice of its time limit", 0, e}
+	}
+	return outcome{byPreemption, "ended on notice that it would be shed", 0, e}
+}
+
+// explainEnds returns what the order, and the ends of the tasks that are not done, come to.
+func (j *Job) explainEnds() outcome {
 	facts := &j.Facts
 	failure, overrun, cutShort := facts.failure(), facts.end(endOverran), facts.end(endCutShort)
 	stopCode := cmp.Or(overrun.code(), facts.end(endWithCode).code())
@@ -167,6 +225,8 @@ func (j *Job) conclude() {
 	case o.cause == byHang && j.Hung.First != 0:
 		j.blame(j.Hung.First)
 	case o.by == nil:
+	case o.by.Notice != 0:
+		j.Yielded = o.by.Notice
 	case o.cause == byFailure || o.cause == byUnfitNode:
 		j.blame(o.by.Node)
 		j.FailedRank = o.by.Rank

@@ -14,7 +14,7 @@ import (
 // Restarting reports whether a fault has ended the job's attempt, or is ending it, and another attempt may follow.
 func (j *Job) Restarting() bool {
 	cause := cmp.Or(j.EndedBy, j.Facts.Order)
-	onPurpose := j.Preempted || j.Yielded != 0 || cause == byLimit || cause == byRequeue
+	onPurpose := j.Preempted || j.Yielded != 0 || j.Facts.end(endYielded) != nil || cause == byLimit || cause == byRequeue
 	if j.AttemptNumber == 0 || onPurpose || j.Adopted() {
 		return false
 	}

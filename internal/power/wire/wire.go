@@ -217,7 +217,8 @@ type TaskStatus struct {
 	Aftermath time.Duration `cbor:"Aftermath,omitempty" since:"4,optional" wire:"10"`
 	// OutOfMemory says that the task failed after some or all of it was killed for want of memory.
 	OutOfMemory bool `cbor:"OutOfMemory,omitempty" since:"5,optional" wire:"11"`
-	// Yielded is set on a task that is done, if it had notice of a stop that would have queued its job again.
+	// Yielded is the cause of a stop that the task had been told of, and that would have queued its job again.
+	// A supervisor of 0.6.0 sets it only on a task that is done.
 	Yielded StopCause `cbor:"Yielded,omitempty" since:"5,optional" wire:"1750"`
 }
 
