@@ -96,6 +96,12 @@ func (o *Outlook) far(now site.Time, takes time.Duration) bool {
 	return o.outlasts(now.Add(takes + worthStarting))
 }
 
+// givesNotice reports whether a job that starts at some time can be shed with its whole notice and grace period.
+// One that began inside its notice would save and exit at once, and be started again.
+func (o *Outlook) givesNotice(start site.Time, job *state.Job) bool {
+	return o.far(start, job.NoticeSpan+job.GracePeriod())
+}
+
 // sheddable returns what more could be shed to make room for a job.
 func (o *Outlook) sheddable(now site.Time, job *state.Job) site.Watts {
 	if job.Preemptible || !o.far(now, state.DefaultGrace) {
@@ -107,7 +113,7 @@ func (o *Outlook) sheddable(now site.Time, job *state.Job) site.Watts {
 // concerns reports whether a job that started now would count under the curtailment. It would not if it will have ended or can be shed.
 func (o *Outlook) concerns(now site.Time, job *state.Job) bool {
 	ends := job.TimeLimit > 0 && o.far(now, o.prolog+min(job.TimeLimit, state.MaxAhead)+job.GracePeriod())
-	shed := job.Preemptible && o.far(now, job.GracePeriod())
+	shed := job.Preemptible && o.givesNotice(now, job)
 	return !ends && !shed
 }
 

@@ -105,3 +105,28 @@ func TestAJobThatIsStoppingAlreadyIsKilledInTime(t *testing.T) {
 		t.Errorf("its task is to be killed at %v", kill)
 	}
 }
+
+func TestNoJobIsStartedToBeShedInsideItsNotice(t *testing.T) {
+	for span, waits := range map[time.Duration]bool{time.Minute: false, 10 * time.Minute: true} {
+		r := newRig(t)
+		r.order(state.Interval{Watts: 15000, In: 5 * time.Minute})
+		job := &state.Job{Spec: state.Spec{Preemptible: true, Signal: 10, NoticeSpan: span}}
+		if held, _ := New(r.now, r.State, World{}).Obstacle(r.now, job, []state.Piece{{Node: 1, Slots: 0xff}}); (held != nil) != waits {
+			t.Errorf("a job with a notice of %v is held: %t", span, held != nil)
+		}
+	}
+}
+
+// The order leaves room for one of the two jobs, and the later would go first if its notice were shorter.
+func TestAJobThatBeganInsideItsNoticeIsNotShedInAnothersPlace(t *testing.T) {
+	for span, want := range map[time.Duration]site.JobID{time.Minute: 2, 10 * time.Minute: 1} {
+		r := newRig(t)
+		r.SetVersion(state.Newest)
+		r.run(state.Spec{Accelerators: 8, Preemptible: true})
+		r.order(state.Interval{Watts: 16800, In: 5 * time.Minute})
+		r.run(state.Spec{Accelerators: 8, Preemptible: true, Command: []string{"train"}, Signal: 10, NoticeSpan: span})
+		if marked := r.plan(World{}); !slices.Equal(marked, []site.JobID{want}) {
+			t.Errorf("with a notice of %v, jobs %v are to be shed", span, marked)
+		}
+	}
+}

@@ -6,6 +6,7 @@
 //  1. Ordinary jobs are slowed, down to their floors.
 //  2. Accelerators with no job burn no ballast, and count at what they draw idle.
 //  3. Preemptible jobs are stopped and queued again: those over their project's guarantee first, then the lowest priority, and then the latest to start.
+//     A job that began inside its notice goes last.
 //  4. Protected jobs are slowed, down to their floors.
 //
 // No other job is ever stopped. What is still over the curtailment then is its [Outlook.Short].

@@ -29,6 +29,8 @@ type victim struct {
 	frees  site.Watts
 	// leaving says that it has been told to stop.
 	leaving bool
+	// latecomer says that it began too late to have its notice of some curtailment.
+	latecomer bool
 	// deaf says that one of its nodes is silent, so that its time stays as it is.
 	deaf bool
 	// lost says that one has been silent for longer than a restart of its agent takes.
@@ -115,12 +117,16 @@ func (p *Plan) victims(scope curtail.Scope, b *state.Beneath) (victims []victim)
 			wakes += p.state.Borne(piece.node, b, piece.node.Wakes())
 		}
 		if v.frees+wakes > 0 {
+			v.latecomer = p.beganInsideNotice(scope, v.Job)
 			victims = append(victims, v)
 		}
 	}
 	settled := func(v victim) int {
 		if v.leaving || v.deaf {
 			return 0
+		}
+		if v.latecomer {
+			return 2
 		}
 		return 1
 	}
@@ -136,6 +142,21 @@ func (p *Plan) victims(scope curtail.Scope, b *state.Beneath) (victims []victim)
 	})
 	p.countClearedNodes(b, victims)
 	return victims
+}
+
+// beganInsideNotice reports whether a job was let start, too late for its notice of a curtailment, because it fits once others are shed.
+// It goes last. If it were shed in their place it would save and exit at once, and would then be let start again.
+func (p *Plan) beganInsideNotice(scope curtail.Scope, job *state.Job) bool {
+	if job.NoticeSpan == 0 {
+		return false
+	}
+	for i := range p.Outlooks {
+		o := &p.Outlooks[i]
+		if o.ID != 0 && o.Scope == scope && job.Started > o.Ordered && !o.givesNotice(job.Started, job) {
+			return true
+		}
+	}
+	return false
 }
 
 // countClearedNodes credits the last victim to leave a node with what the node then saves by being idle.
