@@ -194,13 +194,21 @@ func (d taskDir) draft(ended result) error {
 // countEvery is how often a supervisor writes down how long its task has run.
 const countEvery = time.Second
 
+// countPeriod is finer for an MPI job's waiting task, whose count must show that it had outlived the job's command if it is lost.
+func (l *launch) countPeriod() time.Duration {
+	if l.Waits {
+		return countEvery / 4
+	}
+	return countEvery
+}
+
 // keepCount drafts the running time, for the case that the task is lost, until the function that it returns has returned.
 // It does not sync, so a power cut loses what the kernel had yet to write.
-func (d taskDir) keepCount(began mono.Time) (stop func()) {
+func (d taskDir) keepCount(began mono.Time, every time.Duration) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var counting sync.WaitGroup
 	counting.Go(func() {
-		for wait.For(ctx, countEvery) {
+		for wait.For(ctx, every) {
 			data, _ := json.Marshal(envelope{recordVersion, result{Ran: clock.Now().Sub(began)}}) // numbers always encode
 			_ = durable.OverwriteLazily(d.path(draftFile), data)                                  // the last count stands
 		}

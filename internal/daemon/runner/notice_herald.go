@@ -16,6 +16,7 @@ import (
 
 // A supervisor warns its task of each stop. The invariant: the notice file is written before any signal that a stop
 // brings, and a job's own signal comes once for a stop, before SIGTERM, and as early as the job asked if the stop was known by then.
+// A notice that was given is never taken back. The stop may be called off, but the task may be saving already, and will then exit.
 //
 // A stop that comes unannounced, as a preemption does, has no time before it. Its deadline cannot move, since another job
 // or the grid counts on that. So the first half of the grace period goes to the notice:
@@ -23,8 +24,14 @@ import (
 //	--signal USR1@5m --grace 2m    time limit:  USR1 at -5m, SIGTERM at 0,  SIGKILL at 2m
 //	                               preemption:  USR1 at 0,   SIGTERM at 1m, SIGKILL at 2m
 
-// filePatience is how long a signal waits for the disk to take the notice.
-const filePatience = 500 * time.Millisecond
+const (
+	// filePatience is how long a signal waits for the disk to take the notice.
+	filePatience = 500 * time.Millisecond
+	// handlerEvery is how often a task that has no handler for its signal is looked at again, as while it imports its libraries.
+	handlerEvery = time.Second
+	// sameShedding is how much sooner a shedding may come than the task was told, and still bring no second signal.
+	sameShedding = 5 * time.Second
+)
 
 // stop is a stop that has come or is known to be coming. The zero stop is none.
 type stop struct {
@@ -32,7 +39,13 @@ type stop struct {
 	term, kill mono.Time
 }
 
-// herald gives one task its notices and its signals. Only the goroutine that runs the supervisor uses it.
+// follows reports whether the stop is the one that a task was told of earlier, though its time may have moved a little.
+func (s stop) follows(earlier stop) bool {
+	hastened := s.cause == wire.ForCurtailment && earlier.term.Sub(s.term) > sameShedding
+	return s.cause == earlier.cause && !hastened
+}
+
+// herald gives one task its notices. Only the goroutine that runs the supervisor uses it.
 type herald struct {
 	*launch
 	command func() int
@@ -40,9 +53,12 @@ type herald struct {
 	limitAt mono.Time // of SIGTERM; 0 if there is no time limit
 
 	news    news
-	passed  uint32    // how many of the news's signals have been sent
-	noticed stop      // that the file tells of
-	since   mono.Time // when the job had its signal for that stop
+	noticed stop // that the file tells of
+	// signalled is the coming stop for which the job has had its signal, and since is when.
+	signalled stop
+	since     mono.Time
+	// requeuing is the latest stop that was announced ahead, and would have queued the job again. It stays if that stop is called off.
+	requeuing stop
 	// unheard says that the job's signal was withheld, since it could only have killed the task.
 	unheard bool
 	writing chan struct{} // closed once the latest write of the file is over
@@ -65,59 +81,69 @@ func (h *herald) killAfter(from mono.Time) mono.Time {
 	return min(from.Add(h.Grace), cmp.Or(h.news.KillAt, mono.Never))
 }
 
-// tend passes on signals and gives any notice that is due. It returns a channel that fires when it is to be called again.
+// tend gives any notice that is due. It returns a channel that fires when it is to be called again.
 func (h *herald) tend() <-chan time.Time {
 	if !entered(h.ready) { // there is no command yet to signal
 		return time.After(pollEvery)
 	}
-	for _, signal := range h.news.Signals.After(h.passed) {
-		if !h.Waits && !signalHandlers(h.command(), unix.Signal(signal)) {
-			_ = unix.Kill(h.command(), unix.Signal(signal)) // it may have just ended
-		}
-	}
-	h.passed = max(h.passed, h.news.Signals.Count)
-	next, now := h.next(), clock.Now()
 	if h.Notice.Signal == 0 {
 		return nil
 	}
+	next, now := h.next(), clock.Now()
 	due := next.term.Add(-h.Notice.Span)
-	if next != (stop{}) && now >= due {
-		h.warn(next)
+	if next == (stop{}) || now < due {
+		h.write(stop{}) // a curtailment may have been called off, or put off
+		h.signalled = stop{}
+		h.unheard = false
+		if next == (stop{}) {
+			return nil
+		}
+		return time.After(clock.Sleep(now, due))
+	}
+	if exiting(h.command()) { // it has come to its end with no word of this stop
 		return nil
 	}
-	h.write(stop{}) // a curtailment may have been called off, or put off
-	h.since = 0
-	if next == (stop{}) {
-		return nil
+	if next.cause == wire.ForCurtailment || h.Notice.RequeueAtLimit {
+		h.requeuing = next
 	}
-	return time.After(clock.Sleep(now, due))
+	h.write(next)
+	if !next.follows(h.signalled) && !h.signal(next) {
+		return time.After(handlerEvery)
+	}
+	return nil
 }
 
-// warn tells the task of a stop. A stop that only moves, or that another overtakes, brings no second signal.
-func (h *herald) warn(s stop) {
-	h.write(s)
-	if h.since == 0 {
+// signal sends the job's signal for a stop, and reports whether any process had a handler for it.
+func (h *herald) signal(s stop) bool {
+	h.unheard = !signalHandlers(h.command(), unix.Signal(h.Notice.Signal))
+	if !h.unheard {
+		h.signalled = s
 		h.since = clock.Now()
-		h.unheard = !signalHandlers(h.command(), unix.Signal(h.Notice.Signal))
 	}
+	return !h.unheard
 }
 
 // beforeSIGTERM gives the notice of a stop that has come, and returns once the task has had its time for that.
-// It returns how long that took, and whether the command was running when it had the job's signal.
+// It returns how long that took, and whether the command was running when it was told. If so, its exit may be its answer to the file alone.
 func (h *herald) beforeSIGTERM(how wire.TaskState, exited, expired <-chan struct{}) (took time.Duration, warned bool) {
 	now := clock.Now()
 	s := stop{cause: h.causeOf(how), term: now, kill: h.killAfter(now)}
+	running := entered(h.ready) && !exiting(h.command())
 	// Nothing is gained by saving a job that has hung, lost a rank or been cancelled, and its next attempt would wait.
 	saves := s.cause == wire.ForTimeLimit || s.cause == wire.ForCurtailment || s.cause == wire.ForPreemption || s.cause == wire.ForRequeue
-	if h.Notice.Signal == 0 || !saves || !entered(h.ready) || exiting(h.command()) {
+	if h.Notice.Signal == 0 || !saves || !running {
 		h.write(s)
-		return 0, false
+		return 0, running
+	}
+	isNews := !s.follows(h.signalled)
+	if isNews {
+		h.since = now
 	}
 	lead := min(h.Notice.Span, s.kill.Sub(now)/2)
-	s.term = max(now, cmp.Or(h.since, now).Add(lead))
-	h.warn(s)
-	if h.unheard {
-		return 0, false
+	s.term = max(now, h.since.Add(lead))
+	h.write(s)
+	if isNews && !h.signal(s) {
+		return 0, true
 	}
 	select {
 	case <-exited:
@@ -138,18 +164,22 @@ func (h *herald) causeOf(how wire.TaskState) wire.StopCause {
 	return h.news.Cause
 }
 
-// afterOwnEnd judges a command that has exited by itself. If it had notice of a stop that queues its job again, it may
-// only have saved. So that is neither a failure nor the end of the job. An exit with 0 still leaves its peers time to save.
-func (h *herald) afterOwnEnd(ended result) result {
-	cause := h.noticed.cause
-	requeues := cause == wire.ForCurtailment || cause == wire.ForTimeLimit && h.Notice.RequeueAtLimit
+// withNotice adds to the result of a task, whose fate was settled at some time, any notice that it may have acted on.
+// The controllers decide what comes of that, since only they know of the task's peers.
+//
+// An exit with 0 may be a mere save however late it comes. An error is put down to the notice only until the deadline that
+// was announced, which a task outlives if the stop is called off. It is then reported as the stop itself, which it answers.
+func (h *herald) withNotice(ended result, at mono.Time) result {
+	notice := h.requeuing
+	if notice == (stop{}) || ended.State != wire.TaskDone && at > notice.kill {
+		return ended
+	}
+	ended.Yielded = notice.cause
 	switch {
-	case !requeues:
-	case ended.State == wire.TaskDone:
-		ended.Yielded = cause
-	case ended.State == wire.TaskFailed && cause == wire.ForTimeLimit:
+	case ended.State != wire.TaskFailed:
+	case notice.cause == wire.ForTimeLimit:
 		ended.State = wire.TaskOverran
-	case ended.State == wire.TaskFailed:
+	default:
 		ended.State = wire.TaskStopped
 	}
 	return ended

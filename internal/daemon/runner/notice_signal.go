@@ -1,6 +1,13 @@
 package runner
 
-import "golang.org/x/sys/unix"
+import (
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"splay/internal/power/wire"
+)
 
 // A signal such as USR1 kills any process that has no handler for it, and most wrappers have none: `sh -c`, timeout,
 // torchrun. A data loader's workers, on the other hand, inherit the trainer's handler, and would each save. So the
@@ -8,22 +15,74 @@ import "golang.org/x/sys/unix"
 
 // signalHandlers signals those processes at or beneath one, and reports whether there was any.
 func signalHandlers(pid int, signal unix.Signal) (sent bool) {
-	catches := signalsOf(pid, "SigCgt").has(signal)
-	if !catches || diesOfAny(pid) {
+	if !signalsOf(pid, "SigCgt").has(signal) || diesOfAny(pid) {
 		for _, child := range childrenOf(pid) {
 			sent = signalHandlers(child, signal) || sent
 		}
 	}
-	// A program that waits for a signal in a thread of its own blocks it, and has no handler. A shell does so only as it forks.
-	handles := catches || !isShell(pid) && signalsOf(pid, "SigBlk").has(signal)
-	if handles && !sent {
+	if !sent && handles(pid, signal) {
 		sent = unix.Kill(pid, signal) == nil
 	}
 	return sent
 }
 
+// handles reports whether a process has asked for a signal, and so will not simply die of it.
+func handles(pid int, signal unix.Signal) bool {
+	switch {
+	case diesOfAny(pid):
+		return hasTrap(pid, signal)
+	case signalsOf(pid, "SigCgt").has(signal):
+		return true
+	case isShell(pid):
+		return false
+	}
+	// A program that waits for a signal in a thread of its own blocks it, and has no handler. But any program blocks every
+	// signal for an instant as it starts a thread, and waits in state D with them blocked until a child that it spawns has begun.
+	blocks := func() bool { return signalsOf(pid, "SigBlk").has(signal) && !inState(pid, "D") }
+	if !blocks() {
+		return false
+	}
+	time.Sleep(lookEvery)
+	return blocks()
+}
+
 // diesOfAny reports whether a process is a shell that catches every fatal signal, as bash does in order to run its trap on
-// EXIT before it dies. Nothing shows whether it has a trap for one of them too, so a program beneath it is preferred.
+// EXIT before it dies. It runs no trap while a program is in the foreground, so a program beneath it is preferred.
 func diesOfAny(pid int) bool {
 	return isShell(pid) && signalsOf(pid, "SigCgt").has(unix.SIGVTALRM)
+}
+
+// relaySignals passes on the signals that users send by hand, until empty is closed. It goes on through a stop, which is when a
+// user may ask for a last save. SIGTERM may have ended a wrapper by then, so its orphans stand in for a command that has gone.
+func (l *launch) relaySignals(listed <-chan wire.Signals, command func() int, ready *os.File, empty <-chan struct{}) {
+	if l.Waits { // mpirun passes signals on
+		return
+	}
+	var passed uint32
+	for {
+		var signals wire.Signals
+		select {
+		case signals = <-listed:
+		case <-empty:
+			return
+		}
+		for !entered(ready) {
+			time.Sleep(pollEvery)
+		}
+		for _, signal := range signals.After(passed) {
+			signalCommand(command(), unix.Signal(signal))
+		}
+		passed = max(passed, signals.Count)
+	}
+}
+
+// signalCommand sends a signal to the handlers beneath a command, or else to the command itself.
+func signalCommand(command int, signal unix.Signal) {
+	if parentOf(command) != os.Getpid() || exiting(command) {
+		for _, orphan := range children() {
+			signalHandlers(orphan, signal)
+		}
+	} else if !signalHandlers(command, signal) {
+		_ = unix.Kill(command, signal) // it may have just ended
+	}
 }

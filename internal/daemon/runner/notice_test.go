@@ -209,7 +209,7 @@ func TestAnExitAfterANoticeIsTheJobsEndOnlyIfTheStopWouldHaveBeen(t *testing.T) 
 		"0":                    {0, false, wire.TaskDone, 0},
 		"an error":             {3, false, wire.TaskFailed, 0},
 		"0, to requeue":        {0, true, wire.TaskDone, wire.ForTimeLimit},
-		"an error, to requeue": {3, true, wire.TaskOverran, 0},
+		"an error, to requeue": {3, true, wire.TaskOverran, wire.ForTimeLimit},
 	} {
 		t.Run(name, func(t *testing.T) {
 			spec := shell(`until [ -e "$SPLAY_NOTICE" ]; do sleep 0.05; done; exit ` + fmt.Sprint(c.code))

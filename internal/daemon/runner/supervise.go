@@ -31,7 +31,7 @@ const (
 	// After the command exits, a supervisor looks shutdownLooks times, lookEvery apart, for a SIGTERM of its own.
 	shutdownLooks, lookEvery = 5, 10 * time.Millisecond
 	// supervisorThreads is one for each goroutine of a supervisor that can block, and some to spare.
-	supervisorThreads = 19
+	supervisorThreads = 20
 	// strayOutputPatience is how long the output of a task that has ended is still copied, since it may have passed its pipe to a process outside itself.
 	strayOutputPatience = 5 * time.Second
 )
@@ -132,7 +132,8 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 		herald.limitAt = began.Add(l.StopAfter)
 		go told.keepLimit(herald.limitAt)
 	}
-	stopCounting := here.keepCount(began)
+	go l.relaySignals(told.signals, command, ready, empty)
+	stopCounting := here.keepCount(began, l.countPeriod())
 	defer l.Attendance.watch()()
 	ended, ordered := await(ctx, exited, told, herald)
 	settled := cmp.Or(ended.At, clock.Now())
@@ -146,6 +147,7 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 		l.endAll(l.Grace, told.expired, exited.done)
 		ended = ownEnd(ctx, exited.code, told)
 	}
+	ended = herald.withNotice(ended, settled)
 	if abortedUnready(ended.ExitCode, ready) && !l.Enclosure.Cgroup.ranOutOfMemory() {
 		ended = result{State: wire.TaskUnfit}
 	}
@@ -233,7 +235,7 @@ func await(ctx context.Context, exited *exit, told orders, herald *herald) (ende
 		case <-herald.tend():
 		case <-exited.done:
 			at := clock.Now()
-			ended = herald.afterOwnEnd(ownEnd(ctx, exited.code, told))
+			ended = ownEnd(ctx, exited.code, told)
 			ended.At = at
 			return ended, false
 		case <-exited.needless:

@@ -18,6 +18,7 @@ import (
 	"splay/internal/cluster/vouch"
 	"splay/internal/daemon/clock"
 	"splay/internal/daemon/vouchd"
+	"splay/internal/power/wire"
 )
 
 // A task with a [Spec.Timeout] runs only until that long after it last asked whether it may, and got a yes
@@ -119,9 +120,10 @@ var errExpired = errors.New("the task's deadline has passed")
 // orders is a supervisor's end of the line. Each channel is closed when its time comes.
 type orders struct {
 	stopped, expired, overran chan struct{}
-	deadline                  *atomic.Int64 // nil if there is none
-	gangEnd                   *atomic.Int64 // by the latest limitMessage
-	news                      chan news     // holds the latest that has yet to be taken
+	deadline                  *atomic.Int64     // nil if there is none
+	gangEnd                   *atomic.Int64     // by the latest limitMessage
+	news                      chan news         // holds the latest that has yet to be taken
+	signals                   chan wire.Signals // likewise, of that news
 }
 
 // overdue reports whether the deadline has passed, which expired shows only once another goroutine has run.
@@ -135,6 +137,7 @@ func takeOrders(line io.Reader, first mono.Time) orders {
 	var deadline atomic.Int64
 	o.gangEnd = new(atomic.Int64)
 	o.news = make(chan news, 1)
+	o.signals = make(chan wire.Signals, 1)
 	o.gangEnd.Store(int64(mono.Never))
 	deadline.Store(int64(first))
 	go func() {
@@ -170,11 +173,17 @@ func (o orders) takeNews(line io.Reader) {
 	if binary.Read(line, binary.BigEndian, &latest) != nil {
 		return
 	}
+	replace(o.news, latest)
+	replace(o.signals, latest.Signals)
+}
+
+// replace leaves a value in a channel that has room for one, and no other sender.
+func replace[T any](slot chan T, latest T) {
 	select {
-	case <-o.news:
+	case <-slot:
 	default:
 	}
-	o.news <- latest
+	slot <- latest
 }
 
 // keepLimit closes overran at the end of the task's time limit.

@@ -1,0 +1,61 @@
+package runner
+
+import (
+	"debug/elf"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// Bash with a trap on EXIT catches every fatal signal, so the kernel cannot say whether a script has a trap for USR1 or would
+// die of it. Bash itself can: it keeps each trap's command in the array trap_list, which it exports for its loadable builtins.
+
+// hasTrap reports whether a shell is a bash that has a trap for a signal. It is false if that cannot be read, as for a bash
+// that is linked statically. The job then has SIGTERM and its grace period, where the signal might have killed it.
+func hasTrap(pid int, signal unix.Signal) bool {
+	const wordBytes = 8
+	const ignored = 1 // SIG_IGN. No trap is 0, and a trap is the address of its command.
+	list, found := addressOf(pid, "trap_list")
+	if !found {
+		return false
+	}
+	memory, err := os.Open(fmt.Sprintf("/proc/%d/mem", pid))
+	if err != nil {
+		return false
+	}
+	defer memory.Close()
+	var trap [wordBytes]byte
+	_, err = memory.ReadAt(trap[:], int64(list)+wordBytes*int64(signal))
+	return err == nil && binary.NativeEndian.Uint64(trap[:]) > ignored
+}
+
+// addressOf returns where a process has a symbol that its 64-bit program exports.
+func addressOf(pid int, name string) (address uint64, found bool) {
+	program, err := elf.Open(fmt.Sprintf("/proc/%d/exe", pid))
+	if err != nil {
+		return 0, false
+	}
+	defer program.Close()
+	symbols, _ := program.DynamicSymbols() // a static program has none
+	i := slices.IndexFunc(symbols, func(symbol elf.Symbol) bool { return symbol.Name == name })
+	entry := entryOf(pid)
+	if i < 0 || entry == 0 || program.Class != elf.ELFCLASS64 {
+		return 0, false
+	}
+	loadedAt := entry - program.Entry
+	return loadedAt + symbols[i].Value, true
+}
+
+// entryOf returns the address at which a 64-bit process began its program, or 0.
+func entryOf(pid int) uint64 {
+	const atEntry, pairBytes = 9, 16 // as in getauxval(3)
+	for pair := range slices.Chunk(procFile(pid, "auxv"), pairBytes) {
+		if len(pair) == pairBytes && binary.NativeEndian.Uint64(pair) == atEntry {
+			return binary.NativeEndian.Uint64(pair[pairBytes/2:])
+		}
+	}
+	return 0
+}
