@@ -33,7 +33,7 @@ func checksumOf(s *State) []byte {
 // During an upgrade, old and new controllers apply one log, and each may send the others its snapshot. And a disk
 // holds entries, which every later release must apply as their own release did. So each format has a file, which
 // its release wrote with -write, and which is never written again: c5e4e74 that of format 1, 064e19d that of 2,
-// 18f9e967 that of 3, and 8071972e that of 4. The last two also have logs that their tests and fault searches applied.
+// 18f9e967 that of 3, 8071972e that of 4, and d0e2b04d that of 5. The last three also have logs that their tests and fault searches applied.
 func TestEveryReleasesLogGivesTheSameStates(t *testing.T) {
 	file := func(v Version) string { return fmt.Sprintf("testdata/released%d.log.gz", v) }
 	if *write {
