@@ -194,10 +194,13 @@ func TestAShellKeepsItsTmuxThroughALostConnectionAndAnAgentsRestart(t *testing.T
 func TestAShellEndsOnceItIsIdleAndNotWhileItComputes(t *testing.T) {
 	s := newSessionSite(t)
 	output, _ := s.try("shell --idle 5s"+as("ada")+"-- bash -c", "while ((SECONDS < 8)); do :; done; echo computed; exec sleep 600")
-	s.run("wait 1")
+	s.refuses("wait 1", "failed") // its sleep was cut short
 	if log := s.run("logs 1"); !strings.Contains(output, "computed") || !strings.Contains(log, "it has been idle for 5s") {
 		t.Errorf("the shell showed %q, and its log is %q", output, log)
 	}
+	s.onTerminal("shell --gpus 4 --idle 2s --env SHELL=/bin/sh" + as("ada"))
+	s.run("wait 2")
+	s.shows("logs 2", "it has been idle for 2s\n")
 }
 
 // identify prints all that a command shares with its task.

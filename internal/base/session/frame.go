@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -78,9 +79,12 @@ func (c *Conn) Finish(ending Ending) {
 }
 
 // Abort ends the session for a reason. It does not wait long for a peer that has stopped reading.
-func (c *Conn) Abort(problem string) {
+func (c *Conn) Abort(problem string) { c.Fail(errors.New(problem)) }
+
+// Fail is Abort for an error, which may be a [Refusal].
+func (c *Conn) Fail(err error) {
 	_ = c.link.SetWriteDeadline(time.Now().Add(lastWordPatience))
-	c.Finish(Ending{Problem: problem})
+	c.Finish(Ending{Problem: err.Error(), Refused: errors.Is(err, ErrRefused)})
 	c.Close()
 }
 

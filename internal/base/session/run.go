@@ -14,6 +14,16 @@ const silencePatience = 15 * BeatEvery
 // ErrCutShort marks the error of a session that ended after its command had started, and before that had exited.
 var ErrCutShort = errors.New("the session has ended")
 
+// ErrRefused marks the error of a request that it is no use to make again.
+var ErrRefused = errors.New("the request is refused")
+
+// Refusal returns an error with the same text, which is an [ErrRefused].
+func Refusal(err error) error { return refusalError{err} }
+
+type refusalError struct{ error }
+
+func (refusalError) Is(target error) bool { return target == ErrRefused }
+
 // Resize tells the command that the user's terminal has another size.
 func (c *Conn) Resize(rows, columns uint16) error {
 	return c.Send(Resize, encode(Terminal{Rows: rows, Columns: columns}))
@@ -57,6 +67,9 @@ func (c *Conn) Run(ctx context.Context, stdin io.Reader, stdout, stderr io.Write
 			err = json.Unmarshal(payload, &ending)
 			if ending.Problem != "" {
 				err = cutShort(ending.Problem)
+			}
+			if ending.Refused {
+				err = Refusal(cutShort(ending.Problem))
 			}
 			return ending.ExitCode, err
 		}

@@ -31,7 +31,7 @@ type Request struct {
 	Command []string `json:"command,omitempty"`
 	// Terminal, if set, gives the command one. All of its output then comes as Output.
 	Terminal *Terminal `json:"terminal,omitempty"`
-	// Detach has the command outlive the session, with no input, and write to the task's log.
+	// Detach has the command outlive the session, with no input, and write to the task's log. The session still waits for its exit code.
 	Detach bool `json:"detach,omitempty"`
 	// EndsTask has the task succeed once the command has exited, unless the session was lost first.
 	EndsTask bool `json:"ends_task,omitempty"`
@@ -75,4 +75,6 @@ type Ending struct {
 	ExitCode int `json:"exit_code"`
 	// Problem, if set, says why the session has ended without that.
 	Problem string `json:"problem,omitempty"`
+	// Refused says that the same request would meet that problem again.
+	Refused bool `json:"refused,omitempty"`
 }

@@ -1,10 +1,8 @@
 package remote
 
 import (
-	"errors"
+	"crypto/rand"
 	"fmt"
-	"io"
-	"net"
 	"os"
 	"strconv"
 	"strings"
@@ -15,11 +13,14 @@ import (
 	"splay/internal/base/site"
 )
 
+// noExitCode is what ssh exits with when it has not learnt how its command ended.
+const noExitCode = 255
+
 // rshCommand is `splay exec` as mpirun calls it, inside a job. It needs no token: see [splay/internal/daemon/runner.PeersAddress].
 func rshCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:                "rsh NODE COMMAND...",
-		Short:              "Start a command in this MPI job's task on another node, with its output in that task's log",
+		Short:              "Run a command in this MPI job's task on another node, with its output in that task's log",
 		Hidden:             true,
 		DisableFlagParsing: true,
 		Args: func(cmd *cobra.Command, args []string) error {
@@ -36,28 +37,28 @@ func rshCommand() *cobra.Command {
 			if address == "" {
 				return wrong("this works only inside a job that has --mpi")
 			}
-			socket, err := new(net.Dialer).DialContext(cmd.Context(), "unix", address)
-			if err != nil {
-				return fmt.Errorf("the node's agent does not answer: %w", err)
-			}
-			conn := link.NewConn(socket)
-			attempt, _ := strconv.ParseUint(os.Getenv("SPLAY_ATTEMPT"), 10, 32) // 0 is the one that runs
-			// As with ssh, the words are one line for a shell.
-			request := &link.Request{Node: args[0], Attempt: uint32(attempt), Command: []string{"/bin/sh", "-c", strings.Join(args[1:], " ")}}
-			if err := conn.Begin(request); err != nil {
-				return err
-			}
-			code, err := conn.Run(cmd.Context(), strings.NewReader(""), io.Discard, io.Discard)
-			switch {
-			case errors.Is(err, link.ErrCutShort): // The command runs on. An error would have mpirun end the job over a controller's restart.
-				return nil
-			case err == nil && code != 0:
-				fmt.Fprintf(cmd.ErrOrStderr(), "splay: the command on node %s exited with code %d; its output is in the log of that node's rank\n", args[0], code)
-				return ExitError(code)
-			}
-			return err
+			return runOnPeer(cmd, address, args[0], strings.Join(args[1:], " ")) // as with ssh, the words are one line for a shell
 		},
 	}
+}
+
+// runOnPeer returns once a line has exited on a node, or can no longer.
+func runOnPeer(cmd *cobra.Command, address, node, line string) error {
+	attempt, _ := strconv.ParseUint(os.Getenv("SPLAY_ATTEMPT"), 10, 32) // 0 is the one that runs
+	delayed := func(why error) {
+		fmt.Fprintf(cmd.ErrOrStderr(), "splay: the command for node %s waits: %v\n", node, why)
+	}
+	task := link.Request{Node: node, Attempt: uint32(attempt)}
+	code, err := link.PeersDialer(address).Launch(cmd.Context(), task, rand.Text(), line, delayed)
+	switch {
+	case err != nil:
+		fmt.Fprintf(cmd.ErrOrStderr(), "splay: the command on node %s has no exit code: %v\n", node, err)
+		return ExitError(noExitCode)
+	case code != 0:
+		fmt.Fprintf(cmd.ErrOrStderr(), "splay: the command on node %s exited with code %d; its output is in the log of that node's rank\n", node, code)
+		return ExitError(code)
+	}
+	return nil
 }
 
 // asksForHelp reports whether a flag for help stands in the node's place. Any later flag belongs to the node's command.

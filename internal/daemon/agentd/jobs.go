@@ -27,6 +27,7 @@ type commands struct {
 	*runner.Runner
 	hook *net.UnixListener
 	pace session.Pace
+	rest *cardRest // nil for simulated accelerators, which play a load whatever their task does
 }
 
 var barriers = map[pb.Barrier]runner.Barrier{
@@ -107,7 +108,11 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 		}
 		return m.excuse(err)
 	}
+	gauges := m.gauges()
 	c := &commands{pace: session.NewPace(sessionBytesPerSecond)}
+	if m.polled != nil {
+		c.rest = newCardRest(m.devices, gauges.read, m.record.Hardware)
+	}
 	if c.hook, err = hook.Listen(config.Hook); err != nil {
 		return nil, err
 	}
@@ -121,7 +126,7 @@ func (m *machine) openCommands(ctx context.Context, config runner.Config, api *c
 	served := http.NewServeMux()
 	served.Handle("/", nodelog.Handler(c.ReadLog))
 	served.Handle(vouchd.OrderPattern, m.beWitness(ctx, logs.Addr()))
-	served.Handle(nodelog.CardsPattern, nodelog.CardsHandler(m.gauges().read))
+	served.Handle(nodelog.CardsPattern, nodelog.CardsHandler(gauges.read))
 	served.Handle(nodelog.AheadPattern, nodelog.AheadHandler(c.PullAhead))
 	served.Handle(session.Pattern, c.serveSession(ctx))
 	go c.servePeers(ctx, runner.PeersAddress(config.Hook), api)

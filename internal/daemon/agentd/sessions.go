@@ -6,7 +6,10 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"time"
+
+	"connectrpc.com/connect/v2"
 
 	pb "splay/api/splayv1"
 	"splay/client"
@@ -69,14 +72,19 @@ func (c *commands) servePeers(ctx context.Context, address string, api *client.C
 		if err != nil { // out of descriptors, for now
 			continue
 		}
-		job, known := c.JobOf(hook.PeerProcess(link))
+		caller := session.NewConn(link)
+		job, known, sure := c.Caller(hook.PeerProcess(link))
+		if !known && sure {
+			caller.Fail(session.Refusal(errors.New("the caller is in none of this node's jobs")))
+			continue
+		}
 		if !known || len(places) == mostLaunches {
-			link.Close()
+			caller.Abort("the node's agent is busy")
 			continue
 		}
 		places <- struct{}{}
 		go func() {
-			c.launchPeer(ctx, session.NewConn(link), job, api)
+			c.launchPeer(ctx, caller, job, api)
 			<-places
 		}()
 	}
@@ -89,10 +97,38 @@ func (c *commands) launchPeer(ctx context.Context, caller *session.Conn, job sit
 		caller.Abort(err.Error())
 		return
 	}
-	task, err := api.OpenSession(ctx, session.Request{Job: uint64(job), Attempt: asked.Attempt, Node: asked.Node, Command: asked.Command, Detach: true})
+	if call := asked.Call(); call.Verb == session.AskCards {
+		c.answerOfCards(ctx, caller, call)
+		return
+	}
+	request := session.Request{Job: uint64(job), Attempt: asked.Attempt, Rank: asked.Rank, Node: asked.Node, Command: asked.Command, Detach: true}
+	task, err := api.OpenSession(ctx, request)
 	if err != nil {
-		caller.Abort(err.Error())
+		if refusesForGood(err) {
+			err = session.Refusal(err)
+		}
+		caller.Fail(err)
 		return
 	}
 	c.pace.Relay(ctx, caller, task)
+}
+
+// refusesForGood reports whether a controller has judged the request itself. The node's own token may be refused only until it is renewed.
+func refusesForGood(err error) bool {
+	final := []connect.Code{connect.CodeInvalidArgument, connect.CodeFailedPrecondition, connect.CodePermissionDenied, connect.CodeNotFound}
+	return slices.Contains(final, client.Code(err))
+}
+
+func (c *commands) answerOfCards(ctx context.Context, caller *session.Conn, call session.Call) {
+	defer caller.Close()
+	question, err := runner.ParseCardsQuestion(call.Subject)
+	if err != nil {
+		caller.Fail(session.Refusal(err))
+		return
+	}
+	answer := session.Idle
+	if c.rest != nil {
+		answer = c.rest.answer(ctx, question)
+	}
+	caller.Finish(session.Ending{ExitCode: int(answer)})
 }

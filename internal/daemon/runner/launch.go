@@ -54,8 +54,9 @@ type launch struct {
 	OwnShm bool
 	// Attendance is as in [Config].
 	Attendance *Attendance
-	// Idle is as in [Spec], and is set only for rank 0. Waits says that the task is one of an MPI job's other ranks.
-	Idle  time.Duration
+	// Idle is nil unless the job is ended when it is idle.
+	Idle *idleWatch
+	// Waits says that the task is one of an MPI job's other ranks.
 	Waits bool
 	// Guest is set in the copy for a session's child.
 	Guest *guestLaunch

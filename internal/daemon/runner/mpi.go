@@ -21,6 +21,8 @@ type Host struct {
 
 const (
 	hostFileVariable = "SPLAY_HOSTFILE"
+	// hydraSuffix makes the name of Hydra's host file from that of the other.
+	hydraSuffix = ".hydra"
 	// imageProgram is where an MPI job's image has the node's own splay.
 	imageProgram = "/run/splay-program/splay"
 )
@@ -28,21 +30,51 @@ const (
 // PeersAddress returns the address of the socket of [site.PeersVariable]. It lies beside the hook's, whose directory an image shows too.
 func PeersAddress(hook string) string { return hook + ".mpi" }
 
-// writeHostFile gives a task the list of its job's nodes, in the form that Open MPI and DeepSpeed read. It lies beside the task's notice.
-func (l *launch) writeHostFile(hosts []Host, elsewhere taskDir) error {
-	if len(hosts) == 0 {
+// Caller returns the job of a process that calls on that socket, which may be the task's supervisor itself.
+// If there is none, sure says that every task's supervisor has been found, as is not so just after an agent's start.
+func (r *Runner) Caller(pid int) (job site.JobID, known, sure bool) {
+	sure = true
+	r.mu.Lock()
+	for k, t := range r.tasks {
+		if pid != 0 && t.supervisor == pid {
+			job = k.job
+		}
+		sought := r.inherited[k] && t.supervisor == 0 && t.result.State == 0
+		sure = sure && !sought
+	}
+	r.mu.Unlock()
+	if job != 0 {
+		return job, true, true
+	}
+	job, known = r.JobOf(pid)
+	return job, known, sure
+}
+
+// writeHostFile gives a task the list of its job's nodes, in the form that Open MPI and DeepSpeed read. An MPI job
+// has it in the form of Hydra too, which is MPICH's launcher. They lie beside the task's notice.
+func (l *launch) writeHostFile(spec Spec, elsewhere taskDir) error {
+	if len(spec.Hosts) == 0 {
 		return nil
 	}
-	var text []byte
-	for _, host := range hosts {
-		text = fmt.Appendf(text, "%s slots=%d\n", host.Name, max(host.Accelerators, 1))
+	// shownDir is where the job finds the directory, which is elsewhere in an image.
+	dir, shownDir := filepath.Dir(l.NoticeFile), filepath.Dir(l.Env[noticeVariable])
+	if l.NoticeFile == "" { // An agent that is not root has no such place, and its jobs can read its own files.
+		dir = string(elsewhere)
+		shownDir = dir
 	}
 	const name = "hosts"
-	path := filepath.Join(filepath.Dir(l.NoticeFile), name)
-	l.Env[hostFileVariable] = filepath.Join(filepath.Dir(l.Env[noticeVariable]), name)
-	if l.NoticeFile == "" { // An agent that is not root has no such place, and its jobs can read its own files.
-		path = elsewhere.path(name)
-		l.Env[hostFileVariable] = path
+	l.Env[hostFileVariable] = filepath.Join(shownDir, name)
+	if err := writeHosts(filepath.Join(dir, name), "%s slots=%d\n", spec.Hosts); err != nil || !spec.MPI {
+		return err
+	}
+	return writeHosts(filepath.Join(dir, name+hydraSuffix), "%s:%d\n", spec.Hosts)
+}
+
+// writeHosts writes a line for each host, from a format that takes its name and its number of processes.
+func writeHosts(path, format string, hosts []Host) error {
+	var text []byte
+	for _, host := range hosts {
+		text = fmt.Appendf(text, format, host.Name, max(host.Accelerators, 1))
 	}
 	if err := os.WriteFile(path, text, 0o600); err != nil {
 		return err
@@ -50,8 +82,8 @@ func (l *launch) writeHostFile(hosts []Host, elsewhere taskDir) error {
 	return os.Chmod(path, 0o644) //nolint:gosec // it is for the job's account, whatever the agent's umask
 }
 
-// useMPI sets a launch up for mpirun. It comes after the image and the host file.
-func (l *launch) useMPI(task wire.Task, spec Spec) error {
+// useMPI sets a launch up for mpirun. It comes after the image and the host file. agent is the node's [PeersAddress].
+func (l *launch) useMPI(task wire.Task, spec Spec, agent string) error {
 	program, err := os.Executable()
 	if err != nil {
 		return err
@@ -61,6 +93,10 @@ func (l *launch) useMPI(task wire.Task, spec Spec) error {
 		program = imageProgram
 	}
 	l.Env[site.PeersVariable] = PeersAddress(l.Env["SPLAY_HOOK"])
+	hydraHosts := ""
+	if hosts := l.Env[hostFileVariable]; hosts != "" {
+		hydraHosts = hosts + hydraSuffix
+	}
 	for name, value := range map[string]string{
 		"OMPI_MCA_plm": "rsh", "OMPI_MCA_plm_rsh_agent": program + " rsh",
 		"OMPI_MCA_orte_default_hostfile": l.Env[hostFileVariable], "OMPI_MCA_orte_keep_fqdn_hostnames": "1",
@@ -69,13 +105,18 @@ func (l *launch) useMPI(task wire.Task, spec Spec) error {
 		"PRTE_MCA_prte_default_hostfile": l.Env[hostFileVariable], "PRTE_MCA_prte_keep_fqdn_hostnames": "1",
 		// Other jobs may share the node, and each would bind its ranks to the same first cores.
 		"OMPI_MCA_hwloc_base_binding_policy": "none", "PRTE_MCA_hwloc_default_binding_policy": "none",
+		"HYDRA_HOST_FILE": hydraHosts, "HYDRA_LAUNCHER": "rsh", "HYDRA_LAUNCHER_EXEC": program, "HYDRA_LAUNCHER_EXTRA_ARGS": "rsh",
+		// Hydra would give every process the variables of rank 0's task, such as its accelerators, over those of its own.
+		"HYDRA_ENV": "none",
 	} {
 		if _, given := spec.Env[name]; !given && value != "" {
 			l.Env[name] = value
 		}
 	}
+	if spec.Idle > 0 {
+		l.Idle = &idleWatch{Span: spec.Idle, Agent: agent, Attempt: task.Attempt, Slots: task.Slots, Ranks: uint32(task.Nodes)}
+	}
 	if task.Rank == 0 {
-		l.Idle = spec.Idle
 		return nil
 	}
 	l.Command = site.WaitingCommand()

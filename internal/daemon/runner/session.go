@@ -51,8 +51,9 @@ func (r *Runner) DialTask(ctx context.Context, job site.JobID, attempt uint32) (
 // sessions are those of one task.
 type sessions struct {
 	*launch
-	log      io.Writer
+	log      *tally
 	guests   guests
+	launches launches
 	listener *net.UnixListener // nil if the disk has refused it, which must cost the job only its sessions
 	// exited is done once the task's command has exited.
 	exited  context.Context
@@ -60,14 +61,17 @@ type sessions struct {
 	count   atomic.Int32
 	// traffic says that some session has had input or output since the last look.
 	traffic atomic.Bool
-	// finished is closed once the task is to succeed without its command's own end.
-	finished  chan struct{}
+	// idle says that the task had been idle for its span at that look.
+	idle atomic.Bool
+	// finished is given the task's result if that is not to wait for its command's own end.
+	finished  chan result
 	finishing sync.Once
 }
 
 // newSessions is called before the task starts, so that all its files are there once it runs. A session that comes early waits.
-func newSessions(l *launch, log io.Writer) *sessions {
-	s := &sessions{launch: l, log: log, finished: make(chan struct{})}
+func newSessions(l *launch, log *tally) *sessions {
+	s := &sessions{launch: l, log: log, finished: make(chan result, 1)}
+	s.launches.byName = map[string]*detached{}
 	s.exited, s.guests.stop = context.WithCancel(context.Background())
 	s.guests.exits = map[int]chan<- int32{}
 	if listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: here.path(sessionSocket)}); err == nil {
@@ -101,8 +105,8 @@ func (s *sessions) open(command func() int, ready *os.File) {
 			s.serving.Go(func() { s.serve(session.NewConn(link)) })
 		}
 	})
-	if s.Idle > 0 {
-		go s.endWhenIdle()
+	if s.Idle != nil {
+		go s.watchIdleness()
 	}
 }
 
@@ -119,10 +123,10 @@ func (s *sessions) close() {
 	}
 }
 
-func (s *sessions) finish(logLine string) {
+func (s *sessions) finish(ended result, logLine string) {
 	s.finishing.Do(func() {
 		fmt.Fprint(s.log, logLine)
-		close(s.finished)
+		s.finished <- ended
 	})
 }
 
@@ -138,11 +142,15 @@ func (s *sessions) serve(conn *session.Conn) {
 		err = fmt.Errorf("the task already has %d sessions", mostSessions)
 	case request.Port != 0:
 		err = s.forward(conn, request.Port)
+	case request.Detach && request.Call().Verb == session.AskIdle:
+		code = int(s.idleness())
+	case request.Detach:
+		code, err = s.detach(conn, request)
 	default:
 		code, err = s.execute(conn, request)
 	}
 	if err != nil {
-		conn.Abort(err.Error())
+		conn.Fail(err)
 		return
 	}
 	conn.Finish(session.Ending{ExitCode: code})
@@ -182,26 +190,6 @@ type noted struct {
 func (n noted) Write(data []byte) (int, error) {
 	n.traffic.Store(true)
 	return n.Writer.Write(data)
-}
-
-// endWhenIdle ends the task once it has had no traffic, and has used next to no processor time, for [launch.Idle].
-// So a program that computes in a detached tmux keeps its job.
-func (s *sessions) endWhenIdle() {
-	const looks, longestPause, busyPart = 4, 10 * time.Second, 20
-	pause := min(s.Idle/looks, longestPause)
-	active, used := time.Now(), processorTime()
-	for wait.For(s.exited, pause) {
-		total := settled(used, processorTime)
-		busy := total-used > pause/busyPart
-		used = total
-		if s.traffic.Swap(false) || busy {
-			active = time.Now()
-		}
-		if time.Since(active) >= s.Idle {
-			s.finish(fmt.Sprintf("splay: ended: it has been idle for %v\n", s.Idle))
-			return
-		}
-	}
 }
 
 // terminalName returns the TERM of a session's command.

@@ -15,14 +15,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"splay/internal/base/session"
+	"splay/internal/power/wire"
 )
 
-const (
-	// hangUpPatience is the time from SIGHUP to SIGKILL for a command whose session is lost.
-	hangUpPatience = 5 * time.Second
-	// detachedWatch is how long the session of a detached command waits, in order to report a failure to start.
-	detachedWatch = 5 * time.Minute
-)
+// hangUpPatience is the time from SIGHUP to SIGKILL for a command whose session is lost.
+const hangUpPatience = 5 * time.Second
 
 // userShell is the command of a session that names none.
 var userShell = []string{"/bin/sh", "-c", `exec "$(command -v "${SHELL:-bash}" || echo /bin/sh)"`}
@@ -155,9 +152,6 @@ func (s *sessions) execute(conn *session.Conn, request *session.Request) (int, e
 	if err != nil {
 		return 0, err
 	}
-	if request.Detach {
-		return s.watchDetached(conn, g), nil
-	}
 	defer closeAll([]*os.File{g.input, g.output, g.errors})
 	linked := s.attend(conn, g.take)
 	var copying sync.WaitGroup
@@ -172,14 +166,14 @@ func (s *sessions) execute(conn *session.Conn, request *session.Request) (int, e
 	case code := <-g.exit:
 		// What it has left in the background may hold its output open. With no terminal that may be a filter,
 		// such as gzip, which has yet to write the rest. So the session then waits for it, as ssh does.
-		if g.hasTerminal || request.EndsTask {
+		if g.hasTerminal {
 			g.drain()
 		}
 		defer context.AfterFunc(s.exited, g.drain)()
 		defer context.AfterFunc(linked, g.drain)()
 		copying.Wait()
-		if request.EndsTask {
-			s.finish("")
+		if request.EndsTask && linked.Err() == nil {
+			s.finish(result{State: wire.TaskDone}, "")
 		}
 		return int(code), nil
 	case <-taskEnded:
@@ -229,21 +223,4 @@ func (g *guest) take(kind session.Kind, payload []byte) {
 func (s *sessions) hangUp(g *guest) {
 	s.guests.signal(g.pid, unix.SIGHUP)
 	time.AfterFunc(hangUpPatience, func() { s.guests.signal(g.pid, unix.SIGKILL) })
-}
-
-// watchDetached has a command's output go to the task's log. It returns the command's exit code, or 0 if the command outlasts the watch.
-func (s *sessions) watchDetached(conn *session.Conn, g *guest) int {
-	closeAll([]*os.File{g.input, g.errors})
-	s.serving.Go(func() {
-		defer g.output.Close()
-		copyMasked(s.log, g.output, s.Secrets)
-	})
-	watching, stop := context.WithTimeout(s.attend(conn, func(session.Kind, []byte) {}), detachedWatch)
-	defer stop()
-	select {
-	case code := <-g.exit:
-		return int(code)
-	case <-watching.Done():
-		return 0
-	}
 }

@@ -221,8 +221,8 @@ func (l *launch) lastWord(ctx context.Context, state wire.TaskState, verdict str
 type exit struct {
 	done chan struct{}
 	code int32
-	// needless is closed if the task is to succeed without that end, as when its shell has exited.
-	needless <-chan struct{}
+	// needless is given the task's result if that is not to wait for this end, as when its shell has exited.
+	needless <-chan result
 }
 
 // await returns once the command has exited, its shell is over, the supervisor is told to end, or an order
@@ -238,8 +238,9 @@ func await(ctx context.Context, exited *exit, told orders, herald *herald) (ende
 			ended = ownEnd(ctx, exited.code, told)
 			ended.At = at
 			return ended, false
-		case <-exited.needless:
-			return result{State: wire.TaskDone, At: clock.Now()}, false
+		case ended = <-exited.needless:
+			ended.At = clock.Now()
+			return ended, false
 		case <-told.stopped:
 			select {
 			case herald.news = <-told.news: // the cause comes just before the stop

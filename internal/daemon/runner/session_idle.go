@@ -1,0 +1,186 @@
+package runner
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"splay/internal/base/session"
+	"splay/internal/base/site"
+	"splay/internal/base/wait"
+	"splay/internal/power/wire"
+)
+
+// A job with [Spec.Idle] is ended by its rank 0, once every rank has been idle for that span.
+//
+// Each supervisor watches its own task's traffic, output, processor time and reads and writes, and asks its agent about the
+// accelerators. Rank 0 asks the other ranks once it has been idle itself.
+//
+// The invariant: idleness counts only while it is seen. An agent or a rank that does not answer may be working.
+
+const (
+	// A task is looked at idleLooks times in its span, and at least every longestIdlePause.
+	idleLooks, longestIdlePause = 4, 10 * time.Second
+	// A task works if it uses over one busyPart of a processor, or reads and writes over busyBytesPerSecond, as a download does.
+	busyPart, busyBytesPerSecond = 20, 16 << 10
+	// idleAnswerPatience is how long an agent or another rank has to answer.
+	idleAnswerPatience = 10 * time.Second
+	// cutExitCode is that of a job which is ended as idle before its programs have finished. It is a shell's for a hang-up.
+	cutExitCode = 128 + int32(unix.SIGHUP)
+)
+
+// idleWatch is the part of a launch that says how its task is watched for idleness.
+type idleWatch struct {
+	Span time.Duration
+	// Agent is the node's [PeersAddress].
+	Agent   string
+	Attempt uint32
+	Slots   site.Slots
+	// Ranks is how many the job has.
+	Ranks uint32
+}
+
+// watchIdleness runs until the task's command has exited, or rank 0 has ended the job.
+func (s *sessions) watchIdleness() {
+	pause := min(s.Idle.Span/idleLooks, longestIdlePause)
+	last := activity{at: time.Now()}
+	active := last.at
+	for wait.For(s.exited, pause) {
+		now := s.activitySince(last)
+		cardsRest := s.cardsRestedSince(last.at)
+		if s.traffic.Swap(false) || now.worksSince(last) || !cardsRest {
+			active = time.Now()
+		}
+		last = now
+		s.idle.Store(now.at.Sub(active) >= s.Idle.Span)
+		if !s.Waits && s.endIfAllIdle() {
+			return
+		}
+	}
+}
+
+// activity is what a task has used in all, up to some instant.
+type activity struct {
+	at        time.Time
+	processor time.Duration
+	// moved is how many bytes its live processes have read and written, and logged how many it has written to its log.
+	moved, logged int64
+}
+
+func (s *sessions) activitySince(last activity) activity {
+	return activity{at: time.Now(), processor: settled(last.processor, processorTime), moved: bytesMoved(), logged: s.log.bytes.Load()}
+}
+
+func (a activity) worksSince(last activity) bool {
+	elapsed := a.at.Sub(last.at)
+	computes := a.processor-last.processor > elapsed/busyPart
+	moves := float64(a.moved-last.moved) > busyBytesPerSecond*elapsed.Seconds()
+	return computes || moves || a.logged > last.logged
+}
+
+// bytesMoved returns how many this process's live descendants have read and written.
+func bytesMoved() (total int64) {
+	for _, pid := range offspring(os.Getpid()) {
+		var read, written int64
+		_, _ = fmt.Fscanf(bytes.NewReader(procFile(pid, "io")), "rchar: %d\nwchar: %d", &read, &written) // it may have just ended
+		total += read + written
+	}
+	return total
+}
+
+func (s *sessions) cardsRestedSince(since time.Time) bool {
+	if s.Idle.Slots == 0 {
+		return true
+	}
+	question := CardsQuestion{Slots: s.Idle.Slots, Span: time.Since(since)}
+	return s.ask(0, session.Call{Verb: session.AskCards, Subject: question.String()}) == session.Idle
+}
+
+// CardsQuestion is the subject of a [session.AskCards]: have these accelerators been at rest for the last span?
+type CardsQuestion struct {
+	Slots site.Slots
+	Span  time.Duration
+}
+
+func (q CardsQuestion) String() string { return fmt.Sprintf("%d,%v", uint64(q.Slots), q.Span) }
+
+// ParseCardsQuestion reads what [CardsQuestion.String] has written.
+func ParseCardsQuestion(subject string) (CardsQuestion, error) {
+	slotsText, spanText, _ := strings.Cut(subject, ",")
+	slots, err := strconv.ParseUint(slotsText, 10, 64)
+	if err != nil {
+		return CardsQuestion{}, err
+	}
+	span, err := time.ParseDuration(spanText)
+	return CardsQuestion{Slots: site.Slots(slots), Span: span}, err
+}
+
+// ask puts a question about a rank to this task's agent.
+func (s *sessions) ask(rank uint32, question session.Call) session.Idleness {
+	ctx, cancel := context.WithTimeout(s.exited, idleAnswerPatience)
+	defer cancel()
+	code, err := session.PeersDialer(s.Idle.Agent).Ask(ctx, session.Request{Attempt: s.Idle.Attempt, Rank: rank}, question)
+	if err != nil {
+		return session.MayWork
+	}
+	return session.Idleness(code)
+}
+
+// idleness answers a [session.AskIdle].
+func (s *sessions) idleness() session.Idleness {
+	switch {
+	case !s.idle.Load() || s.traffic.Load():
+		return session.MayWork
+	case slices.ContainsFunc(offspring(os.Getpid()), isUnfinished):
+		return session.IdleProgram
+	}
+	return session.Idle
+}
+
+// endIfAllIdle is called on rank 0. The job succeeds only if its end cuts no program short.
+func (s *sessions) endIfAllIdle() (ended bool) {
+	if s.idleness() == session.MayWork {
+		return false
+	}
+	cuts := false
+	for rank := uint32(1); rank < s.Idle.Ranks; rank++ {
+		answer := s.ask(rank, session.Call{Verb: session.AskIdle})
+		if answer != session.Idle && answer != session.IdleProgram {
+			return false
+		}
+		cuts = cuts || answer == session.IdleProgram
+	}
+	own := s.idleness() // its user may have come back meanwhile
+	if own == session.MayWork {
+		return false
+	}
+	why := fmt.Sprintf("splay: ended: it has been idle for %v", s.Idle.Span)
+	if cuts || own == session.IdleProgram {
+		s.finish(result{State: wire.TaskFailed, ExitCode: cutExitCode}, why+", and some of its programs had not finished\n")
+		return true
+	}
+	s.finish(result{State: wire.TaskDone}, why+"\n")
+	return true
+}
+
+// isUnfinished reports whether a process may have work left. A task's own wait, a shell at its prompt, and tmux and screen have none.
+func isUnfinished(pid int) bool {
+	line := strings.TrimRight(string(procFile(pid, "cmdline")), "\x00")
+	words := strings.Split(line, "\x00")
+	if line == "" || slices.Equal(words, site.WaitingCommand()) {
+		return false
+	}
+	program := filepath.Base(strings.TrimPrefix(words[0], "-")) // a login shell's name begins with a dash
+	if slices.Contains(shells, program) {
+		return slices.ContainsFunc(words[1:], func(word string) bool { return !strings.HasPrefix(word, "-") })
+	}
+	return program != "tmux" && !strings.EqualFold(program, "screen")
+}

@@ -1,0 +1,96 @@
+package runner
+
+import (
+	"errors"
+	"io"
+	"net"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"splay/internal/base/session"
+	"splay/internal/power/wire"
+)
+
+func (r *rig) call(call session.Call) *session.Conn {
+	r.t.Helper()
+	return r.enter(session.Request{Command: call.Command(), Detach: true})
+}
+
+func (r *rig) endOf(conn *session.Conn) (int, error) {
+	return conn.Run(r.t.Context(), strings.NewReader(""), io.Discard, io.Discard)
+}
+
+func TestALaunchThatOutlastsItsWatchHasNoCodeUntilItExits(t *testing.T) {
+	r := newRig(t, shell("exec sleep 600"))
+	launch := session.Call{Verb: session.Launch, Subject: "worker", Line: "echo began; until [ -e end ]; do sleep 0.5; done; exit 9"}
+	if code, err := r.endOf(r.call(launch)); !errors.Is(err, session.ErrCutShort) || errors.Is(err, session.ErrRefused) {
+		t.Fatalf("the watch ended with %d, %v", code, err)
+	}
+	r.touch("end")
+	for _, again := range []session.Call{launch, {Verb: session.Join, Subject: "worker"}} {
+		if code, err := r.endOf(r.call(again)); code != 9 || err != nil {
+			t.Errorf("%s ended with %d, %v", again.Verb, code, err)
+		}
+	}
+	if code, err := r.endOf(r.call(session.Call{Verb: session.Join, Subject: "stranger"})); !errors.Is(err, session.ErrRefused) {
+		t.Errorf("a name that was never started ended with %d, %v", code, err)
+	}
+	r.await("its output", func() bool { return r.output() != "" })
+	if r.output() != "began\n" {
+		t.Errorf("the log is %q", r.output())
+	}
+}
+
+func TestALaunchThatEndsWithItsTaskHasNoCode(t *testing.T) {
+	r := newRig(t, shell("until [ -e end ]; do sleep 0.05; done"))
+	conn := r.call(session.Call{Verb: session.Launch, Subject: "worker", Line: "trap 'exit 0' TERM; echo $$; while :; do sleep 0.01; done"})
+	r.pids(1)
+	r.touch("end")
+	if code, err := r.endOf(conn); !errors.Is(err, session.ErrCutShort) {
+		t.Errorf("it ended with %d, %v", code, err)
+	}
+}
+
+func TestAnIdleTaskEndsOnlyOnceItsAgentSaysThatItsCardsRest(t *testing.T) {
+	hook := filepath.Join(t.TempDir(), "h")
+	agent, err := net.Listen("unix", PeersAddress(hook))
+	must(t, err)
+	defer agent.Close()
+	// The agent is silent for two spans' looks, and then says for two more that the cards work.
+	var questions atomic.Int32
+	go func() {
+		for link, err := agent.Accept(); err == nil; link, err = agent.Accept() {
+			conn := session.NewConn(link)
+			_, _ = conn.ReceiveRequest(time.Minute)
+			switch asked := questions.Add(1); {
+			case asked > 4*idleLooks:
+				conn.Finish(session.Ending{ExitCode: int(session.Idle)})
+			case asked > 2*idleLooks:
+				conn.Finish(session.Ending{ExitCode: int(session.MayWork)})
+			}
+			conn.Close()
+		}
+	}()
+	r := newRig(t, shell("true"), func(c *Config) { c.Hook = hook })
+	r.expectEnd(wire.TaskDone, 0)
+	r.task.Rank = 0
+	r.task.Nodes = 1
+	r.next(Spec{Command: []string{"sleep", "600"}, MPI: true, Idle: 400 * time.Millisecond})
+	r.expectEnd(wire.TaskFailed, cutExitCode)
+	if asked := questions.Load(); asked <= 4*idleLooks {
+		t.Errorf("it ended after %d questions", asked)
+	}
+}
+
+func TestAShellWithNoTerminalEndsItsTaskOnlyAfterItsFilter(t *testing.T) {
+	r := newRig(t, shell("exec sleep 600"))
+	conn := r.enter(session.Request{Command: []string{"bash", "-c", "exec > >(sleep 1; cat); echo whole"}, EndsTask: true})
+	var output strings.Builder
+	if code, err := conn.Run(t.Context(), strings.NewReader(""), &output, &output); code != 0 || err != nil || output.String() != "whole\n" {
+		t.Errorf("it ended with %d, %v and %q", code, err, &output)
+	}
+	r.expectEnd(wire.TaskDone, 0)
+}
