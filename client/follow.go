@@ -29,7 +29,7 @@ func (s *source) rereadable() bool {
 		info, err := os.Stat(path)
 		return err == nil && info.Mode().IsRegular()
 	}
-	return regular(s.profile.CAFile) && (s.profile.Token != "" || regular(s.profile.TokenFile))
+	return regular(s.profile.CAFile) && (s.profile.Token != "" || s.profile.TokenFile == "" || regular(s.profile.TokenFile))
 }
 
 // follower takes up changes of a client's files. So a service outlasts the replacement of its token, and a rotation of the cluster's key.
@@ -44,6 +44,15 @@ func (f *follower) start(config Config) {
 	if config.source != nil && config.source.gave(config) && config.source.rereadable() {
 		f.source, f.read = config.source, time.Now()
 	}
+}
+
+// replaced reports whether the files now hold another token than one that was refused, as after a second `splay login`.
+func (f *follower) replaced(p *pool, refused string) bool {
+	f.mu.Lock()
+	f.read = time.Time{}
+	f.mu.Unlock()
+	f.follow(p)
+	return bearer+p.trust.Load().token != refused
 }
 
 // follow comes before each attempt. While a file is missing or unusable, as when it is being written, the credentials at hand serve.

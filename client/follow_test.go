@@ -37,3 +37,21 @@ func TestAClientTakesUpItsNewTokenAndAuthority(t *testing.T) {
 		}
 	}
 }
+
+func TestACallOutlastsTheReplacementOfItsToken(t *testing.T) {
+	dir := t.TempDir()
+	token := write(t, filepath.Join(dir, "token"), "old")
+	controller := fake{behave: func(ctx context.Context) error {
+		if info, _ := connect.CallInfoForServerContext(ctx); info.RequestHeader().Get("Authorization") != "Bearer new" {
+			write(t, token, "new")
+			return connect.NewError(connect.CodeUnauthenticated, "the sign-in has ended")
+		}
+		return nil
+	}}
+	profile := Profile{Controllers: []string{controller.start(t, cluster)}, CAFile: write(t, filepath.Join(dir, "ca.pem"), string(cluster.CA())), TokenFile: token}
+	c := must(New(must(profile.Config())))
+	defer c.Close()
+	if _, err := c.GetJob(t.Context(), &pb.GetJobRequest{}); err != nil {
+		t.Error(err)
+	}
+}

@@ -1,14 +1,18 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"time"
 
 	"go.yaml.in/yaml/v4"
 
@@ -68,15 +72,46 @@ func (p Profile) Over(base Profile) Profile {
 	return p
 }
 
-// SignInFile returns where `splay login` keeps the user's token for the profile's cluster, unless the profile names a file.
-// The name comes from the cluster's CA, so no cluster is shown another's token.
-func (p Profile) SignInFile() (string, error) {
+// SignInFiles returns where `splay login` keeps the user's token for the profile's cluster, unless the profile names a file.
+//
+// It keeps a copy in each. The first is named for the whole CA file, and so outlasts a change of the controllers. Each other
+// is named for one certificate and the controllers, and so outlasts a step of a key's rotation. No cluster is shown another's
+// token, even if its CA file also holds the other's certificate, which is public.
+func (p Profile) SignInFiles() ([]string, error) {
 	ca, err := bounded.ReadFile(p.CAFile, bounded.Small)
 	if err != nil {
-		return "", fmt.Errorf("ca_file: %w", err)
+		return nil, fmt.Errorf("ca_file: %w", err)
 	}
 	dir, err := os.UserConfigDir()
-	return filepath.Join(dir, "splay", fmt.Sprintf("%.8x.token", sha256.Sum256(ca))), err
+	if err != nil {
+		return nil, err
+	}
+	namedFor := func(subject []byte) string {
+		return filepath.Join(dir, "splay", fmt.Sprintf("%.8x.token", sha256.Sum256(subject)))
+	}
+	paths := []string{namedFor(ca)}
+	controllers := strings.Join(slices.Sorted(slices.Values(p.Controllers)), ",")
+	rest := bytes.TrimPrefix(ca, []byte("\ufeff"))
+	for block, rest := pem.Decode(rest); block != nil; block, rest = pem.Decode(rest) {
+		paths = append(paths, namedFor(slices.Concat(block.Bytes, []byte(controllers))))
+	}
+	return paths, nil
+}
+
+// SignInFile returns that one of [Profile.SignInFiles] which was written last, or the first if there is none yet.
+func (p Profile) SignInFile() (string, error) {
+	paths, err := p.SignInFiles()
+	if err != nil {
+		return "", err
+	}
+	written := func(path string) time.Time {
+		info, err := os.Stat(path)
+		if err != nil {
+			return time.Time{}
+		}
+		return info.ModTime()
+	}
+	return slices.MaxFunc(paths, func(a, b string) int { return written(a).Compare(written(b)) }), nil
 }
 
 // ErrNoToken says that a profile names no token, and that the user has not signed in to its cluster.
@@ -89,14 +124,15 @@ func (p Profile) Config() (Config, error) {
 	if config.CA, err = bounded.ReadText(p.CAFile); err != nil {
 		return config, fmt.Errorf("ca_file: %w", err)
 	}
-	if p.Token == "" && p.TokenFile == "" {
-		p.TokenFile, err = p.SignInFile()
-		if _, missing := os.Stat(p.TokenFile); err != nil || missing != nil {
+	tokenFile := p.TokenFile
+	if p.Token == "" && tokenFile == "" {
+		tokenFile, err = p.SignInFile()
+		if _, missing := os.Stat(tokenFile); err != nil || missing != nil {
 			return config, ErrNoToken
 		}
 	}
 	if p.Token == "" {
-		token, err := bounded.ReadText(p.TokenFile)
+		token, err := bounded.ReadText(tokenFile)
 		if err != nil {
 			return config, fmt.Errorf("token_file: %w", err)
 		}

@@ -1,10 +1,16 @@
 package client
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"splay/internal/base/auth"
 )
 
 func write(t *testing.T, path, text string) string {
@@ -64,5 +70,38 @@ func TestASecondAnnouncementDoesNotHideTheFirst(t *testing.T) {
 	}
 	if second.Close(); DefaultProfile() != paths[0] {
 		t.Errorf("once the second has ended: %q", DefaultProfile())
+	}
+}
+
+func TestASignInIsFoundAfterEachStepOfARotationAndByNoOtherCluster(t *testing.T) {
+	dir := t.TempDir()
+	t.Setenv("XDG_CONFIG_HOME", dir)
+	if err := os.Mkdir(filepath.Join(dir, "splay"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	added := must(cluster.Add())
+	used := must(added.Use())
+	steps := [][]byte{cluster.CA(), added.CA(), used.CA(), must(used.Drop()).CA()}
+	with := func(ca []byte, controllers ...string) Profile {
+		return Profile{Controllers: controllers, CAFile: write(t, filepath.Join(dir, "ca.pem"), string(ca))}
+	}
+	for step, ca := range steps[:3] {
+		token := fmt.Sprint("token-", step)
+		for _, path := range must(with(ca, "a:1", "b:1").SignInFiles()) {
+			write(t, path, token)
+			if err := os.Chtimes(path, time.Time{}, time.Unix(int64(step), 0)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if config, err := with(ca, "moved:1").Config(); config.Token != token {
+			t.Errorf("with other controllers: %q, %v", config.Token, err)
+		}
+		if config, err := with(steps[step+1], "b:1", "a:1").Config(); config.Token != token {
+			t.Errorf("after step %d: %q, %v", step+1, config.Token, err)
+		}
+	}
+	foreign := slices.Concat(cluster.CA(), must(auth.Create(t.TempDir())).CA())
+	if config, err := with(foreign, "a:1", "b:1", "foreign:1").Config(); !errors.Is(err, ErrNoToken) {
+		t.Errorf("another cluster is shown %q, %v", config.Token, err)
 	}
 }

@@ -33,6 +33,8 @@ const (
 	hopeFor = time.Second
 	// defaultWait is how long a controller waits for a job if the request does not say.
 	defaultWait = 20 * time.Second
+	// bearer begins the header that carries the token.
+	bearer = "Bearer "
 )
 
 // patience returns how long one controller gets to itself, and whether the call
@@ -143,6 +145,7 @@ func (p *pool) call(ctx context.Context, spec connect.Spec, request any, respons
 			history.add(a)
 			switch {
 			case !Temporary(a.failure) || a.failure.overtaken() || a.failure.Unknown && !repeatable || history.astray(),
+				spec.Procedure == pb.SplayFinishSignInProcedure && history.failures >= len(endpoints), // the provider sets the pace of polls
 				history.stale != nil && history.failures >= len(endpoints) && !slices.ContainsFunc(running, underWay):
 				stopTrying()
 			case history.failures%len(endpoints) != 0 && a.failure.Code != connect.CodeResourceExhausted:
@@ -222,6 +225,9 @@ func (p *pool) try(ctx context.Context, to endpoint, spec connect.Spec, request 
 		if a.failure = classify(err, to.address, info, a.sent.Load()); strict {
 			a.failure.awaitUpgrade(to.address)
 		}
+		if a.failure.Code == connect.CodeUnauthenticated && p.follower.replaced(p, info.RequestHeader().Get("Authorization")) {
+			a.failure.Code = connect.CodeUnavailable
+		}
 	} else if f := pb.FreshnessOf(a.response); f.GetCutOff() {
 		a.failure, a.cutOff = &Error{Code: connect.CodeUnavailable, Message: f.GetReason(), answered: true}, true
 	}
@@ -230,7 +236,7 @@ func (p *pool) try(ctx context.Context, to endpoint, spec connect.Spec, request 
 func (p *pool) authorize(ctx context.Context) (context.Context, *connect.CallInfo) {
 	p.follower.follow(p)
 	ctx, info := connect.NewClientContext(ctx)
-	info.RequestHeader().Set("Authorization", "Bearer "+p.trust.Load().token)
+	info.RequestHeader().Set("Authorization", bearer+p.trust.Load().token)
 	return ctx, info
 }
 

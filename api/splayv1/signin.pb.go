@@ -386,6 +386,95 @@ func (x *GetProviderResponse) GetProvider() *Provider {
 	return nil
 }
 
+type FreeNamesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Set this in place of name to free every name that an account of this issuer holds.
+	Issuer        string `protobuf:"bytes,2,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FreeNamesRequest) Reset() {
+	*x = FreeNamesRequest{}
+	mi := &file_splay_v1_signin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FreeNamesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FreeNamesRequest) ProtoMessage() {}
+
+func (x *FreeNamesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_signin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FreeNamesRequest.ProtoReflect.Descriptor instead.
+func (*FreeNamesRequest) Descriptor() ([]byte, []int) {
+	return file_splay_v1_signin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *FreeNamesRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *FreeNamesRequest) GetIssuer() string {
+	if x != nil {
+		return x.Issuer
+	}
+	return ""
+}
+
+type FreeNamesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FreeNamesResponse) Reset() {
+	*x = FreeNamesResponse{}
+	mi := &file_splay_v1_signin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FreeNamesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FreeNamesResponse) ProtoMessage() {}
+
+func (x *FreeNamesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_splay_v1_signin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FreeNamesResponse.ProtoReflect.Descriptor instead.
+func (*FreeNamesResponse) Descriptor() ([]byte, []int) {
+	return file_splay_v1_signin_proto_rawDescGZIP(), []int{7}
+}
+
 type GetIssuerRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -394,7 +483,7 @@ type GetIssuerRequest struct {
 
 func (x *GetIssuerRequest) Reset() {
 	*x = GetIssuerRequest{}
-	mi := &file_splay_v1_signin_proto_msgTypes[6]
+	mi := &file_splay_v1_signin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +495,7 @@ func (x *GetIssuerRequest) String() string {
 func (*GetIssuerRequest) ProtoMessage() {}
 
 func (x *GetIssuerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_signin_proto_msgTypes[6]
+	mi := &file_splay_v1_signin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +508,7 @@ func (x *GetIssuerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIssuerRequest.ProtoReflect.Descriptor instead.
 func (*GetIssuerRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_signin_proto_rawDescGZIP(), []int{6}
+	return file_splay_v1_signin_proto_rawDescGZIP(), []int{8}
 }
 
 type GetIssuerResponse struct {
@@ -432,7 +521,7 @@ type GetIssuerResponse struct {
 
 func (x *GetIssuerResponse) Reset() {
 	*x = GetIssuerResponse{}
-	mi := &file_splay_v1_signin_proto_msgTypes[7]
+	mi := &file_splay_v1_signin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -444,7 +533,7 @@ func (x *GetIssuerResponse) String() string {
 func (*GetIssuerResponse) ProtoMessage() {}
 
 func (x *GetIssuerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_signin_proto_msgTypes[7]
+	mi := &file_splay_v1_signin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -457,7 +546,7 @@ func (x *GetIssuerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIssuerResponse.ProtoReflect.Descriptor instead.
 func (*GetIssuerResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_signin_proto_rawDescGZIP(), []int{7}
+	return file_splay_v1_signin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetIssuerResponse) GetIssuer() string {
@@ -475,7 +564,7 @@ type BeginSignInRequest struct {
 
 func (x *BeginSignInRequest) Reset() {
 	*x = BeginSignInRequest{}
-	mi := &file_splay_v1_signin_proto_msgTypes[8]
+	mi := &file_splay_v1_signin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +576,7 @@ func (x *BeginSignInRequest) String() string {
 func (*BeginSignInRequest) ProtoMessage() {}
 
 func (x *BeginSignInRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_signin_proto_msgTypes[8]
+	mi := &file_splay_v1_signin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +589,7 @@ func (x *BeginSignInRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginSignInRequest.ProtoReflect.Descriptor instead.
 func (*BeginSignInRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_signin_proto_rawDescGZIP(), []int{8}
+	return file_splay_v1_signin_proto_rawDescGZIP(), []int{10}
 }
 
 type BeginSignInResponse struct {
@@ -519,7 +608,7 @@ type BeginSignInResponse struct {
 
 func (x *BeginSignInResponse) Reset() {
 	*x = BeginSignInResponse{}
-	mi := &file_splay_v1_signin_proto_msgTypes[9]
+	mi := &file_splay_v1_signin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +620,7 @@ func (x *BeginSignInResponse) String() string {
 func (*BeginSignInResponse) ProtoMessage() {}
 
 func (x *BeginSignInResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_signin_proto_msgTypes[9]
+	mi := &file_splay_v1_signin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +633,7 @@ func (x *BeginSignInResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginSignInResponse.ProtoReflect.Descriptor instead.
 func (*BeginSignInResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_signin_proto_rawDescGZIP(), []int{9}
+	return file_splay_v1_signin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BeginSignInResponse) GetLink() string {
@@ -584,7 +673,7 @@ type FinishSignInRequest struct {
 
 func (x *FinishSignInRequest) Reset() {
 	*x = FinishSignInRequest{}
-	mi := &file_splay_v1_signin_proto_msgTypes[10]
+	mi := &file_splay_v1_signin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +685,7 @@ func (x *FinishSignInRequest) String() string {
 func (*FinishSignInRequest) ProtoMessage() {}
 
 func (x *FinishSignInRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_signin_proto_msgTypes[10]
+	mi := &file_splay_v1_signin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +698,7 @@ func (x *FinishSignInRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishSignInRequest.ProtoReflect.Descriptor instead.
 func (*FinishSignInRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_signin_proto_rawDescGZIP(), []int{10}
+	return file_splay_v1_signin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FinishSignInRequest) GetDeviceCode() string {
@@ -632,7 +721,7 @@ type FinishSignInResponse struct {
 
 func (x *FinishSignInResponse) Reset() {
 	*x = FinishSignInResponse{}
-	mi := &file_splay_v1_signin_proto_msgTypes[11]
+	mi := &file_splay_v1_signin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +733,7 @@ func (x *FinishSignInResponse) String() string {
 func (*FinishSignInResponse) ProtoMessage() {}
 
 func (x *FinishSignInResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_signin_proto_msgTypes[11]
+	mi := &file_splay_v1_signin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +746,7 @@ func (x *FinishSignInResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishSignInResponse.ProtoReflect.Descriptor instead.
 func (*FinishSignInResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_signin_proto_rawDescGZIP(), []int{11}
+	return file_splay_v1_signin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FinishSignInResponse) GetToken() *Token {
@@ -689,7 +778,7 @@ type SignOutRequest struct {
 
 func (x *SignOutRequest) Reset() {
 	*x = SignOutRequest{}
-	mi := &file_splay_v1_signin_proto_msgTypes[12]
+	mi := &file_splay_v1_signin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +790,7 @@ func (x *SignOutRequest) String() string {
 func (*SignOutRequest) ProtoMessage() {}
 
 func (x *SignOutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_signin_proto_msgTypes[12]
+	mi := &file_splay_v1_signin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +803,7 @@ func (x *SignOutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignOutRequest.ProtoReflect.Descriptor instead.
 func (*SignOutRequest) Descriptor() ([]byte, []int) {
-	return file_splay_v1_signin_proto_rawDescGZIP(), []int{12}
+	return file_splay_v1_signin_proto_rawDescGZIP(), []int{14}
 }
 
 type SignOutResponse struct {
@@ -725,7 +814,7 @@ type SignOutResponse struct {
 
 func (x *SignOutResponse) Reset() {
 	*x = SignOutResponse{}
-	mi := &file_splay_v1_signin_proto_msgTypes[13]
+	mi := &file_splay_v1_signin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +826,7 @@ func (x *SignOutResponse) String() string {
 func (*SignOutResponse) ProtoMessage() {}
 
 func (x *SignOutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_splay_v1_signin_proto_msgTypes[13]
+	mi := &file_splay_v1_signin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +839,7 @@ func (x *SignOutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignOutResponse.ProtoReflect.Descriptor instead.
 func (*SignOutResponse) Descriptor() ([]byte, []int) {
-	return file_splay_v1_signin_proto_rawDescGZIP(), []int{13}
+	return file_splay_v1_signin_proto_rawDescGZIP(), []int{15}
 }
 
 var File_splay_v1_signin_proto protoreflect.FileDescriptor
@@ -781,7 +870,11 @@ const file_splay_v1_signin_proto_rawDesc = "" +
 	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\"x\n" +
 	"\x13GetProviderResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12.\n" +
-	"\bprovider\x18\x02 \x01(\v2\x12.splay.v1.ProviderR\bprovider\"\x12\n" +
+	"\bprovider\x18\x02 \x01(\v2\x12.splay.v1.ProviderR\bprovider\">\n" +
+	"\x10FreeNamesRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06issuer\x18\x02 \x01(\tR\x06issuer\"\x13\n" +
+	"\x11FreeNamesResponse\"\x12\n" +
 	"\x10GetIssuerRequest\"+\n" +
 	"\x11GetIssuerResponse\x12\x16\n" +
 	"\x06issuer\x18\x01 \x01(\tR\x06issuer\"\x14\n" +
@@ -815,7 +908,7 @@ func file_splay_v1_signin_proto_rawDescGZIP() []byte {
 	return file_splay_v1_signin_proto_rawDescData
 }
 
-var file_splay_v1_signin_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_splay_v1_signin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_splay_v1_signin_proto_goTypes = []any{
 	(*Provider)(nil),             // 0: splay.v1.Provider
 	(*ProviderGroup)(nil),        // 1: splay.v1.ProviderGroup
@@ -823,25 +916,27 @@ var file_splay_v1_signin_proto_goTypes = []any{
 	(*SetProviderResponse)(nil),  // 3: splay.v1.SetProviderResponse
 	(*GetProviderRequest)(nil),   // 4: splay.v1.GetProviderRequest
 	(*GetProviderResponse)(nil),  // 5: splay.v1.GetProviderResponse
-	(*GetIssuerRequest)(nil),     // 6: splay.v1.GetIssuerRequest
-	(*GetIssuerResponse)(nil),    // 7: splay.v1.GetIssuerResponse
-	(*BeginSignInRequest)(nil),   // 8: splay.v1.BeginSignInRequest
-	(*BeginSignInResponse)(nil),  // 9: splay.v1.BeginSignInResponse
-	(*FinishSignInRequest)(nil),  // 10: splay.v1.FinishSignInRequest
-	(*FinishSignInResponse)(nil), // 11: splay.v1.FinishSignInResponse
-	(*SignOutRequest)(nil),       // 12: splay.v1.SignOutRequest
-	(*SignOutResponse)(nil),      // 13: splay.v1.SignOutResponse
-	(Consistency)(0),             // 14: splay.v1.Consistency
-	(*Freshness)(nil),            // 15: splay.v1.Freshness
-	(*Token)(nil),                // 16: splay.v1.Token
+	(*FreeNamesRequest)(nil),     // 6: splay.v1.FreeNamesRequest
+	(*FreeNamesResponse)(nil),    // 7: splay.v1.FreeNamesResponse
+	(*GetIssuerRequest)(nil),     // 8: splay.v1.GetIssuerRequest
+	(*GetIssuerResponse)(nil),    // 9: splay.v1.GetIssuerResponse
+	(*BeginSignInRequest)(nil),   // 10: splay.v1.BeginSignInRequest
+	(*BeginSignInResponse)(nil),  // 11: splay.v1.BeginSignInResponse
+	(*FinishSignInRequest)(nil),  // 12: splay.v1.FinishSignInRequest
+	(*FinishSignInResponse)(nil), // 13: splay.v1.FinishSignInResponse
+	(*SignOutRequest)(nil),       // 14: splay.v1.SignOutRequest
+	(*SignOutResponse)(nil),      // 15: splay.v1.SignOutResponse
+	(Consistency)(0),             // 16: splay.v1.Consistency
+	(*Freshness)(nil),            // 17: splay.v1.Freshness
+	(*Token)(nil),                // 18: splay.v1.Token
 }
 var file_splay_v1_signin_proto_depIdxs = []int32{
 	1,  // 0: splay.v1.Provider.groups:type_name -> splay.v1.ProviderGroup
 	0,  // 1: splay.v1.SetProviderRequest.provider:type_name -> splay.v1.Provider
-	14, // 2: splay.v1.GetProviderRequest.consistency:type_name -> splay.v1.Consistency
-	15, // 3: splay.v1.GetProviderResponse.freshness:type_name -> splay.v1.Freshness
+	16, // 2: splay.v1.GetProviderRequest.consistency:type_name -> splay.v1.Consistency
+	17, // 3: splay.v1.GetProviderResponse.freshness:type_name -> splay.v1.Freshness
 	0,  // 4: splay.v1.GetProviderResponse.provider:type_name -> splay.v1.Provider
-	16, // 5: splay.v1.FinishSignInResponse.token:type_name -> splay.v1.Token
+	18, // 5: splay.v1.FinishSignInResponse.token:type_name -> splay.v1.Token
 	6,  // [6:6] is the sub-list for method output_type
 	6,  // [6:6] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
@@ -862,7 +957,7 @@ func file_splay_v1_signin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_splay_v1_signin_proto_rawDesc), len(file_splay_v1_signin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -179,6 +179,8 @@ const (
 	SplaySetProviderProcedure = "/splay.v1.Splay/SetProvider"
 	// SplayGetProviderProcedure is the procedure name of the Splay's GetProvider RPC.
 	SplayGetProviderProcedure = "/splay.v1.Splay/GetProvider"
+	// SplayFreeNamesProcedure is the procedure name of the Splay's FreeNames RPC.
+	SplayFreeNamesProcedure = "/splay.v1.Splay/FreeNames"
 	// SplayGetIssuerProcedure is the procedure name of the Splay's GetIssuer RPC.
 	SplayGetIssuerProcedure = "/splay.v1.Splay/GetIssuer"
 	// SplayBeginSignInProcedure is the procedure name of the Splay's BeginSignIn RPC.
@@ -774,6 +776,13 @@ var (
 			IdempotencyLevel: connect.IdempotencyNoSideEffects,
 		}
 	})
+	splayFreeNamesSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     File_splay_v1_splay_proto.Services().ByName("Splay").Methods().ByName("FreeNames"),
+			Procedure:  SplayFreeNamesProcedure,
+		}
+	})
 	splayGetIssuerSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType:       connect.StreamTypeUnary,
@@ -972,6 +981,8 @@ type SplayClient interface {
 	SetProvider(context.Context, *SetProviderRequest) (*SetProviderResponse, error)
 	// GetProvider returns that description.
 	GetProvider(context.Context, *GetProviderRequest) (*GetProviderResponse, error)
+	// FreeNames lets the next account that signs in take a user's name, with its jobs and secrets. It ends the name's sign-ins.
+	FreeNames(context.Context, *FreeNamesRequest) (*FreeNamesResponse, error)
 	// GetIssuer says where people sign in. It needs no token.
 	GetIssuer(context.Context, *GetIssuerRequest) (*GetIssuerResponse, error)
 	// BeginSignIn gets a code for a person to approve at the provider. It needs no token.
@@ -1168,6 +1179,8 @@ type SplayHandler interface {
 	SetProvider(context.Context, *SetProviderRequest) (*SetProviderResponse, error)
 	// GetProvider returns that description.
 	GetProvider(context.Context, *GetProviderRequest) (*GetProviderResponse, error)
+	// FreeNames lets the next account that signs in take a user's name, with its jobs and secrets. It ends the name's sign-ins.
+	FreeNames(context.Context, *FreeNamesRequest) (*FreeNamesResponse, error)
 	// GetIssuer says where people sign in. It needs no token.
 	GetIssuer(context.Context, *GetIssuerRequest) (*GetIssuerResponse, error)
 	// BeginSignIn gets a code for a person to approve at the provider. It needs no token.
@@ -1262,6 +1275,7 @@ func RegisterSplayHandler(server *connect.Server, svc SplayHandler) {
 		connect.Method{Spec: splayGetKeysSpec(), Handler: adapter.getKeys},
 		connect.Method{Spec: splaySetProviderSpec(), Handler: adapter.setProvider},
 		connect.Method{Spec: splayGetProviderSpec(), Handler: adapter.getProvider},
+		connect.Method{Spec: splayFreeNamesSpec(), Handler: adapter.freeNames},
 		connect.Method{Spec: splayGetIssuerSpec(), Handler: adapter.getIssuer},
 		connect.Method{Spec: splayBeginSignInSpec(), Handler: adapter.beginSignIn},
 		connect.Method{Spec: splayFinishSignInSpec(), Handler: adapter.finishSignIn},
@@ -1598,6 +1612,10 @@ func (UnimplementedSplayHandler) SetProvider(context.Context, *SetProviderReques
 
 func (UnimplementedSplayHandler) GetProvider(context.Context, *GetProviderRequest) (*GetProviderResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.GetProvider is not implemented")
+}
+
+func (UnimplementedSplayHandler) FreeNames(context.Context, *FreeNamesRequest) (*FreeNamesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "splay.v1.Splay.FreeNames is not implemented")
 }
 
 func (UnimplementedSplayHandler) GetIssuer(context.Context, *GetIssuerRequest) (*GetIssuerResponse, error) {
@@ -2243,6 +2261,14 @@ func (c *splayClient) SetProvider(ctx context.Context, req *SetProviderRequest) 
 func (c *splayClient) GetProvider(ctx context.Context, req *GetProviderRequest) (*GetProviderResponse, error) {
 	var res GetProviderResponse
 	if err := c.client.CallUnary(ctx, splayGetProviderSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *splayClient) FreeNames(ctx context.Context, req *FreeNamesRequest) (*FreeNamesResponse, error) {
+	var res FreeNamesResponse
+	if err := c.client.CallUnary(ctx, splayFreeNamesSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -3216,6 +3242,18 @@ func (h splayHandler) getProvider(ctx context.Context, _ connect.Spec, stream co
 		return err
 	}
 	res, err := h.svc.GetProvider(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h splayHandler) freeNames(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req FreeNamesRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.FreeNames(ctx, &req)
 	if err != nil {
 		return err
 	}

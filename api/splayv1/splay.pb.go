@@ -24,7 +24,7 @@ var File_splay_v1_splay_proto protoreflect.FileDescriptor
 
 const file_splay_v1_splay_proto_rawDesc = "" +
 	"\n" +
-	"\x14splay/v1/splay.proto\x12\bsplay.v1\x1a\x14splay/v1/adopt.proto\x1a\x16splay/v1/barrier.proto\x1a\x16splay/v1/cluster.proto\x1a\x16splay/v1/curtail.proto\x1a\x15splay/v1/events.proto\x1a\x16splay/v1/history.proto\x1a\x12splay/v1/job.proto\x1a\x12splay/v1/key.proto\x1a\x14splay/v1/least.proto\x1a\x13splay/v1/node.proto\x1a\x15splay/v1/outage.proto\x1a\x14splay/v1/quota.proto\x1a\x14splay/v1/ranks.proto\x1a\x15splay/v1/secret.proto\x1a\x15splay/v1/signin.proto\x1a\x13splay/v1/site.proto\x1a\x14splay/v1/usage.proto\x1a\x15splay/v1/wiring.proto2\xd30\n" +
+	"\x14splay/v1/splay.proto\x12\bsplay.v1\x1a\x14splay/v1/adopt.proto\x1a\x16splay/v1/barrier.proto\x1a\x16splay/v1/cluster.proto\x1a\x16splay/v1/curtail.proto\x1a\x15splay/v1/events.proto\x1a\x16splay/v1/history.proto\x1a\x12splay/v1/job.proto\x1a\x12splay/v1/key.proto\x1a\x14splay/v1/least.proto\x1a\x13splay/v1/node.proto\x1a\x15splay/v1/outage.proto\x1a\x14splay/v1/quota.proto\x1a\x14splay/v1/ranks.proto\x1a\x15splay/v1/secret.proto\x1a\x15splay/v1/signin.proto\x1a\x13splay/v1/site.proto\x1a\x14splay/v1/usage.proto\x1a\x15splay/v1/wiring.proto2\x991\n" +
 	"\x05Splay\x12;\n" +
 	"\x06Submit\x12\x17.splay.v1.SubmitRequest\x1a\x18.splay.v1.SubmitResponse\x12F\n" +
 	"\bListJobs\x12\x19.splay.v1.ListJobsRequest\x1a\x1a.splay.v1.ListJobsResponse\"\x03\x90\x02\x01\x12@\n" +
@@ -118,7 +118,8 @@ const file_splay_v1_splay_proto_rawDesc = "" +
 	"\vRevokeToken\x12\x1c.splay.v1.RevokeTokenRequest\x1a\x1d.splay.v1.RevokeTokenResponse\x12C\n" +
 	"\aGetKeys\x12\x18.splay.v1.GetKeysRequest\x1a\x19.splay.v1.GetKeysResponse\"\x03\x90\x02\x01\x12J\n" +
 	"\vSetProvider\x12\x1c.splay.v1.SetProviderRequest\x1a\x1d.splay.v1.SetProviderResponse\x12O\n" +
-	"\vGetProvider\x12\x1c.splay.v1.GetProviderRequest\x1a\x1d.splay.v1.GetProviderResponse\"\x03\x90\x02\x01\x12I\n" +
+	"\vGetProvider\x12\x1c.splay.v1.GetProviderRequest\x1a\x1d.splay.v1.GetProviderResponse\"\x03\x90\x02\x01\x12D\n" +
+	"\tFreeNames\x12\x1a.splay.v1.FreeNamesRequest\x1a\x1b.splay.v1.FreeNamesResponse\x12I\n" +
 	"\tGetIssuer\x12\x1a.splay.v1.GetIssuerRequest\x1a\x1b.splay.v1.GetIssuerResponse\"\x03\x90\x02\x01\x12O\n" +
 	"\vBeginSignIn\x12\x1c.splay.v1.BeginSignInRequest\x1a\x1d.splay.v1.BeginSignInResponse\"\x03\x90\x02\x01\x12M\n" +
 	"\fFinishSignIn\x12\x1d.splay.v1.FinishSignInRequest\x1a\x1e.splay.v1.FinishSignInResponse\x12>\n" +
@@ -204,94 +205,96 @@ var file_splay_v1_splay_proto_goTypes = []any{
 	(*GetKeysRequest)(nil),            // 75: splay.v1.GetKeysRequest
 	(*SetProviderRequest)(nil),        // 76: splay.v1.SetProviderRequest
 	(*GetProviderRequest)(nil),        // 77: splay.v1.GetProviderRequest
-	(*GetIssuerRequest)(nil),          // 78: splay.v1.GetIssuerRequest
-	(*BeginSignInRequest)(nil),        // 79: splay.v1.BeginSignInRequest
-	(*FinishSignInRequest)(nil),       // 80: splay.v1.FinishSignInRequest
-	(*SignOutRequest)(nil),            // 81: splay.v1.SignOutRequest
-	(*WhoAmIRequest)(nil),             // 82: splay.v1.WhoAmIRequest
-	(*SubmitResponse)(nil),            // 83: splay.v1.SubmitResponse
-	(*ListJobsResponse)(nil),          // 84: splay.v1.ListJobsResponse
-	(*GetJobResponse)(nil),            // 85: splay.v1.GetJobResponse
-	(*CancelJobResponse)(nil),         // 86: splay.v1.CancelJobResponse
-	(*CancelJobsResponse)(nil),        // 87: splay.v1.CancelJobsResponse
-	(*HoldJobsResponse)(nil),          // 88: splay.v1.HoldJobsResponse
-	(*SignalJobResponse)(nil),         // 89: splay.v1.SignalJobResponse
-	(*RequeueJobResponse)(nil),        // 90: splay.v1.RequeueJobResponse
-	(*UpdateJobResponse)(nil),         // 91: splay.v1.UpdateJobResponse
-	(*WaitJobResponse)(nil),           // 92: splay.v1.WaitJobResponse
-	(*ReadLogsResponse)(nil),          // 93: splay.v1.ReadLogsResponse
-	(*ListRanksResponse)(nil),         // 94: splay.v1.ListRanksResponse
-	(*ListOffsetsResponse)(nil),       // 95: splay.v1.ListOffsetsResponse
-	(*ListEnergyResponse)(nil),        // 96: splay.v1.ListEnergyResponse
-	(*GetUsageResponse)(nil),          // 97: splay.v1.GetUsageResponse
-	(*SetSecretResponse)(nil),         // 98: splay.v1.SetSecretResponse
-	(*ListSecretsResponse)(nil),       // 99: splay.v1.ListSecretsResponse
-	(*SetProjectResponse)(nil),        // 100: splay.v1.SetProjectResponse
-	(*SetDefaultProjectResponse)(nil), // 101: splay.v1.SetDefaultProjectResponse
-	(*SetPrivacyResponse)(nil),        // 102: splay.v1.SetPrivacyResponse
-	(*ListProjectsResponse)(nil),      // 103: splay.v1.ListProjectsResponse
-	(*ListEventsResponse)(nil),        // 104: splay.v1.ListEventsResponse
-	(*SetQuotaResponse)(nil),          // 105: splay.v1.SetQuotaResponse
-	(*ListQuotasResponse)(nil),        // 106: splay.v1.ListQuotasResponse
-	(*GetTaskResponse)(nil),           // 107: splay.v1.GetTaskResponse
-	(*AwaitReleaseResponse)(nil),      // 108: splay.v1.AwaitReleaseResponse
-	(*AdoptResponse)(nil),             // 109: splay.v1.AdoptResponse
-	(*ReserveResponse)(nil),           // 110: splay.v1.ReserveResponse
-	(*GetRoomResponse)(nil),           // 111: splay.v1.GetRoomResponse
-	(*ListNodesResponse)(nil),         // 112: splay.v1.ListNodesResponse
-	(*GetNodeResponse)(nil),           // 113: splay.v1.GetNodeResponse
-	(*ListGrantsResponse)(nil),        // 114: splay.v1.ListGrantsResponse
-	(*EnrolResponse)(nil),             // 115: splay.v1.EnrolResponse
-	(*DrainNodeResponse)(nil),         // 116: splay.v1.DrainNodeResponse
-	(*RevokeNodeResponse)(nil),        // 117: splay.v1.RevokeNodeResponse
-	(*RemoveNodeResponse)(nil),        // 118: splay.v1.RemoveNodeResponse
-	(*DeclareOffResponse)(nil),        // 119: splay.v1.DeclareOffResponse
-	(*UnlockNodeResponse)(nil),        // 120: splay.v1.UnlockNodeResponse
-	(*DeclareStoppedResponse)(nil),    // 121: splay.v1.DeclareStoppedResponse
-	(*GetSiteResponse)(nil),           // 122: splay.v1.GetSiteResponse
-	(*GetHistoryResponse)(nil),        // 123: splay.v1.GetHistoryResponse
-	(*ListHistorySeriesResponse)(nil), // 124: splay.v1.ListHistorySeriesResponse
-	(*GetGridReportResponse)(nil),     // 125: splay.v1.GetGridReportResponse
-	(*GetCoherenceResponse)(nil),      // 126: splay.v1.GetCoherenceResponse
-	(*SetCapResponse)(nil),            // 127: splay.v1.SetCapResponse
-	(*SetLeastLevelResponse)(nil),     // 128: splay.v1.SetLeastLevelResponse
-	(*SetOutageCapResponse)(nil),      // 129: splay.v1.SetOutageCapResponse
-	(*CurtailResponse)(nil),           // 130: splay.v1.CurtailResponse
-	(*EndCurtailmentResponse)(nil),    // 131: splay.v1.EndCurtailmentResponse
-	(*ListCurtailmentsResponse)(nil),  // 132: splay.v1.ListCurtailmentsResponse
-	(*GetFlexResponse)(nil),           // 133: splay.v1.GetFlexResponse
-	(*SetSwingResponse)(nil),          // 134: splay.v1.SetSwingResponse
-	(*SetWiringResponse)(nil),         // 135: splay.v1.SetWiringResponse
-	(*GetWiringResponse)(nil),         // 136: splay.v1.GetWiringResponse
-	(*SetLimitResponse)(nil),          // 137: splay.v1.SetLimitResponse
-	(*ReportSourcesResponse)(nil),     // 138: splay.v1.ReportSourcesResponse
-	(*ReportMetersResponse)(nil),      // 139: splay.v1.ReportMetersResponse
-	(*TryLossesResponse)(nil),         // 140: splay.v1.TryLossesResponse
-	(*ListCapChangesResponse)(nil),    // 141: splay.v1.ListCapChangesResponse
-	(*LockResponse)(nil),              // 142: splay.v1.LockResponse
-	(*StallResponse)(nil),             // 143: splay.v1.StallResponse
-	(*ListControllersResponse)(nil),   // 144: splay.v1.ListControllersResponse
-	(*AddControllerResponse)(nil),     // 145: splay.v1.AddControllerResponse
-	(*RemoveControllerResponse)(nil),  // 146: splay.v1.RemoveControllerResponse
-	(*ListAllocatorsResponse)(nil),    // 147: splay.v1.ListAllocatorsResponse
-	(*AddAllocatorResponse)(nil),      // 148: splay.v1.AddAllocatorResponse
-	(*RemoveAllocatorResponse)(nil),   // 149: splay.v1.RemoveAllocatorResponse
-	(*StepDownResponse)(nil),          // 150: splay.v1.StepDownResponse
-	(*TrustDiskResponse)(nil),         // 151: splay.v1.TrustDiskResponse
-	(*BackupResponse)(nil),            // 152: splay.v1.BackupResponse
-	(*ConfirmCapResponse)(nil),        // 153: splay.v1.ConfirmCapResponse
-	(*ReleaseQueueResponse)(nil),      // 154: splay.v1.ReleaseQueueResponse
-	(*CreateTokenResponse)(nil),       // 155: splay.v1.CreateTokenResponse
-	(*ListTokensResponse)(nil),        // 156: splay.v1.ListTokensResponse
-	(*RevokeTokenResponse)(nil),       // 157: splay.v1.RevokeTokenResponse
-	(*GetKeysResponse)(nil),           // 158: splay.v1.GetKeysResponse
-	(*SetProviderResponse)(nil),       // 159: splay.v1.SetProviderResponse
-	(*GetProviderResponse)(nil),       // 160: splay.v1.GetProviderResponse
-	(*GetIssuerResponse)(nil),         // 161: splay.v1.GetIssuerResponse
-	(*BeginSignInResponse)(nil),       // 162: splay.v1.BeginSignInResponse
-	(*FinishSignInResponse)(nil),      // 163: splay.v1.FinishSignInResponse
-	(*SignOutResponse)(nil),           // 164: splay.v1.SignOutResponse
-	(*WhoAmIResponse)(nil),            // 165: splay.v1.WhoAmIResponse
+	(*FreeNamesRequest)(nil),          // 78: splay.v1.FreeNamesRequest
+	(*GetIssuerRequest)(nil),          // 79: splay.v1.GetIssuerRequest
+	(*BeginSignInRequest)(nil),        // 80: splay.v1.BeginSignInRequest
+	(*FinishSignInRequest)(nil),       // 81: splay.v1.FinishSignInRequest
+	(*SignOutRequest)(nil),            // 82: splay.v1.SignOutRequest
+	(*WhoAmIRequest)(nil),             // 83: splay.v1.WhoAmIRequest
+	(*SubmitResponse)(nil),            // 84: splay.v1.SubmitResponse
+	(*ListJobsResponse)(nil),          // 85: splay.v1.ListJobsResponse
+	(*GetJobResponse)(nil),            // 86: splay.v1.GetJobResponse
+	(*CancelJobResponse)(nil),         // 87: splay.v1.CancelJobResponse
+	(*CancelJobsResponse)(nil),        // 88: splay.v1.CancelJobsResponse
+	(*HoldJobsResponse)(nil),          // 89: splay.v1.HoldJobsResponse
+	(*SignalJobResponse)(nil),         // 90: splay.v1.SignalJobResponse
+	(*RequeueJobResponse)(nil),        // 91: splay.v1.RequeueJobResponse
+	(*UpdateJobResponse)(nil),         // 92: splay.v1.UpdateJobResponse
+	(*WaitJobResponse)(nil),           // 93: splay.v1.WaitJobResponse
+	(*ReadLogsResponse)(nil),          // 94: splay.v1.ReadLogsResponse
+	(*ListRanksResponse)(nil),         // 95: splay.v1.ListRanksResponse
+	(*ListOffsetsResponse)(nil),       // 96: splay.v1.ListOffsetsResponse
+	(*ListEnergyResponse)(nil),        // 97: splay.v1.ListEnergyResponse
+	(*GetUsageResponse)(nil),          // 98: splay.v1.GetUsageResponse
+	(*SetSecretResponse)(nil),         // 99: splay.v1.SetSecretResponse
+	(*ListSecretsResponse)(nil),       // 100: splay.v1.ListSecretsResponse
+	(*SetProjectResponse)(nil),        // 101: splay.v1.SetProjectResponse
+	(*SetDefaultProjectResponse)(nil), // 102: splay.v1.SetDefaultProjectResponse
+	(*SetPrivacyResponse)(nil),        // 103: splay.v1.SetPrivacyResponse
+	(*ListProjectsResponse)(nil),      // 104: splay.v1.ListProjectsResponse
+	(*ListEventsResponse)(nil),        // 105: splay.v1.ListEventsResponse
+	(*SetQuotaResponse)(nil),          // 106: splay.v1.SetQuotaResponse
+	(*ListQuotasResponse)(nil),        // 107: splay.v1.ListQuotasResponse
+	(*GetTaskResponse)(nil),           // 108: splay.v1.GetTaskResponse
+	(*AwaitReleaseResponse)(nil),      // 109: splay.v1.AwaitReleaseResponse
+	(*AdoptResponse)(nil),             // 110: splay.v1.AdoptResponse
+	(*ReserveResponse)(nil),           // 111: splay.v1.ReserveResponse
+	(*GetRoomResponse)(nil),           // 112: splay.v1.GetRoomResponse
+	(*ListNodesResponse)(nil),         // 113: splay.v1.ListNodesResponse
+	(*GetNodeResponse)(nil),           // 114: splay.v1.GetNodeResponse
+	(*ListGrantsResponse)(nil),        // 115: splay.v1.ListGrantsResponse
+	(*EnrolResponse)(nil),             // 116: splay.v1.EnrolResponse
+	(*DrainNodeResponse)(nil),         // 117: splay.v1.DrainNodeResponse
+	(*RevokeNodeResponse)(nil),        // 118: splay.v1.RevokeNodeResponse
+	(*RemoveNodeResponse)(nil),        // 119: splay.v1.RemoveNodeResponse
+	(*DeclareOffResponse)(nil),        // 120: splay.v1.DeclareOffResponse
+	(*UnlockNodeResponse)(nil),        // 121: splay.v1.UnlockNodeResponse
+	(*DeclareStoppedResponse)(nil),    // 122: splay.v1.DeclareStoppedResponse
+	(*GetSiteResponse)(nil),           // 123: splay.v1.GetSiteResponse
+	(*GetHistoryResponse)(nil),        // 124: splay.v1.GetHistoryResponse
+	(*ListHistorySeriesResponse)(nil), // 125: splay.v1.ListHistorySeriesResponse
+	(*GetGridReportResponse)(nil),     // 126: splay.v1.GetGridReportResponse
+	(*GetCoherenceResponse)(nil),      // 127: splay.v1.GetCoherenceResponse
+	(*SetCapResponse)(nil),            // 128: splay.v1.SetCapResponse
+	(*SetLeastLevelResponse)(nil),     // 129: splay.v1.SetLeastLevelResponse
+	(*SetOutageCapResponse)(nil),      // 130: splay.v1.SetOutageCapResponse
+	(*CurtailResponse)(nil),           // 131: splay.v1.CurtailResponse
+	(*EndCurtailmentResponse)(nil),    // 132: splay.v1.EndCurtailmentResponse
+	(*ListCurtailmentsResponse)(nil),  // 133: splay.v1.ListCurtailmentsResponse
+	(*GetFlexResponse)(nil),           // 134: splay.v1.GetFlexResponse
+	(*SetSwingResponse)(nil),          // 135: splay.v1.SetSwingResponse
+	(*SetWiringResponse)(nil),         // 136: splay.v1.SetWiringResponse
+	(*GetWiringResponse)(nil),         // 137: splay.v1.GetWiringResponse
+	(*SetLimitResponse)(nil),          // 138: splay.v1.SetLimitResponse
+	(*ReportSourcesResponse)(nil),     // 139: splay.v1.ReportSourcesResponse
+	(*ReportMetersResponse)(nil),      // 140: splay.v1.ReportMetersResponse
+	(*TryLossesResponse)(nil),         // 141: splay.v1.TryLossesResponse
+	(*ListCapChangesResponse)(nil),    // 142: splay.v1.ListCapChangesResponse
+	(*LockResponse)(nil),              // 143: splay.v1.LockResponse
+	(*StallResponse)(nil),             // 144: splay.v1.StallResponse
+	(*ListControllersResponse)(nil),   // 145: splay.v1.ListControllersResponse
+	(*AddControllerResponse)(nil),     // 146: splay.v1.AddControllerResponse
+	(*RemoveControllerResponse)(nil),  // 147: splay.v1.RemoveControllerResponse
+	(*ListAllocatorsResponse)(nil),    // 148: splay.v1.ListAllocatorsResponse
+	(*AddAllocatorResponse)(nil),      // 149: splay.v1.AddAllocatorResponse
+	(*RemoveAllocatorResponse)(nil),   // 150: splay.v1.RemoveAllocatorResponse
+	(*StepDownResponse)(nil),          // 151: splay.v1.StepDownResponse
+	(*TrustDiskResponse)(nil),         // 152: splay.v1.TrustDiskResponse
+	(*BackupResponse)(nil),            // 153: splay.v1.BackupResponse
+	(*ConfirmCapResponse)(nil),        // 154: splay.v1.ConfirmCapResponse
+	(*ReleaseQueueResponse)(nil),      // 155: splay.v1.ReleaseQueueResponse
+	(*CreateTokenResponse)(nil),       // 156: splay.v1.CreateTokenResponse
+	(*ListTokensResponse)(nil),        // 157: splay.v1.ListTokensResponse
+	(*RevokeTokenResponse)(nil),       // 158: splay.v1.RevokeTokenResponse
+	(*GetKeysResponse)(nil),           // 159: splay.v1.GetKeysResponse
+	(*SetProviderResponse)(nil),       // 160: splay.v1.SetProviderResponse
+	(*GetProviderResponse)(nil),       // 161: splay.v1.GetProviderResponse
+	(*FreeNamesResponse)(nil),         // 162: splay.v1.FreeNamesResponse
+	(*GetIssuerResponse)(nil),         // 163: splay.v1.GetIssuerResponse
+	(*BeginSignInResponse)(nil),       // 164: splay.v1.BeginSignInResponse
+	(*FinishSignInResponse)(nil),      // 165: splay.v1.FinishSignInResponse
+	(*SignOutResponse)(nil),           // 166: splay.v1.SignOutResponse
+	(*WhoAmIResponse)(nil),            // 167: splay.v1.WhoAmIResponse
 }
 var file_splay_v1_splay_proto_depIdxs = []int32{
 	0,   // 0: splay.v1.Splay.Submit:input_type -> splay.v1.SubmitRequest
@@ -372,96 +375,98 @@ var file_splay_v1_splay_proto_depIdxs = []int32{
 	75,  // 75: splay.v1.Splay.GetKeys:input_type -> splay.v1.GetKeysRequest
 	76,  // 76: splay.v1.Splay.SetProvider:input_type -> splay.v1.SetProviderRequest
 	77,  // 77: splay.v1.Splay.GetProvider:input_type -> splay.v1.GetProviderRequest
-	78,  // 78: splay.v1.Splay.GetIssuer:input_type -> splay.v1.GetIssuerRequest
-	79,  // 79: splay.v1.Splay.BeginSignIn:input_type -> splay.v1.BeginSignInRequest
-	80,  // 80: splay.v1.Splay.FinishSignIn:input_type -> splay.v1.FinishSignInRequest
-	81,  // 81: splay.v1.Splay.SignOut:input_type -> splay.v1.SignOutRequest
-	82,  // 82: splay.v1.Splay.WhoAmI:input_type -> splay.v1.WhoAmIRequest
-	83,  // 83: splay.v1.Splay.Submit:output_type -> splay.v1.SubmitResponse
-	84,  // 84: splay.v1.Splay.ListJobs:output_type -> splay.v1.ListJobsResponse
-	85,  // 85: splay.v1.Splay.GetJob:output_type -> splay.v1.GetJobResponse
-	86,  // 86: splay.v1.Splay.CancelJob:output_type -> splay.v1.CancelJobResponse
-	87,  // 87: splay.v1.Splay.CancelJobs:output_type -> splay.v1.CancelJobsResponse
-	88,  // 88: splay.v1.Splay.HoldJobs:output_type -> splay.v1.HoldJobsResponse
-	89,  // 89: splay.v1.Splay.SignalJob:output_type -> splay.v1.SignalJobResponse
-	90,  // 90: splay.v1.Splay.RequeueJob:output_type -> splay.v1.RequeueJobResponse
-	91,  // 91: splay.v1.Splay.UpdateJob:output_type -> splay.v1.UpdateJobResponse
-	92,  // 92: splay.v1.Splay.WaitJob:output_type -> splay.v1.WaitJobResponse
-	93,  // 93: splay.v1.Splay.ReadLogs:output_type -> splay.v1.ReadLogsResponse
-	94,  // 94: splay.v1.Splay.ListRanks:output_type -> splay.v1.ListRanksResponse
-	95,  // 95: splay.v1.Splay.ListOffsets:output_type -> splay.v1.ListOffsetsResponse
-	96,  // 96: splay.v1.Splay.ListEnergy:output_type -> splay.v1.ListEnergyResponse
-	97,  // 97: splay.v1.Splay.GetUsage:output_type -> splay.v1.GetUsageResponse
-	98,  // 98: splay.v1.Splay.SetSecret:output_type -> splay.v1.SetSecretResponse
-	99,  // 99: splay.v1.Splay.ListSecrets:output_type -> splay.v1.ListSecretsResponse
-	100, // 100: splay.v1.Splay.SetProject:output_type -> splay.v1.SetProjectResponse
-	101, // 101: splay.v1.Splay.SetDefaultProject:output_type -> splay.v1.SetDefaultProjectResponse
-	102, // 102: splay.v1.Splay.SetPrivacy:output_type -> splay.v1.SetPrivacyResponse
-	103, // 103: splay.v1.Splay.ListProjects:output_type -> splay.v1.ListProjectsResponse
-	104, // 104: splay.v1.Splay.ListEvents:output_type -> splay.v1.ListEventsResponse
-	105, // 105: splay.v1.Splay.SetQuota:output_type -> splay.v1.SetQuotaResponse
-	106, // 106: splay.v1.Splay.ListQuotas:output_type -> splay.v1.ListQuotasResponse
-	107, // 107: splay.v1.Splay.GetTask:output_type -> splay.v1.GetTaskResponse
-	108, // 108: splay.v1.Splay.AwaitRelease:output_type -> splay.v1.AwaitReleaseResponse
-	109, // 109: splay.v1.Splay.Adopt:output_type -> splay.v1.AdoptResponse
-	110, // 110: splay.v1.Splay.Reserve:output_type -> splay.v1.ReserveResponse
-	111, // 111: splay.v1.Splay.GetRoom:output_type -> splay.v1.GetRoomResponse
-	112, // 112: splay.v1.Splay.ListNodes:output_type -> splay.v1.ListNodesResponse
-	113, // 113: splay.v1.Splay.GetNode:output_type -> splay.v1.GetNodeResponse
-	114, // 114: splay.v1.Splay.ListGrants:output_type -> splay.v1.ListGrantsResponse
-	115, // 115: splay.v1.Splay.Enrol:output_type -> splay.v1.EnrolResponse
-	116, // 116: splay.v1.Splay.DrainNode:output_type -> splay.v1.DrainNodeResponse
-	117, // 117: splay.v1.Splay.RevokeNode:output_type -> splay.v1.RevokeNodeResponse
-	118, // 118: splay.v1.Splay.RemoveNode:output_type -> splay.v1.RemoveNodeResponse
-	119, // 119: splay.v1.Splay.DeclareOff:output_type -> splay.v1.DeclareOffResponse
-	120, // 120: splay.v1.Splay.UnlockNode:output_type -> splay.v1.UnlockNodeResponse
-	121, // 121: splay.v1.Splay.DeclareStopped:output_type -> splay.v1.DeclareStoppedResponse
-	122, // 122: splay.v1.Splay.GetSite:output_type -> splay.v1.GetSiteResponse
-	123, // 123: splay.v1.Splay.GetHistory:output_type -> splay.v1.GetHistoryResponse
-	124, // 124: splay.v1.Splay.ListHistorySeries:output_type -> splay.v1.ListHistorySeriesResponse
-	125, // 125: splay.v1.Splay.GetGridReport:output_type -> splay.v1.GetGridReportResponse
-	126, // 126: splay.v1.Splay.GetCoherence:output_type -> splay.v1.GetCoherenceResponse
-	127, // 127: splay.v1.Splay.SetCap:output_type -> splay.v1.SetCapResponse
-	128, // 128: splay.v1.Splay.SetLeastLevel:output_type -> splay.v1.SetLeastLevelResponse
-	129, // 129: splay.v1.Splay.SetOutageCap:output_type -> splay.v1.SetOutageCapResponse
-	130, // 130: splay.v1.Splay.Curtail:output_type -> splay.v1.CurtailResponse
-	131, // 131: splay.v1.Splay.EndCurtailment:output_type -> splay.v1.EndCurtailmentResponse
-	132, // 132: splay.v1.Splay.ListCurtailments:output_type -> splay.v1.ListCurtailmentsResponse
-	133, // 133: splay.v1.Splay.GetFlex:output_type -> splay.v1.GetFlexResponse
-	134, // 134: splay.v1.Splay.SetSwing:output_type -> splay.v1.SetSwingResponse
-	135, // 135: splay.v1.Splay.SetWiring:output_type -> splay.v1.SetWiringResponse
-	136, // 136: splay.v1.Splay.GetWiring:output_type -> splay.v1.GetWiringResponse
-	137, // 137: splay.v1.Splay.SetLimit:output_type -> splay.v1.SetLimitResponse
-	138, // 138: splay.v1.Splay.ReportSources:output_type -> splay.v1.ReportSourcesResponse
-	139, // 139: splay.v1.Splay.ReportMeters:output_type -> splay.v1.ReportMetersResponse
-	140, // 140: splay.v1.Splay.TryLosses:output_type -> splay.v1.TryLossesResponse
-	141, // 141: splay.v1.Splay.ListCapChanges:output_type -> splay.v1.ListCapChangesResponse
-	142, // 142: splay.v1.Splay.Lock:output_type -> splay.v1.LockResponse
-	143, // 143: splay.v1.Splay.Stall:output_type -> splay.v1.StallResponse
-	144, // 144: splay.v1.Splay.ListControllers:output_type -> splay.v1.ListControllersResponse
-	145, // 145: splay.v1.Splay.AddController:output_type -> splay.v1.AddControllerResponse
-	146, // 146: splay.v1.Splay.RemoveController:output_type -> splay.v1.RemoveControllerResponse
-	147, // 147: splay.v1.Splay.ListAllocators:output_type -> splay.v1.ListAllocatorsResponse
-	148, // 148: splay.v1.Splay.AddAllocator:output_type -> splay.v1.AddAllocatorResponse
-	149, // 149: splay.v1.Splay.RemoveAllocator:output_type -> splay.v1.RemoveAllocatorResponse
-	150, // 150: splay.v1.Splay.StepDown:output_type -> splay.v1.StepDownResponse
-	151, // 151: splay.v1.Splay.TrustDisk:output_type -> splay.v1.TrustDiskResponse
-	152, // 152: splay.v1.Splay.Backup:output_type -> splay.v1.BackupResponse
-	153, // 153: splay.v1.Splay.ConfirmCap:output_type -> splay.v1.ConfirmCapResponse
-	154, // 154: splay.v1.Splay.ReleaseQueue:output_type -> splay.v1.ReleaseQueueResponse
-	155, // 155: splay.v1.Splay.CreateToken:output_type -> splay.v1.CreateTokenResponse
-	156, // 156: splay.v1.Splay.ListTokens:output_type -> splay.v1.ListTokensResponse
-	157, // 157: splay.v1.Splay.RevokeToken:output_type -> splay.v1.RevokeTokenResponse
-	158, // 158: splay.v1.Splay.GetKeys:output_type -> splay.v1.GetKeysResponse
-	159, // 159: splay.v1.Splay.SetProvider:output_type -> splay.v1.SetProviderResponse
-	160, // 160: splay.v1.Splay.GetProvider:output_type -> splay.v1.GetProviderResponse
-	161, // 161: splay.v1.Splay.GetIssuer:output_type -> splay.v1.GetIssuerResponse
-	162, // 162: splay.v1.Splay.BeginSignIn:output_type -> splay.v1.BeginSignInResponse
-	163, // 163: splay.v1.Splay.FinishSignIn:output_type -> splay.v1.FinishSignInResponse
-	164, // 164: splay.v1.Splay.SignOut:output_type -> splay.v1.SignOutResponse
-	165, // 165: splay.v1.Splay.WhoAmI:output_type -> splay.v1.WhoAmIResponse
-	83,  // [83:166] is the sub-list for method output_type
-	0,   // [0:83] is the sub-list for method input_type
+	78,  // 78: splay.v1.Splay.FreeNames:input_type -> splay.v1.FreeNamesRequest
+	79,  // 79: splay.v1.Splay.GetIssuer:input_type -> splay.v1.GetIssuerRequest
+	80,  // 80: splay.v1.Splay.BeginSignIn:input_type -> splay.v1.BeginSignInRequest
+	81,  // 81: splay.v1.Splay.FinishSignIn:input_type -> splay.v1.FinishSignInRequest
+	82,  // 82: splay.v1.Splay.SignOut:input_type -> splay.v1.SignOutRequest
+	83,  // 83: splay.v1.Splay.WhoAmI:input_type -> splay.v1.WhoAmIRequest
+	84,  // 84: splay.v1.Splay.Submit:output_type -> splay.v1.SubmitResponse
+	85,  // 85: splay.v1.Splay.ListJobs:output_type -> splay.v1.ListJobsResponse
+	86,  // 86: splay.v1.Splay.GetJob:output_type -> splay.v1.GetJobResponse
+	87,  // 87: splay.v1.Splay.CancelJob:output_type -> splay.v1.CancelJobResponse
+	88,  // 88: splay.v1.Splay.CancelJobs:output_type -> splay.v1.CancelJobsResponse
+	89,  // 89: splay.v1.Splay.HoldJobs:output_type -> splay.v1.HoldJobsResponse
+	90,  // 90: splay.v1.Splay.SignalJob:output_type -> splay.v1.SignalJobResponse
+	91,  // 91: splay.v1.Splay.RequeueJob:output_type -> splay.v1.RequeueJobResponse
+	92,  // 92: splay.v1.Splay.UpdateJob:output_type -> splay.v1.UpdateJobResponse
+	93,  // 93: splay.v1.Splay.WaitJob:output_type -> splay.v1.WaitJobResponse
+	94,  // 94: splay.v1.Splay.ReadLogs:output_type -> splay.v1.ReadLogsResponse
+	95,  // 95: splay.v1.Splay.ListRanks:output_type -> splay.v1.ListRanksResponse
+	96,  // 96: splay.v1.Splay.ListOffsets:output_type -> splay.v1.ListOffsetsResponse
+	97,  // 97: splay.v1.Splay.ListEnergy:output_type -> splay.v1.ListEnergyResponse
+	98,  // 98: splay.v1.Splay.GetUsage:output_type -> splay.v1.GetUsageResponse
+	99,  // 99: splay.v1.Splay.SetSecret:output_type -> splay.v1.SetSecretResponse
+	100, // 100: splay.v1.Splay.ListSecrets:output_type -> splay.v1.ListSecretsResponse
+	101, // 101: splay.v1.Splay.SetProject:output_type -> splay.v1.SetProjectResponse
+	102, // 102: splay.v1.Splay.SetDefaultProject:output_type -> splay.v1.SetDefaultProjectResponse
+	103, // 103: splay.v1.Splay.SetPrivacy:output_type -> splay.v1.SetPrivacyResponse
+	104, // 104: splay.v1.Splay.ListProjects:output_type -> splay.v1.ListProjectsResponse
+	105, // 105: splay.v1.Splay.ListEvents:output_type -> splay.v1.ListEventsResponse
+	106, // 106: splay.v1.Splay.SetQuota:output_type -> splay.v1.SetQuotaResponse
+	107, // 107: splay.v1.Splay.ListQuotas:output_type -> splay.v1.ListQuotasResponse
+	108, // 108: splay.v1.Splay.GetTask:output_type -> splay.v1.GetTaskResponse
+	109, // 109: splay.v1.Splay.AwaitRelease:output_type -> splay.v1.AwaitReleaseResponse
+	110, // 110: splay.v1.Splay.Adopt:output_type -> splay.v1.AdoptResponse
+	111, // 111: splay.v1.Splay.Reserve:output_type -> splay.v1.ReserveResponse
+	112, // 112: splay.v1.Splay.GetRoom:output_type -> splay.v1.GetRoomResponse
+	113, // 113: splay.v1.Splay.ListNodes:output_type -> splay.v1.ListNodesResponse
+	114, // 114: splay.v1.Splay.GetNode:output_type -> splay.v1.GetNodeResponse
+	115, // 115: splay.v1.Splay.ListGrants:output_type -> splay.v1.ListGrantsResponse
+	116, // 116: splay.v1.Splay.Enrol:output_type -> splay.v1.EnrolResponse
+	117, // 117: splay.v1.Splay.DrainNode:output_type -> splay.v1.DrainNodeResponse
+	118, // 118: splay.v1.Splay.RevokeNode:output_type -> splay.v1.RevokeNodeResponse
+	119, // 119: splay.v1.Splay.RemoveNode:output_type -> splay.v1.RemoveNodeResponse
+	120, // 120: splay.v1.Splay.DeclareOff:output_type -> splay.v1.DeclareOffResponse
+	121, // 121: splay.v1.Splay.UnlockNode:output_type -> splay.v1.UnlockNodeResponse
+	122, // 122: splay.v1.Splay.DeclareStopped:output_type -> splay.v1.DeclareStoppedResponse
+	123, // 123: splay.v1.Splay.GetSite:output_type -> splay.v1.GetSiteResponse
+	124, // 124: splay.v1.Splay.GetHistory:output_type -> splay.v1.GetHistoryResponse
+	125, // 125: splay.v1.Splay.ListHistorySeries:output_type -> splay.v1.ListHistorySeriesResponse
+	126, // 126: splay.v1.Splay.GetGridReport:output_type -> splay.v1.GetGridReportResponse
+	127, // 127: splay.v1.Splay.GetCoherence:output_type -> splay.v1.GetCoherenceResponse
+	128, // 128: splay.v1.Splay.SetCap:output_type -> splay.v1.SetCapResponse
+	129, // 129: splay.v1.Splay.SetLeastLevel:output_type -> splay.v1.SetLeastLevelResponse
+	130, // 130: splay.v1.Splay.SetOutageCap:output_type -> splay.v1.SetOutageCapResponse
+	131, // 131: splay.v1.Splay.Curtail:output_type -> splay.v1.CurtailResponse
+	132, // 132: splay.v1.Splay.EndCurtailment:output_type -> splay.v1.EndCurtailmentResponse
+	133, // 133: splay.v1.Splay.ListCurtailments:output_type -> splay.v1.ListCurtailmentsResponse
+	134, // 134: splay.v1.Splay.GetFlex:output_type -> splay.v1.GetFlexResponse
+	135, // 135: splay.v1.Splay.SetSwing:output_type -> splay.v1.SetSwingResponse
+	136, // 136: splay.v1.Splay.SetWiring:output_type -> splay.v1.SetWiringResponse
+	137, // 137: splay.v1.Splay.GetWiring:output_type -> splay.v1.GetWiringResponse
+	138, // 138: splay.v1.Splay.SetLimit:output_type -> splay.v1.SetLimitResponse
+	139, // 139: splay.v1.Splay.ReportSources:output_type -> splay.v1.ReportSourcesResponse
+	140, // 140: splay.v1.Splay.ReportMeters:output_type -> splay.v1.ReportMetersResponse
+	141, // 141: splay.v1.Splay.TryLosses:output_type -> splay.v1.TryLossesResponse
+	142, // 142: splay.v1.Splay.ListCapChanges:output_type -> splay.v1.ListCapChangesResponse
+	143, // 143: splay.v1.Splay.Lock:output_type -> splay.v1.LockResponse
+	144, // 144: splay.v1.Splay.Stall:output_type -> splay.v1.StallResponse
+	145, // 145: splay.v1.Splay.ListControllers:output_type -> splay.v1.ListControllersResponse
+	146, // 146: splay.v1.Splay.AddController:output_type -> splay.v1.AddControllerResponse
+	147, // 147: splay.v1.Splay.RemoveController:output_type -> splay.v1.RemoveControllerResponse
+	148, // 148: splay.v1.Splay.ListAllocators:output_type -> splay.v1.ListAllocatorsResponse
+	149, // 149: splay.v1.Splay.AddAllocator:output_type -> splay.v1.AddAllocatorResponse
+	150, // 150: splay.v1.Splay.RemoveAllocator:output_type -> splay.v1.RemoveAllocatorResponse
+	151, // 151: splay.v1.Splay.StepDown:output_type -> splay.v1.StepDownResponse
+	152, // 152: splay.v1.Splay.TrustDisk:output_type -> splay.v1.TrustDiskResponse
+	153, // 153: splay.v1.Splay.Backup:output_type -> splay.v1.BackupResponse
+	154, // 154: splay.v1.Splay.ConfirmCap:output_type -> splay.v1.ConfirmCapResponse
+	155, // 155: splay.v1.Splay.ReleaseQueue:output_type -> splay.v1.ReleaseQueueResponse
+	156, // 156: splay.v1.Splay.CreateToken:output_type -> splay.v1.CreateTokenResponse
+	157, // 157: splay.v1.Splay.ListTokens:output_type -> splay.v1.ListTokensResponse
+	158, // 158: splay.v1.Splay.RevokeToken:output_type -> splay.v1.RevokeTokenResponse
+	159, // 159: splay.v1.Splay.GetKeys:output_type -> splay.v1.GetKeysResponse
+	160, // 160: splay.v1.Splay.SetProvider:output_type -> splay.v1.SetProviderResponse
+	161, // 161: splay.v1.Splay.GetProvider:output_type -> splay.v1.GetProviderResponse
+	162, // 162: splay.v1.Splay.FreeNames:output_type -> splay.v1.FreeNamesResponse
+	163, // 163: splay.v1.Splay.GetIssuer:output_type -> splay.v1.GetIssuerResponse
+	164, // 164: splay.v1.Splay.BeginSignIn:output_type -> splay.v1.BeginSignInResponse
+	165, // 165: splay.v1.Splay.FinishSignIn:output_type -> splay.v1.FinishSignInResponse
+	166, // 166: splay.v1.Splay.SignOut:output_type -> splay.v1.SignOutResponse
+	167, // 167: splay.v1.Splay.WhoAmI:output_type -> splay.v1.WhoAmIResponse
+	84,  // [84:168] is the sub-list for method output_type
+	0,   // [0:84] is the sub-list for method input_type
 	0,   // [0:0] is the sub-list for extension type_name
 	0,   // [0:0] is the sub-list for extension extendee
 	0,   // [0:0] is the sub-list for field type_name

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import base64
 import hashlib
 import os
 import re
@@ -56,7 +57,7 @@ def complete(given: Profile, config: str) -> Profile:
     if path and profile.lacks():
         profile = profile.over(_read(Path(path)))
     if profile.lacks() == "token":
-        profile = profile.over(_signed_in(Path(profile.ca_file)))
+        profile = profile.over(_signed_in(profile))
     if profile.lacks():
         raise ValueError(f"{profile.lacks()}: none is configured; give it, or config, or run `splay up`")
     for address in profile.controllers:
@@ -105,11 +106,18 @@ def _read(path: Path) -> Profile:
     return Profile(**settings)
 
 
-def _signed_in(ca_file: Path) -> Profile:
-    """Return the token's file that `splay login` wrote for the cluster of this CA, if there is one."""
-    name = hashlib.sha256(_read_bytes(ca_file)).hexdigest()[:16]
-    path = _config_dir() / f"{name}.token"
-    return Profile(token_file=str(path) if path.exists() else "")
+def _signed_in(profile: Profile) -> Profile:
+    """Return the latest token's file that `splay login` wrote for the profile's cluster, if there is one.
+
+    One copy is named for the whole CA file, and one for each certificate together with the controllers.
+    """
+    ca = _read_bytes(Path(profile.ca_file))
+    controllers = ",".join(sorted(profile.controllers)).encode()
+    certificates = re.findall(rb"-----BEGIN CERTIFICATE-----(.*?)-----END", ca, re.DOTALL)
+    subjects = [ca, *(base64.b64decode(text) + controllers for text in certificates)]
+    paths = [_config_dir() / f"{hashlib.sha256(subject).hexdigest()[:16]}.token" for subject in subjects]
+    written = [path for path in paths if path.exists()]
+    return Profile(token_file=str(max(written, key=os.path.getmtime, default="")))
 
 
 def _config_dir() -> Path:

@@ -846,6 +846,12 @@ GetProviderResponse = TypedDict("GetProviderResponse", {
     "freshness": "Freshness",
     "provider": "Provider",
 }, total=False)
+FreeNamesRequest = TypedDict("FreeNamesRequest", {
+    "name": "str",
+    "issuer": "str",
+}, total=False)
+FreeNamesResponse = TypedDict("FreeNamesResponse", {
+}, total=False)
 GetIssuerRequest = TypedDict("GetIssuerRequest", {
 }, total=False)
 GetIssuerResponse = TypedDict("GetIssuerResponse", {
@@ -2531,6 +2537,14 @@ class Calls(abc.ABC):
         consistency: str | None = None,
     ) -> GetProviderResponse:
         return self._call("GetProvider", GetProviderResponse, False, {"consistency": consistency})
+
+    def free_names(
+        self,
+        *,
+        name: str | None = None,
+        issuer: str | None = None,
+    ) -> FreeNamesResponse:
+        return self._call("FreeNames", FreeNamesResponse, True, {"name": name, "issuer": issuer})
 
     def get_issuer(
         self,

@@ -68,3 +68,22 @@ func TestASessionOutlastsAChangeOfGroupsUntilItsUserMayOnlyLook(t *testing.T) {
 		t.Error(entered.output())
 	}
 }
+
+func TestASecondLoginEndsTheSignInThatItOverwrites(t *testing.T) {
+	provider := apitest.StartProvider(t, map[string][]string{"ada": {"ml"}})
+	s := newSessionSite(t)
+	s.write("idp.pem", provider.Described(0).GetCa())
+	s.write("provider.yaml", fmt.Sprintf("issuer: %s\nclient_id: splay\nca_file: idp.pem\ngroups: {ml: {}}\n", provider.URL))
+	s.run("provider set provider.yaml")
+	asks := regexp.MustCompile(`approve the code (\w+): `)
+	for range 2 {
+		login := s.start("login --token-file signed-in.token")
+		s.eventually("it asks for approval", func() bool { return asks.MatchString(login.output()) })
+		provider.Approve(asks.FindStringSubmatch(login.output())[1], "ada")
+		s.check(login.cmd.Wait())
+	}
+	s.shows("logout --token-file signed-in.token", "signed out")
+	if listed := s.run("tokens"); len(regexp.MustCompile(`ada@example.com.*revoked`).FindAllString(listed, -1)) != 2 {
+		t.Error(listed)
+	}
+}

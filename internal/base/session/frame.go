@@ -159,14 +159,24 @@ func NewPace(bytesPerSecond int) Pace {
 	return Pace{rate.NewLimiter(rate.Limit(bytesPerSecond), burst)}
 }
 
+// AbortError is a cause for which the context of [Pace.Relay] can be cancelled. The user is then told of it.
+type AbortError string
+
+func (e AbortError) Error() string { return string(e) }
+
 // Relay passes frames between the link that is nearer the user and the one that is nearer the task, until the session is over. It closes both.
 func (p Pace) Relay(ctx context.Context, user, task *Conn) {
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	context.AfterFunc(ctx, func() {
-		task.Close()
+	closeBoth := sync.OnceFunc(func() {
+		task.Close() // first, since the last word may have to wait for a user who is not reading
+		if problem, aborted := errors.AsType[AbortError](context.Cause(ctx)); aborted {
+			user.Abort(problem.Error())
+		}
 		user.Close()
 	})
+	context.AfterFunc(ctx, closeBoth)
+	defer closeBoth()
+	defer cancel()
 	userGone := make(chan struct{})
 	go func() {
 		// A task that takes no more input may still have output on its way, so the user's frames are then dropped.

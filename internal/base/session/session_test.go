@@ -2,6 +2,7 @@ package session
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -89,4 +90,22 @@ func TestBadRequestsAreRefused(t *testing.T) {
 			t.Errorf("want %q, got %v", cause, err)
 		}
 	}
+}
+
+func TestAnAbortedSessionTakesNoInputWhileItsLastWordWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b := net.Pipe()
+		c, d := net.Pipe()
+		user, task := NewConn(a), NewConn(d)
+		ctx, cancel := context.WithCancelCause(t.Context())
+		go NewPace(1<<20).Relay(ctx, NewConn(b), NewConn(c))
+		cancel(AbortError("revoked"))
+		began := time.Now()
+		if _, _, err := task.Receive(); err == nil || time.Since(began) > 0 {
+			t.Errorf("after %v the task's link gave %v", time.Since(began), err)
+		}
+		if kind, word, _ := user.Receive(); kind != End || !bytes.Contains(word, []byte("revoked")) {
+			t.Errorf("the user is told %q", word)
+		}
+	})
 }

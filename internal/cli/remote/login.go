@@ -3,12 +3,15 @@ package remote
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
+	"connectrpc.com/connect/v2"
 	"github.com/spf13/cobra"
 
 	pb "splay/api/splayv1"
@@ -33,11 +36,11 @@ the token for later commands. The controllers renew it for as long as the provid
 		Annotations: map[string]string{withoutToken: "yes"},
 	}
 	return action(cmd, func(ctx context.Context, s *session) error {
-		path, err := s.signInFile()
+		profile, paths, err := s.signInFiles()
 		if err != nil {
 			return err
 		}
-		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		if err := os.MkdirAll(filepath.Dir(paths[0]), 0o700); err != nil {
 			return InputError{err}
 		}
 		begun, err := s.BeginSignIn(ctx, &pb.BeginSignInRequest{})
@@ -49,7 +52,7 @@ the token for later commands. The controllers renew it for as long as the provid
 		if err != nil {
 			return err
 		}
-		if err := auth.WriteSecret(path, []byte(finished.GetSecret()+"\n")); err != nil {
+		if err := s.replaceSignIn(ctx, profile, paths, finished.GetSecret()); err != nil {
 			return err
 		}
 		token := finished.GetToken()
@@ -78,28 +81,79 @@ func (s *session) awaitApproval(ctx context.Context, begun *pb.BeginSignInRespon
 	return nil, ctx.Err()
 }
 
-// signInFile returns the file from which later commands will read their token.
+// signInFiles returns the files from which later commands will read their token.
 // It refuses one that holds a token which an operator issued, since that may be the only copy.
-func (s *session) signInFile() (string, error) {
+func (s *session) signInFiles() (client.Profile, []string, error) {
 	profile, err := s.options.profile()
 	if err != nil {
-		return "", InputError{err}
+		return profile, nil, InputError{err}
 	}
 	if profile.Token != "" {
-		return "", wrong("a token is set in SPLAY_TOKEN or in the configuration, and would be used in place of a sign-in; remove it, or give --token-file")
+		return profile, nil, wrong("a token is set in SPLAY_TOKEN or in the configuration, and would be used in place of a sign-in; remove it, or give --token-file")
 	}
+	paths := []string{profile.TokenFile}
 	if profile.TokenFile == "" {
-		return profile.SignInFile()
+		paths, err = profile.SignInFiles()
+		if err != nil {
+			return profile, nil, err
+		}
 	}
-	old, err := bounded.ReadText(profile.TokenFile)
-	token := strings.TrimSpace(string(old))
-	switch {
-	case err != nil && !errors.Is(err, fs.ErrNotExist):
-		return "", InputError{err}
-	case token != "" && !auth.Unverified(token).SignedIn:
-		return "", wrong("%s holds a token that did not come from a sign-in, and is left as it is; give another --token-file", profile.TokenFile)
+	_, err = signInsIn(paths)
+	return profile, paths, err
+}
+
+// signInsIn returns the tokens that the files hold, each once.
+func signInsIn(paths []string) (tokens []string, _ error) {
+	for _, path := range paths {
+		text, err := bounded.ReadText(path)
+		token := strings.TrimSpace(string(text))
+		switch {
+		case err != nil && !errors.Is(err, fs.ErrNotExist):
+			return nil, InputError{err}
+		case token == "" || slices.Contains(tokens, token):
+		case !auth.Unverified(token).SignedIn:
+			return nil, wrong("%s holds a token that did not come from a sign-in, and is left as it is; give another --token-file", path)
+		default:
+			tokens = append(tokens, token)
+		}
 	}
-	return profile.TokenFile, nil
+	return tokens, nil
+}
+
+// replaceSignIn keeps a new token, and ends the sign-ins that it overwrites, which `splay logout` could no longer name.
+func (s *session) replaceSignIn(ctx context.Context, profile client.Profile, paths []string, secret string) error {
+	earlier, err := signInsIn(paths)
+	if err != nil {
+		return err
+	}
+	for _, path := range paths {
+		if err := auth.WriteSecret(path, []byte(secret+"\n")); err != nil {
+			return err
+		}
+	}
+	for _, token := range earlier {
+		profile.Token = token
+		// A token that is refused has ended already, or is another cluster's.
+		if err := s.signOut(ctx, profile); err != nil && client.Code(err) != connect.CodeUnauthenticated {
+			return fmt.Errorf("you are signed in, but your earlier sign-in may not have ended; ask an operator to run `splay tokens revoke %s`: %w", auth.Unverified(token).ID, err)
+		}
+	}
+	return nil
+}
+
+func (s *session) signOut(ctx context.Context, profile client.Profile) error {
+	config, err := profile.Config()
+	if err != nil {
+		return err
+	}
+	config.Timeout = s.options.timeout
+	bearer, err := client.New(config)
+	if err != nil {
+		return err
+	}
+	defer bearer.Close()
+	_, err = bearer.SignOut(ctx, &pb.SignOutRequest{})
+	return err
 }
 
 func logoutCommand() *cobra.Command {

@@ -61,7 +61,31 @@ func providerCommand() *cobra.Command {
 		}
 		return s.report(response, "sign-in is off")
 	}))
+	cmd.AddCommand(freeCommand())
 	return cmd
+}
+
+func freeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "free [NAME]",
+		Short: "Let another account take a user's name",
+		Long: `A name belongs to the first account or issued token that took it. This ends the name's sign-ins, and lets
+the next account that signs in under it take it, with its jobs and secrets. Its issued tokens stay valid.`,
+		Example: "  splay provider free ada@example.com\n  splay provider free --issuer https://old.example.com",
+		Args:    cobra.MaximumNArgs(1),
+	}
+	issuer := cmd.Flags().String("issuer", "", "free every name that an account of the provider at this `URL` holds")
+	return action(cmd, func(ctx context.Context, s *session) error {
+		request := &pb.FreeNamesRequest{Name: strings.Join(s.args, ""), Issuer: *issuer}
+		if (request.GetName() == "") == (*issuer == "") {
+			return wrong("give either a name or --issuer")
+		}
+		response, err := s.FreeNames(ctx, request)
+		if err != nil {
+			return err
+		}
+		return s.report(response, "the next account to sign in as %s gets that name's jobs and secrets", cmp.Or(request.GetName(), "a user of "+*issuer))
+	})
 }
 
 func showProvider(out io.Writer, p *pb.Provider) {

@@ -75,6 +75,7 @@ const (
 	JobUpdated
 	PrivacySet
 	JobEntered
+	NamesFreed
 )
 
 // Severity is how much attention an event deserves.
@@ -123,6 +124,7 @@ var kinds = [...]struct {
 	TokenRevoked:       {"token.revoked", Notice, order | private, "revoked token {subject}"},
 	TokenRightsChanged: {"token.changed", Notice, order | private | impersonal, "the provider's groups changed the rights of token {subject} for {user}"},
 	ProviderSet:        {"token.provider", Notice, order | private, "changed the sign-in provider"},
+	NamesFreed:         {"token.freed", Notice, order | private, "freed names for the next sign-in"},
 	QueueReleased:      {"queue.released", Notice, order | siteWide, "released the queue after a restore"},
 	ControllerSet:      {"controller.set", Notice, order | siteWide, "{membership} controller {subject}"},
 	AllocatorSet:       {"allocator.set", Notice, order | siteWide, "{membership} allocator {subject}"},

@@ -2,9 +2,9 @@
 // and what is stored of a sign-in. Package openid talks to the provider.
 //
 // A sign-in is an ordinary token with a short life, which the leader extends for as long as the provider
-// vouches for its bearer. The invariant: a sign-in's token has the rights that the provider's latest answer
-// gave it, and expires no later than [Provider.TTL] after that answer. No call waits for the provider, so
-// while it is down the tokens only run out.
+// vouches for its bearer. The invariant: a sign-in's token has no more rights than the site's present description
+// gives to the groups in the provider's latest answer, and expires no later than [Provider.TTL] after that
+// answer, or after the TTL was last shortened. No call waits for the provider, so while it is down the tokens only run out.
 package signin
 
 import (
@@ -20,6 +20,15 @@ const (
 	MaxTTL    = 24 * time.Hour
 	MaxGroups = 2000
 )
+
+// Actor is who issues, renews and ends sign-ins, in the records of tokens and in events.
+const Actor = "sign-in"
+
+// Account identifies a person. OpenID Connect Core, section 5.7, allows no other claims for that.
+type Account struct {
+	Issuer  string `cbor:"1,keyasint"`
+	Subject string `cbor:"2,keyasint"`
+}
 
 // Provider describes a site's OpenID Connect provider. The zero Provider is none.
 type Provider struct {
@@ -60,22 +69,38 @@ type Session struct {
 	// Left is how far the token's expiry may still be extended. It is a span and not a date,
 	// so a step of the site's clock needs to move only the expiry.
 	Left time.Duration `cbor:"6,keyasint,omitempty"`
+	// Groups are those of the provider's latest answer that the site admitted at the time. They are
+	// empty if they are not known, as when that answer was stored in format 5.
+	Groups []string `cbor:"7,keyasint,omitempty" since:"6,optional"`
 }
+
+// Account returns whose session it is.
+func (s *Session) Account() Account { return Account{s.Issuer, s.Subject} }
 
 // roles are those that a group can give. Each may do all that those before it may.
 var roles = []string{"viewer", "user", "operator"}
 
-// Rights returns the highest role that any of the groups gives, and all of their projects in order.
-// The role is empty if none of the groups is known.
-func (p *Provider) Rights(groups []string) (role string, projects []string) {
+// admitted returns the descriptions of those of the groups that the site admits.
+func (p *Provider) admitted(groups []string) []Group {
 	member := make(map[string]bool, len(groups))
 	for _, name := range groups {
 		member[name] = true
 	}
-	for _, group := range p.Groups {
-		if !member[group.Name] {
-			continue
-		}
+	return slices.DeleteFunc(slices.Clone(p.Groups), func(group Group) bool { return !member[group.Name] })
+}
+
+// Admitted returns those of the groups that the site admits.
+func (p *Provider) Admitted(groups []string) (names []string) {
+	for _, group := range p.admitted(groups) {
+		names = append(names, group.Name)
+	}
+	return names
+}
+
+// Rights returns the highest role that any of the groups gives, and all of their projects in order.
+// The role is empty if none of the groups is known.
+func (p *Provider) Rights(groups []string) (role string, projects []string) {
+	for _, group := range p.admitted(groups) {
 		if slices.Index(roles, group.Role) > slices.Index(roles, role) {
 			role = group.Role
 		}
@@ -85,12 +110,35 @@ func (p *Provider) Rights(groups []string) (role string, projects []string) {
 	return role, slices.Compact(projects)
 }
 
-// Made reports whether a session was made with this provider.
-func (p *Provider) Made(s *Session) bool { return s.Issuer == p.Issuer && s.ClientID == p.ClientID }
+// Made reports whether a session was made with this provider, which may be nil.
+func (p *Provider) Made(s *Session) bool {
+	return p != nil && s.Issuer == p.Issuer && s.ClientID == p.ClientID
+}
+
+// Keeps reports whether every group of an earlier description that may have given somebody a role and projects is unchanged.
+func (p *Provider) Keeps(earlier *Provider, role string, projects []string) bool {
+	beyond := func(project string) bool { return !slices.Contains(projects, project) }
+	for _, was := range earlier.Groups {
+		if slices.Index(roles, was.Role) > slices.Index(roles, role) || slices.ContainsFunc(was.Projects, beyond) {
+			continue
+		}
+		same := func(g Group) bool {
+			return g.Name == was.Name && g.Role == was.Role && slices.Equal(g.Projects, was.Projects)
+		}
+		if !slices.ContainsFunc(p.Groups, same) {
+			return false
+		}
+	}
+	return true
+}
 
 // Due reports whether a token with so much time left should be renewed. That is after a quarter of its life,
 // so an outage of the provider that is shorter than the other three quarters goes unnoticed.
-func (p *Provider) Due(left time.Duration) bool { return left <= p.TTL-p.TTL/4 }
+// A token that has more than a whole life left is from before the TTL was shortened in format 5.
+func (p *Provider) Due(left time.Duration) bool { return left <= p.Grace() || left > p.TTL }
+
+// Grace returns how long a token lasts once it is due.
+func (p *Provider) Grace() time.Duration { return p.TTL - p.TTL/4 }
 
 // Check returns what is wrong with the description. It names each field as the operator's file does.
 func (p *Provider) Check() error {

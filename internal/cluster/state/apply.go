@@ -177,12 +177,13 @@ func (s *State) dispatchSetting(c *Command) Result {
 	case c.ReleaseQueue != nil:
 		return s.releaseQueue()
 	case c.IssueToken != nil:
-		return s.issueToken(c.At, c.By, *c.IssueToken)
+		return s.issueToken(c)
 	case c.SetProvider != nil:
-		s.head.Provider = c.SetProvider.Provider
-		return Result{}
+		return c.SetProvider.apply(s, c)
+	case c.FreeNames != nil:
+		return c.FreeNames.apply(s, c)
 	case c.RenewSignIn != nil:
-		return c.RenewSignIn.apply(s, c.At)
+		return c.RenewSignIn.applyFrom(s, c)
 	case c.RevokeToken != nil:
 		return s.revokeToken(c.At, c.By, c.RevokeToken.ID)
 	}
@@ -336,14 +337,15 @@ func (s *State) applyNodeFaults(c *Command) {
 	}
 }
 
-func (s *State) issueToken(at site.Time, by string, token Token) Result {
+func (s *State) issueToken(c *Command) Result {
+	token := *c.IssueToken
 	if _, known := s.tokens.Get(token.ID); known {
 		return refused(Conflict, "a token %q already exists", token.ID)
 	}
 	// Only issuing is limited: a revocation must always get through.
 	if s.tokens.Len() >= MaxTokens {
 		for _, old := range s.tokens.Values() {
-			if old.Expires != 0 && old.Expires < at {
+			if old.Expires != 0 && old.Expires < c.At {
 				s.tokens.Delete(old.ID)
 			}
 		}
@@ -351,7 +353,12 @@ func (s *State) issueToken(at site.Time, by string, token Token) Result {
 	if s.tokens.Len() >= MaxTokens {
 		return refused(Full, "there are already %d unexpired tokens", MaxTokens)
 	}
-	token.By, token.Issued, token.Revoked = by, at, false
+	if s.version >= V6 {
+		if refusal := s.admitToken(c); refusal != nil {
+			return Result{Refusal: refusal}
+		}
+	}
+	token.By, token.Issued, token.Revoked = c.By, c.At, false
 	s.tokens.Set(token.ID, token)
 	return Result{}
 }

@@ -78,6 +78,9 @@ type Command struct {
 
 	SetProvider *SetProvider `cbor:"2160,keyasint,omitempty" since:"5"`
 	RenewSignIn *RenewSignIn `cbor:"2161,keyasint,omitempty" since:"5"`
+	FreeNames   *FreeNames   `cbor:"2162,keyasint,omitempty" since:"6"`
+	// Described goes with a sign-in's IssueToken or RenewSignIn. It is the [State.ProviderDigest] by which the rights were worked out.
+	Described uint64 `cbor:"2163,keyasint,omitempty" since:"6,optional"`
 
 	SetOutageCap *SetOutageCap `cbor:"100,keyasint,omitempty" since:"3"`
 	Unlock       *Unlock       `cbor:"213,keyasint,omitempty" since:"3"`

@@ -110,6 +110,8 @@ func (s *State) accessSettingsOf(c *Command) (events.Event, func() events.Settin
 		return events.Event{Kind: events.TokenIssued, Subject: id, User: c.IssueToken.Name}, func() events.Settings { return s.tokenSettings(id) }
 	case c.SetProvider != nil:
 		return events.Event{Kind: events.ProviderSet}, func() events.Settings { return providerSettings(s.head.Provider) }
+	case c.FreeNames != nil:
+		return c.FreeNames.settings(s)
 	case c.RenewSignIn != nil:
 		return c.RenewSignIn.settings(s)
 	case c.RevokeToken != nil:

@@ -42,7 +42,7 @@ func (r *rig) leaves(c Command, want ...string) {
 func TestEveryCommandLeavesAnEventOrSaysWhyNot(t *testing.T) {
 	listed := strings.Fields(strings.Join([]string{
 		// They only go with another field.
-		"By At Origin Bearer Ticket DrawTicket SentAfter Awakens ClockDoubt Member Rebase TakesEra Regardless Called Settles Former Resumes InOrder Phased Panels Silent BeginMetering Roomy CancelsNext",
+		"By At Origin Bearer Ticket DrawTicket SentAfter Awakens ClockDoubt Member Rebase TakesEra Regardless Called Settles Former Resumes InOrder Phased Panels Silent BeginMetering Roomy CancelsNext Described",
 		// recordNode and recordJobs see what they do.
 		"Enrol Drain RevokeNode RemoveNode Unlock Down Stop Asides Fences Returns",
 		"Submit Cancel Cancels Hold Adopt Starts Ends Overruns Misfits JudgeUnstartable Ripen Stops Preemptions Abandons Recall Recovery",

@@ -107,6 +107,8 @@ func (c *Command) Check() *Refusal {
 		own = first(checkName("id", t.ID), checkName("role", t.Role), checkText("name", t.Name, MaxNameBytes), checkTokenProjects(t.Projects), checkSession(t.Session))
 	case c.SetProvider != nil:
 		own = c.SetProvider.check()
+	case c.FreeNames != nil:
+		own = c.FreeNames.check()
 	case c.RenewSignIn != nil:
 		own = c.RenewSignIn.check()
 	case c.RevokeToken != nil:

@@ -87,6 +87,8 @@ type User struct {
 	ScriptFailed site.Time `cbor:"621,keyasint,omitempty" since:"4"`
 	// Secrets are in the order of their names. The slice is replaced, never changed.
 	Secrets []Secret `cbor:"2100,keyasint,omitempty" since:"5"`
+	// Owner is who may sign in under the name, or nil if no sign-in has used it. It is replaced, never changed.
+	Owner *NameOwner `cbor:"2160,keyasint,omitempty" since:"6"`
 	// Queued and Running count jobs, and Accelerators what the running ones hold.
 	Queued       int `cbor:"-"`
 	Running      int `cbor:"-"`

@@ -129,11 +129,11 @@ func (s *State) WhyForgotten(id site.JobID) *Refusal {
 // QueueHeld reports whether no job may start. The hold on the power is the Book's.
 func (s *State) QueueHeld() bool { return s.head.QueueHeld }
 
-// Unvetted reports whether a token came from the backup, and the holds still stand. It may have been
-// revoked since, so it must not be the one to end them.
+// Unvetted reports whether a token came from the backup or from a sign-in by the backup's provider, and the holds
+// still stand. Its rights may have been withdrawn since, so it must not be the one to end them.
 func (s *State) Unvetted(id string) bool {
 	token, _ := s.tokens.Get(id)
-	return token.Restored && s.head.QueueHeld
+	return (token.Restored || token.Session != nil) && s.head.QueueHeld
 }
 
 func (s *State) confirmCap(at site.Time, by string, c *ConfirmCap) Result {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"fmt"
+	"iter"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,6 +20,8 @@ const (
 	maxProviderCA   = 64 << 10
 	// maxRefreshBytes bounds a provider's refresh token, as it is stored.
 	maxRefreshBytes = 8 << 10
+	// keepEndedSignIns is how long a sign-in that has ended stays on record after its expiry.
+	keepEndedSignIns = 24 * time.Hour
 )
 
 // SetProvider replaces the site's OpenID Connect provider, or ends sign-in if that is nil.
@@ -38,10 +42,139 @@ type RenewSignIn struct {
 	Projects []string      `cbor:"6,keyasint,omitempty"`
 	// Ended revokes the token, and says why.
 	Ended string `cbor:"7,keyasint,omitempty"`
+	// Groups replace the session's, if the provider has vouched.
+	Groups []string `cbor:"8,keyasint,omitempty" since:"6,optional"`
 }
 
 // Provider returns the site's OpenID Connect provider, or nil. The caller must not change it.
 func (s *State) Provider() *signin.Provider { return s.head.Provider }
+
+// ProviderDigest identifies the provider's description, for [Command.Described].
+func (s *State) ProviderDigest() uint64 { return digest(s.head.Provider) }
+
+// outdated reports whether a command rests on an answer of the provider that was judged by another description than the site's.
+func (s *State) outdated(c *Command) bool {
+	return s.version >= V6 && c.Described != s.ProviderDigest()
+}
+
+// signIns yields the tokens of the sign-ins that have not been revoked.
+func (s *State) signIns() iter.Seq[Token] {
+	return func(yield func(Token) bool) {
+		s.Tokens("")(func(token Token) bool { return token.Session == nil || yield(token) })
+	}
+}
+
+// WhySignInEnds returns why a sign-in that has not been revoked no longer counts, whatever the provider says, or "".
+func (s *State) WhySignInEnds(token Token) string {
+	owner := s.User(token.Name).Owner
+	switch {
+	case !s.head.Provider.Made(token.Session):
+		return "the site's provider has changed"
+	case token.Restored: // it may have been revoked since the backup
+		return "the cluster was restored from a backup"
+	case owner != nil && owner.Account != token.Session.Account():
+		return "its account does not hold the name"
+	}
+	return ""
+}
+
+func (c *SetProvider) apply(s *State, by *Command) Result {
+	earlier := s.head.Provider
+	s.head.Provider = c.Provider
+	if s.version < V6 {
+		return Result{}
+	}
+	s.reviseSignIns(by)
+	for _, token := range slices.Collect(s.signIns()) {
+		if !earlier.Made(token.Session) { // Format 5 left it for the leader to end.
+			s.endSignIn(by, token, "the site's provider has changed")
+			continue
+		}
+		s.conform(by, token, earlier)
+	}
+	return Result{}
+}
+
+// reviseSignIns ends the sign-ins that no longer count.
+func (s *State) reviseSignIns(by *Command) {
+	for _, token := range slices.Collect(s.signIns()) {
+		if why := s.WhySignInEnds(token); why != "" {
+			s.endSignIn(by, token, why)
+		}
+	}
+}
+
+func (s *State) endSignIn(by *Command, token Token, why string) {
+	s.changeSignIn(by, &RenewSignIn{ID: token.ID, Ended: why}, func() { s.revokeToken(by.At, token.By, token.ID) })
+}
+
+// changeSignIn makes a change that follows from a command, and records it as the event of a like renewal.
+func (s *State) changeSignIn(by *Command, like *RenewSignIn, change func()) {
+	e, read := like.settings(s)
+	before := read()
+	change()
+	if s.head.Recording.On && e.Compare(before, read()) {
+		s.record(by, e)
+	}
+}
+
+// conform brings a sign-in into line with the provider's new description, without asking the provider.
+//
+// If its rights cannot be worked out, or there are none, it is suspended: it has no role and has expired. The
+// provider's next answer then restores or ends it, since the person may be in a group that has only now been admitted.
+func (s *State) conform(by *Command, token Token, earlier *signin.Provider) {
+	p, at := s.head.Provider, by.At
+	session := *token.Session // earlier copies of the state share the old one
+	token.Session = &session
+	end := token.Expires.Add(session.Left)
+	if p.MaxAge < earlier.MaxAge {
+		end = min(end, min(token.Issued, at).Add(p.MaxAge))
+		if end <= at {
+			s.endSignIn(by, token, "it has lasted as long as it can")
+			return
+		}
+	}
+	if p.TTL < earlier.TTL { // One that is overdue by the new TTL becomes due, and so has time to be renewed.
+		token.Expires = min(token.Expires, max(token.Expires.Add(p.TTL-earlier.TTL), at.Add(p.Grace())))
+	}
+
+	otherClaims := p.NameClaim != earlier.NameClaim || p.GroupsClaim != earlier.GroupsClaim
+	if otherClaims {
+		session.Groups = nil
+	}
+	if otherClaims || len(session.Groups) > 0 || !p.Keeps(earlier, token.Role, token.Projects) {
+		token.Role, token.Projects = p.Rights(session.Groups)
+	}
+	if token.Role == "" || checkTokenProjects(token.Projects) != nil {
+		token.Role = ""
+		token.Projects = nil
+		token.Expires = min(token.Expires, at)
+	}
+	token.Expires = min(token.Expires, end)
+	session.Left = end.Sub(token.Expires)
+	s.changeSignIn(by, &RenewSignIn{ID: token.ID}, func() { s.tokens.Set(token.ID, token) })
+}
+
+// admitToken is the part of issuing a token that format 6 brought.
+func (s *State) admitToken(c *Command) *Refusal {
+	token := *c.IssueToken
+	if token.Session == nil {
+		return s.takeName(token)
+	}
+	if s.outdated(c) {
+		return refuse(Conflict, "the site's provider has just been changed; sign in again")
+	}
+	if refusal := s.takeName(token); refusal != nil {
+		return refusal
+	}
+	for _, old := range s.tokens.Values() {
+		ended := old.Revoked && old.By == signin.Actor && old.Expires != 0 && old.Expires.Add(keepEndedSignIns) < c.At
+		if ended && s.User(old.Name).Owner != nil { // or else it is evidence for ownerOf
+			s.tokens.Delete(old.ID)
+		}
+	}
+	return nil
+}
 
 func (c *SetProvider) check() *Refusal {
 	p := c.Provider
@@ -80,6 +213,15 @@ func (c *RenewSignIn) check() *Refusal {
 	return first(checkName("id", c.ID), checkRefresh(c.Refresh), checkTokenProjects(c.Projects), checkText("reason", c.Ended, maxProviderText))
 }
 
+// applyFrom keeps only the refresh token of an answer that was judged by an earlier description. The leader then asks again.
+func (c *RenewSignIn) applyFrom(s *State, by *Command) Result {
+	judged := c.TTL > 0
+	if judged && s.outdated(by) {
+		c = &RenewSignIn{ID: c.ID, After: c.After, Refresh: c.Refresh}
+	}
+	return c.apply(s, by.At)
+}
+
 func (c *RenewSignIn) apply(s *State, at site.Time) Result {
 	token := s.Token(c.ID)
 	if token.Session == nil || token.Session.Renewals != c.After {
@@ -99,6 +241,7 @@ func (c *RenewSignIn) apply(s *State, at site.Time) Result {
 		session.Left -= extension
 		token.Role = c.Role
 		token.Projects = c.Projects
+		session.Groups = c.Groups
 	}
 	token.Session = &session
 	s.tokens.Set(token.ID, token)

@@ -59,6 +59,8 @@ func (s *State) reachOf(c *Command) reach {
 		return reach{own: s.holdSubjects(c)}
 	case c.SetProvider != nil:
 		return reach{own: []string{"provider"}}
+	case c.FreeNames != nil:
+		return c.FreeNames.reach()
 	case c.UpdateJob != nil:
 		return c.UpdateJob.reach(s)
 	case c.SetPrivacy != nil:

@@ -140,7 +140,7 @@ func (s *service) admit(next connect.ServerFunc) connect.ServerFunc {
 		if !listed {
 			roles = operators
 		}
-		if !slices.Contains(roles, who.Role) {
+		if !slices.Contains(roles, who.Role) && !signsOut { // A sign-in that is suspended has no role.
 			return denied("a token with the role %s may not call %s", who.Role, path.Base(spec.Procedure))
 		}
 		kind := kindOf(spec)
@@ -301,13 +301,14 @@ func (s *service) seconded(ctx context.Context) context.Context {
 
 // vouch checks that a token still stands. A controller that is out of touch may
 // not know of a revocation, so before a change it must catch up. That also lets
-// it refuse plainly what it could otherwise only leave in doubt.
+// it refuse plainly what it could otherwise only leave in doubt. The applier refuses a revoked token's change,
+// but knows nothing of roles, so a sign-in, whose role can be withdrawn, is checked afresh before every change.
 func (s *service) vouch(ctx context.Context, claims auth.Claims, changes bool) error {
 	now, err := s.latest(ctx)
 	if err != nil {
 		return err
 	}
-	if unheardOf(claims, now.State) || changes && !now.inTouch() {
+	if unheardOf(claims, now.State) || changes && (claims.SignedIn || !now.inTouch()) {
 		_, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT) // which checks the caller's standing
 		return err
 	}

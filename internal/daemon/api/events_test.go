@@ -76,6 +76,7 @@ func TestEveryChangingCallLeavesItsEventOnce(t *testing.T) {
 	leaves("SetProvider", errOf(c.SetProvider(ctx, &pb.SetProviderRequest{Provider: apitest.StartProvider(t, nil).Described(0)})), "changed the sign-in provider: issuer")
 	token, err := c.CreateToken(ctx, &pb.CreateTokenRequest{Role: "user", Name: "ada"})
 	leaves("CreateToken", err, "created token "+token.GetToken().GetId()+" for ada: role user")
+	leaves("FreeNames", errOf(c.FreeNames(ctx, &pb.FreeNamesRequest{Name: "ada"})), "freed names for the next sign-in: ada held from true")
 	leaves("RevokeToken", errOf(c.RevokeToken(ctx, &pb.RevokeTokenRequest{Id: token.GetToken().GetId()})), "revoked token")
 
 	job, err := c.Submit(ctx, &pb.SubmitRequest{User: "ada", Array: []uint32{0, 1, 2}, Spec: &pb.JobSpec{Gpus: 1, DelayS: 3600}})

@@ -72,8 +72,8 @@ func kindOf(spec connect.Spec) kind {
 }
 
 // gate holds the callers to the limits. Each role has a pool for each kind of call, so no
-// number of users or viewers can keep out an operator or a node. The gate remembers only
-// callers with a signed token, so its size is bounded by the tokens and nodes that there have been.
+// number of users or viewers can keep out an operator or a node. The gate remembers a caller with no token
+// only during its calls, so its size is bounded by the tokens and nodes that there have been.
 type gate struct {
 	sync.Mutex
 	pools   map[pool]*underWay
@@ -97,6 +97,8 @@ type underWay struct{ places, bytes int }
 type allowance struct {
 	*rate.Limiter
 	underWay
+	// front is held by that one of the caller's calls which is next for [service.awaitStrangersTurn].
+	front chan struct{}
 }
 
 // pass is one call's part of a pool.
@@ -105,6 +107,7 @@ type pass struct {
 	account   account
 	own, pool *underWay
 	bytes     int
+	front     chan struct{}
 }
 
 func exhausted(format string, args ...any) error {
@@ -117,9 +120,6 @@ func (g *gate) enter(who auth.Claims, kind kind) (*pass, error) {
 	if who.Role == auth.Node {
 		limit.perSecond = nodePerSecond
 	}
-	if who.Role == stranger.Role {
-		limit.perSecond = strangerPerSecond
-	}
 	key := account{pool{who.Role, kind}, cmp.Or(who.Name, who.ID)}
 	g.Lock()
 	defer g.Unlock()
@@ -130,7 +130,7 @@ func (g *gate) enter(who auth.Claims, kind kind) (*pass, error) {
 		g.pools[key.pool] = new(underWay)
 	}
 	if g.callers[key] == nil {
-		g.callers[key] = &allowance{Limiter: rate.NewLimiter(rate.Limit(limit.perSecond), limit.perSecond)}
+		g.callers[key] = &allowance{Limiter: rate.NewLimiter(rate.Limit(limit.perSecond), limit.perSecond), front: make(chan struct{}, 1)}
 	}
 	own, all := g.callers[key], g.pools[key.pool]
 	switch free := limit.places - all.places; {
@@ -143,7 +143,7 @@ func (g *gate) enter(who auth.Claims, kind kind) (*pass, error) {
 	}
 	own.places++
 	all.places++
-	return &pass{gate: g, account: key, own: &own.underWay, pool: all}, nil
+	return &pass{gate: g, account: key, own: &own.underWay, pool: all, front: own.front}, nil
 }
 
 // weigh raises the call's weight to so many bytes, or refuses. A caller's only call may
@@ -172,5 +172,8 @@ func (p *pass) leave() {
 	for _, u := range [...]*underWay{p.own, p.pool} {
 		u.places--
 		u.bytes -= p.bytes
+	}
+	if p.account.role == stranger.Role && p.own.places == 0 {
+		delete(p.gate.callers, p.account)
 	}
 }

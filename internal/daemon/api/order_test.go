@@ -178,6 +178,15 @@ var duels = map[string]func(duel){
 		reverse(d, pb.SplayClient.SetProvider, set, off)
 		reverse(d, pb.SplayClient.SetProvider, off, set)
 	},
+	"FreeNames": func(d duel) {
+		free := &pb.FreeNamesRequest{Name: "ada"}
+		take := func() { must(d.c.CreateToken(d.Context(), &pb.CreateTokenRequest{Name: "ada", Role: "user"})) }
+		take()
+		holdUp(d, pb.SplayClient.FreeNames, free, func() {
+			must(d.c.FreeNames(d.Context(), free))
+			take()
+		})
+	},
 	"SetPrivacy": func(d duel) {
 		reverse(d, pb.SplayClient.SetPrivacy, &pb.SetPrivacyRequest{}, &pb.SetPrivacyRequest{Private: true})
 	},

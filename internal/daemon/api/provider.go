@@ -19,7 +19,7 @@ const (
 	signInMaxAge = 7 * 24 * time.Hour
 )
 
-// providerPatience bounds all that one call or one renewal asks of the provider.
+// providerPatience bounds all that one call asks of the provider, and how long a renewal waits to reach it.
 const providerPatience = 8 * time.Second
 
 func (s *service) SetProvider(ctx context.Context, q *pb.SetProviderRequest) (*pb.SetProviderResponse, error) {
@@ -89,6 +89,15 @@ func providerFrom(p *pb.Provider) (*signin.Provider, error) {
 		provider.Groups = append(provider.Groups, signin.Group{Name: group.GetName(), Role: group.GetRole(), Projects: group.GetProjects()})
 	}
 	return provider, nil
+}
+
+func (s *service) FreeNames(ctx context.Context, q *pb.FreeNamesRequest) (*pb.FreeNamesResponse, error) {
+	if err := s.vet(ctx); err != nil {
+		return nil, err
+	}
+	defer s.forgetLatest()
+	_, err := s.propose(ctx, state.Command{FreeNames: &state.FreeNames{Name: q.GetName(), Issuer: q.GetIssuer()}})
+	return &pb.FreeNamesResponse{}, err
 }
 
 func (s *service) GetProvider(ctx context.Context, q *pb.GetProviderRequest) (*pb.GetProviderResponse, error) {

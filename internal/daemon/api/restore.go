@@ -85,7 +85,7 @@ func (s *service) vet(ctx context.Context) error {
 	}
 	v, err := s.read(ctx, pb.Consistency_CONSISTENCY_STRICT) // the holds may just have ended
 	if err == nil && v.State.Unvetted(callerOf(ctx).ID) {
-		return denied("this token comes from the backup, and may have been revoked since; until `splay release`, use operator.token or one from `splay recover-token`")
+		return denied("this token comes from the backup or from its sign-in provider, and may have been revoked since; until `splay release`, use operator.token or one from `splay recover-token`")
 	}
 	return err
 }

@@ -16,6 +16,7 @@ import (
 	"connectrpc.com/connect/v2/connecthttp"
 	"connectrpc.com/connect/v2/connectproto"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	pb "splay/api/splayv1"
 	"splay/internal/base/auth"
@@ -79,6 +80,7 @@ type service struct {
 	recent      recent
 	watchers    watchers
 	gate        gate
+	strangers   *rate.Limiter
 	pullTurns   pullTurns
 	shares      shares
 	hails       hails
@@ -95,6 +97,7 @@ func New(config Config) *Server {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	s := &service{Config: config, calls: newCallMetrics(), shares: newShares()}
 	s.sessionPace = session.NewPace(sessionBytesPerSecond)
+	s.strangers = rate.NewLimiter(strangersPerSecond, strangersPerSecond)
 	rpc := connect.NewServer(s.measure, s.blameDisk, s.admit)
 	pb.RegisterSplayHandler(rpc, s)
 

@@ -57,8 +57,8 @@ func refuseSession(w http.ResponseWriter, err error) {
 
 // serveSession relays one session, for as long as its token stands.
 func (s *service) serveSession(w http.ResponseWriter, r *http.Request) {
-	ctx, cancel := context.WithCancel(r.Context())
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(r.Context())
+	defer cancel(nil)
 	who, err := s.admitSession(ctx, r.Header.Get("Authorization"))
 	if err != nil {
 		refuseSession(w, err)
@@ -86,9 +86,8 @@ func (s *service) serveSession(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	go func() {
-		defer cancel()
 		if problem := s.awaitLossOfStanding(ctx, who); problem != "" {
-			user.Abort(problem)
+			cancel(session.AbortError(problem))
 		}
 	}()
 	s.sessionPace.Relay(ctx, user, task)

@@ -17,34 +17,14 @@ import (
 	"splay/internal/daemon/openid"
 )
 
-// anonymous are the calls that need no token.
-var anonymous = []string{pb.SplayGetIssuerProcedure, pb.SplayBeginSignInProcedure, pb.SplayFinishSignInProcedure}
-
-// stranger is who makes them. All such callers share one account, which has a pool of its own at the gate.
-var stranger = auth.Claims{Name: "sign-in", Direct: true}
-
 const signInEnded = tokenRevoked + ", or its sign-in has ended; run `splay login`"
 
 const (
-	// strangerPerSecond bounds what callers with no token can make a controller ask of the provider.
-	// It serves 500 people who are signing in at once.
-	strangerPerSecond = 100
 	// maxSignIns is how many one person can have. A further one ends the oldest.
 	maxSignIns = 32
 	// pollSeconds is RFC 8628's interval for a provider that names none.
 	pollSeconds = 5
 )
-
-// admitStranger is admit for the calls that need no token.
-func (s *service) admitStranger(ctx context.Context, next connect.ServerFunc, spec connect.Spec, stream connect.ServerStream) error {
-	pass, err := s.gate.enter(stranger, managing)
-	if err != nil {
-		return err
-	}
-	defer pass.leave()
-	ctx = context.WithValue(ctx, callerKey{}, caller{Claims: stranger, pass: pass})
-	return next(ctx, spec, decodedInTurn{weighedBy(ctx, pass, spec.Procedure, stream), ctx, s.shares.decoding, pass.account})
-}
 
 func (s *service) GetIssuer(ctx context.Context, _ *pb.GetIssuerRequest) (*pb.GetIssuerResponse, error) {
 	now, err := s.latest(ctx)
@@ -102,12 +82,13 @@ func (s *service) FinishSignIn(ctx context.Context, q *pb.FinishSignInRequest) (
 		grant, err := client.Poll(asking, q.GetDeviceCode())
 		response.SlowDown = errors.Is(err, openid.ErrSlowDown)
 		switch {
-		case response.GetSlowDown() || errors.Is(err, openid.ErrPending):
+		case response.GetSlowDown():
+			s.Log.WarnContext(ctx, "a sign-in's poll was put off", "error", err)
 			return nil
-		case errors.Is(err, openid.ErrRefused):
-			return connect.NewError(connect.CodeUnauthenticated, err.Error())
+		case errors.Is(err, openid.ErrPending):
+			return nil
 		case err != nil:
-			return err
+			return connect.NewError(connect.CodeUnauthenticated, err.Error())
 		}
 		who, err := client.Identify(asking, grant, "", time.Unix(0, int64(v.At)))
 		if err != nil { // The code is spent, so another try at this call cannot help.
@@ -122,8 +103,8 @@ func (s *service) FinishSignIn(ctx context.Context, q *pb.FinishSignInRequest) (
 func rightsOf(provider *signin.Provider, who openid.Identity) (role string, projects []string, barred string) {
 	role, projects = provider.Rights(who.Groups)
 	switch {
-	case who.Name == "":
-		return "", nil, who.Nameless
+	case who.Unusable != "":
+		return "", nil, who.Unusable
 	case role == "":
 		return "", nil, fmt.Sprintf("%.128q is in no group that this site admits; the provider's claim %q lists %d groups", who.Name, provider.GroupsClaim, len(who.Groups))
 	}
@@ -136,6 +117,9 @@ func (s *service) signIn(ctx context.Context, v view, who openid.Identity, refre
 	role, projects, barred := rightsOf(provider, who)
 	if barred != "" {
 		return nil, "", denied("%s", barred)
+	}
+	if refusal := v.State.MayTakeName(who.Name, signin.Account{Issuer: provider.Issuer, Subject: who.Subject}); refusal != nil {
+		return nil, "", answer(refusal) // The applier checks this too, but not until format 6, and only after room has been made.
 	}
 	if err := s.checkNamesake(ctx, who.Name); err != nil {
 		return nil, "", err
@@ -152,8 +136,9 @@ func (s *service) signIn(ctx context.Context, v view, who openid.Identity, refre
 	record.Session = &signin.Session{
 		Issuer: provider.Issuer, ClientID: provider.ClientID, Subject: who.Subject,
 		Refresh: sealRefresh(keys, record.ID, refreshToken), Left: provider.MaxAge - provider.TTL,
+		Groups: provider.Admitted(who.Groups),
 	}
-	command := state.Command{By: stranger.Name, IssueToken: &record}
+	command := state.Command{By: stranger.Name, IssueToken: &record, Described: v.State.ProviderDigest()}
 	if refusal := command.Check(); refusal != nil {
 		return nil, "", denied("the provider's account cannot be used: %v", refusal)
 	}
@@ -216,7 +201,7 @@ func signInStanding(claims auth.Claims, replicated *state.State) error {
 	now := current(claims, replicated)
 	left := func(project string) bool { return !slices.Contains(now.Projects, project) }
 	switch {
-	case !replicated.HasToken(claims.ID) || replicated.Revoked(claims.ID):
+	case signInOver(replicated, claims.ID):
 		return connect.NewError(connect.CodeUnauthenticated, signInEnded)
 	case now.Role != claims.Role || slices.ContainsFunc(claims.Projects, left): // The call was admitted by an older record.
 		return connect.NewError(connect.CodeUnavailable, "the token's rights have just changed")
@@ -224,13 +209,24 @@ func signInStanding(claims auth.Claims, replicated *state.State) error {
 	return nil
 }
 
+// signInOver reports whether a sign-in has ended for good, or is not on record.
+func signInOver(replicated *state.State, id string) bool {
+	record := replicated.Token(id)
+	return record.Session == nil || replicated.WhySignInEnds(record) != ""
+}
+
 // signInExpired is the refusal of a sign-in's token that has expired by this controller's record.
+// While the leader may yet renew the token, the refusal is not final, so a client that waits for a job outlasts an outage.
 func (s *service) signInExpired(claims auth.Claims, now snapshot) error {
-	switch {
-	case now.State.Revoked(claims.ID):
-		return connect.NewError(connect.CodeUnauthenticated, signInEnded)
-	case !now.inTouch(): // The client then tries another controller.
+	record := now.State.Token(claims.ID)
+	if !record.Revoked && !now.inTouch() { // The client then tries another controller.
 		return connect.Errorf(connect.CodeUnavailable, "controller %d is out of touch with the others, and cannot tell whether the sign-in has been renewed", s.ID)
 	}
-	return connect.NewError(connect.CodeUnauthenticated, "the token has expired, since the provider has not renewed it; it works again once the provider does, or run `splay login`")
+	if signInOver(now.State, claims.ID) || !s.renewable(record) {
+		return connect.NewError(connect.CodeUnauthenticated, signInEnded)
+	}
+	if record.Role == "" {
+		return connect.NewError(connect.CodeUnavailable, "the rights of the token's groups have been changed, and the provider has not renewed it since; it may work again once the provider does")
+	}
+	return connect.NewError(connect.CodeUnavailable, "the token has expired, since the provider has not renewed it; it works again once the provider does, or run `splay login`")
 }

@@ -2,8 +2,13 @@ package api_test
 
 import (
 	"bytes"
+	"fmt"
+	"maps"
+	"net/http"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -116,6 +121,7 @@ func TestAProvidersAnswerIsChecked(t *testing.T) {
 		"has not verified":   sets("email_verified", false),
 		"no claim":           sets("email", ""),
 		"control characters": sets("email", "ada\x1b[2J"),
+		"an operator issued": sets("email", auth.Founder.Name),
 	} {
 		c.provider.Change(change)
 		if _, err := c.try("ada"); err == nil || client.Temporary(err) || !strings.Contains(err.Error(), cause) {
@@ -155,7 +161,7 @@ func TestAnInvalidRenewalExtendsNothingAndLosesNoRefreshToken(t *testing.T) {
 
 func TestEachWayToEndASignInIsForGood(t *testing.T) {
 	c := startCompany(t, quickTTL)
-	left, revoked, kept := c.signIn("ada"), c.signIn("ada"), c.signIn("bob")
+	left, revoked, earlier := c.signIn("ada"), c.signIn("ada"), c.signIn("bob")
 	must(left.SignOut(t.Context(), &pb.SignOutRequest{}))
 	must(c.operator.RevokeToken(t.Context(), &pb.RevokeTokenRequest{Id: must(revoked.WhoAmI(t.Context(), &pb.WhoAmIRequest{})).GetToken().GetId()}))
 	refused(t, errOf(c.operator.SignOut(t.Context(), &pb.SignOutRequest{})), connect.CodeFailedPrecondition, "did not come from a sign-in")
@@ -164,10 +170,12 @@ func TestEachWayToEndASignInIsForGood(t *testing.T) {
 	brief.MaxAgeS = 1.5 * quickTTL.Seconds()
 	must(c.operator.SetProvider(t.Context(), &pb.SetProviderRequest{Provider: brief}))
 	aged := c.signIn("ada")
+	must(c.operator.SetProvider(t.Context(), &pb.SetProviderRequest{Provider: c.provider.Described(quickTTL)}))
+	kept := c.signIn("bob")
 	c.provider.Change(func(b *apitest.Behaviour) { b.NoRefresh = true })
 	unrenewed := c.signIn("ada")
 	c.provider.Change(func(b *apitest.Behaviour) { b.NoRefresh = false })
-	for _, bearer := range []*client.Client{aged, unrenewed, left, revoked} {
+	for _, bearer := range []*client.Client{earlier, aged, unrenewed, left, revoked} {
 		c.await(bearer, "sign-in has ended")
 	}
 	c.await(kept, "user in vision")
@@ -227,4 +235,158 @@ func TestASignInCanBeEndedWhileTheProviderIsDown(t *testing.T) {
 	must(ada.SignOut(t.Context(), &pb.SignOutRequest{}))
 	c.provider.Change(func(b *apitest.Behaviour) { b.Hangs = false })
 	c.await(ada, "sign-in has ended")
+}
+
+func TestAnAddressIsRefusedWhereverTheProviderDoubtsIt(t *testing.T) {
+	c := startCompany(t, time.Hour)
+	type claims = map[string]any
+	with := func(more claims) func(claims) { return func(all claims) { maps.Copy(all, more) } }
+	for _, says := range []struct {
+		id, info claims
+		refused  bool
+	}{
+		{nil, claims{"email_verified": false}, true},
+		{nil, claims{"email_verified": "false"}, true},
+		{nil, claims{"email_verified": true, "email": "other@example.com"}, true},
+		{claims{"email": nil, "email_verified": true}, claims{"email_verified": false}, true},
+		{nil, claims{"email_verified": true, "email": "Ada@example.com"}, false},
+	} {
+		c.provider.Change(func(b *apitest.Behaviour) { b.Edit, b.EditInfo = with(says.id), with(says.info) })
+		if _, err := c.try("ada"); (err != nil) != says.refused || says.refused && !strings.Contains(err.Error(), "has not verified") {
+			t.Errorf("with %v in the ID token and %v in UserInfo: %v", says.id, says.info, err)
+		}
+	}
+
+	elsewhere := with(claims{"groups": nil, "_claim_names": claims{"groups": "src1"}, "_claim_sources": claims{"src1": claims{"endpoint": c.provider.URL}}})
+	c.provider.Change(func(b *apitest.Behaviour) { b.Edit, b.EditInfo = elsewhere, with(claims{"groups": nil}) })
+	refused(t, errOf(c.try("ada")), connect.CodePermissionDenied, "too many groups")
+}
+
+func TestASecondAccountGetsANameOnlyOnceAnOperatorFreesIt(t *testing.T) {
+	c := startCompany(t, time.Hour)
+	ada := c.signIn("ada")
+	c.provider.Change(func(b *apitest.Behaviour) {
+		b.Edit = func(claims map[string]any) { claims["email"] = "ada@example.com" }
+	})
+	refused(t, errOf(c.try("bob")), connect.CodePermissionDenied, "belongs to another account")
+	c.await(ada, "operator in llm")
+	must(c.operator.FreeNames(t.Context(), &pb.FreeNamesRequest{Name: "ada@example.com"}))
+	c.await(ada, "sign-in has ended")
+	c.await(c.signIn("bob"), "user in vision")
+	refused(t, errOf(c.try("ada")), connect.CodePermissionDenied, "belongs to another account")
+}
+
+// impatient returns a client of one controller, whose calls are not tried for long.
+func (c company) impatient(secret, address string) *client.Client {
+	bearer := must(client.New(client.Config{CA: c.site.Cluster.CA(), Token: secret, Controllers: []string{address}, Timeout: time.Second}))
+	c.Cleanup(bearer.Close)
+	return bearer
+}
+
+func TestAWithdrawnRightEndsAtEveryControllerThoughTheProviderIsDown(t *testing.T) {
+	c := startCompany(t, time.Hour)
+	ada, bob := must(c.try("ada")).GetSecret(), must(c.try("bob")).GetSecret()
+	c.provider.Change(func(b *apitest.Behaviour) { b.Hangs = true })
+	described := c.provider.Described(time.Hour)
+	described.Groups = described.GetGroups()[1:2]
+	must(c.operator.SetProvider(t.Context(), &pb.SetProviderRequest{Provider: described}))
+	for _, address := range c.site.Addresses {
+		if _, err := c.impatient(ada, address).SetPrivacy(t.Context(), &pb.SetPrivacyRequest{Private: true}); err == nil {
+			t.Errorf("she is still an operator at %s", address)
+		}
+		if _, err := c.impatient(bob, address).Submit(t.Context(), &pb.SubmitRequest{Spec: &pb.JobSpec{Gpus: 1}}); err == nil {
+			t.Errorf("he is still a user at %s", address)
+		}
+	}
+	c.await(c.bearer(ada), "user in llm")
+	must(c.bearer(bob).SignOut(t.Context(), &pb.SignOutRequest{}))
+	c.await(c.bearer(bob), "sign-in has ended")
+}
+
+func TestACallOutlastsTheExpiryOfASignInThatIsThenRenewed(t *testing.T) {
+	c := startCompany(t, signin.MinTTL)
+	ada := must(c.try("ada")).GetSecret()
+	c.provider.Change(func(b *apitest.Behaviour) { b.Hangs = true })
+	eventually(t, "the token expires", func() bool {
+		_, err := c.impatient(ada, c.site.Addresses[0]).WhoAmI(t.Context(), &pb.WhoAmIRequest{})
+		if err != nil && !client.Temporary(err) {
+			t.Fatal(err)
+		}
+		return err != nil && strings.Contains(err.Error(), "has not renewed it")
+	})
+	c.provider.Change(func(b *apitest.Behaviour) { b.Hangs = false })
+	c.await(c.bearer(ada), "operator in llm")
+}
+
+// The answer about ada comes only after another person has been renewed for longer than a call waits for the provider.
+func TestASlowRefreshEndsNoSignInAndDelaysNoOther(t *testing.T) {
+	c := startCompany(t, quickTTL)
+	ada := c.signIn("ada")
+	var slow atomic.Bool
+	answer := make(chan struct{})
+	release := sync.OnceFunc(func() { close(answer) })
+	defer release()
+	c.provider.Change(func(b *apitest.Behaviour) {
+		b.Refreshed = func() {
+			if !slow.Swap(true) {
+				<-answer
+			}
+		}
+	})
+	eventually(t, "the provider is asked about her", slow.Load)
+	bob := c.signIn("bob")
+	before := c.provider.Renewals()
+	eventually(t, "he is renewed four times", func() bool { return c.provider.Renewals() >= before+4 })
+	release()
+	c.await(ada, "operator in llm")
+	c.await(bob, "user in vision")
+}
+
+func TestAPollEndsAtARefusalAndSlowsDownAtAFailure(t *testing.T) {
+	c := startCompany(t, time.Hour)
+	for _, answer := range []struct {
+		status int
+		code   string
+		final  bool
+	}{{400, "authorization_declined", true}, {401, "invalid_client", true}, {400, "temporarily_unavailable", false}, {429, "", false}, {503, "", false}} {
+		var polls atomic.Int32
+		c.provider.Change(func(b *apitest.Behaviour) {
+			b.Poll = func(w http.ResponseWriter, _ *http.Request) {
+				polls.Add(1)
+				w.Header().Set("Content-Type", "application/json")
+				w.WriteHeader(answer.status)
+				fmt.Fprintf(w, `{"error": %q}`, answer.code)
+			}
+		})
+		finished, err := c.bearer("").FinishSignIn(t.Context(), &pb.FinishSignInRequest{DeviceCode: "any"})
+		final := client.Code(err) == connect.CodeUnauthenticated
+		if polls.Load() != 1 || final != answer.final || finished.GetSlowDown() == answer.final {
+			t.Errorf("after %v there were %d polls, and the answer is %v, %v", answer, polls.Load(), finished, err)
+		}
+	}
+}
+
+// None of these calls is repeated after a refusal, so any that the loops crowd out fails.
+func TestCallersThatLoopCrowdNobodyOutOfSigningIn(t *testing.T) {
+	c := startCompany(t, time.Hour)
+	ask := func() int {
+		status, _ := fetch(t, c.site, 1, "", pb.SplayGetIssuerProcedure, "{}")
+		return status
+	}
+	var calls, refusals atomic.Int32
+	var loops sync.WaitGroup
+	for range 16 {
+		loops.Go(func() {
+			for calls.Add(1) <= 400 {
+				if ask() != http.StatusOK {
+					refusals.Add(1)
+				}
+			}
+		})
+	}
+	began := time.Now()
+	loops.Wait()
+	if took := time.Since(began); refusals.Load() > 0 || took < 2*time.Second {
+		t.Errorf("of 400 calls, %d were refused, and they took %v", refusals.Load(), took)
+	}
 }

@@ -80,6 +80,7 @@ declare namespace pb {
     GetKeys: [GetKeysRequest, GetKeysResponse];
     SetProvider: [SetProviderRequest, SetProviderResponse];
     GetProvider: [GetProviderRequest, GetProviderResponse];
+    FreeNames: [FreeNamesRequest, FreeNamesResponse];
     GetIssuer: [GetIssuerRequest, GetIssuerResponse];
     BeginSignIn: [BeginSignInRequest, BeginSignInResponse];
     FinishSignIn: [FinishSignInRequest, FinishSignInResponse];
@@ -242,6 +243,8 @@ declare namespace pb {
   interface SetProviderResponse { }
   interface GetProviderRequest { consistency: string; }
   interface GetProviderResponse { freshness?: Freshness; provider?: Provider; }
+  interface FreeNamesRequest { name: string; issuer: string; }
+  interface FreeNamesResponse { }
   interface GetIssuerRequest { }
   interface GetIssuerResponse { issuer: string; }
   interface BeginSignInRequest { }

@@ -4,20 +4,28 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
 	"golang.org/x/oauth2"
 )
 
+// The standard claims of an address, and of whether the provider has checked it.
+const (
+	emailClaim    = "email"
+	verifiedClaim = "email_verified"
+)
+
 // Identity is whom the provider vouches for.
 type Identity struct {
 	// Subject is the provider's lasting name for the account.
 	Subject string
-	// Name is empty if the provider gives no name that can be trusted, and Nameless then says why.
-	Name, Nameless string
-	Groups         []string
+	Name    string
+	Groups  []string
+	// Unusable says why the name or the groups cannot be trusted, if they cannot.
+	Unusable string
 }
 
 // Identify checks a grant's ID token by the time now, and reads the account from it. known is the
@@ -41,16 +49,17 @@ func (c *Client) Identify(ctx context.Context, grant *Grant, known string, now t
 	if subject == "" || known != "" && subject != known {
 		return Identity{}, errors.New("its ID token is of no account, or of another")
 	}
-	lacking := claims[c.described.NameClaim] == nil || claims[c.described.GroupsClaim] == nil
+	var more map[string]any
+	unchecked := c.described.NameClaim == emailClaim && claims[verifiedClaim] == nil
+	lacking := unchecked || claims[c.described.NameClaim] == nil || claims[c.described.GroupsClaim] == nil
 	if lacking && c.provider.UserInfoEndpoint() != "" {
-		more, err := c.userInfo(ctx, grant, subject)
+		var err error
+		more, err = c.userInfo(ctx, grant, subject)
 		if err != nil {
 			return Identity{}, fmt.Errorf("UserInfo: %w", err)
 		}
-		maps.Copy(more, claims)
-		claims = more
 	}
-	return c.identityOf(subject, claims), nil
+	return c.identityOf(subject, sources{claims, more}), nil
 }
 
 func (c *Client) userInfo(ctx context.Context, grant *Grant, subject string) (map[string]any, error) {
@@ -65,19 +74,57 @@ func (c *Client) userInfo(ctx context.Context, grant *Grant, subject string) (ma
 	return claims, info.Claims(&claims)
 }
 
-func (c *Client) identityOf(subject string, claims map[string]any) Identity {
-	who := Identity{Subject: subject}
-	name, _ := claims[c.described.NameClaim].(string)
-	verified := claims["email_verified"] // some providers send it as text, and those that check every address leave it out
-	switch {
-	case name == "":
-		who.Nameless = fmt.Sprintf("the provider gives no claim %q for the account", c.described.NameClaim)
-	case c.described.NameClaim == "email" && verified != nil && verified != true && verified != "true":
-		who.Nameless = "the provider has not verified the account's email address"
-	default:
-		who.Name = name
+// sources holds the claims of the ID token, and then those of UserInfo.
+type sources [2]map[string]any
+
+// claim returns the first value that is given.
+func (s sources) claim(name string) any {
+	if value := s[0][name]; value != nil {
+		return value
 	}
-	switch groups := claims[c.described.GroupsClaim].(type) {
+	return s[1][name]
+}
+
+// doubt reports whether either source calls the address unverified, or only another address is called verified.
+// Providers that check every address say nothing, and some give the word as text.
+func (s sources) doubt(address string) bool {
+	said, vouched := false, false
+	for _, claims := range s {
+		switch claims[verifiedClaim] {
+		case nil:
+		case true, "true":
+			said = true
+			other, _ := claims[emailClaim].(string)
+			vouched = vouched || other == "" || strings.EqualFold(other, address)
+		default:
+			return true
+		}
+	}
+	return said && !vouched
+}
+
+// refer reports whether the provider names another place for a claim, as in OpenID Connect Core, section 5.6.2.
+func (s sources) refer(name string) bool {
+	return slices.ContainsFunc(s[:], func(claims map[string]any) bool {
+		elsewhere, _ := claims["_claim_names"].(map[string]any)
+		return elsewhere[name] != nil
+	})
+}
+
+func (c *Client) identityOf(subject string, given sources) Identity {
+	who := Identity{Subject: subject}
+	who.Name, _ = given.claim(c.described.NameClaim).(string)
+	groups := given.claim(c.described.GroupsClaim)
+	switch {
+	case who.Name == "":
+		who.Unusable = fmt.Sprintf("the provider gives no claim %q for the account", c.described.NameClaim)
+	case c.described.NameClaim == emailClaim && given.doubt(who.Name):
+		who.Unusable = "the provider has not verified the account's email address"
+	case groups == nil && given.refer(c.described.GroupsClaim):
+		who.Unusable = fmt.Sprintf("the provider refers to another source for the claim %q, as it does for an account in too many groups; "+
+			"have it list only the groups that are assigned to splay", c.described.GroupsClaim)
+	}
+	switch groups := groups.(type) {
 	case string:
 		who.Groups = []string{groups}
 	case []any:

@@ -15,6 +15,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
@@ -26,12 +27,15 @@ import (
 
 // What the provider can say in place of giving tokens.
 var (
-	// ErrPending says that the person has not yet approved the sign-in. ErrSlowDown says so too, and asks for fewer polls.
+	// ErrPending says that the person has not yet approved the sign-in. ErrSlowDown asks for fewer polls, or says that a poll has failed.
 	ErrPending  = errors.New("the sign-in has not been approved yet")
 	ErrSlowDown = errors.New("the provider asks for fewer polls")
 	// ErrRefused says that the provider will not vouch by this code or refresh token, now or later.
 	ErrRefused = errors.New("the provider refused")
 )
+
+// Patience bounds each request.
+const Patience = 2 * time.Minute
 
 // Client is for a few calls to one provider, and must be closed.
 type Client struct {
@@ -55,7 +59,7 @@ func Dial(ctx context.Context, described *signin.Provider) (*Client, error) {
 			return nil, errors.New("ca: holds no certificate in PEM")
 		}
 	}
-	c := &Client{described: described, http: &http.Client{Transport: transport, Timeout: time.Minute}}
+	c := &Client{described: described, http: &http.Client{Transport: transport, Timeout: Patience}}
 	provider, err := oidc.NewProvider(c.with(ctx), described.Issuer)
 	if err == nil && provider.Endpoint().DeviceAuthURL == "" {
 		err = errors.New("it does not offer the device flow")
@@ -104,28 +108,46 @@ func (c *Client) Poll(ctx context.Context, deviceCode string) (*Grant, error) {
 		ClientID: c.described.ClientID, TokenURL: c.provider.Endpoint().TokenURL, AuthStyle: oauth2.AuthStyleInParams,
 		EndpointParams: url.Values{"grant_type": {"urn:ietf:params:oauth:grant-type:device_code"}, "device_code": {deviceCode}},
 	}
-	return classified(request.Token(c.with(ctx)))
+	grant, err := request.Token(c.with(ctx))
+	if err == nil {
+		return grant, nil
+	}
+	// By RFC 8628, section 3.5, every refusal but two is final, and a provider that fails is polled less often.
+	refusal := refusalIn(err)
+	switch {
+	case refusal == nil:
+		return nil, fmt.Errorf("%w: %w", ErrSlowDown, err)
+	case refusal.ErrorCode == "authorization_pending":
+		return nil, ErrPending
+	case refusal.ErrorCode == "slow_down":
+		return nil, ErrSlowDown
+	}
+	return nil, refused(refusal)
 }
 
 // Refresh asks for a new grant. The provider may then end the refresh token that was given,
 // so the caller must keep the grant's, even if [Client.Identify] fails.
 func (c *Client) Refresh(ctx context.Context, refreshToken string) (*Grant, error) {
-	return classified(c.config().TokenSource(c.with(ctx), &Grant{RefreshToken: refreshToken}).Token())
+	grant, err := c.config().TokenSource(c.with(ctx), &Grant{RefreshToken: refreshToken}).Token()
+	// Any other refusal may be of the client and not of the person, and may be put right at the provider.
+	if refusal := refusalIn(err); refusal != nil && slices.Contains([]string{"invalid_grant", "access_denied", "expired_token"}, refusal.ErrorCode) {
+		return nil, refused(refusal)
+	}
+	return grant, err
 }
 
-// classified names the errors of RFC 8628, section 3.5, and of RFC 6749, section 5.2.
-func classified(grant *Grant, err error) (*Grant, error) {
-	refusal, answered := errors.AsType[*oauth2.RetrieveError](err)
-	if !answered {
-		return grant, err
+// refusalIn returns the provider's answer, or nil if it gave none, or said that it is failing or overloaded.
+func refusalIn(err error) *oauth2.RetrieveError {
+	answer, answered := errors.AsType[*oauth2.RetrieveError](err)
+	if !answered || answer.ErrorCode == "server_error" || answer.ErrorCode == "temporarily_unavailable" {
+		return nil
 	}
-	switch refusal.ErrorCode {
-	case "authorization_pending":
-		return nil, ErrPending
-	case "slow_down":
-		return nil, ErrSlowDown
-	case "access_denied", "expired_token", "invalid_grant":
-		return nil, fmt.Errorf("%w: %.200q", ErrRefused, cmp.Or(refusal.ErrorDescription, refusal.ErrorCode))
+	if status := answer.Response.StatusCode; status >= http.StatusInternalServerError || status == http.StatusTooManyRequests {
+		return nil
 	}
-	return nil, err
+	return answer
+}
+
+func refused(answer *oauth2.RetrieveError) error {
+	return fmt.Errorf("%w: %.200q", ErrRefused, cmp.Or(answer.ErrorDescription, answer.ErrorCode, answer.Response.Status))
 }

@@ -37,6 +37,12 @@ type Behaviour struct {
 	Groups map[string][]string
 	// Edit changes the claims of each ID token. It may be nil.
 	Edit func(claims map[string]any)
+	// EditInfo changes the claims of each answer of UserInfo. It may be nil.
+	EditInfo func(claims map[string]any)
+	// Poll, unless it is nil, answers each poll in the provider's place.
+	Poll http.HandlerFunc
+	// Refreshed, unless it is nil, is called between replacing a refresh token and saying so.
+	Refreshed func()
 	// Hangs holds every request until its caller gives up.
 	Hangs bool
 	// Terse leaves the groups to UserInfo, and the ID token out of a refresh.
@@ -113,7 +119,16 @@ func (p *Provider) serve(w http.ResponseWriter, r *http.Request) {
 		p.mu.Lock()
 	}
 	r.Body = http.MaxBytesReader(w, r.Body, 1<<20)
+	if p.behaves.Poll != nil && r.PostFormValue("device_code") != "" {
+		p.behaves.Poll(w, r)
+		return
+	}
 	answer := p.answer(r)
+	if refreshed := p.behaves.Refreshed; refreshed != nil && r.PostFormValue("refresh_token") != "" {
+		p.mu.Unlock()
+		refreshed()
+		p.mu.Lock()
+	}
 	w.Header().Set("Content-Type", "application/json")
 	if answer["error"] != nil {
 		w.WriteHeader(http.StatusBadRequest)
@@ -132,7 +147,11 @@ func (p *Provider) answer(r *http.Request) map[string]any {
 		return map[string]any{"keys": []jose.JSONWebKey{p.key.Public()}}
 	case r.URL.Path == "/me":
 		account := r.Header.Get("Authorization")[len("Bearer "):]
-		return map[string]any{"sub": account, "email": account + "@example.com", "groups": p.behaves.Groups[account]}
+		claims := map[string]any{"sub": account, "email": account + "@example.com", "groups": p.behaves.Groups[account]}
+		if p.behaves.EditInfo != nil {
+			p.behaves.EditInfo(claims)
+		}
+		return claims
 	case r.PostFormValue("client_id") != "splay":
 		return map[string]any{"error": "invalid_client"}
 	case r.URL.Path == "/device":
