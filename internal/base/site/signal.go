@@ -36,3 +36,6 @@ func (s Signal) String() string {
 	}
 	return signalNames[s]
 }
+
+// KnownSignals are those that a job may be sent. Their places in the list are stored, so a new one goes at its end.
+var KnownSignals = [...]Signal{1, 2, 3, 6, 10, 12, 14, 15, 18, 23, 24, 28}

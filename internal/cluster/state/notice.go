@@ -83,7 +83,12 @@ func (s *State) signalJob(command *Command) Result {
 	case job.Phase == Readying, s.version >= V6 && s.inProlog(job):
 		return refused(Conflict, "the command of job %d has yet to begin", job.ID)
 	}
-	s.editTasks(job, func(task *wire.Task) { task.Signals = task.Signals.With(c.Signal) })
+	s.editTasks(job, func(task *wire.Task) {
+		if s.version >= V6 {
+			task.OlderSignals = task.OlderSignals.With(task.Signals)
+		}
+		task.Signals = task.Signals.With(c.Signal)
+	})
 	if s.head.Recording.On {
 		s.record(command, events.Event{Kind: events.JobSignalled, User: job.User, Job: job.ID, Attempt: c.Attempt, Reason: "SIG" + c.Signal.String()})
 	}

@@ -104,6 +104,18 @@ func TestASignalIsListedOnceForEachOrder(t *testing.T) {
 	}
 }
 
+func TestNoNumberOfSignalsPushesOneOut(t *testing.T) {
+	r := runningPair(t, func(*Spec) {})
+	flood := slices.Repeat([]site.Signal{10}, 5*wire.KeptSignals)
+	for _, signal := range slices.Concat([]site.Signal{2, 12, 1}, flood) {
+		r.ok(Command{SignalJob: &SignalJob{Job: 1, Attempt: 1, Signal: signal}})
+	}
+	r.State = must(Decode(r.Encode()))
+	if got := r.Node(2).Assignment.Tasks[0].OlderSignals.After(1); !slices.Equal(got, []site.Signal{12, 1, 10}) {
+		t.Errorf("a task that has had only the first is to get %v before the latest", got)
+	}
+}
+
 func TestASignalIsRefusedDuringTheProlog(t *testing.T) {
 	r := newRig(t, 1)
 	node := *r.Node(1)

@@ -51,6 +51,8 @@ type start struct {
 	LimitTold bool `json:"limit_told,omitempty"`
 	// TakesNews says that the supervisor knows a newsMessage, which one of 8071972e would misread.
 	TakesNews bool `json:"takes_news,omitempty"`
+	// TakesLongNews says that it knows a longNewsMessage too, which one of 0.6.0 would misread.
+	TakesLongNews bool `json:"takes_long_news,omitempty"`
 	// SharedLimit says that the time limit is that of a gang of format 2, and that the supervisor knows a limitMessage.
 	SharedLimit bool `json:"shared_limit,omitempty"`
 }

@@ -38,6 +38,12 @@ type news struct {
 	Cause          wire.StopCause
 }
 
+// longNews is the news with what a supervisor of 0.6.0 cannot be sent.
+type longNews struct {
+	News         news
+	OlderSignals wire.OlderSignals
+}
+
 // SetSiteTime gives the runner the site's time at this instant, by which it reads the tasks of each later Run.
 func (r *Runner) SetSiteTime(now site.Time) {
 	r.mu.Lock()
@@ -46,7 +52,7 @@ func (r *Runner) SetSiteTime(now site.Time) {
 }
 
 // newsOf returns the news in an assignment. The caller holds the lock.
-func (r *Runner) newsOf(assigned *wire.Task) news {
+func (r *Runner) newsOf(assigned *wire.Task) longNews {
 	now := clock.Now()
 	local := func(at site.Time) mono.Time {
 		if at == 0 {
@@ -54,18 +60,22 @@ func (r *Runner) newsOf(assigned *wire.Task) news {
 		}
 		return max(now.Add(at.Sub(r.siteClock.Site(now))), 1)
 	}
-	return news{ShedAt: local(assigned.ShedAt), KillAt: local(assigned.KillAt), Signals: assigned.Signals, Cause: assigned.Cause}
+	latest := news{ShedAt: local(assigned.ShedAt), KillAt: local(assigned.KillAt), Signals: assigned.Signals, Cause: assigned.Cause}
+	return longNews{latest, assigned.OlderSignals}
 }
 
 // tellNews passes on any news that this agent has yet to tell the task's supervisor.
-func (t *task) tellNews() {
+func (t *task) tellNews(started *start) {
 	t.runner.mu.Lock()
 	latest, listed := t.news, t.listed
 	t.runner.mu.Unlock()
 	if !listed || t.toldNews != nil && latest == *t.toldNews {
 		return
 	}
-	message, _ := binary.Append([]byte{newsMessage}, binary.BigEndian, latest) // numbers always encode
+	message, _ := binary.Append([]byte{longNewsMessage}, binary.BigEndian, latest) // numbers always encode
+	if !started.TakesLongNews {
+		message, _ = binary.Append([]byte{newsMessage}, binary.BigEndian, latest.News)
+	}
 	if t.tell(message) == nil {
 		t.toldNews = &latest
 	}

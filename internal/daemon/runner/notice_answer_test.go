@@ -172,3 +172,16 @@ func TestASignalByHandReachesATaskThatIsStopping(t *testing.T) {
 		})
 	}
 }
+
+func TestASignalByHandArrivesHoweverManyFollowIt(t *testing.T) {
+	const winch = 28 // which the listener ignores
+	r := noticeRig(t, listening(Notice{}, time.Second, 0))
+	r.pids(1)
+	r.task.Signals = r.task.Signals.With(usr2)
+	for range 3 * wire.KeptSignals {
+		r.task.OlderSignals = r.task.OlderSignals.With(r.task.Signals)
+		r.task.Signals = r.task.Signals.With(winch)
+	}
+	r.assign()
+	r.expectHeard("USR2")
+}

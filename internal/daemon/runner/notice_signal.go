@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"splay/internal/power/wire"
 )
 
 // A signal such as USR1 kills any process that has no handler for it, and most wrappers have none: `sh -c`, timeout,
@@ -54,22 +52,23 @@ func diesOfAny(pid int) bool {
 
 // relaySignals passes on the signals that users send by hand, until empty is closed. It goes on through a stop, which is when a
 // user may ask for a last save. SIGTERM may have ended a wrapper by then, so its orphans stand in for a command that has gone.
-func (l *launch) relaySignals(listed <-chan wire.Signals, command func() int, ready *os.File, empty <-chan struct{}) {
+func (l *launch) relaySignals(listed <-chan longNews, command func() int, ready *os.File, empty <-chan struct{}) {
 	if l.Waits { // mpirun passes signals on
 		return
 	}
 	var passed uint32
 	for {
-		var signals wire.Signals
+		var latest longNews
 		select {
-		case signals = <-listed:
+		case latest = <-listed:
 		case <-empty:
 			return
 		}
 		for !entered(ready) {
 			time.Sleep(pollEvery)
 		}
-		for _, signal := range signals.After(passed) {
+		signals := latest.News.Signals
+		for _, signal := range append(latest.OlderSignals.After(passed), signals.After(passed)...) {
 			signalCommand(command(), unix.Signal(signal))
 		}
 		passed = max(passed, signals.Count)

@@ -18,7 +18,6 @@ import (
 	"splay/internal/cluster/vouch"
 	"splay/internal/daemon/clock"
 	"splay/internal/daemon/vouchd"
-	"splay/internal/power/wire"
 )
 
 // A task with a [Spec.Timeout] runs only until that long after it last asked whether it may, and got a yes
@@ -26,10 +25,11 @@ import (
 
 // The messages on a task's line.
 const (
-	stopMessage  = 0
-	renewMessage = 1 // which eight bytes of a mono.Time follow
-	limitMessage = 2 // likewise: the time limit of a gang of format 2, which counts only if it is before the task's own
-	newsMessage  = 3 // which a [news] follows
+	stopMessage     = 0
+	renewMessage    = 1 // which eight bytes of a mono.Time follow
+	limitMessage    = 2 // likewise: the time limit of a gang of format 2, which counts only if it is before the task's own
+	newsMessage     = 3 // which a [news] follows. A supervisor is sent it by an agent of 0.6.0, or if it is of that release itself.
+	longNewsMessage = 4 // which a [longNews] follows
 )
 
 // renew keeps putting off the task's deadline, until ctx is done. panel is the one that the task began with.
@@ -120,10 +120,10 @@ var errExpired = errors.New("the task's deadline has passed")
 // orders is a supervisor's end of the line. Each channel is closed when its time comes.
 type orders struct {
 	stopped, expired, overran chan struct{}
-	deadline                  *atomic.Int64     // nil if there is none
-	gangEnd                   *atomic.Int64     // by the latest limitMessage
-	news                      chan news         // holds the latest that has yet to be taken
-	signals                   chan wire.Signals // likewise, of that news
+	deadline                  *atomic.Int64 // nil if there is none
+	gangEnd                   *atomic.Int64 // by the latest limitMessage
+	news                      chan news     // holds the latest that has yet to be taken
+	signals                   chan longNews // likewise, for the goroutine that passes signals on
 }
 
 // overdue reports whether the deadline has passed, which expired shows only once another goroutine has run.
@@ -137,7 +137,7 @@ func takeOrders(line io.Reader, first mono.Time) orders {
 	var deadline atomic.Int64
 	o.gangEnd = new(atomic.Int64)
 	o.news = make(chan news, 1)
-	o.signals = make(chan wire.Signals, 1)
+	o.signals = make(chan longNews, 1)
 	o.gangEnd.Store(int64(mono.Never))
 	deadline.Store(int64(first))
 	go func() {
@@ -147,8 +147,8 @@ func takeOrders(line io.Reader, first mono.Time) orders {
 			switch {
 			case kind == stopMessage:
 				stop()
-			case kind == newsMessage:
-				o.takeNews(messages)
+			case kind == newsMessage, kind == longNewsMessage:
+				o.takeNews(messages, kind)
 			case binary.Read(messages, binary.BigEndian, &next) != nil:
 			case kind == limitMessage:
 				o.gangEnd.Store(next)
@@ -168,13 +168,17 @@ func takeOrders(line io.Reader, first mono.Time) orders {
 }
 
 // takeNews reads some news, which replaces any that the supervisor has yet to take.
-func (o orders) takeNews(line io.Reader) {
-	var latest news
-	if binary.Read(line, binary.BigEndian, &latest) != nil {
+func (o orders) takeNews(line io.Reader, kind byte) {
+	var latest longNews
+	var sent any = &latest
+	if kind == newsMessage {
+		sent = &latest.News
+	}
+	if binary.Read(line, binary.BigEndian, sent) != nil {
 		return
 	}
-	replace(o.news, latest)
-	replace(o.signals, latest.Signals)
+	replace(o.news, latest.News)
+	replace(o.signals, latest)
 }
 
 // replace leaves a value in a channel that has room for one, and no other sender.

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"splay/internal/base/site"
@@ -51,6 +53,28 @@ func (s Signals) After(count uint32) (signals []site.Signal) {
 		signals = append(signals, site.Signal(s.Latest>>(8*back)))
 	}
 	return signals
+}
+
+// OlderSignals stand for those that [Signals] lists no more, for a node that has missed over KeptSignals. For each of
+// [site.KnownSignals] it has the Count that the latest such signal brought, or 0. So repeats of one signal merge,
+// as they do in the kernel while a process has yet to take it, but no signal is lost.
+type OlderSignals [len(site.KnownSignals)]uint32
+
+// With returns the older signals once one more is about to be added to a list.
+func (o OlderSignals) With(listed Signals) OlderSignals {
+	oldest := site.Signal(listed.Latest >> (8 * (KeptSignals - 1)))
+	if i := slices.Index(site.KnownSignals[:], oldest); i >= 0 {
+		o[i] = listed.Count - KeptSignals + 1
+	}
+	return o
+}
+
+// After returns those that followed the first so many signals, the oldest first.
+func (o OlderSignals) After(count uint32) []site.Signal {
+	number := func(signal site.Signal) uint32 { return o[slices.Index(site.KnownSignals[:], signal)] }
+	missed := slices.DeleteFunc(slices.Clone(site.KnownSignals[:]), func(signal site.Signal) bool { return number(signal) <= count })
+	slices.SortFunc(missed, func(a, b site.Signal) int { return cmp.Compare(number(a), number(b)) })
+	return missed
 }
 
 // Lull is a time in which a task has shown no work. The zero Lull says that it works.
