@@ -34,7 +34,7 @@ A job's 16 events hold five attempts, and the site's log of events is shared wit
 
 ## The rules in full
 
-The manual gives only what a reader needs in order to act. These are the rules of 0.6.0 with their special cases.
+The manual gives only what a reader needs in order to act. These are the rules of 0.6.0 with their special cases. [A later design](one-outcome-from-facts.md) has replaced those on exits.
 
 - `--signal` works as in Slurm. Each rank gets the signal that long before its SIGTERM, or 60 s before if you give no span. The node sends it, so it comes even while the agent or the controllers are down.
 - The signal goes to the highest process that has a handler for it, on each branch of the task's tree of processes. So it passes over `sh -c` and `torchrun`, which it would kill, and does not reach a data loader's workers. Where Lightning starts its own workers, only each node's first gets it, so have the ranks agree with `reduce_boolean_decision`. If no process has a handler, it is not sent, and the log says so. A bash script with a trap on `EXIT` is passed over too, if a program beneath it has a handler.

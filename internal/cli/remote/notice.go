@@ -48,9 +48,10 @@ func (j *jobFile) notice(spec *pb.JobSpec) error {
 
 func signalCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "signal JOB... SIGNAL",
-		Short:   "Send a signal to running jobs",
-		Long:    `Send a signal, such as USR1, to the command of each rank of running jobs.`,
+		Use:   "signal JOB... SIGNAL",
+		Short: "Send a signal to running jobs",
+		Long: `Send a signal, such as USR1, to each rank of running jobs, or to rank 0 of an MPI job.
+It goes to the highest processes that have a handler for it, or else to the command.`,
 		Example: `  splay signal 41 USR1`,
 		Args:    cobra.MinimumNArgs(2),
 	}

@@ -72,7 +72,7 @@ func (o *submitFlags) define(f *pflag.FlagSet) {
 	f.StringVar(&o.job.Grace, "grace", "", "the `span` from SIGTERM to SIGKILL (10s); if given, SIGTERM comes so long before the time limit")
 	f.StringVar(&o.job.RequeueAfter, "requeue-after", "", "queue the job again if one of its nodes is silent for this `span`")
 	f.StringVar(&o.job.StallAfter, "stall-after", "", "end an attempt once no rank has computed for this `span`, which uses a retry")
-	f.StringVar(&o.job.Signal, "signal", "", "warn of every stop by this `signal`, up to so long before SIGTERM: USR1@5m")
+	f.StringVar(&o.job.Signal, "signal", "", "warn of a time limit, a preemption, a curtailment or a requeue by this `signal`, up to so long before SIGTERM: USR1@5m")
 	f.StringVar(&o.job.OnLimit, "on-limit", "", "the `action` at the time limit: fail (the default) or requeue")
 	f.Uint32Var(&o.job.Retries, "retries", 0, "`number` of times to start again after a failure")
 	f.Uint32Var(&o.job.Spares, "spares", 0, "`number` of nodes to keep near the job, to replace any that fail")
