@@ -21,7 +21,8 @@ func TestANameBelongsToWhoeverTookItFirstUntilItIsFreed(t *testing.T) {
 	r.ok(Command{FreeNames: &FreeNames{Issuer: issuer}})
 	r.ok(r.signIn("moved", "ada", "lovelace", "sre"))
 
-	r.leaves(Command{By: "admin", FreeNames: &FreeNames{Name: "ada"}}, "admin revoked token moved", "admin freed names")
+	r.leaves(Command{By: "admin", FreeNames: &FreeNames{Name: "ada"}},
+		"admin revoked token moved: revoked true (its account does not hold the name)", "admin freed names for the next sign-in: ada held from true to none")
 	r.ok(r.signIn("newcomer", "ada", "byron", "llm"))
 	r.refuses(r.signIn("back", "ada", "lovelace", "sre"), Forbidden, "another account")
 	if !r.Revoked("moved") || r.Revoked("cron") {

@@ -109,7 +109,8 @@ func TestAChangeOfTheProviderTakesEffectWithItsCommand(t *testing.T) {
 	r := newSignInRig(t, Newest)
 	r.ok(r.signIn("ada", "ada", "1", "sre", "llm"))
 	r.ok(r.signIn("bob", "bob", "2", "vision"))
-	r.tells(func() { r.describe(without("sre")) }, "the provider's groups changed the rights of token ada for ada: role from operator to user", "splay changed the sign-in provider")
+	r.tells(func() { r.describe(without("sre")) }, "the provider's groups changed the rights of token ada for ada: role from operator to user",
+		"splay changed the sign-in provider: sre role from operator to none")
 	r.has("ada", "user[llm]")
 	r.has("bob", "user[vision]")
 
