@@ -108,4 +108,4 @@ The first version looked only at a program's main thread. Under a debugger, SIGS
 
 ## What is left
 
-A wrapper may take longer than the hold, or have put its program where it cannot be held. Take one that waits, passes the signal on and exits, and one that waits as long and only exits. A running program takes a signal within microseconds, and the kernel keeps no count of that. If its handler only sets a flag, all that an untracing supervisor can read is the same in both. So it either signals the first twice, or the second never. A longer hold moves that line, and costs every trainer that needs its helper as much of its grace. Half of the grace keeps any save that takes under half, in both cases. Nobody else has yet tried to refute this, so it stays a known issue.
+A wrapper may take longer than the hold, or have put its program where it cannot be held. Take one that waits, passes the signal on and exits, and one that waits as long and only exits. A running program takes a signal within microseconds, and the kernel keeps no count of that. If its handler only sets a flag, all that an untracing supervisor can read is the same in both. So it either signals the first twice, or the second never. A longer hold moves that line, and costs every trainer that needs its helper as much of its grace. Half of the grace keeps any save that takes under half, in both cases. That holds only for an agent that is not root: [the tracepoint was ruled out wrongly](bugs/slow-launcher-brought-a-second-sigterm.md). For such an agent it stays a known issue.

@@ -2,8 +2,6 @@ package runner
 
 import (
 	"fmt"
-	"runtime"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -50,7 +48,7 @@ func (g cgroup) checkDeviceFilter(name string) error {
 
 // allowOnlyCards attaches a filter, which lasts as long as g does. A container inside the task may add its own, and both then hold.
 func (g cgroup) allowOnlyCards(minors []int) error {
-	program, err := loadDeviceFilter(cardFilter(minors))
+	program, err := loadProgram(unix.BPF_PROG_TYPE_CGROUP_DEVICE, cardFilter(minors))
 	if err != nil {
 		return fmt.Errorf("load a filter of devices: %w", err)
 	}
@@ -61,17 +59,10 @@ func (g cgroup) allowOnlyCards(minors []int) error {
 	}
 	defer unix.Close(group)
 	request := struct{ target, program, kind, flags uint32 }{uint32(group), uint32(program), unix.BPF_CGROUP_DEVICE, unix.BPF_F_ALLOW_MULTI}
-	if _, _, errno := unix.Syscall(unix.SYS_BPF, unix.BPF_PROG_ATTACH, uintptr(unsafe.Pointer(&request)), unsafe.Sizeof(request)); errno != 0 {
-		return fmt.Errorf("attach a filter of devices to %s: %w", g, errno)
+	if _, err := callBPF(unix.BPF_PROG_ATTACH, &request); err != nil {
+		return fmt.Errorf("attach a filter of devices to %s: %w", g, err)
 	}
 	return nil
-}
-
-// instruction is the kernel's struct bpf_insn. The low half of registers is the destination, and the high half the source.
-type instruction struct {
-	code, registers uint8
-	offset          int16
-	value           int32
 }
 
 // cardFilter returns a program that allows every device but the cards whose minor numbers are not given.
@@ -101,24 +92,4 @@ func cardFilter(minors []int) []instruction {
 		allowUnless(unix.BPF_JNE, int32(minor))
 	}
 	return append(program, compute(unix.BPF_MOV, verdict, 0), exit)
-}
-
-// loadDeviceFilter returns a descriptor of the program.
-func loadDeviceFilter(program []instruction) (int, error) {
-	request := struct {
-		kind, count uint32
-		program     *instruction
-		license     *byte // It calls no function of the kernel's, and so needs none.
-	}{unix.BPF_PROG_TYPE_CGROUP_DEVICE, uint32(len(program)), &program[0], new(byte)}
-	for {
-		descriptor, _, errno := unix.Syscall(unix.SYS_BPF, unix.BPF_PROG_LOAD, uintptr(unsafe.Pointer(&request)), unsafe.Sizeof(request))
-		runtime.KeepAlive(request)
-		switch errno {
-		case 0:
-			return int(descriptor), nil
-		case unix.EAGAIN: // a signal interrupted the verifier
-		default:
-			return 0, errno
-		}
-	}
 }

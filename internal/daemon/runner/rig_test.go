@@ -27,6 +27,7 @@ func TestMain(m *testing.M) {
 	}
 	if len(os.Args) > 1 && roles[os.Args[1]] != nil {
 		abortIfAsked()
+		hideDeliveriesIfAsked()
 		ctx := context.Background()
 		if os.Args[1] != "call-errand" {
 			ctx, _ = signal.NotifyContext(ctx, syscall.SIGTERM)

@@ -35,8 +35,8 @@ type stopper struct {
 
 	mu   sync.Mutex
 	told map[int]bool // the processes that are known to have had SIGTERM, from anybody
-	// doubtful are the processes that may have had it, and get none as orphans before halfway.
-	doubtful map[int]bool
+	// doubtful are the processes that may have had it, and get none as orphans while that is so.
+	doubtful map[int]*doubt
 }
 
 // askToEnd begins to stop the task that child enters, and goes on in the background until empty is closed.
@@ -74,7 +74,7 @@ func (l *launch) askToEnd(child int, command func() int, ready *os.File, grace t
 }
 
 func newStopper(processes []int) *stopper {
-	s := &stopper{handlers: map[int]bool{}, hadParent: map[int]bool{}, told: map[int]bool{}, doubtful: map[int]bool{}}
+	s := &stopper{handlers: map[int]bool{}, hadParent: map[int]bool{}, told: map[int]bool{}, doubtful: map[int]*doubt{}}
 	for _, pid := range processes {
 		s.handlers[pid] = hasHandler(pid) && !isShell(pid)
 		s.hadParent[pid] = parentOf(pid) != os.Getpid()
@@ -132,7 +132,7 @@ func (s *stopper) tellEach(pids []int) {
 func (s *stopper) tell(pid int, justBefore func()) {
 	// A program that takes a second signal as an order to quit has dropped its handler on getting the first.
 	reacted := s.handlers[pid] && !hasHandler(pid)
-	first := s.markTold(pid)
+	first := s.markTold(pid) && !s.wasDelivered(pid)
 	switch {
 	case reacted || !first:
 		justBefore()

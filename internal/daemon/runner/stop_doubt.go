@@ -15,14 +15,36 @@ import (
 // Such a process gets its signal late, at half of the grace. Whichever it is, a save that takes under half of the grace
 // is then kept. A wrapper that acts within wrapperPatience leaves no doubt, since its programs are held meanwhile:
 // see [stopper.takeOver] for a script, and [stopper.watchLauncher] for any other.
+// Nor does a slower one, if the kernel says which processes have taken the signal: see stop_delivery.go.
 
-// putOff has some processes left alone until half of the grace is over.
+// deliveryPatience is how long a signal that has been sent may take to show as delivered, since a debugger handles it first.
+const deliveryPatience = time.Second
+
+// doubt is what is known of a process that cannot be traced.
+type doubt struct {
+	delivery *delivery // nil if the kernel will not say whether it has had SIGTERM
+	// until is when it is signalled as an orphan.
+	until time.Time
+}
+
+// putOff has some processes left alone until half of the grace is over, or the doubt is. It comes before their wrapper's signal.
 func (s *stopper) putOff(pids []int) {
+	for _, pid := range pids {
+		delivery, _ := watchDelivery(pid) // without one, the process is signalled late
+		s.mu.Lock()
+		if s.doubtful[pid] == nil {
+			s.doubtful[pid] = &doubt{delivery, s.halfway}
+		}
+		s.mu.Unlock()
+	}
+}
+
+// wasDelivered reports whether the kernel says that a doubtful process has taken SIGTERM.
+func (s *stopper) wasDelivered(pid int) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, pid := range pids {
-		s.doubtful[pid] = true
-	}
+	doubt := s.doubtful[pid]
+	return doubt != nil && doubt.delivery != nil && doubt.delivery.seen()
 }
 
 // tellLate signals some processes once half of the grace is over, if they are still the task's.
@@ -36,10 +58,18 @@ func (s *stopper) tellLate(pids []int) {
 	})
 }
 
+// isPutOff reports whether an orphan is still to be left alone. Its wrapper has gone, so any signal from that soon shows if deliveries do.
 func (s *stopper) isPutOff(pid int) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.doubtful[pid] && time.Now().Before(s.halfway)
+	doubt := s.doubtful[pid]
+	if doubt == nil {
+		return false
+	}
+	if soon := time.Now().Add(deliveryPatience); doubt.delivery != nil && soon.Before(doubt.until) {
+		doubt.until = soon
+	}
+	return time.Now().Before(doubt.until)
 }
 
 // takeOver signals the held programs of a busy shell, unless the shell does so first. The programs stay held meanwhile, so that

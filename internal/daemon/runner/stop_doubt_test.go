@@ -1,6 +1,8 @@
 package runner
 
 import (
+	"errors"
+	"os"
 	"os/exec"
 	"strings"
 	"testing"
@@ -23,11 +25,13 @@ func TestATrainerThatCannotBeTracedGetsOneSignalFromEveryWrapper(t *testing.T) {
 		"job control":                         {`set -m; trap 'kill $!; sleep 0.5' TERM; $0 train & wait`, time.Hour},
 		"job control that keeps it":           {`set -m; trap 'stopped=yes' TERM; $0 train & while :; do read -rt 1 <> <(:); done`, 16 * time.Second},
 	} {
-		t.Run(name, func(t *testing.T) {
-			r := newRig(t, Spec{Command: []string{"bash", "-c", c.script, program}, Grace: c.grace})
-			r.attachDebugger(program)
-			r.stopAndExpectOneSignal("saved\n")
-		})
+		for node, adjust := range map[string]func(*Config){"": func(*Config) {}, ", with deliveries hidden": hideDeliveries(t)} {
+			t.Run(name+node, func(t *testing.T) {
+				r := newRig(t, Spec{Command: []string{"bash", "-c", c.script, program}, Grace: c.grace}, adjust)
+				r.attachDebugger(program)
+				r.stopAndExpectOneSignal("saved\n")
+			})
+		}
 	}
 }
 
@@ -65,7 +69,7 @@ func TestANamedLoaderIsSparedWhateverFaultsItCatches(t *testing.T) {
 
 // stopLongSave stops a trainer that cannot be traced, and whose save takes 8 s of a grace of 10 s. Its launcher runs a trap, and exits.
 // stopLongSave returns the log once the trainer has saved or quit.
-func stopLongSave(t *testing.T, trap string) string {
+func stopLongSave(t *testing.T, trap string, adjust ...func(*Config)) string {
 	perl, err := exec.LookPath("perl")
 	if err != nil {
 		t.Skip(err)
@@ -73,7 +77,7 @@ func stopLongSave(t *testing.T, trap string) string {
 	launcher := `exec -a launcher bash -c 'trap "` + trap + `" TERM; "$@" & wait' launcher "$@"`
 	const trainer = `$| = 1; $SIG{TERM} = sub { if ($signals++) { print "quit\n"; exit } }; print "$$\n";
 		sleep 1 until $signals; sleep 8; print "saved\n"`
-	r := newRig(t, Spec{Command: []string{"bash", "-c", launcher, "bash", perl, "-e", trainer}, Grace: 10 * time.Second})
+	r := newRig(t, Spec{Command: []string{"bash", "-c", launcher, "bash", perl, "-e", trainer}, Grace: 10 * time.Second}, adjust...)
 	r.attachDebugger(reachableCopy(t))
 	r.task.Stop = true
 	r.assign()
@@ -85,7 +89,7 @@ func stopLongSave(t *testing.T, trap string) string {
 }
 
 func TestALongSaveThatCannotBeTracedGetsNoSecondSignal(t *testing.T) {
-	if log := stopLongSave(t, `kill \$!; sleep 0.5`); strings.Contains(log, "quit\n") {
+	if log := stopLongSave(t, `kill \$!; sleep 0.5`, hideDeliveries(t)); strings.Contains(log, "quit\n") {
 		t.Errorf("the log is %q", log)
 	}
 }
@@ -94,7 +98,7 @@ func TestALongSaveThatCannotBeTracedGetsNoSecondSignal(t *testing.T) {
 func TestATrainerThatCannotBeTracedIsSignalledAsItsLauncherExits(t *testing.T) {
 	const launcher = `exec -a launcher bash -c 'trap "exit" TERM; $0 train & wait' $0`
 	program := reachableCopy(t)
-	r := newRig(t, Spec{Command: []string{"bash", "-c", launcher, program}, Grace: time.Hour})
+	r := newRig(t, Spec{Command: []string{"bash", "-c", launcher, program}, Grace: time.Hour}, hideDeliveries(t))
 	r.attachDebugger(program)
 	r.stopAndExpectOneSignal("saved\n")
 }
@@ -108,7 +112,7 @@ func TestALauncherThatStopsWithItsProgramStillPassesTheSignalOn(t *testing.T) {
 	const launcher = `use POSIX; $child = fork or exec $ARGV[0], "train"; $SIG{TERM} = sub { kill TERM => $child };
 		while (waitpid($child, WUNTRACED) > 0) { kill STOP => $$ if WIFSTOPPED(${^CHILD_ERROR_NATIVE}) }`
 	program := reachableCopy(t)
-	r := newRig(t, Spec{Command: []string{perl, "-e", launcher, program}, Grace: time.Hour})
+	r := newRig(t, Spec{Command: []string{perl, "-e", launcher, program}, Grace: time.Hour}, hideDeliveries(t))
 	r.attachDebugger(program)
 	r.stopAndExpectOneSignal("saved\n")
 }
@@ -121,12 +125,50 @@ func TestATrainerInAGroupOfItsOwnIsNotHungUpOn(t *testing.T) {
 	}
 	const launcher = `$child = fork or setpgrp, exec $ARGV[0], "train"; $SIG{TERM} = sub { kill TERM => $child; exit }; sleep 600`
 	program := reachableCopy(t)
-	r := newRig(t, Spec{Command: []string{perl, "-e", launcher, program}, Grace: 16 * time.Second})
+	r := newRig(t, Spec{Command: []string{perl, "-e", launcher, program}, Grace: 16 * time.Second}, hideDeliveries(t))
 	r.attachDebugger(program)
 	r.stopAndExpectOneSignal("saved\n")
 }
 
+// hiddenVariable has a supervisor be refused the kernel's word on deliveries, as one is that is not root.
+const hiddenVariable = "SPLAY_TEST_HIDE_DELIVERIES"
+
+func hideDeliveriesIfAsked() {
+	if os.Getenv(hiddenVariable) != "" {
+		watchDelivery = func(int) (*delivery, error) { return nil, os.ErrPermission }
+	}
+}
+
+func hideDeliveries(t *testing.T) func(*Config) {
+	self, err := os.Executable()
+	must(t, err)
+	return func(c *Config) { c.Warden = []string{"/bin/sh", "-c", hiddenVariable + `=1 exec "$0" ward`, self} }
+}
+
+func needDeliveries(t *testing.T) {
+	if _, err := watchDelivery(os.Getpid()); errors.Is(err, os.ErrPermission) || errors.Is(err, os.ErrNotExist) {
+		t.Skip("this needs root, and a kernel with tracepoints:", err)
+	}
+}
+
 func TestALongSaveUnderASlowLauncherThatCannotBeTracedGetsNoSecondSignal(t *testing.T) {
-	log := stopLongSave(t, `sleep 3; kill \$!`)
+	needDeliveries(t)
+	if log := stopLongSave(t, `sleep 3; kill \$!`); strings.Contains(log, "quit\n") {
+		t.Errorf("the log is %q", log)
+	}
+}
+
+// The late signal would come after half an hour.
+func TestATrainerThatCannotBeTracedIsSignalledAsItsSlowLauncherExits(t *testing.T) {
+	needDeliveries(t)
+	const launcher = `exec -a launcher bash -c 'trap "sleep 3; exit" TERM; $0 train & wait' $0`
+	program := reachableCopy(t)
+	r := newRig(t, Spec{Command: []string{"bash", "-c", launcher, program}, Grace: time.Hour})
+	r.attachDebugger(program)
+	r.stopAndExpectOneSignal("saved\n")
+}
+
+func TestALongSaveUnderASlowLauncherGetsNoSecondSignalWithoutRootOrTracing(t *testing.T) {
+	log := stopLongSave(t, `sleep 3; kill \$!`, hideDeliveries(t))
 	openbug.ExpectAtTimes(t, "a slow launcher hides that it passed the signal on", strings.Contains(log, "quit\n"), "the log is %q", log)
 }

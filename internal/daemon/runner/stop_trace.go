@@ -1,7 +1,6 @@
 package runner
 
 import (
-	"bytes"
 	"fmt"
 	"os"
 	"os/signal"
@@ -166,10 +165,7 @@ func sentByItself(pid int, info *unix.Siginfo) bool {
 		_       [0]uintptr
 		sender  int32
 	}
-	// The sender's id is that in the receiver's namespace, which is the last on this line.
-	_, rest, _ := bytes.Cut(procFile(pid, "status"), []byte("\nNSpid:"))
-	ids, _, _ := bytes.Cut(rest, []byte("\n"))
-	return bytes.HasSuffix(ids, fmt.Appendf(nil, "\t%d", (*killInfo)(unsafe.Pointer(info)).sender))
+	return int((*killInfo)(unsafe.Pointer(info)).sender) == innermostID(pid) // the sender's id is that in the receiver's namespace
 }
 
 // launchedBy returns the programs with a handler for SIGTERM that a process has started, directly or through scripts.
