@@ -144,7 +144,7 @@ func (p *Plan) victims(scope curtail.Scope, b *state.Beneath) (victims []victim)
 	return victims
 }
 
-// beganInsideNotice reports whether a job was let start, too late for its notice of a curtailment, because it fits once others are shed.
+// beganInsideNotice reports whether a job was let start, too late for its notice of a coming curtailment, because it fits once others are shed.
 // It goes last. If it were shed in their place it would save and exit at once, and would then be let start again.
 func (p *Plan) beganInsideNotice(scope curtail.Scope, job *state.Job) bool {
 	if job.NoticeSpan == 0 {
@@ -152,7 +152,8 @@ func (p *Plan) beganInsideNotice(scope curtail.Scope, job *state.Job) bool {
 	}
 	for i := range p.Outlooks {
 		o := &p.Outlooks[i]
-		if o.ID != 0 && o.Scope == scope && job.Started > o.Ordered && !o.givesNotice(job.Started, job) {
+		ahead := o.ID != 0 && o.Scope == scope && p.now < o.Course.By
+		if ahead && job.Started > o.Ordered && !o.givesNotice(job.Started, job) {
 			return true
 		}
 	}
