@@ -186,7 +186,7 @@ func (a *Admitter) Follow(changes state.Changes) {
 
 // indexedAlike reports whether two records of a job have the same places in the Admitter's queues and sums.
 func indexedAlike(old, job *state.Job) bool {
-	sameTimes := old.Skipped == job.Skipped && old.ClockMoved == job.ClockMoved
+	sameTimes := old.Skipped == job.Skipped && old.ClockMoved == job.ClockMoved && old.Submitted == job.Submitted
 	return sameTimes && old.SameTerms(&job.Spec) && old.State == job.State && old.Withheld() == job.Withheld()
 }
 

@@ -32,10 +32,10 @@ type SetAside struct {
 // Aside is a node's record of being set aside.
 type Aside struct {
 	// Until is when it is due back, or 0 if it is not set aside.
-	Until site.Time `cbor:"1,keyasint,omitempty"`
+	Until site.Time `cbor:"1,keyasint,omitempty" clock:"moves"`
 	// For is how long it was last set aside, and Returned when that ended.
 	For      time.Duration `cbor:"2,keyasint,omitempty"`
-	Returned site.Time     `cbor:"3,keyasint,omitempty"`
+	Returned site.Time     `cbor:"3,keyasint,omitempty" clock:"moves"`
 	// Bar is set only while Until is not.
 	Bar Bar `cbor:"620,keyasint,omitzero" since:"4"`
 }
@@ -44,7 +44,7 @@ type Aside struct {
 type Bar struct {
 	User   string    `cbor:"1,keyasint,omitempty"`
 	Reason string    `cbor:"2,keyasint,omitempty"`
-	Until  site.Time `cbor:"3,keyasint,omitempty"`
+	Until  site.Time `cbor:"3,keyasint,omitempty" clock:"moves"`
 	// Earlier are the users who were barred before User, and still are.
 	Earlier []string `cbor:"4,keyasint,omitempty"`
 }

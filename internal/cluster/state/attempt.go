@@ -45,24 +45,24 @@ type Attempt struct {
 	Grown site.Watts `cbor:"214,keyasint,omitempty" since:"4"`
 
 	// Started is when it was placed.
-	Started site.Time `cbor:"9,keyasint,omitempty"`
+	Started site.Time `cbor:"9,keyasint,omitempty" clock:"moves"`
 	// Begun is when its first command began, if that had to wait for a node: see [Attempt.RunningFrom].
-	Begun site.Time `cbor:"81,keyasint,omitempty" since:"2"`
+	Begun site.Time `cbor:"81,keyasint,omitempty" since:"2" clock:"moves"`
 	// FirstBegan is when the first command began of the tasks that have ended while others run, or 0 if one did not say.
-	FirstBegan site.Time `cbor:"89,keyasint,omitempty" since:"2"`
+	FirstBegan site.Time `cbor:"89,keyasint,omitempty" since:"2" clock:"moves"`
 	// Skipped is the time since Started that a time limit does not count: the wait for its claims, and any [Command.Skip].
 	Skipped time.Duration `cbor:"24,keyasint,omitempty"`
 
 	// Tasks counts the pieces not yet known to have ended.
 	Tasks int `cbor:"15,keyasint,omitempty"`
 	// TasksEnded is when the last of the others ended, which may be long before the cluster heard of it.
-	TasksEnded site.Time `cbor:"80,keyasint,omitempty" since:"2"`
+	TasksEnded site.Time `cbor:"80,keyasint,omitempty" since:"2" clock:"moves"`
 
 	// Next is the state that a Stopping job is expected to take once its tasks have ended. Only Cancelled is certain.
 	Next JobState `cbor:"5,keyasint,omitempty"`
 	// Facts say how it is ending. Ending did so before format 4.
 	Facts  Facts  `cbor:"620,keyasint,omitzero" since:"4"`
-	Ending Ending `cbor:"33,keyasint,omitzero" since:"2"`
+	Ending Ending `cbor:"33,keyasint,omitzero" since:"2" clock:"stays"`
 	// PrologFailed says that the prolog of one of its nodes has failed.
 	PrologFailed bool `cbor:"621,keyasint,omitempty" since:"4"`
 	// EpilogFailed says the same of an epilog. Once the attempt is over, it is set only if that counts as lost.
@@ -85,7 +85,7 @@ type Attempt struct {
 	Abandoned bool `cbor:"30,keyasint,omitempty"`
 
 	// Shedding is set once it has been chosen to make room for a curtailment.
-	Shedding Shedding `cbor:"260,keyasint,omitzero" since:"3"`
+	Shedding Shedding `cbor:"260,keyasint,omitzero" since:"3" clock:"own"`
 
 	// Hung is set while none of its ranks has computed for too long, and stays set if it ends so.
 	Hung Hung `cbor:"1753,keyasint,omitzero" since:"5"`
@@ -97,7 +97,7 @@ type Attempt struct {
 	// Interrupted says that the attempt cannot count as done even if the rest of its tasks are.
 	Interrupted bool `cbor:"31,keyasint,omitempty"`
 
-	Format2
+	Format2 `clock:"own"`
 }
 
 // RunningFrom returns the site time from which the attempt's running time counts.

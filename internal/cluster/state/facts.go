@@ -13,7 +13,7 @@ import (
 // of it twice adds nothing. [Job.decide] alone says what they come to.
 type Facts struct {
 	// Told is when the tasks were told to stop, or 0. Order is why, or 0 if that was for the end of one of them.
-	Told  site.Time `cbor:"1,keyasint"`
+	Told  site.Time `cbor:"1,keyasint" clock:"moves"`
 	Order Cause     `cbor:"2,keyasint,omitempty"`
 	// Ends has one end of each kind that has been heard of, in the order of the kinds. So a wide gang costs no more than a narrow one.
 	Ends []TaskEnd `cbor:"3,keyasint,omitempty"`
@@ -47,7 +47,7 @@ const (
 type TaskEnd struct {
 	Kind EndKind `cbor:"1,keyasint"`
 	// At is when that was heard, if the node gave no date. It may be early by Margin, and is otherwise only ever late.
-	At     site.Time     `cbor:"2,keyasint"`
+	At     site.Time     `cbor:"2,keyasint" clock:"moves"`
 	Margin time.Duration `cbor:"3,keyasint,omitempty"`
 	// Ran is how long the command had run, by its node's own clock, or 0.
 	Ran  time.Duration `cbor:"4,keyasint,omitempty"`

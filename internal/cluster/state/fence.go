@@ -8,7 +8,7 @@ type Fencing struct {
 	// By is the controller that runs the command, and Run that controller's [Origin.Run].
 	By  site.ControllerID `cbor:"1,keyasint"`
 	Run uint64            `cbor:"2,keyasint"`
-	At  site.Time         `cbor:"3,keyasint"`
+	At  site.Time         `cbor:"3,keyasint" clock:"moves"`
 	// From is the controller's address. One that is moved may run at two.
 	From string `cbor:"4,keyasint,omitempty" since:"2"`
 }

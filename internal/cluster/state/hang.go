@@ -46,7 +46,7 @@ type Resumed struct {
 // Hung is the record of an attempt's hang. The zero Hung is none.
 type Hung struct {
 	// Since is when its last rank stopped computing.
-	Since site.Time `cbor:"1,keyasint,omitempty" since:"5"`
+	Since site.Time `cbor:"1,keyasint,omitempty" since:"5" clock:"moves"`
 	// First is the node whose rank stopped before all the others, or 0.
 	First site.NodeID `cbor:"2,keyasint,omitempty" since:"5"`
 }

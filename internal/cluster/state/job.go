@@ -46,7 +46,7 @@ type Spec struct {
 
 	// These say when it may start. Delay counts from the submission, and ArrayLimit is the most of its array that run at once.
 	After      []Dependency  `cbor:"182,keyasint,omitempty" since:"3"`
-	Begin      site.Time     `cbor:"183,keyasint,omitempty" since:"3"`
+	Begin      site.Time     `cbor:"183,keyasint,omitempty" since:"3" clock:"own"`
 	Delay      time.Duration `cbor:"184,keyasint,omitempty" since:"3"`
 	ArrayLimit int           `cbor:"185,keyasint,omitempty" since:"3"`
 	Hold       bool          `cbor:"186,keyasint,omitempty" since:"3"`
@@ -136,8 +136,8 @@ type Job struct {
 	// Reason is why the job last stopped. Why it waits is the leader's to say.
 	Reason string `cbor:"6,keyasint,omitempty"`
 	// A time that has not come is 0.
-	Submitted site.Time `cbor:"8,keyasint,omitempty"`
-	Ended     site.Time `cbor:"10,keyasint,omitempty"`
+	Submitted site.Time `cbor:"8,keyasint,omitempty" clock:"moves"`
+	Ended     site.Time `cbor:"10,keyasint,omitempty" clock:"moves"`
 	// ClockMoved is how far steps of the site clock have moved the time at which it may begin: see [ClockStep].
 	ClockMoved time.Duration `cbor:"1050,keyasint,omitempty" since:"5"`
 
@@ -176,9 +176,9 @@ type Job struct {
 	Awaits []Dependency `cbor:"182,keyasint,omitempty" since:"3"`
 	Held   Holder       `cbor:"183,keyasint,omitempty" since:"3"`
 	// Misfit is since when a queued job has been one that would be refused, or 0.
-	Misfit site.Time `cbor:"71,keyasint,omitempty" since:"2"`
+	Misfit site.Time `cbor:"71,keyasint,omitempty" since:"2" clock:"moves"`
 	// Unstartable is since when the leader has found that a queued job could not start even if every other ended, or 0.
-	Unstartable site.Time `cbor:"1150,keyasint,omitempty" since:"5"`
+	Unstartable site.Time `cbor:"1150,keyasint,omitempty" since:"5" clock:"moves"`
 	// HeldByHand says that a person has held the job, and not only its failing prologs or epilogs.
 	HeldByHand bool `cbor:"1500,keyasint,omitempty" since:"5"`
 	// Explained says that the job keeps its Past, and that its tasks are told why they stop. One from before format 5 does neither.
@@ -228,8 +228,8 @@ func (j *Job) Since() site.Time {
 
 // Event is one step in a job's life.
 type Event struct {
-	_     struct{} `cbor:",toarray"`
-	At    site.Time
-	State JobState // the state entered
+	_     struct{}  `cbor:",toarray"`
+	At    site.Time `clock:"moves"`
+	State JobState  // the state entered
 	Text  string
 }

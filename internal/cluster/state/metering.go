@@ -111,7 +111,7 @@ func (s *State) noteWithdrawal(node *Node, i int) {
 // Unadopted is work that a node has declared, and that has yet to get a task there. Since is when it began.
 type Unadopted struct {
 	Gang  string    `cbor:"1,keyasint"`
-	Since site.Time `cbor:"2,keyasint"`
+	Since site.Time `cbor:"2,keyasint" clock:"moves"`
 }
 
 // unadoptedAfter returns what a node's Unadopted becomes with a new declaration.

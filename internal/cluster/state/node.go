@@ -73,7 +73,7 @@ const (
 type Node struct {
 	ID       site.NodeID `cbor:"1,keyasint"`
 	NodeSpec `cbor:"2,keyasint"`
-	Enrolled site.Time `cbor:"3,keyasint,omitempty"`
+	Enrolled site.Time `cbor:"3,keyasint,omitempty" clock:"stays"`
 	// Ticket is the node's enrolment in the lease book: see [State.Covered].
 	Ticket uint64 `cbor:"8,keyasint,omitempty"`
 	// Awaits is the same for the named limits: see rise.go.
@@ -119,7 +119,7 @@ type Node struct {
 	// Removed is set only in a Change: the node was declared off and is gone.
 	Removed bool `cbor:"-"`
 
-	Assignment wire.Assignment `cbor:"7,keyasint"`
+	Assignment wire.Assignment `cbor:"7,keyasint" clock:"own"`
 	// Claims are on the assigned tasks that the node has started.
 	Claims []Claim `cbor:"11,keyasint,omitempty" since:"2"`
 	// Draws are those of the assigned tasks that have been measured.

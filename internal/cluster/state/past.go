@@ -25,9 +25,9 @@ type PastAttempt struct {
 	Number uint32 `cbor:"1,keyasint,omitempty" since:"5"`
 	// Began is when its commands began. Stopped is when it ceased to do useful work, as far as splay knows: when it
 	// hung, when a task went wrong, or when it was told to stop. Ended is when its last task had ended.
-	Began   site.Time `cbor:"2,keyasint,omitempty" since:"5"`
-	Stopped site.Time `cbor:"3,keyasint,omitempty" since:"5"`
-	Ended   site.Time `cbor:"4,keyasint,omitempty" since:"5"`
+	Began   site.Time `cbor:"2,keyasint,omitempty" since:"5" clock:"moves"`
+	Stopped site.Time `cbor:"3,keyasint,omitempty" since:"5" clock:"moves"`
+	Ended   site.Time `cbor:"4,keyasint,omitempty" since:"5" clock:"moves"`
 	// Cause is 0 if the attempt finished the job, or the job was cancelled.
 	Cause  events.Cause `cbor:"5,keyasint,omitempty" since:"5"`
 	Reason string       `cbor:"6,keyasint,omitempty" since:"5"`

@@ -16,7 +16,7 @@ const CancelPause = time.Minute
 // to end no pause, since it leaves none of those jobs queued.
 type pause struct {
 	Named Selection `cbor:"1,keyasint"`
-	From  site.Time `cbor:"2,keyasint"`
+	From  site.Time `cbor:"2,keyasint" clock:"moves"`
 }
 
 // over reports whether a pause has run out, or the clock has been set back since it began.

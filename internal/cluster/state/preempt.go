@@ -20,7 +20,7 @@ type Preemption struct {
 type Nomination struct {
 	Pieces []Piece `cbor:"1,keyasint,omitempty"`
 	// By is the latest that its victims end.
-	By site.Time `cbor:"2,keyasint,omitempty"`
+	By site.Time `cbor:"2,keyasint,omitempty" clock:"moves"`
 	// Baselines are what the jobs needed before its victims had gone: see [Baseline]. The applier sets them.
 	Baselines []Baseline `cbor:"1620,keyasint,omitempty" since:"5"`
 }

@@ -10,7 +10,7 @@ type Token struct {
 	ID      string    `cbor:"1,keyasint"`
 	Role    string    `cbor:"2,keyasint,omitempty"`
 	Name    string    `cbor:"3,keyasint,omitempty"`
-	Expires site.Time `cbor:"4,keyasint,omitempty"` // 0 is never
+	Expires site.Time `cbor:"4,keyasint,omitempty" clock:"own"` // 0 is never
 	// Key is the generation of the cluster's key that signed it.
 	Key uint32 `cbor:"380,keyasint,omitempty" since:"3,optional"`
 	// Signer is that key's fingerprint, since a rotation that is given up leaves its generation to another key.
@@ -22,7 +22,7 @@ type Token struct {
 
 	// The applier sets these.
 	By      string    `cbor:"5,keyasint,omitempty"`
-	Issued  site.Time `cbor:"6,keyasint,omitempty"`
+	Issued  site.Time `cbor:"6,keyasint,omitempty" clock:"moves"`
 	Revoked bool      `cbor:"7,keyasint,omitempty"`
 	// Restored marks a token that came from a backup: see [State.Unvetted].
 	Restored bool `cbor:"60,keyasint,omitempty" since:"2"`
@@ -30,7 +30,7 @@ type Token struct {
 
 // CapChange records who changed a cap.
 type CapChange struct {
-	At site.Time `cbor:"1,keyasint"`
+	At site.Time `cbor:"1,keyasint" clock:"stays"`
 	By string    `cbor:"2,keyasint"`
 	// Feeder is nil for the site's cap.
 	Feeder *site.FeederID `cbor:"3,keyasint,omitempty"`
@@ -84,7 +84,7 @@ type User struct {
 	// KeepsAside are the nodes that were last set aside because their scripts failed for the user's jobs.
 	KeepsAside []site.NodeID `cbor:"620,keyasint,omitempty" since:"4"`
 	// ScriptFailed is when one last did.
-	ScriptFailed site.Time `cbor:"621,keyasint,omitempty" since:"4"`
+	ScriptFailed site.Time `cbor:"621,keyasint,omitempty" since:"4" clock:"moves"`
 	// Secrets are in the order of their names. The slice is replaced, never changed.
 	Secrets []Secret `cbor:"2100,keyasint,omitempty" since:"5"`
 	// Owner is who may sign in under the name, or nil if no sign-in has used it. It is replaced, never changed.

@@ -101,6 +101,7 @@ func spared(tasks []wire.Task) []wire.Task {
 	for i := range tasks {
 		if !tasks[i].Stop {
 			tasks[i].ShedAt, tasks[i].KillAt = 0, 0
+			tasks[i].ShedSteady = 0
 		}
 	}
 	return tasks

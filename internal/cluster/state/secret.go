@@ -18,7 +18,7 @@ const (
 type Secret struct {
 	Name   string    `cbor:"1,keyasint"`
 	Sealed []byte    `cbor:"2,keyasint"`
-	Set    site.Time `cbor:"3,keyasint"`
+	Set    site.Time `cbor:"3,keyasint" clock:"stays"`
 }
 
 // SetSecret gives a user's secret a value, or deletes the secret if Sealed is empty.

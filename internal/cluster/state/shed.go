@@ -107,14 +107,25 @@ func (s *State) curb(at site.Time, c *Curb) {
 		}
 		next := *job
 		next.Shedding = shed.Shedding
-		if !job.Adopted() { // only its own scheduler can stop it
-			s.editTasks(job, func(task *wire.Task) { task.ShedAt, task.KillAt = shed.Shedding.At, shed.Shedding.KillAt })
-		}
+		s.markTasks(job, shed.Shedding)
 		s.putJob(job, &next)
 		if shed.Shedding.At <= at {
 			s.shed(at, job.ID)
 		}
 	}
+}
+
+// markTasks tells the nodes of a placed job when to stop it.
+func (s *State) markTasks(job *Job, shedding Shedding) {
+	if job.Adopted() { // only its own scheduler can stop it
+		return
+	}
+	s.editTasks(job, func(task *wire.Task) {
+		task.ShedAt, task.KillAt = shedding.At, shedding.KillAt
+		if s.version >= V6 {
+			task.ShedSteady = movedDate(shedding.At, -s.head.ClockSteps.Shift)
+		}
+	})
 }
 
 // pinAhead sets a sealed site's [State.Pins] before the first step of a ramp, which may come in the same entry as its Cut.

@@ -101,7 +101,7 @@ type head struct {
 	// Origins holds the last command applied from each recent run of a controller.
 	Origins []Origin `cbor:"9,keyasint"`
 	// Book alone is changed in place, but for what a [divider] owns.
-	Book lease.Book `cbor:"10,keyasint"`
+	Book lease.Book `cbor:"10,keyasint" clock:"own"`
 	// Era names the founding or the latest restore. It is 0 for a simulated site, and for
 	// one that an earlier release founded.
 	Era      uint64   `cbor:"11,keyasint,omitempty"`
@@ -128,11 +128,11 @@ type head struct {
 	Quota Quota `cbor:"30,keyasint,omitzero"`
 
 	// Led is the time of the latest command that [Command.BearsSiteTime], or 0 if that came before V2.
-	Led site.Time `cbor:"31,keyasint,omitempty" since:"2"`
+	Led site.Time `cbor:"31,keyasint,omitempty" since:"2" clock:"own"`
 	// SparesDark says that [SpareDarkLimits] has been applied.
 	SparesDark bool       `cbor:"1051,keyasint,omitempty" since:"5"`
 	ClockSteps ClockSteps `cbor:"1050,keyasint,omitzero" since:"5"`
-	ClockDoubt ClockDoubt `cbor:"2180,keyasint,omitzero" since:"5"`
+	ClockDoubt ClockDoubt `cbor:"2180,keyasint,omitzero" since:"5" clock:"own"`
 
 	// Provider is the site's OpenID Connect provider, if it has one. It is replaced, never changed.
 	Provider *signin.Provider `cbor:"2160,keyasint,omitempty" since:"5"`
@@ -154,7 +154,7 @@ type head struct {
 
 	Division        Division      `cbor:"240,keyasint,omitzero" since:"3"`
 	ShareWeights    []lease.Part  `cbor:"475,keyasint,omitempty" since:"3"`
-	Curtailments    []Curtailment `cbor:"260,keyasint,omitempty" since:"3"`
+	Curtailments    []Curtailment `cbor:"260,keyasint,omitempty" since:"3" clock:"own"`
 	LastCurtailment uint64        `cbor:"261,keyasint,omitempty" since:"3"`
 
 	// Tickets counts those that have been drawn.
@@ -172,7 +172,7 @@ type head struct {
 	// feeders, since the applier treats one that has lost its nodes otherwise than one that never had any.
 	Tallied site.FeederID `cbor:"1460,keyasint,omitempty" since:"5"`
 
-	Recording Recording `cbor:"350,keyasint,omitzero" since:"3"`
+	Recording Recording `cbor:"350,keyasint,omitzero" since:"3" clock:"stays"`
 }
 
 // Spread counts, over every start so far, the nodes that the jobs took and the

@@ -15,7 +15,7 @@ const useHalfLife = 24 * time.Hour
 type Use struct {
 	// Mean is the mean number held up to At, each instant weighted by 2^(−age/useHalfLife).
 	Mean float64   `cbor:"1,keyasint"`
-	At   site.Time `cbor:"2,keyasint"`
+	At   site.Time `cbor:"2,keyasint" clock:"moves"`
 }
 
 // Charged returns the use once a user who holds held accelerators has taken more at a given time, or given

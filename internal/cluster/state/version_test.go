@@ -21,13 +21,14 @@ type storedField struct {
 	owner      reflect.Type
 	positional bool
 	since      Version // the highest among it and the fields that hold it
+	clock      string  // the tag of the outermost among them that has one
 }
 
 // storedFields returns every field of storedTypes, under a line such as "Command.10.1.4 int".
 func storedFields() map[string]storedField {
 	fields := map[string]storedField{}
-	var walk func(path string, t reflect.Type, since Version)
-	walk = func(path string, t reflect.Type, since Version) {
+	var walk func(path string, t reflect.Type, since Version, clock string)
+	walk = func(path string, t reflect.Type, since Version, clock string) {
 		blank, _ := t.FieldByName("_")
 		positional, position := strings.Contains(blank.Tag.Get("cbor"), "toarray"), 0
 		for f := range t.Fields() {
@@ -36,7 +37,7 @@ func storedFields() map[string]storedField {
 				continue
 			}
 			if f.Anonymous && key == "" { // its fields are stored among its holder's
-				walk(path, f.Type, since)
+				walk(path, f.Type, since, cmp.Or(clock, f.Tag.Get("clock")))
 				continue
 			}
 			if key = cmp.Or(key, f.Name); positional {
@@ -53,9 +54,9 @@ func storedFields() map[string]storedField {
 			if other, taken := fields[line]; taken {
 				panic(fmt.Sprintf("%v.%s has the key of %s", t, f.Name, other.Name))
 			}
-			fields[line] = storedField{f, t, positional, max(since, own)}
+			fields[line] = storedField{f, t, positional, max(since, own), cmp.Or(clock, f.Tag.Get("clock"))}
 			if inner.Kind() == reflect.Struct {
-				walk(path+"."+key, inner, max(since, own))
+				walk(path+"."+key, inner, max(since, own), fields[line].clock)
 			}
 		}
 	}
@@ -64,7 +65,7 @@ func storedFields() map[string]storedField {
 		if root == reflect.TypeFor[usage.Row]() {
 			name = "UsageRow" // as the last release called it
 		}
-		walk(name, root, V0)
+		walk(name, root, V0, "")
 	}
 	return fields
 }

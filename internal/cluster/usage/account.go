@@ -40,7 +40,7 @@ func (j *Job) billed() Period {
 // Billing is what a job's next entries in the rows depend on.
 type Billing struct {
 	// Until is the end of the time that its bills have covered.
-	Until site.Time `cbor:"1,keyasint,omitempty"`
+	Until site.Time `cbor:"1,keyasint,omitempty" clock:"moves"`
 	// Months tell which month a gap in its measurements belongs to.
 	Months []JobMonth `cbor:"2,keyasint,omitempty"`
 }

@@ -23,11 +23,13 @@ type Curtailed struct {
 	Schedule   curtail.Schedule
 	Clock      curtail.Reading
 	Assignment wire.Assignment
+	Shift      time.Duration // the [wire.Reply.Shift] that came with Clock
 }
 
 type curtailing struct {
 	schedule curtail.Schedule
 	clock    curtail.Reading
+	shift    time.Duration // the [wire.Reply.Shift] that came with clock
 	// ceilings apply now, and coming within unattended.
 	ceilings, coming []curtail.Ceiling
 	// usual is the limit that ordinary jobs had when the ceilings began to apply.
@@ -42,7 +44,7 @@ type curtailing struct {
 
 func newCurtailing(config *Config) curtailing {
 	last := &config.Curtailed
-	c := curtailing{schedule: last.Schedule, clock: last.Clock, usual: config.Hardware.Peak}
+	c := curtailing{schedule: last.Schedule, clock: last.Clock, shift: last.Shift, usual: config.Hardware.Peak}
 	if last.Assignment.Version >= config.Since { // an older one would end the tasks that it lacks
 		c.inherited = last.Assignment
 	}
@@ -57,9 +59,9 @@ func (a *Agent) Curtailed() Curtailed {
 		return Curtailed{}
 	}
 	if a.running == 0 {
-		return Curtailed{c.schedule, c.clock, c.inherited}
+		return Curtailed{c.schedule, c.clock, c.inherited, c.shift}
 	}
-	return Curtailed{c.schedule, c.clock, wire.Assignment{Version: a.Assigned(), Tasks: a.listed()}}
+	return Curtailed{c.schedule, c.clock, wire.Assignment{Version: a.Assigned(), Tasks: a.listed()}, c.shift}
 }
 
 // listed returns the tasks as they were last given to Ports.Run.
@@ -77,12 +79,22 @@ func (a *Agent) takeSchedule(now mono.Time, reply *wire.Reply) {
 		return
 	}
 	a.curtailing.clock = curtail.Reading{Site: reply.Clock, Asked: reply.Lease.Sent, Answered: now}
+	a.curtailing.shift = reply.Shift
 	if reply.Schedule != nil {
 		if !slices.EqualFunc(a.curtailing.schedule.Entries, reply.Schedule.Entries, func(a, b curtail.Entry) bool { return a.InForce == b.InForce }) {
 			a.curtailing.even = 0
 		}
 		a.curtailing.schedule = *reply.Schedule
 	}
+}
+
+// followShift keeps the times at which tasks are shed by the clock that they are judged by.
+func (a *Agent) followShift() {
+	follow := func(t *wire.Task) bool { return t.FollowShift(a.curtailing.shift) }
+	for i := range a.assigned.Tasks {
+		follow(&a.assigned.Tasks[i])
+	}
+	a.editRunning(follow)
 }
 
 // followSchedule works out the ceilings. They look as far ahead as a limit that is ordered now can stay in force.
@@ -130,6 +142,7 @@ func (a *Agent) takeUpInherited(now mono.Time) {
 	a.assigned = a.curtailing.inherited
 	a.assigned.Tasks = slices.Clone(a.assigned.Tasks) // Receive writes over them, and the caller may be saving the inherited ones
 	a.assigned.Version = max(a.assigned.Version-1, 1)
+	a.followShift()
 	a.assign(now)
 }
 
@@ -151,18 +164,24 @@ func (a *Agent) shed(latest site.Time) {
 
 // stopWhere stops or kills tasks with no new assignment.
 func (a *Agent) stopWhere(due func(*wire.Task) (stop, kill bool)) {
-	changed := false
-	mark := func(t *wire.Task) {
+	a.editRunning(func(t *wire.Task) bool {
 		stop, kill := due(t)
-		if stop && !t.Stop || kill && !t.Kill {
-			t.Stop, t.Kill, changed = true, t.Kill || kill, true
+		changed := stop && !t.Stop || kill && !t.Kill
+		if changed {
+			t.Stop, t.Kill = true, t.Kill || kill
 		}
-	}
+		return changed
+	})
+}
+
+// editRunning edits the tasks that were last given to Ports.Run, and gives them again if any has changed.
+func (a *Agent) editRunning(edit func(*wire.Task) (changed bool)) {
+	changed := false
 	for i := range a.tasks {
-		mark(&a.tasks[i].Task)
+		changed = edit(&a.tasks[i].Task) || changed
 	}
 	for i := range a.curtailing.cardless {
-		mark(&a.curtailing.cardless[i])
+		changed = edit(&a.curtailing.cardless[i]) || changed
 	}
 	if changed {
 		a.ports.Run(a.listed())

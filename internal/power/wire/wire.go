@@ -160,6 +160,8 @@ type Task struct {
 	// ShedAt and KillAt, unless they are 0, are when the node is to set Stop and Kill by itself, for a curtailment.
 	ShedAt site.Time `cbor:"ShedAt,omitempty" since:"3" wire:"15"`
 	KillAt site.Time `cbor:"KillAt,omitempty" since:"3" wire:"16"`
+	// ShedSteady, unless it is 0, is ShedAt less the [Reply.Shift] of the clock that it was set by: see [Task.FollowShift].
+	ShedSteady site.Time `cbor:"ShedSteady,omitempty" since:"6" wire:"2600"`
 	// Pull, while it is set, keeps the task from starting.
 	Pull Pull `cbor:"Pull,omitempty" since:"5" wire:"2100"`
 	// GivenUp says that the leader has abandoned the task because its own node was silent.
@@ -173,6 +175,22 @@ type Task struct {
 	PowerLevel site.Watts `cbor:"PowerLevel,omitempty" since:"5" wire:"1620"`
 	// StallAfter, unless it is 0, is how long the task's job may hang before it is ended.
 	StallAfter time.Duration `cbor:"StallAfter,omitempty" since:"5" wire:"100"`
+}
+
+// FollowShift dates ShedAt and KillAt by the site clock that has this [Reply.Shift], and reports whether they have moved.
+//
+// An allocator learns of a step of the clock, and of the dates that the step has moved, in two messages. So its node may have
+// the new clock beside the old dates, or the reverse. Either could make a stop that is half an hour away seem long overdue.
+func (t *Task) FollowShift(shift time.Duration) bool {
+	by := t.ShedSteady.Add(shift).Sub(t.ShedAt)
+	if t.ShedSteady == 0 || by == 0 {
+		return false
+	}
+	t.ShedAt = t.ShedAt.Add(by)
+	if t.KillAt != 0 {
+		t.KillAt = t.KillAt.Add(by)
+	}
+	return true
 }
 
 // Highest returns the highest limit that the task is to have.
