@@ -94,6 +94,10 @@ func (p *pool) open(ctx, trying context.Context, to endpoint, spec connect.Spec,
 	ctx, cancel := context.WithCancel(ctx)
 	inTime := context.AfterFunc(trying, cancel)
 	ctx, info := p.authorize(ctx)
+	strict := needsUpgrade(request)
+	if strict {
+		to.Client = to.strict
+	}
 	stream, err := to.CallServerStream(ctx, spec, request)
 	if err == nil {
 		o := &opened{stream, to.address, info, like.ProtoReflect().New().Interface(), cancel}
@@ -103,7 +107,11 @@ func (p *pool) open(ctx, trying context.Context, to endpoint, spec connect.Spec,
 		_ = stream.Close()
 	}
 	cancel()
-	return nil, classify(cmp.Or(err, context.Canceled), to.address, info, false)
+	failure := classify(cmp.Or(err, context.Canceled), to.address, info, false)
+	if strict {
+		failure.awaitUpgrade(to.address)
+	}
+	return nil, failure
 }
 
 // opener is [pool.open] for one request and the controller with this index.

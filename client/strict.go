@@ -1,41 +1,87 @@
 package client
 
 import (
+	_ "embed"
+	"slices"
 	"strings"
+	"sync"
 
 	"connectrpc.com/connect/v2"
-
-	pb "splay/api/splayv1"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protopath"
+	"google.golang.org/protobuf/reflect/protorange"
+	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
 // A controller passes over a field that it does not know in a binary request, and refuses one in JSON.
 // So a request goes as JSON if a controller that has not been upgraded would take it for another.
 
-// needsUpgrade reports whether a request means something else without the fields that the last release, 18f9e967, lacks.
-func needsUpgrade(request any) bool {
-	switch q := request.(type) {
-	case *pb.ConfirmCapRequest:
-		return q.Nodes != nil
-	case *pb.SubmitRequest:
-		return hasNewOption(q.GetSpec())
+// releasedList has the full name of each field and each enum's value that the last release's requests can hold.
+// tools/apitypes writes it from that release's schema, and .ci/upgrade checks that it did.
+//
+//go:embed released.txt
+var releasedList string
+
+var released = sync.OnceValue(func() map[protoreflect.FullName]bool {
+	names := map[protoreflect.FullName]bool{}
+	for name := range strings.FieldsSeq(releasedList) {
+		names[protoreflect.FullName(name)] = true
 	}
-	return false
+	return names
+})
+
+// ignorable has the new fields without which the last release still serves a request rightly. Agents are upgraded
+// before the controllers, so every new field of a node's request must be here, or the node would be shut out meanwhile.
+var ignorable = map[protoreflect.FullName]bool{}
+
+// needsUpgrade reports whether a request sets a field or a value that the last release lacks, and that it must not pass over.
+// Without its image, say, a job would run on the bare node.
+func needsUpgrade(request any) bool {
+	needs := false
+	_ = protorange.Range(request.(proto.Message).ProtoReflect(), func(at protopath.Values) error {
+		field := lastField(at.Path)
+		switch {
+		case field == nil || slices.ContainsFunc(at.Path, isIgnorable):
+		case !released()[field.FullName()] || isNewValue(field, at.Index(-1).Value):
+			needs = true
+			return protorange.Terminate
+		}
+		return nil
+	})
+	return needs
 }
 
-// hasNewOption reports whether a job sets a field that the last release lacks. Without its image, say, it would run on the bare node.
-func hasNewOption(spec *pb.JobSpec) bool {
-	const lastReleased = 350
-	for field := range spec.ProtoReflect().Range {
-		if field.Number() > lastReleased {
-			return true
+func isIgnorable(step protopath.Step) bool {
+	return step.Kind() == protopath.FieldAccessStep && ignorable[step.FieldDescriptor().FullName()]
+}
+
+// lastField returns the field that a path ends in, or in whose list or map it ends. It is nil for the request itself.
+func lastField(path protopath.Path) protoreflect.FieldDescriptor {
+	for i := len(path) - 1; i >= 0; i-- {
+		if path[i].Kind() == protopath.FieldAccessStep {
+			return path[i].FieldDescriptor()
 		}
 	}
-	return false
+	return nil
 }
 
-// awaitUpgrade makes the refusal of an unknown field a temporary one, so that the other controllers are asked.
+// isNewValue reports whether a field's value, or one item of it, is of an enum and is not in the last release.
+func isNewValue(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+	number, isEnum := value.Interface().(protoreflect.EnumNumber)
+	if !isEnum {
+		return false
+	}
+	if field.IsMap() {
+		field = field.MapValue()
+	}
+	named := field.Enum().Values().ByNumber(number)
+	return named != nil && !released()[named.FullName()]
+}
+
+// awaitUpgrade makes the refusal of an unknown field or value a temporary one, so that the other controllers are asked.
 func (e *Error) awaitUpgrade(address string) {
-	if e.Code == connect.CodeInvalidArgument && strings.Contains(e.Message, "unknown field") {
+	unknown := strings.Contains(e.Message, "unknown field") || strings.Contains(e.Message, "invalid value for enum")
+	if e.Code == connect.CodeInvalidArgument && unknown {
 		e.Code, e.Message = connect.CodeUnavailable, "this request must wait until every controller has been upgraded, and "+address+" has not"
 	}
 }

@@ -8,6 +8,8 @@
 
 **A wrong guess.** Moving the stored dates looked like the whole fix, and it passes the tester's case. In simulation with allocators a job was still shed. An allocator takes the clock from a pong and the tasks from the log's stream, so its node can have the new clock beside the old dates, or after a step back the reverse. Two cheaper mends fail. If a node moves its own copy when the clock steps, it moves twice the dates that came first. If the step only clears the marks, the node that has the clock first still kills the job. So a task now also carries its time of shedding by the steady clock, which has no steps, and the node dates it by whichever clock it has.
 
+Moving the date of a job's order to fall back was wrong too. `TestClockSearch` failed on 6 seeds of 22, since two reads then gave one order with two dates, which promise 5 rules out. That date stays, and a new leader's planner takes one that is far ahead for the present.
+
 **The cost.** A step now rewrites every job that has yet to finish, once. A finished job keeps the dates that the clock then showed. Until a cluster is at format 6, a step does what it did in 0.6.0.
 
 **The tests.** `TestEveryStoredDateSaysHowItMovesWithTheClock`, `TestAStepOfTheClockChangesNoJobsAgeOrRunningTime`, `TestAStepOfTheClockLeavesANodeAsideForAsLongAsItHadLeft` and `TestAStepOfTheClockShedsNoJobForALaterCurtailment`.

@@ -1,5 +1,6 @@
 // Command apitypes writes the API's JSON as the types of another language, so that the dashboard and
 // the Python client follow the schema itself. The file's name, which ends in .ts or .py, says which.
+// A file that ends in .txt gets the names that requests can hold, which the Go client keeps of the last release.
 package main
 
 import (
@@ -12,7 +13,7 @@ import (
 	pb "splay/api/splayv1"
 )
 
-var languages = map[string]func([]protoreflect.MethodDescriptor) string{".ts": typeScript, ".py": python}
+var languages = map[string]func([]protoreflect.MethodDescriptor) string{".ts": typeScript, ".py": python, ".txt": requestNames}
 
 func main() {
 	if len(os.Args) < 2 {
@@ -22,7 +23,7 @@ func main() {
 	for _, path := range os.Args[1:] {
 		write := languages[filepath.Ext(path)]
 		if write == nil {
-			log.Fatal("each file's name must end in .ts or .py")
+			log.Fatal("each file's name must end in .ts, .py or .txt")
 		}
 		if err := os.WriteFile(path, []byte(write(calls)), 0o644); err != nil {
 			log.Fatal(err)

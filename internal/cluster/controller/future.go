@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"splay/internal/base/site"
+	"splay/internal/power/rhythm"
 	"splay/internal/power/wire"
 )
 
@@ -31,4 +32,14 @@ func withoutFuture(now site.Time, t *wire.Telemetry) *wire.Telemetry {
 	rest := *t
 	rest.Reports = slices.DeleteFunc(slices.Clone(t.Reports), ahead)
 	return &rest
+}
+
+// notInFuture returns a stored order to fall back as the planner is to know it. An order never changes once it can have been
+// read, so it keeps the date of a clock that was fast. The planner would wait until that date before it gave the job another.
+func notInFuture(now site.Time, order rhythm.Offset) rhythm.Offset {
+	const mostNotice = 10 * time.Minute // far more than any order is given ahead
+	if order.From.Sub(now) > mostNotice {
+		order.From = now
+	}
+	return order
 }

@@ -49,7 +49,7 @@ type Offset struct {
 	Delay time.Duration `cbor:"Delay" wire:"2"` // how far to fall back
 	// From is when to begin: at once if the job is computing, or else when it next does.
 	// An order that a node first hears of long after From is dropped.
-	From site.Time `cbor:"From" wire:"3" clock:"moves"`
+	From site.Time `cbor:"From" wire:"3" clock:"stays"`
 }
 
 // Forecast predicts the compute phase that is under way, or else the next one,
