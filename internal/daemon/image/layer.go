@@ -57,13 +57,16 @@ func (r *room) fetchLayer(ctx context.Context, from *remote.Repository, layer oc
 	switch {
 	case err == nil, named:
 		return err
-	case errors.Is(err, unix.ENOSPC), errors.Is(err, unix.EDQUOT):
+	case isFull(err):
 		return fmt.Errorf("%w: %w", ErrTooLarge, err)
 	case errors.Is(err, unix.EIO), errors.Is(err, unix.EROFS):
 		return fmt.Errorf("%w: %w", ErrUnstored, err)
 	}
 	return fmt.Errorf("%w: %w", ErrDamaged, err)
 }
+
+// isFull reports whether a disk or a quota has refused a write.
+func isFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
 
 // transfer is an answer's body. Its errors are the network's, which a decompressor would pass off as damage.
 type transfer struct{ io.Reader }
@@ -142,8 +145,9 @@ func (r *room) sift(from *tar.Reader, sink io.Writer) error {
 		if dropped.add(entry) {
 			continue
 		}
-		blocks := max((min(kept.Size, r.Bytes+1)+blockBytes-1)/blockBytes, 1) + seen.add(entry)
-		if err := r.take(blocks * blockBytes); err != nil {
+		implied := seen.add(entry)
+		blocks := max((min(kept.Size, r.Bytes+1)+blockBytes-1)/blockBytes, 1) + implied
+		if err := r.take(blocks*blockBytes, 1+implied); err != nil {
 			return err
 		}
 		if err := to.WriteHeader(&kept); err != nil {

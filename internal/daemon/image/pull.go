@@ -55,7 +55,7 @@ func (c Cache) Pull(ctx context.Context, source Source, digest string) error {
 		if c.hasLayer(pulled.Layers[i]) {
 			continue
 		}
-		if err := room.addLayer(ctx, from, layer, pulled.Layers[:i], pulled.Layers[i]); err != nil {
+		if err := room.fitLayer(ctx, from, layer, pulled.Layers[:i], pulled.Layers[i]); err != nil {
 			return fmt.Errorf("%w, in layer %d of %d", err, i+1, len(layers))
 		}
 	}
@@ -70,6 +70,34 @@ func (c Cache) prepare() error {
 		os.MkdirAll(c.path(imagesDir), 0o700),
 		os.MkdirAll(c.path(layersDir), 0o700),
 	)
+}
+
+// fitLayer is addLayer, which it tries again with more room if the disk is full before the count says so. That happens under
+// a quota, and when others write meanwhile. Each try fetches the layer anew, so each frees twice as many layers as the last.
+func (r *room) fitLayer(ctx context.Context, from *remote.Repository, layer ocispec.Descriptor, below []string, key string) error {
+	for layers := 1; ; layers *= 2 {
+		before := r.taken
+		err := r.addLayer(ctx, from, layer, below, key)
+		if !isFull(err) {
+			return err
+		}
+		r.used -= r.taken - before
+		r.taken = before
+		freedAny := false
+		for range layers {
+			freed, err := r.free()
+			if err != nil {
+				return err
+			}
+			freedAny = freedAny || freed
+		}
+		if !freedAny {
+			return err
+		}
+		if err := r.measureDisk(); err != nil {
+			return err
+		}
+	}
 }
 
 // addLayer unpacks a layer onto an overlay of those below it, and keeps what that has changed. So the kernel
@@ -90,7 +118,7 @@ func (r *room) addLayer(ctx context.Context, from *remote.Repository, layer ocis
 		return err
 	}
 	// A hard link to a file of a lower layer has copied that file, which the archive did not show.
-	if err := r.take(max(roomOf(filepath.Join(staging, upperDir))-(r.taken-before), 0)); err != nil {
+	if err := r.take(max(roomOf(filepath.Join(staging, upperDir))-(r.taken-before), 0), 0); err != nil {
 		return err
 	}
 	bytes, whole := r.taken-before, filepath.Join(staging, "layer")

@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -385,5 +386,48 @@ func TestTheImageThatWasUsedLongestAgoGoesFirst(t *testing.T) {
 	}
 	if sent := n.Requests(layers["a"].Digest.String()); sent != 1 {
 		t.Errorf("the image in daily use was sent %d times", sent)
+	}
+}
+
+func TestOldImagesMakeWayWhenTheDiskIsFullBeforeTheCache(t *testing.T) {
+	n := newNode(t)
+	n.cache.Bytes = 1 << 30
+	n.must(unix.Mount("", n.cache.Dir, "", unix.MS_REMOUNT, "nr_inodes=1000"))
+	small := func(name string, files int) ocispec.Descriptor {
+		var entries []imagetest.Entry
+		for i := range files {
+			entries = append(entries, imagetest.File(fmt.Sprint(name, i), "x"))
+		}
+		return n.Layer(entries...)
+	}
+	for _, name := range []string{"one", "two", "three", "four"} {
+		n.push(name+":1", small(name, 400))
+		_, err := n.pull(name + ":1")
+		n.must(err)
+		if fetched := n.Requests("/" + name + "/blobs/"); fetched != 2 { // its configuration and its layer
+			t.Errorf("%s took %d fetches", name, fetched)
+		}
+	}
+
+	// The disk fills after the pull has measured it.
+	layer := small("five", 100)
+	n.push("five:1", layer)
+	var filling sync.Once
+	n.Intercept(func(_ http.ResponseWriter, request *http.Request) bool {
+		if strings.HasSuffix(request.URL.Path, layer.Digest.String()) {
+			filling.Do(func() {
+				for i := 0; os.WriteFile(filepath.Join(n.cache.Dir, fmt.Sprint("other", i)), nil, 0o600) == nil; i++ {
+					continue
+				}
+			})
+		}
+		return false
+	})
+	_, err := n.pull("five:1")
+	n.must(err)
+
+	n.push("six:1", small("six", 1000))
+	if _, err := n.pull("six:1"); image.FaultOf(err) != image.ErrTooLarge {
+		t.Errorf("an image with more files than the disk takes gave %v", err)
 	}
 }

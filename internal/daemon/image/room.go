@@ -3,6 +3,7 @@ package image
 import (
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,6 +23,8 @@ type room struct {
 	Cache
 	// limit is the cache's size, or less if the disk has too little left.
 	limit, used int64
+	// inodes is how many more files the disk can take, and still keep a twentieth for the tasks' records and logs.
+	inodes int64
 	// taken is what this pull has added.
 	taken int64
 	// layers has the size of each whole layer.
@@ -42,32 +45,66 @@ func (c Cache) measure(wanted []string) (*room, error) {
 		r.layers[entry.Name()] = bytes
 		r.used += bytes
 	}
-	var disk unix.Statfs_t
-	if err := unix.Statfs(c.Dir, &disk); err != nil {
-		return nil, err
-	}
-	reserve := min(int64(disk.Blocks)*disk.Bsize/20, mostReserve)
-	r.limit = min(c.Bytes, r.used+int64(disk.Bavail)*disk.Bsize-reserve)
-	return r, nil
+	return r, r.measureDisk()
 }
 
-// take counts some bytes that are about to be written.
-func (r *room) take(bytes int64) error {
+// measureDisk sets the limit and the inodes. No layer may be half written.
+func (r *room) measureDisk() error {
+	var disk unix.Statfs_t
+	if err := unix.Statfs(r.Dir, &disk); err != nil {
+		return err
+	}
+	reserve := min(int64(disk.Blocks)*disk.Bsize/20, mostReserve)
+	r.limit = min(r.Bytes, r.used+int64(disk.Bavail)*disk.Bsize-reserve)
+	r.inodes = math.MaxInt64 / 2
+	if disk.Files != 0 { // some file systems set no limit
+		r.inodes = int64(min(disk.Ffree, math.MaxInt64/2)) - int64(disk.Files/20)
+	}
+	return nil
+}
+
+// take counts some bytes and files that are about to be written.
+func (r *room) take(bytes, files int64) error {
 	if bytes > r.limit {
 		return r.tooLarge()
 	}
-	for r.used+bytes > r.limit {
-		freed, err := r.dropUnusedLayer()
-		if err != nil {
-			return fmt.Errorf("%w: %w", ErrUnstored, err)
-		}
-		if !freed && !r.forgetOldestImage() {
+	for r.used+bytes > r.limit || files > max(r.inodes, 0) {
+		freed, err := r.free()
+		switch {
+		case err != nil:
+			return err
+		case !freed && r.used+bytes > r.limit:
 			return r.tooLarge()
+		case !freed:
+			return fmt.Errorf("%w: its disk has too few inodes, which it shares with the images that are in use", ErrTooLarge)
 		}
 	}
 	r.used += bytes
 	r.taken += bytes
+	r.inodes -= files
 	return nil
+}
+
+// free removes one layer, and as many of the oldest images as that takes. It reports false if all that is left is in use.
+func (r *room) free() (freed bool, err error) {
+	for {
+		freed, err := r.dropUnusedLayer()
+		if err != nil {
+			return false, fmt.Errorf("%w: %w", ErrUnstored, err)
+		}
+		if freed || !r.forgetOldestImage() {
+			return freed, nil
+		}
+	}
+}
+
+// namesIn returns how many names a directory holds, at any depth.
+func namesIn(dir string) (names int64) {
+	_ = filepath.WalkDir(dir, func(string, fs.DirEntry, error) error {
+		names++
+		return nil
+	})
+	return names
 }
 
 // roomOf returns the room that the files in a directory take. Each counts once, however many names it has.
@@ -132,6 +169,7 @@ func (r *room) dropUnusedLayer() (dropped bool, err error) {
 		}
 		delete(r.layers, key)
 		r.used -= bytes
+		r.inodes += namesIn(r.path(scratchDir, key))
 		return true, os.RemoveAll(r.path(scratchDir, key))
 	}
 	return false, nil
