@@ -3,13 +3,11 @@ package remote
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	pb "splay/api/splayv1"
 )
@@ -61,15 +59,15 @@ A job with --secret NAME gets it as a variable. The secret registry:HOST is your
 	})
 }
 
+// mostSecretBytes is how much of a value is read, which is more than the controllers take.
+const mostSecretBytes = 64 << 10
+
 // readSecret does not let a terminal show what is typed.
 func readSecret(cmd *cobra.Command, name string) (string, error) {
-	if input, isFile := cmd.InOrStdin().(*os.File); isFile && term.IsTerminal(int(input.Fd())) {
-		fmt.Fprintf(cmd.ErrOrStderr(), "%s: ", name)
-		defer fmt.Fprintln(cmd.ErrOrStderr())
-		value, err := term.ReadPassword(int(input.Fd()))
-		return string(value), err
+	if input, isFile := cmd.InOrStdin().(*os.File); isFile && isTerminal(input) {
+		return promptForSecret(cmd.Context(), input, cmd.ErrOrStderr(), name)
 	}
-	data, err := io.ReadAll(io.LimitReader(cmd.InOrStdin(), 64<<10)) // which is more than the controllers take
+	data, err := io.ReadAll(io.LimitReader(cmd.InOrStdin(), mostSecretBytes))
 	value, broken := strings.CutSuffix(string(data), "\n")
 	if broken {
 		value = strings.TrimSuffix(value, "\r")
