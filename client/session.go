@@ -26,6 +26,26 @@ const sessionPatience = 6 * time.Second
 
 // OpenSession starts a command in a task of one of the caller's jobs, or connects to a port of it. After an error, nothing was started.
 func (c *Client) OpenSession(ctx context.Context, request SessionRequest) (*Session, error) {
+	opened, err := c.prepareSession(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	// The controller starts nothing until it has this. So a try that was given up cannot run the command a second time.
+	_ = opened.Send(session.Beat, nil) // a failure shows in Run
+	return opened, nil
+}
+
+// CheckSession returns the error that OpenSession would. It starts no command, and connects to no port.
+func (c *Client) CheckSession(ctx context.Context, request SessionRequest) error {
+	prepared, err := c.prepareSession(ctx, request)
+	if err == nil {
+		prepared.Close()
+	}
+	return err
+}
+
+// prepareSession returns a session that some controller has checked and recorded, and has yet to start.
+func (c *Client) prepareSession(ctx context.Context, request SessionRequest) (*Session, error) {
 	if err := request.Check(); err != nil {
 		return nil, &Error{Code: connect.CodeInvalidArgument, Message: err.Error()}
 	}
@@ -69,7 +89,5 @@ func (p *pool) openSession(ctx context.Context, address string, request *Session
 	if err != nil {
 		return nil, &Error{Code: connect.CodeUnavailable, Message: "no controller opens the session: " + err.Error()}
 	}
-	// The controller starts nothing until it has this. So a try that was given up cannot run the command a second time.
-	_ = opened.Send(session.Beat, nil) // a failure shows in Run
 	return opened, nil
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/term"
 
 	"splay/client"
+	link "splay/internal/base/session"
 	"splay/internal/base/wait"
 )
 
@@ -20,6 +21,8 @@ import (
 type ExitError int
 
 func (e ExitError) Error() string { return fmt.Sprint("the command exited with code ", int(e)) }
+
+var errHungUp = errors.New("the terminal has hung up")
 
 // resizeEvery is how often the size of the user's terminal is looked at.
 const resizeEvery = 200 * time.Millisecond
@@ -106,11 +109,29 @@ func (s *session) attach(ctx context.Context, opened *client.Session, terminal *
 		}
 		go followSize(ctx, opened, out, *terminal)
 	}
+	if isTerminal(in) {
+		in = keyboard{in}
+	}
 	code, err := opened.Run(ctx, in, out, s.cmd.ErrOrStderr())
+	if errors.Is(err, link.ErrCutShort) || errors.Is(err, link.ErrLinkLost) {
+		return ChangedError{err}
+	}
 	if err == nil && code != 0 {
 		return ExitError(code)
 	}
 	return err
+}
+
+// keyboard is the input from the user's terminal. One that has hung up, as when a login is dropped, reads as if its user had
+// typed Ctrl-D. Passing that on would exit their shell, and end its job.
+type keyboard struct{ io.Reader }
+
+func (k keyboard) Read(into []byte) (int, error) {
+	n, err := k.Reader.Read(into)
+	if err != nil && !isTerminal(k.Reader) {
+		return n, errHungUp
+	}
+	return n, err
 }
 
 func followSize(ctx context.Context, opened *client.Session, out io.Writer, told client.Terminal) {

@@ -35,12 +35,9 @@ Anybody on this machine can connect to it, so keep the server's own password or 
 			return err
 		}
 		request.Port = remote
-		// This try only shows a refusal at once. The server may not be listening yet, so its outcome does not matter.
-		trial, err := s.OpenSession(ctx, request)
-		if err != nil {
+		if err := s.CheckSession(ctx, request); err != nil {
 			return err
 		}
-		trial.Close()
 		listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", local))
 		if err != nil {
 			return fmt.Errorf("%w; choose another local port, as in 0:%d", err, remote)

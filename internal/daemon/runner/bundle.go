@@ -14,34 +14,22 @@ import (
 	"tags.cncf.io/container-device-interface/pkg/cdi"
 
 	"splay/internal/base/bounded"
-	"splay/internal/base/site"
 )
 
-// bundle is what runc makes a container from. It is in memory, since it has the job's secrets. So is all
-// that the job writes outside its mounts, which therefore cannot fill the node's disk.
-type bundle struct {
-	dir, root string
-	mounts    []boundMount
-	umask     int
-}
+// bundle is what runc makes a container from. It is in memory, and so is all that the job
+// writes outside its mounts, which therefore cannot fill the node's disk.
+type bundle struct{ dir, root string }
 
 func (b *bundle) path(name string) string { return filepath.Join(b.dir, name) }
 
 func (d imageDriver) makeBundle() (*bundle, error) {
-	if err := d.setUmask(); err != nil {
-		return nil, err
-	}
 	dir, err := filepath.Abs(here.path(bundleDir))
 	if err != nil {
 		return nil, err
 	}
 	b := &bundle{dir: dir}
-	b.umask = unix.Umask(site.UsualUmask) // the job's is not for what is made here
 	if err := os.Mkdir(b.dir, 0o700); err != nil {
 		return nil, err
-	}
-	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil {
-		return nil, fmt.Errorf("keep the task's mounts to itself: %w", err)
 	}
 	if err := unix.Mount("tmpfs", b.dir, "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, "mode=700"); err != nil {
 		return nil, fmt.Errorf("mount %s: %w", b.dir, err)
@@ -51,9 +39,6 @@ func (d imageDriver) makeBundle() (*bundle, error) {
 		return nil, err
 	}
 	if err := d.furnish(b.root); err != nil {
-		return nil, err
-	}
-	if err := d.bindMounts(b); err != nil {
 		return nil, err
 	}
 	spec, err := d.runtimeSpec(b)
@@ -67,6 +52,15 @@ func (d imageDriver) makeBundle() (*bundle, error) {
 	return b, os.WriteFile(b.path("config.json"), data, 0o600)
 }
 
+// addScript returns a script as a mount for the container.
+func (b *bundle) addScript(s script) (tree, error) {
+	file := b.path("script")
+	if err := os.WriteFile(file, []byte(s.Text), 0o755); err != nil { //nolint:gosec // the job runs it
+		return tree{}, err
+	}
+	return copyRootsTree(file, s.Target)
+}
+
 // furnish gives the account a name, a home and a /tmp in the image. Many programs need those, but a command
 // may not, so an image whose links lead elsewhere only goes without.
 func (d imageDriver) furnish(overlay string) error {
@@ -75,15 +69,38 @@ func (d imageDriver) furnish(overlay string) error {
 		return err
 	}
 	defer root.Close()
+	if err := makeSafeForRunc(root); err != nil {
+		return err
+	}
 	id, name := d.Account, strings.ReplaceAll(d.AccountName, ":", "_")
-	_ = root.MkdirAll("etc", 0o755)
 	prepend(root, "etc/passwd", fmt.Sprintf("%s:x:%d:%d::%s:/bin/sh\n", name, id.UID, id.GID, d.Home))
 	prepend(root, "etc/group", fmt.Sprintf("%s:x:%d:\n", name, id.GID))
-	if home := strings.Trim(d.Home, "/"); home != "" && root.MkdirAll(home, 0o755) == nil {
-		_ = root.Lchown(home, id.UID, id.GID)
+	for _, home := range []string{d.Home, d.Container.SpareHome} {
+		if home = strings.Trim(home, "/"); home != "" && root.MkdirAll(home, 0o755) == nil {
+			_ = root.Lchown(home, id.UID, id.GID)
+		}
 	}
 	if root.MkdirAll("tmp", 0o755) == nil {
 		_ = root.Chmod("tmp", 0o777|os.ModeSticky)
+	}
+	return nil
+}
+
+// makeSafeForRunc sees that none of the directories which runc works in is a link. Root would follow that, perhaps to the node's files.
+func makeSafeForRunc(root *os.Root) error {
+	for _, name := range []string{"dev", "proc", "sys", "etc"} {
+		info, err := root.Lstat(name)
+		switch {
+		case err == nil && info.IsDir():
+			continue
+		case err == nil && name == "etc": // the others are covered anyway
+			return errors.New("the image's /etc is not a directory")
+		case err == nil:
+			_ = root.Remove(name) // a failure shows below
+		}
+		if err := root.Mkdir(name, 0o755); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -99,17 +116,14 @@ func prepend(root *os.Root, name, line string) {
 	_ = root.WriteFile(name, append([]byte(line), rest...), 0o644)
 }
 
-// runtimeSpec returns the container's configuration, as the OCI's runtime specification has it.
+// runtimeSpec returns the container's configuration, as the OCI's runtime specification has it. Its process is never
+// started. But runc looks for the program, so that is runc's own, which is the only one that every container has.
 func (d imageDriver) runtimeSpec(b *bundle) (*specs.Spec, error) {
-	user := specs.User{UID: uint32(d.Account.UID), GID: uint32(d.Account.GID), Umask: new(uint32(b.umask))}
-	for _, group := range d.Account.Groups {
-		user.AdditionalGids = append(user.AdditionalGids, uint32(group))
-	}
 	spec := &specs.Spec{
 		Version: "1.0.2",
 		Root:    &specs.Root{Path: b.root},
 		Process: &specs.Process{
-			User: user, Args: d.Command, Env: d.environ(), Cwd: d.Dir,
+			User: specs.User{UID: uint32(d.Account.UID), GID: uint32(d.Account.GID)}, Args: []string{"/proc/self/exe"}, Cwd: "/",
 			Capabilities: &specs.LinuxCapabilities{}, NoNewPrivileges: true,
 		},
 		Linux: &specs.Linux{Namespaces: []specs.LinuxNamespace{{Type: specs.MountNamespace}}},
@@ -118,7 +132,7 @@ func (d imageDriver) runtimeSpec(b *bundle) (*specs.Spec, error) {
 			{Destination: "/sys", Type: "sysfs", Source: "sysfs", Options: []string{"nosuid", "nodev", "noexec", "ro"}},
 			{Destination: "/dev", Type: "tmpfs", Source: "tmpfs", Options: []string{"nosuid", "mode=755"}},
 			{Destination: "/dev/pts", Type: "devpts", Source: "devpts", Options: []string{"nosuid", "noexec", "newinstance", "ptmxmode=0666", "mode=0620"}},
-			{Destination: shmDir, Type: "bind", Source: shmDir, Options: []string{"rbind"}},
+			{Destination: shmDir, Type: "tmpfs", Source: "tmpfs", Options: []string{"ro"}}, // the task's own comes to cover it
 		},
 	}
 	for _, name := range []string{"/etc/hosts", "/etc/resolv.conf"} { // it is on the node's network
@@ -129,8 +143,8 @@ func (d imageDriver) runtimeSpec(b *bundle) (*specs.Spec, error) {
 	if err := d.addDevices(spec); err != nil {
 		return nil, err
 	}
-	for _, m := range b.mounts {
-		spec.Mounts = append(spec.Mounts, specs.Mount{Destination: m.Target, Type: "bind", Source: m.staged, Options: []string{"bind"}})
+	if spec.Hooks != nil && len(spec.Hooks.StartContainer) > 0 {
+		return nil, errors.New("the node's CDI files have a startContainer hook, which splay cannot run")
 	}
 	return spec, nil
 }
@@ -149,5 +163,23 @@ func (d imageDriver) addDevices(spec *specs.Spec) error {
 		return fmt.Errorf("the node's CDI files in %s: %w", strings.Join(d.Container.CDIDirs, " and "), errors.Join(err, known.Refresh()))
 	}
 	spec.Linux.Resources = nil // the task's own cgroup says which cards it may open
+	return nil
+}
+
+// adaptLaunch is called in a child that is to become a command in the image. It gives the launch the image's
+// spare home, and the variables and the groups that the CDI files add to a container's process.
+func (d imageDriver) adaptLaunch() error {
+	d.SpareHome = d.Container.SpareHome
+	process := &specs.Process{Env: d.environ(), User: specs.User{UID: uint32(d.Account.UID), GID: uint32(d.Account.GID)}}
+	if err := d.addDevices(&specs.Spec{Process: process, Linux: &specs.Linux{}}); err != nil {
+		return err
+	}
+	for _, pair := range process.Env {
+		name, value, _ := strings.Cut(pair, "=")
+		d.Env[name] = value
+	}
+	for _, group := range process.User.AdditionalGids {
+		d.Account.Groups = append(d.Account.Groups, int(group))
+	}
 	return nil
 }

@@ -37,6 +37,33 @@ type container struct {
 	Runc                        string
 	// Own are the mounts that splay adds, for the hook and the notice of a stop.
 	Own []site.Mount
+	// SpareHome, if set, stands in for a home that a mount hides.
+	SpareHome string
+	// Launcher is the script that starts `splay rsh`, if the job needs one.
+	Launcher script
+	// overlay is the id of the mount of the image's files. The supervisor's child sets it.
+	overlay uint64
+}
+
+// uncovered returns a place for something of splay's own that none of the job's mounts covers. That is the usual one if it can be.
+func (c *container) uncovered(usual string) string {
+	place := usual
+	for tries := 1; c.covers(place); tries++ {
+		place = fmt.Sprintf("/splay-%d%s", tries, usual)
+	}
+	return place
+}
+
+// covers reports whether one of the job's mounts hides what the image has at a path.
+func (c *container) covers(name string) bool {
+	return slices.ContainsFunc(c.Mounts, func(m site.Mount) bool { return site.Beneath(name, m.Target) })
+}
+
+// showBeside mounts the directory of one of the node's files, and returns the file's path in the image.
+func (c *container) showBeside(file, usualDir string) string {
+	dir := c.uncovered(usualDir)
+	c.Own = append(c.Own, site.Mount{Source: filepath.Dir(file), Target: dir, ReadOnly: true})
+	return filepath.Join(dir, filepath.Base(file))
 }
 
 // useImage makes a launch run from an image. The image's variables give way to all of splay's and the job's but PATH.
@@ -77,13 +104,10 @@ func (c *Config) useImage(l *launch, task wire.Task, spec Spec, from image.Image
 		env["CUDA_VISIBLE_DEVICES"] = c.visibleDevices(task.Slots, !c.MinorsAreGuesses)
 	}
 	if filepath.IsAbs(c.Hook) {
-		inside.Own = append(inside.Own, site.Mount{Source: filepath.Dir(c.Hook), Target: imageHookDir, ReadOnly: true})
-		env["SPLAY_HOOK"] = filepath.Join(imageHookDir, filepath.Base(c.Hook))
+		env["SPLAY_HOOK"] = inside.showBeside(c.Hook, imageHookDir)
 	}
 	if l.NoticeFile != "" {
-		dir := filepath.Dir(l.NoticeFile)
-		inside.Own = append(inside.Own, site.Mount{Source: dir, Target: imageNoticeDir, ReadOnly: true})
-		env[noticeVariable] = filepath.Join(imageNoticeDir, filepath.Base(l.NoticeFile))
+		env[noticeVariable] = inside.showBeside(l.NoticeFile, imageNoticeDir)
 	}
 	if l.Home == noHome {
 		l.replaceVariable("HOME", noHome, imageHome)
@@ -93,8 +117,13 @@ func (c *Config) useImage(l *launch, task wire.Task, spec Spec, from image.Image
 		dir := filepath.Join("/", from.Dir)
 		l.replaceVariable("PWD", l.Dir, dir)
 		l.Dir = dir
+		l.AtHome = false
 	}
-	l.SpareHome, l.Container = "", inside
+	l.SpareHome = ""
+	if inside.covers(l.Home) { // and the mount may lack it
+		inside.SpareHome = inside.uncovered(imageHome)
+	}
+	l.Container = inside
 	return nil
 }
 

@@ -13,7 +13,7 @@ type driver interface {
 	// namespaces returns the flags of the namespaces that the supervisor's child is started in.
 	namespaces() uintptr
 	// enter is called in the supervisor's child, on a locked thread that is in the task's enclosure and still has the
-	// agent's account. The child either becomes the command, or starts it and returns nil.
+	// agent's account. It returns only if the child cannot become the command.
 	enter() error
 	// command is called once, in the supervisor, before any child is collected. It returns the id of the process whose
 	// exit is the command's. It may wait until the child has exited, but must not collect it.

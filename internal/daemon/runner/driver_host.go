@@ -91,7 +91,11 @@ func (d hostDriver) findProgram() (string, error) {
 		program, err = exec.LookPath(program)
 	}
 	if err != nil && !errors.Is(err, exec.ErrDot) {
-		return "", notFoundError{fmt.Errorf("there is no program %q in PATH, which is %s", d.Command[0], d.Env["PATH"])}
+		where := "PATH, which"
+		if d.Container != nil {
+			where = "the image, whose PATH"
+		}
+		return "", notFoundError{fmt.Errorf("there is no program %q in %s is %s", d.Command[0], where, d.Env["PATH"])}
 	}
 	return program, nil
 }

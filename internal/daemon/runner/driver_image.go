@@ -9,202 +9,155 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
 	"splay/internal/base/bounded"
+	"splay/internal/base/site"
 )
 
-// imageDriver runs a command in an image, by runc. The supervisor's child works in a mount namespace of its own, so all
+// imageDriver runs a command in an image. The supervisor's child works in a mount namespace of its own, so all
 // that it makes ends with the task, and nothing is left to clear up after any crash:
 //
-//  1. It mounts memory on the task's bundleDir, and there an overlay of the image's layers.
-//  2. It opens each source of a mount with the job's rights, and binds it there, read-only for now.
-//  3. `runc create` makes the container, whose process then waits.
-//  4. It enters the container, lets the job write where it may, and checks the working directory with the job's rights.
-//  5. `runc start` lets the process become the command. The child exits, and the supervisor adopts the command.
+//  1. It opens each source of a mount with the job's rights, and keeps a copy of its mounts.
+//  2. It mounts memory on the task's bundleDir, and there an overlay of the image's layers.
+//  3. `runc create` makes a mount namespace with that root, /proc, /sys, /dev and the accelerators. Its process waits, and is killed.
+//  4. The child enters the namespace, and attaches the copies: see [interior].
+//  5. It gives up every privilege, and becomes the command just as on the bare node, and as a session's child does.
+//
+// The invariant: runc is told nothing that the job has chosen. It works as root, so it would make the job's directory and
+// the targets of its mounts wherever they led, and some releases look the job's groups up in the image's files.
 //
 // The container has its own files, and shares all else with the task. With the node's process ids, the command is no
-// process 1, which would ignore SIGTERM and take its helpers with it. runc is shown only read-only cgroups, so the command
-// stays in the task's enclosure, under the task's limits.
+// process 1, which would ignore SIGTERM and take its helpers with it. runc is shown only read-only cgroups, so it changes
+// nothing of the task's enclosure.
 type imageDriver struct{ *launch }
 
-// These are in a task's directory.
-const (
-	bundleDir   = "bundle"
-	commandFile = "command.pid"
-)
+// bundleDir is in a task's directory.
+const bundleDir = "bundle"
 
 const cgroupsDir = "/sys/fs/cgroup"
 
 func (imageDriver) namespaces() uintptr { return shmNamespaces }
 
-func (imageDriver) command(child int) int {
-	var exit unix.Siginfo
-	for errors.Is(unix.Waitid(unix.P_PID, child, &exit, unix.WEXITED|unix.WNOWAIT, nil), unix.EINTR) {
-	}
-	// There is no file if the child has failed.
-	text, _ := bounded.ReadFile(here.path(commandFile), bounded.Small)
-	for _, pid := range numbers(text) {
-		if parentOf(pid) == os.Getpid() {
-			return pid
-		}
-	}
-	return child
-}
+func (imageDriver) command(child int) int { return child }
 
 func (d imageDriver) enter() error {
-	// Until this process exits, a command that has already ended is then its own, and the supervisor cannot collect it unseen.
-	if err := adoptOrphans(); err != nil {
+	if err := d.enterContainer(); err != nil {
+		return fmt.Errorf("cannot start: %w", err)
+	}
+	return hostDriver(d).enter()
+}
+
+// enterContainer leaves this thread among the container's files, where no program that it runs can gain a right.
+func (d imageDriver) enterContainer() error {
+	agentsUmask := unix.Umask(site.UsualUmask) // neither the agent's nor the job's is for what is made here
+	defer unix.Umask(agentsUmask)
+	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil {
+		return fmt.Errorf("keep the task's mounts to itself: %w", err)
+	}
+	trees, err := d.copyMounts()
+	if err != nil {
 		return err
 	}
 	b, err := d.makeBundle()
 	if err != nil {
-		return fmt.Errorf("cannot start: %w", err)
+		return err
 	}
-	output, sink := (*os.File)(nil), os.Stdout
-	if d.LogFile != "" { // The file can be opened only once the container is there.
-		if output, sink, err = os.Pipe(); err != nil {
+	if d.Container.Launcher.Text != "" {
+		launcher, err := b.addScript(d.Container.Launcher)
+		if err != nil {
 			return err
 		}
+		trees = append(trees, launcher)
 	}
-	pid, err := d.create(b, sink)
+	namespace, err := d.create(b)
 	if err != nil {
 		return err
 	}
-	if err := d.start(b, pid, output); err != nil {
-		_ = os.Remove(here.path(commandFile))
-		_ = unix.Kill(pid, unix.SIGKILL) // it is this process's child, so its number is still its own
+	defer namespace.Close()
+	if err := d.adaptLaunch(); err != nil {
 		return err
 	}
-	return nil
+	in, err := enterInterior(namespace, d.Account)
+	if err != nil {
+		return fmt.Errorf("enter the container: %w", err)
+	}
+	if err := d.finishInside(in, trees); err != nil {
+		return err
+	}
+	return renouncePrivileges()
 }
 
-// create returns the id of the container's process, whose output goes to sink.
-func (d imageDriver) create(b *bundle, sink *os.File) (pid int, err error) {
-	if err := setMountAttributes(cgroupsDir, unix.AT_RECURSIVE, unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY}); err != nil {
-		return 0, fmt.Errorf("cannot start: %w", err)
+// create has runc make the container, and returns its mount namespace, in which no process is left.
+func (d imageDriver) create(b *bundle) (*os.File, error) {
+	if err := unix.MountSetattr(unix.AT_FDCWD, cgroupsDir, unix.AT_RECURSIVE, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY}); err != nil {
+		return nil, fmt.Errorf("make %s read-only, which needs Linux 5.12: %w", cgroupsDir, err)
 	}
-	if err := leaveProcessIDs(); err != nil {
-		return 0, fmt.Errorf("cannot start: %w", err)
+	// The container's process is then this one's child, so its number stays its own until it is collected here.
+	if err := adoptOrphans(); err != nil {
+		return nil, err
 	}
-	create := d.runc(b, "create", "--bundle", b.dir, "--pid-file", b.path("pid"))
-	create.Stdout, create.Stderr = sink, sink
+	// With --rootless, runc goes on where it cannot make a cgroup.
+	create := exec.Command(d.Container.Runc, "--root", b.path("runc"), "--log", b.path("log"), "--log-format", "json", "--rootless", "true",
+		"create", "--bundle", b.dir, "--pid-file", b.path("pid"), "splay-"+d.Enclosure.Mark)
+	create.Env = []string{"PATH=" + imagePath}
 	if err := create.Run(); err != nil {
-		return 0, d.explain(b, err)
+		return nil, fmt.Errorf("runc: %s", b.lastLogged(err))
 	}
 	text, err := bounded.ReadFile(b.path("pid"), bounded.Small)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	return strconv.Atoi(string(text))
+	pid, err := strconv.Atoi(string(text))
+	if err != nil {
+		return nil, err
+	}
+	namespace, err := os.Open(fmt.Sprintf("/proc/%d/ns/mnt", pid))
+	// The command would otherwise begin with a child that it knows nothing of, and adopt orphans.
+	return namespace, errors.Join(err, killAndCollect(pid), unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 0, 0, 0, 0))
 }
 
-// start lets the container's process become the command. output is nil unless the job has a file for it.
-func (d imageDriver) start(b *bundle, pid int, output *os.File) error {
-	if err := d.finishInside(b, pid, output); err != nil {
+func killAndCollect(child int) error {
+	if err := unix.Kill(child, unix.SIGKILL); err != nil {
 		return err
 	}
-	if err := os.WriteFile(here.path(commandFile), strconv.AppendInt(nil, int64(pid), 10), 0o600); err != nil {
-		return fmt.Errorf("cannot start: %w", err)
+	for {
+		if _, err := unix.Wait4(child, nil, unix.WALL, nil); !errors.Is(err, unix.EINTR) {
+			return err
+		}
 	}
-	if err := d.runc(b, "start").Run(); err != nil {
-		return d.explain(b, err)
-	}
-	return nil
 }
 
-// runc returns one of runc's commands for the task's container. With --rootless it goes on where it cannot make a cgroup.
-func (d imageDriver) runc(b *bundle, arguments ...string) *exec.Cmd {
-	cmd := exec.Command(d.Container.Runc, "--root", b.path("runc"), "--log", b.path("log"), "--log-format", "json", "--rootless", "true")
-	cmd.Args = append(append(cmd.Args, arguments...), "splay-"+d.Enclosure.Mark)
-	cmd.Env = []string{"PATH=" + imagePath}
-	return cmd
-}
-
-// explain returns the error that runc has logged last.
-func (d imageDriver) explain(b *bundle, exit error) error {
+// lastLogged returns the error that runc has logged last, or else that of its exit.
+func (b *bundle) lastLogged(exit error) string {
 	said := struct{ Msg string }{exit.Error()}
 	log, _ := bounded.ReadFile(b.path("log"), bounded.Small) // it may not have come to write any
 	for line := range bytes.Lines(log) {
 		_ = json.Unmarshal(line, &said)
 	}
-	aboutProgram := strings.Contains(said.Msg, "exec: "+strconv.Quote(d.Command[0]))
-	if aboutProgram && (strings.Contains(said.Msg, "not found") || strings.Contains(said.Msg, "no such file")) {
-		return notFoundError{fmt.Errorf("there is no program %q in the image, whose PATH is %s", d.Command[0], d.Env["PATH"])}
-	}
-	return fmt.Errorf("cannot start the container: %s", said.Msg)
+	return said.Msg
 }
 
-// finishInside does in the container what runc, which works as root, must not be left to do.
-func (d imageDriver) finishInside(b *bundle, pid int, output *os.File) error {
-	entered, err := os.Stat(fmt.Sprintf("/proc/%d/cwd", pid))
+// finishInside attaches the mounts, and makes the job's directory if the image lacks it.
+func (d imageDriver) finishInside(in *interior, trees []tree) error {
+	for _, t := range trees {
+		if err := errors.Join(in.attach(t), t.Close()); err != nil && !t.optional {
+			return fmt.Errorf("mount %s: %w", t.target, err)
+		}
+	}
+	dir, err := in.reach(d.Dir, true, mostLinks)
 	if err != nil {
-		return fmt.Errorf("cannot start: %w", err)
+		return fmt.Errorf("user %s cannot enter the directory %s: %w", d.Env["USER"], d.Dir, err)
 	}
-	return onOwnThread(func() error {
-		if err := enterMounts(pid); err != nil {
-			return fmt.Errorf("cannot enter the container: %w", err)
-		}
-		for _, m := range b.mounts {
-			if err := m.letWrite(); err != nil {
-				return fmt.Errorf("cannot start: mount %s: %w", m.Target, err)
-			}
-		}
-		if err := actAs(d.Account); err != nil {
-			return fmt.Errorf("cannot start: %w", err)
-		}
-		if err := enterSame(d.Dir, entered); err != nil {
-			return fmt.Errorf("user %s cannot enter the directory %s: %w", d.Env["USER"], d.Dir, err)
-		}
-		unix.Umask(b.umask)
-		if err := d.relayFromImage(output); err != nil {
-			return fmt.Errorf("user %s cannot write the log: %w", d.Env["USER"], err)
-		}
-		return nil
-	})
+	d.Container.overlay = in.overlay
+	return dir.Close()
 }
 
-// enterMounts gives a thread the files of another process.
-func enterMounts(pid int) error {
-	namespace, err := os.Open(fmt.Sprintf("/proc/%d/ns/mnt", pid))
-	if err != nil {
-		return err
+// checkLasting fails if a file that the job has opened is in the image, and so would end with the task.
+func (c *container) checkLasting(file *os.File) error {
+	if mount, err := mountID(int(file.Fd()), ""); err == nil && mount == c.overlay {
+		return fmt.Errorf("%s is in no --mount, so it would end with the task", filepath.Clean(file.Name()))
 	}
-	defer namespace.Close()
-	if err := unix.Unshare(unix.CLONE_FS); err != nil {
-		return err
-	}
-	return unix.Setns(int(namespace.Fd()), unix.CLONE_NEWNS)
-}
-
-// enterSame enters a directory, and fails unless it is the one that runc has entered with root's rights.
-func enterSame(dir string, entered os.FileInfo) error {
-	if err := unix.Chdir(dir); err != nil {
-		return err
-	}
-	own, err := os.Stat(".")
-	if err == nil && !os.SameFile(own, entered) {
-		err = errors.New("it was replaced as the task started")
-	}
-	return err
-}
-
-// relayFromImage has the supervisor copy the output to the job's own file, if it has one.
-func (d imageDriver) relayFromImage(output *os.File) error {
-	if output == nil {
-		return nil
-	}
-	file, err := d.openLogFile()
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	var disk unix.Statfs_t
-	if unix.Fstatfs(int(file.Fd()), &disk) == nil && disk.Type == unix.OVERLAYFS_SUPER_MAGIC {
-		return fmt.Errorf("%s is in no --mount, so it would end with the task", filepath.Clean(d.LogFile))
-	}
-	fmt.Printf("splay: the output goes to %s\n", d.LogFile)
-	return sendLog(file, int(output.Fd()))
+	return nil
 }

@@ -217,8 +217,8 @@ func TestAMountGivesOnlyWhatTheAccountAndTheOperatorAllow(t *testing.T) {
 	spec.Dir = "/in/closed/open"
 	r.cannotStart(spec, "user ada cannot enter the directory")
 	spec.Dir = "/in/made"
-	r.cannotStart(spec, "read-only file system")
-	r.cannotStart(r.in("base:1", "true", r.data+":/in", r.data+":/in/made"), "read-only file system")
+	r.cannotStart(spec, "/in/made does not exist")
+	r.cannotStart(r.in("base:1", "true", r.data+":/in", r.data+":/in/made"), "/in/made does not exist")
 	if reachable(filepath.Join(r.data, "made")) {
 		t.Error("root has made a directory in the mount")
 	}

@@ -42,6 +42,11 @@ func (l *launch) redirect() error {
 		return err
 	}
 	defer file.Close()
+	if l.Container != nil {
+		if err := l.Container.checkLasting(file); err != nil {
+			return err
+		}
+	}
 	sink, err := handOverLog(file)
 	if err != nil {
 		return err

@@ -14,69 +14,85 @@ import (
 	"splay/internal/base/site"
 )
 
-// The invariant: a mount gives a job nothing that its account could not reach on the node, and root writes nothing in it.
+// The invariant: a mount gives a job nothing that its account could not reach on the node.
 //
-// runc would follow a source's path as root, and its user can turn any part of that into a link at any time. So the source is
-// opened once, with the job's rights, and that very file is checked and bound. runc and the CDI's hooks also make
-// directories and files as root, wherever the job's directory or the image's links lead them. So each mount is read-only
-// until they have finished.
+// A source's user can turn any part of its path into a link at any time. So the source is opened once, with the job's rights,
+// and that very file is checked and copied as a tree of mounts that is attached nowhere. The copy has the file systems inside
+// the source too, since without them it would uncover what they cover on the node. runc never sees it: see [interior].
 
-// boundMount is a mount whose source has been bound in the bundle.
-type boundMount struct {
-	site.Mount
-	staged string
-	source os.FileInfo
+// tree is a copy of some mounts, which is to be attached in the container.
+type tree struct {
+	*os.File
+	target string
+	// optional says that the job runs without it if need be, and inMemory that it is the task's own and ends with the task.
+	optional, inMemory bool
 }
 
-func (d imageDriver) bindMounts(b *bundle) error {
-	for _, m := range d.Container.Own {
-		_ = d.bind(b, m, []string{"/"}) // a job that could not reach it on the node runs without it too
+// copyMounts returns all that the container is to be given, in the order in which it is to be attached.
+func (d imageDriver) copyMounts() ([]tree, error) {
+	shm, err := copyRootsTree(shmDir, shmDir)
+	if err != nil {
+		return nil, err
 	}
-	for _, m := range d.Container.Mounts {
-		if err := d.bind(b, m, d.Container.Mountable); err != nil {
-			return fmt.Errorf("mount %s: %w", m.Source, err)
+	shm.inMemory = d.OwnShm
+	trees := []tree{shm}
+	for _, m := range d.Container.Own {
+		if own, err := d.copyMount(m, []string{"/"}); err == nil { // a job that could not reach it on the node runs without it too
+			own.optional = true
+			trees = append(trees, own)
 		}
 	}
-	return nil
+	for _, m := range d.Container.Mounts {
+		asked, err := d.copyMount(m, d.Container.Mountable)
+		if err != nil {
+			return nil, fmt.Errorf("mount %s: %w", m.Source, err)
+		}
+		trees = append(trees, asked)
+	}
+	return trees, nil
 }
 
-// bind adds a mount to the bundle. It leaves out other file systems that are mounted inside the source.
-func (d imageDriver) bind(b *bundle, m site.Mount, mountable []string) error {
+func (d imageDriver) copyMount(m site.Mount, mountable []string) (tree, error) {
 	source, err := d.openAsJob(m.Source)
 	if err != nil {
-		return fmt.Errorf("user %s cannot reach it: %w", d.AccountName, err)
+		return tree{}, fmt.Errorf("user %s cannot reach it: %w", d.AccountName, err)
 	}
 	defer source.Close()
 	if err := checkMountable(source, mountable); err != nil {
-		return err
+		return tree{}, err
 	}
-	info, err := source.Stat()
+	copied, err := copyTree(source, m.Target)
 	if err != nil {
-		return err
+		return tree{}, err
 	}
-	var disk unix.Statfs_t
-	if err := unix.Fstatfs(int(source.Fd()), &disk); err != nil {
-		return err
+	attributes := unix.MountAttr{Attr_set: unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV}
+	if m.ReadOnly {
+		// What the node mounts later would come with the node's own attributes, and so be writable.
+		attributes.Attr_set |= unix.MOUNT_ATTR_RDONLY
+		attributes.Propagation = unix.MS_PRIVATE
 	}
-	m.ReadOnly = m.ReadOnly || disk.Flags&unix.ST_RDONLY != 0
-	staged := b.path(fmt.Sprint("mount-", len(b.mounts)))
-	if info.IsDir() {
-		err = os.Mkdir(staged, 0o700)
-	} else {
-		err = os.WriteFile(staged, nil, 0o600)
+	if err := unix.MountSetattr(int(copied.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_RECURSIVE, &attributes); err != nil {
+		return tree{}, fmt.Errorf("restrict it, which needs Linux 5.12: %w", err)
 	}
+	return copied, nil
+}
+
+// copyRootsTree is for a path that no job or image has a say in.
+func copyRootsTree(name, target string) (tree, error) {
+	source, err := os.OpenFile(name, unix.O_PATH, 0)
 	if err != nil {
-		return err
+		return tree{}, err
 	}
-	if err := unix.Mount(linkTo(source), staged, "", unix.MS_BIND, ""); err != nil {
-		return err
+	defer source.Close()
+	return copyTree(source, target)
+}
+
+func copyTree(source *os.File, target string) (tree, error) {
+	descriptor, err := unix.OpenTree(int(source.Fd()), "", unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_EMPTY_PATH|unix.AT_RECURSIVE)
+	if err != nil {
+		return tree{}, fmt.Errorf("copy the mounts of %s, which needs Linux 5.12: %w", source.Name(), err)
 	}
-	locked := unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY | unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV}
-	if err := setMountAttributes(staged, 0, locked); err != nil {
-		return err
-	}
-	b.mounts = append(b.mounts, boundMount{Mount: m, staged: staged, source: info})
-	return nil
+	return tree{File: os.NewFile(uintptr(descriptor), source.Name()), target: target}, nil
 }
 
 func (d imageDriver) openAsJob(name string) (file *os.File, err error) {
@@ -109,29 +125,6 @@ func checkMountable(source *os.File, mountable []string) error {
 	}
 	if !slices.ContainsFunc(mountable, holds) {
 		return fmt.Errorf("%s is outside images.mounts in the node's agent.yaml, which has [%s]", where, strings.Join(mountable, ", "))
-	}
-	return nil
-}
-
-// letWrite is called inside the container.
-func (m boundMount) letWrite() error {
-	if m.ReadOnly {
-		return nil
-	}
-	target, err := os.OpenFile(m.Target, unix.O_PATH, 0)
-	if err != nil {
-		return err
-	}
-	defer target.Close()
-	if found, err := target.Stat(); err != nil || !os.SameFile(found, m.source) {
-		return errors.New("another mount covers it")
-	}
-	return unix.MountSetattr(int(target.Fd()), "", unix.AT_EMPTY_PATH, &unix.MountAttr{Attr_clr: unix.MOUNT_ATTR_RDONLY})
-}
-
-func setMountAttributes(name string, flags uint, attributes unix.MountAttr) error {
-	if err := unix.MountSetattr(unix.AT_FDCWD, name, flags, &attributes); err != nil {
-		return fmt.Errorf("make %s read-only, which needs Linux 5.12: %w", name, err)
 	}
 	return nil
 }

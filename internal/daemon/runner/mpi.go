@@ -23,8 +23,6 @@ const (
 	hostFileVariable = "SPLAY_HOSTFILE"
 	// hydraSuffix makes the name of Hydra's host file from that of the other.
 	hydraSuffix = ".hydra"
-	// imageProgram is where an MPI job's image has the node's own splay.
-	imageProgram = "/run/splay-program/splay"
 )
 
 // PeersAddress returns the address of the socket of [site.PeersVariable]. It lies beside the hook's, whose directory an image shows too.
@@ -89,8 +87,10 @@ func (l *launch) useMPI(task wire.Task, spec Spec, agent string) error {
 		return err
 	}
 	if l.Container != nil {
-		l.Container.Own = append(l.Container.Own, site.Mount{Source: program, Target: imageProgram, ReadOnly: true})
-		program = imageProgram
+		program, err = l.Container.addProgram(program)
+		if err != nil {
+			return err
+		}
 	}
 	l.Env[site.PeersVariable] = PeersAddress(l.Env["SPLAY_HOOK"])
 	hydraHosts := ""

@@ -85,11 +85,11 @@ func newSessions(l *launch, log *tally) *sessions {
 func (s *sessions) open(command func() int, ready *os.File) {
 	s.serving.Go(func() {
 		pid := command()
-		if s.Container != nil { // runc has made further namespaces
-			s.keepNamespaces(pid)
-		}
 		for !entered(ready) && wait.For(s.exited, lookEvery) {
 			continue
+		}
+		if s.Container != nil { // the child has moved to the namespace that runc made
+			s.keepNamespaces(pid)
 		}
 		listener := s.listener
 		if listener == nil {

@@ -6,9 +6,7 @@ import (
 	"maps"
 	"os"
 	"runtime"
-	"strings"
 
-	"github.com/opencontainers/runtime-spec/specs-go"
 	"golang.org/x/sys/unix"
 
 	"splay/internal/base/session"
@@ -98,7 +96,7 @@ func (l *launch) joinTask() error {
 		return err
 	}
 	if l.Container != nil {
-		if err := errors.Join(imageDriver{l}.addDeviceVariables(), renouncePrivileges()); err != nil {
+		if err := errors.Join(imageDriver{l}.adaptLaunch(), renouncePrivileges()); err != nil {
 			return err
 		}
 	}
@@ -110,20 +108,7 @@ func (l *launch) joinTask() error {
 	return nil
 }
 
-// addDeviceVariables adds those that the CDI files gave the task's own command.
-func (d imageDriver) addDeviceVariables() error {
-	spec := &specs.Spec{Process: &specs.Process{Env: d.environ()}, Linux: &specs.Linux{}}
-	if err := d.addDevices(spec); err != nil {
-		return err
-	}
-	for _, pair := range spec.Process.Env {
-		name, value, _ := strings.Cut(pair, "=")
-		d.Env[name] = value
-	}
-	return nil
-}
-
-// renouncePrivileges does for this thread what runc does for a container's process: no program that it runs can gain a right.
+// renouncePrivileges sees that no program which this thread runs can gain a right.
 func renouncePrivileges() error {
 	for capability := uintptr(0); unix.Prctl(unix.PR_CAPBSET_DROP, capability, 0, 0, 0) == nil; capability++ {
 		continue // until it has passed the kernel's last

@@ -17,12 +17,7 @@ import (
 
 // forward connects a session to a port of the task, until both sides have no more to send.
 func (s *sessions) forward(conn *session.Conn, port uint16) error {
-	host := ownListener(port)
-	if host == nil {
-		return fmt.Errorf("no process of the task listens on port %d", port)
-	}
-	dialer := net.Dialer{Timeout: 10 * time.Second}
-	link, err := dialer.DialContext(s.exited, "tcp", net.JoinHostPort(host.String(), strconv.Itoa(int(port))))
+	link, err := dialOwnListener(s.exited, port)
 	if err != nil {
 		return err
 	}
@@ -57,9 +52,22 @@ func (s *sessions) forward(conn *session.Conn, port uint16) error {
 	return nil
 }
 
-// ownListener returns the address at which one of the task's processes listens on a port, or nil. The node's network is
-// shared, and the supervisor connects as root, so it must not reach another job's port or the node's own services.
-func ownListener(port uint16) net.IP {
+// dialOwnListener connects to a port on which one of the task's processes listens.
+func dialOwnListener(ctx context.Context, port uint16) (link net.Conn, err error) {
+	err = fmt.Errorf("no process of the task listens on port %d", port)
+	dialer := net.Dialer{Timeout: 10 * time.Second}
+	for _, host := range ownListener(port) {
+		link, err = dialer.DialContext(ctx, "tcp", net.JoinHostPort(host.String(), strconv.Itoa(int(port))))
+		if err == nil {
+			break
+		}
+	}
+	return link, err
+}
+
+// ownListener returns the addresses at which one of the task's processes may be listening on a port. The node's network
+// is shared, and the supervisor connects as root, so it must not reach another job's port or the node's own services.
+func ownListener(port uint16) (hosts []net.IP) {
 	const listening = 0x0A
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
@@ -69,19 +77,31 @@ func ownListener(port uint16) net.IP {
 	four, _ := proc.NetTCP() //nolint:staticcheck // netlink would be quicker, and takes another library
 	six, _ := proc.NetTCP6() //nolint:staticcheck // likewise
 	own := socketsOf(descendants(os.Getpid()))
+	othersListen := false
+	var addresses []net.IP
 	for _, socket := range slices.Concat(four, six) {
-		if socket.St != listening || socket.LocalPort != uint64(port) || !own[fmt.Sprintf("socket:[%d]", socket.Inode)] {
-			continue
-		}
 		switch {
-		case socket.LocalAddr.Equal(net.IPv4zero):
-			return net.IPv4(127, 0, 0, 1)
-		case socket.LocalAddr.IsUnspecified():
-			return net.IPv6loopback
+		case socket.St != listening || socket.LocalPort != uint64(port):
+		case own[fmt.Sprintf("socket:[%d]", socket.Inode)]:
+			addresses = append(addresses, socket.LocalAddr)
+		default:
+			othersListen = true
 		}
-		return socket.LocalAddr
 	}
-	return nil
+	loopback := net.IPv4(127, 0, 0, 1)
+	for _, address := range addresses {
+		switch {
+		case address.Equal(net.IPv4zero):
+			hosts = append(hosts, loopback)
+		case !address.IsUnspecified():
+			hosts = append(hosts, address)
+		case othersListen:
+			hosts = append(hosts, net.IPv6loopback)
+		default: // A socket on :: usually takes IPv4 too, and a node that has IPv6 turned off lacks ::1.
+			hosts = append(hosts, net.IPv6loopback, loopback)
+		}
+	}
+	return hosts
 }
 
 // socketsOf returns the names of all that some processes have open.
