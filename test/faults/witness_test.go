@@ -16,10 +16,12 @@ import (
 )
 
 const (
-	// deadNodeTime is how soon after a node's death its job's attempt must be over. The next may begin at once, and has until 15 s.
-	deadNodeTime = 13500 * ms
-	// stillCalling is how much longer that takes for a node that its witnesses hear.
+	// deadNodeTime is how soon after a node's death its job's attempt must be over: its task's term, and then its span.
+	deadNodeTime = 15500 * ms
+	// stillCalling is how much longer a node that its witnesses hear is waited for.
 	stillCalling = time.Minute
+	// dismissedAfter is the silence after which that wait begins. Such a node's last term begins only at its end.
+	dismissedAfter = 6 * time.Second
 	// calmTime is how long every task may take to be ended or renewed once all is well again.
 	calmTime = 15 * time.Second
 )
@@ -317,7 +319,7 @@ func (d *deadNodes) kill(job *state.Job) {
 		d.lasts(time.Hour, d.Isolate(false, dead...))
 	default:
 		d.strandFromServers(time.Hour, dead...)
-		within += stillCalling
+		within += dismissedAfter + stillCalling
 	}
 	mostAreLeft := func(panel state.Panel) bool {
 		left := slices.DeleteFunc(slices.Clone(panel), func(id site.NodeID) bool { return slices.Contains(dead, d.nodes[id-1]) })

@@ -65,7 +65,7 @@
 //   - stops: an attempt ends for no cause that the documents name. An outage of the controllers is none.
 //   - notices: a SIGTERM comes with no file of notice, or one that was foreseen comes with no warning or a late one.
 //   - restarts: after a crash a sound rank moves, or another job gets its node.
-//   - recovery: a gang with a spare does not start again while a node stays silent for 24 s or more.
+//   - recovery: a gang with a spare does not start again while a node stays silent for 32 s or more.
 //   - in force: the grants pass a cap that a fresh read says is in force.
 //   - standing: a node still has a lease once the site is calm.
 //   - grid, curtailed: the true draw passes the grid's limit, or a curtailment.

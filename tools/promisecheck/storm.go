@@ -45,7 +45,7 @@ type blow struct {
 }
 
 // recoverySilence is long enough for a job to restart away from a silent node, even under a new leader.
-const recoverySilence = 24 * time.Second
+const recoverySilence = 32 * time.Second
 
 var blows = []blow{
 	{"kill all controllers", false, func(s *storm) {

@@ -20,12 +20,12 @@ import (
 //
 //	0 s    a node dies under a gang of 42
 //	5 s    the gang is stopping; its 41 other nodes are held as their tasks end; the job on its spare is preempted
-//	12 s   the dead node's task is known to be over, and the gang starts on the 41 and the spare
+//	15 s   the dead node's task is known to be over, and the gang starts on the 41 and the spare
 //
 // A job whose hold ends without a start joins the queue in its old place.
 
 const (
-	// holdFor is how long after its grace period a job may hold its room. It outlasts a node's reboot.
+	// holdFor is how long after its grace period, and its span of silence, a job may hold its room. It outlasts a node's reboot.
 	holdFor = 10 * time.Minute
 	// A job holds nothing once more than maxStumbles attempts in a row have ended quickly, or if it must back off for over longestHeldBackoff.
 	maxStumbles        = 4
@@ -67,7 +67,7 @@ func (a *Admitter) holdsRoom(now site.Time, job *state.Job) bool {
 		return false
 	}
 	stopped, stumbles := job.Stumbles()
-	if now.Sub(stopped).Abs() > job.GracePeriod()+holdFor || stumbles > maxStumbles || backoffOf(job) > longestHeldBackoff {
+	if now.Sub(stopped).Abs() > job.GracePeriod()+job.SilenceSpan()+holdFor || stumbles > maxStumbles || backoffOf(job) > longestHeldBackoff {
 		return false
 	}
 	// A job of one node has nothing to keep if that node may be at fault.

@@ -117,16 +117,22 @@ func (l *leader) missed(job *state.Job, rank uint32, node site.NodeID) bool {
 	return h.Misses(asked, node)
 }
 
-// timedOut dismisses any witnesses of a rank whose task has been given up, and reports whether the task is surely over.
-// No read has renewed it since the given time.
-func (l *leader) timedOut(job *state.Job, rank uint32, node site.NodeID, since mono.Time) bool {
-	if asked, known := job.PanelsAskedBy(rank); len(asked) == 0 {
-		return known && l.now.Sub(since) >= vouch.Wait(job.Term())
+// lastRenewal dismisses any witnesses of a rank whose task has been given up. It returns a time after which the task's
+// deadline has not been put off and cannot be, or mono.Never while that is not known. No read has renewed it since read.
+func (l *leader) lastRenewal(job *state.Job, rank uint32, node site.NodeID, read mono.Time) mono.Time {
+	asked, known := job.PanelsAskedBy(rank)
+	if !known {
+		return mono.Never
 	}
-	h, asked := l.hearingOf(job, rank)
+	if len(asked) == 0 {
+		// The agents of a lab make no reads, and must not restart sooner for that than a site's do.
+		return max(read, l.now.Add(-l.silence.whole(node, l.now)))
+	}
+	h, _ := l.hearingOf(job, rank)
 	h.givenUp = append(h.givenUp, node)
 	l.panels.hearings[h.id] = h
-	return h.Over(asked, node, since)
+	renewed, _ := h.Over(asked, node, read)
+	return renewed
 }
 
 // unanswered reports whether the orders about a rank have long been failing to reach its witnesses.

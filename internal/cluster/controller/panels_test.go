@@ -64,6 +64,15 @@ func TestAJobWithSparesWaitsUntilItsWitnessesHaveRefusedForATerm(t *testing.T) {
 	if !holds() {
 		t.Fatal("its task was ended though the witnesses had restarted")
 	}
+	// The term has been proved by then, and no restart takes that back.
+	c.summon(2*time.Second, witnesses, 0)
+	for id := range witnesses {
+		witnesses[id] = vouch.NewWitness(c.now, uint64(c.now))
+	}
+	c.summon(vouch.Clearance(5*time.Second, 10*time.Second)-vouch.Wait(5*time.Second)-2*time.Second, witnesses, 0)
+	if !holds() {
+		t.Fatal("its task was ended within a span of its deadline")
+	}
 	c.summon(2*time.Second, witnesses, 0)
 	if holds() {
 		t.Error("its task was not ended")

@@ -74,7 +74,7 @@ func TestAJobThatAsksIsQueuedAgainOnceItsTaskHasTimedOut(t *testing.T) {
 			c.leader().Controller = nil
 		}
 		again := time.Second + c.await(id, state.Running)
-		if stopped < 30*time.Second || again < 32*time.Second || stopped+again > 66*time.Second {
+		if stopped < 30*time.Second || again < 90*time.Second || stopped+again > 126*time.Second {
 			t.Errorf("it was stopped after %v, and ran again %v later", stopped, again)
 		}
 	}
@@ -92,14 +92,16 @@ func (c *cluster) readUntilStopped(id site.JobID, nodes ...site.NodeID) time.Dur
 	return c.now.Sub(began)
 }
 
-func TestAJobWhoseNodeHasDiedRunsAgainAsItsSpanEnds(t *testing.T) {
+// The node may only be cut off, and may freeze just before its task's deadline, which is half a span into the silence.
+func TestAJobWhoseNodeHasDiedRunsAgainASpanAfterItsDeadline(t *testing.T) {
 	const span, overdue = 10 * time.Second, 2300 * time.Millisecond
 	c := newCluster(t, 1, testSite(4))
+	c.run(overdue) // so that the death follows the election
 	id, node := gangLosesANode(c, state.Spec{RequeueAfter: span})
 	c.leader().News(c.now, allocator.News{Silent: []site.NodeID{node}, Overdue: []time.Duration{overdue}})
 	stopped := c.readUntilStopped(id, c.leader().State().Job(id).Placement[0].Node)
 	c.endAll(wire.TaskStopped)
-	if took := overdue + stopped + c.await(id, state.Running); took < span || took > span+300*time.Millisecond {
+	if took := overdue + stopped + c.await(id, state.Running); took < span/2+span || took > vouch.Clearance(span/2, span)+300*time.Millisecond {
 		t.Errorf("it ran again %v after its node was due", took)
 	}
 }

@@ -8,14 +8,15 @@
 //   - most of its witnesses, which are a panel of three or five nodes;
 //   - a controller, by a linearizable read which shows that the task has not been given up.
 //
-// It asks the witnesses first. So the controllers carry no steady traffic, and their outage stops no task. It asks a
+// It asks the witnesses first, and in every round. So the controllers carry no steady traffic, and their outage stops no task. It asks a
 // controller only when the witnesses fail it, so the loss of witnesses stops no task either.
 //
 // The leader ends a silent node's task in three steps:
 //
 //  1. Raft commits that the task is given up, after which no read renews it.
 //  2. The leader dismisses the task's panel. A dismissed witness vouches for none of the panel's tasks.
-//  3. Once most of the panel have refused throughout one same term after its last read, Raft commits that the task is lost.
+//  3. Once most of the panel have refused throughout one same term after its last read, the task's deadline has passed.
+//     A [Clearance] after the start of that term, which outlasts a freeze of the job's span, Raft commits that the task is lost.
 //
 // A witness that the node does not call gives it no yes, so that time counts as part of the refusal that follows it.
 // Every read passes the leader, which therefore knows of the node's last. A dead node's term thus runs from its death.

@@ -26,6 +26,14 @@ const (
 // Wait returns how long after its last renewal a task is surely over, on another machine's clock.
 func Wait(term time.Duration) time.Duration { return term + term/100 + killTime }
 
+// Clearance returns how long after a task's last renewal its job may start again, on another machine's clock.
+//
+// A machine that is frozen kills nothing. It may freeze just before the task's deadline, and may stay so for up to the
+// job's span. So the span counts from the deadline, and not from the silence, which may have begun a term sooner.
+func Clearance(term, span time.Duration) time.Duration {
+	return max(Wait(term), term+span+(term+span)/100)
+}
+
 // Hearing is one leader's evidence from a panel: which silent nodes it misses, and that it has stopped vouching.
 // During a [state.Handover] it hears the former panel too, and a task is judged by all the panels that it may be asking.
 type Hearing struct {
@@ -142,15 +150,17 @@ func (h *Hearing) Misses(panels []state.Panel, suspect site.NodeID) bool {
 
 // Over reports whether a node's task is surely over, if it asks no other panels and no read has renewed it since some time.
 // All of them must refuse through the same term, since the task may go from one to the other at any time.
-func (h *Hearing) Over(panels []state.Panel, node site.NodeID, since mono.Time) bool {
+// It also returns the start of the earliest such term, after which nothing has put the task's deadline off.
+func (h *Hearing) Over(panels []state.Panel, node site.NodeID, since mono.Time) (renewed mono.Time, over bool) {
+	renewed = mono.Never
 	// If some span has its quorums, then so does one that begins with a refusal, or with the last read.
 	for _, first := range h.witnesses {
 		from := max(first.began(node), since)
 		until := from.Add(Wait(h.term))
 		refused := func(s testimony) bool { return s.began(node) <= from && until <= s.until }
 		if len(panels) > 0 && h.mostOfEach(panels, refused) {
-			return true
+			renewed = min(renewed, from)
 		}
 	}
-	return false
+	return renewed, renewed != mono.Never
 }

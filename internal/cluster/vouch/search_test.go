@@ -39,6 +39,9 @@ type legs struct{ out, back time.Duration }
 
 // world is one task whose node has been given up, its panel, and the leaders that follow one another.
 type world struct {
+	// sinceRenewal is how long ago the leader takes the last renewal to be, as it finds the task over.
+	sinceRenewal time.Duration
+
 	random *rand.Rand
 	now    time.Duration
 	due    map[time.Duration][]func()
@@ -216,7 +219,8 @@ func (s *world) run() (ended bool) {
 		delete(s.due, s.now)
 		s.ask()
 		s.dismiss()
-		if s.hearing.Over(s.panels, asker, s.givenUp) {
+		if renewed, over := s.hearing.Over(s.panels, asker, s.givenUp); over {
+			s.sinceRenewal = s.leaderClock.read(s.now).Sub(renewed)
 			return true
 		}
 	}
@@ -243,10 +247,14 @@ func TestATermInWhichANodeCalledNobodyNeedsNoMoreRefusing(t *testing.T) {
 		h.Answered(now, id, now, w.Obey(now, h.Order(now)))
 	}
 	panels := []state.Panel{{0, 1, 2}}
-	if !h.Over(panels, 7, began) {
+	over := func(node site.NodeID, since mono.Time) bool {
+		_, over := h.Over(panels, node, since)
+		return over
+	}
+	if !over(7, began) {
 		t.Error("the task of a node that has called nobody is not over")
 	}
-	if h.Over(panels, 8, began) || h.Over(panels, 7, began.Add(step)) {
+	if over(8, began) || over(7, began.Add(step)) {
 		t.Error("a task is over within a term of its last call or read")
 	}
 }
@@ -263,6 +271,11 @@ func search(t *testing.T, prepare func(*world)) {
 		ended++
 		if left := s.deadline.Sub(s.nodeClock.read(s.now - killTime)); left > 0 {
 			t.Fatalf("seed %d: at %v the task's processes may have %v left", seed, s.now, left)
+		}
+		const span = 2 * term
+		cleared := s.now + Clearance(term, span) - s.sinceRenewal
+		if short := s.deadline.Sub(s.nodeClock.read(cleared - span)); short > 0 {
+			t.Fatalf("seed %d: a freeze of %v would outlast the clearance", seed, span-short)
 		}
 		if s.deadline > s.nodeClock.read(3*term) {
 			outlived++
@@ -337,7 +350,7 @@ func TestAnAnswerThatComesLateShowsNoLongerRefusal(t *testing.T) {
 		h.Answered(began, witness, began, Answer{Refusal: 7})
 		h.Answered(began.Add(time.Minute), witness, began.Add(time.Second), Answer{Refusal: 7})
 	}
-	if h.Over([]state.Panel{{0, 1, 2}}, asker, began) {
+	if _, over := h.Over([]state.Panel{{0, 1, 2}}, asker, began); over {
 		t.Error("refusals that are known to have lasted a second have ended the task")
 	}
 }

@@ -41,7 +41,7 @@ func TestAnOverloadedServerDelaysNoRestartOnAnotherFeeder(t *testing.T) {
 	if !slices.ContainsFunc(w.Controller(w.Leader()).State().Book().Feeders, serves) {
 		t.Fatal("the overloaded server lost its feeder, so its overload did not last")
 	}
-	if took == 0 || took > 15 {
+	if took == 0 || took > 16 {
 		t.Errorf("the restart took %v s, where 0 is never", took)
 	}
 }
