@@ -98,9 +98,6 @@ func drawHangTrial(seed int64) *hangTrial {
 	has := func(do string) bool {
 		return slices.ContainsFunc(faults, func(fault object) bool { return fault["do"] == do })
 	}
-	if has("bad_sensor") && !rough { // With no noise at all, a frozen reading is just what a hung job gives.
-		accelerator["sensor_noise"] = 0.02
-	}
 	if has("stall") {
 		// A job that draws as much when it waits as when it works shows no stall, and leaves the others' to look like their own.
 		for _, job := range bystanders {

@@ -105,9 +105,9 @@ func (p pulse) hung() time.Duration {
 }
 
 // judgeHangs puts hangs on record, and ends those of the jobs that have asked for that.
-func (l *leader) judgeHangs() {
+func (l *leader) judgeHangs(stuck map[site.JobID]bool) {
 	usualRest := func(id site.JobID) time.Duration { return l.pulses[id].longestRest }
-	if verdict := l.hangs.Judge(l.now, l.state, usualRest); verdict != nil {
+	if verdict := l.hangs.Judge(l.now, l.state, usualRest, stuck); verdict != nil {
 		l.post(&state.Command{JudgeHangs: verdict})
 	}
 }
@@ -117,6 +117,9 @@ func (l *leader) judgeHangs() {
 func (l *leader) whyHung(job *state.Job, report *wire.Report) string {
 	if job.Hung != (state.Hung{}) {
 		return l.state.DescribeHang(job, l.Time(l.now).Sub(job.Hung.Since))
+	}
+	if took := l.hangs.SlowSetUp(job.ID); took > 0 {
+		return fmt.Sprintf("possibly hung: it has been setting up for %v, where an earlier attempt took %v", took.Round(time.Second), job.LongestSetUp.Round(time.Second))
 	}
 	if quiet := l.pulses[job.ID].hung(); quiet > 0 {
 		return fmt.Sprintf("possibly hung: its rhythm stopped %v ago, and it draws only %v an accelerator", quiet.Round(time.Second), report.Draw)
@@ -158,7 +161,7 @@ func (l *leader) whyBadCard(job *state.Job) string {
 // Stuck counts the jobs that need an operator.
 type Stuck struct {
 	// Silent have a task on a node that has long been silent, Stopping have outstayed
-	// their grace period, and Hung have lost their rhythm at a low draw.
+	// their grace period, and Hung have long drawn little.
 	Silent, Stopping, Hung int
 	// Aside counts the nodes that are set aside.
 	Aside int
@@ -166,22 +169,35 @@ type Stuck struct {
 	Blocked time.Duration
 }
 
-func (l *leader) countStuck(now site.Time) {
-	l.stuck = Stuck{Aside: l.admitter.Aside(), Blocked: l.admitter.Blocked(now)}
-	silent := map[site.JobID]bool{}
-	for _, node := range l.silentWithTasks(stuckAfter) {
+// onSilentNodes returns the jobs that have a task on a node which has been silent for stuckAfter.
+func (l *leader) onSilentNodes() map[site.JobID]bool {
+	jobs := map[site.JobID]bool{}
+	for _, node := range l.silentWithTasks(0) {
+		if l.silentInAll(node.ID) < stuckAfter {
+			continue
+		}
 		for _, task := range node.Assignment.Tasks {
-			silent[task.Job] = true
+			jobs[task.Job] = true
 		}
 	}
-	l.stuck.Silent = len(silent)
+	return jobs
+}
+
+// mayBeHung reports whether a job has drawn little for at least hungAfter, by any of the signs that [leader.whyHung] names.
+func (l *leader) mayBeHung(now site.Time, job *state.Job) bool {
+	longOnRecord := job.Hung != state.Hung{} && now.Sub(job.Hung.Since) >= hungAfter
+	return longOnRecord || l.hangs.SlowSetUp(job.ID) > 0 || l.pulses[job.ID].hung() > 0
+}
+
+func (l *leader) countStuck(now site.Time, silent int) {
+	l.stuck = Stuck{Silent: silent, Aside: l.admitter.Aside(), Blocked: l.admitter.Blocked(now)}
 	for job := range l.state.Jobs(state.Stopping) {
 		if now.Sub(job.Since()) >= job.GracePeriod()+stuckAfter {
 			l.stuck.Stopping++
 		}
 	}
-	for _, p := range l.pulses {
-		if p.hung() > 0 {
+	for job := range l.state.Jobs(state.Running) {
+		if l.mayBeHung(now, job) {
 			l.stuck.Hung++
 		}
 	}
@@ -192,8 +208,9 @@ func (l *leader) watch(now site.Time) {
 	l.freeStuck()
 	l.replaceWitnesses()
 	l.watchFences()
-	l.countStuck(now)
-	l.judgeHangs()
+	silent := l.onSilentNodes()
+	l.judgeHangs(silent)
+	l.countStuck(now, len(silent))
 	if asides, returns := l.admitter.Asides(now); len(asides)+len(returns) > 0 {
 		l.post(&state.Command{Asides: asides[:min(len(asides), maxBatch)], Returns: returns[:min(len(returns), maxBatch)]})
 	}

@@ -30,3 +30,24 @@ func TestJobsThatCannotBeSeenAreNotTakenToWork(t *testing.T) {
 		}), 0)
 	})
 }
+
+func TestAJobThatIsStuckOnADeadNodeHidesNoHang(t *testing.T) {
+	r := newRig(t, 2, span)
+	r.stuck = map[site.JobID]bool{2: true}
+	r.run(time.Minute, func(job site.JobID, _ uint32, _ time.Duration) (wire.Lull, bool) { return wire.Lull{}, job == 1 })
+	r.want(r.run(time.Hour, func(job site.JobID, _ uint32, into time.Duration) (wire.Lull, bool) {
+		return rests(into), job == 1
+	}), span)
+}
+
+// The site may have stalled while the leader heard no node.
+func TestAJobThatWasStuckIsWatchedForAWholeSpan(t *testing.T) {
+	const outage = 5 * time.Minute
+	r := newRig(t, 3, span)
+	r.stuck = map[site.JobID]bool{1: true, 2: true, 3: true}
+	r.run(outage, func(site.JobID, uint32, time.Duration) (wire.Lull, bool) { return wire.Lull{}, false })
+	r.stuck = nil
+	r.want(r.run(time.Hour, func(job site.JobID, rank uint32, into time.Duration) (wire.Lull, bool) {
+		return only(1)(job, rank, outage+into)
+	}), span)
+}

@@ -7,14 +7,16 @@
 // One rank's word is not enough. A gang keeps the pace of its slowest rank, so a rank can draw as little as in an
 // exchange merely because splay has slowed another. The slowed rank then says that its readings cannot tell.
 //
-// Three kinds of lull are no hang, however sure:
+// Four kinds of lull are no hang, however sure:
 //
-//   - One before the attempt's first work, which is its set-up, unless that takes far longer than an earlier attempt's did.
-//     With no earlier attempt, nothing shows that the job's work would be seen at all.
+//   - One before the attempt's first work, which is its set-up. Loading a checkpoint draws what waiting for a dead peer does,
+//     and may take any time. A set-up that takes far longer than an earlier attempt's is only pointed out: see [Watch.SlowSetUp].
+//   - One in which a rank draws enough to be doing lighter work than before.
 //   - One that the job's rhythm explains, or that is hardly longer than a pause from which the job has come back, such as a checkpoint.
 //   - One that most of the site's jobs share, as when their storage stops. Starting them again would mend nothing.
 //
-// A node times its own lulls, so a new leader need not begin the count again.
+// A node times its own lulls, but cannot know what the rest of the site did meanwhile. So a lull counts toward a job's end
+// only for as long as this Watch has followed the site. An election can put that end off by a span, and can bring about none.
 package hang
 
 import (
@@ -32,7 +34,7 @@ import (
 const (
 	// ShownAfter is the length from which a hang goes on record, unless its job is to be ended sooner.
 	ShownAfter = time.Minute
-	// LeastSetUp is the time for which any attempt may set up before it can be taken to hang.
+	// LeastSetUp is the time for which any attempt may set up before it is called slow.
 	LeastSetUp = 5 * time.Minute
 	// longestExcuse bounds what earlier pauses excuse in a job that is never ended. In any other, that is twice its span.
 	longestExcuse = 30 * time.Minute
@@ -40,7 +42,7 @@ const (
 	leastPause = 6 * time.Second
 	// pauseSlack is added to a pause that has been seen, for the time between two reports of it.
 	pauseSlack = 2 * time.Second
-	// A rank's word stands for freshFor. A new leader waits as long, to hear whether the other jobs have stalled too.
+	// A rank's word stands for freshFor.
 	freshFor = 7 * time.Second
 	// A job rests only once most of its ranks have been sure of that for leastSure.
 	leastSure = 2 * time.Second
@@ -54,10 +56,14 @@ const (
 
 // Watch follows the lulls of a site's jobs for one leader's term.
 type Watch struct {
-	began    mono.Time
+	// began is since when it has judged without a break, and judged is when it last did.
+	began, judged mono.Time
+
 	attempts map[site.JobID]*attempt      // of the jobs that have a rank in a lull, or are on record as hung
 	worked   map[site.JobID]mono.Time     // when a rank of a job last said that it works, if that is fresh
 	setUps   map[site.JobID]time.Duration // the longest that ranks have told of since the last judgement
+	stuck    map[site.JobID]mono.Time     // when a running job was last left out of the census
+	slow     map[site.JobID]time.Duration // as of the last judgement: see [Watch.SlowSetUp]
 	// stalled is when most of the site's jobs were last stalled together, or 0. stalling says that they still are.
 	stalled  mono.Time
 	stalling bool
@@ -67,6 +73,8 @@ type Watch struct {
 type attempt struct {
 	number uint32
 	words  map[uint32]word // by rank; a rank that works has none
+	// ended has the ranks that have ended, and since when each is known to have done no work. Their words do not count.
+	ended map[uint32]mono.Time
 	// length is how long all of its ranks were last known to have rested, or 0 if one has worked since.
 	length time.Duration
 	shared bool // that lull has been part of a stall of the site
@@ -82,7 +90,10 @@ type word struct {
 
 // New returns a Watch that has heard nothing.
 func New(now mono.Time) *Watch {
-	return &Watch{began: now, attempts: map[site.JobID]*attempt{}, worked: map[site.JobID]mono.Time{}, setUps: map[site.JobID]time.Duration{}}
+	return &Watch{
+		began: now, judged: now, attempts: map[site.JobID]*attempt{}, worked: map[site.JobID]mono.Time{},
+		setUps: map[site.JobID]time.Duration{}, stuck: map[site.JobID]mono.Time{}, slow: map[site.JobID]time.Duration{},
+	}
 }
 
 // Hear takes a task's meter, which its allocator passed on at some site time.
@@ -99,6 +110,11 @@ func (w *Watch) Hear(now mono.Time, at site.Time, m *wire.Meter) {
 		return
 	}
 	a = w.attempt(m.Job, m.Attempt)
+	if since, ended := a.ended[m.Rank]; ended { // a task's last meter often comes after the news of its end
+		a.ended[m.Rank] = min(since, now.Add(-m.Lull.BeforeEnd))
+		a.worked = a.worked || works
+		return
+	}
 	if works {
 		delete(a.words, m.Rank)
 		a.worked = true
@@ -111,7 +127,7 @@ func (w *Watch) Hear(now mono.Time, at site.Time, m *wire.Meter) {
 func (w *Watch) attempt(job site.JobID, number uint32) *attempt {
 	a := w.attempts[job]
 	if a == nil || a.number != number {
-		a = &attempt{number: number, words: map[uint32]word{}}
+		a = &attempt{number: number, words: map[uint32]word{}, ended: map[uint32]mono.Time{}}
 		w.attempts[job] = a
 	}
 	return a
@@ -125,8 +141,14 @@ type lull struct {
 }
 
 // Judge returns what is to be entered in the state, or nil. usualRest gives the longest rest that a job's rhythm explains.
-func (w *Watch) Judge(now mono.Time, s *state.State, usualRest func(site.JobID) time.Duration) *state.JudgeHangs {
+// stuck has the jobs with a node that has long been silent. That explains why they are not heard, so they are no sign of a stall.
+func (w *Watch) Judge(now mono.Time, s *state.State, usualRest func(site.JobID) time.Duration, stuck map[site.JobID]bool) *state.JudgeHangs {
+	if now.Sub(w.judged) > freshFor { // the leader was frozen
+		w.began = now
+	}
+	w.judged = now
 	w.forgetEnded(now, s)
+	clear(w.slow)
 	var verdict state.JudgeHangs
 	var lulls []lull
 	var jobs census
@@ -138,24 +160,32 @@ func (w *Watch) Judge(now mono.Time, s *state.State, usualRest func(site.JobID) 
 		if took := w.setUps[job.ID]; took > job.LongestSetUp+job.LongestSetUp/4 && len(verdict.SetUps) < mostJudged {
 			verdict.SetUps = append(verdict.SetUps, state.SetUp{Job: job.ID, Took: took})
 		}
+		count := func(doing activity, longerThanUsual bool) {
+			doing = w.unlessSilent(now, job, doing)
+			if doing == unknown && stuck[job.ID] {
+				w.stuck[job.ID] = now
+			} else if !onRecord { // old hangs must not add up to a stall of the site
+				jobs.count(job, doing, longerThanUsual)
+			}
+		}
 		if w.attempts[job.ID] == nil && !onRecord {
-			jobs.count(job, w.unlessSilent(now, job, working), false)
+			count(working, false)
 			continue
 		}
 		a := w.attempt(job.ID, job.AttemptNumber)
+		a.noteEnds(now, s, job)
 		if resumed, news := a.takeWork(job); news && len(verdict.Resumed) < mostJudged {
 			verdict.Resumed = append(verdict.Resumed, resumed)
 		}
 		length, doing := a.rested(now, job)
 		if doing == resting {
 			a.length = length
+			lulls = append(lulls, lull{job, a, a.clearFor(now)})
 		}
-		if length > 0 {
-			lulls = append(lulls, lull{job, a, length})
+		if doing == settingUp && length > 0 {
+			w.slow[job.ID] = length
 		}
-		if !onRecord { // old hangs must not add up to a stall of the site
-			jobs.count(job, w.unlessSilent(now, job, doing), doing == resting && length > usualRest(job.ID))
-		}
+		count(doing, doing == resting && length > usualRest(job.ID))
 	}
 	clear(w.setUps)
 	// A stall lasts while most jobs rest, even if ballast has begun the count of some of them again.
@@ -164,11 +194,14 @@ func (w *Watch) Judge(now mono.Time, s *state.State, usualRest func(site.JobID) 
 		w.stalled = now
 	}
 	// While most jobs rest, it is too soon to tell whether they have stalled.
-	waits := jobs.most(jobs.resting) || now.Sub(w.began) < freshFor
+	waits := jobs.most(jobs.resting)
 	for _, l := range lulls {
 		if w.stalled != 0 && now.Sub(w.stalled) < l.length {
 			l.attempt.shared = true
 			l.length = now.Sub(w.stalled)
+		}
+		if l.job.StallAfter > 0 {
+			l.length = min(l.length, now.Sub(max(w.began, w.stuck[l.job.ID])))
 		}
 		if !waits && l.due(usualRest(l.job.ID)) && len(verdict.Hung) < mostJudged {
 			verdict.Hung = append(verdict.Hung, state.Hang{Job: l.job.ID, Attempt: l.attempt.number, For: l.length, First: l.first()})
@@ -179,6 +212,9 @@ func (w *Watch) Judge(now mono.Time, s *state.State, usualRest func(site.JobID) 
 	}
 	return &verdict
 }
+
+// SlowSetUp returns how long a job's attempt has been setting up, if that is far longer than an earlier one took, and otherwise 0.
+func (w *Watch) SlowSetUp(job site.JobID) time.Duration { return w.slow[job] }
 
 // unlessSilent takes a job to work only on a fresh word. Ranks that are not heard report no lull either.
 // A new leader first waits for that word, or each election would pass for a stall of the site.
@@ -191,6 +227,10 @@ func (w *Watch) unlessSilent(now mono.Time, job *state.Job, doing activity) acti
 
 func (w *Watch) forgetEnded(now mono.Time, s *state.State) {
 	maps.DeleteFunc(w.worked, func(_ site.JobID, at mono.Time) bool { return now.Sub(at) > freshFor })
+	maps.DeleteFunc(w.stuck, func(id site.JobID, _ mono.Time) bool {
+		job := s.Job(id)
+		return job == nil || job.State != state.Running
+	})
 	for id, a := range w.attempts {
 		job := s.Job(id)
 		over := job == nil || job.State != state.Running || job.AttemptNumber != a.number
@@ -198,6 +238,37 @@ func (w *Watch) forgetEnded(now mono.Time, s *state.State) {
 			delete(w.attempts, id)
 		}
 	}
+}
+
+// noteEnds sets aside the words of the ranks that have ended since it last looked.
+// One that did not say for how long it had rested may have worked until now.
+func (a *attempt) noteEnds(now mono.Time, s *state.State, job *state.Job) {
+	if len(a.ended) == len(job.Placement)-job.Tasks {
+		return
+	}
+	for i, piece := range job.Placement {
+		rank, node := uint32(i), s.Node(piece.Node)
+		if _, noted := a.ended[rank]; noted || node != nil && node.Holds(job.ID, a.number) {
+			continue
+		}
+		a.ended[rank] = now
+		if last := a.words[rank]; last.BeforeEnd > 0 {
+			a.ended[rank] = last.heard.Add(-last.BeforeEnd)
+		}
+		delete(a.words, rank)
+	}
+}
+
+// clearFor returns for how long no rank of an attempt that rests can have done lighter work, or worked and then ended.
+func (a *attempt) clearFor(now mono.Time) time.Duration {
+	length := a.length
+	for _, word := range a.words {
+		length = min(length, word.For-word.Unclear)
+	}
+	for _, since := range a.ended {
+		length = min(length, now.Sub(since))
+	}
+	return length
 }
 
 // takeWork ends the attempt's lull if a rank has worked, and reports whether the state has to hear of that.
@@ -209,7 +280,7 @@ func (a *attempt) takeWork(job *state.Job) (state.Resumed, bool) {
 	if !a.shared && a.length >= max(leastPause, job.LongestPause+time.Second) {
 		resumed.Pause = a.length
 	}
-	*a = attempt{number: a.number, words: a.words}
+	*a = attempt{number: a.number, words: a.words, ended: a.ended}
 	return resumed, resumed.Pause > 0 || job.Hung != state.Hung{}
 }
 
@@ -224,7 +295,7 @@ const (
 )
 
 // rested returns what a job's attempt does. If it is resting, it also returns for how long all of its ranks have.
-// If it is setting up, it returns for how long they have surely done so beyond what is excused.
+// If it is setting up, it returns for how long, once that is far longer than before.
 func (a *attempt) rested(now mono.Time, job *state.Job) (time.Duration, activity) {
 	if len(a.words) < job.Tasks {
 		return 0, working
@@ -253,7 +324,10 @@ func (a *attempt) rested(now mono.Time, job *state.Job) (time.Duration, activity
 		return 0, settingUp
 	case len(worked.all) == 0:
 		excused := max(setUpsExcused*job.LongestSetUp, LeastSetUp)
-		return max(min(length-excused, idle.ofMost()), 0), settingUp
+		if length < excused || idle.ofMost() < leastSure {
+			return 0, settingUp
+		}
+		return length, settingUp
 	case worked.ofMost() < leastSure:
 		return 0, unknown
 	}

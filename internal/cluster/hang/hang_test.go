@@ -1,6 +1,7 @@
 package hang
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -23,6 +24,7 @@ type rig struct {
 	watch *Watch
 	now   mono.Time
 	jobs  int
+	stuck map[site.JobID]bool
 }
 
 func newRig(t *testing.T, jobs int, stallAfter time.Duration) *rig {
@@ -79,7 +81,7 @@ func (r *rig) run(length time.Duration, word says) (hungAfter time.Duration) {
 				r.watch.Hear(r.now, site.Time(r.now), &m)
 			}
 		}
-		if verdict := r.watch.Judge(r.now, r.state, func(site.JobID) time.Duration { return 8 * time.Second }); verdict != nil {
+		if verdict := r.watch.Judge(r.now, r.state, func(site.JobID) time.Duration { return 8 * time.Second }, r.stuck); verdict != nil {
 			r.apply(state.Command{JudgeHangs: verdict})
 		}
 		if hungAfter == 0 && r.state.Job(1).Hung != (state.Hung{}) {
@@ -183,31 +185,46 @@ func TestAJobThatOutstaysTheSitesStallHasItsWholeSpan(t *testing.T) {
 	}), span)
 }
 
-func TestANewLeaderDoesNotBeginTheCountAgain(t *testing.T) {
+// The lull's first 20 s may have been part of a stall of the site.
+func TestANewLeaderWatchesForAWholeSpan(t *testing.T) {
 	r := newRig(t, 3, span)
 	r.want(r.run(time.Hour, func(job site.JobID, rank uint32, into time.Duration) (wire.Lull, bool) {
 		return only(1)(job, rank, into+20*time.Second)
-	}), 10*time.Second)
+	}), span)
 }
 
-func TestASetUpIsAHangOnlyFarBeyondAnEarlierOne(t *testing.T) {
-	for earlier, excused := range map[time.Duration]time.Duration{0: time.Hour, time.Minute: LeastSetUp, 10 * time.Minute: 30 * time.Minute} {
+func TestALeaderThatWasFrozenWatchesForAWholeSpan(t *testing.T) {
+	r := newRig(t, 3, span)
+	r.run(time.Minute, only(0))
+	r.now = r.now.Add(time.Minute)
+	r.want(r.run(time.Hour, func(job site.JobID, rank uint32, into time.Duration) (wire.Lull, bool) {
+		return only(1)(job, rank, into+time.Minute)
+	}), span+time.Second)
+}
+
+func TestASetUpFarBeyondAnEarlierOneIsPointedOutAndNotEnded(t *testing.T) {
+	for earlier, excused := range map[time.Duration]time.Duration{0: 0, time.Minute: LeastSetUp, 10 * time.Minute: 30 * time.Minute} {
 		r := newRig(t, 1, span)
 		r.watch.Hear(r.now, site.Time(r.now), &wire.Meter{Job: 1, Attempt: 1, SetUp: earlier})
-		began := r.now
-		for r.state.Job(1).State == state.Running && r.now.Sub(began) < time.Hour+span {
-			r.now = r.now.Add(time.Second)
-			idle := wire.Lull{For: r.now.Sub(began), Sure: r.now.Sub(began)}
-			for rank := range uint32(ranks) {
-				r.watch.Hear(r.now, site.Time(r.now), &wire.Meter{Job: 1, Attempt: 1, Rank: rank, Lull: idle})
-			}
-			if verdict := r.watch.Judge(r.now, r.state, func(site.JobID) time.Duration { return 0 }); verdict != nil {
-				r.apply(state.Command{JudgeHangs: verdict})
-			}
-		}
-		ended := r.state.Job(1).State != state.Running
-		if took := r.now.Sub(began); took != excused+span || ended != (earlier > 0) {
-			t.Errorf("after a set-up of %v, the next is %v after %v", earlier, r.state.Job(1).State, took)
+		var slowAfter time.Duration
+		r.want(r.run(time.Hour, func(_ site.JobID, _ uint32, into time.Duration) (wire.Lull, bool) {
+			slowAfter = cmp.Or(slowAfter, r.watch.SlowSetUp(1))
+			return wire.Lull{For: into, Sure: into}, true
+		}), 0)
+		if slowAfter != excused {
+			t.Errorf("after a set-up of %v, the next is called slow after %v (0 is never)", earlier, slowAfter)
 		}
 	}
+}
+
+func TestARankThatMayDoLighterWorkPutsTheVerdictOff(t *testing.T) {
+	const evaluation = 5 * time.Minute
+	r := newRig(t, 3, span)
+	r.want(r.run(time.Hour, func(job site.JobID, rank uint32, into time.Duration) (wire.Lull, bool) {
+		lull, heard := only(1)(job, rank, into)
+		if job == 1 && rank == 0 {
+			lull.Unclear = min(into, evaluation)
+		}
+		return lull, heard
+	}), evaluation+span)
 }

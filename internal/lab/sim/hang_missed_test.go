@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -50,7 +51,7 @@ func TestAHangOnAPlainSiteIsEnded(t *testing.T) {
 func TestAHangDuringSetUpIsEnded(t *testing.T) {
 	t.Parallel()
 	missed := hangIsMissed(t, 100*time.Second, hangOnAPlainSite, 60, `{"at_s": 50, "do": "hang", "group": "hangs"}`)
-	openbug.Expect(t, "a hang during a first set-up is not ended", missed, "the attempt outlasts five times its span: %t", missed)
+	openbug.Expect(t, "a hang during a set-up is not ended", missed, "the attempt outlasts five times its span: %t", missed)
 }
 
 func TestAHangIsEndedAfterAllOfItsAgentsRestart(t *testing.T) {
@@ -61,8 +62,8 @@ func TestAHangIsEndedAfterAllOfItsAgentsRestart(t *testing.T) {
 	}
 }
 
-// The first attempt has shown how long a set-up takes, and that the job's work can be seen.
-func TestAHangDuringALaterSetUpIsEnded(t *testing.T) {
+// The first attempt has shown how long a set-up takes. The second may only be loading its checkpoint.
+func TestALaterSetUpThatTakesFarLongerIsPointedOutAndNotEnded(t *testing.T) {
 	for name, swing := range map[string]string{"plain": ``, "sealed": `, "swing_w": 8000, "swing_seal": "on"`} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -71,10 +72,13 @@ func TestAHangDuringALaterSetUpIsEnded(t *testing.T) {
 				"jobs": [{"name": "hangs", "count": 1, "accelerators": 16, "setup_s": 30, "retries": 2, "stall_after_s": 10},
 					{"name": "works", "count": 2, "accelerators": 4}],
 				"events": [{"at_s": 100, "do": "crash", "group": "hangs"}, {"at_s": 115, "do": "hang", "group": "hangs"}]}`, swing)
-			for at, want := range []uint32{2, 3} {
+			for at, want := range []bool{false, true} {
 				w.RunUntil(crash + hang.LeastSetUp + time.Duration(at)*40*time.Second)
-				if job := w.Controller(w.Leader()).State().Job(w.JobID(0)); job.AttemptNumber != want {
-					t.Fatalf("at %v the job is in attempt %d, not %d", w.Now(), job.AttemptNumber, want)
+				leader := w.Controller(w.Leader())
+				job, why := leader.State().Job(w.JobID(0)), leader.JobNews(w.JobID(0)).Why
+				news, _ := leader.SiteNews()
+				if job.AttemptNumber != 2 || strings.HasPrefix(why, "possibly hung") != want || (news.Stuck.Hung == 1) != want {
+					t.Fatalf("at %v the job is in attempt %d, %d count as hung, and its reason is %q", w.Now(), job.AttemptNumber, news.Stuck.Hung, why)
 				}
 			}
 		})

@@ -45,6 +45,9 @@ const (
 	// A sign of work is plain if it has come in so much of the last moments, or is beyondNoise times what rest explains.
 	// Among a giant's sensors, some reading is always high by chance, and that must not keep its hang from being seen.
 	often, beyondNoise = 0.4, 1.3
+	// A rank that hangs draws little, or just what it does in an exchange. Any other draw may be lighter work, such as an
+	// evaluation, and so may any over busyOfPeak of the range. That counts once it is lightOften of the last leastLull.
+	busyOfPeak, lightOften = 0.5, 0.2
 )
 
 // lull follows whether a task works. Its watts are those of one accelerator.
@@ -52,6 +55,7 @@ type lull struct {
 	// These are the latest readings: of plain work, under a limit that may hide the gang's work, and that showed neither work nor rest.
 	worked, hidden, doubted mono.Time
 	blind                   mono.Time // when it last had no believable reading, or 0
+	unclear                 mono.Time // when it may last have done lighter work
 	// masked is since when ballast may have hidden its work, and showed is when a peek first gave a sign of any. Either may be 0.
 	masked, showed mono.Time
 	first, looked  mono.Time
@@ -77,10 +81,13 @@ type lull struct {
 
 	// These are running means: of its own draw, of that on its busiest accelerator, and of how often it is flagged or shows a sign of work.
 	draw, busiest, flags, signs float64
+	// light is a slower running mean, of how often lighter work would explain its readings.
+	light float64
 	// limit follows a cut at once and a raise slowly, so a flag that comes late is not taken to be of a higher limit.
 	limit    float64
 	reported bool // the last meter had a lull
 	inGang   bool
+	waited   bool // its command had yet to begin at the last reading
 }
 
 // learn takes a model of the task's rhythm.
@@ -95,10 +102,18 @@ func (l *lull) learn(model *rhythm.Model) {
 	}
 }
 
+// partOfRange returns the draw that is some part of the way from idle to peak.
+func partOfRange(part float64, hw *site.Hardware) float64 {
+	return float64(hw.Idle) + part*float64(hw.Peak-hw.Idle)
+}
+
+// exchangeSlack is the part by which a reading in an exchange may differ from the exchange's known draw.
+func exchangeSlack(hw *site.Hardware) float64 { return 0.02 + 2*hw.SensorNoise }
+
 // quietUnder returns the draw up to which the task does no work.
 func (l *lull) quietUnder(hw *site.Hardware) float64 {
 	idle := float64(hw.Idle)
-	quiet := idle + idleOfPeak*float64(hw.Peak-hw.Idle)
+	quiet := partOfRange(idleOfPeak, hw)
 	// Work that has only been seen under a limit that held it back may draw far more, and so may its exchange.
 	onlyHeld := l.heldAt > 0 && l.computing <= sense.Distinct(l.heldAt, hw)
 	if l.work >= leastWork && !onlyHeld {
@@ -109,7 +124,7 @@ func (l *lull) quietUnder(hw *site.Hardware) float64 {
 		quiet = min(quiet, idle+part*(l.computing-idle))
 	}
 	if l.exchange > 0 {
-		quiet = min(l.exchange*(1.02+2*hw.SensorNoise), (1+deepExchange)/2*l.computing)
+		quiet = min(l.exchange*(1+exchangeSlack(hw)), (1+deepExchange)/2*l.computing)
 	}
 	return max(quiet, sense.Distinct(idle, hw))
 }
@@ -149,6 +164,9 @@ func (a *Agent) followLull(now mono.Time, t *task) {
 	l, hw := &t.lull, &a.hw
 	l.inGang = t.Nodes > 1
 	elapsed := l.look(now)
+	if l.awaitsCommand(now, a.waiting != nil && a.waiting(t.Job, t.Attempt)) {
+		return
+	}
 	quiet := l.quietUnder(hw)
 	allowed := allowedUnder(t.limit, hw)
 	if t.onPurpose {
@@ -175,6 +193,7 @@ func (a *Agent) followLull(now mono.Time, t *task) {
 	oneWorksOver := max(sense.Distinct(quiet, hw), (quiet+ceiling)/2)
 	sign := min(l.draw, cards.mean) > quiet || cards.highest > oneWorksOver || flagged && allowed > quiet
 	l.takeSign(now, gain, sign, float64(t.limit-hw.Idle)/float64(hw.Peak-hw.Idle))
+	l.takeLight(now, elapsed, !sign && l.mayBeLighterWork(cards, hw))
 	flagsShow := l.flagsShow(allowed, quiet)
 	shows := min(l.workDraw(), allowed)
 	wouldDraw := shows > max(sense.Distinct(quiet, hw), cards.ballast)
@@ -211,6 +230,36 @@ func (l *lull) look(now mono.Time) time.Duration {
 	l.first = cmp.Or(l.first, now)
 	l.looked = now
 	return elapsed
+}
+
+// awaitsCommand takes and returns whether the task still waits for splay's own pull, prolog or barrier.
+// That time is no part of its set-up, and what a prolog's test draws is not its work.
+func (l *lull) awaitsCommand(now mono.Time, waits bool) bool {
+	if waits {
+		l.doubted = now
+	} else if l.waited {
+		l.first = now
+		l.hidden = now
+	}
+	l.waited = waits
+	return waits
+}
+
+// mayBeLighterWork judges readings that are too low for the task's usual work.
+func (l *lull) mayBeLighterWork(cards cardReadings, hw *site.Hardware) bool {
+	little := partOfRange(idleOfPeak, hw)
+	idles := cards.mean <= little && cards.highest <= beyondNoise*little
+	atExchange := cards.mean >= l.exchange*(1-exchangeSlack(hw)) && cards.highest <= beyondNoise*l.exchange
+	waitsForPeers := atExchange && l.exchange <= partOfRange(busyOfPeak, hw)
+	return !idles && !waitsForPeers
+}
+
+// takeLight takes whether lighter work would explain a reading.
+func (l *lull) takeLight(now mono.Time, elapsed time.Duration, light bool) {
+	l.light += float64(elapsed) / float64(elapsed+leastLull) * (oneIf(light) - l.light)
+	if light && l.light > lightOften {
+		l.unclear = now
+	}
 }
 
 // bearOutFlag reports whether a throttle flag can be believed. A slow sensor's mean can be far under a limit that holds a short compute phase.
@@ -292,12 +341,17 @@ func (t *task) lullNow() wire.Lull {
 	l := &t.lull
 	since := max(l.worked, l.hidden)
 	switch {
-	case t.meter.stopped || l.worked != 0 && l.looked.Sub(l.worked) < leastLull:
+	case l.worked != 0 && l.looked.Sub(l.worked) < leastLull:
 		return wire.Lull{}
 	case l.looked.Sub(since) < leastLull:
 		return wire.Lull{Hidden: true}
+	case t.meter.stopped:
+		return wire.Lull{Hidden: true, BeforeEnd: l.looked.Sub(max(since, l.unclear))}
 	}
-	return wire.Lull{For: l.looked.Sub(since), Seen: l.work >= leastWork && !t.blind(), Sure: l.looked.Sub(max(since, l.doubted))}
+	return wire.Lull{
+		For: l.looked.Sub(since), Sure: l.looked.Sub(max(since, l.doubted)), Unclear: max(l.unclear.Sub(since), 0),
+		Seen: l.work >= leastWork && !t.blind(),
+	}
 }
 
 // meterGap returns the time between the task's meters.

@@ -83,10 +83,15 @@ type Lull struct {
 	For time.Duration `wire:"1"`
 	// Sure is the last part of For, in which the task's own work would have shown, and there was no faint sign of any.
 	Sure time.Duration `wire:"4"`
+	// Unclear is the first part of For, up to when the task last drew so much that it may have done lighter work than before.
+	Unclear time.Duration `wire:"5"`
 	// Seen says that the node saw the task work before the lull, and still has readings to believe.
 	Seen bool `wire:"2"`
-	// Hidden comes alone. It says that the task has not been seen to work of late, but that its limit or its ballast may hide that.
+	// Hidden comes without For. It says that the task has not been seen to work of late, but that its limit or its ballast
+	// may hide that, or that it has ended.
 	Hidden bool `wire:"3"`
+	// BeforeEnd is how long a task that has ended had shown no work of any kind by then.
+	BeforeEnd time.Duration `wire:"6"`
 }
 
 // PeekingRanks bounds the draw that one job's peeks move, however wide it is.
