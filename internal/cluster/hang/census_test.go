@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"splay/internal/base/site"
+	"splay/internal/cluster/state"
 	"splay/internal/power/wire"
 )
 
@@ -50,4 +51,17 @@ func TestAJobThatWasStuckIsWatchedForAWholeSpan(t *testing.T) {
 	r.want(r.run(time.Hour, func(job site.JobID, rank uint32, into time.Duration) (wire.Lull, bool) {
 		return only(1)(job, rank, outage+into)
 	}), span)
+}
+
+func TestTwoHangsAreNoStallOnceTheJobsThatWorkedHaveEnded(t *testing.T) {
+	const before = ShownAfter/2 + 5*time.Second
+	const span = ShownAfter - 5*time.Second
+	r := newRig(t, 5, span)
+	r.run(before, only(2))
+	for job := site.JobID(3); job <= 5; job++ {
+		r.apply(state.Command{Cancel: &state.Cancel{Job: job}})
+	}
+	r.want(r.run(time.Hour, func(job site.JobID, rank uint32, into time.Duration) (wire.Lull, bool) {
+		return only(2)(job, rank, before+into)
+	}), span-before)
 }

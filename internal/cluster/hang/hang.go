@@ -78,6 +78,7 @@ type attempt struct {
 	// length is how long all of its ranks were last known to have rested, or 0 if one has worked since.
 	length time.Duration
 	shared bool // that lull has been part of a stall of the site
+	apart  bool // it was halfway to going on record while most of the site's jobs worked
 	worked bool // a rank has said that it works, since the last judgement
 }
 
@@ -188,17 +189,23 @@ func (w *Watch) Judge(now mono.Time, s *state.State, usualRest func(site.JobID) 
 		count(doing, doing == resting && length > usualRest(job.ID))
 	}
 	clear(w.setUps)
+	// Jobs that stopped while the site worked do not become a stall of it because the others end.
+	allApart := jobs.unknown == 0 && !slices.ContainsFunc(lulls, func(l lull) bool { return !l.attempt.apart })
+	// While most jobs rest, it is too soon to tell whether they have stalled.
+	waits := jobs.most(jobs.resting) && !allApart
 	// A stall lasts while most jobs rest, even if ballast has begun the count of some of them again.
-	w.stalling = jobs.most(jobs.stalled) || w.stalling && jobs.most(jobs.resting)
+	w.stalling = jobs.most(jobs.stalled) && !allApart || w.stalling && waits
 	if w.stalling {
 		w.stalled = now
 	}
-	// While most jobs rest, it is too soon to tell whether they have stalled.
-	waits := jobs.most(jobs.resting)
 	for _, l := range lulls {
 		if w.stalled != 0 && now.Sub(w.stalled) < l.length {
 			l.attempt.shared = true
 			l.length = now.Sub(w.stalled)
+		}
+		// A new leader takes the jobs that it has yet to hear to work.
+		if !waits && l.length >= l.halfway() && now.Sub(w.began) > freshFor {
+			l.attempt.apart = true
 		}
 		if l.job.StallAfter > 0 {
 			l.length = min(l.length, now.Sub(max(w.began, w.stuck[l.job.ID])))
@@ -353,6 +360,11 @@ func (c *certainty) ofMost() (longest time.Duration) {
 		}
 	}
 	return longest
+}
+
+// halfway returns half of the length at which the lull is to go on record.
+func (l *lull) halfway() time.Duration {
+	return min(cmp.Or(l.job.StallAfter, ShownAfter), ShownAfter) / 2
 }
 
 // due reports whether the lull is to go on record as a hang, or to end its attempt.
