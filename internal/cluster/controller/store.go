@@ -17,11 +17,11 @@ import (
 
 // This file is the leader's part in a store at the feed: see allowance.go and follow.go in package corridor.
 
-// HearStore takes the reading that answers an exchange of [Config.Store].
-func (c *Controller) HearStore(now mono.Time, serial uint64, reading battery.Reading) {
+// HearStore takes the outcome of an exchange of [Config.Store].
+func (c *Controller) HearStore(now mono.Time, outcome battery.Outcome) {
 	c.now = now
 	if c.lead != nil {
-		c.lead.dispatcher.Hear(now, serial, reading)
+		c.lead.dispatcher.Hear(now, outcome)
 	}
 }
 
@@ -35,6 +35,7 @@ func (c *Controller) StoreStatus(now mono.Time) (battery.Status, bool) {
 
 // tendStore begins the next exchange with the store, if one is due.
 func (l *leader) tendStore(now site.Time) {
+	l.noteStore(now)
 	if l.state.Store() == nil || l.config.Store == nil || !l.dispatcher.Due(l.now) {
 		return
 	}
@@ -43,8 +44,10 @@ func (l *leader) tendStore(now site.Time) {
 	l.config.Store(l.dispatcher.Exchange(l.now, feed, &l.sealer.watch, now, feeders))
 }
 
-// hardwareSum sums up the nodes' hardware. It is made again when their number or the sum of their floors changes.
+// hardwareSum sums up the nodes' hardware. It is made again when their number or the sum of their floors changes, and once a minute.
+// That takes a look at every node, so a change of anything else only raises the highest figures until then.
 type hardwareSum struct {
+	made          mono.Time
 	nodes         int
 	floors, bases site.Watts
 	// peak and sensorError are the highest of any node.
@@ -52,17 +55,22 @@ type hardwareSum struct {
 	sensorError float64
 }
 
+// cover raises the highest figures to those of a node.
+func (sum *hardwareSum) cover(hw *site.Hardware) {
+	sum.peak = max(sum.peak, hw.NodePeak())
+	sum.sensorError = max(sum.sensorError, hw.SensorError)
+}
+
 func (l *leader) sumHardware() *hardwareSum {
 	sum := &l.sealer.hardware
 	nodes, floors := l.state.Total().Nodes, l.state.Book().Floors()
-	if sum.nodes == nodes && sum.floors == floors {
+	if sum.nodes == nodes && sum.floors == floors && l.now.Sub(sum.made) < time.Minute {
 		return sum
 	}
-	*sum = hardwareSum{nodes: nodes, floors: floors}
+	*sum = hardwareSum{made: l.now, nodes: nodes, floors: floors}
 	for node := range l.state.Nodes(0) {
 		sum.bases += node.Hardware.Base
-		sum.peak = max(sum.peak, node.Hardware.NodePeak())
-		sum.sensorError = max(sum.sensorError, node.Hardware.SensorError)
+		sum.cover(&node.Hardware)
 	}
 	return sum
 }
@@ -86,10 +94,11 @@ func (l *leader) nodesDraw(now site.Time, feeders []site.FeederID) corridor.Node
 // feed returns what the dispatcher needs to know of the site.
 func (l *leader) feed(now site.Time) corridor.Feed {
 	book := l.state.Book()
-	ratio := max(book.Surge.Ratio, 1)
+	ratio, inForce := max(book.Surge.Ratio, 1), book.FeedInForce()
 	feed := corridor.Feed{
 		Store: l.state.Store(), Bounds: l.bounds(), Narrowest: l.sealer.narrowest, Sealed: l.sealed(),
-		Cap: book.Cap, Ratio: ratio, Ordered: book.Cap, InForce: book.InForce, Rated: site.Watts(ratio * float64(book.InForce)),
+		Cap: book.Cap, Ratio: ratio, SurgeFor: book.Surge.Duration, Ordered: book.Cap, InForce: inForce, Rated: site.Watts(ratio * float64(inForce)),
+		Noted: l.storeNoted(), Cleared: l.storeCleared(),
 		Largest: l.sealer.largest, Floors: book.Floors(), Ending: func(within time.Duration) site.Watts { return l.ending(now.Add(within)) },
 	}
 	if len(feed.Bounds) == 0 && !feed.Sealed {
@@ -105,7 +114,7 @@ func (l *leader) feed(now site.Time) corridor.Feed {
 	}
 	// An order would outlast the start of an outage, and so keep the feed over an outage cap.
 	outageCapped := book.OutageCap != 0 && book.OutageCap < book.Cap
-	feed.Paused = outageCapped || book.Cap < book.InForce || book.Held || book.Cap == state.NoCap || l.InDoubt(l.now)
+	feed.Paused = outageCapped || book.Held || book.Cap == state.NoCap || l.InDoubt(l.now)
 	feederCaps := slices.ContainsFunc(book.Feeders, func(f lease.Feeder) bool { return f.Cap != 0 || f.InForce != 0 })
 	wiring := l.state.Wiring()
 	rackLimits := slices.ContainsFunc(wiring.Racks, func(r state.Rack) bool { return r.Supply.Hard != 0 })
@@ -166,13 +175,4 @@ func (l *leader) widenForStore(feeders []level.Steering) {
 		feeders[i].Limit = l.ramp.Budget() + caught
 		feeders[i].StartBudget += caught
 	}
-}
-
-// storeHoldsCut reports whether a lower cap must wait, because an order of the store's may still draw the feed over it.
-func (l *leader) storeHoldsCut() bool {
-	book, store := l.state.Book(), l.state.Store()
-	if store == nil || store.ReadOnly { // An order outlasts the wiring that it was sent under.
-		return book.Cap < book.InForce && l.dispatcher.Needs(l.now) > book.Cap
-	}
-	return l.dispatcher.HoldsCut(l.now, book.Cap, book.InForce)
 }

@@ -37,10 +37,13 @@ func Followed(now site.Time, s *state.State, c *state.Curtailment) bool {
 		return false
 	}
 	o := Outlook{Curtailment: *c, Beneath: s.Beneath(c.Scope)}
-	return o.followed() && !o.awaitsTests(now)
+	storeFollows := c.Scope != curtail.Scope{} || s.Book().BesideStore <= c.Course.Watts // It is ordered under the floors too.
+	return o.followed() && storeFollows && !o.awaitsTests(now)
 }
 
-func (o *Outlook) followed() bool { return o.Surging <= max(o.Course.Watts, o.Least+o.kept()) }
+func (o *Outlook) followed() bool {
+	return max(o.Surging, o.Unsettled) <= max(o.Course.Watts, o.Least+o.kept())
+}
 
 // Proved reports whether the cap in force meets a curtailment.
 func (p *Plan) Proved(o *Outlook) bool {

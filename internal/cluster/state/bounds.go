@@ -207,6 +207,9 @@ func (c *capSums) Sum(place int, term bounds.Term) site.Watts {
 		if s.Unaccounted() {
 			return NoCap
 		}
+		if place == WholeSite { // The store's order outlasts the start of an outage.
+			return max(c.inBook(place).Sum(term), s.head.Book.BesideStore)
+		}
 	default:
 	}
 	return c.inBook(place).Sum(term)
@@ -303,7 +306,7 @@ func (b *Beneath) Sum(_ int, term bounds.Term) site.Watts {
 	case bounds.Faults: // its floors have the rest
 		return b.Unseen
 	case bounds.Drawn:
-		return max(b.Surging, b.Floors-b.Idle)
+		return max(b.Surging, b.Unsettled, b.Floors-b.Idle)
 	default:
 		panic(bounds.Unknown("a curtailment's sums", term))
 	}

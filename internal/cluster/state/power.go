@@ -255,5 +255,8 @@ func capKeyDigest(by, key string) uint64 { return digest(userKey(by, key)) }
 
 // Takes reports whether the cluster's format has a change of the Book. Earlier releases refuse all but a recount's three steps.
 func (s *State) Takes(change lease.Change) bool {
+	if change.Step == lease.NoteStore {
+		return s.Version() >= V6
+	}
 	return change.Step <= lease.Done || s.Version() >= V2
 }

@@ -29,6 +29,8 @@ type Beneath struct {
 	// Unseen is what the accelerators may draw above their floors that have yet to be seen to obey their limits.
 	// It is known only while some order has no room for it.
 	Unseen site.Watts
+	// Unsettled is [lease.Book.Unsettled].
+	Unsettled site.Watts
 
 	scope   curtail.Scope
 	bearing wiring.Bearing // of a named limit
@@ -127,7 +129,7 @@ func (s *State) beneathCap(scope curtail.Scope) Beneath {
 	b.InForce, b.Surging = book.Beneath(scope)
 	b.InForce = min(b.InForce, book.Kept()) + nodes.Lifted
 	b.Surging += nodes.Lifted
-	b.Unseen = book.UnseenBeneath(scope)
+	b.Unseen, b.Unsettled = book.UnseenBeneath(scope), book.Unsettled(scope)
 	return b
 }
 

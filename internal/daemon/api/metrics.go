@@ -223,7 +223,7 @@ func (m series) site(replicated *state.State, n news) {
 		m.gauge("cap_watts", "The site's cap as last ordered.", site.GetCapW())
 	}
 	if site.GetCapInForceW() > 0 {
-		m.gauge("cap_in_force_watts", "The cap that the grants are known to be under.", float64(replicated.Book().InForce))
+		m.gauge("cap_in_force_watts", "The cap that the grants are known to be under.", float64(replicated.Book().FeedInForce()))
 		m.rating("", site.GetSurgeInForce())
 	}
 	m.with("what", "power").gauge("restore_held", "Whether a restore still holds the power, or the queue.", truth(site.GetPowerHeld()))

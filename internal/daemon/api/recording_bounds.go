@@ -33,7 +33,7 @@ type limitsThen struct {
 func boundsOf(replicated *state.State) *limitsThen {
 	book := replicated.Book()
 	b := &limitsThen{
-		site: history.Cap{InForce: book.InForce % state.NoCap, Ordered: book.Ordered() % state.NoCap, Surge: book.SurgeInForce(), Rated: book.Standing().Rated},
+		site: history.Cap{InForce: book.FeedInForce() % state.NoCap, Ordered: book.Ordered() % state.NoCap, Surge: book.SurgeInForce(), Rated: book.Standing().Rated},
 		grid: replicated.Limits(), alerts: alertLevels(replicated),
 		tree: replicated.Tree(), limits: limitCaps(replicated), metered: replicated.Division().Metered,
 	}

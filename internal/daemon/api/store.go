@@ -18,7 +18,7 @@ import (
 
 // StoreNews is what the driver of the site's store knows, beside the readings that it gives the leader.
 type StoreNews struct {
-	// Problem says why the last exchange failed, or is empty.
+	// Problem says why an exchange has just failed, or is empty.
 	Problem string
 	// Health is the part of its rated energy that the store can still hold, or nil if it does not tell.
 	Health *float64
@@ -62,8 +62,10 @@ func (v *storeView) message(store *battery.Description) *pb.StoreStatus {
 	case store.ReadOnly && v.Heard:
 		m.Use, m.Reason = pb.StoreUse_STORE_USE_READ_ONLY, ""
 	}
-	if !v.Heard {
+	if v.Reason == battery.Silent || v.Reason == battery.Disobeys || !v.Heard {
 		m.Reason = cmp.Or(v.Problem, m.GetReason())
+	}
+	if !v.Heard {
 		return m
 	}
 	r := &v.Reading

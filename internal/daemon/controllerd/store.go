@@ -25,6 +25,10 @@ type storeLoop struct {
 	known  api.StoreNews
 	// readAt is when the last exchange that was believed began. logged is the time of the last warning.
 	readAt, logged time.Time
+	// failedAt is when the last exchange that failed began.
+	failedAt time.Time
+	// unacknowledged is the last [battery.Outcome.Unacknowledged]. It outlasts the driver that wrote the order.
+	unacknowledged bool
 }
 
 // storeErrand is an exchange, the store that it is with, and when the leader decided on it.
@@ -96,21 +100,28 @@ func (l *storeLoop) exchange(ctx context.Context, errand *storeErrand) {
 	}
 	defer func() { l.news.Store(new(l.known)) }()
 	answer, err := l.driver.Exchange(ctx, errand.began, errand.Order)
+	outcome := l.driver.Outcome(errand.Serial)
+	l.unacknowledged = outcome.Unacknowledged || l.unacknowledged && !outcome.Answered
+	outcome.Unacknowledged = l.unacknowledged
+	defer l.control.inbox.Must(func(now mono.Time) { l.control.controller.HearStore(now, outcome) })
 	if err != nil {
-		l.known.Problem = err.Error()
+		l.known.Problem, l.failedAt = err.Error(), errand.began
 		if time.Since(l.logged) >= storeWarnsEvery {
 			l.logged = time.Now()
 			slog.Warn("the store is not counted on", "address", errand.link.Address, "error", err)
 		}
 		return
 	}
-	l.known.Problem, l.known.Health = "", answer.Health
+	// The exchange after a failure only reads, so its success does not show that an order can be written.
+	if answer.Holds.Term > 0 || errand.began.Sub(l.failedAt) > battery.Term {
+		l.known.Problem = ""
+	}
+	l.known.Health = answer.Health
 	if since := errand.began.Sub(l.readAt); since <= battery.OldestReading {
 		l.known.GivenJoules += max(float64(answer.Giving), 0) * since.Seconds()
 		l.known.LostJoules += errand.store.Loss(float64(answer.Giving)) * since.Seconds()
 	}
 	l.readAt = errand.began
-	l.control.inbox.Must(func(now mono.Time) { l.control.controller.HearStore(now, errand.Serial, answer.Reading) })
 }
 
 // latest is [api.Config.Store].

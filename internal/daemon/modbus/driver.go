@@ -29,7 +29,16 @@ type Driver struct {
 	// address or the map may be wrong, and since a store that is not heard must come to rest.
 	believed bool
 	serial   uint16
+	// reading is that of the last exchange if it was believed, and shown is its [battery.Outcome.Shown].
+	reading *battery.Reading
+	shown   battery.Order
+	// ordered says that this driver has written an order, and overstayed is when the plant was last seen to hold one for too long since.
+	ordered    bool
+	overstayed time.Time
 }
+
+// overstayRests is for how long such a plant then gets no order. Each could outlast the notice of a curtailment.
+const overstayRests = 10 * time.Minute
 
 // NewDriver returns the driver of a store whose description and link have been checked. It connects at its first exchange.
 func NewDriver(store battery.Description, link registers.Link) *Driver {
@@ -50,10 +59,11 @@ func (d *Driver) Exchange(ctx context.Context, began time.Time, order battery.Or
 	ctx, cancel := context.WithDeadline(ctx, began.Add(battery.Transit))
 	defer cancel()
 	writes := order != battery.Order{} && d.believed && !d.store.ReadOnly
-	d.believed = false
+	d.believed, d.reading, d.shown = false, nil, battery.Order{}
+	d.plant.answered = false
 	var written figures
 	if writes {
-		written = d.figuresOf(order)
+		written, d.ordered = d.figuresOf(order), true
 		if err := d.plant.write(ctx, written); err != nil {
 			return Answer{}, err
 		}
@@ -62,6 +72,7 @@ func (d *Driver) Exchange(ctx context.Context, began time.Time, order battery.Or
 	if err != nil {
 		return Answer{}, err
 	}
+	d.shown = d.shows(read)
 	age, err := d.watch.judge(began, read)
 	if err != nil {
 		return Answer{}, err
@@ -70,8 +81,32 @@ func (d *Driver) Exchange(ctx context.Context, began time.Time, order battery.Or
 	if !d.store.ReadOnly {
 		answer.Holds, err = d.holds(read, written, age)
 	}
-	d.believed = err == nil
+	if d.ordered && d.outlastsTerm(read) {
+		d.overstayed = began
+	}
+	if err == nil && began.Sub(d.overstayed) < overstayRests {
+		err = fmt.Errorf("it held an order for longer than %v, so it gets none for %v; check the scales of term and remaining", battery.Term, overstayRests)
+	}
+	if err == nil {
+		d.believed, d.reading = true, new(answer.Reading)
+	}
 	return answer, err
+}
+
+// Outcome returns what the leader is to be told of the last exchange, whether or not that failed.
+func (d *Driver) Outcome(serial uint64) battery.Outcome {
+	return battery.Outcome{Serial: serial, Reading: d.reading, Shown: d.shown, Answered: d.plant.answered, Unacknowledged: d.plant.unacknowledged}
+}
+
+// shows returns the order that the registers show, with the most that may be left of its term.
+func (d *Driver) shows(read figures) battery.Order {
+	const longest = 365 * 24 * time.Hour // so that no figure overflows
+	remaining, high := read[registers.Remaining], read[registers.High]
+	if counts := remaining > 0 && high > 0; !counts {
+		return battery.Order{}
+	}
+	seconds := min(remaining+d.step(registers.Remaining, remaining), longest.Seconds())
+	return battery.Order{High: site.Watts(min(high, anyFeed)), Term: time.Duration(seconds * float64(time.Second))}
 }
 
 // step returns the least change that a point of the map can show near some figure.
@@ -101,6 +136,8 @@ func (d *Driver) answerOf(read figures, age time.Duration) Answer {
 		Units: d.store.Units, Charge: min(read[registers.Charge]/100, 1), Age: age,
 		Giving: site.Watts(math.Round(read[registers.Power])), Feed: site.Watts(math.Round(read[registers.Feed])),
 	}}
+	_, metered := read[registers.Feed]
+	answer.Unmetered, answer.Impaired = !metered, read[impaired] != 0
 	if units, told := read[registers.Units]; told {
 		answer.Units = int(units)
 	}
@@ -110,11 +147,17 @@ func (d *Driver) answerOf(read figures, age time.Duration) Answer {
 	return answer
 }
 
+// outlastsTerm reports whether more is left of the plant's order than any of splay's has.
+func (d *Driver) outlastsTerm(read figures) bool {
+	remaining := read[registers.Remaining]
+	return remaining > battery.Term.Seconds()+d.step(registers.Remaining, remaining)
+}
+
 // holds returns the order that the plant follows, given what was written in this exchange, if anything was.
 func (d *Driver) holds(read, written figures, age time.Duration) (battery.Order, error) {
 	remaining := read[registers.Remaining]
 	grain := d.step(registers.Remaining, remaining)
-	if remaining > battery.Term.Seconds()+grain {
+	if d.outlastsTerm(read) {
 		return battery.Order{}, fmt.Errorf("its order has %g s left, and none of splay's lasts over %v; something else orders it, or a scale is wrong", remaining, battery.Term)
 	}
 	held := battery.Order{Low: site.Watts(math.Round(read[registers.Low])), High: site.Watts(math.Round(read[registers.High])), Charge: read[registers.Target] / 100}

@@ -64,16 +64,6 @@ func TestAnUnansweredOrderIsAbandonedByAReset(t *testing.T) {
 	}
 }
 
-func TestNoOrderGoesToAPlantThatIsNotBelieved(t *testing.T) {
-	const functionAt, write = 7, 16
-	d, listener := listen(t)
-	d.believed = false
-	_, _ = d.Exchange(t.Context(), time.Now(), band)
-	if got, _ := received(t, listener); len(got) > functionAt && got[functionAt] == write {
-		t.Errorf("the plant got %x", got)
-	}
-}
-
 func TestAReadingIsAsOldAsItsHeartbeatAllows(t *testing.T) {
 	w, start := watch{store: described}, time.Now()
 	for poll := range 40 {

@@ -4,6 +4,8 @@
 // leader from commanding the plant. Each order has a term, which the plant counts by itself. An order that could not
 // be sent in time is never sent: see [punctual]. And the order is read back with every reading, so a leader
 // counts only on what the plant was seen to hold.
+//
+// A gateway may still queue an order that was sent in time. So the leader is told of a write that has had no answer: see [battery.Outcome].
 package modbus
 
 import (
@@ -25,10 +27,13 @@ type plant struct {
 	link    registers.Link
 	handler *gridx.TCPClientHandler
 	client  gridx.Client
-	// blocks are the requests of one reading. They are nil until SunSpec's models have been looked for on this connection.
+	// blocks are the requests of one reading. They are nil until SunSpec's models have been looked for, and again once the plant contradicts them.
 	blocks []block
+	walk   walk
 	// deadline is that of the call under way.
 	deadline time.Time
+	// answered is set by every answer, and unacknowledged says that none has come since an order was written.
+	answered, unacknowledged bool
 }
 
 // newPlant returns the plant at a link that has been checked.
@@ -45,7 +50,6 @@ func newPlant(link registers.Link) *plant {
 // close drops the connection, and with it whatever the plant has yet to receive.
 func (p *plant) close() {
 	_ = p.handler.Close() // nothing is left to flush
-	p.blocks = nil
 }
 
 // read returns every point that the plant has, those of the order that it holds included.
@@ -69,10 +73,14 @@ func (p *plant) readBlocks(ctx context.Context) (figures, error) {
 	read := figures{}
 	for _, b := range p.blocks {
 		data, err := p.fetch(ctx, b.input, b.address, b.words)
-		if err != nil {
+		if err != nil && !isException(err) {
 			return nil, err
 		}
-		if err := b.decode(data, read); err != nil {
+		if err == nil {
+			err = b.decode(data, read)
+		}
+		if err != nil { // The plant may have been given other models.
+			p.blocks = nil
 			return nil, err
 		}
 	}
@@ -86,6 +94,7 @@ func (p *plant) fetch(ctx context.Context, input bool, address, words int) ([]by
 		read = p.client.ReadInputRegisters
 	}
 	data, err := read(ctx, uint16(address), uint16(words))
+	p.noteAnswer(err)
 	if err == nil && len(data) != 2*words {
 		err = fmt.Errorf("the answer has %d bytes", len(data))
 	}
@@ -95,7 +104,17 @@ func (p *plant) fetch(ctx context.Context, input bool, address, words int) ([]by
 	return data, nil
 }
 
+// noteAnswer takes the error of a request. A refusal is an answer too.
+func (p *plant) noteAnswer(err error) {
+	if err == nil || isException(err) {
+		p.answered, p.unacknowledged = true, false
+	}
+}
+
 // write sends a whole order in one request. After an error the plant may hold either that order or the one before.
+//
+// An order that gets no answer holds back every cut until the plant answers again. So write first reads a register,
+// and a plant that has fallen silent since the last exchange is sent no order.
 func (p *plant) write(ctx context.Context, order figures) error {
 	p.deadline, _ = ctx.Deadline()
 	places := p.link.Map.Order()
@@ -107,7 +126,14 @@ func (p *plant) write(ctx context.Context, order figures) error {
 		}
 		data = append(data, encoded...)
 	}
-	if _, err := p.client.WriteMultipleRegisters(ctx, places[0].Address, uint16(len(data)/2), data); err != nil {
+	if _, err := p.fetch(ctx, false, int(places[0].Address), len(data)/2); err != nil {
+		p.close()
+		return err
+	}
+	p.unacknowledged = true
+	_, err := p.client.WriteMultipleRegisters(ctx, places[0].Address, uint16(len(data)/2), data)
+	p.noteAnswer(err)
+	if err != nil {
 		p.close()
 		return fmt.Errorf("writing an order at register %d: %w", places[0].Address, err)
 	}

@@ -103,7 +103,7 @@ func TestAPlantIsReadBySunSpecAlone(t *testing.T) {
 	store.ReadOnly, link.Map = true, nil
 	d := drive(t, store, link)
 	got := until(t, d, band, "a reading", believed)
-	if got.Charge != 0.5 || got.Units != 4 || got.Giving != 0 || got.Feed != 0 || math.Abs(got.Worn-0.03) > 1e-9 {
+	if got.Charge != 0.5 || got.Units != 4 || got.Giving != 0 || got.Feed != 0 || !got.Unmetered || math.Abs(got.Worn-0.03) > 1e-9 {
 		t.Errorf("got %+v, with a health of %v", got, *got.Health)
 	}
 	// Another client has it take 2 MW, and the plant changes its scale factor meanwhile.

@@ -37,14 +37,21 @@ type sunspecPoint struct {
 	kind   registers.Type
 	// factor is the offset of its scale factor, or 0 if it has none.
 	factor int
-	// faults are the values of a state that put the plant out of service. Only [registers.Fault] has them.
+	// faults are the values of a state that set the point to 1. Only [registers.Fault] and [impaired] have them.
 	faults []float64
 }
+
+// impaired is a point that only SunSpec has. It is 1 while the plant is in service and may not follow an order in full.
+// Such a plant is still sent its orders, since an order may be what wakes it.
+const impaired registers.Point = "impaired"
 
 // sunspecPoints are of the models for AC measurements (701), storage capacity (713) and control (715). No model has a band for a feed.
 var sunspecPoints = []sunspecPoint{
 	{point: registers.Fault, model: 701, name: "InvSt", offset: 4, kind: registers.Uint16, faults: []float64{0, 5, 6}}, // off, shutting down, fault
 	{point: registers.Fault, model: 701, name: "ConnSt", offset: 5, kind: registers.Uint16, faults: []float64{0}},      // disconnected
+	{point: impaired, model: 701, name: "St", offset: 3, kind: registers.Uint16, faults: []float64{0}},                 // off
+	{point: impaired, model: 701, name: "InvSt", offset: 4, kind: registers.Uint16, faults: []float64{1, 2, 4, 7}},     // sleeping, starting, throttled, standby
+	{point: impaired, model: 715, name: "LocRemCtl", offset: 2, kind: registers.Uint16, faults: []float64{1}},          // local
 	{point: registers.Power, model: 701, name: "W", offset: 10, kind: registers.Int16, factor: 116},
 	{point: registers.Charge, model: 713, name: "SoC", offset: 4, kind: registers.Uint16, factor: 8},
 	{point: registers.Health, model: 713, name: "SoH", offset: 5, kind: registers.Uint16, factor: 8},
@@ -73,7 +80,7 @@ func (s *sunspecPoint) decode(model []byte, into figures) error {
 	case !given && slices.Contains(registers.Essential, s.point):
 		return fmt.Errorf("the plant gives no %v; map %s under registers in the wiring file", s, s.point)
 	case !given:
-	case s.point != registers.Fault:
+	case s.faults == nil:
 		into[s.point] = figure * math.Pow10(factor)
 	case slices.Contains(s.faults, figure):
 		into[s.point] = 1
@@ -87,10 +94,11 @@ func (p *plant) findInSunSpec(ctx context.Context) (blocks []block, err error) {
 	if len(needed) == 0 {
 		return nil, nil
 	}
-	models, err := p.walkModels(ctx)
-	if err != nil {
+	if err := p.walkModels(ctx); err != nil {
 		return nil, err
 	}
+	models := p.walk.models
+	p.walk = walk{}
 	byModel := map[int][]sunspecPoint{}
 	for _, s := range sunspecPoints {
 		_, mapped := p.link.Map.Find(s.point)
@@ -108,6 +116,9 @@ func (p *plant) findInSunSpec(ctx context.Context) (blocks []block, err error) {
 			b.words = max(b.words, s.end())
 		}
 		b.decode = func(data []byte, into figures) (err error) {
+			if number := int(binary.BigEndian.Uint16(data)); number != model {
+				return fmt.Errorf("SunSpec's model %d is no longer at register %d", model, b.address)
+			}
 			for _, s := range points {
 				err = errors.Join(err, s.decode(data, into))
 			}
@@ -121,48 +132,61 @@ func (p *plant) findInSunSpec(ctx context.Context) (blocks []block, err error) {
 // extent is where a model lies, with its number and its length.
 type extent struct{ address, words int }
 
-// walkModels returns the first model of each number.
-func (p *plant) walkModels(ctx context.Context) (map[int]extent, error) {
-	address, err := p.findMarker(ctx)
-	if err != nil {
-		return nil, err
+// walk is how far the chain of models has been followed. Each model takes a request, so a slow plant's chain takes several exchanges.
+type walk struct {
+	// markers counts the addresses that have no marker.
+	markers int
+	// models has the first model of each number, and is nil until the marker has been found. next is the address after the last of count.
+	models      map[int]extent
+	next, count int
+}
+
+// walkModels follows the chain to its end, from wherever the last call got to.
+func (p *plant) walkModels(ctx context.Context) error {
+	w := &p.walk
+	if err := p.findMarker(ctx); err != nil {
+		return err
 	}
-	models := map[int]extent{}
-	for range mostModels {
-		if address+2 > 1<<16 {
-			break
-		}
-		head, err := p.fetch(ctx, false, address, 2)
+	for w.count < mostModels && w.next+2 <= 1<<16 {
+		head, err := p.fetch(ctx, false, w.next, 2)
 		if isException(err) { // some devices leave out the end of the chain
 			break
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
 		number, words := int(binary.BigEndian.Uint16(head)), 2+int(binary.BigEndian.Uint16(head[2:]))
 		if number == endOfChain {
 			break
 		}
-		if _, again := models[number]; !again {
-			models[number] = extent{address, words}
+		if _, again := w.models[number]; !again {
+			w.models[number] = extent{w.next, words}
 		}
-		address += words
+		w.next += words
+		w.count++
 	}
-	return models, nil
+	return nil
 }
 
-// findMarker returns the address of the first model.
-func (p *plant) findMarker(ctx context.Context) (int, error) {
-	for _, address := range markerAddresses {
+// findMarker begins the walk at the first model, unless it has begun.
+func (p *plant) findMarker(ctx context.Context) error {
+	w := &p.walk
+	if w.models != nil {
+		return nil
+	}
+	for _, address := range markerAddresses[w.markers:] {
 		data, err := p.fetch(ctx, false, address, 2)
 		if err != nil && !isException(err) {
-			return 0, err
+			return err
 		}
 		if string(data) == marker {
-			return address + 2, nil
+			w.models, w.next = map[int]extent{}, address+2
+			return nil
 		}
+		w.markers++
 	}
-	return 0, fmt.Errorf("unit %d has no SunSpec marker at any of the addresses %v; correct unit_id, or map %v under registers in the wiring file",
+	*w = walk{}
+	return fmt.Errorf("unit %d has no SunSpec marker at any of the addresses %v; correct unit_id, or map %v under registers in the wiring file",
 		p.link.Unit, markerAddresses, p.link.Map.Lacks(registers.Essential))
 }
 

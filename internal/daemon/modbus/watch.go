@@ -17,6 +17,8 @@ const (
 	mostOverload = 1.5
 	// idlePart is the part of its power under which a store's reading may be only the offset of its meter.
 	idlePart = 0.02
+	// anyFeed is more watts than any feed carries.
+	anyFeed = 1e13
 )
 
 // errNoBeat is the answer until a plant has shown that it is alive, which takes about a second.
@@ -77,7 +79,6 @@ func (w *watch) followCharge(began time.Time, read figures) {
 
 // possible refuses a reading that no such store could give. Most come of a wrong address, type or scale in the map.
 func (w *watch) possible(read figures) error {
-	const anyFeed = 1e13
 	most := mostOverload * float64(w.store.Power)
 	spans := map[registers.Point][2]float64{
 		registers.Charge: {0, 100}, registers.Health: {0, 100}, registers.Power: {-most, most}, registers.Units: {0, float64(w.store.Units)},

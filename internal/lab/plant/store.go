@@ -29,6 +29,9 @@ type Feed struct {
 // Store is the physics of a scenario's battery. Its working units share one charge, and a unit that
 // stops takes its part of that with it. An instant that it has already passed stands for its present.
 type Store struct {
+	// Defects may be set at any instant.
+	Defects Defects
+
 	scenario *scenario.Scenario
 	spec     *scenario.Store
 	feed     func(Feed)
@@ -47,6 +50,16 @@ type Store struct {
 	// wantW would keep the order now, and lateW did so one lag ago. coming has the wants in between, the oldest first.
 	wantW, lateW float64
 	coming       []want
+}
+
+// Defects are the ways in which a store can differ from its description without saying so. The zero value has none.
+type Defects struct {
+	// Meter, unless it is nil, returns what the store's meter reads when the feed carries some watts. The store steers by that.
+	Meter func(watts float64) float64
+	// Derated is the part of its power that it has lost. At 1 it takes its orders and does nothing.
+	Derated float64
+	// Overstays is by how much longer than its term it holds each order.
+	Overstays time.Duration
 }
 
 // want is a power, and when the inverter comes to follow it.
@@ -78,7 +91,7 @@ func (s *Store) Load(at time.Duration, watts float64) {
 func (s *Store) Order(at time.Duration, order battery.Order) {
 	s.Advance(at)
 	if order != (battery.Order{}) {
-		s.order, s.lapses = order, s.now+order.Term
+		s.order, s.lapses = order, s.now+order.Term+s.Defects.Overstays
 		s.decide()
 	}
 }
@@ -87,7 +100,7 @@ func (s *Store) Order(at time.Duration, order battery.Order) {
 func (s *Store) Read(at time.Duration) battery.Reading {
 	s.Advance(at)
 	giving := s.giving()
-	reading := battery.Reading{Units: s.working, Giving: site.Watts(giving), Feed: site.Watts(s.loadW - giving)}
+	reading := battery.Reading{Units: s.working, Giving: site.Watts(giving), Feed: site.Watts(s.metered(giving))}
 	if s.working > 0 {
 		lie := math.Copysign(s.spec.ChargeError, s.scenario.Rand("store", int(s.now/lieLasts)).NormFloat64())
 		reading.Charge = min(max(s.joules/s.capacity()+lie, 0), 1)
@@ -145,12 +158,24 @@ func (s *Store) followFaults() {
 	}
 }
 
+// metered returns the meter's reading while the store gives some watts.
+func (s *Store) metered(giving float64) float64 {
+	if s.Defects.Meter != nil {
+		return s.Defects.Meter(s.loadW - giving)
+	}
+	return s.loadW - giving
+}
+
 // decide works out the power that would keep the order now.
 func (s *Store) decide() {
 	var watts float64
 	if s.now < s.lapses {
 		charging := (s.order.Charge*s.capacity() - s.joules) / chargeTakes.Seconds()
-		watts = s.loadW - min(max(s.loadW+charging, float64(s.order.Low)), float64(s.order.High))
+		loadW := s.loadW
+		if s.Defects.Meter != nil { // It knows the load only as its meter's reading and its own power.
+			loadW = s.metered(s.giving()) + s.giving()
+		}
+		watts = loadW - min(max(loadW+charging, float64(s.order.Low)), float64(s.order.High))
 	}
 	if watts != s.wantW {
 		s.wantW = watts
@@ -175,7 +200,7 @@ func (s *Store) giving() float64 {
 	if watts > 0 && empty || watts < 0 && full {
 		return 0
 	}
-	most := s.part() * s.spec.PowerW
+	most := s.part() * s.spec.PowerW * (1 - s.Defects.Derated)
 	return min(max(watts, -most), most)
 }
 

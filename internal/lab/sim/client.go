@@ -192,7 +192,7 @@ func (c *clients) AwaitCap(wanted func() bool, holds func(site.Watts)) {
 	w.Read(func(view controller.View) {
 		switch book := view.State.Book(); {
 		case !wanted():
-		case book.InForce <= book.Ordered():
+		case book.FeedInForce() <= book.Ordered():
 			holds(book.Ordered())
 		default:
 			w.At(w.now+retryPause/2, func() { c.AwaitCap(wanted, holds) })

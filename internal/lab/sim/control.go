@@ -73,6 +73,8 @@ type life struct {
 	controller *controller.Controller // likewise
 	host       *allocator.Host
 	requests   []delivery // that wait in its socket
+	// unacknowledged is its driver's [battery.Outcome.Unacknowledged].
+	unacknowledged bool
 }
 
 // hostPorts gives the Host a Send of its own.

@@ -66,6 +66,7 @@ type World struct {
 	Held func(at time.Duration, node int, entitlement lease.Entitlement)
 	// Misread, if set, may change each reading of the store as that is taken.
 	Misread func(*battery.Reading)
+	Gateway Gateway
 
 	scenario *scenario.Scenario
 	options  Options

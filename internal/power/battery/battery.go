@@ -61,7 +61,7 @@ const (
 	Term = 3 * time.Second
 	// Poll is the time between two exchanges with the store.
 	Poll = 200 * time.Millisecond
-	// Transit is the longest that an order may take to reach the store. A driver abandons an exchange after this long.
+	// Transit is how long a driver waits for an exchange. An order that the store has acknowledged reached it within this time.
 	Transit = 500 * time.Millisecond
 	// OldestReading is the highest [Reading.Age] that still counts.
 	OldestReading = 2 * time.Second
@@ -86,8 +86,12 @@ type Reading struct {
 	Worn float64
 	// Giving is its power, which is under 0 while it charges.
 	Giving site.Watts
-	// Feed is the site's draw after the store, by the meter that the store steers by. It is 0 if the store does not tell it.
+	// Feed is the site's draw after the store, by the meter that the store steers by. A reading of 0 is a reading.
 	Feed site.Watts
+	// Unmetered says that the store has no such meter. Only a store that takes no order may lack one.
+	Unmetered bool
+	// Impaired says that it tells of a state in which it may not follow an order in full, such as standby.
+	Impaired bool
 	// Age is the most by which those may be older than the start of the exchange.
 	Age time.Duration
 	// Holds is the order that it follows. Its Term is the least that was left at the start of the exchange.
@@ -99,6 +103,21 @@ type Exchange struct {
 	// Serial names the exchange in its answer.
 	Serial uint64
 	Order  Order
+}
+
+// Outcome is what came of an [Exchange]. One that has failed has an Outcome too, since it may have left an order behind.
+type Outcome struct {
+	Serial uint64
+	// Reading is nil unless the driver believes the store.
+	Reading *Reading
+	// Answered says that the store has answered a request. A gateway passes requests on in order, so none that was sent earlier is still to come.
+	Answered bool
+	// Unacknowledged says that the driver has written an order, in this exchange or an earlier one, and has had no answer since.
+	// That order may still arrive, at any time.
+	Unacknowledged bool
+	// Shown is the order that the store's registers show, whoever wrote it and whether or not the store is believed.
+	// Its Term is the most that may be left. It is the zero Order if they show none, or were not read.
+	Shown Order
 }
 
 // Allowance is how far the nodes' draw may be under the store's band, and how far over it.
@@ -124,6 +143,8 @@ const (
 	TakingOver        // an earlier leader's allowances may still be in use
 	Mismetered        // its meter cannot be of the nodes' draw
 	Unchecked         // its meter has yet to agree with the nodes' readings
+	Unproven          // it has not followed its orders, or has said that it may not, and has shown less than its power since
+	Resting           // it says that it may not follow an order in full
 )
 
 // String says the reason in words, or nothing for InUse.
@@ -133,7 +154,8 @@ func (r Reason) String() string {
 		Disobeys: "it holds another order", NoBand: "the site has no band for it to hold", Full: "it is nearly full",
 		Empty: "it is nearly empty", Overhangs: "it stops late, and the surge rating has little room for that",
 		TakingOver: "a new leader is taking it over", Mismetered: "its meter is far from what the nodes draw",
-		Unchecked: "its meter is being checked",
+		Unchecked: "its meter is being checked", Unproven: "it has not followed its orders, and has yet to show its whole power again",
+		Resting: "its inverter is in standby, throttled or under local control",
 	}[r]
 }
 

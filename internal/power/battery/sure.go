@@ -44,6 +44,9 @@ func (d *Description) Sure(r *Reading) (Allowance, Reason) {
 	if r.Units < 2 {
 		return Allowance{}, NoSpare
 	}
+	if r.Impaired {
+		return Allowance{}, Resting
+	}
 	power := d.SurePower(r.Units)
 	graded := func(joules float64) site.Watts {
 		spare := joules/float64(d.Power) - (r.Age + Term).Seconds()

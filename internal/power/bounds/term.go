@@ -48,12 +48,12 @@ const (
 	// Sheddable is what the jobs that can be shed with notice before a curtailment, or will have ended by then, would leave undrawn.
 	Sheddable
 
-	// Confirmed is the lowest figure that the grants, the failed and the unseen accelerators are known to fit.
+	// Confirmed is the lowest figure that the grants, the failed and the unseen accelerators, the dead nodes and the store's orders are known to fit.
 	// It and the other proofs are [NoCap] while nothing is known.
 	Confirmed
 	// Unleased is the most that may be drawn while no node has a lease.
 	Unleased
-	// Drawn is the most that may be drawn, with the surges that a rating allows.
+	// Drawn is the most that may be drawn, with the surges that a rating allows, the dead nodes and the store's orders.
 	Drawn
 )
 

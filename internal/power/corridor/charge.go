@@ -54,6 +54,8 @@ func (c *charging) take(now mono.Time, v *visit, r *battery.Reading) {
 	fits := min((highest-lowest)/max(rise+fall, 1e-9), 1)
 	aim := min(max(0.5, lowest+fits*rise), highest-fits*fall)
 
+	discharges := feed.Sealed && store.StopsLate()
+	afresh := c.aim == nil || discharges && !c.discharges
 	if c.aim == nil {
 		c.reserve = min(r.Charge, highest)
 		if r.Holds.Term > 0 {
@@ -75,12 +77,15 @@ func (c *charging) take(now mono.Time, v *visit, r *battery.Reading) {
 		c.ending = 0
 	}
 
-	c.discharges = feed.Sealed && store.StopsLate()
+	inherited := c.aim == nil && r.Holds.Term > 0
+	c.discharges = discharges
 	switch {
 	case c.discharges && c.aim == nil && r.Units < store.Units: // A unit that returns may be emptier than any that can be read.
 		c.reserve = 0
-	case c.discharges:
+	case c.discharges && afresh && !inherited:
 		c.reserve = max(min(c.reserve, r.Charge-store.ChargeError), 0)
+	case c.discharges: // The store does not discharge past its target. To take the error off again would lower that each time it was reached.
+		c.reserve = min(c.reserve, r.Charge)
 	case c.ending > 0:
 		c.reserve, aim = lowest, lowest
 	default:

@@ -34,11 +34,16 @@ type Feed struct {
 	// Cap is the lowest that the site is to keep within the next [Foresight], and Ratio is that of its surge rating meanwhile, or 1.
 	Cap   site.Watts
 	Ratio float64
+	// SurgeFor is for how long that rating may be used in full.
+	SurgeFor time.Duration
+	// Noted is the least cap under which an earlier leader's orders may hold, and Cleared is the highest cap that a new order may need.
+	// Both are the lease table's note, but Cleared is lower while a lower note is on its way: see orders.go.
+	Noted, Cleared site.Watts
 	// Ordered is the cap as it stands in the lease table.
 	Ordered site.Watts
 	// InForce is the cap that is known to be kept, and Rated is the most that the feed may carry at any instant under that.
 	InForce, Rated site.Watts
-	// Paused says that nothing new is to rest on the store, as while a cut comes into force.
+	// Paused says that nothing new is to rest on the store, as under an outage cap.
 	Paused bool
 	// Beyond says that no limit lies beneath the store, so that it can carry what the nodes draw beyond their grants.
 	Beyond bool
@@ -51,13 +56,16 @@ type Feed struct {
 	Ending func(within time.Duration) site.Watts
 }
 
+// cutting reports whether a lower cap is coming into force. There is no allowance meanwhile.
+func (f *Feed) cutting() bool { return f.Ordered < f.InForce }
+
 // plausible reports whether the store's meter may be of this feed, and in watts. One that is read in kilowatts would have
 // the band follow it toward 0, and the store would carry the whole site until it was empty.
 func (f *Feed) plausible(r *battery.Reading) bool {
 	const outBy = 50 // far more than lies between a site's idle draw and its peak
 	// A store that stops late can carry all of a load that has just fallen.
 	load := r.Feed + max(r.Giving, 0)
-	return r.Feed == 0 || f.Floors == 0 || load >= f.Nodes.Draw.Least/outBy && r.Feed <= outBy*f.Floors
+	return f.Floors == 0 || load >= f.Nodes.Draw.Least/outBy && r.Feed <= outBy*f.Floors
 }
 
 // slope returns the watts a second by which the feed may go on moving.
@@ -103,10 +111,12 @@ type Dispatcher struct {
 	// asked is the exchange that awaits its answer, or nil. due is when the next may begin.
 	asked *visit
 	due   mono.Time
-	// inherits says that an earlier leader's order may still hold.
-	inherits bool
-	// tops has the caps that the orders which may still hold need, takes has the recent offers, and spills what their lag has cost.
-	tops, takes, spills history
+	// noted is the last [Feed.Noted]. The note is to make room for new orders until wishesUntil.
+	orders      orders
+	noted       site.Watts
+	wishesUntil mono.Time
+	// takes has the recent offers, and spills what their lag has cost.
+	takes, spills history
 	// bottoms has the corridor's, for a store that stops late.
 	bottoms history
 	// inForce is the cap, and cut is when a lower one last came into force. The nodes gave up their allowances as they heard of that.
@@ -120,6 +130,7 @@ type Dispatcher struct {
 	lapses mono.Time
 
 	meter    meterCheck
+	conduct  conduct
 	charge   charging
 	offset   offset
 	follower follower
@@ -132,8 +143,10 @@ type visit struct {
 	feed Feed
 	// band is nil unless the site is sealed, and all its feeders have told theirs.
 	band *siteBand
-	// needs, unless it is 0, is the least cap under which the order may hold. That is otherwise its High.
+	// needs is the least cap under which the order may hold. That is its High, unless the maker of the order has set it.
 	needs site.Watts
+	// narrowed is by how much a trial has moved each edge of the order's band: see conduct.go.
+	narrowed Range
 	// most bounds the offer that may follow, and reason is why there is to be none.
 	most   battery.Allowance
 	reason battery.Reason
@@ -170,7 +183,7 @@ func (w *Watch) band(now site.Time, feeders []site.FeederID) *siteBand {
 
 // NewDispatcher returns the dispatcher of a leader that has just been elected.
 func NewDispatcher(now mono.Time) *Dispatcher {
-	return &Dispatcher{began: now, inherits: true, status: battery.Status{Reason: battery.Silent}}
+	return &Dispatcher{began: now, orders: orders{began: now, inherits: true}, conduct: newConduct(), status: battery.Status{Reason: battery.Silent}}
 }
 
 // Due reports whether it is time for the next exchange.
@@ -188,7 +201,7 @@ func (d *Dispatcher) Exchange(now mono.Time, feed Feed, watch *Watch, at site.Ti
 	if feed.InForce < d.inForce {
 		d.cut = now
 	}
-	d.inForce = feed.InForce
+	d.inForce, d.noted = feed.InForce, feed.Noted
 	if feed.Sealed {
 		d.follower = follower{}
 		v.band = watch.band(at, feeders)
@@ -198,12 +211,19 @@ func (d *Dispatcher) Exchange(now mono.Time, feed Feed, watch *Watch, at site.Ti
 		d.follow(now, v)
 	}
 	// Each order that is sent may hold, and a cut would have to wait for it. So a store that has not answered, or is not believed, is only read.
-	if unanswered && !d.HoldsCut(now, feed.Ordered, feed.InForce) {
+	if unanswered && !d.holdsCut(now, &feed) {
 		v.Order, v.reason = battery.Order{}, cmp.Or(v.reason, battery.Silent)
 	}
-	if v.Order != (battery.Order{}) {
-		d.tops.note(now, Range{Most: cmp.Or(v.needs, v.Order.High)}, 0, orderLife)
+	if v.Order == (battery.Order{}) {
+		v.needs = 0
+	} else {
+		v.needs = cmp.Or(v.needs, v.Order.High)
+		d.wishesUntil = now.Add(battery.Term)
 	}
+	if v.needs > feed.Cleared {
+		v.Order, v.needs, v.reason = battery.Order{}, 0, cmp.Or(v.reason, battery.NoBand)
+	}
+	d.orders.send(now, v.Serial, v.needs)
 	return v.Exchange
 }
 
@@ -215,7 +235,7 @@ func (d *Dispatcher) holdCorridor(now mono.Time, v *visit) {
 	case feed.Store.ReadOnly:
 		v.reason = battery.NoBand
 		return
-	case v.most.Take == 0 && d.Needs(now) <= feed.Ordered: // A cut may take the rating with it, and the last order must still be replaced.
+	case v.most.Take == 0 && !d.holdsCut(now, feed): // A cut may take the rating with it, and the last order must still be replaced.
 		v.reason = battery.Overhangs
 		return
 	case v.band == nil:
@@ -230,6 +250,8 @@ func (d *Dispatcher) holdCorridor(now mono.Time, v *visit) {
 	// A store that gave down to more than the grants would leave the feed owing the difference.
 	band.Most = min(max(min(band.Most, v.band.granted), band.Least), feed.Cap)
 	band.Least = max(min(band.Least, band.Most), 0)
+	v.narrowed = d.conduct.narrow(band, v.most).minus(band)
+	band = band.plus(v.narrowed)
 	within := true
 	if feed.Store.StopsLate() {
 		band, within = d.leaveRoomForRise(now, v, band)
@@ -237,12 +259,12 @@ func (d *Dispatcher) holdCorridor(now mono.Time, v *visit) {
 		v.most.Give = min(v.most.Give, max(part(feed.Ratio, feed.Cap)-band.Most, 0))
 	}
 	switch {
-	case feed.Paused || !within:
+	case feed.Paused || feed.cutting() || !within:
 		v.reason = battery.NoBand
 	case v.most == battery.Allowance{}:
 		v.reason = battery.Overhangs
 	}
-	if v.reason == battery.InUse || d.HoldsCut(now, feed.Ordered, feed.InForce) {
+	if v.reason == battery.InUse || d.holdsCut(now, feed) {
 		v.Order = battery.Order{Low: band.Least, High: band.Most, Charge: d.charge.target(), Term: battery.Term}
 	}
 }
@@ -271,12 +293,14 @@ func (d *Dispatcher) leaveRoomForRise(now mono.Time, v *visit, band Range) (_ Ra
 	return Range{bottom, feed.Cap}, within
 }
 
-// Hear takes the reading that answers an exchange.
-func (d *Dispatcher) Hear(now mono.Time, serial uint64, reading battery.Reading) {
+// Hear takes the outcome of an exchange.
+func (d *Dispatcher) Hear(now mono.Time, outcome battery.Outcome) {
+	d.orders.conclude(now, &outcome, d.noted)
 	v := d.asked
-	if v == nil || v.Serial != serial || now.Sub(v.sent) > battery.Transit {
+	if outcome.Reading == nil || v == nil || v.Serial != outcome.Serial || now.Sub(v.sent) > battery.Transit {
 		return
 	}
+	reading := *outcome.Reading
 	d.asked, d.heard = nil, now
 	store := v.feed.Store
 	d.status.Statistical = !v.feed.Sealed
@@ -285,33 +309,32 @@ func (d *Dispatcher) Hear(now mono.Time, serial uint64, reading battery.Reading)
 		d.status.Reason = battery.Impossible
 		return
 	}
-	if reading.Feed != 0 {
+	obeys := v.Order != (battery.Order{}) && reading.Holds.Term > 0 && reading.Holds.Matches(v.Order, v.feed.Cap)
+	if obeys {
+		d.orders.replace(v.needs)
+	}
+	if !reading.Unmetered {
 		d.meter.take(now, &v.feed, &reading)
 	}
-	if !v.feed.plausible(&reading) || now < d.meter.refused {
+	if !reading.Unmetered && now < d.meter.refused {
 		d.status.Heard, d.status.Reason = false, battery.Mismetered
 		return
 	}
-	if reading.Feed != 0 && d.meter.doubtful() {
+	if !reading.Unmetered && d.meter.doubtful() {
 		d.status.Heard, d.status.Reason = false, battery.Unchecked
 		return
 	}
 	d.status.Reading = reading
+	if failed := d.conduct.take(now, v, &reading); failed {
+		d.meter.repeat.blame(now)
+	}
 	d.charge.take(now, v, &reading)
 	if v.feed.Sealed {
 		d.offset.take(now, v, &reading, d.inUse(v.sent.Add(-reading.Age), &v.feed))
 	} else if d.meter.leads(now, &reading) {
-		d.follower.take(now, &reading)
+		d.follower.take(now, &v.feed, &reading)
 	}
 
-	obeys := v.Order != (battery.Order{}) && reading.Holds.Term > 0 && reading.Holds.Matches(v.Order, v.feed.Cap)
-	if obeys { // It has replaced all earlier orders.
-		d.tops.steps = d.tops.steps[len(d.tops.steps)-1:]
-		d.inherits = false
-	}
-	if reading.Holds.Term == 0 && v.sent.Sub(d.began) > battery.Transit { // The last leader's last order has come and gone.
-		d.inherits = false
-	}
 	sure, reason := store.Sure(&reading)
 	switch {
 	case v.reason != battery.InUse:
@@ -323,7 +346,12 @@ func (d *Dispatcher) Hear(now mono.Time, serial uint64, reading battery.Reading)
 		if reason == battery.InUse && v.most.Take < sure.Take && store.StopsLate() {
 			d.status.Reason = battery.Overhangs
 		}
-		d.extend(now, v, sure.Within(v.most), min(reading.Holds.Term, battery.Term))
+		wanted := sure.Within(v.most)
+		shown := wanted.Within(d.conduct.shown)
+		if shown != wanted {
+			d.status.Reason = battery.Unproven
+		}
+		d.extend(now, v, shown, min(reading.Holds.Term, battery.Term))
 	}
 }
 
@@ -382,17 +410,6 @@ func (d *Dispatcher) Amend(now mono.Time, contract *Contract, feed *Feed) (spill
 	}
 	contract.Store = &terms
 	return spill
-}
-
-// HoldsCut reports whether an ordered cap must not yet be said to be in force, because an order of the store's may still draw the feed over it.
-func (d *Dispatcher) HoldsCut(now mono.Time, ordered, inForce site.Watts) bool {
-	unknown := d.inherits && now.Sub(d.began) <= orderLife
-	return ordered < inForce && (unknown || d.Needs(now) > ordered)
-}
-
-// Needs returns the least cap under which this leader's orders may hold, or 0 if all have lapsed.
-func (d *Dispatcher) Needs(now mono.Time) site.Watts {
-	return d.tops.hull(Range{}, now.Add(-orderLife)).Most
 }
 
 // Status returns the account of the store.

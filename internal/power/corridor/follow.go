@@ -13,6 +13,10 @@ import (
 // On a site that is not sealed, the store has a band of its own, which follows the mean load as fast as a ledger lets it. The store then
 // catches whatever is quicker than feedback, and feedback is given that much more room. Nothing bounds the load there, so this is statistical.
 // A load that stays further out than the store can bridge drags the band along. The feed would otherwise jump when the store gave out.
+//
+// The nodes keep the surge rating by repaying each surge in the dips that follow. A store that fills those dips and lets the surges through
+// leaves the feed a debt that no node has counted. So the band lies under the cap, and the store gives what the nodes draw above that.
+// Where it lacks the power or the energy to, the band's bottom sinks with the debt that its meter shows, and it leaves the dips unfilled.
 
 const (
 	// followOver and dragOver are the time constants of the two stages that smooth the load, for the band's goal and for dragging it.
@@ -22,6 +26,10 @@ const (
 	loadsFor          = 5 * time.Minute
 	// The band leans so as to bring the charge to its aim in about rechargeOver.
 	rechargeOver = 10 * time.Minute
+	// mostLean is the part of the narrowest bound by which it may. The feed steps back to the load if the store stops.
+	mostLean = 0.8
+	// The band's bottom stays under the cap by underCap of the narrowest bound. It has sunk to 0 once the feed owes mostDebt of the rating.
+	underCap, mostDebt = 0.1, 0.25
 )
 
 // follower is the band of a site that is not sealed.
@@ -33,20 +41,31 @@ type follower struct {
 	// loads has the load under the band, and rises its steps up from one reading to the next.
 	loads, rises history
 	latest       site.Watts
+	// feeds has the meter's readings.
+	feeds history
 	// inherited is the band that the store held when it was last read.
 	inherited Range
+	// debt is the joules over the cap that the feed has not repaid, and excess is the watts over the cap in the last reading.
+	debt   float64
+	excess site.Watts
 }
 
 // take takes a reading.
-func (f *follower) take(now mono.Time, r *battery.Reading) {
-	if r.Feed == 0 {
+func (f *follower) take(now mono.Time, feed *Feed, r *battery.Reading) {
+	if r.Unmetered {
 		return
 	}
+	excess := r.Feed - feed.InForce
+	lasting := min(excess, max(f.excess, 0)) // One reading alone may be of the instant in which the store was late.
+	f.debt = max(f.debt+float64(lasting)*min(now.Sub(f.mean.at), battery.Term).Seconds(), 0)
+	f.excess = excess
+
 	load := r.Feed + r.Giving
 	f.mean.note(now, float64(load), followOver)
 	f.fast.note(now, float64(load), dragOver)
 	f.rises.note(now, Range{Most: load - cmp.Or(f.latest, load)}, time.Second, loadsFor)
 	f.latest = load
+	f.feeds.note(now, Range{r.Feed, r.Feed}, time.Second, Memory(feed.Bounds))
 	if f.banded {
 		f.loads.note(now, Range{load, load}, time.Second, loadsFor)
 	}
@@ -81,14 +100,16 @@ func (d *Dispatcher) follow(now mono.Time, v *visit) {
 	}
 	if v.reason != battery.InUse {
 		f.banded = false
-		if fresh && d.HoldsCut(now, feed.Ordered, feed.InForce) { // This ends a band that is too high, with one about the load.
+		if fresh && d.holdsCut(now, feed) { // This ends a band that is too high, with one about the load.
 			top := min(site.Watts(f.fast.mean)+Narrowest(feed.Bounds)/4, feed.Cap)
 			v.Order = battery.Order{Low: max(top-Narrowest(feed.Bounds)/2, 0), High: top, Charge: reading.Charge, Term: battery.Term}
 		}
 		return
 	}
 
-	band := f.move(now, feed, (d.charge.target()-reading.Charge)*store.Joules/rechargeOver.Seconds()-float64(d.charge.ending))
+	furthest := mostLean * float64(Narrowest(feed.Bounds))
+	lean := min(max((d.charge.target()-reading.Charge)*store.Joules/rechargeOver.Seconds(), -furthest), furthest)
+	band := f.move(now, feed, lean-float64(d.charge.ending))
 	bridged := v.most
 	if large && band.Least-site.Watts(f.fast.mean) > headroom {
 		bridged.Take = 0
@@ -99,7 +120,14 @@ func (d *Dispatcher) follow(now mono.Time, v *visit) {
 	step := nudge * float64(Narrowest(feed.Bounds))
 	up := min(step, max(float64(feed.Cap)-f.mean.mean, 0))
 	target := min(max(d.charge.target(), reading.Charge-step/store.Joules), reading.Charge+up/store.Joules)
+	if band.Most > feed.Cap || f.debt > 0 { // A plant may move toward its target as fast as the band lets it.
+		target = min(target, reading.Charge-store.ChargeError)
+	}
 	v.Order = battery.Order{Low: band.Least, High: band.Most, Charge: min(max(target, 0), 1), Term: battery.Term}
+	v.needs = min(band.Most, feed.Cap)
+	if feed.cutting() { // The band goes on under the lower cap, or each step of a ramp would drop the feed to the load.
+		v.reason = battery.NoBand
+	}
 }
 
 // move takes the band toward the mean load and some watts more, as far as the ledger allows.
@@ -117,7 +145,7 @@ func (f *follower) move(now mono.Time, feed *Feed, lean float64) Range {
 	if !f.banded {
 		*l = ledger{sums: f.inherited, overhang: battery.Transit}
 		if f.inherited.Least == 0 {
-			l.sums = Range{goal - narrowest/2, goal + narrowest/2}
+			l.sums = f.opening(now, bounds)
 		}
 		f.banded = true
 	}
@@ -140,6 +168,13 @@ func (f *follower) move(now mono.Time, feed *Feed, lean float64) Range {
 	return band
 }
 
+// opening returns the sums with which a ledger opens if the store holds no band. They are where the feed has been, as far as a band
+// about the mean load covers that. The band then leans away from the load only as far as the bounds have room.
+func (f *follower) opening(now mono.Time, bounds []Bound) Range {
+	load, reach := site.Watts(f.mean.mean), Narrowest(bounds)/2
+	return f.feeds.hull(Range{load, load}, now.Add(-Memory(bounds))).within(Range{load - reach, load + reach})
+}
+
 // drag moves a band as far as the load and the cap force it to go, and enters it.
 func (f *follower) drag(now mono.Time, band Range, bridged battery.Allowance, feed *Feed) Range {
 	load, width := site.Watts(f.fast.mean), band.Width()
@@ -148,8 +183,18 @@ func (f *follower) drag(now mono.Time, band Range, bridged battery.Allowance, fe
 	} else if lowest := load - bridged.Give; band.Most < lowest {
 		band = Range{min(lowest-width, feed.Cap), lowest}
 	}
-	band.Most = min(band.Most, part(feed.Ratio, feed.Cap))
-	band.Least = max(min(band.Least, band.Most), 1)
+	band.Most = min(band.Most, max(feed.Cap, load-bridged.Give), part(feed.Ratio, feed.Cap))
+	band.Least = max(min(band.Least, band.Most, f.highestBottom(feed)), 1)
 	f.ledger.enter(now, band)
 	return band
+}
+
+// highestBottom returns the most that the store may raise the feed to.
+func (f *follower) highestBottom(feed *Feed) site.Watts {
+	highest := feed.Cap - part(underCap, min(Narrowest(feed.Bounds), feed.Cap))
+	allowed := mostDebt * float64(feed.Rated-feed.InForce) * feed.SurgeFor.Seconds()
+	if allowed == 0 { // With no rating the nodes never pass the cap, and a debt is only the meter's noise.
+		return highest
+	}
+	return part(max(1-f.debt/allowed, 0), highest)
 }

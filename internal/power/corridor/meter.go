@@ -10,13 +10,17 @@ import (
 )
 
 // The store's meter is checked against the nodes' own readings, since the band follows it and the site's draw is shown by it.
-// The two are of different instants, and the nodes' bases may be lower than stated. So a meter is refused only on one of two proofs.
+// The two are of different instants, and the nodes' bases may be lower than stated. So a meter is refused only on one of three proofs.
 //
 // It is misscaled if the load by it, which is the feed and what the store gives, lies outside all that the nodes can have drawn. Both are
 // smoothed alike. One is then the other a little later, so their ranges over the last meterLag must meet. A very quick job
 // can beat with the polls and bias either mean, so the highest and the lowest readings of the last meterBeat must be out too.
 //
+// It leads the store astray if the nodes' readings and what the store takes add up to more than the cap. A store that steers by a meter
+// which reads low charges until that shows its band, at full power if it never does. So this proof is made in seconds.
+//
 // It is frozen if it repeats one figure while the nodes' draw moves, and the store is not what holds the feed at that figure.
+// The store holds the feed only at an edge of its band, and only if its power follows the nodes' draw.
 // The bases do not come into that, so it finds a meter that is out by far less.
 
 const (
@@ -24,6 +28,8 @@ const (
 	meterOver = 2 * time.Second
 	// meterLag is the most by which the nodes' readings and the meter's are of different instants.
 	meterLag = 6 * time.Second
+	// nodesLag is the most by which the nodes' readings are older than the meter's, with the time over which their sensors average.
+	nodesLag = OldestDraw + 1500*time.Millisecond
 	// meterBeat outlasts a beat between the polls and a job's cycle.
 	meterBeat = 15 * time.Second
 	// OldestDraw is the age from which a feeder's telemetry says nothing of what its nodes draw.
@@ -71,6 +77,8 @@ type meterCheck struct {
 	load, least, most average
 	// loads and draws have those smoothed figures, and rawLoads and rawDraws the readings as they came.
 	loads, draws, rawLoads, rawDraws history
+	// powers has what the store gives, and caps the caps in force.
+	powers, caps history
 
 	// proved says that the smoothed figures have ever met, agreed that any one reading has matched the nodes', and differed that one has not.
 	proved, agreed, differed bool
@@ -85,12 +93,33 @@ type meterCheck struct {
 // repeat is a run of equal readings.
 type repeat struct {
 	watts site.Watts
-	// since is when the store was last seen to hold the feed there, or else when the run began.
-	since mono.Time
-	// least and most smooth the nodes' draw from meterLag after that. It has surely been as high as rose, and as low as fell.
+	// began is when the run did, and since is when the store was last seen to hold the feed there, if that is later.
+	began, since mono.Time
+	// giving is the store's power at that time.
+	giving site.Watts
+	// The nodes' draw since then is watched for a large move, which soon shows, and for a small one, which noise could mimic for longer.
+	large, small movement
+	frozen       bool
+}
+
+// movement is how far the nodes' smoothed draw has moved. It has surely been as high as rose, and as low as fell.
+type movement struct {
+	began       mono.Time
 	least, most average
 	rose, fell  float64
-	frozen      bool
+}
+
+// take takes the nodes' draw, to be smoothed over some time, and returns the watts by which it has surely moved.
+func (m *movement) take(now mono.Time, draw Range, over time.Duration) float64 {
+	if m.began == 0 {
+		*m = movement{began: now, rose: math.Inf(-1), fell: math.Inf(1)}
+	}
+	m.least.note(now, float64(draw.Least), over)
+	m.most.note(now, float64(draw.Most), over)
+	if now.Sub(m.began) >= 2*over { // The first reading alone may be noise.
+		m.rose, m.fell = max(m.rose, m.least.mean), min(m.fell, m.most.mean)
+	}
+	return m.rose - m.fell
 }
 
 // take takes a reading that has the feed.
@@ -126,7 +155,8 @@ func (m *meterCheck) take(now mono.Time, feed *Feed, r *battery.Reading) {
 		misscaled = apart && now.Sub(m.since) >= meterBeat && feed.shifted(m.rawLoads.hull(raw, from), m.rawDraws.hull(read, from))
 	}
 	m.repeat.take(now, feed, r)
-	if misscaled || m.repeat.frozen {
+	astray := m.astray(now, feed, r)
+	if misscaled || astray || m.repeat.frozen || !feed.plausible(r) {
 		m.refuse(now)
 	}
 
@@ -140,8 +170,27 @@ func (m *meterCheck) take(now mono.Time, feed *Feed, r *battery.Reading) {
 	}
 }
 
+// astray takes a reading, and reports whether the store has been charging over the cap. The nodes' latest readings are
+// of some instant in the last nodesLag. At that instant the store took no less than the least that it has taken since.
+func (m *meterCheck) astray(now mono.Time, feed *Feed, r *battery.Reading) bool {
+	power, inForce := Range{r.Giving, r.Giving}, Range{feed.InForce, feed.InForce}
+	m.powers.note(now, power, 0, nodesLag)
+	m.caps.note(now, inForce, 0, nodesLag)
+	from := now.Add(-nodesLag)
+	taken := -m.powers.hull(power, from).Most
+	if feed.Store.ReadOnly || m.since > from || taken < part(meterGrain, feed.InForce) {
+		return false
+	}
+	drawn := part(1-meterGrain-feed.Nodes.Error, feed.Nodes.Draw.Least) - feed.Nodes.Bases
+	return drawn+taken > m.caps.hull(inForce, from).Most
+}
+
 // refuse begins a refusal, or prolongs it. Each is longer than the last, since a store that comes and goes moves the feed.
+// A meter that has been believed for as long as the longest refusal begins afresh.
 func (m *meterCheck) refuse(now mono.Time) {
+	if now.Sub(m.refused) > longestRefusal {
+		m.refusal = 0
+	}
 	if now >= m.refused {
 		m.refusal = min(max(8*m.refusal, meterProves), longestRefusal)
 	}
@@ -163,25 +212,35 @@ func contradictsItsBand(store *battery.Description, r *battery.Reading) bool {
 
 // take takes a reading that has the feed.
 func (p *repeat) take(now mono.Time, feed *Feed, r *battery.Reading) {
-	if r.Feed != p.watts || !p.frozen && mayHoldTheFeed(feed.Store, r) {
-		*p = repeat{watts: r.Feed, since: now, rose: math.Inf(-1), fell: math.Inf(1)}
+	switch {
+	case r.Feed != p.watts || p.began == 0:
+		*p = repeat{watts: r.Feed, began: now, since: now, giving: r.Giving}
+	case !p.frozen && p.mayBeHeld(feed.Store, r):
+		*p = repeat{watts: r.Feed, began: p.began, since: now, giving: r.Giving}
 	}
-	if now.Sub(p.since) < meterLag {
-		return
+	lasted, watts := now.Sub(p.since), float64(r.Feed)
+	if lasted >= nodesLag {
+		moved := p.large.take(now, feed.Nodes.Draw, meterOver/5)
+		p.frozen = p.frozen || moved > meterError*watts
 	}
-	p.least.note(now, float64(feed.Nodes.Draw.Least), meterOver/2)
-	p.most.note(now, float64(feed.Nodes.Draw.Most), meterOver/2)
-	if now.Sub(p.since) < meterLag+meterOver { // The first reading alone may be noise.
-		return
+	if lasted >= meterLag {
+		moved := p.small.take(now, feed.Nodes.Draw, meterOver/2)
+		p.frozen = p.frozen || lasted >= meterLag+meterBeat && moved > meterGrain*watts
 	}
-	p.rose, p.fell = max(p.rose, p.least.mean), min(p.fell, p.most.mean)
-	p.frozen = p.frozen || now.Sub(p.since) >= meterLag+meterBeat && p.rose-p.fell > meterGrain*float64(r.Feed)
 }
 
-// mayHoldTheFeed reports whether the store's own work may be why the feed stays as it is read.
-func mayHoldTheFeed(store *battery.Description, r *battery.Reading) bool {
+// blame takes word that the readings have stayed outside the store's band. If they have long been the same, the meter may be why.
+func (p *repeat) blame(now mono.Time) {
+	p.frozen = p.frozen || now.Sub(p.began) >= nodesLag
+}
+
+// mayBeHeld reports whether the store's own work may be why the feed stays as it is read.
+func (p *repeat) mayBeHeld(store *battery.Description, r *battery.Reading) bool {
+	if max(r.Giving-p.giving, p.giving-r.Giving) <= part(meterGrain/3, r.Feed) {
+		return false
+	}
 	if store.ReadOnly {
-		return r.Giving != 0
+		return true
 	}
 	near := func(edge site.Watts) bool { return max(r.Feed-edge, edge-r.Feed) <= part(meterGrain, r.Feed) }
 	return r.Holds.Term > 0 && (near(r.Holds.Low) || near(r.Holds.High))

@@ -78,7 +78,7 @@ func (o *offset) restart(now mono.Time, stated *siteBand) {
 
 // take takes a reading, and the highest allowances that may be in use.
 func (o *offset) take(now mono.Time, v *visit, r *battery.Reading, allowed battery.Allowance) {
-	if v.band == nil || r.Feed == 0 || o.since == 0 {
+	if v.band == nil || r.Unmetered || o.since == 0 {
 		return
 	}
 	o.loads = slices.DeleteFunc(o.loads, func(l load) bool { return now.Sub(l.to) > 2*oldestBand })

@@ -74,6 +74,11 @@ type Book struct {
 	// BesideDead is the lowest cap that is known to have room for the dead nodes' peaks, or 0 if no node gives way for any: see dead.go.
 	BesideDead site.Watts `cbor:"2000,keyasint,omitempty" since:"5" wire:"60"`
 
+	// BesideStore is the least cap under which the store may follow any order that it holds or may yet receive, or 0 if there is none.
+	// The leader raises it before it sends an order that needs more. StoreNotes counts its changes.
+	BesideStore site.Watts `cbor:"3300,keyasint,omitempty" since:"6" wire:"61"`
+	StoreNotes  uint64     `cbor:"3301,keyasint,omitempty" since:"6" wire:"62"`
+
 	Wiring Wiring `cbor:"240,keyasint,omitzero" since:"3" wire:"17"`
 	// Lowering is set while Cap is not the one that was ordered. Cuts are the next curtailments, for the nodes; the slice is replaced, never changed.
 	Lowering Lowering      `cbor:"260,keyasint,omitzero" since:"3" wire:"18"`
@@ -167,6 +172,7 @@ const (
 	NoteFollowed   // ends a [Feeder.Reported] that still has the note's watts
 	NoteSiteRoom   // sets [Book.BesideDead]
 	NoteFeederRoom // sets [Feeder.BesideDead]
+	NoteStore      // sets [Book.BesideStore]
 )
 
 // Change is a step of a recount or a note, as proposed to Raft. Applying a step twice, or
@@ -195,6 +201,8 @@ type Change struct {
 	Boost Part `cbor:"260,keyasint,omitempty" since:"3" wire:"13"`
 	// Trial, of a NoteUnseen, is the [Book.Trial] that its maker knew of.
 	Trial uint64 `cbor:"870,keyasint,omitempty" since:"4" wire:"870"`
+	// Number, of a NoteStore, is the [Book.StoreNotes] that it is to make. So one that comes late cannot lower a later note.
+	Number uint64 `cbor:"3300,keyasint,omitempty" since:"6" wire:"14"`
 }
 
 // Clone returns a copy that shares no memory with b.
@@ -372,6 +380,8 @@ func (b *Book) Apply(c Change) error {
 		b.BesideDead = c.Share
 	case c.Step == NoteFeederRoom:
 		f.BesideDead = c.Share
+	case c.Step == NoteStore && c.Number == b.StoreNotes+1:
+		b.BesideStore, b.StoreNotes = c.Share, c.Number
 	default:
 		return ErrSuperseded
 	}

@@ -70,6 +70,21 @@ func (b *Book) Shareable() site.Watts {
 	return b.Bound().Room(bounds.ForJobs)
 }
 
+// Unsettled returns the lowest figure of the site or a feeder that has room for what no recount waits for: the peaks of dead nodes,
+// and the store's last possible order. The proof of every bound counts it. The store lies above all feeders, and so bears on none.
+func (b *Book) Unsettled(scope curtail.Scope) site.Watts {
+	switch {
+	case scope == curtail.Scope{}:
+		return max(b.BesideDead, b.BesideStore)
+	case scope.OnFeeder && int(scope.Feeder) < len(b.Feeders):
+		return b.Feeders[scope.Feeder].BesideDead
+	}
+	return 0
+}
+
+// FeedInForce is InForce, or the cap before a cut while an order of the store's may keep the feed over that cut.
+func (b *Book) FeedInForce() site.Watts { return max(b.InForce, b.BesideStore) }
+
 // refuseFloors returns an error if a bound has no room for the floors beneath it and some more.
 func refuseFloors(row bounds.Row, more site.Watts) error {
 	if row.Room(bounds.AtFloors) >= more {

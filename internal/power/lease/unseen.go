@@ -120,14 +120,14 @@ func (b *Book) capOf(scope curtail.Scope) standingCap {
 	return standingCap{b.FeederBound(scope.Feeder), f.Lowering != Lowering{}, f.Cap != f.InForce}
 }
 
-// Confirmed is [Book.Kept], but without a cut that waits for unseen accelerators, or for room beside dead nodes.
+// Confirmed is [Book.Kept], but without a cut that waits for unseen accelerators, or for what is [Book.Unsettled].
 func (b *Book) Confirmed() site.Watts {
 	var before, most site.Watts
 	for i := range b.Feeders {
 		f := &b.Feeders[i]
 		before, most = max(before, f.Unseen.Site), most+b.besideUnseen(f, f.Unseen.Watts)
 	}
-	return max(b.Kept(), min(before, most), b.BesideDead)
+	return max(b.Kept(), min(before, most), b.Unsettled(curtail.Scope{}))
 }
 
 // ConfirmedBy is Confirmed for one feeder, or 0 if that has no cap in force.
