@@ -18,6 +18,7 @@ func TestATeamReclaimsItsGuaranteeAndBorrowersAreSlowedFirst(t *testing.T) {
 	up := sh.start(fmt.Sprint("up --scenario s.json --port ", freePort(t)))
 	sh.eventually("it is up", func() bool { return strings.Contains(up.output(), "Ctrl-C") })
 	sh.run("swing set 1MW")
+	sh.shows("projects privacy", "privacy is on") // as on every new site
 	sh.run("projects set llm --everyone --gpus 16 --weight 3")
 	sh.run("projects set vision --everyone --gpus 8 --borrow 0")
 	running := func(project string) (jobs []*pb.Job) {

@@ -151,11 +151,16 @@ func (q *Query) mayHold(label Label, p *Page) bool {
 	return len(q.Nodes) == 0 || slices.ContainsFunc(q.Nodes, func(id site.NodeID) bool { return holds(id) })
 }
 
+// PicksJobs reports whether the query names no job, or one that the event is about.
+func (q *Query) PicksJobs(e *Event) bool {
+	return q.Job == 0 || e.Job <= q.Job && q.Job <= max(e.Job, e.LastJob)
+}
+
 func (q *Query) picks(e *Event) bool {
 	switch {
 	case !q.overlaps(&Page{FirstID: e.ID, LastID: e.ID, Earliest: e.began(), Latest: e.At}):
 		return false
-	case q.Job != 0 && (q.Job < e.Job || q.Job > max(e.Job, e.LastJob)):
+	case !q.PicksJobs(e):
 		return false
 	case q.User != "" && q.User != e.User && q.User != e.By:
 		return false

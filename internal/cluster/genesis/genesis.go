@@ -40,6 +40,8 @@ type Site struct {
 	IdleFeeders int
 	// Demo has the Jobs show the founding as their start, as a person would expect.
 	Demo bool
+	// Private confines each user to their own projects, as on every real site.
+	Private bool
 	// Wiring lists the nodes that may enrol.
 	Wiring state.Wiring
 	// Unstarted puts the Wiring in force at once, since none of the Nodes has run yet. Otherwise it is as if they had been running
@@ -112,6 +114,9 @@ func Build(g Site) (*state.State, error) {
 			apply(g.At, state.Command{SetCap: &state.SetCap{Watts: g.FeederCap, Surge: g.Surge, Feeder: new(site.FeederID(i))}})
 		}
 	}
+	if g.Private {
+		apply(g.At, state.Command{SetPrivacy: &state.SetPrivacy{On: true}})
+	}
 	if refusal != nil {
 		return nil, refusal
 	}
@@ -132,12 +137,10 @@ func appointWitnesses(s *state.State) {
 // Found returns the founding state of a real site, whose nodes are yet to enrol. It is private.
 // keyID identifies the cluster's key, which an earlier cluster may have had too.
 func Found(g Site, keyID uint64) (*state.State, error) {
+	g.Private = true
 	s, err := Build(g)
 	if err != nil {
 		return nil, err
-	}
-	if result, _ := s.Apply(&state.Command{At: g.At, By: "founding", SetPrivacy: &state.SetPrivacy{On: true}}); result.Refusal != nil {
-		return nil, result.Refusal
 	}
 	s.SetKeyID(keyID)
 	s.BeginEra(g.At)

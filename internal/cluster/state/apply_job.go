@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -30,10 +29,7 @@ func (s *State) submit(at site.Time, by string, c *Submit, explain bool) Result 
 		return Result{Refusal: refusal}
 	}
 	job.Awaits = awaits
-	job.Project = cmp.Or(job.Project, s.User(job.User).Project)
-	if job.Project == "" && s.Project(c.MemberOf) != nil {
-		job.Project = c.MemberOf
-	}
+	job.Project = s.projectToCharge(by, c)
 	if refusal := OverLimits(s.Account(job.Project), job.Ask()); refusal != nil {
 		return Result{Refusal: refusal}
 	}

@@ -223,6 +223,8 @@ type Submit struct {
 	// MemberOf, if set, is a project that the user's token makes them a member of. The job may
 	// be charged to it, and is if it names none and the user has no default.
 	MemberOf string `cbor:"2100,keyasint,omitempty" since:"5,optional"`
+	// TokenProjects are all that the token makes the user a member of, which may include the user's default.
+	TokenProjects []string `cbor:"2162,keyasint,omitempty" since:"6,optional"`
 }
 
 // count returns how many jobs the submission makes.

@@ -10,7 +10,9 @@ import (
 // command, environment or labels, which are private and may hold secrets.
 func (s *State) recordJobs(c *Command) {
 	// An array's jobs are submitted, held and cancelled together, and share one event as long as their ids follow one another.
+	// From format 6 on they must also be of one project, so that a reader who sees only that project gets the event whole.
 	var run events.Event
+	var project string
 	flush := func() {
 		if run.Kind != 0 {
 			s.events.Add(new(run))
@@ -22,12 +24,14 @@ func (s *State) recordJobs(c *Command) {
 			e.At = job.Ended // which may be long before the cluster heard of it
 		}
 		alike := e.Kind == run.Kind && e.User == run.User && e.Cause == run.Cause && e.Attempt == 0 && run.Attempt == 0
+		alike = alike && (job.Project == project || s.version < V6)
 		if alike && e.Job == max(run.Job, run.LastJob)+1 {
 			run.LastJob = e.Job
 			return
 		}
 		flush()
 		run = e
+		project = job.Project
 	}
 	for _, change := range s.changes.Jobs {
 		if e := orderOnJob(c, change.Old, change.New); e.Kind != 0 {

@@ -1,10 +1,12 @@
 package state
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
 	"splay/internal/cluster/guarantee"
+	"splay/internal/cluster/signin"
 )
 
 // Limits on projects. MaxMemberships bounds the users of all projects together.
@@ -105,7 +107,7 @@ func (s *State) setProject(c *SetProject) Result {
 	case c.Delete:
 		s.projects.Delete(c.Name)
 		s.memberships -= len(old.Users)
-		s.dropDefaults(c.Name)
+		s.dropDefaults(old)
 		if old.Guarantee != nil {
 			s.setTerms(c.Name, nil)
 		}
@@ -132,7 +134,7 @@ func (s *State) setProject(c *SetProject) Result {
 	next.Guarantee = terms
 	s.putProject(&next)
 	if len(c.Remove) > 0 || old.Everyone && !next.Everyone {
-		s.dropDefaults(c.Name)
+		s.dropDefaults(old)
 	}
 	return Result{}
 }
@@ -162,10 +164,13 @@ func (s *State) putProject(project *Project) {
 }
 
 // dropDefaults takes a project from the users whose default it is, and who may no longer charge to it.
-func (s *State) dropDefaults(name string) {
+// One who is a member only by a token keeps it while the project exists.
+func (s *State) dropDefaults(was *Project) {
+	project := s.Project(was.Name)
 	var barred []User
 	for user := range s.Users("") {
-		if user.Project == name && !s.Project(name).Admits(user.Name) {
+		byToken := s.version >= V6 && project != nil && !was.Admits(user.Name)
+		if user.Project == was.Name && !project.Admits(user.Name) && !byToken {
 			barred = append(barred, user)
 		}
 	}
@@ -177,7 +182,7 @@ func (s *State) dropDefaults(name string) {
 }
 
 func (s *State) setDefaultProject(c *SetDefaultProject) Result {
-	if refusal := s.mayCharge(c.User, c.Project); refusal != nil {
+	if refusal := s.mayCharge(c.User, c.Project); refusal != nil && !s.mayJoinByToken(c.User, c.Project) {
 		return Result{Refusal: refusal}
 	}
 	user, known := s.users.Get(c.User)
@@ -190,6 +195,40 @@ func (s *State) setDefaultProject(c *SetDefaultProject) Result {
 	user.Name, user.Project = c.User, c.Project
 	s.users.Set(c.User, user)
 	return Result{}
+}
+
+// mayJoinByToken reports whether a project exists, and one of a user's tokens or of the provider's groups names it.
+// Which groups a person is in is not known until they sign in.
+func (s *State) mayJoinByToken(user, name string) bool {
+	if s.version < V6 || s.Project(name) == nil {
+		return false
+	}
+	for token := range s.Tokens("") {
+		if token.Name == user && !token.Revoked && slices.Contains(token.Projects, name) {
+			return true
+		}
+	}
+	gives := func(group signin.Group) bool { return slices.Contains(group.Projects, name) }
+	return s.head.Provider != nil && slices.ContainsFunc(s.head.Provider.Groups, gives)
+}
+
+// projectToCharge returns the project that a submission names, or else its user's default, or else its token's only project.
+func (s *State) projectToCharge(by string, c *Submit) string {
+	user := c.Spec.User
+	preferred := s.User(user).Project
+	if s.version < V6 {
+		if s.Project(c.MemberOf) == nil {
+			return cmp.Or(c.Spec.Project, preferred)
+		}
+		return cmp.Or(c.Spec.Project, preferred, c.MemberOf)
+	}
+	// A default that rests on a token counts only with such a token, so it ends when its user leaves the group.
+	member := s.Project(preferred).Admits(user) || slices.Contains(c.TokenProjects, preferred)
+	if !member && by == user { // An operator who submits for somebody has none of their tokens.
+		preferred = ""
+	}
+	// The token's project is charged even if nobody has created it, as another scheduler's accounts are.
+	return cmp.Or(c.Spec.Project, preferred, c.MemberOf)
 }
 
 // mayCharge refuses a project that a user may not charge to. Anyone may charge to none.

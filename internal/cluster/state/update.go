@@ -95,6 +95,6 @@ func (c *UpdateJob) reach(s *State) reach {
 func (s *Spec) updatableSettings() (all events.Settings) {
 	all.Add("", "time_limit_s", s.TimeLimit)
 	all.Add("", "priority", &s.Priority)
-	all.Add("", "project", s.Project)
+	all.Add("", ProjectSetting, s.Project)
 	return all
 }

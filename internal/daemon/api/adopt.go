@@ -59,7 +59,7 @@ func (s *service) GetRoom(ctx context.Context, q *pb.GetRoomRequest) (*pb.GetRoo
 	if q.GetNodes() {
 		return byLeader(ctx, s, pb.SplayClient.GetRoom, q, pb.Consistency_CONSISTENCY_STRICT, func(v view, n news) (*pb.GetRoomResponse, error) {
 			response := roomOf(v)
-			response.Nodes = nodeRooms(v, n.down)
+			response.Nodes = nodeRooms(sightOf(ctx, v.State), v, n.down)
 			return response, nil
 		})
 	}
@@ -89,14 +89,14 @@ func roomOf(v view) *pb.GetRoomResponse {
 }
 
 // nodeRooms describes the other schedulers' nodes, of which some are not heard.
-func nodeRooms(v view, down []site.NodeID) (rooms []*pb.NodeRoom) {
+func nodeRooms(seen sight, v view, down []site.NodeID) (rooms []*pb.NodeRoom) {
 	for node := range v.State.Nodes(0) {
 		if node.Mode == site.Schedule {
 			continue
 		}
 		_, silent := slices.BinarySearch(down, node.ID)
 		gangs := map[string]uint32{}
-		for gang, count := range v.State.Gangs(node) {
+		for gang, count := range seen.gangs(node) {
 			gangs[gang] = uint32(count)
 		}
 		rooms = append(rooms, &pb.NodeRoom{

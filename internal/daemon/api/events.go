@@ -60,16 +60,22 @@ func listEvents(ctx context.Context, v view, q *pb.ListEventsRequest) (*pb.ListE
 	}
 	bytes, seen := 0, sightOf(ctx, v.State)
 	for e := range v.State.Events().Find(query) {
-		if !seen.seesEvent(e) {
+		if e.LastJob != 0 { // Each of its jobs may be looked up.
+			taskOf(ctx).Yield()
+		}
+		parts := slices.DeleteFunc(seen.events(e), func(part *events.Event) bool { return !query.PicksJobs(part) })
+		if len(parts) == 0 {
 			continue
 		}
-		if taken := len(response.Events); taken == pageSize(q) || bytes >= fullPageBytes {
+		if taken := len(response.Events); taken >= pageSize(q) || bytes >= fullPageBytes {
 			response.NextPageToken = strconv.FormatUint(response.Events[taken-1].GetId(), 10)
 			break
 		}
-		row := eventOf(e, namer.names(e, query.Nodes, q.GetAllNodes()))
-		response.Events = append(response.Events, row)
-		bytes += proto.Size(row)
+		for _, part := range parts { // They have one id, so they go on one page.
+			row := eventOf(part, namer.names(part, query.Nodes, q.GetAllNodes()))
+			response.Events = append(response.Events, row)
+			bytes += proto.Size(row)
+		}
 	}
 	if ctx.Err() != nil { // the search was cut short
 		return nil, errNotServing.WithCause(ctx.Err())

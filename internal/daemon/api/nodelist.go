@@ -167,8 +167,9 @@ func countNodes(nodes []listedNode) *pb.NodeCounts {
 
 // describeNodes makes the messages of at most a page of nodes. A probe adds what their servers last heard from them.
 func (s *service) describeNodes(ctx context.Context, replicated *state.State, listed []listedNode, probe bool) ([]*pb.Node, error) {
+	seen := sightOf(ctx, replicated)
 	messages := each(listed, func(node listedNode) *pb.Node {
-		m := nodeOf(node.Node)
+		m := nodeOf(seen.node(node.Node))
 		m.State = node.state
 		if m.GetResources() != nil {
 			m.FreeResources = translate.FreeResourcesMessage(replicated.Unrequested(node.Node))

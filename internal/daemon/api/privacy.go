@@ -1,14 +1,17 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 
 	pb "splay/api/splayv1"
 	"splay/internal/base/auth"
+	"splay/internal/cluster/controller"
 	"splay/internal/cluster/events"
 	"splay/internal/cluster/state"
 )
@@ -18,6 +21,9 @@ import (
 //	No answer tells a confined caller the name, the user, the project or the usage of a job outside the caller's own projects.
 //
 // The site's totals are open to all, and so are jobs' ids, which say nothing of whose they are.
+//
+// The state and the leader write their texts for an operator. So each job's reason, each event and each node passes
+// through a [sight] on its way into an answer.
 
 // sight is what one caller may see of one state.
 type sight struct {
@@ -46,16 +52,104 @@ func (s sight) sees(user, project string) bool { return s.seesUser(user) || s.se
 
 func (s sight) seesJob(job *state.Job) bool { return s.sees(job.User, job.Project) }
 
-// seesEvent goes by the job's record, since an event does not name its project. Once that is forgotten, only its user sees it.
-func (s sight) seesEvent(e *events.Event) bool {
+// events returns what the caller may see of an event: all of it, nothing, or some parts.
+//
+// A job's event goes by the job's record, since the job may have moved to another project. Once that is forgotten, only
+// its user sees the event. One about several jobs is cut into the runs of those that the caller sees.
+func (s sight) events(e *events.Event) []*events.Event {
 	switch {
-	case e.Kind == events.ProjectSet:
-		return s.seesProject(e.Subject)
+	case !s.confined:
+	case e.Kind == events.NodeSetAside: // Its reason may name users, or quote a script that ran for one.
+		plain := *e
+		plain.Reason = ""
+		return []*events.Event{&plain}
+	case e.Kind == events.ProjectSet && !s.seesProject(e.Subject):
+		return nil
 	case e.User == "" && e.Job == 0 || s.seesUser(e.User):
-		return true
+	default:
+		return s.eventsOfJobs(e)
 	}
-	job := s.replicated.Job(e.Job)
-	return job != nil && s.seesJob(job)
+	return []*events.Event{e}
+}
+
+func (s sight) eventsOfJobs(e *events.Event) (runs []*events.Event) {
+	for id := e.Job; id <= max(e.Job, e.LastJob); id++ {
+		job := s.replicated.Job(id)
+		if job == nil || !s.seesJob(job) {
+			continue
+		}
+		if n := len(runs); n > 0 && max(runs[n-1].Job, runs[n-1].LastJob) == id-1 {
+			runs[n-1].LastJob = id
+			continue
+		}
+		run := *e
+		run.Job, run.LastJob = id, 0
+		run.Changes = each(e.Changes, s.change)
+		runs = append(runs, &run)
+	}
+	return runs
+}
+
+// change withholds the name of a project that a job has moved from or to.
+func (s sight) change(c events.Change) events.Change {
+	for _, name := range []*string{&c.Old, &c.New} {
+		if c.Field == state.ProjectSetting && *name != "" && !s.seesProject(*name) {
+			*name = "another"
+		}
+	}
+	return c
+}
+
+// job describes a job that the caller sees.
+func (s sight) job(job *state.Job, news controller.JobNews) *pb.Job {
+	m := jobOf(job, news)
+	m.Reason = s.reason(job, m.GetReason())
+	return m
+}
+
+// reason returns what the caller may be told of why a job that they see waits, or has failed in the queue.
+// A quota is its user's own, and counts what the user holds in every project.
+func (s sight) reason(job *state.Job, text string) string {
+	topic, _, _ := strings.Cut(text, ":") // docs/reference/waiting.md lists these
+	switch {
+	case !s.seesUser(job.User) && topic == "quota":
+		return "quota: it waits for room in its user's quota"
+	case !s.seesUser(job.User) && state.FailedForQuota(text):
+		return topic + ": it is over its user's quota"
+	case topic == "project" && job.Project != "" && !s.seesProject(job.Project): // its user has left the project
+		return "project: it waits for room under its project's limits"
+	}
+	return text
+}
+
+// node returns a node without the users that it is set aside for, or what its scripts said for their jobs.
+func (s sight) node(node *state.Node) *state.Node {
+	bar := node.Aside.Bar
+	if !s.confined || node.Aside.Until == 0 && bar.Until == 0 {
+		return node
+	}
+	plain := *node
+	plain.Aside.Bar = state.Bar{User: s.Name, Reason: "its prolog or epilog failed", Until: bar.Until}
+	switch {
+	case node.Aside.Until != 0:
+		plain.Reason = "set aside, since jobs or their scripts failed on it"
+	case bar.User == s.Name:
+		plain.Aside.Bar.Reason = bar.Reason
+	case !slices.Contains(bar.Earlier, s.Name):
+		plain.Reason = cmp.Or(node.Reason, "set aside for other users' jobs alone")
+	}
+	return &plain
+}
+
+// gangs returns how many accelerators each adopted job that the caller sees uses on a node. A gang's name may hold its project's.
+func (s sight) gangs(node *state.Node) map[string]int {
+	gangs := s.replicated.Gangs(node)
+	for _, task := range node.Assignment.Tasks {
+		if job := s.replicated.Job(task.Job); !s.seesJob(job) {
+			delete(gangs, job.Gang)
+		}
+	}
+	return gangs
 }
 
 func hidden(id any) error {

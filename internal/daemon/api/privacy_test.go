@@ -2,17 +2,21 @@ package api_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	pb "splay/api/splayv1"
+	"splay/client"
 	"splay/internal/base/auth"
+	"splay/internal/base/site"
 	"splay/internal/lab/apitest"
 )
 
-// tellsOfRivals makes every call that changes nothing, about each of some jobs and their nodes, and
+// tellsOfRivals makes every call in the schema, with each of its switches, about each of some jobs and their nodes, and
 // scrapes the metrics. It returns the names of those whose answer has a name that begins with "rival-".
 func tellsOfRivals(t *testing.T, s *apitest.Site, claims auth.Claims, jobs ...uint64) map[string]bool {
 	t.Helper()
@@ -27,11 +31,13 @@ func tellsOfRivals(t *testing.T, s *apitest.Site, claims auth.Claims, jobs ...ui
 	for i := range methods.Len() {
 		method := methods.Get(i)
 		name := string(method.Name())
-		if !strings.Contains(fmt.Sprint(method.Options()), "NO_SIDE_EFFECTS") && name != "UpdateJob" {
-			continue
-		}
 		bodies := []string{"{}"}
-		for _, field := range []string{"id", "job"} {
+		for fields, j := method.Input().Fields(), 0; j < fields.Len(); j++ {
+			if field := fields.Get(j); field.Kind() == protoreflect.BoolKind {
+				bodies = append(bodies, fmt.Sprintf(`{%q: true}`, field.Name()))
+			}
+		}
+		for _, field := range []string{"id", "job", "from_id"} {
 			for _, id := range jobs {
 				if method.Input().Fields().ByTextName(field) != nil {
 					bodies = append(bodies, fmt.Sprintf(`{%q: %d%s}`, field, id, map[string]string{"WaitJob": `, "timeout_s": 0.01`, "UpdateJob": `, "priority": 0`}[name]))
@@ -97,5 +103,90 @@ func TestAPrivateSiteTellsAUserNothingOfOtherProjects(t *testing.T) {
 	used := must(ada.GetUsage(ctx, &pb.GetUsageRequest{}))
 	if len(used.GetRows()) != 1 || used.GetRows()[0].GetUser() != "bob" || used.GetSiteTotal().GetGpuHours() <= used.GetTotal().GetGpuHours() {
 		t.Errorf("she sees the usage %v", used)
+	}
+}
+
+// privateSite has the project llm of bob, and rival-project of rival-user. ada is in both.
+func privateSite(t *testing.T) (s *apitest.Site, admin, rival *client.Client) {
+	s = start(t)
+	admin = s.Client(auth.Founder)
+	must(admin.SetPrivacy(t.Context(), &pb.SetPrivacyRequest{Private: true}))
+	must(admin.SetProject(t.Context(), &pb.SetProjectRequest{Name: "llm", AddUsers: []string{"bob", "ada"}}))
+	must(admin.SetProject(t.Context(), &pb.SetProjectRequest{Name: "rival-project", AddUsers: []string{"rival-user", "ada"}}))
+	return s, admin, s.Client(memberOf("rival-user"))
+}
+
+func TestNoNodeTellsAStrangerWhoseJobsItRunsOrFails(t *testing.T) {
+	s, admin, rival := privateSite(t)
+	enrolment := spare(1)
+	enrolment.Mode = pb.NodeMode_NODE_MODE_ADOPT
+	enrolled := must(admin.Enrol(t.Context(), enrolment))
+	work := &pb.Work{Gang: "kubernetes/rival-project/rival-gang", Name: "rival-pod", User: "rival-user", Project: "rival-project", GpuMask: 1, Members: 1, Total: 1}
+	must(s.Client(auth.NodeClaims(site.NodeID(enrolled.GetNode()))).Adopt(t.Context(), &pb.AdoptRequest{Work: []*pb.Work{work}}))
+	id := submit(t, rival, &pb.JobSpec{Name: "rival-job", Project: "rival-project", Gpus: 2, Nodes: 2})
+	job := placed(t, admin, id)
+
+	// The first node is set aside for everybody, and the second for one user. That lasts only for a time, so it is done afresh.
+	failScripts := func() {
+		for _, place := range job.GetPlacement() {
+			failure := &pb.GetTaskRequest{Job: id, Attempt: 1, Running: true, Unfit: "its epilog failed: /home/rival-user is missing"}
+			must(s.Client(auth.NodeClaims(site.NodeID(place.GetNode()))).GetTask(t.Context(), failure))
+		}
+	}
+	reasonsFor := func(c *client.Client) string {
+		return fmt.Sprint(must(c.ListNodes(t.Context(), &pb.ListNodesRequest{Consistency: strict})).GetNodes())
+	}
+	for _, claims := range []auth.Claims{memberOf("bob"), auth.NewClaims(auth.Facility, "bms")} {
+		eventually(t, "the nodes stay aside while a stranger asks", func() bool {
+			failScripts()
+			if told := tellsOfRivals(t, s, claims, id); len(told) > 0 {
+				t.Fatalf("%s is told by %v", claims.Name, told)
+			}
+			return strings.Count(reasonsFor(admin), "/home/rival-user") == 2 && strings.Contains(reasonsFor(rival), "for user rival-user alone: its epilog")
+		})
+	}
+	told := tellsOfRivals(t, s, auth.NewClaims(auth.Viewer, "watcher"), id)
+	if !told["GetRoom"] || !told["ListEvents"] {
+		t.Errorf("a viewer of the whole site is told by %v alone", told)
+	}
+}
+
+func TestATeammateIsToldNothingOfAUsersOtherProjects(t *testing.T) {
+	s, admin, _ := privateSite(t)
+	ctx, ada, bob := t.Context(), s.Client(memberOf("ada")), s.Client(memberOf("bob"))
+	must(admin.SetQuota(ctx, &pb.SetQuotaRequest{User: "ada", Gpus: new(uint32(7))}))
+	placed(t, admin, submit(t, ada, &pb.JobSpec{Project: "rival-project", Gpus: 4}))
+	var ids []uint64
+	for _, project := range []string{"rival-project", "llm", "rival-project", "llm", "rival-project"} {
+		ids = append(ids, submit(t, ada, &pb.JobSpec{Project: project, Gpus: 4}))
+	}
+	reason := func(c *client.Client) string {
+		return must(c.GetJob(ctx, &pb.GetJobRequest{Id: ids[1]})).GetJob().GetReason()
+	}
+	eventually(t, "she is told her quota", func() bool { return strings.Contains(reason(ada), "holds 4 of the 7") })
+	listed := must(bob.ListJobs(ctx, &pb.ListJobsRequest{})).GetJobs()[0].GetReason()
+	if told := reason(bob) + listed; strings.ContainsAny(told, "0123456789") {
+		t.Errorf("he is told %q", told)
+	}
+
+	// A job of an array moves into his project after the event of its submission.
+	first := must(ada.Submit(ctx, &pb.SubmitRequest{Spec: &pb.JobSpec{Project: "rival-project", Gpus: 4}, Array: []uint32{0, 1, 2}})).GetId()
+	must(ada.UpdateJob(ctx, &pb.UpdateJobRequest{Id: first + 1, Project: new("llm")}))
+	must(ada.CancelJobs(ctx, &pb.CancelJobsRequest{User: "ada", States: []pb.JobState{queued}}))
+	want := []uint64{ids[1], ids[3], first + 1}
+	for _, kind := range []string{"job.submitted", "job.cancelled"} {
+		var got []uint64
+		for _, e := range must(bob.ListEvents(ctx, &pb.ListEventsRequest{Consistency: strict, Kinds: []string{kind}, OldestFirst: true})).GetEvents() {
+			got = append(got, e.GetJob(), max(e.GetJob(), e.GetLastJob()))
+		}
+		if got = slices.Compact(got); !slices.Equal(got, want) {
+			t.Errorf("his events of the kind %s are about the jobs %v, want %v", kind, got, want)
+		}
+	}
+	if found := must(bob.ListEvents(ctx, &pb.ListEventsRequest{Job: first})).GetEvents(); len(found) > 0 {
+		t.Errorf("of a hidden job he is told %v", found)
+	}
+	if told := tellsOfRivals(t, s, memberOf("bob"), append(ids, first+1)...); len(told) > 0 {
+		t.Errorf("he is told by %v", told)
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"splay/internal/cluster/signin"
 	"splay/internal/lab/apitest"
 	"splay/internal/lab/sim"
+	"splay/test/openbug"
 )
 
 // company is a site whose people sign in.
@@ -389,4 +390,27 @@ func TestCallersThatLoopCrowdNobodyOutOfSigningIn(t *testing.T) {
 	if took := time.Since(began); refusals.Load() > 0 || took < 2*time.Second {
 		t.Errorf("of 400 calls, %d were refused, and they took %v", refusals.Load(), took)
 	}
+}
+
+func TestASignInOutlastsTheLossOfTheLeaderThatIsRenewingIt(t *testing.T) {
+	c := startCompany(t, quickTTL)
+	ada := must(c.try("ada")).GetSecret()
+	var asked atomic.Bool
+	c.provider.Change(func(b *apitest.Behaviour) {
+		b.Refreshed = func() {
+			if !asked.Swap(true) {
+				<-t.Context().Done() // The answer reaches nobody.
+			}
+		}
+	})
+	eventually(t, "the provider has replaced her refresh token", asked.Load)
+	leader, follower := c.site.Leader(), c.site.Follower()
+	c.site.Cut(sim.ControllerProcess(leader))
+	ended := false
+	eventually(t, "the next leader ends her sign-in, or renews it twice", func() bool {
+		_, err := c.impatient(ada, c.site.Addresses[follower-1]).WhoAmI(t.Context(), &pb.WhoAmIRequest{})
+		ended = client.Code(err) == connect.CodeUnauthenticated
+		return ended || err == nil && c.provider.Renewals() > 3
+	})
+	openbug.Expect(t, "a refresh token is lost with its leader", ended, "her sign-in has ended: %v", ended)
 }

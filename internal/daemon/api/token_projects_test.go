@@ -9,6 +9,7 @@ import (
 
 	pb "splay/api/splayv1"
 	"splay/internal/base/auth"
+	"splay/internal/lab/apitest"
 )
 
 // memberOf returns the claims of a user whose token names some projects.
@@ -43,4 +44,29 @@ func TestATokenMakesItsBearerAMemberOfItsProjects(t *testing.T) {
 		request.Projects = append(request.Projects, strconv.Itoa(i))
 	}
 	refused(t, errOf(admin.CreateToken(ctx, request)), connect.CodeInvalidArgument, "a token may name 32")
+}
+
+func TestAMemberByTokenIsChargedToTheirProject(t *testing.T) {
+	s := start(t)
+	ctx, admin := t.Context(), s.Client(auth.Founder)
+	charges := func(want string, projects ...string) {
+		t.Helper()
+		id := submit(t, s.Client(memberOf("ada", projects...)), &pb.JobSpec{Gpus: 1, Hold: true})
+		if got := must(admin.GetJob(ctx, &pb.GetJobRequest{Id: id})).GetJob().GetSpec().GetProject(); got != want {
+			t.Errorf("with a token for %q, her job is charged to %q, want %q", projects, got, want)
+		}
+	}
+	charges("llm", "llm") // which nobody has created
+
+	must(admin.SetProject(ctx, &pb.SetProjectRequest{Name: "llm", AddUsers: []string{"bob"}}))
+	preference := &pb.SetDefaultProjectRequest{User: "ada", Project: "llm"}
+	refused(t, errOf(admin.SetDefaultProject(ctx, preference)), connect.CodePermissionDenied, "may not charge")
+	must(admin.SetProvider(ctx, &pb.SetProviderRequest{Provider: apitest.StartProvider(t, nil).Described(0)}))
+	must(admin.SetDefaultProject(ctx, preference))
+	must(admin.SetProject(ctx, &pb.SetProjectRequest{Name: "llm", RemoveUsers: []string{"bob"}}))
+	charges("llm", "llm", "vision")
+
+	// She has left the group.
+	charges("vision", "vision")
+	charges("")
 }

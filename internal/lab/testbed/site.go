@@ -171,7 +171,7 @@ func (s *Site) genesis() (*state.State, error) {
 	plan := genesis.Site{
 		At: site.Time(time.Now().UnixNano()), Cap: site.Watts(sc.Site.CapW), FeederCap: site.Watts(sc.Site.FeederCapW),
 		Surge: sc.Rating(), Swing: sc.SwingPolicy(), IdleFeeders: sc.Site.IdleFeeders,
-		Demo: s.config.Demo, Wiring: sc.Wiring(func(node int) string { return Name{Agent, node}.String() }),
+		Demo: s.config.Demo, Private: s.config.Demo, Wiring: sc.Wiring(func(node int) string { return Name{Agent, node}.String() }),
 		Unstarted: s.config.StartOver > 0,
 	}
 	if s.store != "" {
