@@ -179,6 +179,7 @@ Each entry records one design decision: the problem, every option that was tried
 | [Rotating the cluster's key](key-rotation.md) | Yes. |
 | [Users' secrets](secrets.md) | Yes. |
 | [Who renews a sign-in](sign-in.md) | Yes. |
+| [Who owns a name, and when a right ends](who-owns-a-name.md) | Yes. |
 
 ## The API and its clients
 

@@ -29,8 +29,8 @@ The rights are read from the record on each call, by the look at the state that 
 
 ## What is left
 
-A leader that dies between the provider's answer and its record loses a rotated refresh token. The next leader's try is refused, and that person signs in again. No design closes that gap, since the provider and the log cannot commit together. It lasts one commit.
+A leader that dies between the provider's answer and its record loses a rotated refresh token. The next leader's try is refused, and that person signs in again. The provider and the log cannot commit together. The gap lasts for as long as the provider takes to answer, and one commit more.
 
-Anybody who reaches a controller can use up its 100 calls a second for sign-in. That delays other sign-ins and nothing else.
+Callers with no token could [use up everybody's sign-ins](bugs/a-loop-used-up-everybodys-sign-ins.md), which is mended. [Who owns a name](who-owns-a-name.md) has the later design of names and rights.
 
 The tests use a stand-in that rotates refresh tokens and can forge its answers, and the npm package `oidc-provider` in real browsers. No commercial provider has been tried.

@@ -76,6 +76,7 @@ var slow = []string{
 	"TestASignInRunsOutWhileTheProviderIsDownAndComesBackWithIt",
 	"TestAnInvalidRenewalExtendsNothingAndLosesNoRefreshToken",
 	"TestEachWayToEndASignInIsForGood",
+	"TestASlowRefreshEndsNoSignInAndDelaysNoOther",
 	"TestANodeThatCallsOnlyAControllerWhichIsCutOffIsNotRemoved",
 	"TestAlertLevelsAreReplicatedAndMeasuredAgainst",
 	"TestAnIsolatedControllerSaysThatItIsStale",
