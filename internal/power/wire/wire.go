@@ -170,7 +170,7 @@ type Task struct {
 	Cause   StopCause `cbor:"Cause,omitempty" since:"5" wire:"1750"`
 	Signals Signals   `cbor:"Signals,omitzero" since:"5" wire:"1751"`
 	// OlderSignals came before those.
-	OlderSignals OlderSignals `cbor:"OlderSignals,omitzero" since:"6" wire:"2600"`
+	OlderSignals OlderSignals `cbor:"OlderSignals,omitzero" since:"6" wire:"2650"`
 	// PowerLevel, unless it is 0, is the most that a protected task's owner asks for each accelerator.
 	PowerLevel site.Watts `cbor:"PowerLevel,omitempty" since:"5" wire:"1620"`
 	// StallAfter, unless it is 0, is how long the task's job may hang before it is ended.
