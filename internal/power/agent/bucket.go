@@ -124,7 +124,7 @@ func (a *Agent) reserveJ() float64 {
 	return min(reserve*a.bucket.sizeJ, reserveS*float64(a.hw.NodePeak()))
 }
 
-// chargeAgain follows a change of the idle accelerators' limit. They have no
+// chargeAgain follows a change of the idle accelerators' limits or ballast. They have no
 // readings, which would show a raise later, so it must be charged at once.
 func (a *Agent) chargeAgain(now mono.Time) {
 	if b := &a.bucket; b.sizeJ > 0 {
@@ -157,22 +157,39 @@ func (a *Agent) chargedDraw(now mono.Time) float64 {
 }
 
 // idleDraw returns the most that the accelerators with no job can be drawing. They are read
-// once a renewal, and count at their limits while those are raised for ballast.
+// once a renewal, and count at [Agent.idleCeiling] while they may be burning ballast.
 func (a *Agent) idleDraw(now mono.Time) float64 {
 	var slots site.Slots
+	var ceilings, highest float64
 	for slot, c := range a.burner.cards {
 		if c.idle {
+			ceiling := float64(a.hw.Cost(a.idleCeiling(slot)))
 			slots |= 1 << slot
+			ceilings += ceiling
+			highest = max(highest, ceiling)
 		}
 	}
-	b, limit := &a.bucket, float64(a.hw.Cost(max(a.demand.IdleLimit, a.hw.Floor)))
 	if a.demand.IdleLimit > 0 || now < a.burner.active {
-		return float64(slots.Count()) * limit
+		return ceilings
 	}
+	b := &a.bucket
 	if slots != b.idle || now.Sub(b.idleRead) >= lease.Renewal {
-		b.idle, b.idleRead, b.idleW = slots, now, a.sensors.cards.Idle(now, a.ports, slots, limit)
+		b.idle, b.idleRead, b.idleW = slots, now, a.sensors.cards.Idle(now, a.ports, slots, highest)
 	}
 	return b.idleW
+}
+
+// idleCeiling returns the most that an accelerator with no job may draw. On a sealed node no IdleLimit bounds it, since
+// the corridor sets its limit and its least draw. It then draws no more than its ballast, unless something else starts work on it.
+func (a *Agent) idleCeiling(slot int) site.Watts {
+	ceiling := max(a.demand.IdleLimit, a.hw.Floor)
+	switch {
+	case !a.sealed():
+		return ceiling
+	case a.seal.adopts:
+		return max(ceiling, a.order.Limits[slot])
+	}
+	return max(ceiling, site.Watts(a.burner.shown[slot]))
 }
 
 // mayBeFrozen reports whether a task has a reading that is either steady or frozen.

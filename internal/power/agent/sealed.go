@@ -211,6 +211,9 @@ func (a *Agent) splitSealed(now mono.Time, held site.Watts, expiry mono.Time) {
 		a.burner.set(now, slot, setting.Least, hw)
 	}
 	a.order.Least, a.order.Sealed = a.burner.least, true
+	if s.unsent {
+		a.chargeAgain(now)
+	}
 	fade := &a.order.Fade
 	fade.Window, fade.Spare, fade.Widths = s.node.Fade(fade.Widths[:0])
 	a.order.Standing = a.order.Standing[:0]
