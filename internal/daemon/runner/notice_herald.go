@@ -124,8 +124,8 @@ func (h *herald) signal(s stop) bool {
 }
 
 // beforeSIGTERM gives the notice of a stop that has come, and returns once the task has had its time for that.
-// It returns how long that took, and whether the command was running when it was told. If so, its exit may be its answer to the file alone.
-func (h *herald) beforeSIGTERM(how wire.TaskState, exited, expired <-chan struct{}) (took time.Duration, warned bool) {
+// It returns how long that took.
+func (h *herald) beforeSIGTERM(how wire.TaskState, exited, expired <-chan struct{}) (took time.Duration) {
 	now := clock.Now()
 	s := stop{cause: h.causeOf(how), term: now, kill: h.killAfter(now)}
 	running := entered(h.ready) && !exiting(h.command())
@@ -133,7 +133,7 @@ func (h *herald) beforeSIGTERM(how wire.TaskState, exited, expired <-chan struct
 	saves := s.cause == wire.ForTimeLimit || s.cause == wire.ForCurtailment || s.cause == wire.ForPreemption || s.cause == wire.ForRequeue
 	if h.Notice.Signal == 0 || !saves || !running {
 		h.write(s)
-		return 0, running
+		return 0
 	}
 	isNews := !s.follows(h.signalled)
 	if isNews {
@@ -143,14 +143,14 @@ func (h *herald) beforeSIGTERM(how wire.TaskState, exited, expired <-chan struct
 	s.term = max(now, h.since.Add(lead))
 	h.write(s)
 	if isNews && !h.signal(s) {
-		return 0, true
+		return 0
 	}
 	select {
 	case <-exited:
 	case <-expired:
 	case <-time.After(s.term.Sub(clock.Now())):
 	}
-	return clock.Now().Sub(now), true
+	return clock.Now().Sub(now)
 }
 
 // causeOf returns why the task is being stopped. A node sheds a task with no word from the leader.

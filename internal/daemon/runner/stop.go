@@ -40,15 +40,16 @@ type stopper struct {
 }
 
 // askToEnd begins to stop the task that child enters, and goes on in the background until empty is closed.
-// It reports whether the command was still able to take the signal. A task that has expired is not waited for.
-func (l *launch) askToEnd(child int, command func() int, ready *os.File, grace time.Duration, exited, empty, expired <-chan struct{}) (reached bool) {
+// It returns as the command is signalled, from when its grace period counts. A task that has expired is not waited for.
+func (l *launch) askToEnd(child int, command func() int, ready *os.File, grace time.Duration, exited, empty, expired <-chan struct{}) {
 	halfway := time.Now().Add(grace / 2)
-	answer := make(chan bool, 2)
+	signalled := make(chan struct{})
+	justBefore := sync.OnceFunc(func() { close(signalled) })
 	go func() {
 		if !entered(ready) {
 			// A child that is not yet the command may catch the signal and still go on, so it gets another as it becomes the command.
 			_ = unix.Kill(child, unix.SIGTERM)
-			answer <- true
+			justBefore()
 			_, _ = io.Copy(io.Discard, ready)
 		}
 		pid := command()
@@ -57,19 +58,16 @@ func (l *launch) askToEnd(child int, command func() int, ready *os.File, grace t
 		s.tracer.empty = empty
 		s.halfway = halfway
 		if slices.Contains(processes, pid) {
-			s.tellCommand(pid, processes, answer)
-		} else {
-			answer <- false
+			s.tellCommand(pid, processes, justBefore)
 		}
+		justBefore()
 		if !l.Waits { // mpirun, on rank 0, stops what it has started here. Its daemon would take SIGTERM as an order to kill them.
 			s.tellOrphans(exited, empty)
 		}
 	}()
 	select {
-	case reached = <-answer:
-		return reached
+	case <-signalled:
 	case <-expired:
-		return !exiting(child)
 	}
 }
 
@@ -82,16 +80,15 @@ func newStopper(processes []int) *stopper {
 	return s
 }
 
-// tellCommand signals the command, and answers once whether the stop came before the command's own end.
-func (s *stopper) tellCommand(command int, processes []int, answer chan<- bool) {
-	look := sync.OnceFunc(func() { answer <- !exiting(command) })
+// tellCommand signals the command. It calls justBefore at the last moment before the first signal, and may do so again.
+func (s *stopper) tellCommand(command int, processes []int, justBefore func()) {
 	if workers := exposedWorkers(processes); len(workers) > 0 {
-		look()
+		justBefore()
 		launchers := torchrunsOf(workers)
 		s.tellAndAwait(workers)
 		time.AfterFunc(launcherPatience, func() { killTorchruns(launchers) })
 	}
-	s.tell(command, look)
+	s.tell(command, justBefore)
 	if exiting(command) { // The kernel may take long over that, or wait for one of these.
 		s.tellEach(slices.DeleteFunc(childrenOf(command), mayBeFilter))
 	}

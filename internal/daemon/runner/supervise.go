@@ -138,12 +138,16 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 	ended, ordered := await(ctx, exited, told, herald)
 	settled := cmp.Or(ended.At, clock.Now())
 	var noticeTook time.Duration
-	var warned bool
+	// This one look says whether the command came to its own end first. Any later exit may be its answer to the stop, if only to the file.
+	exitedFirst := ordered && entered(ready) && exiting(command())
 	if ordered && ended.State != wire.TaskLost {
-		noticeTook, warned = herald.beforeSIGTERM(ended.State, exited.done, told.expired)
+		noticeTook = herald.beforeSIGTERM(ended.State, exited.done, told.expired)
 	}
-	if ordered && !l.askToEnd(child, command, ready, l.Grace-noticeTook, exited.done, empty, told.expired) && !warned {
-		// It came to its own end first. Its exit may still wait for another of the task's processes, so the order holds for those.
+	if ordered {
+		l.askToEnd(child, command, ready, l.Grace-noticeTook, exited.done, empty, told.expired)
+	}
+	if exitedFirst {
+		// Its exit may still wait for another of the task's processes, so the order holds for those.
 		l.endAll(l.Grace, told.expired, exited.done)
 		ended = ownEnd(ctx, exited.code, told)
 	}
