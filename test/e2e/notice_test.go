@@ -58,10 +58,12 @@ func TestAJobIsSignalledPreemptedAndRequeuedWithNotice(t *testing.T) {
 
 func TestAJobIsWarnedOfACurtailmentLongBeforeItIsShed(t *testing.T) {
 	s := newNoticeSite(t)
-	s.run("submit --gpus 8 --preemptible --signal USR1@2h -- sh -c", saysItsNotice("exit 0"))
+	s.run("submit --gpus 8 --preemptible --signal USR1@2h -- sh -c", "trap 'exit 0' USR2; "+saysItsNotice(":"))
 	s.shows("logs 1", "attempt 1 has begun")
 	s.shows("curtail to 3kW --in 3m --key k", "preemptible jobs to stop: 1")
 	s.shows("logs 1 --attempt 1", `USR1 {"cause":"shed"`)
+	s.run("signal 1 USR2") // its save is over
 	s.shows("describe 1", "ended on notice that it would be shed")
+	s.matches("jobs", `queued.*curtailment`) // it is not started again inside its notice
 	s.expectCancelled()
 }
