@@ -116,6 +116,54 @@ func TestNoNumberOfSignalsPushesOneOut(t *testing.T) {
 	}
 }
 
+func TestASignalAfterARestoreFollowsAllThatTheLostClusterSent(t *testing.T) {
+	signal := func(r *rig, signal site.Signal) wire.Task {
+		r.ok(Command{SignalJob: &SignalJob{Job: 1, Attempt: 1, Signal: signal}})
+		return r.Node(2).Assignment.Tasks[0]
+	}
+	due := func(task wire.Task, passed uint32) []site.Signal {
+		return append(task.OlderSignals.After(passed), task.Signals.After(passed)...)
+	}
+	lost := runningPair(t, func(*Spec) {})
+	signal(lost, 1)
+	backup := lost.Encode()
+	for hour := range 2 { // the same backup is restored twice
+		var passed uint32
+		for range 3 * wire.KeptSignals {
+			passed = signal(lost, 10).Signals.Count
+		}
+		now := site.Time(1.8e18).Add(time.Duration(hour) * time.Hour)
+		lost = &rig{TB: t, State: must(Decode(backup)), now: now}
+		lost.SkipAhead(now, 7)
+		task := signal(lost, 12)
+		if got := due(task, passed); !slices.Equal(got, []site.Signal{12}) {
+			t.Errorf("a task that has had all the others is to get %v", got)
+		}
+		if got := due(task, 0); !slices.Equal(got, []site.Signal{1, 12}) {
+			t.Errorf("a task that has had none is to get %v", got)
+		}
+	}
+}
+
+func TestOnlyTheQuickAttemptsSinceTheLastLongOneAreStumbles(t *testing.T) {
+	const long = 6
+	r := runningPair(t, func(s *Spec) { s.Retries = 50 })
+	for attempt := 1; attempt <= 20; attempt++ {
+		if attempt == long {
+			r.now = r.now.Add(2 * QuickFailure)
+		}
+		r.end(1, 1, wire.TaskFailed, 3)
+		_, stopping := r.Job(1).Stumbles()
+		r.end(1, 2, wire.TaskStopped, 0)
+		_, queued := r.Job(1).Stumbles()
+		if want := attempt - long; attempt >= long && (stopping != want || queued != want) {
+			t.Fatalf("attempt %d is stumble %d as it stops and %d once it has, want %d", attempt, stopping, queued, want)
+		}
+		r.start(1, 1, 2)
+		r.claims(1, 2)
+	}
+}
+
 func TestASignalIsRefusedDuringTheProlog(t *testing.T) {
 	r := newRig(t, 1)
 	node := *r.Node(1)

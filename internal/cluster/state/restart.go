@@ -24,7 +24,7 @@ func (j *Job) Restarting() bool {
 }
 
 // Stumbles returns when the job's latest attempt stopped running, and how many attempts in a row, up to that one,
-// lasted less than [QuickFailure]. The job must not be running. Attempts that are too old for its events count as short.
+// lasted less than [QuickFailure]. The job must not be running. Attempts that are too old for its events and its Past count as short.
 func (j *Job) Stumbles() (stopped site.Time, count int) {
 	stopped = j.Since()
 	seen := 0
@@ -37,6 +37,16 @@ func (j *Job) Stumbles() (stopped site.Time, count int) {
 			began, stopped = max(began, j.RunningFrom()), ended
 		}
 		if ended.Sub(began) >= QuickFailure {
+			return stopped, seen
+		}
+		seen++
+	}
+	listed := len(j.Past.Attempts)
+	if j.State.Placed() { // its latest attempt has yet to be listed
+		listed++
+	}
+	for i := min(listed-seen, len(j.Past.Attempts)) - 1; i >= 0; i-- {
+		if attempt := &j.Past.Attempts[i]; attempt.Ended.Sub(attempt.Began) >= QuickFailure {
 			return stopped, seen
 		}
 		seen++

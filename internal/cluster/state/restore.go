@@ -84,6 +84,9 @@ func (s *State) SkipAhead(now site.Time, luck uint64) {
 			next.assumeReleased()
 			s.doubtPanels(next)
 		}
+		if job.State.Placed() && len(job.Command) > 0 {
+			s.editTasks(job, func(task *wire.Task) { task.SkipSignals(now) })
+		}
 		if job.State == Running { // its curtailment may have been withdrawn
 			next.Shedding = Shedding{}
 		}

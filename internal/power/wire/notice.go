@@ -50,7 +50,9 @@ func (s Signals) With(signal site.Signal) Signals {
 // After returns the signals that followed the first so many, the oldest first, as far as they are still listed.
 func (s Signals) After(count uint32) (signals []site.Signal) {
 	for back := min(int64(s.Count)-int64(count), KeptSignals) - 1; back >= 0; back-- {
-		signals = append(signals, site.Signal(s.Latest>>(8*back)))
+		if signal := site.Signal(s.Latest >> (8 * back)); signal != noSignal {
+			signals = append(signals, signal)
+		}
 	}
 	return signals
 }
@@ -75,6 +77,20 @@ func (o OlderSignals) After(count uint32) []site.Signal {
 	missed := slices.DeleteFunc(slices.Clone(site.KnownSignals[:]), func(signal site.Signal) bool { return number(signal) <= count })
 	slices.SortFunc(missed, func(a, b site.Signal) int { return cmp.Compare(number(a), number(b)) })
 	return missed
+}
+
+// noSignal fills a list that has been skipped ahead. A supervisor of 0.6.0 tries to send it, which the kernel refuses. A 0 would crash one.
+const noSignal = 0xff
+
+// SkipSignals passes over the numbers that a lost cluster may have given to a task's signals, since its supervisor sends only those
+// above the highest that it has had. The next number follows the time, as no job is signalled once a second for long.
+// The listed signals keep their own numbers, so each still arrives once if it has yet to.
+func (t *Task) SkipSignals(now site.Time) {
+	for range KeptSignals {
+		t.OlderSignals = t.OlderSignals.With(t.Signals)
+		t.Signals = t.Signals.With(noSignal)
+	}
+	t.Signals.Count = max(t.Signals.Count, uint32(time.Duration(now)/time.Second))
 }
 
 // Lull is a time in which a task has shown no work. The zero Lull says that it works.
