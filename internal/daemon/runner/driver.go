@@ -15,9 +15,6 @@ type driver interface {
 	// enter is called in the supervisor's child, on a locked thread that is in the task's enclosure and still has the
 	// agent's account. It returns only if the child cannot become the command.
 	enter() error
-	// command is called once, in the supervisor, before any child is collected. It returns the id of the process whose
-	// exit is the command's. It may wait until the child has exited, but must not collect it.
-	command(child int) int
 }
 
 func (l *launch) driver() driver {

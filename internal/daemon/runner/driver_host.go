@@ -22,8 +22,6 @@ func (d hostDriver) namespaces() uintptr {
 	return 0
 }
 
-func (hostDriver) command(child int) int { return child }
-
 // enter puts no shell between, so the command gets its environment exactly as given.
 func (d hostDriver) enter() error {
 	if err := d.takeAccount(); err != nil {

@@ -40,8 +40,6 @@ const cgroupsDir = "/sys/fs/cgroup"
 
 func (imageDriver) namespaces() uintptr { return shmNamespaces }
 
-func (imageDriver) command(child int) int { return child }
-
 func (d imageDriver) enter() error {
 	if err := d.enterContainer(); err != nil {
 		return fmt.Errorf("cannot start: %w", err)

@@ -48,7 +48,7 @@ func (s stop) follows(earlier stop) bool {
 // herald gives one task its notices. Only the goroutine that runs the supervisor uses it.
 type herald struct {
 	*launch
-	command func() int
+	command int
 	ready   *os.File
 	limitAt mono.Time // of SIGTERM; 0 if there is no time limit
 
@@ -100,7 +100,7 @@ func (h *herald) tend() <-chan time.Time {
 		}
 		return time.After(clock.Sleep(now, due))
 	}
-	if exiting(h.command()) { // it has come to its end with no word of this stop
+	if exiting(h.command) { // it has come to its end with no word of this stop
 		return nil
 	}
 	if next.cause == wire.ForCurtailment || h.Notice.RequeueAtLimit {
@@ -115,7 +115,7 @@ func (h *herald) tend() <-chan time.Time {
 
 // signal sends the job's signal for a stop, and reports whether any process had a handler for it.
 func (h *herald) signal(s stop) bool {
-	h.unheard = !signalHandlers(h.command(), unix.Signal(h.Notice.Signal))
+	h.unheard = !signalHandlers(h.command, unix.Signal(h.Notice.Signal))
 	if !h.unheard {
 		h.signalled = s
 		h.since = clock.Now()
@@ -128,7 +128,7 @@ func (h *herald) signal(s stop) bool {
 func (h *herald) beforeSIGTERM(how wire.TaskState, exited, expired <-chan struct{}) (took time.Duration) {
 	now := clock.Now()
 	s := stop{cause: h.causeOf(how), term: now, kill: h.killAfter(now)}
-	running := entered(h.ready) && !exiting(h.command())
+	running := entered(h.ready) && !exiting(h.command)
 	// Nothing is gained by saving a job that has hung, lost a rank or been cancelled, and its next attempt would wait.
 	saves := s.cause == wire.ForTimeLimit || s.cause == wire.ForCurtailment || s.cause == wire.ForPreemption || s.cause == wire.ForRequeue
 	if h.Notice.Signal == 0 || !saves || !running {

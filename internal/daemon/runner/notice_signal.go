@@ -52,7 +52,7 @@ func diesOfAny(pid int) bool {
 
 // relaySignals passes on the signals that users send by hand, until empty is closed. It goes on through a stop, which is when a
 // user may ask for a last save. SIGTERM may have ended a wrapper by then, so its orphans stand in for a command that has gone.
-func (l *launch) relaySignals(listed <-chan longNews, command func() int, ready *os.File, empty <-chan struct{}) {
+func (l *launch) relaySignals(listed <-chan longNews, command int, ready *os.File, empty <-chan struct{}) {
 	if l.Waits { // mpirun passes signals on
 		return
 	}
@@ -69,7 +69,7 @@ func (l *launch) relaySignals(listed <-chan longNews, command func() int, ready 
 		}
 		signals := latest.News.Signals
 		for _, signal := range append(latest.OlderSignals.After(passed), signals.After(passed)...) {
-			signalCommand(command(), unix.Signal(signal))
+			signalCommand(command, unix.Signal(signal))
 		}
 		passed = max(passed, signals.Count)
 	}

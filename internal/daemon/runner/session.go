@@ -82,9 +82,8 @@ func newSessions(l *launch, log *tally) *sessions {
 }
 
 // open serves sessions in the background, from when the command has begun until it has exited.
-func (s *sessions) open(command func() int, ready *os.File) {
+func (s *sessions) open(pid int, ready *os.File) {
 	s.serving.Go(func() {
-		pid := command()
 		for !entered(ready) && wait.For(s.exited, lookEvery) {
 			continue
 		}

@@ -41,7 +41,7 @@ type stopper struct {
 
 // askToEnd begins to stop the task that child enters, and goes on in the background until empty is closed.
 // It returns as the command is signalled, from when its grace period counts. A task that has expired is not waited for.
-func (l *launch) askToEnd(child int, command func() int, ready *os.File, grace time.Duration, exited, empty, expired <-chan struct{}) {
+func (l *launch) askToEnd(child int, ready *os.File, grace time.Duration, exited, empty, expired <-chan struct{}) {
 	halfway := time.Now().Add(grace / 2)
 	signalled := make(chan struct{})
 	justBefore := sync.OnceFunc(func() { close(signalled) })
@@ -52,13 +52,12 @@ func (l *launch) askToEnd(child int, command func() int, ready *os.File, grace t
 			justBefore()
 			_, _ = io.Copy(io.Discard, ready)
 		}
-		pid := command()
 		processes := descendants(os.Getpid())
 		s := newStopper(processes)
 		s.tracer.empty = empty
 		s.halfway = halfway
-		if slices.Contains(processes, pid) {
-			s.tellCommand(pid, processes, justBefore)
+		if slices.Contains(processes, child) {
+			s.tellCommand(child, processes, justBefore)
 		}
 		justBefore()
 		if !l.Waits { // mpirun, on rank 0, stops what it has started here. Its daemon would take SIGTERM as an order to kill them.

@@ -11,7 +11,6 @@ import (
 	"io/fs"
 	"os"
 	"runtime"
-	"sync"
 	"syscall"
 	"time"
 
@@ -113,11 +112,10 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 		return result{}, err
 	}
 	exited, empty, copied := &exit{done: make(chan struct{})}, make(chan struct{}), make(chan struct{})
-	command := sync.OnceValue(func() int { return l.driver().command(child) })
 	exited.needless = sessions.finished
-	sessions.open(command, ready)
+	sessions.open(child, ready)
 	go func() {
-		reap(command(), exited, &sessions.guests)
+		reap(child, exited, &sessions.guests)
 		close(empty)
 	}()
 	verdict := l.police(empty)
@@ -127,24 +125,24 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 	}()
 
 	began := clock.Now()
-	herald := &herald{launch: &l, command: command, ready: ready}
+	herald := &herald{launch: &l, command: child, ready: ready}
 	if l.StopAfter > 0 {
 		herald.limitAt = began.Add(l.StopAfter)
 		go told.keepLimit(herald.limitAt)
 	}
-	go l.relaySignals(told.signals, command, ready, empty)
+	go l.relaySignals(told.signals, child, ready, empty)
 	stopCounting := here.keepCount(began, l.countPeriod())
 	defer l.Attendance.watch()()
 	ended, ordered := await(ctx, exited, told, herald)
 	settled := cmp.Or(ended.At, clock.Now())
 	var noticeTook time.Duration
 	// This one look says whether the command came to its own end first. Any later exit may be its answer to the stop, if only to the file.
-	exitedFirst := ordered && entered(ready) && exiting(command())
+	exitedFirst := ordered && entered(ready) && exiting(child)
 	if ordered && ended.State != wire.TaskLost {
 		noticeTook = herald.beforeSIGTERM(ended.State, exited.done, told.expired)
 	}
 	if ordered {
-		l.askToEnd(child, command, ready, l.Grace-noticeTook, exited.done, empty, told.expired)
+		l.askToEnd(child, ready, l.Grace-noticeTook, exited.done, empty, told.expired)
 	}
 	if exitedFirst {
 		// Its exit may still wait for another of the task's processes, so the order holds for those.
@@ -181,7 +179,7 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 		close(drafted)
 	}()
 	if !ordered {
-		l.askToEnd(child, command, ready, grace, exited.done, empty, told.expired)
+		l.askToEnd(child, ready, grace, exited.done, empty, told.expired)
 	}
 	if l.endAll(grace, told.expired, empty); stopped {
 		ended.ExitCode = exited.code
