@@ -90,3 +90,15 @@ func TestAShellIsNotIdleWhileAnotherRankWorksOrCannotBeAsked(t *testing.T) {
 	s.refuses("wait 1", "failed")
 	s.shows("logs 1", "it has been idle for 3s, and some of its programs had not finished")
 }
+
+func TestAnMPIJobLaunchesAfterItsAgentsProgramIsDeleted(t *testing.T) {
+	s := newSessionSite(t)
+	submit := "submit --gpus 4 --mpi --dir " + s.dir + as("ada") + "-- sh -c"
+	s.run(submit, "echo >ready; until [ -e go ]; do sleep 0.1; done; "+onRankOne+"true")
+	s.written("ready")
+	s.check(os.Remove(filepath.Join(s.dir, "program")))
+	s.write("go", "")
+	s.run("wait 1")
+	s.run(submit, onRankOne+"true")
+	s.run("wait 2")
+}

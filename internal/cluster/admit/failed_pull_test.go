@@ -2,6 +2,8 @@ package admit
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -62,5 +64,27 @@ func TestMissingImagesSetNoNodeAsideAndCostOthersNone(t *testing.T) {
 			t.Errorf("%d of %s's 4 jobs run", r.state.Count(state.Running), user)
 		}
 		r.run(time.Minute, nil)
+	}
+}
+
+func TestAJobWhoseNodeCannotReachTheRegistryRunsOnAnother(t *testing.T) {
+	for _, c := range []struct{ nodes, cutOff, tries, failed int }{{4, 1, 1, 0}, {4, 2, 2, 0}, {4, 4, 3, 12}, {1, 1, 1, 12}} {
+		r := newRig(t, c.nodes, 8, 1)
+		tries := map[site.JobID]int{}
+		r.fails = func(job *state.Job, node site.NodeID) bool {
+			if int(node) > c.cutOff {
+				return false
+			}
+			tries[job.ID] = int(job.AttemptNumber)
+			r.apply(state.Command{Pulled: &state.Pulled{Node: node, Job: job.ID, Attempt: job.AttemptNumber, Fault: "no answer", MayBeLocal: true}})
+			return true
+		}
+		r.addInImage("ada", "torch", 6)
+		r.addInImage("bob", "torch", 6)
+		r.run(30*time.Minute, nil)
+		failed, done := r.state.Count(state.Failed), r.state.Count(state.Done)
+		if most := slices.Max(slices.Collect(maps.Values(tries))); failed != c.failed || failed+done != 12 || most > c.tries || r.Aside() > 0 {
+			t.Errorf("%+v: %d jobs have failed, %d are done, one had %d bad tries, and %d nodes are aside", c, failed, done, most, r.Aside())
+		}
 	}
 }

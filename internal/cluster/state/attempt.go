@@ -29,6 +29,8 @@ type Attempt struct {
 	Pulling int `cbor:"2102,keyasint,omitempty" since:"5"`
 	// ImageFault is why some node could not get the job's image. That sets no node aside.
 	ImageFault string `cbor:"2101,keyasint,omitempty" since:"5"`
+	// PullsElsewhere says that the ImageFault may be the node's own, so the job is queued again and uses no retry.
+	PullsElsewhere bool `cbor:"2103,keyasint,omitempty" since:"6"`
 	// LauncherDone says that the command of an MPI job has succeeded. Only format 5 sets it.
 	LauncherDone bool `cbor:"2080,keyasint,omitempty" since:"5"`
 	// Port is set if the usual port was taken: see [Job.MasterPort].

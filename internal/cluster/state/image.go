@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"splay/internal/base/site"
@@ -29,6 +30,8 @@ type Pulled struct {
 	Fault string `cbor:"5,keyasint,omitempty"`
 	// Done says that the node has the image.
 	Done bool `cbor:"6,keyasint,omitempty"`
+	// MayBeLocal says that another node may not meet the Fault, as when this one has no route to the registry.
+	MayBeLocal bool `cbor:"7,keyasint,omitempty" since:"6,optional"`
 }
 
 func (c *Pulled) check() *Refusal {
@@ -77,6 +80,9 @@ func (s *State) pulled(c *Pulled) Result {
 	next := *job
 	next.ImageDigest = cmp.Or(job.ImageDigest, c.Digest)
 	next.ImageFault = cmp.Or(job.ImageFault, c.Fault)
+	if job.ImageFault == "" && c.MayBeLocal {
+		next.PullsElsewhere = s.mayPullElsewhere(job, c.Node)
+	}
 	if i := node.find(c.Job, c.Attempt); c.Done && node.Assignment.Tasks[i].Pull == wire.Pulling {
 		tasks := slices.Clone(node.Assignment.Tasks)
 		tasks[i].Pull = wire.PulledHere
@@ -88,6 +94,29 @@ func (s *State) pulled(c *Pulled) Result {
 	}
 	s.putJob(job, &next)
 	return Result{}
+}
+
+// maxPullsElsewhere is how many nodes may fail to get a job's image before that counts against the job. A node cannot tell its
+// own fault from the registry's, and each try of a registry that is down holds the job's nodes for two minutes.
+const maxPullsElsewhere = 2
+
+// mayPullElsewhere reports whether a job whose image a node cannot get is worth a try on another.
+func (s *State) mayPullElsewhere(job *Job, node site.NodeID) bool {
+	nodes := s.Total().Nodes
+	if listed, _ := s.NodesIn(job.NodeList); len(listed) > 0 {
+		nodes = len(listed)
+	}
+	hasOther := len(job.FailedOn)+len(job.Placement) < nodes
+	remembers := job.Shape != Unstated // or else it would not keep off the node, and nothing would count its tries
+	return hasOther && remembers && len(job.FailedOn) < maxPullsElsewhere && !slices.Contains(job.FailedOn, node)
+}
+
+// excusePull returns the outcome of an attempt, with a failure that may be of one node's pull taken for that node's.
+func (j *Job) excusePull(o outcome) outcome {
+	if o.cause != byFailure || !j.PullsElsewhere {
+		return o
+	}
+	return outcome{byUnfitNode, fmt.Sprintf("node %s could not get its image: %s", o.by.Name, j.ImageFault), 0, o.by}
 }
 
 // pullOf returns how the tasks of a queued job's next attempt are marked. A job that comes back to

@@ -213,7 +213,7 @@ func (j *Job) beforeLimit(end *TaskEnd) bool {
 
 // conclude charges the job for an attempt that has no task left.
 func (j *Job) conclude() {
-	o := j.decide()
+	o := j.excusePull(j.decide())
 	j.Preempted = j.Facts.Order == byPreemption
 	if o.cause == byPreemption && !j.Preempted { // its nodes have shed it before the leader did
 		j.Preempted = true

@@ -11,6 +11,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/controller"
 	"splay/internal/cluster/state"
+	images "splay/internal/daemon/image"
 )
 
 // turnLasts is how long a turn at a registry is kept for a node that says nothing more. Nodes renew theirs every 3 s.
@@ -87,6 +88,7 @@ func (s *service) answerPull(ctx context.Context, q *pb.GetTaskRequest) (*pb.Get
 	blames := step.GetFault() != "" && job.ImageFault == ""
 	if pins || blames || step.GetDone() && job.Pulling > 0 {
 		pulled := &state.Pulled{Node: who.node, Job: job.ID, Attempt: q.GetAttempt(), Digest: step.GetDigest(), Fault: step.GetFault(), Done: step.GetDone()}
+		pulled.MayBeLocal = images.Fault(pulled.Fault).MayBeLocal()
 		if _, err := s.propose(ctx, state.Command{Pulled: pulled}); err != nil {
 			return nil, err
 		}

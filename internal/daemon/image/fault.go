@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 
 	"oras.land/oras-go/v2/errdef"
 	"oras.land/oras-go/v2/registry/remote/auth"
@@ -30,6 +31,11 @@ const (
 
 func (f Fault) Error() string { return string(f) }
 
+// MayBeLocal reports whether a fault can lie with one node's network, trust or disk, so that another node may get the image.
+func (f Fault) MayBeLocal() bool {
+	return f == ErrUnreachable || f == ErrUntrusted || f == ErrTooLarge || f == ErrUnstored
+}
+
 // FaultOf returns the fault that an error of this package stands for.
 func FaultOf(err error) Fault {
 	if fault, named := errors.AsType[Fault](err); named {
@@ -40,20 +46,24 @@ func FaultOf(err error) Fault {
 
 // registryFault sorts the error of a call to a registry, or of reading its answer.
 func registryFault(err error) Fault {
-	status := 0
+	status, denied := 0, false
 	if answer, answered := errors.AsType[*errcode.ErrorResponse](err); answered {
 		status = answer.StatusCode
+		denied = slices.ContainsFunc(answer.Errors, func(e errcode.Error) bool {
+			return e.Code == errcode.ErrorCodeDenied || e.Code == errcode.ErrorCodeUnauthorized
+		})
 	}
+	_, unanswered := errors.AsType[unansweredError](err)
 	_, network := errors.AsType[net.Error](err)
 	_, unverified := errors.AsType[*tls.CertificateVerificationError](err)
 	switch {
 	case unverified, errors.Is(err, http.ErrSchemeMismatch):
 		return ErrUntrusted
-	case errors.Is(err, errdef.ErrNotFound), status == http.StatusNotFound:
+	case errors.Is(err, errdef.ErrNotFound): // the registry's own 404, and not that of a gateway before its token service
 		return ErrMissing
-	case errors.Is(err, auth.ErrBasicCredentialNotFound), status == http.StatusUnauthorized, status == http.StatusForbidden:
+	case errors.Is(err, auth.ErrBasicCredentialNotFound), status == http.StatusUnauthorized, status == http.StatusForbidden, denied && status == http.StatusBadRequest:
 		return ErrRefused
-	case status != 0, network, errors.Is(err, io.ErrUnexpectedEOF):
+	case status != 0, network, unanswered, errors.Is(err, io.ErrUnexpectedEOF):
 		return ErrUnreachable
 	}
 	return ErrDamaged

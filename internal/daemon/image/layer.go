@@ -44,7 +44,7 @@ func (r *room) fetchLayer(ctx context.Context, from *remote.Repository, layer oc
 		return fmt.Errorf("%w: %w", registryFault(err), err)
 	}
 	defer body.Close()
-	verified := content.NewVerifyReader(transfer{body}, layer)
+	verified := content.NewVerifyReader(&transfer{body, layer.Size}, layer)
 	packed := bufio.NewReaderSize(verified, bufferBytes)
 	err = r.unpack(packed, layer.MediaType, root)
 	if err == nil {
@@ -69,10 +69,18 @@ func (r *room) fetchLayer(ctx context.Context, from *remote.Repository, layer oc
 func isFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
 
 // transfer is an answer's body. Its errors are the network's, which a decompressor would pass off as damage.
-type transfer struct{ io.Reader }
+type transfer struct {
+	io.Reader
+	// left is how many bytes are still to come. An answer that states no length seems whole when it is cut.
+	left int64
+}
 
-func (t transfer) Read(into []byte) (int, error) {
+func (t *transfer) Read(into []byte) (int, error) {
 	n, err := t.Reader.Read(into)
+	t.left -= int64(n)
+	if errors.Is(err, io.EOF) && t.left > 0 {
+		err = io.ErrUnexpectedEOF
+	}
 	if err != nil && !errors.Is(err, io.EOF) {
 		err = fmt.Errorf("%w: %w", ErrUnreachable, err)
 	}

@@ -431,3 +431,50 @@ func TestOldImagesMakeWayWhenTheDiskIsFullBeforeTheCache(t *testing.T) {
 		t.Errorf("an image with more files than the disk takes gave %v", err)
 	}
 }
+
+func TestAFaultOfAGatewayIsNotTakenForTheImages(t *testing.T) {
+	n := newNode(t)
+	layer := n.Layer(imagetest.File("name", strings.Repeat("sound", 1000)))
+	tokens := func(status int, body string) http.HandlerFunc {
+		return func(w http.ResponseWriter, request *http.Request) {
+			if request.URL.Path != "/token" {
+				w.Header().Set("WWW-Authenticate", fmt.Sprintf(`Bearer realm="http://%s/token"`, n.Host))
+				w.WriteHeader(http.StatusUnauthorized)
+				return
+			}
+			w.WriteHeader(status)
+			fmt.Fprint(w, body)
+		}
+	}
+	// bare serves some part of a blob, with neither a length nor a digest.
+	bare := func(w http.ResponseWriter, blob ocispec.Descriptor, bytes int64) {
+		data, _ := os.ReadFile(n.File(blob))
+		w.Header().Set("Content-Type", blob.MediaType)
+		_ = http.NewResponseController(w).Flush()
+		_, _ = w.Write(data[:bytes])
+	}
+	var manifest ocispec.Descriptor
+	for name, c := range map[string]struct {
+		at    string
+		serve http.HandlerFunc
+		want  error
+	}{
+		"page":    {"/", tokens(http.StatusOK, "<html>"), image.ErrUnreachable},
+		"astray":  {"/", tokens(http.StatusNotFound, "no backend"), image.ErrUnreachable},
+		"denied":  {"/", tokens(http.StatusBadRequest, `{"errors": [{"code": "DENIED"}]}`), image.ErrRefused},
+		"cut":     {layer.Digest.String(), func(w http.ResponseWriter, _ *http.Request) { bare(w, layer, layer.Size/2) }, image.ErrUnreachable},
+		"unsized": {"/manifests/", func(w http.ResponseWriter, _ *http.Request) { bare(w, manifest, manifest.Size) }, nil},
+	} {
+		manifest = n.push(name+":1", layer)
+		n.Intercept(func(w http.ResponseWriter, request *http.Request) bool {
+			meant := strings.Contains(request.URL.Path, c.at)
+			if meant {
+				c.serve(w, request)
+			}
+			return meant
+		})
+		if _, err := n.pull(name + ":1"); (err == nil) != (c.want == nil) || err != nil && !errors.Is(image.FaultOf(err), c.want) {
+			t.Errorf("%s gave %v; want %v", name, err, c.want)
+		}
+	}
+}

@@ -79,7 +79,7 @@ func (s Source) repository() *remote.Repository {
 	if user, password, given := strings.Cut(s.Login, ":"); given {
 		client.Credential = auth.StaticCredential(s.Name.Registry, auth.Credential{Username: user, Password: password})
 	}
-	repository := &remote.Repository{Client: client, PlainHTTP: s.Plain, MaxMetadataBytes: mostDocumentBytes}
+	repository := &remote.Repository{Client: registryClient{client}, PlainHTTP: s.Plain, MaxMetadataBytes: mostDocumentBytes}
 	repository.Reference.Registry = s.Name.Registry
 	repository.Reference.Repository = s.Name.Repository
 	return repository

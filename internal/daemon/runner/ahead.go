@@ -2,6 +2,8 @@ package runner
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"splay/internal/base/site"
@@ -35,7 +37,8 @@ func (r *Runner) PullAhead(order nodelog.PullAhead) nodelog.AheadAnswer {
 	a := r.aheads[job]
 	if a == nil {
 		ctx, cancel := context.WithCancel(r.ctx)
-		a = &ahead{lapse: time.AfterFunc(aheadLasts, cancel), turns: make(chan string, 1)}
+		a = &ahead{turns: make(chan string, 1)}
+		a.lapse = time.AfterFunc(aheadLasts, func() { r.lapseAhead(job, a, cancel) })
 		r.aheads[job] = a
 		go r.keepAhead(ctx, a, order)
 	}
@@ -45,6 +48,20 @@ func (r *Runner) PullAhead(order nodelog.PullAhead) nodelog.AheadAnswer {
 		a.turns <- order.Login // there is one turn for each time that it lacks the image
 	}
 	return a.answer
+}
+
+// lapseAhead ends a pull whose order has not been repeated. But the orders also stop once the job has restarted onto
+// this node. Its task then waits for this very pull, and would have to fetch the layer again from its first byte.
+func (r *Runner) lapseAhead(job site.JobID, a *ahead, cancel context.CancelFunc) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	ofJob := func(k key) bool { return k.job == job }
+	assigned := slices.ContainsFunc(r.listed, ofJob) || slices.ContainsFunc(slices.Collect(maps.Keys(r.prefetches)), ofJob)
+	if assigned && a.answer.Pulls {
+		a.lapse.Reset(aheadLasts)
+		return
+	}
+	cancel()
 }
 
 // keepAhead gets an image and holds it in the cache, until ctx ends.

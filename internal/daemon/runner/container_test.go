@@ -1,6 +1,8 @@
 package runner
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -10,11 +12,13 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	ocispec "github.com/opencontainers/image-spec/specs-go/v1"
 	"golang.org/x/sys/unix"
 
 	"splay/internal/base/session"
+	"splay/internal/base/site"
 	"splay/internal/daemon/image/imagetest"
 	"splay/internal/power/wire"
 )
@@ -156,4 +160,21 @@ func TestAJobsMountsHideNeitherItsHomeNorItsNotice(t *testing.T) {
 	if code, err := conn.Run(t.Context(), strings.NewReader(""), io.Discard, io.Discard); code != 0 || err != nil {
 		t.Errorf("a session that looked in the job's home ended with %d, %v", code, err)
 	}
+}
+
+func TestATaskInAnImageIsLostAtItsDeadline(t *testing.T) {
+	r := newImageRig(t, func(c *Config) {
+		fetch := c.Fetch
+		c.Fetch = func(ctx context.Context, job site.JobID, attempt uint32, claim uint64) (Spec, error) {
+			if claim == 0 { // which asks for more time
+				return Spec{}, errors.New("no controller answers")
+			}
+			return fetch(ctx, job, attempt, claim)
+		}
+	})
+	r.succeeds(r.in("base:1", "echo pulled"), "pulled")
+	spec := r.in("base:1", "exec sleep 600")
+	spec.Timeout = 3 * time.Second
+	r.start(spec)
+	r.expectEnd(wire.TaskLost, 0)
 }

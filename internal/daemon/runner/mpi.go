@@ -1,9 +1,13 @@
 package runner
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
+
+	"golang.org/x/sys/unix"
 
 	"splay/internal/base/site"
 	"splay/internal/power/wire"
@@ -80,9 +84,37 @@ func writeHosts(path, format string, hosts []Host) error {
 	return os.Chmod(path, 0o644) //nolint:gosec // it is for the job's account, whatever the agent's umask
 }
 
+// keepProgram returns a path at which the agent's program is there for the job. The agent goes on when its own file has been
+// deleted, as by a move to another installation, so the task gets a name of its own for it where it can.
+func (l *launch) keepProgram() (string, error) {
+	installed, err := os.Executable()
+	if err != nil || l.NoticeFile == "" {
+		return installed, err
+	}
+	const running = "/proc/self/exe"
+	kept := filepath.Join(filepath.Dir(l.NoticeFile), "splay")
+	if unix.Linkat(unix.AT_FDCWD, running, unix.AT_FDCWD, kept, unix.AT_SYMLINK_FOLLOW) == nil {
+		return kept, nil
+	}
+	if reachable(installed) { // It is on another file system, and a copy would slow every start.
+		return installed, nil
+	}
+	from, err := os.Open(running)
+	if err != nil {
+		return "", err
+	}
+	defer from.Close()
+	to, err := os.Create(kept)
+	if err != nil {
+		return "", err
+	}
+	_, err = io.Copy(to, from)
+	return kept, errors.Join(err, to.Chmod(0o755), to.Close())
+}
+
 // useMPI sets a launch up for mpirun. It comes after the image and the host file. agent is the node's [PeersAddress].
 func (l *launch) useMPI(task wire.Task, spec Spec, agent string) error {
-	program, err := os.Executable()
+	program, err := l.keepProgram()
 	if err != nil {
 		return err
 	}

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"os"
 	"os/exec"
 	"syscall"
@@ -99,19 +101,30 @@ func Pull(ctx context.Context) error {
 	return json.NewEncoder(os.Stdout).Encode(outcome)
 }
 
-// carryOut tries again while the registry is unreachable. Each try keeps the layers of the last, and only the pauses
-// use up the patience, so a long pull may be broken off about ten times.
 func (o *pullOrder) carryOut(ctx context.Context) (digest string, err error) {
-	left := o.Patience
-	for pause := o.Patience / 128; ; pause = min(2*pause, o.Patience/4) {
-		if o.Digest == "" {
-			digest, err = o.Source.Resolve(ctx)
-		} else {
-			err = o.Cache.Pull(ctx, o.Source, o.Digest)
+	err = tryRegistry(ctx, o.Patience, func() (err error) {
+		if o.Digest != "" {
+			return o.Cache.Pull(ctx, o.Source, o.Digest)
 		}
+		digest, err = o.Source.Resolve(ctx)
+		return err
+	})
+	return digest, err
+}
+
+// tryRegistry tries again while the registry is unreachable. Each try keeps the layers of the last, so a long pull may be broken
+// off about ten times. Only the pauses use up the patience, and those tries that did little but wait for a silent registry.
+func tryRegistry(ctx context.Context, patience time.Duration, try func() error) error {
+	left := patience
+	for pause := patience / 128; ; pause = min(2*pause, patience/4) {
+		began := time.Now()
+		err := try()
 		left -= pause
+		if network, is := errors.AsType[net.Error](err); is && network.Timeout() && time.Since(began) < patience/2 {
+			left -= time.Since(began)
+		}
 		if err == nil || image.FaultOf(err) != image.ErrUnreachable || left < 0 || !wait.For(ctx, pause/2+rand.N(pause)) {
-			return digest, err
+			return err
 		}
 	}
 }
