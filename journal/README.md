@@ -129,7 +129,9 @@ Each entry records one design decision: the problem, every option that was tried
 | [Tasks are contained by cgroups, and a node says what it lacks](containment-by-cgroups.md) | Yes. |
 | [A task has its own cards, shared memory and variables](a-task-has-its-own-cards-and-memory.md) | Yes. |
 | [Jobs from images](images.md) | Yes. |
+| [runc only makes the namespace](runc-only-makes-the-namespace.md) | Yes. It replaces how runc starts the command in the entry above. |
 | [Shells, ports and MPI go through the task's supervisor](sessions.md) | Yes. |
+| [A launcher asks after its command by name](launching-by-name.md) | Yes. It replaces the launcher's watch and the rule for idleness in the entry above. |
 | [The kernel kills a task whose keepers all die](dead-mans-switch.md) | Yes. |
 | [Holding a task's processes, and keeping users apart](task-containment.md) | In part. [A later one](containment-by-cgroups.md) changed it. |
 | [Health checks hold a task's end back, and a job gets a home, its program and its logs](prolog-home-and-logs.md) | Yes. |

@@ -1,13 +1,17 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
 	"testing"
+
+	"splay/test/openbug"
 )
 
 // onRankOne begins a line that runs a command in the task of rank 1.
@@ -101,4 +105,32 @@ func TestAnMPIJobLaunchesAfterItsAgentsProgramIsDeleted(t *testing.T) {
 	s.run("wait 1")
 	s.run(submit, onRankOne+"true")
 	s.run("wait 2")
+}
+
+func TestARunningMPIJobOutlastsTheDeletionOfAProgramOnAnotherFileSystem(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("it needs root")
+	}
+	s := newSessionSite(t)
+	parent := "/dev/shm"
+	if strings.HasPrefix(s.dir, parent) {
+		parent = "/tmp"
+	}
+	program := filepath.Join(must(os.MkdirTemp(parent, "")), "program")
+	defer os.RemoveAll(filepath.Dir(program))
+	s.check(os.Chmod(filepath.Dir(program), 0o755))
+	s.check(exec.Command("cp", must(os.Executable()), program).Run())
+	for node, agent := range s.agents {
+		agent.stop()
+		cmd := s.command(context.Background(), "agent --config "+node+".yaml")
+		cmd.Path = program
+		s.launch(cmd)
+	}
+	s.run("submit --gpus 4 --mpi --dir "+s.dir+as("ada")+"-- sh -c", "echo >ready; until [ -e go ]; do sleep 0.1; done; "+onRankOne+"true; echo $? >code")
+	s.written("ready")
+	s.check(os.Remove(program))
+	s.write("go", "")
+	s.run("wait 1")
+	code := s.written("code")
+	openbug.Expect(t, "a running MPI job loses its launcher with the agent's program", code == "127", "the launcher exited with %s", code)
 }

@@ -40,7 +40,7 @@ func (l *leader) callOffBarriers() {
 
 // whyAtBarrier names a node for which a gang waits, if it does.
 func (l *leader) whyAtBarrier(job *state.Job) string {
-	if job.MayBePulling() && job.Pulling > 0 {
+	if job.State == state.Running && job.Pulling > 0 { // even if a restore has taken it to be released
 		return fmt.Sprintf("its nodes are pulling its image; %d of %d have it", len(job.Placement)-job.Pulling, len(job.Placement))
 	}
 	if !waitsAtBarrier(job) || job.Claims == 0 && !job.MayBePulling() {

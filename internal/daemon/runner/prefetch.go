@@ -5,8 +5,11 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"splay/internal/base/site"
+	"splay/internal/base/wait"
 	"splay/internal/daemon/image"
 	"splay/internal/power/wire"
 )
@@ -19,7 +22,12 @@ import (
 type prefetch struct {
 	cancel context.CancelFunc
 	err    error
+	// awaited says that the task's mark still waits for this node's word that it has the image.
+	awaited atomic.Bool
 }
+
+// sayDoneEvery is how often a node gives that word again while it is awaited. A cluster that was restored from a backup may have lost it.
+const sayDoneEvery = 10 * time.Second
 
 // Prefetch pulls the images of those of the node's assigned tasks that are marked for it, and
 // keeps each for as long as its task is assigned. It never waits for a disk or a network.
@@ -34,13 +42,18 @@ func (r *Runner) Prefetch(assigned []wire.Task) {
 	}
 	for _, next := range assigned {
 		k := key{next.Job, next.Attempt}
-		if next.Pull == wire.NoPull || next.Stop || r.prefetches[k] != nil {
+		if p := r.prefetches[k]; p != nil {
+			p.awaited.Store(next.Pull == wire.Pulling)
+			continue
+		}
+		if next.Pull == wire.NoPull || next.Stop {
 			continue
 		}
 		t := &task{Task: next, runner: r, log: r.config.Log.With("job", k.job, "attempt", k.attempt)}
 		t.wanted, t.stop = context.WithCancel(r.ctx)
 		t.claim = rand.Uint64() | 1 // which is only checked, as it is for any task that is unready
 		p := &prefetch{cancel: t.stop}
+		p.awaited.Store(next.Pull == wire.Pulling)
 		r.prefetches[k] = p
 		r.workers.Go(func() {
 			defer t.image.release()
@@ -48,7 +61,11 @@ func (r *Runner) Prefetch(assigned []wire.Task) {
 			r.mu.Lock()
 			p.err = err
 			r.mu.Unlock()
-			<-t.wanted.Done()
+			for wait.For(t.wanted, sayDoneEvery) {
+				if err == nil && p.awaited.Load() {
+					_, _ = t.tellStep(t.wanted, PullStep{Done: true}) // or else it is said again
+				}
+			}
 		})
 	}
 }

@@ -65,3 +65,20 @@ func TestARestartOntoASpareKeepsItsPull(t *testing.T) {
 		t.Errorf("the layer was fetched %d times", fetched)
 	}
 }
+
+func TestANodeSaysAgainThatItHasAnImageIfARestoreHasLostItsWord(t *testing.T) {
+	r := newImageRig(t)
+	spec, marked := r.in("base:1", "true"), r.task
+	r.spec.Store(&spec)
+	marked.Job++
+	assign := func(mark wire.Pull) {
+		marked.Pull = mark
+		r.Prefetch([]wire.Task{marked})
+	}
+	said := func() bool { return r.done.Swap(0) == uint64(marked.Job) }
+	assign(wire.Pulling)
+	r.await("its word", said)
+	assign(wire.PulledHere)
+	assign(wire.Pulling)
+	r.await("its word again", said)
+}
