@@ -1,21 +1,26 @@
 # Prometheus alert rules for one site whose controllers are scraped as job "splay".
+# Only the leader reports on the site. So a rule on the site that has a `for` drops the label instance, or an election would begin its wait again.
 groups:
   - name: splay-power
     rules:
       - alert: SplayDrawOverCap
         # Under a surge rating the draw is over the cap for about half of the time.
         expr: |
-          (splay_draw_watts > splay_cap_in_force_watts unless splay_surge_ratio)
-          or splay_draw_watts > splay_cap_in_force_watts * splay_surge_ratio
-          or min_over_time(splay_surge_used_ratio[2m]) > 1
+          max without (instance) (
+            (splay_draw_watts > splay_cap_in_force_watts unless splay_surge_ratio)
+            or splay_draw_watts > splay_cap_in_force_watts * splay_surge_ratio
+            or min_over_time(splay_surge_used_ratio[2m]) > 1
+          )
         for: 30s
         labels: {severity: page}
         annotations:
           summary: The measured draw is over the cap, and over any surge rating. Look for bad limits in `splay grants`, and check the nodes' configured overshoot and base draw.
       - alert: SplayFeederDrawOverCap
         expr: |
-          (splay_feeder_draw_watts > splay_feeder_cap_watts unless splay_feeder_surge_ratio)
-          or splay_feeder_draw_watts > splay_feeder_cap_watts * splay_feeder_surge_ratio
+          max without (instance) (
+            (splay_feeder_draw_watts > splay_feeder_cap_watts unless splay_feeder_surge_ratio)
+            or splay_feeder_draw_watts > splay_feeder_cap_watts * splay_feeder_surge_ratio
+          )
         for: 30s
         labels: {severity: page}
         annotations:
@@ -23,15 +28,17 @@ groups:
       - alert: SplayCapNotInForce
         # Until a first cap is in force, the site has no such series and a feeder has 0.
         expr: |
-          (splay_cap_watts unless splay_cap_in_force_watts <= splay_cap_watts)
-          or splay_feeder_cap_watts < splay_feeder_cap_in_force_watts
-          or (splay_feeder_cap_watts and splay_feeder_cap_in_force_watts == 0)
+          max without (instance) (
+            (splay_cap_watts unless splay_cap_in_force_watts <= splay_cap_watts)
+            or splay_feeder_cap_watts < splay_feeder_cap_in_force_watts
+            or (splay_feeder_cap_watts and splay_feeder_cap_in_force_watts == 0)
+          )
         for: 30s
         labels: {severity: page}
         annotations:
           summary: A lower cap was ordered{{ with $labels.feeder }} for feeder {{ . }}{{ end }}, and the grants are not yet known to be under it.
       - alert: SplayCurtailmentNotMet
-        expr: splay_curtailments_unmet > 0 or splay_curtailment_short_watts > 0
+        expr: max without (instance) (splay_curtailments_unmet > 0 or splay_curtailment_short_watts > 0)
         for: 30s
         labels: {severity: page}
         annotations:
@@ -42,7 +49,7 @@ groups:
         annotations:
           summary: The draw swung by {{ $value | humanize }}W in a minute, which is over its budget and any allowances. See `splay swing`.
       - alert: SplaySwingOverBound
-        expr: splay_swing_watts > splay_swing_bound_watts unless splay_power_returning == 1
+        expr: max without (instance) (splay_swing_watts > splay_swing_bound_watts unless splay_power_returning == 1)
         for: 2m # one step in the draw stays in the swing for a minute, and is only warned of
         labels: {severity: page}
         annotations:
@@ -53,7 +60,7 @@ groups:
         annotations:
           summary: The draw moved by more in one second than `splay swing second` allows. A lower swing budget makes every step smaller.
       - alert: SplayOscillationInBand
-        expr: splay_band_amplitude_watts > splay_band_limit_watts
+        expr: max without (instance) (splay_band_amplitude_watts > splay_band_limit_watts)
         for: 1m # one step in the draw shows at every frequency for up to a minute
         labels: {severity: page}
         annotations:
@@ -64,7 +71,9 @@ groups:
         annotations:
           summary: The draw has passed a limit set with `splay swing limit`. `splay swing` says which, and how it is kept.
       - alert: SplaySwingNotGuaranteed
-        expr: splay_swing_sealed == 1 and splay_swing_guaranteed == 0 and max_over_time(splay_swing_guaranteed[1d]) == 1
+        expr: |
+          max without (instance) (splay_swing_sealed == 1 and splay_swing_guaranteed == 0)
+          and max without (instance) (max_over_time(splay_swing_guaranteed[1d])) == 1
         for: 15m # a cut or a fault ends the guarantee for one window, which is at most 10 minutes
         labels: {severity: warning}
         annotations:
@@ -94,13 +103,15 @@ groups:
         annotations:
           summary: The store can hold only {{ $value | humanizePercentage }} of its rated energy.
       - alert: SplayBallastBurning
-        expr: avg_over_time(splay_ballast_watts[15m]) > 0.05 * avg_over_time(splay_draw_watts[15m]) unless splay_swing_sealed == 1
+        expr: |
+          avg_over_time((max without (instance) (splay_ballast_watts))[15m:]) > 0.05 * avg_over_time((max without (instance) (splay_draw_watts))[15m:])
+          unless max without (instance) (splay_swing_sealed) == 1
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: Over 5% of the draw has been ballast for a long time. Look for stalled jobs, or a swing budget too tight for the largest job.
       - alert: SplaySlowDrain
-        expr: splay_swing_drain_seconds > 900
+        expr: max without (instance) (splay_swing_drain_seconds > 900)
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -109,7 +120,7 @@ groups:
             and burn about {{ with query "max(splay_swing_drain_joules) / 3600" }}{{ . | first | value | humanize }}Wh{{ end }}.
             `splay swing set {{ with query "max(splay_swing_suggested_watts)" }}{{ . | first | value | humanize }}W{{ end }}` ends it sooner, if your grid allows that.
       - alert: SplaySlowFill
-        expr: splay_swing_fill_seconds > 900
+        expr: max without (instance) (splay_swing_fill_seconds > 900)
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -117,19 +128,19 @@ groups:
             Under the default swing budget, the jobs will wait an estimated {{ $value | humanizeDuration }} for their power. That burns next to no ballast.
             `splay swing set {{ with query "max(splay_swing_suggested_watts)" }}{{ . | first | value | humanize }}W{{ end }}` ends it sooner, if your grid allows that.
       - alert: SplayCohortLocked
-        expr: splay_cohorts_locked > 0
+        expr: max without (instance) (splay_cohorts_locked > 0)
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: Jobs have stayed in step although splay is scattering them. See `splay coherence`.
       - alert: SplayLoopBackedOff
-        expr: splay_loop_backed_off == 1
+        expr: max without (instance) (splay_loop_backed_off == 1)
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: The {{ $labels.loop }} loop has stopped acting because its inputs are too old.
       - alert: SplayTelemetryLate
-        expr: splay_telemetry_age_seconds > 5
+        expr: max without (instance) (splay_telemetry_age_seconds > 5)
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -177,7 +188,7 @@ groups:
         annotations:
           summary: Controller {{ $labels.instance }} came back with a former membership, and has stopped. Its log says what to do.
       - alert: SplayRestoreHolding
-        expr: splay_restore_held == 1
+        expr: max without (instance) (splay_restore_held == 1)
         for: 5m
         labels: {severity: page}
         annotations:
@@ -207,61 +218,61 @@ groups:
         annotations:
           summary: Controller {{ $labels.instance }} or an allocator cannot keep up with its nodes. See `splay allocators`, and add some.
       - alert: SplayAllocatorDown
-        expr: splay_allocators_down > 0 and splay_controller_leader == 1
+        expr: max without (instance) (splay_allocators_down > 0 and splay_controller_leader == 1)
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: An allocator does not answer, and others carry its feeders. `splay allocators` says which.
       - alert: SplayNodesSilent
-        expr: splay_nodes_alive < 0.95 * splay_nodes
+        expr: max without (instance) (splay_nodes_alive < 0.95 * (splay_nodes - splay_nodes_off))
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: Over 5% of the nodes are silent. They keep their allocations, and count at their peaks.
+          summary: Over 5% of the nodes that are not declared off are silent. They keep their allocations, and count at their peaks.
       - alert: SplayLimitNotInForce
-        expr: splay_limits_not_in_force > 0
+        expr: max without (instance) (splay_limits_not_in_force > 0)
         for: 1m
         labels: {severity: page}
         annotations:
           summary: Some named limit is not known to hold. `splay wiring` names it.
       - alert: SplayReserveUnreported
-        expr: splay_reserve_unreported > 0
+        expr: max without (instance) (splay_reserve_unreported > 0)
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: The building's reports on the sources have stopped, so jobs have lost the supply's reserve.
       - alert: SplayCapRestsOnSilentNodes
-        expr: splay_silent_exposed_watts > 0 or splay_silent_exposed_beneath_limits_watts > 0
+        expr: max without (instance) (splay_silent_exposed_watts > 0 or splay_silent_exposed_beneath_limits_watts > 0)
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: A cap or a named limit holds only if silent nodes' accelerators obey their limits. If the nodes are off, run `splay nodes down`.
       - alert: SplayJobsGiveWayToDeadNodes
-        expr: splay_silent_given_way_watts > 0
+        expr: max without (instance) (splay_silent_given_way_watts > 0)
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: Watts are taken from the other nodes for the peaks of silent ones. If those are off, run `splay nodes down`.
       - alert: SplayOutageCapNotInForce
-        expr: splay_outage_draw_watts > splay_outage_cap_watts
+        expr: max without (instance) (splay_outage_draw_watts > splay_outage_cap_watts)
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: An outage of the controllers could leave the site drawing more than its outage cap.
       - alert: SplayAcceleratorsOutOfService
-        expr: splay_gpus_out_of_service > 0
+        expr: max without (instance) (splay_gpus_out_of_service > 0)
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: Some accelerators hang, fail or ignore their limit, and may draw more than is granted. `splay nodes` names them.
       - alert: SplayForeignWork
-        expr: splay_gpus_foreign > 0
+        expr: max without (instance) (splay_gpus_foreign > 0)
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: Work that splay did not start is held at the floor, on nodes in mode schedule. `splay nodes` names them.
       - alert: SplayJobsStuck
-        expr: splay_jobs_stuck > 0
+        expr: max without (instance) (splay_jobs_stuck > 0 or max_over_time(splay_jobs_stuck[20s]) > 0) # a new leader needs a few seconds to count them
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -273,7 +284,7 @@ groups:
           summary: Room has been kept for one job for six hours, and the jobs in its way have no time limit. `splay jobs --state queued` names it.
       - alert: SplayNodesSetAside
         # A bad node is tried again now and then, which must not clear the alert.
-        expr: max_over_time(splay_nodes_set_aside[2m]) > 0
+        expr: max without (instance) (max_over_time(splay_nodes_set_aside[2m]) > 0)
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -19,6 +19,7 @@ tests:
       - {series: 'splay_telemetry_age_seconds', values: '0.2x9 9x10'}
       - {series: 'up{job="splay",instance="c2"}', values: '1x9 0x10'}
       - {series: 'splay_nodes', values: '2000x20'}
+      - {series: 'splay_nodes_off', values: '0x20'}
       - {series: 'splay_nodes_alive', values: '1990x9 1800x10'}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -376,3 +377,23 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing", alertname=~"SplayStore.*"})
         eval_time: 30m
         exp_samples: [{labels: '{alertname="SplayStoreUnitsOut"}', value: 1}]
+  - name: an election clears no alert and begins no wait again, and nodes that are declared off raise none
+    interval: 1m
+    input_series:
+      - {series: 'splay_controller_leader', values: '1x30'}
+      - {series: 'splay_controller_ready', values: '1x30'}
+      - {series: 'splay_swing_sealed{instance="c1"}', values: '1x17 stale'}
+      - {series: 'splay_swing_guaranteed{instance="c1"}', values: '1x4 0x12 stale'}
+      - {series: 'splay_silent_given_way_watts{instance="c1"}', values: '0x4 900x12 stale'}
+      - {series: 'splay_swing_sealed{instance="c2"}', values: '_x18 1x12'}
+      - {series: 'splay_swing_guaranteed{instance="c2"}', values: '_x18 0x12'}
+      - {series: 'splay_silent_given_way_watts{instance="c2"}', values: '_x18 900x12'}
+      - {series: 'splay_nodes', values: '4x30'}
+      - {series: 'splay_nodes_off', values: '1x30'}
+      - {series: 'splay_nodes_alive', values: '3x30'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 21m
+        exp_samples:
+          - {labels: '{alertname="SplaySwingNotGuaranteed"}', value: 1}
+          - {labels: '{alertname="SplayJobsGiveWayToDeadNodes"}', value: 1}

@@ -18,6 +18,7 @@ import (
 
 	pb "splay/api/splayv1"
 	"splay/internal/base/mono"
+	"splay/internal/base/site"
 	"splay/internal/base/version"
 	"splay/internal/cluster/consensus"
 	"splay/internal/cluster/controller"
@@ -246,6 +247,7 @@ func (m series) site(replicated *state.State, n news) {
 	wiringMetrics(m, site.GetWiring())
 	m.gauge("floors_watts", "The sum of the enrolled nodes' floors.", site.GetFloorsW())
 	m.gauge("nodes", "Enrolled nodes.", float64(site.GetNodes()))
+	m.gauge("nodes_off", "Nodes that have been fenced or declared off, and not heard since.", float64(countOff(replicated, n.down)))
 	m.gauge("nodes_alive", "Nodes that some controller hears.", float64(n.Alive))
 	m.gauge("gpus", "Enrolled accelerators.", float64(site.GetGpus()))
 	m.gauge("gpus_out_of_service", "Accelerators that hang, fail or ignore their limit.", float64(site.GetGpusOutOfService()))
@@ -370,4 +372,14 @@ func (m series) coherence(c *scatter.View) {
 			m.gauge("loop_attractive_lag_seconds", "The lag at which the loop would pull the largest cohort into step.", loop.Attractive[0].Seconds())
 		}
 	}
+}
+
+// countOff counts those of the nodes that are down which are known to be off.
+func countOff(replicated *state.State, down []site.NodeID) (off int) {
+	for _, id := range down {
+		if node := replicated.Node(id); node != nil && (node.Off || node.LockedOut) {
+			off++
+		}
+	}
+	return off
 }
