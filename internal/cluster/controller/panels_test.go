@@ -215,3 +215,16 @@ func TestATaskThatIsSavingHasItsMinuteToo(t *testing.T) {
 		}
 	}
 }
+
+// No node is left to replace them.
+func TestWitnessesThatAreSilentAreNotSaidToVouch(t *testing.T) {
+	c := witnessCluster(t)
+	id, _ := witnessedJob(c)
+	for silent, want := range []int{1, 2, 5} {
+		c.silence(otherWitnesses(c, id)[silent])
+		c.run(2 * time.Second)
+		if out := c.leader().JobNews(id).WitnessesOut; out != want {
+			t.Errorf("with %d of five silent, %d are said to be out", silent+1, out)
+		}
+	}
+}

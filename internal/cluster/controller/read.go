@@ -130,6 +130,8 @@ type JobNews struct {
 	EstimatedJoules int64
 	// UnmeasuredMS is [state.Job.UnmeasuredMS] at this instant.
 	UnmeasuredMS int64
+	// WitnessesOut counts the witnesses that cannot vouch for the job now: see [state.State.WitnessesOut].
+	WitnessesOut int
 	// Draw is that of all its nodes. It means nothing until there is a Report.
 	Draw site.Watts
 	// Stalled is for how long it has not computed, if that is longer than its usual rests.
@@ -156,7 +158,7 @@ func (c *Controller) JobNews(id site.JobID) JobNews {
 	return JobNews{
 		Why: c.lead.why(job, &report), Report: report, Phases: c.lead.site.Phases(id), Draw: c.lead.drawOf(job, &report, cycle),
 		Joules: c.lead.site.Joules(id), UnmeasuredMS: job.UnmeasuredMS(c.Time(c.now)), Stalled: stalled,
-		EstimatedJoules: c.lead.site.EstimatedJoules(id),
+		EstimatedJoules: c.lead.site.EstimatedJoules(id), WitnessesOut: c.state.WitnessesOut(job),
 	}
 }
 

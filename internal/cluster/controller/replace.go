@@ -22,7 +22,7 @@ const (
 
 // replaceWitnesses proposes a better panel for each that has lost a witness or never had enough.
 func (l *leader) replaceWitnesses() {
-	if l.silence.requeueable == 0 || l.state.Version() < state.V5 || l.now.Sub(l.panels.reviewed) < replaceEvery {
+	if l.silence.requeueable == 0 || l.now.Sub(l.panels.reviewed) < replaceEvery {
 		return
 	}
 	l.panels.reviewed = l.now

@@ -28,3 +28,21 @@ func (s *State) SilentSince() map[site.NodeID]site.Time {
 	}
 	return since
 }
+
+// WitnessesOut returns how many witnesses the task with the fewest has lost, to silence or removal. Once it has lost
+// most of them, the others can do nothing for it, and count as lost too.
+func (s *State) WitnessesOut(job *Job) (most int) {
+	for _, panel := range job.Panels {
+		out := 0
+		for _, id := range panel {
+			if node := s.Node(id); node == nil || node.Revoked || s.OnRecordAsSilent(id) {
+				out++
+			}
+		}
+		if 2*out > len(panel) {
+			return job.Witnesses()
+		}
+		most = max(most, job.Witnesses()-(len(panel)-out))
+	}
+	return most
+}
