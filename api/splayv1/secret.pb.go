@@ -236,9 +236,11 @@ func (x *ListSecretsResponse) GetSecrets() []*Secret {
 
 // Secret is all that any call shows of one.
 type Secret struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Set           *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=set,proto3" json:"set,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Set   *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=set,proto3" json:"set,omitempty"`
+	// It was encrypted under a key that the cluster no longer has. No job can use it until it is set again.
+	Lost          bool `protobuf:"varint,3,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -287,6 +289,13 @@ func (x *Secret) GetSet() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Secret) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
 var File_splay_v1_secret_proto protoreflect.FileDescriptor
 
 const file_splay_v1_secret_proto_rawDesc = "" +
@@ -303,10 +312,11 @@ const file_splay_v1_secret_proto_rawDesc = "" +
 	"\x04user\x18\x02 \x01(\tR\x04user\"t\n" +
 	"\x13ListSecretsResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12*\n" +
-	"\asecrets\x18\x02 \x03(\v2\x10.splay.v1.SecretR\asecrets\"J\n" +
+	"\asecrets\x18\x02 \x03(\v2\x10.splay.v1.SecretR\asecrets\"^\n" +
 	"\x06Secret\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
-	"\x03set\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x03setB\x13Z\x11splay/api/splayv1b\x06proto3"
+	"\x03set\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x03set\x12\x12\n" +
+	"\x04lost\x18\x03 \x01(\bR\x04lostB\x13Z\x11splay/api/splayv1b\x06proto3"
 
 var (
 	file_splay_v1_secret_proto_rawDescOnce sync.Once

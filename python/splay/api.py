@@ -1046,6 +1046,7 @@ RecordGap = TypedDict("RecordGap", {
 Secret = TypedDict("Secret", {
     "name": "str",
     "set": "str",
+    "lost": "bool",
 }, total=False)
 Project = TypedDict("Project", {
     "name": "str",

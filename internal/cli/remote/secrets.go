@@ -22,7 +22,11 @@ func secretsCommand() *cobra.Command {
 	}, func(out io.Writer, list *pb.ListSecretsResponse) {
 		t := newTable(out, "SECRET", "SET")
 		for _, secret := range list.GetSecrets() {
-			t.row(secret.GetName(), instant(secret.GetSet()))
+			set := instant(secret.GetSet())
+			if secret.GetLost() {
+				set = "lost with its key; set it again"
+			}
+			t.row(secret.GetName(), set)
 		}
 		t.Flush()
 	})

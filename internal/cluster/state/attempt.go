@@ -33,6 +33,9 @@ type Attempt struct {
 	PullsElsewhere bool `cbor:"2103,keyasint,omitempty" since:"6"`
 	// LauncherDone says that the command of an MPI job has succeeded. Only format 5 sets it.
 	LauncherDone bool `cbor:"2080,keyasint,omitempty" since:"5"`
+	// PinnedSecrets are the sealed values that a running gang keeps of those of its secrets that have changed since it was placed.
+	// An empty value is none.
+	PinnedSecrets map[string][]byte `cbor:"2600,keyasint,omitempty" since:"6"`
 	// Port is set if the usual port was taken: see [Job.MasterPort].
 	Port uint16 `cbor:"34,keyasint,omitempty" since:"2"`
 	// Offset is the latest order to fall back.

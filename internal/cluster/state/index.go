@@ -7,6 +7,9 @@ func (s *State) putJob(old, job *Job) {
 	if job.State != Queued {
 		job.Nominated, job.Awaits, job.Held = nil, nil, NotHeld
 	}
+	if job.State != Running {
+		job.PinnedSecrets = nil
+	}
 	if job.State == Running || old != nil && old.State == Running {
 		s.wobbles = nil
 	}

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -19,6 +20,8 @@ type Secret struct {
 	Name   string    `cbor:"1,keyasint"`
 	Sealed []byte    `cbor:"2,keyasint"`
 	Set    site.Time `cbor:"3,keyasint" clock:"stays"`
+	// Revision counts the values that the secret has been given since format 6, and since it was last deleted.
+	Revision uint64 `cbor:"2600,keyasint,omitempty" since:"6"`
 }
 
 // SetSecret gives a user's secret a value, or deletes the secret if Sealed is empty.
@@ -97,12 +100,17 @@ func (s *State) lacksSecret(spec *Spec) *Refusal {
 func (s *State) setSecret(at site.Time, c *SetSecret) Result {
 	user, known := s.users.Get(c.User)
 	i, found := user.findSecret(c.Name)
+	old, _ := user.Secret(c.Name)
+	next := Secret{Name: c.Name, Sealed: c.Sealed, Set: at}
+	if s.version >= V6 {
+		next.Revision = old.Revision + 1
+	}
 	user.Name, user.Secrets = c.User, slices.Clone(user.Secrets)
 	if found {
 		user.Secrets = slices.Delete(user.Secrets, i, i+1)
 	}
 	if len(c.Sealed) > 0 {
-		user.Secrets = slices.Insert(user.Secrets, i, Secret{Name: c.Name, Sealed: c.Sealed, Set: at})
+		user.Secrets = slices.Insert(user.Secrets, i, next)
 	}
 	bytes := 0
 	for _, secret := range user.Secrets {
@@ -122,7 +130,42 @@ func (s *State) setSecret(at site.Time, c *SetSecret) Result {
 		user.Secrets = nil // as a snapshot would have it
 	}
 	s.users.Set(user.Name, user)
+	if s.version >= V6 {
+		s.pinSecret(c, old)
+	}
 	return Result{}
+}
+
+// pinSecret gives all the ranks of an attempt one value of a secret that changes, though each node fetches it at a time of its own.
+// A gang keeps the value that the secret had when the gang was placed. A deletion takes that value away too.
+func (s *State) pinSecret(c *SetSecret, old Secret) {
+	for _, job := range slices.Collect(s.scan(listKey{c.User, Running, 0}, false)) {
+		if len(job.Placement) < 2 || !slices.Contains(job.Secrets, c.Name) {
+			continue
+		}
+		_, pinned := job.PinnedSecrets[c.Name]
+		deleted := len(c.Sealed) == 0
+		if pinned && !deleted {
+			continue
+		}
+		next := *job
+		next.PinnedSecrets = map[string][]byte{}
+		maps.Copy(next.PinnedSecrets, job.PinnedSecrets)
+		next.PinnedSecrets[c.Name] = old.Sealed
+		if deleted {
+			next.PinnedSecrets[c.Name] = nil
+		}
+		s.putJob(job, &next)
+	}
+}
+
+// SealedSecret returns the value of a secret that a job's attempt is to have, as it is stored. It is empty if there is none.
+func (s *State) SealedSecret(job *Job, name string) []byte {
+	if sealed, pinned := job.PinnedSecrets[name]; pinned {
+		return sealed
+	}
+	secret, _ := s.User(job.User).Secret(name)
+	return secret.Sealed
 }
 
 func (c *SetSecret) subject() string { return "secret " + userKey(c.User, c.Name) }
@@ -136,10 +179,12 @@ func (c *SetSecret) reach() reach {
 	return reach{own: secret, heeded: deletions}
 }
 
-// secretSettings shows only when a secret was set.
+// secretSettings shows only when a secret was set, and its revision. The date has whole seconds, so two changes can share it.
 func (s *State) secretSettings(c *SetSecret) (events.Event, func() events.Settings) {
 	return events.Event{Kind: events.SecretSet, Subject: c.Name, User: c.User}, func() events.Settings {
 		secret, _ := s.User(c.User).Secret(c.Name)
-		return setting("set", secret.Set)
+		all := setting("set", secret.Set)
+		all.Add("", "revision", secret.Revision)
+		return all
 	}
 }

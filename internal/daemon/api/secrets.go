@@ -3,6 +3,8 @@ package api
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"slices"
 	"strings"
 
 	pb "splay/api/splayv1"
@@ -63,7 +65,7 @@ func (s *service) ListSecrets(ctx context.Context, q *pb.ListSecretsRequest) (*p
 		return nil, err
 	}
 	return &pb.ListSecretsResponse{Freshness: v.freshness, Secrets: each(v.State.User(user).Secrets, func(secret state.Secret) *pb.Secret {
-		return &pb.Secret{Name: secret.Name, Set: date(secret.Set)}
+		return &pb.Secret{Name: secret.Name, Set: date(secret.Set), Lost: s.isLost(user, secret)}
 	})}, nil
 }
 
@@ -72,23 +74,44 @@ func (s *service) ListSecrets(ctx context.Context, q *pb.ListSecretsRequest) (*p
 func (s *service) giveSecrets(replicated *state.State, job *state.Job, response *pb.GetTaskResponse) {
 	response.Secrets = map[string]string{}
 	for _, name := range job.Secrets {
-		if value, err := s.openSecret(replicated, job.User, name); err == nil {
+		if value, err := s.openSecret(replicated, job, name); err == nil {
 			response.Secrets[name] = value
 		}
 	}
 	response.RegistryLogin = s.registryLogin(replicated, job)
 }
 
-func (s *service) openSecret(replicated *state.State, user, name string) (string, error) {
-	owner := replicated.User(user)
-	secret, _ := owner.Secret(name)
-	return s.keys.Load().OpenSecret(user, name, secret.Sealed)
+func (s *service) openSecret(replicated *state.State, job *state.Job, name string) (string, error) {
+	return s.keys.Load().OpenSecret(job.User, name, replicated.SealedSecret(job, name))
+}
+
+// isLost reports whether a secret was encrypted under a key that the cluster no longer has, as after a rotation that was given up.
+func (s *service) isLost(user string, secret state.Secret) bool {
+	_, err := s.keys.Load().OpenSecret(user, secret.Name, secret.Sealed)
+	return err != nil
+}
+
+// checkLostSecrets refuses a new job that needs a secret which is lost. A repeat of a submission that was taken is not refused.
+func (s *service) checkLostSecrets(replicated *state.State, submit *state.Submit) *state.Refusal {
+	spec := &submit.Spec
+	names := spec.Secrets
+	if image, err := site.ParseImage(spec.Image); spec.Image != "" && err == nil {
+		names = append(slices.Clip(names), site.LoginPrefix+image.Registry)
+	}
+	for _, name := range names {
+		secret, found := replicated.User(spec.User).Secret(name)
+		if found && s.isLost(spec.User, secret) && replicated.JobByKey(spec.User, submit.Key) == nil {
+			const why = "secrets: %s was encrypted under a key that the cluster no longer has; set it again with `splay secrets set`"
+			return &state.Refusal{Code: state.Forbidden, Reason: fmt.Sprintf(why, name)}
+		}
+	}
+	return nil
 }
 
 // registryLogin returns the user's for a job's image. With "", a node pulls as anybody can.
 func (s *service) registryLogin(replicated *state.State, job *state.Job) (login string) {
 	if image, err := site.ParseImage(job.Image); job.Image != "" && err == nil {
-		login, _ = s.openSecret(replicated, job.User, site.LoginPrefix+image.Registry)
+		login, _ = s.openSecret(replicated, job, site.LoginPrefix+image.Registry)
 	}
 	return login
 }

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -9,6 +10,8 @@ import (
 	pb "splay/api/splayv1"
 	"splay/internal/base/auth"
 	"splay/internal/base/site"
+	"splay/internal/cluster/state"
+	"splay/internal/lab/sim"
 )
 
 func TestSecretsAreTheirUsersOwn(t *testing.T) {
@@ -67,4 +70,68 @@ func TestOnlyANodeThatIsToStartAJobGetsItsSecrets(t *testing.T) {
 			return got.GetImageDigest() == one && got.GetPullTurn()
 		})
 	}
+}
+
+func TestEachChangeOfASecretHasAnEvent(t *testing.T) {
+	s := start(t)
+	ada := s.Client(auth.NewClaims(auth.User, "ada"))
+	const changes = 5
+	for range changes {
+		must(ada.SetSecret(t.Context(), &pb.SetSecretRequest{Name: "TOKEN", Value: "hers"}))
+	}
+	if texts := eventTexts(t, s.Client(auth.NewClaims(auth.Operator, "root")), &pb.ListEventsRequest{Kinds: []string{"secret"}}); len(texts) != changes {
+		t.Errorf("the events are %q", texts)
+	}
+}
+
+func TestAllRanksOfAnAttemptGetOneValueOfASecret(t *testing.T) {
+	s := start(t)
+	ctx, ada := t.Context(), s.Client(auth.NewClaims(auth.User, "ada"))
+	set := func(value string) {
+		must(ada.SetSecret(ctx, &pb.SetSecretRequest{Name: "TOKEN", Value: value, Delete: value == ""}))
+	}
+	gang := func() func(rank int) string {
+		id := submit(t, ada, &pb.JobSpec{Gpus: 2, Nodes: 2, Command: []string{"train"}, Secrets: []string{"TOKEN"}})
+		pieces := placed(t, ada, id).GetPlacement()
+		return func(rank int) string {
+			node := s.Client(auth.NodeClaims(site.NodeID(pieces[rank].GetNode())))
+			return must(node.GetTask(ctx, &pb.GetTaskRequest{Job: id, Attempt: 1, Claim: 1, Unready: true, KnowsImages: true})).GetSecrets()["TOKEN"]
+		}
+	}
+	set("first")
+	earlier := gang()
+	ofRank0 := earlier(0)
+	set("second")
+	set("third")
+	later := gang()
+	if got := []string{ofRank0, earlier(1), later(0)}; !slices.Equal(got, []string{"first", "first", "third"}) {
+		t.Errorf("two ranks of one gang, and one of the next, get %q", got)
+	}
+	set("")
+	set("fourth")
+	if got := earlier(1) + later(1); got != "" {
+		t.Errorf("after a deletion, the ranks that have yet to begin get %q", got)
+	}
+}
+
+func TestASecretOfALostKeyIsListedSoAndRefusesItsJobs(t *testing.T) {
+	s := start(t)
+	ctx, ada := t.Context(), s.Client(auth.NewClaims(auth.User, "ada"), s.Leader())
+	lost := must(auth.New())
+	for _, name := range []string{"TOKEN", "registry:r.example"} {
+		order := &state.SetSecret{User: "ada", Name: name, Sealed: lost.SealSecret("ada", name, "ada:hers")}
+		s.With(func(w *sim.World) { w.Propose(state.Command{SetSecret: order}, func(state.Result) {}) })
+	}
+	eventually(t, "both are stored", func() bool { return len(must(ada.ListSecrets(ctx, &pb.ListSecretsRequest{})).GetSecrets()) == 2 })
+	for _, secret := range must(ada.ListSecrets(ctx, &pb.ListSecretsRequest{})).GetSecrets() {
+		if !secret.GetLost() {
+			t.Errorf("%s is listed as set", secret.GetName())
+		}
+	}
+	named := &pb.JobSpec{Gpus: 1, Command: []string{"train"}, Secrets: []string{"TOKEN"}}
+	for _, spec := range []*pb.JobSpec{named, {Gpus: 1, Command: []string{"train"}, Image: "r.example/torch"}} {
+		refused(t, errOf(ada.Submit(ctx, &pb.SubmitRequest{Spec: spec})), connect.CodePermissionDenied, "set it again")
+	}
+	must(ada.SetSecret(ctx, &pb.SetSecretRequest{Name: "TOKEN", Value: "new"}))
+	submit(t, ada, named)
 }

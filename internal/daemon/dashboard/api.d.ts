@@ -269,7 +269,7 @@ declare namespace pb {
   interface UserEnergy { user: string; energy_j: number; estimated_energy_j: number; queued_jobs: number; running_jobs: number; gpus: number; unmeasured_gpu_s: number; }
   interface Usage { month: string; user: string; project: string; gpu_hours: number; energy_j: number; estimated_energy_j: number; unmeasured_gpu_hours: number; estimated_lost_gpu_hours: number; estimated_lost_to_caps_gpu_hours: number; }
   interface RecordGap { from?: string; to?: string; cause: string; text: string; }
-  interface Secret { name: string; set?: string; }
+  interface Secret { name: string; set?: string; lost: boolean; }
   interface Project { name: string; users: Array<string>; everyone: boolean; default_for: Array<string>; guarantee?: Guarantee; held_gpus: number; borrowed_gpus: number; waiting_gpus: string; }
   interface ClusterEvent { id: string; time?: string; kind: string; severity: string; text: string; by: string; token_id: string; user: string; job: string; last_job: string; attempt: number; nodes: Array<string>; node_count: number; subject: string; count: string; cause: string; exit_code: number; gpus: Array<number>; since?: string; reason: string; changes: Array<SettingChange>; omitted_changes: number; }
   interface Quota { user: string; gpus?: number; priority: number; power_priority: number; held_gpus: number; protected: boolean; unknown_user: boolean; }

@@ -2,16 +2,31 @@ package runner
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"maps"
 	"os"
 	"slices"
+	"time"
+
+	"splay/internal/daemon/clock"
 )
 
 // shortestMasked is the least length of a secret that is kept out of the output. To mask a shorter one would garble
 // every line, and show it all the same.
 const shortestMasked = 4
+
+// freshSecrets returns the job's secrets for a task that is now ready. It asks for them again if
+// a pull or a prolog has taken a while, so that the command does not get one that was deleted meanwhile.
+func (t *task) freshSecrets(ctx context.Context, spec Spec) (map[string]string, error) {
+	const fresh = 500 * time.Millisecond
+	if len(spec.SecretNames) == 0 || clock.Now().Sub(spec.answered) < fresh {
+		return spec.Secrets, nil
+	}
+	again, _, err := t.prepare(ctx)
+	return again.Secrets, err
+}
 
 // addSecrets gives the command the job's secrets as variables.
 func (l *launch) addSecrets(spec Spec) error {

@@ -2,13 +2,17 @@ package runner
 
 import (
 	"bytes"
+	"context"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"splay/internal/base/site"
 	"splay/internal/power/wire"
 )
 
@@ -63,4 +67,24 @@ func TestMaskingDoesNotDependOnHowTheOutputIsCut(t *testing.T) {
 			t.Fatalf("seed %d: %s became %s; want %s", seed, output, log.String(), want)
 		}
 	}
+}
+
+func TestASecretThatIsDeletedInThePrologDoesNotReachTheCommand(t *testing.T) {
+	var fetches atomic.Int32
+	spec := shell(`echo "it is $TOKEN"`)
+	spec.SecretNames = []string{"TOKEN"}
+	r := newRig(t, spec, func(c *Config) {
+		c.Prolog = []string{"sleep", "0.6"}
+		c.ScriptTimeout = time.Minute
+		fetch := c.Fetch
+		c.Fetch = func(ctx context.Context, job site.JobID, attempt uint32, claim uint64) (Spec, error) {
+			answer, err := fetch(ctx, job, attempt, claim)
+			if claim != 0 && fetches.Add(1) == 1 {
+				answer.Secrets = map[string]string{"TOKEN": "hunter2"}
+			}
+			return answer, err
+		}
+	})
+	r.expectEnd(wire.TaskFailed, cannotStart)
+	r.expectOutput("no longer has the secret TOKEN")
 }
