@@ -172,6 +172,7 @@ Each entry records one design decision: the problem, every option that was tried
 | [Controllers that all come back from images](rolled-back-controllers.md) | Yes. |
 | [The cluster's version](cluster-version.md) | Yes. |
 | [What went with 0.3.0 and 0.4.0](retiring-old-releases.md) | Yes. |
+| [Format 6, and the upgrade from 0.6.0](format-6.md) | Yes. |
 
 ## Credentials
 

@@ -11,6 +11,7 @@ from __future__ import annotations
 
 import base64
 import contextlib
+import copy
 import functools
 import json
 import math
@@ -30,6 +31,7 @@ from splay.errors import Error, OutcomeUnknown
 
 _Answer = TypeVar("_Answer")
 _DEFAULT_WAIT_S = 20.0  # how long a controller waits for a job if the request does not say
+_LAST_ANSWER_S = 1.0  # how long past its timeout `wait` lets an answer come
 _LONGEST_WAIT_S = 60.0  # the most that a controller waits in one call
 
 
@@ -72,9 +74,12 @@ class Client(api.Calls):
         """
         deadline = time.monotonic() + timeout
         while True:
-            wait_s = min(max(deadline - time.monotonic(), 0.001), _LONGEST_WAIT_S)
+            left_s = deadline - time.monotonic()
+            wait_s = min(max(left_s, 0.001), _LONGEST_WAIT_S)
+            hurried = copy.copy(self)  # A call goes on trying for the client's timeout beyond its wait.
+            hurried._timeout_s = min(self._timeout_s, max(left_s - wait_s, _LAST_ANSWER_S))
             try:
-                job = self.wait_job(id=id, timeout_s=wait_s)["job"]
+                job = hurried.wait_job(id=id, timeout_s=wait_s)["job"]
                 if job["state"] in ("JOB_STATE_DONE", "JOB_STATE_FAILED", "JOB_STATE_CANCELLED"):
                     return job
             except Error as error:

@@ -60,7 +60,7 @@ func newMixedSite(t *testing.T, controllers, allocators int) *mixedSite {
 		s.write(fmt.Sprint("c", id, ".yaml"), fmt.Sprintf("{id: %d, data_dir: c%[1]d, credentials: splay, peers: {%s}}", id, strings.Join(peers, ", ")))
 	}
 	s.write("allocator.yaml", fmt.Sprintf("{credentials: splay, controllers: {%s}}", strings.Join(peers, ", ")))
-	s.runOld(fmt.Sprintf("controller found --cap %dW --config c1.yaml", mixedCapW))
+	s.runOld(fmt.Sprintf("controller found --swing auto --cap %dW --config c1.yaml", mixedCapW))
 	for id := 1; id <= controllers; id++ {
 		s.restart(id, s.old, fmt.Sprint("c", id), fmt.Sprint("controller --config c", id, ".yaml"))
 	}
@@ -274,7 +274,8 @@ func (s *mixedSite) step(what string, do func()) {
 }
 
 // judge ends the load, and requires that every job which was acknowledged has run exactly once.
-func (s *mixedSite) judge() {
+// Only the jobs that are named have failed on purpose.
+func (s *mixedSite) judge(retried ...string) {
 	s.Helper()
 	s.stopLoad()
 	s.shows("status", "7 running, 0 queued")
@@ -288,7 +289,7 @@ func (s *mixedSite) judge() {
 	}
 	states, runs := map[string]string{}, map[string]int{}
 	for _, j := range list.Jobs {
-		if states[j.ID] = j.State; j.Attempt != 1 {
+		if states[j.ID] = j.State; j.Attempt != 1 && !slices.Contains(retried, j.ID) {
 			s.Errorf("job %s is at attempt %d", j.ID, j.Attempt)
 		}
 	}

@@ -31,7 +31,7 @@ func TestUpgradeAfterALongOutageKeepsAnOldJobsLimit(t *testing.T) {
 	}
 	runOld("init splay --controllers " + s.address)
 	s.write("c.yaml", fmt.Sprintf("{id: 1, listen: %q, data_dir: c, credentials: splay, peers: {1: %[1]q}}", s.address))
-	runOld("controller found --cap 50kW --config c.yaml")
+	runOld("controller found --swing auto --cap 50kW --config c.yaml")
 	s.controller = s.launch(old("controller --config c.yaml"))
 	s.shows("status", "50 kW")
 	s.write("enrol.token", regexp.MustCompile(`splay1\.\S+`).FindString(runOld("token create enrol --role enrol")))

@@ -220,3 +220,29 @@ func TestASecondFoundingWithOneKeyHeedsNothingOfTheFirst(t *testing.T) {
 	s.eventually("the old node is told why it is refused", func() bool { return strings.Contains(old.output(), "earlier cluster") })
 	s.refuses("grants --strict --timeout 1s new", "")
 }
+
+// The attempt that is being followed began after the backup, so the restored cluster passes over it.
+func TestAFollowerOfALogGetsTheWholeOfTheAttemptAfterARestore(t *testing.T) {
+	s := newSingle(t)
+	s.token("enrol", "enrol")
+	s.token("ada", "user")
+	s.agent("n")
+	s.shows("nodes", "ready")
+	s.run("drain n")
+	s.run("submit --token-file ada.token --gpus 1 -- sh -c", `echo "this is attempt $SPLAY_ATTEMPT"; [ "$SPLAY_ATTEMPT" != 1 ] || exec sleep 600`)
+	s.run("backup saved")
+	s.run("undrain n")
+	follower := s.start("logs --follow 1 --token-file ada.token")
+	s.eventually("the first attempt is followed", func() bool { return strings.Contains(follower.output(), "this is attempt 1\n") })
+
+	s.found("restore saved")
+	s.shows("nodes", "drained")
+	s.shows("cap confirm 50kW --nodes n", "confirmed")
+	s.run("undrain n")
+	s.eventually("the queue is released", func() bool { _, code := s.try("release"); return code == 0 })
+
+	whole := regexp.MustCompile(`a restore has passed over the rest of attempt 1(?s:.*)this is attempt \d{4,}\n`)
+	if err := follower.cmd.Wait(); err != nil || !whole.MatchString(follower.output()) {
+		t.Errorf("it ends with %v, after:\n%s", err, follower.output())
+	}
+}

@@ -51,7 +51,7 @@ func TestAStandingNodeAnswersCalls(t *testing.T) {
 	s.awaitStanding(s.address, 1)
 }
 
-// An agent of the last release is given no leave, and goes on renewing beside those that stand.
+// The agents of both releases stand, under controllers that are upgraded meanwhile.
 func TestUpgradeToStandingNodes(t *testing.T) {
 	s := newMixedSite(t, 3, 0)
 	s.step("upgrade half of the agents", func() { s.startAgents(s.next, 1, 2, 3) })
@@ -59,11 +59,11 @@ func TestUpgradeToStandingNodes(t *testing.T) {
 		s.withStanding(fmt.Sprint("c", id, ".yaml"))
 		s.step(fmt.Sprint("upgrade ", id), func() { s.startController(s.next, id) })
 	}
-	s.requireFormat(5)
+	s.requireFormat(6)
 	s.stopLoad()
 	s.run("swing set 1MW")
 	s.run("swing seal on")
-	s.awaitStanding(s.address(1), 3)
+	s.awaitStanding(s.address(1), mixedNodes)
 	s.run("submit --gpus 1 --wait -- true")
 	s.startAgents(s.next, 4, 5, 6)
 	s.awaitStanding(s.address(1), mixedNodes)

@@ -163,17 +163,13 @@ func (c *Cluster) encode(prefix string) ([]byte, error) {
 // Load reads the KeyFile in dir, which alone holds the whole of a Cluster.
 func Load(dir string) (*Cluster, error) {
 	path := filepath.Join(dir, KeyFile)
-	rest, err := bounded.ReadText(path)
+	text, err := bounded.ReadText(path)
 	if err != nil {
 		return nil, err
 	}
-	blocks := map[string][]byte{}
-	for {
-		var block *pem.Block
-		if block, rest = pem.Decode(rest); block == nil {
-			break
-		}
-		blocks[block.Type] = block.Bytes
+	blocks, err := readBlocks(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	c, err := decode(blocks, "")
 	if err == nil && blocks[otherPrefix+secretBlock] != nil {
@@ -201,7 +197,10 @@ func decode(blocks map[string][]byte, prefix string) (c *Cluster, err error) {
 		return nil, err
 	}
 	c.id, err = strconv.ParseUint(strings.TrimPrefix(c.ca.Subject.CommonName, clusterPrefix), 16, 64)
-	return c, err
+	if err != nil {
+		return nil, err
+	}
+	return c, c.checkParts()
 }
 
 // LoadOrCreate loads the cluster in dir, or makes one there if it has none.

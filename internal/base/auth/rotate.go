@@ -158,7 +158,7 @@ func (c *Cluster) Save(dir string) error {
 		return err
 	}
 	// The key goes last: a directory that has it has everything.
-	return WriteSecret(filepath.Join(dir, KeyFile), file)
+	return WriteSecret(filepath.Join(dir, KeyFile), withChecksum(file))
 }
 
 // renewFirstToken leaves any other token as it is, since only the controllers can put a new one on record.

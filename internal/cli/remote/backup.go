@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	pb "splay/api/splayv1"
+	"splay/client"
 	"splay/internal/base/durable"
 )
 
@@ -44,13 +45,32 @@ func backupCommand() *cobra.Command {
 		if path == "-" {
 			return spool(cmd.OutOrStdout(), save)
 		}
-		if err := durable.Write(path, 0o600, save); err != nil {
+		if err := s.saveBackup(ctx, path, save); err != nil {
 			return err
 		}
 		s.note("saved %d bytes in %s", size, path)
 		return nil
 	})
 }
+
+// saveBackup writes a backup's file, and begins again if a controller stops part of the way, as when it restarts or meets a bad page.
+// That controller then refuses at once, so the next try goes to another. The client itself does so only until the first piece.
+func (s *session) saveBackup(ctx context.Context, path string, save func(io.Writer) error) error {
+	const tries = 3
+	for try := 1; ; try++ {
+		err := durable.Write(path, 0o600, save)
+		_, cutShort := errors.AsType[cutShortError](err)
+		if !cutShort || !client.Temporary(err) || try == tries || ctx.Err() != nil {
+			return err
+		}
+		s.note("splay: %v; beginning again", err)
+	}
+}
+
+// cutShortError ends a backup that a controller had begun.
+type cutShortError struct{ error }
+
+func (e cutShortError) Unwrap() error { return e.error }
 
 // backup writes a backup, and returns its size.
 func (s *session) backup(ctx context.Context, q *pb.BackupRequest, out io.Writer) (size int, err error) {
@@ -61,9 +81,12 @@ func (s *session) backup(ctx context.Context, q *pb.BackupRequest, out io.Writer
 	defer stream.Close()
 	for {
 		piece, err := stream.Receive()
-		if errors.Is(err, io.EOF) {
+		switch {
+		case errors.Is(err, io.EOF):
 			return size, nil
-		} else if err != nil {
+		case err != nil && size > 0:
+			return 0, cutShortError{err}
+		case err != nil:
 			return 0, err
 		}
 		if f := piece.GetFreshness(); f.GetStale() {

@@ -127,6 +127,9 @@ func (r logReader) readLogs(ctx context.Context, request *pb.ReadLogsRequest, sh
 		if pinned && piece.GetAttempt() != request.GetAttempt() {
 			return fmt.Errorf("job %d has no attempt %d, since a restore passed over it", request.GetId(), request.GetAttempt())
 		}
+		if begun && piece.GetAttempt() != request.GetAttempt() {
+			s.note("splay: a restore has passed over the rest of attempt %d; attempt %d follows", request.GetAttempt(), piece.GetAttempt())
+		}
 		begun = begun || piece.GetNode() != 0
 		request = &pb.ReadLogsRequest{
 			Id: request.GetId(), Rank: request.GetRank(), Attempt: piece.GetAttempt(), Node: piece.GetNode(), Offset: piece.GetNextOffset(),

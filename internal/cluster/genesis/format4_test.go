@@ -17,14 +17,14 @@ import (
 // Its backups are encrypted, so the key of that cluster, which never had another use, is beside them.
 const format4 = "testdata/8071972e"
 
-func readFormat4Backup(t *testing.T) *backupfile.Backup {
-	file := must(os.Open(format4 + "/backup"))
+func readSealedBackup(t *testing.T, release string) *backupfile.Backup {
+	file := must(os.Open(release + "/backup"))
 	t.Cleanup(func() { file.Close() })
-	return must(backupfile.Read(file, must(auth.Load(format4))))
+	return must(backupfile.Read(file, must(auth.Load(release))))
 }
 
 func TestADirectoryAndBackupOfFormat4OpenWhole(t *testing.T) {
-	backup := readFormat4Backup(t).State
+	backup := readSealedBackup(t, format4).State
 	c := openDirectory(t, format4, backup)
 	restored := must(Restore(backup, c.State().Job(6).Submitted+120e9, state.KeyIDOf(backup), 0))
 	if c.State().Version() != state.V4 || restored.Version() != state.Newest {
@@ -59,10 +59,12 @@ func TestADirectoryAndBackupOfFormat4OpenWhole(t *testing.T) {
 	}
 }
 
-func TestTheHistoryOfFormat4OpensWhole(t *testing.T) {
-	const written = 21 // the rows of the release's table
+func TestTheHistoryOfFormat4OpensWhole(t *testing.T) { requireHistory(t, format4, 21) }
+
+// requireHistory requires that a release's directory and its backup each give all the rows that it wrote to its table.
+func requireHistory(t *testing.T, release string, written int) {
 	dir := t.TempDir()
-	must(0, os.CopyFS(dir, os.DirFS(format4+"/data")))
+	must(0, os.CopyFS(dir, os.DirFS(release+"/data")))
 	store := archive.New(archive.Config{Path: filepath.Join(dir, "history.db"), Streams: history.Streams()})
 	defer store.Close()
 	must(0, store.Commit())
@@ -71,7 +73,7 @@ func TestTheHistoryOfFormat4OpensWhole(t *testing.T) {
 		stored[must(record, err).Key] = true
 	}
 	backedUp := 0
-	must(0, readFormat4Backup(t).History(func(records []archive.Record) error {
+	must(0, readSealedBackup(t, release).History(func(records []archive.Record) error {
 		for _, record := range records {
 			if stored[record.Key] {
 				backedUp++

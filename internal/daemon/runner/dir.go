@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -130,6 +131,9 @@ func (r *Runner) named(suffix string) ([]key, error) {
 	entries, err := os.ReadDir(r.config.Dir)
 	var keys []key
 	for _, entry := range entries {
+		if !strings.HasSuffix(entry.Name(), suffix) { // which is far quicker than the scan
+			continue
+		}
 		var k key
 		if _, err := fmt.Sscanf(entry.Name()+"\n", dirName+suffix+"\n", &k.job, &k.attempt); err == nil {
 			keys = append(keys, k)

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"splay/internal/daemon/clock"
 	"splay/internal/power/wire"
 )
 
@@ -83,7 +84,7 @@ func TestAChattyUserErasesOnlyTheirOwnLogs(t *testing.T) {
 		r.expectEnd(wire.TaskDone, 0)
 	}
 	r.await("an early tidy", func() bool { return r.dir(key{hers + 1, 1}).logBytes() == 0 })
-	r.tidy(time.Now())
+	r.tidy(clock.Now())
 	if piece, err := r.ReadLog(hers, 1, 0, 100); !bytes.Equal(piece.Data, []byte("precious\n")) {
 		t.Errorf("alice's log is %q, %v", piece.Data, err)
 	}

@@ -158,6 +158,8 @@ type Config struct {
 	diskPatience, endPatience time.Duration
 	// heldAfter is the least delay that Held is told of; 3 s if zero.
 	heldAfter time.Duration
+	// keepRecords is the most ended tasks whose directories are kept.
+	keepRecords int64
 	// findAccount is [Config.account] if nil.
 	findAccount func(c *Config, submitter string) (account, error)
 	// probeAccounts is nil unless each submitter has an account of their own to look up.
@@ -214,6 +216,7 @@ func Open(config Config) (*Runner, error) {
 	config.patience = cmp.Or(config.patience, 30*time.Second)
 	config.diskPatience = cmp.Or(config.diskPatience, 30*time.Second)
 	config.endPatience = cmp.Or(config.endPatience, 30*time.Second)
+	config.keepRecords = cmp.Or(config.keepRecords, keepRecords)
 	config.heldAfter = cmp.Or(config.heldAfter, 3*time.Second)
 	if config.findAccount == nil {
 		config.findAccount = (*Config).account
@@ -239,7 +242,8 @@ func Open(config Config) (*Runner, error) {
 		return nil, fmt.Errorf("task directory: %w", err)
 	}
 	r.waited = map[key]release{}
-	for _, k := range known {
+	unended := r.unendedOf(known)
+	for k := range unended {
 		if release, dropped := r.dir(k).dropIfWaiting(); dropped {
 			r.waited[k] = release
 		}
@@ -256,7 +260,7 @@ func Open(config Config) (*Runner, error) {
 			continue
 		}
 		r.spent[k] = true
-		if !r.dir(k).ended() || r.epilogDue(k) {
+		if unended[k] {
 			var started start
 			_ = r.dir(k).load(startFile, &started) // without it, the task is lost anyway
 			r.add(wire.Task{Job: k.job, Attempt: k.attempt, Since: started.Since})

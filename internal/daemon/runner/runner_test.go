@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"splay/internal/base/site"
+	"splay/internal/daemon/clock"
 	"splay/internal/power/wire"
 )
 
@@ -214,14 +215,14 @@ func TestTheLogIsBoundedAndSaysWhatItDropped(t *testing.T) {
 func TestTidyDropsOldLogsAndLaterOldTasks(t *testing.T) {
 	r := newRig(t, shell("echo 123456789"))
 	r.expectEnd(wire.TaskDone, 0)
-	r.tidy(time.Now().Add(2 * keepEnded))
+	r.tidy(clock.Now().Add(2 * keepEnded))
 	r.Run(nil)
-	r.tidy(time.Now())
+	r.tidy(clock.Now())
 	r.expectOutput("123456789")
 	r.Runner.config.LogBytes = 0
-	r.tidy(time.Now())
+	r.tidy(clock.Now())
 	r.expectOutput("10 bytes of output were dropped")
-	r.tidy(time.Now().Add(2 * keepEnded))
+	r.tidy(clock.Now().Add(2 * keepEnded))
 	if _, err := r.ReadLog(12, 1, 0, 100); !errors.Is(err, fs.ErrNotExist) {
 		t.Fatalf("reading a forgotten task's log: %v", err)
 	}
@@ -232,7 +233,7 @@ func TestTidyKeepsWhatMayStillBeAssigned(t *testing.T) {
 	r.expectEnd(wire.TaskDone, 0)
 	r.Close()
 	r.open()
-	r.tidy(time.Now().Add(2 * keepEnded)) // the clock has jumped, and no controller has been heard
+	r.tidy(clock.Now().Add(2 * keepEnded)) // the clock has jumped, and no controller has been heard
 	r.expectOutput("ran")
 }
 

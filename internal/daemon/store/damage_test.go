@@ -30,9 +30,21 @@ func deep() []*consensus.Batch {
 	return append(sample(), b)
 }
 
-func TestAFlippedBitIsRefusedOrHarmless(t *testing.T) {
+func TestAFlippedBitIsRefusedOrHarmless(t *testing.T) { flipBits(t, deep()) }
+
+// A controller stores that an entry is committed only with its next batch, and may have acknowledged the entry before then.
+func TestAFlippedBitDropsNoEntryThatIsNotYetStoredAsCommitted(t *testing.T) {
+	b := &consensus.Batch{Ballot: consensus.Ballot{Cluster: 1<<63 + 5, Term: 3, Commit: 43}}
+	for i := range uint64(4) {
+		b.Entries = append(b.Entries, consensus.Entry{Index: 44 + i, Term: 3, Data: bytes.Repeat([]byte{byte(i)}, 700)})
+	}
+	flipBits(t, append(sample(), b, &consensus.Batch{Ballot: b.Ballot}))
+}
+
+// flipBits writes some batches, and requires that the disk opens whole or not at all with any one bit of it flipped.
+func flipBits(t *testing.T, batches []*consensus.Batch) {
 	dir := t.TempDir()
-	write(t, dir, deep()...)
+	write(t, dir, batches...)
 	disk, want, err := store.Open(dir)
 	check(t, errors.Join(err, disk.Close()))
 	file, err := os.OpenFile(filepath.Join(dir, "raft.db"), os.O_RDWR, 0)

@@ -194,9 +194,11 @@ func (d *Disk) load(tx *bbolt.Tx) (stored consensus.Stored, err error) {
 		return stored, err
 	}
 	meta := tx.Bucket(metaBucket)
-	if _, err := get(meta, ballotKey, &stored.Ballot); err != nil {
+	var ballot ballotRecord
+	if _, err := get(meta, ballotKey, &ballot); err != nil {
 		return stored, err
 	}
+	stored.Ballot = ballot.Ballot
 	var record snapshotRecord
 	found, err := get(meta, snapshotKey, &record)
 	if err == nil && found {
@@ -217,6 +219,9 @@ func (d *Disk) load(tx *bbolt.Tx) (stored consensus.Stored, err error) {
 	})
 	if err == nil && stored.Ballot.Commit > last {
 		err = fmt.Errorf("the log, which ends at %d and is committed to %d, is %w", last, stored.Ballot.Commit, ErrDamaged)
+	}
+	if err == nil && ballot.Last > last {
+		err = fmt.Errorf("the log, which ends at %d and was written to %d, is %w", last, ballot.Last, ErrDamaged)
 	}
 	return stored, err
 }
@@ -269,7 +274,7 @@ func (d *Disk) write(b *consensus.Batch) error {
 				return err
 			}
 		}
-		return errors.Join(writeLog(tx, b), put(meta, ballotKey, b.Ballot))
+		return errors.Join(writeLog(tx, b), writeBallot(meta, b))
 	})
 	if err == nil && b.Snapshot != nil {
 		d.sweep(b.Snapshot.Index)
@@ -338,6 +343,29 @@ func (d *Disk) inTurn(use func() error) error {
 		d.damage = err
 	}
 	return err
+}
+
+// ballotRecord is the ballot as it is stored, with the log's end.
+type ballotRecord struct {
+	consensus.Ballot
+	// Last is the index of the last entry that was written, or 0 if that is not known, as before release 0.7.0. bbolt has no
+	// checksum of how many keys a page holds, so damage can drop the last entries and leave a log that looks whole.
+	// Commit would not show that, since it is stored a batch later than the entries that it covers.
+	Last uint64 `json:"Last,omitempty"`
+}
+
+func writeBallot(meta *bbolt.Bucket, b *consensus.Batch) error {
+	var record ballotRecord
+	switch {
+	case len(b.Entries) > 0:
+		record.Last = b.Entries[len(b.Entries)-1].Index
+	case !b.Reset:
+		if _, err := get(meta, ballotKey, &record); err != nil {
+			return err
+		}
+	}
+	record.Ballot = b.Ballot
+	return put(meta, ballotKey, record)
 }
 
 func writeLog(tx *bbolt.Tx, b *consensus.Batch) error {

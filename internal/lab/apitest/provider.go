@@ -1,10 +1,15 @@
 package apitest
 
 import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/rsa"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"encoding/pem"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -55,11 +60,35 @@ type Behaviour struct {
 
 // StartProvider serves a Provider over TLS until the test ends.
 func StartProvider(t testing.TB, groups map[string][]string) *Provider {
+	return StartProviderAt(t, "127.0.0.1", groups)
+}
+
+// StartProviderAt is [StartProvider] at one of this machine's addresses, for controllers that have networks of their own.
+func StartProviderAt(t testing.TB, host string, groups map[string][]string) *Provider {
 	p := &Provider{t: t, behaves: Behaviour{Groups: groups}, approved: map[string]string{}, refresh: map[string]string{}}
 	p.RotateKey()
-	p.Server = httptest.NewTLSServer(http.HandlerFunc(p.serve))
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", net.JoinHostPort(host, "0"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	p.Server = &httptest.Server{Listener: listener, Config: &http.Server{Handler: http.HandlerFunc(p.serve), ReadHeaderTimeout: time.Minute}}
+	p.TLS = &tls.Config{Certificates: []tls.Certificate{selfSigned(t, net.ParseIP(host))}}
+	p.StartTLS()
 	t.Cleanup(p.Close)
 	return p
+}
+
+func selfSigned(t testing.TB, address net.IP) tls.Certificate {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		t.Fatal(err)
+	}
+	template := &x509.Certificate{IPAddresses: []net.IP{address}, NotAfter: time.Now().AddDate(1, 0, 0), IsCA: true, BasicConstraintsValid: true}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}
 }
 
 // Described returns the provider as an operator would set it, with the groups sre, llm and vision.
