@@ -161,6 +161,19 @@ class Settings(unittest.TestCase):
         with self.assertRaisesRegex(ValueError, "token: none is configured"):
             self.read(config)
 
+    def test_the_token_of_a_sign_in_is_found_after_its_ca_file_has_changed(self):
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        os.environ.update(XDG_CONFIG_HOME=str(folder))
+        token = folder / "splay/c085ed81f9f4bddc.token"  # after the SHA-256 of "abcf:1"
+        token.parent.mkdir()
+        token.write_text("mine")
+        certificate = "-----BEGIN CERTIFICATE-----\n{}\n-----END CERTIFICATE-----\n"
+        (folder / "ca.pem").write_text(certificate.format("bmV3") + certificate.format("YWJj"))
+        config = "{{controllers: [{}], ca_file: {}/ca.pem}}"
+        self.assertEqual(self.read(config.format("f:1", folder).encode()).read_token(), "mine")
+        with self.assertRaisesRegex(ValueError, "token: none is configured"):
+            self.read(config.format("f:1, other:1", folder).encode())
+
     def test_a_bad_file_is_refused_with_its_cause_and_no_secret(self):
         for text, cause in [
             ("controlers: [a:1]", "no setting 'controlers'"),
