@@ -165,12 +165,16 @@ func (r *round) keepFree(w want) (undo func()) {
 	return r.setAside(w, r.roomFor(w, 1<<mostDoublings), func(need, left site.Watts) site.Watts { return min(need, max(left, 0)) })
 }
 
+// wattsMayLack reports whether a job could have accelerators and yet lack watts. Silent nodes can leave even a loose cap short.
+func (r *round) wattsMayLack() bool {
+	return r.state.CapsBind() || r.state.Total().Protected > 0 || r.silencesBind()
+}
+
 // setAside withholds the pieces, and takes some of what a job needs from the watts that are left. It is
 // not known which of the feeders that it could use will be asked for them, so all are.
 func (r *round) setAside(w want, pieces []state.Piece, part func(need, left site.Watts) site.Watts) (undo func()) {
 	taken := map[*site.Watts]site.Watts{}
-	// Silent nodes can leave even a loose cap short, and a job within its guarantee would then reclaim its watts again and again.
-	if w.protected || r.state.CapsBind() || r.state.Total().Protected > 0 || r.entry(w.job).guaranteed() {
+	if w.protected || r.wattsMayLack() {
 		for _, g := range w.groups() {
 			for _, limit := range [...]state.Cap{state.WholeSite, state.Cap(g.feeder)} {
 				left, need := r.pool.headroomUnder(limit), site.Watts(w.size)*g.need(w.protected)

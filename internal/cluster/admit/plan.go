@@ -342,6 +342,8 @@ type want struct {
 	request   state.Resources
 	protected bool
 	replaces  bool // see [Admitter.replaces]
+	// needsVictims says that the jobs which it has preempted so far, if any, leave it no room.
+	needsVictims bool
 	// overdraft is by how much it may pass the caps that a cut has left short.
 	overdraft state.Load
 	// avoided are whole nodes. The first so many are those that it excludes.

@@ -185,9 +185,16 @@ func (r *round) wantInLine(e entry, reclaiming bool, closed fence, awaited []sta
 		own = fence{}
 	}
 	w := r.wantOf(e).outside(own)
-	if !hurried && !reclaiming {
+	if hurried && r.try(w) != nil {
+		return w, own
+	}
+	// It has preempted nobody, or the room that it made has gone to others, and its right to pass the fence with it.
+	if !reclaiming {
+		own = closed
+		w = w.outside(closed)
 		w.avoided = slices.Concat(w.avoided, awaited)
 	}
+	w.needsVictims = true
 	return w, own
 }
 

@@ -50,14 +50,14 @@ func (c reclaims) note(e entry, w want, reclaiming, enough bool) {
 	}
 }
 
-// reclaimers returns the jobs within their guarantees whose victims are leaving, those with the soonest first. They go before all
+// reclaimers returns the jobs that take their teams' guarantees and whose victims are leaving, those with the soonest first. They go before all
 // others, so that each waits for one grace period, and not for another whenever a newer job of a higher priority takes its room.
 func (r *round) reclaimers() (jobs []entry) {
 	if len(r.queue.teams) == 0 {
 		return nil
 	}
 	for id, h := range r.hurried {
-		if e := r.entry(r.state.Job(id)); e.guaranteed() && r.queue.ready(e) && r.now.Sub(h.by) < turnaround {
+		if e := r.entry(r.state.Job(id)); r.takesGuarantee(e) && r.queue.ready(e) && r.now.Sub(h.by) < turnaround {
 			jobs = append(jobs, e)
 		}
 	}
@@ -65,6 +65,15 @@ func (r *round) reclaimers() (jobs []entry) {
 		return cmp.Or(cmp.Compare(r.hurried[a.id].by, r.hurried[b.id].by), cmp.Compare(a.id, b.id))
 	})
 	return jobs
+}
+
+// takesGuarantee reports whether a job's start would use what is left of its team's guarantee. One that would also borrow
+// counts only while no job within a guarantee waits. Its victims may be its own team's, which no other team's job could have
+// stopped. If such a job took their room they would reclaim it, and be stopped again, without end.
+func (r *round) takesGuarantee(e entry) bool {
+	account := r.state.Account(e.team().Project)
+	left := account.Guaranteed - account.Running.All // once its victims have gone
+	return e.guaranteed() || e.size > 0 && left > 0 && (e.size <= left || !r.queue.fairest().guaranteed())
 }
 
 // keepGuaranteesForPreemptors looks at the jobs that have preempted others, and will take their teams over their guarantees.

@@ -42,7 +42,7 @@ func (a *Admitter) replaces(e entry) bool { return len(a.silent().uncovering) > 
 // have gone, those only bring the headroom up to nothing, so that they must free all that it needs.
 func (r *round) replaceable(w want, limit state.Cap) site.Watts {
 	watts := r.silent().uncovering[limit]
-	if watts == 0 || r.holding[w.job.ID] || r.victimsGone(w.job) {
+	if watts == 0 || r.holding[w.job.ID] || !w.needsVictims && r.victimsGone(w.job) {
 		return watts
 	}
 	return min(watts, r.overspent[limit])

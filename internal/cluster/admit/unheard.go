@@ -36,6 +36,7 @@ type unheard struct {
 	unneeded         state.Load // as in silence
 	uncovering       state.Load // uncounted, for just the caps where a start may uncover it
 	stopped          site.Watts // as in silence, for the site
+	bind             bool       // as in silencesBind
 	version          uint64
 	least            float64
 	first            string // a node's name
@@ -126,6 +127,9 @@ func (a *Admitter) silent() *unheard {
 		if a.mayUncover(limit) && u.uncounted[limit] > s.stopped {
 			u.uncovering[limit] = u.uncounted[limit] - s.stopped
 		}
+		if _, named := limit.Pool(); !named {
+			u.bind = u.bind || a.forJobs(limit)-s.peaks < a.state.Under(limit).LeastFull-s.leastFull
+		}
 	}
 	for limit, watts := range a.beyondCorridor() { // which no protected job needs
 		u.kept[limit] += watts
@@ -152,6 +156,9 @@ func (a *Admitter) countsPeaks(limit state.Cap, s silence) bool {
 	equalIsShort := forJobs-s.allocations < tally.LeastFull-s.leastFull+tally.Protected
 	return equalIsShort && a.leaveRoom(limit, s.peaks)
 }
+
+// silencesBind reports whether what is kept for silent nodes leaves the site's cap or a feeder's too little for all the other nodes at the least level.
+func (a *Admitter) silencesBind() bool { return a.silent().bind }
 
 // leaveRoom reports whether silent nodes' peaks leave the site's cap or a feeder's enough for one accelerator.
 func (a *Admitter) leaveRoom(limit state.Cap, peaks site.Watts) bool {
