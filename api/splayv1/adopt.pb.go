@@ -1188,7 +1188,8 @@ type Judgement struct {
 	// The named limit that is in the way instead, and its part as in GetRoomResponse.
 	Limit     string `protobuf:"bytes,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	LimitPart uint32 `protobuf:"varint,4,opt,name=limit_part,json=limitPart,proto3" json:"limit_part,omitempty"`
-	// What is wrong with a claim that is invalid.
+	// What is wrong with a claim that is invalid. For one that is too large although the cap alone could power it, the end of
+	// a sentence that says what the rest is kept for: silent nodes, or a corridor that is too narrow.
 	Reason string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
 	// How many accelerators a gang that is placing members may have beneath each set of caps, those that run included.
 	// The key is the id of one node there.

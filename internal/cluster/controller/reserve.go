@@ -89,9 +89,7 @@ func (l *leader) reserve() bool {
 	world := reserve.World{Alive: l.admitter.Alive, Ramp: l.expect, AwaitsLoans: l.admitter.AwaitsLoans}
 	if !l.reserver.Idle(l.state) { // These take a look at every silent node, and at every node of a gang that holds its room.
 		world.Silent, world.SilentPeaks = l.admitter.KeptForSilent(), l.admitter.SilentPeaks()
-		for limit, watts := range l.admitter.HeldWatts(now) { // which are kept from every gang that has none yet, as those peaks are
-			world.SilentPeaks[limit] += watts
-		}
+		world.WhyKept, world.Restarts = l.admitter.WhyKept(), l.admitter.HeldWatts(now)
 	}
 	world.Front, world.FrontWatts, world.FrontPaced = l.admitter.AwaitsPower()
 	if shed.Needed(now, l.state) { // the curtailer's plan may lack a gang that has only just begun

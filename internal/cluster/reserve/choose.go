@@ -69,7 +69,7 @@ func rank(last bool) int {
 }
 
 // choose returns the way in which a claim fits now, or else the way for which it should wait.
-// It reports false if the claim would not fit even on an empty site.
+// It reports false if the claim would not fit even if every other job ended.
 func (r *round) choose(claim *Claim) (_ choice, possible bool) {
 	held := r.state.Reservation(claim.Gang)
 	switch {
@@ -82,7 +82,7 @@ func (r *round) choose(claim *Claim) (_ choice, possible bool) {
 			}
 		}
 		c.curtailed = r.curtailsPlaced(claim)
-		return c, fits(c, r.whenEmpty)
+		return c, fits(c, r.whenAlone(claim))
 	case held != nil && claim.Accelerators <= state.CountOf(held.Shares):
 		return r.exactly(claim, firstOf(held.Shares, claim.Accelerators)), true
 	}

@@ -332,7 +332,7 @@ func (r *round) place(claim *Claim, held *state.Reservation) Judgement {
 	if !slices.Equal(shares, held.Shares) {
 		chosen := r.exactly(claim, shares)
 		if limit, short := shortOf(chosen.load, r.left); short || len(r.plan.Reserves) == mostDecisions {
-			return Judgement{Watts, limit}
+			return Judgement{Verdict: Watts, Limit: limit}
 		}
 		delete(r.heldBack, claim.Gang)
 		r.take(claim, chosen)

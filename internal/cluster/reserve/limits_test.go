@@ -97,7 +97,7 @@ func TestAClaimWaitsForWattsThatAreKeptForASilentNode(t *testing.T) {
 	r.powers(whole, 10)
 	r.Silent = state.Load{whole: 3 * each}
 	r.claim(on("a", 8, 1), on("small", 2, 2))
-	r.want(Watts, Held)
+	r.want(TooLarge, Held)
 	r.Silent = nil
 	r.want(Held, Held)
 }
@@ -147,7 +147,7 @@ func TestOnlyAGangThatHasStartedIsGivenWattsBesideSilentPeaks(t *testing.T) {
 	r.SilentPeaks = state.Load{whole: 3 * each}
 	gang := on("a", 8, 1)
 	r.claim(gang)
-	r.want(Watts)
+	r.want(TooLarge)
 	gang.Started = true
 	r.claim(gang)
 	r.want(Held)

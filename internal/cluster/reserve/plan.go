@@ -21,6 +21,10 @@ type World struct {
 	// SilentPeaks is the rest of what those nodes could draw at their peaks. It is kept from every gang that has no watts yet.
 	// A gang that has them may still replace a member, as when that was on a silent node.
 	SilentPeaks state.Load
+	// WhyKept ends a sentence about too few watts with what those two are kept for.
+	WhyKept string
+	// Restarts is kept from the same gangs, for jobs of splay's own that hold their room until they restart.
+	Restarts state.Load
 	// AwaitsLoans, if set, reports whether a node's jobs would need a loan that cannot be made.
 	AwaitsLoans func(*state.Node) bool
 	// Ramp reports whether a gang of so many accelerators like this node's may start now, and if so counts it as started.
@@ -34,20 +38,22 @@ type World struct {
 	Curtailments func() *shed.Plan
 }
 
-// keptFromStarts returns all that is kept for silent nodes from a gang that has no watts yet, or nil if nothing is.
+// keptFromStarts returns all that is kept from a gang that has no watts yet, or nil if nothing is.
 func (w *World) keptFromStarts() state.Load {
-	if len(w.SilentPeaks) == 0 {
+	if len(w.SilentPeaks)+len(w.Restarts) == 0 {
 		return maps.Clone(w.Silent)
 	}
-	kept := maps.Clone(w.SilentPeaks)
-	add(kept, w.Silent)
+	kept := state.Load{}
+	for _, load := range []state.Load{w.Silent, w.SilentPeaks, w.Restarts} {
+		add(kept, load)
+	}
 	return kept
 }
 
 // keptForSilent returns what a cap keeps for silent nodes from a gang, which may be one that has no watts yet.
 func (w *World) keptForSilent(limit state.Cap, starting bool) site.Watts {
 	if starting {
-		return w.Silent[limit] + w.SilentPeaks[limit]
+		return w.Silent[limit] + w.SilentPeaks[limit] + w.Restarts[limit]
 	}
 	return w.Silent[limit]
 }
@@ -284,11 +290,8 @@ func (r *round) try(at place, claim *Claim) Judgement {
 		limit = chosen.crowded
 	}
 	switch {
-	case !possible && chosen.load[state.WholeSite] > r.whenEmpty(state.WholeSite):
-		return Judgement{TooLarge, state.WholeSite}
 	case !possible:
-		limit, _ = shortOf(chosen.load, r.whenEmpty)
-		return Judgement{TooLarge, limit}
+		return r.tooLarge(claim, chosen.load)
 	case claim.Probe && !chosen.curtailed:
 		return Judgement{Verdict: Possible}
 	case r.state.QueueHeld() && !free:
@@ -296,12 +299,12 @@ func (r *round) try(at place, claim *Claim) Judgement {
 	case chosen.curtailed:
 		return Judgement{Verdict: Curtailed}
 	case short || chosen.later:
-		judgement := Judgement{Watts, limit}
+		judgement := Judgement{Verdict: Watts, Limit: limit}
 		if r.kept[limit] > 0 {
 			judgement.Verdict = Turn
 		}
 		if !fits(chosen, func(limit state.Cap) site.Watts { return r.whenEmpty(limit) - r.keptForSilent(limit, r.starting) }) {
-			return judgement // no job's end would help it, so it keeps nothing
+			return judgement // no running job's end would help it, so it keeps nothing
 		}
 		r.contending += state.CountOf(chosen.shares)
 		r.keep(keep{place: at, load: chosen.load})
@@ -309,7 +312,7 @@ func (r *round) try(at place, claim *Claim) Judgement {
 		return judgement
 	}
 	if feeder, found := r.unlending(claim, chosen); found && !claim.Started && !free {
-		return Judgement{Watts, feeder}
+		return Judgement{Verdict: Watts, Limit: feeder}
 	}
 	// Once one must wait for the ramp, all behind it do.
 	paces := !claim.Started && chosen.like != nil
@@ -352,6 +355,41 @@ func (r *round) left(limit state.Cap) site.Watts {
 // whenEmpty returns the watts that a cap would have to spare if no job ran and none was reserved for.
 func (r *round) whenEmpty(limit state.Cap) site.Watts {
 	return r.state.SpareUnder(limit) + r.state.Under(limit).Least
+}
+
+// whenAlone returns the watts that each cap would have for a claim's load once every other job had ended.
+// That frees neither what the gang has already, nor what is kept for silent nodes or is beyond the corridor.
+//
+// A gang that has started is never set aside, and may be waiting for a member of its own to end. So it is measured by the caps alone.
+func (r *round) whenAlone(claim *Claim) func(state.Cap) site.Watts {
+	if claim.Started {
+		return r.whenEmpty
+	}
+	own := r.staying(claim)
+	return func(limit state.Cap) site.Watts {
+		return max(r.whenEmpty(limit)-own[limit]-r.Silent[limit]-r.SilentPeaks[limit], 0)
+	}
+}
+
+// staying returns the watts that a claim's gang has, and would run on with. The claim's load comes on top of them.
+func (r *round) staying(claim *Claim) state.Load {
+	return less(holding(r.state, claim.Gang), r.state.LoadOf(claim.leftover))
+}
+
+// tooLarge says what is in the way of a claim that no job's end would help. It blames a cap itself if it can, and the site's first.
+func (r *round) tooLarge(claim *Claim, load state.Load) Judgement {
+	first := func(room func(state.Cap) site.Watts) (state.Cap, bool) {
+		if load[state.WholeSite] > room(state.WholeSite) {
+			return state.WholeSite, true
+		}
+		return shortOf(load, room)
+	}
+	own := r.staying(claim)
+	byCap, capped := first(func(limit state.Cap) site.Watts { return r.whenEmpty(limit) - own[limit] })
+	if limit, short := first(r.whenAlone(claim)); short && (!capped || limit == state.WholeSite && byCap != limit) {
+		return Judgement{Verdict: TooLarge, Limit: limit, Cause: r.WhyKept}
+	}
+	return Judgement{Verdict: TooLarge, Limit: byCap}
 }
 
 // Yields reports whether a job of splay's own queue must wait for those who were ahead of it in the last plan. The load is its own,

@@ -85,7 +85,7 @@ func (o outlook) search() (_ choice, possible bool) {
 		return *barred, true
 	}
 	empty := o
-	empty.empty, empty.room = true, o.whenEmpty
+	empty.empty, empty.room = true, o.whenAlone(o.claim)
 	for c := range empty.ways() {
 		c.later, c.curtailed = true, empty.curtails(c)
 		c.crowded = state.WholeSite

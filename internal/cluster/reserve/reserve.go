@@ -4,7 +4,7 @@
 // A scheduler keeps repeating its claims: the jobs that it would start now, in its own order. They stand in one line with the
 // adopted jobs that wait for watts, which go first, and with the front of splay's own queue. The line is by priority and then by age.
 // Whoever does not fit keeps what comes free from all behind, so small jobs cannot starve a large one.
-// A job that would not fit even on an empty site keeps nothing.
+// A job that no other job's end would help is too large. It keeps nothing, and its scheduler sets it aside.
 //
 // Only the leader plans, and it remembers nothing that the schedulers will not tell its successor.
 package reserve
@@ -105,6 +105,8 @@ const (
 type Judgement struct {
 	Verdict Verdict
 	Limit   state.Cap
+	// Cause ends the sentence of a claim that is too large, if the cap alone would have room for it.
+	Cause string
 }
 
 // Planner holds what the schedulers last said. The zero value is ready.

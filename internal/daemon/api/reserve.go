@@ -161,7 +161,7 @@ func gangClaim(c *pb.Claim) (reserve.Claim, *state.Refusal) {
 func reserveResponse(scheduler string, got *controller.Reserved) *pb.ReserveResponse {
 	response := &pb.ReserveResponse{Silent: got.Silent, Short: got.Short, Shed: got.Shed, Stopping: got.Stopping, Reservations: map[string]*pb.Reservation{}}
 	for i, j := range got.Judgements {
-		judgement := &pb.Judgement{Verdict: pb.Verdict(j.Verdict), PlacedGpus: map[uint32]uint32{}}
+		judgement := &pb.Judgement{Verdict: pb.Verdict(j.Verdict), Reason: j.Cause, PlacedGpus: map[uint32]uint32{}}
 		for _, share := range got.Places[i] {
 			judgement.PlacedGpus[uint32(share.Node)] = uint32(share.Count)
 		}

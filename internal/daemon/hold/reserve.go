@@ -12,6 +12,7 @@ import (
 	pb "splay/api/splayv1"
 	"splay/client"
 	"splay/internal/base/wait"
+	"splay/internal/cluster/reserve"
 )
 
 // A request must stay under the controllers' limit of 2 MiB. What is left out goes in a later one.
@@ -19,6 +20,9 @@ const (
 	mostClaims, mostClaimBytes         = 256, 128 << 10
 	mostEndedBytes, mostSheddableBytes = 256 << 10, 1 << 20
 )
+
+// AnswerLasts is how long the reservations that an answer shows can be counted on. A longer silence may have released them.
+const AnswerLasts = reserve.ReservationsLast / 2
 
 // Budget counts the claims of one request. The zero value has counted none.
 type Budget struct{ claims, bytes int }
@@ -77,6 +81,9 @@ func Why(judgement *pb.Judgement) string {
 	case pb.Verdict_VERDICT_RAMP:
 		return "waiting for its turn to start within the swing budget (see `splay swing`)"
 	case pb.Verdict_VERDICT_TOO_LARGE:
+		if cause := judgement.GetReason(); cause != "" {
+			return "waiting for power: " + limit + " has too little for it even with no other job" + cause
+		}
 		return "waiting for a higher cap: " + limit + " could not power it even with no other job"
 	case pb.Verdict_VERDICT_RESTORE:
 		return "waiting for an operator to run `splay release` after a restore"
