@@ -38,6 +38,9 @@ const (
 
 // Gate lets the jobs that packaging/slurm/splay-gate holds start, each once its watts are reserved.
 // Slurm and the controllers know all that matters, so it can restart at any time.
+//
+// One runs on each host that slurmctld may run on, and all speak as one scheduler. So a reservation may be another's, for a job
+// that this one has yet to list. Only a listing that is newer than the controllers' answer shows that a gang in it is over.
 type Gate struct {
 	Slurm    Slurm
 	Splay    pb.SplayClient
@@ -53,12 +56,14 @@ type Gate struct {
 	jobs   []*job
 	pipes  []string
 	listed time.Time
-	// starts are the gangs that are configuring or have a reservation. line is those that wait, in their order.
+	// starts are the gangs that are configuring, are in their prolog or have a reservation. line is those that wait, in their order.
 	starts map[string]*start
 	line   []*start
 	live   map[string]bool // the gangs that have nodes
 	// offered are the gangs that may be shed, the first to go first. stopping are those that Slurm is ending.
 	offered, stopping []string
+	// unadmitted are the gangs that crawled at the last listing.
+	unadmitted []string
 
 	answer  *pb.ReserveResponse
 	asked   time.Time
@@ -84,6 +89,8 @@ type start struct {
 	killed time.Time
 	// gated says that it has waited on this host, opened that it may start, and recalled that it has been requeued.
 	gated, opened, recalled bool
+	// landed says that its nodes have reported all of it, so that it needs no reservation any more.
+	landed bool
 }
 
 func (g *Gate) begin() {
@@ -150,12 +157,13 @@ func (g *Gate) round(ctx context.Context, now time.Time) error {
 
 // ask makes the claims, and acts on the controllers' answer.
 func (g *Gate) ask(ctx context.Context, now time.Time) error {
-	waiting, claims := g.claims(ctx)
+	request := g.request(now)
+	atGate := slices.DeleteFunc(slices.Clone(g.line), func(s *start) bool { return s.opened })
+	waiting, claims := g.claims(ctx, slices.Concat(g.lapsed(now, request), atGate))
 	if len(claims) == 0 && now.Sub(g.asked) < listBusy {
 		return nil
 	}
 	probes := g.yield.probes()
-	request := g.request(now)
 	request.Claims = slices.Concat(claims, probes)
 	answer, err := Reserve(ctx, g.Splay, request)
 	if err != nil {
@@ -164,7 +172,9 @@ func (g *Gate) ask(ctx context.Context, now time.Time) error {
 	g.answer, g.asked = answer, now
 	maps.DeleteFunc(g.ended, func(gang string, _ bool) bool { return !g.live[gang] })
 	for i, s := range waiting {
-		g.judge(s, answer.GetJudgements()[i])
+		if !claims[i].GetStarted() {
+			g.judge(s, answer.GetJudgements()[i])
+		}
 	}
 	return errors.Join(
 		g.yield.followProbes(ctx, now, probes, answer.GetJudgements()[len(claims):]),
@@ -178,7 +188,8 @@ func (g *Gate) list(ctx context.Context, now time.Time) error {
 		return err
 	}
 	due := listIdle
-	if len(g.starts)+len(g.yield.aside)+len(g.answer.GetSilent()) > 0 || g.answer.GetShort() {
+	followed := len(g.starts) + len(g.yield.aside) + len(g.answer.GetSilent()) + len(g.answer.GetReservations())
+	if followed > 0 || g.answer.GetShort() || !slices.Equal(g.unadmitted, g.answer.GetUnadmitted()) {
 		due = listBusy
 	}
 	if slices.ContainsFunc(pipes, func(id string) bool { return !g.atGate(id) }) {
@@ -236,7 +247,7 @@ func (g *Gate) follow(now time.Time) {
 		s := g.starts[gang]
 		// One that this process has not seen waiting may have run for long, unless it is still in its prolog.
 		killed := !waits && (s != nil || jobs[0].inProlog()) && slices.ContainsFunc(jobs, g.leftPipe)
-		if s == nil && (waits || killed || g.answer.GetReservations()[gang] != nil) {
+		if s == nil && (waits || killed || jobs[0].inProlog() || g.answer.GetReservations()[gang] != nil) {
 			s = &start{gang: gang, since: now, starting: now, opened: !waits && !killed}
 			g.starts[gang] = s
 		}
@@ -269,7 +280,8 @@ func (g *Gate) follow(now time.Time) {
 	}
 	g.followShedding(parts)
 	var crawling []string
-	for _, gang := range g.answer.GetUnadmitted() {
+	g.unadmitted = g.answer.GetUnadmitted()
+	for _, gang := range g.unadmitted {
 		for _, j := range parts[gang] {
 			crawling = append(crawling, whole(j.ref))
 		}
@@ -314,12 +326,26 @@ func (g *Gate) followShedding(parts map[string][]*job) {
 	}
 }
 
-// claims returns the first of the starts that wait, and a claim for each. It lets those start that have no governed accelerator.
-func (g *Gate) claims(ctx context.Context) (waiting []*start, claims []*pb.Claim) {
+// lapsed returns the starts that are past the gate and still in their prolog, and are not known to have a reservation.
+// The controllers release those of a scheduler that has been silent, and would give their watts to the next job at the gate.
+func (g *Gate) lapsed(now time.Time, request *pb.ReserveRequest) (starts []*start) {
+	for _, gang := range slices.Sorted(maps.Keys(g.starts)) {
+		s := g.starts[gang]
+		onItsWay := s.opened && s.killed.IsZero() && !s.landed && s.parts[0].inProlog()
+		held := now.Sub(g.asked) < AnswerLasts && g.answer.GetReservations()[gang] != nil
+		if onItsWay && !held && !g.ended[gang] && !slices.Contains(request.GetReleased(), gang) {
+			starts = append(starts, s)
+		}
+	}
+	return starts
+}
+
+// claims returns the first of some starts that need watts, and a claim for each. It lets those start that have no governed accelerator.
+func (g *Gate) claims(ctx context.Context, starts []*start) (waiting []*start, claims []*pb.Claim) {
 	var budget Budget
 	full, until := false, time.Now().Add(listSoonest)
-	for _, s := range g.line {
-		if s.opened || s.recalled {
+	for _, s := range starts {
+		if s.recalled {
 			continue
 		}
 		if s.cards == nil && time.Now().After(until) {
@@ -331,6 +357,7 @@ func (g *Gate) claims(ctx context.Context) (waiting []*start, claims []*pb.Claim
 			continue
 		}
 		claim := g.claim(s)
+		claim.Started = s.opened
 		if len(claim.GetNodeGpus()) == 0 {
 			g.open(s)
 			continue
@@ -381,15 +408,19 @@ func (g *Gate) claim(s *start) *pb.Claim {
 // request returns all that the controllers are to be told but the claims.
 func (g *Gate) request(now time.Time) *pb.ReserveRequest {
 	request := &pb.ReserveRequest{Scheduler: g.policy.scheduler(), Ended: slices.Collect(maps.Keys(g.ended))}
+	gone := func(gang string) bool { return !g.live[gang] && g.listed.After(g.asked) } // an older listing may lack a job that has only just started
 	for gang, held := range g.answer.GetReservations() {
 		s := g.starts[gang]
-		over := !g.live[gang] || s != nil && s.recalled
+		if s != nil && s.opened && held.GetPendingGpus() == 0 {
+			s.landed = true
+		}
+		over := gone(gang) || s != nil && s.recalled
 		if over || s != nil && s.opened && (held.GetPendingGpus() == 0 || now.Sub(s.starting) >= startsWithin) {
 			request.Released = append(request.Released, gang)
 		}
 	}
 	for _, gang := range g.answer.GetSilent() {
-		if !g.live[gang] && g.listed.After(g.asked) { // an older listing may lack a job that has only just started
+		if gone(gang) {
 			request.Ended = append(request.Ended, gang)
 		}
 	}

@@ -3,8 +3,10 @@ package hold
 import (
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -19,11 +21,15 @@ type fakeSplay struct {
 	pb.SplayClient
 	claims, probes pb.Verdict
 	asked          *pb.ReserveRequest
+	held           map[string]*pb.Reservation
 }
 
 func (f *fakeSplay) Reserve(_ context.Context, request *pb.ReserveRequest) (*pb.ReserveResponse, error) {
 	f.asked = request
-	answer := &pb.ReserveResponse{}
+	for _, gang := range slices.Concat(request.GetReleased(), request.GetEnded()) {
+		delete(f.held, gang)
+	}
+	answer := &pb.ReserveResponse{Reservations: maps.Clone(f.held)}
 	for _, claim := range request.GetClaims() {
 		judgement := &pb.Judgement{Verdict: f.claims}
 		if claim.GetProbe() {
@@ -52,6 +58,7 @@ func testGate(t *testing.T, test func(*gateRig)) {
 			"partitions":         "PartitionName=batch PriorityTier=1\nPartitionName=urgent PriorityTier=2\n",
 			"--Format=Account:0": "physics\n",
 			"--format=%x":        "\n",
+			"--states=PENDING":   "",
 			"--format=%f":        "(null)\n",
 		}
 		r.gate = &Gate{Slurm: r.run, Splay: &r.splay, Settings: Settings{Gate: r.dir}, Nodes: &Nodes{}}
@@ -233,4 +240,25 @@ func TestACutSparesTheTierThatNothingPreempts(t *testing.T) {
 			t.Errorf("a job of %s is sheddable: %v", partition, got)
 		}
 	}
+}
+
+func TestAJobThatIsAsideReturnsOnceItsOwnerChangesIt(t *testing.T) {
+	testGate(t, func(r *gateRig) {
+		r.splay.claims, r.splay.probes = pb.Verdict_VERDICT_TOO_LARGE, pb.Verdict_VERDICT_TOO_LARGE
+		r.gates("1")
+		did := r.lists(2*time.Second, row("1", "1", configuring, "batch", "None"), row("2", "2", pending, "batch", "Resources"))
+		if !strings.Contains(did, "requeue Incomplete 1") {
+			r.Fatalf("the job was not put aside: did %q", did)
+		}
+		delayed := row("1", "1", pending, "batch", "BeginTime")
+		const asks = "1|1|1|1|N/A|gres:gpu:%d|N/A|N/A|batch|normal||0|UNLIMITED\n"
+		r.answers["--states=PENDING"] = fmt.Sprintf(asks, 8)
+		if did := r.lists(time.Minute, delayed); strings.Contains(did+";", "update JobId=1;") {
+			r.Errorf("with no change: did %q", did)
+		}
+		r.answers["--states=PENDING"] = fmt.Sprintf(asks, 2)
+		if did := r.lists(2*time.Second, delayed); did != "update JobId=1" {
+			r.Errorf("once it was made smaller: did %q", did)
+		}
+	})
 }

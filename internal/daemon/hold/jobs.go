@@ -41,7 +41,7 @@ func (s Slurm) jobs(ctx context.Context, filters ...string) ([]*job, error) {
 		"JobID", "JobArrayID", "State", "RestartCnt", "Partition", "QOS", "PriorityLong", "StartTime",
 		"NumNodes", "NodeList", "ReqNodes", "BatchFlag", "Requeue", "Reservation", "TimeLimit", "Reason",
 	}, filters...)
-	if err != nil && strings.Contains(err.Error(), "Invalid job id") { // a filter names one that Slurm has forgotten
+	if err != nil && forgotten(err) {
 		return nil, nil
 	}
 	jobs := make([]*job, len(rows))
@@ -64,6 +64,28 @@ func (s Slurm) job(ctx context.Context, id string) (*job, error) {
 	jobs, err := s.jobs(ctx, "--jobs="+id)
 	return numbered(jobs, id), err
 }
+
+// requests returns, by number, all that those of some jobs which are pending ask for and that bears on their watts.
+func (s Slurm) requests(ctx context.Context, ids []string) (map[string]string, error) {
+	columns := []string{
+		"JobID", "NumNodes", "NumTasks", "NumCPUs", "tres-per-job", "tres-per-node", "tres-per-socket", "tres-per-task",
+		"Partition", "QOS", "ReqNodes", "Requeue", "TimeLimit",
+	}
+	requests := map[string]string{}
+	for some := range slices.Chunk(ids, mostNames) {
+		rows, err := s.table(ctx, "squeue", columns, "--states=PENDING", "--jobs="+strings.Join(some, ","))
+		if err != nil && !forgotten(err) {
+			return nil, err
+		}
+		for _, row := range rows {
+			requests[row[0]] = strings.Join(row[1:], "|")
+		}
+	}
+	return requests, nil
+}
+
+// forgotten reports whether squeue has failed because a filter names a job that Slurm has forgotten.
+func forgotten(err error) bool { return strings.Contains(err.Error(), "Invalid job id") }
 
 // numbered returns the one of some jobs that has a number, or nil.
 func numbered(jobs []*job, id string) *job {

@@ -125,7 +125,7 @@ func TestNodesThatAreSwitchedOffHideNoFailureOfSplay(t *testing.T) {
 func TestJobsGetTheirTimeBackWhileARestoreHoldsThePower(t *testing.T) {
 	for held, want := range map[bool]string{false: "", true: "update JobId=1 TimeLimit=6"} {
 		r := newNodesRig(t)
-		r.answers["--nodelist=n1,n2,n3,n4"], r.answers["squeue"] = "1|1\n", "1|5:00\n"
+		r.answers["--nodelist=n1,n2,n3,n4"], r.answers["squeue"] = "1|1\n", "1|5:00|0:30\n"
 		ctx, stop := context.WithCancel(t.Context())
 		r.Nodes.Run(ctx, func(context.Context) ([]*pb.Node, *pb.GetSiteResponse, error) {
 			stop()
@@ -140,7 +140,7 @@ func TestJobsGetTheirTimeBackWhileARestoreHoldsThePower(t *testing.T) {
 func TestJobsGetTimeBackInAnOutageOnlyUnderAnOutageCap(t *testing.T) {
 	for capW, want := range map[float64]string{0: "", 10_000: "update JobId=1 TimeLimit=6"} {
 		r := newNodesRig(t)
-		r.answers["--nodelist=n1,n2,n3,n4"], r.answers["squeue"] = "1|1\n", "1|5:00\n"
+		r.answers["--nodelist=n1,n2,n3,n4"], r.answers["squeue"] = "1|1\n", "1|5:00|0:30\n"
 		ctx, stop := context.WithCancel(t.Context())
 		r.Nodes.Run(ctx, func(context.Context) ([]*pb.Node, *pb.GetSiteResponse, error) {
 			stop()
@@ -172,7 +172,7 @@ func TestJobsGetBackTheTimeThatTheyLoseAtTheFloor(t *testing.T) {
 	r := newNodesRig(t)
 	r.answers["--nodelist=n1,n2,n3,n4"] = "1|1\n2|2\n3+1|6\n4|4\n"
 	limits := func(first, third string) {
-		r.answers["squeue"] = fmt.Sprintf("1|%s\n2|5:00\n3+0|%s\n3+1|%[2]s\n4|UNLIMITED\n5|5:00\n", first, third)
+		r.answers["squeue"] = fmt.Sprintf("1|%s|0:30\n2|5:00|0:30\n3+0|%s|0:30\n3+1|%[2]s|0:30\n4|UNLIMITED|UNLIMITED\n5|5:00|0:30\n", first, third)
 	}
 	limits("5:00", "1-02:03:00")
 	nodes := r.nodes
@@ -193,7 +193,7 @@ func TestJobsGetBackTheTimeThatTheyLoseAtTheFloor(t *testing.T) {
 
 func TestAServiceThatStartsDuringAnOutageExtendsLimits(t *testing.T) {
 	r := newNodesRig(t)
-	r.answers["--nodelist=n1,n2,n3,n4,n5"], r.answers["squeue"], r.nodes = "1|1\n", "1|5:00\n", nil
+	r.answers["--nodelist=n1,n2,n3,n4,n5"], r.answers["squeue"], r.nodes = "1|1\n", "1|5:00|0:30\n", nil
 	r.after(0, "")
 	r.after(steadyFor, "update JobId=1 TimeLimit=6")
 }
@@ -206,7 +206,7 @@ func allocated(id, gres string) string {
 // The first job has all its node's accelerators by --exclusive, and Slurm does not account for them. The second has none.
 func TestJobsThatNameNoAcceleratorsGetTheirTimeBackToo(t *testing.T) {
 	r := newNodesRig(t)
-	r.answers["--nodelist=n1,n2,n3,n4,n5"], r.answers["squeue"], r.nodes = "1|1\n2|2\n", "1|5:00\n2|5:00\n3|5:00\n", nil
+	r.answers["--nodelist=n1,n2,n3,n4,n5"], r.answers["squeue"], r.nodes = "1|1\n2|2\n", "1|5:00|0:30\n2|5:00|0:30\n3|5:00|0:30\n", nil
 	r.after(0, "")
 	r.after(steadyFor, "update JobId=1 TimeLimit=6")
 }
@@ -218,7 +218,7 @@ func TestAServiceThatStartsDuringAnOutageLeavesJobsInTheShadowAlone(t *testing.T
 	}
 	r.after(0, "")
 	r.Nodes = Nodes{Slurm: r.run, Dir: r.Dir}
-	r.answers["--nodelist=n1,n2,n3,n4,n5"], r.answers["squeue"], r.nodes = "1|1\n", "1|5:00\n", nil
+	r.answers["--nodelist=n1,n2,n3,n4,n5"], r.answers["squeue"], r.nodes = "1|1\n", "1|5:00|0:30\n", nil
 	r.after(0, "")
 	r.after(steadyFor, "")
 }

@@ -21,21 +21,26 @@ const (
 
 // timeLimits gives Slurm's jobs back the time that they lose at the floor. Slurm's limits are whole minutes,
 // and a job may reach its limit before the power returns, so each minute is given as it begins to be needed.
+//
+// The service on a backup host does the same, and the two share nothing but Slurm. So every raise of a limit pays what is owed,
+// whoever made it. A job's first minute waits for the second listing, by which time both have seen the limit that it began with.
 type timeLimits struct {
 	jobs map[string]account
 	// last is when the jobs were last listed, or zero if no node has been floored since.
 	last time.Time
+	// deferred says that some job is owed its first minute.
+	deferred bool
 }
 
 // account is a running job's, as of the last listing.
 type account struct {
-	owed         time.Duration // the time that it has lost, less what it was given
-	limit, asked int           // its limit, and by how much Slurm was then asked to raise that, in minutes
+	owed  time.Duration // the time that it has lost, less what it was given
+	limit int           // in minutes
 }
 
 // extend takes the nodes that are at their floors now, and any other jobs that are.
 func (t *timeLimits) extend(ctx context.Context, slurm Slurm, now time.Time, floored, crawling []string) error {
-	if len(floored)+len(crawling) == 0 {
+	if len(floored)+len(crawling) == 0 && !t.deferred {
 		t.last = time.Time{}
 		return nil
 	}
@@ -54,29 +59,37 @@ func (t *timeLimits) extend(ctx context.Context, slurm Slurm, now time.Time, flo
 		slowed[job] = true
 	}
 	// The parts of a heterogeneous job wait for each other, and each has a limit.
-	rows, err := slurm.table(ctx, "squeue", []string{"JobArrayID", "TimeLimit"}, "--states=RUNNING")
+	rows, err := slurm.table(ctx, "squeue", []string{"JobArrayID", "TimeLimit", "TimeLeft"}, "--states=RUNNING")
 	if err != nil {
 		return err
 	}
 	before, raised := t.jobs, map[int][]string{} // by their new limits
-	t.jobs, t.last = map[string]account{}, now
+	t.jobs, t.last, t.deferred = map[string]account{}, now, false
 	for _, row := range rows {
 		job := row[0]
 		limit, limited := minutes(row[1])
 		if !limited {
 			continue
 		}
-		a := before[job]
-		if limit > a.limit { // a raise counts once it shows, since a command may fail for only some of its jobs
-			a.owed -= time.Duration(a.asked) * time.Minute
+		a, seen := before[job]
+		// A raise counts once it shows, since a command may fail for only some of its jobs. An operator's pays for a minute ahead at most.
+		if seen && limit > a.limit {
+			a.owed = max(a.owed-time.Duration(limit-a.limit)*time.Minute, -time.Minute)
 		}
 		if slowed[whole(job)] {
 			a.owed += time.Duration(lostPart * float64(elapsed))
 		}
-		if a.limit, a.asked = limit, int(max(a.owed+time.Minute-1, 0)/time.Minute); a.asked > 0 {
-			raised[limit+a.asked] = append(raised[limit+a.asked], job)
-		}
+		a.limit = limit
 		t.jobs[job] = a
+		more := int(max(a.owed+time.Minute-1, 0) / time.Minute)
+		left, _ := minutes(row[2])
+		switch {
+		case more == 0:
+		case !seen && left > 0:
+			t.deferred = true
+		default:
+			raised[limit+more] = append(raised[limit+more], job)
+		}
 	}
 	for limit, all := range raised {
 		for jobs := range slices.Chunk(all, mostNames) {

@@ -29,15 +29,18 @@ const (
 // That is done for a more urgent job, for any job if the waiting one is too large to start, and to move it to nodes that have watts.
 type yielder struct {
 	*Gate
-	looked time.Time
-	aside  map[string]*setAside // by the jobs' numbers
-	served map[string]*service  // by the pending jobs' refs, of which an array's changes as its tasks start
+	// looked is when it last made way, and compared when it last read what the jobs that are aside ask for.
+	looked, compared time.Time
+	aside            map[string]*setAside // by the jobs' numbers
+	served           map[string]*service  // by the pending jobs' refs, of which an array's changes as its tasks start
 }
 
 // setAside is a job that was too large or waited for a curtailment, and when it was last told to stay out.
 type setAside struct {
 	*start
 	told time.Time
+	// asks is what it asked of Slurm when it was first seen pending again, or "" until then.
+	asks string
 }
 
 // makeWay requeues the waiting jobs that should give up their nodes now.
@@ -46,7 +49,7 @@ func (y *yielder) makeWay(ctx context.Context, now time.Time) error {
 		return nil
 	}
 	y.looked = now
-	err := y.undoMoves(ctx, now)
+	err := errors.Join(y.undoMoves(ctx, now), y.returnChanged(ctx, now))
 	waiting := slices.DeleteFunc(slices.Clone(y.line), func(s *start) bool {
 		unjudged := s.judgement.GetVerdict() == pb.Verdict_VERDICT_UNSPECIFIED && now.Sub(s.since) < listBusy
 		return s.opened || s.recalled || unjudged || !s.parts[0].batch || !s.gated
@@ -75,7 +78,7 @@ func (y *yielder) putAside(ctx context.Context, now time.Time, waiting []*start,
 		}
 		err = errors.Join(err, y.recall(ctx, s, y.waits, asideFor, Why(s.judgement)))
 		if s.recalled {
-			y.aside[s.parts[0].id] = &setAside{s, now}
+			y.aside[s.parts[0].id] = &setAside{start: s, told: now}
 		}
 	}
 	return err
@@ -117,14 +120,53 @@ func (y *yielder) followProbes(ctx context.Context, now time.Time, probes []*pb.
 		a, verdict := y.aside[id], judgements[i].GetVerdict()
 		switch {
 		case verdict == pb.Verdict_VERDICT_POSSIBLE:
-			delete(y.aside, id)
-			err = errors.Join(err, y.update(ctx, a.start, startIn(max(returnAfter-now.Sub(a.told), 0))))
+			err = errors.Join(err, y.letReturn(ctx, now, id))
 		case verdict == pb.Verdict_VERDICT_TOO_LARGE && BySite(judgements[i]) && now.Sub(a.told) >= asideFor/2:
 			a.told = now
 			err = errors.Join(err, y.update(ctx, a.start, startIn(asideFor)))
 		}
 	}
 	return err
+}
+
+// returnChanged has each job that is aside return to Slurm's queue if its owner has changed what it asks for.
+// The nodes that it had then say nothing of it, and only Slurm can tell which it would get.
+func (y *yielder) returnChanged(ctx context.Context, now time.Time) error {
+	if len(y.aside) == 0 || now.Sub(y.compared) < listBusy {
+		return nil
+	}
+	y.compared = now
+	var ids []string
+	for _, a := range y.aside {
+		for _, part := range a.parts {
+			ids = append(ids, part.id)
+		}
+	}
+	requests, err := y.Slurm.requests(ctx, ids)
+	if err != nil {
+		return err
+	}
+	for id, a := range y.aside {
+		var asks []string
+		for _, part := range a.parts {
+			asks = append(asks, requests[part.id])
+		}
+		switch all := strings.Join(asks, "\n"); {
+		case slices.Contains(asks, ""): // it is still giving up its nodes
+		case a.asks == "":
+			a.asks = all
+		case a.asks != all:
+			err = errors.Join(err, y.letReturn(ctx, now, id))
+		}
+	}
+	return err
+}
+
+// letReturn ends the delay of a job that is aside, once Slurm has had the time to give its nodes to another.
+func (y *yielder) letReturn(ctx context.Context, now time.Time, id string) error {
+	a := y.aside[id]
+	delete(y.aside, id)
+	return y.update(ctx, a.start, startIn(max(returnAfter-now.Sub(a.told), 0)))
 }
 
 func startIn(delay time.Duration) string { return fmt.Sprint("StartTime=now+", int(delay.Seconds())) }
