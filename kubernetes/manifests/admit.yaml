@@ -32,7 +32,7 @@ spec:
   selector: {app: splay-admit}
   ports: [{port: 443, targetPort: 9443}]
 ---
-# The check adds its certificate to each webhook. It also adds a third, for the pods that Kueue queues by themselves,
+# The check adds its certificate to each webhook. It also adds a third, for the pods that are made with a gate of Kueue's,
 # which applying this file leaves alone.
 apiVersion: admissionregistration.k8s.io/v1
 kind: MutatingWebhookConfiguration

@@ -128,11 +128,19 @@ func admitCommand(o *options) *cobra.Command {
 		if c.Gate.Host, err = o.ownAddress(config); err != nil {
 			return err
 		}
-		pods := dynamicinformer.NewFilteredDynamicInformer(api, admission.Pods, "", 0, nil, func(list *metav1.ListOptions) { list.LabelSelector = admission.PlacedLabel })
-		c.Pods, c.PodsListed = pods.Lister(), pods.Informer().HasSynced
+		watchPods := func(selector string) informers.GenericInformer {
+			return dynamicinformer.NewFilteredDynamicInformer(api, admission.Pods, "", 0, nil, func(list *metav1.ListOptions) { list.LabelSelector = selector })
+		}
+		pods, unplaced := watchPods(admission.PlacedLabel), watchPods(admission.UnplacedSelector)
+		if err := unplaced.Informer().SetTransform(admission.TrimUnplaced); err != nil {
+			return err
+		}
+		c.Pods, c.Unplaced = pods.Lister(), unplaced.Lister()
+		c.PodsListed = func() bool { return pods.Informer().HasSynced() && unplaced.Informer().HasSynced() }
 		go pods.Informer().Run(ctx.Done())
+		go unplaced.Informer().Run(ctx.Done())
 		go func() { // the checks are answered even under an earlier release's manifest, which allows neither of these
-			if cache.WaitForCacheSync(ctx.Done(), pods.Informer().HasSynced) {
+			if cache.WaitForCacheSync(ctx.Done(), c.PodsListed) {
 				_ = wait.Repeat(ctx, time.Second, "pods cannot be placed", func() error { return c.Gate.Serve(ctx) })
 			}
 		}()

@@ -53,17 +53,20 @@ type Controller struct {
 	Resource                                             corev1.ResourceName
 	// Priorities gives the priority in splay of each priority class.
 	Priorities map[string]int
-	// PodsListed reports whether Pods has been filled.
+	// Unplaced are the pods that [UnplacedSelector] picks, and PodsListed reports whether it and Pods have been filled.
+	Unplaced   cache.GenericLister
 	PodsListed func() bool
 	Gate       Gate
 
-	answer *pb.ReserveResponse // the latest
-	pools  pools
+	// answer is the latest, and answered when it was asked for, or zero if a call has failed since.
+	answer   *pb.ReserveResponse
+	answered time.Time
+	pools    pools
 	// passed holds the version that each workload had before it was passed, for as long as the cache shows that version.
 	passed map[types.UID]string
 	// had holds each workload as it was when it last had quota. Kueue may have
 	// admitted it in part, and forgets that on eviction. It would admit as much again.
-	had map[types.UID]entry
+	had map[types.UID]*workload
 	// anywhere counts the accelerators of each gang's first pods that have yet to come, if it has watts wherever they land in its pool.
 	anywhere map[string]int
 	// sent holds the [sentAnnotation] of each pod that has been let through, for as long as the cache shows it at the gate.
@@ -80,9 +83,16 @@ type entry struct {
 	parts             []*part
 	// adds says that the workload is the growth of an elastic Job that runs, and that gpus and parts count only what it adds.
 	adds bool
+	// growth is set if the entry stands for the pods that such a Job has already.
+	growth *entry
 }
 
 func (w entry) state() checkState { return w.Status.Checks[w.check] }
+
+// isAside reports whether this check has taken the workload's quota, and keeps it out of the queue.
+func (w entry) isAside() bool {
+	return w.state().RetryAfter > 0 && !w.is("QuotaReserved") && !w.Status.Requeue.At.IsZero()
+}
 
 // verdict is what a check should say.
 type verdict struct {
@@ -94,7 +104,7 @@ type verdict struct {
 type sorted struct {
 	// admitted have been passed, and run or are about to. waiting have their quota, and are in their turn.
 	admitted, waiting []entry
-	// aside gave up their quota, because they were too large or had to wait for a curtailment.
+	// aside gave up their quota, because they were too large or had to wait for a curtailment. Their parts are those that they would have with it.
 	aside []entry
 	// settled need no word of the controllers.
 	settled []verdict
@@ -105,13 +115,14 @@ type sorted struct {
 	evicted []string
 	// checked are the gangs of all that have one of this controller's checks, and whose nodes Kueue has not chosen.
 	checked map[string]bool
-	// beforeGrowth has the accelerators that each gang may use while it waits to grow.
-	beforeGrowth map[string]int
+	// growing are the gangs that wait to grow.
+	growing map[string]bool
 }
 
 // Update asks for the watts of the workloads that wait, passes those that have them, and tells the others why they wait.
 func (c *Controller) Update(ctx context.Context, now time.Time) error {
 	names, err := c.activate(ctx)
+	pods, unreadPods := c.listPods() // before the workloads, so that no added pod is seen without its growth
 	workloads, noWorkloads := list[workload](c.Workloads)
 	var unread error
 	if errors.Is(noWorkloads, errUnread) { // those wait
@@ -128,12 +139,12 @@ func (c *Controller) Update(ctx context.Context, now time.Time) error {
 	for _, w := range workloads {
 		w.takeDefault(c.Resource, byNamespace[w.Namespace])
 	}
-	all := c.sort(now, workloads, names)
+	all := c.sort(now, workloads, pods, names)
 	var judged judgements
 	err = c.readPools(ctx, now)
-	free, unreadPods := c.readPods(&all)
+	free := c.readPods(&all, pods)
 	if err == nil {
-		judged, err = c.reserve(ctx, &all)
+		judged, err = c.reserve(ctx, now, &all)
 	}
 	if err != nil {
 		c.placing = nil
@@ -172,20 +183,20 @@ func (v verdict) urgency() int {
 	return 1
 }
 
-func (c *Controller) sort(now time.Time, workloads []*workload, checks []string) sorted {
-	all, passed, had := sorted{smallest: math.MaxInt, kept: map[string]bool{}}, map[types.UID]string{}, map[types.UID]entry{}
-	all.checked = map[string]bool{}
-	all.beforeGrowth = map[string]int{}
+func (c *Controller) sort(now time.Time, workloads []*workload, pods []*corev1.Pod, checks []string) sorted {
+	all := sorted{smallest: math.MaxInt, kept: map[string]bool{}, checked: map[string]bool{}, growing: map[string]bool{}}
+	passed, had := map[types.UID]string{}, map[types.UID]*workload{}
 	growths := findGrowths(workloads, c.hasPassed)
 	for _, workload := range workloads {
 		w := entry{workload: workload, check: workload.check(checks)}
-		if growths.ended(workload) {
+		if w.is("Finished") || growths.replaced[w.UID] {
 			continue
 		}
 		if w.wantsQuota(now) {
 			all.smallest = min(all.smallest, w.leastSize(c.Resource))
 		}
-		if w.holdsQuota() && w.is("Admitted") && (w.check < 0 || w.state().State == pending) {
+		unasked := w.holdsQuota() && w.is("Admitted") && (w.check < 0 || w.state().State == pending)
+		if unasked {
 			for _, name := range w.gangs(c.Resource) {
 				all.kept[name] = true
 			}
@@ -194,14 +205,19 @@ func (c *Controller) sort(now time.Time, workloads []*workload, checks []string)
 			continue
 		}
 		for _, name := range w.gangs(c.Resource) {
-			all.checked[name] = !w.hasTopology()
+			all.checked[name] = all.checked[name] || !unasked && !w.hasTopology()
+		}
+		if last := c.had[w.UID]; w.is("QuotaReserved") {
+			had[w.UID] = workload
+		} else if last != nil && last.Generation == w.Generation { // or else its owner has changed it
+			had[w.UID] = last
+		}
+		if w.isAside() {
+			w.workload = w.withQuota(had[w.UID])
 		}
 		w.parts, w.gpus, w.pods = w.split(c.Resource)
-		c.countGrowth(&all, &w, growths.from[w.UID])
-		if last, known := c.had[w.UID]; w.gpus > 0 {
-			had[w.UID] = w
-		} else if known {
-			had[w.UID] = last
+		if old, grows := growths.from[w.UID]; grows {
+			all.countGrowth(&w, c.runningOf(w.workload, old, pods))
 		}
 		if w.is("Evicted") {
 			all.evicted = append(all.evicted, w.gangs(c.Resource)...)
@@ -212,7 +228,7 @@ func (c *Controller) sort(now time.Time, workloads []*workload, checks []string)
 		case !w.holdsQuota() && state.State == ready: // Kueue would honour that pass whenever the quota came
 			all.settled = append(all.settled, verdict{w, pending, "waiting for quota"})
 		case !w.holdsQuota():
-			if state.RetryAfter > 0 && !w.is("QuotaReserved") && !w.Status.Requeue.At.IsZero() {
+			if w.isAside() {
 				all.aside = append(all.aside, w)
 			}
 		case w.is("Admitted") && state.State == ready:
@@ -232,6 +248,17 @@ func (c *Controller) sort(now time.Time, workloads []*workload, checks []string)
 	slices.SortFunc(all.admitted, ahead)
 	slices.SortFunc(all.waiting, ahead)
 	return all
+}
+
+// sizes returns the accelerators of each gang's admitted workloads.
+func (all *sorted) sizes() map[string]int {
+	sizes := map[string]int{}
+	for _, w := range all.admitted {
+		for _, p := range w.parts {
+			sizes[p.gang] += p.gpus
+		}
+	}
+	return sizes
 }
 
 // ahead orders workloads by priority and then by age, after those that have been passed.
@@ -260,7 +287,7 @@ func (c *Controller) decide(all *sorted, judged judgements) (verdicts []verdict)
 			v.why = "waiting for splay's controllers, which do not answer"
 		case said == pb.Verdict_VERDICT_TOO_LARGE || said == pb.Verdict_VERDICT_INVALID || said == pb.Verdict_VERDICT_CURTAILED:
 			othersCouldRun := all.smallest == 0 || mayFit(judged[smallest])
-			if othersCouldRun && !w.adds { // to take a growth's quota would stop its whole Job
+			if othersCouldRun {
 				v.state = aside
 			}
 		case w.awaitsOthers(w.check):
@@ -273,8 +300,12 @@ func (c *Controller) decide(all *sorted, judged judgements) (verdicts []verdict)
 		verdicts = append(verdicts, v)
 	}
 	for _, w := range all.admitted {
-		if isShed(w) && !w.is("Finished") {
+		switch {
+		case !isShed(w):
+		case w.growth == nil:
 			verdicts = append(verdicts, verdict{w, retry, shedWhy})
+		case !w.growth.holdsQuota(): // and so Kueue would not heed a Retry
+			verdicts = append(verdicts, verdict{*w.growth, aside, shedWhy})
 		}
 	}
 	return verdicts
@@ -299,7 +330,12 @@ func (c *Controller) write(ctx context.Context, now time.Time, v verdict) error 
 		// Given the state Retry and a delay, Kueue 0.17 leaves the quota taken until the delay is over.
 		// So this writes what Kueue would on that eviction, and the delay with it.
 		state.State, state.RetryAfter = pending, int32(asideFor/time.Second)
-		meta.SetStatusCondition(&v.Status.Conditions, metav1.Condition{Type: "Evicted", Status: metav1.ConditionTrue, Reason: "AdmissionCheck", Message: v.why})
+		condition := metav1.Condition{Type: "Evicted", Status: metav1.ConditionTrue, Reason: "AdmissionCheck", Message: v.why}
+		if v.adds && v.holdsQuota() { // An eviction would stop its whole Job. This is what Kueue writes when the queue is stopped.
+			condition = metav1.Condition{Type: "QuotaReserved", Status: metav1.ConditionFalse, Reason: "Pending", Message: v.why}
+			changes = append(changes, change{Op: "remove", Path: "/status/admission"})
+		}
+		meta.SetStatusCondition(&v.Status.Conditions, condition)
 		v.Status.Requeue.At = metav1.NewTime(now.Add(asideFor))
 		changes = append(changes, change{"replace", "/status/conditions", v.Status.Conditions}, change{"add", "/status/requeueState", v.Status.Requeue})
 	}
@@ -320,13 +356,12 @@ func (c *Controller) write(ctx context.Context, now time.Time, v verdict) error 
 // requeue has a workload that was set aside go back into Kueue's queue now, or else stay out of it for longer.
 func (c *Controller) requeue(ctx context.Context, now time.Time, w entry, probed *pb.Judgement) error {
 	const path = "/status/requeueState/requeueAt"
-	had, known := c.had[w.UID]
 	switch {
-	case probed.GetVerdict() == pb.Verdict_VERDICT_POSSIBLE || !known && mayFit(probed): // Kueue waits until the time is gone, and cannot remove one that another has written
+	case probed.GetVerdict() == pb.Verdict_VERDICT_POSSIBLE: // Kueue waits until the time is gone, and cannot remove one that another has written
 		return c.patch(ctx, Workloads, &w.ObjectMeta, change{Op: "remove", Path: path})
 	case w.Status.Requeue.At.After(now.Add(asideFor / 2)):
 		return nil
-	case known && (mayFit(probed) || probed.GetVerdict() == pb.Verdict_VERDICT_CURTAILED) && had.topology(had.parts[0].sets[0]) != nil: // Kueue may choose other nodes by now
+	case (mayFit(probed) || probed.GetVerdict() == pb.Verdict_VERDICT_CURTAILED) && w.hasTopology(): // Kueue may choose other nodes by now
 		return c.patch(ctx, Workloads, &w.ObjectMeta, change{Op: "remove", Path: path})
 	}
 	return c.patch(ctx, Workloads, &w.ObjectMeta, change{"replace", path, metav1.NewTime(now.Add(asideFor))})
@@ -357,7 +392,7 @@ func (c *Controller) updates(w entry) (updates []podSetUpdate) {
 		name = w.OwnerReferences[0].Name
 	}
 	for _, set := range w.Status.Admission.PodSets {
-		annotations := map[string]string{gang.Checks.ID: string(w.UID), gang.Checks.Name: name, gang.Checks.Pods: strconv.Itoa(w.pods)}
+		annotations := map[string]string{gang.Checks.ID: w.gangID(), gang.Checks.Name: name, gang.Checks.Pods: strconv.Itoa(w.pods)}
 		// A copy of a running job has these already, and Kueue would fail it for a second value.
 		for key := range w.spec(set.Name).Template.Annotations {
 			delete(annotations, key)

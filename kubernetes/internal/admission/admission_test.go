@@ -28,6 +28,7 @@ type rig struct {
 	workloads            cache.Indexer
 	ranges               cache.Indexer
 	nodes, flavors, pods cache.Indexer
+	unplaced             cache.Indexer
 	splay                fakeSplay
 	passes               []string
 	patches              []string
@@ -36,7 +37,7 @@ type rig struct {
 func newRig(t *testing.T) *rig {
 	t.Helper()
 	r, checks := &rig{T: t, workloads: cache.NewIndexer(cache.MetaNamespaceKeyFunc, nil)}, cache.NewIndexer(cache.MetaNamespaceKeyFunc, nil)
-	for _, indexer := range []*cache.Indexer{&r.ranges, &r.nodes, &r.flavors, &r.pods} {
+	for _, indexer := range []*cache.Indexer{&r.ranges, &r.nodes, &r.flavors, &r.pods, &r.unplaced} {
 		*indexer = cache.NewIndexer(cache.MetaNamespaceKeyFunc, nil)
 	}
 	r.splay.held = map[string]*pb.Reservation{}
@@ -58,6 +59,7 @@ func newRig(t *testing.T) *rig {
 		API: api, Resource: "nvidia.com/gpu", Splay: &r.splay,
 		Nodes: cache.NewGenericLister(r.nodes, Nodes.GroupResource()), Flavors: cache.NewGenericLister(r.flavors, Flavors.GroupResource()),
 		Workloads: cache.NewGenericLister(r.workloads, Workloads.GroupResource()), Checks: cache.NewGenericLister(checks, Checks.GroupResource()),
+		Unplaced:    cache.NewGenericLister(r.unplaced, Pods.GroupResource()),
 		LimitRanges: cache.NewGenericLister(r.ranges, LimitRanges.GroupResource()),
 		Pods:        cache.NewGenericLister(r.pods, Pods.GroupResource()), PodsListed: func() bool { return true },
 	}

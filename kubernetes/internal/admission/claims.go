@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/types"
@@ -86,10 +87,17 @@ func (c *Controller) divisible(w entry) bool {
 	return c.Gate.Works() && !w.hasTopology() && !slices.ContainsFunc(w.OwnerReferences, ungated)
 }
 
-// probeParts asks whether a workload that has or had quota is too large, or must wait for a curtailment.
-func (c *Controller) probeParts(a *asking, all *sorted, w entry) {
+// probeParts asks whether a workload is too large, or must wait for a curtailment, given the sizes of the admitted gangs.
+// What its own gang has counts too, as it would in its claim.
+func (c *Controller) probeParts(a *asking, all *sorted, w entry, sizes map[string]int) {
+	if len(w.parts) == 0 {
+		a.probe(w.UID, 0)
+	}
 	for i, p := range w.parts {
-		claim := c.claim(w, p, 0)
+		claim := c.claim(w, p, sizes[p.gang])
+		if sizes[p.gang] > 0 { // the members that run are not known
+			claim.MembersByGpus = nil
+		}
 		claim.Gang, claim.Probe = fmt.Sprint(gang.Scheduler, w.UID, ".", i), true
 		claim.Sheddable = w.sheddable() && !all.kept[p.gang]
 		a.add(w.UID, claim)
@@ -132,7 +140,7 @@ func (c *Controller) claimAdmitted(a *asking, all *sorted, sizes map[string]int,
 	for _, w := range all.admitted {
 		for _, p := range w.parts {
 			held := int(c.answer.GetReservations()[p.gang].GetGpus())
-			if pods := c.placing[p.gang]; c.answer != nil && !claimed[p.gang] && (held == 0 || held > sizes[p.gang] || pods != nil) {
+			if pods := c.placing[p.gang]; !claimed[p.gang] && (held == 0 || held > sizes[p.gang] || pods != nil) {
 				claim := &pb.Claim{Gang: p.gang, Gpus: size(sizes[p.gang]), Started: true}
 				if pods != nil {
 					pods.ask(claim)
@@ -144,15 +152,29 @@ func (c *Controller) claimAdmitted(a *asking, all *sorted, sizes map[string]int,
 	}
 }
 
-// reserve makes one call. Each gang's reservation is for all its admitted workloads, and for the first that waits.
-func (c *Controller) reserve(ctx context.Context, all *sorted) (judgements, error) {
-	a := asking{ReserveRequest: &pb.ReserveRequest{Scheduler: gang.Scheduler, Sheddable: all.sheddable(), UsableGpus: c.pools.usable}, judged: judgements{}}
-	sizes, claimed := map[string]int{}, map[string]bool{}
-	for _, w := range all.admitted {
-		for _, p := range w.parts {
-			sizes[p.gang] += p.gpus
-		}
+// call makes one call, and keeps the answer.
+func (c *Controller) call(ctx context.Context, now time.Time, request *pb.ReserveRequest) error {
+	c.answered = time.Time{}
+	answer, err := hold.Reserve(ctx, c.Splay, request)
+	if err == nil {
+		c.answer, c.answered = answer, now
 	}
+	return err
+}
+
+// reserve makes the claims. Each gang's reservation is for all its admitted workloads, and for the first that waits.
+//
+// After a silence it first asks which reservations are left. The admitted workloads' must be made again ahead of any other claim.
+func (c *Controller) reserve(ctx context.Context, now time.Time, all *sorted) (judgements, error) {
+	if len(all.admitted) > 0 && now.Sub(c.answered) >= hold.AnswerLasts {
+		stopping := c.answer.GetStopping() // which a new leader has yet to be told
+		if err := c.call(ctx, now, &pb.ReserveRequest{Scheduler: gang.Scheduler, Sheddable: all.sheddable()}); err != nil {
+			return nil, err
+		}
+		c.answer.Stopping = append(c.answer.Stopping, stopping...)
+	}
+	a := asking{ReserveRequest: &pb.ReserveRequest{Scheduler: gang.Scheduler, Sheddable: all.sheddable(), UsableGpus: c.pools.usable}, judged: judgements{}}
+	sizes, claimed := all.sizes(), map[string]bool{}
 	for name, o := range c.overlaps {
 		if sizes[name] > 0 {
 			sizes[name] += min(max(o.all-sizes[name], 0), o.leaving)
@@ -161,15 +183,16 @@ func (c *Controller) reserve(ctx context.Context, all *sorted) (judgements, erro
 	if all.smallest != math.MaxInt {
 		a.probe(smallest, all.smallest)
 	}
-	// A gang has one claim. Its pods are placed before another of its workloads is passed.
-	placing := func(w entry, p *part) bool {
-		return c.placing[p.gang] != nil && sizes[p.gang] > 0 && w.state().State != ready
+	// A gang has one claim. Its reservation is made again, and its pods are placed, before another of its workloads is passed.
+	busy := func(w entry, p *part) bool {
+		lapsed := c.answer.GetReservations()[p.gang] == nil
+		return (lapsed || c.placing[p.gang] != nil) && sizes[p.gang] > 0 && w.state().State != ready
 	}
 	var turns []entry
 	for _, w := range all.waiting {
 		switch {
 		case w.gpus == 0 || w.awaitsOthers(w.check):
-		case slices.ContainsFunc(w.parts, func(p *part) bool { return claimed[p.gang] || placing(w, p) }):
+		case slices.ContainsFunc(w.parts, func(p *part) bool { return claimed[p.gang] || busy(w, p) }):
 			a.judged[w.UID] = &pb.Judgement{Verdict: pb.Verdict_VERDICT_TURN}
 		default:
 			turns = append(turns, w)
@@ -189,25 +212,19 @@ func (c *Controller) reserve(ctx context.Context, all *sorted) (judgements, erro
 		}
 	}
 	for _, w := range all.waiting {
-		if w.awaitsOthers(w.check) {
-			c.probeParts(&a, all, w)
+		if w.gpus > 0 && w.awaitsOthers(w.check) {
+			c.probeParts(&a, all, w, sizes)
 		}
 	}
 	for _, w := range all.aside {
-		if had, known := c.had[w.UID]; known {
-			c.probeParts(&a, all, had)
-		} else {
-			a.probe(w.UID, w.leastSize(c.Resource))
-		}
+		c.probeParts(&a, all, w, sizes)
 	}
 	c.end(&a, all, claimed)
 
-	answer, err := hold.Reserve(ctx, c.Splay, a.ReserveRequest)
-	if err != nil {
+	if err := c.call(ctx, now, a.ReserveRequest); err != nil {
 		return nil, err
 	}
-	c.answer = answer
-	for i, judgement := range answer.GetJudgements() {
+	for i, judgement := range c.answer.GetJudgements() {
 		// A workload stands as the first of its parts that has something in its way.
 		if known := a.judged[a.askers[i]]; known == nil || known.GetVerdict() == pb.Verdict_VERDICT_HELD || known.GetVerdict() == pb.Verdict_VERDICT_POSSIBLE {
 			a.judged[a.askers[i]] = judgement

@@ -5,51 +5,78 @@ import (
 
 	corev1 "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/api/meta"
+	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
 	"k8s.io/apimachinery/pkg/types"
+
+	"splay/internal/cluster/reserve"
 )
 
 // An elastic Job grows without stopping. Kueue makes a new workload of the whole new size, which names the one that
-// it replaces, and finishes that one as soon as the new one has its quota. The old pods run on, and the added ones
-// wait at a gate of Kueue's until the new workload is admitted.
+// it replaces. As soon as the new one has its quota, Kueue finishes the old one and takes its own gate off the added pods,
+// whatever the checks say. So only splay's gate holds those, and the old pods run on with no admitted workload.
 //
-// So until the new workload is passed, the old one still counts as admitted, and the new one asks only for what it adds.
-// From then on, only the new one counts.
+// Until the new workload is passed, the old pods therefore count as admitted, and it asks only for what it adds.
+// That stays so if it loses its quota without an eviction, and if the old workload is deleted.
 const (
 	replacesAnnotation = "kueue.x-k8s.io/workload-slice-replacement-for"
-	elasticGate        = "kueue.x-k8s.io/elastic-job"
+	// chainAnnotation is the same on all of an elastic Job's workloads and pods.
+	chainAnnotation = "kueue.x-k8s.io/workload-slice-name"
+	elasticGate     = "kueue.x-k8s.io/elastic-job"
 )
+
+// UnplacedSelector picks Kueue's pods that never had splay's gate. Those of an elastic Job count towards its size.
+const UnplacedSelector = "kueue.x-k8s.io/podset,!" + PlacedLabel
+
+// TrimUnplaced is the transform for a cache of those. It keeps only the name of a pod that is no elastic Job's.
+func TrimUnplaced(object any) (any, error) {
+	pod, whole := object.(*unstructured.Unstructured)
+	if !whole || pod.GetAnnotations()[chainAnnotation] != "" {
+		return object, nil
+	}
+	trimmed := new(unstructured.Unstructured)
+	trimmed.SetNamespace(pod.GetNamespace())
+	trimmed.SetName(pod.GetName())
+	trimmed.SetResourceVersion(pod.GetResourceVersion())
+	return trimmed, nil
+}
 
 // growths says which workloads are old and new sizes of elastic Jobs.
 type growths struct {
-	// from has the workload whose pods run, for each that waits to add to those. into is the reverse.
-	from, into map[types.UID]*workload
+	// from has the workload whose pods run, for each that waits to add to those. That is nil if it has been deleted.
+	from map[types.UID]*workload
 	// replaced are those whose pods a later workload counts.
 	replaced map[types.UID]bool
 }
 
 // findGrowths takes passed, which reports whether a workload's pods have been let start.
 func findGrowths(workloads []*workload, passed func(*workload) bool) growths {
-	g := growths{from: map[types.UID]*workload{}, into: map[types.UID]*workload{}, replaced: map[types.UID]bool{}}
+	g := growths{from: map[types.UID]*workload{}, replaced: map[types.UID]bool{}}
 	byName := map[string]*workload{}
 	for _, w := range workloads {
 		byName[w.Namespace+"/"+w.Name] = w
 	}
 	for _, w := range workloads {
-		if w.is("Finished") || !w.holdsQuota() {
+		name := w.Annotations[replacesAnnotation]
+		tookOver := w.holdsQuota() || byName[name] == nil || byName[name].is("Finished")
+		if w.is("Finished") || !tookOver {
 			continue
 		}
 		// A Job may grow again while a growth waits. The count bounds a chain that somebody has made into a loop.
-		earlier := byName[w.Annotations[replacesAnnotation]]
-		stopped := w.wasEvicted()
-		for steps := 0; earlier != nil && earlier != w && steps < len(workloads); steps++ {
-			if passed(earlier) && !passed(w) && !stopped && !earlier.is("Evicted") {
+		waits := !passed(w) && !w.wasEvicted()
+		for steps := 0; name != "" && byName[name] != w && steps < len(workloads); steps++ {
+			earlier := byName[name]
+			if earlier != nil {
+				g.replaced[earlier.UID] = true
+			}
+			if waits && (earlier == nil || passed(earlier) && !earlier.is("Evicted")) {
 				g.from[w.UID] = earlier
-				g.into[earlier.UID] = w
 				break
 			}
-			g.replaced[earlier.UID] = true
-			stopped = stopped || earlier.wasEvicted()
-			earlier = byName[earlier.Annotations[replacesAnnotation]]
+			if earlier == nil {
+				break
+			}
+			waits = waits && !earlier.wasEvicted()
+			name = earlier.Annotations[replacesAnnotation]
 		}
 	}
 	return g
@@ -61,27 +88,56 @@ func (w *workload) wasEvicted() bool {
 	return meta.FindStatusCondition(w.Status.Conditions, "Evicted") != nil
 }
 
-// ended reports whether a workload stands for no pods any more.
-func (g growths) ended(w *workload) bool {
-	return g.replaced[w.UID] || w.is("Finished") && g.into[w.UID] == nil
-}
-
 // hasPassed reports whether a workload's pods have been let start, though the cache may not show it yet.
 func (c *Controller) hasPassed(w *workload) bool {
 	return w.is("Admitted") || c.passed[w.UID] == w.ResourceVersion
 }
 
-// countGrowth makes an entry a growth from old, unless that is nil.
-func (c *Controller) countGrowth(all *sorted, w *entry, old *workload) {
-	if old == nil {
+// runningOf returns the parts that a growth's Job has already, given the workload that they were admitted with, or nil.
+// Kueue lets no pod replace another while the growth has no quota, so then too only the pods that are left count.
+func (c *Controller) runningOf(growth, old *workload, pods []*corev1.Pod) (running []*part) {
+	if old != nil && (growth.holdsQuota() || !c.PodsListed()) {
+		running, _, _ = old.split(c.Resource)
+		for _, p := range running {
+			p.gang = growth.gangOf(growth.spec(p.sets[0]))
+		}
+		return running
+	}
+	for _, pod := range pods {
+		chain, each := pod.Annotations[chainAnnotation], accelerators(pod, c.Resource)
+		own := chain != "" && chain == growth.Annotations[chainAnnotation] && pod.Namespace == growth.Namespace
+		if !own || each == 0 || !c.stays(pod) {
+			continue
+		}
+		i := slices.IndexFunc(running, func(p *part) bool { return p.gang == gangOf(pod) })
+		if i < 0 {
+			i = len(running)
+			running = append(running, &part{gang: gangOf(pod), pods: reserve.Members{}})
+		}
+		running[i].pods[each]++
+		running[i].gpus += each
+	}
+	return running
+}
+
+// stays reports whether a pod runs or is on its way to, and is not being deleted.
+func (c *Controller) stays(pod *corev1.Pod) bool {
+	return inPlay(pod) && c.pastGate(pod) && pod.DeletionTimestamp == nil
+}
+
+// countGrowth makes an entry a growth from the parts that are running, and counts those as admitted.
+func (all *sorted) countGrowth(w *entry, running []*part) {
+	for _, p := range slices.Concat(w.parts, running) {
+		all.growing[p.gang] = true
+	}
+	if len(running) == 0 {
 		return
 	}
-	running, _, _ := old.split(c.Resource)
 	w.beyond(running)
 	w.adds = true
-	for _, p := range running {
-		all.beforeGrowth[p.gang] += p.gpus
-	}
+	before := *w.workload
+	before.Status.Checks = []checkState{{State: ready}}
+	all.admitted = append(all.admitted, entry{workload: &before, parts: running, growth: w})
 }
 
 // beyond leaves only what an entry adds to the parts that are running.
@@ -102,19 +158,29 @@ func (w *entry) beyond(running []*part) {
 	}
 }
 
-// withinSize returns those of a gang's gated pods that replace pods which it had. The rest must wait for its growth.
-// Kueue's own gate does not always tell them apart, since a Job may have been made without it.
-func (c *Controller) withinSize(gated, others []*corev1.Pod, size int) (replacing []*corev1.Pod) {
-	running := c.overlapOf(others)
-	room := size - (running.all - running.leaving)
-	for _, pod := range gated {
-		needs := accelerators(pod, c.Resource)
-		if needs <= room {
-			room -= needs
-			replacing = append(replacing, pod)
+// addedPods returns the pods at the gate that must wait for their gangs' growths. The rest replace pods which those had.
+// A pod on a silent node may well run on, so it has a replacement only once it is deleted.
+func (c *Controller) addedPods(all *sorted, pods []*corev1.Pod) map[*corev1.Pod]bool {
+	if len(all.growing) == 0 {
+		return nil
+	}
+	room, added := all.sizes(), map[*corev1.Pod]bool{}
+	for _, pod := range pods {
+		if c.stays(pod) {
+			room[gangOf(pod)] -= accelerators(pod, c.Resource)
 		}
 	}
-	return replacing
+	for _, pod := range pods {
+		name, needs := gangOf(pod), accelerators(pod, c.Resource)
+		switch {
+		case !all.growing[name] || needs == 0 || !inPlay(pod) || c.pastGate(pod) || pod.DeletionTimestamp != nil:
+		case needs <= room[name]:
+			room[name] -= needs
+		default:
+			added[pod] = true
+		}
+	}
+	return added
 }
 
 func awaitsGrowth(pod *corev1.Pod) bool {

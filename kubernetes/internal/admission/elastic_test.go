@@ -2,17 +2,28 @@ package admission
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+
+	corev1 "k8s.io/api/core/v1"
+	quantity "k8s.io/apimachinery/pkg/api/resource"
+	"k8s.io/client-go/tools/cache"
+
+	"splay/kubernetes/internal/gang"
 )
 
 // slice adds a workload of an elastic Job whose pods have 4 accelerators each, and all belong to one gang.
 func (r *rig) slice(name, replaces string, pods int, state, condition string, finished bool, more ...string) {
 	count := `"count": ` + fmt.Sprint(pods)
 	spec := strings.NewReplacer(`"count": 2`, count, `{"spec"`, `{"metadata": {"annotations": {"splay/workload": "job"}}, "spec"`).Replace(asks(4))
+	annotations := fmt.Sprintf(`"annotations": {%q: "first"`, chainAnnotation)
+	if replaces != "" {
+		annotations += fmt.Sprintf(`, %q: "/%s"`, replacesAnnotation, replaces)
+	}
 	edits := []string{
 		`"priority"`, spec, `"count": 1`, count,
-		`"resourceVersion"`, `"annotations": {"` + replacesAnnotation + `": "/` + replaces + `"}, "resourceVersion"`,
+		`"resourceVersion"`, annotations + `}, "resourceVersion"`,
 	}
 	if finished {
 		edits = append(edits, `"conditions": [`, `"conditions": [{"type": "Finished", "status": "True"}, `)
@@ -78,4 +89,95 @@ func TestAGrownJobThatWasEvictedAsksForItsWholeSize(t *testing.T) {
 		t.Errorf("none of its pods runs, and the claims are %v", claims)
 	}
 	r.wantPassed(12, "second")
+}
+
+// elasticPod adds a pod of that Job, which has 4 accelerators.
+func (r *rig) elasticPod(to cache.Indexer, name, spec string) {
+	r.add(to, fmt.Sprintf(`{"kind": "Pod", "metadata": {"name": %q, "uid": %[1]q, "annotations": {"splay/workload": "job", %q: "first"}},
+		"spec": {%s, "containers": [{"resources": {"limits": {"nvidia.com/gpu": "4"}}}]}}`, name, chainAnnotation, spec))
+}
+
+// A Job of two pods grows to three, in each state in which Kueue and splay may leave it. Its two pods keep
+// their watts and can be shed, its third waits for its own, and a later workload needs only those that it uses.
+func TestAGrowthWaitsForItsWattsWhateverBecameOfItsJob(t *testing.T) {
+	type state struct{ silent, unlabelled, deleted, unasked, topology bool }
+	for _, s := range []state{{}, {silent: true}, {unlabelled: true}, {deleted: true}, {unlabelled: true, unasked: true}, {topology: true}, {true, true, true, false, true}} {
+		r := newRig(t)
+		r.racks()
+		r.splay.nodes[0].Silent = s.silent
+		switch {
+		case s.unasked:
+			r.slice("first", "", 2, pending, "Admitted", true, `"splay"`, `"gone"`)
+		case !s.deleted:
+			r.slice("first", "", 2, ready, "Admitted", true)
+		}
+		var edits []string
+		if s.topology {
+			edits = []string{`"resourceUsage"`, `"topologyAssignment": {"levels": ["block"]}, "resourceUsage"`}
+		}
+		r.slice("second", "first", 3, pending, "", false, edits...)
+		running := r.pods
+		if s.unlabelled {
+			running = r.unplaced
+		}
+		r.elasticPod(running, "a", `"nodeName": "n1"`)
+		r.elasticPod(running, "b", `"nodeName": "n1"`)
+		r.elasticPod(r.pods, "added", `"schedulingGates": [{"name": "splay/power"}]`)
+		r.wantPassed(11)
+		r.wantPassed(11)
+		if slices.ContainsFunc(r.patches, func(p string) bool { return strings.HasPrefix(p, "added ") }) {
+			t.Errorf("%+v: the added pod starts without watts", s)
+		}
+		if claims := r.splay.asked.GetClaims(); len(claims) != 1 || claims[0].GetGpus() != 12 || claims[0].GetStartingGpus() != 4 {
+			t.Errorf("%+v: the claims are %v", s, claims)
+		}
+		r.wantPassed(12, "second")
+		r.wantPatch("added", "schedulingGates")
+	}
+}
+
+func TestAJobWhoseGrowthHasLostItsQuotaRunsOnAndCanBeShed(t *testing.T) {
+	r := newRig(t)
+	r.slice("first", "", 2, ready, "Admitted", true)
+	r.slice("second", "first", 3, pending, "", false, append([]string{`: 0}`, `: -1}`}, unreserved...)...)
+	r.elasticPod(r.pods, "a", `"nodeName": "n1"`)
+	r.elasticPod(r.pods, "b", `"nodeName": "n1"`)
+	r.wantPassed(8)
+	job := gang.Name("", "job")
+	if r.splay.held[job].GetGpus() != 8 || !slices.Equal(r.splay.asked.GetSheddable(), []string{job}) {
+		t.Errorf("%v are held, and the request is %v", r.splay.held, r.splay.asked)
+	}
+	r.splay.shed = []string{job}
+	r.wantPassed(8)
+	r.wantPatch("second", "Evicted")
+}
+
+func TestAGrowthThatIsTooLargeGivesUpItsQuotaUntilItsWholeJobFits(t *testing.T) {
+	r := newRig(t)
+	r.slice("first", "", 2, ready, "Admitted", true)
+	r.slice("second", "first", 5, pending, "", false)
+	r.elasticPod(r.pods, "a", `"nodeName": "n1"`)
+	r.elasticPod(r.pods, "b", `"nodeName": "n1"`)
+	r.workload("queued", 0, 0, pending, "", append([]string{`"priority"`, asks(1)}, unreserved...)...)
+	r.wantPassed(17)
+	r.wantPatch("second", `{"op":"remove","path":"/status/admission"}`)
+
+	r.slice("second", "first", 5, pending, "", false, setAside...)
+	r.wantReturn(19, false)
+	r.wantReturn(20, true)
+}
+
+func TestThePodsOfAnElasticJobGetTheGateWithoutTheLabel(t *testing.T) {
+	g := &Gate{Resource: "nvidia.com/gpu"}
+	pod := &corev1.Pod{Spec: corev1.PodSpec{
+		SchedulingGates: []corev1.PodSchedulingGate{{Name: elasticGate}},
+		Containers:      []corev1.Container{{Resources: corev1.ResourceRequirements{Limits: corev1.ResourceList{g.Resource: quantity.MustParse("1")}}}},
+	}}
+	if !g.holds(pod) || !strings.Contains(g.queuedPodsHook("").MatchConditions[0].Expression, elasticGate) {
+		t.Error("a governed site does not hold the pod")
+	}
+	g.allShadow.Store(new(true))
+	if g.holds(pod) {
+		t.Error("a site in the shadow holds the pod")
+	}
 }

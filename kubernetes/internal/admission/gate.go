@@ -28,8 +28,12 @@ import (
 // PlacedLabel is on the pods that this controller places. Each is made with the scheduling gate gateName.
 const PlacedLabel, gateName = "splay/placed", "splay/power"
 
+// kueueGate is on a pod that Kueue queues by itself.
+const kueueGate = "kueue.x-k8s.io/admission"
+
 // A Gate is the webhook that gives those pods their scheduling gate, which a check of Kueue's cannot.
-// A pod that Kueue queues by itself is made before its workload is passed, so the webhook labels that too.
+// A pod that Kueue queues by itself is made before its workload is passed, so the webhook labels that too. So is one that an
+// elastic Job adds, from a template that lacks the label if the Job began in the shadow, or before its queue had the check.
 type Gate struct {
 	API dynamic.Interface
 	// Host is this machine's address, or "" in the pod that manifests/admit.yaml gives a Service.
@@ -56,7 +60,7 @@ func (g *Gate) governs() bool {
 	return allShadow == nil || !*allShadow
 }
 
-// queuedPods names the webhook for the pods that Kueue queues by themselves. The check adds it to the configuration,
+// queuedPods names the webhook for the pods that are made with a gate of Kueue's. The check adds it to the configuration,
 // and the manifest does not have it. So applying the manifest, as an upgrade does while the check is down, cannot open it.
 const queuedPods = "queued-pods.admit.splay"
 
@@ -72,7 +76,7 @@ func (g *Gate) queuedPodsHook(policy hooks.FailurePolicyType) hooks.MutatingWebh
 		}
 	}
 	// The pods of a StatefulSet have Kueue's gate, but not yet its label.
-	const queued = `has(object.spec.schedulingGates) && object.spec.schedulingGates.exists(g, g.name == "kueue.x-k8s.io/admission")`
+	const queued = `has(object.spec.schedulingGates) && object.spec.schedulingGates.exists(g, g.name in ["` + kueueGate + `", "` + elasticGate + `"])`
 	asks := fmt.Sprintf(".exists(c, has(c.resources) && has(c.resources.limits) && %q in c.resources.limits)", g.Resource)
 	pods := hooks.Rule{APIGroups: []string{""}, APIVersions: []string{"v1"}, Resources: []string{"pods"}}
 	return hooks.MutatingWebhook{
@@ -198,10 +202,10 @@ func (g *Gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // holds reports whether a new pod is to get the gate.
 func (g *Gate) holds(pod *corev1.Pod) bool {
 	_, labelled := pod.Labels[PlacedLabel]
-	wanted := labelled || g.governs() && awaitsKueue(pod) && accelerators(pod, g.Resource) > 0
+	wanted := labelled || g.governs() && (awaitsKueue(pod) || awaitsGrowth(pod)) && accelerators(pod, g.Resource) > 0
 	return wanted && pod.Spec.NodeName == "" && gateOf(pod) < 0
 }
 
 func awaitsKueue(pod *corev1.Pod) bool {
-	return slices.Contains(pod.Spec.SchedulingGates, corev1.PodSchedulingGate{Name: "kueue.x-k8s.io/admission"})
+	return slices.Contains(pod.Spec.SchedulingGates, corev1.PodSchedulingGate{Name: kueueGate})
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/labels"
 	"k8s.io/apimachinery/pkg/types"
 
@@ -26,7 +27,7 @@ import (
 // watts, and Kubernetes chooses among those. One that has watts wherever it lands gets no affinity,
 // and the first pods of a workload that has them throughout one pool or rack get its selector.
 
-// Pods are listed only if they have [PlacedLabel].
+// Pods are listed only if they have [PlacedLabel], or [UnplacedSelector] picks them.
 var Pods = corev1.SchemeGroupVersion.WithResource("pods")
 
 // sentAnnotation names one of the nodes to which a pod was sent.
@@ -46,7 +47,11 @@ func (m member) caps() caps {
 }
 
 func gangOf(pod *corev1.Pod) string {
-	return gang.Name(pod.Namespace, cmp.Or(pod.Annotations[gang.Users.ID], pod.Annotations[gang.Checks.ID]))
+	id := cmp.Or(pod.Annotations[gang.Users.ID], pod.Annotations[gang.Checks.ID])
+	if owner := metav1.GetControllerOf(pod); id == "" && owner != nil {
+		id = string(owner.UID)
+	}
+	return gang.Name(pod.Namespace, id)
 }
 
 func gateOf(pod *corev1.Pod) int {
@@ -72,15 +77,34 @@ type placing struct {
 	cordoned bool
 }
 
-// readPods finds the gangs that have pods to place, and returns the pods that may go anywhere.
-func (c *Controller) readPods(all *sorted) (free []*corev1.Pod, _ error) {
+// listPods returns the pods that this controller places and those of elastic Jobs, the largest first.
+func (c *Controller) listPods() ([]*corev1.Pod, error) {
 	if !c.PodsListed() {
 		return nil, nil
 	}
 	pods, err := list[corev1.Pod](c.Pods)
+	unplaced, unread := list[corev1.Pod](c.Unplaced)
+	pods = append(pods, slices.DeleteFunc(unplaced, func(pod *corev1.Pod) bool { return pod.Annotations[chainAnnotation] == "" })...)
 	slices.SortFunc(pods, func(a, b *corev1.Pod) int {
 		return cmp.Or(accelerators(b, c.Resource)-accelerators(a, c.Resource), cmp.Compare(a.Name, b.Name))
 	})
+	return pods, errors.Join(err, unread)
+}
+
+// inPlay reports whether Kueue has let a pod through its own gates, and the pod has not ended.
+func inPlay(pod *corev1.Pod) bool {
+	return !awaitsKueue(pod) && !awaitsGrowth(pod) && pod.Status.Phase != corev1.PodSucceeded && pod.Status.Phase != corev1.PodFailed
+}
+
+// pastGate reports whether a pod has left splay's gate or never had it, though the cache may not show that yet.
+func (c *Controller) pastGate(pod *corev1.Pod) bool {
+	_, sent := c.sent[pod.UID]
+	return sent || gateOf(pod) < 0
+}
+
+// readPods finds the gangs that have pods to place, and returns the pods that may go anywhere.
+func (c *Controller) readPods(all *sorted, pods []*corev1.Pod) (free []*corev1.Pod) {
+	added := c.addedPods(all, pods)
 	maps.DeleteFunc(c.anywhere, func(name string, left int) bool {
 		return left <= 0 || !all.checked[name] || slices.Contains(all.evicted, name)
 	})
@@ -92,14 +116,14 @@ func (c *Controller) readPods(all *sorted) (free []*corev1.Pod, _ error) {
 		to, lags := c.sent[pod.UID]
 		c.atGate[pod.UID] = gateOf(pod) >= 0
 		switch {
-		case awaitsKueue(pod), awaitsGrowth(pod), pod.Status.Phase == corev1.PodSucceeded || pod.Status.Phase == corev1.PodFailed:
+		case !inPlay(pod):
 		case gateOf(pod) < 0:
 			others[name] = append(others[name], pod)
 		case lags:
 			sent[pod.UID] = to
 			pod.Annotations = map[string]string{sentAnnotation: to}
 			others[name] = append(others[name], pod)
-		case pod.DeletionTimestamp != nil:
+		case pod.DeletionTimestamp != nil, added[pod] && !c.pools.allShadow:
 		case !all.checked[name] || c.pools.allShadow || accelerators(pod, c.Resource) == 0: // as when a running Job is copied
 			free = append(free, pod)
 		case anywhere[name] > 0 && !c.pools.needsPlaces(c.answer.GetReservations()[name]):
@@ -107,12 +131,6 @@ func (c *Controller) readPods(all *sorted) (free []*corev1.Pod, _ error) {
 			free = append(free, pod)
 		default:
 			gated[name] = append(gated[name], pod)
-		}
-	}
-	for name, size := range all.beforeGrowth {
-		gated[name] = c.withinSize(gated[name], others[name], size)
-		if len(gated[name]) == 0 {
-			delete(gated, name)
 		}
 	}
 	c.sent = sent
@@ -127,7 +145,7 @@ func (c *Controller) readPods(all *sorted) (free []*corev1.Pod, _ error) {
 		p.settled = last != nil && last.has == p.has && last.waits == p.waits
 		c.placing[name] = p
 	}
-	return free, err
+	return free
 }
 
 // overlap counts the accelerators of a gang's pods, and of those that are being deleted. A Job replaces

@@ -237,13 +237,13 @@ func (p *pools) allows(w *workload, set string, node *corev1.Node) bool {
 	spec := w.spec(set).Template.Spec
 	tolerations := slices.Clone(spec.Tolerations)
 	for _, f := range p.flavors {
-		if !w.hasFlavor(set, f.Name) {
-			continue
-		}
-		if !has(node, f.Spec.NodeLabels) {
+		chosen, suited := w.hasFlavor(set, f.Name), has(node, f.Spec.NodeLabels)
+		if chosen && !suited {
 			return false
 		}
-		tolerations = append(tolerations, f.Spec.Tolerations...)
+		if chosen || suited && !w.is("QuotaReserved") { // a workload that is aside may yet get any flavor
+			tolerations = append(tolerations, f.Spec.Tolerations...)
+		}
 	}
 	return suits(node, &spec, tolerations)
 }

@@ -216,7 +216,31 @@ func (w *workload) split(resource corev1.ResourceName) (parts []*part, gpus, pod
 // gangOf names the gang of a set of pods, as package podnotes does.
 func (w *workload) gangOf(set *podSetSpec) string {
 	annotations := set.Template.Annotations
-	return gang.Name(w.Namespace, cmp.Or(annotations[gang.Users.ID], annotations[gang.Checks.ID], string(w.UID)))
+	return gang.Name(w.Namespace, cmp.Or(annotations[gang.Users.ID], annotations[gang.Checks.ID], w.gangID()))
+}
+
+// gangID returns the id of its pods' gang, if their template has none. A growth's template has none only if its Job has never
+// been passed. Nothing can be added to the pods of such a Job while it runs, so they go by their owner.
+func (w *workload) gangID() string {
+	if owner := metav1.GetControllerOf(w); owner != nil && w.Annotations[replacesAnnotation] != "" {
+		return string(owner.UID)
+	}
+	return string(w.UID)
+}
+
+// withQuota returns a workload that is aside as it would be with quota: as it was the last time, unless that is nil.
+// Otherwise it has the fewest pods that Kueue may admit, and no flavor.
+func (w *workload) withQuota(last *workload) *workload {
+	next := *w
+	if last != nil {
+		next.Status.Admission = last.Status.Admission
+		return &next
+	}
+	next.Status.Admission.PodSets = nil
+	for _, set := range w.Spec.PodSets {
+		next.Status.Admission.PodSets = append(next.Status.Admission.PodSets, podSet{Name: set.Name, Count: cmp.Or(set.MinCount, set.Count)})
+	}
+	return &next
 }
 
 // gangs names the gang of each of its sets of pods that has accelerators.
