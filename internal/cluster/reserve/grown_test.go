@@ -20,3 +20,30 @@ func TestPodsThatAreMadeAfterADefaultHasRisenTakeNoOthersWatts(t *testing.T) {
 	r.claim(sized("c", 3))
 	r.want(Watts)
 }
+
+func TestAfterACutOnlyAMemberThatReplacesAnotherIsAdmitted(t *testing.T) {
+	for _, deferred := range []bool{false, true} {
+		r := newRig(t, first, first, first, first)
+		r.deferred = deferred
+		r.powers(whole, 24)
+		r.claim(sized("a", 8), sized("b", 12), sized("late", 4))
+		r.claim()
+		r.run("a", 1, 0xff)
+		r.run("b", 2, 0xff)
+		r.run("b", 3, 0x0f)
+		r.settle()
+		r.powers(whole, 15)
+
+		r.run("b", 2, 0)
+		r.run("b", 4, 0xff)
+		r.wantCeiling("b", 4, 0)
+		r.run("a", 1, 0)
+		r.run("a", 2, 0xff)
+		r.wantCeiling("a", 2, 0)
+
+		r.run("late", 1, 0x0f)
+		r.wantCeiling("late", 1, hardware.Floor)
+		r.run("b", 3, 0xff)
+		r.wantCeiling("b", 3, hardware.Floor)
+	}
+}

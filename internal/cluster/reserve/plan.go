@@ -198,7 +198,7 @@ func (r *round) admitWaiting() {
 			}
 			return watts
 		}
-		if _, short := shortOf(need, room); !short {
+		if _, short := shortOf(r.state.Wanting(w.Tasks), room); !short {
 			add(r.spent, less(need, reserved))
 			if len(r.plan.Admits) < mostDecisions {
 				r.plan.Admits = append(r.plan.Admits, w.Tasks)

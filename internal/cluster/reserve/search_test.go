@@ -3,6 +3,7 @@ package reserve
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -31,8 +32,25 @@ func uncapped(s *state.State) state.Load {
 	return load
 }
 
+// replaced returns what a command has admitted in the place of the same gang's earlier accelerators, on watts that stayed reserved.
+// It keeps in had the most that each gang has had admitted since its reservation was made.
+func replaced(before, after *state.State, had map[string]int) state.Load {
+	load := state.Load{}
+	for held := range after.Reservations("") {
+		admitted, reserved := after.Admitted(held.Gang), before.Reserved(held.Gang)
+		for limit, watts := range less(after.LoadOf(admitted), before.LoadOf(before.Admitted(held.Gang))) {
+			if state.CountOf(admitted) <= had[held.Gang] && watts <= reserved[limit] {
+				load[limit] += watts
+			}
+		}
+		had[held.Gang] = min(max(had[held.Gang], state.CountOf(admitted)), state.CountOf(held.Shares))
+	}
+	maps.DeleteFunc(had, func(gang string, _ int) bool { return after.Reservation(gang) == nil })
+	return load
+}
+
 // The invariant: whatever a scheduler starts, and however late a plan is applied, no command
-// raises what is admitted or reserved under a cap to more than that cap can power.
+// raises what is admitted or reserved under a cap to more than that cap can power, unless a gang replaces its own.
 func TestSearchForAnAdmissionOverBudget(t *testing.T) {
 	waited, held := 0, 0
 	for seed := range uint64(300) {
@@ -56,8 +74,12 @@ func search(t *testing.T, random *rand.Rand, wired bool) (waited, held int) {
 		r.wire(site.Watts(random.IntN(16)), site.Watts(random.IntN(16)))
 		checked = slices.Concat(checked, r.CapsOver(r.Node(1)), r.CapsOver(r.Node(3)))
 	}
+	had := map[string]int{}
 	r.applied = func(before *state.State, c *state.Command) {
 		was, is := uncapped(before), uncapped(r.State)
+		for limit, watts := range replaced(before, r.State, had) {
+			is[limit] -= watts
+		}
 		for _, limit := range checked {
 			tally := r.Under(limit)
 			if room := r.HeadroomUnder(limit) + tally.Least; is[limit] > was[limit] && is[limit] > room {

@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"iter"
+	"maps"
 	"slices"
 
 	"splay/internal/base/site"
@@ -13,6 +14,9 @@ import (
 // accelerators are admitted only as splay's own starts are, and this is the invariant:
 //
 //	No accelerator is admitted unless each cap over it could then keep all its admitted ones at the least level.
+//
+// The exception is one that takes the place of another of its gang, on watts that the gang's reservation has kept meanwhile.
+// That leaves a shortage after a cut no deeper than if the other had run on.
 //
 // A task with an accelerator in use that is not admitted is waiting. It has a ceiling, which lets it draw only
 // watts that the admitted jobs could not use even at their peaks. Under a cap that powers 17 accelerators:
@@ -139,10 +143,20 @@ func (s *State) RoomFor(limit Cap, reserved, need site.Watts) site.Watts {
 	return s.SpareUnder(limit) + reserved
 }
 
+// Wanting is [State.Lacking] for the caps that must have room for it. A gang that replaces its own needs none where it is reserved for.
+func (s *State) Wanting(tasks Tasks) Load {
+	load := s.Lacking(tasks)
+	if len(load) > 0 && s.replacesOwn(tasks) {
+		reserved := s.Reserved(tasks.Gang)
+		maps.DeleteFunc(load, func(limit Cap, need site.Watts) bool { return need <= reserved[limit] })
+	}
+	return load
+}
+
 // admit admits all the accelerators that the tasks have in use, if the caps have room for them.
 func (s *State) admit(tasks Tasks) {
 	reserved := s.Reserved(tasks.Gang)
-	for limit, need := range s.Lacking(tasks) {
+	for limit, need := range s.Wanting(tasks) {
 		if need > s.RoomFor(limit, reserved[limit], need) {
 			return
 		}

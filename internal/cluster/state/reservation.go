@@ -62,6 +62,8 @@ type Reservation struct {
 	Shares   []Share `cbor:"4,keyasint,omitempty" since:"3"`
 	// Pending is set by the applier.
 	Pending []Share `cbor:"5,keyasint,omitempty" since:"3"`
+	// Used is the most accelerators that have been admitted in its place at once. The applier sets it too.
+	Used int `cbor:"6,keyasint,omitempty" since:"6"`
 }
 
 // Admission is the leader's decisions on the work of other schedulers, in the order in which they are applied.
@@ -142,8 +144,37 @@ func (s *State) grant(r Reservation) bool {
 			return false
 		}
 	}
+	r.Used = s.usedOf(&r, old)
 	s.putReservation(old, &r)
 	return true
+}
+
+// usedOf returns the Used of a reservation that replaces old, which may be nil.
+func (s *State) usedOf(r, old *Reservation) int {
+	if s.Version() < V6 {
+		return 0
+	}
+	size := CountOf(r.Shares)
+	used := size - CountOf(r.Pending)
+	if old != nil {
+		used = max(used, min(old.Used, size))
+	}
+	return used
+}
+
+// replacesOwn reports whether admitting some tasks would give their gang no more than it has had under its reservation.
+func (s *State) replacesOwn(tasks Tasks) bool {
+	r := s.Reservation(tasks.Gang)
+	if r == nil || r.Used == 0 {
+		return false
+	}
+	count := CountOf(s.Admitted(tasks.Gang))
+	for _, id := range tasks.Nodes {
+		if node, task := s.GangTask(id, tasks.Gang); task != nil {
+			count += (task.Unadmitted & node.InUse(tasks.Gang)).Count()
+		}
+	}
+	return count <= r.Used
 }
 
 // Pending returns what is left of shares once a gang's admitted accelerators are taken from them.
@@ -209,6 +240,7 @@ func (s *State) renewPending(gang string) {
 	}
 	next := *old
 	next.Pending = s.Pending(gang, old.Shares)
+	next.Used = s.usedOf(&next, old)
 	s.putReservation(old, &next)
 }
 
