@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"splay/internal/base/site"
+	"splay/internal/power/wire"
 )
 
 // An adopted job is one that another scheduler started. Each node declares the work that it finds,
@@ -19,7 +20,7 @@ type Adopt struct {
 	Node site.NodeID `cbor:"1,keyasint"`
 	Work []Work      `cbor:"2,keyasint,omitempty"`
 	// Overdue says that the node has waited long enough for the rest of its gangs,
-	// and asks for them to be placed as far as they are known.
+	// and asks for them to be placed as far as they are known. From V6 on, a job also gives up what it has stopped using here.
 	Overdue bool `cbor:"3,keyasint,omitempty"`
 	// Checked admits only the work that the caps have room for: see [State.Waiting].
 	Checked bool `cbor:"125,keyasint,omitempty" since:"3,optional"`
@@ -109,7 +110,7 @@ func (s *State) specOf(w *Work, accelerators int) Spec {
 func (s *State) Settled(c *Adopt) bool {
 	node := s.Node(c.Node)
 	return node != nil && node.Mode != site.Schedule && slices.Equal(node.Work, c.Work) && len(c.Missed) == 0 &&
-		!slices.ContainsFunc(c.Work, func(w Work) bool { return !s.serves(node, &w) })
+		!slices.ContainsFunc(c.Work, func(w Work) bool { return !s.serves(node, &w) || c.Overdue && s.shrunk(node, &w) != nil })
 }
 
 // taskOf returns the job and the accelerators of a node's task in a gang, if it has one.
@@ -126,10 +127,20 @@ func (s *State) serves(node *Node, w *Work) bool {
 }
 
 // displaced returns the job of some work, if its task holds an accelerator that other work on the node now has.
-// That happens when one pod of a job ends before the rest. Until then the job keeps its shape, and so its rhythm.
+// That happens when one pod of a job ends before the rest.
 func (s *State) displaced(node *Node, w *Work) *Job {
 	job, held := s.taskOf(node, w.Gang)
 	if !slices.ContainsFunc(node.Work, func(other Work) bool { return other.Gang != w.Gang && other.Slots&held != 0 }) {
+		return nil
+	}
+	return job
+}
+
+// shrunk returns the job of some work, if its task holds an accelerator that the work has stopped using. The job is billed for that
+// until the node says that it is overdue. It keeps its shape meanwhile, and so its rhythm, in case another pod takes the place.
+func (s *State) shrunk(node *Node, w *Work) *Job {
+	job, held := s.taskOf(node, w.Gang)
+	if s.Version() < V6 || held&^w.Slots == 0 {
 		return nil
 	}
 	return job
@@ -154,7 +165,11 @@ func (s *State) adopt(at site.Time, c *Adopt) Result {
 		s.putNode(node, &next)
 	}
 	for i := range c.Work {
-		if job := s.displaced(s.Node(c.Node), &c.Work[i]); job != nil && s.Version() >= V2 {
+		job := s.displaced(s.Node(c.Node), &c.Work[i])
+		if job == nil && c.Overdue {
+			job = s.shrunk(s.Node(c.Node), &c.Work[i])
+		}
+		if job != nil && s.Version() >= V2 {
 			s.gather(at, &c.Work[i], true, job)
 		}
 	}
@@ -240,6 +255,23 @@ func (s *State) vacate(job *Job) {
 				s.release(node, i)
 			}
 		}
+	}
+}
+
+// endWorkOfOff ends the adopted tasks of a node that has been declared off, and forgets its work. Nobody else could tell of their end,
+// and they would be billed for as long as it stayed off. If the node is heard after all, what still runs is adopted again.
+func (s *State) endWorkOfOff(at site.Time, id site.NodeID) {
+	node := s.Node(id)
+	if s.Version() < V6 || node == nil || node.Mode == site.Schedule || !node.Off && !node.LockedOut {
+		return
+	}
+	if len(node.Work) > 0 {
+		next := *node
+		next.Work, next.Unadopted = nil, nil
+		s.putNode(node, &next)
+	}
+	for _, task := range node.Assignment.Tasks {
+		s.end(at, End{Node: id, Status: wire.TaskStatus{Job: task.Job, Attempt: task.Attempt, State: wire.TaskLost}})
 	}
 }
 

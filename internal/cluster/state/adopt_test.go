@@ -263,3 +263,27 @@ func TestALowerFloorWaitsForNoRecount(t *testing.T) {
 		t.Errorf("the node has ticket %d of %d covered, and its feeder's page is %+v", r.Node(1).Ticket, r.Book().Covered, page)
 	}
 }
+
+func TestOnlyAnOverdueDeclarationOfAShrunkJobIsUnsettled(t *testing.T) {
+	r := newAdoptingRig(t, 1)
+	r.declare(1, false, found("a", 0xff, 1))
+	smaller := []Work{found("a", 0x0f, 1)}
+	r.declare(1, false, smaller...)
+	if !r.Settled(&Adopt{Node: 1, Work: smaller}) || r.Settled(&Adopt{Node: 1, Work: smaller, Overdue: true}) {
+		t.Error("the job would be made smaller too soon, or never")
+	}
+}
+
+func TestANodeThatIsDeclaredOffEndsItsAdoptedTasks(t *testing.T) {
+	for _, lockedOut := range []bool{false, true} {
+		r := newAdoptingRig(t, 3)
+		r.declare(1, false, found("alone", 0xf0, 1), found("gang", 0x0f, 2))
+		r.declare(2, false, found("gang", 0x0f, 2))
+		r.ok(Command{Down: &Down{Node: 1, LockedOut: lockedOut}})
+		r.want(1, Done, "")
+		r.declare(3, false, found("gang", 0x0f, 2)) // a pod replaces the one that was lost
+		if job := r.Job(2); job.Accelerators != 8 || r.User("ada").Accelerators != 8 || len(r.Node(1).Assignment.Tasks) > 0 {
+			t.Errorf("%+v", job)
+		}
+	}
+}

@@ -17,6 +17,18 @@ type Down struct {
 	LockedOut bool `cbor:"210,keyasint,omitempty" since:"3"`
 }
 
+func (s *State) down(at site.Time, c *Down) Result {
+	declare := s.declareOff
+	if c.LockedOut {
+		declare = s.lockOut
+	}
+	result := declare(c.Node)
+	if result.Refusal == nil {
+		s.endWorkOfOff(at, c.Node)
+	}
+	return result
+}
+
 // Weight returns what the node's allocation is a part of, and what it counts at while it is silent:
 // the watts that it can draw above what is reserved for it. A node that is off draws none.
 func (n *Node) Weight() site.Watts {

@@ -133,10 +133,8 @@ func (s *State) dispatch(c *Command) Result {
 		return s.setOutageCap(c.SetOutageCap)
 	case c.Unlock != nil:
 		return s.unlock(c.Unlock.Node)
-	case c.Down != nil && c.Down.LockedOut:
-		return s.lockOut(c.Down.Node)
 	case c.Down != nil:
-		return s.declareOff(c.Down.Node)
+		return s.down(c.At, c.Down)
 	}
 	return s.dispatchSetting(c)
 }

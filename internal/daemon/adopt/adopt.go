@@ -26,6 +26,9 @@ const (
 	// gatherFor is how long work waits at its floor for the rest of its gang. A node that
 	// comes later still joins, at the price of the gang's rhythm being learnt again.
 	gatherFor = 2 * time.Second
+	// shrinksAfter is how long a task keeps, and is billed for, accelerators that its gang has stopped using. A pod that replaces
+	// another is usually there by then. Controllers that cannot shrink it yet are asked again every shrinkEvery.
+	shrinksAfter, shrinkEvery = 5 * time.Second, time.Minute
 	// freshFor is how long a call that brings new work is retried. It is then made anew, since it gives the work's age.
 	freshFor = 3 * time.Second
 )
@@ -81,6 +84,7 @@ type Adopter struct {
 	asked   time.Time
 	offerAt time.Time            // before which missed work is no reason to call
 	waiting map[string]time.Time // since when each gang has lacked a task here
+	shrinks map[string]time.Time // when each gang is to give up what it has stopped using here
 }
 
 type task struct {
@@ -253,7 +257,9 @@ func (a *Adopter) request(now time.Time, hangUp func()) ([]Work, *pb.AdoptReques
 	unexplained := slices.ContainsFunc(a.tasks, func(t task) bool { _, known := a.gangs[t.Job]; return !known })
 	again := (len(waiting) > 0 || unexplained) && (a.fresh || now.Sub(a.asked) >= askEvery)
 	owed := len(request.GetMissed()) > 0 && !now.Before(a.offerAt)
-	if !a.seen || a.heard() && !again && !owed {
+	shrinks := a.shrinksNow(now)
+	request.Overdue = request.GetOverdue() || shrinks
+	if !a.seen || a.heard() && !again && !owed && !shrinks {
 		return nil, nil
 	}
 	a.asked, a.fresh, a.told = now, false, false
@@ -264,6 +270,27 @@ func (a *Adopter) request(now time.Time, hangUp func()) ([]Work, *pb.AdoptReques
 		}
 	}
 	return listed, request
+}
+
+// shrinksNow reports whether it is time to ask for some task to be made as small as its work. The caller holds the lock.
+func (a *Adopter) shrinksNow(now time.Time) (due bool) {
+	shrinks := map[string]time.Time{}
+	for _, t := range a.tasks {
+		gang := a.gangs[t.Job]
+		if used := slotsOf(a.work, gang); t.ended || used == 0 || t.Slots&^used == 0 {
+			continue
+		}
+		at, known := a.shrinks[gang]
+		switch {
+		case !known:
+			at = now.Add(shrinksAfter)
+		case !now.Before(at):
+			at, due = now.Add(shrinkEvery), true
+		}
+		shrinks[gang] = at
+	}
+	a.shrinks = shrinks
+	return due
 }
 
 func hasGang(work []Work, gang string) bool {

@@ -185,3 +185,37 @@ func TestAcceleratorsChangeHandsUnderControllersThatCannotShrinkAJob(t *testing.
 	r.want(2, state.Running, 4)
 	r.want(3, state.Running, 4)
 }
+
+func TestAJobGivesUpTheAcceleratorsOfAPodThatIsNotReplaced(t *testing.T) {
+	r := newRig(t, 2)
+	r.nodes[0].found([]Work{part("a", 0xff, 2)})
+	r.nodes[1].found([]Work{part("a", 0xff, 2)})
+	r.pass(time.Second)
+	r.nodes[0].found([]Work{part("a", 0xf0, 2)})
+	r.pass(shrinksAfter - time.Second)
+	r.nodes[0].found([]Work{part("a", 0xff, 2)})
+	r.pass(time.Minute)
+	r.want(1, state.Running, 16)
+
+	r.nodes[0].found([]Work{part("a", 0xf0, 2)})
+	r.nodes[1].found([]Work{part("a", 0x03, 2)})
+	r.pass(shrinksAfter + time.Second)
+	job := r.state.Job(1)
+	if job.State != state.Running || job.Accelerators != 6 || job.AttemptNumber != 2 || r.state.User("ada").Accelerators != 6 {
+		t.Errorf("%+v", job)
+	}
+}
+
+func TestControllersThatCannotShrinkAJobYetAreSeldomAsked(t *testing.T) {
+	r := newRig(t, 1)
+	r.state.SetVersion(state.V5)
+	r.nodes[0].found([]Work{part("a", 0xff, 1)})
+	r.pass(time.Second)
+	r.nodes[0].found([]Work{part("a", 0xf0, 1)})
+	r.calls = 0
+	r.pass(10 * shrinkEvery)
+	r.want(1, state.Running, 8)
+	if r.calls > 12 {
+		t.Errorf("%d calls in ten minutes", r.calls)
+	}
+}
