@@ -130,7 +130,7 @@ func (s *kubeSite) startKueue() {
 	s.write("kueue.yaml", `---
 {apiVersion: config.kueue.x-k8s.io/v1beta2, kind: Configuration, namespace: kueue-system, webhook: {certDir: certs},
 internalCertManagement: {enable: false}, leaderElection: {leaderElect: false}, metrics: {bindAddress: "0"}, integrations: {frameworks: [batch/job, pod]}}`)
-	s.server("kueue --config kueue.yaml --zap-log-level error --feature-gates VisibilityOnDemand=false")
+	s.server("kueue --config kueue.yaml --zap-log-level error --feature-gates VisibilityOnDemand=false,ElasticJobsViaWorkloadSlices=true")
 	s.eventually("Kueue is ready", func() bool {
 		return s.program(s.Context(), "kubectl get --raw /readyz --server http://127.0.0.1:8081 --kubeconfig /dev/null").Run() == nil
 	})

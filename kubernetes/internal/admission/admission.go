@@ -64,9 +64,6 @@ type Controller struct {
 	pools    pools
 	// passed holds the version that each workload had before it was passed, for as long as the cache shows that version.
 	passed map[types.UID]string
-	// had holds each workload as it was when it last had quota. Kueue may have
-	// admitted it in part, and forgets that on eviction. It would admit as much again.
-	had map[types.UID]*workload
 	// anywhere counts the accelerators of each gang's first pods that have yet to come, if it has watts wherever they land in its pool.
 	anywhere map[string]int
 	// sent holds the [sentAnnotation] of each pod that has been let through, for as long as the cache shows it at the gate.
@@ -88,11 +85,6 @@ type entry struct {
 }
 
 func (w entry) state() checkState { return w.Status.Checks[w.check] }
-
-// isAside reports whether this check has taken the workload's quota, and keeps it out of the queue.
-func (w entry) isAside() bool {
-	return w.state().RetryAfter > 0 && !w.is("QuotaReserved") && !w.Status.Requeue.At.IsZero()
-}
 
 // verdict is what a check should say.
 type verdict struct {
@@ -185,7 +177,7 @@ func (v verdict) urgency() int {
 
 func (c *Controller) sort(now time.Time, workloads []*workload, pods []*corev1.Pod, checks []string) sorted {
 	all := sorted{smallest: math.MaxInt, kept: map[string]bool{}, checked: map[string]bool{}, growing: map[string]bool{}}
-	passed, had := map[types.UID]string{}, map[types.UID]*workload{}
+	passed := map[types.UID]string{}
 	growths := findGrowths(workloads, c.hasPassed)
 	for _, workload := range workloads {
 		w := entry{workload: workload, check: workload.check(checks)}
@@ -207,13 +199,8 @@ func (c *Controller) sort(now time.Time, workloads []*workload, pods []*corev1.P
 		for _, name := range w.gangs(c.Resource) {
 			all.checked[name] = all.checked[name] || !unasked && !w.hasTopology()
 		}
-		if last := c.had[w.UID]; w.is("QuotaReserved") {
-			had[w.UID] = workload
-		} else if last != nil && last.Generation == w.Generation { // or else its owner has changed it
-			had[w.UID] = last
-		}
 		if w.isAside() {
-			w.workload = w.withQuota(had[w.UID])
+			w.workload = w.withQuota()
 		}
 		w.parts, w.gpus, w.pods = w.split(c.Resource)
 		if old, grows := growths.from[w.UID]; grows {
@@ -244,7 +231,7 @@ func (c *Controller) sort(now time.Time, workloads []*workload, pods []*corev1.P
 			all.kept[p.gang] = all.kept[p.gang] || !w.sheddable()
 		}
 	}
-	c.passed, c.had = passed, had
+	c.passed = passed
 	slices.SortFunc(all.admitted, ahead)
 	slices.SortFunc(all.waiting, ahead)
 	return all
@@ -330,6 +317,7 @@ func (c *Controller) write(ctx context.Context, now time.Time, v verdict) error 
 		// Given the state Retry and a delay, Kueue 0.17 leaves the quota taken until the delay is over.
 		// So this writes what Kueue would on that eviction, and the delay with it.
 		state.State, state.RetryAfter = pending, int32(asideFor/time.Second)
+		state.Updates = v.remembered()
 		condition := metav1.Condition{Type: "Evicted", Status: metav1.ConditionTrue, Reason: "AdmissionCheck", Message: v.why}
 		if v.adds && v.holdsQuota() { // An eviction would stop its whole Job. This is what Kueue writes when the queue is stopped.
 			condition = metav1.Condition{Type: "QuotaReserved", Status: metav1.ConditionFalse, Reason: "Pending", Message: v.why}

@@ -377,7 +377,7 @@ func TestAWorkloadThatWasAdmittedInPartReturnsWhenThatPartFits(t *testing.T) {
 	r.wantPatch("big", why)
 
 	requeue := fmt.Sprintf(`"requeueState": {"requeueAt": %q}, "admission"`, time.Now().Add(asideFor).Format(time.RFC3339))
-	r.workload("big", 0, 0, pending, "", append(noQuota, `"priority"`, partial, `"admission"`, requeue, `"splay",`, `"splay", "requeueAfterSeconds": 600, "message": "`+why+`",`)...)
+	r.workload("big", 0, 0, pending, "", append(noQuota, `"priority"`, partial, `"admission"`, requeue, `"splay",`, `"splay", `+r.written()+`, "message": "`+why+`",`)...)
 	if r.wantPassed(15); strings.Contains(strings.Join(r.patches, ""), "remove") {
 		t.Error("it returned to take the same quota again")
 	}

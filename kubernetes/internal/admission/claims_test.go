@@ -119,7 +119,7 @@ func TestAWorkloadThatWaitsForACurtailmentGivesUpItsQuota(t *testing.T) {
 	r.wantPatch("long", "curtailment")
 	r.wantPatch("long", "Evicted")
 
-	queued := append([]string{`"splay", "state"`, `"splay", "requeueAfterSeconds": 600, "state"`, `"conditions"`, `"requeueState": {"requeueAt": "2999-01-01T00:00:00Z"}, "conditions"`}, unreserved...)
+	queued := append([]string{`"splay", "state"`, `"splay", ` + r.written() + `, "state"`, `"conditions"`, `"requeueState": {"requeueAt": "2999-01-01T00:00:00Z"}, "conditions"`}, unreserved...)
 	r.workload("long", 0, 8, pending, "", queued...)
 	r.splay.curtailed = gang.Scheduler + "long.0"
 	r.wantPassed(8)

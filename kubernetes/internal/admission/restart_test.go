@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -15,6 +16,16 @@ import (
 var setAside = append([]string{
 	`"splay", "state"`, `"splay", "requeueAfterSeconds": 600, "state"`, `"admission"`, `"requeueState": {"requeueAt": "2999-01-01T00:00:00Z"}, "admission"`,
 }, unreserved...)
+
+// written returns what a workload's check has beside its state, once the last patch that set it aside has been applied.
+func (r *rig) written() string {
+	r.Helper()
+	updates := regexp.MustCompile(`"podSetUpdates":.*?,"requeueAfterSeconds":600`).FindString(strings.Join(r.patches, "\n"))
+	if updates == "" {
+		r.Fatalf("no workload was set aside: %v", r.patches)
+	}
+	return updates
+}
 
 // wantReturn checks whether a workload that is aside goes back into the queue.
 func (r *rig) wantReturn(powerable uint32, want bool) {
@@ -61,9 +72,29 @@ func TestAWorkloadStaysAsideForACurtailmentThoughTheCheckRestarts(t *testing.T) 
 func TestAWorkloadThatIsAsideReturnsOnceItIsMadeSmaller(t *testing.T) {
 	r := newRig(t)
 	r.workload("large", 0, 20, pending, "", `"priority"`, asks(10), `"count": 1`, `"count": 2`)
+	r.workload("small", 0, 0, pending, "", append([]string{`"priority"`, asks(1)}, unreserved...)...)
 	r.wantPassed(17)
-	r.workload("large", 0, 0, pending, "", append([]string{`"priority"`, asks(10)}, setAside...)...)
+	aside := append([]string{`"splay",`, `"splay", ` + r.written() + ","}, setAside...)
+	r.workload("large", 0, 0, pending, "", append([]string{`"priority"`, asks(10)}, aside...)...)
 	r.wantReturn(17, false)
-	r.workload("large", 0, 0, pending, "", append([]string{`"priority"`, asks(4), `"uid"`, `"generation": 2, "uid"`}, setAside...)...)
+	r.workload("large", 0, 0, pending, "", append([]string{`"priority"`, asks(4), `"uid"`, `"generation": 2, "uid"`}, aside...)...)
 	r.wantReturn(17, true)
+}
+
+func TestAWorkloadThatIsAsideIsAskedAboutOnItsFlavorsNodes(t *testing.T) {
+	r := newRig(t)
+	r.racks()
+	r.add(r.flavors, `{"kind": "ResourceFlavor", "metadata": {"name": "f"}, "spec": {"nodeLabels": {"splay/rack": "r3"}}}`)
+	r.workload("large", 0, 8, pending, "", `"priority"`, asks(4), `"count": 1`, `"count": 2, "flavors": {"nvidia.com/gpu": "f"}`)
+	r.workload("small", 0, 0, pending, "", append([]string{`"priority"`, asks(1)}, unreserved...)...)
+	r.wantPassed(7)
+	aside := append([]string{`"priority"`, asks(4), `"splay",`, `"splay", ` + r.written() + ","}, setAside...)
+
+	restarted := newRig(t)
+	restarted.Nodes, restarted.Flavors, restarted.splay.nodes = r.Nodes, r.Flavors, r.splay.nodes
+	restarted.workload("large", 0, 0, pending, "", aside...)
+	restarted.wantReturn(7, false)
+	if claim := restarted.splay.asked.GetClaims()[0]; reserve.NodeSet(claim.GetAllowedNodes()) != reserve.NewNodeSet(3) {
+		t.Errorf("the probe is %v", claim)
+	}
 }

@@ -228,21 +228,6 @@ func (w *workload) gangID() string {
 	return string(w.UID)
 }
 
-// withQuota returns a workload that is aside as it would be with quota: as it was the last time, unless that is nil.
-// Otherwise it has the fewest pods that Kueue may admit, and no flavor.
-func (w *workload) withQuota(last *workload) *workload {
-	next := *w
-	if last != nil {
-		next.Status.Admission = last.Status.Admission
-		return &next
-	}
-	next.Status.Admission.PodSets = nil
-	for _, set := range w.Spec.PodSets {
-		next.Status.Admission.PodSets = append(next.Status.Admission.PodSets, podSet{Name: set.Name, Count: cmp.Or(set.MinCount, set.Count)})
-	}
-	return &next
-}
-
 // gangs names the gang of each of its sets of pods that has accelerators.
 func (w *workload) gangs(resource corev1.ResourceName) (names []string) {
 	for i := range w.Spec.PodSets {

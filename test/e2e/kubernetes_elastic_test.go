@@ -1,0 +1,46 @@
+//go:build nvml && kubernetes
+
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"splay/internal/daemon/nvml/nvmltest"
+)
+
+// The Job begins before its queue has the check, so its template has neither splay's label nor its annotations.
+func TestKubernetesGrowthWaitsForItsWattsAndLeavesItsQuotaToOthers(t *testing.T) {
+	nvmltest.Install(t)
+	s := newKubeSite(t, 3, capFor(3, 17))
+	checks := func(list string) {
+		s.tool("kubectl patch clusterqueue site --type merge --patch", `{"spec": {"admissionChecksStrategy": {"admissionChecks": [`+list+`]}}}`)
+	}
+	resize := func(pods int) {
+		s.tool("kubectl patch job grow --type merge --patch", fmt.Sprintf(`{"spec": {"parallelism": %d}}`, pods))
+	}
+	running := func() int {
+		return strings.Count(s.tool("kubectl get pods --selector job-name=grow --field-selector status.phase=Running --output name"), "pod/")
+	}
+	s.apply(strings.Replace(queues, "nominalQuota: 1000", "nominalQuota: 24", 1))
+	checks("")
+	s.apply(`{apiVersion: batch/v1, kind: Job, metadata: {name: grow, annotations: {kueue.x-k8s.io/elastic-job: "true"}, labels: {kueue.x-k8s.io/queue-name: main}},
+spec: {parallelism: 2, completions: 100, template: {spec: {restartPolicy: Never,
+containers: [{name: sleep, image: none, command: [sleep, "3600"], resources: {limits: {nvidia.com/gpu: 4}}}]}}}}`)
+	s.eventually("two pods run", func() bool { return running() == 2 })
+	checks(`{"name": "splay"}`)
+	s.sees("kubectl get workloads --output jsonpath={.items[*].status.admissionChecks[0].message}", "it was running before its queue had this check")
+
+	resize(6)
+	s.eventually("the growth has all the quota", func() bool { return strings.Contains(s.tool("kubectl get workloads --output json"), "a higher cap") })
+	s.train("small", shape{1, 1, 2}, "main", "")
+	s.pods("small", "1//")
+	if count := running(); count != 2 {
+		t.Errorf("%d pods of 4 run, with power for 17 and a growth that waits", count)
+	}
+	resize(4)
+	s.eventually("four pods run", func() bool { return running() == 4 })
+	s.pods("grow", "4//")
+	s.write("end-small", "")
+}
