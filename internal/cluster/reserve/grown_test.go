@@ -1,6 +1,11 @@
 package reserve
 
-import "testing"
+import (
+	"testing"
+
+	"splay/internal/cluster/state"
+	"splay/test/openbug"
+)
 
 // A workload of two pods is passed with a default of one accelerator, which rises to four before either is made.
 func TestPodsThatAreMadeAfterADefaultHasRisenTakeNoOthersWatts(t *testing.T) {
@@ -46,4 +51,18 @@ func TestAfterACutOnlyAMemberThatReplacesAnotherIsAdmitted(t *testing.T) {
 		r.run("b", 3, 0xff)
 		r.wantCeiling("b", 3, hardware.Floor)
 	}
+}
+
+func TestAGangThatWasLetStartKeepsItsWattsFromSplaysOwnQueueThroughALongSilence(t *testing.T) {
+	r := newRig(t, first)
+	start := r.own()
+	r.powers(whole, 8)
+	r.claim(sized("pending", 8))
+	r.want(Held)
+	if plan := r.Plan(r.now.Add(2*ReservationsLast), r.State, r.World); plan != nil {
+		r.apply(state.Command{Admission: plan})
+	}
+	r.apply(state.Command{Starts: []state.Start{start}})
+	own := r.Job(start.Job).State
+	openbug.Expect(t, "a silent connector's watts are given away", own != state.Queued, "splay's own job is %v", own)
 }

@@ -211,6 +211,38 @@ func TestGangsThatFillTheirFeedersExactlyFindTheirPacking(t *testing.T) {
 	}
 }
 
+// The same with four nodes on each feeder, and no member of under three accelerators to fill a gap with.
+func TestGangsOfLargeMembersThatFillTheirFeedersFindTheirPacking(t *testing.T) {
+	missed := 0
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		feeders := 4 + random.IntN(20)
+		var pools []Pool
+		for i := range 4 * feeders {
+			pools = append(pools, Pool{Feeder: site.FeederID(i / 4)})
+		}
+		r := newRig(t, pools...)
+		r.divisible = true
+		members := Members{}
+		for i := range feeders {
+			room := 0
+			for range 2 + random.IntN(3) {
+				size := 3 + random.IntN(6)
+				members[size]++
+				room += size
+			}
+			r.powers(state.Cap(i), site.Watts(room))
+		}
+		mixed := sized("mixed", members.Total())
+		mixed.PerNode, mixed.Members = members.falling()[0], members
+		r.claim(mixed)
+		if r.Reservation(mixed.Gang) == nil {
+			missed++
+		}
+	}
+	openbug.Expect(t, "a tight packing is missed", missed > 0, "%d of 300 gangs that fit are called too large", missed)
+}
+
 func TestAPodIsReplacedInThePoolThatHasItsWatts(t *testing.T) {
 	r := newRig(t, first, second)
 	r.powers(0, 8)

@@ -1,14 +1,18 @@
 package adopt
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"splay/internal/base/site"
 	"splay/internal/power/wire"
+	"splay/test/openbug"
 )
 
 func TestTheNotesSayWhatRanWhileTheAgentWasFrozen(t *testing.T) {
@@ -33,6 +37,23 @@ func TestTheNotesSayWhatRanWhileTheAgentWasFrozen(t *testing.T) {
 			t.Errorf("a note that could not be removed is missed again: %v", all)
 		}
 	})
+}
+
+func TestAJobWhoseNoteWasRemovedWhileNoAgentRanLeavesATrace(t *testing.T) {
+	dir := t.TempDir()
+	path := filepath.Join(dir, "train.job")
+	if err := errors.Join(os.WriteFile(path, []byte("gang=train\ngpus=0\n"), 0o600), os.Remove(path)); err != nil {
+		t.Fatal(err)
+	}
+	a := new(Adopter)
+	k := Keeper{Adopter: a, Notes: Notes{Dir: dir, Cards: make([]string, 8)}, File: filepath.Join(t.TempDir(), "missed")}
+	k.load()
+	a.found(nil)
+	if err := k.keep(); err != nil {
+		t.Fatal(err)
+	}
+	_, request := a.request(time.Now(), func() {})
+	openbug.Expect(t, "a job with no ended note is not billed", proto.Size(request) == 0, "the agent's first call is {%v}", request)
 }
 
 func heldSeconds(all []missed) (held float64) {
