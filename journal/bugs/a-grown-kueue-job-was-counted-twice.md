@@ -12,4 +12,4 @@ Reading Kueue 0.17.8's source showed three more faults of the kind:
 
 An independent tester (a model) found one more by reading. A grown Job that was evicted and got its quota again was taken for a growth once more, since its workload keeps the annotation and the old one still reads as admitted. It held the old size's watts with no pod running, and could not be set aside. A workload that has ever been evicted now asks for its whole size. That was tested against the mock only.
 
-If the site deletes finished workloads at once, the old one cannot be found, and the growth is counted twice as before.
+If the site deletes finished workloads at once, the old one cannot be found. [That was mended later](a-growth-lost-track-of-its-running-pods.md).

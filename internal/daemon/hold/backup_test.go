@@ -15,12 +15,17 @@ import (
 const firstGang = "slurm//1/0"
 
 // The service on another host lets a job start at each moment between two of this one's listings.
+// Another job may wait meanwhile, for which this one asks the controllers more often than it lists.
 func TestABackupReleasesNoReservationOfAJobThatItHasYetToList(t *testing.T) {
-	for idle := time.Second; idle <= listIdle; idle += time.Second {
+	for i := range 2 * listIdle / yieldEvery {
+		idle, waiting := (1+i/2)*yieldEvery, ""
+		if i%2 == 1 {
+			waiting = row("3", "3", configuring, "batch", "None")
+		}
 		testGate(t, func(r *gateRig) {
-			r.lists(idle)
+			r.lists(idle, waiting)
 			r.splay.held = map[string]*pb.Reservation{firstGang: {Gpus: 8, PendingGpus: 8}}
-			r.lists(time.Minute, row("1", "1", running, "batch", "Prolog"))
+			r.lists(time.Minute, waiting, row("1", "1", running, "batch", "Prolog"))
 			if len(r.splay.held) == 0 {
 				r.Errorf("%v after a listing, a job in its prolog lost its watts", idle)
 			}
