@@ -71,3 +71,18 @@ func TestAClaimThatWaitsForAnothersRestartIsNotTooLarge(t *testing.T) {
 	r.claim(on("a", 8, 1))
 	r.want(Watts)
 }
+
+func TestAJobThatHasPreemptedIsAheadOfOlderClaims(t *testing.T) {
+	r := newRig(t, first)
+	start := r.own()
+	r.powers(whole, 8)
+	r.claim(on("running", 4, 1), on("older", 8, 1))
+	front := *r.Job(start.Job)
+	front.Submitted, front.Nominated = r.now, &state.Nomination{}
+	r.Front, r.FrontWatts = &front, 8*each
+	r.request = Request{Scheduler: "s/", Claims: []Claim{on("older", 8, 1)}, Ended: []string{"s/running"}}
+	r.want(Turn)
+	if r.Yields(r.State, &front, state.Load{whole: 8 * each}) {
+		t.Error("it leaves its victims' watts to the claim")
+	}
+}

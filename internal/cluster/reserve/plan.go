@@ -274,7 +274,14 @@ func (r *round) reserve(now site.Time) {
 	}
 }
 
-func placeOf(job *state.Job) place { return place{job.Priority, job.Submitted} }
+// placeOf returns that of one of splay's own jobs. One that has preempted others is ahead of every claim that has
+// yet to start. Otherwise an older claim would take its victims' watts, and it would preempt again.
+func placeOf(job *state.Job) place {
+	if job.Nominated != nil {
+		return place{running.priority, job.Submitted}
+	}
+	return place{job.Priority, job.Submitted}
+}
 
 // try plans a claim's reservation, or says what is in its way.
 func (r *round) try(at place, claim *Claim) Judgement {

@@ -25,7 +25,13 @@ func TestABackupReleasesNoReservationOfAJobThatItHasYetToList(t *testing.T) {
 		testGate(t, func(r *gateRig) {
 			r.lists(idle, waiting)
 			r.splay.held = map[string]*pb.Reservation{firstGang: {Gpus: 8, PendingGpus: 8}}
-			r.lists(time.Minute, waiting, row("1", "1", running, "batch", "Prolog"))
+			r.answers["squeue"] = waiting + row("1", "1", running, "batch", "Prolog")
+			for range 2 * listIdle / gateEvery {
+				time.Sleep(gateEvery)
+				if err := r.gate.round(r.Context(), time.Now()); err != nil {
+					r.Fatal(err)
+				}
+			}
 			if len(r.splay.held) == 0 {
 				r.Errorf("%v after a listing, a job in its prolog lost its watts", idle)
 			}
