@@ -109,11 +109,15 @@ func TestAMountShowsWhatTheNodeDoesAndStaysReadOnly(t *testing.T) {
 	must(t, os.Mkdir(at("later"), 0o755))
 	must(t, os.WriteFile(at("moved/notes"), []byte("covered\n"), 0o644))
 	mountMemory(t, at("moved"), "700")
+	must(t, os.Mkdir(at("unbindable"), 0o755))
+	must(t, os.WriteFile(at("unbindable/notes"), []byte("covered\n"), 0o644))
+	mountMemory(t, at("unbindable"), "700")
+	must(t, unix.Mount("", at("unbindable"), "", unix.MS_UNBINDABLE, ""))
 	mountMemory(t, at("early"), "777")
 	must(t, os.WriteFile(at("early/set"), []byte("samples\n"), 0o644))
 
 	r.start(r.in("base:1", `echo begun; until [ -e /in/go ]; do sleep 0.05; done
-		cat /in/moved/notes /out/moved/notes /in/early/set; echo >/in/early/bad; echo >/in/later/bad; echo >/out/later/good`, r.data+":/in:ro", r.data+":/out"))
+		cat /in/*/notes /out/*/notes /in/early/set; echo >/in/early/bad; echo >/in/later/bad; echo >/out/later/good`, r.data+":/in:ro", r.data+":/out"))
 	r.awaitOutput("begun")
 	mountMemory(t, at("later"), "777")
 	must(t, os.WriteFile(at("go"), nil, 0o644))

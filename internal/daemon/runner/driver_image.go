@@ -51,8 +51,12 @@ func (d imageDriver) enter() error {
 func (d imageDriver) enterContainer() error {
 	agentsUmask := unix.Umask(site.UsualUmask) // neither the agent's nor the job's is for what is made here
 	defer unix.Umask(agentsUmask)
-	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil {
-		return fmt.Errorf("keep the task's mounts to itself: %w", err)
+	// A copy would leave out a mount that is unbindable, and so uncover what it covers. Sharing it clears that, and shares it
+	// with nobody once it has been made a slave of the node's.
+	for _, propagation := range []uintptr{unix.MS_SLAVE, unix.MS_SHARED, unix.MS_SLAVE} {
+		if err := unix.Mount("", "/", "", unix.MS_REC|propagation, ""); err != nil {
+			return fmt.Errorf("keep the task's mounts to itself: %w", err)
+		}
 	}
 	trees, err := d.copyMounts()
 	if err != nil {

@@ -146,7 +146,7 @@ func (l *launch) useMPI(task wire.Task, spec Spec, agent string) error {
 		}
 	}
 	if spec.Idle > 0 {
-		l.Idle = &idleWatch{Span: spec.Idle, Agent: agent, Attempt: task.Attempt, Slots: task.Slots, Ranks: uint32(task.Nodes)}
+		l.Idle = &idleWatch{Span: spec.Idle, Agent: agent, Attempt: task.Attempt, Slots: task.Slots, Ranks: task.Nodes}
 	}
 	if task.Rank == 0 {
 		return nil

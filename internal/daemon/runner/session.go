@@ -55,10 +55,10 @@ type sessions struct {
 	guests   guests
 	launches launches
 	listener *net.UnixListener // nil if the disk has refused it, which must cost the job only its sessions
-	// exited is done once the task's command has exited.
-	exited  context.Context
-	serving sync.WaitGroup
-	count   atomic.Int32
+	// exited is done once the task's command has exited, and shutdown once the supervisor has been told to end.
+	exited, shutdown context.Context
+	serving          sync.WaitGroup
+	count            atomic.Int32
 	// traffic says that some session has had input or output since the last look.
 	traffic atomic.Bool
 	// idle says that the task had been idle for its span at that look.
@@ -69,8 +69,8 @@ type sessions struct {
 }
 
 // newSessions is called before the task starts, so that all its files are there once it runs. A session that comes early waits.
-func newSessions(l *launch, log *tally) *sessions {
-	s := &sessions{launch: l, log: log, finished: make(chan result, 1)}
+func newSessions(shutdown context.Context, l *launch, log *tally) *sessions {
+	s := &sessions{launch: l, shutdown: shutdown, log: log, finished: make(chan result, 1)}
 	s.launches.byName = map[string]*detached{}
 	s.exited, s.guests.stop = context.WithCancel(context.Background())
 	s.guests.exits = map[int]chan<- int32{}

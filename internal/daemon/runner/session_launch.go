@@ -52,7 +52,7 @@ func (s *sessions) detach(conn *session.Conn, request *session.Request) (int, er
 	}
 	// A command that ends with its task was cut, whatever its code. If the launcher had that code, it could succeed or fail
 	// before the controllers knew of the loss. A shutdown signals every process at once, so the task's own end may show a moment later.
-	if !lasts(s.exited) {
+	if !lasts(s.exited) || s.shutdown.Err() != nil {
 		return 0, errors.New("the task has ended")
 	}
 	return command.code, nil

@@ -97,7 +97,7 @@ func supervise(ctx context.Context, l launch, log io.Writer, told orders) (resul
 	if err != nil {
 		return result{}, err
 	}
-	sessions := newSessions(&l, counted)
+	sessions := newSessions(ctx, &l, counted)
 	child, output, err := l.start(told, readyEnd, relay.childEnd)
 	readyEnd.Close()
 	relay.childEnd.Close()
