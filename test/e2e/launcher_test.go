@@ -116,7 +116,7 @@ func TestARunningMPIJobOutlastsTheDeletionOfAProgramOnAnotherFileSystem(t *testi
 	if strings.HasPrefix(s.dir, parent) {
 		parent = "/tmp"
 	}
-	program := filepath.Join(must(os.MkdirTemp(parent, "")), "program")
+	program := filepath.Join(must(os.MkdirTemp(parent, "")), "program") //nolint:usetesting // it must be on another file system
 	defer os.RemoveAll(filepath.Dir(program))
 	s.check(os.Chmod(filepath.Dir(program), 0o755))
 	s.check(exec.Command("cp", must(os.Executable()), program).Run())
