@@ -35,7 +35,7 @@ func (r *round) ending() (jobs []*state.Job) {
 // A silent node cannot say that its task has ended, so that task keeps its watts.
 func (r *round) vacate(sign int, jobs ...*state.Job) {
 	for _, job := range jobs {
-		if job.Spares > 0 {
+		if job.Spares > 0 || job.State == state.Stopping {
 			r.gone[job.ID] += sign
 		}
 		for _, piece := range job.Placement {

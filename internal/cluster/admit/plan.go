@@ -105,7 +105,7 @@ type round struct {
 	teamSpared map[*team]int
 	// loans are as in [round.allLoans], or nil.
 	loans []loan
-	// gone is above 0 for the jobs with spares that [round.vacate] has taken to have ended.
+	// gone is above 0 for the jobs that [round.vacate] has taken to have ended, if they have spares or are stopping.
 	gone map[site.JobID]int
 	// short is [state.State.ShortBaselines], once shortKnown is set.
 	short      []state.Baseline

@@ -38,6 +38,7 @@ func TestAnUrgentJobKeepsItsVictimsWattsBesideASilentNode(t *testing.T) {
 	for i := range 24 {
 		r.addFor("", 1, state.Spec{User: "ada", Accelerators: 1 << (i % 4), Preemptible: true, Grace: time.Duration(1+i*3%7) * time.Second})
 	}
+	r.run(10*time.Second, nil)
 	r.SetAlive(5, false)
 	r.run(10*time.Second, nil)
 	r.await(r.addFor("", 1, state.Spec{User: "oncall", Accelerators: 24, Priority: 5}), 10*time.Second, nil)

@@ -48,12 +48,13 @@ func (r *round) replaceable(w want, limit state.Cap) site.Watts {
 	return min(watts, r.overspent[limit])
 }
 
+// victimsGone reports whether a job has preempted others, and all of those have ended or are taken to have.
 func (r *round) victimsGone(job *state.Job) bool {
 	if !r.hasPreempted(r.entry(job)) {
 		return false
 	}
 	for stopping := range r.state.Jobs(state.Stopping) {
-		if stopping.PreemptedFor() == job.ID && r.heard(stopping) {
+		if stopping.PreemptedFor() == job.ID && r.heard(stopping) && r.gone[stopping.ID] == 0 {
 			return false
 		}
 	}
