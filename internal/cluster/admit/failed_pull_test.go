@@ -68,20 +68,26 @@ func TestMissingImagesSetNoNodeAsideAndCostOthersNone(t *testing.T) {
 }
 
 func TestAJobWhoseNodeCannotReachTheRegistryRunsOnAnother(t *testing.T) {
-	for _, c := range []struct{ nodes, cutOff, tries, failed int }{{4, 1, 1, 0}, {4, 2, 2, 0}, {4, 4, 3, 12}, {1, 1, 1, 12}} {
+	// A job that fails slowly would restart in place, as one that has run for a while does.
+	const slowly = 2 * time.Minute
+	for _, c := range []struct {
+		nodes, cutOff, tries, failed int
+		takes                        time.Duration
+	}{{4, 1, 1, 0, 0}, {4, 2, 2, 0, 0}, {4, 4, 3, 12, 0}, {1, 1, 1, 12, 0}, {4, 1, 1, 0, slowly}, {4, 2, 2, 0, slowly}, {4, 4, 3, 12, slowly}} {
 		r := newRig(t, c.nodes, 8, 1)
 		tries := map[site.JobID]int{}
 		r.fails = func(job *state.Job, node site.NodeID) bool {
-			if int(node) > c.cutOff {
+			if int(node) > c.cutOff || r.now.Sub(job.Started) < c.takes {
 				return false
 			}
 			tries[job.ID] = int(job.AttemptNumber)
 			r.apply(state.Command{Pulled: &state.Pulled{Node: node, Job: job.ID, Attempt: job.AttemptNumber, Fault: "no answer", MayBeLocal: true}})
 			return true
 		}
-		r.addInImage("ada", "torch", 6)
-		r.addInImage("bob", "torch", 6)
-		r.run(30*time.Minute, nil)
+		for _, user := range slices.Repeat([]string{"ada", "bob"}, 6) {
+			r.add(state.Spec{User: user, Accelerators: 8, Image: "r.example/torch", Command: []string{"true"}}, slowly)
+		}
+		r.run(time.Hour, nil)
 		failed, done := r.state.Count(state.Failed), r.state.Count(state.Done)
 		if most := slices.Max(slices.Collect(maps.Values(tries))); failed != c.failed || failed+done != 12 || most > c.tries || r.Aside() > 0 {
 			t.Errorf("%+v: %d jobs have failed, %d are done, one had %d bad tries, and %d nodes are aside", c, failed, done, most, r.Aside())

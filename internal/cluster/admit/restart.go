@@ -283,7 +283,8 @@ func (a *Admitter) accuses(job *state.Job, id site.NodeID) bool {
 	failed := job.ExitCode != 0 || job.Hung != state.Hung{}
 	twice := failed && slices.Equal(failures, []site.NodeID{id, id})
 	run := a.suspects.streaks[id]
-	return twice || run != nil && run.count >= 2
+	cannotPull := job.PullsElsewhere && len(failures) > 0 && failures[len(failures)-1] == id
+	return twice || cannotPull || run != nil && run.count >= 2
 }
 
 // wentBack reports whether a job has failed again on a node that it went back to for want of another. To wait each time would idle its other nodes.
