@@ -27,6 +27,13 @@ func (r *rig) mark(after time.Duration) {
 	r.assign()
 }
 
+// kill ends a task whose long grace period would otherwise hold up the test's end.
+func (r *rig) kill() {
+	r.task.Stop = true
+	r.task.Kill = true
+	r.assign()
+}
+
 func (r *rig) awaitNoticeFile(there bool) {
 	r.t.Helper()
 	r.await("the file of notice", func() bool {
@@ -123,6 +130,7 @@ func TestAStopThatOvertakesAnotherBringsASecondSignal(t *testing.T) {
 	for _, cause := range []wire.StopCause{wire.ForPreemption, wire.ForRequeue, wire.ForCurtailment} {
 		t.Run(cause.String(), func(t *testing.T) {
 			r := noticeRig(t, listening(longNotice, time.Hour, 0))
+			defer r.kill()
 			r.pids(1)
 			r.mark(30 * time.Minute)
 			r.expectHeard("USR1 shed")
@@ -130,8 +138,6 @@ func TestAStopThatOvertakesAnotherBringsASecondSignal(t *testing.T) {
 			r.task.Stop = true
 			r.assign()
 			r.expectHeard("USR1 shed", "USR1 "+cause.String())
-			r.task.Kill = true
-			r.assign()
 		})
 	}
 }
@@ -146,13 +152,12 @@ func TestAScriptWithATrapOnExitIsSignalledOnlyIfItHasATrapForThat(t *testing.T) 
 		t.Run(name, func(t *testing.T) {
 			script := `trap : EXIT; trap 'echo TERM; exit 0' TERM;` + c.trap + `echo $$; sleep 600 & wait`
 			r := noticeRig(t, Spec{Command: []string{"bash", "-c", script}, Grace: time.Hour, Notice: longNotice})
+			defer r.kill()
 			r.pids(1)
 			r.task.Cause = wire.ForPreemption
 			r.task.Stop = true
 			r.assign()
 			r.await("the script's answer", func() bool { return strings.Contains(r.output(), c.log) })
-			r.task.Kill = true
-			r.assign()
 		})
 	}
 }
@@ -162,6 +167,7 @@ func TestASignalByHandReachesATaskThatIsStopping(t *testing.T) {
 	for name, script := range map[string]string{"the command": trainer, "its orphan": `sh -c "$0" & wait`} {
 		t.Run(name, func(t *testing.T) {
 			r := noticeRig(t, Spec{Command: []string{"sh", "-c", script, trainer}, Grace: time.Hour})
+			defer r.kill()
 			r.pids(1)
 			r.task.Stop = true
 			r.assign()
