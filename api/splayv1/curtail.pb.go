@@ -111,7 +111,7 @@ type Curtailment struct {
 	// Nodes beneath it that are not heard. One that has been silent since before the order does not know of it.
 	SilentNodes uint32 `protobuf:"varint,16,opt,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
 	// What accelerators that have not been seen to obey their limits could draw above their floors, if cap_w has no room for that.
-	// Their jobs rest, so they show nothing. met waits for them for five minutes from by, and then takes them to obey.
+	// Their jobs rest, so they show nothing. met waits until those jobs compute or end.
 	UntestedW      float64 `protobuf:"fixed64,21,opt,name=untested_w,json=untestedW,proto3" json:"untested_w,omitempty"`
 	OrderedBy      string  `protobuf:"bytes,17,opt,name=ordered_by,json=orderedBy,proto3" json:"ordered_by,omitempty"`
 	Reason         string  `protobuf:"bytes,18,opt,name=reason,proto3" json:"reason,omitempty"`

@@ -36,8 +36,8 @@ A stall of over 30 s that spans the due time now raises the alert, if the order 
 
 **Wrong guess.** A cut withdraws its note once it has had room for a second, which was thought to be time enough to record a deaf card. The sound cards were seen first, the eight others then fitted, and "met" came 0.1 s before those were recorded. A card is blamed only after a whole second over its limit. A curtailment now waits for 1.5 s.
 
-**Still open.** A named limit's curtailment does not wait. Its trials are begun by the applier, so that needs a new stored field. A trial also has every node of the site probe at once, and holds back new floors, so it would need turns and an end too. `TestANamedLimitsCurtailmentWaitsForStalledJobs` shows it.
+**Left open then, and [mended since](met-was-said-beside-untested-cards.md), with the five minutes.** A named limit's curtailment does not wait. Its trials are begun by the applier, so that needs a new stored field. A trial also has every node of the site probe at once, and holds back new floors, so it would need turns and an end too. `TestANamedLimitsCurtailmentWaitsForStalledJobs` shows it.
 
 The same tester saw the draw pass a curtailment beside cards that had been found already. That was [another bug](a-deaf-cards-watts-were-lent-while-it-rested.md).
 
-**Tests.** `TestACurtailmentIsNotSaidToBeMetBesideDeafCardsThatRest` and `TestACurtailmentWaitsSomeMinutesForStalledJobs`.
+**Tests.** `TestACurtailmentIsNotSaidToBeMetBesideDeafCardsThatRest` and `TestACurtailmentWaitsForStalledJobs`.

@@ -25,6 +25,6 @@ So it costs about 7% of goodput where a quarter of the cards are deaf, and nothi
 
 **Not chosen.** To count the card at its peak, or for the whole hour, would slow jobs beside a card that has been mended or that passes its limit only a little.
 
-**Not covered.** A new agent has to find the card again, and so does one whose job has rested for over ten minutes. The draw can pass the bound until then, as when a card first fails.
+**Not covered.** A new agent had to find the card again, and so did one whose job had rested for over ten minutes. [That was mended later](a-new-agent-lent-deaf-cards-watts.md).
 
 **Tests.** `TestTheDrawStaysUnderABoundBesideDeafCardsThatHaveBeenFound` and `TestADeafCardCountsAtItsHighestDrawUntilALimitHoldsIt`.

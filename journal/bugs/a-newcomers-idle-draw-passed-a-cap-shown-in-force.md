@@ -19,6 +19,6 @@
 
 So it works for one machine on a settled site, and it was still not kept. A cut goes around the corridor's ledger, so a sealed site's limit would rest on the ledger happening to have room, and a cut takes the idle draw of every machine that enrols while it waits, as a whole rack's would. The gain is also small: the machine has drawn that much ever since it was switched on, through all of its boot, and splay can shorten only the last 4 to 28 s of that.
 
-**What is left.** The draw can be over the cap during those steps. The machine draws before splay knows of it, and the others can give that up no faster than the grid's limit allows. So if its idle draw is over that limit, one of the two must be passed. Only room that is kept free beforehand avoids both, and a wiring that lists the machine does that for the named limits. `TestAStandingCapMakesRoomForANewcomersIdleDrawAtOnce` still shows it.
+**What is left.** The draw can be over the cap during those steps. The machine draws before splay knows of it, and the others can give that up no faster than the grid's limit allows. So if its idle draw is over that limit, one of the two must be passed. Only room that is kept free beforehand avoids both, and a wiring that lists the machine does that for the named limits. [A third attempt](a-newcomers-idle-draw-waited-for-the-corridor.md) mended it where the budget has room.
 
 **Test.** `TestACapIsNotShownInForceUntilItHasRoomForANewcomersIdleDraw`, seen to fail without the fix.

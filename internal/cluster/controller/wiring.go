@@ -40,6 +40,7 @@ func (l *leader) takeFit(found *allocator.Fit) {
 		return
 	}
 	fit := &state.Fit{Changed: found.Changed, Missing: found.Missing, OnTrial: l.state.StillOnTrial(found.Unseen), Trial: found.Trial}
+	fit.Untested = l.state.StillUntested(found.Unseen)
 	if l.state.Fits(fit) {
 		l.post(&state.Command{Fit: fit})
 	}

@@ -2,7 +2,6 @@ package shed
 
 import (
 	"slices"
-	"time"
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
@@ -13,20 +12,13 @@ import (
 // Row returns the curtailment's in the table of bounds.
 func (o *Outlook) Row() bounds.Row { return o.Bound(&o.Beneath) }
 
-// testedWithin is the longest that a curtailment waits for resting accelerators to show that they obey. A job may rest for
-// hours, and nothing can test its cards meanwhile. After this they are taken to obey, as those with no job are.
-const testedWithin = 5 * time.Minute
-
-// Untested returns [state.Beneath.Unseen] if the curtailment has no room for that, and otherwise 0.
+// Untested returns [state.Beneath.Unseen] if the curtailment has no room for that, and otherwise 0. The curtailment is not met meanwhile,
+// however long that is: a sound accelerator and one that ignores its limit read alike for as long as their job rests.
 func (o *Outlook) Untested() site.Watts {
 	if o.ID == 0 || o.Row().Fits(bounds.DrawnBesideFaults) {
 		return 0
 	}
 	return o.Unseen
-}
-
-func (o *Outlook) awaitsTests(now site.Time) bool {
-	return o.Untested() > 0 && now.Sub(max(o.Course.By, o.Ordered)) < testedWithin
 }
 
 // Followed reports whether the nodes have been given a curtailment that holds, the grants are as low as it is going to bring them,
@@ -38,7 +30,7 @@ func Followed(now site.Time, s *state.State, c *state.Curtailment) bool {
 	}
 	o := Outlook{Curtailment: *c, Beneath: s.Beneath(c.Scope)}
 	storeFollows := c.Scope != curtail.Scope{} || s.Book().BesideStore <= c.Course.Watts // It is ordered under the floors too.
-	return o.followed() && storeFollows && !o.awaitsTests(now)
+	return o.followed() && storeFollows && o.Untested() == 0
 }
 
 func (o *Outlook) followed() bool {
@@ -47,7 +39,7 @@ func (o *Outlook) followed() bool {
 
 // Proved reports whether the cap in force meets a curtailment.
 func (p *Plan) Proved(o *Outlook) bool {
-	return o.Course.Holds(max(p.now, o.Ordered)) && o.Row().InForce() && !o.awaitsTests(p.now)
+	return o.Course.Holds(max(p.now, o.Ordered)) && o.Row().InForce() && o.Untested() == 0
 }
 
 // Reckoned reports whether a curtailment is met as long as the accelerators with no job draw what is stated of them.

@@ -32,6 +32,8 @@ type Division struct {
 	Kept bool `cbor:"540,keyasint,omitempty" since:"4"`
 	// Trials are in the order of their names: see trials.go.
 	Trials []Trial `cbor:"870,keyasint,omitempty" since:"4"`
+	// Untested are in the order of their names too.
+	Untested []Untested `cbor:"3870,keyasint,omitempty" since:"6"`
 }
 
 // Holdout is a node that has missed a lower ceiling, and may still draw so much with no lease.
@@ -63,6 +65,8 @@ type Fit struct {
 	// OnTrial names the limits whose [Trial] goes on, in order, as of that [lease.Book.Trial].
 	OnTrial []string `cbor:"870,keyasint,omitempty" since:"4"`
 	Trial   uint64   `cbor:"871,keyasint,omitempty" since:"4"`
+	// Untested are the curtailed limits' waits that go on, as of the same.
+	Untested []Untested `cbor:"3870,keyasint,omitempty" since:"6"`
 }
 
 // Sources is the building's word that some limits carry nothing, and that others are sound.
@@ -269,6 +273,7 @@ func (s *State) rewire(next *wired, had []Raise) {
 	d.InForce, d.Highest, d.Holdouts = make([]site.Watts, len(next.Elements)), make([]site.Watts, len(next.Elements)), was.Holdouts
 	d.Down = slices.Sorted(slices.Values(next.Names(next.Down)))
 	d.Metered = s.carryMetered(was.Metered, next)
+	d.Untested = keepUntested(was.Untested, func(name string) bool { return next.hard(name) != 0 })
 	s.setTrials(keepTrials(was.Trials, func(name string) bool { return next.hard(name) != 0 }))
 	d.Lowered = slices.DeleteFunc(slices.Clone(was.Lowered), func(order LimitCap) bool { return next.hard(order.Name) == 0 })
 	for node := range s.Nodes(0) {
@@ -364,7 +369,8 @@ func (s *State) highestCeiling(node *Node) site.Watts {
 // Fits reports whether a Fit would change anything.
 func (s *State) Fits(c *Fit) bool {
 	book, d := &s.head.Book.Wiring, &s.head.Division
-	return s.wired.limited && c.Changed == book.Changed && (book.Fitting() || len(s.trialsAfter(c)) < len(d.Trials) || !slices.Equal(s.holdouts(c.Missing), d.Holdouts))
+	seen := len(s.trialsAfter(c)) < len(d.Trials) || !slices.Equal(s.untestedAfter(c), d.Untested)
+	return s.wired.limited && c.Changed == book.Changed && (book.Fitting() || seen || !slices.Equal(s.holdouts(c.Missing), d.Holdouts))
 }
 
 // fit puts the limits in force. One whose slices have to shrink for a holdout waits until those are confirmed in turn.
@@ -376,6 +382,7 @@ func (s *State) fit(c *Fit) {
 	confirmed := slices.Clone(d.Shares)
 	d.Holdouts = s.holdouts(c.Missing)
 	s.setTrials(s.trialsAfter(c))
+	s.setUntested(s.untestedAfter(c))
 	d.Highest = make([]site.Watts, len(confirmed))
 	for i := range d.Highest {
 		d.Highest[i], _ = s.wired.Ceiling(i, confirmed)

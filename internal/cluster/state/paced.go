@@ -23,9 +23,21 @@ func idleDraw(node *NodeSpec) site.Watts {
 // deferFloor has cuts count a machine at its idle draw, and not at the floor that it has just been promised and may not use yet.
 func (s *State) deferFloor(node *Node) {
 	if s.paces() {
-		s.head.Book.Defer(node.Feeder, node.Reserved(), idleDraw(&node.NodeSpec))
+		idle := idleDraw(&node.NodeSpec)
+		s.head.Book.Defer(node.Feeder, node.Reserved(), idle, s.cutsFor(idle))
 		s.shareRamps(s.changes.At)
 	}
+}
+
+// cutsFor reports whether the standing caps are to make room for a newcomer's idle draw at once, as a cut. The machine is on already, so
+// the draw is over a cap that binds until they have. But a cut goes around the corridor's ledger. So it is made only while all that
+// the waiting machines draw is within half of the budget, and never against a grid's limit, a ramp, or least draws that rest on the shares.
+func (s *State) cutsFor(idle site.Watts) bool {
+	book := &s.head.Book
+	if s.version < V6 || len(s.head.Contract.Limits) > 0 || len(book.Cuts) > 0 || book.OutageCap > 0 {
+		return false
+	}
+	return book.Ramped(curtail.Scope{})+idle <= s.head.Swing.Budget/2
 }
 
 // Undrawable returns the parts of a cap's [Beneath.Floors] and Span that machines cannot draw while they wait so.

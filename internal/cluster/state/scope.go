@@ -141,6 +141,7 @@ func (s *State) beneathLimit(scope curtail.Scope, bearing wiring.Bearing) Beneat
 		return bearing.Sum(func(pool int) site.Watts { return figure(&s.pools[pool].Exposure) - figure(&s.pools[pool].gone) })
 	})
 	b.bearing = bearing
+	b.Unseen = s.untestedBeneath(scope.Limit)
 	metered, unloaded := s.OtherLoad(element)-s.wired.Other(element), s.Unloaded()(element)
 	b.Floors += metered
 	if !unloaded {

@@ -94,8 +94,10 @@ func (s *State) curb(at site.Time, c *Curb) {
 		s.followCurtailed(before)
 	}
 	if len(limits) > 0 {
+		tryArrived := s.watchCurtailedLimits(limits)
 		s.pinAhead(limits)
 		s.lowerLimits(limits)
+		tryArrived()
 	}
 	for _, node := range s.VacatedDue(at) {
 		s.assign(node, node.Assignment.Tasks)

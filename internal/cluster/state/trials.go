@@ -109,16 +109,25 @@ func (s *State) beginTrials(trials []Trial) {
 
 func (s *State) setTrials(trials []Trial) {
 	s.head.Division.Trials = trials
-	s.head.Book.SetLimitsWait(len(trials) > 0)
+	s.noteLimitsWait()
+}
+
+func (s *State) noteLimitsWait() {
+	d := &s.head.Division
+	s.head.Book.SetLimitsWait(len(d.Trials) > 0, len(d.Untested) > 0)
+}
+
+// among returns a function that reports whether a node is one of some, which are in order.
+func among(ids []site.NodeID) func(*Node) bool {
+	return func(node *Node) bool {
+		_, found := slices.BinarySearch(ids, node.ID)
+		return found
+	}
 }
 
 // StillOnTrial returns [Fit.OnTrial], given in order the nodes that may have unseen accelerators.
 func (s *State) StillOnTrial(unseen []site.NodeID) (names []string) {
-	isUnseen := func(node *Node) bool {
-		_, found := slices.BinarySearch(unseen, node.ID)
-		return found
-	}
-	for _, trial := range s.lackingRoom(s.head.Division.Trials, isUnseen) {
+	for _, trial := range s.lackingRoom(s.head.Division.Trials, among(unseen)) {
 		names = append(names, trial.Name)
 	}
 	return names
@@ -130,10 +139,19 @@ func (s *State) lackingRoom(trials []Trial, unseen func(*Node) bool) []Trial {
 	if len(trials) == 0 || s.total.Used == 0 {
 		return nil
 	}
-	floors, peaks := make(wiring.Fixed, len(s.wired.Elements)), make(wiring.Fixed, len(s.wired.Elements))
-	atFloors, atPeaks, summed := s.limitsAt(floors), s.limitsAt(peaks), map[int]bool{}
+	besideUnseen := s.limitsBesideUnseen(unseen)
 	return keepTrials(trials, func(name string) bool {
 		limit, _ := s.wired.Find(name)
+		atFloors, most := besideUnseen(limit)
+		return most > s.head.Division.Shares[limit].Least && atFloors.HeldBackBy(most)
+	})
+}
+
+// limitsBesideUnseen returns a function that gives a limit's row at the floors, and what the limit would carry with the tasks of some nodes at their peaks.
+func (s *State) limitsBesideUnseen(unseen func(*Node) bool) func(limit int) (bounds.Row, site.Watts) {
+	floors, peaks := make(wiring.Fixed, len(s.wired.Elements)), make(wiring.Fixed, len(s.wired.Elements))
+	atFloors, atPeaks, summed := s.limitsAt(floors), s.limitsAt(peaks), map[int]bool{}
+	return func(limit int) (bounds.Row, site.Watts) {
 		for rack := range s.wired.Beneath(limit) {
 			if summed[rack] {
 				continue
@@ -148,9 +166,8 @@ func (s *State) lackingRoom(trials []Trial, unseen func(*Node) bool) []Trial {
 				peaks.Add(rack, watts)
 			}
 		}
-		most := atPeaks(limit).Sum(bounds.Floors)
-		return most > s.head.Division.Shares[limit].Least && atFloors(limit).HeldBackBy(most)
-	})
+		return atFloors(limit), atPeaks(limit).Sum(bounds.Floors)
+	}
 }
 
 // inUseOn returns the most that the accelerators which a feeder's tasks hold may draw above their floors.

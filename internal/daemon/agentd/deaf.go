@@ -9,13 +9,13 @@ import (
 	"splay/internal/base/durable"
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
-	"splay/internal/power/guard"
+	"splay/internal/power/agent"
 	"splay/internal/power/wire"
 )
 
 // A card that ignores its limit shows that only while it computes. So each agent hands the next what it knows of such cards, until they are reset.
 
-// deafCard is one that is out of service for overdrawing.
+// deafCard is one that has overdrawn. It is out of service until Until, unless that is 0.
 type deafCard struct {
 	Slot  int       `json:"slot"`
 	Until mono.Time `json:"until"`
@@ -25,6 +25,8 @@ type deafCard struct {
 	// Millijoules is no more than its count of energy was, and Lowered says that its limit was under its peak.
 	Millijoules int64 `json:"energy_mj"`
 	Lowered     bool  `json:"lowered"`
+	// FlagsWork says that some card of the node has been seen to be throttled.
+	FlagsWork bool `json:"flags_work,omitempty"`
 }
 
 // spareDeafPath is where the deaf cards are kept while the disk has no room for the counts, which otherwise hold them.
@@ -74,54 +76,43 @@ func jobOn(slot int, tasks []wire.Task) site.JobID {
 // inherit takes the last agent's deaf cards, before the node reports anything.
 func (h *health) inherit(cards []deafCard, accelerators int) {
 	for _, card := range cards {
-		if card.Slot >= 0 && card.Slot < accelerators && !h.wasReset(card) {
-			slog.Warn("an earlier agent found that an accelerator ignores its limit", "accelerator", card.Slot)
+		if card.Slot < 0 || card.Slot >= accelerators || h.wasReset(card) {
+			continue
+		}
+		slog.Warn("an earlier agent found that an accelerator ignores its limit", "accelerator", card.Slot)
+		h.lastDeaf = append(h.lastDeaf, card)
+		if card.Until != 0 {
 			h.suspend(card.Slot, card.Until)
 			h.deaf.Or(1 << card.Slot)
-			h.inherited = append(h.inherited, card)
 		}
 	}
 }
 
-// assigned forgets what the inherited cards drew under jobs that have gone.
-func (h *health) assigned(tasks []wire.Task) {
-	h.inherited = slices.DeleteFunc(h.inherited, func(card deafCard) bool { return card.Job != jobOn(card.Slot, tasks) })
+// deafForAgent returns [agent.Config.Deaf].
+func (h *health) deafForAgent() (cards []agent.Deaf) {
+	for _, card := range h.lastDeaf {
+		cards = append(cards, agent.Deaf{Slot: card.Slot, Job: card.Job, Watts: card.Watts, FlagsWork: card.FlagsWork})
+	}
+	return cards
 }
 
 // deafOut returns the cards that are out of service and have overdrawn.
 func (h *health) deafOut() site.Slots { return site.Slots(h.deaf.Load()) & h.out() }
 
-// deafWatts returns what some cards may cost above their floors, given what this agent has seen of that.
-func (h *health) deafWatts(cards site.Slots, unbound func(site.Slots) site.Watts) (sum site.Watts) {
-	for slot := range cards.All {
-		watts := unbound(1 << slot)
-		for _, card := range h.inherited {
-			if card.Slot == slot {
-				watts = max(watts, card.Watts)
-			}
-		}
-		sum += watts
-	}
-	return sum
-}
-
-// deafCards returns what the next agent is to inherit. The times are rounded up and the counts down, so that they seldom need writing.
-func (h *health) deafCards(tasks []wire.Task, unbound func(site.Slots) site.Watts) (cards []deafCard) {
+// deafCards returns what the next agent is to inherit, which is the cards that are suspended for overdrawing and those that the
+// agent knows to be deaf. The times are rounded up and the counts down, so that they seldom need writing.
+func (h *health) deafCards(tasks []wire.Task, known []agent.Deaf, unbound func(site.Slots) site.Watts) (cards []deafCard) {
 	const step, countStep = mono.Time(2 * time.Second), 10_000_000
-	for slot := range (h.deafOut() & site.Slots(h.suspended.Load())).All {
+	slots, flagsWork := h.deafOut()&site.Slots(h.suspended.Load()), false
+	for _, card := range known {
+		slots |= 1 << card.Slot
+		flagsWork = card.FlagsWork
+	}
+	for slot := range slots.All {
 		until := (h.until[slot] + step - 1) / step * step
 		count := h.counted[slot].Load() / countStep * countStep
-		cards = append(cards, deafCard{slot, until, h.deafWatts(1<<slot, unbound), jobOn(slot, tasks), count, h.lowered&(1<<slot) != 0})
+		cards = append(cards, deafCard{slot, until, unbound(1 << slot), jobOn(slot, tasks), count, h.lowered&(1<<slot) != 0, flagsWork})
 	}
+	h.lastDeaf = cards
 	return cards
-}
-
-// besideInherited returns an order, or a copy that leaves the guard only the floors if the agent dies. The agent
-// does that itself beside the cards that it has seen to overdraw, since the guard could not make up for them.
-func (h *health) besideInherited(order *guard.Order, floor site.Watts) *guard.Order {
-	if slices.ContainsFunc(h.inherited, func(card deafCard) bool { return card.Watts > 0 }) {
-		order = new(*order)
-		order.Standing = slices.Repeat([]site.Watts{floor}, len(order.Standing))
-	}
-	return order
 }

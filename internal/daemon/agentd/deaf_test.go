@@ -8,42 +8,53 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/internal/power/agent"
 	"splay/internal/power/guard"
 	"splay/internal/power/wire"
 	"splay/test/fulldisk"
 )
 
+// nextAgent has a health hand its deaf cards on through a file, and returns the health and the agent that go on from that.
+func nextAgent(path string, last *health, known []agent.Deaf, unbound func(site.Slots) site.Watts) (*health, *agent.Agent) {
+	counts := takeCounts(path, 0, 1)
+	counts.deafen(last.deafCards([]wire.Task{{Job: 7, Slots: 0b11}}, known, unbound))
+	counts.write(path)
+	h := &health{}
+	h.inherit(deafCardsAt(path), 2)
+	hardware := site.Hardware{Accelerators: 2, Floor: 100, Peak: 700}
+	return h, agent.New(1, agent.Config{Controllers: []site.ControllerID{1}, Hardware: hardware, Deaf: h.deafForAgent()}, nil)
+}
+
+func overdrawnBy500(s site.Slots) site.Watts { return 500 * site.Watts(s.Count()) }
+
 func TestARestartForgetsNoCardThatIgnoresItsLimit(t *testing.T) {
-	path, tasks := filepath.Join(t.TempDir(), countsFile), []wire.Task{{Job: 7, Slots: 0b11}}
-	seen := func(s site.Slots) site.Watts { return 500 * site.Watts(s.Count()) }
-	resting := func(site.Slots) site.Watts { return 0 }
+	path := filepath.Join(t.TempDir(), countsFile)
 	h, now := &health{}, mono.Time(1)
 	for end := now.Add(2 * deafAfter); now < end; now = now.Add(100 * time.Millisecond) {
 		h.complete(now, &wire.Request{}, 0b10)
 	}
-	for _, unbound := range []func(site.Slots) site.Watts{seen, resting} {
-		counts := takeCounts(path, 0, 1)
-		counts.deafen(h.deafCards(tasks, unbound))
-		counts.write(path)
-		h = &health{}
-		h.inherit(deafCardsAt(path), 2)
-		h.assigned(tasks)
-	}
-	reports := func(when string, out site.Slots, watts site.Watts) {
+	h, a := nextAgent(path, h, nil, overdrawnBy500)
+	h, a = nextAgent(path, h, a.Deaf(), a.Unbound)
+	reports := func(when string, unbound func(site.Slots) site.Watts, out site.Slots, watts site.Watts) {
 		t.Helper()
-		if r := h.withDeaf(h.complete(now, &wire.Request{}, 0), resting); r.BadLimits != out || r.Failed != watts || len(h.floored()) > 0 {
+		if r := h.withDeaf(h.complete(now, &wire.Request{}, 0), unbound); r.BadLimits != out || r.Failed != watts || len(h.floored()) > 0 {
 			t.Errorf("%s, cards %b are bad and may cost %v, and %v count at their floors", when, r.BadLimits, r.Failed, h.floored())
 		}
 	}
 	h.low.Store(0b11)
-	reports("after two restarts", 0b10, 500)
-	if order := h.besideInherited(&guard.Order{Standing: []site.Watts{400, 400}}, 100); order.Standing[0] != 100 {
-		t.Errorf("the guard is left limits of %v", order.Standing)
-	}
-	h.assigned(nil)
-	reports("after its job", 0b10, 0)
+	reports("after two restarts", a.Unbound, 0b10, 500)
+	reports("after its job", func(site.Slots) site.Watts { return 0 }, 0b10, 0)
 	now = now.Add(deafFor + time.Minute)
-	reports("after an hour", 0, 0)
+	reports("after an hour", a.Unbound, 0, 0)
+}
+
+// It has overdrawn for long enough to count at its highest draw, but not to be out of service for the hour.
+func TestARestartForgetsNoDeafCardThatIsInService(t *testing.T) {
+	known := []agent.Deaf{{Slot: 1, Job: 7, Watts: 500, FlagsWork: true}}
+	h, a := nextAgent(filepath.Join(t.TempDir(), countsFile), &health{}, known, overdrawnBy500)
+	if !slices.Equal(a.Deaf(), known) || h.out() != 0 {
+		t.Errorf("the next agent knows of %v, and has cards %b out of service", a.Deaf(), h.out())
+	}
 }
 
 func TestACardThatIgnoredItsLimitIsBackOnceItIsReset(t *testing.T) {
@@ -67,7 +78,7 @@ func TestACardThatIgnoredItsLimitIsBackOnceItIsReset(t *testing.T) {
 			last.complete(now, &wire.Request{}, 1)
 		}
 		next.counted[0].Store(c.count)
-		next.inherit(last.deafCards(nil, func(site.Slots) site.Watts { return 0 }), 1)
+		next.inherit(last.deafCards(nil, nil, func(site.Slots) site.Watts { return 0 }), 1)
 		if next.out() != c.out {
 			t.Errorf("%s: cards %b are out of service", name, next.out())
 		}

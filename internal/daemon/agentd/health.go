@@ -2,7 +2,6 @@ package agentd
 
 import (
 	"log/slog"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -68,8 +67,8 @@ type health struct {
 	slow   bool
 	faults map[fault]stretch
 	until  map[int]mono.Time // of each suspension
-	// inherited are the deaf cards whose draw an earlier agent saw.
-	inherited []deafCard
+	// lastDeaf are the deaf cards that the next agent goes on from, in this process or another.
+	lastDeaf []deafCard
 }
 
 type fault struct {
@@ -194,7 +193,6 @@ func (h *health) complete(now mono.Time, request *wire.Request, overdrawing site
 	for i, until := range h.until {
 		if now >= until {
 			delete(h.until, i)
-			h.inherited = slices.DeleteFunc(h.inherited, func(card deafCard) bool { return card.Slot == i })
 			h.suspended.And(^uint64(1 << i))
 			slog.Info("an accelerator is back in service", "accelerator", i)
 		}
@@ -208,7 +206,7 @@ func (h *health) complete(now mono.Time, request *wire.Request, overdrawing site
 
 // withDeaf returns a completed request, or a copy that also says what the cards may cost that are out of service for overdrawing.
 func (h *health) withDeaf(request *wire.Request, unbound func(site.Slots) site.Watts) *wire.Request {
-	if watts := h.deafWatts(h.deafOut()&^h.guard.Bad, unbound); watts > 0 {
+	if watts := unbound(h.deafOut() &^ h.guard.Bad); watts > 0 {
 		request = new(*request)
 		request.Failed = watts + max(request.Failed, h.guard.Stuck)
 	}

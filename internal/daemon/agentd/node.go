@@ -133,8 +133,7 @@ func (n *node) count() {
 	n.counts.mark(n.agent.Marks(), n.agent.Shown())
 	n.counts.curtail(new(n.agent.Curtailed()))
 	if n.assignedIn.Load() != 0 { // until then it does not know which jobs it has
-		n.health.assigned(n.hailing.assigned)
-		n.counts.deafen(n.health.deafCards(n.hailing.assigned, n.agent.Unbound))
+		n.counts.deafen(n.health.deafCards(n.hailing.assigned, n.agent.Deaf(), n.agent.Unbound))
 	}
 	n.counts.update(n.agent.Meters(nil))
 }
@@ -146,7 +145,7 @@ func (n *node) guarded(now mono.Time, status guard.Status) {
 
 func (n *node) Order(order *guard.Order) {
 	n.health.ordered(&n.config.Hardware, order)
-	n.guard.Order(n.ceilings.apply(n.health.besideInherited(order, n.config.Hardware.Floor)))
+	n.guard.Order(n.ceilings.apply(order))
 }
 
 func (n *node) Holding(entitlement lease.Entitlement) {

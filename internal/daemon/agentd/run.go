@@ -124,6 +124,7 @@ func (m *machine) runAgent(ctx context.Context) error {
 	defer counts.keep(r.countsPath())()
 	config := agent.Config{Node: credential.Node, Hardware: m.ceilings.bound(r.Hardware), Boot: r.Boot, Since: m.since, Meters: counts.now().Meters, Seed: rand.Uint64()}
 	config.Shown = counts.now().Shown
+	config.Deaf = m.health.deafForAgent()
 	config.Marks, config.Counters, config.Waiting, config.Runs = counts.now().Marks, m.counters, m.waiting, m.runs
 	config.Given = m.given
 	config.Puller = m.puller

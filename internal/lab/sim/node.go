@@ -44,6 +44,7 @@ type node struct {
 	hung               []guard.Call    // to a card that hangs; they are made when it recovers
 	curtailed          agent.Curtailed // as the last agent left it
 	shown              []agent.Shown   // likewise
+	deaf               []agent.Deaf    // likewise
 	status             guard.Status
 	unread             bool // the agent has yet to get status
 	inbox              inbox
@@ -107,9 +108,10 @@ func (n *node) revive() {
 	}
 	if n.agent != nil {
 		n.curtailed, n.shown = n.agent.Curtailed(), n.agent.Shown()
+		n.deaf = n.agent.Deaf()
 	}
 	if n.unpowered > 0 {
-		n.curtailed = agent.Curtailed{}
+		n.curtailed, n.deaf = agent.Curtailed{}, nil
 	}
 	if n.agent != nil && n.killed > 0 && n.unpowered == 0 {
 		w.Meter.Leases().Orphan(n.index)
@@ -128,7 +130,7 @@ func (n *node) revive() {
 			Node: n.setup.ID, Hardware: n.setup.Hardware, Adopts: n.setup.Mode != site.Schedule, LastStop: n.setup.LastStop,
 			Controllers: w.control.members, Boot: n.boots, Since: n.Since(), Seed: n.random.Uint64(),
 			NodeMeter: n.ownMeter(), Given: n.Given, Staged: n.boots == 1 && !w.options.Cold,
-			Inherited: n.guard.Legacy(), Curtailed: n.curtailed, Shown: n.shown, Busy: n.Since() > 0, Puller: puller,
+			Inherited: n.guard.Legacy(), Curtailed: n.curtailed, Shown: n.shown, Deaf: n.deaf, Busy: n.Since() > 0, Puller: puller,
 		}, n)
 	}
 	n.reviveVouching()

@@ -308,10 +308,14 @@ func TestACurtailmentThatHoldsMakesRoomForANewcomersIdleDrawAtOnce(t *testing.T)
 }
 
 func TestACapIsNotShownInForceUntilItHasRoomForANewcomersIdleDraw(t *testing.T) {
-	for _, feeders := range []int{1, 2} {
-		t.Run(fmt.Sprint(feeders, " feeders"), func(t *testing.T) {
+	for name, settled := range map[string]func(*testing.T) *World{
+		"one feeder":     func(t *testing.T) *World { return busySealedSite(t, 1) },
+		"two feeders":    func(t *testing.T) *World { return busySealedSite(t, 2) },
+		"a grid's limit": func(t *testing.T) *World { return withEightKilowatts(underAGridsLimit(t)) },
+	} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := busySealedSite(t, feeders)
+			w := settled(t)
 			enrolNewcomer(w)
 			var shown site.Watts
 			for w.RunUntil(151 * time.Second); shown != 50_000 && w.Now() < 180*time.Second; w.RunUntil(w.Now() + time.Second/4) {
@@ -328,10 +332,22 @@ func TestACapIsNotShownInForceUntilItHasRoomForANewcomersIdleDraw(t *testing.T) 
 }
 
 func TestAStandingCapMakesRoomForANewcomersIdleDrawAtOnce(t *testing.T) {
+	for _, feeders := range []int{1, 2} {
+		t.Run(fmt.Sprint(feeders, " feeders"), func(t *testing.T) {
+			t.Parallel()
+			w := busySealedSite(t, feeders)
+			enrolNewcomer(w)
+			w.RunUntil(152 * time.Second)
+			hasRoomForAnIdleNewcomer(t, w, 50_000)
+		})
+	}
+}
+
+func TestACapMakesRoomForANewcomersIdleDrawAtOnceUnderAGridsLimit(t *testing.T) {
 	t.Parallel()
-	w := busySealedSite(t, 1)
+	w := withEightKilowatts(underAGridsLimit(t))
 	enrolNewcomer(w)
 	w.RunUntil(152 * time.Second)
 	most := mostBesideAnIdleNewcomer(w)
-	openbug.Expect(t, "a waiting newcomer's idle draw passes a sealed site's cap", most > 50_000, "the site may draw %v", most)
+	openbug.Expect(t, "a waiting newcomer's idle draw passes the cap of a site with a grid's limit", most > 50_000, "the site may draw %v", most)
 }

@@ -8,7 +8,6 @@ import (
 	"splay/internal/cluster/shed"
 	"splay/internal/cluster/state"
 	"splay/internal/power/curtail"
-	"splay/test/openbug"
 )
 
 const rampsTo = 36_000
@@ -31,6 +30,9 @@ func deafInARamp(t *testing.T, stalled int) *World {
 
 // mayBeMet reports whether the first curtailment is said to be met, as long as the measured draw is under it.
 func mayBeMet(w *World) bool {
+	if w.Controller(w.Leader()) == nil {
+		return false
+	}
 	plan := shed.New(w.SiteTime(), leaderState(w), shed.World{})
 	return plan.Proved(&plan.Outlooks[0]) || plan.Reckoned(&plan.Outlooks[0])
 }
@@ -74,14 +76,17 @@ func TestACurtailmentIsNotSaidToBeMetBesideDeafCardsThatRest(t *testing.T) {
 	}
 }
 
+// rowOfResters is a site of one row, whose jobs rest under their floors. It takes the events.
+const rowOfResters = `{"duration_s": 350,
+	"site": {"cap_w": 80000, "swing_w": 1000000, "swing_seal": "off", "nodes": 8, "accelerators_per_node": 4, "wiring": [{"name": "row", "nodes": 8, "hard_w": 80000}]},
+	"jobs": [{"name": "a", "count": 24, "accelerators": 1, "exchange_w": 500}], "events": [%s]}`
+
 // whenMet orders a curtailment for at once at 23 s, and returns the second at which it may first be said to be met.
 // The cap has room for every peak. The floors are 19.2 kW, and the eight idle accelerators leave some of that undrawn.
 func whenMet(t *testing.T, scope curtail.Scope, watts site.Watts, events string) float64 {
 	t.Helper()
 	const end = 340 * time.Second
-	w := begin(t, 23, `{"duration_s": 350,
-		"site": {"cap_w": 80000, "swing_w": 1000000, "swing_seal": "off", "nodes": 8, "accelerators_per_node": 4, "wiring": [{"name": "row", "nodes": 8, "hard_w": 80000}]},
-		"jobs": [{"name": "a", "count": 24, "accelerators": 1, "exchange_w": 500}], "events": [%s]}`, events)
+	w := begin(t, 23, rowOfResters, events)
 	order := &state.Curtail{Scope: scope, Intervals: []state.Interval{{Watts: watts}}}
 	w.Propose(state.Command{Curtail: order}, func(result state.Result) {
 		if result.Refusal != nil {
@@ -95,7 +100,7 @@ func whenMet(t *testing.T, scope curtail.Scope, watts site.Watts, events string)
 	return w.Now().Seconds()
 }
 
-func TestACurtailmentWaitsSomeMinutesForStalledJobs(t *testing.T) {
+func TestACurtailmentWaitsForStalledJobs(t *testing.T) {
 	for name, c := range map[string]struct {
 		scope      curtail.Scope
 		watts      site.Watts
@@ -109,7 +114,7 @@ func TestACurtailmentWaitsSomeMinutesForStalledJobs(t *testing.T) {
 		"they stall beneath a feeder":        {curtail.OnFeeder(0), 24_000, stallAt15, 35, 38},
 		"they stall, and it is under floors": {curtail.Scope{}, 18_000, stallAt15, 35, 38},
 		"they stall, and their peaks fit":    {curtail.Scope{}, 54_000, stallAt15, 23, 25},
-		"they stall for good":                {curtail.Scope{}, 24_000, `{"at_s": 15, "do": "stall", "for_s": 335}`, 322, 324},
+		"they stall for good":                {curtail.Scope{}, 24_000, `{"at_s": 15, "do": "stall", "for_s": 335}`, 340, 341},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -122,7 +127,68 @@ func TestACurtailmentWaitsSomeMinutesForStalledJobs(t *testing.T) {
 }
 
 func TestANamedLimitsCurtailmentWaitsForStalledJobs(t *testing.T) {
+	const (
+		leaderDies    = `, {"at_s": 27, "do": "kill", "target": "leader", "for_s": 2}`
+		agentsRestart = `, {"at_s": 27, "do": "kill", "target": "nodes:8", "for_s": 0.2}`
+	)
+	for name, c := range map[string]struct {
+		watts      site.Watts
+		events     string
+		fromS, byS float64
+	}{
+		"the jobs work":                      {24_000, "", 23, 28},
+		"they stall":                         {24_000, stallAt15, 35, 39},
+		"they stall, and it is under floors": {18_000, stallAt15, 35, 39},
+		"they stall, and their peaks fit":    {54_000, stallAt15, 23, 26},
+		"the leader dies meanwhile":          {24_000, stallAt15 + leaderDies, 35, 39},
+		"the agents restart meanwhile":       {24_000, stallAt15 + agentsRestart, 35, 39},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			at := whenMet(t, curtail.Scope{Limit: "row-0"}, c.watts, c.events)
+			if t.Logf("it is met at %.1f s", at); at < c.fromS || at > c.byS {
+				t.Fail()
+			}
+		})
+	}
+}
+
+// The ramp falls from about 25 s to 60 s, and the jobs work until it has begun.
+func TestANamedLimitsRampWaitsForJobsThatStallInIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		events     string
+		fromS, byS float64
+	}{
+		"the jobs work": {"", 60, 60.5},
+		"they stall":    {`{"at_s": 40, "do": "stall", "for_s": 40}`, 80, 84},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := begin(t, 20, rowOfResters, c.events)
+			interval := state.Interval{Watts: 24_000, In: 40 * time.Second, For: 30 * time.Second}
+			w.Propose(state.Command{Curtail: &state.Curtail{Scope: curtail.Scope{Limit: "row-0"}, Ramp: 35 * time.Second, Intervals: []state.Interval{interval}}}, func(state.Result) {})
+			for w.RunUntil(21 * time.Second); w.Now() < 89*time.Second && !mayBeMet(w); {
+				w.RunUntil(w.Now() + 100*time.Millisecond)
+			}
+			if at := w.Now().Seconds(); at < c.fromS || at > c.byS {
+				t.Errorf("it is met at %.1f s", at)
+			}
+		})
+	}
+}
+
+func TestANamedLimitStopsWaitingWhenItsCurtailmentEnds(t *testing.T) {
 	t.Parallel()
-	at := whenMet(t, curtail.Scope{Limit: "row-0"}, 24_000, stallAt15)
-	openbug.Expect(t, "a named limit's curtailment does not wait for unseen cards", at < 35, "it was met at %.1f s, and the jobs rest until 35 s", at)
+	w := begin(t, 23, rowOfResters, `{"at_s": 15, "do": "stall", "for_s": 300}`)
+	order := &state.Curtail{Scope: curtail.Scope{Limit: "row-0"}, Intervals: []state.Interval{{Watts: 24_000, For: 10 * time.Second}}}
+	w.Propose(state.Command{Curtail: order}, func(state.Result) {})
+	for _, c := range []struct {
+		at    time.Duration
+		waits bool
+	}{{30 * time.Second, true}, {200 * time.Second, false}} {
+		w.RunUntil(c.at)
+		if book := leaderState(w).Book(); book.LimitsWait != c.waits || book.OnlyCurtailmentAwaits(0) != c.waits {
+			t.Errorf("at %v, that a limit waits is %t, and that the nodes probe in turn is %t", c.at, book.LimitsWait, book.OnlyCurtailmentAwaits(0))
+		}
+	}
 }

@@ -95,9 +95,13 @@ type witnessed struct {
 	// top is the latest reading of the job's busiest card, and steadyTop is what that drew when the job was found to be steady.
 	top, steadyTop float64
 	probeEnds      mono.Time // of the latest probe since it was seen, or 0
-	// lowest and highest are the extremes of its readings since the node heard of the latest cut. hidden says that ballast has hidden some.
+	// lowest and highest are the extremes of its readings since the node heard of the latest cut.
 	lowest, highest float64
-	hidden          bool
+	// overHidden is the least draw that can be told from the lowest reading which ballast has hidden since then, or 0 if it has hidden none.
+	// The job drew no more than that reading, so a draw of overHidden shows that it has risen.
+	overHidden float64
+	// fellOnce says that its draw has since come down to a probe that ballast hid.
+	fellOnce bool
 }
 
 // flagging is what the throttle flags say of a job.
@@ -127,7 +131,7 @@ func (c *witnessed) computes(watts, limit, floor float64, flags flagging) bool {
 	if flags == flagsClear && c.most > overFloor*limit {
 		return false
 	}
-	moved := c.hidden || c.highest >= risenBy*c.lowest
+	moved := c.overHidden > 0 && watts >= c.overHidden || c.highest >= risenBy*c.lowest
 	held := watts >= heldPart*limit && (flags == flagsSet || moved || limit < overFloor*floor)
 	return held || watts >= min(nearPart*c.most, max(nearPart*limit, risenBy*c.least))
 }
@@ -167,6 +171,9 @@ func (c *witnessed) take(read mono.Time, watts float64, floor, limit site.Watts,
 	}
 	// A stall that ballast has hidden looks like a fall to the probe's limit when that ballast goes, but it sets no flag.
 	probed := c.steady != 0 && flags != flagsClear && c.fellTo(max(c.top, watts), float64(limit))
+	if probed && flags == flagsUnknown && c.needsSecondFall(max(c.top, watts), float64(floor)) {
+		return false
+	}
 	if !probed && watts < heldPart*float64(limit) {
 		c.countCycles(watts)
 	}
@@ -178,6 +185,18 @@ func (c *witnessed) take(read mono.Time, watts float64, floor, limit site.Watts,
 		c.cycles, c.dipped, c.steady = 0, false, 0
 	}
 	return probed || c.steady == 0
+}
+
+// needsSecondFall is for a card with no flags whose draw has come down to a probe's limit. If ballast hid that fall, the job may only
+// have stalled at about that draw. The next probe then goes lower still, and a stall would not follow it. Near the floor none can.
+func (c *witnessed) needsSecondFall(watts, floor float64) bool {
+	if c.overHidden == 0 || c.fellOnce || watts < overFloor*floor {
+		return false
+	}
+	c.fellOnce = true
+	c.steady, c.steadyTop, c.probeEnds = watts, watts, 0
+	c.worked, c.lately = 0, 0
+	return true
 }
 
 // fellTo reports whether a steady draw has come down to a limit that is well under it.
@@ -271,9 +290,17 @@ func (a *Agent) flaggedAtLimit(t *task, top float64, limit site.Watts) bool {
 	return t.cards.Throttled && (a.sealed() && top >= held || readsLow)
 }
 
+// hide takes the least draw that can be told from a reading which ballast explains.
+func (c *witnessed) hide(over float64) {
+	if over > 0 {
+		c.overHidden = min(cmp.Or(c.overHidden, over), over)
+	}
+}
+
 func (c *witnessed) forgetExtremes() {
 	c.lowest, c.highest = 0, 0
-	c.hidden = false
+	c.overHidden = 0
+	c.fellOnce = false
 }
 
 // flagging takes whether a task's cards are flagged as throttled, with the reading of its busiest.
@@ -330,7 +357,7 @@ func (a *Agent) unseen() site.Watts {
 			obeys := a.sensors.disobedient&(1<<slot) == 0
 			if obeys && !shown {
 				card.read = t.read
-				card.hidden = true
+				card.hide(sense.Distinct(a.sensors.cards.Highest(t.Slots), &a.hw))
 			}
 			tested := obeys && shown && card.take(t.read, top, a.hw.Floor, limit, flags)
 			throttled := obeys && a.flaggedAtLimit(t, top, limit)

@@ -27,6 +27,8 @@ type Config struct {
 	Counters device.Counters
 	// Shown is what the tasks showed that agent.
 	Shown []Shown
+	// Deaf is what was known of the accelerators that ignore their limits, unless they have been reset since.
+	Deaf []Deaf
 	// NodeMeter is nil unless the node has a meter of its whole draw.
 	NodeMeter *device.Meter
 	// ReadsIdle has the accelerators that have no job measured, as real ones always are. A simulated

@@ -18,6 +18,8 @@ type sensors struct {
 	excess           site.Watts
 
 	trials trials
+	// inherited is Config.Deaf, until the first assignment.
+	inherited []Deaf
 
 	readsIdle bool // as in Config
 }

@@ -119,7 +119,7 @@ func (a *Agent) orderStanding() {
 	if a.order.Fallback.Allocation == 0 {
 		return
 	}
-	if a.Overdrawing() != 0 { // The guard cannot see what those draw, and so could not make up for it.
+	if a.Overdrawing()|a.sensors.cards.Deaf() != 0 { // The guard cannot see what those draw, and so could not make up for it.
 		for range a.burner.cards {
 			a.order.Standing = append(a.order.Standing, a.hw.Floor)
 		}

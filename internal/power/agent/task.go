@@ -145,7 +145,7 @@ func (a *Agent) assign(now mono.Time) {
 	// What is known of an accelerator that stays idle is kept too. Or else a stream of short jobs on the others would
 	// begin its record again and again, and it would never be named for what it draws.
 	staysIdle := ^(slotsOf(old) | slotsOf(a.tasks))
-	a.sensors.release(used | staysIdle)
+	a.sensors.release(a.withInheritedDeaf(used | staysIdle))
 	a.floorIdle()
 	a.order.Expiry = 0 // so that the guard hears of it
 }

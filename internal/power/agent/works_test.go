@@ -79,3 +79,45 @@ func TestAFallToAProbesLimitNeedsAFlagWhereFlagsWork(t *testing.T) {
 		}
 	}
 }
+
+// The job has drawn 700 W, its card has no flags, and a cut sets 357 W. Ballast hides some readings, and the job is then read at that limit.
+func TestADrawAtTheLimitTestsItOnlyIfItHasRisenFromWhatBallastHid(t *testing.T) {
+	const distinct = 1.08
+	for name, c := range map[string]struct {
+		hidden float64
+		tested bool
+	}{
+		"it stalled at the limit beneath higher ballast": {420, false},
+		"it stalled at about the ballast":                {345, false},
+		"it exchanged beneath lower ballast":             {320, true},
+	} {
+		card := witnessed{most: 700, least: 700}
+		card.hide(distinct * c.hidden)
+		if got := card.take(0, 355, 229, 357, flagsUnknown); got != c.tested {
+			t.Errorf("%s: that the card has been tested is %t", name, got)
+		}
+	}
+}
+
+// The job is steady at 456 W on a card with no flags. Ballast hides it, and goes as a probe sets 357 W. The next probe sets 280 W.
+func TestAFallThatBallastHidIsProbedAgainWhereThereAreNoFlags(t *testing.T) {
+	for underSecondProbe, obeys := range map[float64]bool{280: true, 350: false} {
+		card := witnessed{most: 700, least: 700, top: 456}
+		at := time.Duration(0)
+		for ; at < 5*time.Second; at += 100 * time.Millisecond {
+			card.take(mono.Time(at), 456, 229, 600, flagsUnknown)
+		}
+		card.forgetExtremes()
+		card.hide(1.08 * 420)
+		card.top = 350
+		for end := at + time.Second; at < end; at += 100 * time.Millisecond {
+			if card.take(mono.Time(at), 350, 229, 357, flagsUnknown) {
+				t.Fatalf("at %v, the first fall is taken to have tested the card", at)
+			}
+		}
+		card.top = underSecondProbe
+		if got := card.take(mono.Time(at), underSecondProbe, 229, 280, flagsUnknown); got != obeys {
+			t.Errorf("at %v W under the second probe, that the card has been tested is %t", underSecondProbe, got)
+		}
+	}
+}

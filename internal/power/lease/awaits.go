@@ -3,13 +3,13 @@ package lease
 import "splay/internal/base/site"
 
 // OnlyCurtailmentAwaits reports whether a feeder's unseen accelerators hold back no answer but a curtailment's. That is so if
-// no named limit or floor waits, and the standing caps are no lower than those that were in force as the note was made.
+// no standing limit or floor waits, and the standing caps are no lower than those that were in force as the note was made.
 func (b *Book) OnlyCurtailmentAwaits(id site.FeederID) bool {
-	if b.LimitsWait || b.Covered < b.Enrolled || int(id) >= len(b.Feeders) {
+	if b.LimitsWait && !b.OnlyCurtailedWait || b.Covered < b.Enrolled || int(id) >= len(b.Feeders) {
 		return false
 	}
 	f := &b.Feeders[id]
-	curtailed := b.Lowering.To != 0 || f.Lowering.To != 0
+	curtailed := b.Lowering.To != 0 || f.Lowering.To != 0 || b.OnlyCurtailedWait
 	siteStands := f.Unseen.Site <= b.lowest().Ordered
 	feederStands := f.Unseen.Own <= f.Bound().Ordered
 	return curtailed && siteStands && feederStands

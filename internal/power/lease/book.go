@@ -71,6 +71,8 @@ type Book struct {
 	// Trial is the Version at which every accelerator last became unseen, and LimitsWait says that some named limit waits for those: see unseen.go.
 	Trial      uint64 `cbor:"870,keyasint,omitempty" since:"4" wire:"870"`
 	LimitsWait bool   `cbor:"871,keyasint,omitempty" since:"4" wire:"871"`
+	// OnlyCurtailedWait says that the limits which wait do so for their curtailments alone.
+	OnlyCurtailedWait bool `cbor:"3870,keyasint,omitempty" since:"6" wire:"872"`
 	// BesideDead is the lowest cap that is known to have room for the dead nodes' peaks, or 0 if no node gives way for any: see dead.go.
 	BesideDead site.Watts `cbor:"2000,keyasint,omitempty" since:"5" wire:"60"`
 

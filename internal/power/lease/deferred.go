@@ -22,15 +22,15 @@ type Deferral struct {
 }
 
 // Defer adds a floor that has just been enrolled to its feeder's Deferral, unless it is covered already.
-// A curtailment that holds is no longer in force, and becomes a cut of the machine's idle draw.
-func (b *Book) Defer(id site.FeederID, floor, idle site.Watts) {
+// A curtailment that holds is no longer in force, and becomes a cut of the machine's idle draw. With atOnce, so does a standing cap.
+func (b *Book) Defer(id site.FeederID, floor, idle site.Watts, atOnce bool) {
 	f := b.Feeders[id]
 	if f.Reserved < f.Floors && idle <= floor {
 		f.Deferred = Deferral{f.Deferred.Above + floor - idle, f.Deferred.Ramped + idle}
-		if b.heldDown(curtail.Scope{}, b.Cap) {
+		if atOnce || b.heldDown(curtail.Scope{}, b.Cap) {
 			b.InForce = min(b.InForce+idle, NoCap)
 		}
-		if f.InForce != 0 && b.heldDown(curtail.OnFeeder(id), f.Cap) {
+		if f.InForce != 0 && (atOnce || b.heldDown(curtail.OnFeeder(id), f.Cap)) {
 			f.InForce += idle
 		}
 		b.write(id, f)

@@ -15,7 +15,7 @@ import (
 //
 //	A cut is confirmed only once it has room for the accelerators that are unseen, as if they had all failed.
 //
-// To the other nodes a higher floor is a cut, so it waits for the same note. So does a curtailment, for some minutes: see package shed.
+// To the other nodes a higher floor is a cut, so it waits for the same note. So does a curtailment: see package shed.
 // The grants fall as soon as ever, and nothing is withheld for this. On most sites few jobs rest at once, so there is room at once.
 //
 //	0       all jobs stall
@@ -52,10 +52,11 @@ func (b *Book) BeginTrial() {
 	b.Trial = b.Version
 }
 
-// SetLimitsWait sets LimitsWait.
-func (b *Book) SetLimitsWait(wait bool) {
-	if wait != b.LimitsWait {
-		b.LimitsWait = wait
+// SetLimitsWait takes whether any named limit waits for unseen accelerators to confirm a standing figure, and whether any does for a curtailment.
+func (b *Book) SetLimitsWait(standing, curtailed bool) {
+	wait, onlyCurtailed := standing || curtailed, curtailed && !standing
+	if wait != b.LimitsWait || onlyCurtailed != b.OnlyCurtailedWait {
+		b.LimitsWait, b.OnlyCurtailedWait = wait, onlyCurtailed
 		b.Version++
 	}
 }

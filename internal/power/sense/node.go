@@ -87,7 +87,8 @@ func (n *Node) Excuse(now mono.Time, slots site.Slots) {
 // most that each has drawn while it was over its limit, since its task or its rest began.
 func (n *Node) Unbound(slots site.Slots) (watts site.Watts) {
 	for slot := range slots.All {
-		most := min(site.Watts(n.cards[slot].most), n.hw.Cost(n.hw.Peak))
+		c := &n.cards[slot]
+		most := min(site.Watts(max(c.most, c.deaf.draws)), n.hw.Cost(n.hw.Peak))
 		watts += max(most-n.hw.Cost(n.hw.Floor), 0)
 	}
 	return watts

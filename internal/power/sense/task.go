@@ -151,7 +151,7 @@ func (t *Task) poll(now mono.Time, gap time.Duration, n *Node, sensors device.Se
 			n.flagged = n.flagged || c.throttled()
 			sinceJudged := now.Sub(c.judged)
 			n.judge(now, c)
-			c.followDeafness(now, sinceJudged, n.flagged, hw)
+			c.followDeafness(sinceJudged, n.flagged, hw)
 		}
 		likely := limits.Ballast.likelyOwn(m.slot, c, max(own, likelyWitness), float64(limits.Cards[m.slot]), hw)
 		likely = t.opened.follow(&limits.Ballast, c.watts, likely, changed, hw)

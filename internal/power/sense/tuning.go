@@ -36,7 +36,7 @@ const (
 	// Once its offences add up to habitual, it counts as overdrawing between them too.
 	habitual = 5 * time.Second
 	// Once they add up to longOffence, it counts at its highest draw until a limit has held it lower for heldLong in all,
-	// or it has not drawn nearDraw of that for deafFor.
+	// or it has worked within its limit for deafFor. A draw of nearDraw times another is about that other.
 	heldLong, deafFor = time.Second, 10 * time.Minute
 	nearDraw          = 0.9
 )
