@@ -60,7 +60,7 @@ type proposal struct {
 // controller keeps the command.
 func (c *Controller) Propose(now mono.Time, command *state.Command, done func(state.Result, error)) {
 	c.now = now
-	switch refusal := command.Check(); {
+	switch refusal := command.CheckNew(); {
 	case refusal != nil:
 		done(state.Result{Refusal: refusal}, nil)
 	case c.stranded():

@@ -117,6 +117,23 @@ func (c *Command) Check() *Refusal {
 	return first(own, checkText("by", c.By, MaxTextBytes))
 }
 
+// CheckNew is [Command.Check] for a command that has yet to be proposed. It also refuses text that the applier would refuse
+// or cut only after it had entered the log. Check cannot, since the applier must treat a released command as its release did.
+func (c *Command) CheckNew() *Refusal {
+	var own *Refusal
+	switch {
+	case c.UpdateJob != nil && c.UpdateJob.Project != nil:
+		own = first(checkText("project", *c.UpdateJob.Project, MaxNameBytes), checkText("project", c.UpdateJob.MemberOf, MaxNameBytes))
+	case c.UpdateJob != nil:
+		own = checkText("project", c.UpdateJob.MemberOf, MaxNameBytes)
+	case c.OpenSession != nil:
+		own = checkText("session", c.OpenSession.What, MaxNameBytes)
+	case c.Progress != nil && len(c.Progress.PrologFault)+len(c.Progress.EpilogFault) > MaxSpecBytes:
+		own = refuse(Invalid, "fault: is over %d bytes long", MaxSpecBytes)
+	}
+	return first(c.Check(), own)
+}
+
 func (s *Spec) check() *Refusal {
 	switch {
 	case s.Accelerators == 0 && !s.Reserves:
