@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"splay/internal/base/bounded"
 	"splay/internal/base/durable"
 	"splay/internal/base/mono"
+	"splay/internal/base/site"
 	"splay/internal/base/wait"
 	"splay/internal/daemon/clock"
 	"splay/internal/daemon/vouchd"
@@ -128,15 +130,20 @@ func HasUnendedTask(dir string) bool {
 
 // named returns the attempts for which the runner's directory has a name with this suffix.
 func (r *Runner) named(suffix string) ([]key, error) {
-	entries, err := os.ReadDir(r.config.Dir)
+	dir, err := os.Open(r.config.Dir)
+	if err != nil {
+		return nil, err
+	}
+	defer dir.Close()
+	names, err := dir.Readdirnames(0) // in no order, since there may be too many to sort while the running tasks wait
 	var keys []key
-	for _, entry := range entries {
-		if !strings.HasSuffix(entry.Name(), suffix) { // which is far quicker than the scan
-			continue
-		}
-		var k key
-		if _, err := fmt.Sscanf(entry.Name()+"\n", dirName+suffix+"\n", &k.job, &k.attempt); err == nil {
-			keys = append(keys, k)
+	for _, name := range names {
+		name, hasSuffix := strings.CutSuffix(name, suffix)
+		first, second, _ := strings.Cut(name, ".")
+		job, errJob := strconv.ParseUint(first, 10, 64)
+		attempt, errAttempt := strconv.ParseUint(second, 10, 32)
+		if hasSuffix && errJob == nil && errAttempt == nil {
+			keys = append(keys, key{site.JobID(job), uint32(attempt)})
 		}
 	}
 	return keys, err
