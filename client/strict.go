@@ -57,9 +57,9 @@ func isIgnorable(step protopath.Step) bool {
 
 // lastField returns the field that a path ends in, or in whose list or map it ends. It is nil for the request itself.
 func lastField(path protopath.Path) protoreflect.FieldDescriptor {
-	for i := len(path) - 1; i >= 0; i-- {
-		if path[i].Kind() == protopath.FieldAccessStep {
-			return path[i].FieldDescriptor()
+	for _, step := range slices.Backward(path) {
+		if step.Kind() == protopath.FieldAccessStep {
+			return step.FieldDescriptor()
 		}
 	}
 	return nil

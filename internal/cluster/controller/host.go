@@ -135,6 +135,7 @@ func (c *Controller) updateHost() {
 	}
 	u.Sealed, u.ShareWeights = c.sealed(), c.state.ShareWeights()
 	u.Allots = c.state.Version() >= state.V3
+	u.NotesDeaths = c.state.Version() >= state.V5
 	u.Applied = c.applied
 	changed := u.Applied != h.update.Applied || u.Ready || u.Book != nil || u.Role != nil || u.Steering != nil || u.Soundness != nil || u.Seed != nil ||
 		len(h.touched) > 0 || len(u.Reads) > 0

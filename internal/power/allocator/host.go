@@ -41,10 +41,11 @@ type Host struct {
 	storedSeal   bool               // as [Update.Sealed]
 	shareWeights []lease.Part
 
-	changes changes // of a controller's nodes
-	listed  uint64  // the Book.Version that nodes are as new as
-	allots  bool    // as in [Update]
-	wired   wired
+	changes     changes // of a controller's nodes
+	listed      uint64  // the Book.Version that nodes are as new as
+	allots      bool    // as in [Update]
+	notesDeaths bool    // as in [Update]
+	wired       wired
 
 	dismissed dismissed
 
@@ -368,6 +369,7 @@ func (h *Host) Update(now mono.Time, update Update) {
 	}
 	if update.Applied != 0 {
 		h.allots, h.storedSeal = update.Allots, update.Sealed
+		h.notesDeaths = update.NotesDeaths
 		h.takeShareWeights(update.ShareWeights)
 	}
 	if update.Ready {

@@ -95,7 +95,9 @@ func (h *Host) lead(now mono.Time) {
 	l.steward.Allot(h.allots)
 	l.steward.SetPace(h.pace())
 	h.news.Changes = append(h.news.Changes, l.steward.Plan(now, l.loads, &l.health)...)
-	h.news.Changes = append(h.news.Changes, l.steward.NoteDeaths(now, l.loads, h.way.deaths())...)
+	if h.notesDeaths {
+		h.news.Changes = append(h.news.Changes, l.steward.NoteDeaths(now, l.loads, h.way.deaths())...)
+	}
 }
 
 // takeForLeader takes the parts of a message that are for the leader.

@@ -70,6 +70,8 @@ type Update struct {
 	ShareWeights []lease.Part
 	// Allots comes with Applied, and says that the log's format has allocations.
 	Allots bool
+	// NotesDeaths comes with Applied too, and says that the format has [lease.Book.BesideDead].
+	NotesDeaths bool
 	// Steering is given to the leader's Host, which passes it to the others.
 	Steering *wire.Steering
 	Reads    []Read

@@ -23,6 +23,7 @@ type setup struct {
 	seed                         uint64
 	controllers, feeders, nodes  int
 	sparing                      bool // the Hosts act as if they were busy
+	notesDeaths                  bool // as a controller does from format 5
 	upgrading                    bool // the log's format has no allocations yet
 	allocators                   int
 	pooling                      bool // its feeders count as small ones
@@ -226,7 +227,7 @@ func (w *world) tallies() []Tally {
 func (w *world) tell(m *member) {
 	w.index++
 	for _, p := range w.hosts[1:] {
-		p.update(Update{Nodes: []Node{m.node()}, Tallies: w.tallies(), Applied: w.index, Allots: !w.upgrading})
+		p.update(Update{Nodes: []Node{m.node()}, Tallies: w.tallies(), Applied: w.index, Allots: !w.upgrading, NotesDeaths: w.notesDeaths})
 	}
 }
 
@@ -297,7 +298,7 @@ func (w *world) replicate() {
 	book := w.book.Clone()
 	for _, p := range w.hosts[1:] {
 		if host := p.host; !p.allocator && w.reaches(w.leader, p.id) {
-			update := Update{Book: book, Ready: w.now >= p.started+2*w.delay, Applied: w.index, Role: &Role{w.leader, w.term}, Allots: !w.upgrading}
+			update := Update{Book: book, Ready: w.now >= p.started+2*w.delay, Applied: w.index, Role: &Role{w.leader, w.term}, Allots: !w.upgrading, NotesDeaths: w.notesDeaths}
 			p.applies = max(p.applies, w.now+w.delay+w.upTo(w.jitter))
 			w.after(p.applies-w.now, func() { p.call(host, func(now mono.Time) { host.Update(now, update) }) })
 		}
