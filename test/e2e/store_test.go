@@ -75,8 +75,22 @@ func TestUpShowsItsStoreAndSaysWhenThatIsNotCountedOn(t *testing.T) {
 	sh.shows("history store/charge --since 1m", " 800 Wh")
 	sh.shows("report --since 1m", "the site's draw is that of the store's meter on the feed")
 
-	// The operator's file has the plant's address, and a wrong scale for its charge.
+	// The operator's file has the plant's address, and a register that no band fits. Every other exchange only reads, and succeeds.
 	address := regexp.MustCompile(`127\.0\.0\.1:\d+`).FindString(sh.run("wiring -o json"))
+	narrow := "racks: []\nstore:\n  address: " + address + "\n  units: 4\n  power: 48kW\n  energy: 800Wh\n  efficiency: 90%\n  lag: 2ms\n  stops_at_once: true\n  registers:"
+	for i, point := range []string{"low", "high", "target", "term", "remaining", "charge", "power", "feed", "units", "heartbeat"} {
+		narrow += fmt.Sprintf("\n    %s: {address: %d, type: float32}", point, 2*i)
+	}
+	sh.write("wiring.yaml", strings.Replace(narrow, "{address: 0, type: float32}", "{address: 1, type: int16, scale: 0.001}", 1))
+	sh.try("wiring apply wiring.yaml")
+	sh.shows("status", "does not fit the register")
+	for range 10 {
+		if status := sh.run("status"); strings.Contains(status, "it does not answer") {
+			t.Fatalf("the plant answers every read, and the status is\n%s", status)
+		}
+	}
+
+	// It then has a wrong scale for the charge.
 	wiring := "racks: []\nstore:\n  address: " + address + `
   read_only: true
   units: 4

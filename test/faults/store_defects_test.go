@@ -3,6 +3,7 @@ package faults
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -17,6 +18,8 @@ import (
 	"splay/internal/lab/record"
 	"splay/internal/lab/scenario"
 	"splay/internal/lab/sim"
+	"splay/internal/power/battery"
+	"splay/test/openbug"
 )
 
 // These searches have a store that is not what it says it is, and judge the true feed. Each defect meets each kind of bound
@@ -255,6 +258,15 @@ var plantDefects = map[string]func() plant.Defects{
 // foundWithin is how long a defect may take to show, and the orders and allowances that rested on the store to lapse.
 const foundWithin = 12 * time.Second
 
+// ballastBetween returns the mean ballast between two instants.
+func ballastBetween(run *record.Run, from, to time.Duration) (watts float64) {
+	rows := run.Power[from/record.Interval : to/record.Interval]
+	for _, row := range rows {
+		watts += row.BallastW / float64(len(rows))
+	}
+	return watts
+}
+
 // Once a store's defect has had time to show, the feed keeps the cap and a sealed site's limit for good.
 func TestStoreDefectSearch(t *testing.T) {
 	for name, defects := range plantDefects {
@@ -269,5 +281,138 @@ func TestStoreDefectSearch(t *testing.T) {
 				t.Errorf("the feed swung by %.0f W under a limit of %.0f W", swing, defectBudgetW)
 			}
 		})
+	}
+}
+
+func TestAStoreThatSaysItRestsIsNotCountedOnUntilItShowsItsPower(t *testing.T) {
+	t.Parallel()
+	d := newDefectTrial(1, "resting", true)
+	d.site["store"].(object)["charge"] = 0.5
+	wakes := d.at + 15*time.Second
+	d.then(d.at, func(w *sim.World) { w.Misread = func(r *battery.Reading) { r.Impaired = w.Now() < wakes } })
+	d.then(d.at+battery.Term+time.Second, func(w *sim.World) { w.Meter.Store().Defects.Derated = 1 })
+	d.then(wakes, func(w *sim.World) { w.Meter.Store().Defects.Derated = 0 })
+	run := d.run(t)
+	if swing := highestSwing(run, d.at, defectWindowS*time.Second); swing > defectBudgetW {
+		t.Errorf("the feed swung by %.0f W under a limit of %.0f W", swing, defectBudgetW)
+	}
+	resting, awake := ballastBetween(run, wakes-9*time.Second, wakes), ballastBetween(run, wakes+20*time.Second, wakes+29*time.Second)
+	if awake > resting/10 {
+		t.Errorf("%.0f W burnt while the store rested, and %.0f W once it worked again", resting, awake)
+	}
+}
+
+func TestTheLimitsHoldWhileAStoresDefectIsBeingFound(t *testing.T) {
+	t.Parallel()
+	var passed []string
+	for _, name := range slices.Sorted(maps.Keys(plantDefects)) {
+		d := newDefectTrial(1, name, true)
+		d.spoil(plantDefects[name]())
+		run := d.run(t)
+		_, most := feedBetween(run, d.at, time.Hour)
+		if swing := highestSwing(run, d.at, defectWindowS*time.Second); most > 1.01*defectCapW || swing > defectBudgetW {
+			passed = append(passed, fmt.Sprintf("%s: %.2f of the cap, and %.1f of the limit", name, most/defectCapW, swing/defectBudgetW))
+		}
+	}
+	openbug.Expect(t, "a store's defect passes limits until it is found", len(passed) > 0, "%q", passed)
+}
+
+// Such an order is of a leader that was paused just before its write, or of a gateway that has a queue for each connection.
+func TestAnOrderThatOvertakesALaterOnePassesNoCut(t *testing.T) {
+	t.Parallel()
+	d := newDefectTrial(1, "overtaken", true)
+	orderCut(d, d.at)
+	late := d.at + 10*time.Second
+	d.then(late, func(w *sim.World) {
+		w.Meter.Store().Order(late, battery.Order{Low: defectCapW - defectBudgetW, High: defectCapW, Charge: 0.5, Term: battery.Term})
+	})
+	run := d.run(t)
+	if _, most := feedBetween(run, late+time.Second, time.Hour); most > 1.01*defectLowerW {
+		t.Fatalf("a second later the feed still carried %.0f W", most)
+	}
+	_, most := feedBetween(run, late, time.Hour)
+	openbug.Expect(t, "a store follows an order that comes out of turn", most > 1.01*defectLowerW, "the feed carried %.0f W under a cap of %d W", most, defectLowerW)
+}
+
+// A sound store on a site that is not sealed, at any charge, is never doubted, and keeps the surge rating beside nodes that use all of the cap.
+func TestStoreRechargeSearch(t *testing.T) {
+	const seedsPerTrial = 25
+	for n := range (*seeds + seedsPerTrial - 1) / seedsPerTrial {
+		seed := *firstSeed + n
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			d := newDefectTrial(seed, "recharge", false)
+			capW := storeFloorsW + storeRangeW*oneOf(d.random, 0.4, 0.55)
+			powerW := capW * oneOf(d.random, 0.05, 0.3, 1)
+			d.site["cap_w"], d.site["swing_w"] = capW, capW*oneOf(d.random, 0.2, 0.4)
+			d.site["surge"] = object{"ratio": 1.25, "seconds": oneOf(d.random, 1, 10)}
+			d.site["store"] = object{
+				"units": 4, "power_w": powerW, "energy_j": powerW * oneOf(d.random, 20.0, 1800, 1800), "lag_ms": oneOf(d.random, 2, 10), "stops_at_once": true,
+				"charge": oneOf(d.random, 0.02, 0.3, 0.3, 0.9), "charge_error": oneOf(d.random, 0, 0.05),
+			}
+			d.file["duration_s"] = 150
+			d.file["jobs"] = []object{{"name": "job", "count": 6, "accelerators": 4, "duty": oneOf(d.random, 0.7, 0.9)}}
+			doubted := d.watchDoubts(150 * time.Second)
+			summary := d.run(t).Judge()
+			if broken := summary.Broken(); slices.Contains(broken, "cap") || slices.Contains(broken, "lease") || *doubted != 0 {
+				t.Errorf("the store was doubted at %v: %v", *doubted, summary.Promises)
+			}
+		})
+	}
+}
+
+// watchDoubts returns where the first instant will be at which the leader doubts the store or its meter.
+func (d *defectTrial) watchDoubts(until time.Duration) *time.Duration {
+	doubted := new(time.Duration)
+	d.prepare = append(d.prepare, func(w *sim.World) { watchStore(w, until, doubted) })
+	return doubted
+}
+
+// newSteadyTrial has a site that is half busy and is not sealed, whose store is far under the charge that it is to have.
+func newSteadyTrial() *defectTrial {
+	d := newDefectTrial(1, "steady", false)
+	d.site["swing_w"] = 0.15 * defectCapW
+	d.file["jobs"] = []object{{"name": "job", "count": 3, "accelerators": 4, "duty": 0.99}}
+	return d
+}
+
+func TestAStoreThatIsShortOfChargeNeverStepsTheFeed(t *testing.T) {
+	t.Parallel()
+	for name, event := range map[string]object{
+		"as it is added": {"do": "mute_store", "at_s": 0, "for_s": 70},
+		"as it is lost":  {"do": "mute_store", "at_s": 150},
+		"in a ramp":      {"do": "curtail", "at_s": 400, "notice_s": 300, "ramp_s": 300, "for_s": 10, "cap_w": 0.8 * defectCapW},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := newSteadyTrial()
+			d.file["duration_s"], d.events = 170, []object{event}
+			run := d.run(t)
+			if swing := highestSwing(run, time.Minute, 5*time.Second); swing > 0.15*defectCapW {
+				t.Errorf("the feed moved by %.0f W in 5 s, under a budget of %.0f W a minute", swing, 0.15*defectCapW)
+			}
+			if taken := -run.Power[1450].StoreW; taken < 0.02*defectCapW {
+				t.Errorf("the store took only %.0f W", taken)
+			}
+		})
+	}
+}
+
+// Its controller steers by the charge that it reports, and the wiring states an error of that.
+func TestAStoreThatStopsLateIsNotRunFlat(t *testing.T) {
+	t.Parallel()
+	d := newDefectTrial(1, "late", true)
+	const joules = 12 * defectCapW
+	d.site["surge"] = object{"ratio": 1.25, "seconds": 10}
+	d.site["store"] = object{"units": 4, "power_w": defectCapW / 2, "energy_j": joules, "lag_ms": 2, "charge": 0.5}
+	d.file["duration_s"], d.file["jobs"].([]object)[0]["duty"] = 200, 0.8
+	d.then(0, func(w *sim.World) {
+		stated := *w.Controller(w.Leader()).State().Store()
+		stated.ChargeError = 0.05
+		w.Propose(state.Command{SetWiring: &state.Wiring{Store: &stated}}, func(state.Result) {})
+	})
+	run := d.run(t)
+	if last := run.Power[len(run.Power)-1]; last.StoreJ < 0.3*joules || !run.Judge().Held() {
+		t.Errorf("%.0f%% of the charge is left: %v", 100*last.StoreJ/joules, run.Judge().Promises)
 	}
 }

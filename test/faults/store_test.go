@@ -139,26 +139,31 @@ func drawStoreFaults(random *rand.Rand, capW, budgetW float64, wired bool) (faul
 	return faults
 }
 
-// runBesideMeter runs a scenario. It also returns when a leader was first seen to refuse the store's meter, or 0.
+// runBesideMeter runs a scenario. It also returns when a leader was first seen to doubt the store or its meter, or 0.
 func runBesideMeter(s *scenario.Scenario) (run *record.Run, refused time.Duration, err error) {
 	w, err := sim.New(s, sim.Options{})
 	if err != nil {
 		return nil, 0, err
 	}
-	for at := time.Second; at < scenario.Seconds(s.DurationS); at += time.Second {
+	watchStore(w, scenario.Seconds(s.DurationS), &refused)
+	run, err = w.Finish()
+	return run, refused, err
+}
+
+// watchStore looks at the store's status each second until an instant, and notes the first at which the leader doubts the store or its meter.
+func watchStore(w *sim.World, until time.Duration, doubted *time.Duration) {
+	for at := time.Second; at < until; at += time.Second {
 		w.At(at, func() {
 			if w.Leader() == 0 {
 				return
 			}
 			w.Visit(w.Leader(), func(now mono.Time, c *controller.Controller) {
-				if status, _ := c.StoreStatus(now); status.Reason == battery.Mismetered {
-					refused = cmp.Or(refused, at)
+				if status, _ := c.StoreStatus(now); status.Reason == battery.Mismetered || status.Reason == battery.Unproven {
+					*doubted = cmp.Or(*doubted, at)
 				}
 			})
 		})
 	}
-	run, err = w.Finish()
-	return run, refused, err
 }
 
 // runStoreTrial runs a scenario, and returns its summary, and an error if it broke a promise.
@@ -184,7 +189,7 @@ func runStoreTrial(file object) (*record.Summary, error) {
 	}
 	var breaches []string
 	if refused != 0 {
-		breaches = append(breaches, fmt.Sprint("an honest meter was refused at ", refused))
+		breaches = append(breaches, fmt.Sprint("an honest store or its meter was doubted at ", refused))
 	}
 	for _, promise := range summary.Promises {
 		breaches = append(breaches, promise.Breaches...)

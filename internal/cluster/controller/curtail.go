@@ -24,6 +24,8 @@ type curtailer struct {
 	// orders, caps and floors are what the plan was made from.
 	orders, caps []state.Curtailment
 	floors       site.Watts
+	// limitsStepped is [shed.World.LimitsStepped].
+	limitsStepped site.Time
 }
 
 func (l *leader) shedWorld() shed.World {
@@ -39,7 +41,7 @@ func (l *leader) shedWorld() shed.World {
 			fell = max(fell, l.Time(l.now).Add(-l.silence.length(id, l.now)))
 		}
 	}
-	return shed.World{Silent: silent, FellSilent: fell, Returning: returning, Restarting: restarting, Offered: offered, Leaving: leaving}
+	return shed.World{Silent: silent, FellSilent: fell, Returning: returning, Restarting: restarting, Offered: offered, Leaving: leaving, LimitsStepped: l.curtailer.limitsStepped}
 }
 
 // ShedWorld returns what [shed.New] needs beside the state. Only the leader knows any of it.
@@ -70,6 +72,9 @@ func (l *leader) curtail(now site.Time) {
 	if curb := c.plan.Curb(); curb != nil {
 		curb.TakesBaselines = true
 		l.post(&state.Command{Curb: curb})
+		if slices.ContainsFunc(curb.Lowered, func(step state.Lowered) bool { return step.Scope.Limit != "" }) {
+			c.limitsStepped = now
+		}
 	}
 }
 

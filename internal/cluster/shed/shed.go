@@ -44,6 +44,8 @@ const (
 
 // World is what only the leader knows.
 type World struct {
+	// LimitsStepped is when the leader last proposed a step of a named limit: see pause.go.
+	LimitsStepped site.Time
 	// Silent are the nodes that are not heard. They can be told nothing new.
 	Silent []site.NodeID
 	// FellSilent is when the last of those did.
@@ -327,7 +329,8 @@ func (p *Plan) lowered() (changes []state.Lowered) {
 			changes[at].Watts, changes[at].Surge = min(changes[at].Watts, next.Watts), changes[at].Surge.Min(next.Surge)
 		}
 	}
-	return slices.DeleteFunc(changes, func(l state.Lowered) bool { return slices.Contains(stored, l) })
+	changes = slices.DeleteFunc(changes, func(l state.Lowered) bool { return slices.Contains(stored, l) })
+	return p.pauseRamps(changes, stored)
 }
 
 // Slope returns the watts a second of the steepest ramp down that is under way, or begins within some time.

@@ -35,8 +35,6 @@ import (
 // floor the rest of the site. So nobody gives way for them, and the limits rest on their accelerators obeying. [Exposure] says so.
 
 const (
-	// deadAfter is how long a node must be silent to count as dead. It outlasts the restart of an agent.
-	deadAfter = 3 * time.Second
 	// giveWayAfter is how long the dead nodes must have been few. It outlasts the return of the nodes from a wide partition.
 	giveWayAfter = time.Second
 	// The feeders give up 1/staleLoans more than the site's cap lacks.
@@ -129,6 +127,8 @@ type Exposure struct {
 type givingWay struct {
 	// dead says that some node is dead, so that every primary is to report its feeder's stakes.
 	dead bool
+	// pending is [lease.Deaths.Pending].
+	pending bool
 	// fewSince is since when the dead nodes have been few, or 0. due says that nodes are to give way for them.
 	fewSince mono.Time
 	due      bool
@@ -147,7 +147,7 @@ type givingWay struct {
 
 // deaths returns what the leader's notes are to follow.
 func (w *givingWay) deaths() lease.Deaths {
-	return lease.Deaths{Few: w.fewSince != 0, Due: w.due, GivenWay: w.due && !w.awaited}
+	return lease.Deaths{Few: w.fewSince != 0, Due: w.due, GivenWay: w.due && !w.awaited, Pending: w.pending}
 }
 
 // givenUp is what a node or a feeder gives up. A job's start moves its node's watts to a later stake, so that node is to give up
@@ -186,10 +186,10 @@ func (n *node) mayDrawUnseen(now mono.Time) bool {
 	return !n.answers(now) && !n.Stopped && n.counted() > 0
 }
 
-// dead reports whether such a node has been silent for deadAfter. A new primary takes any node that has not come to it for dead,
+// dead reports whether such a node has been silent for [lease.DeadAfter]. A new primary takes any node that has not come to it for dead,
 // so that a failover does not hand the watts back.
 func (n *node) dead(now mono.Time) bool {
-	return n.mayDrawUnseen(now) && (n.pledge.echo == 0 || now.Sub(n.pledge.echo) > deadAfter)
+	return n.mayDrawUnseen(now) && (n.pledge.echo == 0 || now.Sub(n.pledge.echo) > lease.DeadAfter)
 }
 
 // countSilent adds the silent and the dead nodes to a new judgement of the loans.
@@ -271,6 +271,7 @@ func (h *Host) judgeGivingWay(now mono.Time, p pressure) {
 	}
 	w, few := &h.way, fewOf(nodes)
 	w.dead = dead > 0
+	w.pending = dead < silent && silent <= few
 	w.awaited = awaited
 	w.held = w.dead && dead <= few && silent > min(few, 2*dead)
 	w.unhurried = dead > max(few, multitude) && !w.due && h.round%roundsPerSecond != 0
