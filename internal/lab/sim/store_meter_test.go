@@ -9,6 +9,7 @@ import (
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/cluster/controller"
+	"splay/internal/cluster/state"
 	"splay/internal/lab/record"
 	"splay/internal/power/battery"
 	"splay/test/openbug"
@@ -115,6 +116,26 @@ func TestANewLeaderDoesNotShowAMeterThatWasRefused(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAMeterIsJudgedByTheSensorErrorAsLastStated(t *testing.T) {
+	t.Parallel()
+	w, err := New(parse(t, storeSite, unsealed+withStore(true), ""), Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.RunUntil(10 * time.Second)
+	spec := w.Controller(w.Leader()).State().Node(1).NodeSpec
+	spec.Hardware.SensorError = 0.3
+	w.Propose(state.Command{Enrol: &spec}, func(state.Result) {})
+	w.RunUntil(12 * time.Second)
+	w.Misread = func(r *battery.Reading) { r.Feed = r.Feed * 4 / 3 }
+	w.RunUntil(50 * time.Second)
+	w.Visit(w.Leader(), func(now mono.Time, c *controller.Controller) {
+		if status, _ := c.StoreStatus(now); !status.Heard {
+			t.Errorf("a meter within the sensors' error is not believed: %v", status.Reason)
+		}
+	})
 }
 
 func tenth(_, now site.Watts) site.Watts { return now / 10 }

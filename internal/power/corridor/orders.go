@@ -1,6 +1,8 @@
 package corridor
 
 import (
+	"time"
+
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/power/battery"
@@ -32,9 +34,9 @@ type orders struct {
 	// arrived has the orders that may have arrived, by the last instant at which each can have, and lastArrival is the latest of those instants.
 	arrived     history
 	lastArrival mono.Time
-	// overlong is of an order that the store shows to outlast a term, and overlongUntil is when that lapses.
-	overlong      site.Watts
-	overlongUntil mono.Time
+	// shown is of the order that the store last showed, whoever wrote it, and shownUntil is when that lapses.
+	shown      site.Watts
+	shownUntil mono.Time
 }
 
 // send enters an exchange. needs is 0 if it has no order.
@@ -70,16 +72,17 @@ func (o *orders) conclude(now mono.Time, outcome *battery.Outcome, noted site.Wa
 		o.arrive(now, noted)
 	}
 
-	shown := outcome.Shown
-	if shown.Term > 0 && outcome.Reading == nil {
-		// Another client's band may have any top. It holds back a cut, and does not unsettle the cap that is in force.
-		o.overlong, o.overlongUntil = max(min(shown.High, noted), o.overlongNeeds(now)), max(now.Add(shown.Term), o.overlongUntil)
-	}
-	if r := outcome.Reading; r != nil && isLatest && shown.Term == 0 {
-		o.overlong = 0
-		if o.sent.Add(-r.Age) >= o.lastArrival {
+	// Another client's band may have any top. It holds back a cut, and does not unsettle the cap that is in force.
+	shown, reading := outcome.Shown, outcome.Reading
+	needs, until := min(shown.High, noted), now.Add(shown.Term)
+	switch {
+	case reading != nil && isLatest:
+		o.shown, o.shownUntil = needs, until
+		if shown.Term == 0 && o.sent.Add(-reading.Age) >= o.lastArrival {
 			o.arrived = history{}
 		}
+	case shown.Term > battery.Term+time.Second: // A gateway that serves old figures may show one term for ever, rounded up.
+		o.shown, o.shownUntil = max(needs, o.shownNeeds(now)), max(until, o.shownUntil)
 	}
 }
 
@@ -88,7 +91,7 @@ func (o *orders) replace(needs site.Watts) {
 	if o.sent.Sub(o.began) > battery.Transit {
 		o.inherits = false
 	}
-	o.latest, o.earlier, o.overlong, o.arrived = 0, 0, 0, history{}
+	o.latest, o.earlier, o.shown, o.arrived = 0, 0, 0, history{}
 	o.arrive(o.sent.Add(battery.Transit), needs)
 }
 
@@ -102,16 +105,16 @@ func (o *orders) abandon(now mono.Time, noted site.Watts) {
 	o.inherits, o.latest, o.earlier = false, 0, 0
 }
 
-func (o *orders) overlongNeeds(now mono.Time) site.Watts {
-	if now >= o.overlongUntil {
+func (o *orders) shownNeeds(now mono.Time) site.Watts {
+	if now >= o.shownUntil {
 		return 0
 	}
-	return o.overlong
+	return o.shown
 }
 
 // holding returns the least cap that the orders need which have arrived, or have only just been sent. It is 0 once all have lapsed.
 func (o *orders) holding(now mono.Time, noted site.Watts) site.Watts {
-	needs := max(o.arrived.hull(Range{}, now.Add(-battery.Term)).Most, o.overlongNeeds(now))
+	needs := max(o.arrived.hull(Range{}, now.Add(-battery.Term)).Most, o.shownNeeds(now))
 	if o.inherits && now.Sub(o.began) <= orderLife {
 		return max(needs, noted)
 	}

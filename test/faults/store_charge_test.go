@@ -1,0 +1,94 @@
+package faults
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"splay/internal/cluster/state"
+	"splay/internal/lab/sim"
+)
+
+// A sound store on a site that is not sealed, at any charge, is never doubted, and keeps the surge rating beside nodes that use all of the cap.
+func TestStoreRechargeSearch(t *testing.T) {
+	const seedsPerTrial = 25
+	for n := range (*seeds + seedsPerTrial - 1) / seedsPerTrial {
+		seed := *firstSeed + n
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			d := newDefectTrial(seed, "recharge", false)
+			capW := storeFloorsW + storeRangeW*oneOf(d.random, 0.4, 0.55)
+			powerW := capW * oneOf(d.random, 0.05, 0.3, 1)
+			d.site["cap_w"], d.site["swing_w"] = capW, capW*oneOf(d.random, 0.2, 0.4)
+			d.site["surge"] = object{"ratio": 1.25, "seconds": oneOf(d.random, 1, 10)}
+			d.site["store"] = object{
+				"units": 4, "power_w": powerW, "energy_j": powerW * oneOf(d.random, 20.0, 1800, 1800), "lag_ms": oneOf(d.random, 2, 10), "stops_at_once": true,
+				"charge": oneOf(d.random, 0.02, 0.3, 0.3, 0.9), "charge_error": oneOf(d.random, 0, 0.05),
+			}
+			d.file["duration_s"] = 150
+			d.file["jobs"] = []object{{"name": "job", "count": 6, "accelerators": 4, "duty": oneOf(d.random, 0.7, 0.9)}}
+			doubted := d.watchDoubts(150 * time.Second)
+			summary := d.run(t).Judge()
+			if broken := summary.Broken(); slices.Contains(broken, "cap") || slices.Contains(broken, "lease") || *doubted != 0 {
+				t.Errorf("the store was doubted at %v: %v", *doubted, summary.Promises)
+			}
+		})
+	}
+}
+
+// watchDoubts returns where the first instant will be at which the leader doubts the store or its meter.
+func (d *defectTrial) watchDoubts(until time.Duration) *time.Duration {
+	doubted := new(time.Duration)
+	d.prepare = append(d.prepare, func(w *sim.World) { watchStore(w, until, doubted) })
+	return doubted
+}
+
+// newSteadyTrial has a site that is half busy and is not sealed, whose store is far under the charge that it is to have.
+func newSteadyTrial() *defectTrial {
+	d := newDefectTrial(1, "steady", false)
+	d.site["swing_w"] = 0.15 * defectCapW
+	d.file["jobs"] = []object{{"name": "job", "count": 3, "accelerators": 4, "duty": 0.99}}
+	return d
+}
+
+func TestAStoreThatIsShortOfChargeNeverStepsTheFeed(t *testing.T) {
+	t.Parallel()
+	for name, event := range map[string]object{
+		"as it is added": {"do": "mute_store", "at_s": 0, "for_s": 70},
+		"as it is lost":  {"do": "mute_store", "at_s": 150},
+		"in a ramp":      {"do": "curtail", "at_s": 400, "notice_s": 300, "ramp_s": 300, "for_s": 10, "cap_w": 0.8 * defectCapW},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := newSteadyTrial()
+			d.file["duration_s"], d.events = 170, []object{event}
+			run := d.run(t)
+			if swing := highestSwing(run, time.Minute, 5*time.Second); swing > 0.15*defectCapW {
+				t.Errorf("the feed moved by %.0f W in 5 s, under a budget of %.0f W a minute", swing, 0.15*defectCapW)
+			}
+			if taken := -run.Power[1450].StoreW; taken < 0.02*defectCapW {
+				t.Errorf("the store took only %.0f W", taken)
+			}
+		})
+	}
+}
+
+// Its controller steers by the charge that it reports, and the wiring states an error of that.
+func TestAStoreThatStopsLateIsNotRunFlat(t *testing.T) {
+	t.Parallel()
+	d := newDefectTrial(1, "late", true)
+	const joules = 12 * defectCapW
+	d.site["surge"] = object{"ratio": 1.25, "seconds": 10}
+	d.site["store"] = object{"units": 4, "power_w": defectCapW / 2, "energy_j": joules, "lag_ms": 2, "charge": 0.5}
+	d.file["duration_s"], d.file["jobs"].([]object)[0]["duty"] = 200, 0.8
+	d.then(0, func(w *sim.World) {
+		stated := *w.Controller(w.Leader()).State().Store()
+		stated.ChargeError = 0.05
+		w.Propose(state.Command{SetWiring: &state.Wiring{Store: &stated}}, func(state.Result) {})
+	})
+	run := d.run(t)
+	if last := run.Power[len(run.Power)-1]; last.StoreJ < 0.3*joules || !run.Judge().Held() {
+		t.Errorf("%.0f%% of the charge is left: %v", 100*last.StoreJ/joules, run.Judge().Promises)
+	}
+}
