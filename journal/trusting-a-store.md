@@ -24,7 +24,7 @@ Notes are numbered, and one applies only on top of the one before. A lower note 
 | option | what came of it |
 |---|---|
 | Read more of SunSpec's states. | Needed, and not enough: a plant that heat has derated need not say so. |
-| Refuse the store for a while, as its meter is refused, and then try it again. | Each try passes the limit again, by three times in the search. Not built. |
+| Refuse the store for a while, as its meter is refused, and then try it again. | Each try would pass the limit as the first failure does, which is by three times. Not built. |
 | **Count on the power that it has shown, and narrow the band so that it can show more.** | Kept. A trial that fails leaves the feed within the corridor. A store that woke from standby had cut the ballast to under a tenth within 20 s. |
 | Begin every leader's term with nothing shown. | It would end the one breach that is left for a store that was idle from the start, at the price of ballast after every election. Not run. |
 
