@@ -83,8 +83,9 @@ Each entry records one design decision: the problem, every option that was tried
 | [Named limits](named-limits.md) | Yes. |
 | [Using a redundant supply's reserve](redundant-supply.md) | Yes. |
 | [A meter on a limit](meter-on-a-limit.md) | Yes. |
-| [Driving a real store](driving-a-store.md) | Yes. |
+| [Driving a real store](driving-a-store.md) | Yes, but an order with no answer [may still arrive](trusting-a-store.md). |
 | [A store's meter is checked against the nodes](checking-a-stores-meter.md) | Yes. |
+| [What a store is trusted for](trusting-a-store.md) | Yes. |
 | [Curtailments, shedding and protected jobs](curtailment.md) | Yes, but for the ramps' lengths, which the next entry replaces. |
 | [A movement uses the budget that is in force](losses-to-an-equal-cap.md) | Yes. |
 | [A curtailment of a source holds through the loss of another](a-curtailed-source.md) | Yes. |

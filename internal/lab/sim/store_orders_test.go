@@ -38,6 +38,19 @@ func TestAStoreLetsGoForACurtailmentAtShortNotice(t *testing.T) {
 	}
 }
 
+// Format 5 has no note of the store's orders.
+func TestACutWaitsForASilentStoresOrderDuringAnUpgrade(t *testing.T) {
+	t.Parallel()
+	s := parse(t, storeSite, withStore(true), `{"at_s": 70, "do": "mute_store", "for_s": 10}, {"at_s": 70.2, "do": "set_cap", "cap_w": 65000}`)
+	run, err := Run(t.Context(), s, Options{Behind: state.Newest - state.V5})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := run.Judge(); got.HighestDrawShare > 1.25 || got.SlowestCapCutS > 4 || got.Store.Throughput == 0 {
+		t.Errorf("the feed carried %.2f of the cap in force, the cut took %.1f s, and the store %v", got.HighestDrawShare, got.SlowestCapCutS, got.Store)
+	}
+}
+
 func TestACutWaitsForTheOrderOfAStoreThatTheWiringHasDropped(t *testing.T) {
 	t.Parallel()
 	readOnly := parse(t, storeSite, withStore(true), "").Site.Store.Description()
