@@ -64,7 +64,7 @@ func TestAStoreThatIsShortOfChargeNeverStepsTheFeed(t *testing.T) {
 			d := newSteadyTrial()
 			d.file["duration_s"], d.events = 170, []object{event}
 			run := d.run(t)
-			if swing := highestSwing(run, time.Minute, 5*time.Second); swing > 0.15*defectCapW {
+			if swing := highestSwing(run, time.Minute); swing > 0.15*defectCapW {
 				t.Errorf("the feed moved by %.0f W in 5 s, under a budget of %.0f W a minute", swing, 0.15*defectCapW)
 			}
 			if taken := -run.Power[1450].StoreW; taken < 0.02*defectCapW {

@@ -117,10 +117,10 @@ func feedBetween(run *record.Run, from, to time.Duration) (least, most float64) 
 	return least, most
 }
 
-// highestSwing returns the feed's highest swing in any window from an instant on.
-func highestSwing(run *record.Run, from, window time.Duration) (swing float64) {
+// highestSwing returns the feed's highest swing in any window of defectWindowS from an instant on.
+func highestSwing(run *record.Run, from time.Duration) (swing float64) {
 	for at := from; at < time.Duration(len(run.Power))*record.Interval; at += record.Interval {
-		least, most := feedBetween(run, at, at+window)
+		least, most := feedBetween(run, at, at+defectWindowS*time.Second)
 		swing = max(swing, most-least)
 	}
 	return swing
@@ -179,7 +179,7 @@ func TestStoreDefectSearch(t *testing.T) {
 			if _, most := feedBetween(run, d.at+foundWithin, time.Hour); most > 1.01*defectCapW {
 				t.Errorf("the feed carried %.0f W under a cap of %.0f W", most, defectCapW)
 			}
-			if swing := highestSwing(run, d.at+foundWithin, defectWindowS*time.Second); sealed && swing > defectBudgetW {
+			if swing := highestSwing(run, d.at+foundWithin); sealed && swing > defectBudgetW {
 				t.Errorf("the feed swung by %.0f W under a limit of %.0f W", swing, defectBudgetW)
 			}
 		})
@@ -195,7 +195,7 @@ func TestAStoreThatSaysItRestsIsNotCountedOnUntilItShowsItsPower(t *testing.T) {
 	d.then(d.at+battery.Term+time.Second, func(w *sim.World) { w.Meter.Store().Defects.Derated = 1 })
 	d.then(wakes, func(w *sim.World) { w.Meter.Store().Defects.Derated = 0 })
 	run := d.run(t)
-	if swing := highestSwing(run, d.at, defectWindowS*time.Second); swing > defectBudgetW {
+	if swing := highestSwing(run, d.at); swing > defectBudgetW {
 		t.Errorf("the feed swung by %.0f W under a limit of %.0f W", swing, defectBudgetW)
 	}
 	resting, awake := ballastBetween(run, wakes-9*time.Second, wakes), ballastBetween(run, wakes+20*time.Second, wakes+29*time.Second)
@@ -212,7 +212,7 @@ func TestTheLimitsHoldWhileAStoresDefectIsBeingFound(t *testing.T) {
 		d.spoil(plantDefects[name]())
 		run := d.run(t)
 		_, most := feedBetween(run, d.at, time.Hour)
-		if swing := highestSwing(run, d.at, defectWindowS*time.Second); most > 1.01*defectCapW || swing > defectBudgetW {
+		if swing := highestSwing(run, d.at); most > 1.01*defectCapW || swing > defectBudgetW {
 			passed = append(passed, fmt.Sprintf("%s: %.2f of the cap, and %.1f of the limit", name, most/defectCapW, swing/defectBudgetW))
 		}
 	}

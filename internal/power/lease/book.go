@@ -368,6 +368,18 @@ func (b *Book) Apply(c Change) error {
 		}
 		f.Minted, f.Charge, f.Loosest, f.Reached = f.Epoch, charge, f.Rating, f.Reach
 		f.MostGaps = f.Gaps
+	default:
+		if noted := b.takeNote(&f, &c); !noted {
+			return ErrSuperseded
+		}
+	}
+	b.write(c.Feeder, f)
+	return nil
+}
+
+// takeNote sets the figure that a note is of, in the Book or in a copy of the feeder's page. It reports false for a note that is out of date, and for any other change.
+func (b *Book) takeNote(f *Feeder, c *Change) bool {
+	switch {
 	case c.Step == NoteFailed:
 		f.Failed = c.Share
 	case c.Step == NoteUnheard:
@@ -375,7 +387,7 @@ func (b *Book) Apply(c Change) error {
 	case c.Step == NoteSilent:
 		f.Silent = c.Share
 	case c.Step == NoteUnseen && (c.Trial == b.Trial || c.Share > f.Unseen.Watts):
-		f.Unseen = b.unseen(&f, c.Share)
+		f.Unseen = b.unseen(f, c.Share)
 	case c.Step == NoteFollowed && c.Share == f.Reported:
 		f.Reported = 0
 	case c.Step == NoteSiteRoom:
@@ -385,10 +397,9 @@ func (b *Book) Apply(c Change) error {
 	case c.Step == NoteStore && c.Number == b.StoreNotes+1:
 		b.BesideStore, b.StoreNotes = c.Share, c.Number
 	default:
-		return ErrSuperseded
+		return false
 	}
-	b.write(c.Feeder, f)
-	return nil
+	return true
 }
 
 // room returns how far a feeder's charge may rise under the caps as ordered.
