@@ -94,3 +94,5 @@ The manual gives only what a reader needs in order to act. These are the rules o
 - A stall of most of the site's jobs. The span counts from the end of that stall.
 - Time in which splay's own limits or ballast could hide the job's work, or in which one of its nodes is silent.
 - Where ballast draws nearly what a job with `--stall-after` did, up to five of its accelerators burn a little less, so that work would show. That adds 3 s or a twentieth of the span, and on a narrow corridor up to a minute. On a site that is not sealed, a small job may have no room for it. A hang is then found late or never, as it is on a site that is held at its floors. A hang that keeps the accelerators as busy as training does is never found.
+
+**Since then.** [A new leader watches for a whole span, no set-up is ended, and lighter work is no hang](what-a-new-leader-knows.md).

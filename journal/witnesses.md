@@ -108,3 +108,5 @@ Such a job's task has no deadline, so nothing can end it safely. It now says tha
 ## The rules in detail, as of 0.6.0
 
 A witness that is removed, or silent for 30 s, is replaced. Each task takes up to three minutes to confirm that, and until then most of its former witnesses must be heard too.
+
+**Since then.** [A new leader counts from its election, and the span counts from the task's deadline](what-a-new-leader-knows.md).

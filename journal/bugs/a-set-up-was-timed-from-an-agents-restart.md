@@ -9,3 +9,5 @@ A job with `--stall-after 10s` took six minutes to set up. Its agents restarted 
 **Fix.** An agent hands the time of that first reading to the next, with the rest of what the task has shown. `TestAgentsThatRestartDuringASetUpCostNoLaterAttempt` has the case.
 
 **What is left.** If every agent of a job loses its file of counts in such a restart, the set-up is still timed short. A restart that really needs over five minutes and three times the first set-up, as to replay its data up to a checkpoint, uses up its retries in the same way. [The manual](../../docs/tasks/stops.md) gives that rule, and a longer `--stall-after` avoids it.
+
+**Since then.** [No set-up is ended](a-slow-set-up-was-ended-as-hung.md).

@@ -12,6 +12,7 @@ import (
 	"splay/internal/cluster/state"
 	"splay/internal/lab/scenario"
 	"splay/internal/lab/sim"
+	"splay/test/openbug"
 )
 
 // Every job here asks to be ended after a short lull, and only one truly hangs. Meanwhile splay slows the jobs, hides them
@@ -32,14 +33,20 @@ func TestHangSearch(t *testing.T) {
 
 func TestHangsThatWereMisjudged(t *testing.T) {
 	for name, seed := range map[string]int64{
-		"a raised limit makes a job's bursts too short to be seen": 1109,
-		"ballast hides some jobs at the end of a stall":            50307,
-		"a peek goes only under a draw that was ballast's":         1145,
+		"a raised limit makes a job's bursts too short to be seen":  1109,
+		"ballast hides some jobs at the end of a stall":             50307,
+		"a peek goes only under a draw that was ballast's":          1145,
+		"a frozen sensor with no noise does not follow the ballast": 297,
 	} {
 		if err := drawHangTrial(seed).run(t); err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
+}
+
+func TestAFrozenSensorWithNoNoiseEndsNoJobThatHasNoBallast(t *testing.T) {
+	err := drawHangTrial(570).run(t)
+	openbug.Expect(t, "a frozen sensor with no noise passes for a hang", err != nil, "%v", err)
 }
 
 type object = map[string]any

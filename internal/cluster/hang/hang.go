@@ -372,7 +372,7 @@ func (l *lull) due(usualRest time.Duration) bool {
 	span := l.job.StallAfter
 	pause := l.job.LongestPause
 	excused := min(pause+pause/4+pauseSlack, cmp.Or(2*span, longestExcuse))
-	if l.length < max(excused, usualRest) {
+	if l.length < max(excused, usualRest) || l.attempt.words[0].Unchecked {
 		return false
 	}
 	ends := span > 0 && l.length >= span

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"splay/internal/base/mono"
@@ -56,6 +57,9 @@ type lull struct {
 	worked, hidden, doubted mono.Time
 	blind                   mono.Time // when it last had no believable reading, or 0
 	unclear                 mono.Time // when it may last have done lighter work
+	// covered is when ballast on all of its accelerators could last have hidden some lighter work, and buried is the same for work at busyOfPeak.
+	covered, buried mono.Time
+	moved           mono.Time // when the reading of its first accelerator last changed
 	// masked is since when ballast may have hidden its work, and showed is when a peek first gave a sign of any. Either may be 0.
 	masked, showed mono.Time
 	first, looked  mono.Time
@@ -90,9 +94,9 @@ type lull struct {
 	waited   bool // its command had yet to begin at the last reading
 }
 
-// learn takes a model of the task's rhythm.
+// learn takes a model of the task's rhythm, while the task works. In a lull the model comes to take the lull's own draw for its exchange's.
 func (l *lull) learn(model *rhythm.Model) {
-	if !model.Known {
+	if !model.Known || l.exchange > 0 && l.worked < l.looked {
 		return
 	}
 	l.sustained = model.Compute > lullSmoothing
@@ -133,6 +137,8 @@ func (l *lull) quietUnder(hw *site.Hardware) float64 {
 type cardReadings struct {
 	// mean and highest leave out what may be ballast, and whole is the mean with it.
 	mean, highest, whole float64
+	// plainMean and plainHighest are of only the accelerators that draw more than ballast can explain. They are 0 if none does.
+	plainMean, plainHighest float64
 	// ballast is the highest reading that ballast can explain, on the accelerator that burns the least, and mostBallast on any.
 	ballast, mostBallast float64
 }
@@ -142,6 +148,7 @@ func (a *Agent) readCards(now mono.Time, t *task, masked float64) cardReadings {
 	believed := t.Slots &^ a.sensors.bad
 	count := float64(believed.Count())
 	r := cardReadings{ballast: float64(2 * a.hw.Peak)}
+	plain := 0.0
 	for slot := range believed.All {
 		watts, ballast := a.sensors.cards.Watts(slot), 0.0
 		if now < a.burner.active {
@@ -150,6 +157,10 @@ func (a *Agent) readCards(now mono.Time, t *task, masked float64) cardReadings {
 		r.whole += watts / count
 		if watts < ballast {
 			watts = min(watts, masked)
+		} else {
+			plain++
+			r.plainMean += (watts - r.plainMean) / plain
+			r.plainHighest = max(r.plainHighest, watts)
 		}
 		r.mean += watts / count
 		r.highest = max(r.highest, watts)
@@ -194,6 +205,8 @@ func (a *Agent) followLull(now mono.Time, t *task) {
 	sign := min(l.draw, cards.mean) > quiet || cards.highest > oneWorksOver || flagged && allowed > quiet
 	l.takeSign(now, gain, sign, float64(t.limit-hw.Idle)/float64(hw.Peak-hw.Idle))
 	l.takeLight(now, elapsed, !sign && l.mayBeLighterWork(cards, hw))
+	l.takeBallast(now, cards.ballast, hw)
+	l.moved = a.sensors.cards.Changed(t.Slots & -t.Slots)
 	flagsShow := l.flagsShow(allowed, quiet)
 	shows := min(l.workDraw(), allowed)
 	wouldDraw := shows > max(sense.Distinct(quiet, hw), cards.ballast)
@@ -248,8 +261,8 @@ func (l *lull) awaitsCommand(now mono.Time, waits bool) bool {
 // mayBeLighterWork judges readings that are too low for the task's usual work.
 func (l *lull) mayBeLighterWork(cards cardReadings, hw *site.Hardware) bool {
 	little := partOfRange(idleOfPeak, hw)
-	idles := cards.mean <= little && cards.highest <= beyondNoise*little
-	atExchange := cards.mean >= l.exchange*(1-exchangeSlack(hw)) && cards.highest <= beyondNoise*l.exchange
+	idles := cards.plainHighest <= sense.Distinct(little, hw)
+	atExchange := math.Abs(cards.plainMean-l.exchange) <= l.exchange*exchangeSlack(hw) && cards.plainHighest <= beyondNoise*l.exchange
 	waitsForPeers := atExchange && l.exchange <= partOfRange(busyOfPeak, hw)
 	return !idles && !waitsForPeers
 }
@@ -337,7 +350,7 @@ func (l *lull) noteFlags(watts float64) {
 func (l *lull) workDraw() float64 { return min(l.computing, l.latest) }
 
 // lullNow returns what the task's meter is to say of its lull.
-func (t *task) lullNow() wire.Lull {
+func (t *task) lullNow(hw *site.Hardware) wire.Lull {
 	l := &t.lull
 	since := max(l.worked, l.hidden)
 	switch {
@@ -350,7 +363,7 @@ func (t *task) lullNow() wire.Lull {
 	}
 	return wire.Lull{
 		For: l.looked.Sub(since), Sure: l.looked.Sub(max(since, l.doubted)), Unclear: max(l.unclear.Sub(since), 0),
-		Seen: l.work >= leastWork && !t.blind(),
+		Seen: l.work >= leastWork && !t.blind(), Unchecked: t.unchecked(hw),
 	}
 }
 

@@ -78,7 +78,7 @@ func (a *Agent) appendMeter(meters []wire.Meter, now mono.Time, t *task, ended [
 	}
 	m.sent = now
 	count := a.count(t)
-	count.Lull = t.lullNow()
+	count.Lull = t.lullNow(&a.hw)
 	if t.StallAfter != 0 {
 		count.SetUp = t.lull.setUp
 	}

@@ -30,6 +30,9 @@ const (
 // peekLeast returns the highest least draw that the task's first accelerator may have, or 0 unless the task peeks.
 func (t *task) peekLeast(hw *site.Hardware) site.Watts {
 	l := &t.lull
+	if t.checks() && l.covered > l.worked && l.looked >= t.checkFrom() {
+		return leastUnder(partOfRange(idleOfPeak, hw), hw)
+	}
 	if t.StallAfter == 0 || !wire.Peeks(t.Rank, t.Nodes) || l.masked == 0 {
 		return 0
 	}
@@ -41,8 +44,40 @@ func (t *task) peekLeast(hw *site.Hardware) site.Watts {
 	if l.work < leastWork {
 		shows = l.quietUnder(hw)
 	}
+	return leastUnder(shows, hw)
+}
+
+// leastUnder returns a least draw over which some draw would show.
+func leastUnder(shows float64, hw *site.Hardware) site.Watts {
 	least, grain := site.Watts(peekMargin*shows/explainedBy(1, hw)), peekGrain(hw)
 	return max(least/grain*grain, 1)
+}
+
+// checks reports whether the task is the one that makes its job's last check. The other peeks show only the work that the job
+// has done before. So in the second half of the span, one accelerator of the first rank peeks as deep as there is room for.
+// It is only one, since a deep peek takes its width from the other jobs.
+func (t *task) checks() bool { return t.StallAfter != 0 && t.Rank == 0 && t.lull.work >= leastWork }
+
+// checkFrom returns when the check of the present lull begins.
+func (t *task) checkFrom() mono.Time { return max(t.lull.worked, t.lull.first).Add(t.StallAfter / 2) }
+
+// unchecked is [wire.Lull.Unchecked]. A sensor with no noise reads the same when it is frozen as when its job hangs,
+// so it must be seen to follow the ballast. With no ballast, splay has nothing to move the draw by.
+func (t *task) unchecked(hw *site.Hardware) bool {
+	l := &t.lull
+	buried := l.buried != 0 && l.looked.Sub(l.buried) < time.Second
+	mayBeFrozen := hw.SensorNoise == 0 && l.covered > l.worked && l.moved < min(t.checkFrom(), l.covered.Add(-time.Second))
+	return t.checks() && (buried || mayBeFrozen)
+}
+
+// takeBallast takes the highest reading that ballast can explain, on the accelerator that burns the least.
+func (l *lull) takeBallast(now mono.Time, ballast float64, hw *site.Hardware) {
+	if ballast > partOfRange(idleOfPeak, hw) {
+		l.covered = now
+	}
+	if ballast > partOfRange(busyOfPeak, hw) {
+		l.buried = now
+	}
 }
 
 // leastNeed returns the lowest limit that a sealed node asks for. The corridor takes a resting job's limit down to what it draws,

@@ -101,6 +101,8 @@ type Lull struct {
 	Sure time.Duration `wire:"4"`
 	// Unclear is the first part of For, up to when the task last drew so much that it may have done lighter work than before.
 	Unclear time.Duration `wire:"5"`
+	// Unchecked says that the job's first rank has yet to rule out lighter work beneath its ballast, or a frozen sensor.
+	Unchecked bool `wire:"7"`
 	// Seen says that the node saw the task work before the lull, and still has readings to believe.
 	Seen bool `wire:"2"`
 	// Hidden comes without For. It says that the task has not been seen to work of late, but that its limit or its ballast
