@@ -21,19 +21,20 @@ func TestAnElectionEndsNoJobAsHung(t *testing.T) {
 		from := 10*time.Second + seconds(30)
 		until := from + seconds(90)
 		late, election := seconds(60), until-20*time.Second+seconds(50)
-		script := func(job site.JobID, _ uint32, into time.Duration) (wire.Lull, bool) {
-			if into > from && (into <= until || job == 1 && into <= until+late) {
-				return rests(into - from), true
+		scriptFrom := func(start time.Duration) says {
+			return func(job site.JobID, _ uint32, into time.Duration) (wire.Lull, bool) {
+				at := start + into
+				if at > from && (at <= until || job == 1 && at <= until+late) {
+					return rests(at - from), true
+				}
+				return wire.Lull{}, true
 			}
-			return wire.Lull{}, true
 		}
 		calm, elected := newRig(t, 3, span), newRig(t, 3, span)
-		calm.run(length, script)
-		elected.run(election, script)
+		calm.run(length, scriptFrom(0))
+		elected.run(election, scriptFrom(0))
 		elected.watch = New(elected.now)
-		elected.run(length-election, func(job site.JobID, rank uint32, into time.Duration) (wire.Lull, bool) {
-			return script(job, rank, max(election, 0)+into)
-		})
+		elected.run(length-election, scriptFrom(max(election, 0)))
 		if calm.state.Job(1).State != state.Running {
 			ended++
 		} else if elected.state.Job(1).State != state.Running {

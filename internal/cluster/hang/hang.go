@@ -189,6 +189,15 @@ func (w *Watch) Judge(now mono.Time, s *state.State, usualRest func(site.JobID) 
 		count(doing, doing == resting && length > usualRest(job.ID))
 	}
 	clear(w.setUps)
+	verdict.Hung = w.hangs(now, lulls, &jobs, usualRest)
+	if len(verdict.Hung)+len(verdict.Resumed)+len(verdict.SetUps) == 0 {
+		return nil
+	}
+	return &verdict
+}
+
+// hangs returns those of the lulls that are due to go on record or to end their attempts, unless the site has stalled.
+func (w *Watch) hangs(now mono.Time, lulls []lull, jobs *census, usualRest func(site.JobID) time.Duration) (hung []state.Hang) {
 	// Jobs that stopped while the site worked do not become a stall of it because the others end.
 	allApart := jobs.unknown == 0 && !slices.ContainsFunc(lulls, func(l lull) bool { return !l.attempt.apart })
 	// While most jobs rest, it is too soon to tell whether they have stalled.
@@ -210,14 +219,11 @@ func (w *Watch) Judge(now mono.Time, s *state.State, usualRest func(site.JobID) 
 		if l.job.StallAfter > 0 {
 			l.length = min(l.length, now.Sub(max(w.began, w.stuck[l.job.ID])))
 		}
-		if !waits && l.due(usualRest(l.job.ID)) && len(verdict.Hung) < mostJudged {
-			verdict.Hung = append(verdict.Hung, state.Hang{Job: l.job.ID, Attempt: l.attempt.number, For: l.length, First: l.first()})
+		if !waits && l.due(usualRest(l.job.ID)) && len(hung) < mostJudged {
+			hung = append(hung, state.Hang{Job: l.job.ID, Attempt: l.attempt.number, For: l.length, First: l.first()})
 		}
 	}
-	if len(verdict.Hung)+len(verdict.Resumed)+len(verdict.SetUps) == 0 {
-		return nil
-	}
-	return &verdict
+	return hung
 }
 
 // SlowSetUp returns how long a job's attempt has been setting up, if that is far longer than an earlier one took, and otherwise 0.

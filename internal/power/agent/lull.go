@@ -175,7 +175,8 @@ func (a *Agent) followLull(now mono.Time, t *task) {
 	l, hw := &t.lull, &a.hw
 	l.inGang = t.Nodes > 1
 	elapsed := l.look(now)
-	if l.awaitsCommand(now, a.waiting != nil && a.waiting(t.Job, t.Attempt)) {
+	waits := a.waiting != nil && a.waiting(t.Job, t.Attempt)
+	if l.awaitsCommand(now, waits) {
 		return
 	}
 	quiet := l.quietUnder(hw)
@@ -183,14 +184,7 @@ func (a *Agent) followLull(now mono.Time, t *task) {
 	if t.onPurpose {
 		l.hidden = now
 	}
-	if t.blind() {
-		// A broken sensor can be believed for a moment on either side of this, and would teach levels that the job never had.
-		l.blind = now
-		l.computing = 0
-		l.wants = 0
-		l.heldAt = 0
-	}
-	if l.blind != 0 && now.Sub(l.blind) < leastLull {
+	if l.latelyBlind(now, t.blind()) {
 		l.doubt(now, allowed > sense.Distinct(quiet, hw))
 		return
 	}
@@ -204,7 +198,7 @@ func (a *Agent) followLull(now mono.Time, t *task) {
 	oneWorksOver := max(sense.Distinct(quiet, hw), (quiet+ceiling)/2)
 	sign := min(l.draw, cards.mean) > quiet || cards.highest > oneWorksOver || flagged && allowed > quiet
 	l.takeSign(now, gain, sign, float64(t.limit-hw.Idle)/float64(hw.Peak-hw.Idle))
-	l.takeLight(now, elapsed, !sign && l.mayBeLighterWork(cards, hw))
+	l.takeLight(now, elapsed, l.mayBeLighterWork(cards, sign, hw))
 	l.takeBallast(now, cards.ballast, hw)
 	l.moved = a.sensors.cards.Changed(t.Slots & -t.Slots)
 	flagsShow := l.flagsShow(allowed, quiet)
@@ -258,13 +252,25 @@ func (l *lull) awaitsCommand(now mono.Time, waits bool) bool {
 	return waits
 }
 
-// mayBeLighterWork judges readings that are too low for the task's usual work.
-func (l *lull) mayBeLighterWork(cards cardReadings, hw *site.Hardware) bool {
+// latelyBlind takes whether the task has no believable reading, and reports whether it has had none within leastLull.
+// A broken sensor can be believed for a moment on either side of that, and would teach levels that the job never had.
+func (l *lull) latelyBlind(now mono.Time, blind bool) bool {
+	if blind {
+		l.blind = now
+		l.computing = 0
+		l.wants = 0
+		l.heldAt = 0
+	}
+	return l.blind != 0 && now.Sub(l.blind) < leastLull
+}
+
+// mayBeLighterWork judges some readings, unless they are a sign of the task's usual work.
+func (l *lull) mayBeLighterWork(cards cardReadings, sign bool, hw *site.Hardware) bool {
 	little := partOfRange(idleOfPeak, hw)
 	idles := cards.plainHighest <= sense.Distinct(little, hw)
 	atExchange := math.Abs(cards.plainMean-l.exchange) <= l.exchange*exchangeSlack(hw) && cards.plainHighest <= beyondNoise*l.exchange
 	waitsForPeers := atExchange && l.exchange <= partOfRange(busyOfPeak, hw)
-	return !idles && !waitsForPeers
+	return !sign && !idles && !waitsForPeers
 }
 
 // takeLight takes whether lighter work would explain a reading.

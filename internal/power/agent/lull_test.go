@@ -64,7 +64,7 @@ func TestOnlyALowDrawOrThatOfADeepExchangeIsClearlyNoWork(t *testing.T) {
 		n := newLullNode()
 		n.train(c.exchange)
 		lull := n.draw(c.first, c.second, time.Minute)
-		if clear := lull.For-lull.Unclear > 50*time.Second; clear != c.clear {
+		if rests := lull.For-lull.Unclear > 50*time.Second; rests != c.clear {
 			t.Errorf("if %s, it says %+v", name, lull)
 		}
 	}
