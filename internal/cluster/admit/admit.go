@@ -146,6 +146,10 @@ func (a *Admitter) Follow(changes state.Changes) {
 		if c.Old != nil && indexedAlike(c.Old, c.New) {
 			continue
 		}
+		if c.Old != nil && c.Old.State == state.Queued && c.New.State == state.Queued && !c.Old.SameTerms(&c.New.Spec) {
+			a.followUpdate(c.Old, c.New)
+			continue
+		}
 		if c.Old != nil {
 			a.followJob(c.Old, -1, c.New.HeldUntil(changes.At))
 			if c.Old.State == state.Running && c.New.State != state.Running {
@@ -180,6 +184,21 @@ func (a *Admitter) Follow(changes state.Changes) {
 			if node := a.state.Node(id); node != nil {
 				a.followNode(node)
 			}
+		}
+	}
+}
+
+// followUpdate takes a change of a queued job's terms. The job keeps the count of those that have passed it.
+// Unless the change moves it in the queue, it keeps its place at the front too, and the room that has been kept for it.
+func (a *Admitter) followUpdate(old, job *state.Job) {
+	arrival, first, waiting := a.arrivals[job.ID], a.front, a.waits[job.ID]
+	a.followJob(old, -1, 0)
+	a.followJob(job, +1, 0)
+	a.arrivals[job.ID] = arrival
+	if e := a.entry(job); first.entry == e && a.queue.has(e) {
+		a.front = first
+		if waiting != nil {
+			a.waits[job.ID] = waiting
 		}
 	}
 }

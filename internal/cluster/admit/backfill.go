@@ -118,6 +118,9 @@ func (r *round) leavesQuota(e entry, passed []entry) bool {
 	if next, _ := e.lane.jobs.Min(); next != e && !slices.Contains(passed, next) {
 		need += next.size
 	}
+	if !slices.Contains(passed, e.user.next) {
+		need += e.user.keptFrom(e)
+	}
 	for _, other := range passed {
 		if other.user == e.user && r.queue.has(other) {
 			need += other.size

@@ -7,7 +7,6 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 	"splay/internal/power/wire"
-	"splay/test/openbug"
 )
 
 func TestAPreemptibleJobsSparesTakeNoOtherProjectsGuarantee(t *testing.T) {
@@ -54,6 +53,21 @@ func TestAGuaranteedJobPreemptsALowerOneThatHasOnlyProcessors(t *testing.T) {
 
 func TestAGuaranteeIsReclaimedFromAJobThatHasOnlyProcessors(t *testing.T) {
 	r, id := behindProcessors(t, 0)
-	r.run(10*time.Minute, nil)
-	openbug.Expect(t, "a guarantee waits for a job that has only processors", !r.started(id), "after ten minutes, the job says %q", r.why(id))
+	r.await(id, reclaimTime, nil)
+}
+
+func TestAJobWithOnlyProcessorsIsSafeWhileItsProjectBorrowsNothing(t *testing.T) {
+	for _, size := range []int{1, 4} { // the second would borrow
+		r := rackedRig(t, 1, 1, 1)
+		r.guarantee("llm", 2, unlimited, 1)
+		r.guarantee("vision", 2, unlimited, 1)
+		hog, job := state.Spec{Reserves: true, Preemptible: true}, state.Spec{Accelerators: size, Reserves: true, Preemptible: true, Priority: 10}
+		hog.MilliCPUs, job.MilliCPUs = 16_000, 1000
+		r.await(r.addFor("vision", 1, hog), time.Second, nil)
+		r.addFor("llm", 1, job)
+		r.run(time.Minute, nil)
+		if r.preemptions() != 0 {
+			t.Errorf("it was preempted for another project's job of %d", size)
+		}
+	}
 }

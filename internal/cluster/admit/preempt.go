@@ -115,7 +115,8 @@ func (r *round) preempt(ending []*state.Job) (claims []claim) {
 	line = slices.DeleteFunc(line, func(t turn) bool { return t.id == f.id || !r.urgent(t.entry) && !entitled[t.id] })
 	promised, closed, tried := map[*user]int{}, fence{}, 0
 	reclaims := newReclaims()
-	var blocked []want
+	blocked := blockers{round: r}
+	defer blocked.giveBack()
 	var awaited []state.Piece // nodes that are closed as by a fence, for jobs that take no others
 	var behindSenior []*group // closed only to the jobs that do not outrank it
 	for _, t := range slices.Insert(line, 0, turn{entry: f.entry}) {
@@ -124,9 +125,10 @@ func (r *round) preempt(ending []*state.Job) (claims []claim) {
 			closed.add(behindSenior)
 		}
 		admitted, reclaiming := reclaims.judge(t.entry)
-		if !admitted {
+		if !admitted || t.team().holderOf(t.entry).id != 0 {
 			continue
 		}
+		blocked.keepFrom(reclaiming)
 		var w want
 		w, h.closed = r.wantInLine(t.entry, reclaiming, closed, awaited)
 		if t.id != f.id && !r.urgent(t.entry) && r.try(w) == nil {
@@ -142,6 +144,10 @@ func (r *round) preempt(ending []*state.Job) (claims []claim) {
 			break
 		}
 		victims, enough := r.victimsOf(t.entry, w, reclaiming, gone)
+		if enough && r.queue.heldBackWithout(t.entry, slices.Concat(gone, victims)) {
+			r.vacate(-1, victims...)
+			continue
+		}
 		reclaims.note(t.entry, w, reclaiming, enough)
 		if !enough {
 			switch {
@@ -151,15 +157,13 @@ func (r *round) preempt(ending []*state.Job) (claims []claim) {
 				if t.id != f.id || !f.senior {
 					awaited = append(awaited, wholeNodes(w.options[0].listed)...)
 				}
-				blocked = append(blocked, w)
-				defer r.keep(w, nil)()
+				blocked.add(w, false)
 			case t.id == f.id && f.senior: // a job of a higher priority leaves it what is free, but may make room of its own
-				behindSenior, blocked = w.groups(), append(blocked, w)
-				defer r.keepFree(w)()
+				behindSenior = w.groups()
+				blocked.add(w, true)
 			default:
 				closed.add(w.groups())
-				blocked = append(blocked, w)
-				defer r.keep(w, nil)()
+				blocked.add(w, false)
 			}
 			continue
 		}
@@ -171,10 +175,46 @@ func (r *round) preempt(ending []*state.Job) (claims []claim) {
 		h.pieces = pieces
 		r.nominate(t.id, h, victims)
 		if hurried || reclaiming || t.id == f.id || entitled[t.id] {
-			claims = append(claims, claim{t.entry, w, pieces, r.firstEnd(pieces, gone), blocked})
+			claims = append(claims, claim{t.entry, w, pieces, r.firstEnd(pieces, gone), blocked.wants})
 		}
 	}
 	return claims
+}
+
+// blockers are the jobs in a line that can make no room. Their watts are kept from the later jobs, but for those that reclaim.
+type blockers struct {
+	*round
+	wants []want
+	// senior says that the first is at the front by its age, and keeps only what is free.
+	senior bool
+	// undos has one function for each of the first so many, whose watts are kept now.
+	undos []func()
+}
+
+func (b *blockers) add(w want, senior bool) {
+	b.wants, b.senior = append(b.wants, w), b.senior || senior
+}
+
+// keepFrom leaves the pool what is there for the next job in the line.
+func (b *blockers) keepFrom(reclaiming bool) {
+	if reclaiming {
+		b.giveBack()
+		return
+	}
+	for _, w := range b.wants[len(b.undos):] {
+		if b.senior && len(b.undos) == 0 {
+			b.undos = append(b.undos, b.keepFree(w))
+		} else {
+			b.undos = append(b.undos, b.keep(w, nil))
+		}
+	}
+}
+
+func (b *blockers) giveBack() {
+	for _, undo := range slices.Backward(b.undos) {
+		undo()
+	}
+	b.undos = nil
 }
 
 // wantInLine returns where a job may make room, and the fence that it is held to, given what the jobs ahead of it have closed.

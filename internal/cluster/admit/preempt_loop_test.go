@@ -51,7 +51,7 @@ func TestAnUrgentJobKeepsItsVictimsWattsBesideASilentNode(t *testing.T) {
 
 // These seeds of [TestTheQueueSettles] once preempted without end.
 func TestTheQueueSettlesWhereItOnceLooped(t *testing.T) {
-	for _, seed := range []uint64{138, 912, 1142, 1584, 1860, 1920, 1998, 2187, 2191, 5515} {
+	for _, seed := range []uint64{138, 912, 1142, 1584, 1860, 1920, 1998, 2187, 2191, 4914, 5515} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { settle(t, seed) })
 	}
 }

@@ -111,24 +111,26 @@ func (q *queue) add(e entry) {
 	}
 	if e.team().Project != "" {
 		e.lane.subqueue.bySize.Set(e)
+		e.lane.bySize.Set(e)
 	}
 	q.bySize.Set(e)
 	e.lane.jobs.Set(e)
-	q.rankLane(e.lane)
+	q.rankBeside(e)
 }
 
 func (q *queue) remove(e entry) {
 	q.bySize.Delete(e)
 	e.lane.subqueue.bySize.Delete(e)
+	e.lane.bySize.Delete(e)
 	e.lane.byAge.Delete(e)
 	e.lane.jobs.Delete(e)
 	e.lane.bareJobs.Delete(e)
-	q.rankLane(e.lane)
+	q.rankBeside(e)
 }
 
 // ready reports whether a job is queued, and within its user's quota and its project's limits.
 func (q *queue) ready(e entry) bool {
-	return q.has(e) && e.withinLimits() && !e.user.suspended
+	return q.has(e) && e.withinLimits() && e.team().holderOf(e).id == 0 && !e.user.suspended
 }
 
 func (q *queue) has(e entry) bool {
@@ -140,16 +142,17 @@ func (q *queue) has(e entry) bool {
 }
 
 // charge adds a job's accelerators to what its user and its team hold from a given time, or with sign -1 takes them off.
-//
-// A user may have a lane in a thousand projects. Unless a quota could hold those back, they learn of the new use at the next renewal.
 func (q *queue) charge(e entry, sign int, at site.Time) {
 	e.user.charge(sign*e.size, at)
 	if !e.adopted {
 		e.team().Held.Add(e.ask(), sign)
 	}
-	if len(q.teams) > 0 {
-		q.rankSubqueue(e.lane.subqueue.sibling())
-	}
+	q.rankBeside(e)
+}
+
+// rankBeside ranks a job's lane, and its user's others if a quota could hold those back. A user may
+// have a lane in a thousand projects, and without a quota they learn of any new use at the next renewal.
+func (q *queue) rankBeside(e entry) {
 	if e.user.quota == state.NoQuota {
 		q.rankLane(e.lane)
 	} else {
@@ -183,6 +186,7 @@ func (q *queue) resume() {
 }
 
 func (q *queue) rank(u *user) {
+	u.findNext()
 	for _, l := range u.lanes {
 		q.rankLane(l)
 	}
@@ -199,7 +203,11 @@ func (q *queue) rankLane(l *lane) {
 	}
 	replace(l.subqueue.turns, &l.turn, next)
 	replace(l.subqueue.elders, &l.elder, elder)
-	q.rankSubqueue(l.subqueue)
+	if len(q.teams) == 0 {
+		q.rankSubqueue(l.subqueue)
+	} else {
+		q.rankTeam(l.subqueue.team)
+	}
 }
 
 // replace swaps one item of a tree for another. The zero item is none.

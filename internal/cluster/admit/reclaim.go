@@ -147,6 +147,9 @@ func (l lenders) stop(job *state.Job) {
 
 // take stops a job if its team must yield it, and reports whether it did.
 func (l lenders) take(job *state.Job, toReclaim bool) bool {
+	if job.Accelerators == 0 { // which is no borrower
+		return !toReclaim && l.accountOf(job).YieldsProcessors()
+	}
 	yields := l.accountOf(job).Yields(job.Accelerators, toReclaim)
 	if yields {
 		l.stop(job)
@@ -155,16 +158,22 @@ func (l lenders) take(job *state.Job, toReclaim bool) bool {
 }
 
 // preemptable returns the jobs that a queued job may preempt all together, the cheapest first. For a reclaim those are the
-// borrowers, from the team with the highest share down, and then the jobs of a lower priority that are its own team's or have no accelerators.
+// borrowers, from the team with the highest share down, and then its own team's jobs of a lower priority and the others' that yield processors.
 func (r *round) preemptable(e entry, reclaiming bool, gone []*state.Job) []*state.Job {
 	if len(r.queue.teams) == 0 {
 		return r.below(e.priority, gone)
 	}
 	if reclaiming {
-		lower := slices.DeleteFunc(r.below(e.priority, gone), func(job *state.Job) bool {
-			return r.queue.teamOf(job) != e.team() && job.Accelerators > 0
+		borrowers := r.firstBorrowers(math.MaxInt, gone)
+		l := r.lendersWithout(slices.Concat(gone, borrowers))
+		others := slices.DeleteFunc(r.below(state.MaxPriority+1, gone), func(job *state.Job) bool {
+			outranked := job.Priority < e.priority
+			if r.queue.teamOf(job) == e.team() {
+				return !outranked
+			}
+			return job.Accelerators > 0 || !l.take(job, false) || !outranked && r.state.Version() < state.V6
 		})
-		return append(r.firstBorrowers(math.MaxInt, gone), lower...)
+		return append(borrowers, others...)
 	}
 	l := r.lendersWithout(gone)
 	return slices.DeleteFunc(r.below(e.priority, gone), func(job *state.Job) bool {

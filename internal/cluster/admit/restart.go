@@ -266,25 +266,50 @@ func (r *round) wantAgain(job *state.Job) want {
 	if job.State == state.Stopping || r.now.Sub(job.Since()).Abs() < swapPatience && !wentBack(job) {
 		suspects := slices.DeleteFunc(r.avoided(r.now, job, afresh, avoided), func(id site.NodeID) bool { return r.trusts(job, id) })
 		avoided = slices.Concat(avoided, suspects)
+		if r.awaitsItsModel(inPlace.former, afresh) {
+			w.options = slices.DeleteFunc(w.options, func(o option) bool { return o.former == nil && o.Model != inPlace.former.model })
+		}
 	}
 	w.avoided = wholeNodes(avoided)
 	return w
 }
 
-// trusts reports whether a node is one of a job's own, and does not seem to be at fault.
+// awaitsItsModel reports whether a gang keeps off the other models for [swapPatience]. A move there would cost
+// every rank its node, so it waits if one of those is sound and its own model has enough nodes up for it.
+func (r *round) awaitsItsModel(f *former, afresh []option) bool {
+	own := slices.DeleteFunc(slices.Clone(afresh), func(o option) bool { return o.Model != f.model })
+	sound := func(piece state.Piece) bool {
+		return r.pool.known(piece.Node) && r.pool.nodes[piece.Node].usable() && !r.accuses(f.job, piece.Node)
+	}
+	return len(own) < len(afresh) && slices.ContainsFunc(f.job.Placement, sound) && r.couldRun(f.demand, own, idsIn(r.state, f.job.Exclude))
+}
+
+// trusts reports whether a node is one of a job's own or of its spares, and does not seem to be at fault.
 func (a *Admitter) trusts(job *state.Job, id site.NodeID) bool {
-	return !a.accuses(job, id) && slices.ContainsFunc(job.Placement, func(piece state.Piece) bool { return piece.Node == id })
+	placed := slices.ContainsFunc(job.Placement, func(piece state.Piece) bool { return piece.Node == id })
+	return !a.accuses(job, id) && (placed || slices.Contains(job.SpareNodes, id))
 }
 
 // accuses reports whether a node seems to be at fault. Some rank is always the first to fail,
 // so one failure says little of its node. Two in a row do, whether they were this job's or not.
 func (a *Admitter) accuses(job *state.Job, id site.NodeID) bool {
-	failures := job.FailedOn[max(len(job.FailedOn)-2, 0):]
 	failed := job.ExitCode != 0 || job.Hung != state.Hung{}
-	twice := failed && slices.Equal(failures, []site.NodeID{id, id})
+	cannotPull := job.PullsElsewhere && len(job.FailedOn) > 0 && job.FailedOn[len(job.FailedOn)-1] == id
+	return failed && failedTwiceOn(job, id) || cannotPull || a.failedTwoJobs(id)
+}
+
+// failsOn is [Admitter.accuses] for a job that runs, and has yet to end in any way.
+func (a *Admitter) failsOn(job *state.Job, id site.NodeID) bool {
+	return failedTwiceOn(job, id) || a.failedTwoJobs(id)
+}
+
+func failedTwiceOn(job *state.Job, id site.NodeID) bool {
+	return slices.Equal(job.FailedOn[max(len(job.FailedOn)-2, 0):], []site.NodeID{id, id})
+}
+
+func (a *Admitter) failedTwoJobs(id site.NodeID) bool {
 	run := a.suspects.streaks[id]
-	cannotPull := job.PullsElsewhere && len(failures) > 0 && failures[len(failures)-1] == id
-	return twice || cannotPull || run != nil && run.count >= 2
+	return run != nil && run.count >= 2
 }
 
 // wentBack reports whether a job has failed again on a node that it went back to for want of another. To wait each time would idle its other nodes.

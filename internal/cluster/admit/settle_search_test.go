@@ -58,11 +58,11 @@ func settle(t *testing.T, seed uint64) int {
 		}
 	}
 	clear(c.preemptors)
-	c.pass(3 * time.Hour)
+	c.pass(9 * time.Hour)
 	before := c.preemptions()
-	c.pass(time.Hour)
+	c.pass(3 * time.Hour)
 	if more := c.preemptions() - before; more > 0 {
-		c.fail("%d jobs were preempted in the fourth hour with no new input", more)
+		c.fail("%d jobs were preempted after nine hours with no new input", more)
 	}
 	for _, id := range slices.Sorted(maps.Keys(c.preemptors)) {
 		c.fail("job %d preempted others with no new input, and the room went to later jobs or to none", id)
@@ -86,10 +86,7 @@ func newCrowd(t *testing.T, seed uint64) *crowd {
 	c.setCap(site.Watts(c.nodes * 8 * 2000))
 	feeders := 1 + random.IntN(2)
 	for i := range c.nodes {
-		c.SetAlive(c.apply(state.Command{Enrol: &state.NodeSpec{
-			Name: fmt.Sprint("n", i), Feeder: site.FeederID(i * feeders / c.nodes), Resources: state.Resources{MilliCPUs: 16_000, MemoryBytes: 1 << 40},
-			Hardware: site.Hardware{Accelerators: 8, Peak: 2000, Floor: 600},
-		}}).Node, true)
+		c.enrolWithProcessors(site.FeederID(i * feeders / c.nodes))
 	}
 	if c.tightCap {
 		c.setCap(site.Watts(c.nodes * 8 * (950 + random.IntN(200))))
@@ -104,6 +101,14 @@ func newCrowd(t *testing.T, seed uint64) *crowd {
 		c.apply(state.Command{SetQuota: &state.SetQuota{User: "u0", Quota: state.Quota{Accelerators: new(8 + 4*random.IntN(5))}}})
 	}
 	return c
+}
+
+// enrolWithProcessors adds a node of 8 accelerators and 16 processors.
+func (r *rig) enrolWithProcessors(feeder site.FeederID) {
+	r.SetAlive(r.apply(state.Command{Enrol: &state.NodeSpec{
+		Name: fmt.Sprint("n", r.state.Total().Nodes), Feeder: feeder, Resources: state.Resources{MilliCPUs: 16_000, MemoryBytes: 1 << 40},
+		Hardware: site.Hardware{Accelerators: 8, Peak: 2000, Floor: 600},
+	}}).Node, true)
 }
 
 // submitAny submits the job of some number. The later ones tend to be larger and more urgent.
@@ -152,7 +157,7 @@ func (c *crowd) upset() {
 func (c *crowd) pass(d time.Duration) {
 	stride := lookEvery
 	for end := c.now.Add(d); c.now < end; {
-		stride = min(2*stride, 2*time.Minute)
+		stride = min(2*stride, 5*time.Minute)
 		if len(c.endings)+c.restarts.Len() > 0 || c.lastPlan == c.now {
 			stride = lookEvery
 		}

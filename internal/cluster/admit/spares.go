@@ -116,14 +116,41 @@ func (r *round) closedTo(w want) []state.Piece {
 
 // avoidedAndSpares is closedTo for a job that may not be a guest.
 func (r *round) avoidedAndSpares(w want) []state.Piece {
-	var spares []site.NodeID
+	return slices.Concat(w.avoided, wholeNodes(r.sparesBeside(w)))
+}
+
+// sparesBeside returns the other jobs' spares that would still be spares once a job had started, in order of id.
+// It leaves out those that would then no longer fit the job's user's quota or its project's guarantee.
+func (r *round) sparesBeside(w want) (spares []site.NodeID) {
 	for node, owner := range r.spareOf {
 		if owner != w.job.ID && r.gone[owner] == 0 {
 			spares = append(spares, node)
 		}
 	}
 	slices.Sort(spares)
-	return slices.Concat(w.avoided, wholeNodes(spares))
+	if len(spares) == 0 || w.size == 0 || r.holding[w.job.ID] {
+		return spares
+	}
+	e := r.entry(w.job)
+	after := e.team().Account
+	after.Held.Add(e.ask(), +1)
+	overQuota := r.spared[e.user.name] - max(e.user.quota-e.user.held-e.size, 0)
+	overGuarantee := r.teamSpared[e.team()] - leftForSpares(after)
+	if overQuota <= 0 && overGuarantee <= 0 {
+		return spares
+	}
+	return slices.DeleteFunc(spares, func(id site.NodeID) bool {
+		owner, size := r.state.Job(r.spareOf[id]), r.pool.nodes[id].group.size
+		sameUser, sameTeam := owner.User == w.job.User, r.queue.teamOf(owner) == e.team()
+		dropped := owner.State == state.Running && (sameUser && overQuota > 0 || sameTeam && overGuarantee > 0)
+		if dropped && sameUser {
+			overQuota -= size
+		}
+		if dropped && sameTeam {
+			overGuarantee -= size
+		}
+		return dropped
+	})
 }
 
 // besideSpares returns the change in each cap's headroom that other jobs' spares make for a job. What their guests need is part of what they keep.
@@ -133,8 +160,8 @@ func (r *round) besideSpares(w want) state.Load {
 		return nil
 	}
 	change := state.Load{}
-	for id, owner := range r.spareOf {
-		if node := r.state.Node(id); node != nil && r.gone[owner] == 0 {
+	for _, id := range r.sparesBeside(w) {
+		if node := r.state.Node(id); node != nil {
 			change.Add(node.Feeder, min(r.state.NodeNeed(node)-node.Weight(), 0))
 		}
 	}
@@ -161,7 +188,7 @@ func (r *round) tendSpares() {
 // A spareChoice is a node that could be a spare.
 type spareChoice struct {
 	id site.NodeID
-	// busy counts its accelerators that are neither free nor a guest's.
+	// busy counts its accelerators that are neither free nor a guest's. All count if it could not take a rank once its guests had gone.
 	busy int
 	// held says that it is the job's spare already.
 	held     bool
@@ -209,7 +236,7 @@ func (r *round) chooseSpares(h *home, attempt uint32, thorough bool) {
 	for _, id := range current {
 		consider(id)
 	}
-	if ready < wanted {
+	if ready < wanted && !r.wattsAreAwaited() {
 		r.searchSpares(h, thorough, consider, func() bool { return len(choices) >= wanted+enoughChoices })
 	}
 	chosen := r.bestSpares(slices.Collect(maps.Values(choices)), wanted, unused)
@@ -248,6 +275,16 @@ func (r *round) smallestSpare(h *home) int {
 		}
 	}
 	return smallest
+}
+
+// wattsAreAwaited reports whether a job waits for its victims under a cap that binds. A new spare would keep their watts from it.
+func (r *round) wattsAreAwaited() bool {
+	for _, h := range r.hurried {
+		if r.now.Sub(h.by) < turnaround {
+			return r.wattsMayLack()
+		}
+	}
+	return false
 }
 
 // nominatedNodes returns those that queued jobs have preempted others for.
@@ -302,17 +339,22 @@ func (r *round) asSpare(h *home, id site.NodeID) (spareChoice, bool) {
 	if owner == 0 && n.free != node.Free()&^n.out { // some of it is held, or has just been given out
 		return spareChoice{}, false
 	}
-	yielding := n.free
+	yielding, left := n.free, n.left
 	for i := range node.Assignment.Tasks {
 		task := &node.Assignment.Tasks[i]
 		switch job := r.state.Job(task.Job); {
 		case job.MayUseSpares():
 			yielding |= task.Slots &^ n.out
+			left.MilliCPUs += job.Request().MilliCPUs
+			left.MemoryBytes += job.Request().MemoryBytes
 		case len(job.Placement) > 1 || job.Spares > 0: // such a job seldom ends soon, and must be able to restart there
 			return spareChoice{}, false
 		}
 	}
 	choice := spareChoice{id: id, busy: n.group.size - yielding.Count(), held: owner != 0, distance: h.distanceTo(node), free: n.free.Count()}
+	if !left.Covers(h.demand.Request) || r.failsOn(h.job, id) { // a restart would not take it as it stands
+		choice.busy = n.group.size
+	}
 	return choice, yielding != 0
 }
 

@@ -74,14 +74,6 @@ func (s *subqueue) compare(other *subqueue) int {
 	return -1
 }
 
-// sibling returns the team's other subqueue.
-func (s *subqueue) sibling() *subqueue {
-	if s.preemptible {
-		return s.team.firm
-	}
-	return s.team.preemptible
-}
-
 // most returns how many accelerators the subqueue's jobs may hold.
 func (s *subqueue) most() int {
 	if s.preemptible {
@@ -95,46 +87,31 @@ func (q *queue) rankTeam(t *team) {
 	q.rankSubqueue(t.preemptible)
 }
 
-// rankSubqueue puts forward a subqueue's fairest job and its oldest, as far as the team's limits admit them. Other users' small
-// jobs could keep a team too near its limit for a large one. So the oldest counts as the fairest once enough have passed it.
+// rankSubqueue puts forward a subqueue's fairest job and its oldest, as far as the team's limits admit them.
 //
 // If the fairest would borrow, a smaller job that is still within the guarantee goes first. It could reclaim from any
 // borrower that started before it, and that borrower would start again as soon as it had gone, without end.
 func (q *queue) rankSubqueue(s *subqueue) {
-	lead, _ := s.turns.Min()
-	elder, _ := s.elders.Min()
-	if lead.id != 0 && elder == s.passing && s.passed > passedBy*elder.size && elder.priority >= lead.priority {
-		lead.entry = elder
-	}
+	lead := s.lead()
 	var next turn
-	if lead.id != 0 && s.team.Admits(lead.ask()) {
+	if lead.id != 0 && s.team.lets(lead.entry) {
 		next = lead.turnAt(lead.use)
 	}
 	if left := s.team.Guaranteed - s.team.Held.All; next.id != 0 && !next.guaranteed && left > 0 {
-		if within := q.largest(s.bySize, left, s.team.lowest); within.id != 0 {
+		if within := q.withinGuarantee(s); within.id != 0 {
 			next = within.turnAt(within.lane.turn.use)
 		}
 	}
-	if !s.team.Admits(elder.ask()) {
+	elder, _ := s.elders.Min()
+	if elder.id != 0 && !s.team.lets(elder) {
 		elder = entry{}
 	}
 	replace(q.turns, &s.turn, next)
 	replace(q.elders, &s.elder, elder)
 }
 
-// notePassing takes the start of one of the subqueue's jobs, which has left it and is yet to be charged.
-func (s *subqueue) notePassing(e entry) {
-	elder, some := s.elders.Min()
-	after := s.team.Account
-	after.Held.Add(e.ask(), +1)
-	if !some || elder.id > e.id || after.Admits(elder.ask()) {
-		return
-	}
-	if elder != s.passing {
-		s.passing, s.passed = elder, 0
-	}
-	s.passed += e.size
-}
+// lets reports whether the team's limits admit a queued job, and are not kept from it for another.
+func (t *team) lets(e entry) bool { return t.Admits(e.ask()) && t.holderOf(e).id == 0 }
 
 func (e entry) team() *team { return e.lane.subqueue.team }
 
@@ -272,20 +249,33 @@ func (r *round) leavesLimits(e entry, passed []entry) bool {
 // A project's preemptible jobs count against its spares too, since nobody can reclaim what those hold within its guarantee.
 func (r *round) unusedGuarantee(job *state.Job) int {
 	t := r.queue.teamOf(job)
-	held := max(t.Held.Firm, min(t.Held.All, t.Guaranteed))
-	return max(t.Most.Firm-held-r.teamSpared[t], 0)
+	return max(leftForSpares(t.Account)-r.teamSpared[t], 0)
+}
+
+func leftForSpares(a guarantee.Account) int {
+	return max(a.Most.Firm-max(a.Held.Firm, min(a.Held.All, a.Guaranteed)), 0)
 }
 
 // whyLimited says how its project's limits keep a job waiting, or returns "".
 func (a *Admitter) whyLimited(e entry) string {
 	s := e.lane.subqueue
+	if next, _ := e.lane.jobs.Min(); e.size > 0 && e.id != a.front.id && !e.user.affords(next.size+e.user.keptFrom(next)) {
+		return "quota: an earlier job of its user's is ahead, and needs what is left of the quota"
+	}
 	if !s.team.Admits(e.ask()) {
 		return "project: it " + s.team.limit(e.ask())
+	}
+	if holder := s.team.holderOf(e); holder.id != 0 {
+		return fmt.Sprintf("project: job %d is ahead; that needs %d accelerators, and project %s holds %d, with a guarantee of %d",
+			holder.id, holder.size, s.team.Project, s.team.Held.All, s.team.Guaranteed)
 	}
 	if s.turn.id != 0 || e.id == a.front.id {
 		return ""
 	}
 	ahead, _ := s.turns.Min()
+	if ahead.id != 0 && s.team.holderOf(ahead.entry).id != 0 {
+		return a.whyLimited(ahead.entry)
+	}
 	if s.team.Admits(ahead.ask()) {
 		ahead.entry, _ = s.elders.Min()
 	}

@@ -15,6 +15,8 @@ type user struct {
 	bare int
 
 	lanes map[*subqueue]*lane
+	// next is the soonest of the lanes' first jobs that count toward the quota, as of the last [queue.rank].
+	next entry
 
 	// suspended says that the user has no turn for the rest of a plan.
 	suspended bool
@@ -40,6 +42,7 @@ type lane struct {
 	subqueue *subqueue
 	// bareJobs are those of jobs that need no accelerator.
 	jobs, bareJobs, byAge *btree.BTreeG[entry]
+	bySize                sizeIndex // which is empty in the common team
 	// turn and elder are as they stand in the subqueue's trees of those names.
 	turn  turn
 	elder entry
@@ -47,7 +50,7 @@ type lane struct {
 
 func (u *user) laneIn(s *subqueue) *lane {
 	if u.lanes[s] == nil {
-		u.lanes[s] = &lane{user: u, subqueue: s, jobs: newTree(sooner), bareJobs: newTree(sooner), byAge: newTree(older)}
+		u.lanes[s] = &lane{user: u, subqueue: s, jobs: newTree(sooner), bareJobs: newTree(sooner), byAge: newTree(older), bySize: sizeIndex{newTree(smaller)}}
 	}
 	return u.lanes[s]
 }
@@ -55,7 +58,7 @@ func (u *user) laneIn(s *subqueue) *lane {
 // competing returns the lane's jobs that take part in the queue. While the next of them
 // waits for the quota, those are only the ones that count toward none, and so cannot delay it.
 func (l *lane) competing() *btree.BTreeG[entry] {
-	if next, _ := l.jobs.Min(); !l.user.affords(next.size) {
+	if next, _ := l.jobs.Min(); !l.user.affords(next.size + l.user.keptFrom(next)) {
 		return l.bareJobs
 	}
 	return l.jobs

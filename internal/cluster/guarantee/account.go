@@ -118,3 +118,7 @@ func (a Account) Yields(accelerators int, toReclaim bool) bool {
 	}
 	return a.Borrowed() >= accelerators
 }
+
+// YieldsProcessors is [Account.Yields] for a job with no accelerators. Such a job is safe from other
+// accounts' jobs while its own has a guarantee and keeps within it. Stopping it changes no account.
+func (a Account) YieldsProcessors() bool { return a.Guaranteed == 0 || a.Borrowed() > 0 }

@@ -183,6 +183,9 @@ func (s *State) mayDisplace(waiting, victim *Job) bool {
 	if waiting.State == Stopping { // it is to restart on as many as it has
 		own.Held.Add(waiting.Ask(), -1)
 	}
+	if victim.Accelerators == 0 && s.version >= V6 {
+		return other.YieldsProcessors() && (outranks || own.Covers(waiting.Accelerators))
+	}
 	reclaims := own.Covers(waiting.Accelerators) && other.Yields(victim.Accelerators, true)
 	return reclaims || outranks && other.Yields(victim.Accelerators, false)
 }
@@ -191,7 +194,11 @@ func (s *State) mayDisplace(waiting, victim *Job) bool {
 func (s *State) whyPreempted(victim, urgent *Job) string {
 	reason := fmt.Sprintf(preemptedFor, urgent.ID)
 	own := s.Account(urgent.Project)
-	if own.Covers(urgent.Accelerators) && own.Project != victim.Project {
+	switch {
+	case !own.Covers(urgent.Accelerators) || own.Project == victim.Project:
+	case victim.Accelerators == 0 && s.version >= V6:
+		reason += ", which is within its project's guarantee and needs this job's processors or memory"
+	default:
 		reason += ", which reclaims accelerators that this job had borrowed"
 	}
 	return reason
