@@ -75,6 +75,8 @@ type Admitter struct {
 
 	// restarts are the stopping and queued jobs that may hold their room. None of them is in the queue.
 	restarts btree.Map[site.JobID, *restart]
+	// evicting says by when the jobs that each of those has evicted will have gone.
+	evicting map[site.JobID]site.Time
 	// spareSearches has the running jobs that have asked for spares.
 	spareSearches btree.Map[site.JobID, *spareSearch]
 }
@@ -85,6 +87,7 @@ func New(s *state.State) *Admitter {
 		state: s, pool: pool{classes: map[class]*group{}}, queue: newQueue(s), covered: s.Book().Covered, version: s.Version(),
 		waits: map[site.JobID]*wait{}, hurried: map[site.JobID]hurry{}, arrivals: map[site.JobID]int{}, placed: newTree(timed.less),
 		parked: newTree(parking.less), backingOff: newTree(timed.less), ends: newTree(timed.less), victims: newTree(victim.less),
+		evicting: map[site.JobID]site.Time{},
 		behind:   map[site.JobID]lack{},
 		packing:  map[site.JobID]site.Time{},
 		losses:   map[site.JobID][]loss{},

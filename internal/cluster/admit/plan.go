@@ -240,7 +240,9 @@ func (r *round) choose() {
 	case reclaimer.id != 0:
 		next = reclaimer
 	case waiting && f.senior && !r.passesSenior(next, f.entry):
-		return
+		if !r.owesPreemptor(f.entry) {
+			return
+		}
 	case waiting && (next.id == 0 || f.standing() >= next.standing()):
 		next = f.entry
 	case !waiting && oldest.id != 0 && !r.passesSenior(next, oldest):
@@ -260,6 +262,16 @@ func (r *round) choose() {
 // passesSenior reports whether a job goes before one that is at the front by its age.
 func (r *round) passesSenior(e, senior entry) bool {
 	return e.standing() > senior.standing() && (e.guaranteed() && !senior.guaranteed() || r.preempts(e))
+}
+
+// owesPreemptor reports whether a job that outranks the oldest is waiting for its victims. The oldest would take their room.
+func (r *round) owesPreemptor(senior entry) bool {
+	for id, h := range r.hurried {
+		if e := r.entry(r.state.Job(id)); e.standing() > senior.standing() && r.queue.ready(e) && r.now.Sub(h.by) < turnaround {
+			return true
+		}
+	}
+	return false
 }
 
 // restorePlace has the front chosen again if it was chosen while a victim that goes before it was still stopping.

@@ -49,9 +49,9 @@ func TestAnUrgentJobKeepsItsVictimsWattsBesideASilentNode(t *testing.T) {
 	}
 }
 
-// These seeds of [TestTheQueueSettles] once preempted without end.
+// These seeds of [TestTheQueueSettles] once preempted without end, or in vain.
 func TestTheQueueSettlesWhereItOnceLooped(t *testing.T) {
-	for _, seed := range []uint64{138, 912, 1142, 1584, 1860, 1920, 1998, 2187, 2191, 4914, 5515} {
+	for _, seed := range []uint64{138, 912, 1142, 1584, 1860, 1920, 1998, 2187, 2191, 3609, 4276, 4674, 4914, 5515} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { settle(t, seed) })
 	}
 }

@@ -3,6 +3,7 @@ package admit
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -138,6 +139,7 @@ func (a *Admitter) HeldWatts(now site.Time) state.Load {
 
 // restartAll starts the jobs that hold their room and can start. It keeps the others' room from the rest of the round, and returns a function that gives it back.
 func (r *round) restartAll() (undo func()) {
+	maps.DeleteFunc(r.evicting, func(_ site.JobID, by site.Time) bool { return r.now.Sub(by) > turnaround })
 	jobs := slices.DeleteFunc(r.holders(r.now), r.runsOnASpare)
 	jobs = slices.DeleteFunc(jobs, r.owesItsRoom)
 	r.holding = make(map[site.JobID]bool, len(jobs))
@@ -216,7 +218,8 @@ func (r *round) restart(job *state.Job) (undo func()) {
 			return func() {}
 		}
 	}
-	if status.obstacle == curtailment || status.obstacle == quota || status.obstacle != none && r.outranked(job) {
+	_, awaitsVictims := r.evicting[job.ID]
+	if status.obstacle == curtailment || status.obstacle == quota || status.obstacle != none && !awaitsVictims && r.outranked(job) {
 		delete(r.holding, job.ID) // its room is of no use to it, or would be taken from it if it ran
 		return func() {}
 	}
@@ -411,6 +414,7 @@ func (r *round) evictFor(w want) []site.NodeID {
 	}
 	defer r.vacate(-1, victims...)
 	for _, victim := range victims {
+		r.evicting[job.ID] = max(r.evicting[job.ID], r.now.Add(victim.GracePeriod()))
 		r.plan.Recovery.Evictions = append(r.plan.Recovery.Evictions, state.Preemption{Job: victim.ID, Attempt: victim.AttemptNumber, For: job.ID})
 	}
 	own := setOf(nodesOf(job.Placement))
