@@ -112,6 +112,7 @@ Each entry records one design decision: the problem, every option that was tried
 | [Where a restart's time goes](where-a-restarts-time-goes.md) | Yes. |
 | [Earlier figures of failures](earlier-figures-of-failures.md) | No. The results have the present ones. |
 | [Teams have guarantees, and borrowed work is slowed first](guarantees.md) | Yes. |
+| [A queue that settles](a-queue-that-settles.md) | Yes. |
 | [A user sees their own projects](privacy.md) | Yes. |
 | [The watts that are really there for a new job](watts-that-are-really-there.md) | Yes, but for silent nodes, which the next entry has. |
 | [The cap comes before the least level](the-cap-comes-before-the-least-level.md) | Yes. |
