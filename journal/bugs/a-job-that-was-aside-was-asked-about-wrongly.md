@@ -6,6 +6,8 @@
 
 **Fix.** The check keeps the last admission in its own state on the workload, with the generation of the spec. If the spec has changed, it makes a whole probe from the spec. Under Slurm only the scheduler can tell which nodes a changed job would get, so the service returns any job to the queue whose request has changed, and the gate judges it again.
 
+The first try failed beneath the real Slurm. An update clears a job's reason for a moment, which the service took for the end of its delay, so it forgot the job. And `squeue` went on showing the number of nodes that the job had had.
+
 **What it costs.** One `squeue` a second while any job is aside. A Slurm job that is changed and still too large is requeued once more.
 
 **Tests.** `TestAWorkloadThatIsAsideReturnsOnceItIsMadeSmaller`, `TestAWorkloadStaysAsideForACurtailmentThoughTheCheckRestarts`, `TestAWorkloadThatIsAsideIsAskedAboutOnItsFlavorsNodes`, `TestAJobThatIsAsideReturnsOnceItsOwnerChangesIt`.

@@ -15,6 +15,8 @@ A growth now gives up its quota without an eviction. These ways were weighed, by
 | Mark the added pods as reclaimable | Kueue owns that field, and writes it back. |
 | **Take the admission away, as Kueue does in a stopped queue** | The pods run on, and the growth stays out until its delay is removed. |
 
+The first try left the growth out even after its delay was removed, until some other workload ended. Only the real Kueue showed that: it looks at a waiting workload again when its condition `Requeued` changes, so the check now writes that too.
+
 **What it costs.** A Job whose growth is aside holds no quota for its running pods, and gets no new pods. A large job can give up its nodes during an agent's restart, if that node's peak is what it lacks. It loses no work, and returns once the node is heard.
 
 **Tests.** `TestAClaimIsTooLargeJustIfNoOtherJobsEndWouldHelp` tries each size, and then ends the other job to see whether the verdict was right. `TestAGrowthThatIsTooLargeGivesUpItsQuotaUntilItsWholeJobFits`, `TestKubernetesGrowthWaitsForItsWattsAndLeavesItsQuotaToOthers`.

@@ -251,11 +251,12 @@ func TestAJobThatIsAsideReturnsOnceItsOwnerChangesIt(t *testing.T) {
 			r.Fatalf("the job was not put aside: did %q", did)
 		}
 		delayed := row("1", "1", pending, "batch", "BeginTime")
-		const asks = "1|1|1|1|N/A|gres:gpu:%d|N/A|N/A|batch|normal||0|UNLIMITED\n"
+		const asks = "1|1|1|1|1|node=1|N/A|gres:gpu:%d|N/A|N/A|batch|normal||0|UNLIMITED\n"
 		r.answers["--states=PENDING"] = fmt.Sprintf(asks, 8)
 		if did := r.lists(time.Minute, delayed); strings.Contains(did+";", "update JobId=1;") {
 			r.Errorf("with no change: did %q", did)
 		}
+		r.lists(2*time.Second, row("1", "1", pending, "batch", "None"))
 		r.answers["--states=PENDING"] = fmt.Sprintf(asks, 2)
 		if did := r.lists(2*time.Second, delayed); did != "update JobId=1" {
 			r.Errorf("once it was made smaller: did %q", did)

@@ -67,9 +67,9 @@ func (s Slurm) job(ctx context.Context, id string) (*job, error) {
 
 // requests returns, by number, all that those of some jobs which are pending ask for and that bears on their watts.
 func (s Slurm) requests(ctx context.Context, ids []string) (map[string]string, error) {
-	columns := []string{
-		"JobID", "NumNodes", "NumTasks", "NumCPUs", "tres-per-job", "tres-per-node", "tres-per-socket", "tres-per-task",
-		"Partition", "QOS", "ReqNodes", "Requeue", "TimeLimit",
+	columns := []string{ // NumNodes alone would not do, since Slurm 22.05 goes on showing those that a requeued job had
+		"JobID", "NumNodes", "MaxNodes", "NumTasks", "NumCPUs", "tres-alloc", "tres-per-job", "tres-per-node",
+		"tres-per-socket", "tres-per-task", "Partition", "QOS", "ReqNodes", "Requeue", "TimeLimit",
 	}
 	requests := map[string]string{}
 	for some := range slices.Chunk(ids, mostNames) {

@@ -92,7 +92,8 @@ func (y *yielder) probes() (claims []*pb.Claim) {
 	// An array's one row hides the tasks that are aside, and gives the reason of only some.
 	delayed, hides := map[string]bool{}, map[string]bool{}
 	for _, j := range y.jobs {
-		delayed[j.id] = j.reason == "BeginTime" || j.state == completing
+		unweighed := j.state == pending && j.reason == "None" // any update of a job clears its reason for a moment
+		delayed[j.id] = j.reason == "BeginTime" || j.state == completing || unweighed
 		array, _, several := strings.Cut(j.ref, "_[")
 		hides[array] = hides[array] || several
 	}

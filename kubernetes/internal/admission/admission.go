@@ -324,6 +324,9 @@ func (c *Controller) write(ctx context.Context, now time.Time, v verdict) error 
 			changes = append(changes, change{Op: "remove", Path: "/status/admission"})
 		}
 		meta.SetStatusCondition(&v.Status.Conditions, condition)
+		if v.adds { // Kueue sets this as it takes a quota itself. It looks at a workload again when that changes, and not when the delay does.
+			meta.SetStatusCondition(&v.Status.Conditions, metav1.Condition{Type: "Requeued", Status: metav1.ConditionFalse, Reason: "AdmissionCheck", Message: v.why})
+		}
 		v.Status.Requeue.At = metav1.NewTime(now.Add(asideFor))
 		changes = append(changes, change{"replace", "/status/conditions", v.Status.Conditions}, change{"add", "/status/requeueState", v.Status.Requeue})
 	}

@@ -161,6 +161,7 @@ func TestAGrowthThatIsTooLargeGivesUpItsQuotaUntilItsWholeJobFits(t *testing.T) 
 	r.workload("queued", 0, 0, pending, "", append([]string{`"priority"`, asks(1)}, unreserved...)...)
 	r.wantPassed(17)
 	r.wantPatch("second", `{"op":"remove","path":"/status/admission"}`)
+	r.wantPatch("second", `"type":"Requeued","status":"False"`)
 
 	r.slice("second", "first", 5, pending, "", false, setAside...)
 	r.wantReturn(19, false)
