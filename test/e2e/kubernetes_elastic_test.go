@@ -14,8 +14,8 @@ import (
 func TestKubernetesGrowthWaitsForItsWattsAndLeavesItsQuotaToOthers(t *testing.T) {
 	nvmltest.Install(t)
 	s := newKubeSite(t, 3, capFor(3, 17))
-	checks := func(list string) {
-		s.tool("kubectl patch clusterqueue site --type merge --patch", `{"spec": {"admissionChecksStrategy": {"admissionChecks": [`+list+`]}}}`)
+	checks := func(strategy string) {
+		s.tool("kubectl patch clusterqueue site --type merge --patch", `{"spec": {"admissionChecksStrategy": `+strategy+`}}`)
 	}
 	resize := func(pods int) {
 		s.tool("kubectl patch job grow --type merge --patch", fmt.Sprintf(`{"spec": {"parallelism": %d}}`, pods))
@@ -24,12 +24,13 @@ func TestKubernetesGrowthWaitsForItsWattsAndLeavesItsQuotaToOthers(t *testing.T)
 		return strings.Count(s.tool("kubectl get pods --selector job-name=grow --field-selector status.phase=Running --output name"), "pod/")
 	}
 	s.apply(strings.Replace(queues, "nominalQuota: 1000", "nominalQuota: 24", 1))
-	checks("")
+	t.Cleanup(func() { s.write("end", "") })
+	checks("null")
 	s.apply(`{apiVersion: batch/v1, kind: Job, metadata: {name: grow, annotations: {kueue.x-k8s.io/elastic-job: "true"}, labels: {kueue.x-k8s.io/queue-name: main}},
-spec: {parallelism: 2, completions: 100, template: {spec: {restartPolicy: Never,
-containers: [{name: sleep, image: none, command: [sleep, "3600"], resources: {limits: {nvidia.com/gpu: 4}}}]}}}}`)
+spec: {parallelism: 2, completions: 7, template: {spec: {restartPolicy: Never,
+containers: [{name: sleep, image: none, command: [sh, -c, "until test -e end; do sleep 1; done"], resources: {limits: {nvidia.com/gpu: 4}}}]}}}}`)
 	s.eventually("two pods run", func() bool { return running() == 2 })
-	checks(`{"name": "splay"}`)
+	checks(`{"admissionChecks": [{"name": "splay"}]}`)
 	s.sees("kubectl get workloads --output jsonpath={.items[*].status.admissionChecks[0].message}", "it was running before its queue had this check")
 
 	resize(6)
@@ -42,5 +43,4 @@ containers: [{name: sleep, image: none, command: [sleep, "3600"], resources: {li
 	resize(4)
 	s.eventually("four pods run", func() bool { return running() == 4 })
 	s.pods("grow", "4//")
-	s.write("end-small", "")
 }

@@ -36,6 +36,7 @@ func TestSlurmsJobThatTheOperatorLetsThroughRunsOn(t *testing.T) {
 	s := newSlurmSite(t, 1, capFor(1, 4))
 	job := s.batch("--gres gpu:8")
 	s.waits(job)
+	s.sees("find . -name "+job+".pipe -printf %y", "p") // Slurm shows it as waiting before its gate has come so far
 	s.tool("sh -c", "./splay-gate open && ./splay-gate close")
 	s.runs(job)
 	time.Sleep(3 * time.Second)
