@@ -6,7 +6,7 @@ A job with a span of 10 s was saving within a grace of two minutes. Its node los
 
 **Cause.** The leader asked the witnesses only about jobs that were running.
 
-**Fix.** It asks about those that are stopping too.
+**Fix.** It asks about those that are stopping too. At first that also gave a revoked node its minute, which `TestATaskThatReachesOnlyItsWitnessesEndsBeforeTheNextAttempt` caught, so such a node gets none.
 
 **Cost.** A stopping job waits a minute more for a node that has lost only the controllers.
 
