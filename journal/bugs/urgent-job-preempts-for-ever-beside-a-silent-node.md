@@ -8,4 +8,4 @@ An independent tester (a model) followed up a doubt in the entry on guarantees. 
 
 **Cost.** Beside a silent node, fewer jobs pass the front one.
 
-**Test.** `TestAnUrgentJobKeepsItsVictimsWattsBesideASilentNode`, and `TestTheQueueSettlesWhereItOnceLooped`.
+**Test.** `TestAnUrgentJobKeepsItsVictimsWattsBesideASilentNode`, `TestASweepTakesNoWattsFromAGangBesideSilentNodes` and `TestTheQueueSettlesWhereItOnceLooped`.

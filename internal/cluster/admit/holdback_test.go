@@ -115,3 +115,14 @@ func TestAnUpdateCostsTheOldestJobNoTurn(t *testing.T) {
 	r.apply(state.Command{UpdateJob: &state.UpdateJob{Job: old, TimeLimit: new(time.Hour)}})
 	r.await(old, 10*time.Second, nil)
 }
+
+// The cap could power all eight nodes. Beside two silent ones' peaks, it powers two.
+func TestASweepTakesNoWattsFromAGangBesideSilentNodes(t *testing.T) {
+	r := newRig(t, 8, 8, 1)
+	r.setCap(64*600 + 16*1400 + 16*400)
+	r.SetAlive(7, false)
+	r.SetAlive(8, false)
+	sweep := r.sweep(state.Spec{User: "bob", Accelerators: 1})
+	r.run(time.Minute, sweep)
+	r.await(r.addFor("", 1, state.Spec{User: "ada", Accelerators: 16}), time.Minute, sweep)
+}
