@@ -12,21 +12,24 @@ import (
 // limits and protected jobs, curtailments, jobs with witnesses, idle nodes that lend their floors, and upgrades.
 func TestStandingSearch(t *testing.T) {
 	mustHappen := []string{"nodes that began to stand", "heartbeats", "standing nodes that took a lease", "standing nodes that lapsed", "caps lowered", "recounts"}
-	searchSome(t, (*seeds+11)/12, mustHappen, func(t *trial) {
-		t.rated, t.sealed, t.standFrom = true, true, 1
-		switch t.seed % 7 {
-		case 0, 1:
-			raised(t)
-		case 2:
-			t.curtailing = true
-		case 3:
-			t.clients.vouched, t.gentle = true, false
-		case 4:
-			t.vacant = true
-		case 5:
-			t.startOld()
-		}
-	})
+	searchSome(t, (*seeds+11)/12, mustHappen, standing)
+}
+
+// standing makes a trial one of that search.
+func standing(t *trial) {
+	t.rated, t.sealed, t.standFrom = true, true, 1
+	switch t.seed % 7 {
+	case 0, 1:
+		raised(t)
+	case 2:
+		t.curtailing = true
+	case 3:
+		t.clients.vouched, t.gentle = true, false
+	case 4:
+		t.vacant = true
+	case 5:
+		t.startOld()
+	}
 }
 
 // checkStanding takes a node's next entitlement. One that stands has no lease, has lent nothing, and may draw its allocation and no more.
