@@ -17,8 +17,8 @@ const firstGang = "slurm//1/0"
 // The service on another host lets a job start at each moment between two of this one's listings.
 // Another job may wait meanwhile, for which this one asks the controllers more often than it lists.
 func TestABackupReleasesNoReservationOfAJobThatItHasYetToList(t *testing.T) {
-	for i := range 2 * listIdle / yieldEvery {
-		idle, waiting := (1+i/2)*yieldEvery, ""
+	for i := range int(2 * listIdle / yieldEvery) {
+		idle, waiting := time.Duration(1+i/2)*yieldEvery, ""
 		if i%2 == 1 {
 			waiting = row("3", "3", configuring, "batch", "None")
 		}

@@ -187,17 +187,9 @@ func (c *Controller) sort(now time.Time, workloads []*workload, pods []*corev1.P
 		if w.wantsQuota(now) {
 			all.smallest = min(all.smallest, w.leastSize(c.Resource))
 		}
-		unasked := w.holdsQuota() && w.is("Admitted") && (w.check < 0 || w.state().State == pending)
-		if unasked {
-			for _, name := range w.gangs(c.Resource) {
-				all.kept[name] = true
-			}
-		}
+		all.noteGangs(w, w.gangs(c.Resource))
 		if w.check < 0 {
 			continue
-		}
-		for _, name := range w.gangs(c.Resource) {
-			all.checked[name] = all.checked[name] || !unasked && !w.hasTopology()
 		}
 		if w.isAside() {
 			w.workload = w.withQuota()
@@ -235,6 +227,19 @@ func (c *Controller) sort(now time.Time, workloads []*workload, pods []*corev1.P
 	slices.SortFunc(all.admitted, ahead)
 	slices.SortFunc(all.waiting, ahead)
 	return all
+}
+
+// noteGangs enters a workload's gangs as kept if it runs without having asked, and otherwise as checked.
+func (all *sorted) noteGangs(w entry, gangs []string) {
+	unasked := w.holdsQuota() && w.is("Admitted") && (w.check < 0 || w.state().State == pending)
+	for _, name := range gangs {
+		switch {
+		case unasked:
+			all.kept[name] = true
+		case w.check >= 0 && !w.hasTopology():
+			all.checked[name] = true
+		}
+	}
 }
 
 // sizes returns the accelerators of each gang's admitted workloads.
