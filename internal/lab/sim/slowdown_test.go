@@ -101,3 +101,22 @@ func TestTheRangeOfALossHoldsTheTruth(t *testing.T) {
 		})
 	}
 }
+
+// The cut holds the job under what it draws in its exchanges, so every reading is as low as those of a rest.
+func TestAJobThatIsCutToUnderItsRestingDrawSaysWhatItLost(t *testing.T) {
+	t.Parallel()
+	w := watch(t, `{"duration_s": 120, "site": {"cap_w": 60000, "nodes": 2, "accelerators_per_node": 8, "node_base_w": 2500, "swing_w": 30000, "swing_seal": "off"},
+		"accelerator": {"peak_w": 700, "floor_w": 230, "idle_w": 80},
+		"jobs": [{"name": "j", "count": 1, "accelerators": 16, "work_s": 55, "period_s": 4, "compute_w": 700, "exchange_w": 500}],
+		"events": [{"at_s": 15, "do": "set_cap", "cap_w": 10700}]}`)
+	w.RunUntil(120 * time.Second)
+	outcome := w.Plant.Outcomes()[0]
+	truth := (outcome.Ended - outcome.Started).Seconds() - outcome.WorkS
+	if !outcome.Done || truth < 8 {
+		t.Fatalf("the job lost %.1f s: %+v", truth, outcome)
+	}
+	said := w.Controller(w.Leader()).State().Job(w.JobID(0)).Slowed.By
+	if least, most := said.Range(); truth < least.Seconds() || truth > most.Seconds() {
+		t.Errorf("it lost %.1f s, and says %v, from %v to %v", truth, said.Total(), least, most)
+	}
+}

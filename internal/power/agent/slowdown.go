@@ -22,14 +22,18 @@ func (a *Agent) countLoss(now mono.Time, t *task, elapsed time.Duration) {
 	if m.stopped || t.blind() || a.waiting != nil && a.waiting(t.Job, t.Attempt) {
 		return
 	}
+	busy := t.busy
+	if t.dormant == 0 && float64(t.limit) <= t.rhythm.Quiet() { // no reading can then tell its work from its rests
+		busy = 1
+	}
 	switch {
 	case t.slowed.has(now):
 		m.lost.Offsets += scaled(elapsed, 1-t.rhythm.Speed(t.limit))
 	case t.cards.Watts < biting*float64(t.limit):
 	case a.leased == 0:
-		m.lost.Unleased += scaled(elapsed, t.busy*(1-t.rhythm.Speed(t.limit)))
+		m.lost.Unleased += scaled(elapsed, busy*(1-t.rhythm.Speed(t.limit)))
 	default:
-		t.rhythm.Record(&m.computed, t.limit, t.busy*elapsed.Seconds())
+		t.rhythm.Record(&m.computed, t.limit, busy*elapsed.Seconds())
 	}
 	if m.computed.Seconds >= settleAfter.Seconds() {
 		m.lost, m.computed = t.lost(), rhythm.Computed{}
