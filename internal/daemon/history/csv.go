@@ -56,6 +56,9 @@ func decimal(value float64) string { return strconv.FormatFloat(value, 'f', -1, 
 
 func findingCells(f *pb.Finding) cells {
 	row := cells{"record": "limit", "series": f.GetSeries(), "outcome": Outcome(f.GetCompliance()), "measured_s": decimal(f.GetMeasuredS()), "note": f.GetTitle()}
+	if isAlert(f) {
+		row["record"] = "alert"
+	}
 	if f.GetTo() == nil {
 		return row
 	}

@@ -98,11 +98,16 @@ func fold[T any](rows []T) folded[T] {
 	return folded[T]{rows[:shown], rows[shown:]}
 }
 
+// isAlert reports whether a finding is of a level that the operator set only to be warned by. splay does not enforce one.
+func isAlert(f *pb.Finding) bool { return strings.HasPrefix(f.GetSeries(), alertPrefix) }
+
 // Summary returns the sentences with which a report begins.
 func Summary(report *pb.GridReport) []string {
 	counts, met := map[pb.Compliance]int{}, 0
 	for _, finding := range report.GetFindings() {
-		counts[finding.GetCompliance()]++
+		if !isAlert(finding) {
+			counts[finding.GetCompliance()]++
+		}
 	}
 	for _, c := range report.GetCurtailments() {
 		if c.GetFinding().GetCompliance() == pb.Compliance_COMPLIANCE_KEPT {
