@@ -165,9 +165,13 @@ func readJobFile(path string, stdin io.Reader) (job jobFile, err error) {
 	if err := format.Decode(data, &job); err != nil {
 		return job, fmt.Errorf("%s: %w", name, err)
 	}
-	job.Dir, err = expandVariables(job.Dir)
+	job.Dir, err = expandVariables(job.Dir, "--dir")
 	if err != nil {
 		return job, fmt.Errorf("%s: dir: %w", name, err)
+	}
+	job.Log, err = expandVariables(job.Log, "--log")
+	if err != nil {
+		return job, fmt.Errorf("%s: log: %w", name, err)
 	}
 	if job.Dir != "" && !filepath.IsAbs(job.Dir) && !inHome(job.Dir) {
 		beside, _ := filepath.Split(path)
@@ -176,12 +180,12 @@ func readJobFile(path string, stdin io.Reader) (job jobFile, err error) {
 	return job, nil
 }
 
-// expandVariables replaces $NAME and ${NAME} in a directory, as the shell would have in --dir.
-func expandVariables(dir string) (expanded string, err error) {
-	expanded = os.Expand(dir, func(name string) string {
+// expandVariables replaces $NAME and ${NAME} in a path, as the shell would have in its flag.
+func expandVariables(path, flag string) (expanded string, err error) {
+	expanded = os.Expand(path, func(name string) string {
 		value := os.Getenv(name)
 		if value == "" {
-			err = fmt.Errorf("$%.64s is not set here; if the directory has that name, give it with --dir", name)
+			err = fmt.Errorf("$%.64s is not set here; if the path has that name, give it with %s", name, flag)
 		}
 		return value
 	})

@@ -55,3 +55,14 @@ func TestAJobsDirectoryIsTheOneThatTheKernelWouldFind(t *testing.T) {
 		}
 	}
 }
+
+func TestAJobFilesLogHasItsVariablesReplaced(t *testing.T) {
+	t.Setenv("SCRATCH", "/scratch/ada")
+	t.Setenv("RUN", "")
+	if job, err := readJobFile("-", strings.NewReader("log: $SCRATCH/%j.out")); err != nil || job.Log != "/scratch/ada/%j.out" {
+		t.Errorf("the log is %q: %v", job.Log, err)
+	}
+	if _, err := readJobFile("-", strings.NewReader("log: $RUN/out")); err == nil || !strings.Contains(err.Error(), "log: $RUN is not set") {
+		t.Errorf("a variable that is not set gives %v", err)
+	}
+}

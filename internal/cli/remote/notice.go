@@ -61,7 +61,7 @@ It goes to the highest processes that have a handler for it, or else to the comm
 		if err != nil {
 			return InputError{fmt.Errorf("signal: %w", err)}
 		}
-		return eachJob(ctx, s.args[:last], func(id uint64) error {
+		return s.eachJob(ctx, s.args[:last], func(id uint64) error {
 			response, err := s.SignalJob(ctx, &pb.SignalJobRequest{Id: id, Signal: signal.String()})
 			if err != nil {
 				return err
@@ -79,7 +79,7 @@ func requeueCommand() *cobra.Command {
 		Args:  cobra.MinimumNArgs(1),
 	}
 	return action(cmd, func(ctx context.Context, s *session) error {
-		return eachJob(ctx, s.args, func(id uint64) error {
+		return s.eachJob(ctx, s.args, func(id uint64) error {
 			response, err := s.RequeueJob(ctx, &pb.RequeueJobRequest{Id: id})
 			if err != nil {
 				return err
@@ -89,15 +89,18 @@ func requeueCommand() *cobra.Command {
 	})
 }
 
-// eachJob acts on the jobs that some arguments name, unless one of those is no id.
-func eachJob(ctx context.Context, args []string, act func(id uint64) error) error {
-	var ids []uint64
+// eachJob acts on the jobs that some arguments name, unless one of those is no id. It says so if that leaves out the rest of an array.
+func (s *session) eachJob(ctx context.Context, args []string, act func(id uint64) error) error {
+	var ids []idRange
 	for _, arg := range args {
 		id, err := parseID[uint64]("job", arg)
 		if err != nil {
 			return err
 		}
-		ids = append(ids, id)
+		ids = append(ids, idRange{id, id})
 	}
-	return tryEach(ctx, ids, act)
+	for _, i := range possibleArrays(args, ids) {
+		s.noteArray(ctx, ids[i].first)
+	}
+	return tryEach(ctx, ids, func(job idRange) error { return act(job.first) })
 }

@@ -2,6 +2,7 @@ package remote
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -70,28 +71,66 @@ func batchLine(line string) (options []batchOption) {
 	return options
 }
 
+// batchValue returns the last value of an option, or "".
+func batchValue(options []batchOption, name string) (value string) {
+	for _, option := range options {
+		if option.name == name {
+			value = option.value
+		}
+	}
+	return value
+}
+
+// batchSize returns how many nodes and tasks a header asks for. Either is 0 if that is left to Slurm, or to a list of nodes.
+func batchSize(options []batchOption) (nodes, tasks int) {
+	count := func(name string) int {
+		number, _ := strconv.Atoi(batchValue(options, name)) // a range is no count
+		return max(number, 0)
+	}
+	nodes, tasks = count("nodes"), count("ntasks")
+	perNode := count("ntasks-per-node")
+	switch {
+	case batchValue(options, "nodes") != "" || batchValue(options, "nodelist") != "":
+	case tasks <= 1:
+		nodes = 1
+	case perNode > 0:
+		nodes = (tasks + perNode - 1) / perNode
+	}
+	if tasks == 0 {
+		tasks = nodes * max(perNode, 1)
+	}
+	return nodes, tasks
+}
+
 // matchingFlags returns splay's flags for some options, and the names of the options that have none.
+// It gives --gpus N for a count that the header does not settle.
 func matchingFlags(options []batchOption) (flags, unmatched []string) {
 	count := func(name string) int {
-		number := 1
-		for _, option := range options {
-			if given, err := strconv.Atoi(option.value); option.name == name && err == nil {
-				number = given
-			}
-		}
-		return number
+		number, _ := strconv.Atoi(batchValue(options, name))
+		return max(number, 1)
 	}
+	nodes, tasks := batchSize(options)
+	times := map[string]int{"gpus": 1, "gpus-per-node": nodes, "gres": nodes, "gpus-per-task": tasks}
+	gpus := "0"
 	for _, option := range options {
+		if option.name == "output" { // splay has no symbol for the job's name
+			option.value = strings.ReplaceAll(option.value, "%x", cmp.Or(batchValue(options, "job-name"), "job"))
+		}
 		cards, after := batchCards.FindStringSubmatch(option.value), batchAfter.FindStringSubmatch(option.value)
+		multiple, countsCards := times[option.name]
+		asksForCards := strings.HasPrefix(option.name, "gpus") || option.name == "gres" && strings.Contains(option.value, "gpu")
+		if asksForCards {
+			gpus = "N"
+		}
 		switch flag, same := batchFlags[option.name]; {
 		case same && option.value == "":
 			flags = append(flags, "--"+flag)
 		case same:
 			flags = append(flags, "--"+flag, option.value)
-		case cards != nil && slices.Contains([]string{"gpus", "gpus-per-node", "gres"}, option.name):
+		case asksForCards && countsCards && cards != nil:
 			number, _ := strconv.Atoi(cards[2]) // the pattern has only digits there
-			override(&number, number*count("nodes"), option.name != "gpus")
-			flags = append(flags, "--gpus", strconv.Itoa(number))
+			override(&gpus, strconv.Itoa(number*multiple), multiple > 0)
+			flags = append(flags, "--gpus", gpus)
 			if cards[1] != "" {
 				flags = append(flags, "--model", cards[1])
 			}
@@ -106,7 +145,7 @@ func matchingFlags(options []batchOption) (flags, unmatched []string) {
 		}
 	}
 	if !slices.Contains(flags, "--gpus") {
-		flags = append(flags, "--gpus", "0")
+		flags = append(flags, "--gpus", gpus)
 	}
 	return flags, unmatched
 }

@@ -45,3 +45,21 @@ func TestABatchScriptIsRefusedWithTheMatchingFlags(t *testing.T) {
 		}
 	}
 }
+
+func TestTheMatchingFlagsAskForSlurmsCountOfAcceleratorsOrForNone(t *testing.T) {
+	for header, want := range map[string]string{
+		"--nodes=2 --ntasks-per-node=8 --gpus-per-task=1": "--nodes 2 --gpus 16",
+		"--ntasks=16 --ntasks-per-node=8 --gres=gpu:8":    "--gpus 16",
+		"--ntasks=16 --gpus-per-task=2":                   "--gpus 32",
+		"--ntasks=16 --gres=gpu:8":                        "--gpus N",
+		"--nodelist=n1,n2 --gres=gpu:8":                   "--nodelist n1,n2 --gpus N",
+		"--nodes=2-4 --gpus-per-node=8":                   "--nodes 2-4 --gpus N",
+		"--gres=gpu:2,nvme:100":                           "--gpus N",
+		"--gres=nvme:100":                                 "--gpus 0",
+		"--gres=gpu:4 -J train -o %x-%j.out":              "--gpus 4 --name train --log train-%j.out",
+	} {
+		if flags, _ := matchingFlags(batchLine(header)); strings.Join(flags, " ") != want {
+			t.Errorf("%s gives %q, want %q", header, flags, want)
+		}
+	}
+}

@@ -36,7 +36,7 @@ func updateCommand() *cobra.Command {
 		case request.Priority == nil && request.Project == nil:
 			return wrong("give --time, --priority or --project")
 		}
-		return eachJob(ctx, s.args, func(id uint64) error {
+		return s.eachJob(ctx, s.args, func(id uint64) error {
 			request.Id = id
 			response, err := s.UpdateJob(ctx, request)
 			if err != nil {
