@@ -45,6 +45,9 @@ func (s *service) Backup(ctx context.Context, q *pb.BackupRequest, stream pb.Spl
 		if silent := s.Archive.Uncompared(); len(silent) > 0 {
 			response.HistoryGap = fmt.Sprintf("controller %d has not compared its copy with that of %s since it opened it, and those may hold more; keep your earlier backups",
 				s.ID, strings.Join(silent, " and "))
+		} else if damaged := s.Archive.SalvagedAlone(); damaged != "" {
+			response.HistoryGap = fmt.Sprintf("controller %d has the only copy, and rebuilt it from a damaged file; keep your earlier backups, and then delete %s",
+				s.ID, damaged)
 		}
 	}
 	snapshot, err := s.encodeBackup(ctx, v, response)

@@ -79,6 +79,13 @@ func TestAStoreWithNoPeersSalvagesItsDamagedFile(t *testing.T) {
 	if _, err := os.Stat(c.path("a") + salvaged); err != nil {
 		t.Errorf("the damaged file was not kept: %v", err)
 	}
+	if got := c.stores["a"].SalvagedAlone(); got != "" {
+		t.Errorf("a store that has peers warns of %q", got)
+	}
+	c.stores["a"].Tell(c.now, nil)
+	if got := c.stores["a"].SalvagedAlone(); got != c.path("a")+salvaged {
+		t.Errorf("a store that has none warns of %q", got)
+	}
 }
 
 func TestAFullDiskIsReportedAndTheLatestRecordsWait(t *testing.T) {

@@ -142,6 +142,19 @@ func (s *Store) salvage(ctx context.Context) error {
 	return move(path, s.config.Path+salvaged)
 }
 
+// SalvagedAlone returns the damaged file from which the Store was rebuilt, if it has no peer to supply what could not be read.
+// It returns "" once somebody has deleted that file.
+func (s *Store) SalvagedAlone() (damaged string) {
+	s.mu.Lock()
+	alone := len(s.peers) == 0
+	s.mu.Unlock()
+	damaged = s.config.Path + salvaged
+	if _, err := os.Stat(damaged); err != nil || !alone {
+		return ""
+	}
+	return damaged
+}
+
 // hasSoundPeer reports whether some peer has lately said that it can write, and has caught up.
 func (s *Store) hasSoundPeer() bool {
 	s.mu.Lock()
