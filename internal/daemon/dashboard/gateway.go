@@ -24,6 +24,8 @@ import (
 const (
 	// patience outlasts an election, and the fall back to a stale answer.
 	patience = 2500 * time.Millisecond
+	// outputPatience outlasts a controller's wait for a silent node, whose answer names that node.
+	outputPatience = 7 * time.Second
 	// reportPatience is for the grid's report, which may cover a year.
 	reportPatience  = 30 * time.Second
 	maxRequestBytes = 4 << 10
@@ -89,7 +91,11 @@ func (g *Gateway) LetManage(cluster pb.SplayClient) {
 		pb.SplayListRanksProcedure: relay(cluster.ListRanks),
 		pb.SplayCancelJobProcedure: relay(cluster.CancelJob),
 	} {
-		g.mux.Handle("POST "+procedure, call.behind(g.key, patience))
+		wait := patience
+		if procedure == pb.SplayReadLogsProcedure {
+			wait = outputPatience
+		}
+		g.mux.Handle("POST "+procedure, call.behind(g.key, wait))
 	}
 }
 

@@ -39,7 +39,7 @@ export const curtailmentsPanel = ({ curtailments }, stale) =>
         ["Of", (c) => usersText(c.limit || (c.feeder === undefined ? "site" : `feeder ${c.feeder}`))],
         ["To", (c) => watts(c.cap_w), "number labelled"],
         ["By", (c) => local(c.by, "now"), "labelled"],
-        ["Until", (c) => local(c.until, c.by ? "it is ended" : "the cap is raised"), "labelled"],
+        ["Until", (c) => local(c.until, c.by ? "somebody ends it" : "the cap is raised"), "labelled"],
         ["State", progress, "wide"],
         ["Reason", (c) => usersText(c.by ? c.reason : "the cap is under the floors")],
       ],

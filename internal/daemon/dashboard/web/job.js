@@ -74,10 +74,10 @@ function showAttempts(job, attempts) {
   show(
     "attempts",
     table(latest, [
-      ["Attempt", (a) => a.number],
-      ["Began", (a) => a.began && moment(Date.parse(a.began))],
-      ["Worked", (a) => between(a.began, a.stopped)],
-      ["Until next", (a) => (a.downtime_s === undefined ? "" : seconds(a.downtime_s))],
+      ["Attempt", (a) => a.number, "labelled"],
+      ["Began", (a) => a.began && moment(Date.parse(a.began)), "labelled"],
+      ["Worked", (a) => between(a.began, a.stopped), "labelled"],
+      ["Until next", (a) => (a.downtime_s === undefined ? "" : seconds(a.downtime_s)), "labelled"],
       ["Cause", (a) => a.reason || (a.ended ? "done" : "running"), "wide"],
     ]),
     latest.length > 1 && empty(`${seconds(attempts.downtime_s)} between attempts in all${earlier}`),
@@ -98,6 +98,7 @@ export function jobPage(id) {
     const { job, rhythm, events, placement } = answer;
     const stale = feed.staleness(answer);
     const heardAge = Math.max(stale, feed.staleness(rhythm));
+    const whose = job.spec?.project ? `${job.user} in ${job.spec.project}` : job.user;
     const unhindered = stateOf(job) === "running" && rhythm !== undefined && heardAge === 0;
     show(
       "job-head",
@@ -109,7 +110,7 @@ export function jobPage(id) {
       tile({
         title: "GPUs",
         value: count(job.spec?.gpus ?? 0),
-        note: html("span", {}, "for ", usersText(job.user), job.nodes > 0 && `, on ${several(job.nodes, "node")}`),
+        note: html("span", {}, "for ", usersText(whose), job.nodes > 0 && `, on ${several(job.nodes, "node")}`),
         stale,
       }),
       tile({

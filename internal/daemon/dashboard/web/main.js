@@ -96,8 +96,9 @@ function poll() {
   for (const feed of [polled.main, ...polled.others, reader]) {
     feed.poll().then((called) => {
       if (!called || polled !== page) return;
-      const { code, message } = polled.main.failure ?? {};
-      if (code === "unauthenticated" || code === "permission_denied") signOut(`Not signed in: ${message}.`);
+      // A page may be forbidden to a sound token. One that may not even say whose it is can read none.
+      const refusal = polled.main.failure?.code === "unauthenticated" ? polled.main.failure : reader?.failure;
+      if (refusal?.code === "unauthenticated" || refusal?.code === "permission_denied") signOut(`Not signed in: ${refusal.message}.`);
       redraw();
     });
   }
@@ -105,7 +106,7 @@ function poll() {
 
 /** A word and a sentence on how far the page can be believed. @type {(main: Page["main"]) => [Element, string]} */
 function condition({ value, failure, age, lasts }) {
-  if (failure?.code === "not_found" || failure?.code === "invalid_argument")
+  if (failure && ["not_found", "invalid_argument", "permission_denied"].includes(failure.code))
     return [tag("live", "good"), `Cannot show this: ${failure.message}.`];
   const left = value ? ` What is shown is ${span(age)} old.` : "";
   if (failure && refusals.includes(failure.code)) return [tag("refused", "bad"), `Refused: ${failure.message}.${left} Trying again.`];

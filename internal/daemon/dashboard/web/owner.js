@@ -8,6 +8,8 @@ import { viaGateway } from "./session.js";
 
 /** The page keeps the last so many bytes of the output. */
 const tailBytes = 65536;
+/** A controller waits five seconds for a silent node before it names it. */
+const outputPatienceMs = 8000;
 const ranksShown = 64;
 /** A cancellation must be confirmed within this many milliseconds. */
 const confirmMs = 5000;
@@ -21,7 +23,7 @@ const bytesOf = (base64) => Uint8Array.from(atob(base64), (letter) => letter.cha
 async function extend(id, tail) {
   const { rank, attempt } = tail;
   /** @type {(offset: number) => Promise<pb.ReadLogsResponse>} */
-  const read = (offset) => call("ReadLogs", { id, rank, attempt, offset: String(offset) });
+  const read = (offset) => call("ReadLogs", { id, rank, attempt, offset: String(offset) }, outputPatienceMs);
   let piece = await read(tail.offset);
   let before = tail.bytes;
   if (Number(piece.written) > Number(piece.next_offset) + tailBytes) {
@@ -58,7 +60,7 @@ function memoryOf(rank) {
 function ranksTable({ ranks, total }) {
   return [
     table(ranks, [
-      ["Rank", (r) => r.rank],
+      ["Rank", (r) => r.rank, "labelled"],
       ["Node", (r) => nodeLink(r.node_name)],
       [
         "Draw",
@@ -67,6 +69,7 @@ function ranksTable({ ranks, total }) {
             sumOf(r, (card) => card.draw_w),
             watts,
           ),
+        "labelled",
       ],
       [
         "Limit",
@@ -75,8 +78,9 @@ function ranksTable({ ranks, total }) {
             sumOf(r, (card) => card.limit_w),
             watts,
           ),
+        "labelled",
       ],
-      ["Utilisation", (r) => ifKnown(sumOf(r, (card) => card.utilisation) / r.cards.length, percent)],
+      ["Utilisation", (r) => ifKnown(sumOf(r, (card) => card.utilisation) / r.cards.length, percent), "labelled"],
       ["Memory", memoryOf, "wide"],
     ]),
     total > ranks.length && empty(`${ranks.length} of ${total} ranks, from the one whose output is chosen`),
@@ -90,6 +94,10 @@ function armCancel(id, cancelled) {
   let askedAt = -Infinity;
   show("cancel-job", label);
   show("cancel-failure");
+  // A key that is held down presses the button again and again.
+  button.onkeydown = (event) => {
+    if (event.repeat && event.key === "Enter") event.preventDefault();
+  };
   button.onclick = async (event) => {
     // The second click of a double click confirms nothing.
     if (event.detail > 1) return;
@@ -125,7 +133,9 @@ export function ownersParts(id, main) {
   /** A gateway relays these calls only if it was told to. */
   const isRelayed = () => ranks.failure?.code !== "unimplemented";
 
+  /** @type {Feed<pb.ListRanksResponse | undefined>} */
   const ranks = new Feed(1, async () => {
+    if (!isRelayed()) throw ranks.failure; // it will not be later either
     const from_rank = chosenRank() - (chosenRank() % ranksShown);
     return isOwner() ? call("ListRanks", { id, from_rank }) : undefined;
   });
@@ -145,10 +155,11 @@ export function ownersParts(id, main) {
     const tail = output.value?.rank === chosenRank() ? output.value : undefined;
     const pre = byId("output");
     const atEnd = pre.scrollTop + pre.clientHeight >= pre.scrollHeight - 2;
+    show("output-of", `the last 64 KiB of rank ${chosenRank()}, attempt ${job()?.attempt ?? 0}`);
     show("output", tail && plainText(tail.bytes));
     pre.hidden = !tail?.bytes.length;
     if (atEnd) pre.scrollTop = pre.scrollHeight;
-    show("output-note", output.failure ? pending(output) : pre.hidden && empty("It has written nothing yet"));
+    show("output-note", output.failure || (!tail && job()?.attempt) ? pending(output) : pre.hidden && empty("It has written nothing yet"));
   }
 
   function draw() {

@@ -225,7 +225,7 @@ export function sitePage() {
       showCoherence(coherence.value, coherence.failure?.message ?? "");
     const waiting = queue.value?.jobs;
     show("queue", waiting?.length ? queueTable(waiting) : empty(waiting ? "Nothing is waiting" : (queue.failure?.message ?? "")));
-    show("queue-note", html("a", { href: "#/jobs?state=queued" }, `${several(s.queued_jobs, "job")} waiting`));
+    show("queue-note", html("a", { href: "#/jobs?state=queued" }, `${several(s.queued_jobs, "job")} waiting on the whole site`));
 
     for (const name of ["power", "swing"]) markStale(`${name}-panel`, heardAge);
     for (const name of ["cohorts", "spectrum", "loops"]) markStale(`${name}-panel`, coherenceAge);
