@@ -1,0 +1,60 @@
+package admit
+
+import (
+	"runtime"
+	"testing"
+	"time"
+
+	"splay/internal/cluster/state"
+	"splay/test/openbug"
+)
+
+func TestARaisedQuotaGivesItsJobsBackOverSeveralRounds(t *testing.T) {
+	const arrays, each = 10, 5000
+	r := newRig(t, 1, 8, 1)
+	indexes := make([]uint32, each)
+	for i := range indexes {
+		indexes[i] = uint32(i)
+	}
+	for range arrays {
+		r.apply(state.Command{Submit: &state.Submit{Spec: state.Spec{User: "u", Accelerators: 8, Shape: state.Even}, Array: indexes}})
+	}
+	r.setQuota("u", 4)
+	r.Plan(r.now, r.ramp)
+	parked := r.parked.Len()
+	if parked != arrays*each {
+		t.Fatalf("%d jobs are parked", parked)
+	}
+	r.setQuota("u", 8)
+	r.Plan(r.now, r.ramp)
+	openbug.Expect(t, "all parked jobs come back in one round", r.parked.Len() == 0, "one round took back %d jobs", parked-r.parked.Len())
+}
+
+func TestACurtailmentThatIsOverIsNoOutage(t *testing.T) {
+	r := newRig(t, 1, 8, 1)
+	if r.inOutage() {
+		t.Fatal("a sound site is in an outage")
+	}
+	r.apply(state.Command{Curtail: &state.Curtail{Intervals: []state.Interval{{Watts: 11_000, For: time.Minute}}}})
+	r.run(10*time.Minute, nil)
+	openbug.Expect(t, "a curtailment that is over keeps unstartable jobs waiting as in an outage", r.inOutage(), "the site is in one 9 minutes after its end")
+}
+
+func TestANodeCostsNoMoreMemoryAfterARestore(t *testing.T) {
+	bytesToEnrol := func(restores int) uint64 {
+		r := newRig(t, 1, 8, 1)
+		r.setCap(100_000)
+		for range restores {
+			r.state.SkipAhead(r.now, 0)
+		}
+		r.Admitter = New(r.state)
+		r.setCap(100_000)
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		r.enrol("", 8, 0)
+		runtime.ReadMemStats(&after)
+		return after.TotalAlloc - before.TotalAlloc
+	}
+	fresh, restored := bytesToEnrol(0), bytesToEnrol(1)
+	openbug.Expect(t, "tables have a place for every id that a restore passed over", restored > fresh+1<<20, "a node takes %d kB, and %d kB after a restore", fresh/1000, restored/1000)
+}

@@ -1,0 +1,174 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/cluster/controller"
+	"splay/internal/lab/scenario"
+	"splay/test/openbug"
+)
+
+// Stalls make the controllers patient with a server, so a dead one keeps its feeders for longer than their nodes may stand.
+func TestStandingNodesKeepTheirLeasesWhenAnAllocatorDiesAfterStalls(t *testing.T) {
+	t.Parallel()
+	lapsedAfter := func(stalls int) int {
+		s := newScaledSite(t)
+		s.RunUntil(30 * time.Second)
+		s.wantAllStanding("before the stalls")
+		for range stalls {
+			resume := s.Hit(scenario.Pause, s.allocators[0])
+			s.RunUntil(s.Now() + 350*time.Millisecond)
+			resume()
+			s.RunUntil(s.Now() + 3*time.Second)
+		}
+		s.RunUntil(45 * time.Second)
+		s.Hit(scenario.Kill, s.allocators[1])
+		return lapsed(finish(t, s.World), 45, 60)
+	}
+	if nodes := lapsedAfter(0); nodes > 0 {
+		t.Fatalf("%d leases lapse with no stall", nodes)
+	}
+	nodes := lapsedAfter(3)
+	openbug.Expect(t, "stalls excuse a dead allocator for longer than its nodes' leases", nodes > 0, "%d leases of %d lapsed", nodes, scaledNodes)
+}
+
+// unevenCards are accelerators that differ a little, so that a gang's faster ones draw just under their limit.
+const unevenCards = `"accelerator": {"floor_w": 654, "idle_w": 200, "actuation_ms": 230, "overshoot": 0.05, "sensor_lag_ms": 100, "sensor_noise": 0.02},
+	"actual": {"actuation_ms": [20, 90], "card_spread": 0.05, "flag_late_ms": 100, "overshoot": 0.02, "sensor_bias": 0.03, "sensor_hold_ms": 100}`
+
+func TestACutIsOnTimeBesideWorkingGangsInANarrowCorridor(t *testing.T) {
+	t.Parallel()
+	const cut, at = 518_400, 40 * time.Second
+	cutTakes := func(budget int) time.Duration {
+		w, err := New(parse(t, `{"duration_s": 90, "settle_s": 25, %s,
+			"site": {"cap_w": 576000, "nodes": 72, "accelerators_per_node": 4, "node_base_w": 2400, "feeders": 1,
+				"swing_w": %d, "grid": [{"window_s": 5, "swing_w": %d}], "limits_from_s": 0.1},
+			"jobs": [{"name": "gang", "count": 9, "accelerators": 32, "even": true, "exchange_w": 500, "period_s": [2, 10]}]}`,
+			unevenCards, budget, budget*6/10), Options{Cold: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		w.RunUntil(at)
+		w.SetCap(cut)
+		confirms(w, cut, 90*time.Second)
+		return w.Now() - at
+	}
+	if took := cutTakes(480_000); took > 4*time.Second {
+		t.Fatalf("the cut takes %v in a wide corridor", took)
+	}
+	took := cutTakes(96_000)
+	openbug.Expect(t, "ballast hides a working gang's faster cards from a cut", took > 4*time.Second, "the cut took %v", took)
+}
+
+// The running jobs yield exactly what the last ranks lack, which is too little to call a standing node for.
+func TestAGiantsLastRanksStartSoonAfterItsFirst(t *testing.T) {
+	t.Parallel()
+	var tail time.Duration
+	for seed := 1; seed <= 8 && tail < 5*time.Second; seed++ {
+		w, err := New(parse(t, `{"seed": %d, "duration_s": 45, "settle_s": 18, %s,
+			"site": {"cap_w": 864000, "nodes": 108, "accelerators_per_node": 4, "node_base_w": 2400, "feeders": 1,
+				"swing_w": 144000, "grid": [{"window_s": 5, "swing_w": 86400}], "limits_from_s": 0.1},
+			"jobs": [{"name": "giant", "count": 1, "accelerators": 112, "even": true, "exchange_w": 500, "period_s": 4, "duty": 0.75, "retries": 10, "submit_s": 18},
+				{"name": "gang", "count": 38, "accelerators": 8, "even": true, "exchange_w": 500, "period_s": [2, 10]}]}`,
+			seed, unevenCards), Options{Cold: true, StandFrom: 1})
+		if err != nil {
+			t.Fatal(err)
+		}
+		attempts := finish(t, w).Jobs[0].Attempts
+		if len(attempts) != 1 || attempts[0].Running < attempts[0].Started {
+			t.Fatalf("on seed %d its attempts are %+v", seed, attempts)
+		}
+		tail = attempts[0].Running - attempts[0].Started
+	}
+	openbug.Expect(t, "a giant's last ranks wait for the window to move on", tail >= 5*time.Second, "the last began %v after the first", tail)
+}
+
+// restartOfAGiant returns how long a giant on a rising sealed site takes to start again after a crash, or 0 if it has not by the end.
+func restartOfAGiant(t *testing.T, seed, durationS int, earlier string) float64 {
+	t.Helper()
+	return struckOnce(t, fmt.Sprintf(`{"seed": %d, "duration_s": %d, "settle_s": 20,
+		"site": {"cap_w": 1080000, "nodes": 135, "accelerators_per_node": 4, "node_base_w": 2400, "feeders": 5,
+			"swing_w": 180000, "grid": [{"window_s": 15, "swing_w": 108000}], "limits_from_s": 0.1},
+		"accelerator": {"floor_w": 654, "idle_w": 200, "actuation_ms": 230, "overshoot": 0.05},
+		"jobs": [{"name": "giant", "count": 1, "accelerators": 480, "period_s": 4, "duty": 0.75, "even": true, "retries": 10},
+			{"name": "small", "count": 11, "accelerators": 4, "even": true}],
+		"events": [%s {"at_s": 45, "do": "crash", "group": "giant"}]}`, seed, durationS, earlier)).Failures[0].RestartS
+}
+
+// pastCurtailment binds nothing, and is over 40 s before the crash.
+const pastCurtailment = `{"at_s": 3, "do": "curtail", "cap_w": 1079000, "for_s": 2},`
+
+func TestACurtailmentThatIsOverSlowsNoRestart(t *testing.T) {
+	t.Parallel()
+	prompt := func(tookS float64) bool { return tookS > 0 && tookS < 2.5 }
+	if took := restartOfAGiant(t, 1, 50, ""); !prompt(took) {
+		t.Fatalf("the restart takes %.1f s with no curtailment", took)
+	}
+	took := restartOfAGiant(t, 1, 50, pastCurtailment)
+	openbug.Expect(t, "a curtailment that is over costs a giant its place in the corridor", !prompt(took), "it had not started again after 2.5 s")
+}
+
+func TestAGiantThatHasLostItsPlaceInTheCorridorStartsAgain(t *testing.T) {
+	t.Parallel()
+	stuck := 0
+	for seed := 1; seed <= 8 && stuck == 0; seed++ {
+		if restartOfAGiant(t, seed, 300, pastCurtailment) == 0 {
+			stuck = seed
+		}
+	}
+	openbug.Expect(t, "a restarting giant's last ranks are never opened", stuck != 0, "it had not started after 255 s on seed %d", stuck)
+}
+
+func TestNodesGoOnStandingAfterACutAndTheEndOfSomeJobs(t *testing.T) {
+	t.Parallel()
+	standingUnder := func(capW int) int {
+		w, err := New(parse(t, `{"duration_s": 70, "settle_s": 20,
+			"site": {"cap_w": 224000, "nodes": 28, "accelerators_per_node": 4, "node_base_w": 2400, "feeders": 2, "swing_w": 100000, "swing_seal": "on"},
+			"accelerator": {"floor_w": 654, "idle_w": 200},
+			"jobs": [{"name": "stays", "count": 24, "accelerators": 4, "even": true}, {"name": "ends", "count": 4, "accelerators": 4, "even": true}],
+			"events": [{"at_s": 30, "do": "set_cap", "cap_w": %d}, {"at_s": 40, "do": "cancel", "group": "ends"}]}`, capW), Options{StandFrom: 1})
+		if err != nil {
+			t.Fatal(err)
+		}
+		rows := finish(t, w).Power
+		return rows[len(rows)-1].StandingNodes
+	}
+	if nodes := standingUnder(224_000 * 9 / 10); nodes != 28 {
+		t.Fatalf("%d nodes stand after a cut by a tenth", nodes)
+	}
+	nodes := standingUnder(224_000 * 3 / 4)
+	openbug.Expect(t, "feeders stop standing whether or not the servers have room for their renewals", nodes < 28, "%d nodes of 28 stand", nodes)
+}
+
+// The history judges the draw of each instant by the cap that was then in force.
+func TestAStandingSitesDrawIsDatedWhenItWasDrawn(t *testing.T) {
+	t.Parallel()
+	const cut = 110_000
+	mostSaidAfterACut := func(standFrom int) (most site.Watts) {
+		s := newStandingSite(t, standFrom, twoGiants, "")
+		s.RunUntil(90 * time.Second)
+		s.SetCap(cut)
+		if !confirms(s.World, cut, 100*time.Second) {
+			t.Fatal("the cut is not in force")
+		}
+		inForce, since := s.SiteTime(), s.Now()
+		for s.Now() < since+3*time.Second {
+			s.RunUntil(s.Now() + 100*time.Millisecond)
+			var at site.Time
+			s.Visit(s.Leader(), func(now mono.Time, c *controller.Controller) { at = c.Instant(now).At })
+			if _, draw := s.heard(); at > inForce {
+				most = max(most, draw)
+			}
+		}
+		return most
+	}
+	if said := mostSaidAfterACut(17); said > cut*102/100 {
+		t.Fatalf("a site that does not stand is said to draw %d W", said)
+	}
+	said := mostSaidAfterACut(1)
+	openbug.Expect(t, "a standing feeder dates an old draw with the present", said > cut*102/100, "it is said to draw %d W under a cap of %d W", said, cut)
+}
