@@ -30,7 +30,8 @@ func TestASpareHasTheJobsProcessors(t *testing.T) {
 }
 
 func TestAGangRestartsAtOnceOnASpareThatOnceFailedIt(t *testing.T) {
-	r := newRig(t, 3, 8, 1)
+	r := newRig(t, 4, 8, 1)
+	r.await(r.addFor("", 1, state.Spec{User: "bob", Accelerators: 8}), time.Second, nil) // on a node that the gang could wait for
 	id := r.addFor("", 1, state.Spec{User: "ada", Accelerators: 16, Spares: 1, Retries: 5})
 	r.run(5*time.Second, nil)
 	left := r.state.Job(id).Placement[0].Node
