@@ -43,3 +43,16 @@ To hold the other line back only while the first job does not fit is not enough,
 An ordinary job could have counted as within the guarantee beside its project's preemptible jobs, and made borrowers of them. That changes the applier and the proof against loops, so I held the sweep back instead.
 
 There is still no single predicate. `queue.ready` answers for limits, and `round.place` for nodes, but the choice of spares has tests of its own, which now agree with a restart's.
+
+## What it cost
+
+`tools/replay` ran the Microsoft trace as five teams, before and after.
+
+| jobs | in use before | after | late waits before | after |
+|---|---|---|---|---|
+| all preemptible, weeks 1 to 3, and week 1 split | 96.7% to 99.1% | the same | 71 of 1,598 | the same |
+| three in ten not preemptible, weeks 0 to 7 | 96.64% | 96.64% | 94 of 1,754 | 101 of 1,737 |
+
+Single weeks went both ways: week 1 from 27 late waits to 39, and week 3 from 65 to 55. I did not trace the difference.
+
+On a crowded machine, three runs of `BenchmarkTurnover` overlapped before and after. With 1,000 guarantees, one run of `BenchmarkTurnoverOfProjects` went from 151 to 164 µs a job. Each change now ranks both of a project's subqueues.

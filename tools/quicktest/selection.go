@@ -63,6 +63,7 @@ var slow = []string{
 	"TestAMixedQueueDrainsAndJobsThatPreemptStartInTime",
 	"TestNoJobStarvesThatFitsBesideTheEndlessOnes",
 	"TestRestartSearch",
+	"TestTheQueueSettles",
 	// internal/cluster/consensus
 	"TestKeptVotesAmongFaults",
 	"TestKeptVotesAmongMoves",

@@ -149,7 +149,7 @@ func (a *Admitter) Follow(changes state.Changes) {
 		if c.Old != nil && indexedAlike(c.Old, c.New) {
 			continue
 		}
-		if c.Old != nil && c.Old.State == state.Queued && c.New.State == state.Queued && !c.Old.SameTerms(&c.New.Spec) {
+		if updatedInQueue(c.Old, c.New) {
 			a.followUpdate(c.Old, c.New)
 			continue
 		}
@@ -189,6 +189,11 @@ func (a *Admitter) Follow(changes state.Changes) {
 			}
 		}
 	}
+}
+
+// updatedInQueue reports whether two records are of a queued job whose terms have changed. The old one may be nil.
+func updatedInQueue(old, job *state.Job) bool {
+	return old != nil && old.State == state.Queued && job.State == state.Queued && !old.SameTerms(&job.Spec)
 }
 
 // followUpdate takes a change of a queued job's terms. The job keeps the count of those that have passed it.

@@ -25,6 +25,11 @@ func (a *Admitter) urgent(e entry) bool {
 	return e.id != 0 && (ok && lowest.priority < e.priority || e.guaranteed() || a.hasPreempted(e))
 }
 
+// anyUrgent reports whether the front job or the fairest is urgent, or any job has preempted.
+func (a *Admitter) anyUrgent() bool {
+	return a.urgent(a.front.entry) || a.urgent(a.queue.fairest()) || len(a.hurried) > 0
+}
+
 // preempts reports whether a queued job has preempted others, or would do so at the front:
 // it lacks room, and the jobs that it may preempt hold enough.
 func (r *round) preempts(e entry) bool {
@@ -100,7 +105,7 @@ type claim struct {
 // It returns the claims of the front job, of those that have preempted, and of those that have the right to their room first.
 func (r *round) preempt(ending []*state.Job) (claims []claim) {
 	f := &r.front
-	if !r.urgent(f.entry) && !r.urgent(r.queue.fairest()) && len(r.hurried) == 0 {
+	if !r.anyUrgent() {
 		return nil
 	}
 	gone := r.leaving(slices.Clone(ending))
@@ -125,7 +130,7 @@ func (r *round) preempt(ending []*state.Job) (claims []claim) {
 			closed.add(behindSenior)
 		}
 		admitted, reclaiming := reclaims.judge(t.entry)
-		if !admitted || t.team().holderOf(t.entry).id != 0 {
+		if !admitted {
 			continue
 		}
 		blocked.keepFrom(reclaiming)

@@ -35,7 +35,7 @@ func (c reclaims) judge(e entry) (admitted, reclaiming bool) {
 	account, promised := e.team().Account, c.promised[e.team()]
 	account.Held.All += promised.All
 	account.Held.Firm += promised.Firm
-	return account.Admits(e.ask()), account.Covers(e.size) && e.guaranteed()
+	return account.Admits(e.ask()) && e.team().holderOf(e).id == 0, account.Covers(e.size) && e.guaranteed()
 }
 
 // note takes the outcome of a job's search. One that is within the guarantee keeps its part of it even if it found no room.
