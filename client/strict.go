@@ -32,7 +32,9 @@ var released = sync.OnceValue(func() map[protoreflect.FullName]bool {
 
 // ignorable has the new fields without which the last release still serves a request rightly. Agents are upgraded
 // before the controllers, so every new field of a node's request must be here, or the node would be shut out meanwhile.
-var ignorable = map[protoreflect.FullName]bool{}
+var ignorable = map[protoreflect.FullName]bool{
+	"splay.v1.RequeueJobRequest.own": true, // That release never sends a second signal.
+}
 
 // needsUpgrade reports whether a request sets a field or a value that the last release lacks, and that it must not pass over.
 // Without its image, say, a job would run on the bare node.

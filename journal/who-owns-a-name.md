@@ -17,7 +17,7 @@ All were weighed on paper, and only the last was built.
 
 Freeing keeps the name's secrets. The same person with a new subject needs them, they cannot be got back, and an operator can delete them first.
 
-Format 5 dropped the subject when a sign-in ended. A name with only such sign-ins therefore goes to the next account. To lock those names would have sent everybody who was away for a week to an operator.
+Format 5 dropped the subject when a sign-in ended. A name with only such sign-ins therefore goes to the next account. To lock all those names would have sent everybody who was away for a week to an operator. An independent tester (a model) then read a secret under such a name, so those that have secrets or an issued token are locked: `TestANameWhoseSignInsEndedBeforeTheUpgradeIsHeldByItsTokenOrItsSecrets`.
 
 ## Withdrawing a right
 

@@ -10,6 +10,8 @@
 
 Moving the date of a job's order to fall back was wrong too. `TestClockSearch` failed on 6 seeds of 22, since two reads then gave one order with two dates, which promise 5 rules out. That date stays, and a new leader's planner takes one that is far ahead for the present.
 
+A second tester (a model) then had a job shed that 0.6.0 had marked, in 3 runs of 5. The move to format 6 now marks such tasks again: `TestATaskThatWasMarkedBeforeTheUpgradeFollowsAStepOfTheClock`.
+
 **The cost.** A step now rewrites every job that has yet to finish, once. A finished job keeps the dates that the clock then showed. Until a cluster is at format 6, a step does what it did in 0.6.0.
 
 **The tests.** `TestEveryStoredDateSaysHowItMovesWithTheClock`, `TestAStepOfTheClockChangesNoJobsAgeOrRunningTime`, `TestAStepOfTheClockLeavesANodeAsideForAsLongAsItHadLeft` and `TestAStepOfTheClockShedsNoJobForALaterCurtailment`.

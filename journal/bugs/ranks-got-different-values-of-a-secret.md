@@ -12,7 +12,7 @@
 | Send the secrets with the barrier's release. | Each node reads the release at its own time too, so the window is only narrower. |
 | Keep a user's former values by date. | Commands are dated by different controllers, and nothing would bound the values that are kept. |
 
-**The fix.** From format 6, a change of a secret leaves its old, sealed value on each running gang that names it, until that attempt ends. A deletion leaves an empty value, so a rank that has yet to ask fails, and with it the gang. A node whose pull or prolog took over half a second asks once more.
+**The fix.** From format 6, a change of a secret leaves its old, sealed value on each running gang that names it, until that attempt ends. While the secret is deleted, a rank that has yet to ask fails, and with it the gang. At first a deletion emptied the kept value for good, and a second tester (a model) showed that deleting a secret and setting it again then failed a starting gang. A node whose pull or prolog took over half a second asks once more.
 
 **The cost.** The old value stays stored, encrypted, for as long as the gang runs, whose processes have it anyway. A job with secrets and a slow prolog makes one more call for each node, and waits for the controllers at that point.
 

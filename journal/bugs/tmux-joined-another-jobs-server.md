@@ -9,3 +9,5 @@
 **The cost.** A user who logs in to the node must set that variable, or use `splay exec`, to reach the server.
 
 **The test.** `TestEachTaskHasATmuxServerOfItsOwn`.
+
+The first fix left out images, which have a `/tmp` of their own. A second tester (a model) mounted one directory of the node's there in two jobs, and had the fault back. An image now uses its shared memory too: `TestATaskInAnImageKeepsItsTmuxServerOffAMountedTmp`.

@@ -86,6 +86,7 @@ SignalJobResponse = TypedDict("SignalJobResponse", {
 RequeueJobRequest = TypedDict("RequeueJobRequest", {
     "id": "int",
     "attempt": "int",
+    "own": "bool",
 }, total=False)
 RequeueJobResponse = TypedDict("RequeueJobResponse", {
 }, total=False)
@@ -1873,8 +1874,9 @@ class Calls(abc.ABC):
         *,
         id: int | None = None,
         attempt: int | None = None,
+        own: bool | None = None,
     ) -> RequeueJobResponse:
-        return self._call("RequeueJob", RequeueJobResponse, True, {"id": id, "attempt": attempt})
+        return self._call("RequeueJob", RequeueJobResponse, True, {"id": id, "attempt": attempt, "own": own})
 
     def update_job(
         self,

@@ -3,6 +3,7 @@ package remote
 import (
 	"context"
 	"fmt"
+	"os"
 	"strconv"
 	"strings"
 
@@ -80,7 +81,8 @@ func requeueCommand() *cobra.Command {
 	}
 	return action(cmd, func(ctx context.Context, s *session) error {
 		return s.eachJob(ctx, s.args, func(id uint64) error {
-			response, err := s.RequeueJob(ctx, &pb.RequeueJobRequest{Id: id})
+			own := os.Getenv("SPLAY_JOB") == strconv.FormatUint(id, 10)
+			response, err := s.RequeueJob(ctx, &pb.RequeueJobRequest{Id: id, Own: own})
 			if err != nil {
 				return err
 			}

@@ -25,6 +25,8 @@ type Attempt struct {
 	Claims int   `cbor:"141,keyasint,omitempty" since:"3"`
 	// Assumed says that it is Released only because a restore could not tell: see [Job.assumeReleased].
 	Assumed bool `cbor:"610,keyasint,omitempty" since:"4"`
+	// Prologs says that its only node had a prolog to run as it claimed the task, and so is to say when the command begins.
+	Prologs bool `cbor:"2601,keyasint,omitempty" since:"6"`
 	// Pulling counts the tasks that are marked [wire.Pulling].
 	Pulling int `cbor:"2102,keyasint,omitempty" since:"5"`
 	// ImageFault is why some node could not get the job's image. That sets no node aside.
@@ -34,7 +36,6 @@ type Attempt struct {
 	// LauncherDone says that the command of an MPI job has succeeded. Only format 5 sets it.
 	LauncherDone bool `cbor:"2080,keyasint,omitempty" since:"5"`
 	// PinnedSecrets are the sealed values that a running gang keeps of those of its secrets that have changed since it was placed.
-	// An empty value is none.
 	PinnedSecrets map[string][]byte `cbor:"2600,keyasint,omitempty" since:"6"`
 	// Port is set if the usual port was taken: see [Job.MasterPort].
 	Port uint16 `cbor:"34,keyasint,omitempty" since:"2"`

@@ -94,3 +94,20 @@ func TestAStepOfTheClockLeavesANodeAsideForAsLongAsItHadLeft(t *testing.T) {
 		t.Errorf("its return has moved by %v", moved)
 	}
 }
+
+func TestATaskThatWasMarkedBeforeTheUpgradeFollowsAStepOfTheClock(t *testing.T) {
+	r := newRig(t, 1)
+	r.SetVersion(V5)
+	c := submission(8)
+	c.Submit.Spec.Preemptible = true
+	r.ok(c)
+	r.start(1, 1)
+	due := r.now.Add(time.Hour)
+	r.ok(Command{Curb: &Curb{Sheds: []Shed{{Job: 1, Attempt: 1, Shedding: Shedding{At: due}}}}})
+	r.ok(Command{Upgrade: V6})
+	task := r.Node(1).Assignment.Tasks[0]
+	task.FollowShift(2 * time.Hour)
+	if moved := task.ShedAt.Sub(due); moved != 2*time.Hour {
+		t.Errorf("a node that has the new clock first moves the time by %v", moved)
+	}
+}

@@ -35,7 +35,7 @@ var reservedNames = []string{"admin", "recovery"}
 // ownerOf returns a name's owner, or nil if nobody is known to hold it.
 //
 // Format 5 stored none, so the name's tokens stand in for it: the oldest sign-in that still has its account, or else
-// the oldest token. If that was a sign-in which has ended, its account is forgotten, and the name is anybody's.
+// any issued token. The account of a sign-in that has ended is forgotten. Its name is anybody's, unless the name has secrets.
 func (s *State) ownerOf(name string) *NameOwner {
 	if owner := s.User(name).Owner; owner != nil {
 		return owner
@@ -50,7 +50,8 @@ func (s *State) ownerOf(name string) *NameOwner {
 	if i := slices.IndexFunc(own, func(t Token) bool { return t.Session != nil }); i >= 0 {
 		return &NameOwner{Account: own[i].Session.Account()}
 	}
-	if slices.Contains(reservedNames, name) || len(own) > 0 && own[0].By != signin.Actor {
+	issued := slices.ContainsFunc(own, func(t Token) bool { return t.By != signin.Actor })
+	if issued || slices.Contains(reservedNames, name) || len(s.User(name).Secrets) > 0 {
 		return new(NameOwner)
 	}
 	return nil
@@ -66,7 +67,7 @@ func (s *State) MayTakeName(name string, account signin.Account) *Refusal {
 	}
 	by := "another account"
 	if owner.Account == (signin.Account{}) {
-		by = "a token that an operator issued"
+		by = "a token that an operator issued, or to somebody who has secrets under it"
 	}
 	return refuse(Forbidden, "the name %.128q belongs to %s; if it should be yours, ask an operator to run `splay provider free` for it", name, by)
 }

@@ -65,3 +65,19 @@ func TestSignInsOfFormat5ComeThroughTheUpgradeAndBindTheirNames(t *testing.T) {
 	r.ok(r.signIn("again", "ada", "lovelace", "sre"))
 	r.ok(r.signIn("back", "bob", "robert", "llm"))
 }
+
+func TestANameWhoseSignInsEndedBeforeTheUpgradeIsHeldByItsTokenOrItsSecrets(t *testing.T) {
+	for _, has := range []Command{
+		{By: "admin", IssueToken: &Token{ID: "issued", Role: "user", Name: "dee"}},
+		{SetSecret: &SetSecret{User: "dee", Name: "TOKEN", Sealed: []byte("hers")}},
+	} {
+		r := newSignInRig(t, V5)
+		r.ok(r.signIn("gone", "dee", "dee", "llm"))
+		r.ok(Command{RevokeToken: &RevokeToken{ID: "gone"}})
+		r.ok(has)
+		r.ok(Command{Upgrade: V6})
+		r.refuses(r.signIn("t", "dee", "eve", "llm"), Forbidden, "provider free")
+		r.ok(Command{FreeNames: &FreeNames{Name: "dee"}})
+		r.ok(r.signIn("t", "dee", "dee", "llm"))
+	}
+}

@@ -26,6 +26,8 @@ type SignalJob struct {
 type RequeueJob struct {
 	Job     site.JobID `cbor:"1,keyasint,omitempty" since:"5"`
 	Attempt uint32     `cbor:"2,keyasint,omitempty" since:"5"`
+	// Own says that the job itself asks: see [wire.Task.OwnRequeue].
+	Own bool `cbor:"3,keyasint,omitempty" since:"6,optional"`
 }
 
 // checkNotice checks how a job is warned of its stops, and what it asks for at its time limit and if it hangs.
@@ -80,7 +82,7 @@ func (s *State) signalJob(command *Command) Result {
 		return refused(Conflict, "job %d has no command to signal", job.ID)
 	case !job.Explained:
 		return refused(Conflict, "job %d was submitted before the cluster's upgrade ended, so its tasks cannot be signalled", job.ID)
-	case job.Phase == Readying, s.version >= V6 && s.inProlog(job):
+	case job.Phase == Readying, s.inProlog(job):
 		return refused(Conflict, "the command of job %d has yet to begin", job.ID)
 	}
 	s.editTasks(job, func(task *wire.Task) {
@@ -98,7 +100,7 @@ func (s *State) signalJob(command *Command) Result {
 // inProlog reports whether a job with no barrier still waits for its node's prolog, which comes after its claim.
 func (s *State) inProlog(job *Job) bool {
 	node := s.Node(job.Placement[0].Node)
-	return job.Phase == Released && !job.HasBarrier() && job.Begun < job.Started && node != nil && node.Scripts.Prolog > 0
+	return job.Prologs && job.Begun < job.Started && node != nil && node.Scripts.Prolog > 0
 }
 
 func (s *State) requeueJob(at site.Time, by string, c *RequeueJob) Result {
@@ -111,6 +113,9 @@ func (s *State) requeueJob(at site.Time, by string, c *RequeueJob) Result {
 		return Result{Job: job.ID, Duplicate: true}
 	case job.State == Stopping:
 		return refused(Conflict, "job %d is already stopping: %s", job.ID, job.Reason)
+	}
+	if c.Own {
+		s.editTasks(job, func(task *wire.Task) { task.OwnRequeue = true })
 	}
 	next := *job
 	s.orderExplained(at, &next, byRequeue, "requeued by "+cmp.Or(by, "request"))

@@ -181,6 +181,31 @@ func TestASignalIsRefusedDuringTheProlog(t *testing.T) {
 	r.ok(usr1)
 }
 
+func TestOnlyAPrologThatMayStillRunRefusesASignal(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		r := newRig(t, 1)
+		addProlog := func() {
+			node := *r.Node(1)
+			node.Scripts.Prolog = time.Minute
+			r.putNode(r.Node(1), &node)
+		}
+		c := submission(8)
+		c.Explain = true
+		c.Submit.Spec.Command = []string{"train"}
+		r.ok(c)
+		r.start(1, 1)
+		if restored { // from a backup that was taken during the prolog
+			addProlog()
+			r.claims(1)
+			r.SkipAhead(r.now, 0)
+		} else { // the node gets its prolog while the job runs
+			r.claims(1)
+			addProlog()
+		}
+		r.ok(Command{SignalJob: &SignalJob{Job: 1, Attempt: 1, Signal: 10}})
+	}
+}
+
 func TestAJobIsQueuedAgainAtItsLimitIfItAsks(t *testing.T) {
 	yield := func(r *rig) {
 		r.ok(Command{Ends: []End{{Node: 1, Status: wire.TaskStatus{Job: 1, Attempt: 1, State: wire.TaskDone, Yielded: wire.ForTimeLimit}}}})

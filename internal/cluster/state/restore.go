@@ -82,6 +82,7 @@ func (s *State) SkipAhead(now site.Time, luck uint64) {
 		if !job.Adopted() {
 			next = job.skipping(1000 * uint32(1+luck%attemptsAtRandom))
 			next.assumeReleased()
+			next.Prologs = false // Its node may have told the lost cluster that the command began.
 			s.doubtPanels(next)
 		}
 		if job.State.Placed() && len(job.Command) > 0 {

@@ -130,41 +130,36 @@ func (s *State) setSecret(at site.Time, c *SetSecret) Result {
 		user.Secrets = nil // as a snapshot would have it
 	}
 	s.users.Set(user.Name, user)
-	if s.version >= V6 {
+	if s.version >= V6 && found {
 		s.pinSecret(c, old)
 	}
 	return Result{}
 }
 
 // pinSecret gives all the ranks of an attempt one value of a secret that changes, though each node fetches it at a time of its own.
-// A gang keeps the value that the secret had when the gang was placed. A deletion takes that value away too.
+// A gang keeps the value that the secret had when the gang was placed.
 func (s *State) pinSecret(c *SetSecret, old Secret) {
 	for _, job := range slices.Collect(s.scan(listKey{c.User, Running, 0}, false)) {
 		if len(job.Placement) < 2 || !slices.Contains(job.Secrets, c.Name) {
 			continue
 		}
-		_, pinned := job.PinnedSecrets[c.Name]
-		deleted := len(c.Sealed) == 0
-		if pinned && !deleted {
+		if _, pinned := job.PinnedSecrets[c.Name]; pinned {
 			continue
 		}
 		next := *job
 		next.PinnedSecrets = map[string][]byte{}
 		maps.Copy(next.PinnedSecrets, job.PinnedSecrets)
 		next.PinnedSecrets[c.Name] = old.Sealed
-		if deleted {
-			next.PinnedSecrets[c.Name] = nil
-		}
 		s.putJob(job, &next)
 	}
 }
 
-// SealedSecret returns the value of a secret that a job's attempt is to have, as it is stored. It is empty if there is none.
+// SealedSecret returns the value of a secret that a job's attempt is to have, as it is stored. It is empty while the user has no such secret.
 func (s *State) SealedSecret(job *Job, name string) []byte {
-	if sealed, pinned := job.PinnedSecrets[name]; pinned {
+	secret, found := s.User(job.User).Secret(name)
+	if sealed, pinned := job.PinnedSecrets[name]; pinned && found {
 		return sealed
 	}
-	secret, _ := s.User(job.User).Secret(name)
 	return secret.Sealed
 }
 

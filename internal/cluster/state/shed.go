@@ -130,6 +130,15 @@ func (s *State) markTasks(job *Job, shedding Shedding) {
 	})
 }
 
+// markTasksAgain gives the tasks that format 5 has marked their [wire.Task.ShedSteady].
+func (s *State) markTasksAgain() {
+	for _, job := range slices.Collect(s.Jobs(Running, Stopping)) {
+		if job.Shedding.At != 0 {
+			s.markTasks(job, job.Shedding)
+		}
+	}
+}
+
 // pinAhead sets a sealed site's [State.Pins] before the first step of a ramp, which may come in the same entry as its Cut.
 func (s *State) pinAhead(steps []LimitCap) {
 	isFirst := func(step LimitCap) bool {

@@ -31,7 +31,7 @@ func (s *service) RequeueJob(ctx context.Context, q *pb.RequeueJobRequest) (*pb.
 	if err != nil {
 		return nil, err
 	}
-	order := &state.RequeueJob{Job: job.ID, Attempt: cmp.Or(q.GetAttempt(), job.AttemptNumber)}
+	order := &state.RequeueJob{Job: job.ID, Attempt: cmp.Or(q.GetAttempt(), job.AttemptNumber), Own: q.GetOwn()}
 	_, err = s.propose(ctx, state.Command{RequeueJob: order})
 	return &pb.RequeueJobResponse{}, err
 }

@@ -108,9 +108,12 @@ func TestAllRanksOfAnAttemptGetOneValueOfASecret(t *testing.T) {
 		t.Errorf("two ranks of one gang, and one of the next, get %q", got)
 	}
 	set("")
-	set("fourth")
 	if got := earlier(1) + later(1); got != "" {
 		t.Errorf("after a deletion, the ranks that have yet to begin get %q", got)
+	}
+	set("fourth")
+	if got := earlier(1) + " " + later(1); got != "first third" {
+		t.Errorf("once it is set again, they get %q", got)
 	}
 }
 

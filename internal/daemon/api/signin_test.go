@@ -162,9 +162,7 @@ func TestAnInvalidRenewalExtendsNothingAndLosesNoRefreshToken(t *testing.T) {
 
 func TestEachWayToEndASignInIsForGood(t *testing.T) {
 	c := startCompany(t, quickTTL)
-	left, revoked, earlier := c.signIn("ada"), c.signIn("ada"), c.signIn("bob")
-	must(left.SignOut(t.Context(), &pb.SignOutRequest{}))
-	must(c.operator.RevokeToken(t.Context(), &pb.RevokeTokenRequest{Id: must(revoked.WhoAmI(t.Context(), &pb.WhoAmIRequest{})).GetToken().GetId()}))
+	earlier := c.signIn("bob")
 	refused(t, errOf(c.operator.SignOut(t.Context(), &pb.SignOutRequest{})), connect.CodeFailedPrecondition, "did not come from a sign-in")
 
 	brief := c.provider.Described(quickTTL)
@@ -172,7 +170,9 @@ func TestEachWayToEndASignInIsForGood(t *testing.T) {
 	must(c.operator.SetProvider(t.Context(), &pb.SetProviderRequest{Provider: brief}))
 	aged := c.signIn("ada")
 	must(c.operator.SetProvider(t.Context(), &pb.SetProviderRequest{Provider: c.provider.Described(quickTTL)}))
-	kept := c.signIn("bob")
+	left, revoked, kept := c.signIn("ada"), c.signIn("ada"), c.signIn("bob") // which the brief age cannot end
+	must(left.SignOut(t.Context(), &pb.SignOutRequest{}))
+	must(c.operator.RevokeToken(t.Context(), &pb.RevokeTokenRequest{Id: must(revoked.WhoAmI(t.Context(), &pb.WhoAmIRequest{})).GetToken().GetId()}))
 	c.provider.Change(func(b *apitest.Behaviour) { b.NoRefresh = true })
 	unrenewed := c.signIn("ada")
 	c.provider.Change(func(b *apitest.Behaviour) { b.NoRefresh = false })
@@ -261,6 +261,19 @@ func TestAnAddressIsRefusedWhereverTheProviderDoubtsIt(t *testing.T) {
 	elsewhere := with(claims{"groups": nil, "_claim_names": claims{"groups": "src1"}, "_claim_sources": claims{"src1": claims{"endpoint": c.provider.URL}}})
 	c.provider.Change(func(b *apitest.Behaviour) { b.Edit, b.EditInfo = elsewhere, with(claims{"groups": nil}) })
 	refused(t, errOf(c.try("ada")), connect.CodePermissionDenied, "too many groups")
+}
+
+func TestAProviderThatKeepsUserInfoFromSplayStillSignsPeopleIn(t *testing.T) {
+	c := startCompany(t, time.Hour)
+	c.provider.Change(func(b *apitest.Behaviour) {
+		b.Edit = func(claims map[string]any) { delete(claims, "email_verified") }
+		b.InfoStatus = http.StatusInternalServerError
+	})
+	if _, err := c.try("ada"); err == nil {
+		t.Error("a fault of UserInfo passes for its word on the address")
+	}
+	c.provider.Change(func(b *apitest.Behaviour) { b.InfoStatus = http.StatusUnauthorized })
+	c.await(c.signIn("ada"), "operator in llm")
 }
 
 func TestASecondAccountGetsANameOnlyOnceAnOperatorFreesIt(t *testing.T) {

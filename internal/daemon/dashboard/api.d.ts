@@ -101,7 +101,7 @@ declare namespace pb {
   interface HoldJobsResponse { jobs: number; }
   interface SignalJobRequest { id: string; signal: string; attempt: number; }
   interface SignalJobResponse { }
-  interface RequeueJobRequest { id: string; attempt: number; }
+  interface RequeueJobRequest { id: string; attempt: number; own: boolean; }
   interface RequeueJobResponse { }
   interface UpdateJobRequest { id: string; time_limit_s?: number; priority?: number; project?: string; }
   interface UpdateJobResponse { }

@@ -51,11 +51,12 @@ func (c *Client) Identify(ctx context.Context, grant *Grant, known string, now t
 	}
 	var more map[string]any
 	unchecked := c.described.NameClaim == emailClaim && claims[verifiedClaim] == nil
-	lacking := unchecked || claims[c.described.NameClaim] == nil || claims[c.described.GroupsClaim] == nil
-	if lacking && c.provider.UserInfoEndpoint() != "" {
+	lacking := claims[c.described.NameClaim] == nil || claims[c.described.GroupsClaim] == nil
+	if (lacking || unchecked) && c.provider.UserInfoEndpoint() != "" {
 		var err error
 		more, err = c.userInfo(ctx, grant, subject)
-		if err != nil {
+		// A provider that keeps UserInfo from this client says nothing of the address, as does one that has no UserInfo.
+		if err != nil && (lacking || !isDenial(err)) {
 			return Identity{}, fmt.Errorf("UserInfo: %w", err)
 		}
 	}
@@ -72,6 +73,12 @@ func (c *Client) userInfo(ctx context.Context, grant *Grant, subject string) (ma
 	}
 	claims := map[string]any{}
 	return claims, info.Claims(&claims)
+}
+
+// isDenial reports whether UserInfo has refused the access token, as when that is for another audience.
+// The library gives the answer's status only as the start of its error's text.
+func isDenial(err error) bool {
+	return strings.HasPrefix(err.Error(), "401 ") || strings.HasPrefix(err.Error(), "403 ")
 }
 
 // sources holds the claims of the ID token, and then those of UserInfo.

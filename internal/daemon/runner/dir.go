@@ -70,6 +70,9 @@ type result struct {
 	// them, and so does an agent for a task that never began.
 	At   mono.Time `json:"at,omitempty"`
 	Boot string    `json:"boot,omitempty"`
+	// Noted and NotedIn are like At and Boot, and say when an agent recorded the end of a task that had no supervisor left.
+	Noted   mono.Time `json:"noted,omitempty"`
+	NotedIn string    `json:"noted_in,omitempty"`
 	// Ran is how long the task had run when this was written, which needs no clock to outlast a boot.
 	Ran time.Duration `json:"ran,omitempty"`
 	// Aftermath is as in [wire.TaskStatus].

@@ -42,6 +42,7 @@ type news struct {
 type longNews struct {
 	News         news
 	OlderSignals wire.OlderSignals
+	OwnRequeue   bool // as in [wire.Task]
 }
 
 // SetSiteTime gives the runner the site's time at this instant, by which it reads the tasks of each later Run.
@@ -61,7 +62,7 @@ func (r *Runner) newsOf(assigned *wire.Task) longNews {
 		return max(now.Add(at.Sub(r.siteClock.Site(now))), 1)
 	}
 	latest := news{ShedAt: local(assigned.ShedAt), KillAt: local(assigned.KillAt), Signals: assigned.Signals, Cause: assigned.Cause}
-	return longNews{latest, assigned.OlderSignals}
+	return longNews{latest, assigned.OlderSignals, assigned.OwnRequeue}
 }
 
 // tellNews passes on any news that this agent has yet to tell the task's supervisor.

@@ -3,6 +3,7 @@ package runner
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"splay/internal/base/site"
 	"splay/internal/power/wire"
 )
 
@@ -190,4 +192,77 @@ func TestASignalByHandArrivesHoweverManyFollowIt(t *testing.T) {
 	}
 	r.assign()
 	r.expectHeard("USR2")
+}
+
+func TestAJobsOwnRequeueBringsNoSecondSignal(t *testing.T) {
+	r := noticeRig(t, listening(longNotice, 2*time.Second, 0))
+	r.pids(1)
+	r.mark(30 * time.Minute)
+	r.expectHeard("USR1 shed")
+	r.task.Cause = wire.ForRequeue
+	r.task.OwnRequeue = true
+	r.task.Stop = true
+	r.assign()
+	r.expectEnd(wire.TaskStopped, 0)
+	if heard := strings.Count(r.output(), "USR1"); heard != 1 {
+		t.Errorf("it has had %d signals:\n%s", heard, r.output())
+	}
+}
+
+func TestARestoredClusterIsToldThatARequeuedTaskWasStopped(t *testing.T) {
+	r := noticeRig(t, shell("true"))
+	r.expectEnd(wire.TaskDone, 0)
+	asInTheBackup := r.task
+	r.task.Cause = wire.ForRequeue
+	r.task.Stop = true
+	r.assign()
+	r.expectEnd(wire.TaskDone, 0)
+	r.Run(nil)
+	r.Close()
+	r.open()
+	r.task = asInTheBackup
+	r.assign()
+	r.expectEnd(wire.TaskStopped, 0)
+}
+
+func TestASignalGetsPastAShellAndToAScriptThatHasATrap(t *testing.T) {
+	const waits = `echo $$; while :; do sleep 0.05; done`
+	for name, c := range map[string]struct {
+		signal unix.Signal
+		script string
+	}{
+		"SIGINT, which a shell catches unasked": {unix.SIGINT, `bash -c 'trap "echo saved; exit" INT; ` + waits + `'; :`},
+		"beside a program that drops it":        {unix.SIGUSR1, `trap : EXIT; trap 'echo saved; exit' USR1; sh -c 'trap : USR1; ` + waits + `' & wait`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			notice := Notice{Signal: site.Signal(c.signal), Span: time.Hour}
+			r := noticeRig(t, Spec{Command: []string{"bash", "-c", c.script}, Grace: time.Hour, Notice: notice})
+			defer r.kill()
+			r.pids(1)
+			r.task.Cause = wire.ForPreemption
+			r.task.Stop = true
+			r.assign()
+			r.expectSoon("saved")
+		})
+	}
+}
+
+func (r *rig) expectSoon(text string) {
+	r.t.Helper()
+	r.await(text, func() bool { return strings.Contains(r.output(), text) })
+}
+
+// A program that spawns children all the time is often seen with every signal blocked, and dies of one that is sent then.
+func TestAProgramThatBlocksEverySignalHasNotAskedForAny(t *testing.T) {
+	for mask, asks := range map[string]bool{"--block-signal": false, "--block-signal=USR1": true} {
+		program := exec.CommandContext(t.Context(), "env", mask, "sleep", "600")
+		must(t, program.Start())
+		t.Cleanup(func() { _ = program.Wait() })
+		for programOf(program.Process.Pid) != "sleep" {
+			time.Sleep(pollEvery)
+		}
+		if handles(program.Process.Pid, unix.SIGUSR1) != asks {
+			t.Errorf("with %s, it is signalled: %v", mask, !asks)
+		}
+	}
 }

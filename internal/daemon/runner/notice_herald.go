@@ -52,8 +52,9 @@ type herald struct {
 	ready   *os.File
 	limitAt mono.Time // of SIGTERM; 0 if there is no time limit
 
-	news    news
-	noticed stop // that the file tells of
+	news       news
+	ownRequeue bool // as in [wire.Task]
+	noticed    stop // that the file tells of
 	// signalled is the coming stop for which the job has had its signal, and since is when.
 	signalled stop
 	since     mono.Time
@@ -62,6 +63,11 @@ type herald struct {
 	// unheard says that the job's signal was withheld, since it could only have killed the task.
 	unheard bool
 	writing chan struct{} // closed once the latest write of the file is over
+}
+
+func (h *herald) take(latest longNews) {
+	h.news = latest.News
+	h.ownRequeue = latest.OwnRequeue
 }
 
 // next returns the first stop that is known to be coming.
@@ -135,7 +141,9 @@ func (h *herald) beforeSIGTERM(how wire.TaskState, exited, expired <-chan struct
 		h.write(s)
 		return 0
 	}
-	isNews := !s.follows(h.signalled)
+	// A job that saves on its notice and then requeues itself would save again, and SIGTERM could tear that save.
+	answers := h.ownRequeue && h.signalled != stop{}
+	isNews := !s.follows(h.signalled) && !answers
 	if isNews {
 		h.since = now
 	}

@@ -1,7 +1,10 @@
 package runner
 
 import (
+	"bytes"
+	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -13,13 +16,16 @@ import (
 
 // signalHandlers signals those processes at or beneath one, and reports whether there was any.
 func signalHandlers(pid int, signal unix.Signal) (sent bool) {
-	if !signalsOf(pid, "SigCgt").has(signal) || diesOfAny(pid) {
+	// A shell catches SIGINT for its own ends while it waits for a program, whether or not its script has a trap.
+	catchesAnyway := diesOfAny(pid) || signal == unix.SIGINT && isShell(pid)
+	if catchesAnyway || !signalsOf(pid, "SigCgt").has(signal) {
 		for _, child := range childrenOf(pid) {
 			sent = signalHandlers(child, signal) || sent
 		}
 	}
-	if !sent && handles(pid, signal) {
-		sent = unix.Kill(pid, signal) == nil
+	// A program beneath a trap may only seem to want the signal: Go's runtime catches every one, and drops it.
+	if !sent && handles(pid, signal) || sent && catchesAnyway && hasTrap(pid, signal) {
+		sent = unix.Kill(pid, signal) == nil || sent
 	}
 	return sent
 }
@@ -35,13 +41,23 @@ func handles(pid int, signal unix.Signal) bool {
 		return false
 	}
 	// A program that waits for a signal in a thread of its own blocks it, and has no handler. But any program blocks every
-	// signal for an instant as it starts a thread, and waits in state D with them blocked until a child that it spawns has begun.
-	blocks := func() bool { return signalsOf(pid, "SigBlk").has(signal) && !inState(pid, "D") }
-	if !blocks() {
-		return false
+	// signal for an instant as it starts a thread or a child, and one that starts many children is often seen so.
+	blocked := signalsOf(pid, "SigBlk")
+	blocksAll := blocked.has(unix.SIGVTALRM) && blocked.has(unix.SIGWINCH)
+	return blocked.has(signal) && (!blocksAll || awaitsSignals(pid))
+}
+
+// awaitsSignals reports whether one of a process's threads sleeps in sigwait, or the process has a signalfd.
+func awaitsSignals(pid int) bool {
+	inSigwait := func(thread int) bool {
+		return bytes.Contains(procFile(pid, fmt.Sprintf("task/%d/wchan", thread)), []byte("sigtimedwait"))
 	}
-	time.Sleep(lookEvery)
-	return blocks()
+	isSignalfd := func(descriptor int) bool {
+		target, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", pid, descriptor)) // it may have been closed
+		return target == "anon_inode:[signalfd]"
+	}
+	return slices.ContainsFunc(numbered(fmt.Sprintf("/proc/%d/task", pid)), inSigwait) ||
+		slices.ContainsFunc(numbered(fmt.Sprintf("/proc/%d/fd", pid)), isSignalfd)
 }
 
 // diesOfAny reports whether a process is a shell that catches every fatal signal, as bash does in order to run its trap on

@@ -295,6 +295,7 @@ func (r *Runner) Run(tasks []wire.Task) {
 			added = append(added, t)
 		}
 		t.news = r.newsOf(&assigned)
+		t.noteRequeue(&assigned)
 		if assigned.Stop {
 			t.stop()
 			t.killed.Store(assigned.Kill)
@@ -332,7 +333,7 @@ func (r *Runner) Ended(into []wire.TaskStatus) []wire.TaskStatus {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, k := range r.listed {
-		if result := r.tasks[k].result; result.State != 0 {
+		if result := r.tasks[k].reported(); result.State != 0 {
 			into = append(into, result.status(k))
 		}
 	}
@@ -438,6 +439,7 @@ func (r *Runner) add(assigned wire.Task) *task {
 	r.tasks[k] = t
 	r.workers.Go(func() {
 		ended := t.epilog(r.ctx, t.live(r.ctx))
+		t.recallRequeue()
 		t.end(ended, t.dir.logBytes())
 		if ended.State != 0 {
 			t.dropNotice()

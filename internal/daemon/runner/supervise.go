@@ -233,7 +233,8 @@ type exit struct {
 func await(ctx context.Context, exited *exit, told orders, herald *herald) (ended result, ordered bool) {
 	for {
 		select {
-		case herald.news = <-told.news:
+		case latest := <-told.news:
+			herald.take(latest)
 		case <-herald.tend():
 		case <-exited.done:
 			at := clock.Now()
@@ -245,7 +246,8 @@ func await(ctx context.Context, exited *exit, told orders, herald *herald) (ende
 			return ended, false
 		case <-told.stopped:
 			select {
-			case herald.news = <-told.news: // the cause comes just before the stop
+			case latest := <-told.news: // the cause comes just before the stop
+				herald.take(latest)
 			default:
 			}
 			return result{State: wire.TaskStopped}, true

@@ -113,9 +113,10 @@ func (r *Runner) ageOf(now mono.Time, k key) (age time.Duration, hasEnded bool) 
 	byDate := siteNow.Sub(info.ModTime())
 	var ended result
 	_ = r.dir(k).load(resultFile, &ended) // without it, the file's date is all that is known
+	at, boot := cmp.Or(ended.Noted, ended.At), cmp.Or(ended.NotedIn, ended.Boot)
 	switch {
-	case ended.Boot == bootID() && ended.At != 0:
-		age = now.Sub(ended.At)
+	case boot == bootID() && at != 0:
+		age = now.Sub(at)
 		if knowsSiteTime && (byDate-age).Abs() > time.Hour {
 			_ = os.Chtimes(path, time.Time{}, siteNow.Add(-age)) // it is tried again
 		}

@@ -53,3 +53,14 @@ func TestShortTasksLeaveABoundedNumberOfDirectories(t *testing.T) {
 		t.Error("alice's only task, or bob's newest, is gone")
 	}
 }
+
+func TestALostTasksLogIsNotAgedByTheWallClock(t *testing.T) {
+	r := newRig(t, shell("echo precious"))
+	r.expectEnd(wire.TaskDone, 0)
+	r.Run(nil)
+	r.SetSiteTime(site.Time(time.Now().AddDate(1, 0, 0).UnixNano()))
+	lost := &task{runner: r.Runner, dir: r.dir(key{r.task.Job, 1}), log: r.config.Log}
+	lost.finish(result{State: wire.TaskLost}, "")
+	r.tidy(clock.Now())
+	r.expectOutput("precious")
+}

@@ -122,7 +122,7 @@ type orders struct {
 	stopped, expired, overran chan struct{}
 	deadline                  *atomic.Int64 // nil if there is none
 	gangEnd                   *atomic.Int64 // by the latest limitMessage
-	news                      chan news     // holds the latest that has yet to be taken
+	news                      chan longNews // holds the latest that has yet to be taken
 	signals                   chan longNews // likewise, for the goroutine that passes signals on
 }
 
@@ -136,7 +136,7 @@ func takeOrders(line io.Reader, first mono.Time) orders {
 	o := orders{stopped: make(chan struct{}), expired: make(chan struct{}), overran: make(chan struct{})}
 	var deadline atomic.Int64
 	o.gangEnd = new(atomic.Int64)
-	o.news = make(chan news, 1)
+	o.news = make(chan longNews, 1)
 	o.signals = make(chan longNews, 1)
 	o.gangEnd.Store(int64(mono.Never))
 	deadline.Store(int64(first))
@@ -177,7 +177,7 @@ func (o orders) takeNews(line io.Reader, kind byte) {
 	if binary.Read(line, binary.BigEndian, sent) != nil {
 		return
 	}
-	replace(o.news, latest.News)
+	replace(o.news, latest)
 	replace(o.signals, latest)
 }
 

@@ -16,12 +16,12 @@ const (
 	longestTmuxDir = 107 - len("/tmux-4294967295/default")
 )
 
-// separateTmux comes after the image and the shared memory. An image has a /tmp of its own.
+// separateTmux comes after the image and the shared memory. An image has shared memory of its own, and its /tmp may be the node's.
 func (l *launch) separateTmux(elsewhere taskDir) error {
-	if _, given := l.Env[tmuxVariable]; given || l.Container != nil {
+	if _, given := l.Env[tmuxVariable]; given {
 		return nil
 	}
-	if l.OwnShm {
+	if l.OwnShm || l.Container != nil {
 		l.Env[tmuxVariable] = shmDir
 		return nil
 	}

@@ -29,3 +29,11 @@ func (r *rig) awaitLine() {
 	r.t.Helper()
 	r.await("a line", func() bool { return strings.Contains(r.output(), "\n") })
 }
+
+func TestATaskInAnImageKeepsItsTmuxServerOffAMountedTmp(t *testing.T) {
+	l := launch{Env: map[string]string{}, Container: new(container)}
+	must(t, l.separateTmux(""))
+	if dir := l.Env[tmuxVariable]; dir != shmDir {
+		t.Errorf("its server is in %q", dir)
+	}
+}

@@ -44,6 +44,8 @@ type Behaviour struct {
 	Edit func(claims map[string]any)
 	// EditInfo changes the claims of each answer of UserInfo. It may be nil.
 	EditInfo func(claims map[string]any)
+	// InfoStatus, unless it is 0, is the status with which UserInfo refuses every request.
+	InfoStatus int
 	// Poll, unless it is nil, answers each poll in the provider's place.
 	Poll http.HandlerFunc
 	// Refreshed, unless it is nil, is called between replacing a refresh token and saying so.
@@ -150,6 +152,10 @@ func (p *Provider) serve(w http.ResponseWriter, r *http.Request) {
 	r.Body = http.MaxBytesReader(w, r.Body, 1<<20)
 	if p.behaves.Poll != nil && r.PostFormValue("device_code") != "" {
 		p.behaves.Poll(w, r)
+		return
+	}
+	if p.behaves.InfoStatus != 0 && r.URL.Path == "/me" {
+		w.WriteHeader(p.behaves.InfoStatus)
 		return
 	}
 	answer := p.answer(r)

@@ -171,6 +171,8 @@ type Task struct {
 	Signals Signals   `cbor:"Signals,omitzero" since:"5" wire:"1751"`
 	// OlderSignals came before those.
 	OlderSignals OlderSignals `cbor:"OlderSignals,omitzero" since:"6" wire:"2650"`
+	// OwnRequeue says that the job has asked for its own requeue. That is its answer to any notice that it has had, and no new stop.
+	OwnRequeue bool `cbor:"OwnRequeue,omitempty" since:"6" wire:"2601"`
 	// PowerLevel, unless it is 0, is the most that a protected task's owner asks for each accelerator.
 	PowerLevel site.Watts `cbor:"PowerLevel,omitempty" since:"5" wire:"1620"`
 	// StallAfter, unless it is 0, is how long the task's job may hang before it is ended.
