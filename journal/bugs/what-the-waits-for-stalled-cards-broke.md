@@ -16,7 +16,7 @@
 
 **A second round.** The next tester (a model) showed two more, and wrote the mend. Only the probe's last step went by a job's busiest card, and the rest by its mean. So a job that worked on two cards of eight was taken to rest for good, and after an uneven phase the probe aimed above the job's draw. No cut was confirmed beside either, and no node enrolled. All of it now goes by the busiest card, which `TestACutIsConfirmedBesideAJobThatWorksOnFewOfItsCards` shows. A job's idle cards therefore count as seen once its busiest has been.
 
-**Still open, with no test.** That tester also showed these on real processes, and no fix was tried.
+**Still open.** That tester also showed these on real processes, and no fix was tried. The first two have tests in the known issues.
 
 - On a sealed site, one protected job kept a new node out for at least 160 s, where it was ready in 47 s without. That is older than these waits, and was not traced.
 - On a sealed site, a job at 235 W over a floor of 229 kept a new node out for all of the 100 s tried. It took 49 s before the waits.

@@ -104,7 +104,13 @@ func value[T any](p *tab, expression string) (result T) {
 // await waits for a JavaScript expression to be true.
 func (p *tab) await(expression string) {
 	p.t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+	p.awaitWithin(30*time.Second, expression)
+}
+
+// awaitWithin is await for what takes a simulated site many seconds.
+func (p *tab) awaitWithin(patience time.Duration, expression string) {
+	p.t.Helper()
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
 		if holds, _ := p.evaluate(p.t.Context(), "String(Boolean("+expression+"))"); holds == "true" {
 			return
 		}

@@ -3,6 +3,7 @@ package dashboard_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	pb "splay/api/splayv1"
 	"splay/internal/base/auth"
@@ -34,9 +35,9 @@ func TestAJobsDrawSaysThatItLeavesOutASilentNode(t *testing.T) {
 	p.goTo("#/job/1")
 	const tile = `[...document.querySelectorAll(".tile")].find(e => e.checkVisibility() && e.textContent.startsWith("Draw"))?.textContent`
 	const kilowatts = `parseFloat(` + tile + `.slice("Draw".length))`
-	p.await(kilowatts + ` > 25`)
+	p.awaitWithin(3*time.Minute, kilowatts+` > 25`)
 	site.Cut(sim.NodeProcess(1))
-	p.await(kilowatts + ` < 20 || /silent|heard/.test(` + tile + `)`)
+	p.awaitWithin(3*time.Minute, kilowatts+` < 20 || /silent|heard/.test(`+tile+`)`)
 	said := value[string](p, tile)
 	openbug.ExpectAtTimes(t, "a job's draw drops its silent nodes with no word", !strings.Contains(said, "silent") && !strings.Contains(said, "heard"), "the tile says %q", said)
 }
