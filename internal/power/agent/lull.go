@@ -72,6 +72,10 @@ type lull struct {
 
 	// exchange is the draw between the compute phases of a steady rhythm, or 0 if the task has shown none.
 	exchange float64
+	// waitsAt is the same, as of when it last computed in full. Lighter work that draws more than the exchange soon passes for that.
+	waitsAt float64
+	// reading is the latest mean of its accelerators.
+	reading float64
 	// computing is the highest draw of late that ballast could not explain.
 	computing float64
 	// latest is the same for its last burst of work alone.
@@ -104,12 +108,18 @@ func (l *lull) learn(model *rhythm.Model) {
 	if float64(model.Rest) <= deepExchange*float64(model.High) {
 		l.exchange = float64(model.Rest)
 	}
+	if l.waitsAt == 0 || l.reading > deepExchange*float64(model.High) {
+		l.waitsAt = l.exchange
+	}
 }
 
 // partOfRange returns the draw that is some part of the way from idle to peak.
 func partOfRange(part float64, hw *site.Hardware) float64 {
 	return float64(hw.Idle) + part*float64(hw.Peak-hw.Idle)
 }
+
+// idlesUnder returns the reading up to which an accelerator does not even do lighter work.
+func idlesUnder(hw *site.Hardware) float64 { return sense.Distinct(partOfRange(idleOfPeak, hw), hw) }
 
 // exchangeSlack is the part by which a reading in an exchange may differ from the exchange's known draw.
 func exchangeSlack(hw *site.Hardware) float64 { return 0.02 + 2*hw.SensorNoise }
@@ -139,6 +149,8 @@ type cardReadings struct {
 	mean, highest, whole float64
 	// plainMean and plainHighest are of only the accelerators that draw more than ballast can explain. They are 0 if none does.
 	plainMean, plainHighest float64
+	// busyMean is of those among them that do not idle, or 0.
+	busyMean float64
 	// ballast is the highest reading that ballast can explain, on the accelerator that burns the least, and mostBallast on any.
 	ballast, mostBallast float64
 }
@@ -148,7 +160,7 @@ func (a *Agent) readCards(now mono.Time, t *task, masked float64) cardReadings {
 	believed := t.Slots &^ a.sensors.bad
 	count := float64(believed.Count())
 	r := cardReadings{ballast: float64(2 * a.hw.Peak)}
-	plain := 0.0
+	plain, busy, idle := 0.0, 0.0, idlesUnder(&a.hw)
 	for slot := range believed.All {
 		watts, ballast := a.sensors.cards.Watts(slot), 0.0
 		if now < a.burner.active {
@@ -161,6 +173,10 @@ func (a *Agent) readCards(now mono.Time, t *task, masked float64) cardReadings {
 			plain++
 			r.plainMean += (watts - r.plainMean) / plain
 			r.plainHighest = max(r.plainHighest, watts)
+			if watts > idle {
+				busy++
+				r.busyMean += (watts - r.busyMean) / busy
+			}
 		}
 		r.mean += watts / count
 		r.highest = max(r.highest, watts)
@@ -266,10 +282,12 @@ func (l *lull) latelyBlind(now mono.Time, blind bool) bool {
 
 // mayBeLighterWork judges some readings, unless they are a sign of the task's usual work.
 func (l *lull) mayBeLighterWork(cards cardReadings, sign bool, hw *site.Hardware) bool {
-	little := partOfRange(idleOfPeak, hw)
-	idles := cards.plainHighest <= sense.Distinct(little, hw)
-	atExchange := math.Abs(cards.plainMean-l.exchange) <= l.exchange*exchangeSlack(hw) && cards.plainHighest <= beyondNoise*l.exchange
-	waitsForPeers := atExchange && l.exchange <= partOfRange(busyOfPeak, hw)
+	idles := cards.plainHighest <= idlesUnder(hw)
+	// A process that is stuck leaves its accelerator idle while the others wait in their exchange. The mean of all
+	// counts too, since noise puts some of an exchange's readings among the idle if it draws hardly more than those.
+	offExchange := min(math.Abs(cards.busyMean-l.waitsAt), math.Abs(cards.plainMean-l.waitsAt))
+	atExchange := offExchange <= l.waitsAt*exchangeSlack(hw) && cards.plainHighest <= beyondNoise*l.waitsAt
+	waitsForPeers := atExchange && l.waitsAt <= partOfRange(busyOfPeak, hw)
 	return !sign && !idles && !waitsForPeers
 }
 
@@ -308,6 +326,7 @@ func oneIf(condition bool) float64 {
 }
 
 func (l *lull) smooth(gain float64, cards cardReadings, flagged bool, limit float64) {
+	l.reading = cards.mean
 	l.draw += gain * (cards.mean - l.draw)
 	l.busiest += gain * (cards.highest - l.busiest)
 	l.flags += gain * (oneIf(flagged) - l.flags)

@@ -56,6 +56,9 @@ func TestOnlyALowDrawOrThatOfADeepExchangeIsClearlyNoWork(t *testing.T) {
 	}{
 		"it idles":                              {480, 70, 70, true},
 		"it waits in a deep exchange":           {300, 300, 300, true},
+		"one is stuck, and the other waits":     {300, 70, 300, true},
+		"one idles beside a lighter draw":       {330, 70, 260, false},
+		"it evaluates over a deep exchange":     {150, 300, 300, false},
 		"it evaluates under its exchange":       {480, 450, 450, false},
 		"it evaluates under a deep exchange":    {330, 260, 260, false},
 		"it draws a shallow exchange's watts":   {480, 480, 480, false},
