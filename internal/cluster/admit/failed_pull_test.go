@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -91,6 +92,34 @@ func TestAJobWhoseNodeCannotReachTheRegistryRunsOnAnother(t *testing.T) {
 		failed, done := r.state.Count(state.Failed), r.state.Count(state.Done)
 		if most := slices.Max(slices.Collect(maps.Values(tries))); failed != c.failed || failed+done != 12 || most > c.tries || r.Aside() > 0 {
 			t.Errorf("%+v: %d jobs have failed, %d are done, one had %d bad tries, and %d nodes are aside", c, failed, done, most, r.Aside())
+		}
+	}
+}
+
+// On a busy site the node that cannot pull is the free one.
+func TestAJobThatCouldNotPullWaitsForAnotherNode(t *testing.T) {
+	for _, takes := range []time.Duration{0, 2 * time.Minute} {
+		for _, accelerators := range []int{8, 16} {
+			r := newRig(t, 2+accelerators/8, 8, 1)
+			for range 2 {
+				r.add(state.Spec{User: "bob", Accelerators: 8}, 3*avoidFor)
+			}
+			r.run(time.Minute, nil)
+			var cutOff site.NodeID
+			r.fails = func(job *state.Job, node site.NodeID) bool {
+				if job.Image == "" || r.now.Sub(job.Started) < takes {
+					return false
+				}
+				if cutOff = cmp.Or(cutOff, node); node == cutOff && r.state.Node(node).Holds(job.ID, job.AttemptNumber) {
+					r.apply(state.Command{Pulled: &state.Pulled{Node: node, Job: job.ID, Attempt: job.AttemptNumber, Fault: "no answer", MayBeLocal: true}})
+				}
+				return node == cutOff
+			}
+			id := r.add(state.Spec{User: "ada", Accelerators: accelerators, Image: "r.example/torch", Command: []string{"true"}}, 5*time.Minute)
+			r.run(time.Hour, nil)
+			if job := r.state.Job(id); job.State != state.Done || job.AttemptNumber != 2 {
+				t.Errorf("a job of %d whose pull fails after %v is %v in attempt %d", accelerators, takes, job.State, job.AttemptNumber)
+			}
 		}
 	}
 }

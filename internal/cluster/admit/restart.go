@@ -266,12 +266,13 @@ func (r *round) wantAgain(job *state.Job) want {
 	w := want{job: job, size: e.size, options: append([]option{inPlace}, afresh...), request: job.Request(), protected: job.Protected && e.size > 0}
 	w.replaces = len(r.silent().uncovering) > 0
 	avoided := e.user.withBarred(idsIn(r.state, job.Exclude))
-	if job.State == state.Stopping || r.now.Sub(job.Since()).Abs() < swapPatience && !wentBack(job) {
+	patient := job.State == state.Stopping || r.now.Sub(job.Since()).Abs() < swapPatience && !wentBack(job)
+	if patient || job.PullsElsewhere {
 		suspects := slices.DeleteFunc(r.avoided(r.now, job, afresh, avoided), func(id site.NodeID) bool { return r.trusts(job, id) })
 		avoided = slices.Concat(avoided, suspects)
-		if r.awaitsItsModel(inPlace.former, afresh) {
-			w.options = slices.DeleteFunc(w.options, func(o option) bool { return o.former == nil && o.Model != inPlace.former.model })
-		}
+	}
+	if patient && r.awaitsItsModel(inPlace.former, afresh) {
+		w.options = slices.DeleteFunc(w.options, func(o option) bool { return o.former == nil && o.Model != inPlace.former.model })
 	}
 	w.avoided = wholeNodes(avoided)
 	return w
@@ -462,7 +463,7 @@ func (a *Admitter) whyRestarting(now site.Time, job *state.Job) string {
 		return fmt.Sprintf("power: the caps have too few watts left for it to restart%s; %s", a.besideFailed()+a.besideSilent(), keeps)
 	case len(status.awaited) > 0:
 		return fmt.Sprintf("restart: %d of its nodes must be replaced, and the jobs on their stand-ins are stopping", status.lacking)
-	case len(accused) > 0 && len(accused) == status.lacking && patience > 0:
+	case len(accused) > 0 && len(accused) == status.lacking && patience > 0 && !job.PullsElsewhere:
 		return fmt.Sprintf("restart: node %s has failed twice in a row; the job goes back to it in %v, unless another node comes free",
 			a.state.Node(accused[0]).Name, roundUp(patience))
 	}

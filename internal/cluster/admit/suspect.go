@@ -161,6 +161,9 @@ func (a *Admitter) avoided(now site.Time, job *state.Job, options []option, excl
 			nodes = append(nodes, id)
 		}
 	}
+	if job.PullsElsewhere { // a second failure on the same node would be its last
+		nodes = append(nodes, job.FailedOn...)
+	}
 	if len(job.FailedOn) > 0 && now.Sub(job.Since()).Abs() < avoidFor {
 		nodes = append(nodes, job.FailedOn...)
 		// A retry is too dear to spend on a node whose last job failed too.

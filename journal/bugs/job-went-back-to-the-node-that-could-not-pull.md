@@ -1,0 +1,15 @@
+# A job went back to the node that could not pull
+
+**Found by** an independent tester (a model), on real processes.
+
+One node got no answer from the registry, and the others were busy. A job failed there, went back after a minute, and failed for good.
+
+**Cause.** A job keeps off a node that failed it for one minute if it holds its room, and for ten otherwise. A second failed pull on the same node is not excused.
+
+**Fix.** It keeps off those nodes for as long as it waits, unless it could never run without them.
+
+**Not chosen.** Excusing every failure on the same node would leave the tries without a bound.
+
+**Cost.** If the fault was the registry's and has passed, the job still waits for another node while that one may be free.
+
+**Test.** `TestAJobThatCouldNotPullWaitsForAnotherNode`.
