@@ -33,6 +33,8 @@ type Attempt struct {
 	ImageFault string `cbor:"2101,keyasint,omitempty" since:"5"`
 	// PullsElsewhere says that the ImageFault may be the node's own, so the job is queued again and uses no retry.
 	PullsElsewhere bool `cbor:"2103,keyasint,omitempty" since:"6"`
+	// PullFailed goes with the ImageFault from format 6 on. The job's other nodes have waited for that pull, so none is late.
+	PullFailed bool `cbor:"2104,keyasint,omitempty" since:"6"`
 	// LauncherDone says that the command of an MPI job has succeeded. Only format 5 sets it.
 	LauncherDone bool `cbor:"2080,keyasint,omitempty" since:"5"`
 	// PinnedSecrets are the sealed values that a running gang keeps of those of its secrets that have changed since it was placed.

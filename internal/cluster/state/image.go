@@ -80,6 +80,7 @@ func (s *State) pulled(c *Pulled) Result {
 	next := *job
 	next.ImageDigest = cmp.Or(job.ImageDigest, c.Digest)
 	next.ImageFault = cmp.Or(job.ImageFault, c.Fault)
+	next.PullFailed = next.ImageFault != "" && s.Version() >= V6
 	if job.ImageFault == "" && c.MayBeLocal {
 		next.PullsElsewhere = s.mayPullElsewhere(job, c.Node)
 	}

@@ -172,7 +172,7 @@ func (j *Job) firstOrder() stopOrder {
 func (j *Job) tardyEnd() *TaskEnd {
 	facts := &j.Facts
 	unready, failure := facts.end(endUnready), facts.failure()
-	if unready == nil {
+	if unready == nil || j.PullFailed {
 		return nil
 	}
 	peerRanLong := facts.Order == byLimit || facts.end(endOverran) != nil || j.Phase == Released && failure != nil && !j.beforeLimit(failure)
