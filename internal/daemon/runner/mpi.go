@@ -129,6 +129,11 @@ func (l *launch) useMPI(task wire.Task, spec Spec, agent string) error {
 	if hosts := l.Env[hostFileVariable]; hosts != "" {
 		hydraHosts = hosts + hydraSuffix
 	}
+	// Hydra would give every process the variables of rank 0's task, such as its accelerators, over those of its own.
+	hydraPasses := ""
+	if task.Nodes > 1 {
+		hydraPasses = "none"
+	}
 	for name, value := range map[string]string{
 		"OMPI_MCA_plm": "rsh", "OMPI_MCA_plm_rsh_agent": program + " rsh",
 		"OMPI_MCA_orte_default_hostfile": l.Env[hostFileVariable], "OMPI_MCA_orte_keep_fqdn_hostnames": "1",
@@ -138,8 +143,7 @@ func (l *launch) useMPI(task wire.Task, spec Spec, agent string) error {
 		// Other jobs may share the node, and each would bind its ranks to the same first cores.
 		"OMPI_MCA_hwloc_base_binding_policy": "none", "PRTE_MCA_hwloc_default_binding_policy": "none",
 		"HYDRA_HOST_FILE": hydraHosts, "HYDRA_LAUNCHER": "rsh", "HYDRA_LAUNCHER_EXEC": program, "HYDRA_LAUNCHER_EXTRA_ARGS": "rsh",
-		// Hydra would give every process the variables of rank 0's task, such as its accelerators, over those of its own.
-		"HYDRA_ENV": "none",
+		"HYDRA_ENV": hydraPasses,
 	} {
 		if _, given := spec.Env[name]; !given && value != "" {
 			l.Env[name] = value
