@@ -51,6 +51,8 @@ func runOnPeer(cmd *cobra.Command, address, node, line string) error {
 	task := link.Request{Node: node, Attempt: uint32(attempt)}
 	code, err := link.PeersDialer(address).Launch(cmd.Context(), task, rand.Text(), line, delayed)
 	switch {
+	case err != nil && cmd.Context().Err() != nil: // Open MPI signals its launchers as it ends, even after a success
+		return ExitError(noExitCode)
 	case err != nil:
 		fmt.Fprintf(cmd.ErrOrStderr(), "splay: the command on node %s has no exit code: %v\n", node, err)
 		return ExitError(noExitCode)
