@@ -73,27 +73,66 @@ type activity struct {
 	processor time.Duration
 	// moved is how many bytes its live processes have read and written, and logged how many it has written to its log.
 	moved, logged int64
+	// carried is how many have gone over their open TCP connections, since send and recv add nothing to moved.
+	carried int64
 }
 
 func (s *sessions) activitySince(last activity) activity {
-	return activity{at: time.Now(), processor: settled(last.processor, processorTime), moved: bytesMoved(), logged: s.log.bytes.Load()}
+	pids := offspring(os.Getpid())
+	return activity{
+		at: time.Now(), processor: settled(last.processor, processorTime),
+		moved: bytesMoved(pids), carried: bytesCarried(pids), logged: s.log.bytes.Load(),
+	}
 }
 
 func (a activity) worksSince(last activity) bool {
 	elapsed := a.at.Sub(last.at)
 	computes := a.processor-last.processor > elapsed/busyPart
-	moves := float64(a.moved-last.moved) > busyBytesPerSecond*elapsed.Seconds()
+	moves := float64(max(a.moved-last.moved, a.carried-last.carried)) > busyBytesPerSecond*elapsed.Seconds()
 	return computes || moves || a.logged > last.logged
 }
 
-// bytesMoved returns how many this process's live descendants have read and written.
-func bytesMoved() (total int64) {
-	for _, pid := range offspring(os.Getpid()) {
+// bytesMoved returns how many some processes have read and written.
+func bytesMoved(pids []int) (total int64) {
+	for _, pid := range pids {
 		var read, written int64
 		_, _ = fmt.Fscanf(bytes.NewReader(procFile(pid, "io")), "rchar: %d\nwchar: %d", &read, &written) // it may have just ended
 		total += read + written
 	}
 	return total
+}
+
+// bytesCarried returns how many have gone either way over the TCP connections that some processes have open.
+func bytesCarried(pids []int) (total int64) {
+	counted := map[string]bool{}
+	for _, pid := range pids {
+		for _, descriptor := range numbered(fmt.Sprintf("/proc/%d/fd", pid)) {
+			if name := openFile(pid, descriptor); strings.HasPrefix(name, "socket:") && !counted[name] {
+				counted[name] = true
+				total += carriedBy(pid, descriptor)
+			}
+		}
+	}
+	return total
+}
+
+// carriedBy is [bytesCarried] for one socket. It returns 0 if that is not of TCP, or has just been closed.
+func carriedBy(pid, descriptor int) int64 {
+	process, err := unix.PidfdOpen(pid, 0)
+	if err != nil {
+		return 0
+	}
+	defer unix.Close(process)
+	socket, err := unix.PidfdGetfd(process, descriptor, 0)
+	if err != nil {
+		return 0
+	}
+	defer unix.Close(socket)
+	info, err := unix.GetsockoptTCPInfo(socket, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return int64(info.Bytes_received + info.Bytes_acked)
 }
 
 func (s *sessions) cardsRestedSince(since time.Time) bool {

@@ -4,14 +4,19 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"splay/internal/base/session"
 	"splay/internal/power/wire"
+	"splay/test/openbug"
 )
 
 func (r *rig) call(call session.Call) *session.Conn {
@@ -93,4 +98,52 @@ func TestAShellWithNoTerminalEndsItsTaskOnlyAfterItsFilter(t *testing.T) {
 		t.Errorf("it ended with %d, %v and %q", code, err, &output)
 	}
 	r.expectEnd(wire.TaskDone, 0)
+}
+
+// Neither send nor recv counts among the bytes that the kernel says a process has read and written.
+func TestATransferOnASocketIsWork(t *testing.T) {
+	const size = 1 << 20
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer listener.Close()
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	must(t, err)
+	defer conn.Close()
+	peer, err := listener.Accept()
+	must(t, err)
+	defer peer.Close()
+	socket, err := conn.(*net.TCPConn).File()
+	must(t, err)
+	defer socket.Close()
+	// Two processes share the socket, and neither reads it.
+	var holders []int
+	for range 2 {
+		holder := exec.CommandContext(t.Context(), "sleep", "600")
+		holder.ExtraFiles = []*os.File{socket}
+		must(t, holder.Start())
+		t.Cleanup(func() { _ = holder.Wait() })
+		holders = append(holders, holder.Process.Pid)
+	}
+	before := activity{at: time.Now(), carried: bytesCarried(holders)}
+	go func() { _, _ = peer.Write(make([]byte, size)) }()
+	_, err = io.CopyN(io.Discard, conn, size)
+	must(t, err)
+	after := activity{at: before.at.Add(time.Second), carried: bytesCarried(holders)}
+	if after.carried-before.carried != size || !after.worksSince(before) {
+		t.Errorf("%d bytes went by, and it has %+v and then %+v", size, before, after)
+	}
+}
+
+func TestATransferOnAUnixSocketIsWork(t *testing.T) {
+	own, peer, err := socketPair()
+	must(t, err)
+	defer own.Close()
+	defer peer.Close()
+	holder := exec.CommandContext(t.Context(), "sleep", "600")
+	holder.ExtraFiles = []*os.File{own}
+	must(t, holder.Start())
+	t.Cleanup(func() { _ = holder.Wait() })
+	must(t, unix.Send(int(own.Fd()), make([]byte, 2*busyBytesPerSecond), 0))
+	carried := bytesCarried([]int{holder.Process.Pid})
+	openbug.Expect(t, "a transfer on a Unix socket is not seen", carried == 0, "%d bytes were counted", carried)
 }
