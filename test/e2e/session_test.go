@@ -430,9 +430,6 @@ func TestEveryControllerRelaysASessionUntilItLosesTheMajority(t *testing.T) {
 }
 
 func TestAnMPIJobStartsACommandOnAnotherNodeFromItsImage(t *testing.T) {
-	if err := exec.Command("sh", "-c", `command -v busybox && ! ldd "$(command -v busybox)"`).Run(); err != nil {
-		t.Skip("it needs a static busybox")
-	}
 	s := newImageSite(t, "a", "b")
 	program := filepath.Join(s.dir, "program")
 	s.check(exec.Command("cp", must(os.Executable()), program).Run())
@@ -443,6 +440,17 @@ func TestAnMPIJobStartsACommandOnAnotherNodeFromItsImage(t *testing.T) {
 		s.launch(cmd)
 	}
 	name, _ := s.push("train:1", "first")
+	reachesBothNodes := func(job int, image string) {
+		s.run("submit --wait --gpus 2 --mpi --image "+image+" -- sh -c",
+			`while read node slots; do $OMPI_MCA_plm_rsh_agent $node 'echo $NODE_RANK has $(cat /version)' || exit; done <$SPLAY_HOSTFILE`)
+		for rank := range 2 {
+			s.shows(fmt.Sprint("logs ", job, " --rank ", rank), fmt.Sprint(rank, " has first\n"))
+		}
+	}
+	reachesBothNodes(1, name)
+	if err := exec.Command("sh", "-c", `command -v busybox && ! ldd "$(command -v busybox)"`).Run(); err != nil {
+		t.Skip("its second image needs a static busybox")
+	}
 	// This image has no C library.
 	busybox := imagetest.File("bin/busybox", string(must(os.ReadFile(must(exec.LookPath("busybox"))))))
 	bare := []imagetest.Entry{busybox, imagetest.File("version", "first")}
@@ -450,11 +458,5 @@ func TestAnMPIJobStartsACommandOnAnotherNodeFromItsImage(t *testing.T) {
 		bare = append(bare, imagetest.Symlink("bin/"+program, "busybox"))
 	}
 	s.registry.Push("bare:1", imagetest.Image{Layers: []ocispec.Descriptor{s.registry.Layer(bare...)}})
-	for job, name := range []string{name, s.registry.Host + "/bare:1"} {
-		s.run("submit --wait --gpus 2 --mpi --image "+name+" -- sh -c",
-			`while read node slots; do $OMPI_MCA_plm_rsh_agent $node 'echo $NODE_RANK has $(cat /version)' || exit; done <$SPLAY_HOSTFILE`)
-		for rank := range 2 {
-			s.shows(fmt.Sprint("logs ", job+1, " --rank ", rank), fmt.Sprint(rank, " has first\n"))
-		}
-	}
+	reachesBothNodes(2, s.registry.Host+"/bare:1")
 }

@@ -179,12 +179,23 @@ func checkRecovery(r *record, v *verdict) {
 				continue
 			}
 			count++
-			if a.next == nil || a.next.From > s.Until {
-				v.breach("%s did not start again while node %d was silent in %v", a.job.Key, s.Node, s.span)
+			if due := r.restartDue(s); a.next == nil || a.next.From > due {
+				v.breach("%s did not start again by %v while node %d was silent in %v", a.job.Key, due, s.Node, s.span)
 			} else {
 				took = append(took, (a.next.From - s.From).Round(100*time.Millisecond))
 			}
 		}
 	}
 	v.saw("%d long silences under a gang with a spare; the restarts took %v", count, took)
+}
+
+// restartDue returns by when a gang with a spare must have left a silent node. A new leader counts from its election.
+func (r *record) restartDue(s silence) instant {
+	from := s.From
+	for _, killed := range r.KillsInSilence {
+		if killed <= s.Until {
+			from = max(from, killed)
+		}
+	}
+	return min(s.Until, from+restartTime)
 }

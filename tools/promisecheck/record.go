@@ -312,12 +312,14 @@ type record struct {
 
 	Stints   []stint // each is in Tasks too
 	Silences []silence
-	Holds    [][]hold // by node
-	Draws    [][]draw // by node; a killed agent takes its hardware with it, which leaves a gap
-	Tasks    []task
-	Final    []finalJob
-	Unlisted bool // Final is empty for want of an answer
-	Faults   []fault
+	// KillsInSilence has when a leader was killed during one of those.
+	KillsInSilence []instant
+	Holds          [][]hold // by node
+	Draws          [][]draw // by node; a killed agent takes its hardware with it, which leaves a gap
+	Tasks          []task
+	Final          []finalJob
+	Unlisted       bool // Final is empty for want of an answer
+	Faults         []fault
 	// OutagesKnown says that Faults has every outage, and Freezes are the times for which this machine stood still.
 	OutagesKnown bool
 	Freezes      freeze.Spans

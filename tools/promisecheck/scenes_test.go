@@ -105,6 +105,7 @@ var scenePlants = []struct {
 	{"restarts", "a sound rank that moves", func(r *record) { r.Stints[peerOfSilence].Node = 4 }},
 	{"restarts", "a node that is given away", func(r *record) { r.Stints = append(r.Stints, stintOf("check-1", 2, 0, 1, 1, 12.2, 12.8)) }},
 	{"recovery", "a restart that waits for the node", func(r *record) { r.Stints[onSpare].From, r.Stints[besideSpare].From = second(84), second(84) }},
+	{"recovery", "a slow restart under one leader", func(r *record) { r.Stints[onSpare].From, r.Stints[besideSpare].From = second(75), second(75) }},
 	{"recovery", "no restart", func(r *record) { r.Stints = r.Stints[:onSpare] }},
 	{"in force", "one watt too many", func(r *record) { r.Holds[0][0].Watts++ }},
 	{"standing", "a node that renews for ever", func(r *record) { r.Holds[1] = []hold{leased(109, 109.5, 0)} }},

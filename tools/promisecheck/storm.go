@@ -47,6 +47,9 @@ type blow struct {
 // recoverySilence is long enough for a job to restart away from a silent node, even under a new leader.
 const recoverySilence = 32 * time.Second
 
+// restartTime is how long that may take from the start of the silence, or from a leader's death within it.
+const restartTime = 24 * time.Second
+
 var blows = []blow{
 	{"kill all controllers", false, func(s *storm) {
 		defer s.kill(s.cluster.controllers...)()
@@ -101,6 +104,7 @@ var blows = []blow{
 			before := 2 + 8*s.random.Float64()
 			s.wait(before)
 			defer s.kill(s.cluster.controllers[s.leader])()
+			s.note(func() { s.KillsInSilence = append(s.KillsInSilence, s.now()) })
 			s.wait(recoverySilence.Seconds() - before)
 		})
 	}},

@@ -116,7 +116,7 @@ func TestAReadAmongTooManyToNameStillPutsOffTheNextAttempt(t *testing.T) {
 	}
 	stopped := c.await(id, state.Stopping)
 	c.endAll(wire.TaskStopped)
-	if took := stopped + c.await(id, state.Running); took < vouch.Wait(5*time.Second) {
+	if took := stopped + c.await(id, state.Running); took < vouch.Clearance(5*time.Second, 10*time.Second) {
 		t.Errorf("it ran again %v after its node's last read", took)
 	}
 }
@@ -132,7 +132,7 @@ func TestANewLeaderCountsATaskAsRenewedAtItsElection(t *testing.T) {
 	c.endAll(wire.TaskStopped)
 	c.leader().News(c.now, allocator.News{Silent: []site.NodeID{node}, Overdue: []time.Duration{time.Minute}})
 	c.until("the task to be lost", func() bool { return !c.leader().State().Node(node).Holds(id, 1) })
-	if took := c.now.Sub(began); took < vouch.Wait(5*time.Second) {
+	if took := c.now.Sub(began); took < vouch.Clearance(5*time.Second, 10*time.Second) {
 		t.Errorf("the task was lost %v after its node's last read", took)
 	}
 }

@@ -54,6 +54,21 @@ func TestAHangDuringSetUpIsEnded(t *testing.T) {
 	openbug.Expect(t, "a hang during a set-up is not ended", missed, "the attempt outlasts five times its span: %t", missed)
 }
 
+// The first attempt has shown that a set-up takes 10 s.
+func TestAHangDuringALaterSetUpIsEnded(t *testing.T) {
+	t.Parallel()
+	w := watch(t, `{"duration_s": 400, "site": {"cap_w": 48000, "nodes": 3, "accelerators_per_node": 8},
+		"jobs": [{"name": "hangs", "count": 1, "accelerators": 16, "setup_s": 10, "retries": 2, "stall_after_s": 10},
+			{"name": "works", "count": 2, "accelerators": 4}],
+		"events": [{"at_s": 50, "do": "crash", "group": "hangs"}, {"at_s": 57, "do": "hang", "group": "hangs"}]}`)
+	w.RunUntil(400 * time.Second)
+	attempt := w.Controller(w.Leader()).State().Job(w.JobID(0)).AttemptNumber
+	if attempt < 2 {
+		t.Fatalf("the job is in attempt %d", attempt)
+	}
+	openbug.Expect(t, "a hang during a later set-up is not ended", attempt == 2, "after 400 s the job is in attempt %d", attempt)
+}
+
 func TestAHangIsEndedAfterAllOfItsAgentsRestart(t *testing.T) {
 	t.Parallel()
 	const events = `{"at_s": 50, "do": "hang", "group": "hangs"}, {"at_s": 53, "do": "kill", "target": "nodes:3", "for_s": 1}`
