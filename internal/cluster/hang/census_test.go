@@ -7,6 +7,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 	"splay/internal/power/wire"
+	"splay/test/openbug"
 )
 
 // In a stall of the site, one job may be all that is seen to rest. It must not be ended for what cannot be seen of the others.
@@ -64,4 +65,38 @@ func TestTwoHangsAreNoStallOnceTheJobsThatWorkedHaveEnded(t *testing.T) {
 	r.want(r.run(time.Hour, func(job site.JobID, rank uint32, into time.Duration) (wire.Lull, bool) {
 		return only(2)(job, rank, before+into)
 	}), span-before)
+}
+
+// besideLighterWork has job 2 do lighter work from the start until one time, and then rest. Job 1 works until another, and then rests.
+func besideLighterWork(lighterUntil, worksUntil time.Duration) says {
+	return func(job site.JobID, _ uint32, into time.Duration) (wire.Lull, bool) {
+		if job == 1 && into <= worksUntil {
+			return wire.Lull{}, true
+		}
+		if job == 1 {
+			return rests(into - worksUntil), true
+		}
+		lull := rests(into)
+		lull.Unclear = min(into, lighterUntil)
+		return lull, true
+	}
+}
+
+func TestLighterWorkHidesNoOtherJobsHang(t *testing.T) {
+	const hangsAt = ShownAfter + 10*time.Second
+	r := newRig(t, 2, span)
+	r.want(r.run(time.Hour, besideLighterWork(time.Hour, hangsAt)), hangsAt+span)
+}
+
+func TestAJobThatStopsItsLighterWorkIsPartOfAStall(t *testing.T) {
+	const stallsAt = ShownAfter + 10*time.Second
+	r := newRig(t, 2, span)
+	r.want(r.run(time.Hour, besideLighterWork(stallsAt, stallsAt)), 0)
+}
+
+// The other job may as well be waiting for the site's storage, at the draw of a shallow exchange.
+func TestLighterWorkThatHasJustBegunHidesNoHang(t *testing.T) {
+	r := newRig(t, 2, span)
+	missed := r.run(time.Hour, besideLighterWork(time.Hour, ShownAfter/2)) == 0
+	openbug.Expect(t, "a hang and lighter work pass for a stall of the site", missed, "the attempt outlasts an hour: %t", missed)
 }

@@ -48,6 +48,8 @@ const (
 	leastSure = 2 * time.Second
 	// A rank has stopped first if it did so leastLead before every other. The dates are good to a fifth of that.
 	leastLead = time.Second
+	// A job is taken to be at its lighter work for lighterLasts after the last sign of that. No span is as short.
+	lighterLasts = 5 * time.Second
 	// An attempt may take setUpsExcused times as long to set up as the job has before, and LeastSetUp in any case.
 	setUpsExcused = 3
 	// mostJudged bounds the items of one command.
@@ -79,6 +81,7 @@ type attempt struct {
 	length time.Duration
 	shared bool // that lull has been part of a stall of the site
 	apart  bool // it was halfway to going on record while most of the site's jobs worked
+	old    bool // it lasted for ShownAfter while most of the site's jobs worked, if lighter work counts toward that
 	worked bool // a rank has said that it works, since the last judgement
 }
 
@@ -181,7 +184,12 @@ func (w *Watch) Judge(now mono.Time, s *state.State, usualRest func(site.JobID) 
 		length, doing := a.rested(now, job)
 		if doing == resting {
 			a.length = length
-			lulls = append(lulls, lull{job, a, a.clearFor(now)})
+			clearFor := a.clearFor(now)
+			// Lighter work never goes on record, and must no more add up to a stall of the site than an old hang does.
+			if a.old && clearFor < lighterLasts {
+				continue
+			}
+			lulls = append(lulls, lull{job, a, clearFor})
 		}
 		if doing == settingUp && length > 0 {
 			w.slow[job.ID] = length
@@ -213,8 +221,9 @@ func (w *Watch) hangs(now mono.Time, lulls []lull, jobs *census, usualRest func(
 			l.length = now.Sub(w.stalled)
 		}
 		// A new leader takes the jobs that it has yet to hear to work.
-		if !waits && l.length >= l.halfway() && now.Sub(w.began) > freshFor {
-			l.attempt.apart = true
+		if !waits && now.Sub(w.began) > freshFor {
+			l.attempt.apart = l.attempt.apart || l.length >= l.halfway()
+			l.attempt.old = l.attempt.old || min(l.attempt.length, now.Sub(w.stalled)) >= ShownAfter
 		}
 		if l.job.StallAfter > 0 {
 			l.length = min(l.length, now.Sub(max(w.began, w.stuck[l.job.ID])))
