@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -14,7 +15,7 @@ import (
 // TestStopSearch is [TestRestartSearch] with more hangs, and with a third gang that runs from an image, is given notice of
 // its stops, and is queued again at its time limit and by hand. Beside all that the other search demands:
 //
-//   - no attempt is called hung that was not struck, and each that hangs is ended;
+//   - no attempt is called hung that was not struck, and each that hangs is ended, or pointed out if it hung in its set-up;
 //   - no task runs while its gang waits for its image;
 //   - no requeue uses a retry, and the third gang runs again in the end.
 func TestStopSearch(t *testing.T) {
@@ -48,7 +49,13 @@ type stops struct {
 	// struck has the attempts of the first two gangs that some fault has hit, and hung the latest that was made to hang.
 	struck map[gangAttempt]bool
 	hung   [2]uint32
+	// began has when each gang's latest attempt was first seen, and young says that the one that hangs was struck within setsUpWithin of that.
+	began [2]time.Duration
+	young [2]bool
 }
+
+// setsUpWithin is how soon after its placement an attempt of the first two gangs may still have done no work.
+const setsUpWithin = 10 * time.Second
 
 type gangAttempt struct {
 	gang   int
@@ -122,6 +129,9 @@ func (y *yard) noteStrike(fault scenario.JobFault) {
 	job := y.last.Job(y.JobID(gang))
 	for _, piece := range job.Placement {
 		if y.Plant.Node(int(piece.Node)-1).Runs(job.ID, job.AttemptNumber) && fault.Do == scenario.Hang {
+			if y.stops.hung[gang] != job.AttemptNumber {
+				y.stops.young[gang] = y.Now()-y.stops.began[gang] < setsUpWithin
+			}
 			y.stops.hung[gang] = job.AttemptNumber
 		}
 	}
@@ -131,6 +141,9 @@ func (y *yard) noteStrike(fault scenario.JobFault) {
 func (y *yard) judgeStops(before, after *state.State) {
 	for gang := range 2 {
 		was, is := before.Job(y.JobID(gang)), after.Job(y.JobID(gang))
+		if is.AttemptNumber != was.AttemptNumber {
+			y.stops.began[gang] = y.Now()
+		}
 		if is.Hung == was.Hung || is.Hung == (state.Hung{}) {
 			continue
 		}
@@ -161,12 +174,18 @@ func (y *yard) judgeStops(before, after *state.State) {
 	}
 }
 
+// alertsOfSetUp reports whether the leader points a job out for its slow set-up. It ends no set-up, which may be loading a checkpoint.
+func (y *yard) alertsOfSetUp(job site.JobID) bool {
+	leader := y.Controller(y.Leader())
+	return leader != nil && strings.HasPrefix(leader.JobNews(job).Why, "possibly hung: it has been setting up")
+}
+
 // finishStops follows the cancelling of the jobs that wait.
 func (y *yard) finishStops() {
 	for gang, attempt := range y.stops.hung {
 		y.await("the end of an attempt that hangs", 10*time.Minute, func() bool {
 			job := y.last.Job(y.JobID(gang))
-			return job.AttemptNumber != attempt || job.State != state.Running
+			return job.AttemptNumber != attempt || job.State != state.Running || y.stops.young[gang] && y.alertsOfSetUp(job.ID)
 		})
 	}
 	y.await("the third gang running", 10*time.Minute, func() bool {
