@@ -53,6 +53,43 @@ func TestAfterACutOnlyAMemberThatReplacesAnotherIsAdmitted(t *testing.T) {
 	}
 }
 
+func TestAfterACutNoGangIsAdmittedInTheGapThatAReplacedMemberLeaves(t *testing.T) {
+	for _, deferred := range []bool{false, true} {
+		r := newRig(t, first, first, first)
+		r.deferred = deferred
+		r.powers(whole, 24)
+		r.claim(sized("a", 8), sized("b", 8), sized("c", 8))
+		r.claim()
+		r.run("a", 1, 0xff)
+		r.run("c", 3, 0xff)
+		r.settle()
+		r.powers(whole, 17)
+
+		r.run("a", 1, 0)
+		r.run("b", 2, 0xff)
+		r.wantCeiling("b", 2, hardware.Floor)
+		r.run("a", 1, 0xff)
+		r.wantCeiling("a", 1, 0)
+		r.wantCeiling("b", 2, hardware.Floor)
+
+		r.run("a", 1, 0)
+		r.request.Ended = []string{"s/a"}
+		r.wantCeiling("b", 2, 0)
+	}
+}
+
+func TestAMemberThatIsReplacedOnAnotherFeederNeedsRoomThere(t *testing.T) {
+	r := newRig(t, first, second, second)
+	r.claim(on("a", 8, 1, 2), on("c", 8, 3))
+	r.claim()
+	r.run("a", 1, 0xff)
+	r.run("c", 3, 0xff)
+	r.powers(1, 9)
+	r.run("a", 1, 0)
+	r.run("a", 2, 0xff)
+	r.wantCeiling("a", 2, hardware.Floor)
+}
+
 func TestAGangThatWasLetStartKeepsItsWattsFromSplaysOwnQueueThroughALongSilence(t *testing.T) {
 	r := newRig(t, first)
 	start := r.own()

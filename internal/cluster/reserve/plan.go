@@ -192,7 +192,7 @@ func (r *round) admitWaiting() {
 		need, reserved := r.state.Lacking(w.Tasks), r.state.Reserved(w.Gang)
 		starting := r.state.Reservation(w.Gang) == nil && state.CountOf(r.state.Admitted(w.Gang)) == 0
 		room := func(limit state.Cap) site.Watts {
-			watts := r.state.RoomFor(limit, reserved[limit], need[limit]) - r.spent[limit] - r.kept[limit]
+			watts := r.state.RoomFor(w.Gang, limit, reserved[limit], need[limit]) - r.spent[limit] - r.kept[limit]
 			if need[limit] > reserved[limit] {
 				watts -= r.keptForSilent(limit, starting)
 			}

@@ -32,25 +32,41 @@ func uncapped(s *state.State) state.Load {
 	return load
 }
 
-// replaced returns what a command has admitted in the place of the same gang's earlier accelerators, on watts that stayed reserved.
-// It keeps in had the most that each gang has had admitted since its reservation was made.
-func replaced(before, after *state.State, had map[string]int) state.Load {
+// peaks has the most that each gang has had admitted under each cap, within its reservation.
+type peaks map[string]state.Load
+
+func (p peaks) follow(s *state.State) {
+	maps.DeleteFunc(p, func(gang string, _ state.Load) bool { return s.Reservation(gang) == nil })
+	for held := range s.Reservations("") {
+		most, admitted := s.LoadOf(held.Shares), s.LoadOf(s.Admitted(held.Gang))
+		for limit := range most {
+			most[limit] = min(most[limit], max(p[held.Gang][limit], admitted[limit]))
+		}
+		p[held.Gang] = most
+	}
+}
+
+// vacated returns what a gang has had admitted under a cap, has no more, and still has reserved there.
+func (p peaks) vacated(s *state.State, gang string, limit state.Cap) site.Watts {
+	return min(less(p[gang], s.LoadOf(s.Admitted(gang)))[limit], s.Reserved(gang)[limit])
+}
+
+// replaced returns what a command has admitted on watts that the same gang had vacated.
+func (p peaks) replaced(before, after *state.State) state.Load {
 	load := state.Load{}
-	for held := range after.Reservations("") {
-		admitted, reserved := after.Admitted(held.Gang), before.Reserved(held.Gang)
-		for limit, watts := range less(after.LoadOf(admitted), before.LoadOf(before.Admitted(held.Gang))) {
-			if state.CountOf(admitted) <= had[held.Gang] && watts <= reserved[limit] {
+	for gang := range p {
+		for limit, watts := range less(after.LoadOf(after.Admitted(gang)), before.LoadOf(before.Admitted(gang))) {
+			if watts <= p.vacated(before, gang, limit) {
 				load[limit] += watts
 			}
 		}
-		had[held.Gang] = min(max(had[held.Gang], state.CountOf(admitted)), state.CountOf(held.Shares))
 	}
-	maps.DeleteFunc(had, func(gang string, _ int) bool { return after.Reservation(gang) == nil })
 	return load
 }
 
 // The invariant: whatever a scheduler starts, and however late a plan is applied, no command
 // raises what is admitted or reserved under a cap to more than that cap can power, unless a gang replaces its own.
+// For every other admission, the watts that a gang has vacated count as admitted still.
 func TestSearchForAnAdmissionOverBudget(t *testing.T) {
 	waited, held := 0, 0
 	for seed := range uint64(300) {
@@ -74,16 +90,17 @@ func search(t *testing.T, random *rand.Rand, wired bool) (waited, held int) {
 		r.wire(site.Watts(random.IntN(16)), site.Watts(random.IntN(16)))
 		checked = slices.Concat(checked, r.CapsOver(r.Node(1)), r.CapsOver(r.Node(3)))
 	}
-	had := map[string]int{}
+	had := peaks{}
 	r.applied = func(before *state.State, c *state.Command) {
-		was, is := uncapped(before), uncapped(r.State)
-		for limit, watts := range replaced(before, r.State, had) {
-			is[limit] -= watts
-		}
+		was, is, replaced := uncapped(before), uncapped(r.State), had.replaced(before, r.State)
+		had.follow(r.State)
 		for _, limit := range checked {
-			tally := r.Under(limit)
-			if room := r.HeadroomUnder(limit) + tally.Least; is[limit] > was[limit] && is[limit] > room {
-				t.Fatalf("cap %d powers %v, and has gone from %v to %v admitted by %+v", limit, room, was[limit], is[limit], c)
+			tally, rose, counted := r.Under(limit), is[limit]-replaced[limit] > was[limit], is[limit]
+			for gang := range had {
+				counted += had.vacated(r.State, gang, limit)
+			}
+			if room := r.HeadroomUnder(limit) + tally.Least; rose && counted > room {
+				t.Fatalf("cap %d powers %v, and has gone from %v to %v admitted by %+v", limit, room, was[limit], counted, c)
 			}
 			onlyReserves := c.Admission != nil && len(c.Admission.Admits)+len(c.Admission.Disowns) == 0
 			if (onlyReserves || c.Starts != nil) && tally.Least > before.Under(limit).Least && r.HeadroomUnder(limit) < 0 {

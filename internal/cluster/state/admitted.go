@@ -16,7 +16,7 @@ import (
 //	No accelerator is admitted unless each cap over it could then keep all its admitted ones at the least level.
 //
 // The exception is one that takes the place of another of its gang, on watts that the gang's reservation has kept meanwhile.
-// That leaves a shortage after a cut no deeper than if the other had run on.
+// Other gangs are judged as if those watts were still admitted, so a shortage after a cut is no deeper than if the member had run on.
 //
 // A task with an accelerator in use that is not admitted is waiting. It has a ceiling, which lets it draw only
 // watts that the admitted jobs could not use even at their peaks. Under a cap that powers 17 accelerators:
@@ -136,19 +136,30 @@ func (s *State) Waits(id site.JobID) (waits bool) {
 
 // RoomFor returns what one cap has for a gang whose reservation keeps reserved there, and which needs need.
 // A gang that its reservation covers does not wait for the other reservations, which a cut may have left without watts.
-func (s *State) RoomFor(limit Cap, reserved, need site.Watts) site.Watts {
-	if reserved >= need {
-		return s.SpareUnder(limit) + s.Under(limit).Reserved
+// It does wait for what other gangs' members have vacated, since their replacements are admitted unchecked.
+func (s *State) RoomFor(gang string, limit Cap, reserved, need site.Watts) site.Watts {
+	spare := s.SpareUnder(limit)
+	if reserved < need {
+		return spare + reserved
 	}
-	return s.SpareUnder(limit) + reserved
+	room := spare + s.Under(limit).Reserved
+	if spare >= 0 { // every reservation has its watts
+		return room
+	}
+	for other := range s.Reservations("") {
+		if other.Gang != gang {
+			room -= s.keptForReplacements(other)[limit]
+		}
+	}
+	return room
 }
 
-// Wanting is [State.Lacking] for the caps that must have room for it. A gang that replaces its own needs none where it is reserved for.
+// Wanting is [State.Lacking] for the caps that must have room for it. A gang needs none for what its own members have vacated.
 func (s *State) Wanting(tasks Tasks) Load {
 	load := s.Lacking(tasks)
-	if len(load) > 0 && s.replacesOwn(tasks) {
-		reserved := s.Reserved(tasks.Gang)
-		maps.DeleteFunc(load, func(limit Cap, need site.Watts) bool { return need <= reserved[limit] })
+	if len(load) > 0 {
+		vacated := s.keptForReplacements(s.Reservation(tasks.Gang))
+		maps.DeleteFunc(load, func(limit Cap, need site.Watts) bool { return vacated[limit] > 0 && need <= vacated[limit] })
 	}
 	return load
 }
@@ -157,7 +168,7 @@ func (s *State) Wanting(tasks Tasks) Load {
 func (s *State) admit(tasks Tasks) {
 	reserved := s.Reserved(tasks.Gang)
 	for limit, need := range s.Wanting(tasks) {
-		if need > s.RoomFor(limit, reserved[limit], need) {
+		if need > s.RoomFor(tasks.Gang, limit, reserved[limit], need) {
 			return
 		}
 	}

@@ -259,6 +259,7 @@ func (s *State) rewire(next *wired, had []Raise) {
 	s.wired, s.head.Division, s.outlets, s.census = next, Division{}, nil, nil
 	s.pools = nil
 	s.seatAll()
+	defer s.renumberUsed()
 	defer s.tallyPools()
 	if !next.limited {
 		if s.head.Book.Wiring.Changed != 0 {

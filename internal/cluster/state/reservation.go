@@ -2,6 +2,7 @@ package state
 
 import (
 	"iter"
+	"maps"
 	"slices"
 	"strings"
 
@@ -62,8 +63,8 @@ type Reservation struct {
 	Shares   []Share `cbor:"4,keyasint,omitempty" since:"3"`
 	// Pending is set by the applier.
 	Pending []Share `cbor:"5,keyasint,omitempty" since:"3"`
-	// Used is the most accelerators that have been admitted in its place at once. The applier sets it too.
-	Used int `cbor:"6,keyasint,omitempty" since:"6"`
+	// Used is the most that has been admitted in its place at once, under each cap. The applier sets it too.
+	Used Load `cbor:"6,keyasint,omitempty" since:"6"`
 }
 
 // Admission is the leader's decisions on the work of other schedulers, in the order in which they are applied.
@@ -150,31 +151,48 @@ func (s *State) grant(r Reservation) bool {
 }
 
 // usedOf returns the Used of a reservation that replaces old, which may be nil.
-func (s *State) usedOf(r, old *Reservation) int {
+func (s *State) usedOf(r, old *Reservation) (used Load) {
 	if s.Version() < V6 {
-		return 0
+		return nil
 	}
-	size := CountOf(r.Shares)
-	used := size - CountOf(r.Pending)
-	if old != nil {
-		used = max(used, min(old.Used, size))
+	admitted := s.LoadOf(s.Admitted(r.Gang))
+	for limit, whole := range s.LoadOf(r.Shares) {
+		most := admitted[limit]
+		if old != nil {
+			most = max(most, old.Used[limit])
+		}
+		if most == 0 {
+			continue
+		}
+		if used == nil {
+			used = Load{}
+		}
+		used[limit] = min(most, whole)
 	}
 	return used
 }
 
-// replacesOwn reports whether admitting some tasks would give their gang no more than it has had under its reservation.
-func (s *State) replacesOwn(tasks Tasks) bool {
-	r := s.Reservation(tasks.Gang)
-	if r == nil || r.Used == 0 {
-		return false
+// renumberUsed follows a new wiring, which may number the named limits otherwise. Under those, Used begins again from what is admitted.
+func (s *State) renumberUsed() {
+	for _, old := range slices.Collect(s.Reservations("")) {
+		next := *old
+		next.Used = maps.Clone(old.Used)
+		maps.DeleteFunc(next.Used, func(limit Cap, _ site.Watts) bool { _, named := limit.Pool(); return named })
+		next.Used = s.usedOf(&next, &next)
+		s.reservations.Set(next.Gang, &next)
 	}
-	count := CountOf(s.Admitted(tasks.Gang))
-	for _, id := range tasks.Nodes {
-		if node, task := s.GangTask(id, tasks.Gang); task != nil {
-			count += (task.Unadmitted & node.InUse(tasks.Gang)).Count()
-		}
+}
+
+// keptForReplacements returns the part of what a reservation keeps that its gang's members have had and left. The reservation may be nil.
+func (s *State) keptForReplacements(r *Reservation) Load {
+	if r == nil || len(r.Used) == 0 || len(r.Pending) == 0 {
+		return nil
 	}
-	return count <= r.Used
+	load, admitted := s.LoadOf(r.Pending), s.LoadOf(s.Admitted(r.Gang))
+	for limit, kept := range load {
+		load[limit] = min(kept, max(r.Used[limit]-admitted[limit], 0))
+	}
+	return load
 }
 
 // Pending returns what is left of shares once a gang's admitted accelerators are taken from them.
