@@ -118,7 +118,7 @@ func (r *round) leavesQuota(e entry, passed []entry) bool {
 	if next, _ := e.lane.jobs.Min(); next != e && !slices.Contains(passed, next) {
 		need += next.size
 	}
-	if !slices.Contains(passed, e.user.next) {
+	if !slices.Contains(passed, e.lane.ahead) {
 		need += e.user.keptFrom(e)
 	}
 	for _, other := range passed {

@@ -6,6 +6,7 @@ import (
 
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
+	"splay/test/openbug"
 )
 
 // sweep returns a function that keeps a few jobs like spec waiting, each of about ten seconds.
@@ -59,6 +60,56 @@ func TestAUsersSweepStarvesNoEarlierJobOfTheirsAtTheQuota(t *testing.T) {
 		r.run(time.Minute, sweep)
 		r.await(r.addFor("", 1, state.Spec{User: "ada", Accelerators: 16}), time.Minute, sweep)
 	}
+}
+
+func TestAJobAtItsProjectsLimitKeepsNoQuotaFromOtherProjects(t *testing.T) {
+	for _, teammate := range []state.Spec{{}, {Preemptible: true}, {Priority: 1}} {
+		for _, project := range []string{"", "vision"} {
+			r := newRig(t, 4, 8, 1)
+			r.guarantee("llm", 16, 0, 1)
+			r.guarantee("vision", 8, unlimited, 1)
+			r.apply(state.Command{SetQuota: &state.SetQuota{User: "ada", Quota: state.Quota{Accelerators: new(16)}}})
+			teammate.User, teammate.Accelerators = "bob", 8
+			long := r.addFor("llm", 1, teammate)
+			if teammate.Priority == 0 { // otherwise it fills the limit only after the quota has been kept
+				r.await(long, time.Second, nil)
+			}
+			r.addFor("llm", 1, state.Spec{User: "ada", Accelerators: 16})
+			r.await(r.addFor(project, 1, state.Spec{User: "ada", Accelerators: 8}), 5*time.Second, nil)
+		}
+	}
+}
+
+func TestAUsersSweepStarvesNoJobOfTheirsAtTheQuotaAndTheProjectsLimit(t *testing.T) {
+	for _, preemptible := range []bool{false, true} {
+		r := newRig(t, 4, 8, 1)
+		r.guarantee("llm", 16, 0, 1)
+		r.apply(state.Command{SetQuota: &state.SetQuota{User: "ada", Quota: state.Quota{Accelerators: new(16)}}})
+		sweep := r.sweep(state.Spec{User: "ada", Project: "llm", Accelerators: 4, Preemptible: !preemptible})
+		r.run(time.Minute, sweep)
+		r.await(r.addFor("llm", 1, state.Spec{User: "ada", Accelerators: 16, Preemptible: preemptible}), time.Minute, sweep)
+	}
+}
+
+func TestTwoSweepsStarveNoJobBetweenAQuotaAndAProjectsLimit(t *testing.T) {
+	r := newRig(t, 8, 8, 1)
+	r.guarantee("llm", 16, 0, 1)
+	r.apply(state.Command{SetQuota: &state.SetQuota{User: "ada", Quota: state.Quota{Accelerators: new(16)}}})
+	sweeps := func() {
+		queued := map[string]int{}
+		for job := range r.state.Jobs(state.Queued) {
+			queued[job.User]++
+		}
+		for _, spec := range []state.Spec{{User: "ada", Accelerators: 4}, {User: "bob", Project: "llm", Accelerators: 4}} {
+			for range 8 - queued[spec.User] {
+				r.add(spec, r.about(10*time.Second))
+			}
+		}
+	}
+	r.run(time.Minute, sweeps)
+	large := r.addFor("llm", 1, state.Spec{User: "ada", Accelerators: 16})
+	r.run(10*time.Minute, sweeps)
+	openbug.Expect(t, "two sweeps starve a job between two limits", r.state.Job(large).State == state.Queued, "job %d still waits", large)
 }
 
 func TestAJobThatIsHeldBackSaysForWhat(t *testing.T) {

@@ -126,6 +126,7 @@ func (a *Admitter) Plan(now site.Time, ramp Ramp) Plan {
 		a.ranked = now
 		a.queue.renew(now)
 	}
+	a.queue.followTeams()
 	r := round{Admitter: a, now: now, ramp: ramp, spread: a.state.Spread(), overspent: a.overspending()}
 	r.spared, r.gone = map[string]int{}, map[site.JobID]int{}
 	r.teamSpared = map[*team]int{}

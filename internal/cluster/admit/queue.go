@@ -49,6 +49,8 @@ type queue struct {
 	raised []*team
 
 	suspended []*user
+	// split are the users for whom [user.isSplit] holds.
+	split map[*user]bool
 }
 
 func older(a, b entry) bool { return a.id < b.id }
@@ -81,7 +83,7 @@ func newTree[T any](less func(a, b T) bool) *btree.BTreeG[T] {
 
 func newQueue(s *state.State) queue {
 	q := queue{users: map[string]*user{}, turns: newTree(fairer), elders: newTree(older), bySize: sizeIndex{newTree(smaller)}, teams: map[string]*team{}}
-	q.common = newTeam(s.Account(""))
+	q.common, q.split = newTeam(s.Account("")), map[*user]bool{}
 	for project := range s.Projects("") {
 		if project.Guarantee != nil {
 			q.teams[project.Name] = newTeam(s.Account(project.Name))
@@ -186,7 +188,12 @@ func (q *queue) resume() {
 }
 
 func (q *queue) rank(u *user) {
-	u.findNext()
+	u.findAhead()
+	if u.isSplit() {
+		q.split[u] = true
+	} else {
+		delete(q.split, u)
+	}
 	for _, l := range u.lanes {
 		q.rankLane(l)
 	}

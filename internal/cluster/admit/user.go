@@ -15,8 +15,6 @@ type user struct {
 	bare int
 
 	lanes map[*subqueue]*lane
-	// next is the soonest of the lanes' first jobs that count toward the quota, as of the last [queue.rank].
-	next entry
 
 	// suspended says that the user has no turn for the rest of a plan.
 	suspended bool
@@ -46,6 +44,8 @@ type lane struct {
 	// turn and elder are as they stand in the subqueue's trees of those names.
 	turn  turn
 	elder entry
+	// ahead is the job of another lane for which the user's quota is kept from this one: see [user.findAhead].
+	ahead entry
 }
 
 func (u *user) laneIn(s *subqueue) *lane {
