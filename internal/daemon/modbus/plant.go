@@ -73,7 +73,7 @@ func (p *plant) readBlocks(ctx context.Context) (figures, error) {
 	read := figures{}
 	for _, b := range p.blocks {
 		data, err := p.fetch(ctx, b.input, b.address, b.words)
-		if err != nil && !isException(err) {
+		if err != nil && !isRefusal(err) {
 			return nil, err
 		}
 		if err == nil {
@@ -106,7 +106,7 @@ func (p *plant) fetch(ctx context.Context, input bool, address, words int) ([]by
 
 // noteAnswer takes the error of a request. A refusal is an answer too.
 func (p *plant) noteAnswer(err error) {
-	if err == nil || isException(err) {
+	if err == nil || isRefusal(err) {
 		p.answered, p.unacknowledged = true, false
 	}
 }

@@ -23,6 +23,8 @@ type served struct {
 	writes int
 	// answers says whether it answers a request with some function code.
 	answers func(function byte) bool
+	// exception, unless it is 0, is the code that is sent in place of no answer.
+	exception byte
 }
 
 const writeFunction = 16
@@ -104,7 +106,10 @@ func (s *served) answer(request []byte) []byte {
 			s.words[address+i] = binary.BigEndian.Uint16(request[6+2*i:])
 		}
 	}
-	if !s.answers(function) {
+	switch answers := s.answers(function); {
+	case !answers && s.exception != 0:
+		return []byte{function | 0x80, s.exception}
+	case !answers:
 		return nil
 	}
 	if function == writeFunction {
@@ -146,10 +151,23 @@ func TestAPlantThatHasFallenSilentIsSentNoOrder(t *testing.T) {
 }
 
 func TestAnOrderWithNoAnswerIsInDoubtUntilThePlantAnswers(t *testing.T) {
+	stallAtAnOrder(t, 0)
+}
+
+func TestABusyGatewaysExceptionIsNotThePlantsAnswer(t *testing.T) {
+	for name, code := range map[string]byte{"acknowledge": 5, "busy": 6, "no path": 10, "no response": 11} {
+		t.Run(name, func(t *testing.T) { stallAtAnOrder(t, code) })
+	}
+}
+
+// stallAtAnOrder has a plant answer with some exception, or not at all, from an order on.
+func stallAtAnOrder(t *testing.T, exception byte) {
+	t.Helper()
 	s := serve(t, 0)
 	d := s.believedDriver(t)
 	stalled := false
 	s.change(func() {
+		s.exception = exception
 		s.answers = func(function byte) bool {
 			stalled = stalled || function == writeFunction
 			return !stalled

@@ -149,7 +149,7 @@ func (p *plant) walkModels(ctx context.Context) error {
 	}
 	for w.count < mostModels && w.next+2 <= 1<<16 {
 		head, err := p.fetch(ctx, false, w.next, 2)
-		if isException(err) { // some devices leave out the end of the chain
+		if isRefusal(err) { // some devices leave out the end of the chain
 			break
 		}
 		if err != nil {
@@ -176,7 +176,7 @@ func (p *plant) findMarker(ctx context.Context) error {
 	}
 	for _, address := range markerAddresses[w.markers:] {
 		data, err := p.fetch(ctx, false, address, 2)
-		if err != nil && !isException(err) {
+		if err != nil && !isRefusal(err) {
 			return err
 		}
 		if string(data) == marker {
@@ -190,8 +190,9 @@ func (p *plant) findMarker(ctx context.Context) error {
 		p.link.Unit, markerAddresses, p.link.Map.Lacks(registers.Essential))
 }
 
-// isException reports whether the plant answered, and refused.
-func isException(err error) bool {
-	_, refused := errors.AsType[*gridx.Error](err)
-	return refused
+// isRefusal reports whether the plant itself has dealt with a request, and refused it. The higher exception codes say that
+// it is busy or still at work, or are a gateway's that cannot reach it. Those tell nothing of its registers, or of earlier requests.
+func isRefusal(err error) bool {
+	exception, is := errors.AsType[*gridx.Error](err)
+	return is && exception.ExceptionCode <= gridx.ExceptionCodeServerDeviceFailure
 }
