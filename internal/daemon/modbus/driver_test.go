@@ -60,7 +60,20 @@ func TestAnUnansweredOrderIsAbandonedByAReset(t *testing.T) {
 		t.Error("the exchange succeeded")
 	}
 	if _, err := received(t, listener); !errors.Is(err, syscall.ECONNRESET) {
-		t.Errorf("the connection ended with %v", err)
+		t.Errorf("after a read with no answer, the connection ended with %v", err)
+	}
+
+	s := serve(t, 0)
+	d = s.believedDriver(t)
+	s.change(func() { s.answers = func(function byte) bool { return function != writeFunction } })
+	until(t, d, band, "a write", func(Answer, error) bool { return s.written() > 0 })
+	select {
+	case err := <-s.abandoned:
+		if !errors.Is(err, syscall.ECONNRESET) {
+			t.Errorf("after an order with no answer, the connection ended with %v", err)
+		}
+	case <-time.After(time.Minute):
+		t.Error("after an order with no answer, the connection stayed open")
 	}
 }
 

@@ -16,6 +16,8 @@ import (
 // served is a plant with no physics, whose every answer a test decides. Its holding and its input registers are the same.
 type served struct {
 	link registers.Link
+	// abandoned has the end of the first connection whose last request was an order.
+	abandoned chan error
 
 	mu    sync.Mutex
 	words map[int]uint16
@@ -45,6 +47,7 @@ func serve(t *testing.T, otherModels int) *served {
 	}
 	t.Cleanup(func() { _ = listener.Close() })
 	s := &served{link: registers.Link{Address: listener.Addr().String(), Map: ownRegisters}, answers: func(byte) bool { return true }}
+	s.abandoned = make(chan error, 1)
 	s.words = map[int]uint16{
 		1: 4, 40000: 0x5375, 40001: 0x6e53, // units, and the marker
 		acModel: 701, acModel + 1: 153, acModel + 3: 1, acModel + 4: 3, acModel + 5: 1, // on, running and connected
@@ -80,15 +83,23 @@ func (s *served) written() (count int) {
 
 func (s *served) converse(conn net.Conn) {
 	defer conn.Close()
+	ordered := false
 	for {
 		head := make([]byte, 7)
 		if _, err := io.ReadFull(conn, head); err != nil {
+			if ordered {
+				select {
+				case s.abandoned <- err:
+				default:
+				}
+			}
 			return
 		}
 		request := make([]byte, binary.BigEndian.Uint16(head[4:])-1)
 		if _, err := io.ReadFull(conn, request); err != nil {
 			return
 		}
+		ordered = request[0] == writeFunction
 		if answer := s.answer(request); answer != nil {
 			binary.BigEndian.PutUint16(head[4:], uint16(len(answer)+1))
 			_, _ = conn.Write(slices.Concat(head, answer))
