@@ -6,8 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"splay/internal/base/site"
 	"splay/internal/cluster/state"
+	"splay/internal/lab/plant"
 	"splay/internal/lab/sim"
+	"splay/internal/power/battery"
 )
 
 // A sound store on a site that is not sealed, at any charge, is never doubted, and keeps the surge rating beside nodes that use all of the cap.
@@ -90,5 +93,72 @@ func TestAStoreThatStopsLateIsNotRunFlat(t *testing.T) {
 	run := d.run(t)
 	if last := run.Power[len(run.Power)-1]; last.StoreJ < 0.3*joules || !run.Judge().Held() {
 		t.Errorf("%.0f%% of the charge is left: %v", 100*last.StoreJ/joules, run.Judge().Promises)
+	}
+}
+
+// chargeAfterStandby returns the charge that is left of a small store beside a steady load, two minutes after it reported standby for some time.
+func chargeAfterStandby(t *testing.T, rated bool, standby time.Duration) float64 {
+	t.Helper()
+	d := newDefectTrial(1, "standby", true)
+	const capW = storeFloorsW + 0.5*storeRangeW
+	const joules = 6 * capW
+	d.site["cap_w"] = capW
+	if rated {
+		d.site["surge"] = object{"ratio": 1.25, "seconds": 10}
+	}
+	d.site["store"] = object{"units": 4, "power_w": capW / 4, "energy_j": joules, "lag_ms": 2, "stops_at_once": true, "charge": 0.5}
+	d.file["duration_s"], d.file["jobs"].([]object)[0]["duty"] = 160, 0.99
+	d.then(d.at, func(w *sim.World) { w.Misread = func(r *battery.Reading) { r.Impaired = w.Now() < d.at+standby } })
+	run := d.run(t)
+	if judged := run.Judge(); !judged.Held() {
+		t.Error(judged.Promises)
+	}
+	return run.Power[len(run.Power)-1].StoreJ / joules
+}
+
+func TestAMomentOfStandbyDoesNotRunAStoreFlat(t *testing.T) {
+	t.Parallel()
+	for _, rated := range []bool{false, true} {
+		usual, left := chargeAfterStandby(t, rated, 0), chargeAfterStandby(t, rated, time.Second)
+		t.Log(usual, left)
+		if left < usual-0.15 {
+			t.Errorf("rated %t: %.0f%% of the charge is left, and %.0f%% with no standby", rated, 100*left, 100*usual)
+		}
+	}
+}
+
+func TestAStoreWhoseMeterIsShownLateIsNotDoubtedAfterACut(t *testing.T) {
+	t.Parallel()
+	d := newDefectTrial(1, "late meter", false)
+	for i, part := range []float64{0.6, 1, 0.5, 1} {
+		d.events = append(d.events, object{"do": "set_cap", "at_s": 50 + 8*i, "cap_w": part * defectCapW})
+	}
+	var feeds []site.Watts
+	d.then(0, func(w *sim.World) {
+		w.Misread = func(r *battery.Reading) {
+			const polls = int(1600 * time.Millisecond / battery.Poll)
+			feeds = append(feeds, r.Feed)
+			r.Feed = feeds[max(len(feeds)-1-polls, 0)]
+		}
+	})
+	doubted := d.watchDoubts(defectRunsForS * time.Second)
+	if d.run(t); *doubted != 0 {
+		t.Errorf("the store was doubted at %v", *doubted)
+	}
+}
+
+func TestAStoreWhoseMeterReadsALittleLowRechargesUnderTheCap(t *testing.T) {
+	t.Parallel()
+	for _, gain := range []float64{0.85, 0.9, 0.95} {
+		t.Run(fmt.Sprint("a gain of ", gain), func(t *testing.T) {
+			t.Parallel()
+			d := newDefectTrial(1, "low meter", false)
+			d.file["duration_s"], d.file["jobs"] = 200, []object{{"name": "job", "count": 6, "accelerators": 4, "duty": 0.8}}
+			d.at = 0
+			d.spoil(plant.Defects{Meter: func(watts float64) float64 { return gain * watts }})
+			if _, most := feedBetween(d.run(t), 30*time.Second, time.Hour); most > 1.01*defectCapW {
+				t.Errorf("the feed carried %.0f W under a cap of %.0f W", most, defectCapW)
+			}
+		})
 	}
 }

@@ -17,6 +17,8 @@ import (
 //
 //	the load rests at 5 MW        the store takes 0.25 MW, which becomes the allowance
 //	the load rests at 4.75 MW     it takes 0.5 MW, and so on; where it can take no more, the feed is still within the corridor
+//
+// A load that rests at one edge would so fill or empty the store. So each side is tried only while the charge has not strayed far that way.
 
 const (
 	// mostMisses is how many readings in a row must miss one edge. An honest store misses it only within its lag of a step.
@@ -25,6 +27,8 @@ const (
 	missBy, missGrain = 0.1, 0.005
 	// trialPart is the part of a band that is taken off each side on which the store has yet to show its power.
 	trialPart = 0.25
+	// trialCharge is how far a trial may take the charge from its target, or from the nearest to that which it has been.
+	trialCharge = 0.1
 )
 
 // conduct is the dispatcher's judgement of whether the store follows its orders.
@@ -36,19 +40,21 @@ type conduct struct {
 	bands       history
 	// under and over count the readings that have missed each edge since the store last worked to hold that edge.
 	under, over int
+	// emptiest and fullest are the extremes of the charge that have been read.
+	emptiest, fullest float64
 }
 
 func newConduct() conduct {
-	return conduct{shown: battery.Allowance{Take: math.MaxInt64, Give: math.MaxInt64}}
+	return conduct{shown: battery.Allowance{Take: math.MaxInt64, Give: math.MaxInt64}, emptiest: 1}
 }
 
 // narrow returns the band in which the store is to show whatever it has yet to of an allowance.
-func (c *conduct) narrow(band Range, wanted battery.Allowance) Range {
-	trial := part(trialPart, band.Width())
-	if c.shown.Take < wanted.Take {
+func (c *conduct) narrow(band Range, wanted battery.Allowance, steering *charging) Range {
+	trial, charge, target := part(trialPart, band.Width()), steering.average.mean, steering.target()
+	if c.shown.Take < wanted.Take && charge < max(target, c.emptiest)+trialCharge {
 		band.Least += trial
 	}
-	if c.shown.Give < wanted.Give {
+	if c.shown.Give < wanted.Give && charge > min(target, c.fullest)-trialCharge {
 		band.Most -= trial
 	}
 	return band
@@ -60,6 +66,7 @@ func (c *conduct) take(now mono.Time, v *visit, r *battery.Reading) (failed bool
 		*c = newConduct()
 		return false
 	}
+	c.emptiest, c.fullest = min(c.emptiest, r.Charge), max(c.fullest, r.Charge)
 	if r.Impaired {
 		c.shown = battery.Allowance{}
 	}
@@ -73,7 +80,8 @@ func (c *conduct) take(now mono.Time, v *visit, r *battery.Reading) (failed bool
 	c.seen = now
 	held := Range{r.Holds.Low, r.Holds.High}
 	c.bands.note(now, held.minus(v.narrowed), 0, battery.OldestReading+2*battery.Transit)
-	from := v.sent.Add(-r.Age - battery.Transit) // The feed may have been read under any order since.
+	// The feed may have been read under any order since. A reading's age is its heartbeat's, and the meter's figure may be older.
+	from := v.sent.Add(-battery.OldestReading - battery.Transit)
 	if c.since > from {
 		return false
 	}

@@ -250,13 +250,14 @@ func (d *Dispatcher) holdCorridor(now mono.Time, v *visit) {
 	// A store that gave down to more than the grants would leave the feed owing the difference.
 	band.Most = min(max(min(band.Most, v.band.granted), band.Least), feed.Cap)
 	band.Least = max(min(band.Least, band.Most), 0)
-	v.narrowed = d.conduct.narrow(band, v.most).minus(band)
+	if feed.Store.Lag > 0 || !feed.Beyond { // Until it has followed a rise, the feed carries all of that.
+		v.most.Give = min(v.most.Give, max(part(feed.Ratio, feed.Cap)-band.Most, 0))
+	}
+	v.narrowed = d.conduct.narrow(band, v.most, &d.charge).minus(band)
 	band = band.plus(v.narrowed)
 	within := true
 	if feed.Store.StopsLate() {
 		band, within = d.leaveRoomForRise(now, v, band)
-	} else if feed.Store.Lag > 0 || !feed.Beyond { // Until it has followed a rise, the feed carries all of that.
-		v.most.Give = min(v.most.Give, max(part(feed.Ratio, feed.Cap)-band.Most, 0))
 	}
 	switch {
 	case feed.Paused || feed.cutting() || !within:

@@ -17,6 +17,8 @@ import (
 // The nodes keep the surge rating by repaying each surge in the dips that follow. A store that fills those dips and lets the surges through
 // leaves the feed a debt that no node has counted. So the band lies under the cap, and the store gives what the nodes draw above that.
 // Where it lacks the power or the energy to, the band's bottom sinks with the debt that its meter shows, and it leaves the dips unfilled.
+//
+// The store steers by its meter. If that reads lower than the nodes do, the cap is lowered by the difference: see [follower.meteredCap].
 
 const (
 	// followOver and dragOver are the time constants of the two stages that smooth the load, for the band's goal and for dragging it.
@@ -48,6 +50,9 @@ type follower struct {
 	// debt is the joules over the cap that the feed has not repaid, and excess is the watts over the cap in the last reading.
 	debt   float64
 	excess site.Watts
+	// drawn is the mean load by the nodes' own readings, and means has the recent ones by the meter.
+	drawn average
+	means history
 }
 
 // take takes a reading.
@@ -62,6 +67,8 @@ func (f *follower) take(now mono.Time, feed *Feed, r *battery.Reading) {
 
 	load := r.Feed + r.Giving
 	f.mean.note(now, float64(load), followOver)
+	f.drawn.note(now, (1-feed.Nodes.Error)*float64(feed.Nodes.Draw.Least), followOver)
+	f.means.note(now, Range{Most: site.Watts(f.mean.mean)}, 0, nodesLag)
 	f.fast.note(now, float64(load), dragOver)
 	f.rises.note(now, Range{Most: load - cmp.Or(f.latest, load)}, time.Second, loadsFor)
 	f.latest = load
@@ -70,6 +77,13 @@ func (f *follower) take(now mono.Time, feed *Feed, r *battery.Reading) {
 		f.loads.note(now, Range{load, load}, time.Second, loadsFor)
 	}
 	f.inherited = Range{r.Holds.Low, r.Holds.High}
+}
+
+// meteredCap returns what the store's meter may read while the feed is under the cap, if the nodes' readings and stated bases are right.
+// Overstated bases look the same as a meter that reads low. The store then only leaves unused what the nodes leave unused too.
+func (f *follower) meteredCap(now mono.Time, feed *Feed) site.Watts {
+	metered := f.means.hull(Range{Most: site.Watts(f.mean.mean)}, now.Add(-nodesLag)).Most // The nodes' readings are the older.
+	return max(feed.Cap-max(site.Watts(f.drawn.mean)-metered, 0), 1)
 }
 
 // follow makes the order of a site that is not sealed.
@@ -114,13 +128,14 @@ func (d *Dispatcher) follow(now mono.Time, v *visit) {
 	if large && band.Least-site.Watts(f.fast.mean) > headroom {
 		bridged.Take = 0
 	}
-	band = f.drag(now, band, bridged, feed)
+	meteredCap := f.meteredCap(now, feed)
+	band = f.drag(now, band, bridged, feed, meteredCap)
 	// What it takes above the cap would be a debt that no node has counted. So it charges only from what the mean load leaves.
 	const nudge = 0.1 // of the narrowest bound, for a second
 	step := nudge * float64(Narrowest(feed.Bounds))
-	up := min(step, max(float64(feed.Cap)-f.mean.mean, 0))
+	up := min(step, max(float64(meteredCap)-f.mean.mean, 0))
 	target := min(max(d.charge.target(), reading.Charge-step/store.Joules), reading.Charge+up/store.Joules)
-	if band.Most > feed.Cap || f.debt > 0 { // A plant may move toward its target as fast as the band lets it.
+	if band.Most > meteredCap || f.debt > 0 { // A plant may move toward its target as fast as the band lets it.
 		target = min(target, reading.Charge-store.ChargeError)
 	}
 	v.Order = battery.Order{Low: band.Least, High: band.Most, Charge: min(max(target, 0), 1), Term: battery.Term}
@@ -176,22 +191,22 @@ func (f *follower) opening(now mono.Time, bounds []Bound) Range {
 }
 
 // drag moves a band as far as the load and the cap force it to go, and enters it.
-func (f *follower) drag(now mono.Time, band Range, bridged battery.Allowance, feed *Feed) Range {
+func (f *follower) drag(now mono.Time, band Range, bridged battery.Allowance, feed *Feed, meteredCap site.Watts) Range {
 	load, width := site.Watts(f.fast.mean), band.Width()
-	if highest := min(load+bridged.Take, feed.Cap); band.Least > highest {
+	if highest := min(load+bridged.Take, meteredCap); band.Least > highest {
 		band = Range{highest, highest + width}
 	} else if lowest := load - bridged.Give; band.Most < lowest {
-		band = Range{min(lowest-width, feed.Cap), lowest}
+		band = Range{min(lowest-width, meteredCap), lowest}
 	}
-	band.Most = min(band.Most, max(feed.Cap, load-bridged.Give), part(feed.Ratio, feed.Cap))
-	band.Least = max(min(band.Least, band.Most, f.highestBottom(feed)), 1)
+	band.Most = min(band.Most, max(meteredCap, load-bridged.Give), part(feed.Ratio, feed.Cap))
+	band.Least = max(min(band.Least, band.Most, f.highestBottom(feed, meteredCap)), 1)
 	f.ledger.enter(now, band)
 	return band
 }
 
 // highestBottom returns the most that the store may raise the feed to.
-func (f *follower) highestBottom(feed *Feed) site.Watts {
-	highest := feed.Cap - part(underCap, min(Narrowest(feed.Bounds), feed.Cap))
+func (f *follower) highestBottom(feed *Feed, meteredCap site.Watts) site.Watts {
+	highest := meteredCap - part(underCap, min(Narrowest(feed.Bounds), meteredCap))
 	allowed := mostDebt * float64(feed.Rated-feed.InForce) * feed.SurgeFor.Seconds()
 	if allowed == 0 { // With no rating the nodes never pass the cap, and a debt is only the meter's noise.
 		return highest
