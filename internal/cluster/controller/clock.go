@@ -39,9 +39,9 @@ const (
 	leastStep = 5 * time.Second
 	// clockPatience is how long a start waits for readings that do not come.
 	clockPatience = 1500 * time.Millisecond
-	// lonePatience takes its place while a curtailment rests on one machine's clock and no node has called.
+	// bootPatience takes its place while a curtailment rests on wall clocks alone and no node has called.
 	// A machine that has just booted may have its network late, and that is also when its clock is most often wrong.
-	lonePatience = 30 * time.Second
+	bootPatience = 30 * time.Second
 	// warnedOffset is the difference from the site clock at which a wall clock is reported.
 	warnedOffset = 5 * time.Second
 )
@@ -57,8 +57,10 @@ type timekeeping struct {
 	// step is what this leader has yet to see applied, if anything. proposed is when it last proposed that.
 	step     *state.ClockStep
 	proposed mono.Time
-	// doubt is nil unless the site clock began from one wall clock alone.
+	// doubt is nil unless the site clock began from wall clocks alone.
 	doubt *clockDoubt
+	// told is the Shift of the last late [allocator.Seed].
+	told time.Duration
 }
 
 // ClockStatus is how a controller's clocks stand.
@@ -158,8 +160,8 @@ func (c *Controller) seekClock() {
 	evidence := c.evidence()
 	seed, agreed := evidence.seed()
 	patience := clockPatience
-	if evidence.restsOnOneClock() && !t.clocks.Called {
-		patience = lonePatience
+	if evidence.restsOnWallClocks() && !t.clocks.Called {
+		patience = bootPatience
 	}
 	waited := t.waiting != 0 && c.now.Sub(t.waiting) >= patience
 	c.clock.Set(c.now, seed)
@@ -234,7 +236,7 @@ func (c *Controller) evidence() clockEvidence {
 	clocks, own := &c.time.clocks, c.ownWall()
 	e := clockEvidence{now: c.now, walls: c.walls(), own: own.Site(c.now), voters: clocks.Voters, logged: c.state.LatestChange()}
 	e.restored = c.state.Book().Held
-	if e.voters == 1 && !e.restored {
+	if !e.restored {
 		e.doubted = c.state.ClockDoubt()
 	}
 	e.curtailed, e.pending = c.state.HeldUntilADate(), c.state.CurtailmentPending()

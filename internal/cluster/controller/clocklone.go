@@ -24,6 +24,8 @@ import (
 //
 // The doubt is stored until most nodes have been heard, and each further start adds its outage to it. The nodes tell only
 // the sum of the steps. What was ordered between two of those outages moves by what can have come after it: see [lateStepOf].
+//
+// Several voters that hear no node are in the same doubt, since the last site clock may have been the wrong one. It passes from leader to leader.
 
 // clockDoubt is what this controller has yet to have confirmed of the site clock.
 type clockDoubt struct {
@@ -41,13 +43,13 @@ func (c *Controller) Steady(now mono.Time) (steady site.Time, sure bool) {
 
 // doubt returns what is left in doubt if the site clock starts from this evidence, or nil.
 func (e *clockEvidence) doubt() *clockDoubt {
-	alone := e.voters == 1 && e.remembered == 0 && e.logged != 0
-	outage := e.own.Sub(e.logged)
+	seed, _ := e.seed()
+	outage := seed.Sub(e.logged)
 	switch {
-	case !alone:
+	case e.remembered != 0 || e.logged == 0:
 		return nil
 	case e.doubted.From != 0:
-		return &clockDoubt{ClockDoubt: e.withOutage(e.own)}
+		return &clockDoubt{ClockDoubt: e.withOutage(seed)}
 	case outage > leastStep:
 		return &clockDoubt{ClockDoubt: state.ClockDoubt{From: e.logged, First: outage}}
 	}
@@ -127,7 +129,18 @@ func (c *Controller) datesDisputed() bool { return c.time.doubt != nil && c.time
 // settleDoubt moves the dates of before the outage, once the nodes have said how much shorter that was.
 func (c *Controller) settleDoubt() {
 	t := &c.time
-	if t.doubt == nil || !t.set || c.lead == nil {
+	if !t.set {
+		return
+	}
+	if c.lead == nil {
+		c.followDoubt()
+		return
+	}
+	c.tellShift()
+	if t.doubt != nil && t.clocks.Voters > 1 && t.doubt.outlived(c.now) {
+		t.doubt = nil // as it is for the others, which have seen it leave the state
+	}
+	if t.doubt == nil {
 		return
 	}
 	if t.step != nil {
@@ -142,9 +155,31 @@ func (c *Controller) settleDoubt() {
 		t.doubt.disputed = c.now
 	case c.now.Sub(t.doubt.disputed) >= clockPatience: // as at a start, a step waits for the other nodes
 		t.step = lateStepOf(t.doubt.ClockDoubt, size)
+		evidence := c.evidence()
+		t.step.DatesStand = evidence.datesStand(c.Time(c.now))
 		t.step.Number = c.state.ClockSteps().Count + 1
 		t.proposed = 0
 		c.finishLateStep()
+	}
+}
+
+// followDoubt gives a voter that does not lead the stored doubt, which it is to settle if it comes to lead.
+func (c *Controller) followDoubt() {
+	t := &c.time
+	if t.clocks.Voters < 2 {
+		return
+	}
+	t.step, t.doubt = nil, nil
+	if stored := c.state.ClockDoubt(); stored.From != 0 {
+		t.doubt = &clockDoubt{ClockDoubt: stored}
+	}
+}
+
+// tellShift tells the Host of a step that came after the clock had started. The leader that made it may not have lived to.
+func (c *Controller) tellShift() {
+	if shift := c.state.ClockSteps().Shift; c.reads.ready && shift != c.time.told {
+		c.time.told = shift
+		c.host.update.Seed = &allocator.Seed{Clock: c.clock, Shift: shift, Late: true}
 	}
 }
 
@@ -165,7 +200,7 @@ func (c *Controller) lateStep() time.Duration {
 	return size
 }
 
-// finishLateStep proposes the ClockStep until it is applied, and then tells the Host.
+// finishLateStep proposes the ClockStep until it is applied.
 func (c *Controller) finishLateStep() {
 	t := &c.time
 	if c.state.ClockSteps().Count < t.step.Number {
@@ -173,5 +208,4 @@ func (c *Controller) finishLateStep() {
 		return
 	}
 	t.step, t.doubt = nil, nil
-	c.host.update.Seed = &allocator.Seed{Clock: c.clock, Shift: c.state.ClockSteps().Shift, Late: true}
 }

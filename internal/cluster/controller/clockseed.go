@@ -23,7 +23,7 @@ type clockEvidence struct {
 	pending bool
 	// remembered is what the last site clock reads by now, as the nodes or this machine's boot clock have counted it; 0 if unknown.
 	remembered site.Time
-	// doubted is what an earlier start of a site's only controller left in doubt, if anything.
+	// doubted is what an earlier start left in doubt, if anything.
 	doubted state.ClockDoubt
 }
 
@@ -55,9 +55,16 @@ func (e *clockEvidence) agreeing(at site.Time) (count int) {
 	return count
 }
 
-// restsOnOneClock reports whether only this machine's clock says that a long time has passed in which a curtailment may have been due.
-func (e *clockEvidence) restsOnOneClock() bool {
-	return len(e.walls) == 1 && e.remembered == 0 && e.pending && e.own.Sub(e.logged) > longestStep
+// restsOnWallClocks reports whether only wall clocks say that a long time has passed in which a curtailment may have been due.
+// However many agree, they do not show that the last site clock was right.
+func (e *clockEvidence) restsOnWallClocks() bool {
+	seed, _ := e.seed()
+	return e.remembered == 0 && e.pending && seed.Sub(e.logged) > longestStep
+}
+
+// datesStand reports whether every voter's clock says the same. It was then the last site clock that was wrong.
+func (e *clockEvidence) datesStand(seed site.Time) bool {
+	return e.voters >= 2 && e.agreeing(seed) == e.voters
 }
 
 func (e *clockEvidence) beforeLog(at site.Time) bool { return e.logged.Sub(at) > leastStep }
@@ -66,11 +73,11 @@ func (e *clockEvidence) beforeLog(at site.Time) bool { return e.logged.Sub(at) >
 func (e *clockEvidence) step() *state.ClockStep {
 	seed, _ := e.seed()
 	if step := e.stepInDoubt(seed); step != nil {
+		step.DatesStand = e.datesStand(seed)
 		return step
 	}
 	earlier, later := site.Medians(e.now, e.walls)
-	// If every voter's clock says the same, it was the last site clock that was wrong.
-	step := &state.ClockStep{DatesStand: e.voters >= 2 && e.agreeing(seed) == e.voters}
+	step := &state.ClockStep{DatesStand: e.datesStand(seed)}
 	switch spread := later.Sub(earlier); {
 	case e.remembered != 0:
 		size := seed.Sub(e.remembered)

@@ -41,7 +41,7 @@ type StepBetween struct {
 	Most  time.Duration `cbor:"2183,keyasint,omitempty"`
 }
 
-// ClockDoubt is the outages of a site's only controller whose lengths nothing but its wall clock has told. It is stored,
+// ClockDoubt is the outages of all the controllers whose lengths nothing but their wall clocks has told. It is stored,
 // since a node that remembers the time may not call until the controller has restarted again.
 type ClockDoubt struct {
 	// From is the time of the log's last change before the first outage, and First is how long that outage seemed.
