@@ -112,11 +112,13 @@ type Curtailment struct {
 	SilentNodes uint32 `protobuf:"varint,16,opt,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
 	// What accelerators that have not been seen to obey their limits could draw above their floors, if cap_w has no room for that.
 	// Their jobs rest, so they show nothing. met waits until those jobs compute or end.
-	UntestedW      float64 `protobuf:"fixed64,21,opt,name=untested_w,json=untestedW,proto3" json:"untested_w,omitempty"`
-	OrderedBy      string  `protobuf:"bytes,17,opt,name=ordered_by,json=orderedBy,proto3" json:"ordered_by,omitempty"`
-	Reason         string  `protobuf:"bytes,18,opt,name=reason,proto3" json:"reason,omitempty"`
-	IdempotencyKey string  `protobuf:"bytes,19,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	EndedBy        string  `protobuf:"bytes,20,opt,name=ended_by,json=endedBy,proto3" json:"ended_by,omitempty"`
+	UntestedW float64 `protobuf:"fixed64,21,opt,name=untested_w,json=untestedW,proto3" json:"untested_w,omitempty"`
+	// An order that the site's store may still follow could hold the feed over cap_w. met waits for that to end.
+	AwaitsStore    bool   `protobuf:"varint,22,opt,name=awaits_store,json=awaitsStore,proto3" json:"awaits_store,omitempty"`
+	OrderedBy      string `protobuf:"bytes,17,opt,name=ordered_by,json=orderedBy,proto3" json:"ordered_by,omitempty"`
+	Reason         string `protobuf:"bytes,18,opt,name=reason,proto3" json:"reason,omitempty"`
+	IdempotencyKey string `protobuf:"bytes,19,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	EndedBy        string `protobuf:"bytes,20,opt,name=ended_by,json=endedBy,proto3" json:"ended_by,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -268,6 +270,13 @@ func (x *Curtailment) GetUntestedW() float64 {
 		return x.UntestedW
 	}
 	return 0
+}
+
+func (x *Curtailment) GetAwaitsStore() bool {
+	if x != nil {
+		return x.AwaitsStore
+	}
+	return false
 }
 
 func (x *Curtailment) GetOrderedBy() string {
@@ -883,7 +892,7 @@ var File_splay_v1_curtail_proto protoreflect.FileDescriptor
 
 const file_splay_v1_curtail_proto_rawDesc = "" +
 	"\n" +
-	"\x16splay/v1/curtail.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\"\x91\x05\n" +
+	"\x16splay/v1/curtail.proto\x12\bsplay.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15splay/v1/common.proto\"\xb4\x05\n" +
 	"\vCurtailment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
 	"\x06feeder\x18\x02 \x01(\rH\x00R\x06feeder\x88\x01\x01\x12\x14\n" +
@@ -903,7 +912,8 @@ const file_splay_v1_curtail_proto_rawDesc = "" +
 	"\ashort_w\x18\x0f \x01(\x01R\x06shortW\x12!\n" +
 	"\fsilent_nodes\x18\x10 \x01(\rR\vsilentNodes\x12\x1d\n" +
 	"\n" +
-	"untested_w\x18\x15 \x01(\x01R\tuntestedW\x12\x1d\n" +
+	"untested_w\x18\x15 \x01(\x01R\tuntestedW\x12!\n" +
+	"\fawaits_store\x18\x16 \x01(\bR\vawaitsStore\x12\x1d\n" +
 	"\n" +
 	"ordered_by\x18\x11 \x01(\tR\torderedBy\x12\x16\n" +
 	"\x06reason\x18\x12 \x01(\tR\x06reason\x12'\n" +

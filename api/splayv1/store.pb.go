@@ -321,8 +321,10 @@ type StoreStatus struct {
 	TakeW float64 `protobuf:"fixed64,7,opt,name=take_w,json=takeW,proto3" json:"take_w,omitempty"`
 	GiveW float64 `protobuf:"fixed64,8,opt,name=give_w,json=giveW,proto3" json:"give_w,omitempty"`
 	// The energy that it was seen to give under this leader, and an estimate of what it lost, by its stated efficiency.
-	GivenJ        float64 `protobuf:"fixed64,9,opt,name=given_j,json=givenJ,proto3" json:"given_j,omitempty"`
-	LostJ         float64 `protobuf:"fixed64,10,opt,name=lost_j,json=lostJ,proto3" json:"lost_j,omitempty"`
+	GivenJ float64 `protobuf:"fixed64,9,opt,name=given_j,json=givenJ,proto3" json:"given_j,omitempty"`
+	LostJ  float64 `protobuf:"fixed64,10,opt,name=lost_j,json=lostJ,proto3" json:"lost_j,omitempty"`
+	// The site's cap is not in force, since an order that the store may still follow could hold the feed over it.
+	HoldsCut      bool `protobuf:"varint,11,opt,name=holds_cut,json=holdsCut,proto3" json:"holds_cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -425,6 +427,13 @@ func (x *StoreStatus) GetLostJ() float64 {
 		return x.LostJ
 	}
 	return 0
+}
+
+func (x *StoreStatus) GetHoldsCut() bool {
+	if x != nil {
+		return x.HoldsCut
+	}
+	return false
 }
 
 // StoreReading is what a store says of itself.
@@ -665,7 +674,7 @@ const file_splay_v1_store_proto_rawDesc = "" +
 	"\x04type\x18\x03 \x01(\tR\x04type\x12\x14\n" +
 	"\x05scale\x18\x04 \x01(\x01R\x05scale\x12\x14\n" +
 	"\x05input\x18\x05 \x01(\bR\x05input\x12$\n" +
-	"\x0elow_word_first\x18\x06 \x01(\bR\flowWordFirst\"\xa5\x02\n" +
+	"\x0elow_word_first\x18\x06 \x01(\bR\flowWordFirst\"\xc2\x02\n" +
 	"\vStoreStatus\x12\x14\n" +
 	"\x05units\x18\x01 \x01(\rR\x05units\x12\x17\n" +
 	"\apower_w\x18\x02 \x01(\x01R\x06powerW\x12\x19\n" +
@@ -677,7 +686,8 @@ const file_splay_v1_store_proto_rawDesc = "" +
 	"\x06give_w\x18\b \x01(\x01R\x05giveW\x12\x17\n" +
 	"\agiven_j\x18\t \x01(\x01R\x06givenJ\x12\x15\n" +
 	"\x06lost_j\x18\n" +
-	" \x01(\x01R\x05lostJ\"\xd2\x01\n" +
+	" \x01(\x01R\x05lostJ\x12\x1b\n" +
+	"\tholds_cut\x18\v \x01(\bR\bholdsCut\"\xd2\x01\n" +
 	"\fStoreReading\x12\x14\n" +
 	"\x05units\x18\x01 \x01(\rR\x05units\x12\x16\n" +
 	"\x06charge\x18\x02 \x01(\x01R\x06charge\x12\x19\n" +

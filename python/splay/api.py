@@ -1410,6 +1410,7 @@ Curtailment = TypedDict("Curtailment", {
     "short_w": "float",
     "silent_nodes": "int",
     "untested_w": "float",
+    "awaits_store": "bool",
     "ordered_by": "str",
     "reason": "str",
     "idempotency_key": "str",
@@ -1444,6 +1445,7 @@ StoreStatus = TypedDict("StoreStatus", {
     "give_w": "float",
     "given_j": "float",
     "lost_j": "float",
+    "holds_cut": "bool",
 }, total=False)
 HistoryPoint = TypedDict("HistoryPoint", {
     "at": "str",

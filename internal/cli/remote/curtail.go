@@ -235,6 +235,7 @@ func outlook(c *pb.Curtailment) string {
 	return when(c.GetMet(), "; met") + when(holding && !c.GetMet(), "; not yet known to be met") +
 		when(holding && c.DrawW != nil, "; drawing %s", watts(c.GetDrawW())) +
 		when(holding && c.GetUntestedW() > 0, "; resting accelerators could add %s if they ignored their limits", watts(c.GetUntestedW())) +
+		when(c.GetAwaitsStore(), "%s", awaitsStore) +
 		when(c.GetShedJobs() > 0, "; preemptible jobs to stop: %d", c.GetShedJobs()) +
 		when(c.GetProtectedCutW() > 0, "; it takes %s from protected jobs", watts(c.GetProtectedCutW())) +
 		when(c.GetShortW() > 0, "; up to %s cannot be shed", watts(c.GetShortW())) +

@@ -93,7 +93,8 @@ func siteCap(site *pb.GetSiteResponse) string {
 	if ordered := site.GetCapW(); ordered > 0 && ordered < site.GetFloorsW() {
 		return fmt.Sprintf("%s ordered, not in force: it is under the floors of %s", watts(ordered), watts(site.GetFloorsW()))
 	}
-	return capInForce(site.GetCapW(), site.GetCapInForceW()) + when(site.GetCapInForceW() > 0, "%s", proviso(site, nil))
+	return capInForce(site.GetCapW(), site.GetCapInForceW()) + when(site.GetCapInForceW() > 0, "%s", proviso(site, nil)) +
+		when(site.GetStore().GetHoldsCut(), "%s", awaitsStore)
 }
 
 func capInForce(ordered, inForce float64) string {
@@ -177,8 +178,7 @@ func capSetCommand() *cobra.Command {
 		case response.GetBindsNoKnownNode():
 			return s.report(response, "site cap: %s ordered; it takes effect with `splay cap confirm`", watts(request.GetCapW()))
 		case !response.GetInForce():
-			return errors.Join(s.report(response, "%s cap: %s ordered", whose, watts(request.GetCapW())),
-				&client.Error{Unknown: true, Message: "the order is stored and stands, but the grants are not yet known to be under it, as when silent nodes may still have higher allocations, stalled jobs have yet to compute under it, or a restore is yet to be confirmed; see `splay cap --watch`"})
+			return errors.Join(s.report(response, "%s cap: %s ordered", whose, watts(request.GetCapW())), notInForce(ctx, s, request))
 		}
 		if removed := response.GetSurgeRemoved(); removed != nil && !cmd.Flags().Changed("surge") {
 			s.note("the surge rating of %v went with the old cap; --surge gives this one a rating", translate.Surge(removed))
@@ -191,6 +191,15 @@ func capSetCommand() *cobra.Command {
 			when(surge.Rated(), " with a surge rating of %v", surge), when(request.GetCapW() > 0, "%s", proviso(site, request.Feeder)),
 			when(response.GetNodes() == 0, "; but it has no nodes"))
 	})
+}
+
+// notInForce returns the error of a cap that is stored and is not yet in force.
+func notInForce(ctx context.Context, s *session, request *pb.SetCapRequest) error {
+	why := "the grants are not yet known to be under it, as when silent nodes may still have higher allocations, stalled jobs have yet to compute under it, or a restore is yet to be confirmed"
+	if site, err := s.GetSite(ctx, &pb.GetSiteRequest{}); err == nil && request.Feeder == nil && site.GetStore().GetHoldsCut() {
+		why = "it is not yet in force" + awaitsStore
+	}
+	return &client.Error{Unknown: true, Message: "the order is stored and stands, but " + why + "; see `splay cap --watch`"}
 }
 
 func capHistoryCommand() *cobra.Command {

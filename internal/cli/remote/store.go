@@ -7,6 +7,9 @@ import (
 )
 
 // storeFields says how the site's store stands, if it has one.
+// awaitsStore is the clause of a cut or a curtailment that the store's last order holds back.
+const awaitsStore = "; it waits for the store's last order to end, so if the store stays silent, disconnect it and take it out of the wiring"
+
 func storeFields(t table, store *pb.StoreStatus) {
 	if store == nil {
 		return

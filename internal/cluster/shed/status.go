@@ -29,8 +29,12 @@ func Followed(now site.Time, s *state.State, c *state.Curtailment) bool {
 		return false
 	}
 	o := Outlook{Curtailment: *c, Beneath: s.Beneath(c.Scope)}
-	storeFollows := c.Scope != curtail.Scope{} || s.Book().BesideStore <= c.Course.Watts // It is ordered under the floors too.
-	return o.followed() && storeFollows && o.Untested() == 0
+	return o.followed() && !AwaitsStore(s, c) && o.Untested() == 0
+}
+
+// AwaitsStore reports whether an order of the store's may hold the feed over a curtailment. The store is ordered under the floors too.
+func AwaitsStore(s *state.State, c *state.Curtailment) bool {
+	return c.Scope == curtail.Scope{} && s.Book().BesideStore > c.Course.Watts
 }
 
 func (o *Outlook) followed() bool {

@@ -198,8 +198,10 @@ func (n news) curtailments(replicated *state.State) []*pb.Curtailment {
 		m.ShedJobs, m.ShortW, m.ProtectedCutW = uint32(o.Jobs), float64(o.Short), float64(o.ProtectedCut())
 		m.DrawW, m.SilentNodes = draw(o.Scope), uint32(plan.Silent(o.Scope))
 		m.UntestedW = float64(o.Untested())
+		m.AwaitsStore = o.Course.Holds(n.at) && shed.AwaitsStore(replicated, &o.Curtailment)
 		// Under the floors no grant proves it, so the leader must hear every node, and their readings must agree.
 		m.Met = plan.Proved(&o) || plan.Reckoned(&o) && n.leading && m.DrawW != nil && max(m.GetDrawW(), drawAfterLoss(tree, o.Scope)) <= m.GetCapW()*(1+readingsError)
+		m.DrawW = n.shownDraw(o.Scope, m.DrawW) // What a store gives is soon used up, so it meets nothing.
 		return m
 	})
 }
@@ -316,7 +318,7 @@ func (s *service) GetFlex(ctx context.Context, q *pb.GetFlexRequest) (*pb.GetFle
 		flex := each(shed.Reaches(v.State, n.worstWorld(v.State), scope, time.Second, time.Minute, 10*time.Minute), func(r shed.Reach) *pb.Flex {
 			return &pb.Flex{WithinS: r.Within.Seconds(), SparingW: float64(r.Sparing), LowestW: float64(r.Lowest), Jobs: uint32(r.Jobs)}
 		})
-		return &pb.GetFlexResponse{Freshness: v.freshness, DrawW: n.draws(v.State)(scope), Flex: flex}, nil
+		return &pb.GetFlexResponse{Freshness: v.freshness, DrawW: n.shownDraw(scope, n.draws(v.State)(scope)), Flex: flex}, nil
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	"splay/internal/daemon/history"
 	"splay/internal/power/battery"
 	"splay/internal/power/corridor"
+	"splay/internal/power/curtail"
 	"splay/internal/power/telemetry"
 )
 
@@ -81,6 +82,9 @@ func (v *storeView) message(store *battery.Description) *pb.StoreStatus {
 // showStore adds the store to the site's figures. While its meter is heard, the site's draw is the feed's.
 func (n news) showStore(replicated *state.State, response *pb.GetSiteResponse) {
 	response.Store = n.store.message(replicated.Store())
+	if book := replicated.Book(); response.Store != nil {
+		response.Store.HoldsCut = book.BesideStore > book.Ordered()
+	}
 	t := response.GetTelemetry()
 	if t == nil || n.store.feed == (telemetry.Feed{}) {
 		return
@@ -92,6 +96,18 @@ func (n news) showStore(replicated *state.State, response *pb.GetSiteResponse) {
 		return
 	}
 	t.DrawW, t.BandAmplitudeW = float64(n.store.feed.Watts), n.feedAmplitude(replicated.Swing().Band)
+}
+
+// shownDraw returns the draw to show of a scope, given that of [news.draws]. The whole site's is the feed's, as in [news.showStore].
+func (n news) shownDraw(scope curtail.Scope, beneath *float64) *float64 {
+	switch feed := n.store.feed; {
+	case scope != curtail.Scope{} || feed == telemetry.Feed{}:
+		return beneath
+	case feed.Hidden:
+		return nil
+	default:
+		return new(float64(feed.Watts))
+	}
 }
 
 // feedAmplitude is [news.amplitude] for the feed. The coherence's spectrum is of the nodes' draw, since jobs in step must show in that.

@@ -5,6 +5,8 @@ import (
 
 	pb "splay/api/splayv1"
 	"splay/internal/power/battery"
+	"splay/internal/power/curtail"
+	"splay/internal/power/telemetry"
 )
 
 func TestASiteIsToldOfAnAllowanceOnlyWhileOneIsOffered(t *testing.T) {
@@ -33,5 +35,16 @@ func TestASiteIsToldOfAnAllowanceOnlyWhileOneIsOffered(t *testing.T) {
 		if got.GetUse() != c.use || got.GetReason() != c.reason || (got.GetReading() != nil) != c.view.Heard {
 			t.Errorf("%s: %v", name, got)
 		}
+	}
+}
+
+func TestACurtailedSitesDrawIsByTheStoresMeter(t *testing.T) {
+	n, nodes := news{store: storeView{feed: telemetry.Feed{Watts: 40e3}}}, new(16e3)
+	if site, feeder := *n.shownDraw(curtail.Scope{}, nodes), *n.shownDraw(curtail.OnFeeder(0), nodes); site != 40e3 || feeder != 16e3 {
+		t.Errorf("the site draws %g W, and its feeder %g W", site, feeder)
+	}
+	n.store.feed = telemetry.Feed{Hidden: true}
+	if got := n.shownDraw(curtail.Scope{}, nodes); got != nil {
+		t.Errorf("beside a store that is not heard, the site draws %g W", *got)
 	}
 }

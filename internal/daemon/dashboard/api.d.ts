@@ -301,11 +301,11 @@ declare namespace pb {
   interface LeastLevel { level: number; needed_w: number; saved_w: number; spare_w?: number; }
   interface Band { low_hz: number; high_hz: number; limit_w: number; }
   interface Contract { sealing: string; sealed: boolean; guaranteed: boolean; reason: string; lowest_w: number; highest_w: number; waiting_gpus: number; margins: Array<Margin>; }
-  interface Curtailment { id: string; feeder?: number; limit: string; cap_w: number; state: string; by?: string; until?: string; in_s: number; down_s: number; up_s: number; met: boolean; draw_w?: number; shed_jobs: number; protected_cut_w: number; short_w: number; silent_nodes: number; untested_w: number; ordered_by: string; reason: string; idempotency_key: string; ended_by: string; }
+  interface Curtailment { id: string; feeder?: number; limit: string; cap_w: number; state: string; by?: string; until?: string; in_s: number; down_s: number; up_s: number; met: boolean; draw_w?: number; shed_jobs: number; protected_cut_w: number; short_w: number; silent_nodes: number; untested_w: number; awaits_store: boolean; ordered_by: string; reason: string; idempotency_key: string; ended_by: string; }
   interface WiringSummary { binding: number; not_in_force: number; down: number; reserve_unreported: boolean; }
   interface ImposedLimits { nodes: number; lowest_w: number; lowest_node: string; }
   interface Standing { verdict: string; detail: string; compliance: string; bound_w: number; headroom_w?: number; }
-  interface StoreStatus { units: number; power_w: number; energy_j: number; use: string; reason: string; reading?: StoreReading; take_w: number; give_w: number; given_j: number; lost_j: number; }
+  interface StoreStatus { units: number; power_w: number; energy_j: number; use: string; reason: string; reading?: StoreReading; take_w: number; give_w: number; given_j: number; lost_j: number; holds_cut: boolean; }
   interface HistoryPoint { at?: string; low_w: number; mean_w: number; high_w: number; limit_w: number; silent_nodes: number; unheard_w: number; measured_s: number; well_heard_s: number; }
   interface Stretch { series: string; from?: string; to?: string; lasted_s: number; worst_w: number; limit_w: number; silent_nodes: number; unheard_w: number; }
   interface GridReport { from?: string; to?: string; findings: Array<Finding>; excursions: Array<Stretch>; gaps: Array<Stretch>; partly_heard: Array<Stretch>; overlaps: Array<Stretch>; curtailments: Array<CurtailmentOutcome>; meter_gaps: Array<Stretch>; stale_reason: string; store?: StoreReport; }
