@@ -86,3 +86,32 @@ func TestANamedLimitComesIntoForceBesideAnothersRamp(t *testing.T) {
 		}
 	}
 }
+
+// A named limit has no note of its own for dead nodes. Its new slices wait for a silent node for longer than the others take to give way.
+func TestANamedLimitsCurtailmentIsMetOnlyWithRoomForADeadNodesPeak(t *testing.T) {
+	t.Parallel()
+	const watts, peakW = 48000, 16000
+	for _, seal := range []string{"off", "on"} {
+		for _, after := range []time.Duration{-20 * time.Millisecond, 100 * time.Millisecond, 10 * time.Second} {
+			w, err := New(parse(t, `{"duration_s": 60, "site": {"cap_w": 60000, "swing_w": 30000, "swing_seal": %q, "nodes": 5, "accelerators_per_node": 8,
+				"wiring": [{"name": "rack", "nodes": 5, "hard_w": 80000}]}, "jobs": [{"name": "a", "count": 5, "accelerators": 8, "duty": 0.99}]}`, seal), Options{})
+			if err != nil {
+				t.Fatal(err)
+			}
+			w.At(15*time.Second, func() { w.Isolate(false, NodeProcess(0)) })
+			w.RunUntil(15*time.Second + after)
+			w.Propose(state.Command{Curtail: &state.Curtail{Scope: curtail.Scope{Limit: "rack-0"}, Intervals: []state.Interval{{Watts: watts, For: time.Hour}}}}, func(state.Result) {})
+			met := firstTime(t, w, 6*time.Second, func(now site.Time, s *state.State) bool {
+				return len(s.Curtailments()) > 0 && shed.Followed(now, s, &s.Curtailments()[0])
+			})
+			mostW := float64(peakW)
+			for node := 1; node < 5; node++ {
+				drawW, _ := w.Plant.Node(node).Draw()
+				mostW += drawW
+			}
+			if mostW > watts {
+				t.Errorf("seal %s, ordered %v after the silence: it was met at %v, when the rack could have drawn %.0f W", seal, after, met, mostW)
+			}
+		}
+	}
+}
