@@ -1,0 +1,11 @@
+# A meter that read a little low held the feed over the cap
+
+**Found by** an independent tester (a model), on real processes. With a meter that read 15% low, a recharging store held the feed at 61.7 kW under a cap of 58 kW, and the site was shown as under its cap. 0.6.0 reached 68.6 kW.
+
+**The cause.** The band's top was the cap by the store's own meter. To refuse a meter takes a proof, which must allow for all of the stated bases, so an error of that size passed. A refusal also lapses, and the excess then came back.
+
+**The fix.** To slow a recharge takes no proof. On a site that is not sealed, the band's cap is lowered by as much as the meter's mean load is under the nodes' own, with their bases as stated. The meter's highest mean of the last 4 s is used, or the nodes' older readings would lower the band at each fall of the load.
+
+**The cost.** Where the bases are overstated, the store no longer charges from the watts that this leaves unused.
+
+**Test.** `TestAStoreWhoseMeterReadsALittleLowRechargesUnderTheCap`.
