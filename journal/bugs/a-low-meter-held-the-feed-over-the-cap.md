@@ -4,7 +4,7 @@
 
 **The cause.** The band's top was the cap by the store's own meter. To refuse a meter takes a proof, which must allow for all of the stated bases, so an error of that size passed. A refusal also lapses, and the excess then came back.
 
-**The fix.** To slow a recharge takes no proof. On a site that is not sealed, the band's cap is lowered by as much as the meter's mean load is under the nodes' own, with their bases as stated. The meter's highest mean of the last 4 s is used, or the nodes' older readings would lower the band at each fall of the load.
+**The fix.** To slow a recharge takes no proof. On a site that is not sealed, the band's cap is lowered by as much as the meter's mean load is under the nodes' own, with their bases as stated. The meter's highest mean of the last 4 s is used, or the nodes' older readings would lower the band at each fall of the load. A difference under 1% is ignored. We first counted every watt, and a sound meter's noise of 0.3% then moved the band enough to fail `TestAMeterThatReadsATenthKeepsAnUnsealedSitesSwing`.
 
 **The cost.** Where the bases are overstated, the store no longer charges from the watts that this leaves unused.
 

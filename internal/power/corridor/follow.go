@@ -83,7 +83,11 @@ func (f *follower) take(now mono.Time, feed *Feed, r *battery.Reading) {
 // Overstated bases look the same as a meter that reads low. The store then only leaves unused what the nodes leave unused too.
 func (f *follower) meteredCap(now mono.Time, feed *Feed) site.Watts {
 	metered := f.means.hull(Range{Most: site.Watts(f.mean.mean)}, now.Add(-nodesLag)).Most // The nodes' readings are the older.
-	return max(feed.Cap-max(site.Watts(f.drawn.mean)-metered, 0), 1)
+	// The two means differ a little by their sampling alone. So a difference counts only above that noise, and in full from twice it.
+	const noise = 0.01
+	short := site.Watts(f.drawn.mean) - metered
+	short = min(short, 2*(short-part(noise, metered)))
+	return max(feed.Cap-max(short, 0), 1)
 }
 
 // follow makes the order of a site that is not sealed.
