@@ -9,3 +9,5 @@
 **The cost.** Where the bases are overstated, the store no longer charges from the watts that this leaves unused.
 
 **Test.** `TestAStoreWhoseMeterReadsALittleLowRechargesUnderTheCap`.
+
+**Left open.** A sealed site has the same fault: `TestASealedSitesStoreWhoseMeterReadsALittleLowRechargesUnderTheCap`. In simulation its feed reached 1.04 of the cap with a meter at 0.9, and 1.11 at 0.85. We tried the same lowered cap on its band, which gave 1.02 and 1.03 at first, and 1.008 after 90 s. That was not kept. It is still over the cap, and it can take the band out of the corridor, whose cost we had not measured.

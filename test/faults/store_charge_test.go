@@ -11,6 +11,7 @@ import (
 	"splay/internal/lab/plant"
 	"splay/internal/lab/sim"
 	"splay/internal/power/battery"
+	"splay/test/openbug"
 )
 
 // A sound store on a site that is not sealed, at any charge, is never doubted, and keeps the surge rating beside nodes that use all of the cap.
@@ -161,4 +162,14 @@ func TestAStoreWhoseMeterReadsALittleLowRechargesUnderTheCap(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASealedSitesStoreWhoseMeterReadsALittleLowRechargesUnderTheCap(t *testing.T) {
+	t.Parallel()
+	d := newDefectTrial(1, "low meter", true)
+	d.file["duration_s"], d.file["jobs"] = 150, []object{{"name": "job", "count": 6, "accelerators": 4, "duty": 0.8}}
+	d.at = 0
+	d.spoil(plant.Defects{Meter: func(watts float64) float64 { return 0.9 * watts }})
+	_, most := feedBetween(d.run(t), 30*time.Second, time.Hour)
+	openbug.Expect(t, "a sealed site's band goes by a meter that reads low", most > 1.01*defectCapW, "the feed carried %.0f W under a cap of %.0f W", most, defectCapW)
 }
