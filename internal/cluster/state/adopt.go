@@ -161,7 +161,7 @@ func (s *State) adopt(at site.Time, c *Adopt) Result {
 	}
 	if !slices.Equal(node.Work, c.Work) {
 		next := *node
-		next.Work, next.Unadopted = c.Work, node.unadoptedAfter(at, c)
+		next.Work, next.Unadopted = c.Work, s.unadoptedAfter(node, at, c)
 		s.putNode(node, &next)
 	}
 	for i := range c.Work {
@@ -259,19 +259,27 @@ func (s *State) vacate(job *Job) {
 }
 
 // endWorkOfOff ends the adopted tasks of a node that has been declared off, and forgets its work. Nobody else could tell of their end,
-// and they would be billed for as long as it stayed off. If the node is heard after all, what still runs is adopted again.
+// and they would be billed for as long as it stayed off. If the node is heard after all, what still runs is adopted again,
+// and billed from the end of its task here.
 func (s *State) endWorkOfOff(at site.Time, id site.NodeID) {
 	node := s.Node(id)
 	if s.Version() < V6 || node == nil || node.Mode == site.Schedule || !node.Off && !node.LockedOut {
 		return
 	}
-	if len(node.Work) > 0 {
-		next := *node
-		next.Work, next.Unadopted = nil, nil
+	next := *node
+	next.Work, next.Unadopted = nil, slices.Clone(node.Unadopted)
+	var ends []End
+	for _, task := range node.Assignment.Tasks {
+		job, status := s.Job(task.Job), wire.TaskStatus{Job: task.Job, Attempt: task.Attempt, State: wire.TaskLost}
+		ends = append(ends, End{Node: id, Status: status})
+		next.Unadopted = slices.DeleteFunc(next.Unadopted, func(u Unadopted) bool { return u.Gang == job.Gang })
+		next.Unadopted = append(next.Unadopted, Unadopted{Gang: job.Gang, Since: node.endOf(at, job, status)})
+	}
+	if len(node.Work)+len(ends) > 0 {
 		s.putNode(node, &next)
 	}
-	for _, task := range node.Assignment.Tasks {
-		s.end(at, End{Node: id, Status: wire.TaskStatus{Job: task.Job, Attempt: task.Attempt, State: wire.TaskLost}})
+	for _, end := range ends {
+		s.end(at, end)
 	}
 }
 

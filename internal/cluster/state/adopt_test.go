@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"splay/internal/base/site"
 	"splay/internal/power/lease"
@@ -271,6 +272,28 @@ func TestOnlyAnOverdueDeclarationOfAShrunkJobIsUnsettled(t *testing.T) {
 	r.declare(1, false, smaller...)
 	if !r.Settled(&Adopt{Node: 1, Work: smaller}) || r.Settled(&Adopt{Node: 1, Work: smaller, Overdue: true}) {
 		t.Error("the job would be made smaller too soon, or never")
+	}
+}
+
+func TestWorkOnANodeThatWasDeclaredOffIsBilledOnce(t *testing.T) {
+	// The rig adds a second for each command.
+	for age, want := range map[time.Duration]time.Duration{92 * time.Second: 92 * time.Second, 10 * time.Second: 71 * time.Second} {
+		r := newAdoptingRig(t, 1)
+		declare := func(age time.Duration) {
+			r.ok(Command{BeginMetering: true, Adopt: &Adopt{Node: 1, Work: []Work{found("g", 0xf, 1)}, Ages: []time.Duration{age}}})
+		}
+		declare(0)
+		r.now = r.now.Add(time.Minute)
+		r.ok(Command{Down: &Down{Node: 1}})
+		r.now = r.now.Add(30 * time.Second)
+		declare(age)
+		var got int64
+		for _, row := range r.allUsage() {
+			got += row.HeldMS
+		}
+		if got != 4*want.Milliseconds() {
+			t.Errorf("with an age of %v at its return, 4 accelerators are billed %d ms, want %v each", age, got, want)
+		}
 	}
 }
 

@@ -109,21 +109,26 @@ func (s *State) noteWithdrawal(node *Node, i int) {
 }
 
 // Unadopted is work that a node has declared, and that has yet to get a task there. Since is when it began.
+// A node that was declared off keeps one for each task that this ended, with the time up to which that was billed.
 type Unadopted struct {
 	Gang  string    `cbor:"1,keyasint"`
 	Since site.Time `cbor:"2,keyasint" clock:"moves"`
 }
 
 // unadoptedAfter returns what a node's Unadopted becomes with a new declaration.
-func (n *Node) unadoptedAfter(at site.Time, c *Adopt) (waiting []Unadopted) {
+func (s *State) unadoptedAfter(n *Node, at site.Time, c *Adopt) (waiting []Unadopted) {
 	for i, w := range c.Work {
 		known := slices.IndexFunc(n.Unadopted, func(u Unadopted) bool { return u.Gang == w.Gang })
 		declared := slices.ContainsFunc(n.Work, func(old Work) bool { return old.Gang == w.Gang })
 		switch {
-		case known >= 0:
+		case known >= 0 && (declared || s.Version() < V6):
 			waiting = append(waiting, n.Unadopted[known])
 		case !declared && i < len(c.Ages):
-			waiting = append(waiting, Unadopted{Gang: w.Gang, Since: at.Add(-min(max(c.Ages[i], 0), longestAge))})
+			since := at.Add(-min(max(c.Ages[i], 0), longestAge))
+			if known >= 0 {
+				since = max(since, n.Unadopted[known].Since)
+			}
+			waiting = append(waiting, Unadopted{Gang: w.Gang, Since: since})
 		}
 	}
 	return waiting
