@@ -6,7 +6,7 @@
 
 The same rule counted accelerators and not watts under each cap. So a member that left one feeder could be admitted unchecked on another, where its gang had not begun.
 
-**Fix.** A reservation records the most watts that it has had admitted under each cap. Only what it has vacated there is admitted unchecked, and every other gang is judged as if that were still admitted. The judge now counts so too.
+**Fix.** A reservation records the most watts that it has had admitted under each cap. Only what it has vacated there is admitted unchecked, and every other gang is judged as if that were still admitted. The judge now counts so too. Even so, its 300 seeds missed the planted bug, so 100 more begin with a cut among gangs that have been passed.
 
 **What it costs.** After a cut, a late gang stays at its floor until the vacated watts are released, even if no replacement comes. While a cap is short, each admission reads all the reservations. If the wiring changes during the gap, the replacement needs room under its named limits.
 

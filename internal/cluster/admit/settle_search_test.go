@@ -205,7 +205,8 @@ func (c *crowd) hasRoom(job *state.Job) bool {
 func (c *crowd) behindItsOwn(job *state.Job) bool {
 	account := c.state.Account(job.Project)
 	for other := range c.state.Jobs(state.Queued) {
-		sharesQuota := c.quotas && job.User == "u0" && other.User == "u0"
+		sharesQuota := c.quotas && job.User == "u0" && other.User == "u0" &&
+			(other.Project == job.Project || c.state.Account(other.Project).Admits(other.Ask()))
 		sharesLimit := other.Project == job.Project && (job.Project != "" || account.Most.Firm < unlimited && !job.Preemptible && !other.Preemptible)
 		if other.ID != job.ID && job.Accelerators > 0 && (sharesQuota || sharesLimit) {
 			return true

@@ -69,9 +69,9 @@ func (p peaks) replaced(before, after *state.State) state.Load {
 // For every other admission, the watts that a gang has vacated count as admitted still.
 func TestSearchForAnAdmissionOverBudget(t *testing.T) {
 	waited, held := 0, 0
-	for seed := range uint64(300) {
+	for seed := range uint64(400) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			w, h := search(t, rand.New(rand.NewPCG(seed, 1)), seed >= 150)
+			w, h := search(t, rand.New(rand.NewPCG(seed, 1)), seed >= 150 && seed < 350, seed >= 300)
 			waited, held = waited+w, held+h
 		})
 	}
@@ -80,7 +80,7 @@ func TestSearchForAnAdmissionOverBudget(t *testing.T) {
 	}
 }
 
-func search(t *testing.T, random *rand.Rand, wired bool) (waited, held int) {
+func search(t *testing.T, random *rand.Rand, wired, cut bool) (waited, held int) {
 	pools := []Pool{first, first, second, second, shadow}
 	limits := []state.Cap{whole, 0, 1}
 	r := newRig(t, pools...)
@@ -107,6 +107,17 @@ func search(t *testing.T, random *rand.Rand, wired bool) (waited, held int) {
 				t.Fatalf("cap %d is overdrawn by %+v", limit, c)
 			}
 		}
+	}
+	if cut { // Every gang has been passed, and a cut comes when only some have begun.
+		for i := range 6 {
+			r.request.Claims = append(r.request.Claims, sized(fmt.Sprint(i), 5))
+		}
+		r.settle()
+		r.claim()
+		for i := range 3 {
+			r.run(fmt.Sprint(i), site.NodeID(1+i), 0x1f)
+		}
+		r.powers(whole, site.Watts(10+random.IntN(10)))
 	}
 	var late *state.Admission
 	for range 200 {
