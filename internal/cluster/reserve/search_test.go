@@ -108,16 +108,8 @@ func search(t *testing.T, random *rand.Rand, wired, cut bool) (waited, held int)
 			}
 		}
 	}
-	if cut { // Every gang has been passed, and a cut comes when only some have begun.
-		for i := range 6 {
-			r.request.Claims = append(r.request.Claims, sized(fmt.Sprint(i), 5))
-		}
-		r.settle()
-		r.claim()
-		for i := range 3 {
-			r.run(fmt.Sprint(i), site.NodeID(1+i), 0x1f)
-		}
-		r.powers(whole, site.Watts(10+random.IntN(10)))
+	if cut {
+		r.cutAmongPassed(site.Watts(10 + random.IntN(10)))
 	}
 	var late *state.Admission
 	for range 200 {
@@ -177,6 +169,19 @@ func search(t *testing.T, random *rand.Rand, wired, cut bool) (waited, held int)
 		t.Errorf("job %d still waits", job.ID)
 	}
 	return waited, held
+}
+
+// cutAmongPassed passes six gangs, and cuts the site's cap when only three have begun.
+func (r *rig) cutAmongPassed(accelerators site.Watts) {
+	for i := range 6 {
+		r.request.Claims = append(r.request.Claims, sized(fmt.Sprint(i), 5))
+	}
+	r.settle()
+	r.claim()
+	for i := range 3 {
+		r.run(fmt.Sprint(i), site.NodeID(1+i), 0x1f)
+	}
+	r.powers(whole, accelerators)
 }
 
 func (r *rig) checkSnapshot(checked []state.Cap) {
