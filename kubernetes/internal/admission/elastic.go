@@ -42,7 +42,8 @@ func TrimUnplaced(object any) (any, error) {
 
 // growths says which workloads are old and new sizes of elastic Jobs.
 type growths struct {
-	// from has the workload whose pods run, for each that waits to add to those. That is nil if it has been deleted.
+	// from has the workload whose pods run, for each that waits to add to those. That is nil if it has been deleted
+	// or evicted, and only the pods themselves tell what runs.
 	from map[types.UID]*workload
 	// replaced are those whose pods a later workload counts.
 	replaced map[types.UID]bool
@@ -74,6 +75,9 @@ func findGrowths(workloads []*workload, passed func(*workload) bool) growths {
 			}
 			if earlier == nil {
 				break
+			}
+			if waits && earlier.is("Evicted") { // Kueue does not stop the Job for that while a growth waits
+				g.from[w.UID] = nil
 			}
 			waits = waits && !earlier.wasEvicted()
 			name = earlier.Annotations[replacesAnnotation]

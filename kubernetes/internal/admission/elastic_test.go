@@ -11,6 +11,7 @@ import (
 	"k8s.io/client-go/tools/cache"
 
 	"splay/kubernetes/internal/gang"
+	"splay/test/openbug"
 )
 
 // slice adds a workload of an elastic Job whose pods have 4 accelerators each, and all belong to one gang.
@@ -150,6 +151,33 @@ func TestAJobWhoseGrowthHasLostItsQuotaRunsOnAndCanBeShed(t *testing.T) {
 	r.splay.shed = []string{job}
 	r.wantPassed(8)
 	r.wantPatch("second", "Evicted")
+}
+
+// Kueue answers the eviction of the old workload by finishing it, and leaves the pods running.
+func TestAJobWhoseGrowthWaitsForQuotaCanBeShed(t *testing.T) {
+	r := newRig(t)
+	r.slice("first", "", 2, retry, "Evicted", true)
+	r.slice("second", "first", 3, pending, "", false, append([]string{`: 0}`, `: -1}`}, unreserved...)...)
+	r.elasticPod(r.pods, "a", `"nodeName": "n1"`)
+	r.elasticPod(r.pods, "b", `"nodeName": "n1"`)
+	r.splay.shed = []string{gang.Name("", "job")}
+	r.wantPassed(8)
+	r.wantPatch("second", "Evicted")
+}
+
+// Kueue would preempt the Job for the urgent workload, if it counted the Job's pods.
+func TestAJobWhoseGrowthIsAsideGivesWayToAnUrgentWorkload(t *testing.T) {
+	r := newRig(t)
+	r.slice("first", "", 2, ready, "Admitted", true)
+	r.slice("second", "first", 5, pending, "", false, setAside...)
+	r.elasticPod(r.pods, "a", `"nodeName": "n1"`)
+	r.elasticPod(r.pods, "b", `"nodeName": "n1"`)
+	r.wantPassed(17)
+	r.workload("urgent", 9, 16, pending, "")
+	r.wantPassed(17)
+	r.wantPatch("urgent", "waiting for power for its 16")
+	givesWay := slices.ContainsFunc(r.patches, func(p string) bool { return strings.HasPrefix(p, "second ") })
+	openbug.Expect(t, "a Job whose growth is aside escapes preemption", !givesWay, "the check wrote only %q", r.patches)
 }
 
 func TestAGrowthThatIsTooLargeGivesUpItsQuotaUntilItsWholeJobFits(t *testing.T) {
