@@ -14,7 +14,7 @@
 // The leader ends a silent node's task in three steps:
 //
 //  1. Raft commits that the task is given up, after which no read renews it.
-//  2. The leader dismisses the task's panel. A dismissed witness vouches for none of the panel's tasks.
+//  2. The leader dismisses the task's panel for that node. It goes on vouching for the others, which may be saving their work.
 //  3. Once most of the panel have refused throughout one same term after its last read, the task's deadline has passed.
 //     A [Clearance] after the start of that term, which outlasts a freeze of the job's span, Raft commits that the task is lost.
 //

@@ -55,20 +55,20 @@ type testimony struct {
 	missed   []site.NodeID
 }
 
-// stretch is a span of the leader's clock throughout which a witness has refused. It is empty until a second answer.
+// stretch is what the leader knows of one [Refusal], on its own clock.
 type stretch struct {
-	refusal     Refusal
-	from, until mono.Time
-	// uncalled has, by node, a time between which and the refusal the node did not call the witness.
+	refusal Refusal
+	until   mono.Time
+	// uncalled has, for each node that the witness refuses, a time between which and that refusal the node did not call it.
 	uncalled map[site.NodeID]mono.Time
 }
 
-// began returns from when the witness has given a node no yes.
+// began returns from when the witness has given a node no yes, which is never if it has not said that it refuses that node.
 func (s *stretch) began(node site.NodeID) mono.Time {
 	if uncalled, known := s.uncalled[node]; known {
 		return uncalled
 	}
-	return s.from
+	return mono.Never
 }
 
 // NewHearing begins to hear a panel whose tasks have that term.
@@ -76,9 +76,9 @@ func NewHearing(panel PanelID, term time.Duration) *Hearing {
 	return &Hearing{panel: panel, term: term, witnesses: map[site.NodeID]testimony{}}
 }
 
-// Ask sets what the orders say from now on. They dismiss the panel if any node is given up, and the first dismissal is due at once.
+// Ask sets what the orders say from now on. They dismiss the panel if any node is given up, and a dismissal for more nodes is due at once.
 func (h *Hearing) Ask(givenUp, suspects []site.NodeID) {
-	if len(givenUp) > 0 && len(h.givenUp) == 0 {
+	if len(givenUp) > len(h.givenUp) {
 		h.ordered = 0
 	}
 	h.givenUp, h.suspects = givenUp, suspects
@@ -97,7 +97,7 @@ func (h *Hearing) Order(now mono.Time) Order {
 	h.began = cmp.Or(h.began, now)
 	h.ordered = now
 	// A live task asks a quorum twice in that time.
-	order := Order{Panel: h.panel, GivenUp: h.givenUp, Suspects: h.suspects, Lately: 2 * h.term / roundsPerTerm}
+	order := Order{Panel: h.panel, GivenUp: h.givenUp, SparesOthers: true, Suspects: h.suspects, Lately: 2 * h.term / roundsPerTerm}
 	if len(h.givenUp) > 0 {
 		order.Refuse = orderStands
 	}
@@ -112,7 +112,7 @@ func (h *Hearing) Answered(now mono.Time, witness site.NodeID, ordered mono.Time
 	t.missed = answer.Missed
 	if answer.Refusal != 0 {
 		if t.refusal != answer.Refusal {
-			t.stretch = stretch{refusal: answer.Refusal, from: now, uncalled: map[site.NodeID]mono.Time{}}
+			t.stretch = stretch{refusal: answer.Refusal, uncalled: map[site.NodeID]mono.Time{}}
 		}
 		t.until = max(t.until, ordered)
 		for node, unheard := range answer.Unheard {
@@ -156,6 +156,9 @@ func (h *Hearing) Over(panels []state.Panel, node site.NodeID, since mono.Time) 
 	// If some span has its quorums, then so does one that begins with a refusal, or with the last read.
 	for _, first := range h.witnesses {
 		from := max(first.began(node), since)
+		if from == mono.Never {
+			continue
+		}
 		until := from.Add(Wait(h.term))
 		refused := func(s testimony) bool { return s.began(node) <= from && until <= s.until }
 		if len(panels) > 0 && h.mostOfEach(panels, refused) {

@@ -347,8 +347,9 @@ func TestADismissalIsOfOnePanelAndLapses(t *testing.T) {
 func TestAnAnswerThatComesLateShowsNoLongerRefusal(t *testing.T) {
 	h, began := NewHearing(PanelID{}, term), mono.Time(time.Hour)
 	for witness := range site.NodeID(3) {
-		h.Answered(began, witness, began, Answer{Refusal: 7})
-		h.Answered(began.Add(time.Minute), witness, began.Add(time.Second), Answer{Refusal: 7})
+		answer := Answer{Refusal: 7, Unheard: map[site.NodeID]time.Duration{asker: 0}}
+		h.Answered(began, witness, began, answer)
+		h.Answered(began.Add(time.Minute), witness, began.Add(time.Second), answer)
 	}
 	if _, over := h.Over([]state.Panel{{0, 1, 2}}, asker, began); over {
 		t.Error("refusals that are known to have lasted a second have ended the task")
@@ -385,5 +386,42 @@ func TestReadsDoNotKeepATaskFromItsWitnesses(t *testing.T) {
 		if len(missing) >= Quorum(5) {
 			t.Fatalf("after %v, %d of its witnesses have not heard from it for two rounds", now.Sub(began), len(missing))
 		}
+	}
+}
+
+func TestAWitnessVouchesForThePeersOfANodeThatIsGivenUp(t *testing.T) {
+	const silent, sound = 7, 8
+	began := mono.Time(time.Hour)
+	h, panels := NewHearing(PanelID{}, term), []state.Panel{{0, 1, 2}}
+	witnesses := []*Witness{NewWitness(began, 1), NewWitness(began, 1)}
+	// hear has the sound node call, and then an order given. It returns how many witnesses vouched.
+	hear := func(now mono.Time) (vouched int) {
+		for id, w := range witnesses {
+			if w.Vouches(now, sound, Ask{}) {
+				vouched++
+			}
+			h.Answered(now, site.NodeID(id), now, w.Obey(now, h.Order(now)))
+		}
+		return vouched
+	}
+	h.Ask([]site.NodeID{silent}, nil)
+	hear(began)
+	later := began.Add(2 * Wait(term))
+	if hear(later) != len(witnesses) || witnesses[0].Vouches(later, silent, Ask{}) {
+		t.Fatal("they refuse the sound node, or vouch for the silent one")
+	}
+	// The refusal so far says nothing of a node that is given up later.
+	h.Ask([]site.NodeID{silent, sound}, nil)
+	for range 2 {
+		if renewed, over := h.Over(panels, sound, began); over {
+			t.Fatalf("a task that was vouched for at %v is over since %v", later, renewed)
+		}
+		hear(later)
+	}
+	if hear(later.Add(Wait(term))) != 0 {
+		t.Error("they still vouch for the second node")
+	}
+	if renewed, over := h.Over(panels, sound, began); !over || renewed != later {
+		t.Errorf("its task is over: %t, since %v", over, renewed)
 	}
 }

@@ -11,10 +11,12 @@ import (
 // Order is what the leader sends to each witness of a panel that has a silent node.
 type Order struct {
 	Panel PanelID `json:"panel"`
-	// Refuse, unless it is 0, dismisses the panel: the witness vouches for none of its tasks for this long.
+	// Refuse, unless it is 0, dismisses the panel: the witness refuses its tasks for this long.
 	Refuse time.Duration `json:"refuse_ns"`
 	// GivenUp are the nodes that a dismissal is for.
 	GivenUp []site.NodeID `json:"given_up,omitempty"`
+	// SparesOthers says that the witness is to refuse only those nodes. A leader of release 0.6.0 counts on a refusal of all.
+	SparesOthers bool `json:"spares_others,omitempty"`
 	// Suspects are silent nodes that have yet to be given up. The leader asks which have not called within Lately.
 	Suspects []site.NodeID `json:"suspects"`
 	Lately   time.Duration `json:"lately_ns"`
@@ -30,7 +32,7 @@ type Answer struct {
 	Missed []site.NodeID `json:"missed"`
 }
 
-// Refusal names one unbroken stretch of time in which a witness has vouched for none of a panel's tasks.
+// Refusal names one unbroken stretch of time in which a witness has dismissed a panel. It covers a node from the first order that names it.
 type Refusal uint64
 
 // Witness is one run of a node's agent as a member of panels. It need not know which.
@@ -44,6 +46,9 @@ type Witness struct {
 type dismissed struct {
 	refusal Refusal
 	until   mono.Time
+	// nodes are those that it refuses, unless it refuses all.
+	nodes map[site.NodeID]bool
+	all   bool
 }
 
 // NewWitness returns a Witness that vouches for every task. luck must be random, so that no two runs name a refusal alike.
@@ -54,7 +59,8 @@ func NewWitness(now mono.Time, luck uint64) *Witness {
 // Vouches takes a node's Ask, and reports whether it is to be sent back.
 func (w *Witness) Vouches(now mono.Time, from site.NodeID, ask Ask) bool {
 	w.called[from] = now
-	return now >= w.dismissed[ask.Panel].until
+	d := w.dismissed[ask.Panel]
+	return now >= d.until || !d.all && !d.nodes[from]
 }
 
 // Obey takes the leader's order.
@@ -65,7 +71,7 @@ func (w *Witness) Obey(now mono.Time, order Order) (answer Answer) {
 		}
 	}
 	if order.Refuse > 0 {
-		answer.Refusal = w.refuse(now, order.Panel, order.Refuse)
+		answer.Refusal = w.refuse(now, order)
 		answer.Unheard = map[site.NodeID]time.Duration{}
 		for _, node := range order.GivenUp {
 			answer.Unheard[node] = w.unheard(now, node)
@@ -80,14 +86,18 @@ func (w *Witness) unheard(now mono.Time, node site.NodeID) time.Duration {
 }
 
 // refuse returns the same Refusal as before only if the witness has refused ever since.
-func (w *Witness) refuse(now mono.Time, panel PanelID, span time.Duration) Refusal {
+func (w *Witness) refuse(now mono.Time, order Order) Refusal {
 	maps.DeleteFunc(w.dismissed, func(_ PanelID, d dismissed) bool { return now >= d.until })
-	d, stands := w.dismissed[panel]
+	d, stands := w.dismissed[order.Panel]
 	if !stands {
 		w.last++
-		d.refusal = w.last
+		d = dismissed{refusal: w.last, nodes: map[site.NodeID]bool{}}
 	}
-	d.until = max(d.until, now.Add(span))
-	w.dismissed[panel] = d
+	d.until = max(d.until, now.Add(order.Refuse))
+	d.all = d.all || !order.SparesOthers
+	for _, node := range order.GivenUp {
+		d.nodes[node] = true
+	}
+	w.dismissed[order.Panel] = d
 	return d.refusal
 }
