@@ -116,5 +116,6 @@ var slow = []string{
 	"TestTheApplierRoundsAlikeOnEveryProcessor",
 	// tools/gigawatt
 	"TestTheGiantOfASmallPartStartsAgainAndNoPromiseBreaks",
+	"TestTheGiantStartsAgainThoughItsLeaderDiesMeanwhile",
 	"TestTheGiantStartsAgainWithoutItsDeadNode",
 }

@@ -8,6 +8,7 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/internal/cluster/vouch"
 	"splay/internal/lab/scenario"
 	"splay/internal/power/lease"
 )
@@ -147,7 +148,8 @@ func TestADeadNodesJobStartsAgainAmongStalls(t *testing.T) {
 	attempts := func(job int) uint32 { return s.Controller(s.Leader()).State().Job(s.JobID(job)).AttemptNumber }
 	node := s.Controller(s.Leader()).State().Job(s.JobID(0)).Placement[0].Node
 	s.Hit(scenario.PowerOff, NodeProcess(int(node)-1))
-	s.run(25 * time.Second)
+	const term, span = 5 * time.Second, 10 * time.Second
+	s.run(15*time.Second + vouch.Clearance(term, span)) // The stalls may add 15 s to the wait that safety needs.
 	for job := range scaledJobs {
 		if restarted := attempts(job) > 1; restarted != (job == 0) {
 			t.Errorf("job %d is in attempt %d", job, attempts(job))
