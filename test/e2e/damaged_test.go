@@ -60,25 +60,45 @@ func TestANodeNamesADamagedVersionOfTheMembership(t *testing.T) {
 	f.eventually("it names the damage", func() bool { return strings.Contains(agent.output(), "version in its node.json is damaged") })
 }
 
-func TestAControllerWithADamagedKeyDoesNotBlameTheNetwork(t *testing.T) {
-	f := newFive(t, 3)
-	f.awaitVoters(3)
-	f.kill(3)
+// damageKey gives controller 3 a copy of the key with one wrong bit in the secret that signs. An earlier release's has no checksum.
+func (f *five) damageKey(ofEarlierRelease bool) {
 	f.copyDir("damaged", "splay")
 	var damaged []byte
-	for rest := must(os.ReadFile(filepath.Join(f.dir, "splay", auth.KeyFile))); ; {
-		var block *pem.Block
-		block, rest = pem.Decode(rest)
-		if block == nil {
-			break
-		}
-		if len(block.Bytes) == len(auth.Key{}) {
+	for block, rest := pem.Decode(must(os.ReadFile(filepath.Join(f.dir, "splay", auth.KeyFile)))); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type == "SPLAY CLUSTER SECRET V1" {
 			block.Bytes[3] ^= 1
 		}
-		damaged = append(damaged, pem.EncodeToMemory(block)...)
+		if !ofEarlierRelease || !strings.Contains(block.Type, "CHECKSUM") {
+			damaged = append(damaged, pem.EncodeToMemory(block)...)
+		}
 	}
 	f.write(filepath.Join("damaged", auth.KeyFile), string(damaged))
 	f.write("c3.yaml", strings.Replace(string(must(os.ReadFile(filepath.Join(f.dir, "c3.yaml")))), "credentials: splay", "credentials: damaged", 1))
+}
+
+func TestAControllerRefusesADamagedKey(t *testing.T) {
+	f := newFive(t, 3)
+	f.awaitVoters(3)
+	f.kill(3)
+	f.damageKey(false)
+	if output, code := f.try("controller --config c3.yaml"); code == 0 || !strings.Contains(output, "it is damaged") {
+		t.Errorf("exit code %d\n%s", code, output)
+	}
+}
+
+// Only a key that an earlier release has rotated can be damaged and still be read.
+func TestAControllerWithADamagedKeyDoesNotBlameTheNetwork(t *testing.T) {
+	f := newFive(t, 3)
+	f.awaitVoters(3)
+	f.run("key add splay")
+	for _, step := range []string{"key use splay", "key drop splay --force"} {
+		f.eventually(step, func() bool { _, code := f.try(step); return code == 0 })
+	}
+	f.kill(3)
+	f.damageKey(true)
+	if err := os.RemoveAll(filepath.Join(f.dir, "c3", "rotation.json")); err != nil { // which knows the key's fingerprint
+		t.Fatal(err)
+	}
 	f.boot(3)
 	f.eventually("it names its key", func() bool { return strings.Contains(f.running[3].output(), "cluster.key or theirs is damaged") })
 }

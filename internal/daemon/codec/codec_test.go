@@ -1,6 +1,7 @@
 package codec_test
 
 import (
+	"bytes"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -244,4 +245,13 @@ func FuzzDecode(f *testing.F) {
 			t.Errorf("a fresh message became %+v, %v, and a used one %+v, %v", fresh, freshErr, message, usedErr)
 		}
 	})
+}
+
+// Every task of every assignment has such an array.
+func TestAnArrayOfZerosTakesNoRoom(t *testing.T) {
+	var encoded bytes.Buffer
+	codec.Append(&encoded, &struct{ Counts [12]uint32 }{})
+	if encoded.Len() > 1 {
+		t.Errorf("it takes %d bytes", encoded.Len())
+	}
 }

@@ -120,6 +120,10 @@ func putFields(to []byte, fields []field, base unsafe.Pointer) []byte {
 			if _, count := f.items(at); count > 0 {
 				to = f.put(binary.AppendUvarint(to, f.label), at)
 			}
+		case reflect.Array: // Its count is never 0, so its bytes would not show that it is zero.
+			if !f.value(at).IsZero() {
+				to = f.put(binary.AppendUvarint(to, f.label), at)
+			}
 		default:
 			to = f.putUnlessZero(to, at)
 		}
