@@ -12,4 +12,4 @@ One of a node's eight processes stopped. Its accelerator idled at 70 W, and the 
 
 **Cost.** Work on some accelerators at just the exchange's draw now passes for a hang, as it does on all of them. That is a known issue.
 
-**Test.** `TestOnlyALowDrawOrThatOfADeepExchangeIsClearlyNoWork`.
+**Tests.** `TestOnlyALowDrawOrThatOfADeepExchangeIsClearlyNoWork`, and `TestLighterWorkOverAnExchangesDrawIsNoHang`, which was expected to fail until then.

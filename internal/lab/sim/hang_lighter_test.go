@@ -28,8 +28,15 @@ func TestLighterWorkBeneathBallastIsNoHang(t *testing.T) {
 	}
 }
 
+func TestLighterWorkOverAnExchangesDrawIsNoHang(t *testing.T) {
+	t.Parallel()
+	if lighterWorkIsEnded(t, ``, 700) {
+		t.Error("work at 700 W of 2,000 W was ended")
+	}
+}
+
 func TestWorkThatDrawsAsAnExchangeDoesIsNoHang(t *testing.T) {
 	t.Parallel()
-	ended := lighterWorkIsEnded(t, ``, 700)
-	openbug.Expect(t, "very light work is ended as hung", ended, "work at 700 W of 2,000 W was ended: %t", ended)
+	ended := lighterWorkIsEnded(t, ``, 500)
+	openbug.Expect(t, "very light work is ended as hung", ended, "work at 500 W of 2,000 W was ended: %t", ended)
 }
