@@ -4,7 +4,10 @@
 
 ## client
 
+- [A new CA file orphaned a sign-in](a-new-ca-file-orphaned-a-sign-in.md)
+- [A second login outlived the logout](a-second-login-outlived-the-logout.md)
 - [An interrupted wait blamed the controllers](an-interrupted-wait-blamed-the-controllers.md)
+- [In an upgrade, an old controller confirmed a request and dropped its meaning](an-old-controller-dropped-a-requests-meaning.md)
 - [An old controller skipped a confirmation's list of machines](an-old-controller-skipped-the-list-of-machines.md)
 - [Backups that lacked their end, or their history](backups-that-lacked-their-end-or-history.md)
 - [A token that was cut short ended a client, and a marked `ca.pem` was refused](credentials-as-people-save-them.md)
@@ -12,11 +15,11 @@
 - [A stale backup took the oldest state](stale-backup.md)
 - [The clients misjudged their own waits and repeats](the-clients-misjudged-their-own-repeats.md)
 - [Three wrong errors of images and secrets](three-wrong-errors-of-images-and-secrets.md)
-- [A new agent could not report to the controllers of c5e4e74](upgrade-hid-bad-cards.md)
 - [`wait` stuck to controllers that could not answer](wait-sticks.md)
 
 ## internal/base/auth
 
+- [A `cluster.key` with one wrong character was taken for a sound one](a-damaged-key-file-was-taken.md)
 - [The CA could vouch for any website](ca-could-vouch-for-any-website.md)
 - [Two credentials outlived their cluster](credentials-across-foundings.md)
 - [After `splay key drop`, curl refused a controller that lacked the new key file](curl-refused-a-controller-after-key-drop.md)
@@ -28,6 +31,7 @@
 
 ## internal/base/session
 
+- [A revoked session took input](a-revoked-session-took-input.md)
 - [Sessions, sign-ins and the late signal, under a tester](sessions-and-sign-ins-under-a-tester.md)
 
 ## internal/base/yamlfile
@@ -39,6 +43,7 @@
 - [A rotation that was given up blocked restores, and left a token "valid"](a-given-up-rotation-left-false-answers.md)
 - [`splay release` with an unset variable seemed to succeed](a-release-with-no-job.md)
 - [An empty list lost a report of a lost source](an-empty-list-lost-a-report.md)
+- [An update took an array's first job in silence](an-update-took-an-arrays-first-job-in-silence.md)
 - [Cancelling the newest jobs first started older ones](cancelling-newest-first-started-older-jobs.md)
 - [Commands that read standard input ignored Ctrl-C](deaf-to-interrupt.md)
 - [The exit code said that nothing had changed](exit-says-nothing-changed.md)
@@ -62,6 +67,10 @@
 
 ## internal/cli/remote
 
+- [A backup failed for one controller's bad page, beside two sound controllers](a-backup-stayed-with-a-damaged-controller.md)
+- [A cut did not say that it waited for the store](a-cut-did-not-say-that-it-waited-for-the-store.md)
+- [A job file's log kept its dollar](a-job-files-log-kept-its-dollar.md)
+- [A pasted secret was cut, and was said to be set](a-pasted-secret-was-cut.md)
 - [A job file's `dir: ~/work` named a folder called `~`](a-tilde-in-a-job-file.md)
 - [A job with an empty `after:` ran at once](an-empty-after-ran-at-once.md)
 - [Backups that lacked their end, or their history](backups-that-lacked-their-end-or-history.md)
@@ -70,10 +79,12 @@
 - [`logs -f` never left a dead node](follow-past-a-dead-node.md)
 - [Job files were misread in silence](job-files-misread.md)
 - [`splay logs` without `-f` never returned](logs-that-never-end.md)
+- [A success under Open MPI logged an error](open-mpi-success-logged-an-error.md)
 - [A curtailment was stored for the wrong time](order-stored-for-the-wrong-time.md)
 - [`trust-disk` said that a controller went on, which had refused](refused-trust-was-reported-as-given.md)
 - [`logs` did not say that its answer was stale](stale-logs.md)
 - [The status and the alerts hid a swing](status-hid-the-swing.md)
+- [The advice for a batch script was wrong](the-advice-for-a-batch-script-was-wrong.md)
 
 ## internal/cli/smilog
 
@@ -91,20 +102,25 @@
 - [A job started between the pages of a cancellation, and others lost their turn](a-job-started-between-a-cancellations-pages.md)
 - [A large cancellation gave away the room that was kept for another job](a-large-cancellation-gave-away-kept-room.md)
 - [A long fault of every epilog failed jobs](a-long-fault-of-the-epilog-failed-jobs.md)
+- [A node with no route to the registry failed sound jobs for good](a-node-that-could-not-pull-failed-sound-jobs.md)
 - [A node that could pull no image swallowed the queue](a-node-that-could-pull-nothing-swallowed-the-queue.md)
 - [A passing fault of the epilog failed most of the queue](a-passing-fault-of-the-epilog-failed-the-queue.md)
 - [A passing fault of the prolog held the queue](a-passing-fault-of-the-prolog-held-the-queue.md)
 - [A prolog that returns at once stopped backfill](a-quick-prolog-stopped-backfill.md)
+- [A quota was kept for a job that could not use it](a-quota-was-kept-for-a-job-that-could-not-use-it.md)
 - [A second bad node stalled its user's whole queue](a-second-bad-node-stalled-its-user.md)
 - [Ballast held the place of a job that could not start, and then went out at once](ballast-for-a-waiting-job.md)
 - [Cancelling the newest jobs first started older ones](cancelling-newest-first-started-older-jobs.md)
 - [A job that preempted took room before one of a higher priority](claim-passed-a-higher-priority.md)
 - [One user's failed epilogs set every node aside](failed-epilogs-set-every-node-aside.md)
 - [Jobs that failed every prolog held back their user's sound one](failing-prologs-held-back-a-sound-job.md)
+- [A guarantee waited behind another project's watts](guarantee-waits-behind-anothers-watts.md)
 - [Cards that failed at their floors stopped the queue](idle-failed-cards-stopped-the-queue.md)
+- [A job went back to the node that could not pull](job-went-back-to-the-node-that-could-not-pull.md)
 - [Jobs started beside a silent node's peak that nothing covered](jobs-started-beside-uncovered-peaks.md)
 - [Jobs that only just fit](jobs-that-only-just-fit.md)
 - [Jobs waited, or were refused, beside idle nodes](jobs-waited-beside-idle-nodes.md)
+- [A job with only processors was stopped for a stranger, and not for a guarantee](jobs-with-only-processors-and-guarantees.md)
 - [A later claim started in the room of an earlier one](later-claim-took-an-earlier-ones-room.md)
 - [Held jobs with long lists of nodes stalled the leader each minute](long-node-lists-stalled-the-leader.md)
 - [`--mem` reserved nothing for ten seconds after an upgrade from 064e19d](memory-unreserved-just-after-an-upgrade.md)
@@ -112,14 +128,23 @@
 - [A new leader started a victim again in the urgent job's room](new-leader-restarted-a-victim.md)
 - [The oldest job passed higher priorities too soon](oldest-counted-earlier-starts.md)
 - [An order to stop decided a job's fate](outcome-from-reports.md)
+- [A project's own spare cost a borrower its job](own-spare-costs-a-borrower-its-job.md)
+- [A preemption's room went to a later job](preemption-whose-room-goes-to-a-later-job.md)
 - [A new leader gives a preemptor's room away behind a blocked job](preemptor-behind-a-blocked-job.md)
+- [A restart moved sound ranks to another model](restart-moves-sound-ranks-to-another-model.md)
 - [A restore believed what the backup said of its nodes](restore-unheard-nodes.md)
 - [A job that ended in an outage was said to have run until the end of it](running-time-counted-an-outage.md)
 - [A short job failed unrun on a node that could not reach the API](short-job-died-on-node-without-api.md)
+- [A gang had a spare that its restart would not take](spare-that-a-restart-would-not-take.md)
 - [Spares passed the quota, and holds went unnamed](spares-passed-the-quota-and-holds-went-unnamed.md)
 - [Jobs were admitted on watts that failed cards held](start-beside-failed-cards.md)
+- [A preemptible sweep starved an earlier job under a common limit](sweep-starves-a-job-of-the-other-kind.md)
+- [A teammate's quota kept a guarantee from being reclaimed](teammates-quota-blocks-a-reclaim.md)
 - [The queue ignored the time of prologs and epilogs](the-queue-ignored-scripts.md)
+- [Three jobs preempted each other for ever](three-jobs-preempt-in-a-loop.md)
 - [Two users whose jobs failed every script had every node set aside](two-users-set-every-node-aside.md)
+- [An update cost the oldest job its turn](update-costs-the-oldest-job-its-turn.md)
+- [An urgent job preempted for ever beside a silent node](urgent-job-preempts-for-ever-beside-a-silent-node.md)
 - [A preempted gang lost its place to a later job](victim-lost-its-place.md)
 - [Admission judged a job's watts by the site's mean accelerator](watts-judged-by-the-mean.md)
 
@@ -147,12 +172,18 @@
 ## internal/cluster/controller
 
 - [A gang that was called off waited for its dead node](a-called-off-gang-waited.md)
+- [A cut and a short freeze ran two attempts at once](a-cut-and-a-short-freeze-ran-two-attempts.md)
+- [A gang on dead nodes was never called off](a-gang-on-dead-nodes-was-never-called-off.md)
 - [A large site's leader stood still](a-large-sites-leader-stood-still.md)
+- [A new leader gave up a sound job](a-new-leader-gave-up-a-sound-job.md)
 - [A new leader said that no accelerator was in service](a-new-leader-said-that-no-node-was-up.md)
 - [A new seat went unlogged, and a stopped controller waited for an election](a-new-seat-went-unlogged.md)
+- [A saving task was killed though its witnesses heard it](a-saving-task-was-killed-though-its-witnesses-heard-it.md)
 - [An adopted job whose members turned over was billed too little](adopted-turnover-lost-energy.md)
+- [Alerts missed a hang, and forgot at each election](alerts-missed-hangs-and-forgot-at-elections.md)
 - [A gang's bill fell after a change of leader](bill-short-after-a-new-leader.md)
 - [Routine changes of membership left no majority that could write](changes-that-left-no-writer.md)
+- [Dead witnesses were said to vouch](dead-witnesses-were-said-to-vouch.md)
 - [A leader whose pings failed kept the lead](deaf-leader-kept-the-lead.md)
 - [The status counted a down node's accelerators as free](down-nodes-counted-free.md)
 - [A drain that overtook a batch of starts reordered the queue](drain-reordered-the-queue.md)
@@ -189,8 +220,16 @@
 - [Two credentials outlived their cluster](credentials-across-foundings.md)
 - [A job's page contradicted itself, and `splay up` backdated its jobs](job-page-told-untruths.md)
 
+## internal/cluster/hang
+
+- [A stuck job hid another's hang](a-stuck-job-hid-anothers-hang.md)
+- [An election forgot a stall of the site](an-election-forgot-a-stall-of-the-site.md)
+- [Lighter work hid another job's hang](lighter-work-hid-anothers-hang.md)
+
 ## internal/cluster/reserve
 
+- [After a cut, a pod that replaced another stayed at its floor](a-replaced-pod-crawled-after-a-cut.md)
+- [After a cut, a replaced pod's watts were spent twice](a-replaced-pods-watts-were-spent-twice.md)
 - [Five tests that had been eased or deleted](five-eased-tests.md)
 - [Five faults that came with mends to jobs and to Kueue](five-faults-of-mends-to-jobs.md)
 - [Four ways in which a Kueue workload never ran](four-kueue-workloads-that-never-ran.md)
@@ -207,11 +246,13 @@
 - [A workload was steered where its pods could not run](kueue-steered-where-no-pod-could-run.md)
 - [A workload that fits only across feeders never starts](kueue-wide-workload-never-starts.md)
 - [Kueue workloads stranded each other's pods](kueue-workloads-stranded-each-others-pods.md)
+- [One job that could not be powered stopped Slurm's or Kueue's whole queue](one-job-stopped-another-schedulers-queue.md)
 - [Slurm and Kueue were asked to shed too late, or never](schedulers-asked-to-shed-too-late.md)
 - [After an election a second job was shed for the same cut](second-job-shed-after-an-election.md)
 - [One feeder that could not lend stopped Kueue's workloads on the others](slow-feeder-stops-all-kueue.md)
 - [A job that waited for tomorrow's curtailment kept its nodes idle](slurm-curtailed-job-idles-its-nodes.md)
 - [Beside governed nodes, a job on nodes in the shadow never starts](slurm-jobs-in-the-shadow.md)
+- [Slurm's jobs took the watts that a reclaim had freed](slurms-jobs-took-a-reclaims-watts.md)
 - [Open: the next pods of two Jobs wait for each other](the-next-pods-of-two-jobs-wait-for-each-other.md)
 - [Two faults of the mend for stranded pods](two-faults-of-the-mend-for-stranded-pods.md)
 - [A wide workload of unequal pods was called too large](unequal-pods-were-called-too-large.md)
@@ -224,6 +265,7 @@
 - [A restart of an agent shed another node's job](a-restart-shed-another-nodes-job.md)
 - [Five faults that came with mends to jobs and to Kueue](five-faults-of-mends-to-jobs.md)
 - [Grace periods were cut short for nothing](grace-periods-were-cut-short.md)
+- [A job that was started inside its notice looped, or lost its save](job-started-inside-its-notice.md)
 
 ## internal/cluster/state
 
@@ -235,20 +277,27 @@
 - [A floor rose past a limit during a restore](a-floor-rose-during-a-restore.md)
 - [A job that was too wide for the corridor waited for ever](a-job-too-wide-for-the-corridor-waited-for-ever.md)
 - [A large site's leader stood still](a-large-sites-leader-stood-still.md)
+- [A long name entered the log before it was refused](a-long-name-entered-the-log-before-it-was-refused.md)
 - [A lowered source kept its overload](a-lowered-source-kept-its-overload.md)
 - [A metered limit kept too little for its other load](a-metered-limit-kept-too-little.md)
 - [A neighbour's passing doubt refused a new node for good](a-neighbours-doubt-refused-a-new-node.md)
+- [A running job could not be signalled once its node had a prolog](a-new-prolog-refused-signals-for-good.md)
 - [A new machine got the watts of one that a restore had forgotten](a-newcomer-got-the-watts-of-a-forgotten-machine.md)
 - [A node that was set aside for one user left no event](a-node-aside-for-one-user-left-no-event.md)
 - [Open: a stolen `enrol` token is a node, and an adopting node can bill anybody](a-nodes-word-is-taken.md)
 - [A doubt that had passed refused a job for good](a-passed-doubt-refused-a-job.md)
+- [A restore brought back a removed group](a-restore-brought-back-a-removed-group.md)
+- [A node that was declared off by mistake billed its job twice](a-returned-node-billed-its-job-twice.md)
 - [A second bad node stalled its user's whole queue](a-second-bad-node-stalled-its-user.md)
 - [A second failed epilog was ignored](a-second-failed-epilog-was-ignored.md)
 - [A source that was down still slowed jobs](a-source-that-was-down-still-slowed-jobs.md)
+- [A step of the clock killed jobs for a later curtailment, and dated others in the future](a-step-of-the-clock-left-dates-behind.md)
 - [A user released an operator's hold](a-user-released-an-operators-hold.md)
 - [A withdrawal was taken for another token's](a-withdrawal-was-taken-for-anothers.md)
 - [An adopted job that began and ended in an outage was never listed or billed](adopted-job-in-an-outage-never-listed.md)
+- [Adopted jobs were billed for accelerators that they no longer had](adopted-jobs-were-billed-for-what-they-had-lost.md)
 - [The start of an agent dropped its rack to the floors](an-agents-start-floored-its-rack.md)
+- [In an upgrade, an old controller confirmed a request and dropped its meaning](an-old-controller-dropped-a-requests-meaning.md)
 - [An operator's revision of an event ended another scope's order](an-operators-revision-ended-another-scopes-order.md)
 - [A short break in the API ran a failed gang again](api-blip-reran-a-failed-gang.md)
 - [Arrays passed a user's share of the queue](arrays-pass-the-share.md)
@@ -259,6 +308,7 @@
 - [A cut was said to be in force with no room for failed cards](cut-with-no-room-for-failed-cards.md)
 - [A report that was held up gave a gang's late ranks more time](delayed-report-gave-a-rank-time.md)
 - [Controllers could disagree on a node for a feeder that had been emptied](emptied-feeder-split-the-controllers.md)
+- [Ended sign-ins piled up](ended-sign-ins-piled-up.md)
 - [One user's failed epilogs set every node aside](failed-epilogs-set-every-node-aside.md)
 - [Two figures that were not measured were shown as numbers](figures-that-were-not-measured.md)
 - [A floor rose past the cap beside cards that ignore their limits](floors-rose-beside-failed-cards.md)
@@ -266,17 +316,23 @@
 - [Floors that waited for ever](floors-that-waited-for-ever.md)
 - [Forgotten jobs broke dependencies on arrays](forgotten-jobs-broke-dependencies.md)
 - [Three gaps in the listing of nodes that a restore forgot](forgotten-node-three-gaps.md)
+- [A gang blamed the node that waited for a pull](gang-blamed-the-node-that-waited-for-a-pull.md)
+- [A gang failed when one rank left on its notice](gang-failed-at-its-notice.md)
 - [A later order overruled a gang's own failure](gang-failure-overruled.md)
 - [A gang's time limit was taken for a rank's failure](gang-limit-taken-for-failure.md)
 - [Grace periods were cut short for nothing](grace-periods-were-cut-short.md)
 - [A start that was held up after its claim counted as running time](held-start-counted-as-running.md)
 - [Cards that failed at their floors stopped the queue](idle-failed-cards-stopped-the-queue.md)
+- [A job that requeued itself was done](job-that-requeued-itself-was-done.md)
 - [One user could free another's idempotency key](key-freed.md)
 - [Pods that had ended or were stopping counted as other work](kueue-pods-that-stop.md)
 - [One user's large jobs erased everybody's records](large-jobs-erased-others-records.md)
 - [A late rank got its time back when the controllers restarted](late-rank-regains-time.md)
 - [A job that a restore lost was said to have ended](lost-job-said-to-have-ended.md)
 - [Adopted jobs that were missed in an outage were billed wrongly](missed-jobs-billed-wrongly.md)
+- [An MPI job's outcome depended on which task was heard first](mpi-outcome-depended-on-the-order-of-reports.md)
+- [A ninth signal pushed the first out](ninth-signal-dropped-the-first.md)
+- [The pause before a restart jumped to five minutes once a job had a past](old-jobs-pause-jumped.md)
 - [One rack's change divided every limit](one-racks-change-divided-every-limit.md)
 - [One user had every node set aside](one-user-set-nodes-aside.md)
 - [A cancelled OpenADR event was recorded as an order](openadr-cancellation-logged-as-an-order.md)
@@ -288,11 +344,14 @@
 - [A repeated key was refused because the caller's umask differed](repeat-refused-for-its-umask.md)
 - [A restore used names twice](restore-shared-names.md)
 - [A restore stopped for every node that was newer than its backup](restore-stopped-for-a-newer-node.md)
+- [Signals were swallowed after a restore](restore-swallowed-signals.md)
 - [A restore believed what the backup said of its nodes](restore-unheard-nodes.md)
 - [A node that was revoked before it checked in](revoked-before-checking-in.md)
+- [Rights outlasted a change of the provider](rights-outlasted-a-change-of-the-provider.md)
 - [The room ignored where jobs would go](room-on-mixed-sites.md)
 - [A job that ended in an outage was said to have run until the end of it](running-time-counted-an-outage.md)
 - [Sealed nodes descended for too long after a restore](sealed-nodes-descended-too-long-after-a-restore.md)
+- [A signal during the prolog killed a job of one node](signal-in-a-prolog-killed-the-job.md)
 - [Silent nodes left a listed machine no room](silent-nodes-left-a-listed-machine-no-room.md)
 - [After a slow start, a gang's failure was taken for its time limit](slow-gangs-failure-taken-for-limit.md)
 - [A small source held jobs back while it was down](small-source-that-is-down.md)
@@ -300,15 +359,22 @@
 - [Tasks that neither started nor ended](tasks-that-never-start.md)
 - [The status granted watts to a node that had no key](the-status-granted-watts-to-a-node-with-no-key.md)
 - [The wrong end decided a job](the-wrong-end-decided-a-job.md)
+- [Two accounts had one name](two-accounts-had-one-name.md)
 - [The peak of a busy node that was unlimited was not counted](unlimit-of-a-busy-node-was-not-counted.md)
 - [A node that has not reported after a restore may be at its peak](unreported-node-after-a-restore.md)
 - [Peaks that the cap did not cover](unreserved-peaks.md)
 - [`up` lost jobs, left them running, or did not start again](up-lost-jobs.md)
 - [Admission judged a job's watts by the site's mean accelerator](watts-judged-by-the-mean.md)
 
+## internal/cluster/vouch
+
+- [A new leader gave up a sound job](a-new-leader-gave-up-a-sound-job.md)
+- [A short outage killed a sound rank in its save](sound-rank-was-killed-in-its-save.md)
+
 ## internal/daemon/adopt
 
 - [Adopted jobs ended too soon or never](adopted-jobs-end-wrongly.md)
+- [Adopted jobs were billed for accelerators that they no longer had](adopted-jobs-were-billed-for-what-they-had-lost.md)
 - [An adopted job's end took its date from another note](an-adopted-end-took-another-notes-date.md)
 - [An adopted job that ended in an outage was billed until the controllers came back](ended-job-billed-through-an-outage.md)
 - [A lost accelerator was taken to go on as it last was](lost-card-stays-as-it-was.md)
@@ -317,8 +383,10 @@
 ## internal/daemon/agentd
 
 - [A busy node enrolled with too low a floor](a-busy-node-enrolled-with-too-low-a-floor.md)
+- [A new agent lent the watts of cards that were known to be deaf](a-new-agent-lent-deaf-cards-watts.md)
 - [A restart forgot deaf cards on a full disk, or had a second job shed](a-restart-forgot-deaf-cards-or-shed-twice.md)
 - [A restart forgot which cards ignore their limits](a-restart-forgot-deaf-cards.md)
+- [A shell that was working was ended as idle, and was done](a-working-shell-was-ended-as-idle.md)
 - [An adopted job was billed for another user's work](adopted-job-billed-for-another.md)
 - [Memory was not reserved for minutes after an upgrade](an-upgrade-left-memory-unreserved.md)
 - [A gang's bill fell after a change of leader](bill-short-after-a-new-leader.md)
@@ -348,22 +416,32 @@
 
 - [A busy leader was called unreachable](a-busy-leader-was-called-unreachable.md)
 - [A node that called a minority was removed](a-calling-node-was-removed.md)
+- [A curtailment showed the draw before the store](a-curtailment-showed-the-draw-before-the-store.md)
 - [A curtailment was accepted, and missed](a-curtailment-was-accepted-and-missed.md)
+- [A cut did not say that it waited for the store](a-cut-did-not-say-that-it-waited-for-the-store.md)
 - [One dead controller blocked the removal of a dead node](a-dead-controller-blocked-removals.md)
+- [A declined login flooded the provider](a-declined-login-flooded-the-provider.md)
 - [A follower forgot the silent nodes](a-follower-forgot-the-silent-nodes.md)
 - [A fresh page of grants passed a rack's limit](a-fresh-page-of-grants-passed-a-rack.md)
 - [A rotation that was given up blocked restores, and left a token "valid"](a-given-up-rotation-left-false-answers.md)
+- [A group's project was not billed](a-groups-project-was-not-billed.md)
 - [A job started between the pages of a cancellation, and others lost their turn](a-job-started-between-a-cancellations-pages.md)
 - [A kept curtailment was never called met](a-kept-curtailment-was-never-called-met.md)
 - [A rack that kept its curtailment was reported as over its limit](a-kept-curtailment-was-reported-as-exceeded.md)
+- [A loop used up everybody's sign-ins](a-loop-used-up-everybodys-sign-ins.md)
 - [A new leader said that no accelerator was in service](a-new-leader-said-that-no-node-was-up.md)
 - [Open: a stolen `enrol` token is a node, and an adopting node can bill anybody](a-nodes-word-is-taken.md)
+- [A private site named other people's work](a-private-site-named-other-peoples-work.md)
 - [A refused removal could be called unknown](a-refused-removal-was-called-unknown.md)
 - [A search by label omitted older jobs in silence](a-search-by-label-omitted-older-jobs.md)
+- [A second change of a secret within a second had no event](a-second-change-of-a-secret-had-no-event.md)
+- [A slow provider ended sign-ins](a-slow-provider-ended-sign-ins.md)
 - [A wait gave a queued job the reason of its last attempt](a-wait-gave-an-old-reason.md)
 - [A waiting job had no reason](a-waiting-job-had-no-reason.md)
 - [An adopted job's running time began again when a member joined](adopted-running-time-restarted.md)
 - [An operator's revision of an event ended another scope's order](an-operators-revision-ended-another-scopes-order.md)
+- [An outage ended a signed-in wait](an-outage-ended-a-signed-in-wait.md)
+- [An unverified address signed in](an-unverified-address-signed-in.md)
 - [A node that kept calling was removed as powered off](calling-node-removed.md)
 - [Cancelling jobs started some of them](cancelling-started-jobs.md)
 - [A command began after its job had been told to stop](command-after-its-stop.md)
@@ -386,6 +464,8 @@
 - [A late rank got its time back when the controllers restarted](late-rank-regains-time.md)
 - [Listing jobs held up every change](listing-jobs-stalled-changes.md)
 - [Long submissions cost elections](long-submissions-cost-elections.md)
+- [A rotation that was given up lost secrets, which were still listed as set](lost-secrets-were-listed-as-set.md)
+- [Many groups were read as none](many-groups-were-read-as-none.md)
 - [An enrolment was acknowledged before its floor fitted](newcomer-floor.md)
 - [No alert told that a feeder's cap was not in force](no-alert-for-a-feeders-cut.md)
 - [A fresh page of grants summed to more than the cap](page-over-cap.md)
@@ -393,10 +473,12 @@
 - [A call with no ticket that is held up on the way can undo a later change](plain-call-held-up-on-the-way.md)
 - [A change of the members raced with its caller's leaving](race-as-a-change-outlived-its-caller.md)
 - [A rack's cut was called in force when a later order was](rack-cut-in-force-by-anothers-order.md)
+- [The ranks of one attempt got different values of a secret](ranks-got-different-values-of-a-secret.md)
 - [A live node could be removed](removing-a-live-node.md)
 - [A restore stopped for every node that was newer than its backup](restore-stopped-for-a-newer-node.md)
 - [A revoked token took a backup](revoked-token-backs-up.md)
 - [A revoked token read jobs' output, and a recovery token could not be revoked](revoked-token-read-output.md)
+- [Rights outlasted a change of the provider](rights-outlasted-a-change-of-the-provider.md)
 - [A job's running time counted its wait, and its wait its run](running-time-counted-the-queue.md)
 - [Former members ran as a second cluster, and lost jobs went unreported](second-clusters-and-lost-history.md)
 - [Sessions, sign-ins and the late signal, under a tester](sessions-and-sign-ins-under-a-tester.md)
@@ -405,11 +487,14 @@
 - [The status granted watts to a node that had no key](the-status-granted-watts-to-a-node-with-no-key.md)
 - [An operator's own token could not end the wait of an empty disk](trust-disk-with-a-named-token.md)
 - [Nodes of two old clusters with one key shared their credentials](twins-with-no-era.md)
+- [Two accounts had one name](two-accounts-had-one-name.md)
+- [A provider that refuses UserInfo could sign nobody in](userinfo-that-refuses-stopped-every-sign-in.md)
 - [A wrong site clock made curtailments late, and could not be mended](wrong-site-clock.md)
 
 ## internal/daemon/archive
 
 - [A controller whose disk was nearly full could not be replaced](a-full-controller-could-not-be-replaced.md)
+- [A salvaged history was backed up with no warning](a-salvaged-history-was-backed-up-with-no-warning.md)
 - [On full disks, a strict report lacked a missed curtailment](full-disks-gave-a-strict-report-with-holes.md)
 
 ## internal/daemon/backupfile
@@ -420,6 +505,7 @@
 
 - [A small disk refused a restore](a-small-disk-refused-a-restore.md)
 - [An allocator with a former controller's id kept going down](allocator-with-a-former-id.md)
+- [All but one of each round's calls to standing nodes were lost](calls-to-standing-nodes-were-lost.md)
 - [What was left of the old cluster kept the restored one down](leftovers-of-a-restore.md)
 - [A moved controller had a twin, and anybody could say where a controller was](moved-controller-had-a-twin.md)
 - [Traffic that was recorded from 064e19d let somebody forge the servers' datagrams](recorded-traffic-forged-datagrams.md)
@@ -429,6 +515,7 @@
 
 - [A job's and the site's figures misled](figures-that-misled.md)
 - [Signing out missed a tab](sign-out-missed-a-tab.md)
+- [Slips of the dashboard](slips-of-the-dashboard.md)
 - [The History page's mean counted the time in which nodes were silent](the-pages-mean-counted-silent-time.md)
 
 ## internal/daemon/guardd
@@ -443,6 +530,7 @@
 
 - [A killed leader lost up to a minute of readings](a-killed-leader-lost-a-minute.md)
 - [A curtailment that held again after a restore was not reported](a-restored-curtailment-was-not-reported.md)
+- [An alert level was reported to the grid as a limit](an-alert-level-was-reported-as-a-limit.md)
 - [A report listed a curtailment that a restore had forgotten](forgotten-curtailment-in-a-report.md)
 - [History drew more than the site can draw](history-drew-more-than-the-site-can.md)
 - [The sensors' noise made a kept curtailment "exceeded"](noise-made-an-excursion.md)
@@ -452,6 +540,9 @@
 
 ## internal/daemon/hold
 
+- [The service on Slurm's backup host released reservations, and doubled time limits](a-backup-host-released-reservations.md)
+- [A job that was aside was asked about at the wrong size](a-job-that-was-aside-was-asked-about-wrongly.md)
+- [A connector that came back gave an admitted job's watts away](a-returning-connector-gave-watts-away.md)
 - [A test counted Slurm's own backfill against splay](a-test-counted-slurms-own-backfill.md)
 - [Slurm and Kueue were asked to shed too late, or never](schedulers-asked-to-shed-too-late.md)
 - [After an election a second job was shed for the same cut](second-job-shed-after-an-election.md)
@@ -476,11 +567,20 @@
 
 ## internal/daemon/image
 
+- [A cache that was out of inodes removed nothing](a-cache-out-of-inodes-removed-nothing.md)
+- [A gateway's passing fault was called damage, and a silent registry held a job for six minutes](a-gateways-fault-was-called-damage.md)
 - [Three wrong errors of images and secrets](three-wrong-errors-of-images-and-secrets.md)
 
 ## internal/daemon/loop
 
 - [Listing jobs held up every change](listing-jobs-stalled-changes.md)
+
+## internal/daemon/modbus
+
+- [A gateway's "busy" was taken for the store's answer](a-busy-gateway-was-taken-for-the-store.md)
+- [A store took the feed over the cap](a-store-took-the-feed-over-the-cap.md)
+- [A cut was "in force" while a store's order held the feed over it](in-force-beside-a-stores-order.md)
+- [Three plain stores did not work](three-plain-stores-did-not-work.md)
 
 ## internal/daemon/nvml
 
@@ -505,13 +605,25 @@
 ## internal/daemon/runner
 
 - [The commands of cancelled jobs began](a-cancelled-command-began.md)
+- [A gateway's passing fault was called damage, and a silent registry held a job for six minutes](a-gateways-fault-was-called-damage.md)
 - [A home was judged late on a crowded machine](a-home-was-judged-late.md)
+- [A job's own requeue brought a second signal, which tore its save](a-jobs-own-requeue-brought-a-second-signal.md)
+- [A job's own mounts hid its home and its notice](a-mount-hid-the-jobs-home.md)
+- [A read-only mount was written, and a mount showed covered files](a-mount-showed-more-than-the-node.md)
+- [A node's wrong wall clock erased the logs of all its ended jobs](a-nodes-wall-clock-erased-its-logs.md)
 - [A task that saved a file each second filled its home's disk](a-pausing-writer-filled-its-home.md)
 - [A prolog that returns at once stopped backfill](a-quick-prolog-stopped-backfill.md)
 - [An agent's restart at the barrier forgot the prolog](a-restart-lost-the-prolog.md)
+- [A restart onto a spare threw that spare's pull away](a-restart-threw-its-spares-pull-away.md)
+- [A restore called a job done that had requeued itself](a-restore-called-a-requeued-job-done.md)
+- [A restore left a gang that had been pulling its image waiting for ever](a-restore-stranded-a-pulling-gang.md)
 - [A restrained task's children stayed nice](a-restrained-tasks-children-stayed-nice.md)
+- [A cut `splay exec` said that nothing had changed, and a shell lost its filter's output](a-sessions-end-was-reported-wrongly.md)
+- [SIGINT stopped at a shell, and a helper in Go took a script's notice](a-signal-stopped-at-a-shell-or-a-helper.md)
 - [Without cgroups, a stop missed a process that had just made its own group](a-stop-missed-a-new-group-without-cgroups.md)
 - [A task answered for another's small files](a-task-answered-for-anothers-small-files.md)
+- [The notice killed a job that had no handler and spawned many programs](a-waiting-notice-killed-a-job-that-spawns.md)
+- [A shell that was working was ended as idle, and was done](a-working-shell-was-ended-as-idle.md)
 - [A node that was short of process ids failed a job that never ran](aborted-start-failed-the-job.md)
 - [A called-off attempt's epilog ran beside the next attempt](an-epilog-ran-beside-the-next-attempt.md)
 - [A short break in the API ran a failed gang again](api-blip-reran-a-failed-gang.md)
@@ -520,6 +632,7 @@
 - [An agent's restart lost a task that was starting](claim-across-a-restart.md)
 - [`--cpus` was not kept without the cpu controller](cpus-were-not-kept-without-the-controller.md)
 - [A report that was held up gave a gang's late ranks more time](delayed-report-gave-a-rank-time.md)
+- [Ended tasks piled up on a node, until a restart of its agent killed running jobs](ended-tasks-piled-up-on-a-node.md)
 - [A test of errands raced its own deadline](errand-test-raced-its-deadline.md)
 - [A command that was already exiting counted as stopped](exiting-job-counted-as-stopped.md)
 - [A task began after its deadline, beside the next attempt](expired-task-began.md)
@@ -529,19 +642,31 @@
 - [A start that was held up after its claim counted as running time](held-start-counted-as-running.md)
 - [A job was billed for the time before its command began](held-start-is-billed.md)
 - [One user's hung lookup went round the site for ever](hung-lookup-of-one-user.md)
+- [A job that was started inside its notice looped, or lost its save](job-started-inside-its-notice.md)
 - [A gang's late rank ran past the time limit](late-rank-outlived-limit.md)
 - [A late rank got its time back when the controllers restarted](late-rank-regains-time.md)
 - [A time limit ran before its command began](limit-counted-before-the-start.md)
 - [A job's log file and other files ignored its user's umask](log-file-ignored-umask.md)
+- [MPICH on one node lost a script's variables](mpich-on-one-node-lost-variables.md)
+- [A ninth signal pushed the first out](ninth-signal-dropped-the-first.md)
 - [A job that took every process id broke the cap and killed other jobs](no-process-ids.md)
+- [The notice killed a bash script with a trap on EXIT](notice-killed-bash-with-a-trap-on-exit.md)
+- [A job that had only saved was done, once its notice was withdrawn](notice-taken-back-ended-job-as-done.md)
 - [One user had every node set aside](one-user-set-nodes-aside.md)
 - [A job that only used a pipe was killed when another filled their home](pipe-blamed-for-a-full-home.md)
+- [The ranks of one attempt got different values of a secret](ranks-got-different-values-of-a-secret.md)
+- [Root made directories on the node for a job, and an image chose its groups](root-followed-a-jobs-paths.md)
+- [A job was done though the worker that `splay rsh` started was lost](rsh-called-a-lost-worker-done.md)
 - [Running time was wrong across a reboot, a loss or a late start](running-time-across-a-reboot.md)
 - [A job that ended in an outage was said to have run until the end of it](running-time-counted-an-outage.md)
+- [A preemption during another stop's notice brought no signal](second-stop-brought-no-signal.md)
 - [Sessions, sign-ins and the late signal, under a tester](sessions-and-sign-ins-under-a-tester.md)
 - [A short gang failed beside a node that could not reach the API](short-gang-fails-beside-node-without-api.md)
 - [A clean reboot made tasks done or failed](shutdown-race.md)
+- [A signal to a stopping job was acknowledged and dropped](signal-to-a-stopping-job-was-dropped.md)
+- [A trainer that could not be traced got a second SIGTERM under a slow launcher](slow-launcher-brought-a-second-sigterm.md)
 - [A slow disk failed a job with `--requeue-after` on a node that was in touch](slow-start-spent-the-deadline.md)
+- [A program that received from a socket was ended as idle](socket-reader-was-ended-as-idle.md)
 - [Sound jobs were killed for mapped files and for another job's writes](sound-jobs-killed-by-the-police.md)
 - [A stalled disk had a job billed past its end](stalled-disk-billed-past-the-end.md)
 - [A disk that stalled under a running task held its job and misdated its end](stalled-disk-under-a-running-task.md)
@@ -557,6 +682,7 @@
 - [The wrong end decided a job](the-wrong-end-decided-a-job.md)
 - [The wrong task answered for a home, or none did](the-wrong-task-answered-for-a-home.md)
 - [Two attempts at once under `--requeue-after`](timeouts-that-are-not-kept.md)
+- [The tmux of a second shell ran in the first job](tmux-joined-another-jobs-server.md)
 - [A node that could not contain jobs took them](uncontained-nodes-took-jobs.md)
 - [Output was lost with no mark](unmarked-gaps-in-logs.md)
 - [Workers outlived a killed supervisor](warden.md)
@@ -567,11 +693,13 @@
 
 ## internal/daemon/store
 
+- [One flipped bit dropped the last acknowledged job of a lone controller](a-flipped-count-dropped-the-last-entries.md)
 - [A lost log passed for a new disk](a-lost-log-passed-for-a-new-disk.md)
 - [A full disk stopped reads, an election and a restore](full-disk-stopped-a-controller.md)
 
 ## internal/daemon/vouchd
 
+- [A task kept witnesses that its cluster did not know](a-task-kept-witnesses-that-its-cluster-did-not-know.md)
 - [Witnesses that came back, changed their keys or got no orders](witnesses-that-came-back-or-changed.md)
 
 ## internal/lab/bench
@@ -613,9 +741,11 @@
 - [A broken swing was excused, and a grid's limit switched 3 U off](a-broken-swing-was-excused.md)
 - [A curtailment was said to be met beside deaf cards that rest](a-curtailment-is-met-beside-deaf-cards.md)
 - [A curtailment was accepted, and missed](a-curtailment-was-accepted-and-missed.md)
+- [A curtailment was met beside a node that had just died](a-curtailment-was-met-beside-a-dead-node.md)
 - [Open: a cut after a drain takes too much ballast](a-cut-after-a-drain-takes-too-much-ballast.md)
 - [A dead agent's ballast burnt without end](a-dead-agents-ballast-burnt-without-end.md)
 - [A deaf card's watts were lent while it rested](a-deaf-cards-watts-were-lent-while-it-rested.md)
+- [A deep cut was billed as no loss](a-deep-cut-was-billed-as-no-loss.md)
 - [A deep dip in the compute phase was taken for the exchange](a-deep-dip-was-taken-for-the-exchange.md)
 - [A dip of all the feeders seemed to cancel](a-dip-of-all-feeders-seemed-to-cancel.md)
 - [A job that started on another's watts ran under the least level](a-job-ran-at-its-floor-on-anothers-watts.md)
@@ -623,10 +753,13 @@
 - [A job that grew during a cut never got its loan back](a-job-that-grew-during-a-cut-never-got-its-loan-back.md)
 - [A job that was too wide for the corridor waited for ever](a-job-too-wide-for-the-corridor-waited-for-ever.md)
 - [A few lapsed leases put out a whole feeder's ballast](a-lapse-put-out-all-ballast.md)
+- [A meter that read a little low held the feed over the cap](a-low-meter-held-the-feed-over-the-cap.md)
 - [A meter kept room for a load that had gone](a-meter-kept-room-for-a-load-that-had-gone.md)
 - [A metered limit kept too little for its other load](a-metered-limit-kept-too-little.md)
+- [A new agent lent the watts of cards that were known to be deaf](a-new-agent-lent-deaf-cards-watts.md)
 - [A newcomer broke a grid's limit under an outage cap](a-newcomer-broke-a-limit-under-an-outage-cap.md)
 - [A newcomer's idle draw passed a cap that was shown as in force](a-newcomers-idle-draw-passed-a-cap-shown-in-force.md)
+- [A newcomer's idle draw stayed over a sealed site's cap](a-newcomers-idle-draw-waited-for-the-corridor.md)
 - [A protected job's end or start in a ramp passed a sealed site's budget](a-protected-job-changed-a-sealed-ramp.md)
 - [A ramp took a newcomer's floor at once](a-ramp-took-a-newcomers-floor-at-once.md)
 - [A restart took a newcomer's floor at once](a-restart-took-a-newcomers-floor-at-once.md)
@@ -637,6 +770,10 @@
 - [A sealed site returned from its outage cap at once](a-sealed-site-returned-from-its-outage-cap-at-once.md)
 - [A second order ended the excuse of silent nodes](a-second-order-ended-the-excuse-of-silent-nodes.md)
 - [A set-up was timed from an agent's restart](a-set-up-was-timed-from-an-agents-restart.md)
+- [A slow set-up was ended as hung](a-slow-set-up-was-ended-as-hung.md)
+- [After a step back of the clock, a frozen draw was shown as fresh](a-step-back-froze-the-draw.md)
+- [A step of the clock killed jobs for a later curtailment, and dated others in the future](a-step-of-the-clock-left-dates-behind.md)
+- [A store that did nothing was counted on, and one that was short of charge stepped the feed](a-store-that-did-nothing-was-counted-on.md)
 - [A store's last order outlived a cut, and its meter was always believed](a-stores-last-order-and-its-meter.md)
 - [A wiring lowered a sealed site's ceilings at once](a-wiring-lowered-sealed-ceilings-at-once.md)
 - [A young lender's restart stopped a borrower](a-young-lenders-restart-stopped-a-borrower.md)
@@ -677,7 +814,9 @@
 - [Gentle jobs rose from their floors past the budget](gentle-jobs-leapt-from-their-floors.md)
 - [Repowered nodes still pass 3 U with gentle jobs, now in minutes that no fault excuses (313bd43d)](gentle-refill.md)
 - [A few giant jobs passed the operator's budget](giants-passed-their-budget.md)
+- [The hang of one process was not ended](hang-of-one-process-was-not-ended.md)
 - [Ballast that held a fall broke the swing of the jobs that were left](held-falls-passed-the-swing.md)
+- [A sealed site passed its surge rating with no fault](idle-ballast-was-free-of-the-surge-rating.md)
 - [Idle feeders held the watts that a job was admitted on](idle-feeders-and-admitted-watts.md)
 - [A job's page contradicted itself, and `splay up` backdated its jobs](job-page-told-untruths.md)
 - [A job started on loans that nobody could make](job-starts-on-loans-that-cannot-come.md)
@@ -690,13 +829,17 @@
 - [A large job that started beside small ones broke the swing](large-job-beside-small-ones.md)
 - [The swing broke as several large jobs ended, and again a minute later](largest-jobs-end-together.md)
 - [The last jobs of a drain passed the swing](last-jobs-of-a-drain.md)
+- [Late nodes lost a curtailment on a site of three controllers](late-nodes-lost-a-curtailment-of-three-controllers.md)
 - [Late telemetry said that the feeders were still apart](late-telemetry-kept-feeders-apart.md)
 - [Least draws rested on leases after a protected job's start or end](least-draws-rested-on-leases.md)
+- [Lighter work was ended as hung](lighter-work-was-ended-as-hung.md)
 - [After a long stall, the jobs resumed in one step](long-stall.md)
+- ["Met" and "in force" were said beside cards that had not been tested](met-was-said-beside-untested-cards.md)
 - [Named limits and floors did not wait for resting cards](named-limits-and-floors-beside-resting-cards.md)
 - [One feeder's few watts recounted the whole site, again and again](one-feeders-watts-recounted-the-whole-site.md)
 - [One late server held up the restart of every job](one-late-server-held-up-every-restart.md)
 - [One node unsealed a whole site](one-node-unsealed-a-whole-site.md)
+- [One named limit's ramp kept every other from coming into force](one-ramp-kept-every-named-limit-waiting.md)
 - [One job that swings by six budgets sometimes passes the budget](one-wide-job-passes-a-tight-budget.md)
 - [The onset of a stall was underestimated for jobs with brief rests](onset-of-unseen-rests.md)
 - [An urgent sweep's preemptions swung the site by 5 to 8 U](preemption-swung-the-site.md)
@@ -740,8 +883,11 @@
 
 - [A cut waited for a draw that never came back](a-cut-waited-for-a-draw-that-never-came.md)
 - [A job that a new agent took to be stalled overdrew the node's bucket](a-dormant-job-overdrew-the-bucket.md)
+- [A new agent lent the watts of cards that were known to be deaf](a-new-agent-lent-deaf-cards-watts.md)
 - [A rack forgot its failed cards](a-rack-forgot-its-failed-cards.md)
+- [A rank that had ended spoke for its job](a-rank-that-had-ended-spoke-for-its-job.md)
 - [A sealed site confirmed a cut with no card tested](a-sealed-site-confirmed-a-cut-with-no-card-tested.md)
+- [A slow set-up was ended as hung](a-slow-set-up-was-ended-as-hung.md)
 - [A task that never started lit ballast on a lent floor](a-task-that-never-started-lit-ballast-on-a-lent-floor.md)
 - [A task that waited for the corridor was forgotten by the next agent](a-waiting-task-was-forgotten-by-the-next-agent.md)
 - [An adopted job whose members turned over was billed too little](adopted-turnover-lost-energy.md)
@@ -754,9 +900,12 @@
 - [A task that ended without an agent was billed for later work](ended-task-billed-for-unlimited-work.md)
 - [A failed card's watts were outside the books](failed-card-watts.md)
 - [A floor that the agent had not ordered was taken for an exchange](floor-taken-for-an-exchange.md)
+- [The hang of one process was not ended](hang-of-one-process-was-not-ended.md)
 - [A report that lay in a paused controller was dated at the wake-up](held-report-dated-late.md)
 - [The level ran away while a guard was silent](level-beside-a-silent-guard.md)
+- [Lighter work was ended as hung](lighter-work-was-ended-as-hung.md)
 - [A lost accelerator was taken to go on as it last was](lost-card-stays-as-it-was.md)
+- ["Met" and "in force" were said beside cards that had not been tested](met-was-said-beside-untested-cards.md)
 - [The onset of a stall was underestimated for jobs with brief rests](onset-of-unseen-rests.md)
 - [A job that ended during a restore was billed nothing since the backup](restore-dropped-a-bill.md)
 - [A job that ended in an outage was said to have run until the end of it](running-time-counted-an-outage.md)
@@ -856,6 +1005,7 @@
 ## internal/power/sense
 
 - [A deaf card's watts were lent while it rested](a-deaf-cards-watts-were-lent-while-it-rested.md)
+- [A new agent lent the watts of cards that were known to be deaf](a-new-agent-lent-deaf-cards-watts.md)
 - [Cards that were known to be deaf let a cut in](known-deaf-cards-let-a-cut-in.md)
 - [Healthy cards barred after a reset of their limits](reset-bars-cards.md)
 
@@ -878,6 +1028,12 @@
 
 ## kubernetes/internal/admission
 
+- [A growth lost track of the pods that its Job had](a-growth-lost-track-of-its-running-pods.md)
+- [A Kueue Job's growth started without its watts](a-growth-started-without-its-watts.md)
+- [A growth that waited for quota kept a cut from shedding its Job](a-growth-without-quota-defeated-shedding.md)
+- [A job that was aside was asked about at the wrong size](a-job-that-was-aside-was-asked-about-wrongly.md)
+- [A Job whose growth is aside escapes preemption](a-job-whose-growth-is-aside-escapes-preemption.md)
+- [A connector that came back gave an admitted job's watts away](a-returning-connector-gave-watts-away.md)
 - [A workload from before the wiring had no gate](a-workload-from-before-the-wiring-had-no-gate.md)
 - [A workload was judged on nodes as they were before a cordon](a-workload-was-judged-before-a-cordon.md)
 - [Five tests that had been eased or deleted](five-eased-tests.md)
@@ -893,6 +1049,7 @@
 - [A workload that was too large kept Kueue's quota](kueue-too-large.md)
 - [The check passed everything when Kueue counted accelerators under another name](kueue-transformed-resource.md)
 - [Kueue workloads stranded each other's pods](kueue-workloads-stranded-each-others-pods.md)
+- [One job that could not be powered stopped Slurm's or Kueue's whole queue](one-job-stopped-another-schedulers-queue.md)
 - [After an election a second job was shed for the same cut](second-job-shed-after-an-election.md)
 - [A job that waited for tomorrow's curtailment kept its nodes idle](slurm-curtailed-job-idles-its-nodes.md)
 - [A wide workload of unequal pods was called too large](unequal-pods-were-called-too-large.md)
@@ -907,14 +1064,23 @@
 - [A backup had no history, and showed jobs' environments](a-backup-had-no-history.md)
 - [One dead controller blocked the removal of a dead node](a-dead-controller-blocked-removals.md)
 - [A sealed node that came down after a restore lost its jobs](a-descending-node-lost-its-jobs.md)
+- [A dropped login ended a shell's job, and the work in its tmux](a-dropped-terminal-ended-its-shell.md)
+- [`splay logs --follow` spliced two attempts across a restore](a-followed-log-was-spliced-across-a-restore.md)
+- [A forward made a connection of its own, and needed IPv6](a-forward-connected-by-itself-and-only-by-ipv6.md)
+- [A Kueue Job's growth started without its watts](a-growth-started-without-its-watts.md)
 - [A new agent took a sealed node to its floor at once after a restore](a-new-agent-fell-at-once-after-a-restore.md)
 - [A new seat went unlogged, and a stopped controller waited for an election](a-new-seat-went-unlogged.md)
 - [A new machine got the watts of one that a restore had forgotten](a-newcomer-got-the-watts-of-a-forgotten-machine.md)
+- [A pasted secret was cut, and was said to be set](a-pasted-secret-was-cut.md)
 - [A restore floored a sealed site at once](a-restore-floored-a-sealed-site-at-once.md)
 - [A restore's confirmation asked the wrong people for the list of machines](a-restore-miscounted-its-machines.md)
 - [A restore test stopped its agent too soon](a-restore-test-stopped-its-agent-too-soon.md)
+- [A saving task was killed though its witnesses heard it](a-saving-task-was-killed-though-its-witnesses-heard-it.md)
 - [A script confirmed a restore without a silent, newer machine](a-script-confirmed-a-restore-blind.md)
+- [A second login outlived the logout](a-second-login-outlived-the-logout.md)
+- [A cut `splay exec` said that nothing had changed, and a shell lost its filter's output](a-sessions-end-was-reported-wrongly.md)
 - [A test counted Slurm's own backfill against splay](a-test-counted-slurms-own-backfill.md)
+- [A shell that was working was ended as idle, and was done](a-working-shell-was-ended-as-idle.md)
 - [A workload was judged on nodes as they were before a cordon](a-workload-was-judged-before-a-cordon.md)
 - [An adopted job that began and ended in an outage was never listed or billed](adopted-job-in-an-outage-never-listed.md)
 - [The allocation was recorded before the limits had fallen to it](allocation-recorded-before-the-limits-fell.md)
@@ -952,9 +1118,12 @@
 - [A revoked token could run `trust-disk` after a power cut](last-revocation-was-not-known.md)
 - [The level ran away while a guard was silent](level-beside-a-silent-guard.md)
 - [A moved controller had a twin, and anybody could say where a controller was](moved-controller-had-a-twin.md)
+- [MPI needed the node's C library in its image, and the agent's file in its place](mpi-needed-the-nodes-program-and-library.md)
+- [MPICH ran one rank, and the job was done](mpich-ran-one-rank.md)
 - [A new node waited for ever beside a failed card](newcomer-beside-a-failed-card.md)
 - [A job that took every process id broke the cap and killed other jobs](no-process-ids.md)
 - [A node that was given the new controllers early never found them](node-given-new-controllers-early.md)
+- [One job that could not be powered stopped Slurm's or Kueue's whole queue](one-job-stopped-another-schedulers-queue.md)
 - [Pods missed the gate while the check restarted](pods-missed-the-gate-while-the-check-restarted.md)
 - [A race of adopted and submitted jobs lost an agent, and no log said so](race-lost-an-agent.md)
 - [A refused calibration left its peak reserved](refused-calibration-kept-its-peak.md)
@@ -971,6 +1140,7 @@
 - [A node that was revoked before it checked in](revoked-before-checking-in.md)
 - [A revoked operator.token could trust an empty disk](revoked-first-token-trusted-a-disk.md)
 - [A revoked token trusted a disk while those that knew were silent](revoked-token-trusted-beside-a-silent-controller.md)
+- [A job was done though the worker that `splay rsh` started was lost](rsh-called-a-lost-worker-done.md)
 - [A second `splay unlimit` told the controllers nothing](second-unlimit-told-nobody.md)
 - [A lagging controller seconded a revoked token](seconded-token-was-revoked.md)
 - [Sessions, sign-ins and the late signal, under a tester](sessions-and-sign-ins-under-a-tester.md)
@@ -980,6 +1150,7 @@
 - [Stopping the service took `--no-requeue` from a job](slurm-no-requeue-was-lost.md)
 - [A job that the operator let through was requeued](slurm-opened-gate-requeued.md)
 - [A closed or stalled log stopped the guard](stalled-log.md)
+- [Three plain stores did not work](three-plain-stores-did-not-work.md)
 - [An operator's own token could not end the wait of an empty disk](trust-disk-with-a-named-token.md)
 - [A wide workload of unequal pods was called too large](unequal-pods-were-called-too-large.md)
 - [`splay unlimit` relied on a hung agent in the shadow](unlimit-relied-on-a-hung-agent.md)
@@ -993,8 +1164,18 @@
 
 ## test/faults
 
+- [A frozen sensor passed for a hang](a-frozen-sensor-passed-for-a-hang.md)
+- [A store whose meter was shown late was called disobedient](a-late-meter-was-called-disobedient.md)
+- [A meter that read a little low held the feed over the cap](a-low-meter-held-the-feed-over-the-cap.md)
+- [A moment of standby ran a store flat](a-moment-of-standby-ran-a-store-flat.md)
+- [A new leader gave up a sound job](a-new-leader-gave-up-a-sound-job.md)
 - [A new machine got the watts of one that a restore had forgotten](a-newcomer-got-the-watts-of-a-forgotten-machine.md)
 - [A returning node lost its least draws beneath a rack](a-returning-node-lost-its-least-draws-beneath-a-rack.md)
+- [A step of the clock killed jobs for a later curtailment, and dated others in the future](a-step-of-the-clock-left-dates-behind.md)
+- [A store that did nothing was counted on, and one that was short of charge stepped the feed](a-store-that-did-nothing-was-counted-on.md)
+- [A store took the feed over the cap](a-store-took-the-feed-over-the-cap.md)
+- [A stuck job hid another's hang](a-stuck-job-hid-anothers-hang.md)
+- [A task kept witnesses that its cluster did not know](a-task-kept-witnesses-that-its-cluster-did-not-know.md)
 - [A task that never started lit ballast on a lent floor](a-task-that-never-started-lit-ballast-on-a-lent-floor.md)
 - [A task that waited for the corridor was forgotten by the next agent](a-waiting-task-was-forgotten-by-the-next-agent.md)
 - [A tight cap hid the jobs' swings, and one job started a minute](cap-hid-the-swings.md)
@@ -1008,12 +1189,14 @@
 - [A floor rose past the cap beside cards that ignore their limits](floors-rose-beside-failed-cards.md)
 - [During a restore a floor rose into the watts of a node that had not reported](floors-rose-into-unreported-peaks.md)
 - [Former members ran as a second cluster](former-members-ran-as-a-second-cluster.md)
+- [A cut was "in force" while a store's order held the feed over it](in-force-beside-a-stores-order.md)
 - [A node that kept losing a job was given it until it failed](lost-job-went-back-to-its-node.md)
 - [A node that borrowed for minutes passed its part of the rating](rating-drifted.md)
 - [Running time was wrong across a reboot, a loss or a late start](running-time-across-a-reboot.md)
 - [The fault search lifted a tight swing budget so that its jobs would finish](search-lifted-the-budget.md)
 - [A small source held jobs back while it was down](small-source-that-is-down.md)
 - [A tight budget held a feeder's jobs at their floors for ever](stuck-at-the-floor.md)
+- [Three plain stores did not work](three-plain-stores-did-not-work.md)
 
 ## test/manual
 
@@ -1033,6 +1216,7 @@
 - [`splay.checkpoint` raised on a deadline that had passed](checkpoint-past-its-deadline.md)
 - [Damaged files went unexplained](damage-went-unexplained.md)
 - [The hook for DDP averaged over the wrong ranks](ddp-hook-wrong-group.md)
+- [Faults at the system's limits](faults-at-the-systems-limits.md)
 - [The dashboard's tests failed in Firefox 140](firefox-140.md)
 - [A late rank of a gang that began during an upgrade passed the limit](gang-across-an-upgrade.md)
 - [A gang's bill is short during an upgrade (open)](gang-bill-short-during-an-upgrade.md)
@@ -1049,6 +1233,7 @@
 - [Under a rating of minutes, a lasting overdraw never paged](paging-a-long-rating.md)
 - [Plain use passed a grid's limit on a sealed site](plain-use-passed-a-grids-limit.md)
 - [The Python client hung up on a slow refusal](python-hung-up-on-a-slow-refusal.md)
+- [Python's `wait` outlasted its timeout in an outage](pythons-wait-outlasted-its-timeout.md)
 - [The manual's restore could not read the backup](restore-could-not-read-the-backup.md)
 - [The servers kept a second set of rules for 064e19d](rules-for-064e19d-were-a-second-copy.md)
 - [Two gaps beside the failed accelerators of silent nodes](silent-nodes-and-cuts.md)
@@ -1074,8 +1259,10 @@
 - [In an outage the dashboard showed headroom where there was none](the-dashboard-showed-false-headroom.md)
 - [The search of limits lost a false "met"](the-search-of-limits-lost-a-false-met.md)
 - [Urgent jobs and old jobs lost their turns](turns-in-the-queue.md)
+- [Two recipes of the manual failed](two-recipes-of-the-manual-failed.md)
 - [Cards that nothing is in charge of](unattended-cards.md)
 - [A node's report waited for the upgrade](ungoverned-peak-delayed-a-report.md)
 - [No job burnt ballast during an upgrade](upgrade-dropped-ballast.md)
+- [A new agent could not report to the controllers of c5e4e74](upgrade-hid-bad-cards.md)
 - [The way back to 18f9e967 locked out the nodes of a cluster with no era](way-back-locked-out-old-nodes.md)
 - [Where guarantees met spares, restarts, processors and updates](where-guarantees-met-other-features.md)

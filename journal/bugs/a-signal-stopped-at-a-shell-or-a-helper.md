@@ -4,8 +4,10 @@
 
 **The cause.** A shell catches SIGINT while it waits, whether or not it has a trap, and Go's runtime catches every signal. Both looked like handlers.
 
-**The fix.** SIGINT goes to the handlers beneath a shell first. A bash script that has a trap for the signal gets it even if a program beneath it did too.
+**The first fix, which was wrong.** SIGINT went to the handlers beneath any shell, and a bash script with a trap got the signal as well as the programs beneath it. A second signal for a trainer was accepted as the cost. The next tester showed that both parts broke plain use. A script that passes USR1 on, as Slurm's users do, made its trainer begin a second save inside the first and crash. And Python always catches SIGINT, so a step beneath a script's own trap died of it.
 
-**The cost.** A script that has a trap on EXIT and also passes the signal on gives its trainer two.
+**The fix.** SIGINT passes only a shell that is known to have no trap for it. A bash script with a trap gets the signal, and its programs in the background do not, since the trap can tell them. One in the foreground still does if the script has a trap on EXIT, because bash runs no trap until it ends.
 
-**The test.** `TestASignalGetsPastAShellAndToAScriptThatHasATrap`.
+**What is left.** Dash's traps cannot be read, so SIGINT stops at a file that it runs, as in 0.6.0.
+
+**The tests.** `TestASignalGetsPastAShellAndToAScriptThatHasATrap`, `TestATrapKeepsASignalFromTheProgramsThatItMayTellItself`, and the open `TestAnInterruptGetsPastAFileThatDashRuns`.

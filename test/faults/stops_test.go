@@ -55,7 +55,7 @@ type stops struct {
 }
 
 // setsUpWithin is how soon after its placement an attempt of the first two gangs may still have done no work.
-const setsUpWithin = 10 * time.Second
+const setsUpWithin = 4 * time.Second
 
 type gangAttempt struct {
 	gang   int

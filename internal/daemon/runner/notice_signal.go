@@ -17,17 +17,29 @@ import (
 // signalHandlers signals those processes at or beneath one, and reports whether there was any.
 func signalHandlers(pid int, signal unix.Signal) (sent bool) {
 	// A shell catches SIGINT for its own ends while it waits for a program, whether or not its script has a trap.
-	catchesAnyway := diesOfAny(pid) || signal == unix.SIGINT && isShell(pid)
-	if catchesAnyway || !signalsOf(pid, "SigCgt").has(signal) {
+	passesOn := !signalsOf(pid, "SigCgt").has(signal) || diesOfAny(pid)
+	if signal == unix.SIGINT && isShell(pid) {
+		passesOn = lacksTrapOnInterrupt(pid)
+	}
+	trapped := diesOfAny(pid) && hasTrap(pid, signal)
+	if passesOn {
 		for _, child := range childrenOf(pid) {
-			sent = signalHandlers(child, signal) || sent
+			// A trap may pass the signal on to a program in the background, which would then have it twice.
+			if !trapped || !inBackground(child) {
+				sent = signalHandlers(child, signal) || sent
+			}
 		}
 	}
 	// A program beneath a trap may only seem to want the signal: Go's runtime catches every one, and drops it.
-	if !sent && handles(pid, signal) || sent && catchesAnyway && hasTrap(pid, signal) {
+	if trapped || !sent && handles(pid, signal) {
 		sent = unix.Kill(pid, signal) == nil || sent
 	}
 	return sent
+}
+
+// inBackground reports whether a script started a process with &, which leaves it ignoring SIGINT.
+func inBackground(pid int) bool {
+	return signalsOf(pid, "SigIgn").has(unix.SIGINT)
 }
 
 // handles reports whether a process has asked for a signal, and so will not simply die of it.

@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"bytes"
 	"debug/elf"
 	"encoding/binary"
 	"fmt"
@@ -30,6 +31,16 @@ func hasTrap(pid int, signal unix.Signal) bool {
 	var trap [wordBytes]byte
 	_, err = memory.ReadAt(trap[:], int64(list)+wordBytes*int64(signal))
 	return err == nil && binary.NativeEndian.Uint64(trap[:]) > ignored
+}
+
+// lacksTrapOnInterrupt reports whether a shell is known to have no trap on SIGINT. Only bash can be asked, but any shell's
+// command line shows a script that was given with -c. A doubt counts as a trap, since SIGINT would end a step in Python.
+func lacksTrapOnInterrupt(pid int) bool {
+	if _, isBash := addressOf(pid, "trap_list"); isBash {
+		return !hasTrap(pid, unix.SIGINT)
+	}
+	_, script, inline := bytes.Cut(procFile(pid, "cmdline"), []byte("\x00-c\x00"))
+	return inline && !bytes.Contains(script, []byte("trap"))
 }
 
 // addressOf returns where a process has a symbol that its 64-bit program exports.

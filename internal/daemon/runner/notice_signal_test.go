@@ -1,0 +1,72 @@
+package runner
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"splay/test/openbug"
+
+	"golang.org/x/sys/unix"
+)
+
+// signalled runs a script whose trainer has traps on SIGINT and SIGUSR1, gives a notice, and reports whether the trainer got it.
+func signalled(t *testing.T, signal unix.Signal, script string, shell ...string) bool {
+	const trainer = `trap 'touch told' INT USR1; touch ready; until [ -e end ]; do sleep 0.01; done`
+	dir := t.TempDir()
+	exists := func(name string) bool {
+		_, err := os.Stat(filepath.Join(dir, name))
+		return err == nil
+	}
+	must(t, os.WriteFile(filepath.Join(dir, "trainer"), []byte(trainer), 0o600))
+	if len(shell) == 1 {
+		must(t, os.WriteFile(filepath.Join(dir, "script"), []byte(script), 0o600))
+		script = "script"
+	}
+	program := exec.CommandContext(t.Context(), shell[0], append(shell[1:], script)...)
+	program.Dir = dir
+	must(t, program.Start())
+	for !exists("ready") {
+		time.Sleep(pollEvery)
+	}
+	if !signalHandlers(program.Process.Pid, signal) {
+		t.Error("nobody was signalled")
+	}
+	must(t, os.WriteFile(filepath.Join(dir, "end"), nil, 0o600))
+	_ = program.Wait() // its code depends on who was signalled
+	return exists("told")
+}
+
+func TestATrapKeepsASignalFromTheProgramsThatItMayTellItself(t *testing.T) {
+	const traps = `trap : EXIT USR1; `
+	for name, c := range map[string]struct {
+		signal unix.Signal
+		script string
+		shell  []string
+		told   bool
+	}{
+		"in the background":          {unix.SIGUSR1, traps + `bash trainer & until wait; do :; done`, []string{"bash"}, false},
+		"in the foreground":          {unix.SIGUSR1, traps + `bash trainer; :`, []string{"bash"}, true},
+		"SIGINT, bash with a trap":   {unix.SIGINT, `trap : INT; bash trainer; :`, []string{"bash"}, false},
+		"SIGINT, bash with none":     {unix.SIGINT, `bash trainer; :`, []string{"bash"}, true},
+		"SIGINT, sh with a trap":     {unix.SIGINT, `trap : INT; bash trainer; :`, []string{"sh"}, false},
+		"SIGINT, sh -c with a trap":  {unix.SIGINT, `trap : INT; bash trainer; :`, []string{"sh", "-c"}, false},
+		"SIGINT, sh -c with no trap": {unix.SIGINT, `bash trainer; :`, []string{"sh", "-c"}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if told := signalled(t, c.signal, c.script, c.shell...); told != c.told {
+				t.Errorf("the trainer was signalled: %v", told)
+			}
+		})
+	}
+}
+
+func TestAnInterruptGetsPastAFileThatDashRuns(t *testing.T) {
+	if _, err := exec.LookPath("dash"); err != nil {
+		t.Skip("there is no dash")
+	}
+	told := signalled(t, unix.SIGINT, `bash trainer; :`, "dash")
+	openbug.Expect(t, "dash's traps cannot be read", !told, "the trainer was not signalled")
+}
