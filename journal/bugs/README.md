@@ -626,6 +626,7 @@
 - [A shell that was working was ended as idle, and was done](a-working-shell-was-ended-as-idle.md)
 - [A node that was short of process ids failed a job that never ran](aborted-start-failed-the-job.md)
 - [A called-off attempt's epilog ran beside the next attempt](an-epilog-ran-beside-the-next-attempt.md)
+- [A wrapper that was seen as it exited brought its trainer a second SIGTERM](an-exiting-wrapper-brought-a-second-signal.md)
 - [A short break in the API ran a failed gang again](api-blip-reran-a-failed-gang.md)
 - [A node with a dead or stalled disk held jobs that it never started](bad-disk-held-jobs.md)
 - [A job's busy sessions starved the agent without the cpu controller](busy-sessions-starved-the-agent.md)

@@ -89,7 +89,10 @@ func (s *stopper) tellCommand(command int, processes []int, justBefore func()) {
 	}
 	s.tell(command, justBefore)
 	if exiting(command) { // The kernel may take long over that, or wait for one of these.
-		s.tellEach(slices.DeleteFunc(childrenOf(command), mayBeFilter))
+		// One that cannot be traced may have had the signal from the command, just as an orphan may.
+		programs := slices.DeleteFunc(childrenOf(command), mayBeFilter)
+		s.tellLate(slices.Clone(programs))
+		s.tellEach(slices.DeleteFunc(programs, s.isPutOff))
 	}
 }
 
