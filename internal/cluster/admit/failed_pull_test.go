@@ -123,3 +123,24 @@ func TestAJobThatCouldNotPullWaitsForAnotherNode(t *testing.T) {
 		}
 	}
 }
+
+func TestAJobThatCouldNotPullLeavesItsNodeToOthers(t *testing.T) {
+	r := newRig(t, 2, 8, 1)
+	r.add(state.Spec{User: "bob", Accelerators: 8}, time.Hour)
+	r.run(time.Minute, nil)
+	r.fails = func(job *state.Job, node site.NodeID) bool {
+		if job.Image == "" || r.now.Sub(job.Started) < 2*time.Minute {
+			return false
+		}
+		r.apply(state.Command{Pulled: &state.Pulled{Node: node, Job: job.ID, Attempt: job.AttemptNumber, Fault: "no answer", MayBeLocal: true}})
+		return true
+	}
+	r.add(state.Spec{User: "ada", Accelerators: 8, Image: "r.example/torch", Command: []string{"true"}}, 2*time.Minute)
+	if r.run(130*time.Second, nil); !r.state.Job(2).PullsElsewhere {
+		t.Fatal("the pull has not failed")
+	}
+	later := r.add(state.Spec{User: "eve", Accelerators: 8}, time.Minute)
+	if r.run(10*time.Second, nil); r.state.Job(later).State != state.Running {
+		t.Errorf("a later job is %v beside the idle node", r.state.Job(later).State)
+	}
+}

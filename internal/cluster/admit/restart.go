@@ -72,7 +72,7 @@ func (a *Admitter) holdsRoom(now site.Time, job *state.Job) bool {
 		return false
 	}
 	// A job of one node has nothing to keep if that node may be at fault.
-	nodeAtFault := stumbles > 0 || job.LostBy != 0 || a.lostTasks(job) > 0
+	nodeAtFault := stumbles > 0 || job.LostBy != 0 || a.lostTasks(job) > 0 || job.PullsElsewhere
 	return len(job.Placement) > 1 || job.Spares > 0 || !nodeAtFault
 }
 
