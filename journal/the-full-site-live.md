@@ -45,3 +45,9 @@ My wrong guesses were that the sizing could go by the steady cost with a margin 
 Where does the time go at 125,000 nodes, and does the site come up, and recover, once slow servers lower its load? One machine cannot hold the agents, and no run has yet been calm enough to time its phases. So one run is made before the mends, with twice the allocators and agents' cores, and others after them.
 
 The three steps that were proposed then have been taken: a simulation with servers that stall, a node that backs off, and no moves while most servers are late. One guess above was wrong. Only the leader has the telemetry, and the status may then have been asked of any controller, so some of the "lost telemetry" may have been no loss.
+
+## The third question
+
+Every earlier run [lost nearly all of its calls to standing nodes](bugs/calls-to-standing-nodes-were-lost.md), so none says where the time goes now. With the calls mended, which phases are still far from their limits at 125,000 nodes? And does every promise hold at peak, when the leader and an allocator lose power, the giant loses a node, the cap is cut to 80% and the jobs of a seventh of the nodes are cancelled?
+
+One machine of 32 cores holds about 25,000 live nodes. It cannot cut one server's power, and it has none of the stalls of separate hosts that broke the leases before. The set-up is that of the last seven runs, so that the figures compare: 22 machines of 8 cores for agents, 24 of 3 for allocators, 5 of 6 for controllers, and one for the bench. It is held for one run before any further mend, and again after them.

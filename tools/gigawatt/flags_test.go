@@ -3,6 +3,8 @@ package main
 import (
 	"testing"
 	"time"
+
+	"splay/internal/lab/scenario"
 )
 
 func TestALongerLiftPutsOffTheSealTheGiantAndTheFaults(t *testing.T) {
@@ -29,5 +31,18 @@ func TestASiteThatIsSealedAtOnceStillPutsOffItsGiant(t *testing.T) {
 	sealAtOnce(whole)
 	if s := parse(t, whole); s.LimitsFrom() > time.Second || s.Groups[0].SubmitS.Low != 265 {
 		t.Errorf("it is sealed at %v, and the giant comes at %v s", s.LimitsFrom(), s.Groups[0].SubmitS.Low)
+	}
+}
+
+func TestCutsComeBesideTheServersDeathsAndEndAtFourFifths(t *testing.T) {
+	whole := describe(216, true, 0, 20)
+	addCuts(whole, 20)
+	s := parse(t, whole)
+	leaderDies := scenario.Seconds(s.Events[1].AtS)
+	_, before := s.Conditions(leaderDies - time.Millisecond)
+	_, beside := s.Conditions(leaderDies)
+	_, last := s.Conditions(s.Duration())
+	if before != s.Site.CapW || beside != 0.9*before || last != 0.8*before || s.Events[len(s.Events)-1].Do != scenario.Cancel {
+		t.Errorf("the cap is %v, %v and %v W: %+v", before, beside, last, s.Events)
 	}
 }

@@ -2,7 +2,8 @@
 // accelerators, and stand in racks of 18 under five levels of limits. One job takes a quarter of them.
 //
 // The giant job starts, and then loses a node, which stays dead, and starts again on a spare. After that the site loses its leader,
-// an allocator, and the majority of its controllers for 10 s. Run it with allocators.
+// an allocator, and the majority of its controllers for 10 s. With -cuts, its cap is cut beside the first two losses and in place of
+// the third, and jobs are then cancelled. Run it with allocators.
 package main
 
 import (
@@ -34,6 +35,8 @@ func main() {
 	sealed := flag.Bool("sealed", false, "seal the site from its start, so that its nodes never ask at the pace of an unsealed one; it then rises from its floors as the grid allows, in about 240 s of -lift")
 	feeders := flag.Int("feeders", 0, "feeders; the default is one for each hall of 864 nodes")
 	drained := flag.Bool("drained", false, "leave the giant whole feeders, in place of a quarter of each")
+	cuts := flag.Bool("cuts", false, "cut the cap to 90% as the leader dies, to 85% as an allocator does, and to 80% in place of the outage; then cancel the jobs of one node")
+	kills := flag.Bool("kills", true, "kill the servers; without it, their machines can be made to lose power at the same times")
 	flag.Parse()
 
 	whole, network := describe(*nodes, *faults, *ramp, *apart), object{"loss": *loss}
@@ -41,6 +44,12 @@ func main() {
 		network["delay_ms"], network["jitter_ms"], network["telemetry_lag_ms"] = 0, 0, 0
 	}
 	whole["network"] = network
+	if *cuts {
+		addCuts(whole, *apart)
+	}
+	if !*kills {
+		whole["events"] = slices.DeleteFunc(whole["events"].([]object), func(event object) bool { return event["do"] == "kill" })
+	}
 	delay(whole, *lift)
 	if *sealed {
 		sealAtOnce(whole)
@@ -77,6 +86,21 @@ func describe(nodes int, faults bool, ramp, apart float64) object {
 			"flag_false": 0.01, "write_ms": []int{2, 10}, "actuation_ms": []int{20, 90}, "settle_ms": 60, "raise_extra_ms": 100, "card_spread": 0.05,
 		},
 	}
+}
+
+// addCuts cuts the cap at each server's fault, and leaves out the last of those faults. Half of a gap after the last cut it cancels
+// the jobs of one node each, which have a seventh of the site.
+func addCuts(whole object, apart float64) {
+	faults := whole["events"].([]object)
+	if len(faults) == 0 {
+		log.Fatal("-cuts needs -faults")
+	}
+	last := len(faults) - 1
+	events := slices.Clone(faults[:last])
+	for i, percent := range []int{90, 85, 80} {
+		events = append(events, object{"at_s": faults[1+i]["at_s"], "do": "set_cap", "cap_w": whole["site"].(object)["cap_w"].(int) * percent / 100})
+	}
+	whole["events"] = append(events, object{"at_s": faults[last]["at_s"].(float64) + apart/2, "do": "cancel", "group": "nodes-1"})
 }
 
 // delay puts off the seal, the giant and all that follows by some seconds.
