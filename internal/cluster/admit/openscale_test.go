@@ -32,12 +32,17 @@ func TestARaisedQuotaGivesItsJobsBackOverSeveralRounds(t *testing.T) {
 
 func TestACurtailmentThatIsOverIsNoOutage(t *testing.T) {
 	r := newRig(t, 1, 8, 1)
-	if r.inOutage() {
+	if r.inOutage(r.now) {
 		t.Fatal("a sound site is in an outage")
 	}
 	r.apply(state.Command{Curtail: &state.Curtail{Intervals: []state.Interval{{Watts: 11_000, For: time.Minute}}}})
+	if !r.inOutage(r.now) {
+		t.Error("a curtailed site is in no outage")
+	}
 	r.run(10*time.Minute, nil)
-	openbug.Expect(t, "a curtailment that is over keeps unstartable jobs waiting as in an outage", r.inOutage(), "the site is in one 9 minutes after its end")
+	if r.inOutage(r.now) {
+		t.Error("the site is in an outage 9 minutes after its curtailment's end")
+	}
 }
 
 func TestANodeCostsNoMoreMemoryAfterARestore(t *testing.T) {

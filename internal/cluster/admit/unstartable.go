@@ -78,7 +78,7 @@ func (a *Admitter) Unstartable(now site.Time) (judged state.JudgeUnstartable) {
 // patience returns how long a job may have been unstartable by now.
 func (a *Admitter) patience(now site.Time) time.Duration {
 	w := &a.walk
-	if a.inOutage() {
+	if a.inOutage(now) {
 		w.outage = now
 	}
 	if now.Sub(w.outage).Abs() < noteAfter {
@@ -87,8 +87,8 @@ func (a *Admitter) patience(now site.Time) time.Duration {
 	return Patience
 }
 
-// inOutage reports whether the site is curtailed, or has more than a third of its nodes and more than one silent or drained.
-func (a *Admitter) inOutage() bool {
+// inOutage reports whether the site has a curtailment that is not over, or has more than a third of its nodes and more than one silent or drained.
+func (a *Admitter) inOutage(now site.Time) bool {
 	nodes := a.state.Total().Nodes
 	out := nodes - a.pool.alive
 	a.drained.Scan(func(id site.NodeID) bool {
@@ -97,7 +97,7 @@ func (a *Admitter) inOutage() bool {
 		}
 		return true
 	})
-	return out > max(nodes/3, 1) || len(a.state.Curtailments()) > 0
+	return out > max(nodes/3, 1) || a.state.Curtailed(now)
 }
 
 // whyUnstartable says why a queued job is unstartable, or returns "". It keeps in reasons what it has worked out for jobs like this one.

@@ -245,19 +245,22 @@ func (l *leader) tendSeal() *corridor.Contract {
 	var lendable site.Watts
 	if next.Sealed && len(next.Bounds) > 0 {
 		lendable = corridor.Lendable(next.Bounds, l.state.NarrowestCorridor()/2)
-		next.Bridged = l.bridged(corridor.Narrowest(next.Bounds))
+		next.Bridged = l.bridged(next.Bounds)
 	}
 	l.admitter.SetLendable(lendable)
 	return l.lendRoom(next)
 }
 
 // bridged returns [corridor.Contract.Bridged]. A giant is listed while it runs, since its first ranks stop before any feeder
-// could be told. A curtailment needs the draw to fall, and has no use for such ballast.
-func (l *leader) bridged(narrowest site.Watts) (giants []site.JobID) {
-	if len(l.state.Curtailments()) > 0 {
+// could be told. A curtailment needs the draw to fall, and has no use for such ballast. So none is listed from one window
+// before a ramp down, which lets the ballast's fall pass out of the ledgers first, until the curtailment's end.
+func (l *leader) bridged(bounds []corridor.Bound) (giants []site.JobID) {
+	now, narrowest := l.Time(l.now), corridor.Narrowest(bounds)
+	soon := now.Add(corridor.Memory(bounds))
+	needsAFall := func(c state.Curtailment) bool { return c.Course.Begins() <= soon && now < c.Course.Until }
+	if slices.ContainsFunc(l.state.Curtailments(), needsAFall) {
 		return nil
 	}
-	now := l.Time(l.now)
 	jobs := l.admitter.Bridging(now, bridgeFor)
 	for job := range l.state.Jobs(state.Running) {
 		if len(job.Placement) > 1 && (job.Retries > 0 || job.SilenceSpan() > 0) {

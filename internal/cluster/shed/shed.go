@@ -108,8 +108,7 @@ type Plan struct {
 
 // Needed reports whether there is anything to plan.
 func Needed(now site.Time, s *state.State) bool {
-	return len(s.Book().Cuts) > 0 || len(s.Lowerings())+len(s.CapsUnderFloors()) > 0 ||
-		slices.ContainsFunc(s.Curtailments(), func(c state.Curtailment) bool { return !c.Course.Over(now) })
+	return len(s.Book().Cuts) > 0 || len(s.Lowerings())+len(s.CapsUnderFloors()) > 0 || s.Curtailed(now)
 }
 
 // New returns the plan.

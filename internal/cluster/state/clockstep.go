@@ -191,9 +191,7 @@ func (s *State) HeldUntilADate() bool {
 }
 
 // CurtailmentPending reports whether a curtailment had yet to end at the time of the log's last change.
-func (s *State) CurtailmentPending() bool {
-	return slices.ContainsFunc(s.head.Curtailments, func(c Curtailment) bool { return !c.Course.Over(s.LatestChange()) })
-}
+func (s *State) CurtailmentPending() bool { return s.Curtailed(s.LatestChange()) }
 
 // move is for a curtailment that has yet to end by one clock or the other. before is the time by the last site clock.
 func (c *Curtailment) move(before site.Time, r *ClockStep) {

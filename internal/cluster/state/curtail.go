@@ -93,7 +93,13 @@ type EndCurtailment struct {
 }
 
 // Curtailments returns those that are kept, in the order of their ids. The caller must not change them.
+// Many may be over, so their number says nothing of the site: ask [State.Curtailed].
 func (s *State) Curtailments() []Curtailment { return s.head.Curtailments }
+
+// Curtailed reports whether some curtailment is not over at an instant. It may have yet to begin.
+func (s *State) Curtailed(at site.Time) bool {
+	return slices.ContainsFunc(s.head.Curtailments, func(c Curtailment) bool { return !c.Course.Over(at) })
+}
 
 func (c *Curtail) check() *Refusal {
 	switch {

@@ -99,24 +99,27 @@ func restartOfAGiant(t *testing.T, seed, durationS int, earlier string) float64 
 		"events": [%s {"at_s": 45, "do": "crash", "group": "giant"}]}`, seed, durationS, earlier)).Failures[0].RestartS
 }
 
-// pastCurtailment binds nothing, and is over 40 s before the crash.
-const pastCurtailment = `{"at_s": 3, "do": "curtail", "cap_w": 1079000, "for_s": 2},`
-
 func TestACurtailmentThatIsOverSlowsNoRestart(t *testing.T) {
 	t.Parallel()
-	prompt := func(tookS float64) bool { return tookS > 0 && tookS < 2.5 }
-	if took := restartOfAGiant(t, 1, 50, ""); !prompt(took) {
-		t.Fatalf("the restart takes %.1f s with no curtailment", took)
+	for name, earlier := range map[string]string{
+		"no curtailment":          "",
+		"one that is over":        `{"at_s": 3, "do": "curtail", "cap_w": 1079000, "for_s": 2},`,
+		"one that is an hour off": `{"at_s": 3, "do": "curtail", "cap_w": 1079000, "notice_s": 3600, "for_s": 2},`,
+	} {
+		if took := restartOfAGiant(t, 1, 50, earlier); took == 0 || took >= 2.5 {
+			t.Errorf("with %s the restart takes %.1f s, where 0 stands for never", name, took)
+		}
 	}
-	took := restartOfAGiant(t, 1, 50, pastCurtailment)
-	openbug.Expect(t, "a curtailment that is over costs a giant its place in the corridor", !prompt(took), "it had not started again after 2.5 s")
 }
+
+// lastingCurtailment binds nothing, but no giant keeps its place in the corridor while it holds.
+const lastingCurtailment = `{"at_s": 3, "do": "curtail", "cap_w": 1079000, "for_s": 600},`
 
 func TestAGiantThatHasLostItsPlaceInTheCorridorStartsAgain(t *testing.T) {
 	t.Parallel()
 	stuck := 0
 	for seed := 1; seed <= 8 && stuck == 0; seed++ {
-		if restartOfAGiant(t, seed, 300, pastCurtailment) == 0 {
+		if restartOfAGiant(t, seed, 300, lastingCurtailment) == 0 {
 			stuck = seed
 		}
 	}
