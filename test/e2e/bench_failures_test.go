@@ -37,15 +37,7 @@ func TestBenchMeasuresJobsThatFailAmongPackedAgents(t *testing.T) {
 func benchFailures(t *testing.T, flags string) {
 	sh := newShell(t)
 	sh.write("s.json", failing)
-	sh.run("init keys")
-	var machines []string
-	for range 2 {
-		address := fmt.Sprint("127.0.0.1:", freePort(t))
-		plant := sh.start("plant --credentials keys --listen " + address)
-		sh.eventually("the plant listens", func() bool { return strings.Contains(plant.output(), "waiting") })
-		machines = append(machines, address)
-	}
-	t.Log(sh.run("bench s.json --out run --credentials keys --machines " + strings.Join(machines, ",") + flags))
+	t.Log(sh.run("bench s.json --out run --credentials keys --machines " + startPlants(sh) + flags))
 	data, err := os.ReadFile(filepath.Join(sh.dir, "run", "summary.json"))
 	if err != nil {
 		t.Fatal(err)
@@ -63,4 +55,17 @@ func benchFailures(t *testing.T, flags string) {
 	if summary.KeptGoodput <= 0 || summary.KeptGoodput > 1.0/6 || summary.Goodput < summary.KeptGoodput+0.1 {
 		t.Errorf("goodput is %v, of which %v is kept", summary.Goodput, summary.KeptGoodput)
 	}
+}
+
+// startPlants makes the credentials "keys", starts two plants with them, and returns the value of --machines.
+func startPlants(sh shell) string {
+	sh.run("init keys")
+	var machines []string
+	for range 2 {
+		address := fmt.Sprint("127.0.0.1:", freePort(sh.T))
+		plant := sh.start("plant --credentials keys --listen " + address)
+		sh.eventually("the plant listens", func() bool { return strings.Contains(plant.output(), "waiting") })
+		machines = append(machines, address)
+	}
+	return strings.Join(machines, ",")
 }

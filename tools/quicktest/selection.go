@@ -40,6 +40,7 @@ var samples = map[string][]string{
 		"TestARestoreKeepsTheHistory",
 		"TestBadConfigurationNamesTheField",
 		"TestBenchKeepsThePromisesThroughFaults",
+		"TestPlayedTasksOfPackedAgentsHaveWitnessesAndDeadlines",
 		"TestEventsAndUsageOutlastTheLeaderAndItsDisk",
 		"TestUpRunsJobsAndSurvivesARestart",
 	},

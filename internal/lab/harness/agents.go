@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"splay/internal/base/auth"
 	"splay/internal/base/device"
@@ -42,10 +43,12 @@ type Agents struct {
 	// NodeMeter is nil unless the nodes have meters of their own, which the plant serves at the address BMC.
 	NodeMeter *scenario.NodeMeter
 	BMC       string
+	// Vouching is nil unless the plant plays a job that has witnesses.
+	Vouching *Vouching
 }
 
-// linkBacklog is how many messages, for each node, may wait for the plant.
-const linkBacklog = 64
+// linkBacklog is how many messages may wait for the plant. All the nodes of a process may start their tasks in one instant.
+const linkBacklog = 4096
 
 // RunAgents is the whole of an agent process that a plant has started.
 func RunAgents(ctx context.Context) error {
@@ -75,6 +78,7 @@ func RunAgents(ctx context.Context) error {
 	for _, crowd := range crowds {
 		group.Go(func() error { return crowd.Run(ctx) })
 	}
+	firstReads := rate.NewLimiter(firstReadsPerSecond, 1)
 	tenants := make([]*tenant, len(config.Nodes))
 	for i := range tenants {
 		t := &tenant{ctx: ctx, group: group}
@@ -88,6 +92,9 @@ func RunAgents(ctx context.Context) error {
 		t.serve = func(ctx context.Context, guest *agentd.Guest) error {
 			if config.Commands {
 				return config.serveCommands(ctx, guest, &config.Nodes[i])
+			}
+			if config.Vouching != nil {
+				return config.Vouching.serve(ctx, guest, config.First+i, plant, firstReads)
 			}
 			return guest.Serve(ctx)
 		}

@@ -12,7 +12,7 @@ import (
 	"splay/internal/power/wire"
 )
 
-// toPlant is an agent's word: Wait, Turn, Drive or Stopped if one is set, and otherwise the node's tasks.
+// toPlant is an agent's word: Wait, Turn, Drive, Extend or Stopped if one is set, and otherwise the node's tasks.
 type toPlant struct {
 	Node     int
 	Tasks    []wire.Task
@@ -20,6 +20,7 @@ type toPlant struct {
 	Wait     *wait
 	Turn     *wait
 	Drive    *edge
+	Extend   *deadline
 	Stopped  bool // the answer to a Stop
 }
 
@@ -115,6 +116,8 @@ func (p *Plant) take(m *toPlant) {
 		n.Turn(m.Turn.Job, p.now+m.Turn.For)
 	case m.Stopped:
 		close(n.stopped)
+	case m.Extend != nil:
+		n.extend(*m.Extend)
 	case m.Drive != nil:
 		n.Drive(m.Drive.Job, m.Drive.Compute)
 	default:

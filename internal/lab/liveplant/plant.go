@@ -93,6 +93,7 @@ type node struct {
 	// reporter is as in the Device of its latest agent. That one's lease ends at expiry, and those of earlier ones by orphanExpiry.
 	reporter             int64
 	expiry, orphanExpiry mono.Time
+	deadlines            []deadline // of its tasks that have any
 }
 
 // New returns the plant of count nodes from first, at time 0.
@@ -232,6 +233,7 @@ func (p *Plant) step() {
 	var ended []wire.TaskStatus
 	for i := range p.nodes {
 		n := &p.nodes[i]
+		n.supervise(through)
 		raised := n.publish(elapsed)
 		if above := raised > 0; above != n.above {
 			n.above = above

@@ -400,12 +400,14 @@ func (s *Site) startAgents(nodes []int, hold bool) error {
 	sc, roster := s.config.Scenario, datagram.Roster{Addresses: s.Addresses()}
 	return s.each(func(m *remote) error {
 		var starts []AgentStart
+		vouching := harness.NewVouching(m.host, sc.Site.Nodes, s.Jobs)
 		for _, first := range nodes {
 			count := s.sharers(m, first)
 			if count == 0 {
 				continue
 			}
 			start := AgentStart{harness.Agents{First: first, Clock: s.clockOf(Name{Agent, first}), Commands: s.config.Demo, NodeMeter: sc.Site.NodeMeter}, hold}
+			start.Vouching = vouching
 			for node := first; node < first+count; node++ {
 				credential, err := s.cluster.CertifiedNode(scenario.NodeID(node), 0, auth.CertifiedEra(0, api.Proof(s.secret(node))))
 				if err != nil {
