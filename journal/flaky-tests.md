@@ -78,3 +78,7 @@ The test now applies the same second to the gates' ends, which is all of splay's
 ## The order of CI
 
 Compilers, linters, simulations and tests in real time now run one after another, and at most one live test for every eight cores is started at once. Starting all the tests under the race detector together had once left a virtual machine with half of a second's processor time, and leases lapsed as they must. CI ends by the README's own command, which takes one package at a time.
+
+## A full disk
+
+CI failed once with no fault in the code: 25 tests of images said that the disk allowed the cache 0 MiB, and a planted bug could not be built. The machine had 5 GB free. Go's build cache grows by about 22 GB in one run, most of it packages that are compiled for one planted bug each, and the caches of earlier runs were still there. An image cache leaves a twentieth of its disk free, which was 12.6 GB. The same had failed one rehearsal, and freeing the disk by hand then mended nothing. The planted bugs now have a build cache of their own, which is deleted before any test in real time starts.
