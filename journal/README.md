@@ -234,6 +234,7 @@ Each entry records one design decision: the problem, every option that was tried
 | [What goes on the wire, and who watches the guard](live-transport.md) | In part. [A later one](datagrams-under-1400-bytes.md) changed it. |
 | [The full site, live](the-full-site-live.md) | Yes. |
 | [Where the time goes at full size](where-the-time-goes.md) | Yes. |
+| [Where the time goes at full size, with the faults at peak](where-the-time-goes-at-peak.md) | Yes. |
 | [Three releases, timed in turn](three-releases-timed-in-turn.md) | Yes. One machine does not carry 50,000 live nodes through a giant's start. |
 
 ## Testing and shipping
