@@ -17,6 +17,7 @@ const (
 func (s *Steward) group(book *Book, loads []Load) {
 	groups := s.allots && len(book.Feeders) >= groupFrom && len(book.Allocators) == 0
 	s.firsts = s.firsts[:0]
+	s.counts.valid = false
 	first, nodes := 0, largestGroup
 	for id := range book.Feeders {
 		load := &loads[id]
@@ -37,13 +38,39 @@ func (s *Steward) followed(book *Book, id site.FeederID) (Incarnation, bool) {
 	return primary, s.firsts[id] != id && !s.voucher.Down(primary)
 }
 
-// served returns how many feeders a server is the primary of. Those of a group that it has count as one.
-func (s *Steward) served(book *Book, server site.ControllerID) (feeders int) {
+// feederCounts counts the feeders of each server. A plan asks for those counts once for each feeder and each server, and changes few of them.
+type feederCounts struct {
+	// valid says that the counts are of this plan's groups, and of the Book that has this version.
+	valid   bool
+	version uint64
+	served  map[site.ControllerID]int
+	// fewest is the lowest count of any server that should serve feeders and is up.
+	fewest int
+}
+
+// countFeeders returns the counts of a Book.
+func (s *Steward) countFeeders(book *Book) *feederCounts {
+	c := &s.counts
+	if c.valid && c.version == book.Version {
+		return c
+	}
+	*c = feederCounts{valid: true, version: book.Version, served: map[site.ControllerID]int{}, fewest: len(book.Feeders)}
 	for id, first := range s.firsts {
+		server := book.Feeders[id].Primary.ID
 		follows := int(first) != id && book.Feeders[first].Primary.ID == server
-		if book.Feeders[id].Primary.ID == server && !follows {
-			feeders++
+		if !follows {
+			c.served[server]++
 		}
 	}
-	return feeders
+	for _, id := range s.voucher.Servers() {
+		if _, up := s.voucher.Hears(id); up {
+			c.fewest = min(c.fewest, c.served[id])
+		}
+	}
+	return c
+}
+
+// served returns how many feeders a server is the primary of. Those of a group that it has count as one.
+func (s *Steward) served(book *Book, server site.ControllerID) int {
+	return s.countFeeders(book).served[server]
 }

@@ -123,6 +123,9 @@ func (s *Steward) better(now mono.Time, book *Book, id site.FeederID, load *Load
 
 // evenOut returns the idlest candidate in place of a primary that is unfit, or has two feeders more.
 func (s *Steward) evenOut(now mono.Time, book *Book, primary Incarnation, unfit bool, candidate func(site.ControllerID) bool) (Incarnation, Reason) {
+	if !unfit && s.served(book, primary.ID) <= s.countFeeders(book).fewest+1 {
+		return primary, "" // as nearly always, so the search is spared
+	}
 	idlest, feeders := s.idlest(book, s.voucher.Servers(), candidate)
 	if idlest.ID == 0 || !unfit && s.served(book, primary.ID) <= feeders+1 {
 		return primary, ""

@@ -61,3 +61,31 @@ func TestAFeederWhoseCorridorIsOverdrawnIsNotMovedOnlyToEvenTheLoad(t *testing.T
 		}
 	}
 }
+
+// BenchmarkPlan is one of the leader's forty plans a second, for 145 feeders on 24 allocators, when nothing is to change.
+func BenchmarkPlan(b *testing.B) {
+	const feeders, allocators = 145, 24
+	now := mono.Time(time.Hour)
+	book := &Book{Version: 1, Cap: 2000 * feeders, InForce: 2000 * feeders, Voters: []site.ControllerID{1}}
+	for i := range site.ControllerID(allocators) {
+		book.Allocators = append(book.Allocators, 101+i)
+	}
+	for i := range feeders {
+		primary := Incarnation{book.Allocators[i%allocators], 1}
+		book.Feeders = append(book.Feeders, Feeder{Floors: 1000, Reserved: 1000, Share: 1000, Charge: 1000, Epoch: 1, Oldest: 1, Minted: 1, Primary: primary})
+	}
+	voucher := NewVoucher(Incarnation{1, 1})
+	voucher.Adopt(book)
+	voucher.SetReady()
+	ping := voucher.Ping(now)
+	for _, id := range book.Allocators {
+		voucher.Receive(now, id, &Pong{Ping: ping, Boot: 1, Version: 1, Voteless: true})
+	}
+	steward, loads, health := NewSteward(voucher), make([]Load, feeders), &Health{Fit: book.Allocators}
+	for b.Loop() {
+		now = now.Add(PingEvery)
+		if changes := steward.Plan(now, loads, health); len(changes) > 0 {
+			b.Fatalf("it plans %+v", changes[0])
+		}
+	}
+}

@@ -96,6 +96,7 @@ type Steward struct {
 	rooms    []roomWatch // by feeder
 	siteRoom roomWatch
 	firsts   []site.FeederID // of each feeder's group
+	counts   feederCounts
 	allots   bool
 	reshares bool                            // as Reshare asked
 	deposed  map[site.ControllerID]mono.Time // when each last lost a feeder for serving it badly
