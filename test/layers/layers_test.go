@@ -15,7 +15,7 @@ import (
 // import only each other, so none can reach the plant or a comparison policy.
 var pure = []string{
 	"internal/power", "internal/cluster",
-	"internal/base/device", "internal/base/mono", "internal/base/serial", "internal/base/site",
+	"internal/base/device", "internal/base/mono", "internal/base/prefetch", "internal/base/serial", "internal/base/site",
 }
 
 // impureImports are forbidden with everything below them.

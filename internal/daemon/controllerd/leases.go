@@ -48,6 +48,7 @@ type leasePlane struct {
 	outbox   *outbox                  // what the holder of mu has posted, if anything
 	calls    []callee                 // likewise, for the nodes
 
+	stands            atomic.Bool // the site's nodes do, as of the latest tick
 	rejected, dropped atomic.Uint64
 	refusals          *rate.Limiter // of the lines in the log
 	unopened          *rate.Limiter // of the word to the control plane that pings do not open
@@ -119,6 +120,7 @@ func (l *leasePlane) Tick(mono.Time) {
 	defer l.unlock()
 	l.host.SetWall(now, clock.Wall())
 	l.host.Tick(now)
+	l.stands.Store(l.host.Stands())
 }
 
 func (l *leasePlane) update(_ mono.Time, update allocator.Update) {

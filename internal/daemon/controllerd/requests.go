@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"splay/internal/base/mono"
+	"splay/internal/base/prefetch"
 	"splay/internal/base/site"
 	"splay/internal/daemon/datagram"
 	"splay/internal/daemon/quiet"
@@ -70,6 +71,7 @@ func (w *worker) answer(batch []datagram.Arrival) {
 	}
 	now := w.lock()
 	live = slices.DeleteFunc(live, func(x *exchange) bool { return !w.admit(now, x) })
+	w.prefetch(live)
 	w.unlock()
 	live = slices.DeleteFunc(live, func(x *exchange) bool { return !w.open(x) || !w.arrived(x) })
 	now = w.lock()
@@ -97,13 +99,37 @@ func (l *leasePlane) peek(x *exchange, arrival *datagram.Arrival) bool {
 	return err == nil
 }
 
+// prefetch finds the sessions of a batch's nodes, and brings those and the Host's records into the cache. The caller holds mu.
+func (w *worker) prefetch(batch []*exchange) {
+	var room [datagram.BatchSize]site.NodeID
+	nodes := room[:0]
+	for _, x := range batch {
+		nodes = append(nodes, x.node())
+		x.session = w.sessions[x.node()]
+	}
+	for _, x := range batch {
+		prefetch.Value(x.session)
+	}
+	for _, x := range batch {
+		if x.session != nil {
+			prefetch.Slice(x.session.keys)
+		}
+	}
+	for _, x := range batch {
+		if x.session != nil {
+			x.session.keys.Prefetch()
+		}
+	}
+	w.records.Load(w.host, nodes)
+}
+
 // admit reports whether a request is worth opening. The caller holds mu.
 func (l *leasePlane) admit(now mono.Time, x *exchange) bool {
 	if !l.host.Admit(now, x.node(), x.arrival.Waited) {
 		l.dropped.Add(1)
 		return false
 	}
-	x.era, x.nextEra, x.session = l.host.Era(x.node()), l.host.NextEra(x.node()), l.sessions[x.node()]
+	x.era, x.nextEra = l.host.Era(x.node()), l.host.NextEra(x.node())
 	x.unknown, x.ready = !l.host.Enrolled(x.node()), l.host.Ready()
 	return true
 }

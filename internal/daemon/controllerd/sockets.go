@@ -9,6 +9,7 @@ import (
 
 	"splay/internal/daemon/datagram"
 	"splay/internal/daemon/quiet"
+	"splay/internal/power/allocator"
 )
 
 // mostWorkers bounds the goroutines that answer nodes. More would wait for the Host.
@@ -28,6 +29,7 @@ type worker struct {
 	help      chan struct{}
 	full      int // batches in a row
 	exchanges [datagram.BatchSize]exchange
+	records   allocator.Prefetch
 }
 
 // startWorkers starts the goroutines that read the sockets. One does it all, since to
@@ -75,6 +77,7 @@ func (w *worker) lead(ctx context.Context, watch *datagram.Watch) {
 		if taken += len(heard) + asked; max(len(heard), asked) == datagram.BatchSize {
 			continue
 		}
+		watch.Patient = w.stands.Load()
 		if watch.Wait(taken) != nil {
 			return
 		}

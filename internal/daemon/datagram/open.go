@@ -3,14 +3,23 @@ package datagram
 import (
 	"bytes"
 	"errors"
+	"reflect"
 	"sync"
 
+	"splay/internal/base/prefetch"
 	"splay/internal/daemon/codec"
 	"splay/internal/daemon/parts"
 )
 
 // Keys are those that a peer may be using: one, or two while the cluster's key is rotated. The first seals.
 type Keys []Key
+
+// Prefetch brings the keys' secrets into the processor's cache.
+func (keys Keys) Prefetch() {
+	for _, key := range keys {
+		prefetch.Value((*byte)(reflect.ValueOf(key.aead).UnsafePointer()))
+	}
+}
 
 // ErrPartial reports a genuine datagram that completes no message: more parts must come, or enough have.
 var ErrPartial = errors.New("datagram: only a part of a message")

@@ -17,6 +17,11 @@ const (
 	// Below that a beat would save few wake-ups, and only add its delay.
 	busyRate = 3000
 	window   = 100 * time.Millisecond
+
+	// A patient Watch lets a whole batch gather, for up to LongBeat, and is busy from patientRate on.
+	// The first requests after a wake-up run on cold caches, so each costs a sixth less in a full batch.
+	LongBeat    = 5 * time.Millisecond
+	patientRate = 1000
 )
 
 // Watch waits for Sockets to have datagrams. To wake a thread costs more than to
@@ -26,6 +31,9 @@ const (
 // It is an epoll instance with the Sockets and a timer in it. Go's poller waits for
 // that, and so hears of a Socket only while the Watch has armed it.
 type Watch struct {
+	// Patient says that nobody is the worse for a few more milliseconds, as where nodes stand.
+	Patient bool
+
 	epoll, timer *os.File
 	raw          syscall.RawConn // the epoll's
 	timerFD      uintptr
@@ -35,9 +43,9 @@ type Watch struct {
 	poll         func(epoll uintptr) (done bool)
 	begun        bool // poll has been called in this Wait
 
-	busy  bool
-	since time.Time // when the window began
-	taken int       // datagrams in it
+	beat  time.Duration // 0 unless it is busy
+	since time.Time     // when the window began
+	taken int           // datagrams in it
 }
 
 // NewWatch returns a Watch, which must be closed before its Sockets are.
@@ -71,11 +79,23 @@ func NewWatch(sockets ...*Socket) (*Watch, error) {
 func (w *Watch) Wait(taken int) error {
 	w.taken += taken
 	if elapsed := time.Since(w.since); elapsed >= window {
-		w.busy = float64(w.taken) > busyRate*elapsed.Seconds()
+		w.beat = beatFor(float64(w.taken)/elapsed.Seconds(), w.Patient)
 		w.since, w.taken = w.since.Add(elapsed), 0
 	}
 	w.begun = false
 	return w.raw.Read(w.poll)
+}
+
+// beatFor returns how long to let datagrams gather that come at a rate, or 0 if each is to wake the Watch.
+func beatFor(perSecond float64, patient bool) time.Duration {
+	switch {
+	case patient && perSecond > patientRate:
+		toFill := time.Duration(BatchSize / perSecond * float64(time.Second))
+		return min(max(toFill, Beat), LongBeat)
+	case perSecond > busyRate:
+		return Beat
+	}
+	return 0
 }
 
 // pollOnce arms the timer or the Sockets if this Wait has not, and reports whether any has fired.
@@ -83,8 +103,8 @@ func (w *Watch) Wait(taken int) error {
 func (w *Watch) pollOnce(epoll uintptr) bool {
 	if !w.begun {
 		w.begun = true
-		if w.busy {
-			beat := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(Beat))}
+		if w.beat > 0 {
+			beat := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(w.beat))}
 			_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, w.timerFD, 0, uintptr(unsafe.Pointer(&beat)), 0, 0, 0)
 			return false
 		}

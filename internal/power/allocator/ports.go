@@ -263,3 +263,6 @@ type Allocator struct {
 
 	RequestTimes RequestTimes
 }
+
+// Stands reports whether the site's nodes stand, so that a driver may let their requests gather for longer.
+func (h *Host) Stands() bool { return h.siteStands() }
