@@ -61,6 +61,8 @@ type Host struct {
 	leader  *leader // nil unless this controller leads
 	reads   []*read
 
+	heldPing *lease.Ping // this round's, while it waits for the loads
+
 	next      mono.Time
 	round     uint64
 	newcomer  bool // a node has been heard that the leader may think silent
@@ -169,15 +171,7 @@ func (h *Host) Tick(now mono.Time) {
 	}
 
 	h.voucher.SetStanding(h.siteStands())
-	ping := h.voucher.Ping(now)
-	for _, id := range h.voucher.Due() {
-		h.send(now, id, Message{Ping: &ping, Wall: h.wallReading(now)})
-	}
-	for _, id := range h.controllers {
-		if !slices.Contains(h.voucher.Book().Voters, id) {
-			h.send(now, id, Message{Ping: &ping})
-		}
-	}
+	h.beginPings(now)
 	h.reroute(now)
 	if h.round%roundsPerCheck == 0 {
 		h.gate.check(h.primaries)
@@ -451,9 +445,9 @@ func (h *Host) reroute(now mono.Time) {
 		}
 		switch f.route = route; h.self {
 		case route.Primary:
-			h.voucher.Mind(route.Standby.ID)
+			h.mindPartner(f, route.Standby.ID)
 		case route.Standby:
-			h.voucher.Mind(route.Primary.ID)
+			h.mindPartner(f, route.Primary.ID)
 		}
 	}
 }

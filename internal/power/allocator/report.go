@@ -47,10 +47,7 @@ func (h *Host) report(now mono.Time) {
 			loads, a.unsent = append(loads, *a.unsent), nil
 		}
 	}
-	for chunk := range chunks(loads) {
-		h.broadcast(now, Message{Loads: chunk})
-		h.send(now, h.self.ID, Message{Loads: chunk})
-	}
+	h.shareLoads(now, loads)
 }
 
 // surveyInTurn surveys each feeder once between two reports. No node is answered meanwhile, so on a standing site, where a Host
@@ -81,7 +78,8 @@ func (h *Host) surveyInTurn(now mono.Time) {
 }
 
 // sendMemories tells every Host what it would need to take over this one's feeders, a few in each round.
-// A new primary may have only just started, so the others pass on to it what they have.
+// A new primary may have only just started, so the others pass on to it what they have. That also lets
+// a standing feeder's primary tell only the standby: a Memory takes three datagrams, and such a site has many Hosts.
 func (h *Host) sendMemories(now mono.Time) {
 	for i, f := range h.feeders {
 		turn, primary := h.round+uint64(i), f.ledger.Primary()
@@ -93,6 +91,9 @@ func (h *Host) sendMemories(now mono.Time) {
 		case memory == nil:
 		case passing:
 			h.send(now, f.route.Primary.ID, Message{Memory: &Memory{f.id, *memory}})
+		case f.rests():
+			f.level.Remember(now, memory)
+			h.send(now, f.route.Standby.ID, Message{Memory: &Memory{f.id, *memory}})
 		default:
 			f.level.Remember(now, memory)
 			h.broadcast(now, Message{Memory: &Memory{f.id, *memory}})
