@@ -40,30 +40,6 @@ func TestStandingNodesKeepTheirLeasesWhenAnAllocatorDiesAfterStalls(t *testing.T
 const unevenCards = `"accelerator": {"floor_w": 654, "idle_w": 200, "actuation_ms": 230, "overshoot": 0.05, "sensor_lag_ms": 100, "sensor_noise": 0.02},
 	"actual": {"actuation_ms": [20, 90], "card_spread": 0.05, "flag_late_ms": 100, "overshoot": 0.02, "sensor_bias": 0.03, "sensor_hold_ms": 100}`
 
-func TestACutIsOnTimeBesideWorkingGangsInANarrowCorridor(t *testing.T) {
-	t.Parallel()
-	const cut, at = 518_400, 40 * time.Second
-	cutTakes := func(budget int) time.Duration {
-		w, err := New(parse(t, `{"duration_s": 90, "settle_s": 25, %s,
-			"site": {"cap_w": 576000, "nodes": 72, "accelerators_per_node": 4, "node_base_w": 2400, "feeders": 1,
-				"swing_w": %d, "grid": [{"window_s": 5, "swing_w": %d}], "limits_from_s": 0.1},
-			"jobs": [{"name": "gang", "count": 9, "accelerators": 32, "even": true, "exchange_w": 500, "period_s": [2, 10]}]}`,
-			unevenCards, budget, budget*6/10), Options{Cold: true})
-		if err != nil {
-			t.Fatal(err)
-		}
-		w.RunUntil(at)
-		w.SetCap(cut)
-		confirms(w, cut, 90*time.Second)
-		return w.Now() - at
-	}
-	if took := cutTakes(480_000); took > 4*time.Second {
-		t.Fatalf("the cut takes %v in a wide corridor", took)
-	}
-	took := cutTakes(96_000)
-	openbug.Expect(t, "ballast hides a working gang's faster cards from a cut", took > 4*time.Second, "the cut took %v", took)
-}
-
 // The running jobs yield exactly what the last ranks lack, which is too little to call a standing node for.
 func TestAGiantsLastRanksStartSoonAfterItsFirst(t *testing.T) {
 	t.Parallel()

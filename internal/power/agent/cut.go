@@ -102,6 +102,10 @@ type witnessed struct {
 	overHidden float64
 	// fellOnce says that its draw has since come down to a probe that ballast hid.
 	fellOnce bool
+
+	movement
+	// covered is the least draw that a test has taken away, or 0: see moved.go.
+	covered site.Watts
 }
 
 // flagging is what the throttle flags say of a job.
@@ -273,7 +277,7 @@ func (a *Agent) busiest(t *task) (watts float64, shown bool) {
 	slots := t.Slots
 	if a.sealed() && !t.cards.Throttled { // ballast sets no flag
 		for slot := range t.Slots.All {
-			if a.sensors.cards.Watts(slot) < sense.Distinct(a.burner.shown[slot], &a.hw) {
+			if a.hides(slot) || a.onlyTestShows(slot) {
 				slots &^= 1 << slot
 			}
 		}
@@ -301,6 +305,7 @@ func (c *witnessed) forgetExtremes() {
 	c.lowest, c.highest = 0, 0
 	c.overHidden = 0
 	c.fellOnce = false
+	c.movement = movement{}
 }
 
 // flagging takes whether a task's cards are flagged as throttled, with the reading of its busiest.
@@ -328,6 +333,14 @@ func (w *witness) follow(now mono.Time, reply *wire.Reply) {
 	w.inTurn = reply.ProbesInTurn
 }
 
+// hasSeen takes a standing node's latest readings, and reports whether an answer waits for them. Either its
+// last unseen card has been seen, or some card has come to read over its limit.
+func (a *Agent) hasSeen() bool {
+	unseen := a.unseen()
+	overLimit := a.excess() > 0 && a.request.Demand.Excess == 0
+	return a.witness.probes && a.request.Unseen > 0 && (unseen == 0 || overLimit)
+}
+
 // unseen takes the latest readings, and returns [wire.Request.Unseen]. A card whose job has never computed is like an idle one,
 // which no wait would test. One that is bad counts as such, and nothing will ever be seen of one whose sensor has failed.
 func (a *Agent) unseen() site.Watts {
@@ -342,7 +355,7 @@ func (a *Agent) unseen() site.Watts {
 			continue
 		}
 		top, shown := a.busiest(t)
-		flags := w.flagging(t, top)
+		flags, moved := w.flagging(t, top), a.moved(t)
 		unlimited := t.Protected && t.limit == a.hw.Peak // For as long as that lasts, it has no limit to obey and is not to be probed.
 		for slot := range (t.Slots &^ (a.status.Bad | a.sensors.bad&^a.sensors.disobedient)).All {
 			card, limit := &w.cards[slot], max(a.order.Limits[slot], a.hw.Floor)
@@ -361,7 +374,7 @@ func (a *Agent) unseen() site.Watts {
 			}
 			tested := obeys && shown && card.take(t.read, top, a.hw.Floor, limit, flags)
 			throttled := obeys && a.flaggedAtLimit(t, top, limit)
-			if (tested || throttled) && a.sensors.cards.Over(slot, limit) == 0 {
+			if (tested || throttled || obeys && moved) && a.sensors.cards.Over(slot, limit) == 0 {
 				card.obeyed, card.least, card.probeEnds = t.read, top, 0
 			}
 			if unlimited && card.steady != 0 {
@@ -369,6 +382,9 @@ func (a *Agent) unseen() site.Watts {
 			}
 			if card.obeyed < w.cut && t.most >= nearPart*float64(a.hw.Floor) && t.read.Sub(card.read) < recordedWithin {
 				w.unseen |= 1 << slot
+			}
+			if a.burner.least[slot] >= card.covered || !w.waits && !w.probes && t.read.Sub(card.obeyed) > testFor {
+				card.covered = 0
 			}
 		}
 		t.most = max(t.most, t.watts)

@@ -51,7 +51,7 @@ func (a *Agent) look(now mono.Time) {
 	}
 	b.ended = a.ports.Ended(b.ended[:0])
 	toldSensors := a.sensors.bad == a.request.BadSensors
-	seen := a.unseen() == 0 && a.request.Unseen > 0 && a.witness.probes
+	seen := a.hasSeen()
 	if len(b.ended) > len(a.request.Tasks) || !toldSensors || seen || a.seal.node.HasNews(now, a.request.Corridor) {
 		a.holder.Call()
 	}

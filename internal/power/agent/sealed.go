@@ -146,6 +146,7 @@ func (a *Agent) noteUses(now mono.Time) {
 				}
 				a.probeSealed(now, t, slot, &uses[slot])
 			}
+			a.testSealed(now, t, &uses[t.firstSlot()])
 			running |= t.Slots
 		}
 	}

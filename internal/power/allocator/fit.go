@@ -71,6 +71,8 @@ type sighting struct {
 	told, seen uint64
 	toldAt     mono.Time
 	failsUntil mono.Time
+	// overLimit says that the node has an unseen accelerator, and draws more than its limits allow.
+	overLimit bool
 }
 
 // noteSeen takes a request, whose watts the node has already. A new agent can tell only once it knows its tasks.
@@ -80,6 +82,7 @@ func (n *node) noteSeen(now mono.Time, request *wire.Request, trial uint64) {
 	if s.told != trial {
 		s.told, s.toldAt = trial, now
 	}
+	s.overLimit = n.unseen > 0 && request.Demand.Excess > 0
 	if n.failed > 0 {
 		s.failsUntil = now.Add(longestRest)
 	}

@@ -83,6 +83,7 @@ func (h *Host) lead(now mono.Time) {
 		primary := f.load(page.Primary, now)
 		load.Reached, load.Stuck, load.Failed = primary.Total.Nodes, primary.Stuck, max(primary.Failed, primary.Stuck)
 		load.Unseen, load.UnheardInUse = primary.Unseen, primary.UnheardInUse
+		load.WithinLimits = primary.WithinLimits
 		load.Overdrawn = primary.Overdrawn
 		if primary.Epoch == page.Epoch {
 			load.Frozen = primary.Frozen

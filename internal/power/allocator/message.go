@@ -90,6 +90,8 @@ type Load struct {
 	Overdrawn bool `wire:"640"`
 	// Unseen is as in [lease.Load], for the nodes that this Host serves.
 	Unseen site.Watts `wire:"560"`
+	// WithinLimits is as in [lease.Load]. An earlier release never sets it.
+	WithinLimits bool `wire:"561"`
 	// UnheardInUse is as in [lease.Load], for the others.
 	UnheardInUse site.Watts `wire:"870"`
 	// Standing counts those of the nodes that it serves which have leave to stand.

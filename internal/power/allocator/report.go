@@ -104,7 +104,7 @@ func (h *Host) sendMemories(now mono.Time) {
 // sumUp surveys a feeder's nodes and tends its corridor. It returns the keeper's status, if this Host has the keeper.
 func (h *Host) sumUp(now mono.Time, f *feeder) *corridor.Status {
 	page := f.ledger.Page()
-	load := Load{Feeder: f.id, Epoch: page.Epoch, Total: FeederTotal{Pool: f.ledger.Pools()}, Want: -1}
+	load := Load{Feeder: f.id, Epoch: page.Epoch, Total: FeederTotal{Pool: f.ledger.Pools()}, Want: -1, WithinLimits: true}
 	total, accounted := &load.Total, load.Total.Pool
 	var unread wire.Unread
 	for _, n := range f.nodes {
@@ -119,6 +119,7 @@ func (h *Host) sumUp(now mono.Time, f *feeder) *corridor.Status {
 			load.Stuck += n.stuck
 			load.Failed += n.failed
 			load.Unseen += min(n.unseen, n.Weight)
+			load.WithinLimits = load.WithinLimits && !n.sighting.overLimit
 			total.Age = max(total.Age, now.Sub(n.heard))
 			accounted += n.session.Held()
 		} else {

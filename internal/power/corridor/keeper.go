@@ -44,6 +44,8 @@ type Terms struct {
 	Slope float64
 	// Ratio is that of the surge rating that the nodes may use, or 0.
 	Ratio float64
+	// Cut is the feeder's part of a cut of a standing cap, until that is confirmed.
+	Cut site.Watts
 }
 
 // Keeper keeps one feeder's corridor. There is one for each unbroken stretch in which a server is the
@@ -71,6 +73,7 @@ type Keeper struct {
 	parts history
 	// proven is since when the ledger has covered all of the draw, and missed when a node with ballast was last silent.
 	proven, missed mono.Time
+	cut            cutStep
 
 	drawn    *Drawn
 	proposer proposer
@@ -124,6 +127,7 @@ func NewKeeper(now mono.Time, firstTicket uint64, drawn *Drawn) *Keeper {
 // Tend takes the terms and the feeder's nodes, and plans the next orders. It is called ten times a second.
 func (k *Keeper) Tend(now mono.Time, terms Terms, members []Member) {
 	k.terms = terms
+	k.cut.follow(now, terms.Cut)
 	k.offer = terms.offered(k.id)
 	if terms.Memory() > k.ledger.keep { // a longer window reaches back to sums that are forgotten
 		k.proven = max(k.proven, now.Add(-k.ledger.keep))
@@ -306,7 +310,7 @@ func (k *Keeper) newGrant(orders []Order) *Grant {
 
 // order enters and returns as much of the proposal as fits.
 func (k *Keeper) order(now mono.Time, m *member) []Order {
-	orders, counted, fits := k.fitting(m)
+	orders, counted, fits := k.fitting(now, m)
 	if fits {
 		k.count(now, m, counted)
 	}
@@ -314,15 +318,21 @@ func (k *Keeper) order(now mono.Time, m *member) []Order {
 }
 
 // fitting returns the orders for all of the proposal, or for its widenings on one side, or for none of those, and what the node then counts for.
-func (k *Keeper) fitting(m *member) (orders []Order, counted Range, fits bool) {
+func (k *Keeper) fitting(now mono.Time, m *member) (orders []Order, counted Range, fits bool) {
 	report, firm := m.report, m.report.firm(m.Hardware)
 	proposed := make([]Setting, len(report.Groups))
+	var tested site.Watts // what tests lower the lower sum by, which has been found to fit
 	for i := range report.Groups {
 		proposed[i] = k.proposer.propose(m, &report.Groups[i])
 		// A higher one would count for nothing, and would make the draw of a node with no task change as its lease does.
 		proposed[i].Least = min(proposed[i].Least, report.Groups[i].eased(firm.of(report.Groups[i].Protected), m.Hardware))
 		if !k.opened || k.Overdrawn() {
 			proposed[i] = report.Groups[i].keptClosed(proposed[i], m.Hardware)
+		}
+		if group := &report.Groups[i]; group.Tests && k.opened {
+			var fall site.Watts
+			proposed[i], fall = group.test(proposed[i], k.roomForTests(now)-tested, group.eased(firm.of(group.Protected), m.Hardware), m.Hardware)
+			tested += fall
 		}
 	}
 	for _, may := range [...]struct{ rise, fall bool }{{true, true}, {true, false}, {false, true}, {false, false}} {
@@ -341,7 +351,9 @@ func (k *Keeper) fitting(m *member) (orders []Order, counted Range, fits bool) {
 			}
 			counted = counted.plus(group.Holds.hull(span).times(group.Slots.Count()))
 		}
-		if m.counted.contains(counted) || k.opened && k.ledger.fits(k.ledger.sums.minus(m.counted).plus(counted)) {
+		sums := k.ledger.sums.minus(m.counted).plus(counted)
+		onlyTestsWiden := counted.Most <= m.counted.Most && counted.Least >= m.counted.Least-tested
+		if onlyTestsWiden || k.opened && k.ledger.fits(sums) {
 			return orders, counted, true
 		}
 	}

@@ -52,6 +52,8 @@ type Use struct {
 	Shows site.Watts `wire:"475"`
 	// Peeks says that it is one of a few accelerators which are to show whether their job has hung, and so come down first.
 	Peeks bool `wire:"100"`
+	// Tests says that a cut waits for it to be seen, so that its least draw is to come down to Shows at once or not at all: see tests.go.
+	Tests bool `wire:"476"`
 }
 
 // Report is a sealed node's part of a request. Nobody changes one that has been sent.

@@ -50,8 +50,8 @@ type card struct {
 	widened Range
 	// least is the least draw that is written, or that the last agent's guard has kept.
 	least site.Watts
-	// probe, unless it is 0, is as in [Node.Probe].
-	probe site.Watts
+	// probe, unless it is 0, is as in [Node.Probe], and unprobed is the limit without it.
+	probe, unprobed site.Watts
 	// settles is when written is sure to have acted, or Never while the guard has yet to write it.
 	settles mono.Time
 	holds   Range
@@ -160,6 +160,9 @@ func (n *Node) Use(slot int, use Use, running bool) {
 // than the least draw, and may come back at any time, so the accelerator's range stays as it is and no order is needed.
 func (n *Node) Probe(slot int, limit site.Watts) { n.cards[slot].probe = limit }
 
+// Unprobed returns the limit that an accelerator would have had at the last Step with no probe.
+func (n *Node) Unprobed(slot int) site.Watts { return n.cards[slot].unprobed }
+
 // Setting returns what an accelerator is to have, as of the last Step.
 func (n *Node) Setting(slot int) Setting { return n.cards[slot].written }
 
@@ -204,6 +207,7 @@ func (n *Node) Step(now mono.Time, limits, firm site.Watts, lost site.Slots) (ch
 			next.Least = min(next.Least, own)
 		}
 		written := next
+		c.unprobed = next.Limit
 		if c.probe != 0 {
 			written.Limit = min(written.Limit, max(c.probe, written.Least))
 			c.probe = 0

@@ -30,18 +30,19 @@ func (k *Keeper) Awaited(now mono.Time) iter.Seq[site.NodeID] {
 	return func(yield func(site.NodeID) bool) {
 		for _, m := range k.members {
 			idle := m.leave > 0 && !m.pending && !m.silent(now)
-			if idle && k.worthCalling(m) && !yield(m.ID) {
+			if idle && k.worthCalling(now, m) && !yield(m.ID) {
 				return
 			}
 		}
 	}
 }
 
-func (k *Keeper) worthCalling(m *member) bool {
+func (k *Keeper) worthCalling(now mono.Time, m *member) bool {
 	slight, worth := m.Hardware.Peak/callWorth, false
 	for i := range m.report.Groups {
 		group := &m.report.Groups[i]
 		next := k.proposer.propose(m, group)
+		worth = worth || group.Tests && group.Least > group.Shows
 		if next == group.Setting || next == (Setting{}) {
 			continue
 		}
@@ -52,7 +53,7 @@ func (k *Keeper) worthCalling(m *member) bool {
 	if !worth {
 		return false
 	}
-	orders, _, _ := k.fitting(m)
+	orders, _, _ := k.fitting(now, m)
 	return orders != nil
 }
 

@@ -14,3 +14,17 @@ func (b *Book) OnlyCurtailmentAwaits(id site.FeederID) bool {
 	feederStands := f.Unseen.Own <= f.Bound().Ordered
 	return curtailed && siteStands && feederStands
 }
+
+// UnconfirmedCut returns a feeder's part of a cut that is not confirmed yet, of the site's standing cap or of its own.
+// A first cap is no step of any known size, and counts for nothing.
+func (b *Book) UnconfirmedCut(id site.FeederID) site.Watts {
+	f := &b.Feeders[id]
+	var ofSite, own site.Watts
+	if before := max(b.InForce, f.Unseen.Site); before > b.Ordered() && before < NoCap {
+		ofSite = PartOf(f.Floors, b.Floors()).Of(before - b.Ordered())
+	}
+	if before := max(f.InForce, f.Unseen.Own); f.Ordered() != 0 && before < NoCap {
+		own = before - f.Ordered()
+	}
+	return max(ofSite, own)
+}

@@ -16,7 +16,9 @@ type notes struct {
 	proposed mono.Time
 	// seen is since when fewer have been unseen than is noted, or 0: see unseen.go.
 	seen, proposedUnseen mono.Time
-	trial                uint64 // the [Book.Trial] that seen is of
+	// noted is since when the Book has had a note of them, and cleared since when the cut has had room with none over its limit.
+	noted, cleared mono.Time
+	trial          uint64 // the [Book.Trial] that seen and noted are of
 	// reported is the latest [Feeder.Reported], and reportedAt is since when it has been that.
 	reported   site.Watts
 	reportedAt mono.Time

@@ -55,6 +55,8 @@ type Load struct {
 	Failed, Recorded site.Watts
 	// Unseen is what the accelerators may draw that have not been seen to obey the latest cut.
 	Unseen site.Watts
+	// WithinLimits says that its primary serves no node which has such an accelerator and draws more than its limits allow.
+	WithinLimits bool
 	// UnheardInUse is what those may draw that tasks hold on the nodes which its primary does not serve.
 	UnheardInUse site.Watts
 	// Basis is the sum of its nodes' weights, and Silent that of the nodes which its primary does not hear.

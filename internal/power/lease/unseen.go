@@ -23,9 +23,13 @@ import (
 //	2 s     the grants fit the cut, but the earlier cap is still the one that is confirmed
 //	20 s    the jobs resume; a second later the note is withdrawn, or those that ignore their limits have been noted as failed
 
-// seenFor is for how long a cut must have had room before its note is withdrawn. In that time a card that ignores its
-// limit is noted as failed, and the nodes that a new primary has yet to hear come to count as silent.
+// seenFor is for how long fewer cards must have been unseen before a note is lowered. In that time every node hears of the cut, a card
+// that ignores its limit is noted as failed, and the nodes that a new primary has yet to hear come to count as silent.
 const seenFor = time.Second
+
+// A cut's last cards are often seen later than that, as their exchanges end. A deaf card that resumes with them reads over its limit
+// within overShows. If none does, there is no fault to wait for, and a note that is older than seenFor is withdrawn then.
+const overShows = 300 * time.Millisecond
 
 // curtailmentSeenFor is the same for a curtailment, which need not be answered within 2 s. It leaves time for
 // a card that is first tested as its neighbours are, and is blamed only after a whole second over its limit.
@@ -157,9 +161,12 @@ func (l *Load) unseen(book *Book, page *Feeder) site.Watts {
 // noteUnseen returns the notes that bring the Book up to date with the unseen accelerators, under the caps that have no room for them.
 func (s *Steward) noteUnseen(now mono.Time, book *Book, loads []Load) (changes []Change) {
 	var most site.Watts
+	withinLimits := true
 	for i := range book.Feeders {
 		page := &book.Feeders[i]
-		most += book.withAllFloors(page, loads[i].unseen(book, page))
+		unseen := loads[i].unseen(book, page)
+		most += book.withAllFloors(page, unseen)
+		withinLimits = withinLimits && (unseen == 0 || loads[i].WithinLimits)
 	}
 	siteFits := !book.lowest().HeldBackBy(most) && book.Lowering.fits(most)
 	for i := range book.Feeders {
@@ -171,14 +178,17 @@ func (s *Steward) noteUnseen(now mono.Time, book *Book, loads []Load) (changes [
 			watts = 0
 		}
 		if n.trial != book.Trial {
-			n.trial, n.seen = book.Trial, 0
+			n.trial, n.seen, n.noted = book.Trial, 0, 0
 		}
+		note(&n.noted, now, noted > 0)
+		note(&n.cleared, now, fits && withinLimits)
 		note(&n.seen, now, exceeds(noted, watts))
 		wait := seenFor
 		if book.OnlyCurtailmentAwaits(site.FeederID(i)) {
 			wait = curtailmentSeenFor
 		}
-		if (watts > noted || lasted(now, n.seen, wait)) && !within(now, n.proposedUnseen, repropose) {
+		cleared := book.UnconfirmedCut(site.FeederID(i)) > 0 && lasted(now, n.noted, seenFor) && lasted(now, n.cleared, overShows)
+		if (watts > noted || cleared || lasted(now, n.seen, wait)) && !within(now, n.proposedUnseen, repropose) {
 			changes = append(changes, Change{Step: NoteUnseen, Feeder: site.FeederID(i), Share: watts, Trial: book.Trial})
 			n.proposedUnseen = now
 		}

@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"splay/internal/base/site"
+	"splay/internal/lab/scenario"
+)
+
+// pacedCap is the cap of a site of 24 nodes whose cards differ, so that only one card of each gang is ever throttled.
+const pacedCap = 192_000
+
+// pacedSite is how that site is kept, and when its cap is cut.
+type pacedSite struct {
+	swing   string
+	options Options
+	at      time.Duration
+}
+
+const narrowCorridor = `"swing_w": 32000, "grid": [{"window_s": 5, "swing_w": 19200}]`
+
+var (
+	pacedRising   = pacedSite{narrowCorridor + `, "limits_from_s": 0.1`, Options{Cold: true}, 40 * time.Second}
+	pacedStanding = pacedSite{narrowCorridor + `, "limits_from_s": 0.1`, Options{Cold: true, StandFrom: 1}, 80 * time.Second}
+	pacedRisen    = pacedSite{narrowCorridor + `, "limits_from_s": 20`, Options{StandFrom: 1}, 50 * time.Second}
+	pacedUnsealed = pacedSite{`"swing_w": 160000, "swing_seal": "off"`, Options{}, 30 * time.Second}
+)
+
+// begin runs the site until its cut is due.
+func (p pacedSite) begin(t *testing.T, seed, gangs int, job, events string) *World {
+	t.Helper()
+	w, err := New(parse(t, `{"seed": %d, "duration_s": %v, "settle_s": 25, %s,
+		"site": {"cap_w": %d, "nodes": 24, "accelerators_per_node": 4, "node_base_w": 2400, "feeders": 1, %s},
+		"jobs": [{"name": "gang", "count": %d, "accelerators": %d, "even": true, %s}], "events": [%s]}`,
+		seed, p.at.Seconds()+50, unevenCards, pacedCap, p.swing, gangs, 96/gangs, job, events), p.options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.RunUntil(p.at)
+	return w
+}
+
+func TestACutIsOnTimeBesideWorkingGangsInANarrowCorridor(t *testing.T) {
+	for name, c := range map[string]struct {
+		pacedSite
+		gangs, percent int
+	}{
+		"the site rises":                   {pacedRising, 6, 90},
+		"a giant rises":                    {pacedRising, 1, 90},
+		"the cut lowers standing nodes":    {pacedStanding, 6, 80},
+		"the cut lowers a standing giant":  {pacedStanding, 1, 80},
+		"the site has risen":               {pacedRisen, 6, 90},
+		"the cut passes the grid's limit":  {pacedRisen, 6, 80},
+		"the site has no corridor":         {pacedUnsealed, 6, 75},
+		"a giant's site has risen, by 20%": {pacedRisen, 1, 80},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cut := site.Watts(pacedCap * c.percent / 100)
+			order := fmt.Sprintf(`{"at_s": %v, "do": "set_cap", "cap_w": %d}`, c.at.Seconds(), cut)
+			w := c.begin(t, 1, c.gangs, `"exchange_w": 500, "period_s": [2, 4]`, order)
+			if !confirms(w, cut, c.at+2*time.Second) {
+				t.Error("the cut is not in force within 2 s")
+			}
+			if got := finish(t, w).Judge(); !got.Held() {
+				t.Errorf("%+v", got.Promises)
+			}
+		})
+	}
+}
+
+// Ballast hides the stall, and a test uncovers it. One at about the limit reads just as work does, until that limit is lowered.
+func TestATestConfirmsNoCutBesideStalledGangs(t *testing.T) {
+	const cut, resumes = pacedCap * 3 / 4, 100 * time.Second
+	for name, c := range map[string]struct {
+		stallW int
+		deaf   bool
+	}{
+		"they stall far under their limits":     {500, false},
+		"deaf cards stall at about their limit": {860, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := pacedStanding
+			w := p.begin(t, 1, 6, fmt.Sprintf(`"exchange_w": %d, "period_s": [2, 4]`, c.stallW), `{"at_s": 78, "do": "stall", "for_s": 22}`)
+			for node := 0; c.deaf && node < 24; node++ {
+				w.Hit(scenario.DeafenCard, NodeProcess(node))
+			}
+			w.SetCap(cut)
+			if confirms(w, cut, resumes) && !w.foundDeafOnMost() {
+				t.Errorf("the cut is in force at %v, with no card tested", w.Now())
+			}
+			if !c.deaf && !confirms(w, cut, resumes+2*time.Second) {
+				t.Error("the cut is not in force within 2 s of the stall's end")
+			}
+		})
+	}
+}
+
+// foundDeafOnMost reports whether most of the nodes have found a card that ignores its limit.
+func (w *World) foundDeafOnMost() bool {
+	found := 0
+	for i := range w.nodes {
+		if w.nodes[i].agent.Overdrawing() != 0 {
+			found++
+		}
+	}
+	return 2*found > len(w.nodes)
+}

@@ -1,0 +1,159 @@
+package agent
+
+import (
+	"cmp"
+	"math/bits"
+	"time"
+
+	"splay/internal/base/mono"
+	"splay/internal/base/site"
+	"splay/internal/power/corridor"
+	"splay/internal/power/sense"
+)
+
+// A limit holds back only the slowest card of a gang. The others keep its pace a little under their own limits, and set no flag.
+// So most of a working gang's nodes read just as those of one that has stalled at about its limit, or beneath ballast. So do cards
+// that have no flags. What tells the two apart is that a stalled job's draw never moves. Such a task counts as seen once
+//
+//	its own draw has been near its limit since the cut, and has also been far lower.
+//
+// The job's next exchange would show that, but may be many seconds away, and on a sealed site ballast fills it. There the node
+// tests one card of the task, inside the range that the keeper gives it:
+//
+//	0.0 s  the card has a limit of 1,000 W and a least draw of 980 W, and reads 980 W. The node asks for a least draw of 720 W
+//	0.6 s  no reading can show the old ballast now, and the card reads 960 W. The node lowers its limit to 720 W
+//	0.9 s  it reads 720 W, so the task is seen. The card has its limit back, and the keeper gives it its least draw again
+//
+// A job that rests reads 720 W at 0.6 s, and is seen as it resumes. A deaf card that stalls at 960 W follows no limit, and is never seen.
+
+const (
+	// pacedPart is the least part of its limit that a gang's faster card is taken to draw.
+	pacedPart = 0.85
+	// A task that ballast does not hide is left to the other rules of cut.go for testAfter, which is usually enough.
+	testAfter = 300 * time.Millisecond
+	// A card has the lower least draw for testFor, and then leaves that room in the corridor to other nodes for testsApart.
+	testFor, testsApart = 5 * time.Second, time.Second
+	// dipFor is the longest that a test lowers a limit. It does so once in each testFor.
+	dipFor = time.Second
+)
+
+// movement is what a task's first card has read since the node heard of the latest cut.
+type movement struct {
+	// high is the highest reading of work near the card's limit, since any of the task's cards last read over its own.
+	// low is the lowest reading of all. The job drew no more than that, whatever ballast did.
+	high, low float64
+	// earlier is the highest reading of work while a limit was on its way down. It shows no obedience, so only a fall from it to the limit counts.
+	earlier float64
+	// began is when the latest test did, and lowered is when that lowered the limit. Each is 0 until then.
+	began, lowered mono.Time
+}
+
+// clearMove returns the factor between two readings that noise cannot explain, even in a stall of minutes.
+func clearMove(hw *site.Hardware) float64 { return max(risenBy, 1+9*hw.SensorNoise) }
+
+func (t *task) firstSlot() int { return bits.TrailingZeros64(uint64(t.Slots)) }
+
+// lacksFlags reports whether a task may work at its limit with no throttle flag on this node.
+func (w *witness) lacksFlags(t *task) bool { return t.Nodes > 1 || w.flags.missing() }
+
+// hides reports whether ballast can explain a card's latest reading.
+func (a *Agent) hides(slot int) bool {
+	return a.sensors.cards.Watts(slot) < sense.Distinct(a.burner.shown[slot], &a.hw)
+}
+
+// untestedLimit returns a card's ordered limit, as it would be if no test lowered it.
+func (a *Agent) untestedLimit(slot int) site.Watts {
+	limit := max(a.order.Limits[slot], a.hw.Floor)
+	if a.seal.node == nil {
+		return limit
+	}
+	return max(limit, a.seal.node.Unprobed(slot))
+}
+
+// onlyTestShows reports whether ballast would explain a card's latest reading but for a test. The rules of cut.go must not heed that
+// reading. They would take the first draw that a test uncovers for the most that the job ever wants, though it may have stalled.
+func (a *Agent) onlyTestShows(slot int) bool {
+	card := &a.witness.cards[slot]
+	covered := min(card.covered, a.untestedLimit(slot))
+	return card.steady == 0 && a.sensors.cards.Watts(slot) < sense.Distinct(float64(covered), &a.hw)
+}
+
+// moved takes the latest readings of a task, and reports whether they show a job at work which no flag would.
+func (a *Agent) moved(t *task) bool {
+	slot := t.firstSlot()
+	card, watts := &a.witness.cards[slot], a.sensors.cards.Highest(1<<slot)
+	if card.job != t.Job || watts == 0 || !a.witness.lacksFlags(t) {
+		return false
+	}
+	m, move := &card.movement, clearMove(&a.hw)
+	m.low = min(cmp.Or(m.low, watts), watts)
+	works := !a.hides(slot) && watts >= nearPart*float64(a.untestedLimit(slot)) && watts >= sense.Distinct(float64(t.rest), &a.hw)
+	switch {
+	case a.sensors.excess > 0:
+		m.high, m.earlier = 0, 0
+	case a.readsOver(t):
+		m.high = 0
+		if works {
+			m.earlier = max(m.earlier, watts)
+		}
+	case works:
+		m.high = max(m.high, watts)
+		return m.high >= move*m.low || m.earlier >= move*watts
+	}
+	return m.high >= move*m.low
+}
+
+// readsOver reports whether any of a task's cards reads over its limit.
+func (a *Agent) readsOver(t *task) bool {
+	for slot := range t.Slots.All {
+		if a.sensors.cards.Over(slot, a.untestedLimit(slot)) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// testsCard reports whether a sealed node is to test a task's first card now. Each step of a curtailment's ramp is
+// a cut, and a test at each would slow the jobs and take the ramp's room. So a curtailment's tests wait for its ramp to end.
+func (a *Agent) testsCard(now mono.Time, t *task) bool {
+	w, slot := &a.witness, t.firstSlot()
+	if w.unseen&t.Slots == 0 || w.cards[slot].job != t.Job || !w.lacksFlags(t) || a.leased == 0 {
+		return false
+	}
+	standingWaits := w.probes && !w.inTurn
+	if !w.waits && !w.probes || !standingWaits && a.curtailing.falls(a.clock.Site(now)) {
+		return false
+	}
+	m := &w.cards[slot].movement
+	if m.began == 0 && !a.hides(slot) && now.Sub(w.cut) < testAfter {
+		return false
+	}
+	if m.began == 0 || now.Sub(m.began) >= testFor+testsApart {
+		m.began, m.lowered = now, 0
+	}
+	return now.Sub(m.began) < testFor
+}
+
+// testSealed asks the keeper for the least draw of a test, and lowers the card's limit to that once the job's own draw shows above it.
+// A card that peeks for a hang, or has its turn to be shown, keeps that: the keeper lets those down in steps, as room comes.
+func (a *Agent) testSealed(now mono.Time, t *task, use *corridor.Use) {
+	if use.Peeks || t.shows(now, a.clock.Site(now), &a.hw) != 0 || !a.testsCard(now, t) {
+		return
+	}
+	slot, move := t.firstSlot(), clearMove(&a.hw)
+	card := &a.witness.cards[slot]
+	limit := min(a.untestedLimit(slot), site.Watts(cmp.Or(card.high/pacedPart, float64(a.hw.Peak))))
+	grain := max(a.hw.Peak/200, 1)
+	least := max(site.Watts(pacedPart*float64(limit)/move)/grain*grain, 1)
+	use.Shows, use.Tests = min(cmp.Or(use.Shows, least), least), true
+	card.covered = max(card.covered, a.burner.least[slot])
+
+	dip := max(least, a.burner.least[slot], a.hw.Floor)
+	unlimited := t.Protected && t.limit == a.hw.Peak
+	if card.lowered == 0 && a.witness.probes && !unlimited && !a.hides(slot) && card.high >= move*float64(dip) {
+		card.lowered = now
+	}
+	if card.lowered != 0 && now.Sub(card.lowered) < dipFor {
+		a.seal.node.Probe(slot, dip)
+	}
+}
