@@ -80,7 +80,7 @@ func (c *Crowd) beat(reader *datagram.Reader) {
 	c.takeReplies(reader)
 	now, turns := clock.Now(), 0
 	for _, s := range c.seats {
-		if s.due > now && s.inbox.Waiting() == 0 {
+		if s.due > now && !s.inbox.Queued() {
 			continue
 		}
 		s.warm()

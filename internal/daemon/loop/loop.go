@@ -30,6 +30,7 @@ type Loop struct {
 	clock           clock.Clock
 	urgent, traffic chan Step
 	stopped         chan struct{}
+	queued          atomic.Bool // as in [Loop.Queued]
 }
 
 // New returns a loop whose inboxes hold the given numbers of steps.
@@ -38,14 +39,15 @@ func New(c clock.Clock, urgent, traffic int) *Loop {
 }
 
 // Urgent queues a step ahead of all traffic, or drops it if that inbox is full.
-func (l *Loop) Urgent(step Step) bool { return offer(l.urgent, step) }
+func (l *Loop) Urgent(step Step) bool { return l.offer(l.urgent, step) }
 
 // Offer queues a step as traffic, or drops it if that inbox is full.
-func (l *Loop) Offer(step Step) bool { return offer(l.traffic, step) }
+func (l *Loop) Offer(step Step) bool { return l.offer(l.traffic, step) }
 
-func offer(inbox chan<- Step, step Step) bool {
+func (l *Loop) offer(inbox chan<- Step, step Step) bool {
 	select {
 	case inbox <- step:
+		l.queued.Store(true)
 		return true
 	default:
 		return false
@@ -56,6 +58,7 @@ func offer(inbox chan<- Step, step Step) bool {
 func (l *Loop) Must(step Step) {
 	select {
 	case l.urgent <- step:
+		l.queued.Store(true)
 	case <-l.stopped:
 	}
 }
@@ -65,6 +68,7 @@ func (l *Loop) Do(ctx context.Context, step Step) error {
 	done := make(chan struct{})
 	select {
 	case l.traffic <- func(now mono.Time) { step(now); close(done) }:
+		l.queued.Store(true)
 	case <-ctx.Done():
 		return ctx.Err()
 	case <-l.stopped:

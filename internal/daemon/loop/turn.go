@@ -9,6 +9,7 @@ func (l *Loop) Turn(m Machine, step Step) {
 		step(l.clock.Now())
 		l.tick(m)
 	}
+	l.queued.Store(false) // before the count, so that a step which that misses sets it again
 	for range l.Waiting() {
 		l.waiting()(l.clock.Now())
 		l.tick(m)
@@ -24,6 +25,10 @@ func (l *Loop) tick(m Machine) {
 
 // Waiting returns how many steps are queued.
 func (l *Loop) Waiting() int { return len(l.urgent) + len(l.traffic) }
+
+// Queued reports whether a step has been queued that the latest Turn may not have run. A driver
+// of many loops asks each far more often than it has anything, so this reads one word, and neither inbox.
+func (l *Loop) Queued() bool { return l.queued.Load() }
 
 // Stop ends a loop that has been driven by Turn, as the return of Run would.
 func (l *Loop) Stop() { close(l.stopped) }

@@ -18,6 +18,12 @@ func TestATurnKeepsRunsOrderAndLeavesLaterSteps(t *testing.T) {
 	if want := []string{"tick", "datagram", "urgent", "tick", "traffic"}; !slices.Equal(d.steps, want) || l.Waiting() != 1 {
 		t.Errorf("ran %v and left %d, want %v and 1", d.steps, l.Waiting(), want)
 	}
+	if !l.Queued() {
+		t.Error("the step that is left does not count as queued")
+	}
+	if l.Turn(d, nil); l.Queued() {
+		t.Error("a step counts as queued after the turn that ran it")
+	}
 	l.Stop()
 	if err := l.Do(t.Context(), d.note("never")); !errors.Is(err, ErrStopped) {
 		t.Errorf("a step for a loop that has stopped: %v", err)
