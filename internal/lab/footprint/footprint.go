@@ -10,7 +10,8 @@ import (
 	"cmp"
 	"reflect"
 	"slices"
-	"unsafe"
+
+	"splay/internal/base/prefetch"
 )
 
 // Footprint is where an object lay when it was traced. The zero Footprint is empty.
@@ -94,21 +95,6 @@ func leads(v reflect.Value) bool { return v.Kind() == reflect.Pointer || v.Kind(
 // Fetch asks for the memory, and does not wait for it.
 func (f Footprint) Fetch() {
 	for _, b := range f {
-		fetch(b.from, b.until)
-	}
-}
-
-// FetchOne asks for the memory of a variable, if there is one, and does not wait for it.
-func FetchOne[T any](v *T) {
-	if v != nil {
-		Fetch(unsafe.Slice(v, 1))
-	}
-}
-
-// Fetch asks for the memory of a slice's own elements, and does not wait for it.
-func Fetch[T any](s []T) {
-	if len(s) > 0 {
-		from := uintptr(unsafe.Pointer(&s[0]))
-		fetch(from, from+uintptr(len(s))*unsafe.Sizeof(s[0]))
+		prefetch.Range(b.from, b.until)
 	}
 }

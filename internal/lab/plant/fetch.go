@@ -3,6 +3,7 @@ package plant
 import (
 	"time"
 
+	"splay/internal/base/prefetch"
 	"splay/internal/lab/footprint"
 )
 
@@ -17,20 +18,20 @@ func (p *Plant) fetch(to time.Duration) {
 	for _, id := range p.due {
 		if id < len(p.nodes) {
 			nodes = append(nodes, &p.nodes[id])
-			footprint.FetchOne(&p.nodes[id])
+			prefetch.Value(&p.nodes[id])
 		} else {
 			gangs = append(gangs, p.running[id-len(p.nodes)])
 		}
 	}
 	for _, n := range nodes {
-		footprint.Fetch(n.todo)
-		footprint.Fetch(n.cards)
-		footprint.Fetch(n.live)
-		footprint.Fetch(n.history.moments)
+		prefetch.Slice(n.todo)
+		prefetch.Slice(n.cards)
+		prefetch.Slice(n.live)
+		prefetch.Slice(n.history.moments)
 	}
 	for _, n := range nodes {
 		for _, t := range n.live {
-			footprint.FetchOne(t)
+			prefetch.Value(t)
 		}
 	}
 	for _, n := range nodes {
@@ -39,14 +40,14 @@ func (p *Plant) fetch(to time.Duration) {
 		}
 	}
 	for _, g := range gangs {
-		footprint.FetchOne(g)
+		prefetch.Value(g)
 	}
 	for _, g := range gangs {
-		footprint.Fetch(g.ceilings)
-		footprint.Fetch(g.all)
-		footprint.Fetch(g.tasks)
-		footprint.FetchOne(g.outcome)
-		footprint.FetchOne(g.job)
+		prefetch.Slice(g.ceilings)
+		prefetch.Slice(g.all)
+		prefetch.Slice(g.tasks)
+		prefetch.Value(g.outcome)
+		prefetch.Value(g.job)
 	}
 	p.dueNodes, p.dueGangs = nodes, gangs
 }

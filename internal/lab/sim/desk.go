@@ -3,9 +3,9 @@ package sim
 import (
 	"time"
 
+	"splay/internal/base/prefetch"
 	"splay/internal/base/site"
 	"splay/internal/lab/agenda"
-	"splay/internal/lab/footprint"
 )
 
 // desk is some servers' machines that one goroutine takes through a window. The controllers share one,
@@ -85,7 +85,7 @@ func (d *desk) run(end time.Duration) {
 		} else if next := d.inbox.pop(); next.packet != nil {
 			d.now = next.at
 			if len(d.inbox) > 0 {
-				footprint.FetchOne(d.inbox[0].packet)
+				prefetch.Value(d.inbox[0].packet)
 			}
 			d.serve(next.packet)
 			continue // serving moves no timer

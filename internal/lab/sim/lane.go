@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"splay/internal/base/prefetch"
 	"splay/internal/lab/agenda"
-	"splay/internal/lab/footprint"
 	"splay/internal/power/lease"
 )
 
@@ -49,7 +49,7 @@ type hold struct {
 
 func (l *lane) run(end, horizon time.Duration) {
 	for _, d := range l.replies {
-		footprint.FetchOne(d.packet.node)
+		prefetch.Value(d.packet.node)
 	}
 	for _, d := range l.replies {
 		n := d.packet.node
@@ -67,10 +67,10 @@ func (l *lane) run(end, horizon time.Duration) {
 	// The nodes cannot affect one another, so all that are due can be fetched together, and each run by itself.
 	l.due = l.queue.Before(end, l.due[:0])
 	for _, i := range l.due {
-		footprint.FetchOne(&l.nodes[i])
+		prefetch.Value(&l.nodes[i])
 	}
 	for _, i := range l.due {
-		footprint.Fetch(l.nodes[i].footprint)
+		prefetch.Slice(l.nodes[i].footprint)
 	}
 	for _, i := range l.due {
 		n, at := &l.nodes[i], l.queue.At(i)

@@ -1,6 +1,6 @@
 #include "textflag.h"
 
-TEXT ·fetch(SB), NOSPLIT, $0-16
+TEXT ·Range(SB), NOSPLIT, $0-16
 	MOVQ from+0(FP), AX
 	MOVQ until+8(FP), BX
 	ANDQ $-64, AX
