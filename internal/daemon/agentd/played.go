@@ -41,8 +41,8 @@ type Vouching struct {
 	Address string
 	// MayConsent reports whether a task's job may have a term. No other task reads anything.
 	MayConsent func(*wire.Task) bool
-	// FirstReads paces those of all the nodes that share a process, since each takes a TLS handshake.
-	FirstReads *rate.Limiter
+	// Handshakes paces the check-ins and the tasks' first reads of all the nodes that share a process.
+	Handshakes *rate.Limiter
 	// Extend gives each later deadline to what plays the task. It must not block.
 	Extend func(job site.JobID, attempt uint32, deadline mono.Time)
 }
@@ -51,7 +51,7 @@ type Vouching struct {
 func (g *Guest) ServeVouched(ctx context.Context, v Vouching) error {
 	m := g.machine
 	if v.Orders != nil {
-		err := m.servePlayedWitness(ctx, v.Orders, v.Address)
+		err := m.servePlayedWitness(ctx, &v)
 		if err != nil {
 			return err
 		}
@@ -61,7 +61,7 @@ func (g *Guest) ServeVouched(ctx context.Context, v Vouching) error {
 }
 
 // servePlayedWitness begins to answer tasks and the leader, and checks in so that the controllers know where.
-func (m *machine) servePlayedWitness(ctx context.Context, orders net.Listener, address string) error {
+func (m *machine) servePlayedWitness(ctx context.Context, v *Vouching) error {
 	err := m.certificate.offer(m.record.Credential)
 	if err != nil {
 		return err
@@ -71,9 +71,14 @@ func (m *machine) servePlayedWitness(ctx context.Context, orders net.Listener, a
 		return err
 	}
 	served := http.NewServeMux()
-	served.Handle(vouchd.OrderPattern, m.beWitness(ctx, orders.Addr()))
-	go nodelog.Serve(ctx, orders, m.certificate.server.Load, served)
-	go m.keepInTouch(ctx, api, m.record.Identity, address)
+	served.Handle(vouchd.OrderPattern, m.beWitness(ctx, v.Orders.Addr()))
+	go nodelog.Serve(ctx, v.Orders, m.certificate.server.Load, served)
+	identity := m.record.Identity
+	go func() {
+		if v.Handshakes.Wait(ctx) == nil {
+			m.keepInTouch(ctx, api, identity, v.Address)
+		}
+	}()
 	return nil
 }
 
@@ -130,7 +135,7 @@ func (t *timedTasks) begin(task playedTask) context.CancelFunc {
 
 // hold learns a task's term and panel, and then keeps putting off its deadline until ctx ends.
 func (t *timedTasks) hold(ctx context.Context, task playedTask) error {
-	err := t.vouching.FirstReads.Wait(ctx)
+	err := t.vouching.Handshakes.Wait(ctx)
 	if err != nil {
 		return err
 	}

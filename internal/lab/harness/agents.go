@@ -78,7 +78,7 @@ func RunAgents(ctx context.Context) error {
 	for _, crowd := range crowds {
 		group.Go(func() error { return crowd.Run(ctx) })
 	}
-	firstReads := rate.NewLimiter(firstReadsPerSecond, 1)
+	handshakes := rate.NewLimiter(handshakesPerSecond, 1)
 	tenants := make([]*tenant, len(config.Nodes))
 	for i := range tenants {
 		t := &tenant{ctx: ctx, group: group}
@@ -94,7 +94,7 @@ func RunAgents(ctx context.Context) error {
 				return config.serveCommands(ctx, guest, &config.Nodes[i])
 			}
 			if config.Vouching != nil {
-				return config.Vouching.serve(ctx, guest, config.First+i, plant, firstReads)
+				return config.Vouching.serve(ctx, guest, config.First+i, plant, handshakes)
 			}
 			return guest.Serve(ctx)
 		}

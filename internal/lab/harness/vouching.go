@@ -15,11 +15,11 @@ import (
 )
 
 const (
-	// firstReadsPerSecond keeps the TLS handshakes of a process's new tasks to a few hundredths of one processor.
-	firstReadsPerSecond = 25
+	// handshakesPerSecond keeps the TLS handshakes of a process's new tasks and witnesses to a few hundredths of one processor.
+	handshakesPerSecond = 25
 	// A witness takes two sockets and a check-in, so a large site has one in every few nodes: at least enoughWitnesses, and
 	// at least one node in sparsestWitnesses. That is six for each seat on the panels of a job that has a quarter of the site.
-	enoughWitnesses   = 256
+	enoughWitnesses   = 32
 	sparsestWitnesses = 32
 )
 
@@ -48,8 +48,8 @@ func NewVouching(host string, nodes int, jobs []scenario.Job) *Vouching {
 	return &Vouching{Host: host, Every: min(max(nodes/enoughWitnesses, 1), sparsestWitnesses), Sizes: slices.Compact(sizes)}
 }
 
-func (v *Vouching) serve(ctx context.Context, guest *agentd.Guest, node int, plant *liveplant.Client, firstReads *rate.Limiter) error {
-	part := agentd.Vouching{FirstReads: firstReads, Extend: plant.Jobs(node).Extend}
+func (v *Vouching) serve(ctx context.Context, guest *agentd.Guest, node int, plant *liveplant.Client, handshakes *rate.Limiter) error {
+	part := agentd.Vouching{Handshakes: handshakes, Extend: plant.Jobs(node).Extend}
 	part.MayConsent = func(task *wire.Task) bool { return slices.Contains(v.Sizes, task.Size) }
 	if node%v.Every == 0 {
 		orders, err := net.Listen("tcp", v.listenAddress())

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"splay/internal/base/mono"
 	"splay/internal/base/site"
 )
 
@@ -21,13 +22,14 @@ type Outage struct {
 }
 
 // regain waits until a lost machine is lent again, and starts its controllers on the disks that they left.
-func (s *Site) regain(ctx context.Context, m *remote) error {
+// A machine without power closes no connection, so its outage counts from when it was first asked in vain.
+func (s *Site) regain(ctx context.Context, m *remote, asked mono.Time) error {
 	s.mu.Lock()
 	seats := maps.Clone(s.seats)
 	maps.DeleteFunc(seats, func(_ site.ControllerID, place seat) bool { return place.machine != m })
 	first := len(s.outages)
 	for id := range seats {
-		s.outages = append(s.outages, Outage{Name: seatedName(id), Leader: id == s.standings[id].Leader, From: s.Now()})
+		s.outages = append(s.outages, Outage{Name: seatedName(id), Leader: id == s.standings[id].Leader, From: asked.Sub(s.zero)})
 	}
 	s.mu.Unlock()
 	_ = m.close()

@@ -165,12 +165,19 @@ func (r *remote) offset() (ahead, doubt time.Duration, err error) {
 	return ahead, doubt, nil
 }
 
+// So much of each log is brought from another machine.
+const agentLogBytes, serverLogBytes = 64 << 10, 4 << 20
+
 // Logs returns the end of each log that the machine's processes have written.
 func (m *Machine) Logs(_ None, logs *map[Name][]byte) error {
 	*logs = map[Name][]byte{}
 	for _, name := range slices.Concat(m.names(Controller), m.names(Allocator), m.names(Agent)) {
 		if text, _ := os.ReadFile(m.dir(name) + ".log"); len(text) > 0 {
-			(*logs)[name] = text[max(0, len(text)-1<<16):]
+			kept := agentLogBytes
+			if name.seated() {
+				kept = serverLogBytes
+			}
+			(*logs)[name] = text[max(0, len(text)-kept):]
 		}
 	}
 	return nil

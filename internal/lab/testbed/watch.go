@@ -68,9 +68,10 @@ func (s *Site) watch(ctx context.Context, i int) {
 		tidings.Gauge, gauged = seconds != gauged, seconds
 		s.mu.Unlock()
 		var report Report
+		asked := clock.Now()
 		err := s.machines[i].call("Exchange", tidings, &report)
 		if errors.Is(err, errLost) {
-			err = s.regain(ctx, s.machines[i])
+			err = s.regain(ctx, s.machines[i], asked)
 		}
 		if err == nil && report.Lock > 0 {
 			err = s.Act(Act{Do: scenario.Lock, Clusters: report.Lock})
