@@ -75,6 +75,7 @@ type Admitter struct {
 
 	// restarts are the stopping and queued jobs that may hold their room. None of them is in the queue.
 	restarts btree.Map[site.JobID, *restart]
+	roll     rollCall
 	// evicting says by when the jobs that each of those has evicted will have gone.
 	evicting map[site.JobID]site.Time
 	// spareSearches has the running jobs that have asked for spares.
@@ -338,6 +339,7 @@ func (a *Admitter) TakeOver() {
 	clear(a.behind)
 	a.misfits.forget()
 	a.walk = walk{}
+	a.roll = newRollCall()
 	a.recallHurries()
 }
 
@@ -351,6 +353,7 @@ func (a *Admitter) Defer(now site.Time) { a.front.looked = now.Add(lookAgain - l
 func (a *Admitter) SetAlive(id site.NodeID, alive bool) {
 	if a.state.Node(id) != nil {
 		a.pool.edit(id, func(n *node) { n.alive = alive })
+		a.roll.note(id, alive)
 		a.awake, a.changed, a.never, a.unheard = true, true, nil, unheard{}
 		clear(a.troubled.needed)
 	}

@@ -144,3 +144,28 @@ func TestAJobThatCouldNotPullLeavesItsNodeToOthers(t *testing.T) {
 		t.Errorf("a later job is %v beside the idle node", r.state.Job(later).State)
 	}
 }
+
+func TestAGangThatCouldNotPullKeepsOnlyItsOtherNodes(t *testing.T) {
+	r := newRig(t, 3, 8, 1)
+	r.add(state.Spec{User: "bob", Accelerators: 8}, time.Hour)
+	r.run(time.Minute, nil)
+	r.fails = func(job *state.Job, node site.NodeID) bool {
+		if job.Image == "" || job.State != state.Running || node != job.Placement[0].Node || r.now.Sub(job.Started) < 2*time.Minute {
+			return false
+		}
+		r.apply(state.Command{Pulled: &state.Pulled{Node: node, Job: job.ID, Attempt: job.AttemptNumber, Fault: "no answer", MayBeLocal: true}})
+		return true
+	}
+	gang := r.add(state.Spec{User: "ada", Accelerators: 16, Shape: state.Even, Image: "r.example/torch", Command: []string{"true"}}, 2*time.Minute)
+	if r.run(140*time.Second, nil); !r.state.Job(gang).PullsElsewhere {
+		t.Fatal("the pull has not failed")
+	}
+	first, second := r.add(state.Spec{User: "eve", Accelerators: 8}, time.Minute), r.add(state.Spec{User: "eve", Accelerators: 8}, time.Minute)
+	r.run(10*time.Second, nil)
+	if job := r.state.Job(first); job.State != state.Running || job.Placement[0].Node != r.state.Job(gang).Placement[0].Node {
+		t.Errorf("a later job is %v on %v, beside the node that could not pull", job.State, job.Placement)
+	}
+	if r.started(second) {
+		t.Error("a later job has taken the gang's sound node")
+	}
+}

@@ -140,6 +140,7 @@ func (a *Admitter) HeldWatts(now site.Time) state.Load {
 // restartAll starts the jobs that hold their room and can start. It keeps the others' room from the rest of the round, and returns a function that gives it back.
 func (r *round) restartAll() (undo func()) {
 	maps.DeleteFunc(r.evicting, func(_ site.JobID, by site.Time) bool { return r.now.Sub(by) > turnaround })
+	r.roll.pass(r.now)
 	jobs := slices.DeleteFunc(r.holders(r.now), r.runsOnASpare)
 	jobs = slices.DeleteFunc(jobs, r.owesItsRoom)
 	r.holding = make(map[site.JobID]bool, len(jobs))
@@ -171,13 +172,14 @@ func (r *round) holdRoom(job *state.Job) (undo func()) {
 	w := want{request: job.Request(), protected: job.Protected}
 	var kept []state.Piece
 	var homeless site.Watts // of the accelerators that it cannot have again
+	shunned := r.shunnedForPulls(job)
 	for _, piece := range job.Placement {
 		if !r.pool.known(piece.Node) || job.State == state.Stopping && r.holds(piece.Node, job) {
 			continue
 		}
 		n := &r.pool.nodes[piece.Node]
 		var slots site.Slots
-		if n.usable() {
+		if n.usable() && !slices.Contains(shunned, piece.Node) {
 			slots = piece.Slots & n.free
 			kept = append(kept, state.Piece{Node: piece.Node, Slots: slots})
 			r.pool.take(kept[len(kept)-1], +1)
@@ -199,6 +201,16 @@ func (r *round) holdRoom(job *state.Job) (undo func()) {
 	}
 }
 
+// shunnedForPulls returns the nodes that could not get a job's image, unless it could never run without them. It will not go back there.
+func (r *round) shunnedForPulls(job *state.Job) []site.NodeID {
+	if !job.PullsElsewhere {
+		return nil
+	}
+	excluded := r.entry(job).user.withBarred(idsIn(r.state, job.Exclude))
+	avoided := r.avoided(r.now, job, r.pool.options(r.state, job.Demand()), excluded)
+	return slices.DeleteFunc(avoided, func(id site.NodeID) bool { return r.trusts(job, id) })
+}
+
 // restart starts a job that holds its room if it can, and otherwise makes room for the ranks that need other nodes.
 // It returns a function that gives back all that it has kept for the job.
 func (r *round) restart(job *state.Job) (undo func()) {
@@ -211,6 +223,9 @@ func (r *round) restart(job *state.Job) (undo func()) {
 	}
 	if job.State == state.Stopping && job.Abandoned && job.SilenceSpan() == 0 && !job.CalledOff() {
 		status.stuck = cmp.Or(status.stuck, r.now)
+	}
+	if r.awaitsRollCall(job) {
+		return r.holdRoom(job)
 	}
 	if job.State == state.Queued && r.now.Sub(job.Since()).Abs() >= backoffOf(job) && !r.spent() {
 		status.obstacle = r.startAgain(e, w)
