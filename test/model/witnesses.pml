@@ -147,6 +147,8 @@ active proctype site() {
 	:: d_step { answered -> takeRefusal() }
 	:: d_step { called != NONE -> loseCall() }
 	:: d_step { givenUp -> elect() }
+	/* The log has told the next leader of the last read. A word that arrives late makes that read younger, which is only safer. */
+	:: d_step { givenUp -> hangUp(); dropEvidence(0); dropEvidence(1) }
 	:: d_step { givenUp && OVER -> nextAttempt = 1; elect() }
 	:: d_step {
 		HEEDS ->

@@ -89,6 +89,7 @@ type Controller struct {
 	reads     reads
 	reforms   []*reform
 	notes     notes
+	unread    unreadTasks
 
 	meters map[string]*limitMeter // by the name of their limit
 	// reportedDown has, for each limit that is down, when this controller last learnt of a report that said so.
@@ -128,6 +129,7 @@ func (c *Controller) Tick(now mono.Time) {
 	if c.lead != nil {
 		c.lead.renewals.date(now)
 	}
+	c.unread.date(now, c.state)
 	if c.followRaft(); c.halted {
 		return
 	}

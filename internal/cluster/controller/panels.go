@@ -125,8 +125,7 @@ func (l *leader) lastRenewal(job *state.Job, rank uint32, node site.NodeID, read
 		return mono.Never
 	}
 	if len(asked) == 0 {
-		// A task that a lab plays may have made no read yet, and must not restart sooner for that than a real one does.
-		return max(read, l.now.Add(-l.silence.whole(node, l.now)))
+		return read
 	}
 	h, _ := l.hearingOf(job, rank)
 	h.givenUp = append(h.givenUp, node)

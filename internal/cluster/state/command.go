@@ -195,6 +195,7 @@ type Command struct {
 	Preemptions []Preemption `cbor:"70,keyasint,omitempty" since:"1"`
 	Nominations []Nominate   `cbor:"177,keyasint,omitempty" since:"3,optional"`
 	Abandons    []Abandon    `cbor:"71,keyasint,omitempty" since:"1"`
+	Unread      []Unread     `cbor:"2790,keyasint,omitempty" since:"6"`
 	Asides      []SetAside   `cbor:"72,keyasint,omitempty" since:"1"`
 	Fences      []SetFence   `cbor:"74,keyasint,omitempty" since:"2"`
 	Recovery    *Recovery    `cbor:"1600,keyasint,omitempty" since:"5"`

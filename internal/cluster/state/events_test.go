@@ -51,7 +51,7 @@ func TestEveryCommandLeavesAnEventOrSaysWhyNot(t *testing.T) {
 		// takeSeen and keepRecords record them.
 		"Election Contact Note Reform Upgrade",
 		// They are the controllers' own bookkeeping, or steps towards an order that has its event.
-		"ReplacePanels ConfirmPanel Witnessed Claim Pulled Progress Fit SpareDarkLimits SetRaises SetShareWeights LendRoom Metered Curb Offsets Energy Estimated Recounts ClosedMeters Measured Slowdowns Skip Draws GiveWays Borrowers Admission Nominations",
+		"ReplacePanels ConfirmPanel Unread Witnessed Claim Pulled Progress Fit SpareDarkLimits SetRaises SetShareWeights LendRoom Metered Curb Offsets Energy Estimated Recounts ClosedMeters Measured Slowdowns Skip Draws GiveWays Borrowers Admission Nominations",
 	}, " "))
 	for field := range reflect.TypeFor[Command]().Fields() {
 		var c Command

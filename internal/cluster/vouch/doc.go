@@ -26,7 +26,7 @@
 //
 // So a refusal need not last, and a witness keeps nothing on its disk. One that restarts vouches again at once, as it
 // must during an outage. Its next answer to the leader names a new refusal, whose time counts from nothing. A new
-// leader likewise begins again at step 2. No two clocks are compared, and their rates may differ by a hundredth.
+// leader likewise begins again at step 2, and has the time of the last read from the log. No two clocks are compared, and their rates may differ by a hundredth.
 //
 // Only a witness's own answers count as its refusal. One that has been removed may be switched on again, and vouches then.
 //
