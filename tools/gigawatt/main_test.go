@@ -25,10 +25,10 @@ func parse(t *testing.T, whole object) *scenario.Scenario {
 // The next attempt must wait for 15.15 s from the dead node's last renewal, which was up to 1.25 s before its death.
 func TestTheGiantStartsAgainWithoutItsDeadNode(t *testing.T) { requireRestart(t, 21, 15) }
 
-// The leader dies 15 s after the node, just before that wait is over, and an allocator is down for 3 s at the end of the next.
-// A new leader counts the whole wait from its own election. The election and the giant's start take 6 s together.
+// The leader dies 15 s after the node, just before that wait is over. The next goes on with the same wait,
+// once it has been elected and has missed the node for 2 s.
 func TestTheGiantStartsAgainThoughItsLeaderDiesMeanwhile(t *testing.T) {
-	requireRestart(t, 15, 15+15.15+3+6)
+	requireRestart(t, 15, 15+4)
 }
 
 // requireRestart plays faults that are some seconds apart, of which the first is the loss of one of the giant's nodes.
