@@ -28,7 +28,7 @@ A task's deadline is half a span after its last renewal. A freeze may begin unti
 | Pause a task as soon as a renewal is late. | not built | Every restart of an agent would pause its jobs. |
 | **Wait for the term and then the span.** | **15.5 s** | Chosen. **It misses the aim of 15 s.** |
 
-Goodput went from 0.8736 to 0.8725, and the slowest job stayed at 0.449 and ballast at 10.9%. The swing rose from 60.0 to 66.5 kW under a budget of 72 kW. A crash still takes 1.2 s. Five limits of time in the tests rose with it: those of `TestWitnessSearch`, of two tests of the controller, of one of the simulator, and the check of recovery in `tools/promisecheck`. Two more tests failed by that wait, and only the whole of CI showed it. Among stalling servers a restart takes 29.6 s where it took 24.4 s. And the giant of 216 nodes, whose leader is killed 15 s after its node, restarts after 38.0 s where it took 10.8 s: the wait is not over by then, and the new leader begins it again. With the faults 21 s apart it takes 14.6 s. A leader that went by the stored time at which the task was given up could save most of the second wait, and that was not built. The models of witnesses are unchanged, since the steps that prove a deadline are the same.
+Goodput went from 0.8736 to 0.8725, and the slowest job stayed at 0.449 and ballast at 10.9%. The swing rose from 60.0 to 66.5 kW under a budget of 72 kW. A crash still takes 1.2 s. Five limits of time in the tests rose with it: those of `TestWitnessSearch`, of two tests of the controller, of one of the simulator, and the check of recovery in `tools/promisecheck`. Two more tests failed by that wait, and only the whole of CI showed it. Among stalling servers a restart takes 29.6 s where it took 24.4 s. And the giant of 216 nodes, whose leader is killed 15 s after its node, restarts after 38.0 s where it took 10.8 s: the wait is not over by then, and the new leader begins it again. With the faults 21 s apart it takes 14.6 s. A leader that went by the stored time at which the task was given up could save most of the second wait, and [one now does much the same](the-giants-restart.md). The models of witnesses are unchanged, since the steps that prove a deadline are the same.
 
 ## Lighter work
 

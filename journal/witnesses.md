@@ -98,8 +98,8 @@ On a site of 125,000, listing the candidates takes 17 ms, and is done at most on
 - If a node and most of its panel are silent together, its job waits for one of them or for a person. That is the price of the design: they may be running on behind a partition. Before, such a job was queued again.
 - Most of a panel can still go within the three and a half minutes that a replacement may take. A panel that was mended while most racks were out is not spread again when they return.
 - A frozen machine's task still [runs for a moment beside the next attempt](containment-by-cgroups.md#two-limits-with-their-proofs).
-- The simulator has no claims, so a task's first deadline there comes from the controller that is furthest ahead. Jobs that the live lab only plays keep no deadline.
-- No giant's witnesses have been run live.
+- The simulator has no claims, so a task's first deadline there comes from the controller that is furthest ahead.
+- [A gang of 2,717 has run live with witnesses](the-giants-restart.md#live-runs-have-witnesses).
 
 ## Jobs that do not consent
 

@@ -14,4 +14,4 @@ One node got no answer from the registry, and the others were busy. A job failed
 
 **Test.** `TestAJobThatCouldNotPullWaitsForAnotherNode`.
 
-**What the fix broke.** An independent tester (a model) found that after a slow failure the job also held the room on the node that it now avoids, so the node idled for up to ten minutes. A job of one node now holds nothing there, which `TestAJobThatCouldNotPullLeavesItsNodeToOthers` requires. A gang still holds all of its room for that long, as after any fault.
+**What the fix broke.** An independent tester (a model) found that after a slow failure the job also held the room on the node that it now avoids, so the node idled for up to ten minutes. A job of one node now holds nothing there, which `TestAJobThatCouldNotPullLeavesItsNodeToOthers` requires. A gang held that node too. It now keeps only its other nodes, unless it could never run without that one, which `TestAGangThatCouldNotPullKeepsOnlyItsOtherNodes` requires.
