@@ -127,6 +127,7 @@ Each entry records one design decision: the problem, every option that was tried
 | [One function decides an attempt's outcome](one-outcome-from-facts.md) | Yes. |
 | [A hang is a lull in which work would have shown](hangs.md) | Yes, but no set-up is ended. |
 | [A leader ends an attempt only on what it has watched](what-a-new-leader-knows.md) | Yes. |
+| [The giant's restart has a floor of a span and a half](the-giants-restart.md) | Yes. |
 | [A gang starts at a barrier, and its supervisors count the limit](gangs-start-at-a-barrier.md) | Yes. |
 | [An attempt's outcome is one function of its dated ends](outcome-from-facts.md) | Yes. |
 | [Tasks are contained by cgroups, and a node says what it lacks](containment-by-cgroups.md) | Yes. |

@@ -48,7 +48,12 @@ An agent that runs no commands now runs `vouchd`'s own holder for each task of a
 
 This is `tools/gigawatt -nodes 10368 -live -sealed -lift 90 -apart 25` on ten cores of a busy machine, with simulated accelerators. The figures are seconds from the death, for the giant's 2,717 ranks.
 
-RUNS
+| build | the ranks have stopped | the first begins | the last begins | goodput; slowest job; swing; ballast |
+|---|---|---|---|---|
+| no witnesses | 8.1 | 16.5 | 17.0 | 0.745; 0.64; 9.9 MW; 12.2% |
+| witnesses | 5.6 | 14.2 | 14.8 | 0.752; 0.65; 9.8 MW; 11.8% |
+
+With no witnesses the wait counts from when the node was missed, since a played task may have made no read.
 
 With witnesses the giant also ran through an allocator's death, and through 10 s with no majority of the controllers.
 
