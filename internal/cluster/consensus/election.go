@@ -30,6 +30,9 @@ const (
 	// maxPassed is how many turns in a row a node that is unfit to lead leaves to the others.
 	maxPassed    = 4
 	handOverTime = 2 * quorumBeats * heartbeat
+	// outpacedAfter is how long another voter must stay fit and ahead of a leader's stalled disk before it gets the lead. A voter whose
+	// disk is as slow says so well within that. The other voters commit meanwhile, so the wait delays nothing.
+	outpacedAfter = 15 * heartbeat
 )
 
 // election is who leads, and when to act on it.
@@ -43,6 +46,9 @@ type election struct {
 	handOver  mono.Time // no transfer before this
 	retired   bool
 	deaf      bool
+	// ownMatch is how far a leader's own disk had come at keptUp, which is when it last made progress or no fit voter's was ahead.
+	ownMatch uint64
+	keptUp   mono.Time
 
 	announced     site.ControllerID // as the machine has it
 	announcedTerm uint64
@@ -74,8 +80,31 @@ func (n *Node) leading() bool { return n.role == raft.StateLeader }
 func (n *Node) established() bool { return n.leading() && n.applied.Term == n.ballot.Term }
 
 // fit reports whether the node would make a good leader.
-func (n *Node) fit() bool {
-	return n.standing == Current && !n.retired && n.writer.trouble(n.now) == nil && n.machineRuns() && !n.deaf
+func (n *Node) fit() bool { return n.fitButForAStall() && n.writer.trouble(n.now) == nil }
+
+func (n *Node) fitButForAStall() bool {
+	return n.standing == Current && !n.retired && n.writer.failure == nil && n.machineRuns() && !n.deaf
+}
+
+// givesWay reports whether a leader is to hand on the lead. It is called at every heartbeat.
+//
+// A stalled disk is a reason only if another voter's has stored the same entries long since. Disks often stall together,
+// as on one storage array. The others' last word that they are fit is then out of date, and an election would
+// add its own writes to the wait, for a leader that is no better off.
+func (n *Node) givesWay() bool {
+	var own, best uint64
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if controllerOf(id) == n.config.Self {
+			own = progress.Match
+		} else if !progress.IsLearner && n.peer(controllerOf(id)).fit {
+			best = max(best, progress.Match)
+		}
+	})
+	if best <= own || own != n.ownMatch {
+		n.ownMatch, n.keptUp = own, n.now
+	}
+	outpaced := n.now.Sub(n.keptUp) >= outpacedAfter
+	return !n.fitButForAStall() || !n.fit() && outpaced
 }
 
 func (n *Node) jitter(most time.Duration) time.Duration {
@@ -122,7 +151,7 @@ func (n *Node) tickElection() {
 		n.reseatArrivals()
 		n.listCarried()
 		n.tellSilent()
-		if !n.fit() {
+		if n.givesWay() {
 			n.handOn()
 		}
 	case n.lead != 0:
