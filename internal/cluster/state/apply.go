@@ -17,8 +17,9 @@ type Changes struct {
 	Nodes []*Node
 	// Losses are the tasks that were lost, never started, or given up with a silent node.
 	Losses []Loss
-	// Quotas reports that some quota may have changed.
-	Quotas bool
+	// Quotas reports that the quota of the user QuotaOf may have changed, or the default if that is empty.
+	Quotas  bool
+	QuotaOf string
 	// Guarantee names the project whose terms may have changed, if any have.
 	Guarantee string
 	// Wiring reports that the wiring was replaced.
@@ -33,6 +34,8 @@ type Changes struct {
 	nodeEdits []nodeEdit
 	// lostDefaults are the users, as they were, whose default project has ended with their right to it.
 	lostDefaults []User
+	// ripenedFor are the users for whom a dependency has become ripe. A name may come more than once.
+	ripenedFor []string
 
 	extent extent // that the command may fill
 }
@@ -74,7 +77,7 @@ func (s *State) Apply(c *Command) (Result, Changes) {
 		return refused(Forbidden, "the token has been revoked"), s.changes
 	}
 	result := s.dispatchOnRecord(c)
-	s.ripen(c.At)
+	s.ripen(c)
 	s.keepMetering(c)
 	for _, slowdown := range c.Slowdowns {
 		s.addSlowdown(slowdown)

@@ -16,11 +16,7 @@ import (
 //
 // A submission's dependencies are split into single jobs and whole arrays, and those that are undecided are stored as
 // [Job.Awaits]. So a job's end concerns only its own id and its array's, however many ranges users have named.
-// Those that it decides become ripe, and each command then passes a bounded part of the ripe ones on to their jobs:
-//
-//	job 4 fails    "ok:4" is ripe
-//	same command   the first 1,000 jobs that await it are cancelled, which may ripen more
-//	later ones     the rest; the leader sends [Command.Ripen] while any is left
+// Those that it decides become ripe, and ripen.go passes them on to their jobs.
 //
 // The index and the ripe set follow from the jobs' records alone, so a controller that has loaded a snapshot goes on alike.
 // No outcome is forgotten while any dependency is ripe. So a forgotten member of an awaited array had not failed, or that does not matter.
@@ -32,8 +28,6 @@ const (
 	maxNamed, maxAwaits = 4 * MaxArray, 4 * MaxArray
 	// awaitBytes is what one of Job.Awaits takes in memory, with its index.
 	awaitBytes = 64
-	// ripenAtOnce keeps a command to a few milliseconds.
-	ripenAtOnce = 1000
 )
 
 // Condition is what a dependency asks of the jobs that it names.
@@ -68,21 +62,45 @@ func (d Dependency) Jobs() string {
 // await is one job's wait for one dependency.
 type await struct {
 	Dependency
-	job site.JobID
+	// user is the job's, so that users can take turns. It is empty before format 6, when they did not.
+	user string
+	job  site.JobID
 }
 
-// dependents indexes the queued jobs' Awaits.
+// ripeness says that some of a user's jobs await a dependency that is decided.
+type ripeness struct {
+	user string
+	Dependency
+	// broken says that it can never be met.
+	broken bool
+}
+
+// dependents indexes the queued jobs' Awaits. A dependency is ripe for all the users who await it, or for none.
 type dependents struct {
 	awaits *btree.BTreeG[await]
-	ripe   *btree.BTreeG[Dependency]
+	ripe   *btree.BTreeG[ripeness]
 }
 
 func newDependents() dependents {
 	options := btree.Options{NoLocks: true}
-	return dependents{
-		btree.NewBTreeGOptions(func(a, b await) bool { return cmp.Or(a.compare(b.Dependency), cmp.Compare(a.job, b.job)) < 0 }, options),
-		btree.NewBTreeGOptions(func(a, b Dependency) bool { return a.compare(b) < 0 }, options),
+	return dependents{btree.NewBTreeGOptions(await.less, options), btree.NewBTreeGOptions(ripeness.less, options)}
+}
+
+func (a await) less(b await) bool {
+	switch {
+	case a.Dependency != b.Dependency:
+		return a.compare(b.Dependency) < 0
+	case a.user != b.user:
+		return a.user < b.user
 	}
+	return a.job < b.job
+}
+
+func (a ripeness) less(b ripeness) bool {
+	if a.user != b.user {
+		return a.user < b.user
+	}
+	return a.compare(b.Dependency) < 0
 }
 
 func (d dependents) clone() dependents { return dependents{d.awaits.Copy(), d.ripe.Copy()} }
@@ -91,6 +109,14 @@ func (d dependents) clone() dependents { return dependents{d.awaits.Copy(), d.ri
 func (d dependents) from(pivot await) (found await) {
 	d.awaits.Ascend(pivot, func(a await) bool { found = a; return false })
 	return found
+}
+
+// firstJob returns the oldest of a user's jobs that await a dependency, or 0.
+func (d dependents) firstJob(on Dependency, user string) site.JobID {
+	if a := d.from(await{on, user, 0}); a.Dependency == on && a.user == user {
+		return a.job
+	}
+	return 0
 }
 
 // Ripe reports whether some job has yet to learn of a dependency's outcome.
@@ -253,17 +279,10 @@ func (s *State) indexAwaits(job *Job, awaits []Dependency, sign int) {
 		return
 	}
 	for _, d := range awaits {
-		if sign < 0 {
-			s.dependents.awaits.Delete(await{d, job.ID})
-		}
-		alone := s.dependents.from(await{d, 0}).Dependency != d
 		if sign > 0 {
-			s.dependents.awaits.Set(await{d, job.ID})
-		}
-		if alone && sign > 0 {
-			s.checkRipe(d)
-		} else if alone {
-			s.dependents.ripe.Delete(d)
+			s.addAwait(d, job)
+		} else {
+			s.removeAwait(d, job)
 		}
 	}
 	bytes := sign * awaitBytes * len(awaits)
@@ -273,9 +292,46 @@ func (s *State) indexAwaits(job *Job, awaits []Dependency, sign int) {
 	s.users.Set(user.Name, user)
 }
 
-func (s *State) checkRipe(d Dependency) {
-	if decided, _ := s.judge(d); decided {
-		s.dependents.ripe.Set(d)
+// awaiter returns the [await.user] of a job.
+func (s *State) awaiter(job *Job) string {
+	if s.version < V6 {
+		return ""
+	}
+	return job.User
+}
+
+func (s *State) addAwait(d Dependency, job *Job) {
+	user := s.awaiter(job)
+	if s.dependents.firstJob(d, user) == 0 {
+		if decided, broken := s.judge(d); decided {
+			s.markRipe(ripeness{user, d, broken != ""})
+		}
+	}
+	s.dependents.awaits.Set(await{d, user, job.ID})
+}
+
+func (s *State) removeAwait(d Dependency, job *Job) {
+	user := s.awaiter(job)
+	s.dependents.awaits.Delete(await{d, user, job.ID})
+	if s.dependents.firstJob(d, user) == 0 {
+		s.dependents.ripe.Delete(ripeness{user: user, Dependency: d})
+	}
+}
+
+// indexAwaitsAgain makes the index afresh, for another format.
+func (s *State) indexAwaitsAgain() {
+	old := s.dependents.awaits
+	s.dependents = newDependents()
+	old.Scan(func(a await) bool {
+		s.addAwait(a.Dependency, s.Job(a.job))
+		return true
+	})
+}
+
+func (s *State) markRipe(r ripeness) {
+	s.dependents.ripe.Set(r)
+	if users := s.changes.ripenedFor; len(users) == 0 || users[len(users)-1] != r.user {
+		s.changes.ripenedFor = append(users, r.user)
 	}
 }
 
@@ -285,32 +341,23 @@ func (s *State) noteFinish(job *Job) {
 		if first == 0 {
 			continue
 		}
-		a := s.dependents.from(await{Dependency: Dependency{First: first}})
-		for ; a.First == first; a = s.dependents.from(await{a.Dependency, math.MaxUint64}) {
-			s.checkRipe(a.Dependency)
+		for a := s.dependents.from(await{Dependency: Dependency{First: first}}); a.First == first; {
+			s.checkRipe(a)
+			next := a.Dependency
+			next.On++
+			a = s.dependents.from(await{Dependency: next})
 		}
 	}
 }
 
-// ripen tells some of the jobs that await a decided dependency.
-func (s *State) ripen(at site.Time) {
-	for range ripenAtOnce {
-		d, some := s.dependents.ripe.Min()
-		if !some {
-			return
-		}
-		job := s.Job(s.dependents.from(await{d, 0}).job)
-		next := *job
-		if _, broken := s.judge(d); broken != "" {
-			s.stop(at, &next, Cancelled, "dependency: "+broken)
-			s.settle(at, job, &next)
-			continue
-		}
-		next.Awaits = slices.DeleteFunc(slices.Clone(job.Awaits), func(other Dependency) bool { return other == d })
-		if len(next.Awaits) == 0 {
-			next.Awaits = nil
-		}
-		s.indexAwaits(job, []Dependency{d}, -1)
-		s.putJob(job, &next)
+// checkRipe takes the first await of a dependency, and marks that ripe for all its users if it has just been decided.
+func (s *State) checkRipe(first await) {
+	d := first.Dependency
+	if _, known := s.dependents.ripe.Get(ripeness{user: first.user, Dependency: d}); known {
+		return
+	}
+	decided, broken := s.judge(d)
+	for a := first; decided && a.Dependency == d; a = s.dependents.from(await{d, a.user, math.MaxUint64}) {
+		s.markRipe(ripeness{a.user, d, broken != ""})
 	}
 }

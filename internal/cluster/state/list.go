@@ -84,6 +84,11 @@ func (s *State) Jobs(states ...JobState) iter.Seq[*Job] {
 	}
 }
 
+// UserQueuedAfter yields a user's queued jobs whose ids follow one, in order.
+func (s *State) UserQueuedAfter(user string, id site.JobID) iter.Seq[*Job] {
+	return s.scan(listKey{user, Queued, id}, false)
+}
+
 // scan yields the jobs with from's user and state, beyond its id.
 func (s *State) scan(from listKey, falling bool) iter.Seq[*Job] {
 	walk := s.listed.Ascend

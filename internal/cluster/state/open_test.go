@@ -1,11 +1,9 @@
 package state
 
 import (
-	"runtime"
 	"testing"
 	"time"
 
-	"splay/internal/base/site"
 	"splay/internal/power/wire"
 	"splay/test/openbug"
 )
@@ -71,26 +69,4 @@ func TestAPullThatFailsAfterARestoreIsNotBilled(t *testing.T) {
 	}
 	ms := billed(true)
 	openbug.Expect(t, "a restore takes an attempt that pulls for one that may have begun", ms > 0, "it is billed for %d s of an accelerator", ms/1000)
-}
-
-// Every command first tells some of the jobs whose dependencies have ended, whoever sent it. The work is counted by the memory that it takes.
-func TestACommandCostsNoMoreBesideJobsWithManyDependencies(t *testing.T) {
-	bytesOfACommand := func(dependencies site.JobID) uint64 {
-		r := newRig(t, 1)
-		var after []Dependency
-		for range dependencies {
-			after = append(after, Dependency{First: r.ok(submission(8)).Job, On: AllEnded})
-		}
-		for range 2 * ripenAtOnce {
-			r.ok(dependent(after...))
-		}
-		r.ok(Command{Cancel: &Cancel{Job: 1}})
-		var before, then runtime.MemStats
-		runtime.ReadMemStats(&before)
-		r.Apply(&Command{At: r.now, DrawTicket: true})
-		runtime.ReadMemStats(&then)
-		return then.TotalAlloc - before.TotalAlloc
-	}
-	few, many := bytesOfACommand(2), bytesOfACommand(200)
-	openbug.Expect(t, "each dependency that ends copies its job's whole list", many > 2*few, "a command allocates %d kB beside 2 each, and %d kB beside 200", few/1000, many/1000)
 }

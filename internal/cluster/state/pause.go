@@ -28,10 +28,26 @@ func (s *State) pauseFor(now site.Time, next *Selection) {
 		return
 	}
 	kept := slices.DeleteFunc(slices.Clone(s.head.Pauses), func(p pause) bool {
-		p.Named.To = next.To // which falls as the newest jobs go
-		return p.over(now) || reflect.DeepEqual(&p.Named, next)
+		return p.over(now) || p.isOf(next)
 	})
 	s.head.Pauses = append(kept, pause{*next, now})
+}
+
+// isOf reports whether a pause was left by an earlier page of the cancellation that names these jobs.
+func (p *pause) isOf(named *Selection) bool {
+	own := p.Named
+	own.To, own.Reached = named.To, named.Reached // which change from page to page
+	return reflect.DeepEqual(&own, named)
+}
+
+// Reached returns the [Selection.Reached] of the latest page of a cancellation, or 0. Jobs above it may have been queued since.
+func (s *State) Reached(named *Selection) site.JobID {
+	for i := range s.head.Pauses {
+		if p := &s.head.Pauses[i]; p.isOf(named) {
+			return p.Named.Reached
+		}
+	}
+	return 0
 }
 
 // PausedUntil returns until when a job waits for a cancellation's next page, or 0.

@@ -81,6 +81,7 @@ func (s *State) setQuota(c *SetQuota) Result {
 		s.users.Set(c.User, user)
 	}
 	s.changes.Quotas = true
+	s.changes.QuotaOf = c.User
 	return Result{}
 }
 

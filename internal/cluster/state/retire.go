@@ -85,12 +85,21 @@ func (s *State) retire() {
 	for s.recordBytes > KeepRecordBytes {
 		s.trim(s.bulky.first(), recordShare)
 	}
-	for s.finished.Len() > KeepRecords+KeepOutcomes && !s.Ripe() {
+	for forgotten := 0; s.finished.Len() > KeepRecords+KeepOutcomes && !s.Ripe() && s.mayForget(forgotten); forgotten++ {
 		_, id, _ := s.finished.Min()
 		job, _ := s.jobs.Delete(id)
 		s.indexJob(job, -1)
 		s.forgetKey(job)
 	}
+}
+
+// forgetAtOnce is how many more outcomes a command forgets than it can have added.
+const forgetAtOnce = 32
+
+// mayForget reports whether a command that has forgotten so many outcomes may go on. None is forgotten while
+// a dependency is ripe, so hundreds of thousands can fall due together. Up to format 5 they all went at once.
+func (s *State) mayForget(forgotten int) bool {
+	return s.version < V6 || forgotten < len(s.changes.Jobs)+forgetAtOnce
 }
 
 // trim leaves a finished job its outcome. It also leaves its nodes, by which its output is found, if they fit in so many bytes.

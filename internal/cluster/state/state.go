@@ -122,6 +122,8 @@ type head struct {
 	SpentCapKeys []uint64 `cbor:"22,keyasint,omitempty"`
 	// Pauses are of the cancellations that have pages to come.
 	Pauses []pause `cbor:"640,keyasint,omitempty" since:"4"`
+	// RipenedLast is the user who had the last turn in a [Command.Ripen], while any dependency is ripe.
+	RipenedLast string `cbor:"2450,keyasint,omitempty" since:"6"`
 	// Private confines each user to their own projects' jobs and usage.
 	Private bool `cbor:"2110,keyasint,omitempty" since:"5"`
 	// Quota is the default for every user.
@@ -241,6 +243,9 @@ func (s *State) Job(id site.JobID) *Job {
 	job, _ := s.jobs.Get(id)
 	return job
 }
+
+// LastJob returns the highest id that has been given to a job.
+func (s *State) LastJob() site.JobID { return s.head.LastJob }
 
 // Forgotten reports whether id was a job that finished too long ago to be kept,
 // or is among those that restoring a backup passed over.

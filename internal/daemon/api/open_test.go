@@ -1,7 +1,6 @@
 package api_test
 
 import (
-	"runtime"
 	"testing"
 	"time"
 
@@ -37,26 +36,4 @@ func TestTheStoresMeterGivesTheSitesDrawWhileNoNodeIsHeard(t *testing.T) {
 		}
 	}
 	openbug.ExpectAtTimes(t, "nothing is recorded of the site while no feeder is heard", points("site") == 0, "the meter has readings, and the site has none")
-}
-
-// The work is counted by the memory that it takes, so the test runs alone.
-func TestAPageOfACancellationCostsNoMoreWhenMoreJobsAreLeft(t *testing.T) {
-	s := apitest.Start(t)
-	c := s.Client(auth.Founder, s.Leader())
-	indexes := make([]uint32, 5000)
-	for i := range indexes {
-		indexes[i] = uint32(i)
-	}
-	bytesOfAPage := func(user string, arrays int) uint64 {
-		for range arrays {
-			must(c.Submit(t.Context(), &pb.SubmitRequest{User: user, Spec: &pb.JobSpec{Gpus: 1, Hold: true}, Array: indexes}))
-		}
-		var before, after runtime.MemStats
-		runtime.ReadMemStats(&before)
-		must(c.CancelJobs(t.Context(), &pb.CancelJobsRequest{User: user}))
-		runtime.ReadMemStats(&after)
-		return after.TotalAlloc - before.TotalAlloc
-	}
-	few, many := bytesOfAPage("ada", 1), bytesOfAPage("bob", 40)
-	openbug.ExpectAtTimes(t, "each page lists and sorts all the jobs that are left", many > 3*few/2, "a page allocates %d kB of 5,000 jobs, and %d kB of 200,000", few/1000, many/1000)
 }
