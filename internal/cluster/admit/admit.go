@@ -41,25 +41,26 @@ type Admitter struct {
 	version state.Version // the state's, as last seen
 	young   []site.NodeID // nodes whose floor is not covered yet
 
-	front     front
-	steps     []planStep
-	waits     map[site.JobID]*wait // of the queued jobs for which room has been kept
-	hurried   map[site.JobID]hurry // of the queued jobs that have preempted others
-	harmless  timed                // the latest job that was found to preempt nothing, and when
-	tally     tally
-	arrivals  map[site.JobID]int // tally.started when each of the queued jobs was queued
-	paced     site.Time          // when the front job last waited for the ramp, or 0
-	vain      vainWait
-	never     map[state.Demand]string  // see whyNever
-	behind    map[site.JobID]lack      // of the jobs that keepForNext last found no room for
-	drained   btree.Set[site.NodeID]   // those with free accelerators
-	failing   btree.Set[site.NodeID]   // those that have a part in [state.State.FailedWatts]
-	packing   map[site.JobID]site.Time // since when each has waited for a block: see keepTogether
-	ranked    site.Time                // when the users' use was last renewed
-	outlook   outlook                  // as it was when the parked jobs were last looked at
-	unparking *parking                 // where the look at the parked jobs is to go on from, or nil if none is under way
-	awake     bool
-	changed   bool // some job or node has, since jobs to preempt or backfill were last looked for
+	front    front
+	steps    []planStep
+	waits    map[site.JobID]*wait // of the queued jobs for which room has been kept
+	hurried  map[site.JobID]hurry // of the queued jobs that have preempted others
+	harmless timed                // the latest job that was found to preempt nothing, and when
+	tally    tally
+	arrivals map[site.JobID]arrival // of the queued jobs
+	paced    site.Time              // when the front job last waited for the ramp, or 0
+	vain     vainWait
+	never    map[state.Demand]string  // see whyNever
+	behind   map[site.JobID]lack      // of the jobs that keepForNext last found no room for
+	drained  btree.Set[site.NodeID]   // those with free accelerators
+	failing  btree.Set[site.NodeID]   // those that have a part in [state.State.FailedWatts]
+	packing  map[site.JobID]site.Time // since when each has waited for a block: see keepTogether
+	ranked   site.Time                // when the users' use was last renewed
+	outlook  outlook                  // as it was when the parked jobs were last looked at
+	parkers  rota                     // the users whose parked jobs are being looked at
+	unsorted rota                     // the users whose lanes are being sorted
+	awake    bool
+	changed  bool // some job or node has, since jobs to preempt or backfill were last looked for
 
 	ballastWait time.Duration // as in SetBallastWait
 
@@ -86,7 +87,7 @@ type Admitter struct {
 func New(s *state.State) *Admitter {
 	a := &Admitter{
 		state: s, pool: pool{classes: map[class]*group{}}, queue: newQueue(s), covered: s.Book().Covered, version: s.Version(),
-		waits: map[site.JobID]*wait{}, hurried: map[site.JobID]hurry{}, arrivals: map[site.JobID]int{}, placed: newTree(timed.less),
+		waits: map[site.JobID]*wait{}, hurried: map[site.JobID]hurry{}, arrivals: map[site.JobID]arrival{}, placed: newTree(timed.less),
 		parked: newTree(parking.less), backingOff: newTree(timed.less), ends: newTree(timed.less), victims: newTree(victim.less),
 		evicting: map[site.JobID]site.Time{},
 		behind:   map[site.JobID]lack{},
@@ -95,12 +96,11 @@ func New(s *state.State) *Admitter {
 		bars:     map[site.NodeID][]*user{},
 		deferred: deferrals{newTree(timed.less), map[site.JobID]site.Time{}},
 		troubled: troubled{needed: map[state.Demand]bool{}},
-		misfits:  misfits{demands: map[request]wanted{}},
 		suspects: suspects{map[site.NodeID]*streak{}, map[site.NodeID]*streak{}, map[site.NodeID]bool{}, map[site.NodeID]bool{}},
 	}
-	a.early, a.arrays = newTree(timed.less), map[site.JobID]*window{}
+	a.early, a.arrays = newAgenda(), map[site.JobID]*window{}
 	a.failedPulls = map[site.NodeID]*failedPulls{}
-	a.dated = newTree(timed.less)
+	a.dated = newAgenda()
 	a.held = newTree(heldJob.less)
 	a.pool.rewire(s)
 	for node := range s.Nodes(0) {
@@ -120,7 +120,20 @@ func New(s *state.State) *Admitter {
 	return a
 }
 
-func (a *Admitter) entry(job *state.Job) entry { return a.queue.entry(a.state, job) }
+// arrival is how a job came to be queued.
+type arrival struct {
+	started int // the tally's
+	lane    *lane
+}
+
+// entry returns a job's entry. A queued job keeps the lane of its arrival until [Admitter.regroupSome] moves it.
+func (a *Admitter) entry(job *state.Job) entry {
+	e := a.queue.entry(a.state, job)
+	if e.user.sorting.regrouping && job.State == state.Queued {
+		e.lane = cmp.Or(a.arrivals[job.ID].lane, e.lane)
+	}
+	return e
+}
 
 // Follow takes what a command changed.
 func (a *Admitter) Follow(changes state.Changes) {
@@ -178,7 +191,7 @@ func (a *Admitter) Follow(changes state.Changes) {
 	}
 	a.fillWindows()
 	if changes.Quotas {
-		a.followQuotas()
+		a.followQuota(changes.QuotaOf)
 	}
 	a.followGuarantees(changes.Guarantee)
 	if len(a.young) > 0 && a.state.Book().Coverings() != a.covered {
@@ -200,10 +213,10 @@ func updatedInQueue(old, job *state.Job) bool {
 // followUpdate takes a change of a queued job's terms. The job keeps the count of those that have passed it.
 // Unless the change moves it in the queue, it keeps its place at the front too, and the room that has been kept for it.
 func (a *Admitter) followUpdate(old, job *state.Job) {
-	arrival, first, waiting := a.arrivals[job.ID], a.front, a.waits[job.ID]
+	started, first, waiting := a.arrivals[job.ID].started, a.front, a.waits[job.ID]
 	a.followJob(old, -1, 0)
 	a.followJob(job, +1, 0)
-	a.arrivals[job.ID] = arrival
+	a.arrivals[job.ID] = arrival{started, a.entry(job).lane}
 	if e := a.entry(job); first.entry == e && a.queue.has(e) {
 		a.front = first
 		if waiting != nil {
@@ -277,8 +290,8 @@ func (a *Admitter) followJob(job *state.Job, sign int, at site.Time) {
 }
 
 func (a *Admitter) followQueued(e entry, job *state.Job, sign int) {
-	a.misfits.count(a.requestOf(job), sign)
-	a.arrivals[e.id] = a.tally.started
+	e.user.countQueued(job, sign)
+	a.arrivals[e.id] = arrival{a.tally.started, e.lane}
 	switch {
 	case sign > 0 && a.state.InDoubt(job):
 		a.inDoubt.Insert(job.ID)
@@ -290,8 +303,8 @@ func (a *Admitter) followQueued(e entry, job *state.Job, sign int) {
 		}
 		a.inDoubt.Delete(job.ID)
 		a.deferred.remove(job.ID)
-		a.early.Delete(timed{job.EarliestStart(), job.ID})
-		a.dated.Delete(beginDate(job))
+		a.early.mark(e.user, timed{job.EarliestStart(), job.ID}, -1)
+		a.dated.mark(e.user, beginDate(job), -1)
 		a.queue.remove(e)
 		a.parked.Delete(parking{e, job.Demand()})
 		a.held.Delete(heldJobOf(e, job))
@@ -337,7 +350,7 @@ func (a *Admitter) TakeOver() {
 	a.unheard = unheard{}
 	clear(a.waits)
 	clear(a.behind)
-	a.misfits.forget()
+	a.misfits.after = 0
 	a.walk = walk{}
 	a.roll = newRollCall()
 	a.recallHurries()

@@ -17,9 +17,9 @@ import (
 
 // eligibility holds the queued jobs that wait for a time, or for others of their array.
 type eligibility struct {
-	early *btree.BTreeG[timed]
+	early agenda
 	// dated holds the jobs whose date has come by the site clock alone, and dateAhead is how far the wall clocks are ahead of that.
-	dated     *btree.BTreeG[timed]
+	dated     agenda
 	dateAhead time.Duration
 
 	arrays map[site.JobID]*window
@@ -38,7 +38,7 @@ func (a *Admitter) offer(job *state.Job) {
 	switch {
 	case job.Withheld():
 	case job.AttemptNumber == 0 && job.EarliestStart() != 0:
-		a.early.Set(timed{job.EarliestStart(), job.ID})
+		a.early.mark(a.queue.user(a.state, job.User), timed{job.EarliestStart(), job.ID}, +1)
 	default:
 		a.offerOnTime(job)
 	}
@@ -140,15 +140,11 @@ func (a *Admitter) untilBegin(now site.Time, job *state.Job) time.Duration {
 
 // endEarliness lets the jobs compete whose time to begin has come.
 func (r *round) endEarliness() {
-	for t, some := r.early.Min(); some && t.at <= r.now; t, some = r.early.Min() {
-		r.early.Delete(t)
-		r.dated.Set(beginDate(r.state.Job(t.id)))
-	}
-	for t, some := r.dated.Min(); some && t.at <= r.date(r.now); t, some = r.dated.Min() {
-		r.dated.Delete(t)
-		r.offerOnTime(r.state.Job(t.id))
+	r.early.takeDue(r.now, func(u *user, id site.JobID) { r.dated.mark(u, beginDate(r.state.Job(id)), +1) })
+	r.dated.takeDue(r.date(r.now), func(_ *user, id site.JobID) {
+		r.offerOnTime(r.state.Job(id))
 		r.changed = true
-	}
+	})
 	r.fillWindows()
 }
 

@@ -20,14 +20,20 @@ func TestARaisedQuotaGivesItsJobsBackOverSeveralRounds(t *testing.T) {
 		r.apply(state.Command{Submit: &state.Submit{Spec: state.Spec{User: "u", Accelerators: 8, Shape: state.Even}, Array: indexes}})
 	}
 	r.setQuota("u", 4)
-	r.Plan(r.now, r.ramp)
+	r.run(2*time.Second, nil)
 	parked := r.parked.Len()
 	if parked != arrays*each {
 		t.Fatalf("%d jobs are parked", parked)
 	}
 	r.setQuota("u", 8)
 	r.Plan(r.now, r.ramp)
-	openbug.Expect(t, "all parked jobs come back in one round", r.parked.Len() == 0, "one round took back %d jobs", parked-r.parked.Len())
+	if back := parked - r.parked.Len(); back == 0 || back > each {
+		t.Errorf("one round took back %d jobs", back)
+	}
+	r.run(2*time.Second, nil)
+	if r.parked.Len() > 0 {
+		t.Errorf("%d jobs stay parked", r.parked.Len())
+	}
 }
 
 func TestACurtailmentThatIsOverIsNoOutage(t *testing.T) {

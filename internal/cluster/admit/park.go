@@ -23,7 +23,30 @@ func kindOrder(a, b parking) int {
 	return cmp.Or(a.demand.Compare(b.demand), cmp.Compare(a.user.name, b.user.name), a.lane.subqueue.compare(b.lane.subqueue))
 }
 
-func (a parking) less(b parking) bool { return cmp.Or(kindOrder(a, b), cmp.Compare(a.id, b.id)) < 0 }
+// less keeps each user's jobs together, and has those of one kind in the order of their turns.
+func (a parking) less(b parking) bool {
+	if a.user != b.user {
+		return a.user.name < b.user.name
+	}
+	order := kindOrder(a, b)
+	return order < 0 || order == 0 && sooner(a.entry, b.entry)
+}
+
+// beforeKind returns the place just before all the jobs of this one's kind, and afterKind that just after.
+func (a parking) beforeKind() parking {
+	a.priority = math.MaxInt32
+	return a
+}
+
+func (a parking) afterKind() parking {
+	a.priority = math.MinInt32
+	return a
+}
+
+// beforeUser returns the place just before all of a user's parked jobs.
+func (a *Admitter) beforeUser(u *user) parking {
+	return parking{entry: entry{user: u, lane: &lane{subqueue: a.queue.common.firm}}}.beforeKind()
+}
 
 // outlook is all that decides which jobs are parked, but for the quotas.
 type outlook struct {
@@ -49,35 +72,89 @@ func (a *Admitter) couldRun(d state.Demand, options []option, without []site.Nod
 	return a.pool.couldHold(d.Accelerators, options, without) && a.couldPower(d, options, without)
 }
 
-// unpark queues again the parked jobs that have become possible. It reads only as many lists of nodes as [maxEffort]
-// allows, and goes on in the next round. A change that comes meanwhile is seen by the pass after that.
+// unparking is a look at one user's parked jobs. It first passes over all their kinds, and gives back the first jobs of each
+// that has become possible. The kinds that have more then take turns, so that a large kind does not take the others' room.
+type unparking struct {
+	// asked says that the outlook has changed since the latest pass began.
+	asked bool
+	// from is where the pass goes on, or nil if none is under way.
+	from *parking
+	// returning are the kinds that were possible, and have more jobs parked.
+	returning []parking
+}
+
+// unpark queues again some of the parked jobs that have become possible.
 func (r *round) unpark() {
-	if r.unparking == nil {
-		empty := r.whenEmpty(nil, false)
-		now := outlook{r.pool.edition, append(empty.Feeders, empty.Site, r.silent().peaks[state.WholeSite], r.silent().stopped)}
-		if now.edition == r.outlook.edition && slices.Equal(now.watts, r.outlook.watts) {
-			return
-		}
+	empty := r.whenEmpty(nil, false)
+	now := outlook{r.pool.edition, append(empty.Feeders, empty.Site, r.silent().peaks[state.WholeSite], r.silent().stopped)}
+	if now.edition != r.outlook.edition || !slices.Equal(now.watts, r.outlook.watts) {
 		r.outlook = now
-		if first, some := r.parked.Min(); some {
-			r.unparking = &first
+		r.askParkers()
+	}
+	r.parkers.serve(r.unparkSome)
+}
+
+// askParkers has each user's parked jobs looked at.
+func (a *Admitter) askParkers() {
+	for p, some := a.parked.Min(); some; p, some = a.parkedFrom(p) {
+		p.user.unparking.asked = true
+		a.parkers.add(p.user)
+		p.demand = state.Demand{Accelerators: math.MaxInt} // after all of this user's
+	}
+}
+
+// unparkSome is one turn of a user's.
+func (r *round) unparkSome(u *user) (spent int, more bool) {
+	look := &u.unparking
+	for spent < turnEffort {
+		if look.from == nil && look.asked {
+			*look = unparking{from: new(r.beforeUser(u))}
+		}
+		switch {
+		case look.from != nil:
+			p, some := r.parkedFrom(*look.from)
+			look.from = nil
+			if some && p.user == u {
+				look.from = new(p.afterKind())
+				spent += r.unparkKind(p)
+			}
+		case len(look.returning) > 0:
+			kind := look.returning[0]
+			look.returning = look.returning[1:]
+			spent += r.unparkKind(kind)
+		default:
+			return spent, false
 		}
 	}
-	for spent := 0; r.unparking != nil && spent < maxEffort; {
-		p, some := r.parkedFrom(*r.unparking)
-		if !some {
-			r.unparking = nil
-			return
-		}
-		spent += p.demand.Listed()
-		if r.possible(p) {
-			r.parked.Delete(p)
-			r.queue.add(p.entry)
-		} else {
-			p.id = math.MaxUint64 // so are all of its kind
-		}
-		r.unparking = &p
+	return spent, true
+}
+
+// unparkKind gives back the first jobs of a kind if they have become possible, and returns the effort.
+func (r *round) unparkKind(kind parking) (spent int) {
+	first, some := r.firstOfKind(kind)
+	if !some {
+		return lookEffort
 	}
+	spent = judgeEffort + listedEffort*kind.demand.Listed()
+	if !r.possible(first) {
+		return spent
+	}
+	for moved := 0; some && moved < turnEffort/moveEffort; moved++ {
+		r.parked.Delete(first)
+		r.queue.add(first.entry)
+		spent += moveEffort
+		first, some = r.firstOfKind(kind)
+	}
+	if some {
+		kind.user.unparking.returning = append(kind.user.unparking.returning, kind)
+	}
+	return spent
+}
+
+// firstOfKind returns the first parked job of a kind.
+func (a *Admitter) firstOfKind(kind parking) (parking, bool) {
+	first, some := a.parkedFrom(kind.beforeKind())
+	return first, some && kindOrder(first, kind) == 0
 }
 
 // parkedFrom returns the first parked job that is not before a place in their order.
@@ -89,22 +166,23 @@ func (a *Admitter) parkedFrom(place parking) (first parking, some bool) {
 	return first, some
 }
 
-// followQuotas takes a change of the quotas. A job that is larger than its user's is parked at
-// once, since it would never get its turn, and the user's other jobs would wait behind it.
-func (a *Admitter) followQuotas() {
+// followQuota takes a change of a user's quota, or with no name of the default. The jobs that are larger than their user's
+// are to be parked, since they would never get their turn, and the user's other jobs would wait behind them.
+func (a *Admitter) followQuota(name string) {
 	a.outlook = outlook{}
-	for _, u := range a.queue.users {
+	follow := func(u *user) (oversized bool) {
 		most := a.state.Allowance(u.name).Accelerators
 		if most == u.quota {
-			continue
+			return false
 		}
 		u.quota = most
-		for _, l := range u.lanes {
-			for _, e := range slices.DeleteFunc(l.jobs.Items(), func(e entry) bool { return e.size <= most }) {
-				a.park(e)
-			}
-		}
 		a.queue.rank(u)
+		return u.hasOversized()
+	}
+	if name == "" {
+		a.unsort(follow)
+	} else if u := a.queue.users[name]; u != nil && follow(u) {
+		a.unsortUser(u)
 	}
 }
 
@@ -125,16 +203,11 @@ func (a *Admitter) enqueue(e entry) {
 }
 
 // parksAlike reports whether a job of the same kind is parked. The two become possible together.
-func (a *Admitter) parksAlike(e entry) (alike bool) {
+func (a *Admitter) parksAlike(e entry) bool {
 	if a.parked.Len() == 0 {
 		return false
 	}
-	kind := a.parking(e)
-	kind.id = 0
-	a.parked.Ascend(kind, func(p parking) bool {
-		alike = kindOrder(kind, p) == 0
-		return false
-	})
+	_, alike := a.firstOfKind(a.parking(e))
 	return alike
 }
 
@@ -169,7 +242,7 @@ func backoffOf(job *state.Job) (wait time.Duration) {
 
 // endBackoffs queues the jobs whose back-off is over, or would be too long because the clock was set back.
 func (r *round) endBackoffs() {
-	for {
+	for range backlogEffort / moveEffort {
 		t, ok := nextDue(r.backingOff, r.now, max(longestBackoff, longestEpilogBackoff))
 		if !ok {
 			return

@@ -116,6 +116,9 @@ type round struct {
 // will: apply the plan, or give it up, before planning again.
 func (a *Admitter) Plan(now site.Time, ramp Ramp) Plan {
 	a.rewind()
+	if a.awake {
+		a.SortLanes()
+	}
 	idle := a.state.Count(state.Queued)+a.restarts.Len()+a.spareSearches.Len() == 0
 	if !a.awake || idle || a.pool.total.capacity == 0 {
 		return Plan{}
@@ -288,7 +291,7 @@ func (a *Admitter) restorePlace(victim entry) {
 // elder returns the oldest job if its turn has come, or else none.
 func (r *round) elder() entry {
 	oldest := r.queue.oldest()
-	passed := r.tally.started - max(r.tally.byElder, r.arrivals[oldest.id])
+	passed := r.tally.started - max(r.tally.byElder, r.arrivals[oldest.id].started)
 	if oldest.id == 0 || passed < passedBy*oldest.size || r.now.Sub(r.state.Job(oldest.id).Submitted) < seniority {
 		return entry{}
 	}

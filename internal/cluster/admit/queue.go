@@ -45,6 +45,8 @@ type queue struct {
 	// teams are the projects that have a guarantee, and common has all other jobs.
 	teams  map[string]*team
 	common *team
+	// founded counts the teams that a new guarantee has made.
+	founded int
 	// raised are the teams whose lowest is set.
 	raised []*team
 
@@ -94,7 +96,7 @@ func newQueue(s *state.State) queue {
 
 func (q *queue) user(s *state.State, name string) *user {
 	if q.users[name] == nil {
-		q.users[name] = &user{name: name, quota: s.Allowance(name).Accelerators, lanes: map[*subqueue]*lane{}}
+		q.users[name] = &user{name: name, quota: s.Allowance(name).Accelerators, lanes: map[*subqueue]*lane{}, queuedOf: map[string]int{}}
 	}
 	return q.users[name]
 }
@@ -113,8 +115,8 @@ func (q *queue) add(e entry) {
 	}
 	if e.team().Project != "" {
 		e.lane.subqueue.bySize.Set(e)
-		e.lane.bySize.Set(e)
 	}
+	e.lane.bySize.Set(e)
 	q.bySize.Set(e)
 	e.lane.jobs.Set(e)
 	q.rankBeside(e)
@@ -132,7 +134,7 @@ func (q *queue) remove(e entry) {
 
 // ready reports whether a job is queued, and within its user's quota and its project's limits.
 func (q *queue) ready(e entry) bool {
-	return q.has(e) && e.withinLimits() && e.team().holderOf(e).id == 0 && !e.user.suspended
+	return q.has(e) && e.withinLimits() && e.team().holderOf(e).id == 0 && e.user.competes()
 }
 
 func (q *queue) has(e entry) bool {
@@ -201,11 +203,11 @@ func (q *queue) rank(u *user) {
 
 func (q *queue) rankLane(l *lane) {
 	var next turn
-	if first, waiting := l.competing().Min(); waiting && !l.user.suspended {
+	if first, waiting := l.competing().Min(); waiting && l.user.competes() {
 		next = turn{entry: first, use: l.user.use()}
 	}
 	elder, _ := l.byAge.Min()
-	if !l.user.affords(elder.size) || l.user.suspended {
+	if !l.user.affords(elder.size) || !l.user.competes() {
 		elder = entry{}
 	}
 	replace(l.subqueue.turns, &l.turn, next)

@@ -3,6 +3,7 @@ package admit
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -19,6 +20,9 @@ type team struct {
 	firm, preemptible *subqueue
 	// lowest is the lowest priority that may use what is left of the guarantee: see [round.keepGuaranteesForPreemptors].
 	lowest int32
+	// serial tells a project's team from its earlier ones, in whose lanes some jobs may still stand. Those teams are disbanded.
+	serial    int
+	disbanded bool
 }
 
 // subqueue holds the lanes of the jobs that one of a team's limits holds back together.
@@ -65,7 +69,7 @@ func (q *queue) subqueueOf(job *state.Job) *subqueue {
 func (s *subqueue) compare(other *subqueue) int {
 	switch {
 	case s.team != other.team:
-		return cmp.Compare(s.team.Project, other.team.Project)
+		return cmp.Or(cmp.Compare(s.team.Project, other.team.Project), cmp.Compare(s.team.serial, other.team.serial))
 	case s == other:
 		return 0
 	case s.preemptible:
@@ -156,7 +160,7 @@ func (a *Admitter) followGuarantees(project string) {
 	a.followLimits(a.queue.common)
 }
 
-// regroup makes or ends a project's team, if it has gained or lost its guarantee, and moves the jobs that then wait elsewhere.
+// regroup makes or ends a project's team, if it has gained or lost its guarantee, and has the jobs moved that then wait elsewhere.
 func (a *Admitter) regroup(project string) {
 	q, account := &a.queue, a.state.Account(project)
 	had, has := q.teams[project] != nil, account.Project != ""
@@ -164,42 +168,44 @@ func (a *Admitter) regroup(project string) {
 		return
 	}
 	firstOrLast := has && len(q.teams) == 0 || had && len(q.teams) == 1
-	var moving []*state.Job
-	if firstOrLast || a.state.Ledger().UseOf(project) != (guarantee.Use{}) {
-		for job := range a.state.Jobs(state.Queued) {
-			if job.Project == project || firstOrLast && (job.Preemptible || job.Accelerators == 0) {
-				moving = append(moving, job)
-				a.followJob(job, -1, 0)
-			}
+	a.unsort(func(u *user) bool {
+		concerned := u.queuedOf[project] > 0 || firstOrLast && u.queuedApart > 0
+		if concerned {
+			u.sorting.regrouping, u.sorting.after = true, 0
 		}
-	}
+		return concerned
+	})
 	if has {
-		q.teams[project] = newTeam(account)
-		q.teams[project].Held = account.Held
+		q.founded++
+		t := newTeam(account)
+		t.Held, t.serial = account.Held, q.founded
+		q.teams[project] = t
 	} else {
 		a.disband(q.teams[project])
 	}
 	q.common.Held = a.state.Account("").Held
 	q.rankTeam(q.common)
 	a.followLimits(q.common)
-	for _, job := range moving {
-		a.followJob(job, +1, 0)
-		a.followNomination(job)
-	}
-	a.fillWindows()
 	a.front, a.steps = front{}, nil
 }
 
-// disband forgets a team whose jobs have left it.
+// disband forgets a team. A user keeps lanes in it only until the jobs there have been moved.
 func (a *Admitter) disband(t *team) {
 	delete(a.queue.teams, t.Project)
+	t.disbanded = true
 	for _, u := range a.queue.users {
-		delete(u.lanes, t.firm)
-		delete(u.lanes, t.preemptible)
+		if !u.sorting.regrouping {
+			delete(u.lanes, t.firm)
+			delete(u.lanes, t.preemptible)
+		}
 	}
 }
 
-// followLimits brings a team's limits up to date. A job that they no longer permit is parked at once, since the others would wait behind it.
+func (u *user) dropDisbanded() {
+	maps.DeleteFunc(u.lanes, func(s *subqueue, _ *lane) bool { return s.team.disbanded })
+}
+
+// followLimits brings a team's limits up to date. The jobs that they no longer permit are to be parked, since the others would wait behind them.
 func (a *Admitter) followLimits(t *team) {
 	if t == nil {
 		return
@@ -210,15 +216,9 @@ func (a *Admitter) followLimits(t *team) {
 	}
 	t.Limits = limits
 	a.outlook, a.changed = outlook{}, true
-	var over []entry
-	a.queue.bySize.Reverse(func(e entry) bool {
-		if e.team() == t && !t.Permits(e.ask()) {
-			over = append(over, e)
-		}
-		return e.size > limits.Most.Firm && (limits.Most.Firm < was.Most.Firm || limits.Most.All < was.Most.All)
-	})
-	for _, e := range over {
-		a.park(e)
+	lowered := limits.Most.Firm < was.Most.Firm || limits.Most.All < was.Most.All
+	if largest, _ := a.queue.bySize.Max(); lowered && largest.size > limits.Most.Firm {
+		a.unsort((*user).hasOversized)
 	}
 	a.queue.rankTeam(t)
 }

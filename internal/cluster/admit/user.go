@@ -19,6 +19,13 @@ type user struct {
 	// suspended says that the user has no turn for the rest of a plan.
 	suspended bool
 
+	// queuedOf counts the user's queued jobs by project. queuedApart counts those that are preemptible or
+	// have no accelerators, which wait apart from the rest once the site has any guarantee.
+	queuedOf    map[string]int
+	queuedApart int
+	sorting     sorting
+	unparking   unparking
+
 	// avoid holds the nodes on which several of the user's jobs have failed, and until when.
 	avoid map[site.NodeID]site.Time
 	// barred holds the nodes that are set aside for this user alone, and unbarred is when one last came back.
@@ -30,6 +37,9 @@ type user struct {
 // counts as one while it runs, or a user with a stream of those would always be first.
 func (u *user) use() float64 { return float64(u.held+u.bare) + u.past.Mean }
 
+// competes reports whether the user's jobs have turns in the queue.
+func (u *user) competes() bool { return !u.suspended && !u.sorting.due }
+
 func (u *user) affords(accelerators int) bool {
 	return accelerators == 0 || u.held+accelerators <= u.quota
 }
@@ -40,7 +50,7 @@ type lane struct {
 	subqueue *subqueue
 	// bareJobs are those of jobs that need no accelerator.
 	jobs, bareJobs, byAge *btree.BTreeG[entry]
-	bySize                sizeIndex // which is empty in the common team
+	bySize                sizeIndex
 	// turn and elder are as they stand in the subqueue's trees of those names.
 	turn  turn
 	elder entry

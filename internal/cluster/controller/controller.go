@@ -143,6 +143,9 @@ func (c *Controller) Tick(now mono.Time) {
 		c.tendReads()
 		c.tendReforms()
 		c.tendNotes()
+		if c.lead == nil {
+			c.admitter.SortLanes()
+		}
 		if c.lead != nil {
 			c.lead.tend()
 		} else if c.role.Leader != 0 && c.time.set {
