@@ -18,7 +18,6 @@ func (c *cluster) timeTurns(b *testing.B, name string, seconds int, trigger func
 	trigger()
 	c.runConfirming(time.Duration(seconds) * time.Second)
 	b.ReportMetric(c.longest[stateLoop].Seconds()*1e3, "ms-"+name)
-	b.Log(name, c.longest[stateLoop], c.total[stateLoop])
 }
 
 func arrayOf(size int, spec state.Spec) state.Command {
@@ -52,6 +51,24 @@ func cancellation(first site.JobID, count int) (c state.Command) {
 	return c
 }
 
+func TestLargeCommandsThatComeTogetherAreAppliedInSeveralTurns(t *testing.T) {
+	c := newCluster(t, 1, testSite(1))
+	held := arrayOf(state.MaxArray, state.Spec{User: "ada", Accelerators: 8, Hold: true})
+	follower := c.follower()
+	follower.stuck = true
+	c.proposeAll(held, held, held, held)
+	c.run(100 * time.Millisecond)
+	for turns := 1; turns <= 4; turns++ {
+		if follower.Next() > c.now {
+			t.Fatalf("turn %d is not due at once", turns)
+		}
+		follower.Tick(c.now)
+		if queued := follower.state.Count(state.Queued); queued != turns*state.MaxArray {
+			t.Fatalf("%d turns have queued %d jobs", turns, queued)
+		}
+	}
+}
+
 // BenchmarkOneCallersLongestTurn has one user fill the queue of a full site of 125,000 nodes, and then makes each change that
 // concerns all of those jobs. Use -benchtime 1x. It needs 16 GB of memory.
 func BenchmarkOneCallersLongestTurn(b *testing.B) {
@@ -65,7 +82,9 @@ func BenchmarkOneCallersLongestTurn(b *testing.B) {
 	}
 	c := newCluster(b, 1, g)
 	quota := func(accelerators int) func() {
-		return func() { c.do(state.Command{SetQuota: &state.SetQuota{User: "ada", Quota: state.Quota{Accelerators: &accelerators}}}) }
+		return func() {
+			c.do(state.Command{SetQuota: &state.SetQuota{User: "ada", Quota: state.Quota{Accelerators: &accelerators}}})
+		}
 	}
 	terms := func(terms state.SetGuarantee) func() {
 		return func() { c.do(state.Command{SetProject: &state.SetProject{Name: "llm", Guarantee: &terms}}) }
@@ -86,7 +105,7 @@ func BenchmarkOneCallersLongestTurn(b *testing.B) {
 			}
 			c.do(cancellation(first, state.MaxDependencies))
 		})
-		c.timeTurns(b, "arrays-at-once", 0, func() {
+		c.timeTurns(b, "arrays-at-once", 1, func() {
 			var arrays []state.Command
 			for range 32 {
 				arrays = append(arrays, arrayOf(state.MaxArray, spec))

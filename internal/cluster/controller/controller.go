@@ -85,6 +85,7 @@ type Controller struct {
 	lead     *leader // nil unless this controller leads
 
 	host      hostLink
+	following following
 	proposals proposals
 	reads     reads
 	reforms   []*reform

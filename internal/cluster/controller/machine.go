@@ -61,6 +61,7 @@ func (m machine) Apply(index uint64, data []byte) {
 		}
 	}
 	m.frozen, m.applied = nil, index
+	m.following.spent += changes.Effort()
 	m.weigh(index, len(data), changes, format)
 	m.led.read(command)
 	m.unread.undated = append(m.unread.undated, command.Unread...)

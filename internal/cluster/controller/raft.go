@@ -24,9 +24,33 @@ func fromRaft[T any](c *Controller, ask func(*consensus.Node) T) (answer T) {
 	return answer
 }
 
-// followRaft takes all that the node has decided since the last time.
+// turnEffort is the effort, in about microseconds, after which a turn leaves the rest of Raft's calls for the next.
+const turnEffort = 20_000
+
+// following is how far the controller has come with the calls that it has collected from Raft.
+type following struct {
+	calls consensus.Calls
+	// spent is the effort of this turn's.
+	spent int
+}
+
+// followRaft takes what the node has decided since the last time. It stops after [turnEffort], so that
+// a long run of large commands keeps no request from being proposed, and none of the leader's duties from being done.
 func (c *Controller) followRaft() {
-	fromRaft(c, func(n *consensus.Node) consensus.Calls { return n.Collect(c.now) }).Make(machine{c})
+	f := &c.following
+	resumes := len(f.calls) > 0
+	if !resumes {
+		f.calls = fromRaft(c, func(n *consensus.Node) consensus.Calls { return n.Collect(c.now) })
+	}
+	for f.spent = 0; len(f.calls) > 0 && f.spent < turnEffort; {
+		call := f.calls[0]
+		f.calls[0] = nil
+		f.calls = f.calls[1:]
+		call(machine{c})
+	}
+	if resumes || len(f.calls) > 0 { // Raft's word of further calls may have come meanwhile
+		c.due = true
+	}
 }
 
 // send gives Raft a command. A duty is the leader's own: it reaches the log only

@@ -37,6 +37,9 @@ type Changes struct {
 	// ripenedFor are the users for whom a dependency has become ripe. A name may come more than once.
 	ripenedFor []string
 
+	// effort is what [Changes.Effort] cannot tell from the lists.
+	effort int
+
 	extent extent // that the command may fill
 }
 

@@ -285,6 +285,7 @@ func (s *State) indexAwaits(job *Job, awaits []Dependency, sign int) {
 			s.removeAwait(d, job)
 		}
 	}
+	s.changes.effort += len(awaits)
 	bytes := sign * awaitBytes * len(awaits)
 	user := s.User(job.User)
 	user.ActiveBytes += bytes

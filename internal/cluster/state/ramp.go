@@ -75,6 +75,7 @@ func (s *State) shareRamps(at site.Time) {
 		return
 	}
 	orders := slices.Clone(s.head.Curtailments)
+	s.changes.effort += curtailmentEffort * len(orders)
 	var standing []standingOrder
 	scopes := map[curtail.Scope]*rampedScope{}
 	for i := range orders {

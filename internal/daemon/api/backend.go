@@ -71,6 +71,11 @@ func (s *service) propose(ctx context.Context, command state.Command) (state.Res
 	if refusal := command.Check(); refusal != nil {
 		return state.Result{}, answer(refusal)
 	}
+	leave, err := awaitRoomInLog(ctx, &command)
+	if err != nil {
+		return state.Result{}, err
+	}
+	defer leave()
 	ordered, err := s.needsTicket(ctx, &command)
 	if err != nil {
 		return state.Result{}, err

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"connectrpc.com/connect/v2"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	pb "splay/api/splayv1"
@@ -99,6 +100,8 @@ type allowance struct {
 	underWay
 	// front is held by that one of the caller's calls which is next for [service.awaitStrangersTurn].
 	front chan struct{}
+	// bulk is held by the caller's large changes: see [awaitRoomInLog].
+	bulk *semaphore.Weighted
 }
 
 // pass is one call's part of a pool.
@@ -108,6 +111,7 @@ type pass struct {
 	own, pool *underWay
 	bytes     int
 	front     chan struct{}
+	bulk      *semaphore.Weighted
 }
 
 func exhausted(format string, args ...any) error {
@@ -131,6 +135,7 @@ func (g *gate) enter(who auth.Claims, kind kind) (*pass, error) {
 	}
 	if g.callers[key] == nil {
 		g.callers[key] = &allowance{Limiter: rate.NewLimiter(rate.Limit(limit.perSecond), limit.perSecond), front: make(chan struct{}, 1)}
+		g.callers[key].bulk = semaphore.NewWeighted(mostBulk)
 	}
 	own, all := g.callers[key], g.pools[key.pool]
 	switch free := limit.places - all.places; {
@@ -143,7 +148,7 @@ func (g *gate) enter(who auth.Claims, kind kind) (*pass, error) {
 	}
 	own.places++
 	all.places++
-	return &pass{gate: g, account: key, own: &own.underWay, pool: all, front: own.front}, nil
+	return &pass{gate: g, account: key, own: &own.underWay, pool: all, front: own.front, bulk: own.bulk}, nil
 }
 
 // weigh raises the call's weight to so many bytes, or refuses. A caller's only call may
