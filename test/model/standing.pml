@@ -7,6 +7,7 @@
  *   - it takes no order from a keeper that has been replaced
  *   - the recount never waits for a heartbeat: until it ends, the node is asking or is being called
  *
+ * Another server may answer any ask, and prolong the node's leave. The node is then still owed its own server's answer.
  * The last is why a recount ends, given that one of the repeated calls arrives. Any message may be lost or late, and a call repeated.
  */
 #ifndef BUG
@@ -18,6 +19,8 @@
 #define CUT_WITH_NO_CALL 4
 #define CALLS_ONCE 5
 #define AN_ASK_ENDS_THE_CALLS 6
+#define STANDBY_SETTLES_AN_ASK 7
+#define STANDBY_PROLONGS_A_LOAN 8
 
 #define ASKS 4
 
@@ -90,6 +93,7 @@ active proctype site() {
 	MESSAGES(2)
 	MESSAGES(3)
 	MESSAGES(4)
+	:: d_step { owed && (CAN_STAND || BUG == STANDBY_PROLONGS_A_LOAN) -> stands = 1; owed = BUG != STANDBY_SETTLES_AN_ASK }
 	:: pledged = 0
 	:: loan = 0
 	:: d_step { !cut -> cut = 1; calling = leave && BUG != CUT_WITH_NO_CALL }

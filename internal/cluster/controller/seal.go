@@ -239,7 +239,7 @@ func (l *leader) tendSeal() *corridor.Contract {
 	next := &corridor.Contract{
 		Bounds: l.bounds(), Sealed: contract.Sealed, Adopting: l.state.Total().Adopting > 0, NoBallast: l.state.Swing().NoBallast,
 		Clearance: l.reslicer.clearance, Cleared: l.reslicer.clearance > 0 && l.cleared() && !l.rampIsNear(),
-		Stands: l.stands(),
+		Stands: l.stands(), RenewsPerCore: l.config.standFrom(),
 	}
 	l.amendForStore(next)
 	var lendable site.Watts

@@ -197,7 +197,7 @@ func (n *node) open(opener *datagram.Opener, packet []byte) loop.Step {
 		}
 	case header.Kind == datagram.Call:
 		if _, err := opener.Open(*n.keys(), packet, new(datagram.CallBody)); err == nil {
-			return func(now mono.Time) { n.called(now, header.Stamp) }
+			return func(now mono.Time) { n.called(now, header) }
 		}
 	case header.Kind == datagram.Disowning:
 		var by datagram.Roster
@@ -212,9 +212,9 @@ func (n *node) open(opener *datagram.Opener, packet []byte) loop.Step {
 const callLasts = 8
 
 // called takes a call that bears the stamp of one of the node's requests.
-func (n *node) called(now mono.Time, stamp datagram.Stamp) {
-	if n.stamp.Seq-stamp.Seq <= callLasts {
-		n.agent.Called(now)
+func (n *node) called(now mono.Time, header datagram.Header) {
+	if n.stamp.Seq-header.Stamp.Seq <= callLasts {
+		n.agent.Called(now, site.ControllerID(header.From))
 	}
 }
 

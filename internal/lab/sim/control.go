@@ -338,9 +338,9 @@ func (h hostPorts) Call(id site.NodeID) {
 		return
 	}
 	replies, at := h.desk.repliesTo(n), h.desk.now+trip+fate.Delay
-	*replies = append(*replies, delivery{at: at, order: h.order(), packet: &packet{node: n, call: true}})
+	*replies = append(*replies, delivery{at: at, order: h.order(), packet: &packet{node: n, controller: h.id, call: true}})
 	if fate.Repeat > 0 {
-		*replies = append(*replies, delivery{at: at + fate.Repeat, order: h.order(), packet: &packet{node: n, call: true}})
+		*replies = append(*replies, delivery{at: at + fate.Repeat, order: h.order(), packet: &packet{node: n, controller: h.id, call: true}})
 	}
 }
 

@@ -189,7 +189,7 @@ func (n *node) step(at time.Duration) time.Duration {
 	for n.inbox.first() <= at && n.paused == 0 && n.free <= at {
 		p := n.inbox.pop().packet
 		if p.call {
-			n.takeCall(now)
+			n.takeCall(now, p.controller)
 			continue
 		}
 		if n.agent != nil {
@@ -207,9 +207,9 @@ func (n *node) step(at time.Duration) time.Duration {
 	return n.due()
 }
 
-func (n *node) takeCall(now mono.Time) {
+func (n *node) takeCall(now mono.Time, by site.ControllerID) {
 	if n.agent != nil {
-		n.agent.Called(now)
+		n.agent.Called(now, by)
 		n.agentDue = n.agent.Next()
 	}
 }

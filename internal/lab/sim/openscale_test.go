@@ -32,8 +32,9 @@ func TestStandingNodesKeepTheirLeasesWhenAnAllocatorDiesAfterStalls(t *testing.T
 	if nodes := lapsedAfter(0); nodes > 0 {
 		t.Fatalf("%d leases lapse with no stall", nodes)
 	}
-	nodes := lapsedAfter(3)
-	openbug.Expect(t, "stalls excuse a dead allocator for longer than its nodes' leases", nodes > 0, "%d leases of %d lapsed", nodes, scaledNodes)
+	if nodes := lapsedAfter(3); nodes > 0 {
+		t.Errorf("%d leases of %d lapsed", nodes, scaledNodes)
+	}
 }
 
 // unevenCards are accelerators that differ a little, so that a gang's faster ones draw just under their limit.
@@ -119,15 +120,15 @@ func TestNodesGoOnStandingAfterACutAndTheEndOfSomeJobs(t *testing.T) {
 	if nodes := standingUnder(224_000 * 9 / 10); nodes != 28 {
 		t.Fatalf("%d nodes stand after a cut by a tenth", nodes)
 	}
-	nodes := standingUnder(224_000 * 3 / 4)
-	openbug.Expect(t, "feeders stop standing whether or not the servers have room for their renewals", nodes < 28, "%d nodes of 28 stand", nodes)
+	if nodes := standingUnder(224_000 * 3 / 4); nodes != 28 {
+		t.Errorf("%d nodes of 28 stand after a cut by a quarter", nodes)
+	}
 }
 
 // The history judges the draw of each instant by the cap that was then in force.
 func TestAStandingSitesDrawIsDatedWhenItWasDrawn(t *testing.T) {
 	t.Parallel()
-	const cut = 110_000
-	mostSaidAfterACut := func(standFrom int) (most site.Watts) {
+	mostSaidAfterACut := func(standFrom int, cut site.Watts) (most site.Watts) {
 		s := newStandingSite(t, standFrom, twoGiants, "")
 		s.RunUntil(90 * time.Second)
 		s.SetCap(cut)
@@ -145,9 +146,12 @@ func TestAStandingSitesDrawIsDatedWhenItWasDrawn(t *testing.T) {
 		}
 		return most
 	}
-	if said := mostSaidAfterACut(17); said > cut*102/100 {
-		t.Fatalf("a site that does not stand is said to draw %d W", said)
+	var over float64
+	for _, cut := range []site.Watts{110_000, 165_000} { // The shallower is in force sooner.
+		if said := mostSaidAfterACut(17, cut); said > cut*102/100 {
+			t.Fatalf("a site that does not stand is said to draw %d W under a cap of %d W", said, cut)
+		}
+		over = max(over, float64(mostSaidAfterACut(1, cut))/float64(cut)-1)
 	}
-	said := mostSaidAfterACut(1)
-	openbug.Expect(t, "a standing feeder dates an old draw with the present", said > cut*102/100, "it is said to draw %d W under a cap of %d W", said, cut)
+	openbug.Expect(t, "a standing feeder dates an old draw with the present", over > 0.02, "it is said to draw %.1f%% over its cap", 100*over)
 }

@@ -17,10 +17,10 @@ import (
 // allocator's nodes in a second, and its socket holds under one.
 type scaledSite struct {
 	*World
-	t          *testing.T
-	allocators []Process
-	stands     [scaledNodes]mono.Time
-	asks       atomic.Int64
+	t                       *testing.T
+	controllers, allocators []Process
+	stands                  [scaledNodes]mono.Time
+	asks                    atomic.Int64
 }
 
 const (
@@ -36,19 +36,25 @@ func newScaledSite(t *testing.T) *scaledSite {
 	const text = `{"duration_s": 60, "settle_s": 30, "jobs": [{"name": "a", "count": %d, "accelerators": 8, "period_s": 5, "duty": 0.75, "spares": 1, "retries": 3}],
 		"site": {"cap_w": 720000, "nodes": %d, "accelerators_per_node": 1, "controllers": %d, "feeders": 16, "swing_w": 120000,
 			"swing_seal": "on", "limits_from_s": 0.1}}`
-	w, err := New(parse(t, text, scaledJobs, scaledNodes, scaledControllers), Options{StandFrom: 1, Allocators: scaledAllocators, Cold: true})
+	return scale(t, parse(t, text, scaledJobs, scaledNodes, scaledControllers), scaledAllocators)
+}
+
+// scale makes a scaledSite of a scenario that has scaledNodes.
+func scale(t *testing.T, plan *scenario.Scenario, allocators int) *scaledSite {
+	t.Helper()
+	w, err := New(plan, Options{StandFrom: 1, Allocators: allocators, Cold: true})
 	if err != nil {
 		t.Fatal(err)
 	}
 	s := &scaledSite{World: w, t: t}
 	var servers, everyNode []Process
-	for id := range site.ControllerID(scaledControllers + scaledAllocators) {
+	for id := range site.ControllerID(plan.Site.Controllers + allocators) {
 		servers = append(servers, ControllerProcess(id+1))
 	}
 	for node := range scaledNodes {
 		everyNode = append(everyNode, NodeProcess(node))
 	}
-	s.allocators = servers[scaledControllers:]
+	s.controllers, s.allocators = servers[:plan.Site.Controllers], servers[plan.Site.Controllers:]
 	w.Starve(time.Millisecond, servers...)
 	w.NarrowSocket(72, 1500*time.Microsecond, servers...)
 	w.At(time.Second, w.Hit(scenario.Kill, everyNode...))

@@ -64,8 +64,8 @@ func (a *Agent) needsLease(now mono.Time) bool {
 }
 
 // Called takes a server's call, which has a standing node ask at once.
-func (a *Agent) Called(now mono.Time) {
-	a.holder.Call()
+func (a *Agent) Called(now mono.Time, by site.ControllerID) {
+	a.holder.Called(now, by)
 	a.next = min(a.next, max(a.holder.Next(), now))
 }
 

@@ -189,7 +189,8 @@ func (h *Host) cover(now mono.Time) {
 		roll := f.callNodes(now, h.voucher.Lag(), lendable)
 		was := f.loans
 		if f.ledger.Primary() {
-			f.judgeLoans(now, &roll, h.way.dead)
+			f.cramped = f.wouldStand() && !h.hasRoomToRenew(now, f)
+			f.judgeLoans(now, &roll, h.way.dead, h.outageCapped())
 			f.judgeShortages(now, &h.way)
 		}
 		f.narrowSlices(now, &h.way)

@@ -102,7 +102,7 @@ func (h *Host) spare(now mono.Time, n *node, waited time.Duration) bool {
 	}
 	primary := n.feeder.route.Primary
 	copied := primary != h.self && now.Sub(n.feeder.unsettled) >= lease.Term && !n.served(now)
-	return copied && !h.helps(primary)
+	return copied && !h.helps(primary) && !h.standsIn(n.feeder)
 }
 
 // helps reports whether this Host answers for a primary although it is late itself: that one
@@ -124,7 +124,7 @@ func (h *Host) lets(now mono.Time, n *node) bool {
 	g, primary := &h.gate, n.feeder.route.Primary
 	holds, unsettled := now.Sub(n.answered) < lease.Term, now.Sub(n.feeder.unsettled) < lease.Term
 	switch {
-	case primary == h.self, h.helps(primary):
+	case primary == h.self, h.helps(primary), h.standsIn(n.feeder):
 		return true
 	case !g.behind && n.feeder.rests() && now.Sub(n.answered) > lease.LongestUnheard:
 		return true // It may be new, and need its route. One answer cannot make it stay.

@@ -77,6 +77,8 @@ type Host struct {
 	reply     wire.Reply
 	message   Message
 	way       givingWay
+
+	crampedUntil mono.Time // until when it has no room for a standing feeder's renewals
 }
 
 // leveller is [level.Feeder]. The cap must hold whatever it proposes, so the
@@ -123,7 +125,9 @@ type feeder struct {
 	heartbeat time.Duration
 	metered   int
 	// labours says that it would stand, and that its primary or most servers are slow.
-	labours   bool
+	labours bool
+	// cramped says that it would stand, and that this Host has no room for its renewals.
+	cramped   bool
 	attention attention
 	draws     drawTally
 
@@ -159,6 +163,7 @@ func (h *Host) Tick(now mono.Time) {
 	if now < h.next {
 		return
 	}
+	h.excusePause(now, h.next)
 	h.next = h.next.Add(lease.PingEvery)
 	if h.next <= now {
 		h.next = now.Add(lease.PingEvery)
@@ -177,6 +182,7 @@ func (h *Host) Tick(now mono.Time) {
 		h.gate.check(h.primaries)
 		if h.gate.pace > 0 {
 			h.voucher.Paced(h.self.ID)
+			h.crampedUntil = now.Add(crampedFor)
 		}
 	}
 	if h.voucher.Ready() {
@@ -442,6 +448,9 @@ func (h *Host) reroute(now mono.Time) {
 		route := h.voucher.Route(f.id)
 		if !route.Up || route.Primary != f.route.Primary {
 			f.unsettled = now
+			if f.route.Up {
+				h.callProlonged(now, f)
+			}
 		}
 		switch f.route = route; h.self {
 		case route.Primary:

@@ -269,9 +269,9 @@ func (h *Host) Serve(now mono.Time, request *wire.Request) *wire.Reply {
 			f.stir(now)
 		}
 	case lease.Refused: // This is no extension.
-		n.setLeave(0)
+		h.prolongLeave(now, n, request, &reply.Lease)
 	default:
-		n.setLeave(0)
+		h.prolongLeave(now, n, request, &reply.Lease)
 		h.counters.Extensions++
 	}
 	return reply

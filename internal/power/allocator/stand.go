@@ -27,6 +27,10 @@ import (
 const (
 	// callAgain is the time between two calls of a node that has not asked.
 	callAgain = 2 * lease.PingEvery
+	// A pause of under leastPause loses no ask, and sends no node to the standby.
+	leastPause = 200 * time.Millisecond
+	// drainsWithin is how soon after a pause a Host has answered the asks that waited for it.
+	drainsWithin = 150 * time.Millisecond
 	// A Host makes up to firstCalls in a round. It doubles that while its queue of requests is short, up to mostCalls,
 	// which is about what one core answers, and halves it while the queue is long.
 	firstCalls, mostCalls = 32, 1024
@@ -47,6 +51,8 @@ type onLeave struct {
 	// callAt is when it is next to be called. It is 0 unless the node is among the Host's calls.
 	callAt mono.Time
 	queued bool
+	// prolonged is when this Host last prolonged the leave that the node has from another. It is 0 once the node has asked again.
+	prolonged mono.Time
 	// These are what the node has, by its latest request and the answer to that.
 	assigned, scheduled uint64
 	allotted            site.Watts
@@ -113,8 +119,7 @@ func (h *Host) giveLeave(now mono.Time, n *node, request *wire.Request, grant *l
 		n.feeder.move(now)
 	}
 	n.assigned, n.scheduled, n.allotted = request.Assigned, request.Scheduled, grant.Allocation
-	willing := request.Lease.CanStand && n.badLimits == 0
-	if !willing || grant.For == 0 || grant.Lend || !n.feeder.rests() {
+	if !n.mayStand(request, grant) {
 		n.setLeave(0)
 		return
 	}
@@ -128,12 +133,73 @@ func (h *Host) giveLeave(now mono.Time, n *node, request *wire.Request, grant *l
 	}
 }
 
+// mayStand reports whether an answer can give the node leave.
+func (n *node) mayStand(request *wire.Request, grant *lease.Grant) bool {
+	willing := request.Lease.CanStand && request.BadLimits == 0
+	return willing && grant.For > 0 && !grant.Lend && n.feeder.rests()
+}
+
+// prolongLeave ends the answer to a request whose session this Host does not keep.
+//
+// A late server is named as the standby only if all the others are late too. Their nodes would all go on asking the few
+// that prolonged their leave, which are the controllers. So those give none, and the nodes back off.
+func (h *Host) prolongLeave(now mono.Time, n *node, request *wire.Request, grant *lease.Grant) {
+	n.setLeave(0)
+	if n.mayStand(request, grant) && !h.voucher.Awaited(n.feeder.route.Standby.ID) {
+		grant.Leave, n.prolonged = lease.Heartbeat, now
+	}
+}
+
+// callProlonged calls the nodes that are waiting out a heartbeat on this Host's word that their primary is up, now that it is not.
+func (h *Host) callProlonged(now mono.Time, f *feeder) {
+	for _, n := range f.nodes {
+		if n.prolonged != 0 && now.Sub(n.prolonged) < lease.Heartbeat {
+			h.call(now, n)
+		}
+	}
+}
+
+// standsIn reports whether a standing feeder's primary has stopped answering, so that its nodes' leave rests on this Host.
+// They are then served like its own, however busy it is.
+func (h *Host) standsIn(f *feeder) bool {
+	absent := !f.route.Up || h.voucher.Awaited(f.route.Primary.ID)
+	return absent && f.rests() && !h.voucher.Awaited(f.route.Standby.ID)
+}
+
+// excusePause keeps a pause of this process from counting as its standing nodes' silence. It was to have run at due.
+//
+// The asks that came meanwhile are too old to answer. If those nodes counted as silent, a cut would take their whole
+// allocations from the share, and leave none to the feeder. So each has as much longer, or the heartbeat that it may be waiting out
+// on the standby's word. It is called if it is still overdue once the queue has drained.
+func (h *Host) excusePause(now, due mono.Time) {
+	pause := now.Sub(due)
+	if pause < leastPause || pause > lease.LongestStall || !h.siteStands() {
+		return
+	}
+	for _, f := range h.feeders {
+		if !h.givesLeave(f) {
+			continue
+		}
+		for _, n := range f.nodes {
+			if n.leave == 0 || n.heard > due || !n.answers(due) {
+				continue
+			}
+			awaited := n.callAt != 0 || n.late(now, n.heard) > 0
+			n.setLeave(min(n.leave+max(pause, lease.Heartbeat), lease.Heartbeat+lease.LongestStall))
+			if awaited {
+				h.call(now.Add(drainsWithin), n)
+			}
+		}
+	}
+}
+
 // setLeave ends any call, and tells all who time the node when it is due.
 func (n *node) setLeave(leave time.Duration) {
+	n.callAt, n.prolonged = 0, 0
 	if leave == 0 && n.leave == 0 {
 		return
 	}
-	n.leave, n.callAt = leave, 0
+	n.leave = leave
 	n.outlet.Hear(n.heard.Add(leave + silentAfter))
 	if keeper := n.feeder.sealing.keeper; keeper != nil {
 		keeper.Excuse(n.ID, leave)
@@ -142,7 +208,7 @@ func (n *node) setLeave(leave time.Duration) {
 
 // call has a standing node called from an instant on, in its turn.
 func (h *Host) call(from mono.Time, n *node) {
-	if n.leave == 0 || n.callAt != 0 && n.callAt <= from {
+	if n.leave == 0 && n.prolonged == 0 || n.callAt != 0 && n.callAt <= from {
 		return
 	}
 	n.callAt = from
@@ -182,7 +248,7 @@ func (h *Host) sendCalls(now mono.Time) {
 	waiting, made := c.nodes[:0], c.made[:0]
 	for _, n := range c.nodes {
 		switch {
-		case n.callAt == 0 || !n.answers(now) || h.node(n.ID) != n:
+		case n.callAt == 0 || !n.answers(now) && n.prolonged == 0 || h.node(n.ID) != n:
 			n.queued, n.callAt = false, 0
 		case now < n.callAt || len(made) >= c.most:
 			waiting = append(waiting, n)
@@ -190,6 +256,9 @@ func (h *Host) sendCalls(now mono.Time) {
 			n.callAt = now.Add(max(callAgain, h.gate.pace))
 			if h.gate.pace == 0 { // or its ask may be turned away
 				n.leave = min(n.leave, max(now.Sub(n.heard), 1))
+			}
+			if n.prolonged != 0 { // It may find its new primary without asking here again, so one call must do.
+				n.callAt = 0
 			}
 			made = append(made, n)
 			h.ports.Call(n.ID)

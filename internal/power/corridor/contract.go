@@ -111,6 +111,8 @@ type Contract struct {
 	NoBallast bool `wire:"511"`
 	// Stands says that the site is so large that its feeders are to rest, and its nodes to stand: see standing.go.
 	Stands bool `wire:"60"`
+	// RenewsPerCore is how many nodes one core of a server can renew the leases of.
+	RenewsPerCore int `wire:"2460"`
 	// Lending is as in the leader's state when the version of its lease table was AsOf: see room.go.
 	Lending Lending `wire:"1900"`
 	AsOf    uint64  `wire:"1901"`

@@ -35,11 +35,11 @@ type waiter struct {
 	askedOther mono.Time
 }
 
-// patient reports whether the node is to wait for its server. Until that is known to be slow, a missing answer may be a lost packet
-// or a death, so a node that has a lease or leave tries to keep it.
-func (h *Holder) patient(now mono.Time) bool {
+// patient reports whether a node with no leave is to wait for its server. Until that is known to be slow, a missing answer may be
+// a lost packet or a death, so a node that has a lease tries to keep it.
+func (h *Holder) patient() bool {
 	slow := h.pace > 0 || h.route.Strain >= Slow
-	return h.canWait(h.route.Strain) && (slow || !h.leased && !h.Standing(now))
+	return h.canWait(h.route.Strain) && (slow || !h.leased)
 }
 
 // canWait reports whether the node's feeder rests, and it has nothing to lose. So it is with a lease too, if it holds
@@ -62,7 +62,7 @@ func (h *Holder) takeRest(grant *Grant) {
 // takeWord takes another server's word that the node's own is up. A standby with the time to say so is asked
 // again with the next repeat, since a primary that seems to have stalled may be dead.
 func (h *Holder) takeWord(from site.ControllerID, route *Route) {
-	h.route.Strain = route.Strain
+	h.route.Strain, h.route.Standby = route.Strain, route.Standby
 	if from == route.Standby.ID && route.Strain != Overloaded {
 		h.others = 0
 	}
@@ -70,18 +70,18 @@ func (h *Holder) takeWord(from site.ControllerID, route *Route) {
 
 // waitLonger sets when a patient node is to repeat the ask that it is making.
 func (h *Holder) waitLonger(now mono.Time) {
-	if !h.patient(now) {
-		if h.leased { // Its last wait would otherwise stay due.
-			h.backOff = 0
-		}
-		return
-	}
 	wait, spread := askAgain+h.pace, 2
-	if h.tries > 0 && !h.Standing(now) { // Its leave has room for about two repeats.
+	if h.tries > 0 {
 		wait, spread = min(wait<<min(h.tries, 3), longestWait), 4
 	}
 	h.tries++
-	h.backOff, h.resume = wait, now.Add(wait-time.Duration(h.random.Int64N(int64(wait)/int64(spread))))
+	h.waitFrom(now, wait, spread)
+}
+
+// waitFrom has the node ask again a while after some instant, or sooner by up to 1/spread of that while.
+func (h *Holder) waitFrom(from mono.Time, wait time.Duration, spread int) {
+	early := time.Duration(h.random.Int64N(int64(wait) / int64(spread)))
+	h.backOff, h.resume = wait, from.Add(wait-early)
 }
 
 // repeatGap returns the least time from an unanswered ask of a standing node to one that a call or its own news brings forward.

@@ -184,18 +184,21 @@ func (h *Holder) Poll(now mono.Time) (Ask, []site.ControllerID) {
 	if h.sparing {
 		h.spared = SparingRenewal - time.Duration(h.random.Int64N(int64(sparingJitter)))
 	}
-	if !h.leased {
-		h.backOff = min(max(2*h.backOff, Renewal), longestBackOff)
-		if h.Standing(now) {
-			h.backOff = askAgain + h.pace
-		}
-		h.resume = now.Add(h.backOff - time.Duration(h.random.Int64N(int64(h.backOff/2))))
+	switch {
+	case h.Standing(now):
+		h.waitStanding(now)
+	case h.patient():
+		h.waitLonger(now)
+	case h.leased:
+		h.backOff = 0 // Its last wait would otherwise stay due.
+	default:
+		h.waitFrom(now, min(max(2*h.backOff, Renewal), longestBackOff), 2)
 	}
-	h.waitLonger(now)
 	if h.waiting == 0 {
 		h.waiting = now
 	}
 	h.hurried, h.answered, h.left = false, false, 0
+	h.prolonged, h.serverCalls = false, false
 	h.ask.Serial.Seq++
 	h.ask.Sent, h.ask.Held, h.ask.Overdrawn = now, entitlement.At(now), max(h.charged-max(entitlement.Watts, h.taken, 0), 0)
 	h.pledge(now)
@@ -215,10 +218,10 @@ func (h *Holder) address(now mono.Time) {
 		h.include(h.route.Primary.ID)
 	}
 	switch {
-	case h.patient(now):
-		h.addressPatiently(now)
 	case h.Standing(now):
 		h.addressHeartbeat(now)
+	case h.patient():
+		h.addressPatiently(now)
 	case now >= h.lowAt() && now < h.expiry:
 		h.include(h.route.Standby.ID)
 		switch last := h.lowAt().Add(retry); {
@@ -270,6 +273,9 @@ func (h *Holder) Receive(now mono.Time, from site.ControllerID, grant *Grant) bo
 	}
 	if h.awaitsServer(now, Incarnation{from, grant.Boot}, &grant.Route) {
 		h.takeWord(from, &grant.Route)
+		if h.prolongLeave(now, grant) {
+			h.waitProlonged(grant)
+		}
 		return false
 	}
 	h.lapse(now)
@@ -311,6 +317,9 @@ func (h *Holder) Receive(now mono.Time, from site.ControllerID, grant *Grant) bo
 		if h.takeLeave(now, grant, newest) {
 			h.follow(now, sender, &grant.Route)
 			return true
+		}
+		if !newest && !h.leased {
+			h.prolongLeave(now, grant)
 		}
 	}
 	// A lease that has ended is not begun again by one who does not know its epoch.

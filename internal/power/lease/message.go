@@ -135,7 +135,7 @@ type Grant struct {
 	Import Import `wire:"19"`
 	// Trial is the Book's, while anything waits for floors, ceilings or unseen accelerators.
 	Trial uint64 `wire:"870"`
-	// Leave, unless it is 0, lets the node stand, and wait so long before it asks again.
+	// Leave, unless it is 0, lets the node stand, and wait so long before it asks again. Any server but the session's only prolongs the leave.
 	Leave time.Duration `wire:"60"`
 	// Rests says that the node's feeder rests so that its nodes can stand. The node then waits for a slow server: see backoff.go.
 	Rests bool `wire:"61"`

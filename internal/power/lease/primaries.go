@@ -83,7 +83,7 @@ func (s *Steward) better(now mono.Time, book *Book, id site.FeederID, load *Load
 	trusted := func(server site.ControllerID) bool {
 		return !within(now, max(s.deposed[server], s.watches[id].missed[server]), avoidFor)
 	}
-	rested := func(id site.ControllerID) bool { return able(id) && trusted(id) && !s.voucher.Strained(id) }
+	rested := func(id site.ControllerID) bool { return able(id) && trusted(id) && !s.voucher.slow(id) }
 	if next := s.withinReach(now, book, id, load, rested); next.ID != 0 {
 		return next, NodesAstray
 	}
@@ -115,7 +115,7 @@ func (s *Steward) better(now mono.Time, book *Book, id site.FeederID, load *Load
 		// Slow nodes stray from any primary, so an overload from too many feeders outweighs that suspicion.
 		laden := overloaded && s.tooMany(book, s.served(book, primary))
 		return s.evenOut(now, book, page.Primary, !slices.Contains(health.Fit, primary), func(id site.ControllerID) bool {
-			return able(id) && (laden || trusted(id))
+			return able(id) && (laden || trusted(id)) && !s.voucher.unsteady(now, id)
 		})
 	}
 	return page.Primary, ""
@@ -143,7 +143,7 @@ func (s *Steward) withinReach(now mono.Time, book *Book, id site.FeederID, load 
 	// When most servers are strained, nodes stray from all of them, and the first to recover would get every feeder.
 	driven := strained && s.voucher.Crowded() && load.Reached > 0
 	// Where machines stall, some node or other is nearly always on its way back from the standby.
-	passing := s.voucher.stalls.frequent && !lasted(now, w.straying, longestStall)
+	passing := s.voucher.stalls.frequent && !lasted(now, w.straying, LongestStall)
 	if driven || passing || !many && (strained || !lasted(now, w.stray, strayFor)) {
 		return Incarnation{}
 	}

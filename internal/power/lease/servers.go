@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -90,22 +91,25 @@ func (v *Voucher) Route(feeder site.FeederID) Route {
 }
 
 // standby returns the first candidate that is up and is not the feeder's primary, if any.
-// It passes over one that is strained, unless they all are.
-func (v *Voucher) standby(feeder site.FeederID, candidates []site.ControllerID) (standby Incarnation) {
+// It passes over one that is late, and then over one that is strained, unless they all are.
+func (v *Voucher) standby(feeder site.FeederID, candidates []site.ControllerID) Incarnation {
 	// The feeder picks where the search starts, which spreads a primary's feeders.
 	primary, n := v.book.Feeders[feeder].Primary, len(candidates)
 	first := max(slices.Index(candidates, primary.ID), 0) + 1
 	if n > 1 {
 		first += int(feeder) / n % (n - 1)
 	}
+	var strained, late Incarnation
 	for i := range n {
 		switch p := v.peer(candidates[(first+i)%n]); {
 		case !p.up() || p.Incarnation == primary:
-		case p.strained == 0:
+		case p.awaited():
+			late = cmp.Or(late, p.Incarnation)
+		case p.strained > 0:
+			strained = cmp.Or(strained, p.Incarnation)
+		default:
 			return p.Incarnation
-		case standby.ID == 0:
-			standby = p.Incarnation
 		}
 	}
-	return standby
+	return cmp.Or(strained, late)
 }

@@ -16,12 +16,14 @@ import (
 // A site whose servers run steadily fails over as fast as any other. Routes are advice, so none of this can break the cap.
 
 const (
-	// A server may be silent for stallMargin times the longest stall of the last stallMemory, and for at most longestStall.
+	// A server may be silent for stallMargin times the longest stall of the last stallMemory, and for at most LongestStall.
 	stallMargin  = 8
 	stallMemory  = time.Minute
-	longestStall = 3 * time.Second
+	LongestStall = 3 * time.Second
 	// That is so only after stallsToExcuse in that time. One pause must not slow the failover from a later death.
 	stallsToExcuse = 3
+	// A server is given no feeder to even the load for unsteadyFor after a stall.
+	unsteadyFor = 10 * time.Second
 	// A lower cap waits no longer than this for a server that may be dead.
 	longestStallInCut = time.Second
 	// When half of the allocators fall silent together, their feeders would swamp the controllers, on which all else rests.
@@ -45,12 +47,17 @@ func (v *Voucher) SetStanding(stands bool) { v.stalls.stands = stands }
 // Swamped reports whether half or more of a standing site's servers are slow. Whatever can wait should then not call the nodes.
 func (v *Voucher) Swamped() bool { return v.stalls.stands && v.crowded }
 
+// Stalled reports whether any other server of a standing site has lately stalled.
+func (v *Voucher) Stalled(now mono.Time) bool {
+	return within(now, v.stalls.latest[stallsToExcuse-1], stallMemory)
+}
+
 // strain returns the [Route.Strain] of a primary that is up.
 func (v *Voucher) strain(id site.ControllerID) Strain {
 	switch {
 	case !v.stalls.stands:
 		return Steady
-	case v.Strained(id):
+	case v.Strained(id) && !v.Awaited(id):
 		return Overloaded
 	case v.crowded || v.slow(id):
 		return Slow
@@ -66,6 +73,13 @@ func (v *Voucher) slow(id site.ControllerID) bool {
 	return p != nil && (p.strained > 0 || p.stalled > 0 || p.awaited())
 }
 
+// unsteady reports whether a server of a standing site is late, or has stalled or restarted within unsteadyFor. It is the
+// idlest because that cost it its feeders, and it may lose the next ones in the same way. A new one may also have yet to hear that they stand.
+func (v *Voucher) unsteady(now mono.Time, id site.ControllerID) bool {
+	p := v.peer(id)
+	return p != nil && (p.awaited() || within(now, p.resumed, unsteadyFor))
+}
+
 // Awaited reports whether a server is silent, and would have been given up had servers not lately stalled.
 func (v *Voucher) Awaited(id site.ControllerID) bool {
 	p := v.peer(id)
@@ -77,7 +91,11 @@ func (p *peer) awaited() bool { return p.missed >= missedQuiet && p.up() }
 // noteStall takes the first answer of a peer after those that it has missed. One that has restarted did not stall.
 func (v *Voucher) noteStall(now mono.Time, p *peer, boot uint64) {
 	s := &v.stalls
-	if !s.stands || p.missed < missedQuiet || p.Boot != boot {
+	if !s.stands || p.missed < missedQuiet || p.Boot == 0 {
+		return
+	}
+	p.resumed = now
+	if p.Boot != boot {
 		return
 	}
 	p.stalled = int(recovery / PingEvery)
@@ -97,7 +115,7 @@ func (v *Voucher) excuseStalls(now mono.Time) {
 	s.frequent = within(now, s.latest[0], stallMemory)
 	excused := 0
 	if s.frequent {
-		excused = min(stallMargin*s.longest, int(longestStall/PingEvery))
+		excused = min(stallMargin*s.longest, int(LongestStall/PingEvery))
 	}
 	if v.mostAllocatorsLate() {
 		excused = int(longestSharedStall / PingEvery)

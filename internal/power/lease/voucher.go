@@ -77,12 +77,13 @@ type peer struct {
 	Incarnation
 	answered mono.Time // when the latest ping that it answered was sent
 	version  uint64
-	missed   int // rounds since that answer came
-	idle     int // rounds for which it need not be pinged
-	adrift   int // answers in a row that said so
-	strained int // rounds for which it has yet to count as strained
-	stalled  int // the same, after a stall on a standing site
-	excused  int // rounds that it may miss beyond the usual: see stalls.go
+	missed   int       // rounds since that answer came
+	idle     int       // rounds for which it need not be pinged
+	adrift   int       // answers in a row that said so
+	strained int       // rounds for which it has yet to count as strained
+	stalled  int       // the same, after a stall on a standing site
+	excused  int       // rounds that it may miss beyond the usual: see stalls.go
+	resumed  mono.Time // when its latest stall or restart on a standing site ended
 }
 
 // NewVoucher returns a Voucher that is not ready.
