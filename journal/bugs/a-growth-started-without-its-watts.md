@@ -12,4 +12,4 @@ A Job that was never passed has no annotation that names its gang, and its nodes
 
 **What it costs.** While the check is down, a governed site refuses new pods of elastic Jobs. The check caches the name of each of Kueue's unlabelled pods. Pods are not gated in the shadow, since a pilot must not depend on the check.
 
-**Tests.** `TestAGrowthWaitsForItsWattsWhateverBecameOfItsJob`, `TestThePodsOfAnElasticJobGetTheGateWithoutTheLabel`, and beneath a real Kueue `TestKubernetesGrowthWaitsForItsWattsAndLeavesItsQuotaToOthers`.
+**Tests.** `TestAGrowthWaitsForItsWattsWhateverBecameOfItsJob`, `TestThePodsOfAnElasticJobGetTheGateWithoutTheLabel`, and beneath a real Kueue `TestKubernetesGrowthWaitsForItsWattsAndCanBePreempted`.

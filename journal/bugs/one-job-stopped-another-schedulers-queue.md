@@ -19,4 +19,6 @@ The first try left the growth out even after its delay was removed, until some o
 
 **What it costs.** A Job whose growth is aside holds no quota for its running pods, and gets no new pods. A large job can give up its nodes during an agent's restart, if that node's peak is what it lacks. It loses no work, and returns once the node is heard.
 
-**Tests.** `TestAClaimIsTooLargeJustIfNoOtherJobsEndWouldHelp` tries each size, and then ends the other job to see whether the verdict was right. `TestAGrowthThatIsTooLargeGivesUpItsQuotaUntilItsWholeJobFits`, `TestKubernetesGrowthWaitsForItsWattsAndLeavesItsQuotaToOthers`.
+**Tests.** `TestAClaimIsTooLargeJustIfNoOtherJobsEndWouldHelp` tries each size, and then ends the other job to see whether the verdict was right.
+
+**Since then.** The part for a growth [was undone](a-job-whose-growth-is-aside-escapes-preemption.md).

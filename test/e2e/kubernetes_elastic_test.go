@@ -11,7 +11,7 @@ import (
 )
 
 // The Job begins before its queue has the check, so its template has neither splay's label nor its annotations.
-func TestKubernetesGrowthWaitsForItsWattsAndLeavesItsQuotaToOthers(t *testing.T) {
+func TestKubernetesGrowthWaitsForItsWattsAndCanBePreempted(t *testing.T) {
 	nvmltest.Install(t)
 	s := newKubeSite(t, 3, capFor(3, 17))
 	checks := func(strategy string) {
@@ -36,11 +36,24 @@ containers: [{name: sleep, image: none, command: [sh, -c, "until test -e end; do
 	resize(6)
 	s.eventually("the growth has all the quota", func() bool { return strings.Contains(s.tool("kubectl get workloads --output json"), "a higher cap") })
 	s.train("small", shape{1, 1, 2}, "main", "")
-	s.pods("small", "1//")
+	s.eventually("it waits for quota", func() bool {
+		return strings.Contains(s.tool("kubectl get workloads --output json"), "insufficient unused quota")
+	})
 	if count := running(); count != 2 {
 		t.Errorf("%d pods of 4 run, with power for 17 and a growth that waits", count)
 	}
 	resize(4)
 	s.eventually("four pods run", func() bool { return running() == 4 })
 	s.pods("grow", "4//")
+	s.pods("small", "1//")
+
+	s.tool("kubectl patch clusterqueue site --type merge --patch", `{"spec": {"preemption": {"withinClusterQueue": "LowerPriority"}}}`)
+	s.tool("kubectl delete job small")
+	resize(6)
+	s.eventually("the growth has all the quota again", func() bool { return strings.Contains(s.tool("kubectl get workloads --output json"), "a higher cap") })
+	s.apply(`{apiVersion: kueue.x-k8s.io/v1beta2, kind: WorkloadPriorityClass, metadata: {name: urgent}, value: 9}`)
+	s.apply(`{apiVersion: batch/v1, kind: Job, metadata: {name: urgent, labels: {kueue.x-k8s.io/queue-name: main, kueue.x-k8s.io/priority-class: urgent}},
+spec: {parallelism: 4, completions: 4, template: {spec: {restartPolicy: Never,
+containers: [{name: sleep, image: none, command: [sh, -c, "until test -e end; do sleep 1; done"], resources: {limits: {nvidia.com/gpu: 4}}}]}}}}`)
+	s.pods("urgent", "4//")
 }

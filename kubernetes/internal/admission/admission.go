@@ -279,7 +279,8 @@ func (c *Controller) decide(all *sorted, judged judgements) (verdicts []verdict)
 			v.why = "waiting for splay's controllers, which do not answer"
 		case said == pb.Verdict_VERDICT_TOO_LARGE || said == pb.Verdict_VERDICT_INVALID || said == pb.Verdict_VERDICT_CURTAILED:
 			othersCouldRun := all.smallest == 0 || mayFit(judged[smallest])
-			if othersCouldRun {
+			// A growth's quota also covers its Job's running pods. Kueue could neither count nor preempt those without it.
+			if othersCouldRun && !w.adds {
 				v.state = aside
 			}
 		case w.awaitsOthers(w.check):
@@ -324,10 +325,6 @@ func (c *Controller) write(ctx context.Context, now time.Time, v verdict) error 
 		state.State, state.RetryAfter = pending, int32(asideFor/time.Second)
 		state.Updates = v.remembered()
 		condition := metav1.Condition{Type: "Evicted", Status: metav1.ConditionTrue, Reason: "AdmissionCheck", Message: v.why}
-		if v.adds && v.holdsQuota() { // An eviction would stop its whole Job. This is what Kueue writes when the queue is stopped.
-			condition = metav1.Condition{Type: "QuotaReserved", Status: metav1.ConditionFalse, Reason: "Pending", Message: v.why}
-			changes = append(changes, change{Op: "remove", Path: "/status/admission"})
-		}
 		meta.SetStatusCondition(&v.Status.Conditions, condition)
 		if v.adds { // Kueue sets this as it takes a quota itself. It looks at a workload again when that changes, and not when the delay does.
 			meta.SetStatusCondition(&v.Status.Conditions, metav1.Condition{Type: "Requeued", Status: metav1.ConditionFalse, Reason: "AdmissionCheck", Message: v.why})

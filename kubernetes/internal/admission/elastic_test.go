@@ -165,22 +165,9 @@ func TestAJobWhoseGrowthWaitsForQuotaCanBeShed(t *testing.T) {
 	r.wantPatch("second", "Evicted")
 }
 
-// Kueue would preempt the Job for the urgent workload, if it counted the Job's pods.
-func TestAJobWhoseGrowthIsAsideGivesWayToAnUrgentWorkload(t *testing.T) {
-	r := newRig(t)
-	r.slice("first", "", 2, ready, "Admitted", true)
-	r.slice("second", "first", 5, pending, "", false, setAside...)
-	r.elasticPod(r.pods, "a", `"nodeName": "n1"`)
-	r.elasticPod(r.pods, "b", `"nodeName": "n1"`)
-	r.wantPassed(17)
-	r.workload("urgent", 9, 16, pending, "")
-	r.wantPassed(17)
-	r.wantPatch("urgent", "waiting for power for its 16")
-	givesWay := slices.ContainsFunc(r.patches, func(p string) bool { return strings.HasPrefix(p, "second ") })
-	openbug.Expect(t, "a Job whose growth is aside escapes preemption", !givesWay, "the check wrote only %q", r.patches)
-}
-
-func TestAGrowthThatIsTooLargeGivesUpItsQuotaUntilItsWholeJobFits(t *testing.T) {
+// growTooLarge has a Job of two pods grow to five under power for 17, while a small workload waits for quota.
+func growTooLarge(t *testing.T) *rig {
+	t.Helper()
 	r := newRig(t)
 	r.slice("first", "", 2, ready, "Admitted", true)
 	r.slice("second", "first", 5, pending, "", false)
@@ -188,12 +175,45 @@ func TestAGrowthThatIsTooLargeGivesUpItsQuotaUntilItsWholeJobFits(t *testing.T) 
 	r.elasticPod(r.pods, "b", `"nodeName": "n1"`)
 	r.workload("queued", 0, 0, pending, "", append([]string{`"priority"`, asks(1)}, unreserved...)...)
 	r.wantPassed(17)
-	r.wantPatch("second", `{"op":"remove","path":"/status/admission"}`)
-	r.wantPatch("second", `"type":"Requeued","status":"False"`)
+	return r
+}
 
-	r.slice("second", "first", 5, pending, "", false, setAside...)
-	r.wantReturn(19, false)
-	r.wantReturn(20, true)
+// hasLeftQuota reports whether the last update took some of a workload's quota.
+func (r *rig) hasLeftQuota(name string) bool {
+	return slices.ContainsFunc(r.patches, func(p string) bool {
+		return strings.HasPrefix(p, name+" ") && (strings.Contains(p, "/status/admission\"") || strings.Contains(p, "/status/conditions"))
+	})
+}
+
+// Kueue counts and preempts the Job's running pods only through the growth's quota.
+func TestAJobWhoseGrowthIsTooLargeGivesWayToAnUrgentWorkload(t *testing.T) {
+	r := growTooLarge(t)
+	if r.hasLeftQuota("second") {
+		t.Fatalf("Kueue no longer counts the pods that run: %q", r.patches)
+	}
+	r.slice("second", "first", 5, pending, "Evicted", false)
+	if err := r.pods.Replace(nil, ""); err != nil {
+		t.Fatal(err)
+	}
+	r.workload("urgent", 9, 16, pending, "")
+	r.wantPassed(17, "urgent")
+}
+
+func TestAGrowthThatIsTooLargeLeavesTheQuotaOfWhatItAddsToOthers(t *testing.T) {
+	r := growTooLarge(t)
+	openbug.Expect(t, "a growth that is too large keeps all of its quota", !r.hasLeftQuota("second"), "the check wrote only %q", r.patches)
+}
+
+func TestAPodThatWasAddedInTheShadowWaitsForItsWattsOnceTheSiteIsGoverned(t *testing.T) {
+	r := newRig(t)
+	r.slice("first", "", 2, ready, "Admitted", true)
+	r.slice("second", "first", 3, pending, "", false)
+	r.elasticPod(r.unplaced, "a", `"nodeName": "n1"`)
+	r.elasticPod(r.unplaced, "b", `"nodeName": "n1"`)
+	r.elasticPod(r.unplaced, "added", `"schedulingGates": [{"name": "`+elasticGate+`"}]`)
+	r.wantPassed(11)
+	held := slices.ContainsFunc(r.patches, func(p string) bool { return strings.HasPrefix(p, "added ") })
+	openbug.Expect(t, "a pod that was made in the shadow has only Kueue's gate", !held, "the check wrote only %q", r.patches)
 }
 
 func TestThePodsOfAnElasticJobGetTheGateWithoutTheLabel(t *testing.T) {
