@@ -8,4 +8,4 @@
 
 **The fix.** Such a child is signalled late, as an orphan is.
 
-**The test.** Only the one above covers it, and only by chance.
+**The test.** `TestAnExitingWrappersProgramThatMayHaveHadTheSignalGetsNoOtherAtOnce` calls that path by itself, since no test can hold a command in its exit with its children.

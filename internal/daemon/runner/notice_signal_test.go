@@ -67,6 +67,23 @@ func TestAnInterruptGetsPastAFileThatDashRuns(t *testing.T) {
 	if _, err := exec.LookPath("dash"); err != nil {
 		t.Skip("there is no dash")
 	}
-	told := signalled(t, unix.SIGINT, `bash trainer; :`, "dash")
+	for script, want := range map[string]bool{
+		`bash trainer; :`: true,
+		`trap : EXIT; cd . && bash trainer 2>&1; :`:                  true,
+		`trap : INT; bash trainer; :`:                                false,
+		`trap : 1 2 15; bash trainer; :`:                             false,
+		`printf '%s : %s' tra\p I\NT >lib; . ./lib; bash trainer; :`: false,
+	} {
+		if told := signalled(t, unix.SIGINT, script, "dash"); told != want {
+			t.Errorf("under %q, the trainer was signalled: %v", script, told)
+		}
+	}
+}
+
+func TestAnInterruptGetsPastAFileOfDashThatReadsAnother(t *testing.T) {
+	if _, err := exec.LookPath("dash"); err != nil {
+		t.Skip("there is no dash")
+	}
+	told := signalled(t, unix.SIGINT, `. /dev/null; bash trainer; :`, "dash")
 	openbug.Expect(t, "dash's traps cannot be read", !told, "the trainer was not signalled")
 }

@@ -5,8 +5,12 @@ import (
 	"debug/elf"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"os"
+	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -33,14 +37,63 @@ func hasTrap(pid int, signal unix.Signal) bool {
 	return err == nil && binary.NativeEndian.Uint64(trap[:]) > ignored
 }
 
-// lacksTrapOnInterrupt reports whether a shell is known to have no trap on SIGINT. Only bash can be asked, but any shell's
-// command line shows a script that was given with -c. A doubt counts as a trap, since SIGINT would end a step in Python.
+// lacksTrapOnInterrupt reports whether a shell is known to have no trap on SIGINT. Only bash can be asked, so any other's
+// script is read. A doubt counts as a trap, since SIGINT would end a step in Python.
 func lacksTrapOnInterrupt(pid int) bool {
 	if _, isBash := addressOf(pid, "trap_list"); isBash {
 		return !hasTrap(pid, unix.SIGINT)
 	}
-	_, script, inline := bytes.Cut(procFile(pid, "cmdline"), []byte("\x00-c\x00"))
-	return inline && !bytes.Contains(script, []byte("trap"))
+	if _, script, inline := bytes.Cut(procFile(pid, "cmdline"), []byte("\x00-c\x00")); inline {
+		return !bytes.Contains(script, []byte("trap"))
+	}
+	script, found := scriptFileOf(pid)
+	mayTrap := bytes.Contains(script, []byte("trap")) && namesInterrupt.Match(script)
+	return found && !mayTrap && !runsOtherText.Match(script)
+}
+
+var (
+	// namesInterrupt matches SIGINT's name or number as a word. The 2 of a redirection is none.
+	namesInterrupt = regexp.MustCompile(`(?i)\b(SIG)?INT\b|\b2([^>\w]|$)`)
+	// runsOtherText matches the commands that run text which is not in the script, and which may set a trap.
+	runsOtherText = regexp.MustCompile(`(?m)\b(eval|source)\s|(^|[;&|({)]|\b(then|else|do|if|command))\s*\.\s`)
+)
+
+// scriptFileOf returns the script that a shell runs from a file. The shell keeps that open, above the descriptors that a script can name.
+func scriptFileOf(pid int) (script []byte, found bool) {
+	const firstHidden = 10
+	words := strings.Split(string(procFile(pid, "cmdline")), "\x00")
+	name := slices.IndexFunc(words[1:], func(word string) bool { return !strings.HasPrefix(word, "-") })
+	if name < 0 {
+		return nil, false
+	}
+	for _, descriptor := range numbered(fmt.Sprintf("/proc/%d/fd", pid)) {
+		if descriptor >= firstHidden && filepath.Base(openFile(pid, descriptor)) == filepath.Base(words[1+name]) {
+			return readOpenFile(pid, descriptor)
+		}
+	}
+	return nil, false
+}
+
+// readOpenFile returns all of a small, regular file that a process has open.
+func readOpenFile(pid, descriptor int) (text []byte, found bool) {
+	const longest = 1 << 20
+	// To open a pipe or a device has effects. A handle has none, and cannot change after the check.
+	handle, err := os.OpenFile(fmt.Sprintf("/proc/%d/fd/%d", pid, descriptor), unix.O_PATH, 0)
+	if err != nil {
+		return nil, false
+	}
+	defer handle.Close()
+	info, err := handle.Stat()
+	if err != nil || !info.Mode().IsRegular() || info.Size() > longest {
+		return nil, false
+	}
+	file, err := os.Open(fmt.Sprint("/proc/self/fd/", handle.Fd()))
+	if err != nil {
+		return nil, false
+	}
+	defer file.Close()
+	text, err = io.ReadAll(io.LimitReader(file, longest))
+	return text, err == nil
 }
 
 // addressOf returns where a process has a symbol that its 64-bit program exports.

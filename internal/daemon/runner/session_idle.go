@@ -51,10 +51,11 @@ type idleWatch struct {
 // watchIdleness runs until the task's command has exited, or rank 0 has ended the job.
 func (s *sessions) watchIdleness() {
 	pause := min(s.Idle.Span/idleLooks, longestIdlePause)
+	sockets, _ := countSockets(s.Enclosure.Cgroup) // without it, only open TCP connections are seen
 	last := activity{at: time.Now()}
 	active := last.at
 	for wait.For(s.exited, pause) {
-		now := s.activitySince(last)
+		now := s.activitySince(last, sockets)
 		cardsRest := s.cardsRestedSince(last.at)
 		if s.traffic.Swap(false) || now.worksSince(last) || !cardsRest {
 			active = time.Now()
@@ -75,20 +76,22 @@ type activity struct {
 	moved, logged int64
 	// carried is how many have gone over their open TCP connections, since send and recv add nothing to moved.
 	carried int64
+	// exchanged is how many have gone over any socket, where the kernel tells that.
+	exchanged int64
 }
 
-func (s *sessions) activitySince(last activity) activity {
+func (s *sessions) activitySince(last activity, sockets *socketCount) activity {
 	pids := offspring(os.Getpid())
 	return activity{
 		at: time.Now(), processor: settled(last.processor, processorTime),
-		moved: bytesMoved(pids), carried: bytesCarried(pids), logged: s.log.bytes.Load(),
+		moved: bytesMoved(pids), carried: bytesCarried(pids), exchanged: sockets.bytes(), logged: s.log.bytes.Load(),
 	}
 }
 
 func (a activity) worksSince(last activity) bool {
 	elapsed := a.at.Sub(last.at)
 	computes := a.processor-last.processor > elapsed/busyPart
-	moves := float64(max(a.moved-last.moved, a.carried-last.carried)) > busyBytesPerSecond*elapsed.Seconds()
+	moves := float64(max(a.moved-last.moved, a.carried-last.carried, a.exchanged-last.exchanged)) > busyBytesPerSecond*elapsed.Seconds()
 	return computes || moves || a.logged > last.logged
 }
 
@@ -178,7 +181,7 @@ func (s *sessions) idleness() session.Idleness {
 	switch {
 	case !s.idle.Load() || s.traffic.Load():
 		return session.MayWork
-	case slices.ContainsFunc(offspring(os.Getpid()), isUnfinished):
+	case s.hungUpOn.Load() || slices.ContainsFunc(offspring(os.Getpid()), isUnfinished):
 		return session.IdleProgram
 	}
 	return session.Idle
@@ -208,6 +211,17 @@ func (s *sessions) endIfAllIdle() (ended bool) {
 	}
 	s.finish(result{State: wire.TaskDone}, why+"\n")
 	return true
+}
+
+// noteHangUp is for just before a shell's own session is hung up on. The programs that this ends have not finished, however idle the task then is.
+func (s *sessions) noteHangUp(leader int) {
+	ends := func(pid int) bool {
+		session, _ := unix.Getsid(pid)
+		return session == leader && isUnfinished(pid) && (pid == leader || !ignores(pid, unix.SIGHUP))
+	}
+	if slices.ContainsFunc(offspring(os.Getpid()), ends) {
+		s.hungUpOn.Store(true)
+	}
 }
 
 // isUnfinished reports whether a process may have work left. A task's own wait, a shell at its prompt, and tmux and screen have none.

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"splay/internal/base/session"
+	"splay/internal/base/site"
 	"splay/internal/power/wire"
 	"splay/test/openbug"
 )
@@ -134,7 +135,42 @@ func TestATransferOnASocketIsWork(t *testing.T) {
 	}
 }
 
+// needSocketCounts skips the test unless the kernel can count a cgroup's bytes on sockets.
+func needSocketCounts(t *testing.T) {
+	needCgroup(t)
+	group, err := tasksCgroup()
+	must(t, err)
+	if _, err := countSockets(group); errors.Is(err, os.ErrPermission) || errors.Is(err, os.ErrNotExist) {
+		t.Skip("this needs root, and Linux 6.3 with tracepoints:", err)
+	}
+}
+
+// The program only sends and receives, for four spans. Then it sleeps, and is ended.
 func TestATransferOnAUnixSocketIsWork(t *testing.T) {
+	needSocketCounts(t)
+	perl, err := exec.LookPath("perl")
+	if err != nil {
+		t.Skip(err)
+	}
+	for name, connect := range map[string]string{
+		"Unix": `socketpair $to, $from, AF_UNIX, SOCK_STREAM, 0 or die;`,
+		"UDP": `socket $_, AF_INET, SOCK_DGRAM, 0 for $to, $from; bind $from, sockaddr_in(0, INADDR_LOOPBACK) or die;
+			connect $to, getsockname $from or die;`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			script := `use Socket; ` + connect + `$end = time + 5;
+				while (time < $end) { send $to, "x" x 30000, 0; recv $from, $got, 30000, 0; select undef, undef, undef, 0.05 }
+				open $file, ">", "finished"; sleep 600`
+			r := newIdleRig(t, Spec{Command: []string{perl, "-e", script}, MPI: true, Idle: time.Second})
+			r.expectEnd(wire.TaskFailed, cutExitCode)
+			if !r.touched("finished") {
+				t.Error("it was ended during its transfer")
+			}
+		})
+	}
+}
+
+func TestATransferOnAUnixSocketIsWorkWithoutTracepoints(t *testing.T) {
 	own, peer, err := socketPair()
 	must(t, err)
 	defer own.Close()
@@ -145,5 +181,35 @@ func TestATransferOnAUnixSocketIsWork(t *testing.T) {
 	t.Cleanup(func() { _ = holder.Wait() })
 	must(t, unix.Send(int(own.Fd()), make([]byte, 2*busyBytesPerSecond), 0))
 	carried := bytesCarried([]int{holder.Process.Pid})
-	openbug.Expect(t, "a transfer on a Unix socket is not seen", carried == 0, "%d bytes were counted", carried)
+	openbug.Expect(t, "a transfer on a Unix socket is not seen without BPF", carried == 0, "%d bytes were counted", carried)
+}
+
+// newIdleRig runs the only rank of a job that is ended when it is idle. Its agent always says that the cards rest.
+func newIdleRig(t *testing.T, spec Spec) *rig {
+	hook := filepath.Join(t.TempDir(), "h")
+	agent, err := net.Listen("unix", PeersAddress(hook))
+	must(t, err)
+	t.Cleanup(func() { agent.Close() })
+	go func() {
+		for link, err := agent.Accept(); err == nil; link, err = agent.Accept() {
+			conn := session.NewConn(link)
+			_, _ = conn.ReceiveRequest(time.Minute)
+			conn.Finish(session.Ending{ExitCode: int(session.Idle)})
+			conn.Close()
+		}
+	}()
+	r := newRig(t, shell("true"), func(c *Config) { c.Hook = hook })
+	r.expectEnd(wire.TaskDone, 0)
+	r.task.Rank = 0
+	r.task.Nodes = 1
+	r.next(spec)
+	return r
+}
+
+func TestAShellWhoseCommandWasHungUpOnIsNotDoneOnceItIsIdle(t *testing.T) {
+	r := newIdleRig(t, Spec{Command: site.WaitingCommand(), MPI: true, Idle: 3 * time.Second})
+	conn := r.enter(session.Request{Command: []string{"sh", "-c", "echo $$; exec sleep 600"}, EndsTask: true})
+	r.firstNumber(conn)
+	must(t, conn.Close())
+	r.expectEnd(wire.TaskFailed, cutExitCode)
 }

@@ -53,7 +53,6 @@ func receiveTerminal(socket *os.File) *os.File {
 		return nil
 	}
 	defer conn.Close()
-	const descriptorBytes = 4
 	control := make([]byte, unix.CmsgSpace(descriptorBytes))
 	_, size, _, _, err := conn.(*net.UnixConn).ReadMsgUnix(make([]byte, 1), control)
 	descriptors := descriptorsIn(control[:max(size, 0)])

@@ -89,11 +89,15 @@ func (s *stopper) tellCommand(command int, processes []int, justBefore func()) {
 	}
 	s.tell(command, justBefore)
 	if exiting(command) { // The kernel may take long over that, or wait for one of these.
-		// One that cannot be traced may have had the signal from the command, just as an orphan may.
-		programs := slices.DeleteFunc(childrenOf(command), mayBeFilter)
-		s.tellLate(slices.Clone(programs))
-		s.tellEach(slices.DeleteFunc(programs, s.isPutOff))
+		s.tellProgramsOf(command)
 	}
+}
+
+// tellProgramsOf signals the children of a command that is exiting. One that cannot be traced may have had the signal from the command, just as an orphan may.
+func (s *stopper) tellProgramsOf(command int) {
+	programs := slices.DeleteFunc(childrenOf(command), mayBeFilter)
+	s.tellLate(slices.Clone(programs))
+	s.tellEach(slices.DeleteFunc(programs, s.isPutOff))
 }
 
 // tellOrphans signals each process that the supervisor has adopted or goes on to adopt, until empty is closed.

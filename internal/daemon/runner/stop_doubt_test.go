@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"splay/test/openbug"
 )
 
@@ -33,6 +35,29 @@ func TestATrainerThatCannotBeTracedGetsOneSignalFromEveryWrapper(t *testing.T) {
 			})
 		}
 	}
+}
+
+// No test can hold a command in its exit with its children, so this one lives on.
+func TestAnExitingWrappersProgramThatMayHaveHadTheSignalGetsNoOtherAtOnce(t *testing.T) {
+	wrapper := exec.CommandContext(t.Context(), "sh", "-c", "sleep 600 & sleep 600 & wait")
+	must(t, wrapper.Start())
+	var programs []int
+	for len(programs) < 2 {
+		time.Sleep(pollEvery)
+		programs = childrenOf(wrapper.Process.Pid)
+	}
+	doubtful, other := programs[0], programs[1]
+	s := newStopper(programs)
+	s.halfway = time.Now().Add(time.Hour)
+	s.doubtful[doubtful] = &doubt{until: s.halfway}
+	s.tellProgramsOf(wrapper.Process.Pid)
+	if s.wasTold(doubtful) || !s.wasTold(other) {
+		t.Errorf("of the doubtful %d and the plain %d, these were signalled: %v", doubtful, other, s.told)
+	}
+	for _, pid := range programs {
+		_ = unix.Kill(pid, unix.SIGKILL) // it may have ended
+	}
+	_ = wrapper.Wait() // its code is of no interest
 }
 
 // Of the two forks, one has a loader's handlers and the other is a trainer that needs it.
