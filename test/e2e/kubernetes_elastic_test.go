@@ -48,12 +48,11 @@ containers: [{name: sleep, image: none, command: [sh, -c, "until test -e end; do
 	s.pods("small", "1//")
 
 	s.tool("kubectl patch clusterqueue site --type merge --patch", `{"spec": {"preemption": {"withinClusterQueue": "LowerPriority"}}}`)
-	s.tool("kubectl delete job small")
-	resize(6)
-	s.eventually("the growth has all the quota again", func() bool { return strings.Contains(s.tool("kubectl get workloads --output json"), "a higher cap") })
+	resize(5)
+	s.eventually("the growth is too large again", func() bool { return strings.Contains(s.tool("kubectl get workloads --output json"), "a higher cap") })
 	s.apply(`{apiVersion: kueue.x-k8s.io/v1beta2, kind: WorkloadPriorityClass, metadata: {name: urgent}, value: 9}`)
 	s.apply(`{apiVersion: batch/v1, kind: Job, metadata: {name: urgent, labels: {kueue.x-k8s.io/queue-name: main, kueue.x-k8s.io/priority-class: urgent}},
 spec: {parallelism: 4, completions: 4, template: {spec: {restartPolicy: Never,
 containers: [{name: sleep, image: none, command: [sh, -c, "until test -e end; do sleep 1; done"], resources: {limits: {nvidia.com/gpu: 4}}}]}}}}`)
-	s.pods("urgent", "4//")
+	s.sees("kubectl get job grow --output jsonpath={.spec.suspend}", "true")
 }
