@@ -33,7 +33,8 @@ var released = sync.OnceValue(func() map[protoreflect.FullName]bool {
 // ignorable has the new fields without which the last release still serves a request rightly. Agents are upgraded
 // before the controllers, so every new field of a node's request must be here, or the node would be shut out meanwhile.
 var ignorable = map[protoreflect.FullName]bool{
-	"splay.v1.RequeueJobRequest.own": true, // That release never sends a second signal.
+	"splay.v1.RequeueJobRequest.own":        true, // That release never sends a second signal.
+	"splay.v1.SubmitRequest.earlier_begins": true, // That release refuses the repeat, as it always did.
 }
 
 // needsUpgrade reports whether a request sets a field or a value that the last release lacks, and that it must not pass over.

@@ -1644,7 +1644,10 @@ type SubmitRequest struct {
 	// Whose job it is. Only an operator may name someone else.
 	User string `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
 	// Queue one job for each of these rising indexes, all or none; at most 5,000.
-	Array         []uint32 `protobuf:"varint,4,rep,packed,name=array,proto3" json:"array,omitempty"`
+	Array []uint32 `protobuf:"varint,4,rep,packed,name=array,proto3" json:"array,omitempty"`
+	// If spec.begin was worked out from a time of day: that time on the days before, at most 7.
+	// A repeat with the key also finds a job that was submitted to begin at one of these.
+	EarlierBegins []*timestamppb.Timestamp `protobuf:"bytes,5,rep,name=earlier_begins,json=earlierBegins,proto3" json:"earlier_begins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1703,6 +1706,13 @@ func (x *SubmitRequest) GetUser() string {
 func (x *SubmitRequest) GetArray() []uint32 {
 	if x != nil {
 		return x.Array
+	}
+	return nil
+}
+
+func (x *SubmitRequest) GetEarlierBegins() []*timestamppb.Timestamp {
+	if x != nil {
+		return x.EarlierBegins
 	}
 	return nil
 }
@@ -4571,12 +4581,13 @@ const file_splay_v1_job_proto_rawDesc = "" +
 	"\x05to_id\x18\x02 \x01(\x04R\x04toId\x12\x18\n" +
 	"\arelease\x18\x03 \x01(\bR\arelease\"&\n" +
 	"\x10HoldJobsResponse\x12\x12\n" +
-	"\x04jobs\x18\x01 \x01(\rR\x04jobs\"\x89\x01\n" +
+	"\x04jobs\x18\x01 \x01(\rR\x04jobs\"\xcc\x01\n" +
 	"\rSubmitRequest\x12%\n" +
 	"\x04spec\x18\x01 \x01(\v2\x11.splay.v1.JobSpecR\x04spec\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12\x12\n" +
 	"\x04user\x18\x03 \x01(\tR\x04user\x12\x14\n" +
-	"\x05array\x18\x04 \x03(\rR\x05array\">\n" +
+	"\x05array\x18\x04 \x03(\rR\x05array\x12A\n" +
+	"\x0eearlier_begins\x18\x05 \x03(\v2\x1a.google.protobuf.TimestampR\rearlierBegins\">\n" +
 	"\x0eSubmitResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\tduplicate\x18\x02 \x01(\bR\tduplicate\"\xc3\x01\n" +
@@ -4944,54 +4955,55 @@ var file_splay_v1_job_proto_depIdxs = []int32{
 	58, // 15: splay.v1.Offset.from:type_name -> google.protobuf.Timestamp
 	3,  // 16: splay.v1.Dependency.on:type_name -> splay.v1.Condition
 	6,  // 17: splay.v1.SubmitRequest.spec:type_name -> splay.v1.JobSpec
-	56, // 18: splay.v1.JobFilter.labels:type_name -> splay.v1.JobFilter.LabelsEntry
-	59, // 19: splay.v1.ListJobsRequest.consistency:type_name -> splay.v1.Consistency
-	2,  // 20: splay.v1.ListJobsRequest.states:type_name -> splay.v1.JobState
-	18, // 21: splay.v1.ListJobsRequest.filter:type_name -> splay.v1.JobFilter
-	60, // 22: splay.v1.ListJobsResponse.freshness:type_name -> splay.v1.Freshness
-	8,  // 23: splay.v1.ListJobsResponse.jobs:type_name -> splay.v1.Job
-	59, // 24: splay.v1.GetJobRequest.consistency:type_name -> splay.v1.Consistency
-	60, // 25: splay.v1.GetJobResponse.freshness:type_name -> splay.v1.Freshness
-	8,  // 26: splay.v1.GetJobResponse.job:type_name -> splay.v1.Job
-	9,  // 27: splay.v1.GetJobResponse.placement:type_name -> splay.v1.Placement
-	10, // 28: splay.v1.GetJobResponse.events:type_name -> splay.v1.Event
-	11, // 29: splay.v1.GetJobResponse.rhythm:type_name -> splay.v1.Rhythm
-	12, // 30: splay.v1.GetJobResponse.offset:type_name -> splay.v1.Offset
-	23, // 31: splay.v1.GetJobResponse.attempts:type_name -> splay.v1.Attempts
-	24, // 32: splay.v1.Attempts.latest:type_name -> splay.v1.Attempt
-	58, // 33: splay.v1.Attempt.began:type_name -> google.protobuf.Timestamp
-	58, // 34: splay.v1.Attempt.stopped:type_name -> google.protobuf.Timestamp
-	58, // 35: splay.v1.Attempt.ended:type_name -> google.protobuf.Timestamp
-	2,  // 36: splay.v1.CancelJobResponse.state:type_name -> splay.v1.JobState
-	2,  // 37: splay.v1.CancelJobsRequest.states:type_name -> splay.v1.JobState
-	18, // 38: splay.v1.CancelJobsRequest.filter:type_name -> splay.v1.JobFilter
-	34, // 39: splay.v1.CancelJobsRequest.among:type_name -> splay.v1.JobRanges
-	18, // 40: splay.v1.JobRanges.filter:type_name -> splay.v1.JobFilter
-	35, // 41: splay.v1.JobRanges.ranges:type_name -> splay.v1.JobRange
-	2,  // 42: splay.v1.WaitJobRequest.while_state:type_name -> splay.v1.JobState
-	60, // 43: splay.v1.WaitJobResponse.freshness:type_name -> splay.v1.Freshness
-	8,  // 44: splay.v1.WaitJobResponse.job:type_name -> splay.v1.Job
-	60, // 45: splay.v1.ReadLogsResponse.freshness:type_name -> splay.v1.Freshness
-	59, // 46: splay.v1.ListOffsetsRequest.consistency:type_name -> splay.v1.Consistency
-	60, // 47: splay.v1.ListOffsetsResponse.freshness:type_name -> splay.v1.Freshness
-	12, // 48: splay.v1.ListOffsetsResponse.offsets:type_name -> splay.v1.Offset
-	59, // 49: splay.v1.ListEnergyRequest.consistency:type_name -> splay.v1.Consistency
-	60, // 50: splay.v1.ListEnergyResponse.freshness:type_name -> splay.v1.Freshness
-	45, // 51: splay.v1.ListEnergyResponse.users:type_name -> splay.v1.UserEnergy
-	48, // 52: splay.v1.GetTaskRequest.ending:type_name -> splay.v1.TaskEnding
-	47, // 53: splay.v1.GetTaskRequest.pull:type_name -> splay.v1.PullStep
-	4,  // 54: splay.v1.TaskEnding.fate:type_name -> splay.v1.TaskFate
-	6,  // 55: splay.v1.GetTaskResponse.spec:type_name -> splay.v1.JobSpec
-	5,  // 56: splay.v1.GetTaskResponse.barrier:type_name -> splay.v1.Barrier
-	57, // 57: splay.v1.GetTaskResponse.secrets:type_name -> splay.v1.GetTaskResponse.SecretsEntry
-	51, // 58: splay.v1.GetTaskResponse.panel:type_name -> splay.v1.Panel
-	50, // 59: splay.v1.GetTaskResponse.hosts:type_name -> splay.v1.Host
-	52, // 60: splay.v1.Panel.witnesses:type_name -> splay.v1.Witness
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	58, // 18: splay.v1.SubmitRequest.earlier_begins:type_name -> google.protobuf.Timestamp
+	56, // 19: splay.v1.JobFilter.labels:type_name -> splay.v1.JobFilter.LabelsEntry
+	59, // 20: splay.v1.ListJobsRequest.consistency:type_name -> splay.v1.Consistency
+	2,  // 21: splay.v1.ListJobsRequest.states:type_name -> splay.v1.JobState
+	18, // 22: splay.v1.ListJobsRequest.filter:type_name -> splay.v1.JobFilter
+	60, // 23: splay.v1.ListJobsResponse.freshness:type_name -> splay.v1.Freshness
+	8,  // 24: splay.v1.ListJobsResponse.jobs:type_name -> splay.v1.Job
+	59, // 25: splay.v1.GetJobRequest.consistency:type_name -> splay.v1.Consistency
+	60, // 26: splay.v1.GetJobResponse.freshness:type_name -> splay.v1.Freshness
+	8,  // 27: splay.v1.GetJobResponse.job:type_name -> splay.v1.Job
+	9,  // 28: splay.v1.GetJobResponse.placement:type_name -> splay.v1.Placement
+	10, // 29: splay.v1.GetJobResponse.events:type_name -> splay.v1.Event
+	11, // 30: splay.v1.GetJobResponse.rhythm:type_name -> splay.v1.Rhythm
+	12, // 31: splay.v1.GetJobResponse.offset:type_name -> splay.v1.Offset
+	23, // 32: splay.v1.GetJobResponse.attempts:type_name -> splay.v1.Attempts
+	24, // 33: splay.v1.Attempts.latest:type_name -> splay.v1.Attempt
+	58, // 34: splay.v1.Attempt.began:type_name -> google.protobuf.Timestamp
+	58, // 35: splay.v1.Attempt.stopped:type_name -> google.protobuf.Timestamp
+	58, // 36: splay.v1.Attempt.ended:type_name -> google.protobuf.Timestamp
+	2,  // 37: splay.v1.CancelJobResponse.state:type_name -> splay.v1.JobState
+	2,  // 38: splay.v1.CancelJobsRequest.states:type_name -> splay.v1.JobState
+	18, // 39: splay.v1.CancelJobsRequest.filter:type_name -> splay.v1.JobFilter
+	34, // 40: splay.v1.CancelJobsRequest.among:type_name -> splay.v1.JobRanges
+	18, // 41: splay.v1.JobRanges.filter:type_name -> splay.v1.JobFilter
+	35, // 42: splay.v1.JobRanges.ranges:type_name -> splay.v1.JobRange
+	2,  // 43: splay.v1.WaitJobRequest.while_state:type_name -> splay.v1.JobState
+	60, // 44: splay.v1.WaitJobResponse.freshness:type_name -> splay.v1.Freshness
+	8,  // 45: splay.v1.WaitJobResponse.job:type_name -> splay.v1.Job
+	60, // 46: splay.v1.ReadLogsResponse.freshness:type_name -> splay.v1.Freshness
+	59, // 47: splay.v1.ListOffsetsRequest.consistency:type_name -> splay.v1.Consistency
+	60, // 48: splay.v1.ListOffsetsResponse.freshness:type_name -> splay.v1.Freshness
+	12, // 49: splay.v1.ListOffsetsResponse.offsets:type_name -> splay.v1.Offset
+	59, // 50: splay.v1.ListEnergyRequest.consistency:type_name -> splay.v1.Consistency
+	60, // 51: splay.v1.ListEnergyResponse.freshness:type_name -> splay.v1.Freshness
+	45, // 52: splay.v1.ListEnergyResponse.users:type_name -> splay.v1.UserEnergy
+	48, // 53: splay.v1.GetTaskRequest.ending:type_name -> splay.v1.TaskEnding
+	47, // 54: splay.v1.GetTaskRequest.pull:type_name -> splay.v1.PullStep
+	4,  // 55: splay.v1.TaskEnding.fate:type_name -> splay.v1.TaskFate
+	6,  // 56: splay.v1.GetTaskResponse.spec:type_name -> splay.v1.JobSpec
+	5,  // 57: splay.v1.GetTaskResponse.barrier:type_name -> splay.v1.Barrier
+	57, // 58: splay.v1.GetTaskResponse.secrets:type_name -> splay.v1.GetTaskResponse.SecretsEntry
+	51, // 59: splay.v1.GetTaskResponse.panel:type_name -> splay.v1.Panel
+	50, // 60: splay.v1.GetTaskResponse.hosts:type_name -> splay.v1.Host
+	52, // 61: splay.v1.Panel.witnesses:type_name -> splay.v1.Witness
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_splay_v1_job_proto_init() }

@@ -337,7 +337,9 @@ type GetProviderResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Freshness *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
 	// Unset if the site has none.
-	Provider      *Provider `protobuf:"bytes,2,opt,name=provider,proto3" json:"provider,omitempty"`
+	Provider *Provider `protobuf:"bytes,2,opt,name=provider,proto3" json:"provider,omitempty"`
+	// The description came from a backup, so nobody can sign in until SetProvider is called again.
+	Suspended     bool `protobuf:"varint,3,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -384,6 +386,13 @@ func (x *GetProviderResponse) GetProvider() *Provider {
 		return x.Provider
 	}
 	return nil
+}
+
+func (x *GetProviderResponse) GetSuspended() bool {
+	if x != nil {
+		return x.Suspended
+	}
+	return false
 }
 
 type FreeNamesRequest struct {
@@ -867,10 +876,11 @@ const file_splay_v1_signin_proto_rawDesc = "" +
 	"\x03off\x18\x02 \x01(\bR\x03off\"\x15\n" +
 	"\x13SetProviderResponse\"M\n" +
 	"\x12GetProviderRequest\x127\n" +
-	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\"x\n" +
+	"\vconsistency\x18\x01 \x01(\x0e2\x15.splay.v1.ConsistencyR\vconsistency\"\x96\x01\n" +
 	"\x13GetProviderResponse\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.splay.v1.FreshnessR\tfreshness\x12.\n" +
-	"\bprovider\x18\x02 \x01(\v2\x12.splay.v1.ProviderR\bprovider\">\n" +
+	"\bprovider\x18\x02 \x01(\v2\x12.splay.v1.ProviderR\bprovider\x12\x1c\n" +
+	"\tsuspended\x18\x03 \x01(\bR\tsuspended\">\n" +
 	"\x10FreeNamesRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06issuer\x18\x02 \x01(\tR\x06issuer\"\x13\n" +

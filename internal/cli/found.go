@@ -146,8 +146,8 @@ func foundCommand(load loadController) *cobra.Command {
 // afterRestore is what an operator has left to do.
 const afterRestore = `
 The cluster comes up holding: the nodes that reach it go to their floors, and no job starts.
-  1. Revoke again each token and node that was revoked after the backup. Check "splay provider", and set it again
-     or turn it off if that was done after the backup, since every group that it lists can sign in.
+  1. Revoke again each token and node that was revoked after the backup. If people sign in, run "splay provider set"
+     with your latest description. Nobody can until then, since a group may have lost its role after the backup.
   2. Check "splay cap", correct the caps, order any newer curtailment again, and run "splay cap confirm WATTS".
      If the site has no wiring, add --nodes and your own list of every machine that may be powered on.
   3. Check "splay jobs", cancel those that were cancelled or ran after the backup, and run "splay release".

@@ -15,6 +15,7 @@ SubmitRequest = TypedDict("SubmitRequest", {
     "idempotency_key": "str",
     "user": "str",
     "array": "List[int]",
+    "earlier_begins": "List[str]",
 }, total=False)
 SubmitResponse = TypedDict("SubmitResponse", {
     "id": "int",
@@ -846,6 +847,7 @@ GetProviderRequest = TypedDict("GetProviderRequest", {
 GetProviderResponse = TypedDict("GetProviderResponse", {
     "freshness": "Freshness",
     "provider": "Provider",
+    "suspended": "bool",
 }, total=False)
 FreeNamesRequest = TypedDict("FreeNamesRequest", {
     "name": "str",
@@ -1809,8 +1811,9 @@ class Calls(abc.ABC):
         idempotency_key: str | None = None,
         user: str | None = None,
         array: List[int] | None = None,
+        earlier_begins: List[str] | None = None,
     ) -> SubmitResponse:
-        return self._call("Submit", SubmitResponse, True, {"spec": spec, "idempotency_key": idempotency_key, "user": user, "array": array})
+        return self._call("Submit", SubmitResponse, True, {"spec": spec, "idempotency_key": idempotency_key, "user": user, "array": array, "earlier_begins": earlier_begins})
 
     def list_jobs(
         self,

@@ -6,6 +6,9 @@ import (
 	"strconv"
 )
 
+// MaxEarlierBegins is for how many days a submission with a time of day can be repeated with its key.
+const MaxEarlierBegins = 7
+
 // PathVariable is the variable of a job's environment that names directories to put before its node's PATH.
 const PathVariable = "SPLAY_PATH"
 

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "splay/api/splayv1"
+	"splay/internal/base/site"
 	"splay/internal/base/units"
 )
 
@@ -40,7 +41,7 @@ func (j *jobFile) conditions(spec *pb.JobSpec) error {
 }
 
 // setBegin fills in when a job may start, unless the text is empty.
-func (s *session) setBegin(ctx context.Context, spec *pb.JobSpec, text string) error {
+func (s *session) setBegin(ctx context.Context, request *pb.SubmitRequest, text string) error {
 	if text == "" {
 		return nil
 	}
@@ -52,11 +53,28 @@ func (s *session) setBegin(ctx context.Context, spec *pb.JobSpec, text string) e
 	if err != nil {
 		return wrong("begin: %w", err)
 	}
-	spec.DelayS = delay.Seconds()
+	request.Spec.DelayS = delay.Seconds()
 	if !at.IsZero() {
-		spec.Begin = timestamppb.New(at)
+		request.Spec.Begin = timestamppb.New(at)
+		request.EarlierBegins = earlierBegins(text, now)
 	}
 	return nil
+}
+
+// earlierBegins returns what a time of day meant on the last few days, so that a repeat of a command finds its job.
+func earlierBegins(text string, now time.Time) (earlier []*timestamppb.Timestamp) {
+	reading, err := readDayOrClock(text, now)
+	if err != nil || !reading.undated {
+		return nil
+	}
+	reading = reading.after(now)
+	for range site.MaxEarlierBegins {
+		reading.shows = reading.shows.AddDate(0, 0, -1)
+		if at, err := reading.instant(); err == nil { // or else the command was refused on that day
+			earlier = append(earlier, timestamppb.New(at))
+		}
+	}
+	return earlier
 }
 
 // parseAfter reads dependencies such as "41", "any:40-139" or "afterok:41:42,afternotok:43".

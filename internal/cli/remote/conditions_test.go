@@ -1,9 +1,12 @@
 package remote
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
 )
 
 func TestDependenciesAreReadAsSlurmWritesThem(t *testing.T) {
@@ -39,6 +42,24 @@ func TestATimeToBegin(t *testing.T) {
 	}
 	if _, _, err := parseBegin("25:00", now); err == nil {
 		t.Error("25:00 is taken")
+	}
+}
+
+func TestARepeatedTimeOfDayNamesWhatItMeantBefore(t *testing.T) {
+	zone, err := time.LoadLocation("Europe/Berlin")
+	if err != nil {
+		t.Fatal(err)
+	}
+	began := time.Date(2027, 3, 27, 15, 58, 0, 0, zone) // the clocks change that night
+	first, _, _ := parseBegin("16:00", began)
+	isFirst := func(at *timestamppb.Timestamp) bool { return at.AsTime().Equal(first) }
+	for _, later := range []time.Duration{3 * time.Minute, 30 * time.Hour, 6 * 24 * time.Hour} {
+		if earlier := earlierBegins("16:00", began.Add(later)); !slices.ContainsFunc(earlier, isFirst) {
+			t.Errorf("%v later, it names only %v", later, earlier)
+		}
+	}
+	if earlier := earlierBegins("2027-03-28 16:00", began); earlier != nil {
+		t.Errorf("a date also names %v", earlier)
 	}
 }
 

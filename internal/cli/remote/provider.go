@@ -40,7 +40,7 @@ func providerCommand() *cobra.Command {
 	cmd := view(&cobra.Command{Use: "provider", Short: "Show or set the OpenID Connect provider that people sign in with"},
 		func(ctx context.Context, r reading) (*pb.GetProviderResponse, error) {
 			return r.GetProvider(ctx, &pb.GetProviderRequest{Consistency: r.consistency})
-		}, func(out io.Writer, response *pb.GetProviderResponse) { showProvider(out, response.GetProvider()) })
+		}, func(out io.Writer, response *pb.GetProviderResponse) { showProvider(out, response) })
 
 	set := &cobra.Command{Use: "set FILE", Short: "Describe the provider, and what its groups may do", Args: cobra.ExactArgs(1)}
 	cmd.AddCommand(action(set, func(ctx context.Context, s *session) error {
@@ -88,10 +88,14 @@ the next account that signs in under it take it, with its jobs and secrets. Its 
 	})
 }
 
-func showProvider(out io.Writer, p *pb.Provider) {
+func showProvider(out io.Writer, response *pb.GetProviderResponse) {
+	p := response.GetProvider()
 	if p == nil {
 		fmt.Fprintln(out, "This site has no sign-in provider.")
 		return
+	}
+	if response.GetSuspended() {
+		fmt.Fprintln(out, "This description came from a backup. Nobody can sign in until you run `splay provider set` again.")
 	}
 	fmt.Fprintln(out, Plain(fmt.Sprintf("People sign in at %s, where splay is the client %s. The claim %s names them.", p.GetIssuer(), p.GetClientId(), p.GetNameClaim())))
 	fmt.Fprintf(out, "A token lasts %v after each renewal, and %v in all.\n\n", pb.Duration(p.GetTtlS()), pb.Duration(p.GetMaxAgeS()))

@@ -105,7 +105,7 @@ func (o *submitFlags) submit(ctx context.Context, s *session) error {
 	if err != nil {
 		return InputError{err}
 	}
-	if err := s.setBegin(ctx, request.GetSpec(), job.Begin); err != nil {
+	if err := s.setBegin(ctx, request, job.Begin); err != nil {
 		return err
 	}
 	key := cmp.Or(o.key, strings.ToLower(rand.Text()))

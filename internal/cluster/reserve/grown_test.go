@@ -78,6 +78,22 @@ func TestAfterACutNoGangIsAdmittedInTheGapThatAReplacedMemberLeaves(t *testing.T
 	}
 }
 
+func TestAMemberOfAGangThatRanBeforeAnUpgradeIsReplacedAfterACut(t *testing.T) {
+	r := newRig(t, first, first)
+	r.SetVersion(state.V5)
+	r.powers(whole, 16)
+	r.claim(sized("a", 8), sized("c", 8))
+	r.claim()
+	r.run("a", 1, 0xff)
+	r.run("c", 2, 0xff)
+	r.settle()
+	r.apply(state.Command{Upgrade: state.V6})
+	r.powers(whole, 9)
+	r.run("a", 1, 0)
+	r.run("a", 1, 0xff)
+	r.wantCeiling("a", 1, 0)
+}
+
 func TestAMemberThatIsReplacedOnAnotherFeederNeedsRoomThere(t *testing.T) {
 	r := newRig(t, first, second, second)
 	r.claim(on("a", 8, 1, 2), on("c", 8, 3))

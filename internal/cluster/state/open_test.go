@@ -39,17 +39,6 @@ func TestDeletionsOfTwoSecretsDoNotOvertakeEachOther(t *testing.T) {
 	openbug.Expect(t, "all of a user's secrets share one mark of deletions", refusal != nil, "the late deletion got %v", refusal)
 }
 
-func TestAGroupThatWasRemovedSinceTheBackupHasNoRightsAfterARestore(t *testing.T) {
-	r := newSignInRig(t, Newest)
-	backup := r.Encode()
-	r.describe(without("llm"))
-	r.State = must(Decode(backup))
-	r.SkipAhead(r.now, 1)
-	r.Apply(new(r.signIn("after", "ada", "1", "llm")))
-	token := r.Token("after")
-	openbug.Expect(t, "a restored provider admits the groups of the backup", token.Role != "", "its member signed in as a %s of %q", token.Role, token.Projects)
-}
-
 func TestAPullThatFailsAfterARestoreIsNotBilled(t *testing.T) {
 	billed := func(restored bool) int64 {
 		r := newRig(t, 2)

@@ -68,6 +68,7 @@ func (s *State) SkipAhead(now site.Time, luck uint64) {
 	s.head.Revision = max(s.head.Revision+1<<30, uint64(now))
 	s.head.Origins = nil
 	s.head.QueueHeld, s.head.Unwitnessed = true, false
+	s.head.ProviderRestored = s.head.Provider != nil
 	s.forgetOff()
 	s.head.Book.SkipAhead()
 	for _, node := range s.nodes.Values() {

@@ -49,6 +49,14 @@ type RenewSignIn struct {
 // Provider returns the site's OpenID Connect provider, or nil. The caller must not change it.
 func (s *State) Provider() *signin.Provider { return s.head.Provider }
 
+// SignInSuspended returns a refusal while the provider's description is that of a backup. A group may have lost its role since.
+func (s *State) SignInSuspended() *Refusal {
+	if !s.head.ProviderRestored {
+		return nil
+	}
+	return refuse(Conflict, "the cluster was restored from a backup, so nobody can sign in until an operator runs `splay provider set` again")
+}
+
 // ProviderDigest identifies the provider's description, for [Command.Described].
 func (s *State) ProviderDigest() uint64 { return digest(s.head.Provider) }
 
@@ -80,7 +88,7 @@ func (s *State) WhySignInEnds(token Token) string {
 
 func (c *SetProvider) apply(s *State, by *Command) Result {
 	earlier := s.head.Provider
-	s.head.Provider = c.Provider
+	s.head.Provider, s.head.ProviderRestored = c.Provider, false
 	if s.version < V6 {
 		return Result{}
 	}
@@ -160,6 +168,9 @@ func (s *State) admitToken(c *Command) *Refusal {
 	token := *c.IssueToken
 	if token.Session == nil {
 		return s.takeName(token)
+	}
+	if refusal := s.SignInSuspended(); refusal != nil {
+		return refusal
 	}
 	if s.outdated(c) {
 		return refuse(Conflict, "the site's provider has just been changed; sign in again")

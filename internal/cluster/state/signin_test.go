@@ -219,11 +219,28 @@ func TestNoSignInEndsTheHoldsOfARestore(t *testing.T) {
 	r := newSignInRig(t, Newest)
 	r.ok(r.signIn("before", "ada", "1", "sre"))
 	r.SkipAhead(r.now, 1)
+	ends := r.WhySignInEnds(r.Token("before"))
+	r.describe(without("llm"))
 	r.ok(r.signIn("after", "ada", "1", "sre"))
 	r.ok(Command{IssueToken: &Token{ID: "issued", Role: "operator", Name: "bob"}})
-	if r.WhySignInEnds(r.Token("before")) == "" || !r.Unvetted("after") || r.Unvetted("issued") {
+	if ends == "" || !r.Unvetted("after") || r.Unvetted("issued") {
 		t.Errorf("the tokens are %+v", slices.Collect(r.Tokens("")))
 	}
+}
+
+func TestAGroupThatWasRemovedSinceTheBackupHasNoRightsAfterARestore(t *testing.T) {
+	r := newSignInRig(t, Newest)
+	backup := r.Encode()
+	r.describe(without("llm"))
+	r.State = must(Decode(backup))
+	r.SkipAhead(r.now, 1)
+	r.State = must(Decode(r.Encode()))
+	r.Apply(new(r.signIn("after", "ada", "1", "llm")))
+	if token := r.Token("after"); token.Role != "" {
+		t.Errorf("its member signed in as a %s of %q", token.Role, token.Projects)
+	}
+	r.describe(without("llm"))
+	r.ok(r.signIn("admitted", "bob", "2", "vision"))
 }
 
 func TestSignInsThatHaveEndedDoNotPileUp(t *testing.T) {

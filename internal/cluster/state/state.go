@@ -138,6 +138,8 @@ type head struct {
 
 	// Provider is the site's OpenID Connect provider, if it has one. It is replaced, never changed.
 	Provider *signin.Provider `cbor:"2160,keyasint,omitempty" since:"5"`
+	// ProviderRestored says that its description came from a backup, and has not been set since.
+	ProviderRestored bool `cbor:"2164,keyasint,omitempty" since:"6"`
 
 	// Curtailed has a baseline for the site's cap and each feeder's, while a curtailment holds it down.
 	Curtailed []Baseline `cbor:"1620,keyasint,omitempty" since:"5"`

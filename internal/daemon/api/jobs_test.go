@@ -15,6 +15,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "splay/api/splayv1"
 	"splay/internal/base/auth"
@@ -204,6 +205,22 @@ func TestAWaitEndsOnlyWithItsJobItsTimeOrItsControllersMajority(t *testing.T) {
 			t.Errorf("%v after the wait began at a controller that was cut off, got %v", time.Since(began), got)
 		}
 	}
+}
+
+func TestASubmissionWithATimeOfDayCanBeRepeatedAfterThatTime(t *testing.T) {
+	ada := start(t).Client(auth.NewClaims(auth.User, "ada"))
+	today := time.Now()
+	day := func(n int) *timestamppb.Timestamp { return timestamppb.New(today.AddDate(0, 0, n)) }
+	submit := func(gpus uint32, begin *timestamppb.Timestamp, earlier ...*timestamppb.Timestamp) (*pb.SubmitResponse, error) {
+		return ada.Submit(t.Context(), &pb.SubmitRequest{Spec: &pb.JobSpec{Gpus: gpus, Begin: begin}, IdempotencyKey: "nightly", EarlierBegins: earlier})
+	}
+	id := must(submit(32, day(2), day(1))).GetId()
+	if again, err := submit(32, day(4), day(3), day(2)); again.GetId() != id || !again.GetDuplicate() {
+		t.Errorf("two days later: %v, %v", again, err)
+	}
+	refused(t, errOf(submit(32, day(3))), connect.CodeFailedPrecondition, "different job")
+	refused(t, errOf(submit(16, day(3), day(2))), connect.CodeFailedPrecondition, "different job")
+	refused(t, errOf(submit(32, day(3), slices.Repeat([]*timestamppb.Timestamp{day(2)}, 8)...)), connect.CodeInvalidArgument, "earlier_begins")
 }
 
 func TestAKeyNamesTheSameJobFromAShellWithAnotherPath(t *testing.T) {

@@ -105,7 +105,7 @@ func (s *service) GetProvider(ctx context.Context, q *pb.GetProviderRequest) (*p
 	if err != nil {
 		return nil, err
 	}
-	response := &pb.GetProviderResponse{Freshness: v.freshness}
+	response := &pb.GetProviderResponse{Freshness: v.freshness, Suspended: v.State.SignInSuspended() != nil}
 	if p := v.State.Provider(); p != nil {
 		response.Provider = &pb.Provider{
 			Issuer: p.Issuer, ClientId: p.ClientID, Ca: p.CA, Scopes: p.Scopes, NameClaim: p.NameClaim, GroupsClaim: p.GroupsClaim,

@@ -45,6 +45,9 @@ func (s *service) withProvider(ctx context.Context, ask func(context.Context, vi
 	if provider == nil {
 		return connect.NewError(connect.CodeFailedPrecondition, "this site has no sign-in provider; ask an operator for a token")
 	}
+	if refusal := v.State.SignInSuspended(); refusal != nil {
+		return answer(refusal)
+	}
 	ctx, cancel := context.WithTimeout(ctx, providerPatience)
 	defer cancel()
 	client, err := openid.Dial(ctx, provider)

@@ -87,7 +87,7 @@ declare namespace pb {
     SignOut: [SignOutRequest, SignOutResponse];
     WhoAmI: [WhoAmIRequest, WhoAmIResponse];
   }
-  interface SubmitRequest { spec?: JobSpec; idempotency_key: string; user: string; array: Array<number>; }
+  interface SubmitRequest { spec?: JobSpec; idempotency_key: string; user: string; array: Array<number>; earlier_begins: Array<string>; }
   interface SubmitResponse { id: string; duplicate: boolean; }
   interface ListJobsRequest { consistency: string; states: Array<string>; user: string; page_size: number; page_token: string; newest_first: boolean; filter?: JobFilter; project: string; }
   interface ListJobsResponse { freshness?: Freshness; jobs: Array<Job>; next_page_token: string; labels_forgotten: boolean; }
@@ -242,7 +242,7 @@ declare namespace pb {
   interface SetProviderRequest { provider?: Provider; off: boolean; }
   interface SetProviderResponse { }
   interface GetProviderRequest { consistency: string; }
-  interface GetProviderResponse { freshness?: Freshness; provider?: Provider; }
+  interface GetProviderResponse { freshness?: Freshness; provider?: Provider; suspended: boolean; }
   interface FreeNamesRequest { name: string; issuer: string; }
   interface FreeNamesResponse { }
   interface GetIssuerRequest { }
