@@ -5,6 +5,7 @@ package nvml
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/NVIDIA/go-nvml/pkg/nvml"
 
@@ -158,6 +159,9 @@ func (c *card) planPowerFloor(watts site.Watts) (steps []func() error, _ error) 
 	update := func(id uint32, value float64) {
 		steps = append(steps, func() error { return c.updatePreset(id, value) })
 	}
+	if state.on && !c.prepared {
+		c.prepared = c.lastGuardPrepared()
+	}
 	prepare := !state.on || !c.prepared // the preset's own ramps may be seconds long
 	if prepare && state.on {            // a ramp in the wrong unit would take the mark off a floor that stands
 		steps = append(steps, func() error { return c.smooth(false) })
@@ -178,6 +182,13 @@ func (c *card) planPowerFloor(watts site.Watts) (steps []func() error, _ error) 
 		})
 	}
 	return steps, nil
+}
+
+// lastGuardPrepared reports whether a floor that stands already has the ramps and the hysteresis that splay writes.
+// To write those again would switch the floor off meanwhile, on every node of a sealed site whose agents restart together.
+func (c *card) lastGuardPrepared() bool {
+	values, err := c.smoothingFields(profile, presetFields[1:]...)
+	return err == nil && slices.Equal(values, []float64{rampRate, rampRate, holdMS})
 }
 
 // errRampUnit says that the ramps are to be written again, in the other unit.

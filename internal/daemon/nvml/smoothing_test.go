@@ -12,7 +12,7 @@ import (
 
 // searchSmoothing has a run of processes, any of which may be killed between two writes, use the power floor of a card
 // whose driver and whose own smoothing are drawn at random. The site's smoothing is never touched while it is on,
-// a floor that is on always has its hold time, and in the end the card is as it was.
+// a floor that is on always has its hold time and stays on as it changes, and in the end the card is as it was.
 func searchSmoothing(t *testing.T, cards *[8]nvmltest.Card, reopen func(Ballast) Node) {
 	const slot = 4
 	card := &cards[slot]
@@ -48,11 +48,14 @@ func searchSmoothing(t *testing.T, cards *[8]nvmltest.Card, reopen func(Ballast)
 				n = reopen(PowerFloor).(*node)
 			}
 			watts := [...]site.Watts{0, 350, 350, 350, 350, 350, 350, 350, 420, 420}[random.IntN(10)]
+			stood := state()[0] == 1
 			unfinished, err := n.StepLeast(slot, watts)
 			now := state()
 			switch on := now[0] == 1; {
 			case sitesOn && (now != own || (err == nil) != (watts == 0)):
 				t.Fatalf("seed %d: the site's %v became %v: %v", seed, own, now, err)
+			case stood && watts > 0 && !on:
+				t.Fatalf("seed %d: a floor was switched off on its way to %v", seed, watts)
 			case !sitesOn && (err != nil || !unfinished && on != (watts > 0) || on && now[5] != holdMS):
 				t.Fatalf("seed %d: a least draw of %v left %v: %v", seed, watts, now, err)
 			}
