@@ -25,10 +25,6 @@ func standingTrial(seed int64) *trial {
 	return t
 }
 
-func TestANewAgentOfAnIdleNodeLendsItsFloorOnlyOnceItDrawsAsAnIdleOne(t *testing.T) {
-	stillFails(t, "a node that has lent its floor draws more than an idle one", "short of its floor", standingTrial(811234))
-}
-
 func TestASealedFeedersRecountEndsSoonAfterItsFaults(t *testing.T) {
 	stillFails(t, "a sealed feeder's recount outlasts its faults", "is still being counted", standingTrial(810133))
 }

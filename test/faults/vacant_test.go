@@ -101,3 +101,12 @@ type ratioAt struct {
 	ratio float64
 	at    time.Duration
 }
+
+// In this trial an agent restarts while its guard burns ballast for a job that waits.
+func TestANewAgentOfAnIdleNodeLendsItsFloorOnlyOnceItDrawsAsAnIdleOne(t *testing.T) {
+	trial := newTrial(811234)
+	standing(trial)
+	if err := trial.run(); err != nil {
+		t.Fatal(err)
+	}
+}

@@ -38,7 +38,7 @@ func (h *Holder) countFromGap() {
 	}
 	if h.expiry != 0 {
 		h.taken = max(h.taken, h.holds())
-	} else if !h.busy { // Nothing has started, and the last agent may have lent the gap.
+	} else if !h.busy && !h.knowsLast { // Nothing has started, and the last agent may have lent the gap.
 		h.taken, h.heir.Kept = -h.gap, -h.gap
 	}
 	h.ask.Gap = h.gap

@@ -100,6 +100,8 @@ type lender struct {
 	trusted mono.Time
 	// inherits says that the guard still follows the last agent's Fallback, and so takes the allocation as that one's pledge ends.
 	inherits bool
+	// knowsLast says that the agent began with that Fallback. The guard may be burning ballast on the watts that it names.
+	knowsLast bool
 }
 
 // newLender keeps any pledge that the node's last agent can have made, unless it inherits the true one.
@@ -108,6 +110,7 @@ func newLender(now mono.Time, config *HolderConfig) lender {
 	if last := config.Inherited; last.Allocation > 0 || last.Kept < 0 {
 		l.allocation, l.highest, l.taken, l.pledged = last.Allocation, last.Allocation, last.At(now), last.From
 		l.inherits = true
+		l.knowsLast = true
 	}
 	l.heir = Fallback{Kept: l.taken, Allocation: l.span, From: l.pledged}
 	return l
