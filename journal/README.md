@@ -93,6 +93,7 @@ Each entry records one design decision: the problem, every option that was tried
 | [A search for passed limits](a-search-for-passed-limits.md) | Yes. |
 | [Jobs that a curtailment holds](jobs-that-a-curtailment-holds.md) | Yes. |
 | [Three mechanisms that did not know of protected jobs](protected-under-lids-and-corridors.md) | Yes, but for the loans of sealed nodes, which the next entry replaces. |
+| [A sealed node goes on from its guard](a-sealed-node-goes-on-from-its-guard.md) | Yes. |
 | [Moving ceilings and shares on a sealed site](moving-watts-on-a-sealed-site.md) | Yes. |
 | [A review of the boosts in a cover](review-of-the-covers-boosts.md) | Yes. |
 

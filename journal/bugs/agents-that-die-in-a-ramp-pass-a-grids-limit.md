@@ -1,14 +1,18 @@
-# Agents that die in a ramp pass a grid's limit
+# Agents that died in a ramp passed a grid's limit
 
-This is open, and all of it is simulated. One feeder of four loses its agents 6 s into a sealed site's ramp of two minutes, under a grid's limit of 12.8 kW in 5 s.
+All of this is simulated. One feeder of four lost its agents 6 s into a sealed site's ramp of two minutes, under a grid's limit of 12.8 kW in 5 s.
 
-| after | what falls | by |
+| after | what fell | by |
 |---|---|---|
 | 1.5 s | the four dead nodes, from 8.85 kW to 7.39 kW each | 5.8 kW |
-| 4.5 s | the twelve others, which give way for the dead nodes' peaks | 6 to 7 kW |
+| 4.5 s | the twelve others, which gave way for the dead nodes' peaks | 6 to 7 kW |
 
-**Cause.** A guard keeps no schedule. So when its agent dies, it goes at once to the limits that the curtailment will need at its end. That is nearly twice its feeder's part of the grid's limit, and no ledger sees it. The other feeders then use their own parts in full, within the same window. It was first put down to that second step alone.
+**Found by** our own search. An independent tester (a model) then showed that two nodes which are only cut off for 4 s cause the second step, and that 36 of 240 small sites with such faults passed a limit, by up to five times.
 
-**Not tried.** To put off the giving way by a window would pass this scenario, and not one with a deeper order or more dead agents. The whole mend is a guard that follows the ramp, which changes what it hands to its successor.
+**Cause.** There were two. A guard kept no schedule, so when its agent died it went at once to the limits of the curtailment's end, even 15 minutes ahead. And giving way for a dead node was eased only while no cut waited, and each step of a ramp is a cut.
 
-**Test.** `TestAgentsThatDieInARampKeepAGridsLimit` shows it.
+**Fix.** Each order leaves the guard a line for every coming curtailment, which it follows with no agent. A grant says how much of a lower allocation is only for a dead node, and the least draws are eased down through that part. [The design's entry](../a-sealed-node-goes-on-from-its-guard.md) has what was tried.
+
+**Cost.** A stopped agent leaves its guard and backstop running until the ramp has ended, for 15 minutes at most. In a ramp, a dead node's peak stays uncovered for as long as the corridor takes to come down, as it did outside of one.
+
+**Tests.** `TestAgentsThatDieInARampKeepAGridsLimit`, `TestNodesThatAreCutOffInARampKeepAGridsLimit`, `TestTheGuardsOfDeadAgentsFollowEachOfTwoCurtailments` and `TestRampSearch`. On real processes, `TestSealedStandInCardsFollowARampWithNoControllerAsTheirAgentStopsAndStarts` and `TestSealedStandInCardsAreFlooredIfTheirGuardDiesBeforeARampHasEnded`.

@@ -113,10 +113,10 @@ func drawStoreFaults(random *rand.Rand, capW, budgetW float64, wired bool) (faul
 			object{"do": "set_telemetry_lag", "lag_ms": oneOf(random, 700, 2000)},
 			object{"do": "set_network", "loss": oneOf(random, 0.2, 1)},
 		))
-		// With or without a store, a node that no keeper leads leaves its corridor to meet a curtailment, and may do so beneath a rack's limit.
+		// With or without a store, a node that no keeper leads may leave its corridor beneath a rack's limit.
 		target, _ := fault["target"].(string)
 		hitsNodes := strings.HasPrefix(target, "nodes") || strings.HasPrefix(target, "feeder")
-		if !hitsNodes || lowering != "curtailment" && !wired {
+		if !hitsNodes || !wired {
 			faults = append(faults, fault)
 		}
 	}

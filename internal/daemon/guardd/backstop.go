@@ -104,6 +104,11 @@ func (b *backed) Tick(now mono.Time) {
 	b.tell()
 }
 
+func (b *backed) Abandon(now mono.Time) {
+	b.Guard.Abandon(now)
+	b.tell()
+}
+
 func (b *backed) tell() {
 	deadline := mono.Never
 	if cut := b.Cut(); cut != mono.Never {

@@ -20,7 +20,6 @@ import (
 	"splay/internal/base/device"
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
-	"splay/internal/base/wait"
 	"splay/internal/daemon/child"
 	"splay/internal/daemon/clock"
 	"splay/internal/daemon/loop"
@@ -85,7 +84,8 @@ const (
 const leaveSignal = syscall.SIGUSR1
 
 // Main is the whole of a guard's process. If its agent goes, it keeps the node on its allocation, or else
-// at its floor, until the next agent replaces it. At leaveSignal it does the same, and returns once the limits have settled.
+// at its floor, until the next agent replaces it. At leaveSignal it does the same, and returns once the limits have settled,
+// which on a sealed node is at the end of any curtailment's ramp that is coming.
 // When ctx ends it floors them and returns. It calls open for accelerators that are supplied.
 func Main(ctx context.Context, open func(Address) (device.Limits, error)) error {
 	// A terminal aims these at the agent and the guard alike.
@@ -157,10 +157,15 @@ func Main(ctx context.Context, open func(Address) (device.Limits, error)) error 
 	defer leave()
 	floor := &guard.Order{Seq: math.MaxUint64}
 	// An allocation does not expire, so it needs no backstop, which would floor the node as the next agent replaced this guard.
+	// But limits that have yet to follow a curtailment's ramp must come down even if this guard dies.
 	keep := sync.OnceValues(func() (mono.Time, bool) {
-		if settled, ok := config.bequeath(g, inbox); ok {
-			stopBacking()
-			return settled, true
+		if settled, arrives, ok := config.bequeath(g, inbox); ok {
+			if wait := arrives.Sub(config.Clock.Now()); wait > 0 {
+				time.AfterFunc(wait, stopBacking)
+			} else {
+				stopBacking()
+			}
+			return max(settled, arrives), true
 		}
 		order(floor)
 		_ = forgetLegacy(config.Dir)
@@ -181,8 +186,9 @@ func Main(ctx context.Context, open func(Address) (device.Limits, error)) error 
 	}()
 	go inbox.Run(running, g, 1)
 
-	if config.awaitLeave(ctx, told, g, inbox) {
-		if settled, ok := keep(); ok && wait.For(ctx, settled.Sub(config.Clock.Now())) {
+	if followLegacyUntil(ctx, told, &config, g, inbox) {
+		if settled, ok := keep(); ok && followLegacyUntil(ctx, time.After(settled.Sub(config.Clock.Now())), &config, g, inbox) {
+			config.followLegacy(g, inbox)
 			return nil
 		}
 	}
@@ -199,13 +205,13 @@ func Main(ctx context.Context, open func(Address) (device.Limits, error)) error 
 	}
 }
 
-// awaitLeave reports whether the guard is told to leave before ctx ends.
-func (c *Config) awaitLeave(ctx context.Context, told <-chan os.Signal, g *backed, inbox *loop.Loop) bool {
+// followLegacyUntil keeps the guard's file up to date until an event comes, and reports whether that was before ctx ended.
+func followLegacyUntil[T any](ctx context.Context, event <-chan T, c *Config, g *backed, inbox *loop.Loop) bool {
 	for {
 		select {
 		case <-ctx.Done():
 			return false
-		case <-told:
+		case <-event:
 			return true
 		case <-time.After(time.Second):
 			c.followLegacy(g, inbox)

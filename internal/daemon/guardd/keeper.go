@@ -204,11 +204,13 @@ func (k *Keeper) runGuard(ctx context.Context) (answered bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	var stays atomic.Bool
 	defer context.AfterFunc(ctx, func() {
-		if handsOver() {
+		if !handsOver() {
+			stays.Store(k.dismiss(process.Signal))
+		}
+		if handsOver() || stays.Load() {
 			_ = process.Conn.Close()
-		} else {
-			k.dismiss(process.Signal)
 		}
 	})()
 	link := child.NewLink(process.Conn, backlog)
@@ -234,7 +236,7 @@ func (k *Keeper) runGuard(ctx context.Context) (answered bool, err error) {
 		k.floor()
 		return answered, nil
 	}
-	if ctx.Err() != nil && process.Err() == nil && Allocated(k.config.Dir) {
+	if stays.Load() || ctx.Err() != nil && process.Err() == nil && Allocated(k.config.Dir) {
 		return answered, nil
 	}
 	k.floor()
@@ -248,18 +250,21 @@ func (k *Keeper) runGuard(ctx context.Context) (answered bool, err error) {
 
 // dismiss tells a guard to stop, and later makes it. The agent's loop has ended, so nothing
 // would notice that the guard is frozen, and the keeper floors the node unless that has soon taken its allocation.
-func (k *Keeper) dismiss(signal func(syscall.Signal)) {
-	time.AfterFunc(k.config.Hardware.Actuation+2*time.Second+lease.Term+lease.Notice, func() { signal(syscall.SIGKILL) })
+//
+// It reports whether the guard stays on, to follow a curtailment's ramp. That guard stops by itself at the ramp's end.
+func (k *Keeper) dismiss(signal func(syscall.Signal)) (stays bool) {
+	kill := time.AfterFunc(k.config.Hardware.Actuation+2*time.Second+lease.Term+lease.Notice, func() { signal(syscall.SIGKILL) })
 	if k.Keeps() {
 		signal(leaveSignal)
 		for deadline := time.Now().Add(k.standIn); time.Now().Before(deadline); time.Sleep(5 * time.Millisecond) {
-			if Allocated(k.config.Dir) {
-				return
+			if file, ok := readLegacy(k.config.Dir); ok {
+				return file.ramps(k.config.Clock.Now()) && WithinAllocation(k.config.Dir) && kill.Stop()
 			}
 		}
 	}
 	signal(syscall.SIGTERM)
 	k.floor()
+	return false
 }
 
 // floor sets every card to its floor, all at once, and waits for those that answer in time.

@@ -32,6 +32,9 @@ type legacyFile struct {
 	Falling bool `json:"falling,omitempty"`
 }
 
+// ramps reports whether the limits have yet to come to the end of a curtailment's ramp.
+func (f *legacyFile) ramps(now mono.Time) bool { return f.Legacy.Arrives() > now }
+
 func legacyPath(dir string) string { return filepath.Join(dir, "allocation.json") }
 
 // Allocated reports whether a guard has left the node whose directory is dir on its allocation since the machine started.
@@ -41,12 +44,13 @@ func Allocated(dir string) bool {
 }
 
 // WithinAllocation reports whether the limits have also come down to that. It waits for a guard that is lowering them.
+// Limits that have yet to follow a curtailment's ramp count only while a guard is there to lower them.
 func WithinAllocation(dir string) bool {
 	for began := time.Now(); ; time.Sleep(5 * time.Millisecond) {
 		pid, _ := PID(dir)
 		file, ok := readLegacy(dir)
 		if !ok || !file.Falling {
-			return ok
+			return ok && (pid != 0 || !file.ramps(clock.Now()))
 		}
 		if pid == 0 || time.Since(began) > file.Hardware.Actuation+time.Second {
 			return false
@@ -75,15 +79,19 @@ func forgetLegacy(dir string) error {
 func (c *Config) Inherit(last uint64) guard.Legacy {
 	file, ok := readLegacy(c.Dir)
 	file.Hardware.Base = c.Hardware.Base // An allocation counts from the floor, whatever the base.
-	if !ok || file.Agent != last || !file.Hardware.SameFloor(&c.Hardware) || End(c.Dir) != nil {
+	if !ok || file.Agent != last || !file.Hardware.SameFloor(&c.Hardware) {
+		return guard.Legacy{}
+	}
+	// A guard that follows a ramp still has its backstop, which would floor the node as that guard ended.
+	if pidlock.End(backstopLockPath(c.Dir)) != nil || End(c.Dir) != nil {
 		return guard.Legacy{}
 	}
 	return file.Legacy
 }
 
-// bequeath has a guard go on without its agent. It returns when the limits will have settled,
-// or false if the node has nothing to keep or its limits do not come down to that.
-func (c *Config) bequeath(g *backed, inbox *loop.Loop) (settled mono.Time, ok bool) {
+// bequeath has a guard go on without its agent. It returns when the limits will have settled and when they will be at the end of
+// every curtailment's ramp, or false if the node has nothing to keep or its limits do not come down to that.
+func (c *Config) bequeath(g *backed, inbox *loop.Loop) (settled, arrives mono.Time, ok bool) {
 	left := make(chan guard.Legacy, 1)
 	inbox.Must(func(now mono.Time) {
 		g.Abandon(now)
@@ -91,26 +99,27 @@ func (c *Config) bequeath(g *backed, inbox *loop.Loop) (settled mono.Time, ok bo
 	})
 	legacy := <-left
 	if legacy.Fallback.Allocation == 0 || slices.Max(legacy.Standing) <= c.Hardware.Floor && !burns(&legacy) {
-		return 0, false
+		return 0, 0, false
 	}
 	settled = max(legacy.Fallback.From, c.Clock.Now()).Add(c.Hardware.Actuation)
 	c.recordLegacy(legacy, true)
 	if !c.awaitFallback(g, inbox) {
-		return 0, false
+		return 0, 0, false
 	}
 	c.recordLegacy(legacy, false)
-	return settled, true
+	return settled, legacy.Arrives().Add(c.Hardware.Actuation), true
 }
 
-// followLegacy keeps the file of a guard that has no agent up to date while its ballast goes out. The next agent would otherwise light that again.
+// followLegacy keeps the file of a guard that has no agent up to date while a sealed node's ballast goes out, or its limits move.
+// The next agent goes on from that file, and would otherwise undo those moves.
 func (c *Config) followLegacy(g *backed, inbox *loop.Loop) {
 	file, ok := readLegacy(c.Dir)
-	if !ok || file.Falling || !burns(&file.Legacy) {
+	if !ok || file.Falling || file.Legacy.Least == nil {
 		return
 	}
 	left := make(chan guard.Legacy, 1)
 	inbox.Must(func(mono.Time) { left <- g.Legacy() })
-	if legacy := <-left; !slices.Equal(legacy.Least, file.Legacy.Least) {
+	if legacy := <-left; !slices.Equal(legacy.Least, file.Legacy.Least) || !slices.Equal(legacy.Limits, file.Legacy.Limits) {
 		c.recordLegacy(legacy, false)
 	}
 }

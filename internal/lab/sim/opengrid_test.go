@@ -24,23 +24,6 @@ const giantOnSixNodes = `"seed": %d, "duration_s": 115, "settle_s": 30, "acceler
 	"jobs": [{"name": "giant", "count": 1, "accelerators": 20, "period_s": 1.5, "duty": 0.9, "exchange_w": 300},
 		{"name": "small", "count": 2, "accelerators": 2}]`
 
-func TestARestartOfEveryDaemonKeepsAGridsLimit(t *testing.T) {
-	stillPassesAGridsLimit(t, "agents that start with no controller move a sealed site's draw", `{"seed": %d, "duration_s": 90, "settle_s": 30,
-		"site": {"cap_w": 78000, "nodes": 12, "accelerators_per_node": 4, "node_base_w": 500, "feeders": 2, "swing_w": 150000,
-			"grid": [{"window_s": 20, "swing_w": 19000}]},
-		"accelerator": {"idle_w": 200},
-		"jobs": [{"name": "giant", "count": 1, "accelerators": 48, "period_s": 3, "duty": 0.75}],
-		"events": [{"at_s": 60, "do": "kill", "target": "controllers:3", "for_s": 2}, {"at_s": 60, "do": "kill", "target": "nodes:12", "for_s": 2}]}`)
-}
-
-func TestNodesThatAreCutOffInARampKeepAGridsLimit(t *testing.T) {
-	stillPassesAGridsLimit(t, "a ramp gives way for silent nodes in one step", `{`+giantOnSixNodes+`,
-		"site": {"cap_w": 39000, "nodes": 6, "accelerators_per_node": 4, "node_base_w": 500, "feeders": 2, "swing_w": 78000,
-			"limits_from_s": 5, "grid": [{"window_s": 20, "swing_w": 6000}, {"window_s": 2, "swing_w": 4000}]},
-		"events": [{"at_s": 85, "do": "isolate", "target": "nodes:2", "for_s": 4},
-			{"at_s": 95, "do": "curtail", "cap_w": 36000, "ramp_s": 40, "notice_s": 60, "for_s": 10}]}`)
-}
-
 func TestACutThatAnOutageDelaysKeepsAGridsLimit(t *testing.T) {
 	stillPassesAGridsLimit(t, "a cut falls on the nodes as they return", `{`+giantOnSixNodes+`,
 		"site": {"cap_w": 34000, "nodes": 6, "accelerators_per_node": 4, "node_base_w": 500, "feeders": 2, "swing_w": 68000,

@@ -1,10 +1,6 @@
 package sim
 
-import (
-	"testing"
-
-	"splay/test/openbug"
-)
+import "testing"
 
 func TestAnOutageInASealedSitesRampKeepsTheBudget(t *testing.T) {
 	t.Parallel()
@@ -31,33 +27,4 @@ func TestAStallInARampKeepsTheBudget(t *testing.T) {
 	if got.SwingW > budget {
 		t.Errorf("the draw swung by %.0f W", got.SwingW)
 	}
-}
-
-func TestAgentsThatDieInARampKeepAGridsLimit(t *testing.T) {
-	t.Parallel()
-	got := judged(t, `{"duration_s": 150, "settle_s": 25,
-		"site": {"cap_w": 144000, "nodes": 16, "accelerators_per_node": 4, "node_base_w": 2400, "feeders": 4,
-			"swing_w": 21328, "grid": [{"window_s": 5, "swing_w": 12800}]},
-		"accelerator": {"floor_w": 654, "idle_w": 200, "actuation_ms": 230, "overshoot": 0.05},
-		"jobs": [{"name": "small", "count": 16, "accelerators": 4, "even": true, "period_s": [2, 10]}],
-		"events": [{"at_s": 138, "do": "kill", "target": "feeder:1"},
-			{"at_s": 252, "do": "curtail", "cap_w": 118400, "ramp_s": 120, "notice_s": 121, "for_s": 20}]}`)
-	share := got.GridShares[0]
-	openbug.Expect(t, "a dead agent's guard goes to the end of a ramp in one step", share > 1, "the swing in 5 s was %.3f of its limit", share)
-}
-
-func TestAgentsThatRestartInAGiantsClimbKeepAGridsLimit(t *testing.T) {
-	t.Parallel()
-	var share float64
-	for seed := 1; seed <= 60 && share <= 1; seed++ {
-		share = judged(t, `{"seed": %d, "duration_s": 131, "settle_s": 85,
-			"site": {"cap_w": 144000, "nodes": 16, "accelerators_per_node": 4, "node_base_w": 2400, "feeders": 4, "idle_feeders": 1,
-				"swing_w": 32000, "grid": [{"window_s": 5, "swing_w": 19200}]},
-			"accelerator": {"floor_w": 654, "idle_w": 200, "actuation_ms": 230, "overshoot": 0.05},
-			"jobs": [{"name": "giant", "count": 1, "accelerators": 16, "even": true, "period_s": 4, "duty": 0.75, "submit_s": 90},
-				{"name": "small", "count": 12, "accelerators": 4, "even": true, "period_s": [2, 10]}],
-			"events": [{"at_s": 93.8, "do": "kill", "target": "leader", "for_s": 10},
-				{"at_s": 114.8, "do": "kill", "target": "feeder:3", "for_s": 10}]}`, seed).GridShares[0]
-	}
-	openbug.Expect(t, "the draw jumps as a climbing feeder's agents return", share > 1, "the swing in 5 s was %.3f of its limit", share)
 }

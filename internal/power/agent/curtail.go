@@ -7,6 +7,7 @@ import (
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
 	"splay/internal/power/curtail"
+	"splay/internal/power/guard"
 	"splay/internal/power/lease"
 	"splay/internal/power/level"
 	"splay/internal/power/wire"
@@ -14,8 +15,8 @@ import (
 
 // This file keeps the curtailments that the controllers have not put in force: see package curtail.
 
-// unattended is how far ahead the limits that an agent leaves behind allow for curtailments. Nothing follows a ramp once the agent has
-// gone, so those limits are the ones of its end. If the agent stays away for longer, the controllers take its part from the other nodes.
+// unattended is how far ahead the limits that an agent leaves behind allow for curtailments. A sealed node's guard follows their ramps,
+// and any other goes straight to their ends. If the agent stays away for longer, the controllers take its part from the other nodes.
 const unattended = 15 * time.Minute
 
 // Curtailed is what an agent leaves to the next on the same boot of its machine, so that one keeps the curtailments with no controller.
@@ -106,7 +107,7 @@ func (a *Agent) followSchedule(now mono.Time) {
 	earliest, latest := c.clock.Bounds(now)
 	earliest = earliest.Add(-curtail.Linger)
 	before := len(c.ceilings)
-	c.ceilings = c.schedule.Ceilings(c.ceilings[:0], earliest, latest.Add(2*lease.Term+a.hw.Actuation+a.writing()))
+	c.ceilings = c.schedule.Ceilings(c.ceilings[:0], earliest, latest.Add(a.ceilingsLead()))
 	c.coming = c.schedule.Ceilings(c.coming[:0], earliest, latest.Add(unattended))
 	if before == 0 && a.running != 0 {
 		c.usual = max(site.Watts(min(a.standing.level, 1)*float64(a.hw.Peak)), a.evenLimit())
@@ -115,6 +116,10 @@ func (a *Agent) followSchedule(now mono.Time) {
 		c.even = a.evenLimit()
 	}
 	if a.running == 0 && a.assigned.Version == 0 && c.inherited.Version != 0 && c.needsTasks(latest) {
+		if a.seal.node == nil && a.seal.inherited { // Without the corridor, its least draws would go out in one step.
+			a.joinCorridor(now)
+			c.even = a.evenLimit()
+		}
 		a.seal.unsure = false // The last agent's order must not stand.
 		a.takeUpInherited(now)
 	}
@@ -248,20 +253,35 @@ func (a *Agent) highestBallast(least site.Watts) site.Watts {
 	return least
 }
 
-// curtailSealedStanding has a sealed node leave its corridor if the agent dies before a curtailment. Its limits otherwise stay as they are.
-func (a *Agent) curtailSealedStanding() {
-	if len(a.curtailing.coming) == 0 {
+// orderSealedStanding tells the guard of a sealed node what to do if the agent dies: keep the corridor's limits, as far as the ceilings
+// allow them now, and follow each curtailment that is coming down its ramp.
+func (a *Agent) orderSealedStanding(now mono.Time) {
+	c := &a.curtailing
+	if len(c.coming) == 0 {
 		return
 	}
-	for slot := range a.hw.Accelerators {
-		limit := max(a.seal.node.Standing(slot).Limit, a.hw.Floor)
-		if a.burner.cards[slot].idle {
-			limit = min(limit, a.highestLimit(a.curtailing.coming, &wire.Task{}))
-		}
-		a.order.Standing = append(a.order.Standing, limit)
+	a.order.Standing = a.seal.node.AppendStanding(a.order.Standing, a.curtailedLimits())
+	_, latest := c.clock.Bounds(now)
+	// local returns when to write a limit that must be in force at some time, however the clocks drift until then.
+	local := func(at site.Time) mono.Time {
+		wait := min(max(at.Sub(latest)-a.ceilingsLead(), 0), unattended)
+		return now.Add(wait - wait/curtail.DriftPart)
 	}
-	a.curtailStanding()
+	for _, ceiling := range slices.Concat(c.coming, c.unaided()) {
+		course, alone := &ceiling.Course, []curtail.Ceiling{ceiling}
+		ends := slices.Repeat([]site.Watts{a.highestLimit(alone, &wire.Task{})}, a.hw.Accelerators)
+		for i := range a.tasks {
+			for slot := range a.tasks[i].Slots.All {
+				ends[slot] = a.highestLimit(alone, &a.tasks[i].Task)
+			}
+		}
+		line := guard.Line{From: local(course.Begins()), By: local(min(course.By, course.Until)), Ends: ends}
+		a.order.Lines = append(a.order.Lines, line)
+	}
 }
+
+// ceilingsLead returns for how long a limit that is ordered now can stay in force.
+func (a *Agent) ceilingsLead() time.Duration { return 2*lease.Term + a.hw.Actuation + a.writing() }
 
 // unaided returns the coming ceilings whose limits for protected tasks may count on jobs that have yet to be shed, with
 // limits that do not. Only their own agents can stop those jobs, and whatever kills this one may kill them too.

@@ -14,7 +14,7 @@ func TestANewAgentLeavesItsGuardOnlyTheFloorsBesideADeafCard(t *testing.T) {
 	a.order.Fallback.Allocation = 600
 	a.order.Sealed = true
 	a.order.Standing = []site.Watts{400, 400}
-	a.orderStanding()
+	a.orderStanding(0)
 	if !slices.Equal(a.order.Standing, []site.Watts{100, 100}) {
 		t.Errorf("the guard is left limits of %v", a.order.Standing)
 	}

@@ -16,9 +16,9 @@ func (a *Agent) Floored(now mono.Time) {
 // the least draws, and limits that spare them, just as for an agent that stays silent. To count the node from idle to peak
 // would take the ledger past its bounds for nothing, and no job could start on the feeder for a whole window.
 func (a *Agent) fellBackInRange() bool {
-	hw, fallback := &a.hw, a.order.Fallback
+	fallback := a.order.Fallback
 	keepsLeast := a.fellBack && a.order.Sealed && fallback.Allocation > 0 && a.status.Bad == 0
-	return keepsLeast && hw.Base+hw.Cost(a.seal.node.FallbackNeed())-hw.NodeFloor() <= fallback.Kept
+	return keepsLeast && a.aboveFloor(a.seal.node.FallbackNeed()) <= fallback.Kept
 }
 
 // cut returns when the guard begins to floor the node, unless another order comes.

@@ -33,6 +33,8 @@ type seal struct {
 	equal   site.Watts // as in the latest grant
 	shed    bool       // likewise
 	eases   bool       // likewise
+	// easesUnder is as in the latest grant, or is the whole allocation while the node waits for a grant.
+	easesUnder site.Watts
 	// waiting are the assigned tasks that have not been started, because their accelerators are not open yet.
 	waiting []wire.Task
 	// unsent says that the guard has yet to be told of the latest settings.
@@ -54,7 +56,10 @@ func (a *Agent) takeGrant(now mono.Time, reply *wire.Reply) {
 	s, grant := &a.seal, reply.Corridor
 	restarted := s.unsure || a.entitlement.Expiry == 0
 	s.unsure, s.eases = false, grant != nil && grant.Eases
-	a.retain()
+	s.easesUnder = 0
+	if grant != nil {
+		s.easesUnder = grant.EasesUnder
+	}
 	switch {
 	case grant == nil:
 	case grant.Ticket != 0 && now >= reply.Lease.Sent.Add(reply.Lease.For): // another server may keep the corridor by now
@@ -68,10 +73,8 @@ func (a *Agent) takeGrant(now mono.Time, reply *wire.Reply) {
 			a.tasks[i].respread = true
 		}
 	case s.node == nil:
-		s.node, s.restarted = corridor.NewNode(&a.hw), restarted
-		if s.inherited {
-			s.node.Forgotten(now)
-		}
+		a.joinCorridor(now)
+		s.restarted = restarted
 		fallthrough
 	default:
 		s.node.Take(now, grant)
@@ -82,6 +85,22 @@ func (a *Agent) takeGrant(now mono.Time, reply *wire.Reply) {
 	a.takeAllowance(reply)
 	if reply.NoBallast {
 		a.burner.leftover = leftover{}
+	}
+}
+
+// joinCorridor makes the node's side of the corridor.
+//
+// A node that was sealed under the last agent goes on from the settings that its guard has kept. Only a keeper's order or a curtailment
+// may move them, and no keeper may answer for a long time. An agent that has already ordered other settings has nothing to go on from.
+func (a *Agent) joinCorridor(now mono.Time) {
+	s := &a.seal
+	s.node = corridor.NewNode(&a.hw)
+	if !s.inherited {
+		return
+	}
+	s.node.Forgotten(now)
+	if kept := s.legacy.Inheritance(now, &a.hw); kept != nil && a.order.Expiry == 0 {
+		s.node.Inherit(kept)
 	}
 }
 
@@ -172,7 +191,7 @@ func (a *Agent) splitSealed(now mono.Time, held site.Watts, expiry mono.Time) {
 	firm := limits(a.allocation()-a.excess()) / site.Watts(hw.Accelerators)
 	usable := held
 	if s.shed {
-		usable = min(held, a.allocation())
+		usable = min(held, a.allocation()+a.holder.Retained())
 	}
 	if a.leased != 0 {
 		s.leased = now
@@ -182,6 +201,7 @@ func (a *Agent) splitSealed(now mono.Time, held site.Watts, expiry mono.Time) {
 	s.node.Allotted(limits(a.allocation() + a.holder.Retained()))
 	curtailed := a.curtailedLimits()
 	firm = min(firm, curtailed/site.Watts(hw.Accelerators))
+	s.node.EaseUnder(min(limits(min(s.easesUnder, a.holder.Allocation())-a.excess()), curtailed) / site.Watts(hw.Accelerators))
 	s.unsent = s.node.Step(now, min(limits(cover.Limits(usable, hw.NodeFloor())-a.excess()), curtailed), firm, a.lost(now)) || s.unsent
 	// The limits rest on the allocation as it was, so the order must not tell the guard of a lower one.
 	defer a.retain()
@@ -197,7 +217,7 @@ func (a *Agent) splitSealed(now mono.Time, held site.Watts, expiry mono.Time) {
 	for slot := range hw.Accelerators {
 		sum += s.node.Aided(slot).Limit
 	}
-	a.orderedCost = hw.Base + hw.Cost(sum) - hw.NodeFloor()
+	a.orderedCost = a.aboveFloor(sum)
 	highest := hw.Floor
 	for i := range a.tasks {
 		a.follow(now, i)
@@ -217,10 +237,6 @@ func (a *Agent) splitSealed(now mono.Time, held site.Watts, expiry mono.Time) {
 	}
 	fade := &a.order.Fade
 	fade.Window, fade.Spare, fade.Widths = s.node.Fade(fade.Widths[:0])
-	a.order.Standing = a.order.Standing[:0]
-	for slot := range hw.Accelerators {
-		a.order.Standing = append(a.order.Standing, s.node.Standing(slot).Limit)
-	}
 	if expiry > now && (s.unsent || budget > a.order.Budget || a.orderIsOld(budget, expiry)) {
 		s.unsent = false
 		a.sendOrder(now, budget, expiry)
@@ -371,13 +387,47 @@ func (a *Agent) allocation() site.Watts {
 	return max(a.holder.Allocation()-a.holder.Retained(), a.seal.equal)
 }
 
-// retain keeps the allocation up to the least draws that count, if the latest grant has said that nothing waits for those watts.
+// receiveLease is [lease.Holder.Receive], but keeps the watts that the least draws rest on. retain must follow.
+//
+// Any server may state a lower allocation, and a node that returns hears first of the room that was made for its own silence.
+// Only the node's own server sends a grant, which says whether anything waits for those watts. So they stay until the next grant.
+func (a *Agent) receiveLease(now mono.Time, from site.ControllerID, grant *lease.Grant) (newest bool) {
+	a.holder.Retain(a.resting())
+	retained := a.holder.Retained()
+	newest = a.holder.Receive(now, from, grant)
+	if a.holder.Retained() > retained {
+		a.seal.easesUnder = a.holder.Allocation()
+	}
+	return newest
+}
+
+// retain keeps the allocation up to the least draws that count, as far as the latest grant has said that nothing waits for those watts.
 func (a *Agent) retain() {
-	var watts site.Watts
-	if a.seal.eases && a.seal.node != nil {
-		watts = a.hw.Base + a.hw.Cost(a.seal.node.Resting()) - a.hw.NodeFloor()
+	watts := a.resting()
+	if !a.seal.eases {
+		watts = min(watts, a.seal.easesUnder)
 	}
 	a.holder.Retain(watts)
+}
+
+// resting returns the watts above the floor that the least draws rest on. Before the node has joined the corridor, those are the last agent's.
+func (a *Agent) resting() site.Watts {
+	switch s := &a.seal; {
+	case s.node != nil:
+		return a.aboveFloor(s.node.Resting())
+	case s.inherited:
+		var limits site.Watts
+		for _, least := range a.burner.least {
+			limits += max(least, a.hw.Floor)
+		}
+		return a.aboveFloor(limits)
+	}
+	return 0
+}
+
+// aboveFloor returns what a sum of all the limits costs above the node's floor.
+func (a *Agent) aboveFloor(limits site.Watts) site.Watts {
+	return a.hw.Base + a.hw.Cost(limits) - a.hw.NodeFloor()
 }
 
 // Descend takes a sealed node to its floor within the site's limits, as it must after a restore. It is to be called
@@ -405,15 +455,11 @@ func (a *Agent) Descend(now mono.Time) (paced, arrived bool) {
 // the settings and the pace from the last agent's guard. It takes up that agent's tasks too, so that they can be stopped.
 func (a *Agent) resumeCorridor(now mono.Time) {
 	s, legacy := &a.seal, &a.seal.legacy
-	if legacy.Fade.Window == 0 || len(legacy.Fade.Widths) != a.hw.Accelerators {
+	if legacy.Fade.Window == 0 || legacy.Inheritance(now, &a.hw) == nil {
 		return
 	}
-	limits := make([]site.Watts, a.hw.Accelerators)
-	for slot := range limits {
-		limits[slot] = max(min(legacy.Limits[slot], legacy.Standing[slot]), a.hw.Floor)
-	}
-	s.node = corridor.NewNode(&a.hw)
-	s.node.Resume(now, limits, a.burner.least, legacy.Fade.Window, legacy.Fade.Spare, legacy.Fade.Widths)
+	a.joinCorridor(now)
+	s.node.Resume(now, legacy.Fade.Widths)
 	s.unsure = false
 	s.resumed = true
 	if a.curtailing.inherited.Version != 0 {

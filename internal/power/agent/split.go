@@ -96,7 +96,7 @@ func (a *Agent) sendOrder(now mono.Time, budget site.Watts, expiry mono.Time) {
 	a.order.Seq++
 	a.order.Budget, a.order.Expiry = budget, expiry
 	a.order.Fallback = a.holder.Fallback(now, a.plannedCover().Grant(a.orderedCost, a.hw.NodeFloor(), 0)+a.excess())
-	a.orderStanding()
+	a.orderStanding(now)
 	a.unheeded = cmp.Or(a.unheeded, now)
 	a.ports.Order(&a.order)
 }

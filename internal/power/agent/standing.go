@@ -114,7 +114,8 @@ func (a *Agent) wantAllocation() {
 }
 
 // orderStanding tells the guard which limits to take if the agent dies.
-func (a *Agent) orderStanding() {
+func (a *Agent) orderStanding(now mono.Time) {
+	a.order.Lines = nil // The last order's may be on their way to the guard.
 	a.order.Standing = a.order.Standing[:0]
 	if a.order.Fallback.Allocation == 0 {
 		return
@@ -126,7 +127,7 @@ func (a *Agent) orderStanding() {
 		return
 	}
 	if a.order.Sealed {
-		a.curtailSealedStanding()
+		a.orderSealedStanding(now)
 		return
 	}
 	even := a.evenLimit()

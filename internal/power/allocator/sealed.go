@@ -122,6 +122,7 @@ func (h *Host) giveSealed(now mono.Time, n *node, books *level.Books, reply *wir
 		terms := &n.feeder.sealing.terms
 		terms.Share, terms.Rests = books.Share, books.Ceiling > 0
 		reply.Corridor = &corridor.Grant{Memory: h.contract.Memory(), Eases: h.spares(now, n) || h.eases(n.feeder)}
+		reply.Corridor.EasesUnder = h.easesUnder(n, reply.Lease.Allocation)
 		reply.Corridor.Surges = h.contract.Surges() && n.feeder.route.Rating.Surge.Rated() && !n.feeder.rests() // A rating needs a lease.
 	}
 	if report == nil {
@@ -131,6 +132,7 @@ func (h *Host) giveSealed(now mono.Time, n *node, books *level.Books, reply *wir
 	if keeper := h.keeper(now, n.feeder); keeper != nil && reply.Lease.For > 0 {
 		if grant := keeper.Serve(now, n.ID, report, h.demand.Excess); grant != nil {
 			grant.Eases, grant.Surges = reply.Corridor.Eases, reply.Corridor.Surges
+			grant.EasesUnder = reply.Corridor.EasesUnder
 			reply.Corridor = grant
 		}
 	}
@@ -143,7 +145,7 @@ func (h *Host) giveSealed(now mono.Time, n *node, books *level.Books, reply *wir
 		grant := *reply.Corridor
 		grant.Shed, grant.Eases, reply.Corridor = true, false, &grant
 		if !report.Fresh() {
-			return max(min(corridor.Cost(report, nil, &n.Hardware), max(reply.Lease.Allocation, grant.Equal))-books.Held, 0)
+			return max(min(corridor.Cost(report, nil, &n.Hardware), max(reply.Lease.Allocation, grant.Equal, grant.EasesUnder))-books.Held, 0)
 		}
 	}
 	if report.Fresh() && (reply.Corridor == nil || reply.Corridor.Orders == nil) {
@@ -161,6 +163,16 @@ func (h *Host) eases(f *feeder) bool {
 	book, page := h.voucher.Book(), f.ledger.Page()
 	cutting := book.Cap < book.InForce || page.Cap != page.InForce || h.outageCapped()
 	return !cutting && !book.Held && book.Covered == book.Enrolled && !f.sealing.failures
+}
+
+// easesUnder returns [corridor.Grant.EasesUnder] for a node that is left an allocation. It is what the node would have if it gave way
+// for no dead node. An operator's cut is not in force until the nodes have given way, so nothing is eased while one waits.
+func (h *Host) easesUnder(n *node, left site.Watts) site.Watts {
+	whole := n.feeder.ledger.Page().Allocation(n.Weight, n.protected)
+	if whole <= left || h.voucher.Book().Hurries(n.feeder.id) || h.outageCapped() {
+		return 0
+	}
+	return whole
 }
 
 // fade returns [corridor.Grant.Fade]. All the accelerators together fall by half of the narrowest bound in a minute. With none, they take a minute.

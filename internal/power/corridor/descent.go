@@ -103,19 +103,14 @@ func (n *Node) Descend(now mono.Time) (paced, above bool) {
 	return true, slices.ContainsFunc(n.cards, func(c card) bool { return c.granted.Limit > n.hw.Floor })
 }
 
-// Resume sets a new Node on its way to its floor, from what the guard of the last agent has kept. limits and leasts are
-// the accelerators' settings, and the rest is as [Node.Fade] returned it to that agent. The window must not be 0.
-func (n *Node) Resume(now mono.Time, limits, leasts []site.Watts, window time.Duration, spare site.Watts, widths []site.Watts) {
-	n.descent = Descent{window, part(1/fadeUse, spare)}
-	n.descending = descending{falls: now.Add(window)}
+// Resume sets a Node that has just taken an Inheritance on its way to its floor. Its Window must not be 0.
+func (n *Node) Resume(now mono.Time, widths []site.Watts) {
+	n.descending = descending{falls: now.Add(n.descent.Window)}
 	for i := range n.cards {
-		c := &n.cards[i]
-		c.granted = Setting{Limit: limits[i], Least: leasts[i]}
-		c.least = leasts[i]
-		c.fresh = false
+		granted := n.cards[i].granted
 		// The range is closed at its top, which is the least draw itself if the accelerator had no job.
-		top := max(leasts[i], n.hw.Idle) + widths[i]
-		n.descending.from = append(n.descending.from, min(top, limits[i]))
+		top := max(granted.Least, n.hw.Idle) + widths[i]
+		n.descending.from = append(n.descending.from, min(top, granted.Limit))
 	}
 }
 

@@ -123,6 +123,8 @@ type Grant struct {
 	Widest site.Watts `wire:"9"`
 	// Eases says that nothing waits for the watts of a lower allocation: see easing.go.
 	Eases bool `wire:"310"`
+	// EasesUnder, unless it is 0, says the same of an allocation up to so many watts. A ramp waits for those above it.
+	EasesUnder site.Watts `wire:"4700"`
 	// Descent comes with every grant of a keeper's, and is otherwise nil.
 	Descent *Descent `wire:"541"`
 	// Allowance is nil unless a store gives one.

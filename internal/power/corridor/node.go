@@ -20,8 +20,8 @@ type Node struct {
 	firm   site.Watts
 	eases  bool       // as in the latest Grant
 	widest site.Watts // as in Report
-	// allotted is as in [Node.Allotted].
-	allotted site.Watts
+	// allotted is as in [Node.Allotted], and easesUnder as in [Node.EaseUnder].
+	allotted, easesUnder site.Watts
 
 	descent    Descent // the latest that was granted
 	descending descending
@@ -169,6 +169,15 @@ func (n *Node) Setting(slot int) Setting { return n.cards[slot].written }
 // Standing returns what an accelerator is to have with all the watts that it wants.
 func (n *Node) Standing(slot int) Setting { return n.cards[slot].granted }
 
+// AppendStanding appends the standing limits, lowered as [Node.Step] would lower them so that they add up to no more than limits.
+func (n *Node) AppendStanding(standing []site.Watts, limits site.Watts) []site.Watts {
+	ceiling, spares := n.ceiling(limits)
+	for i := range n.cards {
+		standing = append(standing, n.cards[i].under(ceiling, spares, n.hw))
+	}
+	return standing
+}
+
 // Step works out the settings and what they are sure of. The limits may add up to limits, and firm is as in Report.
 // The lost accelerators may be drawing anything. Step reports whether the guard needs a new order.
 func (n *Node) Step(now mono.Time, limits, firm site.Watts, lost site.Slots) (changed bool) {
@@ -186,13 +195,11 @@ func (n *Node) Step(now mono.Time, limits, firm site.Watts, lost site.Slots) (ch
 	}
 	n.firm, n.strays = firm, false
 	divided := n.divideFirm(firm)
-	crowded := n.eases && spares && n.crowded(divided)
+	easable := n.easable(spares)
+	crowded := n.crowded(divided, easable)
 	for i := range n.cards {
 		c := &n.cards[i]
-		own := divided.of(c.use.Protected)
-		if n.eases && spares {
-			own = c.eased(own)
-		}
+		own := c.eased(divided, easable)
 		if crowded {
 			own = min(own, max(min(c.least, c.firm), n.hw.Floor))
 		}

@@ -7,6 +7,7 @@ import (
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
+	"splay/internal/power/corridor"
 	"splay/internal/power/lease"
 )
 
@@ -21,6 +22,8 @@ type Legacy struct {
 	// Least has the least draws of a sealed node, and is nil on any other.
 	Least []site.Watts
 	Fade  Fade `json:",omitzero"`
+	// Lines take a sealed node's limits down from Standing.
+	Lines []Line `json:",omitempty"`
 	// Floored is as in that guard's Status. It holds only while that guard lives, so it is never stored.
 	Floored site.Slots `json:"-"`
 }
@@ -38,8 +41,28 @@ func (g *Guard) Legacy() Legacy {
 	if legacy.Least != nil {
 		legacy.Fade = g.fading.Fade
 		legacy.Fade.Widths = slices.Clone(legacy.Fade.Widths)
+		legacy.Lines = g.lines
 	}
 	return legacy
+}
+
+// Inheritance returns what a sealed node's accelerators have at an instant, if they have followed the Legacy until then.
+// It is nil unless the Legacy has a corridor's setting for every accelerator.
+func (l *Legacy) Inheritance(now mono.Time, hw *site.Hardware) *corridor.Inheritance {
+	for _, each := range [][]site.Watts{l.Limits, l.Standing, l.Least, l.Fade.Widths} {
+		if len(each) != hw.Accelerators {
+			return nil
+		}
+	}
+	kept := &corridor.Inheritance{Window: l.Fade.Window, Spare: l.Fade.Spare, Widths: l.Fade.Widths}
+	for i := range hw.Accelerators {
+		standing := max(onLines(l.Lines, now, i, l.Standing[i]), hw.Floor)
+		limit := max(min(l.Limits[i], standing), hw.Floor)
+		kept.Limits = append(kept.Limits, limit)
+		kept.Leasts = append(kept.Leasts, min(l.Least[i], limit))
+		kept.Highest = append(kept.Highest, standing)
+	}
+	return kept
 }
 
 // fallBack lowers the limits under one ceiling, to fit the watts that the node keeps as its lease ends. A node with a bad

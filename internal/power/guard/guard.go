@@ -23,6 +23,9 @@ type Guard struct {
 	sealed   bool
 	rises    mono.Time
 	fading   fading
+	// lines are as in the latest order, and lineDue is when the next step along one is.
+	lines   []Line
+	lineDue mono.Time
 	// unaided is as in the latest order, until the cut.
 	unaided []Setting
 
@@ -64,7 +67,7 @@ func Resume(now mono.Time, hw site.Hardware, ports Ports, legacy Legacy) *Guard 
 	if legacy.Fallback.Allocation > 0 {
 		g.take(now, &Order{
 			Limits: legacy.Limits, Expiry: now, Fallback: legacy.Fallback, Standing: legacy.Standing,
-			Least: legacy.Least, Sealed: legacy.Least != nil, Fade: legacy.Fade,
+			Least: legacy.Least, Sealed: legacy.Least != nil, Fade: legacy.Fade, Lines: legacy.Lines,
 		})
 	}
 	g.step(now, true)
@@ -73,7 +76,7 @@ func Resume(now mono.Time, hw site.Hardware, ports Ports, legacy Legacy) *Guard 
 
 // Next returns when Tick is due.
 func (g *Guard) Next() mono.Time {
-	return min(g.cut, g.rises, g.check, g.auditDue(AuditBy))
+	return min(g.cut, g.rises, g.lineDue, g.check, g.auditDue(AuditBy))
 }
 
 // auditDue returns when a wait since the last audit is over. A lowering that skips its reads is not held up by the audit's either.
@@ -136,6 +139,7 @@ func (g *Guard) take(now mono.Time, order *Order) bool {
 	leasts := g.leastOf(now, order)
 	g.takeUnaided(order)
 	g.fading.take(&order.Fade)
+	g.takeLines(order)
 	changed := g.budget != order.Budget || g.sealed != order.Sealed
 	g.budget, g.sealed = order.Budget, order.Sealed
 	for i := range g.cards {
@@ -176,6 +180,9 @@ func (g *Guard) step(now mono.Time, changed bool) {
 		changed = true
 	}
 	if g.fade(now) {
+		changed = true
+	}
+	if g.followLines(now) {
 		changed = true
 	}
 	if now >= g.check {

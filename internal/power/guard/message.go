@@ -37,6 +37,8 @@ type Order struct {
 	// Sealed says that the limits and least draws are a corridor's. The guard then keeps the least draws past Expiry.
 	Sealed bool
 	Fade   Fade
+	// Lines take a sealed node's limits down from Standing for the curtailments that are coming.
+	Lines []Line
 	// Heeded is the Seq of the latest [Stale] that the agent has taken.
 	Heeded uint64
 	// Unaided, unless it is empty, says that Limits and Least use a store's allowance. It has what the accelerators go back to by Expiry.
