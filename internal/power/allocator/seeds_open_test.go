@@ -25,7 +25,9 @@ func TestACutBesideSilentNodesIsPromptOnEverySeed(t *testing.T) {
 		w.must(w.book.SetCap(w.book.Floors()+4*500+1000, site.Surge{}))
 		slowest = max(slowest, w.until(20*time.Second, "a cut with room for them is in force", w.capsInForce))
 	}
-	openbug.Expect(t, "a recount sticks beside silent nodes", slowest > 4*time.Second, "the slowest cut took %v", slowest)
+	if slowest > 4*time.Second {
+		t.Errorf("the slowest cut took %v", slowest)
+	}
 }
 
 func TestNodesThatReachNoAllocatorLoseNoLeaseOnAnySeed(t *testing.T) {

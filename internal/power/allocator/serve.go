@@ -305,6 +305,9 @@ func (h *Host) give(now mono.Time, n *node, ask *lease.Ask, demand *level.Demand
 	if reply.Lease.For > 0 && affordsIdleBallast(&reply.Offer) && n.Hardware.Burns() {
 		n.giveFloor(0)
 	}
+	if grant := &reply.Lease; ledger.Recalls(now) && books.Held+max(watts, 0) > grant.Allocation+n.stuck {
+		grant.Uncovered = grant.For
+	}
 	most := n.span
 	if grant := &reply.Lease; ledger.Page().Allots() && !n.canBorrow(grant) {
 		most = grant.Allocation

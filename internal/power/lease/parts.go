@@ -48,6 +48,16 @@ func (l *Load) part(page *Feeder, share site.Watts) Part {
 	return min(PartOf(share-page.Highest.Over(away), l.Basis-away), page.Highest)
 }
 
+// part is [Load.part], but for a leader that has only just been elected. After an outage many nodes are silent only because they have yet
+// to ask again. To make room for those would take the others to their floors, from which a sealed feeder needs minutes to rise.
+func (s *Steward) part(now mono.Time, load *Load, page *Feeder, share site.Watts) Part {
+	part, equal := load.part(page, share), PartOf(share-page.Failed, load.Basis)
+	if part < equal/2 && within(now, s.began, HeardWithin) {
+		return equal
+	}
+	return part
+}
+
 // outagePart returns the highest Part that all feeders can have under the outage cap, beside the failed accelerators.
 // Silent nodes may keep a higher one.
 func (b *Book) outagePart(loads []Load) Part {

@@ -148,6 +148,16 @@ func (l *Ledger) Overdue() bool {
 	return a != nil && a.recount != nil && a.recount.sealed && (a.recount.count > a.recount.share || l.uncovered())
 }
 
+// Recalls reports whether a cut has waited for a whole lease, since its recount was sealed, for watts that nodes have borrowed.
+// The allocations fit the share, so a primary ends that wait by extending no loan, whatever its leveller proposes.
+func (l *Ledger) Recalls(now mono.Time) bool {
+	if !l.Cutting() {
+		return false
+	}
+	r := l.find(l.page.Epoch).recount
+	return r.count > r.share && r.sealed && now.Sub(r.sealAt) >= Term && l.page.Allots()
+}
+
 // uncovered reports whether this primary's recount would lower the feeder's charge under what its
 // nodes hold and overdraw. The watts that it frees would go to others while they are still drawn here.
 func (l *Ledger) uncovered() bool {

@@ -286,7 +286,7 @@ func (s *Steward) tend(now mono.Time, book *Book, id site.FeederID, load *Load, 
 	}
 	change := Change{Step: Open, Feeder: id, Epoch: page.Epoch + 1, Share: min(s.goals[id], page.Charge+book.room(id))}
 	if s.allots {
-		change.Allots, change.Basis, change.Part = true, load.Basis, min(load.part(page, change.Share), ceiling)
+		change.Allots, change.Basis, change.Part = true, load.Basis, min(s.part(now, load, page, change.Share), ceiling)
 		load.favourProtected(page, &change, ceiling)
 		change.Imports = load.Pools
 	} else { // Until the format has allocations, nothing else is withheld for silent nodes.
