@@ -143,6 +143,8 @@ func TestAStandingSitesDrawIsDatedWhenItWasDrawn(t *testing.T) {
 			if _, draw := s.heard(); at > inForce {
 				most = max(most, draw)
 			}
+			history := watched{s.World}.site().History
+			most = max(most, history[len(history)-1].Draw) // which the status judges by the present cap
 		}
 		return most
 	}
@@ -153,5 +155,7 @@ func TestAStandingSitesDrawIsDatedWhenItWasDrawn(t *testing.T) {
 		}
 		over = max(over, float64(mostSaidAfterACut(1, cut))/float64(cut)-1)
 	}
-	openbug.Expect(t, "a standing feeder dates an old draw with the present", over > 0.02, "it is said to draw %.1f%% over its cap", 100*over)
+	if over > 0.02 {
+		t.Errorf("it is said to draw %.1f%% over its cap", 100*over)
+	}
 }

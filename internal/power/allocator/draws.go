@@ -24,6 +24,8 @@ type drawTally struct {
 	latest site.Watts
 	// changes has what that sum changed by in each of the last renewals.
 	changes [drawSlots]drawChange
+	// cut is when a cut last waited.
+	cut mono.Time
 }
 
 type drawChange struct {
@@ -55,6 +57,26 @@ func (t *drawTally) at(then mono.Time) site.Watts {
 		}
 	}
 	return max(sum, 0)
+}
+
+// drawAge returns how old the draw is that the feeder tells.
+func (f *feeder) drawAge() time.Duration {
+	if f.heartbeat == 0 {
+		return 0
+	}
+	return drawLag
+}
+
+// sinceCut returns the draw that the status is to show, given the one of drawLag ago. A cut is in force sooner than that, and a draw from
+// before it would be called an excess. The nodes are all called for a cut, so their latest draws stand in meanwhile.
+func (h *Host) sinceCut(now mono.Time, f *feeder, lagged site.Watts) site.Watts {
+	if h.voucher.Book().CutWaits(f.id) {
+		f.draws.cut = now
+	}
+	if f.draws.cut != 0 && now.Sub(f.draws.cut) < drawLag {
+		return min(lagged, f.draws.latest)
+	}
+	return lagged
 }
 
 // tallyDraws enters the draws of a request from a node that was being served, and whose last draw was some watts.

@@ -166,7 +166,7 @@ func (h *Host) survey(now mono.Time, f *feeder) Load {
 	last, measured := &f.attention.surveyed, f.draw(now)
 	load := last.load
 	total := &load.Total
-	total.Draw = last.edges.Correct(measured)
+	total.Draw = last.edges.Correct(h.sinceCut(now, f, measured))
 	if f.ledger.Primary() {
 		load.Loans = new(f.loans)
 		load.Shortages = f.shortages
@@ -175,7 +175,7 @@ func (h *Host) survey(now mono.Time, f *feeder) Load {
 	telemetry := wire.Telemetry{
 		From: h.self.ID, Feeder: f.id, At: h.clock.Site(now),
 		Nodes: total.Nodes, Draw: total.Draw, Granted: total.Granted, Level: last.summary, Corridor: kept,
-		Correction: total.Draw - measured, Unread: last.unread,
+		Correction: total.Draw - measured, Unread: last.unread, DrawAge: f.drawAge(),
 	}
 	reports, meters := f.reports, f.meters
 	for more := h.role.Leader != 0; more; more = len(reports)+len(meters)+len(f.lapsed) > 0 {

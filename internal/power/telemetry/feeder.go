@@ -62,6 +62,7 @@ type word struct {
 	plan          level.Summary
 	correction    site.Watts
 	unread        wire.Unread
+	drawAge       time.Duration
 }
 
 // record takes an allocator's telemetry in any order, and returns the joules of ballast
@@ -85,7 +86,7 @@ func (f *feeder) record(t *wire.Telemetry) (joules float64, turnover site.Watts)
 		f.moved = t.At
 	}
 	f.words = slices.DeleteFunc(f.words, func(w word) bool { return w.from == t.From || t.At.Sub(w.at) > superseded })
-	f.words = append(f.words, word{t.From, t.At, t.Nodes, t.Draw, t.Granted, t.Level, t.Correction, t.Unread})
+	f.words = append(f.words, word{t.From, t.At, t.Nodes, t.Draw, t.Granted, t.Level, t.Correction, t.Unread, t.DrawAge})
 	main := f.main()
 	if f.lowest.add(t.At, main.plan.Level); main.from == t.From {
 		f.causes.add(t.At, &t.Level)

@@ -12,7 +12,7 @@ const together = 500 * time.Millisecond
 
 // Instant is what the feeders' nodes were last heard to draw.
 type Instant struct {
-	// At is the mean of the feeders' times, or 0 if none is heard.
+	// At is the mean of the times at which the feeders drew that, or 0 if none is heard.
 	At      site.Time
 	Feeders []Heard
 }
@@ -44,7 +44,7 @@ func (s *Site) Instant() Instant {
 			said.Draw, said.Unread = said.Draw-w.correction, said.Unread.Plus(w.unread)
 		}
 		instant.Feeders[id] = said
-		behind += latest.Sub(f.At)
+		behind += latest.Sub(f.At) + s.feeders[id].main().drawAge
 		heard++
 	}
 	if heard > 0 {

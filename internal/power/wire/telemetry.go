@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"splay/internal/base/site"
 	"splay/internal/power/corridor"
 	"splay/internal/power/level"
@@ -33,9 +35,11 @@ type Telemetry struct {
 	// Surveyed has the times of the Racks' samples.
 	Surveyed []site.Time `wire:"420"`
 
-	// Correction is what has been added to Draw to bring it within the corridor.
+	// Correction is what has been added to Draw to bring it within the corridor, or up to date with a cut.
 	Correction site.Watts `wire:"421"`
 	Unread     Unread     `wire:"422"`
+	// DrawAge is how long before At the nodes drew Draw less the Correction. It is 0 unless they stand.
+	DrawAge time.Duration `wire:"423"`
 }
 
 // Unread is the part of a sum of draws that no sensor gave, as in [Request.Unread].
