@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"splay/internal/base/site"
+	"splay/internal/cluster/state"
 	"splay/internal/lab/scenario"
 )
 
@@ -68,6 +69,48 @@ func TestACutIsOnTimeBesideWorkingGangsInANarrowCorridor(t *testing.T) {
 				t.Errorf("%+v", got.Promises)
 			}
 		})
+	}
+}
+
+// The order passes the grid's limit, so the ledger has no room of its own for the tests.
+func TestOtherOrdersAreOnTimeBesideWorkingGangs(t *testing.T) {
+	const watts = pacedCap * 4 / 5
+	limitHolds := func(w *World) bool {
+		hall, _ := leaderState(w).Tree().Find("hall-0")
+		return leaderState(w).LimitsInForce()[hall] == watts
+	}
+	for name, c := range map[string]struct {
+		order state.Command
+		holds func(*World) bool
+	}{
+		"a named limit": {state.Command{LowerLimits: []state.LimitCap{{Name: "hall-0", Watts: watts}}}, limitHolds},
+		"a curtailment": {state.Command{Curtail: &state.Curtail{Intervals: []state.Interval{{Watts: watts, For: time.Minute}}}}, mayBeMet},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := pacedRisen
+			p.swing += `, "wiring": [{"name": "hall", "nodes": 24, "hard_w": 400000}]`
+			w := p.begin(t, 1, 6, `"exchange_w": 500, "period_s": [2, 4]`, "")
+			w.Propose(c.order, func(state.Result) {})
+			w.RunUntil(p.at + 2*time.Second)
+			if !c.holds(w) {
+				t.Error("it does not hold within 2 s")
+			}
+		})
+	}
+}
+
+// A new primary's ledger opens only after 3 s if a node is dead.
+func TestACutIsOnTimeBesideWorkingGangsAndANewKeeper(t *testing.T) {
+	t.Parallel()
+	const cut = pacedCap * 4 / 5
+	p := pacedStanding
+	w := p.begin(t, 1, 6, `"exchange_w": 500, "period_s": [2, 4]`, `{"at_s": 60, "do": "power_off", "target": "nodes:1"}`)
+	w.Hit(scenario.Kill, ControllerProcess(leaderState(w).Book().Feeders[0].Primary.ID))
+	w.RunUntil(p.at + 500*time.Millisecond)
+	w.SetCap(cut)
+	if !confirms(w, cut, w.Now()+4*time.Second) {
+		t.Error("the cut is not in force within 4 s")
 	}
 }
 

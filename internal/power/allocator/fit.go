@@ -71,7 +71,8 @@ type sighting struct {
 	told, seen uint64
 	toldAt     mono.Time
 	failsUntil mono.Time
-	// overLimit says that the node has an unseen accelerator, and draws more than its limits allow.
+	// unseen is the node's latest figure. overLimit says that it has such an accelerator, and draws more than its limits allow.
+	unseen    site.Watts
 	overLimit bool
 }
 
@@ -82,7 +83,11 @@ func (n *node) noteSeen(now mono.Time, request *wire.Request, trial uint64) {
 	if s.told != trial {
 		s.told, s.toldAt = trial, now
 	}
-	s.overLimit = n.unseen > 0 && request.Demand.Excess > 0
+	overLimit := n.unseen > 0 && request.Demand.Excess > 0
+	if n.unseen != s.unseen || overLimit != s.overLimit { // The leader may be waiting for just this.
+		n.feeder.move(now)
+	}
+	s.unseen, s.overLimit = n.unseen, overLimit
 	if n.failed > 0 {
 		s.failsUntil = now.Add(longestRest)
 	}

@@ -73,7 +73,7 @@ type Keeper struct {
 	parts history
 	// proven is since when the ledger has covered all of the draw, and missed when a node with ballast was last silent.
 	proven, missed mono.Time
-	cut            cutStep
+	steps          steps
 
 	drawn    *Drawn
 	proposer proposer
@@ -127,7 +127,6 @@ func NewKeeper(now mono.Time, firstTicket uint64, drawn *Drawn) *Keeper {
 // Tend takes the terms and the feeder's nodes, and plans the next orders. It is called ten times a second.
 func (k *Keeper) Tend(now mono.Time, terms Terms, members []Member) {
 	k.terms = terms
-	k.cut.follow(now, terms.Cut)
 	k.offer = terms.offered(k.id)
 	if terms.Memory() > k.ledger.keep { // a longer window reaches back to sums that are forgotten
 		k.proven = max(k.proven, now.Add(-k.ledger.keep))
@@ -144,6 +143,7 @@ func (k *Keeper) Tend(now mono.Time, terms Terms, members []Member) {
 			k.missed = now
 		}
 	}
+	k.followSteps(now)
 	k.tendPool(now)
 	k.planDescents()
 	k.partial = k.pool.width > 0 || slices.ContainsFunc(k.members, func(m *member) bool { return m.steady || m.pooled })
@@ -329,9 +329,9 @@ func (k *Keeper) fitting(now mono.Time, m *member) (orders []Order, counted Rang
 		if !k.opened || k.Overdrawn() {
 			proposed[i] = report.Groups[i].keptClosed(proposed[i], m.Hardware)
 		}
-		if group := &report.Groups[i]; group.Tests && k.opened {
+		if group := &report.Groups[i]; group.Tests {
 			var fall site.Watts
-			proposed[i], fall = group.test(proposed[i], k.roomForTests(now)-tested, group.eased(firm.of(group.Protected), m.Hardware), m.Hardware)
+			proposed[i], fall = group.test(proposed[i], k.roomForTests(now, m)-tested, group.eased(firm.of(group.Protected), m.Hardware), m.Hardware)
 			tested += fall
 		}
 	}

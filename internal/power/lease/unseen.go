@@ -184,10 +184,12 @@ func (s *Steward) noteUnseen(now mono.Time, book *Book, loads []Load) (changes [
 		note(&n.cleared, now, fits && withinLimits)
 		note(&n.seen, now, exceeds(noted, watts))
 		wait := seenFor
-		if book.OnlyCurtailmentAwaits(site.FeederID(i)) {
+		curtailed := book.OnlyCurtailmentAwaits(site.FeederID(i))
+		if curtailed {
 			wait = curtailmentSeenFor
 		}
-		cleared := book.UnconfirmedCut(site.FeederID(i)) > 0 && lasted(now, n.noted, seenFor) && lasted(now, n.cleared, overShows)
+		timed := curtailed || book.UnconfirmedCut(site.FeederID(i)) > 0
+		cleared := timed && lasted(now, n.noted, wait) && lasted(now, n.cleared, overShows)
 		if (watts > noted || cleared || lasted(now, n.seen, wait)) && !within(now, n.proposedUnseen, repropose) {
 			changes = append(changes, Change{Step: NoteUnseen, Feeder: site.FeederID(i), Share: watts, Trial: book.Trial})
 			n.proposedUnseen = now
