@@ -92,6 +92,22 @@ func (r *Run) capOrders() []capOrder {
 	return orders
 }
 
+// Cut is an order of a lower cap. TookS is the time until the operator was told that it was in force, or else until the run ended.
+type Cut struct {
+	AtS     float64 `json:"at_s"`
+	CapW    float64 `json:"cap_w"`
+	TookS   float64 `json:"took_s"`
+	InForce bool    `json:"in_force"`
+}
+
+func (c Cut) String() string {
+	outcome := "in force"
+	if !c.InForce {
+		outcome = "not in force"
+	}
+	return fmt.Sprintf("to %v at %g s: %s after %.1f s", watts(c.CapW), c.AtS, outcome, c.TookS)
+}
+
 func (r *Run) judgeCap(s *Summary) Promise {
 	p := Promise{Name: "cap"}
 	p.Evidence = fmt.Sprintf("grants reached %.2f%% of the cap, and the draw %.2f%%", 100*s.HighestGrantsShare, 100*s.HighestDrawShare)
@@ -101,15 +117,21 @@ func (r *Run) judgeCap(s *Summary) Promise {
 	if feederCap := r.Scenario.Site.FeederCapW; feederCap > 0 {
 		r.everyRow(&p, "grants over a feeder's cap", func(_ int, row *Row) bool { return float64(row.FeederGrantedW) > feederCap })
 	}
-	allowed := r.allowedCaps()
-	r.everyRow(&p, "a cap in force above the one ordered", func(i int, row *Row) bool { return float64(row.CapW) > allowed[i] })
+	fitted, confirmed := r.allowedCaps(r.dueAfter), r.allowedCaps(r.confirmedBy)
+	r.everyRow(&p, "a cap in force above the one ordered", func(i int, row *Row) bool { return float64(row.CapW) > confirmed[i] })
+	r.everyRow(&p, "grants over a cut that waits for stalled jobs", func(i int, row *Row) bool {
+		return fitted[i] < confirmed[i] && float64(row.GrantedW) > fitted[i]
+	})
 	for _, order := range r.capOrders() {
 		if rows := r.Power[r.rowAt(order.at):]; order.to < order.from {
 			took := slices.IndexFunc(rows, func(row Row) bool { return float64(row.CapW) <= order.to })
-			if took < 0 {
+			cut := Cut{AtS: order.at.Seconds(), CapW: order.to, InForce: took >= 0}
+			if !cut.InForce {
 				took = len(rows)
 			}
-			s.SlowestCapCutS = max(s.SlowestCapCutS, (startOf(r.rowAt(order.at)+took) - order.at).Seconds())
+			cut.TookS = (startOf(r.rowAt(order.at)+took) - order.at).Seconds()
+			s.Cuts = append(s.Cuts, cut)
+			s.SlowestCapCutS = max(s.SlowestCapCutS, cut.TookS)
 		}
 	}
 	return p
@@ -118,13 +140,25 @@ func (r *Run) judgeCap(s *Summary) Promise {
 // dueAfter returns when a lower cap must be in force, if it is ordered at an instant.
 func (r *Run) dueAfter(order time.Duration) time.Duration { return r.due(order, cutWithin) }
 
-// allowedCaps returns, by row, the highest cap that may be in force.
-func (r *Run) allowedCaps() []float64 {
+// confirmedBy returns when the operator must have been told so. The grants wait for no stalled
+// job, but the answer may: nothing shows that its accelerators obey their limits until it computes.
+func (r *Run) confirmedBy(order time.Duration) time.Duration {
+	due := r.dueAfter(order)
+	for e, when := range r.events {
+		if e.Do == scenario.Stall && when.touches(stretch{order, r.dueAfter(order)}) {
+			due = max(due, when.to+cutWithin)
+		}
+	}
+	return due
+}
+
+// allowedCaps returns, by row, the highest cap that may be in force, if due gives the time for each cut.
+func (r *Run) allowedCaps(due func(order time.Duration) time.Duration) []float64 {
 	allowed := slices.Repeat([]float64{r.Scenario.Site.CapW}, len(r.Power))
 	for _, order := range r.capOrders() {
 		first := r.rowAt(order.at)
 		if order.to < order.from {
-			first = r.rowAt(r.dueAfter(order.at) + Interval)
+			first = r.rowAt(due(order.at) + Interval)
 		}
 		for i := first; i < len(allowed); i++ {
 			allowed[i] = order.to

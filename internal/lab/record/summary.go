@@ -68,6 +68,7 @@ type Summary struct {
 	SecondsOverCap     float64 `json:"seconds_over_cap"`
 	SurgeUsed          float64 `json:"surge_used"`
 	SlowestCapCutS     float64 `json:"slowest_cap_cut_s,omitzero"`
+	Cuts               []Cut   `json:"cuts,omitempty"`
 
 	// These cover the time after settling. BallastShare is of the energy drawn.
 	MeanDrawShare         float64 `json:"mean_draw_share"`
@@ -197,6 +198,9 @@ func (s *Summary) Print(w io.Writer) error {
 	}
 	if s.Store != nil {
 		fmt.Fprintf(&text, "  store  %v\n", s.Store)
+	}
+	for _, cut := range s.Cuts {
+		fmt.Fprintf(&text, "  cut    %v\n", cut)
 	}
 	for _, failure := range s.Failures {
 		fmt.Fprintf(&text, "  fault  %v\n", failure)

@@ -187,13 +187,14 @@ func (c *clients) SetCap(n int, watts site.Watts, stored func()) {
 	c.world.Propose(state.Command{By: "operator", SetCap: order}, func(state.Result) { stored() })
 }
 
+// AwaitCap waits for what the API's SetCap does, which is more than that the grants fit.
 func (c *clients) AwaitCap(wanted func() bool, holds func(site.Watts)) {
 	w := c.world
 	w.Read(func(view controller.View) {
-		switch book := view.State.Book(); {
+		switch {
 		case !wanted():
-		case book.FeedInForce() <= book.Ordered():
-			holds(book.Ordered())
+		case view.State.Bound(state.WholeSite).InForce():
+			holds(view.State.Book().Ordered())
 		default:
 			w.At(w.now+retryPause/2, func() { c.AwaitCap(wanted, holds) })
 		}
