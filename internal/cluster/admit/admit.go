@@ -341,9 +341,9 @@ func (a *Admitter) account(e entry, pieces []state.Piece, sign int, at site.Time
 
 // TakeOver forgets what was heard and decided in an earlier term in the lead.
 func (a *Admitter) TakeOver() {
-	for id := range a.pool.nodes {
-		if a.pool.nodes[id].alive {
-			a.pool.edit(site.NodeID(id), func(n *node) { n.alive = false })
+	for id, n := range a.pool.nodes.all() {
+		if n.alive {
+			a.pool.edit(id, func(n *node) { n.alive = false })
 		}
 	}
 	a.front, a.steps, a.never, a.gate = front{}, nil, nil, nil
@@ -374,7 +374,7 @@ func (a *Admitter) SetAlive(id site.NodeID, alive bool) {
 
 // Alive reports whether a node is heard from.
 func (a *Admitter) Alive(id site.NodeID) bool {
-	return int(id) < len(a.pool.nodes) && a.pool.nodes[id].alive
+	return a.pool.nodes.has(id) && a.pool.nodes.at(id).alive
 }
 
 // Down returns the nodes that are not heard from, in order of id.
@@ -382,9 +382,9 @@ func (a *Admitter) Down() (ids []site.NodeID) {
 	if a.pool.alive == a.state.Total().Nodes {
 		return nil
 	}
-	for id := range a.pool.nodes {
-		if n := &a.pool.nodes[id]; n.group != nil && !n.alive {
-			ids = append(ids, site.NodeID(id))
+	for id, n := range a.pool.nodes.all() {
+		if n.group != nil && !n.alive {
+			ids = append(ids, id)
 		}
 	}
 	return ids

@@ -41,7 +41,7 @@ func (p *pool) formerOf(s *state.State, job *state.Job, pieces []state.Piece) *f
 	}
 	i := slices.IndexFunc(pieces, func(piece state.Piece) bool { return p.known(piece.Node) })
 	if i >= 0 {
-		f.model = p.nodes[pieces[i].Node].group.model
+		f.model = p.nodes.at(pieces[i].Node).group.model
 	}
 	return f
 }
@@ -75,7 +75,7 @@ func (p *pool) stays(f *former, piece state.Piece) (site.Slots, bool) {
 	if !p.known(piece.Node) {
 		return 0, false
 	}
-	n := &p.nodes[piece.Node]
+	n := p.nodes.at(piece.Node)
 	if !n.offered() || !f.runsOn(n.group) {
 		return 0, false
 	}
@@ -123,7 +123,7 @@ func (k *refit) replace(rank int) bool {
 	count := k.job.Placement[rank].Slots.Count()
 	id := k.standIn(rank, count)
 	if id != 0 {
-		k.pieces[rank] = state.Piece{Node: id, Slots: lowest(k.nodes[id].free, count)}
+		k.pieces[rank] = state.Piece{Node: id, Slots: lowest(k.nodes.at(id).free, count)}
 		k.used[id] = true
 	}
 	return id != 0
@@ -136,10 +136,10 @@ func (k *refit) standIn(rank, leastFree int) (best site.NodeID) {
 	anchor := k.anchor(rank)
 	bestDistance := farAway + 1
 	consider := func(id site.NodeID) (suits bool) {
-		if !k.suits(rank, id, anchor) || k.nodes[id].free.Count() < leastFree {
+		if !k.suits(rank, id, anchor) || k.nodes.at(id).free.Count() < leastFree {
 			return false
 		}
-		if leastFree >= count && (!k.nodes[id].left.Covers(k.demand.Request) || k.affordable(id, count) < count) {
+		if leastFree >= count && (!k.nodes.at(id).left.Covers(k.demand.Request) || k.affordable(id, count) < count) {
 			return false
 		}
 		if d := k.between(anchor, k.state.Node(id)); d < bestDistance {
@@ -217,7 +217,7 @@ func (k *refit) suits(rank int, id site.NodeID, anchor *state.Node) bool {
 	if !k.known(id) || k.used[id] {
 		return false
 	}
-	n, old := &k.nodes[id], k.job.Placement[rank]
+	n, old := k.nodes.at(id), k.job.Placement[rank]
 	if !n.offered() || !k.runsOn(n.group) || n.group.size < old.Slots.Count() {
 		return false
 	}

@@ -80,7 +80,7 @@ func (r *round) lackOf(size int, o option) lack {
 func (r *round) lackOnList(size int, o option) (text string, short bool) {
 	k := r.pool.newPacking(size, o)
 	busy := slices.DeleteFunc(k.suitable(slices.Values(o.listed)), func(id site.NodeID) bool {
-		return k.hasRoom(id) && (o.Nodes > 0 || k.nodes[id].free.Count() == k.nodes[id].group.size)
+		return k.hasRoom(id) && (o.Nodes > 0 || k.nodes.at(id).free.Count() == k.nodes.at(id).group.size)
 	})
 	ready := len(k.suitable(slices.Values(o.listed))) - len(busy)
 	if len(busy) == 0 || o.Nodes > 0 && ready >= o.Nodes {

@@ -103,7 +103,7 @@ func (p *pool) beneathLimits(size int, o option) (pieces []state.Piece) {
 	}
 	parts := state.Parts{Short: size, Nodes: o.Nodes}
 	for _, id := range emptiestFirst(o) {
-		n := &p.nodes[id]
+		n := p.nodes.at(id)
 		if !n.left.Covers(o.request) {
 			continue
 		}
@@ -145,7 +145,7 @@ func (a *Admitter) limitsCouldPower(d state.Demand, o option, without []site.Nod
 		if !a.pool.known(record.ID) {
 			return 0
 		}
-		n := &a.pool.nodes[record.ID]
+		n := a.pool.nodes.at(record.ID)
 		if !n.usable() || !slices.Contains(o.groups, n.group) || slices.Contains(without, record.ID) {
 			return 0
 		}
@@ -160,7 +160,7 @@ func (a *Admitter) limitsCouldPower(d state.Demand, o option, without []site.Nod
 func (p *pool) limitsNeeded(w want, pieces []state.Piece) map[*site.Watts]site.Watts {
 	needs := map[*site.Watts]site.Watts{}
 	for i := 0; p.limits.bind() && i < len(pieces); i++ {
-		g := p.nodes[pieces[i].Node].group
+		g := p.nodes.at(pieces[i].Node).group
 		watts := site.Watts(min(pieces[i].Slots.Count(), g.size)) * g.need(w.protected)
 		for _, above := range p.limits.above(pieces[i].Node) {
 			needs[&above.headroom] = min(needs[&above.headroom]+watts, site.Watts(w.size)*g.need(w.protected))

@@ -51,7 +51,7 @@ func (r *round) roomFor(w want, times int) (pieces []state.Piece) {
 		}
 		least = lack
 		for _, n := range nodes {
-			pieces = append(pieces, state.Piece{Node: n.id, Slots: lowest(r.pool.nodes[n.id].free, o.Each)})
+			pieces = append(pieces, state.Piece{Node: n.id, Slots: lowest(r.pool.nodes.at(n.id).free, o.Each)})
 		}
 	}
 	return pieces
@@ -75,7 +75,7 @@ func (r *round) nearestPowered(w want, o option, times int) []prospect {
 func (r *round) limitsCouldPowerOn(w want, o option, nodes []prospect) bool {
 	offers := make(map[site.NodeID]int, len(nodes))
 	for _, n := range nodes {
-		offers[n.id] = r.pool.nodes[n.id].group.size
+		offers[n.id] = r.pool.nodes.at(n.id).group.size
 	}
 	demand := state.Demand{Accelerators: w.size, Protected: w.protected}
 	return r.state.LimitsCouldPower(demand, o.Layout, r.keptFrom(w.protected), func(node *state.Node) int { return offers[node.ID] })
@@ -84,7 +84,7 @@ func (r *round) limitsCouldPowerOn(w want, o option, nodes []prospect) bool {
 // allFree returns every free accelerator that a job which may be split could use.
 func (p *pool) allFree(o option) (pieces []state.Piece) {
 	add := func(id site.NodeID) {
-		if free := p.nodes[id].free; free != 0 {
+		if free := p.nodes.at(id).free; free != 0 {
 			pieces = append(pieces, state.Piece{Node: id, Slots: free})
 		}
 	}
@@ -124,7 +124,7 @@ func (k *packing) suitable(nodes iter.Seq[site.NodeID]) []site.NodeID {
 func (k *packing) prospects(nodes iter.Seq[site.NodeID]) (found []prospect) {
 	part := func(need, has int64) float64 { return float64(max(need-max(has, 0), 0)) / float64(max(need, 1)) }
 	for _, id := range k.suitable(nodes) {
-		n := &k.nodes[id]
+		n := k.nodes.at(id)
 		lack := part(int64(k.Each), int64(n.free.Count())) + part(k.request.MilliCPUs, n.left.MilliCPUs) + part(k.request.MemoryBytes, n.left.MemoryBytes)
 		found = append(found, prospect{id, lack})
 	}

@@ -61,7 +61,7 @@ func (r *round) openAround(closed fence, pieces []state.Piece) fence {
 	models := map[string]bool{}
 	for _, piece := range pieces {
 		if r.pool.known(piece.Node) {
-			models[r.pool.nodes[piece.Node].group.model] = true
+			models[r.pool.nodes.at(piece.Node).group.model] = true
 		}
 	}
 	open := maps.Clone(closed)

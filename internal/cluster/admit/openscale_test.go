@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"splay/internal/cluster/state"
-	"splay/test/openbug"
 )
 
 func TestARaisedQuotaGivesItsJobsBackOverSeveralRounds(t *testing.T) {
@@ -67,5 +66,7 @@ func TestANodeCostsNoMoreMemoryAfterARestore(t *testing.T) {
 		return after.TotalAlloc - before.TotalAlloc
 	}
 	fresh, restored := bytesToEnrol(0), bytesToEnrol(1)
-	openbug.Expect(t, "tables have a place for every id that a restore passed over", restored > fresh+1<<20, "a node takes %d kB, and %d kB after a restore", fresh/1000, restored/1000)
+	if restored > fresh+1<<20 {
+		t.Errorf("a node takes %d kB, and %d kB after a restore", fresh/1000, restored/1000)
+	}
 }

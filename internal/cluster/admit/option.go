@@ -103,7 +103,7 @@ func (p *pool) couldHold(size int, options []option, without []site.NodeID) bool
 	return slices.ContainsFunc(options, func(o option) bool {
 		sum := p.sum(o.groups)
 		for _, id := range without {
-			if n := &p.nodes[id]; n.usable() && slices.Contains(o.groups, n.group) {
+			if n := p.nodes.at(id); n.usable() && slices.Contains(o.groups, n.group) {
 				sum.usable--
 				sum.capacity -= n.group.size
 			}
@@ -124,7 +124,7 @@ func (k *packing) couldHold() bool {
 	if k.listed != nil {
 		nodes, capacity := k.suitable(slices.Values(k.listed)), 0
 		for _, id := range nodes {
-			capacity += k.nodes[id].group.size
+			capacity += k.nodes.at(id).group.size
 		}
 		switch {
 		case !k.confined():

@@ -104,7 +104,7 @@ func (k *packing) run() bool {
 func (k *packing) fillBeside(nodes []site.NodeID) {
 	filled := map[*domain]bool{}
 	for _, id := range nodes {
-		if block := k.survey.nodes[id].block; !filled[block] {
+		if block := k.survey.nodes.at(id).block; !filled[block] {
 			filled[block] = true
 			k.fill(bin{domain: block}, k.Nodes-len(k.pieces))
 			k.noteLeaf(block)
@@ -171,7 +171,7 @@ func (k *packing) tightest() (best bin, found bool) {
 				best, bestStrain, bestLoad = bin{domain: d.domain, room: d.room}, strain, load
 			}
 			// A shelf's domains have one feeder, but each may have a limit of its own.
-			return looked < maxStrained && k.limits.strain(d.domain.first, site.Watts(k.size)*k.nodes[d.domain.first].group.peak) > 0
+			return looked < maxStrained && k.limits.strain(d.domain.first, site.Watts(k.size)*k.nodes.at(d.domain.first).group.peak) > 0
 		})
 	}
 	return best, best.domain != nil
@@ -196,7 +196,7 @@ func (k *packing) binsOf(nodes []site.NodeID, tier state.Tier) []bin {
 func (k *packing) sortInto(nodes []site.NodeID, tier state.Tier) (bins []bin) {
 	at := map[*domain]int{}
 	for _, id := range nodes {
-		n := &k.survey.nodes[id]
+		n := k.survey.nodes.at(id)
 		if tier != state.NoTier && n.position[tier] == "" {
 			continue
 		}
@@ -216,12 +216,12 @@ func (k *packing) sortInto(nodes []site.NodeID, tier state.Tier) (bins []bin) {
 
 // suits reports whether the gang could use a node if it were empty.
 func (k *packing) suits(id site.NodeID) bool {
-	n := &k.nodes[id]
+	n := k.nodes.at(id)
 	return n.offered() && n.group.search == k.searches && !k.pinned[id]
 }
 
 func (k *packing) hasRoom(id site.NodeID) bool {
-	n := &k.nodes[id]
+	n := k.nodes.at(id)
 	return k.suits(id) && n.free.Count() >= k.Each && n.left.Covers(k.request)
 }
 
@@ -379,7 +379,7 @@ func (k *packing) fill(b bin, want int) int {
 func (k *packing) takeFrom(nodes iter.Seq[site.NodeID], want int) (got int) {
 	if k.thrifty {
 		nodes = slices.Values(slices.SortedStableFunc(nodes, func(a, b site.NodeID) int {
-			g, h := k.nodes[a].group, k.nodes[b].group
+			g, h := k.nodes.at(a).group, k.nodes.at(b).group
 			return cmp.Or(cmp.Compare(g.each, h.each), cmp.Compare(k.feeders[h.feeder].headroom, k.feeders[g.feeder].headroom))
 		}))
 	}
@@ -406,7 +406,7 @@ func (k *packing) takeNode(id site.NodeID) bool {
 		k.starved = true
 		return false
 	}
-	piece := state.Piece{Node: id, Slots: lowest(k.nodes[id].free, count)}
+	piece := state.Piece{Node: id, Slots: lowest(k.nodes.at(id).free, count)}
 	k.take(piece, +1)
 	k.pieces, k.short = append(k.pieces, piece), k.short-count
 	if k.headroom < site.Watts(k.short)*k.cheapest {
@@ -420,7 +420,7 @@ func (k *packing) takeNode(id site.NodeID) bool {
 // takeBare is takeNode for a job with no accelerator. The node's floor covers that, so
 // it needs watts only where it takes back the gap of an idle node, and other jobs count on that.
 func (k *packing) takeBare(id site.NodeID) bool {
-	f := &k.feeders[k.nodes[id].group.feeder]
+	f := &k.feeders[k.nodes.at(id).group.feeder]
 	siteHad, feederHad := k.headroom, f.headroom
 	k.take(state.Piece{Node: id}, +1)
 	k.pieces = append(k.pieces, state.Piece{Node: id})
@@ -450,8 +450,8 @@ func (p *pool) rank(pieces []state.Piece, within state.Tier) {
 	p.resurvey()
 	// A forecast can free accelerators on a node that is withheld for another job. If no survey has seen it offered, it has no domains yet.
 	for _, piece := range pieces {
-		if p.survey.nodes[piece.Node].block == nil {
-			p.survey.locate(piece.Node, p.nodes[piece.Node].group)
+		if p.survey.nodes.at(piece.Node).block == nil {
+			p.survey.locate(piece.Node, p.nodes.at(piece.Node).group)
 		}
 	}
 	leafOf := func(n *surveyed) int {
@@ -465,7 +465,7 @@ func (p *pool) rank(pieces []state.Piece, within state.Tier) {
 		return leaf.id
 	}
 	slices.SortFunc(pieces, func(a, b state.Piece) int {
-		m, n := &p.survey.nodes[a.Node], &p.survey.nodes[b.Node]
+		m, n := p.survey.nodes.at(a.Node), p.survey.nodes.at(b.Node)
 		return cmp.Or(leafOf(m)-leafOf(n), m.block.id-n.block.id, cmp.Compare(m.position[state.Leaf], n.position[state.Leaf]),
 			b.Slots.Count()-a.Slots.Count(), cmp.Compare(a.Node, b.Node))
 	})

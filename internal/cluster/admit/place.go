@@ -135,7 +135,7 @@ func (p *pool) hasHole(o option) bool {
 			return false
 		}
 		id, count := p.offer(g, o.Each, o.request)
-		return count == o.Each && p.nodes[id].free.Count() < g.size
+		return count == o.Each && p.nodes.at(id).free.Count() < g.size
 	})
 }
 
@@ -144,12 +144,12 @@ func (p *pool) splitOverList(size int, o option) (pieces []state.Piece, _ obstac
 	k := p.newPacking(size, o)
 	nodes := slices.DeleteFunc(slices.Clone(o.listed), func(id site.NodeID) bool { return !k.hasRoom(id) })
 	slices.SortStableFunc(nodes, func(a, b site.NodeID) int {
-		m, n := &p.nodes[a], &p.nodes[b]
+		m, n := p.nodes.at(a), p.nodes.at(b)
 		return cmp.Or(cmp.Compare(m.group.each, n.group.each), n.free.Count()-m.free.Count())
 	})
 	short, free := size, 0
 	for _, id := range nodes {
-		slots := p.nodes[id].free
+		slots := p.nodes.at(id).free
 		free += slots.Count()
 		if count := p.affordable(id, min(slots.Count(), short)); count > 0 {
 			piece := state.Piece{Node: id, Slots: lowest(slots, count)}
@@ -245,7 +245,7 @@ func (p *pool) gather(size int, o option) (pieces []state.Piece, short int) {
 		if best.count == 0 {
 			break
 		}
-		piece := state.Piece{Node: best.node, Slots: lowest(p.nodes[best.node].free, best.count)}
+		piece := state.Piece{Node: best.node, Slots: lowest(p.nodes.at(best.node).free, best.count)}
 		p.take(piece, +1)
 		if pieces = append(pieces, piece); o.Nodes > 0 { // the node must not be offered again
 			defer p.withhold([]state.Piece{{Node: best.node, Slots: math.MaxUint64}})()
@@ -284,7 +284,7 @@ func (p *pool) offer(g *group, need int, request state.Resources) (site.NodeID, 
 
 // affordable returns how many of count accelerators the caps beneath the site's allow on a node, or -1 if they allow no task there at all.
 func (p *pool) affordable(id site.NodeID, count int) int {
-	g := p.nodes[id].group
+	g := p.nodes.at(id).group
 	switch headroom := min(p.feeders[g.feeder].headroom, p.limits.headroom(id)); {
 	case headroom < 0:
 		return -1
@@ -297,7 +297,7 @@ func (p *pool) affordable(id site.NodeID, count int) int {
 // strain returns by how many steps the jobs under a node's feeder or limits would be held below their peaks, with so many accelerators more.
 // It is 0 where the cap would not bind. The steps are coarse, so that a tight fit decides among feeders that are about as short.
 func (p *pool) strain(id site.NodeID, accelerators int) int {
-	g := p.nodes[id].group
+	g := p.nodes.at(id).group
 	f := &p.feeders[g.feeder]
 	return max(strainOf(site.Watts(f.capacity-f.free+accelerators)*g.peak, f.aboveFloors), p.limits.strain(id, site.Watts(accelerators)*g.peak))
 }

@@ -13,7 +13,7 @@ import (
 type pool struct {
 	lendable site.Watts // see [Admitter.SetLendable]
 
-	nodes   []node // by id
+	nodes   table[node]
 	feeders []feeder
 	groups  []*group
 	classes map[class]*group
@@ -112,12 +112,8 @@ func (p *pool) update(s *state.State, record *state.Node) {
 	for len(p.feeders) <= int(record.Feeder) {
 		p.feeders = append(p.feeders, feeder{})
 	}
-	if more := int(record.ID) + 1 - len(p.nodes); more > 0 { // a restore passes over many ids
-		p.nodes = append(p.nodes, make([]node, more)...)
-		p.survey.nodes = append(p.survey.nodes, make([]surveyed, more)...)
-	}
 	g := p.group(class{record.Feeder, record.ModelName(), h.Accelerators - record.Unsound().Count(), s.LeastWatts(h), h.Cost(h.Peak - h.Floor), record.Resources, p.equal.short(s, record)})
-	if g != p.nodes[record.ID].group {
+	if g != p.nodes.at(record.ID).group {
 		p.survey.place(record.ID, s.Position(record), g.model)
 	}
 	p.edit(record.ID, func(n *node) {
@@ -138,7 +134,7 @@ func (p *pool) group(c class) *group {
 }
 
 func (p *pool) edit(id site.NodeID, change func(*node)) {
-	n := &p.nodes[id]
+	n := p.nodes.at(id)
 	group, usable := n.group, n.usable()
 	p.index(id, -1)
 	change(n)
@@ -151,7 +147,7 @@ func (p *pool) edit(id site.NodeID, change func(*node)) {
 
 // index enters a node in the counts and lists, or with sign -1 takes it out.
 func (p *pool) index(id site.NodeID, sign int) {
-	n := &p.nodes[id]
+	n := p.nodes.at(id)
 	g := n.group
 	if g == nil {
 		return
@@ -180,12 +176,12 @@ func (p *pool) index(id site.NodeID, sign int) {
 		return
 	}
 	last := list[len(list)-1]
-	list[n.at], p.nodes[last].at = last, n.at
+	list[n.at], p.nodes.at(last).at = last, n.at
 	g.byFree[free] = list[:len(list)-1]
 }
 
 // known reports whether the pool has ever seen a node.
-func (p *pool) known(id site.NodeID) bool { return int(id) < len(p.nodes) && p.nodes[id].group != nil }
+func (p *pool) known(id site.NodeID) bool { return p.nodes.has(id) && p.nodes.at(id).group != nil }
 
 // setHeadroom reads the watts that are left, beside those for silent nodes. Such a node lends no gap either, which the state cannot know.
 func (p *pool) setHeadroom(s *state.State, silent state.Load) {
@@ -222,7 +218,7 @@ func (p *pool) countGaps(f *feeder, sign site.Watts) {
 
 // spend changes a node, and enters the watts that its jobs then need beyond those before.
 func (p *pool) spend(id site.NodeID, watts site.Watts, change func(*node)) {
-	f := &p.feeders[p.nodes[id].group.feeder]
+	f := &p.feeders[p.nodes.at(id).group.feeder]
 	p.countGaps(f, -1)
 	p.edit(id, change)
 	p.headroom -= watts
@@ -233,7 +229,7 @@ func (p *pool) spend(id site.NodeID, watts site.Watts, change func(*node)) {
 
 // take uses up a piece's accelerators and watts, or with sign -1 gives them back.
 func (p *pool) take(piece state.Piece, sign int) {
-	n := &p.nodes[piece.Node]
+	n := p.nodes.at(piece.Node)
 	sound := piece.Slots &^ n.out // the others keep their watts, with a job or without
 	need := site.Watts(sign*sound.Count()) * n.group.need(p.atPeak)
 	p.limits.take(piece.Node, need, site.Watts(sign*sound.Count())*n.group.peak)
@@ -246,7 +242,7 @@ func (p *pool) take(piece state.Piece, sign int) {
 // overspent reports whether pieces that have been taken leave some cap short, as the gaps of the nodes that they wake can.
 func (p *pool) overspent(pieces []state.Piece) bool {
 	return slices.ContainsFunc(pieces, func(piece state.Piece) bool {
-		n := &p.nodes[piece.Node]
+		n := p.nodes.at(piece.Node)
 		return n.gap > 0 && min(p.headroom, p.feeders[n.group.feeder].headroom) < 0
 	})
 }
@@ -268,14 +264,14 @@ func (p *pool) withhold(pieces []state.Piece) (undo func()) {
 	bar := func(sign int) {
 		for _, piece := range pieces {
 			if piece.Slots == math.MaxUint64 {
-				p.nodes[piece.Node].barred += sign
+				p.nodes.at(piece.Node).barred += sign
 				p.survey.touch(piece.Node)
 			}
 		}
 	}
 	bar(+1)
 	for _, piece := range pieces {
-		if piece.Slots &= p.nodes[piece.Node].free; piece.Slots != 0 {
+		if piece.Slots &= p.nodes.at(piece.Node).free; piece.Slots != 0 {
 			flip(piece)
 			held = append(held, piece)
 		}
@@ -292,7 +288,7 @@ func (p *pool) withhold(pieces []state.Piece) (undo func()) {
 func (p *pool) count(size int, pieces []state.Piece, sign int) {
 	for _, piece := range pieces {
 		if p.known(piece.Node) {
-			p.feeders[p.nodes[piece.Node].group.feeder].kinds[kind(size)] += sign * piece.Slots.Count()
+			p.feeders[p.nodes.at(piece.Node).group.feeder].kinds[kind(size)] += sign * piece.Slots.Count()
 		}
 	}
 }

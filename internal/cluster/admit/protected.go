@@ -47,7 +47,7 @@ func (r *round) claimableUnder(limit state.Cap) site.Watts {
 
 // vacateClaimable enters the end of a job's piece in what is claimable, or with sign -1 undoes that. The piece has saved some watts.
 func (r *round) vacateClaimable(sign int, job *state.Job, piece state.Piece, saved site.Watts) {
-	g, change := r.pool.nodes[piece.Node].group, -saved
+	g, change := r.pool.nodes.at(piece.Node).group, -saved
 	if job.Borrows && job.State == state.Running {
 		change += site.Watts(piece.Slots.Count()) * g.each
 	}

@@ -14,7 +14,7 @@ func (p *pool) reserve(pieces []state.Piece, request state.Resources, sign int) 
 		return
 	}
 	for _, piece := range pieces {
-		n := &p.nodes[piece.Node]
+		n := p.nodes.at(piece.Node)
 		if n.group.resources != (state.Resources{}) {
 			n.left = n.left.Plus(request, -sign)
 			p.survey.touch(piece.Node)
@@ -78,7 +78,7 @@ func (p *pool) tightestWithRequest(g *group, need int, request state.Resources) 
 // cheapestWithRequest is [pool.cheapest] among the nodes that have the job's processors and memory.
 // It looks for the others only once one of them has been chosen.
 func (p *pool) cheapestWithRequest(size int, o option) []state.Piece {
-	hasEnough := func(piece state.Piece) bool { return p.nodes[piece.Node].left.Covers(o.request) }
+	hasEnough := func(piece state.Piece) bool { return p.nodes.at(piece.Node).left.Covers(o.request) }
 	pieces := p.cheapest(size, o)
 	if !slices.ContainsFunc(pieces, func(piece state.Piece) bool { return !hasEnough(piece) }) {
 		return pieces

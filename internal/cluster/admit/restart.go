@@ -177,7 +177,7 @@ func (r *round) holdRoom(job *state.Job) (undo func()) {
 		if !r.pool.known(piece.Node) || job.State == state.Stopping && r.holds(piece.Node, job) {
 			continue
 		}
-		n := &r.pool.nodes[piece.Node]
+		n := r.pool.nodes.at(piece.Node)
 		var slots site.Slots
 		if n.usable() && !slices.Contains(shunned, piece.Node) {
 			slots = piece.Slots & n.free
@@ -298,7 +298,7 @@ func (r *round) wantAgain(job *state.Job) want {
 func (r *round) awaitsItsModel(f *former, afresh []option) bool {
 	own := slices.DeleteFunc(slices.Clone(afresh), func(o option) bool { return o.Model != f.model })
 	sound := func(piece state.Piece) bool {
-		return r.pool.known(piece.Node) && r.pool.nodes[piece.Node].usable() && !r.accuses(f.job, piece.Node)
+		return r.pool.known(piece.Node) && r.pool.nodes.at(piece.Node).usable() && !r.accuses(f.job, piece.Node)
 	}
 	return len(own) < len(afresh) && slices.ContainsFunc(f.job.Placement, sound) && r.couldRun(f.demand, own, idsIn(r.state, f.job.Exclude))
 }
@@ -343,7 +343,7 @@ func wentBack(job *state.Job) bool {
 // accused returns those of a job's nodes that are up, and that it keeps off for [swapPatience] since they seem to be at fault.
 func (a *Admitter) accused(job *state.Job) []site.NodeID {
 	return slices.DeleteFunc(nodesOf(job.Placement), func(id site.NodeID) bool {
-		return !a.accuses(job, id) || !a.pool.known(id) || !a.pool.nodes[id].usable()
+		return !a.accuses(job, id) || !a.pool.known(id) || !a.pool.nodes.at(id).usable()
 	})
 }
 
@@ -353,7 +353,7 @@ func (a *Admitter) doubted(job *state.Job) []site.NodeID {
 	if _, stumbles := job.Stumbles(); stumbles > 0 && job.ExitCode != 0 && len(job.FailedOn) > 0 || wentBack(job) {
 		nodes = append(nodes, job.FailedOn[len(job.FailedOn)-1])
 	}
-	return slices.DeleteFunc(nodes, func(id site.NodeID) bool { return !a.pool.known(id) || !a.pool.nodes[id].usable() })
+	return slices.DeleteFunc(nodes, func(id site.NodeID) bool { return !a.pool.known(id) || !a.pool.nodes.at(id).usable() })
 }
 
 // startAgain is [round.startAs] for a job that holds its room.

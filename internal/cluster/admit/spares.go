@@ -140,7 +140,7 @@ func (r *round) sparesBeside(w want) (spares []site.NodeID) {
 		return spares
 	}
 	return slices.DeleteFunc(spares, func(id site.NodeID) bool {
-		owner, size := r.state.Job(r.spareOf[id]), r.pool.nodes[id].group.size
+		owner, size := r.state.Job(r.spareOf[id]), r.pool.nodes.at(id).group.size
 		sameUser, sameTeam := owner.User == w.job.User, r.queue.teamOf(owner) == e.team()
 		dropped := owner.State == state.Running && (sameUser && overQuota > 0 || sameTeam && overGuarantee > 0)
 		if dropped && sameUser {
@@ -248,8 +248,8 @@ func (r *round) chooseSpares(h *home, attempt uint32, thorough bool) {
 	}
 	for _, id := range chosen {
 		r.spareOf[id] = job.ID
-		r.spared[job.User] += r.pool.nodes[id].group.size
-		r.teamSpared[r.entry(job).team()] += r.pool.nodes[id].group.size
+		r.spared[job.User] += r.pool.nodes.at(id).group.size
+		r.teamSpared[r.entry(job).team()] += r.pool.nodes.at(id).group.size
 	}
 	if attempt != job.AttemptNumber {
 		current = nil // a new attempt begins with none
@@ -329,7 +329,7 @@ func (r *round) asSpare(h *home, id site.NodeID) (spareChoice, bool) {
 	if !r.pool.known(id) || h.nodes[id] || owner != 0 && owner != h.job.ID {
 		return spareChoice{}, false
 	}
-	n, node := &r.pool.nodes[id], r.state.Node(id)
+	n, node := r.pool.nodes.at(id), r.state.Node(id)
 	if !n.offered() || !h.runsOn(n.group) || n.group.size < h.widest || len(h.listed) >= len(h.nodes) && !h.listed[id] {
 		return spareChoice{}, false
 	}
@@ -372,7 +372,7 @@ func (r *round) bestSpares(choices []spareChoice, count, budget int) (ids []site
 		slices.SortFunc(choices, spareChoice.compare)
 	}
 	for _, choice := range choices {
-		size := r.pool.nodes[choice.id].group.size
+		size := r.pool.nodes.at(choice.id).group.size
 		if len(ids) < count && size <= budget {
 			ids = append(ids, choice.id)
 			budget -= size

@@ -14,7 +14,7 @@ import (
 // by the topology, so that no search looks at every node. It is brought up to date only when a search needs it, at a
 // cost in proportion to the nodes that have changed. So a site with no topology and no requests pays nothing for it.
 type survey struct {
-	nodes   []surveyed // by id
+	nodes   table[surveyed]
 	stale   []site.NodeID
 	domains map[domainKey]*domain
 	shelves []*shelf
@@ -178,7 +178,7 @@ func (v *survey) domain(key domainKey, feeder site.FeederID, first site.NodeID) 
 
 // locate finds the domains of a node of some group.
 func (v *survey) locate(id site.NodeID, g *group) {
-	n := &v.nodes[id]
+	n := v.nodes.at(id)
 	block := domainKey{shelfKey: shelfKey{block: true, model: g.model, feeder: g.feeder}}
 	for _, tier := range []state.Tier{state.Leaf, state.NVLink} {
 		if name := n.position[tier]; name != "" {
@@ -212,7 +212,7 @@ func (n *surveyed) enter(sign int) {
 
 // touch notes that a node may have changed.
 func (v *survey) touch(id site.NodeID) {
-	if n := &v.nodes[id]; !n.stale {
+	if n := v.nodes.at(id); !n.stale {
 		n.stale, v.stale = true, append(v.stale, id)
 	}
 }
@@ -221,7 +221,7 @@ func (v *survey) touch(id site.NodeID) {
 func (p *pool) resurvey() {
 	v := &p.survey
 	for _, id := range v.stale {
-		n, entered := &p.nodes[id], &v.nodes[id]
+		n, entered := p.nodes.at(id), v.nodes.at(id)
 		entered.stale = false
 		left := state.Resources{MilliCPUs: max(n.left.MilliCPUs, 0), MemoryBytes: max(n.left.MemoryBytes, 0)}
 		g, now := n.group, vacancy{n.free.Count(), left, id}
@@ -247,7 +247,7 @@ func (p *pool) resurvey() {
 
 // place takes the position of a node that is new, or whose group or position has changed.
 func (v *survey) place(id site.NodeID, position state.Position, model string) {
-	v.nodes[id].position = position
+	v.nodes.at(id).position = position
 	if position != (state.Position{}) {
 		v.named[model] = true
 	}
@@ -256,7 +256,7 @@ func (v *survey) place(id site.NodeID, position state.Position, model string) {
 
 // rewire begins the survey again, on the state's present wiring.
 func (p *pool) rewire(s *state.State) {
-	p.survey = survey{nodes: make([]surveyed, len(p.nodes)), domains: map[domainKey]*domain{}, named: map[string]bool{}}
+	p.survey = survey{domains: map[domainKey]*domain{}, named: map[string]bool{}}
 	for _, g := range p.groups {
 		g.roster = newRoster()
 	}

@@ -40,7 +40,7 @@ func (k *packing) takeCheapest(nodes, required []site.NodeID) bool {
 	}
 	others := slices.DeleteFunc(slices.Clone(nodes), func(id site.NodeID) bool { return isRequired[id] || !k.hasRoom(id) })
 	for _, id := range slices.Concat(required, others) {
-		g := k.nodes[id].group
+		g := k.nodes.at(id).group
 		lot := state.Lot{Feeder: g.feeder, Size: g.size, Each: g.need(k.atPeak)}
 		byLot[lot] = append(byLot[lot], id)
 	}
@@ -59,7 +59,7 @@ func (k *packing) takeCheapest(nodes, required []site.NodeID) bool {
 	for _, part := range supply.Pack(k.size, k.Layout) {
 		id := members[part.Lot][0]
 		members[part.Lot] = members[part.Lot][1:]
-		piece := state.Piece{Node: id, Slots: lowest(k.nodes[id].free, part.Count)}
+		piece := state.Piece{Node: id, Slots: lowest(k.nodes.at(id).free, part.Count)}
 		k.take(piece, +1)
 		k.pieces, k.short = append(k.pieces, piece), k.short-part.Count
 	}

@@ -24,7 +24,7 @@ func (a *Admitter) couldPower(d state.Demand, options []option, without []site.N
 func (a *Admitter) couldPowerBeside(withheld state.Load, d state.Demand, options []option, without []site.NodeID) bool {
 	lost := map[*group]int{}
 	for _, id := range without {
-		if n := &a.pool.nodes[id]; n.usable() {
+		if n := a.pool.nodes.at(id); n.usable() {
 			lost[n.group]++
 		}
 	}
@@ -68,7 +68,7 @@ func (p *pool) cheapest(size int, o option) (pieces []state.Piece) {
 		}
 		id := nodes[lot][0]
 		nodes[lot] = nodes[lot][1:]
-		pieces = append(pieces, state.Piece{Node: id, Slots: lowest(p.nodes[id].free, part.Count)})
+		pieces = append(pieces, state.Piece{Node: id, Slots: lowest(p.nodes.at(id).free, part.Count)})
 	}
 	for _, piece := range pieces {
 		p.take(piece, +1)

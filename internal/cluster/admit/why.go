@@ -132,7 +132,7 @@ func (a *Admitter) whyNoNodes(job *state.Job) string {
 		return fmt.Sprintf("node %s of its nodelist has been removed", unknown)
 	}
 	for _, node := range listed {
-		if !a.pool.nodes[node.ID].usable() {
+		if !a.pool.nodes.at(node.ID).usable() {
 			return fmt.Sprintf("node %s of its nodelist is drained or not heard from", node.Name)
 		}
 	}
