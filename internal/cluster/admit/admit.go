@@ -102,6 +102,7 @@ func New(s *state.State) *Admitter {
 	a.failedPulls = map[site.NodeID]*failedPulls{}
 	a.dated = newAgenda()
 	a.held = newTree(heldJob.less)
+	defer a.queue.batch()()
 	a.pool.rewire(s)
 	for node := range s.Nodes(0) {
 		a.followNode(node)
@@ -135,8 +136,16 @@ func (a *Admitter) entry(job *state.Job) entry {
 	return e
 }
 
-// Follow takes what a command changed.
-func (a *Admitter) Follow(changes state.Changes) {
+// Follow takes what a command changed. It returns the effort that [state.Changes.Effort] cannot know of.
+func (a *Admitter) Follow(changes state.Changes) (effort int) {
+	before := a.queue.visits
+	end := a.queue.batch()
+	a.follow(changes)
+	end()
+	return a.queue.visits - before
+}
+
+func (a *Admitter) follow(changes state.Changes) {
 	a.awake, a.changed = true, a.changed || len(changes.Nodes)+len(changes.Jobs) > 0
 	a.never = nil
 	clear(a.troubled.needed)

@@ -70,6 +70,7 @@ type sorting struct {
 
 // unsort takes note that the lanes of the users for whom concerned holds are to be sorted.
 func (a *Admitter) unsort(concerned func(*user) bool) {
+	a.queue.visits += len(a.queue.users)
 	var users []*user
 	for _, u := range a.queue.users {
 		if concerned(u) {
@@ -93,6 +94,7 @@ func (a *Admitter) unsortUser(u *user) {
 // SortLanes does a part of the work that changes of quotas and guarantees have left. [Admitter.Plan] calls it.
 // A controller that does not plan calls it about ten times a second, so that it has none left if it comes to lead.
 func (a *Admitter) SortLanes() {
+	defer a.queue.batch()()
 	a.unsorted.serve(func(u *user) (spent int, more bool) {
 		if u.sorting.regrouping {
 			spent = a.regroupSome(u)

@@ -253,3 +253,18 @@ func TestALargeKindOfParkedJobsDoesNotTakeTheRoomOfAnUrgentOne(t *testing.T) {
 		t.Errorf("they wait: %s; %s", r.why(urgent[0]), r.why(urgent[1]))
 	}
 }
+
+func TestAnArrayCostsNoMoreBesideItsUsersOtherProjects(t *testing.T) {
+	const projects = 100
+	r := newRig(t, projects, 8, 1)
+	r.setQuota("ada", 8)
+	for i := range projects {
+		r.guarantee(fmt.Sprint("p", i), 8, 0, 1)
+		r.addFor(fmt.Sprint("p", i), 1, blocked)
+	}
+	before := r.queue.visits
+	r.addArrays(1, state.Spec{User: "ada", Project: "p0", Accelerators: 8})
+	if visits := r.queue.visits - before; visits > projects {
+		t.Errorf("the lanes were ranked %d times", visits)
+	}
+}

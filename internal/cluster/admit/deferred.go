@@ -52,7 +52,7 @@ func (r *round) deferJob(e entry) bool {
 // chooseUndeferred is [round.choose] among the jobs that let no others pass.
 func (r *round) chooseUndeferred() {
 	for r.choose(); r.front.id != 0 && r.deferJob(r.front.entry); r.choose() {
-		r.deferrals++
+		r.deferrals += len(r.front.user.lanes) // each of which may have been ranked
 		if r.deferrals >= maxDeferred { // the user may have any number more, which must hold nobody else back
 			r.queue.suspend(r.front.user)
 		}
@@ -61,6 +61,7 @@ func (r *round) chooseUndeferred() {
 
 // line is [queue.first] without the jobs that let the others pass.
 func (r *round) line() []turn {
+	defer r.queue.batch()()
 	return slices.DeleteFunc(r.queue.first(), func(t turn) bool { return r.deferJob(t.entry) })
 }
 

@@ -139,6 +139,7 @@ func (a *Admitter) Plan(now site.Time, ramp Ramp) Plan {
 	r.tendSpares()
 	r.run()
 	giveBack()
+	defer a.queue.batch()()
 	for _, start := range r.plan.Starts {
 		job := a.state.Job(start.Job)
 		e := a.entry(job)
@@ -169,11 +170,13 @@ func (a *Admitter) pending(step *planStep) bool {
 }
 
 func (r *round) run() {
+	end := r.queue.batch()
 	r.unpark()
 	r.reviewHeld()
 	r.endEarliness()
 	r.endBackoffs()
 	r.endDeferrals()
+	end()
 	f := &r.front
 	defer r.queue.resume()
 	for steps, parked, spent := 0, 0, 0; ; steps++ {
@@ -468,6 +471,9 @@ func (r *round) launch(e entry, w want, pieces []state.Piece) obstacle {
 	r.spread.Nodes += len(pieces)
 	r.spread.Fewest += r.state.Fewest(e.size)
 	r.pieces += len(pieces) + (w.excluded+e.user.barred.Len()+len(w.options[0].listed))/listedPerPiece
+	if e.user.quota != state.NoQuota { // all of its lanes have been ranked
+		r.pieces += len(e.user.lanes) / listedPerPiece
+	}
 	r.plan.Starts = append(r.plan.Starts, start)
 	if job.Spares > 0 { // before the next job can take them
 		r.chooseSpares(r.homeOf(job, pieces), start.Attempt, true)

@@ -51,6 +51,11 @@ type queue struct {
 	raised []*team
 
 	suspended []*user
+	// batching and unranked are as in [queue.batch].
+	batching bool
+	unranked []*user
+	// visits counts the lanes and the users that have been gone through whole, at about a microsecond each.
+	visits int
 	// split are the users for whom [user.isSplit] holds.
 	split map[*user]bool
 }
@@ -157,10 +162,30 @@ func (q *queue) charge(e entry, sign int, at site.Time) {
 // rankBeside ranks a job's lane, and its user's others if a quota could hold those back. A user may
 // have a lane in a thousand projects, and without a quota they learn of any new use at the next renewal.
 func (q *queue) rankBeside(e entry) {
-	if e.user.quota == state.NoQuota {
+	switch u := e.user; {
+	case u.quota == state.NoQuota:
 		q.rankLane(e.lane)
-	} else {
-		q.rank(e.user)
+	case q.batching:
+		q.rankLane(e.lane)
+		if !u.unranked {
+			u.unranked = true
+			q.unranked = append(q.unranked, u)
+		}
+	default:
+		q.rank(u)
+	}
+}
+
+// batch begins many changes among which no job is chosen. A user's other lanes are then ranked once, by end, and not at each change.
+func (q *queue) batch() (end func()) {
+	q.batching = true
+	return func() {
+		q.batching = false
+		for _, u := range q.unranked {
+			u.unranked = false
+			q.rank(u)
+		}
+		q.unranked = q.unranked[:0]
 	}
 }
 
@@ -190,6 +215,7 @@ func (q *queue) resume() {
 }
 
 func (q *queue) rank(u *user) {
+	q.visits += len(u.lanes)
 	u.findAhead()
 	if u.isSplit() {
 		q.split[u] = true

@@ -18,6 +18,8 @@ type user struct {
 
 	// suspended says that the user has no turn for the rest of a plan.
 	suspended bool
+	// unranked says that the user is among [queue.unranked].
+	unranked bool
 
 	// queuedOf counts the user's queued jobs by project. queuedApart counts those that are preemptible or
 	// have no accelerators, which wait apart from the rest once the site has any guarantee.

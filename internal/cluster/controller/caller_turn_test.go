@@ -151,3 +151,62 @@ func BenchmarkOneCallersLongestTurn(b *testing.B) {
 	}
 	b.ReportMetric(0, "ns/op")
 }
+
+// BenchmarkOneCallersVariedJobs is [BenchmarkOneCallersLongestTurn] for jobs that differ in their demands, projects or users, on an empty site.
+func BenchmarkOneCallersVariedJobs(b *testing.B) {
+	const nodes, many, projects = 125_000, 50_000, 1000
+	g := testSite(nodes)
+	for i := range g.Nodes {
+		g.Nodes[i].Feeder = site.FeederID(i * 128 / nodes)
+	}
+	c := newCluster(b, 1, g)
+	quota := func(user string, accelerators int) func() {
+		return func() {
+			c.do(state.Command{SetQuota: &state.SetQuota{User: user, Quota: state.Quota{Accelerators: &accelerators}}})
+		}
+	}
+	each := func(count int, command func(i int) state.Command) {
+		for i := 0; i < count; i += 500 {
+			var some []state.Command
+			for k := i; k < i+500; k++ {
+				some = append(some, command(k))
+			}
+			c.proposeAll(some...)
+		}
+	}
+	for b.Loop() {
+		c.timeTurns(b, "giant", 3, func() {
+			c.await(c.do(arrayOf(0, state.Spec{User: "ada", Accelerators: 8 * 32_768, Shape: state.Even})).Job, state.Running)
+		})
+		c.timeTurns(b, "its-cancellation", 3, func() { c.do(cancellation(1, 1)) })
+		quota("ada", 8*32_768)()
+		c.timeTurns(b, "demands", 1, func() {
+			each(many, func(i int) state.Command { return arrayOf(0, state.Spec{User: "ada", Accelerators: 100_000 + i}) })
+		})
+		c.timeTurns(b, "their-parking", 3, quota("ada", 8))
+		c.timeTurns(b, "their-return", 6, quota("ada", 8*32_768))
+		c.timeTurns(b, "their-reasons", 0, func() {
+			c.time(stateLoop, func() {
+				for id := range site.JobID(1000) {
+					c.leader().JobNews(id)
+				}
+			})
+		})
+		c.timeTurns(b, "guarantees", 1, func() {
+			each(projects, func(i int) state.Command {
+				terms := &state.SetGuarantee{Accelerators: new(8)}
+				return state.Command{SetProject: &state.SetProject{Name: fmt.Sprint("p", i), Everyone: new(true), Guarantee: terms}}
+			})
+		})
+		inProject := func(i int) state.Spec { return state.Spec{User: "ada", Project: fmt.Sprint("p", i), Accelerators: 8} }
+		c.timeTurns(b, "lanes", 1, func() { each(projects, func(i int) state.Command { return arrayOf(0, inProject(i)) }) })
+		c.timeTurns(b, "array-beside-them", 1, func() { c.do(arrayOf(state.MaxArray, inProject(0))) })
+		c.timeTurns(b, "users", 1, func() {
+			each(many, func(i int) state.Command {
+				return arrayOf(0, state.Spec{User: fmt.Sprint(i), Accelerators: 8, Delay: time.Hour})
+			})
+		})
+		c.timeTurns(b, "default-quota", 2, quota("", 4))
+	}
+	b.ReportMetric(0, "ns/op")
+}

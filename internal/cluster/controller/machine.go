@@ -66,7 +66,7 @@ func (m machine) Apply(index uint64, data []byte) {
 	m.led.read(command)
 	m.unread.undated = append(m.unread.undated, command.Unread...)
 	m.noteLogged()
-	m.admitter.Follow(changes)
+	m.following.spent += m.admitter.Follow(changes)
 	m.setPolicy()
 	if command.Sources != nil {
 		m.noteDown(command.Sources.Down)

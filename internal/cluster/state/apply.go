@@ -348,6 +348,7 @@ func (s *State) issueToken(c *Command) Result {
 	}
 	// Only issuing is limited: a revocation must always get through.
 	if s.tokens.Len() >= MaxTokens {
+		s.changes.effort += MaxTokens / 10
 		for _, old := range s.tokens.Values() {
 			if old.Expires != 0 && old.Expires < c.At {
 				s.tokens.Delete(old.ID)

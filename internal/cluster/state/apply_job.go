@@ -21,6 +21,9 @@ func (s *State) submit(at site.Time, by string, c *Submit, explain bool) Result 
 			return Result{Job: known.ID, Duplicate: true}
 		}
 	}
+	if job.NodeList != "" || job.Exclude != "" {
+		s.changes.effort += MaxListed / 2
+	}
 	if refusal := first(s.mayChargeAs(job.User, c.MemberOf, job.Project), s.lacksSecret(&job.Spec), s.misnamed(&job.Spec), s.refusedAtOnce(job.Demand()), s.overQuota(&job.Spec), s.queueFull(c, s.changes.extent)); refusal != nil {
 		return Result{Refusal: refusal}
 	}

@@ -180,6 +180,7 @@ func (s *State) awaitsOf(c *Submit) (awaits []Dependency, _ *Refusal) {
 		if named > maxNamed {
 			return nil, refuse(Invalid, "after: names more than %d jobs", maxNamed)
 		}
+		s.changes.effort += int(d.Last-d.First) + 1
 		parts, refusal := s.split(d)
 		if refusal != nil {
 			return nil, refusal
