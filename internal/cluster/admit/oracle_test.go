@@ -268,7 +268,7 @@ func (c *trial) checkApplier(job *state.Job) {
 // checkPool fails if planning has left the pool unlike the state, or a node has given out more than it has.
 func (c *trial) checkPool() {
 	for _, n := range oracleOf(c.state, false).nodes {
-		mirror := &c.pool.nodes.at(n.ID)
+		mirror := c.pool.nodes.at(n.ID)
 		left := state.Resources{MilliCPUs: 1000 * n.cpus, MemoryBytes: gib * n.gibs}
 		if mirror.free != n.Free() || mirror.barred != 0 || n.Resources != (state.Resources{}) && (mirror.left != left || n.cpus < 0 || n.gibs < 0) {
 			c.Fatalf("node %s has %b and %+v free, and the pool has %+v", n.Name, n.Free(), left, *mirror)
