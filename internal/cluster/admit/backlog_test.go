@@ -105,7 +105,7 @@ func backlogs() map[string]backlog {
 			prepare: func(r *rig) func() {
 				r.guarantee("llm", 16, 0, 1)
 				r.setQuota("ada", 16)
-				r.addArrays(backlogThousands, with(func(s *state.Spec) { s.Project, s.Accelerators = "llm", 16 }))
+				r.addArrays(backlogThousands, with(func(s *state.Spec) { s.Project, s.Accelerators, s.Priority = "llm", 16, 5 }))
 				return func() { r.setQuota("ada", 24); r.guarantee("llm", 8, 0, 1) }
 			},
 			other: func(_ *rig, spec *state.Spec) { spec.Project = "llm" },

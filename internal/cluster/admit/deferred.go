@@ -53,7 +53,7 @@ func (r *round) deferJob(e entry) bool {
 func (r *round) chooseUndeferred() {
 	for r.choose(); r.front.id != 0 && r.deferJob(r.front.entry); r.choose() {
 		r.deferrals += len(r.front.user.lanes) // each of which may have been ranked
-		if r.deferrals >= maxDeferred { // the user may have any number more, which must hold nobody else back
+		if r.deferrals >= maxDeferred {        // the user may have any number more, which must hold nobody else back
 			r.queue.suspend(r.front.user)
 		}
 	}
