@@ -12,18 +12,16 @@ import (
 	"splay/internal/cluster/state"
 )
 
-// addArrays queues so many thousand jobs, and returns the first.
-func (r *rig) addArrays(thousands int, spec state.Spec) (first site.JobID) {
+// addArrays queues so many thousand jobs.
+func (r *rig) addArrays(thousands int, spec state.Spec) {
 	indexes := make([]uint32, 1000)
 	for i := range indexes {
 		indexes[i] = uint32(i)
 	}
 	spec.Shape = state.Even
-	first = r.state.LastJob() + 1
 	for range thousands {
 		r.apply(state.Command{Submit: &state.Submit{Spec: spec, Array: indexes}})
 	}
-	return first
 }
 
 // places counts the jobs in each place where one can wait, and the dependencies that they wait for.

@@ -271,7 +271,8 @@ func (p *pool) withhold(pieces []state.Piece) (undo func()) {
 	}
 	bar(+1)
 	for _, piece := range pieces {
-		if piece.Slots &= p.nodes.at(piece.Node).free; piece.Slots != 0 {
+		piece.Slots &= p.nodes.at(piece.Node).free
+		if piece.Slots != 0 {
 			flip(piece)
 			held = append(held, piece)
 		}
