@@ -226,6 +226,7 @@ Each entry records one design decision: the problem, every option that was tried
 | [What the servers cost at 125,000 nodes](the-servers-cost-at-full-size.md) | Yes. An allocator is still far from 40,000 nodes a core. |
 | [Backing off on a standing site](backing-off.md) | Yes. |
 | [Tallies in place of scans, in the leader and the state](running-tallies.md) | Yes. |
+| [Bounding each turn of the state by effort](effort-in-each-turn.md) | Yes. |
 | [What the lab lacked for the full site](rehearsing-the-full-site.md) | Yes. |
 | [The full site on one machine, and stalls that were seen once](the-full-site-on-one-machine.md) | Yes. |
 | [Where does the time go at scale, and what would meet the targets?](what-leases-cost-at-scale.md) | The profiles of a request and of an agent are flat. The state's loop needs only one tally. |
