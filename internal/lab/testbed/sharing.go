@@ -76,7 +76,11 @@ func (m *Machine) SwitchPacked(order Switch, _ *None) error {
 
 // startDelay returns how long after time 0 a node's first agent starts. The nodes of a feeder start together.
 // Steps of the golden ratio spread any run of feeders evenly, and so each machine's and each server's.
+//
+// No feeder starts at time 0 itself, when every process of a machine sets up its nodes. Its guards' first writes would take
+// half a second, and they would take their cards for hung, as no node with a processor of its own does.
 func (s *Site) startDelay(node int) time.Duration {
 	_, part := math.Modf(float64(s.config.Scenario.Feeder(node)) * math.Phi)
-	return time.Duration(part * float64(s.config.StartOver))
+	setUp := min(2*time.Second, s.config.StartOver/10)
+	return setUp + time.Duration(part*float64(s.config.StartOver-setUp))
 }
