@@ -44,6 +44,14 @@ That passed the tester's case, and the simulator then ended an evaluation at 1,4
 
 These are seeds 7000 to 7119 of `TestHangSearch`, on six nodes. The new misses are the price of the rule: on a small site the peek may have no room. The giant of `giant-fails` is restarted 62.9 s after its hang, where it was 61.9 s.
 
+### Work that draws what a hang does
+
+A rank that spins in a collective draws what it does in an exchange. Take one run in which a job hangs there, and another in which it evaluates its model at that same draw for longer than its span. Every reading, flag and count is the same in both until the span is over, so whatever ends the first ends the second. No independent checker has tried this proof.
+
+We tried ending neither, by counting only an idle accelerator as hung. Seeds 1 to 30 of `TestHangSearch` then ended 2 hangs where they had ended 17, and three failed for a plain hang that was never ended. That leaves `--stall-after` nearly nothing to do, so it was not kept.
+
+Only a sign other than power could tell the two apart, such as the job's output. We did not build that, since a hung job's watchdogs write too, and a quiet evaluation would still be ended.
+
 ## A slow set-up
 
 A set-up that loads a checkpoint draws what one does that waits for a dead peer. A longer bound only moves the loss to a larger model, and a bound that grows with each retry still ends the first. Watching a task's reads would be one more guess about other programs. So no set-up is ended, and one that takes far longer than before raises the alert.
@@ -56,7 +64,7 @@ With no noise configured, 6 of 99 trials with a bad sensor ended a working job.
 |---|---|---|
 | The reading must have moved in the second half of the span. | 0 | With no ballast nothing moves it, so a plain hang was never ended. |
 | The same, only if ballast has burnt in the lull | 3 | Ballast that went out early left a plain hang unended, in 1 trial of 120. |
-| **The reading must have followed the ballast that did burn.** | 4 | Chosen. The rest is a known issue. |
+| **The reading must have followed the ballast that did burn.** | 4 | Chosen. [The count of energy mends the rest](bugs/a-frozen-sensor-passed-for-a-hang.md). |
 | Burn a little in order to test the sensor. | not built | The operator may have forbidden ballast. |
 
 ## Wrong guesses

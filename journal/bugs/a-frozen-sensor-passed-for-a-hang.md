@@ -8,6 +8,8 @@ A sensor that is configured with no noise froze during an exchange, and its work
 
 **Fix, in part.** While ballast burns, the first rank's sensor must be seen to follow it before the job is ended. Then 4 of the 99 fail. [The other attempts](../what-a-new-leader-knows.md#a-frozen-sensor) failed.
 
-**Cost.** A hang on a node whose sensor is frozen is not ended.
+**The rest.** A reading that has not moved in the second half of the span must now agree with the accelerator's own count of its energy. A working job's count rises faster than its frozen reading says, and one that has frozen too does not rise. The simulator's accelerators had no counts, and those with no noise now have. Theirs go on when the sensor breaks.
 
-**Test.** Seed 297 in `TestHangsThatWereMisjudged`. What is left is a known issue, with `TestAFrozenSensorWithNoNoiseEndsNoJobThatHasNoBallast`.
+**Cost.** A hang is not ended on a node whose sensor is frozen, or whose sensor has no noise and whose accelerators have no count. In seeds 1 to 60 of `TestHangSearch`, each hang that had been ended was ended at the same time.
+
+**Tests.** Seed 297 in `TestHangsThatWereMisjudged`, and `TestAFrozenSensorWithNoNoiseEndsNoJobThatHasNoBallast`.

@@ -12,7 +12,6 @@ import (
 	"splay/internal/cluster/state"
 	"splay/internal/lab/scenario"
 	"splay/internal/lab/sim"
-	"splay/test/openbug"
 )
 
 // Every job here asks to be ended after a short lull, and only one truly hangs. Meanwhile splay slows the jobs, hides them
@@ -37,6 +36,7 @@ func TestHangsThatWereMisjudged(t *testing.T) {
 		"ballast hides some jobs at the end of a stall":             50307,
 		"a peek goes only under a draw that was ballast's":          1145,
 		"a frozen sensor with no noise does not follow the ballast": 297,
+		"exchanges that counted as work pass for a long burst":      58,
 	} {
 		if err := drawHangTrial(seed).run(t); err != nil {
 			t.Errorf("%s: %v", name, err)
@@ -45,8 +45,9 @@ func TestHangsThatWereMisjudged(t *testing.T) {
 }
 
 func TestAFrozenSensorWithNoNoiseEndsNoJobThatHasNoBallast(t *testing.T) {
-	err := drawHangTrial(570).run(t)
-	openbug.Expect(t, "a frozen sensor with no noise passes for a hang", err != nil, "%v", err)
+	if err := drawHangTrial(570).run(t); err != nil {
+		t.Error(err)
+	}
 }
 
 type object = map[string]any

@@ -108,6 +108,9 @@ func (n *Node) measure() {
 		draw, ballast, limited = 0, 0, 0
 	}
 	n.history.record(p.now, watts, limited, p.now-n.model.memory)
+	if n.counters != nil {
+		n.counters.take(p.now, watts)
+	}
 	n.account(draw, ballast)
 }
 

@@ -32,12 +32,13 @@ type Node struct {
 	history   history
 	nodeMeter *nodeMeter `footprint:"-"` // nil if it has none
 
-	present time.Duration
-	faults  faults
-	broken  func(accelerator int) device.Reading // nil while the sensors are sound
-	sensors []sensor
-	source  rand.PCG
-	random  rand.Rand
+	present  time.Duration
+	faults   faults
+	broken   func(accelerator int) device.Reading // nil while the sensors are sound
+	counters *counters                            // nil until an agent has asked for them
+	sensors  []sensor
+	source   rand.PCG
+	random   rand.Rand
 
 	written [][controls]site.Watts // by card: the latest, which is what reads back
 	serial  uint64                 // of the latest write

@@ -129,7 +129,7 @@ func (n *node) revive() {
 		n.agent = agent.New(n.clock.local(n.now), agent.Config{
 			Node: n.setup.ID, Hardware: n.setup.Hardware, Adopts: n.setup.Mode != site.Schedule, LastStop: n.setup.LastStop,
 			Controllers: w.control.members, Boot: n.boots, Since: n.Since(), Seed: n.random.Uint64(),
-			NodeMeter: n.ownMeter(), Given: n.Given, Staged: n.boots == 1 && !w.options.Cold,
+			NodeMeter: n.ownMeter(), Counters: n.Counters(), Given: n.Given, Staged: n.boots == 1 && !w.options.Cold,
 			Inherited: n.guard.Legacy(), Curtailed: n.curtailed, Shown: n.shown, Deaf: n.deaf, Busy: n.Since() > 0, Puller: puller,
 		}, n)
 	}

@@ -59,7 +59,8 @@ type lull struct {
 	unclear                 mono.Time // when it may last have done lighter work
 	// covered is when ballast on all of its accelerators could last have hidden some lighter work, and buried is the same for work at busyOfPeak.
 	covered, buried mono.Time
-	moved           mono.Time // when the reading of its first accelerator last changed
+	moved           mono.Time   // when the reading of its first accelerator last changed
+	count           steadyCount // of that accelerator
 	// masked is since when ballast may have hidden its work, and showed is when a peek first gave a sign of any. Either may be 0.
 	masked, showed mono.Time
 	first, looked  mono.Time
@@ -69,6 +70,9 @@ type lull struct {
 	// of late, as it would be at full speed: a low limit draws out a burst that a higher one makes too short to be seen.
 	burst        mono.Time
 	longestBurst time.Duration
+	// As the present burst began, longestBurst was earlierBurst, and a draw over burstOver was work.
+	earlierBurst time.Duration
+	burstOver    float64
 
 	// exchange is the draw between the compute phases of a steady rhythm, or 0 if the task has shown none.
 	exchange float64
@@ -213,10 +217,12 @@ func (a *Agent) followLull(now mono.Time, t *task) {
 	ceiling := min(l.computing, allowed)
 	oneWorksOver := max(sense.Distinct(quiet, hw), (quiet+ceiling)/2)
 	sign := min(l.draw, cards.mean) > quiet || cards.highest > oneWorksOver || flagged && allowed > quiet
+	l.vetBurst(sign, cards.highest, oneWorksOver)
 	l.takeSign(now, gain, sign, float64(t.limit-hw.Idle)/float64(hw.Peak-hw.Idle))
 	l.takeLight(now, elapsed, l.mayBeLighterWork(cards, sign, hw))
 	l.takeBallast(now, cards.ballast, hw)
 	l.moved = a.sensors.cards.Changed(t.Slots & -t.Slots)
+	a.checkSteadyReading(now, t)
 	flagsShow := l.flagsShow(allowed, quiet)
 	shows := min(l.workDraw(), allowed)
 	wouldDraw := shows > max(sense.Distinct(quiet, hw), cards.ballast)
@@ -331,6 +337,17 @@ func (l *lull) smooth(gain float64, cards cardReadings, flagged bool, limit floa
 	l.busiest += gain * (cards.highest - l.busiest)
 	l.flags += gain * (oneIf(flagged) - l.flags)
 	l.limit = min(limit, l.limit+gain*(limit-l.limit))
+}
+
+// vetBurst forgets a burst that ends only because the draw which counts as work has risen. It may have been many short ones with
+// their exchanges, which counted as work while the levels were being learnt. highest is a reading, and over is that draw.
+func (l *lull) vetBurst(sign bool, highest, over float64) {
+	switch {
+	case sign && l.burst == 0:
+		l.earlierBurst, l.burstOver = l.longestBurst, over
+	case !sign && l.burst != 0 && highest > l.burstOver:
+		l.longestBurst = min(l.longestBurst, l.earlierBurst)
+	}
 }
 
 // takeSign takes whether a reading is a sign of work. pace is the least part of its full speed that the task's limit leaves it.

@@ -62,11 +62,12 @@ func (t *task) checks() bool { return t.StallAfter != 0 && t.Rank == 0 && t.lull
 func (t *task) checkFrom() mono.Time { return max(t.lull.worked, t.lull.first).Add(t.StallAfter / 2) }
 
 // unchecked is [wire.Lull.Unchecked]. A sensor with no noise reads the same when it is frozen as when its job hangs,
-// so it must be seen to follow the ballast. With no ballast, splay has nothing to move the draw by.
+// so it must be seen to follow the ballast, and to have moved of late or to agree with its accelerator's count: see frozen.go.
 func (t *task) unchecked(hw *site.Hardware) bool {
 	l := &t.lull
 	buried := l.buried != 0 && l.looked.Sub(l.buried) < time.Second
-	mayBeFrozen := hw.SensorNoise == 0 && l.covered > l.worked && l.moved < min(t.checkFrom(), l.covered.Add(-time.Second))
+	ignoresBallast := l.covered > l.worked && l.moved < l.covered.Add(-time.Second)
+	mayBeFrozen := hw.SensorNoise == 0 && l.moved < t.checkFrom() && (ignoresBallast || !l.count.agrees)
 	return t.checks() && (buried || mayBeFrozen)
 }
 
