@@ -6,8 +6,6 @@ Independent testers (models) found these on real processes with simulated accele
 |---|---|---|---|
 | An allocator's death after some stalls lapses its nodes. | Stalls excuse a server for about 3 s, and a standing node discards the standby's answers meanwhile. | 120 leases of 480 lapse after three pauses of 0.35 s, and none without. | Let the standby's answer extend a node's leave. |
 | A cut waits while a sealed site rises. | A gang's faster cards draw just under their limit, where ballast hides them, so they count at their peaks. | It takes 37 s, against under 4 s in a wide corridor. | Count a gang's cards as seen together, or lower their least draw for a moment. |
-| A giant's last ranks wait. | Running jobs yield exactly what is lacking, which is less than a least draw's step. An order that only warms the cards is also counted as opening them. | The last begins 12 s after the first. | A trial that yielded a little more, and counted only orders that open, left under 0.1 s on nine seeds. Nothing else was run on it. |
-| A giant that has so lost its place may never restart. | It is not traced. A third of its ranks stay closed, in corridors with no room either way. | It has not started after 255 s. | The last mend hides this trigger, but not the fault. |
 | A deep cut and some ended jobs end standing. | The jobs count as being on loans, whatever room the servers have. | 14 nodes of 28 stand. | Keep feeders standing while the servers have no room. |
 | Wide dependencies stall every change. | Each command tells 1,000 jobs, and copies each one's whole list. | A command allocates 6.7 MB beside lists of 200, and 1.8 MB beside lists of 2. | Bound a turn by its effort. |
 | A raised quota stalls the leader. | Jobs with no list of nodes count for no effort. | One round takes back 50,000 jobs. | The same. |

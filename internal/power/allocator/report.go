@@ -130,7 +130,7 @@ func (h *Host) sumUp(now mono.Time, f *feeder) *corridor.Status {
 	summary := f.level.Summary(now)
 	kept := h.tendCorridor(now, f, f.draw(now), total.Granted, &summary)
 	load.Overdrawn = kept != nil && f.sealing.keeper.Overdrawn()
-	if h.callForOrders(now, f) || kept != nil && h.contract.Clearance > 0 {
+	if h.callForOrders(now, f) || kept != nil && (h.contract.Clearance > 0 || f.sealing.keeper.Starting(now)) {
 		f.move(now)
 	}
 	// A standing feeder has no use for its pools, and a recount to thaw a late node's watts would call all the others.

@@ -176,7 +176,7 @@ func (f *follower) move(now mono.Time, feed *Feed, lean float64) Range {
 	for _, b := range bounds {
 		width = min(width, max(part(calmWidth, b.Watts)-max(way, -way), part(busyWidth, narrowest)))
 	}
-	down, up := l.roomOver(0)
+	down, up := l.roomInWindows()
 	if way >= 0 {
 		band.Most = min(max(goal+width/2, band.Least), band.Most+up)
 		band.Least = max(band.Most-width, band.Least-down)

@@ -106,18 +106,15 @@ func (l *ledger) fits(sums Range) bool {
 
 // room returns how far the lower sum may fall, or else the upper one rise, in one step. Until a step has acted, the corridor is wider by all of it.
 func (l *ledger) room() (down, up site.Watts) {
-	down, up = l.roomOver(0)
+	down, up = l.roomInWindows()
 	step := max(l.widest()-l.sums.Width(), 0)
 	return min(down, step), min(up, step)
 }
 
-// roomOver returns how far the windows that are longer than some time let the lower sum fall, or else the upper one rise.
-func (l *ledger) roomOver(length time.Duration) (down, up site.Watts) {
+// roomInWindows returns how far the windows let the lower sum fall, or else the upper one rise.
+func (l *ledger) roomInWindows() (down, up site.Watts) {
 	down, up = math.MaxInt64, math.MaxInt64
 	for _, w := range l.windows {
-		if w.Window <= length {
-			continue
-		}
 		down = min(down, l.sums.Least-(w.hull.Most-w.Watts))
 		up = min(up, w.hull.Least+w.Watts-l.sums.Most)
 	}
