@@ -8,7 +8,6 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/controller"
 	"splay/internal/lab/scenario"
-	"splay/test/openbug"
 )
 
 // Stalls make the controllers patient with a server, so a dead one keeps its feeders for longer than their nodes may stand.

@@ -127,10 +127,12 @@ func (h *Host) sumUp(now mono.Time, f *feeder) *corridor.Status {
 		}
 	}
 	f.draws.latest = total.Draw
+	f.sealing.drawn.Covers(now, int(total.Nodes), len(f.nodes), drawLag)
 	summary := f.level.Summary(now)
 	kept := h.tendCorridor(now, f, f.draw(now), total.Granted, &summary)
 	load.Overdrawn = kept != nil && f.sealing.keeper.Overdrawn()
-	if h.callForOrders(now, f) || kept != nil && (h.contract.Clearance > 0 || f.sealing.keeper.Starting(now)) {
+	// Room for a job that waits can come at any instant, as others yield or as a window moves on.
+	if h.callForOrders(now, f) || kept != nil && (h.contract.Clearance > 0 || kept.Waiting > 0) {
 		f.move(now)
 	}
 	// A standing feeder has no use for its pools, and a recount to thaw a late node's watts would call all the others.

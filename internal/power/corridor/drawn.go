@@ -17,6 +17,9 @@ type Drawn struct {
 	latest  site.Watts
 	past    history
 	average average
+	// whole has the readings that covered nearly all of the nodes, and none does before wholeFrom.
+	whole     history
+	wholeFrom mono.Time
 	// bound is since when the site has had any limit, or 0 if it has none.
 	bound mono.Time
 }
@@ -26,10 +29,21 @@ func (d *Drawn) Note(now mono.Time, watts site.Watts, bounded bool) {
 	d.latest = watts
 	d.average.note(now, float64(watts), meanOver)
 	d.past.note(now, Range{watts, watts}, time.Second, drawnFor)
+	if now >= d.wholeFrom {
+		d.whole.note(now, Range{watts, watts}, time.Second, drawnFor)
+	}
 	if !bounded {
 		d.bound = 0
 	} else if d.bound == 0 {
 		d.bound = now
+	}
+}
+
+// Covers takes how many of the feeder's nodes are heard. The readings lag behind that by up to some time.
+func (d *Drawn) Covers(now mono.Time, heard, nodes int, lag time.Duration) {
+	const mayMiss = 20 // one in so many
+	if mayMiss*(nodes-heard) > nodes {
+		d.wholeFrom = now.Add(lag) + 1
 	}
 }
 
@@ -42,15 +56,43 @@ func (d *Drawn) middle(now mono.Time) (watts site.Watts, known bool) {
 	return seen.Least + seen.Width()/2, d.bound != 0 && now.Sub(d.bound) >= span
 }
 
-// widen returns a range that also covers the draw under the present limits, less rest, as far as it then stays within a width.
-func (d *Drawn) widen(now mono.Time, r Range, rest, width site.Watts) Range {
-	seen := d.since(max(d.bound, now.Add(-drawnFor))).minus(Range{rest, rest})
+// widenByDraw returns a range of sums that also covers the measured draw under the present limits, as far as it then stays within the narrowest bound.
+//
+// A reading that missed nodes is too low, and takes the range down to that width. That stands for a rise which feedback may have made unseen.
+// But accelerators at their floors have not risen, and the feeder would lose up to a whole bound of its first window for nothing.
+// Its draw is then taken to have been as low as in the whole readings, or as with its largest job at rest.
+func (k *Keeper) widenByDraw(now mono.Time, r Range) Range {
+	d, rest, width := k.drawn, k.rest(), k.narrowest()
+	from := max(d.bound, now.Add(-drawnFor))
+	seen := d.since(from).minus(Range{rest, rest})
+	if largest, atFloors := k.largestJobAtFloors(); atFloors {
+		resting := r.Least - largest + rest
+		seen.Least = max(seen.Least, d.whole.hull(Range{resting, resting}, from).Least-rest)
+	}
 	// Readings that are not taken together miss the extremes, and one of under nothing is of nodes that were not heard.
 	// The highest was surely drawn, so it counts whether or not it fits.
 	r.Most = max(r.Most, seen.Most+width/32)
 	r.Least = min(r.Least, max(seen.Least-width/8, 0, r.Most-width))
 	r.Most = max(r.Most, min(seen.Most+width/8, r.Least+width))
 	return r
+}
+
+// largestJobAtFloors reports whether no accelerator that has been heard of has a limit over its floor, and returns the most that one job draws there above idle.
+func (k *Keeper) largestJobAtFloors() (largest site.Watts, atFloors bool) {
+	jobs := map[site.JobID]site.Watts{}
+	for _, m := range k.members {
+		for i := 0; m.report != nil && i < len(m.report.Groups); i++ {
+			group := &m.report.Groups[i]
+			if group.Limit > m.Hardware.Floor {
+				return 0, false
+			}
+			if group.Open {
+				jobs[group.Job] += site.Watts(group.Slots.Count()) * (m.Hardware.Floor - m.Hardware.Idle)
+				largest = max(largest, jobs[group.Job])
+			}
+		}
+	}
+	return largest, true
 }
 
 // Edges are what a feeder's draw is known to lie between, and by how much its sensors may err. The zero Edges know nothing.

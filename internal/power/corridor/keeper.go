@@ -87,6 +87,8 @@ type member struct {
 	steady bool
 	// untold says that it has counted from idle to peak in all the ledger's sums, for want of its past.
 	untold bool
+	// leftOut is when it became steady or pooled. The ledger's sums until then count it from idle to peak. It is 0 if none does.
+	leftOut mono.Time
 	// report is its latest. It is nil until the node has answered one of this keeper's tickets.
 	report *Report
 	heard  mono.Time
@@ -135,8 +137,8 @@ func (k *Keeper) Tend(now mono.Time, terms Terms, members []Member) {
 	k.enrol(now, members)
 	for _, m := range k.members {
 		// A node with no task starts none without an order, and by now it has finished the last keeper's.
-		if m.heard == 0 && !m.Busy && !terms.Adopting && now.Sub(k.began) > steadyAfter {
-			k.count(now, m, Range{})
+		if m.heard == 0 && !m.steady && !m.Busy && !terms.Adopting && now.Sub(k.began) > steadyAfter {
+			k.leaveOut(now, m)
 			m.steady = true
 		}
 		if m.silent(now) && m.counted.Least > 0 {
@@ -241,6 +243,9 @@ func (k *Keeper) Serve(now mono.Time, id site.NodeID, report *Report, excess sit
 	}
 	m.heard, m.excess = now, excess
 	m.unknown = report.unknown(m.Hardware)
+	if (m.steady || m.pooled) && report.Covers == 0 && report.holds() == m.anything() {
+		k.countAsUntold(m)
+	}
 	if m.steady {
 		m.steady, m.counted = false, report.holds()
 		k.ledger.rebase(m.counted)
@@ -326,7 +331,7 @@ func (k *Keeper) fitting(now mono.Time, m *member) (orders []Order, counted Rang
 		proposed[i] = k.proposer.propose(m, &report.Groups[i])
 		// A higher one would count for nothing, and would make the draw of a node with no task change as its lease does.
 		proposed[i].Least = min(proposed[i].Least, report.Groups[i].eased(firm.of(report.Groups[i].Protected), m.Hardware))
-		if !k.opened || k.Overdrawn() {
+		if !k.opened || k.Overdrawn() || m.untold {
 			proposed[i] = report.Groups[i].keptClosed(proposed[i], m.Hardware)
 		}
 		if group := &report.Groups[i]; group.Tests {

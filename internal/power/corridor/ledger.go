@@ -67,6 +67,27 @@ func (l *ledger) rebase(r Range) {
 	}
 }
 
+// divide ends the latest step of the past, so that [ledger.addSince] can tell the sums until now from all later ones.
+func (l *ledger) divide(now mono.Time) {
+	if steps := l.past.steps; len(steps) == 0 || steps[len(steps)-1].began <= now {
+		l.past.note(now, l.sums, ledgerStride, l.keep)
+		l.past.steps = append(l.past.steps, step{now + 1, now + 1, l.sums})
+	}
+}
+
+// addSince is rebase for the sums after an instant at which the past was divided, or for all if that is 0.
+// The windows follow at once if the range widens them, and otherwise with the next advance.
+func (l *ledger) addSince(at mono.Time, r Range) {
+	l.sums = l.sums.plus(r)
+	for i := len(l.past.steps) - 1; i >= 0 && l.past.steps[i].began > at; i-- {
+		l.past.steps[i].Range = l.past.steps[i].plus(r)
+	}
+	for i := range l.windows {
+		w := &l.windows[i]
+		w.hull = w.hull.hull(w.hull.plus(r))
+	}
+}
+
 // deepen counts the past sums as if their lower side had been lower by some watts.
 func (l *ledger) deepen(watts site.Watts) {
 	for i := range l.past.steps {

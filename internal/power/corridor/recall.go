@@ -40,13 +40,14 @@ func (k *Keeper) open(now mono.Time) {
 	stride, covers := max(k.ledger.keep/recallSteps, 1), k.ledger.keep
 	for _, m := range k.members {
 		m.untold = m.unsettled() && m.counted == m.anything()
+		m.leftOut = 0
 		if m.report != nil {
 			covers = min(covers, m.report.Covers)
 		}
 	}
 	told, whole := k.told()
-	rest, hulls := k.rest(), k.hullsByAge(stride)
-	k.ledger.past = history{}
+	hulls := k.hullsByAge(stride)
+	k.ledger.past, k.pool.since = history{}, 0
 	for age := recallSteps; age >= 0; age-- {
 		was, ago := hulls[age], time.Duration(age)*stride
 		// The nodes' ranges add up to far more than the feeder's if watts have passed between them. But every widening came
@@ -55,7 +56,7 @@ func (k *Keeper) open(now mono.Time) {
 			was = was.within(told).hull(k.ledger.sums)
 		}
 		if covers < k.ledger.keep && covers < ago+stride {
-			was = k.drawn.widen(now, was, rest, k.narrowest())
+			was = k.widenByDraw(now, was)
 		}
 		k.ledger.past.note(now.Add(-ago), was, 0, k.ledger.keep)
 	}
@@ -115,7 +116,7 @@ func (k *Keeper) amend(now mono.Time, m *member, report *Report) {
 	if report.Covers < k.ledger.keep {
 		k.proven = max(k.proven, now.Add(-report.Covers))
 		// The measured draw stands for the rest of its past. That misses nodes that were not heard, so it counts for no more than they did.
-		drawn := k.drawn.widen(now, k.ledger.sums, k.rest(), k.narrowest())
+		drawn := k.widenByDraw(now, k.ledger.sums)
 		k.ledger.recall(now, drawn.within(k.opening).hull(k.ledger.sums))
 	}
 }

@@ -37,23 +37,6 @@ func (k *Keeper) Awaited(now mono.Time) iter.Seq[site.NodeID] {
 	}
 }
 
-// Starting reports whether a job waits while some order has yet to act. The next plan may then open its accelerators, and should not wait for a heartbeat.
-func (k *Keeper) Starting(now mono.Time) bool {
-	waits, acting := false, false
-	for _, m := range k.members {
-		if m.silent(now) {
-			continue
-		}
-		acting = acting || m.pending
-		for i := range m.report.Groups {
-			group := &m.report.Groups[i]
-			waits = waits || group.Job != 0 && !group.Open
-			acting = acting || group.Holds.Most > group.span(m.Hardware.Peak, m.Hardware).Most
-		}
-	}
-	return waits && acting
-}
-
 func (k *Keeper) worthCalling(now mono.Time, m *member) bool {
 	slight, worth := m.Hardware.Peak/callWorth, false
 	for i := range m.report.Groups {

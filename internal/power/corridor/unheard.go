@@ -2,6 +2,7 @@ package corridor
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"splay/internal/base/mono"
@@ -31,6 +32,10 @@ type pool struct {
 	// formed says that the nodes have been pooled, and held is when it last had one.
 	formed bool
 	held   mono.Time
+	// since is from when the ledger's sums have its width, or 0 if all do.
+	since mono.Time
+	// offset says that some node has returned by [Keeper.unpool], so that the earlier sums still need that width to cover it.
+	offset bool
 	// inherited is the highest Grant.Widest of earlier keepers, and widest is this one's, from widths.
 	inherited, widest site.Watts
 	widths            history
@@ -77,11 +82,35 @@ func (k *Keeper) formPool(now mono.Time) {
 	}
 	for _, m := range k.members {
 		if m.heard == 0 && !m.steady {
+			k.leaveOut(now, m)
 			m.pooled = true
-			k.count(now, m, Range{})
 		}
 	}
-	k.resizePool(now, width)
+	k.ledger.addSince(now, Range{Most: width})
+	k.pool.width, k.pool.since = width, now
+}
+
+// leaveOut takes a node that has never been heard out of the sums from now on.
+func (k *Keeper) leaveOut(now mono.Time, m *member) {
+	if m.pooled {
+		return
+	}
+	k.ledger.divide(now)
+	k.ledger.addSince(now, Range{}.minus(m.counted))
+	m.counted, m.untold, m.leftOut = Range{}, false, now
+}
+
+// countAsUntold takes back a steady or pooled node whose agent is new, and has yet to settle. It then counts from idle to peak in every sum,
+// as one does that was late for the ledger's opening, and [Keeper.amend] takes all of that back. To enter it as a move of the
+// present sums would freeze the feeder for a window, and with it every gang that has a rank there.
+func (k *Keeper) countAsUntold(m *member) {
+	k.ledger.addSince(m.leftOut, m.anything())
+	m.counted, m.untold = m.anything(), true
+	m.steady, m.pooled = false, false
+	if k.pool.width > 0 && !k.pool.offset && !slices.ContainsFunc(k.members, func(other *member) bool { return other.pooled }) {
+		k.ledger.addSince(k.pool.since, Range{Most: -k.pool.width})
+		k.pool.width = 0
+	}
 }
 
 func (k *Keeper) resizePool(now mono.Time, width site.Watts) {
@@ -93,6 +122,7 @@ func (k *Keeper) resizePool(now mono.Time, width site.Watts) {
 func (k *Keeper) unpool(now mono.Time, m *member, report *Report) {
 	holds := report.holds()
 	m.pooled, m.counted = false, Range{holds.Least, holds.Least}
+	k.pool.offset = true
 	k.ledger.rebase(m.counted)
 	k.resizePool(now, max(k.pool.width-report.orderedWidth(m.Hardware), 0))
 }

@@ -234,7 +234,8 @@ func (h *Holder) usable(now mono.Time) Usable {
 	switch {
 	case h.highest == 0 && !h.leased:
 		return Usable{Expiry: until, Changes: mono.Never}
-	case h.highest == 0 && now < until: // The guard floors it in time.
+	// The guard floors it in time. If the lease goes on, as when its feeder begins to rest, it must land by itself: the guard would put out its ballast.
+	case h.highest == 0 && now < until && until == h.expiry:
 		return Usable{Watts: held, Expiry: until, Changes: mono.Never}
 	case now < h.leaves():
 		return Usable{Watts: max(held, own), Expiry: until, Changes: h.leaves()}
