@@ -50,5 +50,7 @@ func TestNodesThatReachNoAllocatorLoseNoLeaseOnAnySeed(t *testing.T) {
 		}
 		lapses = w.lapses
 	}
-	openbug.Expect(t, "a lease lapses as an allocator is tried again", lapses > 0, "%d leases lapsed", lapses)
+	if lapses > 0 {
+		t.Errorf("%d leases lapsed", lapses)
+	}
 }

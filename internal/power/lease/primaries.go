@@ -138,13 +138,17 @@ func (s *Steward) evenOut(now mono.Time, book *Book, primary Incarnation, unfit 
 
 // withinReach returns who should take a feeder from a primary that some of its nodes cannot reach, if anybody should.
 func (s *Steward) withinReach(now mono.Time, book *Book, id site.FeederID, load *Load, rested func(site.ControllerID) bool) (next Incarnation) {
-	w, primary := &s.watches[id], book.Feeders[id].Primary.ID
+	w, page := &s.watches[id], &book.Feeders[id]
+	primary := page.Primary.ID
 	many, strained := lasted(now, w.straying, astrayFor), s.voucher.Strained(primary)
 	// When most servers are strained, nodes stray from all of them, and the first to recover would get every feeder.
 	driven := strained && s.voucher.Crowded() && load.Reached > 0
 	// Where machines stall, some node or other is nearly always on its way back from the standby.
 	passing := s.voucher.stalls.frequent && !lasted(now, w.straying, LongestStall)
-	if driven || passing || !many && (strained || !lasted(now, w.stray, strayFor)) {
+	// A node takes up to half a second to give up on a new primary, while the wait for the close runs from the opening.
+	closing := page.Oldest < page.Epoch && lasted(now, w.opened, strayFor) && lasted(now, w.stray, astrayFor)
+	stranded := closing || lasted(now, w.stray, strayFor)
+	if driven || passing || !many && (strained || !stranded) {
 		return Incarnation{}
 	}
 	if w.missed[primary] = now; many {
