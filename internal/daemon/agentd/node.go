@@ -213,7 +213,7 @@ const callLasts = 8
 
 // called takes a call that bears the stamp of one of the node's requests.
 func (n *node) called(now mono.Time, header datagram.Header) {
-	if n.stamp.Seq-header.Stamp.Seq <= callLasts {
+	if n.stamp.Seq-header.Seq <= callLasts {
 		n.agent.Called(now, site.ControllerID(header.From))
 	}
 }

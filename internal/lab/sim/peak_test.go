@@ -11,6 +11,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/lab/record"
 	"splay/internal/lab/scenario"
+	"splay/internal/power/lease"
 )
 
 var peakSeeds = flag.Int("peak-seeds", 3, "on how many seeds to give a standing site all of its faults at peak")
@@ -83,18 +84,85 @@ func TestNoStandingNodeLapsesUnderTheFaultsAtPeak(t *testing.T) {
 	}
 }
 
-// The cards' readings lag behind a cut, so for a moment they seem to draw more than the new allocation.
-func TestACutPutsNoStandingNodeOnALease(t *testing.T) {
+// A cut takes the allocations of silent nodes from the others, so it must not find a whole feeder silent that is not.
+func TestAServersOwnPauseIsNoSilenceOfItsNodes(t *testing.T) {
 	t.Parallel()
-	const cut = 3_840_000 * 8 / 10
-	s := newPeakSite(t, 1)
+	s := newScaledSite(t)
 	s.run(20 * time.Second)
-	s.SetCap(cut)
-	for s.Now() < 25*time.Second && !t.Failed() {
-		s.run(50 * time.Millisecond)
-		s.wantAllStanding(fmt.Sprint("at ", s.Now()))
+	pages := func() []lease.Feeder { return s.Controller(s.Leader()).State().Book().Feeders }
+	for _, other := range s.allocators[1:] { // These stalls excuse the next.
+		s.At(s.Now()+300*time.Millisecond, s.Hit(scenario.Pause, other))
+		s.run(4 * time.Second)
 	}
-	if inForce := s.Controller(s.Leader()).State().Book().InForce; inForce != cut {
-		t.Errorf("%v is in force", inForce)
+	s.At(s.Now()+1200*time.Millisecond, s.Hit(scenario.Pause, s.allocators[0]))
+	s.run(1400 * time.Millisecond)
+	s.SetCap(650_000)
+	for range 60 {
+		s.run(50 * time.Millisecond)
+		for id, page := range pages() {
+			if equal := page.Equal(page.Share); page.Part < equal*9/10 {
+				t.Fatalf("at %v feeder %d has a part of %d, of %d", s.Now(), id, page.Part, equal)
+			}
+		}
+	}
+}
+
+// A stall costs a server its feeders, which makes it the idlest.
+func TestAServerThatHasJustStalledIsGivenNoFeeder(t *testing.T) {
+	t.Parallel()
+	s := newScaledSite(t)
+	s.run(20 * time.Second)
+	served := func() (feeders int) {
+		for _, page := range s.Controller(s.Leader()).State().Book().Feeders {
+			if ControllerProcess(page.Primary.ID) == s.allocators[0] {
+				feeders++
+			}
+		}
+		return feeders
+	}
+	s.At(s.Now()+400*time.Millisecond, s.Hit(scenario.Pause, s.allocators[0]))
+	s.run(9 * time.Second)
+	if feeders := served(); feeders > 0 {
+		t.Errorf("it has %d feeders 9 s after its stall", feeders)
+	}
+	s.run(10 * time.Second)
+	if feeders := served(); feeders < 3 {
+		t.Errorf("it has %d feeders 19 s after its stall", feeders)
+	}
+}
+
+// standingAfter returns how many nodes stand in the end on a sealed site of 48, which has 12 feeders and three servers.
+// The group "ends" has so many jobs of one node, and the other nodes' jobs run on.
+func standingAfter(t *testing.T, standFrom, ends int, events string) int {
+	t.Helper()
+	w, err := New(parse(t, `{"duration_s": 60, "settle_s": 20,
+		"site": {"cap_w": 384000, "nodes": 48, "accelerators_per_node": 4, "node_base_w": 2400, "controllers": 3, "feeders": 12,
+			"swing_w": 200000, "swing_seal": "on"},
+		"accelerator": {"floor_w": 654, "idle_w": 200},
+		"jobs": [{"name": "stays", "count": %d, "accelerators": 4, "even": true}, {"name": "ends", "count": %d, "accelerators": 4, "even": true}],
+		"events": [%s]}`, 48-ends, ends, events), Options{StandFrom: standFrom})
+	if err != nil {
+		t.Fatal(err)
+	}
+	rows := finish(t, w).Power
+	return rows[len(rows)-1].StandingNodes
+}
+
+// Where one core renews 48 nodes, a server of 16 has room for all of them. Where it renews 24, it has room for one feeder of its four.
+func TestStandingFeedersLendOnlyAsFarAsTheirServersHaveRoom(t *testing.T) {
+	t.Parallel()
+	const events = `{"at_s": 30, "do": "set_cap", "cap_w": 288000}, {"at_s": 40, "do": "cancel", "group": "ends"}`
+	for _, c := range []struct{ standFrom, ends, want int }{{48, 24, 0}, {24, 24, 36}, {12, 24, 48}, {48, 12, 48}} {
+		if nodes := standingAfter(t, c.standFrom, c.ends, events); nodes != c.want {
+			t.Errorf("with %+v, %d nodes stand", c, nodes)
+		}
+	}
+}
+
+func TestNodesGoOnStandingAfterACutToTheFloors(t *testing.T) {
+	t.Parallel()
+	const floors = 48 * (2400 + 4*654)
+	if nodes := standingAfter(t, 1, 1, fmt.Sprintf(`{"at_s": 30, "do": "set_cap", "cap_w": %d}`, floors)); nodes != 48 {
+		t.Errorf("%d nodes of 48 stand", nodes)
 	}
 }

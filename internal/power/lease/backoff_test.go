@@ -78,3 +78,17 @@ func TestANodeAsksAStandbyThatAnswersWithEachRepeat(t *testing.T) {
 		n.Receive(n.now, route.Standby.ID, &Grant{Serial: ask.Serial, Sent: ask.Sent, Boot: 1, Oldest: 1, For: Term, Rests: true, Route: route})
 	}
 }
+
+// The cards' readings lag behind a cut, so for a moment they are over the new allocation.
+func TestANodeWhoseCardsReadHighGoesOnStandingAndSaysSo(t *testing.T) {
+	n := newRestingNode()
+	for !n.Standing(n.now) {
+		n.answer(n.asks(), Steady, Heartbeat)
+	}
+	n.Charged(600)
+	ask := n.asks()
+	n.answer(ask, Steady, Heartbeat)
+	if !ask.CanStand || ask.Overdrawn != 100 || !n.Standing(n.now) {
+		t.Errorf("it asks %+v, and standing is %v", ask, n.Standing(n.now))
+	}
+}
