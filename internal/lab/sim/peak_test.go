@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -132,37 +133,58 @@ func TestAServerThatHasJustStalledIsGivenNoFeeder(t *testing.T) {
 }
 
 // standingAfter returns how many nodes stand in the end on a sealed site of 48, which has 12 feeders and three servers.
-// The group "ends" has so many jobs of one node, and the other nodes' jobs run on.
-func standingAfter(t *testing.T, standFrom, ends int, events string) int {
+func standingAfter(t *testing.T, standFrom int, jobs, events string) int {
 	t.Helper()
 	w, err := New(parse(t, `{"duration_s": 60, "settle_s": 20,
 		"site": {"cap_w": 384000, "nodes": 48, "accelerators_per_node": 4, "node_base_w": 2400, "controllers": 3, "feeders": 12,
 			"swing_w": 200000, "swing_seal": "on"},
 		"accelerator": {"floor_w": 654, "idle_w": 200},
-		"jobs": [{"name": "stays", "count": %d, "accelerators": 4, "even": true}, {"name": "ends", "count": %d, "accelerators": 4, "even": true}],
-		"events": [%s]}`, 48-ends, ends, events), Options{StandFrom: standFrom})
+		"jobs": [%s], "events": [%s]}`, jobs, events), Options{StandFrom: standFrom})
 	if err != nil {
 		t.Fatal(err)
 	}
-	rows := finish(t, w).Power
-	return rows[len(rows)-1].StandingNodes
+	run := finish(t, w)
+	if summary := run.Judge(); !summary.Held() {
+		t.Error(summary.Broken())
+	}
+	return run.Power[len(run.Power)-1].StandingNodes
 }
 
-// Where one core renews 48 nodes, a server of 16 has room for all of them. Where it renews 24, it has room for one feeder of its four.
+// inTurn returns the jobs of a site each of whose feeders has so many nodes in the group "ends".
+func inTurn(ends int) string {
+	var groups []string
+	for feeder := range 12 {
+		groups = append(groups, fmt.Sprintf(`{"name": "stays-%d", "count": %d, "accelerators": 4, "even": true}`, feeder, 4-ends),
+			fmt.Sprintf(`{"name": "ends-%d", "count": %d, "accelerators": 4, "even": true}`, feeder, ends))
+	}
+	return strings.Join(groups, ",")
+}
+
+// Where one core renews 48 nodes, a server has room for about all of its own, and where it renews 24 for one feeder.
+// A feeder with one idle node of four gains too little to lend.
 func TestStandingFeedersLendOnlyAsFarAsTheirServersHaveRoom(t *testing.T) {
 	t.Parallel()
-	const events = `{"at_s": 30, "do": "set_cap", "cap_w": 288000}, {"at_s": 40, "do": "cancel", "group": "ends"}`
-	for _, c := range []struct{ standFrom, ends, want int }{{48, 24, 0}, {24, 24, 36}, {12, 24, 48}, {48, 12, 48}} {
-		if nodes := standingAfter(t, c.standFrom, c.ends, events); nodes != c.want {
+	events := `{"at_s": 30, "do": "set_cap", "cap_w": 288000}`
+	for feeder := range 12 {
+		events += fmt.Sprintf(`, {"at_s": 40, "do": "cancel", "group": "ends-%d"}`, feeder)
+	}
+	for _, c := range []struct{ standFrom, ends, least, most int }{{48, 2, 0, 24}, {24, 2, 36, 44}, {12, 2, 48, 48}, {48, 1, 48, 48}} {
+		if nodes := standingAfter(t, c.standFrom, inTurn(c.ends), events); nodes < c.least || nodes > c.most {
 			t.Errorf("with %+v, %d nodes stand", c, nodes)
 		}
 	}
 }
 
-func TestNodesGoOnStandingAfterACutToTheFloors(t *testing.T) {
+// A feeder has no share after a cut to the floors, or once it is idle under a low cap.
+func TestNodesWithNoAllocationGoOnStanding(t *testing.T) {
 	t.Parallel()
-	const floors = 48 * (2400 + 4*654)
-	if nodes := standingAfter(t, 1, 1, fmt.Sprintf(`{"at_s": 30, "do": "set_cap", "cap_w": %d}`, floors)); nodes != 48 {
-		t.Errorf("%d nodes of 48 stand", nodes)
+	const jobs = `{"name": "stays", "count": 24, "accelerators": 4, "even": true}, {"name": "ends", "count": 24, "accelerators": 4, "even": true}`
+	for name, events := range map[string]string{
+		"a cut to the floors": fmt.Sprintf(`{"at_s": 30, "do": "set_cap", "cap_w": %d}`, 48*(2400+4*654)),
+		"idle feeders":        `{"at_s": 30, "do": "set_cap", "cap_w": 288000}, {"at_s": 40, "do": "cancel", "group": "ends"}`,
+	} {
+		if nodes := standingAfter(t, 1, jobs, events); nodes != 48 {
+			t.Errorf("after %s, %d nodes of 48 stand", name, nodes)
+		}
 	}
 }

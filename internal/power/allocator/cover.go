@@ -189,8 +189,7 @@ func (h *Host) cover(now mono.Time) {
 		roll := f.callNodes(now, h.voucher.Lag(), lendable)
 		was := f.loans
 		if f.ledger.Primary() {
-			f.cramped = f.wouldStand() && !h.hasRoomToRenew(now, f)
-			f.judgeLoans(now, &roll, h.way.dead, h.outageCapped())
+			f.judgeLoans(now, &roll, h.way.dead, h.renewalTerms(now, f))
 			f.judgeShortages(now, &h.way)
 		}
 		f.narrowSlices(now, &h.way)

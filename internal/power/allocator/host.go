@@ -125,9 +125,7 @@ type feeder struct {
 	heartbeat time.Duration
 	metered   int
 	// labours says that it would stand, and that its primary or most servers are slow.
-	labours bool
-	// cramped says that it would stand, and that this Host has no room for its renewals.
-	cramped   bool
+	labours   bool
 	attention attention
 	draws     drawTally
 

@@ -25,13 +25,31 @@ const (
 	crampedFor = time.Minute
 )
 
-// goesOnStanding reports whether a feeder is to rest although its jobs may want loans. capped says that an outage cap leaves them
-// little but loans. Nodes with no allocation cannot stand, so their feeder would gain nothing by resting.
-func (f *feeder) goesOnStanding(r *roll, capped bool) bool {
-	if !f.wouldStand() || f.ledger.Page().Part == 0 || capped {
+// renewalTerms is what a Host adds to a feeder's own nodes in deciding whether they may stop standing.
+type renewalTerms struct {
+	room         bool // as [Host.hasRoomToRenew]
+	outageCapped bool // as [Host.outageCapped]
+	restored     bool // the Book is held after a restore
+}
+
+func (h *Host) renewalTerms(now mono.Time, f *feeder) renewalTerms {
+	if !f.wouldStand() {
+		return renewalTerms{}
+	}
+	return renewalTerms{room: h.hasRoomToRenew(now, f), outageCapped: h.outageCapped(), restored: h.voucher.Book().Held}
+}
+
+// goesOnStanding reports whether a feeder is to rest although its jobs may want loans. nearEqual says that its allocations are
+// about an equal share. If an outage cap keeps them lower, the jobs have little but loans, so it lends whatever the room.
+//
+// A feeder with no share has nothing to lend, and its nodes stand on their floors. So it is with every idle feeder under a low cap.
+func (f *feeder) goesOnStanding(r *roll, terms renewalTerms, nearEqual bool) bool {
+	if !f.wouldStand() || terms.restored || terms.outageCapped && !nearEqual {
 		return false
 	}
-	return f.cramped || r.idle*idleToLend < r.idle+r.busy
+	muchIdle := r.idle*idleToLend >= r.idle+r.busy
+	worthLending := muchIdle && r.busy > 0 && f.ledger.Page().Share > 0
+	return !terms.room || !worthLending
 }
 
 // hasRoomToRenew reports whether this Host can carry the renewals of one of its feeders, beside those of the others that lend.

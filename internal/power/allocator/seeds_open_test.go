@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"splay/internal/base/site"
-	"splay/test/openbug"
 )
 
 // These take the steps of two other tests, which pass on their own seed, over more seeds and with the leader's notes of dead nodes.

@@ -244,8 +244,8 @@ func (f *feeder) callNodes(now mono.Time, lag time.Duration, lendable site.Watts
 }
 
 // judgeLoans decides whether the feeder rests. A new primary goes by its predecessor's word until the nodes have had time to come.
-// siteHasDead says that some node of the site is dead, and outageCapped is [Host.outageCapped].
-func (f *feeder) judgeLoans(now mono.Time, r *roll, siteHasDead, outageCapped bool) {
+// siteHasDead says that some node of the site is dead.
+func (f *feeder) judgeLoans(now mono.Time, r *roll, siteHasDead bool, terms renewalTerms) {
 	page, was := f.ledger.Page(), f.loans
 	if f.gathers(now) && r.silent > was.Silent {
 		return
@@ -278,7 +278,7 @@ func (f *feeder) judgeLoans(now mono.Time, r *roll, siteHasDead, outageCapped bo
 	enough := float64(page.Part) >= nearlyEqual*float64(equal) || was.Resting && f.labours
 	f.loans.Resting = wanted && page.Allots() && enough
 	f.loans.Unlending = f.loans.Resting && now < f.restsUntil
-	if f.goesOnStanding(r, outageCapped && !enough) {
+	if f.goesOnStanding(r, terms, enough) {
 		f.loans.Resting = true
 	}
 

@@ -232,6 +232,8 @@ func (h *Holder) usable(now mono.Time) Usable {
 	held, _ := h.Held(now)
 	until, own := h.until(), min(h.taken, h.allocation)
 	switch {
+	case h.highest == 0 && h.Standing(now): // Its ballast lasts as long as its leave.
+		return Usable{Expiry: min(now.Add(Term-Drift), h.stands), Changes: now.Add(Renewal)}
 	case h.highest == 0 && !h.leased:
 		return Usable{Expiry: until, Changes: mono.Never}
 	// The guard floors it in time. If the lease goes on, as when its feeder begins to rest, it must land by itself: the guard would put out its ballast.

@@ -80,10 +80,11 @@ func (s *Steward) better(now mono.Time, book *Book, id site.FeederID, load *Load
 	able := func(id site.ControllerID) bool {
 		return slices.Contains(health.Fit, id) && !slices.Contains(health.Overloaded, id)
 	}
+	steady := func(id site.ControllerID) bool { return able(id) && !s.voucher.unsteady(now, id) }
 	trusted := func(server site.ControllerID) bool {
 		return !within(now, max(s.deposed[server], s.watches[id].missed[server]), avoidFor)
 	}
-	rested := func(id site.ControllerID) bool { return able(id) && trusted(id) && !s.voucher.slow(id) }
+	rested := func(id site.ControllerID) bool { return steady(id) && trusted(id) && !s.voucher.Strained(id) }
 	if next := s.withinReach(now, book, id, load, rested); next.ID != 0 {
 		return next, NodesAstray
 	}
@@ -115,7 +116,7 @@ func (s *Steward) better(now mono.Time, book *Book, id site.FeederID, load *Load
 		// Slow nodes stray from any primary, so an overload from too many feeders outweighs that suspicion.
 		laden := overloaded && s.tooMany(book, s.served(book, primary))
 		return s.evenOut(now, book, page.Primary, !slices.Contains(health.Fit, primary), func(id site.ControllerID) bool {
-			return able(id) && (laden || trusted(id)) && !s.voucher.unsteady(now, id)
+			return steady(id) && (laden || trusted(id))
 		})
 	}
 	return page.Primary, ""

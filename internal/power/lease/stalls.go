@@ -22,7 +22,7 @@ const (
 	LongestStall = 3 * time.Second
 	// That is so only after stallsToExcuse in that time. One pause must not slow the failover from a later death.
 	stallsToExcuse = 3
-	// A server is given no feeder to even the load for unsteadyFor after a stall.
+	// A server is given no feeder from one that is up for unsteadyFor after a stall.
 	unsteadyFor = 10 * time.Second
 	// A lower cap waits no longer than this for a server that may be dead.
 	longestStallInCut = time.Second

@@ -83,7 +83,7 @@ func (h *Holder) Called(now mono.Time, by site.ControllerID) {
 // After a cut its cards read over the new allocation for a moment. On a resting feeder it takes no lease for that, which would
 // give it no watts. Its asks report what it overdraws all the same, and it is called at each renewal until the cut is in force.
 func (h *Holder) canStand(now mono.Time) bool {
-	taken := now >= h.pledged && now >= h.trusted && h.allocation > 0
+	taken := now >= h.pledged && now >= h.trusted && (h.allocation > 0 || h.rests)
 	fits := h.charged <= h.highest || h.rests && !h.leased
 	return taken && fits && h.holds() <= h.highest && h.imported.watts == 0
 }
