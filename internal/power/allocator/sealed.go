@@ -208,6 +208,7 @@ func (h *Host) tendCorridor(now mono.Time, f *feeder, draw, granted site.Watts, 
 	}
 	s.terms.Contract, s.terms.Part = *h.contract, float64(f.ledger.Page().Floors)/float64(max(h.voucher.Book().Floors(), 1))
 	s.terms.Feeder = f.id
+	s.terms.Yields = h.contract.Clearance > 0 && h.voucher.Book().Covered < h.voucher.Book().Enrolled
 	s.terms.Cut = h.voucher.Book().UnconfirmedCut(f.id)
 	s.terms.Ratio = f.route.Rating.Surge.Ratio
 	s.terms.Epoch = uint64(f.ledger.Page().Epoch)

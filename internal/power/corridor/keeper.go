@@ -46,6 +46,8 @@ type Terms struct {
 	Ratio float64
 	// Cut is the feeder's part of a cut of a standing cap, until that is confirmed.
 	Cut site.Watts
+	// Yields says that the allocations are stepping down for a newcomer's floor.
+	Yields bool
 }
 
 // Keeper keeps one feeder's corridor. There is one for each unbroken stretch in which a server is the

@@ -90,6 +90,10 @@ func (s *Steward) yield(now mono.Time, book *Book, load *Load, open *Change) (du
 	due = goal < page.Part && s.pace.Cleared && !page.Counting() && lasted(now, s.watches[open.Feeder].opened, yieldEvery)
 	if due {
 		open.Part -= min(page.Part-goal, s.pace.Step)
+	}
+	// The Boost was chosen for the goal. Beside a higher Part it would pass for a rise, and the recounts for that would put off every step.
+	open.Boost = min(open.Boost, Whole-open.Part)
+	if due {
 		allotted := page.needsFor(open, max(load.away(), page.Away)) + page.Failed
 		open.Share = min(open.Share, max(s.sharesBesideIdle(book, true)[open.Feeder], allotted))
 	}
