@@ -21,6 +21,7 @@ Each entry records one design decision: the problem, every option that was tried
 | [Grants that bound the draw](draw-leases.md) | Yes. |
 | [How a surge rating reaches the nodes](rating-by-epoch.md) | Yes. |
 | [A cut waits until computing cards read within their limits](cuts-wait-for-readings.md) | Yes. |
+| [A cut sees a gang at work by a move of its draw](seeing-a-gang-at-work.md) | Yes. |
 | [How hard does a node fight for its lease?](lease-failover-pace.md) | Yes. |
 | [What does a pong say?](lease-book-in-pongs.md) | Yes. |
 | [A server that is slow, but not dead](slow-servers.md) | Yes. |

@@ -8,6 +8,7 @@ import (
 	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 	"splay/internal/lab/scenario"
+	"splay/test/openbug"
 )
 
 // pacedCap is the cap of a site of 24 nodes whose cards differ, so that only one card of each gang is ever throttled.
@@ -114,32 +115,74 @@ func TestACutIsOnTimeBesideWorkingGangsAndANewKeeper(t *testing.T) {
 	}
 }
 
-// Ballast hides the stall, and a test uncovers it. One at about the limit reads just as work does, until that limit is lowered.
+// Ballast hides the stall, and a test uncovers it. A deaf card keeps its ballast, and so reads just as work near its limit does.
 func TestATestConfirmsNoCutBesideStalledGangs(t *testing.T) {
-	const cut, resumes = pacedCap * 3 / 4, 100 * time.Second
+	const resumes = 100 * time.Second
 	for name, c := range map[string]struct {
-		stallW int
-		deaf   bool
+		cut  site.Watts
+		deaf bool
 	}{
-		"they stall far under their limits":     {500, false},
-		"deaf cards stall at about their limit": {860, true},
+		"sound cards":                   {pacedCap * 3 / 4, false},
+		"deaf cards over their limits":  {pacedCap * 3 / 4, true},
+		"deaf cards about their limits": {pacedCap * 9 / 10, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			p := pacedStanding
-			w := p.begin(t, 1, 6, fmt.Sprintf(`"exchange_w": %d, "period_s": [2, 4]`, c.stallW), `{"at_s": 78, "do": "stall", "for_s": 22}`)
+			w := pacedStanding.begin(t, 1, 6, `"exchange_w": 500, "period_s": [2, 4]`, `{"at_s": 78, "do": "stall", "for_s": 22}`)
 			for node := 0; c.deaf && node < 24; node++ {
 				w.Hit(scenario.DeafenCard, NodeProcess(node))
 			}
-			w.SetCap(cut)
-			if confirms(w, cut, resumes) && !w.foundDeafOnMost() {
+			w.SetCap(c.cut)
+			if confirms(w, c.cut, resumes) {
 				t.Errorf("the cut is in force at %v, with no card tested", w.Now())
 			}
-			if !c.deaf && !confirms(w, cut, resumes+2*time.Second) {
+			if !c.deaf && !confirms(w, c.cut, resumes+2*time.Second) {
 				t.Error("the cut is not in force within 2 s of the stall's end")
 			}
 		})
 	}
+}
+
+// eightStall has eight nodes, whose jobs of one card each stall from 15 s to 35 s. The cap is cut at 23 s.
+const eightStall = `{"duration_s": 45, "site": {"cap_w": 50000, "swing_w": 1000000, "swing_seal": "off", "nodes": 8, "accelerators_per_node": 4},
+	"jobs": [{"name": "a", "count": 32, "accelerators": 1, "period_s": 20, "duty": 0.99}],
+	"events": [{"at_s": 23, "do": "set_cap", "cap_w": 36000}, ` + stallAt15 + `%s]}`
+
+func TestTheSimulatedOperatorWaitsForWhatAUserIsTold(t *testing.T) {
+	t.Parallel()
+	got := finish(t, begin(t, 1, eightStall, "")).Judge()
+	if len(got.Cuts) != 1 || !got.Cuts[0].InForce || got.Cuts[0].TookS < 12 || got.Cuts[0].TookS > 13 {
+		t.Errorf("the cuts are %v, though the jobs resume after 12 s", got.Cuts)
+	}
+	if !got.Held() {
+		t.Errorf("%+v", got.Promises)
+	}
+}
+
+// The cut has room for the deaf cards at their peaks as soon as the others are seen, but those must first have been lowered for them.
+func TestACutGivesADeafCardTimeToBeFoundAsAStallEnds(t *testing.T) {
+	t.Parallel()
+	w := begin(t, 22, eightStall, deafAt21)
+	for node := range 8 {
+		w.Plant.Node(node).ResetLimits()
+	}
+	if !confirms(w, 36_000, 44*time.Second) || !w.foundDeafOnMost() {
+		t.Errorf("the cut waits until %v, and that the deaf cards have been found by then is %t", w.Now(), w.foundDeafOnMost())
+	}
+}
+
+// Limits that are so near the floor cannot be lowered far enough for a test, so each gang is seen only at its next exchange.
+func TestACutToNearTheFloorsIsOnTimeBesideWorkingGangs(t *testing.T) {
+	t.Parallel()
+	const cut = pacedCap * 7 / 10
+	p := pacedRisen
+	w := p.begin(t, 1, 6, `"exchange_w": 500, "period_s": [8, 10]`, "")
+	w.SetCap(cut)
+	if !confirms(w, cut, p.at+15*time.Second) {
+		t.Fatal("the cut waits for longer than a cycle")
+	}
+	took := w.Now() - p.at
+	openbug.Expect(t, "a cut to near the floors waits for each gang's next exchange", took > 2*time.Second, "the cut took %v", took)
 }
 
 // foundDeafOnMost reports whether most of the nodes have found a card that ignores its limit.
