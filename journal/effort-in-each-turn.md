@@ -28,7 +28,16 @@ These alternatives were weighed, and not built.
 
 ## What it gains
 
-See [the results](../docs/results/scale.md#states-up-to-the-limits).
+These are of three real controllers on ten cores, with the testers' own scripts. The two builds ran alternately, twice each.
+
+| seconds | before | after |
+|---|---|---|
+| Beside wide dependencies: the slowest submission; a cut | 0.39 to 0.54; 2.1 to 2.9 | 0.03; 0.8 to 0.9 |
+| There, another user's dependent job has ended. | 14 to 17 | 0.6 to 0.7 |
+| Beside a quota's change over 500,000 jobs: a submission; a cut | 2.5 to 2.9; 2.9 to 3.4 | 0.04 to 0.05; 0.9 |
+| 50,000 jobs are cancelled; 400,000 are. | 0.8 to 1.0; 39 to 42 | 0.6; 4.9 to 5.4 |
+
+[The results](../docs/results/scale.md#one-callers-longest-turn) have the longest turn for each event. Two turns there passed 0.1 s in one run of three, and took under 0.06 s on ten cores. We suspect the garbage collector, and did not trace them.
 
 ## Wrong guesses
 
