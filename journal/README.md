@@ -225,6 +225,7 @@ Each entry records one design decision: the problem, every option that was tried
 | [What a sealed feeder no longer does, and a cheaper lab](a-sealed-feeder-does-less.md) | Yes. |
 | [Standing nodes](standing-nodes.md) | Yes, on sealed sites of 4,000 nodes or more. Allocations by jobs are not built. |
 | [What the servers cost at 125,000 nodes](the-servers-cost-at-full-size.md) | Yes. An allocator is still far from 40,000 nodes a core. |
+| [What an allocator spends on a standing site](what-an-allocator-spends.md) | Yes. It takes over twice the limit of its system calls and coding. |
 | [Backing off on a standing site](backing-off.md) | Yes. |
 | [Tallies in place of scans, in the leader and the state](running-tallies.md) | Yes. |
 | [Bounding each turn of the state by effort](effort-in-each-turn.md) | Yes. |

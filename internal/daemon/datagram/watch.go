@@ -26,7 +26,8 @@ const (
 
 // Watch waits for Sockets to have datagrams. To wake a thread costs more than to
 // answer one, so a busy Watch wakes once a Beat, and any other for each datagram.
-// journal/lease-beat.md measures both. A Watch belongs to one goroutine.
+// journal/lease-beat.md measures both, and journal/what-an-allocator-spends.md the longer beat.
+// A Watch belongs to one goroutine.
 //
 // It is an epoll instance with the Sockets and a timer in it. Go's poller waits for
 // that, and so hears of a Socket only while the Watch has armed it.

@@ -127,7 +127,7 @@ func (h *Host) sumUp(now mono.Time, f *feeder) *corridor.Status {
 		}
 	}
 	f.draws.latest = total.Draw
-	f.sealing.drawn.Covers(now, int(total.Nodes), len(f.nodes), drawLag)
+	f.sealing.drawn.Covers(now, total.Nodes, len(f.nodes), drawLag)
 	summary := f.level.Summary(now)
 	kept := h.tendCorridor(now, f, f.draw(now), total.Granted, &summary)
 	load.Overdrawn = kept != nil && f.sealing.keeper.Overdrawn()
