@@ -11,7 +11,6 @@ import (
 	"splay/internal/lab/plant"
 	"splay/internal/lab/sim"
 	"splay/internal/power/battery"
-	"splay/test/openbug"
 )
 
 // A sound store on a site that is not sealed, at any charge, is never doubted, and keeps the surge rating beside nodes that use all of the cap.
@@ -148,28 +147,39 @@ func TestAStoreWhoseMeterIsShownLateIsNotDoubtedAfterACut(t *testing.T) {
 	}
 }
 
+// rechargeByLowMeters has a store recharge beside a busy site, by meters that read low, and checks the true feed against the cap.
+func rechargeByLowMeters(t *testing.T, sealed bool) {
+	t.Helper()
+	for name, vary := range map[string]func(*defectTrial){
+		"plain":           func(*defectTrial) {},
+		"inexact sensors": func(d *defectTrial) { d.file["accelerator"].(object)["sensor_error"] = 0.05 },
+		"an election":     func(d *defectTrial) { d.events = []object{{"do": "kill", "target": "leader", "at_s": 100}} },
+		"a narrow corridor": func(d *defectTrial) {
+			d.site["grid"] = []object{{"window_s": defectWindowS, "swing_w": 0.08 * defectCapW}}
+		},
+	} {
+		for _, gain := range []float64{0.85, 0.9, 0.95} {
+			t.Run(fmt.Sprint(name, ", a gain of ", gain), func(t *testing.T) {
+				t.Parallel()
+				d := newDefectTrial(1, "low meter", sealed)
+				d.file["duration_s"], d.file["jobs"] = 200, []object{{"name": "job", "count": 6, "accelerators": 4, "duty": 0.8}}
+				d.at = 0
+				vary(d)
+				d.spoil(plant.Defects{Meter: func(watts float64) float64 { return gain * watts }})
+				if _, most := feedBetween(d.run(t), 30*time.Second, time.Hour); most > 1.01*defectCapW {
+					t.Errorf("the feed carried %.0f W under a cap of %.0f W", most, defectCapW)
+				}
+			})
+		}
+	}
+}
+
 func TestAStoreWhoseMeterReadsALittleLowRechargesUnderTheCap(t *testing.T) {
 	t.Parallel()
-	for _, gain := range []float64{0.85, 0.9, 0.95} {
-		t.Run(fmt.Sprint("a gain of ", gain), func(t *testing.T) {
-			t.Parallel()
-			d := newDefectTrial(1, "low meter", false)
-			d.file["duration_s"], d.file["jobs"] = 200, []object{{"name": "job", "count": 6, "accelerators": 4, "duty": 0.8}}
-			d.at = 0
-			d.spoil(plant.Defects{Meter: func(watts float64) float64 { return gain * watts }})
-			if _, most := feedBetween(d.run(t), 30*time.Second, time.Hour); most > 1.01*defectCapW {
-				t.Errorf("the feed carried %.0f W under a cap of %.0f W", most, defectCapW)
-			}
-		})
-	}
+	rechargeByLowMeters(t, false)
 }
 
 func TestASealedSitesStoreWhoseMeterReadsALittleLowRechargesUnderTheCap(t *testing.T) {
 	t.Parallel()
-	d := newDefectTrial(1, "low meter", true)
-	d.file["duration_s"], d.file["jobs"] = 150, []object{{"name": "job", "count": 6, "accelerators": 4, "duty": 0.8}}
-	d.at = 0
-	d.spoil(plant.Defects{Meter: func(watts float64) float64 { return 0.9 * watts }})
-	_, most := feedBetween(d.run(t), 30*time.Second, time.Hour)
-	openbug.Expect(t, "a sealed site's band goes by a meter that reads low", most > 1.01*defectCapW, "the feed carried %.0f W under a cap of %.0f W", most, defectCapW)
+	rechargeByLowMeters(t, true)
 }

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"splay/internal/base/mono"
+	"splay/internal/cluster/controller"
 	"splay/internal/lab/plant"
 	"splay/internal/lab/record"
 	"splay/internal/lab/scenario"
@@ -201,6 +203,39 @@ func TestAStoreThatSaysItRestsIsNotCountedOnUntilItShowsItsPower(t *testing.T) {
 	resting, awake := ballastBetween(run, wakes-9*time.Second, wakes), ballastBetween(run, wakes+20*time.Second, wakes+29*time.Second)
 	if awake > resting/10 {
 		t.Errorf("%.0f W burnt while the store rested, and %.0f W once it worked again", resting, awake)
+	}
+}
+
+func TestAnIdleSitesStoreIsCountedOnAgainAfterStandby(t *testing.T) {
+	t.Parallel()
+	d := newDefectTrial(1, "idle", true)
+	d.site["store"].(object)["charge"] = 0.5
+	d.file["duration_s"], d.file["jobs"].([]object)[0]["submit_s"] = 150, 149
+	d.then(d.at, func(w *sim.World) {
+		w.Misread = func(r *battery.Reading) { r.Impaired = w.Now() < d.at+5*time.Second }
+	})
+	for at, want := range map[time.Duration]battery.Reason{d.at - time.Second: battery.InUse, d.at + 20*time.Second: battery.Unproven, 140 * time.Second: battery.InUse} {
+		d.then(at, func(w *sim.World) {
+			w.Visit(w.Leader(), func(now mono.Time, c *controller.Controller) {
+				if status, _ := c.StoreStatus(now); status.Reason != want {
+					t.Errorf("at %v the reason is %q, and not %q", at, status.Reason, want)
+				}
+			})
+		})
+	}
+	d.run(t)
+}
+
+func TestAStoreThatOnlySaysThatItHasWokenIsNeverCountedOn(t *testing.T) {
+	t.Parallel()
+	d := newDefectTrial(1, "asleep", true)
+	d.file["duration_s"] = 150
+	d.then(d.at, func(w *sim.World) {
+		w.Misread = func(r *battery.Reading) { r.Impaired = w.Now() < d.at+10*time.Second }
+	})
+	d.then(d.at+battery.Term+time.Second, func(w *sim.World) { w.Meter.Store().Defects.Derated = 1 })
+	if swing := highestSwing(d.run(t), d.at+10*time.Second); swing > defectBudgetW {
+		t.Errorf("the feed swung by %.0f W under a limit of %.0f W", swing, defectBudgetW)
 	}
 }
 

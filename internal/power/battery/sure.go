@@ -68,6 +68,11 @@ func (a Allowance) Within(b Allowance) Allowance {
 	return Allowance{Take: min(a.Take, b.Take), Give: min(a.Give, b.Give)}
 }
 
+// Beyond returns the higher of two allowances on each side.
+func (a Allowance) Beyond(b Allowance) Allowance {
+	return Allowance{Take: max(a.Take, b.Take), Give: max(a.Give, b.Give)}
+}
+
 // Matches reports whether the order has another's band, as nearly as the registers of a site with some cap can hold it.
 func (o Order) Matches(other Order, siteCap site.Watts) bool {
 	low, high := o.Low-other.Low, o.High-other.High

@@ -2,6 +2,7 @@ package corridor
 
 import (
 	"math"
+	"time"
 
 	"splay/internal/base/mono"
 	"splay/internal/base/site"
@@ -19,6 +20,9 @@ import (
 //	the load rests at 4.75 MW     it takes 0.5 MW, and so on; where it can take no more, the feed is still within the corridor
 //
 // A load that rests at one edge would so fill or empty the store. So each side is tried only while the charge has not strayed far that way.
+//
+// An idle site never asks for the whole power. So a store that has only said that it rests, and has missed no order, is counted on as before
+// once it has kept the narrower band for a minute.
 
 const (
 	// mostMisses is how many readings in a row must miss one edge. An honest store misses it only within its lag of a step.
@@ -29,12 +33,17 @@ const (
 	trialPart = 0.25
 	// trialCharge is how far a trial may take the charge from its target, or from the nearest to that which it has been.
 	trialCharge = 0.1
+	// trialLasts is for how long a store that has only been in standby must keep its narrower band.
+	trialLasts = time.Minute
 )
 
 // conduct is the dispatcher's judgement of whether the store follows its orders.
 type conduct struct {
 	// shown is the most that it may be counted on for.
 	shown battery.Allowance
+	// rested is what it was counted on for before it said that it may not follow an order, until it misses one. exact is since when it has kept every band.
+	rested battery.Allowance
+	exact  mono.Time
 	// The store has been seen to hold an order from since until seen. bands has those orders' bands, before any trial narrowed them.
 	since, seen mono.Time
 	bands       history
@@ -68,6 +77,7 @@ func (c *conduct) take(now mono.Time, v *visit, r *battery.Reading) (failed bool
 	}
 	c.emptiest, c.fullest = min(c.emptiest, r.Charge), max(c.fullest, r.Charge)
 	if r.Impaired {
+		c.rested = c.rested.Beyond(c.shown)
 		c.shown = battery.Allowance{}
 	}
 	if r.Impaired || r.Holds.Term == 0 {
@@ -75,7 +85,7 @@ func (c *conduct) take(now mono.Time, v *visit, r *battery.Reading) (failed bool
 		return false
 	}
 	if c.seen == 0 || now.Sub(c.seen) > meterGap {
-		c.since = now
+		c.since, c.exact = now, now
 	}
 	c.seen = now
 	held := Range{r.Holds.Low, r.Holds.High}
@@ -90,6 +100,12 @@ func (c *conduct) take(now mono.Time, v *visit, r *battery.Reading) (failed bool
 	slack := part(missBy, Narrowest(v.feed.Bounds)) + part(missGrain, band.Least)
 	sure, _ := v.feed.Store.Sure(r)
 	under, over := r.Feed < band.Least-slack, r.Feed > band.Most+slack
+	if r.Feed < held.Least-slack || r.Feed > held.Most+slack {
+		c.exact = now
+	}
+	if now.Sub(c.exact) >= trialLasts {
+		c.shown = c.shown.Beyond(c.rested)
+	}
 	switch {
 	case under && spares(-r.Giving, sure.Take):
 		c.under++
@@ -102,7 +118,8 @@ func (c *conduct) take(now mono.Time, v *visit, r *battery.Reading) (failed bool
 	if max(c.under, c.over) < mostMisses {
 		return false
 	}
-	c.shown, c.under, c.over = battery.Allowance{}, 0, 0
+	c.shown, c.rested = battery.Allowance{}, battery.Allowance{}
+	c.under, c.over = 0, 0
 	return true
 }
 

@@ -130,6 +130,7 @@ type Dispatcher struct {
 	lapses mono.Time
 
 	meter    meterCheck
+	gain     meterGain
 	conduct  conduct
 	charge   charging
 	offset   offset
@@ -253,6 +254,10 @@ func (d *Dispatcher) holdCorridor(now mono.Time, v *visit) {
 	if feed.Store.Lag > 0 || !feed.Beyond { // Until it has followed a rise, the feed carries all of that.
 		v.most.Give = min(v.most.Give, max(part(feed.Ratio, feed.Cap)-band.Most, 0))
 	}
+	// A band that lay under the corridor would add to the swing if the meter were right after all. So the store rests instead.
+	meteredCap := d.gain.meteredCap(now, feed)
+	underCap := band.Least <= meteredCap.Most
+	band.Most = max(min(band.Most, meteredCap.Least), band.Least)
 	v.narrowed = d.conduct.narrow(band, v.most, &d.charge).minus(band)
 	band = band.plus(v.narrowed)
 	within := true
@@ -260,7 +265,7 @@ func (d *Dispatcher) holdCorridor(now mono.Time, v *visit) {
 		band, within = d.leaveRoomForRise(now, v, band)
 	}
 	switch {
-	case feed.Paused || feed.cutting() || !within:
+	case feed.Paused || feed.cutting() || !within || !underCap:
 		v.reason = battery.NoBand
 	case v.most == battery.Allowance{}:
 		v.reason = battery.Overhangs
@@ -326,6 +331,9 @@ func (d *Dispatcher) Hear(now mono.Time, outcome battery.Outcome) {
 		return
 	}
 	d.status.Reading = reading
+	if !reading.Unmetered {
+		d.gain.take(now, &v.feed, &reading)
+	}
 	if failed := d.conduct.take(now, v, &reading); failed {
 		d.meter.repeat.blame(now)
 	}

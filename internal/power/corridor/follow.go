@@ -18,7 +18,7 @@ import (
 // leaves the feed a debt that no node has counted. So the band lies under the cap, and the store gives what the nodes draw above that.
 // Where it lacks the power or the energy to, the band's bottom sinks with the debt that its meter shows, and it leaves the dips unfilled.
 //
-// The store steers by its meter. If that reads lower than the nodes do, the cap is lowered by the difference: see [follower.meteredCap].
+// The store steers by its meter. If that reads lower than the nodes do, the cap is lowered to match: see metercap.go.
 
 const (
 	// followOver and dragOver are the time constants of the two stages that smooth the load, for the band's goal and for dragging it.
@@ -50,9 +50,6 @@ type follower struct {
 	// debt is the joules over the cap that the feed has not repaid, and excess is the watts over the cap in the last reading.
 	debt   float64
 	excess site.Watts
-	// drawn is the mean load by the nodes' own readings, and means has the recent ones by the meter.
-	drawn average
-	means history
 }
 
 // take takes a reading.
@@ -67,8 +64,6 @@ func (f *follower) take(now mono.Time, feed *Feed, r *battery.Reading) {
 
 	load := r.Feed + r.Giving
 	f.mean.note(now, float64(load), followOver)
-	f.drawn.note(now, (1-feed.Nodes.Error)*float64(feed.Nodes.Draw.Least), followOver)
-	f.means.note(now, Range{Most: site.Watts(f.mean.mean)}, 0, nodesLag)
 	f.fast.note(now, float64(load), dragOver)
 	f.rises.note(now, Range{Most: load - cmp.Or(f.latest, load)}, time.Second, loadsFor)
 	f.latest = load
@@ -77,17 +72,6 @@ func (f *follower) take(now mono.Time, feed *Feed, r *battery.Reading) {
 		f.loads.note(now, Range{load, load}, time.Second, loadsFor)
 	}
 	f.inherited = Range{r.Holds.Low, r.Holds.High}
-}
-
-// meteredCap returns what the store's meter may read while the feed is under the cap, if the nodes' readings and stated bases are right.
-// Overstated bases look the same as a meter that reads low. The store then only leaves unused what the nodes leave unused too.
-func (f *follower) meteredCap(now mono.Time, feed *Feed) site.Watts {
-	metered := f.means.hull(Range{Most: site.Watts(f.mean.mean)}, now.Add(-nodesLag)).Most // The nodes' readings are the older.
-	// The two means differ a little by their sampling alone. So a difference counts only above that noise, and in full from twice it.
-	const noise = 0.01
-	short := site.Watts(f.drawn.mean) - metered
-	short = min(short, 2*(short-part(noise, metered)))
-	return max(feed.Cap-max(short, 0), 1)
 }
 
 // follow makes the order of a site that is not sealed.
@@ -132,7 +116,7 @@ func (d *Dispatcher) follow(now mono.Time, v *visit) {
 	if large && band.Least-site.Watts(f.fast.mean) > headroom {
 		bridged.Take = 0
 	}
-	meteredCap := f.meteredCap(now, feed)
+	meteredCap := d.gain.meteredCap(now, feed).Least
 	band = f.drag(now, band, bridged, feed, meteredCap)
 	// What it takes above the cap would be a debt that no node has counted. So it charges only from what the mean load leaves.
 	const nudge = 0.1 // of the narrowest bound, for a second
