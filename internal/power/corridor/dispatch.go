@@ -131,7 +131,6 @@ type Dispatcher struct {
 
 	meter    meterCheck
 	gain     meterGain
-	release  release
 	conduct  conduct
 	charge   charging
 	offset   offset
@@ -198,7 +197,7 @@ func (d *Dispatcher) Exchange(now mono.Time, feed Feed, watch *Watch, at site.Ti
 	d.serial++
 	d.due = now.Add(battery.Poll - Interval/2)
 	v := &visit{Exchange: battery.Exchange{Serial: d.serial}, sent: now, feed: feed}
-	answered := d.asked == nil
+	unanswered := d.asked != nil || !d.status.Heard
 	d.asked = v
 	if feed.InForce < d.inForce {
 		d.cut = now
@@ -213,11 +212,8 @@ func (d *Dispatcher) Exchange(now mono.Time, feed Feed, watch *Watch, at site.Ti
 		d.follow(now, v)
 	}
 	// Each order that is sent may hold, and a cut would have to wait for it. So a store that has not answered, or is not believed, is only read.
-	if !(answered && d.status.Heard) && !d.holdsCut(now, &feed) {
+	if unanswered && !d.holdsCut(now, &feed) {
 		v.Order, v.reason = battery.Order{}, cmp.Or(v.reason, battery.Silent)
-	}
-	if answered && d.status.Reason == battery.Mismetered && v.Order == (battery.Order{}) {
-		v.Order, v.needs = d.release.next(now, &feed), 0
 	}
 	if v.Order == (battery.Order{}) {
 		v.needs = 0
@@ -327,7 +323,6 @@ func (d *Dispatcher) Hear(now mono.Time, outcome battery.Outcome) {
 		d.meter.take(now, &v.feed, &reading)
 	}
 	if !reading.Unmetered && now < d.meter.refused {
-		d.release.take(now, &v.feed, &reading, d.status.Reason != battery.Mismetered)
 		d.status.Heard, d.status.Reason = false, battery.Mismetered
 		return
 	}
@@ -336,7 +331,7 @@ func (d *Dispatcher) Hear(now mono.Time, outcome battery.Outcome) {
 		return
 	}
 	d.status.Reading = reading
-	if !reading.Unmetered && !d.meter.distrusts(now) {
+	if !reading.Unmetered {
 		d.gain.take(now, &v.feed, &reading)
 	}
 	if failed := d.conduct.take(now, v, &reading); failed {

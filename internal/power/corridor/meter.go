@@ -156,9 +156,6 @@ func (m *meterCheck) take(now mono.Time, feed *Feed, r *battery.Reading) {
 	}
 	m.repeat.take(now, feed, r)
 	astray := m.astray(now, feed, r)
-	if astray { // Or the refusal could lapse before a frozen meter had been found to be so.
-		m.repeat.blame(now)
-	}
 	if misscaled || astray || m.repeat.frozen || !feed.plausible(r) {
 		m.refuse(now)
 	}
@@ -181,13 +178,11 @@ func (m *meterCheck) astray(now mono.Time, feed *Feed, r *battery.Reading) bool 
 	m.caps.note(now, inForce, 0, nodesLag)
 	from := now.Add(-nodesLag)
 	taken := -m.powers.hull(power, from).Most
-	return !feed.Store.ReadOnly && m.since <= from && feed.chargesOverCap(taken, m.caps.hull(inForce, from).Most)
-}
-
-// chargesOverCap reports whether some watts that the store takes, and the least that the nodes' readings allow, are over a cap.
-func (f *Feed) chargesOverCap(taken, siteCap site.Watts) bool {
-	drawn := part(1-meterGrain-f.Nodes.Error, f.Nodes.Draw.Least) - f.Nodes.Bases
-	return taken >= part(meterGrain, f.InForce) && drawn+taken > siteCap
+	if feed.Store.ReadOnly || m.since > from || taken < part(meterGrain, feed.InForce) {
+		return false
+	}
+	drawn := part(1-meterGrain-feed.Nodes.Error, feed.Nodes.Draw.Least) - feed.Nodes.Bases
+	return drawn+taken > m.caps.hull(inForce, from).Most
 }
 
 // refuse begins a refusal, or prolongs it. Each is longer than the last, since a store that comes and goes moves the feed.
@@ -234,7 +229,7 @@ func (p *repeat) take(now mono.Time, feed *Feed, r *battery.Reading) {
 	}
 }
 
-// blame takes word that the readings have stayed outside the store's band, or have led it astray. If they have long been the same, the meter may be why.
+// blame takes word that the readings have stayed outside the store's band. If they have long been the same, the meter may be why.
 func (p *repeat) blame(now mono.Time) {
 	p.frozen = p.frozen || now.Sub(p.began) >= nodesLag
 }
@@ -253,11 +248,8 @@ func (p *repeat) mayBeHeld(store *battery.Description, r *battery.Reading) bool 
 
 // leads reports whether a band may follow the reading. Until the meter has been proved, it may only carry on a band that the store holds.
 func (m *meterCheck) leads(now mono.Time, r *battery.Reading) bool {
-	return !m.distrusts(now) && (m.proved || r.Holds.Term > 0)
+	return m.contradicts == 0 && now >= m.distrusted && (m.proved || r.Holds.Term > 0)
 }
-
-// distrusts reports whether the meter has lately read far outside the store's band.
-func (m *meterCheck) distrusts(now mono.Time) bool { return m.contradicts != 0 || now < m.distrusted }
 
 // doubtful reports whether every reading so far has been far from the nodes', though they are too few to refuse the meter.
 // A new leader would otherwise begin by believing one that the last had refused.
