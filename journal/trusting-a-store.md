@@ -70,4 +70,22 @@ Each cell is goodput, the slowest job, the swing and the ballast, on the scenari
 | Its meter is frozen. | 1.0 | 3.1 |
 | Its meter reads 0, or a half. | 2.0 | 4.9 |
 
-All of that is over within 12 s, and does not return under the same leader. splay cannot see a defect before it acts, and an order cannot be called back from a plant that steers by a broken meter. A shorter term for a last order would save about 2 s, and was not tried. The plant's own limit on its charging power is the only bound on that peak.
+All of that is over within 12 s, and does not return under the same leader. splay cannot see a defect before it acts, and an order cannot be called back from a plant that steers by a broken meter. The plant's own limit on its charging power is the only bound on that peak.
+
+## Letting a refused store go
+
+| tried | what came of it |
+|---|---|
+| When a refused store takes the feed over the cap by the nodes' readings, open its band at once, for a term of 1 s. | A meter at 0 is within any band, so the plant kept its power, and the feed was still at twice the cap a second later. The peak swing rose from 4.9 to 7.1 times the limit. Where only splay misread the meter, the nodes lost an allowance that was in use, and two runs that had kept a budget of 20 kW swung by 75 kW. |
+| On a site that is not sealed, open the last band as fast as the budget allows. | With a meter at 0.75, the swing fell from 18.2 to 14.0 kW, but that run had kept its budget already. The one that misses it, at a half, stayed at 21.9 kW: the small store ran empty while the band opened. It also has a store steer by a refused meter for minutes. The commit is "corridor: try letting a store's band out slowly when its meter is refused". |
+
+Neither was kept.
+
+## Why the first seconds cannot be kept
+
+No independent checker has tried this proof. Take two runs that are the same until the store fails in one of them. Everything that splay has sent by then is the same in both, and nothing that it sends later acts before a poll and a write have passed.
+
+- If the nodes may leave the corridor by any allowance, a job can do so just as the store stops working. The feed then swings by the corridor's width and that allowance.
+- If the store holds any band whose bottom is over 0, and its meter falls to 0, it charges at its full power until it hears otherwise. The nodes may be at the cap just then.
+
+So only a design that gives no allowance and no band keeps the limits, and that is a site with no store. What can change is how long the breach lasts.
