@@ -52,8 +52,10 @@ This is `tools/gigawatt -nodes 10368 -live -sealed -lift 90 -apart 25` on ten co
 |---|---|---|---|---|
 | no witnesses | 8.1 | 16.5 | 17.0 | 0.745; 0.64; 9.9 MW; 12.2% |
 | witnesses | 5.6 | 14.2 | 14.8 | 0.752; 0.65; 9.8 MW; 11.8% |
+| witnesses, a later commit | 6.0 | 14.9 | 15.4 | 0.759; 0.68; 10.1 MW; 12.0% |
+| witnesses, a later commit still | 5.5 | 15.2 | 15.7 | 0.747; 0.63; 9.7 MW; 12.1% |
 
-With no witnesses the wait counts from when the node was missed, since a played task may have made no read.
+With no witnesses the wait counts from when the node was missed, since a played task may have made no read. Release 0.6.0 was not run beside these. The simulated `giant-fails` is unchanged, at 15.5 s.
 
 With witnesses the giant also ran through an allocator's death, and through 10 s with no majority of the controllers.
 
@@ -68,7 +70,7 @@ These are from a profile of 1,024 live ranks, and from a build that read twenty 
 | the controllers | 0.7 ms for each read, with its TLS handshake | 0.2 cores in all, for 270 reads a second |
 | the allocators | nothing | nothing |
 
-The whole runs above showed more: the agents took 4.7 cores with witnesses and 4.0 without, over a run in half of which the giant ran. That would be 17 cores at full size. The difference was not traced, and other work shared the machine.
+The whole runs above are too noisy to confirm that. The agents took 4.7, 5.1 and 4.0 cores with witnesses and 4.0 without, but the builds differ in other ways, and other work shared the machine. On two cores, 1,728 agents took an eighth more with witnesses. That site was near its limit: it lost its leases for 7 s in two runs of three with witnesses, and in neither of two without.
 
 ## Wrong guesses
 
