@@ -53,6 +53,7 @@ A cut that bites pushes the limits down onto the least draws, so it makes any co
 - The older rules took the first draw that a test uncovered for the most that the job ever wants, which would pass a stall for work. They now ignore what only a test shows, unless they have found the job steady already.
 - We guessed that a giant's late nodes were held down by the older probe of steady jobs. None was probed. Its ranks all drew about the floor, far under their limits. We infer that one rank's limit was still there after its restart.
 - Withdrawing the note sooner for a site's first cap shifted every simulated run by a few messages. That uncovered [another bug](bugs/a-cut-stops-a-borrower.md). A first cap has no promised time, so it waits as before.
+- So do the steps of a ramp. With the shorter wait there, one tested ramp beside a change of leader passed its budget by 0.2%. We did not trace why, and it may only be that near its bound.
 
 ## What stands in the way
 

@@ -1,6 +1,11 @@
 package lease
 
-import "splay/internal/base/site"
+import (
+	"slices"
+
+	"splay/internal/base/site"
+	"splay/internal/power/curtail"
+)
 
 // OnlyCurtailmentAwaits reports whether a feeder's unseen accelerators hold back no answer but a curtailment's. That is so if
 // no standing limit or floor waits, and the standing caps are no lower than those that were in force as the note was made.
@@ -13,6 +18,11 @@ func (b *Book) OnlyCurtailmentAwaits(id site.FeederID) bool {
 	siteStands := f.Unseen.Site <= b.lowest().Ordered
 	feederStands := f.Unseen.Own <= f.Bound().Ordered
 	return curtailed && siteStands && feederStands
+}
+
+// ramps reports whether some curtailment comes down by a ramp. Nobody waits for the answer to each of its steps.
+func (b *Book) ramps() bool {
+	return slices.ContainsFunc(b.Cuts, func(c curtail.Cut) bool { return c.Course.Down > 0 })
 }
 
 // UnconfirmedCut returns a feeder's part of a cut that is not confirmed yet, of the site's standing cap or of its own.

@@ -188,7 +188,7 @@ func (s *Steward) noteUnseen(now mono.Time, book *Book, loads []Load) (changes [
 		if curtailed {
 			wait = curtailmentSeenFor
 		}
-		timed := curtailed || book.UnconfirmedCut(site.FeederID(i)) > 0
+		timed := curtailed && !book.ramps() || book.UnconfirmedCut(site.FeederID(i)) > 0
 		cleared := timed && lasted(now, n.noted, wait) && lasted(now, n.cleared, overShows)
 		if (watts > noted || cleared || lasted(now, n.seen, wait)) && !within(now, n.proposedUnseen, repropose) {
 			changes = append(changes, Change{Step: NoteUnseen, Feeder: site.FeederID(i), Share: watts, Trial: book.Trial})
