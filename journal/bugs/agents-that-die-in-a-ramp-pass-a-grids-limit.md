@@ -15,4 +15,4 @@ All of this is simulated. One feeder of four lost its agents 6 s into a sealed s
 
 **Cost.** A stopped agent leaves its guard and backstop running until the ramp has ended, for 15 minutes at most. In a ramp, a dead node's peak stays uncovered for as long as the corridor takes to come down, as it did outside of one.
 
-**Tests.** `TestAgentsThatDieInARampKeepAGridsLimit`, `TestNodesThatAreCutOffInARampKeepAGridsLimit`, `TestTheGuardsOfDeadAgentsFollowEachOfTwoCurtailments` and `TestRampSearch`. On real processes, `TestSealedStandInCardsFollowARampWithNoControllerAsTheirAgentStopsAndStarts` and `TestSealedStandInCardsAreFlooredIfTheirGuardDiesBeforeARampHasEnded`.
+**Tests.** `TestAgentsThatDieInARampKeepAGridsLimit`, `TestNodesThatAreCutOffInARampKeepAGridsLimit`, `TestNodesThatReturnToLowerAllocationsKeepAGridsLimit`, `TestTheGuardsOfDeadAgentsFollowEachOfTwoCurtailments` and `TestRampSearch`. On real processes, `TestSealedStandInCardsFollowARampWithNoControllerAsTheirAgentStopsAndStarts` and `TestSealedStandInCardsAreFlooredIfTheirGuardDiesBeforeARampHasEnded`.

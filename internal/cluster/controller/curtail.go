@@ -86,6 +86,14 @@ func (c *curtailer) slope(now site.Time, within time.Duration) site.Watts {
 	return c.plan.Slope(now, within)
 }
 
+// fallen is [shed.Plan.Fallen].
+func (c *curtailer) fallen(now site.Time, within time.Duration) site.Watts {
+	if c.plan == nil {
+		return 0
+	}
+	return c.plan.Fallen(now, within)
+}
+
 // whyCurtailed gives the reason of a job that a curtailment is going to stop.
 func (l *leader) whyCurtailed(job *state.Job) string {
 	if job.State != state.Running || job.Shedding.At == 0 {

@@ -343,6 +343,18 @@ func (p *Plan) Slope(now site.Time, within time.Duration) (steepest site.Watts) 
 	return steepest
 }
 
+// Fallen returns by how much the ramps down have lowered the caps within some time before now.
+func (p *Plan) Fallen(now site.Time, within time.Duration) (fallen site.Watts) {
+	since := now.Add(-within)
+	for i := range p.Outlooks {
+		o := &p.Outlooks[i]
+		if c := &o.Course; c.Down > 0 {
+			fallen += c.Line(o.Top, c.Depth(since, since)) - c.Line(o.Top, c.Depth(since, now.Add(lead)))
+		}
+	}
+	return fallen
+}
+
 // gentlestStep returns the lowest that a sealed site's cap may go in one step. After an outage the nodes are on the line
 // itself, where they went alone, and the cap would jump by its whole lead. So it goes on from there, and regains the lead slowly.
 // Nor does it gain any while silent nodes follow the line, since they would jump as they returned.

@@ -338,11 +338,6 @@ func TestAStallAndACutInARampKeepTheBudget(t *testing.T) {
 			{"at_s": 190, "do": "curtail", "cap_w": 85000, "ramp_s": 5, "notice_s": 145, "for_s": 20}]}`))
 }
 
-func TestAWideJobsRestAfterARampKeepsTheBudget(t *testing.T) {
-	stillBreaksOnSomeSeed(t, "a job's rest is allowed the budget that a ramp has used", fromSeed(9, `{"duration_s": 260, "settle_s": 60,
-		"site": {"cap_w": 300000, "nodes": 20, "accelerators_per_node": 8, "feeders": 2, "swing_w": 56000, "surge": {"ratio": 1.2, "seconds": 8}},
-		"accelerator": {"actuation_ms": 180, "overshoot": 0.04, "sensor_lag_ms": 80, "sensor_noise": 0.015},
-		"jobs": [{"name": "wide", "count": 1, "accelerators": 32, "period_s": 24, "duty": 0.55, "jitter": 0.3, "priority": 2},
-			{"name": "batch", "count": 32, "accelerators": 4, "period_s": [15, 30], "jitter": 0.3, "compute_w": 1700}],
-		"events": [{"at_s": 230, "do": "curtail", "cap_w": 235000, "ramp_s": 60, "notice_s": 130, "for_s": 30}]}`))
+func TestAJobThatSwingsByMostOfTheBudgetKeepsIt(t *testing.T) {
+	stillBreaksOnSomeSeed(t, "a wide job's rest and its start add up", fromSeed(48, `{"duration_s": 180, "settle_s": 60, `+wideJobBesideABatch+`}`))
 }

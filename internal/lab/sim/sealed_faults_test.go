@@ -15,7 +15,7 @@ func keepsEveryPromise(t *testing.T, scenario string, seeds ...int) {
 	t.Parallel()
 	for _, seed := range seeds {
 		if got := judged(t, scenario, seed); !got.Held() {
-			t.Errorf("seed %d: the swing was %.2f of the grid's limits: %v", seed, got.GridShares, got.Promises)
+			t.Errorf("seed %d: %v", seed, got.Promises)
 		}
 	}
 }
@@ -57,6 +57,15 @@ func TestAgentsThatRestartInAGiantsClimbKeepAGridsLimit(t *testing.T) {
 			{"name": "small", "count": 12, "accelerators": 4, "even": true, "period_s": [2, 10]}],
 		"events": [{"at_s": 93.8, "do": "kill", "target": "leader", "for_s": 10},
 			{"at_s": 114.8, "do": "kill", "target": "feeder:3", "for_s": 10}]}`, 1, 2, 3, 4, 5, 6, 7, 8)
+}
+
+// The new agents hear first from servers that send no grant, and those state allocations that make room for the nodes' own silence.
+func TestNodesThatReturnToLowerAllocationsKeepAGridsLimit(t *testing.T) {
+	keepsEveryPromise(t, `{`+giantOnSixNodes+`, "network": {"delay_ms": 10},
+		"site": {"cap_w": 34200, "nodes": 6, "accelerators_per_node": 4, "node_base_w": 500, "feeders": 1, "swing_w": 68400,
+			"limits_from_s": 5, "grid": [{"window_s": 20, "swing_w": 5130}, {"window_s": 2, "swing_w": 3000}]},
+		"events": [{"at_s": 48.66, "do": "kill", "target": "nodes:2", "for_s": 60},
+			{"at_s": 95, "do": "curtail", "cap_w": 31635, "ramp_s": 40, "notice_s": 60, "for_s": 10}]}`, 1, 2, 3)
 }
 
 // steadySealedSite draws what its limits allow, since its job never rests. It takes a seed and events.

@@ -52,7 +52,7 @@ func (a *Agent) restrain(now mono.Time, t *task, claim *level.Claim, limit site.
 		return
 	}
 	// The feeder's fill is ready for a rest that is foreseen, so the least draw is there only while it is free.
-	if claim.Foreseen {
+	if claim.Foreseen && !a.offer.Strict {
 		if until := t.compute.until.Add(-a.usual.Down); t.started && t.compute.from < now && now < until {
 			t.due = min(t.due, until)
 		} else { // what is under the exchange's draw is free too, and is there for the job's end

@@ -43,10 +43,12 @@ func (r *round) outsize() float64 {
 	return clamp((part-outsizeFrom)/(outsizeAt-outsizeFrom), 0, 1)
 }
 
-// deepest returns Offer.Deepest.
+// deepest returns Offer.Deepest. One job's fall adds to that of a curtailment's ramp in the same minute, so it has only what the ramp has left.
 func (r *round) deepest() float64 {
 	together := clamp(math.Round(r.jobs/cmp.Or(r.Part, 1)), fewestEnds, mostEnds)
-	return mix(deepestFall, deepestFall/together, r.outsize()) * float64(r.Limit)
+	budget := float64(r.Limit)
+	left := max(deepestFall*budget-float64(r.Ramped), leastFall*budget)
+	return min(mix(deepestFall, deepestFall/together, r.outsize())*budget, left)
 }
 
 // bottomForEnds returns the bottom to hold under a fill. It is over the window's, since jobs may end just as others rest.

@@ -85,6 +85,8 @@ type Offer struct {
 	Least float32 `wire:"14"`
 	// Deepest, if not 0, is the most by which the draw may fall when one job rests or ends.
 	Deepest site.Watts `wire:"18"`
+	// Strict applies Deepest even to a rest that is foreseen. A ramp has then left the budget no room for a fill that comes late.
+	Strict bool `wire:"4900"`
 	// Fill is the part of its swing that every job burns while it rests.
 	Fill float32 `wire:"19"`
 	// Readiness says how soon a node burns the draw of a job that is late to compute. At 0 it
@@ -291,6 +293,8 @@ type Steering struct {
 	Shown float64 `wire:"25"`
 	// Ramping says that the caps follow a curtailment's ramp, which an operator's budget does not excuse.
 	Ramping bool `wire:"26"`
+	// Ramped is by how much such ramps have lowered the caps in the last Window. That much of the budget is gone.
+	Ramped site.Watts `wire:"4900"`
 	// Swinging says that some job on the site swings by more than its sensors' noise.
 	Swinging bool `wire:"27"`
 	// LastBudget is the site's last full default budget. While it is not 0, ballast holds every fall, though no job swings.

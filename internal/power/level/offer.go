@@ -24,7 +24,7 @@ func (f *Feeder) publish(r *round, o *outlook, hold *curve, burn *ballast) {
 		Price:  float32(f.trader().price),
 		Least:  float32(burn.idle), Deepest: site.Watts(burn.deepest), Readiness: float32(burn.standIn), Cushion: float32(burn.cushion),
 		Bridge: burn.bridge, Braced: burn.braced, Held: f.band.fall.held, Ebb: float32(burn.ebb), EbbBeneath: float32(burn.ebbBeneath),
-		Unqueued: r.Limit == 0 && r.Waiting == 0, Ladder: f.ladder(r),
+		Unqueued: r.Limit == 0 && r.Waiting == 0, Ladder: f.ladder(r), Strict: burn.deepest > 0 && r.Ramped > 0,
 	}
 	if r.Ballast && !r.Free {
 		last.Glide = float32(glideUse * r.width / max(r.running, 1) / Window.Seconds())

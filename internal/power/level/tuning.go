@@ -187,8 +187,8 @@ const (
 	endFall = 2.3
 	// Jobs that are braced stay so until their fall is under unbracedUnder of the budget, since each change costs a write.
 	unbracedUnder = 0.7
-	// deepestFall is the part of an operator's budget by which one job may fall.
-	deepestFall = 0.7
+	// deepestFall is the part of an operator's budget by which one job may fall. A ramp may leave it as little as leastFall.
+	deepestFall, leastFall = 0.7, 0.15
 	// readinessCost is the part of the draw that may be burnt against a stall that has not
 	// begun, unless Steering.Ready is set.
 	readinessCost = 0.007
