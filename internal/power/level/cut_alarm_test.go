@@ -5,10 +5,9 @@ import (
 	"time"
 
 	"splay/internal/base/site"
-	"splay/test/openbug"
 )
 
-// At a cut the nodes' grants take the draw down before any offer does. An alarm then makes the level return slowly from its next dip.
+// At a cut the nodes' grants take the draw down before any offer does. An alarm would then make the level return slowly from its next dip.
 func TestACutIsNotTakenForAStall(t *testing.T) {
 	b := newBench(t, 1800, computing())
 	steer := func() {
@@ -32,5 +31,7 @@ func TestACutIsNotTakenForAStall(t *testing.T) {
 		b.run(100 * time.Millisecond)
 		alarm = max(alarm, b.feeder.stall.alarm)
 	}
-	openbug.Expect(t, "the leveller takes a cut for a stall", alarm > 0.5, "its alarm came to %.2f, and no job had stalled", alarm)
+	if alarm > 0.5 {
+		t.Errorf("the alarm came to %.2f, and no job had stalled", alarm)
+	}
 }
