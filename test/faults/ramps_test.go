@@ -13,7 +13,7 @@ func TestRampSearch(t *testing.T) {
 		seed := *firstSeed + n
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			if _, err := runStoreTrial(drawRampTrial(seed)); err != nil {
+			if err := runStoreTrial(drawRampTrial(seed)); err != nil {
 				t.Errorf("%v; replay it with: go test ./test/faults -run TestRampSearch -seeds 1 -seed %d -story -v", err, seed)
 			}
 		})

@@ -27,7 +27,7 @@ func TestStoreSearch(t *testing.T) {
 		seed := *firstSeed + n
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			if _, err := runStoreTrial(drawStoreTrial(seed)); err != nil {
+			if err := runStoreTrial(drawStoreTrial(seed)); err != nil {
 				t.Errorf("%v; replay it with: go test ./test/faults -run TestStoreSearch -seeds 1 -seed %d -story -v", err, seed)
 			}
 		})
@@ -166,22 +166,22 @@ func watchStore(w *sim.World, until time.Duration, doubted *time.Duration) {
 	}
 }
 
-// runStoreTrial runs a scenario, and returns its summary, and an error if it broke a promise.
-func runStoreTrial(file object) (*record.Summary, error) {
+// runStoreTrial runs a scenario, and returns an error if it broke a promise.
+func runStoreTrial(file object) error {
 	text, err := json.Marshal(file)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if *story {
 		fmt.Println(string(text))
 	}
 	s, err := scenario.Parse(text)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	run, refused, err := runBesideMeter(s)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	summary := run.Judge()
 	if *story {
@@ -195,7 +195,7 @@ func runStoreTrial(file object) (*record.Summary, error) {
 		breaches = append(breaches, promise.Breaches...)
 	}
 	if len(breaches) > 0 {
-		return summary, fmt.Errorf("%s", strings.Join(breaches, "; "))
+		return fmt.Errorf("%s", strings.Join(breaches, "; "))
 	}
-	return summary, nil
+	return nil
 }
