@@ -55,8 +55,20 @@ A cut that bites pushes the limits down onto the least draws, so it makes any co
 - Withdrawing the note sooner for a site's first cap shifted every simulated run by a few messages. That uncovered [another bug](bugs/a-cut-stops-a-borrower.md). A first cap has no promised time, so it waits as before.
 - So do the steps of a ramp. With the shorter wait there, one tested ramp beside a change of leader passed its budget by 0.2%. We did not trace why, and it may only be that near its bound.
 
+## At full size
+
+Live on 10,368 nodes, three cuts took 3.1 s beside the leader's death, 1.7 s beside an allocator's, and 1.6 s with no fault. That is one run. An earlier one, on a machine that stalled, had 3.0 s, 1.7 s and over 35 s.
+
+Live on 125,000 nodes they took 3.3, 8.3 and 39.6 s, with the design as above.
+
+- **The third waited for the giant.** A starved host had made some cards seem to hang. The site's work fell by a quarter just then, and stayed there except in the giant's exchanges. We infer that some of its ranks were left at their floors, so that no other came near its limit. The cut had room for 28,000 unseen nodes, and the giant has 32,768. A test now goes on down under the floor, and a fall and a rise there count as a cycle. With one rank at its floor, three simulated cuts took 4 to about 10 s, since the giant's cycle then takes 9 s. No limit can test a card at that pace. Only the throttled rank knows sooner that the gang computes.
+- **During the second, the giant was slowed for 3 s.** A node lowered its limit on the strength of an old reading, while others' limits still held the gang down. It now needs a present one.
+- **The second also waited for five recounts that stuck** for 4 s, after their primaries had changed twice. That is not traced.
+
+Neither change has been run at that size.
+
 ## What stands in the way
 
 - Within about a fifth of the floor, a limit cannot be lowered far enough for a move. The cut then waits for each gang's next exchange, and has so little room that it needs nearly every gang. `TestACutToNearTheFloorsIsOnTimeBesideWorkingGangs` is expected to fail. Means over several readings could tell a smaller move.
-- A gang that one rank holds far under the others' limits is never near those. It is seen by the older rules, after some cycles, or not while ballast hides it.
+- A gang that one rank holds at the floor's pace is seen only by its cycle: see below.
 - Beside a failover the tests cannot begin until the new primary's recount has ended, which adds about a second.

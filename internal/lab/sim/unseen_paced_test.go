@@ -115,6 +115,26 @@ func TestACutIsOnTimeBesideWorkingGangsAndANewKeeper(t *testing.T) {
 	}
 }
 
+// A rack's limit holds one rank at its floor, as a fault might, and the giant keeps that pace. Its cycle then takes about 9 s.
+func TestACutWaitsOnlyForACycleBesideAGiantThatOneRankHoldsDown(t *testing.T) {
+	for seed := 1; seed <= 3; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			const cut = pacedCap * 4 / 5
+			p := pacedRisen
+			p.swing += `, "wiring": [{"name": "rack", "nodes": 1, "hard_w": 20000}]`
+			w := p.begin(t, seed, 1, `"exchange_w": 500, "period_s": 4, "duty": 0.75`, "")
+			w.Propose(state.Command{LowerLimits: []state.LimitCap{{Name: "rack-0", Watts: 5200}}}, func(state.Result) {})
+			w.RunUntil(w.Now() + time.Duration(10+seed)*time.Second)
+			at := w.Now()
+			w.SetCap(cut)
+			if !confirms(w, cut, at+12*time.Second) {
+				t.Error("the cut is not in force within 12 s")
+			}
+		})
+	}
+}
+
 // Ballast hides the stall, and a test uncovers it. A deaf card keeps its ballast, and so reads just as work near its limit does.
 func TestATestConfirmsNoCutBesideStalledGangs(t *testing.T) {
 	const resumes = 100 * time.Second

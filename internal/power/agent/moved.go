@@ -25,6 +25,10 @@ import (
 //	0.9 s  it reads 720 W, so the task is seen. The card has its limit back, and the keeper gives it its least draw again
 //
 // A job that rests reads 720 W at 0.6 s, and is seen as it resumes. A deaf card that stalls at 960 W follows no limit, and is never seen.
+//
+// A giant nearly always has some rank that a fault has left at its floor, and then no other rank comes near its limit. So a test that
+// has shown no such draw goes on down, until work at the floor would show. No limit can test a card there. As in cut.go the
+// job's cycles stand in for that: the task is seen once its draw has gone from work to rest and back, or the other way round.
 
 const (
 	// pacedPart is the least part of its limit that a gang's faster card is taken to draw.
@@ -32,7 +36,11 @@ const (
 	// A task that ballast does not hide is left to the other rules of cut.go for testAfter, which is usually enough.
 	testAfter = 300 * time.Millisecond
 	// A card has the lower least draw for testFor, and then leaves that room in the corridor to other nodes for testsApart.
-	testFor, testsApart = 5 * time.Second, time.Second
+	testFor, testsApart = 12 * time.Second, time.Second
+	// A test goes under the floor if the card has had its lower least draw for deepenAfter, and has shown no draw near its limit.
+	deepenAfter = 900 * time.Millisecond
+	// floorPart is the least part of the floor that a card is taken to draw at the pace of one which is held there.
+	floorPart = 0.85
 	// dipFor is the longest that a test lowers a limit. It does so once in each testFor.
 	dipFor = time.Second
 )
@@ -46,6 +54,32 @@ type movement struct {
 	earlier float64
 	// began is when the latest test did, and lowered is when that lowered the limit. Each is 0 until then.
 	began, lowered mono.Time
+	// uncovered is when the card had the least draw that the test first asked for, or 0.
+	uncovered mono.Time
+	turns     turns
+}
+
+// turns counts how often a draw has gone from work to rest, or from rest to work.
+type turns struct {
+	count int
+	// top is the highest reading of work since the last rise, and bottom the lowest of any kind since the last fall.
+	top, bottom float64
+	// rose says that the last turn was a rise, and fell that it was a fall.
+	rose, fell bool
+}
+
+// take takes a reading. works says that it may be of work, and that ballast cannot explain it. A turn is by a factor of move or more.
+func (t *turns) take(watts float64, works bool, move float64) {
+	switch {
+	case works && !t.rose && t.bottom > 0 && watts >= move*t.bottom:
+		*t = turns{count: t.count + 1, rose: true}
+	case !t.fell && t.top >= move*watts:
+		*t = turns{count: t.count + 1, fell: true}
+	}
+	t.bottom = min(cmp.Or(t.bottom, watts), watts)
+	if works {
+		t.top = max(t.top, watts)
+	}
 }
 
 // clearMove returns the factor between two readings that noise cannot explain, even in a stall of minutes.
@@ -88,14 +122,19 @@ func (a *Agent) moved(t *task) bool {
 	m, move := &card.movement, clearMove(&a.hw)
 	m.low = min(cmp.Or(m.low, watts), watts)
 	works := !a.hides(slot) && watts >= nearPart*float64(a.untestedLimit(slot)) && watts >= sense.Distinct(float64(t.rest), &a.hw)
+	if m.uncovered != 0 {
+		m.turns.take(watts, !a.hides(slot) && watts >= floorPart*float64(a.hw.Floor), move)
+	}
 	switch {
 	case a.sensors.excess > 0:
-		m.high, m.earlier = 0, 0
+		m.high, m.earlier, m.turns = 0, 0, turns{}
 	case a.readsOver(t):
-		m.high = 0
+		m.high, m.turns = 0, turns{}
 		if works {
 			m.earlier = max(m.earlier, watts)
 		}
+	case m.turns.count >= 2:
+		return true
 	case works:
 		m.high = max(m.high, watts)
 		return m.high >= move*m.low || m.earlier >= move*watts
@@ -129,7 +168,7 @@ func (a *Agent) testsCard(now mono.Time, t *task) bool {
 		return false
 	}
 	if m.began == 0 || now.Sub(m.began) >= testFor+testsApart {
-		m.began, m.lowered = now, 0
+		m.began, m.lowered, m.uncovered = now, 0, 0
 	}
 	return now.Sub(m.began) < testFor
 }
@@ -145,12 +184,21 @@ func (a *Agent) testSealed(now mono.Time, t *task, use *corridor.Use) {
 	limit := min(a.untestedLimit(slot), site.Watts(cmp.Or(card.high/pacedPart, float64(a.hw.Peak))))
 	grain := max(a.hw.Peak/200, 1)
 	least := max(site.Watts(pacedPart*float64(limit)/move)/grain*grain, 1)
-	use.Shows, use.Tests = min(cmp.Or(use.Shows, least), least), true
+	if card.uncovered == 0 && a.burner.least[slot] <= least {
+		card.uncovered = now
+	}
+	shows := least
+	if card.high == 0 && card.uncovered != 0 && now.Sub(card.uncovered) >= deepenAfter && t.Nodes > 1 {
+		shows = min(least, site.Watts(floorPart*float64(a.hw.Floor)/move))
+	}
+	use.Shows, use.Tests = min(cmp.Or(use.Shows, shows), shows), true
 	card.covered = max(card.covered, a.burner.least[slot])
 
 	dip := max(least, a.burner.least[slot], a.hw.Floor)
 	unlimited := t.Protected && t.limit == a.hw.Peak
-	if card.lowered == 0 && a.witness.probes && !unlimited && !a.hides(slot) && card.high >= move*float64(dip) {
+	// One lowered limit holds the whole gang down. A node that lowered its own meanwhile would see nothing, and would prolong that.
+	atWork := card.high > 0 && !a.hides(slot) && a.sensors.cards.Watts(slot) >= move*float64(dip)
+	if card.lowered == 0 && a.witness.probes && !unlimited && atWork {
 		card.lowered = now
 	}
 	if card.lowered != 0 && now.Sub(card.lowered) < dipFor {
