@@ -58,17 +58,14 @@ func (d *Drawn) middle(now mono.Time) (watts site.Watts, known bool) {
 
 // widenByDraw returns a range of sums that also covers the measured draw under the present limits, as far as it then stays within the narrowest bound.
 //
-// A reading that missed nodes is too low, and takes the range down to that width. That stands for a rise which feedback may have made unseen.
-// But accelerators at their floors have not risen, and the feeder would lose up to a whole bound of its first window for nothing.
-// Its draw is then taken to have been as low as in the whole readings, or as with its largest job at rest.
+// A reading that missed nodes is too low, and would take the range down to that width. A feeder that has only just been heard would then
+// lose up to a whole bound of its first window. So such a reading counts no lower than [Keeper.unseenRise] allows.
 func (k *Keeper) widenByDraw(now mono.Time, r Range) Range {
 	d, rest, width := k.drawn, k.rest(), k.narrowest()
 	from := max(d.bound, now.Add(-drawnFor))
 	seen := d.since(from).minus(Range{rest, rest})
-	if largest, atFloors := k.largestJobAtFloors(); atFloors {
-		resting := r.Least - largest + rest
-		seen.Least = max(seen.Least, d.whole.hull(Range{resting, resting}, from).Least-rest)
-	}
+	lowest := r.Least - k.unseenRise() + rest
+	seen.Least = max(seen.Least, d.whole.hull(Range{lowest, lowest}, from).Least-rest)
 	// Readings that are not taken together miss the extremes, and one of under nothing is of nodes that were not heard.
 	// The highest was surely drawn, so it counts whether or not it fits.
 	r.Most = max(r.Most, seen.Most+width/32)
@@ -77,22 +74,38 @@ func (k *Keeper) widenByDraw(now mono.Time, r Range) Range {
 	return r
 }
 
-// largestJobAtFloors reports whether no accelerator that has been heard of has a limit over its floor, and returns the most that one job draws there above idle.
-func (k *Keeper) largestJobAtFloors() (largest site.Watts, atFloors bool) {
+// unseenRise returns how far the draw is taken to have risen before the nodes first reported: by all that their limits were above their floors, and by the largest job's floors.
+func (k *Keeper) unseenRise() site.Watts {
+	var aboveFloors, largest site.Watts
 	jobs := map[site.JobID]site.Watts{}
 	for _, m := range k.members {
-		for i := 0; m.report != nil && i < len(m.report.Groups); i++ {
-			group := &m.report.Groups[i]
-			if group.Limit > m.Hardware.Floor {
-				return 0, false
-			}
-			if group.Open {
+		if m.report == nil {
+			continue
+		}
+		aboveFloors += m.aboveFloor
+		for i := range m.report.Groups {
+			if group := &m.report.Groups[i]; group.Open {
 				jobs[group.Job] += site.Watts(group.Slots.Count()) * (m.Hardware.Floor - m.Hardware.Idle)
 				largest = max(largest, jobs[group.Job])
 			}
 		}
 	}
-	return largest, true
+	return aboveFloors + largest
+}
+
+// aboveFloor returns by how much feedback has raised the limits of the working accelerators. It is all that a node can draw
+// if an earlier keeper has given it orders, or if its new agent does not know the limits.
+func (r *Report) aboveFloor(hw *site.Hardware) (watts site.Watts) {
+	for i := range r.Groups {
+		group := &r.Groups[i]
+		switch count := site.Watts(group.Slots.Count()); {
+		case !group.Fresh || group.Limit == 0:
+			watts += count * anything(hw).Most
+		case group.Open:
+			watts += count * max(hw.Cost(group.Limit)-hw.Cost(hw.Floor), 0)
+		}
+	}
+	return watts
 }
 
 // Edges are what a feeder's draw is known to lie between, and by how much its sensors may err. The zero Edges know nothing.

@@ -89,6 +89,8 @@ type member struct {
 	steady bool
 	// untold says that it has counted from idle to peak in all the ledger's sums, for want of its past.
 	untold bool
+	// aboveFloor is as in [Report.aboveFloor], by its first report.
+	aboveFloor site.Watts
 	// leftOut is when it became steady or pooled. The ledger's sums until then count it from idle to peak. It is 0 if none does.
 	leftOut mono.Time
 	// report is its latest. It is nil until the node has answered one of this keeper's tickets.
@@ -284,6 +286,7 @@ func (k *Keeper) answer(now mono.Time, m *member, report *Report) *Grant {
 		k.count(now, m, report.holds())
 	}
 	if m.report == nil {
+		m.aboveFloor = report.aboveFloor(m.Hardware)
 		m.firstWidth, k.pool.inherited = report.orderedWidth(m.Hardware), max(k.pool.inherited, report.Widest)
 	}
 	m.report, m.pending = report, false
