@@ -236,8 +236,8 @@ func (h *Holder) usable(now mono.Time) Usable {
 		return Usable{Expiry: min(now.Add(Term-Drift), h.stands), Changes: now.Add(Renewal)}
 	case h.highest == 0 && !h.leased:
 		return Usable{Expiry: until, Changes: mono.Never}
-	// The guard floors it in time. If the lease goes on, as when its feeder begins to rest, it must land by itself: the guard would put out its ballast.
-	case h.highest == 0 && now < until && until == h.expiry:
+	// The guard floors it in time. A feeder that begins to rest ends the cover and not the lease, and the guard would put out the ballast for nothing.
+	case h.highest == 0 && now < until && (until == h.expiry || !h.rests):
 		return Usable{Watts: held, Expiry: until, Changes: mono.Never}
 	case now < h.leaves():
 		return Usable{Watts: max(held, own), Expiry: until, Changes: h.leaves()}
