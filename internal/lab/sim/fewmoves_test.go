@@ -13,7 +13,7 @@ import (
 func TestFailedSensorsRecountFewFeedersOfAStandingSite(t *testing.T) {
 	t.Parallel()
 	const feeders = 48
-	w, err := New(parse(t, `{"duration_s": 90, "settle_s": 30, "jobs": [{"name": "a", "count": 60, "accelerators": 8, "period_s": 5, "duty": 0.75}],
+	w, err := New(parse(t, `{"duration_s": 330, "settle_s": 30, "jobs": [{"name": "a", "count": 60, "accelerators": 8, "period_s": 5, "duty": 0.75}],
 		"site": {"cap_w": 720000, "nodes": 480, "accelerators_per_node": 1, "controllers": 3, "feeders": %d, "swing_w": 120000,
 			"swing_seal": "on", "limits_from_s": 0.1}}`, feeders), Options{StandFrom: 1})
 	if err != nil {
@@ -32,7 +32,8 @@ func TestFailedSensorsRecountFewFeedersOfAStandingSite(t *testing.T) {
 	}
 	w.RunUntil(20 * time.Second)
 	before, usual, highest := recounts(), share(), share()
-	for at := 20 * time.Second; at < 60*time.Second; at += 20 * time.Second {
+	// Sensors break in several ways, drawn at random, and few of those make an accelerator count as failed. So they break twice, and again until one has.
+	for at := 20 * time.Second; at < 60*time.Second || highest == usual && at < 300*time.Second; at += 20 * time.Second {
 		mend := w.Hit(scenario.BadSensor, mostOfFeeder3...)
 		for w.Now() < at+8*time.Second {
 			w.RunUntil(w.Now() + 100*time.Millisecond)
