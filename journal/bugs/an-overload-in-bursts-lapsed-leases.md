@@ -25,6 +25,8 @@ At 150%, the tool's whole run of those nodes had 87 lapses before the fix and 2 
 
 **Left open.** One run of 2,000 ordinary nodes still had two bouts, the first of which came 9 s after the last lapse. That fits a feeder's being let go in a lull. Feeders now rest for as long as the overload has lasted, up to two minutes, which `TestAnOverloadThatReturnsKeepsItsFeedersRestingThroughTheNextLull` shows. With a burst every 12 s, two simulated runs of 300 nodes lost 157, 24, 2, 0 and 0 leases, and 150, 6, 7, 1 and 0. A wait of twice the longest lull was built too, and did no better at the second burst. Neither can tell a first lull from the overload's end, so `TestAnOverloadWithLongLullsCostsFewLeasesOnceItStands` is still expected to fail.
 
+A later attempt used the letting go as a probe, and rested the feeder again as soon as the queue came back. At the test's period of 12 s, 35 nodes lapsed at once, as before. Resting it again a step sooner made that 53 to 87 over eight periods from 9.5 to 20 s, against 22 to 50, which was not understood. Never letting go gave 0 at every period, and so would a lull that the test cannot outlast, but either only moves the cost. A server would have to know its time for each request while it has no queue, and its queue's waits do not tell it that.
+
 **Cost.** Feeders go on resting for between 8 s and two minutes after an overload, where it was 2 s. Their jobs meanwhile run as under an equal cap.
 
 **Test.** `TestAnOverloadThatComesInBurstsCostsFewLeasesOnceItStands`. Without the fix it was seen to fail, with 138 of its 300 simulated nodes lapsed at once.

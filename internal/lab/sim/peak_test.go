@@ -10,9 +10,11 @@ import (
 	"time"
 
 	"splay/internal/base/site"
+	"splay/internal/cluster/state"
 	"splay/internal/lab/record"
 	"splay/internal/lab/scenario"
 	"splay/internal/power/lease"
+	"splay/test/openbug"
 )
 
 var peakSeeds = flag.Int("peak-seeds", 3, "on how many seeds to give a standing site all of its faults at peak")
@@ -132,8 +134,8 @@ func TestAServerThatHasJustStalledIsGivenNoFeeder(t *testing.T) {
 	}
 }
 
-// standingAfter returns how many nodes stand in the end on a sealed site of 48, which has 12 feeders and three servers.
-func standingAfter(t *testing.T, standFrom int, jobs, events string) int {
+// lastRow returns the end of a run on a sealed site of 48 nodes, which has 12 feeders and three servers.
+func lastRow(t *testing.T, standFrom int, jobs, events string) record.Row {
 	t.Helper()
 	w, err := New(parse(t, `{"duration_s": 60, "settle_s": 20,
 		"site": {"cap_w": 384000, "nodes": 48, "accelerators_per_node": 4, "node_base_w": 2400, "controllers": 3, "feeders": 12,
@@ -147,7 +149,7 @@ func standingAfter(t *testing.T, standFrom int, jobs, events string) int {
 	if summary := run.Judge(); !summary.Held() {
 		t.Error(summary.Broken())
 	}
-	return run.Power[len(run.Power)-1].StandingNodes
+	return run.Power[len(run.Power)-1]
 }
 
 // inTurn returns the jobs of a site each of whose feeders has so many nodes in the group "ends".
@@ -160,16 +162,21 @@ func inTurn(ends int) string {
 	return strings.Join(groups, ",")
 }
 
-// Where one core renews 48 nodes, a server has room for about all of its own, and where it renews 24 for one feeder.
-// A feeder with one idle node of four gains too little to lend.
-func TestStandingFeedersLendOnlyAsFarAsTheirServersHaveRoom(t *testing.T) {
-	t.Parallel()
+// cutAndEndInTurn returns the events that leave an equal share under the least level, and then end the groups "ends".
+func cutAndEndInTurn() string {
 	events := `{"at_s": 30, "do": "set_cap", "cap_w": 288000}`
 	for feeder := range 12 {
 		events += fmt.Sprintf(`, {"at_s": 40, "do": "cancel", "group": "ends-%d"}`, feeder)
 	}
+	return events
+}
+
+// Where one core renews 48 nodes, a server has room for about all of its own, and where it renews 24 for one feeder.
+// A feeder with one idle node of four gains too little to lend.
+func TestStandingFeedersLendOnlyAsFarAsTheirServersHaveRoom(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ standFrom, ends, least, most int }{{48, 2, 0, 24}, {24, 2, 36, 44}, {12, 2, 48, 48}, {48, 1, 48, 48}} {
-		if nodes := standingAfter(t, c.standFrom, inTurn(c.ends), events); nodes < c.least || nodes > c.most {
+		if nodes := lastRow(t, c.standFrom, inTurn(c.ends), cutAndEndInTurn()).StandingNodes; nodes < c.least || nodes > c.most {
 			t.Errorf("with %+v, %d nodes stand", c, nodes)
 		}
 	}
@@ -183,8 +190,66 @@ func TestNodesWithNoAllocationGoOnStanding(t *testing.T) {
 		"a cut to the floors": fmt.Sprintf(`{"at_s": 30, "do": "set_cap", "cap_w": %d}`, 48*(2400+4*654)),
 		"idle feeders":        `{"at_s": 30, "do": "set_cap", "cap_w": 288000}, {"at_s": 40, "do": "cancel", "group": "ends"}`,
 	} {
-		if nodes := standingAfter(t, 1, jobs, events); nodes != 48 {
+		if nodes := lastRow(t, 1, jobs, events).StandingNodes; nodes != 48 {
 			t.Errorf("after %s, %d nodes of 48 stand", name, nodes)
 		}
 	}
+}
+
+// Nodes whose leave the standby has prolonged wait for a heartbeat, unless it calls them.
+func TestNodesFindTheirNewPrimaryAtOnceAfterAnExcusedDeath(t *testing.T) {
+	t.Parallel()
+	for phase := time.Duration(0); phase < lease.Heartbeat; phase += lease.Heartbeat / 3 {
+		took := regroupingAfterADeathAt(t, 45*time.Second+phase)
+		if took > 400*time.Millisecond {
+			t.Errorf("all the nodes have come %v after the move", took)
+		}
+	}
+}
+
+// regroupingAfterADeathAt returns how long a feeder's nodes take to come to its next primary, where stalls have excused the last one's death.
+func regroupingAfterADeathAt(t *testing.T, death time.Duration) time.Duration {
+	t.Helper()
+	w, err := New(parse(t, `{"duration_s": 60, "settle_s": 20, "jobs": [{"name": "a", "count": 32, "accelerators": 1}],
+		"site": {"cap_w": 48000, "nodes": 32, "accelerators_per_node": 1, "controllers": 3, "swing_w": 8000, "swing_seal": "on"}}`),
+		Options{StandFrom: 1, Allocators: 3})
+	if err != nil {
+		t.Fatal(err)
+	}
+	page := func() lease.Feeder { return w.Controller(w.Leader()).State().Book().Feeders[0] }
+	for at := 20 * time.Second; at < 35*time.Second; at += 5 * time.Second {
+		w.RunUntil(at)
+		w.At(at+400*time.Millisecond, w.Hit(scenario.Pause, ControllerProcess(w.Leader()%3+1))) // a follower, whose stalls the leader and every allocator see
+	}
+	w.RunUntil(death)
+	dead := page().Primary
+	w.Hit(scenario.Pause, ControllerProcess(dead.ID))
+	runWhile := func(holds func() bool) time.Duration {
+		from := w.Now()
+		for holds() && w.Now() < 55*time.Second {
+			w.RunUntil(w.Now() + 10*time.Millisecond)
+		}
+		return w.Now() - from
+	}
+	if excused := runWhile(func() bool { return page().Primary == dead }); excused < 2*time.Second {
+		t.Fatalf("the death is excused for only %v", excused)
+	}
+	return runWhile(func() bool { return page().Oldest < page().Epoch })
+}
+
+// The servers have no room for every node's renewals, however good the reason for them.
+func TestAnOutageCapEndsStandingOnlyAsFarAsTheServersHaveRoom(t *testing.T) {
+	t.Parallel()
+	s := newStandingSite(t, 1, twoGiants, "")
+	floors := s.Controller(s.Leader()).State().Book().Floors()
+	s.Propose(state.Command{SetOutageCap: &state.SetOutageCap{Watts: floors}}, func(state.Result) {})
+	s.RunUntil(s.Now() + 10*time.Second)
+	openbug.Expect(t, "an outage cap ends standing on the whole site at once", s.standing() == 0, "%d nodes of 16 stand", s.standing())
+}
+
+func TestAStandingFeederWithNoRoomToLendGivesItsJobsWhatLoansWould(t *testing.T) {
+	t.Parallel()
+	work := func(standFrom int) float64 { return lastRow(t, standFrom, inTurn(2), cutAndEndInTurn()).Work }
+	standing, lending := work(1), work(49)
+	openbug.Expect(t, "the idle nodes of a standing feeder keep their allocations", standing < 0.95*lending, "the work is %.2f, against %.2f", standing, lending)
 }

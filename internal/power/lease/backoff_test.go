@@ -92,3 +92,23 @@ func TestANodeWhoseCardsReadHighGoesOnStandingAndSaysSo(t *testing.T) {
 		t.Errorf("it asks %+v, and standing is %v", ask, n.Standing(n.now))
 	}
 }
+
+// A pace outlasts the stall that brought it, and the next stall may find the standby stalled too and the leader dead.
+func TestAPacedNodeAsksTheStandbyAndTwoControllersBeforeItsLeaveEnds(t *testing.T) {
+	n := newRestingNode()
+	for !n.Standing(n.now) {
+		n.answer(n.asks(), Overloaded, Heartbeat)
+	}
+	n.SetControllers([]site.ControllerID{3, 4, 5})
+	n.pace, n.route.Standby = RestingPace, Incarnation{ID: 2, Boot: 1}
+	asked := map[site.ControllerID]bool{}
+	for ends := n.stands; n.Next() < ends.Add(-Renewal); {
+		n.asks()
+		for _, id := range n.to {
+			asked[id] = true
+		}
+	}
+	if !asked[2] || len(asked) < 4 {
+		t.Errorf("it asks only %v", asked)
+	}
+}

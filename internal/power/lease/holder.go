@@ -272,10 +272,7 @@ func (h *Holder) Receive(now mono.Time, from site.ControllerID, grant *Grant) bo
 		return false
 	}
 	if h.awaitsServer(now, Incarnation{from, grant.Boot}, &grant.Route) {
-		h.takeWord(from, &grant.Route)
-		if h.prolongLeave(now, grant) {
-			h.waitProlonged(grant)
-		}
+		h.goOnWaiting(now, from, grant)
 		return false
 	}
 	h.lapse(now)
@@ -317,9 +314,6 @@ func (h *Holder) Receive(now mono.Time, from site.ControllerID, grant *Grant) bo
 		if h.takeLeave(now, grant, newest) {
 			h.follow(now, sender, &grant.Route)
 			return true
-		}
-		if !newest && !h.leased {
-			h.prolongLeave(now, grant)
 		}
 	}
 	// A lease that has ended is not begun again by one who does not know its epoch.

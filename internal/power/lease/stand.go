@@ -105,9 +105,12 @@ func (h *Holder) keepsLeave(now mono.Time, grant *Grant, newest bool) bool {
 	return !newest && grant.Rests && now.Add(Term) < h.stands && h.canStand(now)
 }
 
-// takeLeave takes a timely answer from a server with a majority, and reports whether the node stands on it.
+// takeLeave takes a timely answer from a server with a majority, and reports whether it is the node's own and gives it leave.
 // newest is as [Holder.Receive] returns it.
 func (h *Holder) takeLeave(now mono.Time, grant *Grant, newest bool) bool {
+	if !newest && !h.leased {
+		h.prolongLeave(now, grant)
+	}
 	if !newest || grant.Leave <= 0 || !h.canStand(now) {
 		h.heartbeat = h.ask.Sent.Add(Renewal) // in case the answer cannot lease its watts, whose epoch may have closed
 		return false
@@ -153,9 +156,13 @@ func (h *Holder) waitStanding(now mono.Time) {
 	h.waitFrom(now, min(most, max(left*2/5, leastRepeat)), spread)
 }
 
-// waitProlonged puts off the next ask of a node whose leave another server has just prolonged, unless that one finds its
-// server sound. The ask was then probably lost, and the server would take a longer wait for silence.
-func (h *Holder) waitProlonged(grant *Grant) {
+// goOnWaiting takes the answer of another server that finds the node's own up. If it prolongs the leave, the next ask is put off,
+// unless it finds that server sound. The ask was then probably lost, and the server would take a longer wait for silence.
+func (h *Holder) goOnWaiting(now mono.Time, from site.ControllerID, grant *Grant) {
+	h.takeWord(from, &grant.Route)
+	if !h.prolongLeave(now, grant) {
+		return
+	}
 	h.tries = 0
 	if grant.Route.Strain >= Slow {
 		h.prolonged = true
