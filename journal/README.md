@@ -227,6 +227,7 @@ Each entry records one design decision: the problem, every option that was tried
 | [What the servers cost at 125,000 nodes](the-servers-cost-at-full-size.md) | Yes. An allocator is still far from 40,000 nodes a core. |
 | [What an allocator spends on a standing site](what-an-allocator-spends.md) | Yes. It takes over twice the limit of its system calls and coding. |
 | [Backing off on a standing site](backing-off.md) | Yes. |
+| [Leave from any server](leave-from-any-server.md) | Yes. |
 | [Tallies in place of scans, in the leader and the state](running-tallies.md) | Yes. |
 | [Bounding each turn of the state by effort](effort-in-each-turn.md) | Yes. |
 | [What the lab lacked for the full site](rehearsing-the-full-site.md) | Yes. |

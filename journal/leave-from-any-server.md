@@ -19,7 +19,7 @@ The server decides, by setting the leave in its answer. So a new agent does as b
 
 ## What each part gains
 
-These are simulated, in `TestNoStandingNodeLapsesUnderTheFaultsAtPeak`. The site has 480 nodes, six allocators and five controllers, and each server can read about four datagrams a second for each node of an allocator. Each server stalls for 0.3 to 1 s once in 15 s. Within six seconds the leader and an allocator fall silent, the cap is cut to 80% and a seventh of the jobs end.
+These are simulated, in `TestNoStandingNodeLapsesUnderTheFaultsAtPeak`. The site has 480 nodes, six allocators and five controllers, and each server can read about four datagrams a second for each node of an allocator. Each server stalls for 0.3 to 1 s once in 15 s. Within six seconds the leader and an allocator fall silent, the cap is cut to 80% and a seventh of the jobs end. The first three rows are of an earlier form of the test, with exact cards and a narrower corridor.
 
 | version | seeds with a lapse | the most lapsed at once | recounts in a run |
 |---|---|---|---|
@@ -58,7 +58,7 @@ These are of `tools/gigawatt -nodes 10368 -live -sealed`, on ten cores of one ma
 | | before | after |
 |---|---|---|
 | the most lapsed at once | 1,728 | 0 |
-| seconds with a lapse | 18 | 0 |
+| seconds with a lapse | 19 | 0 |
 | nodes that stand at the end | 0 | all |
 | goodput; slowest job; ballast, in 80 s of a rise | 0.40; 0.44; 12.5% | 0.39; 0.43; 9.9% |
 

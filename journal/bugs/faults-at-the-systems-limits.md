@@ -4,8 +4,6 @@ Independent testers (models) found these on real processes with simulated accele
 
 | fault | cause | in its test | a mend to try |
 |---|---|---|---|
-| An allocator's death after some stalls lapses its nodes. | Stalls excuse a server for about 3 s, and a standing node discards the standby's answers meanwhile. | 120 leases of 480 lapse after three pauses of 0.35 s, and none without. | Let the standby's answer extend a node's leave. |
-| A deep cut and some ended jobs end standing. | The jobs count as being on loans, whatever room the servers have. | 14 nodes of 28 stand. | Keep feeders standing while the servers have no room. |
 | Wide dependencies stall every change. | Each command tells 1,000 jobs, and copies each one's whole list. | A command allocates 6.7 MB beside lists of 200, and 1.8 MB beside lists of 2. | Bound a turn by its effort. |
 | A raised quota stalls the leader. | Jobs with no list of nodes count for no effort. | One round takes back 50,000 jobs. | The same. |
 | A mass cancellation takes quadratic time. | Each page lists and sorts all that are left. | A page costs more the more are left. | Keep the order between pages. |
