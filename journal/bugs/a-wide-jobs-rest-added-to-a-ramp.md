@@ -20,7 +20,9 @@ All of this is simulated. The site has 20 nodes and a budget of 56 kW, and one s
 
 We guessed that a tighter bound would remove the rest, and it did not. The last row's three are dips in the ramp's first half minute, and the same seeds pass the budget by the same watts with no curtailment at all.
 
-**Cost.** None in goodput or ballast. The wide job's cards are written more often.
+**Small jobs too.** A ramp keeps the draw on the band's bottom, so every dip that comes by chance is under that. The site of `TestARampKeepsTheSwingBudgetThroughAChangeOfLeader` has no wide job, and passed its budget on 6 seeds of 24, by up to 3%. Filling such dips ahead left 1 of 24, and four more within 3% of the budget. Narrowing the band by 0.15 of the ramp's fall left none over 0.96 of it, so we took that.
+
+**Cost.** The bound on one job costs nothing in goodput or ballast, though the wide job's cards are written more often. The narrower band took that small site from 0.889, 0.857 and 2.9% to 0.885, 0.853 and 4.1%. `live/curtailment` lost nothing.
 
 **What is left.** With no curtailment, 5 seeds of 80 pass the budget, by up to 17%. An unforeseen rest takes 0.7 of it, and an unforeseen start takes more than the remainder while the others' fill is withdrawn. Feedback cannot keep a job of that size for sure, and sealing does. `TestAJobThatSwingsByMostOfTheBudgetKeepsIt` shows it.
 

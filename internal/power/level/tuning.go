@@ -94,6 +94,9 @@ const (
 	// bandUse is the part that the band takes, less quickMargin for each period that an answer
 	// takes. The rest is for what the sensors miss.
 	bandUse, quickMargin = 0.84, 0.15
+	// rampMargin is the part of a ramp's fall by which the band is narrower. A ramp keeps the draw on the band's bottom,
+	// so every dip that comes by chance is then under that.
+	rampMargin = 0.15
 	// averageMargin is left as well where the sensors give a second's mean, which hides much of the wobble.
 	averageMargin = 0.2
 	// unwatchedDip is how far under its mean the draw of scattered jobs goes in a minute with no feedback.
