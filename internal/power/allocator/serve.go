@@ -29,8 +29,9 @@ const maxVersionBytes = 64
 // lately is how recently a node must have asked to count as being served.
 const lately = 3 * lease.Renewal
 
-// An overdue recount aims under its share by the nodes' range over undershoot.
-const undershoot = 25
+// An overdue recount aims under its share by the nodes' range over undershoot. It comes to that evenly, within undershootIn
+// of its seal. Most are overdue only for the moment in which the last limits fall, and the whole step would dip the draw for nothing.
+const undershoot, undershootIn = 25, lease.Term / 2
 
 // node is what a Host knows of one enrolled node.
 type node struct {
@@ -288,7 +289,8 @@ func (h *Host) give(now mono.Time, n *node, ask *lease.Ask, demand *level.Demand
 	if ledger.Overdue() {
 		// Limits are rounded, and nodes put off slight changes. Aimed at the share
 		// itself, they could keep the last few watts, and a lower cap waiting, for ever.
-		books.Share = max(books.Share-n.span*site.Watts(len(n.feeder.nodes))/undershoot, 0)
+		part := min(float64(ledger.SealedFor(now))/float64(undershootIn), 1) / undershoot
+		books.Share = max(books.Share-site.Watts(part*float64(n.span)*float64(len(n.feeder.nodes))), 0)
 	}
 	n.addPool(now, &books, ask, reply.Lease.For > 0)
 	if reply.Lease.For > 0 {

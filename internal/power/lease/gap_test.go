@@ -24,7 +24,7 @@ func TestANewAgentOfAnIdleNodeHasAsMuchOfItsFloorAsItsGuardHas(t *testing.T) {
 		h := NewHolder(now, HolderConfig{Controllers: []site.ControllerID{1}, Boot: 2, Span: 4400, Gap: gap, Inherited: c.inherited})
 		ask, _ := h.Poll(h.Next())
 		h.Receive(ask.Sent, 1, &Grant{Serial: ask.Serial, Sent: ask.Sent, Boot: 1, Gaps: true})
-		if got := h.Entitlement(ask.Sent).Fallback.Kept; got != c.want {
+		if got := h.Entitlement(ask.Sent).Kept; got != c.want {
 			t.Errorf("an agent that inherits %+v keeps %v, and should keep %v", c.inherited, got, c.want)
 		}
 	}

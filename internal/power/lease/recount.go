@@ -148,6 +148,11 @@ func (l *Ledger) Overdue() bool {
 	return a != nil && a.recount != nil && a.recount.sealed && (a.recount.count > a.recount.share || l.uncovered())
 }
 
+// SealedFor returns how long ago an Overdue recount was sealed.
+func (l *Ledger) SealedFor(now mono.Time) time.Duration {
+	return now.Sub(l.find(l.page.Epoch).recount.sealAt)
+}
+
 // Recalls reports whether a cut has waited for a whole lease, since its recount was sealed, for watts that nodes have borrowed.
 // The allocations fit the share, so a primary ends that wait by extending no loan, whatever its leveller proposes.
 func (l *Ledger) Recalls(now mono.Time) bool {
