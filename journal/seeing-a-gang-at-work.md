@@ -29,7 +29,7 @@ A cut that bites pushes the limits down onto the least draws, so it makes any co
 | Count a card that computed just before the cut. | Not built. It would end the wait for exchanges, but a stall that has just begun looks like one. |
 | Lower every node's limit until a flag shows. | Not built. The gang slows to its lowest card, and again only that one is flagged. |
 | Let the node lower its least draw by itself. | Not built. It saves a round trip, but the keeper may be giving the same room to a rise. |
-| **One card of each node has a lower least draw from the keeper. The task is seen once that card's own draw has been near its limit, and also far lower.** | Built. A stall never moves, so this needs no flag. If no exchange comes, the node lowers the card's limit to make the move. |
+| **One card of each node has a lower least draw from the keeper. The task is seen once that card's own draw has been near its limit, and also far lower.** | Built. A stall never moves, so this needs no flag. If no exchange comes, a node lowers another card's limit, and the watched one keeps that pace. |
 
 "Far" is 15%, or nine times the sensor's noise if that is more. The highest and lowest of a few thousand noisy readings are 15% apart by themselves at a noise of 2%.
 
@@ -49,6 +49,7 @@ A cut that bites pushes the limits down onto the least draws, so it makes any co
 
 - The planner already lowers least draws for hidden jobs, but by one level for all. With too little room, every node would get half of the depth and none would show. So the keeper gives a test all of its depth or none.
 - The first version forgot the high reading when the node's own lowered limit made the card read over it. One early node then held a giant down for a whole second, and was not even seen.
+- It lowered the limit of the card that it watched, which [passed deaf cards beside that one](bugs/one-cards-test-passed-its-neighbours.md). The tables above are of that version.
 - It also let a resting moment confirm a card that had read over its limit while the job worked. A high reading now counts only while all of the task's cards are within their limits.
 - The older rules took the first draw that a test uncovered for the most that the job ever wants, which would pass a stall for work. They now ignore what only a test shows, unless they have found the job steady already.
 - We guessed that a giant's late nodes were held down by the older probe of steady jobs. None was probed. Its ranks all drew about the floor, far under their limits. We infer that one rank's limit was still there after its restart.
@@ -65,7 +66,7 @@ Live on 125,000 nodes they took 3.3, 8.3 and 39.6 s, with the design as above.
 - **During the second, the giant was slowed for 3 s.** A node lowered its limit on the strength of an old reading, while others' limits still held the gang down. It now needs a present one.
 - **The second also waited for five recounts that stuck** for 4 s, after their primaries had changed twice. That is not traced.
 
-Neither change has been run at that size.
+Neither change had been run at that size when this was written.
 
 ## What stands in the way
 

@@ -163,6 +163,31 @@ func TestATestConfirmsNoCutBesideStalledGangs(t *testing.T) {
 	}
 }
 
+// A card follows a limit that is lowered under its job's stall, and is throttled. That says nothing of the task's other cards.
+func TestOneCardsTestConfirmsNoOtherCardOfAStalledGang(t *testing.T) {
+	for _, stallW := range []int{960, 1020, 1080} {
+		t.Run(fmt.Sprint(stallW, " W"), func(t *testing.T) {
+			t.Parallel()
+			const cut = pacedCap * 9 / 10
+			p := pacedRisen
+			w := p.begin(t, 1, 6, fmt.Sprintf(`"exchange_w": %d, "period_s": [2, 4]`, stallW), `{"at_s": 48, "do": "stall", "for_s": 30}`)
+			w.SetCap(cut)
+			tested := map[[2]int]bool{}
+			for w.Now() < 70*time.Second && !confirms(w, cut, w.Now()+50*time.Millisecond) {
+				for i := range 24 * 4 {
+					if node, card := i/4, i%4; w.Plant.Node(node).LimitInEffect(card) < 0.95*float64(stallW) {
+						tested[[2]int{node, card}] = true
+					}
+				}
+			}
+			// The cut has room for 34 cards at their peaks.
+			if w.Now() < 70*time.Second && len(tested) < 24*4-34 {
+				t.Errorf("the cut is in force at %v, though only %d cards have had a limit under their draw", w.Now(), len(tested))
+			}
+		})
+	}
+}
+
 // eightStall has eight nodes, whose jobs of one card each stall from 15 s to 35 s. The cap is cut at 23 s.
 const eightStall = `{"duration_s": 45, "site": {"cap_w": 50000, "swing_w": 1000000, "swing_seal": "off", "nodes": 8, "accelerators_per_node": 4},
 	"jobs": [{"name": "a", "count": 32, "accelerators": 1, "period_s": 20, "duty": 0.99}],

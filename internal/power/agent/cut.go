@@ -106,6 +106,8 @@ type witnessed struct {
 	movement
 	// covered is the least draw that a test has taken away, or 0: see moved.go.
 	covered site.Watts
+	// On a task's first card, these are until when a reading may show its limits lowered unevenly, and this card's lowered at all.
+	unevenUntil, heldUntil mono.Time
 }
 
 // flagging is what the throttle flags say of a job.
@@ -355,6 +357,7 @@ func (a *Agent) unseen() site.Watts {
 			continue
 		}
 		top, shown := a.busiest(t)
+		uneven := a.followDips(t)
 		flags, moved := w.flagging(t, top), a.moved(t)
 		unlimited := t.Protected && t.limit == a.hw.Peak // For as long as that lasts, it has no limit to obey and is not to be probed.
 		for slot := range (t.Slots &^ (a.status.Bad | a.sensors.bad&^a.sensors.disobedient)).All {
@@ -368,12 +371,14 @@ func (a *Agent) unseen() site.Watts {
 			card.read = cmp.Or(card.read, t.read) // It has not worked before its first reading.
 			card.top = top
 			obeys := a.sensors.disobedient&(1<<slot) == 0
-			if obeys && !shown {
+			if obeys && uneven {
+				card.read = t.read
+			} else if obeys && !shown {
 				card.read = t.read
 				card.hide(sense.Distinct(a.sensors.cards.Highest(t.Slots), &a.hw))
 			}
-			tested := obeys && shown && card.take(t.read, top, a.hw.Floor, limit, flags)
-			throttled := obeys && a.flaggedAtLimit(t, top, limit)
+			tested := obeys && shown && !uneven && card.take(t.read, top, a.hw.Floor, limit, flags)
+			throttled := obeys && !uneven && a.flaggedAtLimit(t, top, limit)
 			if (tested || throttled || obeys && moved) && a.sensors.cards.Over(slot, limit) == 0 {
 				card.obeyed, card.least, card.probeEnds = t.read, top, 0
 			}

@@ -18,13 +18,15 @@ import (
 //	its own draw has been near its limit since the cut, and has also been far lower.
 //
 // The job's next exchange would show that, but may be many seconds away, and on a sealed site ballast fills it. There the node
-// tests one card of the task, inside the range that the keeper gives it:
+// tests the task, inside the range that the keeper gives it. It watches the first card, and slows the job by the last:
 //
-//	0.0 s  the card has a limit of 1,000 W and a least draw of 980 W, and reads 980 W. The node asks for a least draw of 720 W
-//	0.6 s  no reading can show the old ballast now, and the card reads 960 W. The node lowers its limit to 720 W
-//	0.9 s  it reads 720 W, so the task is seen. The card has its limit back, and the keeper gives it its least draw again
+//	0.0 s  the cards have limits of 1,000 W and least draws of 980 W, and read 980 W. The node asks for 720 W on those two
+//	0.6 s  no reading can show the old ballast now, and the first reads 960 W. The node lowers the limit of the last to 720 W
+//	0.9 s  the first keeps that pace, and reads 720 W. So the task is seen, and both get their settings back
 //
-// A job that rests reads 720 W at 0.6 s, and is seen as it resumes. A deaf card that stalls at 960 W follows no limit, and is never seen.
+// A job that rests reads 720 W at 0.6 s, and is seen as it resumes. One that has stalled at 960 W keeps no pace, and is not seen.
+// To lower the watched card's own limit would show only that this one card obeys, which is enough only if the task has no other.
+// One slowed rank slows the whole gang, so most ranks only watch, unless that has shown them nothing.
 //
 // A giant nearly always has some rank that a fault has left at its floor, and then no other rank comes near its limit. So a test that
 // has shown no such draw goes on down, until work at the floor would show. No limit can test a card there. As in cut.go the
@@ -41,6 +43,10 @@ const (
 	deepenAfter = 900 * time.Millisecond
 	// floorPart is the least part of the floor that a card is taken to draw at the pace of one which is held there.
 	floorPart = 0.85
+	// One rank in slowingRanks slows its job from the start of a test.
+	slowingRanks = 64
+	// flagsLinger is for how long a card may still count as throttled once its readings no longer are.
+	flagsLinger = 700 * time.Millisecond
 	// dipFor is the longest that a test lowers a limit. It does so once in each testFor.
 	dipFor = time.Second
 )
@@ -87,6 +93,8 @@ func clearMove(hw *site.Hardware) float64 { return max(risenBy, 1+9*hw.SensorNoi
 
 func (t *task) firstSlot() int { return bits.TrailingZeros64(uint64(t.Slots)) }
 
+func (t *task) lastSlot() int { return bits.Len64(uint64(t.Slots)) - 1 }
+
 // lacksFlags reports whether a task may work at its limit with no throttle flag on this node.
 func (w *witness) lacksFlags(t *task) bool { return t.Nodes > 1 || w.flags.missing() }
 
@@ -116,7 +124,7 @@ func (a *Agent) onlyTestShows(slot int) bool {
 func (a *Agent) moved(t *task) bool {
 	slot := t.firstSlot()
 	card, watts := &a.witness.cards[slot], a.sensors.cards.Highest(1<<slot)
-	if card.job != t.Job || watts == 0 || !a.witness.lacksFlags(t) {
+	if card.job != t.Job || watts == 0 || !a.witness.lacksFlags(t) || t.read < card.heldUntil {
 		return false
 	}
 	m, move := &card.movement, clearMove(&a.hw)
@@ -173,35 +181,65 @@ func (a *Agent) testsCard(now mono.Time, t *task) bool {
 	return now.Sub(m.began) < testFor
 }
 
-// testSealed asks the keeper for the least draw of a test, and lowers the card's limit to that once the job's own draw shows above it.
+// testSealed asks the keeper for the least draws of a test, and lowers the last card's limit once the job's own draw shows on the first.
 // A card that peeks for a hang, or has its turn to be shown, keeps that: the keeper lets those down in steps, as room comes.
-func (a *Agent) testSealed(now mono.Time, t *task, use *corridor.Use) {
-	if use.Peeks || t.shows(now, a.clock.Site(now), &a.hw) != 0 || !a.testsCard(now, t) {
+func (a *Agent) testSealed(now mono.Time, t *task, uses []corridor.Use) {
+	first, last := t.firstSlot(), t.lastSlot()
+	if uses[first].Peeks || t.shows(now, a.clock.Site(now), &a.hw) != 0 || !a.testsCard(now, t) {
 		return
 	}
-	slot, move := t.firstSlot(), clearMove(&a.hw)
-	card := &a.witness.cards[slot]
-	limit := min(a.untestedLimit(slot), site.Watts(cmp.Or(card.high/pacedPart, float64(a.hw.Peak))))
+	ask := func(slot int, least site.Watts) {
+		uses[slot].Shows, uses[slot].Tests = min(cmp.Or(uses[slot].Shows, least), least), true
+		a.witness.cards[slot].covered = max(a.witness.cards[slot].covered, a.burner.least[slot])
+	}
+	card, move := &a.witness.cards[first], clearMove(&a.hw)
+	limit := min(a.untestedLimit(first), site.Watts(cmp.Or(card.high/pacedPart, float64(a.hw.Peak))))
 	grain := max(a.hw.Peak/200, 1)
 	least := max(site.Watts(pacedPart*float64(limit)/move)/grain*grain, 1)
-	if card.uncovered == 0 && a.burner.least[slot] <= least {
+	ask(first, least)
+	if card.uncovered == 0 && a.burner.least[first] <= least {
 		card.uncovered = now
 	}
-	shows := least
-	if card.high == 0 && card.uncovered != 0 && now.Sub(card.uncovered) >= deepenAfter && t.Nodes > 1 {
-		shows = min(least, site.Watts(floorPart*float64(a.hw.Floor)/move))
+	waited := card.uncovered != 0 && now.Sub(card.uncovered) >= deepenAfter
+	if waited && card.high == 0 && t.Nodes > 1 {
+		ask(first, site.Watts(floorPart*float64(a.hw.Floor)/move))
 	}
-	use.Shows, use.Tests = min(cmp.Or(use.Shows, shows), shows), true
-	card.covered = max(card.covered, a.burner.least[slot])
 
-	dip := max(least, a.burner.least[slot], a.hw.Floor)
-	unlimited := t.Protected && t.limit == a.hw.Peak
+	slows := t.Rank%slowingRanks == 0 || waited && card.high > 0 || first == last
+	if !slows || t.Protected && t.limit == a.hw.Peak {
+		return
+	}
+	ask(last, least)
 	// One lowered limit holds the whole gang down. A node that lowered its own meanwhile would see nothing, and would prolong that.
-	atWork := card.high > 0 && !a.hides(slot) && a.sensors.cards.Watts(slot) >= move*float64(dip)
-	if card.lowered == 0 && a.witness.probes && !unlimited && atWork {
+	dip := max(least, a.burner.least[first], a.burner.least[last], a.hw.Floor)
+	atWork := card.high > 0 && !a.hides(first) && a.sensors.cards.Watts(first) >= move*float64(dip)
+	if card.lowered == 0 && a.witness.probes && atWork {
 		card.lowered = now
 	}
 	if card.lowered != 0 && now.Sub(card.lowered) < dipFor {
-		a.seal.node.Probe(slot, dip)
+		a.seal.node.Probe(last, dip)
 	}
+}
+
+// followDips notes which of a task's limits a test or a probe holds down, and reports whether a reading or a flag may show some
+// of them lower than others. A card that then follows its limit, or is throttled, says nothing of the rest.
+func (a *Agent) followDips(t *task) (uneven bool) {
+	first := t.firstSlot()
+	card := &a.witness.cards[first]
+	if t.Slots.Count() == 1 || !a.sealed() {
+		return false
+	}
+	shallowest, deepest := 0.0, 1.0
+	for slot := range t.Slots.All {
+		part := float64(max(a.order.Limits[slot], a.hw.Floor)) / float64(a.untestedLimit(slot))
+		shallowest, deepest = max(shallowest, part), min(deepest, part)
+	}
+	shows := t.read.Add(a.hw.Actuation + a.hw.SensorLag + a.hw.SensorAverage + flagsLinger)
+	if overFloor*deepest < shallowest {
+		card.unevenUntil = shows
+	}
+	if max(a.order.Limits[first], a.hw.Floor) < a.untestedLimit(first) {
+		card.heldUntil = shows
+	}
+	return t.read < card.unevenUntil
 }

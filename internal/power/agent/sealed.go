@@ -165,7 +165,7 @@ func (a *Agent) noteUses(now mono.Time) {
 				}
 				a.probeSealed(now, t, slot, &uses[slot])
 			}
-			a.testSealed(now, t, &uses[t.firstSlot()])
+			a.testSealed(now, t, uses[:])
 			running |= t.Slots
 		}
 	}
