@@ -57,6 +57,8 @@ Each entry records one design decision: the problem, every option that was tried
 | [Less ballast on generated sites, and a narrower swing under a slack cap](less-ballast-and-a-slack-cap.md) | Yes. |
 | [Every figure called the swing is the whole swing](the-whole-swing.md) | Yes. |
 | [Keeping the swing by construction](corridor.md) | Yes, but for the relay, which is deleted. |
+| [A giant starts in one fall and one rise](a-giant-starts-in-two-steps.md) | Yes. |
+| [The rise waits for its last feeder](the-rise-waits-for-its-last-feeder.md) | Yes. |
 | [A store at the feed, and the rating on a sealed site](a-store-at-the-feed.md) | Yes. |
 | [Loans between giants](loans-between-giants.md) | No. They are deleted. |
 | [Feeders lend each other room, and a new keeper dates its past](lent-room.md) | Yes. |

@@ -22,6 +22,8 @@ import (
 // Where their range lies is unknown, and does not matter, since it does not move. They are therefore pooled, and count together from
 // 0 to the lesser of the two widths. They are wider only if the last ledger was past a bound, or if its keeper set a new record
 // and told none of the nodes that are now heard. So a feeder with a pool is never said to be guaranteed.
+//
+// One that returns with a new agent leaves the pool as if it had never been in it: see [Keeper.countAsUntold].
 
 // widestFor is how far back Grant.Widest looks.
 const widestFor = time.Minute
