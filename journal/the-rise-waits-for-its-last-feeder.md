@@ -32,7 +32,9 @@ These are simulated on those 288 nodes, one run each, and are seconds to nine te
 | **Also, the corridor stays at its narrowest for 5 s after it last had far to go.** | | 175 | 4.5% |
 | The same for 10 s | | 171 | 4.9% |
 
-On 125,000 live nodes the chosen row took 174 s, in one run. **The target of 160 s is not met.**
+The draw nears its top slowly, so these times are coarse: with [the mend of late nodes' first orders](bugs/late-nodes-jumped-to-their-allocations.md) and other work, the chosen row later gave 196 s. On 125,000 live nodes it took 174 s, in one run before that mend. **The target of 160 s is not met.**
+
+With this and [the changes to a giant's start](a-giant-starts-in-two-steps.md), the 13 published scenarios of sealed giants kept every promise, on one seed each. Their goodput moved by −0.0002 to +0.0011, their slowest jobs by 0.001 at most, and their ballast by under 0.1 point. The swing of `giant-fails` rose from 66 to 69 kW, and that of `giant-fails-in-a-storm` from 53 to 54 kW.
 
 **Why stay narrow.** A job that is held back is taken to need 15% more than its limit. Once it has that, it seems satisfied until it has computed at the new limit and its nodes have reported. The corridor took that for the end of the climb, widened, and lowered its least draws. Each such low point counts for a minute, and cost up to 70 of the next minute's 333. Freeing the late feeder gained only 11 s without this.
 
