@@ -298,7 +298,8 @@ func TestALowerCapDoesNotWaitForTheLastWatts(t *testing.T) {
 	f.level = rounding{f.level, w}
 	w.run(2 * time.Second)
 	w.must(w.book.SetCap(4000, site.Surge{}))
-	w.until(2*time.Second, "the cap is in force", func() bool { return w.book.InForce == 4000 })
+	// A recall of the loans would also end the wait, but later than this.
+	w.until(1150*ms, "the cap is in force", func() bool { return w.book.InForce == 4000 })
 }
 
 func TestANodeThatFitsBesideFailedAcceleratorsIsCovered(t *testing.T) {
