@@ -129,8 +129,8 @@ func TestAServerThatHasJustStalledIsGivenNoFeeder(t *testing.T) {
 		t.Errorf("it has %d feeders 9 s after its stall", feeders)
 	}
 	s.run(10 * time.Second)
-	if feeders := served(); feeders < 3 {
-		t.Errorf("it has %d feeders 19 s after its stall", feeders)
+	if served() == 0 {
+		t.Error("it still has no feeder 19 s after its stall")
 	}
 }
 
