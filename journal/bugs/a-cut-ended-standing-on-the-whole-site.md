@@ -26,4 +26,4 @@ The room is a third of a core. `stand_from_nodes` says how many nodes a core ren
 
 **The tests.** `TestNodesGoOnStandingAfterACutAndTheEndOfSomeJobs`, `TestStandingFeedersLendOnlyAsFarAsTheirServersHaveRoom` and `TestNodesWithNoAllocationGoOnStanding`.
 
-Two older tests changed. The searches forbade ballast on a node with no allocation from 500 ms after its lease, and now allow it until its leave ends. The open test of a draw's date had depended on this bug at its one depth of cut, and now tries a second depth too.
+Two older tests changed. The searches forbade ballast on a node with no allocation from 500 ms after its lease, and now count a running agent's leave as a lease. The open test of a draw's date had depended on this bug at its one depth of cut, and now tries a second depth too.

@@ -152,15 +152,13 @@ func (t *trial) checkDraw() {
 		n.excessJ += excessJ
 		n.drawnJ, n.joules = t.Plant.Node(node).Joules()-n.joules, t.Plant.Node(node).Joules()
 		standing, leased := t.holds(node)
-		// Only an agent that runs burns ballast with no lease, to land on its allocation.
-		_, up := t.Epoch(node)
-		if leased || up && (t.meter.held[node].Allocation > 0 || t.meter.held[node].expiry > now) {
+		// Only an agent that runs burns ballast with no lease, to land on its allocation or while it has leave to stand.
+		held := &t.meter.held[node]
+		if _, up := t.Epoch(node); leased || up && (held.Allocation > 0 || max(held.expiry, held.stands) > now) {
 			n.leased = now
 		}
-		// Leave stands for a lease, and a node with no allocation burns none once that has ended.
-		onLeave := up && time.Duration(t.meter.held[node].Stands) > now
 		if ballast > 0 {
-			if t.tally["looks at ballast"]++; now > n.leased+lease.Term && !onLeave && (!t.sealed || t.meter.held[node].Allocation == 0) { // a sealed node keeps its least draws with its allocation
+			if t.tally["looks at ballast"]++; now > n.leased+lease.Term && (!t.sealed || t.meter.held[node].Allocation == 0) { // a sealed node keeps its least draws with its allocation
 				t.failf("node %d burns %.0f W of ballast, %v after its lease", node, ballast, now-n.leased)
 			}
 		}
