@@ -13,7 +13,7 @@ No simulated scenario broke a promise under splay with a power floor in hardware
 | `two-giants-rough-store`: goodput | 0.946 | 0.934 | The seed. It still scores 0.946 on seed 1. |
 | A sharing filler on `dominant`: goodput; ballast; swing | 0.825; 14%; 1.35 MW | 0.761; 21%; 0.91 MW | Not traced. The old figures were of 0.5.0. |
 | A rated site's time over its cap | "about half" | 0.1% on `rough-surge` | Not traced. |
-| Lapses at 150% of the servers' capacity | 835, in one run | 8,168, and 3,032 on a quieter machine | No regression was found. Run one after the other on one machine, 0.5.0 had 5,536 and a commit after 0.6.0 had 3,840. [One version has given from 0 to 6,328](overload.md), since the tool finds the capacity only roughly, and one bout can lapse every node. |
+| Lapses at 150% of the servers' capacity | 835, in one run | 8,168, and 3,032 on a quieter machine | No regression was found. In two pairs of runs on one machine, 0.5.0 had 5,536 and 25, and two commits after 0.6.0 had 3,840 and 0. [One version has given from 0 to 6,328](overload.md), since the tool finds the capacity only roughly, and one bout can lapse every node. |
 | The longest steady turn, on 125,000 nodes; on 250,000 | 21 ms; 7 ms | 64 to 83 ms; 98 to 121 ms | The code, though no commit was found. Side by side on three cores of a quieter machine, the smaller site took 15, 16 and 30 ms under 0.5.0, and 50, 48 and 39 ms at 5d95604c. |
 | A controller's memory at 125,000 nodes | 3.7 GB | 4.6 GB | Not traced. Each is of one run. |
 | Elections while two controllers catch up on a month of history | none | 12 | Not traced. Each is of one run. |

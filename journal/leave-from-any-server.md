@@ -64,6 +64,8 @@ These are of `tools/gigawatt -nodes 10368 -live -sealed`, on ten cores of one ma
 
 A run with the same deaths and no stalls lapsed 78 nodes, while the machine itself stood still for 0.8 s.
 
+**At full size the target is not met yet.** A run of 125,000 nodes, on hosts that took 12% of their machines' time, had no cliff and nearly clean losses of power. But up to 852 nodes, about one feeder, lapsed at a time beside allocators whose hosts took 55 to 65% for seconds. Three of the larger bouts were of feeders whose agents had just started, and those renew leases for their first 1.84 s. The others were not traced.
+
 ## Wrong guesses
 
 - I expected the standby's answers to be the whole of it. Alone they mended the one test that asked for them, and none of the nine seeds.
