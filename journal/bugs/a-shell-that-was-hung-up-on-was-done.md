@@ -6,6 +6,8 @@
 
 **Fix.** The supervisor notes whether the hang-up of the job's own session ends any program but a prompt or tmux. An idle end then fails with the code 129. A program that ignores SIGHUP does not count.
 
+**The fix's own fault.** The next tester (a model) started work with `& disown` and dropped the line. The work finished, and the job failed with 129, since the supervisor had guessed beforehand who would die. Now each process group counts as cut short until one of its programs that SIGHUP would kill is seen alive 2 s after the shell's end. We rejected "whatever outlives the shell was spared", since a trainer that saves on SIGHUP and exits with 0 would then be `done`. So disowned work whose every process has a handler still counts as cut short, which is a known issue, and so does work that ends within those 2 s.
+
 **Cost.** The job also fails so if its user came back, finished the work and left it to idle.
 
-**Test.** `TestAShellWhoseCommandWasHungUpOnIsNotDoneOnceItIsIdle`.
+**Tests.** `TestAShellWhoseCommandWasHungUpOnIsNotDoneOnceItIsIdle`, `TestAShellWhoseDisownedWorkFinishesIsDoneOnceItIsIdle`, and the open `TestDisownedWorkThatHandlesAHangUpIsSeenToBeSpared`.

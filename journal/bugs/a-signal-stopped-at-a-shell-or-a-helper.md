@@ -8,7 +8,7 @@
 
 **The fix.** SIGINT passes only a shell that is known to have no trap for it. A bash script with a trap gets the signal, and its programs in the background do not, since the trap can tell them. One in the foreground still does if the script has a trap on EXIT, because bash runs no trap until it ends.
 
-**A file that dash runs.** Dash catches SIGINT with or without a trap, and exports no symbols, so its traps cannot be read. It does keep its script open, and splay now reads that. SIGINT passes unless the text has both `trap` and the signal's name or number, or runs other text. We first took the script to be at descriptor 10, which holds only if the shell has inherited none there.
+**A file that dash runs.** Dash catches SIGINT with or without a trap, and exports no symbols, so its traps cannot be read. It does keep its script open, and splay now reads that. SIGINT passes unless the script may set a trap for it, or runs other text. At first that was a search of the text, [which was wrong both ways](a-scripts-traps-were-guessed-from-its-text.md). We first took the script to be at descriptor 10, which holds only if the shell has inherited none there.
 
 **What is left.** A file that uses `.` or `eval` may have a trap from anywhere, so SIGINT stops at it as in 0.6.0. The other file has been closed by then, and its name is often in a variable. To pass the signal anyway would bring back the first fix's fault.
 

@@ -16,30 +16,24 @@ import (
 
 // signalHandlers signals those processes at or beneath one, and reports whether there was any.
 func signalHandlers(pid int, signal unix.Signal) (sent bool) {
-	// A shell catches SIGINT for its own ends while it waits for a program, whether or not its script has a trap.
-	passesOn := !signalsOf(pid, "SigCgt").has(signal) || diesOfAny(pid)
-	if signal == unix.SIGINT && isShell(pid) {
-		passesOn = lacksTrapOnInterrupt(pid)
-	}
 	trapped := diesOfAny(pid) && hasTrap(pid, signal)
-	if passesOn {
-		for _, child := range childrenOf(pid) {
-			// A trap may pass the signal on to a program in the background, which would then have it twice.
-			if !trapped || !inBackground(child) {
-				sent = signalHandlers(child, signal) || sent
-			}
-		}
+	var beneath []int
+	switch {
+	case trapped: // The trap can pass the signal on to a program in the background, which would then have it twice.
+		beneath = foregroundOf(pid)
+	case !signalsOf(pid, "SigCgt").has(signal), diesOfAny(pid):
+		beneath = childrenOf(pid)
+	case signal == unix.SIGINT && isShell(pid) && lacksTrapOnInterrupt(pid): // A shell catches SIGINT for its own ends too.
+		beneath = childrenOf(pid)
+	}
+	for _, child := range beneath {
+		sent = signalHandlers(child, signal) || sent
 	}
 	// A program beneath a trap may only seem to want the signal: Go's runtime catches every one, and drops it.
 	if trapped || !sent && handles(pid, signal) {
 		sent = unix.Kill(pid, signal) == nil || sent
 	}
 	return sent
-}
-
-// inBackground reports whether a script started a process with &, which leaves it ignoring SIGINT.
-func inBackground(pid int) bool {
-	return signalsOf(pid, "SigIgn").has(unix.SIGINT)
 }
 
 // handles reports whether a process has asked for a signal, and so will not simply die of it.

@@ -63,8 +63,8 @@ type sessions struct {
 	traffic atomic.Bool
 	// idle says that the task had been idle for its span at that look.
 	idle atomic.Bool
-	// hungUpOn says that the loss of the task's own session has cut a program short.
-	hungUpOn atomic.Bool
+	// hungUpOn counts the losses of the task's own session that may have cut a program short.
+	hungUpOn atomic.Int32
 	// finished is given the task's result if that is not to wait for its command's own end.
 	finished  chan result
 	finishing sync.Once

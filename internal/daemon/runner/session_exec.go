@@ -181,7 +181,7 @@ func (s *sessions) execute(conn *session.Conn, request *session.Request) (int, e
 		return 0, errors.New("the task has ended")
 	case <-linked.Done():
 		if request.EndsTask {
-			s.noteHangUp(g.pid)
+			s.noteHangUp(g)
 		}
 		s.hangUp(g)
 		return 0, errors.New("its link was lost")

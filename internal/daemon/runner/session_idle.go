@@ -33,6 +33,8 @@ const (
 	busyPart, busyBytesPerSecond = 20, 16 << 10
 	// idleAnswerPatience is how long an agent or another rank has to answer.
 	idleAnswerPatience = 10 * time.Second
+	// hangUpSpread is how long after a shell's end its SIGHUP may still be on its way, as through a second shell.
+	hangUpSpread = 2 * time.Second
 	// cutExitCode is that of a job which is ended as idle before its programs have finished. It is a shell's for a hang-up.
 	cutExitCode = 128 + int32(unix.SIGHUP)
 )
@@ -181,7 +183,7 @@ func (s *sessions) idleness() session.Idleness {
 	switch {
 	case !s.idle.Load() || s.traffic.Load():
 		return session.MayWork
-	case s.hungUpOn.Load() || slices.ContainsFunc(offspring(os.Getpid()), isUnfinished):
+	case s.hungUpOn.Load() > 0 || slices.ContainsFunc(offspring(os.Getpid()), isUnfinished):
 		return session.IdleProgram
 	}
 	return session.Idle
@@ -214,14 +216,36 @@ func (s *sessions) endIfAllIdle() (ended bool) {
 }
 
 // noteHangUp is for just before a shell's own session is hung up on. The programs that this ends have not finished, however idle the task then is.
-func (s *sessions) noteHangUp(leader int) {
-	ends := func(pid int) bool {
+//
+// A shell passes SIGHUP on to whole process groups, but not to one that was disowned. So each group counts as cut short until
+// it is seen to have been spared: one of its programs that SIGHUP would kill has outlived the shell. A program with a handler
+// proves nothing by living on, since it may be saving.
+func (s *sessions) noteHangUp(g *guest) {
+	mortals := map[int][]int{} // by group
+	for _, pid := range offspring(os.Getpid()) {
 		session, _ := unix.Getsid(pid)
-		return session == leader && isUnfinished(pid) && (pid == leader || !ignores(pid, unix.SIGHUP))
+		if session != g.pid || !isUnfinished(pid) || pid != g.pid && ignores(pid, unix.SIGHUP) {
+			continue
+		}
+		group := groupOf(pid)
+		mortals[group] = append(mortals[group], pid)
 	}
-	if slices.ContainsFunc(offspring(os.Getpid()), ends) {
-		s.hungUpOn.Store(true)
-	}
+	s.hungUpOn.Add(int32(len(mortals)))
+	go func() {
+		<-g.exit
+		time.Sleep(hangUpSpread)
+		for _, group := range mortals {
+			if slices.ContainsFunc(group, wasSpared) {
+				s.hungUpOn.Add(-1)
+			}
+		}
+	}()
+}
+
+// wasSpared reports whether a process runs, and would not if it had been sent SIGHUP.
+func wasSpared(pid int) bool {
+	withstands := signalsOf(pid, "SigCgt") | signalsOf(pid, "SigIgn") | signalsOf(pid, "SigBlk") | pendingSignals(pid)
+	return !withstands.has(unix.SIGHUP) && !exiting(pid)
 }
 
 // isUnfinished reports whether a process may have work left. A task's own wait, a shell at its prompt, and tmux and screen have none.

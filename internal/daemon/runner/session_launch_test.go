@@ -213,3 +213,27 @@ func TestAShellWhoseCommandWasHungUpOnIsNotDoneOnceItIsIdle(t *testing.T) {
 	must(t, conn.Close())
 	r.expectEnd(wire.TaskFailed, cutExitCode)
 }
+
+func TestDisownedWorkThatHandlesAHangUpIsSeenToBeSpared(t *testing.T) {
+	work := exec.CommandContext(t.Context(), "sh", "-c", "trap : HUP; read line")
+	_, err := work.StdinPipe()
+	must(t, err)
+	must(t, work.Start())
+	t.Cleanup(func() { _ = work.Wait() })
+	for !signalsOf(work.Process.Pid, "SigCgt").has(unix.SIGHUP) {
+		time.Sleep(pollEvery)
+	}
+	openbug.Expect(t, "a handler hides whether SIGHUP came", !wasSpared(work.Process.Pid), "the work counts as cut short")
+}
+
+func TestAShellWhoseDisownedWorkFinishesIsDoneOnceItIsIdle(t *testing.T) {
+	r := newIdleRig(t, Spec{Command: site.WaitingCommand(), MPI: true, Idle: 3 * time.Second})
+	// With job control, the work has a group of its own. It writes enough not to be idle, for well over hangUpSpread.
+	const work = `sh -c 'echo $$; for i in $(seq 70); do printf %9999s >/dev/null; sleep 0.1; done'`
+	prompt := []string{"bash", "-c", `set -m; ` + work + ` & disown; exec bash`}
+	conn := r.enter(session.Request{Command: prompt, EndsTask: true})
+	shell := parentOf(r.firstNumber(conn))
+	r.await("the prompt", func() bool { return string(procFile(shell, "cmdline")) == "bash\x00" })
+	must(t, conn.Close())
+	r.expectEnd(wire.TaskDone, 0)
+}
