@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 )
@@ -45,27 +44,34 @@ func TestAGiantWaitsForNoShortWindow(t *testing.T) {
 	}
 }
 
-// restartOfAGiant returns how long a giant on a rising sealed site takes to start again after a crash, or 0 if it has not by the end.
-func restartOfAGiant(t *testing.T, seed, durationS int, earlier string) float64 {
+// restartOfAGiant returns how long a giant on a rising sealed site takes to start again after a crash, or 0 if it has not within 5 s,
+// and by how many watts the draw moves meanwhile.
+func restartOfAGiant(t *testing.T, seed int, earlier string) (tookS, swingW float64) {
 	t.Helper()
-	return struckOnce(t, fmt.Sprintf(`{"seed": %d, "duration_s": %d, "settle_s": 20,
+	w, err := New(parse(t, `{"seed": %d, "duration_s": 50, "settle_s": 20,
 		"site": {"cap_w": 1080000, "nodes": 135, "accelerators_per_node": 4, "node_base_w": 2400, "feeders": 5,
 			"swing_w": 180000, "grid": [{"window_s": 15, "swing_w": 108000}], "limits_from_s": 0.1},
 		"accelerator": {"floor_w": 654, "idle_w": 200, "actuation_ms": 230, "overshoot": 0.05},
 		"jobs": [{"name": "giant", "count": 1, "accelerators": 480, "period_s": 4, "duty": 0.75, "even": true, "retries": 10},
 			{"name": "small", "count": 11, "accelerators": 4, "even": true}],
-		"events": [%s {"at_s": 45, "do": "crash", "group": "giant"}]}`, seed, durationS, earlier)).Failures[0].RestartS
+		"events": [%s {"at_s": 45, "do": "crash", "group": "giant"}]}`, seed, earlier), Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	run := finish(t, w)
+	return run.Judge().Failures[0].RestartS, run.Swing(44*time.Second, 47*time.Second)
 }
 
+// A giant that keeps its place leaves its least draws where they are, so the draw moves by under 30 kW. One that has lost it moves it by about 90 kW.
 func TestACurtailmentThatIsOverSlowsNoRestart(t *testing.T) {
 	t.Parallel()
 	for name, earlier := range map[string]string{
 		"no curtailment":          "",
 		"one that is over":        `{"at_s": 3, "do": "curtail", "cap_w": 1079000, "for_s": 2},`,
-		"one that is an hour off": `{"at_s": 3, "do": "curtail", "cap_w": 1079000, "notice_s": 3600, "for_s": 2},`,
+		"one that is an hour off": `{"at_s": 3600, "do": "curtail", "cap_w": 1079000, "notice_s": 3597, "for_s": 2},`,
 	} {
-		if took := restartOfAGiant(t, 1, 50, earlier); took == 0 || took >= 2.5 {
-			t.Errorf("with %s the restart takes %.1f s, where 0 stands for never", name, took)
+		if took, swing := restartOfAGiant(t, 1, earlier); took == 0 || took >= 2.5 || swing > 50_000 {
+			t.Errorf("with %s the restart takes %.1f s, where 0 stands for never, and moves the draw by %.0f W", name, took, swing)
 		}
 	}
 }
@@ -76,7 +82,7 @@ const lastingCurtailment = `{"at_s": 3, "do": "curtail", "cap_w": 1079000, "for_
 func TestAGiantThatHasLostItsPlaceInTheCorridorStartsAgain(t *testing.T) {
 	t.Parallel()
 	for seed := 1; seed <= 8; seed++ {
-		if took := restartOfAGiant(t, seed, 50, lastingCurtailment); took == 0 || took >= 2.5 {
+		if took, _ := restartOfAGiant(t, seed, lastingCurtailment); took == 0 || took >= 2.5 {
 			t.Errorf("on seed %d the restart takes %.1f s, where 0 stands for never", seed, took)
 		}
 	}
