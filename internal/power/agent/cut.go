@@ -108,6 +108,7 @@ type witnessed struct {
 	covered site.Watts
 	// On a task's first card, these are until when a reading may show its limits lowered unevenly, and this card's lowered at all.
 	unevenUntil, heldUntil mono.Time
+	pacing                 pacing
 }
 
 // flagging is what the throttle flags say of a job.
@@ -335,6 +336,11 @@ func (w *witness) follow(now mono.Time, reply *wire.Reply) {
 	w.inTurn = reply.ProbesInTurn
 }
 
+// awaited reports whether a card whose job has computed has yet to be seen since a cut, and is not on record as failed instead.
+func (c *witnessed) awaited(t *task, cut mono.Time, floor site.Watts) bool {
+	return c.obeyed < cut && t.most >= nearPart*float64(floor) && t.read.Sub(c.read) < recordedWithin
+}
+
 // hasSeen takes a standing node's latest readings, and reports whether an answer waits for them. Either its
 // last unseen card has been seen, or some card has come to read over its limit.
 func (a *Agent) hasSeen() bool {
@@ -358,6 +364,7 @@ func (a *Agent) unseen() site.Watts {
 		}
 		top, shown := a.busiest(t)
 		uneven := a.followDips(t)
+		a.followPacing(t, top, shown)
 		flags, moved := w.flagging(t, top), a.moved(t)
 		unlimited := t.Protected && t.limit == a.hw.Peak // For as long as that lasts, it has no limit to obey and is not to be probed.
 		for slot := range (t.Slots &^ (a.status.Bad | a.sensors.bad&^a.sensors.disobedient)).All {
@@ -371,26 +378,26 @@ func (a *Agent) unseen() site.Watts {
 			card.read = cmp.Or(card.read, t.read) // It has not worked before its first reading.
 			card.top = top
 			obeys := a.sensors.disobedient&(1<<slot) == 0
-			if obeys && uneven {
+			tells := obeys && !uneven
+			// A card that has ignored a probe is charged only for its job's stall, and its job may resume. So it stays unseen.
+			if obeys && uneven || !obeys && card.probeEnds != 0 {
 				card.read = t.read
-			} else if obeys && !shown {
+			}
+			if tells && !shown {
 				card.read = t.read
 				card.hide(sense.Distinct(a.sensors.cards.Highest(t.Slots), &a.hw))
 			}
-			tested := obeys && shown && !uneven && card.take(t.read, top, a.hw.Floor, limit, flags)
-			throttled := obeys && !uneven && a.flaggedAtLimit(t, top, limit)
-			if (tested || throttled || obeys && moved) && a.sensors.cards.Over(slot, limit) == 0 {
+			tested := tells && shown && card.take(t.read, top, a.hw.Floor, limit, flags)
+			throttled := tells && a.flaggedAtLimit(t, top, limit)
+			paced := obeys && moved && card.obeyed < w.cut
+			if (tested || throttled || paced) && a.sensors.cards.Over(slot, limit) == 0 {
 				card.obeyed, card.least, card.probeEnds = t.read, top, 0
 			}
-			if unlimited && card.steady != 0 {
-				continue
-			}
-			if card.obeyed < w.cut && t.most >= nearPart*float64(a.hw.Floor) && t.read.Sub(card.read) < recordedWithin {
+			exempt := unlimited && card.steady != 0
+			if !exempt && card.awaited(t, w.cut, a.hw.Floor) {
 				w.unseen |= 1 << slot
 			}
-			if a.burner.least[slot] >= card.covered || !w.waits && !w.probes && t.read.Sub(card.obeyed) > testFor {
-				card.covered = 0
-			}
+			a.forgetCovered(t, slot)
 		}
 		t.most = max(t.most, t.watts)
 	}

@@ -120,6 +120,43 @@ func (a *Agent) onlyTestShows(slot int) bool {
 	return card.steady == 0 && a.sensors.cards.Watts(slot) < sense.Distinct(float64(covered), &a.hw)
 }
 
+// forgetCovered ends a card's test for the rules of cut.go, once it has its least draw again or no answer has waited for a while.
+func (a *Agent) forgetCovered(t *task, slot int) {
+	w := &a.witness
+	card := &w.cards[slot]
+	if a.burner.least[slot] >= card.covered || !w.waits && !w.probes && t.read.Sub(card.obeyed) > testFor {
+		card.covered = 0
+	}
+}
+
+// pacing follows whether this node's cards were throttled when their job last worked. They would then be again under a lower limit.
+// So a move with no flag, as from a checkpoint to a busy wait, is no sign of work there, unless the node's own test has made it.
+type pacing struct {
+	sets bool
+	// doubt grows while the job works with no flag, and more slowly while ballast hides whether it does. sets ends at pacingEnds.
+	doubt time.Duration
+	read  mono.Time
+}
+
+const pacingEnds, hiddenDoubt = 500 * time.Millisecond, 20
+
+// followPacing takes the reading of a task's busiest card, and whether ballast cannot explain that.
+func (a *Agent) followPacing(t *task, top float64, shown bool) {
+	card := &a.witness.cards[t.firstSlot()]
+	p := &card.pacing
+	elapsed := min(t.read.Sub(p.read), pacingEnds/2)
+	p.read = t.read
+	switch {
+	case t.cards.Throttled:
+		p.sets, p.doubt = true, 0
+	case !shown:
+		p.doubt += elapsed / hiddenDoubt
+	case top >= heldPart*card.most, card.obeyed >= a.witness.cut && top >= pacedPart*float64(t.limit):
+		p.doubt += elapsed
+	}
+	p.sets = p.sets && p.doubt < pacingEnds
+}
+
 // moved takes the latest readings of a task, and reports whether they show a job at work which no flag would.
 func (a *Agent) moved(t *task) bool {
 	slot := t.firstSlot()
@@ -143,6 +180,11 @@ func (a *Agent) moved(t *task) bool {
 		}
 	case m.turns.count >= 2:
 		return true
+	case card.pacing.sets:
+		if works {
+			m.high = max(m.high, watts)
+		}
+		return m.lowered != 0 && t.read.Sub(m.lowered) < dipFor && m.high >= move*watts
 	case works:
 		m.high = max(m.high, watts)
 		return m.high >= move*m.low || m.earlier >= move*watts
