@@ -1,5 +1,5 @@
 // Command standin-kubelet is just enough of a kubelet for the tests. It registers a node with eight of
-// the stand-in driver's accelerators, runs each pod's command as a plain process, and serves PodResources.
+// the stand-in driver's accelerators, runs each pod's command as a plain process until the pod is deleted, and serves PodResources.
 //
 //	standin-kubelet KUBECONFIG NODE SOCKET HOOK
 package main
@@ -55,7 +55,20 @@ func main() {
 
 	caches := informers.NewSharedInformerFactoryWithOptions(k.api, 0,
 		informers.WithTweakListOptions(func(list *metav1.ListOptions) { list.FieldSelector = "spec.nodeName=" + node }))
-	must(caches.Core().V1().Pods().Informer().AddEventHandler(cache.ResourceEventHandlerFuncs{AddFunc: func(pod any) { go k.run(pod.(*corev1.Pod)) }}))
+	stops := map[types.UID]context.CancelFunc{}
+	must(caches.Core().V1().Pods().Informer().AddEventHandler(cache.ResourceEventHandlerFuncs{
+		AddFunc: func(added any) {
+			pod := added.(*corev1.Pod)
+			ctx, stop := context.WithCancel(context.Background())
+			stops[pod.UID] = stop
+			go k.run(ctx, pod)
+		},
+		UpdateFunc: func(_, updated any) {
+			if pod := updated.(*corev1.Pod); pod.DeletionTimestamp != nil {
+				stops[pod.UID]()
+			}
+		},
+	}))
 	caches.Start(nil)
 
 	server := grpc.NewServer()
@@ -63,10 +76,10 @@ func main() {
 	log.Fatal(server.Serve(must(net.Listen("unix", os.Args[3]))))
 }
 
-func (k *kubelet) run(pod *corev1.Pod) {
+func (k *kubelet) run(ctx context.Context, pod *corev1.Pod) {
 	container := pod.Spec.Containers[0]
 	wanted := container.Resources.Limits[gpu]
-	cmd := exec.Command(container.Command[0], container.Command[1:]...)
+	cmd := exec.CommandContext(ctx, container.Command[0], container.Command[1:]...)
 	cmd.Env = append(os.Environ(), "SPLAY_HOOK="+k.hook, "CUDA_VISIBLE_DEVICES="+strings.Join(k.pass(nil, pod, int(wanted.Value())), ","))
 	k.setPhase(pod, corev1.PodRunning)
 	phase := corev1.PodSucceeded
