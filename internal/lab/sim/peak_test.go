@@ -113,23 +113,25 @@ func TestAServersOwnPauseIsNoSilenceOfItsNodes(t *testing.T) {
 // A stall costs a server its feeders, which makes it the idlest.
 func TestAServerThatHasJustStalledIsGivenNoFeeder(t *testing.T) {
 	t.Parallel()
-	s := newScaledSite(t)
-	s.run(20 * time.Second)
-	served := func() (feeders int) {
-		for _, page := range s.Controller(s.Leader()).State().Book().Feeders {
-			if ControllerProcess(page.Primary.ID) == s.allocators[0] {
-				feeders++
-			}
-		}
-		return feeders
+	w, err := New(parse(t, `{"duration_s": 60, "settle_s": 20, "jobs": [{"name": "a", "count": 48, "accelerators": 1}],
+		"site": {"cap_w": 72000, "nodes": 48, "accelerators_per_node": 1, "controllers": 3, "feeders": 12, "swing_w": 12000, "swing_seal": "on"}}`),
+		Options{StandFrom: 1, Allocators: 3})
+	if err != nil {
+		t.Fatal(err)
 	}
-	s.At(s.Now()+400*time.Millisecond, s.Hit(scenario.Pause, s.allocators[0]))
-	s.run(9 * time.Second)
-	if feeders := served(); feeders > 0 {
-		t.Errorf("it has %d feeders 9 s after its stall", feeders)
+	w.RunUntil(20 * time.Second)
+	pages := func() []lease.Feeder { return w.Controller(w.Leader()).State().Book().Feeders }
+	stalled := pages()[0].Primary
+	serves := func() bool {
+		return slices.ContainsFunc(pages(), func(page lease.Feeder) bool { return page.Primary == stalled })
 	}
-	s.run(10 * time.Second)
-	if served() == 0 {
+	w.At(w.Now()+400*time.Millisecond, w.Hit(scenario.Pause, ControllerProcess(stalled.ID)))
+	w.RunUntil(29 * time.Second)
+	if serves() {
+		t.Error("it has a feeder 9 s after its stall")
+	}
+	w.RunUntil(39 * time.Second)
+	if !serves() {
 		t.Error("it still has no feeder 19 s after its stall")
 	}
 }
