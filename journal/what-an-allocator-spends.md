@@ -82,7 +82,7 @@ I guessed that the prefetch would save a fifth, and the beat little. It was the 
 
 They were profiled with `tools/fullsite` and the reader of `splay bench --reads`, on loopback, and **were not made faster**. One job took 1 ms typically, so its 20 ms at full size is not computing. By the code it is up to four round trips and a sync: to a follower, to the leader, for the read's index, and to store the job's energy. The status took 32 ms, nearly all in the sum of silent nodes, since every feeder there misses some. A real site with a dead node in most feeders will pay that too.
 
-The slowest 1% of the reads of jobs, nodes, metrics and the status took 40 to 125 ms, so they probably all wait for the state's loop. Its largest single cost in that run was `StillOnTrial`, which reads every node beneath a limit on trial. In the same runs, of both programs, a node's enrolment had not ended after 20 s. That was not traced.
+The slowest 1% of the reads of jobs, nodes, metrics and the status took 40 to 125 ms, so they probably all wait for the state's loop. Its largest single cost in that run was `StillOnTrial`, which reads every node beneath a limit on trial. In the same runs, of both programs, a node's enrolment had not ended after 20 s. That is [an older bug](bugs/a-newcomer-waits-for-steps-that-nobody-hears.md).
 
 ## What is left
 
