@@ -32,7 +32,8 @@ func TestTheBillsAddUpToTheSitesMeter(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			idle := run.Power[len(run.Power)-1].DrawW
+			last := run.Power[len(run.Power)-1]
+			idle := last.DrawW - last.BallastW // which may still be coming down
 			for _, row := range run.Power {
 				metered += (row.DrawW - row.BallastW - idle) / 10
 			}
