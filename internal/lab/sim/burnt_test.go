@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"splay/internal/base/site"
 	"splay/internal/cluster/state"
 	"splay/internal/cluster/usage"
 	"splay/test/openbug"
@@ -125,9 +126,11 @@ func TestAJobsDrawAndItsBallastAddUpToWhatWasDrawn(t *testing.T) {
 func TestABillBesideBallastIsMarkedAsAnEstimate(t *testing.T) {
 	t.Parallel()
 	marked := func(ballast bool) float64 {
-		w := watch(t, `{"duration_s": 140, "site": {"cap_w": 1000000, "nodes": 5, "accelerators_per_node": 8, "swing_w": 3000},
+		w := watch(t, `{"duration_s": 140, "site": {"cap_w": 1000000, "nodes": 5, "accelerators_per_node": 8, "swing_w": 1e6, "swing_seal": "on"},
 			"accelerator": {"ballast": %t, "actuation_ms": 150, "sensor_lag_ms": 100, "sensor_noise": 0.02}, "actual": {%s},
 			"jobs": [{"name": "a", "count": 40, "accelerators": 1, "exchange_w": 1000, %s}]}`, ballast, slowRaises, openingDip)
+		w.RunUntil(3 * time.Second) // Under the narrow budget, the site would take half an hour to rise to where its jobs swing.
+		w.Propose(state.Command{SetSwing: &state.SetSwing{Budget: new(site.Watts(3000))}}, func(state.Result) {})
 		w.RunUntil(135 * time.Second)
 		s := leaderState(w.World)
 		var all, estimated, ofUsers, ofRows int64
