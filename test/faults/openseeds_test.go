@@ -34,3 +34,11 @@ func TestAHungGangIsEndedOnEverySeedOfTheStopSearch(t *testing.T) {
 	trial.instead = (&yard{trial: trial, stops: &stops{}}).run
 	stillFails(t, "a hung gang runs on under a budget that is not sealed", "without the end of an attempt that hangs", trial)
 }
+
+func TestAnHonestMeterIsNotDoubtedBesideLateTelemetry(t *testing.T) {
+	err := runStoreTrial(drawStoreTrial(1130))
+	if err != nil && !strings.Contains(err.Error(), "was doubted") {
+		t.Fatal(err)
+	}
+	openbug.ExpectAtTimes(t, "an honest meter is doubted while the nodes' readings lag", err != nil, "%v", err)
+}
