@@ -47,7 +47,7 @@ const (
 	// Among a giant's sensors, some reading is always high by chance, and that must not keep its hang from being seen.
 	often, beyondNoise = 0.4, 1.3
 	// A rank that hangs draws little, or just what it does in an exchange. Any other draw may be lighter work, such as an
-	// evaluation, and so may any over busyOfPeak of the range. That counts once it is lightOften of the last leastLull.
+	// evaluation, and so may any over busyOfPeak of the range. That counts once it is lightOften of the last leastLull, or comes in a burst.
 	busyOfPeak, lightOften = 0.5, 0.2
 )
 
@@ -300,7 +300,9 @@ func (l *lull) mayBeLighterWork(cards cardReadings, sign bool, hw *site.Hardware
 // takeLight takes whether lighter work would explain a reading.
 func (l *lull) takeLight(now mono.Time, elapsed time.Duration, light bool) {
 	l.light += float64(elapsed) / float64(elapsed+leastLull) * (oneIf(light) - l.light)
-	if light && l.light > lightOften {
+	// A rank that hangs draws steadily, so a rise that noise cannot explain counts however seldom it comes.
+	rises := l.reading > beyondNoise*l.draw
+	if light && (l.light > lightOften || rises) {
 		l.unclear = now
 	}
 }

@@ -16,6 +16,9 @@ type lullNode struct {
 	meteredNode
 	watts   [2]float64
 	waiting bool
+	// Both draw burst for the first burstFor of every 2.5 s.
+	burst    float64
+	burstFor time.Duration
 }
 
 func newLullNode() *lullNode {
@@ -30,6 +33,9 @@ func newLullNode() *lullNode {
 }
 
 func (n *lullNode) Read(accelerator int) device.Reading {
+	if time.Duration(n.now)%(2500*time.Millisecond) < n.burstFor {
+		return device.Reading{Watts: n.burst}
+	}
 	return device.Reading{Watts: n.watts[accelerator]}
 }
 
@@ -69,6 +75,20 @@ func TestOnlyALowDrawOrThatOfADeepExchangeIsClearlyNoWork(t *testing.T) {
 		lull := n.draw(c.first, c.second, time.Minute)
 		if rests := lull.For-lull.Unclear > 50*time.Second; rests != c.clear {
 			t.Errorf("if %s, it says %+v", name, lull)
+		}
+	}
+}
+
+func TestShortBurstsOfLighterWorkAreNoRest(t *testing.T) {
+	for _, c := range []struct{ burst, between float64 }{{450, 70}, {370, 70}, {250, 70}, {450, 300}} {
+		n := newLullNode()
+		n.burst = 650
+		n.burstFor = 1800 * time.Millisecond
+		n.draw(300, 300, time.Minute)
+		n.burst = c.burst
+		n.burstFor = 300 * time.Millisecond
+		if lull := n.draw(c.between, c.between, time.Minute); lull.For-lull.Unclear > 5*time.Second {
+			t.Errorf("between bursts of %+v, it says %+v", c, lull)
 		}
 	}
 }

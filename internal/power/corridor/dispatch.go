@@ -257,6 +257,7 @@ func (d *Dispatcher) holdCorridor(now mono.Time, v *visit) {
 	// A band that lay under the corridor would add to the swing if the meter were right after all. So the store rests instead.
 	meteredCap := d.gain.meteredCap(now, feed)
 	underCap := band.Least <= meteredCap.Most
+	band.Least = min(band.Least, meteredCap.Most) // for the order that a cut needs all the same
 	band.Most = max(min(band.Most, meteredCap.Least), band.Least)
 	v.narrowed = d.conduct.narrow(band, v.most, &d.charge).minus(band)
 	band = band.plus(v.narrowed)

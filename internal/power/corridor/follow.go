@@ -103,7 +103,7 @@ func (d *Dispatcher) follow(now mono.Time, v *visit) {
 	if v.reason != battery.InUse {
 		f.banded = false
 		if fresh && d.holdsCut(now, feed) { // This ends a band that is too high, with one about the load.
-			top := min(site.Watts(f.fast.mean)+Narrowest(feed.Bounds)/4, feed.Cap)
+			top := min(site.Watts(f.fast.mean)+Narrowest(feed.Bounds)/4, d.gain.meteredCap(now, feed).Least)
 			v.Order = battery.Order{Low: max(top-Narrowest(feed.Bounds)/2, 0), High: top, Charge: reading.Charge, Term: battery.Term}
 		}
 		return

@@ -30,9 +30,11 @@ type meterGain struct {
 	// since is when the smoothing began, and inherited is the top of the band that the store then held, or 0.
 	since     mono.Time
 	inherited site.Watts
-	// feed and load are by the meter, and drawn is the load by the nodes. loads has the recent means of load.
-	feed, load, drawn average
-	loads             history
+	// feed and load are by the meter. The load by the nodes is from drawn to mayDraw. loads has the recent means of load.
+	feed, load, drawn, mayDraw average
+	loads                      history
+	// short is the part of the feed that the meter misses by the nodes' readings, and surelyShort is that however their sensors err.
+	short, surelyShort float64
 	// low is when the meter last read under the nodes, whichever of its recent means they are of, or 0.
 	low mono.Time
 }
@@ -47,11 +49,28 @@ func (g *meterGain) take(now mono.Time, feed *Feed, r *battery.Reading) {
 	g.feed.note(now, float64(r.Feed), over)
 	g.load.note(now, float64(r.Feed+r.Giving), over)
 	g.drawn.note(now, float64(feed.Nodes.Draw.Least), over)
+	g.mayDraw.note(now, float64(feed.Nodes.Draw.Most), over)
 	load := site.Watts(g.load.mean)
 	g.loads.note(now, Range{load, load}, 0, nodesLag)
+	g.short = g.revise(now, feed, g.short, 1)
+	g.surelyShort = g.revise(now, feed, g.surelyShort, 1-feed.Nodes.Error)
 	if g.reads(now, feed, g.recent(now).Most, g.drawn.mean) < feed.Cap {
 		g.low = now
 	}
+}
+
+// revise returns the part of the feed that the meter misses, if the nodes draw some factor of what they read.
+//
+// The readings only bound that part. The bounds move apart as the load falls, as it does in a cut, and while a sensor is silent.
+// The meter is no better for either, so the earlier figure holds until the bounds rule it out.
+func (g *meterGain) revise(now mono.Time, feed *Feed, earlier, factor float64) float64 {
+	missed := func(metered site.Watts, drawn float64) float64 {
+		return 1 - float64(g.reads(now, feed, metered, factor*drawn))/float64(max(feed.Cap, 1))
+	}
+	recent := g.recent(now)
+	most := missed(recent.Least, g.mayDraw.mean)
+	most += min(most, gainNoise) // Sampling alone rules nothing out.
+	return max(min(earlier, most), missed(recent.Most, g.drawn.mean))
 }
 
 // recent returns the range of the meter's mean loads. The nodes' readings are the older, so they may be of any of those.
@@ -75,16 +94,14 @@ func (g *meterGain) reads(now mono.Time, feed *Feed, metered site.Watts, drawn f
 // meteredCap returns the cap in the meter's terms. Above its Most, the nodes' readings show the feed to be over the cap however their sensors err.
 // Its Least is as far as the store may charge. That is never under the mean load, so sensors that read high do not empty the store.
 //
-// Both go by the meter's highest recent mean, or each fall of the load would step the band down. But a fall then hides a meter that reads low.
+// Both fall only by the meter's highest recent mean, or each fall of the load would step the band down. But a fall then hides how low a meter reads.
 // So while one has lately done so, a sealed site's Least goes by the lowest mean. Its band stays within the corridor anyway.
 func (g *meterGain) meteredCap(now mono.Time, feed *Feed) Range {
-	recent := g.recent(now)
-	most := g.reads(now, feed, recent.Most, (1-feed.Nodes.Error)*g.drawn.mean)
-	metered := recent.Most
+	most := feed.Cap - part(g.surelyShort, feed.Cap)
+	charged := feed.Cap - part(g.short, feed.Cap)
 	if feed.Sealed && g.low != 0 && now.Sub(g.low) < lowFor {
-		metered = recent.Least
+		charged = min(charged, g.reads(now, feed, g.recent(now).Least, g.drawn.mean))
 	}
-	charged := g.reads(now, feed, metered, g.drawn.mean)
 	if now.Sub(g.since) < meterSettles && g.inherited > 0 { // The last leader knew better.
 		charged = min(charged, g.inherited)
 	}
