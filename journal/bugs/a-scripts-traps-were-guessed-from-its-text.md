@@ -10,6 +10,8 @@
 
 **Other ways.** To stop at every dash is the simplest, but loses the notice beneath `sh -c`. To signal dash and watch would end a script that has no trap. A small lexer of our own could be thrown by one apostrophe in a here-document, and would then miss a trap, which is the unsafe error.
 
+**Tried again.** The next tester (a model) found that SIGINT still stopped at a comment in Latin-1, `&>` and `trap - INT`, which now pass. It stops at `sh -c '. ./activate; train'` and `busybox sh`, as in 0.6.0.
+
 **Cost.** One more library. A script of over 256 KiB, or of zsh or ksh, is not read.
 
 **Tests.** `TestOnlyAShellsOwnOptionsSayWhereItsScriptIs`, `TestOnlyAScriptsCommandsCanSetATrap` and `TestAnInterruptGetsPastAFileThatDashRuns`.

@@ -8,6 +8,6 @@
 
 **Found beside it, by reading.** The earlier fix kept SIGINT from the foreground of a script with traps on both EXIT and INT, as in `trap tidy EXIT INT TERM`. That trap cannot run until the trainer ends, so the notice was lost, where 0.6.0 delivered it. SIGINT now follows the same rule as every other signal there.
 
-**Cost.** As in 0.6.0, a step in Python in the foreground of such a script counts as having a handler for SIGINT. The manual says so.
+**Cost.** As in 0.6.0, a step in Python in the foreground of such a script counts as having a handler for SIGINT. The notice then ends that step, which a later tester showed and is a known issue. The kernel shows the same for a trainer that saves on SIGINT, so one of the two must lose, and we kept what 0.6.0 did.
 
 **Test.** `TestATrapKeepsASignalFromTheProgramsThatItMayTellItself`.

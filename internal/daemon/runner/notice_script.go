@@ -29,7 +29,8 @@ func lacksTrapOnInterrupt(pid int) bool {
 
 // mayTrapInterrupt reports whether any command of a script may set a trap on SIGINT, or run other text that does.
 func mayTrapInterrupt(script []byte) bool {
-	parsed, err := syntax.NewParser(syntax.Variant(syntax.LangPOSIX)).Parse(bytes.NewReader(script), "")
+	// The parser's default is bash's syntax, some of which dash runs too, and it takes only UTF-8.
+	parsed, err := syntax.NewParser().Parse(bytes.NewReader(bytes.ToValidUTF8(script, []byte("?"))), "")
 	if err != nil {
 		return true
 	}
@@ -54,7 +55,7 @@ func callMayTrap(words []*syntax.Word) bool {
 		if plainText(words[1]) == "--" {
 			words = words[1:]
 		}
-		return len(words) > 2 && slices.ContainsFunc(words[2:], mayNameInterrupt)
+		return len(words) > 2 && plainText(words[1]) != "-" && slices.ContainsFunc(words[2:], mayNameInterrupt)
 	}
 	return false
 }

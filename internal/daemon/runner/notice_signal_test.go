@@ -105,6 +105,7 @@ func TestOnlyAScriptsCommandsCanSetATrap(t *testing.T) {
 	for script, want := range map[string]bool{
 		`echo bootstrap; train --mode eval --out .`:            false,
 		`trap "rm -f $tmp" EXIT; train --epochs 2`:             false,
+		"trap - INT; ls &>/dev/null # caf\xe9":                 false,
 		`trap 'exit 2' 0 TERM`:                                 false,
 		"# source the data, and don't trap INT\n$PYTHON train": false,
 		"cat <<END\nit's\nEND\ntrap : INT # it's":              true,
@@ -120,6 +121,12 @@ func TestOnlyAScriptsCommandsCanSetATrap(t *testing.T) {
 			t.Errorf("%q may trap SIGINT: %v", script, may)
 		}
 	}
+}
+
+// The trainer stands in for a step in Python, whose default handler the kernel shows as it does any other.
+func TestAnInterruptSparesAStepBeneathTrapsOnItAndOnExit(t *testing.T) {
+	told := signalled(t, unix.SIGINT, `trap : EXIT; trap 'touch noticed' INT; bash trainer; :`, "bash")
+	openbug.Expect(t, "a step cannot be told from a trainer that saves on SIGINT", told, "the step was signalled")
 }
 
 func TestAnInterruptGetsPastAFileOfDashThatReadsAnother(t *testing.T) {

@@ -218,32 +218,45 @@ func (s *sessions) endIfAllIdle() (ended bool) {
 // noteHangUp is for just before a shell's own session is hung up on. The programs that this ends have not finished, however idle the task then is.
 //
 // A shell passes SIGHUP on to whole process groups, but not to one that was disowned. So each group counts as cut short until
-// it is seen to have been spared: one of its programs that SIGHUP would kill has outlived the shell. A program with a handler
-// proves nothing by living on, since it may be saving.
+// it is seen to have been spared: one of its programs that SIGHUP would have killed has outlived the shell. A program with a handler
+// proves nothing by living on, since it may be saving. Nor is a group ever spared that writes to the session, since its next write fails.
 func (s *sessions) noteHangUp(g *guest) {
-	mortals := map[int][]int{} // by group
+	lost := outputsOf(g.pid)
+	isLost := func(name string) bool { return name != "" && slices.Contains(lost, name) }
+	writesToSession := func(pid int) bool { return slices.ContainsFunc(outputsOf(pid), isLost) }
+	groups := map[int][]int{}
 	for _, pid := range offspring(os.Getpid()) {
 		session, _ := unix.Getsid(pid)
-		if session != g.pid || !isUnfinished(pid) || pid != g.pid && ignores(pid, unix.SIGHUP) {
-			continue
+		reached := session == g.pid && (pid == g.pid || !ignores(pid, unix.SIGHUP))
+		if isUnfinished(pid) && (reached || writesToSession(pid)) {
+			group := groupOf(pid)
+			groups[group] = append(groups[group], pid)
 		}
-		group := groupOf(pid)
-		mortals[group] = append(mortals[group], pid)
 	}
-	s.hungUpOn.Add(int32(len(mortals)))
+	s.hungUpOn.Add(int32(len(groups)))
+	var witnesses [][]int
+	for _, group := range groups {
+		if !slices.ContainsFunc(group, writesToSession) {
+			witnesses = append(witnesses, slices.DeleteFunc(group, func(pid int) bool { return !wouldDieOfHangUp(pid) }))
+		}
+	}
 	go func() {
 		<-g.exit
 		time.Sleep(hangUpSpread)
-		for _, group := range mortals {
-			if slices.ContainsFunc(group, wasSpared) {
+		for _, group := range witnesses {
+			if slices.ContainsFunc(group, wouldDieOfHangUp) {
 				s.hungUpOn.Add(-1)
 			}
 		}
 	}()
 }
 
-// wasSpared reports whether a process runs, and would not if it had been sent SIGHUP.
-func wasSpared(pid int) bool {
+func outputsOf(pid int) []string {
+	return []string{openFile(pid, unix.Stdout), openFile(pid, unix.Stderr)}
+}
+
+// wouldDieOfHangUp reports whether a process runs, and would not if it were sent SIGHUP.
+func wouldDieOfHangUp(pid int) bool {
 	withstands := signalsOf(pid, "SigCgt") | signalsOf(pid, "SigIgn") | signalsOf(pid, "SigBlk") | pendingSignals(pid)
 	return !withstands.has(unix.SIGHUP) && !exiting(pid)
 }

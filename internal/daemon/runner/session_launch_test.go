@@ -223,17 +223,32 @@ func TestDisownedWorkThatHandlesAHangUpIsSeenToBeSpared(t *testing.T) {
 	for !signalsOf(work.Process.Pid, "SigCgt").has(unix.SIGHUP) {
 		time.Sleep(pollEvery)
 	}
-	openbug.Expect(t, "a handler hides whether SIGHUP came", !wasSpared(work.Process.Pid), "the work counts as cut short")
+	openbug.Expect(t, "a handler hides whether SIGHUP came", !wouldDieOfHangUp(work.Process.Pid), "the work counts as cut short")
+}
+
+// hangUpOnWork loses the session of a prompt that has started some work in a process group of its own.
+// The work writes enough not to be idle, for well over hangUpSpread.
+func hangUpOnWork(t *testing.T, setUp, start string) *rig {
+	t.Helper()
+	r := newIdleRig(t, Spec{Command: site.WaitingCommand(), MPI: true, Idle: 3 * time.Second})
+	work := `sh -c '` + setUp + `; : >ready; i=0; while [ $((i += 1)) -le 50 ]; do printf %9999s >/dev/null; sleep 0.1; done'`
+	conn := r.enter(session.Request{Command: []string{"bash", "-c", `echo $$; set -m; ` + work + start + `; exec bash`}, EndsTask: true})
+	shell := r.firstNumber(conn)
+	r.await("the prompt", func() bool { return r.touched("ready") && string(procFile(shell, "cmdline")) == "bash\x00" })
+	must(t, conn.Close())
+	return r
 }
 
 func TestAShellWhoseDisownedWorkFinishesIsDoneOnceItIsIdle(t *testing.T) {
-	r := newIdleRig(t, Spec{Command: site.WaitingCommand(), MPI: true, Idle: 3 * time.Second})
-	// With job control, the work has a group of its own. It writes enough not to be idle, for well over hangUpSpread.
-	const work = `sh -c 'echo $$; for i in $(seq 70); do printf %9999s >/dev/null; sleep 0.1; done'`
-	prompt := []string{"bash", "-c", `set -m; ` + work + ` & disown; exec bash`}
-	conn := r.enter(session.Request{Command: prompt, EndsTask: true})
-	shell := parentOf(r.firstNumber(conn))
-	r.await("the prompt", func() bool { return string(procFile(shell, "cmdline")) == "bash\x00" })
-	must(t, conn.Close())
-	r.expectEnd(wire.TaskDone, 0)
+	hangUpOnWork(t, ":", " >log 2>&1 & disown").expectEnd(wire.TaskDone, 0)
+}
+
+func TestDisownedWorkThatWritesToALostSessionIsCutShort(t *testing.T) {
+	hangUpOnWork(t, `trap "echo result && : >finished" EXIT`, " & disown").expectEnd(wire.TaskFailed, cutExitCode)
+}
+
+// The helper in its group stands in for the shell that would pass SIGHUP on.
+func TestWorkThatDropsItsHandlerAfterAHangUpIsCutShort(t *testing.T) {
+	const setUp = `trap "trap - HUP" HUP; (trap "" HUP; while kill -0 $PPID; do sleep 0.05; done; kill -HUP $$) & : >ready; wait`
+	hangUpOnWork(t, setUp, " >log 2>&1 & disown").expectEnd(wire.TaskFailed, cutExitCode)
 }
