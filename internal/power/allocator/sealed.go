@@ -141,7 +141,7 @@ func (h *Host) giveSealed(now mono.Time, n *node, books *level.Books, reply *wir
 		equal := lease.PartOf(page.Share-page.Share/50, page.Basis).Of(n.span)
 		grant.Equal, reply.Corridor = max(n.left(equal, n.feeder.concession()), 1), &grant
 	}
-	if page := n.feeder.ledger.Page(); h.sealed() && n.feeder.sealing.keeper == nil && page.Counting() && page.Share < page.Charge {
+	if h.hastens(n.feeder) {
 		grant := *reply.Corridor
 		grant.Shed, grant.Eases, reply.Corridor = true, false, &grant
 		if !report.Fresh() {
@@ -156,6 +156,14 @@ func (h *Host) giveSealed(now mono.Time, n *node, books *level.Books, reply *wir
 		cost = corridor.AidedCost(cost, report, grant.Allowance, reply.Lease.Route.Rating.Surge.Ratio, &n.Hardware)
 	}
 	return max(cost+h.demand.Excess-books.Held, 0)
+}
+
+// hastens returns [corridor.Grant.Shed]. Nodes that are easing down to a lower share keep their old allocations, and a
+// recount can end beside those. So while nothing waits for their watts, they are shed only for one that cannot.
+func (h *Host) hastens(f *feeder) bool {
+	page := f.ledger.Page()
+	falls := h.sealed() && f.sealing.keeper == nil && page.Counting() && page.Share < page.Charge
+	return falls && (!h.eases(f) || f.ledger.Overdue())
 }
 
 // eases returns [corridor.Grant.Eases]. A cut, a newcomer's floor and failed accelerators all need their watts at once.
