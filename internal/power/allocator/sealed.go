@@ -211,13 +211,13 @@ func (h *Host) tendCorridor(now mono.Time, f *feeder, draw, granted site.Watts, 
 			summary.Want += n.span
 		}
 	}
+	s.terms.Cut = h.voucher.Book().AwaitedCut(f.id, s.terms.Cut) // also for a keeper that begins once the grants fit the cut
 	if keeper == nil {
 		return nil
 	}
 	s.terms.Contract, s.terms.Part = *h.contract, float64(f.ledger.Page().Floors)/float64(max(h.voucher.Book().Floors(), 1))
 	s.terms.Feeder = f.id
 	s.terms.Yields = h.contract.Clearance > 0 && h.voucher.Book().Covered < h.voucher.Book().Enrolled
-	s.terms.Cut = h.voucher.Book().UnconfirmedCut(f.id)
 	s.terms.Ratio = f.route.Rating.Surge.Ratio
 	s.terms.Epoch = uint64(f.ledger.Page().Epoch)
 	s.terms.Slope = h.slope(now, f, s.terms.Part)
