@@ -122,17 +122,23 @@ func TestAServerThatHasJustStalledIsGivenNoFeeder(t *testing.T) {
 	w.RunUntil(20 * time.Second)
 	pages := func() []lease.Feeder { return w.Controller(w.Leader()).State().Book().Feeders }
 	stalled := pages()[0].Primary
-	serves := func() bool {
-		return slices.ContainsFunc(pages(), func(page lease.Feeder) bool { return page.Primary == stalled })
+	served := func() (feeders int) {
+		for _, page := range pages() {
+			if page.Primary == stalled {
+				feeders++
+			}
+		}
+		return feeders
 	}
 	w.At(w.Now()+400*time.Millisecond, w.Hit(scenario.Pause, ControllerProcess(stalled.ID)))
 	w.RunUntil(29 * time.Second)
-	if serves() {
-		t.Error("it has a feeder 9 s after its stall")
+	if feeders := served(); feeders > 0 {
+		t.Errorf("it has %d feeders 9 s after its stall", feeders)
 	}
-	w.RunUntil(39 * time.Second)
-	if !serves() {
-		t.Error("it still has no feeder 19 s after its stall")
+	// It is passed over for 10 s from the stall's end, and then one feeder moves in each second.
+	w.RunUntil(35 * time.Second)
+	if feeders := served(); feeders != 4 {
+		t.Errorf("it has %d of the 12 feeders 15 s after its stall, where its part is 4", feeders)
 	}
 }
 
