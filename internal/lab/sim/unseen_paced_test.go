@@ -73,6 +73,25 @@ func TestACutIsOnTimeBesideWorkingGangsInANarrowCorridor(t *testing.T) {
 	}
 }
 
+// With periods of up to 10 s, a gang's own exchange seldom comes in time to show its cards.
+func TestACutIsOnTimeBesideSlowGangsInANarrowCorridor(t *testing.T) {
+	t.Parallel()
+	const cut, at = 518_400, 40 * time.Second
+	w, err := New(parse(t, `{"duration_s": 90, "settle_s": 25, %s,
+		"site": {"cap_w": 576000, "nodes": 72, "accelerators_per_node": 4, "node_base_w": 2400, "feeders": 1,
+			"swing_w": 96000, "grid": [{"window_s": 5, "swing_w": 57600}], "limits_from_s": 0.1},
+		"jobs": [{"name": "gang", "count": 9, "accelerators": 32, "even": true, "exchange_w": 500, "period_s": [2, 10]}]}`,
+		unevenCards), Options{Cold: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.RunUntil(at)
+	w.SetCap(cut)
+	if !confirms(w, cut, at+2*time.Second) {
+		t.Error("the cut is not in force within 2 s")
+	}
+}
+
 // The order passes the grid's limit, so the ledger has no room of its own for the tests.
 func TestOtherOrdersAreOnTimeBesideWorkingGangs(t *testing.T) {
 	const watts = pacedCap * 4 / 5

@@ -241,8 +241,8 @@ func TestASealedSiteConfirmsACutBesideAStallOnlyOnceTheCardsAreTested(t *testing
 	}{
 		"a wide corridor":                   {1_000_000, 0, false, 83, 86},
 		"a wide corridor, with no flags":    {1_000_000, 1, false, 83, 86},
-		"deaf cards are found":              {1_000_000, 0, true, 95, 100},
-		"deaf cards are found with no flag": {1_000_000, 1, true, 95, 100},
+		"deaf cards are found":              {1_000_000, 0, true, 100, 100},
+		"deaf cards are found with no flag": {1_000_000, 1, true, 100, 100},
 		"a narrow corridor":                 {3000, 0, false, 95, 98},
 		"a narrow corridor, with no flags":  {3000, 1, false, 95, 160},
 		"a corridor of 3%":                  {350, 0, false, 95, 98},
