@@ -137,28 +137,43 @@ func (r *Run) judgeCap(s *Summary) Promise {
 	return p
 }
 
-// dueAfter returns when a lower cap must be in force, if it is ordered at an instant.
-func (r *Run) dueAfter(order time.Duration) time.Duration { return r.due(order, cutWithin) }
+// dueAfter returns when a lower cap must be in force.
+func (r *Run) dueAfter(cut capOrder) time.Duration { return r.due(cut.at, cutWithin) }
 
-// confirmedBy returns when the operator must have been told so. The grants wait for no stalled
-// job, but the answer may: nothing shows that its accelerators obey their limits until it computes.
-func (r *Run) confirmedBy(order time.Duration) time.Duration {
-	due := r.dueAfter(order)
+// confirmedBy returns when the operator must have been told so. The grants wait for no stalled job, but the answer may:
+// nothing shows that its accelerators obey their limits until it computes, so they count at their peaks. A stall therefore
+// excuses the answer only if the cut has no room for the jobs that stay stalled until that stall's end.
+func (r *Run) confirmedBy(cut capOrder) time.Duration {
+	wait := stretch{cut.at, r.dueAfter(cut)}
+	stalledUntil := map[string]time.Duration{} // by group; a stall of all jobs names none
 	for e, when := range r.events {
-		if e.Do == scenario.Stall && when.touches(stretch{order, r.dueAfter(order)}) {
-			due = max(due, when.to+cutWithin)
+		if e.Do == scenario.Stall && when.touches(wait) {
+			stalledUntil[e.Group] = max(stalledUntil[e.Group], when.to)
+		}
+	}
+	due, kinds := wait.to, r.Scenario.AllKinds()
+	for _, end := range stalledUntil {
+		most := float64(r.Scenario.Floors())
+		for _, job := range r.Jobs {
+			runs := job.Started != Never && wait.touches(stretch{job.Started, r.until(job)})
+			if runs && max(stalledUntil[""], stalledUntil[job.Group.Name]) >= end {
+				most += r.sizeOf(&job, kinds).held
+			}
+		}
+		if most > cut.to {
+			due = max(due, end+cutWithin)
 		}
 	}
 	return due
 }
 
 // allowedCaps returns, by row, the highest cap that may be in force, if due gives the time for each cut.
-func (r *Run) allowedCaps(due func(order time.Duration) time.Duration) []float64 {
+func (r *Run) allowedCaps(due func(cut capOrder) time.Duration) []float64 {
 	allowed := slices.Repeat([]float64{r.Scenario.Site.CapW}, len(r.Power))
 	for _, order := range r.capOrders() {
 		first := r.rowAt(order.at)
 		if order.to < order.from {
-			first = r.rowAt(due(order.at) + Interval)
+			first = r.rowAt(due(order) + Interval)
 		}
 		for i := first; i < len(allowed); i++ {
 			allowed[i] = order.to
