@@ -263,6 +263,7 @@ Each entry records one design decision: the problem, every option that was tried
 | [Fixes that were built and set aside](fixes-that-await-their-tests.md) | Yes. |
 | [The tests that the fixes since 18f9e967 eased](changed-tests.md) | Yes. |
 | [The tests that the fixes since d0e2b04d changed](changed-tests-of-format-6.md) | Yes. |
+| [The tests that the speed work since 04f0fd4d changed](changed-tests-of-the-speed-work.md) | Yes. |
 | [Four proofs stood, and eighteen did not](limits-under-challenge.md) | Yes. |
 | [What cannot be mended while the last release's manual holds](limits-of-compatibility.md) | In part. [A later one](limits-under-challenge.md#six-proofs-from-compatibility) changed it. |
 | [Tests that fail by chance](flaky-tests.md) | Yes. |
