@@ -15,8 +15,8 @@
 
 **What failed.** With the upper bound taken as exact, the figure drifted down after a cut, and the feed reached 1.011. The bound now has the same 1% of slack for sampling as the lower one.
 
-**Cost.** A shortfall that was real stays in force while sensors are silent, even if the meter is mended meanwhile, and the store then charges less near the cap. Seven published scenarios with a store have the same goodput, slowest job, swing and ballast as before, in one simulated run each, and so do five of them with `stops_at_once`. `halvard-store` and `rough-twins-stall-store` were not run.
+**Cost.** A shortfall that was real stays in force while sensors are silent, even if the meter is mended meanwhile, and the store then charges less near the cap. Seven published scenarios with a store have the same goodput, slowest job and ballast as before, in one simulated run each, and so do five of them with `stops_at_once`. No swing moved by over 11 kW of a budget of 1 MW. `halvard-store` and `rough-twins-stall-store` were not run.
 
-**What is left.** A leader that has never heard all the sensors has no figure to keep. To count a silent sensor at its peak would rest the store of any sealed site near its cap for one dead node, with a sound meter too. To store the figure would cover an election, and was not tried for lack of time.
+**What is left.** A leader that has never heard all the sensors has no figure to keep. To count a silent sensor at its peak would rest the store of any sealed site near its cap for one dead node, with a sound meter too. A new leader also needs 8 s to measure it. The next tester (a model) showed that a cut in that time, or a store that was resting, then takes the feed over the cap by the whole error. To store the figure would cover every election, and was not tried for lack of time.
 
-**Tests.** `TestALowMeterKeepsACut`, `TestALowMeterKeepsTheCapBesideAFailedSensor`, and the open `TestANewLeaderFindsALowMeterBesideAFailedSensor`.
+**Tests.** `TestALowMeterKeepsACut`, `TestALowMeterKeepsTheCapBesideAFailedSensor`, and the open `TestANewLeaderFindsALowMeterBesideAFailedSensor`, `TestALowMeterKeepsACutJustAfterAnElection` and `TestALowMetersStoreGoesOnRestingAfterAnElection`.

@@ -6,8 +6,10 @@
 
 **Fix.** Bash is asked, as it already is for its traps. It exports `$!` and the id of its latest child, and the foreground is what it has started between them. To test for SIGQUIT too would have been one more guess, and torchrun handles both. The first version failed its test once in ten runs, most likely since a child ran before bash had noted its id, so the supervisor now waits up to half a second for bash to sleep.
 
-**Found beside it, by reading.** The earlier fix kept SIGINT from the foreground of a script with traps on both EXIT and INT, as in `trap tidy EXIT INT TERM`. That trap cannot run until the trainer ends, so the notice was lost, where 0.6.0 delivered it. SIGINT now follows the same rule as every other signal there.
+**Found beside it, by reading.** The earlier fix kept SIGINT from the foreground of a script with traps on both EXIT and INT, as in `trap tidy EXIT INT TERM`. That trap cannot run until the trainer ends, so the notice was lost, where 0.6.0 delivered it. We first had SIGINT follow the same rule as every other signal there.
 
-**Cost.** As in 0.6.0, a step in Python in the foreground of such a script counts as having a handler for SIGINT. The notice then ends that step, which a later tester showed and is a known issue. The kernel shows the same for a trainer that saves on SIGINT, so one of the two must lose, and we kept what 0.6.0 did.
+**That was too wide.** The next tester (a model) showed that the notice then killed a step in Python beneath a script's own trap on INT, as in 0.6.0. The kernel shows the same for that step and for a trainer that saves on SIGINT. So SIGINT now passes only a trap whose command is also the trap on EXIT, which is there to tidy up. Any other trap keeps it, since a lost notice is safer than a killed step.
 
-**Test.** `TestATrapKeepsASignalFromTheProgramsThatItMayTellItself`.
+**Cost.** A trainer in the foreground of a script with different traps on EXIT and INT has no notice, which it had in 0.6.0. That is a known issue. Beneath a trap that only tidies, SIGINT ends a step in Python as it does beneath no trap, and the manual says so.
+
+**Tests.** `TestATrapKeepsASignalFromTheProgramsThatItMayTellItself`, `TestAnInterruptSparesAStepBeneathTrapsOnItAndOnExit`, and the open `TestAnInterruptGetsPastATrapThatOnlyExits`.

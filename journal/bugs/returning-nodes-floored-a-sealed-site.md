@@ -8,6 +8,6 @@
 
 **Cost.** If some nodes never return, the room for them is made up to 2.5 s later. In 36 simulated runs of other outages and elections, one cut was later, by 0.2 s.
 
-**What is left.** A deep cut still acts in one step as the nodes return, which is a known issue. And a feeder of which some nodes are heard throughout makes room for the rest at once, as a cut must.
+**What is left.** A deep cut still acts in one step as the nodes return, which is a known issue. And a feeder of which some nodes are heard throughout makes room for the rest at once, as a cut must. The next tester (a model) killed the leader half a second after the network's return, and the swing passed the limit again. By reading, the wait is in the leader's memory alone, and a new one that hears some nodes at once never begins it. That is the open `TestASmallCutKeepsAGridsLimitIfTheLeaderDiesAsTheNodesReturn`.
 
 **Test.** `TestASmallCutInAnOutageKeepsAGridsLimitAsTheNodesReturn`.

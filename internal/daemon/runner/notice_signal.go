@@ -19,6 +19,7 @@ func signalHandlers(pid int, signal unix.Signal) (sent bool) {
 	trapped := diesOfAny(pid) && hasTrap(pid, signal)
 	var beneath []int
 	switch {
+	case trapped && signal == unix.SIGINT && !onlyTidies(pid, signal): // A step in Python only seems to want SIGINT, and would die of it.
 	case trapped: // The trap can pass the signal on to a program in the background, which would then have it twice.
 		beneath = foregroundOf(pid)
 	case !signalsOf(pid, "SigCgt").has(signal), diesOfAny(pid):

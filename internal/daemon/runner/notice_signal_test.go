@@ -125,8 +125,14 @@ func TestOnlyAScriptsCommandsCanSetATrap(t *testing.T) {
 
 // The trainer stands in for a step in Python, whose default handler the kernel shows as it does any other.
 func TestAnInterruptSparesAStepBeneathTrapsOnItAndOnExit(t *testing.T) {
-	told := signalled(t, unix.SIGINT, `trap : EXIT; trap 'touch noticed' INT; bash trainer; :`, "bash")
-	openbug.Expect(t, "a step cannot be told from a trainer that saves on SIGINT", told, "the step was signalled")
+	if signalled(t, unix.SIGINT, `trap : EXIT; trap 'touch noticed' INT; bash trainer; :`, "bash") {
+		t.Error("the step was signalled")
+	}
+}
+
+func TestAnInterruptGetsPastATrapThatOnlyExits(t *testing.T) {
+	told := signalled(t, unix.SIGINT, `trap : EXIT; trap 'exit 130' INT; bash trainer; :`, "bash")
+	openbug.Expect(t, "a trainer that saves on SIGINT cannot be told from a step that dies of it", !told, "the trainer was not signalled")
 }
 
 func TestAnInterruptGetsPastAFileOfDashThatReadsAnother(t *testing.T) {

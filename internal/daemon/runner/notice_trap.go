@@ -1,10 +1,10 @@
 package runner
 
 import (
+	"bytes"
 	"debug/elf"
 	"encoding/binary"
 	"fmt"
-	"io"
 	"os"
 	"slices"
 	"time"
@@ -20,6 +20,21 @@ import (
 func hasTrap(pid int, signal unix.Signal) bool {
 	const ignored = 1 // SIG_IGN. No trap is 0, and a trap is the address of its command.
 	return exported[uint64](pid, "trap_list", int(signal)) > ignored
+}
+
+// onlyTidies reports whether a bash's trap for a signal is the same as its trap on EXIT, as after `trap tidy EXIT INT TERM`.
+// Such a script has made no plan for a notice.
+func onlyTidies(bash int, signal unix.Signal) bool {
+	const exit = 0
+	onExit := trapCommand(bash, exit)
+	return len(onExit) > 0 && bytes.Equal(onExit, trapCommand(bash, signal))
+}
+
+// trapCommand returns the beginning of the command of a bash's trap, or nothing.
+func trapCommand(bash int, signal unix.Signal) []byte {
+	const longest = 4 << 10
+	command, _, _ := bytes.Cut(readMemory(bash, exported[uint64](bash, "trap_list", int(signal)), longest), []byte{0})
+	return command
 }
 
 // foregroundOf returns the children that a bash waits for before it runs a trap. It has started them since its last
@@ -47,15 +62,21 @@ func exported[Value uint32 | uint64](pid int, name string, index int) (value Val
 	if !found {
 		return 0
 	}
+	size := binary.Size(value)
+	_, _ = binary.Decode(readMemory(pid, address+uint64(size*index), size), binary.NativeEndian, &value) // it may have just ended
+	return value
+}
+
+// readMemory returns as much as can be read of some bytes of a process's memory.
+func readMemory(pid int, address uint64, size int) []byte {
 	memory, err := os.Open(fmt.Sprintf("/proc/%d/mem", pid))
 	if err != nil {
-		return 0
+		return nil
 	}
 	defer memory.Close()
-	size := int64(binary.Size(value))
-	element := io.NewSectionReader(memory, int64(address)+size*int64(index), size)
-	_ = binary.Read(element, binary.NativeEndian, &value) // it may have just ended
-	return value
+	data := make([]byte, size)
+	read, _ := memory.ReadAt(data, int64(address)) // the rest is not mapped
+	return data[:read]
 }
 
 // addressOf returns where a process has a symbol that its 64-bit program exports.

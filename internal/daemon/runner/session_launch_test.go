@@ -247,6 +247,13 @@ func TestDisownedWorkThatWritesToALostSessionIsCutShort(t *testing.T) {
 	hangUpOnWork(t, `trap "echo result && : >finished" EXIT`, " & disown").expectEnd(wire.TaskFailed, cutExitCode)
 }
 
+func TestDisownedWorkThatNeverWritesToItsLostSessionIsDone(t *testing.T) {
+	r := hangUpOnWork(t, ":", " >log & disown")
+	r.await("the end", func() bool { return len(r.Ended(nil)) > 0 })
+	ended := r.Ended(nil)[0]
+	openbug.Expect(t, "work that might write to a lost session counts as cut short", ended.State != wire.TaskDone, "its code is %d", ended.ExitCode)
+}
+
 // The helper in its group stands in for the shell that would pass SIGHUP on.
 func TestWorkThatDropsItsHandlerAfterAHangUpIsCutShort(t *testing.T) {
 	const setUp = `trap "trap - HUP" HUP; (trap "" HUP; while kill -0 $PPID; do sleep 0.05; done; kill -HUP $$) & : >ready; wait`
