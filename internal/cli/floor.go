@@ -40,7 +40,7 @@ If that file states no mode, it leaves busy accelerators alone, and fails.`,
 		Args: cobra.NoArgs,
 	}
 	glance := nodeFlags(cmd)
-	spare := cmd.Flags().Bool("unless-allocated", false, "leave the limits if the agent's guard has left them at the node's allocation")
+	spare := cmd.Flags().Bool("unless-allocated", false, "leave the limits if the agent's guard has left them at the node's allocation, or a new agent has taken over")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		config, err := glance()
 		if err != nil {
@@ -56,6 +56,10 @@ If that file states no mode, it leaves busy accelerators alone, and fails.`,
 		}
 		if *spare && guardd.WithinAllocation(dir) {
 			fmt.Fprintln(cmd.OutOrStdout(), "no limit was set: this node is on its allocation")
+			return nil
+		}
+		if *spare && agentd.TakenOver(dir) { // in this order, since a new agent takes its lock before the allocation's file
+			fmt.Fprintln(cmd.OutOrStdout(), "no limit was set: an agent and its guard are in charge of this node")
 			return nil
 		}
 		node, err := nvml.Open()

@@ -48,6 +48,8 @@ func TestStandInCardsKeepTheirAllocationThroughAnOutageAndRestartsOfTheAgent(t *
 			s.stays("under a new agent", 480, 500)
 			return !slices.Contains([]int{0, last}, guard())
 		})
+		s.run("floor --unless-allocated --config agent.yaml") // as from a supervisor that looked while there was no agent
+		s.stays("after a late splay floor", 480, 500)
 	}
 
 	check(s.controller.cmd.Process.Signal(syscall.SIGCONT))

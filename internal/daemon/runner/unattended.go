@@ -40,7 +40,7 @@ func (a *Attendance) watch() (stop func()) {
 // attend runs the command each time that the locks have lost all their holders, or those are late, until ctx ends.
 func (a *Attendance) attend(ctx context.Context) {
 	for was := true; wait.For(ctx, attendEvery); {
-		attended := slices.ContainsFunc(a.Locks, mayBeHeld) && !a.late()
+		attended := slices.ContainsFunc(a.Locks, mayBeHeld) && !a.Late()
 		if was && !attended && a.floor() != nil {
 			continue
 		}
@@ -48,8 +48,8 @@ func (a *Attendance) attend(ctx context.Context) {
 	}
 }
 
-// late reports whether some process was due to lower the limits, and all that are left to do so have missed their times.
-func (a *Attendance) late() bool {
+// Late reports whether some process was due to lower the limits, and all that are left to do so have missed their times.
+func (a *Attendance) Late() bool {
 	now, latest := clock.Now(), mono.Time(0)
 	for _, lock := range a.Timed {
 		due, _ := pidlock.Due(lock) // one that cannot be read is never due
