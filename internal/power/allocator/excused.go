@@ -53,6 +53,7 @@ type excuse struct {
 	orders       map[order]*hearing // of those cuts
 	// cutWaited says that a lower cap was waiting for the feeder in the last round.
 	cutWaited bool
+	comeback  lease.Comeback
 }
 
 // An order names a curtailment, as far as a node that has heard of it can keep it alone.
@@ -81,6 +82,7 @@ func (h *Host) excuseSilence(now mono.Time) {
 	for _, f := range h.feeders {
 		e, book, page := &f.excuse, h.voucher.Book(), f.ledger.Page()
 		away := float64(f.away())
+		e.comeback.Observe(now, f.away(), f.tally.Basis)
 		at := h.clock.Site(now)
 		if e.looked == 0 {
 			e.counted = float64(page.Away)

@@ -77,6 +77,7 @@ func (h *Host) lead(now mono.Time) {
 		}
 		load.Gaps = f.tally.Gaps
 		load.Silent, load.Stopped, load.Excused = min(f.loans.Silent, load.Basis), f.stopped, f.excused()
+		load.Returning = f.excuse.comeback.GoesOn(now, load.Basis)
 		load.HasDead = f.loans.DeadNodes > 0
 		load.Pools = h.pools(f)
 		page := f.ledger.Page()

@@ -48,35 +48,36 @@ func (l *Load) part(page *Feeder, share site.Watts) Part {
 	return min(PartOf(share-page.Highest.Over(away), l.Basis-away), page.Highest)
 }
 
-// comeback follows a feeder's nodes as they return from an outage, each when its back-off ends.
-type comeback struct {
+// Comeback follows a feeder's nodes as they return from an outage, each when its back-off ends.
+type Comeback struct {
 	away    site.Watts
 	unheard mono.Time // when none of them was last heard
 	gained  mono.Time // when more last were
 }
 
-func (c *comeback) observe(now mono.Time, load *Load) {
-	if load.away() > 0 && load.away() >= load.Basis {
+// Observe takes the weight of the silent nodes that may have allocations, and that of all.
+func (c *Comeback) Observe(now mono.Time, away, basis site.Watts) {
+	if away > 0 && away >= basis {
 		c.unheard = now
 	}
-	if load.away() < c.away {
+	if away < c.away {
 		c.gained = now
 	}
-	c.away = load.away()
+	c.away = away
 }
 
-// goesOn reports whether the silent nodes are likely to be heard soon: most are still to come, or some have only just.
+// GoesOn reports whether the silent nodes are likely to be heard soon: most are still to come, or some have only just.
 // That ends once each has had time to ask, so a cut waits no longer for nodes that are dead.
-func (c *comeback) goesOn(now mono.Time, load *Load) bool {
-	return within(now, c.unheard, longestWait+HeardWithin) && c.away > 0 && (2*c.away > load.Basis || within(now, c.gained, HeardWithin))
+func (c *Comeback) GoesOn(now mono.Time, basis site.Watts) bool {
+	return within(now, c.unheard, longestWait+HeardWithin) && c.away > 0 && (2*c.away > basis || within(now, c.gained, HeardWithin))
 }
 
 // part is [Load.part], but for the moments after an election or an outage. Many nodes are then silent only because they have yet
 // to ask again. To make room for those would take the others to their floors, from which a sealed feeder needs minutes to rise.
 // The Book charges for the silent nodes all the same, so no cut is in force until they are heard or the room is made.
-func (s *Steward) part(now mono.Time, load *Load, page *Feeder, share site.Watts, back *comeback) Part {
+func (s *Steward) part(now mono.Time, load *Load, page *Feeder, share site.Watts) Part {
 	part, equal := load.part(page, share), PartOf(share-page.Failed, load.Basis)
-	if part < equal/2 && within(now, s.began, HeardWithin) || load.Sealed && back.goesOn(now, load) {
+	if part < equal/2 && within(now, s.began, HeardWithin) || load.Sealed && load.Returning {
 		return equal
 	}
 	return part

@@ -67,6 +67,8 @@ type Load struct {
 	Stopped site.Watts
 	// Excused is the weight of the silent nodes that the others need make no room for yet, since nothing waits for it or they keep a ramp by themselves.
 	Excused site.Watts
+	// Returning is [Comeback.GoesOn].
+	Returning bool
 	// Gaps is the sum of its nodes' gaps.
 	Gaps site.Watts
 	// Reweighed says that some node's weight has changed since its epoch opened.
@@ -129,7 +131,6 @@ type watch struct {
 	// moved is when it was last seen to have changed its primary, to this one. Both outlast an epoch.
 	moved   mono.Time
 	primary Incarnation
-	back    comeback // it outlasts an epoch too
 }
 
 // freed follows one feeder's floors. They fall when a node whose peak was reserved reports,
@@ -287,7 +288,7 @@ func (s *Steward) tend(now mono.Time, book *Book, id site.FeederID, load *Load, 
 	}
 	change := Change{Step: Open, Feeder: id, Epoch: page.Epoch + 1, Share: min(s.goals[id], page.Charge+book.room(id))}
 	if s.allots {
-		change.Allots, change.Basis, change.Part = true, load.Basis, min(s.part(now, load, page, change.Share, &w.back), ceiling)
+		change.Allots, change.Basis, change.Part = true, load.Basis, min(s.part(now, load, page, change.Share), ceiling)
 		load.favourProtected(page, &change, ceiling)
 		change.Imports = load.Pools
 	} else { // Until the format has allocations, nothing else is withheld for silent nodes.
@@ -381,9 +382,8 @@ func (w *watch) observe(now mono.Time, page *Feeder, load *Load) {
 		if w.primary.ID != 0 && w.primary != page.Primary {
 			w.moved = now
 		}
-		*w = watch{epoch: page.Epoch, opened: now, stuck: load.Stuck, missed: w.missed, moved: w.moved, primary: page.Primary, back: w.back}
+		*w = watch{epoch: page.Epoch, opened: now, stuck: load.Stuck, missed: w.missed, moved: w.moved, primary: page.Primary}
 	}
-	w.back.observe(now, load)
 	frozen := !page.Counting() && load.Frozen > 0
 	note(&w.frozen, now, frozen)
 	note(&w.lots, now, frozen && float64(load.Frozen) > thawPart*float64(page.Share))
