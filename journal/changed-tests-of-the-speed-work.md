@@ -77,10 +77,13 @@ These verdicts are the third engineer's, who had not written the changes.
 
 | test | what changed | verdict |
 |---|---|---|
-| `TestAShellWhoseDisownedWorkFinishesIsDoneOnceItIsIdle` | Its work now writes to a file and not to the session, and lasts 5 s and not 7 s. | **Narrower, and accepted.** Work that keeps a lost session as its output now counts as cut short, which `TestDisownedWorkThatWritesToALostSessionIsCutShort` requires. The old form's work kept that output and wrote nothing more to it, and no test now says how that ends. |
+| `TestAShellWhoseDisownedWorkFinishesIsDoneOnceItIsIdle` | Its work now writes to a file and not to the session, and lasts 5 s and not 7 s. | **Weaker.** Work that keeps a lost session as its output now counts as cut short, since its next write would fail. The old form's work wrote nothing more and finished, and now fails with 129. That trigger is back as the expected failure `TestDisownedWorkThatNeverWritesToItsLostSessionIsDone`, with its row. |
 | `TestDisownedWorkThatHandlesAHangUpIsSeenToBeSpared` | It follows a function's new name, and is still expected to fail. | As strict. |
 | `TestATrapKeepsASignalFromTheProgramsThatItMayTellItself`, `TestOnlyAScriptsCommandsCanSetATrap` | They have more cases. | Stricter. |
+| `TestAnInterruptSparesAStepBeneathTrapsOnItAndOnExit` | It is now ordinary, with the same script. | Stricter. What its fix costs is the open `TestAnInterruptGetsPastATrapThatOnlyExits`. |
+| `TestStandInCardsKeepTheirAllocationThroughAnOutageAndRestartsOfTheAgent` | It adds a late `splay floor`. | Stricter. |
+| `TestASmallCutInAnOutageKeepsAGridsLimitAsTheNodesReturn`, `highestFeedByALowMeter` | Their set-ups moved into helpers. | As strict. |
 | `lullNode` | It can draw in bursts, and by default does not. | As strict. |
-| The planted bug `new-leader-floors-a-feeder` | It takes out both halves of a condition, where it took out the first. | **Easier to catch, and accepted.** The second half now prevents the same fault on that test's site. So no planted bug shows that the first half is needed. |
-| The planted bug `unstartable-refused-in-an-outage`, `checkPool` | They follow a signature and an accessor. | As strict. |
+| The planted bug `new-leader-floors-a-feeder` | It takes out both halves of a condition, where it took out the first. | **Easier to catch, and accepted.** With only the first half out, its test now passes. So no planted bug shows that the first half is needed. |
+| The planted bugs `unstartable-refused-in-an-outage` and `returning-nodes-floor-a-feeder`, and `checkPool` | They follow rewritten lines. | As strict. |
 | The pure packages of `test/layers` | They include the new `internal/base/prefetch`. | Accepted. The same rules now hold for it. |
