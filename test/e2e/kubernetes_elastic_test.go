@@ -27,7 +27,7 @@ func TestKubernetesGrowthWaitsForItsWattsAndCanBePreempted(t *testing.T) {
 	t.Cleanup(func() { s.write("end", "") })
 	checks("null")
 	s.apply(`{apiVersion: batch/v1, kind: Job, metadata: {name: grow, annotations: {kueue.x-k8s.io/elastic-job: "true"}, labels: {kueue.x-k8s.io/queue-name: main}},
-spec: {parallelism: 2, completions: 7, template: {spec: {restartPolicy: Never,
+spec: {parallelism: 2, completions: 7, template: {spec: {restartPolicy: Never, terminationGracePeriodSeconds: 1,
 containers: [{name: sleep, image: none, command: [sh, -c, "until test -e end; do sleep 1; done"], resources: {limits: {nvidia.com/gpu: 4}}}]}}}}`)
 	s.eventually("two pods run", func() bool { return running("grow") == 2 })
 	checks(`{"admissionChecks": [{"name": "splay"}]}`)

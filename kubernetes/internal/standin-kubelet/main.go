@@ -1,5 +1,6 @@
 // Command standin-kubelet is just enough of a kubelet for the tests. It registers a node with eight of
-// the stand-in driver's accelerators, runs each pod's command as a plain process until the pod is deleted, and serves PodResources.
+// the stand-in driver's accelerators, runs each pod's command as a plain process until the pod is deleted and its grace period is over,
+// and serves PodResources.
 //
 //	standin-kubelet KUBECONFIG NODE SOCKET HOOK
 package main
@@ -14,6 +15,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc"
 	corev1 "k8s.io/api/core/v1"
@@ -65,7 +67,8 @@ func main() {
 		},
 		UpdateFunc: func(_, updated any) {
 			if pod := updated.(*corev1.Pod); pod.DeletionTimestamp != nil {
-				stops[pod.UID]()
+				// That time is the end of the grace period. Until then it runs on, as a container's first process does if it has no handler for SIGTERM.
+				time.AfterFunc(time.Until(pod.DeletionTimestamp.Time), stops[pod.UID])
 			}
 		},
 	}))
