@@ -180,8 +180,9 @@ func serves(s *state.State, r *state.Reservation, claim *Claim) bool {
 }
 
 // funded reports whether the caps still have a reservation's watts. A cut or a restore may have taken them since.
+// The stored Pending lacks the watts of tasks that have [exited], so it is worked out again.
 func funded(s *state.State, r *state.Reservation) bool {
-	for limit := range s.LoadOf(r.Pending) {
+	for limit := range s.LoadOf(s.Pending(r.Gang, r.Shares)) {
 		if s.SpareUnder(limit) < 0 || s.QueueHeld() {
 			return false
 		}

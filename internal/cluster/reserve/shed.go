@@ -2,6 +2,7 @@ package reserve
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -66,10 +67,42 @@ func holding(s *state.State, gang string) state.Load {
 	return load
 }
 
+// exited returns the watts of a running job's tasks whose work has gone. A node says that work has gone in one command,
+// and ends its task in a later one. Meanwhile the caps count those watts, and [state.State.Admitted] does not.
+func exited(s *state.State, job *state.Job) state.Load {
+	var shares []state.Share
+	for _, piece := range job.Placement {
+		if node, task := s.GangTask(piece.Node, job.Gang); task != nil && task.Job == job.ID && node.InUse(job.Gang) == 0 {
+			shares = append(shares, s.ShareOn(node, (task.Slots&^task.Unadmitted).Count()))
+		}
+	}
+	return s.LoadOf(shares)
+}
+
+// finds reports whether a node has a gang's work.
+func finds(s *state.State, id site.NodeID, gang string) bool {
+	node := s.Node(id)
+	return node != nil && node.InUse(gang) != 0
+}
+
+// adopted yields the running jobs of other schedulers.
+func adopted(s *state.State) iter.Seq[*state.Job] {
+	return func(yield func(*state.Job) bool) {
+		if s.Total().Adopting == 0 {
+			return
+		}
+		for job := range s.Jobs(state.Running) {
+			if job.Adopted() && !yield(job) {
+				return
+			}
+		}
+	}
+}
+
 // Short reports whether a cut has left the jobs under the least level.
 func (p *Planner) Short() bool { return p.short != 0 }
 
-// Offers returns the gangs that the schedulers would stop for a curtailment, and those that they are stopping.
+// Offers returns the gangs that the schedulers would stop for a curtailment, and those that they are stopping or that have just exited.
 func (p *Planner) Offers(now site.Time, s *state.State) (offered, leaving map[string]bool) {
 	offered, leaving = map[string]bool{}, map[string]bool{}
 	if p.began == 0 || now.Sub(p.began) < ShedAfter { // until a new leader has heard a scheduler, its marked gangs stay so
@@ -83,6 +116,11 @@ func (p *Planner) Offers(now site.Time, s *state.State) (offered, leaving map[st
 		maps.Copy(leaving, scheduler.leaving)
 		for _, gang := range scheduler.Sheddable {
 			offered[gang] = now.Sub(scheduler.heard) < claimsLast
+		}
+	}
+	for job := range adopted(s) {
+		if !slices.ContainsFunc(job.Placement, func(piece state.Piece) bool { return finds(s, piece.Node, job.Gang) }) { // see [exited]
+			leaving[job.Gang] = true
 		}
 	}
 	return offered, leaving
@@ -133,6 +171,13 @@ func (p *Planner) crowding(now site.Time, s *state.State, name string) (gangs []
 			case held != nil:
 				unbegun = append(unbegun, victim{gang, held.Priority, holding(s, gang)})
 			}
+		}
+	}
+	for job := range adopted(s) {
+		load := exited(s, job)
+		add(goneRunning, load)
+		if scheduler := p.schedulerOf(job.Gang); s.Reservation(job.Gang) == nil || scheduler != nil && scheduler.leaving[job.Gang] {
+			add(gone, load) // otherwise they return to its reservation
 		}
 	}
 	var victims []victim

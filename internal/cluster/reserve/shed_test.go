@@ -143,3 +143,51 @@ func TestAGangThatIsShedAheadOfACurtailmentStaysAway(t *testing.T) {
 	r.claim(again)
 	r.want(Curtailed)
 }
+
+// A node says that a gang's work has gone, and only in a later command that its task has ended.
+func TestNoOtherGangIsShedBetweenAVictimsExitAndTheEndOfItsTask(t *testing.T) {
+	again := sized("victim", 8)
+	again.Starting = 8
+	for name, request := range map[string]Request{
+		"it was listed as ended":        {Ended: []string{"s/victim"}},
+		"it returned between two calls": {Claims: []Claim{again}},
+		"it is no longer listed":        {Released: []string{"s/victim"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, first, first, first)
+			r.claim(sized("kept", 8), sized("victim", 8))
+			r.run("kept", 1, 0xff)
+			r.run("victim", 2, 0xff)
+			r.request = Request{Scheduler: "s/", Sheddable: []string{"s/victim", "s/kept"}}
+			r.powers(whole, 9)
+			r.wantShed(ShedAfter, "s/victim")
+
+			r.apply(state.Command{Adopt: &state.Adopt{Node: 2, Checked: true}})
+			r.request = request
+			r.request.Scheduler, r.request.Sheddable = "s/", []string{"s/kept"}
+			r.Ask(r.now, r.request)
+			if len(request.Claims) > 0 && r.Judge(r.State, &again).Verdict == Held {
+				t.Error("the victim may start again on its earlier reservation")
+			}
+			if got := r.Shed(r.now, r.State, "s/"); len(got) > 0 {
+				t.Errorf("before the next plan, %v are shed", got)
+			}
+			r.wantShed(time.Second)
+			r.powers(whole, 4)
+			r.wantShed(0, "s/kept")
+		})
+	}
+}
+
+func TestACurtailmentShedsNoOtherGangBetweenAVictimsExitAndTheEndOfItsTask(t *testing.T) {
+	r := curtailedRig(t)
+	for id, name := range []string{"a", "b", "victim"} {
+		r.run(name, site.NodeID(id+1), 0xff)
+	}
+	r.request.Sheddable = []string{"s/victim"}
+	r.wantShed(59*time.Minute, "s/victim")
+	r.request.Sheddable, r.request.Ended = []string{"s/b"}, []string{"s/victim"}
+	r.wantShed(time.Second)
+	r.apply(state.Command{Adopt: &state.Adopt{Node: 3, Checked: true}})
+	r.wantShed(time.Second)
+}
