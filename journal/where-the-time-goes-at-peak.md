@@ -69,3 +69,83 @@ The servers used 13.9 cores. Goodput was 0.68, with a swing of 121 MW, 9.7% of b
 - Nodes had no lease for 65 s in all. The cancellations lapsed 37,913 at once. Each cut lapsed 340 to 750, and four bouts of 1,300 to 5,000 came with no planned fault, beside slow allocators and moves of feeders. The first feeder's nodes lapsed over and over for their first 30 s.
 
 So the mended calls removed the storms of recounts, and changed no phase's time. The machines still mostly waited, and were short of processors only once the whole site had stopped standing.
+
+## After the mends
+
+Each mend has its own entry, with what it gained by itself: [the giant's start](a-giant-starts-in-two-steps.md), [the rise](the-rise-waits-for-its-last-feeder.md), [the restart](the-giants-restart.md), [leave from any server](leave-from-any-server.md), [a cut beside gangs](seeing-a-gang-at-work.md), [the state's turns](effort-in-each-turn.md) and [an allocator's work](what-an-allocator-spends.md). The giant has witnesses in runs 2 to 5.
+
+**No run kept every promise.** In each, the grants stayed under every limit, no job was lost, and the swing and the grid's limit held. In each, some cut was late and some nodes had no lease.
+
+| | run 1 | run 2 | run 3 | run 4 | run 5 | `static`, simulated |
+|---|---|---|---|---|---|---|
+| commit | 04f0fd4d | a6df9916 | b2a02aff | b2a02aff | b2a02aff | |
+| machines of agents | 22 | 22 | 30 | 25 | 25 | |
+| part of the allocators' time that their hosts took | 6% | 12% | 10% | 13% | 20% | |
+| the rise to 90% | 228 s | 174 s | 168 s | 162 s | 165 s | |
+| 90% of the giant's ranks begin; the last | 7.5; 18.7 s | 2.8; 4.8 s | 3.0 s; 306 never did | 2.9; 4.6 s | 3.8; 17.8 s | |
+| the same after a death | 17.7; 19.4 s | 16.4; 18.5 s | it was not running | 16.7; 36.0 s | 17.6; 19.3 s | |
+| the giant's attempts that no planned fault ended | 0 | 0 | 1 | 1 | 2 | |
+| a cut beside the leader's loss | 5.6 s | 3.3 s | 6.5 s | 7.3 s | 6.4 s | |
+| a cut beside an allocator's | 7.1 s | 8.3 s | 6.0 s | 10.2 s | 25.1 s | |
+| a cut with no planned fault | 8.6 s | 39.6 s | 13.6 s | 20.9 s | 32.1 s | |
+| the most nodes lapsed at once | 37,913 | 1,970 | 3,194 | 3,597 | 4,444 | |
+| time with some node lapsed, and no planned fault | 65 s | 35 s | 98 s | 98 s | 151 s | |
+| cores of allocators; of controllers | 10.6; 3.3 | 9.9; 4.5 | 10.1; 5.5 | 11.2; 6.2 | 12.7; 7.2 | |
+| goodput | 0.68 | 0.64 | 0.61 | 0.60 | 0.53 | 0.77 |
+| slowest job | 0.54 | 0.47 | 0.59 | 0.35 | 0.15 | 0.81 |
+| swing | 121 MW | 123 MW | 118 MW | 121 MW | 120 MW | 183 MW |
+| ballast | 9.7% | 11.6% | 13.8% | 13.9% | 16.6% | none |
+
+`static` restarts a job in no time, and breaks the grid's limit by half. Goodput is counted over the 160 s from the giant's submission, so each second in which the giant does not run costs about 0.002.
+
+In each of runs 3 to 5, the host of one machine of agents took 55 to 77% of it for tens of seconds. That machine has 4,000 to 5,000 nodes, over 1,000 of them the giant's, and it had the largest bouts of lapses. After run 3, I left out the five machines of agents that had lost the most, and ended a fourth run in its set-up to do so. Another machine then starved. The allocators were never chosen.
+
+**Goodput fell from run to run, and the cuts became slower. These runs cannot say how much of that is the hosts', and how much the code's or the witnesses'.** No run of the old code shared their machines.
+
+### The phases of run 4
+
+Its hosts were quiet until second 300, and until then at most 72 nodes lapsed, for under a second in all.
+
+| phase | limit | half done | 90% | the last | why the last were last |
+|---|---|---|---|---|---|
+| Nodes come to stand. | 102 s | 53 s | 93 s | 102 s | They were started last. |
+| The draw rises to its level. | 102 s | 92 s | 162 s | 176 s, for 99% | Gangs wait for the last feeder, which starts at 100 s. |
+| The giant's ranks begin. | 0.4 s, or 1 s if others yield | 2.5 s | 2.9 s | 4.6 s | It was not traced. |
+| Its ranks stop after a death. | 5 s | 5.9 s | 6.0 s | 14.8 s | Probably they were on the starved machine, whose nodes lapsed from 301 to 324 s. |
+| They begin again. | 14.3 to 15.6 s | 16.4 s | 16.7 s | 36.0 s | The same. |
+
+| request | limit | typical | slowest 1% |
+|---|---|---|---|
+| The giant is stored. | 5 ms | 125 ms | only one was timed |
+| A node's ask | 2 ms | 12 ms | 404 ms |
+| The site's status | 2 ms | 34 ms | 907 ms |
+| One job is read. | 2 ms | 37 ms | 711 ms |
+
+Over 1% of the scrapes of the leader's metrics failed, and some reads of the coherence. That was not traced.
+
+| | computing | in the kernel | idle | taken by the host | datagrams a second | a thread waited |
+|---|---|---|---|---|---|---|
+| agents, while the draw rises | 36% | 11% | 42% | 10% | 201,000 sent | 20% |
+| allocators, then | 11% | 19% | 54% | 16% | 225,000 read | 24% |
+| controllers, then | 6% | 11% | 71% | 13% | 13,000 read | 7% |
+| agents, until 90% of the giant has begun | 37% | 12% | 44% | 8% | 249,000 sent | 20% |
+| allocators, then | 14% | 20% | 54% | 12% | 318,000 read | 23% |
+| agents, in the last cut | 45% | 20% | 26% | 9% | 586,000 sent | 45% |
+| allocators, then | 22% | 24% | 42% | 12% | 450,000 read, 698,000 sent | 31% |
+| agents, after the cancellations | 35% | 19% | 35% | 11% | 333,000 sent | 35% |
+| allocators, then | 18% | 19% | 54% | 9% | 251,000 read | 23% |
+
+To see what the idle machines waited for, I read the giant's stated reason five times a second, which also loaded the controllers. In run 4 it waited for the corridor from its submission until 2.6 s later. After the death it ran on for 5.3 s, waited 9.7 s for the dead node's task to time itself out, and then about 1 s for the corridor. During the rise, all 29 readings of the status named the cap as what held the jobs down, though the draw was over 200 MW under it. So the status does not show that wait.
+
+## What stands in the way
+
+| phase | of its limit | the obstacle, and what shows it |
+|---|---|---|
+| The draw rises. | 1.6 | Gangs that span feeders wait for the last feeder's minute. |
+| The giant restarts. | 1.1 to 90% | [The promise that attempts do not overlap](the-giants-restart.md) sets the limit at 14.3 s or more, so 12 s cannot be had. |
+| The giant starts. | 3 to 90%, 5 or more to the last | The first rank began after 1.0 to 1.3 s in every run, and the running jobs must fall before the rest can rise. A gang waits for its last rank, so one starved machine holds it. |
+| A cut is in force. | 3 to 40 | The grants fitted within 1.2 s in all 12 cuts of runs 2 to 5. The rest is the wait until every card has been seen to obey. While some nodes lapse, the leader lowers and raises every feeder's share: run 4 had 4,241 such recounts, and run 5 had 871 that stuck. The allocators then send three times their calm load, which adds lapses. **That loop is the next thing to mend.** |
+| No node is unanswered for 2 s. | missed | Most lapses were on a machine that was itself starved, which a real node's own processor would not be. But run 2 lapsed 852 nodes of a sound machine beside an allocator that had lost 62% of its time, and simulation has not shown that. |
+| Nodes for each core of an allocator | 10,000 to 12,600 here, faults included | The same code serves 29,000 to 37,000 calm nodes on one quiet machine. Here the kernel and the tunnels take two thirds of the time. |
+
+My wrong guess was that more machines of agents would take the lab's own stalls out of the runs. With more machines, one of them was the likelier to be starved.

@@ -72,6 +72,7 @@
 - [A job file's log kept its dollar](a-job-files-log-kept-its-dollar.md)
 - [A pasted secret was cut, and was said to be set](a-pasted-secret-was-cut.md)
 - [A job file's `dir: ~/work` named a folder called `~`](a-tilde-in-a-job-file.md)
+- [A submission with a time of day could not be repeated](a-time-of-day-could-not-be-repeated.md)
 - [A job with an empty `after:` ran at once](an-empty-after-ran-at-once.md)
 - [Backups that lacked their end, or their history](backups-that-lacked-their-end-or-history.md)
 - [Cancelling jobs started some of them](cancelling-started-jobs.md)
@@ -97,6 +98,7 @@
 
 ## internal/cluster/admit
 
+- [A change of a quota or a guarantee stopped the leader for seconds](a-change-of-quota-stopped-the-leader.md)
 - [A job left waiting on an idle site](a-job-left-waiting-on-an-idle-site.md)
 - [Later jobs passed one that a curtailment had held](a-job-passed-its-like-beside-a-curtailment.md)
 - [A job started between the pages of a cancellation, and others lost their turn](a-job-started-between-a-cancellations-pages.md)
@@ -106,12 +108,14 @@
 - [A node that could pull no image swallowed the queue](a-node-that-could-pull-nothing-swallowed-the-queue.md)
 - [A passing fault of the epilog failed most of the queue](a-passing-fault-of-the-epilog-failed-the-queue.md)
 - [A passing fault of the prolog held the queue](a-passing-fault-of-the-prolog-held-the-queue.md)
+- [A curtailment that was over slowed every later restart](a-past-curtailment-slowed-every-restart.md)
 - [A prolog that returns at once stopped backfill](a-quick-prolog-stopped-backfill.md)
 - [A quota was kept for a job that could not use it](a-quota-was-kept-for-a-job-that-could-not-use-it.md)
 - [A second bad node stalled its user's whole queue](a-second-bad-node-stalled-its-user.md)
 - [Ballast held the place of a job that could not start, and then went out at once](ballast-for-a-waiting-job.md)
 - [Cancelling the newest jobs first started older ones](cancelling-newest-first-started-older-jobs.md)
 - [A job that preempted took room before one of a higher priority](claim-passed-a-higher-priority.md)
+- [Each restore cost every controller 30 MiB for good](each-restore-cost-memory-for-good.md)
 - [One user's failed epilogs set every node aside](failed-epilogs-set-every-node-aside.md)
 - [Jobs that failed every prolog held back their user's sound one](failing-prologs-held-back-a-sound-job.md)
 - [A guarantee waited behind another project's watts](guarantee-waits-behind-anothers-watts.md)
@@ -121,16 +125,19 @@
 - [Jobs that only just fit](jobs-that-only-just-fit.md)
 - [Jobs waited, or were refused, beside idle nodes](jobs-waited-beside-idle-nodes.md)
 - [A job with only processors was stopped for a stranger, and not for a guarantee](jobs-with-only-processors-and-guarantees.md)
+- [Large commands that came together shared one turn](large-commands-shared-one-turn.md)
 - [A later claim started in the room of an earlier one](later-claim-took-an-earlier-ones-room.md)
 - [Held jobs with long lists of nodes stalled the leader each minute](long-node-lists-stalled-the-leader.md)
 - [`--mem` reserved nothing for ten seconds after an upgrade from 064e19d](memory-unreserved-just-after-an-upgrade.md)
 - [A job that no longer fitted could wait for ever](misfits-wait-for-ever.md)
 - [A new leader started a victim again in the urgent job's room](new-leader-restarted-a-victim.md)
 - [The oldest job passed higher priorities too soon](oldest-counted-earlier-starts.md)
+- [One user's dependencies stalled everybody](one-users-dependencies-stalled-everybody.md)
 - [An order to stop decided a job's fate](outcome-from-reports.md)
 - [A project's own spare cost a borrower its job](own-spare-costs-a-borrower-its-job.md)
 - [A preemption's room went to a later job](preemption-whose-room-goes-to-a-later-job.md)
 - [A new leader gives a preemptor's room away behind a blocked job](preemptor-behind-a-blocked-job.md)
+- [A restart moved a rank off a node that the new leader had yet to hear](restart-moved-a-rank-off-an-unheard-node.md)
 - [A restart moved sound ranks to another model](restart-moves-sound-ranks-to-another-model.md)
 - [A restore believed what the backup said of its nodes](restore-unheard-nodes.md)
 - [A job that ended in an outage was said to have run until the end of it](running-time-counted-an-outage.md)
@@ -154,6 +161,7 @@
 - [Routine changes of membership left no majority that could write](changes-that-left-no-writer.md)
 - [A death during a move left only a restore](death-during-a-move.md)
 - [A readmission took a vote away that the cluster then needed](death-during-a-readmission.md)
+- [Disks that stalled together cost an election each time](disks-that-stalled-together-cost-elections.md)
 - [Jobs that ended during a failed hand-over were billed nothing](failed-hand-over-lost-bills.md)
 - [A full disk stopped reads, an election and a restore](full-disk-stopped-a-controller.md)
 - [What was left of the old cluster kept the restored one down](leftovers-of-a-restore.md)
@@ -187,6 +195,7 @@
 - [A leader whose pings failed kept the lead](deaf-leader-kept-the-lead.md)
 - [The status counted a down node's accelerators as free](down-nodes-counted-free.md)
 - [A drain that overtook a batch of starts reordered the queue](drain-reordered-the-queue.md)
+- [Each new leader began the wait for a dead node's task again](each-new-leader-began-the-wait-again.md)
 - [A short job could be billed nothing](end-through-a-lagging-server.md)
 - [A running job's energy fell at a change of leader](energy-fell-at-an-election.md)
 - [A moved controller opened a node that its old machine was powering off](fence-of-a-moved-controller.md)
@@ -195,6 +204,7 @@
 - [Former members that nobody reached took jobs (narrowed)](former-members-took-jobs.md)
 - [A report that lay in a paused controller was dated at the wake-up](held-report-dated-late.md)
 - [A gang's draw was its first node's, multiplied](job-draw-from-first-node.md)
+- [Large commands that came together shared one turn](large-commands-shared-one-turn.md)
 - [A late plain call cancelled later jobs, or removed a controller that had been added again](late-plain-calls.md)
 - [A time limit ran before its command began](limit-counted-before-the-start.md)
 - [An old reading brought a source back](old-reading-brought-a-source-back.md)
@@ -230,6 +240,8 @@
 
 - [After a cut, a pod that replaced another stayed at its floor](a-replaced-pod-crawled-after-a-cut.md)
 - [After a cut, a replaced pod's watts were spent twice](a-replaced-pods-watts-were-spent-twice.md)
+- [A second gang was shed as the first one exited](a-second-gang-was-shed-as-the-first-exited.md)
+- [A reservation from before an upgrade had used nothing](an-upgraded-reservation-had-used-nothing.md)
 - [Five tests that had been eased or deleted](five-eased-tests.md)
 - [Five faults that came with mends to jobs and to Kueue](five-faults-of-mends-to-jobs.md)
 - [Four ways in which a Kueue workload never ran](four-kueue-workloads-that-never-ran.md)
@@ -335,6 +347,7 @@
 - [The pause before a restart jumped to five minutes once a job had a past](old-jobs-pause-jumped.md)
 - [One rack's change divided every limit](one-racks-change-divided-every-limit.md)
 - [One user had every node set aside](one-user-set-nodes-aside.md)
+- [One user's dependencies stalled everybody](one-users-dependencies-stalled-everybody.md)
 - [A cancelled OpenADR event was recorded as an order](openadr-cancellation-logged-as-an-order.md)
 - [OpenADR's months and years ended at the wrong time](openadr-long-durations.md)
 - [One facility's revision ended another's curtailment](openadr-revision-ends-anothers-order.md)
@@ -429,6 +442,7 @@
 - [A kept curtailment was never called met](a-kept-curtailment-was-never-called-met.md)
 - [A rack that kept its curtailment was reported as over its limit](a-kept-curtailment-was-reported-as-exceeded.md)
 - [A loop used up everybody's sign-ins](a-loop-used-up-everybodys-sign-ins.md)
+- [A mass cancellation took quadratic time](a-mass-cancellation-took-quadratic-time.md)
 - [A new leader said that no accelerator was in service](a-new-leader-said-that-no-node-was-up.md)
 - [Open: a stolen `enrol` token is a node, and an adopting node can bill anybody](a-nodes-word-is-taken.md)
 - [A private site named other people's work](a-private-site-named-other-peoples-work.md)
@@ -436,6 +450,7 @@
 - [A search by label omitted older jobs in silence](a-search-by-label-omitted-older-jobs.md)
 - [A second change of a secret within a second had no event](a-second-change-of-a-secret-had-no-event.md)
 - [A slow provider ended sign-ins](a-slow-provider-ended-sign-ins.md)
+- [A submission with a time of day could not be repeated](a-time-of-day-could-not-be-repeated.md)
 - [A wait gave a queued job the reason of its last attempt](a-wait-gave-an-old-reason.md)
 - [A waiting job had no reason](a-waiting-job-had-no-reason.md)
 - [An adopted job's running time began again when a member joined](adopted-running-time-restarted.md)
@@ -457,6 +472,7 @@
 - [A start that was held up after its claim counted as running time](held-start-counted-as-running.md)
 - [Two users could share a private id](ids-that-collide.md)
 - [One mistyped Job stopped every admission](kueue-one-typo-stopped-all.md)
+- [Large commands that came together shared one turn](large-commands-shared-one-turn.md)
 - [A revoked token could run `trust-disk` after a power cut](last-revocation-was-not-known.md)
 - [Late reports, holds, resets, revisions and releases undid later changes](late-calls-undid-later-ones.md)
 - [A late plain call cancelled later jobs, or removed a controller that had been added again](late-plain-calls.md)
@@ -618,10 +634,13 @@
 - [A restore called a job done that had requeued itself](a-restore-called-a-requeued-job-done.md)
 - [A restore left a gang that had been pulling its image waiting for ever](a-restore-stranded-a-pulling-gang.md)
 - [A restrained task's children stayed nice](a-restrained-tasks-children-stayed-nice.md)
+- [A script's traps were guessed from its text](a-scripts-traps-were-guessed-from-its-text.md)
 - [A cut `splay exec` said that nothing had changed, and a shell lost its filter's output](a-sessions-end-was-reported-wrongly.md)
+- [A shell's job was done after its command had been hung up on](a-shell-that-was-hung-up-on-was-done.md)
 - [SIGINT stopped at a shell, and a helper in Go took a script's notice](a-signal-stopped-at-a-shell-or-a-helper.md)
 - [Without cgroups, a stop missed a process that had just made its own group](a-stop-missed-a-new-group-without-cgroups.md)
 - [A task answered for another's small files](a-task-answered-for-anothers-small-files.md)
+- [A trainer that handles SIGINT had its notice twice](a-trainer-that-handles-sigint-had-its-notice-twice.md)
 - [The notice killed a job that had no handler and spawned many programs](a-waiting-notice-killed-a-job-that-spawns.md)
 - [A shell that was working was ended as idle, and was done](a-working-shell-was-ended-as-idle.md)
 - [A node that was short of process ids failed a job that never ran](aborted-start-failed-the-job.md)
@@ -740,30 +759,44 @@
 - [A blip ended with allocations of nothing](a-blip-ended-with-allocations-of-nothing.md)
 - [Beside a silent node a borrower was never queued again](a-borrower-beside-a-silent-node.md)
 - [A broken swing was excused, and a grid's limit switched 3 U off](a-broken-swing-was-excused.md)
+- [A card that failed its probe let a cut in](a-card-that-failed-its-probe-let-a-cut-in.md)
 - [A curtailment was said to be met beside deaf cards that rest](a-curtailment-is-met-beside-deaf-cards.md)
 - [A curtailment was accepted, and missed](a-curtailment-was-accepted-and-missed.md)
 - [A curtailment was met beside a node that had just died](a-curtailment-was-met-beside-a-dead-node.md)
 - [Open: a cut after a drain takes too much ballast](a-cut-after-a-drain-takes-too-much-ballast.md)
+- [A cut and some ended jobs made every node stop standing](a-cut-ended-standing-on-the-whole-site.md)
+- [A cut that leaves little spare stops a borrower](a-cut-stops-a-borrower.md)
+- [A cut waited for working gangs in a narrow corridor](a-cut-waited-for-working-gangs.md)
 - [A dead agent's ballast burnt without end](a-dead-agents-ballast-burnt-without-end.md)
 - [A deaf card's watts were lent while it rested](a-deaf-cards-watts-were-lent-while-it-rested.md)
+- [An allocator's death after a few stalls lapsed all of its standing nodes](a-death-after-stalls-lapsed-standing-nodes.md)
 - [A deep cut was billed as no loss](a-deep-cut-was-billed-as-no-loss.md)
 - [A deep dip in the compute phase was taken for the exchange](a-deep-dip-was-taken-for-the-exchange.md)
 - [A dip of all the feeders seemed to cancel](a-dip-of-all-feeders-seemed-to-cancel.md)
+- [A giant's last ranks waited for the minute's window](a-giants-last-ranks-waited-for-the-minute.md)
 - [A job that started on another's watts ran under the least level](a-job-ran-at-its-floor-on-anothers-watts.md)
 - [A job started under a cap that was below the floors](a-job-started-under-a-cap-below-the-floors.md)
 - [A job that grew during a cut never got its loan back](a-job-that-grew-during-a-cut-never-got-its-loan-back.md)
 - [A job that was too wide for the corridor waited for ever](a-job-too-wide-for-the-corridor-waited-for-ever.md)
 - [A few lapsed leases put out a whole feeder's ballast](a-lapse-put-out-all-ballast.md)
+- [A feeder whose agents started late was frozen for a window](a-late-feeder-was-frozen-for-a-window.md)
 - [A meter that read a little low held the feed over the cap](a-low-meter-held-the-feed-over-the-cap.md)
 - [A meter kept room for a load that had gone](a-meter-kept-room-for-a-load-that-had-gone.md)
 - [A metered limit kept too little for its other load](a-metered-limit-kept-too-little.md)
 - [A new agent lent the watts of cards that were known to be deaf](a-new-agent-lent-deaf-cards-watts.md)
+- [A new leader's cut took a feeder to its floors](a-new-leaders-cut-floored-a-feeder.md)
+- [A new primary shed nodes that were easing down](a-new-primary-shed-nodes-that-were-easing-down.md)
 - [A newcomer broke a grid's limit under an outage cap](a-newcomer-broke-a-limit-under-an-outage-cap.md)
+- [A sealed site's newcomer waited beside a protected job, or one at its floor](a-newcomer-waited-beside-some-jobs.md)
+- [A newcomer waits for steps that nobody hears](a-newcomer-waits-for-steps-that-nobody-hears.md)
 - [A newcomer's idle draw passed a cap that was shown as in force](a-newcomers-idle-draw-passed-a-cap-shown-in-force.md)
 - [A newcomer's idle draw stayed over a sealed site's cap](a-newcomers-idle-draw-waited-for-the-corridor.md)
+- [A curtailment that was over slowed every later restart](a-past-curtailment-slowed-every-restart.md)
 - [A protected job's end or start in a ramp passed a sealed site's budget](a-protected-job-changed-a-sealed-ramp.md)
 - [A ramp took a newcomer's floor at once](a-ramp-took-a-newcomers-floor-at-once.md)
+- [A restart of every daemon passed a grid's limit](a-restart-of-every-daemon-passed-a-grids-limit.md)
 - [A restart took a newcomer's floor at once](a-restart-took-a-newcomers-floor-at-once.md)
+- [A giant that had lost its place in the corridor never started again](a-restarting-giant-never-started.md)
 - [A sweep that resumes in step still falls through its fill](a-resumed-sweep-falls-through-its-fill.md)
 - [A returning node lost its least draws beneath a rack](a-returning-node-lost-its-least-draws-beneath-a-rack.md)
 - [A sealed rack's ramp slowed protected jobs](a-sealed-racks-ramp-slowed-protected-jobs.md)
@@ -772,13 +805,16 @@
 - [A second order ended the excuse of silent nodes](a-second-order-ended-the-excuse-of-silent-nodes.md)
 - [A set-up was timed from an agent's restart](a-set-up-was-timed-from-an-agents-restart.md)
 - [A slow set-up was ended as hung](a-slow-set-up-was-ended-as-hung.md)
+- [A standing site did not rise in its first minute](a-standing-site-did-not-rise-in-its-first-minute.md)
+- [A standing site's draw was dated with the present](a-standing-sites-draw-was-misdated.md)
 - [After a step back of the clock, a frozen draw was shown as fresh](a-step-back-froze-the-draw.md)
 - [A step of the clock killed jobs for a later curtailment, and dated others in the future](a-step-of-the-clock-left-dates-behind.md)
 - [A store that did nothing was counted on, and one that was short of charge stepped the feed](a-store-that-did-nothing-was-counted-on.md)
 - [A store's last order outlived a cut, and its meter was always believed](a-stores-last-order-and-its-meter.md)
+- [A wide job's rest added to a ramp](a-wide-jobs-rest-added-to-a-ramp.md)
 - [A wiring lowered a sealed site's ceilings at once](a-wiring-lowered-sealed-ceilings-at-once.md)
 - [A young lender's restart stopped a borrower](a-young-lenders-restart-stopped-a-borrower.md)
-- [Agents that die in a ramp pass a grid's limit](agents-that-die-in-a-ramp-pass-a-grids-limit.md)
+- [Agents that died in a ramp passed a grid's limit](agents-that-die-in-a-ramp-pass-a-grids-limit.md)
 - [An agent's restart stopped a borrower on another node](an-agents-restart-stopped-a-borrower.md)
 - [An overload in bursts lapsed leases again and again](an-overload-in-bursts-lapsed-leases.md)
 - [An overload took a sealed site's allocations](an-overload-took-a-sealed-sites-allocations.md)
@@ -830,6 +866,7 @@
 - [A large job that started beside small ones broke the swing](large-job-beside-small-ones.md)
 - [The swing broke as several large jobs ended, and again a minute later](largest-jobs-end-together.md)
 - [The last jobs of a drain passed the swing](last-jobs-of-a-drain.md)
+- [The first orders of late nodes jumped to their allocations](late-nodes-jumped-to-their-allocations.md)
 - [Late nodes lost a curtailment on a site of three controllers](late-nodes-lost-a-curtailment-of-three-controllers.md)
 - [Late telemetry said that the feeders were still apart](late-telemetry-kept-feeders-apart.md)
 - [Least draws rested on leases after a protected job's start or end](least-draws-rested-on-leases.md)
@@ -837,6 +874,7 @@
 - [After a long stall, the jobs resumed in one step](long-stall.md)
 - ["Met" and "in force" were said beside cards that had not been tested](met-was-said-beside-untested-cards.md)
 - [Named limits and floors did not wait for resting cards](named-limits-and-floors-beside-resting-cards.md)
+- [One card's test passed all the cards of a stalled gang](one-cards-test-passed-its-neighbours.md)
 - [One feeder's few watts recounted the whole site, again and again](one-feeders-watts-recounted-the-whole-site.md)
 - [One late server held up the restart of every job](one-late-server-held-up-every-restart.md)
 - [One node unsealed a whole site](one-node-unsealed-a-whole-site.md)
@@ -851,6 +889,7 @@
 - [Taking the reserve back passed the swing's budget](reserve-taken-back-passed-the-swing.md)
 - [Agents that restart in a stall still break the swing for gentle jobs, or under a tight budget (54f62d33 is a partial mend)](restart-in-a-gentle-stall.md)
 - [Restarted agents took a stall for their jobs' usual draw](restarted-agents-forgot-a-stall.md)
+- [A small cut in an outage took a sealed site to its floors](returning-nodes-floored-a-sealed-site.md)
 - [Scattering cost a job twice its credit](scatter-overdraws-credit.md)
 - [Silent nodes ended the loans of a dense feeder](silent-nodes-ended-a-dense-feeders-loans.md)
 - [A slow enrolment was recorded as a silence](slow-enrolment-was-a-silence.md)
@@ -882,6 +921,7 @@
 
 ## internal/power/agent
 
+- [A busy wait passed for a gang's work](a-busy-wait-passed-for-a-gangs-work.md)
 - [A cut waited for a draw that never came back](a-cut-waited-for-a-draw-that-never-came.md)
 - [A job that a new agent took to be stalled overdrew the node's bucket](a-dormant-job-overdrew-the-bucket.md)
 - [A new agent lent the watts of cards that were known to be deaf](a-new-agent-lent-deaf-cards-watts.md)
@@ -912,12 +952,15 @@
 - [A job that ended in an outage was said to have run until the end of it](running-time-counted-an-outage.md)
 - [An accepted `sensor_noise` crashed the agent](sensor-noise-crash.md)
 - [Shedding a job ended its node's tasks that had no accelerator](shedding-a-job-ended-tasks-with-no-accelerator.md)
+- [Short bursts of lighter work were ended as hung](short-bursts-of-lighter-work-were-ended-as-hung.md)
 - [The status excused a swing by the peaks of ended jobs](status-excused-peaks-of-ended-jobs.md)
 - [What the waits for stalled cards and for room broke](what-the-waits-for-stalled-cards-broke.md)
 
 ## internal/power/allocator
 
+- [A cut waited for borrowers to hand their loans back](a-cut-waited-for-borrowers.md)
 - [A large site's leader stood still](a-large-sites-leader-stood-still.md)
+- [A recount closed on a node that could not reach its new primary](a-recount-closed-on-a-node-that-was-astray.md)
 - [An adopted job whose members turned over was billed too little](adopted-turnover-lost-energy.md)
 - [A primary that heard only the leader held up a cut](adrift-primary.md)
 - [An overload in bursts lapsed leases again and again](an-overload-in-bursts-lapsed-leases.md)
@@ -950,6 +993,8 @@
 ## internal/power/corridor
 
 - [A frozen agent carried out an old order](a-frozen-agent-carried-out-an-old-order.md)
+- [A feeder whose agents started late was frozen for a window](a-late-feeder-was-frozen-for-a-window.md)
+- [The first orders of late nodes jumped to their allocations](late-nodes-jumped-to-their-allocations.md)
 
 ## internal/power/guard
 
@@ -962,7 +1007,9 @@
 ## internal/power/lease
 
 - [A cut forgot a failed card beside a silent node](a-cut-forgot-a-failed-card-beside-a-silent-node.md)
+- [A new agent lent a floor that its guard was burning](a-new-agent-lent-a-floor-that-its-guard-burnt.md)
 - [A rack forgot its failed cards](a-rack-forgot-its-failed-cards.md)
+- [A cut behind an unconfirmed first cap gets no room for tests](cut-behind-a-first-cap.md)
 - [A cut stayed pending during a restore's hold](cut-pending-during-a-hold.md)
 - [Evening the load stalled a sealed site](evening-the-load-stalled-a-sealed-site.md)
 - [A failed card's watts were outside the books](failed-card-watts.md)
@@ -979,6 +1026,7 @@
 
 ## internal/power/level
 
+- [A cut was taken for a stall](a-cut-was-taken-for-a-stall.md)
 - [The swing broke as the largest job ended](end-of-the-largest-job.md)
 - [A sweep's first rest after a stall fell by 8 U](fall-after-a-stall.md)
 
@@ -1029,6 +1077,7 @@
 
 ## kubernetes/internal/admission
 
+- [A pod that a Job added in the shadow lacks the gate](a-growth-in-the-shadow-lacks-the-gate.md)
 - [A growth lost track of the pods that its Job had](a-growth-lost-track-of-its-running-pods.md)
 - [A Kueue Job's growth started without its watts](a-growth-started-without-its-watts.md)
 - [A growth that waited for quota kept a cut from shedding its Job](a-growth-without-quota-defeated-shedding.md)
@@ -1050,7 +1099,6 @@
 - [A workload that was too large kept Kueue's quota](kueue-too-large.md)
 - [The check passed everything when Kueue counted accelerators under another name](kueue-transformed-resource.md)
 - [Kueue workloads stranded each other's pods](kueue-workloads-stranded-each-others-pods.md)
-- [One job that could not be powered stopped Slurm's or Kueue's whole queue](one-job-stopped-another-schedulers-queue.md)
 - [After an election a second job was shed for the same cut](second-job-shed-after-an-election.md)
 - [A job that waited for tomorrow's curtailment kept its nodes idle](slurm-curtailed-job-idles-its-nodes.md)
 - [A wide workload of unequal pods was called too large](unequal-pods-were-called-too-large.md)
@@ -1069,10 +1117,12 @@
 - [`splay logs --follow` spliced two attempts across a restore](a-followed-log-was-spliced-across-a-restore.md)
 - [A forward made a connection of its own, and needed IPv6](a-forward-connected-by-itself-and-only-by-ipv6.md)
 - [A Kueue Job's growth started without its watts](a-growth-started-without-its-watts.md)
+- [A Job whose growth is aside escapes preemption](a-job-whose-growth-is-aside-escapes-preemption.md)
 - [A new agent took a sealed node to its floor at once after a restore](a-new-agent-fell-at-once-after-a-restore.md)
 - [A new seat went unlogged, and a stopped controller waited for an election](a-new-seat-went-unlogged.md)
 - [A new machine got the watts of one that a restore had forgotten](a-newcomer-got-the-watts-of-a-forgotten-machine.md)
 - [A pasted secret was cut, and was said to be set](a-pasted-secret-was-cut.md)
+- [A restart of every daemon passed a grid's limit](a-restart-of-every-daemon-passed-a-grids-limit.md)
 - [A restore floored a sealed site at once](a-restore-floored-a-sealed-site-at-once.md)
 - [A restore's confirmation asked the wrong people for the list of machines](a-restore-miscounted-its-machines.md)
 - [A restore test stopped its agent too soon](a-restore-test-stopped-its-agent-too-soon.md)
@@ -1080,10 +1130,12 @@
 - [A script confirmed a restore without a silent, newer machine](a-script-confirmed-a-restore-blind.md)
 - [A second login outlived the logout](a-second-login-outlived-the-logout.md)
 - [A cut `splay exec` said that nothing had changed, and a shell lost its filter's output](a-sessions-end-was-reported-wrongly.md)
+- [A supervisor floored a node that a new agent had taken over](a-supervisor-floored-a-node-that-a-new-agent-had-taken-over.md)
 - [A test counted Slurm's own backfill against splay](a-test-counted-slurms-own-backfill.md)
 - [A shell that was working was ended as idle, and was done](a-working-shell-was-ended-as-idle.md)
 - [A workload was judged on nodes as they were before a cordon](a-workload-was-judged-before-a-cordon.md)
 - [An adopted job that began and ended in an outage was never listed or billed](adopted-job-in-an-outage-never-listed.md)
+- [Agents that died in a ramp passed a grid's limit](agents-that-die-in-a-ramp-pass-a-grids-limit.md)
 - [The allocation was recorded before the limits had fallen to it](allocation-recorded-before-the-limits-fell.md)
 - [An allocator lost the cluster after a restore](allocator-lost-a-restored-cluster.md)
 - [An empty mode floored a busy node](an-empty-mode-floored-a-busy-node.md)
@@ -1118,13 +1170,13 @@
 - [A workload that fits only across feeders never starts](kueue-wide-workload-never-starts.md)
 - [A revoked token could run `trust-disk` after a power cut](last-revocation-was-not-known.md)
 - [The level ran away while a guard was silent](level-beside-a-silent-guard.md)
+- [A live giant had no witnesses, and was restarted for a sound node](live-giant-had-no-witnesses.md)
 - [A moved controller had a twin, and anybody could say where a controller was](moved-controller-had-a-twin.md)
 - [MPI needed the node's C library in its image, and the agent's file in its place](mpi-needed-the-nodes-program-and-library.md)
 - [MPICH ran one rank, and the job was done](mpich-ran-one-rank.md)
 - [A new node waited for ever beside a failed card](newcomer-beside-a-failed-card.md)
 - [A job that took every process id broke the cap and killed other jobs](no-process-ids.md)
 - [A node that was given the new controllers early never found them](node-given-new-controllers-early.md)
-- [One job that could not be powered stopped Slurm's or Kueue's whole queue](one-job-stopped-another-schedulers-queue.md)
 - [Pods missed the gate while the check restarted](pods-missed-the-gate-while-the-check-restarted.md)
 - [A race of adopted and submitted jobs lost an agent, and no log said so](race-lost-an-agent.md)
 - [A refused calibration left its peak reserved](refused-calibration-kept-its-peak.md)
@@ -1168,7 +1220,9 @@
 - [A frozen sensor passed for a hang](a-frozen-sensor-passed-for-a-hang.md)
 - [A store whose meter was shown late was called disobedient](a-late-meter-was-called-disobedient.md)
 - [A meter that read a little low held the feed over the cap](a-low-meter-held-the-feed-over-the-cap.md)
+- [A low meter was forgotten in a cut, and beside a failed sensor](a-low-meter-was-forgotten.md)
 - [A moment of standby ran a store flat](a-moment-of-standby-ran-a-store-flat.md)
+- [A new agent lent a floor that its guard was burning](a-new-agent-lent-a-floor-that-its-guard-burnt.md)
 - [A new leader gave up a sound job](a-new-leader-gave-up-a-sound-job.md)
 - [A new machine got the watts of one that a restore had forgotten](a-newcomer-got-the-watts-of-a-forgotten-machine.md)
 - [A returning node lost its least draws beneath a rack](a-returning-node-lost-its-least-draws-beneath-a-rack.md)
@@ -1179,11 +1233,15 @@
 - [A task kept witnesses that its cluster did not know](a-task-kept-witnesses-that-its-cluster-did-not-know.md)
 - [A task that never started lit ballast on a lent floor](a-task-that-never-started-lit-ballast-on-a-lent-floor.md)
 - [A task that waited for the corridor was forgotten by the next agent](a-waiting-task-was-forgotten-by-the-next-agent.md)
+- [Agents that died in a ramp passed a grid's limit](agents-that-die-in-a-ramp-pass-a-grids-limit.md)
+- [An idle site's store stayed in doubt after standby](an-idle-sites-store-stayed-in-doubt.md)
 - [A tight cap hid the jobs' swings, and one job started a minute](cap-hid-the-swings.md)
 - [A curtailment was answered before the nodes knew of it](curtailment-answered-before-the-nodes-knew.md)
+- [A cut behind an unconfirmed first cap gets no room for tests](cut-behind-a-first-cap.md)
 - [A cut was confirmed before failed cards were counted](cut-confirmed-before-failed-cards-were-noted.md)
 - [A cut was in force beside stalled cards, in four more ways](cut-in-force-beside-stalled-cards-in-four-ways.md)
 - [A cut waited for good beside sensors that read low](cut-waited-beside-sensors-that-read-low.md)
+- [A quick job's exchanges passed for one long burst of work](exchanges-passed-for-one-long-burst.md)
 - [A cap stayed "in force" beside failed cards and another feeder's silent node](failed-cards-and-another-feeders-silent-node.md)
 - [A silent failed card's watts were lent as its feeder began to rest](failed-cards-watts-lent-as-a-feeder-begins-to-rest.md)
 - [Five tests that had been eased or deleted](five-eased-tests.md)
@@ -1191,6 +1249,7 @@
 - [During a restore a floor rose into the watts of a node that had not reported](floors-rose-into-unreported-peaks.md)
 - [Former members ran as a second cluster](former-members-ran-as-a-second-cluster.md)
 - [A cut was "in force" while a store's order held the feed over it](in-force-beside-a-stores-order.md)
+- [Late readings cast doubt on an honest meter](late-readings-cast-doubt-on-an-honest-meter.md)
 - [A node that kept losing a job was given it until it failed](lost-job-went-back-to-its-node.md)
 - [A node that borrowed for minutes passed its part of the rating](rating-drifted.md)
 - [Running time was wrong across a reboot, a loss or a late start](running-time-across-a-reboot.md)
@@ -1202,6 +1261,10 @@
 ## test/manual
 
 - [The manual said that a warning pages](alert-listed-as-paging.md)
+
+## tools/gigawatt
+
+- [Each new leader began the wait for a dead node's task again](each-new-leader-began-the-wait-again.md)
 
 ## with no test named
 
