@@ -87,3 +87,5 @@ These verdicts are the third engineer's, who had not written the changes.
 | The planted bug `new-leader-floors-a-feeder` | It takes out both halves of a condition, where it took out the first. | **Easier to catch, and accepted.** With only the first half out, its test now passes. So no planted bug shows that the first half is needed. |
 | The planted bugs `unstartable-refused-in-an-outage` and `returning-nodes-floor-a-feeder`, and `checkPool` | They follow rewritten lines. | As strict. |
 | The pure packages of `test/layers` | They include the new `internal/base/prefetch`. | Accepted. The same rules now hold for it. |
+
+A fourth engineer (a model), who had not written it, read one later change. The Job of `TestKubernetesGrowthWaitsForItsWattsAndCanBePreempted` has a grace period of 1 s, since the stand-in kubelet now waits that out. No assertion changed, so it is as strict.

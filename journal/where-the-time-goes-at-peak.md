@@ -137,6 +137,27 @@ Over 1% of the scrapes of the leader's metrics failed, and some reads of the coh
 
 To see what the idle machines waited for, I read the giant's stated reason five times a second, which also loaded the controllers. In run 4 it waited for the corridor from its submission until 2.6 s later. After the death it ran on for 5.3 s, waited 9.7 s for the dead node's task to time itself out, and then about 1 s for the corridor. During the rise, all 29 readings of the status named the cap as what held the jobs down, though the draw was over 200 MW under it. So the status does not show that wait.
 
+## The release beside the new code, on one machine
+
+These runs alternated on a quiet machine of 32 cores. The site is `tools/gigawatt -nodes 20736 -live -sealed -lift 90 -apart 25`, under `splay bench --allocators 4 --agents-per-process 864 --start-over 25s --reads`. Only the new code's giant has witnesses.
+
+| | d0e2b04d, three runs | b2a02aff, three runs |
+|---|---|---|
+| The giant's last rank begins. | 18.5, 16.9 and 18.1 s | 2.2, 2.3 and 2.5 s |
+| It restarts after a death. | 14.8, 15.1 and 17.6 s | 15.8, 16.6 and 17.8 s |
+| The draw is halfway to its level. | 65 to 71 s | 27 s |
+| that level, from 91 MW | 122 to 123 MW | 127 to 128 MW |
+| nodes that lapsed at the deaths of the leader and an allocator | none | none |
+| the allocators' cores | 1.07 to 1.19 | 0.91 to 1.01 |
+| a node's ask, typically | 3.0 ms | 5.2 ms |
+| the status, slowest 1% | 131 to 202 ms | 510 ms |
+| goodput; slowest job; ballast | 0.69 to 0.71; 0.57 to 0.62; 11.9% | 0.73 to 0.74; 0.59 to 0.60; 11.3% |
+| the swing in 5 s, of a limit of 16.6 MW | 39 to 42 MW | 43 to 49 MW |
+
+I added a cut to 80% at second 222, and by mistake that fell inside the controllers' outage, which ends at 225. So these runs do not time a plain cut. They show the open bug of a cut that an outage delays, which passed the grid's limit in all six. The release had not confirmed the cut when the runs ended, 15 s after the outage. The new code confirmed it after 7 to 9 s.
+
+In all three of the new code's runs the giant's attempt then ended, 6 s after the outage, and the release's did not. That may be a regression. One simulated run of 432 nodes and two short live runs, of 5,184 and 20,736, had the same outage and cut on later code, and none showed it. The cause is not traced.
+
 ## What stands in the way
 
 | phase | of its limit | the obstacle, and what shows it |
