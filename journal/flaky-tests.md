@@ -82,3 +82,7 @@ Compilers, linters, simulations and tests in real time now run one after another
 ## A full disk
 
 CI failed once with no fault in the code: 25 tests of images said that the disk allowed the cache 0 MiB, and a planted bug could not be built. The machine had 5 GB free. Go's build cache grows by about 22 GB in one run, most of it packages that are compiled for one planted bug each, and the caches of earlier runs were still there. An image cache leaves a twentieth of its disk free, which was 12.6 GB. The same had failed one rehearsal, and freeing the disk by hand then mended nothing. The planted bugs now have a build cache of their own, which is deleted before any test in real time starts.
+
+## A wait for a job that was not yet made
+
+`TestAShellEndsOnceItIsIdleAndNotWhileItComputes` failed in CI with "there is no job 2". It started `splay shell` on a terminal, and ran `splay wait 2` at once, so the two commands raced. With the shell held back for 0.3 s, it failed in four runs of four. It now waits until the terminal says that the job runs, as the other tests do, and passed all four with the same delay. No assertion changed.

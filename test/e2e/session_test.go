@@ -198,7 +198,7 @@ func TestAShellEndsOnceItIsIdleAndNotWhileItComputes(t *testing.T) {
 	if log := s.run("logs 1"); !strings.Contains(output, "computed") || !strings.Contains(log, "it has been idle for 5s") {
 		t.Errorf("the shell showed %q, and its log is %q", output, log)
 	}
-	s.onTerminal("shell --gpus 4 --idle 2s --env SHELL=/bin/sh" + as("ada"))
+	s.onTerminal("shell --gpus 4 --idle 2s --env SHELL=/bin/sh" + as("ada")).await("job 2 runs on")
 	s.run("wait 2")
 	s.shows("logs 2", "it has been idle for 2s\n")
 }
